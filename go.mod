@@ -1,0 +1,3 @@
+module kiwara.example/kiwara
+
+go 1.26
