@@ -1,0 +1,44 @@
+// Command kiwara is the one binary of the Kiwara exchange: every node role, the operator and
+// trader tools, the demo and the benchmark. Each file holds one command's flags and wiring.
+package main
+
+import (
+	"context"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/alecthomas/kong"
+
+	"kiwara.example/kiwara/internal/buildinfo"
+)
+
+// commandLine lists the commands. Each has the method Run() error or Run(context.Context) error;
+// the context is cancelled by the first SIGINT or SIGTERM.
+type commandLine struct {
+	Version kong.VersionFlag `help:"Print the version and exit."`
+
+	// Local clusters.
+
+	// Trading.
+
+	// Nodes.
+
+	// Operations.
+}
+
+func main() {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	// Restoring the default handlers lets a second signal end a shutdown that hangs.
+	context.AfterFunc(ctx, stop)
+
+	command := kong.Parse(&commandLine{},
+		kong.Name("kiwara"),
+		kong.Description("A sealed batch-auction exchange that tolerates Byzantine matchers."),
+		kong.Vars{"version": "kiwara " + buildinfo.Version()},
+		kong.Groups{"local": "Local clusters:", "trading": "Trading:", "nodes": "Nodes:", "operations": "Operations:"},
+		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true}),
+		kong.BindTo(ctx, (*context.Context)(nil)),
+	)
+	command.FatalIfErrorf(command.Run())
+}
