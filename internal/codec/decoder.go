@@ -1,0 +1,161 @@
+package codec
+
+import (
+	"encoding/binary"
+	"fmt"
+	"math"
+)
+
+// Decoder reads canonical values from untrusted bytes. The first error is
+// sticky: later reads return zero values, so callers check Finish once.
+// Returned slices alias the input.
+type Decoder struct {
+	data   []byte
+	offset int
+	err    error
+}
+
+// NewDecoder returns a Decoder at the start of data.
+func NewDecoder(data []byte) *Decoder { return &Decoder{data: data} }
+
+// Err returns the first error.
+func (d *Decoder) Err() error { return d.err }
+
+// Offset returns the number of bytes read.
+func (d *Decoder) Offset() int { return d.offset }
+
+// Remaining returns the number of unread bytes, which is 0 after an error.
+func (d *Decoder) Remaining() int { return len(d.data) - d.offset }
+
+// Failf records an error at the current offset unless one is recorded already.
+func (d *Decoder) Failf(format string, arguments ...any) {
+	if d.err == nil {
+		d.err = fmt.Errorf("offset %d: %w", d.offset, fmt.Errorf(format, arguments...))
+		d.offset = len(d.data)
+	}
+}
+
+// Finish returns the first error, or an error if unread bytes remain.
+func (d *Decoder) Finish() error {
+	if d.Remaining() > 0 {
+		d.Failf("%d trailing bytes", d.Remaining())
+	}
+	return d.err
+}
+
+// Raw reads length bytes. It returns nil on error.
+func (d *Decoder) Raw(length int) []byte {
+	if uint(length) > uint(d.Remaining()) {
+		d.Failf("expected %d bytes, got %d", length, d.Remaining())
+		return nil
+	}
+	start := d.offset
+	d.offset += length
+	return d.data[start:d.offset:d.offset]
+}
+
+// Fill reads len(destination) bytes into destination.
+func (d *Decoder) Fill(destination []byte) { copy(destination, d.Raw(len(destination))) }
+
+// Version reads a one-byte format version and fails unless it equals expected.
+func (d *Decoder) Version(expected uint8) {
+	if version := d.Uint8(); version != expected {
+		d.Failf("format version is %d, expected %d", version, expected)
+	}
+}
+
+// Uint8 reads one byte.
+func (d *Decoder) Uint8() uint8 {
+	if raw := d.Raw(1); raw != nil {
+		return raw[0]
+	}
+	return 0
+}
+
+// Uint16 reads a big-endian uint16.
+func (d *Decoder) Uint16() uint16 {
+	if raw := d.Raw(2); raw != nil {
+		return binary.BigEndian.Uint16(raw)
+	}
+	return 0
+}
+
+// Uint32 reads a big-endian uint32.
+func (d *Decoder) Uint32() uint32 {
+	if raw := d.Raw(4); raw != nil {
+		return binary.BigEndian.Uint32(raw)
+	}
+	return 0
+}
+
+// Uint64 reads a big-endian uint64.
+func (d *Decoder) Uint64() uint64 {
+	if raw := d.Raw(8); raw != nil {
+		return binary.BigEndian.Uint64(raw)
+	}
+	return 0
+}
+
+// Bool reads a byte that must be 0 or 1.
+func (d *Decoder) Bool() bool {
+	value := d.Uint8()
+	if value > 1 {
+		d.Failf("boolean is %d, expected 0 or 1", value)
+	}
+	return value == 1
+}
+
+// Uvarint reads an unsigned varint in its shortest form.
+func (d *Decoder) Uvarint() uint64 {
+	value, length := binary.Uvarint(d.data[d.offset:])
+	if length <= 0 || (length > 1 && d.data[d.offset+length-1] == 0) {
+		d.Failf("truncated, overflowing or non-minimal varint")
+		return 0
+	}
+	d.offset += length
+	return value
+}
+
+// Uvarint32 reads an unsigned varint that must fit in a uint32.
+func (d *Decoder) Uvarint32() uint32 { return uint32(d.readBounded(math.MaxUint32)) }
+
+// Varint reads a zigzag-encoded signed varint in its shortest form.
+func (d *Decoder) Varint() int64 {
+	value := d.Uvarint()
+	return int64(value>>1) ^ -int64(value&1)
+}
+
+// Int reads an unsigned varint that must be at most maximum.
+func (d *Decoder) Int(maximum int) int { return int(d.readBounded(uint64(maximum))) }
+
+func (d *Decoder) readBounded(maximum uint64) uint64 {
+	value := d.Uvarint()
+	if value > maximum {
+		d.Failf("value %d exceeds the maximum %d", value, maximum)
+		return 0
+	}
+	return value
+}
+
+// Count reads the length of a list whose elements take at least
+// minElementBytes each. It fails if the remaining input cannot hold the list,
+// so the result is safe to allocate.
+func (d *Decoder) Count(minElementBytes int) int { return d.Int(d.Remaining() / minElementBytes) }
+
+// Bytes reads length-prefixed bytes of at most maxLength.
+func (d *Decoder) Bytes(maxLength int) []byte { return d.Raw(d.Int(maxLength)) }
+
+// Hash reads one Hash.
+func (d *Decoder) Hash() (hash Hash) {
+	d.Fill(hash[:])
+	return hash
+}
+
+// Hashes reads a list written by AppendHashes.
+func (d *Decoder) Hashes() []Hash {
+	hashes := make([]Hash, d.Count(HashBytes))
+	for i := range hashes {
+		hashes[i] = d.Hash()
+	}
+	return hashes
+}

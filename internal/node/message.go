@@ -1,0 +1,30 @@
+package node
+
+// MaxPayloadBytes bounds Message.Payload.
+const MaxPayloadBytes = 32 << 20
+
+// Message is one unit of traffic between nodes.
+type Message struct {
+	Kind    Kind
+	Payload []byte
+}
+
+// Kind selects the format of Message.Payload.
+type Kind uint8
+
+// Kinds of the messages between gateways and matchers.
+const (
+	// KindChunk carries an encoded protocol.Chunk, from its gateway or, after a
+	// fetch, from a matcher.
+	KindChunk Kind = iota + 1
+	// KindCutNotice carries an encoded protocol.CutNotice to a gateway.
+	KindCutNotice
+)
+
+// Packages that own both ends of an exchange number their kinds from these.
+const (
+	// FirstMatcherKind starts the kinds sent between matchers.
+	FirstMatcherKind Kind = 32
+	// FirstLedgerKind starts the kinds sent to and from ledger nodes.
+	FirstLedgerKind Kind = 128
+)

@@ -1,0 +1,28 @@
+package protocol
+
+// BatchEnvelope is an authenticated envelope that got its first verdict in a batch.
+type BatchEnvelope struct {
+	Trader     TraderID
+	SizeClass  uint8
+	CancelOnly bool
+	// Verdict is a final code. Only VerdictAdmitted makes the envelope a member;
+	// the others are recorded as outcomes and have no effect.
+	Verdict VerdictCode
+	// Revealed is set if the close marker holds an opening of Commitment.
+	Revealed   bool
+	Nonce      uint64
+	ID         Hash
+	Key        PublicKey
+	Commitment Hash
+	// Body is the opened, not yet decoded body.
+	Body []byte
+}
+
+// BatchInput is all that clearing knows about a batch. It does not depend on
+// arrival order, chunk boundaries or signer sets.
+type BatchInput struct {
+	Batch  uint64
+	TimeMS int64
+	// Envelopes is strictly increasing in (Trader, Nonce, ID).
+	Envelopes []BatchEnvelope
+}

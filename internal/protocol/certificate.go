@@ -1,0 +1,90 @@
+package protocol
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+	"slices"
+
+	"kiwara.example/kiwara/internal/codec"
+	"kiwara.example/kiwara/internal/signature"
+)
+
+const matcherSignatureBytes = 1 + len(signature.Signature{})
+
+// MatcherSignature is one matcher's signature of a domain-separated digest.
+type MatcherSignature struct {
+	Signer    uint8               `json:"signer"`
+	Signature signature.Signature `json:"signature"`
+}
+
+// Append appends the canonical bytes of s.
+func (s *MatcherSignature) Append(buffer []byte) []byte {
+	return append(append(buffer, s.Signer), s.Signature[:]...)
+}
+
+// ReadMatcherSignature reads what MatcherSignature.Append wrote.
+func ReadMatcherSignature(decoder *codec.Decoder) MatcherSignature {
+	signed := MatcherSignature{Signer: decoder.Uint8()}
+	decoder.Fill(signed.Signature[:])
+	return signed
+}
+
+// Signatures is the signature list of a certificate, in increasing signer order.
+type Signatures []MatcherSignature
+
+// Append appends the canonical bytes of s.
+func (s Signatures) Append(buffer []byte) []byte {
+	buffer = codec.AppendCount(buffer, len(s))
+	for i := range s {
+		buffer = s[i].Append(buffer)
+	}
+	return buffer
+}
+
+// ReadSignatures reads what Signatures.Append wrote.
+func ReadSignatures(decoder *codec.Decoder) Signatures {
+	signatures := make(Signatures, decoder.Count(matcherSignatureBytes))
+	for i := range signatures {
+		signatures[i] = ReadMatcherSignature(decoder)
+	}
+	return signatures
+}
+
+// bindEpoch returns SHA-256(digest, epoch), the message that a matcher signs.
+func bindEpoch(digest Hash, epoch uint32) Hash {
+	return sha256.Sum256(binary.BigEndian.AppendUint32(digest[:], epoch))
+}
+
+// SignAsMatcher signs digest with key, which belongs to signer as of batch.
+func (n *Network) SignAsMatcher(key *signature.PrivateKey, signer int, batch uint64, digest Hash) MatcherSignature {
+	return MatcherSignature{uint8(signer), key.Sign(bindEpoch(digest, n.MatcherAt(signer, batch).Epoch))}
+}
+
+// VerifySignatures returns an error unless each of signatures is a valid
+// signature of digest as of batch, and their signers are strictly increasing.
+func (n *Network) VerifySignatures(batch uint64, digest Hash, signatures ...MatcherSignature) error {
+	var items []signature.Item
+	for i, signed := range signatures {
+		if err := CheckRange("signer", int(signed.Signer), 0, len(n.Matchers)-1); err != nil {
+			return err
+		}
+		if i > 0 && signed.Signer <= signatures[i-1].Signer {
+			return fmt.Errorf("signer %d follows signer %d, expected distinct increasing signers", signed.Signer, signatures[i-1].Signer)
+		}
+		matcher := n.MatcherAt(int(signed.Signer), batch)
+		items = append(items, signature.Item{Key: matcher.Key, Digest: bindEpoch(digest, matcher.Epoch), Signature: signed.Signature})
+	}
+	if index := slices.Index(signature.VerifyBatch(items), false); index >= 0 {
+		return fmt.Errorf("signature of matcher %d is invalid for batch %d on network %s", signatures[index].Signer, batch, n.ID)
+	}
+	return nil
+}
+
+// VerifyQuorum is VerifySignatures that also requires Quorum signatures.
+func (n *Network) VerifyQuorum(batch uint64, digest Hash, signatures Signatures) error {
+	if err := CheckRange("signature count", len(signatures), n.Quorum(), len(n.Matchers)); err != nil {
+		return err
+	}
+	return n.VerifySignatures(batch, digest, signatures...)
+}

@@ -1,0 +1,147 @@
+package protocol
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"kiwara.example/kiwara/internal/codec"
+	"kiwara.example/kiwara/internal/signature"
+)
+
+// Limits on one chunk.
+const (
+	MaxChunkEnvelopes = 2048
+	MaxChunkBytes     = 1 << 20
+	// ChunkOverheadBytes bounds the encoded length of a chunk minus its entries.
+	ChunkOverheadBytes = 128
+)
+
+// ChunkKind says what a chunk carries.
+type ChunkKind uint8
+
+// The chunk kinds.
+const (
+	ChunkCommit ChunkKind = iota + 1
+	ChunkReveal
+)
+
+// ChunkHeader locates a chunk.
+type ChunkHeader struct {
+	Kind    ChunkKind
+	Gateway uint16
+	// Incarnation identifies one chain of the gateway's commit chunks. Including
+	// the first chunk of a higher incarnation discards the older chain.
+	Incarnation uint64
+	// Sequence is a commit chunk's index in its chain, from 0. Reveal chunks form
+	// no chain; their Sequence only makes them distinct.
+	Sequence uint64
+	// Previous is the digest of the preceding commit chunk, and zero at
+	// Sequence 0. A reveal chunk has none.
+	Previous Hash
+	// Batch is the batch that a reveal chunk opens. A commit chunk has none.
+	Batch uint64
+}
+
+// Chunk is a gateway's signed list of envelopes or of reveals. It is immutable.
+type Chunk struct {
+	ChunkHeader
+	Envelopes []Envelope
+	Reveals   []Reveal
+	// Digest covers every encoded byte but the trailing signature.
+	Digest Hash
+	// Encoded is the canonical form, signature included.
+	Encoded []byte
+}
+
+// NewCommitChunk signs a chunk of at most MaxChunkEnvelopes and retains envelopes.
+func NewCommitChunk(network *Network, key *signature.PrivateKey, header ChunkHeader, envelopes []Envelope) *Chunk {
+	header.Kind, header.Batch = ChunkCommit, 0
+	chunk := &Chunk{ChunkHeader: header, Envelopes: envelopes}
+	buffer := header.append(make([]byte, 0, ChunkOverheadBytes+len(envelopes)*EnvelopeBytes))
+	buffer = codec.AppendCount(buffer, len(envelopes))
+	for i := range envelopes {
+		buffer = envelopes[i].Append(buffer)
+	}
+	return chunk.sign(network, key, buffer)
+}
+
+// NewRevealChunk signs a chunk that must encode to at most MaxChunkBytes, and
+// retains reveals.
+func NewRevealChunk(network *Network, key *signature.PrivateKey, header ChunkHeader, reveals []Reveal) *Chunk {
+	header.Kind, header.Previous = ChunkReveal, Hash{}
+	chunk := &Chunk{ChunkHeader: header, Reveals: reveals}
+	capacity := ChunkOverheadBytes
+	for i := range reveals {
+		capacity += RevealOverheadBytes + len(reveals[i].Body)
+	}
+	buffer := codec.AppendCount(header.append(make([]byte, 0, capacity)), len(reveals))
+	for i := range reveals {
+		buffer = reveals[i].Append(buffer)
+	}
+	return chunk.sign(network, key, buffer)
+}
+
+func (h *ChunkHeader) append(buffer []byte) []byte {
+	buffer = binary.BigEndian.AppendUint16(append(buffer, FormatVersion, byte(h.Kind)), h.Gateway)
+	buffer = binary.BigEndian.AppendUint64(buffer, h.Incarnation)
+	buffer = binary.BigEndian.AppendUint64(buffer, h.Sequence)
+	if h.Kind == ChunkCommit {
+		return append(buffer, h.Previous[:]...)
+	}
+	return binary.BigEndian.AppendUint64(buffer, h.Batch)
+}
+
+func (c *Chunk) sign(network *Network, key *signature.PrivateKey, unsigned []byte) *Chunk {
+	c.Digest = network.Digest(DomainChunk, unsigned)
+	signed := key.Sign(c.Digest)
+	c.Encoded = unsigned
+	c.Encoded = append(c.Encoded, signed[:]...)
+	return c
+}
+
+// DecodeChunk decodes and hashes data, and retains it. It verifies no signature.
+func DecodeChunk(network *Network, data []byte) (*Chunk, error) {
+	if err := CheckRange("chunk length", len(data), 0, MaxChunkBytes); err != nil {
+		return nil, err
+	}
+	decoder := codec.NewDecoder(data)
+	decoder.Version(FormatVersion)
+	chunk := &Chunk{Encoded: data, ChunkHeader: ChunkHeader{
+		Kind: ChunkKind(decoder.Uint8()), Gateway: decoder.Uint16(), Incarnation: decoder.Uint64(), Sequence: decoder.Uint64(),
+	}}
+	switch chunk.Kind {
+	case ChunkCommit:
+		chunk.Previous = decoder.Hash()
+		chunk.Envelopes = make([]Envelope, decoder.Int(min(MaxChunkEnvelopes, len(data)/EnvelopeBytes)))
+		for i := range chunk.Envelopes {
+			chunk.Envelopes[i] = ReadEnvelope(decoder)
+		}
+	case ChunkReveal:
+		chunk.Batch = decoder.Uint64()
+		chunk.Reveals = make([]Reveal, decoder.Count(revealPrefixBytes))
+		for i := range chunk.Reveals {
+			chunk.Reveals[i] = ReadReveal(decoder)
+		}
+	default:
+		decoder.Failf("chunk kind is %d, expected %d or %d", chunk.Kind, ChunkCommit, ChunkReveal)
+	}
+	unsigned := data[:decoder.Offset()]
+	decoder.Raw(len(signature.Signature{}))
+	if err := finishDecoding("chunk", decoder); err != nil {
+		return nil, err
+	}
+	chunk.Digest = network.Digest(DomainChunk, unsigned)
+	return chunk, nil
+}
+
+// Verify checks that a registered gateway signed c.
+func (c *Chunk) Verify(network *Network) error {
+	if err := CheckRange("chunk gateway", int(c.Gateway), 0, len(network.Gateways)-1); err != nil {
+		return err
+	}
+	signed := signature.Signature(c.Encoded[len(c.Encoded)-len(signature.Signature{}):])
+	if !signature.Verify(network.Gateways[c.Gateway].Key, c.Digest, signed) {
+		return fmt.Errorf("signature of gateway %d is invalid for chunk %s", c.Gateway, c.Digest)
+	}
+	return nil
+}

@@ -1,0 +1,71 @@
+package protocol
+
+import "crypto/sha256"
+
+// Domain is the type of a hashed or signed message.
+type Domain uint8
+
+// The domains. Their names, not their numbers, are hashed.
+const (
+	DomainEnvelope Domain = iota
+	DomainCommitment
+	DomainChunk
+	DomainReport
+	DomainBlock
+	DomainVote
+	DomainRecovery
+	DomainCutLeaf
+	DomainCutGateway
+	DomainCut
+	DomainInput
+	DomainState
+	DomainSlice
+	DomainResult
+	DomainSnapshot
+	DomainAuthentication
+	DomainAmendment
+	domainCount
+)
+
+var domainNames = [domainCount]string{
+	DomainEnvelope:       "envelope",
+	DomainCommitment:     "commitment",
+	DomainChunk:          "chunk",
+	DomainReport:         "report",
+	DomainBlock:          "block",
+	DomainVote:           "vote",
+	DomainRecovery:       "recovery",
+	DomainCutLeaf:        "cut-leaf",
+	DomainCutGateway:     "cut-gateway",
+	DomainCut:            "cut",
+	DomainInput:          "input",
+	DomainState:          "state",
+	DomainSlice:          "slice",
+	DomainResult:         "result",
+	DomainSnapshot:       "snapshot",
+	DomainAuthentication: "authentication",
+	DomainAmendment:      "amendment",
+}
+
+func (d Domain) String() string { return domainNames[d] }
+
+// computeTag returns SHA-256("kiwara", FormatVersion, networkID, name).
+func computeTag(networkID Hash, name string) Hash {
+	preimage := append([]byte("kiwara"), FormatVersion)
+	return sha256.Sum256(append(append(preimage, networkID[:]...), name...))
+}
+
+// Tag returns the 32 bytes that start every preimage of domain on this network.
+func (n *Network) Tag(domain Domain) Hash { return n.tags[domain] }
+
+// Digest returns SHA-256(Tag(domain), parts...). The concatenation of parts
+// must be unambiguous within domain. It does not allocate.
+func (n *Network) Digest(domain Domain, parts ...[]byte) (digest Hash) {
+	hasher := sha256.New()
+	hasher.Write(n.tags[domain][:])
+	for _, part := range parts {
+		hasher.Write(part)
+	}
+	hasher.Sum(digest[:0])
+	return digest
+}

@@ -1,0 +1,75 @@
+package protocol
+
+import (
+	"errors"
+	"fmt"
+	"regexp"
+)
+
+// Limits on the definitions of assets and instruments.
+const (
+	MaxSymbolBytes = 24
+	MaxDecimals    = 18
+	// FeeRateDenominator makes Instrument.FeeRatePPM parts per million.
+	FeeRateDenominator = 1_000_000
+	MaxFeeRatePPM      = FeeRateDenominator / 10
+	maxUnitsPerLot     = 1 << 62
+)
+
+var symbolPattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._/-]*$`)
+
+// Asset is something that accounts hold, in whole units.
+type Asset struct {
+	Symbol string `json:"symbol"`
+	// Decimals is the number of fractional digits shown: one unit is 10^-Decimals.
+	Decimals uint8 `json:"decimals"`
+	// IssuerAccount is the only account whose balance may be negative. Its
+	// owner issues and redeems the asset.
+	IssuerAccount AccountID `json:"issuer_account"`
+}
+
+// Validate checks a on a network with accountCount accounts.
+func (a *Asset) Validate(accountCount AccountID) error {
+	return errors.Join(
+		validateSymbol(a.Symbol),
+		CheckRange("decimals", a.Decimals, 0, MaxDecimals),
+		CheckRange("issuer_account", a.IssuerAccount, 0, accountCount-1),
+	)
+}
+
+// Instrument is a market in which Base is bought with Quote. A fill of q lots
+// at p ticks moves q * LotUnits of Base and q * p * TickUnits of Quote, so a
+// notional never rounds.
+type Instrument struct {
+	Symbol string  `json:"symbol"`
+	Base   AssetID `json:"base"`
+	Quote  AssetID `json:"quote"`
+	// LotUnits is the number of Base units in one lot.
+	LotUnits int64 `json:"lot_units"`
+	// TickUnits is the number of Quote units that one lot costs at one tick.
+	TickUnits int64 `json:"tick_units"`
+	// FeeRatePPM is charged to each side, in Quote, on the notional.
+	FeeRatePPM uint32 `json:"fee_rate_ppm"`
+}
+
+// Validate checks i on a network with assetCount assets.
+func (i *Instrument) Validate(assetCount int) error {
+	if i.Base == i.Quote {
+		return fmt.Errorf("base and quote are both %d, expected two assets", i.Base)
+	}
+	return errors.Join(
+		validateSymbol(i.Symbol),
+		CheckRange("base", int(i.Base), 0, assetCount-1),
+		CheckRange("quote", int(i.Quote), 0, assetCount-1),
+		CheckRange("lot_units", i.LotUnits, 1, maxUnitsPerLot),
+		CheckRange("tick_units", i.TickUnits, 1, maxUnitsPerLot),
+		CheckRange("fee_rate_ppm", i.FeeRatePPM, 0, MaxFeeRatePPM),
+	)
+}
+
+func validateSymbol(symbol string) error {
+	if len(symbol) > MaxSymbolBytes || !symbolPattern.MatchString(symbol) {
+		return fmt.Errorf("symbol is %.64q, expected at most %d bytes that match %s", symbol, MaxSymbolBytes, symbolPattern)
+	}
+	return nil
+}

@@ -1,0 +1,105 @@
+package protocol
+
+import (
+	"errors"
+	"fmt"
+)
+
+// Limits on the number of nodes in a network.
+const (
+	MaxMatchers = 64
+	MaxLedgers  = 4096
+	MaxGateways = 256
+)
+
+// Member is the public description of one node.
+type Member struct {
+	Name string    `json:"name"`
+	Key  PublicKey `json:"key"`
+	// Epoch counts the replacements of a matcher's key.
+	Epoch uint32 `json:"epoch,omitempty"`
+	// Address is the host:port at which other nodes reach this one.
+	Address string `json:"address,omitempty"`
+	// ClientAddress is the host:port of a gateway's client API.
+	ClientAddress string `json:"client_address,omitempty"`
+}
+
+// Topology is a network's parameters and nodes.
+type Topology struct {
+	Name       string     `json:"name"`
+	Parameters Parameters `json:"parameters"`
+	Matchers   []Member   `json:"matchers"`
+	Ledgers    []Member   `json:"ledgers"`
+	Gateways   []Member   `json:"gateways"`
+}
+
+// NetworkFile is the JSON form of a Network: what a client must trust.
+type NetworkFile struct {
+	Version int `json:"version"`
+	// ID is the hash of the genesis.
+	ID Hash `json:"id"`
+	Topology
+}
+
+// Network identifies one Kiwara network, and hashes and verifies under that
+// identity. It is safe for concurrent use, and its fields are read-only.
+type Network struct {
+	NetworkFile
+	tags [domainCount]Hash
+}
+
+// NewNetwork validates file and returns its Network.
+func NewNetwork(file NetworkFile) (*Network, error) {
+	if err := errors.Join(CheckRange("version", file.Version, 1, FormatVersion), file.validate()); err != nil {
+		return nil, err
+	}
+	network := &Network{NetworkFile: file}
+	for domain, name := range domainNames {
+		network.tags[domain] = computeTag(file.ID, name)
+	}
+	return network, nil
+}
+
+func (t *Topology) validate() error {
+	keys := map[PublicKey]bool{}
+	return errors.Join(
+		t.Parameters.Validate(),
+		validateMembers("matchers", t.Matchers, 4, MaxMatchers, keys),
+		validateMembers("ledgers", t.Ledgers, t.Parameters.ReplicaCount, MaxLedgers, keys),
+		validateMembers("gateways", t.Gateways, 1, MaxGateways, keys),
+	)
+}
+
+func validateMembers(field string, members []Member, minCount, maxCount int, usedKeys map[PublicKey]bool) error {
+	for i, member := range members {
+		if err := member.Key.Validate(); err != nil {
+			return fmt.Errorf("%s[%d].key: %w", field, i, err)
+		}
+		if usedKeys[member.Key] {
+			return fmt.Errorf("%s[%d].key: %s belongs to another node", field, i, member.Key)
+		}
+		usedKeys[member.Key] = true
+	}
+	return CheckRange("the length of "+field, len(members), minCount, maxCount)
+}
+
+// MaxFaulty returns f, the number of matchers that may lie: 2 of 7.
+func (n *Network) MaxFaulty() int { return (len(n.Matchers) - 1) / 3 }
+
+// Quorum returns the number of signatures in a certificate: 5 of 7.
+func (n *Network) Quorum() int { return len(n.Matchers) - n.MaxFaulty() }
+
+// MatcherAt returns the matcher at index as of batch.
+func (n *Network) MatcherAt(index int, _ uint64) Member { return n.Matchers[index] }
+
+// ReplicaQuorum returns the number of durable replicas at which a shard has a batch.
+func (n *Network) ReplicaQuorum() int { return n.Parameters.ReplicaCount/2 + 1 }
+
+// ReplicaHost returns the index of the ledger node that hosts a replica of
+// shard. A shard's replicas are on distinct nodes.
+func (n *Network) ReplicaHost(shard, replica int) int { return (shard + replica) % len(n.Ledgers) }
+
+// ShardOf returns the shard that stores the records of id.
+func ShardOf[ID TraderID | AccountID | AssetID | InstrumentID](id ID, shardCount int) int {
+	return int(uint64(id) % uint64(shardCount))
+}

@@ -1,0 +1,112 @@
+package protocol
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"time"
+)
+
+// MaxGatewayBatchEnvelopes bounds Parameters.GatewayBatchEnvelopes.
+const MaxGatewayBatchEnvelopes = 1 << 20
+
+// Parameters are the constants that every node of a network must agree on.
+type Parameters struct {
+	// TestNetwork permits fault injection and lying behaviours.
+	TestNetwork bool `json:"test_network"`
+
+	BatchIntervalMS int `json:"batch_interval_ms"`
+	RevealWindowMS  int `json:"reveal_window_ms"`
+	// ViewTimeoutMS is the lowest timeout of a consensus view.
+	ViewTimeoutMS int `json:"view_timeout_ms"`
+	// MaxUnsettledBatches bounds the distance between a cut and the watermark.
+	// It is also the lag of the exchange state that verdicts depend on.
+	MaxUnsettledBatches uint64 `json:"max_unsettled_batches"`
+	// MaxExpiryBatches bounds Envelope.ExpiryBatch minus the batch that includes it.
+	MaxExpiryBatches uint64 `json:"max_expiry_batches"`
+	// SnapshotIntervalBatches is the distance between certified matcher snapshots.
+	SnapshotIntervalBatches uint64 `json:"snapshot_interval_batches"`
+
+	ShardCount   int `json:"shard_count"`
+	ReplicaCount int `json:"replica_count"`
+
+	// GatewayBatchEnvelopes bounds one gateway's envelopes in one batch.
+	GatewayBatchEnvelopes int `json:"gateway_batch_envelopes"`
+	// GatewayRevealBytes bounds one gateway's reveal chunks for one batch.
+	GatewayRevealBytes int `json:"gateway_reveal_bytes"`
+	// TraderQuotaSlots is the initial bound on one trader's slots in one batch.
+	TraderQuotaSlots       uint32 `json:"trader_quota_slots"`
+	MaxOpenOrdersPerTrader int    `json:"max_open_orders_per_trader"`
+
+	// A trader's first FreeWithholdingIncidents incidents in any
+	// WithholdingWindowBatches are free. Later ones cost WithholdingFeePerSlot
+	// units of Genesis.WithholdingFeeAsset for each of its slots in the batch.
+	FreeWithholdingIncidents int    `json:"free_withholding_incidents"`
+	WithholdingWindowBatches uint64 `json:"withholding_window_batches"`
+	WithholdingFeePerSlot    int64  `json:"withholding_fee_per_slot"`
+}
+
+// DefaultParameters returns the parameters for a network within one site.
+func DefaultParameters() Parameters {
+	return Parameters{
+		BatchIntervalMS:          200,
+		RevealWindowMS:           150,
+		ViewTimeoutMS:            100,
+		MaxUnsettledBatches:      10,
+		MaxExpiryBatches:         50,
+		SnapshotIntervalBatches:  150,
+		ShardCount:               32,
+		ReplicaCount:             3,
+		GatewayBatchEnvelopes:    1 << 16,
+		GatewayRevealBytes:       32 << 20,
+		TraderQuotaSlots:         1 << 18,
+		MaxOpenOrdersPerTrader:   1 << 20,
+		FreeWithholdingIncidents: 3,
+		WithholdingWindowBatches: 3000,
+		WithholdingFeePerSlot:    1,
+	}
+}
+
+// BatchInterval returns BatchIntervalMS as a duration.
+func (p *Parameters) BatchInterval() time.Duration {
+	return time.Duration(p.BatchIntervalMS) * time.Millisecond
+}
+
+// RevealWindow returns RevealWindowMS as a duration.
+func (p *Parameters) RevealWindow() time.Duration {
+	return time.Duration(p.RevealWindowMS) * time.Millisecond
+}
+
+// ViewTimeout returns ViewTimeoutMS as a duration.
+func (p *Parameters) ViewTimeout() time.Duration {
+	return time.Duration(p.ViewTimeoutMS) * time.Millisecond
+}
+
+// Validate returns an error for each parameter that is out of range.
+func (p *Parameters) Validate() error {
+	return errors.Join(
+		CheckRange("batch_interval_ms", p.BatchIntervalMS, 10, 60_000),
+		CheckRange("reveal_window_ms", p.RevealWindowMS, 10, 60_000),
+		CheckRange("view_timeout_ms", p.ViewTimeoutMS, 10, 60_000),
+		CheckRange("max_unsettled_batches", p.MaxUnsettledBatches, 2, 100),
+		CheckRange("max_expiry_batches", p.MaxExpiryBatches, 2, 1000),
+		CheckRange("snapshot_interval_batches", p.SnapshotIntervalBatches, 2, 1_000_000),
+		CheckRange("shard_count", p.ShardCount, 1, 1024),
+		CheckRange("replica_count", p.ReplicaCount, 1, 7),
+		CheckRange("gateway_batch_envelopes", p.GatewayBatchEnvelopes, MaxChunkEnvelopes, MaxGatewayBatchEnvelopes),
+		CheckRange("gateway_reveal_bytes", p.GatewayRevealBytes, MaxChunkBytes, 1<<30),
+		CheckRange("trader_quota_slots", p.TraderQuotaSlots, 1, 1<<24),
+		CheckRange("max_open_orders_per_trader", p.MaxOpenOrdersPerTrader, 1, 1<<24),
+		CheckRange("free_withholding_incidents", p.FreeWithholdingIncidents, 0, 8),
+		CheckRange("withholding_window_batches", p.WithholdingWindowBatches, 1, 1<<32),
+		CheckRange("withholding_fee_per_slot", p.WithholdingFeePerSlot, 0, 1<<32),
+	)
+}
+
+// CheckRange returns an error that names field unless value is in [minimum, maximum].
+func CheckRange[T cmp.Ordered](field string, value, minimum, maximum T) error {
+	if value >= minimum && value <= maximum {
+		return nil
+	}
+	return fmt.Errorf("%s is %v, expected %v to %v", field, value, minimum, maximum)
+}
