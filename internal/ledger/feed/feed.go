@@ -1,0 +1,146 @@
+// Package feed is the matcher's end of settlement. It delivers results to the
+// ledger nodes and computes the watermark from their progress.
+//
+// Each ledger node subscribes to one matcher, which pushes that node's slices
+// as soon as it has cleared a batch, so that their transfer and hashing overlap
+// the exchange of signatures. Every matcher sends every node the certificate.
+// A node that then lacks the certified slices fetches them from a signer.
+//
+// A Feed performs no I/O and keeps only recent results, in memory. Older
+// batches are settled, and a ledger node gets them from its siblings.
+package feed
+
+import (
+	"maps"
+
+	"kiwara.example/kiwara/internal/ledger/wire"
+	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/protocol"
+)
+
+// Feed serves one matcher's results. Call its methods on the event loop.
+type Feed struct {
+	environment node.Environment
+	network     *protocol.Network
+	watermark   *wire.Watermark
+	// subscribed is indexed by ledger node.
+	subscribed []bool
+	// results holds this matcher's own headers and slices, without signatures.
+	results      map[uint64]*wire.Bundle
+	certificates map[uint64]*wire.Bundle
+	// certifiedBatch is the highest key of certificates.
+	certifiedBatch uint64
+}
+
+// New returns a Feed without results.
+func New(environment node.Environment, network *protocol.Network) *Feed {
+	return &Feed{
+		environment:  environment,
+		network:      network,
+		watermark:    wire.NewWatermark(network),
+		subscribed:   make([]bool, len(network.Ledgers)),
+		results:      map[uint64]*wire.Bundle{},
+		certificates: map[uint64]*wire.Bundle{},
+	}
+}
+
+// AddResult retains this matcher's result and pushes it to the subscribers.
+// shardSlices and their protocol.SliceLeaf hashes, leaves, are indexed by shard
+// and must not be modified afterwards.
+//
+// After a restart, the matcher must add the result and the certificate of every
+// batch above the watermark again.
+func (f *Feed) AddResult(header protocol.ResultHeader, shardSlices [][]byte, leaves []protocol.Hash) {
+	result := wire.NewBundleFromLeaves(shardSlices, leaves)
+	result.Certificate.Header = header
+	f.retainBundle(f.results, &result)
+	for ledger, subscribed := range f.subscribed {
+		if subscribed && !f.watermark.HasBatch(ledger, header.Batch) {
+			f.sendBatch(ledger, header.Batch, f.watermark.HostedShards(ledger))
+		}
+	}
+}
+
+// AddCertificate retains a verified certificate and sends it to the ledger
+// nodes that lack its batch. It may precede AddResult, and may be repeated.
+func (f *Feed) AddCertificate(certificate protocol.ResultCertificate) {
+	batch := certificate.Header.Batch
+	if f.certificates[batch] != nil {
+		return
+	}
+	bundle := &wire.Bundle{Certificate: certificate}
+	f.retainBundle(f.certificates, bundle)
+	f.certifiedBatch = max(f.certifiedBatch, batch)
+	message := bundle.Message()
+	for ledger := range f.network.Ledgers {
+		if !f.watermark.HasBatch(ledger, batch) {
+			f.environment.Send(node.Ledger(ledger), message)
+		}
+	}
+}
+
+// retainBundle stores bundle and drops those that are certain to be settled: a
+// batch is cut only if it is within MaxUnsettledBatches of the watermark.
+func (f *Feed) retainBundle(bundles map[uint64]*wire.Bundle, bundle *wire.Bundle) {
+	bundles[bundle.Batch()] = bundle
+	maps.DeleteFunc(bundles, func(batch uint64, _ *wire.Bundle) bool {
+		return batch+f.network.Parameters.MaxUnsettledBatches < bundle.Batch()
+	})
+}
+
+// HandleMessage handles any message from a ledger node, and reports whether
+// the watermark rose.
+func (f *Feed) HandleMessage(from node.ID, message node.Message) (watermarkRose bool) {
+	if from.Role != node.RoleLedger {
+		return false
+	}
+	switch message.Kind {
+	case wire.KindProgress:
+		if progress, err := wire.DecodeProgress(message.Payload); err == nil {
+			f.subscribed[from.Index] = progress.Subscribed
+			return f.watermark.Update(from.Index, progress)
+		}
+	case wire.KindFetch:
+		if fetch, err := wire.DecodeFetch(message.Payload); err == nil {
+			f.serveFetch(from.Index, fetch)
+			return false
+		}
+	}
+	f.environment.Metrics().AddCounter("invalid_messages", 1)
+	return false
+}
+
+// serveFetch sends the certified batches among those requested. If the first
+// is no longer retained, the latest certificate tells the node that it is behind.
+func (f *Feed) serveFetch(ledger int, fetch wire.Fetch) {
+	if f.certificates[fetch.FirstBatch] == nil && f.certifiedBatch > fetch.FirstBatch {
+		f.sendBatch(ledger, f.certifiedBatch, nil)
+		return
+	}
+	for offset := range uint64(fetch.BatchCount) {
+		if batch := fetch.FirstBatch + offset; f.certificates[batch] != nil {
+			f.sendBatch(ledger, batch, fetch.Shards)
+		}
+	}
+}
+
+// sendBatch sends what the feed holds of batch: the certificate, the slices of
+// shards, or both. It omits slices that the certificate contradicts.
+func (f *Feed) sendBatch(ledger int, batch uint64, shards []int) {
+	result, certified := f.results[batch], f.certificates[batch]
+	bundle := certified
+	switch {
+	case certified == nil:
+		bundle = result.SelectShards(shards)
+	case result != nil && result.Certificate.Header == certified.Certificate.Header:
+		bundle = result.SelectShards(shards)
+		bundle.Certificate = certified.Certificate
+	}
+	bundle.Send(f.environment, node.Ledger(ledger))
+}
+
+// Watermark returns the last settled batch. It starts at 0 and never decreases.
+func (f *Feed) Watermark() uint64 { return f.watermark.Batch() }
+
+// ShardBatches returns a copy of the last batch that each shard has.
+func (f *Feed) ShardBatches() []uint64 { return f.watermark.ShardBatches() }

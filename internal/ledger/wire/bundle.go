@@ -1,0 +1,132 @@
+package wire
+
+import (
+	"fmt"
+	"math"
+	"slices"
+
+	"kiwara.example/kiwara/internal/codec"
+	"kiwara.example/kiwara/internal/merkle"
+	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/protocol"
+)
+
+const (
+	maxBundleSlices = 1024
+	// splitBytes is the size from which Send splits a bundle.
+	splitBytes = 4 << 20
+	// overheadBytes estimates the encoded size of a certificate or a Merkle path.
+	overheadBytes = 512
+)
+
+// Slice is one shard's encoded slice with its Merkle path to the slice root.
+type Slice struct {
+	Shard int
+	Path  []protocol.Hash
+	Data  []byte
+}
+
+// Bundle is any part of one batch's result. It is the unit in which results
+// travel, and the record that a ledger node stores for a batch.
+type Bundle struct {
+	// Certificate has no signatures if the sender had not yet collected them.
+	Certificate protocol.ResultCertificate
+	Slices      []Slice
+}
+
+// NewBundle returns the Bundle of every shard's encoded slice. Its header has
+// only SliceRoot set. It hashes shardSlices, so call it off the event loop.
+func NewBundle(network *protocol.Network, shardSlices [][]byte) Bundle {
+	leaves := make([]protocol.Hash, len(shardSlices))
+	for shard, data := range shardSlices {
+		leaves[shard] = protocol.SliceLeaf(network, shard, data)
+	}
+	return NewBundleFromLeaves(shardSlices, leaves)
+}
+
+// NewBundleFromLeaves is NewBundle for a caller that has each protocol.SliceLeaf.
+func NewBundleFromLeaves(shardSlices [][]byte, leaves []protocol.Hash) Bundle {
+	tree := merkle.NewTree(leaves)
+	bundle := Bundle{Slices: make([]Slice, len(shardSlices))}
+	bundle.Certificate.Header.SliceRoot = tree.Root()
+	for shard, data := range shardSlices {
+		bundle.Slices[shard] = Slice{shard, tree.Prove(shard), data}
+	}
+	return bundle
+}
+
+// Batch returns the number of b's batch.
+func (b *Bundle) Batch() uint64 { return b.Certificate.Header.Batch }
+
+// HasSignatures reports whether b claims to carry a complete certificate.
+func (b *Bundle) HasSignatures() bool { return len(b.Certificate.Signatures) > 0 }
+
+// DataBytes returns the total length of b's slices.
+func (b *Bundle) DataBytes() (total int) {
+	for _, slice := range b.Slices {
+		total += len(slice.Data)
+	}
+	return total
+}
+
+// SelectShards returns b with only the slices of shards.
+func (b *Bundle) SelectShards(shards []int) *Bundle {
+	selected := &Bundle{Certificate: b.Certificate}
+	for _, slice := range b.Slices {
+		if slices.Contains(shards, slice.Shard) {
+			selected.Slices = append(selected.Slices, slice)
+		}
+	}
+	return selected
+}
+
+// VerifySlices checks each slice's Merkle path against b's header. It does not
+// check the signatures.
+func (b *Bundle) VerifySlices(network *protocol.Network) error {
+	for _, slice := range b.Slices {
+		leaf := merkle.Leaf{Index: slice.Shard, Hash: protocol.SliceLeaf(network, slice.Shard, slice.Data)}
+		err := merkle.Verify(b.Certificate.Header.SliceRoot, network.Parameters.ShardCount, []merkle.Leaf{leaf}, slice.Path)
+		if err != nil {
+			return fmt.Errorf("slice of shard %d in batch %d: %w", slice.Shard, b.Batch(), err)
+		}
+	}
+	return nil
+}
+
+// Append appends the canonical bytes of b.
+func (b *Bundle) Append(buffer []byte) []byte {
+	buffer = slices.Grow(buffer, b.DataBytes()+overheadBytes*(1+len(b.Slices)))
+	buffer = codec.AppendCount(b.Certificate.Append(append(buffer, FormatVersion)), len(b.Slices))
+	for _, slice := range b.Slices {
+		buffer = codec.AppendHashes(codec.AppendCount(buffer, slice.Shard), slice.Path)
+		buffer = codec.AppendBytes(buffer, slice.Data)
+	}
+	return buffer
+}
+
+// Message returns b as one message.
+func (b *Bundle) Message() node.Message {
+	return node.Message{Kind: KindBundle, Payload: b.Append(nil)}
+}
+
+// Send sends b to peer, split by shard into several messages if it is large.
+func (b *Bundle) Send(environment node.Environment, peer node.ID) {
+	if len(b.Slices) <= 1 || b.DataBytes() < splitBytes {
+		environment.Send(peer, b.Message())
+		return
+	}
+	for half := range slices.Chunk(b.Slices, (len(b.Slices)+1)/2) {
+		(&Bundle{b.Certificate, half}).Send(environment, peer)
+	}
+}
+
+// DecodeBundle decodes what Bundle.Append wrote.
+func DecodeBundle(payload []byte) (*Bundle, error) {
+	decoder := newDecoder(payload)
+	bundle := &Bundle{Certificate: protocol.ReadResultCertificate(decoder)}
+	for range decoder.Int(maxBundleSlices) {
+		slice := Slice{decoder.Int(math.MaxUint16), decoder.Hashes(), decoder.Bytes(len(payload))}
+		bundle.Slices = append(bundle.Slices, slice)
+	}
+	return bundle, decoder.Finish()
+}

@@ -1,0 +1,128 @@
+// Package wire defines the messages that ledger nodes exchange with matchers,
+// gateways and each other, and the watermark that their progress implies.
+//
+//	ledger  -> matcher, gateway  Progress
+//	ledger  -> matcher, ledger   Fetch, answered by one Bundle per batch
+//	matcher -> ledger            Bundle with slices, then Bundle with signatures
+//	gateway -> ledger            Subscription, Fetch, Query
+//	ledger  -> gateway           Bundle, Reply
+//
+// Every message is idempotent, and its sender repeats it until it has taken
+// effect. Decode functions accept untrusted bytes and alias their input.
+package wire
+
+import (
+	"encoding/binary"
+	"math"
+
+	"kiwara.example/kiwara/internal/codec"
+	"kiwara.example/kiwara/internal/node"
+)
+
+// FormatVersion is the first byte of every message and of every stored Bundle.
+const FormatVersion = 1
+
+// The message kinds. Each carries the type of the same name.
+const (
+	KindBundle = node.FirstLedgerKind + iota
+	KindProgress
+	KindFetch
+	KindSubscription
+	KindQuery
+	KindReply
+)
+
+// MaxFetchBatches bounds Fetch.BatchCount.
+const MaxFetchBatches = 16
+
+// Progress announces how many batches a ledger node holds durably. The node
+// sends it after each commit and as a heartbeat.
+type Progress struct {
+	// Incarnation is drawn at random at each start. DurableBatch never decreases
+	// within one incarnation.
+	Incarnation uint64
+	// DurableBatch is the last batch that is synced for all of the node's replicas.
+	DurableBatch uint64
+	// Subscribed asks the receiving matcher to push slices after each clear.
+	Subscribed bool
+}
+
+// Message returns p as a message.
+func (p Progress) Message() node.Message {
+	payload := binary.BigEndian.AppendUint64([]byte{FormatVersion}, p.Incarnation)
+	payload = binary.AppendUvarint(payload, p.DurableBatch)
+	return node.Message{Kind: KindProgress, Payload: codec.AppendBool(payload, p.Subscribed)}
+}
+
+// DecodeProgress decodes the payload of a KindProgress message.
+func DecodeProgress(payload []byte) (Progress, error) {
+	decoder := newDecoder(payload)
+	return Progress{decoder.Uint64(), decoder.Uvarint(), decoder.Bool()}, decoder.Finish()
+}
+
+// Fetch asks for the slices of Shards in BatchCount batches from FirstBatch.
+// The receiver sends those that it holds.
+type Fetch struct {
+	FirstBatch uint64
+	BatchCount int
+	Shards     []int
+}
+
+// Message returns f as a message.
+func (f Fetch) Message() node.Message {
+	payload := codec.AppendCount(binary.AppendUvarint([]byte{FormatVersion}, f.FirstBatch), f.BatchCount)
+	return node.Message{Kind: KindFetch, Payload: appendIDs(payload, f.Shards)}
+}
+
+// DecodeFetch decodes the payload of a KindFetch message.
+func DecodeFetch(payload []byte) (Fetch, error) {
+	decoder := newDecoder(payload)
+	return Fetch{decoder.Uvarint(), decoder.Int(MaxFetchBatches), readIDs[int](decoder, math.MaxUint16)}, decoder.Finish()
+}
+
+// Subscription replaces the set of shards whose slices a ledger node pushes to
+// the sending gateway as soon as they are certified.
+type Subscription struct {
+	Shards []int
+}
+
+// Message returns s as a message.
+func (s Subscription) Message() node.Message {
+	return node.Message{Kind: KindSubscription, Payload: appendIDs([]byte{FormatVersion}, s.Shards)}
+}
+
+// DecodeSubscription decodes the payload of a KindSubscription message.
+func DecodeSubscription(payload []byte) (Subscription, error) {
+	decoder := newDecoder(payload)
+	return Subscription{readIDs[int](decoder, math.MaxUint16)}, decoder.Finish()
+}
+
+func newDecoder(payload []byte) *codec.Decoder {
+	decoder := codec.NewDecoder(payload)
+	decoder.Version(FormatVersion)
+	return decoder
+}
+
+type identifier interface{ ~int | ~uint32 | ~uint64 }
+
+func appendIDs[ID identifier](buffer []byte, ids []ID) []byte {
+	buffer = codec.AppendCount(buffer, len(ids))
+	for _, id := range ids {
+		buffer = binary.AppendUvarint(buffer, uint64(id))
+	}
+	return buffer
+}
+
+// readIDs reads a strictly increasing list of identifiers of at most maximum.
+func readIDs[ID identifier](decoder *codec.Decoder, maximum uint64) []ID {
+	var ids []ID
+	for i := range decoder.Int(MaxQueryIDs) {
+		id := decoder.Uvarint()
+		if id > maximum || (i > 0 && ID(id) <= ids[i-1]) {
+			decoder.Failf("identifier %d at index %d is out of order or above %d", id, i, maximum)
+			return nil
+		}
+		ids = append(ids, ID(id))
+	}
+	return ids
+}
