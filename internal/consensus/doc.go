@@ -1,0 +1,56 @@
+// Package consensus orders opaque payloads with the Simplex protocol. A Machine
+// is a pure state machine: messages, connection changes, sync confirmations and
+// the time go in, and messages, log records and a deadline come out.
+//
+// With n members and a quorum q, f = n - q members may be Byzantine. Safety
+// requires 2q - n > f and never depends on timing.
+//
+// # Views
+//
+// Member v mod n leads view v. A certificate is q votes of one kind for one
+// subject: a notarization, a nullification or a finalization. In view v:
+//
+//  1. The leader proposes a block when the application has a payload. The
+//     block's parent is notarized and every view in between is nullified.
+//     Proposals are authenticated by the connection and are not signed, so they
+//     leave before any sync; the leader's notarize vote makes it accountable.
+//  2. A member votes notarize for at most one block, once the application has
+//     validated the payload against the block's ancestors.
+//  3. On a notarization, a member votes finalize unless it voted nullify in v,
+//     and enters v + 1.
+//  4. On a timeout, a member votes nullify. On a nullification it enters v + 1.
+//  5. A finalization commits the block and its ancestors.
+//
+// A member never votes both finalize and nullify in a view. It syncs each vote,
+// with the blocks and certificates that justify it, before the vote is sent or
+// counted. It forwards each new certificate, repeats its votes while a view
+// lasts, and fetches missing certificates and blocks from its peers. Two
+// conflicting votes by one member are reported as Evidence.
+//
+// # Timeouts
+//
+// The timeout runs only while a block is due: the application has a payload, or
+// a notarized payload is not finalized, in which case the leader proposes an
+// empty block. It follows the median measured vote latency, doubles when it
+// expires, and resets when a payload is finalized. A member votes nullify
+// without waiting when f + 1 members have done so, or when the leader is
+// disconnected, has stopped voting or recently proposed late. Such views end
+// in the idle time between payloads.
+//
+// # Recovery
+//
+// Every start is the same, because a member cannot know whether its log is
+// current. It replays the log, then asks all peers, with a nonce, for their
+// newest certificates and for the latest votes that they hold from it. Peers
+// answer while they are recovering themselves. It votes only after all of them
+// (or q - 1, after Timing.RecoveryWait) have answered and it has fetched every
+// finalized block.
+//
+// The log is untrusted if it is damaged, if a peer shows a vote that it lacks,
+// or if it is empty although a certificate exists. The member then abstains.
+// It collects q answers, and lets w be the highest view that they prove. It
+// cannot have voted above w + 1, even if f of the peers lie: a vote in view v
+// follows a certificate for v - 1, and one correct signer of that certificate
+// is among any q peers. It votes again once a view above w + 1 is finalized.
+// A member whose rollback no peer reveals counts as one of the f faults.
+package consensus

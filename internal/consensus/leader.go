@@ -1,0 +1,96 @@
+package consensus
+
+import (
+	"math/bits"
+	"time"
+)
+
+const (
+	// A leader that times out or proposes late is skipped for minPenalty. The
+	// penalty doubles, up to maxPenalty, with each failure that occurs within
+	// penaltyMemory of the end of the previous penalty.
+	minPenalty    = time.Second
+	maxPenalty    = 32 * time.Second
+	penaltyMemory = 4 * time.Second
+)
+
+// memberSet is a set of member indexes.
+type memberSet uint64
+
+func (s memberSet) contains(index int) bool { return s&(1<<index) != 0 }
+func (s memberSet) size() int               { return bits.OnesCount64(uint64(s)) }
+func (s *memberSet) add(index int)          { *s |= 1 << index }
+
+// member holds what this member has observed about one member.
+type member struct {
+	connected bool
+	// silent is set when the member restarts or fails to propose, and cleared
+	// when it sends a vote.
+	silent bool
+	// latestVotes holds its verified vote with the highest view, by VoteKind.
+	latestVotes    [voteKindCount]*Vote
+	latestVoteView uint64
+
+	penalty       time.Duration
+	penaltyEndsAt time.Duration
+}
+
+func (p *member) observeVote(vote *Vote) {
+	if latest := p.latestVotes[vote.Kind]; latest == nil || vote.Subject.View > latest.Subject.View {
+		p.latestVotes[vote.Kind] = vote
+		p.latestVoteView = max(p.latestVoteView, vote.Subject.View)
+	}
+}
+
+func (p *member) addPenalty(now time.Duration) {
+	if now > p.penaltyEndsAt+penaltyMemory {
+		p.penalty = 0
+	}
+	p.penalty = min(max(2*p.penalty, minPenalty), maxPenalty)
+	p.penaltyEndsAt = now + p.penalty
+}
+
+func (m *Machine) leaderOf(view uint64) int { return int(view % uint64(m.config.MemberCount)) }
+
+// rateProposalDelay penalizes a leader whose proposal took more than half of
+// the timeout, so that staying just under the timeout gains it little.
+func (m *Machine) rateProposalDelay() {
+	if m.timer.proposalSeen {
+		return
+	}
+	m.timer.proposalSeen = true
+	if m.now-m.timer.startedAt > m.timer.timeout()/2 {
+		m.members[m.leaderOf(m.view)].addPenalty(m.now)
+	}
+}
+
+// isLeaderSuspected reports whether leader is unlikely to propose on time.
+func (m *Machine) isLeaderSuspected(leader int) bool {
+	if leader == m.config.Self {
+		return false
+	}
+	state := &m.members[leader]
+	rotation := uint64(m.config.MemberCount)
+	if !state.connected || state.silent || m.view > state.latestVoteView+rotation {
+		return true
+	}
+	// Members may disagree about penalties, and together skip every leader. So
+	// penalties are ignored after one rotation without a finalization.
+	return m.view <= m.finalized.View+rotation && m.isPenalized(leader)
+}
+
+// isPenalized reports whether leader has one of the f longest running
+// penalties. More than f slow leaders indicate a slow network instead.
+func (m *Machine) isPenalized(leader int) bool {
+	endsAt := m.members[leader].penaltyEndsAt
+	if m.now >= endsAt {
+		return false
+	}
+	longerCount := 0
+	for index := range m.members {
+		if m.members[index].penaltyEndsAt > endsAt {
+			longerCount++
+		}
+	}
+	return longerCount < m.config.faultLimit()
+}

@@ -1,0 +1,141 @@
+package consensus
+
+import (
+	"fmt"
+	"time"
+)
+
+// logState says whether the log holds every vote that this member has sent.
+type logState uint8
+
+const (
+	// logUnknown is an empty log: a first start or a lost disk.
+	logUnknown logState = iota
+	logTrusted
+	logUntrusted
+)
+
+// recovery tracks the start-up handshake and the abstention after a rollback.
+type recovery struct {
+	startedAt     time.Duration
+	nextRequestAt time.Duration
+	responders    memberSet
+	// complete is true once enough peers have answered and the member has
+	// applied every block that it knows to be finalized.
+	complete bool
+
+	logState logState
+	// coveredViews holds, by VoteKind, the highest view in which the log has a
+	// vote of this member or which it shows to be finalized.
+	coveredViews [voteKindCount]uint64
+	// lastForgottenView is the highest view in which an untrusted log can lack a
+	// vote. It is 0 until a quorum of peers has answered.
+	lastForgottenView uint64
+}
+
+func (r *recovery) mayVote() bool { return r.complete && r.logState == logTrusted }
+
+func (r *recovery) observeOwnVote(vote *Vote) {
+	r.coveredViews[vote.Kind] = max(r.coveredViews[vote.Kind], vote.Subject.View)
+}
+
+func (m *Machine) beginRecovery() {
+	r := &m.recovery
+	r.startedAt, r.nextRequestAt = m.now, m.now
+	for kind := range r.coveredViews {
+		r.coveredViews[kind] = max(r.coveredViews[kind], m.finalized.View)
+	}
+	if m.config.LogDamaged {
+		m.setLogState(logUntrusted)
+	}
+}
+
+// setLogState also logs the state, so that an abstention survives a restart.
+func (m *Machine) setLogState(state logState) {
+	if m.recovery.logState != state {
+		m.recovery.logState = state
+		m.appendRecord(&logStateRecord{state: state})
+		m.requestSync()
+	}
+}
+
+// detectRollback distrusts the log if the verified vote is one of this member's
+// that the log lacks.
+func (m *Machine) detectRollback(vote *Vote) {
+	r := &m.recovery
+	if vote.Member == m.config.Self && vote.Subject.View > r.coveredViews[vote.Kind] {
+		r.observeOwnVote(vote)
+		m.setLogState(logUntrusted)
+	}
+}
+
+func (m *Machine) advanceRecovery() {
+	r := &m.recovery
+	if r.mayVote() {
+		return
+	}
+	if !r.complete && m.hasEnoughResponders() && m.blocks.tip == m.finalized {
+		r.complete = true
+	}
+	if r.logState == logUnknown && m.view > 1 {
+		m.setLogState(logUntrusted)
+	}
+	if r.complete && (r.logState == logUnknown || r.logState == logUntrusted && m.isAbstentionOver()) {
+		m.setLogState(logTrusted)
+	}
+	if !r.mayVote() && m.hasReached(r.nextRequestAt) {
+		r.nextRequestAt = m.now + m.config.Timing.RetransmitInterval
+		for peer := range m.members {
+			if m.isPeer(peer) && !r.responders.contains(peer) {
+				m.sendMessage(peer, &recoveryRequest{nonce: m.config.RecoveryNonce})
+			}
+		}
+	}
+}
+
+func (m *Machine) hasEnoughResponders() bool {
+	count := m.recovery.responders.size()
+	return count == m.config.MemberCount-1 ||
+		count >= m.config.Quorum-1 && m.hasReached(m.recovery.startedAt+m.config.Timing.RecoveryWait)
+}
+
+func (m *Machine) isAbstentionOver() bool {
+	return m.recovery.lastForgottenView != 0 && m.finalized.View > m.recovery.lastForgottenView
+}
+
+func (m *Machine) handleRecoveryRequest(from int, request *recoveryRequest) {
+	m.members[from].silent = true
+	response := &RecoveryResponse{Nonce: request.nonce, Certificates: m.listNewestCertificates()}
+	for _, vote := range m.members[from].latestVotes {
+		if vote != nil {
+			response.Votes = append(response.Votes, vote)
+		}
+	}
+	m.sendMessage(from, response)
+}
+
+func (m *Machine) handleRecoveryResponse(from int, response *RecoveryResponse) error {
+	r := &m.recovery
+	if response.Nonce != m.config.RecoveryNonce || r.responders.contains(from) {
+		return nil
+	}
+	for _, vote := range response.Votes {
+		if vote.Member != m.config.Self {
+			return fmt.Errorf("consensus: recovery response for member %d holds a vote of member %d", m.config.Self, vote.Member)
+		}
+		if err := m.verifyVote(vote); err != nil {
+			return err
+		}
+		m.detectRollback(vote)
+	}
+	for _, certificate := range response.Certificates {
+		if err := m.handleCertificate(certificate); err != nil {
+			return err
+		}
+	}
+	r.responders.add(from)
+	if r.responders.size() == m.config.Quorum {
+		r.lastForgottenView = m.view + 1
+	}
+	return nil
+}

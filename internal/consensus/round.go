@@ -1,0 +1,222 @@
+package consensus
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+)
+
+const (
+	// futureViewWindow bounds how far above the current view votes and proposals
+	// are kept. A member that is further behind advances on certificates.
+	futureViewWindow = 16
+	// pastViewWindow is how many finalized views keep their votes, so that a
+	// late conflicting vote still yields evidence.
+	pastViewWindow = 8
+)
+
+// round holds what a member knows about one view. Arrays are indexed by VoteKind.
+type round struct {
+	// proposal is the first block received from the leader.
+	proposal *Block
+	// votes holds the first verified vote of each member, indexed by member. This
+	// member's own votes enter only after they are synced.
+	votes        [][voteKindCount]*Vote
+	certificates [voteKindCount]*Certificate
+	// ownVotes holds this member's votes, synced or not.
+	ownVotes [voteKindCount]*Vote
+	// accused holds the members against which evidence has been reported.
+	accused memberSet
+}
+
+type unsyncedVote struct {
+	syncID uint64
+	vote   *Vote
+}
+
+func (r *round) countVotes(kind VoteKind, subject BlockID) int {
+	count := 0
+	for _, votes := range r.votes {
+		if votes[kind] != nil && votes[kind].Subject == subject {
+			count++
+		}
+	}
+	return count
+}
+
+func (r *round) buildCertificate(kind VoteKind, subject BlockID) *Certificate {
+	certificate := &Certificate{Kind: kind, Subject: subject}
+	for _, votes := range r.votes {
+		if votes[kind] != nil && votes[kind].Subject == subject {
+			certificate.Signatures = append(certificate.Signatures, votes[kind].MemberSignature)
+		}
+	}
+	return certificate
+}
+
+func (m *Machine) ensureRound(view uint64) *round {
+	r := m.rounds[view]
+	if r == nil {
+		r = &round{votes: make([][voteKindCount]*Vote, m.config.MemberCount)}
+		m.rounds[view] = r
+	}
+	return r
+}
+
+// findCertificate returns the certificate of the given kind for view, or nil.
+func (m *Machine) findCertificate(kind VoteKind, view uint64) *Certificate {
+	if r := m.rounds[view]; r != nil {
+		return r.certificates[kind]
+	}
+	return nil
+}
+
+// listUnfinalizedRounds returns the rounds above the finalized view, oldest first.
+func (m *Machine) listUnfinalizedRounds() []*round {
+	var rounds []*round
+	for _, view := range slices.Sorted(maps.Keys(m.rounds)) {
+		if view > m.finalized.View {
+			rounds = append(rounds, m.rounds[view])
+		}
+	}
+	return rounds
+}
+
+func (m *Machine) handleVote(from int, vote *Vote) error {
+	if vote.Member != from {
+		return fmt.Errorf("consensus: member %d sent a vote of member %d", from, vote.Member)
+	}
+	m.members[from].silent = false
+	view := vote.Subject.View
+	if view > m.view+futureViewWindow || view+pastViewWindow <= m.finalized.View || m.holdsVote(vote) {
+		return nil
+	}
+	if err := m.verifyVote(vote); err != nil {
+		return err
+	}
+	m.addVote(vote)
+	return nil
+}
+
+func (m *Machine) holdsVote(vote *Vote) bool {
+	r := m.rounds[vote.Subject.View]
+	if r == nil {
+		return false
+	}
+	held := r.votes[vote.Member][vote.Kind]
+	return held != nil && *held == *vote
+}
+
+func (m *Machine) verifyVote(vote *Vote) error {
+	if vote.Member >= m.config.MemberCount {
+		return fmt.Errorf("consensus: signer %d is outside [0, %d)", vote.Member, m.config.MemberCount)
+	}
+	if !m.holdsVote(vote) && !m.config.Signer.Verify(vote.Member, vote.SigningDigest(m.config.NetworkID), vote.Signature) {
+		return newSignatureError(vote)
+	}
+	return nil
+}
+
+// addVote counts a verified vote and forms a certificate at the quorum.
+func (m *Machine) addVote(vote *Vote) {
+	r := m.ensureRound(vote.Subject.View)
+	m.recordVote(r, vote)
+	if r.certificates[vote.Kind] == nil && r.countVotes(vote.Kind, vote.Subject) >= m.config.Quorum {
+		m.addCertificate(r.buildCertificate(vote.Kind, vote.Subject))
+	}
+}
+
+// recordVote stores a verified vote and reports a conflict with an earlier one.
+func (m *Machine) recordVote(r *round, vote *Vote) {
+	held := &r.votes[vote.Member]
+	for _, earlier := range held {
+		if earlier != nil && earlier.conflictsWith(vote) && !r.accused.contains(vote.Member) {
+			r.accused.add(vote.Member)
+			m.output.Evidence = append(m.output.Evidence, Evidence{First: *earlier, Second: *vote})
+		}
+	}
+	if held[vote.Kind] == nil {
+		held[vote.Kind] = vote
+	}
+	m.members[vote.Member].observeVote(vote)
+}
+
+func (m *Machine) handleCertificate(certificate *Certificate) error {
+	view := certificate.Subject.View
+	if view <= m.finalized.View || m.findCertificate(certificate.Kind, view) != nil {
+		return nil
+	}
+	if len(certificate.Signatures) < m.config.Quorum {
+		return fmt.Errorf("consensus: certificate for view %d has %d signers, quorum is %d", view, len(certificate.Signatures), m.config.Quorum)
+	}
+	for index := range certificate.Signatures {
+		vote := certificate.voteAt(index)
+		if err := m.verifyVote(vote); err != nil {
+			return err
+		}
+		m.detectRollback(vote)
+	}
+	m.addCertificate(certificate)
+	return nil
+}
+
+// addCertificate stores, logs and forwards a verified certificate, and leaves
+// its view.
+func (m *Machine) addCertificate(certificate *Certificate) {
+	view := certificate.Subject.View
+	if view <= m.finalized.View {
+		return
+	}
+	r := m.ensureRound(view)
+	r.certificates[certificate.Kind] = certificate
+	for index := range certificate.Signatures {
+		m.recordVote(r, certificate.voteAt(index))
+	}
+	m.appendRecord(certificate)
+	m.sendMessage(Broadcast, certificate)
+	m.view = max(m.view, view+1)
+	if certificate.Kind == Finalize {
+		m.finalization = certificate
+		m.advanceFinalized(certificate.Subject)
+	}
+}
+
+func (m *Machine) advanceFinalized(block BlockID) {
+	if block.View <= m.finalized.View {
+		return
+	}
+	m.finalized = block
+	m.view = max(m.view, block.View+1)
+	maps.DeleteFunc(m.rounds, func(view uint64, _ *round) bool { return view+pastViewWindow <= block.View })
+}
+
+// castVote signs and logs a vote. ConfirmSync sends and counts it.
+func (m *Machine) castVote(kind VoteKind, subject BlockID) {
+	vote := &Vote{Kind: kind, Subject: subject, MemberSignature: MemberSignature{Member: m.config.Self}}
+	vote.Signature = m.config.Signer.Sign(vote.SigningDigest(m.config.NetworkID))
+	m.ensureRound(subject.View).ownVotes[kind] = vote
+	m.recovery.observeOwnVote(vote)
+	m.appendRecord(vote)
+	m.sendAfterSync(vote)
+}
+
+func (m *Machine) sendAfterSync(vote *Vote) {
+	m.unsyncedVotes = append(m.unsyncedVotes, unsyncedVote{syncID: m.requestSync(), vote: vote})
+}
+
+func (m *Machine) requestSync() uint64 {
+	m.lastSyncID++
+	m.output.SyncID = m.lastSyncID
+	return m.lastSyncID
+}
+
+// ConfirmSync reports that the records of every Output up to the one with the
+// given SyncID are durable.
+func (m *Machine) ConfirmSync(syncID uint64) {
+	for len(m.unsyncedVotes) > 0 && m.unsyncedVotes[0].syncID <= syncID {
+		vote := m.unsyncedVotes[0].vote
+		m.unsyncedVotes = m.unsyncedVotes[1:]
+		m.sendMessage(Broadcast, vote)
+		m.addVote(vote)
+	}
+}

@@ -1,0 +1,90 @@
+package consensus
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	// latencySampleCount covers two leader rotations of seven members, so the
+	// views of faulty leaders cannot move the median.
+	latencySampleCount = 15
+	// latencyMultiple is the number of measured latencies added to MinTimeout.
+	latencyMultiple = 3
+	// maxDoublings keeps the shift in timeout from overflowing.
+	maxDoublings = 16
+)
+
+// viewTimer computes the view timeout and tracks the times of the current view.
+type viewTimer struct {
+	timing Timing
+
+	view      uint64
+	enteredAt time.Duration
+	// running is true while a block is due, which it has been since startedAt.
+	running      bool
+	startedAt    time.Duration
+	proposalSeen bool
+	retransmitAt time.Duration
+
+	// doublings counts the expiries since a payload was last finalized.
+	doublings   int
+	expiryCount uint64
+
+	// A latency sample is the time from this member's notarize vote to the
+	// finalization of that block: two syncs and two network hops. One view is
+	// sampled at a time; sampledView is 0 if none is.
+	sampledView   uint64
+	sampledVoteAt time.Duration
+	samples       []time.Duration
+	medianLatency time.Duration
+}
+
+func (t *viewTimer) timeout() time.Duration {
+	base := min(t.timing.MinTimeout+latencyMultiple*t.medianLatency, t.timing.MaxTimeout)
+	return min(base<<t.doublings, t.timing.MaxTimeout)
+}
+
+func (t *viewTimer) enterView(view uint64, now time.Duration) {
+	if view == t.view {
+		return
+	}
+	t.view, t.enteredAt = view, now
+	t.running, t.proposalSeen = false, false
+	t.retransmitAt = now + t.timing.RetransmitInterval
+}
+
+func (t *viewTimer) setRunning(running bool, now time.Duration) {
+	if running && !t.running {
+		t.startedAt = now
+	}
+	t.running = running
+}
+
+func (t *viewTimer) recordExpiry() {
+	t.expiryCount++
+	t.doublings = min(t.doublings+1, maxDoublings)
+}
+
+func (t *viewTimer) observeNotarizeVote(view uint64, now time.Duration) {
+	t.retransmitAt = now + t.timing.RetransmitInterval
+	if t.sampledView == 0 {
+		t.sampledView, t.sampledVoteAt = view, now
+	}
+}
+
+func (t *viewTimer) observeFinalized(block *Block, now time.Duration) {
+	if len(block.Payload) > 0 {
+		t.doublings = 0
+	}
+	if block.View == t.sampledView {
+		if len(t.samples) == latencySampleCount {
+			t.samples = slices.Delete(t.samples, 0, 1)
+		}
+		t.samples = append(t.samples, now-t.sampledVoteAt)
+		t.medianLatency = slices.Sorted(slices.Values(t.samples))[(len(t.samples)-1)/2]
+	}
+	if block.View >= t.sampledView {
+		t.sampledView = 0
+	}
+}
