@@ -1,0 +1,201 @@
+package storage
+
+import (
+	"errors"
+	"io/fs"
+)
+
+const (
+	// MaxRecordBytes bounds the payload of one record.
+	MaxRecordBytes = 256 << 20
+	// maxSpareSegments bounds the pruned files kept for reuse. Overwriting one
+	// syncs faster than growing a new file, which also commits metadata.
+	maxSpareSegments = 16
+	spareSuffix      = ".spare"
+)
+
+// Position locates a record. Segments are numbered from 1, so the zero value
+// precedes every record.
+type Position struct {
+	Segment uint64
+	Offset  int64
+}
+
+// LogOptions configures OpenLog.
+type LogOptions struct {
+	// SegmentBytes is the length, at most 1 GiB, from which Sync starts a new segment.
+	SegmentBytes int64
+	// FillRandom supplies the segment salts.
+	FillRandom func([]byte)
+	// Start is the position of the first record to visit. Earlier segments are
+	// not read, and remain available to Read.
+	Start Position
+}
+
+// Log is an append-only sequence of checksummed records that owns the files
+// named *.log and *.spare in one directory. Read is safe for concurrent use;
+// calls of the other methods must not overlap each other.
+type Log struct {
+	directory FS
+	options   LogOptions
+	// firstSegment to header.number are the segments that may exist.
+	firstSegment uint64
+	spares       []string
+
+	header segmentHeader
+	file   File
+	// syncedLength bytes of file are durable. pending follows them, and is kept
+	// until it is durable too, because a failed sync may drop the dirty pages.
+	syncedLength int64
+	pending      []byte
+	// directoryDirty is set while the name of file is not durable.
+	directoryDirty bool
+	corruption     error
+}
+
+// Append buffers one record, the concatenation of parts, until the next Sync.
+func (l *Log) Append(parts ...[]byte) Position {
+	position := l.End()
+	l.pending = l.header.appendRecord(l.pending, l.syncedLength, parts)
+	return position
+}
+
+// End returns a position after every appended record.
+func (l *Log) End() Position {
+	return Position{l.header.number, l.syncedLength + int64(len(l.pending))}
+}
+
+// PendingBytes returns the length of the records that are not yet durable.
+func (l *Log) PendingBytes() int { return len(l.pending) }
+
+// Sync makes every appended record durable. After an error, such as a full
+// disk, the records stay buffered at their positions and Sync may be retried.
+func (l *Log) Sync() error {
+	if len(l.pending) == 0 {
+		return nil
+	}
+	if l.directoryDirty {
+		if err := l.directory.Sync(); err != nil {
+			return err
+		}
+		l.directoryDirty = false
+	}
+	if err := writeAndSync(l.file, l.pending, l.syncedLength); err != nil {
+		return err
+	}
+	l.syncedLength += int64(len(l.pending))
+	l.pending = l.pending[:0]
+	if l.syncedLength >= l.options.SegmentBytes {
+		// On failure the current segment stays in use, and the next Sync retries.
+		_ = l.startSegment(l.header.number + 1)
+	}
+	return nil
+}
+
+func writeAndSync(file File, data []byte, offset int64) error {
+	if _, err := file.WriteAt(data, offset); err != nil {
+		return err
+	}
+	return file.Sync()
+}
+
+// startSegment switches to an empty segment. Its header is durable before it
+// gets its name, so a segment with an invalid header is always corrupt.
+func (l *Log) startSegment(number uint64) error {
+	name, open := "new"+spareSuffix, l.directory.Create
+	if len(l.spares) > 0 {
+		name, open = l.spares[0], l.directory.Open
+		l.spares = l.spares[1:]
+	}
+	file, err := open(name)
+	if err != nil {
+		return err
+	}
+	header := segmentHeader{number: number, previousLength: l.syncedLength}
+	l.options.FillRandom(header.salt[:])
+	if err = writeAndSync(file, header.encode(), 0); err == nil {
+		err = l.directory.Rename(name, formatSegmentName(number))
+	}
+	if err != nil {
+		return errors.Join(err, file.Close())
+	}
+	if l.file != nil {
+		err = l.file.Close()
+	}
+	l.header, l.file, l.syncedLength, l.directoryDirty = header, file, segmentHeaderBytes, true
+	return err
+}
+
+// Read returns the synced record at position. The error wraps ErrCorrupt if the
+// record fails its checksum, and fs.ErrNotExist or ErrCorrupt if it was pruned.
+func (l *Log) Read(position Position) ([]byte, error) {
+	file, header, err := l.openSegment(position.Segment)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	return header.readRecord(file, position.Offset)
+}
+
+func (l *Log) openSegment(number uint64) (File, segmentHeader, error) {
+	file, err := l.directory.Open(formatSegmentName(number))
+	if err != nil {
+		return nil, segmentHeader{}, err
+	}
+	header, err := readSegmentHeader(file, number)
+	if err != nil {
+		return nil, header, errors.Join(err, file.Close())
+	}
+	return file, header, nil
+}
+
+// Prune discards the segments that hold only records before position.
+func (l *Log) Prune(position Position) error {
+	for ; l.firstSegment < min(position.Segment, l.header.number); l.firstSegment++ {
+		if err := l.recycle(formatSegmentName(l.firstSegment)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	return nil
+}
+
+func (l *Log) recycle(name string) error {
+	if len(l.spares) >= maxSpareSegments {
+		return l.directory.Remove(name)
+	}
+	if err := l.directory.Rename(name, name+spareSuffix); err != nil {
+		return err
+	}
+	l.spares = append(l.spares, name+spareSuffix)
+	return nil
+}
+
+// Truncate durably discards the synced record at position and every later
+// record. After an error the log must be reopened.
+func (l *Log) Truncate(position Position) error {
+	if err := l.removeSegmentsFrom(position.Segment + 1); err != nil {
+		return err
+	}
+	file, header, err := l.openSegment(position.Segment)
+	if err != nil {
+		return err
+	}
+	if l.file != nil {
+		err = l.file.Close()
+	}
+	l.header, l.file, l.syncedLength, l.pending = header, file, position.Offset, nil
+	return errors.Join(err, file.Truncate(position.Offset), file.Sync())
+}
+
+// removeSegmentsFrom removes the highest segment first, so a crash leaves no gap.
+func (l *Log) removeSegmentsFrom(first uint64) error {
+	for number := l.header.number; number >= first; number-- {
+		if err := l.directory.Remove(formatSegmentName(number)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	return l.directory.Sync()
+}
+
+// Close releases the open segment and discards records that are not synced.
+func (l *Log) Close() error { return l.file.Close() }

@@ -1,0 +1,122 @@
+package storage
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io/fs"
+	"strings"
+)
+
+// Visitor receives one recovered record, which it may retain.
+type Visitor func(position Position, record []byte) error
+
+// OpenLog opens or creates the log in directory and passes its records from
+// options.Start to visit, in order. It truncates the log at the first invalid
+// record; Corruption says whether that lost synced data. Every visited record is
+// durable once OpenLog has returned. An error from visit aborts and changes nothing.
+func OpenLog(directory FS, options LogOptions, visit Visitor) (*Log, error) {
+	log := &Log{directory: directory, options: options}
+	if err := log.listSegments(); err != nil {
+		return nil, err
+	}
+	first := max(log.firstSegment, options.Start.Segment, 1)
+	var end Position
+	for number := first; number <= log.header.number && log.corruption == nil; number++ {
+		if err := log.scanSegment(number, &end, visit); err != nil {
+			return nil, err
+		}
+	}
+	start := options.Start
+	if end.Segment < start.Segment || (end.Segment == start.Segment && end.Offset < start.Offset) {
+		log.corruption = fmt.Errorf("log ends at %+v, before the start position %+v: %w", end, start, ErrCorrupt)
+	}
+	if end.Segment != 0 {
+		return log, log.Truncate(end)
+	}
+	if log.firstSegment == 0 {
+		log.firstSegment = first
+	}
+	if err := log.removeSegmentsFrom(first); err != nil {
+		return nil, err
+	}
+	return log, log.startSegment(first)
+}
+
+// Corruption returns nil unless OpenLog found that synced records were lost.
+// Damage to the records of the last Sync looks like a torn write and is not
+// reported, so a node must treat even an intact log as possibly out of date.
+func (l *Log) Corruption() error { return l.corruption }
+
+// listSegments sets firstSegment, header.number and spares from the directory.
+func (l *Log) listSegments() error {
+	names, err := l.directory.List()
+	for _, name := range names {
+		if strings.HasSuffix(name, segmentSuffix+spareSuffix) {
+			l.spares = append(l.spares, name)
+		} else if number, valid := parseSegmentName(name); valid {
+			l.header.number = number
+			if l.firstSegment == 0 {
+				l.firstSegment = number
+			}
+		}
+	}
+	return err
+}
+
+// scanSegment visits the valid records of one segment and advances end past them.
+func (l *Log) scanSegment(number uint64, end *Position, visit Visitor) error {
+	file, header, err := l.openSegment(number)
+	if errors.Is(err, ErrCorrupt) || errors.Is(err, fs.ErrNotExist) {
+		l.corruption = errors.Join(ErrCorrupt, err)
+		return nil
+	} else if err != nil {
+		return err
+	}
+	defer file.Close()
+	if end.Segment != 0 && header.previousLength != end.Offset {
+		l.corruption = fmt.Errorf("segment %d has %d valid bytes, expected %d: %w", end.Segment, end.Offset, header.previousLength, ErrCorrupt)
+		return nil
+	}
+	*end = Position{number, segmentHeaderBytes}
+	for {
+		record, err := header.readRecord(file, end.Offset)
+		if errors.Is(err, ErrCorrupt) {
+			return l.checkTail(file, &header, *end)
+		}
+		if err == nil && (number > l.options.Start.Segment || end.Offset >= l.options.Start.Offset) {
+			err = visit(*end, record)
+		}
+		if err != nil {
+			return err
+		}
+		end.Offset += recordHeaderBytes + int64(len(record))
+	}
+}
+
+// checkTail records corruption if a record after end proves that the bytes at
+// end had been synced.
+func (l *Log) checkTail(file File, header *segmentHeader, end Position) error {
+	tail, err := readFrom(file, end.Offset)
+	if err != nil {
+		return err
+	}
+	for index := bytes.Index(tail, header.salt[:]); index >= 0; index = bytes.Index(tail, header.salt[:]) {
+		if record, valid := header.parseRecordHeader(tail[index:]); valid && record.syncedLength > end.Offset {
+			l.corruption = fmt.Errorf("synced record at %+v: %w", end, ErrCorrupt)
+			break
+		}
+		tail = tail[index+1:]
+	}
+	return nil
+}
+
+// readFrom returns the content of file from offset, which is at most its size.
+func readFrom(file File, offset int64) ([]byte, error) {
+	size, err := file.Size()
+	if err != nil {
+		return nil, err
+	}
+	content := make([]byte, size-offset)
+	return content, readExactly(file, content, offset)
+}

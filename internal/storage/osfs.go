@@ -1,0 +1,69 @@
+package storage
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+)
+
+type osFS string
+
+type osFile struct{ *os.File }
+
+// OpenDirectory returns the operating system's directory at path, which it
+// creates, accessible to its owner only, if necessary.
+func OpenDirectory(path string) (FS, error) {
+	if err := os.MkdirAll(path, 0o700); err != nil {
+		return nil, err
+	}
+	return osFS(path), osFS(filepath.Join(path, "..")).Sync()
+}
+
+func (d osFS) join(name string) string { return filepath.Join(string(d), name) }
+
+func (d osFS) openFile(name string, flags int) (File, error) {
+	file, err := os.OpenFile(d.join(name), os.O_RDWR|flags, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	return osFile{file}, nil
+}
+
+func (d osFS) Create(name string) (File, error) { return d.openFile(name, os.O_CREATE|os.O_TRUNC) }
+
+func (d osFS) Open(name string) (File, error) { return d.openFile(name, 0) }
+
+func (d osFS) Remove(name string) error { return os.Remove(d.join(name)) }
+
+func (d osFS) Rename(oldName, newName string) error {
+	return os.Rename(d.join(oldName), d.join(newName))
+}
+
+func (d osFS) Sub(name string) (FS, error) { return OpenDirectory(d.join(name)) }
+
+func (d osFS) List() ([]string, error) {
+	entries, err := os.ReadDir(string(d))
+	var names []string
+	for _, entry := range entries {
+		if !entry.IsDir() {
+			names = append(names, entry.Name())
+		}
+	}
+	return names, err
+}
+
+func (d osFS) Sync() error {
+	directory, err := os.Open(string(d))
+	if err != nil {
+		return err
+	}
+	return errors.Join(directory.Sync(), directory.Close())
+}
+
+func (f osFile) Size() (int64, error) {
+	info, err := f.Stat()
+	if err != nil {
+		return 0, err
+	}
+	return info.Size(), nil
+}

@@ -1,0 +1,147 @@
+package storage
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"strconv"
+	"strings"
+)
+
+// A segment file is a header followed by records. Integers are big-endian.
+//
+//	header: "KWL", version u8, number u64, salt u64, previous segment's length u64, CRC-32C u32
+//	record: salt u64, length u32, synced length u32, payload CRC u32, header CRC u32, payload
+//
+// The salt is random per segment, so neither the stale content of a reused file
+// nor a payload can pass for a record. The synced length is the part of the
+// segment that was durable when the record was written: it tells corruption of
+// synced data from a torn write.
+const (
+	segmentMagic       = "KWL"
+	segmentSuffix      = ".log"
+	segmentHeaderBytes = 32
+	recordHeaderBytes  = 24
+)
+
+type segmentHeader struct {
+	number         uint64
+	salt           [8]byte
+	previousLength int64
+}
+
+type recordHeader struct {
+	length       int64
+	syncedLength int64
+	payloadCRC   uint32
+}
+
+func formatSegmentName(number uint64) string { return fmt.Sprintf("%012d%s", number, segmentSuffix) }
+
+func parseSegmentName(name string) (uint64, bool) {
+	number, err := strconv.ParseUint(strings.TrimSuffix(name, segmentSuffix), 10, 64)
+	return number, err == nil && name == formatSegmentName(number)
+}
+
+// putCRC stores the checksum of the rest of header in its last four bytes.
+func putCRC(header []byte) {
+	end := len(header) - crc32.Size
+	binary.BigEndian.PutUint32(header[end:], crc32.Checksum(header[:end], crcTable))
+}
+
+func hasValidCRC(header []byte) bool {
+	end := len(header) - crc32.Size
+	return binary.BigEndian.Uint32(header[end:]) == crc32.Checksum(header[:end], crcTable)
+}
+
+// checkMagic checks the magic and version at the start of a checksummed header.
+// A mismatch is not ErrCorrupt: the data is intact and must not be discarded.
+func checkMagic(name string, header []byte, magic string) error {
+	if actual := header[:len(magic)]; string(actual) != magic || header[len(magic)] != formatVersion {
+		return fmt.Errorf("%s has format %q version %d, expected %q version %d", name, actual, header[len(magic)], magic, formatVersion)
+	}
+	return nil
+}
+
+func (h *segmentHeader) encode() []byte {
+	buffer := binary.BigEndian.AppendUint64(append([]byte(segmentMagic), formatVersion), h.number)
+	buffer = binary.BigEndian.AppendUint64(append(buffer, h.salt[:]...), uint64(h.previousLength))
+	buffer = append(buffer, make([]byte, crc32.Size)...)
+	putCRC(buffer)
+	return buffer
+}
+
+// readExactly fills buffer from offset. A short file is corrupt.
+func readExactly(file io.ReaderAt, buffer []byte, offset int64) error {
+	count, err := file.ReadAt(buffer, offset)
+	if count == len(buffer) {
+		return nil
+	}
+	if errors.Is(err, io.EOF) {
+		return fmt.Errorf("file ends before offset %d: %w", offset+int64(len(buffer)), ErrCorrupt)
+	}
+	return err
+}
+
+func readSegmentHeader(file io.ReaderAt, number uint64) (segmentHeader, error) {
+	buffer := make([]byte, segmentHeaderBytes)
+	if err := readExactly(file, buffer, 0); err != nil {
+		return segmentHeader{}, err
+	}
+	name := formatSegmentName(number)
+	if !hasValidCRC(buffer) || binary.BigEndian.Uint64(buffer[4:]) != number {
+		return segmentHeader{}, fmt.Errorf("header of %s: %w", name, ErrCorrupt)
+	}
+	header := segmentHeader{number, [8]byte(buffer[12:]), int64(binary.BigEndian.Uint64(buffer[20:]))}
+	return header, checkMagic(name, buffer, segmentMagic)
+}
+
+func (h *segmentHeader) appendRecord(buffer []byte, syncedLength int64, parts [][]byte) []byte {
+	start := len(buffer)
+	buffer = append(buffer, make([]byte, recordHeaderBytes)...)
+	for _, part := range parts {
+		buffer = append(buffer, part...)
+	}
+	header, payload := buffer[start:][:recordHeaderBytes], buffer[start+recordHeaderBytes:]
+	if len(payload) > MaxRecordBytes {
+		panic(fmt.Sprintf("record of %d bytes exceeds MaxRecordBytes", len(payload)))
+	}
+	copy(header, h.salt[:])
+	binary.BigEndian.PutUint32(header[8:], uint32(len(payload)))
+	binary.BigEndian.PutUint32(header[12:], uint32(syncedLength))
+	binary.BigEndian.PutUint32(header[16:], crc32.Checksum(payload, crcTable))
+	putCRC(header)
+	return buffer
+}
+
+func (h *segmentHeader) parseRecordHeader(data []byte) (recordHeader, bool) {
+	if len(data) < recordHeaderBytes || [8]byte(data) != h.salt || !hasValidCRC(data[:recordHeaderBytes]) {
+		return recordHeader{}, false
+	}
+	header := recordHeader{
+		length:       int64(binary.BigEndian.Uint32(data[8:])),
+		syncedLength: int64(binary.BigEndian.Uint32(data[12:])),
+		payloadCRC:   binary.BigEndian.Uint32(data[16:]),
+	}
+	return header, header.length <= MaxRecordBytes
+}
+
+// readRecord returns the payload of the record at offset in a new buffer.
+func (h *segmentHeader) readRecord(file io.ReaderAt, offset int64) ([]byte, error) {
+	buffer := make([]byte, recordHeaderBytes)
+	if err := readExactly(file, buffer, offset); err != nil {
+		return nil, err
+	}
+	if header, valid := h.parseRecordHeader(buffer); valid {
+		payload := make([]byte, header.length)
+		if err := readExactly(file, payload, offset+recordHeaderBytes); err != nil {
+			return nil, err
+		}
+		if crc32.Checksum(payload, crcTable) == header.payloadCRC {
+			return payload, nil
+		}
+	}
+	return nil, fmt.Errorf("record at offset %d of %s: %w", offset, formatSegmentName(h.number), ErrCorrupt)
+}
