@@ -1,0 +1,49 @@
+// Package admin is the server and the client of a node's HTTP interface for operators.
+//
+//	GET /healthz       200 while the event loop responds
+//	GET /readyz        200 while the node is in service, otherwise 503 with the reason
+//	GET /status        Status as JSON
+//	GET /metrics       Prometheus text format
+//	PUT /faults        Faults as JSON; only on a test network
+//	GET /debug/pprof/  only if configured
+//
+// The interface has no authentication and carries no trader's data.
+package admin
+
+import (
+	"encoding/json"
+
+	"kiwara.example/kiwara/internal/protocol"
+)
+
+// Status describes a running node.
+type Status struct {
+	// Node is the role and index, such as "matcher:3".
+	Node          string        `json:"node"`
+	Name          string        `json:"name"`
+	Network       protocol.Hash `json:"network"`
+	Version       string        `json:"version"`
+	UptimeSeconds float64       `json:"uptime_seconds"`
+
+	// Ready, Reason, Batch and Details are those of node.Status.
+	Ready   bool            `json:"ready"`
+	Reason  string          `json:"reason,omitempty"`
+	Batch   uint64          `json:"batch"`
+	Details json.RawMessage `json:"details,omitempty"`
+
+	PeerCount int `json:"peer_count"`
+	// DisconnectedPeers maps each peer without a connection to the last error.
+	DisconnectedPeers map[string]string `json:"disconnected_peers,omitempty"`
+	Faults            Faults            `json:"faults,omitzero"`
+}
+
+// Faults is the set of faults injected into a node. The zero value removes all of them.
+type Faults struct {
+	// Partitioned blocks all traffic with nodes and clients. The counter
+	// fault_blocked_operations counts the blocked reads and writes.
+	Partitioned bool `json:"partitioned,omitempty"`
+	// DelayMS delays each message to another node. The counter fault_delayed_messages counts them.
+	DelayMS int `json:"delay_ms,omitempty"`
+	// Behavior names the way in which a matcher lies.
+	Behavior string `json:"behavior,omitempty"`
+}

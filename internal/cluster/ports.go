@@ -1,0 +1,60 @@
+package cluster
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"net"
+)
+
+// The range is below every common ephemeral range, so no outgoing connection takes the port of a
+// node that is down.
+const (
+	firstPort      = 16384
+	portsPerBlock  = 64
+	portBlockCount = 256
+)
+
+// portAllocator assigns free loopback ports from blocks. It listens on the first port of each block
+// that it uses, which keeps other clusters on this machine out of the block.
+type portAllocator struct {
+	blockLocks        []net.Listener
+	nextPort, endPort int
+}
+
+func (a *portAllocator) assignAddresses(addresses []*string) error {
+	for len(addresses) > 0 {
+		if a.nextPort == a.endPort {
+			if err := a.lockBlock(); err != nil {
+				return err
+			}
+		}
+		if probe, err := listenOnLoopback(a.nextPort); err == nil {
+			*addresses[0], addresses = probe.Addr().String(), addresses[1:]
+			probe.Close()
+		}
+		a.nextPort++
+	}
+	return nil
+}
+
+func (a *portAllocator) lockBlock() (err error) {
+	for _, block := range rand.Perm(portBlockCount) {
+		port := firstPort + block*portsPerBlock
+		var lock net.Listener
+		if lock, err = listenOnLoopback(port); err == nil {
+			a.blockLocks, a.nextPort, a.endPort = append(a.blockLocks, lock), port+1, port+portsPerBlock
+			return nil
+		}
+	}
+	return fmt.Errorf("no free block of loopback ports: %w", err)
+}
+
+func (a *portAllocator) release() {
+	for _, lock := range a.blockLocks {
+		lock.Close()
+	}
+}
+
+func listenOnLoopback(port int) (net.Listener, error) {
+	return net.Listen("tcp", fmt.Sprintf("127.0.0.1:%d", port))
+}

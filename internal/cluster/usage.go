@@ -1,0 +1,54 @@
+package cluster
+
+import (
+	"github.com/prometheus/procfs"
+
+	"kiwara.example/kiwara/internal/node"
+)
+
+// Usage is the resource use of a set of processes. It is read from /proc, and is zero on a system
+// without it.
+type Usage struct {
+	// CPUSeconds is the sum of their user and system time.
+	CPUSeconds float64
+	// PeakRSSBytes is the highest resident set size that any one of them reached.
+	PeakRSSBytes uint64
+}
+
+func (u Usage) merge(other Usage) Usage {
+	return Usage{u.CPUSeconds + other.CPUSeconds, max(u.PeakRSSBytes, other.PeakRSSBytes)}
+}
+
+// GetUsage returns each role's usage since Start, killed processes included.
+func (c *Cluster) GetUsage() map[node.Role]Usage {
+	usage := map[node.Role]Usage{}
+	for id, local := range c.nodes {
+		local.mutex.Lock()
+		usage[id.Role] = usage[id.Role].merge(local.measureUsage())
+		local.mutex.Unlock()
+	}
+	return usage
+}
+
+// measureUsage returns the usage of all of n's processes. It requires n.mutex.
+func (n *localNode) measureUsage() Usage {
+	if n.process == nil {
+		return n.pastUsage
+	}
+	return n.pastUsage.merge(MeasureProcess(n.process.command.Process.Pid))
+}
+
+// MeasureProcess returns the usage of the process with the given pid, or zero if it has exited.
+func MeasureProcess(pid int) (usage Usage) {
+	entry, err := procfs.NewProc(pid)
+	if err != nil {
+		return usage
+	}
+	if stat, err := entry.Stat(); err == nil {
+		usage.CPUSeconds = stat.CPUTime()
+	}
+	if status, err := entry.NewStatus(); err == nil {
+		usage.PeakRSSBytes = status.VmHWM
+	}
+	return usage
+}
