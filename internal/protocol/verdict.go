@@ -10,13 +10,13 @@ import (
 // VerdictCode is the matchers' decision on one copy of an envelope.
 type VerdictCode uint8
 
-// The verdict codes. Only VerdictAdmitted and VerdictOverQuota use up the nonce.
+// The verdict codes. The first three are final.
 const (
 	// VerdictAdmitted makes the envelope a member of Verdict.Batch.
 	VerdictAdmitted VerdictCode = iota + 1
 	// VerdictOverQuota: the trader's slots in Verdict.Batch were used up.
 	VerdictOverQuota
-	// VerdictNonceReused: another envelope used up the nonce in Verdict.Batch.
+	// VerdictNonceReused: another unexpired envelope has the same nonce.
 	VerdictNonceReused
 	// VerdictBadSignature concerns this copy only: the signature is not part of
 	// the envelope ID, and a copy with a valid one may still be admitted.

@@ -48,7 +48,8 @@ type Log struct {
 	// until it is durable too, because a failed sync may drop the dirty pages.
 	syncedLength int64
 	pending      []byte
-	// directoryDirty is set while the name of file is not durable.
+	// directoryDirty is set while a rename is not durable. It must be before a
+	// record in file counts as synced, and before a spare is overwritten.
 	directoryDirty bool
 	corruption     error
 }
@@ -166,7 +167,7 @@ func (l *Log) recycle(name string) error {
 	if err := l.directory.Rename(name, name+spareSuffix); err != nil {
 		return err
 	}
-	l.spares = append(l.spares, name+spareSuffix)
+	l.spares, l.directoryDirty = append(l.spares, name+spareSuffix), true
 	return nil
 }
 

@@ -1,0 +1,51 @@
+package admission
+
+import (
+	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/signature"
+)
+
+// CheckedChunk is a chunk with the results of the work that depends on the
+// chunk alone, so that this work can be done on arrival. It is immutable.
+type CheckedChunk struct {
+	*protocol.Chunk
+	// digests holds each envelope's ID, or each reveal's commitment.
+	digests         []protocol.Hash
+	validSignatures []bool
+}
+
+// CheckChunk hashes and verifies the envelopes of a commit chunk, or hashes the
+// reveals of a reveal chunk. It does not verify the gateway's signature.
+// It is safe for concurrent use.
+func CheckChunk(network *protocol.Network, chunk *protocol.Chunk) *CheckedChunk {
+	checked := &CheckedChunk{Chunk: chunk, digests: make([]protocol.Hash, len(chunk.Envelopes)+len(chunk.Reveals))}
+	if chunk.Kind == protocol.ChunkReveal {
+		for i := range chunk.Reveals {
+			checked.digests[i] = chunk.Reveals[i].Commitment(network)
+		}
+		return checked
+	}
+	items := make([]signature.Item, len(chunk.Envelopes))
+	for i := range chunk.Envelopes {
+		envelope := &chunk.Envelopes[i]
+		checked.digests[i] = envelope.ID(network)
+		items[i] = signature.Item{Key: envelope.Key, Digest: checked.digests[i], Signature: envelope.Signature}
+	}
+	checked.validSignatures = signature.VerifyBatch(items)
+	return checked
+}
+
+// GatewayChunks is what one cut includes from one gateway.
+type GatewayChunks struct {
+	// Head is the position of the gateway's chain after the cut.
+	Head protocol.ChainHead
+	// Chunks are the commit chunks before Head, in chain order.
+	Chunks []*CheckedChunk
+}
+
+func (g *GatewayChunks) countEnvelopes() (count int) {
+	for _, chunk := range g.Chunks {
+		count += len(chunk.Envelopes)
+	}
+	return count
+}
