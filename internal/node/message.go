@@ -19,6 +19,9 @@ const (
 	KindChunk Kind = iota + 1
 	// KindCutNotice carries an encoded protocol.CutNotice to a gateway.
 	KindCutNotice
+	// KindCutNoticeRequest asks a matcher to resend the notices that it retains,
+	// starting at the batch in the payload, a big-endian uint64.
+	KindCutNoticeRequest
 )
 
 // Packages that own both ends of an exchange number their kinds from these.
