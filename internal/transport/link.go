@@ -1,0 +1,125 @@
+package transport
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"sync"
+
+	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/protocol"
+)
+
+const maxControlPayloadBytes = 256 << 10
+
+var errNeverConnected = errors.New("the peer has not connected")
+
+// link is the state shared by the lanes to one peer.
+type link struct {
+	transport *Transport
+	id        node.ID
+	dials     bool
+
+	// mutex guards the fields below. It is held across Receiver.DeliverConnection to order the calls.
+	mutex       sync.Mutex
+	identities  []protocol.Member
+	connections [laneCount]*connection
+	lastError   error
+}
+
+// serveConnection makes an authenticated connection the link's lane until it ends.
+func (l *link) serveConnection(ctx context.Context, c *connection) {
+	ctx, c.cancel = context.WithCancelCause(ctx)
+	defer c.cancel(nil)
+	if l.attachConnection(c) {
+		err := l.transport.exchangeFrames(ctx, l.id, c)
+		l.mutex.Lock()
+		defer l.mutex.Unlock()
+		l.detachConnection(c, err)
+	}
+}
+
+// attachConnection replaces the connection of c's lane, unless c's key was retired meanwhile.
+func (l *link) attachConnection(c *connection) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if !hasKey(l.identities, c.peerKey) {
+		return false
+	}
+	l.detachConnection(l.connections[c.lane], errReplaced)
+	l.connections[c.lane] = c
+	if c.lane == controlLane {
+		l.transport.config.Logger.Debug("peer connected", "peer", l.id.String())
+		l.transport.receiver.DeliverConnection(l.id, true)
+	}
+	return true
+}
+
+// detachConnection closes c if it is attached. It requires l.mutex.
+func (l *link) detachConnection(c *connection, cause error) {
+	if c == nil || l.connections[c.lane] != c {
+		return
+	}
+	c.cancel(cause)
+	l.connections[c.lane] = nil
+	if c.lane != controlLane {
+		return
+	}
+	// The bulk lane has no heartbeats, and after an outage it could stay in TCP backoff for minutes.
+	l.detachConnection(l.connections[bulkLane], errControlClosed)
+	l.lastError = cause
+	if !errors.Is(cause, context.Canceled) {
+		l.transport.config.Logger.Info("peer disconnected", "peer", l.id.String(), "error", cause)
+	}
+	l.transport.config.Metrics.AddCounter("transport_disconnects", 1)
+	l.transport.receiver.DeliverConnection(l.id, false)
+}
+
+// selectConnection returns the lane for a payload, or nil if the peer is disconnected. The control
+// lane carries bulk messages while the bulk lane is connecting.
+func (l *link) selectConnection(payloadBytes int) *connection {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if payloadBytes > maxControlPayloadBytes && l.connections[bulkLane] != nil {
+		return l.connections[bulkLane]
+	}
+	return l.connections[controlLane]
+}
+
+func (l *link) getIdentities() []protocol.Member {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.identities
+}
+
+func (l *link) setIdentities(identities []protocol.Member) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.identities = identities
+	for _, c := range l.connections {
+		if c != nil && !hasKey(identities, c.peerKey) {
+			l.detachConnection(c, errKeyRetired)
+		}
+	}
+}
+
+func hasKey(identities []protocol.Member, key protocol.PublicKey) bool {
+	return slices.ContainsFunc(identities, func(member protocol.Member) bool { return member.Key == key })
+}
+
+func (l *link) recordError(err error) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.lastError = err
+}
+
+// getDisconnectReason returns nil if the peer is connected.
+func (l *link) getDisconnectReason() error {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.connections[controlLane] != nil {
+		return nil
+	}
+	return cmp.Or(l.lastError, errNeverConnected)
+}
