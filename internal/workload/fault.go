@@ -1,0 +1,106 @@
+package workload
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"kiwara.example/kiwara/internal/protocol"
+)
+
+// FaultKind is what a fault does to its target.
+type FaultKind string
+
+// The faults that apply to any node.
+const (
+	FaultKill      FaultKind = "kill"
+	FaultWipe      FaultKind = "wipe"
+	FaultRollback  FaultKind = "rollback"
+	FaultPause     FaultKind = "pause"
+	FaultPartition FaultKind = "partition"
+	FaultSlow      FaultKind = "slow"
+)
+
+var (
+	nodeFaultKinds = []FaultKind{FaultKill, FaultWipe, FaultRollback, FaultPause, FaultPartition, FaultSlow}
+	// byzantineKinds are the names of a matcher's lying behaviors.
+	byzantineKinds = []FaultKind{"equivocate", "wrong-result", "withhold", "censor", "slow-leader"}
+)
+
+// IsByzantine reports whether k makes a matcher lie.
+func (k FaultKind) IsByzantine() bool { return slices.Contains(byzantineKinds, k) }
+
+// TargetKind is the part of a Target before the colon.
+type TargetKind string
+
+// The target kinds. TargetLeader has no index.
+const (
+	TargetMatcher TargetKind = "matcher"
+	TargetShard   TargetKind = "shard"
+	TargetLedger  TargetKind = "ledger"
+	TargetGateway TargetKind = "gateway"
+	TargetLeader  TargetKind = "leader"
+)
+
+// Target selects the nodes of a fault. Its text form is "matcher:3" or "leader".
+type Target struct {
+	Kind  TargetKind
+	Index int
+}
+
+func (t Target) String() string {
+	if t.Kind == TargetLeader {
+		return string(t.Kind)
+	}
+	return fmt.Sprintf("%s:%d", t.Kind, t.Index)
+}
+
+// MarshalText implements encoding.TextMarshaler.
+func (t Target) MarshalText() ([]byte, error) { return []byte(t.String()), nil }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (t *Target) UnmarshalText(text []byte) error {
+	if TargetKind(text) == TargetLeader {
+		*t = Target{Kind: TargetLeader}
+		return nil
+	}
+	kind, indexText, _ := strings.Cut(string(text), ":")
+	index, err := strconv.ParseUint(indexText, 10, 16)
+	if err != nil || !slices.Contains([]TargetKind{TargetMatcher, TargetShard, TargetLedger, TargetGateway}, TargetKind(kind)) {
+		return fmt.Errorf("target is %.64q, expected matcher:N, shard:N, ledger:N, gateway:N or leader", text)
+	}
+	*t = Target{TargetKind(kind), int(index)}
+	return nil
+}
+
+// Fault is one scheduled fault.
+type Fault struct {
+	AtSeconds       float64   `json:"at_s"`
+	DurationSeconds float64   `json:"duration_s"`
+	Target          Target    `json:"target"`
+	Kind            FaultKind `json:"kind"`
+}
+
+// Start returns the time from the start of the run to the fault.
+func (f Fault) Start() time.Duration { return convertSeconds(f.AtSeconds) }
+
+// End returns the time from the start of the run to the removal of the fault.
+func (f Fault) End() time.Duration { return convertSeconds(f.AtSeconds + f.DurationSeconds) }
+
+func (f Fault) validate(runSeconds float64) error {
+	switch {
+	case f.Target.Kind == "":
+		return errors.New("target is missing")
+	case !f.Kind.IsByzantine() && !slices.Contains(nodeFaultKinds, f.Kind):
+		return fmt.Errorf("kind is %.64q, expected one of %v", f.Kind, slices.Concat(nodeFaultKinds, byzantineKinds))
+	case f.Kind.IsByzantine() && f.Target.Kind != TargetMatcher && f.Target.Kind != TargetLeader:
+		return fmt.Errorf("target is %s, expected matcher:N or leader for kind %s", f.Target, f.Kind)
+	}
+	return errors.Join(
+		protocol.CheckRange("at_s", f.AtSeconds, 0, runSeconds),
+		protocol.CheckRange("duration_s", f.DurationSeconds, 0, maxDurationSeconds),
+	)
+}
