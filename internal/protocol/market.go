@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"regexp"
+
+	"kiwara.example/kiwara/internal/codec"
 )
 
 // Limits on the definitions of assets and instruments.
@@ -24,7 +26,7 @@ type Asset struct {
 	// Decimals is the number of fractional digits shown: one unit is 10^-Decimals.
 	Decimals uint8 `json:"decimals"`
 	// IssuerAccount is the only account whose balance may be negative. Its
-	// owner issues and redeems the asset.
+	// owner issues the asset, and redemptions return to it.
 	IssuerAccount AccountID `json:"issuer_account"`
 }
 
@@ -72,4 +74,32 @@ func validateSymbol(symbol string) error {
 		return fmt.Errorf("symbol is %.64q, expected at most %d bytes that match %s", symbol, MaxSymbolBytes, symbolPattern)
 	}
 	return nil
+}
+
+// Append appends the canonical bytes of a.
+func (a *Asset) Append(buffer []byte) []byte {
+	return appendUvarint(append(codec.AppendBytes(buffer, a.Symbol), a.Decimals), a.IssuerAccount)
+}
+
+// ReadAsset reads what Asset.Append wrote.
+func ReadAsset(decoder *codec.Decoder) Asset {
+	return Asset{Symbol: string(decoder.Bytes(MaxSymbolBytes)), Decimals: decoder.Uint8(), IssuerAccount: AccountID(decoder.Uvarint())}
+}
+
+// Append appends the canonical bytes of i.
+func (i *Instrument) Append(buffer []byte) []byte {
+	buffer = appendUvarint(appendUvarint(codec.AppendBytes(buffer, i.Symbol), i.Base), i.Quote)
+	return appendUvarint(appendUvarint(appendUvarint(buffer, i.LotUnits), i.TickUnits), i.FeeRatePPM)
+}
+
+// ReadInstrument reads what Instrument.Append wrote.
+func ReadInstrument(decoder *codec.Decoder) Instrument {
+	return Instrument{
+		Symbol:     string(decoder.Bytes(MaxSymbolBytes)),
+		Base:       AssetID(decoder.Uvarint32()),
+		Quote:      AssetID(decoder.Uvarint32()),
+		LotUnits:   int64(decoder.Uvarint()),
+		TickUnits:  int64(decoder.Uvarint()),
+		FeeRatePPM: decoder.Uvarint32(),
+	}
 }

@@ -1,0 +1,107 @@
+package protocol
+
+// Limits that operations are checked against.
+const (
+	MaxDeadManTimeoutMS = 24 * 60 * 60 * 1000
+	// MaxKeysPerTrader bounds a trader's unrevoked keys.
+	MaxKeysPerTrader = 16
+	// MaxAccountsPerTrader bounds OperationCreateAccount. A genesis may assign more.
+	MaxAccountsPerTrader = 1 << 16
+)
+
+// OperationKind selects an operation and the fields of Operation that it uses.
+type OperationKind uint8
+
+// The operation kinds. docs/market-rules.md defines their effects.
+const (
+	// OperationPlaceOrder opens Order.
+	OperationPlaceOrder OperationKind = iota + 1
+	// OperationCancelOrder closes the open order TargetOrderID.
+	OperationCancelOrder
+	// OperationReplaceOrder closes TargetOrderID and opens Order, or does neither. Both orders have the same
+	// account, instrument and side. A non-zero TargetQuantity must equal the target's open quantity.
+	OperationReplaceOrder
+	// OperationCancelAll closes every open order that matches Account if FilterByAccount is set, and Instrument if
+	// FilterByInstrument is set.
+	OperationCancelAll
+	// OperationSetDeadManSwitch closes every open order TimeoutMS after this batch's time, unless it is sent again
+	// before then. A TimeoutMS of 0 disarms the switch.
+	OperationSetDeadManSwitch
+	// OperationTransfer moves Amount of Asset from Account to Destination.
+	OperationTransfer
+	// OperationIssue moves Amount of Asset from its issuer account to Destination.
+	OperationIssue
+	// OperationRedeem moves Amount of Asset from Account to its issuer account.
+	OperationRedeem
+	// OperationCreateAccount gives the sender another account.
+	OperationCreateAccount
+	// OperationAddKey registers Key, restricted to trading if TradeOnly is set.
+	OperationAddKey
+	// OperationRevokeKey revokes Key.
+	OperationRevokeKey
+	// OperationRegisterTrader creates a trader with Key and one account. Only the administrator may send this kind
+	// and the following ones.
+	OperationRegisterTrader
+	// OperationRegisterAsset creates NewAsset.
+	OperationRegisterAsset
+	// OperationListInstrument creates NewInstrument.
+	OperationListInstrument
+	// OperationSetHalt halts Instrument if Halted is set, and resumes it otherwise.
+	OperationSetHalt
+)
+
+var operationKindNames = []string{
+	OperationPlaceOrder:       "place_order",
+	OperationCancelOrder:      "cancel_order",
+	OperationReplaceOrder:     "replace_order",
+	OperationCancelAll:        "cancel_all",
+	OperationSetDeadManSwitch: "set_dead_man_switch",
+	OperationTransfer:         "transfer",
+	OperationIssue:            "issue",
+	OperationRedeem:           "redeem",
+	OperationCreateAccount:    "create_account",
+	OperationAddKey:           "add_key",
+	OperationRevokeKey:        "revoke_key",
+	OperationRegisterTrader:   "register_trader",
+	OperationRegisterAsset:    "register_asset",
+	OperationListInstrument:   "list_instrument",
+	OperationSetHalt:          "set_halt",
+}
+
+func (k OperationKind) String() string { return formatEnum(k, operationKindNames) }
+
+// IsCancel reports whether a cancel-only envelope may hold k.
+func (k OperationKind) IsCancel() bool {
+	return k == OperationCancelOrder || k == OperationCancelAll || k == OperationSetDeadManSwitch
+}
+
+// IsTrading reports whether a trade-only key may sign k.
+func (k OperationKind) IsTrading() bool {
+	return k == OperationPlaceOrder || k == OperationReplaceOrder || k.IsCancel()
+}
+
+// Operation is one entry of a body. Only the fields that Kind names are encoded; the others decode as zero.
+type Operation struct {
+	Kind               OperationKind
+	FilterByAccount    bool
+	FilterByInstrument bool
+	TradeOnly          bool
+	Halted             bool
+
+	Order Order
+	// TargetOrderID is the client order ID of the order to cancel or replace.
+	TargetOrderID  uint64
+	TargetQuantity int64
+	TimeoutMS      int64
+
+	Instrument  InstrumentID
+	Asset       AssetID
+	Account     AccountID
+	Destination AccountID
+	// Amount is in units of Asset.
+	Amount int64
+
+	Key           PublicKey
+	NewAsset      *Asset
+	NewInstrument *Instrument
+}

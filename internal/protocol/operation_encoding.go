@@ -1,0 +1,120 @@
+package protocol
+
+import "kiwara.example/kiwara/internal/codec"
+
+// MaxBodyOperations bounds the number of operations in a body.
+const MaxBodyOperations = 1 << MaxSizeClass
+
+// AppendBody appends a body: FormatVersion, then each operation. There is no count, so Operation.Append extends a body.
+func AppendBody(buffer []byte, operations ...Operation) []byte {
+	buffer = append(buffer, FormatVersion)
+	for i := range operations {
+		buffer = operations[i].Append(buffer)
+	}
+	return buffer
+}
+
+// DecodeBody appends the 1 to MaxBodyOperations operations of body to operations. It checks the structure only;
+// a value that is out of range gets a ResultCode when the operation is applied.
+func DecodeBody(operations []Operation, body []byte) ([]Operation, error) {
+	decoder := codec.NewDecoder(body)
+	decoder.Version(FormatVersion)
+	for range MaxBodyOperations {
+		operations = append(operations, Operation{})
+		operations[len(operations)-1].read(decoder)
+		if decoder.Remaining() == 0 {
+			break
+		}
+	}
+	return operations, finishDecoding("body", decoder)
+}
+
+// Append appends the canonical bytes of o, which are fewer than MaxBodyBytesPerSlot.
+func (o *Operation) Append(buffer []byte) []byte {
+	buffer = append(buffer, byte(o.Kind))
+	switch o.Kind {
+	case OperationPlaceOrder:
+		return o.Order.Append(buffer)
+	case OperationCancelOrder:
+		return appendUvarint(buffer, o.TargetOrderID)
+	case OperationReplaceOrder:
+		return o.Order.Append(appendUvarint(appendUvarint(buffer, o.TargetOrderID), o.TargetQuantity))
+	case OperationCancelAll:
+		if buffer = codec.AppendBool(buffer, o.FilterByAccount); o.FilterByAccount {
+			buffer = appendUvarint(buffer, o.Account)
+		}
+		if buffer = codec.AppendBool(buffer, o.FilterByInstrument); o.FilterByInstrument {
+			buffer = appendUvarint(buffer, o.Instrument)
+		}
+	case OperationSetDeadManSwitch:
+		return appendUvarint(buffer, o.TimeoutMS)
+	case OperationTransfer, OperationIssue, OperationRedeem:
+		return o.appendMovement(buffer)
+	case OperationAddKey:
+		return codec.AppendBool(append(buffer, o.Key[:]...), o.TradeOnly)
+	case OperationRevokeKey, OperationRegisterTrader:
+		return append(buffer, o.Key[:]...)
+	case OperationRegisterAsset:
+		return o.NewAsset.Append(buffer)
+	case OperationListInstrument:
+		return o.NewInstrument.Append(buffer)
+	case OperationSetHalt:
+		return codec.AppendBool(appendUvarint(buffer, o.Instrument), o.Halted)
+	}
+	return buffer
+}
+
+func (o *Operation) appendMovement(buffer []byte) []byte {
+	if o.Kind != OperationIssue {
+		buffer = appendUvarint(buffer, o.Account)
+	}
+	if o.Kind != OperationRedeem {
+		buffer = appendUvarint(buffer, o.Destination)
+	}
+	return appendUvarint(appendUvarint(buffer, o.Asset), o.Amount)
+}
+
+// read decodes into o, which must be zero.
+func (o *Operation) read(decoder *codec.Decoder) {
+	o.Kind = readEnum[OperationKind](decoder, "operation kind", operationKindNames)
+	switch o.Kind {
+	case OperationPlaceOrder:
+		o.Order = ReadOrder(decoder)
+	case OperationCancelOrder:
+		o.TargetOrderID = decoder.Uvarint()
+	case OperationReplaceOrder:
+		o.TargetOrderID, o.TargetQuantity, o.Order = decoder.Uvarint(), int64(decoder.Uvarint()), ReadOrder(decoder)
+	case OperationCancelAll:
+		if o.FilterByAccount = decoder.Bool(); o.FilterByAccount {
+			o.Account = AccountID(decoder.Uvarint())
+		}
+		if o.FilterByInstrument = decoder.Bool(); o.FilterByInstrument {
+			o.Instrument = InstrumentID(decoder.Uvarint32())
+		}
+	case OperationSetDeadManSwitch:
+		o.TimeoutMS = int64(decoder.Uvarint())
+	case OperationTransfer, OperationIssue, OperationRedeem:
+		o.readMovement(decoder)
+	case OperationAddKey:
+		decoder.Fill(o.Key[:])
+		o.TradeOnly = decoder.Bool()
+	case OperationRevokeKey, OperationRegisterTrader:
+		decoder.Fill(o.Key[:])
+	case OperationRegisterAsset:
+		o.NewAsset = new(ReadAsset(decoder))
+	case OperationListInstrument:
+		o.NewInstrument = new(ReadInstrument(decoder))
+	case OperationSetHalt:
+		o.Instrument, o.Halted = InstrumentID(decoder.Uvarint32()), decoder.Bool()
+	}
+}
+
+func (o *Operation) readMovement(decoder *codec.Decoder) {
+	if o.Kind != OperationIssue {
+		o.Account = AccountID(decoder.Uvarint())
+	}
+	if o.Kind != OperationRedeem {
+		o.Destination = AccountID(decoder.Uvarint())
+	}
+	o.Asset, o.Amount = AssetID(decoder.Uvarint32()), int64(decoder.Uvarint())
+}

@@ -1,0 +1,117 @@
+package protocol
+
+import (
+	"encoding/binary"
+	"math/bits"
+
+	"kiwara.example/kiwara/internal/codec"
+)
+
+// Limits on one order.
+const (
+	MaxOrderLots = 1 << 32
+	// MaxOrderUnits bounds both the notional and the base units of an order.
+	MaxOrderUnits = 1 << 62
+)
+
+// Side is the direction of an order.
+type Side uint8
+
+// The sides. Their values are hashed into the allocation seed.
+const (
+	SideBuy Side = iota
+	SideSell
+)
+
+var sideNames = []string{SideBuy: "buy", SideSell: "sell"}
+
+func (s Side) String() string { return formatEnum(s, sideNames) }
+
+// Opposite returns the other side.
+func (s Side) Opposite() Side { return s ^ 1 }
+
+// TimeInForce says how long an unfilled order stays open.
+type TimeInForce uint8
+
+// The times in force.
+const (
+	// OneBatch orders take part in the auction of their own batch only.
+	OneBatch TimeInForce = iota
+	GoodTillCancelled
+	// GoodTillTime orders expire in the first batch whose time is at least Order.ExpiryMS.
+	GoodTillTime
+)
+
+var timeInForceNames = []string{OneBatch: "one_batch", GoodTillCancelled: "good_till_cancelled", GoodTillTime: "good_till_time"}
+
+func (t TimeInForce) String() string { return formatEnum(t, timeInForceNames) }
+
+// Order is a limit order: the argument of an operation, and the record of an accepted one.
+type Order struct {
+	// ClientOrderID is unique among the trader's open orders.
+	ClientOrderID uint64
+	Account       AccountID
+	Instrument    InstrumentID
+	Side          Side
+	TimeInForce   TimeInForce
+	// Price is the limit in ticks.
+	Price int64
+	// Quantity is in lots.
+	Quantity int64
+	// ExpiryMS is in Unix milliseconds. It is encoded for GoodTillTime only.
+	ExpiryMS int64
+}
+
+// Append appends the canonical bytes of o.
+func (o *Order) Append(buffer []byte) []byte {
+	buffer = appendUvarint(buffer, o.ClientOrderID)
+	buffer = appendUvarint(buffer, o.Account)
+	buffer = appendUvarint(buffer, o.Instrument)
+	buffer = append(buffer, byte(o.Side), byte(o.TimeInForce))
+	buffer = appendUvarint(buffer, o.Price)
+	buffer = appendUvarint(buffer, o.Quantity)
+	if o.TimeInForce == GoodTillTime {
+		buffer = appendUvarint(buffer, o.ExpiryMS)
+	}
+	return buffer
+}
+
+// ReadOrder reads what Order.Append wrote.
+func ReadOrder(decoder *codec.Decoder) Order {
+	order := Order{
+		ClientOrderID: decoder.Uvarint(),
+		Account:       AccountID(decoder.Uvarint()),
+		Instrument:    InstrumentID(decoder.Uvarint32()),
+		Side:          readEnum[Side](decoder, "side", sideNames),
+		TimeInForce:   readEnum[TimeInForce](decoder, "time_in_force", timeInForceNames),
+		Price:         int64(decoder.Uvarint()),
+		Quantity:      int64(decoder.Uvarint()),
+	}
+	if order.TimeInForce == GoodTillTime {
+		order.ExpiryMS = int64(decoder.Uvarint())
+	}
+	return order
+}
+
+// CheckOrderSize returns ResultOK if an order of quantity lots at price ticks is within the limits.
+func (i *Instrument) CheckOrderSize(price, quantity int64) ResultCode {
+	switch {
+	case quantity < 1 || quantity > MaxOrderLots || exceedsOrderUnits(quantity, i.LotUnits):
+		return ResultInvalidQuantity
+	case price < 1:
+		return ResultInvalidPrice
+	case exceedsOrderUnits(quantity, price) || exceedsOrderUnits(quantity*price, i.TickUnits):
+		return ResultNotionalTooLarge
+	}
+	return ResultOK
+}
+
+func exceedsOrderUnits(a, b int64) bool {
+	high, low := bits.Mul64(uint64(a), uint64(b))
+	return high != 0 || low > MaxOrderUnits
+}
+
+// appendUvarint encodes a negative value as its two's complement.
+func appendUvarint[T ~uint32 | ~uint64 | ~int64](buffer []byte, value T) []byte {
+	return binary.AppendUvarint(buffer, uint64(value))
+}

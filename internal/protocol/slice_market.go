@@ -1,0 +1,70 @@
+package protocol
+
+import (
+	"encoding/binary"
+
+	"kiwara.example/kiwara/internal/codec"
+)
+
+// Limits on the lists of MarketData.
+const (
+	MaxDepthLevels = 10
+	MaxCurvePoints = 16
+)
+
+// Level is a quantity in lots at a price in ticks.
+type Level struct {
+	Price    int64
+	Quantity int64
+}
+
+// MarketData describes an instrument after a batch that changed its book. It replaces the previous depth entirely.
+type MarketData struct {
+	// Price is the latest clearing price: this batch's if Volume is positive, and 0 before the first trade.
+	Price  int64
+	Volume int64
+	// Imbalance is demand minus supply at Price before the allocation, and 0 if Volume is 0.
+	Imbalance int64
+	// Bids and Asks are the best levels that remain open, best first.
+	Bids, Asks []Level
+	// Demand and Supply are the auction's cumulative quantities at the limit prices that cross the other side's
+	// best price, best first. Longer curves are sampled evenly. Both are empty if Volume is 0.
+	Demand, Supply []Level
+}
+
+// Append appends the canonical bytes of m.
+func (m *MarketData) Append(buffer []byte) []byte {
+	buffer = binary.AppendVarint(appendUvarint(appendUvarint(buffer, m.Price), m.Volume), m.Imbalance)
+	for _, levels := range [...][]Level{m.Bids, m.Asks, m.Demand, m.Supply} {
+		buffer = codec.AppendCount(buffer, len(levels))
+		previousPrice := m.Price
+		for _, level := range levels {
+			buffer = appendUvarint(binary.AppendVarint(buffer, level.Price-previousPrice), level.Quantity)
+			previousPrice = level.Price
+		}
+	}
+	return buffer
+}
+
+// ReadMarketData reads what MarketData.Append wrote.
+func ReadMarketData(decoder *codec.Decoder) (data MarketData) {
+	data.read(decoder)
+	return data
+}
+
+// read reuses the lists of m.
+func (m *MarketData) read(decoder *codec.Decoder) {
+	m.Price, m.Volume, m.Imbalance = int64(decoder.Uvarint()), int64(decoder.Uvarint()), decoder.Varint()
+	m.Bids = readLevels(decoder, m.Bids[:0], m.Price, MaxDepthLevels)
+	m.Asks = readLevels(decoder, m.Asks[:0], m.Price, MaxDepthLevels)
+	m.Demand = readLevels(decoder, m.Demand[:0], m.Price, MaxCurvePoints)
+	m.Supply = readLevels(decoder, m.Supply[:0], m.Price, MaxCurvePoints)
+}
+
+func readLevels(decoder *codec.Decoder, levels []Level, price int64, maxCount int) []Level {
+	for range decoder.Int(maxCount) {
+		price += decoder.Varint()
+		levels = append(levels, Level{price, int64(decoder.Uvarint())})
+	}
+	return levels
+}

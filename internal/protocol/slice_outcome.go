@@ -1,0 +1,98 @@
+package protocol
+
+import (
+	"encoding/hex"
+
+	"kiwara.example/kiwara/internal/codec"
+)
+
+// OutcomeStatus says what became of an envelope as a whole.
+type OutcomeStatus uint8
+
+// The outcome statuses. Only OutcomeApplied has an effect on orders.
+const (
+	// OutcomeApplied: each operation has a result.
+	OutcomeApplied OutcomeStatus = iota + 1
+	// OutcomeUnrevealed: the envelope was admitted, and the batch closed without its opening.
+	OutcomeUnrevealed
+	// OutcomeMalformed: the body does not decode, exceeds the size class or violates the cancel-only flag.
+	OutcomeMalformed
+	// OutcomeKeyRevoked: the envelope was admitted, but an earlier batch had revoked its key.
+	OutcomeKeyRevoked
+	// OutcomeOverQuota records VerdictOverQuota.
+	OutcomeOverQuota
+	// OutcomeNonceReused records VerdictNonceReused.
+	OutcomeNonceReused
+)
+
+var outcomeStatusNames = []string{
+	OutcomeApplied:     "applied",
+	OutcomeUnrevealed:  "unrevealed",
+	OutcomeMalformed:   "malformed",
+	OutcomeKeyRevoked:  "key_revoked",
+	OutcomeOverQuota:   "over_quota",
+	OutcomeNonceReused: "nonce_reused",
+}
+
+func (s OutcomeStatus) String() string { return formatEnum(s, outcomeStatusNames) }
+
+// EnvelopeIDPrefix is the first half of an envelope ID: EnvelopeIDPrefix(id[:]). It only has to distinguish the
+// envelopes that one trader signed with one nonce.
+type EnvelopeIDPrefix [16]byte
+
+func (p EnvelopeIDPrefix) String() string { return hex.EncodeToString(p[:]) }
+
+// Outcome is the final answer to one envelope of BatchInput.
+type Outcome struct {
+	Nonce    uint64
+	IDPrefix EnvelopeIDPrefix
+	Status   OutcomeStatus
+	// Results has one code per operation if Status is OutcomeApplied, and is empty otherwise.
+	Results []ResultCode
+	// Creations is in operation order.
+	Creations []Creation
+}
+
+// Creation gives the ID that a successful operation assigned.
+type Creation struct {
+	// Index is the operation's index in the body.
+	Index int
+	// ID is the new account, trader, asset or instrument.
+	ID uint64
+	// Account is the new account or the new trader's first account, and 0 otherwise.
+	Account AccountID
+}
+
+// Append appends the canonical bytes of o.
+func (o *Outcome) Append(buffer []byte) []byte {
+	buffer = append(append(appendUvarint(buffer, o.Nonce), o.IDPrefix[:]...), byte(o.Status))
+	buffer = codec.AppendCount(buffer, len(o.Results))
+	for _, code := range o.Results {
+		buffer = append(buffer, byte(code))
+	}
+	buffer = codec.AppendCount(buffer, len(o.Creations))
+	for _, creation := range o.Creations {
+		buffer = appendUvarint(appendUvarint(codec.AppendCount(buffer, creation.Index), creation.ID), creation.Account)
+	}
+	return buffer
+}
+
+// ReadOutcome reads what Outcome.Append wrote.
+func ReadOutcome(decoder *codec.Decoder) (outcome Outcome) {
+	outcome.read(decoder)
+	return outcome
+}
+
+// read reuses the lists of o.
+func (o *Outcome) read(decoder *codec.Decoder) {
+	o.Nonce = decoder.Uvarint()
+	decoder.Fill(o.IDPrefix[:])
+	o.Status = readEnum[OutcomeStatus](decoder, "outcome status", outcomeStatusNames)
+	o.Results, o.Creations = o.Results[:0], o.Creations[:0]
+	for range decoder.Int(MaxBodyOperations) {
+		o.Results = append(o.Results, readEnum[ResultCode](decoder, "result code", resultCodeNames))
+	}
+	for range decoder.Int(len(o.Results)) {
+		o.Creations = append(o.Creations, Creation{decoder.Int(len(o.Results) - 1), decoder.Uvarint(), AccountID(decoder.Uvarint())})
+	}
+}

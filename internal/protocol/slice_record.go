@@ -1,0 +1,212 @@
+package protocol
+
+import (
+	"fmt"
+	"strings"
+
+	"kiwara.example/kiwara/internal/codec"
+)
+
+// RecordKind selects the field of Record that holds the payload.
+type RecordKind uint8
+
+// The record kinds. A trader's section holds its outcomes, then its order events and withholding charge in the order
+// in which they happened, then its key and account changes, then its postings. Records are on the trader's shard
+// unless stated otherwise. Every opened order ends with a fill whose Remaining is 0 or with a RecordOrderClosed.
+const (
+	// RecordOutcome has Outcome. Outcomes are in (nonce, envelope ID) order.
+	RecordOutcome RecordKind = iota + 1
+	// RecordOrderOpened has Order.
+	RecordOrderOpened
+	// RecordOrderRejected has Rejection.
+	RecordOrderRejected
+	// RecordOrderClosed has Closure.
+	RecordOrderClosed
+	// RecordFill has Fill.
+	RecordFill
+	// RecordWithholdingCharge has Charge.
+	RecordWithholdingCharge
+	// RecordKeyAdded has Key. The first key of an unknown trader creates that trader.
+	RecordKeyAdded
+	// RecordKeyRevoked has Key.
+	RecordKeyRevoked
+	// RecordAccountCreated has Account. It is on both the trader's and the account's shard.
+	RecordAccountCreated
+	// RecordPosting has Posting. It is on the account's shard, in (account, asset) order.
+	RecordPosting
+	// RecordAssetRegistered has Asset. It is in the asset's section on every shard.
+	RecordAssetRegistered
+	// RecordInstrumentListed has Instrument. This kind and the following ones are in the instrument's section on
+	// the instrument's shard.
+	RecordInstrumentListed
+	// RecordHaltChanged has Halted.
+	RecordHaltChanged
+	// RecordMarketData has MarketData.
+	RecordMarketData
+)
+
+var recordKindNames = []string{
+	RecordOutcome:           "outcome",
+	RecordOrderOpened:       "order_opened",
+	RecordOrderRejected:     "order_rejected",
+	RecordOrderClosed:       "order_closed",
+	RecordFill:              "fill",
+	RecordWithholdingCharge: "withholding_charge",
+	RecordKeyAdded:          "key_added",
+	RecordKeyRevoked:        "key_revoked",
+	RecordAccountCreated:    "account_created",
+	RecordPosting:           "posting",
+	RecordAssetRegistered:   "asset_registered",
+	RecordInstrumentListed:  "instrument_listed",
+	RecordHaltChanged:       "halt_changed",
+	RecordMarketData:        "market_data",
+}
+
+func (k RecordKind) String() string { return formatEnum(k, recordKindNames) }
+
+func (k RecordKind) sectionKind() SectionKind {
+	switch {
+	case k < RecordAssetRegistered:
+		return SectionTrader
+	case k == RecordAssetRegistered:
+		return SectionAsset
+	default:
+		return SectionInstrument
+	}
+}
+
+// Record is one entry of a section. Only the field that Kind names is meaningful.
+type Record struct {
+	Kind       RecordKind
+	Halted     bool
+	Key        TraderKey
+	Outcome    Outcome
+	Order      Order
+	Rejection  OrderRejection
+	Closure    OrderClosure
+	Fill       Fill
+	Charge     WithholdingCharge
+	Account    AccountID
+	Posting    Posting
+	Asset      Asset
+	Instrument Instrument
+	MarketData MarketData
+}
+
+// recordPayload is a pointer to one field of a Record.
+type recordPayload interface{ Append(buffer []byte) []byte }
+
+// payload returns the field that r.Kind names, or nil if that field is a scalar.
+func (r *Record) payload() recordPayload {
+	switch r.Kind {
+	case RecordOutcome:
+		return &r.Outcome
+	case RecordOrderOpened:
+		return &r.Order
+	case RecordOrderRejected:
+		return &r.Rejection
+	case RecordOrderClosed:
+		return &r.Closure
+	case RecordFill:
+		return &r.Fill
+	case RecordWithholdingCharge:
+		return &r.Charge
+	case RecordKeyAdded, RecordKeyRevoked:
+		return &r.Key
+	case RecordPosting:
+		return &r.Posting
+	case RecordAssetRegistered:
+		return &r.Asset
+	case RecordInstrumentListed:
+		return &r.Instrument
+	case RecordMarketData:
+		return &r.MarketData
+	default:
+		return nil
+	}
+}
+
+// Append appends r.Kind, which must be defined, and the payload.
+func (r *Record) Append(buffer []byte) []byte {
+	buffer = append(buffer, byte(r.Kind))
+	switch r.Kind {
+	case RecordAccountCreated:
+		return appendUvarint(buffer, r.Account)
+	case RecordHaltChanged:
+		return codec.AppendBool(buffer, r.Halted)
+	default:
+		return r.payload().Append(buffer)
+	}
+}
+
+// String formats the kind and the payload for diagnostics.
+func (r *Record) String() string {
+	switch r.Kind {
+	case RecordAccountCreated:
+		return fmt.Sprintf("%s %d", r.Kind, r.Account)
+	case RecordHaltChanged:
+		return fmt.Sprintf("%s %t", r.Kind, r.Halted)
+	default:
+		return r.Kind.String() + " " + strings.TrimPrefix(fmt.Sprintf("%+v", r.payload()), "&")
+	}
+}
+
+// RecordReader iterates over the records of a section. The zero value is ready for Reset. It reuses the lists in
+// Outcome and MarketData, so a caller that retains one must clone it.
+type RecordReader struct {
+	// Record is the record that the last Next read.
+	Record
+	sectionKind SectionKind
+	decoder     codec.Decoder
+}
+
+// Reset positions r before the first record of section.
+func (r *RecordReader) Reset(section *Section) {
+	r.sectionKind, r.decoder = section.Kind, *codec.NewDecoder(section.Records)
+}
+
+// Next reads the next record. It returns false at the end of the section and on error.
+func (r *RecordReader) Next() bool {
+	decoder := &r.decoder
+	if decoder.Remaining() == 0 {
+		return false
+	}
+	if r.Kind = readEnum[RecordKind](decoder, "record kind", recordKindNames); r.Kind.sectionKind() != r.sectionKind {
+		decoder.Failf("record %s is in a section of kind %s, expected %s", r.Kind, r.sectionKind, r.Kind.sectionKind())
+	}
+	switch r.Kind {
+	case RecordOutcome:
+		r.Outcome.read(decoder)
+	case RecordOrderOpened:
+		r.Order = ReadOrder(decoder)
+	case RecordOrderRejected:
+		r.Rejection = ReadOrderRejection(decoder)
+	case RecordOrderClosed:
+		r.Closure = ReadOrderClosure(decoder)
+	case RecordFill:
+		r.Fill = ReadFill(decoder)
+	case RecordWithholdingCharge:
+		r.Charge = readWithholdingCharge(decoder)
+	case RecordKeyAdded, RecordKeyRevoked:
+		r.Key = ReadTraderKey(decoder)
+	case RecordAccountCreated:
+		r.Account = AccountID(decoder.Uvarint())
+	case RecordPosting:
+		r.Posting = ReadPosting(decoder)
+	case RecordAssetRegistered:
+		r.Asset = ReadAsset(decoder)
+	case RecordInstrumentListed:
+		r.Instrument = ReadInstrument(decoder)
+	case RecordHaltChanged:
+		r.Halted = decoder.Bool()
+	case RecordMarketData:
+		r.MarketData.read(decoder)
+	}
+	return decoder.Err() == nil
+}
+
+// Offset returns the index in Section.Records of the next record.
+func (r *RecordReader) Offset() int { return r.decoder.Offset() }
+
+// Err returns the error that ended the iteration, if any.
+func (r *RecordReader) Err() error { return r.decoder.Err() }

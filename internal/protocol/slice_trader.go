@@ -1,0 +1,168 @@
+package protocol
+
+import (
+	"encoding/binary"
+
+	"kiwara.example/kiwara/internal/codec"
+)
+
+// OrderRejection repeats the failed result of a place, replace or cancel operation under its client order ID, so
+// that a reader without the body can find it.
+type OrderRejection struct {
+	// ClientOrderID is that of the new order, or the target of a cancel. The rejection does not change an open
+	// order that has this ID.
+	ClientOrderID uint64
+	Operation     OperationKind
+	Code          ResultCode
+}
+
+// Append appends the canonical bytes of r.
+func (r *OrderRejection) Append(buffer []byte) []byte {
+	return append(appendUvarint(buffer, r.ClientOrderID), byte(r.Operation), byte(r.Code))
+}
+
+// ReadOrderRejection reads what OrderRejection.Append wrote.
+func ReadOrderRejection(decoder *codec.Decoder) OrderRejection {
+	return OrderRejection{
+		ClientOrderID: decoder.Uvarint(),
+		Operation:     readEnum[OperationKind](decoder, "operation kind", operationKindNames),
+		Code:          readEnum[ResultCode](decoder, "result code", resultCodeNames),
+	}
+}
+
+// CloseReason says why an order was closed before it was filled completely.
+type CloseReason uint8
+
+// The close reasons.
+const (
+	// CloseCancelled: a cancel or a cancel-all.
+	CloseCancelled CloseReason = iota + 1
+	// CloseReplaced is directly followed by the RecordOrderOpened of the replacement.
+	CloseReplaced
+	// CloseExpired: a one-batch order after its auction, or a good-till-time order.
+	CloseExpired
+	CloseDeadManSwitch
+)
+
+var closeReasonNames = []string{
+	CloseCancelled: "cancelled", CloseReplaced: "replaced", CloseExpired: "expired", CloseDeadManSwitch: "dead_man_switch",
+}
+
+func (r CloseReason) String() string { return formatEnum(r, closeReasonNames) }
+
+// OrderClosure removes an open order.
+type OrderClosure struct {
+	ClientOrderID uint64
+	Reason        CloseReason
+	// Remaining is the number of lots that were still open.
+	Remaining int64
+}
+
+// Append appends the canonical bytes of c.
+func (c *OrderClosure) Append(buffer []byte) []byte {
+	return appendUvarint(append(appendUvarint(buffer, c.ClientOrderID), byte(c.Reason)), c.Remaining)
+}
+
+// ReadOrderClosure reads what OrderClosure.Append wrote.
+func ReadOrderClosure(decoder *codec.Decoder) OrderClosure {
+	return OrderClosure{
+		ClientOrderID: decoder.Uvarint(),
+		Reason:        readEnum[CloseReason](decoder, "close reason", closeReasonNames),
+		Remaining:     int64(decoder.Uvarint()),
+	}
+}
+
+// Fill is one order's execution in one batch.
+type Fill struct {
+	ClientOrderID uint64
+	Account       AccountID
+	Instrument    InstrumentID
+	Side          Side
+	// Price is the clearing price in ticks.
+	Price    int64
+	Quantity int64
+	// Remaining is the order's open quantity after this fill. At 0 the order is closed.
+	Remaining int64
+	// Fee is in units of the instrument's quote asset.
+	Fee int64
+}
+
+// Append appends the canonical bytes of f.
+func (f *Fill) Append(buffer []byte) []byte {
+	buffer = appendUvarint(appendUvarint(buffer, f.ClientOrderID), f.Account)
+	buffer = append(appendUvarint(buffer, f.Instrument), byte(f.Side))
+	buffer = appendUvarint(appendUvarint(buffer, f.Price), f.Quantity)
+	return appendUvarint(appendUvarint(buffer, f.Remaining), f.Fee)
+}
+
+// ReadFill reads what Fill.Append wrote.
+func ReadFill(decoder *codec.Decoder) Fill {
+	return Fill{
+		ClientOrderID: decoder.Uvarint(),
+		Account:       AccountID(decoder.Uvarint()),
+		Instrument:    InstrumentID(decoder.Uvarint32()),
+		Side:          readEnum[Side](decoder, "side", sideNames),
+		Price:         int64(decoder.Uvarint()),
+		Quantity:      int64(decoder.Uvarint()),
+		Remaining:     int64(decoder.Uvarint()),
+		Fee:           int64(decoder.Uvarint()),
+	}
+}
+
+// Posting is the net change of one balance in one batch.
+type Posting struct {
+	Account AccountID
+	Asset   AssetID
+	// Delta is never 0.
+	Delta int64
+	// Balance is the balance after the batch, reserved units included.
+	Balance int64
+}
+
+// Append appends the canonical bytes of p.
+func (p *Posting) Append(buffer []byte) []byte {
+	buffer = appendUvarint(appendUvarint(buffer, p.Account), p.Asset)
+	return binary.AppendVarint(binary.AppendVarint(buffer, p.Delta), p.Balance)
+}
+
+// ReadPosting reads what Posting.Append wrote.
+func ReadPosting(decoder *codec.Decoder) Posting {
+	return Posting{AccountID(decoder.Uvarint()), AssetID(decoder.Uvarint32()), decoder.Varint(), decoder.Varint()}
+}
+
+// WithholdingCharge is the fee for a batch with an unrevealed envelope, outside the trader's free incidents.
+type WithholdingCharge struct {
+	// Due and Paid are in units of Genesis.WithholdingFeeAsset.
+	Due  int64
+	Paid int64
+	// QuotaSlots is the trader's quota after the charge.
+	QuotaSlots uint32
+}
+
+// Append appends the canonical bytes of c.
+func (c *WithholdingCharge) Append(buffer []byte) []byte {
+	return appendUvarint(appendUvarint(appendUvarint(buffer, c.Due), c.Paid), c.QuotaSlots)
+}
+
+func readWithholdingCharge(decoder *codec.Decoder) WithholdingCharge {
+	return WithholdingCharge{int64(decoder.Uvarint()), int64(decoder.Uvarint()), decoder.Uvarint32()}
+}
+
+// TraderKey is a key that signs a trader's envelopes.
+type TraderKey struct {
+	Key PublicKey
+	// TradeOnly restricts the key to operations for which OperationKind.IsTrading holds.
+	TradeOnly bool
+}
+
+// Append appends the canonical bytes of k.
+func (k *TraderKey) Append(buffer []byte) []byte {
+	return codec.AppendBool(append(buffer, k.Key[:]...), k.TradeOnly)
+}
+
+// ReadTraderKey reads what TraderKey.Append wrote.
+func ReadTraderKey(decoder *codec.Decoder) (key TraderKey) {
+	decoder.Fill(key.Key[:])
+	key.TradeOnly = decoder.Bool()
+	return key
+}
