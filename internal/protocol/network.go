@@ -3,6 +3,8 @@ package protocol
 import (
 	"errors"
 	"fmt"
+
+	"kiwara.example/kiwara/internal/node"
 )
 
 // Limits on the number of nodes in a network.
@@ -33,12 +35,52 @@ type Topology struct {
 	Gateways   []Member   `json:"gateways"`
 }
 
+// getMemberList returns the list of role's members, and an empty one for an unknown role.
+func (t *Topology) getMemberList(role node.Role) *[]Member {
+	switch role {
+	case node.RoleMatcher:
+		return &t.Matchers
+	case node.RoleLedger:
+		return &t.Ledgers
+	case node.RoleGateway:
+		return &t.Gateways
+	}
+	return new([]Member)
+}
+
+// AddMember appends member to the list of role.
+func (t *Topology) AddMember(role node.Role, member Member) {
+	members := t.getMemberList(role)
+	*members = append(*members, member)
+}
+
+// GetMember returns the member that id names, or the zero Member if there is none.
+func (t *Topology) GetMember(id node.ID) Member {
+	if members := *t.getMemberList(id.Role); id.Index >= 0 && id.Index < len(members) {
+		return members[id.Index]
+	}
+	return Member{}
+}
+
+// ListNodes returns the ID of every matcher, ledger node and gateway, in that order.
+func (t *Topology) ListNodes() []node.ID {
+	var ids []node.ID
+	for role := node.RoleMatcher; role <= node.RoleGateway; role++ {
+		for index := range *t.getMemberList(role) {
+			ids = append(ids, node.ID{Role: role, Index: index})
+		}
+	}
+	return ids
+}
+
 // NetworkFile is the JSON form of a Network: what a client must trust.
 type NetworkFile struct {
 	Version int `json:"version"`
 	// ID is the hash of the genesis.
 	ID Hash `json:"id"`
+	// Topology lists the members after all of Amendments, which record the earlier ones.
 	Topology
+	Amendments []Amendment `json:"amendments,omitempty"`
 }
 
 // Network identifies one Kiwara network, and hashes and verifies under that
@@ -88,9 +130,6 @@ func (n *Network) MaxFaulty() int { return (len(n.Matchers) - 1) / 3 }
 
 // Quorum returns the number of signatures in a certificate: 5 of 7.
 func (n *Network) Quorum() int { return len(n.Matchers) - n.MaxFaulty() }
-
-// MatcherAt returns the matcher at index as of batch.
-func (n *Network) MatcherAt(index int, _ uint64) Member { return n.Matchers[index] }
 
 // ReplicaQuorum returns the number of durable replicas at which a shard has a batch.
 func (n *Network) ReplicaQuorum() int { return n.Parameters.ReplicaCount/2 + 1 }

@@ -1,0 +1,161 @@
+package protocol
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+
+	"kiwara.example/kiwara/internal/codec"
+	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/signature"
+)
+
+// Amendment is a change of a network's members that a quorum of matcher operators has signed. It
+// replaces the key or address of a matcher or ledger node, moves a gateway, or adds a gateway.
+// The network ID stays the same.
+type Amendment struct {
+	// Sequence numbers a network's amendments from 1.
+	Sequence uint32 `json:"sequence"`
+	// EffectiveBatch is the first batch in which Node is Member.
+	EffectiveBatch uint64  `json:"effective_batch"`
+	Node           node.ID `json:"node"`
+	// Previous is the member that is replaced. It is zero if a gateway is added.
+	Previous Member `json:"previous,omitzero"`
+	Member   Member `json:"member"`
+	// Signatures are those of the matchers as of the batch before EffectiveBatch.
+	Signatures Signatures `json:"signatures"`
+}
+
+// Append appends the canonical bytes of every field but Signatures.
+func (a *Amendment) Append(buffer []byte) []byte {
+	buffer = binary.BigEndian.AppendUint32(append(buffer, FormatVersion), a.Sequence)
+	buffer = binary.BigEndian.AppendUint64(buffer, a.EffectiveBatch)
+	buffer = codec.AppendCount(append(buffer, byte(a.Node.Role)), a.Node.Index)
+	for _, member := range []Member{a.Previous, a.Member} {
+		buffer = binary.BigEndian.AppendUint32(append(buffer, member.Key[:]...), member.Epoch)
+		for _, text := range []string{member.Name, member.Address, member.ClientAddress} {
+			buffer = codec.AppendBytes(buffer, text)
+		}
+	}
+	return buffer
+}
+
+// Digest returns the digest that operators sign.
+func (a *Amendment) Digest(network *Network) Hash {
+	return network.Digest(DomainAmendment, a.Append(nil))
+}
+
+// Sign adds the signature of the matcher that owns key. a must be network's next amendment.
+func (a *Amendment) Sign(network *Network, key *signature.PrivateKey) error {
+	if _, err := network.applyAmendment(a); err != nil {
+		return err
+	}
+	for signer := range network.Matchers {
+		if network.MatcherAt(signer, a.EffectiveBatch-1).Key != key.PublicKey() {
+			continue
+		}
+		signed := network.SignAsMatcher(key, signer, a.EffectiveBatch-1, a.Digest(network))
+		others := slices.DeleteFunc(a.Signatures, func(other MatcherSignature) bool { return other.Signer == signed.Signer })
+		a.Signatures = append(others, signed)
+		slices.SortFunc(a.Signatures, func(left, right MatcherSignature) int { return int(left.Signer) - int(right.Signer) })
+		return nil
+	}
+	return fmt.Errorf("key %s belongs to no matcher as of batch %d", key.PublicKey(), a.EffectiveBatch-1)
+}
+
+// ProposeAmendment returns n's next amendment, unsigned, which makes member the node id.
+// It sets member.Epoch. To add a gateway, id.Index is the current number of gateways.
+func (n *Network) ProposeAmendment(id node.ID, member Member, effectiveBatch uint64) (*Amendment, error) {
+	previous := n.GetMember(id)
+	member.Epoch = computeEpoch(id, previous, member)
+	amendment := &Amendment{
+		Sequence: uint32(len(n.Amendments) + 1), EffectiveBatch: effectiveBatch, Node: id, Previous: previous, Member: member,
+	}
+	_, err := n.applyAmendment(amendment)
+	return amendment, err
+}
+
+// Amend verifies that amendment is n's next one and has a quorum, and returns the amended network.
+func (n *Network) Amend(amendment *Amendment) (*Network, error) {
+	amended, err := n.applyAmendment(amendment)
+	if err == nil {
+		err = n.VerifyQuorum(amendment.EffectiveBatch-1, amendment.Digest(n), amendment.Signatures)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("amendment %d: %w", amendment.Sequence, err)
+	}
+	return amended, nil
+}
+
+// applyAmendment checks everything but the signatures.
+func (n *Network) applyAmendment(amendment *Amendment) (*Network, error) {
+	if err := n.validateAmendment(amendment); err != nil {
+		return nil, err
+	}
+	file := n.NetworkFile
+	file.Amendments = append(slices.Clip(file.Amendments), *amendment)
+	members, index := file.getMemberList(amendment.Node.Role), amendment.Node.Index
+	*members = slices.Replace(slices.Clone(*members), index, min(index+1, len(*members)), amendment.Member)
+	return NewNetwork(file)
+}
+
+func (n *Network) validateAmendment(a *Amendment) error {
+	previous, isGateway := n.GetMember(a.Node), a.Node.Role == node.RoleGateway
+	minBatch := uint64(1)
+	if count := len(n.Amendments); count > 0 {
+		minBatch = n.Amendments[count-1].EffectiveBatch
+	}
+	switch exists := previous != (Member{}); {
+	case int(a.Sequence) != len(n.Amendments)+1:
+		return fmt.Errorf("sequence is %d, expected %d", a.Sequence, len(n.Amendments)+1)
+	case !exists && a.Node != node.Gateway(len(n.Gateways)):
+		return fmt.Errorf("node is %s, expected an existing node or gateway:%d", a.Node, len(n.Gateways))
+	case a.Previous != previous:
+		return fmt.Errorf("previous is %+v, but %s is %+v", a.Previous, a.Node, previous)
+	case exists && isGateway && a.Member.Key != previous.Key:
+		return errors.New("member.key: a gateway's key verifies its past chunks and cannot change; add a gateway instead")
+	case a.Member.Epoch != computeEpoch(a.Node, previous, a.Member):
+		return fmt.Errorf("member.epoch is %d, expected %d", a.Member.Epoch, computeEpoch(a.Node, previous, a.Member))
+	}
+	return CheckRange("effective_batch", a.EffectiveBatch, minBatch, math.MaxInt64)
+}
+
+func computeEpoch(id node.ID, previous, next Member) uint32 {
+	if id.Role == node.RoleMatcher && previous.Key != next.Key {
+		return previous.Epoch + 1
+	}
+	return previous.Epoch
+}
+
+// MatcherAt returns the matcher at index as of batch.
+func (n *Network) MatcherAt(index int, batch uint64) Member {
+	for i := range n.Amendments {
+		if amendment := &n.Amendments[i]; amendment.Node == node.Matcher(index) && batch < amendment.EffectiveBatch {
+			return amendment.Previous
+		}
+	}
+	return n.Matchers[index]
+}
+
+// GatewayCountAt returns the number of gateways whose chunks batch may include.
+func (n *Network) GatewayCountAt(batch uint64) int {
+	for i := range n.Amendments {
+		if amendment := &n.Amendments[i]; batch < amendment.EffectiveBatch && amendment.Previous == (Member{}) {
+			return amendment.Node.Index
+		}
+	}
+	return len(n.Gateways)
+}
+
+// ListMembersSince returns, oldest first, each member that id is in batch or in a later one.
+func (n *Network) ListMembersSince(id node.ID, batch uint64) []Member {
+	var members []Member
+	for _, amendment := range n.Amendments {
+		if amendment.Node == id && batch < amendment.EffectiveBatch && amendment.Previous != (Member{}) {
+			members = append(members, amendment.Previous)
+		}
+	}
+	return append(members, n.GetMember(id))
+}
