@@ -1,0 +1,30 @@
+// Package kiwarav1 holds the messages of a gateway's client API. The .proto
+// files beside it are the specification; docs/api.md says how to regenerate it.
+package kiwarav1
+
+import "strings"
+
+// Path is the URL path of the WebSocket.
+const Path = "/v1/connect"
+
+// Limits on frames and requests.
+const (
+	MaxClientFrameBytes    = 1 << 20
+	MaxClientFrameMessages = 4096
+	MaxServerFrameBytes    = 64 << 20
+	// MaxCredentials bounds one Authenticate.
+	MaxCredentials = 4096
+	// MaxConnectionTraders bounds the traders of one connection, and the traders
+	// and instruments of all of its streams together.
+	MaxConnectionTraders = 1 << 16
+	MaxConnectionStreams = 64
+	// MaxConnectionQueries bounds one connection's unanswered queries.
+	MaxConnectionQueries = 64
+	MaxBalanceAccounts   = 4096
+	MaxOpenOrdersLimit   = 10_000
+)
+
+// Error formats the code and the message, so that an *Error is a Go error.
+func (x *Error) Error() string {
+	return strings.ToLower(strings.TrimPrefix(x.GetCode().String(), "ERROR_CODE_")) + ": " + x.GetMessage()
+}
