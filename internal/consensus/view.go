@@ -93,8 +93,8 @@ func (m *Machine) isEmptyBlockDue(ancestors []*Block) bool {
 		if len(block.Payload) == 0 {
 			continue
 		}
-		previous := m.rounds[m.view-1]
-		return previous.ownVotes[Finalize] == nil || m.hasReached(m.timer.enteredAt+m.timer.timeout()/4)
+		parentRound := m.rounds[ancestors[len(ancestors)-1].View]
+		return parentRound.ownVotes[Finalize] == nil || m.hasReached(m.timer.enteredAt+m.timer.timeout()/4)
 	}
 	return false
 }

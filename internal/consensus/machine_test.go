@@ -1,0 +1,295 @@
+package consensus
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// script drives member 0 one message at a time. A payload is always due.
+type script struct {
+	t        *testing.T
+	machine  *Machine
+	now      time.Duration
+	validity Validity
+	// holdSyncs withholds ConfirmSync.
+	holdSyncs bool
+	records   [][]byte
+	sent      []Message
+	applied   []*Block
+	evidence  []Evidence
+}
+
+func (*script) IsPayloadDue([]*Block) bool                  { return true }
+func (*script) BuildPayload([]*Block) []byte                { return nil }
+func (s *script) ValidatePayload([]*Block, *Block) Validity { return s.validity }
+func (s *script) ApplyFinalized(block *Block)               { s.applied = append(s.applied, block) }
+
+// newScript returns a member that has recovered at genesis.
+func newScript(t *testing.T) *script {
+	s := &script{t: t, validity: Valid}
+	s.restart(nil)
+	s.answerRecovery(&RecoveryResponse{}, 1, 2, 3, 4, 5, 6)
+	return s
+}
+
+func (s *script) restart(records [][]byte) {
+	machine, err := New(newTestConfig(0), s, BlockID{}, records, s.now)
+	require.NoError(s.t, err)
+	s.machine, s.records, s.sent, s.applied = machine, records, nil, nil
+	for peer := range testMemberCount {
+		machine.SetConnected(peer, true)
+	}
+	s.advance(0)
+}
+
+func (s *script) advance(duration time.Duration) {
+	s.now += duration
+	output := s.machine.Step(s.now)
+	require.NoError(s.t, output.Err)
+	s.records, s.evidence = append(s.records, output.Records...), append(s.evidence, output.Evidence...)
+	for _, outgoing := range output.Messages {
+		message, err := DecodeMessage(testNetworkID, outgoing.Data)
+		require.NoError(s.t, err)
+		s.sent = append(s.sent, message)
+	}
+	if output.SyncID != 0 && !s.holdSyncs {
+		s.machine.ConfirmSync(output.SyncID)
+		s.advance(0)
+	}
+}
+
+func (s *script) deliver(from int, message Message) {
+	require.NoError(s.t, s.machine.HandleMessage(from, EncodeMessage(message)))
+	s.advance(0)
+}
+
+func (s *script) answerRecovery(response *RecoveryResponse, peers ...int) {
+	for _, peer := range peers {
+		s.deliver(peer, response)
+	}
+}
+
+// expireTimeouts lets the recovery wait and then the view timeout pass.
+func (s *script) expireTimeouts() {
+	s.advance(time.Minute)
+	s.advance(time.Minute)
+}
+
+func (s *script) hasSentVote(kind VoteKind, subject BlockID) bool {
+	for _, message := range s.sent {
+		if vote, ok := message.(*Vote); ok && vote.Kind == kind && vote.Subject == subject {
+			return true
+		}
+	}
+	return false
+}
+
+func newVote(member int, kind VoteKind, subject BlockID) *Vote {
+	vote := &Vote{Kind: kind, Subject: subject}
+	vote.MemberSignature = MemberSignature{member, hashSigner(member).Sign(vote.SigningDigest(testNetworkID))}
+	return vote
+}
+
+// newCertificate is signed by members, or by members 1 to 5 if none is given.
+func newCertificate(kind VoteKind, subject BlockID, members ...int) *Certificate {
+	if members == nil {
+		members = []int{1, 2, 3, 4, 5}
+	}
+	certificate := &Certificate{Kind: kind, Subject: subject}
+	for _, member := range members {
+		certificate.Signatures = append(certificate.Signatures, newVote(member, kind, subject).MemberSignature)
+	}
+	return certificate
+}
+
+var (
+	firstView  = BlockID{View: 1}
+	firstBlock = NewBlock(testNetworkID, 1, BlockID{}, []byte("first"))
+	rivalBlock = NewBlock(testNetworkID, 1, BlockID{}, []byte("rival"))
+)
+
+func TestVoteIsNeitherSentNorCountedBeforeSync(t *testing.T) {
+	s := newScript(t)
+	s.holdSyncs = true
+	s.deliver(1, firstBlock)
+	for member := 1; member < testQuorum; member++ {
+		s.deliver(member, newVote(member, Notarize, firstBlock.BlockID))
+	}
+	s.advance(DefaultTiming().RetransmitInterval)
+	require.False(t, s.hasSentVote(Notarize, firstBlock.BlockID))
+	require.EqualValues(t, 1, s.machine.Status().View)
+
+	s.machine.ConfirmSync(s.machine.lastSyncID)
+	s.advance(0)
+	require.True(t, s.hasSentVote(Notarize, firstBlock.BlockID))
+	require.EqualValues(t, 2, s.machine.Status().View)
+}
+
+func TestBlockIsAppliedOnlyOnFinalization(t *testing.T) {
+	s := newScript(t)
+	s.deliver(1, firstBlock)
+	s.deliver(1, newCertificate(Notarize, firstBlock.BlockID))
+	require.Empty(t, s.applied)
+	s.deliver(1, newCertificate(Finalize, firstBlock.BlockID))
+	require.Equal(t, []*Block{firstBlock}, s.applied)
+
+	s.restart(s.machine.Checkpoint(0))
+	require.Equal(t, []*Block{firstBlock}, s.applied, "a restart applies it again without any peer")
+}
+
+func TestApplicationDecidesTheVote(t *testing.T) {
+	for _, validity := range []Validity{Pending, Valid, Invalid} {
+		s := newScript(t)
+		s.validity = Pending
+		s.deliver(1, firstBlock)
+		s.validity = validity
+		s.advance(0)
+		require.Equal(t, validity == Valid, s.hasSentVote(Notarize, firstBlock.BlockID))
+		require.Equal(t, validity == Invalid, s.hasSentVote(Nullify, firstView))
+	}
+}
+
+func TestRestartedMemberKeepsItsVotes(t *testing.T) {
+	s := newScript(t)
+	s.deliver(1, firstBlock)
+	s.expireTimeouts()
+	require.True(t, s.hasSentVote(Nullify, firstView))
+
+	s.restart(s.records)
+	s.answerRecovery(&RecoveryResponse{Votes: []*Vote{newVote(0, Nullify, firstView)}}, 1, 2, 3, 4, 5, 6)
+	require.False(t, s.machine.Status().Abstaining)
+	s.deliver(1, rivalBlock)
+	s.deliver(1, newCertificate(Notarize, rivalBlock.BlockID))
+	require.False(t, s.hasSentVote(Notarize, rivalBlock.BlockID))
+	require.False(t, s.hasSentVote(Finalize, rivalBlock.BlockID))
+}
+
+func TestProposalCannotSkipAViewThatIsNotNullified(t *testing.T) {
+	s := newScript(t)
+	s.deliver(1, newCertificate(Notarize, firstBlock.BlockID))
+	skipping := NewBlock(testNetworkID, 2, BlockID{}, []byte("skipping"))
+	s.deliver(2, skipping)
+	require.False(t, s.hasSentVote(Notarize, skipping.BlockID))
+	s.deliver(2, newCertificate(Nullify, firstView))
+	require.True(t, s.hasSentVote(Notarize, skipping.BlockID))
+}
+
+// Members 0, 1 and 2 and the Byzantine 5 and 6 vote finalize in view 3. Member 0
+// loses its disk and hears only from 5 and 6, which deny its votes, and from 3
+// and 4, which are still in view 2.
+func TestMemberWithLostDiskDoesNotNullifyAViewThatItFinalized(t *testing.T) {
+	s := newScript(t)
+	block := NewBlock(testNetworkID, 3, BlockID{}, []byte("third"))
+	s.deliver(1, newCertificate(Notarize, block.BlockID, 1, 2, 3, 5, 6))
+	require.True(t, s.hasSentVote(Finalize, block.BlockID))
+
+	denial := &RecoveryResponse{Certificates: []*Certificate{newCertificate(Nullify, firstView)}}
+	s.records = nil
+	for range 2 { // The second start has records, and must remember that they are incomplete.
+		s.restart(s.records)
+		s.answerRecovery(denial, 3, 4, 5, 6)
+		s.deliver(5, newCertificate(Nullify, BlockID{View: 2}))
+		s.expireTimeouts()
+		require.EqualValues(t, 3, s.machine.Status().View)
+		require.False(t, s.hasSentVote(Nullify, BlockID{View: 3}))
+	}
+
+	s.answerRecovery(&RecoveryResponse{}, 1)
+	for view := uint64(3); view <= 5; view++ {
+		require.True(t, s.machine.Status().Abstaining)
+		s.deliver(int(view), block)
+		s.deliver(1, newCertificate(Finalize, block.BlockID))
+		block = NewBlock(testNetworkID, view+1, block.BlockID, nil)
+	}
+	require.False(t, s.machine.Status().Abstaining)
+}
+
+func TestVoteMissingFromTheLogRevealsARollback(t *testing.T) {
+	s := newScript(t)
+	s.restart(s.records)
+	s.answerRecovery(&RecoveryResponse{Votes: []*Vote{newVote(0, Finalize, firstBlock.BlockID)}}, 1)
+	s.answerRecovery(&RecoveryResponse{}, 2, 3, 4, 5, 6)
+	s.expireTimeouts()
+	require.True(t, s.machine.Status().Abstaining)
+	require.False(t, s.hasSentVote(Nullify, firstView))
+}
+
+func TestRecoveryIgnoresAnswersWithAnotherNonce(t *testing.T) {
+	s := newScript(t)
+	s.restart(s.records)
+	s.answerRecovery(&RecoveryResponse{Nonce: 99}, 1, 2, 3, 4, 5, 6)
+	s.expireTimeouts()
+	require.True(t, s.machine.Status().Recovering)
+}
+
+// Backpressure stops new payloads after many are notarized but none is finalized.
+func TestNotarizedPayloadsMakeAnEmptyBlockDue(t *testing.T) {
+	s := newScript(t)
+	var parent BlockID
+	for view := uint64(1); view < 2*testMemberCount; view++ {
+		if view == testMemberCount {
+			s.deliver(1, newCertificate(Nullify, BlockID{View: view}))
+			continue
+		}
+		block := NewBlock(testNetworkID, view, parent, []byte("cut"))
+		s.deliver(int(view%testMemberCount), block)
+		s.deliver(1, newCertificate(Notarize, block.BlockID))
+		parent = block.BlockID
+	}
+	s.advance(DefaultTiming().MinTimeout / 2)
+	empty := NewBlock(testNetworkID, 2*testMemberCount, parent, nil)
+	require.True(t, s.hasSentVote(Notarize, empty.BlockID))
+	s.deliver(1, newCertificate(Finalize, empty.BlockID))
+	require.Len(t, s.applied, 13)
+}
+
+func TestConflictingVotesAreReportedOnce(t *testing.T) {
+	s := newScript(t)
+	s.deliver(1, newVote(1, Notarize, firstBlock.BlockID))
+	s.deliver(1, newVote(1, Nullify, firstView))
+	require.Empty(t, s.evidence, "notarize and nullify do not conflict")
+	s.deliver(1, newVote(1, Finalize, firstBlock.BlockID))
+	s.deliver(1, newVote(1, Notarize, rivalBlock.BlockID))
+	require.Equal(t, []Evidence{{*newVote(1, Nullify, firstView), *newVote(1, Finalize, firstBlock.BlockID)}}, s.evidence)
+}
+
+func TestConflictingFinalizationsStopTheMachine(t *testing.T) {
+	s := newScript(t)
+	s.deliver(1, firstBlock)
+	s.deliver(1, newCertificate(Finalize, firstBlock.BlockID))
+	fork := NewBlock(testNetworkID, 2, BlockID{}, nil)
+	require.NoError(t, s.machine.HandleMessage(1, EncodeMessage(newCertificate(Finalize, fork.BlockID))))
+	require.ErrorContains(t, s.machine.Step(s.now).Err, "does not extend")
+}
+
+func TestInvalidMessagesAreRejected(t *testing.T) {
+	relabeled := newCertificate(Notarize, firstBlock.BlockID)
+	relabeled.Kind = Finalize
+	foreign := newVote(2, Nullify, firstView)
+	foreign.Signature = hashSigner(2).Sign(foreign.SigningDigest([32]byte{2}))
+	cases := map[string]Message{
+		"has 4 signers":                 newCertificate(Finalize, firstBlock.BlockID, 1, 2, 3, 4),
+		"signer 2 follows signer 2":     newCertificate(Finalize, firstBlock.BlockID, 1, 2, 2, 3, 4),
+		"signer 7 is outside":           newCertificate(Finalize, firstBlock.BlockID, 1, 2, 3, 4, 7),
+		"invalid signature of member 1": relabeled,
+		"invalid signature of member 2": foreign,
+		"sent a vote of member 3":       newVote(3, Nullify, firstView),
+		"which member 1 leads":          firstBlock,
+		"valid only in the log":         &logStateRecord{state: logTrusted},
+	}
+	for expected, message := range cases {
+		s := newScript(t)
+		require.ErrorContains(t, s.machine.HandleMessage(2, EncodeMessage(message)), expected)
+		require.EqualValues(t, 1, s.machine.Status().View)
+	}
+}
+
+func TestVotesForDistantViewsUseBoundedMemory(t *testing.T) {
+	s := newScript(t)
+	for view := range uint64(1000) {
+		s.deliver(6, newVote(6, Nullify, BlockID{View: view + 1}))
+	}
+	require.Len(t, s.machine.rounds, 1+futureViewWindow)
+}
