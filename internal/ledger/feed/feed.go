@@ -110,17 +110,12 @@ func (f *Feed) HandleMessage(from node.ID, message node.Message) (watermarkRose 
 	return false
 }
 
-// serveFetch sends the certified batches among those requested. If the first
-// is no longer retained, the latest certificate tells the node that it is behind.
 func (f *Feed) serveFetch(ledger int, fetch wire.Fetch) {
-	if f.certificates[fetch.FirstBatch] == nil && f.certifiedBatch > fetch.FirstBatch {
-		f.sendBatch(ledger, f.certifiedBatch, nil)
-		return
+	if len(fetch.Shards) == 0 {
+		fetch.Batch = max(fetch.Batch, f.certifiedBatch)
 	}
-	for offset := range uint64(fetch.BatchCount) {
-		if batch := fetch.FirstBatch + offset; f.certificates[batch] != nil {
-			f.sendBatch(ledger, batch, fetch.Shards)
-		}
+	if f.certificates[fetch.Batch] != nil {
+		f.sendBatch(ledger, fetch.Batch, fetch.Shards)
 	}
 }
 

@@ -122,11 +122,17 @@ func (b *Bundle) Send(environment node.Environment, peer node.ID) {
 
 // DecodeBundle decodes what Bundle.Append wrote.
 func DecodeBundle(payload []byte) (*Bundle, error) {
-	decoder := newDecoder(payload)
-	bundle := &Bundle{Certificate: protocol.ReadResultCertificate(decoder)}
+	decoder := codec.NewDecoder(payload)
+	bundle := readBundle(decoder)
+	return &bundle, decoder.Finish()
+}
+
+func readBundle(decoder *codec.Decoder) Bundle {
+	decoder.Version(FormatVersion)
+	bundle := Bundle{Certificate: protocol.ReadResultCertificate(decoder)}
 	for range decoder.Int(maxBundleSlices) {
-		slice := Slice{decoder.Int(math.MaxUint16), decoder.Hashes(), decoder.Bytes(len(payload))}
+		slice := Slice{decoder.Int(math.MaxUint16), decoder.Hashes(), decoder.Bytes(math.MaxInt32)}
 		bundle.Slices = append(bundle.Slices, slice)
 	}
-	return bundle, decoder.Finish()
+	return bundle
 }

@@ -80,8 +80,13 @@ func (w *Watermark) updateShard(shard int) {
 // Batch returns the last settled batch. It never decreases.
 func (w *Watermark) Batch() uint64 { return slices.Min(w.shardBatches) }
 
-// IsKnown reports whether a majority of every shard's replicas has announced.
-func (w *Watermark) IsKnown() bool { return !slices.Contains(w.shardReported, false) }
+// IsCurrent reports whether Batch rests on up-to-date replicas: a majority of
+// every shard has announced, and no node is further ahead than cuts may be.
+func (w *Watermark) IsCurrent() bool {
+	limit := w.Batch() + w.network.Parameters.MaxUnsettledBatches
+	isAhead := func(progress *Progress) bool { return progress != nil && progress.DurableBatch > limit }
+	return !slices.Contains(w.shardReported, false) && !slices.ContainsFunc(w.progress, isAhead)
+}
 
 // ShardBatches returns a copy of the last batch that each shard has.
 func (w *Watermark) ShardBatches() []uint64 { return slices.Clone(w.shardBatches) }

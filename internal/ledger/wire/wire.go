@@ -2,7 +2,7 @@
 // gateways and each other, and the watermark that their progress implies.
 //
 //	ledger  -> matcher, gateway  Progress
-//	ledger  -> matcher, ledger   Fetch, answered by one Bundle per batch
+//	ledger  -> matcher, ledger   Fetch, answered by a Bundle
 //	matcher -> ledger            Bundle with slices, then Bundle with signatures
 //	gateway -> ledger            Subscription, Fetch, Query
 //	ledger  -> gateway           Bundle, Reply
@@ -32,9 +32,6 @@ const (
 	KindReply
 )
 
-// MaxFetchBatches bounds Fetch.BatchCount.
-const MaxFetchBatches = 16
-
 // Progress announces how many batches a ledger node holds durably. The node
 // sends it after each commit and as a heartbeat.
 type Progress struct {
@@ -60,24 +57,33 @@ func DecodeProgress(payload []byte) (Progress, error) {
 	return Progress{decoder.Uint64(), decoder.Uvarint(), decoder.Bool()}, decoder.Finish()
 }
 
-// Fetch asks for the slices of Shards in BatchCount batches from FirstBatch.
-// The receiver sends those that it holds.
+// Fetch asks for the certificate of Batch and the slices of Shards. Without
+// Shards, it asks for the receiver's latest certificate if that is of Batch or
+// later. A receiver that has nothing to send stays silent.
 type Fetch struct {
-	FirstBatch uint64
-	BatchCount int
-	Shards     []int
+	Batch  uint64
+	Shards []int
 }
 
 // Message returns f as a message.
 func (f Fetch) Message() node.Message {
-	payload := codec.AppendCount(binary.AppendUvarint([]byte{FormatVersion}, f.FirstBatch), f.BatchCount)
-	return node.Message{Kind: KindFetch, Payload: appendIDs(payload, f.Shards)}
+	return node.Message{Kind: KindFetch, Payload: appendIDs(binary.AppendUvarint([]byte{FormatVersion}, f.Batch), f.Shards)}
 }
 
 // DecodeFetch decodes the payload of a KindFetch message.
 func DecodeFetch(payload []byte) (Fetch, error) {
 	decoder := newDecoder(payload)
-	return Fetch{decoder.Uvarint(), decoder.Int(MaxFetchBatches), readIDs[int](decoder, math.MaxUint16)}, decoder.Finish()
+	return Fetch{decoder.Uvarint(), readIDs[int](decoder, math.MaxUint16)}, decoder.Finish()
+}
+
+// SendFetches asks each ledger node for its entry of shardsByLedger, if any.
+func SendFetches(environment node.Environment, batch uint64, shardsByLedger [][]int) {
+	for ledger, shards := range shardsByLedger {
+		if len(shards) > 0 {
+			environment.Send(node.Ledger(ledger), Fetch{batch, shards}.Message())
+			environment.Metrics().AddCounter("ledger_fetches", 1)
+		}
+	}
 }
 
 // Subscription replaces the set of shards whose slices a ledger node pushes to
@@ -95,34 +101,4 @@ func (s Subscription) Message() node.Message {
 func DecodeSubscription(payload []byte) (Subscription, error) {
 	decoder := newDecoder(payload)
 	return Subscription{readIDs[int](decoder, math.MaxUint16)}, decoder.Finish()
-}
-
-func newDecoder(payload []byte) *codec.Decoder {
-	decoder := codec.NewDecoder(payload)
-	decoder.Version(FormatVersion)
-	return decoder
-}
-
-type identifier interface{ ~int | ~uint32 | ~uint64 }
-
-func appendIDs[ID identifier](buffer []byte, ids []ID) []byte {
-	buffer = codec.AppendCount(buffer, len(ids))
-	for _, id := range ids {
-		buffer = binary.AppendUvarint(buffer, uint64(id))
-	}
-	return buffer
-}
-
-// readIDs reads a strictly increasing list of identifiers of at most maximum.
-func readIDs[ID identifier](decoder *codec.Decoder, maximum uint64) []ID {
-	var ids []ID
-	for i := range decoder.Int(MaxQueryIDs) {
-		id := decoder.Uvarint()
-		if id > maximum || (i > 0 && ID(id) <= ids[i-1]) {
-			decoder.Failf("identifier %d at index %d is out of order or above %d", id, i, maximum)
-			return nil
-		}
-		ids = append(ids, ID(id))
-	}
-	return ids
 }

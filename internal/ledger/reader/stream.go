@@ -1,0 +1,164 @@
+package reader
+
+import (
+	"slices"
+	"time"
+
+	"kiwara.example/kiwara/internal/ledger/wire"
+	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/protocol"
+)
+
+const (
+	// fetchWindowBatches bounds how far above the taken batch slices are fetched.
+	fetchWindowBatches = 4
+	// pushWindowBatches bounds how far above the taken batch slices are kept.
+	pushWindowBatches = 32
+	minFetchTimeout   = 25 * time.Millisecond
+	maxFetchTimeout   = 400 * time.Millisecond
+)
+
+// Batch is a settled batch, or the requested part of one. It is immutable.
+type Batch struct {
+	Certificate protocol.ResultCertificate
+	// Slices holds the encoded slices, indexed by shard. In a HistoryPage, a
+	// shard with nothing that was requested has the empty slice.
+	Slices [][]byte
+}
+
+// Number returns the batch number.
+func (b *Batch) Number() uint64 { return b.Certificate.Header.Batch }
+
+// addBundle copies bundle's certificate and slices into a batch under construction.
+func (b *Batch) addBundle(bundle *wire.Bundle) {
+	b.Certificate = bundle.Certificate
+	for _, slice := range bundle.Slices {
+		if slice.Shard < len(b.Slices) {
+			b.Slices[slice.Shard] = slice.Data
+		}
+	}
+}
+
+func (b *Batch) isComplete() bool {
+	return !slices.ContainsFunc(b.Slices, func(data []byte) bool { return data == nil })
+}
+
+type pendingBatch struct {
+	Batch
+	// cancelFetch is set once the batch is settled and incomplete.
+	cancelFetch func()
+}
+
+// TakeSettled returns the batch after TakenBatch if it is settled and complete,
+// and nil otherwise. It never skips a batch, however late it is called.
+func (r *Reader) TakeSettled() *Batch {
+	pending := r.pending[r.takenBatch+1]
+	if r.takenBatch >= r.watermark.Batch() || pending == nil || !pending.isComplete() {
+		return nil
+	}
+	if pending.cancelFetch != nil {
+		pending.cancelFetch()
+	}
+	r.takenBatch++
+	delete(r.pending, r.takenBatch)
+	r.recent.addBatch(&pending.Batch)
+	r.startFetches()
+	return &pending.Batch
+}
+
+func (r *Reader) handleProgress(ledger int, payload []byte) error {
+	progress, err := wire.DecodeProgress(payload)
+	if err != nil {
+		return err
+	}
+	advanced := r.watermark.Update(ledger, progress)
+	if !r.ready && r.watermark.IsCurrent() {
+		r.ready, r.takenBatch, advanced = true, r.watermark.Batch(), true
+	}
+	if r.ready && advanced {
+		r.startFetches()
+		r.onProgress()
+	}
+	return nil
+}
+
+func (r *Reader) handleBundle(payload []byte) error {
+	bundle, err := wire.DecodeBundle(payload)
+	if err != nil {
+		return err
+	}
+	if !r.ready || bundle.Batch() <= r.takenBatch || bundle.Batch() > r.takenBatch+pushWindowBatches {
+		return nil
+	}
+	if pending := r.getPending(bundle.Batch()); !pending.isComplete() {
+		pending.addBundle(bundle)
+		if pending.isComplete() && bundle.Batch() <= r.watermark.Batch() {
+			r.onProgress()
+		}
+	}
+	return nil
+}
+
+func (r *Reader) getPending(batch uint64) *pendingBatch {
+	if r.pending[batch] == nil {
+		r.pending[batch] = &pendingBatch{Batch: Batch{Slices: make([][]byte, r.network.Parameters.ShardCount)}}
+	}
+	return r.pending[batch]
+}
+
+// startFetches starts fetching each settled batch in the window that is incomplete.
+func (r *Reader) startFetches() {
+	for batch := r.takenBatch + 1; batch <= min(r.watermark.Batch(), r.takenBatch+fetchWindowBatches); batch++ {
+		if pending := r.getPending(batch); pending.cancelFetch == nil {
+			r.fetchMissing(batch, 0, minFetchTimeout)
+		}
+	}
+}
+
+// fetchMissing asks for batch's missing slices, from other replicas at each
+// attempt, until the batch is complete.
+func (r *Reader) fetchMissing(batch uint64, attempt int, timeout time.Duration) {
+	pending := r.pending[batch]
+	if pending.isComplete() {
+		return
+	}
+	shardsByHost := make([][]int, len(r.network.Ledgers))
+	for shard, data := range pending.Slices {
+		source, _ := r.findReplica(shard, r.getHomeReplica(shard), 0)
+		replica, found := r.findReplica(shard, source+attempt, batch)
+		// A source pushes a slice before announcing it, so the latest one is in transit.
+		inTransit := attempt == 0 && replica == source && batch == r.watermark.Batch()
+		if host := r.network.ReplicaHost(shard, replica); data == nil && found && !inTransit {
+			shardsByHost[host] = append(shardsByHost[host], shard)
+		}
+	}
+	wire.SendFetches(r.environment, batch, shardsByHost)
+	pending.cancelFetch = r.environment.After(timeout, func() { r.fetchMissing(batch, attempt+1, min(2*timeout, maxFetchTimeout)) })
+}
+
+// assignSubscriptions returns the shards that each ledger node is to push.
+func (r *Reader) assignSubscriptions() [][]int {
+	shardsByHost := make([][]int, len(r.network.Ledgers))
+	for shard := range r.network.Parameters.ShardCount {
+		if replica, found := r.findReplica(shard, r.getHomeReplica(shard), 0); found {
+			host := r.network.ReplicaHost(shard, replica)
+			shardsByHost[host] = append(shardsByHost[host], shard)
+		}
+	}
+	return shardsByHost
+}
+
+// sendSubscriptions sends the subscriptions that differ from previous, or all
+// of them if previous is nil.
+func (r *Reader) sendSubscriptions(previous [][]int) {
+	for host, shards := range r.assignSubscriptions() {
+		if r.connected[host] && (previous == nil || !slices.Equal(shards, previous[host])) {
+			r.environment.Send(node.Ledger(host), wire.Subscription{Shards: shards}.Message())
+		}
+	}
+}
+
+func (r *Reader) repeatSubscriptions() {
+	r.sendSubscriptions(nil)
+	r.environment.After(subscriptionInterval, r.repeatSubscriptions)
+}
