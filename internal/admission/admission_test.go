@@ -13,6 +13,7 @@ import (
 	"kiwara.example/kiwara/internal/merkle"
 	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/protocol/protocoltest"
+	"kiwara.example/kiwara/internal/signature"
 )
 
 const (
@@ -170,6 +171,8 @@ func (m *model) getVerdict(envelope protocol.Envelope, batch uint64) protocol.Ve
 	}
 	verdict := protocol.Verdict{Code: protocol.VerdictAdmitted, Batch: batch}
 	switch {
+	case envelope.Signature == signature.Signature{}:
+		verdict.Code = protocol.VerdictBadSignature
 	case !registered:
 		verdict.Code = protocol.VerdictUnknownKey
 	case envelope.ExpiryBatch < batch:
@@ -211,6 +214,7 @@ func generateEnvelopes(random *rand.Rand, batch uint64, earlier []protocol.Envel
 			envelopes = append(envelopes, earlier[max(len(earlier)-1-random.IntN(20), 0)], envelopes[0])
 		}
 	}
+	envelopes[random.IntN(len(envelopes))].Signature = signature.Signature{}
 	return envelopes
 }
 
