@@ -1,0 +1,185 @@
+package workload
+
+import (
+	"math/rand/v2"
+
+	"kiwara.example/kiwara/internal/protocol"
+)
+
+const (
+	maxMarketableLots = 10
+	minQuoteLots      = 50
+	maxQuoteLots      = 250
+
+	// A trader cancels more often, by excessCancelFactor, while it has more open
+	// orders than minTargetOpenOrders plus what it sends in targetOpenSeconds.
+	minTargetOpenOrders = 4
+	targetOpenSeconds   = 0.5
+	excessCancelFactor  = 1.15
+
+	// A market maker's first account is reserved for the hot account's orders.
+	// The second quotes both sides, and the last two send marketable orders.
+	quotingAccountOffset     = 1
+	firstTakingAccountOffset = 2
+)
+
+// bookSide is one side of one instrument's book.
+type bookSide struct {
+	instrument protocol.InstrumentID
+	side       protocol.Side
+}
+
+// Trader decides one simulated trader's operations from the results and fills
+// that it has seen. It is not safe for concurrent use.
+//
+// A trader cancels its oldest open order. A market maker requotes where its
+// last order was cancelled or filled. To avoid self-trades, every account but a
+// market maker's quoting account keeps to one side of an instrument.
+type Trader struct {
+	population   *Population
+	isMaker      bool
+	firstAccount protocol.AccountID
+	accountCount int
+	source       rand.PCG
+	random       rand.Rand
+	lastOrderID  uint64
+
+	// openOrders has the orders that were seen to rest, and not yet to close.
+	openOrders map[uint64]bookSide
+	// cancelQueue has the IDs of openOrders, oldest first, except those with a
+	// cancel in flight. It may also have the IDs of closed orders.
+	cancelQueue []uint64
+	requote     bookSide
+	hasRequote  bool
+}
+
+// NewTrader returns the trader with the given ID, without open orders.
+func (p *Population) NewTrader(id protocol.TraderID) *Trader {
+	t := &Trader{population: p, isMaker: p.IsMarketMaker(id), openOrders: map[uint64]bookSide{}}
+	t.firstAccount, t.accountCount = p.AccountRange(id)
+	t.source.Seed(p.workload.Seed, uint64(id))
+	t.random = *rand.New(&t.source)
+	return t
+}
+
+// ChooseOperation returns the order or the cancel that t sends for arrival.
+func (t *Trader) ChooseOperation(arrival Arrival) protocol.Operation {
+	mix := arrival.mix
+	if t.drawEvent(t.population.workload.InvalidShare / 3) {
+		return t.placeOrder(t.chooseUnfundedOrder(arrival))
+	}
+	if !arrival.isHot && t.drawEvent(t.computeCancelShare(arrival)) {
+		if orderID, found := t.takeCancelTarget(); found {
+			return protocol.Operation{Kind: protocol.OperationCancelOrder, TargetOrderID: orderID}
+		}
+		return t.placeOrder(t.chooseOrder(arrival, false))
+	}
+	return t.placeOrder(t.chooseOrder(arrival, arrival.isHot || t.drawEvent(mix.marketableShare)))
+}
+
+// HandleResult reports the result of an operation in an applied envelope. It
+// must be called before HandleFill for the same batch.
+func (t *Trader) HandleResult(operation *protocol.Operation, result protocol.ResultCode) {
+	switch order := &operation.Order; {
+	case operation.Kind == protocol.OperationCancelOrder:
+		delete(t.openOrders, operation.TargetOrderID)
+	case result == protocol.ResultOK && order.TimeInForce == protocol.GoodTillCancelled:
+		t.openOrders[order.ClientOrderID] = bookSide{order.Instrument, order.Side}
+		t.cancelQueue = append(t.cancelQueue, order.ClientOrderID)
+	}
+}
+
+// HandleFailure reports an operation whose envelope was not applied.
+func (t *Trader) HandleFailure(operation *protocol.Operation) {
+	if operation.Kind == protocol.OperationCancelOrder {
+		t.cancelQueue = append(t.cancelQueue, operation.TargetOrderID)
+	}
+}
+
+// HandleFill reports one of t's fills.
+func (t *Trader) HandleFill(fill *protocol.Fill) {
+	if book, isOpen := t.openOrders[fill.ClientOrderID]; isOpen && fill.Remaining == 0 {
+		delete(t.openOrders, fill.ClientOrderID)
+		t.requote, t.hasRequote = book, true
+	}
+}
+
+func (t *Trader) drawEvent(probability float64) bool { return t.random.Float64() < probability }
+
+func (t *Trader) computeCancelShare(arrival Arrival) float64 {
+	if float64(len(t.openOrders)) > minTargetOpenOrders+targetOpenSeconds*arrival.traderRate {
+		return arrival.mix.cancelShare * excessCancelFactor
+	}
+	return arrival.mix.cancelShare
+}
+
+func (t *Trader) takeCancelTarget() (orderID uint64, found bool) {
+	for len(t.cancelQueue) > 0 && !found {
+		orderID, t.cancelQueue = t.cancelQueue[0], t.cancelQueue[1:]
+		t.requote, found = t.openOrders[orderID]
+	}
+	t.hasRequote = found
+	return orderID, found
+}
+
+func (t *Trader) placeOrder(order protocol.Order) protocol.Operation {
+	t.lastOrderID++
+	order.ClientOrderID = t.lastOrderID
+	return protocol.Operation{Kind: protocol.OperationPlaceOrder, Order: order}
+}
+
+// chooseOrder prices a marketable order at or through the reference price, and
+// a quote behind it, within price_levels ticks in all.
+func (t *Trader) chooseOrder(arrival Arrival, isMarketable bool) protocol.Order {
+	account, book := t.chooseBook(arrival.isHot, isMarketable)
+	order := protocol.Order{Account: account, Instrument: book.instrument, Side: book.side}
+	aggressionTicks := t.random.Int64N(max(int64(t.population.workload.PriceLevels)/2, 1))
+	restingShare := arrival.mix.restingMarketableShare
+	if isMarketable {
+		order.Quantity = 1 + t.random.Int64N(maxMarketableLots)
+	} else {
+		order.Quantity = minQuoteLots + t.random.Int64N(maxQuoteLots-minQuoteLots+1)
+		aggressionTicks, restingShare = -1-aggressionTicks, arrival.mix.restingQuoteShare
+	}
+	if order.Side == protocol.SideSell {
+		aggressionTicks = -aggressionTicks
+	}
+	order.Price = max(t.computeReferencePrice(arrival)+aggressionTicks, 1)
+	if t.drawEvent(restingShare) {
+		order.TimeInForce = protocol.GoodTillCancelled
+	}
+	return order
+}
+
+func (t *Trader) chooseUnfundedOrder(arrival Arrival) protocol.Order {
+	account, book := t.chooseBook(false, true)
+	return protocol.Order{
+		Account: account, Instrument: book.instrument, Side: protocol.SideSell,
+		Price: 2*t.computeReferencePrice(arrival) + 1, Quantity: UnfundedLots,
+	}
+}
+
+func (t *Trader) computeReferencePrice(arrival Arrival) int64 {
+	return int64(float64(t.population.ReferencePriceTicks()) * t.population.workload.DriftFactor(arrival.At))
+}
+
+func (t *Trader) chooseBook(isHot, isMarketable bool) (account protocol.AccountID, book bookSide) {
+	book.instrument = protocol.InstrumentID(t.population.Instruments.Sample(&t.random))
+	account = t.firstAccount + protocol.AccountID(t.random.IntN(t.accountCount))
+	hasDedicatedAccounts := t.accountCount >= maxAccountsPerMaker
+	switch {
+	case isHot:
+		account = HotAccount
+	case !t.isMaker:
+		book.instrument = t.population.HeldInstrument(account)
+	case hasDedicatedAccounts && isMarketable:
+		account = t.firstAccount + firstTakingAccountOffset + account%2
+	case hasDedicatedAccounts:
+		if book.side = protocol.Side(t.random.IntN(2)); t.hasRequote {
+			book, t.hasRequote = t.requote, false
+		}
+		return t.firstAccount + quotingAccountOffset, book
+	}
+	book.side = protocol.Side((uint64(account) + uint64(book.instrument)) % 2)
+	return account, book
+}
