@@ -25,6 +25,11 @@ type commandLine struct {
 	// Nodes.
 
 	// Operations.
+	Key       keyCommand       `cmd:"" group:"operations" help:"Generate or show a key."`
+	Init      initCommand      `cmd:"" group:"operations" help:"Create a node's key, public descriptor and configuration."`
+	Genesis   genesisCommand   `cmd:"" group:"operations" help:"Assemble or verify a network's genesis."`
+	Amendment amendmentCommand `cmd:"" group:"operations" help:"Change a network's members with a quorum of operators."`
+	Status    statusCommand    `cmd:"" group:"operations" help:"Show the state of running nodes. Fails unless all are ready."`
 }
 
 func main() {

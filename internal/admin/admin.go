@@ -13,17 +13,18 @@ package admin
 import (
 	"encoding/json"
 
+	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/protocol"
 )
 
 // Status describes a running node.
 type Status struct {
-	// Node is the role and index, such as "matcher:3".
-	Node          string        `json:"node"`
-	Name          string        `json:"name"`
-	Network       protocol.Hash `json:"network"`
-	Version       string        `json:"version"`
-	UptimeSeconds float64       `json:"uptime_seconds"`
+	Node           node.ID       `json:"node"`
+	Name           string        `json:"name"`
+	Network        protocol.Hash `json:"network"`
+	AmendmentCount int           `json:"amendment_count"`
+	Version        string        `json:"version"`
+	UptimeSeconds  float64       `json:"uptime_seconds"`
 
 	// Ready, Reason, Batch and Details are those of node.Status.
 	Ready   bool            `json:"ready"`
@@ -33,8 +34,8 @@ type Status struct {
 
 	PeerCount int `json:"peer_count"`
 	// DisconnectedPeers maps each peer without a connection to the last error.
-	DisconnectedPeers map[string]string `json:"disconnected_peers,omitempty"`
-	Faults            Faults            `json:"faults,omitzero"`
+	DisconnectedPeers map[node.ID]string `json:"disconnected_peers,omitempty"`
+	Faults            Faults             `json:"faults,omitzero"`
 }
 
 // Faults is the set of faults injected into a node. The zero value removes all of them.

@@ -21,6 +21,7 @@ import (
 	"kiwara.example/kiwara/internal/config"
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/setup"
 )
 
 const (
@@ -184,10 +185,14 @@ func (c *Cluster) Network() *protocol.Network { return c.network }
 func (c *Cluster) Directory() string { return c.options.Directory }
 
 // GenesisPath returns the path of the genesis file.
-func (c *Cluster) GenesisPath() string { return filepath.Join(c.options.Directory, genesisFileName) }
+func (c *Cluster) GenesisPath() string {
+	return filepath.Join(c.options.Directory, setup.GenesisFileName)
+}
 
 // NetworkPath returns the path of the network file that clients load.
-func (c *Cluster) NetworkPath() string { return filepath.Join(c.options.Directory, networkFileName) }
+func (c *Cluster) NetworkPath() string {
+	return filepath.Join(c.options.Directory, setup.NetworkFileName)
+}
 
 // NodeIDs returns the nodes that have one of roles, or every node if there are none.
 func (c *Cluster) NodeIDs(roles ...node.Role) []node.ID {
@@ -207,10 +212,12 @@ func (c *Cluster) BrowserAddress(gateway int) string {
 }
 
 // ConfigPath returns the path of a node's configuration file, which it reads at every start.
-func (c *Cluster) ConfigPath(id node.ID) string { return c.nodes[id].getPath(configFileName) }
+func (c *Cluster) ConfigPath(id node.ID) string { return c.nodes[id].getPath(setup.ConfigFileName) }
 
 // LogPath returns the path of the file that receives a node's output.
 func (c *Cluster) LogPath(id node.ID) string { return c.nodes[id].getPath(logFileName) }
 
 // DataDirectory returns a node's data directory.
-func (c *Cluster) DataDirectory(id node.ID) string { return c.nodes[id].getPath(dataDirectoryName) }
+func (c *Cluster) DataDirectory(id node.ID) string {
+	return c.nodes[id].getPath(setup.DataDirectoryName)
+}

@@ -7,6 +7,7 @@ import (
 	"syscall"
 
 	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/setup"
 )
 
 // controlNode calls action with the node's mutex held, and names the node in its error.
@@ -70,7 +71,7 @@ func (c *Cluster) SaveDisk(id node.ID) error {
 		if err := errors.Join(os.RemoveAll(local.getPath(savedDirectoryName)), local.setPaused(true)); err != nil {
 			return err
 		}
-		err := os.CopyFS(local.getPath(savedDirectoryName), os.DirFS(local.getPath(dataDirectoryName)))
+		err := os.CopyFS(local.getPath(savedDirectoryName), os.DirFS(local.getPath(setup.DataDirectoryName)))
 		return errors.Join(err, local.setPaused(wasPaused))
 	})
 }
@@ -84,11 +85,11 @@ func (c *Cluster) Rollback(id node.ID) error {
 		if err := local.wipeData(); err != nil {
 			return err
 		}
-		return os.CopyFS(local.getPath(dataDirectoryName), os.DirFS(local.getPath(savedDirectoryName)))
+		return os.CopyFS(local.getPath(setup.DataDirectoryName), os.DirFS(local.getPath(savedDirectoryName)))
 	})
 }
 
 func (n *localNode) wipeData() error {
 	n.stopProcess(os.Kill)
-	return os.RemoveAll(n.getPath(dataDirectoryName))
+	return os.RemoveAll(n.getPath(setup.DataDirectoryName))
 }

@@ -9,20 +9,12 @@ import (
 	"slices"
 
 	"kiwara.example/kiwara/internal/config"
-	"kiwara.example/kiwara/internal/jsonfile"
-	"kiwara.example/kiwara/internal/keyfile"
 	"kiwara.example/kiwara/internal/node"
-	"kiwara.example/kiwara/internal/protocol"
-	"kiwara.example/kiwara/internal/signature"
+	"kiwara.example/kiwara/internal/setup"
 )
 
 const (
-	genesisFileName    = "genesis.json"
-	networkFileName    = "network.json"
-	configFileName     = "config.json"
-	keyFileName        = "node.key"
 	logFileName        = "node.log"
-	dataDirectoryName  = "data"
 	savedDirectoryName = "saved-data"
 )
 
@@ -31,61 +23,54 @@ const (
 var maxThreadsByRole = map[node.Role]int{node.RoleMatcher: 8, node.RoleLedger: 2, node.RoleGateway: 4}
 
 func (c *Cluster) createFiles() (err error) {
-	if c.genesis.Matchers, err = c.createNodes(node.RoleMatcher, c.options.MatcherCount); err != nil {
-		return err
+	c.genesis.Matchers, c.genesis.Ledgers, c.genesis.Gateways = nil, nil, nil
+	err = errors.Join(
+		c.createNodes(node.RoleMatcher, c.options.MatcherCount),
+		c.createNodes(node.RoleLedger, c.options.LedgerCount),
+		c.createNodes(node.RoleGateway, c.options.GatewayCount),
+	)
+	if err == nil {
+		c.network, err = setup.WriteGenesis(c.options.Directory, &c.genesis)
 	}
-	if c.genesis.Ledgers, err = c.createNodes(node.RoleLedger, c.options.LedgerCount); err != nil {
-		return err
-	}
-	if c.genesis.Gateways, err = c.createNodes(node.RoleGateway, c.options.GatewayCount); err != nil {
-		return err
-	}
-	if c.network, err = c.genesis.NewNetwork(); err != nil {
-		return fmt.Errorf("genesis: %w", err)
-	}
-	return errors.Join(jsonfile.Write(c.GenesisPath(), &c.genesis), jsonfile.Write(c.NetworkPath(), c.network.NetworkFile))
+	return err
 }
 
-func (c *Cluster) createNodes(role node.Role, count int) ([]protocol.Member, error) {
-	var members []protocol.Member
+func (c *Cluster) createNodes(role node.Role, count int) error {
 	for index := range count {
-		member, err := c.createNode(node.ID{Role: role, Index: index})
-		if err != nil {
-			return nil, err
+		if err := c.createNode(node.ID{Role: role, Index: index}); err != nil {
+			return err
 		}
-		members = append(members, member)
 	}
-	return members, nil
+	return nil
 }
 
-func (c *Cluster) createNode(id node.ID) (protocol.Member, error) {
-	key := signature.GeneratePrivateKey()
-	member := protocol.Member{Name: fmt.Sprintf("%s-%d", id.Role, id.Index), Key: key.PublicKey()}
-	local := &localNode{
-		id:          id,
-		executable:  c.options.Executable,
-		directory:   filepath.Join(c.options.Directory, member.Name),
-		environment: c.buildEnvironment(id.Role),
-		configuration: config.Node{
-			Version: config.Version, GenesisFile: filepath.Join("..", genesisFileName), KeyFile: keyFileName,
-			DataDirectory: dataDirectoryName, Profiling: c.options.Profiling,
-		},
+func (c *Cluster) createNode(id node.ID) error {
+	options := setup.NodeOptions{
+		Role: id.Role, Name: fmt.Sprintf("%s-%d", id.Role, id.Index),
+		Config: config.Node{GenesisFile: filepath.Join("..", setup.GenesisFileName), Profiling: c.options.Profiling},
 	}
-	addresses := []*string{&local.configuration.AdminListen, &member.Address}
+	addresses := []*string{&options.Address, &options.Config.AdminListen}
 	if id.Role == node.RoleGateway {
-		addresses = []*string{&local.configuration.AdminListen, &member.ClientAddress, &local.configuration.BrowserListen}
+		addresses = append(addresses, &options.Config.BrowserListen)
 	}
-	if err := errors.Join(c.ports.assignAddresses(addresses), os.MkdirAll(local.directory, 0o700)); err != nil {
-		return member, err
+	if err := c.ports.assignAddresses(addresses); err != nil {
+		return err
 	}
 	if c.options.Configure != nil {
-		c.options.Configure(id, &local.configuration)
+		c.options.Configure(id, &options.Config)
 	}
-	c.nodes[id], c.nodeIDs = local, append(c.nodeIDs, id)
-	return member, errors.Join(
-		keyfile.Write(local.getPath(keyFileName), key),
-		jsonfile.Write(local.getPath(configFileName), local.configuration),
-	)
+	directory := filepath.Join(c.options.Directory, options.Name)
+	descriptor, err := setup.CreateNode(directory, options)
+	if err != nil {
+		return err
+	}
+	c.genesis.AddMember(id.Role, descriptor.Member)
+	c.nodeIDs = append(c.nodeIDs, id)
+	c.nodes[id] = &localNode{
+		id: id, executable: c.options.Executable, directory: directory,
+		environment: c.buildEnvironment(id.Role), configuration: options.Config,
+	}
+	return nil
 }
 
 func (c *Cluster) buildEnvironment(role node.Role) []string {

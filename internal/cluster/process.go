@@ -13,6 +13,7 @@ import (
 
 	"kiwara.example/kiwara/internal/config"
 	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/setup"
 )
 
 const (
@@ -56,7 +57,7 @@ func (n *localNode) startProcess() error {
 		return err
 	}
 	defer logFile.Close()
-	command := exec.Command(n.executable, n.id.Role.String(), "--config", n.getPath(configFileName), "--exit-on-stdin-close")
+	command := exec.Command(n.executable, n.id.Role.String(), "--config", n.getPath(setup.ConfigFileName), "--exit-on-stdin-close")
 	command.Env, command.Stdout, command.Stderr = n.environment, logFile, logFile
 	command.SysProcAttr = newProcessAttributes()
 	// command keeps the pipe open until Wait returns or this process exits.

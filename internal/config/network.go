@@ -7,8 +7,9 @@ import (
 	"kiwara.example/kiwara/internal/protocol"
 )
 
-// ReadGenesis reads and validates the genesis file at path.
-func ReadGenesis(path string) (*protocol.Genesis, *protocol.Network, error) {
+// ReadGenesis reads and validates the genesis file at path. The returned network includes the
+// amendments at amendmentPaths, each verified in turn.
+func ReadGenesis(path string, amendmentPaths ...string) (*protocol.Genesis, *protocol.Network, error) {
 	var genesis protocol.Genesis
 	if err := jsonfile.Read(path, protocol.MaxGenesisBytes, &genesis); err != nil {
 		return nil, nil, err
@@ -17,7 +18,36 @@ func ReadGenesis(path string) (*protocol.Genesis, *protocol.Network, error) {
 	if err != nil {
 		return nil, nil, fmt.Errorf("%s: %w", path, err)
 	}
+	for _, amendmentPath := range amendmentPaths {
+		amendment, err := ReadAmendment(amendmentPath)
+		if err != nil {
+			return nil, nil, err
+		}
+		if network, err = network.Amend(amendment); err != nil {
+			return nil, nil, fmt.Errorf("%s: %w", amendmentPath, err)
+		}
+	}
 	return &genesis, network, nil
+}
+
+// ReadAmendment reads the amendment file at path without verifying it.
+func ReadAmendment(path string) (*protocol.Amendment, error) {
+	amendment := &protocol.Amendment{}
+	return amendment, jsonfile.Read(path, maxNodeFileBytes, amendment)
+}
+
+// ReadDescriptors reads and verifies the descriptor files at paths.
+func ReadDescriptors(paths ...string) ([]protocol.Descriptor, error) {
+	descriptors := make([]protocol.Descriptor, len(paths))
+	for i, path := range paths {
+		if err := jsonfile.Read(path, maxNodeFileBytes, &descriptors[i]); err != nil {
+			return nil, err
+		}
+		if err := descriptors[i].Verify(); err != nil {
+			return nil, fmt.Errorf("%s: %w", path, err)
+		}
+	}
+	return descriptors, nil
 }
 
 // ReadNetwork reads and validates the network file at path.

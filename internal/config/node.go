@@ -15,6 +15,7 @@ import (
 // Version is the format version of a node's configuration file.
 const Version = 1
 
+// maxNodeFileBytes bounds a configuration, descriptor or amendment file.
 const maxNodeFileBytes = 1 << 20
 
 // Node is the configuration file of one node. Relative paths start at the file's directory.
@@ -24,6 +25,8 @@ type Node struct {
 	GenesisFile   string `json:"genesis_file"`
 	KeyFile       string `json:"key_file"`
 	DataDirectory string `json:"data_directory"`
+	// AmendmentFiles lists every amendment of the network, in order.
+	AmendmentFiles []string `json:"amendment_files,omitempty"`
 
 	// Listen is where other nodes connect. It defaults to the port of the node's address on loopback.
 	Listen string `json:"listen,omitempty"`
@@ -53,9 +56,11 @@ func ReadNode(path string) (*Node, error) {
 	if err := node.validate(); err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
-	for _, field := range []*string{
-		&node.GenesisFile, &node.KeyFile, &node.DataDirectory, &node.BrowserCertificateFile, &node.BrowserKeyFile,
-	} {
+	fields := []*string{&node.GenesisFile, &node.KeyFile, &node.DataDirectory, &node.BrowserCertificateFile, &node.BrowserKeyFile}
+	for i := range node.AmendmentFiles {
+		fields = append(fields, &node.AmendmentFiles[i])
+	}
+	for _, field := range fields {
 		if *field != "" && !filepath.IsAbs(*field) {
 			*field = filepath.Join(filepath.Dir(path), *field)
 		}

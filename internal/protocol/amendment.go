@@ -33,11 +33,13 @@ func (a *Amendment) Append(buffer []byte) []byte {
 	buffer = binary.BigEndian.AppendUint32(append(buffer, FormatVersion), a.Sequence)
 	buffer = binary.BigEndian.AppendUint64(buffer, a.EffectiveBatch)
 	buffer = codec.AppendCount(append(buffer, byte(a.Node.Role)), a.Node.Index)
-	for _, member := range []Member{a.Previous, a.Member} {
-		buffer = binary.BigEndian.AppendUint32(append(buffer, member.Key[:]...), member.Epoch)
-		for _, text := range []string{member.Name, member.Address, member.ClientAddress} {
-			buffer = codec.AppendBytes(buffer, text)
-		}
+	return a.Member.append(a.Previous.append(buffer))
+}
+
+func (m *Member) append(buffer []byte) []byte {
+	buffer = binary.BigEndian.AppendUint32(append(buffer, m.Key[:]...), m.Epoch)
+	for _, text := range []string{m.Name, m.Address, m.ClientAddress} {
+		buffer = codec.AppendBytes(buffer, text)
 	}
 	return buffer
 }

@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 
+	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/signature"
 )
@@ -90,4 +91,17 @@ func SignQuorum(network *protocol.Network, batch uint64, digest protocol.Hash) p
 		signatures[i] = network.SignAsMatcher(DeriveKey("matcher", i), i, batch, digest)
 	}
 	return signatures
+}
+
+// SignAmendment returns network's next amendment, signed by the first Quorum matchers with their
+// original keys. It panics if the amendment is invalid.
+func SignAmendment(network *protocol.Network, id node.ID, member protocol.Member, effectiveBatch uint64) *protocol.Amendment {
+	amendment, err := network.ProposeAmendment(id, member, effectiveBatch)
+	for i := 0; i < network.Quorum() && err == nil; i++ {
+		err = amendment.Sign(network, DeriveKey("matcher", i))
+	}
+	if err != nil {
+		panic(err)
+	}
+	return amendment
 }

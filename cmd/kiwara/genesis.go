@@ -1,0 +1,113 @@
+package main
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+
+	"kiwara.example/kiwara/internal/config"
+	"kiwara.example/kiwara/internal/jsonfile"
+	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/setup"
+)
+
+type genesisCommand struct {
+	Create genesisCreateCommand `cmd:"" help:"Assemble genesis.json and network.json from the nodes' descriptors."`
+	Verify genesisVerifyCommand `cmd:"" help:"Validate a genesis, check that it lists the given nodes, and print its network ID."`
+}
+
+type genesisCreateCommand struct {
+	Descriptors     []string            `arg:"" help:"The descriptor file of every node, in any order."`
+	Name            string              `required:"" help:"The network's name."`
+	Preset          string              `default:"single-site" help:"Timing parameters: single-site or multi-site."`
+	Template        string              `placeholder:"FILE" help:"A partial genesis with the initial assets, instruments, traders and balances. Its parameters override the preset's."`
+	Administrator   *protocol.PublicKey `placeholder:"PUBLIC_KEY" help:"Add a trader with this key who administers the network and receives its fees."`
+	TestNetwork     bool                `help:"Allow fault injection through the nodes' admin listeners."`
+	OutputDirectory string              `default:"." placeholder:"DIRECTORY" help:"Where to write the two files."`
+	JSON            bool                `help:"Print the network as JSON."`
+}
+
+func (c *genesisCreateCommand) Run() error {
+	genesis, err := c.buildInitialState()
+	if err != nil {
+		return err
+	}
+	descriptors, err := config.ReadDescriptors(c.Descriptors...)
+	if err != nil {
+		return err
+	}
+	if err := setup.SetMembers(genesis, descriptors); err != nil {
+		return err
+	}
+	network, err := setup.WriteGenesis(c.OutputDirectory, genesis)
+	if err != nil {
+		return err
+	}
+	return printNetwork(network, c.JSON)
+}
+
+func (c *genesisCreateCommand) buildInitialState() (*protocol.Genesis, error) {
+	genesis, err := setup.NewGenesis(c.Preset)
+	if err == nil && c.Template != "" {
+		err = jsonfile.Read(c.Template, protocol.MaxGenesisBytes, genesis)
+	}
+	if err != nil {
+		return nil, err
+	}
+	genesis.Name = c.Name
+	genesis.Parameters.TestNetwork = genesis.Parameters.TestNetwork || c.TestNetwork
+	if c.Administrator != nil {
+		genesis.Administrator = protocol.TraderID(len(genesis.Traders))
+		genesis.FeeAccount = genesis.FirstAccounts()[genesis.Administrator] + 1
+		genesis.Traders = append(genesis.Traders, protocol.GenesisTrader{Key: *c.Administrator, AccountCount: 2})
+	}
+	if len(genesis.Traders) == 0 {
+		return nil, errors.New("a network needs an administrator: pass --administrator, or a --template that lists traders")
+	}
+	return genesis, nil
+}
+
+type genesisVerifyCommand struct {
+	Genesis     string         `arg:"" help:"The genesis file."`
+	Descriptors []string       `arg:"" optional:"" help:"Descriptor files that the genesis must list unchanged."`
+	NetworkID   *protocol.Hash `placeholder:"HEX" help:"The network ID that the other operators announced."`
+	JSON        bool           `help:"Print the network as JSON."`
+}
+
+func (c *genesisVerifyCommand) Run() error {
+	_, network, err := config.ReadGenesis(c.Genesis)
+	if err != nil {
+		return err
+	}
+	if c.NetworkID != nil && *c.NetworkID != network.ID {
+		return fmt.Errorf("%s has network ID %s, expected %s", c.Genesis, network.ID, c.NetworkID)
+	}
+	descriptors, err := config.ReadDescriptors(c.Descriptors...)
+	if err != nil {
+		return err
+	}
+	for i, descriptor := range descriptors {
+		if err := setup.CheckMembership(network, descriptor); err != nil {
+			return fmt.Errorf("%s: %w", c.Descriptors[i], err)
+		}
+	}
+	return printNetwork(network, c.JSON)
+}
+
+func printNetwork(network *protocol.Network, asJSON bool) error {
+	if asJSON {
+		return printJSON(network.NetworkFile)
+	}
+	parameters := network.Parameters
+	fmt.Printf("Network:       %s\nID:            %s\nTest network:  %t\n", network.Name, network.ID, parameters.TestNetwork)
+	fmt.Printf("Batches:       every %s, reveal window %s\n", parameters.BatchInterval(), parameters.RevealWindow())
+	fmt.Printf("Quorum:        %d of %d matchers\n", network.Quorum(), len(network.Matchers))
+	fmt.Printf("Ledger:        %d shards, %d replicas each\n\n", parameters.ShardCount, parameters.ReplicaCount)
+	table := newTableWriter()
+	fmt.Fprintln(table, "NODE\tNAME\tADDRESS\tKEY")
+	for _, id := range network.ListNodes() {
+		member := network.GetMember(id)
+		fmt.Fprintf(table, "%s\t%s\t%s\t%s\n", id, member.Name, cmp.Or(member.Address, member.ClientAddress), member.Key)
+	}
+	return table.Flush()
+}

@@ -1,0 +1,36 @@
+package main
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"kiwara.example/kiwara/internal/config"
+	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/setup"
+)
+
+type initCommand struct {
+	Role          node.Role `arg:"" help:"matcher, ledger or gateway."`
+	Directory     string    `arg:"" help:"Directory for the node's key, descriptor and configuration."`
+	Name          string    `required:"" help:"A name that is unique in the network."`
+	Address       string    `required:"" placeholder:"HOST:PORT" help:"Where other nodes reach this one, or clients if it is a gateway."`
+	Listen        string    `placeholder:"HOST:PORT" help:"Local address behind --address, such as 0.0.0.0:7000. Default: loopback only."`
+	AdminListen   string    `placeholder:"HOST:PORT" help:"Local address for health, status and metrics. Default: none."`
+	DataDirectory string    `type:"path" placeholder:"DIRECTORY" help:"Where the node stores its data. Default: data in the node's directory."`
+}
+
+func (c *initCommand) Run() error {
+	configuration := config.Node{Listen: c.Listen, AdminListen: c.AdminListen, DataDirectory: c.DataDirectory}
+	if c.Role == node.RoleGateway {
+		configuration.Listen, configuration.ClientListen = "", c.Listen
+	}
+	descriptor, err := setup.CreateNode(c.Directory, setup.NodeOptions{Role: c.Role, Name: c.Name, Address: c.Address, Config: configuration})
+	if err != nil {
+		return err
+	}
+	getPath := func(name string) string { return filepath.Join(c.Directory, name) }
+	fmt.Fprintf(os.Stderr, "Keep %s secret and publish %s.\nCopy the network's genesis to %s, then run: kiwara %s --config %s\n",
+		getPath(setup.KeyFileName), getPath(setup.DescriptorFileName), getPath(setup.GenesisFileName), c.Role, getPath(setup.ConfigFileName))
+	return printJSON(descriptor)
+}

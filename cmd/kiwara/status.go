@@ -1,0 +1,133 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"kiwara.example/kiwara/internal/admin"
+	"kiwara.example/kiwara/internal/config"
+	"kiwara.example/kiwara/internal/setup"
+)
+
+type statusCommand struct {
+	Targets []string      `arg:"" help:"Each is an admin listener's HOST:PORT, a node's configuration file or directory, or a directory of node directories."`
+	Timeout time.Duration `default:"3s" help:"How long to wait for a node's response."`
+	JSON    bool          `help:"Print JSON, with each role's details and the reason for each disconnected peer."`
+}
+
+// statusReport is one node's status, or the error in requesting it.
+type statusReport struct {
+	Target  string `json:"target"`
+	Address string `json:"admin_address"`
+	Error   string `json:"error,omitempty"`
+	*admin.Status
+}
+
+func (c *statusCommand) Run(ctx context.Context) error {
+	var reports []*statusReport
+	for _, target := range c.Targets {
+		resolved, err := resolveStatusTarget(target)
+		if err != nil {
+			return err
+		}
+		reports = append(reports, resolved...)
+	}
+	ctx, cancel := context.WithTimeout(ctx, c.Timeout)
+	defer cancel()
+	var group sync.WaitGroup
+	for _, report := range reports {
+		group.Go(func() { report.fetchStatus(ctx) })
+	}
+	group.Wait()
+	slices.SortStableFunc(reports, compareStatusReports)
+	if err := c.printReports(reports); err != nil {
+		return err
+	}
+	totalCount := len(reports)
+	if failedCount := len(slices.DeleteFunc(reports, (*statusReport).isReady)); failedCount > 0 {
+		return fmt.Errorf("%d of %d nodes are not ready", failedCount, totalCount)
+	}
+	return nil
+}
+
+func resolveStatusTarget(target string) ([]*statusReport, error) {
+	info, err := os.Stat(target)
+	if err != nil && strings.Contains(target, ":") {
+		return []*statusReport{{Target: target, Address: target}}, nil
+	}
+	paths := []string{target}
+	if err == nil && info.IsDir() {
+		if paths = findConfigFiles(target); len(paths) == 0 {
+			return nil, fmt.Errorf("directory %s and its subdirectories hold no %s", target, setup.ConfigFileName)
+		}
+	}
+	var reports []*statusReport
+	for _, path := range paths {
+		configuration, err := config.ReadNode(path)
+		if err != nil {
+			return nil, err
+		}
+		if configuration.AdminListen == "" {
+			return nil, fmt.Errorf("%s: admin_listen is not set, so the node reports no status", path)
+		}
+		reports = append(reports, &statusReport{Target: path, Address: configuration.AdminListen})
+	}
+	return reports, nil
+}
+
+func findConfigFiles(directory string) (paths []string) {
+	for _, pattern := range []string{setup.ConfigFileName, "*/" + setup.ConfigFileName} {
+		names, _ := fs.Glob(os.DirFS(directory), pattern) // The patterns are valid.
+		for _, name := range names {
+			paths = append(paths, filepath.Join(directory, name))
+		}
+	}
+	return paths
+}
+
+func (r *statusReport) fetchStatus(ctx context.Context) {
+	if status, err := admin.NewClient(r.Address).GetStatus(ctx); err != nil {
+		r.Error = err.Error()
+	} else {
+		r.Status = &status
+	}
+}
+
+func (r *statusReport) isReady() bool { return r.Status != nil && r.Ready }
+
+// compareStatusReports orders by role and index, with unreachable nodes last.
+func compareStatusReports(left, right *statusReport) int {
+	if left.Status == nil || right.Status == nil {
+		return cmp.Compare(left.Error, right.Error)
+	}
+	return cmp.Or(cmp.Compare(left.Node.Role, right.Node.Role), cmp.Compare(left.Node.Index, right.Node.Index))
+}
+
+func (c *statusCommand) printReports(reports []*statusReport) error {
+	if c.JSON {
+		return printJSON(reports)
+	}
+	table := newTableWriter()
+	fmt.Fprintln(table, "NODE\tNAME\tNETWORK\tBATCH\tPEERS\tUPTIME\tSTATE")
+	for _, report := range reports {
+		if report.Status == nil {
+			fmt.Fprintf(table, "-\t-\t-\t-\t-\t-\t%s is unreachable: %s\n", report.Target, report.Error)
+			continue
+		}
+		state := "ready"
+		if !report.Ready {
+			state = "not ready: " + report.Reason
+		}
+		fmt.Fprintf(table, "%s\t%s\t%.8s\t%d\t%d/%d\t%s\t%s\n", report.Node, report.Name, report.Network, report.Batch,
+			report.PeerCount-len(report.DisconnectedPeers), report.PeerCount, time.Duration(report.UptimeSeconds)*time.Second, state)
+	}
+	return table.Flush()
+}

@@ -1,0 +1,52 @@
+package keyfile
+
+import (
+	"bytes"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"kiwara.example/kiwara/internal/signature"
+)
+
+func writeTestKey(t testing.TB) (string, *signature.PrivateKey) {
+	path, key := filepath.Join(t.TempDir(), "node.key"), signature.NewPrivateKey(signature.Seed{1})
+	require.NoError(t, Write(path, key))
+	return path, key
+}
+
+func TestWriteNeverReplacesAKey(t *testing.T) {
+	path, expected := writeTestKey(t)
+	require.ErrorIs(t, Write(path, signature.GeneratePrivateKey()), os.ErrExist)
+	actual, err := Read(path)
+	require.NoError(t, err)
+	require.Equal(t, expected.Seed(), actual.Seed())
+}
+
+func TestReadRefusesAKeyThatOthersCanRead(t *testing.T) {
+	path, _ := writeTestKey(t)
+	require.NoError(t, os.Chmod(path, 0o640))
+	_, err := Read(path)
+	require.ErrorContains(t, err, path+": mode 0640 gives other users access")
+}
+
+func TestReadRefusesOtherContent(t *testing.T) {
+	path, key := writeTestKey(t)
+	require.NoError(t, os.WriteFile(path, []byte(key.PublicKey().String()), 0o600))
+	_, err := Read(path)
+	require.ErrorContains(t, err, `expected a PEM block of type "PRIVATE KEY"`)
+}
+
+func FuzzDecodeKey(f *testing.F) {
+	path, _ := writeTestKey(f)
+	text, err := os.ReadFile(path)
+	require.NoError(f, err)
+	f.Add(text)
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if key, err := decodeKey(bytes.NewReader(data)); err == nil {
+			require.NoError(t, key.PublicKey().Validate())
+		}
+	})
+}

@@ -1,0 +1,71 @@
+// Package setup creates the files with which independent operators form a network: each node's
+// key, descriptor and configuration, and the genesis that is assembled from the descriptors.
+package setup
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"kiwara.example/kiwara/internal/config"
+	"kiwara.example/kiwara/internal/jsonfile"
+	"kiwara.example/kiwara/internal/keyfile"
+	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/signature"
+)
+
+// The names of the files and directories that this package creates or configures.
+const (
+	KeyFileName        = "node.key"
+	DescriptorFileName = "descriptor.json"
+	ConfigFileName     = "config.json"
+	DataDirectoryName  = "data"
+	GenesisFileName    = "genesis.json"
+	NetworkFileName    = "network.json"
+)
+
+// NodeOptions describes a new node.
+type NodeOptions struct {
+	Role node.Role
+	Name string
+	// Address is the published host:port: a gateway's for clients, another node's for its peers.
+	Address string
+	// Config is written with defaults for its version and its required paths.
+	Config config.Node
+}
+
+// CreateNode generates a key in directory, and writes the node's descriptor and configuration
+// beside it. It replaces no file.
+func CreateNode(directory string, options NodeOptions) (*protocol.Descriptor, error) {
+	key, member := signature.GeneratePrivateKey(), protocol.Member{Name: options.Name}
+	member.SetEndpoint(options.Role, options.Address)
+	descriptor, err := protocol.NewDescriptor(options.Role, member, key)
+	if err != nil {
+		return nil, err
+	}
+	if err := prepareDirectory(directory, KeyFileName, DescriptorFileName, ConfigFileName); err != nil {
+		return nil, err
+	}
+	configuration := options.Config
+	configuration.Version, configuration.KeyFile = config.Version, KeyFileName
+	configuration.GenesisFile = cmp.Or(configuration.GenesisFile, GenesisFileName)
+	configuration.DataDirectory = cmp.Or(configuration.DataDirectory, DataDirectoryName)
+	return descriptor, errors.Join(
+		keyfile.Write(filepath.Join(directory, KeyFileName), key),
+		jsonfile.Write(filepath.Join(directory, DescriptorFileName), descriptor),
+		jsonfile.Write(filepath.Join(directory, ConfigFileName), configuration),
+	)
+}
+
+// prepareDirectory creates directory if necessary, and fails if it holds one of fileNames.
+func prepareDirectory(directory string, fileNames ...string) error {
+	for _, name := range fileNames {
+		if _, err := os.Lstat(filepath.Join(directory, name)); err == nil {
+			return fmt.Errorf("%s: %w", filepath.Join(directory, name), os.ErrExist)
+		}
+	}
+	return os.MkdirAll(directory, 0o755)
+}
