@@ -26,6 +26,15 @@ type Slice struct {
 	Data  []byte
 }
 
+// Verify checks the Merkle path of s against header.
+func (s *Slice) Verify(network *protocol.Network, header *protocol.ResultHeader) error {
+	leaf := merkle.Leaf{Index: s.Shard, Hash: protocol.SliceLeaf(network, s.Shard, s.Data)}
+	if err := merkle.Verify(header.SliceRoot, network.Parameters.ShardCount, []merkle.Leaf{leaf}, s.Path); err != nil {
+		return fmt.Errorf("slice of shard %d in batch %d: %w", s.Shard, header.Batch, err)
+	}
+	return nil
+}
+
 // Bundle is any part of one batch's result. It is the unit in which results
 // travel, and the record that a ledger node stores for a batch.
 type Bundle struct {
@@ -78,19 +87,6 @@ func (b *Bundle) SelectShards(shards []int) *Bundle {
 		}
 	}
 	return selected
-}
-
-// VerifySlices checks each slice's Merkle path against b's header. It does not
-// check the signatures.
-func (b *Bundle) VerifySlices(network *protocol.Network) error {
-	for _, slice := range b.Slices {
-		leaf := merkle.Leaf{Index: slice.Shard, Hash: protocol.SliceLeaf(network, slice.Shard, slice.Data)}
-		err := merkle.Verify(b.Certificate.Header.SliceRoot, network.Parameters.ShardCount, []merkle.Leaf{leaf}, slice.Path)
-		if err != nil {
-			return fmt.Errorf("slice of shard %d in batch %d: %w", slice.Shard, b.Batch(), err)
-		}
-	}
-	return nil
 }
 
 // Append appends the canonical bytes of b.

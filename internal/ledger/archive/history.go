@@ -1,0 +1,66 @@
+package archive
+
+import (
+	"kiwara.example/kiwara/internal/ledger/wire"
+)
+
+// A page of history ends at the first of these bounds, which keeps a scan to a
+// few tens of milliseconds.
+const (
+	maxPageBatches   = 16 * blockBatches
+	maxPageReads     = 512
+	maxPageReadBytes = 16 << 20
+	maxPageBytes     = 1 << 20
+)
+
+// ScanHistory answers a wire.QueryHistory over synced batches. It scans at
+// least one batch unless the range is empty.
+func (a *Archive) ScanHistory(query *wire.Query) (wire.Reply, error) {
+	var reply wire.Reply
+	var readCount, readBytes, pageBytes int
+	candidatesByBlock := map[uint64]batchSet{}
+	for batchCount := min(query.BatchCount(), maxPageBatches); reply.ScannedCount < batchCount; reply.ScannedCount++ {
+		batch := query.GetScanBatch(reply.ScannedCount)
+		if !a.isCandidate(query, batch, candidatesByBlock) {
+			continue
+		}
+		if readCount == maxPageReads || readBytes >= maxPageReadBytes || pageBytes >= maxPageBytes {
+			break
+		}
+		bundle, err := a.Read(batch)
+		if err != nil {
+			return wire.Reply{}, err
+		}
+		readCount, readBytes = readCount+1, readBytes+bundle.DataBytes()
+		if selected := selectSections(bundle, query); len(selected.Slices) > 0 {
+			reply.Bundles = append(reply.Bundles, selected)
+			pageBytes += selected.DataBytes()
+		}
+	}
+	return reply, nil
+}
+
+// isCandidate reports whether batch may have a section of query. Instruments
+// are not indexed, because an active one has a section in most batches.
+func (a *Archive) isCandidate(query *wire.Query, batch uint64, candidatesByBlock map[uint64]batchSet) bool {
+	if len(query.Instruments) > 0 {
+		return true
+	}
+	block, offset := splitBatch(batch)
+	candidates, found := candidatesByBlock[block]
+	if !found {
+		candidates = a.index.findBatches(block, query.Traders)
+		candidatesByBlock[block] = candidates
+	}
+	return candidates.contains(offset)
+}
+
+func selectSections(bundle *wire.Bundle, query *wire.Query) wire.Bundle {
+	selected := wire.Bundle{Certificate: bundle.Certificate}
+	for _, slice := range bundle.SelectShards([]int{query.Shard}).Slices {
+		if data := wire.NewSectionIndex(slice.Data).SelectSections(query); data != nil {
+			selected.Slices = append(selected.Slices, wire.Slice{Shard: slice.Shard, Data: data})
+		}
+	}
+	return selected
+}

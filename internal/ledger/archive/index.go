@@ -1,0 +1,136 @@
+package archive
+
+import (
+	"fmt"
+	"sync"
+
+	"kiwara.example/kiwara/internal/ledger/wire"
+	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/storage"
+)
+
+const cachedBlockCount = 4
+
+// index maps batches to log positions and traders to batches. It is safe for
+// concurrent use, and holds its mutex during no I/O.
+type index struct {
+	directory storage.FS
+
+	mutex sync.Mutex
+	// The blocks below firstOpenBlock are in files, and the others in openBlocks.
+	firstOpenBlock uint64
+	openBlocks     []*openBlock
+	// indexedBatch is the last batch whose traders have been added.
+	indexedBatch uint64
+	// cache is direct-mapped by block number.
+	cache [cachedBlockCount]cachedBlock
+}
+
+type cachedBlock struct {
+	number uint64
+	block  storedBlock
+}
+
+func newIndex(directory storage.FS, storedBlockCount uint64) *index {
+	return &index{directory: directory, firstOpenBlock: storedBlockCount, indexedBatch: storedBlockCount * blockBatches}
+}
+
+func formatIndexName(block uint64) string { return fmt.Sprintf("%012d.index", block) }
+
+// splitBatch returns the number of the block of batch and its offset in that block.
+func splitBatch(batch uint64) (block uint64, offset int) {
+	return (batch - 1) / blockBatches, int((batch - 1) % blockBatches)
+}
+
+// addPosition must be called for consecutive batches.
+func (x *index) addPosition(batch uint64, position storage.Position) {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	_, offset := splitBatch(batch)
+	if offset == 0 {
+		x.openBlocks = append(x.openBlocks, &openBlock{traders: map[protocol.TraderID]batchSet{}})
+	}
+	x.openBlocks[len(x.openBlocks)-1].positions[offset] = position
+}
+
+// addTraders must be called for consecutive batches, after addPosition.
+func (x *index) addTraders(bundle *wire.Bundle) {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	number, offset := splitBatch(bundle.Batch())
+	block := x.openBlocks[number-x.firstOpenBlock]
+	for _, slice := range bundle.Slices {
+		for sections := protocol.NewSliceReader(slice.Data); sections.Next(); {
+			if sections.Kind == protocol.SectionTrader {
+				block.addSection(protocol.TraderID(sections.ID), offset)
+			}
+		}
+	}
+	x.indexedBatch = bundle.Batch()
+}
+
+func (x *index) getPosition(batch uint64) (position storage.Position, err error) {
+	number, offset := splitBatch(batch)
+	err = x.visitBlock(number, func(block indexBlock) { position = block.getPosition(offset) })
+	return position, err
+}
+
+// findBatches returns the batches of a block in which any of traders may have a
+// section: all of them where the index is damaged or not yet built.
+func (x *index) findBatches(number uint64, traders []protocol.TraderID) (batches batchSet) {
+	x.mutex.Lock()
+	indexedBatch := x.indexedBatch
+	x.mutex.Unlock()
+	err := x.visitBlock(number, func(block indexBlock) {
+		for _, trader := range traders {
+			batches.addAll(block.getBatches(trader))
+		}
+	})
+	for offset := range blockBatches {
+		if err != nil || number*blockBatches+uint64(offset) >= indexedBatch {
+			batches.add(offset)
+		}
+	}
+	return batches
+}
+
+// visitBlock calls visit with a block that has at least one position.
+func (x *index) visitBlock(number uint64, visit func(indexBlock)) error {
+	x.mutex.Lock()
+	if number >= x.firstOpenBlock {
+		defer x.mutex.Unlock()
+		visit(x.openBlocks[number-x.firstOpenBlock])
+		return nil
+	}
+	cached := x.cache[number%cachedBlockCount]
+	x.mutex.Unlock()
+	if cached.block == nil || cached.number != number {
+		block, err := readStoredBlock(x.directory, formatIndexName(number))
+		if err != nil {
+			return err
+		}
+		cached = cachedBlock{number, block}
+		x.mutex.Lock()
+		x.cache[number%cachedBlockCount] = cached
+		x.mutex.Unlock()
+	}
+	visit(cached.block)
+	return nil
+}
+
+func (x *index) writeCompleteBlocks() error {
+	x.mutex.Lock()
+	first := x.firstOpenBlock
+	// A complete block is immutable, so it can be encoded without the mutex.
+	complete := x.openBlocks[:x.indexedBatch/blockBatches-first]
+	x.mutex.Unlock()
+	for i, block := range complete {
+		if err := storage.WriteFile(x.directory, formatIndexName(first+uint64(i)), block.encode()); err != nil {
+			return err
+		}
+		x.mutex.Lock()
+		x.firstOpenBlock, x.openBlocks = x.firstOpenBlock+1, append([]*openBlock(nil), x.openBlocks[1:]...)
+		x.mutex.Unlock()
+	}
+	return nil
+}

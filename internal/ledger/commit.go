@@ -1,0 +1,120 @@
+package ledger
+
+import (
+	"fmt"
+	"time"
+
+	"kiwara.example/kiwara/internal/ledger/wire"
+	"kiwara.example/kiwara/internal/node"
+)
+
+// diskRetryInterval is the delay before a failed sync or open is repeated.
+const diskRetryInterval = 250 * time.Millisecond
+
+// advancePipeline accepts the complete batches in order, commits them, and
+// fetches the incomplete ones.
+func (n *Node) advancePipeline() {
+	acceptedBefore := len(n.uncommitted)
+	for next := n.assemblies[n.acceptedBatch+1]; next != nil && next.isComplete(); next = n.assemblies[n.acceptedBatch+1] {
+		if err := n.acceptBatch(next); err != nil {
+			n.environment.Fail(err)
+			return
+		}
+	}
+	accepted := n.uncommitted[acceptedBefore:]
+	n.startCommit()
+	for _, bundle := range accepted {
+		n.pushToGateways(bundle)
+	}
+	n.startFetches()
+}
+
+func (n *Node) acceptBatch(assembly *assembly) error {
+	header := &assembly.Certificate.Header
+	if header.Previous != n.acceptedDigest {
+		return fmt.Errorf("certified batch %d follows header %s, expected %s: the network has forked or the data directory is from another run",
+			header.Batch, header.Previous, n.acceptedDigest)
+	}
+	assembly.stopFetch()
+	delete(n.assemblies, header.Batch)
+	n.acceptedBatch, n.acceptedDigest = header.Batch, header.Digest(n.network)
+	n.uncommitted = append(n.uncommitted, &assembly.Bundle)
+	n.environment.Metrics().ObserveStage("ledger_assemble", n.environment.Now()-assembly.certifiedAt)
+	return nil
+}
+
+// pushToGateways skips a batch that settled without this node.
+func (n *Node) pushToGateways(bundle *wire.Bundle) {
+	if bundle.Batch()+n.network.Parameters.MaxUnsettledBatches <= n.certifiedBatch {
+		return
+	}
+	for gateway := range n.network.Gateways {
+		if shards := n.subscriptions[gateway]; len(shards) > 0 {
+			bundle.SelectShards(shards).Send(n.environment, node.Gateway(gateway))
+		}
+	}
+}
+
+// startCommit validates and appends every accepted batch, and syncs them together.
+func (n *Node) startCommit() {
+	if n.committing || len(n.uncommitted) == 0 {
+		return
+	}
+	bundles, startedAt := n.uncommitted, n.environment.Now()
+	n.uncommitted, n.committing = nil, true
+	var validationErr, syncErr error
+	n.commitQueue.Run(func() {
+		if validationErr = n.store.appendBundles(bundles); validationErr == nil {
+			syncErr = n.store.archive.Sync()
+		}
+	}, func() {
+		if validationErr != nil {
+			n.environment.Fail(fmt.Errorf("certified result is invalid: %w", validationErr))
+			return
+		}
+		n.environment.Metrics().ObserveStage("ledger_commit", n.environment.Now()-startedAt)
+		n.finishCommit(bundles, syncErr)
+	})
+}
+
+// finishCommit announces and applies bundles, or repeats their sync after syncErr.
+func (n *Node) finishCommit(bundles []*wire.Bundle, syncErr error) {
+	if n.setDiskErr(syncErr); syncErr != nil {
+		n.environment.After(diskRetryInterval, func() {
+			n.commitQueue.Run(func() { syncErr = n.store.archive.Sync() }, func() { n.finishCommit(bundles, syncErr) })
+		})
+		return
+	}
+	n.durableBatch, n.committing = bundles[len(bundles)-1].Batch(), false
+	n.announceProgress()
+	n.environment.Metrics().SetGauge("ledger_lag_batches", float64(n.certifiedBatch-n.durableBatch))
+	for _, bundle := range bundles {
+		n.applyBundle(bundle)
+	}
+	n.startCommit()
+}
+
+func (n *Node) setDiskErr(err error) {
+	if err != nil && n.diskErr == nil {
+		n.environment.Logger().Error("cannot write the log; retrying", "error", err)
+	}
+	n.diskErr = err
+}
+
+// applyBundle is queued in the same event as the announcement of its batch, so
+// it precedes every read of that batch in the state queue.
+func (n *Node) applyBundle(bundle *wire.Bundle) {
+	var err error
+	startedAt := n.environment.Now()
+	n.stateQueue.Run(func() { err = n.store.applyBundle(bundle) }, func() {
+		if err != nil {
+			n.environment.Fail(fmt.Errorf("certified result contradicts the ledger's state: %w", err))
+			return
+		}
+		n.appliedBatch = bundle.Batch()
+		n.environment.Metrics().ObserveStage("ledger_apply", n.environment.Now()-startedAt)
+		n.environment.Metrics().AddCounter("ledger_slice_bytes", uint64(bundle.DataBytes()))
+		n.startSnapshotIfDue()
+		n.startFetches()
+	})
+}

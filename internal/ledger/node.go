@@ -1,0 +1,171 @@
+// Package ledger is the core of a ledger node, the system of record for the
+// shards of which it hosts a replica.
+//
+// A result certificate is the decision to commit, so replicas need no consensus.
+// The replicas of one node advance together, and a batch passes these stages:
+//
+//  1. Assemble (event loop): collect the certificate and each hosted shard's
+//     slice from matchers or sibling nodes, and verify signatures and Merkle paths.
+//  2. Accept (event loop): in batch order, check the hash chain, and push the
+//     slices to the subscribed gateways.
+//  3. Commit (commit queue): validate the postings, append one record, and sync.
+//  4. Announce (event loop): send the durable batch to matchers and gateways,
+//     which compute the watermark.
+//  5. Apply (state queue): update the versioned state and the history index.
+//
+// A node announces only what is synced and answers only as of a named batch that
+// it holds, so an old or empty disk needs no special mode: the node fetches the
+// batches that it lacks through the same stages. A stored batch that fails its
+// checksum is assembled again from the siblings.
+package ledger
+
+import (
+	"fmt"
+	"time"
+
+	"kiwara.example/kiwara/internal/ledger/wire"
+	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/storage"
+)
+
+// Config identifies a ledger node and its disk.
+type Config struct {
+	Genesis *protocol.Genesis
+	Network *protocol.Network
+	// Index is the node's index in Network.Ledgers.
+	Index int
+	FS    storage.FS
+}
+
+// Node implements node.Core.
+type Node struct {
+	environment node.Environment
+	config      Config
+	network     *protocol.Network
+	shards      []int
+
+	// store is nil until the disk has been read.
+	store *store
+	// commitQueue owns store.validator and appends to the archive. stateQueue
+	// owns store.state. fileQueue writes snapshots, indexes and repairs.
+	commitQueue, stateQueue, fileQueue node.Queue
+	// These serve peers. History has its own queue, so that it delays no catch-up.
+	stateReads, historyReads, fetchReads readQueue
+
+	// appliedBatch <= durableBatch <= acceptedBatch <= certifiedBatch.
+	appliedBatch, durableBatch, acceptedBatch uint64
+	// certifiedBatch is the highest batch that is known to have a certificate.
+	certifiedBatch uint64
+	// acceptedDigest is the digest of the header of acceptedBatch.
+	acceptedDigest protocol.Hash
+	// assemblies holds batches above acceptedBatch, and repairs damaged ones below.
+	assemblies, repairs map[uint64]*assembly
+	// uncommitted holds the accepted batches that wait for the running commit.
+	uncommitted []*wire.Bundle
+	committing  bool
+	// diskErr is set while opening or syncing the log fails.
+	diskErr error
+
+	snapshotBatch uint64
+	snapshotBytes int
+	snapshotting  bool
+	repairedCount uint64
+
+	incarnation uint64
+	announcedAt time.Duration
+	connected   map[node.ID]bool
+	// pushMatcher is the index of the matcher that this node subscribes to.
+	pushMatcher int
+	// subscriptions holds the shards to push to each gateway.
+	subscriptions map[int][]int
+	// ignored holds the peers that sent invalid data since the last tick.
+	ignored map[node.ID]bool
+	// fetchSiblings holds, for each shard, the node that last served it.
+	fetchSiblings map[int]int
+	pollCount     int
+	// sawCertificate is set once a peer has shown how far the network is.
+	sawCertificate bool
+}
+
+// New returns a node that has not yet read its disk.
+func New(environment node.Environment, config Config) *Node {
+	shards, stateQueue := wire.ListHostedShards(config.Network, config.Index), environment.NewQueue()
+	return &Node{
+		environment:   environment,
+		config:        config,
+		network:       config.Network,
+		shards:        shards,
+		commitQueue:   environment.NewQueue(),
+		stateQueue:    stateQueue,
+		fileQueue:     environment.NewQueue(),
+		stateReads:    readQueue{queue: stateQueue, capacity: maxStateReads},
+		historyReads:  readQueue{queue: environment.NewQueue(), capacity: maxDiskReads},
+		fetchReads:    readQueue{queue: environment.NewQueue(), capacity: maxDiskReads},
+		assemblies:    map[uint64]*assembly{},
+		repairs:       map[uint64]*assembly{},
+		connected:     map[node.ID]bool{},
+		subscriptions: map[int][]int{},
+		ignored:       map[node.ID]bool{},
+		fetchSiblings: map[int]int{},
+	}
+}
+
+// HandleMessage implements node.Core.
+func (n *Node) HandleMessage(from node.ID, message node.Message) {
+	if n.store == nil || n.ignored[from] {
+		return
+	}
+	if err := n.dispatchMessage(from, message); err != nil {
+		// This bounds the verification work that a lying matcher can cause.
+		n.ignored[from] = true
+		n.environment.Metrics().AddCounter("invalid_messages", 1)
+		n.environment.Logger().Warn("dropped a message", "from", from, "error", err)
+	}
+}
+
+func (n *Node) dispatchMessage(from node.ID, message node.Message) error {
+	switch {
+	case message.Kind == wire.KindBundle && from.Role != node.RoleGateway:
+		return n.handleBundle(from, message.Payload)
+	case message.Kind == wire.KindFetch && from.Role != node.RoleMatcher:
+		return n.handleFetch(from, message.Payload)
+	case message.Kind == wire.KindSubscription && from.Role == node.RoleGateway:
+		return n.handleSubscription(from.Index, message.Payload)
+	case message.Kind == wire.KindQuery && from.Role == node.RoleGateway:
+		return n.handleQuery(from, message.Payload)
+	}
+	return fmt.Errorf("message kind %d is not expected from a %s", message.Kind, from.Role)
+}
+
+// Details is the node.Status.Details of a ledger node.
+type Details struct {
+	Shards []int `json:"shards"`
+	// CertifiedBatch is the highest batch that the node knows to exist.
+	CertifiedBatch uint64 `json:"certified_batch"`
+	SnapshotBatch  uint64 `json:"snapshot_batch"`
+	// RepairedCount is the number of damaged batches replaced since the start.
+	RepairedCount uint64 `json:"repaired_count"`
+}
+
+// maxReadyLagBatches is how far a ready node may be behind the certificates.
+const maxReadyLagBatches = 3
+
+// Status implements node.Core.
+func (n *Node) Status() node.Status {
+	status := node.Status{
+		Batch:   n.durableBatch,
+		Details: Details{append([]int{}, n.shards...), n.certifiedBatch, n.snapshotBatch, n.repairedCount},
+	}
+	switch {
+	case n.diskErr != nil:
+		status.Reason = fmt.Sprintf("cannot write the log: %v", n.diskErr)
+	case !n.sawCertificate:
+		status.Reason = "waiting for a result certificate"
+	case n.durableBatch+maxReadyLagBatches < n.certifiedBatch:
+		status.Reason = fmt.Sprintf("catching up: batch %d of %d", n.durableBatch, n.certifiedBatch)
+	default:
+		status.Ready = true
+	}
+	return status
+}

@@ -1,0 +1,90 @@
+package ledger
+
+import (
+	"kiwara.example/kiwara/internal/ledger/wire"
+	"kiwara.example/kiwara/internal/node"
+)
+
+// HandleConnection implements node.Core.
+func (n *Node) HandleConnection(peer node.ID, connected bool) {
+	n.connected[peer] = connected
+	previousMatcher := n.pushMatcher
+	n.pushMatcher = n.findConnectedMatcher(n.config.Index)
+	switch {
+	case n.store == nil:
+	case n.pushMatcher != previousMatcher:
+		n.announceProgress()
+	case connected && peer.Role != node.RoleLedger:
+		n.sendProgress(peer)
+	}
+	if connected && peer.Role != node.RoleGateway {
+		n.environment.Send(peer, wire.Fetch{Batch: n.certifiedBatch}.Message())
+	}
+}
+
+// findConnectedMatcher returns the first connected matcher in cyclic order from
+// first, or the one at first if none is connected.
+func (n *Node) findConnectedMatcher(first int) int {
+	matcherCount := len(n.network.Matchers)
+	for offset := range matcherCount {
+		if index := (first + offset) % matcherCount; n.connected[node.Matcher(index)] {
+			return index
+		}
+	}
+	return first % matcherCount
+}
+
+// listSiblings returns the connected nodes that host another replica of shard.
+func (n *Node) listSiblings(shard int) (siblings []int) {
+	for replica := range n.network.Parameters.ReplicaCount {
+		if host := n.network.ReplicaHost(shard, replica); host != n.config.Index && n.connected[node.Ledger(host)] {
+			siblings = append(siblings, host)
+		}
+	}
+	return siblings
+}
+
+// announceProgress serves the gateways first, because traders wait for them.
+func (n *Node) announceProgress() {
+	n.announcedAt = n.environment.Now()
+	for index := range n.network.Gateways {
+		n.sendProgress(node.Gateway(index))
+	}
+	for index := range n.network.Matchers {
+		n.sendProgress(node.Matcher(index))
+	}
+}
+
+func (n *Node) sendProgress(peer node.ID) {
+	progress := wire.Progress{Incarnation: n.incarnation, DurableBatch: n.durableBatch, Subscribed: peer == node.Matcher(n.pushMatcher)}
+	n.environment.Send(peer, progress.Message())
+}
+
+// runTick runs once per batch interval. While batches are being committed it
+// sends nothing; otherwise it recovers from a lost announcement or certificate.
+func (n *Node) runTick() {
+	interval := n.network.Parameters.BatchInterval()
+	clear(n.ignored)
+	if n.environment.Now()-n.announcedAt > interval*3/2 {
+		n.announceProgress()
+		n.pollCertificate()
+	}
+	n.environment.After(interval, n.runTick)
+}
+
+// pollCertificate asks enough matchers to include an honest one, and one sibling
+// per shard, for their latest certificate. Each call chooses other peers.
+func (n *Node) pollCertificate() {
+	n.pollCount++
+	poll := wire.Fetch{Batch: n.certifiedBatch}.Message()
+	matcher := n.pollCount * (n.network.MaxFaulty() + 1)
+	for range n.network.MaxFaulty() + 1 {
+		matcher = n.findConnectedMatcher(matcher + 1)
+		n.environment.Send(node.Matcher(matcher), poll)
+	}
+	for _, shard := range n.shards {
+		if siblings := n.listSiblings(shard); len(siblings) > 0 {
+			n.environment.Send(node.Ledger(siblings[n.pollCount%len(siblings)]), poll)
+		}
+	}
+}

@@ -1,0 +1,98 @@
+package ledger
+
+import (
+	"slices"
+
+	"kiwara.example/kiwara/internal/ledger/wire"
+	"kiwara.example/kiwara/internal/node"
+)
+
+// Bounds on the reads that wait in one queue.
+const (
+	maxStateReads = 4096
+	maxDiskReads  = 128
+)
+
+// readQueue bounds the work that peers put into a queue.
+type readQueue struct {
+	queue            node.Queue
+	length, capacity int
+}
+
+// tryRun is node.Queue.Run, but returns false instead if the queue is full.
+func (q *readQueue) tryRun(work, done func()) bool {
+	if q.length == q.capacity {
+		return false
+	}
+	q.length++
+	q.queue.Run(work, func() {
+		q.length--
+		done()
+	})
+	return true
+}
+
+func (n *Node) handleSubscription(gateway int, payload []byte) error {
+	subscription, err := wire.DecodeSubscription(payload)
+	if err == nil {
+		n.subscriptions[gateway] = subscription.Shards
+	}
+	return err
+}
+
+// handleFetch serves a durable batch from the log. The peer repeats a fetch that is dropped.
+func (n *Node) handleFetch(from node.ID, payload []byte) error {
+	fetch, err := wire.DecodeFetch(payload)
+	if len(fetch.Shards) == 0 {
+		fetch.Batch = max(fetch.Batch, n.durableBatch)
+	}
+	if err != nil || fetch.Batch == 0 || fetch.Batch > n.durableBatch {
+		return err
+	}
+	var bundle *wire.Bundle
+	var readErr error
+	n.fetchReads.tryRun(func() { bundle, readErr = n.store.archive.Read(fetch.Batch) }, func() {
+		if readErr != nil {
+			n.handleReadError(readErr)
+			return
+		}
+		bundle.SelectShards(fetch.Shards).Send(n.environment, from)
+	})
+	return nil
+}
+
+func (n *Node) handleQuery(from node.ID, payload []byte) error {
+	query, err := wire.DecodeQuery(payload)
+	if err != nil {
+		return err
+	}
+	queue := &n.stateReads
+	if query.Kind == wire.QueryHistory {
+		queue, query.FirstBatch = &n.historyReads, max(query.FirstBatch, 1)
+	}
+	var message node.Message
+	var readErr error
+	sendReply := func() {
+		if readErr != nil {
+			n.handleReadError(readErr)
+		}
+		n.environment.Send(from, message)
+	}
+	isAnswerable := query.Batch <= n.durableBatch && slices.Contains(n.shards, query.Shard)
+	if !isAnswerable || !queue.tryRun(func() { message, readErr = n.store.answerQuery(query) }, sendReply) {
+		n.environment.Send(from, (&wire.Reply{ID: query.ID, Status: wire.StatusUnavailable}).Message())
+	}
+	return nil
+}
+
+// answerQuery returns a reply to send, also if reading the archive fails.
+func (s *store) answerQuery(query *wire.Query) (message node.Message, err error) {
+	var reply wire.Reply
+	if query.Kind != wire.QueryHistory {
+		reply = s.state.AnswerQuery(query)
+	} else if reply, err = s.archive.ScanHistory(query); err != nil {
+		reply.Status = wire.StatusUnavailable
+	}
+	reply.ID = query.ID
+	return reply.Message(), err
+}

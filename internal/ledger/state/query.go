@@ -1,0 +1,154 @@
+package state
+
+import (
+	"iter"
+	"maps"
+	"slices"
+
+	"kiwara.example/kiwara/internal/codec"
+	"kiwara.example/kiwara/internal/ledger/wire"
+	"kiwara.example/kiwara/internal/protocol"
+)
+
+// AnswerQuery answers any query but wire.QueryHistory. Later batches do not
+// modify the reply.
+func (s *State) AnswerQuery(query *wire.Query) wire.Reply {
+	if query.Batch <= s.batch && s.batch-query.Batch <= uint64(len(s.undoLogs)) && slices.Contains(s.shards, query.Shard) {
+		switch query.Kind {
+		case wire.QueryTrader:
+			return s.readTrader(query)
+		case wire.QueryBalances:
+			return s.readBalances(query)
+		case wire.QueryOpenOrders:
+			return s.readOpenOrders(query)
+		case wire.QueryListings:
+			return s.readListings(query)
+		}
+	}
+	return wire.Reply{Status: wire.StatusUnavailable}
+}
+
+// getLaterLogs returns the undo logs of the batches after batch.
+func (s *State) getLaterLogs(batch uint64) []*undoLog {
+	return s.undoLogs[len(s.undoLogs)-int(s.batch-batch):]
+}
+
+// iterateUndone yields one list of the undo logs after batch, newest entry
+// first, so that the last entry for a key holds its value as of batch.
+func iterateUndone[T any](s *State, batch uint64, getList func(*undoLog) []T) iter.Seq[*T] {
+	return func(yield func(*T) bool) {
+		for _, undo := range slices.Backward(s.getLaterLogs(batch)) {
+			list := getList(undo)
+			for i := len(list) - 1; i >= 0; i-- {
+				if !yield(&list[i]) {
+					return
+				}
+			}
+		}
+	}
+}
+
+func (s *State) readTrader(query *wire.Query) wire.Reply {
+	trader := s.traders[query.Trader]
+	for entry := range iterateUndone(s, query.Batch, func(undo *undoLog) []previousTrader { return undo.traders }) {
+		if entry.key == query.Trader {
+			trader = entry.value
+		}
+	}
+	if len(trader.Keys) == 0 && len(trader.Accounts) == 0 {
+		return wire.Reply{Status: wire.StatusNotFound}
+	}
+	return wire.Reply{Trader: trader}
+}
+
+func (s *State) readBalances(query *wire.Query) wire.Reply {
+	var balances []wire.Balance
+	for _, id := range query.Accounts {
+		account := s.findAccount(id)
+		if account == nil || account.createdBatch > query.Batch || account.owner != query.Trader {
+			return wire.Reply{Status: wire.StatusNotOwner}
+		}
+		if len(balances)+len(account.holdings) > wire.MaxReplyRows {
+			return wire.Reply{Status: wire.StatusTooLarge}
+		}
+		for _, held := range account.holdings {
+			balances = append(balances, wire.Balance{Account: id, Asset: held.asset, Amount: held.amount})
+		}
+	}
+	// A holding is never removed, so each undone balance of these accounts is in the list.
+	for balance := range iterateUndone(s, query.Batch, func(undo *undoLog) []wire.Balance { return undo.balances }) {
+		if index, found := slices.BinarySearchFunc(balances, *balance, wire.CompareBalanceKeys); found {
+			balances[index] = *balance
+		}
+	}
+	return wire.Reply{Balances: slices.DeleteFunc(balances, func(balance wire.Balance) bool { return balance.Amount == 0 })}
+}
+
+func (s *State) readOpenOrders(query *wire.Query) (reply wire.Reply) {
+	current, undone := s.orders[query.Trader], map[uint64]wire.OpenOrder{}
+	for entry := range iterateUndone(s, query.Batch, func(undo *undoLog) []previousOrder { return undo.orders }) {
+		if entry.key == query.Trader && entry.value.Batch <= query.Batch {
+			undone[entry.value.ClientOrderID] = entry.value
+		}
+	}
+	var ids []uint64
+	for _, orders := range []map[uint64]wire.OpenOrder{current, undone} {
+		for id, order := range orders {
+			if id >= query.FirstOrderID && order.Batch <= query.Batch {
+				ids = append(ids, id)
+			}
+		}
+	}
+	slices.Sort(ids)
+	ids = slices.Compact(ids)
+	for _, id := range ids[:min(len(ids), query.Limit)] {
+		order, changed := undone[id]
+		if !changed {
+			order = current[id]
+		}
+		reply.Orders = append(reply.Orders, order)
+	}
+	return reply
+}
+
+func (s *State) readListings(query *wire.Query) (reply wire.Reply) {
+	listings := maps.Clone(s.listings)
+	for entry := range iterateUndone(s, query.Batch, func(undo *undoLog) []previousListing { return undo.listings }) {
+		listings[entry.key] = entry.value
+	}
+	maps.DeleteFunc(listings, func(id protocol.InstrumentID, listed *listing) bool {
+		return listed == nil || s.getShard(uint64(id)) != query.Shard
+	})
+	ids := query.Instruments
+	if len(ids) == 0 {
+		ids = slices.Sorted(maps.Keys(listings))
+		if query.Shard == 0 {
+			reply.Assets = s.readAssets(query.Batch)
+		}
+	}
+	for _, id := range ids {
+		if listings[id] == nil {
+			return wire.Reply{Status: wire.StatusNotFound}
+		}
+		reply.Listings = append(reply.Listings, listings[id].decode(id))
+	}
+	return reply
+}
+
+func (s *State) readAssets(batch uint64) []protocol.Asset {
+	if later := s.getLaterLogs(batch); len(later) > 0 {
+		return s.assets[:later[0].assetCount]
+	}
+	return s.assets
+}
+
+func (l *listing) decode(id protocol.InstrumentID) wire.Listing {
+	return wire.Listing{ID: id, Instrument: l.instrument, Halted: l.halted, Latest: l.latest.decode(), Auction: l.auction.decode()}
+}
+
+func (m encodedMarket) decode() wire.MarketState {
+	if m.batch == 0 {
+		return wire.MarketState{}
+	}
+	return wire.MarketState{Batch: m.batch, MarketData: protocol.ReadMarketData(codec.NewDecoder(m.data))}
+}

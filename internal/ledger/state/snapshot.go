@@ -1,0 +1,85 @@
+package state
+
+import (
+	"cmp"
+	"encoding/binary"
+	"maps"
+	"slices"
+
+	"kiwara.example/kiwara/internal/codec"
+	"kiwara.example/kiwara/internal/ledger/wire"
+	"kiwara.example/kiwara/internal/protocol"
+)
+
+const snapshotVersion = 1
+
+// AppendSnapshot appends the canonical bytes of the latest version of s.
+func (s *State) AppendSnapshot(buffer []byte) []byte {
+	buffer = binary.AppendUvarint(append(buffer, snapshotVersion), s.batch)
+	for _, shard := range s.shards {
+		buffer = wire.AppendList(codec.AppendCount(buffer, shard), s.accounts[shard], (*account).appendSnapshot)
+	}
+	buffer = wire.AppendList(buffer, s.assets, (*protocol.Asset).Append)
+	buffer = appendMap(buffer, s.listings, func(buffer []byte, id protocol.InstrumentID, listed *listing) []byte {
+		decoded := listed.decode(id)
+		return decoded.Append(buffer)
+	})
+	appendOrder := func(buffer []byte, _ uint64, order wire.OpenOrder) []byte { return order.Append(buffer) }
+	return appendMap(buffer, s.traders, func(buffer []byte, id protocol.TraderID, trader wire.Trader) []byte {
+		return appendMap(trader.Append(binary.AppendUvarint(buffer, uint64(id))), s.orders[id], appendOrder)
+	})
+}
+
+// appendMap appends the length of entries and then each entry, in key order.
+func appendMap[Key cmp.Ordered, Value any](buffer []byte, entries map[Key]Value, appendEntry func([]byte, Key, Value) []byte) []byte {
+	buffer = codec.AppendCount(buffer, len(entries))
+	for _, key := range slices.Sorted(maps.Keys(entries)) {
+		buffer = appendEntry(buffer, key, entries[key])
+	}
+	return buffer
+}
+
+func (a *account) appendSnapshot(buffer []byte) []byte {
+	buffer = codec.AppendCount(binary.AppendUvarint(buffer, uint64(a.owner)), len(a.holdings))
+	for _, held := range a.holdings {
+		buffer = binary.AppendVarint(binary.AppendUvarint(buffer, uint64(held.asset)), held.amount)
+	}
+	return buffer
+}
+
+func readAccount(decoder *codec.Decoder) account {
+	restored := account{owner: protocol.TraderID(decoder.Uvarint32()), holdings: make([]holding, decoder.Count(2))}
+	for i := range restored.holdings {
+		restored.holdings[i] = holding{protocol.AssetID(decoder.Uvarint32()), decoder.Varint()}
+	}
+	return restored
+}
+
+// Restore decodes what AppendSnapshot wrote for the same shards.
+func Restore(parameters *protocol.Parameters, shards []int, snapshot []byte) (*State, error) {
+	state, decoder := newEmptyState(parameters, shards), codec.NewDecoder(snapshot)
+	decoder.Version(snapshotVersion)
+	state.batch = decoder.Uvarint()
+	for _, shard := range shards {
+		if stored := decoder.Uvarint(); stored != uint64(shard) {
+			decoder.Failf("snapshot holds shard %d, expected shard %d", stored, shard)
+		}
+		state.accounts[shard] = make([]account, decoder.Count(2))
+		for i := range state.accounts[shard] {
+			state.accounts[shard][i] = readAccount(decoder)
+		}
+	}
+	state.assets = wire.ReadList(decoder, protocol.ReadAsset)
+	encode := func(market wire.MarketState) encodedMarket { return encodedMarket{market.Batch, market.Append(nil)} }
+	for _, listed := range wire.ReadList(decoder, wire.ReadListing) {
+		state.listings[listed.ID] = &listing{listed.Instrument, listed.Halted, encode(listed.Latest), encode(listed.Auction)}
+	}
+	for range decoder.Count(4) {
+		id := protocol.TraderID(decoder.Uvarint32())
+		state.traders[id] = wire.ReadTrader(decoder)
+		for range decoder.Count(9) {
+			state.openOrder(id, wire.ReadOpenOrder(decoder))
+		}
+	}
+	return state, decoder.Finish()
+}

@@ -1,0 +1,168 @@
+// Package state holds the balances, open orders, keys and listings of the
+// shards that one ledger node hosts, and reads them as of any recent batch.
+//
+// Only the latest state is stored. Applying a batch records the values that it
+// replaces in an undo log, and a read of an older batch overlays the undo logs
+// of the later ones. A State is not safe for concurrent use.
+package state
+
+import (
+	"cmp"
+	"slices"
+
+	"kiwara.example/kiwara/internal/ledger/wire"
+	"kiwara.example/kiwara/internal/protocol"
+)
+
+// settledVersionCount is the least number of batches below the watermark that
+// stay readable.
+const settledVersionCount = 25
+
+// State is the state of a set of shards after one batch.
+type State struct {
+	shards      []int
+	maxUndoLogs int
+
+	batch uint64
+	// accounts[shard][i] is account shard + i * len(accounts). It is nil for a
+	// shard that is not hosted.
+	accounts [][]account
+	assets   []protocol.Asset
+	// A batch copies a Trader's lists before changing them: undo logs and replies share them.
+	traders  map[protocol.TraderID]wire.Trader
+	listings map[protocol.InstrumentID]*listing
+	// orders is keyed by trader and then by client order ID.
+	orders map[protocol.TraderID]map[uint64]wire.OpenOrder
+	// undoLogs holds the logs of the last batches, oldest first.
+	undoLogs []*undoLog
+}
+
+type account struct {
+	// holdings is increasing in asset.
+	holdings []holding
+	// createdBatch is 0 for an account that is older than every readable version.
+	createdBatch uint64
+	owner        protocol.TraderID
+}
+
+type holding struct {
+	asset  protocol.AssetID
+	amount int64
+}
+
+// listing is immutable. Its market data stays encoded until it is read.
+type listing struct {
+	instrument      protocol.Instrument
+	halted          bool
+	latest, auction encodedMarket
+}
+
+type encodedMarket struct {
+	batch uint64
+	data  []byte
+}
+
+// undoLog holds the values that one batch replaced, in order of replacement.
+type undoLog struct {
+	assetCount int
+	balances   []wire.Balance
+	// orders omits the orders that the batch opened, which OpenOrder.Batch identifies.
+	orders []previousOrder
+	// A zero value in traders or listings means that the key did not exist.
+	traders  []previousTrader
+	listings []previousListing
+}
+
+type previous[Key, Value any] struct {
+	key   Key
+	value Value
+}
+
+type (
+	previousOrder   = previous[protocol.TraderID, wire.OpenOrder]
+	previousTrader  = previous[protocol.TraderID, wire.Trader]
+	previousListing = previous[protocol.InstrumentID, *listing]
+)
+
+func newEmptyState(parameters *protocol.Parameters, shards []int) *State {
+	state := &State{
+		shards:      shards,
+		maxUndoLogs: int(parameters.MaxUnsettledBatches) + settledVersionCount,
+		accounts:    make([][]account, parameters.ShardCount),
+		traders:     map[protocol.TraderID]wire.Trader{},
+		listings:    map[protocol.InstrumentID]*listing{},
+		orders:      map[protocol.TraderID]map[uint64]wire.OpenOrder{},
+	}
+	for _, shard := range shards {
+		state.accounts[shard] = []account{}
+	}
+	return state
+}
+
+// New returns the state of shards at batch 0.
+func New(genesis *protocol.Genesis, shards []int) *State {
+	state := newEmptyState(&genesis.Parameters, shards)
+	state.assets = slices.Clone(genesis.Assets)
+	for id, instrument := range genesis.Instruments {
+		if state.isHosted(uint64(id)) {
+			state.listings[protocol.InstrumentID(id)] = &listing{instrument: instrument}
+		}
+	}
+	firstAccounts := genesis.FirstAccounts()
+	for id, trader := range genesis.Traders {
+		for account := firstAccounts[id]; account < firstAccounts[id+1]; account++ {
+			if state.isHosted(uint64(account)) {
+				state.createAccount(account, protocol.TraderID(id))
+			}
+		}
+		if state.isHosted(uint64(id)) {
+			state.traders[protocol.TraderID(id)] = wire.Trader{
+				Keys:     []protocol.TraderKey{{Key: trader.Key}},
+				Accounts: []wire.AccountRange{{First: firstAccounts[id], Count: trader.AccountCount}},
+			}
+		}
+	}
+	for posting := range genesis.Postings() {
+		if account := state.findAccount(posting.Account); account != nil {
+			account.getHolding(posting.Asset).amount += posting.Amount
+		}
+	}
+	return state
+}
+
+// Batch returns the last applied batch.
+func (s *State) Batch() uint64 { return s.batch }
+
+func (s *State) getShard(id uint64) int {
+	return protocol.ShardOf(protocol.AccountID(id), len(s.accounts))
+}
+
+func (s *State) isHosted(id uint64) bool { return s.accounts[s.getShard(id)] != nil }
+
+// findAccount returns nil if the account does not exist or is not hosted.
+func (s *State) findAccount(id protocol.AccountID) *account {
+	accounts, index := s.accounts[s.getShard(uint64(id))], uint64(id)/uint64(len(s.accounts))
+	if index >= uint64(len(accounts)) {
+		return nil
+	}
+	return &accounts[index]
+}
+
+// createAccount accepts the accounts of one batch in any order.
+func (s *State) createAccount(id protocol.AccountID, owner protocol.TraderID) {
+	for shard := s.getShard(uint64(id)); s.findAccount(id) == nil; {
+		s.accounts[shard] = append(s.accounts[shard], account{createdBatch: s.batch})
+	}
+	s.findAccount(id).owner = owner
+}
+
+// getHolding inserts a zero holding if a has none of asset.
+func (a *account) getHolding(asset protocol.AssetID) *holding {
+	index, found := slices.BinarySearchFunc(a.holdings, asset, func(held holding, asset protocol.AssetID) int {
+		return cmp.Compare(held.asset, asset)
+	})
+	if !found {
+		a.holdings = slices.Insert(a.holdings, index, holding{asset: asset})
+	}
+	return &a.holdings[index]
+}
