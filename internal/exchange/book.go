@@ -1,0 +1,172 @@
+package exchange
+
+import (
+	"math"
+	"slices"
+
+	"kiwara.example/kiwara/internal/protocol"
+)
+
+// bookOrder is a book's copy of the fields of an order that an auction reads.
+type bookOrder struct {
+	// rank is toRank of the limit price.
+	rank      int64
+	remaining int64
+	batch     uint64
+	trader    protocol.TraderID
+	// slot is the order's index in its trader's orderStore.
+	slot    uint32
+	account uint32
+	side    protocol.Side
+}
+
+// bookChange removes an entry if removedEntry is not 0, and inserts bookOrder otherwise.
+type bookChange struct {
+	bookOrder
+	removedEntry uint32
+	isOneBatch   bool
+}
+
+func newBookInsertion(trader protocol.TraderID, slot uint32, o *order) bookChange {
+	return bookChange{
+		bookOrder:  bookOrder{toRank(o.side, o.price), o.remaining, o.batch, trader, slot, o.account, o.side},
+		isOneBatch: o.isOneBatch,
+	}
+}
+
+// bookEntry is a node of its level's list. It is free if remaining is 0.
+type bookEntry struct {
+	bookOrder
+	previous, next uint32
+}
+
+// level lists the orders at one price by (batch, trader, operation). It is empty if quantity is 0.
+type level struct {
+	rank, quantity int64
+	head, tail     uint32
+}
+
+// bookSide keeps its best price last, where changes move the fewest levels.
+type bookSide struct {
+	// levels is in ascending rank order. Between batches none is empty.
+	levels []level
+	// lowestEmptyRank is a lower bound on the rank of every empty level.
+	lowestEmptyRank int64
+}
+
+// book holds one instrument's open orders. It is never crossed between batches, because an auction that maximizes
+// the volume leaves no buy at or above a sell. So only a book that changed needs an auction.
+type book struct {
+	sides   [2]bookSide
+	entries []bookEntry
+	// firstFree starts the list of free entries, which is linked through next.
+	firstFree      uint32
+	referencePrice int64
+}
+
+func newBook() book {
+	side := bookSide{lowestEmptyRank: math.MaxInt64}
+	return book{sides: [2]bookSide{side, side}, entries: make([]bookEntry, 1)}
+}
+
+// searchLevel returns the index of the first level whose rank is at least rank.
+func (s *bookSide) searchLevel(rank int64) int {
+	low, length := 0, len(s.levels)
+	for length > 0 {
+		half := length / 2
+		// Ranks of one side differ by less than 2^63, so the shift gives a mask that replaces an unpredictable branch.
+		low += (length - half) & int((s.levels[low+half].rank-rank)>>63)
+		length = half
+	}
+	return low
+}
+
+// findLevel returns the level at rank, or nil.
+func (s *bookSide) findLevel(rank int64) *level {
+	if index := s.searchLevel(rank); index < len(s.levels) && s.levels[index].rank == rank {
+		return &s.levels[index]
+	}
+	return nil
+}
+
+// addLevels merges in one empty level for each distinct rank, none of which may exist. It reorders ranks.
+func (s *bookSide) addLevels(ranks []int64) {
+	slices.Sort(ranks)
+	ranks = slices.Compact(ranks)
+	merged := append(s.levels, make([]level, len(ranks))...)
+	for i, rank := range slices.Backward(ranks) {
+		index := s.searchLevel(rank)
+		copy(merged[index+i+1:], s.levels[index:])
+		merged[index+i] = level{rank: rank}
+		s.levels = s.levels[:index]
+	}
+	s.levels = merged
+}
+
+func (s *bookSide) removeEmptyLevels() {
+	if s.lowestEmptyRank == math.MaxInt64 {
+		return
+	}
+	start := s.searchLevel(s.lowestEmptyRank)
+	kept := slices.DeleteFunc(s.levels[start:], func(l level) bool { return l.quantity == 0 })
+	s.levels, s.lowestEmptyRank = s.levels[:start+len(kept)], math.MaxInt64
+}
+
+// appendBestLevels appends, best first, at most maxCount levels whose rank is at least minRank.
+func (b *book) appendBestLevels(levels []protocol.Level, side protocol.Side, minRank int64, maxCount int) []protocol.Level {
+	all := b.sides[side].levels
+	for i := len(all) - 1; i >= 0 && all[i].rank >= minRank && maxCount > 0; i-- {
+		if all[i].quantity > 0 {
+			levels = append(levels, protocol.Level{Price: toRank(side, all[i].rank), Quantity: all[i].quantity})
+			maxCount--
+		}
+	}
+	return levels
+}
+
+// insertEntry appends o to l, which is its level, and returns the new entry.
+func (b *book) insertEntry(l *level, o *bookOrder) uint32 {
+	index := b.firstFree
+	if index == 0 {
+		index = uint32(len(b.entries))
+		b.entries = append(b.entries, bookEntry{})
+	}
+	b.firstFree = b.entries[index].next
+	b.entries[index] = bookEntry{bookOrder: *o, previous: l.tail}
+	if l.tail == 0 {
+		l.head = index
+	} else {
+		b.entries[l.tail].next = index
+	}
+	l.tail = index
+	l.quantity += o.remaining
+	return index
+}
+
+func (b *book) removeEntry(index uint32) {
+	entry := &b.entries[index]
+	b.reduceEntry(b.sides[entry.side].findLevel(entry.rank), index, entry.remaining)
+}
+
+// reduceEntry takes quantity > 0 from an entry of l, and frees the entry if nothing remains.
+func (b *book) reduceEntry(l *level, index uint32, quantity int64) {
+	entry := &b.entries[index]
+	l.quantity -= quantity
+	if entry.remaining -= quantity; entry.remaining > 0 {
+		return
+	}
+	if entry.previous == 0 {
+		l.head = entry.next
+	} else {
+		b.entries[entry.previous].next = entry.next
+	}
+	if entry.next == 0 {
+		l.tail = entry.previous
+	} else {
+		b.entries[entry.next].previous = entry.previous
+	}
+	entry.next, b.firstFree = b.firstFree, index
+	if side := &b.sides[entry.side]; l.quantity == 0 {
+		side.lowestEmptyRank = min(side.lowestEmptyRank, l.rank)
+	}
+}

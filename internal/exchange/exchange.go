@@ -1,0 +1,176 @@
+// Package exchange holds the accounts and order books, and implements the clearing function that
+// docs/market-rules.md defines.
+//
+// [Exchange.ApplyBatch] is deterministic: it uses no clock, I/O or floating point, and its result and the later
+// snapshots do not depend on the number of cores. It works in phases. Traders run in parallel because an account
+// belongs to one trader, and instruments run in parallel because a book belongs to one instrument. Between phases,
+// book changes are routed to their instruments and executions to their traders, in an order that does not depend on
+// how the work was divided.
+//
+// Orders, balances and book entries are in pointer-free slices that are addressed by 32-bit indexes. Index 0 is
+// never used and means "none".
+package exchange
+
+import (
+	"math"
+	"slices"
+
+	"kiwara.example/kiwara/internal/protocol"
+)
+
+// noDeadlineMS is later than every batch time.
+const noDeadlineMS = math.MaxInt64
+
+// Exchange is the state after some batch. It is not safe for concurrent use.
+type Exchange struct {
+	network             *protocol.Network
+	administrator       protocol.TraderID
+	feeAccount          protocol.AccountID
+	withholdingFeeAsset protocol.AssetID
+
+	// header is the last result's. While ApplyBatch runs, its Batch and TimeMS are those of the running batch.
+	header            protocol.ResultHeader
+	assets            []protocol.Asset
+	instruments       []instrument
+	assetSymbols      map[string]bool
+	instrumentSymbols map[string]bool
+	// books is indexed by instrument.
+	books   []book
+	traders []trader
+	// dueTimesMS holds, for each trader, a time before which none of its orders expires. It is separate from traders
+	// so that a batch scans it cheaply.
+	dueTimesMS []int64
+	// owners is indexed by account. It is append-only, so snapshots share it.
+	owners []protocol.TraderID
+
+	scratch batchScratch
+}
+
+type instrument struct {
+	protocol.Instrument
+	isHalted bool
+}
+
+// New returns the state at batch 0. network must be the result of genesis.NewNetwork, which validates genesis.
+func New(genesis *protocol.Genesis, network *protocol.Network) *Exchange {
+	e := newEmptyExchange(genesis, network)
+	for _, asset := range genesis.Assets {
+		e.addAsset(asset)
+	}
+	for _, definition := range genesis.Instruments {
+		e.addInstrument(definition)
+	}
+	e.traders = make([]trader, 0, len(genesis.Traders))
+	for _, entry := range genesis.Traders {
+		id := e.addTrader([]protocol.TraderKey{{Key: entry.Key}})
+		for range entry.AccountCount {
+			e.addAccount(id)
+		}
+	}
+	e.allocateBalances(genesis)
+	return e
+}
+
+func newEmptyExchange(genesis *protocol.Genesis, network *protocol.Network) *Exchange {
+	return &Exchange{
+		network:             network,
+		administrator:       genesis.Administrator,
+		feeAccount:          genesis.FeeAccount,
+		withholdingFeeAsset: genesis.WithholdingFeeAsset,
+		assetSymbols:        map[string]bool{},
+		instrumentSymbols:   map[string]bool{},
+	}
+}
+
+func (e *Exchange) allocateBalances(genesis *protocol.Genesis) {
+	postingCounts := make([]int, len(e.traders))
+	for posting := range genesis.Postings() {
+		postingCounts[e.owners[posting.Account]]++
+	}
+	for id, count := range postingCounts {
+		e.traders[id].balances.reserveCapacity(count)
+	}
+	for posting := range genesis.Postings() {
+		balances := &e.traders[e.owners[posting.Account]].balances
+		index := balances.findOrCreate(posting.Account, posting.Asset)
+		balances.holdings[index].balance += posting.Amount
+	}
+}
+
+// Header returns the header of the last result. It is zero before the first batch.
+func (e *Exchange) Header() protocol.ResultHeader { return e.header }
+
+func (e *Exchange) addAsset(asset protocol.Asset) protocol.AssetID {
+	e.assets = append(e.assets, asset)
+	e.assetSymbols[asset.Symbol] = true
+	return protocol.AssetID(len(e.assets) - 1)
+}
+
+func (e *Exchange) addInstrument(definition protocol.Instrument) protocol.InstrumentID {
+	e.instruments = append(e.instruments, instrument{Instrument: definition})
+	e.books = append(e.books, newBook())
+	e.instrumentSymbols[definition.Symbol] = true
+	return protocol.InstrumentID(len(e.instruments) - 1)
+}
+
+// addTrader adds a trader without accounts, and retains keys.
+func (e *Exchange) addTrader(keys []protocol.TraderKey) protocol.TraderID {
+	e.traders = append(e.traders, trader{
+		traderSettings: traderSettings{
+			keys: keys, deadManDeadlineMS: noDeadlineMS, quotaSlots: e.network.Parameters.TraderQuotaSlots,
+		},
+		balances: newBalanceStore(),
+		orders:   newOrderStore(),
+	})
+	e.dueTimesMS = append(e.dueTimesMS, noDeadlineMS)
+	return protocol.TraderID(len(e.traders) - 1)
+}
+
+func (e *Exchange) addAccount(owner protocol.TraderID) protocol.AccountID {
+	account := protocol.AccountID(len(e.owners))
+	e.owners = append(e.owners, owner)
+	if e.traders[owner].accountCount++; e.traders[owner].accountCount == 1 {
+		e.traders[owner].firstAccount = account
+	}
+	return account
+}
+
+func (e *Exchange) hasAccount(account protocol.AccountID) bool {
+	return account < protocol.AccountID(len(e.owners))
+}
+
+func (e *Exchange) isOwner(id protocol.TraderID, account protocol.AccountID) bool {
+	return e.hasAccount(account) && e.owners[account] == id
+}
+
+func (e *Exchange) hasInstrument(id protocol.InstrumentID) bool {
+	return uint64(id) < uint64(len(e.instruments))
+}
+
+// trader is the state that only its own operations, and the credits of a batch, change.
+type trader struct {
+	traderSettings
+	firstAccount protocol.AccountID
+	accountCount int
+	balances     balanceStore
+	orders       orderStore
+	output       traderOutput
+}
+
+// traderSettings is the small part of a trader's state. Its lists are replaced and never modified in place, so
+// snapshots share them.
+type traderSettings struct {
+	keys              []protocol.TraderKey
+	deadManDeadlineMS int64
+	quotaSlots        uint32
+	// isIncidentCharged says whether the last of incidentStarts is outside the free incidents.
+	isIncidentCharged bool
+	quotaReducedBatch uint64
+	// incidentStarts holds the first batches of the latest withholding incidents, oldest first.
+	incidentStarts []uint64
+}
+
+// findKey returns the index of key in s.keys, or -1.
+func (s *traderSettings) findKey(key protocol.PublicKey) int {
+	return slices.IndexFunc(s.keys, func(registered protocol.TraderKey) bool { return registered.Key == key })
+}

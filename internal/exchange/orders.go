@@ -1,0 +1,91 @@
+package exchange
+
+import (
+	"kiwara.example/kiwara/internal/protocol"
+)
+
+// order is an open order. A slot of orderStore is free if its remaining is 0.
+type order struct {
+	clientOrderID uint64
+	price         int64
+	remaining     int64
+	// expiryMS is noDeadlineMS unless the order is good till a time.
+	expiryMS int64
+	batch    uint64
+	// sequence orders the trader's orders of one batch.
+	sequence   uint32
+	account    uint32
+	instrument protocol.InstrumentID
+	// holding is the index of the balance that the order reserves.
+	holding uint32
+	// bookEntry is the order's index in its book. It is 0 until the order has reached an auction.
+	bookEntry uint32
+	feeCredit feeCredit
+	heapLinks
+	side       protocol.Side
+	isOneBatch bool
+}
+
+// computeReservation returns the units that o reserves of the asset that it pays with.
+func (o *order) computeReservation(instrument *instrument) int64 {
+	if o.side == protocol.SideSell {
+		return o.remaining * instrument.LotUnits
+	}
+	notional := o.remaining * o.price * instrument.TickUnits
+	fee, _ := computeFee(notional, instrument.FeeRatePPM, o.feeCredit)
+	return notional + fee
+}
+
+// reservedAsset returns the asset that an order on side pays with.
+func (i *instrument) reservedAsset(side protocol.Side) protocol.AssetID {
+	if side == protocol.SideSell {
+		return i.Base
+	}
+	return i.Quote
+}
+
+// toRank converts a limit price to a value that is higher for a better price on either side. It is its own inverse.
+func toRank(side protocol.Side, price int64) int64 {
+	if side == protocol.SideSell {
+		return -price
+	}
+	return price
+}
+
+// orderStore holds one trader's open orders. Slot numbers reach no output, so a restored store may assign others.
+type orderStore struct {
+	slots []order
+	// firstFree starts the list of free slots, which is linked through sibling.
+	firstFree       uint32
+	byClientOrderID indexTable
+	// heapRoots holds the best-priced order of each (account, instrument, side).
+	heapRoots indexTable
+	// earliestExpiryMS is a lower bound on the expiry of every order.
+	earliestExpiryMS int64
+}
+
+func newOrderStore() orderStore {
+	return orderStore{slots: make([]order, 1), earliestExpiryMS: noDeadlineMS}
+}
+
+// insert copies o to a free slot and returns that slot. It may reallocate s.slots.
+func (s *orderStore) insert(o *order) uint32 {
+	slot := s.firstFree
+	if slot == 0 {
+		slot = uint32(len(s.slots))
+		s.slots = append(s.slots, order{})
+	}
+	s.firstFree = s.slots[slot].sibling
+	s.slots[slot] = *o
+	s.byClientOrderID.set(o.clientOrderID, slot)
+	s.pushHeap(slot)
+	s.earliestExpiryMS = min(s.earliestExpiryMS, o.expiryMS)
+	return slot
+}
+
+func (s *orderStore) remove(slot uint32) {
+	o := &s.slots[slot]
+	s.byClientOrderID.remove(o.clientOrderID)
+	s.removeFromHeap(slot)
+	o.remaining, o.sibling, s.firstFree = 0, s.firstFree, slot
+}

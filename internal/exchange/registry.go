@@ -1,0 +1,182 @@
+package exchange
+
+import (
+	"slices"
+
+	"kiwara.example/kiwara/internal/protocol"
+)
+
+// registryOperation is an operation that waits for step 4. Its result belongs at outcome.Results[index].
+type registryOperation struct {
+	protocol.Operation
+	sender  protocol.TraderID
+	outcome *protocol.Outcome
+	index   int
+}
+
+func (o *registryOperation) reportCreation(id uint64, account protocol.AccountID) {
+	o.outcome.Creations = append(o.outcome.Creations, protocol.Creation{Index: o.index, ID: id, Account: account})
+}
+
+// traderRegistrations holds the changes of one trader's keys and accounts in the running batch.
+type traderRegistrations struct {
+	keyRecords []byte
+	accounts   []protocol.AccountID
+}
+
+// registry applies the operations that change shared state. It runs on one goroutine.
+type registry struct {
+	*Exchange
+	admissionUpdates []protocol.AdmissionUpdate
+}
+
+// applyRegistryOperations runs step 4, and sets result.AdmissionUpdates.
+func (e *Exchange) applyRegistryOperations(result *Result) {
+	r, tasks := registry{Exchange: e}, e.getTraderTasks()
+	e.scratch.assetSections = nil
+	for _, task := range tasks {
+		for i := range task.registryOperations {
+			operation := &task.registryOperations[i]
+			operation.outcome.Results[operation.index] = r.applyOperation(operation)
+		}
+	}
+	for _, task := range tasks {
+		r.admissionUpdates = append(r.admissionUpdates, task.quotaUpdates...)
+	}
+	result.AdmissionUpdates = r.admissionUpdates
+	// The last task encodes the sections of new traders.
+	tasks[len(tasks)-1].ids.end = len(e.traders)
+}
+
+func (r *registry) applyOperation(operation *registryOperation) protocol.ResultCode {
+	switch kind := operation.Kind; {
+	case kind == protocol.OperationCreateAccount:
+		return r.createAccount(operation)
+	case kind == protocol.OperationAddKey:
+		return r.addKey(operation.sender, protocol.TraderKey{Key: operation.Key, TradeOnly: operation.TradeOnly})
+	case kind == protocol.OperationRevokeKey:
+		return r.revokeKey(operation.sender, operation.Key)
+	case operation.sender != r.administrator:
+		return protocol.ResultNotAuthorized
+	case kind == protocol.OperationRegisterTrader:
+		return r.registerTrader(operation)
+	case kind == protocol.OperationRegisterAsset:
+		return r.registerAsset(operation)
+	case kind == protocol.OperationListInstrument:
+		return r.listInstrument(operation)
+	default:
+		return r.setHalt(operation.Instrument, operation.Halted)
+	}
+}
+
+func (r *registry) getRegistrations(id protocol.TraderID) *traderRegistrations {
+	output := &r.traders[id].output
+	if output.registrations == nil {
+		output.registrations = &traderRegistrations{}
+	}
+	return output.registrations
+}
+
+func (r *registry) recordKeyChange(id protocol.TraderID, key protocol.TraderKey, kind protocol.RecordKind, update protocol.AdmissionUpdateKind) {
+	registrations := r.getRegistrations(id)
+	registrations.keyRecords = (&protocol.Record{Kind: kind, Key: key}).Append(registrations.keyRecords)
+	r.admissionUpdates = append(r.admissionUpdates, protocol.AdmissionUpdate{Kind: update, Trader: id, Key: key.Key})
+}
+
+func (r *registry) openAccount(owner protocol.TraderID) protocol.AccountID {
+	account, registrations := r.addAccount(owner), r.getRegistrations(owner)
+	registrations.accounts = append(registrations.accounts, account)
+	return account
+}
+
+func (r *registry) createAccount(operation *registryOperation) protocol.ResultCode {
+	if len(r.owners) >= protocol.MaxAccounts || r.traders[operation.sender].accountCount >= protocol.MaxAccountsPerTrader {
+		return protocol.ResultLimitExceeded
+	}
+	account := r.openAccount(operation.sender)
+	operation.reportCreation(uint64(account), account)
+	return protocol.ResultOK
+}
+
+func (r *registry) addKey(id protocol.TraderID, key protocol.TraderKey) protocol.ResultCode {
+	trader := &r.traders[id]
+	switch {
+	case key.Key.Validate() != nil:
+		return protocol.ResultInvalidKey
+	case trader.findKey(key.Key) >= 0:
+		return protocol.ResultDuplicateKey
+	case len(trader.keys) >= protocol.MaxKeysPerTrader:
+		return protocol.ResultLimitExceeded
+	}
+	trader.keys = append(slices.Clip(trader.keys), key)
+	r.recordKeyChange(id, key, protocol.RecordKeyAdded, protocol.AdmissionAddKey)
+	return protocol.ResultOK
+}
+
+func (r *registry) revokeKey(id protocol.TraderID, key protocol.PublicKey) protocol.ResultCode {
+	trader := &r.traders[id]
+	index := trader.findKey(key)
+	if index < 0 {
+		return protocol.ResultUnknownKey
+	}
+	remaining := slices.Concat(trader.keys[:index], trader.keys[index+1:])
+	if !slices.ContainsFunc(remaining, func(other protocol.TraderKey) bool { return !other.TradeOnly }) {
+		return protocol.ResultLastKey
+	}
+	r.recordKeyChange(id, trader.keys[index], protocol.RecordKeyRevoked, protocol.AdmissionRevokeKey)
+	trader.keys = remaining
+	return protocol.ResultOK
+}
+
+func (r *registry) registerTrader(operation *registryOperation) protocol.ResultCode {
+	switch {
+	case operation.Key.Validate() != nil:
+		return protocol.ResultInvalidKey
+	case len(r.owners) >= protocol.MaxAccounts:
+		return protocol.ResultLimitExceeded
+	}
+	key := protocol.TraderKey{Key: operation.Key}
+	id := r.addTrader([]protocol.TraderKey{key})
+	r.scratch.isActive = append(r.scratch.isActive, true)
+	r.recordKeyChange(id, key, protocol.RecordKeyAdded, protocol.AdmissionAddKey)
+	operation.reportCreation(uint64(id), r.openAccount(id))
+	return protocol.ResultOK
+}
+
+func (r *registry) registerAsset(operation *registryOperation) protocol.ResultCode {
+	switch {
+	case operation.NewAsset.Validate(protocol.AccountID(len(r.owners))) != nil:
+		return protocol.ResultInvalidDefinition
+	case r.assetSymbols[operation.NewAsset.Symbol]:
+		return protocol.ResultDuplicateSymbol
+	}
+	id := r.addAsset(*operation.NewAsset)
+	record := protocol.Record{Kind: protocol.RecordAssetRegistered, Asset: *operation.NewAsset}
+	r.scratch.assetSections = protocol.AppendSection(r.scratch.assetSections, protocol.SectionAsset, uint32(id), record.Append(nil))
+	operation.reportCreation(uint64(id), 0)
+	return protocol.ResultOK
+}
+
+func (r *registry) listInstrument(operation *registryOperation) protocol.ResultCode {
+	switch {
+	case operation.NewInstrument.Validate(len(r.assets)) != nil:
+		return protocol.ResultInvalidDefinition
+	case r.instrumentSymbols[operation.NewInstrument.Symbol]:
+		return protocol.ResultDuplicateSymbol
+	}
+	id := r.addInstrument(*operation.NewInstrument)
+	record := protocol.Record{Kind: protocol.RecordInstrumentListed, Instrument: *operation.NewInstrument}
+	r.scratch.instrumentRecords = append(r.scratch.instrumentRecords, record.Append(nil))
+	operation.reportCreation(uint64(id), 0)
+	return protocol.ResultOK
+}
+
+func (r *registry) setHalt(id protocol.InstrumentID, isHalted bool) protocol.ResultCode {
+	if !r.hasInstrument(id) {
+		return protocol.ResultUnknownInstrument
+	}
+	r.instruments[id].isHalted = isHalted
+	record := protocol.Record{Kind: protocol.RecordHaltChanged, Halted: isHalted}
+	r.scratch.instrumentRecords[id] = record.Append(r.scratch.instrumentRecords[id])
+	return protocol.ResultOK
+}

@@ -1,0 +1,65 @@
+package exchange
+
+import (
+	"slices"
+
+	"kiwara.example/kiwara/internal/protocol"
+)
+
+// applyWithholdingRule runs before the trader's operations, so that they cannot move the fee out of reach.
+func (t *traderTask) applyWithholdingRule(envelopes []protocol.BatchEnvelope) {
+	parameters, batch, trader := &t.exchange.network.Parameters, t.exchange.header.Batch, t.trader
+	if trader.quotaSlots < parameters.TraderQuotaSlots && batch-trader.quotaReducedBatch >= parameters.WithholdingWindowBatches {
+		t.setQuota(parameters.TraderQuotaSlots)
+	}
+
+	var slotCount int64
+	hasWithheld := false
+	for i := range envelopes {
+		// No body is decoded yet, so malformed envelopes still have the status OutcomeApplied.
+		if status := trader.output.outcomes[i].Status; status == protocol.OutcomeUnrevealed || status == protocol.OutcomeApplied {
+			slotCount += 1 << envelopes[i].SizeClass
+			hasWithheld = hasWithheld || status == protocol.OutcomeUnrevealed
+		}
+	}
+	if !hasWithheld {
+		return
+	}
+	if starts := trader.incidentStarts; len(starts) == 0 || batch-starts[len(starts)-1] >= parameters.MaxUnsettledBatches {
+		trader.startIncident(batch, parameters)
+	}
+	if trader.isIncidentCharged {
+		t.chargeWithholdingFee(slotCount)
+	}
+}
+
+func (s *traderSettings) startIncident(batch uint64, parameters *protocol.Parameters) {
+	recent := s.incidentStarts
+	for len(recent) > parameters.FreeWithholdingIncidents || (len(recent) > 0 && batch-recent[0] >= parameters.WithholdingWindowBatches) {
+		recent = recent[1:]
+	}
+	s.isIncidentCharged = len(recent) == parameters.FreeWithholdingIncidents
+	s.incidentStarts = append(slices.Clip(recent), batch)
+}
+
+func (t *traderTask) chargeWithholdingFee(slotCount int64) {
+	e, trader := t.exchange, t.trader
+	holding := trader.balances.find(trader.firstAccount, e.withholdingFeeAsset)
+	due := slotCount * e.network.Parameters.WithholdingFeePerSlot
+	paid := max(0, min(due, trader.balances.holdings[holding].available()))
+	if paid > 0 {
+		trader.balances.post(holding, -paid)
+		t.addCredit(e.feeAccount, e.withholdingFeeAsset, paid)
+	}
+	if paid < due {
+		trader.quotaReducedBatch = e.header.Batch
+		t.setQuota(uint32(max(1, min(int64(trader.quotaSlots), slotCount)/2)))
+	}
+	charge := protocol.WithholdingCharge{Due: due, Paid: paid, QuotaSlots: trader.quotaSlots}
+	t.records = charge.Append(t.startRecord(protocol.RecordWithholdingCharge))
+}
+
+func (t *traderTask) setQuota(slotCount uint32) {
+	t.trader.quotaSlots = slotCount
+	t.quotaUpdates = append(t.quotaUpdates, protocol.AdmissionUpdate{Kind: protocol.AdmissionSetQuota, Trader: t.id, QuotaSlots: slotCount})
+}
