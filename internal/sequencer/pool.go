@@ -89,11 +89,18 @@ func (p *Pool) Advance(finalized State) {
 // List returns the chunks of a report for id. For a cut it lists one gapless
 // chain per gateway, so every listed chunk eventually becomes obsolete.
 func (p *Pool) List(id MarkerID) []Reference {
-	if id.Phase == PhaseCut {
-		maxEnvelopes := maxQuotaBatches * p.network.Parameters.GatewayBatchEnvelopes
-		return p.limitGateways(p.finalized.selectChains(p.collectSorted(0), maxEnvelopes), maxEnvelopes)
+	if id.Phase == PhaseClose {
+		return p.limitGateways(removeUnregistered(p.network, id.Batch, p.collectSorted(id.Batch)), p.network.Parameters.GatewayRevealBytes)
 	}
-	return p.limitGateways(p.collectSorted(id.Batch), p.network.Parameters.GatewayRevealBytes)
+	maxEnvelopes := maxQuotaBatches * p.network.Parameters.GatewayBatchEnvelopes
+	chains := p.finalized.selectChains(removeUnregistered(p.network, id.Batch, p.collectSorted(0)), maxEnvelopes)
+	return p.limitGateways(chains, maxEnvelopes)
+}
+
+// ListsAllReveals reports whether a report for the close of batch lists every
+// reveal chunk that p holds for it.
+func (p *Pool) ListsAllReveals(batch uint64) bool {
+	return len(p.List(CloseOf(batch))) == len(p.collectSorted(batch))
 }
 
 // collectSorted returns the reveal chunks of batch, or the commit chunks if batch is 0.

@@ -2,6 +2,7 @@ package sequencer
 
 import (
 	"bytes"
+	"cmp"
 	"maps"
 	"slices"
 
@@ -100,4 +101,13 @@ func (s *ReportSet) VerifyMarkers(markers []Marker) error {
 		}
 	}
 	return nil
+}
+
+// List returns the reports in order of batch, phase and signer.
+func (s *ReportSet) List() []*Report {
+	reports := slices.Concat(slices.Collect(maps.Values(s.reports))...)
+	slices.SortFunc(reports, func(a, b *Report) int {
+		return cmp.Or(cmp.Compare(a.Batch, b.Batch), cmp.Compare(a.Phase, b.Phase), cmp.Compare(a.Signer, b.Signer))
+	})
+	return reports
 }

@@ -77,17 +77,24 @@ func (s State) Apply(network *protocol.Network, markers []Marker) (State, []Deci
 	for i, marker := range markers {
 		switch id := marker.ID(); {
 		case id == CutOf(s.CutBatch+1):
-			decisions[i] = Decision{id, s.selectChains(marker.selectListed(network.MaxFaulty()+1), network.Parameters.GatewayBatchEnvelopes)}
+			candidates := removeUnregistered(network, id.Batch, marker.selectListed(network.MaxFaulty()+1))
+			decisions[i] = Decision{id, s.selectChains(candidates, network.Parameters.GatewayBatchEnvelopes)}
 			s.CutBatch, s.TimeMS = id.Batch, max(s.TimeMS, marker.getMedianClockMS())
 			s.heads = advanceHeads(s.heads, decisions[i].Chunks)
 		case id == CloseOf(s.ClosedBatch+1) && id.Batch <= s.CutBatch:
-			decisions[i] = Decision{id, marker.selectListed(1)}
+			decisions[i] = Decision{id, removeUnregistered(network, id.Batch, marker.selectListed(1))}
 			s.ClosedBatch = id.Batch
 		default:
 			return State{}, nil, fmt.Errorf("%s cannot follow cut %d and close %d", id, s.CutBatch, s.ClosedBatch)
 		}
 	}
 	return s, decisions, nil
+}
+
+// removeUnregistered removes the chunks of gateways that join the network after batch.
+func removeUnregistered(network *protocol.Network, batch uint64, chunks []Reference) []Reference {
+	gatewayCount := network.GatewayCountAt(batch)
+	return slices.DeleteFunc(chunks, func(chunk Reference) bool { return int(chunk.Gateway) >= gatewayCount })
 }
 
 // selectChains returns the sorted candidates that extend each gateway's chain

@@ -1,0 +1,178 @@
+package matcher
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"slices"
+	"time"
+
+	"kiwara.example/kiwara/internal/protocol"
+)
+
+const (
+	// maxPartsPerPeer bounds the outstanding part requests to one peer.
+	maxPartsPerPeer = 4
+	// partTimeout is the time after which a part is requested from another peer.
+	partTimeout = time.Second
+	// stallTimeout is the time without a cleared batch after which any newer
+	// snapshot is downloaded, because peers may have pruned what is missing.
+	stallTimeout = time.Second
+)
+
+// downloader fetches a certified snapshot when this matcher is too far behind
+// to replay. It asks only peers that offer the snapshot.
+type downloader struct {
+	*host
+	genesis   *protocol.Genesis
+	snapshots *snapshotter
+	// getProgress returns the last cleared batch and when it was cleared.
+	getProgress func() (batch uint64, clearedAt time.Duration)
+	// onRestored receives a downloaded state that is ahead of getProgress.
+	onRestored func(state *restoredState)
+
+	// active is nil unless a snapshot is being downloaded or installed.
+	active *download
+}
+
+type download struct {
+	certifiedSnapshot
+	content []byte
+	// isReceived is indexed by part, and unrequested lists the parts to request next.
+	isReceived     []bool
+	unrequested    []int
+	missingCount   int
+	lastProgressAt time.Duration
+	// sources is indexed by matcher.
+	sources []partSource
+	// firstSource is asked first. It follows the last source that timed out.
+	firstSource int
+}
+
+type partSource struct {
+	// isOffering is set by an offer and cleared by a timeout.
+	isOffering bool
+	// requested holds the parts that are outstanding since requestedAt.
+	requested   []int
+	requestedAt time.Duration
+}
+
+func (d *downloader) handleOffer(from int, payload []byte) error {
+	offer, err := DecodeAttestation(payload)
+	if err != nil {
+		return err
+	}
+	if d.shouldDownload(offer.Batch()) {
+		snapshot, err := verifySnapshotCertificate(d.network, payload)
+		if err != nil {
+			return err
+		}
+		d.startDownload(snapshot)
+	}
+	if d.active != nil && offer.Batch() >= d.active.batch {
+		d.active.sources[from].isOffering = true
+		d.requestParts()
+	}
+	return nil
+}
+
+func (d *downloader) shouldDownload(batch uint64) bool {
+	if active := d.active; active != nil {
+		isStalled := active.missingCount > 0 && d.Now()-active.lastProgressAt >= 2*partTimeout
+		if !isStalled || batch <= active.batch {
+			return false
+		}
+	}
+	clearedBatch, clearedAt := d.getProgress()
+	isFarBehind := batch > clearedBatch+d.network.Parameters.SnapshotIntervalBatches/2+d.network.Parameters.MaxUnsettledBatches
+	return isFarBehind || (batch > clearedBatch && d.Now()-clearedAt >= stallTimeout)
+}
+
+func (d *downloader) startDownload(snapshot certifiedSnapshot) {
+	d.Logger().Info("downloading a snapshot", "batch", snapshot.batch, "bytes", snapshot.byteCount)
+	partCount := len(snapshot.partHashes)
+	d.active = &download{
+		certifiedSnapshot: snapshot, content: make([]byte, snapshot.byteCount), isReceived: make([]bool, partCount),
+		missingCount: partCount, lastProgressAt: d.Now(), sources: make([]partSource, len(d.network.Matchers)),
+	}
+	for index := range partCount {
+		d.active.unrequested = append(d.active.unrequested, index)
+	}
+}
+
+// requestParts reassigns the parts that timed out and keeps every source busy.
+// It abandons a download that replay has overtaken.
+func (d *downloader) requestParts() {
+	active := d.active
+	if active == nil || active.missingCount == 0 {
+		return
+	}
+	if clearedBatch, _ := d.getProgress(); clearedBatch >= active.batch {
+		d.active = nil
+		return
+	}
+	for i := range active.sources {
+		if source := &active.sources[i]; len(source.requested) > 0 && d.Now()-source.requestedAt >= partTimeout {
+			active.unrequested, *source = append(active.unrequested, source.requested...), partSource{}
+			active.firstSource = i + 1
+		}
+	}
+	active.unrequested = slices.DeleteFunc(active.unrequested, func(index int) bool { return active.isReceived[index] })
+	for offset := range active.sources {
+		matcher := (active.firstSource + offset) % len(active.sources)
+		source := &active.sources[matcher]
+		for source.isOffering && len(source.requested) < maxPartsPerPeer && len(active.unrequested) > 0 {
+			index := active.unrequested[0]
+			active.unrequested, source.requested, source.requestedAt = active.unrequested[1:], append(source.requested, index), d.Now()
+			d.sendToMatcher(matcher, KindSnapshotRequest, snapshotPart{batch: active.batch, index: index}.encode())
+		}
+	}
+}
+
+func (d *downloader) handlePart(from int, payload []byte) error {
+	part, err := decodeSnapshotPart(payload)
+	active := d.active
+	if err != nil || active == nil || part.batch != active.batch {
+		return err
+	}
+	if part.index >= len(active.partHashes) || sha256.Sum256(part.data) != active.partHashes[part.index] {
+		return fmt.Errorf("part %d does not match the certified snapshot of batch %d", part.index, part.batch)
+	}
+	source := &active.sources[from]
+	source.requested = slices.DeleteFunc(source.requested, func(index int) bool { return index == part.index })
+	if !active.isReceived[part.index] {
+		copy(active.content[part.index*snapshotPartBytes:], part.data)
+		active.isReceived[part.index], active.lastProgressAt = true, d.Now()
+		if active.missingCount--; active.missingCount == 0 {
+			d.installSnapshot(active.certifiedSnapshot, active.content)
+		}
+	}
+	d.requestParts()
+	return nil
+}
+
+// installSnapshot stores the complete snapshot and then continues from it.
+func (d *downloader) installSnapshot(snapshot certifiedSnapshot, content []byte) {
+	var state *restoredState
+	var err error
+	files := d.snapshots.files
+	d.snapshots.fileQueue.Run(func() {
+		if state, err = restoreContent(d.genesis, d.network, content); err == nil {
+			err = files.WriteContent(snapshot.batch, content)
+		}
+		if err == nil {
+			err = files.WriteCertificate(snapshot.batch, snapshot.certificate)
+		}
+	}, func() {
+		if d.active = nil; err != nil {
+			d.Logger().Error("installing a snapshot failed", "batch", snapshot.batch, "error", err)
+			return
+		}
+		if clearedBatch, _ := d.getProgress(); clearedBatch < snapshot.batch {
+			d.Logger().Info("installed a snapshot", "batch", snapshot.batch)
+			d.Metrics().AddCounter("installed_snapshots", 1)
+			d.onRestored(state)
+		}
+		snapshot.position = state.position
+		d.snapshots.setStable(snapshot, snapshot)
+	})
+}

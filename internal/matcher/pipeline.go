@@ -1,0 +1,255 @@
+package matcher
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"kiwara.example/kiwara/internal/admission"
+	"kiwara.example/kiwara/internal/exchange"
+	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/sequencer"
+)
+
+// sequencedBatch is what consensus has decided about one batch.
+type sequencedBatch struct {
+	// position is that of the block that holds the batch's cut.
+	position         chainPosition
+	commits, reveals []sequencer.Reference
+	isClosed         bool
+}
+
+func (b *sequencedBatch) getNumber() uint64 { return b.position.state.CutBatch }
+
+// admit computes the verdicts of the batch, given the chunks of b.commits.
+func (b *sequencedBatch) admit(network *protocol.Network, state *admission.State, chunks []*admission.CheckedChunk) *admission.Cut {
+	gateways := make([]admission.GatewayChunks, network.GatewayCountAt(b.getNumber()))
+	for gateway := range gateways {
+		gateways[gateway].Head = b.position.state.GetHead(gateway).ChainHead
+	}
+	for _, chunk := range chunks {
+		gateways[chunk.Gateway].Chunks = append(gateways[chunk.Gateway].Chunks, chunk)
+	}
+	return state.Admit(b.position.state.TimeMS, gateways)
+}
+
+// pipelineBatch is a batch between its finalized cut and its result.
+type pipelineBatch struct {
+	sequencedBatch
+	cutAt, closedAt time.Duration
+	// commitHandles and revealHandles are nil until they are acquired.
+	commitHandles, revealHandles []*chunkHandle
+	// cut is nil until the batch is admitted.
+	cut *admission.Cut
+	// observerCount is the number of queued ObserveReveals calls, which clearing must not overlap.
+	observerCount int
+}
+
+// pipelineListener receives the outputs of a pipeline, each in batch order.
+type pipelineListener interface {
+	handleAdmitted(cut *admission.Cut)
+	handleFullyRevealed(batch uint64)
+	handleCleared(result *exchange.Result)
+	handleCaptured(state *capturedState)
+}
+
+// pipeline executes the finalized markers. Admission and clearing run on
+// separate queues, so a batch is acknowledged while earlier ones are cleared.
+type pipeline struct {
+	*host
+	chunks   *chunkCache
+	listener pipelineListener
+	// Only work on the corresponding queue uses admission and exchange.
+	admission      *admission.State
+	admissionQueue node.Queue
+	exchange       *exchange.Exchange
+	clearingQueue  node.Queue
+
+	// batches holds the finalized cuts after clearedBatch.
+	batches                     []*pipelineBatch
+	admittedBatch, clearedBatch uint64
+	isAdmitting, isClearing     bool
+	lastClearedAt               time.Duration
+	// isReplaced discards the outcome of the work that is still running.
+	isReplaced bool
+}
+
+func newPipeline(host *host, chunks *chunkCache, listener pipelineListener, state *restoredState) *pipeline {
+	batch := state.position.state.CutBatch
+	return &pipeline{
+		host: host, chunks: chunks, listener: listener,
+		admission: state.admission, admissionQueue: host.NewQueue(), exchange: state.exchange, clearingQueue: host.NewQueue(),
+		admittedBatch: batch, clearedBatch: batch, lastClearedAt: host.Now(),
+	}
+}
+
+// replaceState returns a pipeline that continues from a later state. p must not be used afterwards.
+func (p *pipeline) replaceState(state *restoredState) *pipeline {
+	p.isReplaced = true
+	p.chunks.evictAll()
+	next := newPipeline(p.host, p.chunks, p.listener, state)
+	for _, batch := range p.batches {
+		if batch.getNumber() > next.clearedBatch {
+			next.batches = append(next.batches, &pipelineBatch{sequencedBatch: batch.sequencedBatch, cutAt: p.Now(), closedAt: p.Now()})
+		}
+	}
+	return next
+}
+
+// runStage runs work on queue, and then done unless p was replaced meanwhile.
+func (p *pipeline) runStage(queue node.Queue, work, done func()) {
+	queue.Run(work, func() {
+		if !p.isReplaced {
+			done()
+		}
+	})
+}
+
+// addBlock takes the decisions of the next finalized block. It ignores those
+// that a snapshot already covers.
+func (p *pipeline) addBlock(block *evaluatedBlock) {
+	for _, decision := range block.decisions {
+		switch {
+		case decision.Batch <= p.clearedBatch:
+		case decision.Phase == sequencer.PhaseCut:
+			sequenced := sequencedBatch{position: block.chainPosition, commits: decision.Chunks}
+			p.batches = append(p.batches, &pipelineBatch{sequencedBatch: sequenced, cutAt: p.Now()})
+		default:
+			batch := p.findBatch(decision.Batch)
+			batch.reveals, batch.isClosed, batch.closedAt = decision.Chunks, true, p.Now()
+		}
+	}
+	p.acquireChunks()
+}
+
+// findBatch returns nil unless the batch is cut and not yet cleared.
+func (p *pipeline) findBatch(number uint64) *pipelineBatch {
+	if index := number - p.clearedBatch - 1; number > p.clearedBatch && index < uint64(len(p.batches)) {
+		return p.batches[index]
+	}
+	return nil
+}
+
+// getWindow returns the batches whose chunks are kept in memory. These are the
+// batches that can be admitted, given the lag of verdicts behind results.
+func (p *pipeline) getWindow() []*pipelineBatch {
+	return p.batches[:min(len(p.batches), int(p.network.Parameters.MaxUnsettledBatches))]
+}
+
+// isCatchingUp reports whether the next batch to clear is known to be settled.
+func (p *pipeline) isCatchingUp() bool { return len(p.batches) > len(p.getWindow()) }
+
+func (p *pipeline) acquireChunks() {
+	for _, batch := range p.getWindow() {
+		if batch.commitHandles == nil && batch.cut == nil {
+			batch.commitHandles = p.chunks.acquireChunks(batch.commits)
+		}
+		if batch.revealHandles == nil && batch.isClosed {
+			batch.revealHandles = p.chunks.acquireChunks(batch.reveals)
+		}
+	}
+}
+
+// listAwaitedChunks returns the chunks of the window that are not in memory, oldest first.
+func (p *pipeline) listAwaitedChunks() (chunks []sequencer.Reference) {
+	for _, batch := range p.getWindow() {
+		for _, handles := range [][]*chunkHandle{batch.commitHandles, batch.revealHandles} {
+			for _, handle := range handles {
+				if !handle.isLoaded {
+					chunks = append(chunks, handle.reference)
+				}
+			}
+		}
+	}
+	return chunks
+}
+
+// startStages starts each stage whose inputs are complete.
+func (p *pipeline) startStages() {
+	window := p.getWindow()
+	if index := int(p.admittedBatch - p.clearedBatch); !p.isAdmitting && index < len(window) {
+		if chunks, isComplete := collectChecked(window[index].commitHandles); isComplete {
+			p.admitBatch(window[index], chunks)
+		}
+	}
+	if !p.isClearing && p.admittedBatch > p.clearedBatch && window[0].isClosed && window[0].observerCount == 0 {
+		if chunks, isComplete := collectChecked(window[0].revealHandles); isComplete {
+			p.clearBatch(window[0], chunks)
+		}
+	}
+}
+
+func (p *pipeline) admitBatch(batch *pipelineBatch, chunks []*admission.CheckedChunk) {
+	p.isAdmitting = true
+	p.observeStage("wait_for_verification", batch.cutAt)
+	var cut *admission.Cut
+	startedAt := p.Now()
+	p.runStage(p.admissionQueue, func() { cut = batch.admit(p.network, p.admission, chunks) }, func() {
+		p.observeStage("admit", startedAt)
+		p.isAdmitting, p.admittedBatch = false, batch.getNumber()
+		batch.cut, batch.commitHandles = cut, nil
+		p.listener.handleAdmitted(cut)
+		p.observeReveals(batch.getNumber(), p.chunks.loadReveals(batch.getNumber())...)
+	})
+}
+
+// observeReveals checks whether chunks complete the reveals of an open, admitted batch.
+func (p *pipeline) observeReveals(number uint64, chunks ...*admission.CheckedChunk) {
+	batch := p.findBatch(number)
+	if batch == nil || batch.cut == nil || batch.isClosed {
+		return
+	}
+	var isFullyRevealed bool
+	batch.observerCount++
+	p.runStage(p.admissionQueue, func() {
+		for _, chunk := range chunks {
+			batch.cut.ObserveReveals(chunk)
+		}
+		isFullyRevealed = batch.cut.IsFullyRevealed()
+	}, func() {
+		if batch.observerCount--; isFullyRevealed {
+			p.listener.handleFullyRevealed(number)
+		}
+	})
+}
+
+func (p *pipeline) clearBatch(batch *pipelineBatch, chunks []*admission.CheckedChunk) {
+	p.isClearing = true
+	p.observeStage("wait_for_clear", batch.closedAt)
+	var result *exchange.Result
+	var err error
+	startedAt := p.Now()
+	p.runStage(p.clearingQueue, func() { result, err = p.exchange.ApplyBatch(batch.cut.BuildInput(chunks)) }, func() {
+		if err != nil {
+			p.Fail(fmt.Errorf("clear batch %d: %w", batch.getNumber(), err))
+			return
+		}
+		p.observeStage("clear", startedAt)
+		p.isClearing, p.clearedBatch, p.lastClearedAt = false, batch.getNumber(), p.Now()
+		p.batches = slices.Delete(p.batches, 0, 1)
+		p.listener.handleCleared(result)
+		p.recordResult(batch.position, result)
+		p.acquireChunks()
+	})
+}
+
+// recordResult passes result to admission, and captures the state at a snapshot
+// batch. It queues its work before that of any later batch.
+func (p *pipeline) recordResult(position chainPosition, result *exchange.Result) {
+	captured := &capturedState{position: position}
+	record := func() { captured.admission = p.admission.RecordResult(result.Header.Batch, result.AdmissionUpdates) }
+	if result.Header.Batch%p.network.Parameters.SnapshotIntervalBatches != 0 {
+		p.admissionQueue.Run(record, nil)
+		return
+	}
+	pendingCount, startedAt := 2, p.Now()
+	complete := func() {
+		if pendingCount--; pendingCount == 0 {
+			p.observeStage("capture_snapshot", startedAt)
+			p.listener.handleCaptured(captured)
+		}
+	}
+	p.runStage(p.admissionQueue, record, complete)
+	p.runStage(p.clearingQueue, func() { captured.exchange = p.exchange.Snapshot() }, complete)
+}

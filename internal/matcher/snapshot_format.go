@@ -1,0 +1,139 @@
+package matcher
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+
+	"kiwara.example/kiwara/internal/admission"
+	"kiwara.example/kiwara/internal/codec"
+	"kiwara.example/kiwara/internal/consensus"
+	"kiwara.example/kiwara/internal/exchange"
+	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/sequencer"
+)
+
+const (
+	snapshotPartBytes = 1 << 20
+	// maxSnapshotParts bounds a snapshot to 64 GiB.
+	maxSnapshotParts = 1 << 16
+	maxManifestBytes = headerPrefixBytes + 2*binary.MaxVarintLen64 + maxSnapshotParts*codec.HashBytes
+)
+
+// capturedState is an immutable copy of the state after one batch. position is
+// that of the batch's cut, so the blocks after it hold every later cut.
+type capturedState struct {
+	position  chainPosition
+	admission *admission.Snapshot
+	exchange  *exchange.Snapshot
+}
+
+// restoredState is the usable form of a capturedState.
+type restoredState struct {
+	position  chainPosition
+	admission *admission.State
+	exchange  *exchange.Exchange
+}
+
+func newGenesisState(genesis *protocol.Genesis, network *protocol.Network) *restoredState {
+	return &restoredState{admission: admission.New(network, genesis), exchange: exchange.New(genesis, network)}
+}
+
+// appendContent appends the snapshot's canonical bytes.
+func (s *capturedState) appendContent(buffer []byte) []byte {
+	buffer = s.position.state.Append(s.position.block.Append(append(buffer, protocol.FormatVersion)))
+	lengthOffset := len(buffer)
+	buffer = binary.BigEndian.AppendUint64(buffer, 0)
+	admissionOffset := len(buffer)
+	buffer = s.admission.Append(buffer)
+	binary.BigEndian.PutUint64(buffer[lengthOffset:], uint64(len(buffer)-admissionOffset))
+	return s.exchange.Append(buffer)
+}
+
+func restoreContent(genesis *protocol.Genesis, network *protocol.Network, content []byte) (*restoredState, error) {
+	decoder := codec.NewDecoder(content)
+	decoder.Version(protocol.FormatVersion)
+	state := &restoredState{position: chainPosition{consensus.ReadBlockID(decoder), sequencer.ReadState(decoder)}}
+	admissionContent := decoder.Raw(int(decoder.Uint64()))
+	if err := decoder.Err(); err != nil {
+		return nil, fmt.Errorf("decode snapshot: %w", err)
+	}
+	var admissionErr, exchangeErr error
+	state.admission, admissionErr = admission.Restore(network, admissionContent)
+	state.exchange, exchangeErr = exchange.Restore(genesis, network, content[decoder.Offset():])
+	return state, errors.Join(admissionErr, exchangeErr)
+}
+
+// manifest is the header that matchers sign for a snapshot. It has a hash for
+// each part, so a download can take any part from any peer and check it alone.
+type manifest struct {
+	batch      uint64
+	byteCount  int
+	partHashes []protocol.Hash
+}
+
+func newManifest(batch uint64, content []byte) manifest {
+	result := manifest{batch: batch, byteCount: len(content)}
+	for part := range slices.Chunk(content, snapshotPartBytes) {
+		result.partHashes = append(result.partHashes, sha256.Sum256(part))
+	}
+	return result
+}
+
+func (m manifest) encode() []byte {
+	buffer := binary.BigEndian.AppendUint64([]byte{protocol.FormatVersion}, m.batch)
+	return codec.AppendHashes(codec.AppendCount(buffer, m.byteCount), m.partHashes)
+}
+
+func decodeManifest(data []byte) (manifest, error) {
+	decoder := codec.NewDecoder(data)
+	decoder.Version(protocol.FormatVersion)
+	result := manifest{decoder.Uint64(), decoder.Int(maxSnapshotParts * snapshotPartBytes), decoder.Hashes()}
+	if expected := (result.byteCount + snapshotPartBytes - 1) / snapshotPartBytes; len(result.partHashes) != expected {
+		decoder.Failf("manifest has %d part hashes, expected %d", len(result.partHashes), expected)
+	}
+	return result, decoder.Finish()
+}
+
+// snapshotPart is one part of the snapshot of batch, or without data a request for it.
+type snapshotPart struct {
+	batch uint64
+	index int
+	data  []byte
+}
+
+func (p snapshotPart) encode() []byte {
+	buffer := binary.BigEndian.AppendUint64([]byte{protocol.FormatVersion}, p.batch)
+	return codec.AppendBytes(codec.AppendCount(buffer, p.index), p.data)
+}
+
+func decodeSnapshotPart(data []byte) (snapshotPart, error) {
+	decoder := codec.NewDecoder(data)
+	decoder.Version(protocol.FormatVersion)
+	part := snapshotPart{decoder.Uint64(), decoder.Int(maxSnapshotParts - 1), decoder.Bytes(snapshotPartBytes)}
+	return part, decoder.Finish()
+}
+
+// certifiedSnapshot describes a snapshot that a quorum has signed.
+type certifiedSnapshot struct {
+	manifest
+	// certificate is the encoded Attestation of the manifest.
+	certificate []byte
+	// position is known only once the content is.
+	position chainPosition
+}
+
+// verifySnapshotCertificate decodes and verifies an encoded Attestation of a manifest.
+func verifySnapshotCertificate(network *protocol.Network, certificate []byte) (certifiedSnapshot, error) {
+	attestation, err := DecodeAttestation(certificate)
+	if err != nil {
+		return certifiedSnapshot{}, err
+	}
+	if attestation.Subject != SubjectSnapshot {
+		return certifiedSnapshot{}, fmt.Errorf("certificate subject is %s, expected %s", attestation.Subject, SubjectSnapshot)
+	}
+	decoded, err := decodeManifest(attestation.Header)
+	return certifiedSnapshot{manifest: decoded, certificate: certificate}, errors.Join(err, attestation.verifyQuorum(network))
+}

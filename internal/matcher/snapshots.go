@@ -1,0 +1,169 @@
+package matcher
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+	"time"
+
+	"kiwara.example/kiwara/internal/matcher/store"
+	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/storage"
+)
+
+// snapshotOfferInterval separates the announcements of the stable snapshot.
+const snapshotOfferInterval = 500 * time.Millisecond
+
+// snapshotter writes, certifies and serves snapshots.
+//
+// A snapshot becomes stable once it is certified and its batch is settled. Only
+// a stable snapshot is restored, so a restarted matcher recomputes every result
+// that the ledger may still need. The logs are pruned below the previous stable
+// snapshot, which leaves a peer that has just downloaded it time to replay.
+type snapshotter struct {
+	*host
+	files *store.Snapshots
+	// fileQueue serializes the writes to files.
+	fileQueue node.Queue
+	certifier *certifier
+	// pruneLogs discards what a restart from base does not need.
+	pruneLogs func(base chainPosition)
+
+	// stable and previous are zero, which means the genesis, until there is a snapshot.
+	stable, previous certifiedSnapshot
+	// unsettled holds the certified snapshots that wait for the watermark.
+	unsettled []certifiedSnapshot
+	isWriting bool
+	// readCounts holds each matcher's part requests that wait for the disk.
+	readCounts []int
+}
+
+// restoreNewest returns the newest intact stable snapshot, or else the genesis state.
+func (s *snapshotter) restoreNewest(genesis *protocol.Genesis) (*restoredState, error) {
+	batches, err := s.files.ListStable()
+	if err != nil {
+		return nil, err
+	}
+	for _, batch := range batches {
+		snapshot, content, err := readStableSnapshot(s.network, s.files, batch)
+		if errors.Is(err, storage.ErrCorrupt) || errors.Is(err, fs.ErrNotExist) {
+			s.Logger().Warn("skipping an unreadable snapshot", "batch", batch, "error", err)
+			continue
+		} else if err != nil {
+			return nil, err
+		}
+		state, err := restoreContent(genesis, s.network, content)
+		if err != nil {
+			return nil, fmt.Errorf("snapshot of batch %d: %w", batch, err)
+		}
+		s.stable, s.stable.position = snapshot, state.position
+		return state, nil
+	}
+	return newGenesisState(genesis, s.network), nil
+}
+
+func readStableSnapshot(network *protocol.Network, files *store.Snapshots, batch uint64) (snapshot certifiedSnapshot, content []byte, err error) {
+	content, certificate, err := files.ReadStable(batch)
+	if err == nil {
+		snapshot, err = verifySnapshotCertificate(network, certificate)
+	}
+	if err != nil {
+		return snapshot, nil, fmt.Errorf("snapshot of batch %d: %w", batch, err)
+	}
+	return snapshot, content, nil
+}
+
+// writeSnapshot stores and signs state. It skips a snapshot that it cannot
+// store, which only postpones pruning.
+func (s *snapshotter) writeSnapshot(state *capturedState) {
+	position, batch := state.position, state.position.state.CutBatch
+	if s.isWriting || batch <= s.stable.batch {
+		return
+	}
+	s.isWriting = true
+	stable, startedAt := s.stable, s.Now()
+	s.removeFiles(func(other uint64) bool { return other > stable.batch && other+2*s.certifier.windowBatches < batch })
+	var written manifest
+	var err error
+	s.fileQueue.Run(func() {
+		content := state.appendContent(make([]byte, 0, stable.byteCount+stable.byteCount/8))
+		written, err = newManifest(batch, content), s.files.WriteContent(batch, content)
+	}, func() {
+		if s.isWriting = false; err != nil {
+			s.Logger().Warn("storing a snapshot failed", "batch", batch, "error", err)
+			return
+		}
+		s.observeStage("write_snapshot", startedAt)
+		s.certifier.signHeader(written.encode(), func(certificate *Attestation) {
+			s.unsettled = append(s.unsettled, certifiedSnapshot{written, certificate.Append(nil), position})
+		})
+	})
+}
+
+// stabilizeSettled makes the certified snapshots up to settledBatch stable.
+func (s *snapshotter) stabilizeSettled(settledBatch uint64) {
+	for len(s.unsettled) > 0 && s.unsettled[0].batch <= settledBatch {
+		snapshot := s.unsettled[0]
+		s.unsettled = slices.Delete(s.unsettled, 0, 1)
+		var err error
+		s.fileQueue.Run(func() { err = s.files.WriteCertificate(snapshot.batch, snapshot.certificate) }, func() {
+			if err != nil {
+				s.Logger().Warn("storing a snapshot certificate failed", "batch", snapshot.batch, "error", err)
+				return
+			}
+			s.setStable(snapshot, s.stable)
+		})
+	}
+}
+
+// setStable adopts a stored snapshot and discards everything before previous.
+func (s *snapshotter) setStable(snapshot, previous certifiedSnapshot) {
+	if snapshot.batch <= s.stable.batch {
+		return
+	}
+	s.stable, s.previous = snapshot, previous
+	s.pruneLogs(previous.position)
+	s.removeFiles(func(batch uint64) bool { return batch < snapshot.batch && batch != previous.batch })
+	s.Metrics().SetGauge("snapshot_bytes", float64(snapshot.byteCount))
+}
+
+func (s *snapshotter) removeFiles(isObsolete func(batch uint64) bool) {
+	s.fileQueue.Run(func() {
+		if err := s.files.RemoveIf(isObsolete); err != nil {
+			s.Logger().Warn("removing old snapshots failed", "error", err)
+		}
+	}, nil)
+}
+
+func (s *snapshotter) offerStable() {
+	if s.stable.certificate != nil {
+		s.broadcast(KindSnapshotOffer, s.stable.certificate)
+	}
+}
+
+func (s *snapshotter) handleRequest(from int, payload []byte) error {
+	part, err := decodeSnapshotPart(payload)
+	snapshot := s.stable
+	if part.batch == s.previous.batch {
+		snapshot = s.previous
+	}
+	if err != nil || part.batch != snapshot.batch || part.index >= len(snapshot.partHashes) || s.readCounts[from] >= 2*maxPartsPerPeer {
+		return err
+	}
+	s.readCounts[from]++
+	var response []byte
+	s.Run(func() {
+		offset := part.index * snapshotPartBytes
+		part.data = make([]byte, min(snapshotPartBytes, snapshot.byteCount-offset))
+		if s.files.ReadRange(part.batch, offset, part.data) == nil {
+			response = part.encode()
+		}
+	}, func() {
+		if s.readCounts[from]--; response != nil {
+			s.sendToMatcher(from, KindSnapshotPart, response)
+		}
+	})
+	return nil
+}

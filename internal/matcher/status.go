@@ -1,0 +1,69 @@
+package matcher
+
+import (
+	"fmt"
+	"slices"
+
+	"kiwara.example/kiwara/internal/node"
+)
+
+// Details is the role-specific part of a matcher's node.Status.
+type Details struct {
+	View   uint64 `json:"view"`
+	Leader int    `json:"leader"`
+	// FinalizedHeight is the height of the last applied block.
+	FinalizedHeight  uint64 `json:"finalized_height"`
+	ViewTimeoutCount uint64 `json:"view_timeout_count"`
+	CutBatch         uint64 `json:"cut_batch"`
+	ClosedBatch      uint64 `json:"closed_batch"`
+	ClearedBatch     uint64 `json:"cleared_batch"`
+	Watermark        uint64 `json:"watermark"`
+	// SnapshotBatch is the batch of the snapshot that a restart would restore.
+	SnapshotBatch     uint64     `json:"snapshot_batch"`
+	PendingChunkCount int        `json:"pending_chunk_count"`
+	Evidence          []Evidence `json:"evidence,omitempty"`
+}
+
+// Status implements node.Core.
+func (m *Matcher) Status() node.Status {
+	reason := m.findUnreadyReason()
+	return node.Status{Ready: reason == "", Reason: reason, Batch: m.pipeline.clearedBatch, Details: m.collectDetails()}
+}
+
+func (m *Matcher) findUnreadyReason() string {
+	switch status := m.orderer.machine.Status(); {
+	case m.store.Err() != nil:
+		return fmt.Sprintf("cannot write to the data directory: %v", m.store.Err())
+	case m.downloader.active != nil:
+		return fmt.Sprintf("downloading the snapshot of batch %d", m.downloader.active.batch)
+	case status.Recovering:
+		return "recovering the consensus state from a quorum of matchers"
+	case status.Abstaining:
+		return "abstaining until a new view is finalized, because the vote log was empty, old or corrupt"
+	case m.pipeline.isCatchingUp():
+		return fmt.Sprintf("replaying batch %d of %d", m.pipeline.clearedBatch+1, m.orderer.finalized.CutBatch)
+	}
+	return ""
+}
+
+func (m *Matcher) collectDetails() Details {
+	status := m.orderer.machine.Status()
+	return Details{
+		View: status.View, Leader: status.Leader, FinalizedHeight: status.Tip.Height, ViewTimeoutCount: status.TimeoutCount,
+		CutBatch: m.orderer.finalized.CutBatch, ClosedBatch: m.orderer.finalized.ClosedBatch,
+		ClearedBatch: m.pipeline.clearedBatch, Watermark: m.feed.Watermark(), SnapshotBatch: m.snapshots.stable.batch,
+		PendingChunkCount: m.orderer.pool.Len(), Evidence: slices.Clone(m.evidence.entries),
+	}
+}
+
+func (m *Matcher) updateGauges() {
+	details, metrics := m.collectDetails(), m.host.Metrics()
+	metrics.SetGauge("view", float64(details.View))
+	metrics.SetGauge("view_timeouts", float64(details.ViewTimeoutCount))
+	metrics.SetGauge("cut_batch", float64(details.CutBatch))
+	metrics.SetGauge("cleared_batch", float64(details.ClearedBatch))
+	metrics.SetGauge("watermark", float64(details.Watermark))
+	metrics.SetGauge("snapshot_batch", float64(details.SnapshotBatch))
+	metrics.SetGauge("pending_chunks", float64(details.PendingChunkCount))
+	metrics.SetGauge("evidence_entries", float64(len(details.Evidence)))
+}

@@ -1,0 +1,193 @@
+package store
+
+import (
+	"encoding/binary"
+	"fmt"
+	"slices"
+
+	"kiwara.example/kiwara/internal/codec"
+	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/sequencer"
+	"kiwara.example/kiwara/internal/storage"
+)
+
+const (
+	chunkRecordVersion = 1
+	chunkSegmentBytes  = 64 << 20
+	// flushBytes of buffered records start a sync, so that little is left to
+	// write when a vote needs them to be durable.
+	flushBytes = 1 << 20
+	// maxBufferedBytes bounds the chunks that wait for a slow disk.
+	maxBufferedBytes = 128 << 20
+)
+
+// Chunks is the log of chunks.
+type Chunks struct {
+	environment node.Environment
+	writer      *writer
+	index       map[protocol.Hash]*chunkEntry
+	// unsynced holds the entries whose encoded field is set, oldest first.
+	unsynced []*chunkEntry
+}
+
+type chunkEntry struct {
+	reference sequencer.Reference
+	// position is zero until the chunk is durable.
+	position storage.Position
+	// encoded is the chunk, at least until it is durable.
+	encoded []byte
+}
+
+func (e *chunkEntry) isDurable() bool { return e.position.Segment != 0 }
+
+func openChunks(environment node.Environment, root storage.FS) (chunks *Chunks, err error) {
+	chunks = &Chunks{environment: environment, index: map[protocol.Hash]*chunkEntry{}}
+	chunks.writer, err = openWriter(environment, root, chunkDirectory, chunkSegmentBytes, func(position storage.Position, record []byte) error {
+		reference, _, err := decodeChunkRecord(record)
+		chunks.index[reference.Digest] = &chunkEntry{reference: reference, position: position}
+		return err
+	})
+	return chunks, err
+}
+
+// encodeChunkPrefix returns what precedes a chunk in its record. It lets Open
+// rebuild the index without decoding or hashing the chunks.
+func encodeChunkPrefix(reference sequencer.Reference) []byte {
+	prefix := binary.BigEndian.AppendUint16(append(make([]byte, 0, 128), chunkRecordVersion, byte(reference.Kind)), reference.Gateway)
+	for _, value := range []uint64{reference.Incarnation, reference.Sequence, reference.Batch} {
+		prefix = binary.AppendUvarint(prefix, value)
+	}
+	prefix = codec.AppendCount(append(prefix, reference.Previous[:]...), reference.Size)
+	return append(prefix, reference.Digest[:]...)
+}
+
+func decodeChunkRecord(record []byte) (reference sequencer.Reference, encoded []byte, err error) {
+	decoder := codec.NewDecoder(record)
+	decoder.Version(chunkRecordVersion)
+	reference.ChunkHeader = protocol.ChunkHeader{
+		Kind: protocol.ChunkKind(decoder.Uint8()), Gateway: decoder.Uint16(),
+		Incarnation: decoder.Uvarint(), Sequence: decoder.Uvarint(), Batch: decoder.Uvarint(), Previous: decoder.Hash(),
+	}
+	reference.Size, reference.Digest = decoder.Int(protocol.MaxChunkBytes), decoder.Hash()
+	if err := decoder.Err(); err != nil {
+		return reference, nil, fmt.Errorf("decode chunk record: %w", err)
+	}
+	return reference, record[decoder.Offset():], nil
+}
+
+// List returns the stored chunks in digest order.
+func (c *Chunks) List() []sequencer.Reference {
+	references := make([]sequencer.Reference, 0, len(c.index))
+	for _, entry := range c.index {
+		references = append(references, entry.reference)
+	}
+	slices.SortFunc(references, func(a, b sequencer.Reference) int { return a.Digest.Compare(b.Digest) })
+	return references
+}
+
+// Contains reports whether the chunk was stored, durably or not.
+func (c *Chunks) Contains(reference sequencer.Reference) bool {
+	entry := c.index[reference.Digest]
+	return entry != nil && entry.reference == reference
+}
+
+// IsDurable reports whether the chunk would survive a power loss.
+func (c *Chunks) IsDurable(reference sequencer.Reference) bool {
+	return c.Contains(reference) && c.index[reference.Digest].isDurable()
+}
+
+// HasCapacity reports whether the disk keeps up, so that Put may be called.
+func (c *Chunks) HasCapacity() bool { return c.writer.next.byteCount < maxBufferedBytes }
+
+// Put stores a new chunk. It becomes durable no later than after Flush.
+func (c *Chunks) Put(reference sequencer.Reference, encoded []byte) {
+	for len(c.unsynced) > 0 && c.unsynced[0].isDurable() {
+		c.unsynced[0].encoded, c.unsynced = nil, c.unsynced[1:]
+	}
+	entry := &chunkEntry{reference: reference, encoded: encoded}
+	c.index[reference.Digest], c.unsynced = entry, append(c.unsynced, entry)
+	c.writer.appendRecord(&entry.position, encodeChunkPrefix(reference), encoded)
+	if c.writer.next.byteCount >= flushBytes {
+		c.Flush()
+	}
+}
+
+// Flush starts to make the stored chunks durable.
+func (c *Chunks) Flush() { c.writer.flush(nil) }
+
+// Read passes the chunk with digest to process, off the event loop, and then
+// calls done. It skips process if the chunk is absent or unreadable; an
+// unreadable chunk is forgotten, so that it can be stored again.
+func (c *Chunks) Read(digest protocol.Hash, process func(encoded []byte), done func()) {
+	entry := c.index[digest]
+	if entry == nil {
+		done()
+		return
+	}
+	var err error
+	encoded, position := entry.encoded, entry.position
+	c.environment.Run(func() {
+		if encoded == nil {
+			encoded, err = readChunk(c.writer.log, position)
+		}
+		if err == nil {
+			process(encoded)
+		}
+	}, func() {
+		if err != nil && c.index[digest] == entry {
+			c.environment.Logger().Warn("stored chunk is unreadable", "digest", digest, "error", err)
+			delete(c.index, digest)
+		}
+		done()
+	})
+}
+
+func readChunk(log *storage.Log, position storage.Position) ([]byte, error) {
+	record, err := log.Read(position)
+	if err != nil {
+		return nil, err
+	}
+	_, encoded, err := decodeChunkRecord(record)
+	return encoded, err
+}
+
+// Prune discards the chunks that are obsolete at base. A chunk that is as old
+// but still pending at finalized, such as one after a gap in a dead gateway's
+// chain, is copied to the end of the log so that the next call frees its segment.
+func (c *Chunks) Prune(base, finalized sequencer.State) {
+	var lastPrunedSegment uint64
+	for digest, entry := range c.index {
+		if base.IsObsolete(&entry.reference.ChunkHeader) {
+			lastPrunedSegment = max(lastPrunedSegment, entry.position.Segment)
+			delete(c.index, digest)
+		}
+	}
+	// A chunk that is not yet durable lands in lastPrunedSegment or after it.
+	firstRetainedSegment := lastPrunedSegment
+	var stale []*chunkEntry
+	for _, entry := range c.index {
+		if !entry.isDurable() || entry.position.Segment >= lastPrunedSegment {
+			continue
+		}
+		firstRetainedSegment = min(firstRetainedSegment, entry.position.Segment)
+		if !finalized.IsObsolete(&entry.reference.ChunkHeader) {
+			stale = append(stale, entry)
+		}
+	}
+	slices.SortFunc(stale, func(a, b *chunkEntry) int { return a.reference.Digest.Compare(b.reference.Digest) })
+	for _, entry := range stale {
+		c.rewrite(entry)
+	}
+	c.writer.prune(storage.Position{Segment: firstRetainedSegment})
+}
+
+func (c *Chunks) rewrite(entry *chunkEntry) {
+	var encoded []byte
+	c.Read(entry.reference.Digest, func(stored []byte) { encoded = stored }, func() {
+		if encoded != nil {
+			c.writer.appendRecord(&entry.position, encodeChunkPrefix(entry.reference), encoded)
+			c.Flush()
+		}
+	})
+}

@@ -1,0 +1,96 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+
+	"kiwara.example/kiwara/internal/storage"
+)
+
+const (
+	contentExtension     = "snapshot"
+	certificateExtension = "certificate"
+	evidenceName         = "evidence"
+)
+
+// Snapshots holds the snapshot files. A snapshot is stable, and may be restored,
+// once its certificate is stored. The methods block, and may run on any
+// goroutine; those that write must not overlap each other.
+type Snapshots struct {
+	directory storage.FS
+}
+
+func formatSnapshotName(batch uint64, extension string) string {
+	return fmt.Sprintf("%020d.%s", batch, extension)
+}
+
+func parseSnapshotName(name string) (batch uint64, extension string, isValid bool) {
+	digits, extension, _ := strings.Cut(name, ".")
+	batch, err := strconv.ParseUint(digits, 10, 64)
+	return batch, extension, err == nil
+}
+
+// WriteContent stores the state after batch.
+func (s *Snapshots) WriteContent(batch uint64, content []byte) error {
+	return storage.WriteFile(s.directory, formatSnapshotName(batch, contentExtension), content)
+}
+
+// WriteCertificate makes the snapshot of batch stable.
+func (s *Snapshots) WriteCertificate(batch uint64, certificate []byte) error {
+	return storage.WriteFile(s.directory, formatSnapshotName(batch, certificateExtension), certificate)
+}
+
+// ListStable returns the batches of the stable snapshots, newest first.
+func (s *Snapshots) ListStable() ([]uint64, error) {
+	names, err := s.directory.List()
+	var batches []uint64
+	for _, name := range slices.Backward(names) {
+		if batch, extension, isValid := parseSnapshotName(name); isValid && extension == certificateExtension {
+			batches = append(batches, batch)
+		}
+	}
+	return batches, err
+}
+
+// ReadStable returns the stable snapshot of batch.
+func (s *Snapshots) ReadStable(batch uint64) (content, certificate []byte, err error) {
+	if certificate, err = storage.ReadFile(s.directory, formatSnapshotName(batch, certificateExtension)); err != nil {
+		return nil, nil, err
+	}
+	content, err = storage.ReadFile(s.directory, formatSnapshotName(batch, contentExtension))
+	return content, certificate, err
+}
+
+// ReadRange fills buffer from offset in the content of batch. It verifies no checksum.
+func (s *Snapshots) ReadRange(batch uint64, offset int, buffer []byte) error {
+	file, err := s.directory.Open(formatSnapshotName(batch, contentExtension))
+	if err != nil {
+		return err
+	}
+	_, err = file.ReadAt(buffer, int64(offset))
+	return errors.Join(err, file.Close())
+}
+
+// RemoveIf removes the snapshots, stable or not, whose batch satisfies isObsolete.
+func (s *Snapshots) RemoveIf(isObsolete func(batch uint64) bool) error {
+	names, err := s.directory.List()
+	for _, name := range names {
+		if batch, _, isValid := parseSnapshotName(name); isValid && isObsolete(batch) {
+			err = errors.Join(err, s.directory.Remove(name))
+		}
+	}
+	return err
+}
+
+// WriteEvidence replaces the evidence file, which is never pruned.
+func (s *Snapshots) WriteEvidence(content []byte) error {
+	return storage.WriteFile(s.directory, evidenceName, content)
+}
+
+// ReadEvidence returns the evidence file. The error wraps fs.ErrNotExist if there is none.
+func (s *Snapshots) ReadEvidence() ([]byte, error) {
+	return storage.ReadFile(s.directory, evidenceName)
+}

@@ -1,0 +1,55 @@
+// Package store is a matcher's data directory:
+//
+//	chunks/     a log of every accepted chunk, indexed in memory by digest
+//	votes/      a log of consensus records
+//	snapshots/  the newest certified snapshots, and the evidence file
+//
+// The two logs are separate so that a vote's sync does not write bulk data, and
+// so that damage to a chunk, which peers can replace, loses no vote.
+//
+// Unless stated otherwise, methods are called on the event loop. They return at
+// once and call their callbacks on the event loop after the disk has answered.
+package store
+
+import (
+	"cmp"
+	"fmt"
+
+	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/storage"
+)
+
+// The subdirectories of a data directory.
+const (
+	chunkDirectory    = "chunks"
+	voteDirectory     = "votes"
+	snapshotDirectory = "snapshots"
+)
+
+// Store is an open data directory.
+type Store struct {
+	Chunks    *Chunks
+	Votes     *Votes
+	Snapshots *Snapshots
+}
+
+// Open opens or initializes root. It blocks while it reads both logs.
+func Open(environment node.Environment, root storage.FS) (*Store, error) {
+	chunks, err := openChunks(environment, root)
+	if err != nil {
+		return nil, fmt.Errorf("open the chunk log: %w", err)
+	}
+	votes, err := openVotes(environment, root)
+	if err != nil {
+		return nil, fmt.Errorf("open the vote log: %w", err)
+	}
+	directory, err := root.Sub(snapshotDirectory)
+	if err != nil {
+		return nil, fmt.Errorf("open the snapshot directory: %w", err)
+	}
+	return &Store{chunks, votes, &Snapshots{directory}}, nil
+}
+
+// Err returns the error, such as a full disk, that keeps a log from syncing.
+// The sync is retried until it succeeds, and Err then returns nil again.
+func (s *Store) Err() error { return cmp.Or(s.Votes.writer.err, s.Chunks.writer.err) }

@@ -1,0 +1,122 @@
+package store
+
+import (
+	"time"
+
+	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/storage"
+)
+
+const syncRetryDelay = 100 * time.Millisecond
+
+// writer appends to a log off the event loop. Records that arrive during one
+// sync share the next.
+type writer struct {
+	environment node.Environment
+	name        string
+	// log is used only by work on queue, except for its Read method.
+	log   *storage.Log
+	queue node.Queue
+
+	// next collects the records of the next sync.
+	next           writeGroup
+	isSyncing      bool
+	isFlushPending bool
+	// err is the result of the last sync.
+	err error
+}
+
+type writeGroup struct {
+	records   []record
+	byteCount int
+	callbacks []func()
+}
+
+type record struct {
+	parts [][]byte
+	// position, if not nil, is set on the event loop once the record is durable.
+	position *storage.Position
+}
+
+func openWriter(environment node.Environment, root storage.FS, name string, segmentBytes int64, visit storage.Visitor) (*writer, error) {
+	directory, err := root.Sub(name)
+	if err != nil {
+		return nil, err
+	}
+	log, err := storage.OpenLog(directory, storage.LogOptions{SegmentBytes: segmentBytes, FillRandom: environment.FillRandom}, visit)
+	if err != nil {
+		return nil, err
+	}
+	if err := log.Corruption(); err != nil {
+		environment.Logger().Warn("truncated a corrupt log; peers will supply the lost records", "log", name, "error", err)
+	}
+	return &writer{environment: environment, name: name, log: log, queue: environment.NewQueue()}, nil
+}
+
+// appendRecord buffers the concatenation of parts until the next flush.
+func (w *writer) appendRecord(position *storage.Position, parts ...[]byte) {
+	w.next.records = append(w.next.records, record{parts, position})
+	for _, part := range parts {
+		w.next.byteCount += len(part)
+	}
+}
+
+// flush makes every appended record durable and then calls onDurable, if not nil.
+func (w *writer) flush(onDurable func()) {
+	if onDurable != nil {
+		w.next.callbacks = append(w.next.callbacks, onDurable)
+	}
+	if len(w.next.records) == 0 && len(w.next.callbacks) == 0 {
+		return
+	}
+	if w.isFlushPending = w.isSyncing; w.isSyncing {
+		return
+	}
+	group, positions := w.next, make([]storage.Position, len(w.next.records))
+	w.next, w.isSyncing = writeGroup{}, true
+	w.queue.Run(func() {
+		for i, record := range group.records {
+			positions[i] = w.log.Append(record.parts...)
+		}
+	}, nil)
+	w.syncUntilDurable(func() { w.completeGroup(group, positions) })
+}
+
+func (w *writer) syncUntilDurable(onDurable func()) {
+	var err error
+	startedAt := w.environment.Now()
+	w.queue.Run(func() { err = w.log.Sync() }, func() {
+		if err != nil && w.err == nil {
+			w.environment.Logger().Error("log sync failed; refusing work until a retry succeeds", "log", w.name, "error", err)
+		}
+		if w.err = err; err != nil {
+			w.environment.After(syncRetryDelay, func() { w.syncUntilDurable(onDurable) })
+			return
+		}
+		w.environment.Metrics().ObserveStage("sync_"+w.name, w.environment.Now()-startedAt)
+		onDurable()
+	})
+}
+
+func (w *writer) completeGroup(group writeGroup, positions []storage.Position) {
+	for i, record := range group.records {
+		if record.position != nil {
+			*record.position = positions[i]
+		}
+	}
+	if w.isSyncing = false; w.isFlushPending {
+		w.flush(nil)
+	}
+	for _, callback := range group.callbacks {
+		callback()
+	}
+}
+
+// prune discards the segments before position. After a failure they stay until the next call.
+func (w *writer) prune(position storage.Position) {
+	w.queue.Run(func() {
+		if err := w.log.Prune(position); err != nil {
+			w.environment.Logger().Warn("log pruning failed", "log", w.name, "error", err)
+		}
+	}, nil)
+}
