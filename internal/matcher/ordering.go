@@ -213,6 +213,14 @@ func (o *orderer) evaluateProposal(ancestors []*consensus.Block, block *consensu
 	o.evaluated[block.BlockID], o.proposedCut = o.proposal, max(o.proposedCut, o.proposal.state.CutBatch)
 }
 
+// ApplyFinalized implements consensus.Application.
+func (o *orderer) ApplyFinalized(block *consensus.Block) {
+	if evaluated := o.evaluateCertified(o.finalized, block); evaluated.err == nil {
+		o.setFinalized(evaluated.chainPosition)
+		o.onFinalized(evaluated)
+	}
+}
+
 // listProposedChunks returns the chunks that a vote for the current proposal needs.
 func (o *orderer) listProposedChunks() (chunks []sequencer.Reference) {
 	if o.proposal != nil && o.proposal.err == nil {
