@@ -1,0 +1,84 @@
+package nodetest
+
+import (
+	"log/slog"
+	"time"
+
+	"kiwara.example/kiwara/internal/node"
+)
+
+// Environment is the node.Environment of one start of one node. It is also its
+// own node.Metrics, and its own node.Queue, since all work takes equally long.
+type Environment struct {
+	// Counters holds the sums of the node's AddCounter calls.
+	Counters map[string]uint64
+	// OnFail receives the error of Fail. By default it fails the test.
+	OnFail func(error)
+
+	cluster *Cluster
+	id      node.ID
+	core    node.Core
+}
+
+func (e *Environment) isRunning() bool { return e.cluster.nodes[e.id] == e }
+
+// Now implements node.Environment.
+func (e *Environment) Now() time.Duration { return e.cluster.now }
+
+// WallClock implements node.Environment.
+func (e *Environment) WallClock() time.Time {
+	return time.Date(2030, time.January, 1, 0, 0, 0, 0, time.UTC).Add(e.cluster.now)
+}
+
+// Send implements node.Environment.
+func (e *Environment) Send(to node.ID, message node.Message) {
+	if e.isRunning() {
+		e.cluster.SendMessage(e.id, to, message)
+	}
+}
+
+// After implements node.Environment.
+func (e *Environment) After(delay time.Duration, callback func()) (cancel func()) {
+	return e.cluster.scheduleEvent(delay, func() {
+		if e.isRunning() {
+			callback()
+		}
+	})
+}
+
+// Run implements node.Environment and node.Queue.
+func (e *Environment) Run(work, done func()) {
+	e.After(WorkDuration, work)
+	if done != nil {
+		e.After(WorkDuration, done)
+	}
+}
+
+// NewQueue implements node.Environment.
+func (e *Environment) NewQueue() node.Queue { return e }
+
+// FillRandom implements node.Environment.
+func (e *Environment) FillRandom(buffer []byte) { _, _ = e.cluster.random.Read(buffer) }
+
+// Fail implements node.Environment.
+func (e *Environment) Fail(err error) {
+	e.cluster.StopNode(e.id)
+	e.OnFail(err)
+}
+
+// Logger implements node.Environment.
+func (e *Environment) Logger() *slog.Logger {
+	return slog.New(slog.NewTextHandler(e.cluster.t.Output(), nil)).With("node", e.id, "virtual_time", e.cluster.now)
+}
+
+// Metrics implements node.Environment.
+func (e *Environment) Metrics() node.Metrics { return e }
+
+// AddCounter implements node.Metrics.
+func (e *Environment) AddCounter(name string, delta uint64) { e.Counters[name] += delta }
+
+// ObserveStage implements node.Metrics.
+func (e *Environment) ObserveStage(string, time.Duration) {}
+
+// SetGauge implements node.Metrics.
+func (e *Environment) SetGauge(string, float64) {}
