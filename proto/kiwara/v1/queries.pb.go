@@ -394,9 +394,12 @@ type Market struct {
 	Batch      uint64                 `protobuf:"varint,1,opt,name=batch,proto3" json:"batch,omitempty"`
 	Instrument uint32                 `protobuf:"varint,2,opt,name=instrument,proto3" json:"instrument,omitempty"`
 	// The latest market data at or before `batch`.
-	Data          *MarketData `protobuf:"bytes,3,opt,name=data,proto3" json:"data,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Data *MarketData `protobuf:"bytes,3,opt,name=data,proto3" json:"data,omitempty"`
+	// The market data of the last batch that traded, and that batch (0 if none).
+	LastAuction      *MarketData `protobuf:"bytes,4,opt,name=last_auction,json=lastAuction,proto3" json:"last_auction,omitempty"`
+	LastAuctionBatch uint64      `protobuf:"varint,5,opt,name=last_auction_batch,json=lastAuctionBatch,proto3" json:"last_auction_batch,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Market) Reset() {
@@ -448,6 +451,20 @@ func (x *Market) GetData() *MarketData {
 		return x.Data
 	}
 	return nil
+}
+
+func (x *Market) GetLastAuction() *MarketData {
+	if x != nil {
+		return x.LastAuction
+	}
+	return nil
+}
+
+func (x *Market) GetLastAuctionBatch() uint64 {
+	if x != nil {
+		return x.LastAuctionBatch
+	}
+	return 0
 }
 
 type GetTrader struct {
@@ -1417,8 +1434,7 @@ type BatchStatus struct {
 	ResultSigners []uint32 `protobuf:"varint,4,rep,packed,name=result_signers,json=resultSigners,proto3" json:"result_signers,omitempty"`
 	// From the cut to the settlement, on the gateway's clock.
 	SettleMs uint32 `protobuf:"varint,5,opt,name=settle_ms,json=settleMs,proto3" json:"settle_ms,omitempty"`
-	// Totals over all gateways. They are counted only for batches that settle
-	// within a few seconds after a GetNetworkStatus.
+	// Totals over all gateways. Absent until the batch has settled.
 	OperationCount *uint32 `protobuf:"varint,6,opt,name=operation_count,json=operationCount,proto3,oneof" json:"operation_count,omitempty"`
 	FillCount      *uint32 `protobuf:"varint,7,opt,name=fill_count,json=fillCount,proto3,oneof" json:"fill_count,omitempty"`
 	unknownFields  protoimpl.UnknownFields
@@ -1522,13 +1538,15 @@ const file_kiwara_v1_queries_proto_rawDesc = "" +
 	"\tGetMarket\x12\x1e\n" +
 	"\n" +
 	"instrument\x18\x01 \x01(\rR\n" +
-	"instrument\"i\n" +
+	"instrument\"\xd1\x01\n" +
 	"\x06Market\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\x04R\x05batch\x12\x1e\n" +
 	"\n" +
 	"instrument\x18\x02 \x01(\rR\n" +
 	"instrument\x12)\n" +
-	"\x04data\x18\x03 \x01(\v2\x15.kiwara.v1.MarketDataR\x04data\"#\n" +
+	"\x04data\x18\x03 \x01(\v2\x15.kiwara.v1.MarketDataR\x04data\x128\n" +
+	"\flast_auction\x18\x04 \x01(\v2\x15.kiwara.v1.MarketDataR\vlastAuction\x12,\n" +
+	"\x12last_auction_batch\x18\x05 \x01(\x04R\x10lastAuctionBatch\"#\n" +
 	"\tGetTrader\x12\x16\n" +
 	"\x06trader\x18\x01 \x01(\rR\x06trader\"}\n" +
 	"\x06Trader\x12\x14\n" +
@@ -1690,24 +1708,25 @@ var file_kiwara_v1_queries_proto_depIdxs = []int32{
 	24, // 0: kiwara.v1.Catalog.assets:type_name -> kiwara.v1.Asset
 	25, // 1: kiwara.v1.Catalog.instruments:type_name -> kiwara.v1.Instrument
 	26, // 2: kiwara.v1.Market.data:type_name -> kiwara.v1.MarketData
-	27, // 3: kiwara.v1.Trader.keys:type_name -> kiwara.v1.TraderKey
-	10, // 4: kiwara.v1.Trader.accounts:type_name -> kiwara.v1.AccountRange
-	13, // 5: kiwara.v1.Balances.balances:type_name -> kiwara.v1.Balance
-	16, // 6: kiwara.v1.OpenOrders.orders:type_name -> kiwara.v1.OpenOrder
-	28, // 7: kiwara.v1.OpenOrder.order:type_name -> kiwara.v1.Order
-	0,  // 8: kiwara.v1.OrderStatus.state:type_name -> kiwara.v1.OrderState
-	28, // 9: kiwara.v1.OrderStatus.order:type_name -> kiwara.v1.Order
-	29, // 10: kiwara.v1.OrderStatus.close_reason:type_name -> kiwara.v1.CloseReason
-	30, // 11: kiwara.v1.OrderStatus.reject_code:type_name -> kiwara.v1.ResultCode
-	1,  // 12: kiwara.v1.GetHistory.kinds:type_name -> kiwara.v1.RecordKind
-	31, // 13: kiwara.v1.History.batches:type_name -> kiwara.v1.SettledBatch
-	3,  // 14: kiwara.v1.NetworkStatus.progress:type_name -> kiwara.v1.Progress
-	23, // 15: kiwara.v1.NetworkStatus.batches:type_name -> kiwara.v1.BatchStatus
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	26, // 3: kiwara.v1.Market.last_auction:type_name -> kiwara.v1.MarketData
+	27, // 4: kiwara.v1.Trader.keys:type_name -> kiwara.v1.TraderKey
+	10, // 5: kiwara.v1.Trader.accounts:type_name -> kiwara.v1.AccountRange
+	13, // 6: kiwara.v1.Balances.balances:type_name -> kiwara.v1.Balance
+	16, // 7: kiwara.v1.OpenOrders.orders:type_name -> kiwara.v1.OpenOrder
+	28, // 8: kiwara.v1.OpenOrder.order:type_name -> kiwara.v1.Order
+	0,  // 9: kiwara.v1.OrderStatus.state:type_name -> kiwara.v1.OrderState
+	28, // 10: kiwara.v1.OrderStatus.order:type_name -> kiwara.v1.Order
+	29, // 11: kiwara.v1.OrderStatus.close_reason:type_name -> kiwara.v1.CloseReason
+	30, // 12: kiwara.v1.OrderStatus.reject_code:type_name -> kiwara.v1.ResultCode
+	1,  // 13: kiwara.v1.GetHistory.kinds:type_name -> kiwara.v1.RecordKind
+	31, // 14: kiwara.v1.History.batches:type_name -> kiwara.v1.SettledBatch
+	3,  // 15: kiwara.v1.NetworkStatus.progress:type_name -> kiwara.v1.Progress
+	23, // 16: kiwara.v1.NetworkStatus.batches:type_name -> kiwara.v1.BatchStatus
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_kiwara_v1_queries_proto_init() }

@@ -1,0 +1,162 @@
+package gateway
+
+import (
+	"errors"
+	"slices"
+
+	"kiwara.example/kiwara/internal/ledger/reader"
+	"kiwara.example/kiwara/internal/ledger/wire"
+	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/signature"
+	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
+)
+
+const (
+	// credentialBytes is the least encoded length of a valid Credential.
+	credentialBytes = len(protocol.PublicKey{}) + len(signature.Signature{})
+	// maxTraderLogins bounds one trader's connections to one gateway.
+	maxTraderLogins = 256
+	// maxKeyLookups bounds the concurrent ledger reads of one Authenticate.
+	maxKeyLookups = 64
+)
+
+// traderState is what the sessions of one trader share.
+type traderState struct {
+	usage
+	suspicion
+	logins []login
+	// lastRevocationBatch is the last scanned batch that revoked one of its keys.
+	lastRevocationBatch uint64
+}
+
+type login struct {
+	session *Session
+	key     protocol.PublicKey
+}
+
+func (g *Gateway) getTrader(id protocol.TraderID) *traderState {
+	if g.traders[id] == nil {
+		g.traders[id] = &traderState{}
+	}
+	return g.traders[id]
+}
+
+// authentication is one Authenticate in progress.
+type authentication struct {
+	session     *Session
+	requestID   uint64
+	credentials []*kiwarav1.Credential
+	// startedCount and finishedCount count the key lookups.
+	startedCount, finishedCount int
+	failures                    []*kiwarav1.CredentialFailure
+}
+
+// authenticateTraders suspends the session's input until every credential is
+// checked. An invalid signature closes the session, because no correct client
+// sends one and each costs a verification.
+func (g *Gateway) authenticateTraders(session *Session, requestID uint64, credentials []*kiwarav1.Credential) {
+	if failure := checkArgument("credential count", len(credentials), 0, kiwarav1.MaxCredentials); failure != nil {
+		session.send(requestID, newErrorMessage(failure))
+		return
+	}
+	session.authenticating = true
+	attempt := &authentication{session: session, requestID: requestID, credentials: credentials}
+	var invalidIndex int
+	g.authenticationQueue.Run(func() { invalidIndex = findInvalidCredential(g.config, session.challenge, credentials) }, func() {
+		if invalidIndex >= 0 {
+			session.fail(newError(kiwarav1.ErrorCode_ERROR_CODE_BAD_SIGNATURE, "credentials[%d] has an invalid key or signature", invalidIndex))
+		}
+		if session.closed || len(credentials) == 0 {
+			attempt.finish()
+			return
+		}
+		for range maxKeyLookups {
+			attempt.lookUpNextKey()
+		}
+	})
+}
+
+// findInvalidCredential returns the index of a credential whose signature is invalid, or -1.
+func findInvalidCredential(config Config, challenge protocol.Challenge, credentials []*kiwarav1.Credential) int {
+	items := make([]signature.Item, len(credentials))
+	for i, credential := range credentials {
+		item := &items[i]
+		if len(credential.Key) != len(item.Key) || len(credential.Signature) != len(item.Signature) {
+			return i
+		}
+		item.Key, item.Signature = protocol.PublicKey(credential.Key), signature.Signature(credential.Signature)
+		item.Digest = protocol.AuthenticationDigest(config.Network, config.Key.PublicKey(), challenge, protocol.TraderID(credential.Trader), item.Key)
+	}
+	return slices.Index(signature.VerifyBatch(items), false)
+}
+
+func (a *authentication) lookUpNextKey() {
+	if a.startedCount == len(a.credentials) {
+		return
+	}
+	credential, ledger := a.credentials[a.startedCount], a.session.gateway.ledger
+	a.startedCount++
+	batch := ledger.Watermark()
+	ledger.ReadTrader(batch, protocol.TraderID(credential.Trader), func(record wire.Trader, err error) {
+		failure := checkKeyRegistration(credential, record, err)
+		if failure == nil {
+			failure = a.session.addLogin(protocol.TraderID(credential.Trader), protocol.PublicKey(credential.Key), batch)
+		}
+		if failure != nil {
+			a.failures = append(a.failures, &kiwarav1.CredentialFailure{Trader: credential.Trader, Error: failure})
+		}
+		if a.finishedCount++; a.finishedCount == len(a.credentials) {
+			a.finish()
+		}
+		a.lookUpNextKey()
+	})
+}
+
+func checkKeyRegistration(credential *kiwarav1.Credential, record wire.Trader, readErr error) *kiwarav1.Error {
+	if readErr != nil && !errors.Is(readErr, reader.ErrNotFound) {
+		return convertReadError(readErr)
+	}
+	key := protocol.PublicKey(credential.Key)
+	if readErr != nil || !record.HasKey(key) {
+		return newError(kiwarav1.ErrorCode_ERROR_CODE_UNAUTHENTICATED, "key %s is not registered for trader %d", key, credential.Trader)
+	}
+	return nil
+}
+
+func (a *authentication) finish() {
+	a.session.send(a.requestID, &kiwarav1.ServerMessage{Body: &kiwarav1.ServerMessage_Authenticated{
+		Authenticated: &kiwarav1.Authenticated{Failures: a.failures},
+	}})
+	a.session.authenticating = false
+	a.session.handleQueuedFrames()
+}
+
+// addLogin adds the trader id to s, given that key was registered as of batch.
+func (s *Session) addLogin(id protocol.TraderID, key protocol.PublicKey, batch uint64) *kiwarav1.Error {
+	trader := s.gateway.getTrader(id)
+	switch {
+	case s.closed || slices.Contains(trader.logins, login{s, key}):
+		return nil
+	case trader.lastRevocationBatch > batch:
+		return newError(kiwarav1.ErrorCode_ERROR_CODE_UNAVAILABLE, "batch %d changed the keys of trader %d", trader.lastRevocationBatch, id)
+	case len(trader.logins) >= maxTraderLogins:
+		return s.gateway.newOverloadedError("trader %d has %d connections", id, len(trader.logins))
+	case len(s.traders) >= kiwarav1.MaxConnectionTraders:
+		return newError(kiwarav1.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "the connection already has %d traders", len(s.traders))
+	}
+	trader.logins = append(trader.logins, login{s, key})
+	s.traders[id] = trader
+	return nil
+}
+
+// applyRevocation closes the sessions that authenticated with a key that batch revoked.
+func (g *Gateway) applyRevocation(batch uint64, revoked revocation) {
+	trader := g.getTrader(revoked.trader)
+	trader.lastRevocationBatch = batch
+	for _, login := range slices.Clone(trader.logins) {
+		if login.key == revoked.key {
+			login.session.fail(newError(kiwarav1.ErrorCode_ERROR_CODE_UNAUTHENTICATED,
+				"batch %d revoked key %s of trader %d", batch, revoked.key, revoked.trader))
+		}
+	}
+}

@@ -1,0 +1,203 @@
+package gateway
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"kiwara.example/kiwara/internal/ledger/reader"
+	"kiwara.example/kiwara/internal/protocol"
+	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
+)
+
+// selection is the part of each batch that a client has requested. It is immutable.
+type selection struct {
+	// traders and instruments are strictly increasing.
+	traders     []protocol.TraderID
+	instruments []protocol.InstrumentID
+	// excludedKinds has bit k set if the traders' records of kind k are omitted.
+	excludedKinds      uint32
+	tickers, canonical bool
+}
+
+// batchView locates the sections of one settled batch. One goroutine uses it, off
+// the event loop.
+type batchView struct {
+	header     protocol.ResultHeader
+	shardCount int
+	// firstSections maps a trader to the head of its list in sections. The list
+	// starts with the section on the trader's own shard, if there is one.
+	firstSections map[protocol.TraderID]int32
+	// sections[0] is unused, so that index 0 ends a list.
+	sections    []traderSection
+	instruments map[protocol.InstrumentID][]byte
+	// tickers is built at its first use.
+	tickers []*kiwarav1.Ticker
+
+	records protocol.RecordReader
+	// err is the first decoding error. Slices are certified, so it means a bug.
+	err error
+}
+
+type traderSection struct {
+	records     []byte
+	next        int32
+	onHomeShard bool
+}
+
+func newBatchView(batch *reader.Batch) *batchView {
+	// typicalSectionBytes only sizes the first allocations.
+	const typicalSectionBytes = 64
+	capacity := 1
+	for _, slice := range batch.Slices {
+		capacity += len(slice) / typicalSectionBytes
+	}
+	view := &batchView{
+		header: batch.Certificate.Header, shardCount: len(batch.Slices),
+		firstSections: make(map[protocol.TraderID]int32, capacity/2), sections: make([]traderSection, 1, capacity),
+		instruments: map[protocol.InstrumentID][]byte{},
+	}
+	for shard, slice := range batch.Slices {
+		sections := protocol.NewSliceReader(slice)
+		for sections.Next() {
+			view.addSection(shard, &sections.Section)
+		}
+		view.err = cmp.Or(view.err, sections.Err())
+	}
+	return view
+}
+
+func (v *batchView) addSection(shard int, section *protocol.Section) {
+	if section.Kind == protocol.SectionInstrument {
+		v.instruments[protocol.InstrumentID(section.ID)] = section.Records
+	}
+	if section.Kind != protocol.SectionTrader {
+		return
+	}
+	trader, index := protocol.TraderID(section.ID), int32(len(v.sections))
+	added := traderSection{records: section.Records, next: v.firstSections[trader], onHomeShard: protocol.ShardOf(trader, v.shardCount) == shard}
+	if first := &v.sections[added.next]; first.onHomeShard {
+		added.next, first.next = first.next, index
+	} else {
+		v.firstSections[trader] = index
+	}
+	v.sections = append(v.sections, added)
+}
+
+// getError returns the first error of the view's construction and use.
+func (v *batchView) getError() error {
+	if v.err != nil {
+		return fmt.Errorf("decode settled batch %d: %w", v.header.Batch, v.err)
+	}
+	return nil
+}
+
+// selectBatch returns the selected part of the batch. It may alias the slices.
+func (v *batchView) selectBatch(selected *selection) *kiwarav1.SettledBatch {
+	message := &kiwarav1.SettledBatch{Batch: v.header.Batch, TimeMs: v.header.TimeMS}
+	for _, trader := range selected.traders {
+		if records := v.selectTrader(trader, selected); records != nil {
+			message.Traders = append(message.Traders, records)
+		}
+	}
+	for _, instrument := range selected.instruments {
+		if _, found := v.instruments[instrument]; found {
+			message.Markets = append(message.Markets, v.selectMarket(instrument))
+		}
+	}
+	if selected.tickers {
+		message.Tickers = v.getTickers()
+	}
+	return message
+}
+
+func isEmptyBatch(message *kiwarav1.SettledBatch) bool {
+	return len(message.Traders)+len(message.Markets)+len(message.Tickers) == 0
+}
+
+// selectTrader returns nil if trader has no selected record.
+func (v *batchView) selectTrader(trader protocol.TraderID, selected *selection) *kiwarav1.TraderRecords {
+	index := v.firstSections[trader]
+	if index == 0 {
+		return nil
+	}
+	message := &kiwarav1.TraderRecords{Trader: uint32(trader)}
+	for ; index != 0; index = v.sections[index].next {
+		switch section := &v.sections[index]; {
+		case !selected.canonical || selected.excludedKinds != 0:
+			v.appendRecords(message, section, selected)
+		case message.CanonicalRecords == nil:
+			message.CanonicalRecords = slices.Clip(section.records)
+		default:
+			message.CanonicalRecords = append(message.CanonicalRecords, section.records...)
+		}
+	}
+	if len(message.Records)+len(message.CanonicalRecords) == 0 {
+		return nil
+	}
+	return message
+}
+
+func (v *batchView) appendRecords(message *kiwarav1.TraderRecords, section *traderSection, selected *selection) {
+	v.visitRecords(protocol.SectionTrader, section.records, func(record *protocol.Record) {
+		isDuplicate := record.Kind == protocol.RecordAccountCreated && !section.onHomeShard
+		switch {
+		case isDuplicate || selected.excludedKinds>>record.Kind&1 == 1:
+		case selected.canonical:
+			message.CanonicalRecords = record.Append(message.CanonicalRecords)
+		default:
+			message.Records = append(message.Records, convertRecord(record))
+		}
+	})
+}
+
+func (v *batchView) selectMarket(instrument protocol.InstrumentID) *kiwarav1.MarketUpdate {
+	update := &kiwarav1.MarketUpdate{Instrument: uint32(instrument)}
+	v.visitRecords(protocol.SectionInstrument, v.instruments[instrument], func(record *protocol.Record) {
+		if record.Kind == protocol.RecordMarketData {
+			update.Data = convertMarketData(&record.MarketData)
+		}
+		if record.Kind == protocol.RecordHaltChanged {
+			update.Halted = new(record.Halted)
+		}
+	})
+	return update
+}
+
+func (v *batchView) getTickers() []*kiwarav1.Ticker {
+	if v.tickers != nil {
+		return v.tickers
+	}
+	v.tickers = make([]*kiwarav1.Ticker, 0, len(v.instruments))
+	for _, instrument := range slices.Sorted(maps.Keys(v.instruments)) {
+		v.visitRecords(protocol.SectionInstrument, v.instruments[instrument], func(record *protocol.Record) {
+			if data := &record.MarketData; record.Kind == protocol.RecordMarketData && data.Volume > 0 {
+				v.tickers = append(v.tickers, &kiwarav1.Ticker{
+					Instrument: uint32(instrument), Price: data.Price, Volume: data.Volume, Imbalance: data.Imbalance,
+				})
+			}
+		})
+	}
+	return v.tickers
+}
+
+func (v *batchView) visitRecords(kind protocol.SectionKind, records []byte, visit func(*protocol.Record)) {
+	for v.records.Reset(&protocol.Section{Kind: kind, Records: records}); v.records.Next(); {
+		visit(&v.records.Record)
+	}
+	v.err = cmp.Or(v.err, v.records.Err())
+}
+
+// selectBatches returns the selected parts of batches that are not empty.
+func selectBatches(batches []*reader.Batch, selected *selection) (messages []*kiwarav1.SettledBatch, err error) {
+	for _, batch := range batches {
+		view := newBatchView(batch)
+		if message := view.selectBatch(selected); !isEmptyBatch(message) {
+			messages = append(messages, message)
+		}
+		err = errors.Join(err, view.getError())
+	}
+	return messages, err
+}

@@ -1,0 +1,177 @@
+package gateway
+
+import (
+	"slices"
+	"time"
+
+	"kiwara.example/kiwara/internal/protocol"
+)
+
+// The limiter's periods, in batch intervals.
+const (
+	// congestionEntryIntervals is how long the settlement delay must stay above its
+	// target before the limiter reacts, so that one late batch refuses nothing.
+	congestionEntryIntervals = 2
+	congestionExitIntervals  = 5
+	throughputIntervals      = 10
+)
+
+// minWindowCost is added to every window, so that the largest envelope always fits
+// an idle gateway and the gateways' shares of the throughput converge.
+const minWindowCost = 2 << protocol.MaxSizeClass
+
+// usage is accepted work, in the units of getCost.
+type usage struct {
+	// pendingCost covers the envelopes that no cut has included.
+	pendingCost int
+	// unsettledCost covers those too, and the ones whose batch has not settled.
+	unsettledCost int
+}
+
+// getCost returns the envelope's slots plus one for the envelope itself. Its
+// reveal takes at most MaxBodyBytesPerSlot bytes per unit.
+func getCost(envelope *protocol.Envelope) int { return envelope.Slots() + 1 }
+
+// charge is the cost of one trader's envelopes in one batch.
+type charge struct {
+	trader *usage
+	cost   int
+}
+
+// batchCharges is this gateway's part of a batch that is cut and not settled.
+type batchCharges struct {
+	batch         uint64
+	envelopeCount int
+	// sentAt is when the last of the batch's chunks was first sent.
+	sentAt  time.Duration
+	charges []charge
+}
+
+type throughputSample struct {
+	settledAt time.Duration
+	cost      int
+}
+
+// limiter decides which envelopes the gateway accepts.
+//
+// Pending work is always bounded, by what one batch can carry. When even the
+// newest envelopes of consecutive batches take longer than targetDelay to settle,
+// there is a standing queue. The limiter is then congested, and also bounds
+// unsettled work by a window: what has recently settled in twice targetDelay.
+type limiter struct {
+	batchInterval   time.Duration
+	targetDelay     time.Duration
+	pendingCapacity int
+
+	usage
+	pendingEnvelopes int
+	unsettled        []batchCharges
+
+	congested bool
+	// crossedAt is when the delay began to contradict congested, if hasCrossed.
+	crossedAt  time.Duration
+	hasCrossed bool
+	windowCost int
+	samples    []throughputSample
+}
+
+func newLimiter(parameters *protocol.Parameters) limiter {
+	reservedRevealBytes := parameters.GatewayRevealBytes - getUnreservedRevealBytes(parameters) - maxRevealChunks*protocol.ChunkOverheadBytes
+	// An envelope costs at least 2, and matchers hold two batches of a gateway's envelopes.
+	envelopeCapacity := 2 * 2 * parameters.GatewayBatchEnvelopes
+	return limiter{
+		batchInterval:   parameters.BatchInterval(),
+		targetDelay:     2 * (parameters.BatchInterval() + parameters.RevealWindow()),
+		pendingCapacity: min(reservedRevealBytes/protocol.MaxBodyBytesPerSlot, envelopeCapacity),
+	}
+}
+
+// tryAccept charges envelope to trader if it fits.
+func (l *limiter) tryAccept(trader *usage, envelope *protocol.Envelope) bool {
+	cost := getCost(envelope)
+	if l.pendingCost+cost > getFairLimit(l.pendingCapacity, trader.pendingCost, envelope.CancelOnly) {
+		return false
+	}
+	if l.congested && l.unsettledCost+cost > getFairLimit(l.windowCost, trader.unsettledCost, envelope.CancelOnly) {
+		return false
+	}
+	l.pendingEnvelopes++
+	l.usage = usage{l.pendingCost + cost, l.unsettledCost + cost}
+	*trader = usage{trader.pendingCost + cost, trader.unsettledCost + cost}
+	return true
+}
+
+// getFairLimit returns how far a trader that holds traderCost of capacity may fill
+// it. The more it holds, the more it must leave: the first term protects small
+// traders from many large ones, and the second protects large traders from a
+// flood. The last sixteenth is left for cancels.
+func getFairLimit(capacity, traderCost int, cancelOnly bool) int {
+	limit := capacity - min(32*traderCost, capacity/5) - traderCost/4
+	if cancelOnly {
+		return limit
+	}
+	return limit - capacity/16
+}
+
+// releaseEnvelope returns the charge of an accepted envelope that will not be acknowledged.
+func (l *limiter) releaseEnvelope(trader *usage, envelope *protocol.Envelope) {
+	cost := getCost(envelope)
+	l.pendingEnvelopes--
+	l.usage = usage{l.pendingCost - cost, l.unsettledCost - cost}
+	*trader = usage{trader.pendingCost - cost, trader.unsettledCost - cost}
+}
+
+// recordCut ends the pending charges of the envelopes that a cut included.
+func (l *limiter) recordCut(included batchCharges) {
+	l.pendingEnvelopes -= included.envelopeCount
+	for _, charge := range included.charges {
+		charge.trader.pendingCost -= charge.cost
+		l.pendingCost -= charge.cost
+	}
+	l.unsettled = append(l.unsettled, included)
+}
+
+// recordSettlement ends the charges of every batch up to settledBatch.
+func (l *limiter) recordSettlement(settledBatch uint64, now time.Duration) {
+	l.unsettled = slices.DeleteFunc(l.unsettled, func(included batchCharges) bool {
+		if included.batch > settledBatch {
+			return false
+		}
+		settledCost := 0
+		for _, charge := range included.charges {
+			charge.trader.unsettledCost -= charge.cost
+			settledCost += charge.cost
+		}
+		l.unsettledCost -= settledCost
+		l.updateWindow(throughputSample{now, settledCost})
+		l.updateCongestion(now-included.sentAt > l.targetDelay, now)
+		return true
+	})
+}
+
+func (l *limiter) updateWindow(sample throughputSample) {
+	period := throughputIntervals * l.batchInterval
+	l.samples = slices.DeleteFunc(append(l.samples, sample), func(old throughputSample) bool {
+		return sample.settledAt-old.settledAt >= period
+	})
+	settledCost := 0
+	for _, recent := range l.samples {
+		settledCost += recent.cost
+	}
+	l.windowCost = minWindowCost + int(int64(settledCost)*2*l.targetDelay.Milliseconds()/period.Milliseconds())
+}
+
+func (l *limiter) updateCongestion(aboveTarget bool, now time.Duration) {
+	holdTime := congestionExitIntervals * l.batchInterval
+	if aboveTarget {
+		holdTime = congestionEntryIntervals * l.batchInterval
+	}
+	switch {
+	case aboveTarget == l.congested:
+		l.hasCrossed = false
+	case !l.hasCrossed:
+		l.hasCrossed, l.crossedAt = true, now
+	case now-l.crossedAt >= holdTime:
+		l.hasCrossed, l.congested = false, aboveTarget
+	}
+}
