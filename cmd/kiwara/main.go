@@ -23,6 +23,9 @@ type commandLine struct {
 	// Trading.
 
 	// Nodes.
+	Matcher nodeCommand `cmd:"" group:"nodes" help:"Run a matcher, which orders and clears batches."`
+	Ledger  nodeCommand `cmd:"" group:"nodes" help:"Run a ledger node, which stores settled batches."`
+	Gateway nodeCommand `cmd:"" group:"nodes" help:"Run a gateway, which serves traders."`
 
 	// Operations.
 	Key       keyCommand       `cmd:"" group:"operations" help:"Generate or show a key."`

@@ -1,0 +1,74 @@
+package daemon
+
+import (
+	"crypto/tls"
+	"fmt"
+	"net/http"
+
+	"kiwara.example/kiwara/internal/gateway"
+	"kiwara.example/kiwara/internal/gateway/server"
+	"kiwara.example/kiwara/internal/ledger"
+	"kiwara.example/kiwara/internal/matcher"
+	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/pinnedtls"
+	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
+)
+
+func (d *daemon) createCore() error {
+	switch d.id.Role {
+	case node.RoleMatcher:
+		d.createMatcher()
+	case node.RoleLedger:
+		d.core = ledger.New(d.environment, ledger.Config{Genesis: d.genesis, Network: d.network, Index: d.id.Index, FS: d.fileSystem})
+	case node.RoleGateway:
+		return d.createGateway()
+	}
+	return nil
+}
+
+func (d *daemon) createMatcher() {
+	d.core = matcher.New(matcher.Config{Genesis: d.genesis, Network: d.network, Index: d.id.Index, Key: d.key, FS: d.fileSystem}, d.environment)
+}
+
+func (d *daemon) createGateway() error {
+	core := gateway.New(d.environment, gateway.Config{Network: d.network, Index: d.id.Index, Key: d.key})
+	d.core = core
+	mux := http.NewServeMux()
+	mux.Handle(kiwarav1.Path, server.NewHandler(core, d.loop.Post))
+	if err := d.serveClients(mux); err != nil {
+		return err
+	}
+	return d.serveBrowsers(mux)
+}
+
+func (d *daemon) serveClients(handler http.Handler) error {
+	tlsConfig, err := pinnedtls.NewServerConfig(d.key)
+	if err != nil {
+		return err
+	}
+	listener, err := d.openPublishedListener("client_listen", d.configuration.ClientListen, d.member.ClientAddress)
+	if err != nil {
+		return err
+	}
+	d.addHTTPService(tls.NewListener(listener, tlsConfig), handler)
+	return nil
+}
+
+func (d *daemon) serveBrowsers(handler http.Handler) error {
+	if d.configuration.BrowserListen == "" {
+		return nil
+	}
+	listener, err := d.openPublishedListener("browser_listen", d.configuration.BrowserListen, "")
+	if err != nil {
+		return err
+	}
+	if path := d.configuration.BrowserCertificateFile; path != "" {
+		certificate, err := tls.LoadX509KeyPair(path, d.configuration.BrowserKeyFile)
+		if err != nil {
+			return fmt.Errorf("browser_certificate_file %s: %w", path, err)
+		}
+		listener = tls.NewListener(listener, &tls.Config{MinVersion: tls.VersionTLS13, Certificates: []tls.Certificate{certificate}})
+	}
+	d.addHTTPService(listener, handler)
+	return nil
+}
