@@ -1,0 +1,134 @@
+// Package client is the Go SDK of the Kiwara exchange.
+//
+// One call places an order. The client seals it, verifies the matchers' acknowledgment, reveals it,
+// fails over between gateways without repeating its effect, and reports the settled outcome. No
+// order content leaves the process before its batch's membership is final.
+//
+// Operations are sent at one of three levels:
+//
+//   - PlaceOrder, CancelOrder and Execute wait for settlement;
+//   - Submit returns at once with a Submission to wait on;
+//   - Enqueue allocates nothing per operation and reports through Config.OnEnvelope.
+//
+// A Client is safe for concurrent use. The callbacks in Config run one at a time, in order, on a
+// goroutine of their own, so they may call the client and a slow one delays no reveal.
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+
+	"kiwara.example/kiwara/internal/clientcore"
+	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
+)
+
+// sharedProofs lets all clients of a process verify each cut certificate once.
+var sharedProofs clientcore.ProofCache
+
+// Client is a connection to one gateway at a time, on behalf of any number of traders.
+type Client struct {
+	network    *Network
+	callbacks  callbackQueue
+	querySlots chan struct{}
+	// connected is closed when the first connection is ready.
+	connected chan struct{}
+	// lifetime is cancelled, with the cause, when the core stops.
+	lifetime    context.Context
+	endLifetime context.CancelCauseFunc
+
+	// mutex guards the remaining fields. It is held during every call to and from core.
+	mutex             sync.Mutex
+	core              *clientcore.Core
+	signals           map[*Envelope]*envelopeSignals
+	lastConnectionErr error
+	lastOrderID       uint64
+}
+
+// Dial connects to a gateway and authenticates config.Traders. It keeps trying the gateways until
+// one is ready, a key is rejected or ctx ends. ctx does not bound the client's lifetime.
+func Dial(ctx context.Context, config Config) (*Client, error) {
+	c := &Client{
+		network:    config.Network,
+		querySlots: make(chan struct{}, kiwarav1.MaxConnectionQueries),
+		connected:  make(chan struct{}),
+		signals:    map[*Envelope]*envelopeSignals{},
+	}
+	c.callbacks.changed.L = &c.callbacks.mutex
+	core, err := clientcore.New(&environment{client: c}, c.routeCallbacks(config), &sharedProofs)
+	if err != nil {
+		return nil, err
+	}
+	c.core, core.OnAcknowledged = core, c.signalAcknowledged
+	c.lifetime, c.endLifetime = context.WithCancelCause(context.Background())
+	c.runLocked(core.Start)
+	select {
+	case <-c.connected:
+		return c, nil
+	case <-c.Done():
+	case <-ctx.Done():
+		c.runLocked(func() { core.Stop(fmt.Errorf("no gateway is ready: %w", errors.Join(c.lastConnectionErr, ctx.Err()))) })
+	}
+	return nil, c.Err()
+}
+
+// Close disconnects and waits for the remaining callbacks, so a callback must not call it. Pending
+// envelopes end as StatusUnknown or StatusRefused; one that is admitted and not yet revealed counts
+// as withheld. Open orders stay open.
+func (c *Client) Close() {
+	c.runLocked(func() { c.core.Stop(ErrClosed) })
+	c.callbacks.waitForLength(0)
+}
+
+// Done is closed when the client has stopped: after Close, or when all of its keys are rejected.
+func (c *Client) Done() <-chan struct{} { return c.lifetime.Done() }
+
+// Err returns the reason why the client stopped, or nil.
+func (c *Client) Err() error { return context.Cause(c.lifetime) }
+
+// Network returns Config.Network.
+func (c *Client) Network() *Network { return c.network }
+
+// SettledBatch returns the highest settled batch that the client has seen. No later read is older.
+func (c *Client) SettledBatch() (batch uint64) {
+	c.runLocked(func() { batch = c.core.SettledBatch() })
+	return batch
+}
+
+func (c *Client) runLocked(action func()) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	action()
+	if err := c.core.Err(); err != nil {
+		c.endLifetime(err)
+	}
+}
+
+// routeCallbacks returns user with callbacks that update c and queue the user's own.
+func (c *Client) routeCallbacks(user Config) Config {
+	routed, markConnected := user, sync.OnceFunc(func() { close(c.connected) })
+	routed.OnEnvelope = func(envelope *Envelope) {
+		c.signalDone(envelope)
+		if user.OnEnvelope != nil {
+			c.callbacks.push(func() { user.OnEnvelope(envelope) })
+		}
+	}
+	routed.OnConnection = func(gateway int, err error) {
+		if err == nil {
+			markConnected()
+		} else {
+			c.lastConnectionErr = fmt.Errorf("gateway %d at %s: %w", gateway, c.network.Gateways[gateway].ClientAddress, err)
+		}
+		if user.OnConnection != nil {
+			c.callbacks.push(func() { user.OnConnection(gateway, err) })
+		}
+	}
+	if user.OnSettlement != nil {
+		routed.OnSettlement = func(settlement *Settlement) { c.callbacks.push(func() { user.OnSettlement(settlement) }) }
+	}
+	if user.Hooks.OnVerdict != nil {
+		routed.Hooks.OnVerdict = func(id Hash, verdict Verdict) { c.callbacks.push(func() { user.Hooks.OnVerdict(id, verdict) }) }
+	}
+	return routed
+}

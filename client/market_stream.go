@@ -1,0 +1,67 @@
+package client
+
+import (
+	"context"
+	"iter"
+
+	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
+)
+
+// marketBufferBatches is how far a consumer may fall behind before its stream is suspended.
+const marketBufferBatches = 64
+
+// MarketQuery selects public market data.
+type MarketQuery struct {
+	// Instruments get their clearing price, volume, imbalance, depth and auction curves.
+	Instruments []InstrumentID
+	// Tickers adds the price, volume and imbalance of every instrument that trades. Tickers are
+	// absent from batches that are replayed after a resume.
+	Tickers bool
+	// AfterBatch resumes after this batch. The default is the latest settled batch.
+	AfterBatch *uint64
+}
+
+// WatchMarkets yields market data in strictly increasing batch order, across failovers, until ctx
+// ends or the loop breaks. Batches without a change may be skipped or empty. A slow loop misses no
+// change: its stream is suspended and later resumed. An error ends the sequence.
+func (c *Client) WatchMarkets(ctx context.Context, query MarketQuery) iter.Seq2[*kiwarav1.SettledBatch, error] {
+	return func(yield func(*kiwarav1.SettledBatch, error) bool) {
+		// The core advances request.AfterBatch, so the same request resumes a suspended stream.
+		request := &kiwarav1.Subscribe{Instruments: convertAll[uint32](query.Instruments), Tickers: query.Tickers, AfterBatch: query.AfterBatch}
+		for isSuspended := true; isSuspended; {
+			var err error
+			if isSuspended, err = c.followStream(ctx, request, yield); err != nil {
+				yield(nil, err)
+			}
+		}
+	}
+}
+
+// followStream subscribes and yields batches until the stream ends or its buffer has been full.
+func (c *Client) followStream(ctx context.Context, request *kiwarav1.Subscribe, yield func(*kiwarav1.SettledBatch, error) bool) (isSuspended bool, err error) {
+	batches, ended := make(chan *kiwarav1.SettledBatch, marketBufferBatches), make(chan error, 1)
+	var cancel func()
+	deliver := func(batch *kiwarav1.SettledBatch) {
+		if batches <- batch; len(batches) == cap(batches) {
+			cancel()
+			close(batches)
+		}
+	}
+	c.runLocked(func() { cancel, err = c.core.Subscribe(request, deliver, func(err error) { ended <- err }) })
+	if err != nil {
+		return false, err
+	}
+	defer c.runLocked(cancel)
+	for {
+		select {
+		case batch, isOpen := <-batches:
+			if !isOpen || !yield(batch, nil) {
+				return !isOpen, nil
+			}
+		case err := <-ended:
+			return false, err
+		case <-ctx.Done():
+			return false, ctx.Err()
+		}
+	}
+}

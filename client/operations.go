@@ -1,0 +1,99 @@
+package client
+
+import (
+	"time"
+
+	"kiwara.example/kiwara/internal/protocol"
+)
+
+// NewPlaceOrder opens order. Its ClientOrderID must differ from those of the trader's open orders.
+func NewPlaceOrder(order Order) Operation {
+	return Operation{Kind: protocol.OperationPlaceOrder, Order: order}
+}
+
+// NewCancelOrder closes the open order clientOrderID.
+func NewCancelOrder(clientOrderID uint64) Operation {
+	return Operation{Kind: protocol.OperationCancelOrder, TargetOrderID: clientOrderID}
+}
+
+// NewReplaceOrder closes the open order clientOrderID and opens replacement, or does neither. Both
+// must have the same account, instrument and side.
+func NewReplaceOrder(clientOrderID uint64, replacement Order) Operation {
+	return Operation{Kind: protocol.OperationReplaceOrder, TargetOrderID: clientOrderID, Order: replacement}
+}
+
+// OrderFilter selects open orders. A nil field matches every order.
+type OrderFilter struct {
+	Account    *AccountID
+	Instrument *InstrumentID
+}
+
+// NewCancelAll closes the trader's open orders that match filter.
+func NewCancelAll(filter OrderFilter) Operation {
+	operation := Operation{Kind: protocol.OperationCancelAll}
+	if filter.Account != nil {
+		operation.FilterByAccount, operation.Account = true, *filter.Account
+	}
+	if filter.Instrument != nil {
+		operation.FilterByInstrument, operation.Instrument = true, *filter.Instrument
+	}
+	return operation
+}
+
+// NewSetDeadManSwitch closes all of the trader's orders after timeout, which is rounded up to
+// milliseconds, unless it is sent again before then. A timeout of 0 disarms the switch.
+func NewSetDeadManSwitch(timeout time.Duration) Operation {
+	timeoutMS := timeout.Milliseconds()
+	if timeout%time.Millisecond > 0 {
+		timeoutMS++
+	}
+	return Operation{Kind: protocol.OperationSetDeadManSwitch, TimeoutMS: timeoutMS}
+}
+
+// NewTransfer moves amount units of asset from the trader's account source to any account.
+func NewTransfer(source, destination AccountID, asset AssetID, amount int64) Operation {
+	return Operation{Kind: protocol.OperationTransfer, Account: source, Destination: destination, Asset: asset, Amount: amount}
+}
+
+// NewCreateAccount gives the trader a sub-account, whose ID is in Result.Creations.
+func NewCreateAccount() Operation { return Operation{Kind: protocol.OperationCreateAccount} }
+
+// NewAddKey registers another key of the trader. A tradeOnly key can only place and cancel orders.
+func NewAddKey(key PublicKey, tradeOnly bool) Operation {
+	return Operation{Kind: protocol.OperationAddKey, Key: key, TradeOnly: tradeOnly}
+}
+
+// NewRevokeKey revokes one of the trader's keys.
+func NewRevokeKey(key PublicKey) Operation {
+	return Operation{Kind: protocol.OperationRevokeKey, Key: key}
+}
+
+// NewIssue credits destination with amount new units of asset. Only the issuer may send it.
+func NewIssue(destination AccountID, asset AssetID, amount int64) Operation {
+	return Operation{Kind: protocol.OperationIssue, Destination: destination, Asset: asset, Amount: amount}
+}
+
+// NewRedeem returns amount units of asset from source to the asset's issuer account.
+func NewRedeem(source AccountID, asset AssetID, amount int64) Operation {
+	return Operation{Kind: protocol.OperationRedeem, Account: source, Asset: asset, Amount: amount}
+}
+
+// NewRegisterTrader creates a trader with key and one account. Only the administrator may send it.
+func NewRegisterTrader(key PublicKey) Operation {
+	return Operation{Kind: protocol.OperationRegisterTrader, Key: key}
+}
+
+// NewRegisterAsset creates an asset. Only the administrator may send it.
+func NewRegisterAsset(definition AssetDefinition) Operation {
+	return Operation{Kind: protocol.OperationRegisterAsset, NewAsset: &definition}
+}
+
+// NewListInstrument creates an instrument. Only the administrator may send it.
+func NewListInstrument(definition InstrumentDefinition) Operation {
+	return Operation{Kind: protocol.OperationListInstrument, NewInstrument: &definition}
+}
+
+// NewSetHalt halts or resumes instrument. Only the administrator may send it.
+func NewSetHalt(instrument InstrumentID, halted bool) Operation {
+	return Operation{Kind: protocol.OperationSetHalt, Instrument: instrument, Halted: halted}
+}

@@ -1,0 +1,205 @@
+package client
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"kiwara.example/kiwara/internal/protocol"
+)
+
+// Submission follows the operations of one Submit call. It is safe for concurrent use.
+type Submission struct {
+	network  *Network
+	envelope *Envelope
+	signals  *envelopeSignals
+	// The operations are [firstIndex, endIndex) of envelope, which other submissions may share.
+	firstIndex, endIndex int
+}
+
+type envelopeSignals struct {
+	acknowledged, done chan struct{}
+}
+
+// Result is the settled outcome of a submission. Indexes are relative to the submission.
+type Result struct {
+	Batch uint64
+	// Codes has one entry per operation.
+	Codes     []ResultCode
+	Creations []Creation
+	// Fills lists the executions, in Batch, of the orders that the submission opened.
+	Fills []Fill
+
+	// openQuantities maps the same orders to their open lots after Batch.
+	openQuantities map[uint64]int64
+}
+
+// OrderResult is an order after its first auction.
+type OrderResult struct {
+	ClientOrderID uint64
+	Batch         uint64
+	// Fill is nil if the order did not trade in Batch.
+	Fill *Fill
+	// OpenQuantity is the number of lots that rest in the book after Batch.
+	OpenQuantity int64
+}
+
+// PlaceOrder places order and waits until its batch has settled. A ClientOrderID of 0 is replaced
+// with NewOrderID. The result names the order even if the error, which is that of Execute, is not nil.
+func (c *Client) PlaceOrder(ctx context.Context, trader TraderID, order Order) (OrderResult, error) {
+	if order.ClientOrderID == 0 {
+		order.ClientOrderID = c.NewOrderID()
+	}
+	placed := OrderResult{ClientOrderID: order.ClientOrderID}
+	result, err := c.Execute(ctx, trader, NewPlaceOrder(order))
+	if err != nil {
+		return placed, err
+	}
+	placed.Batch, placed.OpenQuantity = result.Batch, result.openQuantities[order.ClientOrderID]
+	if len(result.Fills) > 0 {
+		placed.Fill = &result.Fills[0]
+	}
+	return placed, nil
+}
+
+// CancelOrder cancels an open order and waits for settlement. The error is that of Execute.
+func (c *Client) CancelOrder(ctx context.Context, trader TraderID, clientOrderID uint64) error {
+	_, err := c.Execute(ctx, trader, NewCancelOrder(clientOrderID))
+	return err
+}
+
+// NewOrderID returns a client order ID that increases with each call and across restarts: the Unix
+// time in microseconds.
+func (c *Client) NewOrderID() (id uint64) {
+	c.runLocked(func() {
+		c.lastOrderID = max(c.lastOrderID+1, uint64(time.Now().UnixMicro()))
+		id = c.lastOrderID
+	})
+	return id
+}
+
+// Execute is Submit followed by Submission.WaitSettled.
+func (c *Client) Execute(ctx context.Context, trader TraderID, operations ...Operation) (*Result, error) {
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
+	submission, err := c.Submit(trader, operations...)
+	if err != nil {
+		return nil, err
+	}
+	return submission.WaitSettled(ctx)
+}
+
+// Submit sends 1 to 1,024 operations in one envelope, so that they are applied in order in one
+// batch. Each succeeds or fails by itself. Submit does not block; after an error nothing was sent.
+func (c *Client) Submit(trader TraderID, operations ...Operation) (*Submission, error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	envelope, firstIndex, err := c.core.Submit(trader, 0, operations...)
+	if err != nil {
+		return nil, err
+	}
+	if c.signals[envelope] == nil {
+		c.signals[envelope] = &envelopeSignals{make(chan struct{}), make(chan struct{})}
+	}
+	return &Submission{c.network, envelope, c.signals[envelope], firstIndex, firstIndex + len(operations)}, nil
+}
+
+// Enqueue is Submit without a Submission. Config.OnEnvelope reports the outcome, with tag in
+// Envelope.Tags once for each operation.
+func (c *Client) Enqueue(trader TraderID, tag int64, operations ...Operation) error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	_, _, err := c.core.Submit(trader, tag, operations...)
+	return err
+}
+
+// Forward sends a duplicate of an envelope that another client of the same trader sealed. Its
+// verdict goes to Hooks.OnVerdict.
+func (c *Client) Forward(envelope SealedEnvelope) {
+	c.runLocked(func() { c.core.Forward(&envelope) })
+}
+
+func (c *Client) signalAcknowledged(envelope *Envelope) {
+	if signals := c.signals[envelope]; signals != nil {
+		close(signals.acknowledged)
+	}
+}
+
+func (c *Client) signalDone(envelope *Envelope) {
+	if signals := c.signals[envelope]; signals != nil {
+		close(signals.done)
+		delete(c.signals, envelope)
+	}
+}
+
+// WaitAcknowledged returns the verified acknowledgment, upon which the client sends the reveal.
+// The error is an *EnvelopeError.
+func (s *Submission) WaitAcknowledged(ctx context.Context) (*Acknowledgment, error) {
+	select {
+	case <-s.signals.acknowledged:
+	case <-s.signals.done:
+	case <-ctx.Done():
+		return nil, &EnvelopeError{Status: StatusUnknown, Cause: ctx.Err()}
+	}
+	if acknowledgment := s.envelope.BuildAcknowledgment(s.network); acknowledgment != nil {
+		return acknowledgment, nil
+	}
+	return nil, newEnvelopeError(s.envelope)
+}
+
+// WaitSettled waits for the final status. If the envelope was not applied, it returns an
+// *EnvelopeError. If clearing rejected an operation, it returns both the Result and an
+// *OperationError. The end of ctx gives StatusUnknown and does not withdraw the operations.
+func (s *Submission) WaitSettled(ctx context.Context) (*Result, error) {
+	select {
+	case <-s.signals.done:
+	case <-ctx.Done():
+		return nil, &EnvelopeError{Status: StatusUnknown, Cause: ctx.Err()}
+	}
+	envelope := s.envelope
+	if envelope.Status != StatusApplied {
+		return nil, newEnvelopeError(envelope)
+	}
+	operations := envelope.AppendOperations(nil)[s.firstIndex:s.endIndex]
+	result := &Result{Batch: envelope.Batch, Codes: slices.Clone(envelope.Results[s.firstIndex:s.endIndex])}
+	for _, creation := range envelope.Creations {
+		if creation.Index -= s.firstIndex; creation.Index >= 0 && creation.Index < len(operations) {
+			result.Creations = append(result.Creations, creation)
+		}
+	}
+	result.collectOrderEvents(operations, envelope.Settled)
+	if index := slices.IndexFunc(result.Codes, func(code ResultCode) bool { return code != ResultOK }); index >= 0 {
+		return result, &OperationError{index, operations[index].Kind, result.Codes[index], result.Batch}
+	}
+	return result, nil
+}
+
+// collectOrderEvents finds what happened in the batch to the orders that operations opened.
+func (r *Result) collectOrderEvents(operations []Operation, records TraderRecords) {
+	r.openQuantities = map[uint64]int64{}
+	for i, operation := range operations {
+		opensOrder := operation.Kind == protocol.OperationPlaceOrder || operation.Kind == protocol.OperationReplaceOrder
+		if opensOrder && r.Codes[i] == ResultOK {
+			r.openQuantities[operation.Order.ClientOrderID] = 0
+		}
+	}
+	setOpenQuantity := func(clientOrderID uint64, quantity int64) (isOwn bool) {
+		if _, isOwn = r.openQuantities[clientOrderID]; isOwn {
+			r.openQuantities[clientOrderID] = quantity
+		}
+		return isOwn
+	}
+	for record := range records.All() {
+		switch record.Kind {
+		case RecordOrderOpened:
+			setOpenQuantity(record.Order.ClientOrderID, record.Order.Quantity)
+		case RecordOrderClosed:
+			setOpenQuantity(record.Closure.ClientOrderID, 0)
+		case RecordFill:
+			if setOpenQuantity(record.Fill.ClientOrderID, record.Fill.Remaining) {
+				r.Fills = append(r.Fills, record.Fill)
+			}
+		}
+	}
+}

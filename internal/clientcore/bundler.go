@@ -1,0 +1,171 @@
+package clientcore
+
+import (
+	"slices"
+	"time"
+
+	"kiwara.example/kiwara/internal/protocol"
+	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
+)
+
+// A nonce is a strictly increasing Unix time in microseconds, followed by nonceSuffixBits that each
+// client draws at random. It needs no stored state, and two processes of one trader rarely collide.
+const nonceSuffixBits = 10
+
+// cancelSeparationPeriod is how long cancels get their own envelopes after an overloaded refusal.
+const cancelSeparationPeriod = 2 * time.Second
+
+type traderState struct {
+	Trader
+	// err is set once a gateway has rejected the trader's key.
+	err error
+	// open accepts further operations until the next flush. So does openCancels, for cancels only.
+	open, openCancels *Envelope
+	// openOrderIDs lists the orders that the trader's unsealed operations outside openCancels name.
+	// It is maintained only while cancels are separated.
+	openOrderIDs []uint64
+}
+
+type bundlerState struct {
+	// unsealedCancels is sealed before unsealed.
+	unsealed, unsealedCancels []*Envelope
+	isFlushScheduled          bool
+	flushedAt, overloadedAt   time.Time
+	// separatesCancels changes only while no envelope is open.
+	separatesCancels bool
+
+	lastNonceUS, nonceSuffix uint64
+}
+
+// Submit appends operations, each tagged with tag, to one envelope of traderID. It returns that
+// envelope and the index of operations[0] in it. It calls no callback but Hooks.Intercept.
+func (c *Core) Submit(traderID protocol.TraderID, tag int64, operations ...protocol.Operation) (envelope *Envelope, firstIndex int, err error) {
+	trader := c.traders[traderID]
+	if trader == nil || c.config.Hooks.ForwardOnly {
+		return nil, 0, newError(kiwarav1.ErrorCode_ERROR_CODE_UNAUTHENTICATED, "this client is not configured to submit for trader %d", traderID)
+	}
+	if err := c.checkSubmission(trader, operations); err != nil {
+		return nil, 0, err
+	}
+	envelope = c.selectEnvelope(trader, operations)
+	firstIndex = len(envelope.Tags)
+	for i := range operations {
+		envelope.Body, envelope.Tags = operations[i].Append(envelope.Body), append(envelope.Tags, tag)
+		envelope.CancelOnly = envelope.CancelOnly && operations[i].Kind.IsCancel()
+	}
+	c.pendingOperationCount += len(operations)
+	c.scheduleFlush()
+	return envelope, firstIndex, nil
+}
+
+func (c *Core) checkSubmission(trader *traderState, operations []protocol.Operation) error {
+	switch {
+	case c.err != nil:
+		return c.err
+	case trader.err != nil:
+		return trader.err
+	case !c.connection.hasConnected:
+		return newError(kiwarav1.ErrorCode_ERROR_CODE_UNAVAILABLE, "the client has not connected yet")
+	case c.pendingOperationCount+len(operations) > c.config.MaxPendingOperations:
+		return newError(kiwarav1.ErrorCode_ERROR_CODE_OVERLOADED, "%d operations are pending, and MaxPendingOperations is %d",
+			c.pendingOperationCount, c.config.MaxPendingOperations)
+	}
+	if err := validateOperations(operations, c.config.MaxOperationsPerEnvelope); err != nil {
+		return newError(kiwarav1.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "%v", err)
+	}
+	return nil
+}
+
+// selectEnvelope returns an open envelope of trader with room for operations. An overloaded gateway
+// refuses cancel-only envelopes last, so under overload a cancel overtakes the unsealed operations
+// that do not name its order.
+func (c *Core) selectEnvelope(trader *traderState, operations []protocol.Operation) *Envelope {
+	bundler := &c.bundler
+	open, unsealed := &trader.open, &bundler.unsealed
+	if bundler.separatesCancels {
+		isOrdered := func(operation protocol.Operation) bool {
+			return operation.Kind != protocol.OperationCancelOrder || slices.Contains(trader.openOrderIDs, operation.TargetOrderID)
+		}
+		if slices.ContainsFunc(operations, isOrdered) {
+			for i := range operations {
+				trader.openOrderIDs = append(trader.openOrderIDs, operations[i].Order.ClientOrderID, operations[i].TargetOrderID)
+			}
+		} else {
+			open, unsealed = &trader.openCancels, &bundler.unsealedCancels
+		}
+	}
+	if *open == nil || len((*open).Tags)+len(operations) > c.config.MaxOperationsPerEnvelope {
+		*open = newEnvelope(trader.ID)
+		*unsealed = append(*unsealed, *open)
+	}
+	return *open
+}
+
+// newEnvelope makes one allocation that also holds the body and the tag of a typical single order.
+func newEnvelope(trader protocol.TraderID) *Envelope {
+	storage := new(struct {
+		envelope Envelope
+		body     [40]byte
+		tags     [1]int64
+	})
+	envelope := &storage.envelope
+	envelope.Trader, envelope.CancelOnly = trader, true
+	envelope.Body, envelope.Tags = protocol.AppendBody(storage.body[:0]), storage.tags[:0]
+	return envelope
+}
+
+func (c *Core) scheduleFlush() {
+	if c.bundler.isFlushScheduled {
+		return
+	}
+	elapsed := c.environment.Now().Sub(c.bundler.flushedAt)
+	if elapsed >= c.config.BundleInterval || elapsed < 0 {
+		c.flushEnvelopes()
+		return
+	}
+	c.bundler.isFlushScheduled = true
+	c.scheduleCall(c.config.BundleInterval-elapsed, c.flushEnvelopes)
+}
+
+// flushEnvelopes seals and sends every open envelope.
+func (c *Core) flushEnvelopes() {
+	bundler, now, firstIndex := &c.bundler, c.environment.Now(), len(c.pending)
+	for _, unsealed := range []*[]*Envelope{&bundler.unsealedCancels, &bundler.unsealed} {
+		for _, envelope := range *unsealed {
+			trader := c.traders[envelope.Trader]
+			trader.open, trader.openCancels, trader.openOrderIDs = nil, nil, trader.openOrderIDs[:0]
+			if !envelope.isFinal() {
+				c.sealEnvelope(trader, envelope, now)
+			}
+		}
+		*unsealed = slices.Delete(*unsealed, 0, len(*unsealed))
+	}
+	bundler.isFlushScheduled, bundler.flushedAt = false, now
+	bundler.separatesCancels = now.Sub(bundler.overloadedAt) < cancelSeparationPeriod
+	c.sendEnvelopes(c.pending[firstIndex:])
+}
+
+func (c *Core) sealEnvelope(trader *traderState, envelope *Envelope, now time.Time) {
+	c.bundler.lastNonceUS = max(c.bundler.lastNonceUS+1, uint64(max(now.UnixMicro(), 0)))
+	envelope.Nonce = c.bundler.lastNonceUS<<nonceSuffixBits | c.bundler.nonceSuffix
+	envelope.ExpiryBatch = c.cutBatch + c.config.ExpiryBatches
+	envelope.SizeClass = protocol.SizeClassFor(len(envelope.Tags))
+	c.environment.FillRandom(envelope.salt[:])
+	reveal := envelope.buildReveal()
+	envelope.Commitment = reveal.Commitment(c.config.Network)
+	envelope.ID, envelope.SealedAt = envelope.Sign(c.config.Network, trader.Key), now
+	if c.config.Hooks.Intercept != nil {
+		if envelope.Fault = c.config.Hooks.Intercept(envelope); envelope.Fault.CorruptSignature {
+			envelope.Signature[len(envelope.Signature)/2] ^= 1
+		}
+		if envelope.Fault.CorruptReveal {
+			envelope.salt[0] ^= 1
+		}
+	}
+	c.pending = append(c.pending, envelope)
+	c.pendingByID[protocol.EnvelopeIDPrefix(envelope.ID[:])] = envelope
+}
+
+func (e *Envelope) buildReveal() protocol.Reveal {
+	return protocol.Reveal{Trader: e.Trader, Nonce: e.Nonce, Salt: e.salt, Body: e.Body}
+}
