@@ -10,25 +10,7 @@ import (
 	"kiwara.example/kiwara/internal/matcher/store"
 	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/sequencer"
-	"kiwara.example/kiwara/internal/signature"
 )
-
-// NewConsensusSigner returns the signer of a matcher's votes. key may be nil if
-// the signer only verifies.
-func NewConsensusSigner(network *protocol.Network, key *signature.PrivateKey) consensus.Signer {
-	return consensusSigner{network, key}
-}
-
-type consensusSigner struct {
-	network *protocol.Network
-	key     *signature.PrivateKey
-}
-
-func (s consensusSigner) Sign(digest [32]byte) [64]byte { return s.key.Sign(digest) }
-
-func (s consensusSigner) Verify(member int, digest [32]byte, signed [64]byte) bool {
-	return signature.Verify(s.network.Matchers[member].Key, digest, signed)
-}
 
 // chainPosition is a block and the state after its markers.
 type chainPosition struct {
@@ -86,7 +68,7 @@ func (o *orderer) start(base chainPosition) (err error) {
 	o.setFinalized(base)
 	o.machine, err = consensus.New(consensus.Config{
 		NetworkID: o.network.ID, MemberCount: len(o.network.Matchers), Self: o.index, Quorum: o.network.Quorum(),
-		Signer: NewConsensusSigner(o.network, o.key), RecoveryNonce: binary.BigEndian.Uint64(nonce[:]),
+		Signer: consensusSigner{o.network, o.key, &o.finalized.CutBatch}, RecoveryNonce: binary.BigEndian.Uint64(nonce[:]),
 		LogDamaged: isDamaged, Timing: timing,
 	}, o, base.block, records, o.Now())
 	return err
