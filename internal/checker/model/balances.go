@@ -1,0 +1,161 @@
+package model
+
+import (
+	"fmt"
+	"maps"
+	"math"
+
+	"kiwara.example/kiwara/internal/protocol"
+)
+
+type asset struct {
+	protocol.Asset
+	allocations []protocol.Allocation
+}
+
+type balanceKey struct {
+	account protocol.AccountID
+	asset   protocol.AssetID
+}
+
+type balance struct {
+	balanceKey
+	amount, reserved int64
+	// previousAmount is the amount before changedInBatch.
+	previousAmount int64
+	changedInBatch uint64
+}
+
+// credit is an amount that an account receives after the auctions.
+type credit struct {
+	balanceKey
+	amount int64
+}
+
+func (b *balance) available() int64 { return b.amount - b.reserved }
+
+func (b *balance) computePosting() protocol.Posting {
+	return protocol.Posting{Account: b.account, Asset: b.asset, Delta: b.amount - b.previousAmount, Balance: b.amount}
+}
+
+func includesAccount(allocation *protocol.Allocation, account protocol.AccountID) bool {
+	if account <= allocation.FirstAccount {
+		return account == allocation.FirstAccount
+	}
+	offset, stride := uint64(account-allocation.FirstAccount), uint64(allocation.AccountStride)
+	return offset < stride*uint64(allocation.AccountCount) && offset%stride == 0
+}
+
+func (a *asset) computeGenesisAmount(account protocol.AccountID) (amount int64) {
+	for index := range a.allocations {
+		allocation := &a.allocations[index]
+		if includesAccount(allocation, account) {
+			amount += allocation.Amount
+		}
+		if account == a.IssuerAccount {
+			amount -= allocation.Amount * int64(allocation.AccountCount)
+		}
+	}
+	return amount
+}
+
+// loadBalance returns a balance of one of t's accounts.
+func (m *Model) loadBalance(t *trader, account protocol.AccountID, assetID protocol.AssetID) *balance {
+	key := balanceKey{account, assetID}
+	b := t.balances[key]
+	if b == nil {
+		b = &balance{balanceKey: key, amount: m.assets[assetID].computeGenesisAmount(account)}
+		t.balances[key] = b
+	}
+	return b
+}
+
+func (m *Model) changeBalance(t *trader, b *balance, delta int64) {
+	if b.changedInBatch != m.batch {
+		b.changedInBatch, b.previousAmount = m.batch, b.amount
+		t.active, t.changedBalances = true, append(t.changedBalances, b)
+	}
+	b.amount += delta
+}
+
+// Balances returns the non-zero balances of account.
+func (m *Model) Balances(account protocol.AccountID) map[protocol.AssetID]int64 {
+	amounts := map[protocol.AssetID]int64{}
+	if uint64(account) >= uint64(len(m.owners)) {
+		return amounts
+	}
+	for id := range m.assets {
+		if amount := m.assets[id].computeGenesisAmount(account); amount != 0 {
+			amounts[protocol.AssetID(id)] = amount
+		}
+	}
+	for key, b := range m.traders[m.owners[account]].balances {
+		if key.account == account {
+			amounts[key.asset] = b.amount
+		}
+	}
+	maps.DeleteFunc(amounts, func(_ protocol.AssetID, amount int64) bool { return amount == 0 })
+	return amounts
+}
+
+// moveAssets applies a transfer, an issuance or a redemption.
+func (m *Model) moveAssets(t *trader, operation *protocol.Operation) protocol.ResultCode {
+	if int(operation.Asset) >= len(m.assets) {
+		return protocol.ResultUnknownAsset
+	}
+	source, destination, issuing := operation.Account, operation.Destination, operation.Kind == protocol.OperationIssue
+	if issuing {
+		source = m.assets[operation.Asset].IssuerAccount
+	} else if operation.Kind == protocol.OperationRedeem {
+		destination = m.assets[operation.Asset].IssuerAccount
+	}
+	switch {
+	case issuing && !m.ownsAccount(t, source):
+		return protocol.ResultNotAuthorized
+	case !m.ownsAccount(t, source) || uint64(destination) >= uint64(len(m.owners)):
+		return protocol.ResultUnknownAccount
+	case operation.Amount < 1:
+		return protocol.ResultInvalidAmount
+	}
+	debited := m.loadBalance(t, source, operation.Asset)
+	if issuing && debited.amount < operation.Amount-math.MaxInt64 {
+		return protocol.ResultLimitExceeded
+	}
+	if !issuing && debited.available() < operation.Amount {
+		return protocol.ResultInsufficientFunds
+	}
+	m.changeBalance(t, debited, -operation.Amount)
+	t.addCredit(destination, operation.Asset, operation.Amount)
+	return protocol.ResultOK
+}
+
+func (t *trader) addCredit(account protocol.AccountID, assetID protocol.AssetID, amount int64) {
+	t.credits = append(t.credits, credit{balanceKey{account, assetID}, amount})
+}
+
+func (m *Model) postCredits(sender *trader) {
+	for _, c := range sender.credits {
+		owner := m.traders[m.owners[c.account]]
+		m.changeBalance(owner, m.loadBalance(owner, c.account, c.asset), c.amount)
+	}
+}
+
+// checkAccounting verifies that each asset's postings sum to zero and that only
+// issuer accounts are negative.
+func (m *Model) checkAccounting(traders []*trader) error {
+	sums := make([]int64, len(m.assets))
+	for _, t := range traders {
+		for _, b := range t.changedBalances {
+			if b.available() < 0 && b.account != m.assets[b.asset].IssuerAccount {
+				return fmt.Errorf("account %d holds %d of asset %d with %d reserved", b.account, b.amount, b.asset, b.reserved)
+			}
+			sums[b.asset] += b.amount - b.previousAmount
+		}
+	}
+	for id, sum := range sums {
+		if sum != 0 {
+			return fmt.Errorf("the postings of asset %d sum to %d, expected 0", id, sum)
+		}
+	}
+	return nil
+}

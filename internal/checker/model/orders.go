@@ -1,0 +1,259 @@
+package model
+
+import (
+	"math/bits"
+	"slices"
+
+	"kiwara.example/kiwara/internal/protocol"
+)
+
+// order is an accepted order. Its Quantity is the open quantity, 0 once closed.
+type order struct {
+	protocol.Order
+	batch    uint64
+	position *position
+	// filledNotional is the sum of the notionals of its fills.
+	filledNotional int64
+	reserved       int64
+	// bookedQuantity is what the order adds to its price level. Only the book's
+	// goroutine uses it.
+	bookedQuantity int64
+}
+
+type positionKey struct {
+	account    protocol.AccountID
+	instrument protocol.InstrumentID
+}
+
+// position holds what an account's open orders on one instrument share. Its
+// arrays are indexed by side.
+type position struct {
+	// ranks holds the rank of each open order's limit, in increasing order.
+	ranks [2][]int64
+	// funding holds the quote balance and the base balance.
+	funding [2]*balance
+}
+
+// rankPrice maps a limit to a number that is higher for a better limit.
+func rankPrice(side protocol.Side, price int64) int64 {
+	if side == protocol.SideSell {
+		return -price
+	}
+	return price
+}
+
+// multiplyAddDivide returns floor((a * b + c) / divisor) for non-negative
+// arguments whose result fits in 63 bits.
+func multiplyAddDivide(a, b, c, divisor int64) int64 {
+	high, low := bits.Mul64(uint64(a), uint64(b))
+	low, carry := bits.Add64(low, uint64(c), 0)
+	quotient, _ := bits.Div64(high+carry, low, uint64(divisor))
+	return int64(quotient)
+}
+
+// computeFee returns the fee for notional on top of filledNotional.
+func (b *book) computeFee(filledNotional, notional int64) int64 {
+	const million = 1_000_000
+	rate := int64(b.FeeRatePPM)
+	return multiplyAddDivide(filledNotional+notional, rate, million-1, million) - multiplyAddDivide(filledNotional, rate, million-1, million)
+}
+
+func (b *book) computeReservation(o *protocol.Order, filledNotional int64) int64 {
+	if o.Side == protocol.SideSell {
+		return o.Quantity * b.LotUnits
+	}
+	notional := o.Quantity * o.Price * b.TickUnits
+	return notional + b.computeFee(filledNotional, notional)
+}
+
+func (o *order) setReservation(reserved int64) {
+	o.position.funding[o.Side].reserved += reserved - o.reserved
+	o.reserved = reserved
+}
+
+func (m *Model) checkOrderFields(t *trader, request *protocol.Order) protocol.ResultCode {
+	const maxLots, maxUnits = 1 << 32, 1 << 62
+	if int(request.Instrument) >= len(m.books) {
+		return protocol.ResultUnknownInstrument
+	}
+	switch b := m.books[request.Instrument]; {
+	case !m.ownsAccount(t, request.Account):
+		return protocol.ResultUnknownAccount
+	case b.halted:
+		return protocol.ResultInstrumentHalted
+	case request.Quantity < 1 || request.Quantity > min(maxLots, maxUnits/b.LotUnits):
+		return protocol.ResultInvalidQuantity
+	case request.Price < 1:
+		return protocol.ResultInvalidPrice
+	case request.Price > maxUnits/b.TickUnits/request.Quantity:
+		return protocol.ResultNotionalTooLarge
+	case request.TimeInForce == protocol.GoodTillTime && request.ExpiryMS <= m.timeMS:
+		return protocol.ResultInvalidTime
+	}
+	return protocol.ResultOK
+}
+
+// placeOrder opens request, and closes replaced unless that is nil, or does neither.
+func (m *Model) placeOrder(t *trader, request *protocol.Order, replaced *order) protocol.ResultCode {
+	if code := m.checkOrderFields(t, request); code != protocol.ResultOK {
+		return code
+	}
+	b, key := m.books[request.Instrument], positionKey{request.Account, request.Instrument}
+	p, exists := t.positions[key]
+	if !exists {
+		p = &position{funding: [2]*balance{m.loadBalance(t, request.Account, b.Quote), m.loadBalance(t, request.Account, b.Base)}}
+	}
+	available, reservation := p.funding[request.Side].available(), b.computeReservation(request, 0)
+	if replaced != nil {
+		available += replaced.reserved
+	}
+	rank, opposite := rankPrice(request.Side, request.Price), p.ranks[request.Side.Opposite()]
+	switch sameID := t.orders[request.ClientOrderID]; {
+	case sameID != nil && sameID != replaced:
+		return protocol.ResultDuplicateOrderID
+	case replaced == nil && len(t.orders) >= m.network.Parameters.MaxOpenOrdersPerTrader:
+		return protocol.ResultLimitExceeded
+	case len(opposite) > 0 && rank+opposite[len(opposite)-1] >= 0:
+		return protocol.ResultSelfTrade
+	case available < reservation:
+		return protocol.ResultInsufficientFunds
+	}
+
+	index, _ := slices.BinarySearch(p.ranks[request.Side], rank+1)
+	p.ranks[request.Side] = slices.Insert(p.ranks[request.Side], index, rank)
+	if !exists {
+		t.positions[key] = p
+	}
+	if replaced != nil {
+		t.closeOrder(replaced, protocol.CloseReplaced)
+	}
+	o := &order{Order: *request, batch: m.batch, position: p}
+	o.setReservation(reservation)
+	t.orders[o.ClientOrderID] = o
+	t.scheduleExpiry(o)
+	t.changedOrders = append(t.changedOrders, o)
+	t.records = request.Append(t.beginRecord(protocol.RecordOrderOpened))
+	return protocol.ResultOK
+}
+
+func (m *Model) replaceOrder(t *trader, operation *protocol.Operation) protocol.ResultCode {
+	switch target, request := t.orders[operation.TargetOrderID], &operation.Order; {
+	case target == nil:
+		return protocol.ResultUnknownOrder
+	case target.Account != request.Account || target.Instrument != request.Instrument || target.Side != request.Side,
+		operation.TargetQuantity != 0 && operation.TargetQuantity != target.Quantity:
+		return protocol.ResultReplaceMismatch
+	default:
+		return m.placeOrder(t, request, target)
+	}
+}
+
+func (t *trader) cancelOrder(clientOrderID uint64) protocol.ResultCode {
+	target := t.orders[clientOrderID]
+	if target == nil {
+		return protocol.ResultUnknownOrder
+	}
+	t.closeOrder(target, protocol.CloseCancelled)
+	return protocol.ResultOK
+}
+
+func (m *Model) cancelAll(t *trader, filter *protocol.Operation) protocol.ResultCode {
+	if filter.FilterByInstrument && int(filter.Instrument) >= len(m.books) {
+		return protocol.ResultUnknownInstrument
+	}
+	if filter.FilterByAccount && !m.ownsAccount(t, filter.Account) {
+		return protocol.ResultUnknownAccount
+	}
+	for _, o := range t.orders {
+		if (!filter.FilterByAccount || o.Account == filter.Account) && (!filter.FilterByInstrument || o.Instrument == filter.Instrument) {
+			t.closeOrder(o, protocol.CloseCancelled)
+		}
+	}
+	return protocol.ResultOK
+}
+
+func (m *Model) setDeadManSwitch(t *trader, timeoutMS int64) protocol.ResultCode {
+	switch {
+	case timeoutMS < 0 || timeoutMS > protocol.MaxDeadManTimeoutMS:
+		return protocol.ResultInvalidTime
+	case timeoutMS == 0:
+		t.deadManDeadlineMS = 0
+	default:
+		t.deadManDeadlineMS = m.timeMS + timeoutMS
+	}
+	return protocol.ResultOK
+}
+
+func (t *trader) scheduleExpiry(o *order) {
+	if o.TimeInForce == protocol.GoodTillTime && (t.nextExpiryMS == 0 || o.ExpiryMS < t.nextExpiryMS) {
+		t.nextExpiryMS = o.ExpiryMS
+	}
+}
+
+func (m *Model) expireOrders(t *trader) {
+	switchFires := m.isDue(t.deadManDeadlineMS)
+	if switchFires {
+		t.deadManDeadlineMS = 0
+	} else if !m.isDue(t.nextExpiryMS) {
+		return
+	}
+	t.nextExpiryMS = 0
+	for _, o := range t.orders {
+		switch {
+		case o.TimeInForce == protocol.GoodTillTime && o.ExpiryMS <= m.timeMS:
+			t.closeOrder(o, protocol.CloseExpired)
+		case switchFires:
+			t.closeOrder(o, protocol.CloseDeadManSwitch)
+		default:
+			t.scheduleExpiry(o)
+		}
+	}
+}
+
+func (t *trader) closeOrder(o *order, reason protocol.CloseReason) {
+	closure := protocol.OrderClosure{ClientOrderID: o.ClientOrderID, Reason: reason, Remaining: o.Quantity}
+	t.records = closure.Append(t.beginRecord(protocol.RecordOrderClosed))
+	t.changedOrders = append(t.changedOrders, o)
+	t.removeOrder(o)
+}
+
+func (t *trader) removeOrder(o *order) {
+	o.Quantity = 0
+	o.setReservation(0)
+	delete(t.orders, o.ClientOrderID)
+	ranks := &o.position.ranks
+	end, _ := slices.BinarySearch(ranks[o.Side], rankPrice(o.Side, o.Price)+1)
+	ranks[o.Side] = slices.Delete(ranks[o.Side], end-1, end)
+	if len(ranks[protocol.SideBuy])+len(ranks[protocol.SideSell]) == 0 {
+		delete(t.positions, positionKey{o.Account, o.Instrument})
+	}
+}
+
+// postFills settles a trader's fills and closes the rest of its one-batch orders.
+func (m *Model) postFills(t *trader) {
+	for _, f := range t.fills {
+		o, b := f.order, m.books[f.order.Instrument]
+		notional, baseUnits := f.quantity*b.lastPrice*b.TickUnits, f.quantity*b.LotUnits
+		fee := b.computeFee(o.filledNotional, notional)
+		o.Quantity, o.filledNotional = o.Quantity-f.quantity, o.filledNotional+notional
+		o.setReservation(b.computeReservation(&o.Order, o.filledNotional))
+
+		direction := rankPrice(o.Side, 1)
+		m.changeBalance(t, o.position.funding[protocol.SideBuy], -direction*notional-fee)
+		m.changeBalance(t, o.position.funding[protocol.SideSell], direction*baseUnits)
+		t.addCredit(m.genesis.FeeAccount, b.Quote, fee)
+		record := protocol.Fill{
+			ClientOrderID: o.ClientOrderID, Account: o.Account, Instrument: o.Instrument, Side: o.Side,
+			Price: b.lastPrice, Quantity: f.quantity, Remaining: o.Quantity, Fee: fee,
+		}
+		t.records = record.Append(t.beginRecord(protocol.RecordFill))
+		if o.Quantity == 0 {
+			t.removeOrder(o)
+		}
+	}
+	for _, o := range t.changedOrders {
+		if o.TimeInForce == protocol.OneBatch && o.Quantity > 0 {
+			t.closeOrder(o, protocol.CloseExpired)
+		}
+	}
+}

@@ -1,0 +1,125 @@
+package model
+
+import (
+	"slices"
+
+	"kiwara.example/kiwara/internal/protocol"
+)
+
+const maxAccountCount = 1 << 30
+
+// registration is a registry operation that waits for the last step of its batch.
+type registration struct {
+	protocol.Operation
+	outcome *protocol.Outcome
+	index   int
+}
+
+func (r *registration) addCreation(id int, account protocol.AccountID) {
+	r.outcome.Creations = append(r.outcome.Creations, protocol.Creation{Index: r.index, ID: uint64(id), Account: account})
+}
+
+func (m *Model) applyRegistrations(t *trader) {
+	for index := range t.registrations {
+		r := &t.registrations[index]
+		r.outcome.Results[r.index] = m.applyRegistration(t, r)
+	}
+}
+
+func (m *Model) applyRegistration(t *trader, r *registration) protocol.ResultCode {
+	switch {
+	case r.Kind == protocol.OperationCreateAccount:
+		return m.createAccount(t, r)
+	case r.Kind == protocol.OperationAddKey:
+		return t.addKey(protocol.TraderKey{Key: r.Key, TradeOnly: r.TradeOnly})
+	case r.Kind == protocol.OperationRevokeKey:
+		return t.revokeKey(r.Key)
+	case t.id != m.genesis.Administrator:
+		return protocol.ResultNotAuthorized
+	case r.Kind == protocol.OperationRegisterTrader:
+		return m.registerTrader(r)
+	case r.Kind == protocol.OperationRegisterAsset:
+		return m.registerAsset(r)
+	case r.Kind == protocol.OperationListInstrument:
+		return m.listInstrument(r)
+	case int(r.Instrument) >= len(m.books):
+		return protocol.ResultUnknownInstrument
+	}
+	m.books[r.Instrument].halted = r.Halted
+	return protocol.ResultOK
+}
+
+func (m *Model) createAccount(t *trader, r *registration) protocol.ResultCode {
+	account := len(m.owners)
+	if t.accountCount >= protocol.MaxAccountsPerTrader || account >= maxAccountCount {
+		return protocol.ResultLimitExceeded
+	}
+	t.accountCount++
+	m.owners = append(m.owners, t.id)
+	r.addCreation(account, protocol.AccountID(account))
+	return protocol.ResultOK
+}
+
+func (t *trader) addKey(key protocol.TraderKey) protocol.ResultCode {
+	switch {
+	case key.Key.Validate() != nil:
+		return protocol.ResultInvalidKey
+	case t.findKey(key.Key) >= 0:
+		return protocol.ResultDuplicateKey
+	case len(t.keys) >= protocol.MaxKeysPerTrader:
+		return protocol.ResultLimitExceeded
+	}
+	t.keys = append(t.keys, key)
+	t.records = key.Append(t.beginRecord(protocol.RecordKeyAdded))
+	return protocol.ResultOK
+}
+
+func (t *trader) revokeKey(key protocol.PublicKey) protocol.ResultCode {
+	index := t.findKey(key)
+	if index < 0 {
+		return protocol.ResultUnknownKey
+	}
+	if !slices.ContainsFunc(t.keys, func(other protocol.TraderKey) bool { return other.Key != key && !other.TradeOnly }) {
+		return protocol.ResultLastKey
+	}
+	t.records = t.keys[index].Append(t.beginRecord(protocol.RecordKeyRevoked))
+	t.keys = slices.Delete(t.keys, index, index+1)
+	return protocol.ResultOK
+}
+
+func (m *Model) registerTrader(r *registration) protocol.ResultCode {
+	if r.Key.Validate() != nil {
+		return protocol.ResultInvalidKey
+	}
+	if len(m.owners) >= maxAccountCount {
+		return protocol.ResultLimitExceeded
+	}
+	t := m.addTrader(r.Key, 1)
+	t.active, t.records = true, t.keys[0].Append(t.beginRecord(protocol.RecordKeyAdded))
+	r.addCreation(int(t.id), t.firstAccount)
+	return protocol.ResultOK
+}
+
+func (m *Model) registerAsset(r *registration) protocol.ResultCode {
+	if r.NewAsset.Validate(protocol.AccountID(len(m.owners))) != nil {
+		return protocol.ResultInvalidDefinition
+	}
+	if slices.ContainsFunc(m.assets, func(a asset) bool { return a.Symbol == r.NewAsset.Symbol }) {
+		return protocol.ResultDuplicateSymbol
+	}
+	r.addCreation(len(m.assets), 0)
+	m.assets = append(m.assets, asset{Asset: *r.NewAsset})
+	return protocol.ResultOK
+}
+
+func (m *Model) listInstrument(r *registration) protocol.ResultCode {
+	if r.NewInstrument.Validate(len(m.assets)) != nil {
+		return protocol.ResultInvalidDefinition
+	}
+	if slices.ContainsFunc(m.books, func(b *book) bool { return b.Symbol == r.NewInstrument.Symbol }) {
+		return protocol.ResultDuplicateSymbol
+	}
+	r.addCreation(len(m.books), 0)
+	m.addBook(*r.NewInstrument)
+	return protocol.ResultOK
+}

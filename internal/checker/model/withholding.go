@@ -1,0 +1,88 @@
+package model
+
+import (
+	"slices"
+
+	"kiwara.example/kiwara/internal/protocol"
+)
+
+// withholding is a trader's record under the withholding rule.
+type withholding struct {
+	// incidents holds the first batches of the recent incidents, oldest first.
+	incidents          []uint64
+	lastIncidentIsFree bool
+	// quotaChanges holds the changes that a cut may still use, oldest first.
+	quotaChanges []quotaChange
+}
+
+type quotaChange struct {
+	batch uint64
+	slots uint32
+}
+
+// QuotaSlots returns the quota that applies to trader at the cut of the next batch.
+func (m *Model) QuotaSlots(trader protocol.TraderID) int {
+	next := m.batch + 1
+	return int(m.findQuota(m.traders[trader], next-min(next, m.network.Parameters.MaxUnsettledBatches)).slots)
+}
+
+// findQuota returns the quota change that is in force after batch.
+func (m *Model) findQuota(t *trader, batch uint64) quotaChange {
+	for _, change := range slices.Backward(t.withholding.quotaChanges) {
+		if change.batch <= batch {
+			return change
+		}
+	}
+	return quotaChange{slots: m.network.Parameters.TraderQuotaSlots}
+}
+
+func (m *Model) setQuota(t *trader, slots uint32) {
+	changes := append(t.withholding.quotaChanges, quotaChange{m.batch, slots})
+	for len(changes) > 1 && changes[1].batch+m.network.Parameters.MaxUnsettledBatches <= m.batch {
+		changes = changes[1:]
+	}
+	t.withholding.quotaChanges = changes
+}
+
+func (m *Model) applyWithholdingRule(t *trader) {
+	if len(t.envelopes) == 0 {
+		return
+	}
+	parameters := &m.network.Parameters
+	if quota := m.findQuota(t, m.batch); quota.slots < parameters.TraderQuotaSlots && quota.batch+parameters.WithholdingWindowBatches <= m.batch {
+		m.setQuota(t, parameters.TraderQuotaSlots)
+	}
+	withheld, slots := false, int64(0)
+	for index := range t.outcomes {
+		status := t.outcomes[index].Status
+		withheld = withheld || status == protocol.OutcomeUnrevealed
+		if status == protocol.OutcomeUnrevealed || status == protocol.OutcomeMalformed || status == protocol.OutcomeApplied {
+			slots += 1 << t.envelopes[index].SizeClass
+		}
+	}
+	if !withheld || t.withholding.recordIncident(m.batch, parameters) {
+		return
+	}
+
+	payer := m.loadBalance(t, t.firstAccount, m.genesis.WithholdingFeeAsset)
+	charge := protocol.WithholdingCharge{Due: slots * parameters.WithholdingFeePerSlot, QuotaSlots: m.findQuota(t, m.batch).slots}
+	charge.Paid = min(charge.Due, max(payer.available(), 0))
+	m.changeBalance(t, payer, -charge.Paid)
+	t.addCredit(m.genesis.FeeAccount, m.genesis.WithholdingFeeAsset, charge.Paid)
+	if charge.Paid < charge.Due {
+		charge.QuotaSlots = uint32(max(1, min(int64(charge.QuotaSlots), slots)/2))
+		m.setQuota(t, charge.QuotaSlots)
+	}
+	t.records = charge.Append(t.beginRecord(protocol.RecordWithholdingCharge))
+}
+
+// recordIncident starts an incident unless one covers batch, and reports whether
+// the covering incident is free.
+func (w *withholding) recordIncident(batch uint64, parameters *protocol.Parameters) bool {
+	if len(w.incidents) == 0 || batch >= w.incidents[len(w.incidents)-1]+parameters.MaxUnsettledBatches {
+		w.incidents = slices.DeleteFunc(w.incidents, func(start uint64) bool { return start+parameters.WithholdingWindowBatches <= batch })
+		w.lastIncidentIsFree = len(w.incidents) < parameters.FreeWithholdingIncidents
+		w.incidents = append(w.incidents, batch)
+	}
+	return w.lastIncidentIsFree
+}
