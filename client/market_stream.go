@@ -17,6 +17,8 @@ type MarketQuery struct {
 	// Tickers adds the price, volume and imbalance of every instrument that trades. Tickers are
 	// absent from batches that are replayed after a resume.
 	Tickers bool
+	// EveryBatch skips no batch once the stream has caught up.
+	EveryBatch bool
 	// AfterBatch resumes after this batch. The default is the latest settled batch.
 	AfterBatch *uint64
 }
@@ -27,7 +29,10 @@ type MarketQuery struct {
 func (c *Client) WatchMarkets(ctx context.Context, query MarketQuery) iter.Seq2[*kiwarav1.SettledBatch, error] {
 	return func(yield func(*kiwarav1.SettledBatch, error) bool) {
 		// The core advances request.AfterBatch, so the same request resumes a suspended stream.
-		request := &kiwarav1.Subscribe{Instruments: convertAll[uint32](query.Instruments), Tickers: query.Tickers, AfterBatch: query.AfterBatch}
+		request := &kiwarav1.Subscribe{
+			Instruments: convertAll[uint32](query.Instruments), Tickers: query.Tickers,
+			EveryBatch: query.EveryBatch, AfterBatch: query.AfterBatch,
+		}
 		for isSuspended := true; isSuspended; {
 			var err error
 			if isSuspended, err = c.followStream(ctx, request, yield); err != nil {

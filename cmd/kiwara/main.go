@@ -19,6 +19,7 @@ type commandLine struct {
 	Version kong.VersionFlag `help:"Print the version and exit."`
 
 	// Local clusters.
+	Bench benchCommand `cmd:"" group:"local" help:"Run a workload, inject its faults and check every promise."`
 
 	// Trading.
 

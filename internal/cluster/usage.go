@@ -15,7 +15,8 @@ type Usage struct {
 	PeakRSSBytes uint64
 }
 
-func (u Usage) merge(other Usage) Usage {
+// Merge returns the usage of the union of two disjoint sets of processes.
+func (u Usage) Merge(other Usage) Usage {
 	return Usage{u.CPUSeconds + other.CPUSeconds, max(u.PeakRSSBytes, other.PeakRSSBytes)}
 }
 
@@ -24,7 +25,7 @@ func (c *Cluster) GetUsage() map[node.Role]Usage {
 	usage := map[node.Role]Usage{}
 	for id, local := range c.nodes {
 		local.mutex.Lock()
-		usage[id.Role] = usage[id.Role].merge(local.measureUsage())
+		usage[id.Role] = usage[id.Role].Merge(local.measureUsage())
 		local.mutex.Unlock()
 	}
 	return usage
@@ -35,7 +36,7 @@ func (n *localNode) measureUsage() Usage {
 	if n.process == nil {
 		return n.pastUsage
 	}
-	return n.pastUsage.merge(MeasureProcess(n.process.command.Process.Pid))
+	return n.pastUsage.Merge(MeasureProcess(n.process.command.Process.Pid))
 }
 
 // MeasureProcess returns the usage of the process with the given pid, or zero if it has exited.

@@ -2,6 +2,7 @@ package workload
 
 import (
 	"math/rand/v2"
+	"time"
 
 	"kiwara.example/kiwara/internal/protocol"
 )
@@ -42,7 +43,7 @@ type Trader struct {
 	accountCount int
 	source       rand.PCG
 	random       rand.Rand
-	lastOrderID  uint64
+	orderCount   uint64
 
 	// openOrders has the orders that were seen to rest, and not yet to close.
 	openOrders map[uint64]bookSide
@@ -123,9 +124,15 @@ func (t *Trader) takeCancelTarget() (orderID uint64, found bool) {
 }
 
 func (t *Trader) placeOrder(order protocol.Order) protocol.Operation {
-	t.lastOrderID++
-	order.ClientOrderID = t.lastOrderID
+	t.orderCount++
+	order.ClientOrderID = t.orderCount*uint64(t.accountCount) + uint64(order.Account-t.firstAccount)
 	return protocol.Operation{Kind: protocol.OperationPlaceOrder, Order: order}
+}
+
+// AccountOfOrder returns the account of an order that a simulated trader placed.
+func (p *Population) AccountOfOrder(trader protocol.TraderID, clientOrderID uint64) protocol.AccountID {
+	firstAccount, accountCount := p.AccountRange(trader)
+	return firstAccount + protocol.AccountID(clientOrderID%uint64(accountCount))
 }
 
 // chooseOrder prices a marketable order at or through the reference price, and
@@ -144,7 +151,7 @@ func (t *Trader) chooseOrder(arrival Arrival, isMarketable bool) protocol.Order 
 	if order.Side == protocol.SideSell {
 		aggressionTicks = -aggressionTicks
 	}
-	order.Price = max(t.computeReferencePrice(arrival)+aggressionTicks, 1)
+	order.Price = max(t.population.computeReferencePrice(arrival.At)+aggressionTicks, 1)
 	if t.drawEvent(restingShare) {
 		order.TimeInForce = protocol.GoodTillCancelled
 	}
@@ -155,12 +162,21 @@ func (t *Trader) chooseUnfundedOrder(arrival Arrival) protocol.Order {
 	account, book := t.chooseBook(false, true)
 	return protocol.Order{
 		Account: account, Instrument: book.instrument, Side: protocol.SideSell,
-		Price: 2*t.computeReferencePrice(arrival) + 1, Quantity: UnfundedLots,
+		Price: 2*t.population.computeReferencePrice(arrival.At) + 1, Quantity: UnfundedLots,
 	}
 }
 
-func (t *Trader) computeReferencePrice(arrival Arrival) int64 {
-	return int64(float64(t.population.ReferencePriceTicks()) * t.population.workload.DriftFactor(arrival.At))
+func (p *Population) computeReferencePrice(at time.Duration) int64 {
+	return int64(float64(p.ReferencePriceTicks()) * p.workload.DriftFactor(at))
+}
+
+// IsMarketable reports whether an order that was due at the given offset is
+// priced at or through the reference price.
+func (p *Population) IsMarketable(order *protocol.Order, at time.Duration) bool {
+	if order.Side == protocol.SideBuy {
+		return order.Price >= p.computeReferencePrice(at)
+	}
+	return order.Price <= p.computeReferencePrice(at)
 }
 
 func (t *Trader) chooseBook(isHot, isMarketable bool) (account protocol.AccountID, book bookSide) {

@@ -1,0 +1,108 @@
+package bench
+
+import (
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"text/tabwriter"
+)
+
+// textTable has one column per phase, and one for the whole run.
+type textTable struct {
+	*tabwriter.Writer
+	columns []Summary
+}
+
+func (t textTable) writeRow(label, format string, getValues func(*Summary) []any) {
+	fmt.Fprint(t, label)
+	for i := range t.columns {
+		fmt.Fprintf(t, "\t"+format, getValues(&t.columns[i])...)
+	}
+	fmt.Fprintln(t)
+}
+
+func (l Latency) String() string {
+	return fmt.Sprintf("%.0f / %.0f / %.0f / %.0f", l.P50, l.P99, l.P999, l.Max)
+}
+
+// WriteText writes r as a table, followed by its faults and violations.
+func (r *Report) WriteText(writer io.Writer) error {
+	table := textTable{tabwriter.NewWriter(writer, 0, 0, 3, ' ', 0), append(slices.Clone(r.Phases), r.Summary)}
+	fmt.Fprintf(table, "%s, seed %d", r.Workload, r.Seed)
+	for index, phase := range r.Phases {
+		fmt.Fprintf(table, "\tphase %d (%.4g s)", index, phase.DurationSeconds)
+	}
+	fmt.Fprintln(table, "\twhole run")
+	table.writeServiceRows(&r.Summary)
+	table.writeTrafficRows()
+	table.writeResourceRows(&r.Summary)
+	fmt.Fprintln(table)
+	for _, fault := range r.Faults {
+		fmt.Fprintln(table, fault)
+	}
+	for _, violation := range r.ViolationDetails {
+		fmt.Fprintln(table, "violation:", violation)
+	}
+	fmt.Fprintf(table, "checked %d batches, %d operations and %d reads: %d violations\n",
+		r.Checked.Batches, r.Checked.Operations, r.Checked.Reads, r.Violations)
+	return table.Flush()
+}
+
+func (t textTable) writeServiceRows(total *Summary) {
+	t.writeRow("operations/s: offered / settled", "%.0f / %.0f", func(s *Summary) []any { return []any{s.OfferedPerSecond, s.SettledPerSecond} })
+	t.writeRow("ack ms: p50 / p99 / p99.9 / max", "%s", func(s *Summary) []any { return []any{s.AckMS} })
+	t.writeRow("settle ms: p50 / p99 / p99.9 / max", "%s", func(s *Summary) []any { return []any{s.SettleMS} })
+	t.writeRow("  market makers", "%s", func(s *Summary) []any { return []any{s.MarketMakers.SettleMS} })
+	t.writeRow("  other traders", "%s", func(s *Summary) []any { return []any{s.OtherTraders.SettleMS} })
+	t.writeRow("read ms: p50 / p99 / p99.9 / max", "%s", func(s *Summary) []any { return []any{s.ReadMS} })
+	t.writeRow("failed %: all / other traders / cancels", "%.3f / %.3f / %.3f", func(s *Summary) []any {
+		return convertToPercent(s.FailedShare, s.OtherTraders.FailedShare, s.FailedCancelShare)
+	})
+	for _, reason := range slices.Sorted(maps.Keys(total.Failures)) {
+		t.writeRow("  "+reason, "%d", func(s *Summary) []any { return []any{s.Failures[reason]} })
+	}
+	t.writeRow("rejected %", "%.3f", func(s *Summary) []any { return convertToPercent(s.RejectedShare) })
+	t.writeRow("batch interval ms: mean / longest gap", "%.0f / %.0f", func(s *Summary) []any { return []any{s.BatchIntervalMS, s.MaxSettlementGapMS} })
+	t.writeRow("most unsettled batches", "%d", func(s *Summary) []any { return []any{s.MaxUnsettledBatches} })
+}
+
+func (t textTable) writeTrafficRows() {
+	const fourShares = "%.1f / %.1f / %.1f / %.1f"
+	t.writeRow("per batch: fills / accounts", "%.0f / %.0f", func(s *Summary) []any { return []any{s.FillsPerBatch, s.AccountsPerBatch} })
+	t.writeRow("% of fills on the hot account", "%.1f", func(s *Summary) []any { return convertToPercent(s.HotAccountFillShare) })
+	t.writeRow("operations per signature", "%.2f", func(s *Summary) []any { return []any{s.OperationsPerSignature} })
+	t.writeRow("% maker / cancel / marketable / resting", fourShares, func(s *Summary) []any {
+		return convertToPercent(s.MarketMakerShare, s.CancelShare, s.MarketableShare, s.RestingShare)
+	})
+	t.writeRow("% withheld / late / duplicate / invalid", fourShares, func(s *Summary) []any {
+		return convertToPercent(s.WithheldShare, s.LateRevealShare, s.DuplicateShare, s.InvalidShare)
+	})
+}
+
+func (t textTable) writeResourceRows(total *Summary) {
+	for _, role := range slices.Sorted(maps.Keys(total.CPUCores)) {
+		t.writeRow(role+": cores / peak MiB", "%.2f / %d", func(s *Summary) []any { return []any{s.CPUCores[role], s.PeakRSSMB[role]} })
+	}
+	for _, stage := range slices.Sorted(maps.Keys(total.StagesMS)) {
+		t.writeRow(stage+" ms: p50 / p99", "%.1f / %.1f", func(s *Summary) []any { return []any{s.StagesMS[stage].P50, s.StagesMS[stage].P99} })
+	}
+}
+
+func convertToPercent(shares ...float64) (percentages []any) {
+	for _, share := range shares {
+		percentages = append(percentages, 100*share)
+	}
+	return percentages
+}
+
+func (f FaultReport) String() string {
+	effect, recovery := "observed", fmt.Sprintf("NOT back in service within %s", recoveryTimeout)
+	if !f.Occurred {
+		effect = "NOT observed"
+	}
+	if f.RecoveryMS != nil {
+		recovery = fmt.Sprintf("back in service after %.0f ms", *f.RecoveryMS)
+	}
+	return fmt.Sprintf("fault: %s %s at %.4g s for %.4g s, %s (%s), %s", f.Kind, f.Node, f.AtSeconds, f.DurationSeconds, effect, f.Evidence, recovery)
+}

@@ -1,0 +1,71 @@
+package history
+
+import (
+	"errors"
+	"strings"
+	"time"
+
+	"kiwara.example/kiwara/internal/clientcore"
+	"kiwara.example/kiwara/internal/protocol"
+	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
+)
+
+// ConvertEnvelope returns the record of an envelope with a final status, in a
+// run that began at start. The caller sets IntendedAt and BehaviorDuplicated.
+func ConvertEnvelope(connection uint32, source *clientcore.Envelope, start time.Time) Envelope {
+	envelope := Envelope{
+		Connection: connection, Trader: source.Trader, Key: source.Key, ID: source.ID, Nonce: source.Nonce,
+		ExpiryBatch: source.ExpiryBatch, SizeClass: source.SizeClass, CancelOnly: source.CancelOnly,
+		Behavior: convertFault(source.Fault), Body: source.Body, Verdict: source.Verdict,
+		SealedAt: convertTime(source.SealedAt, start), AcknowledgedAt: convertTime(source.AcknowledgedAt, start),
+		RevealedAt: convertTime(source.RevealedAt, start), FinishedAt: convertTime(source.DoneAt, start),
+	}
+	switch source.Status {
+	case clientcore.StatusPending, clientcore.StatusUnknown:
+		envelope.Disposition = DispositionUnanswered
+	case clientcore.StatusRefused:
+		envelope.Disposition, envelope.RefusalCode = DispositionRefused, FormatRefusalCode(source.Err)
+	case clientcore.StatusExpired:
+		envelope.Disposition = DispositionExpired
+	default:
+		envelope.Disposition, envelope.Status = DispositionSettled, protocol.OutcomeStatus(source.Status)
+		envelope.Batch, envelope.Results = source.Batch, source.Results
+	}
+	return envelope
+}
+
+// ConvertSettlement returns the record of a settlement that arrived at receivedAt.
+func ConvertSettlement(connection uint32, source *clientcore.Settlement, receivedAt time.Duration) Settlement {
+	sections := make([]protocol.Section, len(source.Traders))
+	for i, records := range source.Traders {
+		sections[i] = protocol.Section{Kind: protocol.SectionTrader, ID: uint32(records.Trader), Records: records.Encoded}
+	}
+	return Settlement{connection, source.Batch, source.TimeMS, receivedAt, sections}
+}
+
+// FormatRefusalCode returns the name of err's API error code, such as "overloaded".
+func FormatRefusalCode(err error) string {
+	refusal, _ := errors.AsType[*kiwarav1.Error](err)
+	return strings.ToLower(strings.TrimPrefix(refusal.GetCode().String(), "ERROR_CODE_"))
+}
+
+func convertFault(fault clientcore.Fault) Behavior {
+	switch {
+	case fault.CorruptSignature:
+		return BehaviorBadSignature
+	case fault.WithholdReveal:
+		return BehaviorWithheld
+	case fault.CorruptReveal:
+		return BehaviorBadReveal
+	case fault.RevealDelay > 0:
+		return BehaviorLateReveal
+	}
+	return BehaviorHonest
+}
+
+func convertTime(at, start time.Time) time.Duration {
+	if at.IsZero() {
+		return 0
+	}
+	return at.Sub(start)
+}
