@@ -22,6 +22,7 @@ type commandLine struct {
 	Bench benchCommand `cmd:"" group:"local" help:"Run a workload, inject its faults and check every promise."`
 
 	// Trading.
+	Clear clearCommand `cmd:"" group:"trading" help:"Run one auction offline with the production code."`
 
 	// Nodes.
 	Matcher nodeCommand `cmd:"" group:"nodes" help:"Run a matcher, which orders and clears batches."`

@@ -2,7 +2,9 @@ package protocol
 
 import (
 	"encoding/binary"
+	"fmt"
 	"math/bits"
+	"slices"
 
 	"kiwara.example/kiwara/internal/codec"
 )
@@ -26,6 +28,19 @@ const (
 var sideNames = []string{SideBuy: "buy", SideSell: "sell"}
 
 func (s Side) String() string { return formatEnum(s, sideNames) }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (s *Side) UnmarshalText(text []byte) error {
+	index := slices.Index(sideNames, string(text))
+	if index < 0 {
+		return fmt.Errorf("side is %.64q, expected one of %q", text, sideNames)
+	}
+	*s = Side(index)
+	return nil
+}
+
+// MarshalText implements encoding.TextMarshaler.
+func (s Side) MarshalText() ([]byte, error) { return []byte(s.String()), nil }
 
 // Opposite returns the other side.
 func (s Side) Opposite() Side { return s ^ 1 }
