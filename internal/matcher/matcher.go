@@ -271,7 +271,7 @@ func (m *Matcher) handleCleared(result *exchange.Result) {
 	m.certifiers[SubjectResult].signHeader(header.Append(nil), func(certificate *Attestation) {
 		m.feed.AddCertificate(protocol.ResultCertificate{Header: header, Signatures: certificate.Signatures})
 	})
-	m.feed.AddResult(header, result.Slices, result.SliceTree.Leaves())
+	m.feed.AddResult(header, result.Slices, result.SliceTree)
 }
 
 func (m *Matcher) handleCaptured(state *capturedState) { m.snapshots.writeSnapshot(state) }

@@ -56,9 +56,6 @@ func (t *Tree) Root() codec.Hash {
 // LeafCount returns the number of leaves.
 func (t *Tree) LeafCount() int { return len(t.levels[0]) }
 
-// Leaves returns the leaf hashes, which must not be modified.
-func (t *Tree) Leaves() []codec.Hash { return t.levels[0] }
-
 // Prove returns the proof of the leaves at indexes, which must be strictly
 // increasing and below LeafCount.
 func (t *Tree) Prove(indexes ...int) []codec.Hash {

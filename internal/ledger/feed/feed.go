@@ -14,6 +14,7 @@ import (
 	"maps"
 
 	"kiwara.example/kiwara/internal/ledger/wire"
+	"kiwara.example/kiwara/internal/merkle"
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/protocol"
 )
@@ -45,15 +46,13 @@ func New(environment node.Environment, network *protocol.Network) *Feed {
 }
 
 // AddResult retains this matcher's result and pushes it to the subscribers.
-// shardSlices and their protocol.SliceLeaf hashes, leaves, are indexed by shard
-// and must not be modified afterwards.
+// shardSlices is indexed by shard and must not be modified afterwards; tree is
+// the Merkle tree under header.SliceRoot.
 //
 // After a restart, the matcher must add the result and the certificate of every
 // batch above the watermark again.
-func (f *Feed) AddResult(header protocol.ResultHeader, shardSlices [][]byte, leaves []protocol.Hash) {
-	result := wire.NewBundleFromLeaves(shardSlices, leaves)
-	result.Certificate.Header = header
-	f.retainBundle(f.results, &result)
+func (f *Feed) AddResult(header protocol.ResultHeader, shardSlices [][]byte, tree *merkle.Tree) {
+	f.retainBundle(f.results, wire.NewBundle(header, shardSlices, tree))
 	for ledger, subscribed := range f.subscribed {
 		if subscribed && !f.watermark.HasBatch(ledger, header.Batch) {
 			f.sendBatch(ledger, header.Batch, f.watermark.HostedShards(ledger))

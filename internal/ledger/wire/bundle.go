@@ -43,21 +43,11 @@ type Bundle struct {
 	Slices      []Slice
 }
 
-// NewBundle returns the Bundle of every shard's encoded slice. Its header has
-// only SliceRoot set. It hashes shardSlices, so call it off the event loop.
-func NewBundle(network *protocol.Network, shardSlices [][]byte) Bundle {
-	leaves := make([]protocol.Hash, len(shardSlices))
-	for shard, data := range shardSlices {
-		leaves[shard] = protocol.SliceLeaf(network, shard, data)
-	}
-	return NewBundleFromLeaves(shardSlices, leaves)
-}
-
-// NewBundleFromLeaves is NewBundle for a caller that has each protocol.SliceLeaf.
-func NewBundleFromLeaves(shardSlices [][]byte, leaves []protocol.Hash) Bundle {
-	tree := merkle.NewTree(leaves)
-	bundle := Bundle{Slices: make([]Slice, len(shardSlices))}
-	bundle.Certificate.Header.SliceRoot = tree.Root()
+// NewBundle returns the unsigned Bundle of every shard's encoded slice. tree
+// holds their protocol.SliceLeaf hashes, and its root becomes header.SliceRoot.
+func NewBundle(header protocol.ResultHeader, shardSlices [][]byte, tree *merkle.Tree) *Bundle {
+	header.SliceRoot = tree.Root()
+	bundle := &Bundle{protocol.ResultCertificate{Header: header}, make([]Slice, len(shardSlices))}
 	for shard, data := range shardSlices {
 		bundle.Slices[shard] = Slice{shard, tree.Prove(shard), data}
 	}

@@ -1,0 +1,158 @@
+package ledger
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"kiwara.example/kiwara/internal/ledger/feed"
+	"kiwara.example/kiwara/internal/ledger/ledgertest"
+	"kiwara.example/kiwara/internal/ledger/reader"
+	"kiwara.example/kiwara/internal/ledger/wire"
+	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/node/nodetest"
+	"kiwara.example/kiwara/internal/protocol/protocoltest"
+	"kiwara.example/kiwara/internal/storage/memoryfs"
+)
+
+const (
+	batchInterval = 200 * time.Millisecond
+	// promptTimeout is below every retry timeout, so it admits no retransmission.
+	promptTimeout   = 10 * time.Millisecond
+	recoveryTimeout = 10 * time.Second
+)
+
+// harness connects feeds, ledger nodes and one reader. It has four shards on
+// four nodes: shard s is on the nodes s, s + 1 and s + 2.
+type harness struct {
+	*nodetest.Cluster
+	*ledgertest.Generator
+	t      *testing.T
+	feeds  []*feed.Feed
+	nodes  []*Node
+	disks  []*memoryfs.Disk
+	reader *reader.Reader
+}
+
+type feedCore struct{ feed *feed.Feed }
+
+func (feedCore) Start()                         {}
+func (feedCore) HandleConnection(node.ID, bool) {}
+func (feedCore) Status() node.Status            { return node.Status{} }
+func (c feedCore) HandleMessage(from node.ID, message node.Message) {
+	c.feed.HandleMessage(from, message)
+}
+
+type readerCore struct{ *reader.Reader }
+
+func (readerCore) Status() node.Status { return node.Status{} }
+
+func newHarness(t *testing.T) *harness {
+	genesis := protocoltest.NewGenesis()
+	genesis.Parameters.SnapshotIntervalBatches = 20
+	genesis.Ledgers = append(genesis.Ledgers, genesis.Ledgers[0])
+	genesis.Ledgers[3].Name, genesis.Ledgers[3].Key = "ledger-3", protocoltest.DeriveKey("ledger", 3).PublicKey()
+	h := &harness{Cluster: nodetest.NewCluster(t), Generator: ledgertest.NewGenerator(t, genesis, 1), t: t}
+	for index := range genesis.Matchers {
+		h.StartNode(node.Matcher(index), func(environment *nodetest.Environment) node.Core {
+			h.feeds = append(h.feeds, feed.New(environment, h.Network))
+			return feedCore{h.feeds[index]}
+		})
+	}
+	h.nodes, h.disks = make([]*Node, len(genesis.Ledgers)), make([]*memoryfs.Disk, len(genesis.Ledgers))
+	for index := range h.nodes {
+		h.startLedger(index, memoryfs.New())
+	}
+	h.startReader()
+	return h
+}
+
+func (h *harness) startLedger(index int, disk *memoryfs.Disk) {
+	h.StartNode(node.Ledger(index), func(environment *nodetest.Environment) node.Core {
+		h.nodes[index], h.disks[index] = New(environment, Config{h.Genesis, h.Network, index, disk.Root()}), disk
+		return h.nodes[index]
+	})
+}
+
+// startReader starts a reader that compares each settled batch with the certified one.
+func (h *harness) startReader() {
+	takeBatches := func() {
+		for expected := h.reader.TakenBatch() + 1; ; expected++ {
+			batch := h.reader.TakeSettled()
+			if batch == nil {
+				return
+			}
+			require.Equal(h.t, h.Bundles[expected-1].Certificate, batch.Certificate)
+			require.Equal(h.t, ledgertest.ListSlices(h.Bundles[expected-1]), batch.Slices)
+		}
+	}
+	h.StartNode(node.Gateway(0), func(environment *nodetest.Environment) node.Core {
+		h.reader = reader.New(environment, h.Network, 0, takeBatches)
+		return readerCore{h.reader}
+	})
+	require.True(h.t, h.RunUntil(recoveryTimeout, h.reader.IsReady))
+	h.RunFor(promptTimeout)
+}
+
+func (h *harness) addResult(matcher int, bundle *wire.Bundle) {
+	shardSlices := ledgertest.ListSlices(bundle)
+	h.feeds[matcher].AddResult(bundle.Certificate.Header, shardSlices, ledgertest.NewSliceTree(h.Network, shardSlices))
+}
+
+func (h *harness) publishBatch(bundle *wire.Bundle) {
+	for matcher := range h.feeds {
+		h.addResult(matcher, bundle)
+	}
+	h.publishCertificate(bundle)
+}
+
+func (h *harness) publishCertificate(bundle *wire.Bundle) {
+	for _, matcherFeed := range h.feeds {
+		matcherFeed.AddCertificate(bundle.Certificate)
+	}
+}
+
+func (h *harness) isSettled() bool { return h.reader.TakenBatch() == uint64(len(h.Bundles)) }
+
+// settleBatches publishes one batch per interval. Each must settle within timeout.
+func (h *harness) settleBatches(count int, timeout time.Duration) {
+	h.t.Helper()
+	for range count {
+		publishedAt := h.Now()
+		h.publishBatch(h.GenerateBatch())
+		require.True(h.t, h.RunUntil(timeout, h.isSettled), "batch %d did not settle within %s", len(h.Bundles), timeout)
+		h.RunFor(max(0, publishedAt+batchInterval-h.Now()))
+	}
+}
+
+// waitUntilCurrent waits until the node at index has applied every batch.
+func (h *harness) waitUntilCurrent(index int) {
+	h.t.Helper()
+	isCurrent := func() bool {
+		return h.nodes[index].Status().Ready && h.nodes[index].appliedBatch == uint64(len(h.Bundles))
+	}
+	require.True(h.t, h.RunUntil(recoveryTimeout, isCurrent), "status of node %d: %+v", index, h.nodes[index].Status())
+}
+
+// requireArchive checks that the node at index stores every batch as certified.
+func (h *harness) requireArchive(index int) {
+	h.t.Helper()
+	for _, expected := range h.Bundles {
+		actual, err := h.nodes[index].store.archive.Read(expected.Batch())
+		require.NoError(h.t, err)
+		require.Equal(h.t, expected.SelectShards(h.nodes[index].shards), actual)
+	}
+}
+
+// awaitRead starts a read and runs the cluster until it is done.
+func awaitRead[T any](h *harness, read func(done func(T, error))) (result T, err error) {
+	h.t.Helper()
+	callCount := 0
+	read(func(readResult T, readErr error) {
+		result, err, callCount = readResult, readErr, callCount+1
+		require.Equal(h.t, 1, callCount)
+	})
+	require.True(h.t, h.RunUntil(recoveryTimeout, func() bool { return callCount > 0 }))
+	return result, err
+}

@@ -1,0 +1,101 @@
+// Package ledgertest generates certified results, and models what a ledger must
+// answer about them.
+package ledgertest
+
+import (
+	"math/rand/v2"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"kiwara.example/kiwara/internal/exchange"
+	"kiwara.example/kiwara/internal/ledger/wire"
+	"kiwara.example/kiwara/internal/merkle"
+	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/protocol/protocoltest"
+)
+
+// Generator clears random operations with the production exchange.
+type Generator struct {
+	Genesis *protocol.Genesis
+	Network *protocol.Network
+	// Bundles[i] is the whole of batch i + 1.
+	Bundles []*wire.Bundle
+
+	t        testing.TB
+	random   *rand.Rand
+	exchange *exchange.Exchange
+}
+
+// NewGenerator returns a Generator for a genesis with the population of protocoltest.NewGenesis.
+func NewGenerator(t testing.TB, genesis *protocol.Genesis, seed uint64) *Generator {
+	network := protocoltest.NewNetwork(genesis)
+	return &Generator{Genesis: genesis, Network: network, t: t, random: rand.New(rand.NewPCG(seed, 0)), exchange: exchange.New(genesis, network)}
+}
+
+// GenerateBatch clears and certifies the next batch.
+func (g *Generator) GenerateBatch() *wire.Bundle {
+	input := protocol.BatchInput{Batch: uint64(len(g.Bundles) + 1), TimeMS: int64(200 * len(g.Bundles))}
+	for trader := range protocol.TraderID(protocoltest.TraderCount) {
+		if g.random.IntN(2) == 0 {
+			continue
+		}
+		input.Envelopes = append(input.Envelopes, protocol.BatchEnvelope{
+			Trader: trader, SizeClass: 2, Verdict: protocol.VerdictAdmitted, Revealed: true, Nonce: input.Batch,
+			Key:  g.Genesis.Traders[trader].Key,
+			Body: protocol.AppendBody(nil, g.generateOperation(trader), g.generateOperation(trader), g.generateOperation(trader)),
+		})
+	}
+	result, err := g.exchange.ApplyBatch(&input)
+	require.NoError(g.t, err)
+	g.Bundles = append(g.Bundles, CertifyResult(g.Network, result.Header, result.Slices))
+	return g.Bundles[len(g.Bundles)-1]
+}
+
+// generateOperation draws from few client order IDs, so that they are reused.
+func (g *Generator) generateOperation(trader protocol.TraderID) protocol.Operation {
+	random := g.random
+	account := protocol.AccountID(int(trader)*protocoltest.AccountsPerTrader + random.IntN(protocoltest.AccountsPerTrader))
+	symbol := string(rune('A' + random.IntN(4)))
+	operation := protocol.Operation{
+		Kind: protocol.OperationPlaceOrder,
+		Order: protocol.Order{
+			ClientOrderID: random.Uint64N(8), Account: account, Instrument: protocol.InstrumentID(random.IntN(3)),
+			Side: protocol.Side(random.IntN(2)), TimeInForce: protocol.TimeInForce(random.IntN(2)),
+			Price: 98 + random.Int64N(5), Quantity: 1 + random.Int64N(20),
+		},
+		TargetOrderID: random.Uint64N(8), Instrument: protocol.InstrumentID(1 + random.IntN(2)), Halted: random.IntN(2) == 0,
+		Asset: protocol.AssetID(random.IntN(4)), Account: account, Destination: protocol.AccountID(random.IntN(24)), Amount: 1 + random.Int64N(100),
+		Key:           g.Genesis.Matchers[random.IntN(3)].Key,
+		NewAsset:      &protocol.Asset{Symbol: symbol, IssuerAccount: account},
+		NewInstrument: &protocol.Instrument{Symbol: symbol, Base: 1, Quote: 2, LotUnits: 1, TickUnits: 1},
+	}
+	if trader == g.Genesis.Administrator || random.IntN(2) == 0 {
+		operation.Kind += protocol.OperationKind(random.IntN(int(protocol.OperationSetHalt)))
+	}
+	return operation
+}
+
+// CertifyResult sets the slice root of header from shardSlices, and signs it as a quorum.
+func CertifyResult(network *protocol.Network, header protocol.ResultHeader, shardSlices [][]byte) *wire.Bundle {
+	bundle := wire.NewBundle(header, shardSlices, NewSliceTree(network, shardSlices))
+	bundle.Certificate.Signatures = protocoltest.SignQuorum(network, header.Batch, bundle.Certificate.Header.Digest(network))
+	return bundle
+}
+
+// NewSliceTree returns the Merkle tree over every shard's slice.
+func NewSliceTree(network *protocol.Network, shardSlices [][]byte) *merkle.Tree {
+	leaves := make([]protocol.Hash, len(shardSlices))
+	for shard, data := range shardSlices {
+		leaves[shard] = protocol.SliceLeaf(network, shard, data)
+	}
+	return merkle.NewTree(leaves)
+}
+
+// ListSlices returns the data of each of bundle's slices.
+func ListSlices(bundle *wire.Bundle) (shardSlices [][]byte) {
+	for _, slice := range bundle.Slices {
+		shardSlices = append(shardSlices, slice.Data)
+	}
+	return shardSlices
+}

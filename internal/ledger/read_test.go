@@ -1,0 +1,128 @@
+package ledger
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"kiwara.example/kiwara/internal/ledger/reader"
+	"kiwara.example/kiwara/internal/ledger/wire"
+	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/node/nodetest"
+	"kiwara.example/kiwara/internal/protocol"
+)
+
+func (h *harness) readBalances(batch uint64, trader protocol.TraderID, accounts ...protocol.AccountID) ([]wire.Balance, error) {
+	return awaitRead(h, func(done func([]wire.Balance, error)) { h.reader.ReadBalances(batch, trader, accounts, done) })
+}
+
+func TestReadsReflectTheNamedBatch(t *testing.T) {
+	h := newHarness(t)
+	h.settleBatches(50, promptTimeout)
+	for batch := uint64(20); batch <= 50; batch++ {
+		balances, err := h.readBalances(batch, 2, 5, 4, 5)
+		require.NoError(t, err)
+		require.Equal(t, h.ComputeBalances(batch, []protocol.AccountID{4, 5}), balances)
+		orders, err := awaitRead(h, func(done func([]wire.OpenOrder, error)) { h.reader.ReadOpenOrders(batch, 2, 0, 100, done) })
+		require.NoError(t, err)
+		require.Equal(t, h.ComputeOpenOrders(batch, 2), orders)
+	}
+	_, err := h.readBalances(1, 2, 4)
+	require.ErrorIs(t, err, reader.ErrUnavailable)
+}
+
+func TestTraderCannotReadOtherAccounts(t *testing.T) {
+	h := newHarness(t)
+	for _, account := range []protocol.AccountID{6, 1 << 40} {
+		_, err := h.readBalances(0, 2, 4, account)
+		require.ErrorIs(t, err, reader.ErrNotOwner)
+	}
+}
+
+func TestReadTraderAndCatalog(t *testing.T) {
+	h := newHarness(t)
+	trader, err := awaitRead(h, func(done func(wire.Trader, error)) { h.reader.ReadTrader(0, 3, done) })
+	require.NoError(t, err)
+	require.True(t, trader.HasKey(h.Genesis.Traders[3].Key))
+	require.Equal(t, []wire.AccountRange{{First: 6, Count: 2}}, trader.Accounts)
+	_, err = awaitRead(h, func(done func(wire.Trader, error)) { h.reader.ReadTrader(0, 99, done) })
+	require.ErrorIs(t, err, reader.ErrNotFound)
+
+	catalog, err := awaitRead(h, func(done func(reader.Catalog, error)) { h.reader.ReadCatalog(0, done) })
+	require.NoError(t, err)
+	expectedListings := []wire.Listing{{ID: 0, Instrument: h.Genesis.Instruments[0]}, {ID: 1, Instrument: h.Genesis.Instruments[1]}}
+	require.Equal(t, reader.Catalog{Assets: h.Genesis.Assets, Listings: expectedListings}, catalog)
+	listing, err := awaitRead(h, func(done func(wire.Listing, error)) { h.reader.ReadMarket(0, 1, done) })
+	require.NoError(t, err)
+	require.Equal(t, expectedListings[1], listing)
+	_, err = awaitRead(h, func(done func(wire.Listing, error)) { h.reader.ReadMarket(0, 2, done) })
+	require.ErrorIs(t, err, reader.ErrNotFound)
+}
+
+func TestReadsAvoidAnUnresponsiveReplica(t *testing.T) {
+	h := newHarness(t)
+	h.settleBatches(1, promptTimeout)
+	h.Intercept = func(packet *nodetest.Packet) bool { return packet.To != node.Ledger(0) }
+	for _, expectedDuration := range []time.Duration{53 * time.Millisecond, 3 * time.Millisecond} {
+		startedAt := h.Now()
+		_, err := h.readBalances(1, 2, 4)
+		require.NoError(t, err)
+		require.Equal(t, expectedDuration, h.Now()-startedAt)
+	}
+}
+
+// readAllHistory follows the pages of query and describes each record, oldest batch first.
+func (h *harness) readAllHistory(query reader.HistoryQuery) (records []string, pageCount int) {
+	var batches []*reader.Batch
+	for complete := false; !complete; pageCount++ {
+		page, err := awaitRead(h, func(done func(reader.HistoryPage, error)) { h.reader.ReadHistory(query, done) })
+		require.NoError(h.t, err)
+		if batches, complete = append(batches, page.Batches...), page.Complete; query.NewestFirst {
+			query.LastBatch = page.FirstBatch - 1
+		} else {
+			query.FirstBatch = page.LastBatch + 1
+		}
+	}
+	if query.NewestFirst {
+		slices.Reverse(batches)
+	}
+	for _, batch := range batches {
+		for _, slice := range batch.Slices {
+			require.NoError(h.t, protocol.VisitRecords(slice, func(section *protocol.Section, record *protocol.Record) {
+				records = append(records, fmt.Sprint(batch.Number(), section.ID, record))
+			}))
+		}
+	}
+	return records, pageCount
+}
+
+func TestHistoryHoldsExactlyTheRequestedSections(t *testing.T) {
+	h := newHarness(t)
+	h.settleBatches(600, promptTimeout)
+	traders, instruments := []protocol.TraderID{5, 2}, []protocol.InstrumentID{1}
+	for _, test := range []struct {
+		query             reader.HistoryQuery
+		expectedPageCount int
+	}{
+		{reader.HistoryQuery{Traders: traders[:1], LastBatch: 600}, 1},
+		{reader.HistoryQuery{Traders: traders, FirstBatch: 250, LastBatch: 600, NewestFirst: true}, 2},
+		{reader.HistoryQuery{Traders: traders, Instruments: instruments, FirstBatch: 590, LastBatch: 599}, 1},
+		{reader.HistoryQuery{Instruments: instruments, FirstBatch: 3, LastBatch: 598}, 2},
+		{reader.HistoryQuery{Traders: traders, FirstBatch: 601, LastBatch: 600}, 1},
+	} {
+		var expected []string
+		h.VisitRecords(test.query.LastBatch, func(batch uint64, section *protocol.Section, record *protocol.Record) {
+			isTrader := section.Kind == protocol.SectionTrader && slices.Contains(test.query.Traders, protocol.TraderID(section.ID))
+			isInstrument := section.Kind == protocol.SectionInstrument && slices.Contains(test.query.Instruments, protocol.InstrumentID(section.ID))
+			if batch >= test.query.FirstBatch && (isTrader || isInstrument) {
+				expected = append(expected, fmt.Sprint(batch, section.ID, record))
+			}
+		})
+		actual, pageCount := h.readAllHistory(test.query)
+		require.Equal(t, expected, actual, "%+v", test.query)
+		require.Equal(t, test.expectedPageCount, pageCount, "%+v", test.query)
+	}
+}

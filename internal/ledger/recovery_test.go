@@ -1,0 +1,186 @@
+package ledger
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"kiwara.example/kiwara/internal/ledger/wire"
+	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/node/nodetest"
+	"kiwara.example/kiwara/internal/protocol/protocoltest"
+	"kiwara.example/kiwara/internal/storage/memoryfs"
+)
+
+// longHistoryBatches fills one index block and puts a snapshot after it.
+const longHistoryBatches = 290
+
+func (h *harness) stopMatchers() {
+	for index := range h.feeds {
+		h.StopNode(node.Matcher(index))
+	}
+}
+
+func TestAnnouncedBatchesSurvivePowerLoss(t *testing.T) {
+	h, random := newHarness(t), rand.New(rand.NewPCG(3, 4))
+	crashedDisks := map[uint64]*memoryfs.Disk{}
+	h.Intercept = func(packet *nodetest.Packet) bool {
+		if packet.From == node.Ledger(0) && packet.Kind == wire.KindProgress {
+			if progress, _ := wire.DecodeProgress(packet.Payload); crashedDisks[progress.DurableBatch] == nil {
+				crashedDisks[progress.DurableBatch] = h.disks[0].Crash(random)
+			}
+		}
+		return true
+	}
+	h.settleBatches(45, promptTimeout)
+	h.Intercept = nil
+	for batch := uint64(1); batch <= 45; batch++ {
+		h.startLedger(0, crashedDisks[batch])
+		require.Equal(t, batch, h.nodes[0].Status().Batch)
+	}
+}
+
+func TestNodeRecoversFromPowerLossAtEveryWrite(t *testing.T) {
+	h, random := newHarness(t), rand.New(rand.NewPCG(5, 6))
+	h.settleBatches(17, promptTimeout)
+	var crashedDisks []*memoryfs.Disk
+	h.disks[0].SetHook(func(memoryfs.Operation, string) error {
+		crashedDisks = append(crashedDisks, h.disks[0].Crash(random))
+		return nil
+	})
+	h.settleBatches(6, promptTimeout)
+	require.EqualValues(t, 20, h.nodes[0].snapshotBatch)
+	expectedState := h.nodes[0].store.state.AppendSnapshot(nil)
+	for _, disk := range crashedDisks {
+		h.startLedger(0, disk)
+		h.waitUntilCurrent(0)
+		h.requireArchive(0)
+		require.Equal(t, expectedState, h.nodes[0].store.state.AppendSnapshot(nil))
+	}
+}
+
+func TestNodeRebuildsFromSiblings(t *testing.T) {
+	h := newHarness(t)
+	h.settleBatches(25, promptTimeout)
+	oldDisk := h.disks[0].Clone()
+	h.settleBatches(75, promptTimeout)
+	expectedState := h.nodes[0].store.state.AppendSnapshot(nil)
+	h.stopMatchers()
+	h.Intercept = func(packet *nodetest.Packet) bool { return packet.To != node.Ledger(1) }
+	for _, disk := range []*memoryfs.Disk{memoryfs.New(), oldDisk} {
+		h.startLedger(0, disk)
+		h.RunFor(5 * time.Millisecond)
+		require.Contains(t, h.nodes[0].Status().Reason, "catching up")
+		h.waitUntilCurrent(0)
+		h.requireArchive(0)
+		require.Equal(t, expectedState, h.nodes[0].store.state.AppendSnapshot(nil))
+	}
+}
+
+func TestReaderStartsAtTheWatermarkDespiteAWipedReplica(t *testing.T) {
+	h := newHarness(t)
+	h.settleBatches(15, promptTimeout)
+	h.Intercept = func(packet *nodetest.Packet) bool { return packet.To != node.Ledger(0) }
+	h.startLedger(0, memoryfs.New())
+	h.Intercept = func(packet *nodetest.Packet) bool {
+		require.False(t, packet.From == node.Gateway(0) && packet.Kind == wire.KindFetch, "the reader fetched an old batch")
+		return packet.To != node.Ledger(0)
+	}
+	h.startReader()
+	require.True(t, h.isSettled())
+}
+
+func TestFlippedBitIsRepaired(t *testing.T) {
+	h := newHarness(t)
+	h.settleBatches(longHistoryBatches, promptTimeout)
+	h.stopMatchers()
+	intactDisk, expectedState := h.disks[0].Clone(), h.nodes[0].store.state.AppendSnapshot(nil)
+	for _, damage := range []struct {
+		fileName        string
+		offsetPermille  int64
+		expectedRepairs uint64
+	}{
+		{"000000000001.log", 0, 0},
+		{"000000000001.log", 300, 1},
+		{"000000000001.log", 930, 0},
+		{"000000000001.log", 990, 0},
+		{"000000000000.index", 500, 256},
+		{snapshotName, 500, 0},
+	} {
+		disk := intactDisk.Clone()
+		h.startLedger(0, disk)
+		flipBit(t, disk, damage.fileName, damage.offsetPermille)
+		if damage.expectedRepairs == 0 {
+			h.startLedger(0, disk)
+		}
+		h.RunFor(recoveryTimeout)
+		h.waitUntilCurrent(0)
+		h.requireArchive(0)
+		require.Equal(t, expectedState, h.nodes[0].store.state.AppendSnapshot(nil), "%+v", damage)
+		require.Equal(t, damage.expectedRepairs, h.nodes[0].repairedCount, "%+v", damage)
+	}
+}
+
+func flipBit(t *testing.T, disk *memoryfs.Disk, fileName string, offsetPermille int64) {
+	file, err := disk.Root().Open(fileName)
+	require.NoError(t, err)
+	size, err := file.Size()
+	require.NoError(t, err)
+	var value [1]byte
+	_, err = file.ReadAt(value[:], size*offsetPermille/1000)
+	require.NoError(t, err)
+	_, err = file.WriteAt([]byte{value[0] ^ 1}, size*offsetPermille/1000)
+	require.NoError(t, err)
+}
+
+func TestMissingIndexIsRebuiltFromTheLog(t *testing.T) {
+	h := newHarness(t)
+	h.settleBatches(longHistoryBatches, promptTimeout)
+	require.NoError(t, h.disks[0].Root().Remove("000000000000.index"))
+	h.startLedger(0, h.disks[0])
+	h.requireArchive(0)
+}
+
+func TestFullDiskStopsAnnouncementsUntilSpaceReturns(t *testing.T) {
+	h := newHarness(t)
+	h.settleBatches(3, promptTimeout)
+	h.disks[0].SetCapacity(h.disks[0].UsedBytes())
+	h.settleBatches(2*windowBatches, promptTimeout)
+	require.EqualValues(t, 3, h.nodes[0].Status().Batch)
+	require.Contains(t, h.nodes[0].Status().Reason, "no space left")
+	require.LessOrEqual(t, len(h.nodes[0].uncommitted)+len(h.nodes[0].assemblies), windowBatches)
+
+	h.disks[0].SetCapacity(1 << 30)
+	h.waitUntilCurrent(0)
+	h.requireArchive(0)
+}
+
+func TestNodeStartsOnceAFullDiskHasSpace(t *testing.T) {
+	h, disk := newHarness(t), memoryfs.New()
+	disk.SetCapacity(0)
+	h.startLedger(0, disk)
+	h.settleBatches(3, promptTimeout)
+	require.Contains(t, h.nodes[0].Status().Reason, "no space left")
+	disk.SetCapacity(1 << 30)
+	h.waitUntilCurrent(0)
+}
+
+func TestDataOfAnotherNodeOrNetworkIsRefused(t *testing.T) {
+	h := newHarness(t)
+	requireFailure := func(config Config, expectedError string) {
+		var failure error
+		nodetest.NewCluster(t).StartNode(node.Ledger(config.Index), func(environment *nodetest.Environment) node.Core {
+			environment.OnFail = func(err error) { failure = err }
+			return New(environment, config)
+		})
+		require.ErrorContains(t, failure, expectedError)
+	}
+	// The first round has only a log, and the second a snapshot too.
+	for _, batchCount := range []int{2, 20} {
+		h.settleBatches(batchCount, promptTimeout)
+		requireFailure(Config{h.Genesis, h.Network, 1, h.disks[0].Clone().Root()}, "shard")
+		requireFailure(Config{h.Genesis, protocoltest.NewFixtureNetwork(), 0, h.disks[0].Clone().Root()}, h.Network.ID.String())
+	}
+}

@@ -1,0 +1,179 @@
+package ledger
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"kiwara.example/kiwara/internal/ledger/ledgertest"
+	"kiwara.example/kiwara/internal/ledger/wire"
+	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/node/nodetest"
+	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/protocol/protocoltest"
+)
+
+func TestNormalPathNeedsNoFetch(t *testing.T) {
+	h := newHarness(t)
+	h.Intercept = func(packet *nodetest.Packet) bool {
+		require.NotEqual(t, wire.KindFetch, packet.Kind, "fetch from %s to %s", packet.From, packet.To)
+		return true
+	}
+	h.settleBatches(30, promptTimeout)
+	for _, matcherFeed := range h.feeds {
+		require.EqualValues(t, 30, matcherFeed.Watermark())
+	}
+	for index := range h.nodes {
+		require.True(t, h.nodes[index].Status().Ready)
+		h.requireArchive(index)
+	}
+}
+
+func TestOneFaultyLedgerNodeDelaysNothing(t *testing.T) {
+	for index := range 4 {
+		faulty := node.Ledger(index)
+		for name, injectFault := range map[string]func(*harness){
+			"dead": func(h *harness) { h.StopNode(faulty) },
+			"partitioned": func(h *harness) {
+				h.Intercept = func(packet *nodetest.Packet) bool { return packet.From != faulty && packet.To != faulty }
+			},
+			"slow": func(h *harness) {
+				h.Intercept = func(packet *nodetest.Packet) bool {
+					if packet.From == faulty {
+						packet.Delay += 150 * time.Millisecond
+					}
+					return true
+				}
+			},
+		} {
+			t.Run(faulty.String()+"/"+name, func(t *testing.T) {
+				h := newHarness(t)
+				injectFault(h)
+				h.settleBatches(3, promptTimeout)
+			})
+		}
+	}
+}
+
+func TestStalledShardHoldsBackTheWatermark(t *testing.T) {
+	h := newHarness(t)
+	h.settleBatches(2, promptTimeout)
+	h.Intercept = func(packet *nodetest.Packet) bool { return packet.To != node.Ledger(0) && packet.To != node.Ledger(1) }
+	for range h.Network.Parameters.MaxUnsettledBatches {
+		h.publishBatch(h.GenerateBatch())
+		h.RunFor(batchInterval)
+	}
+	h.RunFor(time.Minute)
+	require.Equal(t, []uint64{2, 12, 12, 2}, h.reader.ShardBatches())
+	require.EqualValues(t, 2, h.reader.TakenBatch())
+	require.EqualValues(t, 2, h.feeds[0].Watermark())
+	_, err := h.readBalances(3, 1, 2)
+	require.ErrorContains(t, err, "batch 3 is not known to be settled")
+
+	h.Intercept = nil
+	require.True(t, h.RunUntil(2*batchInterval, h.isSettled))
+}
+
+// replaceSlice certifies bundle with a single posting as the slice of shard 0.
+func (h *harness) replaceSlice(bundle *wire.Bundle, posting protocol.Posting) *wire.Bundle {
+	shardSlices, record := ledgertest.ListSlices(bundle), protocol.Record{Kind: protocol.RecordPosting, Posting: posting}
+	owner := uint32(posting.Account / protocoltest.AccountsPerTrader)
+	shardSlices[0] = protocol.AppendSection(protocol.AppendSliceHeader(nil), protocol.SectionTrader, owner, record.Append(nil))
+	return ledgertest.CertifyResult(h.Network, bundle.Certificate.Header, shardSlices)
+}
+
+func TestWrongResultsOfTwoMatchersAreReplaced(t *testing.T) {
+	h := newHarness(t)
+	bundle := h.GenerateBatch()
+	wrong := h.replaceSlice(bundle, protocol.Posting{Account: 4, Delta: 1, Balance: protocoltest.InitialBalance + 1})
+	for matcher := range h.feeds {
+		if matcher < 2 {
+			h.addResult(matcher, wrong)
+		} else {
+			h.addResult(matcher, bundle)
+		}
+	}
+	h.publishCertificate(bundle)
+	require.True(t, h.RunUntil(60*time.Millisecond, h.isSettled))
+	h.RunFor(batchInterval)
+	for index := range 2 {
+		require.EqualValues(t, 1, h.GetEnvironment(node.Ledger(index)).Counters["ledger_wrong_results"])
+		h.requireArchive(index)
+	}
+}
+
+func TestInvalidBundlesAreRejected(t *testing.T) {
+	for name, corruptBundle := range map[string]func(*protocol.Network, *wire.Bundle){
+		"four signatures": func(_ *protocol.Network, b *wire.Bundle) { b.Certificate.Signatures = b.Certificate.Signatures[:4] },
+		"five signatures from two signers": func(_ *protocol.Network, b *wire.Bundle) {
+			copy(b.Certificate.Signatures[2:], slices.Repeat(b.Certificate.Signatures[1:2], 3))
+		},
+		"signer out of range":  func(_ *protocol.Network, b *wire.Bundle) { b.Certificate.Signatures[4].Signer = 7 },
+		"changed batch number": func(_ *protocol.Network, b *wire.Bundle) { b.Certificate.Header.Batch++ },
+		"cut signatures": func(network *protocol.Network, b *wire.Bundle) {
+			b.Certificate.Signatures = protocoltest.SignQuorum(network, 1, network.Digest(protocol.DomainCut, b.Certificate.Header.Append(nil)))
+		},
+		"certificate of another network": func(_ *protocol.Network, b *wire.Bundle) {
+			other := protocoltest.NewFixtureNetwork()
+			b.Certificate.Signatures = protocoltest.SignQuorum(other, 1, b.Certificate.Header.Digest(other))
+		},
+		"changed slice": func(_ *protocol.Network, b *wire.Bundle) { b.Slices[0].Data = append(b.Slices[0].Data, 0) },
+		"slice of another shard": func(_ *protocol.Network, b *wire.Bundle) {
+			b.Slices[0].Shard, b.Slices[1].Shard = 1, 0
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newHarness(t)
+			bundle, err := wire.DecodeBundle(h.GenerateBatch().Append(nil))
+			require.NoError(t, err)
+			corruptBundle(h.Network, bundle)
+			h.SendMessage(node.Matcher(0), node.Ledger(0), bundle.Message())
+			h.RunFor(promptTimeout)
+			require.Zero(t, h.nodes[0].Status().Batch)
+			require.EqualValues(t, 1, h.GetEnvironment(node.Ledger(0)).Counters["invalid_messages"])
+
+			h.SendMessage(node.Matcher(1), node.Ledger(0), h.Bundles[0].Message())
+			h.RunFor(promptTimeout)
+			require.EqualValues(t, 1, h.nodes[0].Status().Batch)
+		})
+	}
+}
+
+func TestInconsistentCertifiedResultStopsTheNode(t *testing.T) {
+	for expectedError, buildBundle := range map[string]func(*harness) *wire.Bundle{
+		"balance is negative": func(h *harness) *wire.Bundle {
+			return h.replaceSlice(h.GenerateBatch(), protocol.Posting{Account: 4, Delta: -protocoltest.InitialBalance - 1, Balance: -1})
+		},
+		"previous balance is 1000000000, expected 4": func(h *harness) *wire.Bundle {
+			return h.replaceSlice(h.GenerateBatch(), protocol.Posting{Account: 4, Delta: 1, Balance: 5})
+		},
+		"certified batch 1 follows header": func(h *harness) *wire.Bundle {
+			return ledgertest.CertifyResult(h.Network, protocol.ResultHeader{Batch: 1}, ledgertest.ListSlices(h.GenerateBatch()))
+		},
+	} {
+		t.Run(expectedError, func(t *testing.T) {
+			h := newHarness(t)
+			var failure error
+			h.GetEnvironment(node.Ledger(0)).OnFail = func(err error) { failure = err }
+			h.SendMessage(node.Matcher(0), node.Ledger(0), buildBundle(h).Message())
+			h.RunFor(promptTimeout)
+			require.ErrorContains(t, failure, expectedError)
+		})
+	}
+}
+
+func TestSettlementSurvivesLossAndReordering(t *testing.T) {
+	h, random := newHarness(t), rand.New(rand.NewPCG(1, 2))
+	h.Intercept = func(packet *nodetest.Packet) bool {
+		packet.Delay = time.Duration(random.IntN(100)) * time.Millisecond
+		return random.IntN(3) > 0
+	}
+	h.settleBatches(60, recoveryTimeout)
+	for index := range h.nodes {
+		h.waitUntilCurrent(index)
+		h.requireArchive(index)
+	}
+}

@@ -1,0 +1,134 @@
+package state
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"kiwara.example/kiwara/internal/fixture"
+	"kiwara.example/kiwara/internal/ledger/ledgertest"
+	"kiwara.example/kiwara/internal/ledger/wire"
+	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/protocol/protocoltest"
+)
+
+var allShards = []int{0, 1, 2, 3}
+
+// answerAllQueries encodes the replies to every kind of query, also about IDs that do not exist yet.
+func answerAllQueries(state *State, batch uint64) (replies [][]byte) {
+	answer := func(query wire.Query) {
+		query.Batch = batch
+		reply := state.AnswerQuery(&query)
+		replies = append(replies, reply.Message().Payload)
+	}
+	for trader := range protocol.TraderID(12) {
+		answer(wire.Query{Kind: wire.QueryTrader, Trader: trader})
+		answer(wire.Query{Kind: wire.QueryOpenOrders, Trader: trader, FirstOrderID: 2, Limit: 3})
+		for account := range protocol.AccountID(24) {
+			answer(wire.Query{Kind: wire.QueryBalances, Trader: trader, Accounts: []protocol.AccountID{account}})
+		}
+	}
+	for _, shard := range allShards {
+		answer(wire.Query{Kind: wire.QueryListings, Shard: shard})
+	}
+	return replies
+}
+
+func TestLaterBatchesDoNotChangeAVersion(t *testing.T) {
+	recordKinds := map[protocol.RecordKind]bool{}
+	for seed := range uint64(4) {
+		generator := ledgertest.NewGenerator(t, protocoltest.NewGenesis(), seed)
+		state := New(generator.Genesis, allShards)
+		validator, expected := state.NewValidator(), [][][]byte{answerAllQueries(state, 0)}
+		for batch := uint64(1); batch <= 80; batch++ {
+			require.NoError(t, validator.Validate(generator.GenerateBatch()))
+			require.NoError(t, state.Apply(generator.Bundles[batch-1]))
+			expected = append(expected, answerAllQueries(state, batch))
+			for _, age := range []uint64{1, 7, 35} {
+				version := batch - min(age, batch)
+				require.Equal(t, expected[version], answerAllQueries(state, version), "seed %d, version %d at batch %d", seed, version, batch)
+			}
+		}
+		generator.VisitRecords(80, func(_ uint64, _ *protocol.Section, record *protocol.Record) { recordKinds[record.Kind] = true })
+	}
+	for kind := protocol.RecordOutcome; kind <= protocol.RecordMarketData; kind++ {
+		require.True(t, recordKinds[kind] || kind == protocol.RecordWithholdingCharge, "no record of kind %s was generated", kind)
+	}
+}
+
+func TestLatestVersionReflectsEachRegistration(t *testing.T) {
+	generator := ledgertest.NewGenerator(t, protocoltest.NewGenesis(), 9)
+	state := New(generator.Genesis, allShards)
+	for range 200 {
+		require.NoError(t, state.Apply(generator.GenerateBatch()))
+	}
+	type traderKey struct {
+		trader protocol.TraderID
+		key    protocol.PublicKey
+	}
+	expectedKeys, expectedHalts, expectedAssets := map[traderKey]bool{}, map[uint32]bool{}, generator.Genesis.Assets
+	generator.VisitRecords(200, func(_ uint64, section *protocol.Section, record *protocol.Record) {
+		switch trader := protocol.TraderID(section.ID); record.Kind {
+		case protocol.RecordKeyAdded, protocol.RecordKeyRevoked:
+			expectedKeys[traderKey{trader, record.Key.Key}] = record.Kind == protocol.RecordKeyAdded
+		case protocol.RecordHaltChanged:
+			expectedHalts[section.ID] = record.Halted
+		case protocol.RecordAssetRegistered:
+			expectedAssets = append(expectedAssets, make([]protocol.Asset, max(0, int(section.ID)+1-len(expectedAssets)))...)
+			expectedAssets[section.ID] = record.Asset
+		case protocol.RecordAccountCreated:
+			accounts := []protocol.AccountID{record.Account}
+			reply := state.AnswerQuery(&wire.Query{Kind: wire.QueryBalances, Batch: 200, Trader: trader, Accounts: accounts})
+			require.Equal(t, wire.Reply{Balances: generator.ComputeBalances(200, accounts)}, reply)
+		}
+	})
+	for entry, expected := range expectedKeys {
+		reply := state.AnswerQuery(&wire.Query{Kind: wire.QueryTrader, Batch: 200, Trader: entry.trader})
+		require.Equal(t, expected, reply.Trader.HasKey(entry.key))
+	}
+	for id, expected := range expectedHalts {
+		reply := state.AnswerQuery(&wire.Query{Kind: wire.QueryListings, Batch: 200, Shard: int(id)})
+		require.Equal(t, expected, reply.Listings[0].Halted)
+	}
+	catalog := state.AnswerQuery(&wire.Query{Kind: wire.QueryListings, Batch: 200})
+	require.Equal(t, expectedAssets, catalog.Assets)
+	require.Positive(t, catalog.Listings[0].Auction.Volume)
+	require.Equal(t, catalog.Listings[0].Auction.Price, catalog.Listings[0].Latest.Price)
+}
+
+func TestRestoredStateContinuesIdentically(t *testing.T) {
+	generator := ledgertest.NewGenerator(t, protocoltest.NewGenesis(), 5)
+	original, restored := New(generator.Genesis, allShards), New(generator.Genesis, allShards)
+	for batch := uint64(1); batch <= 60; batch++ {
+		require.NoError(t, original.Apply(generator.GenerateBatch()))
+		require.NoError(t, restored.Apply(generator.Bundles[batch-1]))
+		var err error
+		restored, err = Restore(&generator.Genesis.Parameters, allShards, restored.AppendSnapshot(nil))
+		require.NoError(t, err)
+		require.Equal(t, answerAllQueries(original, batch), answerAllQueries(restored, batch))
+		require.Equal(t, wire.StatusUnavailable, restored.AnswerQuery(&wire.Query{Kind: wire.QueryTrader, Batch: batch - 1}).Status)
+	}
+}
+
+func newFixtureSnapshot() []byte {
+	state := New(protocoltest.NewGenesis(), []int{1})
+	state.batch = 7
+	state.openOrder(5, wire.OpenOrder{Order: protocol.Order{ClientOrderID: 3, Account: 10, Price: 100, Quantity: 9}, Batch: 6, Remaining: 4})
+	market := protocol.MarketData{Price: 100, Volume: 5, Bids: []protocol.Level{{Price: 100, Quantity: 4}}}
+	state.updateListing(&undoLog{}, 1, &protocol.Record{Kind: protocol.RecordMarketData, MarketData: market})
+	return state.AppendSnapshot(nil)
+}
+
+func TestSnapshotFixture(t *testing.T) { fixture.CheckBytes(t, "snapshot", newFixtureSnapshot()) }
+
+func FuzzRestore(f *testing.F) {
+	parameters := protocoltest.NewGenesis().Parameters
+	f.Add(newFixtureSnapshot())
+	f.Fuzz(func(t *testing.T, snapshot []byte) {
+		if state, err := Restore(&parameters, []int{1}, snapshot); err == nil {
+			again, err := Restore(&parameters, []int{1}, state.AppendSnapshot(nil))
+			require.NoError(t, err)
+			require.Equal(t, state.AppendSnapshot(nil), again.AppendSnapshot(nil))
+		}
+	})
+}
