@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 
+	"kiwara.example/kiwara/internal/byzantine"
 	"kiwara.example/kiwara/internal/gateway"
 	"kiwara.example/kiwara/internal/gateway/server"
 	"kiwara.example/kiwara/internal/ledger"
@@ -27,7 +28,13 @@ func (d *daemon) createCore() error {
 }
 
 func (d *daemon) createMatcher() {
-	d.core = matcher.New(matcher.Config{Genesis: d.genesis, Network: d.network, Index: d.id.Index, Key: d.key, FS: d.fileSystem}, d.environment)
+	config := matcher.Config{Genesis: d.genesis, Network: d.network, Index: d.id.Index, Key: d.key, FS: d.fileSystem}
+	if !d.network.Parameters.TestNetwork {
+		d.core = matcher.New(config, d.environment)
+		return
+	}
+	core := byzantine.New(d.environment, config)
+	d.core, d.setBehavior = core, core.SetBehavior
 }
 
 func (d *daemon) createGateway() error {

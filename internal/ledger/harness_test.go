@@ -97,7 +97,7 @@ func (h *harness) startReader() {
 
 func (h *harness) addResult(matcher int, bundle *wire.Bundle) {
 	shardSlices := ledgertest.ListSlices(bundle)
-	h.feeds[matcher].AddResult(bundle.Certificate.Header, shardSlices, ledgertest.NewSliceTree(h.Network, shardSlices))
+	h.feeds[matcher].AddResult(bundle.Certificate.Header, shardSlices, wire.NewSliceTree(h.Network, shardSlices))
 }
 
 func (h *harness) publishBatch(bundle *wire.Bundle) {

@@ -10,7 +10,6 @@ import (
 
 	"kiwara.example/kiwara/internal/exchange"
 	"kiwara.example/kiwara/internal/ledger/wire"
-	"kiwara.example/kiwara/internal/merkle"
 	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/protocol/protocoltest"
 )
@@ -78,18 +77,9 @@ func (g *Generator) generateOperation(trader protocol.TraderID) protocol.Operati
 
 // CertifyResult sets the slice root of header from shardSlices, and signs it as a quorum.
 func CertifyResult(network *protocol.Network, header protocol.ResultHeader, shardSlices [][]byte) *wire.Bundle {
-	bundle := wire.NewBundle(header, shardSlices, NewSliceTree(network, shardSlices))
+	bundle := wire.NewBundle(header, shardSlices, wire.NewSliceTree(network, shardSlices))
 	bundle.Certificate.Signatures = protocoltest.SignQuorum(network, header.Batch, bundle.Certificate.Header.Digest(network))
 	return bundle
-}
-
-// NewSliceTree returns the Merkle tree over every shard's slice.
-func NewSliceTree(network *protocol.Network, shardSlices [][]byte) *merkle.Tree {
-	leaves := make([]protocol.Hash, len(shardSlices))
-	for shard, data := range shardSlices {
-		leaves[shard] = protocol.SliceLeaf(network, shard, data)
-	}
-	return merkle.NewTree(leaves)
 }
 
 // ListSlices returns the data of each of bundle's slices.

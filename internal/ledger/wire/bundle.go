@@ -43,6 +43,15 @@ type Bundle struct {
 	Slices      []Slice
 }
 
+// NewSliceTree returns the Merkle tree over every shard's slice.
+func NewSliceTree(network *protocol.Network, shardSlices [][]byte) *merkle.Tree {
+	leaves := make([]protocol.Hash, len(shardSlices))
+	for shard, data := range shardSlices {
+		leaves[shard] = protocol.SliceLeaf(network, shard, data)
+	}
+	return merkle.NewTree(leaves)
+}
+
 // NewBundle returns the unsigned Bundle of every shard's encoded slice. tree
 // holds their protocol.SliceLeaf hashes, and its root becomes header.SliceRoot.
 func NewBundle(header protocol.ResultHeader, shardSlices [][]byte, tree *merkle.Tree) *Bundle {

@@ -1,0 +1,66 @@
+package byzantine
+
+import (
+	"slices"
+
+	"kiwara.example/kiwara/internal/codec"
+	"kiwara.example/kiwara/internal/ledger/wire"
+	"kiwara.example/kiwara/internal/matcher"
+	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/protocol"
+)
+
+const forgedCreditUnits = 1_000_000
+
+func (m *Matcher) sendWrongResult(to node.ID, message node.Message) {
+	switch decoded := m.decodeMessage(message).(type) {
+	case *matcher.Attestation:
+		if decoded.Subject == matcher.SubjectResult {
+			m.countLie("wrong_result_signatures")
+			forged := m.forgeResult(protocol.ReadResultHeader(codec.NewDecoder(decoded.Header)))
+			message.Payload = m.signAttestation(decoded.Subject, forged.Certificate.Header.Append(nil))
+		}
+	case *wire.Bundle:
+		m.countLie("wrong_bundles")
+		message = m.forgeBundle(decoded).Message()
+	case *protocol.CutNotice:
+		if len(decoded.Verdicts) > 0 {
+			m.countLie("wrong_verdicts")
+			decoded.Verdicts[0].Code = decoded.Verdicts[0].Code%protocol.VerdictOverQuota + 1
+			message.Payload = decoded.Append(nil)
+		}
+	}
+	if message.Kind == matcher.KindSnapshotPart {
+		m.countLie("wrong_snapshot_parts")
+		message.Payload = flipLastBit(message.Payload)
+	}
+	m.environment.Send(to, message)
+}
+
+// forgeResult returns a result in which each shard only credits one account.
+// It depends on nothing but header, so lying matchers agree without talking.
+func (m *Matcher) forgeResult(header protocol.ResultHeader) *wire.Bundle {
+	shardSlices := make([][]byte, m.network.Parameters.ShardCount)
+	for shard := range shardSlices {
+		credit := protocol.Record{
+			Kind:    protocol.RecordPosting,
+			Posting: protocol.Posting{Account: protocol.AccountID(shard), Delta: forgedCreditUnits, Balance: forgedCreditUnits},
+		}
+		shardSlices[shard] = protocol.AppendSection(protocol.AppendSliceHeader(nil), protocol.SectionTrader, 0, credit.Append(nil))
+	}
+	return wire.NewBundle(header, shardSlices, wire.NewSliceTree(m.network, shardSlices))
+}
+
+// forgeBundle returns the same shards of the forged result. It presents the true
+// signatures under the true header in even batches, and under the forged one in odd ones.
+func (m *Matcher) forgeBundle(bundle *wire.Bundle) *wire.Bundle {
+	forged := m.forgeResult(bundle.Certificate.Header)
+	forged.Slices = slices.DeleteFunc(forged.Slices, func(candidate wire.Slice) bool {
+		return !slices.ContainsFunc(bundle.Slices, func(slice wire.Slice) bool { return slice.Shard == candidate.Shard })
+	})
+	forged.Certificate.Signatures = bundle.Certificate.Signatures
+	if bundle.HasSignatures() && bundle.Batch()%2 == 0 {
+		forged.Certificate = bundle.Certificate
+	}
+	return forged
+}
