@@ -20,6 +20,7 @@ type commandLine struct {
 
 	// Local clusters.
 	Bench benchCommand `cmd:"" group:"local" help:"Run a workload, inject its faults and check every promise."`
+	Demo  demoCommand  `cmd:"" group:"local" help:"Run a local cluster with simulated trading and a web console."`
 
 	// Trading.
 	Clear clearCommand `cmd:"" group:"trading" help:"Run one auction offline with the production code."`
