@@ -11,7 +11,7 @@ import (
 const (
 	// congestionEntryIntervals is how long the settlement delay must stay above its
 	// target before the limiter reacts, so that one late batch refuses nothing.
-	congestionEntryIntervals = 2
+	congestionEntryIntervals = 1
 	congestionExitIntervals  = 5
 	throughputIntervals      = 10
 )

@@ -1,0 +1,125 @@
+package gateway_test
+
+import (
+	"bytes"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
+
+	"kiwara.example/kiwara/internal/fixture"
+	"kiwara.example/kiwara/internal/gateway"
+	"kiwara.example/kiwara/internal/gateway/gatewaytest"
+	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/protocol/protocoltest"
+	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
+)
+
+func listPrivateRequests(trader uint32) []proto.Message {
+	return []proto.Message{
+		&kiwarav1.Subscribe{Traders: []uint32{trader}}, &kiwarav1.GetTrader{Trader: trader},
+		&kiwarav1.GetBalances{Trader: trader, Accounts: []uint64{uint64(trader) * protocoltest.AccountsPerTrader}},
+		&kiwarav1.GetOpenOrders{Trader: trader}, &kiwarav1.GetOrderStatus{Trader: trader}, &kiwarav1.GetHistory{Trader: trader},
+	}
+}
+
+func TestAuthenticationDigestMatchesFixture(t *testing.T) {
+	network := protocoltest.NewFixtureNetwork()
+	digest := protocol.AuthenticationDigest(network, network.Gateways[0].Key, protocol.Challenge{1, 2, 3}, 5, gatewaytest.DeriveTraderKey(5).PublicKey())
+	fixture.CheckBytes(t, "authentication_digest", digest[:])
+}
+
+func TestMessagesAfterAuthenticateWaitForIt(t *testing.T) {
+	cluster := gatewaytest.StartCluster(t)
+	client := connectClient(t, cluster, 0)
+	sameFrame, nextFrame := client.sealBuy(1), client.sealBuy(1)
+	client.sendMessages(cluster.NewAuthenticate(client.hello, 1, gatewaytest.DeriveTraderKey(1)), wrapBody(&kiwarav1.Submit{Envelopes: sameFrame.Append(nil)}))
+	client.submitEnvelope(nextFrame)
+	require.Equal(t, protocol.VerdictAdmitted, client.waitForVerdict(sameFrame).Code)
+	require.Equal(t, protocol.VerdictAdmitted, client.waitForVerdict(nextFrame).Code)
+}
+
+func TestSessionCannotActAsAnotherTrader(t *testing.T) {
+	cluster := gatewaytest.StartCluster(t)
+	client := connectClient(t, cluster, 0, 1)
+	const unauthenticated = kiwarav1.ErrorCode_ERROR_CODE_UNAUTHENTICATED
+	for _, trader := range []protocol.TraderID{2, 1 << 31} {
+		reply := client.callGateway(cluster.NewAuthenticate(client.hello, trader, gatewaytest.DeriveTraderKey(1)).GetAuthenticate())
+		require.Equal(t, unauthenticated, reply.GetAuthenticated().Failures[0].Error.Code)
+	}
+	for _, request := range listPrivateRequests(2) {
+		require.Equal(t, unauthenticated, client.callGateway(request).GetError().GetCode(), "%T", request)
+	}
+	require.Equal(t, unauthenticated, client.refusals[client.submitEnvelope(client.sealBuy(2)).id].GetCode())
+	reply := client.callGateway(&kiwarav1.GetBalances{Trader: 1, Accounts: []uint64{2, 4}})
+	require.Equal(t, kiwarav1.ErrorCode_ERROR_CODE_PERMISSION_DENIED, reply.GetError().GetCode())
+}
+
+func TestCredentialIsBoundToItsConnectionAndGateway(t *testing.T) {
+	cluster := gatewaytest.StartCluster(t)
+	original, replaying, relaying := connectClient(t, cluster, 0), connectClient(t, cluster, 0), connectClient(t, cluster, 0)
+	replaying.sendMessages(cluster.NewAuthenticate(original.hello, 1, gatewaytest.DeriveTraderKey(1)))
+	relaying.sendMessages(cluster.NewAuthenticate(&kiwarav1.Hello{Gateway: 1, Challenge: relaying.hello.Challenge}, 1, gatewaytest.DeriveTraderKey(1)))
+	require.Equal(t, kiwarav1.ErrorCode_ERROR_CODE_BAD_SIGNATURE, replaying.waitForClose())
+	require.Equal(t, kiwarav1.ErrorCode_ERROR_CODE_BAD_SIGNATURE, relaying.waitForClose())
+}
+
+func TestRevokingAKeyClosesItsSessions(t *testing.T) {
+	cluster := gatewaytest.StartCluster(t)
+	owner, key := connectClient(t, cluster, 0, 1), protocoltest.DeriveKey("trade-only", 1)
+	owner.settleOperations(1, protocol.Operation{Kind: protocol.OperationAddKey, Key: key.PublicKey(), TradeOnly: true})
+	authenticateWithKey := func(client *testClient) []*kiwarav1.CredentialFailure {
+		return client.callGateway(cluster.NewAuthenticate(client.hello, 1, key).GetAuthenticate()).GetAuthenticated().Failures
+	}
+	delegate := connectClient(t, cluster, 1)
+	require.Empty(t, authenticateWithKey(delegate))
+
+	owner.settleOperations(1, protocol.Operation{Kind: protocol.OperationRevokeKey, Key: key.PublicKey()})
+	require.Equal(t, kiwarav1.ErrorCode_ERROR_CODE_UNAUTHENTICATED, delegate.waitForClose())
+	require.Len(t, authenticateWithKey(connectClient(t, cluster, 1)), 1)
+	require.False(t, owner.closed)
+}
+
+func TestMalformedFrameClosesTheSession(t *testing.T) {
+	cluster := gatewaytest.StartCluster(t)
+	encodeBody := func(body proto.Message) []byte { return cluster.EncodeFrame(wrapBody(body)) }
+	frames := map[string][]byte{
+		"not a protobuf":     {0xff},
+		"frame length":       make([]byte, kiwarav1.MaxClientFrameBytes+1),
+		"message count":      bytes.Repeat(cluster.EncodeFrame(&kiwarav1.ClientMessage{}), kiwarav1.MaxClientFrameMessages+1),
+		"credential count":   encodeBody(&kiwarav1.Authenticate{Credentials: make([]*kiwarav1.Credential, 100_000)}),
+		"envelopes has 5":    encodeBody(&kiwarav1.Submit{Envelopes: make([]byte, 5)}),
+		"version":            encodeBody(&kiwarav1.Submit{Envelopes: make([]byte, protocol.EnvelopeBytes)}),
+		"frame: messages[0]": encodeBody(&kiwarav1.Reveal{Reveals: make([]byte, 5)}),
+	}
+	for expected, frame := range frames {
+		client := connectClient(t, cluster, 0)
+		client.sendBytes(frame)
+		require.Equal(t, kiwarav1.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, client.waitForClose())
+		require.ErrorContains(t, client.replies[0][1].GetError(), expected)
+	}
+}
+
+// FuzzHandleFrame requires that any frame of an authenticated session is finished.
+func FuzzHandleFrame(f *testing.F) {
+	for _, body := range append(listPrivateRequests(1),
+		&kiwarav1.Submit{Envelopes: new(protocol.Envelope{Trader: 1}).Append(nil)},
+		&kiwarav1.Reveal{Batch: 3, Reveals: new(protocol.Reveal{Trader: 1}).Append(nil)},
+		&kiwarav1.Authenticate{Credentials: []*kiwarav1.Credential{{Key: make([]byte, 32), Signature: make([]byte, 64)}}},
+		&kiwarav1.Subscribe{AfterBatch: new(uint64), Instruments: []uint32{0}}, &kiwarav1.GetMarket{}, &kiwarav1.GetCatalog{},
+	) {
+		frame, err := (&kiwarav1.ClientFrame{Messages: []*kiwarav1.ClientMessage{wrapBody(body)}}).MarshalVT()
+		require.NoError(f, err)
+		f.Add(frame)
+	}
+	// The inputs share one cluster, which reports to the current input's test.
+	current := &struct{ testing.TB }{f}
+	cluster := gatewaytest.StartCluster(current)
+	f.Fuzz(func(t *testing.T, frame []byte) {
+		current.TB = t
+		client, finished := connectClient(t, cluster, 0, 1), false
+		client.session.HandleFrame(gateway.DecodeFrame(cluster.Network, frame), func() { finished = true })
+		cluster.WaitUntil("the frame is finished", func() bool { return finished })
+		client.session.Close()
+	})
+}

@@ -1,0 +1,247 @@
+package gateway_test
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"kiwara.example/kiwara/internal/gateway/gatewaytest"
+	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/node/nodetest"
+	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/protocol/protocoltest"
+	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
+)
+
+func useSmallestRevealLimit(parameters *protocol.Parameters) {
+	parameters.GatewayRevealBytes = protocol.MaxChunkBytes
+}
+
+// decodeNonEmptyNotice returns the notice in packet if it includes envelopes, and nil otherwise.
+func decodeNonEmptyNotice(t *testing.T, packet *nodetest.Packet) *protocol.CutNotice {
+	if packet.Kind != node.KindCutNotice {
+		return nil
+	}
+	notice, err := protocol.DecodeCutNotice(packet.Payload)
+	require.NoError(t, err)
+	if len(notice.Verdicts) == 0 {
+		return nil
+	}
+	return notice
+}
+
+func TestRetryThroughAnotherGatewayGetsTheFirstVerdict(t *testing.T) {
+	cluster := gatewaytest.StartCluster(t)
+	first, second := connectClient(t, cluster, 0, 1), connectClient(t, cluster, 1, 1)
+	sealed := first.submitEnvelope(first.sealBuy(1))
+	verdict := first.waitForVerdict(sealed)
+	require.Equal(t, protocol.VerdictAdmitted, verdict.Code)
+
+	cluster.StopNode(node.Gateway(0))
+	second.revealEnvelope(sealed, verdict.Batch)
+	require.Equal(t, verdict, second.waitForVerdict(second.submitEnvelope(sealed)))
+	second.requireApplied(sealed)
+}
+
+func TestRevealBeforeTheGatewayKnowsOfItsCutIsForwarded(t *testing.T) {
+	cluster := gatewaytest.StartCluster(t)
+	first, second := connectClient(t, cluster, 0, 1), connectClient(t, cluster, 1, 1)
+	cluster.Intercept = func(packet *nodetest.Packet) bool {
+		if packet.Kind == node.KindCutNotice && packet.To == node.Gateway(1) {
+			packet.Delay = 50 * time.Millisecond
+		}
+		return true
+	}
+	sealed := first.submitEnvelope(first.sealBuy(1))
+	second.revealEnvelope(sealed, first.waitForVerdict(sealed).Batch)
+	second.requireApplied(sealed)
+}
+
+func TestRestartedGatewayStartsANewChain(t *testing.T) {
+	cluster := gatewaytest.StartCluster(t)
+	for restartIndex := range 4 {
+		client := connectClient(t, cluster, 0, 1)
+		client.settleOperations(1, newOrder(1, uint64(restartIndex), protocol.SideBuy))
+		client.submitEnvelope(client.sealBuy(1))
+		cluster.RunFor(20 * time.Millisecond)
+		cluster.StartGateway(0)
+	}
+}
+
+func TestSupersededChainClosesItsSessionsAndIsReplaced(t *testing.T) {
+	cluster := gatewaytest.StartCluster(t)
+	client := connectClient(t, cluster, 0, 1)
+	sealed := client.submitEnvelope(client.sealBuy(1))
+	header := protocol.ChunkHeader{Incarnation: 1 << 40}
+	other := protocol.NewCommitChunk(cluster.Network, protocoltest.DeriveKey("gateway", 0), header, []protocol.Envelope{client.sealBuy(2).Envelope})
+	for matcher := range cluster.Network.Matchers {
+		cluster.SendMessage(node.Gateway(0), node.Matcher(matcher), node.Message{Kind: node.KindChunk, Payload: other.Encoded})
+	}
+	require.Equal(t, kiwarav1.ErrorCode_ERROR_CODE_UNAVAILABLE, client.waitForClose())
+	require.Zero(t, getDetails(cluster, 0).PendingEnvelopes)
+
+	client = connectClient(t, cluster, 0, 1)
+	require.Equal(t, protocol.VerdictAdmitted, client.waitForVerdict(client.submitEnvelope(sealed)).Code)
+}
+
+func TestLostChunksAndNoticesAreRetransmitted(t *testing.T) {
+	for name, kind := range map[string]node.Kind{"chunks": node.KindChunk, "notices": node.KindCutNotice} {
+		t.Run(name, func(t *testing.T) {
+			cluster := gatewaytest.StartCluster(t)
+			client := connectClient(t, cluster, 0, 1)
+			cluster.Intercept = func(packet *nodetest.Packet) bool { return packet.Kind != kind }
+			sealed := client.submitEnvelope(client.sealBuy(1))
+			cluster.RunFor(300 * time.Millisecond)
+			require.Empty(t, client.verdicts)
+
+			cluster.Intercept = nil
+			require.Equal(t, protocol.VerdictAdmitted, client.waitForVerdict(sealed).Code)
+		})
+	}
+}
+
+func TestPermanentlyLostNoticeClosesOnlyItsSessions(t *testing.T) {
+	cluster := gatewaytest.StartCluster(t)
+	affected, other := connectClient(t, cluster, 0, 1), connectClient(t, cluster, 0, 2)
+	cluster.Intercept = func(packet *nodetest.Packet) bool {
+		notice := decodeNonEmptyNotice(t, packet)
+		return notice == nil || notice.Cut.Head.NextSequence > 1
+	}
+	affected.submitEnvelope(affected.sealBuy(1))
+	cluster.RunFor(300 * time.Millisecond)
+	other.settleOperations(2, newOrder(2, 1, protocol.SideBuy))
+	require.False(t, affected.closed, "a later batch must not wait for the lost notice")
+
+	require.Equal(t, kiwarav1.ErrorCode_ERROR_CODE_UNAVAILABLE, affected.waitForClose())
+	require.False(t, other.closed)
+	require.Zero(t, getDetails(cluster, 0).PendingEnvelopes)
+}
+
+func TestForgedNoticesAreIgnored(t *testing.T) {
+	forgeries := map[string]func(*protocol.CutNotice){
+		"verdict":       func(notice *protocol.CutNotice) { notice.Verdicts[0].Code = protocol.VerdictOverQuota },
+		"batch":         func(notice *protocol.CutNotice) { notice.Certificate.Header.Batch += 100 },
+		"head":          func(notice *protocol.CutNotice) { notice.Cut.Head.Incarnation++ },
+		"chunk count":   func(notice *protocol.CutNotice) { notice.Cut.ChunkCount, notice.Cut.Head.NextSequence = 1000, 1000 },
+		"four signers":  func(notice *protocol.CutNotice) { notice.Certificate.Signatures = notice.Certificate.Signatures[:4] },
+		"extra verdict": func(notice *protocol.CutNotice) { notice.Verdicts = append(notice.Verdicts, notice.Verdicts[0]) },
+	}
+	for name, forge := range forgeries {
+		t.Run(name, func(t *testing.T) {
+			cluster := gatewaytest.StartCluster(t)
+			client := connectClient(t, cluster, 0, 1)
+			cluster.Intercept = func(packet *nodetest.Packet) bool {
+				if notice := decodeNonEmptyNotice(t, packet); notice != nil && packet.From.Index < 2 {
+					forge(notice)
+					packet.Payload = notice.Append(nil)
+				} else if notice != nil {
+					packet.Delay = 20 * time.Millisecond
+				}
+				return true
+			}
+			client.settleOperations(1, newOrder(1, 1, protocol.SideBuy))
+			require.EqualValues(t, 2, getCounter(cluster, "invalid_messages"))
+		})
+	}
+}
+
+func TestStallRefusesOrdersBeforeCancelsAndEnds(t *testing.T) {
+	stalls := map[string]func(*nodetest.Packet) bool{
+		"settlement": func(packet *nodetest.Packet) bool { return packet.To.Role != node.RoleLedger },
+		"cuts": func(packet *nodetest.Packet) bool {
+			return packet.From.Role != node.RoleMatcher || packet.From.Index >= 3
+		},
+	}
+	for name, intercept := range stalls {
+		t.Run(name, func(t *testing.T) {
+			cluster := gatewaytest.StartCluster(t)
+			client := connectClient(t, cluster, 0, 1)
+			cluster.Intercept = intercept
+			var accepted []*sealedEnvelope
+			var acceptedCounts [2]int
+			for range 50 {
+				for i, sealed := range []*sealedEnvelope{client.sealBuy(1), client.sealOperations(1, newCancel(1))} {
+					if refusal := client.refusals[client.submitEnvelope(sealed).id]; refusal != nil {
+						require.Equal(t, kiwarav1.ErrorCode_ERROR_CODE_OVERLOADED, refusal.Code)
+						require.Positive(t, refusal.RetryAfterMs)
+						continue
+					}
+					accepted = append(accepted, sealed)
+					acceptedCounts[i]++
+				}
+				cluster.RunFor(100 * time.Millisecond)
+			}
+			require.Less(t, acceptedCounts[0], acceptedCounts[1], "accepted orders and cancels")
+			require.LessOrEqual(t, acceptedCounts[1], 2*int(cluster.Network.Parameters.MaxUnsettledBatches)+1)
+
+			cluster.Intercept = nil
+			for _, sealed := range accepted {
+				client.waitForVerdict(sealed)
+				client.waitForOutcome(sealed)
+			}
+			client.settleOperations(1, newOrder(1, 1, protocol.SideBuy))
+		})
+	}
+}
+
+func TestFloodOfEnvelopesLeavesCapacityForOthers(t *testing.T) {
+	cluster := gatewaytest.StartCluster(t, useSmallestRevealLimit)
+	flooder, other := connectClient(t, cluster, 0, 1), connectClient(t, cluster, 0, 2)
+	for range 200 {
+		flooder.submitEnvelope(flooder.sealOperations(1, slices.Repeat([]protocol.Operation{newCancel(1)}, 64)...))
+	}
+	require.NotEmpty(t, flooder.refusals)
+	other.settleOperations(2, newOrder(2, 1, protocol.SideBuy))
+}
+
+func TestFloodOfRevealsDisplacesNoValidReveal(t *testing.T) {
+	cluster := gatewaytest.StartCluster(t, useSmallestRevealLimit)
+	flooder, local, remote := connectClient(t, cluster, 0, 1), connectClient(t, cluster, 0, 2), connectClient(t, cluster, 1, 2)
+	localEnvelope, remoteEnvelope := local.submitEnvelope(local.sealBuy(2)), remote.submitEnvelope(remote.sealBuy(2))
+	batch := local.waitForVerdict(localEnvelope).Batch
+	require.Equal(t, batch, remote.waitForVerdict(remoteEnvelope).Batch)
+	for _, claimedTrader := range []protocol.TraderID{1, 1, 2, 2} {
+		flooder.sendRequest(&kiwarav1.Reveal{Batch: batch, Reveals: newFloodReveals(claimedTrader)})
+	}
+	cluster.RunFor(20 * time.Millisecond)
+	local.revealEnvelope(localEnvelope, batch)
+	local.revealEnvelope(remoteEnvelope, batch)
+	local.requireApplied(localEnvelope)
+	local.requireApplied(remoteEnvelope)
+}
+
+func TestSenderOfBadSignaturesIsScreened(t *testing.T) {
+	cluster := gatewaytest.StartCluster(t)
+	client := connectClient(t, cluster, 0, 1, 2)
+	corrupt := client.sealBuy(1)
+	corrupt.Signature[0] ^= 1
+	require.Equal(t, protocol.VerdictBadSignature, client.waitForVerdict(client.submitEnvelope(corrupt)).Code)
+
+	cluster.Intercept = func(packet *nodetest.Packet) bool {
+		require.False(t, packet.From.Role == node.RoleGateway && bytes.Contains(packet.Payload, corrupt.Signature[:]))
+		return true
+	}
+	client.submitEnvelope(corrupt)
+	client.settleOperations(1, newOrder(1, 1, protocol.SideBuy))
+	client.settleOperations(2, newOrder(2, 1, protocol.SideBuy))
+	require.Equal(t, kiwarav1.ErrorCode_ERROR_CODE_BAD_SIGNATURE, client.refusals[corrupt.id].GetCode())
+	require.EqualValues(t, 2, getCounter(cluster, "screened_envelopes"), "only the envelopes of trader 1 are screened")
+	require.Zero(t, getDetails(cluster, 0).PendingEnvelopes)
+}
+
+func TestGatewayWithoutLedgerClosesItsSessions(t *testing.T) {
+	cluster := gatewaytest.StartCluster(t)
+	client := connectClient(t, cluster, 0, 1)
+	cluster.Intercept = func(packet *nodetest.Packet) bool {
+		return packet.From.Role != node.RoleLedger || packet.To != node.Gateway(0)
+	}
+	require.Equal(t, kiwarav1.ErrorCode_ERROR_CODE_UNAVAILABLE, client.waitForClose())
+	require.Equal(t, kiwarav1.ErrorCode_ERROR_CODE_UNAVAILABLE, connectClient(t, cluster, 0).waitForClose())
+
+	cluster.Intercept = nil
+	cluster.WaitUntil("the gateway has caught up", func() bool { return cluster.Gateways[0].Status().Batch == cluster.Gateways[1].Status().Batch })
+	connectClient(t, cluster, 0, 1).settleOperations(1, newOrder(1, 1, protocol.SideBuy))
+}
