@@ -138,3 +138,6 @@ func (f *Feed) Watermark() uint64 { return f.watermark.Batch() }
 
 // ShardBatches returns a copy of the last batch that each shard has.
 func (f *Feed) ShardBatches() []uint64 { return f.watermark.ShardBatches() }
+
+// GetResult returns this matcher's own result of batch, or nil if it is not retained.
+func (f *Feed) GetResult(batch uint64) *wire.Bundle { return f.results[batch] }
