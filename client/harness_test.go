@@ -1,0 +1,106 @@
+package client_test
+
+import (
+	"context"
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"kiwara.example/kiwara/client"
+	"kiwara.example/kiwara/internal/cluster"
+	"kiwara.example/kiwara/internal/cluster/clustertest"
+	"kiwara.example/kiwara/internal/protocol/protocoltest"
+	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
+)
+
+// testCluster is a cluster of real processes, with a context that bounds every wait of a test.
+type testCluster struct {
+	*cluster.Cluster
+	ctx context.Context
+}
+
+func startCluster(t *testing.T) *testCluster {
+	genesis := protocoltest.NewGenesis()
+	// Batches close as soon as everyone has revealed, so a long window only tolerates a busy machine.
+	genesis.Parameters.BatchIntervalMS, genesis.Parameters.RevealWindowMS = 100, 2000
+	started := clustertest.Start(t, cluster.Options{Genesis: genesis, LedgerCount: 3})
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	t.Cleanup(cancel)
+	return &testCluster{started, ctx}
+}
+
+func deriveTraders(ids ...client.TraderID) (traders []client.Trader) {
+	for _, id := range ids {
+		traders = append(traders, client.Trader{ID: id, Key: protocoltest.DeriveKey("trader", int(id))})
+	}
+	return traders
+}
+
+func getFirstAccount(trader client.TraderID) client.AccountID {
+	return client.AccountID(trader) * protocoltest.AccountsPerTrader
+}
+
+func newOrder(trader client.TraderID, id uint64, side client.Side, quantity, price int64) client.Order {
+	return client.Order{
+		ClientOrderID: id, Account: getFirstAccount(trader), Side: side, Quantity: quantity, Price: price, TimeInForce: client.GoodTillCancelled,
+	}
+}
+
+func (c *testCluster) dialConfig(t *testing.T, config client.Config) *client.Client {
+	t.Helper()
+	config.Network = c.Network()
+	connected, err := client.Dial(c.ctx, config)
+	require.NoError(t, err)
+	t.Cleanup(connected.Close)
+	return connected
+}
+
+func (c *testCluster) dialTraders(t *testing.T, ids ...client.TraderID) *client.Client {
+	t.Helper()
+	return c.dialConfig(t, client.Config{Traders: deriveTraders(ids...)})
+}
+
+func (c *testCluster) mustExecute(t *testing.T, sender *client.Client, trader client.TraderID, operations ...client.Operation) *client.Result {
+	t.Helper()
+	result, err := sender.Execute(c.ctx, trader, operations...)
+	require.NoError(t, err)
+	return result
+}
+
+func (c *testCluster) getBalance(t *testing.T, reader *client.Client, trader client.TraderID, account client.AccountID, asset client.AssetID) int64 {
+	t.Helper()
+	seenBatch := reader.SettledBatch()
+	reply, err := reader.GetBalances(c.ctx, trader, account)
+	require.NoError(t, err)
+	require.GreaterOrEqual(t, reply.Batch, seenBatch)
+	for _, balance := range reply.Balances {
+		if balance.Asset == uint32(asset) {
+			return balance.Amount
+		}
+	}
+	return 0
+}
+
+func (c *testCluster) getOpenOrderIDs(t *testing.T, reader *client.Client, trader client.TraderID) (ids []uint64) {
+	t.Helper()
+	reply, err := reader.GetOpenOrders(c.ctx, trader)
+	require.NoError(t, err)
+	for _, open := range reply.Orders {
+		ids = append(ids, open.Order.ClientOrderId)
+	}
+	return ids
+}
+
+func requireErrorType[E error](t *testing.T, err error) E {
+	t.Helper()
+	typed, isType := errors.AsType[E](err)
+	require.True(t, isType, "error is %v, expected a %T", err, typed)
+	return typed
+}
+
+func requireErrorCode(t *testing.T, expected kiwarav1.ErrorCode, err error) {
+	t.Helper()
+	require.Equal(t, expected, requireErrorType[*client.Error](t, err).Code, err)
+}

@@ -1,0 +1,195 @@
+package client_test
+
+import (
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"kiwara.example/kiwara/client"
+	"kiwara.example/kiwara/internal/jsonfile"
+	"kiwara.example/kiwara/internal/protocol/protocoltest"
+	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
+)
+
+// TestTrading shares one cluster. Each subtest has its own traders, at prices that cross no others.
+func TestTrading(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t)
+	for name, test := range map[string]func(*testing.T, *testCluster){
+		"crossing orders":        testCrossingOrders,
+		"order management":       testOrderManagement,
+		"offline acknowledgment": testOfflineAcknowledgment,
+		"access control":         testAccessControl,
+		"trade-only key":         testTradeOnlyKey,
+		"new trader":             testNewTrader,
+		"paged open orders":      testPagedOpenOrders,
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			test(t, c)
+		})
+	}
+}
+
+func testCrossingOrders(t *testing.T, c *testCluster) {
+	sdk := c.dialTraders(t, 1, 2)
+	catalog, err := sdk.GetCatalog(c.ctx)
+	require.NoError(t, err)
+	instrument, err := catalog.FindInstrument("AAA-USD")
+	require.NoError(t, err)
+	buy, err := instrument.ParseOrder(getFirstAccount(1), client.Buy, "10", "100.00")
+	require.NoError(t, err)
+
+	resting, err := sdk.PlaceOrder(c.ctx, 1, buy)
+	require.NoError(t, err)
+	require.Nil(t, resting.Fill)
+	require.EqualValues(t, 10, resting.OpenQuantity)
+	sold, err := sdk.PlaceOrder(c.ctx, 2, newOrder(2, 7, client.Sell, 4, 9900))
+	require.NoError(t, err)
+	require.Equal(t, &client.Fill{ClientOrderID: 7, Account: 4, Side: client.Sell, Price: 10_000, Quantity: 4, Fee: 40}, sold.Fill)
+	require.Zero(t, sold.OpenQuantity)
+	require.EqualValues(t, protocoltest.InitialBalance+40_000-40, c.getBalance(t, sdk, 2, 4, 0))
+
+	status, err := sdk.GetOrderStatus(c.ctx, 2, 7)
+	require.NoError(t, err)
+	require.Equal(t, kiwarav1.OrderState_ORDER_STATE_FILLED, status.State)
+	var remainingQuantities []int64
+	for settlement, err := range sdk.ReadHistory(c.ctx, client.HistoryQuery{Trader: 1, Kinds: []client.RecordKind{client.RecordFill}}) {
+		require.NoError(t, err)
+		for record := range settlement.Traders[0].All() {
+			remainingQuantities = append(remainingQuantities, record.Fill.Remaining)
+		}
+	}
+	require.Equal(t, []int64{6}, remainingQuantities)
+
+	market, err := sdk.GetMarket(c.ctx, instrument.ID)
+	require.NoError(t, err)
+	require.Equal(t, "100.00", instrument.FormatPrice(market.Data.Price))
+	var replayed *kiwarav1.SettledBatch
+	for replayed, err = range sdk.WatchMarkets(c.ctx, client.MarketQuery{Instruments: []client.InstrumentID{0}, AfterBatch: new(sold.Batch - 1)}) {
+		break
+	}
+	require.NoError(t, err)
+	require.Equal(t, sold.Batch, replayed.Batch)
+	require.EqualValues(t, 4, replayed.Markets[0].Data.Volume)
+
+	require.NoError(t, sdk.CancelOrder(c.ctx, 1, resting.ClientOrderID))
+	err = sdk.CancelOrder(c.ctx, 1, resting.ClientOrderID)
+	require.Equal(t, client.ResultUnknownOrder, requireErrorType[*client.OperationError](t, err).Code)
+}
+
+func testOrderManagement(t *testing.T, c *testCluster) {
+	sdk := c.dialTraders(t, 3)
+	subAccount := c.mustExecute(t, sdk, 3, client.NewCreateAccount()).Creations[0].Account
+	c.mustExecute(t, sdk, 3, client.NewTransfer(getFirstAccount(3), subAccount, 0, 500))
+	funded, unfunded := newOrder(3, 2, client.Buy, 1, 20), newOrder(3, 3, client.Buy, 100, 20)
+	funded.Account, unfunded.Account = subAccount, subAccount
+
+	result, err := sdk.Execute(c.ctx, 3,
+		client.NewPlaceOrder(newOrder(3, 1, client.Buy, 1, 10)), client.NewPlaceOrder(funded), client.NewPlaceOrder(unfunded))
+	require.Equal(t, 2, requireErrorType[*client.OperationError](t, err).Index)
+	require.Equal(t, []client.ResultCode{client.ResultOK, client.ResultOK, client.ResultInsufficientFunds}, result.Codes)
+
+	c.mustExecute(t, sdk, 3,
+		client.NewReplaceOrder(1, newOrder(3, 4, client.Buy, 2, 11)), client.NewCancelAll(client.OrderFilter{Account: &subAccount}))
+	require.Equal(t, []uint64{4}, c.getOpenOrderIDs(t, sdk, 3))
+
+	c.mustExecute(t, sdk, 3, client.NewSetDeadManSwitch(time.Microsecond))
+	c.mustExecute(t, sdk, 3, client.NewTransfer(subAccount, getFirstAccount(3), 0, 500))
+	require.Empty(t, c.getOpenOrderIDs(t, sdk, 3))
+}
+
+func testOfflineAcknowledgment(t *testing.T, c *testCluster) {
+	submission, err := c.dialTraders(t, 4).Submit(4, client.NewCancelAll(client.OrderFilter{}))
+	require.NoError(t, err)
+	acknowledgment, err := submission.WaitAcknowledged(c.ctx)
+	require.NoError(t, err)
+	result, err := submission.WaitSettled(c.ctx)
+	require.NoError(t, err)
+
+	path := filepath.Join(t.TempDir(), "acknowledgment.json")
+	require.NoError(t, jsonfile.Write(path, acknowledgment))
+	network, err := client.ReadNetwork(c.NetworkPath())
+	require.NoError(t, err)
+	stored, err := client.ReadAcknowledgment(path, network)
+	require.NoError(t, err)
+	require.Equal(t, result.Batch, stored.Batch)
+	stored.Batch++
+	require.ErrorContains(t, stored.Verify(network), "path of envelope")
+}
+
+func testAccessControl(t *testing.T, c *testCluster) {
+	_, err := client.Dial(c.ctx, client.Config{Network: c.Network(), Traders: []client.Trader{{ID: 5, Key: client.GenerateKey()}}})
+	requireErrorCode(t, kiwarav1.ErrorCode_ERROR_CODE_UNAUTHENTICATED, err)
+
+	sdk := c.dialTraders(t, 5)
+	_, err = sdk.GetBalances(c.ctx, 5, getFirstAccount(1))
+	requireErrorCode(t, kiwarav1.ErrorCode_ERROR_CODE_PERMISSION_DENIED, err)
+	_, err = sdk.GetOpenOrders(c.ctx, 1)
+	requireErrorCode(t, kiwarav1.ErrorCode_ERROR_CODE_UNAUTHENTICATED, err)
+	_, err = sdk.Execute(c.ctx, 5, client.NewTransfer(getFirstAccount(1), getFirstAccount(5), 0, 1))
+	require.Equal(t, client.ResultUnknownAccount, requireErrorType[*client.OperationError](t, err).Code)
+
+	sdk.Close()
+	_, err = sdk.GetTrader(c.ctx, 5)
+	require.ErrorIs(t, err, client.ErrClosed)
+}
+
+func testTradeOnlyKey(t *testing.T, c *testCluster) {
+	owner, key := c.dialTraders(t, 6), client.GenerateKey()
+	added := c.mustExecute(t, owner, 6, client.NewAddKey(key.PublicKey(), true))
+	restricted := c.dialConfig(t, client.Config{Traders: []client.Trader{{ID: 6, Key: key}}, AfterBatch: &added.Batch})
+	result, _ := restricted.Execute(c.ctx, 6,
+		client.NewPlaceOrder(newOrder(6, 1, client.Buy, 1, 10)), client.NewTransfer(getFirstAccount(6), 0, 0, 1))
+	require.NotNil(t, result)
+	require.Equal(t, []client.ResultCode{client.ResultOK, client.ResultNotAuthorized}, result.Codes)
+
+	c.mustExecute(t, owner, 6, client.NewRevokeKey(key.PublicKey()))
+	select {
+	case <-restricted.Done():
+	case <-c.ctx.Done():
+	}
+	requireErrorCode(t, kiwarav1.ErrorCode_ERROR_CODE_UNAUTHENTICATED, restricted.Err())
+}
+
+func testNewTrader(t *testing.T, c *testCluster) {
+	administrator, key := c.dialTraders(t, 0), client.GenerateKey()
+	creations := c.mustExecute(t, administrator, 0,
+		client.NewRegisterTrader(key.PublicKey()), client.NewRegisterAsset(client.AssetDefinition{Symbol: "CCC", Decimals: 3})).Creations
+	trader, account, asset := client.TraderID(creations[0].ID), creations[0].Account, client.AssetID(creations[1].ID)
+	listed := c.mustExecute(t, administrator, 0, client.NewIssue(account, asset, 5000),
+		client.NewListInstrument(client.InstrumentDefinition{Symbol: "CCC-USD", Base: asset, LotUnits: 100, TickUnits: 1}))
+	order := client.Order{Account: account, Instrument: client.InstrumentID(listed.Creations[0].ID), Side: client.Sell, Quantity: 1, Price: 1}
+
+	sdk := c.dialConfig(t, client.Config{Traders: []client.Trader{{ID: trader, Key: key}}, AfterBatch: &listed.Batch})
+	placed, err := sdk.PlaceOrder(c.ctx, trader, order)
+	require.NoError(t, err)
+	require.Zero(t, placed.OpenQuantity, "a one-batch order does not rest")
+	c.mustExecute(t, sdk, trader, client.NewRedeem(account, asset, 2000))
+	require.EqualValues(t, 3000, c.getBalance(t, sdk, trader, account, asset))
+
+	c.mustExecute(t, administrator, 0, client.NewSetHalt(order.Instrument, true))
+	_, err = sdk.PlaceOrder(c.ctx, trader, order)
+	require.Equal(t, client.ResultInstrumentHalted, requireErrorType[*client.OperationError](t, err).Code)
+}
+
+func testPagedOpenOrders(t *testing.T, c *testCluster) {
+	const orderCount = kiwarav1.MaxOpenOrdersLimit + 1
+	statuses := make(chan client.Status, orderCount)
+	sdk := c.dialConfig(t, client.Config{Traders: deriveTraders(7), OnEnvelope: func(envelope *client.Envelope) {
+		for range envelope.Tags {
+			statuses <- envelope.Status
+		}
+	}})
+	expectedIDs := make([]uint64, orderCount)
+	for i := range expectedIDs {
+		expectedIDs[i] = uint64(i)
+		require.NoError(t, sdk.Enqueue(7, 0, client.NewPlaceOrder(newOrder(7, uint64(i), client.Buy, 1, 5))))
+	}
+	for range orderCount {
+		require.Equal(t, client.StatusApplied, <-statuses)
+	}
+	require.Equal(t, expectedIDs, c.getOpenOrderIDs(t, sdk, 7))
+}

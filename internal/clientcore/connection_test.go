@@ -1,0 +1,98 @@
+package clientcore
+
+import (
+	"io"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"kiwara.example/kiwara/internal/protocol"
+	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
+)
+
+func newCatalogQuery() *kiwarav1.ClientMessage {
+	return &kiwarav1.ClientMessage{Body: &kiwarav1.ClientMessage_GetCatalog{GetCatalog: &kiwarav1.GetCatalog{}}}
+}
+
+func TestFailoverRepeatsPendingWork(t *testing.T) {
+	h := newHarness(t, Config{BundleInterval: -1})
+	settled, revealed, unacknowledged := h.submitOperations(1, newPlaceOrder(1)), h.submitOperations(1, newPlaceOrder(2)), h.submitOperations(2, newPlaceOrder(3))
+	h.deliverMessages(newVerdicts(101, protocol.VerdictAdmitted, settled), newSettledBatch(101, settled), newVerdicts(102, protocol.VerdictAdmitted, revealed))
+	query := newCatalogQuery()
+	_, err := h.core.Query(query, func(*kiwarav1.ServerMessage, error) {})
+	require.NoError(t, err)
+
+	h.core.HandleDisconnect(io.EOF)
+	require.Equal(t, []int{0, 1}, h.dialed)
+	h.acceptConnection()
+	require.Equal(t, []int{0, 0, 1}, []int{h.countCopies(settled), h.countCopies(revealed), h.countCopies(unacknowledged)})
+	require.Equal(t, []bool{false, true, false}, []bool{h.hasSentPlaintext(settled), h.hasSentPlaintext(revealed), h.hasSentPlaintext(unacknowledged)})
+	require.EqualValues(t, 101, collectSent(h, (*kiwarav1.ClientMessage).GetSubscribe)[0].GetAfterBatch())
+	require.Len(t, collectSent(h, (*kiwarav1.ClientMessage).GetGetCatalog), 1)
+	require.EqualValues(t, 101, query.MinBatch)
+}
+
+func TestRepeatedBatchIsNotDelivered(t *testing.T) {
+	h := newHarness(t, Config{})
+	h.deliverMessages(newSettledBatch(102), newSettledBatch(102))
+	require.Equal(t, []uint64{102}, h.settlements)
+	require.Equal(t, []int{0, 1}, h.dialed)
+}
+
+func TestSilentGatewayIsReplaced(t *testing.T) {
+	h := newHarness(t, Config{})
+	h.submitOperations(1, newPlaceOrder(1))
+	for probeCount := 1; probeCount <= 10; probeCount++ {
+		h.advanceTime(time.Second)
+		require.Len(t, collectSent(h, (*kiwarav1.ClientMessage).GetGetProgress), probeCount)
+		h.deliverMessages(&kiwarav1.ServerMessage{Body: &kiwarav1.ServerMessage_Progress{Progress: &kiwarav1.Progress{}}})
+	}
+	require.Equal(t, []int{0}, h.dialed, "a gateway that answers is kept while the network is stalled")
+	h.advanceTime(defaultStallTimeout + h.core.getTickInterval())
+	require.Equal(t, []int{0, 1}, h.dialed)
+}
+
+func TestOutageRefusesUnsentEnvelopes(t *testing.T) {
+	h := newHarness(t, Config{BundleInterval: -1})
+	sent := h.submitOperations(1, newPlaceOrder(1))
+	h.core.HandleDisconnect(io.EOF)
+	unsent := h.submitOperations(1, newPlaceOrder(2))
+	h.advanceTime(time.Minute)
+	require.Equal(t, []Status{StatusPending, StatusRefused}, []Status{sent.Status, unsent.Status})
+}
+
+func TestRejectedKeyStopsOnlyItsTrader(t *testing.T) {
+	rejectTrader := func(trader uint32) *kiwarav1.ServerMessage {
+		failures := []*kiwarav1.CredentialFailure{{Trader: trader, Error: newError(kiwarav1.ErrorCode_ERROR_CODE_UNAUTHENTICATED, "revoked")}}
+		return &kiwarav1.ServerMessage{Body: &kiwarav1.ServerMessage_Authenticated{Authenticated: &kiwarav1.Authenticated{Failures: failures}}}
+	}
+	h := newHarness(t, Config{})
+	abandoned := h.submitOperations(1, newPlaceOrder(1))
+	h.deliverMessages(rejectTrader(1))
+	h.acceptConnection()
+	require.Equal(t, StatusUnknown, abandoned.Status)
+	require.Equal(t, []uint32{2}, collectSent(h, (*kiwarav1.ClientMessage).GetSubscribe)[0].Traders)
+	_, _, err := h.core.Submit(1, 0, newPlaceOrder(2))
+	require.ErrorContains(t, err, "authenticate trader 1")
+	require.NoError(t, h.core.Err())
+
+	h.deliverMessages(rejectTrader(2))
+	require.ErrorContains(t, h.core.Err(), "authenticate trader 2")
+}
+
+func TestStopEndsEveryRequest(t *testing.T) {
+	h := newHarness(t, Config{})
+	sent, unsealed := h.submitOperations(1, newPlaceOrder(1)), h.submitOperations(1, newPlaceOrder(2))
+	var queryErr error
+	_, err := h.core.Query(newCatalogQuery(), func(_ *kiwarav1.ServerMessage, err error) { queryErr = err })
+	require.NoError(t, err)
+
+	h.core.Stop(io.EOF)
+	h.sent = nil
+	h.advanceTime(time.Minute)
+	require.Equal(t, []Status{StatusUnknown, StatusRefused}, []Status{sent.Status, unsealed.Status})
+	require.Equal(t, io.EOF, queryErr)
+	require.Empty(t, h.sent)
+	require.Empty(t, h.timers)
+}
