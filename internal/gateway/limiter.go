@@ -67,12 +67,14 @@ type limiter struct {
 	pendingEnvelopes int
 	unsettled        []batchCharges
 
-	congested bool
-	// crossedAt is when the delay began to contradict congested, if hasCrossed.
-	crossedAt  time.Duration
-	hasCrossed bool
-	windowCost int
-	samples    []throughputSample
+	// isLate is set if every batch since lateSince has settled after targetDelay.
+	isLate    bool
+	lateSince time.Duration
+	// congested caches whether the last updateCongestion was before congestedUntil.
+	congested      bool
+	congestedUntil time.Duration
+	windowCost     int
+	samples        []throughputSample
 }
 
 func newLimiter(parameters *protocol.Parameters) limiter {
@@ -133,6 +135,7 @@ func (l *limiter) recordCut(included batchCharges) {
 
 // recordSettlement ends the charges of every batch up to settledBatch.
 func (l *limiter) recordSettlement(settledBatch uint64, now time.Duration) {
+	l.updateCongestion(now)
 	l.unsettled = slices.DeleteFunc(l.unsettled, func(included batchCharges) bool {
 		if included.batch > settledBatch {
 			return false
@@ -144,7 +147,10 @@ func (l *limiter) recordSettlement(settledBatch uint64, now time.Duration) {
 		}
 		l.unsettledCost -= settledCost
 		l.updateWindow(throughputSample{now, settledCost})
-		l.updateCongestion(now-included.sentAt > l.targetDelay, now)
+		if !l.isLate {
+			l.lateSince = now
+		}
+		l.isLate = now-included.sentAt > l.targetDelay
 		return true
 	})
 }
@@ -161,17 +167,12 @@ func (l *limiter) updateWindow(sample throughputSample) {
 	l.windowCost = minWindowCost + int(int64(settledCost)*2*l.targetDelay.Milliseconds()/period.Milliseconds())
 }
 
-func (l *limiter) updateCongestion(aboveTarget bool, now time.Duration) {
-	holdTime := congestionExitIntervals * l.batchInterval
-	if aboveTarget {
-		holdTime = congestionEntryIntervals * l.batchInterval
+// updateCongestion looks at the oldest unsettled batch rather than wait for its
+// settlement, during which an overload would add to the queue.
+func (l *limiter) updateCongestion(now time.Duration) {
+	wasLate := l.isLate && now-l.lateSince >= congestionEntryIntervals*l.batchInterval
+	if wasLate && len(l.unsettled) > 0 && now-l.unsettled[0].sentAt > l.targetDelay {
+		l.congestedUntil = now + congestionExitIntervals*l.batchInterval
 	}
-	switch {
-	case aboveTarget == l.congested:
-		l.hasCrossed = false
-	case !l.hasCrossed:
-		l.hasCrossed, l.crossedAt = true, now
-	case now-l.crossedAt >= holdTime:
-		l.hasCrossed, l.congested = false, aboveTarget
-	}
+	l.congested = now < l.congestedUntil
 }

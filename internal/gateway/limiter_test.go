@@ -42,6 +42,7 @@ func runPipeline(costPerMS int, groups ...*senderGroup) (utilization float64, ma
 	var settledBatch uint64
 	var idleAt, busyTime time.Duration
 	for now := time.Millisecond; now <= duration; now += time.Millisecond {
+		subject.updateCongestion(now)
 		for _, group := range groups {
 			group.offerEnvelopes(&subject, &open)
 		}

@@ -18,6 +18,7 @@ type submission struct {
 
 // submitEnvelopes accepts or refuses each of submissions, and retains the slice.
 func (g *Gateway) submitEnvelopes(session *Session, submissions []submission) {
+	g.limiter.updateCongestion(g.environment.Now())
 	backlog := g.getBacklogBatches()
 	var unauthenticatedIDs, overloadedIDs []byte
 	accepted := submissions[:0]
