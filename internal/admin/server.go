@@ -65,9 +65,12 @@ func writeReadiness(writer http.ResponseWriter, status Status) {
 	fmt.Fprintln(writer, "ready")
 }
 
-func writeStatus(writer http.ResponseWriter, status Status) {
+func writeStatus(writer http.ResponseWriter, status Status) { WriteJSON(writer, status) }
+
+// WriteJSON responds with value, which must be encodable.
+func WriteJSON(writer http.ResponseWriter, value any) {
 	writer.Header().Set("Content-Type", "application/json")
-	_ = json.NewEncoder(writer).Encode(status) // It fails only if the client has disconnected.
+	_ = json.NewEncoder(writer).Encode(value) // It fails only if the client has disconnected.
 }
 
 func (s *Server) handleFaults(writer http.ResponseWriter, request *http.Request) {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 
+	"kiwara.example/kiwara/internal/admin"
 	"kiwara.example/kiwara/internal/byzantine"
 	"kiwara.example/kiwara/internal/gateway"
 	"kiwara.example/kiwara/internal/gateway/server"
@@ -42,6 +43,9 @@ func (d *daemon) createGateway() error {
 	d.core = core
 	mux := http.NewServeMux()
 	mux.Handle(kiwarav1.Path, server.NewHandler(core, d.loop.Post))
+	mux.HandleFunc("GET /network.json", func(writer http.ResponseWriter, _ *http.Request) {
+		admin.WriteJSON(writer, d.network.NetworkFile)
+	})
 	if err := d.serveClients(mux); err != nil {
 		return err
 	}

@@ -3,7 +3,6 @@ package demo
 import (
 	"context"
 	"encoding/hex"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"net/http"
@@ -85,8 +84,7 @@ func (c *controller) ServeHTTP(writer http.ResponseWriter, request *http.Request
 			return
 		}
 	}
-	writer.Header().Set("Content-Type", "application/json")
-	_ = json.NewEncoder(writer).Encode(c.state) // It fails only if the browser has disconnected.
+	admin.WriteJSON(writer, c.state)
 }
 
 func (c *controller) handleStateChange(request *http.Request) error {
