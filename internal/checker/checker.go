@@ -31,6 +31,9 @@ type Checker struct {
 	// nonces is indexed by trader.
 	nonces     []nonceTable
 	unanswered []history.Envelope
+	// forwarded holds the unexpired envelopes that one gateway refused and that
+	// the sender also gave to another.
+	forwarded map[protocol.EnvelopeIDPrefix]history.Envelope
 	// firstSeenAt holds when a client first saw each recently checked batch.
 	firstSeenAt map[uint64]time.Duration
 }
@@ -50,6 +53,7 @@ func New(genesis *protocol.Genesis, network *protocol.Network) *Checker {
 		model:       model.New(genesis, network),
 		pending:     map[uint64]*observedBatch{},
 		lastSettled: map[uint32]uint64{},
+		forwarded:   map[protocol.EnvelopeIDPrefix]history.Envelope{},
 		firstSeenAt: map[uint64]time.Duration{},
 	}
 }
@@ -101,6 +105,7 @@ func (c *Checker) ensureBatch(number uint64) *observedBatch {
 }
 
 func (c *Checker) checkBatch(batch *observedBatch) {
+	c.adoptForwardedCopies(batch)
 	c.checkBatchTime(batch)
 	c.checkMembershipWasFinal(batch)
 	c.checkBacklog(batch)

@@ -129,6 +129,22 @@ func TestLostBatchIsReported(t *testing.T) {
 	require.NotZero(t, seen.check().ViolationCount)
 }
 
+func TestForwardedCopyOfARefusedEnvelopeMaySettleUnrevealed(t *testing.T) {
+	r := recordRandomHistory(t, 2, 20)
+	refusedCount := 0
+	for _, segment := range r.segments {
+		for index := range segment.Envelopes {
+			if e := &segment.Envelopes[index]; e.Status == protocol.OutcomeUnrevealed {
+				e.Behavior, e.Disposition = history.BehaviorDuplicated, history.DispositionRefused
+				e.Verdict, e.Status, e.Batch = protocol.Verdict{}, 0, 0
+				refusedCount++
+			}
+		}
+	}
+	require.NotZero(t, refusedCount)
+	require.Empty(t, r.check().Violations)
+}
+
 func TestCheckedBatchesAreReleased(t *testing.T) {
 	r := recordRandomHistory(t, 2, 200)
 	checker := New(r.genesis, r.network)

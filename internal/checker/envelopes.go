@@ -41,6 +41,34 @@ func (c *Checker) addEnvelope(envelope *history.Envelope) {
 		c.addEnvelopeViolation(PromiseBoundedBacklog, envelope, "was refused as %q after its acknowledgment", envelope.RefusalCode)
 	case admitted:
 		c.addEnvelopeViolation(PromiseDefiniteOutcome, envelope, "was acknowledged, but expired without an outcome")
+	case envelope.Behavior == history.BehaviorDuplicated && envelope.Disposition == history.DispositionRefused:
+		retained := *envelope
+		retained.Body, retained.IntendedAt = slices.Clone(envelope.Body), nil
+		c.forwarded[protocol.EnvelopeIDPrefix(envelope.ID[:])] = retained
+	}
+}
+
+// adoptForwardedCopies adds to batch the forwarded envelopes whose outcomes it
+// holds. The SDK does not know of the second copy, so its refusal is no promise.
+func (c *Checker) adoptForwardedCopies(batch *observedBatch) {
+	senders := map[uint32]bool{}
+	for id, envelope := range c.forwarded {
+		senders[uint32(envelope.Trader)] = true
+		if envelope.ExpiryBatch < batch.number {
+			delete(c.forwarded, id)
+		}
+	}
+	var reader protocol.RecordReader
+	for _, settlement := range batch.settlements {
+		for _, section := range settlement.Sections {
+			for reader.Reset(&section); senders[section.ID] && reader.Next(); {
+				if envelope, found := c.forwarded[reader.Outcome.IDPrefix]; found && reader.Kind == protocol.RecordOutcome {
+					delete(c.forwarded, reader.Outcome.IDPrefix)
+					envelope.Status, envelope.Batch = reader.Outcome.Status, batch.number
+					c.addSettledEnvelope(new(envelope))
+				}
+			}
+		}
 	}
 }
 
