@@ -56,21 +56,23 @@ type orderer struct {
 	proposal *evaluatedBlock
 }
 
+func newConsensusConfig(network *protocol.Network, signer consensus.Signer) consensus.Config {
+	timing := consensus.DefaultTiming()
+	timing.MinTimeout = network.Parameters.ViewTimeout()
+	timing.MaxTimeout = max(timing.MaxTimeout, 4*timing.MinTimeout)
+	return consensus.Config{NetworkID: network.ID, MemberCount: len(network.Matchers), Quorum: network.Quorum(), Signer: signer, Timing: timing}
+}
+
 // start restores consensus from the vote log, as of base.
 func (o *orderer) start(base chainPosition) (err error) {
 	var nonce [8]byte
 	o.FillRandom(nonce[:])
-	timing := consensus.DefaultTiming()
-	timing.MinTimeout = o.network.Parameters.ViewTimeout()
-	timing.MaxTimeout = max(timing.MaxTimeout, 4*timing.MinTimeout)
 	records, isDamaged := o.store.Votes.TakeRecovered()
+	config := newConsensusConfig(o.network, consensusSigner{o.network, o.key, &o.finalized.CutBatch})
+	config.Self, config.RecoveryNonce, config.LogDamaged = o.index, binary.BigEndian.Uint64(nonce[:]), isDamaged
 	o.evaluated = map[consensus.BlockID]*evaluatedBlock{}
 	o.setFinalized(base)
-	o.machine, err = consensus.New(consensus.Config{
-		NetworkID: o.network.ID, MemberCount: len(o.network.Matchers), Self: o.index, Quorum: o.network.Quorum(),
-		Signer: consensusSigner{o.network, o.key, &o.finalized.CutBatch}, RecoveryNonce: binary.BigEndian.Uint64(nonce[:]),
-		LogDamaged: isDamaged, Timing: timing,
-	}, o, base.block, records, o.Now())
+	o.machine, err = consensus.New(config, o, base.block, records, o.Now())
 	return err
 }
 

@@ -21,11 +21,9 @@ func OpenLog(directory FS, options LogOptions, visit Visitor) (*Log, error) {
 		return nil, err
 	}
 	first := max(log.firstSegment, options.Start.Segment, 1)
-	var end Position
-	for number := first; number <= log.header.number && log.corruption == nil; number++ {
-		if err := log.scanSegment(number, &end, visit); err != nil {
-			return nil, err
-		}
+	end, err := log.scanSegments(first, visit)
+	if err != nil {
+		return nil, err
 	}
 	start := options.Start
 	if end.Segment < start.Segment || (end.Segment == start.Segment && end.Offset < start.Offset) {
@@ -119,4 +117,24 @@ func readFrom(file File, offset int64) ([]byte, error) {
 	}
 	content := make([]byte, size-offset)
 	return content, readExactly(file, content, offset)
+}
+
+// ScanLog passes the intact records in directory to visit, in order. It writes
+// nothing, so the log may be in use by another process. Only the Read and
+// Corruption methods of the result may be called.
+func ScanLog(directory FS, visit Visitor) (*Log, error) {
+	log := &Log{directory: directory}
+	if err := log.listSegments(); err != nil {
+		return nil, err
+	}
+	_, err := log.scanSegments(max(log.firstSegment, 1), visit)
+	return log, err
+}
+
+// scanSegments visits the records from segment first and returns the end of the last.
+func (l *Log) scanSegments(first uint64, visit Visitor) (end Position, err error) {
+	for number := first; number <= l.header.number && l.corruption == nil && err == nil; number++ {
+		err = l.scanSegment(number, &end, visit)
+	}
+	return end, err
 }

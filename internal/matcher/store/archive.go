@@ -1,0 +1,59 @@
+package store
+
+import (
+	"fmt"
+	"io/fs"
+
+	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/storage"
+)
+
+// Archive reads a data directory, which a running matcher may be using, without
+// modifying any file. Its methods block.
+type Archive struct {
+	Snapshots *Snapshots
+	// VoteRecords holds the consensus records, oldest first.
+	VoteRecords [][]byte
+
+	chunkLog       *storage.Log
+	chunkPositions map[protocol.Hash]storage.Position
+}
+
+// OpenArchive reads the votes and indexes the chunks in root.
+func OpenArchive(root storage.FS) (*Archive, error) {
+	directory, err := root.Sub(snapshotDirectory)
+	if err != nil {
+		return nil, err
+	}
+	archive := &Archive{Snapshots: &Snapshots{directory}, chunkPositions: map[protocol.Hash]storage.Position{}}
+	if _, err = scanLog(root, voteDirectory, func(_ storage.Position, record []byte) error {
+		archive.VoteRecords = append(archive.VoteRecords, record)
+		return nil
+	}); err != nil {
+		return nil, err
+	}
+	archive.chunkLog, err = scanLog(root, chunkDirectory, func(position storage.Position, record []byte) error {
+		reference, _, err := decodeChunkRecord(record)
+		archive.chunkPositions[reference.Digest] = position
+		return err
+	})
+	return archive, err
+}
+
+func scanLog(root storage.FS, name string, visit storage.Visitor) (*storage.Log, error) {
+	directory, err := root.Sub(name)
+	if err != nil {
+		return nil, err
+	}
+	return storage.ScanLog(directory, visit)
+}
+
+// ReadChunk returns an encoded chunk. The error wraps fs.ErrNotExist if the chunk
+// is not stored. It is safe for concurrent use.
+func (a *Archive) ReadChunk(digest protocol.Hash) ([]byte, error) {
+	position, exists := a.chunkPositions[digest]
+	if !exists {
+		return nil, fmt.Errorf("chunk %s: %w", digest, fs.ErrNotExist)
+	}
+	return readChunk(a.chunkLog, position)
+}
