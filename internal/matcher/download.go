@@ -12,7 +12,7 @@ import (
 const (
 	// maxPartsPerPeer bounds the outstanding part requests to one peer.
 	maxPartsPerPeer = 4
-	// partTimeout is the time after which a part is requested from another peer.
+	// partTimeout is the time after which a source is not asked until its next offer.
 	partTimeout = time.Second
 	// stallTimeout is the time without a cleared batch after which any newer
 	// snapshot is downloaded, because peers may have pruned what is missing.
@@ -37,15 +37,14 @@ type downloader struct {
 type download struct {
 	certifiedSnapshot
 	content []byte
-	// isReceived is indexed by part, and unrequested lists the parts to request next.
+	// isReceived is indexed by part. nextIndex cycles through the parts, so those
+	// that a silent source was asked for are also requested from the others.
 	isReceived     []bool
-	unrequested    []int
+	nextIndex      int
 	missingCount   int
 	lastProgressAt time.Duration
 	// sources is indexed by matcher.
 	sources []partSource
-	// firstSource is asked first. It follows the last source that timed out.
-	firstSource int
 }
 
 type partSource struct {
@@ -94,13 +93,9 @@ func (d *downloader) startDownload(snapshot certifiedSnapshot) {
 		certifiedSnapshot: snapshot, content: make([]byte, snapshot.byteCount), isReceived: make([]bool, partCount),
 		missingCount: partCount, lastProgressAt: d.Now(), sources: make([]partSource, len(d.network.Matchers)),
 	}
-	for index := range partCount {
-		d.active.unrequested = append(d.active.unrequested, index)
-	}
 }
 
-// requestParts reassigns the parts that timed out and keeps every source busy.
-// It abandons a download that replay has overtaken.
+// requestParts keeps every source busy. It abandons a download that replay has overtaken.
 func (d *downloader) requestParts() {
 	active := d.active
 	if active == nil || active.missingCount == 0 {
@@ -110,22 +105,31 @@ func (d *downloader) requestParts() {
 		d.active = nil
 		return
 	}
-	for i := range active.sources {
-		if source := &active.sources[i]; len(source.requested) > 0 && d.Now()-source.requestedAt >= partTimeout {
-			active.unrequested, *source = append(active.unrequested, source.requested...), partSource{}
-			active.firstSource = i + 1
-		}
-	}
-	active.unrequested = slices.DeleteFunc(active.unrequested, func(index int) bool { return active.isReceived[index] })
-	for offset := range active.sources {
-		matcher := (active.firstSource + offset) % len(active.sources)
+	for matcher := range active.sources {
 		source := &active.sources[matcher]
-		for source.isOffering && len(source.requested) < maxPartsPerPeer && len(active.unrequested) > 0 {
-			index := active.unrequested[0]
-			active.unrequested, source.requested, source.requestedAt = active.unrequested[1:], append(source.requested, index), d.Now()
+		if len(source.requested) > 0 && d.Now()-source.requestedAt >= partTimeout {
+			*source = partSource{}
+		}
+		for source.isOffering && len(source.requested) < maxPartsPerPeer {
+			index, exists := active.selectPart(source)
+			if !exists {
+				break
+			}
+			source.requested, source.requestedAt = append(source.requested, index), d.Now()
 			d.sendToMatcher(matcher, KindSnapshotRequest, snapshotPart{batch: active.batch, index: index}.encode())
 		}
 	}
+}
+
+// selectPart returns the next missing part that source was not asked for.
+func (d *download) selectPart(source *partSource) (index int, exists bool) {
+	for range d.isReceived {
+		index, d.nextIndex = d.nextIndex, (d.nextIndex+1)%len(d.isReceived)
+		if !d.isReceived[index] && !slices.Contains(source.requested, index) {
+			return index, true
+		}
+	}
+	return 0, false
 }
 
 func (d *downloader) handlePart(from int, payload []byte) error {

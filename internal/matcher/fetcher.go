@@ -88,7 +88,7 @@ func (f *fetcher) requestMissing() {
 	for matcher := range digests {
 		for part := range slices.Chunk(digests[matcher], maxRequestedChunks) {
 			f.Metrics().AddCounter("requested_chunks", uint64(len(part)))
-			f.sendToMatcher(matcher, KindChunkRequest, codec.AppendHashes([]byte{protocol.FormatVersion}, part))
+			f.sendToMatcher(matcher, KindChunkRequest, encodeChunkRequest(part))
 		}
 	}
 }
@@ -164,11 +164,20 @@ func (f *fetcher) startAttempt(request *chunkRequest) {
 	request.sendAt = f.Now() + time.Duration(min(request.attemptCount, maxFetchBackoff))*f.getRetryInterval()
 }
 
-func (f *fetcher) handleRequest(from int, payload []byte) error {
+func encodeChunkRequest(digests []protocol.Hash) []byte {
+	return codec.AppendHashes([]byte{protocol.FormatVersion}, digests)
+}
+
+func decodeChunkRequest(payload []byte) ([]protocol.Hash, error) {
 	decoder := codec.NewDecoder(payload)
 	decoder.Version(protocol.FormatVersion)
 	digests := decoder.Hashes()
-	if err := errors.Join(decoder.Finish(), protocol.CheckRange("requested chunk count", len(digests), 1, maxRequestedChunks)); err != nil {
+	return digests, errors.Join(decoder.Finish(), protocol.CheckRange("requested chunk count", len(digests), 1, maxRequestedChunks))
+}
+
+func (f *fetcher) handleRequest(from int, payload []byte) error {
+	digests, err := decodeChunkRequest(payload)
+	if err != nil {
 		return err
 	}
 	for _, digest := range digests[:min(len(digests), maxRequestedChunks-f.readCounts[from])] {

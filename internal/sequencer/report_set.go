@@ -10,7 +10,8 @@ import (
 )
 
 // ReportSet holds each matcher's latest verified report for the markers that
-// are not finalized, up to MaxUnsettledBatches ahead.
+// are not finalized, up to MaxUnsettledBatches ahead. It also holds those for the
+// last finalized cut, which name the chunks that too few matchers had.
 type ReportSet struct {
 	network   *protocol.Network
 	finalized State
@@ -25,7 +26,8 @@ func NewReportSet(network *protocol.Network) *ReportSet {
 
 // IsExpected reports whether s would store a report for id.
 func (s *ReportSet) IsExpected(id MarkerID) bool {
-	return !s.finalized.HasApplied(id) && id.Batch <= s.finalized.CutBatch+s.network.Parameters.MaxUnsettledBatches
+	isPending := !s.finalized.HasApplied(id) && id.Batch <= s.finalized.CutBatch+s.network.Parameters.MaxUnsettledBatches
+	return isPending || id == CutOf(s.finalized.CutBatch)
 }
 
 // Add stores a verified report that IsExpected, replacing the signer's earlier one.
@@ -39,10 +41,10 @@ func (s *ReportSet) Add(report *Report) {
 	}
 }
 
-// Advance removes the reports of the markers that finalized includes.
+// Advance removes the reports that are no longer expected at the finalized state.
 func (s *ReportSet) Advance(finalized State) {
 	s.finalized = finalized
-	maps.DeleteFunc(s.reports, func(id MarkerID, _ []*Report) bool { return finalized.HasApplied(id) })
+	maps.DeleteFunc(s.reports, func(id MarkerID, _ []*Report) bool { return !s.IsExpected(id) })
 }
 
 // CountReports returns the number of matchers that have reported id.

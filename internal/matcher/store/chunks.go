@@ -27,23 +27,23 @@ type Chunks struct {
 	environment node.Environment
 	writer      *writer
 	index       map[protocol.Hash]*chunkEntry
-	// unsynced holds the entries whose encoded field is set, oldest first.
-	unsynced []*chunkEntry
 }
 
 type chunkEntry struct {
 	reference sequencer.Reference
 	// position is zero until the chunk is durable.
 	position storage.Position
-	// encoded is the chunk, at least until it is durable.
+	// encoded is the chunk until it is durable.
 	encoded []byte
 }
 
 func (e *chunkEntry) isDurable() bool { return e.position.Segment != 0 }
 
-func openChunks(environment node.Environment, root storage.FS) (chunks *Chunks, err error) {
+func (e *chunkEntry) markDurable(position storage.Position) { e.position, e.encoded = position, nil }
+
+func openChunks(environment node.Environment, root storage.FS, segmentBytes int64) (chunks *Chunks, err error) {
 	chunks = &Chunks{environment: environment, index: map[protocol.Hash]*chunkEntry{}}
-	chunks.writer, err = openWriter(environment, root, chunkDirectory, chunkSegmentBytes, func(position storage.Position, record []byte) error {
+	chunks.writer, err = openWriter(environment, root, chunkDirectory, segmentBytes, func(position storage.Position, record []byte) error {
 		reference, _, err := decodeChunkRecord(record)
 		chunks.index[reference.Digest] = &chunkEntry{reference: reference, position: position}
 		return err
@@ -102,12 +102,9 @@ func (c *Chunks) HasCapacity() bool { return c.writer.next.byteCount < maxBuffer
 
 // Put stores a new chunk. It becomes durable no later than after Flush.
 func (c *Chunks) Put(reference sequencer.Reference, encoded []byte) {
-	for len(c.unsynced) > 0 && c.unsynced[0].isDurable() {
-		c.unsynced[0].encoded, c.unsynced = nil, c.unsynced[1:]
-	}
 	entry := &chunkEntry{reference: reference, encoded: encoded}
-	c.index[reference.Digest], c.unsynced = entry, append(c.unsynced, entry)
-	c.writer.appendRecord(&entry.position, encodeChunkPrefix(reference), encoded)
+	c.index[reference.Digest] = entry
+	c.writer.appendRecord(entry.markDurable, encodeChunkPrefix(reference), encoded)
 	if c.writer.next.byteCount >= flushBytes {
 		c.Flush()
 	}
@@ -186,7 +183,7 @@ func (c *Chunks) rewrite(entry *chunkEntry) {
 	var encoded []byte
 	c.Read(entry.reference.Digest, func(stored []byte) { encoded = stored }, func() {
 		if encoded != nil {
-			c.writer.appendRecord(&entry.position, encodeChunkPrefix(entry.reference), encoded)
+			c.writer.appendRecord(entry.markDurable, encodeChunkPrefix(entry.reference), encoded)
 			c.Flush()
 		}
 	})

@@ -35,7 +35,11 @@ type Store struct {
 
 // Open opens or initializes root. It blocks while it reads both logs.
 func Open(environment node.Environment, root storage.FS) (*Store, error) {
-	chunks, err := openChunks(environment, root)
+	return openWithSegmentSize(environment, root, chunkSegmentBytes)
+}
+
+func openWithSegmentSize(environment node.Environment, root storage.FS, chunkSegmentBytes int64) (*Store, error) {
+	chunks, err := openChunks(environment, root, chunkSegmentBytes)
 	if err != nil {
 		return nil, fmt.Errorf("open the chunk log: %w", err)
 	}

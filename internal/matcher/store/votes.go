@@ -46,7 +46,7 @@ func (v *Votes) Sync(onDurable func()) { v.writer.flush(onDurable) }
 // records once it is durable. Some of them may still be recovered.
 func (v *Votes) Replace(checkpoint [][]byte) {
 	var start storage.Position
-	v.writer.appendRecord(&start, checkpoint[0])
+	v.writer.appendRecord(func(position storage.Position) { start = position }, checkpoint[0])
 	v.Append(checkpoint[1:])
 	v.Sync(func() { v.writer.prune(start) })
 }

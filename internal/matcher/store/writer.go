@@ -34,8 +34,8 @@ type writeGroup struct {
 
 type record struct {
 	parts [][]byte
-	// position, if not nil, is set on the event loop once the record is durable.
-	position *storage.Position
+	// onDurable may be nil.
+	onDurable func(storage.Position)
 }
 
 func openWriter(environment node.Environment, root storage.FS, name string, segmentBytes int64, visit storage.Visitor) (*writer, error) {
@@ -54,8 +54,8 @@ func openWriter(environment node.Environment, root storage.FS, name string, segm
 }
 
 // appendRecord buffers the concatenation of parts until the next flush.
-func (w *writer) appendRecord(position *storage.Position, parts ...[]byte) {
-	w.next.records = append(w.next.records, record{parts, position})
+func (w *writer) appendRecord(onDurable func(storage.Position), parts ...[]byte) {
+	w.next.records = append(w.next.records, record{parts, onDurable})
 	for _, part := range parts {
 		w.next.byteCount += len(part)
 	}
@@ -100,8 +100,8 @@ func (w *writer) syncUntilDurable(onDurable func()) {
 
 func (w *writer) completeGroup(group writeGroup, positions []storage.Position) {
 	for i, record := range group.records {
-		if record.position != nil {
-			*record.position = positions[i]
+		if record.onDurable != nil {
+			record.onDurable(positions[i])
 		}
 	}
 	if w.isSyncing = false; w.isFlushPending {

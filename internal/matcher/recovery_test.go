@@ -1,0 +1,123 @@
+package matcher
+
+import (
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"kiwara.example/kiwara/internal/node/nodetest"
+	"kiwara.example/kiwara/internal/storage/memoryfs"
+)
+
+func (c *testCluster) tradeForBatches(count uint64) {
+	for target := c.settledBatch + count; c.settledBatch < target; {
+		c.requireTrading()
+	}
+}
+
+func TestPowerLossKeepsAcknowledgmentsAndResults(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t)
+	// The delays put the power loss in each stage from the acknowledgment to the result.
+	for delay := time.Duration(0); delay < 20*time.Millisecond; delay += 3 * time.Millisecond {
+		order := c.gateways[0].placeOrder()
+		c.waitUntilAcknowledged(order)
+		c.RunFor(delay)
+		c.restartMatchers(0, 1, 2, 3, 4, 5, 6)
+		c.gateways[0].revealOrder(order)
+		require.True(t, c.waitUntilSettled(order), "power loss %s after the acknowledgment", delay)
+	}
+	require.NotZero(t, c.matchers[0].collectDetails().SnapshotBatch)
+}
+
+func TestMatcherReturnsToServiceFromAnyDisk(t *testing.T) {
+	t.Parallel()
+	for name, selectDisk := range map[string]func(old, current *memoryfs.Disk) *memoryfs.Disk{
+		"current": func(_, current *memoryfs.Disk) *memoryfs.Disk { return current },
+		"old":     func(old, _ *memoryfs.Disk) *memoryfs.Disk { return old },
+		"empty":   func(_, _ *memoryfs.Disk) *memoryfs.Disk { return memoryfs.New() },
+		"corrupt": func(_, current *memoryfs.Disk) *memoryfs.Disk {
+			random := rand.New(rand.NewPCG(1, 1))
+			for range 100 {
+				current.FlipBit(random)
+			}
+			return current
+		},
+	} {
+		for _, missedBatches := range []uint64{1, 2*testSnapshotInterval + 1} {
+			t.Run(fmt.Sprintf("%s disk after %d batches", name, missedBatches), func(t *testing.T) {
+				t.Parallel()
+				c := newTestCluster(t)
+				old := c.disks[3].Clone()
+				c.tradeForBatches(testSnapshotInterval)
+				c.stopMatchers(3)
+				c.tradeForBatches(missedBatches)
+				c.startMatcher(3, selectDisk(old, c.disks[3].Crash(nil)))
+				c.requireInService(3)
+			})
+		}
+	}
+}
+
+func TestDownloadedSnapshotRemembersEarlierEnvelopes(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t)
+	original := c.gateways[0].placeOrder()
+	c.settleBatches(2 * testSnapshotInterval)
+	c.Intercept = func(packet *nodetest.Packet) bool {
+		if packet.Kind == KindSnapshotPart && isMatcherIn(packet.From, 0, 1) {
+			packet.Payload[len(packet.Payload)-1] ^= 1
+		}
+		return true
+	}
+	c.startMatcher(6, memoryfs.New())
+	c.requireInService(6)
+	require.NotZero(t, c.getCounter(6, "installed_snapshots"))
+	require.NotZero(t, c.getCounter(6, "invalid_messages"))
+
+	duplicate := c.gateways[1].commitEnvelope(original.envelope, original.reveal)
+	c.waitUntilAcknowledged(duplicate)
+	require.Equal(t, original.verdict, duplicate.verdict)
+}
+
+func TestPartitionWithoutAQuorumDecidesNothingAndHeals(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t)
+	c.dropPackets(func(packet *nodetest.Packet) bool {
+		return isMatcherIn(packet.From, 0, 1, 2) != isMatcherIn(packet.To, 0, 1, 2)
+	})
+	order, settledBatch := c.gateways[0].placeOrder(), c.settledBatch
+	c.RunFor(10 * time.Second)
+	require.Zero(t, order.verdict)
+	require.Equal(t, settledBatch, c.settledBatch)
+	c.Intercept = nil
+	require.Less(t, c.settleBatches(1), time.Second)
+	require.True(t, c.waitUntilSettled(order))
+}
+
+func TestFullDiskRefusesWorkUntilSpaceReturns(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t)
+	c.disks[3].SetCapacity(c.disks[3].UsedBytes())
+	c.tradeForBatches(3)
+	require.Contains(t, c.matchers[3].Status().Reason, "no space left on device")
+	c.disks[3].SetCapacity(math.MaxInt)
+	c.requireInService(3)
+}
+
+func TestStoredChunksAndSnapshotsAreBounded(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t)
+	c.tradeForBatches(4*testSnapshotInterval + 1)
+	matcher := c.matchers[0]
+	const chunksPerBatch = 2
+	require.LessOrEqual(t, len(matcher.store.Chunks.List()), 2*testSnapshotInterval*chunksPerBatch)
+	require.Empty(t, matcher.chunks.handles)
+	batches, err := matcher.store.Snapshots.ListStable()
+	require.NoError(t, err)
+	require.Equal(t, []uint64{4 * testSnapshotInterval, 3 * testSnapshotInterval}, batches)
+}

@@ -1,0 +1,38 @@
+package matcher
+
+import (
+	"errors"
+	"io"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"kiwara.example/kiwara/internal/storage/memoryfs"
+)
+
+func TestReplayRecomputesTheCertifiedResultsWithoutWriting(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t)
+	c.tradeForBatches(2 * testSnapshotInterval)
+	c.disks[0].SetHook(func(memoryfs.Operation, string) error { return errors.New("the disk is read-only") })
+	replay, err := OpenReplay(c.genesis, c.network, c.disks[0].Root())
+	require.NoError(t, err)
+	require.Equal(t, c.results[testSnapshotInterval], replay.Start)
+	for batch := replay.Start.Batch + 1; batch < c.settledBatch; batch++ {
+		result, err := replay.ClearNextBatch()
+		require.NoError(t, err)
+		require.Equal(t, c.results[batch], result.Header)
+	}
+	// The finalization of the last close is written only with the next vote.
+	_, err = replay.ClearNextBatch()
+	require.ErrorIs(t, err, io.EOF)
+}
+
+func TestReplayRejectsAnAlteredSnapshot(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t)
+	c.settleBatches(testSnapshotInterval)
+	require.NoError(t, c.matchers[0].store.Snapshots.WriteContent(testSnapshotInterval, []byte("altered")))
+	_, err := OpenReplay(c.genesis, c.network, c.disks[0].Root())
+	require.ErrorContains(t, err, "does not match its certificate")
+}

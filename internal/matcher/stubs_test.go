@@ -1,0 +1,145 @@
+package matcher
+
+import (
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"kiwara.example/kiwara/internal/ledger/wire"
+	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/protocol/protocoltest"
+	"kiwara.example/kiwara/internal/signature"
+)
+
+// stubCore is a node.Core that ignores everything but messages.
+type stubCore struct {
+	environment node.Environment
+	cluster     *testCluster
+}
+
+func (stubCore) Start()                         {}
+func (stubCore) HandleConnection(node.ID, bool) {}
+func (stubCore) Status() node.Status            { return node.Status{} }
+
+func (s stubCore) sendToMatchers(message node.Message) {
+	for index := range s.cluster.matchers {
+		s.environment.Send(node.Matcher(index), message)
+	}
+}
+
+// stubLedger records the certified results and announces them as durable.
+type stubLedger struct{ stubCore }
+
+func (l *stubLedger) Start() {
+	l.sendProgress()
+	l.environment.After(50*time.Millisecond, l.Start)
+}
+
+func (l *stubLedger) HandleConnection(node.ID, bool) { l.sendProgress() }
+
+func (l *stubLedger) sendProgress() {
+	l.sendToMatchers(wire.Progress{DurableBatch: l.cluster.settledBatch, Subscribed: true}.Message())
+}
+
+func (l *stubLedger) HandleMessage(_ node.ID, message node.Message) {
+	c := l.cluster
+	bundle, err := wire.DecodeBundle(message.Payload)
+	require.NoError(c.t, err)
+	for _, slice := range bundle.Slices {
+		require.NoError(c.t, protocol.VisitRecords(slice.Data, func(_ *protocol.Section, record *protocol.Record) {
+			if record.Kind == protocol.RecordOrderOpened {
+				c.placedOrderIDs[record.Order.ClientOrderID] = true
+			}
+		}))
+	}
+	if !bundle.HasSignatures() {
+		return
+	}
+	if header, exists := c.results[bundle.Batch()]; exists {
+		require.Equal(c.t, header, bundle.Certificate.Header, "a certified result changed")
+		return
+	}
+	require.NoError(c.t, bundle.Certificate.Verify(c.network))
+	c.results[bundle.Batch()] = bundle.Certificate.Header
+	for c.results[c.settledBatch+1].Batch != 0 {
+		c.settledBatch++
+	}
+}
+
+// testOrder is one envelope in a commit chunk of its own.
+type testOrder struct {
+	envelope protocol.Envelope
+	reveal   protocol.Reveal
+	// isWithheld keeps the gateway from revealing on the acknowledgment.
+	isWithheld bool
+	// verdict is zero until the acknowledgment.
+	verdict protocol.Verdict
+}
+
+// stubGateway acts for one trader. It sends each chunk once.
+type stubGateway struct {
+	stubCore
+	key *signature.PrivateKey
+	// header is that of the next commit chunk, and orders is indexed by chunk sequence.
+	header protocol.ChunkHeader
+	orders []*testOrder
+	// cuts holds the header of each batch's first notice.
+	cuts map[uint64]protocol.CutHeader
+}
+
+func newStubGateway(core stubCore, index int) *stubGateway {
+	return &stubGateway{
+		stubCore: core, key: protocoltest.DeriveKey("gateway", index),
+		header: protocol.ChunkHeader{Gateway: uint16(index), Incarnation: 1}, cuts: map[uint64]protocol.CutHeader{},
+	}
+}
+
+// placeOrder commits to a resting order whose client order ID is its nonce.
+func (g *stubGateway) placeOrder() *testOrder {
+	trader := 1 + int(g.header.Gateway)
+	nonce := uint64(1000*trader + len(g.orders))
+	body := protocol.AppendBody(nil, protocol.Operation{Kind: protocol.OperationPlaceOrder, Order: protocol.Order{
+		ClientOrderID: nonce, Account: protocol.AccountID(trader * protocoltest.AccountsPerTrader),
+		Side: protocol.SideBuy, TimeInForce: protocol.GoodTillCancelled, Price: 100, Quantity: 1,
+	}})
+	reveal := protocol.Reveal{Trader: protocol.TraderID(trader), Nonce: nonce, Body: body}
+	envelope := protocol.Envelope{
+		Trader: reveal.Trader, Nonce: nonce, ExpiryBatch: g.cluster.settledBatch + 40, Commitment: reveal.Commitment(g.cluster.network),
+	}
+	envelope.Sign(g.cluster.network, protocoltest.DeriveKey("trader", trader))
+	return g.commitEnvelope(envelope, reveal)
+}
+
+func (g *stubGateway) commitEnvelope(envelope protocol.Envelope, reveal protocol.Reveal) *testOrder {
+	chunk := protocol.NewCommitChunk(g.cluster.network, g.key, g.header, []protocol.Envelope{envelope})
+	g.sendToMatchers(node.Message{Kind: node.KindChunk, Payload: chunk.Encoded})
+	g.header.Sequence, g.header.Previous = g.header.Sequence+1, chunk.Digest
+	g.orders = append(g.orders, &testOrder{envelope: envelope, reveal: reveal})
+	return g.orders[len(g.orders)-1]
+}
+
+func (g *stubGateway) revealOrder(order *testOrder) {
+	header := protocol.ChunkHeader{Gateway: g.header.Gateway, Batch: order.verdict.Batch}
+	chunk := protocol.NewRevealChunk(g.cluster.network, g.key, header, []protocol.Reveal{order.reveal})
+	g.sendToMatchers(node.Message{Kind: node.KindChunk, Payload: chunk.Encoded})
+}
+
+func (g *stubGateway) HandleMessage(_ node.ID, message node.Message) {
+	t := g.cluster.t
+	notice, err := protocol.DecodeCutNotice(message.Payload)
+	require.NoError(t, err)
+	header := notice.Certificate.Header
+	if first, exists := g.cuts[header.Batch]; exists {
+		require.Equal(t, first, header, "a certified cut changed")
+		return
+	}
+	require.NoError(t, notice.Verify(g.cluster.network))
+	g.cuts[header.Batch] = header
+	for i, verdict := range notice.Verdicts {
+		order := g.orders[int(notice.Cut.Head.NextSequence)-len(notice.Verdicts)+i]
+		if order.verdict = verdict; !order.isWithheld {
+			g.revealOrder(order)
+		}
+	}
+}
