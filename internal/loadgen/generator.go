@@ -119,12 +119,12 @@ func (g *Generator) Start(clock Clock) {
 	}
 }
 
-// getClock returns the run's clock. Before Start, every offset is about 0.
+// getClock returns the run's clock. Before Start, every offset is negative.
 func (g *Generator) getClock() Clock {
 	if clock := g.clock.Load(); clock != nil {
 		return *clock
 	}
-	return Clock{time.Now()}
+	return Clock{time.Now().Add(time.Second)}
 }
 
 func (g *Generator) sendOperations(clock Clock, schedule *workload.Schedule) {

@@ -4,9 +4,6 @@ import "math"
 
 const (
 	batchesPerSecond = 5
-	// quoteSurplus is the ratio of resting quotes to cancels. The excess replaces
-	// the quotes that are filled.
-	quoteSurplus = 1.05
 	// passiveFillsPerAuction is the measured number of resting quotes that trade
 	// in an instrument that gets a marketable order.
 	passiveFillsPerAuction = 1.0
@@ -32,7 +29,7 @@ func (w *Workload) computeMix(rate float64) mix {
 	orders := 1 - w.CancelShare
 	marketable, resting := orders*w.MarketableShare, orders*w.RestingShare
 	quotes := orders - marketable
-	restingQuotes := min(max(w.CancelShare*quoteSurplus, resting-marketable), quotes, resting)
+	restingQuotes := min(max(w.CancelShare, resting-marketable), quotes, resting)
 	hot := marketable * min(w.HotAccountFillShare*w.estimateFillsPerOrder(marketable*rate/batchesPerSecond), 1)
 	return mix{
 		hotShare:               hot,

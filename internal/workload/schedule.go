@@ -9,16 +9,35 @@ import (
 	"kiwara.example/kiwara/internal/protocol"
 )
 
+// A quote is cancelled no sooner than minQuoteAge after it was due, so that its
+// trader has seen it rest. While one is older than targetQuoteAge, cancels are
+// more frequent by excessCancelFactor. After maxQuoteAge it is left in the book.
+const (
+	minQuoteAge        = 600 * time.Millisecond
+	targetQuoteAge     = 1500 * time.Millisecond
+	maxQuoteAge        = 10 * time.Second
+	excessCancelFactor = 1.1
+)
+
+type action uint8
+
+const (
+	// actionQuote places an order behind the reference price.
+	actionQuote action = iota
+	// actionTake places a marketable order, and actionHotTake does so on HotAccount.
+	actionTake
+	actionHotTake
+	actionCancel
+)
+
 // Arrival is the time at which a trader is due to send one operation.
 type Arrival struct {
 	// At is the offset from the start of the run.
 	At     time.Duration
 	Trader protocol.TraderID
 
-	isHot bool
-	// traderRate is the trader's number of operations per second.
-	traderRate float64
-	mix        *mix
+	action    action
+	isResting bool
 }
 
 // Schedule is the open-loop Poisson arrival process of some of a workload's
@@ -62,19 +81,55 @@ func (w *Workload) NewSchedule(traders []protocol.TraderID) *Schedule {
 // its seed and the traders.
 func (s *Schedule) Arrivals() iter.Seq[Arrival] {
 	return func(yield func(Arrival) bool) {
-		random := rand.New(rand.NewPCG(s.workload.Seed, ^uint64(s.sources[0])))
+		chooser := actionChooser{random: rand.New(rand.NewPCG(s.workload.Seed, ^uint64(s.sources[0])))}
 		for i, phase := range s.workload.Phases {
-			current, start := &s.phases[i], s.workload.PhaseStart(i)
+			current, start, random := &s.phases[i], s.workload.PhaseStart(i), chooser.random
 			rate := SumWeights(current.rates)
 			for seconds := random.ExpFloat64() / rate; seconds < phase.DurationSeconds; seconds += random.ExpFloat64() / rate {
 				source := current.distribution.Sample(random)
-				if !yield(Arrival{
-					At: start + phase.ApplyBurst(convertSeconds(seconds)), Trader: s.sources[source],
-					isHot: source == len(s.sources)-1, traderRate: current.rates[source], mix: &current.mix,
-				}) {
+				arrival := Arrival{At: start + phase.ApplyBurst(convertSeconds(seconds)), Trader: s.sources[source]}
+				chooser.chooseAction(&arrival, &current.mix, source == len(s.sources)-1)
+				if !yield(arrival) {
 					return
 				}
 			}
 		}
 	}
+}
+
+type actionChooser struct {
+	random *rand.Rand
+	// quotes has the resting quotes for which no cancel has been due, oldest first.
+	quotes []Arrival
+}
+
+// chooseAction gives a cancel to the trader of the oldest quote in place of
+// arrival.Trader, since most small traders have nothing to cancel at a given time.
+func (c *actionChooser) chooseAction(arrival *Arrival, shares *mix, isHot bool) {
+	for c.getOldestAge(arrival.At) > maxQuoteAge {
+		c.quotes = c.quotes[1:]
+	}
+	cancelShare, oldestAge := shares.cancelShare, c.getOldestAge(arrival.At)
+	if oldestAge > targetQuoteAge {
+		cancelShare *= excessCancelFactor
+	}
+	isCancel := !isHot && c.random.Float64() < cancelShare
+	switch {
+	case isCancel && oldestAge >= minQuoteAge:
+		arrival.action, arrival.isResting = actionCancel, true
+		arrival.Trader, c.quotes = c.quotes[0].Trader, c.quotes[1:]
+	case isHot:
+		arrival.action, arrival.isResting = actionHotTake, c.random.Float64() < shares.restingMarketableShare
+	case !isCancel && c.random.Float64() < shares.marketableShare:
+		arrival.action, arrival.isResting = actionTake, c.random.Float64() < shares.restingMarketableShare
+	case isCancel || c.random.Float64() < shares.restingQuoteShare:
+		arrival.isResting, c.quotes = true, append(c.quotes, *arrival)
+	}
+}
+
+func (c *actionChooser) getOldestAge(now time.Duration) time.Duration {
+	if len(c.quotes) == 0 {
+		return 0
+	}
+	return now - c.quotes[0].At
 }

@@ -12,12 +12,6 @@ const (
 	minQuoteLots      = 50
 	maxQuoteLots      = 250
 
-	// A trader cancels more often, by excessCancelFactor, while it has more open
-	// orders than minTargetOpenOrders plus what it sends in targetOpenSeconds.
-	minTargetOpenOrders = 4
-	targetOpenSeconds   = 0.5
-	excessCancelFactor  = 1.15
-
 	// A market maker's first account is reserved for the hot account's orders.
 	// The second quotes both sides, and the last two send marketable orders.
 	quotingAccountOffset     = 1
@@ -63,19 +57,19 @@ func (p *Population) NewTrader(id protocol.TraderID) *Trader {
 	return t
 }
 
-// ChooseOperation returns the order or the cancel that t sends for arrival.
+// ChooseOperation returns the order or the cancel that t sends for arrival. If a
+// cancel is due and t knows of no open order, it places a resting quote.
 func (t *Trader) ChooseOperation(arrival Arrival) protocol.Operation {
-	mix := arrival.mix
-	if t.drawEvent(t.population.workload.InvalidShare / 3) {
+	if t.random.Float64() < t.population.workload.InvalidShare/3 {
 		return t.placeOrder(t.chooseUnfundedOrder(arrival))
 	}
-	if !arrival.isHot && t.drawEvent(t.computeCancelShare(arrival)) {
+	if arrival.action == actionCancel {
 		if orderID, found := t.takeCancelTarget(); found {
 			return protocol.Operation{Kind: protocol.OperationCancelOrder, TargetOrderID: orderID}
 		}
-		return t.placeOrder(t.chooseOrder(arrival, false))
+		arrival.action = actionQuote
 	}
-	return t.placeOrder(t.chooseOrder(arrival, arrival.isHot || t.drawEvent(mix.marketableShare)))
+	return t.placeOrder(t.chooseOrder(arrival))
 }
 
 // HandleResult reports the result of an operation in an applied envelope. It
@@ -105,15 +99,6 @@ func (t *Trader) HandleFill(fill *protocol.Fill) {
 	}
 }
 
-func (t *Trader) drawEvent(probability float64) bool { return t.random.Float64() < probability }
-
-func (t *Trader) computeCancelShare(arrival Arrival) float64 {
-	if float64(len(t.openOrders)) > minTargetOpenOrders+targetOpenSeconds*arrival.traderRate {
-		return arrival.mix.cancelShare * excessCancelFactor
-	}
-	return arrival.mix.cancelShare
-}
-
 func (t *Trader) takeCancelTarget() (orderID uint64, found bool) {
 	for len(t.cancelQueue) > 0 && !found {
 		orderID, t.cancelQueue = t.cancelQueue[0], t.cancelQueue[1:]
@@ -137,29 +122,28 @@ func (p *Population) AccountOfOrder(trader protocol.TraderID, clientOrderID uint
 
 // chooseOrder prices a marketable order at or through the reference price, and
 // a quote behind it, within price_levels ticks in all.
-func (t *Trader) chooseOrder(arrival Arrival, isMarketable bool) protocol.Order {
-	account, book := t.chooseBook(arrival.isHot, isMarketable)
+func (t *Trader) chooseOrder(arrival Arrival) protocol.Order {
+	account, book := t.chooseBook(arrival.action)
 	order := protocol.Order{Account: account, Instrument: book.instrument, Side: book.side}
 	aggressionTicks := t.random.Int64N(max(int64(t.population.workload.PriceLevels)/2, 1))
-	restingShare := arrival.mix.restingMarketableShare
-	if isMarketable {
+	if arrival.action != actionQuote {
 		order.Quantity = 1 + t.random.Int64N(maxMarketableLots)
 	} else {
 		order.Quantity = minQuoteLots + t.random.Int64N(maxQuoteLots-minQuoteLots+1)
-		aggressionTicks, restingShare = -1-aggressionTicks, arrival.mix.restingQuoteShare
+		aggressionTicks = -1 - aggressionTicks
 	}
 	if order.Side == protocol.SideSell {
 		aggressionTicks = -aggressionTicks
 	}
 	order.Price = max(t.population.computeReferencePrice(arrival.At)+aggressionTicks, 1)
-	if t.drawEvent(restingShare) {
+	if arrival.isResting {
 		order.TimeInForce = protocol.GoodTillCancelled
 	}
 	return order
 }
 
 func (t *Trader) chooseUnfundedOrder(arrival Arrival) protocol.Order {
-	account, book := t.chooseBook(false, true)
+	account, book := t.chooseBook(actionTake)
 	return protocol.Order{
 		Account: account, Instrument: book.instrument, Side: protocol.SideSell,
 		Price: 2*t.population.computeReferencePrice(arrival.At) + 1, Quantity: UnfundedLots,
@@ -179,16 +163,16 @@ func (p *Population) IsMarketable(order *protocol.Order, at time.Duration) bool 
 	return order.Price <= p.computeReferencePrice(at)
 }
 
-func (t *Trader) chooseBook(isHot, isMarketable bool) (account protocol.AccountID, book bookSide) {
+func (t *Trader) chooseBook(chosen action) (account protocol.AccountID, book bookSide) {
 	book.instrument = protocol.InstrumentID(t.population.Instruments.Sample(&t.random))
 	account = t.firstAccount + protocol.AccountID(t.random.IntN(t.accountCount))
 	hasDedicatedAccounts := t.accountCount >= maxAccountsPerMaker
 	switch {
-	case isHot:
+	case chosen == actionHotTake:
 		account = HotAccount
 	case !t.isMaker:
 		book.instrument = t.population.HeldInstrument(account)
-	case hasDedicatedAccounts && isMarketable:
+	case hasDedicatedAccounts && chosen == actionTake:
 		account = t.firstAccount + firstTakingAccountOffset + account%2
 	case hasDedicatedAccounts:
 		if book.side = protocol.Side(t.random.IntN(2)); t.hasRequote {
