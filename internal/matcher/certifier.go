@@ -14,6 +14,8 @@ type certifier struct {
 	*host
 	subject  Subject
 	evidence *evidenceLog
+	// onDiverged is called if a quorum signs another header than this matcher.
+	onDiverged func(batch uint64, cause error)
 	// rounds holds the batches within windowBatches of latestBatch, the last one signed.
 	rounds        map[uint64]*signingRound
 	latestBatch   uint64
@@ -29,10 +31,6 @@ type signingRound struct {
 	certificate *Attestation
 	signedAt    time.Duration
 	onCertified func(certificate *Attestation)
-}
-
-func newCertifier(host *host, evidence *evidenceLog, subject Subject, windowBatches uint64) *certifier {
-	return &certifier{host: host, subject: subject, evidence: evidence, rounds: map[uint64]*signingRound{}, windowBatches: windowBatches}
 }
 
 // ensureRound returns the round of batch, or nil if batch is outside the window.
@@ -135,10 +133,9 @@ func (c *certifier) aggregateShares(round *signingRound) {
 	}
 }
 
-// completeRound stops the matcher if certificate contradicts its own header.
 func (c *certifier) completeRound(round *signingRound, certificate *Attestation) {
 	if own := round.own; !bytes.Equal(own.Header, certificate.Header) {
-		c.Fail(fmt.Errorf("diverged at the %s of batch %d: computed %s, but a quorum signed %s",
+		c.onDiverged(own.Batch(), fmt.Errorf("diverged at the %s of batch %d: computed %s, but a quorum signed %s",
 			c.subject, own.Batch(), own.formatHeader(c.network), certificate.formatHeader(c.network)))
 		return
 	}

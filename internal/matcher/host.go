@@ -20,6 +20,8 @@ type host struct {
 	// isConnected is indexed by matcher.
 	isConnected []bool
 	afterEvent  func()
+	// hasDiverged is set when a quorum has contradicted this matcher, which then stops.
+	hasDiverged bool
 }
 
 func (h *host) wrapCallback(callback func()) func() {
@@ -60,9 +62,9 @@ func (h *host) broadcast(kind node.Kind, payload []byte) {
 	}
 }
 
-// maySign reports whether key is this matcher's registered key as of batch.
+// maySign reports whether this matcher's state is sound and its key is registered as of batch.
 func (h *host) maySign(batch uint64) bool {
-	return h.network.MatcherAt(h.index, batch).Key == h.key.PublicKey()
+	return !h.hasDiverged && h.network.MatcherAt(h.index, batch).Key == h.key.PublicKey()
 }
 
 // rejectMessage records a message that no correct peer sends.

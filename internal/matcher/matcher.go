@@ -21,6 +21,7 @@
 package matcher
 
 import (
+	"errors"
 	"fmt"
 	"time"
 
@@ -103,7 +104,10 @@ func (m *Matcher) openStore() (state *restoredState, err error) {
 	parameters, fileQueue := &m.config.Network.Parameters, m.host.NewQueue()
 	m.evidence = newEvidenceLog(m.host, m.store.Snapshots, fileQueue)
 	for subject := range subjectCount {
-		m.certifiers[subject] = newCertifier(m.host, m.evidence, subject, 2*parameters.MaxUnsettledBatches)
+		m.certifiers[subject] = &certifier{
+			host: m.host, subject: subject, evidence: m.evidence, onDiverged: m.handleDiverged,
+			rounds: map[uint64]*signingRound{}, windowBatches: 2 * parameters.MaxUnsettledBatches,
+		}
 	}
 	m.certifiers[SubjectSnapshot].windowBatches += parameters.SnapshotIntervalBatches
 	m.snapshots = &snapshotter{
@@ -272,6 +276,21 @@ func (m *Matcher) handleCleared(result *exchange.Result) {
 		m.feed.AddCertificate(protocol.ResultCertificate{Header: header, Signatures: certificate.Signatures})
 	})
 	m.feed.AddResult(header, result.Slices, result.SliceTree)
+}
+
+// handleDiverged stores this matcher's result of batch, if it has one, for an
+// audit, and then stops the matcher.
+func (m *Matcher) handleDiverged(batch uint64, cause error) {
+	if m.host.hasDiverged {
+		return
+	}
+	m.host.hasDiverged = true
+	result := m.feed.GetResult(batch)
+	m.snapshots.fileQueue.Run(func() {
+		if result != nil {
+			cause = errors.Join(cause, m.store.Snapshots.WriteDivergedResult(result.Append(nil)))
+		}
+	}, func() { m.host.Fail(cause) })
 }
 
 func (m *Matcher) handleCaptured(state *capturedState) { m.snapshots.writeSnapshot(state) }

@@ -146,6 +146,9 @@ func TestOutvotedMatcherStopsAndItsPeersKeepEvidence(t *testing.T) {
 	c.requireTrading()
 	c.settleBatches(1)
 	require.ErrorContains(t, failure, "diverged at the result of batch")
+	replay, err := OpenReplay(c.genesis, c.network, c.disks[6].Root())
+	require.NoError(t, err)
+	require.NotEqual(t, c.results[replay.DivergedResult.Batch()], replay.DivergedResult.Certificate.Header)
 
 	c.restartMatchers(0)
 	evidence := c.matchers[0].collectDetails().Evidence

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"runtime"
 	"slices"
 
@@ -13,6 +14,7 @@ import (
 	"kiwara.example/kiwara/internal/admission"
 	"kiwara.example/kiwara/internal/consensus"
 	"kiwara.example/kiwara/internal/exchange"
+	"kiwara.example/kiwara/internal/ledger/wire"
 	"kiwara.example/kiwara/internal/matcher/store"
 	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/sequencer"
@@ -27,6 +29,8 @@ type Replay struct {
 	Start protocol.ResultHeader
 	// Evidence holds the verified evidence that the matcher has stored.
 	Evidence []Evidence
+	// DivergedResult is the last result on which the matcher was outvoted, or nil.
+	DivergedResult *wire.Bundle
 
 	network *protocol.Network
 	archive *store.Archive
@@ -45,11 +49,24 @@ func OpenReplay(genesis *protocol.Genesis, network *protocol.Network, root stora
 	if replay.Evidence, err = readEvidence(network, archive.Snapshots); err != nil {
 		return nil, err
 	}
+	if replay.DivergedResult, err = readDivergedResult(archive.Snapshots); err != nil {
+		return nil, err
+	}
 	if replay.state, err = replay.restoreOldest(genesis); err != nil {
 		return nil, err
 	}
 	replay.Start = replay.state.exchange.Header()
 	return replay, replay.sequenceBatches()
+}
+
+func readDivergedResult(files *store.Snapshots) (*wire.Bundle, error) {
+	content, err := files.ReadDivergedResult()
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	return wire.DecodeBundle(content)
 }
 
 func (r *Replay) restoreOldest(genesis *protocol.Genesis) (*restoredState, error) {

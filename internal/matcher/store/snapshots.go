@@ -14,6 +14,7 @@ const (
 	contentExtension     = "snapshot"
 	certificateExtension = "certificate"
 	evidenceName         = "evidence"
+	divergedResultName   = "diverged-result"
 )
 
 // Snapshots holds the snapshot files. A snapshot is stable, and may be restored,
@@ -93,4 +94,14 @@ func (s *Snapshots) WriteEvidence(content []byte) error {
 // ReadEvidence returns the evidence file. The error wraps fs.ErrNotExist if there is none.
 func (s *Snapshots) ReadEvidence() ([]byte, error) {
 	return storage.ReadFile(s.directory, evidenceName)
+}
+
+// WriteDivergedResult stores a result that a quorum contradicted.
+func (s *Snapshots) WriteDivergedResult(content []byte) error {
+	return storage.WriteFile(s.directory, divergedResultName, content)
+}
+
+// ReadDivergedResult returns that result. The error wraps fs.ErrNotExist if there is none.
+func (s *Snapshots) ReadDivergedResult() ([]byte, error) {
+	return storage.ReadFile(s.directory, divergedResultName)
 }

@@ -2,7 +2,7 @@
 //
 //	chunks/     a log of every accepted chunk, indexed in memory by digest
 //	votes/      a log of consensus records
-//	snapshots/  the newest certified snapshots, and the evidence file
+//	snapshots/  the newest certified snapshots, evidence, and any diverged result
 //
 // The two logs are separate so that a vote's sync does not write bulk data, and
 // so that damage to a chunk, which peers can replace, loses no vote.
