@@ -43,6 +43,14 @@ func ConvertSettlement(connection uint32, source *clientcore.Settlement, receive
 	return Settlement{connection, source.Batch, source.TimeMS, receivedAt, sections}
 }
 
+// SetAnswer completes r with the answer that arrived at receivedAt.
+func (r *Read) SetAnswer(answer *kiwarav1.Balances, receivedAt time.Duration) {
+	r.Batch, r.ReceivedAt = answer.Batch, receivedAt
+	for _, balance := range answer.Balances {
+		r.Balances = append(r.Balances, Balance{protocol.AccountID(balance.Account), protocol.AssetID(balance.Asset), balance.Amount})
+	}
+}
+
 // FormatRefusalCode returns the name of err's API error code, such as "overloaded".
 func FormatRefusalCode(err error) string {
 	refusal, _ := errors.AsType[*kiwarav1.Error](err)

@@ -63,12 +63,7 @@ func (c *connection) readBalances(trader protocol.TraderID, read *history.Read) 
 	if err != nil {
 		return err
 	}
-	read.Batch, read.ReceivedAt = answer.Batch, g.getClock().Elapsed()
-	for _, balance := range answer.Balances {
-		read.Balances = append(read.Balances, history.Balance{
-			Account: protocol.AccountID(balance.Account), Asset: protocol.AssetID(balance.Asset), Amount: balance.Amount,
-		})
-	}
+	read.SetAnswer(answer, g.getClock().Elapsed())
 	g.recorder.addRecord(read.Append)
 	return nil
 }

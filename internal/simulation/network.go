@@ -1,0 +1,95 @@
+package simulation
+
+import (
+	"encoding/binary"
+	"hash/crc32"
+	"slices"
+	"time"
+
+	"kiwara.example/kiwara/internal/node"
+)
+
+const (
+	minMessageDelay = 100 * time.Microsecond
+	normalJitter    = time.Millisecond
+)
+
+// conditions describes the network between nodes. The zero value is a healthy one.
+type conditions struct {
+	// extraJitter adds a random delay to each message, which reorders them.
+	extraJitter             time.Duration
+	lossRate, duplicateRate float64
+	// A partition blocks the messages between machines of different sides. A
+	// oneWay partition lets those from the higher side through, and a reported
+	// one closes the connections.
+	oneWay, reported bool
+	// shouldDrop, if not nil, selects further messages to lose.
+	shouldDrop func(from, to node.ID, message node.Message) bool
+}
+
+func (c *conditions) isBlocked(from, to *machine) bool {
+	return from.side < to.side || from.side > to.side && !c.oneWay
+}
+
+func (s *simulation) drawDelay() time.Duration {
+	return minMessageDelay + s.drawDuration(normalJitter+s.conditions.extraJitter)
+}
+
+// sendMessage delivers message to the processes that run the node to, if they
+// are still running on arrival.
+func (s *simulation) sendMessage(from *machine, to node.ID, message node.Message) {
+	s.addToTrace(message.Payload)
+	if s.conditions.shouldDrop != nil && s.conditions.shouldDrop(from.id, to, message) {
+		return
+	}
+	for _, destination := range s.machinesByID[to] {
+		receiver := destination.process
+		if receiver == nil || s.conditions.isBlocked(from, destination) || s.drawChance(s.conditions.lossRate) {
+			continue
+		}
+		deliver := func() { receiver.core.HandleMessage(from.id, message) }
+		receiver.post(from.sendDelay+s.drawDelay(), deliver)
+		if s.drawChance(s.conditions.duplicateRate) {
+			receiver.post(s.drawDuration(time.Second), deliver)
+		}
+	}
+}
+
+// addToTrace makes the trace checksum depend on data and on when it was sent.
+func (s *simulation) addToTrace(data []byte) {
+	binary.BigEndian.PutUint64(s.traceBuffer[:], uint64(s.now))
+	s.traceChecksum = crc32.Update(crc32.Update(s.traceChecksum, traceTable, s.traceBuffer[:]), traceTable, data)
+}
+
+var traceTable = crc32.MakeTable(crc32.Castagnoli)
+
+// updateConnections tells each process and client about the links that changed.
+func (s *simulation) updateConnections() {
+	for _, m := range s.machines {
+		p := m.process
+		if p == nil {
+			continue
+		}
+		for _, peer := range s.nodeIDs {
+			if connected := s.isLinkUp(m, peer); connected != p.connected[peer] {
+				p.connected[peer] = connected
+				p.post(0, func() { p.core.HandleConnection(peer, connected) })
+			}
+		}
+	}
+	for _, c := range s.clients {
+		if link := c.link; link != nil && link.gateway.process == nil && !link.gateway.poweredOff {
+			link.Close()
+		}
+	}
+}
+
+func (s *simulation) isLinkUp(m *machine, peer node.ID) bool {
+	if peer == m.id || peer.Role == node.RoleGateway && m.id.Role == node.RoleGateway {
+		return false
+	}
+	return slices.ContainsFunc(s.machinesByID[peer], func(other *machine) bool {
+		appearsRunning := other.process != nil || other.poweredOff && m.process.connected[peer]
+		return appearsRunning && (!s.conditions.reported || other.side == m.side)
+	})
+}

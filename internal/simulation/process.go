@@ -1,0 +1,108 @@
+package simulation
+
+import (
+	"errors"
+	"log/slog"
+	"syscall"
+	"time"
+
+	"kiwara.example/kiwara/internal/node"
+)
+
+// process is one start of a node. It implements node.Environment and node.Metrics.
+type process struct {
+	simulation *simulation
+	machine    *machine
+	core       node.Core
+	logger     *slog.Logger
+	startedAt  time.Duration
+	// connected holds what the core has been told about each peer.
+	connected map[node.ID]bool
+	// While paused is set, the process's events collect in deferred.
+	paused   bool
+	deferred []*event
+}
+
+func (p *process) isRunning() bool { return p.machine.process == p }
+
+// post runs action on the event loop after delay, unless the process has ended.
+func (p *process) post(delay time.Duration, action func()) *event {
+	scheduled := p.simulation.schedule(delay, action)
+	scheduled.owner = p
+	return scheduled
+}
+
+func (p *process) resume() {
+	deferred := p.deferred
+	p.paused, p.deferred = false, nil
+	for _, e := range deferred {
+		e.run()
+	}
+}
+
+func (p *process) Now() time.Duration {
+	return (p.simulation.now - p.startedAt) * p.machine.clockPercent / 100
+}
+
+func (p *process) WallClock() time.Time {
+	return startTime.Add(p.simulation.now + p.machine.clockOffset)
+}
+
+func (p *process) After(delay time.Duration, callback func()) (cancel func()) {
+	scheduled := p.post(delay*100/p.machine.clockPercent+1, callback)
+	return func() { scheduled.action = nil }
+}
+
+func (p *process) Send(to node.ID, message node.Message) {
+	if !p.isRunning() {
+		return
+	}
+	p.simulation.monitor.observeMessage(p.machine, message)
+	if p.connected[to] {
+		p.simulation.sendMessage(p.machine, to, message)
+	}
+}
+
+func (p *process) Run(work, done func()) { (&queue{process: p}).Run(work, done) }
+
+func (p *process) NewQueue() node.Queue { return &queue{process: p} }
+
+func (p *process) FillRandom(buffer []byte) { p.simulation.FillRandom(buffer) }
+
+// Fail is a violation, except that a node may refuse to start on a full disk.
+func (p *process) Fail(err error) {
+	if !p.isRunning() {
+		return
+	}
+	if p.simulation.now != p.startedAt || !errors.Is(err, syscall.ENOSPC) {
+		p.simulation.reportViolation("%v failed: %v", p.machine.id, err)
+	}
+	p.machine.kill()
+}
+
+func (p *process) Logger() *slog.Logger { return p.logger }
+
+func (p *process) Metrics() node.Metrics { return p }
+
+func (p *process) AddCounter(name string, delta uint64) { p.simulation.counters[name] += delta }
+
+func (p *process) ObserveStage(string, time.Duration) {}
+
+func (p *process) SetGauge(string, float64) {}
+
+// queue gives each item a random duration. Other events, a crash included, can
+// come between an item's work and its done callback.
+type queue struct {
+	process            *process
+	workEndsAt, doneAt time.Duration
+}
+
+func (q *queue) Run(work, done func()) {
+	s := q.process.simulation
+	q.workEndsAt = max(q.workEndsAt, s.now) + s.drawDuration(q.process.machine.maxWorkDuration)
+	q.process.post(q.workEndsAt-s.now, work)
+	if done != nil {
+		q.doneAt = max(q.doneAt, q.workEndsAt+s.drawDuration(normalWorkDuration/4))
+		q.process.post(q.doneAt-s.now, done)
+	}
+}

@@ -1,0 +1,60 @@
+package simulation
+
+import (
+	"flag"
+	"fmt"
+	"io"
+	"maps"
+	"os"
+	"runtime"
+	"slices"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"kiwara.example/kiwara/internal/parallel"
+)
+
+var (
+	firstSeed = flag.Uint64("first-seed", 1, "first seed of TestSeeds")
+	seedCount = flag.Int("seeds", 8, "number of seeds of TestSeeds")
+	trace     = flag.Bool("log", false, "print the faults, the decisions and the nodes' logs")
+)
+
+func getTraceWriter() io.Writer {
+	if *trace {
+		return os.Stdout
+	}
+	return nil
+}
+
+func TestSeeds(t *testing.T) {
+	var mutex sync.Mutex
+	totals := map[string]uint64{}
+	parallel.Run(*seedCount, runtime.GOMAXPROCS(0), func(index int) {
+		seed := *firstSeed + uint64(index)
+		result := Run(seed, getTraceWriter())
+		mutex.Lock()
+		defer mutex.Unlock()
+		if result.Err != nil {
+			t.Errorf("seed %d: %v", seed, result.Err)
+		}
+		for name, count := range result.Counters {
+			totals[name] += count
+		}
+		if totals["seeds"]++; totals["seeds"]%5000 == 0 {
+			fmt.Fprintf(os.Stderr, "finished %d of %d seeds\n", totals["seeds"], *seedCount)
+		}
+	})
+	for _, name := range slices.Sorted(maps.Keys(totals)) {
+		fmt.Fprintf(t.Output(), "%-32s %d\n", name, totals[name])
+	}
+}
+
+func TestSeedReproducesItsRun(t *testing.T) {
+	t.Parallel()
+	first := Run(*firstSeed, nil)
+	require.Equal(t, first, Run(*firstSeed, io.Discard))
+	require.NotEqual(t, first.TraceChecksum, Run(*firstSeed+1, nil).TraceChecksum)
+}

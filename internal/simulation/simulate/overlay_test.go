@@ -1,0 +1,23 @@
+package main
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+const repositoryRoot = "../../.."
+
+func TestPatchesMatchTheProductionCode(t *testing.T) {
+	for _, b := range bugs {
+		_, err := applyPatches(repositoryRoot, append(b.patches, hashSignaturePatches...))
+		require.NoError(t, err, "update the patch for %q", b.name)
+	}
+}
+
+func TestAmbiguousOrMissingTextIsAnError(t *testing.T) {
+	for _, original := range []string{"package consensus", "no such text"} {
+		_, err := applyPatches(repositoryRoot, []patch{{"internal/consensus", original, ""}})
+		require.ErrorContains(t, err, "expected once")
+	}
+}
