@@ -7,6 +7,7 @@ import (
 	"fmt"
 
 	"kiwara.example/kiwara/internal/merkle"
+	"kiwara.example/kiwara/internal/parallel"
 	"kiwara.example/kiwara/internal/protocol"
 )
 
@@ -135,7 +136,7 @@ func (e *Exchange) getTraderTasks() []*traderTask {
 
 func (e *Exchange) runTraderTasks(run func(*traderTask)) {
 	ranges := e.scratch.traderRanges
-	runParallel(len(ranges), countWorkers(), func(i int) { run(e.scratch.traderTasks[ranges[i].index]) })
+	parallel.Run(len(ranges), countWorkers(), func(i int) { run(e.scratch.traderTasks[ranges[i].index]) })
 }
 
 // applyEnvelopes runs step 1. The task of median weight also hashes the input, which only the auctions need.
@@ -172,7 +173,7 @@ func (e *Exchange) runBookTasks(run func(*bookTask, protocol.InstrumentID, []boo
 		scratch.bookTasks = append(scratch.bookTasks, task)
 		scratch.executionOutboxes = append(scratch.executionOutboxes, &task.executions)
 	}
-	runParallel(len(ranges), countWorkers(), func(i int) {
+	parallel.Run(len(ranges), countWorkers(), func(i int) {
 		task := scratch.bookTasks[ranges[i].index]
 		task.records = task.records[:0]
 		for id := ranges[i].start; id < ranges[i].end; id++ {

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"kiwara.example/kiwara/internal/codec"
+	"kiwara.example/kiwara/internal/parallel"
 	"kiwara.example/kiwara/internal/protocol"
 )
 
@@ -175,7 +176,7 @@ func (r *restorer) rebuildBooks() {
 	var orders router[orderReference]
 	orders.route(len(r.instruments), []*outbox[orderReference]{&r.orders})
 	ranges := partitionIDs(orders.counts)
-	runParallel(len(ranges), countWorkers(), func(i int) {
+	parallel.Run(len(ranges), countWorkers(), func(i int) {
 		task := bookTask{exchange: r.Exchange}
 		var changes []bookChange
 		for id := ranges[i].start; id < ranges[i].end; id++ {

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"kiwara.example/kiwara/internal/merkle"
+	"kiwara.example/kiwara/internal/parallel"
 	"kiwara.example/kiwara/internal/protocol"
 )
 
@@ -139,7 +140,7 @@ func (e *Exchange) assembleSlices(result *Result) {
 	shardCount := e.network.Parameters.ShardCount
 	result.Slices = make([][]byte, shardCount)
 	leaves := make([]protocol.Hash, shardCount)
-	runParallel(shardCount, min(countWorkers(), len(e.getTraderTasks())), func(shard int) {
+	parallel.Run(shardCount, min(countWorkers(), len(e.getTraderTasks())), func(shard int) {
 		result.Slices[shard] = e.assembleSlice(shard)
 		leaves[shard] = protocol.SliceLeaf(e.network, shard, result.Slices[shard])
 	})

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"kiwara.example/kiwara/internal/codec"
+	"kiwara.example/kiwara/internal/parallel"
 	"kiwara.example/kiwara/internal/protocol"
 )
 
@@ -42,7 +43,7 @@ func (e *Exchange) Snapshot() *Snapshot {
 		weights[id] = int32(len(e.traders[id].balances.holdings) + len(e.traders[id].orders.slots))
 	}
 	ranges := partitionIDs(weights)
-	runParallel(len(ranges), countWorkers(), func(i int) {
+	parallel.Run(len(ranges), countWorkers(), func(i int) {
 		var buffer []byte
 		for id := ranges[i].start; id < ranges[i].end; id++ {
 			trader := &e.traders[id]

@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"runtime"
 	"slices"
-	"sync"
-	"sync/atomic"
 )
 
 const (
@@ -16,22 +14,6 @@ const (
 )
 
 func countWorkers() int { return min(runtime.GOMAXPROCS(0), maxWorkers) }
-
-// runParallel calls run for each index below count, starting them in ascending order, and waits for all calls.
-func runParallel(count, workerCount int, run func(index int)) {
-	var nextIndex atomic.Int64
-	work := func() {
-		for index := int(nextIndex.Add(1)) - 1; index < count; index = int(nextIndex.Add(1)) - 1 {
-			run(index)
-		}
-	}
-	var workers sync.WaitGroup
-	for range min(count, workerCount) - 1 {
-		workers.Go(work)
-	}
-	work()
-	workers.Wait()
-}
 
 // idRange is the traders or instruments [start, end) of the task at index.
 type idRange struct{ index, start, end, weight int }
