@@ -1,0 +1,6 @@
+//go:build !linux
+
+package memory
+
+// EnableHugePages does nothing on this platform.
+func EnableHugePages() {}

@@ -1,0 +1,22 @@
+// Package memory reduces the cost of random access to a large heap, with huge pages and prefetching. Both are hints:
+// they change no result, and do nothing on platforms that lack them. journal/memory-latency.md has the measurements.
+package memory
+
+import "unsafe"
+
+// Prefetch starts loading the cache line at pointer and returns without waiting. Cache misses that are started
+// together overlap, so a loop that prefetches a few dozen addresses before it uses them waits about once.
+func Prefetch[T any](pointer *T) { prefetch(uintptr(unsafe.Pointer(pointer))) }
+
+// PrefetchSlice prefetches every cache line of values.
+func PrefetchSlice[T any](values []T) {
+	const cacheLineBytes = 64
+	if len(values) == 0 {
+		return
+	}
+	start := uintptr(unsafe.Pointer(&values[0]))
+	end := start + uintptr(len(values))*unsafe.Sizeof(values[0])
+	for address := start &^ (cacheLineBytes - 1); address < end; address += cacheLineBytes {
+		prefetch(address)
+	}
+}
