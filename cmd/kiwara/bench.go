@@ -9,6 +9,7 @@ import (
 	"kiwara.example/kiwara/internal/bench"
 	"kiwara.example/kiwara/internal/cluster"
 	"kiwara.example/kiwara/internal/jsonfile"
+	"kiwara.example/kiwara/internal/memory"
 	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/workload"
 )
@@ -37,6 +38,7 @@ type benchCommand struct {
 }
 
 func (c *benchCommand) Run(ctx context.Context) error {
+	memory.EnableHugePages()
 	if c.Join != "" {
 		return bench.RunGenerator(ctx, c.Join)
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/alecthomas/kong"
 
 	"kiwara.example/kiwara/internal/daemon"
+	"kiwara.example/kiwara/internal/memory"
 	"kiwara.example/kiwara/internal/node"
 )
 
@@ -30,5 +31,6 @@ func (c *nodeCommand) Run(ctx context.Context, parsed *kong.Context) error {
 			cancel()
 		}()
 	}
+	memory.EnableHugePages()
 	return daemon.Run(ctx, role, c.Config, os.Stderr)
 }

@@ -7,11 +7,13 @@ import (
 	"math/rand/v2"
 	"runtime"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"kiwara.example/kiwara/internal/memory"
 	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/protocol/protocoltest"
 	"kiwara.example/kiwara/internal/workload"
@@ -21,6 +23,9 @@ const (
 	peakBatchOperations = 50_000
 	warmUpBatches       = 30
 )
+
+// enableHugePages configures the heap as a matcher does.
+var enableHugePages = sync.OnceFunc(memory.EnableHugePages)
 
 // batchGenerator turns the simulated traders of a workload into batches, and feeds the results back to them.
 type batchGenerator struct {
@@ -39,6 +44,7 @@ type batchGenerator struct {
 
 // newBatchGenerator returns a generator whose books have reached their steady size under the adjusted peak workload.
 func newBatchGenerator(b *testing.B, operationCount int, adjust func(*workload.Workload)) *batchGenerator {
+	enableHugePages()
 	load, err := workload.Read("../../workloads/peak.json")
 	require.NoError(b, err)
 	load.Phases = []workload.Phase{{DurationSeconds: 3600, Rate: float64(operationCount * 1000 / batchIntervalMS)}}
