@@ -85,6 +85,9 @@ func (s *State) applyPosting(undo *undoLog, owner protocol.TraderID, posting *pr
 	if account == nil || account.owner != owner {
 		return fmt.Errorf("account %d is not a hosted account of this trader", posting.Account)
 	}
+	if err := protocol.CheckRange("asset", int(posting.Asset), 0, len(s.assets)-1); err != nil {
+		return err
+	}
 	held := account.getHolding(posting.Asset)
 	if held.amount+posting.Delta != posting.Balance {
 		return fmt.Errorf("previous balance is %d, expected %d", held.amount, posting.Balance-posting.Delta)

@@ -152,3 +152,19 @@ func (m encodedMarket) decode() wire.MarketState {
 	}
 	return wire.MarketState{Batch: m.batch, MarketData: protocol.ReadMarketData(codec.NewDecoder(m.data))}
 }
+
+// IterateBalances yields the latest balances of every hosted account.
+func (s *State) IterateBalances() iter.Seq[wire.Balance] {
+	return func(yield func(wire.Balance) bool) {
+		for shard, accounts := range s.accounts {
+			for index, account := range accounts {
+				id := protocol.AccountID(shard + index*len(s.accounts))
+				for _, held := range account.holdings {
+					if !yield(wire.Balance{Account: id, Asset: held.asset, Amount: held.amount}) {
+						return
+					}
+				}
+			}
+		}
+	}
+}

@@ -1,0 +1,59 @@
+// Package matchertest runs matchers and ledger nodes in virtual time under a
+// steady flow of orders, for tests of the packages that build on a matcher.
+package matchertest
+
+import (
+	"testing"
+
+	"kiwara.example/kiwara/internal/ledger"
+	"kiwara.example/kiwara/internal/matcher"
+	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/node/nodetest"
+	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/protocol/protocoltest"
+	"kiwara.example/kiwara/internal/storage"
+	"kiwara.example/kiwara/internal/storage/memoryfs"
+)
+
+// Cluster is a running network with the population of protocoltest.NewGenesis.
+type Cluster struct {
+	*nodetest.Cluster
+	Genesis     *protocol.Genesis
+	Network     *protocol.Network
+	Directories map[node.ID]storage.FS
+	Ledgers     []*ledger.Node
+	Gateways    []*Gateway
+}
+
+// NewCluster starts every node, and the matchers through newMatcher.
+func NewCluster(t testing.TB, newMatcher func(*nodetest.Environment, matcher.Config) node.Core) *Cluster {
+	genesis := protocoltest.NewGenesis()
+	genesis.Parameters.SnapshotIntervalBatches = 20
+	network := protocoltest.NewNetwork(genesis)
+	c := &Cluster{Cluster: nodetest.NewCluster(t), Genesis: genesis, Network: network, Directories: map[node.ID]storage.FS{}}
+	for index := range network.Matchers {
+		config := matcher.Config{
+			Genesis: genesis, Network: network, Index: index, Key: protocoltest.DeriveKey("matcher", index), FS: c.addDirectory(node.Matcher(index)),
+		}
+		c.StartNode(node.Matcher(index), func(environment *nodetest.Environment) node.Core { return newMatcher(environment, config) })
+	}
+	for index := range network.Ledgers {
+		config := ledger.Config{Genesis: genesis, Network: network, Index: index, FS: c.addDirectory(node.Ledger(index))}
+		c.StartNode(node.Ledger(index), func(environment *nodetest.Environment) node.Core {
+			c.Ledgers = append(c.Ledgers, ledger.New(environment, config))
+			return c.Ledgers[index]
+		})
+	}
+	for index := range network.Gateways {
+		c.StartNode(node.Gateway(index), func(environment *nodetest.Environment) node.Core {
+			c.Gateways = append(c.Gateways, newGateway(environment, network, index))
+			return c.Gateways[index]
+		})
+	}
+	return c
+}
+
+func (c *Cluster) addDirectory(id node.ID) storage.FS {
+	c.Directories[id] = memoryfs.New().Root()
+	return c.Directories[id]
+}
