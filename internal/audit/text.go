@@ -1,0 +1,30 @@
+package audit
+
+import (
+	"fmt"
+	"strings"
+)
+
+// String returns one line for each check, item of evidence and finding.
+func (r *Report) String() string {
+	var text strings.Builder
+	fmt.Fprintf(&text, "ledger: verified %d batches on %d of %d shards\n", r.LastBatch, len(r.Shards), r.ShardCount)
+	if len(r.Assets) > 0 {
+		fmt.Fprintf(&text, "assets: summed each of %d assets over all shards after every batch\n", len(r.Assets))
+	} else if len(r.Shards) < r.ShardCount {
+		fmt.Fprintln(&text, "assets: not summed, because that needs a ledger node of every shard")
+	}
+	for _, replay := range r.Replays {
+		fmt.Fprintf(&text, "%s: recomputed %d certified results after batch %d\n", replay.Node, replay.MatchedCount, replay.SnapshotBatch)
+		if replay.StopReason != "" {
+			fmt.Fprintf(&text, "%s: stopped early: %s\n", replay.Node, replay.StopReason)
+		}
+	}
+	for _, evidence := range r.Evidence {
+		fmt.Fprintf(&text, "evidence: matcher:%d %s\n", evidence.Matcher, evidence.Description)
+	}
+	for _, finding := range r.Findings {
+		fmt.Fprintf(&text, "FINDING: %s\n", finding)
+	}
+	return text.String()
+}
