@@ -1,0 +1,237 @@
+import type { Integer } from "./bytes.js";
+import { Catalog } from "./catalog.js";
+import { createTimestampGenerator } from "./envelope.js";
+import {
+  type Balances,
+  type Market,
+  type NetworkStatus,
+  type OpenOrders,
+  OrderState,
+  type OrderStatus,
+  type RecordKind,
+  type Trader,
+} from "./generated/kiwara/v1/queries_pb.js";
+import { type SettledBatch, type Side, TimeInForce } from "./generated/kiwara/v1/records_pb.js";
+import type { LimitOrder, Operation } from "./operations.js";
+import { Outbox } from "./outbox.js";
+import { openStream, runQuery, type Stream } from "./requests.js";
+import { Session, type SessionOptions } from "./session.js";
+import type { OrderResult, Result, Submission } from "./submission.js";
+
+const DEFAULT_CONNECT_TIMEOUT_MS = 10_000;
+
+export interface ClientOptions extends SessionOptions {
+  /** Receives the trader's records in strictly increasing batch order. Batches without any may be skipped. */
+  onSettlement?(batch: SettledBatch): void;
+  /** Resumes `onSettlement` after this batch. The default is the latest settled batch. */
+  afterBatch?: bigint;
+  /** How long `Client.connect` keeps trying the gateways. The default is 10 s. */
+  connectTimeoutMs?: number;
+}
+
+/** A limit order with a decimal price and quantity. */
+export interface OrderRequest {
+  account: Integer;
+  /** A symbol or an ID. */
+  instrument: string | number;
+  side: Side;
+  quantity: string;
+  price: string;
+  /** The default is the Unix time in microseconds. */
+  clientOrderId?: bigint;
+  /** The default is GOOD_TILL_TIME if `expiryMs` is given, and otherwise GOOD_TILL_CANCELLED. */
+  timeInForce?: TimeInForce;
+  expiryMs?: Integer;
+}
+
+export interface HistoryQuery {
+  /** The range is inclusive, and defaults to everything that has settled. */
+  firstBatch?: bigint;
+  lastBatch?: bigint;
+  newestFirst?: boolean;
+  /** The default is every kind. FILL selects fills, and POSTING balance changes. */
+  kinds?: RecordKind[];
+}
+
+export interface MarketQuery {
+  /** These get their clearing price, volume, imbalance, depth and auction curves. */
+  instruments?: number[];
+  /** Adds the price, volume and imbalance of every instrument that trades. Tickers are not replayed. */
+  tickers?: boolean;
+  afterBatch?: bigint;
+}
+
+/**
+ * One trader's connection to the exchange. It seals each order, verifies the matchers' acknowledgment, reveals the
+ * order, fails over between gateways without repeating its effect, and reports the settled outcome.
+ *
+ * Each query reflects one settled batch, which it names and which is not older than `settledBatch`.
+ */
+export class Client {
+  /** The assets and instruments as of the connection or the last `refreshCatalog`. */
+  catalog!: Catalog;
+  readonly #session: Session;
+  readonly #settlements: Stream;
+  readonly #trading?: { trader: number; outbox: Outbox };
+  readonly #generateOrderId = createTimestampGenerator();
+
+  private constructor(options: ClientOptions) {
+    const { network, trader, afterBatch, onSettlement } = options;
+    this.#session = new Session(options);
+    this.#session.settledBatch = afterBatch ?? 0n;
+    this.#settlements = openStream(this.#session, { afterBatch, traders: trader ? [trader.id] : [] }, (batch) => {
+      this.#trading?.outbox.handleSettlement(batch);
+      queueMicrotask(() => onSettlement?.(batch));
+    });
+    this.#settlements.closed.catch((error) => this.#session.stop(error));
+    if (trader) {
+      this.#trading = { trader: trader.id, outbox: new Outbox(this.#session, network, trader) };
+      this.#session.channels.set(0n, this.#trading.outbox);
+    }
+    this.#session.connect();
+  }
+
+  /** Connects to a gateway, authenticates and loads the catalog. */
+  static async connect(options: ClientOptions): Promise<Client> {
+    const client = new Client(options);
+    const session = client.#session;
+    const timer = setTimeout(() => {
+      const cause = session.lastFailure;
+      session.stop(new Error(`no gateway is ready: ${cause?.message ?? "connectTimeoutMs has elapsed"}`, { cause }));
+    }, options.connectTimeoutMs ?? DEFAULT_CONNECT_TIMEOUT_MS);
+    try {
+      await Promise.all([client.#settlements.opened, client.refreshCatalog()]);
+      return client;
+    } catch (error) {
+      client.close();
+      throw error;
+    } finally {
+      clearTimeout(timer);
+    }
+  }
+
+  /** Resolves after `close`, and rejects if the client stops by itself, as when its key is revoked. */
+  get closed(): Promise<void> {
+    return this.#settlements.closed;
+  }
+
+  /** The highest settled batch that the client has seen. */
+  get settledBatch(): bigint {
+    return this.#session.settledBatch;
+  }
+
+  /** Disconnects. Pending submissions reject with the status "unknown" or "refused". Open orders stay open. */
+  close(): void {
+    this.#settlements.close();
+    this.#session.stop(new Error("the client is closed"));
+  }
+
+  /** Places an order, and resolves when its batch has settled. */
+  async placeOrder(request: OrderRequest): Promise<OrderResult> {
+    const { orders } = await this.execute({ kind: "placeOrder", order: this.buildOrder(request) });
+    return orders[0] as OrderResult;
+  }
+
+  cancelOrder(clientOrderId: Integer): Promise<Result> {
+    return this.execute({ kind: "cancelOrder", clientOrderId });
+  }
+
+  /** Submits `operations` and waits for settlement. Rejects with an EnvelopeError or an OperationError. */
+  async execute(...operations: Operation[]): Promise<Result> {
+    return this.submit(...operations).settled;
+  }
+
+  /** Sends 1 to 1,024 operations that are applied in order in one batch. Each succeeds or fails by itself. */
+  submit(...operations: Operation[]): Submission {
+    return this.#getTrading().outbox.submitOperations(operations);
+  }
+
+  /** Converts `request` to ticks and lots, or throws a RangeError that names the tick or lot size. */
+  buildOrder(request: OrderRequest): LimitOrder {
+    const instrument = this.catalog.getInstrument(request.instrument);
+    const defaultTimeInForce =
+      request.expiryMs === undefined ? TimeInForce.GOOD_TILL_CANCELLED : TimeInForce.GOOD_TILL_TIME;
+    return {
+      ...request,
+      clientOrderId: request.clientOrderId ?? this.#generateOrderId(),
+      instrument: instrument.id,
+      timeInForce: request.timeInForce ?? defaultTimeInForce,
+      price: instrument.price.parse(request.price),
+      quantity: instrument.quantity.parse(request.quantity),
+    };
+  }
+
+  async refreshCatalog(): Promise<Catalog> {
+    this.catalog = new Catalog(await runQuery(this.#session, { case: "getCatalog", value: {} }, "catalog"));
+    return this.catalog;
+  }
+
+  /** Returns the non-zero balances of 1 to 4,096 of the trader's accounts. */
+  async getBalances(...accounts: Integer[]): Promise<Balances> {
+    const value = { trader: this.#getTrading().trader, accounts: accounts.map(BigInt) };
+    return runQuery(this.#session, { case: "getBalances", value }, "balances");
+  }
+
+  /** Returns the trader's keys and accounts. */
+  async getTrader(): Promise<Trader> {
+    return runQuery(this.#session, { case: "getTrader", value: { trader: this.#getTrading().trader } }, "trader");
+  }
+
+  /** Returns all open orders at one batch, by increasing client order ID. */
+  async getOpenOrders(): Promise<OpenOrders> {
+    const { trader } = this.#getTrading();
+    let merged: OpenOrders | undefined;
+    do {
+      const value = { trader, firstOrderId: merged?.nextOrderId, batch: merged?.batch };
+      const page: OpenOrders = await runQuery(this.#session, { case: "getOpenOrders", value }, "openOrders");
+      merged = { ...page, orders: [...(merged?.orders ?? []), ...page.orders] };
+    } while (merged.nextOrderId !== undefined);
+    return merged;
+  }
+
+  /** Finds the latest order with `clientOrderId` in the whole settled history. */
+  async getOrderStatus(clientOrderId: bigint): Promise<OrderStatus> {
+    const { trader } = this.#getTrading();
+    let status: OrderStatus | undefined;
+    do {
+      const value = { trader, clientOrderId, lastBatch: status?.nextBatch };
+      status = await runQuery(this.#session, { case: "getOrderStatus", value }, "orderStatus");
+    } while (status.state === OrderState.UNKNOWN && status.nextBatch !== 0n);
+    return status;
+  }
+
+  /** Yields the batches that have a selected record, and fetches them one page at a time. */
+  async *readHistory(query: HistoryQuery = {}): AsyncGenerator<SettledBatch> {
+    const value = { ...query, trader: this.#getTrading().trader };
+    for (let hasMore = true; hasMore;) {
+      const page = await runQuery(this.#session, { case: "getHistory", value }, "history");
+      yield* page.batches;
+      value.lastBatch ||= page.batch;
+      value[query.newestFirst ? "lastBatch" : "firstBatch"] = page.nextBatch;
+      hasMore = page.nextBatch !== 0n;
+    }
+  }
+
+  /** Returns the last auction and the depth of the instrument with this ID. */
+  getMarket(instrument: number): Promise<Market> {
+    return runQuery(this.#session, { case: "getMarket", value: { instrument } }, "market");
+  }
+
+  /** Describes the recent batches, the shards and the backlog as the gateway sees them. */
+  getNetworkStatus(): Promise<NetworkStatus> {
+    return runQuery(this.#session, { case: "getNetworkStatus", value: {} }, "networkStatus");
+  }
+
+  /** Calls `onBatch` in strictly increasing batch order. Batches without a change may be skipped or empty. */
+  watchMarkets(query: MarketQuery, onBatch: (batch: SettledBatch) => void): Stream {
+    // A microtask keeps an exception in `onBatch` from failing the connection.
+    return openStream(this.#session, query, (batch) => queueMicrotask(() => onBatch(batch)));
+  }
+
+  #getTrading() {
+    if (!this.#trading) {
+      throw new Error("this method needs the trader option of Client.connect");
+    }
+    return this.#trading;
+  }
+}

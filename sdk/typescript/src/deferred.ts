@@ -1,0 +1,11 @@
+/** A promise that is settled from outside. Its rejection is not an error if nobody awaits it. */
+export class Deferred<Value> {
+  readonly promise: Promise<Value>;
+  resolve!: (value: Value | Promise<Value>) => void;
+  reject!: (reason: Error) => void;
+
+  constructor() {
+    this.promise = new Promise((resolve, reject) => Object.assign(this, { resolve, reject }));
+    this.promise.catch(() => {});
+  }
+}

@@ -1,0 +1,36 @@
+export { type Acknowledgment, verifyAcknowledgment } from "./acknowledgment.js";
+export type { Integer } from "./bytes.js";
+export type { Asset, Catalog, Instrument } from "./catalog.js";
+export { Client, type ClientOptions, type HistoryQuery, type MarketQuery, type OrderRequest } from "./client.js";
+export type { Scale } from "./decimal.js";
+export type { Signer } from "./envelope.js";
+export { EnvelopeError, type FailureStatus, GatewayError, OperationError } from "./errors.js";
+export { ErrorCode } from "./generated/kiwara/v1/gateway_pb.js";
+export type {
+  Balance,
+  Balances,
+  BatchStatus,
+  Market,
+  NetworkStatus,
+  OpenOrder,
+  OpenOrders,
+  OrderStatus,
+  Trader,
+} from "./generated/kiwara/v1/queries_pb.js";
+export { OrderState, RecordKind } from "./generated/kiwara/v1/queries_pb.js";
+export type {
+  Fill,
+  Level,
+  MarketData,
+  Order,
+  Posting,
+  Record as TraderRecord,
+  SettledBatch,
+  Ticker,
+} from "./generated/kiwara/v1/records_pb.js";
+export { CloseReason, ResultCode, Side, TimeInForce } from "./generated/kiwara/v1/records_pb.js";
+export { PrivateKey } from "./key.js";
+export { Network, type NetworkFile } from "./network.js";
+export type { LimitOrder, Operation } from "./operations.js";
+export type { Stream } from "./requests.js";
+export type { OrderResult, Result, Submission } from "./submission.js";

@@ -1,0 +1,146 @@
+import { checkRange, type Integer, KEY_BYTES, Writer } from "./bytes.js";
+import { Side, TimeInForce } from "./generated/kiwara/v1/records_pb.js";
+
+export const MAX_BODY_OPERATIONS = 1024;
+const MAX_SYMBOL_BYTES = 24;
+
+/** A limit order in ticks and lots. `Client.buildOrder` converts decimal strings to it. */
+export interface LimitOrder {
+  /** Unique among the trader's open orders. */
+  clientOrderId: bigint;
+  account: Integer;
+  instrument: number;
+  side: Side;
+  timeInForce: TimeInForce;
+  price: Integer;
+  quantity: Integer;
+  /** Unix milliseconds, for GOOD_TILL_TIME. */
+  expiryMs?: Integer;
+}
+
+/** An order, a cancel or an account action. Amounts are in units and keys are hexadecimal. */
+export type Operation =
+  | { kind: "placeOrder"; order: LimitOrder }
+  | { kind: "cancelOrder"; clientOrderId: Integer }
+  /** Atomic. If `openQuantity` is given and not 0, it must equal the lots of `clientOrderId` that are open. */
+  | { kind: "replaceOrder"; clientOrderId: Integer; openQuantity?: Integer; order: LimitOrder }
+  | { kind: "cancelAll"; account?: Integer; instrument?: number }
+  /** A `timeoutMs` of 0 disarms the switch. */
+  | { kind: "setDeadManSwitch"; timeoutMs: Integer }
+  | { kind: "transfer"; source: Integer; destination: Integer; asset: number; amount: Integer }
+  | { kind: "issue"; destination: Integer; asset: number; amount: Integer }
+  | { kind: "redeem"; source: Integer; asset: number; amount: Integer }
+  | { kind: "createAccount" }
+  | { kind: "addKey"; key: string; tradeOnly: boolean }
+  | { kind: "revokeKey" | "registerTrader"; key: string }
+  | { kind: "registerAsset"; symbol: string; decimals: number; issuerAccount: Integer }
+  | {
+      kind: "listInstrument";
+      symbol: string;
+      base: number;
+      quote: number;
+      lotUnits: Integer;
+      tickUnits: Integer;
+      feeRatePpm: number;
+    }
+  | { kind: "setHalt"; instrument: number; halted: boolean };
+
+const KIND_CODES: Record<Operation["kind"], number> = {
+  placeOrder: 1,
+  cancelOrder: 2,
+  replaceOrder: 3,
+  cancelAll: 4,
+  setDeadManSwitch: 5,
+  transfer: 6,
+  issue: 7,
+  redeem: 8,
+  createAccount: 9,
+  addKey: 10,
+  revokeKey: 11,
+  registerTrader: 12,
+  registerAsset: 13,
+  listInstrument: 14,
+  setHalt: 15,
+};
+
+/** Reports whether a cancel-only envelope may hold the operation. */
+export function isCancel({ kind }: Operation): boolean {
+  return kind === "cancelOrder" || kind === "cancelAll" || kind === "setDeadManSwitch";
+}
+
+/** Returns the canonical body of `operations`, or throws a RangeError that names the invalid field. */
+export function encodeBody(operations: Operation[]): Uint8Array {
+  checkRange("the number of operations", operations.length, 1, MAX_BODY_OPERATIONS);
+  const writer = new Writer().writeVersion();
+  for (const operation of operations) {
+    if (!Object.hasOwn(KIND_CODES, operation.kind)) {
+      throw new RangeError(`kind is ${operation.kind}, expected one of ${Object.keys(KIND_CODES).join(", ")}`);
+    }
+    writeFields(writer.writeRaw([KIND_CODES[operation.kind]]), operation);
+  }
+  return writer.toBytes();
+}
+
+function writeFields(writer: Writer, operation: Operation): Writer {
+  switch (operation.kind) {
+    case "placeOrder":
+      return writeOrder(writer, operation.order);
+    case "cancelOrder":
+      return writer.writeUvarints({ clientOrderId: operation.clientOrderId });
+    case "replaceOrder": {
+      const { clientOrderId, openQuantity = 0, order } = operation;
+      return writeOrder(writer.writeUvarints({ clientOrderId, openQuantity }), order);
+    }
+    case "cancelAll": {
+      const { account, instrument } = operation;
+      writer.writeBool(account !== undefined).writeUvarints(account === undefined ? {} : { account });
+      return writer
+        .writeBool(instrument !== undefined)
+        .writeUvarints(instrument === undefined ? {} : { instrument }, 32);
+    }
+    case "setDeadManSwitch":
+      return writer.writeUvarints({ timeoutMs: operation.timeoutMs });
+    case "transfer":
+    case "issue":
+    case "redeem":
+      return writer
+        .writeUvarints(operation.kind === "issue" ? {} : { source: operation.source })
+        .writeUvarints(operation.kind === "redeem" ? {} : { destination: operation.destination })
+        .writeUvarints({ asset: operation.asset }, 32)
+        .writeUvarints({ amount: operation.amount });
+    case "createAccount":
+      return writer;
+    case "addKey":
+      return writer.writeHex("key", operation.key, KEY_BYTES).writeBool(operation.tradeOnly);
+    case "revokeKey":
+    case "registerTrader":
+      return writer.writeHex("key", operation.key, KEY_BYTES);
+    case "registerAsset":
+      return writer
+        .writeText("symbol", operation.symbol, MAX_SYMBOL_BYTES)
+        .writeUint("decimals", operation.decimals, 1)
+        .writeUvarints({ issuerAccount: operation.issuerAccount });
+    case "listInstrument":
+      return writer
+        .writeText("symbol", operation.symbol, MAX_SYMBOL_BYTES)
+        .writeUvarints({ base: operation.base, quote: operation.quote }, 32)
+        .writeUvarints({ lotUnits: operation.lotUnits, tickUnits: operation.tickUnits })
+        .writeUvarints({ feeRatePpm: operation.feeRatePpm }, 32);
+    case "setHalt":
+      return writer.writeUvarints({ instrument: operation.instrument }, 32).writeBool(operation.halted);
+  }
+}
+
+function writeOrder(writer: Writer, order: LimitOrder): Writer {
+  const { clientOrderId, account, instrument, side, timeInForce, price, quantity, expiryMs = 0 } = order;
+  checkRange("side", side, Side.BUY, Side.SELL);
+  checkRange("timeInForce", timeInForce, TimeInForce.ONE_BATCH, TimeInForce.GOOD_TILL_TIME);
+  if (Boolean(expiryMs) !== (timeInForce === TimeInForce.GOOD_TILL_TIME)) {
+    throw new RangeError(`expiryMs is ${expiryMs}, but timeInForce is ${TimeInForce[timeInForce]}`);
+  }
+  return writer
+    .writeUvarints({ clientOrderId, account })
+    .writeUvarints({ instrument }, 32)
+    .writeRaw([Number(side), Number(timeInForce)])
+    .writeUvarints(expiryMs ? { price, quantity, expiryMs } : { price, quantity });
+}

@@ -1,0 +1,144 @@
+import assert from "node:assert/strict";
+import { copyFile, mkdir, writeFile } from "node:fs/promises";
+import { join } from "node:path";
+import { type TestContext, test } from "node:test";
+import {
+  Client,
+  type ClientOptions,
+  EnvelopeError,
+  ErrorCode,
+  Network,
+  OrderState,
+  PrivateKey,
+  RecordKind,
+  ResultCode,
+  type SettledBatch,
+  Side,
+} from "../src/index.js";
+import { runCommand, startDemo } from "./demo.js";
+import { type ProxyFault, startFaultyProxy } from "./proxy.js";
+
+const demo = await startDemo();
+const network = Network.fromJson(await demo.readText("network.json"));
+const networkPath = join(demo.directory, "network.json");
+const trader = { id: 1, key: PrivateKey.fromPem(await demo.readText("trader.key")) };
+const account = 2n;
+const restingOrder = { account, instrument: "ACME-USD", side: Side.BUY, quantity: "1", price: "1.00" };
+
+async function connectClient(context: TestContext, options: Partial<ClientOptions> = {}): Promise<Client> {
+  const client = await Client.connect({ network, trader, ...options });
+  context.after(() => client.close());
+  return client;
+}
+
+async function getQuoteBalance(client: Client, owned: bigint): Promise<bigint> {
+  return (await client.getBalances(owned)).balances.find(({ asset }) => asset === 0)?.amount ?? 0n;
+}
+
+test("an order fills, and appears in balances, history and market data", async (context) => {
+  const client = await connectClient(context);
+  const initialBalance = await getQuoteBalance(client, account);
+  await new Promise<void>((resolve) => {
+    client.watchMarkets({ instruments: [0] }, ({ markets }) => markets[0]?.data?.asks.length && resolve());
+  });
+  const { batch, fill, clientOrderId, openQuantity } = await client.placeOrder({ ...restingOrder, price: "200.00" });
+  assert(fill);
+  assert.equal(openQuantity, 0n);
+  assert.equal(await getQuoteBalance(client, account), initialBalance - fill.price - fill.fee);
+  assert.equal((await client.getOrderStatus(clientOrderId)).state, OrderState.FILLED);
+
+  const stored = await client.readHistory({ kinds: [RecordKind.FILL], newestFirst: true }).next();
+  assert.deepEqual(stored.value.traders[0].records[0].record.value, fill);
+  const replayed = await new Promise<SettledBatch>((resolve) =>
+    client.watchMarkets({ instruments: [0], afterBatch: batch - 1n }, resolve),
+  );
+  assert.deepEqual([replayed.batch, replayed.markets[0]?.data?.price], [batch, fill.price]);
+});
+
+test("submissions of one task share an envelope and keep their own results", async (context) => {
+  const client = await connectClient(context);
+  const placed = client.submit({
+    kind: "placeOrder",
+    order: client.buildOrder({ ...restingOrder, clientOrderId: 1n }),
+  });
+  const rejected = client.submit({ kind: "cancelOrder", clientOrderId: 9 });
+  const replaced = client.submit({
+    kind: "replaceOrder",
+    clientOrderId: 1,
+    order: client.buildOrder({ ...restingOrder, clientOrderId: 2n }),
+  });
+  assert.equal((await placed.acknowledged).envelope_id, (await replaced.acknowledged).envelope_id);
+  await assert.rejects(rejected.settled, { index: 0, code: ResultCode.UNKNOWN_ORDER });
+  assert.equal((await placed.settled).orders[0]?.openQuantity, 0n);
+  assert.deepEqual(
+    (await client.getOpenOrders()).orders.map(({ order }) => order?.clientOrderId),
+    [2n],
+  );
+  await client.execute({ kind: "cancelAll", account });
+  assert.deepEqual((await client.getOpenOrders()).orders, []);
+});
+
+for (const fault of [
+  { trigger: "submit", isDelivered: false, isSilent: false },
+  { trigger: "submit", isDelivered: true, isSilent: false },
+  { trigger: "submit", isDelivered: false, isSilent: true },
+  { trigger: "reveal", isDelivered: false, isSilent: false },
+] satisfies ProxyFault[]) {
+  test(`a transfer takes effect at most once after the gateway fault ${JSON.stringify(fault)}`, async (context) => {
+    const destination = (await (await connectClient(context)).execute({ kind: "createAccount" })).creations[0]?.account;
+    assert(destination);
+    const failures: Error[] = [];
+    const gateways = [await startFaultyProxy(context, demo.consoleUrl, fault), 1];
+    const client = await connectClient(context, { gateways, onConnection: (error) => error && failures.push(error) });
+    await client.execute({ kind: "transfer", source: account, destination, asset: 0, amount: 5 });
+    assert.equal(await getQuoteBalance(client, destination), 5n);
+    assert.equal(failures.length, 1);
+  });
+}
+
+test("an envelope whose acknowledgment is lost settles as unrevealed", async (context) => {
+  const proxyUrl = await startFaultyProxy(context, demo.consoleUrl, {
+    trigger: "submit",
+    isDelivered: true,
+    isSilent: true,
+  });
+  const client = await connectClient(context, { gateways: [proxyUrl, 1] });
+  await assert.rejects(client.placeOrder(restingOrder), { name: EnvelopeError.name, status: "unrevealed" });
+});
+
+test("a wrong key, account or gateway key is refused", async (context) => {
+  await assert.rejects(Client.connect({ network, trader: { id: 1, key: PrivateKey.generate() } }), {
+    code: ErrorCode.UNAUTHENTICATED,
+  });
+  await assert.rejects((await connectClient(context)).getBalances(3), { code: ErrorCode.PERMISSION_DENIED });
+  const gateways = network.file.gateways.map((gateway) => ({ ...gateway, key: trader.key.publicKey }));
+  await assert.rejects(
+    Client.connect({ network: new Network({ ...network.file, gateways }), connectTimeoutMs: 1000 }),
+    /server key is/,
+  );
+});
+
+test("a new trade-only key trades until it is revoked", async (context) => {
+  const owner = await connectClient(context);
+  const key = PrivateKey.generate();
+  const { batch } = await owner.execute({ kind: "addKey", key: key.publicKey, tradeOnly: true });
+  const restricted = await connectClient(context, { trader: { id: 1, key }, afterBatch: batch });
+  await restricted.placeOrder(restingOrder);
+  await assert.rejects(restricted.execute({ kind: "createAccount" }), { code: ResultCode.NOT_AUTHORIZED });
+  await owner.execute({ kind: "revokeKey", key: key.publicKey });
+  await assert.rejects(restricted.closed, { code: ErrorCode.UNAUTHENTICATED });
+});
+
+test("the packed package places an order", async () => {
+  const cwd = join(demo.directory, "consumer");
+  const packageUrl = new URL("..", import.meta.url);
+  await mkdir(cwd);
+  await writeFile(join(cwd, "package.json"), "{}");
+  const packed = await runCommand("npm", ["pack", "--silent", "--pack-destination", cwd], { cwd: packageUrl });
+  await runCommand("npm", ["install", "--prefer-offline", "--no-audit", `./${packed.stdout.trim()}`], { cwd });
+  await copyFile(new URL("examples/place-order.mjs", packageUrl), join(cwd, "main.mjs"));
+  const { stdout } = await runCommand("node", ["main.mjs", networkPath, join(demo.directory, "trader.key"), "1"], {
+    cwd,
+  });
+  assert.match(stdout, /^Settled in batch \d+/);
+});
