@@ -14,6 +14,7 @@ import (
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/pinnedtls"
 	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
+	"kiwara.example/kiwara/web"
 )
 
 func (d *daemon) createCore() error {
@@ -43,6 +44,7 @@ func (d *daemon) createGateway() error {
 	d.core = core
 	mux := http.NewServeMux()
 	mux.Handle(kiwarav1.Path, server.NewHandler(core, d.loop.Post))
+	mux.Handle("/", web.NewHandler())
 	mux.HandleFunc("GET /network.json", func(writer http.ResponseWriter, _ *http.Request) {
 		admin.WriteJSON(writer, d.network.NetworkFile)
 	})

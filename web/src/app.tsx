@@ -1,0 +1,63 @@
+import type { Client, Network, NetworkStatus } from "@kiwara/sdk";
+import { useState } from "preact/hooks";
+import { AccountPanel } from "./account.js";
+import { BatchesPanel } from "./batches.js";
+import type { DemoState } from "./demo.js";
+import { MarketPanels } from "./market.js";
+import { NodesPanel } from "./nodes.js";
+import { usePolling } from "./polling.js";
+import { TicketPanel } from "./ticket.js";
+import { ErrorMessage, Statistics } from "./widgets.js";
+
+// Not a divisor of the usual batch interval, so that the samples fall on every stage of a batch.
+const STATUS_INTERVAL_MS = 130;
+const CATALOG_INTERVAL_MS = 10_000;
+
+export function App({ client, network, demo }: { client: Client; network: Network; demo?: DemoState }) {
+  const { value: status, error } = usePolling(() => client.getNetworkStatus(), STATUS_INTERVAL_MS);
+  const { value: catalog = client.catalog } = usePolling(() => client.refreshCatalog(), CATALOG_INTERVAL_MS);
+  const [instrumentId, setInstrumentId] = useState(0);
+  const instrument = catalog.instruments[instrumentId];
+  return (
+    <>
+      <header>
+        <img src="icon.svg" alt="" width={32} />
+        <div>
+          <h1>Kiwara</h1>
+          <p class="muted">
+            Network {network.file.name}: one sealed auction every {network.file.parameters.batch_interval_ms} ms
+          </p>
+        </div>
+        <ErrorMessage error={error} />
+        <Statistics values={summarizeStatus(status)} />
+      </header>
+      <main>
+        <div class="public">
+          {instrument && (
+            <MarketPanels client={client} catalog={catalog} instrument={instrument} onSelect={setInstrumentId} />
+          )}
+          {status && <BatchesPanel network={network} status={status} />}
+          {status && <NodesPanel network={network} status={status} initialStates={demo?.matchers} />}
+        </div>
+        {demo && instrument && (
+          <aside>
+            <TicketPanel key={instrument.id} client={client} account={demo.trader.account} instrument={instrument} />
+            <AccountPanel client={client} account={demo.trader.account} />
+          </aside>
+        )}
+      </main>
+    </>
+  );
+}
+
+function summarizeStatus(status?: NetworkStatus) {
+  const progress = status?.progress;
+  const settled = status?.batches.find(({ batch }) => batch === progress?.settledBatch);
+  return {
+    "Settled batch": progress?.settledBatch,
+    "Unsettled batches": progress && Math.max(Number(progress.cutBatch - progress.settledBatch), 0),
+    "Envelopes awaiting a cut": status?.pendingEnvelopes,
+    "Cut to settlement": settled && `${settled.settleMs} ms`,
+    Connections: status?.connectionCount,
+  };
+}

@@ -1,0 +1,145 @@
+import type { Catalog, Client, Instrument, Level, MarketData } from "@kiwara/sdk";
+import { useEffect, useMemo, useState } from "preact/hooks";
+import { Chart, type Point } from "./chart.js";
+import { ErrorMessage, Panel, Statistics } from "./widgets.js";
+
+/** Both the number of batches that are replayed at first and the number of prices that are kept. */
+const HISTORY_LENGTH = 300;
+
+interface MarketView {
+  /** Batch and clearing price of the recent auctions that traded. */
+  prices: Point[];
+  book?: MarketData;
+  auction?: { batch: bigint; data: MarketData };
+  error?: Error;
+}
+
+interface MarketProps {
+  client: Client;
+  catalog: Catalog;
+  instrument: Instrument;
+  onSelect(instrumentId: number): void;
+}
+
+export function MarketPanels({ client, catalog, instrument, onSelect }: MarketProps) {
+  const { prices, book, auction, error } = useMarket(client, instrument.id);
+  const options = useMemo(
+    () =>
+      catalog.instruments.map(({ id, symbol }) => (
+        <option key={id} value={id}>
+          {symbol}
+        </option>
+      )),
+    [catalog],
+  );
+  const selector = (
+    <select aria-label="Instrument" onChange={(event) => onSelect(Number(event.currentTarget.value))}>
+      {options}
+    </select>
+  );
+  const formatPrice = (ticks?: bigint) => (ticks ? instrument.price.format(ticks) : undefined);
+  const lastPrice = prices.at(-1);
+  return (
+    <>
+      <Panel title="Clearing price" detail={selector}>
+        <Statistics
+          values={{
+            Last: formatPrice(book?.price),
+            "Best bid": formatPrice(book?.bids[0]?.price),
+            "Best ask": formatPrice(book?.asks[0]?.price),
+          }}
+        />
+        <ErrorMessage error={error} />
+        {lastPrice && (
+          <Chart
+            label="Clearing price by batch"
+            series={[{ style: "accent", points: prices }]}
+            marker={lastPrice}
+            formatX={String}
+            formatY={(ticks) => instrument.price.format(ticks)}
+          />
+        )}
+      </Panel>
+      <Panel
+        title="Last auction"
+        detail={
+          <>
+            <span class="positive">Demand</span> and <span class="negative">supply</span> by price
+          </>
+        }
+      >
+        {auction ? <Auction instrument={instrument} {...auction} /> : <p class="muted">No recent batch has traded.</p>}
+      </Panel>
+    </>
+  );
+}
+
+function Auction({ instrument, batch, data }: { instrument: Instrument; batch: bigint; data: MarketData }) {
+  const { price, quantity } = instrument;
+  const levelPrices = [...data.demand, ...data.supply, data].map((level) => Number(level.price));
+  const [lowestPrice, highestPrice] = [Math.min(...levelPrices) - 1, Math.max(...levelPrices) + 1];
+  const cleared: Point = [Number(data.price), Number(data.volume)];
+  return (
+    <>
+      <Statistics
+        values={{
+          Batch: batch,
+          Price: price.format(data.price),
+          Volume: quantity.format(data.volume),
+          Imbalance: quantity.format(data.imbalance),
+        }}
+      />
+      <Chart
+        label="Supply and demand curves"
+        series={[
+          { style: "guide", points: [[cleared[0], 0], cleared, [lowestPrice, cleared[1]]] },
+          { style: "positive", points: buildStepCurve(data.demand, lowestPrice) },
+          { style: "negative", points: buildStepCurve(data.supply, highestPrice) },
+        ]}
+        marker={cleared}
+        formatX={(ticks) => price.format(ticks)}
+        formatY={(lots) => quantity.format(lots)}
+      />
+    </>
+  );
+}
+
+/** Returns the corners of a cumulative curve that rises from 0 at its best price and extends to `endPrice`. */
+function buildStepCurve(levels: Level[], endPrice: number): Point[] {
+  const corners = levels.flatMap(({ price, quantity }, index): Point[] => [
+    [Number(price), Number(levels[index - 1]?.quantity ?? 0)],
+    [Number(price), Number(quantity)],
+  ]);
+  return [...corners, [endPrice, corners.at(-1)?.[1] ?? 0]];
+}
+
+function useMarket(client: Client, instrumentId: number): MarketView {
+  const [view, setView] = useState<MarketView>({ prices: [] });
+  useEffect(() => {
+    let isSelected = true;
+    const updateView = (update: (previous: MarketView) => MarketView) => isSelected && setView(update);
+    setView({ prices: [] });
+    const afterBatch = BigInt(Math.max(Number(client.settledBatch) - HISTORY_LENGTH, 0));
+    const stream = client.watchMarkets({ instruments: [instrumentId], afterBatch }, ({ batch, markets }) => {
+      updateView((previous) => applyMarketData(previous, batch, markets[0]?.data));
+    });
+    // The stream replays recent batches only, so an idle instrument's book comes from a query.
+    const loaded = client
+      .getMarket(instrumentId)
+      .then(({ data }) => updateView((previous) => ({ book: data, ...previous })));
+    Promise.all([loaded, stream.closed]).catch((error) => updateView((previous) => ({ ...previous, error })));
+    return () => {
+      isSelected = false;
+      stream.close();
+    };
+  }, [client, instrumentId]);
+  return view;
+}
+
+function applyMarketData(view: MarketView, batch: bigint, data?: MarketData): MarketView {
+  if (!data?.volume) {
+    return data ? { ...view, book: data } : view;
+  }
+  const price: Point = [Number(batch), Number(data.price)];
+  return { book: data, auction: { batch, data }, prices: [...view.prices, price].slice(-HISTORY_LENGTH) };
+}

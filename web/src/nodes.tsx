@@ -1,0 +1,98 @@
+import type { Network, NetworkStatus } from "@kiwara/sdk";
+import { useState } from "preact/hooks";
+import { MATCHER_STATES, type MatcherState, putMatcherState } from "./demo.js";
+import { ErrorMessage, Panel, Table } from "./widgets.js";
+
+interface NodesProps {
+  network: Network;
+  status: NetworkStatus;
+  /** Given in a demo, where the user can kill and corrupt matchers. */
+  initialStates?: MatcherState[];
+}
+
+export function NodesPanel({ network, status, initialStates }: NodesProps) {
+  const [states, setStates] = useState(initialStates);
+  const [error, setError] = useState<Error>();
+  const changeState = async (matcher: number, state: MatcherState) => {
+    setStates(states?.with(matcher, state));
+    setError(undefined);
+    try {
+      setStates((await putMatcherState(matcher, state)).matchers);
+    } catch (failure) {
+      setStates(states);
+      setError(failure as Error);
+    }
+  };
+  const { matchers } = network.file;
+  const maxFaulty = matchers.length - network.quorum;
+  const faultyCount = states?.filter((state) => state !== "running").length ?? 0;
+  return (
+    <Panel title="Nodes" detail={`Any ${maxFaulty} matchers may fail or lie`}>
+      <Table<number>
+        label="Matchers"
+        rows={[...matchers.keys()]}
+        columns={{
+          Matcher: (matcher) => matchers[matcher]?.name,
+          Link: (matcher) =>
+            status.matchersConnected[matcher] ? <span class="positive">up</span> : <span class="negative">down</span>,
+          "In recent results": (matcher) => <SignerShare status={status} matcher={matcher} />,
+          ...(states && {
+            Behaviour: (matcher) => <StateSelect matcher={matcher} state={states[matcher]} onChange={changeState} />,
+          }),
+        }}
+      />
+      <ErrorMessage error={error} />
+      {faultyCount > maxFaulty && (
+        <p class="warning">
+          {faultyCount} matchers are faulty. Settlement is guaranteed with at most {maxFaulty}.
+        </p>
+      )}
+      <h3>Lag of each ledger shard behind the last cut, in batches</h3>
+      <ShardGrid status={status} />
+    </Panel>
+  );
+}
+
+function SignerShare({ status, matcher }: { status: NetworkStatus; matcher: number }) {
+  const certified = status.batches.filter(({ resultSigners }) => resultSigners.length > 0);
+  const signedCount = certified.filter(({ resultSigners }) => resultSigners.includes(matcher)).length;
+  return (
+    <meter max={certified.length} value={signedCount} title={`${signedCount} of ${certified.length} certificates`} />
+  );
+}
+
+function StateSelect(props: {
+  matcher: number;
+  state?: MatcherState;
+  onChange(matcher: number, state: MatcherState): void;
+}) {
+  return (
+    <select
+      class="compact"
+      aria-label={`Behaviour of matcher ${props.matcher}`}
+      value={props.state}
+      onChange={(event) => props.onChange(props.matcher, event.currentTarget.value as MatcherState)}
+    >
+      {Object.entries(MATCHER_STATES).map(([state, label]) => (
+        <option key={state} value={state} disabled={props.state === "killed" && state !== "running"}>
+          {label}
+        </option>
+      ))}
+    </select>
+  );
+}
+
+function ShardGrid({ status }: { status: NetworkStatus }) {
+  return (
+    <ol class="shards" aria-label="Shard lag">
+      {status.shardBatches.map((batch, shard) => {
+        const lag = Math.max(Number((status.progress?.cutBatch ?? 0n) - batch), 0);
+        return (
+          <li key={shard} class={lag > 2 ? "negative" : "positive"} title={`Shard ${shard} has batch ${batch}`}>
+            {lag}
+          </li>
+        );
+      })}
+    </ol>
+  );
+}
