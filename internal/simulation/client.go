@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"kiwara.example/kiwara/internal/clientcore"
+	"kiwara.example/kiwara/internal/codec"
 	"kiwara.example/kiwara/internal/history"
 	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/protocol/protocoltest"
@@ -76,14 +77,29 @@ func (c *client) recordSettlement(settlement *clientcore.Settlement) {
 	s.history.Settlements = append(s.history.Settlements, history.ConvertSettlement(c.index, settlement, s.now))
 }
 
-// checkSealing requires that frame holds no body whose cut is not finalized.
-func (c *client) checkSealing(frame []byte) {
-	for _, envelope := range c.pending {
-		isMember := envelope.Verdict.Code == protocol.VerdictAdmitted && envelope.Verdict.Batch <= c.simulation.monitor.chain.finalizedCut
-		if !isMember && len(envelope.Body) >= minUniqueBodyBytes && bytes.Contains(frame, envelope.Body) {
-			c.simulation.reportViolation("trader %d sent the body of nonce %d before its cut was finalized", envelope.Trader, envelope.Nonce)
+// checkSealing requires that a body leaves the client only in a reveal, and only
+// once the cut that admits its envelope is finalized.
+func (c *client) checkSealing(encoded []byte) {
+	s := c.simulation
+	var frame kiwarav1.ClientFrame
+	s.requireNoError(frame.UnmarshalVT(encoded))
+	for _, message := range frame.Messages {
+		for _, envelope := range c.pending {
+			isMember := envelope.Verdict.Code == protocol.VerdictAdmitted && envelope.Verdict.Batch <= s.monitor.chain.finalizedCut
+			if !isMember && disclosesBody(message, envelope) {
+				s.reportViolation("trader %d sent the body of nonce %d before its cut was finalized", envelope.Trader, envelope.Nonce)
+			}
 		}
 	}
+}
+
+func disclosesBody(message *kiwarav1.ClientMessage, envelope *clientcore.Envelope) bool {
+	for decoder := codec.NewDecoder(message.GetReveal().GetReveals()); decoder.Remaining() > 0; {
+		if reveal := protocol.ReadReveal(decoder); reveal.Trader == envelope.Trader && reveal.Nonce == envelope.Nonce {
+			return true
+		}
+	}
+	return len(envelope.Body) >= minUniqueBodyBytes && bytes.Contains(message.GetSubmit().GetEnvelopes(), envelope.Body)
 }
 
 // generateLoad submits random operations and reads balances, until loadInterval is 0.

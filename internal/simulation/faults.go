@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"io"
+	"slices"
 	"time"
 
 	"kiwara.example/kiwara/internal/byzantine"
@@ -27,7 +28,8 @@ var faults = []fault{
 	{"full_disk", true, func(i *injector, m *machine) { m.disk.SetCapacity(m.disk.UsedBytes() + i.random.IntN(2000)) }},
 	{"clock_jump", true, func(i *injector, m *machine) { m.clockOffset = i.drawDuration(2*time.Hour) - time.Hour }},
 	{"lie", true, (*injector).startLying},
-	{"forged_result", true, (*injector).sendRandomForgery},
+	{"forged_results", true, (*injector).sendForgeries},
+	{"replayed_messages", true, (*injector).replayMessages},
 	{"matcher_disk_loss", true, func(i *injector, _ *machine) { i.damageDisk(drawElement(i.simulation, i.faultyMatchers)) }},
 	{"ledger_disk_loss", false, func(i *injector, _ *machine) { i.damageDisk(i.faultyLedger) }},
 	{"partition", false, (*injector).partitionNetwork},
@@ -106,8 +108,30 @@ func (i *injector) startLying(*machine) {
 	}
 }
 
-func (i *injector) sendRandomForgery(*machine) {
-	i.sendForgedResult(i.faultyMatchers[0], i.faultyMatchers[len(i.faultyMatchers)-1], drawElement(i.simulation, forgeries))
+func (i *injector) sendForgeries(*machine) {
+	for _, forge := range forgeries {
+		i.schedule(i.drawDuration(2*time.Second), func() {
+			i.sendForgedResult(i.faultyMatchers[0], i.faultyMatchers[len(i.faultyMatchers)-1], forge)
+		})
+	}
+}
+
+// replayMessages makes the faulty matchers send other nodes' recent messages as
+// their own. Half of the copies have one bit inverted, usually in the header.
+func (i *injector) replayMessages(*machine) {
+	const replayCount = 200
+	for range replayCount {
+		i.schedule(i.drawDuration(time.Second), func() {
+			sample := drawElement(i.simulation, i.sampledMessages)
+			payload := slices.Clone(sample.Payload)
+			if i.drawChance(0.5) {
+				payload[i.random.IntN(min(len(payload), 4<<i.random.IntN(10)))] ^= 1 << i.random.IntN(8)
+			}
+			if sender := drawElement(i.simulation, i.faultyMatchers); sender.id != sample.to {
+				i.sendMessage(sender, sample.to, node.Message{Kind: sample.Kind, Payload: payload})
+			}
+		})
+	}
 }
 
 // damageDisk restarts m with an empty, an old or a corrupt disk.

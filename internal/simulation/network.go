@@ -12,7 +12,16 @@ import (
 const (
 	minMessageDelay = 100 * time.Microsecond
 	normalJitter    = time.Millisecond
+
+	messagesPerSample  = 16
+	maxSampledMessages = 128
 )
+
+// sampledMessage is a recent message that a faulty matcher may replay.
+type sampledMessage struct {
+	to node.ID
+	node.Message
+}
 
 // conditions describes the network between nodes. The zero value is a healthy one.
 type conditions struct {
@@ -39,6 +48,9 @@ func (s *simulation) drawDelay() time.Duration {
 // are still running on arrival.
 func (s *simulation) sendMessage(from *machine, to node.ID, message node.Message) {
 	s.addToTrace(message.Payload)
+	if s.traceChecksum%messagesPerSample == 0 {
+		s.sampledMessages = append(s.sampledMessages[len(s.sampledMessages)/maxSampledMessages:], sampledMessage{to, message})
+	}
 	if s.conditions.shouldDrop != nil && s.conditions.shouldDrop(from.id, to, message) {
 		return
 	}

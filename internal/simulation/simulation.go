@@ -50,12 +50,13 @@ type simulation struct {
 	random *rand.Rand
 	logger *slog.Logger
 
-	genesis      *protocol.Genesis
-	network      *protocol.Network
-	nodeIDs      []node.ID
-	machines     []*machine
-	machinesByID map[node.ID][]*machine
-	conditions   conditions
+	genesis         *protocol.Genesis
+	network         *protocol.Network
+	nodeIDs         []node.ID
+	machines        []*machine
+	machinesByID    map[node.ID][]*machine
+	conditions      conditions
+	sampledMessages []sampledMessage
 
 	clients []*client
 	proofs  clientcore.ProofCache

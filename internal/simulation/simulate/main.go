@@ -39,7 +39,7 @@ func (c *seedsCommand) Run() error {
 }
 
 type bugsCommand struct {
-	Count int `default:"20" help:"Number of seeds for each bug."`
+	Count int `default:"40" help:"Number of seeds for each bug."`
 }
 
 func (c *bugsCommand) Run() error {

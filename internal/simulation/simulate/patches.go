@@ -55,8 +55,15 @@ var bugs = []bug{
 	}},
 	{"reading above the watermark", "above the watermark", []patch{
 		{"internal/ledger/reader", "r.takenBatch >= r.watermark.Batch() ||", ""},
+		{"internal/ledger/reader", "&& bundle.Batch() <= r.watermark.Batch()", ""},
 	}},
 	{"counting a signer twice", "(no correct matcher has signed|has forked)", []patch{
 		{"internal/protocol", "signed.Signer <= signatures[i-1].Signer", "signed.Signer < signatures[i-1].Signer"},
+	}},
+	{"voting finalize after nullify", "sent conflicting votes", []patch{
+		{"internal/consensus", "r.ownVotes[Nullify] == nil && r.ownVotes[Finalize] == nil", "r.ownVotes[Finalize] == nil"},
+	}},
+	{"forgetting votes in a restart", "(conflicting votes|timeout after)", []patch{
+		{"internal/consensus", "return m.restoreVote(record)", "return nil"},
 	}},
 }
