@@ -12,7 +12,7 @@ import (
 
 func (c *Checker) addEnvelopeViolation(promise Promise, envelope *history.Envelope, format string, arguments ...any) {
 	c.addViolation(promise, cmp.Or(envelope.Batch, envelope.Verdict.Batch),
-		"the envelope of trader %d with nonce %d %s", envelope.Trader, envelope.Nonce, fmt.Sprintf(format, arguments...))
+		"the envelope of trader %d with nonce %d %.1000s", envelope.Trader, envelope.Nonce, fmt.Sprintf(format, arguments...))
 }
 
 // inferVerdict returns the verdict that leads to status.
@@ -177,8 +177,8 @@ func (c *Checker) checkResults(batch *observedBatch) {
 			envelope, expected := envelopes[index], &outcomes[index]
 			c.report.CheckedOperations += len(expected.Results)
 			if envelope.Status != expected.Status || !slices.Equal(envelope.Results, expected.Results) {
-				c.addEnvelopeViolation(PromiseDefiniteOutcome, envelope, "is %v with results %.500s, expected %v with results %.500s",
-					envelope.Status, fmt.Sprint(envelope.Results), expected.Status, fmt.Sprint(expected.Results))
+				c.addEnvelopeViolation(PromiseDefiniteOutcome, envelope, "is %v with results %v, expected %v with results %v",
+					envelope.Status, envelope.Results, expected.Status, expected.Results)
 			}
 		}
 		envelopes = envelopes[len(outcomes):]

@@ -37,7 +37,7 @@ func TestFailedLeadersAddNoSteadyStateLatency(t *testing.T) {
 			inject(c.hosts[2])
 			inject(c.hosts[3])
 			c.runFor(2 * time.Second)
-			require.Less(t, c.worstLatency, 450*time.Millisecond)
+			require.Less(t, c.worstLatency, 250*time.Millisecond)
 			c.worstLatency = 0
 			c.runFor(60 * time.Second)
 			require.Positive(t, c.worstLatency)

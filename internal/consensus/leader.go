@@ -30,6 +30,10 @@ type member struct {
 	// latestVotes holds its verified vote with the highest view, by VoteKind.
 	latestVotes    [voteKindCount]*Vote
 	latestVoteView uint64
+	// While lagging is set, a view has ended without its vote at laggingSince, and
+	// it has not voted in a newer view since.
+	lagging      bool
+	laggingSince time.Duration
 
 	penalty       time.Duration
 	penaltyEndsAt time.Duration
@@ -38,7 +42,9 @@ type member struct {
 func (p *member) observeVote(vote *Vote) {
 	if latest := p.latestVotes[vote.Kind]; latest == nil || vote.Subject.View > latest.Subject.View {
 		p.latestVotes[vote.Kind] = vote
-		p.latestVoteView = max(p.latestVoteView, vote.Subject.View)
+	}
+	if vote.Subject.View > p.latestVoteView {
+		p.latestVoteView, p.lagging = vote.Subject.View, false
 	}
 }
 
@@ -51,6 +57,16 @@ func (p *member) addPenalty(now time.Duration) {
 }
 
 func (m *Machine) leaderOf(view uint64) int { return int(view % uint64(m.config.MemberCount)) }
+
+// beginView starts the timer's view and notes who has not voted in the previous one.
+func (m *Machine) beginView() {
+	m.timer.enterView(m.view, m.now)
+	for index := range m.members {
+		if state := &m.members[index]; !state.lagging && state.latestVoteView+1 < m.view {
+			state.lagging, state.laggingSince = true, m.now
+		}
+	}
+}
 
 // rateProposalDelay penalizes a leader whose proposal took more than half of
 // the timeout, so that staying just under the timeout gains it little.
@@ -70,13 +86,12 @@ func (m *Machine) isLeaderSuspected(leader int) bool {
 		return false
 	}
 	state := &m.members[leader]
-	rotation := uint64(m.config.MemberCount)
-	if !state.connected || state.silent || m.view > state.latestVoteView+rotation {
+	if !state.connected || state.silent || state.lagging && m.hasReached(state.laggingSince+m.timer.timeout()) {
 		return true
 	}
 	// Members may disagree about penalties, and together skip every leader. So
 	// penalties are ignored after one rotation without a finalization.
-	return m.view <= m.finalized.View+rotation && m.isPenalized(leader)
+	return m.view <= m.finalized.View+uint64(m.config.MemberCount) && m.isPenalized(leader)
 }
 
 // isPenalized reports whether leader has one of the f longest running

@@ -56,7 +56,7 @@ func New(config Config, application Application, base BlockID, records [][]byte,
 		finalized:   base,
 		blocks:      blockStore{tip: base, pending: make(map[[32]byte]*storedBlock)},
 		members:     make([]member, config.MemberCount),
-		timer:       viewTimer{timing: config.Timing},
+		timer:       viewTimer{timing: config.Timing, faultLimit: config.faultLimit()},
 		fetcher:     fetcher{peer: config.Self},
 	}
 	if err := m.restoreRecords(records); err != nil {
@@ -118,7 +118,9 @@ func (m *Machine) Step(now time.Duration) Output {
 	m.output.Deadline = now + m.config.Timing.RetransmitInterval
 	m.applyFinalizedBlocks()
 	m.advanceRecovery()
-	m.timer.enterView(m.view, now)
+	if m.timer.view != m.view {
+		m.beginView()
+	}
 	if m.recovery.mayVote() {
 		m.castFinalizeVotes()
 		m.advanceView()

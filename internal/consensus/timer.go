@@ -17,7 +17,8 @@ const (
 
 // viewTimer computes the view timeout and tracks the times of the current view.
 type viewTimer struct {
-	timing Timing
+	timing     Timing
+	faultLimit int
 
 	view      uint64
 	enteredAt time.Duration
@@ -27,9 +28,10 @@ type viewTimer struct {
 	proposalSeen bool
 	retransmitAt time.Duration
 
-	// doublings counts the expiries since a payload was last finalized.
-	doublings   int
-	expiryCount uint64
+	// recentExpiries counts the expiries since a payload was last finalized. The
+	// first faultLimit leaders get the same timeout, because all may be faulty.
+	recentExpiries int
+	expiryCount    uint64
 
 	// A latency sample is the time from this member's notarize vote to the
 	// finalization of that block: two syncs and two network hops. One view is
@@ -42,13 +44,11 @@ type viewTimer struct {
 
 func (t *viewTimer) timeout() time.Duration {
 	base := min(t.timing.MinTimeout+latencyMultiple*t.medianLatency, t.timing.MaxTimeout)
-	return min(base<<t.doublings, t.timing.MaxTimeout)
+	doublings := min(max(t.recentExpiries+1-max(t.faultLimit, 1), 0), maxDoublings)
+	return min(base<<doublings, t.timing.MaxTimeout)
 }
 
 func (t *viewTimer) enterView(view uint64, now time.Duration) {
-	if view == t.view {
-		return
-	}
 	t.view, t.enteredAt = view, now
 	t.running, t.proposalSeen = false, false
 	t.retransmitAt = now + t.timing.RetransmitInterval
@@ -63,7 +63,7 @@ func (t *viewTimer) setRunning(running bool, now time.Duration) {
 
 func (t *viewTimer) recordExpiry() {
 	t.expiryCount++
-	t.doublings = min(t.doublings+1, maxDoublings)
+	t.recentExpiries++
 }
 
 func (t *viewTimer) observeNotarizeVote(view uint64, now time.Duration) {
@@ -75,7 +75,7 @@ func (t *viewTimer) observeNotarizeVote(view uint64, now time.Duration) {
 
 func (t *viewTimer) observeFinalized(block *Block, now time.Duration) {
 	if len(block.Payload) > 0 {
-		t.doublings = 0
+		t.recentExpiries = 0
 	}
 	if block.View == t.sampledView {
 		if len(t.samples) == latencySampleCount {
