@@ -11,9 +11,6 @@ import (
 	"kiwara.example/kiwara/internal/protocol"
 )
 
-// typicalOperationBytes converts a body's length to an estimate of its operation count.
-const typicalOperationBytes = 12
-
 // Result is the outcome of one batch. The caller owns it.
 type Result struct {
 	Header protocol.ResultHeader
@@ -65,7 +62,7 @@ func (e *Exchange) ApplyBatch(input *protocol.BatchInput) (*Result, error) {
 	e.planTraderTasks(input.Envelopes)
 	e.applyEnvelopes(input.Envelopes)
 	e.postCredits()
-	e.runBookTasks((*bookTask).clearBook)
+	e.runAuctions()
 	e.scratch.executions.route(len(e.traders), e.scratch.executionOutboxes)
 	e.runTraderTasks((*traderTask).postFills)
 	e.postCredits()
@@ -79,8 +76,9 @@ func (e *Exchange) ApplyBatch(input *protocol.BatchInput) (*Result, error) {
 	e.header.SliceRoot = result.SliceTree.Root()
 	// The slices record every change of a balance or an order, so a chain over them commits to the state.
 	e.header.StateDigest = e.network.Digest(protocol.DomainState, previous.StateDigest[:], e.header.InputDigest[:], e.header.SliceRoot[:])
-	result.Header, result.FillCount = e.header, len(e.scratch.executions.messages)
+	result.Header = e.header
 	for _, task := range e.getTraderTasks() {
+		result.FillCount += task.fillCount
 		result.OperationCount += len(task.results)
 	}
 	return result, nil
@@ -116,7 +114,7 @@ func (e *Exchange) planTraderTasks(envelopes []protocol.BatchEnvelope) {
 	scratch.isActive = resizeZeroed(scratch.isActive, len(e.traders))
 	scratch.traderWeights = resizeZeroed(scratch.traderWeights, len(e.traders))
 	for i := range envelopes {
-		scratch.traderWeights[envelopes[i].Trader] += int32(1 + len(envelopes[i].Body)/typicalOperationBytes)
+		scratch.traderWeights[envelopes[i].Trader] += int32(estimateWeight(&envelopes[i]))
 	}
 	scratch.traderRanges = partitionIDs(scratch.traderWeights)
 	for len(scratch.traderTasks) < len(scratch.traderRanges) {
@@ -162,8 +160,8 @@ func computeInputDigest(network *protocol.Network, envelopes []protocol.BatchEnv
 	return protocol.Hash(hasher.Sum(nil))
 }
 
-// runBookTasks routes the pending book changes, and calls run for each instrument that has any.
-func (e *Exchange) runBookTasks(run func(*bookTask, protocol.InstrumentID, []bookChange)) {
+// runAuctions routes the book changes, and runs step 2 for each instrument that has any.
+func (e *Exchange) runAuctions() {
 	scratch := &e.scratch
 	scratch.instrumentRecords = resizeZeroed(scratch.instrumentRecords, len(e.instruments))
 	scratch.changes.route(len(e.instruments), scratch.changeOutboxes)
@@ -173,13 +171,5 @@ func (e *Exchange) runBookTasks(run func(*bookTask, protocol.InstrumentID, []boo
 		scratch.bookTasks = append(scratch.bookTasks, task)
 		scratch.executionOutboxes = append(scratch.executionOutboxes, &task.executions)
 	}
-	parallel.Run(len(ranges), countWorkers(), func(i int) {
-		task := scratch.bookTasks[ranges[i].index]
-		task.records = task.records[:0]
-		for id := ranges[i].start; id < ranges[i].end; id++ {
-			if changes := scratch.changes.getMessages(id); len(changes) > 0 {
-				run(task, protocol.InstrumentID(id), changes)
-			}
-		}
-	})
+	parallel.Run(len(ranges), countWorkers(), func(i int) { scratch.bookTasks[ranges[i].index].clearBooks(ranges[i]) })
 }

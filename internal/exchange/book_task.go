@@ -8,10 +8,18 @@ import (
 	"kiwara.example/kiwara/internal/protocol"
 )
 
-// execution tells a trader that the order at slot traded.
+// execution tells a trader that the order at slot traded, or, with a quantity of 0, that it was a one-batch order
+// and its remainder has left the book.
 type execution struct {
 	price, quantity int64
+	trader          protocol.TraderID
 	slot            uint32
+}
+
+// restingOrder is a new order that will stay in its book unless it fills.
+type restingOrder struct {
+	trader      protocol.TraderID
+	slot, entry uint32
 }
 
 // bookTask runs the auctions of a range of instruments. It writes only to their books, to itself, and to the
@@ -28,8 +36,31 @@ type bookTask struct {
 	marketData      protocol.MarketData
 
 	// records grows during a batch, and backs batchScratch.instrumentRecords.
-	records    []byte
-	executions outbox[execution]
+	records       []byte
+	executions    outbox[execution]
+	restingOrders []restingOrder
+}
+
+func (t *bookTask) clearBooks(ids idRange) {
+	t.records = t.records[:0]
+	for id := ids.start - 1; id < ids.end; id++ {
+		if id+1 < ids.end {
+			t.exchange.prefetchBook(id + 1)
+		}
+		if id >= ids.start && t.exchange.scratch.changes.counts[id] > 0 {
+			t.clearBook(protocol.InstrumentID(id), t.exchange.scratch.changes.getMessages(id))
+		}
+	}
+	t.linkRestingOrders()
+}
+
+// linkRestingOrders stores each new entry's index in its order. In a loop this short, the cache misses overlap.
+func (t *bookTask) linkRestingOrders() {
+	traders := t.exchange.traders
+	for _, resting := range t.restingOrders {
+		traders[resting.trader].orders.slots[resting.slot].bookEntry = resting.entry
+	}
+	t.restingOrders = t.restingOrders[:0]
 }
 
 // clearBook runs step 2 for one instrument, and encodes its market data.
@@ -43,9 +74,10 @@ func (t *bookTask) clearBook(id protocol.InstrumentID, changes []bookChange) {
 		t.allocateSide(id, protocol.SideBuy, clearing.Volume)
 		t.allocateSide(id, protocol.SideSell, clearing.Volume)
 	}
-	for _, entry := range t.oneBatchEntries {
-		if b.entries[entry].remaining > 0 {
-			b.removeEntry(entry)
+	for _, index := range t.oneBatchEntries {
+		if entry := &b.entries[index]; entry.remaining > 0 {
+			t.executions.send(uint32(entry.trader), execution{trader: entry.trader, slot: entry.slot})
+			b.removeEntry(index)
 		}
 	}
 	b.sides[protocol.SideBuy].removeEmptyLevels()
@@ -90,7 +122,7 @@ func (t *bookTask) insertOrder(b *book, change *bookChange) bool {
 	if entry := b.insertEntry(l, &change.bookOrder); change.isOneBatch {
 		t.oneBatchEntries = append(t.oneBatchEntries, entry)
 	} else {
-		t.exchange.traders[change.trader].orders.slots[change.slot].bookEntry = entry
+		t.restingOrders = append(t.restingOrders, restingOrder{change.trader, change.slot, entry})
 	}
 	return true
 }
@@ -142,7 +174,7 @@ func (t *bookTask) executeClaims(b *book, l *level) {
 	for _, claim := range t.claims {
 		if index := t.claimedEntries[claim.Index]; claim.Quantity > 0 {
 			entry := &b.entries[index]
-			t.executions.send(uint32(entry.trader), execution{b.referencePrice, claim.Quantity, entry.slot})
+			t.executions.send(uint32(entry.trader), execution{b.referencePrice, claim.Quantity, entry.trader, entry.slot})
 			b.reduceEntry(l, index, claim.Quantity)
 		}
 	}

@@ -1,26 +1,30 @@
 package exchange
 
-import "kiwara.example/kiwara/internal/protocol"
+import (
+	"slices"
 
-// postFills runs step 3 for the task's traders: it posts their executions and closes their one-batch orders, which
-// the books have already dropped.
+	"kiwara.example/kiwara/internal/protocol"
+)
+
+// postFills runs step 3 for the task's traders.
 func (t *traderTask) postFills() {
-	scratch := &t.exchange.scratch
-	for id := t.ids.start; id < t.ids.end; id++ {
-		if !scratch.isActive[id] && scratch.executions.counts[id] == 0 {
-			continue
-		}
-		t.selectTrader(id)
-		firstRecord := len(t.records)
-		for _, executed := range scratch.executions.getMessages(id) {
-			t.postFill(executed)
-		}
-		for _, slot := range t.trader.output.oneBatchSlots {
-			if t.trader.orders.slots[slot].remaining > 0 {
-				t.closeOrder(slot, protocol.CloseExpired)
+	executions := &t.exchange.scratch.executions
+	t.trader = nil
+	firstRecord := 0
+	for group := range slices.Chunk(executions.getRange(t.ids.start, t.ids.end), prefetchGroupSize) {
+		t.exchange.prefetchExecutions(group)
+		for _, executed := range group {
+			if t.trader == nil || executed.trader != t.id {
+				t.selectTrader(int(executed.trader), int(executions.counts[executed.trader]))
+				firstRecord = len(t.records)
 			}
+			if executed.quantity == 0 {
+				t.closeOrder(executed.slot, protocol.CloseExpired)
+			} else {
+				t.postFill(executed)
+			}
+			t.trader.output.fillRecords = t.records[firstRecord:]
 		}
-		t.trader.output.fillRecords = t.records[firstRecord:]
 	}
 }
 
@@ -49,6 +53,7 @@ func (t *traderTask) postFill(executed execution) {
 		Price: executed.price, Quantity: executed.quantity, Remaining: o.remaining, Fee: fee,
 	}
 	t.records = fill.Append(t.startRecord(protocol.RecordFill))
+	t.fillCount++
 	if o.remaining == 0 {
 		t.trader.orders.remove(executed.slot)
 	}

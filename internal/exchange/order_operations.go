@@ -90,9 +90,6 @@ func (t *traderTask) submitOpenedOrders() {
 			continue // The order was closed, and a later one may have reused its slot.
 		}
 		t.bookChanges.send(uint32(o.instrument), newBookInsertion(t.id, slot, o))
-		if o.isOneBatch {
-			t.oneBatchSlots = append(t.oneBatchSlots, slot)
-		}
 	}
 	t.openedSlots = t.openedSlots[:0]
 }

@@ -190,6 +190,7 @@ func (r *restorer) rebuildBooks() {
 				changes = append(changes, newBookInsertion(o.trader, o.slot, &r.traders[o.trader].orders.slots[o.slot]))
 			}
 			task.applyChanges(&r.books[id], changes)
+			task.linkRestingOrders()
 		}
 	})
 }

@@ -82,8 +82,11 @@ func (r *router[T]) route(destinationCount int, outboxes []*outbox[T]) {
 	}
 }
 
-func (r *router[T]) getMessages(destination int) []T {
-	return r.messages[r.ends[destination]-r.counts[destination] : r.ends[destination]]
+func (r *router[T]) getMessages(destination int) []T { return r.getRange(destination, destination+1) }
+
+// getRange returns the messages of the destinations in [start, end), which must not be empty.
+func (r *router[T]) getRange(start, end int) []T {
+	return r.messages[r.ends[start]-r.counts[start] : r.ends[end-1]]
 }
 
 // resizeZeroed returns length zero values, in the array of buffer if it is large enough.

@@ -10,9 +10,11 @@ type heapLinks struct {
 	previous uint32
 }
 
-func (o *order) heapKey(side protocol.Side) uint64 {
-	return uint64(o.account)<<33 | uint64(o.instrument)<<1 | uint64(side)
+func newHeapKey(account uint32, instrument protocol.InstrumentID, side protocol.Side) uint64 {
+	return uint64(account)<<33 | uint64(instrument)<<1 | uint64(side)
 }
+
+func (o *order) heapKey(side protocol.Side) uint64 { return newHeapKey(o.account, o.instrument, side) }
 
 // crossesOwnOrder reports whether o would cross an open order of the same account.
 func (s *orderStore) crossesOwnOrder(o *order) bool {

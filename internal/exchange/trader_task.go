@@ -1,7 +1,6 @@
 package exchange
 
 import (
-	"slices"
 	"sort"
 
 	"kiwara.example/kiwara/internal/protocol"
@@ -12,7 +11,6 @@ type traderOutput struct {
 	// These lists alias the buffers of the trader's task.
 	outcomes                      []protocol.Outcome
 	operationRecords, fillRecords []byte
-	oneBatchSlots                 []uint32
 
 	// registrations is nil unless a key or an account of the trader changed.
 	registrations *traderRegistrations
@@ -23,6 +21,7 @@ type traderOutput struct {
 type traderTask struct {
 	exchange *Exchange
 	ids      idRange
+	bodies   bodyQueue
 
 	// id and trader are the trader being processed.
 	id     protocol.TraderID
@@ -30,20 +29,19 @@ type traderTask struct {
 	// openedSlots is indexed by the sequence of the orders that this trader opened in the batch.
 	openedSlots []uint32
 	cancelAll   cancelAllIndex
-	operations  []protocol.Operation
 
 	// These buffers grow during a batch, and back the traders' outputs.
-	outcomes      []protocol.Outcome
-	results       []protocol.ResultCode
-	records       []byte
-	oneBatchSlots []uint32
+	outcomes []protocol.Outcome
+	results  []protocol.ResultCode
+	records  []byte
 
 	bookChanges        outbox[bookChange]
 	credits            []credit
 	quotaUpdates       []protocol.AdmissionUpdate
 	registryOperations []registryOperation
 
-	encoder sectionEncoder
+	encoder   sectionEncoder
+	fillCount int
 }
 
 func newTraderTask(e *Exchange) *traderTask {
@@ -52,13 +50,17 @@ func newTraderTask(e *Exchange) *traderTask {
 
 func (t *traderTask) reset(ids idRange) {
 	t.ids = ids
-	t.outcomes, t.results, t.records, t.oneBatchSlots = t.outcomes[:0], t.results[:0], t.records[:0], t.oneBatchSlots[:0]
+	t.outcomes, t.results, t.records, t.fillCount = t.outcomes[:0], t.results[:0], t.records[:0], 0
 	t.quotaUpdates, t.registryOperations = nil, nil
 }
 
-func (t *traderTask) selectTrader(id int) {
+// selectTrader makes id the current trader, about accessCount of whose orders will be used.
+func (t *traderTask) selectTrader(id, accessCount int) {
 	t.id, t.trader = protocol.TraderID(id), &t.exchange.traders[id]
 	t.exchange.scratch.isActive[id] = true
+	if accessCount >= prefetchGroupSize {
+		prefetchIfDense(t.trader.orders.slots, accessCount)
+	}
 }
 
 // startRecord returns t.records followed by kind. The caller appends the payload and stores the result in t.records.
@@ -69,23 +71,29 @@ func (t *traderTask) startRecord(kind protocol.RecordKind) []byte {
 // applyEnvelopes runs step 1 for each trader of the task that has an envelope or a deadline that may be due.
 func (t *traderTask) applyEnvelopes(envelopes []protocol.BatchEnvelope) {
 	e := t.exchange
-	envelopes = envelopes[sort.Search(len(envelopes), func(i int) bool { return int(envelopes[i].Trader) >= t.ids.start }):]
+	findFirst := func(id int) int {
+		return sort.Search(len(envelopes), func(i int) bool { return int(envelopes[i].Trader) >= id })
+	}
+	envelopes = envelopes[findFirst(t.ids.start):findFirst(t.ids.end)]
+	t.bodies.undecoded = envelopes
 	for id := t.ids.start; id < t.ids.end; id++ {
 		count := 0
 		for count < len(envelopes) && int(envelopes[count].Trader) == id {
 			count++
 		}
 		if count > 0 || e.dueTimesMS[id] <= e.header.TimeMS {
-			t.selectTrader(id)
+			t.bodies.refillIfEmpty(e)
+			t.selectTrader(id, int(e.scratch.traderWeights[id]))
 			t.applyTrader(envelopes[:count])
 			envelopes = envelopes[count:]
 		}
 	}
+	t.bodies.undecoded = nil // Even an empty slice would retain the input.
 }
 
 func (t *traderTask) applyTrader(envelopes []protocol.BatchEnvelope) {
 	output := &t.trader.output
-	firstOutcome, firstRecord, firstSlot := len(t.outcomes), len(t.records), len(t.oneBatchSlots)
+	firstOutcome, firstRecord := len(t.outcomes), len(t.records)
 	for i := range envelopes {
 		envelope := &envelopes[i]
 		t.outcomes = append(t.outcomes, protocol.Outcome{
@@ -99,14 +107,14 @@ func (t *traderTask) applyTrader(envelopes []protocol.BatchEnvelope) {
 		t.applyWithholdingRule(envelopes)
 	}
 	for i := range envelopes {
-		if output.outcomes[i].Status == protocol.OutcomeApplied {
-			t.applyBody(&envelopes[i], &output.outcomes[i])
+		if operations := t.bodies.takeNext(t.exchange); output.outcomes[i].Status == protocol.OutcomeApplied {
+			t.applyBody(operations, envelopes[i].Key, &output.outcomes[i])
 		}
 	}
 	t.submitOpenedOrders()
 	t.cancelAll = cancelAllIndex{}
 
-	output.operationRecords, output.oneBatchSlots = t.records[firstRecord:], t.oneBatchSlots[firstSlot:]
+	output.operationRecords = t.records[firstRecord:]
 	t.exchange.updateDueTime(t.id)
 }
 
@@ -125,26 +133,16 @@ func (t *traderTask) classifyEnvelope(envelope *protocol.BatchEnvelope) protocol
 	return protocol.OutcomeApplied
 }
 
-// decodeBody fills t.operations, and reports whether the body is well formed.
-func (t *traderTask) decodeBody(envelope *protocol.BatchEnvelope) bool {
-	var err error
-	if t.operations, err = protocol.DecodeBody(t.operations[:0], envelope.Body); err != nil || len(t.operations) > 1<<envelope.SizeClass {
-		return false
-	}
-	return !envelope.CancelOnly ||
-		!slices.ContainsFunc(t.operations, func(operation protocol.Operation) bool { return !operation.Kind.IsCancel() })
-}
-
-func (t *traderTask) applyBody(envelope *protocol.BatchEnvelope, outcome *protocol.Outcome) {
-	if !t.decodeBody(envelope) {
+func (t *traderTask) applyBody(operations []protocol.Operation, key protocol.PublicKey, outcome *protocol.Outcome) {
+	if len(operations) == 0 {
 		outcome.Status = protocol.OutcomeMalformed
 		return
 	}
-	isTradeOnly := t.trader.keys[t.trader.findKey(envelope.Key)].TradeOnly
+	isTradeOnly := t.trader.keys[t.trader.findKey(key)].TradeOnly
 	firstResult := len(t.results)
-	for index := range t.operations {
+	for index := range operations {
 		code := protocol.ResultNotAuthorized
-		if operation := &t.operations[index]; !isTradeOnly || operation.Kind.IsTrading() {
+		if operation := &operations[index]; !isTradeOnly || operation.Kind.IsTrading() {
 			code = t.applyOperation(operation, outcome, index)
 		}
 		t.results = append(t.results, code)
