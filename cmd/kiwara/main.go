@@ -11,6 +11,7 @@ import (
 	"github.com/alecthomas/kong"
 
 	"kiwara.example/kiwara/internal/buildinfo"
+	"kiwara.example/kiwara/internal/tradecli"
 )
 
 // commandLine lists the commands. Each has the method Run() error or Run(context.Context) error;
@@ -23,7 +24,15 @@ type commandLine struct {
 	Demo  demoCommand  `cmd:"" group:"local" help:"Run a local cluster with simulated trading and a web console."`
 
 	// Trading.
-	Clear clearCommand `cmd:"" group:"trading" help:"Run one auction offline with the production code."`
+	Order          tradecli.OrderCommand          `cmd:"" group:"trading" help:"Place, replace, cancel and list orders."`
+	Balances       tradecli.BalancesCommand       `cmd:"" group:"trading" help:"Show your balances, reserved funds included."`
+	Fills          tradecli.FillsCommand          `cmd:"" group:"trading" help:"Show your latest fills."`
+	Statement      tradecli.StatementCommand      `cmd:"" group:"trading" help:"Export your fills and balance changes as CSV."`
+	Market         tradecli.MarketCommand         `cmd:"" group:"trading" help:"List, watch and administer markets."`
+	Asset          tradecli.AssetCommand          `cmd:"" group:"trading" help:"List, transfer, issue and register assets."`
+	Trader         tradecli.TraderCommand         `cmd:"" group:"trading" help:"Manage accounts and keys, and register traders."`
+	Acknowledgment tradecli.AcknowledgmentCommand `cmd:"" group:"trading" help:"Verify a saved acknowledgment offline."`
+	Clear          clearCommand                   `cmd:"" group:"trading" help:"Run one auction offline with the production code."`
 
 	// Nodes.
 	Matcher nodeCommand `cmd:"" group:"nodes" help:"Run a matcher, which orders and clears batches."`

@@ -1,0 +1,147 @@
+package tradecli_test
+
+import (
+	"encoding/csv"
+	"encoding/json"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"kiwara.example/kiwara/client"
+	"kiwara.example/kiwara/internal/cluster"
+	"kiwara.example/kiwara/internal/cluster/clustertest"
+	"kiwara.example/kiwara/internal/protocol/protocoltest"
+)
+
+// shell runs the kiwara binary as one trader, in a directory of its own.
+type shell struct {
+	t                                  *testing.T
+	executable, networkPath, directory string
+	trader                             int
+}
+
+func (s shell) switchTrader(t *testing.T, trader int) *shell {
+	s.t, s.trader, s.directory = t, trader, t.TempDir()
+	require.NoError(t, client.WriteKey(filepath.Join(s.directory, "trader.key"), protocoltest.DeriveKey("trader", trader)))
+	return &s
+}
+
+func (s *shell) runCommand(line string) (stdout, stderr string, err error) {
+	command := exec.CommandContext(s.t.Context(), s.executable, strings.Fields(line)...)
+	command.Env = append(os.Environ(), "KIWARA_NETWORK="+s.networkPath, "KIWARA_KEY=trader.key", fmt.Sprint("KIWARA_TRADER=", s.trader))
+	var output, progress strings.Builder
+	command.Dir, command.Stdout, command.Stderr = s.directory, &output, &progress
+	err = command.Run()
+	return output.String(), progress.String(), err
+}
+
+// expectOutput matches pattern against stderr followed by stdout, with each run of white space as one space.
+func (s *shell) expectOutput(line, pattern string) (stdout string) {
+	s.t.Helper()
+	stdout, stderr, err := s.runCommand(line)
+	require.NoError(s.t, err, stderr)
+	require.Regexp(s.t, pattern, strings.Join(strings.Fields(stderr+stdout), " "))
+	return stdout
+}
+
+func (s *shell) expectFailure(line, message string) {
+	s.t.Helper()
+	_, stderr, err := s.runCommand(line)
+	require.Error(s.t, err)
+	require.Contains(s.t, stderr, message)
+}
+
+func TestCommands(t *testing.T) {
+	genesis := protocoltest.NewGenesis()
+	genesis.Parameters.BatchIntervalMS, genesis.Parameters.RevealWindowMS = 50, 2000
+	root := shell{executable: clustertest.BuildExecutable(t)}
+	root.networkPath = clustertest.Start(t, cluster.Options{Genesis: genesis, Executable: root.executable, LedgerCount: 3}).NetworkPath()
+
+	t.Run("trade", func(t *testing.T) { checkTrade(t, root.switchTrader(t, 1), root.switchTrader(t, 2)) })
+	t.Run("invalid input", func(t *testing.T) { checkInvalidInput(root.switchTrader(t, 3)) })
+	t.Run("keys and accounts", func(t *testing.T) { checkKeysAndAccounts(root.switchTrader(t, 4)) })
+	t.Run("administration", func(t *testing.T) { checkAdministration(t, root.switchTrader(t, 0), root.switchTrader(t, 8)) })
+}
+
+func checkTrade(t *testing.T, buyer, seller *shell) {
+	buyer.expectOutput("order buy AAA-USD 10 101.50 --id 7 --expires-in 1h --save-acknowledgment saved.json",
+		`^acknowledged in batch \d+ revealed settled in batch \d+ ORDER STATE BATCH FILLED PRICE FEE OPEN 7 open \d+ 0 - 0.00 10$`)
+	buyer.expectOutput("acknowledgment verify saved.json", `true \d+ [0-9a-f]{64}$`)
+	seller.expectOutput("order sell AAA-USD 4 99 --one-batch --json", `"fee":"0.41","filled":"4","open":"0","order":\d+,"price":"101.50","state":"filled"}$`)
+	buyer.expectOutput("order list", `EXPIRES 7 2 AAA-USD buy 101.50 10 6 \d+ \S+Z$`)
+	buyer.expectOutput("fills", `FEE \S+Z \d+ 2 7 AAA-USD buy 4 101.50 0.41$`)
+	buyer.expectOutput("balances", `2 USD 9999593.59 \d+ 2 AAA 1000000004 .* 3 USD 10000000.00`)
+	rows, err := csv.NewReader(strings.NewReader(buyer.expectOutput("statement", `,posting,USD,-406.41,9999593.59`))).ReadAll()
+	require.NoError(t, err)
+	require.Len(t, rows, 4, "the header, one fill and two postings")
+
+	buyer.expectOutput("order replace 7 5 100", `7 open \d+ 0 - 0.00 5$`)
+	seller.expectOutput("order sell AAA-USD 1 105 --id 1", `1 open`)
+	seller.expectOutput("market depth AAA-USD", `QUANTITY sell 105.00 1 buy 100.00 5$`)
+	buyer.expectOutput("order cancel 7", `7 ok \d+$`)
+	buyer.expectOutput("order status 7", `7 cancelled \d+ -$`)
+	seller.expectOutput("order cancel-all --symbol BBB-USD", `cancel_all ok`)
+	buyer.expectOutput("market watch AAA-USD --count 1", `ASK \d+ 101.50 0 0 - 105.00$`)
+	seller.expectOutput("order dead-man-switch 1ms", `set_dead_man_switch ok`)
+	seller.expectFailure("order cancel 1", "unknown_order")
+	seller.expectOutput("order list --json", `^\[\]$`)
+}
+
+func checkInvalidInput(s *shell) {
+	for line, message := range map[string]string{
+		"order buy AAA-USD 1 100.001":              "price 100.001 is not a multiple of 0.01, the tick size",
+		"order buy BBB-USD 15 1":                   "quantity 15 is not a multiple of 10, the lot size",
+		"order buy ZZZ 1 1":                        `instrument "ZZZ" is not listed`,
+		"order buy AAA-USD 1000000 1000":           "insufficient_funds",
+		"order buy AAA-USD 1 1 --account 2":        "unknown_account",
+		"order buy AAA-USD 1 1 --expires-in 0s":    "--expires-in is 0s",
+		"order replace 5 1 1":                      "order 5 is unknown",
+		"order status 5":                           "has no order 5",
+		"balances --account 2":                     "permission_denied",
+		"balances --trader 1":                      "trader 1",
+		"asset issue USD 1 --to 6":                 "not_authorized",
+		"trader add-key 1234":                      "expected 64 hexadecimal digits",
+		"acknowledgment verify " + s.networkPath:   "unknown field",
+		"statement --first-batch 3 --last-batch 2": "first_batch",
+	} {
+		s.expectFailure(line, message)
+	}
+}
+
+func checkKeysAndAccounts(s *shell) {
+	s.expectOutput("trader create-account", `create_account ok`)
+	s.expectOutput("trader accounts", `^ACCOUNT 8 9 \d+$`)
+	s.expectOutput("asset transfer USD 0.25 --to 9", `transfer ok`)
+	s.expectOutput("balances --account 9 --json", `"account":9,"asset":"USD","balance":"10000000.25"`)
+
+	publicKey := s.expectOutput("key generate second.key", `^[0-9a-f]{64}$`)
+	s.expectOutput("trader add-key --trade-only "+publicKey, `add_key ok`)
+	s.expectOutput("trader keys", strings.TrimSpace(publicKey)+" true")
+	s.expectOutput("order buy BBB-USD 10 0.005 --one-batch --key second.key", `expired`)
+	s.expectFailure("asset transfer USD 1 --to 2 --key second.key", "not_authorized")
+	s.expectOutput("trader revoke-key "+publicKey, `revoke_key ok`)
+	s.expectFailure("balances --key second.key", "trader 4")
+}
+
+func checkAdministration(t *testing.T, administrator, issuer *shell) {
+	var created struct{ Account int }
+	output := administrator.expectOutput("trader register --json "+protocoltest.DeriveKey("trader", 8).PublicKey().String(), `"id":8`)
+	require.NoError(t, json.Unmarshal([]byte(output), &created))
+	administrator.expectOutput(fmt.Sprint("asset register GOLD --decimals 3 --issuer-account ", created.Account), `register_asset ok \d+ 3$`)
+	administrator.expectOutput("market create GOLD-USD --base GOLD --quote USD --lot-size 0.1 --tick-value 0.01", `list_instrument ok`)
+	issuer.expectOutput("asset issue GOLD 2.5 --to 1", `issue ok`)
+	administrator.expectOutput("asset redeem GOLD 1 --from 1", `redeem ok`)
+	issuer.expectOutput("balances", `GOLD -1.500`)
+	issuer.expectOutput("asset list", `GOLD 3 3 \d+$`)
+
+	administrator.expectOutput("market halt GOLD-USD", `set_halt ok`)
+	administrator.expectOutput("market list", `GOLD-USD 2 GOLD USD 0.1 0.1 0 true$`)
+	administrator.expectFailure("order sell GOLD-USD 1 2000 --account 1", "instrument_halted")
+	administrator.expectOutput("market resume GOLD-USD", `set_halt ok`)
+	administrator.expectOutput("order sell GOLD-USD 1 2000 --account 1", `open`)
+}
