@@ -52,7 +52,7 @@ func (s *shell) expectOutput(line, pattern string) (stdout string) {
 func (s *shell) expectFailure(line, message string) {
 	s.t.Helper()
 	_, stderr, err := s.runCommand(line)
-	require.Error(s.t, err)
+	require.Error(s.t, err, line)
 	require.Contains(s.t, stderr, message)
 }
 
@@ -107,7 +107,7 @@ func checkInvalidInput(s *shell) {
 		"asset issue USD 1 --to 6":                 "not_authorized",
 		"trader add-key 1234":                      "expected 64 hexadecimal digits",
 		"acknowledgment verify " + s.networkPath:   "unknown field",
-		"statement --first-batch 3 --last-batch 2": "first_batch",
+		"statement --first-batch 3 --last-batch 2": "--first-batch is 3",
 	} {
 		s.expectFailure(line, message)
 	}

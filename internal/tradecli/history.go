@@ -1,6 +1,7 @@
 package tradecli
 
 import (
+	"cmp"
 	"context"
 	"encoding/csv"
 	"errors"
@@ -89,6 +90,9 @@ type StatementCommand struct {
 
 // Run streams the fills and balance changes as CSV, or as one JSON object per line.
 func (c *StatementCommand) Run(ctx context.Context) error {
+	if err := protocol.CheckRange("--first-batch", c.FirstBatch, 0, cmp.Or(c.LastBatch, math.MaxUint64)); err != nil {
+		return err
+	}
 	return c.runTraderSession(ctx, func(_ context.Context, s *session) error {
 		writer := csv.NewWriter(os.Stdout)
 		var writeErr error
