@@ -3,13 +3,14 @@
 package parallel
 
 import (
+	"math"
 	"runtime"
 	"sync"
 	"sync/atomic"
 )
 
 const (
-	maxWorkers        = 4
+	maxWorkers        = 8
 	minItemsPerWorker = 16
 )
 
@@ -30,7 +31,14 @@ func Run(count, workerCount int, run func(index int)) {
 	workers.Wait()
 }
 
-// ForEach is Run for short iterations. A small count runs on the calling goroutine.
+// ForEach is Run for short iterations. Workers take contiguous ranges, so that
+// they rarely share a cache line. The ranges grow with the index, which spreads
+// expensive first items. A small count runs on the calling goroutine.
 func ForEach(count int, run func(index int)) {
-	Run(count, min(count/minItemsPerWorker, maxWorkers, runtime.GOMAXPROCS(0)), run)
+	rangeCount := int(math.Sqrt(float64(count))) + 1
+	Run(rangeCount, min(count/minItemsPerWorker, maxWorkers, runtime.GOMAXPROCS(0)), func(n int) {
+		for index := n * n; index < min((n+1)*(n+1), count); index++ {
+			run(index)
+		}
+	})
 }

@@ -11,9 +11,6 @@ const (
 	DomainCommitment
 	DomainChunk
 	DomainReport
-	DomainBlock
-	DomainVote
-	DomainRecovery
 	DomainCutLeaf
 	DomainCutGateway
 	DomainCut
@@ -32,9 +29,6 @@ var domainNames = [domainCount]string{
 	DomainCommitment:     "commitment",
 	DomainChunk:          "chunk",
 	DomainReport:         "report",
-	DomainBlock:          "block",
-	DomainVote:           "vote",
-	DomainRecovery:       "recovery",
 	DomainCutLeaf:        "cut-leaf",
 	DomainCutGateway:     "cut-gateway",
 	DomainCut:            "cut",

@@ -95,7 +95,7 @@ func (s *simulation) checkHistory() {
 // settlement continued, no cut was early, and every honest envelope was applied.
 func (s *simulation) checkFaultsWereMasked() {
 	if gap := s.monitor.maxSettlementGap; gap > maxMaskedGap {
-		s.reportViolation("two faulty matchers delayed settlement by %v, expected at most %v", gap, maxMaskedGap)
+		s.reportViolation("two faulty matchers delayed batch %d by %v, expected at most %v", s.monitor.slowestBatch, gap, maxMaskedGap)
 	}
 	if maxCuts := uint64(s.now*105/100/s.network.Parameters.BatchInterval()) + 1; s.monitor.chain.finalizedCut > maxCuts {
 		s.reportViolation("%d batches were cut, expected at most %d", s.monitor.chain.finalizedCut, maxCuts)

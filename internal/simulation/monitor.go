@@ -34,9 +34,11 @@ type monitor struct {
 	// durableBatches holds the highest batch that each ledger node has announced.
 	durableBatches []uint64
 	// watermark is the true last settled batch, since settledAt.
-	watermark        uint64
-	settledAt        time.Duration
+	watermark uint64
+	settledAt time.Duration
+	// maxSettlementGap is the time that slowestBatch settled after its predecessor.
 	maxSettlementGap time.Duration
+	slowestBatch     uint64
 }
 
 type headerKey struct {
@@ -111,7 +113,9 @@ func (m *monitor) observeProgress(from *machine, payload []byte) {
 		s.reportViolation("%v stored batch %d, which no correct matcher has signed", from.id, progress.DurableBatch)
 	}
 	for m.isSettled(m.watermark + 1) {
-		m.maxSettlementGap = max(m.maxSettlementGap, s.now-m.settledAt)
+		if gap := s.now - m.settledAt; gap > m.maxSettlementGap {
+			m.maxSettlementGap, m.slowestBatch = gap, m.watermark+1
+		}
 		m.watermark, m.settledAt = m.watermark+1, s.now
 		s.logger.Info("settled", "batch", m.watermark)
 	}
