@@ -183,6 +183,11 @@ func (r *run) measureLoad(ctx context.Context) (*Report, error) {
 	if err := tasks.Wait(); err != nil {
 		return nil, errors.Join(err, r.getCrashes())
 	}
+	if r.ProfileDirectory != "" {
+		if err := r.writeProfile(roleGenerator, r.pool.getUpdates()[0].CPUProfile); err != nil {
+			return nil, err
+		}
+	}
 	return r.buildReport(samples, faults, stoppedAt), nil
 }
 
