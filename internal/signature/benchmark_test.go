@@ -34,7 +34,7 @@ func newItems(count, keyCount int) []Item {
 	for i := range items {
 		key := NewPrivateKey(Seed{byte(i % keyCount), byte(i % keyCount >> 8)})
 		digest := [32]byte{byte(i), byte(i >> 8)}
-		items[i] = Item{key.PublicKey(), digest, key.Sign(digest)}
+		items[i] = Item{Key: key.PublicKey(), Digest: digest, Signature: key.Sign(digest)}
 	}
 	return items
 }

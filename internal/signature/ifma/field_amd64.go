@@ -1,0 +1,130 @@
+package ifma
+
+import (
+	"encoding/binary"
+	"unsafe"
+)
+
+const (
+	// lanes is the number of 64-bit words in a vector register.
+	lanes     = 8
+	limbCount = 5
+	limbBits  = 51
+	limbMask  = 1<<limbBits - 1
+	// interleavedCount is the number of independent exponentiations that hide
+	// the latency of each other's squarings.
+	interleavedCount = 4
+)
+
+// limbs is one integer modulo p = 2^255 - 19, in radix 2^51.
+type limbs [limbCount]uint64
+
+// element is one integer modulo p per lane. Every limb is below 2^51 + 2^18,
+// within the 52 bits that IFMA multiplies.
+type element [limbCount][lanes]uint64
+
+var (
+	zero         = broadcast(limbs{})
+	one          = broadcast(limbs{1})
+	curveD       = broadcast(limbs{929955233495203, 466365720129213, 1662059464998953, 2033849074728123, 1442794654840575})
+	twiceCurveD  = broadcast(limbs{1859910466990425, 932731440258426, 1072319116312658, 1815898335770999, 633789495995903})
+	sqrtMinusOne = broadcast(limbs{1718705420411056, 234908883556509, 2233514472574048, 2117202627021982, 765476049583133})
+)
+
+// In the following functions, out may alias any operand.
+
+//go:noescape
+func multiply(out, a, b *element)
+
+//go:noescape
+func square(out, a *element)
+
+//go:noescape
+func add(out, a, b *element)
+
+//go:noescape
+func subtract(out, a, b *element)
+
+// newAligned returns a zero T, which must hold no pointer, on a cache-line
+// boundary. The stack has no such alignment, and would split each vector access.
+func newAligned[T any]() *T {
+	const alignment = 64
+	var value *T
+	buffer := make([]byte, unsafe.Sizeof(*value)+alignment)
+	return (*T)(unsafe.Pointer(&buffer[-uintptr(unsafe.Pointer(&buffer[0]))%alignment]))
+}
+
+func broadcast(value limbs) *element {
+	e := newAligned[element]()
+	for lane := range lanes {
+		e.setLane(lane, value)
+	}
+	return e
+}
+
+func (e *element) setLane(lane int, value limbs) {
+	for i, limb := range value {
+		e[i][lane] = limb
+	}
+}
+
+func (e *element) getLane(lane int) limbs {
+	return limbs{e[0][lane], e[1][lane], e[2][lane], e[3][lane], e[4][lane]}
+}
+
+// decodeLimbs returns the low 255 bits of a little-endian integer.
+func decodeLimbs(encoded *[32]byte) limbs {
+	load := func(offset int) uint64 { return binary.LittleEndian.Uint64(encoded[offset:]) }
+	return limbs{load(0) & limbMask, load(6) >> 3 & limbMask, load(12) >> 6 & limbMask, load(19) >> 1 & limbMask, load(24) >> 12 & limbMask}
+}
+
+// reduce returns the representative of l in [0, p).
+func (l limbs) reduce() limbs {
+	// l is below 2p, so the carry out of l + 19 is the multiple of p to subtract.
+	carry := uint64(19)
+	for _, limb := range l {
+		carry = (limb + carry) >> limbBits
+	}
+	carry *= 19
+	for i, limb := range l {
+		l[i], carry = (limb+carry)&limbMask, (limb+carry)>>limbBits
+	}
+	return l
+}
+
+func (e *element) isZero(lane int) bool { return e.getLane(lane).reduce() == limbs{} }
+
+// powerChain computes x^(2^252 - 3) = x^((p - 5) / 8). Entry i defines power
+// i + 1 as an earlier power, squared repeatedly, times another; power 0 is x.
+var powerChain = [...]struct{ base, squarings, factor int }{
+	{0, 1, 0},   // 2^2 - 1
+	{1, 2, 1},   // 2^4 - 1
+	{2, 1, 0},   // 2^5 - 1
+	{3, 5, 3},   // 2^10 - 1
+	{4, 10, 4},  // 2^20 - 1
+	{5, 20, 5},  // 2^40 - 1
+	{6, 10, 4},  // 2^50 - 1
+	{7, 50, 7},  // 2^100 - 1
+	{8, 100, 8}, // 2^200 - 1
+	{9, 50, 7},  // 2^250 - 1
+	{10, 2, 0},  // 2^252 - 3
+}
+
+// powers holds x at index 0, and then the results of powerChain.
+type powers [len(powerChain) + 1]element
+
+// exponentiate evaluates powerChain on each of inputs in lockstep.
+func exponentiate(inputs []powers) {
+	for index, step := range powerChain {
+		source := step.base
+		for range step.squarings {
+			for i := range inputs {
+				square(&inputs[i][index+1], &inputs[i][source])
+			}
+			source = index + 1
+		}
+		for i := range inputs {
+			multiply(&inputs[i][index+1], &inputs[i][index+1], &inputs[i][step.factor])
+		}
+	}
+}

@@ -1,0 +1,144 @@
+package signature
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"crypto/sha512"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/oasisprotocol/curve25519-voi/curve"
+	"github.com/oasisprotocol/curve25519-voi/curve/scalar"
+	"github.com/stretchr/testify/require"
+)
+
+// verifyOnEveryPath returns the number of valid items, on which all paths must agree.
+func verifyOnEveryPath(t *testing.T, items []Item) (validCount int) {
+	t.Helper()
+	expected := make([]bool, len(items))
+	for i, item := range items {
+		if expected[i] = Verify(item.Key, item.Digest, item.Signature); expected[i] {
+			validCount++
+		}
+	}
+	require.Equal(t, expected, verifyNatively(items))
+	require.Equal(t, expected, verifyPortably(items))
+	return validCount
+}
+
+func encodePoint(point *curve.EdwardsPoint) [32]byte {
+	return *curve.NewCompressedEdwardsY().SetEdwardsPoint(point)
+}
+
+func TestSignaturesMatchTheStandardLibrary(t *testing.T) {
+	key, digest := GeneratePrivateKey(), [32]byte{1}
+	seed, signature := key.Seed(), key.Sign(digest)
+	require.Equal(t, ed25519.Sign(ed25519.NewKeyFromSeed(seed[:]), digest[:]), signature[:])
+	require.NoError(t, key.PublicKey().Validate())
+	require.ErrorContains(t, PublicKey{2}.Validate(), "not a curve point")
+}
+
+// listSmallOrderEncodings returns the 8 canonical and 6 non-canonical encodings
+// of the points of small order.
+func listSmallOrderEncodings() (encodings [][32]byte) {
+	for _, point := range curve.EIGHT_TORSION {
+		encodings = append(encodings, encodePoint(point))
+	}
+	for _, ends := range [][2]byte{{0xec, 0xff}, {0xed, 0x7f}, {0xed, 0xff}, {0xee, 0x7f}, {0xee, 0xff}} {
+		encodings = append(encodings, [32]byte(slices.Concat(ends[:1], bytes.Repeat([]byte{0xff}, 30), ends[1:])))
+	}
+	return append(encodings, [32]byte{0: 1, 31: 0x80})
+}
+
+func TestAllZIP215SmallOrderCasesAreValid(t *testing.T) {
+	var items []Item
+	for _, key := range listSmallOrderEncodings() {
+		require.ErrorContains(t, PublicKey(key).Validate(), "small order")
+		for _, commitment := range listSmallOrderEncodings() {
+			item := Item{Key: key}
+			copy(item.Signature[:], commitment[:])
+			items = append(items, item)
+		}
+	}
+	require.Equal(t, 196, verifyOnEveryPath(t, items))
+	for few := range slices.Chunk(items, 7) {
+		require.Equal(t, 7, verifyOnEveryPath(t, few))
+	}
+}
+
+// signWithTorsion signs under the key 5B + torsion with the commitment 7B + torsion.
+func signWithTorsion(t *testing.T, torsion *curve.EdwardsPoint) Item {
+	encodeMixed := func(factor *scalar.Scalar) [32]byte {
+		point := curve.NewEdwardsPoint().MulBasepoint(curve.ED25519_BASEPOINT_TABLE, factor)
+		return encodePoint(point.Add(point, torsion))
+	}
+	secret, nonce := scalar.NewFromUint64(5), scalar.NewFromUint64(7)
+	item, commitment := Item{Key: encodeMixed(secret)}, encodeMixed(nonce)
+	digest := sha512.Sum512(slices.Concat(commitment[:], item.Key[:], item.Digest[:]))
+	response, err := scalar.NewFromBytesModOrderWide(digest[:])
+	require.NoError(t, err)
+	copy(item.Signature[:], commitment[:])
+	require.NoError(t, response.Add(response.Mul(response, secret), nonce).ToBytes(item.Signature[32:]))
+	return item
+}
+
+func TestSmallOrderComponentIsValidSinglyAndAmongOthers(t *testing.T) {
+	for _, torsion := range curve.EIGHT_TORSION {
+		item := signWithTorsion(t, torsion)
+		require.Equal(t, 1, verifyOnEveryPath(t, []Item{item}))
+		require.Equal(t, 64, verifyOnEveryPath(t, append(newItems(63, 63), item)))
+	}
+}
+
+// addToResponse adds the little-endian addend to the signature's s, without reduction.
+func addToResponse(item *Item, addend []byte) {
+	carry := 0
+	for i := range addend {
+		carry += int(item.Signature[32+i]) + int(addend[i])
+		item.Signature[32+i], carry = byte(carry), carry>>8
+	}
+}
+
+func TestMalleatedAndCancellingResponsesAreInvalid(t *testing.T) {
+	items, order := newItems(20, 1), make([]byte, 32)
+	require.NoError(t, scalar.BASEPOINT_ORDER.ToBytes(order))
+	addToResponse(&items[0], order)
+	require.Equal(t, 19, verifyOnEveryPath(t, items))
+	addToResponse(&items[1], append([]byte{1}, make([]byte, 31)...))
+	addToResponse(&items[2], bytes.Repeat([]byte{0xff}, 32))
+	require.Equal(t, 17, verifyOnEveryPath(t, items))
+}
+
+func TestFlippedBitsInvalidateExactlyTheirItems(t *testing.T) {
+	random, valid := rand.New(rand.NewPCG(1, 0)), newItems(300, 150)
+	for _, count := range []int{1, 2, 7, 8, 9, 15, 16, 17, 63, 127, 128, 129, 255, 256, 300} {
+		for invalidCount := range min(count+1, 3) {
+			var items []Item
+			for _, index := range random.Perm(len(valid))[:count] {
+				items = append(items, valid[index])
+			}
+			for _, index := range random.Perm(count)[:invalidCount] {
+				field := [][]byte{items[index].Key[:], items[index].Digest[:], items[index].Signature[:]}[random.IntN(3)]
+				field[random.IntN(len(field))] ^= 1 << random.IntN(8)
+			}
+			require.Equal(t, count-invalidCount, verifyOnEveryPath(t, items))
+		}
+	}
+}
+
+func FuzzPathsAgree(f *testing.F) {
+	valid := newItems(12, 5)
+	f.Add(valid[0].Key[:], valid[0].Signature[:32], valid[0].Signature[32:], uint8(0))
+	for i, encoding := range listSmallOrderEncodings() {
+		f.Add(encoding[:], encoding[:], []byte{}, uint8(i))
+	}
+	f.Fuzz(func(t *testing.T, key, commitment, response []byte, otherCount uint8) {
+		var item Item
+		copy(item.Key[:], key)
+		copy(item.Signature[:32], commitment)
+		copy(item.Signature[32:], response)
+		others := slices.Clone(valid[:int(otherCount)%len(valid)])
+		require.GreaterOrEqual(t, verifyOnEveryPath(t, append(others, item)), len(others))
+	})
+}
