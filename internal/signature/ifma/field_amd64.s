@@ -152,45 +152,28 @@ TEXT ·subtract(SB), NOSPLIT, $0-24
 	CARRY_AND_STORE
 	RET
 
-// LOAD_PAIR loads four words at offset AX of rows p and q into the halves of z.
-#define LOAD_PAIR(p, q, y, z) VMOVDQU64 (p)(AX*1), y; VINSERTI64X4 $1, (q)(AX*1), z, z
+#define NEGATE_LIMB(offset, bias) \
+	VMOVDQU64 offset(DI), Z16;         \
+	VMOVDQU64 (320+offset)(DI), Z17;   \
+	VMOVDQU64 (960+offset)(DI), Z18;   \
+	VPBLENDMQ Z17, Z16, K1, Z19;       \
+	VPBLENDMQ Z16, Z17, K1, Z20;       \
+	VPSUBQ    Z18, bias, K1, Z18;      \
+	VMOVDQU64 Z19, offset(DI);         \
+	VMOVDQU64 Z20, (320+offset)(DI);   \
+	VMOVDQU64 Z18, (960+offset)(DI)
 
-// Each iteration transposes four words of the eight rows into four vectors.
-//
-// func gatherLanes(out *cachedPoint, rows *[lanes]*tableRow)
-TEXT ·gatherLanes(SB), NOSPLIT, $0-16
-	MOVQ out+0(FP), DI
-	MOVQ rows+8(FP), SI
-	MOVQ 0(SI), BX
-	MOVQ 8(SI), CX
-	MOVQ 16(SI), DX
-	MOVQ 24(SI), R8
-	MOVQ 32(SI), R9
-	MOVQ 40(SI), R10
-	MOVQ 48(SI), R11
-	MOVQ 56(SI), R12
-	XORL AX, AX
-
-loop:
-	LOAD_PAIR(BX, DX, Y16, Z16)
-	LOAD_PAIR(CX, R8, Y17, Z17)
-	LOAD_PAIR(R9, R11, Y18, Z18)
-	LOAD_PAIR(R10, R12, Y19, Z19)
-	VPUNPCKLQDQ Z17, Z16, Z20
-	VPUNPCKHQDQ Z17, Z16, Z21
-	VPUNPCKLQDQ Z19, Z18, Z22
-	VPUNPCKHQDQ Z19, Z18, Z23
-	VSHUFI64X2  $0x88, Z22, Z20, Z16
-	VSHUFI64X2  $0x88, Z23, Z21, Z17
-	VSHUFI64X2  $0xdd, Z22, Z20, Z18
-	VSHUFI64X2  $0xdd, Z23, Z21, Z19
-	VMOVDQU64   Z16, 0(DI)(AX*8)
-	VMOVDQU64   Z17, 64(DI)(AX*8)
-	VMOVDQU64   Z18, 128(DI)(AX*8)
-	VMOVDQU64   Z19, 192(DI)(AX*8)
-	ADDQ        $32, AX
-	CMPQ        AX, $160
-	JB          loop
+// func negateLanes(p *cachedPoint, mask uint8)
+TEXT ·negateLanes(SB), NOSPLIT, $0-9
+	MOVQ         p+0(FP), DI
+	KMOVB        mask+8(FP), K1
+	VPBROADCASTQ twicePrime<>+0(SB), Z26
+	VPBROADCASTQ twicePrime<>+8(SB), Z27
+	NEGATE_LIMB(0, Z26)
+	NEGATE_LIMB(64, Z27)
+	NEGATE_LIMB(128, Z27)
+	NEGATE_LIMB(192, Z27)
+	NEGATE_LIMB(256, Z27)
 	RET
 
 DATA limbMask<>+0(SB)/8, $0x7ffffffffffff

@@ -1,16 +1,18 @@
 package ifma
 
 import (
+	"encoding/binary"
+	"math/bits"
 	"slices"
-
-	"github.com/oasisprotocol/curve25519-voi/curve/scalar"
 )
 
 const (
-	// A scalar is written in signed digits from -maxDigit to maxDigit.
-	digitBits = 4
-	maxDigit  = 1 << (digitBits - 1)
-	maxDigits = 256 / digitBits
+	// A scalar is written in signed digits from -maxDigit to maxDigit - 1. Adding
+	// digitBias to each of its words leaves each digit plus maxDigit in a nibble.
+	digitBias   = 0x8888888888888888
+	scalarWords = 4
+	digitBits   = 4
+	maxDigit    = 1 << (digitBits - 1)
 	// maxGroups holds two terms per signature and the base point.
 	maxGroups = 2*maxCombinedItems/lanes + 1
 )
@@ -28,30 +30,25 @@ type tableRow struct {
 //go:noescape
 func gatherLanes(out *cachedPoint, rows *[lanes]*tableRow)
 
-func (r *tableRow) setFromLane(source *cachedPoint, lane int) {
-	for i := range limbCount {
-		r.yPlusX[i], r.yMinusX[i] = source.yPlusX[i][lane], source.yMinusX[i][lane]
-		r.twiceZ[i], r.twiceDT[i] = source.twiceZ[i][lane], source.twiceDT[i][lane]
-	}
-}
+// scatterLanes sets rows[i] to lane i of source.
+//
+//go:noescape
+func scatterLanes(rows *[lanes]*tableRow, source *cachedPoint)
 
-// setNegation leaves twiceDT below 2^52, which suffices for multiply, its only use.
-func (r *tableRow) setNegation(source *tableRow) {
-	r.yPlusX, r.yMinusX, r.twiceZ = source.yMinusX, source.yPlusX, source.twiceZ
-	for i := range limbCount {
-		r.twiceDT[i] = 2*limbMask - source.twiceDT[i]
-	}
-	r.twiceDT[0] -= 2 * 18
-}
+// negateLanes negates the lanes of p whose bit is set in mask. It leaves the limbs
+// of twiceDT below 2^52 only, which suffices for multiply, their only use.
+//
+//go:noescape
+func negateLanes(p *cachedPoint, mask uint8)
 
 // termGroup is one product of a scalar and a point per lane.
 type termGroup struct {
-	encodings [lanes][32]byte
-	digits    [maxDigits][lanes]int8
+	encodings     [lanes][32]byte
+	biasedScalars [scalarWords][lanes]uint64
 	// valid marks the encodings that are points.
 	valid [lanes]bool
-	// table[lane][maxDigit+digit] is digit times the lane's point.
-	table [lanes][2*maxDigit + 1]tableRow
+	// table[digit][lane] is digit times the lane's point.
+	table [maxDigit + 1][lanes]tableRow
 }
 
 // multiscalar computes, in each lane, a sum of products of scalars and points
@@ -69,20 +66,19 @@ type multiscalar struct {
 // reset makes room for termCount terms that are all zero.
 func (m *multiscalar) reset(termCount int) {
 	m.groupCount = (termCount + lanes - 1) / lanes
-	for i := range m.groupCount {
-		clear(m.groups[i].digits[:])
-		for lane := range lanes {
-			m.groups[i].encodings[lane] = identityEncoding
-		}
+	for index := range m.groupCount * lanes {
+		m.setTerm(index, make([]byte, 32), identityEncoding)
 	}
 }
 
-// setTerm sets the term at index, which belongs to lane index % lanes.
-func (m *multiscalar) setTerm(index int, factor *scalar.Scalar, encoding [32]byte) {
+// setTerm sets the term at index, which belongs to lane index % lanes. factor is
+// a little-endian integer of 32 bytes below 2^254.
+func (m *multiscalar) setTerm(index int, factor []byte, encoding [32]byte) {
 	group, lane := &m.groups[index/lanes], index%lanes
 	group.encodings[lane] = encoding
-	for position, digit := range factor.ToRadix16() {
-		group.digits[position][lane] = digit
+	var carry uint64
+	for word := range scalarWords {
+		group.biasedScalars[word][lane], carry = bits.Add64(binary.LittleEndian.Uint64(factor[8*word:]), digitBias, carry)
 	}
 }
 
@@ -93,10 +89,10 @@ func (m *multiscalar) evaluate() (valid [lanes]bool) {
 		m.decodePoints(interleaved)
 	}
 	m.sum.setIdentity()
-	for position := maxDigits - 1; position >= 0; position-- {
+	for bit := 64*scalarWords - digitBits; bit >= 0; bit -= digitBits {
 		m.sum.double(digitBits)
 		for i := range groups {
-			m.addDigits(&groups[i], &groups[i].digits[position])
+			m.addDigits(&groups[i], uint(bit))
 		}
 	}
 	for lane := range lanes {
@@ -108,15 +104,21 @@ func (m *multiscalar) evaluate() (valid [lanes]bool) {
 	return valid
 }
 
-func (m *multiscalar) addDigits(group *termGroup, digits *[lanes]int8) {
-	if *digits == [lanes]int8{} {
+// addDigits adds each lane's point times the digit at bit of its scalar.
+func (m *multiscalar) addDigits(group *termGroup, bit uint) {
+	var rows [lanes]*tableRow
+	var negativeMask, anyDigit uint64
+	for lane, word := range &group.biasedScalars[bit/64] {
+		digit := word>>(bit%64)%(2*maxDigit) - maxDigit
+		sign := digit >> 63
+		rows[lane] = &group.table[(digit^-sign)+sign][lane]
+		negativeMask, anyDigit = negativeMask|sign<<lane, anyDigit|digit
+	}
+	if anyDigit == 0 {
 		return
 	}
-	var rows [lanes]*tableRow
-	for lane, digit := range digits {
-		rows[lane] = &group.table[lane][maxDigit+digit]
-	}
 	gatherLanes(&m.addend, &rows)
+	negateLanes(&m.addend, uint8(negativeMask))
 	m.sum.add(&m.addend)
 }
 
@@ -133,23 +135,22 @@ func (m *multiscalar) decodePoints(groups []termGroup) {
 
 // buildTable overwrites multiple, which holds the points of group.
 func (m *multiscalar) buildTable(group *termGroup, multiple *point) {
-	source := &m.addend
-	multiple.toCached(source)
-	for digit := 1; digit <= maxDigit; digit++ {
-		if digit > 1 {
-			source = &m.cached
-			multiple.add(&m.addend)
-			multiple.toCached(source)
-		}
-		for lane := range lanes {
-			group.table[lane][maxDigit+digit].setFromLane(source, lane)
-		}
-	}
 	for lane := range lanes {
-		rows := &group.table[lane]
-		rows[maxDigit] = tableRow{yPlusX: limbs{1}, yMinusX: limbs{1}, twiceZ: limbs{2}}
-		for digit := 1; digit <= maxDigit; digit++ {
-			rows[maxDigit-digit].setNegation(&rows[maxDigit+digit])
-		}
+		group.table[0][lane] = tableRow{yPlusX: limbs{1}, yMinusX: limbs{1}, twiceZ: limbs{2}}
 	}
+	multiple.toCached(&m.addend)
+	group.storeRows(1, &m.addend)
+	for digit := 2; digit <= maxDigit; digit++ {
+		multiple.add(&m.addend)
+		multiple.toCached(&m.cached)
+		group.storeRows(digit, &m.cached)
+	}
+}
+
+func (g *termGroup) storeRows(digit int, source *cachedPoint) {
+	var rows [lanes]*tableRow
+	for lane := range lanes {
+		rows[lane] = &g.table[digit][lane]
+	}
+	scatterLanes(&rows, source)
 }

@@ -67,11 +67,11 @@ func (p *point) sumLanes(temporary *cachedPoint) {
 	for distance := 1; distance < lanes; distance *= 2 {
 		p.toCached(temporary)
 		var rows [lanes]tableRow
-		var swapped [lanes]*tableRow
+		var ordered, swapped [lanes]*tableRow
 		for lane := range lanes {
-			rows[lane].setFromLane(temporary, lane)
-			swapped[lane^distance] = &rows[lane]
+			ordered[lane], swapped[lane] = &rows[lane], &rows[lane^distance]
 		}
+		scatterLanes(&ordered, temporary)
 		gatherLanes(temporary, &swapped)
 		p.add(temporary)
 	}

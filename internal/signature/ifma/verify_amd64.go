@@ -6,8 +6,7 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/oasisprotocol/curve25519-voi/curve"
-	"github.com/oasisprotocol/curve25519-voi/curve/scalar"
+	"filippo.io/edwards25519"
 	"golang.org/x/sys/cpu"
 )
 
@@ -20,9 +19,11 @@ const (
 // Supported reports whether this processor can run Verify.
 var Supported = cpu.X86.HasAVX512IFMA && cpu.X86.HasAVX512DQ && cpu.X86.HasAVX512VL
 
-// equation holds the scalars of one signature. Both are zero unless canonical.
+var baseEncoding = [32]byte(edwards25519.NewGeneratorPoint().Bytes())
+
+// equation holds the scalars of one signature. They are meaningless unless canonical.
 type equation struct {
-	challenge, negatedS scalar.Scalar
+	challenge, negatedS edwards25519.Scalar
 	canonical           bool
 }
 
@@ -30,7 +31,7 @@ type equation struct {
 type verifier struct {
 	multiscalar
 	equations  [maxCombinedItems]equation
-	keyFactors [maxCombinedItems]scalar.Scalar
+	keyFactors [maxCombinedItems]edwards25519.Scalar
 	random     [maxCombinedItems * factorBytes]byte
 }
 
@@ -61,28 +62,24 @@ func Verify(items []Item) []bool {
 }
 
 func (e *equation) load(item *Item) {
-	*e = equation{canonical: scalar.ScMinimalVartime(item.Signature[32:])}
-	if !e.canonical {
-		return
-	}
+	_, err := e.negatedS.SetCanonicalBytes(item.Signature[32:])
+	e.canonical = err == nil
+	e.negatedS.Negate(&e.negatedS)
 	var preimage [96]byte
 	copy(preimage[:], item.Signature[:32])
 	copy(preimage[32:], item.Key[:])
 	copy(preimage[64:], item.Digest[:])
 	digest := sha512.Sum512(preimage[:])
-	// The scalar setters fail only on a wrong length.
-	_, _ = e.challenge.SetBytesModOrderWide(digest[:])
-	_, _ = e.negatedS.SetBits(item.Signature[32:])
-	e.negatedS.Neg(&e.negatedS)
+	_, _ = e.challenge.SetUniformBytes(digest[:]) // Only a wrong length fails.
 }
 
 // verifyExactly appends the verdicts of at most lanes items.
 func (v *verifier) verifyExactly(verdicts []bool, items []Item, equations []equation) []bool {
 	v.reset(3 * lanes)
 	for lane := range items {
-		v.setTerm(lane, scalar.One(), [32]byte(items[lane].Signature[:]))
-		v.setTerm(lanes+lane, &equations[lane].challenge, items[lane].Key)
-		v.setTerm(2*lanes+lane, &equations[lane].negatedS, *curve.ED25519_BASEPOINT_COMPRESSED)
+		v.setTerm(lane, []byte{0: 1, 31: 0}, [32]byte(items[lane].Signature[:]))
+		v.setTerm(lanes+lane, equations[lane].challenge.Bytes(), items[lane].Key)
+		v.setTerm(2*lanes+lane, equations[lane].negatedS.Bytes(), baseEncoding)
 	}
 	valid := v.evaluate()
 	small := v.sum.hasSmallOrder()
@@ -100,24 +97,24 @@ func (v *verifier) verifyCombined(items []Item) bool {
 	v.reset(len(keys) + 1 + len(items))
 	clear(v.keyFactors[:len(keys)])
 	rand.Read(v.random[:len(items)*factorBytes])
-	var factor, product, baseFactor scalar.Scalar
+	var factor, baseFactor edwards25519.Scalar
 	for i := range items {
 		equation, keyFactor := &v.equations[i], &v.keyFactors[keyIndexes[i]]
 		if !equation.canonical {
 			continue
 		}
-		var bits [scalar.ScalarSize]byte
+		var bits [32]byte
 		copy(bits[:factorBytes], v.random[i*factorBytes:])
 		bits[factorBytes-1] >>= 2 // No signed digit carries beyond factorBytes.
-		_, _ = factor.SetBits(bits[:])
-		v.setTerm(len(keys)+1+i, &factor, [32]byte(items[i].Signature[:]))
-		keyFactor.Add(keyFactor, product.Mul(&factor, &equation.challenge))
-		baseFactor.Add(&baseFactor, product.Mul(&factor, &equation.negatedS))
+		_, _ = factor.SetCanonicalBytes(bits[:])
+		v.setTerm(len(keys)+1+i, bits[:], [32]byte(items[i].Signature[:]))
+		keyFactor.MultiplyAdd(&factor, &equation.challenge, keyFactor)
+		baseFactor.MultiplyAdd(&factor, &equation.negatedS, &baseFactor)
 	}
 	for i, key := range keys {
-		v.setTerm(i, &v.keyFactors[i], *key)
+		v.setTerm(i, v.keyFactors[i].Bytes(), *key)
 	}
-	v.setTerm(len(keys), &baseFactor, *curve.ED25519_BASEPOINT_COMPRESSED)
+	v.setTerm(len(keys), baseFactor.Bytes(), baseEncoding)
 	if valid := v.evaluate(); slices.Contains(valid[:], false) {
 		return false
 	}

@@ -1,0 +1,80 @@
+#include "textflag.h"
+
+// Each loop iteration converts between four words, at offset AX, of eight rows
+// and four vectors.
+
+#define LOAD_ROW_POINTERS \
+	MOVQ 0(SI), BX;   \
+	MOVQ 8(SI), CX;   \
+	MOVQ 16(SI), DX;  \
+	MOVQ 24(SI), R8;  \
+	MOVQ 32(SI), R9;  \
+	MOVQ 40(SI), R10; \
+	MOVQ 48(SI), R11; \
+	MOVQ 56(SI), R12
+
+#define ROW_BYTES 160
+#define LOAD_PAIR(p, q, y, z) VMOVDQU64 (p)(AX*1), y; VINSERTI64X4 $1, (q)(AX*1), z, z
+#define STORE_PAIR(y, z, p, q) VMOVDQU64 y, (p)(AX*1); VEXTRACTI64X4 $1, z, (q)(AX*1)
+
+// func gatherLanes(out *cachedPoint, rows *[lanes]*tableRow)
+TEXT ·gatherLanes(SB), NOSPLIT, $0-16
+	MOVQ out+0(FP), DI
+	MOVQ rows+8(FP), SI
+	LOAD_ROW_POINTERS
+	XORL AX, AX
+
+loop:
+	LOAD_PAIR(BX, DX, Y16, Z16)
+	LOAD_PAIR(CX, R8, Y17, Z17)
+	LOAD_PAIR(R9, R11, Y18, Z18)
+	LOAD_PAIR(R10, R12, Y19, Z19)
+	VPUNPCKLQDQ Z17, Z16, Z20
+	VPUNPCKHQDQ Z17, Z16, Z21
+	VPUNPCKLQDQ Z19, Z18, Z22
+	VPUNPCKHQDQ Z19, Z18, Z23
+	VSHUFI64X2  $0x88, Z22, Z20, Z16
+	VSHUFI64X2  $0x88, Z23, Z21, Z17
+	VSHUFI64X2  $0xdd, Z22, Z20, Z18
+	VSHUFI64X2  $0xdd, Z23, Z21, Z19
+	VMOVDQU64   Z16, 0(DI)(AX*8)
+	VMOVDQU64   Z17, 64(DI)(AX*8)
+	VMOVDQU64   Z18, 128(DI)(AX*8)
+	VMOVDQU64   Z19, 192(DI)(AX*8)
+	ADDQ        $32, AX
+	CMPQ        AX, $ROW_BYTES
+	JB          loop
+	RET
+
+// func scatterLanes(rows *[lanes]*tableRow, source *cachedPoint)
+TEXT ·scatterLanes(SB), NOSPLIT, $0-16
+	MOVQ rows+0(FP), SI
+	MOVQ source+8(FP), DI
+	LOAD_ROW_POINTERS
+	XORL AX, AX
+
+loop:
+	VMOVDQU64   0(DI)(AX*8), Z16
+	VMOVDQU64   64(DI)(AX*8), Z17
+	VMOVDQU64   128(DI)(AX*8), Z18
+	VMOVDQU64   192(DI)(AX*8), Z19
+	VSHUFI64X2  $0x44, Z18, Z16, Z20
+	VSHUFI64X2  $0x44, Z19, Z17, Z21
+	VSHUFI64X2  $0xee, Z18, Z16, Z22
+	VSHUFI64X2  $0xee, Z19, Z17, Z23
+	VSHUFI64X2  $0xd8, Z20, Z20, Z20
+	VSHUFI64X2  $0xd8, Z21, Z21, Z21
+	VSHUFI64X2  $0xd8, Z22, Z22, Z22
+	VSHUFI64X2  $0xd8, Z23, Z23, Z23
+	VPUNPCKLQDQ Z21, Z20, Z16
+	VPUNPCKHQDQ Z21, Z20, Z17
+	VPUNPCKLQDQ Z23, Z22, Z18
+	VPUNPCKHQDQ Z23, Z22, Z19
+	STORE_PAIR(Y16, Z16, BX, DX)
+	STORE_PAIR(Y17, Z17, CX, R8)
+	STORE_PAIR(Y18, Z18, R9, R11)
+	STORE_PAIR(Y19, Z19, R10, R12)
+	ADDQ        $32, AX
+	CMPQ        AX, $ROW_BYTES
+	JB          loop
+	RET
