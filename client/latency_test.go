@@ -7,17 +7,21 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"slices"
 	"sync"
 	"testing"
 	"time"
 
+	"github.com/quickfixgo/quickfix"
+	"github.com/quickfixgo/tag"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
 	"kiwara.example/kiwara/client"
 	"kiwara.example/kiwara/internal/cluster"
 	"kiwara.example/kiwara/internal/cluster/clustertest"
+	"kiwara.example/kiwara/internal/fixbridge/fixtest"
 	"kiwara.example/kiwara/internal/protocol/protocoltest"
 )
 
@@ -33,9 +37,12 @@ type orderPlacer func(clientOrderID uint64) error
 // BenchmarkOrderLatency times orders through each interface, from the intended send time to
 // settlement, on an otherwise idle cluster. Run it with -benchtime=1x.
 func BenchmarkOrderLatency(b *testing.B) {
-	started := clustertest.Start(b, cluster.Options{})
+	executable := clustertest.BuildExecutable(b)
+	started := clustertest.Start(b, cluster.Options{Executable: executable})
 	b.Run("go", func(b *testing.B) { measureOrderLatency(b, startGoPlacer(b, started)) })
 	b.Run("typescript", func(b *testing.B) { measureOrderLatency(b, startTypeScriptPlacer(b, started)) })
+	b.Run("cli", func(b *testing.B) { measureOrderLatency(b, startCommandPlacer(b, started, executable)) })
+	b.Run("fix", func(b *testing.B) { measureOrderLatency(b, startFIXPlacer(b, started, executable)) })
 }
 
 func measureOrderLatency(b *testing.B, placeOrder orderPlacer) {
@@ -98,5 +105,39 @@ func startTypeScriptPlacer(b *testing.B, started *cluster.Cluster) orderPlacer {
 		case <-exited:
 			return fmt.Errorf("order-driver.mjs ended with %s", driver.ProcessState)
 		}
+	}
+}
+
+// startCommandPlacer runs one process for each order, so its times include the start and the connection.
+func startCommandPlacer(b *testing.B, started *cluster.Cluster, executable string) orderPlacer {
+	keyPath := filepath.Join(b.TempDir(), "trader.key")
+	require.NoError(b, client.WriteKey(keyPath, protocoltest.DeriveKey("trader", 1)))
+	return func(uint64) error {
+		return exec.Command(executable, "order", "buy", "AAA-USD", "1", "0.01", "--one-batch",
+			"--network", started.NetworkPath(), "--trader", "1", "--key", keyPath).Run()
+	}
+}
+
+func startFIXPlacer(b *testing.B, started *cluster.Cluster, executable string) orderPlacer {
+	initiator := fixtest.StartBridge(b, executable, started.NetworkPath(), 1).Connect()
+	var reportsByID sync.Map
+	go func() {
+		for range latencyOrderCount + 1 {
+			report := <-initiator.Messages
+			clOrdID, _ := report.Body.GetString(tag.ClOrdID)
+			reports, _ := reportsByID.Load(clOrdID)
+			reports.(chan *quickfix.Message) <- report
+		}
+	}()
+	return func(clientOrderID uint64) error {
+		reports := make(chan *quickfix.Message, 1)
+		reportsByID.Store(fmt.Sprint(clientOrderID), reports)
+		if err := initiator.Send(fmt.Sprintf("35=D 11=%d 55=AAA-USD 54=1 40=2 38=1 44=0.01 59=1", clientOrderID)); err != nil {
+			return err
+		}
+		if report := <-reports; report.Body.Has(tag.OrdRejReason) {
+			return fmt.Errorf("order rejected: %s", report)
+		}
+		return nil
 	}
 }

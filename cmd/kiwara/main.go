@@ -32,6 +32,7 @@ type commandLine struct {
 	Asset          tradecli.AssetCommand          `cmd:"" group:"trading" help:"List, transfer, issue and register assets."`
 	Trader         tradecli.TraderCommand         `cmd:"" group:"trading" help:"Manage accounts and keys, and register traders."`
 	Acknowledgment tradecli.AcknowledgmentCommand `cmd:"" group:"trading" help:"Verify a saved acknowledgment offline."`
+	Fix            fixCommand                     `cmd:"" group:"trading" help:"Run a FIX 4.4 bridge beside your key."`
 	Clear          clearCommand                   `cmd:"" group:"trading" help:"Run one auction offline with the production code."`
 
 	// Nodes.
