@@ -50,8 +50,8 @@ type Node struct {
 	// commitQueue owns store.validator and appends to the archive. stateQueue
 	// owns store.state. fileQueue writes snapshots, indexes and repairs.
 	commitQueue, stateQueue, fileQueue node.Queue
-	// These serve peers. History has its own queue, so that it delays no catch-up.
-	stateReads, historyReads, fetchReads readQueue
+	// Each kind of read has its own queue, so a flood of one starves no other.
+	stateReads, orderReads, historyReads, fetchReads readQueue
 
 	// appliedBatch <= durableBatch <= acceptedBatch <= certifiedBatch.
 	appliedBatch, durableBatch, acceptedBatch uint64
@@ -99,9 +99,10 @@ func New(environment node.Environment, config Config) *Node {
 		commitQueue:   environment.NewQueue(),
 		stateQueue:    stateQueue,
 		fileQueue:     environment.NewQueue(),
-		stateReads:    readQueue{queue: stateQueue, capacity: maxStateReads},
-		historyReads:  readQueue{queue: environment.NewQueue(), capacity: maxDiskReads},
-		fetchReads:    readQueue{queue: environment.NewQueue(), capacity: maxDiskReads},
+		stateReads:    readQueue{queue: stateQueue, capacity: maxLookupReads},
+		orderReads:    readQueue{queue: stateQueue, capacity: maxScanReads},
+		historyReads:  readQueue{queue: environment.NewQueue(), capacity: maxScanReads},
+		fetchReads:    readQueue{queue: environment.NewQueue(), capacity: maxScanReads},
 		assemblies:    map[uint64]*assembly{},
 		repairs:       map[uint64]*assembly{},
 		connected:     map[node.ID]bool{},

@@ -126,3 +126,21 @@ func TestHistoryHoldsExactlyTheRequestedSections(t *testing.T) {
 		require.Equal(t, test.expectedPageCount, pageCount, "%+v", test.query)
 	}
 }
+
+func TestQueryFloodIsRefusedAndDelaysNoBatch(t *testing.T) {
+	h, refusalCount := newHarness(t), 0
+	h.Intercept = func(packet *nodetest.Packet) bool {
+		if reply, err := wire.DecodeReply(packet.Payload); packet.Kind == wire.KindReply && err == nil && reply.Status == wire.StatusUnavailable {
+			refusalCount++
+		}
+		return true
+	}
+	for range maxScanReads + 5 {
+		h.SendMessage(node.Gateway(1), node.Ledger(0), (&wire.Query{Kind: wire.QueryOpenOrders, Trader: 4, Limit: 10}).Message())
+	}
+	h.publishBatch(h.GenerateBatch())
+	h.RunFor(promptTimeout)
+	require.Equal(t, 5, refusalCount)
+	require.EqualValues(t, 1, h.nodes[0].appliedBatch)
+	require.Greater(t, len(h.nodes[0].orderReads.reads), maxScanReads/2, "the batch did not overtake the reads")
+}

@@ -7,31 +7,6 @@ import (
 	"kiwara.example/kiwara/internal/node"
 )
 
-// Bounds on the reads that wait in one queue.
-const (
-	maxStateReads = 4096
-	maxDiskReads  = 128
-)
-
-// readQueue bounds the work that peers put into a queue.
-type readQueue struct {
-	queue            node.Queue
-	length, capacity int
-}
-
-// tryRun is node.Queue.Run, but returns false instead if the queue is full.
-func (q *readQueue) tryRun(work, done func()) bool {
-	if q.length == q.capacity {
-		return false
-	}
-	q.length++
-	q.queue.Run(work, func() {
-		q.length--
-		done()
-	})
-	return true
-}
-
 func (n *Node) handleSubscription(gateway int, payload []byte) error {
 	subscription, err := wire.DecodeSubscription(payload)
 	if err == nil {
@@ -67,7 +42,10 @@ func (n *Node) handleQuery(from node.ID, payload []byte) error {
 		return err
 	}
 	queue := &n.stateReads
-	if query.Kind == wire.QueryHistory {
+	switch query.Kind {
+	case wire.QueryOpenOrders:
+		queue = &n.orderReads
+	case wire.QueryHistory:
 		queue, query.FirstBatch = &n.historyReads, max(query.FirstBatch, 1)
 	}
 	var message node.Message

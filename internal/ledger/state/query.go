@@ -3,6 +3,7 @@ package state
 import (
 	"iter"
 	"maps"
+	"math"
 	"slices"
 
 	"kiwara.example/kiwara/internal/codec"
@@ -91,17 +92,7 @@ func (s *State) readOpenOrders(query *wire.Query) (reply wire.Reply) {
 			undone[entry.value.ClientOrderID] = entry.value
 		}
 	}
-	var ids []uint64
-	for _, orders := range []map[uint64]wire.OpenOrder{current, undone} {
-		for id, order := range orders {
-			if id >= query.FirstOrderID && order.Batch <= query.Batch {
-				ids = append(ids, id)
-			}
-		}
-	}
-	slices.Sort(ids)
-	ids = slices.Compact(ids)
-	for _, id := range ids[:min(len(ids), query.Limit)] {
+	for _, id := range selectOrderIDs(query, current, undone) {
 		order, changed := undone[id]
 		if !changed {
 			order = current[id]
@@ -109,6 +100,31 @@ func (s *State) readOpenOrders(query *wire.Query) (reply wire.Reply) {
 		reply.Orders = append(reply.Orders, order)
 	}
 	return reply
+}
+
+// selectOrderIDs returns the query.Limit lowest IDs that match query. It discards
+// the higher half of its candidates whenever they double, so a page of a large
+// book costs one pass and no full sort.
+func selectOrderIDs(query *wire.Query, orderMaps ...map[uint64]wire.OpenOrder) (ids []uint64) {
+	maxID := uint64(math.MaxUint64)
+	discardHigherIDs := func() {
+		slices.Sort(ids)
+		if ids = slices.Compact(ids); len(ids) > query.Limit {
+			ids, maxID = ids[:query.Limit], ids[query.Limit]
+		}
+	}
+	for _, orders := range orderMaps {
+		for id, order := range orders {
+			if id < query.FirstOrderID || id > maxID || order.Batch > query.Batch {
+				continue
+			}
+			if ids = append(ids, id); len(ids) > 2*query.Limit {
+				discardHigherIDs()
+			}
+		}
+	}
+	discardHigherIDs()
+	return ids
 }
 
 func (s *State) readListings(query *wire.Query) (reply wire.Reply) {

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -131,4 +132,18 @@ func FuzzRestore(f *testing.F) {
 			require.Equal(t, state.AppendSnapshot(nil), again.AppendSnapshot(nil))
 		}
 	})
+}
+
+func BenchmarkReadOpenOrders(b *testing.B) {
+	for _, orderCount := range []uint64{100, 10_000, 1_000_000} {
+		b.Run(fmt.Sprintf("page of 100 in %d", orderCount), func(b *testing.B) {
+			state := New(protocoltest.NewGenesis(), allShards)
+			for id := range orderCount {
+				state.openOrder(1, wire.OpenOrder{Order: protocol.Order{ClientOrderID: id}})
+			}
+			for b.Loop() {
+				require.Len(b, state.AnswerQuery(&wire.Query{Kind: wire.QueryOpenOrders, Trader: 1, Limit: 100}).Orders, 100)
+			}
+		})
+	}
 }
