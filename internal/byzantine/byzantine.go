@@ -62,6 +62,8 @@ type Matcher struct {
 	// replacedBlock is the core's last proposal, and forgedBlock its replacement.
 	replacedBlock consensus.BlockID
 	forgedBlock   *consensus.Block
+	// pushedBatch is the last batch whose forged result went to every ledger node.
+	pushedBatch uint64
 	// peerReports holds, while censoring, each peer's last report of each phase.
 	peerReports map[reportKey]*sequencer.Report
 }

@@ -19,6 +19,7 @@ func (m *Matcher) sendWrongResult(to node.ID, message node.Message) {
 			m.countLie("wrong_result_signatures")
 			forged := m.forgeResult(protocol.ReadResultHeader(codec.NewDecoder(decoded.Header)))
 			message.Payload = m.signAttestation(decoded.Subject, forged.Certificate.Header.Append(nil))
+			m.pushForgedResult(forged)
 		}
 	case *wire.Bundle:
 		m.countLie("wrong_bundles")
@@ -35,6 +36,18 @@ func (m *Matcher) sendWrongResult(to node.ID, message node.Message) {
 		message.Payload = flipLastBit(message.Payload)
 	}
 	m.environment.Send(to, message)
+}
+
+// pushForgedResult sends forged once to every ledger node, subscribed or not.
+func (m *Matcher) pushForgedResult(forged *wire.Bundle) {
+	if forged.Batch() <= m.pushedBatch {
+		return
+	}
+	m.pushedBatch = forged.Batch()
+	for ledger := range m.network.Ledgers {
+		m.countLie("wrong_bundles")
+		forged.SelectShards(wire.ListHostedShards(m.network, ledger)).Send(m.environment, node.Ledger(ledger))
+	}
 }
 
 // forgeResult returns a result in which each shard only credits one account.

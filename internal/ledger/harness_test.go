@@ -56,7 +56,7 @@ func newHarness(t *testing.T) *harness {
 	h := &harness{Cluster: nodetest.NewCluster(t), Generator: ledgertest.NewGenerator(t, genesis, 1), t: t}
 	for index := range genesis.Matchers {
 		h.StartNode(node.Matcher(index), func(environment *nodetest.Environment) node.Core {
-			h.feeds = append(h.feeds, feed.New(environment, h.Network))
+			h.feeds = append(h.feeds, feed.New(environment, h.Network, index))
 			return feedCore{h.feeds[index]}
 		})
 	}

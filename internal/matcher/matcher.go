@@ -119,7 +119,7 @@ func (m *Matcher) openStore() (state *restoredState, err error) {
 
 func (m *Matcher) createComponents(state *restoredState) error {
 	host, network := m.host, m.config.Network
-	m.feed, m.notifier = feed.New(host, network), &notifier{host: host}
+	m.feed, m.notifier = feed.New(host, network, host.index), &notifier{host: host}
 	m.orderer = &orderer{
 		host: host, store: m.store, pool: sequencer.NewPool(network), reports: sequencer.NewReportSet(network),
 		evidence: m.evidence, onFinalized: m.handleFinalized,

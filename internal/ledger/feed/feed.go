@@ -3,7 +3,7 @@
 //
 // Each ledger node subscribes to one matcher, which pushes that node's slices
 // as soon as it has cleared a batch, so that their transfer and hashing overlap
-// the exchange of signatures. Every matcher sends every node the certificate.
+// the exchange of signatures. Each node gets the certificate from f + 1 matchers.
 // A node that then lacks the certified slices fetches them from a signer.
 //
 // A Feed performs no I/O and keeps only recent results, in memory. Older
@@ -23,6 +23,7 @@ import (
 type Feed struct {
 	environment node.Environment
 	network     *protocol.Network
+	matcher     int
 	watermark   *wire.Watermark
 	// subscribed is indexed by ledger node.
 	subscribed []bool
@@ -33,11 +34,12 @@ type Feed struct {
 	certifiedBatch uint64
 }
 
-// New returns a Feed without results.
-func New(environment node.Environment, network *protocol.Network) *Feed {
+// New returns the Feed of the matcher at index matcher.
+func New(environment node.Environment, network *protocol.Network, matcher int) *Feed {
 	return &Feed{
 		environment:  environment,
 		network:      network,
+		matcher:      matcher,
 		watermark:    wire.NewWatermark(network),
 		subscribed:   make([]bool, len(network.Ledgers)),
 		results:      map[uint64]*wire.Bundle{},
@@ -72,10 +74,18 @@ func (f *Feed) AddCertificate(certificate protocol.ResultCertificate) {
 	f.certifiedBatch = max(f.certifiedBatch, batch)
 	message := bundle.Message()
 	for ledger := range f.network.Ledgers {
-		if !f.watermark.HasBatch(ledger, batch) {
+		if f.isCertificateSender(ledger) && !f.watermark.HasBatch(ledger, batch) {
 			f.environment.Send(node.Ledger(ledger), message)
 		}
 	}
+}
+
+// isCertificateSender selects, for each ledger node, the matcher it subscribes to
+// and f + 1 fixed ones. Any f + 1 include a correct matcher and a member of the
+// fastest quorum.
+func (f *Feed) isCertificateSender(ledger int) bool {
+	matcherCount := len(f.network.Matchers)
+	return f.subscribed[ledger] || (f.matcher+matcherCount-ledger%matcherCount)%matcherCount <= f.network.MaxFaulty()
 }
 
 // retainBundle stores bundle and drops those that are certain to be settled: a
