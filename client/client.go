@@ -11,7 +11,7 @@
 //   - Enqueue allocates nothing per operation and reports through Config.OnEnvelope.
 //
 // A Client is safe for concurrent use. The callbacks in Config run one at a time, in order, on a
-// goroutine of their own, so they may call the client and a slow one delays no reveal.
+// goroutine of their own, so they may call the client. Slow ones delay no reveal until 16,384 are queued.
 package client
 
 import (
@@ -29,7 +29,6 @@ var sharedProofs clientcore.ProofCache
 
 // Client is a connection to one gateway at a time, on behalf of any number of traders.
 type Client struct {
-	network    *Network
 	callbacks  callbackQueue
 	querySlots chan struct{}
 	// connected is closed when the first connection is ready.
@@ -44,13 +43,14 @@ type Client struct {
 	signals           map[*Envelope]*envelopeSignals
 	lastConnectionErr error
 	lastOrderID       uint64
+	// drained is not nil while a Drain waits.
+	drained chan struct{}
 }
 
 // Dial connects to a gateway and authenticates config.Traders. It keeps trying the gateways until
 // one is ready, a key is rejected or ctx ends. ctx does not bound the client's lifetime.
 func Dial(ctx context.Context, config Config) (*Client, error) {
 	c := &Client{
-		network:    config.Network,
 		querySlots: make(chan struct{}, kiwarav1.MaxConnectionQueries),
 		connected:  make(chan struct{}),
 		signals:    map[*Envelope]*envelopeSignals{},
@@ -73,6 +73,31 @@ func Dial(ctx context.Context, config Config) (*Client, error) {
 	return nil, c.Err()
 }
 
+// Drain waits until no operation is pending. Call it before Close, so that every admitted envelope
+// is revealed and every outcome is known.
+func (c *Client) Drain(ctx context.Context) error {
+	var drained chan struct{}
+	c.runLocked(func() {
+		if c.drained == nil {
+			c.drained = make(chan struct{})
+		}
+		drained = c.drained
+	})
+	select {
+	case <-drained:
+		return c.Err()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+func (c *Client) signalIfDrained() {
+	if c.drained != nil && c.core.CountPendingOperations() == 0 {
+		close(c.drained)
+		c.drained = nil
+	}
+}
+
 // Close disconnects and waits for the remaining callbacks, so a callback must not call it. Pending
 // envelopes end as StatusUnknown or StatusRefused; one that is admitted and not yet revealed counts
 // as withheld. Open orders stay open.
@@ -87,8 +112,11 @@ func (c *Client) Done() <-chan struct{} { return c.lifetime.Done() }
 // Err returns the reason why the client stopped, or nil.
 func (c *Client) Err() error { return context.Cause(c.lifetime) }
 
-// Network returns Config.Network.
-func (c *Client) Network() *Network { return c.network }
+// Network returns Config.Network with the amendments that the client has verified since.
+func (c *Client) Network() (network *Network) {
+	c.runLocked(func() { network = c.core.Network() })
+	return network
+}
 
 // SettledBatch returns the highest settled batch that the client has seen. No later read is older.
 func (c *Client) SettledBatch() (batch uint64) {
@@ -103,6 +131,7 @@ func (c *Client) runLocked(action func()) {
 	if err := c.core.Err(); err != nil {
 		c.endLifetime(err)
 	}
+	c.signalIfDrained()
 }
 
 // routeCallbacks returns user with callbacks that update c and queue the user's own.
@@ -118,7 +147,7 @@ func (c *Client) routeCallbacks(user Config) Config {
 		if err == nil {
 			markConnected()
 		} else {
-			c.lastConnectionErr = fmt.Errorf("gateway %d at %s: %w", gateway, c.network.Gateways[gateway].ClientAddress, err)
+			c.lastConnectionErr = fmt.Errorf("gateway %d at %s: %w", gateway, c.core.Network().Gateways[gateway].ClientAddress, err)
 		}
 		if user.OnConnection != nil {
 			c.callbacks.push(func() { user.OnConnection(gateway, err) })

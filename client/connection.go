@@ -45,8 +45,9 @@ func (e *environment) Connect(gateway int) {
 	ctx, cancel := context.WithCancel(context.Background())
 	opened := &connection{close: cancel, hasFrames: make(chan struct{}, 1)}
 	e.current = opened
+	member := e.client.core.Network().Gateways[gateway]
 	go func() {
-		err := e.readFrames(ctx, opened, e.client.network.Gateways[gateway])
+		err := e.readFrames(ctx, opened, member)
 		e.runIfCurrent(opened, func() { e.client.core.HandleDisconnect(err) })
 	}()
 }

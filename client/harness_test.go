@@ -21,11 +21,30 @@ type testCluster struct {
 	ctx context.Context
 }
 
-func startCluster(t *testing.T) *testCluster {
+// TestEndToEnd builds the binary once, and gives each subtest its own cluster.
+func TestEndToEnd(t *testing.T) {
+	executable := clustertest.BuildExecutable(t)
+	runInParallel(t, func(t *testing.T) *testCluster { return startCluster(t, executable) }, map[string]clusterTest{
+		"trading": testTrading, "recovery": testRecovery, "nodes learn a body only from its reveal": testBodySecrecy,
+	})
+}
+
+type clusterTest func(*testing.T, *testCluster)
+
+func runInParallel(t *testing.T, getCluster func(*testing.T) *testCluster, tests map[string]clusterTest) {
+	for name, test := range tests {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			test(t, getCluster(t))
+		})
+	}
+}
+
+func startCluster(t *testing.T, executable string) *testCluster {
 	genesis := protocoltest.NewGenesis()
 	// Batches close as soon as everyone has revealed, so a long window only tolerates a busy machine.
 	genesis.Parameters.BatchIntervalMS, genesis.Parameters.RevealWindowMS = 100, 2000
-	started := clustertest.Start(t, cluster.Options{Genesis: genesis, LedgerCount: 3})
+	started := clustertest.Start(t, cluster.Options{Genesis: genesis, Executable: executable, LedgerCount: 3})
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	t.Cleanup(cancel)
 	return &testCluster{started, ctx}

@@ -1,14 +1,14 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"iter"
 
 	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
 )
 
-// marketBufferBatches is how far a consumer may fall behind before its stream is suspended.
-const marketBufferBatches = 64
+const defaultBufferBatches = 256
 
 // MarketQuery selects public market data.
 type MarketQuery struct {
@@ -21,6 +21,8 @@ type MarketQuery struct {
 	EveryBatch bool
 	// AfterBatch resumes after this batch. The default is the latest settled batch.
 	AfterBatch *uint64
+	// BufferBatches is how far the loop may fall behind before its stream is suspended. The default is 256.
+	BufferBatches uint16
 }
 
 // WatchMarkets yields market data in strictly increasing batch order, across failovers, until ctx
@@ -35,16 +37,19 @@ func (c *Client) WatchMarkets(ctx context.Context, query MarketQuery) iter.Seq2[
 		}
 		for isSuspended := true; isSuspended; {
 			var err error
-			if isSuspended, err = c.followStream(ctx, request, yield); err != nil {
+			batches := make(chan *kiwarav1.SettledBatch, cmp.Or(query.BufferBatches, defaultBufferBatches))
+			if isSuspended, err = c.followStream(ctx, request, batches, yield); err != nil {
 				yield(nil, err)
 			}
 		}
 	}
 }
 
-// followStream subscribes and yields batches until the stream ends or its buffer has been full.
-func (c *Client) followStream(ctx context.Context, request *kiwarav1.Subscribe, yield func(*kiwarav1.SettledBatch, error) bool) (isSuspended bool, err error) {
-	batches, ended := make(chan *kiwarav1.SettledBatch, marketBufferBatches), make(chan error, 1)
+// followStream yields through the empty channel batches until the stream ends or that has been full.
+func (c *Client) followStream(
+	ctx context.Context, request *kiwarav1.Subscribe, batches chan *kiwarav1.SettledBatch, yield func(*kiwarav1.SettledBatch, error) bool,
+) (isSuspended bool, err error) {
+	ended := make(chan error, 1)
 	var cancel func()
 	deliver := func(batch *kiwarav1.SettledBatch) {
 		if batches <- batch; len(batches) == cap(batches) {

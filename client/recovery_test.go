@@ -13,11 +13,9 @@ import (
 	"kiwara.example/kiwara/internal/protocol/protocoltest"
 )
 
-// TestRecovery sends transfers of distinct powers of two across each fault, so that the final
+// testRecovery sends transfers of distinct powers of two across each fault, so that the final
 // balance shows exactly which took effect, and that none did twice.
-func TestRecovery(t *testing.T) {
-	t.Parallel()
-	c := startCluster(t)
+func testRecovery(t *testing.T, c *testCluster) {
 	var streamed []*client.Settlement
 	sdk := c.dialConfig(t, client.Config{Traders: deriveTraders(1), Gateways: []int{0, 1}, OnSettlement: func(settlement *client.Settlement) {
 		if len(settlement.Traders) > 0 {
@@ -69,10 +67,8 @@ func TestRecovery(t *testing.T) {
 	require.Equal(t, stored, streamed, "the stream has no gap or duplicate, and the restart lost no settled batch")
 }
 
-// TestNodesLearnBodyOnlyFromReveal searches every node's disk and log for two bodies.
-func TestNodesLearnBodyOnlyFromReveal(t *testing.T) {
-	t.Parallel()
-	c := startCluster(t)
+// testBodySecrecy searches every node's disk and log for two bodies.
+func testBodySecrecy(t *testing.T, c *testCluster) {
 	bodies := map[client.TraderID][]byte{}
 	sdk := c.dialConfig(t, client.Config{Traders: deriveTraders(1, 2), Hooks: client.Hooks{Intercept: func(envelope *client.Envelope) client.Fault {
 		bodies[envelope.Trader] = envelope.Body

@@ -102,7 +102,7 @@ func (c *Client) Submit(trader TraderID, operations ...Operation) (*Submission, 
 	if c.signals[envelope] == nil {
 		c.signals[envelope] = &envelopeSignals{make(chan struct{}), make(chan struct{})}
 	}
-	return &Submission{c.network, envelope, c.signals[envelope], firstIndex, firstIndex + len(operations)}, nil
+	return &Submission{c.core.Network(), envelope, c.signals[envelope], firstIndex, firstIndex + len(operations)}, nil
 }
 
 // Enqueue is Submit without a Submission. Config.OnEnvelope reports the outcome, with tag in

@@ -13,11 +13,9 @@ import (
 	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
 )
 
-// TestTrading shares one cluster. Each subtest has its own traders, at prices that cross no others.
-func TestTrading(t *testing.T) {
-	t.Parallel()
-	c := startCluster(t)
-	for name, test := range map[string]func(*testing.T, *testCluster){
+// testTrading shares one cluster. Its subtests trade at prices that cross no other subtest's orders.
+func testTrading(t *testing.T, c *testCluster) {
+	runInParallel(t, func(*testing.T) *testCluster { return c }, map[string]clusterTest{
 		"crossing orders":        testCrossingOrders,
 		"order management":       testOrderManagement,
 		"offline acknowledgment": testOfflineAcknowledgment,
@@ -25,12 +23,8 @@ func TestTrading(t *testing.T) {
 		"trade-only key":         testTradeOnlyKey,
 		"new trader":             testNewTrader,
 		"paged open orders":      testPagedOpenOrders,
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			test(t, c)
-		})
-	}
+		"slow market consumer":   testSlowMarketConsumer,
+	})
 }
 
 func testCrossingOrders(t *testing.T, c *testCluster) {
@@ -177,19 +171,42 @@ func testNewTrader(t *testing.T, c *testCluster) {
 
 func testPagedOpenOrders(t *testing.T, c *testCluster) {
 	const orderCount = kiwarav1.MaxOpenOrdersLimit + 1
-	statuses := make(chan client.Status, orderCount)
+	operationCounts := map[client.Status]int{}
 	sdk := c.dialConfig(t, client.Config{Traders: deriveTraders(7), OnEnvelope: func(envelope *client.Envelope) {
-		for range envelope.Tags {
-			statuses <- envelope.Status
-		}
+		operationCounts[envelope.Status] += len(envelope.Tags)
 	}})
 	expectedIDs := make([]uint64, orderCount)
 	for i := range expectedIDs {
 		expectedIDs[i] = uint64(i)
 		require.NoError(t, sdk.Enqueue(7, 0, client.NewPlaceOrder(newOrder(7, uint64(i), client.Buy, 1, 5))))
 	}
-	for range orderCount {
-		require.Equal(t, client.StatusApplied, <-statuses)
-	}
+	require.NoError(t, sdk.Drain(c.ctx))
 	require.Equal(t, expectedIDs, c.getOpenOrderIDs(t, sdk, 7))
+	sdk.Close()
+	require.Equal(t, map[client.Status]int{client.StatusApplied: orderCount}, operationCounts)
+}
+
+// testSlowMarketConsumer changes the book in three batches while its loop is blocked.
+func testSlowMarketConsumer(t *testing.T, c *testCluster) {
+	sdk := c.dialTraders(t, 2)
+	placeBid := func(price int64) {
+		order := newOrder(2, uint64(100+price), client.Buy, 1, price)
+		order.Instrument = 1
+		c.mustExecute(t, sdk, 2, client.NewPlaceOrder(order))
+	}
+	placeBid(1)
+	var bestBids []int64
+	for batch, err := range sdk.WatchMarkets(c.ctx, client.MarketQuery{Instruments: []client.InstrumentID{1}, AfterBatch: new(uint64), BufferBatches: 1}) {
+		require.NoError(t, err)
+		if len(batch.Markets) == 0 {
+			continue
+		}
+		if bestBids = append(bestBids, batch.Markets[0].Data.Bids[0].Price); len(bestBids) == 4 {
+			break
+		}
+		for price := int64(2); len(bestBids) == 1 && price <= 4; price++ {
+			placeBid(price)
+		}
+	}
+	require.Equal(t, []int64{1, 2, 3, 4}, bestBids)
 }

@@ -118,6 +118,9 @@ func (c *Core) handleHello(hello *kiwarav1.Hello) error {
 	if c.connection.phase != phaseConnecting || len(hello.Challenge) != len(protocol.Challenge{}) {
 		return fmt.Errorf("hello is repeated or its challenge has %d bytes, expected 32", len(hello.Challenge))
 	}
+	if err := c.adoptAmendments(hello.Amendments); err != nil {
+		return err
+	}
 	c.cutBatch = max(c.cutBatch, hello.Progress.GetCutBatch())
 	// A stream that starts in the future would skip the outcomes of new envelopes.
 	if afterBatch := c.settlements.request.GetAfterBatch(); afterBatch > c.cutBatch {
@@ -127,6 +130,22 @@ func (c *Core) handleHello(hello *kiwarav1.Hello) error {
 	c.authenticate(protocol.Challenge(hello.Challenge))
 	c.resendEnvelopes()
 	c.resendRequests()
+	return nil
+}
+
+// adoptAmendments verifies and applies the amendments that the network file does not have yet.
+func (c *Core) adoptAmendments(amendments [][]byte) error {
+	for len(c.config.Network.Amendments) < len(amendments) {
+		previous := c.config.Network
+		amended, err := c.proofs.amendNetwork(previous, amendments[len(previous.Amendments)])
+		if err != nil {
+			return err
+		}
+		c.config.Network = amended
+		if c.usesAllGateways && len(amended.Gateways) > len(previous.Gateways) {
+			c.config.Gateways = append(c.config.Gateways, len(previous.Gateways))
+		}
+	}
 	return nil
 }
 

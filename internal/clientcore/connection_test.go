@@ -1,13 +1,16 @@
 package clientcore
 
 import (
+	"bytes"
 	"io"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/protocol/protocoltest"
 	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
 )
 
@@ -31,6 +34,29 @@ func TestFailoverRepeatsPendingWork(t *testing.T) {
 	require.EqualValues(t, 101, collectSent(h, (*kiwarav1.ClientMessage).GetSubscribe)[0].GetAfterBatch())
 	require.Len(t, collectSent(h, (*kiwarav1.ClientMessage).GetGetCatalog), 1)
 	require.EqualValues(t, 101, query.MinBatch)
+}
+
+// newAmendedNetwork replaces the key of matcher 0 from batch 102, and adds gateway 2.
+func newAmendedNetwork(t *testing.T) *protocol.Network {
+	network := testNetwork
+	for i, id := range []node.ID{node.Matcher(0), node.Gateway(2)} {
+		member := protocol.Member{Name: "new", Key: protocoltest.DeriveKey("new", i).PublicKey(), Address: "new.example:1", ClientAddress: "new.example:2"}
+		var err error
+		network, err = network.Amend(protocoltest.SignAmendment(network, id, member, 102))
+		require.NoError(t, err)
+	}
+	return network
+}
+
+func TestOnlySignedAmendmentsAreAdopted(t *testing.T) {
+	h, amended := newHarness(t, Config{}), newAmendedNetwork(t)
+	h.core.HandleDisconnect(io.EOF)
+	h.acceptConnection(bytes.Replace(amended.EncodeAmendments()[0], []byte("new.example"), []byte("bad.example"), 1))
+	require.Same(t, testNetwork, h.core.Network())
+
+	h.advanceTime(time.Second)
+	h.acceptConnection(amended.EncodeAmendments()...)
+	require.Equal(t, amended, h.core.Network())
 }
 
 func TestRepeatedBatchIsNotDelivered(t *testing.T) {

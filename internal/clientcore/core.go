@@ -51,6 +51,8 @@ type Core struct {
 	config      Config
 	proofs      *ProofCache
 	traders     map[protocol.TraderID]*traderState
+	// usesAllGateways is set if Config.Gateways was left to its default.
+	usesAllGateways bool
 	// err is the reason why the Core stopped.
 	err error
 
@@ -79,12 +81,13 @@ func New(environment Environment, config Config, proofs *ProofCache) (*Core, err
 	if config.Network == nil {
 		return nil, errors.New("Config.Network is nil")
 	}
+	usesAllGateways := len(config.Gateways) == 0
 	config.applyDefaults(environment)
 	if err := config.validate(); err != nil {
 		return nil, err
 	}
 	c := &Core{
-		environment: environment, config: config, proofs: proofs,
+		environment: environment, config: config, proofs: proofs, usesAllGateways: usesAllGateways,
 		traders:     make(map[protocol.TraderID]*traderState, len(config.Traders)),
 		pendingByID: map[protocol.EnvelopeIDPrefix]*Envelope{},
 		queries:     map[uint64]*query{},
@@ -126,11 +129,17 @@ func (c *Core) Stop(err error) {
 // Err returns the reason why c stopped, or nil. A Core stops itself if its credentials are rejected.
 func (c *Core) Err() error { return c.err }
 
+// Network returns Config.Network with the amendments that c has verified since.
+func (c *Core) Network() *protocol.Network { return c.config.Network }
+
 // HasConnected reports whether a connection has ever been ready, which Submit requires.
 func (c *Core) HasConnected() bool { return c.connection.hasConnected }
 
 // SettledBatch returns the highest settled batch that c has seen.
 func (c *Core) SettledBatch() uint64 { return c.settledBatch }
+
+// CountPendingOperations returns the number of submitted operations without a final status.
+func (c *Core) CountPendingOperations() int { return c.pendingOperationCount }
 
 func (c *Core) observeSettled(batch uint64) {
 	c.settledBatch, c.cutBatch = max(c.settledBatch, batch), max(c.cutBatch, batch)

@@ -85,9 +85,10 @@ func (h *harness) deliverMessages(messages ...*kiwarav1.ServerMessage) {
 	h.core.HandleFrame(encodeFrame(h.t, messages...))
 }
 
-func (h *harness) acceptConnection() {
+func (h *harness) acceptConnection(amendments ...[]byte) {
 	h.sent = nil
 	hello := &kiwarav1.Hello{NetworkId: testNetwork.ID[:], Challenge: make([]byte, 32), Progress: &kiwarav1.Progress{CutBatch: startBatch}}
+	hello.Amendments = amendments
 	h.deliverMessages(
 		&kiwarav1.ServerMessage{Body: &kiwarav1.ServerMessage_Hello{Hello: hello}},
 		&kiwarav1.ServerMessage{RequestId: 1, Body: &kiwarav1.ServerMessage_Subscribed{Subscribed: &kiwarav1.Subscribed{AfterBatch: startBatch}}},

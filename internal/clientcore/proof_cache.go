@@ -1,42 +1,66 @@
 package clientcore
 
 import (
+	"encoding/json"
+	"fmt"
 	"sync"
 
 	"kiwara.example/kiwara/internal/protocol"
 )
 
-const maxCachedProofs = 256
+const maxCacheEntries = 256
 
-// ProofCache verifies each gateway proof once, however many connections receive it. The zero value
-// is ready, and it is safe for concurrent use.
+// ProofCache verifies each gateway proof and each amendment once, however many connections receive
+// it. The zero value is ready, and it is safe for concurrent use.
 type ProofCache struct {
-	mutex  sync.Mutex
-	proofs map[proofKey]*protocol.GatewayProof
+	proofs   verificationCache[protocol.GatewayProof]
+	networks verificationCache[protocol.Network]
 }
 
-type proofKey struct {
+func (p *ProofCache) verifyProof(network *protocol.Network, encoded []byte) (*protocol.GatewayProof, error) {
+	return p.proofs.getOrVerify(network, encoded, func() (*protocol.GatewayProof, error) {
+		proof, err := protocol.DecodeGatewayProof(encoded)
+		if err != nil {
+			return nil, err
+		}
+		return &proof, proof.Verify(network)
+	})
+}
+
+func (p *ProofCache) amendNetwork(network *protocol.Network, encoded []byte) (*protocol.Network, error) {
+	return p.networks.getOrVerify(network, encoded, func() (*protocol.Network, error) {
+		var amendment protocol.Amendment
+		if err := json.Unmarshal(encoded, &amendment); err != nil {
+			return nil, fmt.Errorf("decode amendment: %w", err)
+		}
+		return network.Amend(&amendment)
+	})
+}
+
+type verificationCache[Value any] struct {
+	mutex    sync.Mutex
+	verified map[cacheKey]*Value
+}
+
+type cacheKey struct {
 	network *protocol.Network
 	encoded string
 }
 
-// verifyProof holds the lock while it verifies, since concurrent callers have the same proof.
-func (p *ProofCache) verifyProof(network *protocol.Network, encoded []byte) (*protocol.GatewayProof, error) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	if proof := p.proofs[proofKey{network, string(encoded)}]; proof != nil {
-		return proof, nil
+// getOrVerify holds the lock while it verifies, since concurrent callers have the same input.
+func (c *verificationCache[Value]) getOrVerify(network *protocol.Network, encoded []byte, verify func() (*Value, error)) (*Value, error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if value := c.verified[cacheKey{network, string(encoded)}]; value != nil {
+		return value, nil
 	}
-	proof, err := protocol.DecodeGatewayProof(encoded)
+	value, err := verify()
 	if err != nil {
 		return nil, err
 	}
-	if err := proof.Verify(network); err != nil {
-		return nil, err
+	if c.verified == nil || len(c.verified) >= maxCacheEntries {
+		c.verified = map[cacheKey]*Value{}
 	}
-	if p.proofs == nil || len(p.proofs) >= maxCachedProofs {
-		p.proofs = map[proofKey]*protocol.GatewayProof{}
-	}
-	p.proofs[proofKey{network, string(encoded)}] = &proof
-	return &proof, nil
+	c.verified[cacheKey{network, string(encoded)}] = value
+	return value, nil
 }

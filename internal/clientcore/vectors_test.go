@@ -76,6 +76,7 @@ func TestVectors(t *testing.T) {
 		"authentication": object{
 			"gateway": 0, "challenge": protocol.Hash{}, "signature": hex.EncodeToString(credential.Signature),
 		},
+		"amendments":            newAmendedNetwork(t).Amendments,
 		"envelopes":             described,
 		"acknowledgments_frame": hex.EncodeToString(frame),
 	}, "", "  ")

@@ -141,4 +141,5 @@ func TestAmendmentsReplaceAMatcherAndAddAGateway(t *testing.T) {
 	require.NoError(t, c.Kill(node.Matcher(0)))
 	require.NoError(t, c.Kill(node.Matcher(1)))
 	c.placeOrder(t, c.dialTrader(t, added.Index))
+	c.placeOrder(t, connection) // It has learned the amendments from its gateway.
 }

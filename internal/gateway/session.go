@@ -52,6 +52,7 @@ func (g *Gateway) OpenSession(connection Connection) *Session {
 	g.sessions = append(g.sessions, session)
 	session.send(0, &kiwarav1.ServerMessage{Body: &kiwarav1.ServerMessage_Hello{Hello: &kiwarav1.Hello{
 		NetworkId: g.network.ID[:], Gateway: uint32(g.config.Index), Challenge: session.challenge[:], Progress: g.getProgress(),
+		Amendments: g.network.EncodeAmendments(),
 	}}})
 	return session
 }

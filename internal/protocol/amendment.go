@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"encoding/binary"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"math"
@@ -89,6 +90,18 @@ func (n *Network) Amend(amendment *Amendment) (*Network, error) {
 		return nil, fmt.Errorf("amendment %d: %w", amendment.Sequence, err)
 	}
 	return amended, nil
+}
+
+// EncodeAmendments returns the JSON of each of n's amendments, which gateways pass on to clients.
+func (n *Network) EncodeAmendments() (encoded [][]byte) {
+	for i := range n.Amendments {
+		text, err := json.Marshal(&n.Amendments[i])
+		if err != nil {
+			panic(err) // No field has a value that JSON cannot represent.
+		}
+		encoded = append(encoded, text)
+	}
+	return encoded
 }
 
 // applyAmendment checks everything but the signatures.

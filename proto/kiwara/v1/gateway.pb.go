@@ -930,8 +930,11 @@ type Hello struct {
 	// The gateway's index in the network file.
 	Gateway uint32 `protobuf:"varint,2,opt,name=gateway,proto3" json:"gateway,omitempty"`
 	// 32 random bytes that a Credential signs.
-	Challenge     []byte    `protobuf:"bytes,3,opt,name=challenge,proto3" json:"challenge,omitempty"`
-	Progress      *Progress `protobuf:"bytes,4,opt,name=progress,proto3" json:"progress,omitempty"`
+	Challenge []byte    `protobuf:"bytes,3,opt,name=challenge,proto3" json:"challenge,omitempty"`
+	Progress  *Progress `protobuf:"bytes,4,opt,name=progress,proto3" json:"progress,omitempty"`
+	// Every amendment of the network, oldest first, each in the JSON form of the
+	// network file. A client verifies the quorum of those that it does not have.
+	Amendments    [][]byte `protobuf:"bytes,5,rep,name=amendments,proto3" json:"amendments,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -990,6 +993,13 @@ func (x *Hello) GetChallenge() []byte {
 func (x *Hello) GetProgress() *Progress {
 	if x != nil {
 		return x.Progress
+	}
+	return nil
+}
+
+func (x *Hello) GetAmendments() [][]byte {
+	if x != nil {
+		return x.Amendments
 	}
 	return nil
 }
@@ -1684,13 +1694,16 @@ const file_kiwara_v1_gateway_proto_rawDesc = "" +
 	"\x05Error\x12(\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x14.kiwara.v1.ErrorCodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12$\n" +
-	"\x0eretry_after_ms\x18\x03 \x01(\rR\fretryAfterMs\"\x8f\x01\n" +
+	"\x0eretry_after_ms\x18\x03 \x01(\rR\fretryAfterMs\"\xaf\x01\n" +
 	"\x05Hello\x12\x1d\n" +
 	"\n" +
 	"network_id\x18\x01 \x01(\fR\tnetworkId\x12\x18\n" +
 	"\agateway\x18\x02 \x01(\rR\agateway\x12\x1c\n" +
 	"\tchallenge\x18\x03 \x01(\fR\tchallenge\x12/\n" +
-	"\bprogress\x18\x04 \x01(\v2\x13.kiwara.v1.ProgressR\bprogress\"G\n" +
+	"\bprogress\x18\x04 \x01(\v2\x13.kiwara.v1.ProgressR\bprogress\x12\x1e\n" +
+	"\n" +
+	"amendments\x18\x05 \x03(\fR\n" +
+	"amendments\"G\n" +
 	"\fAuthenticate\x127\n" +
 	"\vcredentials\x18\x01 \x03(\v2\x15.kiwara.v1.CredentialR\vcredentials\"T\n" +
 	"\n" +

@@ -1,5 +1,6 @@
 import { sha256 } from "@noble/hashes/sha2.js";
 import { concatBytes, utf8ToBytes } from "@noble/hashes/utils.js";
+import { type Amendment, encodeAmendment, parseNodeId } from "./amendment.js";
 import { checkRange, decodeHex, FORMAT_VERSION, HASH_BYTES, KEY_BYTES, Writer } from "./bytes.js";
 import { verifySignature } from "./key.js";
 
@@ -7,6 +8,7 @@ export interface Member {
   name: string;
   key: string;
   epoch?: number;
+  address?: string;
   client_address?: string;
 }
 
@@ -17,8 +19,9 @@ export interface NetworkFile {
   name: string;
   parameters: { batch_interval_ms: number; max_unsettled_batches: number; max_expiry_batches: number };
   matchers: Member[];
+  ledgers?: Member[];
   gateways: Member[];
-  amendments?: { effective_batch: number; node: string; previous?: Member }[];
+  amendments?: Amendment[];
 }
 
 export interface MatcherSignature {
@@ -26,13 +29,15 @@ export interface MatcherSignature {
   signature: string;
 }
 
-export type Domain = "envelope" | "commitment" | "cut-leaf" | "cut-gateway" | "cut" | "authentication";
+export type Domain = "envelope" | "commitment" | "cut-leaf" | "cut-gateway" | "cut" | "authentication" | "amendment";
 
 /** Hashes and verifies under the identity of one network. Its file is everything that a client trusts. */
 export class Network {
   readonly #tagPrefix: Uint8Array;
+  #file: NetworkFile;
 
-  constructor(readonly file: NetworkFile) {
+  constructor(file: NetworkFile) {
+    this.#file = file;
     checkRange("version", file.version, 1, FORMAT_VERSION);
     checkRange("the length of matchers", file.matchers?.length, 4, 64);
     checkRange("the length of gateways", file.gateways?.length, 1, 256);
@@ -43,6 +48,11 @@ export class Network {
   /** Parses the contents of a network file. */
   static fromJson(text: string): Network {
     return new Network(JSON.parse(text.replace(/^\uFEFF/, "")));
+  }
+
+  /** The network file, with the amendments that have been applied since it was loaded. */
+  get file(): NetworkFile {
+    return this.#file;
   }
 
   /** The number of signatures in a certificate: 5 of 7. */
@@ -87,6 +97,27 @@ export class Network {
       }
     });
     await Promise.all(verifications);
+  }
+
+  /** Verifies the quorum of the network's next amendment, and applies it. */
+  async applyAmendment(amendment: Amendment): Promise<void> {
+    const file = this.#file;
+    const { amendments = [] } = file;
+    checkRange("sequence", amendment.sequence, amendments.length + 1, amendments.length + 1);
+    checkRange(
+      "effective_batch",
+      amendment.effective_batch,
+      amendments.at(-1)?.effective_batch ?? 1,
+      Number.MAX_SAFE_INTEGER,
+    );
+    const digest = this.computeDigest("amendment", encodeAmendment(amendment));
+    await this.verifyQuorum(amendment.effective_batch - 1, digest, amendment.signatures);
+    // Another client of this network may have applied it in the meantime.
+    if (this.#file === file) {
+      const { role, index } = parseNodeId(amendment.node);
+      const members = (file[`${role}s`] ?? []).toSpliced(index, 1, amendment.member);
+      this.#file = { ...file, [`${role}s`]: members, amendments: [...amendments, amendment] };
+    }
   }
 
   #getMatcher(index: number, batch: number): Member {

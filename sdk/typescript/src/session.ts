@@ -79,6 +79,7 @@ export class Session {
     this.#stopReason ??= reason;
     this.#hasHello = false;
     this.#link?.close();
+    this.#link = undefined;
     clearTimeout(this.#reconnectTimer);
     for (const channel of this.channels.values()) {
       channel.abort(reason);
@@ -134,6 +135,7 @@ export class Session {
   /** Tries the next gateway: at once until each has failed, and then with a randomized exponential backoff. */
   #failOver(error: Error): void {
     this.#hasHello = false;
+    this.#link = undefined;
     this.#lastFailure = error;
     this.#endpoints.push(...this.#endpoints.splice(0, 1));
     const roundCount = Math.floor(++this.#failureCount / this.#endpoints.length);
@@ -146,7 +148,7 @@ export class Session {
     if (requestId !== 0n || body.case === "acknowledgments" || body.case === "refusal") {
       await this.channels.get(requestId)?.handleMessage(body);
     } else if (body.case === "hello") {
-      this.#handleHello(body.value);
+      await this.#handleHello(body.value);
     } else if (body.case === "progress") {
       this.observeCut(body.value.cutBatch);
     } else if (body.case === "error") {
@@ -160,11 +162,25 @@ export class Session {
     }
   }
 
-  #handleHello(hello: Hello): void {
-    const { network, trader } = this.#options;
+  async #handleHello(hello: Hello): Promise<void> {
+    const { network } = this.#options;
+    const link = this.#link;
     if (bytesToHex(hello.networkId) !== network.file.id) {
       throw new Error(`gateway serves network ${bytesToHex(hello.networkId)}, expected ${network.file.id}`);
     }
+    for (const encoded of hello.amendments) {
+      const amendment = JSON.parse(new TextDecoder().decode(encoded));
+      if (!network.file.amendments?.[amendment.sequence - 1]) {
+        await network.applyAmendment(amendment);
+      }
+    }
+    if (link === this.#link) {
+      this.#resumeChannels(hello);
+    }
+  }
+
+  #resumeChannels(hello: Hello): void {
+    const { network, trader } = this.#options;
     const pinnedKey = this.#endpoints[0]?.pinnedKey;
     if (pinnedKey && network.getGateway(hello.gateway).key !== pinnedKey) {
       throw new Error(`gateway with key ${pinnedKey} claims to be gateway ${hello.gateway}`);

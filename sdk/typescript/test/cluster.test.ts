@@ -78,6 +78,21 @@ test("submissions of one task share an envelope and keep their own results", asy
   assert.deepEqual((await client.getOpenOrders()).orders, []);
 });
 
+test("the command line verifies a saved acknowledgment", async (context) => {
+  const submission = (await connectClient(context)).submit({ kind: "cancelAll" });
+  const path = join(demo.directory, "acknowledgment.json");
+  await writeFile(path, JSON.stringify(await submission.acknowledged));
+  const { stdout } = await runCommand(demo.executable, [
+    "acknowledgment",
+    "verify",
+    path,
+    "--network",
+    networkPath,
+    "--json",
+  ]);
+  assert.equal(BigInt(JSON.parse(stdout).batch), (await submission.settled).batch);
+});
+
 for (const fault of [
   { trigger: "submit", isDelivered: false, isSilent: false },
   { trigger: "submit", isDelivered: true, isSilent: false },

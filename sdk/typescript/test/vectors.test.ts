@@ -4,6 +4,7 @@ import { test } from "node:test";
 import { fromBinary } from "@bufbuild/protobuf";
 import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
 import { verifyVerdicts } from "../src/acknowledgment.js";
+import { encodeAmendment } from "../src/amendment.js";
 import { sealEnvelope } from "../src/envelope.js";
 import { ServerFrameSchema } from "../src/generated/kiwara/v1/gateway_pb.js";
 import {
@@ -127,18 +128,22 @@ test("a certificate needs a quorum of distinct signers", async () => {
   await assert.rejects(verifyAcknowledgment(network, forged), /signature count is 4, expected 5 to 7/);
 });
 
-test("a replaced matcher key is valid only before the amendment's batch", async () => {
-  const { acknowledgment } = vectors.envelopes[0];
-  const [previous, ...others] = vectors.network.matchers;
-  const amendNetwork = (effective_batch: number) =>
-    new Network({
-      ...vectors.network,
-      matchers: [{ key, epoch: 1 }, ...others],
-      amendments: [{ effective_batch, node: "matcher:0", previous }],
-    });
-  await verifyAcknowledgment(amendNetwork(acknowledgment.batch + 1), acknowledgment);
+test("a signed amendment replaces a matcher's key from its effective batch", async () => {
+  const amended = new Network(vectors.network);
+  const [replacement, addition] = vectors.amendments;
   await assert.rejects(
-    verifyAcknowledgment(amendNetwork(acknowledgment.batch), acknowledgment),
+    amended.applyAmendment({ ...replacement, effective_batch: 1 }),
+    /signature of matcher \d is invalid/,
+  );
+  await assert.rejects(amended.applyAmendment(addition), /sequence is 2/);
+  await amended.applyAmendment(replacement);
+  await amended.applyAmendment(addition);
+  assert.deepEqual(amended.getGateway(2), addition.member);
+
+  const digest = amended.computeDigest("amendment", encodeAmendment(replacement));
+  await amended.verifyQuorum(replacement.effective_batch - 1, digest, replacement.signatures);
+  await assert.rejects(
+    amended.verifyQuorum(replacement.effective_batch, digest, replacement.signatures),
     /matcher 0 is invalid/,
   );
 });
