@@ -35,6 +35,30 @@ func CheckChunk(network *protocol.Network, chunk *protocol.Chunk) *CheckedChunk 
 	return checked
 }
 
+// AdoptSignatures is CheckChunk for a commit chunk of which a trusted source has
+// already computed ListInvalidSignatures.
+func AdoptSignatures(network *protocol.Network, chunk *protocol.Chunk, invalidIndexes []uint16) *CheckedChunk {
+	count := len(chunk.Envelopes)
+	checked := &CheckedChunk{Chunk: chunk, digests: make([]protocol.Hash, count), validSignatures: make([]bool, count)}
+	for i := range chunk.Envelopes {
+		checked.digests[i], checked.validSignatures[i] = chunk.Envelopes[i].ID(network), true
+	}
+	for _, index := range invalidIndexes {
+		checked.validSignatures[index] = false
+	}
+	return checked
+}
+
+// ListInvalidSignatures returns the indexes of the envelopes whose signature is invalid.
+func (c *CheckedChunk) ListInvalidSignatures() (indexes []uint16) {
+	for index, isValid := range c.validSignatures {
+		if !isValid {
+			indexes = append(indexes, uint16(index))
+		}
+	}
+	return indexes
+}
+
 // GatewayChunks is what one cut includes from one gateway.
 type GatewayChunks struct {
 	// Head is the position of the gateway's chain after the cut.

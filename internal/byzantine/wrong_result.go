@@ -35,6 +35,11 @@ func (m *Matcher) sendWrongResult(to node.ID, message node.Message) {
 		m.countLie("wrong_snapshot_parts")
 		message.Payload = flipLastBit(message.Payload)
 	}
+	if message.Kind == matcher.KindSignatureCheck {
+		m.countLie("wrong_signature_checks")
+		check, _ := matcher.DecodeSignatureCheck(message.Payload)
+		message.Payload = matcher.SignatureCheck{Chunk: check.Chunk, InvalidIndexes: []uint16{0}}.Encode()
+	}
 	m.environment.Send(to, message)
 }
 

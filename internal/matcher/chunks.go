@@ -38,8 +38,9 @@ type intake struct {
 // keeps them in memory, verified, until a finalized marker consumes them.
 type chunkCache struct {
 	*host
-	store *store.Chunks
-	pool  *sequencer.Pool
+	store    *store.Chunks
+	pool     *sequencer.Pool
+	verifier *verifier
 	// isRequired reports whether a marker selects the chunk, which exempts it from quotas.
 	isRequired func(chunk sequencer.Reference) bool
 	// isCatchingUp reports whether new chunks would be evicted before their use.
@@ -114,7 +115,7 @@ func (c *chunkCache) acceptChunk(chunk decodedChunk, supplier int) {
 		handle = c.addHandle(reference)
 	}
 	if handle != nil {
-		c.fillHandle(handle, chunk)
+		c.fillHandle(handle, chunk, supplier == sequencer.FromGateway)
 	}
 }
 
@@ -123,16 +124,19 @@ func (c *chunkCache) addHandle(reference sequencer.Reference) *chunkHandle {
 	return c.handles[reference.Digest]
 }
 
-func (c *chunkCache) fillHandle(handle *chunkHandle, chunk decodedChunk) {
+func (c *chunkCache) fillHandle(handle *chunkHandle, chunk decodedChunk, isFromGateway bool) {
 	if handle.isLoaded {
 		return
 	}
-	if handle.isLoaded, handle.checked = true, chunk.checked; chunk.checked != nil {
+	handle.isLoaded, handle.checked = true, chunk.checked
+	switch {
+	case chunk.Kind == protocol.ChunkReveal:
 		c.onReveals(chunk.checked)
-		return
+	case isFromGateway:
+		c.verifier.verifyShared(chunk.Chunk, handle)
+	default:
+		c.verifier.verifyLocally(chunk.Chunk, handle, false)
 	}
-	var checked *admission.CheckedChunk
-	c.Run(func() { checked = admission.CheckChunk(c.network, chunk.Chunk) }, func() { handle.checked = checked })
 }
 
 // acquireChunks returns a handle for each of references, and starts to read those
@@ -157,7 +161,7 @@ func (c *chunkCache) loadChunk(handle *chunkHandle) {
 		case err != nil:
 			c.Fail(fmt.Errorf("stored chunk %s: %w", digest, err))
 		case decoded.Chunk != nil:
-			c.fillHandle(handle, decoded)
+			c.fillHandle(handle, decoded, false)
 		}
 	})
 }

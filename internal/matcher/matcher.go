@@ -3,7 +3,8 @@
 //
 // A batch passes through these components:
 //
-//	chunkCache   accepts, stores and verifies the gateways' chunks
+//	chunkCache   accepts and stores the gateways' chunks
+//	verifier     checks their envelopes' signatures, sharing the work with the peers
 //	reporter     reports the held chunks when a cut or a close is due
 //	fetcher      requests the chunks that reports and markers name
 //	orderer      runs consensus on markers
@@ -54,6 +55,7 @@ type Matcher struct {
 	// Start creates the components.
 	store      *store.Store
 	chunks     *chunkCache
+	verifier   *verifier
 	reporter   *reporter
 	fetcher    *fetcher
 	orderer    *orderer
@@ -129,8 +131,9 @@ func (m *Matcher) createComponents(state *restoredState) error {
 		listAwaitedChunks: func() []sequencer.Reference { return m.pipeline.listAwaitedChunks() },
 		isUnresponsive:    make([]bool, len(network.Matchers)), readCounts: make([]int, len(network.Matchers)),
 	}
+	m.verifier = &verifier{host: host, peers: make([]peerChecks, len(network.Matchers))}
 	m.chunks = &chunkCache{
-		host: host, store: m.store.Chunks, pool: m.orderer.pool, isRequired: m.fetcher.isRequired,
+		host: host, store: m.store.Chunks, pool: m.orderer.pool, verifier: m.verifier, isRequired: m.fetcher.isRequired,
 		isCatchingUp: func() bool { return m.pipeline.isCatchingUp() },
 		onReveals:    func(chunk *admission.CheckedChunk) { m.pipeline.observeReveals(chunk.Batch, chunk) },
 		handles:      map[protocol.Hash]*chunkHandle{}, intakes: map[node.ID]*intake{},
@@ -194,6 +197,8 @@ func (m *Matcher) handleMatcherMessage(from node.ID, message node.Message) error
 			return err
 		}
 		return m.certifiers[attestation.Subject].handleAttestation(from.Index, attestation, message.Kind == KindAttestationRetry)
+	case KindSignatureCheck:
+		return m.verifier.handleCheck(from.Index, message.Payload)
 	case KindSnapshotOffer:
 		return m.downloader.handleOffer(from.Index, message.Payload)
 	case KindSnapshotRequest:
@@ -225,6 +230,7 @@ func (m *Matcher) advance() {
 		}
 		m.fetcher.scheduleScan()
 	}
+	m.verifier.verifyOverdue()
 	m.pipeline.startStages()
 	m.snapshots.stabilizeSettled(max(m.feed.Watermark(), m.getProvenSettledBatch()))
 }

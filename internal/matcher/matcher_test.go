@@ -168,7 +168,7 @@ func TestInvalidMessagesAreCountedAndIgnored(t *testing.T) {
 		{Kind: KindAttestation, Payload: NewAttestation(c.network, wrongKey, 2, SubjectCut, header.Append(nil)).Append(nil)},
 		{Kind: KindSnapshotOffer, Payload: NewAttestation(c.network, wrongKey, 2, SubjectSnapshot, newManifest(99, []byte{1}).encode()).Append(nil)},
 	}
-	for kind := KindConsensus; kind <= KindSnapshotPart+1; kind++ {
+	for kind := KindConsensus; kind <= KindSignatureCheck+1; kind++ {
 		messages = append(messages, node.Message{Kind: kind, Payload: []byte{protocol.FormatVersion}})
 	}
 	for _, message := range messages {

@@ -23,4 +23,6 @@ const (
 	KindSnapshotRequest
 	// KindSnapshotPart answers KindSnapshotRequest.
 	KindSnapshotPart
+	// KindSignatureCheck carries an encoded SignatureCheck.
+	KindSignatureCheck
 )

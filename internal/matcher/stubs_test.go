@@ -1,6 +1,7 @@
 package matcher
 
 import (
+	"slices"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -84,13 +85,15 @@ type stubGateway struct {
 	// header is that of the next commit chunk, and orders is indexed by chunk sequence.
 	header protocol.ChunkHeader
 	orders []*testOrder
+	// copyCount is the number of copies of the envelope in each commit chunk.
+	copyCount int
 	// cuts holds the header of each batch's first notice.
 	cuts map[uint64]protocol.CutHeader
 }
 
 func newStubGateway(core stubCore, index int) *stubGateway {
 	return &stubGateway{
-		stubCore: core, key: protocoltest.DeriveKey("gateway", index),
+		stubCore: core, key: protocoltest.DeriveKey("gateway", index), copyCount: 1,
 		header: protocol.ChunkHeader{Gateway: uint16(index), Incarnation: 1}, cuts: map[uint64]protocol.CutHeader{},
 	}
 }
@@ -112,7 +115,7 @@ func (g *stubGateway) placeOrder() *testOrder {
 }
 
 func (g *stubGateway) commitEnvelope(envelope protocol.Envelope, reveal protocol.Reveal) *testOrder {
-	chunk := protocol.NewCommitChunk(g.cluster.network, g.key, g.header, []protocol.Envelope{envelope})
+	chunk := protocol.NewCommitChunk(g.cluster.network, g.key, g.header, slices.Repeat([]protocol.Envelope{envelope}, g.copyCount))
 	g.sendToMatchers(node.Message{Kind: node.KindChunk, Payload: chunk.Encoded})
 	g.header.Sequence, g.header.Previous = g.header.Sequence+1, chunk.Digest
 	g.orders = append(g.orders, &testOrder{envelope: envelope, reveal: reveal})
@@ -136,9 +139,9 @@ func (g *stubGateway) HandleMessage(_ node.ID, message node.Message) {
 	}
 	require.NoError(t, notice.Verify(g.cluster.network))
 	g.cuts[header.Batch] = header
-	for i, verdict := range notice.Verdicts {
-		order := g.orders[int(notice.Cut.Head.NextSequence)-len(notice.Verdicts)+i]
-		if order.verdict = verdict; !order.isWithheld {
+	end := int(notice.Cut.Head.NextSequence)
+	for i, order := range g.orders[end-int(notice.Cut.ChunkCount) : end] {
+		if order.verdict = notice.Verdicts[i*g.copyCount]; !order.isWithheld {
 			g.revealOrder(order)
 		}
 	}

@@ -1,0 +1,62 @@
+package matcher
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"kiwara.example/kiwara/internal/node/nodetest"
+	"kiwara.example/kiwara/internal/protocol"
+)
+
+// requireSignatureVerdicts submits valid and forged envelopes in chunks that are
+// large enough for shared verification, and checks their verdicts.
+func (c *testCluster) requireSignatureVerdicts() {
+	gateway := c.gateways[0]
+	gateway.copyCount = minSharedEnvelopes
+	expected := map[*testOrder]protocol.VerdictCode{}
+	for range 10 {
+		valid := gateway.placeOrder()
+		forged := valid.envelope
+		forged.Nonce++
+		expected[valid], expected[gateway.commitEnvelope(forged, valid.reveal)] = protocol.VerdictAdmitted, protocol.VerdictBadSignature
+		c.RunFor(10 * nodetest.MessageDelay)
+	}
+	c.waitUntilSettled(gateway.orders[len(gateway.orders)-1])
+	for order, code := range expected {
+		require.Equal(c.t, code, order.verdict.Code)
+	}
+}
+
+func TestMatchersAdoptEachOthersSignatureChecks(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t)
+	c.requireSignatureVerdicts()
+	var adoptedCount, verifiedCount uint64
+	for index := range c.matchers {
+		adoptedCount += c.getCounter(index, "adopted_signatures")
+		verifiedCount += c.getCounter(index, "verified_signatures")
+	}
+	require.InDelta(t, 4.0/3, float64(adoptedCount)/float64(verifiedCount), 0.001)
+}
+
+func TestTwoLyingOrSilentVerifiersChangeNoVerdict(t *testing.T) {
+	t.Parallel()
+	for _, isSilent := range []bool{false, true} {
+		c := newTestCluster(t)
+		c.dropPackets(func(packet *nodetest.Packet) bool {
+			if packet.Kind != KindSignatureCheck || !isMatcherIn(packet.From, 0, 1) {
+				return false
+			}
+			check, err := DecodeSignatureCheck(packet.Payload)
+			require.NoError(t, err)
+			packet.Payload = SignatureCheck{check.Chunk, []uint16{1}}.Encode()
+			return isSilent
+		})
+		c.requireSignatureVerdicts()
+	}
+}
+
+func FuzzDecodeSignatureCheck(f *testing.F) {
+	fuzzCanonicalFormat(f, "signature_check", SignatureCheck{protocol.Hash{1}, []uint16{2, 300}}, DecodeSignatureCheck, SignatureCheck.Encode)
+}
