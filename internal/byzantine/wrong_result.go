@@ -51,7 +51,7 @@ func (m *Matcher) pushForgedResult(forged *wire.Bundle) {
 	m.pushedBatch = forged.Batch()
 	for ledger := range m.network.Ledgers {
 		m.countLie("wrong_bundles")
-		forged.SelectShards(wire.ListHostedShards(m.network, ledger)).Send(m.environment, node.Ledger(ledger))
+		m.environment.Send(node.Ledger(ledger), forged.SelectShards(wire.ListHostedShards(m.network, ledger)).Message())
 	}
 }
 

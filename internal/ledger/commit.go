@@ -50,7 +50,7 @@ func (n *Node) pushToGateways(bundle *wire.Bundle) {
 	}
 	for gateway := range n.network.Gateways {
 		if shards := n.subscriptions[gateway]; len(shards) > 0 {
-			bundle.SelectShards(shards).Send(n.environment, node.Gateway(gateway))
+			n.environment.Send(node.Gateway(gateway), bundle.SelectShards(shards).Message())
 		}
 	}
 }

@@ -40,7 +40,7 @@ type Config struct {
 
 // Node implements node.Core.
 type Node struct {
-	environment node.Environment
+	environment *wire.Fragmenter
 	config      Config
 	network     *protocol.Network
 	shards      []int
@@ -92,7 +92,7 @@ type Node struct {
 func New(environment node.Environment, config Config) *Node {
 	shards, stateQueue := wire.ListHostedShards(config.Network, config.Index), environment.NewQueue()
 	return &Node{
-		environment:   environment,
+		environment:   wire.NewFragmenter(environment),
 		config:        config,
 		network:       config.Network,
 		shards:        shards,
@@ -126,7 +126,9 @@ func (n *Node) HandleMessage(from node.ID, message node.Message) {
 }
 
 func (n *Node) dispatchMessage(from node.ID, message node.Message) error {
-	switch {
+	switch message, isComplete := n.environment.Reassemble(from, message); {
+	case !isComplete:
+		return nil
 	case message.Kind == wire.KindBundle && from.Role != node.RoleGateway:
 		return n.handleBundle(from, message.Payload)
 	case message.Kind == wire.KindFetch && from.Role != node.RoleMatcher:

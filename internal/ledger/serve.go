@@ -31,7 +31,7 @@ func (n *Node) handleFetch(from node.ID, payload []byte) error {
 			n.handleReadError(readErr)
 			return
 		}
-		bundle.SelectShards(fetch.Shards).Send(n.environment, from)
+		n.environment.Send(from, bundle.SelectShards(fetch.Shards).Message())
 	})
 	return nil
 }

@@ -177,3 +177,15 @@ func TestSettlementSurvivesLossAndReordering(t *testing.T) {
 		h.requireArchive(index)
 	}
 }
+
+func TestSliceAboveTheMessageLimitSettles(t *testing.T) {
+	h := newHarness(t)
+	h.Intercept = func(packet *nodetest.Packet) bool { return len(packet.Payload) <= node.MaxPayloadBytes }
+	outcome := protocol.Record{Kind: protocol.RecordOutcome, Outcome: protocol.Outcome{Status: protocol.OutcomeUnrevealed}}
+	record, shardSlices := outcome.Append(nil), ledgertest.ListSlices(h.GenerateBatch())
+	records := slices.Repeat(record, node.MaxPayloadBytes/len(record)+1)
+	shardSlices[0] = protocol.AppendSection(protocol.AppendSliceHeader(nil), protocol.SectionTrader, 4, records)
+	h.Bundles[0] = ledgertest.CertifyResult(h.Network, h.Bundles[0].Certificate.Header, shardSlices)
+	h.publishBatch(h.Bundles[0])
+	require.True(t, h.RunUntil(batchInterval, h.isSettled))
+}

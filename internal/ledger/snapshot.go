@@ -9,6 +9,7 @@ import (
 	"kiwara.example/kiwara/internal/codec"
 	"kiwara.example/kiwara/internal/ledger/archive"
 	"kiwara.example/kiwara/internal/ledger/state"
+	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/storage"
 )
 
@@ -56,11 +57,15 @@ func (n *Node) writeSnapshot(batch uint64, encodedState []byte) error {
 	if err != nil {
 		return err
 	}
-	header := append([]byte{snapshotVersion}, n.network.ID[:]...)
+	return storage.WriteFile(n.config.FS, snapshotName, encodeSnapshotHeader(n.network.ID, checkpoint), encodedState)
+}
+
+func encodeSnapshotHeader(networkID protocol.Hash, checkpoint archive.Checkpoint) []byte {
+	header := append([]byte{snapshotVersion}, networkID[:]...)
 	for _, value := range []uint64{checkpoint.Block, checkpoint.Position.Segment, uint64(checkpoint.Position.Offset)} {
 		header = binary.AppendUvarint(header, value)
 	}
-	return storage.WriteFile(n.config.FS, snapshotName, header, encodedState)
+	return header
 }
 
 func (n *Node) readSnapshot() (checkpoint archive.Checkpoint, restored *state.State, err error) {

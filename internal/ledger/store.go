@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -57,9 +56,7 @@ func (n *Node) Start() {
 }
 
 func (n *Node) startServing() {
-	var incarnation [8]byte
-	n.environment.FillRandom(incarnation[:])
-	n.incarnation, n.diskErr = binary.BigEndian.Uint64(incarnation[:]), nil
+	n.incarnation, n.diskErr = wire.NewRandomID(n.environment), nil
 	batch := n.store.state.Batch()
 	n.appliedBatch, n.durableBatch, n.acceptedBatch, n.certifiedBatch = batch, batch, batch, batch
 	n.environment.Logger().Info("opened the ledger", "shards", n.shards, "snapshot_batch", n.snapshotBatch, "batch", batch)

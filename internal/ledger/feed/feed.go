@@ -21,7 +21,7 @@ import (
 
 // Feed serves one matcher's results. Call its methods on the event loop.
 type Feed struct {
-	environment node.Environment
+	environment *wire.Fragmenter
 	network     *protocol.Network
 	matcher     int
 	watermark   *wire.Watermark
@@ -37,7 +37,7 @@ type Feed struct {
 // New returns the Feed of the matcher at index matcher.
 func New(environment node.Environment, network *protocol.Network, matcher int) *Feed {
 	return &Feed{
-		environment:  environment,
+		environment:  wire.NewFragmenter(environment),
 		network:      network,
 		matcher:      matcher,
 		watermark:    wire.NewWatermark(network),
@@ -103,6 +103,10 @@ func (f *Feed) HandleMessage(from node.ID, message node.Message) (watermarkRose 
 	if from.Role != node.RoleLedger {
 		return false
 	}
+	message, isComplete := f.environment.Reassemble(from, message)
+	if !isComplete {
+		return false
+	}
 	switch message.Kind {
 	case wire.KindProgress:
 		if progress, err := wire.DecodeProgress(message.Payload); err == nil {
@@ -140,7 +144,7 @@ func (f *Feed) sendBatch(ledger int, batch uint64, shards []int) {
 		bundle = result.SelectShards(shards)
 		bundle.Certificate = certified.Certificate
 	}
-	bundle.Send(f.environment, node.Ledger(ledger))
+	f.environment.Send(node.Ledger(ledger), bundle.Message())
 }
 
 // Watermark returns the last settled batch. It starts at 0 and never decreases.

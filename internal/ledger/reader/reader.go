@@ -12,7 +12,6 @@
 package reader
 
 import (
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"time"
@@ -27,7 +26,7 @@ const subscriptionInterval = 2 * time.Second
 
 // Reader is one gateway's view of the ledger.
 type Reader struct {
-	environment node.Environment
+	environment *wire.Fragmenter
 	network     *protocol.Network
 	gateway     int
 	onProgress  func()
@@ -53,7 +52,7 @@ type Reader struct {
 // when it becomes ready, when the watermark rises, and when a batch is complete.
 func New(environment node.Environment, network *protocol.Network, gateway int, onProgress func()) *Reader {
 	return &Reader{
-		environment:   environment,
+		environment:   wire.NewFragmenter(environment),
 		network:       network,
 		gateway:       gateway,
 		onProgress:    onProgress,
@@ -68,9 +67,7 @@ func New(environment node.Environment, network *protocol.Network, gateway int, o
 // Start starts the Reader's timer. Call it once, before every other method.
 func (r *Reader) Start() {
 	// A random first ID keeps a reply to an earlier process from matching.
-	var firstID [8]byte
-	r.environment.FillRandom(firstID[:])
-	r.nextRequestID = binary.BigEndian.Uint64(firstID[:])
+	r.nextRequestID = wire.NewRandomID(r.environment)
 	for shard := range r.queryReplicas {
 		r.queryReplicas[shard] = r.getHomeReplica(shard)
 	}
@@ -86,9 +83,12 @@ func (r *Reader) HandleMessage(from node.ID, message node.Message) {
 }
 
 func (r *Reader) dispatchMessage(from node.ID, message node.Message) error {
-	switch {
-	case from.Role != node.RoleLedger:
+	if from.Role != node.RoleLedger {
 		return errors.New("sender is not a ledger node")
+	}
+	switch message, isComplete := r.environment.Reassemble(from, message); {
+	case !isComplete:
+		return nil
 	case message.Kind == wire.KindProgress:
 		return r.handleProgress(from.Index, message.Payload)
 	case message.Kind == wire.KindBundle:

@@ -13,8 +13,6 @@ import (
 
 const (
 	maxBundleSlices = 1024
-	// splitBytes is the size from which Send splits a bundle.
-	splitBytes = 4 << 20
 	// overheadBytes estimates the encoded size of a certificate or a Merkle path.
 	overheadBytes = 512
 )
@@ -102,17 +100,6 @@ func (b *Bundle) Append(buffer []byte) []byte {
 // Message returns b as one message.
 func (b *Bundle) Message() node.Message {
 	return node.Message{Kind: KindBundle, Payload: b.Append(nil)}
-}
-
-// Send sends b to peer, split by shard into several messages if it is large.
-func (b *Bundle) Send(environment node.Environment, peer node.ID) {
-	if len(b.Slices) <= 1 || b.DataBytes() < splitBytes {
-		environment.Send(peer, b.Message())
-		return
-	}
-	for half := range slices.Chunk(b.Slices, (len(b.Slices)+1)/2) {
-		(&Bundle{b.Certificate, half}).Send(environment, peer)
-	}
 }
 
 // DecodeBundle decodes what Bundle.Append wrote.

@@ -30,7 +30,15 @@ const (
 	KindSubscription
 	KindQuery
 	KindReply
+	kindFragment
 )
+
+// NewRandomID returns an identifier that an earlier start of the node has not used.
+func NewRandomID(environment node.Environment) uint64 {
+	var id [8]byte
+	environment.FillRandom(id[:])
+	return binary.BigEndian.Uint64(id[:])
+}
 
 // Progress announces how many batches a ledger node holds durably. The node
 // sends it after each commit and as a heartbeat.

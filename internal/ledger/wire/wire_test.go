@@ -25,6 +25,7 @@ func newExamples() map[string]encodable {
 	return map[string]encodable{
 		"bundle":       &bundle,
 		"progress":     Progress{Incarnation: 0x0102030405060708, DurableBatch: 300, Subscribed: true},
+		"fragment":     fragment{transferID: 1, kind: KindBundle, totalBytes: 300, offset: 200, data: []byte{2, 3}},
 		"fetch":        Fetch{Batch: 300, Shards: []int{0, 31}},
 		"subscription": Subscription{Shards: []int{4, 5, 6}},
 		"query": &Query{
@@ -52,6 +53,8 @@ func decodeMessage(message node.Message) (encodable, error) {
 		return DecodeFetch(message.Payload)
 	case KindSubscription:
 		return DecodeSubscription(message.Payload)
+	case kindFragment:
+		return decodeFragment(message.Payload)
 	case KindQuery:
 		return DecodeQuery(message.Payload)
 	default:
