@@ -26,8 +26,9 @@ type sessionLeaves struct {
 }
 
 type traderTotal struct {
-	trader                                 *traderState
-	cost, envelopeCount, badSignatureCount int
+	trader *traderState
+	usage
+	badSignatureCount int
 }
 
 // acknowledgeCut verifies an encoded notice and builds the acknowledgments of the
@@ -93,8 +94,7 @@ func (c *acknowledgedCut) groupSubmissions(submissions []*submission) {
 
 		total := findGroup(&c.traders, traderIndexes, included.trader)
 		total.trader = included.trader
-		total.cost += getCost(&included.envelope)
-		total.envelopeCount++
+		total.addScaled(getUsage(&included.envelope), 1)
 		if verdict := c.notice.Verdicts[i]; verdict == admitted {
 			c.members[member{included.envelope.Trader, included.envelope.Commitment}] = included.envelope.SizeClass
 		} else if verdict.Code == protocol.VerdictBadSignature {

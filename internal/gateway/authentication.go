@@ -6,6 +6,7 @@ import (
 
 	"kiwara.example/kiwara/internal/ledger/reader"
 	"kiwara.example/kiwara/internal/ledger/wire"
+	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/signature"
 	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
@@ -18,6 +19,9 @@ const (
 	maxTraderLogins = 256
 	// maxKeyLookups bounds the concurrent ledger reads of one Authenticate.
 	maxKeyLookups = 64
+	// authenticationQueueCount bounds the threads that verify credentials. All
+	// traders of a failed gateway authenticate at once.
+	authenticationQueueCount = 3
 )
 
 // traderState is what the sessions of one trader share.
@@ -41,6 +45,20 @@ func (g *Gateway) getTrader(id protocol.TraderID) *traderState {
 	return g.traders[id]
 }
 
+// authenticator verifies credentials apart from all other work, because anyone can send them.
+type authenticator struct {
+	idleQueues []node.Queue
+	// waiting has at most one entry per session.
+	waiting []*authentication
+}
+
+func newAuthenticator(environment node.Environment) (pool authenticator) {
+	for range authenticationQueueCount {
+		pool.idleQueues = append(pool.idleQueues, environment.NewQueue())
+	}
+	return pool
+}
+
 // authentication is one Authenticate in progress.
 type authentication struct {
 	session     *Session
@@ -60,20 +78,42 @@ func (g *Gateway) authenticateTraders(session *Session, requestID uint64, creden
 		return
 	}
 	session.authenticating = true
-	attempt := &authentication{session: session, requestID: requestID, credentials: credentials}
-	var invalidIndex int
-	g.authenticationQueue.Run(func() { invalidIndex = findInvalidCredential(g.config, session.challenge, credentials) }, func() {
-		if invalidIndex >= 0 {
-			session.fail(newError(kiwarav1.ErrorCode_ERROR_CODE_BAD_SIGNATURE, "credentials[%d] has an invalid key or signature", invalidIndex))
-		}
-		if session.closed || len(credentials) == 0 {
+	g.authenticator.waiting = append(g.authenticator.waiting, &authentication{session: session, requestID: requestID, credentials: credentials})
+	g.verifyWaitingCredentials()
+}
+
+// verifyWaitingCredentials skips the sessions that have closed meanwhile, so that
+// clients that time out and reconnect do not multiply the work.
+func (g *Gateway) verifyWaitingCredentials() {
+	pool := &g.authenticator
+	for len(pool.idleQueues) > 0 && len(pool.waiting) > 0 {
+		attempt := pool.waiting[0]
+		pool.waiting[0], pool.waiting = nil, pool.waiting[1:]
+		if attempt.session.closed || len(attempt.credentials) == 0 {
 			attempt.finish()
-			return
+			continue
 		}
-		for range maxKeyLookups {
-			attempt.lookUpNextKey()
-		}
-	})
+		queue := pool.idleQueues[0]
+		pool.idleQueues = pool.idleQueues[1:]
+		var invalidIndex int
+		queue.Run(func() { invalidIndex = findInvalidCredential(g.config, attempt.session.challenge, attempt.credentials) }, func() {
+			pool.idleQueues = append(pool.idleQueues, queue)
+			attempt.lookUpKeys(invalidIndex)
+			g.verifyWaitingCredentials()
+		})
+	}
+}
+
+// lookUpKeys continues after findInvalidCredential returned invalidIndex.
+func (a *authentication) lookUpKeys(invalidIndex int) {
+	if invalidIndex >= 0 {
+		a.session.fail(newError(kiwarav1.ErrorCode_ERROR_CODE_BAD_SIGNATURE, "credentials[%d] has an invalid key or signature", invalidIndex))
+		a.finish()
+		return
+	}
+	for range maxKeyLookups {
+		a.lookUpNextKey()
+	}
 }
 
 // findInvalidCredential returns the index of a credential whose signature is invalid, or -1.

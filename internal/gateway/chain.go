@@ -129,7 +129,7 @@ func (g *Gateway) abandonChunk(chunk *pendingChunk) {
 	g.environment.Metrics().AddCounter("abandoned_chunks", 1)
 	failure := newError(kiwarav1.ErrorCode_ERROR_CODE_UNAVAILABLE, "chunk %d cannot be acknowledged; reconnect and resend", chunk.sequence)
 	for _, abandoned := range chunk.submissions {
-		g.limiter.releaseEnvelope(&abandoned.trader.usage, &abandoned.envelope)
+		g.limiter.releaseUsage(&abandoned.trader.usage, getUsage(&abandoned.envelope))
 		abandoned.session.fail(failure)
 	}
 }

@@ -51,14 +51,12 @@ type Gateway struct {
 	sessions []*Session
 	// traders has an entry for each trader that has authenticated or revoked a key.
 	traders map[protocol.TraderID]*traderState
-	// authenticationQueue verifies credentials, apart from all other work,
-	// because anyone can send them.
-	authenticationQueue node.Queue
 
-	limiter   limiter
-	screening screening
-	chain     chain
-	notices   notices
+	authenticator authenticator
+	limiter       limiter
+	screening     screening
+	chain         chain
+	notices       notices
 	// reveals holds the unsettled batches that have members or reveals.
 	reveals   map[uint64]*batchReveals
 	publisher publisher
@@ -70,18 +68,18 @@ type Gateway struct {
 // New returns the Gateway that config describes.
 func New(environment node.Environment, config Config) *Gateway {
 	g := &Gateway{
-		environment:         environment,
-		config:              config,
-		network:             config.Network,
-		matchersConnected:   make([]bool, len(config.Network.Matchers)),
-		traders:             map[protocol.TraderID]*traderState{},
-		authenticationQueue: environment.NewQueue(),
-		limiter:             newLimiter(&config.Network.Parameters),
-		screening:           screening{queue: environment.NewQueue()},
-		notices:             notices{queue: environment.NewQueue(), senders: make([]noticeSender, len(config.Network.Matchers))},
-		reveals:             map[uint64]*batchReveals{},
-		publisher:           publisher{queue: environment.NewQueue()},
-		queries:             queries{queue: environment.NewQueue()},
+		environment:       environment,
+		config:            config,
+		network:           config.Network,
+		matchersConnected: make([]bool, len(config.Network.Matchers)),
+		traders:           map[protocol.TraderID]*traderState{},
+		authenticator:     newAuthenticator(environment),
+		limiter:           newLimiter(&config.Network.Parameters),
+		screening:         screening{queue: environment.NewQueue()},
+		notices:           notices{queue: environment.NewQueue(), senders: make([]noticeSender, len(config.Network.Matchers))},
+		reveals:           map[uint64]*batchReveals{},
+		publisher:         publisher{queue: environment.NewQueue()},
+		queries:           queries{queue: environment.NewQueue()},
 	}
 	g.ledger = reader.New(environment, config.Network, config.Index, g.handleLedgerProgress)
 	return g

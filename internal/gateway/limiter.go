@@ -20,28 +20,46 @@ const (
 // an idle gateway and the gateways' shares of the throughput converge.
 const minWindowCost = 2 << protocol.MaxSizeClass
 
-// usage is accepted work, in the units of getCost.
+// minBundleSizeClass is the size class from which an envelope counts as a bundle.
+const minBundleSizeClass = 2
+
+// usage is accepted work. An envelope costs its slots plus one for itself, so its
+// reveal takes at most MaxBodyBytesPerSlot bytes per unit.
 type usage struct {
-	// pendingCost covers the envelopes that no cut has included.
-	pendingCost int
+	// pendingEnvelopes and pendingCost cover the envelopes that no cut has included.
+	pendingEnvelopes, pendingCost int
 	// unsettledCost covers those too, and the ones whose batch has not settled.
-	unsettledCost int
+	// bundleCost is the part of it that is in bundles.
+	unsettledCost, bundleCost int
 }
 
-// getCost returns the envelope's slots plus one for the envelope itself. Its
-// reveal takes at most MaxBodyBytesPerSlot bytes per unit.
-func getCost(envelope *protocol.Envelope) int { return envelope.Slots() + 1 }
+// getUsage returns the usage of one envelope that has just been accepted.
+func getUsage(envelope *protocol.Envelope) usage {
+	cost := envelope.Slots() + 1
+	used := usage{pendingEnvelopes: 1, pendingCost: cost, unsettledCost: cost}
+	if envelope.SizeClass >= minBundleSizeClass {
+		used.bundleCost = cost
+	}
+	return used
+}
 
-// charge is the cost of one trader's envelopes in one batch.
+// addScaled adds factor times other to u.
+func (u *usage) addScaled(other usage, factor int) {
+	u.pendingEnvelopes += factor * other.pendingEnvelopes
+	u.pendingCost += factor * other.pendingCost
+	u.unsettledCost += factor * other.unsettledCost
+	u.bundleCost += factor * other.bundleCost
+}
+
+// charge is what one trader's envelopes in one batch were charged on acceptance.
 type charge struct {
 	trader *usage
-	cost   int
+	usage
 }
 
 // batchCharges is this gateway's part of a batch that is cut and not settled.
 type batchCharges struct {
-	batch         uint64
-	envelopeCount int
+	batch uint64
 	// sentAt is when the last of the batch's chunks was first sent.
 	sentAt  time.Duration
 	charges []charge
@@ -64,8 +82,7 @@ type limiter struct {
 	pendingCapacity int
 
 	usage
-	pendingEnvelopes int
-	unsettled        []batchCharges
+	unsettled []batchCharges
 
 	// isLate is set if every batch since lateSince has settled after targetDelay.
 	isLate    bool
@@ -90,17 +107,31 @@ func newLimiter(parameters *protocol.Parameters) limiter {
 
 // tryAccept charges envelope to trader if it fits.
 func (l *limiter) tryAccept(trader *usage, envelope *protocol.Envelope) bool {
-	cost := getCost(envelope)
-	if l.pendingCost+cost > getFairLimit(l.pendingCapacity, trader.pendingCost, envelope.CancelOnly) {
+	added := getUsage(envelope)
+	if l.pendingCost+added.pendingCost > getFairLimit(l.pendingCapacity, trader.pendingCost, envelope.CancelOnly) {
 		return false
 	}
-	if l.congested && l.unsettledCost+cost > getFairLimit(l.windowCost, trader.unsettledCost, envelope.CancelOnly) {
-		return false
+	if l.congested {
+		used, capacity := l.getWindowShare(added.bundleCost > 0)
+		if used+added.unsettledCost > getFairLimit(capacity, trader.unsettledCost, envelope.CancelOnly) {
+			return false
+		}
 	}
-	l.pendingEnvelopes++
-	l.usage = usage{l.pendingCost + cost, l.unsettledCost + cost}
-	*trader = usage{trader.pendingCost + cost, trader.unsettledCost + cost}
+	l.addScaled(added, 1)
+	trader.addScaled(added, 1)
 	return true
+}
+
+// getWindowShare returns the used and the available part of the window for bundles
+// or for the other envelopes. Each kind has a guaranteed part, and may take what
+// the other leaves. Otherwise small traders, who are refused last, would fill the
+// window with one signature per operation, and the throughput would collapse.
+func (l *limiter) getWindowShare(isBundle bool) (used, capacity int) {
+	otherCost := l.unsettledCost - l.bundleCost
+	if isBundle {
+		return l.bundleCost, max(l.windowCost*3/5, l.windowCost-otherCost)
+	}
+	return otherCost, max(l.windowCost*2/5, l.windowCost-l.bundleCost)
 }
 
 // getFairLimit returns how far a trader that holds traderCost of capacity may fill
@@ -115,20 +146,16 @@ func getFairLimit(capacity, traderCost int, cancelOnly bool) int {
 	return limit - capacity/16
 }
 
-// releaseEnvelope returns the charge of an accepted envelope that will not be acknowledged.
-func (l *limiter) releaseEnvelope(trader *usage, envelope *protocol.Envelope) {
-	cost := getCost(envelope)
-	l.pendingEnvelopes--
-	l.usage = usage{l.pendingCost - cost, l.unsettledCost - cost}
-	*trader = usage{trader.pendingCost - cost, trader.unsettledCost - cost}
+// releaseUsage ends a part of trader's charges.
+func (l *limiter) releaseUsage(trader *usage, released usage) {
+	l.addScaled(released, -1)
+	trader.addScaled(released, -1)
 }
 
 // recordCut ends the pending charges of the envelopes that a cut included.
 func (l *limiter) recordCut(included batchCharges) {
-	l.pendingEnvelopes -= included.envelopeCount
 	for _, charge := range included.charges {
-		charge.trader.pendingCost -= charge.cost
-		l.pendingCost -= charge.cost
+		l.releaseUsage(charge.trader, usage{pendingEnvelopes: charge.pendingEnvelopes, pendingCost: charge.pendingCost})
 	}
 	l.unsettled = append(l.unsettled, included)
 }
@@ -142,10 +169,9 @@ func (l *limiter) recordSettlement(settledBatch uint64, now time.Duration) {
 		}
 		settledCost := 0
 		for _, charge := range included.charges {
-			charge.trader.unsettledCost -= charge.cost
-			settledCost += charge.cost
+			l.releaseUsage(charge.trader, usage{unsettledCost: charge.unsettledCost, bundleCost: charge.bundleCost})
+			settledCost += charge.unsettledCost
 		}
-		l.unsettledCost -= settledCost
 		l.updateWindow(throughputSample{now, settledCost})
 		if !l.isLate {
 			l.lateSince = now

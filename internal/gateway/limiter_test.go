@@ -26,15 +26,15 @@ func (s *senderGroup) offerEnvelopes(subject *limiter, open *batchCharges) {
 		s.offeredCount++
 		if trader := &s.traders[s.offeredCount%len(s.traders)]; subject.tryAccept(trader, &s.envelope) {
 			s.acceptedCount++
-			open.envelopeCount++
-			open.charges = append(open.charges, charge{trader, getCost(&s.envelope)})
+			open.charges = append(open.charges, charge{trader, getUsage(&s.envelope)})
 		}
 	}
 }
 
-// runPipeline offers 30 s of load to a model that clears costPerMS, one batch at
-// a time. It returns the model's utilization and the longest settlement delay.
-func runPipeline(costPerMS int, groups ...*senderGroup) (utilization float64, maxDelay time.Duration) {
+// runPipeline offers 30 s of load to a model that does workPerMS, one batch at a
+// time. A slot is one unit of work, and an envelope signatureWork units.
+// It returns the model's utilization and the longest settlement delay.
+func runPipeline(workPerMS, signatureWork int, groups ...*senderGroup) (utilization float64, maxDelay time.Duration) {
 	const duration = 30 * time.Second
 	parameters := protocol.DefaultParameters()
 	subject, open := newLimiter(&parameters), batchCharges{batch: 1}
@@ -47,7 +47,8 @@ func runPipeline(costPerMS int, groups ...*senderGroup) (utilization float64, ma
 			group.offerEnvelopes(&subject, &open)
 		}
 		if now%parameters.BatchInterval() == 0 {
-			clearTime := time.Duration(subject.pendingCost) * time.Millisecond / time.Duration(costPerMS)
+			work := subject.pendingCost + (signatureWork-1)*subject.pendingEnvelopes
+			clearTime := time.Duration(work) * time.Millisecond / time.Duration(workPerMS)
 			idleAt, busyTime = max(idleAt, now+parameters.RevealWindow())+clearTime, busyTime+clearTime
 			settlementTimes, maxDelay = append(settlementTimes, idleAt), max(maxDelay, idleAt-now+parameters.BatchInterval())
 			open.sentAt = now
@@ -64,23 +65,34 @@ func runPipeline(costPerMS int, groups ...*senderGroup) (utilization float64, ma
 
 func TestLimiterRefusesNothingBelowCapacity(t *testing.T) {
 	makers, small := newSenderGroup(10, 4, 3), newSenderGroup(10_000, 0, 20)
-	runPipeline(100, makers, small)
+	runPipeline(100, 1, makers, small)
 	require.Equal(t, makers.offeredCount+small.offeredCount, makers.acceptedCount+small.acceptedCount)
 }
 
 func TestLimiterAtTwiceCapacityRefusesTheHeaviestSenders(t *testing.T) {
 	makers, small, cancels := newSenderGroup(10, 4, 8), newSenderGroup(10_000, 0, 31), newSenderGroup(1000, 0, 1)
 	cancels.envelope.CancelOnly = true
-	utilization, maxDelay := runPipeline(100, makers, small, cancels)
+	utilization, maxDelay := runPipeline(100, 1, makers, small, cancels)
 	require.Greater(t, utilization, 0.9)
 	require.Less(t, maxDelay, 2*time.Second)
-	require.Greater(t, float64(small.acceptedCount), 0.95*float64(small.offeredCount))
+	// The small traders ask for 62% of the capacity, which is more than bundles must leave.
+	require.Greater(t, float64(small.acceptedCount), 0.8*float64(small.offeredCount))
+	require.Less(t, float64(makers.acceptedCount), 0.45*float64(makers.offeredCount))
 	require.GreaterOrEqual(t, cancels.acceptedCount*31, small.acceptedCount)
+}
+
+func TestLimiterKeepsThroughputWhenSignaturesDominate(t *testing.T) {
+	const signatureWork, sustainedSlotsPerMS = 3, 9*16 + 56
+	makers, small := newSenderGroup(10, 4, 2*9), newSenderGroup(10_000, 0, 2*56)
+	runPipeline(sustainedSlotsPerMS+signatureWork*(9+56), signatureWork, makers, small)
+	acceptedSlotsPerMS := float64(16*makers.acceptedCount+small.acceptedCount) / 30_000
+	require.Greater(t, acceptedSlotsPerMS, 0.8*sustainedSlotsPerMS)
+	require.Greater(t, 2*small.acceptedCount, small.offeredCount)
 }
 
 func TestLimiterProtectsLargeTradersFromAFlood(t *testing.T) {
 	flooder, makers := newSenderGroup(1, 6, 3), newSenderGroup(10, 4, 2)
-	utilization, _ := runPipeline(100, flooder, makers)
+	utilization, _ := runPipeline(100, 1, flooder, makers)
 	require.Greater(t, utilization, 0.8)
 	require.Greater(t, float64(makers.acceptedCount), 0.93*float64(makers.offeredCount))
 }

@@ -124,9 +124,8 @@ func (g *Gateway) applyCut(cut *acknowledgedCut, chunks []*pendingChunk) {
 		g.environment.Metrics().ObserveStage("first_chunk_to_acknowledgment", now-chunks[0].sentAt)
 	}
 	for i, total := range cut.traders {
-		included.charges[i] = charge{&total.trader.usage, total.cost}
-		included.envelopeCount += total.envelopeCount
-		if total.badSignatureCount*suspicionRatio >= total.envelopeCount {
+		included.charges[i] = charge{&total.trader.usage, total.usage}
+		if total.badSignatureCount*suspicionRatio >= total.pendingEnvelopes {
 			total.trader.suspectUntilBatch = batch + suspicionBatches
 		}
 	}

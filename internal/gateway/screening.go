@@ -76,7 +76,7 @@ func (g *Gateway) finishScreening(submissions []submission, verdicts []bool) {
 			continue
 		}
 		current.trader.suspectUntilBatch = g.notices.cutBatch + suspicionBatches
-		g.limiter.releaseEnvelope(&current.trader.usage, &current.envelope)
+		g.limiter.releaseUsage(&current.trader.usage, getUsage(&current.envelope))
 		current.session.refuseEnvelopes(current.id[:],
 			newError(kiwarav1.ErrorCode_ERROR_CODE_BAD_SIGNATURE, "the signature of envelope %s is invalid", current.id))
 	}
