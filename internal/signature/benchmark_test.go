@@ -2,13 +2,25 @@ package signature
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 )
 
-func BenchmarkSign(b *testing.B) {
-	key := NewPrivateKey(Seed{})
-	for b.Loop() {
-		key.Sign([32]byte{})
+func BenchmarkSignBatch(b *testing.B) {
+	for _, count := range []int{1, 4, 32} {
+		requests := slices.Repeat([]Request{{Key: NewPrivateKey(Seed{})}}, count)
+		runPerSignature(b, fmt.Sprintf("count=%d", count), count, func(backend *backend) { backend.signBatch(requests) })
+	}
+}
+
+func runPerSignature(b *testing.B, name string, count int, run func(*backend)) {
+	for i, backend := range []*backend{nativeBackend, portableBackend} {
+		b.Run([]string{"native/", "portable/"}[i]+name, func(b *testing.B) {
+			for b.Loop() {
+				run(backend)
+			}
+			b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*count), "ns/signature")
+		})
 	}
 }
 
@@ -20,12 +32,8 @@ func BenchmarkVerifyBatch(b *testing.B) {
 		for i := range test.invalidCount {
 			items[i].Digest[0] ^= 1
 		}
-		b.Run(fmt.Sprintf("count=%d/keys=%d/invalid=%d", test.count, test.keyCount, test.invalidCount), func(b *testing.B) {
-			for b.Loop() {
-				VerifyBatch(items)
-			}
-			b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*test.count), "ns/signature")
-		})
+		name := fmt.Sprintf("count=%d/keys=%d/invalid=%d", test.count, test.keyCount, test.invalidCount)
+		runPerSignature(b, name, test.count, func(backend *backend) { backend.verifyBatch(items) })
 	}
 }
 

@@ -8,12 +8,10 @@ package signature
 
 import (
 	"crypto/ed25519"
-	"crypto/rand"
 	"encoding/hex"
 	"fmt"
 
 	"github.com/oasisprotocol/curve25519-voi/curve"
-	voi "github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
 
 	"kiwara.example/kiwara/internal/codec"
 )
@@ -33,7 +31,7 @@ func (k *PublicKey) UnmarshalText(text []byte) error { return codec.DecodeHex(k[
 // point, or it has small order, so that anyone can sign for it.
 func (k PublicKey) Validate() error {
 	var point curve.EdwardsPoint
-	if _, err := point.SetCompressedY((*curve.CompressedEdwardsY)(&k)); err != nil {
+	if !decodePoint((*[32]byte)(&k), &point) {
 		return fmt.Errorf("public key %s is not a curve point", k)
 	}
 	if point.IsSmallOrder() {
@@ -50,33 +48,3 @@ func (s Signature) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, 
 
 // UnmarshalText implements encoding.TextUnmarshaler.
 func (s *Signature) UnmarshalText(text []byte) error { return codec.DecodeHex(s[:], text) }
-
-// Seed is the secret from which a PrivateKey is derived (RFC 8032).
-type Seed = [ed25519.SeedSize]byte
-
-// PrivateKey signs digests. It is safe for concurrent use.
-type PrivateKey struct {
-	key voi.PrivateKey
-}
-
-// GeneratePrivateKey returns a key with a random seed.
-func GeneratePrivateKey() *PrivateKey {
-	var seed Seed
-	rand.Read(seed[:])
-	return NewPrivateKey(seed)
-}
-
-// NewPrivateKey derives a key from seed.
-func NewPrivateKey(seed Seed) *PrivateKey { return &PrivateKey{voi.NewKeyFromSeed(seed[:])} }
-
-// Seed returns the secret seed.
-func (k *PrivateKey) Seed() Seed { return Seed(k.key) }
-
-// PublicKey returns the public half of k.
-func (k *PrivateKey) PublicKey() PublicKey { return PublicKey(k.key[ed25519.SeedSize:]) }
-
-// StandardKey returns k in the form that crypto/tls and crypto/x509 accept.
-func (k *PrivateKey) StandardKey() ed25519.PrivateKey { return ed25519.PrivateKey(k.key) }
-
-// Sign returns the deterministic signature whose message is digest.
-func (k *PrivateKey) Sign(digest codec.Hash) Signature { return Signature(voi.Sign(k.key, digest[:])) }

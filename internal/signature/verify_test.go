@@ -10,20 +10,25 @@ import (
 
 	"github.com/oasisprotocol/curve25519-voi/curve"
 	"github.com/oasisprotocol/curve25519-voi/curve/scalar"
+	voi "github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
 	"github.com/stretchr/testify/require"
 )
 
-// verifyOnEveryPath returns the number of valid items, on which all paths must agree.
+// verifyOnEveryPath returns the number of valid items, on which each path
+// must agree with the library's own ZIP-215 verifier.
 func verifyOnEveryPath(t *testing.T, items []Item) (validCount int) {
 	t.Helper()
 	expected := make([]bool, len(items))
 	for i, item := range items {
-		if expected[i] = Verify(item.Key, item.Digest, item.Signature); expected[i] {
+		expected[i] = voi.VerifyWithOptions(item.Key[:], item.Digest[:], item.Signature[:], &voi.Options{Verify: voi.VerifyOptionsZIP_215})
+		require.Equal(t, expected[i], Verify(item.Key, item.Digest, item.Signature))
+		if expected[i] {
 			validCount++
 		}
 	}
-	require.Equal(t, expected, verifyNatively(items))
-	require.Equal(t, expected, verifyPortably(items))
+	for _, backend := range []*backend{nativeBackend, portableBackend} {
+		require.Equal(t, expected, backend.verifyBatch(items))
+	}
 	return validCount
 }
 
@@ -32,10 +37,32 @@ func encodePoint(point *curve.EdwardsPoint) [32]byte {
 }
 
 func TestSignaturesMatchTheStandardLibrary(t *testing.T) {
-	key, digest := GeneratePrivateKey(), [32]byte{1}
-	seed, signature := key.Seed(), key.Sign(digest)
-	require.Equal(t, ed25519.Sign(ed25519.NewKeyFromSeed(seed[:]), digest[:]), signature[:])
-	require.NoError(t, key.PublicKey().Validate())
+	var requests []Request
+	var expected []Signature
+	for i := range 1000 {
+		seed, digest := Seed{byte(i % 7)}, [32]byte{byte(i), byte(i >> 8)}
+		requests = append(requests, Request{NewPrivateKey(seed), digest})
+		expected = append(expected, Signature(ed25519.Sign(ed25519.NewKeyFromSeed(seed[:]), digest[:])))
+		require.Equal(t, expected[i], requests[i].Key.Sign(digest))
+	}
+	require.Equal(t, expected, nativeBackend.signBatch(requests))
+	require.Equal(t, expected, portableBackend.signBatch(requests))
+	require.Empty(t, SignBatch(nil))
+}
+
+// A combined check that always failed would give the right verdicts, slowly.
+func TestValidSignaturesPassTheCombinedCheck(t *testing.T) {
+	for _, backend := range []backend{*nativeBackend, *portableBackend} {
+		backend.checkTriples = func(triples [][3]term) []bool { return make([]bool, len(triples)) }
+		for _, keyCount := range []int{1, 11, 300} {
+			require.NotContains(t, backend.verifyBatch(newItems(300, keyCount)), false)
+			require.NotContains(t, backend.verifyBatch(newItems(9, keyCount)), false)
+		}
+	}
+}
+
+func TestValidateRejectsAnInvalidEncoding(t *testing.T) {
+	require.NoError(t, GeneratePrivateKey().PublicKey().Validate())
 	require.ErrorContains(t, PublicKey{2}.Validate(), "not a curve point")
 }
 
@@ -113,7 +140,7 @@ func TestMalleatedAndCancellingResponsesAreInvalid(t *testing.T) {
 func TestFlippedBitsInvalidateExactlyTheirItems(t *testing.T) {
 	random, valid := rand.New(rand.NewPCG(1, 0)), newItems(300, 150)
 	for _, count := range []int{1, 2, 7, 8, 9, 15, 16, 17, 63, 127, 128, 129, 255, 256, 300} {
-		for invalidCount := range min(count+1, 3) {
+		for _, invalidCount := range []int{0, 1, min(count, 2), count / 3} {
 			var items []Item
 			for _, index := range random.Perm(len(valid))[:count] {
 				items = append(items, valid[index])

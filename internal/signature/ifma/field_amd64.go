@@ -3,6 +3,8 @@ package ifma
 import (
 	"encoding/binary"
 	"unsafe"
+
+	"filippo.io/edwards25519/field"
 )
 
 const (
@@ -93,6 +95,16 @@ func (l limbs) reduce() limbs {
 }
 
 func (e *element) isZero(lane int) bool { return e.getLane(lane).reduce() == limbs{} }
+
+func (e *element) convertFirstLane() (converted field.Element) {
+	l := e.getLane(0).reduce()
+	var encoded [32]byte
+	for i, word := range [...]uint64{l[0] | l[1]<<51, l[1]>>13 | l[2]<<38, l[2]>>26 | l[3]<<25, l[3]>>39 | l[4]<<12} {
+		binary.LittleEndian.PutUint64(encoded[8*i:], word)
+	}
+	_, _ = converted.SetBytes(encoded[:]) // Only a wrong length fails.
+	return converted
+}
 
 // powerChain computes x^(2^252 - 3) = x^((p - 5) / 8). Entry i defines power
 // i + 1 as an earlier power, squared repeatedly, times another; power 0 is x.

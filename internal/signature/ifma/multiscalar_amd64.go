@@ -13,12 +13,10 @@ const (
 	scalarWords = 4
 	digitBits   = 4
 	maxDigit    = 1 << (digitBits - 1)
-	// maxGroups holds two terms per signature and the base point.
-	maxGroups = 2*maxCombinedItems/lanes + 1
 )
 
-// identityEncoding is the encoding of the point (0, 1).
-var identityEncoding = [32]byte{1}
+// zeroTerm is 0 times the identity, (0, 1).
+var zeroTerm = Term{Point: [32]byte{1}}
 
 // tableRow is one lane of a cachedPoint.
 type tableRow struct {
@@ -59,7 +57,7 @@ type multiscalar struct {
 	addend, cached cachedPoint
 	points         [interleavedCount]point
 	powers         [interleavedCount]powers
-	groups         [maxGroups]termGroup
+	groups         [MaxTerms / lanes]termGroup
 	groupCount     int
 }
 
@@ -67,19 +65,33 @@ type multiscalar struct {
 func (m *multiscalar) reset(termCount int) {
 	m.groupCount = (termCount + lanes - 1) / lanes
 	for index := range m.groupCount * lanes {
-		m.setTerm(index, make([]byte, 32), identityEncoding)
+		m.setTerm(index, &zeroTerm)
 	}
 }
 
-// setTerm sets the term at index, which belongs to lane index % lanes. factor is
-// a little-endian integer of 32 bytes below 2^254.
-func (m *multiscalar) setTerm(index int, factor []byte, encoding [32]byte) {
+// setTerm sets the term at index, which belongs to lane index % lanes.
+func (m *multiscalar) setTerm(index int, term *Term) {
 	group, lane := &m.groups[index/lanes], index%lanes
-	group.encodings[lane] = encoding
-	var carry uint64
-	for word := range scalarWords {
-		group.biasedScalars[word][lane], carry = bits.Add64(binary.LittleEndian.Uint64(factor[8*word:]), digitBias, carry)
+	group.encodings[lane] = term.Point
+	for i, word := range biasScalar(&term.Scalar) {
+		group.biasedScalars[i][lane] = word
 	}
+}
+
+func biasScalar(scalar *[32]byte) (words [scalarWords]uint64) {
+	var carry uint64
+	for i := range words {
+		words[i], carry = bits.Add64(binary.LittleEndian.Uint64(scalar[8*i:]), digitBias, carry)
+	}
+	return words
+}
+
+// splitDigit returns the digit at bit of a biased word, without a branch.
+// sign is 1 if the digit is negative.
+func splitDigit(word uint64, bit uint) (magnitude, sign uint64) {
+	digit := word>>(bit%64)%(2*maxDigit) - maxDigit
+	sign = digit >> 63
+	return (digit ^ -sign) + sign, sign
 }
 
 // evaluate sets sum and reports the lanes in which every encoding is a point.
@@ -87,6 +99,9 @@ func (m *multiscalar) evaluate() (valid [lanes]bool) {
 	groups := m.groups[:m.groupCount]
 	for interleaved := range slices.Chunk(groups, interleavedCount) {
 		m.decodePoints(interleaved)
+		for i := range interleaved {
+			m.buildTable(&interleaved[i], &m.points[i])
+		}
 	}
 	m.sum.setIdentity()
 	for bit := 64*scalarWords - digitBits; bit >= 0; bit -= digitBits {
@@ -109,10 +124,9 @@ func (m *multiscalar) addDigits(group *termGroup, bit uint) {
 	var rows [lanes]*tableRow
 	var negativeMask, anyDigit uint64
 	for lane, word := range &group.biasedScalars[bit/64] {
-		digit := word>>(bit%64)%(2*maxDigit) - maxDigit
-		sign := digit >> 63
-		rows[lane] = &group.table[(digit^-sign)+sign][lane]
-		negativeMask, anyDigit = negativeMask|sign<<lane, anyDigit|digit
+		magnitude, sign := splitDigit(word, bit)
+		rows[lane] = &group.table[magnitude][lane]
+		negativeMask, anyDigit = negativeMask|sign<<lane, anyDigit|magnitude
 	}
 	if anyDigit == 0 {
 		return
@@ -122,6 +136,7 @@ func (m *multiscalar) addDigits(group *termGroup, bit uint) {
 	m.sum.add(&m.addend)
 }
 
+// decodePoints decodes the encodings of groups into m.points.
 func (m *multiscalar) decodePoints(groups []termGroup) {
 	for i := range groups {
 		m.points[i].startDecoding(&groups[i].encodings, &m.powers[i][0])
@@ -129,7 +144,6 @@ func (m *multiscalar) decodePoints(groups []termGroup) {
 	exponentiate(m.powers[:len(groups)])
 	for i := range groups {
 		groups[i].valid = m.points[i].finishDecoding(&groups[i].encodings, &m.powers[i][len(powerChain)])
-		m.buildTable(&groups[i], &m.points[i])
 	}
 }
 

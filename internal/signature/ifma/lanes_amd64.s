@@ -1,7 +1,7 @@
 #include "textflag.h"
 
-// Each loop iteration converts between four words, at offset AX, of eight rows
-// and four vectors.
+// Each iteration of gatherLanes and scatterLanes converts between four words, at
+// offset AX, of eight rows and four vectors.
 
 #define LOAD_ROW_POINTERS \
 	MOVQ 0(SI), BX;   \
@@ -77,4 +77,47 @@ loop:
 	ADDQ        $32, AX
 	CMPQ        AX, $ROW_BYTES
 	JB          loop
+	RET
+
+// MATCH sets k to the lanes of Z16 that equal the counter Z17, after incrementing it.
+#define MATCH(k) VPSUBQ Z18, Z17, Z17; VPCMPEQQ Z17, Z16, k
+
+// The load is separate from the masked move: a masked load may skip memory.
+#define SELECT(index, k) VMOVDQU64 (index*8*ROW_BYTES)(SI)(AX*8), Z20; VMOVDQA64 Z20, k, Z19
+
+// func selectLanes(out *cachedPoint, table *[maxDigit + 1]cachedPoint, indexes *[lanes]uint64)
+TEXT ·selectLanes(SB), NOSPLIT, $0-24
+	MOVQ       out+0(FP), DI
+	MOVQ       table+8(FP), SI
+	MOVQ       indexes+16(FP), DX
+	VMOVDQU64  (DX), Z16
+	VPXORQ     Z17, Z17, Z17
+	VPTERNLOGQ $0xff, Z18, Z18, Z18
+
+	// Only seven registers can mask a move, so Z21 holds the mask of index 1.
+	MATCH(K1)
+	VPMOVM2Q K1, Z21
+	MATCH(K1)
+	MATCH(K2)
+	MATCH(K3)
+	MATCH(K4)
+	MATCH(K5)
+	MATCH(K6)
+	MATCH(K7)
+	XORL     AX, AX
+
+loop:
+	VMOVDQU64  (SI)(AX*8), Z19
+	VPTERNLOGQ $0xb8, (8*ROW_BYTES)(SI)(AX*8), Z21, Z19
+	SELECT(2, K1)
+	SELECT(3, K2)
+	SELECT(4, K3)
+	SELECT(5, K4)
+	SELECT(6, K5)
+	SELECT(7, K6)
+	SELECT(8, K7)
+	VMOVDQU64  Z19, (DI)(AX*8)
+	ADDQ       $8, AX
+	CMPQ       AX, $ROW_BYTES
+	JB         loop
 	RET

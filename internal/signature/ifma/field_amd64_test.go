@@ -1,7 +1,6 @@
 package ifma
 
 import (
-	"crypto/ed25519"
 	"math/big"
 	"math/rand/v2"
 	"slices"
@@ -9,12 +8,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 )
-
-func requireSupport(t *testing.T) {
-	if !Supported {
-		t.Skip("the processor lacks AVX-512 IFMA")
-	}
-}
 
 func convertToBig(value limbs) *big.Int {
 	result := new(big.Int)
@@ -25,7 +18,9 @@ func convertToBig(value limbs) *big.Int {
 }
 
 func TestFieldArithmeticMatchesBigIntegersAtTheLimbBounds(t *testing.T) {
-	requireSupport(t)
+	if !Supported {
+		t.Skip("the processor lacks AVX-512 IFMA")
+	}
 	const limbBound = uint64(1<<limbBits + 1<<18)
 	prime := convertToBig(limbs{limbMask - 18, limbMask, limbMask, limbMask, limbMask})
 	random := rand.New(rand.NewPCG(1, 0))
@@ -58,21 +53,5 @@ func TestFieldArithmeticMatchesBigIntegersAtTheLimbBounds(t *testing.T) {
 				require.Less(t, slices.Max(actual[:]), limbBound)
 			}
 		}
-	}
-}
-
-// Verify would hide a combined check that always fails, by checking each item.
-func TestCombinedCheckAcceptsValidSignatures(t *testing.T) {
-	requireSupport(t)
-	v, items := newAligned[verifier](), make([]Item, maxCombinedItems)
-	for _, keyCount := range []int{1, 11, maxCombinedItems} {
-		for i := range items {
-			key := ed25519.NewKeyFromSeed(append(make([]byte, 31), byte(i%keyCount)))
-			items[i] = Item{Key: [32]byte(key[32:]), Digest: [32]byte{byte(i)}}
-			items[i].Signature = [64]byte(ed25519.Sign(key, items[i].Digest[:]))
-			v.equations[i].load(&items[i])
-		}
-		require.True(t, v.verifyCombined(items))
-		require.True(t, v.verifyCombined(items[:lanes+1]))
 	}
 }

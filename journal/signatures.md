@@ -1,0 +1,47 @@
+# Signature verification and signing
+
+## Problem
+
+At `baseline`, 82% of the matchers' CPU time at 150,000 operations/s was Ed25519 verification, and signing was the
+largest cost of the generator. With one signature per operation, 250,000 operations/s would have needed
+250,000 x 7 x 25 us = 44 cores for verification and 4 for signing.
+
+Figures are microseconds per signature from `go test ./internal/signature -bench .` on one vCPU of an AMD EPYC (Zen 5)
+that other work shared. Repeats differed by up to 30%.
+
+## Verification
+
+| Version | 5 | 64 | 256 | 256, 10 keys | 256, one invalid | 256, all invalid |
+|---|---|---|---|---|---|---|
+| curve25519-voi `BatchVerifier` | 37 | 34 | 25 | 25 | 61 | 58 |
+| IFMA, tables built in Go (4e58722) | 21 | 7.6 | 7.9 | 4.7 | 10.6 | 18 |
+| IFMA, tables in assembly, with bisection | 18 | 6.4 | 5.6 | 3.3 | 14.4 | 22 |
+| Portable: own equation on voi's multiscalar, with bisection | 34 | 24 | 18 | 11 | 58 | 85 |
+
+- **Eight lanes.** Each lane runs Straus's method over an eighth of the terms, and the lanes are summed at the end. Only
+  field arithmetic and lane moves are assembly; the curve formulas are Go. The same routine with three terms per lane is
+  the exact check, so there is one algorithm to test.
+- **Transposition and negation in assembly, biased digits and fiat scalars** (5aabba3), measured together in twelve
+  alternating runs: median 7.1 to 5.9, ranges 6.5-7.8 and 5.6-6.7.
+- **One term per distinct key** saves 40% on both paths when market makers sign most envelopes. The library's verifier
+  cannot do this, so the equation moved out of the IFMA package and now serves both backends.
+- **Bisection of a failed sum** was tried and removed. With one invalid signature in the worst position it cost 14.4
+  against 10.6 with IFMA and saved almost nothing portably, and it raised the cost of a flood of invalid signatures.
+- Wrong guess: counting instructions predicted 2.1 us. The count assumed 3.7 GHz and a whole core; a vCPU here is one
+  hardware thread at 2.6 GHz. Multiplication and squaring are now 45% of the time, so this algorithm is within about a
+  factor of two of its limit. Pippenger's method was not tried with IFMA, because chunks rarely exceed 300 envelopes.
+- Surprise: the first comparison on a second machine showed no gain (28 against 28). It was a Zen 3 without AVX-512.
+  That result is the reason for the work on the portable path.
+
+## Signing
+
+| Version | Alone | 4 | 32 |
+|---|---|---|---|
+| curve25519-voi | 13-16 | | |
+| IFMA | 10.1 | 7.3 | 5.6 |
+
+Each lane multiplies 32 bits of one nonce with its own table, so a lone signature gains too, and a batch shares the field
+inversion. Signatures stay those of RFC 8032, byte for byte.
+
+Rejected without building: a pool of precomputed random nonces, which needs no batching. A cloned or restored virtual
+machine would use one nonce twice and disclose the trader's key.
