@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/signature"
 	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
 )
 
@@ -35,6 +36,7 @@ type bundlerState struct {
 	separatesCancels bool
 
 	lastNonceUS, nonceSuffix uint64
+	signingRequests          []signature.Request
 }
 
 // Submit appends operations, each tagged with tag, to one envelope of traderID. It returns that
@@ -142,6 +144,7 @@ func (c *Core) flushEnvelopes() {
 	}
 	bundler.isFlushScheduled, bundler.flushedAt = false, now
 	bundler.separatesCancels = now.Sub(bundler.overloadedAt) < cancelSeparationPeriod
+	c.signEnvelopes(c.pending[firstIndex:])
 	c.sendEnvelopes(c.pending[firstIndex:])
 }
 
@@ -153,17 +156,32 @@ func (c *Core) sealEnvelope(trader *traderState, envelope *Envelope, now time.Ti
 	c.environment.FillRandom(envelope.salt[:])
 	reveal := envelope.buildReveal()
 	envelope.Commitment = reveal.Commitment(c.config.Network)
-	envelope.ID, envelope.SealedAt = envelope.Sign(c.config.Network, trader.Key), now
-	if c.config.Hooks.Intercept != nil {
-		if envelope.Fault = c.config.Hooks.Intercept(envelope); envelope.Fault.CorruptSignature {
-			envelope.Signature[len(envelope.Signature)/2] ^= 1
-		}
-		if envelope.Fault.CorruptReveal {
-			envelope.salt[0] ^= 1
-		}
-	}
+	envelope.Key, envelope.SealedAt = trader.Key.PublicKey(), now
+	envelope.ID = envelope.Envelope.ID(c.config.Network)
 	c.pending = append(c.pending, envelope)
 	c.pendingByID[protocol.EnvelopeIDPrefix(envelope.ID[:])] = envelope
+}
+
+func (c *Core) signEnvelopes(envelopes []*Envelope) {
+	requests := c.bundler.signingRequests[:0]
+	for _, envelope := range envelopes {
+		requests = append(requests, signature.Request{Key: c.traders[envelope.Trader].Key, Digest: envelope.ID})
+	}
+	c.bundler.signingRequests = requests
+	for i, signed := range signature.SignBatch(requests) {
+		if envelopes[i].Signature = signed; c.config.Hooks.Intercept != nil {
+			envelopes[i].applyFault(c.config.Hooks.Intercept(envelopes[i]))
+		}
+	}
+}
+
+func (e *Envelope) applyFault(fault Fault) {
+	if e.Fault = fault; fault.CorruptSignature {
+		e.Signature[len(e.Signature)/2] ^= 1
+	}
+	if fault.CorruptReveal {
+		e.salt[0] ^= 1
+	}
 }
 
 func (e *Envelope) buildReveal() protocol.Reveal {
