@@ -85,7 +85,10 @@ func (t textTable) writeResourceRows(total *Summary) {
 		t.writeRow(role+": cores / peak MiB", "%.2f / %d", func(s *Summary) []any { return []any{s.CPUCores[role], s.PeakRSSMB[role]} })
 	}
 	for _, stage := range slices.Sorted(maps.Keys(total.StagesMS)) {
-		t.writeRow(stage+" ms: p50 / p99", "%.1f / %.1f", func(s *Summary) []any { return []any{s.StagesMS[stage].P50, s.StagesMS[stage].P99} })
+		t.writeRow(stage+" ms: p50 / p99 (slowest p50)", "%.1f / %.1f (%.1f)", func(s *Summary) []any {
+			latency := s.StagesMS[stage]
+			return []any{latency.P50, latency.P99, latency.SlowestNodeP50}
+		})
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"slices"
 	"sync"
 	"time"
 
@@ -34,6 +35,9 @@ type Resources struct {
 type StageLatency struct {
 	P50 float64 `json:"p50"`
 	P99 float64 `json:"p99"`
+	// The median and the largest of the nodes' own p50.
+	MedianNodeP50  float64 `json:"median_node_p50"`
+	SlowestNodeP50 float64 `json:"slowest_node_p50"`
 }
 
 // resourceSample holds cumulative measurements at one time, by role.
@@ -127,22 +131,32 @@ func summarizeResources(first, last resourceSample) Resources {
 		resources.CPUCores[role] = computeRatio(cpuSeconds, (last.at - first.at).Seconds(), 2)
 		resources.PeakRSSMB[role] = usage.PeakRSSBytes >> 20
 	}
-	stages := map[string]metrics.Histogram{}
+	nodesByStage := map[string][]metrics.Histogram{}
 	for role, snapshots := range last.metrics {
 		for i, snapshot := range snapshots {
 			for stage, after := range snapshot.Stages {
-				name := role + "." + stage
-				if stages[name] == nil {
-					stages[name] = metrics.Histogram{}
+				increase, name := metrics.Histogram{}, role+"."+stage
+				if increase.AddIncrease(first.metrics[role][i].Stages[stage], after); increase.Count() > 0 {
+					nodesByStage[name] = append(nodesByStage[name], increase)
 				}
-				stages[name].AddIncrease(first.metrics[role][i].Stages[stage], after)
 			}
 		}
 	}
-	for name, stage := range stages {
-		if stage.Count() > 0 {
-			resources.StagesMS[name] = StageLatency{roundTo(1000*stage.QuantileSeconds(0.5), 1), roundTo(1000*stage.QuantileSeconds(0.99), 1)}
-		}
+	for name, nodes := range nodesByStage {
+		resources.StagesMS[name] = summarizeStage(nodes)
 	}
 	return resources
+}
+
+func summarizeStage(nodes []metrics.Histogram) StageLatency {
+	computeQuantileMS := func(durations metrics.Histogram, quantile float64) float64 {
+		return roundTo(1000*durations.QuantileSeconds(quantile), 1)
+	}
+	total, medians := metrics.Histogram{}, make([]float64, len(nodes))
+	for i, durations := range nodes {
+		total.AddIncrease(nil, durations)
+		medians[i] = computeQuantileMS(durations, 0.5)
+	}
+	slices.Sort(medians)
+	return StageLatency{computeQuantileMS(total, 0.5), computeQuantileMS(total, 0.99), medians[len(medians)/2], slices.Max(medians)}
 }
