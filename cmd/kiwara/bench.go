@@ -5,6 +5,7 @@ import (
 	"errors"
 	"log/slog"
 	"os"
+	"runtime/debug"
 
 	"kiwara.example/kiwara/internal/bench"
 	"kiwara.example/kiwara/internal/cluster"
@@ -14,7 +15,11 @@ import (
 	"kiwara.example/kiwara/internal/workload"
 )
 
-const maxScale = 10_000
+const (
+	maxScale = 10_000
+	// benchGCPercent trades the generators' and the checker's memory for CPU time.
+	benchGCPercent = 300
+)
 
 type benchCommand struct {
 	Workload  string  `required:"" xor:"mode" placeholder:"FILE" help:"The workload to run."`
@@ -39,6 +44,7 @@ type benchCommand struct {
 
 func (c *benchCommand) Run(ctx context.Context) error {
 	memory.EnableHugePages()
+	debug.SetGCPercent(benchGCPercent)
 	if c.Join != "" {
 		return bench.RunGenerator(ctx, c.Join)
 	}
