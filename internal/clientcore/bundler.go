@@ -16,6 +16,9 @@ const nonceSuffixBits = 10
 // cancelSeparationPeriod is how long cancels get their own envelopes after an overloaded refusal.
 const cancelSeparationPeriod = 2 * time.Second
 
+// maxUnsealedEnvelopes is the count at which a message's cost is negligible beside its signatures.
+const maxUnsealedEnvelopes = 64
+
 type traderState struct {
 	Trader
 	// err is set once a gateway has rejected the trader's key.
@@ -31,6 +34,8 @@ type bundlerState struct {
 	// unsealedCancels is sealed before unsealed.
 	unsealed, unsealedCancels []*Envelope
 	isFlushScheduled          bool
+	flushCount                uint64
+	cutPhase                  cutPhase
 	flushedAt, overloadedAt   time.Time
 	// separatesCancels changes only while no envelope is open.
 	separatesCancels bool
@@ -116,17 +121,33 @@ func newEnvelope(trader protocol.TraderID) *Envelope {
 	return envelope
 }
 
+// scheduleFlush waits for BundleInterval since the last flush, or for a random part of the slack
+// before the next cut, which spreads the clients' messages over the batch.
 func (c *Core) scheduleFlush() {
-	if c.bundler.isFlushScheduled {
-		return
-	}
-	elapsed := c.environment.Now().Sub(c.bundler.flushedAt)
-	if elapsed >= c.config.BundleInterval || elapsed < 0 {
+	bundler := &c.bundler
+	if len(bundler.unsealed) >= maxUnsealedEnvelopes {
 		c.flushEnvelopes()
 		return
 	}
-	c.bundler.isFlushScheduled = true
-	c.scheduleCall(c.config.BundleInterval-elapsed, c.flushEnvelopes)
+	if bundler.isFlushScheduled {
+		return
+	}
+	now := c.environment.Now()
+	delay := min(c.config.BundleInterval-now.Sub(bundler.flushedAt), c.config.BundleInterval)
+	if slack := bundler.cutPhase.computeSlack(now); slack > 0 && c.config.BundleInterval > 0 && !bundler.separatesCancels {
+		delay = max(delay, slack/2+slack/2*time.Duration(drawUint16(c.environment))>>16)
+	}
+	if delay <= 0 {
+		c.flushEnvelopes()
+		return
+	}
+	bundler.isFlushScheduled = true
+	flushCount := bundler.flushCount
+	c.scheduleCall(delay, func() {
+		if bundler.flushCount == flushCount {
+			c.flushEnvelopes()
+		}
+	})
 }
 
 // flushEnvelopes seals and sends every open envelope.
@@ -142,7 +163,7 @@ func (c *Core) flushEnvelopes() {
 		}
 		*unsealed = slices.Delete(*unsealed, 0, len(*unsealed))
 	}
-	bundler.isFlushScheduled, bundler.flushedAt = false, now
+	bundler.isFlushScheduled, bundler.flushedAt, bundler.flushCount = false, now, bundler.flushCount+1
 	bundler.separatesCancels = now.Sub(bundler.overloadedAt) < cancelSeparationPeriod
 	c.signEnvelopes(c.pending[firstIndex:])
 	c.sendEnvelopes(c.pending[firstIndex:])

@@ -43,9 +43,9 @@ type Config struct {
 	// OnConnection reports that gateway is ready (err is nil) or that its connection failed.
 	OnConnection func(gateway int, err error)
 
-	// BundleInterval is the minimum time between two seals, and so the longest time that an
-	// operation waits for others. An operation on an idle client is sent at once. The default is
-	// 5 ms; a negative value disables bundling.
+	// BundleInterval is the minimum time between two seals. An operation on an idle client is sent
+	// at once. A busy client also holds operations while its acknowledgments show that the next cut
+	// is far away. The default is 5 ms; a negative value disables both.
 	BundleInterval time.Duration
 	// MaxOperationsPerEnvelope defaults to the protocol's limit of 1,024.
 	MaxOperationsPerEnvelope int

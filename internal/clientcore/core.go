@@ -94,6 +94,7 @@ func New(environment Environment, config Config, proofs *ProofCache) (*Core, err
 		streams:     map[uint64]*stream{},
 		bundler:     bundlerState{nonceSuffix: uint64(drawUint16(environment)) % (1 << nonceSuffixBits)},
 	}
+	c.bundler.cutPhase.interval = config.Network.Parameters.BatchInterval()
 	for i, trader := range config.Traders {
 		if trader.Key == nil {
 			return nil, fmt.Errorf("Config.Traders[%d].Key is nil", i)

@@ -2,6 +2,7 @@ package clientcore
 
 import (
 	"fmt"
+	"slices"
 
 	"kiwara.example/kiwara/internal/codec"
 	"kiwara.example/kiwara/internal/merkle"
@@ -24,19 +25,24 @@ func (c *Core) handleAcknowledgments(message *kiwarav1.Acknowledgments) error {
 	if err != nil {
 		return fmt.Errorf("verify acknowledgments: %w", err)
 	}
-	reveals := make([]*Envelope, 0, len(proof.ids))
+	admitted := make([]*Envelope, 0, len(proof.ids))
 	for i, id := range proof.ids {
 		if envelope := c.findPending(id); envelope != nil && !envelope.isAcknowledged() {
 			c.applyVerdict(envelope, proof, i)
-			if envelope.isAcknowledged() && !c.deferReveal(envelope) {
-				reveals = append(reveals, envelope)
+			if envelope.isAcknowledged() {
+				admitted = append(admitted, envelope)
 			}
 		}
 		if c.config.Hooks.OnVerdict != nil {
 			c.config.Hooks.OnVerdict(id, proof.verdicts[i])
 		}
 	}
-	c.sendReveals(reveals)
+	if len(admitted) > 0 {
+		// Leaves are in the order in which the envelopes were sent.
+		first, last := admitted[0], admitted[len(admitted)-1]
+		c.bundler.cutPhase.addSample(last.Verdict.Batch, first.SealedAt, last.SealedAt)
+	}
+	c.sendReveals(slices.DeleteFunc(admitted, c.deferReveal))
 	return nil
 }
 
