@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"kiwara.example/kiwara/internal/merkle"
+	"kiwara.example/kiwara/internal/parallel"
 	"kiwara.example/kiwara/internal/protocol"
 	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
 )
@@ -42,40 +43,43 @@ func acknowledgeCut(config Config, payload []byte, chunks []*pendingChunk) (*ack
 	if int(notice.Cut.Gateway) != config.Index {
 		return nil, fmt.Errorf("notice is for gateway %d, expected %d", notice.Cut.Gateway, config.Index)
 	}
-	if err = notice.Verify(config.Network); err != nil {
-		return nil, err
-	}
 	cut := &acknowledgedCut{notice: notice}
 	if len(chunks) == 0 {
-		return cut, nil
+		return cut, notice.Verify(config.Network)
 	}
 	submissions := make([]*submission, 0, len(notice.Verdicts))
 	for _, chunk := range chunks {
 		submissions = append(submissions, chunk.submissions...)
 	}
-	tree, err := rebuildTree(config.Network, notice, submissions)
-	if err != nil {
-		return nil, err
-	}
-	cut.groupSubmissions(submissions)
-	encodedProof := notice.GatewayProof.Append(nil)
-	for i := range cut.sessions {
-		message := buildAcknowledgments(tree, notice, submissions, cut.sessions[i].indexes)
-		message.GatewayProof = encodedProof
-		cut.sessions[i].frame = encodeFrame(&kiwarav1.ServerMessage{Body: &kiwarav1.ServerMessage_Acknowledgments{Acknowledgments: message}})
-	}
-	return cut, nil
-}
-
-// rebuildTree authenticates the verdicts of notice, which no signature covers directly.
-func rebuildTree(network *protocol.Network, notice *protocol.CutNotice, submissions []*submission) (*merkle.Tree, error) {
 	if len(notice.Verdicts) != len(submissions) {
 		return nil, fmt.Errorf("notice has %d verdicts, expected %d", len(notice.Verdicts), len(submissions))
 	}
-	leaves := make([]protocol.Hash, len(submissions))
-	for i, included := range submissions {
-		leaves[i] = protocol.CutLeaf(network, included.id, notice.Verdicts[i])
+	var tree *merkle.Tree
+	steps := []func(){
+		func() { tree, err = verifyVerdicts(config.Network, notice, submissions) },
+		func() { cut.groupSubmissions(submissions) },
+		func() { cut.members = listMembers(notice, submissions) },
 	}
+	if parallel.Run(len(steps), len(steps), func(step int) { steps[step]() }); err != nil {
+		return nil, err
+	}
+	encodedProof := notice.GatewayProof.Append(nil)
+	parallel.ForEach(len(cut.sessions), func(i int) {
+		message := buildAcknowledgments(tree, notice, submissions, cut.sessions[i].indexes)
+		message.GatewayProof = encodedProof
+		cut.sessions[i].frame = encodeFrame(&kiwarav1.ServerMessage{Body: &kiwarav1.ServerMessage_Acknowledgments{Acknowledgments: message}})
+	})
+	return cut, nil
+}
+
+// verifyVerdicts verifies notice and returns its tree. No signature covers the
+// verdicts directly, so it rebuilds the tree from them.
+func verifyVerdicts(network *protocol.Network, notice *protocol.CutNotice, submissions []*submission) (*merkle.Tree, error) {
+	if err := notice.Verify(network); err != nil {
+		return nil, err
+	}
+	leaves := make([]protocol.Hash, len(submissions))
+	parallel.ForEach(len(leaves), func(i int) { leaves[i] = protocol.CutLeaf(network, submissions[i].id, notice.Verdicts[i]) })
 	tree := merkle.NewTree(leaves)
 	if tree.Root() != notice.Cut.Root {
 		return nil, fmt.Errorf("verdicts lead to root %s, expected %s", tree.Root(), notice.Cut.Root)
@@ -83,11 +87,9 @@ func rebuildTree(network *protocol.Network, notice *protocol.CutNotice, submissi
 	return tree, nil
 }
 
-// groupSubmissions fills the sessions, traders and members of c.
+// groupSubmissions fills the sessions and traders of c.
 func (c *acknowledgedCut) groupSubmissions(submissions []*submission) {
-	admitted := protocol.Verdict{Code: protocol.VerdictAdmitted, Batch: c.notice.Certificate.Header.Batch}
 	sessionIndexes, traderIndexes := map[*Session]int{}, make(map[*traderState]int, len(submissions)/4)
-	c.members = make(members, len(submissions))
 	for i, included := range submissions {
 		leaves := findGroup(&c.sessions, sessionIndexes, included.session)
 		leaves.session, leaves.indexes = included.session, append(leaves.indexes, i)
@@ -95,12 +97,22 @@ func (c *acknowledgedCut) groupSubmissions(submissions []*submission) {
 		total := findGroup(&c.traders, traderIndexes, included.trader)
 		total.trader = included.trader
 		total.addScaled(getUsage(&included.envelope), 1)
-		if verdict := c.notice.Verdicts[i]; verdict == admitted {
-			c.members[member{included.envelope.Trader, included.envelope.Commitment}] = included.envelope.SizeClass
-		} else if verdict.Code == protocol.VerdictBadSignature {
+		if c.notice.Verdicts[i].Code == protocol.VerdictBadSignature {
 			total.badSignatureCount++
 		}
 	}
+}
+
+// listMembers returns the submissions that the batch of notice admitted.
+func listMembers(notice *protocol.CutNotice, submissions []*submission) members {
+	admitted := protocol.Verdict{Code: protocol.VerdictAdmitted, Batch: notice.Certificate.Header.Batch}
+	listed := make(members, len(submissions))
+	for i, included := range submissions {
+		if notice.Verdicts[i] == admitted {
+			listed[member{included.envelope.Trader, included.envelope.Commitment}] = included.envelope.SizeClass
+		}
+	}
+	return listed
 }
 
 // findGroup returns the element of groups that indexes maps key to, which it
