@@ -11,9 +11,9 @@ import (
 )
 
 const (
-	// commitFlushInterval is the least time between commit chunks that are not full.
-	// Each chunk costs every matcher a signature check and a log record.
-	commitFlushInterval = 10 * time.Millisecond
+	// The limits of the rate at which commit chunks that are not full are sent.
+	minFlushesPerBatch = 10
+	maxFlushesPerBatch = 64
 	// maxPendingChunks is the number of unacknowledged chunks at which every envelope is refused.
 	maxPendingChunks = 480
 
@@ -30,6 +30,9 @@ type chain struct {
 	next protocol.ChunkHeader
 	// includedSequence is the sequence number below which every chunk is known to be included.
 	includedSequence uint64
+	// lastIncludedAt is when the last chunk of the latest cut was sent. Matchers cut
+	// periodically, so it predicts the deadlines of the following cuts.
+	lastIncludedAt time.Duration
 	// chunks holds the unacknowledged chunks by increasing sequence number.
 	chunks []*pendingChunk
 
@@ -62,8 +65,18 @@ func (g *Gateway) appendSubmissions(accepted []submission) {
 		}
 	}
 	if len(g.chain.buffer) > 0 && !g.chain.timer.scheduled {
-		g.chain.timer.schedule(g.environment, commitFlushInterval, g.flushCommits)
+		flushAt := max(g.environment.Now(), g.chain.timer.earliest)
+		g.chain.timer.schedule(g.environment, g.chain.getFlushInterval(flushAt, g.network.Parameters.BatchInterval()), g.flushCommits)
 	}
+}
+
+// getFlushInterval returns the least time from a flush at flushAt to the next one.
+// Each chunk costs every matcher a signature check and a log record, but waiting
+// for a flush delays an envelope only if it makes it miss a cut. So the interval
+// is half the distance to the nearest expected cut, within limits.
+func (c *chain) getFlushInterval(flushAt, batchInterval time.Duration) time.Duration {
+	sinceCut := (flushAt - c.lastIncludedAt) % batchInterval
+	return min(max(min(sinceCut, batchInterval-sinceCut)/2, batchInterval/maxFlushesPerBatch), batchInterval/minFlushesPerBatch)
 }
 
 func (g *Gateway) flushCommits() {

@@ -121,6 +121,7 @@ func (g *Gateway) applyCut(cut *acknowledgedCut, chunks []*pendingChunk) {
 	included := batchCharges{batch: batch, sentAt: now, charges: make([]charge, len(cut.traders))}
 	if len(chunks) > 0 {
 		included.sentAt = chunks[len(chunks)-1].sentAt
+		g.chain.lastIncludedAt = included.sentAt
 		g.environment.Metrics().ObserveStage("first_chunk_to_acknowledgment", now-chunks[0].sentAt)
 	}
 	for i, total := range cut.traders {

@@ -1,6 +1,8 @@
 package gateway
 
 import (
+	"time"
+
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/signature"
 	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
@@ -14,6 +16,8 @@ const (
 	// cut has a bad signature. Below that, screening costs more than it saves.
 	suspicionRatio   = 128
 	suspicionBatches = 50
+	// screeningInterval is the least time between verifications, which gathers envelopes into batches.
+	screeningInterval = 2 * time.Millisecond
 	// maxScreenedEnvelopes bounds the envelopes that await verification.
 	maxScreenedEnvelopes = 2048
 )
@@ -48,7 +52,7 @@ func (g *Gateway) screenSubmission(accepted submission) {
 	accepted.trader.screenedCount++
 	g.screening.envelopeCount++
 	g.screening.waiting = append(g.screening.waiting, accepted)
-	g.screening.timer.schedule(g.environment, commitFlushInterval/2, g.verifyWaitingSubmissions)
+	g.screening.timer.schedule(g.environment, screeningInterval, g.verifyWaitingSubmissions)
 }
 
 func (g *Gateway) verifyWaitingSubmissions() {

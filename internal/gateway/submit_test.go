@@ -245,3 +245,26 @@ func TestGatewayWithoutLedgerClosesItsSessions(t *testing.T) {
 	cluster.WaitUntil("the gateway has caught up", func() bool { return cluster.Gateways[0].Status().Batch == cluster.Gateways[1].Status().Batch })
 	connectClient(t, cluster, 0, 1).settleOperations(1, newOrder(1, 1, protocol.SideBuy))
 }
+
+func TestChunksAreFrequentOnlyNearTheCut(t *testing.T) {
+	cluster := gatewaytest.StartCluster(t)
+	client := connectClient(t, cluster, 0, 1)
+	chunkSizes := map[uint64]int{}
+	var lastCut protocol.GatewayCut
+	cluster.Intercept = func(packet *nodetest.Packet) bool {
+		if packet.Kind == node.KindChunk {
+			chunk, err := protocol.DecodeChunk(cluster.Network, packet.Payload)
+			require.NoError(t, err)
+			chunkSizes[chunk.Sequence] = len(chunk.Envelopes)
+		} else if notice := decodeNonEmptyNotice(t, packet); notice != nil {
+			lastCut = notice.Cut
+		}
+		return true
+	}
+	for range 1000 {
+		client.submitEnvelope(client.sealBuy(1))
+		cluster.RunFor(time.Millisecond)
+	}
+	require.LessOrEqual(t, lastCut.ChunkCount, uint32(20))
+	require.LessOrEqual(t, chunkSizes[lastCut.Head.NextSequence], 4, "envelopes in the first chunk that missed the cut")
+}
