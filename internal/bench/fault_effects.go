@@ -83,7 +83,12 @@ func (e *crashEffect) collectEvidence(context.Context) (string, bool) {
 		e.bytesBefore>>10, measureDirectory(e.cluster.DataDirectory(e.id))>>10), true
 }
 
-func (e *crashEffect) remove(context.Context) error { return e.cluster.Restart(e.id) }
+func (e *crashEffect) remove(context.Context) error {
+	if e.isActive(e.id, workload.FaultKill, workload.FaultWipe, workload.FaultRollback) {
+		return nil
+	}
+	return e.cluster.Restart(e.id)
+}
 
 // measureDirectory sums the sizes of the files under root. It skips the files
 // that a running node deletes meanwhile, and returns 0 if root is absent.
@@ -119,7 +124,12 @@ func (e *pauseEffect) collectEvidence(context.Context) (string, bool) {
 	return fmt.Sprintf("a status request timed out after %s", probeTimeout), true
 }
 
-func (e *pauseEffect) remove(context.Context) error { return e.cluster.Resume(e.id) }
+func (e *pauseEffect) remove(context.Context) error {
+	if e.isActive(e.id, workload.FaultPause) {
+		return nil
+	}
+	return e.cluster.Resume(e.id)
+}
 
 // messageEffect makes a node block, delay or falsify its messages.
 type messageEffect struct {
@@ -131,7 +141,7 @@ type messageEffect struct {
 
 func (e *messageEffect) apply(ctx context.Context) error {
 	e.countersBefore = fetchMetrics(ctx, e.cluster.Admin(e.id), adminTimeout).Counters
-	return e.sendFaults(ctx, admin.Faults{Partitioned: true, DelayMS: slowFaultDelayMS, Behavior: string(e.kind)})
+	return e.sendFaults(ctx)
 }
 
 func (e *messageEffect) collectEvidence(ctx context.Context) (string, bool) {
@@ -145,34 +155,35 @@ func (e *messageEffect) collectEvidence(ctx context.Context) (string, bool) {
 	return cmp.Or(strings.Join(increases, ", "), "no fault counter increased"), len(increases) > 0
 }
 
-func (e *messageEffect) remove(ctx context.Context) error { return e.sendFaults(ctx, admin.Faults{}) }
+func (e *messageEffect) remove(ctx context.Context) error { return e.sendFaults(ctx) }
 
-// sendFaults copies the field that e.kind controls from values to the node's
-// faults, so that faults of different kinds may overlap. While another fault
-// keeps the node down, it retries until the node is back.
-func (e *messageEffect) sendFaults(ctx context.Context, values admin.Faults) error {
+// sendFaults tells the node its active faults. While another fault keeps the
+// node down, it retries until the node is back.
+func (e *messageEffect) sendFaults(ctx context.Context) error {
 	for {
-		err := e.trySendFaults(ctx, values)
-		var networkError *url.Error
-		if !errors.As(err, &networkError) || e.clock.SleepUntil(ctx, e.clock.Elapsed()+statusPollInterval) != nil {
+		err := e.trySendFaults(ctx)
+		_, isUnreachable := errors.AsType[*url.Error](err)
+		retryAt := e.clock.Elapsed() + statusPollInterval
+		if !isUnreachable || retryAt > e.workload.Duration()+recoveryTimeout || e.clock.SleepUntil(ctx, retryAt) != nil {
 			return err
 		}
 	}
 }
 
-func (e *messageEffect) trySendFaults(ctx context.Context, values admin.Faults) error {
-	e.adminMutex.Lock()
-	defer e.adminMutex.Unlock()
-	faults := e.adminFaults[e.id]
-	switch e.kind {
-	case workload.FaultPartition:
-		faults.Partitioned = values.Partitioned
-	case workload.FaultSlow:
-		faults.DelayMS = values.DelayMS
-	default:
-		faults.Behavior = values.Behavior
+func (e *messageEffect) trySendFaults(ctx context.Context) error {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	var faults admin.Faults
+	for _, kind := range e.activeKinds[e.id] {
+		switch {
+		case kind == workload.FaultPartition:
+			faults.Partitioned = true
+		case kind == workload.FaultSlow:
+			faults.DelayMS = slowFaultDelayMS
+		case kind.IsByzantine():
+			faults.Behavior = string(kind)
+		}
 	}
-	e.adminFaults[e.id] = faults
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
 	return e.cluster.Admin(e.id).SetFaults(ctx, faults)

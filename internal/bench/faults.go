@@ -6,12 +6,12 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
-	"kiwara.example/kiwara/internal/admin"
 	"kiwara.example/kiwara/internal/cluster"
 	"kiwara.example/kiwara/internal/loadgen"
 	"kiwara.example/kiwara/internal/node"
@@ -40,17 +40,19 @@ type FaultReport struct {
 
 // injector runs a workload's faults on a local cluster.
 type injector struct {
-	cluster *cluster.Cluster
-	logger  *slog.Logger
-	clock   loadgen.Clock
+	workload *workload.Workload
+	cluster  *cluster.Cluster
+	logger   *slog.Logger
+	clock    loadgen.Clock
 	// getSettledBatch returns the highest batch that clients have seen settled.
 	getSettledBatch func() uint64
 
 	// diskCopyMutex keeps the copies for rollbacks from pausing several nodes at once.
 	diskCopyMutex sync.Mutex
-	// adminMutex guards adminFaults and orders the requests that send them.
-	adminMutex  sync.Mutex
-	adminFaults map[node.ID]admin.Faults
+	// mutex guards activeKinds and orders the requests that send them to a node.
+	mutex sync.Mutex
+	// activeKinds has one entry per fault, since the faults of one node may overlap.
+	activeKinds map[node.ID][]workload.FaultKind
 }
 
 // checkFaultTargets fails if a fault names a node or a shard that network lacks.
@@ -68,10 +70,11 @@ func checkFaultTargets(faults []workload.Fault, network *protocol.Network) error
 	return nil
 }
 
-// runFaults injects every fault of load at its time, and returns when each node
+// runFaults injects every fault at its time, and returns when each node
 // has recovered or timed out. A fault that outlasts the load ends with it.
-func (j *injector) runFaults(ctx context.Context, load *workload.Workload) ([]FaultReport, error) {
-	j.adminFaults = map[node.ID]admin.Faults{}
+func (j *injector) runFaults(ctx context.Context) ([]FaultReport, error) {
+	j.activeKinds = map[node.ID][]workload.FaultKind{}
+	load := j.workload
 	reportsByFault := make([][]FaultReport, len(load.Faults))
 	group, ctx := errgroup.WithContext(ctx)
 	for i, fault := range load.Faults {
@@ -171,6 +174,7 @@ func (j *injector) findLeader(ctx context.Context) (node.ID, error) {
 func (j *injector) runNodeFault(ctx context.Context, id node.ID, report *FaultReport) error {
 	j.logger.Info("injecting fault", "kind", report.Kind, "node", id)
 	effect := j.getEffect(report.Kind, id)
+	j.setActive(id, report.Kind, true)
 	if err := effect.apply(ctx); err != nil {
 		return err
 	}
@@ -178,12 +182,30 @@ func (j *injector) runNodeFault(ctx context.Context, id node.ID, report *FaultRe
 		return err
 	}
 	report.Evidence, report.Occurred = effect.collectEvidence(ctx)
+	j.setActive(id, report.Kind, false)
 	if err := effect.remove(ctx); err != nil {
 		return err
 	}
 	j.logger.Info("removed fault", "kind", report.Kind, "node", id, "evidence", report.Evidence)
 	report.RecoveryMS = j.measureRecovery(ctx, id)
 	return nil
+}
+
+func (j *injector) setActive(id node.ID, kind workload.FaultKind, isActive bool) {
+	j.mutex.Lock()
+	defer j.mutex.Unlock()
+	if isActive {
+		j.activeKinds[id] = append(j.activeKinds[id], kind)
+		return
+	}
+	index := slices.Index(j.activeKinds[id], kind)
+	j.activeKinds[id] = slices.Delete(j.activeKinds[id], index, index+1)
+}
+
+func (j *injector) isActive(id node.ID, kinds ...workload.FaultKind) bool {
+	j.mutex.Lock()
+	defer j.mutex.Unlock()
+	return slices.ContainsFunc(j.activeKinds[id], func(kind workload.FaultKind) bool { return slices.Contains(kinds, kind) })
 }
 
 // measureRecovery waits until the node is ready, has passed the batch that was

@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -63,6 +64,19 @@ func (o *Options) validate() error {
 		protocol.CheckRange("--gateways", o.Cluster.GatewayCount, 0, protocol.MaxGateways),
 		protocol.CheckRange("--ledgers", o.Cluster.LedgerCount, 0, protocol.MaxLedgers),
 	)
+}
+
+// buildClusterOptions sizes the local cluster so that every fault's target exists,
+// and one gateway is no target.
+func (o *Options) buildClusterOptions() cluster.Options {
+	options, load := o.Cluster, o.Workload
+	options.Genesis, options.Profiling = workload.NewPopulation(load).BuildGenesis(), o.ProfileDirectory != ""
+	gatewayCount := max(countProcesses(load), countTargets(load, workload.TargetGateway)+1, minGatewayCount)
+	options.GatewayCount = cmp.Or(options.GatewayCount, min(gatewayCount, protocol.MaxGateways))
+	if parameters := options.Genesis.Parameters; countTargets(load, workload.TargetLedger) > parameters.ReplicaCount {
+		options.LedgerCount = cmp.Or(options.LedgerCount, parameters.ShardCount)
+	}
+	return options
 }
 
 // countProcesses returns the default number of generators, and of gateways.

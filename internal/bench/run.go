@@ -23,7 +23,6 @@ import (
 	"kiwara.example/kiwara/internal/config"
 	"kiwara.example/kiwara/internal/loadgen"
 	"kiwara.example/kiwara/internal/protocol"
-	"kiwara.example/kiwara/internal/workload"
 )
 
 const (
@@ -96,14 +95,7 @@ func (r *run) getCrashes() error {
 
 func (r *run) startCluster(ctx context.Context) (err error) {
 	r.Logger.Info("starting the cluster", "traders", r.Workload.Traders, "accounts", r.Workload.Accounts)
-	options := r.Cluster
-	options.Genesis, options.Profiling = workload.NewPopulation(r.Workload).BuildGenesis(), r.ProfileDirectory != ""
-	options.GatewayCount = cmp.Or(options.GatewayCount,
-		max(countProcesses(r.Workload), min(countTargets(r.Workload, workload.TargetGateway), protocol.MaxGateways), minGatewayCount))
-	if shardCount := options.Genesis.Parameters.ShardCount; countTargets(r.Workload, workload.TargetLedger) > options.Genesis.Parameters.ReplicaCount {
-		options.LedgerCount = cmp.Or(options.LedgerCount, shardCount)
-	}
-	if r.cluster, err = cluster.Start(ctx, options); err != nil {
+	if r.cluster, err = cluster.Start(ctx, r.buildClusterOptions()); err != nil {
 		return err
 	}
 	r.genesis, r.network, r.adminClients = r.cluster.Genesis(), r.cluster.Network(), map[string][]*admin.Client{}
@@ -174,8 +166,8 @@ func (r *run) measureLoad(ctx context.Context) (*Report, error) {
 		startTask(func() error { return r.saveProfiles(ctx) })
 	}
 	startTask(func() (err error) {
-		faultInjector := injector{cluster: r.cluster, logger: r.Logger, clock: r.clock, getSettledBatch: r.pool.settledBatch.Load}
-		if faults, err = faultInjector.runFaults(ctx, r.Workload); err == nil {
+		faultInjector := injector{workload: r.Workload, cluster: r.cluster, logger: r.Logger, clock: r.clock, getSettledBatch: r.pool.settledBatch.Load}
+		if faults, err = faultInjector.runFaults(ctx); err == nil {
 			stoppedAt, err = r.stopGenerators(ctx)
 		}
 		return err

@@ -61,8 +61,7 @@ type Generator struct {
 	goroutines   sync.WaitGroup
 }
 
-// Connect opens and authenticates the connections of one part of a workload.
-func Connect(ctx context.Context, options Options) (*Generator, error) {
+func newGenerator(options Options) *Generator {
 	g := &Generator{
 		options: options, population: workload.NewPopulation(options.Workload),
 		traders: make([]trader, options.Workload.Traders+1), recorder: newRecorder(options.RecordHistory),
@@ -70,7 +69,12 @@ func Connect(ctx context.Context, options Options) (*Generator, error) {
 	g.lifetime, g.stop = context.WithCancel(context.Background())
 	g.assignTraders()
 	g.pendingCount.Store(int64(len(g.schedules)))
+	return g
+}
 
+// Connect opens and authenticates the connections of one part of a workload.
+func Connect(ctx context.Context, options Options) (*Generator, error) {
+	g := newGenerator(options)
 	dials, dialContext := errgroup.WithContext(ctx)
 	dials.SetLimit(maxConcurrentDials)
 	for _, connection := range g.connections {
