@@ -16,6 +16,10 @@ const (
 	minSharedEnvelopes = 32
 	// checkGenerationSize bounds each of the two generations of one peer's checks.
 	checkGenerationSize = 1024
+	// latencyDecaySamples is the time constant of verifier.localLatency, in verifications.
+	latencyDecaySamples = 32
+	// maxLoadAllowance bounds what the local load adds to the wait for checks.
+	maxLoadAllowance = time.Second
 )
 
 // SignatureCheck is a matcher's statement of which envelopes in a commit chunk
@@ -51,7 +55,7 @@ func DecodeSignatureCheck(data []byte) (SignatureCheck, error) {
 // A chunk's digest assigns it to f + 1 matchers, which verify it and broadcast a
 // SignatureCheck. The others adopt f + 1 identical checks, because one of them
 // is from a correct matcher. They verify the chunk themselves after a timeout,
-// or at once if an assigned matcher has been silent since its last timeout. So
+// or at once if an assigned matcher has stopped sending checks. So
 // sharing changes the cost of a verdict and never the verdict.
 type verifier struct {
 	*host
@@ -60,12 +64,15 @@ type verifier struct {
 	// waiting holds the chunks that await checks, oldest first.
 	waiting []waitingChunk
 	timer   deadlineTimer
+	// localLatency is the decaying maximum of the time that a local verification took.
+	localLatency time.Duration
 }
 
 // peerChecks holds one peer's recent checks by chunk digest.
 type peerChecks struct {
 	current, previous map[protocol.Hash][]uint16
-	// isSilent holds from a missed deadline until the next check.
+	lastCheckAt       time.Duration
+	// isSilent holds from a whole timeout without any check until the next check.
 	isSilent bool
 }
 
@@ -77,9 +84,9 @@ func (p *peerChecks) findCheck(chunk protocol.Hash) (invalidIndexes []uint16, ex
 }
 
 type waitingChunk struct {
-	chunk    *protocol.Chunk
-	handle   *chunkHandle
-	deadline time.Duration
+	chunk     *protocol.Chunk
+	handle    *chunkHandle
+	arrivedAt time.Duration
 }
 
 // verifyShared sets handle.checked for a chunk that every matcher is receiving
@@ -95,7 +102,7 @@ func (v *verifier) verifyShared(chunk *protocol.Chunk, handle *chunkHandle) {
 	case slices.ContainsFunc(assigned, isSilent):
 		v.verifyLocally(chunk, handle, false)
 	case !v.adoptChecks(chunk, handle):
-		v.waiting = append(v.waiting, waitingChunk{chunk, handle, v.Now() + v.getRetryInterval()/2})
+		v.waiting = append(v.waiting, waitingChunk{chunk, handle, v.Now()})
 	}
 }
 
@@ -111,7 +118,9 @@ func (v *verifier) listAssigned(chunk protocol.Hash) []int {
 func (v *verifier) verifyLocally(chunk *protocol.Chunk, handle *chunkHandle, shouldBroadcast bool) {
 	v.Metrics().AddCounter("verified_signatures", uint64(len(chunk.Envelopes)))
 	var checked *admission.CheckedChunk
+	startedAt := v.Now()
 	v.Run(func() { checked = admission.CheckChunk(v.network, chunk) }, func() {
+		v.localLatency = max(v.Now()-startedAt, v.localLatency-v.localLatency/latencyDecaySamples)
 		if handle.checked = checked; shouldBroadcast {
 			v.broadcast(KindSignatureCheck, SignatureCheck{chunk.Digest, checked.ListInvalidSignatures()}.Encode())
 		}
@@ -143,26 +152,29 @@ func (v *verifier) handleCheck(from int, payload []byte) error {
 	if peer.current == nil || len(peer.current) == checkGenerationSize {
 		peer.previous, peer.current = peer.current, map[protocol.Hash][]uint16{}
 	}
-	peer.current[check.Chunk], peer.isSilent = check.InvalidIndexes, false
+	peer.current[check.Chunk], peer.lastCheckAt, peer.isSilent = check.InvalidIndexes, v.Now(), false
 	v.waiting = slices.DeleteFunc(v.waiting, func(waiting waitingChunk) bool {
 		return waiting.chunk.Digest == check.Chunk && v.adoptChecks(waiting.chunk, waiting.handle)
 	})
 	return nil
 }
 
-// verifyOverdue verifies the chunks whose checks are late or disagree.
+// verifyOverdue verifies the chunks whose checks are late or disagree. The timeout
+// follows the local load, because under overload the peers are late too, and
+// repeating their work would deepen it.
 func (v *verifier) verifyOverdue() {
-	for len(v.waiting) > 0 && v.waiting[0].deadline <= v.Now() {
+	timeout := v.getRetryInterval()/2 + min(2*v.localLatency, maxLoadAllowance)
+	for len(v.waiting) > 0 && v.waiting[0].arrivedAt+timeout <= v.Now() {
 		overdue := v.waiting[0]
 		v.waiting = slices.Delete(v.waiting, 0, 1)
 		for _, peer := range v.listAssigned(overdue.chunk.Digest) {
-			if _, exists := v.peers[peer].findCheck(overdue.chunk.Digest); !exists {
+			if v.peers[peer].lastCheckAt < overdue.arrivedAt {
 				v.peers[peer].isSilent = true
 			}
 		}
 		v.verifyLocally(overdue.chunk, overdue.handle, false)
 	}
 	if len(v.waiting) > 0 {
-		v.timer.schedule(v.host, v.waiting[0].deadline)
+		v.timer.schedule(v.host, v.waiting[0].arrivedAt+timeout)
 	}
 }
