@@ -14,7 +14,10 @@ const (
 	// maskedRunShare is the share of runs in which only the faulty matchers fail.
 	maskedRunShare = 0.2
 	faultsPerRun   = 14
-	maxFaultGap    = 600 * time.Millisecond
+	// A long run has several times the faults, and repairs them more slowly.
+	longRunShare  = 0.05
+	longRunFactor = 4
+	maxFaultGap   = 600 * time.Millisecond
 )
 
 // Run simulates the network, the load and the faults that seed selects. If log
@@ -42,9 +45,13 @@ func runRandomFaults(s *simulation) {
 	if isMasked {
 		injector.targets = injector.faultyMatchers
 	}
-	for range faultsPerRun {
+	faultCount, maxGap := faultsPerRun, maxFaultGap
+	if s.drawChance(longRunShare) {
+		faultCount, maxGap = longRunFactor*faultCount, longRunFactor*maxGap
+	}
+	for range faultCount {
 		injector.inject(drawElement(s, enabled))
-		s.runFor(s.drawDuration(maxFaultGap))
+		s.runFor(s.drawDuration(maxGap))
 		injector.repairRandomly()
 	}
 	s.finishRun()

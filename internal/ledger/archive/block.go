@@ -25,7 +25,7 @@ const (
 )
 
 // batchSet is a bitmap of offsets in one block.
-type batchSet [blockBatches / 8]byte
+type batchSet [(blockBatches + 7) / 8]byte
 
 func (s *batchSet) add(offset int) { s[offset/8] |= 1 << (offset % 8) }
 

@@ -24,15 +24,20 @@ func main() {
 }
 
 type seedsCommand struct {
-	First     uint64   `default:"1" help:"First seed."`
-	Count     int      `default:"1" help:"Number of seeds."`
-	Trace     bool     `help:"Print the faults, the decisions and the nodes' logs."`
-	TestFlags []string `arg:"" optional:"" help:"Further flags for go test, after --."`
+	First       uint64   `default:"1" help:"First seed."`
+	Count       int      `default:"1" help:"Number of seeds."`
+	Trace       bool     `help:"Print the faults, the decisions and the nodes' logs."`
+	SmallLimits bool     `default:"true" negatable:"" help:"Shrink segment, page and cache sizes, so that short runs exceed them."`
+	TestFlags   []string `arg:"" optional:"" help:"Further flags for go test, after --."`
 }
 
 func (c *seedsCommand) Run() error {
 	flags := []string{"-v", fmt.Sprint("-first-seed=", c.First), fmt.Sprint("-seeds=", c.Count), fmt.Sprint("-log=", c.Trace)}
-	return runSimulator(nil, append(flags, c.TestFlags...), func(command *exec.Cmd) error {
+	var patches []patch
+	if c.SmallLimits {
+		patches = smallLimitPatches
+	}
+	return runSimulator(patches, append(flags, c.TestFlags...), func(command *exec.Cmd) error {
 		command.Stdout, command.Stderr = os.Stdout, os.Stderr
 		return command.Run()
 	})

@@ -5,10 +5,13 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 )
 
 // patch replaces text that occurs exactly once in the production files of a package.
+// A space in original matches any number of spaces, so that alignment does not matter.
+// If original is empty, replacement is the content of an additional file.
 type patch struct {
 	directory             string
 	original, replacement string
@@ -18,11 +21,15 @@ type patch struct {
 func applyPatches(root string, patches []patch) (map[string]string, error) {
 	changed := map[string]string{}
 	for _, p := range patches {
+		if p.original == "" {
+			changed[filepath.Join(root, p.directory, "overlay_addition.go")] = p.replacement
+			continue
+		}
 		paths, err := filepath.Glob(filepath.Join(root, p.directory, "*.go"))
 		if err != nil {
 			return nil, err
 		}
-		matchCount := 0
+		pattern, matchCount := regexp.MustCompile(strings.ReplaceAll(regexp.QuoteMeta(p.original), " ", " +")), 0
 		for _, path := range paths {
 			content, isChanged := changed[path]
 			if !isChanged {
@@ -32,9 +39,9 @@ func applyPatches(root string, patches []patch) (map[string]string, error) {
 				}
 				content = string(data)
 			}
-			if count := strings.Count(content, p.original); count > 0 && !strings.HasSuffix(path, "_test.go") {
+			if count := len(pattern.FindAllString(content, -1)); count > 0 && !strings.HasSuffix(path, "_test.go") {
 				matchCount += count
-				changed[path] = strings.Replace(content, p.original, p.replacement, 1)
+				changed[path] = pattern.ReplaceAllLiteralString(content, p.replacement)
 			}
 		}
 		if matchCount != 1 {

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -10,7 +11,7 @@ const repositoryRoot = "../../.."
 
 func TestPatchesMatchTheProductionCode(t *testing.T) {
 	for _, b := range bugs {
-		_, err := applyPatches(repositoryRoot, append(b.patches, hashSignaturePatches...))
+		_, err := applyPatches(repositoryRoot, slices.Concat(b.patches, hashSignaturePatches, smallLimitPatches))
 		require.NoError(t, err, "update the patch for %q", b.name)
 	}
 }

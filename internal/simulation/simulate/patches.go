@@ -1,29 +1,56 @@
 package main
 
+import "fmt"
+
 // hashSignaturePatches replace Ed25519, which takes most of a run's time, with
 // SHA-256(key, digest). Anyone could forge that, but no simulated adversary tries.
 var hashSignaturePatches = []patch{
-	{"internal/signature", `"crypto/rand"`, `"crypto/rand"; "crypto/sha256"`},
-	{"internal/signature", "func (k *PrivateKey) Sign(", `
+	{"internal/signature", "func SignBatch(", "func _("},
+	{"internal/signature", "func Verify(", "func _("},
+	{"internal/signature", "func VerifyBatch(", "func _("},
+	{"internal/signature", "", `package signature
+		import "crypto/sha256"
+		import "kiwara.example/kiwara/internal/codec"
 		func signWithHash(key PublicKey, digest codec.Hash) (signature Signature) {
 			copy(signature[copy(signature[:], key[:]):], digest[:])
 			sum := sha256.Sum256(signature[:])
 			copy(signature[copy(signature[:], sum[:]):], sum[:])
 			return signature
 		}
-		func (k *PrivateKey) Sign(digest codec.Hash) Signature { return signWithHash(k.PublicKey(), digest) }
-		func (k *PrivateKey) _(`},
-	{"internal/signature", "func Verify(", `
+		func SignBatch(requests []Request) (signatures []Signature) {
+			for _, request := range requests {
+				signatures = append(signatures, signWithHash(request.Key.PublicKey(), request.Digest))
+			}
+			return signatures
+		}
 		func Verify(key PublicKey, digest codec.Hash, signature Signature) bool { return signature == signWithHash(key, digest) }
-		func _(`},
-	{"internal/signature", "func VerifyBatch(", `
 		func VerifyBatch(items []Item) (verdicts []bool) {
 			for _, item := range items {
 				verdicts = append(verdicts, Verify(item.Key, item.Digest, item.Signature))
 			}
 			return verdicts
-		}
-		func _(`},
+		}`},
+}
+
+// smallLimitPatches let a run of a few seconds reach the code that production
+// reaches after gigabytes: segment rollover and reuse, pruning, history blocks,
+// multi-part transfers, cache misses and shared signature verification.
+var smallLimitPatches = []patch{
+	overrideConstant("internal/matcher", "minSharedEnvelopes", 1),
+	overrideConstant("internal/matcher", "snapshotPartBytes", 256),
+	overrideConstant("internal/matcher", "retainedNoticeBatches", 12),
+	overrideConstant("internal/matcher/store", "voteSegmentBytes", 8192),
+	overrideConstant("internal/matcher/store", "chunkSegmentBytes", 2048),
+	overrideConstant("internal/ledger/archive", "segmentBytes", 4096),
+	overrideConstant("internal/ledger/archive", "blockBatches", 4),
+	overrideConstant("internal/ledger/archive", "cachedBlockCount", 1),
+	overrideConstant("internal/ledger/archive", "maxPageBytes", 512),
+	overrideConstant("internal/ledger/reader", "maxRecentBatches", 2),
+}
+
+// overrideConstant sets an integer constant and turns its former value into a comment.
+func overrideConstant(directory, name string, value int) patch {
+	return patch{directory, name + " = ", fmt.Sprintf("%s = %d // ", name, value)}
 }
 
 // bug is a plausible mistake in the production code.
