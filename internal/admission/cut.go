@@ -31,7 +31,7 @@ func newCut(network *protocol.Network, input protocol.BatchInput, gateways []Gat
 			leaves[i] = cut.gateways[i].GatewayLeaf(network)
 		})
 	}
-	cut.reveals = newReveals(input)
+	cut.input = input
 	group.Wait()
 	cut.tree = merkle.NewTree(leaves)
 	cut.Header = protocol.CutHeader{Batch: input.Batch, TimeMS: input.TimeMS, Root: cut.tree.Root()}

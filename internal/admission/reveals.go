@@ -1,64 +1,126 @@
 package admission
 
-import "kiwara.example/kiwara/internal/protocol"
+import (
+	"sort"
+
+	"kiwara.example/kiwara/internal/memory"
+	"kiwara.example/kiwara/internal/protocol"
+)
+
+// noMember is the member index of a reveal that opens no member.
+const noMember = -1
 
 // reveals matches the reveals of one batch with its members.
 type reveals struct {
 	input protocol.BatchInput
-	// members indexes the admitted envelopes of input.
-	members map[memberKey]int32
-	// observed marks the members for which ObserveReveals saw an opening.
-	observed      []bool
-	observedCount int
+	// members holds the admitted envelopes in (trader, nonce) order. Those of
+	// trader t are members[traderOffsets[t]:traderOffsets[t+1]].
+	members       []member
+	traderOffsets []int32
+	// openings holds, for each chunk seen so far, the member index of each reveal.
+	openings    map[*CheckedChunk][]int32
+	openedCount int
 }
 
-type memberKey struct {
-	trader, nonce uint64
+type member struct {
+	nonce         uint64
+	envelopeIndex int32
+	// openingCount is the number of reveals in openings that open the member.
+	openingCount int32
 }
 
-func newReveals(input protocol.BatchInput) reveals {
-	members := make(map[memberKey]int32, len(input.Envelopes))
-	for i := range input.Envelopes {
-		if envelope := &input.Envelopes[i]; envelope.Verdict == protocol.VerdictAdmitted {
-			members[memberKey{uint64(envelope.Trader), envelope.Nonce}] = int32(i)
+// indexMembers runs on first use, which keeps it off the path to the acknowledgment.
+func (r *reveals) indexMembers() {
+	if r.openings != nil {
+		return
+	}
+	r.openings, r.members = map[*CheckedChunk][]int32{}, make([]member, 0, len(r.input.Envelopes))
+	for i := range r.input.Envelopes {
+		if envelope := &r.input.Envelopes[i]; envelope.Verdict == protocol.VerdictAdmitted {
+			for len(r.traderOffsets) <= int(envelope.Trader) {
+				r.traderOffsets = append(r.traderOffsets, int32(len(r.members)))
+			}
+			r.members = append(r.members, member{nonce: envelope.Nonce, envelopeIndex: int32(i)})
 		}
 	}
-	return reveals{input: input, members: members, observed: make([]bool, len(input.Envelopes))}
+	r.traderOffsets = append(r.traderOffsets, int32(len(r.members)))
 }
 
-// matchOpenings calls visit for each reveal in chunk that opens a member.
-func (r *reveals) matchOpenings(chunk *CheckedChunk, visit func(envelopeIndex int32, body []byte)) {
-	for i := range chunk.Reveals {
-		reveal := &chunk.Reveals[i]
-		index, found := r.members[memberKey{uint64(reveal.Trader), reveal.Nonce}]
-		if found && r.input.Envelopes[index].Commitment == chunk.digests[i] {
-			visit(index, reveal.Body)
-		}
+func (r *reveals) findMember(reveal *protocol.Reveal) int32 {
+	if int(reveal.Trader) >= len(r.traderOffsets)-1 {
+		return noMember
 	}
+	offset := r.traderOffsets[reveal.Trader]
+	members := r.members[offset:r.traderOffsets[reveal.Trader+1]]
+	index := sort.Search(len(members), func(i int) bool { return members[i].nonce >= reveal.Nonce })
+	if index == len(members) || members[index].nonce != reveal.Nonce {
+		return noMember
+	}
+	return offset + int32(index)
 }
 
-// ObserveReveals notes the openings in a reveal chunk that this matcher holds.
-// It affects only IsFullyRevealed.
+func (r *reveals) getEnvelope(memberIndex int32) *protocol.BatchEnvelope {
+	return &r.input.Envelopes[r.members[memberIndex].envelopeIndex]
+}
+
+// ObserveReveals opens the members that a reveal chunk matches. It does the work
+// of BuildInput in advance, while the reveal window is open.
 func (r *reveals) ObserveReveals(chunk *CheckedChunk) {
-	r.matchOpenings(chunk, func(index int32, _ []byte) {
-		if !r.observed[index] {
-			r.observed[index] = true
-			r.observedCount++
+	if r.indexMembers(); r.openings[chunk] != nil {
+		return
+	}
+	indexes := make([]int32, len(chunk.Reveals))
+	for i := range chunk.Reveals {
+		if indexes[i] = r.findMember(&chunk.Reveals[i]); indexes[i] != noMember {
+			memory.Prefetch(&r.getEnvelope(indexes[i]).Commitment)
 		}
-	})
+	}
+	for i, index := range indexes {
+		if index == noMember || r.getEnvelope(index).Commitment != chunk.digests[i] {
+			indexes[i] = noMember
+		} else if r.members[index].openingCount++; r.members[index].openingCount == 1 {
+			r.getEnvelope(index).Revealed, r.getEnvelope(index).Body = true, chunk.Reveals[i].Body
+			r.openedCount++
+		}
+	}
+	r.openings[chunk] = indexes
+}
+
+// retractReveals undoes ObserveReveals. Every opening of a commitment has the
+// same body, so a member that another chunk opens keeps the one that it has.
+func (r *reveals) retractReveals(chunk *CheckedChunk) {
+	for _, index := range r.openings[chunk] {
+		if index == noMember {
+			continue
+		}
+		if r.members[index].openingCount--; r.members[index].openingCount == 0 {
+			r.getEnvelope(index).Revealed, r.getEnvelope(index).Body = false, nil
+			r.openedCount--
+		}
+	}
+	delete(r.openings, chunk)
 }
 
 // IsFullyRevealed reports whether the observed chunks open every member, so that
 // the batch may close before its reveal window ends.
-func (r *reveals) IsFullyRevealed() bool { return r.observedCount == len(r.members) }
+func (r *reveals) IsFullyRevealed() bool {
+	r.indexMembers()
+	return r.openedCount == len(r.members)
+}
 
 // BuildInput returns the input of clearing, given exactly the reveal chunks of
-// the finalized close marker, in any order. The input aliases the chunks.
+// the finalized close marker, in any order. Observed chunks that are not among
+// them have no effect. The input aliases the chunks.
 func (r *reveals) BuildInput(chunks []*CheckedChunk) *protocol.BatchInput {
+	isFinalized := make(map[*CheckedChunk]bool, len(chunks))
 	for _, chunk := range chunks {
-		r.matchOpenings(chunk, func(index int32, body []byte) {
-			r.input.Envelopes[index].Revealed, r.input.Envelopes[index].Body = true, body
-		})
+		isFinalized[chunk] = true
+		r.ObserveReveals(chunk)
+	}
+	for chunk := range r.openings {
+		if !isFinalized[chunk] {
+			r.retractReveals(chunk)
+		}
 	}
 	return &r.input
 }
