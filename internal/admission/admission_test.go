@@ -126,6 +126,16 @@ func TestNoticeProvesEachVerdict(t *testing.T) {
 	require.Equal(t, merkle.NewTree(leaves).Root(), notice.Cut.Root)
 }
 
+func TestGatewayRootSpansSeveralSubtrees(t *testing.T) {
+	envelope := newEnvelope(1, 0, 0)
+	leaf := protocol.CutLeaf(network, envelope.ID(network), protocol.Verdict{Code: protocol.VerdictAdmitted, Batch: 1})
+	for _, count := range []int{0, 1024, 1025, 2100, 5000} {
+		chunk := admission.AdoptSignatures(network, &protocol.Chunk{Envelopes: slices.Repeat([]protocol.Envelope{envelope}, count)}, nil)
+		cut := newState().Admit(0, []admission.GatewayChunks{{Chunks: []*admission.CheckedChunk{chunk}}})
+		require.Equal(t, merkle.NewTree(slices.Repeat([]protocol.Hash{leaf}, count)).Root(), cut.BuildNotice(0, nil).Cut.Root, "%d envelopes", count)
+	}
+}
+
 func TestOnlyValidOpeningsInTheCloseMarkerCount(t *testing.T) {
 	newChunk := func(reveals ...protocol.Reveal) *admission.CheckedChunk {
 		key := protocoltest.DeriveKey("gateway", 0)

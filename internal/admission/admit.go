@@ -3,8 +3,12 @@ package admission
 import (
 	"slices"
 
+	"kiwara.example/kiwara/internal/memory"
 	"kiwara.example/kiwara/internal/protocol"
 )
+
+// prefetchDistance is the number of candidates whose cache misses overlap.
+const prefetchDistance = 12
 
 // Admit decides the next batch, N. gateways is indexed by gateway. RecordResult
 // must have been called for batch N - MaxUnsettledBatches.
@@ -29,6 +33,7 @@ func (s *State) authenticate(gateway *GatewayChunks) []protocol.Verdict {
 	verdicts := make([]protocol.Verdict, gateway.countEnvelopes())
 	remaining := verdicts
 	for _, chunk := range gateway.Chunks {
+		s.prefetchKeys(chunk.Envelopes)
 		for i := range chunk.Envelopes {
 			envelope := &chunk.Envelopes[i]
 			if code := s.findDefect(envelope, chunk.validSignatures[i]); code != 0 {
@@ -40,6 +45,15 @@ func (s *State) authenticate(gateway *GatewayChunks) []protocol.Verdict {
 		remaining = remaining[len(chunk.Envelopes):]
 	}
 	return verdicts
+}
+
+func (s *State) prefetchKeys(envelopes []protocol.Envelope) {
+	memory.PrefetchSlice(envelopes)
+	for i := range envelopes {
+		if trader := int(envelopes[i].Trader); trader < len(s.traders) {
+			memory.PrefetchSlice(s.traders[trader].keys)
+		}
+	}
 }
 
 // findDefect returns the reason to discard a copy, or 0 if there is none.
@@ -64,6 +78,7 @@ func (s *State) decide(candidates []candidate) []protocol.BatchEnvelope {
 	entries := make([]nonceEntry, 0, len(candidates))
 	var freeSlots int
 	for i, candidate := range candidates {
+		candidates[min(i+prefetchDistance, len(candidates)-1)].prefetch()
 		sameTrader := i > 0 && candidates[i-1].trader == candidate.trader
 		sameNonce := sameTrader && candidates[i-1].nonce == candidate.nonce
 		if !sameTrader {

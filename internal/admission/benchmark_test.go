@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"kiwara.example/kiwara/internal/admission"
+	"kiwara.example/kiwara/internal/memory"
 	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/protocol/protocoltest"
 )
@@ -47,6 +48,7 @@ func (g *batchGenerator) generateChunks(batch uint64) (commit, reveal *admission
 }
 
 func BenchmarkBatch(b *testing.B) {
+	memory.EnableHugePages()
 	genesis := protocoltest.NewGenesis()
 	generator := &batchGenerator{random: rand.New(rand.NewPCG(1, 1)), key: genesis.Traders[0].Key}
 	genesis.Traders = slices.Repeat(genesis.Traders[:1], benchmarkTraders)

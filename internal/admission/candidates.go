@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"kiwara.example/kiwara/internal/memory"
 	"kiwara.example/kiwara/internal/protocol"
 )
 
@@ -15,6 +16,14 @@ type candidate struct {
 	id       *protocol.Hash
 	// verdict is where the cut stores this copy's verdict.
 	verdict *protocol.Verdict
+}
+
+func (c *candidate) prefetch() {
+	memory.Prefetch(&c.envelope.Trader)
+	memory.Prefetch(&c.envelope.Nonce)
+	memory.Prefetch(&c.envelope.Signature)
+	memory.Prefetch(c.id)
+	memory.Prefetch(c.verdict)
 }
 
 // candidateSorter collects one batch's candidates and reuses its buffers.

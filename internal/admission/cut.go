@@ -1,11 +1,15 @@
 package admission
 
 import (
-	"sync"
+	"runtime"
 
 	"kiwara.example/kiwara/internal/merkle"
+	"kiwara.example/kiwara/internal/parallel"
 	"kiwara.example/kiwara/internal/protocol"
 )
+
+// subtreeLeaves, a power of two, is the number of leaves that one task hashes.
+const subtreeLeaves = 1024
 
 // Cut is an admitted batch. Header and BuildNotice may be used concurrently with
 // everything; calls of the reveal methods must not overlap each other.
@@ -19,33 +23,46 @@ type Cut struct {
 }
 
 func newCut(network *protocol.Network, input protocol.BatchInput, gateways []GatewayChunks, verdicts [][]protocol.Verdict) *Cut {
-	cut := &Cut{gateways: make([]protocol.GatewayCut, len(gateways)), verdicts: verdicts}
+	cut := &Cut{gateways: make([]protocol.GatewayCut, len(gateways)), verdicts: verdicts, reveals: reveals{input: input}}
 	leaves := make([]protocol.Hash, len(gateways))
-	var group sync.WaitGroup
-	for i, gateway := range gateways {
-		group.Go(func() {
-			cut.gateways[i] = protocol.GatewayCut{
-				Gateway: uint16(i), Head: gateway.Head, ChunkCount: uint32(len(gateway.Chunks)),
-				EnvelopeCount: uint32(len(verdicts[i])), Root: computeGatewayRoot(network, gateway.Chunks, verdicts[i]),
-			}
-			leaves[i] = cut.gateways[i].GatewayLeaf(network)
-		})
+	for i, subtreeRoots := range computeSubtreeRoots(network, gateways, verdicts) {
+		cut.gateways[i] = protocol.GatewayCut{
+			Gateway: uint16(i), Head: gateways[i].Head, ChunkCount: uint32(len(gateways[i].Chunks)),
+			EnvelopeCount: uint32(len(verdicts[i])), Root: merkle.NewTree(subtreeRoots).Root(),
+		}
+		leaves[i] = cut.gateways[i].GatewayLeaf(network)
 	}
-	cut.input = input
-	group.Wait()
 	cut.tree = merkle.NewTree(leaves)
 	cut.Header = protocol.CutHeader{Batch: input.Batch, TimeMS: input.TimeMS, Root: cut.tree.Root()}
 	return cut
 }
 
-func computeGatewayRoot(network *protocol.Network, chunks []*CheckedChunk, verdicts []protocol.Verdict) protocol.Hash {
-	leaves := make([]protocol.Hash, 0, len(verdicts))
-	for _, chunk := range chunks {
-		for _, id := range chunk.digests {
-			leaves = append(leaves, protocol.CutLeaf(network, id, verdicts[len(leaves)]))
+// computeSubtreeRoots hashes each gateway's leaves, in parallel, up to the level
+// of its tree at which a node covers subtreeLeaves.
+func computeSubtreeRoots(network *protocol.Network, gateways []GatewayChunks, verdicts [][]protocol.Verdict) [][]protocol.Hash {
+	roots := make([][]protocol.Hash, len(gateways))
+	var tasks []func()
+	for gateway := range gateways {
+		ids := make([]protocol.Hash, 0, len(verdicts[gateway]))
+		for _, chunk := range gateways[gateway].Chunks {
+			ids = append(ids, chunk.digests...)
+		}
+		roots[gateway] = make([]protocol.Hash, (len(ids)+subtreeLeaves-1)/subtreeLeaves)
+		for index := range roots[gateway] {
+			start, end := index*subtreeLeaves, min((index+1)*subtreeLeaves, len(ids))
+			tasks = append(tasks, func() { roots[gateway][index] = hashSubtree(network, ids[start:end], verdicts[gateway][start:end]) })
 		}
 	}
-	return merkle.NewTree(leaves).Root()
+	parallel.Run(len(tasks), runtime.GOMAXPROCS(0), func(index int) { tasks[index]() })
+	return roots
+}
+
+// hashSubtree replaces ids with their leaves and returns the root over them.
+func hashSubtree(network *protocol.Network, ids []protocol.Hash, verdicts []protocol.Verdict) protocol.Hash {
+	for i := range ids {
+		ids[i] = protocol.CutLeaf(network, ids[i], verdicts[i])
+	}
+	return merkle.NewTree(ids).Root()
 }
 
 // BuildNotice returns what gateway needs to acknowledge its envelopes.
