@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -46,7 +47,7 @@ func (a *assembly) stopFetch() {
 // getAssembly returns the assembly of batch, or nil if the batch is not needed now.
 func (n *Node) getAssembly(batch uint64) *assembly {
 	if batch <= n.acceptedBatch {
-		return n.repairs[batch]
+		return cmp.Or(n.repairs[batch], n.backfills[batch])
 	}
 	if n.assemblies[batch] == nil && batch <= n.appliedBatch+windowBatches {
 		n.assemblies[batch] = n.newAssembly()

@@ -6,6 +6,7 @@ import (
 
 	"kiwara.example/kiwara/internal/ledger/wire"
 	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/protocol"
 )
 
 // diskRetryInterval is the delay before a failed sync or open is repeated.
@@ -14,6 +15,9 @@ const diskRetryInterval = 250 * time.Millisecond
 // advancePipeline accepts the complete batches in order, commits them, and
 // fetches the incomplete ones.
 func (n *Node) advancePipeline() {
+	if n.download.isComplete() {
+		return // The pipeline drains before the installation.
+	}
 	acceptedBefore := len(n.uncommitted)
 	for next := n.assemblies[n.acceptedBatch+1]; next != nil && next.isComplete(); next = n.assemblies[n.acceptedBatch+1] {
 		if err := n.acceptBatch(next); err != nil {
@@ -31,7 +35,7 @@ func (n *Node) advancePipeline() {
 
 func (n *Node) acceptBatch(assembly *assembly) error {
 	header := &assembly.Certificate.Header
-	if header.Previous != n.acceptedDigest {
+	if n.acceptedDigest != (protocol.Hash{}) && header.Previous != n.acceptedDigest {
 		return fmt.Errorf("certified batch %d follows header %s, expected %s: the network has forked or the data directory is from another run",
 			header.Batch, header.Previous, n.acceptedDigest)
 	}
@@ -87,7 +91,6 @@ func (n *Node) finishCommit(bundles []*wire.Bundle, syncErr error) {
 	}
 	n.durableBatch, n.committing = bundles[len(bundles)-1].Batch(), false
 	n.announceProgress()
-	n.environment.Metrics().SetGauge("ledger_lag_batches", float64(n.certifiedBatch-n.durableBatch))
 	for _, bundle := range bundles {
 		n.applyBundle(bundle)
 	}

@@ -126,11 +126,11 @@ func (h *harness) settleBatches(count int, timeout time.Duration) {
 	}
 }
 
-// waitUntilCurrent waits until the node at index has applied every batch.
+// waitUntilCurrent waits until the node at index has applied and stored every batch.
 func (h *harness) waitUntilCurrent(index int) {
 	h.t.Helper()
 	isCurrent := func() bool {
-		return h.nodes[index].Status().Ready && h.nodes[index].appliedBatch == uint64(len(h.Bundles))
+		return h.nodes[index].Status().Ready && h.nodes[index].countMissingBatches() == 0 && h.nodes[index].appliedBatch == uint64(len(h.Bundles))
 	}
 	require.True(h.t, h.RunUntil(recoveryTimeout, isCurrent), "status of node %d: %+v", index, h.nodes[index].Status())
 }

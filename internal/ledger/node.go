@@ -15,8 +15,9 @@
 //
 // A node announces only what is synced and answers only as of a named batch that
 // it holds, so an old or empty disk needs no special mode: the node fetches the
-// batches that it lacks through the same stages. A stored batch that fails its
-// checksum is assembled again from the siblings.
+// batches that it lacks through the same stages. If it is far behind, it also
+// downloads its siblings' state, continues from there, and backfills the skipped
+// history. A stored batch that fails its checksum is assembled again.
 package ledger
 
 import (
@@ -48,7 +49,7 @@ type Node struct {
 	// store is nil until the disk has been read.
 	store *store
 	// commitQueue owns store.validator and appends to the archive. stateQueue
-	// owns store.state. fileQueue writes snapshots, indexes and repairs.
+	// owns store.state. fileQueue does all other writes.
 	commitQueue, stateQueue, fileQueue node.Queue
 	// Each kind of read has its own queue, so a flood of one starves no other.
 	stateReads, orderReads, historyReads, fetchReads readQueue
@@ -57,10 +58,12 @@ type Node struct {
 	appliedBatch, durableBatch, acceptedBatch uint64
 	// certifiedBatch is the highest batch that is known to have a certificate.
 	certifiedBatch uint64
-	// acceptedDigest is the digest of the header of acceptedBatch.
+	// acceptedDigest is the digest of the header of acceptedBatch. It is zero if
+	// the node installed the state of that batch and has not seen the header.
 	acceptedDigest protocol.Hash
-	// assemblies holds batches above acceptedBatch, and repairs damaged ones below.
-	assemblies, repairs map[uint64]*assembly
+	// assemblies holds batches above acceptedBatch. Below it, repairs holds
+	// damaged batches and backfills skipped ones.
+	assemblies, repairs, backfills map[uint64]*assembly
 	// uncommitted holds the accepted batches that wait for the running commit.
 	uncommitted []*wire.Bundle
 	committing  bool
@@ -71,6 +74,9 @@ type Node struct {
 	snapshotBytes int
 	snapshotting  bool
 	repairedCount uint64
+	// download is nil unless the node is far behind.
+	download    *download
+	backfilling bool
 
 	incarnation uint64
 	announcedAt time.Duration
@@ -105,6 +111,7 @@ func New(environment node.Environment, config Config) *Node {
 		fetchReads:    readQueue{queue: environment.NewQueue(), capacity: maxScanReads},
 		assemblies:    map[uint64]*assembly{},
 		repairs:       map[uint64]*assembly{},
+		backfills:     map[uint64]*assembly{},
 		connected:     map[node.ID]bool{},
 		subscriptions: map[int][]int{},
 		ignored:       map[node.ID]bool{},
@@ -135,8 +142,10 @@ func (n *Node) dispatchMessage(from node.ID, message node.Message) error {
 		return n.handleFetch(from, message.Payload)
 	case message.Kind == wire.KindSubscription && from.Role == node.RoleGateway:
 		return n.handleSubscription(from.Index, message.Payload)
-	case message.Kind == wire.KindQuery && from.Role == node.RoleGateway:
+	case message.Kind == wire.KindQuery && from.Role != node.RoleMatcher:
 		return n.handleQuery(from, message.Payload)
+	case message.Kind == wire.KindReply && from.Role == node.RoleLedger:
+		return n.handleReply(message.Payload)
 	}
 	return fmt.Errorf("message kind %d is not expected from a %s", message.Kind, from.Role)
 }
@@ -149,6 +158,8 @@ type Details struct {
 	SnapshotBatch  uint64 `json:"snapshot_batch"`
 	// RepairedCount is the number of damaged batches replaced since the start.
 	RepairedCount uint64 `json:"repaired_count"`
+	// MissingCount is the number of old batches that are still to be backfilled.
+	MissingCount uint64 `json:"missing_count"`
 }
 
 // maxReadyLagBatches is how far a ready node may be behind the certificates.
@@ -158,7 +169,7 @@ const maxReadyLagBatches = 3
 func (n *Node) Status() node.Status {
 	status := node.Status{
 		Batch:   n.durableBatch,
-		Details: Details{append([]int{}, n.shards...), n.certifiedBatch, n.snapshotBatch, n.repairedCount},
+		Details: Details{append([]int{}, n.shards...), n.certifiedBatch, n.snapshotBatch, n.repairedCount, n.countMissingBatches()},
 	}
 	switch {
 	case n.diskErr != nil:

@@ -60,8 +60,8 @@ func (n *Node) sendProgress(peer node.ID) {
 	n.environment.Send(peer, progress.Message())
 }
 
-// runTick runs once per batch interval. While batches are being committed it
-// sends nothing; otherwise it recovers from a lost announcement or certificate.
+// runTick runs once per batch interval. It paces the background work and, when
+// no batch is being committed, recovers from a lost announcement or certificate.
 func (n *Node) runTick() {
 	interval := n.network.Parameters.BatchInterval()
 	clear(n.ignored)
@@ -69,6 +69,10 @@ func (n *Node) runTick() {
 		n.announceProgress()
 		n.pollCertificate()
 	}
+	n.advanceDownload()
+	n.advanceBackfill()
+	n.environment.Metrics().SetGauge("ledger_lag_batches", float64(n.certifiedBatch-n.durableBatch))
+	n.environment.Metrics().SetGauge("ledger_missing_batches", float64(n.countMissingBatches()))
 	n.environment.After(interval, n.runTick)
 }
 

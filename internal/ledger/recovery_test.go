@@ -7,13 +7,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"kiwara.example/kiwara/internal/fixture"
-	"kiwara.example/kiwara/internal/ledger/archive"
 	"kiwara.example/kiwara/internal/ledger/wire"
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/node/nodetest"
 	"kiwara.example/kiwara/internal/protocol/protocoltest"
-	"kiwara.example/kiwara/internal/storage"
 	"kiwara.example/kiwara/internal/storage/memoryfs"
 )
 
@@ -186,9 +183,4 @@ func TestDataOfAnotherNodeOrNetworkIsRefused(t *testing.T) {
 		requireFailure(Config{h.Genesis, h.Network, 1, h.disks[0].Clone().Root()}, "shard")
 		requireFailure(Config{h.Genesis, protocoltest.NewFixtureNetwork(), 0, h.disks[0].Clone().Root()}, h.Network.ID.String())
 	}
-}
-
-func TestSnapshotHeaderFixture(t *testing.T) {
-	checkpoint := archive.Checkpoint{Block: 3, Position: storage.Position{Segment: 2, Offset: 4096}}
-	fixture.CheckBytes(t, "snapshot_header", encodeSnapshotHeader(protocoltest.NewFixtureNetwork().ID, checkpoint))
 }

@@ -17,6 +17,9 @@ const (
 
 // handleReadError starts the repair of a damaged batch.
 func (n *Node) handleReadError(err error) {
+	if errors.Is(err, archive.ErrMissing) {
+		return
+	}
 	damage, isDamage := errors.AsType[*archive.DamageError](err)
 	if !isDamage {
 		n.environment.Logger().Error("cannot read the archive", "error", err)

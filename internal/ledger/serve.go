@@ -43,7 +43,7 @@ func (n *Node) handleQuery(from node.ID, payload []byte) error {
 	}
 	queue := &n.stateReads
 	switch query.Kind {
-	case wire.QueryOpenOrders:
+	case wire.QueryOpenOrders, wire.QuerySnapshot:
 		queue = &n.orderReads
 	case wire.QueryHistory:
 		queue, query.FirstBatch = &n.historyReads, max(query.FirstBatch, 1)

@@ -9,7 +9,6 @@ import (
 	"kiwara.example/kiwara/internal/ledger/archive"
 	"kiwara.example/kiwara/internal/ledger/state"
 	"kiwara.example/kiwara/internal/ledger/wire"
-	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/storage"
 )
 
@@ -68,20 +67,20 @@ func (n *Node) startServing() {
 // openStore sets store, snapshotBatch and acceptedDigest. The error wraps
 // storage.ErrCorrupt if the snapshot is damaged or is ahead of the log.
 func (n *Node) openStore() error {
-	checkpoint, restored, err := n.readSnapshot()
+	restored, err := n.readSnapshot()
 	if errors.Is(err, fs.ErrNotExist) {
-		restored = state.New(n.config.Genesis, n.shards)
+		restored, n.acceptedDigest = state.New(n.config.Genesis, n.shards), n.network.ID
 	} else if err != nil {
 		return err
 	}
-	n.snapshotBatch, n.acceptedDigest = restored.Batch(), n.network.ID
-	var lastHeader protocol.ResultHeader
-	opened, err := archive.Open(n.config.FS, n.environment.FillRandom, checkpoint, func(bundle *wire.Bundle) error {
-		if lastHeader = bundle.Certificate.Header; lastHeader.Batch == 1 && lastHeader.Previous != n.network.ID {
-			return fmt.Errorf("log is of network %s, expected %s", lastHeader.Previous, n.network.ID)
+	n.snapshotBatch = restored.Batch()
+	opened, err := archive.Open(n.config.FS, n.environment.FillRandom, n.snapshotBatch, func(bundle *wire.Bundle) error {
+		header := &bundle.Certificate.Header
+		if header.Batch == 1 && header.Previous != n.network.ID {
+			return fmt.Errorf("log is of network %s, expected %s", header.Previous, n.network.ID)
 		}
-		n.acceptedDigest = lastHeader.Digest(n.network)
-		if lastHeader.Batch <= n.snapshotBatch {
+		n.acceptedDigest = header.Digest(n.network)
+		if header.Batch <= n.snapshotBatch {
 			return nil
 		}
 		return restored.Apply(bundle)
@@ -92,7 +91,7 @@ func (n *Node) openStore() error {
 	if err := opened.Corruption(); err != nil {
 		n.environment.Logger().Error("discarded the log from a damaged record; fetching it again", "error", err)
 	}
-	if lastHeader.Batch < n.snapshotBatch {
+	if opened.LastBatch() < n.snapshotBatch {
 		err := fmt.Errorf("log ends before the snapshot at batch %d: %w", n.snapshotBatch, storage.ErrCorrupt)
 		return errors.Join(err, opened.Close())
 	}

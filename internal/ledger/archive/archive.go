@@ -1,46 +1,36 @@
 // Package archive stores a ledger node's batches forever and finds them again.
 //
-// Its directory holds three kinds of files:
+// An archive is a sequence of volumes, each of consecutive batches. The first
+// starts at batch 1 and is in the archive's own directory. A node that skips
+// ahead to batch N starts another, in the subdirectory N, which the empty file
+// N.volume registers. Backfill then extends the previous volume up to it.
 //
-//   - *.log: a storage.Log with one record per batch, from batch 1. A record is a
-//     wire.Bundle with the certificate and every hosted shard's slice and path,
-//     so it can be verified and served to a sibling as it is.
+// A volume has three kinds of files:
+//
+//   - *.log: a storage.Log with one record per batch. A record is a wire.Bundle
+//     with the certificate and every hosted shard's slice and path, so it can be
+//     verified and served to a sibling as it is.
 //   - *.index: for each block of 256 batches, the records' positions and the
 //     batches in which each trader has a section. It is derived from the log.
 //   - *.repair: a copy, fetched from siblings, of a batch that became unreadable.
 //
 // Three sequences of calls may run concurrently: Append and Sync; IndexBundle;
-// WriteIndexes and Repair. Read, ScanHistory and GetCheckpoint are always safe.
+// and WriteIndexes, Repair and Backfill. StartVolume must overlap none of them.
+// The other methods are always safe.
 package archive
 
 import (
 	"errors"
 	"fmt"
-	"io/fs"
 	"slices"
+	"sync/atomic"
 
 	"kiwara.example/kiwara/internal/ledger/wire"
 	"kiwara.example/kiwara/internal/storage"
 )
 
-const segmentBytes = 64 << 20
-
-// Archive is the stored history of one ledger node.
-type Archive struct {
-	directory storage.FS
-	log       *storage.Log
-	index     *index
-	// recordBuffer is reused by Append.
-	recordBuffer []byte
-}
-
-// Checkpoint says where Open starts to read. The zero value reads the whole log.
-type Checkpoint struct {
-	// Block is the first index block to rebuild.
-	Block uint64
-	// Position is that of the first batch of Block.
-	Position storage.Position
-}
+// ErrMissing is wrapped by the error for a batch that is not yet backfilled.
+var ErrMissing = errors.New("the batch has not been backfilled")
 
 // DamageError reports a stored batch that cannot be read until it is repaired.
 type DamageError struct {
@@ -54,108 +44,163 @@ func (e *DamageError) Error() string {
 
 func (e *DamageError) Unwrap() error { return e.Cause }
 
-// Open opens or creates the archive in directory, and passes visit the batches
-// from start, in order. It discards the log from the first damaged record after
-// start. The error wraps storage.ErrCorrupt if start no longer matches the files.
-func Open(directory storage.FS, fillRandom func([]byte), start Checkpoint, visit func(*wire.Bundle) error) (*Archive, error) {
-	if err := checkIndexFiles(directory, start.Block); err != nil {
-		return nil, err
-	}
-	archive := &Archive{directory: directory, index: newIndex(directory, start.Block)}
-	options := storage.LogOptions{SegmentBytes: segmentBytes, FillRandom: fillRandom, Start: start.Position}
-	lastBatch := start.Block * blockBatches
-	var err error
-	archive.log, err = storage.OpenLog(directory, options, func(position storage.Position, record []byte) error {
-		lastBatch++
-		bundle, err := decodeRecord(record, lastBatch)
-		if err != nil {
-			return err
-		}
-		archive.index.addPosition(lastBatch, position)
-		archive.IndexBundle(bundle)
-		return errors.Join(visit(bundle), archive.WriteIndexes())
-	})
-	return archive, err
+// Archive is the stored history of one ledger node.
+type Archive struct {
+	directory  storage.FS
+	fillRandom func([]byte)
+	// volumes points to an immutable list in batch order.
+	volumes atomic.Pointer[[]*volume]
 }
 
-func checkIndexFiles(directory storage.FS, blockCount uint64) error {
-	names, err := directory.List()
-	for block := uint64(0); block < blockCount && err == nil; block++ {
-		if _, found := slices.BinarySearch(names, formatIndexName(block)); !found {
-			err = fmt.Errorf("%s is missing: %w", formatIndexName(block), storage.ErrCorrupt)
+// Open opens or creates the archive in directory, and passes visit the
+// consecutive batches after stateBatch, preceded by stateBatch if it is stored.
+// It discards each volume from the first damaged record that it reads, and the
+// volumes that a gap separates from the visited batches.
+func Open(directory storage.FS, fillRandom func([]byte), stateBatch uint64, visit func(*wire.Bundle) error) (*Archive, error) {
+	archive := &Archive{directory: directory, fillRandom: fillRandom}
+	archive.volumes.Store(&[]*volume{})
+	firstBatches, err := listVolumes(directory)
+	if err != nil {
+		return nil, err
+	}
+	for _, firstBatch := range firstBatches {
+		if firstBatch > max(stateBatch, archive.LastBatch())+1 {
+			err = removeVolume(directory, firstBatch)
+		} else {
+			err = archive.addVolume(firstBatch, stateBatch, visit)
 		}
+		if err != nil {
+			return nil, errors.Join(err, archive.Close())
+		}
+	}
+	return archive, nil
+}
+
+func (a *Archive) addVolume(firstBatch, firstVisitedBatch uint64, visit func(*wire.Bundle) error) error {
+	directory, err := openVolumeDirectory(a.directory, firstBatch)
+	if err != nil {
+		return err
+	}
+	opened := &volume{directory: directory, firstBatch: firstBatch}
+	if err = opened.open(a.fillRandom, firstVisitedBatch, visit); err == nil {
+		a.volumes.Store(new(append(slices.Clone(a.getVolumes()), opened)))
 	}
 	return err
 }
 
-func decodeRecord(record []byte, expectedBatch uint64) (*wire.Bundle, error) {
-	bundle, err := wire.DecodeBundle(record)
-	if err == nil && bundle.Batch() != expectedBatch {
-		err = fmt.Errorf("it holds batch %d: %w", bundle.Batch(), storage.ErrCorrupt)
+// StartVolume makes firstBatch, which is above LastBatch, the next batch to
+// Append. It may be repeated after an error.
+func (a *Archive) StartVolume(firstBatch uint64) error {
+	if firstBatch == a.LastBatch()+1 {
+		return nil
 	}
-	if err != nil {
-		return nil, fmt.Errorf("record of batch %d: %w", expectedBatch, err)
+	if err := registerVolume(a.directory, firstBatch); err != nil {
+		return err
 	}
-	return bundle, nil
+	return a.addVolume(firstBatch, firstBatch, func(*wire.Bundle) error {
+		return fmt.Errorf("the new volume at batch %d is not empty", firstBatch)
+	})
 }
 
-// Corruption returns nil unless Open discarded records that had been synced.
-func (a *Archive) Corruption() error { return a.log.Corruption() }
+func (a *Archive) getVolumes() []*volume { return *a.volumes.Load() }
+
+// findVolume returns the volume that holds batch or will hold it.
+func (a *Archive) findVolume(batch uint64) *volume {
+	volumes := a.getVolumes()
+	for len(volumes) > 1 && volumes[1].firstBatch <= batch {
+		volumes = volumes[1:]
+	}
+	return volumes[0]
+}
+
+// LastBatch returns the batch before the first one that is still to be synced.
+func (a *Archive) LastBatch() (batch uint64) {
+	for _, volume := range a.getVolumes() {
+		batch = volume.syncedBatch.Load()
+	}
+	return batch
+}
+
+// Gap is Count missing batches from FirstBatch.
+type Gap struct{ FirstBatch, Count uint64 }
+
+// ListGaps returns the batches that are missing between volumes, in order.
+func (a *Archive) ListGaps() (gaps []Gap) {
+	nextBatch := uint64(1)
+	for _, volume := range a.getVolumes() {
+		if nextBatch < volume.firstBatch {
+			gaps = append(gaps, Gap{nextBatch, volume.firstBatch - nextBatch})
+		}
+		nextBatch = volume.syncedBatch.Load() + 1
+	}
+	return gaps
+}
 
 // Append buffers the next batch until Sync.
-func (a *Archive) Append(bundle *wire.Bundle) {
-	a.recordBuffer = bundle.Append(a.recordBuffer[:0])
-	a.index.addPosition(bundle.Batch(), a.log.Append(a.recordBuffer))
-}
+func (a *Archive) Append(bundle *wire.Bundle) { a.findVolume(bundle.Batch()).appendBundle(bundle) }
 
 // Sync makes the appended batches durable. It may be retried after an error.
-func (a *Archive) Sync() error { return a.log.Sync() }
+func (a *Archive) Sync() error {
+	volumes := a.getVolumes()
+	return volumes[len(volumes)-1].syncLog()
+}
 
 // IndexBundle adds the next synced batch to the index of traders. Until then,
 // ScanHistory reads that batch for every trader.
-func (a *Archive) IndexBundle(bundle *wire.Bundle) { a.index.addTraders(bundle) }
+func (a *Archive) IndexBundle(bundle *wire.Bundle) {
+	a.findVolume(bundle.Batch()).index.addTraders(bundle)
+}
 
 // WriteIndexes moves the complete index blocks from memory to files.
-func (a *Archive) WriteIndexes() error { return a.index.writeCompleteBlocks() }
-
-// GetCheckpoint returns the last Checkpoint from which Open visits batch. It is
-// usable once WriteIndexes has succeeded after batch was indexed.
-func (a *Archive) GetCheckpoint(batch uint64) (Checkpoint, error) {
-	block, _ := splitBatch(batch)
-	position, err := a.index.getPosition(block*blockBatches + 1)
-	return Checkpoint{block, position}, err
+func (a *Archive) WriteIndexes() error {
+	return a.visitVolumes(func(volume *volume) error { return volume.index.writeCompleteBlocks() })
 }
 
-// Read returns a synced batch. If the error is a *DamageError, Repair restores it.
+// Backfill durably stores and indexes the first batches of a gap. After an error,
+// the next call must start with the same batches.
+func (a *Archive) Backfill(bundles []*wire.Bundle) error {
+	volume := a.findVolume(bundles[0].Batch())
+	if err := volume.index.writeCompleteBlocks(); err != nil {
+		return err
+	}
+	for _, bundle := range bundles {
+		if bundle.Batch() > volume.appendedBatch {
+			volume.appendBundle(bundle)
+		}
+	}
+	if err := volume.syncLog(); err != nil {
+		return err
+	}
+	for _, bundle := range bundles {
+		volume.index.addTraders(bundle)
+	}
+	return nil
+}
+
+// Read returns a batch from 1 to LastBatch. If the error is a *DamageError,
+// Repair restores the batch.
 func (a *Archive) Read(batch uint64) (*wire.Bundle, error) {
-	bundle, err := a.readFromLog(batch)
-	if !errors.Is(err, storage.ErrCorrupt) && !errors.Is(err, fs.ErrNotExist) {
-		return bundle, err
-	}
-	if record, repairErr := storage.ReadFile(a.directory, formatRepairName(batch)); repairErr == nil {
-		return decodeRecord(record, batch)
-	}
-	return nil, &DamageError{batch, err}
-}
-
-func (a *Archive) readFromLog(batch uint64) (*wire.Bundle, error) {
-	position, err := a.index.getPosition(batch)
-	if err != nil {
-		return nil, err
-	}
-	record, err := a.log.Read(position)
-	if err != nil {
-		return nil, err
-	}
-	return decodeRecord(record, batch)
+	return a.findVolume(batch).readBundle(batch)
 }
 
 // Repair durably stores a verified copy of a damaged batch.
 func (a *Archive) Repair(bundle *wire.Bundle) error {
-	return storage.WriteFile(a.directory, formatRepairName(bundle.Batch()), bundle.Append(nil))
+	return storage.WriteFile(a.findVolume(bundle.Batch()).directory, formatName(bundle.Batch(), repairSuffix), bundle.Append(nil))
 }
 
-// Close releases the log.
-func (a *Archive) Close() error { return a.log.Close() }
+// Corruption returns nil unless Open discarded records that had been synced.
+func (a *Archive) Corruption() error {
+	return a.visitVolumes(func(volume *volume) error { return volume.corruption })
+}
 
-func formatRepairName(batch uint64) string { return fmt.Sprintf("%012d.repair", batch) }
+// Close releases the logs.
+func (a *Archive) Close() error {
+	return a.visitVolumes(func(volume *volume) error { return volume.log.Close() })
+}
+
+func (a *Archive) visitVolumes(visit func(*volume) error) (err error) {
+	for _, volume := range a.getVolumes() {
+		err = errors.Join(err, visit(volume))
+	}
+	return err
+}

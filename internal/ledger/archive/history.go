@@ -42,15 +42,17 @@ func (a *Archive) ScanHistory(query *wire.Query) (wire.Reply, error) {
 
 // isCandidate reports whether batch may have a section of query. Instruments
 // are not indexed, because an active one has a section in most batches.
+// candidatesByBlock is a cache, keyed by the first batch of the block.
 func (a *Archive) isCandidate(query *wire.Query, batch uint64, candidatesByBlock map[uint64]batchSet) bool {
-	if len(query.Instruments) > 0 {
+	volume := a.findVolume(batch)
+	if len(query.Instruments) > 0 || batch > volume.syncedBatch.Load() {
 		return true
 	}
-	block, offset := splitBatch(batch)
-	candidates, found := candidatesByBlock[block]
+	block, offset := volume.index.splitBatch(batch)
+	candidates, found := candidatesByBlock[batch-uint64(offset)]
 	if !found {
-		candidates = a.index.findBatches(block, query.Traders)
-		candidatesByBlock[block] = candidates
+		candidates = volume.index.findBatches(block, query.Traders)
+		candidatesByBlock[batch-uint64(offset)] = candidates
 	}
 	return candidates.contains(offset)
 }

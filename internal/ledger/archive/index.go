@@ -1,7 +1,6 @@
 package archive
 
 import (
-	"fmt"
 	"sync"
 
 	"kiwara.example/kiwara/internal/ledger/wire"
@@ -11,10 +10,11 @@ import (
 
 const cachedBlockCount = 4
 
-// index maps batches to log positions and traders to batches. It is safe for
+// index maps a volume's batches to log positions and traders to batches. It is safe for
 // concurrent use, and holds its mutex during no I/O.
 type index struct {
-	directory storage.FS
+	directory  storage.FS
+	firstBatch uint64
 
 	mutex sync.Mutex
 	// The blocks below firstOpenBlock are in files, and the others in openBlocks.
@@ -31,22 +31,21 @@ type cachedBlock struct {
 	block  storedBlock
 }
 
-func newIndex(directory storage.FS, storedBlockCount uint64) *index {
-	return &index{directory: directory, firstOpenBlock: storedBlockCount, indexedBatch: storedBlockCount * blockBatches}
+func newIndex(directory storage.FS, firstBatch, storedBlockCount uint64) *index {
+	indexedBatch := firstBatch + storedBlockCount*blockBatches - 1
+	return &index{directory: directory, firstBatch: firstBatch, firstOpenBlock: storedBlockCount, indexedBatch: indexedBatch}
 }
 
-func formatIndexName(block uint64) string { return fmt.Sprintf("%012d.index", block) }
-
 // splitBatch returns the number of the block of batch and its offset in that block.
-func splitBatch(batch uint64) (block uint64, offset int) {
-	return (batch - 1) / blockBatches, int((batch - 1) % blockBatches)
+func (x *index) splitBatch(batch uint64) (block uint64, offset int) {
+	return (batch - x.firstBatch) / blockBatches, int((batch - x.firstBatch) % blockBatches)
 }
 
 // addPosition must be called for consecutive batches.
 func (x *index) addPosition(batch uint64, position storage.Position) {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
-	_, offset := splitBatch(batch)
+	_, offset := x.splitBatch(batch)
 	if offset == 0 {
 		x.openBlocks = append(x.openBlocks, &openBlock{traders: map[protocol.TraderID]batchSet{}})
 	}
@@ -57,7 +56,7 @@ func (x *index) addPosition(batch uint64, position storage.Position) {
 func (x *index) addTraders(bundle *wire.Bundle) {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
-	number, offset := splitBatch(bundle.Batch())
+	number, offset := x.splitBatch(bundle.Batch())
 	block := x.openBlocks[number-x.firstOpenBlock]
 	for _, slice := range bundle.Slices {
 		for sections := protocol.NewSliceReader(slice.Data); sections.Next(); {
@@ -70,7 +69,7 @@ func (x *index) addTraders(bundle *wire.Bundle) {
 }
 
 func (x *index) getPosition(batch uint64) (position storage.Position, err error) {
-	number, offset := splitBatch(batch)
+	number, offset := x.splitBatch(batch)
 	err = x.visitBlock(number, func(block indexBlock) { position = block.getPosition(offset) })
 	return position, err
 }
@@ -87,7 +86,7 @@ func (x *index) findBatches(number uint64, traders []protocol.TraderID) (batches
 		}
 	})
 	for offset := range blockBatches {
-		if err != nil || number*blockBatches+uint64(offset) >= indexedBatch {
+		if err != nil || x.firstBatch+number*blockBatches+uint64(offset) > indexedBatch {
 			batches.add(offset)
 		}
 	}
@@ -105,7 +104,7 @@ func (x *index) visitBlock(number uint64, visit func(indexBlock)) error {
 	cached := x.cache[number%cachedBlockCount]
 	x.mutex.Unlock()
 	if cached.block == nil || cached.number != number {
-		block, err := readStoredBlock(x.directory, formatIndexName(number))
+		block, err := readStoredBlock(x.directory, formatName(number, indexSuffix))
 		if err != nil {
 			return err
 		}
@@ -121,11 +120,12 @@ func (x *index) visitBlock(number uint64, visit func(indexBlock)) error {
 func (x *index) writeCompleteBlocks() error {
 	x.mutex.Lock()
 	first := x.firstOpenBlock
+	firstIncomplete, _ := x.splitBatch(x.indexedBatch + 1)
 	// A complete block is immutable, so it can be encoded without the mutex.
-	complete := x.openBlocks[:x.indexedBatch/blockBatches-first]
+	complete := x.openBlocks[:firstIncomplete-first]
 	x.mutex.Unlock()
 	for i, block := range complete {
-		if err := storage.WriteFile(x.directory, formatIndexName(first+uint64(i)), block.encode()); err != nil {
+		if err := storage.WriteFile(x.directory, formatName(first+uint64(i), indexSuffix), block.encode()); err != nil {
 			return err
 		}
 		x.mutex.Lock()

@@ -24,6 +24,8 @@ func (s *State) AnswerQuery(query *wire.Query) wire.Reply {
 			return s.readOpenOrders(query)
 		case wire.QueryListings:
 			return s.readListings(query)
+		case wire.QuerySnapshot:
+			return wire.Reply{Snapshot: s.extractShard(query.Shard, query.Batch).AppendSnapshot(nil)}
 		}
 	}
 	return wire.Reply{Status: wire.StatusUnavailable}
@@ -51,7 +53,7 @@ func iterateUndone[T any](s *State, batch uint64, getList func(*undoLog) []T) it
 
 func (s *State) readTrader(query *wire.Query) wire.Reply {
 	trader := s.traders[query.Trader]
-	for entry := range iterateUndone(s, query.Batch, func(undo *undoLog) []previousTrader { return undo.traders }) {
+	for entry := range iterateUndone(s, query.Batch, (*undoLog).getTraders) {
 		if entry.key == query.Trader {
 			trader = entry.value
 		}
@@ -77,7 +79,7 @@ func (s *State) readBalances(query *wire.Query) wire.Reply {
 		}
 	}
 	// A holding is never removed, so each undone balance of these accounts is in the list.
-	for balance := range iterateUndone(s, query.Batch, func(undo *undoLog) []wire.Balance { return undo.balances }) {
+	for balance := range iterateUndone(s, query.Batch, (*undoLog).getBalances) {
 		if index, found := slices.BinarySearchFunc(balances, *balance, wire.CompareBalanceKeys); found {
 			balances[index] = *balance
 		}
@@ -87,7 +89,7 @@ func (s *State) readBalances(query *wire.Query) wire.Reply {
 
 func (s *State) readOpenOrders(query *wire.Query) (reply wire.Reply) {
 	current, undone := s.orders[query.Trader], map[uint64]wire.OpenOrder{}
-	for entry := range iterateUndone(s, query.Batch, func(undo *undoLog) []previousOrder { return undo.orders }) {
+	for entry := range iterateUndone(s, query.Batch, (*undoLog).getOrders) {
 		if entry.key == query.Trader && entry.value.Batch <= query.Batch {
 			undone[entry.value.ClientOrderID] = entry.value
 		}
@@ -128,14 +130,7 @@ func selectOrderIDs(query *wire.Query, orderMaps ...map[uint64]wire.OpenOrder) (
 }
 
 func (s *State) readListings(query *wire.Query) (reply wire.Reply) {
-	listings := maps.Clone(s.listings)
-	for entry := range iterateUndone(s, query.Batch, func(undo *undoLog) []previousListing { return undo.listings }) {
-		listings[entry.key] = entry.value
-	}
-	maps.DeleteFunc(listings, func(id protocol.InstrumentID, listed *listing) bool {
-		return listed == nil || s.getShard(uint64(id)) != query.Shard
-	})
-	ids := query.Instruments
+	listings, ids := s.copyListings(query.Shard, query.Batch), query.Instruments
 	if len(ids) == 0 {
 		ids = slices.Sorted(maps.Keys(listings))
 		if query.Shard == 0 {
@@ -149,6 +144,17 @@ func (s *State) readListings(query *wire.Query) (reply wire.Reply) {
 		reply.Listings = append(reply.Listings, listings[id].decode(id))
 	}
 	return reply
+}
+
+func (s *State) copyListings(shard int, batch uint64) map[protocol.InstrumentID]*listing {
+	listings := maps.Clone(s.listings)
+	for entry := range iterateUndone(s, batch, (*undoLog).getListings) {
+		listings[entry.key] = entry.value
+	}
+	maps.DeleteFunc(listings, func(id protocol.InstrumentID, listed *listing) bool {
+		return listed == nil || s.getShard(uint64(id)) != shard
+	})
+	return listings
 }
 
 func (s *State) readAssets(batch uint64) []protocol.Asset {

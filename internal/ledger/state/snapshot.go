@@ -39,9 +39,14 @@ func appendMap[Key cmp.Ordered, Value any](buffer []byte, entries map[Key]Value,
 	return buffer
 }
 
+// appendSnapshot omits zero holdings, so that equal balances give equal bytes.
 func (a *account) appendSnapshot(buffer []byte) []byte {
-	buffer = codec.AppendCount(binary.AppendUvarint(buffer, uint64(a.owner)), len(a.holdings))
-	for _, held := range a.holdings {
+	holdings, isZero := a.holdings, func(held holding) bool { return held.amount == 0 }
+	if slices.ContainsFunc(holdings, isZero) {
+		holdings = slices.DeleteFunc(slices.Clone(holdings), isZero)
+	}
+	buffer = codec.AppendCount(binary.AppendUvarint(buffer, uint64(a.owner)), len(holdings))
+	for _, held := range holdings {
 		buffer = binary.AppendVarint(binary.AppendUvarint(buffer, uint64(held.asset)), held.amount)
 	}
 	return buffer

@@ -73,6 +73,11 @@ type undoLog struct {
 	listings []previousListing
 }
 
+func (u *undoLog) getBalances() []wire.Balance    { return u.balances }
+func (u *undoLog) getOrders() []previousOrder     { return u.orders }
+func (u *undoLog) getTraders() []previousTrader   { return u.traders }
+func (u *undoLog) getListings() []previousListing { return u.listings }
+
 type previous[Key, Value any] struct {
 	key   Key
 	value Value

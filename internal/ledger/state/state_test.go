@@ -31,6 +31,7 @@ func answerAllQueries(state *State, batch uint64) (replies [][]byte) {
 	}
 	for _, shard := range allShards {
 		answer(wire.Query{Kind: wire.QueryListings, Shard: shard})
+		answer(wire.Query{Kind: wire.QuerySnapshot, Shard: shard})
 	}
 	return replies
 }

@@ -35,6 +35,8 @@ const (
 	// QueryHistory returns, as Bundles, the sections of Traders and Instruments
 	// in some of the batches from FirstBatch to Batch.
 	QueryHistory
+	// QuerySnapshot returns the Snapshot of the whole shard, to a sibling.
+	QuerySnapshot
 )
 
 // Query reads one shard as of one batch. Its lists are strictly increasing.
@@ -136,6 +138,7 @@ type Reply struct {
 	// have a requested section. Their slices are filtered and have no path.
 	Bundles      []Bundle
 	ScannedCount uint64
+	Snapshot     []byte
 }
 
 // Message returns r as a message.
@@ -147,7 +150,7 @@ func (r *Reply) Message() node.Message {
 	payload = AppendList(payload, r.Assets, (*protocol.Asset).Append)
 	payload = AppendList(payload, r.Listings, (*Listing).Append)
 	payload = AppendList(payload, r.Bundles, (*Bundle).Append)
-	return node.Message{Kind: KindReply, Payload: binary.AppendUvarint(payload, r.ScannedCount)}
+	return node.Message{Kind: KindReply, Payload: codec.AppendBytes(binary.AppendUvarint(payload, r.ScannedCount), r.Snapshot)}
 }
 
 // DecodeReply decodes the payload of a KindReply message.
@@ -163,5 +166,6 @@ func DecodeReply(payload []byte) (*Reply, error) {
 		Listings:     ReadList(decoder, ReadListing),
 		Bundles:      ReadList(decoder, readBundle),
 		ScannedCount: decoder.Uvarint(),
+		Snapshot:     decoder.Bytes(MaxMessageBytes),
 	}, decoder.Finish()
 }

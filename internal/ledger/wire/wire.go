@@ -4,6 +4,7 @@
 //	ledger  -> matcher, gateway  Progress
 //	ledger  -> matcher, ledger   Fetch, answered by a Bundle
 //	matcher -> ledger            Bundle with slices, then Bundle with signatures
+//	ledger  -> ledger            Query for a snapshot, answered by a Reply
 //	gateway -> ledger            Subscription, Fetch, Query
 //	ledger  -> gateway           Bundle, Reply
 //

@@ -33,7 +33,7 @@ func newExamples() map[string]encodable {
 			Instruments: []protocol.InstrumentID{8}, FirstOrderID: 9, Limit: 10, FirstBatch: 11, NewestFirst: true,
 		},
 		"reply": &Reply{
-			ID: 1, Status: StatusNotOwner, Bundles: []Bundle{bundle}, ScannedCount: 12,
+			ID: 1, Status: StatusNotOwner, Bundles: []Bundle{bundle}, ScannedCount: 12, Snapshot: []byte{13},
 			Trader:   Trader{Keys: []protocol.TraderKey{{TradeOnly: true}}, Accounts: []AccountRange{{First: 4, Count: 2}}},
 			Balances: []Balance{{Account: 4, Asset: 1, Amount: -3}},
 			Orders:   []OpenOrder{{Order: protocol.Order{ClientOrderID: 5, Price: 100, Quantity: 9}, Batch: 6, Remaining: 4}},

@@ -1,0 +1,72 @@
+package archive
+
+import (
+	"errors"
+	"fmt"
+	"strconv"
+	"strings"
+
+	"kiwara.example/kiwara/internal/storage"
+)
+
+const (
+	indexSuffix  = ".index"
+	repairSuffix = ".repair"
+	volumeSuffix = ".volume"
+)
+
+func formatName(number uint64, suffix string) string { return fmt.Sprintf("%012d%s", number, suffix) }
+
+// listNumbers returns the increasing numbers of the files that have suffix.
+func listNumbers(directory storage.FS, suffix string) (numbers []uint64, err error) {
+	names, err := directory.List()
+	for _, name := range names {
+		if number, _ := strconv.ParseUint(strings.TrimSuffix(name, suffix), 10, 64); name == formatName(number, suffix) {
+			numbers = append(numbers, number)
+		}
+	}
+	return numbers, err
+}
+
+// listVolumes returns the first batch of each volume.
+func listVolumes(root storage.FS) ([]uint64, error) {
+	firstBatches, err := listNumbers(root, volumeSuffix)
+	return append([]uint64{1}, firstBatches...), err
+}
+
+func openVolumeDirectory(root storage.FS, firstBatch uint64) (storage.FS, error) {
+	if firstBatch == 1 {
+		return root, nil
+	}
+	return root.Sub(formatName(firstBatch, ""))
+}
+
+func registerVolume(root storage.FS, firstBatch uint64) error {
+	file, err := root.Create(formatName(firstBatch, volumeSuffix))
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.Close(), root.Sync())
+}
+
+// removeVolume unregisters the volume last, so that Open repeats an interrupted removal.
+func removeVolume(root storage.FS, firstBatch uint64) error {
+	directory, err := openVolumeDirectory(root, firstBatch)
+	if err != nil {
+		return err
+	}
+	names, err := directory.List()
+	if err = errors.Join(err, removeFiles(directory, names...)); err != nil {
+		return err
+	}
+	return removeFiles(root, formatName(firstBatch, volumeSuffix))
+}
+
+func removeFiles(directory storage.FS, names ...string) error {
+	for _, name := range names {
+		if err := directory.Remove(name); err != nil {
+			return err
+		}
+	}
+	return directory.Sync()
+}
