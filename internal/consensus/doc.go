@@ -31,11 +31,13 @@
 //
 // The timeout runs only while a block is due: the application has a payload, or
 // a notarized payload is not finalized, in which case the leader proposes an
-// empty block. It follows the median measured vote latency, doubles from the f-th
-// expiry on, and resets when a payload is finalized. A member votes nullify
-// without waiting when f + 1 members have done so, or when the leader is
-// disconnected, has stopped voting or recently proposed late. Such views end
-// in the idle time between payloads.
+// empty block. It follows the median measured vote latency, doubles from the
+// f-th expiry on, and resets when a payload is finalized.
+//
+// A member votes nullify without waiting when f + 1 members have voted nullify
+// or for another block, or when the leader is disconnected, has stopped voting,
+// or recently proposed late or equivocated. Such views end in the idle time
+// between payloads.
 //
 // # Recovery
 //

@@ -7,8 +7,9 @@ import (
 
 const (
 	// A leader that times out or proposes late is skipped for minPenalty. The
-	// penalty doubles, up to maxPenalty, with each failure that occurs within
-	// penaltyMemory of the end of the previous penalty.
+	// penalty quadruples, up to maxPenalty, with each failure that occurs within
+	// penaltyMemory of the end of the previous penalty. Evidence against a member
+	// costs it maxPenalty.
 	minPenalty    = time.Second
 	maxPenalty    = 32 * time.Second
 	penaltyMemory = 4 * time.Second
@@ -52,7 +53,7 @@ func (p *member) addPenalty(now time.Duration) {
 	if now > p.penaltyEndsAt+penaltyMemory {
 		p.penalty = 0
 	}
-	p.penalty = min(max(2*p.penalty, minPenalty), maxPenalty)
+	p.penalty = min(max(4*p.penalty, minPenalty), maxPenalty)
 	p.penaltyEndsAt = now + p.penalty
 }
 

@@ -255,6 +255,24 @@ func TestConflictingVotesAreReportedOnce(t *testing.T) {
 	require.Equal(t, []Evidence{{*newVote(1, Nullify, firstView), *newVote(1, Finalize, firstBlock.BlockID)}}, s.evidence)
 }
 
+func TestEquivocatorIsSkippedAsLeader(t *testing.T) {
+	s := newScript(t)
+	s.deliver(2, newVote(2, Notarize, firstBlock.BlockID))
+	s.deliver(2, newVote(2, Notarize, rivalBlock.BlockID))
+	s.deliver(1, newCertificate(Nullify, firstView))
+	require.True(t, s.hasSentVote(Nullify, BlockID{View: 2}))
+}
+
+func TestSplitViewEndsWithoutATimeout(t *testing.T) {
+	s := newScript(t)
+	s.deliver(1, firstBlock)
+	s.deliver(2, newVote(2, Notarize, rivalBlock.BlockID))
+	s.deliver(3, newVote(3, Nullify, firstView))
+	require.False(t, s.hasSentVote(Nullify, firstView), "two dissenters may both be faulty")
+	s.deliver(4, newVote(4, Notarize, rivalBlock.BlockID))
+	require.True(t, s.hasSentVote(Nullify, firstView))
+}
+
 func TestConflictingFinalizationsStopTheMachine(t *testing.T) {
 	s := newScript(t)
 	s.deliver(1, firstBlock)

@@ -44,6 +44,18 @@ func (r *round) countVotes(kind VoteKind, subject BlockID) int {
 	return count
 }
 
+// countDissenters counts the members that voted nullify, or notarize for another
+// block than the proposal.
+func (r *round) countDissenters() int {
+	count := 0
+	for _, votes := range r.votes {
+		if votes[Nullify] != nil || r.proposal != nil && votes[Notarize] != nil && votes[Notarize].Subject != r.proposal.BlockID {
+			count++
+		}
+	}
+	return count
+}
+
 func (r *round) buildCertificate(kind VoteKind, subject BlockID) *Certificate {
 	certificate := &Certificate{Kind: kind, Subject: subject}
 	for _, votes := range r.votes {
@@ -132,6 +144,7 @@ func (m *Machine) recordVote(r *round, vote *Vote) {
 	for _, earlier := range held {
 		if earlier != nil && earlier.conflictsWith(vote) && !r.accused.contains(vote.Member) {
 			r.accused.add(vote.Member)
+			m.members[vote.Member].penaltyEndsAt = m.now + maxPenalty
 			m.output.Evidence = append(m.output.Evidence, Evidence{First: *earlier, Second: *vote})
 		}
 	}

@@ -153,9 +153,9 @@ func (m *Machine) validateParent(block *Block) Validity {
 }
 
 // shouldSkipView reports whether to vote nullify before the timeout. After
-// f + 1 nullify votes the view can no longer count on a finalization.
+// f + 1 dissenters the proposal can no longer count on a finalization.
 func (m *Machine) shouldSkipView(r *round) bool {
-	if r.countVotes(Nullify, BlockID{View: m.view}) > m.config.faultLimit() {
+	if r.countDissenters() > m.config.faultLimit() {
 		return true
 	}
 	return r.proposal == nil && m.isLeaderSuspected(m.leaderOf(m.view))

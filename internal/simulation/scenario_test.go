@@ -26,16 +26,20 @@ func runScript(t *testing.T, configure func(*protocol.Parameters), script func(*
 		if configure != nil {
 			configure(&genesis.Parameters)
 		}
-		s.createNetwork(genesis)
-		for _, m := range s.listFaultyMatchers() {
-			m.faulty = true
-		}
-		s.startNetwork()
-		s.runFor(time.Second) // Matchers lengthen the reveal window after they start.
+		s.startScriptedNetwork(genesis)
 		script(s)
 		s.finishRun()
 	})
 	require.NoError(t, result.Err)
+}
+
+func (s *simulation) startScriptedNetwork(genesis *protocol.Genesis) {
+	s.createNetwork(genesis)
+	for _, m := range s.listFaultyMatchers() {
+		m.faulty = true
+	}
+	s.startNetwork()
+	s.runFor(time.Second) // Matchers lengthen the reveal window after they start.
 }
 
 func (s *simulation) listFaultyMatchers() []*machine {

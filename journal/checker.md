@@ -1,0 +1,38 @@
+# The history checker
+
+The benchmark has to check every answer at 250,000 operations/s and more, on the machine that runs the cluster, without
+calling the production clearing code.
+
+## Replay instead of invariants
+
+Invariants (one price, no fill beyond its limit, zero sum) are cheap, but cannot tell whether a rejection is true or a
+pro rata share is right. Both need the books and the reservations, which is most of a second implementation. So the
+checker has a full one, written from `docs/market-rules.md` without reading the production clearing, and compares all
+records. It uses maps, pointers and sorted slices where production uses dense tables, so the two are unlikely to share a
+mistake. They agreed on the first run of 100 random histories of 100 batches. I had expected differences; the 25
+corrupted histories in `checker_test.go` show that the comparison can fail.
+
+The rules do not fix the order of a trader's fills or of the closures of a cancel-all. Sorting would cost more than the
+clearing, so the checker sums a 64-bit hash of each record on both sides, and decodes the difference only if the sums differ.
+It therefore does not check the order of records within a batch.
+
+## Speed
+
+`go test ./internal/checker -run xxx -bench . -cpu 4`, batches of 100,000 operations, three runs each, side by side on a
+busy 32-core AMD EPYC (Zen 5):
+
+| Version | Operations/s |
+|---|---|
+| One core (`GOMAXPROCS=1`) | 312,000; 344,000; 388,000 |
+| Four workers that claim one trader at a time | 837,000; 823,000; 824,000 |
+| Four workers that claim growing ranges | 1,032,000; 882,000; 952,000 |
+
+I first reported 863,000/s "on one core" from `-cpu 1,4`, and concluded that parallelism gained nothing. That figure did
+not survive setting `GOMAXPROCS=1` in the environment. At about 3 us per operation the checker takes under one core at the
+peak rate, so I kept the model simple rather than dense.
+
+## What clients cannot check
+
+A client's view of settlement lags the watermark by an unbounded time, so "acknowledged batch minus settled batch" is not a
+sound test of the backlog limit: a reconnecting client can get a new acknowledgment before its replay. The checker reports
+only a backlog that no client saw resolved for 10 s. The simulator checks the exact limit.
