@@ -66,10 +66,12 @@ func (d *Decoder) Version(expected uint8) {
 
 // Uint8 reads one byte.
 func (d *Decoder) Uint8() uint8 {
-	if raw := d.Raw(1); raw != nil {
-		return raw[0]
+	if d.offset == len(d.data) {
+		d.Failf("expected 1 bytes, got 0")
+		return 0
 	}
-	return 0
+	d.offset++
+	return d.data[d.offset-1]
 }
 
 // Uint16 reads a big-endian uint16.
@@ -107,6 +109,10 @@ func (d *Decoder) Bool() bool {
 
 // Uvarint reads an unsigned varint in its shortest form.
 func (d *Decoder) Uvarint() uint64 {
+	if d.offset < len(d.data) && d.data[d.offset] < 0x80 {
+		d.offset++
+		return uint64(d.data[d.offset-1])
+	}
 	value, length := binary.Uvarint(d.data[d.offset:])
 	if length <= 0 || (length > 1 && d.data[d.offset+length-1] == 0) {
 		d.Failf("truncated, overflowing or non-minimal varint")

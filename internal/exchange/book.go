@@ -18,6 +18,8 @@ type bookOrder struct {
 	slot    uint32
 	account uint32
 	side    protocol.Side
+	// hasTraded matters for one-batch orders only.
+	hasTraded bool
 }
 
 // bookChange removes an entry if removedEntry is not 0, and inserts bookOrder otherwise.
@@ -29,7 +31,9 @@ type bookChange struct {
 
 func newBookInsertion(trader protocol.TraderID, slot uint32, o *order) bookChange {
 	return bookChange{
-		bookOrder:  bookOrder{toRank(o.side, o.price), o.remaining, o.batch, trader, slot, o.account, o.side},
+		bookOrder: bookOrder{
+			rank: toRank(o.side, o.price), remaining: o.remaining, batch: o.batch, trader: trader, slot: slot, account: o.account, side: o.side,
+		},
 		isOneBatch: o.isOneBatch,
 	}
 }

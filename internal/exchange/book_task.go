@@ -9,7 +9,7 @@ import (
 )
 
 // execution tells a trader that the order at slot traded, or, with a quantity of 0, that it was a one-batch order
-// and its remainder has left the book.
+// and did not. The remainder of a one-batch order has left the book either way.
 type execution struct {
 	price, quantity int64
 	trader          protocol.TraderID
@@ -68,18 +68,15 @@ func (t *bookTask) clearBook(id protocol.InstrumentID, changes []bookChange) {
 	b, data := &t.exchange.books[id], &t.marketData
 	t.applyChanges(b, changes)
 
-	clearing := t.findPrice(b)
+	clearing, firstExecution := t.findPrice(b), len(t.executions.messages)
 	if clearing.Volume > 0 {
 		b.referencePrice = clearing.Price
 		t.allocateSide(id, protocol.SideBuy, clearing.Volume)
 		t.allocateSide(id, protocol.SideSell, clearing.Volume)
 	}
-	for _, index := range t.oneBatchEntries {
-		if entry := &b.entries[index]; entry.remaining > 0 {
-			t.executions.send(uint32(entry.trader), execution{trader: entry.trader, slot: entry.slot})
-			b.removeEntry(index)
-		}
-	}
+	t.removeOneBatchOrders(b)
+	// An account's worst-priced order is usually a leaf of its self-trade heap, so closing that one first is cheapest.
+	t.executions.reverseFrom(firstExecution)
 	b.sides[protocol.SideBuy].removeEmptyLevels()
 	b.sides[protocol.SideSell].removeEmptyLevels()
 
@@ -90,6 +87,18 @@ func (t *bookTask) clearBook(id protocol.InstrumentID, changes []bookChange) {
 	start := len(t.records)
 	t.records = data.Append(append(t.records, byte(protocol.RecordMarketData)))
 	t.exchange.scratch.instrumentRecords[id] = slices.Clip(t.records[start:])
+}
+
+func (t *bookTask) removeOneBatchOrders(b *book) {
+	for _, index := range t.oneBatchEntries {
+		entry := &b.entries[index]
+		if !entry.hasTraded {
+			t.executions.send(uint32(entry.trader), execution{trader: entry.trader, slot: entry.slot})
+		}
+		if entry.remaining > 0 {
+			b.removeEntry(index)
+		}
+	}
 }
 
 // applyChanges defers the orders whose level does not exist, so that all new levels cost one merge. Orders at one
@@ -175,6 +184,7 @@ func (t *bookTask) executeClaims(b *book, l *level) {
 		if index := t.claimedEntries[claim.Index]; claim.Quantity > 0 {
 			entry := &b.entries[index]
 			t.executions.send(uint32(entry.trader), execution{b.referencePrice, claim.Quantity, entry.trader, entry.slot})
+			entry.hasTraded = true
 			b.reduceEntry(l, index, claim.Quantity)
 		}
 	}

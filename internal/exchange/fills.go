@@ -56,5 +56,7 @@ func (t *traderTask) postFill(executed execution) {
 	t.fillCount++
 	if o.remaining == 0 {
 		t.trader.orders.remove(executed.slot)
+	} else if o.isOneBatch {
+		t.closeOrder(executed.slot, protocol.CloseExpired)
 	}
 }

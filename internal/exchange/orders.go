@@ -45,12 +45,7 @@ func (i *instrument) reservedAsset(side protocol.Side) protocol.AssetID {
 }
 
 // toRank converts a limit price to a value that is higher for a better price on either side. It is its own inverse.
-func toRank(side protocol.Side, price int64) int64 {
-	if side == protocol.SideSell {
-		return -price
-	}
-	return price
-}
+func toRank(side protocol.Side, price int64) int64 { return price * (1 - 2*int64(side)) }
 
 // orderStore holds one trader's open orders. Slot numbers reach no output, so a restored store may assign others.
 type orderStore struct {

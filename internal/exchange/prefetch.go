@@ -36,7 +36,7 @@ func (t *trader) prefetchRemoval(slot uint32) {
 	o := &t.orders.slots[slot]
 	memory.Prefetch(&t.balances.holdings[o.holding])
 	if o.previous == 0 {
-		t.orders.heapRoots.prefetch(o.heapKey(o.side))
+		t.orders.heapRoots.prefetch(o.heapKey())
 	}
 	for _, neighbor := range [...]uint32{o.previous, o.sibling, o.child} {
 		if neighbor != 0 {

@@ -52,6 +52,12 @@ func (o *outbox[T]) send(destination uint32, message T) {
 	o.destinations, o.messages = append(o.destinations, destination), append(o.messages, message)
 }
 
+// reverseFrom reverses the messages from index on.
+func (o *outbox[T]) reverseFrom(index int) {
+	slices.Reverse(o.destinations[index:])
+	slices.Reverse(o.messages[index:])
+}
+
 // router groups messages by destination with a counting sort.
 type router[T any] struct {
 	// counts and ends are indexed by destination.

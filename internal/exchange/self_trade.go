@@ -10,20 +10,21 @@ type heapLinks struct {
 	previous uint32
 }
 
+// newHeapKey has the side in its lowest bit.
 func newHeapKey(account uint32, instrument protocol.InstrumentID, side protocol.Side) uint64 {
 	return uint64(account)<<33 | uint64(instrument)<<1 | uint64(side)
 }
 
-func (o *order) heapKey(side protocol.Side) uint64 { return newHeapKey(o.account, o.instrument, side) }
+func (o *order) heapKey() uint64 { return newHeapKey(o.account, o.instrument, o.side) }
 
 // crossesOwnOrder reports whether o would cross an open order of the same account.
 func (s *orderStore) crossesOwnOrder(o *order) bool {
-	best := s.heapRoots.get(o.heapKey(o.side.Opposite()))
+	best := s.heapRoots.get(o.heapKey() ^ 1)
 	return best != 0 && toRank(o.side, o.price) >= toRank(o.side, s.slots[best].price)
 }
 
 func (s *orderStore) pushHeap(slot uint32) {
-	key := s.slots[slot].heapKey(s.slots[slot].side)
+	key := s.slots[slot].heapKey()
 	if s.meldHeaps(s.heapRoots.get(key), slot) == slot {
 		s.heapRoots.set(key, slot)
 	}
@@ -34,10 +35,10 @@ func (s *orderStore) removeFromHeap(slot uint32) {
 	replacement := s.meldSiblings(o.child)
 	switch {
 	case o.previous == 0 && replacement == 0:
-		s.heapRoots.remove(o.heapKey(o.side))
+		s.heapRoots.remove(o.heapKey())
 		return
 	case o.previous == 0:
-		s.heapRoots.set(o.heapKey(o.side), replacement)
+		s.heapRoots.set(o.heapKey(), replacement)
 		return
 	case replacement == 0:
 		replacement = o.sibling

@@ -39,9 +39,16 @@ func (t *traderTask) encodeSections() {
 	for shard := range encoder.sections {
 		encoder.sections[shard] = encoder.sections[shard][:0]
 	}
-	for id := t.ids.start; id < t.ids.end; id++ {
-		if e.scratch.isActive[id] {
-			encoder.encodeTrader(protocol.TraderID(id), &e.traders[id], e.assets)
+	group := make([]protocol.TraderID, 0, prefetchGroupSize)
+	for nextID := t.ids.start; nextID < t.ids.end; group = group[:0] {
+		for ; nextID < t.ids.end && len(group) < cap(group); nextID++ {
+			if e.scratch.isActive[nextID] {
+				group = append(group, protocol.TraderID(nextID))
+			}
+		}
+		e.prefetchOutputs(group)
+		for _, id := range group {
+			encoder.encodeTrader(id, &e.traders[id], e.assets)
 		}
 	}
 }

@@ -79,7 +79,7 @@ func (o *Operation) read(decoder *codec.Decoder) {
 	o.Kind = readEnum[OperationKind](decoder, "operation kind", operationKindNames)
 	switch o.Kind {
 	case OperationPlaceOrder:
-		o.Order = ReadOrder(decoder)
+		o.Order.read(decoder)
 	case OperationCancelOrder:
 		o.TargetOrderID = decoder.Uvarint()
 	case OperationReplaceOrder:

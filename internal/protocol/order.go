@@ -92,20 +92,23 @@ func (o *Order) Append(buffer []byte) []byte {
 }
 
 // ReadOrder reads what Order.Append wrote.
-func ReadOrder(decoder *codec.Decoder) Order {
-	order := Order{
-		ClientOrderID: decoder.Uvarint(),
-		Account:       AccountID(decoder.Uvarint()),
-		Instrument:    InstrumentID(decoder.Uvarint32()),
-		Side:          readEnum[Side](decoder, "side", sideNames),
-		TimeInForce:   readEnum[TimeInForce](decoder, "time_in_force", timeInForceNames),
-		Price:         int64(decoder.Uvarint()),
-		Quantity:      int64(decoder.Uvarint()),
-	}
-	if order.TimeInForce == GoodTillTime {
-		order.ExpiryMS = int64(decoder.Uvarint())
-	}
+func ReadOrder(decoder *codec.Decoder) (order Order) {
+	order.read(decoder)
 	return order
+}
+
+// read decodes in place, because copying a struct right after storing its narrow fields stalls the processor.
+func (o *Order) read(decoder *codec.Decoder) {
+	o.ClientOrderID = decoder.Uvarint()
+	o.Account = AccountID(decoder.Uvarint())
+	o.Instrument = InstrumentID(decoder.Uvarint32())
+	o.Side = readEnum[Side](decoder, "side", sideNames)
+	o.TimeInForce = readEnum[TimeInForce](decoder, "time_in_force", timeInForceNames)
+	o.Price = int64(decoder.Uvarint())
+	o.Quantity = int64(decoder.Uvarint())
+	if o.ExpiryMS = 0; o.TimeInForce == GoodTillTime {
+		o.ExpiryMS = int64(decoder.Uvarint())
+	}
 }
 
 // CheckOrderSize returns ResultOK if an order of quantity lots at price ticks is within the limits.

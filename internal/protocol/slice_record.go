@@ -178,7 +178,7 @@ func (r *RecordReader) Next() bool {
 	case RecordOutcome:
 		r.Outcome.read(decoder)
 	case RecordOrderOpened:
-		r.Order = ReadOrder(decoder)
+		r.Order.read(decoder)
 	case RecordOrderRejected:
 		r.Rejection = ReadOrderRejection(decoder)
 	case RecordOrderClosed:
