@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"slices"
 
 	"kiwara.example/kiwara/internal/merkle"
 	"kiwara.example/kiwara/internal/parallel"
@@ -63,11 +64,9 @@ func (e *Exchange) ApplyBatch(input *protocol.BatchInput) (*Result, error) {
 	e.applyEnvelopes(input.Envelopes)
 	e.postCredits()
 	e.runAuctions()
-	e.scratch.executions.route(len(e.traders), e.scratch.executionOutboxes)
-	e.runTraderTasks((*traderTask).postFills)
-	e.postCredits()
+	// Step 4 touches no balance or order. Running it before step 3 lets a task encode as soon as it has posted.
 	e.applyRegistryOperations(result)
-	e.runTraderTasks((*traderTask).encodeSections)
+	e.postFillsAndEncodeSections()
 	if err := e.checkInvariants(); err != nil {
 		return nil, fmt.Errorf("batch %d violates an invariant: %w", input.Batch, err)
 	}
@@ -172,4 +171,19 @@ func (e *Exchange) runAuctions() {
 		scratch.executionOutboxes = append(scratch.executionOutboxes, &task.executions)
 	}
 	parallel.Run(len(ranges), countWorkers(), func(i int) { scratch.bookTasks[ranges[i].index].clearBooks(ranges[i]) })
+}
+
+// postFillsAndEncodeSections runs step 3. Only the task of the fee account has to wait for the others' fills.
+func (e *Exchange) postFillsAndEncodeSections() {
+	e.scratch.executions.route(len(e.traders), e.scratch.executionOutboxes)
+	tasks := e.getTraderTasks()
+	feeTask := tasks[slices.IndexFunc(tasks, func(task *traderTask) bool { return int(e.owners[e.feeAccount]) < task.ids.end })]
+	e.runTraderTasks(func(task *traderTask) {
+		task.postFills()
+		if task != feeTask {
+			task.encodeSections()
+		}
+	})
+	e.postCredits()
+	feeTask.encodeSections()
 }
