@@ -119,7 +119,7 @@ func TestInvalidInputLeavesTheStateUnchanged(t *testing.T) {
 	}
 }
 
-func TestCorruptedBalanceIsNotSigned(t *testing.T) {
+func TestCorruptedBalanceFailsTheBatch(t *testing.T) {
 	for expected, delta := range map[string]int64{"sum to 1": 1, "has balance -1": -protocoltest.InitialBalance - 1} {
 		e := newHarness(t).exchange
 		e.traders[1].balances.post(1, delta)

@@ -7,14 +7,8 @@ import (
 	"kiwara.example/kiwara/internal/protocol"
 )
 
-const (
-	// maxCancelAllScans is the number of a trader's cancel-all operations per batch that scan all its orders. Later
-	// ones use an index, which costs about as much to build. Without it, one trader could make a batch cost its
-	// quota times its open orders.
-	maxCancelAllScans = 32
-	// matchAny is neither an account nor an instrument.
-	matchAny = math.MaxUint32
-)
+// matchAny is neither an account nor an instrument.
+const matchAny = math.MaxUint32
 
 // orderFilter selects orders by account and instrument, either of which may be matchAny.
 type orderFilter struct {
@@ -26,19 +20,17 @@ func (f orderFilter) matches(o *order) bool {
 	return (f.account == matchAny || f.account == o.account) && (f.instrument == matchAny || f.instrument == o.instrument)
 }
 
-// cancelAllIndex serves the cancel-all operations of one trader in one batch.
-type cancelAllIndex struct {
-	scanCount int
+// filterIndex makes the cost of a cancel-all follow the orders that it closes. With a scan, one trader could make a
+// batch cost its quota times its open orders. The index is built on demand and dropped when most of it is stale, so
+// traders that never use cancel-all do not pay for it.
+type filterIndex struct {
 	// slots lists, for each filter, every slot that holds a matching order, and possibly slots that held one earlier.
-	slots map[orderFilter][]uint32
-	// indexedCount is the length of the prefix of traderTask.openedSlots that slots covers.
-	indexedCount int
+	slots      map[orderFilter][]uint32
+	addedCount int
 }
 
-func (x *cancelAllIndex) addOrder(slot uint32, o *order) {
-	if o.remaining == 0 {
-		return
-	}
+func (x *filterIndex) addOrder(slot uint32, o *order) {
+	x.addedCount++
 	for _, filter := range [...]orderFilter{{o.account, o.instrument}, {o.account, matchAny}, {matchAny, o.instrument}, {matchAny, matchAny}} {
 		x.slots[filter] = append(x.slots[filter], slot)
 	}
@@ -58,30 +50,19 @@ func (t *traderTask) cancelAllOrders(operation *protocol.Operation) protocol.Res
 		}
 		filter.account = uint32(operation.Account)
 	}
-	if t.cancelAll.scanCount < maxCancelAllScans {
-		t.cancelAll.scanCount++
-		t.closeMatchingOrders(protocol.CloseCancelled, filter.matches)
-	} else {
-		t.closeOrders(t.takeIndexedSlots(filter), protocol.CloseCancelled)
-	}
+	t.closeOrders(t.trader.orders.takeMatchingSlots(filter), protocol.CloseCancelled)
 	return protocol.ResultOK
 }
 
-// takeIndexedSlots returns the slots of the open orders that match filter, which the caller must close.
-func (t *traderTask) takeIndexedSlots(filter orderFilter) []uint32 {
-	index, orders := &t.cancelAll, t.trader.orders.slots
-	if index.slots == nil {
-		index.slots, index.indexedCount = map[orderFilter][]uint32{}, len(t.openedSlots)
-		for slot := range orders {
-			index.addOrder(uint32(slot), &orders[slot])
+// takeMatchingSlots returns the slots of the open orders that match filter, which the caller must close.
+func (s *orderStore) takeMatchingSlots(filter orderFilter) []uint32 {
+	if s.byFilter == nil {
+		s.byFilter = &filterIndex{slots: map[orderFilter][]uint32{}}
+		for _, slot := range s.listOpenSlots() {
+			s.byFilter.addOrder(slot, &s.slots[slot])
 		}
 	}
-	for _, slot := range t.openedSlots[index.indexedCount:] {
-		index.addOrder(slot, &orders[slot])
-	}
-	index.indexedCount = len(t.openedSlots)
-
-	slots := index.slots[filter]
-	delete(index.slots, filter)
-	return slices.DeleteFunc(slots, func(slot uint32) bool { return orders[slot].remaining == 0 || !filter.matches(&orders[slot]) })
+	slots := s.byFilter.slots[filter]
+	delete(s.byFilter.slots, filter)
+	return slices.DeleteFunc(slots, func(slot uint32) bool { return s.slots[slot].remaining == 0 || !filter.matches(&s.slots[slot]) })
 }

@@ -105,18 +105,6 @@ func (t *traderTask) closeOrder(slot uint32, reason protocol.CloseReason) {
 	t.trader.orders.remove(slot)
 }
 
-// closeMatchingOrders closes the open orders for which isMatch holds, by ascending client order ID.
-func (t *traderTask) closeMatchingOrders(reason protocol.CloseReason, isMatch func(*order) bool) {
-	orders := t.trader.orders.slots
-	var slots []uint32
-	for slot := range orders {
-		if orders[slot].remaining > 0 && isMatch(&orders[slot]) {
-			slots = append(slots, uint32(slot))
-		}
-	}
-	t.closeOrders(slots, reason)
-}
-
 // closeOrders sorts slots by client order ID, and closes each distinct one.
 func (t *traderTask) closeOrders(slots []uint32, reason protocol.CloseReason) {
 	orders := t.trader.orders.slots
@@ -158,25 +146,4 @@ func (t *traderTask) setDeadManSwitch(timeoutMS int64) protocol.ResultCode {
 		t.trader.deadManDeadlineMS = t.exchange.header.TimeMS + timeoutMS
 	}
 	return protocol.ResultOK
-}
-
-func (t *traderTask) expireOrders() {
-	timeMS, orders := t.exchange.header.TimeMS, &t.trader.orders
-	if orders.earliestExpiryMS <= timeMS {
-		orders.earliestExpiryMS = noDeadlineMS
-		t.closeMatchingOrders(protocol.CloseExpired, func(o *order) bool {
-			if o.expiryMS > timeMS {
-				orders.earliestExpiryMS = min(orders.earliestExpiryMS, o.expiryMS)
-			}
-			return o.expiryMS <= timeMS
-		})
-	}
-	if t.trader.deadManDeadlineMS <= timeMS {
-		t.trader.deadManDeadlineMS = noDeadlineMS
-		t.closeMatchingOrders(protocol.CloseDeadManSwitch, func(*order) bool { return true })
-	}
-}
-
-func (e *Exchange) updateDueTime(id protocol.TraderID) {
-	e.dueTimesMS[id] = min(e.traders[id].orders.earliestExpiryMS, e.traders[id].deadManDeadlineMS)
 }

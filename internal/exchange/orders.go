@@ -55,13 +55,24 @@ type orderStore struct {
 	byClientOrderID indexTable
 	// heapRoots holds the best-priced order of each (account, instrument, side).
 	heapRoots indexTable
-	// earliestExpiryMS is a lower bound on the expiry of every order.
-	earliestExpiryMS int64
+	// byFilter is nil unless the trader has used cancel-all recently.
+	byFilter *filterIndex
+	expiries expiryQueue
 }
 
-func newOrderStore() orderStore {
-	return orderStore{slots: make([]order, 1), earliestExpiryMS: noDeadlineMS}
+func newOrderStore() orderStore { return orderStore{slots: make([]order, 1)} }
+
+func (s *orderStore) listOpenSlots() (slots []uint32) {
+	for slot := range s.slots {
+		if s.slots[slot].remaining > 0 {
+			slots = append(slots, uint32(slot))
+		}
+	}
+	return slots
 }
+
+// isMostlyStale reports whether an index that does not remove closed orders has grown enough to pay for a rebuild.
+func (s *orderStore) isMostlyStale(entryCount int) bool { return entryCount > 2*len(s.slots) }
 
 // insert copies o to a free slot and returns that slot. It may reallocate s.slots.
 func (s *orderStore) insert(o *order) uint32 {
@@ -74,7 +85,14 @@ func (s *orderStore) insert(o *order) uint32 {
 	s.slots[slot] = *o
 	s.byClientOrderID.set(o.clientOrderID, slot)
 	s.pushHeap(slot)
-	s.earliestExpiryMS = min(s.earliestExpiryMS, o.expiryMS)
+	if o.expiryMS != noDeadlineMS {
+		s.scheduleExpiry(slot)
+	}
+	if s.byFilter != nil {
+		if s.byFilter.addOrder(slot, o); s.isMostlyStale(s.byFilter.addedCount) {
+			s.byFilter = nil
+		}
+	}
 	return slot
 }
 

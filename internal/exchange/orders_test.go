@@ -3,7 +3,6 @@ package exchange
 import (
 	"math"
 	"slices"
-	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -108,16 +107,28 @@ func TestCancelAllFilters(t *testing.T) {
 		{byInstrument, []uint64{1, 2, 9}}, {byAccount, []uint64{1, 3, 9}}, {byBoth, []uint64{1, 2, 3, 9}},
 		{protocol.Operation{Kind: protocol.OperationCancelAll}, []uint64{9}},
 	} {
-		// The longer prefix builds the index before order 4 is placed.
-		for _, prefixLength := range []int{0, maxCancelAllScans + 1} {
-			h := newHarness(t)
-			h.submit(2, placeOrder(9, 4, buy, 1, 1))
-			h.expectResults("ok ok ok", 1, placeOrder(1, 2, buy, 1, 1), placeOrder(2, 3, buy, 1, 1), setInstrument(1, placeOrder(3, 2, buy, 1, 1)))
-			operations := append(slices.Repeat([]protocol.Operation{byBoth}, prefixLength), setInstrument(1, placeOrder(4, 3, buy, 1, 1)), test.operation)
-			h.expectResults(strings.Repeat("ok ", prefixLength)+"ok ok", 1, operations...)
-			require.Equal(t, test.expectedIDs, h.listOpenOrderIDs())
-		}
+		h := newHarness(t)
+		h.submit(2, placeOrder(9, 4, buy, 1, 1))
+		// The first cancel-all matches nothing, and builds the index before order 4 is placed.
+		h.expectResults("ok ok ok ok", 1,
+			placeOrder(1, 2, buy, 1, 1), placeOrder(2, 3, buy, 1, 1), setInstrument(1, placeOrder(3, 2, buy, 1, 1)), byBoth)
+		h.expectResults("ok ok", 1, setInstrument(1, placeOrder(4, 3, buy, 1, 1)), test.operation)
+		require.Equal(t, test.expectedIDs, h.listOpenOrderIDs())
 	}
+}
+
+func TestStaleIndexEntriesAreBoundedAndCloseNothing(t *testing.T) {
+	h := newHarness(t)
+	cancelAccount := protocol.Operation{Kind: protocol.OperationCancelAll, FilterByAccount: true, Account: 3}
+	h.submit(1, setExpiry(2*batchIntervalMS, placeOrder(1, 2, buy, 1, 1)))
+	for range 100 {
+		h.submit(1, cancelAccount, setExpiry(2*batchIntervalMS, placeOrder(2, 3, buy, 1, 1)), cancelOrder(2))
+	}
+	h.expectResults("ok ok", 1, placeOrder(3, 2, buy, 1, 1), cancelAccount)
+	require.Less(t, len(h.exchange.traders[1].orders.expiries), 10)
+	require.Less(t, h.exchange.traders[1].orders.byFilter.addedCount, 10)
+	h.clearBatch()
+	require.Equal(t, []uint64{3}, h.listOpenOrderIDs())
 }
 
 func TestOrdersExpireWithoutTraffic(t *testing.T) {

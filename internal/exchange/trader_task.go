@@ -28,7 +28,6 @@ type traderTask struct {
 	trader *trader
 	// openedSlots is indexed by the sequence of the orders that this trader opened in the batch.
 	openedSlots []uint32
-	cancelAll   cancelAllIndex
 
 	// These buffers grow during a batch, and back the traders' outputs.
 	outcomes []protocol.Outcome
@@ -112,7 +111,6 @@ func (t *traderTask) applyTrader(envelopes []protocol.BatchEnvelope) {
 		}
 	}
 	t.submitOpenedOrders()
-	t.cancelAll = cancelAllIndex{}
 
 	output.operationRecords = t.records[firstRecord:]
 	t.exchange.updateDueTime(t.id)
