@@ -39,7 +39,7 @@ func (b batchTimes) findMaxGap(start, end, stoppedAt time.Duration) (maxGap time
 		if at > start && previous < end {
 			maxGap = max(maxGap, at-previous)
 		}
-		previous = at
+		previous = max(at, 0)
 	}
 	return maxGap
 }

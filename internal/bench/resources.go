@@ -105,31 +105,37 @@ func (r *run) sampleResources(ctx context.Context) resourceSample {
 		}
 	}
 	requests.Wait()
-	if r.cluster == nil {
-		sample.addReportedUsage()
-	}
 	return sample
 }
 
-// addReportedUsage takes the nodes' usage from their metrics, which have the
-// current resident set instead of its peak.
-func (s resourceSample) addReportedUsage() {
-	for role, snapshots := range s.metrics {
-		for _, snapshot := range snapshots {
-			s.usage[role] = s.usage[role].Merge(cluster.Usage{
-				CPUSeconds:   snapshot.Counters["process_cpu_seconds"],
-				PeakRSSBytes: uint64(snapshot.Gauges["process_resident_memory_bytes"]),
-			})
+// computeReportedUsage takes a role's usage between two samples from its nodes'
+// metrics, which have the current resident set instead of its peak, and lack the
+// time of a process that has exited.
+func computeReportedUsage(before, after []metrics.Snapshot) (total cluster.Usage) {
+	const cpuCounter = "process_cpu_seconds"
+	for i, snapshot := range after {
+		usage := cluster.Usage{CPUSeconds: snapshot.Counters[cpuCounter], PeakRSSBytes: uint64(snapshot.Gauges["process_resident_memory_bytes"])}
+		if earlierSeconds := before[i].Counters[cpuCounter]; earlierSeconds <= usage.CPUSeconds {
+			usage.CPUSeconds -= earlierSeconds
 		}
+		total = total.Merge(usage)
 	}
+	return total
 }
 
 func summarizeResources(first, last resourceSample) Resources {
 	resources := Resources{map[string]float64{}, map[string]uint64{}, map[string]StageLatency{}}
-	for role, usage := range last.usage {
-		cpuSeconds := max(usage.CPUSeconds-first.usage[role].CPUSeconds, 0)
-		resources.CPUCores[role] = computeRatio(cpuSeconds, (last.at - first.at).Seconds(), 2)
+	addRole := func(role string, usage cluster.Usage) {
+		resources.CPUCores[role] = computeRatio(usage.CPUSeconds, (last.at - first.at).Seconds(), 2)
 		resources.PeakRSSMB[role] = usage.PeakRSSBytes >> 20
+	}
+	for role, snapshots := range last.metrics {
+		addRole(role, computeReportedUsage(first.metrics[role], snapshots))
+	}
+	// Measurements of local processes replace the reported ones.
+	for role, usage := range last.usage {
+		usage.CPUSeconds = max(usage.CPUSeconds-first.usage[role].CPUSeconds, 0)
+		addRole(role, usage)
 	}
 	nodesByStage := map[string][]metrics.Histogram{}
 	for role, snapshots := range last.metrics {

@@ -97,6 +97,7 @@ func TestGapsAndUnsettledBatches(t *testing.T) {
 	report := summarizeSegment(t, history.Segment{
 		Envelopes: []history.Envelope{acknowledged},
 		Settlements: []history.Settlement{
+			{Batch: 10, ReceivedAt: -time.Second},
 			{Batch: 11, ReceivedAt: 200 * millisecond},
 			{Batch: 12, ReceivedAt: 700 * millisecond},
 			{Batch: 12, ReceivedAt: 400 * millisecond, Connection: 1},
