@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"context"
 	"crypto/rand"
 	"net/http"
@@ -16,6 +17,8 @@ import (
 
 // maxQueuedCallbacks is the backlog of callbacks at which the client stops reading its socket.
 const maxQueuedCallbacks = 1 << 14
+
+var readBuffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
 
 // environment implements clientcore.Environment. Client.mutex guards it.
 type environment struct {
@@ -57,10 +60,7 @@ func (e *environment) Send(frame []byte) {
 	current.mutex.Lock()
 	current.frames = append(current.frames, frame)
 	current.mutex.Unlock()
-	select {
-	case current.hasFrames <- struct{}{}:
-	default:
-	}
+	current.wakeWriter()
 }
 
 func (e *environment) Disconnect() {
@@ -91,7 +91,7 @@ func (e *environment) readFrames(ctx context.Context, opened *connection, gatewa
 	go opened.writeFrames(ctx, socket)
 	for {
 		e.client.callbacks.waitForLength(maxQueuedCallbacks)
-		_, frame, err := socket.Read(context.Background())
+		frame, err := readFrame(socket)
 		if err != nil {
 			return err
 		}
@@ -99,18 +99,37 @@ func (e *environment) readFrames(ctx context.Context, opened *connection, gatewa
 	}
 }
 
+// readFrame makes one allocation of the frame's size, and holds no buffer while it waits.
+func readFrame(socket *websocket.Conn) ([]byte, error) {
+	_, message, err := socket.Reader(context.Background())
+	if err != nil {
+		return nil, err
+	}
+	buffer := readBuffers.Get().(*bytes.Buffer)
+	defer readBuffers.Put(buffer)
+	buffer.Reset()
+	_, err = buffer.ReadFrom(message)
+	return bytes.Clone(buffer.Bytes()), err
+}
+
+func (c *connection) wakeWriter() {
+	select {
+	case c.hasFrames <- struct{}{}:
+	default:
+	}
+}
+
 // writeFrames writes the queued frames, and closes socket when a write fails or ctx ends. Reads and
 // writes get no cancellable context, since the library would register a callback for each of them.
 func (c *connection) writeFrames(ctx context.Context, socket *websocket.Conn) {
-	context.AfterFunc(ctx, func() { _ = socket.CloseNow() })
+	context.AfterFunc(ctx, func() {
+		_ = socket.CloseNow()
+		c.wakeWriter()
+	})
 	defer c.close()
 	var taken [][]byte
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-c.hasFrames:
-		}
+	for ctx.Err() == nil {
+		<-c.hasFrames
 		c.mutex.Lock()
 		taken, c.frames = c.frames, taken[:0]
 		c.mutex.Unlock()
