@@ -21,6 +21,7 @@ const (
 	// and one more generator are started.
 	operationsPerProcess = 100_000
 	cpusPerProcess       = 4
+	minCheckerThreads    = 2
 	minGatewayCount      = 2
 )
 
@@ -81,11 +82,14 @@ func (o *Options) buildClusterOptions() cluster.Options {
 
 // countProcesses returns the default number of generators, and of gateways.
 func countProcesses(load *workload.Workload) int {
-	count := 1
-	for _, phase := range load.Phases {
-		count = max(count, min(int(math.Ceil(phase.Rate/operationsPerProcess)), runtime.GOMAXPROCS(0)/cpusPerProcess))
-	}
+	count := min(int(math.Ceil(load.MaxRate()/operationsPerProcess)), runtime.GOMAXPROCS(0)/cpusPerProcess)
 	return min(max(count, (load.Connections-1)/connectionsPerProcess+1), load.Connections)
+}
+
+// countCheckerThreads gives the checker about twice the CPU time that it needs.
+// With more threads it would work in bursts that delay the cluster's processes.
+func countCheckerThreads(load *workload.Workload) int {
+	return min(max(int(load.MaxRate()/operationsPerProcess), minCheckerThreads), runtime.GOMAXPROCS(0))
 }
 
 // countTargets returns the number of nodes of one kind that load's faults require.

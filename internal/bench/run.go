@@ -13,6 +13,7 @@ import (
 	"fmt"
 	"net"
 	"os"
+	"runtime"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -140,6 +141,7 @@ func (r *run) connectGenerators(ctx context.Context) error {
 }
 
 func (r *run) measureLoad(ctx context.Context) (*Report, error) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(countCheckerThreads(r.Workload)))
 	r.clock = loadgen.Clock{Start: time.Now()}
 	if err := r.pool.sendCommand(commandStart); err != nil {
 		return nil, err

@@ -20,6 +20,9 @@ const (
 	tagCompleteThrough
 )
 
+// typicalBytesPerEnvelope is a low estimate that includes the envelope's settlement records.
+const typicalBytesPerEnvelope = 180
+
 type integer interface {
 	~uint8 | ~uint32 | ~uint64 | ~int64
 }
@@ -78,6 +81,9 @@ func DecodeSegment(data []byte) (*Segment, error) {
 	for decoder.Remaining() > 0 {
 		switch tag := decoder.Uint8(); tag {
 		case tagEnvelope:
+			if segment.Envelopes == nil {
+				segment.Envelopes = make([]Envelope, 0, len(data)/typicalBytesPerEnvelope)
+			}
 			segment.Envelopes = append(segment.Envelopes, decoder.readEnvelope())
 		case tagSettlement:
 			segment.Settlements = append(segment.Settlements, decoder.readSettlement())

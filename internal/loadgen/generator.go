@@ -24,8 +24,9 @@ import (
 )
 
 const (
-	// senderCount is the number of goroutines that share a generator's connections.
-	senderCount        = 3
+	// sharedSenderCount goroutines share a generator's connections. The hot
+	// account's connection has its own, because it may block for milliseconds.
+	sharedSenderCount  = 2
 	minSenderSleep     = time.Millisecond
 	maxConcurrentDials = 32
 	dialTimeout        = time.Minute
@@ -93,18 +94,23 @@ func Connect(ctx context.Context, options Options) (*Generator, error) {
 
 func (g *Generator) assignTraders() {
 	load := g.options.Workload
-	var tradersBySender [senderCount][]protocol.TraderID
+	var tradersBySender [sharedSenderCount + 1][]protocol.TraderID
 	for index := g.options.Index; index < load.Connections; index += g.options.Count {
 		var ids []protocol.TraderID
 		for id := index; id < load.Traders; id += load.Connections {
 			ids = append(ids, protocol.TraderID(id))
 		}
-		sender := len(g.connections) % senderCount
+		sender := len(g.connections) % sharedSenderCount
+		if ids[0] == workload.HotTrader {
+			sender = sharedSenderCount
+		}
 		tradersBySender[sender] = append(tradersBySender[sender], ids...)
 		g.addConnection(index, ids...)
 	}
-	for _, ids := range tradersBySender[:min(senderCount, len(g.connections))] {
-		g.schedules = append(g.schedules, load.NewSchedule(ids))
+	for _, ids := range tradersBySender {
+		if len(ids) > 0 {
+			g.schedules = append(g.schedules, load.NewSchedule(ids))
+		}
 	}
 	if g.options.Index == 0 {
 		g.addConnection(load.Connections, g.population.Operator())

@@ -177,6 +177,14 @@ func (w *Workload) PhaseStart(index int) (start time.Duration) {
 	return start
 }
 
+// MaxRate returns the highest rate of any phase.
+func (w *Workload) MaxRate() (rate float64) {
+	for _, phase := range w.Phases {
+		rate = max(rate, phase.Rate)
+	}
+	return rate
+}
+
 // LateRevealDelay returns LateRevealMS as a duration.
 func (w *Workload) LateRevealDelay() time.Duration { return convertSeconds(w.LateRevealMS / 1000) }
 
