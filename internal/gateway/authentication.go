@@ -28,7 +28,8 @@ const (
 type traderState struct {
 	usage
 	suspicion
-	logins []login
+	throttle throttle
+	logins   []login
 	// lastRevocationBatch is the last scanned batch that revoked one of its keys.
 	lastRevocationBatch uint64
 }
@@ -77,7 +78,7 @@ func (g *Gateway) authenticateTraders(session *Session, requestID uint64, creden
 		session.send(requestID, newErrorMessage(failure))
 		return
 	}
-	session.authenticating = true
+	session.suspended, session.hasSentCredentials = true, true
 	g.authenticator.waiting = append(g.authenticator.waiting, &authentication{session: session, requestID: requestID, credentials: credentials})
 	g.verifyWaitingCredentials()
 }
@@ -167,8 +168,7 @@ func (a *authentication) finish() {
 	a.session.send(a.requestID, &kiwarav1.ServerMessage{Body: &kiwarav1.ServerMessage_Authenticated{
 		Authenticated: &kiwarav1.Authenticated{Failures: a.failures},
 	}})
-	a.session.authenticating = false
-	a.session.handleQueuedFrames()
+	a.session.resumeInput()
 }
 
 // addLogin adds the trader id to s, given that key was registered as of batch.
@@ -183,6 +183,9 @@ func (s *Session) addLogin(id protocol.TraderID, key protocol.PublicKey, batch u
 		return s.gateway.newOverloadedError("trader %d has %d connections", id, len(trader.logins))
 	case len(s.traders) >= kiwarav1.MaxConnectionTraders:
 		return newError(kiwarav1.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "the connection already has %d traders", len(s.traders))
+	}
+	if len(s.traders) == 0 {
+		s.firstTrader, s.throttle = id, &trader.throttle
 	}
 	trader.logins = append(trader.logins, login{s, key})
 	s.traders[id] = trader

@@ -52,11 +52,12 @@ type Gateway struct {
 	// traders has an entry for each trader that has authenticated or revoked a key.
 	traders map[protocol.TraderID]*traderState
 
-	authenticator authenticator
-	limiter       limiter
-	screening     screening
-	chain         chain
-	notices       notices
+	authenticator     authenticator
+	anonymousThrottle throttle
+	limiter           limiter
+	screening         screening
+	chain             chain
+	notices           notices
 	// reveals holds the unsettled batches that have members or reveals.
 	reveals   map[uint64]*batchReveals
 	publisher publisher

@@ -42,7 +42,7 @@ type query struct {
 // gateway has shown to anyone.
 func (g *Gateway) startQuery(session *Session, request *kiwarav1.ClientMessage) {
 	limit := getFairLimit(maxQueries, session.queryCount, false)
-	if !session.IsAuthenticated() {
+	if len(session.traders) == 0 {
 		limit = maxAnonymousQueries
 	}
 	if session.queryCount >= kiwarav1.MaxConnectionQueries || g.queries.count >= limit {

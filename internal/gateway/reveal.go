@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"maps"
 	"slices"
+	"time"
 
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/protocol"
@@ -78,16 +79,21 @@ func (g *Gateway) expectReveals(batch uint64, admitted members) {
 // never dropped, because its bytes were reserved when its envelope was accepted.
 func (g *Gateway) forwardReveals(session *Session, batch uint64, openings []opening) {
 	if batch <= g.ledger.Watermark() || batch > g.notices.cutBatch+g.network.Parameters.MaxUnsettledBatches {
-		g.environment.Metrics().AddCounter("dropped_reveals", uint64(len(openings)))
+		session.dropOpenings(openings)
 		return
 	}
 	reveals := g.getReveals(batch)
 	hadMembers := len(reveals.members) > 0
+	var dropped []opening
 	accepted := slices.DeleteFunc(openings, func(candidate opening) bool {
-		return session.traders[candidate.reveal.Trader] == nil || !reveals.tryAccept(&candidate, &g.network.Parameters)
+		if session.traders[candidate.reveal.Trader] != nil && reveals.tryAccept(&candidate, &g.network.Parameters) {
+			return false
+		}
+		dropped = append(dropped, candidate)
+		return true
 	})
-	if droppedCount := len(openings) - len(accepted); droppedCount > 0 {
-		g.environment.Metrics().AddCounter("dropped_reveals", uint64(droppedCount))
+	if len(dropped) > 0 {
+		session.dropOpenings(dropped)
 		// A few accepted bodies must not keep a large frame in memory.
 		for i := range accepted {
 			accepted[i].reveal.Body = bytes.Clone(accepted[i].reveal.Body)
@@ -101,6 +107,15 @@ func (g *Gateway) forwardReveals(session *Session, batch uint64, openings []open
 		g.flushReveals(reveals)
 	}
 	g.scheduleRevealFlush(reveals)
+}
+
+func (s *Session) dropOpenings(dropped []opening) {
+	s.gateway.environment.Metrics().AddCounter("dropped_reveals", uint64(len(dropped)))
+	itemCount := len(dropped)
+	for i := range dropped {
+		itemCount += len(dropped[i].reveal.Body) >> 10
+	}
+	s.chargeWork(itemWork * time.Duration(itemCount))
 }
 
 // tryAccept charges candidate to its member's reservation or to the unreserved bytes.

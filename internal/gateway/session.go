@@ -26,12 +26,17 @@ type Session struct {
 	challenge  protocol.Challenge
 	closed     bool
 
-	// frames holds the input that waits for an authentication in progress.
-	frames         []queuedFrame
-	authenticating bool
+	// frames holds the input that waits while the session is suspended, either for
+	// an authentication in progress or by its throttle.
+	frames             []queuedFrame
+	suspended          bool
+	throttle           *throttle
+	hasSentCredentials bool
 
-	traders map[protocol.TraderID]*traderState
-	streams []*stream
+	// firstTrader is valid if traders is not empty.
+	firstTrader protocol.TraderID
+	traders     map[protocol.TraderID]*traderState
+	streams     []*stream
 	// queryCount counts the unanswered queries, and historyPageCount their history reads.
 	queryCount, historyPageCount int
 }
@@ -43,7 +48,7 @@ type queuedFrame struct {
 
 // OpenSession greets a new client, or closes connection if the gateway is not ready.
 func (g *Gateway) OpenSession(connection Connection) *Session {
-	session := &Session{gateway: g, connection: connection, traders: map[protocol.TraderID]*traderState{}}
+	session := &Session{gateway: g, connection: connection, throttle: &g.anonymousThrottle, traders: map[protocol.TraderID]*traderState{}}
 	if reason := g.getUnreadyReason(); reason != "" {
 		session.fail(newError(kiwarav1.ErrorCode_ERROR_CODE_UNAVAILABLE, "%s", reason))
 		return session
@@ -64,8 +69,11 @@ func (s *Session) HandleFrame(frame Frame, done func()) {
 	s.handleQueuedFrames()
 }
 
-// IsAuthenticated reports whether the session has a trader.
-func (s *Session) IsAuthenticated() bool { return len(s.traders) > 0 }
+// FirstTrader returns the trader that the session's resources are charged to, if
+// one has authenticated.
+func (s *Session) FirstTrader() (trader protocol.TraderID, found bool) {
+	return s.firstTrader, len(s.traders) > 0
+}
 
 // Close ends the session and its connection. Its accepted envelopes are still
 // forwarded. Further calls do nothing.
@@ -84,14 +92,22 @@ func (s *Session) Close() {
 	s.connection.Close()
 }
 
+func (s *Session) resumeInput() {
+	s.suspended = false
+	s.handleQueuedFrames()
+}
+
 func (s *Session) handleQueuedFrames() {
-	for len(s.frames) > 0 && !s.authenticating {
+	for len(s.frames) > 0 && !s.suspended {
 		frame := &s.frames[0]
 		if frame.err != nil {
 			s.fail(newError(kiwarav1.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "malformed frame: %v", frame.err))
 		}
 		if len(frame.requests) > 0 && !s.closed {
 			request := &frame.requests[0]
+			if s.suspendIfThrottled(request.ClientMessage) {
+				return
+			}
 			frame.requests = frame.requests[1:]
 			s.handleRequest(request)
 			continue
@@ -105,6 +121,7 @@ func (s *Session) handleQueuedFrames() {
 
 func (s *Session) handleRequest(request *request) {
 	g := s.gateway
+	s.chargeWork(getRequestWork(request.ClientMessage))
 	switch body := request.Body.(type) {
 	case *kiwarav1.ClientMessage_Submit:
 		g.submitEnvelopes(s, request.submissions)

@@ -100,6 +100,28 @@ func TestMalformedFrameClosesTheSession(t *testing.T) {
 	}
 }
 
+func TestFloodOfRequestsIsThrottledWithoutAffectingOthers(t *testing.T) {
+	for name, traders := range map[string][]uint32{"anonymous": nil, "one trader": {1}} {
+		t.Run(name, func(t *testing.T) {
+			cluster := gatewaytest.StartCluster(t)
+			const requestCount = 10 * kiwarav1.MaxClientFrameMessages
+			frame := bytes.Repeat(cluster.EncodeFrame(wrapBody(&kiwarav1.GetProgress{})), kiwarav1.MaxClientFrameMessages)
+			flooders := []*testClient{connectClient(t, cluster, 0, traders...), connectClient(t, cluster, 0, traders...)}
+			for range requestCount / kiwarav1.MaxClientFrameMessages {
+				flooders[0].sendBytes(frame)
+				flooders[1].sendBytes(frame)
+			}
+			connectClient(t, cluster, 0, 2).settleOperations(2, newOrder(2, 1, protocol.SideBuy))
+			require.Less(t, len(flooders[0].replies[0])+len(flooders[1].replies[0]), requestCount)
+			require.Greater(t, len(flooders[1].replies[0]), 1, "the throttled sessions take turns")
+
+			cluster.WaitUntil("every request is answered", func() bool {
+				return len(flooders[0].replies[0]) == 1+requestCount && len(flooders[1].replies[0]) == 1+requestCount
+			})
+		})
+	}
+}
+
 // FuzzHandleFrame requires that any frame of an authenticated session is finished.
 func FuzzHandleFrame(f *testing.F) {
 	for _, body := range append(listPrivateRequests(1),

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"slices"
+	"time"
 
 	"kiwara.example/kiwara/internal/protocol"
 	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
@@ -39,6 +40,7 @@ func (g *Gateway) submitEnvelopes(session *Session, submissions []submission) {
 	if len(accepted) < len(submissions) {
 		// A few accepted envelopes must not keep a large frame in memory.
 		accepted = slices.Clone(accepted)
+		session.chargeWork(itemWork * time.Duration(len(submissions)-len(accepted)))
 	}
 	g.appendSubmissions(accepted)
 	if unauthenticatedIDs != nil {

@@ -33,24 +33,15 @@ type input struct {
 	// session belongs to the event loop.
 	session *gateway.Session
 	// unhandled has one element for each frame that the session has not finished.
-	unhandled     chan struct{}
-	authenticated atomic.Bool
-}
-
-// reservation is one frame's part of an input budget.
-type reservation struct {
-	budget *atomic.Int64
-	bytes  int64
-}
-
-func (r reservation) release() {
-	if r.bytes > 0 {
-		r.budget.Add(-r.bytes)
-	}
+	unhandled chan struct{}
+	// owner is the key under which the inputBudget counts the connection's frames.
+	owner atomic.Int64
 }
 
 func newInput(handler *Handler, socket *websocket.Conn) *input {
-	return &input{handler: handler, socket: socket, unhandled: make(chan struct{}, maxUnhandledFrames)}
+	created := &input{handler: handler, socket: socket, unhandled: make(chan struct{}, maxUnhandledFrames)}
+	created.owner.Store(anonymousOwner)
+	return created
 }
 
 // readFrames runs until the socket fails, and then closes the session.
@@ -59,14 +50,16 @@ func (i *input) readFrames() {
 		i.unhandled <- struct{}{}
 		frame, reserved, err := i.readFrame()
 		if err != nil {
-			reserved.release()
+			i.handler.inputBudget.releaseReservation(reserved)
 			i.handler.post(func() { i.session.Close() })
 			return
 		}
 		i.handler.post(func() {
 			i.session.HandleFrame(frame, func() {
-				i.authenticated.Store(i.session.IsAuthenticated())
-				reserved.release()
+				if trader, found := i.session.FirstTrader(); found {
+					i.owner.Store(int64(trader))
+				}
+				i.handler.inputBudget.releaseReservation(reserved)
 				<-i.unhandled
 			})
 		})
@@ -98,12 +91,9 @@ func (i *input) readLargeFrame(data []byte, message io.Reader) (_ []byte, reserv
 	limits := &i.handler.limits
 	timeout := time.AfterFunc(limits.frameTimeout, func() { abortSocket(i.socket) })
 	defer timeout.Stop()
-	if reserved.budget = &i.handler.anonymousInputBytes; i.authenticated.Load() {
-		reserved.budget = &i.handler.authenticatedInputBytes
-	}
+	reserved.owner = i.owner.Load()
 	for err == nil {
-		reserved.bytes += int64(len(data))
-		if reserved.budget.Add(int64(len(data))) > limits.inputBytes {
+		if !i.handler.inputBudget.tryExtend(&reserved, len(data), limits.inputBytes) {
 			return nil, reserved, errInputBudget
 		}
 		data, err = fillBuffer(slices.Grow(data, len(data)), message)

@@ -23,7 +23,9 @@ type output struct {
 	frames [][]byte
 	// queuedBytes covers frames and what the writer has taken and not yet written.
 	queuedBytes int
-	closed      bool
+	// waitingSince is when a write last ended or queuedBytes last became positive.
+	waitingSince time.Time
+	closed       bool
 }
 
 func newOutput(handler *Handler, socket *websocket.Conn) *output {
@@ -38,7 +40,7 @@ func (o *output) Send(frame []byte) {
 		return
 	}
 	limits := &o.handler.limits
-	isCongested := o.queuedBytes > limits.congestedOutputBytes && o.handler.outputBytes.Load() > limits.outputBytes
+	isCongested := o.handler.outputBytes.Load() > limits.outputBytes && o.queuedBytes > 0 && time.Since(o.waitingSince) > limits.congestedWriteTimeout
 	if isCongested || o.queuedBytes > limits.connectionOutputBytes {
 		o.closed = true
 		go abortSocket(o.socket)
@@ -73,6 +75,9 @@ func (o *output) wakeWriter() {
 
 // addQueuedBytes needs the mutex.
 func (o *output) addQueuedBytes(delta int) {
+	if delta < 0 || o.queuedBytes == 0 {
+		o.waitingSince = time.Now()
+	}
 	o.queuedBytes += delta
 	o.handler.outputBytes.Add(int64(delta))
 }

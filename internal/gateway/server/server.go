@@ -24,12 +24,12 @@ type limits struct {
 	// connectionOutputBytes bounds one connection's unwritten frames. A frame of
 	// any size is accepted while they are below it.
 	connectionOutputBytes int
-	// Above outputBytes over all connections, that bound is congestedOutputBytes.
-	outputBytes          int64
-	congestedOutputBytes int
-	// inputBytes bounds the large frames that are being read or handled, separately
-	// for the connections that have authenticated and for the others.
-	inputBytes int64
+	// Above outputBytes over all connections, a connection whose current write began
+	// more than congestedWriteTimeout ago is closed rather than given another frame.
+	outputBytes           int64
+	congestedWriteTimeout time.Duration
+	// inputBytes is the capacity of the inputBudget.
+	inputBytes int
 	// frameTimeout bounds the time to write a message, and to read a large frame.
 	frameTimeout time.Duration
 }
@@ -38,8 +38,8 @@ var defaultLimits = limits{
 	connectionCount:       1 << 16,
 	connectionOutputBytes: 16 << 20,
 	outputBytes:           128 << 20,
-	congestedOutputBytes:  8 << 10,
-	inputBytes:            64 << 20,
+	congestedWriteTimeout: 250 * time.Millisecond,
+	inputBytes:            128 << 20,
 	frameTimeout:          10 * time.Second,
 }
 
@@ -50,14 +50,14 @@ type Handler struct {
 	post    func(func())
 	limits  limits
 
-	connectionCount, outputBytes                 atomic.Int64
-	anonymousInputBytes, authenticatedInputBytes atomic.Int64
+	connectionCount, outputBytes atomic.Int64
+	inputBudget                  inputBudget
 }
 
 // NewHandler returns the Handler of core. post must run its argument on core's
 // event loop, in call order, without blocking.
 func NewHandler(core *gateway.Gateway, post func(func())) *Handler {
-	return &Handler{core: core, network: core.Network(), post: post, limits: defaultLimits}
+	return &Handler{core: core, network: core.Network(), post: post, limits: defaultLimits, inputBudget: inputBudget{ownerBytes: map[int64]int{}}}
 }
 
 // ServeHTTP returns once the connection is established, which releases the HTTP

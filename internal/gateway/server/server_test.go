@@ -46,11 +46,16 @@ func startServer(t *testing.T, adjust func(*limits)) *testServer {
 		cancel()
 		listener.Close()
 		require.Eventually(t, func() bool {
-			return handler.connectionCount.Load() == 0 && handler.outputBytes.Load() == 0 &&
-				handler.anonymousInputBytes.Load() == 0 && handler.authenticatedInputBytes.Load() == 0
+			return handler.connectionCount.Load() == 0 && handler.outputBytes.Load() == 0 && countInputBytes(handler) == 0
 		}, testTimeout, time.Millisecond, "closed connections must release every budget")
 	})
 	return &testServer{t, ctx, cluster, handler, listener.URL}
+}
+
+func countInputBytes(handler *Handler) int {
+	handler.inputBudget.mutex.Lock()
+	defer handler.inputBudget.mutex.Unlock()
+	return handler.inputBudget.totalBytes
 }
 
 func (s *testServer) connectClient() (*websocket.Conn, *kiwarav1.Hello) {
@@ -134,7 +139,8 @@ func TestClientThatStopsReadingIsDisconnected(t *testing.T) {
 			})
 			stalled, _ := server.connectClient()
 			other, _ := server.connectClient()
-			frame := server.cluster.EncodeFrame(slices.Repeat([]*kiwarav1.ClientMessage{{}}, 1000)...)
+			getStatus := &kiwarav1.ClientMessage{Body: &kiwarav1.ClientMessage_GetNetworkStatus{GetNetworkStatus: &kiwarav1.GetNetworkStatus{}}}
+			frame := slices.Repeat(server.cluster.EncodeFrame(getStatus), 50)
 			for stalled.Write(server.ctx, websocket.MessageBinary, frame) == nil {
 				require.NotNil(t, server.callGateway(other, getProgress)[0].GetProgress())
 			}
@@ -153,10 +159,10 @@ func TestIncompleteFrameTimesOut(t *testing.T) {
 }
 
 func TestAnonymousClientsCannotUseTheTradersInputBudget(t *testing.T) {
-	server := startServer(t, func(l *limits) { l.inputBytes, l.frameTimeout = smallFrameBytes, testTimeout })
+	server := startServer(t, func(l *limits) { l.inputBytes, l.frameTimeout = 3*smallFrameBytes, testTimeout })
 	holder, _ := server.connectClient()
 	server.startLargeFrame(holder)
-	require.Eventually(t, func() bool { return server.handler.anonymousInputBytes.Load() > 0 }, testTimeout, time.Millisecond)
+	require.Eventually(t, func() bool { return countInputBytes(server.handler) > 0 }, testTimeout, time.Millisecond)
 
 	requests := slices.Repeat([]*kiwarav1.ClientMessage{{RequestId: 1, Body: getProgress.Body}}, 3000)
 	anonymous, _ := server.connectClient()
