@@ -150,7 +150,7 @@ func (m *multiscalar) decodePoints(groups []termGroup) {
 // buildTable overwrites multiple, which holds the points of group.
 func (m *multiscalar) buildTable(group *termGroup, multiple *point) {
 	for lane := range lanes {
-		group.table[0][lane] = tableRow{yPlusX: limbs{1}, yMinusX: limbs{1}, twiceZ: limbs{2}}
+		group.table[0][lane] = tableRow{yPlusX: limbs{1}, yMinusX: limbs{1}, twiceZ: limbs{2}, twiceDT: limbs{}}
 	}
 	multiple.toCached(&m.addend)
 	group.storeRows(1, &m.addend)
