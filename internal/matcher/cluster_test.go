@@ -146,6 +146,12 @@ func (c *testCluster) requireInService(index int) {
 	c.requireTrading()
 }
 
+func (c *testCluster) waitUntilStable(snapshotBatch uint64) {
+	c.t.Helper()
+	c.waitUntil("a stable snapshot", func() bool { return c.matchers[0].snapshots.stable.batch == snapshotBatch })
+	c.settleBatches(1)
+}
+
 func (c *testCluster) getCounter(index int, name string) uint64 {
 	return c.GetEnvironment(node.Matcher(index)).Counters[name]
 }

@@ -89,7 +89,7 @@ func (m *Matcher) Start() {
 		return
 	}
 	m.host.runPeriodically(m.host.getRetryInterval()/2, m.runMaintenance)
-	m.host.runPeriodically(snapshotOfferInterval, m.snapshots.offerStable)
+	m.host.runPeriodically(snapshotOfferInterval, m.snapshots.announceSnapshots)
 	// The first step finalizes the logged blocks, so only unconsumed chunks enter the pool.
 	m.orderer.step()
 	for _, chunk := range m.store.Chunks.List() {
@@ -243,9 +243,8 @@ func (m *Matcher) getProvenSettledBatch() uint64 {
 }
 
 func (m *Matcher) runMaintenance() {
-	for _, certifier := range m.certifiers {
-		certifier.retransmitShares()
-	}
+	m.certifiers[SubjectCut].retransmitShares()
+	m.certifiers[SubjectResult].retransmitShares()
 	m.downloader.requestParts()
 	m.updateGauges()
 }

@@ -112,7 +112,8 @@ func TestFullDiskRefusesWorkUntilSpaceReturns(t *testing.T) {
 func TestStoredChunksAndSnapshotsAreBounded(t *testing.T) {
 	t.Parallel()
 	c := newTestCluster(t)
-	c.tradeForBatches(4*testSnapshotInterval + 1)
+	c.tradeForBatches(4 * testSnapshotInterval)
+	c.waitUntilStable(4 * testSnapshotInterval)
 	matcher := c.matchers[0]
 	const chunksPerBatch = 2
 	require.LessOrEqual(t, len(matcher.store.Chunks.List()), 2*testSnapshotInterval*chunksPerBatch)

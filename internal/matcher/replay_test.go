@@ -14,6 +14,7 @@ func TestReplayRecomputesTheCertifiedResultsWithoutWriting(t *testing.T) {
 	t.Parallel()
 	c := newTestCluster(t)
 	c.tradeForBatches(2 * testSnapshotInterval)
+	c.waitUntilStable(2 * testSnapshotInterval)
 	c.disks[0].SetHook(func(memoryfs.Operation, string) error { return errors.New("the disk is read-only") })
 	replay, err := OpenReplay(c.genesis, c.network, c.disks[0].Root())
 	require.NoError(t, err)
@@ -31,7 +32,7 @@ func TestReplayRecomputesTheCertifiedResultsWithoutWriting(t *testing.T) {
 func TestReplayRejectsAnAlteredSnapshot(t *testing.T) {
 	t.Parallel()
 	c := newTestCluster(t)
-	c.settleBatches(testSnapshotInterval)
+	c.waitUntilStable(testSnapshotInterval)
 	require.NoError(t, c.matchers[0].store.Snapshots.WriteContent(testSnapshotInterval, []byte("altered")))
 	_, err := OpenReplay(c.genesis, c.network, c.disks[0].Root())
 	require.ErrorContains(t, err, "does not match its certificate")

@@ -13,8 +13,14 @@ import (
 	"kiwara.example/kiwara/internal/storage"
 )
 
-// snapshotOfferInterval separates the announcements of the stable snapshot.
-const snapshotOfferInterval = 500 * time.Millisecond
+const (
+	// snapshotOfferInterval separates the announcements of the stable snapshot,
+	// and the repetitions of a signature on a new one.
+	snapshotOfferInterval = 500 * time.Millisecond
+	// snapshotSpreadDivisor divides the snapshot interval to give the time over
+	// which the matchers' writes are spread.
+	snapshotSpreadDivisor = 3
+)
 
 // snapshotter writes, certifies and serves snapshots.
 //
@@ -35,6 +41,8 @@ type snapshotter struct {
 	stable, previous certifiedSnapshot
 	// unsettled holds the certified snapshots that wait for the watermark.
 	unsettled []certifiedSnapshot
+	// scheduled is the state that waits to be written, or nil.
+	scheduled *capturedState
 	isWriting bool
 	// readCounts holds each matcher's part requests that wait for the disk.
 	readCounts []int
@@ -73,6 +81,20 @@ func readStableSnapshot(network *protocol.Network, files *store.Snapshots, batch
 		return snapshot, nil, fmt.Errorf("snapshot of batch %d: %w", batch, err)
 	}
 	return snapshot, content, nil
+}
+
+// scheduleSnapshot writes state after a delay that differs between the matchers,
+// so that a quorum of them is never slowed down at the same time.
+func (s *snapshotter) scheduleSnapshot(state *capturedState) {
+	if s.scheduled == nil {
+		parameters := &s.network.Parameters
+		spread := time.Duration(parameters.SnapshotIntervalBatches) * parameters.BatchInterval() / snapshotSpreadDivisor
+		s.After(spread*time.Duration(s.index)/time.Duration(len(s.network.Matchers)), func() {
+			s.writeSnapshot(s.scheduled)
+			s.scheduled = nil
+		})
+	}
+	s.scheduled = state
 }
 
 // writeSnapshot stores and signs state. It skips a snapshot that it cannot
@@ -137,7 +159,8 @@ func (s *snapshotter) removeFiles(isObsolete func(batch uint64) bool) {
 	}, nil)
 }
 
-func (s *snapshotter) offerStable() {
+func (s *snapshotter) announceSnapshots() {
+	s.certifier.retransmitShares()
 	if s.stable.certificate != nil {
 		s.broadcast(KindSnapshotOffer, s.stable.certificate)
 	}
