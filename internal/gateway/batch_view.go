@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math/bits"
 	"slices"
 
 	"kiwara.example/kiwara/internal/ledger/reader"
@@ -22,14 +23,14 @@ type selection struct {
 	tickers, canonical bool
 }
 
-// batchView locates the sections of one settled batch. One goroutine uses it, off
-// the event loop.
+// batchView locates the sections of one settled batch, off the event loop. It is not
+// safe for concurrent use, but copies of a new one are independent.
 type batchView struct {
 	header     protocol.ResultHeader
 	shardCount int
-	// firstSections maps a trader to the head of its list in sections. The list
-	// starts with the section on the trader's own shard, if there is one.
-	firstSections map[protocol.TraderID]int32
+	// buckets is a hash table of lists in sections. Trader IDs are dense and sorted
+	// within a slice, so their low bits give few collisions and sequential access.
+	buckets []int32
 	// sections[0] is unused, so that index 0 ends a list.
 	sections    []traderSection
 	instruments map[protocol.InstrumentID][]byte
@@ -43,20 +44,21 @@ type batchView struct {
 
 type traderSection struct {
 	records     []byte
+	trader      protocol.TraderID
 	next        int32
 	onHomeShard bool
 }
 
 func newBatchView(batch *reader.Batch) *batchView {
 	// typicalSectionBytes only sizes the first allocations.
-	const typicalSectionBytes = 64
+	const typicalSectionBytes = 48
 	capacity := 1
 	for _, slice := range batch.Slices {
 		capacity += len(slice) / typicalSectionBytes
 	}
 	view := &batchView{
 		header: batch.Certificate.Header, shardCount: len(batch.Slices),
-		firstSections: make(map[protocol.TraderID]int32, capacity/2), sections: make([]traderSection, 1, capacity),
+		buckets: make([]int32, 1<<bits.Len(uint(capacity))), sections: make([]traderSection, 1, capacity),
 		instruments: map[protocol.InstrumentID][]byte{},
 	}
 	for shard, slice := range batch.Slices {
@@ -76,14 +78,28 @@ func (v *batchView) addSection(shard int, section *protocol.Section) {
 	if section.Kind != protocol.SectionTrader {
 		return
 	}
-	trader, index := protocol.TraderID(section.ID), int32(len(v.sections))
-	added := traderSection{records: section.Records, next: v.firstSections[trader], onHomeShard: protocol.ShardOf(trader, v.shardCount) == shard}
-	if first := &v.sections[added.next]; first.onHomeShard {
-		added.next, first.next = first.next, index
-	} else {
-		v.firstSections[trader] = index
+	trader := protocol.TraderID(section.ID)
+	bucket := v.getBucket(trader)
+	v.sections = append(v.sections, traderSection{section.Records, trader, *bucket, protocol.ShardOf(trader, v.shardCount) == shard})
+	*bucket = int32(len(v.sections) - 1)
+}
+
+func (v *batchView) getBucket(trader protocol.TraderID) *int32 {
+	return &v.buckets[int(trader)&(len(v.buckets)-1)]
+}
+
+// appendSections appends the sections of trader, starting with the one on its own shard.
+func (v *batchView) appendSections(sections []*traderSection, trader protocol.TraderID) []*traderSection {
+	for index := *v.getBucket(trader); index != 0; index = v.sections[index].next {
+		switch section := &v.sections[index]; {
+		case section.trader != trader:
+		case section.onHomeShard:
+			sections = slices.Insert(sections, 0, section)
+		default:
+			sections = append(sections, section)
+		}
 	}
-	v.sections = append(v.sections, added)
+	return sections
 }
 
 // getError returns the first error of the view's construction and use.
@@ -119,13 +135,13 @@ func isEmptyBatch(message *kiwarav1.SettledBatch) bool {
 
 // selectTrader returns nil if trader has no selected record.
 func (v *batchView) selectTrader(trader protocol.TraderID, selected *selection) *kiwarav1.TraderRecords {
-	index := v.firstSections[trader]
-	if index == 0 {
+	sections := v.appendSections(make([]*traderSection, 0, 8), trader)
+	if len(sections) == 0 {
 		return nil
 	}
 	message := &kiwarav1.TraderRecords{Trader: uint32(trader)}
-	for ; index != 0; index = v.sections[index].next {
-		switch section := &v.sections[index]; {
+	for _, section := range sections {
+		switch {
 		case !selected.canonical || selected.excludedKinds != 0:
 			v.appendRecords(message, section, selected)
 		case message.CanonicalRecords == nil:

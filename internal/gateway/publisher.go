@@ -6,12 +6,17 @@ import (
 
 	"kiwara.example/kiwara/internal/ledger/reader"
 	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/parallel"
 	"kiwara.example/kiwara/internal/protocol"
 	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
 )
 
-// progressIntervalBatches is the longest distance between a live stream's messages.
-const progressIntervalBatches = 10
+const (
+	// progressIntervalBatches is the longest distance between a live stream's messages.
+	progressIntervalBatches = 10
+	deliveriesPerTask       = 64
+	maxEncodingWorkers      = 4
+)
 
 // publisher takes the settled batches in order. It first sends each to the live
 // streams, and then summarizes it, so a session sees its own key's revocation.
@@ -81,6 +86,13 @@ func encodeDeliveries(batch *reader.Batch, deliveries []delivery) error {
 		return nil
 	}
 	view := newBatchView(batch)
+	parts := slices.Collect(slices.Chunk(deliveries, deliveriesPerTask))
+	errs := make([]error, len(parts))
+	parallel.Run(len(parts), maxEncodingWorkers, func(i int) { errs[i] = encodeFrames(*view, parts[i]) })
+	return errors.Join(errs...)
+}
+
+func encodeFrames(view batchView, deliveries []delivery) error {
 	for i := range deliveries {
 		current := &deliveries[i]
 		if message := view.selectBatch(&current.stream.selection); current.isDue || !isEmptyBatch(message) {
