@@ -94,9 +94,13 @@ func TestOrdersSettleThroughoutARollingRestart(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t)
 	connection := c.dialTrader(t)
+	// Until the restart ends, only some of the nodes know this gateway.
+	gateway := protocol.Member{Key: protocoltest.DeriveKey("gateway", 9).PublicKey(), ClientAddress: findFreeAddress(t)}
+	c.addAmendment(t, node.Gateway(len(c.network.Gateways)), gateway, 1_000_000)
 	for _, id := range c.NodeIDs() {
 		require.NoError(t, c.Terminate(id))
 		c.placeOrder(t, connection)
+		c.reconfigureNode(t, c.ConfigPath(id))
 		require.NoError(t, c.Restart(id))
 		require.NoError(t, c.WaitUntilReady(c.ctx, id))
 	}
