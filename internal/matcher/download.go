@@ -27,6 +27,8 @@ type downloader struct {
 	snapshots *snapshotter
 	// getProgress returns the last cleared batch and when it was cleared.
 	getProgress func() (batch uint64, clearedAt time.Duration)
+	// getSettledBatch returns a batch that this matcher knows to be settled.
+	getSettledBatch func() uint64
 	// onRestored receives a downloaded state that is ahead of getProgress.
 	onRestored func(state *restoredState)
 
@@ -75,6 +77,11 @@ func (d *downloader) handleOffer(from int, payload []byte) error {
 }
 
 func (d *downloader) shouldDownload(batch uint64) bool {
+	// A certificate does not prove settlement. Skipping unsettled batches would
+	// discard the only means of recomputing results that the ledger still needs.
+	if batch > d.getSettledBatch() {
+		return false
+	}
 	if active := d.active; active != nil {
 		isStalled := active.missingCount > 0 && d.Now()-active.lastProgressAt >= 2*partTimeout
 		if !isStalled || batch <= active.batch {

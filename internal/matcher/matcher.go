@@ -140,7 +140,7 @@ func (m *Matcher) createComponents(state *restoredState) error {
 	}
 	m.pipeline, m.reporter = newPipeline(host, m.chunks, m, state), newReporter(host, m.orderer, m.feed)
 	m.downloader = &downloader{
-		host: host, genesis: m.config.Genesis, snapshots: m.snapshots, onRestored: m.handleRestored,
+		host: host, genesis: m.config.Genesis, snapshots: m.snapshots, getSettledBatch: m.getSettledBatch, onRestored: m.handleRestored,
 		getProgress: func() (uint64, time.Duration) { return m.pipeline.clearedBatch, m.pipeline.lastClearedAt },
 	}
 	return m.orderer.start(state.position)
@@ -232,8 +232,10 @@ func (m *Matcher) advance() {
 	}
 	m.verifier.verifyOverdue()
 	m.pipeline.startStages()
-	m.snapshots.stabilizeSettled(max(m.feed.Watermark(), m.getProvenSettledBatch()))
+	m.snapshots.stabilizeSettled(m.getSettledBatch())
 }
+
+func (m *Matcher) getSettledBatch() uint64 { return max(m.feed.Watermark(), m.getProvenSettledBatch()) }
 
 // getProvenSettledBatch returns a batch that the finalized cuts prove to be
 // settled, because a correct matcher reported each within the backlog limit.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/node/nodetest"
 	"kiwara.example/kiwara/internal/storage/memoryfs"
 )
@@ -82,6 +83,18 @@ func TestDownloadedSnapshotRemembersEarlierEnvelopes(t *testing.T) {
 	duplicate := c.gateways[1].commitEnvelope(original.envelope, original.reveal)
 	c.waitUntilAcknowledged(duplicate)
 	require.Equal(t, original.verdict, duplicate.verdict)
+}
+
+func TestCertifiedButUnsettledSnapshotIsNotInstalled(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t)
+	c.dropPackets(func(packet *nodetest.Packet) bool {
+		return packet.From.Role == node.RoleLedger || (packet.Kind == KindConsensus && packet.To == node.Matcher(6))
+	})
+	c.RunFor(3 * time.Second)
+	c.SendMessage(node.Matcher(0), node.Matcher(6), node.Message{Kind: KindSnapshotOffer, Payload: c.matchers[0].snapshots.unsettled[0].certificate})
+	c.RunFor(2 * nodetest.MessageDelay)
+	require.Nil(t, c.matchers[6].downloader.active)
 }
 
 func TestPartitionWithoutAQuorumDecidesNothingAndHeals(t *testing.T) {
