@@ -110,7 +110,12 @@ func (c *chunkCache) acceptChunk(chunk decodedChunk, supplier int) {
 		return
 	}
 	c.store.Put(reference, chunk.Encoded)
-	c.pool.Add(reference, supplier)
+	if isRequired {
+		// The supplier may not have listed the chunk, and its quota must stay free for what it does list.
+		c.pool.Add(reference, c.index)
+	} else {
+		c.pool.Add(reference, supplier)
+	}
 	if handle == nil && !c.isCatchingUp() {
 		handle = c.addHandle(reference)
 	}

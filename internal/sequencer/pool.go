@@ -11,6 +11,8 @@ const (
 	// FromGateway is the supplier of a chunk that arrived from its own gateway.
 	// Any other supplier is the index of the matcher that it was fetched from.
 	FromGateway = -1
+	// listedQuota is the supplier under which the listed reveal chunks are also charged.
+	listedQuota = -2
 	// maxQuotaChunks bounds the chunk count under one quotaKey.
 	maxQuotaChunks = 1024
 	// maxQuotaBatches bounds the envelopes under one quotaKey, in full batches.
@@ -30,17 +32,28 @@ type quotaKey struct {
 
 type quotaUsage struct{ chunkCount, size int }
 
+func (u quotaUsage) hasCapacity(chunkSize, maxChunkCount, maxSize int) bool {
+	return u.chunkCount < maxChunkCount && u.size+chunkSize <= maxSize
+}
+
+type pooledChunk struct {
+	quota quotaKey
+	// isListed is set for the reveal chunks that arrived first and fit in a report.
+	// So all that a correct matcher ever lists fits in its quota at a peer.
+	isListed bool
+}
+
 // Pool is the bounded set of held chunks that a future marker may select.
 type Pool struct {
 	network   *protocol.Network
 	finalized State
-	chunks    map[Reference]quotaKey
+	chunks    map[Reference]pooledChunk
 	usage     map[quotaKey]quotaUsage
 }
 
 // NewPool returns an empty pool at the zero State.
 func NewPool(network *protocol.Network) *Pool {
-	return &Pool{network: network, chunks: map[Reference]quotaKey{}, usage: map[quotaKey]quotaUsage{}}
+	return &Pool{network: network, chunks: map[Reference]pooledChunk{}, usage: map[quotaKey]quotaUsage{}}
 }
 
 // Len returns the number of chunks in p.
@@ -59,8 +72,7 @@ func (p *Pool) HasCapacity(chunk Reference, supplier int) bool {
 	if chunk.Kind == protocol.ChunkReveal {
 		maxSize = parameters.GatewayRevealBytes
 	}
-	usage := p.usage[quotaKey{supplier, chunk.Gateway, chunk.Batch}]
-	return usage.chunkCount < maxQuotaChunks && usage.size+chunk.Size <= maxSize &&
+	return p.usage[quotaKey{supplier, chunk.Gateway, chunk.Batch}].hasCapacity(chunk.Size, maxQuotaChunks, maxSize) &&
 		chunk.Batch <= p.finalized.CutBatch+parameters.MaxUnsettledBatches
 }
 
@@ -69,62 +81,59 @@ func (p *Pool) Add(chunk Reference, supplier int) {
 	if !p.IsMissing(chunk) {
 		return
 	}
-	key := quotaKey{supplier, chunk.Gateway, chunk.Batch}
-	p.chunks[chunk] = key
-	p.usage[key] = quotaUsage{p.usage[key].chunkCount + 1, p.usage[key].size + chunk.Size}
+	pooled, listed := pooledChunk{quota: quotaKey{supplier, chunk.Gateway, chunk.Batch}}, quotaKey{listedQuota, chunk.Gateway, chunk.Batch}
+	p.chargeQuota(pooled.quota, 1, chunk.Size)
+	if chunk.Kind == protocol.ChunkReveal && p.usage[listed].hasCapacity(chunk.Size, getMaxListedChunks(p.network), p.network.Parameters.GatewayRevealBytes) {
+		pooled.isListed = true
+		p.chargeQuota(listed, 1, chunk.Size)
+	}
+	p.chunks[chunk] = pooled
+}
+
+func (p *Pool) chargeQuota(key quotaKey, chunkCount, size int) {
+	p.usage[key] = quotaUsage{p.usage[key].chunkCount + chunkCount, p.usage[key].size + size}
 }
 
 // Advance removes the chunks that are obsolete at the finalized state.
 func (p *Pool) Advance(finalized State) {
 	p.finalized = finalized
-	for chunk, key := range p.chunks {
+	for chunk, pooled := range p.chunks {
 		if finalized.IsObsolete(&chunk.ChunkHeader) {
 			delete(p.chunks, chunk)
-			p.usage[key] = quotaUsage{p.usage[key].chunkCount - 1, p.usage[key].size - chunk.Size}
+			p.chargeQuota(pooled.quota, -1, -chunk.Size)
 		}
 	}
-	maps.DeleteFunc(p.usage, func(_ quotaKey, usage quotaUsage) bool { return usage.chunkCount == 0 })
+	maps.DeleteFunc(p.usage, func(key quotaKey, _ quotaUsage) bool { return key.batch != 0 && key.batch <= finalized.ClosedBatch })
 }
 
 // List returns the chunks of a report for id. For a cut it lists one gapless
 // chain per gateway, so every listed chunk eventually becomes obsolete.
 func (p *Pool) List(id MarkerID) []Reference {
-	if id.Phase == PhaseClose {
-		return p.limitGateways(removeUnregistered(p.network, id.Batch, p.collectSorted(id.Batch)), p.network.Parameters.GatewayRevealBytes)
+	var chunks []Reference
+	for chunk, pooled := range p.chunks {
+		if (id.Phase == PhaseCut && chunk.Kind == protocol.ChunkCommit) || (id == CloseOf(chunk.Batch) && pooled.isListed) {
+			chunks = append(chunks, chunk)
+		}
 	}
-	maxEnvelopes := maxQuotaBatches * p.network.Parameters.GatewayBatchEnvelopes
-	chains := p.finalized.selectChains(removeUnregistered(p.network, id.Batch, p.collectSorted(0)), maxEnvelopes)
-	return p.limitGateways(chains, maxEnvelopes)
+	slices.SortFunc(chunks, compareReferences)
+	if chunks = removeUnregistered(p.network, id.Batch, chunks); id.Phase == PhaseClose {
+		return chunks
+	}
+	var listed []Reference
+	for chain := range groupByGateway(p.finalized.selectChains(chunks, maxQuotaBatches*p.network.Parameters.GatewayBatchEnvelopes)) {
+		listed = append(listed, chain[:min(len(chain), getMaxListedChunks(p.network))]...)
+	}
+	return listed
 }
 
 // ListsAllReveals reports whether a report for the close of batch lists every
 // reveal chunk that p holds for it.
 func (p *Pool) ListsAllReveals(batch uint64) bool {
-	return len(p.List(CloseOf(batch))) == len(p.collectSorted(batch))
-}
-
-// collectSorted returns the reveal chunks of batch, or the commit chunks if batch is 0.
-func (p *Pool) collectSorted(batch uint64) []Reference {
-	var chunks []Reference
+	heldCount := 0
 	for chunk := range p.chunks {
 		if chunk.Batch == batch {
-			chunks = append(chunks, chunk)
+			heldCount++
 		}
 	}
-	slices.SortFunc(chunks, compareReferences)
-	return chunks
-}
-
-// limitGateways keeps the prefix of each gateway's chunks that fits in a report and in maxSize.
-func (p *Pool) limitGateways(chunks []Reference, maxSize int) []Reference {
-	listed := make([]Reference, 0, len(chunks))
-	for group := range groupByGateway(chunks) {
-		size := 0
-		for _, chunk := range group[:min(len(group), getMaxListedChunks(p.network))] {
-			if size += chunk.Size; size <= maxSize {
-				listed = append(listed, chunk)
-			}
-		}
-	}
-	return listed
+	return len(p.List(CloseOf(batch))) == heldCount
 }

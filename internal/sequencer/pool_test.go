@@ -45,7 +45,7 @@ func TestQuotaIsPerSupplierAndGateway(t *testing.T) {
 }
 
 func TestRevealChunksAreBoundedInBytesAndBatch(t *testing.T) {
-	full, excess := newRevealReference(1, 1, testNetwork.Parameters.GatewayRevealBytes), newRevealReference(1, 2, 1)
+	full, excess := newRevealReference(1, 2, testNetwork.Parameters.GatewayRevealBytes), newRevealReference(1, 1, 1)
 	pool := newFilledPool(testNetwork, []Reference{full})
 	require.False(t, pool.HasCapacity(excess, FromGateway))
 	require.True(t, pool.HasCapacity(newRevealReference(2, 3, 1), FromGateway))
@@ -85,6 +85,14 @@ func TestLeaderSkipsReportsThatListUnknownChunks(t *testing.T) {
 	_, included := applyMarker(t, parent, markers[0])
 	require.Equal(t, held, included)
 	require.Empty(t, reports.BuildMarkers(State{}, pool), "a close must follow its cut")
+}
+
+func TestLeaderCutsWithoutHoldingTheListedChunks(t *testing.T) {
+	reports := NewReportSet(testNetwork)
+	for signer := range testNetwork.Quorum() {
+		reports.Add(signReport(signer, CutOf(1), 0, newChain(0, uint64(signer), 1)))
+	}
+	require.Len(t, reports.BuildMarkers(State{}, NewPool(testNetwork)), 1)
 }
 
 func TestVerifyMarkersRejectsAForgedReport(t *testing.T) {

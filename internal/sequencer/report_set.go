@@ -57,8 +57,9 @@ func (s *ReportSet) IsMarkerDue(parent State) bool {
 		(parent.ClosedBatch < parent.CutBatch && s.CountReports(CloseOf(parent.ClosedBatch+1)) >= quorum)
 }
 
-// BuildMarkers returns the markers that can follow parent. It uses only reports
-// whose chunks are all in pool, which excludes those that list invented chunks.
+// BuildMarkers returns the markers that can follow parent. A close uses only
+// reports whose chunks are all in pool, which excludes invented chunks. A cut may
+// use any reports, because a correct matcher holds each chunk that f + 1 list.
 func (s *ReportSet) BuildMarkers(parent State, pool *Pool) []Marker {
 	var markers []Marker
 	if marker := s.buildMarker(CutOf(parent.CutBatch+1), pool); marker != nil {
@@ -81,7 +82,7 @@ func (s *ReportSet) buildMarker(id MarkerID, pool *Pool) Marker {
 	}
 	var marker Marker
 	for _, report := range s.reports[id] {
-		if slices.ContainsFunc(report.Chunks, pool.IsMissing) {
+		if id.Phase == PhaseClose && slices.ContainsFunc(report.Chunks, pool.IsMissing) {
 			continue
 		}
 		if marker = append(marker, report); len(marker) == quorum {
