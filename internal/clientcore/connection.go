@@ -68,11 +68,11 @@ func (c *Core) HandleDisconnect(err error) {
 	c.scheduleCall(delay/2+delay*time.Duration(drawUint16(c.environment))>>16, c.connect)
 }
 
-// HandleFrame processes an encoded ServerFrame and retains it.
+// HandleFrame processes an encoded ServerFrame.
 func (c *Core) HandleFrame(encoded []byte) {
 	c.connection.silentTicks, c.connection.probeTicks = 0, 0
 	var frame kiwarav1.ServerFrame
-	err := frame.UnmarshalVTUnsafe(encoded)
+	err := frame.UnmarshalVT(encoded)
 	for i := 0; err == nil && i < len(frame.Messages) && c.connection.phase != phaseDisconnected; i++ {
 		err = c.handleMessage(frame.Messages[i])
 	}
