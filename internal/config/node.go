@@ -37,6 +37,9 @@ type Node struct {
 	Profiling bool       `json:"profiling,omitempty"`
 	LogLevel  slog.Level `json:"log_level,omitempty"`
 
+	// TrustVoteLog is matcher.Config.TrustVoteLog.
+	TrustVoteLog bool `json:"trust_vote_log,omitempty"`
+
 	// ClientListen is where a gateway serves the client API under its own key. It defaults to the
 	// port of the gateway's client address on loopback.
 	ClientListen string `json:"client_listen,omitempty"`

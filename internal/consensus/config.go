@@ -26,6 +26,8 @@ type Config struct {
 	// LogDamaged states that synced records may be missing, so the member
 	// abstains as after a detected rollback. A torn tail is not damage.
 	LogDamaged bool
+	// TrustLog disables abstention. A member that lost votes then counts as faulty.
+	TrustLog bool
 	// Timing defaults to DefaultTiming when it is the zero value.
 	Timing Timing
 }

@@ -100,7 +100,7 @@ func (m *Machine) hasEnoughResponders() bool {
 }
 
 func (m *Machine) isAbstentionOver() bool {
-	return m.recovery.lastForgottenView != 0 && m.finalized.View > m.recovery.lastForgottenView
+	return m.config.TrustLog || m.recovery.lastForgottenView != 0 && m.finalized.View > m.recovery.lastForgottenView
 }
 
 func (m *Machine) handleRecoveryRequest(from int, request *recoveryRequest) {

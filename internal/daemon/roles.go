@@ -30,7 +30,7 @@ func (d *daemon) createCore() error {
 }
 
 func (d *daemon) createMatcher() {
-	config := matcher.Config{Genesis: d.genesis, Network: d.network, Index: d.id.Index, Key: d.key, FS: d.fileSystem}
+	config := matcher.Config{Genesis: d.genesis, Network: d.network, Index: d.id.Index, Key: d.key, FS: d.fileSystem, TrustVoteLog: d.configuration.TrustVoteLog}
 	if !d.network.Parameters.TestNetwork {
 		d.core = matcher.New(config, d.environment)
 		return

@@ -61,13 +61,12 @@ func newTestCluster(t testing.TB) *testCluster {
 	return c
 }
 
-func (c *testCluster) startMatcher(index int, disk *memoryfs.Disk) {
-	c.startMatcherWithGenesis(index, disk, c.genesis)
-}
-
-func (c *testCluster) startMatcherWithGenesis(index int, disk *memoryfs.Disk, genesis *protocol.Genesis) {
+func (c *testCluster) startMatcher(index int, disk *memoryfs.Disk, options ...func(*Config)) {
 	c.StartNode(node.Matcher(index), func(environment *nodetest.Environment) node.Core {
-		config := Config{Genesis: genesis, Network: c.network, Index: index, Key: protocoltest.DeriveKey("matcher", index), FS: disk.Root()}
+		config := Config{Genesis: c.genesis, Network: c.network, Index: index, Key: protocoltest.DeriveKey("matcher", index), FS: disk.Root()}
+		for _, option := range options {
+			option(&config)
+		}
 		c.matchers[index], c.disks[index] = New(config, environment), disk
 		return c.matchers[index]
 	})

@@ -45,6 +45,10 @@ type Config struct {
 	Index int
 	Key   *signature.PrivateKey
 	FS    storage.FS
+	// TrustVoteLog makes the matcher vote although its vote log was lost. It restarts
+	// a network in which more than f logs were lost, and is off by default because
+	// the matcher may contradict a forgotten vote (journal/sequencing.md).
+	TrustVoteLog bool
 }
 
 // Matcher implements node.Core.
@@ -143,7 +147,7 @@ func (m *Matcher) createComponents(state *restoredState) error {
 		host: host, genesis: m.config.Genesis, snapshots: m.snapshots, getSettledBatch: m.getSettledBatch, onRestored: m.handleRestored,
 		getProgress: func() (uint64, time.Duration) { return m.pipeline.clearedBatch, m.pipeline.lastClearedAt },
 	}
-	return m.orderer.start(state.position)
+	return m.orderer.start(state.position, m.config.TrustVoteLog)
 }
 
 // HandleMessage implements node.Core. While a log cannot be synced, the matcher

@@ -140,7 +140,7 @@ func TestOutvotedMatcherStopsAndItsPeersKeepEvidence(t *testing.T) {
 	c := newTestCluster(t)
 	divergent := *c.genesis
 	divergent.Allocations = nil
-	c.startMatcherWithGenesis(6, memoryfs.New(), &divergent)
+	c.startMatcher(6, memoryfs.New(), func(config *Config) { config.Genesis = &divergent })
 	var failure error
 	c.GetEnvironment(node.Matcher(6)).OnFail = func(err error) { failure = err }
 	c.requireTrading()
@@ -166,7 +166,6 @@ func TestInvalidMessagesAreCountedAndIgnored(t *testing.T) {
 		{Kind: KindReport, Payload: sequencer.NewReport(c.network, wrongKey, 1, sequencer.CutOf(3), 0, nil).Encoded},
 		{Kind: KindAttestation, Payload: NewAttestation(c.network, wrongKey, 1, SubjectCut, header.Append(nil)).Append(nil)},
 		{Kind: KindAttestation, Payload: NewAttestation(c.network, wrongKey, 2, SubjectCut, header.Append(nil)).Append(nil)},
-		{Kind: KindSnapshotOffer, Payload: NewAttestation(c.network, wrongKey, 2, SubjectSnapshot, newManifest(99, []byte{1}).encode()).Append(nil)},
 	}
 	for kind := KindConsensus; kind <= KindSignatureCheck+1; kind++ {
 		messages = append(messages, node.Message{Kind: kind, Payload: []byte{protocol.FormatVersion}})

@@ -85,16 +85,21 @@ func TestDownloadedSnapshotRemembersEarlierEnvelopes(t *testing.T) {
 	require.Equal(t, original.verdict, duplicate.verdict)
 }
 
-func TestCertifiedButUnsettledSnapshotIsNotInstalled(t *testing.T) {
+func TestSnapshotIsDownloadedOnlyIfCertifiedAndSettled(t *testing.T) {
 	t.Parallel()
 	c := newTestCluster(t)
 	c.dropPackets(func(packet *nodetest.Packet) bool {
-		return packet.From.Role == node.RoleLedger || (packet.Kind == KindConsensus && packet.To == node.Matcher(6))
+		isShardStalled := packet.From.Role == node.RoleLedger && c.settledBatch >= testSnapshotInterval
+		return isShardStalled || (packet.Kind == KindConsensus && packet.To == node.Matcher(6))
 	})
 	c.RunFor(3 * time.Second)
-	c.SendMessage(node.Matcher(0), node.Matcher(6), node.Message{Kind: KindSnapshotOffer, Payload: c.matchers[0].snapshots.unsettled[0].certificate})
+	uncertified := NewAttestation(c.network, c.matchers[0].host.key, 0, SubjectSnapshot, newManifest(testSnapshotInterval-1, []byte{1}).encode())
+	for _, offer := range [][]byte{c.matchers[0].snapshots.unsettled[0].certificate, uncertified.Append(nil)} {
+		c.SendMessage(node.Matcher(0), node.Matcher(6), node.Message{Kind: KindSnapshotOffer, Payload: offer})
+	}
 	c.RunFor(2 * nodetest.MessageDelay)
 	require.Nil(t, c.matchers[6].downloader.active)
+	require.EqualValues(t, 1, c.getCounter(6, "invalid_messages"))
 }
 
 func TestPartitionWithoutAQuorumDecidesNothingAndHeals(t *testing.T) {
@@ -110,6 +115,22 @@ func TestPartitionWithoutAQuorumDecidesNothingAndHeals(t *testing.T) {
 	c.Intercept = nil
 	require.Less(t, c.settleBatches(1), time.Second)
 	require.True(t, c.waitUntilSettled(order))
+}
+
+func TestThreeLostVoteLogsHaltTheNetworkUntilOneIsTrusted(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t)
+	c.requireTrading()
+	for index := range 3 {
+		c.startMatcher(index, memoryfs.New())
+	}
+	settledBatch := c.settledBatch
+	c.RunFor(2 * time.Second)
+	require.Equal(t, settledBatch, c.settledBatch)
+	require.Contains(t, c.matchers[0].Status().Reason, "abstaining")
+
+	c.startMatcher(0, c.disks[0], func(config *Config) { config.TrustVoteLog = true })
+	c.requireInService(2)
 }
 
 func TestFullDiskRefusesWorkUntilSpaceReturns(t *testing.T) {
