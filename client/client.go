@@ -8,7 +8,7 @@
 //
 //   - PlaceOrder, CancelOrder and Execute wait for settlement;
 //   - Submit returns at once with a Submission to wait on;
-//   - Enqueue allocates nothing per operation and reports through Config.OnEnvelope.
+//   - Enqueue needs no channel or goroutine per operation, and reports through Config.OnEnvelope.
 //
 // A Client is safe for concurrent use. The callbacks in Config run one at a time, in order, on a
 // goroutine of their own, so they may call the client. Slow ones delay no reveal until 16,384 are queued.

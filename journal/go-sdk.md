@@ -1,0 +1,42 @@
+# The Go SDK: cost per operation, and when an outcome is final
+
+## Problem
+
+One library serves a person who places one order and a generator that sends 500,000 operations a second, and it must also run inside the
+deterministic simulator. So the logic is a single-threaded core (`internal/clientcore`), and `client` adds a lock, a socket and blocking calls.
+
+## Cost
+
+`go test ./internal/clientcore -run '^$' -bench . -count 3`, medians, on one core of a heavily loaded 32-core AMD EPYC VM with AVX-512 IFMA.
+Sockets are not included.
+
+| Mechanism | Without | With |
+|---|---|---|
+| Bundling 16 operations per envelope | 22.2 µs per operation | 1.9 µs |
+| Bundling 256 | 22.2 µs | 0.44 µs |
+| One certificate cache per process | 89 µs per connection and batch | 0.08 µs |
+
+By arithmetic, without the cache 40,000 connections that each trade in every batch would spend 18 cores on verifying the same few certificates.
+
+A fixed bundling delay would slow a lone order, and no delay gives a market maker one signature per order. The client therefore sends at once
+if it has been idle for 5 ms, and otherwise at the end of those 5 ms. The timer is per connection, not per trader, so that it also coalesces
+socket writes. The 5 ms was chosen from the latency budget and was not swept here.
+
+## Decisions made by reasoning, not measurement
+
+- **A refusal is not always final.** After a failover, the dead gateway may have forwarded its copy. Reporting the second gateway's `overloaded`
+  would abandon an envelope that can still be admitted, and it would count as withheld. The core counts the copies that were sent and not refused.
+- **No automatic resealing.** Resubmitting an unrevealed or expired order under a new nonce would hide failures, but it would trade at a price
+  chosen seconds ago and behind the trader's later operations. The caller gets a status that says that it is safe to resubmit.
+- **Expiry in batches does not bound time.** No batches are cut during an outage, so an order queued then could be placed an hour later. An envelope
+  that no gateway took within 5 s is refused locally. One that was already sent can still be admitted late; good-till-time orders cover that.
+- **Bundling defeats "cancels are refused last",** because one order makes the whole envelope refusable. After an overload refusal the client puts
+  cancels in their own envelopes, unless the cancel names an order that is still unsealed.
+- **Callbacks have their own goroutine.** On the socket's reader, a callback that syncs a file would delay reveals past the 150 ms window, and
+  one that runs a query would deadlock.
+
+## Wrong guess
+
+The first version treated the network file as constant. Reading the amendment code showed that, once a matcher's key was replaced, every running client would reject
+valid certificates, never reveal, and be charged for withholding. Distributing a new file in time cannot be guaranteed, so `Hello` now carries the
+amendments and the client verifies their quorum. `TestAmendmentsReplaceAMatcherAndAddAGateway` keeps a client connected across a replacement.
