@@ -4,11 +4,16 @@ import (
 	"context"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"kiwara.example/kiwara/client"
 	"kiwara.example/kiwara/internal/history"
 	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
 )
+
+// resendDelay makes a duplicate follow its original, as a retry does. A copy that
+// joined an earlier batch would be acknowledged to a forwarder, which cannot reveal.
+const resendDelay = 50 * time.Millisecond
 
 // chooseBehavior is a function of the seed, the trader and the intended time of
 // the envelope's first operation. The last third of invalid_share, orders
@@ -35,7 +40,8 @@ func (g *Generator) chooseBehavior(envelope *client.Envelope) history.Behavior {
 func (g *Generator) interceptEnvelope(envelope *client.Envelope) (fault client.Fault) {
 	switch g.chooseBehavior(envelope) {
 	case history.BehaviorDuplicated:
-		g.traders[envelope.Trader].forwarder.Forward(envelope.Envelope)
+		sealed := envelope.Envelope
+		time.AfterFunc(resendDelay, func() { g.traders[sealed.Trader].forwarder.Forward(sealed) })
 	case history.BehaviorWithheld:
 		fault.WithholdReveal = true
 	case history.BehaviorLateReveal:
