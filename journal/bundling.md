@@ -1,0 +1,45 @@
+# When the SDK sends an operation
+
+## The problem
+
+At 125,000 operations/s the generators used 3.6 cores. In their profile, socket writes took 29% and signing 20%, and a gateway spent
+35% of its time reading frames. A broker's connection has about seven operations per batch at the peak, so a bundling interval of 5 ms
+almost never joined two of them. Each paid for its own message at both ends.
+
+## Options
+
+| Option | Why not |
+|---|---|
+| A longer interval | Adds its whole length to p99, since the slowest operations are those that just miss a cut. Not built. |
+| The gateway announces the next cut | Needs the round trip in the client and a new API field. Not built. |
+| Pooled random signing nonces | A cloned virtual machine would reuse one and leak the key. Not built. |
+| Learn the cut's phase from acknowledgments | Chosen. |
+
+Arrival time within a batch has no effect on the result. An envelope sent at time t and admitted to batch N bounds the deadline
+of N from below and that of N - 1 from above, in the client's own clock and with the network delay included. The client holds an
+operation for a random 50% to 100% of the time that certainly remains, less a margin of 29 ms. An idle client has no
+recent bounds and sends at once.
+
+In the unit test's model, with 10 ms of jitter, no operation misses a punctual cut:
+
+| Operations/s on the connection | Operations per batch | Messages per batch |
+|---|---|---|
+| 35 | 7 | 3.9 |
+| 70 | 14 | 5.8 |
+| 2,000 | 400 | 13.7 |
+
+The first estimator moved a contradicted bound only as far as the sample. With timers 3% slow it delayed 24% of the operations
+by a batch: a client that holds everything has no sample that shows a late cut. It now overshoots, and holds nothing for 8 ms
+after the expected cut, which leaves 0.7%. With two of every seven cuts 120 ms late, 2% still miss the second late one.
+
+## Measured
+
+`peak --time-scale 0.2` on 32 cores without AVX-512, alternating, three runs each:
+
+| Commit | Settlement p99 (ms) | Acknowledgment p99 | Operations per signature | Generator cores | Gateway cores |
+|---|---|---|---|---|---|
+| 53fb07f, 5 ms only | 499, 527, 1,407 | 288, 307, 971 | 3.3 | 5.8 to 6.1 | 3.8 |
+| 3364d84, holding | 473, 478, 481 | 265, 272, 270 | 3.8 | 5.0 to 5.1 | 3.25 |
+
+The 1,407 ms run was overloaded on a busy host and is left out of the other columns. Latency fell although operations wait longer, probably
+because the submissions moved out of the 60 ms after a cut, when acknowledgments, reveals and the previous batch's clearing compete for the cores.

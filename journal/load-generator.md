@@ -1,0 +1,34 @@
+# The load generator
+
+## One history for the checker and the figures
+
+A process may open 20,000 files, so 40,000 connections need several generator processes even on one machine. They stream what
+they sent and saw to a coordinator over TCP, and the same code serves other machines. The first plan kept histograms in each
+generator and merged them. Computing every figure from the streamed history instead removed that code, and means that a
+reported latency always belongs to an operation that the checker saw. The statistics took 0.08 cores at 250,000 operations/s, and
+decoding the history 0.11.
+
+## Reaching the shares of `peak`
+
+The goals constrain each other. Per batch of 50,000 operations there are 15,000 cancels, 17,500 resting orders and 15,750
+marketable ones. If resting and marketable were independent, only 9,625 orders would stay in the book, too few to cancel. So
+quotes rest as often as they are cancelled, and the other 2,500 resting orders are marketable.
+
+| Version | Cancels (goal 30%) | Marketable (45%) | Measured on |
+|---|---|---|---|
+| Draw a trader, then cancel if it has an open order | 24.6% | 41.9% | a cluster, 25,000/s |
+| Give each cancel to the trader of the oldest quote | 29.8% | 44.9% | the exchange alone, 250,000/s |
+
+The first version failed because a typical broker sends three operations in such a run. The second also gives 29.7% with 2,000
+traders at 15,000/s, and the books stay at 86,000 to 90,000 orders over 110 batches at the full rate.
+
+A fill is one order's execution, so 70% of 15,000 fills means that the hot account sends about 11,500 orders per batch: 23% of
+all operations, on one connection. Its share of the marketable orders comes from an estimate of the passive fills (one per
+instrument that trades) instead of feedback between processes, which keeps the schedule a function of the seed. It achieved 69% to 72% from
+1,000 to 250,000 operations/s.
+
+## Mistakes
+
+- Duplicates were sent through the second gateway at the same moment as the original. About 1% of them joined the earlier
+  batch, were acknowledged to a connection that could not reveal them, and counted as failed. They now follow after 50 ms.
+- Settlements from before the start had the time 0. That showed as a batch interval of 107 ms, and after a first fix as a gap of 1 s.
