@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"bytes"
+	"reflect"
 	"slices"
 	"time"
 
@@ -147,4 +148,30 @@ func (c *client) readBalances(trader protocol.TraderID) {
 		s.monitor.observePublishedBatch(read.Batch)
 		s.history.Reads = append(s.history.Reads, read)
 	})
+}
+
+// checkReplay requires that the ledger still holds, unchanged, every record that
+// the client has received.
+func (c *client) checkReplay() {
+	s := c.simulation
+	expected := slices.DeleteFunc(slices.Clone(s.history.Settlements), func(settlement history.Settlement) bool {
+		return settlement.Connection != c.index || len(settlement.Sections) == 0
+	})
+	request := &kiwarav1.Subscribe{AfterBatch: new(uint64), Canonical: true}
+	for _, trader := range c.traders {
+		request.Traders = append(request.Traders, uint32(trader.ID))
+	}
+	_, err := c.core.Subscribe(request, func(message *kiwarav1.SettledBatch) {
+		if len(message.Traders) == 0 || len(expected) == 0 {
+			return
+		}
+		replayed, err := clientcore.DecodeSettlement(message, func(clientcore.TraderRecords, *protocol.Record) {})
+		s.requireNoError(err)
+		if !reflect.DeepEqual(history.ConvertSettlement(c.index, replayed, expected[0].ReceivedAt), expected[0]) {
+			s.reportViolation("the replayed batch %d differs from batch %d as client %d first saw it", replayed.Batch, expected[0].Batch, c.index)
+		}
+		expected = expected[1:]
+	}, s.requireNoError)
+	s.requireNoError(err)
+	s.waitUntil("the whole history is replayed", recoveryTimeout, func() bool { return len(expected) == 0 })
 }

@@ -77,6 +77,21 @@ func (i *injector) inject(f fault) {
 	f.inject(i, target)
 }
 
+// startUnderFaults starts the nodes for the first time at different moments, on a
+// lossy network, and may cut their power soon afterwards.
+func (i *injector) startUnderFaults() {
+	i.degradeNetwork(nil)
+	for _, m := range i.machines {
+		i.schedule(i.drawDuration(2*maxFaultGap), m.start)
+	}
+	i.runFor(i.drawDuration(4 * maxFaultGap))
+	if i.drawChance(0.5) {
+		i.cutAllPower(nil)
+		i.runFor(i.drawDuration(2 * maxFaultGap))
+	}
+	i.heal()
+}
+
 // repairRandomly ends each fault with a fixed probability, and sometimes takes a backup.
 func (i *injector) repairRandomly() {
 	const probability = 0.25

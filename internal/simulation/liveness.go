@@ -42,6 +42,7 @@ func (s *simulation) finishRun() {
 	s.waitUntil("every node that does not lie is ready", recoveryTimeout, s.areNodesReady)
 	s.waitForTrading()
 	s.checkHistory()
+	drawElement(s, s.clients).checkReplay()
 }
 
 func (s *simulation) waitForNextSettlement() {

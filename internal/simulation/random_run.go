@@ -12,8 +12,9 @@ import (
 const (
 	faultyMatcherCount = 2
 	// maskedRunShare is the share of runs in which only the faulty matchers fail.
-	maskedRunShare = 0.2
-	faultsPerRun   = 14
+	maskedRunShare   = 0.2
+	faultyStartShare = 0.15
+	faultsPerRun     = 14
 	// A long run has several times the faults, and repairs them more slowly.
 	longRunShare  = 0.05
 	longRunFactor = 4
@@ -28,6 +29,9 @@ func runRandomFaults(s *simulation) {
 	isMasked := s.drawChance(maskedRunShare)
 	s.createNetwork(drawGenesis(s, isMasked))
 	injector := newInjector(s)
+	if !isMasked && s.drawChance(faultyStartShare) {
+		injector.startUnderFaults()
+	}
 	s.startNetwork()
 	s.misbehaviorRate = 0.05
 	s.startLoad(150 * time.Millisecond)
