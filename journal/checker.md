@@ -36,3 +36,6 @@ peak rate, so I kept the model simple rather than dense.
 A client's view of settlement lags the watermark by an unbounded time, so "acknowledged batch minus settled batch" is not a
 sound test of the backlog limit: a reconnecting client can get a new acknowledgment before its replay. The checker reports
 only a backlog that no client saw resolved for 10 s. The simulator checks the exact limit.
+
+Even that gave one false report in the simulator, when no client could see a settled batch for 10 s. The rule is unchanged;
+the simulator now adds the true settlement times to the history.

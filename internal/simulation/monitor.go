@@ -2,9 +2,12 @@ package simulation
 
 import (
 	"bytes"
+	"math"
 	"slices"
 	"time"
 
+	"kiwara.example/kiwara/internal/codec"
+	"kiwara.example/kiwara/internal/history"
 	"kiwara.example/kiwara/internal/ledger/wire"
 	"kiwara.example/kiwara/internal/matcher"
 	"kiwara.example/kiwara/internal/node"
@@ -63,6 +66,8 @@ func (m *monitor) observeMessage(from *machine, message node.Message) {
 		m.chain.observeMessage(from, message.Payload)
 	case message.Kind == wire.KindProgress:
 		m.observeProgress(from, message.Payload)
+	case message.Kind == node.KindChunk && from.id.Role == node.RoleGateway:
+		m.chain.observeChunk(message.Payload)
 	case from.faulty:
 	case message.Kind == matcher.KindReport:
 		m.observeReport(from, message.Payload)
@@ -117,8 +122,20 @@ func (m *monitor) observeProgress(from *machine, payload []byte) {
 			m.maxSettlementGap, m.slowestBatch = gap, m.watermark+1
 		}
 		m.watermark, m.settledAt = m.watermark+1, s.now
-		s.logger.Info("settled", "batch", m.watermark)
+		m.recordSettlement()
 	}
+}
+
+// recordSettlement adds the true time of settlement and the signed batch time to
+// the history. The checker would otherwise take gateways that are all cut off
+// from the ledger for a backlog.
+func (m *monitor) recordSettlement() {
+	s := m.simulation
+	s.logger.Info("settled", "batch", m.watermark)
+	header := protocol.ReadResultHeader(codec.NewDecoder(m.headers[headerKey{matcher.SubjectResult, m.watermark}]))
+	s.history.Settlements = append(s.history.Settlements, history.Settlement{
+		Connection: math.MaxUint32, Batch: m.watermark, TimeMS: header.TimeMS, ReceivedAt: s.now,
+	})
 }
 
 func (m *monitor) isSettled(batch uint64) bool {

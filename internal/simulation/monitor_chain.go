@@ -8,7 +8,10 @@ import (
 	"slices"
 
 	"kiwara.example/kiwara/internal/consensus"
+	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/sequencer"
+	"kiwara.example/kiwara/internal/signature"
+	"kiwara.example/kiwara/internal/storage"
 )
 
 // durabilitySampleInterval is the number of votes per durability check, which copies a disk.
@@ -23,6 +26,8 @@ type chainMonitor struct {
 	finalizers map[consensus.BlockID]uint
 	// votes holds the subjects of the correct matchers' votes.
 	votes map[voteKey]consensus.BlockID
+	// chunkSignatures holds the signature of each chunk that a gateway sent, by digest.
+	chunkSignatures map[protocol.Hash][]byte
 	// finalized is indexed by height.
 	finalized                    []consensus.BlockID
 	finalizedCut, finalizedClose uint64
@@ -37,7 +42,7 @@ type voteKey struct {
 func newChainMonitor(s *simulation) chainMonitor {
 	return chainMonitor{
 		simulation: s, blocks: map[consensus.BlockID]*consensus.Block{}, finalizers: map[consensus.BlockID]uint{},
-		votes: map[voteKey]consensus.BlockID{}, finalized: []consensus.BlockID{{}},
+		votes: map[voteKey]consensus.BlockID{}, chunkSignatures: map[protocol.Hash][]byte{}, finalized: []consensus.BlockID{{}},
 	}
 }
 
@@ -68,25 +73,58 @@ func (c *chainMonitor) checkCorrectVote(from *machine, vote *consensus.Vote) {
 	if isRepeated && earlier != vote.Subject || nullified && finalized {
 		c.simulation.reportViolation("%v sent conflicting votes in view %d", from.id, key.view)
 	}
-	if !isRepeated && len(c.votes)%durabilitySampleInterval == 0 && !c.isVoteDurable(from, vote) {
-		c.simulation.reportViolation("%v sent its %v vote in view %d before the vote was synced", from.id, vote.Kind, key.view)
+	// The records of a finalized view may have been pruned.
+	if !isRepeated && len(c.votes)%durabilitySampleInterval == 0 && key.view > c.finalized[len(c.finalized)-1].View {
+		c.checkDurability(from, vote)
 	}
 }
 
-// isVoteDurable reports whether the vote would survive a power loss, or is obsolete.
-func (c *chainMonitor) isVoteDurable(from *machine, vote *consensus.Vote) bool {
-	s := c.simulation
-	directory, err := from.disk.Crash(nil).Root().Sub("votes")
-	s.requireNoError(err)
-	names, err := directory.List()
-	s.requireNoError(err)
-	return vote.Subject.View <= c.finalized[len(c.finalized)-1].View || slices.ContainsFunc(names, func(name string) bool {
-		file, err := directory.Open(name)
-		s.requireNoError(err)
-		content, err := io.ReadAll(io.NewSectionReader(file, 0, math.MaxInt64))
-		s.requireNoError(err)
-		return bytes.Contains(content, vote.Signature[:])
-	})
+// checkDurability requires that the vote, and the reveal chunks that it selects,
+// would survive a power loss. It finds each by its signature.
+func (c *chainMonitor) checkDurability(from *machine, vote *consensus.Vote) {
+	s, synced := c.simulation, from.disk.Crash(nil).Root()
+	if !bytes.Contains(c.readDirectory(synced, "votes"), vote.Signature[:]) {
+		s.reportViolation("%v sent its %v vote in view %d before the vote was synced", from.id, vote.Kind, vote.Subject.View)
+	}
+	if vote.Kind != consensus.Notarize || c.blocks[vote.Subject] == nil {
+		return
+	}
+	chunkLog := c.readDirectory(synced, "chunks")
+	for _, report := range slices.Concat(c.decodeMarkers(vote.Subject)...) {
+		for _, chunk := range report.Chunks {
+			if report.Phase == sequencer.PhaseClose && !bytes.Contains(chunkLog, c.chunkSignatures[chunk.Digest]) {
+				s.reportViolation("%v voted for %v before chunk %v was synced", from.id, report.MarkerID, chunk.Digest)
+			}
+		}
+	}
+}
+
+// readDirectory returns the concatenated files of a subdirectory of root.
+func (c *chainMonitor) readDirectory(root storage.FS, name string) []byte {
+	directory, err := root.Sub(name)
+	c.simulation.requireNoError(err)
+	fileNames, err := directory.List()
+	c.simulation.requireNoError(err)
+	var content bytes.Buffer
+	for _, fileName := range fileNames {
+		file, err := directory.Open(fileName)
+		c.simulation.requireNoError(err)
+		_, err = content.ReadFrom(io.NewSectionReader(file, 0, math.MaxInt64))
+		c.simulation.requireNoError(err)
+	}
+	return content.Bytes()
+}
+
+func (c *chainMonitor) observeChunk(payload []byte) {
+	chunk, err := protocol.DecodeChunk(c.simulation.network, payload)
+	c.simulation.requireNoError(err)
+	c.chunkSignatures[chunk.Digest] = payload[len(payload)-len(signature.Signature{}):]
+}
+
+func (c *chainMonitor) decodeMarkers(id consensus.BlockID) []sequencer.Marker {
+	markers, err := sequencer.DecodePayload(c.simulation.network, c.blocks[id].Payload)
+	c.simulation.requireNoError(err)
+	return markers
 }
 
 func (c *chainMonitor) countVote(kind consensus.VoteKind, subject consensus.BlockID, member int) {
@@ -110,12 +148,9 @@ func (c *chainMonitor) finalizeBlock(id consensus.BlockID) {
 		}
 		return
 	}
-	block := c.blocks[id]
-	c.finalizeBlock(block.Parent())
+	c.finalizeBlock(c.blocks[id].Parent())
 	c.finalized = append(c.finalized, id)
-	markers, err := sequencer.DecodePayload(s.network, block.Payload)
-	s.requireNoError(err)
-	for _, marker := range markers {
+	for _, marker := range c.decodeMarkers(id) {
 		s.logger.Info("finalized", "marker", marker.ID(), "view", id.View)
 		if marker.ID().Phase == sequencer.PhaseCut {
 			c.finalizedCut = marker.ID().Batch

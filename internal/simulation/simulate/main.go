@@ -4,6 +4,7 @@
 package main
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"os"
@@ -44,23 +45,39 @@ func (c *seedsCommand) Run() error {
 }
 
 type bugsCommand struct {
-	Count int `default:"40" help:"Number of seeds for each bug."`
+	MaxCount int `default:"500" help:"Number of seeds after which a bug counts as missed."`
 }
 
 func (c *bugsCommand) Run() error {
 	var failures []error
 	for _, b := range bugs {
-		failures = append(failures, runSimulator(b.patches, []string{fmt.Sprint("-seeds=", c.Count)}, func(command *exec.Cmd) error {
-			output, _ := command.CombinedOutput() // The test is expected to fail.
-			matches := regexp.MustCompile(`seed \d+: .*`+b.symptom+`.*`).FindAll(output, -1)
-			if len(matches) == 0 {
-				return fmt.Errorf("bug %q: no seed reported %q:\n%.4000s", b.name, b.symptom, output)
-			}
-			fmt.Printf("%s: found by %d of %d seeds\n    %s\n", b.name, len(matches), c.Count, matches[0])
-			return nil
-		}))
+		failures = append(failures, c.findBug(b))
 	}
 	return errors.Join(failures...)
+}
+
+func (c *bugsCommand) findBug(b bug) error {
+	const seedsPerAttempt = 10
+	symptom := regexp.MustCompile(`seed \d+: .*` + b.symptom + `.*`)
+	var output []byte
+	for first := 1; first <= c.MaxCount; first += seedsPerAttempt {
+		flags := []string{fmt.Sprint("-first-seed=", first), fmt.Sprint("-seeds=", seedsPerAttempt)}
+		err := runSimulator(b.patches, flags, func(command *exec.Cmd) error {
+			output, _ = command.CombinedOutput() // The test is expected to fail.
+			if bytes.Contains(output, []byte("[build failed]")) {
+				return fmt.Errorf("bug %q does not compile:\n%s", b.name, output)
+			}
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+		if match := symptom.Find(output); match != nil {
+			fmt.Printf("%s\n    %s\n", b.name, match)
+			return nil
+		}
+	}
+	return fmt.Errorf("bug %q: no seed reported %q:\n%.4000s", b.name, b.symptom, output)
 }
 
 // runSimulator passes run the command that tests the seeds with patches applied.

@@ -93,4 +93,12 @@ var bugs = []bug{
 	{"forgetting votes in a restart", "(conflicting votes|timeout after)", []patch{
 		{"internal/consensus", "return m.restoreVote(record)", "return nil"},
 	}},
+	{"voting before the chunks are synced", "before chunk .* was synced", []patch{
+		{"internal/matcher", "o.store.Chunks.IsDurable(chunk)", "o.store.Chunks.Contains(chunk)"},
+	}},
+	{"announcing a batch before fsync", "after it had announced", []patch{
+		{"internal/ledger", "n.uncommitted, n.committing = nil, true", `n.uncommitted, n.committing = nil, true
+			n.durableBatch = n.acceptedBatch
+			n.sendProgress(node.Matcher(0))`},
+	}},
 }
