@@ -34,6 +34,9 @@ const (
 	Censor = "censor"
 	// SlowLeader delays its proposals until just before the view timeout.
 	SlowLeader = "slow-leader"
+	// Flood follows the protocol, and also sends the other matchers invalid votes
+	// and reports, reports of the maximum size and chunk requests at a high rate.
+	Flood = "flood"
 )
 
 // sendFunc sends a behavior's replacement for one message of the core.
@@ -45,10 +48,14 @@ var behaviors = map[string]sendFunc{
 	Withhold:    (*Matcher).sendToTwoPeers,
 	Censor:      (*Matcher).sendCensored,
 	SlowLeader:  (*Matcher).sendProposalLate,
+	Flood:       (*Matcher).sendAndUpdateFlood,
 }
 
-// ListBehaviors returns the sorted names of the behaviors other than Honest.
-func ListBehaviors() []string { return slices.Sorted(maps.Keys(behaviors)) }
+// ListBehaviors returns the sorted names of the behaviors that have an effect in
+// virtual time, which are all but Honest and Flood.
+func ListBehaviors() []string {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(behaviors)), func(name string) bool { return name == Flood })
+}
 
 // Matcher is a node.Core. It is honest until SetBehavior is called.
 type Matcher struct {
@@ -62,6 +69,7 @@ type Matcher struct {
 	// replacedBlock is the core's last proposal, and forgedBlock its replacement.
 	replacedBlock consensus.BlockID
 	forgedBlock   *consensus.Block
+	flood         floodMessages
 	// pushedBatch is the last batch whose forged result went to every ledger node.
 	pushedBatch uint64
 	// peerReports holds, while censoring, each peer's last report of each phase.
@@ -91,12 +99,17 @@ func New(environment node.Environment, config matcher.Config) *Matcher {
 // SetBehavior switches to the behavior name. Call it on the event loop.
 func (m *Matcher) SetBehavior(name string) error {
 	if name != Honest && behaviors[name] == nil {
-		return fmt.Errorf("behavior is %q, expected one of %q or an empty string", name, ListBehaviors())
+		return fmt.Errorf("behavior is %q, expected one of %q or an empty string", name, slices.Sorted(maps.Keys(behaviors)))
 	}
 	if name != Honest && !m.network.Parameters.TestNetwork {
 		return fmt.Errorf("behavior %q requires a genesis with test_network set", name)
 	}
-	m.behavior = name
+	if m.behavior == Flood {
+		m.flood.cancelTimer()
+	}
+	if m.behavior = name; name == Flood {
+		m.sendFlood()
+	}
 	return nil
 }
 
@@ -104,6 +117,9 @@ func (m *Matcher) SetBehavior(name string) error {
 func (m *Matcher) HandleMessage(from node.ID, message node.Message) {
 	if m.behavior == Censor && message.Kind == matcher.KindReport {
 		m.observeReport(from.Index, message.Payload)
+	}
+	if m.behavior == Flood && message.Kind == node.KindChunk && from.Role == node.RoleMatcher {
+		return
 	}
 	m.Matcher.HandleMessage(from, message)
 }
