@@ -2,8 +2,9 @@
 // core, the system clock, and goroutines for work off the event loop.
 //
 // Messages, timer callbacks and completions share one first-in, first-out queue, so a timeout never
-// overtakes a message that arrived before it. Each peer has a byte budget in that queue. A peer that
-// exceeds it is no longer read, which delays no other peer.
+// overtakes a message that arrived before it. Each peer has a byte budget in that queue, and each
+// matcher also a share of the loop's time. A peer that exceeds either is not read until it is within
+// them again, which delays no other peer.
 package eventloop
 
 import (
@@ -15,16 +16,10 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"kiwara.example/kiwara/internal/node"
 )
 
 const (
-	// peerBudgetBytes bounds one peer's unhandled messages. A larger message takes the whole budget.
-	peerBudgetBytes = 16 << 20
-	// minMessageCostBytes limits a peer to 256 unhandled messages.
-	minMessageCostBytes = peerBudgetBytes / 256
 	// minPoolWorkers keeps short work moving beside long work on a small machine.
 	minPoolWorkers = 3
 )
@@ -43,7 +38,7 @@ type Loop struct {
 	config      Config
 	startTime   time.Time
 	pool        executor
-	peerBudgets map[node.ID]*semaphore.Weighted // read-only after New
+	peerBudgets map[node.ID]*peerBudget // read-only after New
 
 	// Only the event loop uses core and failure.
 	core    node.Core
@@ -59,11 +54,11 @@ type Loop struct {
 
 // New returns a loop that queues events until Serve is called.
 func New(config Config) *Loop {
-	l := &Loop{config: config, startTime: time.Now(), wake: make(chan struct{}, 1), peerBudgets: map[node.ID]*semaphore.Weighted{}}
+	l := &Loop{config: config, startTime: time.Now(), wake: make(chan struct{}, 1), peerBudgets: map[node.ID]*peerBudget{}}
 	// One thread is left for the event loop and the network: Go preempts a worker only after 10 ms.
 	l.pool = executor{loop: l, maxWorkers: max(runtime.GOMAXPROCS(0)-1, minPoolWorkers)}
 	for _, peer := range config.Peers {
-		l.peerBudgets[peer] = semaphore.NewWeighted(peerBudgetBytes)
+		l.peerBudgets[peer] = newPeerBudget(peer)
 	}
 	return l
 }
@@ -129,20 +124,6 @@ func Call[T any](ctx context.Context, loop *Loop, function func() T) (result T, 
 	}
 }
 
-// DeliverMessage queues a call of HandleMessage. It blocks while from has exhausted its budget.
-func (l *Loop) DeliverMessage(ctx context.Context, from node.ID, message node.Message) error {
-	budget := l.peerBudgets[from]
-	costBytes := int64(min(max(len(message.Payload), minMessageCostBytes), peerBudgetBytes))
-	if err := budget.Acquire(ctx, costBytes); err != nil {
-		return err
-	}
-	l.Post(func() {
-		l.core.HandleMessage(from, message)
-		budget.Release(costBytes)
-	})
-	return nil
-}
-
 // DeliverConnection queues a call of HandleConnection.
 func (l *Loop) DeliverConnection(peer node.ID, connected bool) {
 	l.Post(func() { l.core.HandleConnection(peer, connected) })
@@ -158,6 +139,7 @@ func (l *Loop) WallClock() time.Time { return time.Now() }
 func (l *Loop) Send(to node.ID, message node.Message) {
 	if l.failure == nil {
 		l.config.Send(to, message)
+		l.peerBudgets[to].chargeMessage(l.Now(), message, 0)
 	}
 }
 

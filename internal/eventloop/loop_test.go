@@ -129,3 +129,53 @@ func TestCallFailsIfTheLoopDoesNotRespond(t *testing.T) {
 	_, err := Call(ctx, New(Config{}), func() int { return 1 })
 	require.ErrorIs(t, err, context.Canceled)
 }
+
+// slowCore takes handlerTime for each message, and answers with responseBytes.
+type slowCore struct {
+	scriptedCore
+	loop          *Loop
+	handlerTime   time.Duration
+	responseBytes int
+}
+
+func (c *slowCore) HandleMessage(from node.ID, _ node.Message) {
+	time.Sleep(c.handlerTime)
+	c.loop.Send(from, node.Message{Payload: make([]byte, c.responseBytes)})
+}
+
+func TestFloodingMatcherGetsOnlyItsShareOfTime(t *testing.T) {
+	for name, test := range map[string]struct {
+		peer          node.ID
+		core          slowCore
+		expectedCount int
+	}{
+		"slow handler":      {node.Matcher(0), slowCore{handlerTime: time.Millisecond}, 300},
+		"large response":    {node.Matcher(0), slowCore{responseBytes: 1_000_000}, 300},
+		"gateway is exempt": {node.Gateway(0), slowCore{handlerTime: time.Millisecond}, 2000},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+			defer cancel()
+			handledCount := 0
+			loop := New(Config{Peers: []node.ID{test.peer}, Metrics: metrics.NewRegistry(), Send: func(node.ID, node.Message) {
+				if ctx.Err() == nil {
+					handledCount++
+				}
+			}})
+			test.core.loop, test.core.start = loop, func() {}
+			go func() {
+				for ctx.Err() == nil {
+					_ = loop.DeliverMessage(ctx, test.peer, node.Message{})
+				}
+			}()
+			require.NoError(t, loop.Serve(ctx, &test.core))
+			require.InDelta(t, test.expectedCount, handledCount, 2*maxUnhandledMatcherMessages, name)
+		})
+	}
+}
+
+func TestPauseOfThisProcessDoesNotThrottleAPeer(t *testing.T) {
+	budget := newPeerBudget(node.Matcher(0))
+	budget.chargeMessage(time.Second, node.Message{}, time.Minute)
+	require.Negative(t, budget.getDelay(time.Second))
+}

@@ -1,0 +1,89 @@
+package eventloop
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"kiwara.example/kiwara/internal/node"
+)
+
+const (
+	// peerBudgetBytes bounds one peer's unhandled messages. A larger message takes the whole budget.
+	peerBudgetBytes = 16 << 20
+	// Every event waits for the unhandled messages of each flooding matcher, so it may have few.
+	maxUnhandledMessages        = 256
+	maxUnhandledMatcherMessages = 4
+
+	// A matcher may use 1/timeShareDivisor of the event loop's time, and save up to burstTime.
+	timeShareDivisor = 10
+	burstTime        = 100 * time.Millisecond
+	// maxChargedTime bounds one charge, which may include a pause of this process,
+	// and the debt beyond burstTime.
+	maxChargedTime = 20 * time.Millisecond
+	// chargedBytesPerNanosecond prices the bytes from and to a matcher, which also
+	// limits small requests for large responses.
+	chargedBytesPerNanosecond = 1
+)
+
+// peerBudget bounds what one peer's messages cost this node. Only matchers may be
+// Byzantine, so only their time is limited.
+type peerBudget struct {
+	isMatcher      bool
+	unhandledBytes *semaphore.Weighted
+	// repaidAt is the Loop.Now at which the peer's share has covered every charge.
+	// Only the event loop writes it.
+	repaidAt atomic.Int64
+}
+
+func newPeerBudget(peer node.ID) *peerBudget {
+	return &peerBudget{isMatcher: peer.Role == node.RoleMatcher, unhandledBytes: semaphore.NewWeighted(peerBudgetBytes)}
+}
+
+func (b *peerBudget) getCostBytes(message node.Message) int64 {
+	minCostBytes := peerBudgetBytes / maxUnhandledMessages
+	if b.isMatcher {
+		minCostBytes = peerBudgetBytes / maxUnhandledMatcherMessages
+	}
+	return int64(min(max(len(message.Payload), minCostBytes), peerBudgetBytes))
+}
+
+// chargeMessage accounts for a message from or to the peer, and for the time spent on it.
+func (b *peerBudget) chargeMessage(now time.Duration, message node.Message, handlerTime time.Duration) {
+	if b == nil || !b.isMatcher {
+		return
+	}
+	charge := min(handlerTime+time.Duration(len(message.Payload)/chargedBytesPerNanosecond), maxChargedTime)
+	repaidAt := max(time.Duration(b.repaidAt.Load()), now) + charge*timeShareDivisor
+	b.repaidAt.Store(int64(min(repaidAt, now+(burstTime+maxChargedTime)*timeShareDivisor)))
+}
+
+// getDelay returns how long the peer must wait, which is not positive within its share.
+func (b *peerBudget) getDelay(now time.Duration) time.Duration {
+	return time.Duration(b.repaidAt.Load()) - burstTime*timeShareDivisor - now
+}
+
+// DeliverMessage queues a call of HandleMessage. It blocks while from has exhausted its budget.
+func (l *Loop) DeliverMessage(ctx context.Context, from node.ID, message node.Message) error {
+	budget := l.peerBudgets[from]
+	if delay := budget.getDelay(l.Now()); delay > 0 {
+		l.config.Metrics.ObserveStage("peer_throttle", delay)
+		select {
+		case <-time.After(delay):
+		case <-ctx.Done():
+		}
+	}
+	costBytes := budget.getCostBytes(message)
+	if err := budget.unhandledBytes.Acquire(ctx, costBytes); err != nil {
+		return err
+	}
+	l.Post(func() {
+		startTime := l.Now()
+		l.core.HandleMessage(from, message)
+		budget.chargeMessage(startTime, message, l.Now()-startTime)
+		budget.unhandledBytes.Release(costBytes)
+	})
+	return nil
+}
