@@ -21,8 +21,11 @@ func (m *Matcher) sendEquivocating(to node.ID, message node.Message) {
 			return
 		}
 	case *consensus.Vote:
-		m.sendConflicting(to, decoded.Subject.View, "conflicting_votes", message, m.signConflictingVote(decoded))
-		return
+		// Peers skip a leader whose votes have conflicted, so the first proposal must precede them.
+		if m.forgedBlock != nil {
+			m.sendConflicting(to, decoded.Subject.View, "conflicting_votes", message, m.signConflictingVote(decoded))
+			return
+		}
 	case *consensus.RecoveryResponse:
 		m.countLie("denied_votes")
 		decoded.Votes = nil
