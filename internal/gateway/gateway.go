@@ -58,6 +58,7 @@ type Gateway struct {
 	screening         screening
 	chain             chain
 	notices           notices
+	saturation        saturationDetector
 	// reveals holds the unsettled batches that have members or reveals.
 	reveals   map[uint64]*batchReveals
 	publisher publisher

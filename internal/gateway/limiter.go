@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -76,6 +77,7 @@ type throughputSample struct {
 // newest envelopes of consecutive batches take longer than targetDelay to settle,
 // there is a standing queue. The limiter is then congested, and also bounds
 // unsettled work by a window: what has recently settled in twice targetDelay.
+// Saturation imposes a ceiling on that window, which shrinks until it ends.
 type limiter struct {
 	batchInterval   time.Duration
 	targetDelay     time.Duration
@@ -87,11 +89,15 @@ type limiter struct {
 	// isLate is set if every batch since lateSince has settled after targetDelay.
 	isLate    bool
 	lateSince time.Duration
-	// congested caches whether the last updateCongestion was before congestedUntil.
+	// congested is set by updateCongestion, before congestedUntil or under a ceiling.
 	congested      bool
 	congestedUntil time.Duration
 	windowCost     int
-	samples        []throughputSample
+	// ceilingCost further bounds the window after saturation, and is 0 otherwise.
+	ceilingCost int
+	// cutsWithoutRefusal counts the cuts since the window refused an envelope.
+	cutsWithoutRefusal int
+	samples            []throughputSample
 }
 
 func newLimiter(parameters *protocol.Parameters) limiter {
@@ -101,6 +107,7 @@ func newLimiter(parameters *protocol.Parameters) limiter {
 	return limiter{
 		batchInterval:   parameters.BatchInterval(),
 		targetDelay:     2 * (parameters.BatchInterval() + parameters.RevealWindow()),
+		windowCost:      minWindowCost,
 		pendingCapacity: min(reservedRevealBytes/protocol.MaxBodyBytesPerSlot, envelopeCapacity),
 	}
 }
@@ -114,6 +121,7 @@ func (l *limiter) tryAccept(trader *usage, envelope *protocol.Envelope) bool {
 	if l.congested {
 		used, capacity := l.getWindowShare(added.bundleCost > 0)
 		if used+added.unsettledCost > getFairLimit(capacity, trader.unsettledCost, envelope.CancelOnly) {
+			l.cutsWithoutRefusal = 0
 			return false
 		}
 	}
@@ -127,11 +135,24 @@ func (l *limiter) tryAccept(trader *usage, envelope *protocol.Envelope) bool {
 // the other leaves. Otherwise small traders, who are refused last, would fill the
 // window with one signature per operation, and the throughput would collapse.
 func (l *limiter) getWindowShare(isBundle bool) (used, capacity int) {
-	otherCost := l.unsettledCost - l.bundleCost
+	window, otherCost := min(l.windowCost, cmp.Or(l.ceilingCost, l.windowCost)), l.unsettledCost-l.bundleCost
 	if isBundle {
-		return l.bundleCost, max(l.windowCost*3/5, l.windowCost-otherCost)
+		return l.bundleCost, max(window*3/5, window-otherCost)
 	}
-	return otherCost, max(l.windowCost*2/5, l.windowCost-l.bundleCost)
+	return otherCost, max(window*2/5, window-l.bundleCost)
+}
+
+// adjustCeiling is called at each cut. It lifts the ceiling once that refuses nothing.
+func (l *limiter) adjustCeiling(isSaturated bool) {
+	l.cutsWithoutRefusal++
+	switch {
+	case isSaturated:
+		l.ceilingCost, l.cutsWithoutRefusal = max(cmp.Or(l.ceilingCost*7/8, l.unsettledCost), minWindowCost), 0
+	case l.cutsWithoutRefusal > congestionExitIntervals:
+		l.ceilingCost = 0
+	default:
+		l.ceilingCost = min(l.ceilingCost+l.ceilingCost/32, l.windowCost)
+	}
 }
 
 // getFairLimit returns how far a trader that holds traderCost of capacity may fill
@@ -200,5 +221,5 @@ func (l *limiter) updateCongestion(now time.Duration) {
 	if wasLate && len(l.unsettled) > 0 && now-l.unsettled[0].sentAt > l.targetDelay {
 		l.congestedUntil = now + congestionExitIntervals*l.batchInterval
 	}
-	l.congested = now < l.congestedUntil
+	l.congested = now < l.congestedUntil || l.ceilingCost > 0
 }

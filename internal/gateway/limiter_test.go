@@ -96,3 +96,42 @@ func TestLimiterProtectsLargeTradersFromAFlood(t *testing.T) {
 	require.Greater(t, utilization, 0.8)
 	require.Greater(t, float64(makers.acceptedCount), 0.93*float64(makers.offeredCount))
 }
+
+func TestSaturationNeedsLateRevealsAndSlowAcknowledgments(t *testing.T) {
+	const window, fast, slow = 150 * time.Millisecond, 5 * time.Millisecond, 50 * time.Millisecond
+	var detector saturationDetector
+	recordCut := func(lateCount int, acknowledgmentTime time.Duration) bool {
+		detector.recordReveals(lateCount, true)
+		detector.recordReveals(100-lateCount, false)
+		return detector.recordCut(acknowledgmentTime, window)
+	}
+	require.Equal(t, []bool{false, false, false, false, false, true, false}, []bool{
+		recordCut(100, fast), recordCut(100, fast), recordCut(5, slow), recordCut(5, slow), recordCut(20, slow), recordCut(20, slow), recordCut(0, fast),
+	})
+}
+
+func TestCeilingFindsTheCapacityAndIsLifted(t *testing.T) {
+	parameters := protocol.DefaultParameters()
+	subject, senders := newLimiter(&parameters), newSenderGroup(1000, 0, 20_000)
+	var batch uint64
+	// runBatches returns the mean accepted cost of 30 batches that saturate above capacityCost.
+	runBatches := func(capacityCost int) int {
+		acceptedCost := 0
+		for range 30 {
+			batch++
+			now := time.Duration(batch) * parameters.BatchInterval()
+			open := batchCharges{batch: batch, sentAt: now}
+			senders.offerEnvelopes(&subject, &open)
+			acceptedCost += subject.pendingCost
+			subject.adjustCeiling(subject.pendingCost > capacityCost)
+			subject.recordCut(open)
+			subject.recordSettlement(batch, now)
+		}
+		return acceptedCost / 30
+	}
+	runBatches(20_000)
+	require.InDelta(t, 19_000, runBatches(20_000), 1000)
+	runBatches(100_000)
+	require.Equal(t, 40_000, runBatches(100_000))
+	require.False(t, subject.congested)
+}

@@ -99,8 +99,7 @@ func (g *Gateway) verifyNotice(queued queuedNotice) {
 			g.rejectNotice(queued, err)
 		} else {
 			g.chain.chunks = slices.Delete(g.chain.chunks, start, end)
-			g.applyCut(cut, chunks)
-			g.environment.Metrics().ObserveStage("acknowledge", g.environment.Now()-queued.receivedAt)
+			g.applyCut(cut, chunks, queued.receivedAt)
 		}
 		g.verifyNextNotice()
 	})
@@ -113,7 +112,7 @@ func (g *Gateway) rejectNotice(queued queuedNotice, err error) {
 }
 
 // applyCut sends the acknowledgments of a verified cut that included chunks.
-func (g *Gateway) applyCut(cut *acknowledgedCut, chunks []*pendingChunk) {
+func (g *Gateway) applyCut(cut *acknowledgedCut, chunks []*pendingChunk, receivedAt time.Duration) {
 	for _, acknowledged := range cut.sessions {
 		acknowledged.session.sendFrame(acknowledged.frame)
 	}
@@ -134,8 +133,10 @@ func (g *Gateway) applyCut(cut *acknowledgedCut, chunks []*pendingChunk) {
 	if batch > g.notices.cutBatch {
 		g.notices.cutBatch = batch
 		g.recent.recordCut(&cut.notice.Certificate, now)
+		g.limiter.adjustCeiling(g.saturation.recordCut(now-receivedAt, g.network.Parameters.RevealWindow()))
+		g.environment.Metrics().ObserveStage("acknowledge", now-receivedAt)
 	}
-	g.expectReveals(batch, cut.members)
+	g.expectReveals(batch, cut.members, receivedAt)
 	g.adoptHead(cut.notice.Cut.Head)
 	g.releaseSettledBatches()
 }

@@ -46,6 +46,8 @@ type members map[member]uint8
 type batchReveals struct {
 	batch   uint64
 	members members
+	// deadline, if not 0, leaves a reveal the time to reach the matchers. Later ones are still forwarded.
+	deadline time.Duration
 	// unreservedBytes is the sum of traderBytes.
 	unreservedBytes int
 	traderBytes     map[protocol.TraderID]int
@@ -66,9 +68,10 @@ func (g *Gateway) getReveals(batch uint64) *batchReveals {
 
 // expectReveals records the members of a cut, and releases the reveals that
 // arrived before the gateway knew of their cut.
-func (g *Gateway) expectReveals(batch uint64, admitted members) {
+func (g *Gateway) expectReveals(batch uint64, admitted members, noticeAt time.Duration) {
 	if len(admitted) > 0 {
-		g.getReveals(batch).members = admitted
+		reveals := g.getReveals(batch)
+		reveals.members, reveals.deadline = admitted, noticeAt+g.network.Parameters.RevealWindow()*3/4
 	}
 	for _, known := range slices.Sorted(maps.Keys(g.reveals)) {
 		g.scheduleRevealFlush(g.reveals[known])
@@ -79,10 +82,12 @@ func (g *Gateway) expectReveals(batch uint64, admitted members) {
 // never dropped, because its bytes were reserved when its envelope was accepted.
 func (g *Gateway) forwardReveals(session *Session, batch uint64, openings []opening) {
 	if batch <= g.ledger.Watermark() || batch > g.notices.cutBatch+g.network.Parameters.MaxUnsettledBatches {
+		g.saturation.recordReveals(len(openings), true)
 		session.dropOpenings(openings)
 		return
 	}
 	reveals := g.getReveals(batch)
+	g.saturation.recordReveals(len(openings), reveals.deadline > 0 && g.environment.Now() > reveals.deadline)
 	hadMembers := len(reveals.members) > 0
 	var dropped []opening
 	accepted := slices.DeleteFunc(openings, func(candidate opening) bool {

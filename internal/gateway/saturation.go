@@ -1,0 +1,38 @@
+package gateway
+
+import "time"
+
+const (
+	// A cut is saturated if more than one reveal in lateRevealRatio since the previous
+	// cut was late, and acknowledging the cut took more than the reveal window
+	// divided by slowAcknowledgmentRatio. Traders can cause the first, but not the second.
+	lateRevealRatio         = 16
+	slowAcknowledgmentRatio = 8
+	// minSaturatedCuts consecutive cuts are needed, so that one pause refuses nothing.
+	minSaturatedCuts = 2
+)
+
+// saturationDetector notices when a lack of CPU time makes reveals miss their
+// window. Batches then still settle promptly, so the limiter sees no queue.
+type saturationDetector struct {
+	// revealCount and lateRevealCount cover the time since the last cut.
+	revealCount, lateRevealCount int
+	saturatedCutCount            int
+}
+
+func (d *saturationDetector) recordReveals(count int, isLate bool) {
+	d.revealCount += count
+	if isLate {
+		d.lateRevealCount += count
+	}
+}
+
+// recordCut reports whether the gateway should accept less.
+func (d *saturationDetector) recordCut(acknowledgmentTime, revealWindow time.Duration) bool {
+	d.saturatedCutCount++
+	if d.lateRevealCount*lateRevealRatio <= d.revealCount || acknowledgmentTime*slowAcknowledgmentRatio <= revealWindow {
+		d.saturatedCutCount = 0
+	}
+	d.revealCount, d.lateRevealCount = 0, 0
+	return d.saturatedCutCount >= minSaturatedCuts
+}
