@@ -70,6 +70,8 @@ type Matcher struct {
 	replacedBlock consensus.BlockID
 	forgedBlock   *consensus.Block
 	flood         floodMessages
+	// hasEquivocated is set by the first conflicting proposal.
+	hasEquivocated bool
 	// pushedBatch is the last batch whose forged result went to every ledger node.
 	pushedBatch uint64
 	// peerReports holds, while censoring, each peer's last report of each phase.

@@ -17,12 +17,13 @@ func (m *Matcher) sendEquivocating(to node.ID, message node.Message) {
 	switch decoded := m.decodeMessage(message).(type) {
 	case *consensus.Block:
 		if forged := m.forgeBlock(decoded, m.skewOwnReport); forged.BlockID != decoded.BlockID {
+			m.hasEquivocated = true
 			m.sendConflicting(to, decoded.View, "conflicting_proposals", message, encodeConsensus(forged))
 			return
 		}
 	case *consensus.Vote:
 		// Peers skip a leader whose votes have conflicted, so the first proposal must precede them.
-		if m.forgedBlock != nil {
+		if m.hasEquivocated {
 			m.sendConflicting(to, decoded.Subject.View, "conflicting_votes", message, m.signConflictingVote(decoded))
 			return
 		}
