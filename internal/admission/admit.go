@@ -1,24 +1,28 @@
 package admission
 
 import (
+	"runtime"
 	"slices"
 
 	"kiwara.example/kiwara/internal/memory"
+	"kiwara.example/kiwara/internal/parallel"
 	"kiwara.example/kiwara/internal/protocol"
 )
 
-// prefetchDistance is the number of candidates whose cache misses overlap.
-const prefetchDistance = 12
+const (
+	// taskEnvelopes is the usual size of one parallel task. It is a power of two,
+	// so that a task's leaves form a subtree.
+	taskEnvelopes = 1024
+	// prefetchDistance is the number of candidates whose cache misses overlap.
+	prefetchDistance = 12
+)
 
 // Admit decides the next batch, N. gateways is indexed by gateway. RecordResult
 // must have been called for batch N - MaxUnsettledBatches.
 func (s *State) Admit(timeMS int64, gateways []GatewayChunks) *Cut {
 	s.advanceBatch()
-	verdicts := make([][]protocol.Verdict, len(gateways))
-	for i := range gateways {
-		verdicts[i] = s.authenticate(&gateways[i])
-	}
-	envelopes := s.decide(s.scratch.sort(len(s.traders)))
+	verdicts := s.authenticate(gateways)
+	envelopes := s.decide(s.scratch.groupByTrader(len(s.traders)))
 	s.scratch.reset()
 	if s.batch%s.network.Parameters.SnapshotIntervalBatches == 0 {
 		checkpoint := &Snapshot{batch: s.batch, traders: slices.Clone(s.traders), runs: slices.Clone(s.nonces.runs)}
@@ -27,24 +31,44 @@ func (s *State) Admit(timeMS int64, gateways []GatewayChunks) *Cut {
 	return newCut(s.network, protocol.BatchInput{Batch: s.batch, TimeMS: timeMS, Envelopes: envelopes}, gateways, verdicts)
 }
 
-// authenticate returns the verdicts of one gateway's copies. Those of the
+// authenticate returns the verdicts of each gateway's copies. Those of the
 // authenticated copies, which it adds to the sorter, are filled in by decide.
-func (s *State) authenticate(gateway *GatewayChunks) []protocol.Verdict {
-	verdicts := make([]protocol.Verdict, gateway.countEnvelopes())
-	remaining := verdicts
-	for _, chunk := range gateway.Chunks {
-		s.prefetchKeys(chunk.Envelopes)
-		for i := range chunk.Envelopes {
-			envelope := &chunk.Envelopes[i]
-			if code := s.findDefect(envelope, chunk.validSignatures[i]); code != 0 {
-				remaining[i] = protocol.Verdict{Code: code, Batch: s.batch}
-				continue
-			}
-			s.scratch.unsorted = append(s.scratch.unsorted, candidate{envelope.Trader, envelope.Nonce, envelope, &chunk.digests[i], &remaining[i]})
-		}
-		remaining = remaining[len(chunk.Envelopes):]
+func (s *State) authenticate(gateways []GatewayChunks) [][]protocol.Verdict {
+	verdicts, totalCount := make([][]protocol.Verdict, len(gateways)), 0
+	for i := range gateways {
+		verdicts[i] = make([]protocol.Verdict, gateways[i].countEnvelopes())
+		totalCount += len(verdicts[i])
 	}
+	freeCandidates := s.scratch.allocate(totalCount)
+	var tasks []func()
+	for i := range gateways {
+		freeVerdicts := verdicts[i]
+		for _, chunk := range gateways[i].Chunks {
+			chunkVerdicts, candidates := freeVerdicts, freeCandidates
+			tasks = append(tasks, func() { s.authenticateChunk(chunk, chunkVerdicts, candidates) })
+			freeVerdicts, freeCandidates = freeVerdicts[len(chunk.Envelopes):], freeCandidates[len(chunk.Envelopes):]
+		}
+	}
+	runTasks(tasks, totalCount)
 	return verdicts
+}
+
+// authenticateChunk sets either the verdict or the candidate at each copy's index.
+func (s *State) authenticateChunk(chunk *CheckedChunk, verdicts []protocol.Verdict, candidates []candidate) {
+	s.prefetchKeys(chunk.Envelopes)
+	for i := range chunk.Envelopes {
+		envelope := &chunk.Envelopes[i]
+		if code := s.findDefect(envelope, chunk.validSignatures[i]); code != 0 {
+			verdicts[i] = protocol.Verdict{Code: code, Batch: s.batch}
+		} else {
+			candidates[i] = candidate{envelope.Trader, envelope.Nonce, envelope, &chunk.digests[i], &verdicts[i]}
+		}
+	}
+}
+
+// runTasks runs tasks that cover envelopeCount envelopes, in parallel if those are many.
+func runTasks(tasks []func(), envelopeCount int) {
+	parallel.Run(len(tasks), min(runtime.GOMAXPROCS(0), envelopeCount/taskEnvelopes), func(index int) { tasks[index]() })
 }
 
 func (s *State) prefetchKeys(envelopes []protocol.Envelope) {
@@ -71,11 +95,32 @@ func (s *State) findDefect(envelope *protocol.Envelope, validSignature bool) pro
 	return 0
 }
 
-// decide sets the verdict of each sorted candidate, records the first verdicts
-// in the nonce table and returns their envelopes.
+// decide sets the verdict of each candidate, records the first verdicts in the
+// nonce table and returns their envelopes. candidates is sorted by trader.
 func (s *State) decide(candidates []candidate) []protocol.BatchEnvelope {
-	envelopes := make([]protocol.BatchEnvelope, 0, len(candidates))
-	entries := make([]nonceEntry, 0, len(candidates))
+	envelopes, entries := make([]protocol.BatchEnvelope, len(candidates)), make([]nonceEntry, len(candidates))
+	var tasks []func()
+	for next := 0; next < len(candidates); {
+		start, end := next, findTraderEnd(candidates, min(next+taskEnvelopes, len(candidates))-1)
+		tasks = append(tasks, func() { s.decideTraders(candidates[start:end], envelopes[start:end], entries[start:end]) })
+		next = end
+	}
+	runTasks(tasks, len(candidates))
+	runTasks([]func(){
+		func() {
+			envelopes = slices.DeleteFunc(envelopes, func(envelope protocol.BatchEnvelope) bool { return envelope.Verdict == 0 })
+		},
+		func() {
+			s.nonces.add(s.batch, slices.DeleteFunc(entries, func(entry nonceEntry) bool { return entry.code == 0 }))
+		},
+	}, len(candidates))
+	return envelopes
+}
+
+// decideTraders sorts and decides all candidates of some traders. It sets envelopes
+// and entries at the index of each first verdict, and leaves them zero for a retry.
+func (s *State) decideTraders(candidates []candidate, envelopes []protocol.BatchEnvelope, entries []nonceEntry) {
+	sortEachTrader(candidates)
 	var freeSlots int
 	for i, candidate := range candidates {
 		candidates[min(i+prefetchDistance, len(candidates)-1)].prefetch()
@@ -103,12 +148,10 @@ func (s *State) decide(candidates []candidate) []protocol.BatchEnvelope {
 			freeSlots -= envelope.Slots()
 		}
 		*candidate.verdict = protocol.Verdict{Code: code, Batch: s.batch}
-		entries = append(entries, nonceEntry{envelope.Trader, code, uint16(envelope.ExpiryBatch - s.batch), envelope.Nonce, *candidate.id})
-		envelopes = append(envelopes, protocol.BatchEnvelope{
+		entries[i] = nonceEntry{envelope.Trader, code, uint16(envelope.ExpiryBatch - s.batch), envelope.Nonce, *candidate.id}
+		envelopes[i] = protocol.BatchEnvelope{
 			Trader: envelope.Trader, SizeClass: envelope.SizeClass, CancelOnly: envelope.CancelOnly, Verdict: code,
 			Nonce: envelope.Nonce, ID: *candidate.id, Key: envelope.Key, Commitment: envelope.Commitment,
-		})
+		}
 	}
-	s.nonces.add(s.batch, entries)
-	return envelopes
 }

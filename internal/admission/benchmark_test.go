@@ -28,6 +28,12 @@ type batchGenerator struct {
 	nonces [benchmarkTraders]uint64
 }
 
+func newBatchGenerator() (*batchGenerator, *admission.State) {
+	genesis := protocoltest.NewGenesis()
+	genesis.Traders = slices.Repeat(genesis.Traders[:1], benchmarkTraders)
+	return &batchGenerator{random: rand.New(rand.NewPCG(1, 1)), key: genesis.Traders[0].Key}, admission.New(benchmarkNetwork, genesis)
+}
+
 // generateChunks returns a commit chunk and the reveal chunk that opens it.
 func (g *batchGenerator) generateChunks(batch uint64) (commit, reveal *admission.CheckedChunk) {
 	commits := &protocol.Chunk{ChunkHeader: protocol.ChunkHeader{Kind: protocol.ChunkCommit}}
@@ -47,12 +53,28 @@ func (g *batchGenerator) generateChunks(batch uint64) (commit, reveal *admission
 	return admission.AdoptSignatures(benchmarkNetwork, commits, nil), admission.CheckChunk(benchmarkNetwork, reveals)
 }
 
+func TestParallelAdmissionOrdersEveryEnvelopeOnce(t *testing.T) {
+	generator, state := newBatchGenerator()
+	var commits, reveals []*admission.CheckedChunk
+	for range 10 {
+		commit, reveal := generator.generateChunks(1)
+		commits, reveals = append(commits, commit), append(reveals, reveal)
+	}
+	cut := state.Admit(0, []admission.GatewayChunks{{Chunks: commits[:7]}, {Chunks: commits[4:]}})
+	envelopes := cut.BuildInput(reveals).Envelopes
+	for trader, lastNonce := range generator.nonces {
+		for nonce := uint64(1); nonce <= lastNonce; nonce++ {
+			require.Equal(t, []any{protocol.TraderID(trader), nonce, true}, []any{envelopes[0].Trader, envelopes[0].Nonce, envelopes[0].Revealed})
+			envelopes = envelopes[1:]
+		}
+	}
+	require.Empty(t, envelopes)
+}
+
 func BenchmarkBatch(b *testing.B) {
 	memory.EnableHugePages()
-	genesis := protocoltest.NewGenesis()
-	generator := &batchGenerator{random: rand.New(rand.NewPCG(1, 1)), key: genesis.Traders[0].Key}
-	genesis.Traders = slices.Repeat(genesis.Traders[:1], benchmarkTraders)
-	state, totals := admission.New(benchmarkNetwork, genesis), map[string]time.Duration{}
+	generator, state := newBatchGenerator()
+	totals := map[string]time.Duration{}
 	measure := func(unit string, step func()) {
 		startedAt := time.Now()
 		step()

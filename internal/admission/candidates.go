@@ -32,29 +32,49 @@ type candidateSorter struct {
 	offsets          []int32
 }
 
-// sort returns the candidates in (trader, nonce, ID) order: a counting sort by
-// trader, then a comparison sort of each trader's nearly sorted few.
-func (s *candidateSorter) sort(traderCount int) []candidate {
+// allocate returns count zero candidates to fill in. Those left zero are ignored.
+func (s *candidateSorter) allocate(count int) []candidate {
+	s.unsorted = slices.Grow(s.unsorted[:0], count)[:count]
+	return s.unsorted
+}
+
+// groupByTrader returns the candidates after a stable counting sort by trader.
+func (s *candidateSorter) groupByTrader(traderCount int) []candidate {
 	s.offsets = append(s.offsets[:0], make([]int32, traderCount+1)...)
 	for i := range s.unsorted {
-		s.offsets[s.unsorted[i].trader+1]++
+		if s.unsorted[i].envelope != nil {
+			s.offsets[s.unsorted[i].trader+1]++
+		}
 	}
 	for trader := range traderCount {
 		s.offsets[trader+1] += s.offsets[trader]
 	}
-	s.sorted = slices.Grow(s.sorted[:0], len(s.unsorted))[:len(s.unsorted)]
+	s.sorted = slices.Grow(s.sorted[:0], len(s.unsorted))[:s.offsets[traderCount]]
 	for _, candidate := range s.unsorted {
-		s.sorted[s.offsets[candidate.trader]] = candidate
-		s.offsets[candidate.trader]++
-	}
-	var start int32
-	for _, end := range s.offsets {
-		if end-start > 1 {
-			slices.SortFunc(s.sorted[start:end], compareCandidates)
+		if candidate.envelope != nil {
+			s.sorted[s.offsets[candidate.trader]] = candidate
+			s.offsets[candidate.trader]++
 		}
-		start = end
 	}
 	return s.sorted
+}
+
+// findTraderEnd returns the end of the candidates that have the trader at index.
+func findTraderEnd(candidates []candidate, index int) int {
+	end := index + 1
+	for end < len(candidates) && candidates[end].trader == candidates[index].trader {
+		end++
+	}
+	return end
+}
+
+// sortEachTrader puts each trader's nearly sorted candidates in (nonce, ID) order.
+func sortEachTrader(candidates []candidate) {
+	for len(candidates) > 0 {
+		end := findTraderEnd(candidates, 0)
+		slices.SortFunc(candidates[:end], compareCandidates)
+		candidates = candidates[end:]
+	}
 }
 
 func compareCandidates(a, b candidate) int {

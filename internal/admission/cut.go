@@ -1,15 +1,9 @@
 package admission
 
 import (
-	"runtime"
-
 	"kiwara.example/kiwara/internal/merkle"
-	"kiwara.example/kiwara/internal/parallel"
 	"kiwara.example/kiwara/internal/protocol"
 )
-
-// subtreeLeaves, a power of two, is the number of leaves that one task hashes.
-const subtreeLeaves = 1024
 
 // Cut is an admitted batch. Header and BuildNotice may be used concurrently with
 // everything; calls of the reveal methods must not overlap each other.
@@ -38,22 +32,24 @@ func newCut(network *protocol.Network, input protocol.BatchInput, gateways []Gat
 }
 
 // computeSubtreeRoots hashes each gateway's leaves, in parallel, up to the level
-// of its tree at which a node covers subtreeLeaves.
+// of its tree at which a node covers taskEnvelopes.
 func computeSubtreeRoots(network *protocol.Network, gateways []GatewayChunks, verdicts [][]protocol.Verdict) [][]protocol.Hash {
 	roots := make([][]protocol.Hash, len(gateways))
 	var tasks []func()
+	var totalCount int
 	for gateway := range gateways {
 		ids := make([]protocol.Hash, 0, len(verdicts[gateway]))
 		for _, chunk := range gateways[gateway].Chunks {
 			ids = append(ids, chunk.digests...)
 		}
-		roots[gateway] = make([]protocol.Hash, (len(ids)+subtreeLeaves-1)/subtreeLeaves)
+		totalCount += len(ids)
+		roots[gateway] = make([]protocol.Hash, (len(ids)+taskEnvelopes-1)/taskEnvelopes)
 		for index := range roots[gateway] {
-			start, end := index*subtreeLeaves, min((index+1)*subtreeLeaves, len(ids))
+			start, end := index*taskEnvelopes, min((index+1)*taskEnvelopes, len(ids))
 			tasks = append(tasks, func() { roots[gateway][index] = hashSubtree(network, ids[start:end], verdicts[gateway][start:end]) })
 		}
 	}
-	parallel.Run(len(tasks), runtime.GOMAXPROCS(0), func(index int) { tasks[index]() })
+	runTasks(tasks, totalCount)
 	return roots
 }
 
