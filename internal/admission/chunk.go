@@ -1,9 +1,16 @@
 package admission
 
 import (
+	"runtime"
+
+	"kiwara.example/kiwara/internal/parallel"
 	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/signature"
 )
+
+// maxVerifiedPartEnvelopes bounds the signatures that one goroutine verifies, so
+// that a large chunk just before a cut does not delay the acknowledgments.
+const maxVerifiedPartEnvelopes = 384
 
 // CheckedChunk is a chunk with the results of the work that depends on the
 // chunk alone, so that this work can be done on arrival. It is immutable.
@@ -25,14 +32,23 @@ func CheckChunk(network *protocol.Network, chunk *protocol.Chunk) *CheckedChunk 
 		}
 		return checked
 	}
-	items := make([]signature.Item, len(chunk.Envelopes))
-	for i := range chunk.Envelopes {
-		envelope := &chunk.Envelopes[i]
-		checked.digests[i] = envelope.ID(network)
-		items[i] = signature.Item{Key: envelope.Key, Digest: checked.digests[i], Signature: envelope.Signature}
-	}
-	checked.validSignatures = signature.VerifyBatch(items)
+	count := len(chunk.Envelopes)
+	checked.validSignatures = make([]bool, count)
+	partCount := count/maxVerifiedPartEnvelopes + 1
+	parallel.Run(partCount, runtime.GOMAXPROCS(0), func(part int) {
+		checked.verifyEnvelopes(network, part*count/partCount, (part+1)*count/partCount)
+	})
 	return checked
+}
+
+func (c *CheckedChunk) verifyEnvelopes(network *protocol.Network, start, end int) {
+	items := make([]signature.Item, 0, end-start)
+	for i := start; i < end; i++ {
+		envelope := &c.Envelopes[i]
+		c.digests[i] = envelope.ID(network)
+		items = append(items, signature.Item{Key: envelope.Key, Digest: c.digests[i], Signature: envelope.Signature})
+	}
+	copy(c.validSignatures[start:], signature.VerifyBatch(items))
 }
 
 // AdoptSignatures is CheckChunk for a commit chunk of which a trusted source has
