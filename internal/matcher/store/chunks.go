@@ -17,7 +17,7 @@ const (
 	chunkSegmentBytes  = 64 << 20
 	// flushBytes of buffered records start a sync, so that little is left to
 	// write when a vote needs them to be durable.
-	flushBytes = 1 << 20
+	flushBytes = 256 << 10
 	// maxBufferedBytes bounds the chunks that wait for a slow disk.
 	maxBufferedBytes = 128 << 20
 )
