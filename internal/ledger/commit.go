@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"kiwara.example/kiwara/internal/ledger/wire"
@@ -52,43 +53,60 @@ func (n *Node) pushToGateways(bundle *wire.Bundle) {
 	if bundle.Batch()+n.network.Parameters.MaxUnsettledBatches <= n.certifiedBatch {
 		return
 	}
+	var message node.Message
+	var encodedShards []int
 	for gateway := range n.network.Gateways {
 		if shards := n.subscriptions[gateway]; len(shards) > 0 {
-			n.environment.Send(node.Gateway(gateway), bundle.SelectShards(shards).Message())
+			if !slices.Equal(shards, encodedShards) {
+				message, encodedShards = bundle.SelectShards(shards).Message(), shards
+			}
+			n.environment.Send(node.Gateway(gateway), message)
 		}
 	}
 }
 
-// startCommit validates and appends every accepted batch, and syncs them together.
+// startCommit appends every accepted batch and syncs them together. The validation
+// runs meanwhile; a stored batch that fails it is never announced, also after a restart.
 func (n *Node) startCommit() {
 	if n.committing || len(n.uncommitted) == 0 {
 		return
 	}
-	bundles, startedAt := n.uncommitted, n.environment.Now()
+	bundles, startedAt, runningCount := n.uncommitted, n.environment.Now(), 2
 	n.uncommitted, n.committing = nil, true
-	var validationErr, syncErr error
-	n.commitQueue.Run(func() {
-		if validationErr = n.store.appendBundles(bundles); validationErr == nil {
-			syncErr = n.store.archive.Sync()
+	var validationErr error
+	finishStep := func() {
+		if runningCount--; runningCount > 0 {
+			return
 		}
-	}, func() {
 		if validationErr != nil {
 			n.environment.Fail(fmt.Errorf("certified result is invalid: %w", validationErr))
 			return
 		}
 		n.environment.Metrics().ObserveStage("ledger_commit", n.environment.Now()-startedAt)
-		n.finishCommit(bundles, syncErr)
+		n.finishCommit(bundles)
+	}
+	n.writeBundles(bundles, finishStep)
+	n.environment.Run(func() { validationErr = n.store.validateBundles(bundles) }, finishStep)
+}
+
+// writeBundles appends bundles, and calls done once a sync has succeeded.
+func (n *Node) writeBundles(bundles []*wire.Bundle, done func()) {
+	var err error
+	n.commitQueue.Run(func() {
+		for _, bundle := range bundles {
+			n.store.archive.Append(bundle)
+		}
+		err = n.store.archive.Sync()
+	}, func() {
+		if n.setDiskErr(err); err != nil {
+			n.environment.After(diskRetryInterval, func() { n.writeBundles(nil, done) })
+			return
+		}
+		done()
 	})
 }
 
-// finishCommit announces and applies bundles, or repeats their sync after syncErr.
-func (n *Node) finishCommit(bundles []*wire.Bundle, syncErr error) {
-	if n.setDiskErr(syncErr); syncErr != nil {
-		n.environment.After(diskRetryInterval, func() {
-			n.commitQueue.Run(func() { syncErr = n.store.archive.Sync() }, func() { n.finishCommit(bundles, syncErr) })
-		})
-		return
-	}
+func (n *Node) finishCommit(bundles []*wire.Bundle) {
 	n.durableBatch, n.committing = bundles[len(bundles)-1].Batch(), false
 	n.announceProgress()
 	for _, bundle := range bundles {

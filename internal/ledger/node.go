@@ -8,7 +8,7 @@
 //     slice from matchers or sibling nodes, and verify signatures and Merkle paths.
 //  2. Accept (event loop): in batch order, check the hash chain, and push the
 //     slices to the subscribed gateways.
-//  3. Commit (commit queue): validate the postings, append one record, and sync.
+//  3. Commit (commit queue, pool): append and sync one record, and validate the postings.
 //  4. Announce (event loop): send the durable batch to matchers and gateways,
 //     which compute the watermark.
 //  5. Apply (state queue): update the versioned state and the history index.
@@ -48,8 +48,8 @@ type Node struct {
 
 	// store is nil until the disk has been read.
 	store *store
-	// commitQueue owns store.validator and appends to the archive. stateQueue
-	// owns store.state. fileQueue does all other writes.
+	// The running commit owns store.validator, and stateQueue owns store.state.
+	// commitQueue appends to the archive, and fileQueue does all other writes.
 	commitQueue, stateQueue, fileQueue node.Queue
 	// Each kind of read has its own queue, so a flood of one starves no other.
 	stateReads, orderReads, historyReads, fetchReads readQueue

@@ -161,6 +161,13 @@ func TestInconsistentCertifiedResultStopsTheNode(t *testing.T) {
 			h.SendMessage(node.Matcher(0), node.Ledger(0), buildBundle(h).Message())
 			h.RunFor(promptTimeout)
 			require.ErrorContains(t, failure, expectedError)
+
+			h.StartNode(node.Ledger(0), func(environment *nodetest.Environment) node.Core {
+				environment.OnFail = func(err error) { require.ErrorContains(t, err, expectedError) }
+				h.nodes[0] = New(environment, h.nodes[0].config)
+				return h.nodes[0]
+			})
+			require.Zero(t, h.nodes[0].Status().Batch, "the restarted node accepted the batch")
 		})
 	}
 }

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -19,12 +20,11 @@ type store struct {
 	validator *state.Validator
 }
 
-func (s *store) appendBundles(bundles []*wire.Bundle) error {
+func (s *store) validateBundles(bundles []*wire.Bundle) error {
 	for _, bundle := range bundles {
 		if err := s.validator.Validate(bundle); err != nil {
 			return err
 		}
-		s.archive.Append(bundle)
 	}
 	return nil
 }
@@ -74,6 +74,7 @@ func (n *Node) openStore() error {
 		return err
 	}
 	n.snapshotBatch = restored.Batch()
+	validator := restored.NewValidator()
 	opened, err := archive.Open(n.config.FS, n.environment.FillRandom, n.snapshotBatch, func(bundle *wire.Bundle) error {
 		header := &bundle.Certificate.Header
 		if header.Batch == 1 && header.Previous != n.network.ID {
@@ -83,7 +84,7 @@ func (n *Node) openStore() error {
 		if header.Batch <= n.snapshotBatch {
 			return nil
 		}
-		return restored.Apply(bundle)
+		return cmp.Or(validator.Validate(bundle), restored.Apply(bundle))
 	})
 	if err != nil {
 		return err
@@ -95,6 +96,6 @@ func (n *Node) openStore() error {
 		err := fmt.Errorf("log ends before the snapshot at batch %d: %w", n.snapshotBatch, storage.ErrCorrupt)
 		return errors.Join(err, opened.Close())
 	}
-	n.store = &store{opened, restored, restored.NewValidator()}
+	n.store = &store{opened, restored, validator}
 	return nil
 }

@@ -12,6 +12,7 @@ package feed
 
 import (
 	"maps"
+	"slices"
 
 	"kiwara.example/kiwara/internal/ledger/wire"
 	"kiwara.example/kiwara/internal/merkle"
@@ -55,10 +56,19 @@ func New(environment node.Environment, network *protocol.Network, matcher int) *
 // batch above the watermark again.
 func (f *Feed) AddResult(header protocol.ResultHeader, shardSlices [][]byte, tree *merkle.Tree) {
 	f.retainBundle(f.results, wire.NewBundle(header, shardSlices, tree))
+	var ledgers []int
 	for ledger, subscribed := range f.subscribed {
 		if subscribed && !f.watermark.HasBatch(ledger, header.Batch) {
-			f.sendBatch(ledger, header.Batch, f.watermark.HostedShards(ledger))
+			ledgers = append(ledgers, ledger)
 		}
+	}
+	// The largest transfer ends last, so it starts first.
+	countBytes := func(ledger int) int {
+		return f.results[header.Batch].SelectShards(f.watermark.HostedShards(ledger)).DataBytes()
+	}
+	slices.SortStableFunc(ledgers, func(a, b int) int { return countBytes(b) - countBytes(a) })
+	for _, ledger := range ledgers {
+		f.sendBatch(ledger, header.Batch, f.watermark.HostedShards(ledger))
 	}
 }
 

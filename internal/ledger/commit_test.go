@@ -1,0 +1,70 @@
+package ledger
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"kiwara.example/kiwara/internal/eventloop"
+	"kiwara.example/kiwara/internal/ledger/ledgertest"
+	"kiwara.example/kiwara/internal/ledger/wire"
+	"kiwara.example/kiwara/internal/metrics"
+	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/protocol/protocoltest"
+	"kiwara.example/kiwara/internal/storage"
+)
+
+// BenchmarkCommit measures the time from receiving a certified batch to announcing it, on a real disk.
+func BenchmarkCommit(b *testing.B) {
+	for _, fillCount := range []int{0, 3000, 15_000, 60_000} {
+		b.Run(fmt.Sprintf("%d filled orders", fillCount), func(b *testing.B) {
+			genesis := protocoltest.NewGenesis()
+			genesis.Parameters.SnapshotIntervalBatches = 1_000_000
+			network, shardSlices := protocoltest.NewNetwork(genesis), buildFilledOrders(fillCount)
+			directory, err := storage.OpenDirectory(b.TempDir())
+			require.NoError(b, err)
+			announcedBatches := make(chan uint64, 1024)
+			loop := eventloop.New(eventloop.Config{
+				Logger: slog.New(slog.DiscardHandler), Metrics: metrics.NewRegistry(),
+				Send: func(to node.ID, message node.Message) {
+					if progress, err := wire.DecodeProgress(message.Payload); to == node.Gateway(0) && err == nil {
+						announcedBatches <- progress.DurableBatch
+					}
+				},
+			})
+			core := New(loop, Config{genesis, network, 0, directory})
+			ctx, cancel := context.WithCancel(b.Context())
+			defer cancel()
+			go func() {
+				defer close(announcedBatches)
+				_ = loop.Serve(ctx, core)
+			}()
+			for header := (protocol.ResultHeader{Batch: 1, Previous: network.ID}); b.Loop(); header.Batch++ {
+				b.StopTimer()
+				bundle := ledgertest.CertifyResult(network, header, shardSlices)
+				message := bundle.Message()
+				header.Previous = bundle.Certificate.Header.Digest(network)
+				applied := make(chan struct{})
+				loop.Post(func() { core.stateQueue.Run(func() { close(applied) }, nil) })
+				<-applied
+				b.StartTimer()
+				loop.Post(func() { core.HandleMessage(node.Matcher(0), message) })
+				for batch, isRunning := uint64(0), true; batch < header.Batch; batch, isRunning = <-announcedBatches {
+					require.True(b, isRunning, "the node failed")
+				}
+			}
+		})
+	}
+}
+
+func buildFilledOrders(count int) [][]byte {
+	opened := protocol.Record{Kind: protocol.RecordOrderOpened, Order: protocol.Order{ClientOrderID: 1 << 24, Instrument: 1000, Price: 10_000, Quantity: 500}}
+	filled := protocol.Record{Kind: protocol.RecordFill, Fill: protocol.Fill{ClientOrderID: 1 << 24, Instrument: 1000, Price: 10_000, Quantity: 500}}
+	empty, records := protocol.AppendSliceHeader(nil), slices.Repeat(filled.Append(opened.Append(nil)), count)
+	return [][]byte{protocol.AppendSection(protocol.AppendSliceHeader(nil), protocol.SectionTrader, 4, records), empty, empty, empty}
+}
