@@ -3,6 +3,7 @@ package cluster_test
 import (
 	"context"
 	"os"
+	"path/filepath"
 	"runtime"
 	"testing"
 	"time"
@@ -67,8 +68,7 @@ func TestStartReportsTheLogOfAFailedNode(t *testing.T) {
 
 func TestStartRefusesADirectoryWithFiles(t *testing.T) {
 	directory := t.TempDir()
-	_, err := os.MkdirTemp(directory, "")
-	require.NoError(t, err)
-	_, err = cluster.Start(t.Context(), cluster.Options{Directory: directory, Genesis: protocoltest.NewGenesis()})
+	require.NoError(t, os.WriteFile(filepath.Join(directory, "file"), nil, 0o600))
+	_, err := cluster.Start(t.Context(), cluster.Options{Directory: directory, Genesis: protocoltest.NewGenesis()})
 	require.ErrorContains(t, err, "is not empty")
 }

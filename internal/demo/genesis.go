@@ -19,10 +19,11 @@ const (
 	traderCount = firstTakerID + takerCount
 )
 
+const quoteAsset protocol.AssetID = 0
+
 const (
-	quoteAsset     protocol.AssetID = 0
-	userQuoteUnits                  = 1_000_000_00
-	userBaseUnits                   = 10_000
+	userQuoteUnits = 1_000_000_00
+	userBaseUnits  = 10_000
 	// simulatedBalanceUnits is large enough that no simulated trader runs out.
 	simulatedBalanceUnits = 1_000_000_000_000_000
 )
