@@ -18,6 +18,8 @@ const Version = 1
 // maxNodeFileBytes bounds a configuration, descriptor or amendment file.
 const maxNodeFileBytes = 1 << 20
 
+const maxReservedHeapMiB = 1 << 20
+
 // Node is the configuration file of one node. Relative paths start at the file's directory.
 // The node's role and index are those of its key in the genesis.
 type Node struct {
@@ -39,6 +41,10 @@ type Node struct {
 
 	// TrustVoteLog is matcher.Config.TrustVoteLog.
 	TrustVoteLog bool `json:"trust_vote_log,omitempty"`
+	// ReservedHeapMiB, if not 0, fixes the heap's size and faults it in at start, which removes the
+	// latency spikes of heap growth. It is off by default because the memory stays resident; turn it
+	// on for a dedicated machine, at 2.5 times the node's peak RSS (journal/separate-machines.md).
+	ReservedHeapMiB int64 `json:"reserved_heap_mib,omitempty"`
 
 	// ClientListen is where a gateway serves the client API under its own key. It defaults to the
 	// port of the gateway's client address on loopback.
@@ -78,6 +84,7 @@ func (n *Node) validate() error {
 		requireField("key_file", n.KeyFile),
 		requireField("data_directory", n.DataDirectory),
 		n.validateBrowserListener(),
+		protocol.CheckRange("reserved_heap_mib", n.ReservedHeapMiB, 0, maxReservedHeapMiB),
 	)
 }
 

@@ -20,6 +20,7 @@ import (
 	"kiwara.example/kiwara/internal/config"
 	"kiwara.example/kiwara/internal/datadir"
 	"kiwara.example/kiwara/internal/eventloop"
+	"kiwara.example/kiwara/internal/memory"
 	"kiwara.example/kiwara/internal/metrics"
 	"kiwara.example/kiwara/internal/netfault"
 	"kiwara.example/kiwara/internal/node"
@@ -59,6 +60,9 @@ func Run(ctx context.Context, role node.Role, configPath string, logOutput io.Wr
 	configuration, err := config.ReadNode(configPath)
 	if err != nil {
 		return err
+	}
+	if configuration.ReservedHeapMiB > 0 {
+		memory.ReserveHeap(configuration.ReservedHeapMiB << 20)
 	}
 	d := &daemon{configuration: configuration, metrics: metrics.NewRegistry()}
 	if d.identity, err = loadIdentity(configuration, role); err != nil {
