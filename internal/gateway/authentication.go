@@ -3,6 +3,7 @@ package gateway
 import (
 	"errors"
 	"slices"
+	"time"
 
 	"kiwara.example/kiwara/internal/ledger/reader"
 	"kiwara.example/kiwara/internal/ledger/wire"
@@ -65,6 +66,10 @@ type authentication struct {
 	session     *Session
 	requestID   uint64
 	credentials []*kiwarav1.Credential
+	// minBatch covers what the client may have seen settle through another gateway.
+	// A key is rejected only as of that batch, for which the lookup waits until deadline.
+	minBatch uint64
+	deadline time.Duration
 	// startedCount and finishedCount count the key lookups.
 	startedCount, finishedCount int
 	failures                    []*kiwarav1.CredentialFailure
@@ -73,13 +78,17 @@ type authentication struct {
 // authenticateTraders suspends the session's input until every credential is
 // checked. An invalid signature closes the session, because no correct client
 // sends one and each costs a verification.
-func (g *Gateway) authenticateTraders(session *Session, requestID uint64, credentials []*kiwarav1.Credential) {
+func (g *Gateway) authenticateTraders(session *Session, request *kiwarav1.ClientMessage) {
+	requestID, credentials, parameters := request.RequestId, request.GetAuthenticate().GetCredentials(), &g.network.Parameters
 	if failure := checkArgument("credential count", len(credentials), 0, kiwarav1.MaxCredentials); failure != nil {
 		session.send(requestID, newErrorMessage(failure))
 		return
 	}
 	session.suspended, session.hasSentCredentials = true, true
-	g.authenticator.waiting = append(g.authenticator.waiting, &authentication{session: session, requestID: requestID, credentials: credentials})
+	g.authenticator.waiting = append(g.authenticator.waiting, &authentication{
+		session: session, requestID: requestID, credentials: credentials, minBatch: max(request.MinBatch, g.notices.cutBatch),
+		deadline: g.environment.Now() + time.Duration(parameters.MaxUnsettledBatches)*parameters.BatchInterval(),
+	})
 	g.verifyWaitingCredentials()
 }
 
@@ -135,22 +144,45 @@ func (a *authentication) lookUpNextKey() {
 	if a.startedCount == len(a.credentials) {
 		return
 	}
-	credential, ledger := a.credentials[a.startedCount], a.session.gateway.ledger
 	a.startedCount++
+	a.lookUpKey(a.credentials[a.startedCount-1])
+}
+
+func (a *authentication) lookUpKey(credential *kiwarav1.Credential) {
+	ledger, trader := a.session.gateway.ledger, protocol.TraderID(credential.Trader)
 	batch := ledger.Watermark()
-	ledger.ReadTrader(batch, protocol.TraderID(credential.Trader), func(record wire.Trader, err error) {
-		failure := checkKeyRegistration(credential, record, err)
-		if failure == nil {
-			failure = a.session.addLogin(protocol.TraderID(credential.Trader), protocol.PublicKey(credential.Key), batch)
+	ledger.ReadTrader(batch, trader, func(record wire.Trader, err error) {
+		switch failure := checkKeyRegistration(credential, record, err); {
+		case failure == nil:
+			a.finishLookup(credential, a.session.addLogin(trader, protocol.PublicKey(credential.Key), batch))
+		case failure.Code == kiwarav1.ErrorCode_ERROR_CODE_UNAUTHENTICATED && batch < a.minBatch:
+			a.repeatLookupAtMinBatch(credential)
+		default:
+			a.finishLookup(credential, failure)
 		}
-		if failure != nil {
-			a.failures = append(a.failures, &kiwarav1.CredentialFailure{Trader: credential.Trader, Error: failure})
-		}
-		if a.finishedCount++; a.finishedCount == len(a.credentials) {
-			a.finish()
-		}
-		a.lookUpNextKey()
 	})
+}
+
+func (a *authentication) repeatLookupAtMinBatch(credential *kiwarav1.Credential) {
+	switch g := a.session.gateway; {
+	case g.ledger.Watermark() >= a.minBatch:
+		a.lookUpKey(credential)
+	case g.environment.Now() >= a.deadline || a.session.closed:
+		a.finishLookup(credential, newError(kiwarav1.ErrorCode_ERROR_CODE_UNAVAILABLE,
+			"the key is not registered as of batch %d, and batch %d has not settled here", g.ledger.Watermark(), a.minBatch))
+	default:
+		g.environment.After(g.network.Parameters.BatchInterval()/2, func() { a.repeatLookupAtMinBatch(credential) })
+	}
+}
+
+func (a *authentication) finishLookup(credential *kiwarav1.Credential, failure *kiwarav1.Error) {
+	if failure != nil {
+		a.failures = append(a.failures, &kiwarav1.CredentialFailure{Trader: credential.Trader, Error: failure})
+	}
+	if a.finishedCount++; a.finishedCount == len(a.credentials) {
+		a.finish()
+	}
+	a.lookUpNextKey()
 }
 
 func checkKeyRegistration(credential *kiwarav1.Credential, record wire.Trader, readErr error) *kiwarav1.Error {

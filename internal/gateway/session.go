@@ -128,7 +128,7 @@ func (s *Session) handleRequest(request *request) {
 	case *kiwarav1.ClientMessage_Reveal:
 		g.forwardReveals(s, body.Reveal.GetBatch(), request.openings)
 	case *kiwarav1.ClientMessage_Authenticate:
-		g.authenticateTraders(s, request.RequestId, body.Authenticate.GetCredentials())
+		g.authenticateTraders(s, request.ClientMessage)
 	case *kiwarav1.ClientMessage_Subscribe:
 		g.openStream(s, request.RequestId, body.Subscribe)
 	case *kiwarav1.ClientMessage_Unsubscribe:

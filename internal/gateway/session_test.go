@@ -3,6 +3,7 @@ package gateway_test
 import (
 	"bytes"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
@@ -10,6 +11,9 @@ import (
 	"kiwara.example/kiwara/internal/fixture"
 	"kiwara.example/kiwara/internal/gateway"
 	"kiwara.example/kiwara/internal/gateway/gatewaytest"
+	"kiwara.example/kiwara/internal/ledger/wire"
+	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/node/nodetest"
 	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/protocol/protocoltest"
 	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
@@ -78,6 +82,22 @@ func TestRevokingAKeyClosesItsSessions(t *testing.T) {
 	require.Equal(t, kiwarav1.ErrorCode_ERROR_CODE_UNAUTHENTICATED, delegate.waitForClose())
 	require.Len(t, authenticateWithKey(connectClient(t, cluster, 1)), 1)
 	require.False(t, owner.closed)
+}
+
+func TestLaggingGatewayDoesNotRejectANewKey(t *testing.T) {
+	cluster := gatewaytest.StartCluster(t)
+	owner, delegate, key := connectClient(t, cluster, 0, 1), connectClient(t, cluster, 1), protocoltest.DeriveKey("trade-only", 1)
+	cluster.Intercept = func(packet *nodetest.Packet) bool {
+		return packet.Kind != wire.KindProgress || packet.To != node.Gateway(1)
+	}
+	owner.settleOperations(1, protocol.Operation{Kind: protocol.OperationAddKey, Key: key.PublicKey()})
+	request := cluster.NewAuthenticate(delegate.hello, 1, key).GetAuthenticate()
+	require.Equal(t, kiwarav1.ErrorCode_ERROR_CODE_UNAVAILABLE, delegate.callGateway(request).GetAuthenticated().Failures[0].Error.Code)
+
+	requestID := delegate.sendRequest(request)
+	cluster.RunFor(100 * time.Millisecond)
+	cluster.Intercept = nil
+	require.Empty(t, delegate.waitForReply(requestID).GetAuthenticated().Failures)
 }
 
 func TestMalformedFrameClosesTheSession(t *testing.T) {
