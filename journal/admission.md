@@ -21,3 +21,10 @@ and a snapshot shares them without copying.
 
 The result header has one root instead of two. An instrument's market data is in the slice of its shard, so it gets the
 same certificate, replication and repair as balances without a second path.
+
+## A wrong opening ends the wait
+
+`quote_heavy` never closed a batch early (settlement p50 439 ms): its invalid share puts about three wrong openings in
+every batch, and the matchers waited the whole window for valid ones. Counting any wrong opening as an answer was
+rejected, because a trader's own gateway could then end everyone's window. It counts only from the sole gateway that
+carried the envelope, which could drop the reveal anyway.

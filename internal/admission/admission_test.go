@@ -49,7 +49,7 @@ func newEnvelope(nonce uint64, salt byte, sizeClass uint8) protocol.Envelope {
 func admit(state *admission.State, chunks ...[]protocol.Envelope) *admission.Cut {
 	gateways := make([]admission.GatewayChunks, len(chunks))
 	for i, envelopes := range chunks {
-		chunk := protocol.NewCommitChunk(network, protocoltest.DeriveKey("gateway", i), protocol.ChunkHeader{}, envelopes)
+		chunk := protocol.NewCommitChunk(network, protocoltest.DeriveKey("gateway", i), protocol.ChunkHeader{Gateway: uint16(i)}, envelopes)
 		gateways[i].Chunks = []*admission.CheckedChunk{admission.CheckChunk(network, chunk)}
 	}
 	return state.Admit(0, gateways)
@@ -137,21 +137,35 @@ func TestGatewayRootSpansSeveralSubtrees(t *testing.T) {
 }
 
 func TestOnlyValidOpeningsInTheCloseMarkerCount(t *testing.T) {
-	newChunk := func(reveals ...protocol.Reveal) *admission.CheckedChunk {
-		key := protocoltest.DeriveKey("gateway", 0)
-		return admission.CheckChunk(network, protocol.NewRevealChunk(network, key, protocol.ChunkHeader{Batch: 1}, reveals))
-	}
 	first, second := protocol.Reveal{Trader: 1, Nonce: 1, Body: []byte("a")}, protocol.Reveal{Trader: 2, Nonce: 1, Body: []byte("b")}
 	cut := admit(newState(), []protocol.Envelope{sealEnvelope(second, 2, 5, 0), sealEnvelope(first, 1, 5, 0)})
-	listed := newChunk(first, first, protocol.Reveal{Trader: 2, Nonce: 1, Body: []byte("other")})
+	listed := newRevealChunk(1, first, first, protocol.Reveal{Trader: 2, Nonce: 1, Body: []byte("other")})
 	cut.ObserveReveals(listed)
 	require.False(t, cut.IsFullyRevealed())
-	cut.ObserveReveals(newChunk(second))
+	cut.ObserveReveals(newRevealChunk(1, second))
 	require.True(t, cut.IsFullyRevealed())
 
 	envelopes := cut.BuildInput([]*admission.CheckedChunk{listed}).Envelopes
 	require.Equal(t, []bool{true, false}, []bool{envelopes[0].Revealed, envelopes[1].Revealed})
 	require.Equal(t, [][]byte{first.Body, nil}, [][]byte{envelopes[0].Body, envelopes[1].Body})
+}
+
+func TestWrongOpeningEndsTheWaitOnlyFromTheSoleCarrier(t *testing.T) {
+	envelopes, wrong := []protocol.Envelope{newEnvelope(1, 0, 0)}, protocol.Reveal{Trader: 1, Nonce: 1, Salt: protocol.Salt{1}}
+	carriedByBoth, carriedByFirst := admit(newState(), envelopes, envelopes), admit(newState(), envelopes, nil)
+	for _, gateway := range []uint16{1, 0} {
+		carriedByBoth.ObserveReveals(newRevealChunk(gateway, wrong))
+		require.False(t, carriedByBoth.IsFullyRevealed())
+		carriedByFirst.ObserveReveals(newRevealChunk(gateway, wrong))
+		require.Equal(t, gateway == 0, carriedByFirst.IsFullyRevealed())
+	}
+	chunks := []*admission.CheckedChunk{newRevealChunk(0, wrong), newRevealChunk(1, protocol.Reveal{Trader: 1, Nonce: 1})}
+	require.True(t, carriedByFirst.BuildInput(chunks).Envelopes[0].Revealed)
+}
+
+func newRevealChunk(gateway uint16, reveals ...protocol.Reveal) *admission.CheckedChunk {
+	key, header := protocoltest.DeriveKey("gateway", int(gateway)), protocol.ChunkHeader{Gateway: gateway, Batch: 1}
+	return admission.CheckChunk(network, protocol.NewRevealChunk(network, key, header, reveals))
 }
 
 // model restates the package comment over the complete history.

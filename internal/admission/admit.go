@@ -22,13 +22,14 @@ const (
 func (s *State) Admit(timeMS int64, gateways []GatewayChunks) *Cut {
 	s.advanceBatch()
 	verdicts := s.authenticate(gateways)
-	envelopes := s.decide(s.scratch.groupByTrader(len(s.traders)))
+	envelopes, carriers := s.decide(s.scratch.groupByTrader(len(s.traders)))
 	s.scratch.reset()
 	if s.batch%s.network.Parameters.SnapshotIntervalBatches == 0 {
 		checkpoint := &Snapshot{batch: s.batch, traders: slices.Clone(s.traders), runs: slices.Clone(s.nonces.runs)}
 		s.checkpoints = append(s.checkpoints, checkpoint)
 	}
-	return newCut(s.network, protocol.BatchInput{Batch: s.batch, TimeMS: timeMS, Envelopes: envelopes}, gateways, verdicts)
+	input := protocol.BatchInput{Batch: s.batch, TimeMS: timeMS, Envelopes: envelopes}
+	return newCut(s.network, reveals{input: input, carriers: carriers}, gateways, verdicts)
 }
 
 // authenticate returns the verdicts of each gateway's copies. Those of the
@@ -61,7 +62,7 @@ func (s *State) authenticateChunk(chunk *CheckedChunk, verdicts []protocol.Verdi
 		if code := s.findDefect(envelope, chunk.validSignatures[i]); code != 0 {
 			verdicts[i] = protocol.Verdict{Code: code, Batch: s.batch}
 		} else {
-			candidates[i] = candidate{envelope.Trader, envelope.Nonce, envelope, &chunk.digests[i], &verdicts[i]}
+			candidates[i] = candidate{envelope.Trader, getCarrier(chunk), envelope.Nonce, envelope, &chunk.digests[i], &verdicts[i]}
 		}
 	}
 }
@@ -96,13 +97,16 @@ func (s *State) findDefect(envelope *protocol.Envelope, validSignature bool) pro
 }
 
 // decide sets the verdict of each candidate, records the first verdicts in the
-// nonce table and returns their envelopes. candidates is sorted by trader.
-func (s *State) decide(candidates []candidate) []protocol.BatchEnvelope {
+// nonce table and returns their envelopes and carriers. candidates is sorted by trader.
+func (s *State) decide(candidates []candidate) ([]protocol.BatchEnvelope, []carrier) {
+	carriers := make([]carrier, len(candidates))
 	envelopes, entries := make([]protocol.BatchEnvelope, len(candidates)), make([]nonceEntry, len(candidates))
 	var tasks []func()
 	for next := 0; next < len(candidates); {
 		start, end := next, findTraderEnd(candidates, min(next+taskEnvelopes, len(candidates))-1)
-		tasks = append(tasks, func() { s.decideTraders(candidates[start:end], envelopes[start:end], entries[start:end]) })
+		tasks = append(tasks, func() {
+			s.decideTraders(candidates[start:end], envelopes[start:end], entries[start:end], carriers[start:end])
+		})
 		next = end
 	}
 	runTasks(tasks, len(candidates))
@@ -114,14 +118,14 @@ func (s *State) decide(candidates []candidate) []protocol.BatchEnvelope {
 			s.nonces.add(s.batch, slices.DeleteFunc(entries, func(entry nonceEntry) bool { return entry.code == 0 }))
 		},
 	}, len(candidates))
-	return envelopes
+	return envelopes, slices.DeleteFunc(carriers, func(gateway carrier) bool { return gateway == 0 })
 }
 
-// decideTraders sorts and decides all candidates of some traders. It sets envelopes
-// and entries at the index of each first verdict, and leaves them zero for a retry.
-func (s *State) decideTraders(candidates []candidate, envelopes []protocol.BatchEnvelope, entries []nonceEntry) {
+// decideTraders sorts and decides all candidates of some traders. It sets envelopes,
+// entries and carriers at the index of each first verdict, and leaves them zero for a retry.
+func (s *State) decideTraders(candidates []candidate, envelopes []protocol.BatchEnvelope, entries []nonceEntry, carriers []carrier) {
 	sortEachTrader(candidates)
-	var freeSlots int
+	var freeSlots, firstCopyIndex int
 	for i, candidate := range candidates {
 		candidates[min(i+prefetchDistance, len(candidates)-1)].prefetch()
 		sameTrader := i > 0 && candidates[i-1].trader == candidate.trader
@@ -131,8 +135,10 @@ func (s *State) decideTraders(candidates []candidate, envelopes []protocol.Batch
 		}
 		if sameNonce && *candidates[i-1].id == *candidate.id {
 			*candidate.verdict = *candidates[i-1].verdict
+			carriers[firstCopyIndex].addCopy(candidate.carrier)
 			continue
 		}
+		firstCopyIndex = i
 		envelope := candidate.envelope
 		earlier, nonceUsed := s.nonces.find(envelope, candidate.id, s.batch)
 		code := protocol.VerdictAdmitted
@@ -148,6 +154,7 @@ func (s *State) decideTraders(candidates []candidate, envelopes []protocol.Batch
 			freeSlots -= envelope.Slots()
 		}
 		*candidate.verdict = protocol.Verdict{Code: code, Batch: s.batch}
+		carriers[i] = candidate.carrier
 		entries[i] = nonceEntry{envelope.Trader, code, uint16(envelope.ExpiryBatch - s.batch), envelope.Nonce, *candidate.id}
 		envelopes[i] = protocol.BatchEnvelope{
 			Trader: envelope.Trader, SizeClass: envelope.SizeClass, CancelOnly: envelope.CancelOnly, Verdict: code,

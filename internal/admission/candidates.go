@@ -10,7 +10,9 @@ import (
 
 // candidate is an authenticated, unexpired copy of an envelope.
 type candidate struct {
-	trader   protocol.TraderID
+	trader protocol.TraderID
+	// carrier is the gateway whose chunk holds the copy.
+	carrier  carrier
 	nonce    uint64
 	envelope *protocol.Envelope
 	id       *protocol.Hash

@@ -16,8 +16,8 @@ type Cut struct {
 	reveals
 }
 
-func newCut(network *protocol.Network, input protocol.BatchInput, gateways []GatewayChunks, verdicts [][]protocol.Verdict) *Cut {
-	cut := &Cut{gateways: make([]protocol.GatewayCut, len(gateways)), verdicts: verdicts, reveals: reveals{input: input}}
+func newCut(network *protocol.Network, reveals reveals, gateways []GatewayChunks, verdicts [][]protocol.Verdict) *Cut {
+	cut := &Cut{gateways: make([]protocol.GatewayCut, len(gateways)), verdicts: verdicts, reveals: reveals}
 	leaves := make([]protocol.Hash, len(gateways))
 	for i, subtreeRoots := range computeSubtreeRoots(network, gateways, verdicts) {
 		cut.gateways[i] = protocol.GatewayCut{
@@ -27,7 +27,7 @@ func newCut(network *protocol.Network, input protocol.BatchInput, gateways []Gat
 		leaves[i] = cut.gateways[i].GatewayLeaf(network)
 	}
 	cut.tree = merkle.NewTree(leaves)
-	cut.Header = protocol.CutHeader{Batch: input.Batch, TimeMS: input.TimeMS, Root: cut.tree.Root()}
+	cut.Header = protocol.CutHeader{Batch: cut.input.Batch, TimeMS: cut.input.TimeMS, Root: cut.tree.Root()}
 	return cut
 }
 

@@ -10,16 +10,32 @@ import (
 // noMember is the member index of a reveal that opens no member.
 const noMember = -1
 
+// carrier is 1 plus the index of the gateway that included an envelope, or severalCarriers.
+type carrier uint16
+
+const severalCarriers carrier = protocol.MaxGateways + 1
+
+func getCarrier(chunk *CheckedChunk) carrier { return carrier(chunk.Gateway + 1) }
+
+// addCopy notes another copy of the envelope. The zero carrier of a retry stays zero.
+func (c *carrier) addCopy(other carrier) {
+	if *c != 0 && *c != other {
+		*c = severalCarriers
+	}
+}
+
 // reveals matches the reveals of one batch with its members.
 type reveals struct {
 	input protocol.BatchInput
+	// carriers has one element per envelope of input.
+	carriers []carrier
 	// members holds the admitted envelopes in (trader, nonce) order. Those of
 	// trader t are members[traderOffsets[t]:traderOffsets[t+1]].
 	members       []member
 	traderOffsets []int32
 	// openings holds, for each chunk seen so far, the member index of each reveal.
-	openings    map[*CheckedChunk][]int32
-	openedCount int
+	openings      map[*CheckedChunk][]int32
+	answeredCount int
 }
 
 type member struct {
@@ -27,6 +43,7 @@ type member struct {
 	envelopeIndex int32
 	// openingCount is the number of reveals in openings that open the member.
 	openingCount int32
+	isAnswered   bool
 }
 
 // indexMembers runs on first use, which keeps it off the path to the acknowledgment.
@@ -76,17 +93,29 @@ func (r *reveals) ObserveReveals(chunk *CheckedChunk) {
 		}
 	}
 	for i, index := range indexes {
-		if index == noMember || r.getEnvelope(index).Commitment != chunk.digests[i] {
+		if index != noMember && !r.tryOpen(index, chunk, i) {
 			indexes[i] = noMember
-		} else if r.members[index].openingCount++; r.members[index].openingCount == 1 {
-			r.getEnvelope(index).Revealed, r.getEnvelope(index).Body = true, chunk.Reveals[i].Body
-			r.openedCount++
 		}
 	}
 	r.openings[chunk] = indexes
 }
 
-// retractReveals undoes ObserveReveals. Every opening of a commitment has the
+// tryOpen applies a reveal that names a member, and reports whether it opens it.
+func (r *reveals) tryOpen(memberIndex int32, chunk *CheckedChunk, revealIndex int) bool {
+	member, envelope := &r.members[memberIndex], r.getEnvelope(memberIndex)
+	isValid := envelope.Commitment == chunk.digests[revealIndex]
+	if !member.isAnswered && (isValid || r.carriers[member.envelopeIndex] == getCarrier(chunk)) {
+		member.isAnswered = true
+		r.answeredCount++
+	}
+	if isValid {
+		member.openingCount++
+		envelope.Revealed, envelope.Body = true, chunk.Reveals[revealIndex].Body
+	}
+	return isValid
+}
+
+// retractReveals undoes the openings of ObserveReveals. Every opening of a commitment has the
 // same body, so a member that another chunk opens keeps the one that it has.
 func (r *reveals) retractReveals(chunk *CheckedChunk) {
 	for _, index := range r.openings[chunk] {
@@ -95,17 +124,18 @@ func (r *reveals) retractReveals(chunk *CheckedChunk) {
 		}
 		if r.members[index].openingCount--; r.members[index].openingCount == 0 {
 			r.getEnvelope(index).Revealed, r.getEnvelope(index).Body = false, nil
-			r.openedCount--
 		}
 	}
 	delete(r.openings, chunk)
 }
 
-// IsFullyRevealed reports whether the observed chunks open every member, so that
-// the batch may close before its reveal window ends.
+// IsFullyRevealed reports whether the observed chunks answer for every member, so
+// that the batch may close before its reveal window ends. A wrong opening is an
+// answer only from the one gateway that carried the envelope, which takes reveals
+// from the authenticated trader alone and is trusted for their delivery.
 func (r *reveals) IsFullyRevealed() bool {
 	r.indexMembers()
-	return r.openedCount == len(r.members)
+	return r.answeredCount == len(r.members)
 }
 
 // BuildInput returns the input of clearing, given exactly the reveal chunks of
