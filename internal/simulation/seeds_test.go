@@ -16,6 +16,9 @@ import (
 	"kiwara.example/kiwara/internal/parallel"
 )
 
+// repeatInterval selects the seeds that run twice, to detect nondeterminism on rare paths.
+const repeatInterval = 50
+
 var (
 	firstSeed = flag.Uint64("first-seed", 1, "first seed of TestSeeds")
 	seedCount = flag.Int("seeds", 8, "number of seeds of TestSeeds")
@@ -35,6 +38,9 @@ func TestSeeds(t *testing.T) {
 	parallel.Run(*seedCount, runtime.GOMAXPROCS(0), func(index int) {
 		seed := *firstSeed + uint64(index)
 		result := Run(seed, getTraceWriter())
+		if seed%repeatInterval == 0 && Run(seed, nil).TraceChecksum != result.TraceChecksum {
+			t.Errorf("seed %d: a second run sent different messages", seed)
+		}
 		mutex.Lock()
 		defer mutex.Unlock()
 		if result.Err != nil {
