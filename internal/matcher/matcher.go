@@ -304,7 +304,7 @@ func (m *Matcher) handleDiverged(batch uint64, cause error) {
 	}, func() { m.host.Fail(cause) })
 }
 
-func (m *Matcher) handleCaptured(state *capturedState) { m.snapshots.writeSnapshot(state) }
+func (m *Matcher) handleCaptured(state *capturedState) { m.snapshots.scheduleSnapshot(state) }
 
 func (m *Matcher) handleRestored(state *restoredState) {
 	m.orderer.install(state.position)

@@ -156,3 +156,14 @@ func TestStoredChunksAndSnapshotsAreBounded(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, []uint64{4 * testSnapshotInterval, 3 * testSnapshotInterval}, batches)
 }
+
+func TestMatchersWriteASnapshotAtDifferentTimes(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t)
+	for index, matcher := range c.matchers {
+		c.waitUntil("a snapshot write", func() bool { return matcher.snapshots.isWriting })
+		for otherIndex, other := range c.matchers {
+			require.Equal(t, otherIndex == index, other.snapshots.isWriting)
+		}
+	}
+}
