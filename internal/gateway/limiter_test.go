@@ -103,7 +103,7 @@ func TestSaturationNeedsLateRevealsAndSlowAcknowledgments(t *testing.T) {
 	recordCut := func(lateCount int, acknowledgmentTime time.Duration) bool {
 		detector.recordReveals(lateCount, true)
 		detector.recordReveals(100-lateCount, false)
-		return detector.recordCut(acknowledgmentTime, window)
+		return detector.recordCut(acknowledgmentTime, window, false)
 	}
 	require.Equal(t, []bool{false, false, false, false, false, true, false}, []bool{
 		recordCut(100, fast), recordCut(100, fast), recordCut(5, slow), recordCut(5, slow), recordCut(20, slow), recordCut(20, slow), recordCut(0, fast),
