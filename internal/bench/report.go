@@ -38,6 +38,7 @@ type Summary struct {
 	FailedCancelShare float64           `json:"failed_cancel_share"`
 	RejectedShare     float64           `json:"rejected_share"`
 	ReadsPerSecond    float64           `json:"reads_per_s"`
+	FailedReadShare   float64           `json:"failed_read_share"`
 	ReadMS            Latency           `json:"read_ms"`
 
 	MarketMakerShare float64 `json:"market_maker_share"`

@@ -56,8 +56,8 @@ func (t textTable) writeServiceRows(total *Summary) {
 	t.writeRow("  market makers", "%s", func(s *Summary) []any { return []any{s.MarketMakers.SettleMS} })
 	t.writeRow("  other traders", "%s", func(s *Summary) []any { return []any{s.OtherTraders.SettleMS} })
 	t.writeRow("read ms: p50 / p99 / p99.9 / max", "%s", func(s *Summary) []any { return []any{s.ReadMS} })
-	t.writeRow("failed %: all / other traders / cancels", "%.3f / %.3f / %.3f", func(s *Summary) []any {
-		return convertToPercent(s.FailedShare, s.OtherTraders.FailedShare, s.FailedCancelShare)
+	t.writeRow("failed %: all / other traders / cancels / reads", "%.3f / %.3f / %.3f / %.3f", func(s *Summary) []any {
+		return convertToPercent(s.FailedShare, s.OtherTraders.FailedShare, s.FailedCancelShare, s.FailedReadShare)
 	})
 	for _, reason := range slices.Sorted(maps.Keys(total.Failures)) {
 		t.writeRow("  "+reason, "%d", func(s *Summary) []any { return []any{s.Failures[reason]} })

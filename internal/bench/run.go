@@ -99,6 +99,9 @@ func (r *run) startCluster(ctx context.Context) (err error) {
 	if r.cluster, err = cluster.Start(ctx, r.buildClusterOptions()); err != nil {
 		return err
 	}
+	if isInMemory(r.cluster.Directory()) {
+		r.Logger.Warn("the data is on tmpfs, where fsync costs nothing; set TMPDIR or --directory to a disk", "directory", r.cluster.Directory())
+	}
 	r.genesis, r.network, r.adminClients = r.cluster.Genesis(), r.cluster.Network(), map[string][]*admin.Client{}
 	for _, id := range r.cluster.NodeIDs() {
 		r.adminClients[id.Role.String()] = append(r.adminClients[id.Role.String()], r.cluster.Admin(id))

@@ -57,6 +57,9 @@ func (s *statistics) addSegment(segment *history.Segment) error {
 	for _, read := range segment.Reads {
 		s.phases[s.findPhase(read.SentAt)].reads.addSample(read.ReceivedAt - read.SentAt)
 	}
+	for _, dueAt := range segment.FailedReads {
+		s.phases[s.findPhase(dueAt)].counts[counterFailedReads]++
+	}
 	return nil
 }
 

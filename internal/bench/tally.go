@@ -42,6 +42,7 @@ const (
 	counterFills
 	counterHotFills
 	counterAccounts
+	counterFailedReads
 	counterViolations
 	counterCount
 )
@@ -107,6 +108,7 @@ func (t *tally) summarize(duration time.Duration, batchCount uint64) Summary {
 		FailedCancelShare: computeShare(counterFailedCancels, t.counts[counterValidCancels]),
 		RejectedShare:     computeShare(counterRejected, all.validCount),
 		ReadsPerSecond:    computeRatio(t.reads.totalCount, duration.Seconds(), 1),
+		FailedReadShare:   computeShare(counterFailedReads, t.reads.totalCount+t.counts[counterFailedReads]),
 		ReadMS:            t.reads.summarize(),
 		Violations:        int(t.counts[counterViolations]),
 

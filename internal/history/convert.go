@@ -51,6 +51,27 @@ func (r *Read) SetAnswer(answer *kiwarav1.Balances, receivedAt time.Duration) {
 	}
 }
 
+// ConvertMarkets returns the record of a batch's market data, without its auction curves.
+func ConvertMarkets(connection uint32, source *kiwarav1.SettledBatch, receivedAt time.Duration) Settlement {
+	var sections []protocol.Section
+	for _, market := range source.Markets {
+		if data := market.Data; data != nil {
+			record := protocol.Record{Kind: protocol.RecordMarketData, MarketData: protocol.MarketData{
+				Price: data.Price, Volume: data.Volume, Imbalance: data.Imbalance, Bids: convertLevels(data.Bids), Asks: convertLevels(data.Asks),
+			}}
+			sections = append(sections, protocol.Section{Kind: protocol.SectionInstrument, ID: market.Instrument, Records: record.Append(nil)})
+		}
+	}
+	return Settlement{connection, source.Batch, source.TimeMs, receivedAt, sections}
+}
+
+func convertLevels(source []*kiwarav1.Level) (levels []protocol.Level) {
+	for _, level := range source {
+		levels = append(levels, protocol.Level{Price: level.Price, Quantity: level.Quantity})
+	}
+	return levels
+}
+
 // FormatRefusalCode returns the name of err's API error code, such as "overloaded".
 func FormatRefusalCode(err error) string {
 	refusal, _ := errors.AsType[*kiwarav1.Error](err)

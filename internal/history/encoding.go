@@ -17,6 +17,7 @@ const (
 	tagEnvelope = iota + 1
 	tagSettlement
 	tagRead
+	tagFailedRead
 	tagCompleteThrough
 )
 
@@ -70,6 +71,11 @@ func (r *Read) Append(buffer []byte) []byte {
 	return buffer
 }
 
+// AppendFailedRead appends an entry of Segment.FailedReads to an encoded segment.
+func AppendFailedRead(buffer []byte, dueAt time.Duration) []byte {
+	return appendIntegers(append(buffer, tagFailedRead), dueAt)
+}
+
 // AppendCompleteThrough appends Segment.CompleteThrough to an encoded segment.
 func AppendCompleteThrough(buffer []byte, batch uint64) []byte {
 	return appendIntegers(append(buffer, tagCompleteThrough), batch)
@@ -89,6 +95,8 @@ func DecodeSegment(data []byte) (*Segment, error) {
 			segment.Settlements = append(segment.Settlements, decoder.readSettlement())
 		case tagRead:
 			segment.Reads = append(segment.Reads, decoder.readBalanceRead())
+		case tagFailedRead:
+			segment.FailedReads = append(segment.FailedReads, decoder.readTime())
 		case tagCompleteThrough:
 			segment.CompleteThrough = decoder.Uvarint()
 		default:

@@ -26,6 +26,7 @@ var sampleSegment = &Segment{
 		Connection: 1, Accounts: []protocol.AccountID{2, 3}, MinBatch: 4, Batch: 5,
 		Balances: []Balance{{Account: 2, Asset: 6, Amount: -7}}, SentAt: 8, ReceivedAt: 9,
 	}},
+	FailedReads:     []time.Duration{17},
 	CompleteThrough: 16,
 }
 
@@ -38,6 +39,9 @@ func encodeSegment(segment *Segment) (buffer []byte) {
 	}
 	for _, read := range segment.Reads {
 		buffer = read.Append(buffer)
+	}
+	for _, dueAt := range segment.FailedReads {
+		buffer = AppendFailedRead(buffer, dueAt)
 	}
 	return AppendCompleteThrough(buffer, segment.CompleteThrough)
 }

@@ -19,6 +19,8 @@ type Segment struct {
 	Envelopes   []Envelope
 	Settlements []Settlement
 	Reads       []Read
+	// FailedReads has the time at which each unanswered or refused read was due.
+	FailedReads []time.Duration
 	// CompleteThrough is a batch that every connection of the process has seen
 	// settled. Unless a promise is broken, no later segment has a record with a
 	// Batch from 1 to CompleteThrough.

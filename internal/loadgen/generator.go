@@ -152,14 +152,19 @@ func (g *Generator) sendOperations(clock Clock, schedule *workload.Schedule) {
 }
 
 // watchBatches records every batch, as if on one more connection, so that gaps
-// can be measured while no trader has a record.
+// can be measured while no trader has a record. It includes the market data of
+// instruments 0, 3, 15, 63 and so on.
 func (g *Generator) watchBatches(clock Clock) {
 	operator := g.traders[g.population.Operator()].connection
-	for batch, err := range operator.client.WatchMarkets(g.lifetime, client.MarketQuery{EveryBatch: true}) {
+	query := client.MarketQuery{EveryBatch: true}
+	for rank := 1; rank <= g.options.Workload.Instruments; rank *= 4 {
+		query.Instruments = append(query.Instruments, protocol.InstrumentID(rank-1))
+	}
+	for batch, err := range operator.client.WatchMarkets(g.lifetime, query) {
 		if err != nil {
 			return
 		}
-		record := history.Settlement{Connection: operator.index + 1, Batch: batch.Batch, TimeMS: batch.TimeMs, ReceivedAt: clock.Elapsed()}
+		record := history.ConvertMarkets(operator.index+1, batch, clock.Elapsed())
 		g.recorder.addRecord(record.Append)
 	}
 }

@@ -3,9 +3,8 @@ package loadgen
 import (
 	"context"
 	"math/rand/v2"
+	"sync/atomic"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"kiwara.example/kiwara/internal/history"
 	"kiwara.example/kiwara/internal/protocol"
@@ -24,8 +23,7 @@ func (g *Generator) sendReads(clock Clock) {
 	load := g.options.Workload
 	random := rand.New(rand.NewPCG(^load.Seed, uint64(g.options.Index)))
 	intervalSeconds := float64(g.options.Count) / load.ReadsPerSecond
-	var reads errgroup.Group
-	reads.SetLimit(maxOpenReads)
+	var openCount atomic.Int64
 	for count := 1; float64(count)*intervalSeconds < load.Duration().Seconds(); count++ {
 		dueAt := time.Duration(float64(count) * intervalSeconds * float64(time.Second))
 		if clock.SleepUntil(g.lifetime, dueAt) != nil {
@@ -34,9 +32,21 @@ func (g *Generator) sendReads(clock Clock) {
 		connection := g.connections[random.IntN(len(g.connections))]
 		trader := connection.credentials[random.IntN(len(connection.credentials))].ID
 		read := &history.Read{Connection: connection.index, Accounts: g.chooseAccounts(random, trader, count%2 == 0), SentAt: dueAt}
-		reads.TryGo(func() error { return connection.readBalances(trader, read) })
+		recordFailure := func() {
+			g.recorder.addRecord(func(buffer []byte) []byte { return history.AppendFailedRead(buffer, dueAt) })
+		}
+		if openCount.Load() == maxOpenReads {
+			recordFailure()
+			continue
+		}
+		openCount.Add(1)
+		g.goroutines.Go(func() {
+			defer openCount.Add(-1)
+			if connection.readBalances(trader, read) != nil && g.lifetime.Err() == nil {
+				recordFailure()
+			}
+		})
 	}
-	_ = reads.Wait() // A read may fail under a fault. It is then missing from the history.
 }
 
 func (g *Generator) chooseAccounts(random *rand.Rand, trader protocol.TraderID, isCrossShard bool) []protocol.AccountID {
