@@ -77,7 +77,7 @@ func TestDivergedMatcherIsTracedToARecord(t *testing.T) {
 func rewriteLedger(t *testing.T, cluster *matchertest.Cluster, rewriteBundle func(*wire.Bundle)) {
 	directory := memoryfs.New().Root()
 	cluster.Directories[node.Ledger(0)] = directory
-	rewritten, err := archive.Open(directory, func([]byte) {}, 0, nil)
+	rewritten, err := archive.Open(directory, func([]byte) {})
 	require.NoError(t, err)
 	for bundle, err := range archive.ScanBundles(cluster.Directories[node.Ledger(1)]) {
 		if require.NoError(t, err); bundle.Batch() == 25 {

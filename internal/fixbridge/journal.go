@@ -49,7 +49,7 @@ func openJournal(directory storage.FS, id identity) (*journal, error) {
 
 // replayJournal returns nil if the journal is empty. It only reads, so a damaged journal is refused at every start.
 func replayJournal(directory storage.FS, id identity) (recovered *state, err error) {
-	log, err := storage.ScanLog(directory, func(_ storage.Position, record []byte) error {
+	log, err := storage.ScanLog(directory, storage.LogOptions{}, func(_ storage.Position, record []byte) error {
 		var e entry
 		if err := json.Unmarshal(record, &e); err != nil {
 			return err

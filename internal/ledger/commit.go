@@ -16,8 +16,8 @@ const diskRetryInterval = 250 * time.Millisecond
 // advancePipeline accepts the complete batches in order, commits them, and
 // fetches the incomplete ones.
 func (n *Node) advancePipeline() {
-	if n.download.isComplete() {
-		return // The pipeline drains before the installation.
+	if n.needsReplay() || n.download.isComplete() {
+		return // Both need the state to themselves.
 	}
 	acceptedBefore := len(n.uncommitted)
 	for next := n.assemblies[n.acceptedBatch+1]; next != nil && next.isComplete(); next = n.assemblies[n.acceptedBatch+1] {

@@ -40,12 +40,16 @@ func (n *Node) advanceDownload() {
 	parameters := &n.network.Parameters
 	settledBatch := n.certifiedBatch - min(n.certifiedBatch, parameters.MaxUnsettledBatches)
 	switch {
+	case n.download != nil && n.download.batch <= n.appliedBatch:
+		n.download = nil
+		n.advancePipeline()
 	case n.download.isComplete():
-		if !n.download.installing && !n.snapshotting && n.appliedBatch == n.acceptedBatch {
+		isStateIdle := !n.snapshotting && !n.replaying && (n.needsReplay() || n.appliedBatch == n.acceptedBatch)
+		if isStateIdle && !n.download.installing {
 			n.installDownload(n.download)
 		}
 	case n.download != nil && n.environment.Now() < n.download.deadline:
-	case settledBatch > n.acceptedBatch+maxReplayIntervals*parameters.SnapshotIntervalBatches:
+	case settledBatch > n.appliedBatch+maxReplayIntervals*parameters.SnapshotIntervalBatches:
 		n.startDownload(settledBatch)
 	default:
 		n.download = nil
@@ -67,7 +71,7 @@ func (n *Node) startDownload(batch uint64) {
 
 func (n *Node) handleReply(payload []byte) error {
 	reply, err := wire.DecodeReply(payload)
-	if err != nil || reply.Status != wire.StatusOK || n.download == nil || n.download.batch <= n.acceptedBatch {
+	if err != nil || reply.Status != wire.StatusOK || n.download == nil {
 		return err
 	}
 	if index := reply.ID - n.download.firstQueryID; index < uint64(len(n.shards)) && n.download.snapshots[index] == nil {
@@ -103,13 +107,15 @@ func (n *Node) installDownload(download *download) {
 
 func (n *Node) finishInstall() {
 	batch := n.download.batch
-	n.environment.Logger().Info("installed the siblings' state", "batch", batch, "skipped_batches", batch-n.acceptedBatch)
+	n.environment.Logger().Info("installed the siblings' state", "batch", batch, "skipped_batches", batch-n.appliedBatch)
 	n.environment.Metrics().AddCounter("ledger_installed_states", 1)
 	for _, assembly := range n.assemblies {
 		assembly.stopFetch()
 	}
 	clear(n.assemblies)
-	n.snapshotBatch, n.appliedBatch, n.durableBatch, n.acceptedBatch = batch, batch, batch, batch
-	n.acceptedDigest, n.download = protocol.Hash{}, nil
+	n.snapshotBatch, n.appliedBatch, n.durableBatch, n.download = batch, batch, batch, nil
+	if batch > n.acceptedBatch {
+		n.acceptedBatch, n.acceptedDigest = batch, protocol.Hash{}
+	}
 	n.advancePipeline()
 }

@@ -51,12 +51,17 @@ func TestWipedNodeServesBeforeItHasTheHistory(t *testing.T) {
 	h.StopNode(node.Ledger(2))
 	actualHistory, _ = h.readAllHistory(query)
 	require.Equal(t, expectedHistory, actualHistory)
+	h.requireScan(h.disks[0])
+}
+
+// requireScan checks that an audit can read every batch from disk.
+func (h *harness) requireScan(disk *memoryfs.Disk) {
 	scannedCount := 0
-	for _, err := range archive.ScanBundles(h.disks[0].Root()) {
-		require.NoError(t, err)
+	for _, err := range archive.ScanBundles(disk.Root()) {
+		require.NoError(h.t, err)
 		scannedCount++
 	}
-	require.Len(t, h.Bundles, scannedCount)
+	require.Len(h.t, h.Bundles, scannedCount)
 }
 
 func TestInstallationSurvivesPowerLossAndSnapshotLossAtEveryWrite(t *testing.T) {

@@ -53,13 +53,18 @@ type Node struct {
 	commitQueue, stateQueue, fileQueue node.Queue
 	// Each kind of read has its own queue, so a flood of one starves no other.
 	stateReads, orderReads, historyReads, fetchReads readQueue
+	// queuedQueries keeps the repetitions of a slow query from adding to the load.
+	queuedQueries map[queryKey]bool
 
 	// appliedBatch <= durableBatch <= acceptedBatch <= certifiedBatch.
 	appliedBatch, durableBatch, acceptedBatch uint64
+	// recoveredBatch is the last batch that was stored when the node started.
+	recoveredBatch uint64
+	replaying      bool
 	// certifiedBatch is the highest batch that is known to have a certificate.
 	certifiedBatch uint64
 	// acceptedDigest is the digest of the header of acceptedBatch. It is zero if
-	// the node installed the state of that batch and has not seen the header.
+	// that batch was skipped or is damaged.
 	acceptedDigest protocol.Hash
 	// assemblies holds batches above acceptedBatch. Below it, repairs holds
 	// damaged batches and backfills skipped ones.
@@ -70,10 +75,11 @@ type Node struct {
 	// diskErr is set while opening or syncing the log fails.
 	diskErr error
 
-	snapshotBatch uint64
-	snapshotBytes int
-	snapshotting  bool
-	repairedCount uint64
+	snapshotBatch   uint64
+	snapshotBytes   int
+	snapshotting    bool
+	repairedCount   uint64
+	rebuildingIndex bool
 	// download is nil unless the node is far behind.
 	download    *download
 	backfilling bool
@@ -112,6 +118,7 @@ func New(environment node.Environment, config Config) *Node {
 		assemblies:    map[uint64]*assembly{},
 		repairs:       map[uint64]*assembly{},
 		backfills:     map[uint64]*assembly{},
+		queuedQueries: map[queryKey]bool{},
 		connected:     map[node.ID]bool{},
 		subscriptions: map[int][]int{},
 		ignored:       map[node.ID]bool{},

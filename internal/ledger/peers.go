@@ -70,6 +70,7 @@ func (n *Node) runTick() {
 		n.pollCertificate()
 	}
 	n.advanceDownload()
+	n.advanceReplay()
 	n.advanceBackfill()
 	n.environment.Metrics().SetGauge("ledger_lag_batches", float64(n.certifiedBatch-n.durableBatch))
 	n.environment.Metrics().SetGauge("ledger_missing_batches", float64(n.countMissingBatches()))

@@ -135,12 +135,25 @@ func TestQueryFloodIsRefusedAndDelaysNoBatch(t *testing.T) {
 		}
 		return true
 	}
-	for range maxScanReads + 5 {
-		h.SendMessage(node.Gateway(1), node.Ledger(0), (&wire.Query{Kind: wire.QueryOpenOrders, Trader: 4, Limit: 10}).Message())
+	for id := range uint64(maxScanReads + 5) {
+		h.SendMessage(node.Gateway(1), node.Ledger(0), (&wire.Query{ID: id, Kind: wire.QueryOpenOrders, Trader: 4, Limit: 10}).Message())
 	}
 	h.publishBatch(h.GenerateBatch())
 	h.RunFor(promptTimeout)
 	require.Equal(t, 5, refusalCount)
 	require.EqualValues(t, 1, h.nodes[0].appliedBatch)
 	require.Greater(t, len(h.nodes[0].orderReads.reads), maxScanReads/2, "the batch did not overtake the reads")
+}
+
+func TestReadsOutlastTheFullQueueOfTheOnlyReplica(t *testing.T) {
+	h, doneCount := newHarness(t), 0
+	h.StopNode(node.Ledger(1))
+	h.StopNode(node.Ledger(2))
+	for range 2 * maxScanReads {
+		h.reader.ReadOpenOrders(0, 4, 0, 10, func(_ []wire.OpenOrder, err error) {
+			require.NoError(t, err)
+			doneCount++
+		})
+	}
+	require.True(t, h.RunUntil(recoveryTimeout, func() bool { return doneCount == 2*maxScanReads }))
 }

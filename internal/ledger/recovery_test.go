@@ -11,11 +11,14 @@ import (
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/node/nodetest"
 	"kiwara.example/kiwara/internal/protocol/protocoltest"
+	"kiwara.example/kiwara/internal/storage"
 	"kiwara.example/kiwara/internal/storage/memoryfs"
 )
 
 // longHistoryBatches fills one index block and puts a snapshot after it.
 const longHistoryBatches = 290
+
+const logName = "000000000001.log"
 
 func (h *harness) stopMatchers() {
 	for index := range h.feeds {
@@ -102,24 +105,65 @@ func TestFlippedBitIsRepaired(t *testing.T) {
 		offsetPermille  int64
 		expectedRepairs uint64
 	}{
-		{"000000000001.log", 0, 0},
-		{"000000000001.log", 300, 1},
-		{"000000000001.log", 930, 0},
-		{"000000000001.log", 990, 0},
-		{"000000000000.index", 500, 256},
+		{logName, 0, 0},
+		{logName, 300, 1},
+		{logName, 930, 1},
+		{logName, 990, 1},
+		{"000000000000.index", 500, 0},
 		{snapshotName, 500, 0},
 	} {
 		disk := intactDisk.Clone()
-		h.startLedger(0, disk)
 		flipBit(t, disk, damage.fileName, damage.offsetPermille)
-		if damage.expectedRepairs == 0 {
-			h.startLedger(0, disk)
-		}
+		h.startLedger(0, disk)
 		h.RunFor(recoveryTimeout)
 		h.waitUntilCurrent(0)
 		h.requireArchive(0)
 		require.Equal(t, expectedState, h.nodes[0].store.state.AppendSnapshot(nil), "%+v", damage)
 		require.Equal(t, damage.expectedRepairs, h.nodes[0].repairedCount, "%+v", damage)
+	}
+}
+
+func TestDamagedIndexIsRebuiltWithoutPeers(t *testing.T) {
+	h := newHarness(t)
+	h.settleBatches(3*longHistoryBatches, promptTimeout)
+	h.Intercept = func(*nodetest.Packet) bool { return false }
+	for _, name := range []string{"000000000000.index", "000000000001.index"} {
+		expected, err := storage.ReadFile(h.disks[0].Root(), name)
+		require.NoError(t, err)
+		flipBit(t, h.disks[0], name, 500)
+		h.startLedger(0, h.disks[0])
+		h.RunFor(recoveryTimeout)
+		actual, err := storage.ReadFile(h.disks[0].Root(), name)
+		require.NoError(t, err)
+		require.Equal(t, expected, actual)
+	}
+}
+
+func TestReplicasDamagedInDifferentRecordsRepairEachOther(t *testing.T) {
+	h := newHarness(t)
+	h.settleBatches(startReplayBatches+100, promptTimeout)
+	h.stopMatchers()
+	expectedState := h.nodes[0].store.state.AppendSnapshot(nil)
+	// Each round adds damage to the records that earlier rounds left damaged.
+	for round := range 3 {
+		for index, disk := range h.disks {
+			h.StopNode(node.Ledger(index))
+			flipBit(t, disk, logName, int64(990-400*round-5*index))
+			if round > 0 {
+				require.NoError(t, removeSnapshot(disk.Root()))
+			}
+		}
+		for index, disk := range h.disks {
+			h.startLedger(index, disk)
+		}
+		h.RunFor(recoveryTimeout)
+		for index, disk := range h.disks {
+			h.waitUntilCurrent(index)
+			h.requireArchive(index)
+			require.EqualValues(t, 1, h.nodes[index].repairedCount)
+			h.requireScan(disk)
+		}
+		require.Equal(t, expectedState, h.nodes[0].store.state.AppendSnapshot(nil))
 	}
 }
 

@@ -25,11 +25,30 @@ func (n *Node) handleReadError(err error) {
 		n.environment.Logger().Error("cannot read the archive", "error", err)
 		return
 	}
-	if n.repairs[damage.Batch] == nil && len(n.repairs) < maxRepairs {
+	if damage.IsIndex {
+		n.rebuildIndex(damage)
+		return
+	}
+	blocksReplay := damage.Batch == n.appliedBatch+1
+	if n.repairs[damage.Batch] == nil && (len(n.repairs) < maxRepairs || blocksReplay) {
 		n.environment.Logger().Error("repairing a damaged batch from other nodes", "error", err)
 		n.repairs[damage.Batch] = n.newAssembly()
 		n.fetchMissing(damage.Batch, n.repairs[damage.Batch], 0)
 	}
+}
+
+func (n *Node) rebuildIndex(damage *archive.DamageError) {
+	if n.rebuildingIndex {
+		return
+	}
+	n.rebuildingIndex = true
+	n.environment.Logger().Error("rebuilding a damaged index from the log", "error", damage)
+	var err error
+	n.fileQueue.Run(func() { err = n.store.archive.RebuildIndex(damage.Batch) }, func() {
+		if n.rebuildingIndex = false; err != nil {
+			n.environment.Logger().Error("cannot rebuild the index", "batch", damage.Batch, "error", err)
+		}
+	})
 }
 
 // finishRepair stores batch if it is being repaired and is complete. If that
@@ -58,7 +77,7 @@ func (n *Node) scrubFrom(firstBatch, lastBatch uint64) {
 		n.environment.After(scrubPause, func() { n.scrubFrom(1, n.durableBatch) })
 		return
 	}
-	endBatch := min(firstBatch+uint64(min(scrubStepBatches, maxRepairs-len(n.repairs))), lastBatch+1)
+	endBatch := min(firstBatch+uint64(min(scrubStepBatches, max(0, maxRepairs-len(n.repairs)))), lastBatch+1)
 	var readErrs []error
 	n.fileQueue.Run(func() {
 		for batch := firstBatch; batch < endBatch; batch++ {

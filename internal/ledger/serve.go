@@ -15,13 +15,14 @@ func (n *Node) handleSubscription(gateway int, payload []byte) error {
 	return err
 }
 
-// handleFetch serves a durable batch from the log. The peer repeats a fetch that is dropped.
+// handleFetch serves a stored batch, applied or not. The peer repeats a fetch that is dropped.
 func (n *Node) handleFetch(from node.ID, payload []byte) error {
 	fetch, err := wire.DecodeFetch(payload)
+	storedBatch := n.store.archive.LastBatch()
 	if len(fetch.Shards) == 0 {
-		fetch.Batch = max(fetch.Batch, n.durableBatch)
+		fetch.Batch = max(fetch.Batch, storedBatch)
 	}
-	if err != nil || fetch.Batch == 0 || fetch.Batch > n.durableBatch {
+	if err != nil || fetch.Batch == 0 || fetch.Batch > storedBatch {
 		return err
 	}
 	var bundle *wire.Bundle
@@ -36,9 +37,15 @@ func (n *Node) handleFetch(from node.ID, payload []byte) error {
 	return nil
 }
 
+type queryKey struct {
+	peer node.ID
+	id   uint64
+}
+
 func (n *Node) handleQuery(from node.ID, payload []byte) error {
 	query, err := wire.DecodeQuery(payload)
-	if err != nil {
+	key := queryKey{from, query.ID}
+	if err != nil || n.queuedQueries[key] {
 		return err
 	}
 	queue := &n.stateReads
@@ -51,13 +58,16 @@ func (n *Node) handleQuery(from node.ID, payload []byte) error {
 	var message node.Message
 	var readErr error
 	sendReply := func() {
+		delete(n.queuedQueries, key)
 		if readErr != nil {
 			n.handleReadError(readErr)
 		}
 		n.environment.Send(from, message)
 	}
 	isAnswerable := query.Batch <= n.durableBatch && slices.Contains(n.shards, query.Shard)
-	if !isAnswerable || !queue.tryRun(func() { message, readErr = n.store.answerQuery(query) }, sendReply) {
+	if isAnswerable && queue.tryRun(func() { message, readErr = n.store.answerQuery(query) }, sendReply) {
+		n.queuedQueries[key] = true
+	} else {
 		n.environment.Send(from, (&wire.Reply{ID: query.ID, Status: wire.StatusUnavailable}).Message())
 	}
 	return nil

@@ -48,6 +48,21 @@ func (n *Node) writeSnapshot(encodedState []byte) error {
 	return storage.WriteFile(n.config.FS, snapshotName, n.network.ID[:], encodedState)
 }
 
+// restoreState returns the snapshot's state, or that of the genesis if there is
+// no intact snapshot at or before storedBatch.
+func (n *Node) restoreState(storedBatch uint64) (*state.State, error) {
+	restored, err := n.readSnapshot()
+	if err == nil && restored.Batch() > storedBatch {
+		err = fmt.Errorf("log ends at batch %d, before the snapshot at batch %d: %w", storedBatch, restored.Batch(), storage.ErrCorrupt)
+	}
+	if errors.Is(err, storage.ErrCorrupt) {
+		n.environment.Logger().Error("discarding the snapshot", "error", err)
+	} else if !errors.Is(err, fs.ErrNotExist) {
+		return restored, err
+	}
+	return state.New(n.config.Genesis, n.shards), removeSnapshot(n.config.FS)
+}
+
 func (n *Node) readSnapshot() (restored *state.State, err error) {
 	content, err := storage.ReadFile(n.config.FS, snapshotName)
 	if err != nil {

@@ -1,16 +1,13 @@
 package ledger
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
-	"io/fs"
 	"syscall"
 
 	"kiwara.example/kiwara/internal/ledger/archive"
 	"kiwara.example/kiwara/internal/ledger/state"
 	"kiwara.example/kiwara/internal/ledger/wire"
-	"kiwara.example/kiwara/internal/storage"
 )
 
 // store is what a node recovers from its disk. Its methods run off the event loop.
@@ -36,14 +33,7 @@ func (s *store) applyBundle(bundle *wire.Bundle) error {
 
 // Start implements node.Core. It loads the snapshot and replays the log after it.
 func (n *Node) Start() {
-	err := n.openStore()
-	if errors.Is(err, storage.ErrCorrupt) {
-		n.environment.Logger().Warn("discarding the snapshot and replaying the whole log", "cause", err)
-		if err = removeSnapshot(n.config.FS); err == nil {
-			err = n.openStore()
-		}
-	}
-	switch {
+	switch err := n.openStore(); {
 	case errors.Is(err, syscall.ENOSPC):
 		n.setDiskErr(err)
 		n.environment.After(diskRetryInterval, n.Start)
@@ -56,46 +46,35 @@ func (n *Node) Start() {
 
 func (n *Node) startServing() {
 	n.incarnation, n.diskErr = wire.NewRandomID(n.environment), nil
-	batch := n.store.state.Batch()
-	n.appliedBatch, n.durableBatch, n.acceptedBatch, n.certifiedBatch = batch, batch, batch, batch
-	n.environment.Logger().Info("opened the ledger", "shards", n.shards, "snapshot_batch", n.snapshotBatch, "batch", batch)
+	n.appliedBatch, n.recoveredBatch = n.store.state.Batch(), n.store.archive.LastBatch()
+	n.durableBatch, n.acceptedBatch, n.certifiedBatch = n.appliedBatch, n.recoveredBatch, n.recoveredBatch
+	if n.acceptedBatch == 0 {
+		n.acceptedDigest = n.network.ID
+	} else if last, err := n.store.archive.Read(n.acceptedBatch); err == nil {
+		n.acceptedDigest = last.Certificate.Header.Digest(n.network)
+	}
+	n.environment.Logger().Info("opened the ledger",
+		"shards", n.shards, "snapshot_batch", n.snapshotBatch, "applied_batch", n.appliedBatch, "stored_batch", n.recoveredBatch)
 	n.announceProgress()
 	n.runTick()
-	n.scrubFrom(1, batch)
+	n.scrubFrom(1, n.recoveredBatch)
 }
 
-// openStore sets store, snapshotBatch and acceptedDigest. The error wraps
-// storage.ErrCorrupt if the snapshot is damaged or is ahead of the log.
+// openStore sets store and snapshotBatch.
 func (n *Node) openStore() error {
-	restored, err := n.readSnapshot()
-	if errors.Is(err, fs.ErrNotExist) {
-		restored, n.acceptedDigest = state.New(n.config.Genesis, n.shards), n.network.ID
-	} else if err != nil {
-		return err
-	}
-	n.snapshotBatch = restored.Batch()
-	validator := restored.NewValidator()
-	opened, err := archive.Open(n.config.FS, n.environment.FillRandom, n.snapshotBatch, func(bundle *wire.Bundle) error {
-		header := &bundle.Certificate.Header
-		if header.Batch == 1 && header.Previous != n.network.ID {
-			return fmt.Errorf("log is of network %s, expected %s", header.Previous, n.network.ID)
-		}
-		n.acceptedDigest = header.Digest(n.network)
-		if header.Batch <= n.snapshotBatch {
-			return nil
-		}
-		return cmp.Or(validator.Validate(bundle), restored.Apply(bundle))
-	})
+	opened, err := archive.Open(n.config.FS, n.environment.FillRandom)
 	if err != nil {
 		return err
 	}
-	if err := opened.Corruption(); err != nil {
-		n.environment.Logger().Error("discarded the log from a damaged record; fetching it again", "error", err)
-	}
-	if opened.LastBatch() < n.snapshotBatch {
-		err := fmt.Errorf("log ends before the snapshot at batch %d: %w", n.snapshotBatch, storage.ErrCorrupt)
+	restored, err := n.restoreState(opened.LastBatch())
+	if err != nil {
 		return errors.Join(err, opened.Close())
 	}
-	n.store = &store{opened, restored, validator}
+	n.snapshotBatch = restored.Batch()
+	recovered := &store{opened, restored, restored.NewValidator()}
+	if _, err := recovered.replayLog(n.network.ID, n.snapshotBatch+startReplayBatches); err != nil {
+		return errors.Join(err, opened.Close())
+	}
+	n.store = recovered
 	return nil
 }

@@ -3,6 +3,7 @@ package storage
 import (
 	"errors"
 	"io/fs"
+	"sync"
 )
 
 const (
@@ -30,6 +31,9 @@ type LogOptions struct {
 	// Start is the position of the first record to visit. Earlier segments are
 	// not read, and remain available to Read.
 	Start Position
+	// SkipDamage keeps the valid records that follow a damaged record or segment.
+	// The owner must be able to tell from the records which ones are missing.
+	SkipDamage bool
 }
 
 // Log is an append-only sequence of checksummed records that owns the files
@@ -52,6 +56,8 @@ type Log struct {
 	// record in file counts as synced, and before a spare is overwritten.
 	directoryDirty bool
 	corruption     error
+	// salvagedHeaders caches salvageHeader by segment number.
+	salvagedHeaders sync.Map
 }
 
 // Append buffers one record, the concatenation of parts, until the next Sync.
@@ -144,6 +150,9 @@ func (l *Log) openSegment(number uint64) (File, segmentHeader, error) {
 		return nil, segmentHeader{}, err
 	}
 	header, err := readSegmentHeader(file, number)
+	if errors.Is(err, ErrCorrupt) && l.options.SkipDamage {
+		header, err = l.salvageHeader(file, number)
+	}
 	if err != nil {
 		return nil, header, errors.Join(err, file.Close())
 	}

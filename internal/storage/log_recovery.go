@@ -13,7 +13,8 @@ type Visitor func(position Position, record []byte) error
 
 // OpenLog opens or creates the log in directory and passes its records from
 // options.Start to visit, in order. It truncates the log at the first invalid
-// record; Corruption says whether that lost synced data. Every visited record is
+// record; Corruption says whether that lost synced data. With options.SkipDamage
+// it truncates only after the last valid record. Every visited record is
 // durable once OpenLog has returned. An error from visit aborts and changes nothing.
 func OpenLog(directory FS, options LogOptions, visit Visitor) (*Log, error) {
 	log := &Log{directory: directory, options: options}
@@ -72,24 +73,34 @@ func (l *Log) scanSegment(number uint64, end *Position, visit Visitor) error {
 		return err
 	}
 	defer file.Close()
-	if end.Segment != 0 && header.previousLength != end.Offset {
+	if end.Segment != 0 && header.previousLength != end.Offset && !l.options.SkipDamage {
 		l.corruption = fmt.Errorf("segment %d has %d valid bytes, expected %d: %w", end.Segment, end.Offset, header.previousLength, ErrCorrupt)
 		return nil
 	}
 	*end = Position{number, segmentHeaderBytes}
 	for {
 		record, err := header.readRecord(file, end.Offset)
-		if errors.Is(err, ErrCorrupt) {
+		switch {
+		case err == nil:
+			err = l.visitRecord(end, record, visit)
+		case errors.Is(err, ErrCorrupt) && l.options.SkipDamage:
+			return l.salvageRecords(file, &header, end, visit)
+		case errors.Is(err, ErrCorrupt):
 			return l.checkTail(file, &header, *end)
-		}
-		if err == nil && (number > l.options.Start.Segment || end.Offset >= l.options.Start.Offset) {
-			err = visit(*end, record)
 		}
 		if err != nil {
 			return err
 		}
-		end.Offset += recordHeaderBytes + int64(len(record))
 	}
+}
+
+// visitRecord visits the record at end unless it precedes the start, and advances end past it.
+func (l *Log) visitRecord(end *Position, record []byte, visit Visitor) (err error) {
+	if end.Segment > l.options.Start.Segment || end.Offset >= l.options.Start.Offset {
+		err = visit(*end, record)
+	}
+	end.Offset += recordHeaderBytes + int64(len(record))
+	return err
 }
 
 // checkTail records corruption if a record after end proves that the bytes at
@@ -122,18 +133,18 @@ func readFrom(file File, offset int64) ([]byte, error) {
 // ScanLog passes the intact records in directory to visit, in order. It writes
 // nothing, so the log may be in use by another process. Only the Read and
 // Corruption methods of the result may be called.
-func ScanLog(directory FS, visit Visitor) (*Log, error) {
-	log := &Log{directory: directory}
+func ScanLog(directory FS, options LogOptions, visit Visitor) (*Log, error) {
+	log := &Log{directory: directory, options: options}
 	if err := log.listSegments(); err != nil {
 		return nil, err
 	}
-	_, err := log.scanSegments(max(log.firstSegment, 1), visit)
+	_, err := log.scanSegments(max(log.firstSegment, options.Start.Segment, 1), visit)
 	return log, err
 }
 
 // scanSegments visits the records from segment first and returns the end of the last.
 func (l *Log) scanSegments(first uint64, visit Visitor) (end Position, err error) {
-	for number := first; number <= l.header.number && l.corruption == nil && err == nil; number++ {
+	for number := first; number <= l.header.number && (l.corruption == nil || l.options.SkipDamage) && err == nil; number++ {
 		err = l.scanSegment(number, &end, visit)
 	}
 	return end, err

@@ -15,8 +15,8 @@
 //   - *.repair: a copy, fetched from siblings, of a batch that became unreadable.
 //
 // Three sequences of calls may run concurrently: Append and Sync; IndexBundle;
-// and WriteIndexes, Repair and Backfill. StartVolume must overlap none of them.
-// The other methods are always safe.
+// and WriteIndexes, RebuildIndex, Repair and Backfill. StartVolume must overlap
+// none of them. The other methods are always safe.
 package archive
 
 import (
@@ -35,7 +35,9 @@ var ErrMissing = errors.New("the batch has not been backfilled")
 // DamageError reports a stored batch that cannot be read until it is repaired.
 type DamageError struct {
 	Batch uint64
-	Cause error
+	// IsIndex is set if RebuildIndex restores the batch. Otherwise Repair does.
+	IsIndex bool
+	Cause   error
 }
 
 func (e *DamageError) Error() string {
@@ -52,11 +54,9 @@ type Archive struct {
 	volumes atomic.Pointer[[]*volume]
 }
 
-// Open opens or creates the archive in directory, and passes visit the
-// consecutive batches after stateBatch, preceded by stateBatch if it is stored.
-// It discards each volume from the first damaged record that it reads, and the
-// volumes that a gap separates from the visited batches.
-func Open(directory storage.FS, fillRandom func([]byte), stateBatch uint64, visit func(*wire.Bundle) error) (*Archive, error) {
+// Open opens or creates the archive in directory. It keeps every intact record:
+// one that follows a damaged record may be the last copy of its batch.
+func Open(directory storage.FS, fillRandom func([]byte)) (*Archive, error) {
 	archive := &Archive{directory: directory, fillRandom: fillRandom}
 	archive.volumes.Store(&[]*volume{})
 	firstBatches, err := listVolumes(directory)
@@ -64,42 +64,35 @@ func Open(directory storage.FS, fillRandom func([]byte), stateBatch uint64, visi
 		return nil, err
 	}
 	for _, firstBatch := range firstBatches {
-		if firstBatch > max(stateBatch, archive.LastBatch())+1 {
-			err = removeVolume(directory, firstBatch)
-		} else {
-			err = archive.addVolume(firstBatch, stateBatch, visit)
-		}
-		if err != nil {
+		if err := archive.addVolume(firstBatch); err != nil {
 			return nil, errors.Join(err, archive.Close())
 		}
 	}
 	return archive, nil
 }
 
-func (a *Archive) addVolume(firstBatch, firstVisitedBatch uint64, visit func(*wire.Bundle) error) error {
+func (a *Archive) addVolume(firstBatch uint64) error {
 	directory, err := openVolumeDirectory(a.directory, firstBatch)
 	if err != nil {
 		return err
 	}
 	opened := &volume{directory: directory, firstBatch: firstBatch}
-	if err = opened.open(a.fillRandom, firstVisitedBatch, visit); err == nil {
+	if err = opened.open(a.fillRandom); err == nil {
 		a.volumes.Store(new(append(slices.Clone(a.getVolumes()), opened)))
 	}
 	return err
 }
 
-// StartVolume makes firstBatch, which is above LastBatch, the next batch to
-// Append. It may be repeated after an error.
+// StartVolume makes firstBatch the next batch to Append, unless the archive has
+// reached it already. It may be repeated after an error.
 func (a *Archive) StartVolume(firstBatch uint64) error {
-	if firstBatch == a.LastBatch()+1 {
+	if firstBatch <= a.LastBatch()+1 {
 		return nil
 	}
 	if err := registerVolume(a.directory, firstBatch); err != nil {
 		return err
 	}
-	return a.addVolume(firstBatch, firstBatch, func(*wire.Bundle) error {
-		return fmt.Errorf("the new volume at batch %d is not empty", firstBatch)
-	})
+	return a.addVolume(firstBatch)
 }
 
 func (a *Archive) getVolumes() []*volume { return *a.volumes.Load() }
@@ -177,8 +170,7 @@ func (a *Archive) Backfill(bundles []*wire.Bundle) error {
 	return nil
 }
 
-// Read returns a batch from 1 to LastBatch. If the error is a *DamageError,
-// Repair restores the batch.
+// Read returns a batch from 1 to LastBatch. The error may be a *DamageError.
 func (a *Archive) Read(batch uint64) (*wire.Bundle, error) {
 	return a.findVolume(batch).readBundle(batch)
 }
@@ -186,11 +178,6 @@ func (a *Archive) Read(batch uint64) (*wire.Bundle, error) {
 // Repair durably stores a verified copy of a damaged batch.
 func (a *Archive) Repair(bundle *wire.Bundle) error {
 	return storage.WriteFile(a.findVolume(bundle.Batch()).directory, formatName(bundle.Batch(), repairSuffix), bundle.Append(nil))
-}
-
-// Corruption returns nil unless Open discarded records that had been synced.
-func (a *Archive) Corruption() error {
-	return a.visitVolumes(func(volume *volume) error { return volume.corruption })
 }
 
 // Close releases the logs.

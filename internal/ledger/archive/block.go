@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sort"
 
+	"kiwara.example/kiwara/internal/ledger/wire"
 	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/storage"
 )
@@ -52,6 +53,16 @@ type openBlock struct {
 func (b *openBlock) getPosition(offset int) storage.Position { return b.positions[offset] }
 
 func (b *openBlock) getBatches(trader protocol.TraderID) batchSet { return b.traders[trader] }
+
+func (b *openBlock) addTraders(bundle *wire.Bundle, offset int) {
+	for _, slice := range bundle.Slices {
+		for sections := protocol.NewSliceReader(slice.Data); sections.Next(); {
+			if sections.Kind == protocol.SectionTrader {
+				b.addSection(protocol.TraderID(sections.ID), offset)
+			}
+		}
+	}
+}
 
 func (b *openBlock) addSection(trader protocol.TraderID, offset int) {
 	batches := b.traders[trader]

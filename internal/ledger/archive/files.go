@@ -49,19 +49,6 @@ func registerVolume(root storage.FS, firstBatch uint64) error {
 	return errors.Join(file.Close(), root.Sync())
 }
 
-// removeVolume unregisters the volume last, so that Open repeats an interrupted removal.
-func removeVolume(root storage.FS, firstBatch uint64) error {
-	directory, err := openVolumeDirectory(root, firstBatch)
-	if err != nil {
-		return err
-	}
-	names, err := directory.List()
-	if err = errors.Join(err, removeFiles(directory, names...)); err != nil {
-		return err
-	}
-	return removeFiles(root, formatName(firstBatch, volumeSuffix))
-}
-
 func removeFiles(directory storage.FS, names ...string) error {
 	for _, name := range names {
 		if err := directory.Remove(name); err != nil {

@@ -52,19 +52,12 @@ func (x *index) addPosition(batch uint64, position storage.Position) {
 	x.openBlocks[len(x.openBlocks)-1].positions[offset] = position
 }
 
-// addTraders must be called for consecutive batches, after addPosition.
+// addTraders must be called in batch order, after addPosition.
 func (x *index) addTraders(bundle *wire.Bundle) {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
 	number, offset := x.splitBatch(bundle.Batch())
-	block := x.openBlocks[number-x.firstOpenBlock]
-	for _, slice := range bundle.Slices {
-		for sections := protocol.NewSliceReader(slice.Data); sections.Next(); {
-			if sections.Kind == protocol.SectionTrader {
-				block.addSection(protocol.TraderID(sections.ID), offset)
-			}
-		}
-	}
+	x.openBlocks[number-x.firstOpenBlock].addTraders(bundle, offset)
 	x.indexedBatch = bundle.Batch()
 }
 
@@ -75,7 +68,8 @@ func (x *index) getPosition(batch uint64) (position storage.Position, err error)
 }
 
 // findBatches returns the batches of a block in which any of traders may have a
-// section: all of them where the index is damaged or not yet built.
+// section: all of them where the index is damaged or not yet built, or was built
+// while the record was damaged.
 func (x *index) findBatches(number uint64, traders []protocol.TraderID) (batches batchSet) {
 	x.mutex.Lock()
 	indexedBatch := x.indexedBatch
@@ -83,6 +77,11 @@ func (x *index) findBatches(number uint64, traders []protocol.TraderID) (batches
 	err := x.visitBlock(number, func(block indexBlock) {
 		for _, trader := range traders {
 			batches.addAll(block.getBatches(trader))
+		}
+		for offset := range blockBatches {
+			if block.getPosition(offset) == (storage.Position{}) {
+				batches.add(offset)
+			}
 		}
 	})
 	for offset := range blockBatches {

@@ -5,6 +5,7 @@ import (
 	"iter"
 
 	"kiwara.example/kiwara/internal/ledger/wire"
+	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/storage"
 )
 
@@ -33,15 +34,47 @@ func scanVolume(root storage.FS, firstBatch uint64, yield func(*wire.Bundle, err
 		return 0, err
 	}
 	nextBatch = firstBatch
-	log, err := storage.ScanLog(directory, func(_ storage.Position, record []byte) error {
-		bundle, err := decodeRecord(record, nextBatch)
-		if nextBatch++; err == nil && !yield(bundle, nil) {
-			return errScanStopped
+	_, err = storage.ScanLog(directory, storage.LogOptions{SkipDamage: true}, func(_ storage.Position, record []byte) error {
+		logged, err := wire.DecodeBundle(record)
+		for ; err == nil && nextBatch <= logged.Batch(); nextBatch++ {
+			bundle := logged
+			if nextBatch < logged.Batch() {
+				bundle, err = readRepair(directory, nextBatch, storage.ErrCorrupt)
+			}
+			if err == nil && !yield(bundle, nil) {
+				return errScanStopped
+			}
 		}
 		return err
 	})
-	if err == nil && log.Corruption() != nil {
-		err = &DamageError{nextBatch, log.Corruption()}
-	}
 	return nextBatch, err
+}
+
+// RebuildIndex rewrites, from the log, the index file that covers batch.
+func (a *Archive) RebuildIndex(batch uint64) error {
+	volume := a.findVolume(batch)
+	number, _ := volume.index.splitBatch(batch)
+	options := storage.LogOptions{SkipDamage: true}
+	for earlier := number; earlier > 0 && options.Start == (storage.Position{}); earlier-- {
+		// An unreadable earlier block leaves the zero position.
+		options.Start, _ = volume.index.getPosition(volume.firstBatch + earlier*blockBatches - 1)
+	}
+	block := &openBlock{traders: map[protocol.TraderID]batchSet{}}
+	_, err := storage.ScanLog(volume.directory, options, func(position storage.Position, record []byte) error {
+		bundle, err := wire.DecodeBundle(record)
+		if err != nil {
+			return err
+		}
+		if recordBlock, offset := volume.index.splitBatch(bundle.Batch()); recordBlock > number {
+			return errScanStopped
+		} else if recordBlock == number {
+			block.positions[offset] = position
+			block.addTraders(bundle, offset)
+		}
+		return nil
+	})
+	if err != nil && !errors.Is(err, errScanStopped) {
+		return err
+	}
+	return storage.WriteFile(volume.directory, formatName(number, indexSuffix), block.encode())
 }

@@ -18,28 +18,27 @@ type volume struct {
 	firstBatch uint64
 	log        *storage.Log
 	index      *index
-	corruption error
 	// appendedBatch and syncedBatch are firstBatch - 1 in an empty volume.
 	appendedBatch uint64
 	syncedBatch   atomic.Uint64
 	recordBuffer  []byte
 }
 
-// open reads the log from the last index block that starts at or before
-// firstVisitedBatch. It goes further back if that block's file or first record is lost.
-func (v *volume) open(fillRandom func([]byte), firstVisitedBatch uint64, visit func(*wire.Bundle) error) error {
+// open reads the log from the last of the consecutive index files. It goes further
+// back if that file is damaged or if the log ends before its block.
+func (v *volume) open(fillRandom func([]byte)) error {
 	storedBlocks, err := listNumbers(v.directory, indexSuffix)
 	if err != nil {
 		return err
 	}
 	var startBlock uint64
 	for i, block := range storedBlocks {
-		if block == uint64(i) && v.firstBatch+block*blockBatches <= firstVisitedBatch {
+		if block == uint64(i) {
 			startBlock = block
 		}
 	}
 	for distance := uint64(1); ; startBlock, distance = startBlock-min(startBlock, distance), 2*distance {
-		isOpen, err := v.openAtBlock(fillRandom, startBlock, firstVisitedBatch, visit)
+		isOpen, err := v.openAtBlock(fillRandom, startBlock)
 		if err != nil {
 			return err
 		} else if isOpen {
@@ -48,10 +47,10 @@ func (v *volume) open(fillRandom func([]byte), firstVisitedBatch uint64, visit f
 	}
 }
 
-func (v *volume) openAtBlock(fillRandom func([]byte), block, firstVisitedBatch uint64, visit func(*wire.Bundle) error) (isOpen bool, err error) {
+func (v *volume) openAtBlock(fillRandom func([]byte), block uint64) (isOpen bool, err error) {
 	startBatch := v.firstBatch + block*blockBatches
 	v.index, v.appendedBatch = newIndex(v.directory, v.firstBatch, block), startBatch-1
-	options := storage.LogOptions{SegmentBytes: segmentBytes, FillRandom: fillRandom}
+	options := storage.LogOptions{SegmentBytes: segmentBytes, FillRandom: fillRandom, SkipDamage: true}
 	if block > 0 {
 		stored, err := readStoredBlock(v.directory, formatName(block, indexSuffix))
 		if errors.Is(err, storage.ErrCorrupt) {
@@ -61,27 +60,31 @@ func (v *volume) openAtBlock(fillRandom func([]byte), block, firstVisitedBatch u
 		}
 		options.Start = stored.getPosition(0)
 	}
-	v.log, err = storage.OpenLog(v.directory, options, func(position storage.Position, record []byte) error {
-		v.appendedBatch++
-		bundle, err := decodeRecord(record, v.appendedBatch)
-		if err == nil && v.appendedBatch >= firstVisitedBatch {
-			err = visit(bundle)
-		}
-		if err != nil {
-			return err
-		}
-		v.index.addPosition(v.appendedBatch, position)
-		v.index.addTraders(bundle)
-		return v.index.writeCompleteBlocks()
-	})
-	if err != nil {
+	if v.log, err = storage.OpenLog(v.directory, options, v.indexRecord); err != nil {
 		return false, err
 	}
-	if v.corruption = errors.Join(v.corruption, v.log.Corruption()); block > 0 && v.appendedBatch < startBatch {
+	if block > 0 && v.appendedBatch < startBatch {
 		return false, v.log.Close()
 	}
 	v.syncedBatch.Store(v.appendedBatch)
 	return true, nil
+}
+
+// indexRecord indexes a recovered record. The damaged batches before it get the
+// zero position, at which no record can be read.
+func (v *volume) indexRecord(position storage.Position, record []byte) error {
+	bundle, err := wire.DecodeBundle(record)
+	if err != nil {
+		return fmt.Errorf("record at %+v: %w", position, err)
+	} else if bundle.Batch() <= v.appendedBatch {
+		return nil
+	}
+	for v.appendedBatch++; v.appendedBatch < bundle.Batch(); v.appendedBatch++ {
+		v.index.addPosition(v.appendedBatch, storage.Position{})
+	}
+	v.index.addPosition(v.appendedBatch, position)
+	v.index.addTraders(bundle)
+	return v.index.writeCompleteBlocks()
 }
 
 // removeStaleIndexes removes the index files that describe discarded records.
@@ -124,24 +127,33 @@ func (v *volume) readBundle(batch uint64) (*wire.Bundle, error) {
 	if batch > v.syncedBatch.Load() {
 		return nil, fmt.Errorf("batch %d: %w", batch, ErrMissing)
 	}
-	bundle, err := v.readFromLog(batch)
-	if !errors.Is(err, storage.ErrCorrupt) && !errors.Is(err, fs.ErrNotExist) {
-		return bundle, err
-	}
-	if record, repairErr := storage.ReadFile(v.directory, formatName(batch, repairSuffix)); repairErr == nil {
-		return decodeRecord(record, batch)
-	}
-	return nil, &DamageError{batch, err}
-}
-
-func (v *volume) readFromLog(batch uint64) (*wire.Bundle, error) {
 	position, err := v.index.getPosition(batch)
-	if err != nil {
+	if isDamage(err) {
+		return nil, &DamageError{Batch: batch, IsIndex: true, Cause: err}
+	} else if err != nil {
 		return nil, err
+	}
+	if position == (storage.Position{}) {
+		return readRepair(v.directory, batch, storage.ErrCorrupt)
 	}
 	record, err := v.log.Read(position)
-	if err != nil {
+	if isDamage(err) {
+		return readRepair(v.directory, batch, err)
+	} else if err != nil {
 		return nil, err
+	}
+	return decodeRecord(record, batch)
+}
+
+func isDamage(err error) bool {
+	return errors.Is(err, storage.ErrCorrupt) || errors.Is(err, fs.ErrNotExist)
+}
+
+// readRepair returns the replacement of a batch whose record is unreadable because of cause.
+func readRepair(directory storage.FS, batch uint64, cause error) (*wire.Bundle, error) {
+	record, err := storage.ReadFile(directory, formatName(batch, repairSuffix))
+	if err != nil {
+		return nil, &DamageError{Batch: batch, Cause: cause}
 	}
 	return decodeRecord(record, batch)
 }

@@ -55,9 +55,18 @@ func (r *Reader) ReadHistory(history HistoryQuery, done func(HistoryPage, error)
 		done(merge([]*wire.Reply{reply}), nil)
 		return
 	}
-	queries := slices.Repeat([]wire.Query{query}, len(shards))
-	for i, shard := range shards {
-		queries[i].Shard = shard
+	// Shards with the same hosts share a query, because they share each record.
+	var queries []wire.Query
+	for _, shard := range shards {
+		index := slices.IndexFunc(queries, func(other wire.Query) bool {
+			return r.network.ReplicaHost(other.Shard, 0) == r.network.ReplicaHost(shard, 0)
+		})
+		if index >= 0 {
+			queries[index].ExtraShards = append(queries[index].ExtraShards, shard)
+		} else {
+			query.Shard = shard
+			queries = append(queries, query)
+		}
 	}
 	gatherReplies(r, queries, done, merge)
 }

@@ -64,11 +64,15 @@ func (r *Reader) handleReply(ledger int, payload []byte) error {
 	if err != nil || request == nil {
 		return err
 	}
-	request.cancelTimer()
 	if reply.Status == wire.StatusUnavailable {
-		r.attemptRequest(request)
+		// Once every replica may have been asked, the next attempt waits for the timer.
+		if request.attemptCount < r.network.Parameters.ReplicaCount {
+			request.cancelTimer()
+			r.attemptRequest(request)
+		}
 		return nil
 	}
+	request.cancelTimer()
 	for replica := range r.network.Parameters.ReplicaCount {
 		if r.network.ReplicaHost(request.query.Shard, replica) == ledger {
 			r.queryReplicas[request.query.Shard] = replica

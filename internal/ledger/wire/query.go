@@ -55,6 +55,8 @@ type Query struct {
 	FirstBatch   uint64
 	// NewestFirst scans the history from Batch down.
 	NewestFirst bool
+	// ExtraShards extends a history scan to shards that have the same hosts as Shard.
+	ExtraShards []int
 }
 
 // BatchCount returns the number of batches from FirstBatch to Batch.
@@ -74,7 +76,7 @@ func (q *Query) Message() node.Message {
 	payload = appendUvarints(payload, uint64(q.Shard), q.Batch, uint64(q.Trader))
 	payload = appendIDs(appendIDs(appendIDs(payload, q.Traders), q.Accounts), q.Instruments)
 	payload = appendUvarints(payload, q.FirstOrderID, uint64(q.Limit), q.FirstBatch)
-	return node.Message{Kind: KindQuery, Payload: codec.AppendBool(payload, q.NewestFirst)}
+	return node.Message{Kind: KindQuery, Payload: appendIDs(codec.AppendBool(payload, q.NewestFirst), q.ExtraShards)}
 }
 
 // DecodeQuery decodes the payload of a KindQuery message.
@@ -93,6 +95,7 @@ func DecodeQuery(payload []byte) (*Query, error) {
 		Limit:        decoder.Int(MaxReplyRows),
 		FirstBatch:   decoder.Uvarint(),
 		NewestFirst:  decoder.Bool(),
+		ExtraShards:  readIDs[int](decoder, math.MaxUint16),
 	}, decoder.Finish()
 }
 

@@ -30,7 +30,7 @@ func newExamples() map[string]encodable {
 		"subscription": Subscription{Shards: []int{4, 5, 6}},
 		"query": &Query{
 			ID: 1, Kind: QueryHistory, Shard: 2, Batch: 300, Trader: 4, Traders: []protocol.TraderID{5, 6}, Accounts: []protocol.AccountID{7},
-			Instruments: []protocol.InstrumentID{8}, FirstOrderID: 9, Limit: 10, FirstBatch: 11, NewestFirst: true,
+			Instruments: []protocol.InstrumentID{8}, FirstOrderID: 9, Limit: 10, FirstBatch: 11, NewestFirst: true, ExtraShards: []int{12},
 		},
 		"reply": &Reply{
 			ID: 1, Status: StatusNotOwner, Bundles: []Bundle{bundle}, ScannedCount: 12, Snapshot: []byte{13},

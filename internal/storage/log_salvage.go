@@ -1,0 +1,52 @@
+package storage
+
+import (
+	"bytes"
+	"fmt"
+)
+
+// salvageRecords continues scanSegment after an invalid record at end. It visits
+// every later valid record, and advances end past the last.
+func (l *Log) salvageRecords(file File, header *segmentHeader, end *Position, visit Visitor) error {
+	tailOffset := end.Offset
+	tail, err := readFrom(file, tailOffset)
+	if err != nil {
+		return err
+	}
+	for index := 0; ; index++ {
+		distance := bytes.Index(tail[min(index, len(tail)):], header.salt[:])
+		if distance < 0 {
+			return nil
+		}
+		index += distance
+		record, err := header.readRecord(bytes.NewReader(tail), int64(index))
+		if err != nil {
+			continue
+		}
+		end.Offset = tailOffset + int64(index)
+		if err := l.visitRecord(end, record, visit); err != nil {
+			return err
+		}
+		index = int(end.Offset-tailOffset) - 1
+	}
+}
+
+// salvageHeader takes the salt of a segment with a damaged header from the first
+// record header that passes its checksum.
+func (l *Log) salvageHeader(file File, number uint64) (segmentHeader, error) {
+	if header, found := l.salvagedHeaders.Load(number); found {
+		return header.(segmentHeader), nil
+	}
+	content, err := readFrom(file, 0)
+	if err != nil {
+		return segmentHeader{}, err
+	}
+	for offset := segmentHeaderBytes; offset+recordHeaderBytes <= len(content); offset++ {
+		if hasValidCRC(content[offset : offset+recordHeaderBytes]) {
+			header := segmentHeader{number: number, salt: [8]byte(content[offset:])}
+			l.salvagedHeaders.Store(number, header)
+			return header, nil
+		}
+	}
+	return segmentHeader{}, fmt.Errorf("%s has no valid header or record: %w", formatSegmentName(number), ErrCorrupt)
+}
