@@ -33,7 +33,7 @@ func TestMovementValidation(t *testing.T) {
 		moveUSD(protocol.OperationTransfer, 0, 2, 1),
 		moveUSD(protocol.OperationIssue, 0, 2, math.MaxInt64+h.getBalance(0, assetUSD)),
 		moveUSD(protocol.OperationIssue, 0, 2, 1))
-	require.EqualValues(t, -math.MaxInt64, h.getBalance(0, assetUSD))
+	require.Equal(t, int64(-math.MaxInt64), h.getBalance(0, assetUSD))
 }
 
 func TestEnvelopeStatuses(t *testing.T) {

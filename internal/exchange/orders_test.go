@@ -68,7 +68,7 @@ func TestSellFillsFarAboveItsLimitWithoutOverflow(t *testing.T) {
 	h.expectResults("ok", 0, moveUSD(protocol.OperationIssue, 0, 2, 3*(price+fee)))
 	h.submit(2, placeOrder(9, 4, sell, 2, 1))
 	h.expectResults("ok ok ok", 1, placeOrder(1, 2, buy, 1, price), placeOrder(2, 2, buy, 1, price), placeOrder(3, 2, buy, 1, price))
-	require.EqualValues(t, protocoltest.InitialBalance+2*(price-fee), h.getBalance(4, assetUSD))
+	require.Equal(t, int64(protocoltest.InitialBalance+2*(price-fee)), h.getBalance(4, assetUSD))
 }
 
 func TestPartlyFilledOrderIsReleasedOnceWhenCancelledTwice(t *testing.T) {
