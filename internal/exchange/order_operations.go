@@ -49,13 +49,13 @@ func (t *traderTask) placeOrder(request *protocol.Order, replacedSlot uint32) pr
 		sequence:      uint32(len(t.openedSlots)),
 		account:       uint32(request.Account),
 		instrument:    request.Instrument,
-		holding:       t.trader.balances.find(request.Account, instrument.reservedAsset(request.Side)),
 		side:          request.Side,
 		isOneBatch:    request.TimeInForce == protocol.OneBatch,
 	}
 	if request.TimeInForce == protocol.GoodTillTime {
 		opened.expiryMS = request.ExpiryMS
 	}
+	opened.holding = t.trader.balances.find(request.Account, instrument.reservedAsset(request.Side))
 	holding, reservation := &t.trader.balances.holdings[opened.holding], opened.computeReservation(instrument)
 	available := holding.available()
 	if replacedSlot != 0 {

@@ -50,8 +50,8 @@ func toRank(side protocol.Side, price int64) int64 { return price * (1 - 2*int64
 // orderStore holds one trader's open orders. Slot numbers reach no output, so a restored store may assign others.
 type orderStore struct {
 	slots []order
-	// firstFree starts the list of free slots, which is linked through sibling.
-	firstFree       uint32
+	// cursor is where the search for a free slot continues.
+	cursor          uint32
 	byClientOrderID indexTable
 	// heapRoots holds the best-priced order of each (account, instrument, side).
 	heapRoots indexTable
@@ -74,14 +74,26 @@ func (s *orderStore) listOpenSlots() (slots []uint32) {
 // isMostlyStale reports whether an index that does not remove closed orders has grown enough to pay for a rebuild.
 func (s *orderStore) isMostlyStale(entryCount int) bool { return entryCount > 2*len(s.slots) }
 
+// allocateSlot sweeps the slots in a circle, so that consecutive orders are adjacent in memory; following a free list
+// costs a cache miss per order. It grows the list unless a quarter is free, so a search averages at most four steps.
+func (s *orderStore) allocateSlot() uint32 {
+	if 4*s.byClientOrderID.count >= 3*(len(s.slots)-1) {
+		s.slots = append(s.slots, order{})
+		return uint32(len(s.slots) - 1)
+	}
+	for {
+		if s.cursor++; int(s.cursor) == len(s.slots) {
+			s.cursor = 1
+		}
+		if s.slots[s.cursor].remaining == 0 {
+			return s.cursor
+		}
+	}
+}
+
 // insert copies o to a free slot and returns that slot. It may reallocate s.slots.
 func (s *orderStore) insert(o *order) uint32 {
-	slot := s.firstFree
-	if slot == 0 {
-		slot = uint32(len(s.slots))
-		s.slots = append(s.slots, order{})
-	}
-	s.firstFree = s.slots[slot].sibling
+	slot := s.allocateSlot()
 	s.slots[slot] = *o
 	s.byClientOrderID.set(o.clientOrderID, slot)
 	s.pushHeap(slot)
@@ -100,5 +112,5 @@ func (s *orderStore) remove(slot uint32) {
 	o := &s.slots[slot]
 	s.byClientOrderID.remove(o.clientOrderID)
 	s.removeFromHeap(slot)
-	o.remaining, o.sibling, s.firstFree = 0, s.firstFree, slot
+	o.remaining = 0
 }

@@ -48,7 +48,8 @@ func (t *trader) prefetchRemoval(slot uint32) {
 func (e *Exchange) prefetchOperations(group []decodedBody) {
 	for _, body := range group {
 		memory.PrefetchSlice(body.sender.keys)
-		prefetchElement(body.sender.orders.slots, body.sender.orders.firstFree)
+		orders := &body.sender.orders
+		memory.PrefetchSlice(orders.slots[orders.cursor:min(int(orders.cursor)+3, len(orders.slots))])
 	}
 	for depth := range 3 {
 		for _, body := range group {
