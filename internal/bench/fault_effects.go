@@ -113,7 +113,10 @@ func (e *pauseEffect) apply(ctx context.Context) error {
 	if err := e.cluster.Pause(e.id); err != nil {
 		return err
 	}
-	_, e.probeError = e.probeStatus(ctx, e.id)
+	// The signal takes effect asynchronously, so the first requests may be answered.
+	for deadline := e.clock.Elapsed() + adminTimeout; e.probeError == nil && e.clock.Elapsed() < deadline; {
+		_, e.probeError = e.probeStatus(ctx, e.id)
+	}
 	return nil
 }
 
