@@ -1,0 +1,64 @@
+# Clearing: data structures and speed
+
+The budget is 15 ms on four cores for 50,000 operations, with one account in 70% of the fills. Figures are medians over batches of
+`go test ./internal/exchange -run xxx -bench ApplyBatch/peak -cpu 4 -benchtime 25x` on a 32-core AMD EPYC (Zen 5) VM. Other jobs ran
+at the same time (load average 15 to 70), and one binary varied by up to 40% between runs, so only alternating runs are compared.
+
+## Design
+
+- Each trader owns its balances and orders, and each instrument its book. Counting sorts route book changes and executions between
+  the parallel phases. No lock is taken, and task boundaries reach no output.
+- A book side is a sorted slice of levels. A batch's new levels are merged in one pass, so wide price ranges cost no quadratic moves.
+- The self-trade check needs an account's best price under arbitrary removals. A cached best price with a rescan is quadratic when
+  orders are cancelled best first, so each (account, instrument, side) has an intrusive pairing heap.
+- The fee rule uses an order's cumulative notional, which can overflow for a sell that fills far above its limit. An order stores only
+  what it has overpaid through rounding.
+- A snapshot stores orders by age and no books. Slot numbers and hash seeds therefore reach no output, and the slot allocator could
+  later be replaced without changing a byte.
+
+## Roofline
+
+The first version took 22 ms. Its profile was flat over first accesses to tables, orders and levels. A dependent cache miss costs up
+to 525 ns on this VM, against 10 to 33 ns when many overlap ([memory-latency.md](memory-latency.md)). An operation touches about
+20 cache lines. With an estimated 250 ns of decoding, encoding and hashing, the floor is near 0.5 us per operation, or 6 ms on four
+cores. The result is 1.0 us (49 ms on one core).
+
+## Attempts
+
+Three alternating runs of each step:
+
+| Step | Commit | ms |
+|---|---|---|
+| First version | 6ac67d3 | 22.2, 22.6, 23.5 |
+| Huge pages | 0d099fd | 21.2, 19.4, 20.9 |
+| Prefetch in groups of 64 operations or executions, and one book ahead | ac56c61 | 14.6, 17.7, 15.6 |
+| Close orders worst price first; prefetch postings; decode in place | 9fc3721 | 15.1, 13.8, 13.5 |
+| Encode a task's sections without waiting for the hot trader's fills | d64e993 | 13.0, 15.6, 13.6 |
+| The same, with the built-in map instead of `indexTable` (it cannot be prefetched) | not kept | 19.5, 17.7, 18.8 |
+
+The gain of d64e993 is within the noise. Switching single changes off in alternating batches of one process separated the parts of
+9fc3721: closing the worst price first took the fill phase from 7.2 to 5.1 ms, and prefetching postings took the encoding phase from 4.0
+to 2.6 ms. Decoding in place gained 0.6 to 1.1 ms in three alternating runs.
+
+Two guesses were wrong and were reverted:
+
+| Guess | Before (ms) | After (ms) |
+|---|---|---|
+| Streaming all of a busy trader's tables beats prefetching per operation (measured with the posting prefetch added) | 19.7, 18.1, 18.0 | 20.0, 18.3, 19.7 |
+| Halving the load factor of the order tables shortens probes enough to pay | 17.2, 15.7, 18.8 | 18.7, 16.5, 18.4 |
+
+## The hot trader
+
+A trader's operations are serial, because each can change what the next may spend. The hot trader sends about a quarter of them. At
+200,000 operations on eight cores its two tasks took 41 of 57 ms. A profile of only those tasks showed 14% in one load: the next link of
+the free list of order slots. A sweeping cursor (3631ef2) took its first phase from 29 to 21 ms in one run each, and the four-core peak from
+18.2, 16.0, 17.1 to 16.2, 15.9, 16.7 ms. It costs up to a third more slots.
+
+That trader remains the limit, so cores beyond four gain little. The next step would be to apply its orders speculatively per
+instrument, with a serial fallback when funds run short or IDs collide. It was not built.
+
+## Costs that one trader could impose
+
+The first version scanned a trader's orders for each cancel-all, and whenever one of its orders expired. With a million open orders a
+scan reads 80 MB, and a few operations could trigger it in every batch. Both now use indexes with lazy deletion (bba30e9), whose rebuilds
+are paid for by the orders placed since the last one. Traders who use neither feature pay nothing.
