@@ -140,7 +140,7 @@ func (c *chunkCache) fillHandle(handle *chunkHandle, chunk decodedChunk, isFromG
 	case isFromGateway:
 		c.verifier.verifyShared(chunk.Chunk, handle)
 	default:
-		c.verifier.verifyLocally(chunk.Chunk, handle, false)
+		c.verifier.verifyStored(chunk.Chunk, handle)
 	}
 }
 

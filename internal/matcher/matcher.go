@@ -135,7 +135,7 @@ func (m *Matcher) createComponents(state *restoredState) error {
 		listAwaitedChunks: func() []sequencer.Reference { return m.pipeline.listAwaitedChunks() },
 		isUnresponsive:    make([]bool, len(network.Matchers)), readCounts: make([]int, len(network.Matchers)),
 	}
-	m.verifier = &verifier{host: host, peers: make([]peerChecks, len(network.Matchers))}
+	m.verifier = &verifier{host: host, store: m.store.Chunks, peers: make([]peerChecks, len(network.Matchers))}
 	m.chunks = &chunkCache{
 		host: host, store: m.store.Chunks, pool: m.orderer.pool, verifier: m.verifier, isRequired: m.fetcher.isRequired,
 		isCatchingUp: func() bool { return m.pipeline.isCatchingUp() },

@@ -7,6 +7,7 @@ import (
 
 	"kiwara.example/kiwara/internal/admission"
 	"kiwara.example/kiwara/internal/codec"
+	"kiwara.example/kiwara/internal/matcher/store"
 	"kiwara.example/kiwara/internal/protocol"
 )
 
@@ -59,6 +60,7 @@ func DecodeSignatureCheck(data []byte) (SignatureCheck, error) {
 // sharing changes the cost of a verdict and never the verdict.
 type verifier struct {
 	*host
+	store *store.Chunks
 	// peers is indexed by matcher.
 	peers []peerChecks
 	// waiting holds the chunks that await checks, oldest first.
@@ -121,8 +123,10 @@ func (v *verifier) verifyLocally(chunk *protocol.Chunk, handle *chunkHandle, sho
 	startedAt := v.Now()
 	v.Run(func() { checked = admission.CheckChunk(v.network, chunk) }, func() {
 		v.localLatency = max(v.Now()-startedAt, v.localLatency-v.localLatency/latencyDecaySamples)
+		check := SignatureCheck{chunk.Digest, checked.ListInvalidSignatures()}.Encode()
+		v.store.PutCheck(chunk.Digest, check)
 		if handle.checked = checked; shouldBroadcast {
-			v.broadcast(KindSignatureCheck, SignatureCheck{chunk.Digest, checked.ListInvalidSignatures()}.Encode())
+			v.broadcast(KindSignatureCheck, check)
 		}
 	})
 }
@@ -138,9 +142,23 @@ func (v *verifier) adoptChecks(chunk *protocol.Chunk, handle *chunkHandle) bool 
 		agreed = invalidIndexes
 	}
 	v.Metrics().AddCounter("adopted_signatures", uint64(len(chunk.Envelopes)))
-	var checked *admission.CheckedChunk
-	v.Run(func() { checked = admission.AdoptSignatures(v.network, chunk, agreed) }, func() { handle.checked = checked })
+	v.store.PutCheck(chunk.Digest, SignatureCheck{chunk.Digest, agreed}.Encode())
+	v.applyCheck(chunk, handle, agreed)
 	return true
+}
+
+// verifyStored sets handle.checked for a chunk that was fetched or read from the disk.
+func (v *verifier) verifyStored(chunk *protocol.Chunk, handle *chunkHandle) {
+	if check, err := DecodeSignatureCheck(v.store.GetCheck(chunk.Digest)); err == nil {
+		v.applyCheck(chunk, handle, check.InvalidIndexes)
+	} else {
+		v.verifyLocally(chunk, handle, false)
+	}
+}
+
+func (v *verifier) applyCheck(chunk *protocol.Chunk, handle *chunkHandle, invalidIndexes []uint16) {
+	var checked *admission.CheckedChunk
+	v.Run(func() { checked = admission.AdoptSignatures(v.network, chunk, invalidIndexes) }, func() { handle.checked = checked })
 }
 
 func (v *verifier) handleCheck(from int, payload []byte) error {

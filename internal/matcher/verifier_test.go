@@ -40,6 +40,16 @@ func TestMatchersAdoptEachOthersSignatureChecks(t *testing.T) {
 	require.InDelta(t, 4.0/3, float64(adoptedCount)/float64(verifiedCount), 0.001)
 }
 
+func TestRestartReusesTheStoredSignatureChecks(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t)
+	c.requireSignatureVerdicts()
+	c.restartMatchers(0)
+	c.settleBatches(2)
+	require.Equal(t, c.results[c.settledBatch], c.matchers[0].pipeline.exchange.Header())
+	require.Zero(t, c.getCounter(0, "verified_signatures"))
+}
+
 func TestTwoLyingOrSilentVerifiersChangeNoVerdict(t *testing.T) {
 	t.Parallel()
 	for _, isSilent := range []bool{false, true} {

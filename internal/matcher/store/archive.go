@@ -15,8 +15,9 @@ type Archive struct {
 	// VoteRecords holds the consensus records, oldest first.
 	VoteRecords [][]byte
 
-	chunkLog       *storage.Log
-	chunkPositions map[protocol.Hash]storage.Position
+	chunkLog *storage.Log
+	// chunks has only its index.
+	chunks *Chunks
 }
 
 // OpenArchive reads the votes and indexes the chunks in root.
@@ -25,18 +26,14 @@ func OpenArchive(root storage.FS) (*Archive, error) {
 	if err != nil {
 		return nil, err
 	}
-	archive := &Archive{Snapshots: &Snapshots{directory}, chunkPositions: map[protocol.Hash]storage.Position{}}
+	archive := &Archive{Snapshots: &Snapshots{directory}, chunks: &Chunks{index: map[protocol.Hash]*chunkEntry{}}}
 	if _, err = scanLog(root, voteDirectory, func(_ storage.Position, record []byte) error {
 		archive.VoteRecords = append(archive.VoteRecords, record)
 		return nil
 	}); err != nil {
 		return nil, err
 	}
-	archive.chunkLog, err = scanLog(root, chunkDirectory, func(position storage.Position, record []byte) error {
-		reference, _, err := decodeChunkRecord(record)
-		archive.chunkPositions[reference.Digest] = position
-		return err
-	})
+	archive.chunkLog, err = scanLog(root, chunkDirectory, archive.chunks.indexRecord)
 	return archive, err
 }
 
@@ -51,9 +48,9 @@ func scanLog(root storage.FS, name string, visit storage.Visitor) (*storage.Log,
 // ReadChunk returns an encoded chunk. The error wraps fs.ErrNotExist if the chunk
 // is not stored. It is safe for concurrent use.
 func (a *Archive) ReadChunk(digest protocol.Hash) ([]byte, error) {
-	position, exists := a.chunkPositions[digest]
+	entry, exists := a.chunks.index[digest]
 	if !exists {
 		return nil, fmt.Errorf("chunk %s: %w", digest, fs.ErrNotExist)
 	}
-	return readChunk(a.chunkLog, position)
+	return readChunk(a.chunkLog, entry.position)
 }

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"encoding/binary"
 	"fmt"
 	"slices"
@@ -22,6 +23,10 @@ const (
 	maxBufferedBytes = 128 << 20
 )
 
+// checkRecordPrefix starts a record that holds a chunk's digest and its check. The
+// second byte of a chunk's own record is its kind, which is never 0.
+var checkRecordPrefix = []byte{chunkRecordVersion, 0}
+
 // Chunks is the log of chunks.
 type Chunks struct {
 	environment node.Environment
@@ -35,6 +40,8 @@ type chunkEntry struct {
 	position storage.Position
 	// encoded is the chunk until it is durable.
 	encoded []byte
+	// check is the argument of PutCheck, or nil.
+	check []byte
 }
 
 func (e *chunkEntry) isDurable() bool { return e.position.Segment != 0 }
@@ -43,12 +50,21 @@ func (e *chunkEntry) markDurable(position storage.Position) { e.position, e.enco
 
 func openChunks(environment node.Environment, root storage.FS, segmentBytes int64) (chunks *Chunks, err error) {
 	chunks = &Chunks{environment: environment, index: map[protocol.Hash]*chunkEntry{}}
-	chunks.writer, err = openWriter(environment, root, chunkDirectory, segmentBytes, func(position storage.Position, record []byte) error {
-		reference, _, err := decodeChunkRecord(record)
-		chunks.index[reference.Digest] = &chunkEntry{reference: reference, position: position}
-		return err
-	})
+	chunks.writer, err = openWriter(environment, root, chunkDirectory, segmentBytes, chunks.indexRecord)
 	return chunks, err
+}
+
+func (c *Chunks) indexRecord(position storage.Position, record []byte) error {
+	if !bytes.HasPrefix(record, checkRecordPrefix) {
+		reference, _, err := decodeChunkRecord(record)
+		c.index[reference.Digest] = &chunkEntry{reference: reference, position: position}
+		return err
+	}
+	decoder := codec.NewDecoder(record[len(checkRecordPrefix):])
+	if entry := c.index[decoder.Hash()]; entry != nil {
+		entry.check = decoder.Raw(decoder.Remaining())
+	}
+	return decoder.Err()
 }
 
 // encodeChunkPrefix returns what precedes a chunk in its record. It lets Open
@@ -108,6 +124,23 @@ func (c *Chunks) Put(reference sequencer.Reference, encoded []byte) {
 	if c.writer.next.byteCount >= flushBytes {
 		c.Flush()
 	}
+}
+
+// PutCheck stores the outcome of verifying a stored chunk, so that a restart need
+// not verify it again. It starts no sync, because a lost check is recomputed.
+func (c *Chunks) PutCheck(digest protocol.Hash, check []byte) {
+	if entry := c.index[digest]; entry != nil && entry.check == nil {
+		entry.check = check
+		c.writer.appendRecord(nil, checkRecordPrefix, digest[:], check)
+	}
+}
+
+// GetCheck returns what PutCheck stored, or nil.
+func (c *Chunks) GetCheck(digest protocol.Hash) []byte {
+	if entry := c.index[digest]; entry != nil {
+		return entry.check
+	}
+	return nil
 }
 
 // Flush starts to make the stored chunks durable.

@@ -114,6 +114,17 @@ func TestPendingChunkSurvivesPruningWithoutPinningTheLog(t *testing.T) {
 	require.Equal(t, encoded, openTestStore(t, disk.Crash(nil)).readChunk(pending))
 }
 
+func TestCheckRecordMatchesItsFixtureAndSurvivesARestart(t *testing.T) {
+	disk := memoryfs.New()
+	s := openTestStore(t, disk)
+	reference, encoded := newRevealChunk(1)
+	s.Chunks.Put(reference, encoded)
+	s.Chunks.PutCheck(reference.Digest, []byte("check"))
+	fixture.CheckBytes(t, "check_record", bytes.Join(s.Chunks.writer.next.records[1].parts, nil))
+	s.flushChunk(newRevealChunk(2))
+	require.Equal(t, "check", string(openTestStore(t, disk.Crash(nil)).Chunks.GetCheck(reference.Digest)))
+}
+
 func TestCheckpointReplacesEarlierVotes(t *testing.T) {
 	disk := memoryfs.New()
 	s := openTestStore(t, disk)
