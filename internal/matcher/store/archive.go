@@ -42,7 +42,7 @@ func scanLog(root storage.FS, name string, visit storage.Visitor) (*storage.Log,
 	if err != nil {
 		return nil, err
 	}
-	return storage.ScanLog(directory, storage.LogOptions{}, visit)
+	return storage.ScanLog(directory, storage.LogOptions{SkipDamage: name == chunkDirectory}, visit)
 }
 
 // ReadChunk returns an encoded chunk. The error wraps fs.ErrNotExist if the chunk

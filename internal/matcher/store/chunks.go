@@ -50,7 +50,9 @@ func (e *chunkEntry) markDurable(position storage.Position) { e.position, e.enco
 
 func openChunks(environment node.Environment, root storage.FS, segmentBytes int64) (chunks *Chunks, err error) {
 	chunks = &Chunks{environment: environment, index: map[protocol.Hash]*chunkEntry{}}
-	chunks.writer, err = openWriter(environment, root, chunkDirectory, segmentBytes, chunks.indexRecord)
+	// A chunk that follows a damaged record may be the last copy of a finalized input.
+	options := storage.LogOptions{SegmentBytes: segmentBytes, SkipDamage: true}
+	chunks.writer, err = openWriter(environment, root, chunkDirectory, options, chunks.indexRecord)
 	return chunks, err
 }
 

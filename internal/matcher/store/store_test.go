@@ -99,6 +99,18 @@ func TestCorruptChunkIsForgottenAndCanBeStoredAgain(t *testing.T) {
 	require.Equal(t, encoded, s.readChunk(reference))
 }
 
+func TestChunksAfterACorruptOneSurviveARestart(t *testing.T) {
+	disk := memoryfs.New()
+	s := openTestStore(t, disk)
+	s.flushChunk(newRevealChunk(1))
+	reference, encoded := newRevealChunk(2)
+	s.flushChunk(reference, encoded)
+	corruptFirstChunk(t, disk)
+	restarted := openTestStore(t, disk.Clone())
+	require.Equal(t, []sequencer.Reference{reference}, restarted.Chunks.List())
+	require.Equal(t, encoded, restarted.readChunk(reference))
+}
+
 func TestPendingChunkSurvivesPruningWithoutPinningTheLog(t *testing.T) {
 	disk := memoryfs.New()
 	s := openTestStore(t, disk)

@@ -15,7 +15,8 @@ type Votes struct {
 
 func openVotes(environment node.Environment, root storage.FS) (votes *Votes, err error) {
 	votes = &Votes{}
-	votes.writer, err = openWriter(environment, root, voteDirectory, voteSegmentBytes, func(_ storage.Position, record []byte) error {
+	options := storage.LogOptions{SegmentBytes: voteSegmentBytes}
+	votes.writer, err = openWriter(environment, root, voteDirectory, options, func(_ storage.Position, record []byte) error {
 		votes.recovered = append(votes.recovered, record)
 		return nil
 	})

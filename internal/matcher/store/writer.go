@@ -38,12 +38,13 @@ type record struct {
 	onDurable func(storage.Position)
 }
 
-func openWriter(environment node.Environment, root storage.FS, name string, segmentBytes int64, visit storage.Visitor) (*writer, error) {
+func openWriter(environment node.Environment, root storage.FS, name string, options storage.LogOptions, visit storage.Visitor) (*writer, error) {
 	directory, err := root.Sub(name)
 	if err != nil {
 		return nil, err
 	}
-	log, err := storage.OpenLog(directory, storage.LogOptions{SegmentBytes: segmentBytes, FillRandom: environment.FillRandom}, visit)
+	options.FillRandom = environment.FillRandom
+	log, err := storage.OpenLog(directory, options, visit)
 	if err != nil {
 		return nil, err
 	}
