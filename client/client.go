@@ -61,6 +61,7 @@ func Dial(ctx context.Context, config Config) (*Client, error) {
 		return nil, err
 	}
 	c.core, core.OnAcknowledged = core, c.signalAcknowledged
+	core.Offload = c.offloadWork
 	c.lifetime, c.endLifetime = context.WithCancelCause(context.Background())
 	c.runLocked(core.Start)
 	select {
@@ -132,6 +133,13 @@ func (c *Client) runLocked(action func()) {
 		c.endLifetime(err)
 	}
 	c.signalIfDrained()
+}
+
+func (c *Client) offloadWork(work, done func()) {
+	go func() {
+		work()
+		c.runLocked(done)
+	}()
 }
 
 // routeCallbacks returns user with callbacks that update c and queue the user's own.

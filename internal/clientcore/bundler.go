@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"kiwara.example/kiwara/internal/protocol"
-	"kiwara.example/kiwara/internal/signature"
 	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
 )
 
@@ -41,7 +40,6 @@ type bundlerState struct {
 	separatesCancels bool
 
 	lastNonceUS, nonceSuffix uint64
-	signingRequests          []signature.Request
 }
 
 // Submit appends operations, each tagged with tag, to one envelope of traderID. It returns that
@@ -152,21 +150,22 @@ func (c *Core) scheduleFlush() {
 
 // flushEnvelopes seals and sends every open envelope.
 func (c *Core) flushEnvelopes() {
-	bundler, now, firstIndex := &c.bundler, c.environment.Now(), len(c.pending)
+	bundler, now := &c.bundler, c.environment.Now()
+	sealed := make([]*Envelope, 0, len(bundler.unsealedCancels)+len(bundler.unsealed))
 	for _, unsealed := range []*[]*Envelope{&bundler.unsealedCancels, &bundler.unsealed} {
 		for _, envelope := range *unsealed {
 			trader := c.traders[envelope.Trader]
 			trader.open, trader.openCancels, trader.openOrderIDs = nil, nil, trader.openOrderIDs[:0]
 			if !envelope.isFinal() {
 				c.sealEnvelope(trader, envelope, now)
+				sealed = append(sealed, envelope)
 			}
 		}
 		*unsealed = slices.Delete(*unsealed, 0, len(*unsealed))
 	}
 	bundler.isFlushScheduled, bundler.flushedAt, bundler.flushCount = false, now, bundler.flushCount+1
 	bundler.separatesCancels = now.Sub(bundler.overloadedAt) < cancelSeparationPeriod
-	c.signEnvelopes(c.pending[firstIndex:])
-	c.sendEnvelopes(c.pending[firstIndex:])
+	c.signAndSend(sealed)
 }
 
 func (c *Core) sealEnvelope(trader *traderState, envelope *Envelope, now time.Time) {
@@ -179,30 +178,6 @@ func (c *Core) sealEnvelope(trader *traderState, envelope *Envelope, now time.Ti
 	envelope.Commitment = reveal.Commitment(c.config.Network)
 	envelope.Key, envelope.SealedAt = trader.Key.PublicKey(), now
 	envelope.ID = envelope.Envelope.ID(c.config.Network)
-	c.pending = append(c.pending, envelope)
-	c.pendingByID[protocol.EnvelopeIDPrefix(envelope.ID[:])] = envelope
-}
-
-func (c *Core) signEnvelopes(envelopes []*Envelope) {
-	requests := c.bundler.signingRequests[:0]
-	for _, envelope := range envelopes {
-		requests = append(requests, signature.Request{Key: c.traders[envelope.Trader].Key, Digest: envelope.ID})
-	}
-	c.bundler.signingRequests = requests
-	for i, signed := range signature.SignBatch(requests) {
-		if envelopes[i].Signature = signed; c.config.Hooks.Intercept != nil {
-			envelopes[i].applyFault(c.config.Hooks.Intercept(envelopes[i]))
-		}
-	}
-}
-
-func (e *Envelope) applyFault(fault Fault) {
-	if e.Fault = fault; fault.CorruptSignature {
-		e.Signature[len(e.Signature)/2] ^= 1
-	}
-	if fault.CorruptReveal {
-		e.salt[0] ^= 1
-	}
 }
 
 func (e *Envelope) buildReveal() protocol.Reveal {

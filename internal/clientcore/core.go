@@ -46,6 +46,9 @@ type Environment interface {
 type Core struct {
 	// OnAcknowledged, if set before Start, is called once an envelope's Acknowledgment is available.
 	OnAcknowledged func(*Envelope)
+	// Offload, if set before Start, calls work on another thread, and then done serialized with the
+	// Core's methods. It lets one connection sign on several cores.
+	Offload func(work, done func())
 
 	environment Environment
 	config      Config
@@ -59,9 +62,11 @@ type Core struct {
 	connection connectionState
 	bundler    bundlerState
 
-	// pending holds the sealed envelopes in nonce order. Final ones are removed lazily.
+	// signing holds the sealed envelopes that wait for signatures, in nonce order.
+	signing []*signingJob
+	// pending holds the signed envelopes in nonce order. Final ones are removed lazily.
 	pending []*Envelope
-	// pendingByID holds the sealed envelopes that are not final.
+	// pendingByID holds the signed envelopes that are not final.
 	pendingByID           map[protocol.EnvelopeIDPrefix]*Envelope
 	pendingOperationCount int
 

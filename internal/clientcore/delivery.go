@@ -115,7 +115,7 @@ func (c *Core) handleRefusal(refusal *kiwarav1.Refusal) error {
 
 // abandonEnvelopes stops following the envelopes that isSelected accepts, sealed or not.
 func (c *Core) abandonEnvelopes(err error, isSelected func(*Envelope) bool) {
-	for _, envelope := range slices.Concat(c.pending, c.bundler.unsealedCancels, c.bundler.unsealed) {
+	for _, envelope := range slices.Concat(c.pending, c.listUnsigned(), c.bundler.unsealedCancels, c.bundler.unsealed) {
 		if envelope.isFinal() || !isSelected(envelope) {
 			continue
 		}
