@@ -15,6 +15,10 @@ const (
 	congestionEntryIntervals = 1
 	congestionExitIntervals  = 5
 	throughputIntervals      = 10
+	// ceilingDoublingCuts is the time without saturation from which the ceiling doubles at each cut.
+	ceilingDoublingCuts = 64
+	// maxBurstBatches bounds pending work by that of recent batches.
+	maxBurstBatches = 8
 )
 
 // minWindowCost is added to every window, so that the largest envelope always fits
@@ -85,6 +89,8 @@ type limiter struct {
 
 	usage
 	unsettled []batchCharges
+	// recentCutCost is a decaying maximum of the cost of a cut.
+	recentCutCost int
 
 	// isLate is set if every batch since lateSince has settled after targetDelay.
 	isLate    bool
@@ -96,8 +102,9 @@ type limiter struct {
 	// ceilingCost further bounds the window after saturation, and is 0 otherwise.
 	ceilingCost int
 	// cutsWithoutRefusal counts the cuts since the window refused an envelope.
-	cutsWithoutRefusal int
-	samples            []throughputSample
+	cutsWithoutRefusal    int
+	cutsWithoutSaturation int
+	samples               []throughputSample
 }
 
 func newLimiter(parameters *protocol.Parameters) limiter {
@@ -115,7 +122,7 @@ func newLimiter(parameters *protocol.Parameters) limiter {
 // tryAccept charges envelope to trader if it fits.
 func (l *limiter) tryAccept(trader *usage, envelope *protocol.Envelope) bool {
 	added := getUsage(envelope)
-	if l.pendingCost+added.pendingCost > getFairLimit(l.pendingCapacity, trader.pendingCost, envelope.CancelOnly) {
+	if l.pendingCost+added.pendingCost > getFairLimit(l.getPendingLimit(), trader.pendingCost, envelope.CancelOnly) {
 		return false
 	}
 	if l.congested {
@@ -130,6 +137,12 @@ func (l *limiter) tryAccept(trader *usage, envelope *protocol.Envelope) bool {
 	return true
 }
 
+// getPendingLimit keeps the backlog that clients resend after an outage from filling
+// a batch whose reveals could not all arrive in time.
+func (l *limiter) getPendingLimit() int {
+	return min(max(maxBurstBatches*l.recentCutCost, l.pendingCapacity/3), l.pendingCapacity)
+}
+
 // getWindowShare returns the used and the available part of the window for bundles
 // or for the other envelopes. Each kind has a guaranteed part, and may take what
 // the other leaves. Otherwise small traders, who are refused last, would fill the
@@ -142,16 +155,21 @@ func (l *limiter) getWindowShare(isBundle bool) (used, capacity int) {
 	return otherCost, max(window*2/5, window-l.bundleCost)
 }
 
-// adjustCeiling is called at each cut. It lifts the ceiling once that refuses nothing.
-func (l *limiter) adjustCeiling(isSaturated bool) {
+// adjustCeiling takes the saturationDetector's result at each cut. Saturation lowers
+// the ceiling by 3% to 28%. Otherwise it rises, slowly at first and to twice its
+// value within about 20 cuts, and is lifted once it refuses nothing.
+func (l *limiter) adjustCeiling(latePercent int) {
 	l.cutsWithoutRefusal++
+	l.cutsWithoutSaturation = min(l.cutsWithoutSaturation+1, ceilingDoublingCuts)
 	switch {
-	case isSaturated:
-		l.ceilingCost, l.cutsWithoutRefusal = max(cmp.Or(l.ceilingCost*7/8, l.unsettledCost), minWindowCost), 0
+	case latePercent > 0:
+		l.ceilingCost = max(cmp.Or(l.ceilingCost*(97-latePercent/4)/100, l.unsettledCost), minWindowCost)
+		l.cutsWithoutRefusal, l.cutsWithoutSaturation = 0, 0
 	case l.cutsWithoutRefusal > congestionExitIntervals:
 		l.ceilingCost = 0
 	default:
-		l.ceilingCost = min(l.ceilingCost+l.ceilingCost/32, l.windowCost)
+		growth := l.ceilingCost * l.cutsWithoutSaturation / ceilingDoublingCuts * l.cutsWithoutSaturation / ceilingDoublingCuts
+		l.ceilingCost = min(l.ceilingCost+growth, l.windowCost)
 	}
 }
 
@@ -175,9 +193,11 @@ func (l *limiter) releaseUsage(trader *usage, released usage) {
 
 // recordCut ends the pending charges of the envelopes that a cut included.
 func (l *limiter) recordCut(included batchCharges) {
+	costBefore := l.pendingCost
 	for _, charge := range included.charges {
 		l.releaseUsage(charge.trader, usage{pendingEnvelopes: charge.pendingEnvelopes, pendingCost: charge.pendingCost})
 	}
+	l.recentCutCost = max(costBefore-l.pendingCost, l.recentCutCost*15/16)
 	l.unsettled = append(l.unsettled, included)
 }
 
@@ -211,6 +231,8 @@ func (l *limiter) updateWindow(sample throughputSample) {
 	for _, recent := range l.samples {
 		settledCost += recent.cost
 	}
+	// After an outage the samples cover only part of the period.
+	period = min(period, sample.settledAt-l.samples[0].settledAt+l.targetDelay)
 	l.windowCost = minWindowCost + int(int64(settledCost)*2*l.targetDelay.Milliseconds()/period.Milliseconds())
 }
 

@@ -100,14 +100,32 @@ func TestLimiterProtectsLargeTradersFromAFlood(t *testing.T) {
 func TestSaturationNeedsLateRevealsAndSlowAcknowledgments(t *testing.T) {
 	const window, fast, slow = 150 * time.Millisecond, 5 * time.Millisecond, 50 * time.Millisecond
 	var detector saturationDetector
-	recordCut := func(lateCount int, acknowledgmentTime time.Duration) bool {
-		detector.recordReveals(lateCount, true)
-		detector.recordReveals(100-lateCount, false)
-		return detector.recordCut(acknowledgmentTime, window, false)
+	// recordCuts returns the result of the last of cutCount equal cuts.
+	recordCuts := func(cutCount, lateCount int, acknowledgmentTime time.Duration) (latePercent int) {
+		for range cutCount {
+			detector.recordReveals(lateCount, true)
+			detector.recordReveals(100-lateCount, false)
+			latePercent = detector.recordCut(acknowledgmentTime, window, false)
+		}
+		return latePercent
 	}
-	require.Equal(t, []bool{false, false, false, false, false, true, false}, []bool{
-		recordCut(100, fast), recordCut(100, fast), recordCut(5, slow), recordCut(5, slow), recordCut(20, slow), recordCut(20, slow), recordCut(0, fast),
-	})
+	require.Zero(t, recordCuts(20, 100, fast), "late traders alone")
+	require.Zero(t, recordCuts(1, 100, slow), "late traders and one slow cut")
+	require.Zero(t, recordCuts(20, 1, slow), "slow cuts alone")
+	require.Zero(t, recordCuts(1, 20, slow), "one late cut")
+	require.Zero(t, recordCuts(5, 0, fast))
+	require.Equal(t, 30, recordCuts(1, 30, fast))
+}
+
+func TestBurstIsBoundedByRecentBatches(t *testing.T) {
+	parameters := protocol.DefaultParameters()
+	subject, senders := newLimiter(&parameters), newSenderGroup(10_000, 0, 200_000)
+	var first, second batchCharges
+	senders.offerEnvelopes(&subject, &first)
+	require.Less(t, subject.pendingCost, subject.pendingCapacity/3)
+	subject.recordCut(first)
+	senders.offerEnvelopes(&subject, &second)
+	require.InEpsilon(t, subject.pendingCapacity, subject.pendingCost, 0.1)
 }
 
 func TestCeilingFindsTheCapacityAndIsLifted(t *testing.T) {
@@ -123,14 +141,14 @@ func TestCeilingFindsTheCapacityAndIsLifted(t *testing.T) {
 			open := batchCharges{batch: batch, sentAt: now}
 			senders.offerEnvelopes(&subject, &open)
 			acceptedCost += subject.pendingCost
-			subject.adjustCeiling(subject.pendingCost > capacityCost)
+			subject.adjustCeiling(max(0, 100-100*capacityCost/subject.pendingCost))
 			subject.recordCut(open)
 			subject.recordSettlement(batch, now)
 		}
 		return acceptedCost / 30
 	}
 	runBatches(20_000)
-	require.InDelta(t, 19_000, runBatches(20_000), 1000)
+	require.InDelta(t, 20_000, runBatches(20_000), 1000)
 	runBatches(100_000)
 	require.Equal(t, 40_000, runBatches(100_000))
 	require.False(t, subject.congested)
