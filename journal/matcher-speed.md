@@ -50,6 +50,7 @@ All matchers capture the same batch (about 50 ms, in the idle time between clear
 
 The first comparison showed a median p99 of 513 ms before and 484 ms after. The linter then found that the new schedule was
 never called, so both sides were the same program. That is the noise of this benchmark: 474 to 569 ms over six runs.
+The gain of the schedule itself (`f3dd631`) has not been measured.
 
 ## Restart
 
