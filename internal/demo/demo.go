@@ -30,6 +30,8 @@ type Options struct {
 	Cluster cluster.Options
 	// ConsolePort is 0 for any free port.
 	ConsolePort uint16
+	// RevealWindow is 0 for that of protocol.DefaultParameters.
+	RevealWindow time.Duration
 }
 
 // Demo is a started demo network.
@@ -49,6 +51,9 @@ func Start(ctx context.Context, options Options) (_ *Demo, err error) {
 		return nil, fmt.Errorf("console: %w", err)
 	}
 	options.Cluster.Genesis, d.traders = generateGenesis()
+	if options.RevealWindow != 0 {
+		options.Cluster.Genesis.Parameters.RevealWindowMS = int(options.RevealWindow.Milliseconds())
+	}
 	if d.Cluster, err = cluster.Start(ctx, options.Cluster); err != nil {
 		return nil, errors.Join(err, d.listener.Close())
 	}

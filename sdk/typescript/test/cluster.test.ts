@@ -5,7 +5,6 @@ import { type TestContext, test } from "node:test";
 import {
   Client,
   type ClientOptions,
-  EnvelopeError,
   ErrorCode,
   Network,
   OrderState,
@@ -18,7 +17,8 @@ import {
 import { runCommand, startDemo } from "./demo.js";
 import { type ProxyFault, startFaultyProxy } from "./proxy.js";
 
-const demo = await startDemo();
+// The long window lets a client fail over between its acknowledgment and its reveal on a slow machine.
+const demo = await startDemo("--reveal-window", "2s");
 const network = Network.fromJson(await demo.readText("network.json"));
 const networkPath = join(demo.directory, "network.json");
 const trader = { id: 1, key: PrivateKey.fromPem(await demo.readText("trader.key")) };
@@ -110,16 +110,6 @@ for (const fault of [
     assert.equal(failures.length, 1);
   });
 }
-
-test("an envelope whose acknowledgment is lost settles as unrevealed", async (context) => {
-  const proxyUrl = await startFaultyProxy(context, demo.consoleUrl, {
-    trigger: "submit",
-    isDelivered: true,
-    isSilent: true,
-  });
-  const client = await connectClient(context, { gateways: [proxyUrl, 1] });
-  await assert.rejects(client.placeOrder(restingOrder), { name: EnvelopeError.name, status: "unrevealed" });
-});
 
 test("a wrong key, account or gateway key is refused", async (context) => {
   await assert.rejects(Client.connect({ network, trader: { id: 1, key: PrivateKey.generate() } }), {

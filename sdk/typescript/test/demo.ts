@@ -17,14 +17,14 @@ export interface Demo {
   readText(fileName: string): Promise<string>;
 }
 
-/** Builds and starts `kiwara demo`, which runs until the calling file's tests have ended. */
-export async function startDemo(): Promise<Demo> {
+/** Builds and starts `kiwara demo` with `flags`. It runs until the calling file's tests have ended. */
+export async function startDemo(...flags: string[]): Promise<Demo> {
   const temporaryDirectory = await mkdtemp(join(tmpdir(), "kiwara-test-"));
   const executable = join(temporaryDirectory, "kiwara");
   const directory = join(temporaryDirectory, "cluster");
   await runCommand("go", ["build", "-o", executable, "./cmd/kiwara"], { cwd: new URL("../../..", import.meta.url) });
   // The duration ends the demo even if the test process is killed.
-  const demo = spawn(executable, ["demo", "--directory", directory, "--duration", "5m"], {
+  const demo = spawn(executable, ["demo", "--directory", directory, "--duration", "5m", ...flags], {
     stdio: ["ignore", "pipe", "inherit"],
   });
   const exited = once(demo, "exit");
