@@ -77,13 +77,7 @@ func (o *Outcome) Append(buffer []byte) []byte {
 	return buffer
 }
 
-// ReadOutcome reads what Outcome.Append wrote.
-func ReadOutcome(decoder *codec.Decoder) (outcome Outcome) {
-	outcome.read(decoder)
-	return outcome
-}
-
-// read reuses the lists of o.
+// read reads what Append wrote. It reuses the lists of o.
 func (o *Outcome) read(decoder *codec.Decoder) {
 	o.Nonce = decoder.Uvarint()
 	decoder.Fill(o.IDPrefix[:])
