@@ -3,7 +3,6 @@ package daemon_test
 import (
 	"context"
 	"io"
-	"net"
 	"os"
 	"path/filepath"
 	"testing"
@@ -83,19 +82,12 @@ func (c *operatedCluster) reconfigureNode(t *testing.T, configPath string) *conf
 	return configuration
 }
 
-func findFreeAddress(t *testing.T) string {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	require.NoError(t, err)
-	defer listener.Close()
-	return listener.Addr().String()
-}
-
 func TestOrdersSettleThroughoutARollingRestart(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t)
 	connection := c.dialTrader(t)
 	// Until the restart ends, only some of the nodes know this gateway.
-	gateway := protocol.Member{Key: protocoltest.DeriveKey("gateway", 9).PublicKey(), ClientAddress: findFreeAddress(t)}
+	gateway := protocol.Member{Key: protocoltest.DeriveKey("gateway", 9).PublicKey(), ClientAddress: clustertest.FindFreeAddress(t)}
 	c.addAmendment(t, node.Gateway(len(c.network.Gateways)), gateway, 1_000_000)
 	for _, id := range c.NodeIDs() {
 		require.NoError(t, c.Terminate(id))
@@ -122,9 +114,9 @@ func TestAmendmentsReplaceAMatcherAndAddAGateway(t *testing.T) {
 	}
 
 	replaced, newKey := node.Matcher(5), protocoltest.DeriveKey("replacement", 0)
-	c.addAmendment(t, replaced, protocol.Member{Name: "new", Key: newKey.PublicKey(), Address: findFreeAddress(t)}, effectiveBatch)
+	c.addAmendment(t, replaced, protocol.Member{Name: "new", Key: newKey.PublicKey(), Address: clustertest.FindFreeAddress(t)}, effectiveBatch)
 	added, gatewayDirectory := node.Gateway(len(c.network.Gateways)), t.TempDir()
-	descriptor, err := setup.CreateNode(gatewayDirectory, setup.NodeOptions{Role: added.Role, Name: "added", Address: findFreeAddress(t)})
+	descriptor, err := setup.CreateNode(gatewayDirectory, setup.NodeOptions{Role: added.Role, Name: "added", Address: clustertest.FindFreeAddress(t)})
 	require.NoError(t, err)
 	c.addAmendment(t, added, descriptor.Member, effectiveBatch)
 

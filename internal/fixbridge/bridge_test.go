@@ -61,6 +61,7 @@ func TestBridge(t *testing.T) {
 	}{{"order life cycle", checkOrderLifeCycle}, {"fill during downtime", checkFillDuringDowntime}, {"kill under load", checkKillUnderLoad}} {
 		t.Run(test.name, func(t *testing.T) { test.check(t, fixtest.StartBridge(t, executable, started.NetworkPath(), i+1), sdk) })
 	}
+	t.Run("TLS", func(t *testing.T) { checkTLSListener(t, executable, started.NetworkPath(), 4) })
 }
 
 func sellToBridge(t *testing.T, sdk *client.Client, lots int64) {

@@ -1,11 +1,11 @@
 package tradecli_test
 
 import (
+	"bufio"
 	"encoding/csv"
 	"encoding/json"
 	"fmt"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -18,51 +18,41 @@ import (
 	"kiwara.example/kiwara/internal/protocol/protocoltest"
 )
 
-// shell runs the kiwara binary as one trader, in a directory of its own.
+// shell runs the kiwara binary as one trader.
 type shell struct {
-	t                                  *testing.T
-	executable, networkPath, directory string
-	trader                             int
+	*clustertest.Shell
+	t           *testing.T
+	networkPath string
 }
 
-func (s shell) switchTrader(t *testing.T, trader int) *shell {
-	s.t, s.trader, s.directory = t, trader, t.TempDir()
-	require.NoError(t, client.WriteKey(filepath.Join(s.directory, "trader.key"), protocoltest.DeriveKey("trader", trader)))
-	return &s
-}
-
-func (s *shell) runCommand(line string) (stdout, stderr string, err error) {
-	command := exec.CommandContext(s.t.Context(), s.executable, strings.Fields(line)...)
-	command.Env = append(os.Environ(), "KIWARA_NETWORK="+s.networkPath, "KIWARA_KEY=trader.key", fmt.Sprint("KIWARA_TRADER=", s.trader))
-	var output, progress strings.Builder
-	command.Dir, command.Stdout, command.Stderr = s.directory, &output, &progress
-	err = command.Run()
-	return output.String(), progress.String(), err
+func (s *shell) switchTrader(t *testing.T, trader int) *shell {
+	switched := &shell{clustertest.NewShell(t, s.Executable), t, s.networkPath}
+	switched.Environment = []string{"KIWARA_NETWORK=" + s.networkPath, "KIWARA_KEY=trader.key", fmt.Sprint("KIWARA_TRADER=", trader)}
+	require.NoError(t, client.WriteKey(filepath.Join(switched.Directory, "trader.key"), protocoltest.DeriveKey("trader", trader)))
+	return switched
 }
 
 // expectOutput matches pattern against stderr followed by stdout, with each run of white space as one space.
 func (s *shell) expectOutput(line, pattern string) (stdout string) {
 	s.t.Helper()
-	stdout, stderr, err := s.runCommand(line)
-	require.NoError(s.t, err, stderr)
+	stdout, stderr := s.CaptureOutput("%s", line)
 	require.Regexp(s.t, pattern, strings.Join(strings.Fields(stderr+stdout), " "))
 	return stdout
 }
 
 func (s *shell) expectFailure(line, message string) {
 	s.t.Helper()
-	_, stderr, err := s.runCommand(line)
-	require.Error(s.t, err, line)
-	require.Contains(s.t, stderr, message)
+	s.RequireFailure(message, "%s", line)
 }
 
 func TestCommands(t *testing.T) {
 	genesis := protocoltest.NewGenesis()
 	genesis.Parameters.BatchIntervalMS, genesis.Parameters.RevealWindowMS = 50, 2000
-	root := shell{executable: clustertest.BuildExecutable(t)}
-	root.networkPath = clustertest.Start(t, cluster.Options{Genesis: genesis, Executable: root.executable, LedgerCount: 3}).NetworkPath()
+	root := shell{Shell: clustertest.NewShell(t, clustertest.BuildExecutable(t))}
+	root.networkPath = clustertest.Start(t, cluster.Options{Genesis: genesis, Executable: root.Executable, LedgerCount: 3}).NetworkPath()
 
 	t.Run("trade", func(t *testing.T) { checkTrade(t, root.switchTrader(t, 1), root.switchTrader(t, 2)) })
+	t.Run("market watch", func(t *testing.T) { checkMarketWatch(t, root.switchTrader(t, 5), root.switchTrader(t, 6)) })
 	t.Run("invalid input", func(t *testing.T) { checkInvalidInput(root.switchTrader(t, 3)) })
 	t.Run("keys and accounts", func(t *testing.T) { checkKeysAndAccounts(root.switchTrader(t, 4)) })
 	t.Run("administration", func(t *testing.T) { checkAdministration(t, root.switchTrader(t, 0), root.switchTrader(t, 8)) })
@@ -92,6 +82,33 @@ func checkTrade(t *testing.T, buyer, seller *shell) {
 	seller.expectOutput("order list --json", `^\[\]$`)
 }
 
+func checkMarketWatch(t *testing.T, buyer, seller *shell) {
+	tableCommand, tableLines := buyer.StartCommand("market watch BBB-USD")
+	jsonCommand, jsonLines := buyer.StartCommand("market watch BBB-USD --json --count 3")
+	expectLine := func(lines *bufio.Scanner, pattern string) {
+		t.Helper()
+		require.True(t, lines.Scan(), "the output ended before %s", pattern)
+		require.Regexp(t, pattern, strings.Join(strings.Fields(lines.Text()), " "))
+	}
+	expectLine(tableLines, `^BATCH PRICE VOLUME IMBALANCE BID ASK$`)
+	expectLine(tableLines, `^\d+ - 0 0 - -$`)
+	expectLine(jsonLines, `^{"ask":null,"batch":\d+,"bid":null,"imbalance":"0","price":null,"volume":"0"}$`)
+
+	buyer.expectOutput("order buy AAA-USD 1 1", `open`) // A change of another market prints no line.
+	buyer.expectOutput("order buy BBB-USD 30 2", `open`)
+	expectLine(tableLines, `^\d+ - 0 0 2.000 -$`)
+	expectLine(jsonLines, `"bid":"2.000","imbalance":"0","price":null,"volume":"0"}$`)
+
+	seller.expectOutput("order sell BBB-USD 10 2", `filled`)
+	expectLine(tableLines, `^\d+ 2.000 10 20 2.000 -$`)
+	expectLine(jsonLines, `"bid":"2.000","imbalance":"20","price":"2.000","volume":"10"}$`)
+
+	require.False(t, jsonLines.Scan(), "a line after --count")
+	require.NoError(t, jsonCommand.Wait())
+	require.NoError(t, tableCommand.Process.Signal(os.Interrupt))
+	require.NoError(t, tableCommand.Wait())
+}
+
 func checkInvalidInput(s *shell) {
 	for line, message := range map[string]string{
 		"order buy AAA-USD 1 100.001":              "price 100.001 is not a multiple of 0.01, the tick size",
@@ -100,6 +117,7 @@ func checkInvalidInput(s *shell) {
 		"order buy AAA-USD 1000000 1000":           "insufficient_funds",
 		"order buy AAA-USD 1 1 --account 2":        "unknown_account",
 		"order buy AAA-USD 1 1 --expires-in 0s":    "--expires-in is 0s",
+		"market watch ZZZ":                         `instrument "ZZZ" is not listed`,
 		"order replace 5 1 1":                      "order 5 is unknown",
 		"order status 5":                           "has no order 5",
 		"balances --account 2":                     "permission_denied",

@@ -1,7 +1,8 @@
-// Package clustertest starts clusters of real processes for tests.
+// Package clustertest runs clusters and commands as real processes for tests.
 package clustertest
 
 import (
+	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -50,6 +51,15 @@ func Start(t testing.TB, options cluster.Options) *cluster.Cluster {
 		assert.NoError(t, started.Stop())
 	})
 	return started
+}
+
+// FindFreeAddress returns a loopback address that no process listens on.
+func FindFreeAddress(t testing.TB) string {
+	t.Helper()
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer listener.Close()
+	return listener.Addr().String()
 }
 
 func printLogs(t testing.TB, started *cluster.Cluster) {

@@ -3,7 +3,7 @@ package fixtest
 
 import (
 	"fmt"
-	"net"
+	"net/netip"
 	"os/exec"
 	"path/filepath"
 	"strconv"
@@ -17,6 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"kiwara.example/kiwara/client"
+	"kiwara.example/kiwara/internal/cluster/clustertest"
 	"kiwara.example/kiwara/internal/protocol/protocoltest"
 )
 
@@ -26,25 +27,25 @@ const password = "test-password"
 type Bridge struct {
 	// Command is the running process.
 	Command *exec.Cmd
+	// Address is where it listens.
+	Address netip.AddrPort
 
 	t         testing.TB
 	arguments []string
 	compID    string
-	port      int
 }
 
-// StartBridge starts a bridge that is killed when t ends.
-func StartBridge(t testing.TB, executable, networkPath string, trader int) *Bridge {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	require.NoError(t, err)
-	require.NoError(t, listener.Close())
+// StartBridge starts a bridge with additional flags. It is killed when t ends.
+func StartBridge(t testing.TB, executable, networkPath string, trader int, flags ...string) *Bridge {
+	address := clustertest.FindFreeAddress(t)
 	keyPath := filepath.Join(t.TempDir(), "trader.key")
 	require.NoError(t, client.WriteKey(keyPath, protocoltest.DeriveKey("trader", trader)))
-	b := &Bridge{t: t, compID: fmt.Sprint("BROKER", trader), port: listener.Addr().(*net.TCPAddr).Port}
+	b := &Bridge{t: t, compID: fmt.Sprint("BROKER", trader), Address: netip.MustParseAddrPort(address)}
 	b.arguments = []string{
 		executable, "fix", "--network", networkPath, "--trader", fmt.Sprint(trader), "--key", keyPath, "--directory", t.TempDir(),
-		"--listen", listener.Addr().String(), "--target-comp-id", b.compID, "--password", password,
+		"--listen", address, "--target-comp-id", b.compID, "--password", password,
 	}
+	b.arguments = append(b.arguments, flags...)
 	b.Start()
 	t.Cleanup(b.Kill)
 	return b
@@ -77,7 +78,7 @@ type Initiator struct {
 func (b *Bridge) Connect(settings ...string) *Initiator {
 	parsed, err := quickfix.ParseSettings(strings.NewReader(fmt.Sprintf(
 		"[SESSION]\nBeginString=FIX.4.4\nSenderCompID=%s\nTargetCompID=KIWARA\nSocketConnectHost=127.0.0.1\nSocketConnectPort=%d\n"+
-			"HeartBtInt=30\nReconnectInterval=1\n%s", b.compID, b.port, strings.Join(settings, "\n"))))
+			"HeartBtInt=30\nReconnectInterval=1\n%s", b.compID, b.Address.Port(), strings.Join(settings, "\n"))))
 	require.NoError(b.t, err)
 	i := &Initiator{Messages: make(chan *quickfix.Message, 1<<16)}
 	engine, err := quickfix.NewInitiator(callbacks{i}, quickfix.NewMemoryStoreFactory(), parsed, quickfix.NewNullLogFactory())
