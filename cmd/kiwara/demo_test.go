@@ -12,6 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"kiwara.example/kiwara/internal/cluster/clustertest"
 	"kiwara.example/kiwara/internal/config"
 )
 
@@ -40,28 +41,24 @@ func putMatcherState(t *testing.T, url, host, state string) string {
 }
 
 func TestDemoSettlesItsPrintedOrderWithTwoFaultyMatchers(t *testing.T) {
-	s := newShell(t)
-	command := s.newCommand("demo --directory cluster")
-	command.Stderr = t.Output()
-	stdout, err := command.StdoutPipe()
-	require.NoError(t, err)
-	require.NoError(t, command.Start())
-	lines := bufio.NewScanner(stdout)
+	s := clustertest.NewShell(t, clustertest.BuildExecutable(t))
+	s.RequireFailure("reveal_window_ms is 1,", "demo --reveal-window 1ms")
+	command, lines := s.StartCommand("demo --directory cluster")
 	matchersURL := readAfterPrefix(t, lines, "Console: ") + "demo/matchers/"
-	orderArguments, statusArguments := readAfterPrefix(t, lines, "  "+s.executable), readAfterPrefix(t, lines, "  "+s.executable)
-	require.Contains(t, s.requireSuccess("%s", statusArguments), "matcher:6")
+	orderArguments, statusArguments := readAfterPrefix(t, lines, "  "+s.Executable), readAfterPrefix(t, lines, "  "+s.Executable)
+	require.Contains(t, s.RequireSuccess("%s", statusArguments), "matcher:6")
 
 	require.Contains(t, putMatcherState(t, matchersURL+"0", "other.example:80", "killed"), "expected a loopback address")
 	require.Contains(t, putMatcherState(t, matchersURL+"7", "", "killed"), "expected 0 to 6")
 	require.Contains(t, putMatcherState(t, matchersURL+"0", "", "killed"), `["killed","running",`)
 	require.Contains(t, putMatcherState(t, matchersURL+"1", "", "wrong-result"), `["killed","wrong-result","running",`)
-	s.requireFailure("matcher-0/config.json is unreachable", "%s", statusArguments)
-	s.requireSuccess("%s", orderArguments)
+	require.Contains(t, s.RequireFailure("nodes are not ready", "%s", statusArguments), "matcher-0/config.json is unreachable")
+	s.RequireSuccess("%s", orderArguments)
 
 	require.NoError(t, command.Process.Signal(os.Interrupt))
 	require.NotContains(t, readAfterPrefix(t, lines, "Stopped after"), " 0 settled")
 	require.NoError(t, command.Wait())
-	network, err := config.ReadNetwork(filepath.Join(s.directory, "cluster", "network.json"))
+	network, err := config.ReadNetwork(filepath.Join(s.Directory, "cluster", "network.json"))
 	require.NoError(t, err)
 	listener, err := net.Listen("tcp", network.Matchers[6].Address)
 	require.NoError(t, err, "the matcher still holds its port")

@@ -17,14 +17,16 @@ type genesisCommand struct {
 }
 
 type genesisCreateCommand struct {
-	Descriptors     []string            `arg:"" help:"The descriptor file of every node, in any order."`
-	Name            string              `required:"" help:"The network's name."`
-	Preset          string              `default:"single-site" help:"Timing parameters: single-site or multi-site."`
-	Template        string              `placeholder:"FILE" help:"A partial genesis with the initial assets, instruments, traders and balances. Its parameters override the preset's."`
-	Administrator   *protocol.PublicKey `placeholder:"PUBLIC_KEY" help:"Add a trader with this key who administers the network and receives its fees."`
-	TestNetwork     bool                `help:"Allow fault injection through the nodes' admin listeners."`
-	OutputDirectory string              `default:"." placeholder:"DIRECTORY" help:"Where to write the two files."`
-	JSON            bool                `help:"Print the network as JSON."`
+	Descriptors      []string            `arg:"" help:"The descriptor file of every node, in any order."`
+	Name             string              `required:"" help:"The network's name."`
+	Preset           string              `default:"single-site" help:"Timing parameters: single-site or multi-site."`
+	Template         string              `placeholder:"FILE" help:"A partial genesis with the initial assets, instruments, traders and balances. Its parameters override the preset's."`
+	Administrator    *protocol.PublicKey `placeholder:"PUBLIC_KEY" help:"Add a trader with this key who administers the network and receives its fees."`
+	FeeAsset         string              `and:"fee-asset" placeholder:"SYMBOL" help:"Add an asset that the administrator issues and that withholding fees are paid in."`
+	FeeAssetDecimals uint8               `and:"fee-asset" placeholder:"N" help:"That asset's number of fractional digits."`
+	TestNetwork      bool                `help:"Allow fault injection through the nodes' admin listeners."`
+	OutputDirectory  string              `default:"." placeholder:"DIRECTORY" help:"Where to write the two files."`
+	JSON             bool                `help:"Print the network as JSON."`
 }
 
 func (c *genesisCreateCommand) Run() error {
@@ -64,7 +66,24 @@ func (c *genesisCreateCommand) buildInitialState() (*protocol.Genesis, error) {
 	if len(genesis.Traders) == 0 {
 		return nil, errors.New("a network needs an administrator: pass --administrator, or a --template that lists traders")
 	}
-	return genesis, nil
+	return genesis, c.addFeeAsset(genesis)
+}
+
+func (c *genesisCreateCommand) addFeeAsset(genesis *protocol.Genesis) error {
+	if c.FeeAsset == "" {
+		if len(genesis.Assets) == 0 {
+			return errors.New("a network needs an asset for withholding fees: pass --fee-asset, or a --template that lists assets")
+		}
+		return nil
+	}
+	if err := protocol.CheckRange("administrator", int(genesis.Administrator), 0, len(genesis.Traders)-1); err != nil {
+		return err
+	}
+	genesis.WithholdingFeeAsset = protocol.AssetID(len(genesis.Assets))
+	genesis.Assets = append(genesis.Assets, protocol.Asset{
+		Symbol: c.FeeAsset, Decimals: c.FeeAssetDecimals, IssuerAccount: genesis.FirstAccounts()[genesis.Administrator],
+	})
+	return nil
 }
 
 type genesisVerifyCommand struct {

@@ -54,6 +54,9 @@ func main() {
 	// Restoring the default handlers lets a second signal end a shutdown that hangs.
 	context.AfterFunc(ctx, stop)
 
+	if len(os.Args) == 1 {
+		os.Args = append(os.Args, "--help")
+	}
 	command := kong.Parse(&commandLine{},
 		kong.Name("kiwara"),
 		kong.Description("A sealed batch-auction exchange that tolerates Byzantine matchers."),

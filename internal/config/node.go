@@ -8,7 +8,6 @@ import (
 	"net"
 	"path/filepath"
 
-	"kiwara.example/kiwara/internal/jsonfile"
 	"kiwara.example/kiwara/internal/protocol"
 )
 
@@ -59,7 +58,7 @@ type Node struct {
 // ReadNode reads and validates the configuration file at path, and resolves its relative paths.
 func ReadNode(path string) (*Node, error) {
 	var node Node
-	if err := jsonfile.Read(path, maxNodeFileBytes, &node); err != nil {
+	if err := readJSONFile("a node configuration", path, maxNodeFileBytes, &node); err != nil {
 		return nil, err
 	}
 	if err := node.validate(); err != nil {

@@ -27,7 +27,7 @@ const (
 var subdirectoryPattern = regexp.MustCompile(`^v(\d+)-([a-z]+)-(\d+)-([0-9a-f]{64})$`)
 
 // ErrEmpty is returned for a directory that holds no node's data.
-var ErrEmpty = errors.New("it holds no node's data")
+var ErrEmpty = errors.New("it holds no node's data, expected the data_directory of a node's configuration")
 
 // Open locks the data directory at path, which it creates if necessary, and returns the files of
 // the node id. It fails if they belong to another node, network or version. The lock lasts until it
