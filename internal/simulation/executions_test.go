@@ -13,6 +13,7 @@ import (
 	"kiwara.example/kiwara/internal/matcher"
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/protocol/protocoltest"
 	"kiwara.example/kiwara/internal/storage/memoryfs"
 )
 
@@ -209,4 +210,22 @@ func TestLongOutageRefusesLoadAndCausesNoBurst(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Random seeds found that the timeouts of two consecutive leaders added up with
+// the longer reveal window after a start to a gap of more than a second.
+func TestLeadersThatFailSoonAfterTheStartAreMasked(t *testing.T) {
+	t.Parallel()
+	result := runScenario(*firstSeed, getTraceWriter(), func(s *simulation) {
+		s.createNetwork(protocoltest.NewGenesis())
+		s.startNetwork()
+		s.machines[0].pause()
+		s.machines[1].pause()
+		s.misbehaviorRate = 0.5
+		s.startLoad(30 * time.Millisecond)
+		s.runFor(1500 * time.Millisecond)
+		require.Greater(t, s.monitor.watermark, uint64(2))
+		s.checkFaultsWereMasked()
+	})
+	require.NoError(t, result.Err)
 }

@@ -1,0 +1,39 @@
+# The simulator
+
+The goal was 100,000 seeds of the whole system, SDK included, and proof that its checks can fail, with no test branch in
+production code.
+
+## Variants by overlay
+
+Injected bugs and a cheap signature both need different production code. Flags would put "quorum of four" into the binary,
+and build tags would put it into the tree. `go test -overlay` applies text patches at build time instead. The price is that
+patches break when the code changes: the signature patch broke twice within 20 minutes, once by no longer matching and once
+because a new signing function bypassed it. A unit test catches the first kind, and every seed fails on the second.
+
+A seed costs 0.2 to 0.3 core-seconds with the hash signature, on a busy AMD EPYC (Zen 5).
+
+## A clean sweep was not evidence
+
+The first 2,500 seeds found no bug, so I tested the simulator instead of trusting it.
+
+| Weakness | How it showed | Change |
+|---|---|---|
+| "Reading above the watermark" was never found | 0 of 20 seeds | The patch removed one of two guards, so it was no bug. With both: 24 of 40 |
+| "Counting a signer twice" was rarely found | 1 of 20 seeds | One fault now sends every kind of forged certificate: 10 of 40 |
+| Missing chunk syncs showed only as a stall after a power loss everywhere | 3 of 40 seeds, with chunks *never* synced | Sampled votes are checked against a copy of the synced disk. That finds a vote that is merely early |
+| No run rolled a 64 MiB segment, missed a cache or shared a verification | Reading the constants | The overlay shrinks them |
+| Nothing read old history after a wipe | Reading the checks | One client replays from batch 0 at the end |
+
+## Failures
+
+| Seeds | Cause | Resolution |
+|---|---|---|
+| 4 of about 10,000 | Settlement gaps of 1.02 to 1.06 s with two faulty matchers. In the seed that I traced, two consecutive leaders timed out just as the longer reveal window after a start ended | Fixed in consensus (see `consensus.md`); `TestLeadersThatFailSoonAfterTheStartAreMasked` fails on the old code |
+| 5 of 2,500 | False: the search for plaintext matched another envelope with the same body | The check decodes the frame |
+| 3 of about 6,000 | False: the checker took clients that were all cut off for a backlog | See `checker.md` |
+
+After the consensus fix, seeds 100,001 to 155,000 ran in ranges of 5,000 on eleven successive commits. Only two of the false
+backlog reports above occurred, and no safety violation.
+
+A failing seed is a poor regression test, because any change to a message or a timer gives it a different run. Failures
+therefore become scripted executions.
