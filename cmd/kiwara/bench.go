@@ -5,7 +5,6 @@ import (
 	"errors"
 	"log/slog"
 	"os"
-	"runtime/debug"
 
 	"kiwara.example/kiwara/internal/bench"
 	"kiwara.example/kiwara/internal/cluster"
@@ -15,11 +14,7 @@ import (
 	"kiwara.example/kiwara/internal/workload"
 )
 
-const (
-	maxScale = 10_000
-	// benchGCPercent trades the generators' and the checker's memory for CPU time.
-	benchGCPercent = 300
-)
+const maxScale = 10_000
 
 type benchCommand struct {
 	Workload  string  `required:"" xor:"mode" placeholder:"FILE" help:"The workload to run."`
@@ -44,7 +39,6 @@ type benchCommand struct {
 
 func (c *benchCommand) Run(ctx context.Context) error {
 	memory.EnableHugePages()
-	debug.SetGCPercent(benchGCPercent)
 	if c.Join != "" {
 		return bench.RunGenerator(ctx, c.Join)
 	}
@@ -55,6 +49,7 @@ func (c *benchCommand) Run(ctx context.Context) error {
 	if c.WriteGenesis != "" {
 		return jsonfile.Write(c.WriteGenesis, workload.NewPopulation(load).BuildGenesis())
 	}
+	memory.ReserveHeap(bench.ComputeCoordinatorHeapBytes(load))
 	report, err := bench.Run(ctx, bench.Options{
 		Workload: load, Logger: slog.Default(), ProfileDirectory: c.Profiles,
 		Cluster:     cluster.Options{Directory: c.Directory, GatewayCount: c.Gateways, LedgerCount: c.Ledgers},

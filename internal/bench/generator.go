@@ -9,6 +9,7 @@ import (
 
 	"kiwara.example/kiwara/internal/cluster"
 	"kiwara.example/kiwara/internal/loadgen"
+	"kiwara.example/kiwara/internal/memory"
 	"kiwara.example/kiwara/internal/protocol"
 )
 
@@ -65,6 +66,7 @@ func runAssignment(ctx context.Context, coordinator *link) error {
 	commands := make(chan command, commandStop)
 	go func() { cancel(readCommands(coordinator, commands)) }()
 
+	memory.ReserveHeap(generatorHeapModel.computeReservedBytes(task.Workload, task.Count))
 	generator, err := loadgen.Connect(ctx, loadgen.Options{
 		Workload: task.Workload, Network: network, Index: task.Index, Count: task.Count, RecordHistory: true,
 	})

@@ -10,18 +10,21 @@ import (
 	"slices"
 
 	"kiwara.example/kiwara/internal/cluster"
+	"kiwara.example/kiwara/internal/config"
+	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/workload"
 )
 
 const (
-	// connectionsPerProcess leaves room for a failover under a limit of 20,000 open files.
-	connectionsPerProcess = 10_000
+	// connectionsPerProcess keeps one batch's acknowledgments well inside the reveal window.
+	connectionsPerProcess = 5000
 	// operationsPerProcess is the rate, per second, at which one more gateway
 	// and one more generator are started.
 	operationsPerProcess = 100_000
 	cpusPerProcess       = 4
 	minCheckerThreads    = 2
+	matcherCount         = 7
 	minGatewayCount      = 2
 )
 
@@ -74,9 +77,17 @@ func (o *Options) buildClusterOptions() cluster.Options {
 	options.Genesis, options.Profiling = workload.NewPopulation(load).BuildGenesis(), o.ProfileDirectory != ""
 	gatewayCount := max(countProcesses(load), countTargets(load, workload.TargetGateway)+1, minGatewayCount)
 	options.GatewayCount = cmp.Or(options.GatewayCount, min(gatewayCount, protocol.MaxGateways))
-	if parameters := options.Genesis.Parameters; countTargets(load, workload.TargetLedger) > parameters.ReplicaCount {
-		options.LedgerCount = cmp.Or(options.LedgerCount, parameters.ShardCount)
+	parameters := options.Genesis.Parameters
+	ledgerCount := max(runtime.GOMAXPROCS(0), countTargets(load, workload.TargetLedger), parameters.ReplicaCount)
+	options.LedgerCount = cmp.Or(options.LedgerCount, min(ledgerCount, parameters.ShardCount))
+	options.MatcherCount = matcherCount
+	reservedMiB := map[node.Role]int64{}
+	for role, count := range map[node.Role]int{
+		node.RoleMatcher: options.MatcherCount, node.RoleLedger: options.LedgerCount, node.RoleGateway: options.GatewayCount,
+	} {
+		reservedMiB[role] = heapModelByRole[role].computeReservedBytes(load, count) >> 20
 	}
+	options.Configure = func(id node.ID, configuration *config.Node) { configuration.ReservedHeapMiB = reservedMiB[id.Role] }
 	return options
 }
 

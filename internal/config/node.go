@@ -40,9 +40,9 @@ type Node struct {
 
 	// TrustVoteLog is matcher.Config.TrustVoteLog.
 	TrustVoteLog bool `json:"trust_vote_log,omitempty"`
-	// ReservedHeapMiB, if not 0, fixes the heap's size and faults it in at start, which removes the
+	// ReservedHeapMiB, if not 0, sets the heap's minimum size and faults it in at start, which removes the
 	// latency spikes of heap growth. It is off by default because the memory stays resident; turn it
-	// on for a dedicated machine, at 2.5 times the node's peak RSS (journal/separate-machines.md).
+	// on for a dedicated machine, at the node's peak RSS or more (journal/separate-machines.md).
 	ReservedHeapMiB int64 `json:"reserved_heap_mib,omitempty"`
 
 	// ClientListen is where a gateway serves the client API under its own key. It defaults to the

@@ -4,19 +4,35 @@ import (
 	"os"
 	"runtime"
 	"runtime/debug"
+	"runtime/metrics"
 )
 
-// ReserveHeap gives the process a heap of a fixed size: it faults the pages in now, keeps them, and
-// collects garbage only when they are used up. A later rise in load then causes no page fault.
-// The live heap must stay well below sizeBytes, or the collector runs continuously.
+const (
+	defaultGCPercent = 100
+	// minScannedBytes is the heap size below which the runtime applies its own minimum goal.
+	minScannedBytes = 4 << 20
+)
+
+// ReserveHeap gives the process a heap of at least sizeBytes: it faults the pages in now, keeps them,
+// and collects garbage only when they are used up. A later rise in load then causes no page fault.
+// Once the live heap exceeds half of sizeBytes, the heap grows as usual. Call it at most once.
 func ReserveHeap(sizeBytes int64) {
-	debug.SetGCPercent(-1)
-	debug.SetMemoryLimit(sizeBytes)
-	// The runtime keeps the heap a little below the limit, which also covers stacks and metadata.
+	keepHeapGoal(sizeBytes)
 	block := make([]byte, sizeBytes/10*9)
 	for offset := 0; offset < len(block); offset += os.Getpagesize() {
 		block[offset] = 1
 	}
 	runtime.KeepAlive(block)
 	runtime.GC()
+}
+
+// keepHeapGoal sets the next collection's goal to at least sizeBytes, now and after every collection.
+func keepHeapGoal(sizeBytes int64) {
+	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/stack:bytes"}, {Name: "/gc/scan/globals:bytes"}}
+	metrics.Read(samples)
+	liveBytes := int64(samples[0].Value.Uint64())
+	scannedBytes := max(liveBytes+int64(samples[1].Value.Uint64()+samples[2].Value.Uint64()), minScannedBytes)
+	debug.SetGCPercent(int(max(100*(sizeBytes-liveBytes)/scannedBytes, defaultGCPercent)))
+	// An unreachable object's cleanup runs after the next collection.
+	runtime.AddCleanup(new(*byte), keepHeapGoal, sizeBytes)
 }

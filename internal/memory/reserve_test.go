@@ -10,8 +10,6 @@ import (
 
 func TestReserveHeapKeepsFreePagesResident(t *testing.T) {
 	const sizeBytes = 256 << 20
-	defer debug.SetGCPercent(debug.SetGCPercent(100))
-	defer debug.SetMemoryLimit(debug.SetMemoryLimit(-1))
 	debug.FreeOSMemory()
 	ReserveHeap(sizeBytes)
 	var statistics runtime.MemStats
