@@ -17,7 +17,17 @@ import (
 	"kiwara.example/kiwara/web"
 )
 
+// alertCounters are exported as 0 from the start. A counter otherwise appears with its first
+// increment, which Prometheus does not count as an increase.
+var alertCounters = map[node.Role][]string{
+	node.RoleLedger:  {"ledger_repaired_batches", "ledger_wrong_results"},
+	node.RoleGateway: {"refused_envelopes"},
+}
+
 func (d *daemon) createCore() error {
+	for _, name := range alertCounters[d.id.Role] {
+		d.environment.Metrics().AddCounter(name, 0)
+	}
 	switch d.id.Role {
 	case node.RoleMatcher:
 		d.createMatcher()
