@@ -50,7 +50,7 @@ dissenting vote: one liar could then remove it from every view.
 
 ## Recovery
 
-The design asks four peers, adopts the votes that they show, and abstains until "a view begun after the restart" is
+The first design asks four peers, adopts the votes that they show, and abstains until "a view begun after the restart" is
 finalized. Four answers cannot identify such a view: two liars and the two correct members that missed the last
 certificates can all claim an old one. An abstaining member needs five others to make progress anyway, so it waits for five
 answers, and one of those has seen the view before its last vote. Abstaining also makes adopting votes unnecessary.

@@ -5,7 +5,7 @@ Compare only figures within one table.
 
 ## One log per node
 
-The design has a log per replica: 96 syncs and certificate checks per batch on 32 nodes. We store one record per node, with
+A log per replica would need 96 syncs and certificate checks per batch on 32 nodes. We store one record per node, with
 all of its shards, which needs 32. The cost is that a node's replicas advance together. A node that cannot obtain one
 shard stalls its other two, but then that shard has no reachable copy and the watermark has stopped anyway. We chose by
 counting and did not build the per-replica variant.

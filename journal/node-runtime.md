@@ -9,7 +9,7 @@ waiting behind a snapshot of hundreds of megabytes, notice a silent peer, and bo
 
 | Option | Outcome |
 |---|---|
-| gRPC or Connect streams | Not built. The design's measurements put a 64 KiB frame at 516 and 932 µs, against 144 µs for framed TLS |
+| gRPC or Connect streams | Not built. Measurements from before the implementation put a 64 KiB frame at 516 and 932 µs, against 144 µs for framed TLS |
 | One connection with fragments and a priority queue | Not built. Megabytes that are already in the kernel's buffers, or one lost packet, would still delay a vote |
 | Two connections per peer, chosen by message size | Chosen. Cores already tolerate reordering, so they need no priority argument |
 

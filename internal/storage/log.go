@@ -72,9 +72,6 @@ func (l *Log) End() Position {
 	return Position{l.header.number, l.syncedLength + int64(len(l.pending))}
 }
 
-// PendingBytes returns the length of the records that are not yet durable.
-func (l *Log) PendingBytes() int { return len(l.pending) }
-
 // Sync makes every appended record durable. After an error, such as a full
 // disk, the records stay buffered at their positions and Sync may be retried.
 func (l *Log) Sync() error {
