@@ -1,0 +1,96 @@
+# An independent check of the promises
+
+A model that wrote none of the code listed the promises, read the shipped checks and the storage code, and recorded
+client histories on failing clusters with its own program. That program is not in this repository.
+
+## The promises
+
+"Record" is this check. "Shipped" names what else tests the promise.
+
+| Promise | Record | Shipped |
+|---|---|---|
+| P1: an acknowledged order settles in exactly that batch or has a true rejection; at most once; a definite outcome by expiry | Yes | Checker, simulator |
+| P2: one price, no fill beyond its limit, identical bytes for any arrival order and core count | Each fill, fee, posting and order event equals a third model's | Checker, property tests |
+| P3: all or nothing, zero sum, only issuers negative | Yes | Checker, audit |
+| P4: increasing batches across reconnects; a read is one named, complete prefix and never older than one seen | Balances, open orders, order status, keys, prices and volumes | Checker (balances), simulator |
+| P5: settled batches are never lost or changed; one surviving copy suffices | History reread from each replica after a full restart | Simulator |
+| P6: nothing leaves the trader before the cut, nothing joins after it | Certificates, SDK timestamps, a search of node files for unrevealed bodies | Simulator, SDK tests |
+| P7: two matchers cannot stop, censor, hide a reveal, or cut or close early | Failed share and latency under mixed pairs of liars | Simulator |
+| P8: bounded backlog and memory; overload refused before acknowledgment, fairly, cancels last | The backlog bound only | Simulator, gateway tests, bench |
+| Old, empty, corrupt and full disks recover without an operator, a wiped node within 60 s | Yes | Simulator; bench for old and empty disks |
+| Killing every node loses no acknowledgment or settled batch | SIGKILL, not power loss | Simulator (power loss) |
+| Two faulty matchers: gap at most 1 s, 0.1% failed, p99 750 ms. One ledger node: no visible effect | At 2,200 operations/s | Fault workloads |
+| No quorum, or a stalled shard: nothing settles, and settlement resumes within 5 s | Yes | Fault workloads, simulator |
+| A killed gateway's traders fail over within 1 s, learn every outcome and pay no fee | Outcomes only | Fault workloads, simulator |
+| Market rules: replace, cancel-all, dead-man switch, good-till-time, transfers, issuance, trade-only and revoked keys, withholding fee, quota | Yes | Checker, exchange tests |
+| `refused` and `expired` had no effect; `unknown` only after a close or revocation; a new key connects at once; acknowledgments verify offline | Yes | SDK tests |
+| More than two lost vote logs halt without loss, and `trust_vote_log` resumes | Four lost logs | Not examined |
+| The executions and injected bugs in [testing.md](../docs/testing.md) | Three matchers paused for 30 s | Each named test exists |
+| Hostile input is refused in bounded memory; no trader reads another's account; matcher logs are pruned | Spending from another's account only | Fuzz, gateway, transport and store tests |
+| Rolling restarts and amendments keep settling; the FIX bridge loses and repeats no report | No | Daemon and bridge tests |
+| Figures use the intended send time, with fsync and TLS on | Read and traced | |
+
+## Method
+
+The cluster had 7 matchers, 32 shards on 6 ledger nodes, and 3 gateways. Twenty Go SDK clients sent every trading operation for 200
+traders at 2,200 operations/s, with scarce funds, reused order IDs, duplicates up to 12 s late, withheld and corrupt reveals, and keys
+that were revoked while in use. Snapshots came every 20 batches. One scenario ran at 250,000 operations/s with 4,000 traders and the
+default interval.
+
+After each scenario every process was killed and restarted. The streams of 200 traders were replayed from batch 0, and 64 traders'
+state and history were read three times, each time with one replica of every shard running. Eight mutations of a clean record were
+each reported, so the checks can fail.
+
+| Scenarios | Faults |
+|---|---|
+| Overlap; the same at peak | Two matchers, one replica of every shard and a gateway at once: kill, wipe, rollback, bit flips, pause, partition, delay, lies |
+| Kill everything | Also twice in a row, with two matcher and two ledger disks wiped or rolled back, and liars afterwards |
+| Beyond the quorum; long pause | Any number of nodes stopped while two matchers lie; three matchers paused for 30 s |
+| Two replicas; stalled shard | Two copies of every slice lost; matchers wiped and restarted while a shard is stalled |
+| Bit flips (three scenarios) | Every kind of file, on running and stopped nodes; one bit on every ledger node; one bit on every matcher |
+| Full disk | Up to five tmpfs filled to ENOSPC, with restarts while full |
+| Gateways; new key | Two or all gateways down, once for over 15 s; a key added while a gateway is paused |
+| Mixed liars; lost vote logs; no fault | 20 pairs of behaviours on consecutive leaders; the documented recovery procedure |
+
+## Defects
+
+| Defect | Found by | State |
+|---|---|---|
+| **Settled batches lost.** A starting ledger node truncated its log at the first damaged record. One flipped bit per replica, in different records, destroyed batches 59 to 97 of some shards on every copy and halted the network | Reading, then a run | Fixed in 62bcffc |
+| **Acknowledged orders lost.** The matchers' chunk logs did the same, and the network halted at batch 41 of 59 | Reading, then a run | Fixed in 1801fd2 |
+| Three concurrent history reads failed as unavailable when one replica with 16 shards was left | A run | Fixed in 62bcffc |
+| A lagging gateway rejected a settled new key as unregistered, which stops an SDK client permanently | Reading; 12 attempts on real processes missed the race | Fixed in 2cdf976 |
+| `kiwara bench` did not report failed reads, never gave market data to the checker, and did not say when its directory was a tmpfs | Reading | Fixed in 4802c48 |
+| After a full restart at 250,000/s, the resent backlog made 99,000 acknowledged operations unrevealed, and the gap was 8.3 s | One run on a busy machine | Addressed by cfb81f7 and 8c46407; that run was not repeated |
+| A gateway delayed by 150 ms makes nearly all of its traders' orders unrevealed (83,000/s of 250,000/s). The SDK stays on it, and honest traders pay the fee from the fourth incident | A run | Open; stated in sdk.md. Failing over on `unrevealed` was not tried, because overload would then reconnect every client |
+| A vote log is still truncated at its first damaged record. Damage on every holder of a finalized block would destroy it | Reading | Open; needs more than two damaged matchers |
+| With two replicas rolled back and the third down, a new client read batch 120 after batch 132 had settled | A run | Open; P4 permits it, since that client had seen no batch |
+
+Both losses were invisible to the simulator, because it damages one ledger disk and two matcher disks at most. Within that model,
+truncating and fetching again is correct. It fails once undetected damage has accumulated on the other copies.
+
+The benchmark measures latency from the intended send time, and counts `failed_share` as documented. A system-call trace of the smoke
+workload showed `fdatasync` on the vote, chunk and ledger logs, and TLS record headers on about 46,700 socket writes; the
+admin listeners and the generators' link to the coordinator are plain by design. These remain favourable to the system:
+
+- `settled_per_s` includes deliberately unfunded and late operations that were applied.
+- A wiped ledger node counts as recovered before its backfill ends, and `kiwara bench` never rereads history.
+- The checker tolerates an excess backlog for 10 s, and takes `unrevealed` on trust. Only the simulator checks either exactly.
+- The simulated 30 s pause of three matchers runs at a low rate, so it does not reach the batch size limit.
+
+Four early failures were errors of this check. It took a refusal to cover a copy that another client had forwarded, matched a
+resubmitted identical body as leaked plaintext, lacked the quota rule, and gave 600 serial history reads two minutes. The rereads now
+cover 64 traders, not 200.
+
+## Result
+
+On cfb81f7, with a new seed, all 16 scenarios had no violation: 5.8 million operations, 4,105 batches, 118,862 reads and market updates,
+and 19,095 history reads. After every recovery a new order settled within 1.7 s. Under mixed liars, 0 of 31,870 honest envelopes failed,
+at a p99 of 378 ms from sealing. The scenario at 250,000/s lasted only 17 s. In it 8% of operations were unrevealed without being withheld, three
+quarters of them during the gateway's delay, and 4% were refused.
+
+## Not covered
+
+Power loss and torn writes on real disks, one-way partitions, clock faults, liars other than the shipped behaviours, memory growth,
+fairness under overload, other CPU architectures, registrations, listings and halts, amendments, the TypeScript SDK, the console and the
+FIX bridge. No run had more than a few hundred batches or more than 20,000 accounts.
