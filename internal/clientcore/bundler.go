@@ -132,7 +132,7 @@ func (c *Core) scheduleFlush() {
 	}
 	now := c.environment.Now()
 	delay := min(c.config.BundleInterval-now.Sub(bundler.flushedAt), c.config.BundleInterval)
-	if slack := bundler.cutPhase.computeSlack(now); slack > 0 && c.config.BundleInterval > 0 && !bundler.separatesCancels {
+	if slack := bundler.cutPhase.computeSlack(now); slack > 0 && c.config.BundleInterval > 0 {
 		delay = max(delay, slack/2+slack/2*time.Duration(drawUint16(c.environment))>>16)
 	}
 	if delay <= 0 {
