@@ -1,0 +1,61 @@
+# Backpressure at the gateway
+
+## Problem
+
+At twice the capacity, accepted orders must settle within 2 s, 80% of the capacity must still settle, and small traders must not starve.
+Under faults, a settlement gap of up to 1 s must refuse nothing. The capacity is unknown and depends on the mix of traffic.
+
+## What was tried, in order
+
+1. **Backlog thresholds** (8 unsettled batches for orders, 10 for cancels). They handle stalls, and were kept for that.
+2. **A window of recent throughput, enforced only while there is a standing queue.** As in CoDel, the signal is the delay of a batch's
+   *newest* envelopes, which is high under overload and low right after a gap. In the model of `limiter_test.go`, waiting for a second
+   late settlement let the delay reach 2.05 s. Halving the required duration changed nothing, because under overload settlements are
+   400 ms apart. Looking at the age of the oldest unsettled batch gave 1.85 s.
+3. **Heaviest senders first, and nothing else, collapses.** On separate machines, 625,000 offered a second settled 388,000, and 1,000,000 settled
+   229,000: the gateways refused the bundles and kept one signature per operation. Bundles now have a guaranteed part of the window. In the model:
+
+   | Guaranteed part | Settled, of capacity (a signature costs 3 operations) | Small traders accepted (they ask for 62% of the capacity) |
+   |---|---|---|
+   | 0 | 78% | 94% |
+   | 1/2 | 84% | 92% |
+   | **3/5** | 90% | 83% |
+   | 2/3 | 95% | 76% |
+
+   This is a trade-off: the model test's bound for small traders went from 95% to 80%. Afterwards, on separate machines with a capacity
+   of 1,000,000, 1,500,000 offered settled 702,000 at p99 2.06 s (one run, with other changes).
+4. **A lack of CPU time makes no queue. It makes reveals late,** so acknowledged orders fail as unrevealed while batches settle on time.
+   I had not expected this failure. A ceiling on the window now falls when reveals are late and the gateway is slow too; traders can cause
+   only the first. The first version needed two consecutive cuts with 6% late reveals, and left about a third of the acknowledged operations
+   unrevealed. The present one reacts to any two cuts in 16 with 1%, falls in proportion to the late share, and recovers along a cubic curve.
+5. **The SDK undid the gain.** After a refusal it stopped holding operations until the cut, and sent more frames and signatures. The
+   generators grew from 8 to 11 cores as the matchers shrank. It now keeps holding.
+
+`peak` with the cluster and the generators on one 32-core Zen 3 VM, which sustains between 250,000 and 400,000 a second. Each pair is three
+alternating runs of 13 to 18 s. The host was contended in some runs, which explains much of each range.
+
+| Change | Offered, gateways | Settled, thousands/s | Settlement p99, s | Unrevealed, millions |
+|---|---|---|---|---|
+| First ceiling | 800,000, 8 | 111-223 to 171-242 | 4.0-6.8 to 2.9-5.6 | 0.59-0.70 to 0.36-0.57 |
+| A standing queue also counts as slow | 700,000, 7 | 178-284 to 235-258 | 2.0-3.8 to 2.7-3.6 | 0.41-1.00 to 0.39-0.54 |
+| That, and 1% instead of 6% | 700,000, 4 | 114-174 to 154-243 | 1.5-2.4 to 1.3-1.6 | 1.70-2.22 to 1.62-1.67 |
+| Present ceiling instead of the first | 700,000, 4 | 78-194 to 125-195 | 1.4-4.0 to 1.1-1.5 | 1.52-2.24 to 0.62-0.85 |
+| The SDK keeps holding | 700,000, 4 | 83-134 to 156-221 | 1.3-2.6 to 1.1-1.4 | 0.55-0.70 to 0.45-0.73 |
+
+## What remains
+
+On one machine the latency target holds and the 80% target does not, and 13% to 21% of the acknowledged operations still end unrevealed,
+the onset of the overload included. The generators and gateways spend 12 to 15 of the 32 cores on the offered load, whether or not it is
+refused, because a refusal comes after signing, sending and reading. The next step is a credit that the gateway grants each connection, so that
+the SDK refuses before it signs.
+
+After an outage, clients resend their backlog at once. A gateway's pending work is therefore limited to eight times its recent batches, or a third
+of a full batch if that is more. The effect on real processes was not measured by itself.
+
+## Isolation
+
+Reading the limits as a hostile trader found three ways to fail other traders' orders. Each has a test.
+
+- Incomplete frames could fill the shared input budget. An owner may now hold only as much as is still free.
+- Unread output could push the total over its limit, which then closed any connection with a frame queued. Now only a connection whose write is stuck is closed.
+- Cheap requests could keep the event loop busy. Each trader, and all anonymous clients together, now get an eighth of its time, by nominal costs.
