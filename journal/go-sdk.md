@@ -40,3 +40,10 @@ socket writes. The 5 ms was chosen from the latency budget and was not swept her
 The first version treated the network file as constant. Reading the amendment code showed that, once a matcher's key was replaced, every running client would reject
 valid certificates, never reveal, and be charged for withholding. Distributing a new file in time cannot be guaranteed, so `Hello` now carries the
 amendments and the client verifies their quorum. `TestAmendmentsReplaceAMatcherAndAddAGateway` keeps a client connected across a replacement.
+
+## Leaving a slow gateway
+
+A gateway slowed by 150 ms still answers probes, so the client stayed on it while nearly every reveal came late. The client now
+fails over after two consecutive batches with late reveals and none in time. One run each, `peak` with 4,000 traders on 400
+connections at 8,000 operations/s and one of two gateways slow for 10 s of a 12 s phase: failed operations fell from 18.7% to 0.77%.
+A threshold of one batch was not tried, because a single stall would then reconnect every client at once.

@@ -2,6 +2,7 @@ package clientcore
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -35,6 +36,7 @@ type connectionState struct {
 	failureCount int
 	// silentTicks counts the ticks since the last frame, and probeTicks those since an unanswered probe.
 	silentTicks, probeTicks int
+	reveals                 revealHealth
 }
 
 func (c *Core) getGateway() int { return c.config.Gateways[c.connection.gatewayIndex] }
@@ -43,6 +45,7 @@ func (c *Core) canSend() bool { return c.connection.phase >= phaseAuthenticating
 
 func (c *Core) connect() {
 	c.connection.phase, c.connection.silentTicks, c.connection.probeTicks = phaseConnecting, 0, 0
+	c.connection.reveals = revealHealth{connectedAt: c.environment.Now()}
 	c.environment.Connect(c.getGateway())
 }
 
@@ -76,7 +79,7 @@ func (c *Core) HandleFrame(encoded []byte) {
 	for i := 0; err == nil && i < len(frame.Messages) && c.connection.phase != phaseDisconnected; i++ {
 		err = c.handleMessage(frame.Messages[i])
 	}
-	if err != nil {
+	if err = cmp.Or(err, c.checkRevealHealth()); err != nil {
 		c.HandleDisconnect(err)
 	}
 }

@@ -79,6 +79,28 @@ func TestSilentGatewayIsReplaced(t *testing.T) {
 	require.Equal(t, []int{0, 1}, h.dialed)
 }
 
+func TestGatewayThatMakesRevealsLateIsReplaced(t *testing.T) {
+	h, batch := newHarness(t, Config{BundleInterval: -1}), uint64(startBatch)
+	settleOrders := func(statuses ...protocol.OutcomeStatus) {
+		for _, status := range statuses {
+			batch++
+			envelope := h.submitOperations(1, newPlaceOrder(batch))
+			h.deliverMessages(newVerdicts(batch, protocol.VerdictAdmitted, envelope), newOutcomes(batch, status, envelope))
+			require.Equal(t, Status(status), envelope.Status)
+		}
+	}
+	settleOrders(protocol.OutcomeUnrevealed, protocol.OutcomeUnrevealed)
+	h.advanceTime(minRatedConnectionAge / 2)
+	settleOrders(protocol.OutcomeUnrevealed)
+	h.advanceTime(minRatedConnectionAge / 2)
+	settleOrders(protocol.OutcomeUnrevealed, protocol.OutcomeApplied, protocol.OutcomeUnrevealed)
+	require.Equal(t, []int{0}, h.dialed)
+	settleOrders(protocol.OutcomeUnrevealed)
+	require.Equal(t, []int{0, 1}, h.dialed)
+	h.acceptConnection()
+	require.Equal(t, batch, collectSent(h, (*kiwarav1.ClientMessage).GetSubscribe)[0].GetAfterBatch())
+}
+
 func TestOutageRefusesUnsentEnvelopes(t *testing.T) {
 	h := newHarness(t, Config{BundleInterval: -1})
 	sent := h.submitOperations(1, newPlaceOrder(1))

@@ -154,11 +154,15 @@ func newVerdicts(batch uint64, code protocol.VerdictCode, envelopes ...*Envelope
 
 // newSettledBatch returns a batch of the settlement stream that applies envelopes.
 func newSettledBatch(batch uint64, envelopes ...*Envelope) *kiwarav1.ServerMessage {
+	return newOutcomes(batch, protocol.OutcomeApplied, envelopes...)
+}
+
+func newOutcomes(batch uint64, status protocol.OutcomeStatus, envelopes ...*Envelope) *kiwarav1.ServerMessage {
 	settled := &kiwarav1.SettledBatch{Batch: batch}
 	for _, envelope := range envelopes {
 		record := protocol.Record{Kind: protocol.RecordOutcome, Outcome: protocol.Outcome{
 			Nonce: envelope.Nonce, IDPrefix: protocol.EnvelopeIDPrefix(envelope.ID[:]),
-			Status: protocol.OutcomeApplied, Results: make([]protocol.ResultCode, len(envelope.Tags)),
+			Status: status, Results: make([]protocol.ResultCode, len(envelope.Tags)),
 		}}
 		settled.Traders = append(settled.Traders, &kiwarav1.TraderRecords{Trader: uint32(envelope.Trader), CanonicalRecords: record.Append(nil)})
 	}

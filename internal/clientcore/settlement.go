@@ -87,6 +87,7 @@ func (c *Core) applyOutcome(batch uint64, records TraderRecords, outcome *protoc
 	}
 	envelope.Results, envelope.Creations, envelope.Settled = slices.Clone(outcome.Results), slices.Clone(outcome.Creations), records
 	c.finishEnvelope(envelope, Status(outcome.Status), batch)
+	c.connection.reveals.observeOutcome(envelope)
 }
 
 // expireEnvelopes ends the envelopes whose outcome would have arrived by settledBatch.
