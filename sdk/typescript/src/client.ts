@@ -80,8 +80,8 @@ export class Client {
     this.#session = new Session(options);
     this.#session.settledBatch = afterBatch ?? 0n;
     this.#settlements = openStream(this.#session, { afterBatch, traders: trader ? [trader.id] : [] }, (batch) => {
-      this.#trading?.outbox.handleSettlement(batch);
       queueMicrotask(() => onSettlement?.(batch));
+      this.#trading?.outbox.handleSettlement(batch);
     });
     this.#settlements.closed.catch((error) => this.#session.stop(error));
     if (trader) {

@@ -8,6 +8,7 @@ import { ErrorCode, type Refusal, type ServerMessage, Verdict } from "./generate
 import { OutcomeStatus, type SettledBatch } from "./generated/kiwara/v1/records_pb.js";
 import type { Network } from "./network.js";
 import { encodeBody, MAX_BODY_OPERATIONS, type Operation } from "./operations.js";
+import { RevealHealth } from "./reveal-health.js";
 import type { Channel, Session } from "./session.js";
 import { type AppliedEnvelope, extractResult, type Result, type Submission } from "./submission.js";
 
@@ -45,6 +46,7 @@ export class Outbox implements Channel {
   readonly #pending = new Map<string, PendingEnvelope>();
   readonly #generateTimestamp = createTimestampGenerator();
   readonly #retryTimer = setInterval(() => this.#retryEnvelopes(), RETRY_INTERVAL_MS);
+  readonly #revealHealth = new RevealHealth();
   #openBundle?: Bundle;
 
   constructor(
@@ -76,6 +78,7 @@ export class Outbox implements Channel {
   }
 
   resend(): void {
+    this.#revealHealth.pauseRating();
     for (const envelope of this.#pending.values()) {
       this.#sendNextStep(envelope);
     }
@@ -91,7 +94,7 @@ export class Outbox implements Channel {
     }
   }
 
-  /** Ends the envelopes that have an outcome in the batch, or would have had one by then. */
+  /** Ends the envelopes that have an outcome in the batch, or would have had one by then. Throws to fail over. */
   handleSettlement({ batch, traders }: SettledBatch): void {
     const records = traders[0]?.records ?? [];
     for (const { record } of records) {
@@ -107,6 +110,7 @@ export class Outbox implements Channel {
         this.#failEnvelope(envelope, "expired", envelope.expiryBatch);
       }
     }
+    this.#revealHealth.throwIfUnhealthy();
   }
 
   abort(error: Error): void {
@@ -179,6 +183,9 @@ export class Outbox implements Channel {
   #handleRefusal(refusal: Refusal): void {
     const error = new GatewayError(refusal.error);
     const needsFailover = error.code === ErrorCode.UNAVAILABLE;
+    if (error.code === ErrorCode.OVERLOADED) {
+      this.#revealHealth.pauseRating();
+    }
     for (const envelope of splitHashes(refusal.envelopeIds).flatMap((id) => this.#findUnacknowledged(id) ?? [])) {
       envelope.retryAtMs = Date.now() + error.retryAfterMs;
       if (--envelope.copyCount === 0 && !needsFailover) {
@@ -193,10 +200,14 @@ export class Outbox implements Channel {
   #handleOutcome(applied: AppliedEnvelope): void {
     const { envelopeIdPrefix, status } = applied.outcome;
     const envelope = this.#pending.get(bytesToHex(envelopeIdPrefix));
-    if (envelope && status === OutcomeStatus.APPLIED) {
+    if (!envelope) {
+      return;
+    }
+    this.#revealHealth.observeOutcome(applied.batch, envelope.sealedAtMs, status !== OutcomeStatus.UNREVEALED);
+    if (status === OutcomeStatus.APPLIED) {
       this.#pending.delete(bytesToHex(envelopeIdPrefix));
       envelope.applied.resolve(applied);
-    } else if (envelope) {
+    } else {
       this.#failEnvelope(envelope, (OutcomeStatus[status]?.toLowerCase() ?? "unknown") as FailureStatus, applied.batch);
     }
   }

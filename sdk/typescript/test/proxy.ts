@@ -12,6 +12,8 @@ export interface ProxyFault {
   isDelivered: boolean;
   /** Whether the proxy then stays connected and silent, instead of disconnecting. */
   isSilent: boolean;
+  /** Whether the proxy goes on forwarding the other messages, and ignores `isSilent`. */
+  keepsForwarding?: boolean;
 }
 
 /** Starts a proxy to the gateway at `gatewayUrl` that fails as `fault` says, and returns its URL. */
@@ -27,7 +29,7 @@ export async function startFaultyProxy(context: TestContext, gatewayUrl: string,
       if (!isTrigger || fault.isDelivered) {
         gateway.send(frame);
       }
-      if (isTrigger) {
+      if (isTrigger && !fault.keepsForwarding) {
         gateway.removeAllListeners("message");
         client.removeAllListeners("message");
         if (!fault.isSilent) {

@@ -1,24 +1,35 @@
 import assert from "node:assert/strict";
-import { test } from "node:test";
+import { type TestContext, test } from "node:test";
 import { Client, EnvelopeError, Network, PrivateKey, Side } from "../src/index.js";
+import { RATING_PAUSE_MS } from "../src/reveal-health.js";
 import { startDemo } from "./demo.js";
-import { startFaultyProxy } from "./proxy.js";
+import { type ProxyFault, startFaultyProxy } from "./proxy.js";
 
 // The default reveal window ends long before a client abandons a silent gateway.
 const demo = await startDemo();
+const order = { account: 2n, instrument: "ACME-USD", side: Side.BUY, quantity: "1", price: "1.00" };
+const unrevealed = { name: EnvelopeError.name, status: "unrevealed" };
 
-test("an envelope whose acknowledgment is lost settles as unrevealed", async (context) => {
-  const proxyUrl = await startFaultyProxy(context, demo.consoleUrl, {
-    trigger: "submit",
-    isDelivered: true,
-    isSilent: true,
-  });
+async function connectThroughProxy(context: TestContext, fault: ProxyFault): Promise<Client> {
   const client = await Client.connect({
     network: Network.fromJson(await demo.readText("network.json")),
     trader: { id: 1, key: PrivateKey.fromPem(await demo.readText("trader.key")) },
-    gateways: [proxyUrl, 1],
+    gateways: [await startFaultyProxy(context, demo.consoleUrl, fault), 1],
   });
   context.after(() => client.close());
-  const order = { account: 2n, instrument: "ACME-USD", side: Side.BUY, quantity: "1", price: "1.00" };
-  await assert.rejects(client.placeOrder(order), { name: EnvelopeError.name, status: "unrevealed" });
+  return client;
+}
+
+test("an envelope whose acknowledgment is lost settles as unrevealed", async (context) => {
+  const client = await connectThroughProxy(context, { trigger: "submit", isDelivered: true, isSilent: true });
+  await assert.rejects(client.placeOrder(order), unrevealed);
+});
+
+test("a gateway that loses the reveals of two batches is replaced", async (context) => {
+  const fault = { trigger: "reveal", isDelivered: false, isSilent: false, keepsForwarding: true } as const;
+  const client = await connectThroughProxy(context, fault);
+  context.mock.timers.enable({ apis: ["Date"], now: Date.now() + RATING_PAUSE_MS });
+  await assert.rejects(client.placeOrder(order), unrevealed);
+  await assert.rejects(client.placeOrder(order), unrevealed);
+  await assert.doesNotReject(client.placeOrder(order));
 });
