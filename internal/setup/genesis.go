@@ -25,7 +25,7 @@ func NewGenesis(preset string) (*protocol.Genesis, error) {
 	switch preset {
 	case PresetSingleSite:
 	case PresetMultiSite:
-		parameters.RevealWindowMS, parameters.ViewTimeoutMS, parameters.MaxUnsettledBatches = 300, 400, 20
+		parameters.RevealWindowMS, parameters.ViewTimeoutMS, parameters.MaxUnsettledBatches = 350, 400, 20
 	default:
 		return nil, fmt.Errorf("preset is %q, expected %s or %s", preset, PresetSingleSite, PresetMultiSite)
 	}
