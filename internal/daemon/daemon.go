@@ -2,8 +2,8 @@
 // and data directory, and connects the role's core to the event loop, the transport, the disk and
 // the admin listener.
 //
-// Shutdown closes every listener and connection, so that peers and clients move on at once. It
-// writes nothing: whatever a node has promised is already durable.
+// Shutdown drains a gateway, and then closes every listener and connection, so that peers and
+// clients move on at once. It writes nothing: whatever a node has promised is already durable.
 package daemon
 
 import (
@@ -12,6 +12,7 @@ import (
 	"io"
 	"log/slog"
 	"net"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -27,6 +28,8 @@ import (
 	"kiwara.example/kiwara/internal/storage"
 	"kiwara.example/kiwara/internal/transport"
 )
+
+const drainTimeout = 3 * time.Second
 
 // daemon is the wiring of one node. Only faults changes after the services have started.
 type daemon struct {
@@ -45,6 +48,8 @@ type daemon struct {
 	partition   *netfault.Partition
 	// setBehavior makes a matcher lie. It is nil for other roles and networks.
 	setBehavior func(name string) error
+	// drain is gateway.Gateway.Drain. It is nil for other roles.
+	drain func(done func())
 	// faults belongs to the event loop.
 	faults admin.Faults
 
@@ -115,7 +120,10 @@ func (d *daemon) createEnvironment() (err error) {
 
 func (d *daemon) runServices(ctx context.Context) error {
 	d.logger.Info("node starting", "name", d.member.Name, "network", d.network.ID, "version", buildinfo.Version())
-	group, ctx := errgroup.WithContext(ctx)
+	serviceContext, stopServices := context.WithCancel(context.WithoutCancel(ctx))
+	defer stopServices()
+	defer context.AfterFunc(ctx, func() { d.beginShutdown(stopServices) })()
+	group, ctx := errgroup.WithContext(serviceContext)
 	for _, service := range append(d.services, d.runCore, d.runTransport, d.monitorStatus) {
 		group.Go(func() error { return service(ctx) })
 	}
@@ -125,6 +133,15 @@ func (d *daemon) runServices(ctx context.Context) error {
 	}
 	d.logger.Info("node stopped")
 	return nil
+}
+
+func (d *daemon) beginShutdown(stopServices func()) {
+	if d.drain == nil {
+		stopServices()
+		return
+	}
+	time.AfterFunc(drainTimeout, stopServices)
+	d.loop.Post(func() { d.drain(stopServices) })
 }
 
 func (d *daemon) runCore(ctx context.Context) error { return d.loop.Serve(ctx, d.core) }

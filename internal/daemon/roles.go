@@ -51,7 +51,7 @@ func (d *daemon) createMatcher() {
 
 func (d *daemon) createGateway() error {
 	core := gateway.New(d.environment, gateway.Config{Network: d.network, Index: d.id.Index, Key: d.key})
-	d.core = core
+	d.core, d.drain = core, core.Drain
 	mux := http.NewServeMux()
 	mux.Handle(kiwarav1.Path, server.NewHandler(core, d.loop.Post))
 	mux.Handle("/", web.NewHandler())

@@ -46,6 +46,7 @@ type Gateway struct {
 	ledger      *reader.Reader
 	// matchersConnected is indexed by matcher.
 	matchersConnected []bool
+	isDraining        bool
 
 	// sessions is in opening order, and may hold closed sessions until the next tick.
 	sessions []*Session
@@ -134,6 +135,9 @@ type Details struct {
 // Status implements node.Core.
 func (g *Gateway) Status() node.Status {
 	reason := g.getUnreadyReason()
+	if g.isDraining {
+		reason = "shutting down"
+	}
 	return node.Status{Ready: reason == "", Reason: reason, Batch: g.publisher.publishedBatch, Details: Details{
 		CutBatch: g.notices.cutBatch, Watermark: g.ledger.Watermark(), ConnectionCount: len(g.sessions),
 		PendingEnvelopes: g.limiter.pendingEnvelopes, Congested: g.limiter.congested,

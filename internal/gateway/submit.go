@@ -19,6 +19,9 @@ type submission struct {
 
 // submitEnvelopes accepts or refuses each of submissions, and retains the slice.
 func (g *Gateway) submitEnvelopes(session *Session, submissions []submission) {
+	if g.isDraining {
+		return
+	}
 	g.limiter.updateCongestion(g.environment.Now())
 	backlog := g.getBacklogBatches()
 	var unauthenticatedIDs, overloadedIDs []byte
