@@ -41,13 +41,13 @@ alternating runs of 13 to 18 s. The host was contended in some runs, which expla
 | That, and 1% instead of 6% | 700,000, 4 | 114-174 to 154-243 | 1.5-2.4 to 1.3-1.6 | 1.70-2.22 to 1.62-1.67 |
 | Present ceiling instead of the first | 700,000, 4 | 78-194 to 125-195 | 1.4-4.0 to 1.1-1.5 | 1.52-2.24 to 0.62-0.85 |
 | The SDK keeps holding | 700,000, 4 | 83-134 to 156-221 | 1.3-2.6 to 1.1-1.4 | 0.55-0.70 to 0.45-0.73 |
+| The Go SDK refuses before signing until the retry time (a quieter host) | 700,000, 4 | 244-355 to 339-352 | 1.1-1.5 to 1.0-1.1 | 0.39-0.62 to 0.21-0.40 |
 
 ## What remains
 
-On one machine the latency target holds and the 80% target does not, and 13% to 21% of the acknowledged operations still end unrevealed,
-the onset of the overload included. The generators and gateways spend 12 to 15 of the 32 cores on the offered load, whether or not it is
-refused, because a refusal comes after signing, sending and reading. The next step is a credit that the gateway grants each connection, so that
-the SDK refuses before it signs.
+Before the last change, 13% to 21% of the acknowledged operations ended unrevealed on a contended host, and 6% to 12% on the quieter one. With
+it, 3% to 6% do, the onset of the overload included. Its gain in throughput is within the earlier range. The generators and gateways still
+spend 10 of the 32 cores. A credit that the gateway grants each connection was not tried.
 
 After an outage, clients resend their backlog at once. A gateway's pending work is therefore limited to eight times its recent batches, or a third
 of a full batch if that is more. The effect on real processes was not measured by itself.

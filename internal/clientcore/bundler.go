@@ -27,6 +27,7 @@ type traderState struct {
 	// openOrderIDs lists the orders that the trader's unsealed operations outside openCancels name.
 	// It is maintained only while cancels are separated.
 	openOrderIDs []uint64
+	backoff      backoff
 }
 
 type bundlerState struct {
@@ -165,7 +166,7 @@ func (c *Core) flushEnvelopes() {
 	}
 	bundler.isFlushScheduled, bundler.flushedAt, bundler.flushCount = false, now, bundler.flushCount+1
 	bundler.separatesCancels = now.Sub(bundler.overloadedAt) < cancelSeparationPeriod
-	c.signAndSend(sealed)
+	c.signAndSend(c.shedEnvelopes(sealed, now))
 }
 
 func (c *Core) sealEnvelope(trader *traderState, envelope *Envelope, now time.Time) {

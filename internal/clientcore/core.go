@@ -61,6 +61,7 @@ type Core struct {
 
 	connection connectionState
 	bundler    bundlerState
+	shedder    shedder
 
 	// signing holds the sealed envelopes that wait for signatures, in nonce order.
 	signing []*signingJob

@@ -102,6 +102,9 @@ func (c *Core) handleRefusal(refusal *kiwarav1.Refusal) error {
 		}
 		envelope.copyCount--
 		envelope.retryAt = now.Add(time.Duration(refusal.Error.GetRetryAfterMs()) * time.Millisecond)
+		if code == kiwarav1.ErrorCode_ERROR_CODE_OVERLOADED {
+			c.startBackoff(envelope, refusal.Error, now)
+		}
 		if envelope.copyCount == 0 && !needsFailover {
 			envelope.Err = refusal.Error
 			c.finishEnvelope(envelope, StatusRefused, 0)
@@ -115,7 +118,7 @@ func (c *Core) handleRefusal(refusal *kiwarav1.Refusal) error {
 
 // abandonEnvelopes stops following the envelopes that isSelected accepts, sealed or not.
 func (c *Core) abandonEnvelopes(err error, isSelected func(*Envelope) bool) {
-	for _, envelope := range slices.Concat(c.pending, c.listUnsigned(), c.bundler.unsealedCancels, c.bundler.unsealed) {
+	for _, envelope := range slices.Concat(c.shedder.envelopes, c.pending, c.listUnsigned(), c.bundler.unsealedCancels, c.bundler.unsealed) {
 		if envelope.isFinal() || !isSelected(envelope) {
 			continue
 		}
