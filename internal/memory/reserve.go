@@ -1,6 +1,7 @@
 package memory
 
 import (
+	"math"
 	"os"
 	"runtime"
 	"runtime/debug"
@@ -10,7 +11,8 @@ import (
 const (
 	defaultGCPercent = 100
 	// minScannedBytes is the heap size below which the runtime applies its own minimum goal.
-	minScannedBytes = 4 << 20
+	minScannedBytes      = 4 << 20
+	runtimeOverheadBytes = 64 << 20
 )
 
 // ReserveHeap gives the process a heap of at least sizeBytes: it faults the pages in now, keeps them,
@@ -32,7 +34,13 @@ func keepHeapGoal(sizeBytes int64) {
 	metrics.Read(samples)
 	liveBytes := int64(samples[0].Value.Uint64())
 	scannedBytes := max(liveBytes+int64(samples[1].Value.Uint64()+samples[2].Value.Uint64()), minScannedBytes)
-	debug.SetGCPercent(int(max(100*(sizeBytes-liveBytes)/scannedBytes, defaultGCPercent)))
+	percent, limitBytes := 100*(sizeBytes-liveBytes)/scannedBytes, int64(math.MaxInt64)
+	if percent > defaultGCPercent {
+		// If the live heap jumps, the percentage is too high until the next call.
+		limitBytes = sizeBytes + sizeBytes/4 + runtimeOverheadBytes
+	}
+	debug.SetGCPercent(int(max(percent, defaultGCPercent)))
+	debug.SetMemoryLimit(limitBytes)
 	// An unreachable object's cleanup runs after the next collection.
 	runtime.AddCleanup(new(*byte), keepHeapGoal, sizeBytes)
 }
