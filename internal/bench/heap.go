@@ -20,7 +20,7 @@ var (
 		node.RoleLedger:  {perAccount: 700, perOperationPerSecond: 5000},
 		node.RoleGateway: {perConnection: 50_000, perOperationPerSecond: 3000},
 	}
-	generatorHeapModel = heapModel{perConnection: 100_000, perOperationPerSecond: 5000}
+	generatorHeapModel = heapModel{perConnection: 250_000, perOperationPerSecond: 5000}
 	checkerHeapModel   = heapModel{perAccount: 300, perOperationPerSecond: 4000}
 )
 

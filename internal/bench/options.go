@@ -17,15 +17,16 @@ import (
 )
 
 const (
-	// connectionsPerProcess keeps one batch's acknowledgments well inside the reveal window.
-	connectionsPerProcess = 5000
-	// operationsPerProcess is the rate, per second, at which one more gateway
-	// and one more generator are started.
-	operationsPerProcess = 100_000
-	cpusPerProcess       = 4
-	minCheckerThreads    = 2
-	matcherCount         = 7
-	minGatewayCount      = 2
+	// connectionsPerProcess leaves room for a failover under a limit of 20,000 open files.
+	connectionsPerProcess = 10_000
+	// singleProcessRate is the highest rate for one generator. The count grows
+	// with the square root of the rate, since a busier process wakes up less per operation.
+	singleProcessRate          = 60_000
+	cpusPerProcess             = 4
+	minCheckerThreads          = 2
+	matcherCount               = 7
+	operationsPerCheckerThread = 100_000
+	minGatewayCount            = 2
 )
 
 // Options configures a run. Workload and Logger are required.
@@ -93,14 +94,14 @@ func (o *Options) buildClusterOptions() cluster.Options {
 
 // countProcesses returns the default number of generators, and of gateways.
 func countProcesses(load *workload.Workload) int {
-	count := min(int(math.Ceil(load.MaxRate()/operationsPerProcess)), runtime.GOMAXPROCS(0)/cpusPerProcess)
+	count := min(int(math.Ceil(math.Sqrt(load.MaxRate()/singleProcessRate))), runtime.GOMAXPROCS(0)/cpusPerProcess)
 	return min(max(count, (load.Connections-1)/connectionsPerProcess+1), load.Connections)
 }
 
 // countCheckerThreads gives the checker about twice the CPU time that it needs.
 // With more threads it would work in bursts that delay the cluster's processes.
 func countCheckerThreads(load *workload.Workload) int {
-	return min(max(int(load.MaxRate()/operationsPerProcess), minCheckerThreads), runtime.GOMAXPROCS(0))
+	return min(max(int(load.MaxRate()/operationsPerCheckerThread), minCheckerThreads), runtime.GOMAXPROCS(0))
 }
 
 // countTargets returns the number of nodes of one kind that load's faults require.

@@ -18,7 +18,7 @@ import (
 )
 
 const (
-	maxGeneratorThreads = 8
+	maxGeneratorThreads = 6
 	// segmentQueueLength bounds the decoded history that waits for the checker.
 	segmentQueueLength = 256
 )
