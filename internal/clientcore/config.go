@@ -3,6 +3,7 @@ package clientcore
 import (
 	"cmp"
 	"errors"
+	"slices"
 	"time"
 
 	"kiwara.example/kiwara/internal/protocol"
@@ -30,7 +31,7 @@ type Config struct {
 	// Traders share the connection. Without traders a client reads public data only.
 	Traders []Trader
 	// Gateways lists the indexes of the gateways to use, in failover order. The default is all of
-	// them, starting at a random one.
+	// them, in random order. A client that loses another gateway tries the first one again.
 	Gateways []int
 	// AfterBatch resumes OnSettlement after this batch. The default is the latest settled batch.
 	AfterBatch *uint64
@@ -87,9 +88,8 @@ func (c *Config) applyDefaults(environment Environment) {
 	c.ExpiryBatches = cmp.Or(c.ExpiryBatches, min(parameters.MaxUnsettledBatches+expiryMarginBatches, parameters.MaxExpiryBatches))
 	c.StallTimeout = cmp.Or(c.StallTimeout, defaultStallTimeout)
 	if len(c.Gateways) == 0 {
-		gatewayCount, offset := len(c.Network.Gateways), int(drawUint16(environment))
-		for i := range gatewayCount {
-			c.Gateways = append(c.Gateways, (offset+i)%gatewayCount)
+		for i := range c.Network.Gateways {
+			c.Gateways = slices.Insert(c.Gateways, int(drawUint16(environment))%(i+1), i)
 		}
 	}
 }

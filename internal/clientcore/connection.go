@@ -30,8 +30,7 @@ const (
 type connectionState struct {
 	phase        phase
 	hasConnected bool
-	// gatewayIndex is an index in Config.Gateways.
-	gatewayIndex int
+	failover     failoverOrder
 	// failureCount counts the connections that failed since the last settled batch.
 	failureCount int
 	// silentTicks counts the ticks since the last frame, and probeTicks those since an unanswered probe.
@@ -39,7 +38,7 @@ type connectionState struct {
 	reveals                 revealHealth
 }
 
-func (c *Core) getGateway() int { return c.config.Gateways[c.connection.gatewayIndex] }
+func (c *Core) getGateway() int { return c.config.Gateways[c.connection.failover.index] }
 
 func (c *Core) canSend() bool { return c.connection.phase >= phaseAuthenticating }
 
@@ -60,7 +59,8 @@ func (c *Core) HandleDisconnect(err error) {
 	if c.config.OnConnection != nil {
 		c.config.OnConnection(c.getGateway(), err)
 	}
-	state.phase, state.gatewayIndex = phaseDisconnected, (state.gatewayIndex+1)%len(c.config.Gateways)
+	state.phase = phaseDisconnected
+	state.failover.advance(len(c.config.Gateways), state.failureCount == 0)
 	state.failureCount++
 	roundCount := state.failureCount / len(c.config.Gateways)
 	if roundCount == 0 {
