@@ -84,7 +84,8 @@ func (d *downloader) shouldDownload(batch uint64) bool {
 	}
 	if active := d.active; active != nil {
 		isStalled := active.missingCount > 0 && d.Now()-active.lastProgressAt >= 2*partTimeout
-		if !isStalled || batch <= active.batch {
+		// An older snapshot may replace a stalled one, which perhaps only a faulty matcher offers.
+		if !isStalled || batch == active.batch {
 			return false
 		}
 	}
