@@ -23,6 +23,9 @@ Each figure is one run, unless several are given. [benchmarks.md](../docs/benchm
 | 20cd490 | Without `reserved_heap_mib` | 1,000,000 | 854, 727 ms | |
 | | With it, in alternating runs | 1,000,000 | 633, 640 ms | |
 | 9a84671 | Parallel admission (26 to 12 ms), ledger validation during the sync | 1,000,000 | 605 ms | A 10 s step |
+| d5467f5, 0e607a1 | Saturation detection; 60 s runs, on other machines | 1,000,000 | 750, 743 ms | 0.71% and 1.08% failed |
+| e42d954 | Other machines again | 1,000,000 | 656, 608 ms | 0.72% and 0 failed |
+| 9a84671 | Run between those two, to look for a regression | 1,000,000 | 643 ms | 0.22% failed |
 
 The commits between two rows hold several changes, so only the reserved heap was measured by itself here.
 
@@ -38,6 +41,23 @@ slow in these virtual machines. `reserved_heap_mib` touches them at start and ke
 **Overload lowered throughput.** At 024b290, gateways refused the heaviest senders first. Those bundle hundreds of operations under one
 signature, so the matchers' load did not fall. With only two gateways (9a84671), the gateways' packet handling saturated first: at
 1,000,000/s offered, 144,000/s settled and most admitted operations ended unrevealed. [backpressure.md](backpressure.md) has the changes that followed.
+
+**Late reveals remain unexplained in part.** The bursts in the last five runs followed steal time: the worst gateway lost a mean of 13 and
+19% of its CPU time in two failing runs, 11% in the run of the older commit, and 8% in the clean one. That is too few runs to exclude a regression.
+
+## 40,000 connections
+
+| Commit | Settlement p99 | Late reveals | Refused |
+|---|---|---|---|
+| f236716, 30 s | 483 ms | 0.03% | 0 |
+| d5467f5 | 525 ms | 0.03% | 0.27% |
+| d5467f5 with saturation at 5% late reveals instead of 1% | 518 ms | 0.10% | 1.03% |
+| e42d954 | 483, 473 ms | 0.25%, 0.21% | 0.10%, 0.42% |
+
+Only the first run met the target. Since then a gateway answers late reveals by refusing work, which helps under real overload, but here
+often failed more operations than the late reveals did. The higher threshold did not help and was dropped. The slowest orders cluster at 700 and
+900 ms, which fits TCP's 200 ms retransmission timeout, longer than the reveal window; the generator machines counted up to 1,500 such timeouts.
+The next things to try are more gateways, and a detector that also requires a busy event loop.
 
 ## Three sites
 
@@ -65,4 +85,8 @@ longest gap was 884 ms. The likely chain is a frozen leader and the 400 ms view 
 | SIGTERM and restart of every matcher, two gateways and a ledger node, in turn | 27f18f0 | Longest gap 315 ms, p99 479 ms, 0.02% failed |
 
 Of the single faults, only those of a gateway failed a noticeable number of orders: 2,000 to 4,400 operations each time it did.
-A gateway does not drain on SIGTERM, so a trader who cannot fail over within the reveal window has that envelope rejected as unrevealed.
+A trader who cannot fail over within the reveal window has that envelope rejected as unrevealed, so a gateway now drains on SIGTERM, which takes 300 to 400 ms.
+
+Restarting all eight gateways in turn then failed 11.6% of operations, for another reason. A client only ever moved on to the next
+gateway, which was the next to be restarted, so the last ones carried most of the load. The Go SDK now returns to its first choice when a
+fallback fails, and the same run failed 0.01%. That build also had the 5% threshold described above. The TypeScript SDK still only rotates.

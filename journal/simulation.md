@@ -37,3 +37,12 @@ backlog reports above occurred, and no safety violation.
 
 A failing seed is a poor regression test, because any change to a message or a timer gives it a different run. Failures
 therefore become scripted executions.
+
+## 100,000 further seeds
+
+Seeds 1,000,001 to 1,100,000 at d5467f5 had no safety violation and seven liveness failures.
+
+| Seeds | Cause | Outcome |
+|---|---|---|
+| 1018746 | Only a lying matcher offered the newest snapshot, and a stalled download could be replaced only by a newer one | Any other snapshot may replace it. The seed passes with that change alone; `TestStalledDownloadFallsBackToAnOlderSnapshot` keeps it. A liar that sends one valid part every second or two still slows such a download |
+| 1006692, 1017290, 1035649, 1037637, 1063746, 1072125 | At the first start, both pairs of twins abstained, and so did a correct matcher with an empty log, which leaves no quorum | Not fixed. An empty log cannot be told from a lost one without an operator's word, which is `trust_vote_log`. The simulator still reports it |
