@@ -62,7 +62,7 @@ each reported, so the checks can fail.
 | A lagging gateway rejected a settled new key as unregistered, which stops an SDK client permanently | Reading; 12 attempts on real processes missed the race | Fixed in 2cdf976 |
 | `kiwara bench` did not report failed reads, never gave market data to the checker, and did not say when its directory was a tmpfs | Reading | Fixed in 4802c48 |
 | After a full restart at 250,000/s, the resent backlog made 99,000 acknowledged operations unrevealed, and the gap was 8.3 s | One run on a busy machine | Addressed by cfb81f7 and 8c46407; that run was not repeated |
-| A gateway delayed by 150 ms makes nearly all of its traders' orders unrevealed (83,000/s of 250,000/s). The SDK stays on it, and honest traders pay the fee from the fourth incident | A run | Open; stated in sdk.md. Failing over on `unrevealed` was not tried, because overload would then reconnect every client |
+| A gateway delayed by 150 ms makes nearly all of its traders' orders unrevealed (83,000/s of 250,000/s). The SDK stays on it, and honest traders pay the fee from the fourth incident | A run | Addressed by f3f5e49 and de9e212: the SDKs leave such a gateway. This check has not confirmed that at 250,000/s |
 | A vote log is still truncated at its first damaged record. Damage on every holder of a finalized block would destroy it | Reading | Open; needs more than two damaged matchers |
 | With two replicas rolled back and the third down, a new client read batch 120 after batch 132 had settled | A run | Open; P4 permits it, since that client had seen no batch |
 
@@ -88,6 +88,27 @@ On cfb81f7, with a new seed, all 16 scenarios had no violation: 5.8 million oper
 and 19,095 history reads. After every recovery a new order settled within 1.7 s. Under mixed liars, 0 of 31,870 honest envelopes failed,
 at a p99 of 378 ms from sealing. The scenario at 250,000/s lasted only 17 s. In it 8% of operations were unrevealed without being withheld, three
 quarters of them during the gateway's delay, and 4% were refused.
+
+## Repeat on the final code
+
+A second model that wrote neither the code nor the check ran it once on 99ad51a with seed 100029. All 16 scenarios passed, with no
+violation and no warning: 5.6 million operations, 4,087 batches, 122,114 reads and market updates, and 19,423 history reads. All eight
+mutations were reported. After every recovery a new order settled within 1.6 s. Under mixed liars, 0 of 31,576 honest envelopes failed,
+at a p99 of 362 ms. At 250,000/s, 4.9% of operations were refused, and 0.6% were unrevealed without being withheld, all sealed in the
+second in which every node was killed. The delayed gateway there had been killed 3 s earlier, so it may have had no clients.
+
+It also reviewed the four corrections, in their final form only. Each addresses a real error of the check, but three reduce strictness:
+
+| Correction | Right | As strict |
+|---|---|---|
+| A refused envelope may settle if a second client forwarded it | Yes: a client cannot know of that copy | Except for the 5% of envelopes that are duplicated, where a false refusal is undetectable. At most once and `expired` still apply to them |
+| The plaintext search skips bodies with fewer than three operations | Yes: a resubmitted body can equal a revealed one | No: excluding only the bytes that were also revealed suffices |
+| The quota rule | Yes. It omits the restoration after 3,000 batches, which no run reaches | Yes: both a missing and a false `over_quota` are violations |
+| Rereads cover 64 traders, three at a time | Yes: no promise bounds the duration of 600 reads | No: every replica of every shard is read, but for 64 of 200 traders |
+
+A copy of the check that rereads all 200 traders and uses the narrower plaintext exclusion passed the two scenarios that it ran, with
+seed 100030: two replicas, and one bit on every ledger node. It gave one warning, the open stale read above: a new client read batch 99
+after batch 116 had settled. Both versions take `unrevealed` on trust, and ignore audit findings after bit flips.
 
 ## Not covered
 
