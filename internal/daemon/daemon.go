@@ -11,7 +11,6 @@ import (
 	"errors"
 	"io"
 	"log/slog"
-	"net"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -25,6 +24,7 @@ import (
 	"kiwara.example/kiwara/internal/metrics"
 	"kiwara.example/kiwara/internal/netfault"
 	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/rawsocket"
 	"kiwara.example/kiwara/internal/storage"
 	"kiwara.example/kiwara/internal/transport"
 )
@@ -96,7 +96,7 @@ func (d *daemon) openStorage() error {
 func (d *daemon) createEnvironment() (err error) {
 	d.peers = listPeers(d.network, d.id)
 	settings := transport.Config{
-		NetworkID: d.network.ID, Key: d.key, Dial: new(net.Dialer).DialContext, Logger: d.logger, Metrics: d.metrics,
+		NetworkID: d.network.ID, Key: d.key, Dial: rawsocket.Dial, Logger: d.logger, Metrics: d.metrics,
 	}
 	if d.network.Parameters.TestNetwork {
 		settings.Dial = d.partition.Dial
@@ -113,7 +113,9 @@ func (d *daemon) createEnvironment() (err error) {
 	if d.transport, err = transport.New(settings); err != nil {
 		return err
 	}
-	d.loop = eventloop.New(eventloop.Config{Peers: d.peers, Send: d.transport.Send, Logger: d.logger, Metrics: d.metrics})
+	d.loop = eventloop.New(eventloop.Config{
+		Peers: d.peers, Send: d.transport.Send, Flush: d.transport.Flush, Logger: d.logger, Metrics: d.metrics,
+	})
 	d.environment = &netfault.DelayedEnvironment{Environment: d.loop}
 	return nil
 }

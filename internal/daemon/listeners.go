@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"kiwara.example/kiwara/internal/config"
+	"kiwara.example/kiwara/internal/rawsocket"
 )
 
 const (
@@ -26,7 +27,7 @@ func (d *daemon) openListener(field, address string) (net.Listener, error) {
 	}
 	d.logger.Info("listening", "field", field, "address", listener.Addr().String())
 	d.closers = append(d.closers, listener)
-	return listener, nil
+	return rawsocket.WrapListener(listener), nil
 }
 
 // openPublishedListener is openListener for nodes or clients that connect to publishedAddress.

@@ -65,7 +65,7 @@ func (b *peerBudget) getDelay(now time.Duration) time.Duration {
 	return time.Duration(b.repaidAt.Load()) - burstTime*timeShareDivisor - now
 }
 
-// DeliverMessage queues a call of HandleMessage. It blocks while from has exhausted its budget.
+// DeliverMessage dispatches a call of HandleMessage. It blocks while from has exhausted its budget.
 func (l *Loop) DeliverMessage(ctx context.Context, from node.ID, message node.Message) error {
 	budget := l.peerBudgets[from]
 	if delay := budget.getDelay(l.Now()); delay > 0 {
@@ -79,7 +79,7 @@ func (l *Loop) DeliverMessage(ctx context.Context, from node.ID, message node.Me
 	if err := budget.unhandledBytes.Acquire(ctx, costBytes); err != nil {
 		return err
 	}
-	l.Post(func() {
+	l.Dispatch(func() {
 		startTime := l.Now()
 		l.core.HandleMessage(from, message)
 		budget.chargeMessage(startTime, message, l.Now()-startTime)

@@ -27,11 +27,16 @@ func (e *executor) Run(work, done func()) {
 	go e.runWorker(task{work, done})
 }
 
+// runWorker queues each callback before it takes the next task, which keeps them in order. It
+// runs the event loop only after its last task.
 func (e *executor) runWorker(current task) {
-	for hasTask := true; hasTask; current, hasTask = e.takeTask() {
+	for hasTask := true; hasTask; {
 		current.work()
-		if current.done != nil {
-			e.loop.Post(current.done)
+		isOwner := current.done != nil && e.loop.enqueue(current.done)
+		if current, hasTask = e.takeTask(); isOwner && hasTask {
+			e.loop.handOver()
+		} else if isOwner {
+			e.loop.runInline()
 		}
 	}
 }

@@ -4,11 +4,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"runtime"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"kiwara.example/kiwara/internal/metrics"
@@ -121,6 +124,35 @@ func TestFailStopsSendsAndEvents(t *testing.T) {
 	})
 	require.Equal(t, expected, err)
 	require.Equal(t, []string{"sent to matcher:0"}, events)
+}
+
+func TestDispatchedEventsAreSerialAndEndWithServe(t *testing.T) {
+	const senderCount, eventCount = 8, 2000
+	loop := New(Config{Metrics: metrics.NewRegistry()})
+	ctx, cancel := context.WithCancel(t.Context())
+	var senders sync.WaitGroup
+	var runningCount atomic.Int64
+	var nextIndexes [senderCount]int
+	for sender := range senderCount {
+		senders.Go(func() {
+			for index := range eventCount {
+				loop.Dispatch(func() {
+					assert.EqualValues(t, 1, runningCount.Add(1))
+					assert.Equal(t, nextIndexes[sender], index)
+					if nextIndexes[sender]++; index == eventCount/2 {
+						cancel()
+					}
+					runningCount.Add(-1)
+				})
+				runtime.Gosched()
+			}
+		})
+	}
+	require.NoError(t, loop.Serve(ctx, &scriptedCore{start: func() {}}))
+	expected := nextIndexes
+	senders.Wait()
+	loop.Dispatch(func() { nextIndexes[0]++ })
+	require.Equal(t, expected, nextIndexes)
 }
 
 func TestCallFailsIfTheLoopDoesNotRespond(t *testing.T) {

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/rawsocket"
 )
 
 // Partition models a network that silently stops carrying a node's packets. While it is enabled,
@@ -60,12 +61,12 @@ func (p *Partition) waitUntilHealed(cancelled <-chan struct{}) error {
 	}
 }
 
-// Dial is net.Dialer.DialContext behind the partition.
+// Dial is rawsocket.Dial behind the partition.
 func (p *Partition) Dial(ctx context.Context, network, address string) (net.Conn, error) {
 	if p.waitUntilHealed(ctx.Done()) != nil {
 		return nil, ctx.Err()
 	}
-	return p.wrapConnection(new(net.Dialer).DialContext(ctx, network, address))
+	return p.wrapConnection(rawsocket.Dial(ctx, network, address))
 }
 
 // WrapListener puts the connections that listener accepts behind the partition.
@@ -112,6 +113,14 @@ func (c *partitionedConnection) Write(buffer []byte) (int, error) {
 		return 0, err
 	}
 	return c.Conn.Write(buffer)
+}
+
+// TryWrite implements rawsocket.TryWrite.
+func (c *partitionedConnection) TryWrite(buffer []byte) int {
+	if c.partition.getHealedChannel() != nil {
+		return 0
+	}
+	return rawsocket.TryWrite(c.Conn, buffer)
 }
 
 // Close during a partition fails local reads and writes at once, and closes the socket on healing.

@@ -6,6 +6,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"net"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -16,38 +17,11 @@ import (
 
 const (
 	heartbeatInterval = time.Second
-	readTimeout       = 3 * time.Second
-
 	tlsRecordBytes    = 16 << 10
-	socketBufferBytes = 68 << 10
+	// maxDirectBytes bounds what Flush itself writes to one connection. Waking the connection's
+	// goroutine costs more than that write.
+	maxDirectBytes = 64 << 10
 )
-
-// bufferedSocket sits below TLS, which would otherwise make one system call per 16 KiB record.
-type bufferedSocket struct {
-	net.Conn
-	reader *bufio.Reader
-	// writer is nil during the handshake, whose writes must not be held back.
-	writer *bufio.Writer
-	// hasReadTimeout is set on an established control lane.
-	hasReadTimeout bool
-}
-
-func (s *bufferedSocket) Read(buffer []byte) (int, error) {
-	// The deadline starts at each read, so time spent blocked on the receiver does not count.
-	if s.hasReadTimeout && s.reader.Buffered() == 0 {
-		if err := s.SetReadDeadline(time.Now().Add(readTimeout)); err != nil {
-			return 0, err
-		}
-	}
-	return s.reader.Read(buffer)
-}
-
-func (s *bufferedSocket) Write(buffer []byte) (int, error) {
-	if s.writer == nil {
-		return s.Conn.Write(buffer)
-	}
-	return s.writer.Write(buffer)
-}
 
 // connection is one lane of a link.
 type connection struct {
@@ -58,17 +32,24 @@ type connection struct {
 	queue   sendQueue
 	// cancel ends exchangeFrames. It is set before the connection is attached to a link.
 	cancel context.CancelCauseFunc
+	// writerWake has an element if writeFrames may have something to write.
+	writerWake chan struct{}
+
+	// writeMutex is held from taking messages off queue until they are written, and guards the fields below.
+	writeMutex    sync.Mutex
+	records       *bufio.Writer
+	spareMessages []node.Message
+	lastWriteTime time.Time
 }
 
 func newConnection(socket net.Conn, newStream func(net.Conn, *tls.Config) *tls.Conn, config *tls.Config) *connection {
 	buffered := &bufferedSocket{Conn: socket, reader: bufio.NewReaderSize(socket, socketBufferBytes)}
-	return &connection{socket: buffered, stream: newStream(buffered, config), queue: sendQueue{ready: make(chan struct{}, 1)}}
+	stream := newStream(buffered, config)
+	return &connection{socket: buffered, stream: stream, records: bufio.NewWriterSize(stream, tlsRecordBytes), writerWake: make(chan struct{}, 1)}
 }
 
 // exchangeFrames reads and writes until ctx ends or the connection fails, and returns the cause.
 func (t *Transport) exchangeFrames(ctx context.Context, peer node.ID, c *connection) error {
-	c.socket.writer = bufio.NewWriterSize(c.socket.Conn, socketBufferBytes)
-	c.socket.hasReadTimeout = c.lane == controlLane
 	group, ctx := errgroup.WithContext(ctx)
 	// Closing the socket, not the TLS stream, cannot block on a peer that has stopped reading.
 	context.AfterFunc(ctx, func() { c.socket.Close() })
@@ -95,44 +76,74 @@ func (t *Transport) readFrames(ctx context.Context, peer node.ID, c *connection)
 	}
 }
 
+// flushConnection writes c's queue if that is quick, and otherwise leaves it to writeFrames.
+func (t *Transport) flushConnection(c *connection) {
+	if c.queue.countBytes() <= maxDirectBytes && c.writeMutex.TryLock() {
+		isWritten := c.socket.tryFlush() && t.encryptQueue(c) == nil && c.socket.tryFlush()
+		if c.writeMutex.Unlock(); isWritten {
+			return
+		}
+	}
+	select {
+	case c.writerWake <- struct{}{}:
+	default:
+	}
+}
+
+// writeFrames makes the writes that may block, and sends heartbeats.
 func (t *Transport) writeFrames(ctx context.Context, c *connection) error {
-	records := bufio.NewWriterSize(c.stream, tlsRecordBytes)
 	idleTimer := time.NewTimer(heartbeatInterval)
-	var messages []node.Message
 	for {
 		select {
 		case <-ctx.Done():
 			return ctx.Err()
 		case <-idleTimer.C:
-			c.queue.push(node.Message{Kind: heartbeatKind})
-		case <-c.queue.ready:
-			messages = c.queue.takeAll(messages)
-			if err := t.writeMessages(c, records, messages); err != nil {
-				return err
-			}
-			clear(messages)
 			if c.lane == controlLane {
-				idleTimer.Reset(heartbeatInterval)
+				idleTimer.Reset(c.queueHeartbeatIfDue())
 			}
+		case <-c.writerWake:
+		}
+		if err := t.writeQueue(c); err != nil {
+			return err
 		}
 	}
 }
 
-// writeMessages packs messages into as few TLS records and system calls as the buffers allow.
-func (t *Transport) writeMessages(c *connection, records *bufio.Writer, messages []node.Message) error {
-	payloadBytes := 0
+// queueHeartbeatIfDue returns the time until the next heartbeat can be due.
+func (c *connection) queueHeartbeatIfDue() time.Duration {
+	c.writeMutex.Lock()
+	defer c.writeMutex.Unlock()
+	if idleTime := time.Since(c.lastWriteTime); idleTime < heartbeatInterval {
+		return heartbeatInterval - idleTime
+	}
+	c.queue.push(node.Message{Kind: heartbeatKind})
+	return heartbeatInterval
+}
+
+func (t *Transport) writeQueue(c *connection) error {
+	c.writeMutex.Lock()
+	defer c.writeMutex.Unlock()
+	c.socket.allowBlocking()
+	return errors.Join(t.encryptQueue(c), c.socket.flush())
+}
+
+// encryptQueue packs c's queue into as few TLS records as possible. It requires c.writeMutex.
+func (t *Transport) encryptQueue(c *connection) error {
+	messages, payloadBytes := c.queue.takeAll(c.spareMessages), 0
 	for _, message := range messages {
 		// A bufio.Writer keeps its first error, which Flush returns.
-		_, _ = records.Write(appendFrameHeader(records.AvailableBuffer(), message))
-		_, _ = records.Write(message.Payload)
+		_, _ = c.records.Write(appendFrameHeader(c.records.AvailableBuffer(), message))
+		_, _ = c.records.Write(message.Payload)
 		payloadBytes += len(message.Payload)
 	}
-	t.config.Metrics.AddCounter("transport_sent_messages", uint64(len(messages)))
-	t.config.Metrics.AddCounter("transport_sent_bytes", uint64(payloadBytes))
-	if err := records.Flush(); err != nil {
-		return err
+	if len(messages) > 0 {
+		c.lastWriteTime = time.Now()
+		t.config.Metrics.AddCounter("transport_sent_messages", uint64(len(messages)))
+		t.config.Metrics.AddCounter("transport_sent_bytes", uint64(payloadBytes))
 	}
-	return c.socket.writer.Flush()
+	clear(messages)
+	c.spareMessages = messages
+	return c.records.Flush()
 }
 
 // Causes with which a link cancels a connection.

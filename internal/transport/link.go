@@ -32,6 +32,7 @@ type link struct {
 func (l *link) serveConnection(ctx context.Context, c *connection) {
 	ctx, c.cancel = context.WithCancelCause(ctx)
 	defer c.cancel(nil)
+	c.socket.isEstablished, c.socket.hasReadTimeout = true, c.lane == controlLane
 	if l.attachConnection(c) {
 		err := l.transport.exchangeFrames(ctx, l.id, c)
 		l.mutex.Lock()

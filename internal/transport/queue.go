@@ -15,9 +15,6 @@ const (
 // sendQueue holds the messages that wait for one connection's writer. A connection retains at most
 // twice maxQueuedBytes: the queue, and the messages that are being written.
 type sendQueue struct {
-	// ready has an element if messages may be non-empty.
-	ready chan struct{}
-
 	mutex       sync.Mutex
 	messages    []node.Message
 	queuedBytes int
@@ -32,11 +29,13 @@ func (q *sendQueue) push(message node.Message) bool {
 		return false
 	}
 	q.messages, q.queuedBytes = append(q.messages, message), totalBytes
-	select {
-	case q.ready <- struct{}{}:
-	default:
-	}
 	return true
+}
+
+func (q *sendQueue) countBytes() int {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return q.queuedBytes
 }
 
 // takeAll empties the queue, which reuses the storage of spare.

@@ -18,6 +18,7 @@ import (
 	"crypto/tls"
 	"log/slog"
 	"net"
+	"slices"
 	"sync"
 
 	"golang.org/x/time/rate"
@@ -58,12 +59,15 @@ type Config struct {
 	Metrics  node.Metrics
 }
 
-// Transport is one node's set of links. It is safe for concurrent use.
+// Transport is one node's set of links. It is safe for concurrent use, except that calls of Send
+// and Flush must not overlap each other.
 type Transport struct {
 	config    Config
 	serverTLS *tls.Config
 	links     map[node.ID]*link // read-only after New
 	receiver  Receiver          // set before Run starts a goroutine
+	// unflushed holds the connections that Send has used since the last Flush.
+	unflushed []*connection
 	// handshakeLog limits the log lines that unauthenticated connections can cause.
 	handshakeLog rate.Sometimes
 }
@@ -103,7 +107,7 @@ func (t *Transport) Run(ctx context.Context, receiver Receiver) {
 	group.Wait()
 }
 
-// Send queues message for a peer, or drops it. It never blocks.
+// Send queues message for a peer until the next Flush, or drops it. It never blocks.
 func (t *Transport) Send(to node.ID, message node.Message) {
 	peerLink := t.links[to]
 	if peerLink == nil || message.Kind == heartbeatKind || len(message.Payload) > node.MaxPayloadBytes {
@@ -115,7 +119,17 @@ func (t *Transport) Send(to node.ID, message node.Message) {
 		t.config.Metrics.AddCounter("transport_disconnected_drops", 1)
 	} else if !selected.queue.push(message) {
 		t.config.Metrics.AddCounter("transport_queue_full_drops", 1)
+	} else if !slices.Contains(t.unflushed, selected) {
+		t.unflushed = append(t.unflushed, selected)
 	}
+}
+
+// Flush starts to transmit the messages that Send has queued. It never blocks.
+func (t *Transport) Flush() {
+	for _, c := range t.unflushed {
+		t.flushConnection(c)
+	}
+	t.unflushed = slices.Delete(t.unflushed, 0, len(t.unflushed))
 }
 
 // SetIdentities replaces a peer's identities, and closes its connections under any other key.

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"bytes"
+	"bytes"
 	"context"
 	"crypto/tls"
 	"io"
@@ -17,6 +18,7 @@ import (
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/pinnedtls"
 	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/rawsocket"
 	"kiwara.example/kiwara/internal/protocol/protocoltest"
 	"kiwara.example/kiwara/internal/signature"
 )
@@ -56,7 +58,7 @@ func (e *endpoint) DeliverMessage(ctx context.Context, _ node.ID, message node.M
 func newTestTransport(t testing.TB, key *signature.PrivateKey, peer Peer, listener net.Listener) *Transport {
 	created, err := New(Config{
 		NetworkID: testNetworkID, Key: key, Peers: []Peer{peer}, Listener: listener,
-		Dial: new(net.Dialer).DialContext, Logger: slog.New(slog.DiscardHandler), Metrics: metrics.NewRegistry(),
+		Dial: rawsocket.Dial, Logger: slog.New(slog.DiscardHandler), Metrics: metrics.NewRegistry(),
 	})
 	require.NoError(t, err)
 	return created
@@ -75,7 +77,13 @@ func startAcceptor(t testing.TB) *endpoint {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	peer := Peer{ID: dialerID, Identities: []protocol.Member{{Key: dialerKey.PublicKey()}}}
-	return startEndpoint(t, newTestTransport(t, acceptorKey, peer, listener))
+	return startEndpoint(t, newTestTransport(t, acceptorKey, peer, rawsocket.WrapListener(listener)))
+}
+
+// Send flushes each message.
+func (e *endpoint) Send(to node.ID, message node.Message) {
+	e.Transport.Send(to, message)
+	e.Flush()
 }
 
 func (e *endpoint) getAddress() string { return e.config.Listener.Addr().String() }
@@ -153,6 +161,27 @@ func TestUnreadBulkLaneDelaysNoControlMessage(t *testing.T) {
 	}
 	require.NoError(t, err)
 	require.Equal(t, expected, actual)
+}
+
+func TestFlushDoesNotWaitForAFullSocket(t *testing.T) {
+	acceptor := startAcceptor(t)
+	control := frameReader{source: dialRaw(t, acceptor, dialerKey, encodeStream(controlLane, node.Message{Kind: 1}))}
+	<-acceptor.messages
+	var expected []node.Message
+	for i := range 1000 {
+		expected = append(expected, node.Message{Kind: 1, Payload: bytes.Repeat([]byte{byte(i)}, maxDirectBytes/2-i)})
+		acceptor.Send(dialerID, expected[i])
+	}
+
+	_, err := readHello(control.source, testNetworkID)
+	require.NoError(t, err)
+	for len(expected) > 0 {
+		actual, err := control.readFrame()
+		if require.NoError(t, err); actual.Kind != heartbeatKind {
+			require.Equal(t, expected[0].Payload, actual.Payload)
+			expected = expected[1:]
+		}
+	}
 }
 
 func TestDialerReconnects(t *testing.T) {

@@ -1,0 +1,7 @@
+//go:build !linux
+
+package rawsocket
+
+import "net"
+
+func wrapConnection(socket net.Conn, err error) (net.Conn, error) { return socket, err }
