@@ -104,7 +104,7 @@ type Node struct {
 func New(environment node.Environment, config Config) *Node {
 	shards, stateQueue := wire.ListHostedShards(config.Network, config.Index), environment.NewQueue()
 	return &Node{
-		environment:   wire.NewFragmenter(environment),
+		environment:   wire.NewFragmenter(environment, config.Network.MaxFaulty()),
 		config:        config,
 		network:       config.Network,
 		shards:        shards,

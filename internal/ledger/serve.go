@@ -22,7 +22,7 @@ func (n *Node) handleFetch(from node.ID, payload []byte) error {
 	if len(fetch.Shards) == 0 {
 		fetch.Batch = max(fetch.Batch, storedBatch)
 	}
-	if err != nil || fetch.Batch == 0 || fetch.Batch > storedBatch {
+	if err != nil || fetch.Batch == 0 || fetch.Batch > storedBatch || n.environment.IsSendingTo(from) {
 		return err
 	}
 	var bundle *wire.Bundle
@@ -32,7 +32,7 @@ func (n *Node) handleFetch(from node.ID, payload []byte) error {
 			n.handleReadError(readErr)
 			return
 		}
-		n.environment.Send(from, bundle.SelectShards(fetch.Shards).Message())
+		n.environment.SendParts(from, wire.KindBundle, bundle.SelectShards(fetch.Shards).EncodeParts()...)
 	})
 	return nil
 }

@@ -81,7 +81,7 @@ func (r *SliceReader) Next() bool {
 	if kind < r.Kind || (kind == r.Kind && id <= r.ID) {
 		decoder.Failf("section %s %d follows %s %d, expected increasing order", kind, id, r.Kind, r.ID)
 	}
-	records := decoder.Bytes(math.MaxInt32)
+	records := decoder.Bytes(math.MaxInt)
 	r.Section = Section{Kind: kind, ID: id, Records: records, Encoded: r.slice[start:decoder.Offset()]}
 	return decoder.Err() == nil
 }

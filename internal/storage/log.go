@@ -1,14 +1,17 @@
 package storage
 
 import (
+	"cmp"
 	"errors"
 	"io/fs"
 	"sync"
 )
 
 const (
-	// MaxRecordBytes bounds the payload of one record.
-	MaxRecordBytes = 256 << 20
+	// maxBlockBytes bounds the payload of one block. A longer record takes several.
+	maxBlockBytes = 256 << 20
+	// maxRetainedBufferBytes bounds the write buffer that is kept after a sync.
+	maxRetainedBufferBytes = 64 << 20
 	// maxSpareSegments bounds the pruned files kept for reuse. Overwriting one
 	// syncs faster than growing a new file, which also commits metadata.
 	maxSpareSegments = 16
@@ -26,6 +29,8 @@ type Position struct {
 type LogOptions struct {
 	// SegmentBytes is the length, at most 1 GiB, from which Sync starts a new segment.
 	SegmentBytes int64
+	// BlockBytes is the length above which a record is split. 0 selects the maximum, 256 MiB.
+	BlockBytes int
 	// FillRandom supplies the segment salts.
 	FillRandom func([]byte)
 	// Start is the position of the first record to visit. Earlier segments are
@@ -60,10 +65,10 @@ type Log struct {
 	salvagedHeaders sync.Map
 }
 
-// Append buffers one record, the concatenation of parts, until the next Sync.
+// Append buffers one record of any length, the concatenation of parts, until the next Sync.
 func (l *Log) Append(parts ...[]byte) Position {
 	position := l.End()
-	l.pending = l.header.appendRecord(l.pending, l.syncedLength, parts)
+	l.pending = l.header.appendRecord(l.pending, l.syncedLength, cmp.Or(l.options.BlockBytes, maxBlockBytes), parts)
 	return position
 }
 
@@ -88,7 +93,9 @@ func (l *Log) Sync() error {
 		return err
 	}
 	l.syncedLength += int64(len(l.pending))
-	l.pending = l.pending[:0]
+	if l.pending = l.pending[:0]; cap(l.pending) > maxRetainedBufferBytes {
+		l.pending = nil
+	}
 	if l.syncedLength >= l.options.SegmentBytes {
 		// On failure the current segment stays in use, and the next Sync retries.
 		_ = l.startSegment(l.header.number + 1)
@@ -138,7 +145,8 @@ func (l *Log) Read(position Position) ([]byte, error) {
 		return nil, err
 	}
 	defer file.Close()
-	return header.readRecord(file, position.Offset)
+	record, _, err := header.readRecord(file, position.Offset)
+	return record, err
 }
 
 func (l *Log) openSegment(number uint64) (File, segmentHeader, error) {

@@ -79,10 +79,10 @@ func (l *Log) scanSegment(number uint64, end *Position, visit Visitor) error {
 	}
 	*end = Position{number, segmentHeaderBytes}
 	for {
-		record, err := header.readRecord(file, end.Offset)
+		record, storedBytes, err := header.readRecord(file, end.Offset)
 		switch {
 		case err == nil:
-			err = l.visitRecord(end, record, visit)
+			err = l.visitRecord(end, record, storedBytes, visit)
 		case errors.Is(err, ErrCorrupt) && l.options.SkipDamage:
 			return l.salvageRecords(file, &header, end, visit)
 		case errors.Is(err, ErrCorrupt):
@@ -95,11 +95,11 @@ func (l *Log) scanSegment(number uint64, end *Position, visit Visitor) error {
 }
 
 // visitRecord visits the record at end unless it precedes the start, and advances end past it.
-func (l *Log) visitRecord(end *Position, record []byte, visit Visitor) (err error) {
+func (l *Log) visitRecord(end *Position, record []byte, storedBytes int64, visit Visitor) (err error) {
 	if end.Segment > l.options.Start.Segment || end.Offset >= l.options.Start.Offset {
 		err = visit(*end, record)
 	}
-	end.Offset += recordHeaderBytes + int64(len(record))
+	end.Offset += storedBytes
 	return err
 }
 
@@ -111,7 +111,7 @@ func (l *Log) checkTail(file File, header *segmentHeader, end Position) error {
 		return err
 	}
 	for index := bytes.Index(tail, header.salt[:]); index >= 0; index = bytes.Index(tail, header.salt[:]) {
-		if record, valid := header.parseRecordHeader(tail[index:]); valid && record.syncedLength > end.Offset {
+		if block, valid := header.parseBlockHeader(tail[index:]); valid && block.syncedLength > end.Offset {
 			l.corruption = fmt.Errorf("synced record at %+v: %w", end, ErrCorrupt)
 			break
 		}

@@ -19,12 +19,12 @@ func (l *Log) salvageRecords(file File, header *segmentHeader, end *Position, vi
 			return nil
 		}
 		index += distance
-		record, err := header.readRecord(bytes.NewReader(tail), int64(index))
+		record, storedBytes, err := header.readRecord(bytes.NewReader(tail), int64(index))
 		if err != nil {
 			continue
 		}
 		end.Offset = tailOffset + int64(index)
-		if err := l.visitRecord(end, record, visit); err != nil {
+		if err := l.visitRecord(end, record, storedBytes, visit); err != nil {
 			return err
 		}
 		index = int(end.Offset-tailOffset) - 1
@@ -32,7 +32,7 @@ func (l *Log) salvageRecords(file File, header *segmentHeader, end *Position, vi
 }
 
 // salvageHeader takes the salt of a segment with a damaged header from the first
-// record header that passes its checksum.
+// block header that passes its checksum.
 func (l *Log) salvageHeader(file File, number uint64) (segmentHeader, error) {
 	if header, found := l.salvagedHeaders.Load(number); found {
 		return header.(segmentHeader), nil
@@ -41,8 +41,8 @@ func (l *Log) salvageHeader(file File, number uint64) (segmentHeader, error) {
 	if err != nil {
 		return segmentHeader{}, err
 	}
-	for offset := segmentHeaderBytes; offset+recordHeaderBytes <= len(content); offset++ {
-		if hasValidCRC(content[offset : offset+recordHeaderBytes]) {
+	for offset := segmentHeaderBytes; offset+blockHeaderBytes <= len(content); offset++ {
+		if hasValidCRC(content[offset : offset+blockHeaderBytes]) {
 			header := segmentHeader{number: number, salt: [8]byte(content[offset:])}
 			l.salvagedHeaders.Store(number, header)
 			return header, nil

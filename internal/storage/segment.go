@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
+	"slices"
 	"strconv"
 	"strings"
 )
@@ -13,7 +14,8 @@ import (
 // A segment file is a header followed by records. Integers are big-endian.
 //
 //	header: "KWL", version u8, number u64, salt u64, previous segment's length u64, CRC-32C u32
-//	record: salt u64, length u32, synced length u32, payload CRC u32, header CRC u32, payload
+//	record: one or more blocks
+//	block:  salt u64, flags | length u32, synced length u32, payload CRC u32, header CRC u32, payload
 //
 // The salt is random per segment, so neither the stale content of a reused file
 // nor a payload can pass for a record. The synced length is the part of the
@@ -23,7 +25,14 @@ const (
 	segmentMagic       = "KWL"
 	segmentSuffix      = ".log"
 	segmentHeaderBytes = 32
-	recordHeaderBytes  = 24
+	blockHeaderBytes   = 24
+)
+
+// The flags of a block. A record of one block has neither.
+const (
+	hasNextBlock     = 1 << 31
+	hasPreviousBlock = 1 << 30
+	blockFlagsMask   = hasNextBlock | hasPreviousBlock
 )
 
 type segmentHeader struct {
@@ -32,7 +41,8 @@ type segmentHeader struct {
 	previousLength int64
 }
 
-type recordHeader struct {
+type blockHeader struct {
+	flags        uint32
 	length       int64
 	syncedLength int64
 	payloadCRC   uint32
@@ -98,50 +108,69 @@ func readSegmentHeader(file io.ReaderAt, number uint64) (segmentHeader, error) {
 	return header, checkMagic(name, buffer, segmentMagic)
 }
 
-func (h *segmentHeader) appendRecord(buffer []byte, syncedLength int64, parts [][]byte) []byte {
-	start := len(buffer)
-	buffer = append(buffer, make([]byte, recordHeaderBytes)...)
+// appendRecord appends the concatenation of parts as blocks of at most blockBytes.
+func (h *segmentHeader) appendRecord(buffer []byte, syncedLength int64, blockBytes int, parts [][]byte) []byte {
+	start, flags := len(buffer), uint32(0)
+	buffer = append(buffer, make([]byte, blockHeaderBytes)...)
 	for _, part := range parts {
-		buffer = append(buffer, part...)
+		for len(part) > 0 {
+			length := min(len(part), start+blockHeaderBytes+blockBytes-len(buffer))
+			if buffer, part = append(buffer, part[:length]...), part[length:]; len(part) > 0 {
+				h.putBlockHeader(buffer[start:], flags|hasNextBlock, syncedLength)
+				start, flags = len(buffer), hasPreviousBlock
+				buffer = append(buffer, make([]byte, blockHeaderBytes)...)
+			}
+		}
 	}
-	header, payload := buffer[start:][:recordHeaderBytes], buffer[start+recordHeaderBytes:]
-	if len(payload) > MaxRecordBytes {
-		panic(fmt.Sprintf("record of %d bytes exceeds MaxRecordBytes", len(payload)))
-	}
-	copy(header, h.salt[:])
-	binary.BigEndian.PutUint32(header[8:], uint32(len(payload)))
-	binary.BigEndian.PutUint32(header[12:], uint32(syncedLength))
-	binary.BigEndian.PutUint32(header[16:], crc32.Checksum(payload, crcTable))
-	putCRC(header)
+	h.putBlockHeader(buffer[start:], flags, syncedLength)
 	return buffer
 }
 
-func (h *segmentHeader) parseRecordHeader(data []byte) (recordHeader, bool) {
-	if len(data) < recordHeaderBytes || [8]byte(data) != h.salt || !hasValidCRC(data[:recordHeaderBytes]) {
-		return recordHeader{}, false
+func (h *segmentHeader) putBlockHeader(block []byte, flags uint32, syncedLength int64) {
+	header, payload := block[:blockHeaderBytes], block[blockHeaderBytes:]
+	copy(header, h.salt[:])
+	binary.BigEndian.PutUint32(header[8:], flags|uint32(len(payload)))
+	binary.BigEndian.PutUint32(header[12:], uint32(syncedLength))
+	binary.BigEndian.PutUint32(header[16:], crc32.Checksum(payload, crcTable))
+	putCRC(header)
+}
+
+func (h *segmentHeader) parseBlockHeader(data []byte) (blockHeader, bool) {
+	if len(data) < blockHeaderBytes || [8]byte(data) != h.salt || !hasValidCRC(data[:blockHeaderBytes]) {
+		return blockHeader{}, false
 	}
-	header := recordHeader{
-		length:       int64(binary.BigEndian.Uint32(data[8:])),
+	header := blockHeader{
+		flags:        binary.BigEndian.Uint32(data[8:]) & blockFlagsMask,
+		length:       int64(binary.BigEndian.Uint32(data[8:]) &^ blockFlagsMask),
 		syncedLength: int64(binary.BigEndian.Uint32(data[12:])),
 		payloadCRC:   binary.BigEndian.Uint32(data[16:]),
 	}
-	return header, header.length <= MaxRecordBytes
+	return header, header.length <= maxBlockBytes
 }
 
-// readRecord returns the payload of the record at offset in a new buffer.
-func (h *segmentHeader) readRecord(file io.ReaderAt, offset int64) ([]byte, error) {
-	buffer := make([]byte, recordHeaderBytes)
-	if err := readExactly(file, buffer, offset); err != nil {
-		return nil, err
-	}
-	if header, valid := h.parseRecordHeader(buffer); valid {
-		payload := make([]byte, header.length)
-		if err := readExactly(file, payload, offset+recordHeaderBytes); err != nil {
-			return nil, err
+// readRecord returns the payload of the record at offset in a new buffer, and the
+// length of its blocks.
+func (h *segmentHeader) readRecord(file io.ReaderAt, offset int64) (record []byte, storedBytes int64, err error) {
+	buffer := make([]byte, blockHeaderBytes)
+	for {
+		if err := readExactly(file, buffer, offset+storedBytes); err != nil {
+			return nil, 0, err
 		}
-		if crc32.Checksum(payload, crcTable) == header.payloadCRC {
-			return payload, nil
+		header, valid := h.parseBlockHeader(buffer)
+		if !valid || (header.flags&hasPreviousBlock != 0) != (storedBytes > 0) {
+			break
+		}
+		start := len(record)
+		record = slices.Grow(record, int(header.length))[:start+int(header.length)]
+		if err := readExactly(file, record[start:], offset+storedBytes+blockHeaderBytes); err != nil {
+			return nil, 0, err
+		}
+		if crc32.Checksum(record[start:], crcTable) != header.payloadCRC {
+			break
+		}
+		if storedBytes += blockHeaderBytes + header.length; header.flags&hasNextBlock == 0 {
+			return record, storedBytes, nil
 		}
 	}
-	return nil, fmt.Errorf("record at offset %d of %s: %w", offset, formatSegmentName(h.number), ErrCorrupt)
+	return nil, 0, fmt.Errorf("record at offset %d of %s: %w", offset, formatSegmentName(h.number), ErrCorrupt)
 }

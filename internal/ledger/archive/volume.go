@@ -21,7 +21,6 @@ type volume struct {
 	// appendedBatch and syncedBatch are firstBatch - 1 in an empty volume.
 	appendedBatch uint64
 	syncedBatch   atomic.Uint64
-	recordBuffer  []byte
 }
 
 // open reads the log from the last of the consecutive index files. It goes further
@@ -111,8 +110,8 @@ func decodeRecord(record []byte, expectedBatch uint64) (*wire.Bundle, error) {
 }
 
 func (v *volume) appendBundle(bundle *wire.Bundle) {
-	v.recordBuffer, v.appendedBatch = bundle.Append(v.recordBuffer[:0]), bundle.Batch()
-	v.index.addPosition(bundle.Batch(), v.log.Append(v.recordBuffer))
+	v.appendedBatch = bundle.Batch()
+	v.index.addPosition(bundle.Batch(), v.log.Append(bundle.EncodeParts()...))
 }
 
 func (v *volume) syncLog() error {

@@ -38,7 +38,7 @@ type Feed struct {
 // New returns the Feed of the matcher at index matcher.
 func New(environment node.Environment, network *protocol.Network, matcher int) *Feed {
 	return &Feed{
-		environment:  wire.NewFragmenter(environment),
+		environment:  wire.NewFragmenter(environment, network.MaxFaulty()),
 		network:      network,
 		matcher:      matcher,
 		watermark:    wire.NewWatermark(network),
@@ -154,7 +154,7 @@ func (f *Feed) sendBatch(ledger int, batch uint64, shards []int) {
 		bundle = result.SelectShards(shards)
 		bundle.Certificate = certified.Certificate
 	}
-	f.environment.Send(node.Ledger(ledger), bundle.Message())
+	f.environment.SendParts(node.Ledger(ledger), wire.KindBundle, bundle.EncodeParts()...)
 }
 
 // Watermark returns the last settled batch. It starts at 0 and never decreases.

@@ -52,7 +52,7 @@ type Reader struct {
 // when it becomes ready, when the watermark rises, and when a batch is complete.
 func New(environment node.Environment, network *protocol.Network, gateway int, onProgress func()) *Reader {
 	return &Reader{
-		environment:   wire.NewFragmenter(environment),
+		environment:   wire.NewFragmenter(environment, network.MaxFaulty()),
 		network:       network,
 		gateway:       gateway,
 		onProgress:    onProgress,

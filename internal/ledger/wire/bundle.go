@@ -86,13 +86,22 @@ func (b *Bundle) SelectShards(shards []int) *Bundle {
 	return selected
 }
 
+// EncodeParts returns the canonical bytes of b as parts that alias its slices.
+func (b *Bundle) EncodeParts() [][]byte {
+	header := b.Certificate.Append(append(make([]byte, 0, overheadBytes), FormatVersion))
+	parts := append(make([][]byte, 0, 1+2*len(b.Slices)), codec.AppendCount(header, len(b.Slices)))
+	for _, slice := range b.Slices {
+		prefix := codec.AppendHashes(codec.AppendCount(nil, slice.Shard), slice.Path)
+		parts = append(parts, codec.AppendCount(prefix, len(slice.Data)), slice.Data)
+	}
+	return parts
+}
+
 // Append appends the canonical bytes of b.
 func (b *Bundle) Append(buffer []byte) []byte {
 	buffer = slices.Grow(buffer, b.DataBytes()+overheadBytes*(1+len(b.Slices)))
-	buffer = codec.AppendCount(b.Certificate.Append(append(buffer, FormatVersion)), len(b.Slices))
-	for _, slice := range b.Slices {
-		buffer = codec.AppendHashes(codec.AppendCount(buffer, slice.Shard), slice.Path)
-		buffer = codec.AppendBytes(buffer, slice.Data)
+	for _, part := range b.EncodeParts() {
+		buffer = append(buffer, part...)
 	}
 	return buffer
 }
@@ -113,7 +122,7 @@ func readBundle(decoder *codec.Decoder) Bundle {
 	decoder.Version(FormatVersion)
 	bundle := Bundle{Certificate: protocol.ReadResultCertificate(decoder)}
 	for range decoder.Int(maxBundleSlices) {
-		slice := Slice{decoder.Int(math.MaxUint16), decoder.Hashes(), decoder.Bytes(math.MaxInt32)}
+		slice := Slice{decoder.Int(math.MaxUint16), decoder.Hashes(), decoder.Bytes(math.MaxInt)}
 		bundle.Slices = append(bundle.Slices, slice)
 	}
 	return bundle

@@ -3,6 +3,7 @@ package wire
 import (
 	"bytes"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -30,15 +31,18 @@ func (c *reassemblingCore) HandleMessage(from node.ID, message node.Message) {
 	}
 }
 
+func startReassembler(cluster *nodetest.Cluster, id node.ID) *reassemblingCore {
+	core := &reassemblingCore{}
+	cluster.StartNode(id, func(environment *nodetest.Environment) node.Core {
+		core.Fragmenter = NewFragmenter(environment, 2)
+		return core
+	})
+	return core
+}
+
 func TestInterruptedTransferExpiresAndItsRepetitionArrivesOnce(t *testing.T) {
 	cluster := nodetest.NewCluster(t)
-	var cores [2]reassemblingCore
-	for index := range cores {
-		cluster.StartNode(node.Ledger(index), func(environment *nodetest.Environment) node.Core {
-			cores[index].Fragmenter = NewFragmenter(environment)
-			return &cores[index]
-		})
-	}
+	cores := []*reassemblingCore{startReassembler(cluster, node.Ledger(0)), startReassembler(cluster, node.Ledger(1))}
 	message := node.Message{Kind: KindBundle, Payload: make([]byte, node.MaxPayloadBytes+1)}
 	_, _ = rand.NewChaCha8([32]byte{}).Read(message.Payload)
 	packetCount := 0
@@ -54,4 +58,22 @@ func TestInterruptedTransferExpiresAndItsRepetitionArrivesOnce(t *testing.T) {
 	}
 	require.Equal(t, KindBundle, cores[1].received[0].Kind)
 	require.True(t, bytes.Equal(message.Payload, cores[1].received[0].Payload))
+}
+
+func TestMessageOfAnyLengthArrivesOnceThreeMatchersHaveOfferedIt(t *testing.T) {
+	cluster := nodetest.NewCluster(t)
+	receiver := startReassembler(cluster, node.Ledger(0))
+	part := make([]byte, 1<<20+1)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(part)
+	const partCount = 257
+	for _, matcher := range []int{0, 1, 0, 1, 2} {
+		require.Zero(t, len(receiver.received)+len(receiver.incoming))
+		startReassembler(cluster, node.Matcher(matcher)).SendParts(node.Ledger(0), KindBundle, slices.Repeat([][]byte{part}, partCount)...)
+		cluster.RunFor(time.Second)
+	}
+	require.Equal(t, 1, len(receiver.received))
+	require.Equal(t, partCount*len(part), len(receiver.received[0].Payload))
+	for actual := range slices.Chunk(receiver.received[0].Payload, len(part)) {
+		require.True(t, bytes.Equal(part, actual))
+	}
 }

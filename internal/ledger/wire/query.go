@@ -169,6 +169,6 @@ func DecodeReply(payload []byte) (*Reply, error) {
 		Listings:     ReadList(decoder, ReadListing),
 		Bundles:      ReadList(decoder, readBundle),
 		ScannedCount: decoder.Uvarint(),
-		Snapshot:     decoder.Bytes(MaxMessageBytes),
+		Snapshot:     decoder.Bytes(math.MaxInt),
 	}, decoder.Finish()
 }
