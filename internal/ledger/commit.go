@@ -79,7 +79,7 @@ func (n *Node) startCommit() {
 			return
 		}
 		if validationErr != nil {
-			n.environment.Fail(fmt.Errorf("certified result is invalid: %w", validationErr))
+			n.failOnContradiction(fmt.Errorf("certified result is invalid: %w", validationErr))
 			return
 		}
 		n.environment.Metrics().ObserveStage("ledger_commit", n.environment.Now()-startedAt)
@@ -129,7 +129,7 @@ func (n *Node) applyBundle(bundle *wire.Bundle) {
 	startedAt := n.environment.Now()
 	n.stateQueue.Run(func() { err = n.store.applyBundle(bundle) }, func() {
 		if err != nil {
-			n.environment.Fail(fmt.Errorf("certified result contradicts the ledger's state: %w", err))
+			n.failOnContradiction(fmt.Errorf("certified result contradicts the ledger's state: %w", err))
 			return
 		}
 		n.appliedBatch = bundle.Batch()

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 	"time"
@@ -9,13 +10,16 @@ import (
 	"kiwara.example/kiwara/internal/ledger/wire"
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/storage"
 )
 
 const (
 	// maxReplayIntervals is the lag, in snapshot intervals, above which a node
 	// installs its siblings' state instead of replaying every batch.
 	maxReplayIntervals = 4
-	downloadTimeout    = 5 * time.Second
+	// downloadTimeout is how long a node waits for two siblings to confirm each
+	// other, before it accepts the state of one or repeats the download.
+	downloadTimeout = 5 * time.Second
 )
 
 // download collects every hosted shard's state as of one batch. That batch is
@@ -24,21 +28,41 @@ const (
 // complete, so recovery does not depend on its success.
 type download struct {
 	batch uint64
-	// The query for shards[i] has the ID firstQueryID + i, and fills snapshots[i].
+	// The query for Node.shards[i] has the ID firstQueryID + i, and fills shards[i].
 	firstQueryID uint64
-	snapshots    [][]byte
+	shards       []shardDownload
 	deadline     time.Duration
+	isOverdue    bool
 	installing   bool
 }
 
+type shardDownload struct {
+	snapshot []byte
+	// awaitedSiblings is emptied once two replies agree.
+	awaitedSiblings []int
+	hasConflict     bool
+}
+
 func (d *download) isComplete() bool {
-	return d != nil && !slices.ContainsFunc(d.snapshots, func(snapshot []byte) bool { return snapshot == nil })
+	return d != nil && !slices.ContainsFunc(d.shards, func(shard shardDownload) bool {
+		return shard.snapshot == nil || shard.hasConflict || (len(shard.awaitedSiblings) > 0 && !d.isOverdue)
+	})
+}
+
+func (d *download) listSnapshots() (snapshots [][]byte) {
+	for _, shard := range d.shards {
+		snapshots = append(snapshots, shard.snapshot)
+	}
+	return snapshots
 }
 
 // advanceDownload starts, repeats or installs a download. It runs at each tick.
 func (n *Node) advanceDownload() {
 	parameters := &n.network.Parameters
 	settledBatch := n.certifiedBatch - min(n.certifiedBatch, parameters.MaxUnsettledBatches)
+	if n.download != nil {
+		n.download.isOverdue = n.environment.Now() >= n.download.deadline
+	}
 	switch {
 	case n.download != nil && n.download.batch <= n.appliedBatch:
 		n.download = nil
@@ -48,7 +72,7 @@ func (n *Node) advanceDownload() {
 		if isStateIdle && !n.download.installing {
 			n.installDownload(n.download)
 		}
-	case n.download != nil && n.environment.Now() < n.download.deadline:
+	case n.download != nil && !n.download.isOverdue:
 	case settledBatch > n.appliedBatch+maxReplayIntervals*parameters.SnapshotIntervalBatches:
 		n.startDownload(settledBatch)
 	default:
@@ -59,25 +83,45 @@ func (n *Node) advanceDownload() {
 func (n *Node) startDownload(batch uint64) {
 	n.download = &download{
 		batch: batch, firstQueryID: wire.NewRandomID(n.environment),
-		snapshots: make([][]byte, len(n.shards)), deadline: n.environment.Now() + downloadTimeout,
+		shards: make([]shardDownload, len(n.shards)), deadline: n.environment.Now() + downloadTimeout,
 	}
 	for i, shard := range n.shards {
 		query := wire.Query{ID: n.download.firstQueryID + uint64(i), Kind: wire.QuerySnapshot, Shard: shard, Batch: batch}
-		for _, sibling := range n.listSiblings(shard) {
+		n.download.shards[i].awaitedSiblings = n.listSiblings(shard)
+		for _, sibling := range n.download.shards[i].awaitedSiblings {
 			n.environment.Send(node.Ledger(sibling), query.Message())
 		}
 	}
 }
 
-func (n *Node) handleReply(payload []byte) error {
+func (n *Node) handleReply(sibling int, payload []byte) error {
 	reply, err := wire.DecodeReply(payload)
-	if err != nil || reply.Status != wire.StatusOK || n.download == nil {
+	if err != nil || n.download == nil || n.download.isComplete() {
 		return err
 	}
-	if index := reply.ID - n.download.firstQueryID; index < uint64(len(n.shards)) && n.download.snapshots[index] == nil {
-		n.download.snapshots[index] = reply.Snapshot
+	index := reply.ID - n.download.firstQueryID
+	if index < uint64(len(n.shards)) && !n.download.shards[index].addReply(sibling, reply) {
+		n.environment.Metrics().AddCounter("ledger_wrong_states", 1)
+		n.environment.Logger().Error("the siblings' states differ; replaying the certified history", "shard", n.shards[index], "batch", n.download.batch)
 	}
 	return nil
+}
+
+// addReply returns false if reply contradicts another sibling.
+func (d *shardDownload) addReply(sibling int, reply *wire.Reply) (isConsistent bool) {
+	index := slices.Index(d.awaitedSiblings, sibling)
+	if index < 0 {
+		return true
+	}
+	d.awaitedSiblings = slices.Delete(d.awaitedSiblings, index, index+1)
+	switch {
+	case reply.Status != wire.StatusOK:
+	case d.snapshot == nil:
+		d.snapshot = reply.Snapshot
+	default:
+		d.awaitedSiblings, d.hasConflict = nil, !bytes.Equal(d.snapshot, reply.Snapshot)
+	}
+	return !d.hasConflict
 }
 
 // installDownload replaces the state. The pipeline is empty, and accepts no batch
@@ -87,13 +131,10 @@ func (n *Node) installDownload(download *download) {
 	var installed *state.State
 	var decodeErr, diskErr error
 	n.fileQueue.Run(func() {
-		if installed, decodeErr = state.Combine(&n.network.Parameters, n.shards, download.batch, download.snapshots); decodeErr != nil {
+		if installed, decodeErr = state.Combine(&n.network.Parameters, n.shards, download.batch, download.listSnapshots()); decodeErr != nil {
 			return
 		}
-		// The snapshot commits the installation: without it, a start discards the volume.
-		if diskErr = n.store.archive.StartVolume(download.batch + 1); diskErr == nil {
-			diskErr = n.writeSnapshot(installed.AppendSnapshot(nil))
-		}
+		diskErr = n.storeInstalledState(installed)
 	}, func() {
 		if decodeErr != nil {
 			n.environment.Fail(fmt.Errorf("a sibling sent an unusable state: %w", decodeErr))
@@ -105,6 +146,17 @@ func (n *Node) installDownload(download *download) {
 	})
 }
 
+// storeInstalledState runs in the file queue. Writing the snapshot commits the installation.
+func (n *Node) storeInstalledState(installed *state.State) error {
+	if err := storage.WriteFile(n.config.FS, unverifiedName); err != nil {
+		return err
+	}
+	if err := n.store.archive.StartVolume(installed.Batch() + 1); err != nil {
+		return err
+	}
+	return n.writeSnapshot(installed.AppendSnapshot(nil))
+}
+
 func (n *Node) finishInstall() {
 	batch := n.download.batch
 	n.environment.Logger().Info("installed the siblings' state", "batch", batch, "skipped_batches", batch-n.appliedBatch)
@@ -114,6 +166,7 @@ func (n *Node) finishInstall() {
 	}
 	clear(n.assemblies)
 	n.snapshotBatch, n.appliedBatch, n.durableBatch, n.download = batch, batch, batch, nil
+	n.verification = &verification{}
 	if batch > n.acceptedBatch {
 		n.acceptedBatch, n.acceptedDigest = batch, protocol.Hash{}
 	}

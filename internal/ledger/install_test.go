@@ -78,7 +78,7 @@ func TestInstallationSurvivesPowerLossAndSnapshotLossAtEveryWrite(t *testing.T) 
 	require.EqualValues(t, 1, h.GetEnvironment(node.Ledger(0)).Counters["ledger_installed_states"])
 	for i, crashed := range crashedDisks {
 		if i%3 == 0 {
-			require.NoError(t, removeSnapshot(crashed.Root()))
+			require.NoError(t, removeFile(crashed.Root(), snapshotName))
 		}
 		for range 2 {
 			h.startLedger(0, crashed)

@@ -16,8 +16,9 @@
 // A node announces only what is synced and answers only as of a named batch that
 // it holds, so an old or empty disk needs no special mode: the node fetches the
 // batches that it lacks through the same stages. If it is far behind, it also
-// downloads its siblings' state, continues from there, and backfills the skipped
-// history. A stored batch that fails its checksum is assembled again.
+// downloads its siblings' state, continues from there, backfills the skipped
+// history, and verifies the state by replaying that history.
+// A stored batch that fails its checksum is assembled again.
 package ledger
 
 import (
@@ -83,6 +84,8 @@ type Node struct {
 	// download is nil unless the node is far behind.
 	download    *download
 	backfilling bool
+	// verification is set from an installation until a verified snapshot is stored.
+	verification *verification
 
 	incarnation uint64
 	announcedAt time.Duration
@@ -152,7 +155,7 @@ func (n *Node) dispatchMessage(from node.ID, message node.Message) error {
 	case message.Kind == wire.KindQuery && from.Role != node.RoleMatcher:
 		return n.handleQuery(from, message.Payload)
 	case message.Kind == wire.KindReply && from.Role == node.RoleLedger:
-		return n.handleReply(message.Payload)
+		return n.handleReply(from.Index, message.Payload)
 	}
 	return fmt.Errorf("message kind %d is not expected from a %s", message.Kind, from.Role)
 }
@@ -167,6 +170,8 @@ type Details struct {
 	RepairedCount uint64 `json:"repaired_count"`
 	// MissingCount is the number of old batches that are still to be backfilled.
 	MissingCount uint64 `json:"missing_count"`
+	// StateVerified is false until a downloaded state is checked against the certified history.
+	StateVerified bool `json:"state_verified"`
 }
 
 // maxReadyLagBatches is how far a ready node may be behind the certificates.
@@ -176,7 +181,7 @@ const maxReadyLagBatches = 3
 func (n *Node) Status() node.Status {
 	status := node.Status{
 		Batch:   n.durableBatch,
-		Details: Details{append([]int{}, n.shards...), n.certifiedBatch, n.snapshotBatch, n.repairedCount, n.countMissingBatches()},
+		Details: Details{append([]int{}, n.shards...), n.certifiedBatch, n.snapshotBatch, n.repairedCount, n.countMissingBatches(), n.isStateVerified()},
 	}
 	switch {
 	case n.diskErr != nil:

@@ -72,6 +72,7 @@ func (n *Node) runTick() {
 	n.advanceDownload()
 	n.advanceReplay()
 	n.advanceBackfill()
+	n.advanceVerification()
 	n.environment.Metrics().SetGauge("ledger_lag_batches", float64(n.certifiedBatch-n.durableBatch))
 	n.environment.Metrics().SetGauge("ledger_missing_batches", float64(n.countMissingBatches()))
 	n.environment.After(interval, n.runTick)

@@ -150,7 +150,7 @@ func TestReplicasDamagedInDifferentRecordsRepairEachOther(t *testing.T) {
 			h.StopNode(node.Ledger(index))
 			flipBit(t, disk, logName, int64(990-400*round-5*index))
 			if round > 0 {
-				require.NoError(t, removeSnapshot(disk.Root()))
+				require.NoError(t, removeFile(disk.Root(), snapshotName))
 			}
 		}
 		for index, disk := range h.disks {

@@ -52,7 +52,7 @@ func (n *Node) advanceReplay() {
 		batch = n.store.state.Batch()
 	}, func() {
 		if fatalErr != nil {
-			n.environment.Fail(fmt.Errorf("replay the ledger's log: %w", fatalErr))
+			n.failOnContradiction(fmt.Errorf("replay the ledger's log: %w", fatalErr))
 			return
 		}
 		if n.replaying, n.appliedBatch, n.durableBatch = false, batch, batch; readErr != nil {

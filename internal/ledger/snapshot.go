@@ -22,6 +22,7 @@ func (n *Node) startSnapshotIfDue() {
 		return
 	}
 	n.snapshotting = true
+	endsVerification := n.verification != nil && n.verification.isPassed
 	var batch uint64
 	var encoded []byte
 	var err error
@@ -30,13 +31,19 @@ func (n *Node) startSnapshotIfDue() {
 			n.environment.Logger().Warn("skipped a snapshot", "batch", batch, "error", err)
 			return
 		}
-		n.snapshotBatch, n.snapshotBytes = batch, len(encoded)
+		if n.snapshotBatch, n.snapshotBytes = batch, len(encoded); endsVerification {
+			n.verification = nil
+		}
 	}
 	capacity := n.snapshotBytes + n.snapshotBytes/4
 	n.stateQueue.Run(func() {
 		batch, encoded = n.store.state.Batch(), n.store.state.AppendSnapshot(make([]byte, 0, capacity))
 	}, func() {
-		n.fileQueue.Run(func() { err = n.writeSnapshot(encoded) }, finish)
+		n.fileQueue.Run(func() {
+			if err = n.writeSnapshot(encoded); err == nil && endsVerification {
+				err = removeFile(n.config.FS, unverifiedName)
+			}
+		}, finish)
 	})
 }
 
@@ -60,7 +67,7 @@ func (n *Node) restoreState(storedBatch uint64) (*state.State, error) {
 	} else if !errors.Is(err, fs.ErrNotExist) {
 		return restored, err
 	}
-	return state.New(n.config.Genesis, n.shards), removeSnapshot(n.config.FS)
+	return state.New(n.config.Genesis, n.shards), removeFile(n.config.FS, snapshotName)
 }
 
 func (n *Node) readSnapshot() (restored *state.State, err error) {
@@ -81,8 +88,8 @@ func (n *Node) readSnapshot() (restored *state.State, err error) {
 	return restored, nil
 }
 
-func removeSnapshot(directory storage.FS) error {
-	if err := directory.Remove(snapshotName); err != nil && !errors.Is(err, fs.ErrNotExist) {
+func removeFile(directory storage.FS, name string) error {
+	if err := directory.Remove(name); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	return directory.Sync()

@@ -3,6 +3,7 @@ package ledger
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"syscall"
 
 	"kiwara.example/kiwara/internal/ledger/archive"
@@ -15,6 +16,10 @@ type store struct {
 	archive   *archive.Archive
 	state     *state.State
 	validator *state.Validator
+}
+
+func newStore(archive *archive.Archive, state *state.State) *store {
+	return &store{archive, state, state.NewValidator()}
 }
 
 func (s *store) validateBundles(bundles []*wire.Bundle) error {
@@ -60,8 +65,13 @@ func (n *Node) startServing() {
 	n.scrubFrom(1, n.recoveredBatch)
 }
 
-// openStore sets store and snapshotBatch.
+// openStore sets store, snapshotBatch and verification.
 func (n *Node) openStore() error {
+	if names, err := n.config.FS.List(); err != nil {
+		return err
+	} else if slices.Contains(names, unverifiedName) {
+		n.verification = &verification{}
+	}
 	opened, err := archive.Open(n.config.FS, n.environment.FillRandom)
 	if err != nil {
 		return err
@@ -71,9 +81,9 @@ func (n *Node) openStore() error {
 		return errors.Join(err, opened.Close())
 	}
 	n.snapshotBatch = restored.Batch()
-	recovered := &store{opened, restored, restored.NewValidator()}
+	recovered := newStore(opened, restored)
 	if _, err := recovered.replayLog(n.network.ID, n.snapshotBatch+startReplayBatches); err != nil {
-		return errors.Join(err, opened.Close())
+		return errors.Join(err, n.discardUnverifiedSnapshot(), opened.Close())
 	}
 	n.store = recovered
 	return nil
