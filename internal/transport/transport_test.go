@@ -2,7 +2,6 @@ package transport
 
 import (
 	"bytes"
-	"bytes"
 	"context"
 	"crypto/tls"
 	"io"
