@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -279,4 +280,21 @@ func TestVerdictsAndSnapshotsMatchTheModel(t *testing.T) {
 		}
 	}
 	require.Len(t, codeCounts, int(protocol.VerdictExpiryTooFar), "every verdict code must occur")
+}
+
+func TestProvisionalInputMayOverlapObservation(t *testing.T) {
+	first, second := protocol.Reveal{Trader: 1, Nonce: 1, Body: []byte("a")}, protocol.Reveal{Trader: 2, Nonce: 1, Body: []byte("b")}
+	cut := admit(newState(), []protocol.Envelope{sealEnvelope(first, 1, 5, 0), sealEnvelope(second, 2, 5, 0)})
+	cut.ObserveReveals(newRevealChunk(0, first))
+	listed := newRevealChunk(0, second)
+	var observer sync.WaitGroup
+	observer.Go(func() { cut.ObserveReveals(listed) })
+	input := cut.BuildProvisionalInput()
+	envelopes := slices.Clone(input.Envelopes)
+	observer.Wait()
+	require.Equal(t, first.Body, envelopes[0].Body)
+	require.Equal(t, envelopes, input.Envelopes, "observing does not modify the input")
+
+	require.Same(t, input, cut.BuildInput([]*admission.CheckedChunk{listed}))
+	require.Equal(t, [][]byte{nil, second.Body}, [][]byte{input.Envelopes[0].Body, input.Envelopes[1].Body})
 }

@@ -29,7 +29,7 @@ func (s *State) Admit(timeMS int64, gateways []GatewayChunks) *Cut {
 		s.checkpoints = append(s.checkpoints, checkpoint)
 	}
 	input := protocol.BatchInput{Batch: s.batch, TimeMS: timeMS, Envelopes: envelopes}
-	return newCut(s.network, reveals{input: input, carriers: carriers}, gateways, verdicts)
+	return newCut(s.network, reveals{input: input, carriers: carriers, pending: &pendingOpenings{}}, gateways, verdicts)
 }
 
 // authenticate returns the verdicts of each gateway's copies. Those of the

@@ -6,7 +6,7 @@ import (
 )
 
 // Cut is an admitted batch. Header and BuildNotice may be used concurrently with
-// everything; calls of the reveal methods must not overlap each other.
+// everything; calls of the reveal methods must not overlap unless they say so.
 type Cut struct {
 	Header protocol.CutHeader
 

@@ -2,6 +2,7 @@ package admission
 
 import (
 	"sort"
+	"sync"
 
 	"kiwara.example/kiwara/internal/memory"
 	"kiwara.example/kiwara/internal/protocol"
@@ -36,6 +37,32 @@ type reveals struct {
 	// openings holds, for each chunk seen so far, the member index of each reveal.
 	openings      map[*CheckedChunk][]int32
 	answeredCount int
+	pending       *pendingOpenings
+}
+
+// pendingOpenings passes the observed chunks to the goroutine that builds the input. Observing
+// writes nothing to the input, so it may overlap the use of a provisional one.
+type pendingOpenings struct {
+	mutex  sync.Mutex
+	chunks []openedChunk
+}
+
+type openedChunk struct {
+	reveals       []protocol.Reveal
+	memberIndexes []int32
+}
+
+func (p *pendingOpenings) addChunk(chunk openedChunk) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.chunks = append(p.chunks, chunk)
+}
+
+func (p *pendingOpenings) takeChunks() (chunks []openedChunk) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	chunks, p.chunks = p.chunks, nil
+	return chunks
 }
 
 type member struct {
@@ -80,7 +107,7 @@ func (r *reveals) getEnvelope(memberIndex int32) *protocol.BatchEnvelope {
 	return &r.input.Envelopes[r.members[memberIndex].envelopeIndex]
 }
 
-// ObserveReveals opens the members that a reveal chunk matches. It does the work
+// ObserveReveals finds the members that a reveal chunk opens. It does the work
 // of BuildInput in advance, while the reveal window is open.
 func (r *reveals) ObserveReveals(chunk *CheckedChunk) {
 	if r.indexMembers(); r.openings[chunk] != nil {
@@ -98,9 +125,10 @@ func (r *reveals) ObserveReveals(chunk *CheckedChunk) {
 		}
 	}
 	r.openings[chunk] = indexes
+	r.pending.addChunk(openedChunk{chunk.Reveals, indexes})
 }
 
-// tryOpen applies a reveal that names a member, and reports whether it opens it.
+// tryOpen counts a reveal that names a member, and reports whether it opens it.
 func (r *reveals) tryOpen(memberIndex int32, chunk *CheckedChunk, revealIndex int) bool {
 	member, envelope := &r.members[memberIndex], r.getEnvelope(memberIndex)
 	isValid := envelope.Commitment == chunk.digests[revealIndex]
@@ -110,7 +138,6 @@ func (r *reveals) tryOpen(memberIndex int32, chunk *CheckedChunk, revealIndex in
 	}
 	if isValid {
 		member.openingCount++
-		envelope.Revealed, envelope.Body = true, chunk.Reveals[revealIndex].Body
 	}
 	return isValid
 }
@@ -138,6 +165,21 @@ func (r *reveals) IsFullyRevealed() bool {
 	return r.answeredCount == len(r.members)
 }
 
+// BuildProvisionalInput returns the input of clearing if the close marker were to hold
+// exactly the observed chunks. Later calls and BuildInput update and return the same
+// input. It may overlap ObserveReveals and IsFullyRevealed.
+func (r *reveals) BuildProvisionalInput() *protocol.BatchInput {
+	for _, chunk := range r.pending.takeChunks() {
+		for i, index := range chunk.memberIndexes {
+			if index != noMember {
+				envelope := r.getEnvelope(index)
+				envelope.Revealed, envelope.Body = true, chunk.reveals[i].Body
+			}
+		}
+	}
+	return &r.input
+}
+
 // BuildInput returns the input of clearing, given exactly the reveal chunks of
 // the finalized close marker, in any order. Observed chunks that are not among
 // them have no effect. The input aliases the chunks.
@@ -147,10 +189,11 @@ func (r *reveals) BuildInput(chunks []*CheckedChunk) *protocol.BatchInput {
 		isFinalized[chunk] = true
 		r.ObserveReveals(chunk)
 	}
+	input := r.BuildProvisionalInput()
 	for chunk := range r.openings {
 		if !isFinalized[chunk] {
 			r.retractReveals(chunk)
 		}
 	}
-	return &r.input
+	return input
 }

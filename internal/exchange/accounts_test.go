@@ -3,6 +3,7 @@ package exchange
 import (
 	"fmt"
 	"math"
+	"slices"
 	"strings"
 	"testing"
 
@@ -149,4 +150,44 @@ func TestWithholdingRule(t *testing.T) {
 	}
 	require.Empty(t, withholdOneOfNineSlots(), "the earlier incidents have left the window")
 	require.Equal(t, []protocol.AdmissionUpdate{{Kind: protocol.AdmissionSetQuota, Trader: 1, QuotaSlots: 100}}, h.result.AdmissionUpdates)
+}
+
+func TestUnitsThatPassThroughManyAccountsLeaveBoundedHoldings(t *testing.T) {
+	const accountCount, assetCount, unitCount = 30_000, 3, 5000
+	const firstAccount = protocoltest.TraderCount * protocoltest.AccountsPerTrader
+	h := newHarness(t)
+	replica := New(h.genesis, h.exchange.network)
+	applyOperations := func(operations []protocol.Operation) {
+		for body := range slices.Chunk(operations, protocol.MaxBodyOperations) {
+			h.submit(1, body...)
+		}
+		result, err := replica.ApplyBatch(h.clearBatch())
+		require.NoError(t, err)
+		require.Equal(t, h.result.Header, result.Header)
+		snapshot := replica.Snapshot().Append(nil)
+		require.Equal(t, h.exchange.Snapshot().Append(nil), snapshot)
+		replica, err = Restore(h.genesis, h.exchange.network, snapshot)
+		require.NoError(t, err)
+	}
+	applyOperations(slices.Repeat([]protocol.Operation{{Kind: protocol.OperationCreateAccount}}, accountCount))
+	// The order reserves a holding that follows an empty one, so its index changes.
+	applyOperations([]protocol.Operation{reduceUSDBalance(2, 0), placeOrder(1, 3, buy, 10, 100)})
+
+	for start := firstAccount; start < firstAccount+accountCount; start += unitCount {
+		var transfers []protocol.Operation
+		for i := range unitCount * assetCount {
+			destination, source := protocol.AccountID(start+i/assetCount), protocol.AccountID(3)
+			if start > firstAccount {
+				source = destination - unitCount
+			}
+			transfers = append(transfers, protocol.Operation{
+				Kind: protocol.OperationTransfer, Account: source, Destination: destination, Asset: protocol.AssetID(i % assetCount), Amount: 1,
+			})
+		}
+		applyOperations(transfers)
+	}
+	require.Less(t, len(h.exchange.traders[1].balances.holdings), 2*unitCount*assetCount)
+
+	h.expectResults("ok", 2, placeOrder(1, 4, sell, 10, 100))
+	require.EqualValues(t, 2*protocoltest.InitialBalance-unitCount-1001, h.getBalance(3, assetUSD))
 }

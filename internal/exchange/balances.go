@@ -6,6 +6,10 @@ import (
 	"kiwara.example/kiwara/internal/protocol"
 )
 
+// retainedEmptyHoldings is the number of empty holdings that any trader may keep. Snapshots list empty holdings, so
+// every matcher must use the same value.
+const retainedEmptyHoldings = 1 << 16
+
 // holdingKey packs an account, which is below protocol.MaxAccounts, and an asset. Keys sort by (account, asset).
 type holdingKey uint64
 
@@ -21,7 +25,7 @@ type holding struct {
 	key      holdingKey
 	balance  int64
 	reserved int64
-	// delta is the net change of balance in the running batch, and 0 between batches.
+	// delta sums the postings of step 3 while the holding's trader is the current one, and is 0 otherwise.
 	delta int64
 }
 
@@ -32,8 +36,8 @@ type balanceStore struct {
 	// holdings is in creation order. holdings[0] stays zero, so an absent holding reads as empty.
 	holdings []holding
 	byKey    indexTable
-	// changed lists every holding whose delta is not 0. It may list others, and may list one twice.
-	changed []uint32
+	// emptyCount counts the holdings, other than holdings[0], whose balance is 0.
+	emptyCount int
 }
 
 func newBalanceStore() balanceStore { return balanceStore{holdings: make([]holding, 1)} }
@@ -49,23 +53,54 @@ func (s *balanceStore) find(account protocol.AccountID, asset protocol.AssetID) 
 }
 
 // findOrCreate returns the index of a holding. It may reallocate s.holdings.
-func (s *balanceStore) findOrCreate(account protocol.AccountID, asset protocol.AssetID) uint32 {
-	index := s.find(account, asset)
-	if index == 0 {
-		key := newHoldingKey(account, asset)
-		index = uint32(len(s.holdings))
-		s.holdings = append(s.holdings, holding{key: key})
-		s.byKey.set(uint64(key), index)
+func (s *balanceStore) findOrCreate(key holdingKey) (index uint32, isNew bool) {
+	if index = s.byKey.get(uint64(key)); index != 0 {
+		return index, false
 	}
-	return index
+	index = uint32(len(s.holdings))
+	s.holdings = append(s.holdings, holding{key: key})
+	s.byKey.set(uint64(key), index)
+	s.emptyCount++
+	return index, true
 }
 
-// post adds amount to the balance at index, which must not be 0.
-func (s *balanceStore) post(index uint32, amount int64) {
-	holding := &s.holdings[index]
-	if holding.delta == 0 {
-		s.changed = append(s.changed, index)
+// truncate removes the holdings from index length on, which must be empty.
+func (s *balanceStore) truncate(length int) {
+	for _, h := range s.holdings[length:] {
+		s.byKey.remove(uint64(h.key))
+		s.emptyCount--
 	}
-	holding.balance += amount
-	holding.delta += amount
+	s.holdings = s.holdings[:length]
+}
+
+// addBalance adds amount to the balance at index, which must not be 0.
+func (s *balanceStore) addBalance(index uint32, amount int64) {
+	h := &s.holdings[index]
+	if h.balance == 0 {
+		s.emptyCount--
+	}
+	if h.balance += amount; h.balance == 0 {
+		s.emptyCount++
+	}
+}
+
+// freeEmptyHoldings removes the trader's empty holdings once they exceed both retainedEmptyHoldings and the others.
+// Otherwise one unit that is passed from account to account would leave a holding in each. No order reserves an empty one.
+func (t *trader) freeEmptyHoldings() {
+	previous := t.balances.holdings
+	if t.balances.emptyCount <= max(retainedEmptyHoldings, len(previous)/2) {
+		return
+	}
+	t.balances = newBalanceStore()
+	newIndexes := make([]uint32, len(previous))
+	for index, h := range previous {
+		if h.balance != 0 {
+			newIndexes[index], _ = t.balances.findOrCreate(h.key)
+			t.balances.holdings[newIndexes[index]] = h
+		}
+	}
+	t.balances.emptyCount = 0
+	for _, slot := range t.orders.listOpenSlots() {
+		t.orders.slots[slot].holding = newIndexes[t.orders.slots[slot].holding]
+	}
 }

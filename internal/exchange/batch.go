@@ -1,8 +1,6 @@
 package exchange
 
 import (
-	"cmp"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"slices"
@@ -25,105 +23,90 @@ type Result struct {
 	FillCount      int
 }
 
-// batchScratch holds the buffers that batches reuse. Nothing in it carries state from one batch to the next.
-type batchScratch struct {
-	traderWeights []int32
-	traderRanges  []idRange
-	// isActive marks the traders that may have records in the running batch.
-	isActive []bool
+// runningBatch is the batch between its first Speculate or ComputeResult and its Commit. It is zero between batches.
+type runningBatch struct {
+	input  *protocol.BatchInput
+	header protocol.ResultHeader
+	// result is the last one built. It is out of date if a trader task has hasNewOutput set.
+	result *Result
+	// hasRunAuctions is set once the books have been changed.
+	hasRunAuctions bool
+	// isFinal is set by ComputeResult, after which nothing is rolled back.
+	isFinal bool
 
-	// Tasks and their outboxes are indexed by idRange.index. Those that a batch does not need stay empty.
-	traderTasks       []*traderTask
-	changeOutboxes    []*outbox[bookChange]
-	bookTasks         []*bookTask
-	executionOutboxes []*outbox[execution]
-	changes           router[bookChange]
-	executions        router[execution]
-
-	// assetSections is copied to every slice. instrumentRecords is indexed by instrument.
-	assetSections     []byte
-	instrumentRecords [][]byte
+	// assetSections is copied to every slice. Step 4 sets it and registrations.
+	assetSections []byte
+	registrations map[protocol.TraderID]*traderRegistrations
 }
 
-// ApplyBatch clears the batch that follows the last one. It does not retain input.
-//
-// Nothing that a trader sends causes an error. An error means that input is out of order, in which case e is
-// unchanged, or that an invariant is violated, in which case e must be discarded.
+// batchScratch holds the buffers that batches reuse. Nothing in it carries state from one batch to the next.
+type batchScratch struct {
+	participants []participant
+	// isRevealed is the Revealed field of each envelope when it was last observed.
+	isRevealed    []bool
+	traderWeights []int32
+	traderRanges  []idRange
+
+	// Tasks are indexed by idRange.index.
+	traderTasks []*traderTask
+	bookTasks   []*bookTask
+	changes     router[bookChange]
+	executions  router[execution]
+	movements   router[movement]
+
+	// These lists are indexed by instrument, and alias the buffers of bookTasks.
+	instrumentRecords    [][]byte
+	instrumentExecutions []outbox[execution]
+	bookRollbacks        []bookRollback
+	// isBookStale marks the instruments whose changes differ from those of their last auction.
+	isBookStale []bool
+}
+
+// ApplyBatch is ComputeResult followed by Commit. It does not retain input.
 func (e *Exchange) ApplyBatch(input *protocol.BatchInput) (*Result, error) {
-	if err := e.validateInput(input); err != nil {
-		return nil, fmt.Errorf("input of batch %d: %w", input.Batch, err)
+	result, err := e.ComputeResult(input)
+	if err != nil {
+		return nil, err
 	}
-	previous := e.header
-	e.header = protocol.ResultHeader{Batch: input.Batch, TimeMS: input.TimeMS, Previous: e.network.ID}
-	if previous.Batch > 0 {
-		e.header.Previous = previous.Digest(e.network)
-	}
-	result := &Result{}
-
-	e.planTraderTasks(input.Envelopes)
-	e.applyEnvelopes(input.Envelopes)
-	e.postCredits()
-	e.runAuctions()
-	// Step 4 touches no balance or order. Running it before step 3 lets a task encode as soon as it has posted.
-	e.applyRegistryOperations(result)
-	e.postFillsAndEncodeSections()
-	if err := e.checkInvariants(); err != nil {
-		return nil, fmt.Errorf("batch %d violates an invariant: %w", input.Batch, err)
-	}
-	e.assembleSlices(result)
-
-	e.header.SliceRoot = result.SliceTree.Root()
-	// The slices record every change of a balance or an order, so a chain over them commits to the state.
-	e.header.StateDigest = e.network.Digest(protocol.DomainState, previous.StateDigest[:], e.header.InputDigest[:], e.header.SliceRoot[:])
-	result.Header = e.header
-	for _, task := range e.getTraderTasks() {
-		result.FillCount += task.fillCount
-		result.OperationCount += len(task.results)
+	if err := e.Commit(); err != nil {
+		return nil, err
 	}
 	return result, nil
 }
 
-func (e *Exchange) validateInput(input *protocol.BatchInput) error {
-	for i := range input.Envelopes {
-		envelope := &input.Envelopes[i]
-		if uint64(envelope.Trader) >= uint64(len(e.traders)) || !envelope.Verdict.IsFinal() {
-			return fmt.Errorf("envelope %d has trader %d and verdict %s, expected a registered trader and a final verdict",
-				i, envelope.Trader, envelope.Verdict)
-		}
-		if i > 0 && compareEnvelopes(&input.Envelopes[i-1], envelope) >= 0 {
-			return fmt.Errorf("envelope %d does not follow its predecessor in (trader, nonce, ID) order", i)
-		}
+// ComputeResult clears the batch that follows the last one, and reuses whatever Speculate has done for the same
+// reveals. It omits the state changes that the result does not need, so the next call must be Commit.
+//
+// Nothing that a trader sends causes an error. An error means that input is out of order, in which case e is
+// unchanged, or that an invariant is violated, in which case e must be discarded.
+func (e *Exchange) ComputeResult(input *protocol.BatchInput) (*Result, error) {
+	if err := e.startBatch(input); err != nil {
+		return nil, err
 	}
-	return errors.Join(
-		protocol.CheckRange("batch", input.Batch, e.header.Batch+1, e.header.Batch+1),
-		protocol.CheckRange("time_ms", input.TimeMS, e.header.TimeMS, noDeadlineMS-protocol.MaxDeadManTimeoutMS-1),
-	)
+	e.batch.isFinal = true
+	e.applyEnvelopes(isAlwaysReady)
+	if e.batch.result != nil && !slices.ContainsFunc(e.getTraderTasks(), func(task *traderTask) bool { return task.hasNewOutput }) {
+		return e.batch.result, nil
+	}
+	e.runAuctions()
+	// Step 4 touches no balance or order. Running it before step 3 lets a task encode a trader as soon as it has posted.
+	effects := e.collectEffects()
+	admissionUpdates := e.applyRegistryOperations(effects)
+	if err := e.buildResult(effects, admissionUpdates); err != nil {
+		return nil, err
+	}
+	return e.batch.result, nil
 }
 
-func compareEnvelopes(a, b *protocol.BatchEnvelope) int {
-	if a.Trader == b.Trader && a.Nonce == b.Nonce {
-		return a.ID.Compare(b.ID)
+// Commit completes the batch of the last ComputeResult. After an error, e must be discarded.
+func (e *Exchange) Commit() error {
+	if !e.batch.isFinal {
+		return errors.New("no computed result to commit")
 	}
-	return cmp.Or(cmp.Compare(a.Trader, b.Trader), cmp.Compare(a.Nonce, b.Nonce))
-}
-
-// planTraderTasks assigns each trader to one task for the whole batch.
-func (e *Exchange) planTraderTasks(envelopes []protocol.BatchEnvelope) {
-	scratch := &e.scratch
-	scratch.isActive = resizeZeroed(scratch.isActive, len(e.traders))
-	scratch.traderWeights = resizeZeroed(scratch.traderWeights, len(e.traders))
-	for i := range envelopes {
-		scratch.traderWeights[envelopes[i].Trader] += int32(estimateWeight(&envelopes[i]))
-	}
-	scratch.traderRanges = partitionIDs(scratch.traderWeights)
-	for len(scratch.traderTasks) < len(scratch.traderRanges) {
-		task := newTraderTask(e)
-		scratch.traderTasks = append(scratch.traderTasks, task)
-		scratch.changeOutboxes = append(scratch.changeOutboxes, &task.bookChanges)
-	}
-	for _, ids := range scratch.traderRanges {
-		scratch.traderTasks[ids.index].reset(ids)
-	}
+	e.runTraderTasks((*traderTask).commit)
+	err := e.checkInvariants()
+	e.header, e.batch = e.batch.header, runningBatch{}
+	return err
 }
 
 // getTraderTasks returns the running batch's tasks in trader order.
@@ -133,57 +116,98 @@ func (e *Exchange) getTraderTasks() []*traderTask {
 
 func (e *Exchange) runTraderTasks(run func(*traderTask)) {
 	ranges := e.scratch.traderRanges
-	parallel.Run(len(ranges), countWorkers(), func(i int) { run(e.scratch.traderTasks[ranges[i].index]) })
+	parallel.Run(len(ranges), countWorkersFor(ranges), func(i int) { run(e.scratch.traderTasks[ranges[i].index]) })
 }
 
-// applyEnvelopes runs step 1. The task of median weight also hashes the input, which only the auctions need.
-func (e *Exchange) applyEnvelopes(envelopes []protocol.BatchEnvelope) {
+// applyEnvelopes runs step 1 for the stale participants that isReady selects. In a batch's first call, the task of
+// median weight also hashes the input, which only the auctions need.
+func (e *Exchange) applyEnvelopes(isReady func(*participant) bool) {
 	hashingTask := e.scratch.traderRanges[len(e.scratch.traderRanges)/2]
 	e.runTraderTasks(func(task *traderTask) {
-		if task.ids == hashingTask {
-			e.header.InputDigest = computeInputDigest(e.network, envelopes)
+		if task.ids == hashingTask && e.batch.header.InputDigest == (protocol.Hash{}) {
+			e.batch.header.InputDigest = computeInputDigest(e.network, e.batch.input.Envelopes)
 		}
-		task.applyEnvelopes(envelopes)
+		task.observeReveals()
+		task.applyParticipants(isReady)
 	})
 }
 
-func computeInputDigest(network *protocol.Network, envelopes []protocol.BatchEnvelope) protocol.Hash {
-	tag := network.Tag(protocol.DomainInput)
-	hasher := sha256.New()
-	hasher.Write(tag[:])
-	for i := range envelopes {
-		if envelopes[i].Verdict == protocol.VerdictAdmitted {
-			hasher.Write(envelopes[i].ID[:])
-		}
-	}
-	return protocol.Hash(hasher.Sum(nil))
-}
-
-// runAuctions routes the book changes, and runs step 2 for each instrument that has any.
+// runAuctions routes the book changes, and runs step 2 for each instrument whose changes are new.
 func (e *Exchange) runAuctions() {
 	scratch := &e.scratch
-	scratch.instrumentRecords = resizeZeroed(scratch.instrumentRecords, len(e.instruments))
-	scratch.changes.route(len(e.instruments), scratch.changeOutboxes)
+	scratch.isBookStale = resizeZeroed(scratch.isBookStale, len(e.instruments))
+	var outboxes []outbox[bookChange]
+	for _, task := range e.getTraderTasks() {
+		task.markStaleBooks(scratch.isBookStale)
+		outboxes = append(outboxes, task.bookChanges)
+	}
+	scratch.changes.routeSelected(scratch.isBookStale, outboxes)
 	ranges := partitionIDs(scratch.changes.counts)
 	for len(scratch.bookTasks) < len(ranges) {
-		task := &bookTask{exchange: e}
-		scratch.bookTasks = append(scratch.bookTasks, task)
-		scratch.executionOutboxes = append(scratch.executionOutboxes, &task.executions)
+		scratch.bookTasks = append(scratch.bookTasks, &bookTask{exchange: e})
 	}
-	parallel.Run(len(ranges), countWorkers(), func(i int) { scratch.bookTasks[ranges[i].index].clearBooks(ranges[i]) })
+	parallel.Run(len(ranges), countWorkersFor(ranges), func(i int) { scratch.bookTasks[ranges[i].index].clearBooks(ranges[i]) })
+	e.batch.hasRunAuctions = true
 }
 
-// postFillsAndEncodeSections runs step 3. Only the task of the fee account has to wait for the others' fills.
-func (e *Exchange) postFillsAndEncodeSections() {
-	e.scratch.executions.route(len(e.traders), e.scratch.executionOutboxes)
-	tasks := e.getTraderTasks()
-	feeTask := tasks[slices.IndexFunc(tasks, func(task *traderTask) bool { return int(e.owners[e.feeAccount]) < task.ids.end })]
+// buildResult computes step 3 and sets e.batch.result. admissionUpdates holds those of step 4.
+func (e *Exchange) buildResult(effects []*traderEffects, admissionUpdates []protocol.AdmissionUpdate) error {
+	e.scratch.executions.route(len(e.traders), e.scratch.instrumentExecutions)
+	e.routeMovements(effects)
+	e.encodeSections()
+	if err := e.checkInvariants(); err != nil {
+		return err
+	}
+	result, header := &Result{AdmissionUpdates: admissionUpdates}, &e.batch.header
+	e.assembleSlices(result)
+	header.SliceRoot = result.SliceTree.Root()
+	// The slices record every change of a balance or an order, so a chain over them commits to the state.
+	header.StateDigest = e.network.Digest(protocol.DomainState, e.header.StateDigest[:], header.InputDigest[:], header.SliceRoot[:])
+	result.Header = *header
+	for _, effect := range effects {
+		result.AdmissionUpdates = append(result.AdmissionUpdates, effect.quotaUpdates...)
+	}
+	for _, task := range e.getTraderTasks() {
+		result.FillCount += task.fillCount
+		result.OperationCount += task.operationCount
+		task.hasNewOutput = false
+	}
+	e.batch.result = result
+	return nil
+}
+
+// encodeSections runs step 3. Only the owner of the fee account, which has a task to itself, waits for the others' fills.
+func (e *Exchange) encodeSections() {
+	feeOwner, tasks := e.owners[e.feeAccount], e.getTraderTasks()
+	feeTask := tasks[slices.IndexFunc(tasks, func(task *traderTask) bool { return int(feeOwner) < task.ids.end })]
 	e.runTraderTasks(func(task *traderTask) {
-		task.postFills()
-		if task != feeTask {
-			task.encodeSections()
+		if task.startPosting(); task == feeTask {
+			task.postTrader(feeOwner)
+		} else {
+			task.postAndEncodeTraders()
 		}
 	})
-	e.postCredits()
-	feeTask.encodeSections()
+	for _, task := range tasks {
+		feeTask.postMovements(task.fees)
+	}
+	feeTask.encodeTrader(feeOwner, feeTask.takeParticipant(feeOwner))
+}
+
+// checkInvariants returns an error if a task found a violation, or unless each asset's postings sum to zero.
+func (e *Exchange) checkInvariants() error {
+	sums := make([]int64, len(e.assets))
+	var violations []error
+	for _, task := range e.getTraderTasks() {
+		violations = append(violations, task.violation)
+		for asset, sum := range task.assetSums {
+			sums[asset] += sum
+		}
+	}
+	if asset := slices.IndexFunc(sums, func(sum int64) bool { return sum != 0 }); asset >= 0 {
+		violations = append(violations, fmt.Errorf("the postings of asset %d sum to %d, expected 0", asset, sums[asset]))
+	}
+	if err := errors.Join(violations...); err != nil {
+		return fmt.Errorf("batch %d violates an invariant: %w", e.batch.header.Batch, err)
+	}
+	return nil
 }

@@ -119,11 +119,18 @@ func TestInvalidInputLeavesTheStateUnchanged(t *testing.T) {
 	}
 }
 
-func TestCorruptedBalanceFailsTheBatch(t *testing.T) {
-	for expected, delta := range map[string]int64{"sum to 1": 1, "has balance -1": -protocoltest.InitialBalance - 1} {
-		e := newHarness(t).exchange
-		e.traders[1].balances.post(1, delta)
-		_, err := e.ApplyBatch(&protocol.BatchInput{Batch: 1, Envelopes: []protocol.BatchEnvelope{{Trader: 1, Verdict: protocol.VerdictOverQuota}}})
+func TestCorruptedStateFailsTheBatch(t *testing.T) {
+	for expected, corrupt := range map[string]func(*order, *holding){
+		"sum to -4000":      func(o *order, _ *holding) { o.instrument = 1 },
+		"has balance -":     func(_ *order, h *holding) { h.balance = 0 },
+		"and reservation -": func(_ *order, h *holding) { h.reserved = 0 },
+	} {
+		h := newHarness(t)
+		h.expectResults("ok", 1, placeOrder(1, 2, buy, 10, 100))
+		buyer := &h.exchange.traders[1]
+		corrupt(&buyer.orders.slots[1], &buyer.balances.holdings[buyer.orders.slots[1].holding])
+		h.submit(2, placeOrder(1, 4, sell, 10, 100))
+		_, err := h.exchange.ApplyBatch(h.takeInput())
 		require.ErrorContains(t, err, expected)
 	}
 }

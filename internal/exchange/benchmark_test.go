@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"kiwara.example/kiwara/internal/memory"
+	"kiwara.example/kiwara/internal/parallel"
 	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/protocol/protocoltest"
 	"kiwara.example/kiwara/internal/workload"
@@ -163,28 +164,94 @@ func BenchmarkApplyBatch(b *testing.B) {
 		b.Run(scenario.name, func(b *testing.B) {
 			g := newBatchGenerator(b, scenario.operationCount, scenario.adjust)
 			g.addRestingOrders(scenario.restingCount)
-			runtime.GC()
-			var durations []time.Duration
-			fillCount := 0
-			for b.Loop() {
-				b.StopTimer()
-				input := g.generateInput(scenario.operationCount)
-				b.StartTimer()
-				start := time.Now()
-				result := g.applyBatch(input)
-				durations = append(durations, time.Since(start))
-				b.StopTimer()
-				g.reportResult(result)
-				fillCount += result.FillCount
-				b.StartTimer()
-			}
-			slices.Sort(durations)
-			b.ReportMetric(durations[len(durations)/2].Seconds()*1000, "median-ms")
-			b.ReportMetric(slices.Max(durations).Seconds()*1000, "max-ms")
-			b.ReportMetric(float64(fillCount/len(durations)), "fills/op")
+			g.measureBatches(scenario.operationCount, func(*protocol.BatchInput) {})
 			g.reportStateSize()
 		})
 	}
+}
+
+// BenchmarkSpeculation reveals each trader's envelopes in one of the first rounds, except for a late share. Its
+// result-ms is the time from the close to the result.
+func BenchmarkSpeculation(b *testing.B) {
+	const revealRounds, resultRound, afterLastRound = 4, 7, 8
+	for _, scenario := range []struct {
+		name      string
+		lateShare float64
+		lateRound int
+	}{
+		{"timely", 0, 0},
+		{"late_within_window", 0.05, resultRound - 1},
+		{"few_at_close", 0.0002, afterLastRound},
+		{"late_at_close", 0.05, afterLastRound},
+	} {
+		b.Run(scenario.name, func(b *testing.B) {
+			g := newBatchGenerator(b, peakBatchOperations, nil)
+			g.measureBatches(peakBatchOperations, func(input *protocol.BatchInput) {
+				var rounds [afterLastRound + 1][]*protocol.BatchEnvelope
+				for i := range input.Envelopes {
+					envelope := &input.Envelopes[i]
+					round := int(envelope.Trader) % revealRounds
+					if g.random.Float64() < scenario.lateShare {
+						round = scenario.lateRound
+					}
+					if envelope.Revealed {
+						envelope.Revealed, rounds[round] = false, append(rounds[round], envelope)
+					}
+				}
+				for round, envelopes := range rounds {
+					for _, envelope := range envelopes {
+						envelope.Revealed = true
+					}
+					if round <= resultRound {
+						require.NoError(b, g.exchange.Speculate(input, round == resultRound))
+					}
+				}
+			})
+		})
+	}
+}
+
+// measureBatches reports the median and the maximum time of ComputeResult alone, and of prepare through Commit.
+func (g *batchGenerator) measureBatches(operationCount int, prepare func(*protocol.BatchInput)) {
+	runtime.GC()
+	b, durations, fillCount := g.b, map[string][]time.Duration{}, 0
+	for b.Loop() {
+		b.StopTimer()
+		input := g.generateInput(operationCount)
+		evictCaches()
+		b.StartTimer()
+		start := time.Now()
+		prepare(input)
+		closedAt := time.Now()
+		result, err := g.exchange.ComputeResult(input)
+		durations["result"] = append(durations["result"], time.Since(closedAt))
+		require.NoError(b, err)
+		require.NoError(b, g.exchange.Commit())
+		durations["total"] = append(durations["total"], time.Since(start))
+		b.StopTimer()
+		g.reportResult(result)
+		fillCount += result.FillCount
+		b.StartTimer()
+	}
+	for name, values := range durations {
+		slices.Sort(values)
+		b.ReportMetric(values[len(values)/2].Seconds()*1000, name+"-ms")
+		b.ReportMetric(slices.Max(values).Seconds()*1000, name+"-max-ms")
+	}
+	b.ReportMetric(float64(fillCount/b.N), "fills/op")
+}
+
+var getEvictionBuffer = sync.OnceValue(func() []byte { return make([]byte, 128<<20) })
+
+// evictCaches stands for the work of a matcher and its neighbors between two batches.
+func evictCaches() {
+	const partBytes, cacheLineBytes = 4 << 20, 64
+	buffer := getEvictionBuffer()
+	parallel.Run(len(buffer)/partBytes, countWorkers(), func(part int) {
+		for offset := part * partBytes; offset < (part+1)*partBytes; offset += cacheLineBytes {
+			buffer[offset]++
+		}
+	})
 }
 
 func BenchmarkState(b *testing.B) {

@@ -16,11 +16,22 @@ type decodedBody struct {
 // bodyQueue decodes a task's envelopes a group at a time, so that the state which their operations use can be
 // prefetched together.
 type bodyQueue struct {
-	undecoded []protocol.BatchEnvelope
+	// envelopeIndexes[decodedCount:] is not yet decoded.
+	envelopeIndexes []uint32
+	decodedCount    int
 	// group[nextIndex:] is decoded and not yet taken. operations backs its lists.
 	group      []decodedBody
 	nextIndex  int
 	operations []protocol.Operation
+}
+
+func (q *bodyQueue) reset() { q.envelopeIndexes, q.decodedCount = q.envelopeIndexes[:0], 0 }
+
+// addEnvelopes queues envelopes of the running batch. Each must be taken before the next reset.
+func (q *bodyQueue) addEnvelopes(envelopes span) {
+	for index := envelopes.start; index < envelopes.end; index++ {
+		q.envelopeIndexes = append(q.envelopeIndexes, index)
+	}
 }
 
 // takeNext returns the operations of the next envelope. They are valid until the next call of a method.
@@ -34,18 +45,18 @@ func (q *bodyQueue) refillIfEmpty(e *Exchange) {
 	if q.nextIndex < len(q.group) {
 		return
 	}
-	count := 0
-	for weight := 0; count < len(q.undecoded) && weight < prefetchGroupSize; count++ {
-		envelope := &q.undecoded[count]
-		weight += estimateWeight(envelope)
+	const typicalOperationBytes = 12
+	envelopes, start := e.batch.input.Envelopes, q.decodedCount
+	for weight := 0; q.decodedCount < len(q.envelopeIndexes) && weight < prefetchGroupSize; q.decodedCount++ {
+		envelope := &envelopes[q.envelopeIndexes[q.decodedCount]]
+		weight += 1 + len(envelope.Body)/typicalOperationBytes
 		memory.PrefetchSlice(envelope.Body)
 		prefetchElement(e.traders, uint32(envelope.Trader))
 	}
 	q.group, q.nextIndex, q.operations = q.group[:0], 0, q.operations[:0]
-	for i := range count {
-		q.group = append(q.group, decodedBody{&e.traders[q.undecoded[i].Trader], q.decodeBody(&q.undecoded[i])})
+	for _, index := range q.envelopeIndexes[start:q.decodedCount] {
+		q.group = append(q.group, decodedBody{&e.traders[envelopes[index].Trader], q.decodeBody(&envelopes[index])})
 	}
-	q.undecoded = q.undecoded[count:]
 	e.prefetchOperations(q.group)
 }
 
@@ -61,10 +72,4 @@ func (q *bodyQueue) decodeBody(envelope *protocol.BatchEnvelope) []protocol.Oper
 	}
 	q.operations = extended
 	return operations
-}
-
-// estimateWeight returns about one plus the number of operations in envelope.
-func estimateWeight(envelope *protocol.BatchEnvelope) int {
-	const typicalOperationBytes = 12
-	return 1 + len(envelope.Body)/typicalOperationBytes
 }

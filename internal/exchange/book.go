@@ -52,7 +52,7 @@ type level struct {
 
 // bookSide keeps its best price last, where changes move the fewest levels.
 type bookSide struct {
-	// levels is in ascending rank order. Between batches none is empty.
+	// levels is in ascending rank order. Those that an auction empties stay until the book's next one.
 	levels []level
 	// lowestEmptyRank is a lower bound on the rank of every empty level.
 	lowestEmptyRank int64
@@ -159,18 +159,23 @@ func (b *book) reduceEntry(l *level, index uint32, quantity int64) {
 	if entry.remaining -= quantity; entry.remaining > 0 {
 		return
 	}
-	if entry.previous == 0 {
-		l.head = entry.next
-	} else {
-		b.entries[entry.previous].next = entry.next
-	}
-	if entry.next == 0 {
-		l.tail = entry.previous
-	} else {
-		b.entries[entry.next].previous = entry.previous
-	}
+	b.linkNeighbors(l, entry, entry.next, entry.previous)
 	entry.next, b.firstFree = b.firstFree, index
 	if side := &b.sides[entry.side]; l.quantity == 0 {
 		side.lowestEmptyRank = min(side.lowestEmptyRank, l.rank)
+	}
+}
+
+// linkNeighbors makes next follow the predecessor of entry in l, and previous precede its successor.
+func (b *book) linkNeighbors(l *level, entry *bookEntry, next, previous uint32) {
+	if entry.previous == 0 {
+		l.head = next
+	} else {
+		b.entries[entry.previous].next = next
+	}
+	if entry.next == 0 {
+		l.tail = previous
+	} else {
+		b.entries[entry.next].previous = previous
 	}
 }

@@ -16,6 +16,11 @@ type execution struct {
 	slot            uint32
 }
 
+// computeNotional cannot overflow: a fill's notional is at most what the instrument's buyers have reserved.
+func (x execution) computeNotional(instrument *instrument) int64 {
+	return x.quantity * x.price * instrument.TickUnits
+}
+
 // restingOrder is a new order that will stay in its book unless it fills.
 type restingOrder struct {
 	trader      protocol.TraderID
@@ -35,23 +40,45 @@ type bookTask struct {
 	claimedEntries  []uint32
 	marketData      protocol.MarketData
 
-	// records grows during a batch, and backs batchScratch.instrumentRecords.
-	records       []byte
-	executions    outbox[execution]
 	restingOrders []restingOrder
+	// isSpeculative makes the task save each entry before it changes.
+	isSpeculative bool
+
+	// These buffers grow during a batch, and back the lists of batchScratch.
+	records      []byte
+	executions   outbox[execution]
+	savedEntries []savedEntry
 }
 
+func (t *bookTask) reset() {
+	t.records, t.savedEntries = t.records[:0], t.savedEntries[:0]
+	t.executions.reset()
+}
+
+// clearBooks runs step 2 for the stale books among ids, after a rollback of any earlier run.
 func (t *bookTask) clearBooks(ids idRange) {
-	t.records = t.records[:0]
+	e := t.exchange
+	t.isSpeculative = !e.batch.isFinal
 	for id := ids.start - 1; id < ids.end; id++ {
 		if id+1 < ids.end {
-			t.exchange.prefetchBook(id + 1)
+			e.prefetchBook(id + 1)
 		}
-		if id >= ids.start && t.exchange.scratch.changes.counts[id] > 0 {
-			t.clearBook(protocol.InstrumentID(id), t.exchange.scratch.changes.getMessages(id))
+		if id < ids.start || !e.scratch.isBookStale[id] {
+			continue
+		}
+		e.rollBackBook(protocol.InstrumentID(id))
+		if changes := e.scratch.changes.getMessages(id); len(changes) > 0 {
+			t.clearBook(protocol.InstrumentID(id), changes)
 		}
 	}
 	t.linkRestingOrders()
+}
+
+// saveEntry records that the entry at index had the value entry before its latest or next change.
+func (t *bookTask) saveEntry(index uint32, entry *bookEntry) {
+	if t.isSpeculative {
+		t.savedEntries = append(t.savedEntries, savedEntry{*entry, index})
+	}
 }
 
 // linkRestingOrders stores each new entry's index in its order. In a loop this short, the cache misses overlap.
@@ -63,23 +90,31 @@ func (t *bookTask) linkRestingOrders() {
 	t.restingOrders = t.restingOrders[:0]
 }
 
-// clearBook runs step 2 for one instrument, and encodes its market data.
+// clearBook runs step 2 for one instrument.
 func (t *bookTask) clearBook(id protocol.InstrumentID, changes []bookChange) {
-	b, data := &t.exchange.books[id], &t.marketData
+	b, scratch := &t.exchange.books[id], &t.exchange.scratch
+	previousPrice, firstSaved, firstExecution := b.referencePrice, len(t.savedEntries), len(t.executions.messages)
+	b.sides[protocol.SideBuy].removeEmptyLevels()
+	b.sides[protocol.SideSell].removeEmptyLevels()
 	t.applyChanges(b, changes)
 
-	clearing, firstExecution := t.findPrice(b), len(t.executions.messages)
+	clearing := t.findPrice(b)
 	if clearing.Volume > 0 {
 		b.referencePrice = clearing.Price
 		t.allocateSide(id, protocol.SideBuy, clearing.Volume)
 		t.allocateSide(id, protocol.SideSell, clearing.Volume)
 	}
 	t.removeOneBatchOrders(b)
-	// An account's worst-priced order is usually a leaf of its self-trade heap, so closing that one first is cheapest.
-	t.executions.reverseFrom(firstExecution)
-	b.sides[protocol.SideBuy].removeEmptyLevels()
-	b.sides[protocol.SideSell].removeEmptyLevels()
+	t.encodeMarketData(id, clearing)
 
+	scratch.bookRollbacks[id] = bookRollback{t.savedEntries[firstSaved:], previousPrice}
+	scratch.instrumentExecutions[id] = t.executions.getSpan(newSpan(firstExecution, len(t.executions.messages)))
+	// An account's worst-priced order is usually a leaf of its self-trade heap, so closing that one first is cheapest.
+	scratch.instrumentExecutions[id].reverse()
+}
+
+func (t *bookTask) encodeMarketData(id protocol.InstrumentID, clearing auction.Clearing) {
+	b, data := &t.exchange.books[id], &t.marketData
 	data.Price, data.Volume, data.Imbalance = b.referencePrice, clearing.Volume, clearing.Imbalance
 	data.Bids = b.appendBestLevels(data.Bids[:0], protocol.SideBuy, math.MinInt64, protocol.MaxDepthLevels)
 	data.Asks = b.appendBestLevels(data.Asks[:0], protocol.SideSell, math.MinInt64, protocol.MaxDepthLevels)
@@ -96,6 +131,7 @@ func (t *bookTask) removeOneBatchOrders(b *book) {
 			t.executions.send(uint32(entry.trader), execution{trader: entry.trader, slot: entry.slot})
 		}
 		if entry.remaining > 0 {
+			t.saveEntry(index, entry)
 			b.removeEntry(index)
 		}
 	}
@@ -107,6 +143,7 @@ func (t *bookTask) applyChanges(b *book, changes []bookChange) {
 	t.oneBatchEntries, t.deferredChanges = t.oneBatchEntries[:0], t.deferredChanges[:0]
 	for i := range changes {
 		if change := &changes[i]; change.removedEntry != 0 {
+			t.saveEntry(change.removedEntry, &b.entries[change.removedEntry])
 			b.removeEntry(change.removedEntry)
 		} else if !t.insertOrder(b, change) {
 			t.missingRanks[change.side] = append(t.missingRanks[change.side], change.rank)
@@ -128,7 +165,9 @@ func (t *bookTask) insertOrder(b *book, change *bookChange) bool {
 	if l == nil {
 		return false
 	}
-	if entry := b.insertEntry(l, &change.bookOrder); change.isOneBatch {
+	entry := b.insertEntry(l, &change.bookOrder)
+	t.saveEntry(entry, &bookEntry{})
+	if change.isOneBatch {
 		t.oneBatchEntries = append(t.oneBatchEntries, entry)
 	} else {
 		t.restingOrders = append(t.restingOrders, restingOrder{change.trader, change.slot, entry})
@@ -159,7 +198,7 @@ func (t *bookTask) allocateSide(id protocol.InstrumentID, side protocol.Side, re
 			if groupLots > remainingLots && len(t.claims) == 1 {
 				t.claims[0].Quantity = remainingLots
 			} else if groupLots > remainingLots {
-				auction.AllocateProRata(t.claims, remainingLots, auction.DeriveSeed(t.exchange.header.InputDigest, id, side))
+				auction.AllocateProRata(t.claims, remainingLots, auction.DeriveSeed(t.exchange.batch.header.InputDigest, id, side))
 			}
 			t.executeClaims(b, l)
 			remainingLots -= groupLots
@@ -184,6 +223,7 @@ func (t *bookTask) executeClaims(b *book, l *level) {
 		if index := t.claimedEntries[claim.Index]; claim.Quantity > 0 {
 			entry := &b.entries[index]
 			t.executions.send(uint32(entry.trader), execution{b.referencePrice, claim.Quantity, entry.trader, entry.slot})
+			t.saveEntry(index, entry)
 			entry.hasTraded = true
 			b.reduceEntry(l, index, claim.Quantity)
 		}

@@ -7,6 +7,10 @@
 // book changes are routed to their instruments and executions to their traders, in an order that does not depend on
 // how the work was divided.
 //
+// A matcher splits ApplyBatch to shorten the time from a batch's close to its result. [Exchange.Speculate] runs the
+// phases while the reveals arrive, [Exchange.ComputeResult] rolls back and repeats the traders and the books that the
+// final reveals affect, and [Exchange.Commit] updates the executed orders and the balances afterwards.
+//
 // Orders, balances and book entries are in pointer-free slices that are addressed by 32-bit indexes. Index 0 is
 // never used and means "none".
 package exchange
@@ -28,7 +32,7 @@ type Exchange struct {
 	feeAccount          protocol.AccountID
 	withholdingFeeAsset protocol.AssetID
 
-	// header is the last result's. While ApplyBatch runs, its Batch and TimeMS are those of the running batch.
+	// header is that of the last committed batch.
 	header            protocol.ResultHeader
 	assets            []protocol.Asset
 	instruments       []instrument
@@ -43,7 +47,10 @@ type Exchange struct {
 	// owners is indexed by account. It is append-only, so snapshots share it.
 	owners []protocol.TraderID
 
+	batch   runningBatch
 	scratch batchScratch
+	// burstAverages is indexed by trader. It affects only when work is done.
+	burstAverages []burstAverage
 }
 
 type instrument struct {
@@ -92,12 +99,12 @@ func (e *Exchange) allocateBalances(genesis *protocol.Genesis) {
 	}
 	for posting := range genesis.Postings() {
 		balances := &e.traders[e.owners[posting.Account]].balances
-		index := balances.findOrCreate(posting.Account, posting.Asset)
-		balances.holdings[index].balance += posting.Amount
+		index, _ := balances.findOrCreate(newHoldingKey(posting.Account, posting.Asset))
+		balances.addBalance(index, posting.Amount)
 	}
 }
 
-// Header returns the header of the last result. It is zero before the first batch.
+// Header returns the header of the last committed batch. It is zero before the first batch.
 func (e *Exchange) Header() protocol.ResultHeader { return e.header }
 
 func (e *Exchange) addAsset(asset protocol.Asset) protocol.AssetID {
@@ -122,7 +129,7 @@ func (e *Exchange) addTrader(keys []protocol.TraderKey) protocol.TraderID {
 		balances: newBalanceStore(),
 		orders:   newOrderStore(),
 	})
-	e.dueTimesMS = append(e.dueTimesMS, noDeadlineMS)
+	e.dueTimesMS, e.burstAverages = append(e.dueTimesMS, noDeadlineMS), append(e.burstAverages, 0)
 	return protocol.TraderID(len(e.traders) - 1)
 }
 
@@ -154,7 +161,6 @@ type trader struct {
 	accountCount int
 	balances     balanceStore
 	orders       orderStore
-	output       traderOutput
 }
 
 // traderSettings is the small part of a trader's state. Its lists are replaced and never modified in place, so

@@ -51,12 +51,13 @@ func (s *orderStore) takeExpiredSlots(timeMS int64) (slots []uint32) {
 }
 
 func (t *traderTask) expireOrders() {
-	timeMS, orders := t.exchange.header.TimeMS, &t.trader.orders
+	timeMS, orders := t.exchange.batch.header.TimeMS, &t.trader.orders
 	if t.exchange.dueTimesMS[t.id] > timeMS {
 		return
 	}
 	t.closeOrders(orders.takeExpiredSlots(timeMS), protocol.CloseExpired)
 	if t.trader.deadManDeadlineMS <= timeMS {
+		t.useEffects()
 		t.trader.deadManDeadlineMS = noDeadlineMS
 		t.closeOrders(orders.takeMatchingSlots(orderFilter{matchAny, matchAny}), protocol.CloseDeadManSwitch)
 	}

@@ -55,9 +55,8 @@ func (h *harness) submit(trader protocol.TraderID, operations ...protocol.Operat
 	return envelope
 }
 
-// clearBatch applies the pending envelopes, and returns the input.
-func (h *harness) clearBatch() *protocol.BatchInput {
-	h.t.Helper()
+// takeInput returns the next batch, which has the pending envelopes.
+func (h *harness) takeInput() *protocol.BatchInput {
 	batch := h.exchange.Header().Batch + 1
 	input := &protocol.BatchInput{Batch: batch, TimeMS: int64(batch) * batchIntervalMS}
 	slices.SortFunc(h.pending, compareEnvelopes)
@@ -65,6 +64,13 @@ func (h *harness) clearBatch() *protocol.BatchInput {
 		input.Envelopes = append(input.Envelopes, *envelope)
 	}
 	h.pending = nil
+	return input
+}
+
+// clearBatch applies the pending envelopes, and returns the input.
+func (h *harness) clearBatch() *protocol.BatchInput {
+	h.t.Helper()
+	input := h.takeInput()
 	var err error
 	h.result, err = h.exchange.ApplyBatch(input)
 	require.NoError(h.t, err)

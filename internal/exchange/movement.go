@@ -6,33 +6,39 @@ import (
 	"kiwara.example/kiwara/internal/protocol"
 )
 
-// credit is an amount for an account that may belong to another task.
-type credit struct {
+// movement is a debit or a credit that step 3 posts, for an account that may belong to another task.
+type movement struct {
 	key    holdingKey
 	amount int64
 }
 
-// addCredit merges consecutive credits of one holding, so that a task's fees usually take one entry.
-func (t *traderTask) addCredit(account protocol.AccountID, asset protocol.AssetID, amount int64) {
-	key := newHoldingKey(account, asset)
-	if last := len(t.credits) - 1; last >= 0 && t.credits[last].key == key {
-		t.credits[last].amount += amount
-	} else if amount > 0 {
-		t.credits = append(t.credits, credit{key, amount})
+// addMovement moves amount > 0 from the current trader's holding at source to destination. Step 1 changes no balance,
+// so the amount is reserved until the batch is committed.
+func (t *traderTask) addMovement(source uint32, destination protocol.AccountID, amount int64) {
+	h, effects := &t.trader.balances.holdings[source], t.useEffects()
+	h.reserved += amount
+	effects.movements = append(effects.movements, movement{h.key, -amount}, movement{newHoldingKey(destination, h.key.asset()), amount})
+}
+
+// releaseDebits releases what addMovement reserved for effects, which are the current trader's.
+func (t *traderTask) releaseDebits(effects *traderEffects) {
+	balances := &t.trader.balances
+	for _, moved := range effects.movements {
+		if moved.amount < 0 {
+			balances.holdings[balances.find(moved.key.account(), moved.key.asset())].reserved += moved.amount
+		}
 	}
 }
 
-// postCredits posts the credits of the phase that just ended. No later phase of the batch checks funds.
-func (e *Exchange) postCredits() {
-	for _, task := range e.getTraderTasks() {
-		for _, credit := range task.credits {
-			owner := e.owners[credit.key.account()]
-			balances := &e.traders[owner].balances
-			balances.post(balances.findOrCreate(credit.key.account(), credit.key.asset()), credit.amount)
-			e.scratch.isActive[owner] = true
+// routeMovements groups the movements of effects by the owners of their accounts.
+func (e *Exchange) routeMovements(effects []*traderEffects) {
+	var movements outbox[movement]
+	for _, effect := range effects {
+		for _, moved := range effect.movements {
+			movements.send(uint32(e.owners[moved.key.account()]), moved)
 		}
-		task.credits = task.credits[:0]
 	}
+	e.scratch.movements.route(len(e.traders), []outbox[movement]{movements})
 }
 
 // moveAsset applies a transfer, an issuance or a redemption.
@@ -62,7 +68,8 @@ func (t *traderTask) moveAsset(operation *protocol.Operation) protocol.ResultCod
 	case !isIssuance && available < operation.Amount:
 		return protocol.ResultInsufficientFunds
 	}
-	balances.post(balances.findOrCreate(source, operation.Asset), -operation.Amount)
-	t.addCredit(destination, operation.Asset, operation.Amount)
+	t.useEffects()
+	index, _ := balances.findOrCreate(newHoldingKey(source, operation.Asset))
+	t.addMovement(index, destination, operation.Amount)
 	return protocol.ResultOK
 }

@@ -28,7 +28,7 @@ func (t *traderTask) validateOrder(request *protocol.Order) protocol.ResultCode 
 		return protocol.ResultInstrumentHalted
 	}
 	code := e.instruments[request.Instrument].CheckOrderSize(request.Price, request.Quantity)
-	if code == protocol.ResultOK && request.TimeInForce == protocol.GoodTillTime && request.ExpiryMS <= e.header.TimeMS {
+	if code == protocol.ResultOK && request.TimeInForce == protocol.GoodTillTime && request.ExpiryMS <= e.batch.header.TimeMS {
 		return protocol.ResultInvalidTime
 	}
 	return code
@@ -45,7 +45,7 @@ func (t *traderTask) placeOrder(request *protocol.Order, replacedSlot uint32) pr
 		price:         request.Price,
 		remaining:     request.Quantity,
 		expiryMS:      noDeadlineMS,
-		batch:         t.exchange.header.Batch,
+		batch:         t.exchange.batch.header.Batch,
 		sequence:      uint32(len(t.openedSlots)),
 		account:       uint32(request.Account),
 		instrument:    request.Instrument,
@@ -98,10 +98,19 @@ func (t *traderTask) closeOrder(slot uint32, reason protocol.CloseReason) {
 	o := &t.trader.orders.slots[slot]
 	closure := protocol.OrderClosure{ClientOrderID: o.clientOrderID, Reason: reason, Remaining: o.remaining}
 	t.records = closure.Append(t.startRecord(protocol.RecordOrderClosed))
-	t.trader.balances.holdings[o.holding].reserved -= o.computeReservation(&t.exchange.instruments[o.instrument])
 	if o.bookEntry != 0 {
 		t.bookChanges.send(uint32(o.instrument), bookChange{removedEntry: o.bookEntry})
+		if !t.exchange.batch.isFinal {
+			t.closedOrders = append(t.closedOrders, closedOrder{*o, slot})
+		}
 	}
+	t.removeOrder(slot)
+}
+
+// removeOrder releases the reservation of the current trader's order at slot, and frees the slot.
+func (t *traderTask) removeOrder(slot uint32) {
+	o := &t.trader.orders.slots[slot]
+	t.trader.balances.holdings[o.holding].reserved -= o.computeReservation(&t.exchange.instruments[o.instrument])
 	t.trader.orders.remove(slot)
 }
 
@@ -137,13 +146,14 @@ func (t *traderTask) replaceOrder(operation *protocol.Operation) protocol.Result
 }
 
 func (t *traderTask) setDeadManSwitch(timeoutMS int64) protocol.ResultCode {
+	t.useEffects()
 	switch {
 	case timeoutMS < 0 || timeoutMS > protocol.MaxDeadManTimeoutMS:
 		return protocol.ResultInvalidTime
 	case timeoutMS == 0:
 		t.trader.deadManDeadlineMS = noDeadlineMS
 	default:
-		t.trader.deadManDeadlineMS = t.exchange.header.TimeMS + timeoutMS
+		t.trader.deadManDeadlineMS = t.exchange.batch.header.TimeMS + timeoutMS
 	}
 	return protocol.ResultOK
 }

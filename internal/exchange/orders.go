@@ -94,6 +94,12 @@ func (s *orderStore) allocateSlot() uint32 {
 // insert copies o to a free slot and returns that slot. It may reallocate s.slots.
 func (s *orderStore) insert(o *order) uint32 {
 	slot := s.allocateSlot()
+	s.insertAt(slot, o)
+	return slot
+}
+
+// insertAt copies o, which has no heap links, to slot, which must be free.
+func (s *orderStore) insertAt(slot uint32, o *order) {
 	s.slots[slot] = *o
 	s.byClientOrderID.set(o.clientOrderID, slot)
 	s.pushHeap(slot)
@@ -105,7 +111,6 @@ func (s *orderStore) insert(o *order) uint32 {
 			s.byFilter = nil
 		}
 	}
-	return slot
 }
 
 func (s *orderStore) remove(slot uint32) {

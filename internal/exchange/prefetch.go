@@ -7,7 +7,7 @@ import (
 
 // The state is far larger than the cache, so a batch would spend most of its time waiting for one cache miss after
 // another. Before a group of items is processed, the functions in this file make one pass over it for each level of
-// indirection, so that the misses of a level overlap. They modify nothing.
+// indirection, so that the misses of a level overlap. They modify no state.
 
 const (
 	prefetchGroupSize = 64
@@ -112,7 +112,7 @@ func (e *Exchange) prefetchBook(id int) {
 	}
 }
 
-func (e *Exchange) prefetchExecutions(group []execution) {
+func (e *Exchange) prefetchExecutedOrders(group []execution) {
 	for i, executed := range group {
 		if i == 0 || executed.trader != group[i-1].trader {
 			prefetchElement(e.traders, uint32(executed.trader))
@@ -121,41 +121,73 @@ func (e *Exchange) prefetchExecutions(group []execution) {
 	for _, executed := range group {
 		prefetchElement(e.traders[executed.trader].orders.slots, executed.slot)
 	}
+}
+
+// prefetchNextExecution must be called before step 3 uses each of the task's executions.
+func (t *traderTask) prefetchNextExecution() {
+	if t.prefetchedCount == 0 {
+		t.prefetchedCount = min(prefetchGroupSize, len(t.unprefetchedExecutions))
+		t.exchange.prefetchFills(t.unprefetchedExecutions[:t.prefetchedCount])
+		t.unprefetchedExecutions = t.unprefetchedExecutions[t.prefetchedCount:]
+	}
+	t.prefetchedCount--
+}
+
+func (e *Exchange) prefetchFills(group []execution) {
+	e.prefetchExecutedOrders(group)
 	for depth := range 2 {
 		for _, executed := range group {
+			if executed.quantity == 0 {
+				continue
+			}
 			owner := &e.traders[executed.trader]
 			o, balances := &owner.orders.slots[executed.slot], &owner.balances
+			received := uint64(newHoldingKey(protocol.AccountID(o.account), e.instruments[o.instrument].reservedAsset(o.side.Opposite())))
 			if depth == 0 {
-				owner.orders.byClientOrderID.prefetch(o.clientOrderID)
-				owner.prefetchRemoval(executed.slot)
-			}
-			if executed.quantity > 0 {
-				balances.prefetchPosting(protocol.AccountID(o.account), e.instruments[o.instrument].reservedAsset(o.side.Opposite()), depth)
+				memory.Prefetch(&balances.holdings[o.holding])
+				balances.byKey.prefetch(received)
+			} else {
+				memory.Prefetch(&balances.holdings[balances.byKey.get(received)])
 			}
 		}
 	}
 }
 
-func (s *balanceStore) prefetchPosting(account protocol.AccountID, asset protocol.AssetID, depth int) {
-	if depth == 0 {
-		s.byKey.prefetch(uint64(newHoldingKey(account, asset)))
-		memory.PrefetchSlice(s.changed[:min(1, cap(s.changed))])
-	} else {
-		memory.Prefetch(&s.holdings[s.find(account, asset)])
+func (e *Exchange) prefetchRemovals(group []execution) {
+	for _, executed := range group {
+		e.traders[executed.trader].prefetchRemovalBySlot(executed.slot)
 	}
 }
 
-func (e *Exchange) prefetchOutputs(group []protocol.TraderID) {
-	for _, id := range group {
-		prefetchElement(e.traders, uint32(id))
+func (t *trader) prefetchRemovalBySlot(slot uint32) {
+	t.orders.byClientOrderID.prefetch(t.orders.slots[slot].clientOrderID)
+	t.prefetchRemoval(slot)
+}
+
+func (t *trader) prefetchInsertedOrders(group []bookChange) {
+	for i := range group {
+		prefetchElement(t.orders.slots, group[i].slot)
 	}
-	for _, id := range group {
-		memory.PrefetchSlice(e.traders[id].balances.changed)
+	for i := range group {
+		t.prefetchRemovalBySlot(group[i].slot)
 	}
-	for _, id := range group {
-		balances := &e.traders[id].balances
-		for _, index := range balances.changed {
-			memory.Prefetch(&balances.holdings[index])
-		}
+}
+
+func (t *trader) prefetchClosedOrders(group []closedOrder) {
+	for i := range group {
+		closed := &group[i]
+		prefetchElement(t.orders.slots, closed.slot)
+		memory.Prefetch(&t.balances.holdings[closed.holding])
+		t.orders.byClientOrderID.prefetch(closed.clientOrderID)
+		t.orders.heapRoots.prefetch(closed.heapKey())
+	}
+}
+
+func (e *Exchange) prefetchPostings(group []netPosting) {
+	for _, posted := range group {
+		memory.Prefetch(&e.traders[posted.trader].balances)
+	}
+	for _, posted := range group {
+		memory.Prefetch(&e.traders[posted.trader].balances.holdings[posted.holding])
 	}
 }

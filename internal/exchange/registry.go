@@ -30,22 +30,18 @@ type registry struct {
 	admissionUpdates []protocol.AdmissionUpdate
 }
 
-// applyRegistryOperations runs step 4, and sets result.AdmissionUpdates.
-func (e *Exchange) applyRegistryOperations(result *Result) {
+// applyRegistryOperations runs step 4, and returns its changes of keys.
+func (e *Exchange) applyRegistryOperations(effects []*traderEffects) []protocol.AdmissionUpdate {
 	r, tasks := registry{Exchange: e}, e.getTraderTasks()
-	e.scratch.assetSections = nil
-	for _, task := range tasks {
-		for i := range task.registryOperations {
-			operation := &task.registryOperations[i]
+	for _, effect := range effects {
+		for i := range effect.registryOperations {
+			operation := &effect.registryOperations[i]
 			operation.outcome.Results[operation.index] = r.applyOperation(operation)
 		}
 	}
-	for _, task := range tasks {
-		r.admissionUpdates = append(r.admissionUpdates, task.quotaUpdates...)
-	}
-	result.AdmissionUpdates = r.admissionUpdates
 	// The last task encodes the sections of new traders.
 	tasks[len(tasks)-1].ids.end = len(e.traders)
+	return r.admissionUpdates
 }
 
 func (r *registry) applyOperation(operation *registryOperation) protocol.ResultCode {
@@ -70,11 +66,13 @@ func (r *registry) applyOperation(operation *registryOperation) protocol.ResultC
 }
 
 func (r *registry) getRegistrations(id protocol.TraderID) *traderRegistrations {
-	output := &r.traders[id].output
-	if output.registrations == nil {
-		output.registrations = &traderRegistrations{}
+	if r.batch.registrations == nil {
+		r.batch.registrations = map[protocol.TraderID]*traderRegistrations{}
 	}
-	return output.registrations
+	if r.batch.registrations[id] == nil {
+		r.batch.registrations[id] = &traderRegistrations{}
+	}
+	return r.batch.registrations[id]
 }
 
 func (r *registry) recordKeyChange(id protocol.TraderID, key protocol.TraderKey, kind protocol.RecordKind, update protocol.AdmissionUpdateKind) {
@@ -137,7 +135,6 @@ func (r *registry) registerTrader(operation *registryOperation) protocol.ResultC
 	}
 	key := protocol.TraderKey{Key: operation.Key}
 	id := r.addTrader([]protocol.TraderKey{key})
-	r.scratch.isActive = append(r.scratch.isActive, true)
 	r.recordKeyChange(id, key, protocol.RecordKeyAdded, protocol.AdmissionAddKey)
 	operation.reportCreation(uint64(id), r.openAccount(id))
 	return protocol.ResultOK
@@ -152,7 +149,7 @@ func (r *registry) registerAsset(operation *registryOperation) protocol.ResultCo
 	}
 	id := r.addAsset(*operation.NewAsset)
 	record := protocol.Record{Kind: protocol.RecordAssetRegistered, Asset: *operation.NewAsset}
-	r.scratch.assetSections = protocol.AppendSection(r.scratch.assetSections, protocol.SectionAsset, uint32(id), record.Append(nil))
+	r.batch.assetSections = protocol.AppendSection(r.batch.assetSections, protocol.SectionAsset, uint32(id), record.Append(nil))
 	operation.reportCreation(uint64(id), 0)
 	return protocol.ResultOK
 }

@@ -119,14 +119,15 @@ func (r *restorer) readBalances(id protocol.TraderID) {
 	count := decoder.Count(minBalanceBytes)
 	balances.reserveCapacity(count)
 	var account protocol.AccountID
-	for i := range count {
+	for range count {
 		account += protocol.AccountID(decoder.Varint())
 		asset := protocol.AssetID(decoder.Int(len(r.assets) - 1))
-		if !r.isOwner(id, account) || int(balances.findOrCreate(account, asset)) != i+1 {
+		index, isNew := balances.findOrCreate(newHoldingKey(account, asset))
+		if !r.isOwner(id, account) || !isNew {
 			decoder.Failf("the balance of account %d in asset %d is repeated or is not trader %d's", account, asset, id)
 			return
 		}
-		balances.holdings[i+1].balance = decoder.Varint()
+		balances.addBalance(index, decoder.Varint())
 	}
 }
 
@@ -174,7 +175,7 @@ func (r *restorer) reserveFunds(trader *trader, o *order) bool {
 
 func (r *restorer) rebuildBooks() {
 	var orders router[orderReference]
-	orders.route(len(r.instruments), []*outbox[orderReference]{&r.orders})
+	orders.route(len(r.instruments), []outbox[orderReference]{r.orders})
 	ranges := partitionIDs(orders.counts)
 	parallel.Run(len(ranges), countWorkers(), func(i int) {
 		task := bookTask{exchange: r.Exchange}

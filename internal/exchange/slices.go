@@ -13,7 +13,7 @@ import (
 // maxSectionHeaderBytes bounds a section's kind, ID and length.
 const maxSectionHeaderBytes = 11
 
-// sectionEncoder writes the sections of one task's traders, and checks each posting that it writes.
+// sectionEncoder writes the sections of one task's traders.
 type sectionEncoder struct {
 	// sections is indexed by shard.
 	sections [][]byte
@@ -21,61 +21,59 @@ type sectionEncoder struct {
 	// entries that are not empty.
 	accountRecords [][]byte
 	usedShards     []int
-	outcomeRecords []byte
-
-	// assetSums is the sum of the postings of each asset.
-	assetSums []int64
-	violation error
 }
 
 func newSectionEncoder(shardCount int) sectionEncoder {
 	return sectionEncoder{sections: make([][]byte, shardCount), accountRecords: make([][]byte, shardCount)}
 }
 
-// encodeSections consumes the outputs and the balance deltas of the task's traders.
-func (t *traderTask) encodeSections() {
-	e, encoder := t.exchange, &t.encoder
-	encoder.assetSums = resizeZeroed(encoder.assetSums, len(e.assets))
-	for shard := range encoder.sections {
-		encoder.sections[shard] = encoder.sections[shard][:0]
-	}
-	group := make([]protocol.TraderID, 0, prefetchGroupSize)
-	for nextID := t.ids.start; nextID < t.ids.end; group = group[:0] {
-		for ; nextID < t.ids.end && len(group) < cap(group); nextID++ {
-			if e.scratch.isActive[nextID] {
-				group = append(group, protocol.TraderID(nextID))
-			}
-		}
-		e.prefetchOutputs(group)
-		for _, id := range group {
-			encoder.encodeTrader(id, &e.traders[id], e.assets)
-		}
+func (c *sectionEncoder) reset() {
+	for shard := range c.sections {
+		c.sections[shard] = c.sections[shard][:0]
 	}
 }
 
-func (c *sectionEncoder) encodeTrader(id protocol.TraderID, trader *trader, assets []protocol.Asset) {
-	output, homeShard := &trader.output, protocol.ShardOf(id, len(c.sections))
-	var keyRecords []byte
-	if output.registrations != nil {
-		keyRecords = output.registrations.keyRecords
-		c.encodeAccounts(output.registrations.accounts, homeShard)
+func appendOutcomes(records []byte, outcomes []protocol.Outcome) []byte {
+	for i := range outcomes {
+		records = outcomes[i].Append(append(records, byte(protocol.RecordOutcome)))
 	}
-	c.encodePostings(&trader.balances, assets)
-	c.outcomeRecords = c.outcomeRecords[:0]
-	for i := range output.outcomes {
-		c.outcomeRecords = output.outcomes[i].Append(append(c.outcomeRecords, byte(protocol.RecordOutcome)))
-	}
+	return records
+}
 
-	if len(c.outcomeRecords)+len(output.operationRecords)+len(output.fillRecords)+len(keyRecords) > 0 {
+// getRecords returns the records of step 1 for p, which may be nil.
+func (t *traderTask) getRecords(p *participant) (outcomeRecords, operationRecords []byte) {
+	if p == nil {
+		return nil, nil
+	}
+	if p.effects != nil && p.effects.outcomes != nil {
+		return appendOutcomes(nil, p.effects.outcomes), getSpan(t.records, p.operationRecords)
+	}
+	return getSpan(t.records, p.outcomeRecords), getSpan(t.records, p.operationRecords)
+}
+
+// encodeTrader writes the sections of id, and consumes what postTrader has produced for it. p may be nil.
+func (t *traderTask) encodeTrader(id protocol.TraderID, p *participant) {
+	c := &t.encoder
+	homeShard := protocol.ShardOf(id, len(c.sections))
+	var keyRecords []byte
+	if registrations := t.exchange.batch.registrations[id]; registrations != nil {
+		keyRecords = registrations.keyRecords
+		c.encodeAccounts(registrations.accounts, homeShard)
+	}
+	if len(t.changedHoldings) > 0 {
+		t.encodePostings()
+	}
+	outcomeRecords, operationRecords := t.getRecords(p)
+	if len(outcomeRecords)+len(operationRecords)+len(t.fillRecords)+len(keyRecords) > 0 {
 		c.sections[homeShard] = protocol.AppendSection(c.sections[homeShard], protocol.SectionTrader, uint32(id),
-			c.outcomeRecords, output.operationRecords, output.fillRecords, keyRecords, c.takeAccountRecords(homeShard))
+			outcomeRecords, operationRecords, t.fillRecords, keyRecords, c.takeAccountRecords(homeShard))
 	}
 	for _, shard := range c.usedShards {
 		if records := c.takeAccountRecords(shard); len(records) > 0 {
 			c.sections[shard] = protocol.AppendSection(c.sections[shard], protocol.SectionTrader, uint32(id), records)
 		}
 	}
-	c.usedShards, *output = c.usedShards[:0], traderOutput{}
+	c.usedShards, t.fillRecords = c.usedShards[:0], t.fillRecords[:0]
 }
 
 // useAccountRecords returns the buffer of shard, to which the caller must append a record.
@@ -103,43 +101,24 @@ func (c *sectionEncoder) encodeAccounts(accounts []protocol.AccountID, homeShard
 	}
 }
 
-func (c *sectionEncoder) encodePostings(balances *balanceStore, assets []protocol.Asset) {
-	holdings := balances.holdings
-	slices.SortFunc(balances.changed, func(a, b uint32) int { return cmp.Compare(holdings[a].key, holdings[b].key) })
-	for _, index := range balances.changed {
-		holding := &holdings[index]
-		if holding.delta == 0 {
+// encodePostings moves the deltas of the current trader's holdings to its records and to t.postings.
+func (t *traderTask) encodePostings() {
+	slices.SortFunc(t.changedHoldings, func(a, b holdingReference) int { return cmp.Compare(a.key, b.key) })
+	for _, changed := range t.changedHoldings {
+		h := &t.trader.balances.holdings[changed.index]
+		if h.delta == 0 {
 			continue
 		}
-		posting := protocol.Posting{Account: holding.key.account(), Asset: holding.key.asset(), Delta: holding.delta, Balance: holding.balance}
-		holding.delta = 0
-		c.assetSums[posting.Asset] += posting.Delta
-		if holding.reserved < 0 || (holding.available() < 0 && assets[posting.Asset].IssuerAccount != posting.Account) {
-			c.violation = fmt.Errorf("account %d has balance %d and reservation %d of asset %d",
-				posting.Account, posting.Balance, holding.reserved, posting.Asset)
+		posting := protocol.Posting{Account: h.key.account(), Asset: h.key.asset(), Delta: h.delta, Balance: h.balance + h.delta}
+		t.postings, h.delta = append(t.postings, netPosting{t.id, changed.index, h.delta}), 0
+		t.assetSums[posting.Asset] += posting.Delta
+		if posting.Balance < 0 && t.exchange.assets[posting.Asset].IssuerAccount != posting.Account {
+			t.violation = fmt.Errorf("account %d has balance %d of asset %d", posting.Account, posting.Balance, posting.Asset)
 		}
-		records := c.useAccountRecords(protocol.ShardOf(posting.Account, len(c.sections)))
+		records := t.encoder.useAccountRecords(protocol.ShardOf(posting.Account, len(t.encoder.sections)))
 		*records = posting.Append(append(*records, byte(protocol.RecordPosting)))
 	}
-	balances.changed = balances.changed[:0]
-}
-
-// checkInvariants returns an error unless every changed balance covers its reservation and each asset's postings
-// sum to zero.
-func (e *Exchange) checkInvariants() error {
-	sums := make([]int64, len(e.assets))
-	for _, task := range e.getTraderTasks() {
-		if task.encoder.violation != nil {
-			return task.encoder.violation
-		}
-		for asset, sum := range task.encoder.assetSums {
-			sums[asset] += sum
-		}
-	}
-	if asset := slices.IndexFunc(sums, func(sum int64) bool { return sum != 0 }); asset >= 0 {
-		return fmt.Errorf("the postings of asset %d sum to %d, expected 0", asset, sums[asset])
-	}
-	return nil
+	t.changedHoldings = t.changedHoldings[:0]
 }
 
 // assembleSlices sets result.Slices and result.SliceTree.
@@ -147,7 +126,7 @@ func (e *Exchange) assembleSlices(result *Result) {
 	shardCount := e.network.Parameters.ShardCount
 	result.Slices = make([][]byte, shardCount)
 	leaves := make([]protocol.Hash, shardCount)
-	parallel.Run(shardCount, min(countWorkers(), len(e.getTraderTasks())), func(shard int) {
+	parallel.Run(shardCount, countWorkersFor(e.scratch.traderRanges), func(shard int) {
 		result.Slices[shard] = e.assembleSlice(shard)
 		leaves[shard] = protocol.SliceLeaf(e.network, shard, result.Slices[shard])
 	})
@@ -156,7 +135,7 @@ func (e *Exchange) assembleSlices(result *Result) {
 
 func (e *Exchange) assembleSlice(shard int) []byte {
 	shardCount, instrumentRecords := e.network.Parameters.ShardCount, e.scratch.instrumentRecords
-	capacity := 1 + len(e.scratch.assetSections)
+	capacity := 1 + len(e.batch.assetSections)
 	for id := shard; id < len(instrumentRecords); id += shardCount {
 		if length := len(instrumentRecords[id]); length > 0 {
 			capacity += maxSectionHeaderBytes + length
@@ -166,7 +145,7 @@ func (e *Exchange) assembleSlice(shard int) []byte {
 		capacity += len(task.encoder.sections[shard])
 	}
 
-	slice := append(protocol.AppendSliceHeader(make([]byte, 0, capacity)), e.scratch.assetSections...)
+	slice := append(protocol.AppendSliceHeader(make([]byte, 0, capacity)), e.batch.assetSections...)
 	for id := shard; id < len(instrumentRecords); id += shardCount {
 		if len(instrumentRecords[id]) > 0 {
 			slice = protocol.AppendSection(slice, protocol.SectionInstrument, uint32(id), instrumentRecords[id])

@@ -3,6 +3,7 @@ package exchange
 import (
 	"cmp"
 	"encoding/binary"
+	"fmt"
 	"slices"
 
 	"kiwara.example/kiwara/internal/codec"
@@ -35,8 +36,11 @@ type traderSnapshot struct {
 }
 
 // Snapshot copies the state. Sorting and most of the encoding are left to Snapshot.Append, which may run
-// concurrently with later batches.
+// concurrently with later batches. It panics while a batch is running, whose changes may be speculative.
 func (e *Exchange) Snapshot() *Snapshot {
+	if e.batch.input != nil {
+		panic(fmt.Sprintf("snapshot requested before batch %d is committed", e.batch.header.Batch))
+	}
 	snapshot := &Snapshot{markets: e.encodeMarkets(), owners: e.owners, traders: make([]traderSnapshot, len(e.traders))}
 	weights := make([]int32, len(e.traders))
 	for id := range e.traders {

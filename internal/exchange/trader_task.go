@@ -1,62 +1,71 @@
 package exchange
 
 import (
-	"sort"
-
 	"kiwara.example/kiwara/internal/protocol"
 )
 
-// traderOutput is what the running batch has produced for one trader. It is zero between batches.
+// traderOutput is what step 1 has produced for one trader. Its spans refer to the buffers of the trader's task.
 type traderOutput struct {
-	// These lists alias the buffers of the trader's task.
-	outcomes                      []protocol.Outcome
-	operationRecords, fillRecords []byte
-
-	// registrations is nil unless a key or an account of the trader changed.
-	registrations *traderRegistrations
+	// outcomeRecords is empty if effects has the outcomes.
+	operationRecords, outcomeRecords span
+	bookChanges, closedOrders        span
+	operationCount                   uint32
+	effects                          *traderEffects
 }
 
 // traderTask processes a range of traders. During a parallel phase it writes only to those traders and to itself;
 // effects on anything else wait in its lists until the phase ends.
 type traderTask struct {
-	exchange *Exchange
-	ids      idRange
+	exchange     *Exchange
+	ids          idRange
+	participants []participant
+	// selected lists the participants for which step 1 is about to run, and bodies queues their envelopes.
+	selected []*participant
 	bodies   bodyQueue
 
-	// id and trader are the trader being processed.
-	id     protocol.TraderID
-	trader *trader
+	// id and trader are the trader being processed. The other fields of this group serve it in step 1.
+	id          protocol.TraderID
+	trader      *trader
+	participant *participant
 	// openedSlots is indexed by the sequence of the orders that this trader opened in the batch.
 	openedSlots []uint32
+	outcomes    []protocol.Outcome
+	results     []protocol.ResultCode
 
 	// These buffers grow during a batch, and back the traders' outputs.
-	outcomes []protocol.Outcome
-	results  []protocol.ResultCode
-	records  []byte
+	records      []byte
+	bookChanges  outbox[bookChange]
+	closedOrders []closedOrder
+	effects      []*traderEffects
 
-	bookChanges        outbox[bookChange]
-	credits            []credit
-	quotaUpdates       []protocol.AdmissionUpdate
-	registryOperations []registryOperation
+	operationCount int
+	// staleWeight is the weight of the participants that the last applyParticipants left stale.
+	staleWeight int
+	// hasNewOutput is set if step 1 has run for a trader since the last result was built.
+	hasNewOutput bool
+	// routedCount is the length of bookChanges at the last auctions. staleInstruments lists the destinations of the
+	// changes that were withdrawn since.
+	routedCount      int
+	staleInstruments []uint32
 
-	encoder   sectionEncoder
-	fillCount int
+	postingState
+	encoder sectionEncoder
 }
 
 func newTraderTask(e *Exchange) *traderTask {
 	return &traderTask{exchange: e, encoder: newSectionEncoder(e.network.Parameters.ShardCount)}
 }
 
-func (t *traderTask) reset(ids idRange) {
-	t.ids = ids
-	t.outcomes, t.results, t.records, t.fillCount = t.outcomes[:0], t.results[:0], t.records[:0], 0
-	t.quotaUpdates, t.registryOperations = nil, nil
+func (t *traderTask) reset(ids idRange, participants []participant) {
+	t.ids, t.participants = ids, participants
+	t.records, t.closedOrders, t.effects, t.createdHoldingOwners = t.records[:0], t.closedOrders[:0], nil, t.createdHoldingOwners[:0]
+	t.bookChanges.reset()
+	t.operationCount, t.routedCount = 0, 0
 }
 
 // selectTrader makes id the current trader, about accessCount of whose orders will be used.
-func (t *traderTask) selectTrader(id, accessCount int) {
-	t.id, t.trader = protocol.TraderID(id), &t.exchange.traders[id]
-	t.exchange.scratch.isActive[id] = true
+func (t *traderTask) selectTrader(id protocol.TraderID, accessCount int) {
+	t.id, t.trader = id, &t.exchange.traders[id]
 	if accessCount >= prefetchGroupSize {
 		prefetchIfDense(t.trader.orders.slots, accessCount)
 	}
@@ -67,53 +76,78 @@ func (t *traderTask) startRecord(kind protocol.RecordKind) []byte {
 	return append(t.records, byte(kind))
 }
 
-// applyEnvelopes runs step 1 for each trader of the task that has an envelope or a deadline that may be due.
-func (t *traderTask) applyEnvelopes(envelopes []protocol.BatchEnvelope) {
+// applyParticipants runs step 1 for the stale participants that isReady selects, after a rollback of any earlier run.
+func (t *traderTask) applyParticipants(isReady func(*participant) bool) {
 	e := t.exchange
-	findFirst := func(id int) int {
-		return sort.Search(len(envelopes), func(i int) bool { return int(envelopes[i].Trader) >= id })
-	}
-	envelopes = envelopes[findFirst(t.ids.start):findFirst(t.ids.end)]
-	t.bodies.undecoded = envelopes
-	for id := t.ids.start; id < t.ids.end; id++ {
-		count := 0
-		for count < len(envelopes) && int(envelopes[count].Trader) == id {
-			count++
-		}
-		if count > 0 || e.dueTimesMS[id] <= e.header.TimeMS {
-			t.bodies.refillIfEmpty(e)
-			t.selectTrader(id, int(e.scratch.traderWeights[id]))
-			t.applyTrader(envelopes[:count])
-			envelopes = envelopes[count:]
+	t.selected, t.staleWeight = t.selected[:0], 0
+	t.bodies.reset()
+	for i := range t.participants {
+		if p := &t.participants[i]; p.isStale && isReady(p) {
+			t.selected = append(t.selected, p)
+			t.bodies.addEnvelopes(p.envelopes)
+		} else if p.isStale {
+			t.staleWeight += int(e.scratch.traderWeights[p.id])
 		}
 	}
-	t.bodies.undecoded = nil // Even an empty slice would retain the input.
+	for _, p := range t.selected {
+		t.bodies.refillIfEmpty(e)
+		t.rollBackTrader(p)
+		t.applyTrader(p)
+		if p.isStale, t.hasNewOutput = false, true; p.burstCount > 0 {
+			p.runCount++
+		}
+	}
 }
 
-func (t *traderTask) applyTrader(envelopes []protocol.BatchEnvelope) {
-	output := &t.trader.output
-	firstOutcome, firstRecord := len(t.outcomes), len(t.records)
+// applyTrader runs step 1 for p, and sets its output.
+func (t *traderTask) applyTrader(p *participant) {
+	e := t.exchange
+	t.selectTrader(p.id, int(e.scratch.traderWeights[p.id]))
+	t.participant, t.outcomes, t.results = p, t.outcomes[:0], t.results[:0]
+	firstRecord, firstChange, firstClosed := len(t.records), len(t.bookChanges.messages), len(t.closedOrders)
+
+	t.expireOrders()
+	if envelopes := getSpan(e.batch.input.Envelopes, p.envelopes); len(envelopes) > 0 {
+		t.applyEnvelopes(envelopes)
+	}
+	e.updateDueTime(p.id)
+
+	p.operationRecords, p.operationCount = newSpan(firstRecord, len(t.records)), uint32(len(t.results))
+	p.bookChanges, p.closedOrders = newSpan(firstChange, len(t.bookChanges.messages)), newSpan(firstClosed, len(t.closedOrders))
+	t.operationCount += len(t.results)
+	if p.effects != nil && len(p.effects.registryOperations) > 0 {
+		p.effects.outcomes, t.outcomes, t.results = t.outcomes, nil, nil
+	}
+	t.records = appendOutcomes(t.records, t.outcomes)
+	p.outcomeRecords = newSpan(int(p.operationRecords.end), len(t.records))
+}
+
+func (t *traderTask) applyEnvelopes(envelopes []protocol.BatchEnvelope) {
 	for i := range envelopes {
 		envelope := &envelopes[i]
 		t.outcomes = append(t.outcomes, protocol.Outcome{
 			Nonce: envelope.Nonce, IDPrefix: protocol.EnvelopeIDPrefix(envelope.ID[:]), Status: t.classifyEnvelope(envelope),
 		})
 	}
-	output.outcomes = t.outcomes[firstOutcome:]
-
-	t.expireOrders()
-	if len(envelopes) > 0 {
-		t.applyWithholdingRule(envelopes)
-	}
+	t.applyWithholdingRule(envelopes)
 	for i := range envelopes {
-		if operations := t.bodies.takeNext(t.exchange); output.outcomes[i].Status == protocol.OutcomeApplied {
-			t.applyBody(operations, envelopes[i].Key, &output.outcomes[i])
+		if operations := t.bodies.takeNext(t.exchange); t.outcomes[i].Status == protocol.OutcomeApplied {
+			t.applyBody(operations, envelopes[i].Key, &t.outcomes[i])
 		}
 	}
 	t.submitOpenedOrders()
+}
 
-	output.operationRecords = t.records[firstRecord:]
-	t.exchange.updateDueTime(t.id)
+// markStaleBooks sets isStale for each instrument whose changes from this task differ from those at the last call.
+func (t *traderTask) markStaleBooks(isStale []bool) {
+	for _, instruments := range [][]uint32{t.staleInstruments, t.bookChanges.destinations[t.routedCount:]} {
+		for _, id := range instruments {
+			if id != noDestination {
+				isStale[id] = true
+			}
+		}
+	}
+	t.staleInstruments, t.routedCount = t.staleInstruments[:0], len(t.bookChanges.destinations)
 }
 
 // classifyEnvelope returns the status of envelope, assuming that its body is well formed.
@@ -164,7 +198,8 @@ func (t *traderTask) applyOperation(operation *protocol.Operation, outcome *prot
 		return t.moveAsset(operation)
 	default:
 		// Step 4 overwrites the result.
-		t.registryOperations = append(t.registryOperations, registryOperation{*operation, t.id, outcome, index})
+		effects := t.useEffects()
+		effects.registryOperations = append(effects.registryOperations, registryOperation{*operation, t.id, outcome, index})
 		return protocol.ResultOK
 	}
 }

@@ -8,7 +8,7 @@ import (
 
 // applyWithholdingRule runs before the trader's operations, so that they cannot move the fee out of reach.
 func (t *traderTask) applyWithholdingRule(envelopes []protocol.BatchEnvelope) {
-	parameters, batch, trader := &t.exchange.network.Parameters, t.exchange.header.Batch, t.trader
+	parameters, batch, trader := &t.exchange.network.Parameters, t.exchange.batch.header.Batch, t.trader
 	if trader.quotaSlots < parameters.TraderQuotaSlots && batch-trader.quotaReducedBatch >= parameters.WithholdingWindowBatches {
 		t.setQuota(parameters.TraderQuotaSlots)
 	}
@@ -17,7 +17,7 @@ func (t *traderTask) applyWithholdingRule(envelopes []protocol.BatchEnvelope) {
 	hasWithheld := false
 	for i := range envelopes {
 		// No body is decoded yet, so malformed envelopes still have the status OutcomeApplied.
-		if status := trader.output.outcomes[i].Status; status == protocol.OutcomeUnrevealed || status == protocol.OutcomeApplied {
+		if status := t.outcomes[i].Status; status == protocol.OutcomeUnrevealed || status == protocol.OutcomeApplied {
 			slotCount += 1 << envelopes[i].SizeClass
 			hasWithheld = hasWithheld || status == protocol.OutcomeUnrevealed
 		}
@@ -26,6 +26,7 @@ func (t *traderTask) applyWithholdingRule(envelopes []protocol.BatchEnvelope) {
 		return
 	}
 	if starts := trader.incidentStarts; len(starts) == 0 || batch-starts[len(starts)-1] >= parameters.MaxUnsettledBatches {
+		t.useEffects()
 		trader.startIncident(batch, parameters)
 	}
 	if trader.isIncidentCharged {
@@ -48,18 +49,18 @@ func (t *traderTask) chargeWithholdingFee(slotCount int64) {
 	due := slotCount * e.network.Parameters.WithholdingFeePerSlot
 	paid := max(0, min(due, trader.balances.holdings[holding].available()))
 	if paid > 0 {
-		trader.balances.post(holding, -paid)
-		t.addCredit(e.feeAccount, e.withholdingFeeAsset, paid)
+		t.addMovement(holding, e.feeAccount, paid)
 	}
 	if paid < due {
-		trader.quotaReducedBatch = e.header.Batch
 		t.setQuota(uint32(max(1, min(int64(trader.quotaSlots), slotCount)/2)))
+		trader.quotaReducedBatch = e.batch.header.Batch
 	}
 	charge := protocol.WithholdingCharge{Due: due, Paid: paid, QuotaSlots: trader.quotaSlots}
 	t.records = charge.Append(t.startRecord(protocol.RecordWithholdingCharge))
 }
 
 func (t *traderTask) setQuota(slotCount uint32) {
+	effects := t.useEffects()
 	t.trader.quotaSlots = slotCount
-	t.quotaUpdates = append(t.quotaUpdates, protocol.AdmissionUpdate{Kind: protocol.AdmissionSetQuota, Trader: t.id, QuotaSlots: slotCount})
+	effects.quotaUpdates = append(effects.quotaUpdates, protocol.AdmissionUpdate{Kind: protocol.AdmissionSetQuota, Trader: t.id, QuotaSlots: slotCount})
 }

@@ -44,6 +44,7 @@ type pipelineBatch struct {
 	cut *admission.Cut
 	// observerCount is the number of queued ObserveReveals calls, which clearing must not overlap.
 	observerCount int
+	speculation   speculationSchedule
 }
 
 // pipelineListener receives the outputs of a pipeline, each in batch order.
@@ -71,8 +72,9 @@ type pipeline struct {
 	admittedBatch, clearedBatch uint64
 	isAdmitting, isClearing     bool
 	lastClearedAt               time.Duration
-	// isReplaced discards the outcome of the work that is still running.
-	isReplaced bool
+	speculationTimer            deadlineTimer
+	// isDiscarded suppresses the outcome of the work that is still running.
+	isDiscarded bool
 }
 
 func newPipeline(host *host, chunks *chunkCache, listener pipelineListener, state *restoredState) *pipeline {
@@ -86,7 +88,7 @@ func newPipeline(host *host, chunks *chunkCache, listener pipelineListener, stat
 
 // replaceState returns a pipeline that continues from a later state. p must not be used afterwards.
 func (p *pipeline) replaceState(state *restoredState) *pipeline {
-	p.isReplaced = true
+	p.isDiscarded = true
 	p.chunks.evictAll()
 	next := newPipeline(p.host, p.chunks, p.listener, state)
 	for _, batch := range p.batches {
@@ -97,10 +99,10 @@ func (p *pipeline) replaceState(state *restoredState) *pipeline {
 	return next
 }
 
-// runStage runs work on queue, and then done unless p was replaced meanwhile.
+// runStage runs work on queue, and then done unless p was discarded meanwhile.
 func (p *pipeline) runStage(queue node.Queue, work, done func()) {
 	queue.Run(work, func() {
-		if !p.isReplaced {
+		if !p.isDiscarded {
 			done()
 		}
 	})
@@ -173,10 +175,13 @@ func (p *pipeline) startStages() {
 			p.admitBatch(window[index], chunks)
 		}
 	}
-	if !p.isClearing && p.admittedBatch > p.clearedBatch && window[0].isClosed && window[0].observerCount == 0 {
-		if chunks, isComplete := collectChecked(window[0].revealHandles); isComplete {
-			p.clearBatch(window[0], chunks)
-		}
+	if p.isClearing || p.admittedBatch == p.clearedBatch {
+		return
+	}
+	if next := window[0]; !next.isClosed {
+		p.speculateBatch(next)
+	} else if chunks, isComplete := collectChecked(next.revealHandles); isComplete && next.observerCount == 0 {
+		p.clearBatch(next, chunks)
 	}
 }
 
@@ -189,6 +194,7 @@ func (p *pipeline) admitBatch(batch *pipelineBatch, chunks []*admission.CheckedC
 		p.observeStage("admit", startedAt)
 		p.isAdmitting, p.admittedBatch = false, batch.getNumber()
 		batch.cut, batch.commitHandles = cut, nil
+		batch.speculation = newSpeculationSchedule(p.Now(), p.network.Parameters.RevealWindow())
 		p.listener.handleAdmitted(cut)
 		p.observeReveals(batch.getNumber(), p.chunks.loadReveals(batch.getNumber())...)
 	})
@@ -208,6 +214,9 @@ func (p *pipeline) observeReveals(number uint64, chunks ...*admission.CheckedChu
 		}
 		isFullyRevealed = batch.cut.IsFullyRevealed()
 	}, func() {
+		if len(chunks) > 0 {
+			batch.speculation.recordReveals(p.Now(), isFullyRevealed)
+		}
 		if batch.observerCount--; isFullyRevealed {
 			p.listener.handleFullyRevealed(number)
 		}
@@ -220,7 +229,7 @@ func (p *pipeline) clearBatch(batch *pipelineBatch, chunks []*admission.CheckedC
 	var result *exchange.Result
 	var err error
 	startedAt := p.Now()
-	p.runStage(p.clearingQueue, func() { result, err = p.exchange.ApplyBatch(batch.cut.BuildInput(chunks)) }, func() {
+	p.runStage(p.clearingQueue, func() { result, err = p.exchange.ComputeResult(batch.cut.BuildInput(chunks)) }, func() {
 		if err != nil {
 			p.Fail(fmt.Errorf("clear batch %d: %w", batch.getNumber(), err))
 			return
@@ -229,8 +238,22 @@ func (p *pipeline) clearBatch(batch *pipelineBatch, chunks []*admission.CheckedC
 		p.isClearing, p.clearedBatch, p.lastClearedAt = false, batch.getNumber(), p.Now()
 		p.batches = slices.Delete(p.batches, 0, 1)
 		p.listener.handleCleared(result)
+		p.commitBatch(batch.getNumber())
 		p.recordResult(batch.position, result)
 		p.acquireChunks()
+	})
+}
+
+// commitBatch completes the state after the result has been handed over. Later work on the queue follows it, and its
+// done callback does not run if the commit fails.
+func (p *pipeline) commitBatch(number uint64) {
+	var err error
+	startedAt := p.Now()
+	p.runStage(p.clearingQueue, func() { err = p.exchange.Commit() }, func() {
+		if p.observeStage("commit", startedAt); err != nil {
+			p.isDiscarded = true
+			p.Fail(fmt.Errorf("commit batch %d: %w", number, err))
+		}
 	})
 }
 
