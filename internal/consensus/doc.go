@@ -55,4 +55,7 @@
 // follows a certificate for v - 1, and one correct signer of that certificate
 // is among any q peers. It votes again once a view above w + 1 is finalized.
 // A member whose rollback no peer reveals counts as one of the f faults.
+//
+// The log of a new key starts with EncodeInitialRecord, so a member that joins
+// late votes at once. A rollback to that record is treated as any other.
 package consensus

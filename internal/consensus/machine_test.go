@@ -216,6 +216,17 @@ func TestVoteMissingFromTheLogRevealsARollback(t *testing.T) {
 	require.False(t, s.hasSentVote(Nullify, firstView))
 }
 
+func TestInitialLogIsTrustedUnlessAPeerHoldsAVote(t *testing.T) {
+	for _, heldVotes := range [][]*Vote{nil, {newVote(0, Nullify, firstView)}} {
+		s := newScript(t)
+		s.restart([][]byte{EncodeInitialRecord()})
+		s.answerRecovery(&RecoveryResponse{Certificates: []*Certificate{newCertificate(Nullify, firstView)}}, 1, 2, 3)
+		s.answerRecovery(&RecoveryResponse{Votes: heldVotes}, 4)
+		s.expireTimeouts()
+		require.Equal(t, heldVotes == nil, s.hasSentVote(Nullify, BlockID{View: 2}))
+	}
+}
+
 func TestRecoveryIgnoresAnswersWithAnotherNonce(t *testing.T) {
 	s := newScript(t)
 	s.restart(s.records)

@@ -10,6 +10,10 @@ import (
 // A log record is an encoded message: a block, one of this member's votes, a
 // certificate or a logStateRecord.
 
+// EncodeInitialRecord returns the record that starts the log of a key that has
+// never voted. Without it, a member cannot tell its first start from a lost disk.
+func EncodeInitialRecord() []byte { return EncodeMessage(&logStateRecord{state: logTrusted}) }
+
 func (m *Machine) appendRecord(message Message) {
 	m.output.Records = append(m.output.Records, EncodeMessage(message))
 }

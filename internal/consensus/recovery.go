@@ -9,7 +9,7 @@ import (
 type logState uint8
 
 const (
-	// logUnknown is an empty log: a first start or a lost disk.
+	// logUnknown is an empty log: a lost disk, or a first start without EncodeInitialRecord.
 	logUnknown logState = iota
 	logTrusted
 	logUntrusted

@@ -85,7 +85,7 @@ func Run(ctx context.Context, role node.Role, configPath string, logOutput io.Wr
 }
 
 func (d *daemon) openStorage() error {
-	fileSystem, lock, err := datadir.Open(d.configuration.DataDirectory, d.network.ID, d.id)
+	fileSystem, lock, err := datadir.Open(d.configuration.DataDirectory, d.network.ID, d.id, d.genesis.GetMember(d.id).Key)
 	if err != nil {
 		return err
 	}

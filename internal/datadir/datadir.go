@@ -2,6 +2,8 @@
 //
 // The node's files are in a subdirectory named v<layout version>-<role>-<index>-<network ID>. A name
 // identifies the owner without a marker file, whose corruption would need an operator to repair it.
+// Files that are created with the node's key, before the network exists, are in new-<public key>
+// until the first start renames that subdirectory.
 package datadir
 
 import (
@@ -29,19 +31,33 @@ var subdirectoryPattern = regexp.MustCompile(`^v(\d+)-([a-z]+)-(\d+)-([0-9a-f]{6
 // ErrEmpty is returned for a directory that holds no node's data.
 var ErrEmpty = errors.New("it holds no node's data, expected the data_directory of a node's configuration")
 
+// Create returns the files with which the node that has the new key will first start.
+func Create(path string, key protocol.PublicKey) (storage.FS, error) {
+	root, err := storage.OpenDirectory(path)
+	if err != nil {
+		return nil, err
+	}
+	return root.Sub(formatInitialName(key))
+}
+
+func formatInitialName(key protocol.PublicKey) string { return "new-" + key.String() }
+
 // Open locks the data directory at path, which it creates if necessary, and returns the files of
 // the node id. It fails if they belong to another node, network or version. The lock lasts until it
 // is closed or the process exits.
-func Open(path string, networkID protocol.Hash, id node.ID) (files storage.FS, lock io.Closer, err error) {
+//
+// genesisKey is the key that the genesis lists for id. A first start takes over the files that Create
+// made for it. Those of a replacement key are ignored, because they lack what the earlier key signed.
+func Open(path string, networkID protocol.Hash, id node.ID, genesisKey protocol.PublicKey) (files storage.FS, lock io.Closer, err error) {
 	fileLock := flock.New(filepath.Join(path, lockFileName))
-	if files, err = openLocked(path, fileLock, networkID, id); err != nil {
+	if files, err = openLocked(path, fileLock, networkID, id, genesisKey); err != nil {
 		fileLock.Close()
 		return nil, nil, fmt.Errorf("data directory %s: %w", path, err)
 	}
 	return files, fileLock, nil
 }
 
-func openLocked(path string, lock *flock.Flock, networkID protocol.Hash, id node.ID) (storage.FS, error) {
+func openLocked(path string, lock *flock.Flock, networkID protocol.Hash, id node.ID, genesisKey protocol.PublicKey) (storage.FS, error) {
 	root, err := storage.OpenDirectory(path)
 	if err != nil {
 		return nil, err
@@ -51,14 +67,18 @@ func openLocked(path string, lock *flock.Flock, networkID protocol.Hash, id node
 	} else if !isLocked {
 		return nil, errors.New("another process is using it")
 	}
-	owner, _, err := findOwner(path, networkID)
-	if err != nil && !errors.Is(err, ErrEmpty) {
+	name := fmt.Sprintf("v%s-%s-%d-%s", layoutVersion, id.Role, id.Index, networkID)
+	switch owner, _, err := findOwner(path, networkID); {
+	case errors.Is(err, ErrEmpty):
+		if err := root.Rename(formatInitialName(genesisKey), name); err != nil && !errors.Is(err, os.ErrNotExist) {
+			return nil, err
+		}
+	case err != nil:
 		return nil, err
-	}
-	if err == nil && owner != id {
+	case owner != id:
 		return nil, fmt.Errorf("it belongs to %s, expected %s", owner, id)
 	}
-	return root.Sub(fmt.Sprintf("v%s-%s-%d-%s", layoutVersion, id.Role, id.Index, networkID))
+	return root.Sub(name) // Sub also makes the rename durable.
 }
 
 // Find returns the node of the network that owns the data directory at path, and the path of its

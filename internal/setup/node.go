@@ -4,14 +4,17 @@ package setup
 
 import (
 	"cmp"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 
 	"kiwara.example/kiwara/internal/config"
+	"kiwara.example/kiwara/internal/datadir"
 	"kiwara.example/kiwara/internal/jsonfile"
 	"kiwara.example/kiwara/internal/keyfile"
+	"kiwara.example/kiwara/internal/matcher/store"
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/signature"
@@ -38,7 +41,7 @@ type NodeOptions struct {
 }
 
 // CreateNode generates a key in directory, and writes the node's descriptor and configuration
-// beside it. It replaces no file.
+// beside it. A matcher also gets its vote log. It replaces no file.
 func CreateNode(directory string, options NodeOptions) (*protocol.Descriptor, error) {
 	key, member := signature.GeneratePrivateKey(), protocol.Member{Name: options.Name}
 	member.SetEndpoint(options.Role, options.Address)
@@ -53,11 +56,28 @@ func CreateNode(directory string, options NodeOptions) (*protocol.Descriptor, er
 	configuration.Version, configuration.KeyFile = config.Version, KeyFileName
 	configuration.GenesisFile = cmp.Or(configuration.GenesisFile, GenesisFileName)
 	configuration.DataDirectory = cmp.Or(configuration.DataDirectory, DataDirectoryName)
+	if options.Role == node.RoleMatcher {
+		if err := createVoteLog(directory, configuration.DataDirectory, key.PublicKey()); err != nil {
+			return nil, fmt.Errorf("create the vote log in data_directory %s: %w", configuration.DataDirectory, err)
+		}
+	}
 	return descriptor, errors.Join(
 		keyfile.Write(filepath.Join(directory, KeyFileName), key),
 		jsonfile.Write(filepath.Join(directory, DescriptorFileName), descriptor),
 		jsonfile.Write(filepath.Join(directory, ConfigFileName), configuration),
 	)
+}
+
+// createVoteLog records that key has never voted, which no later moment can establish.
+func createVoteLog(directory, dataDirectory string, key protocol.PublicKey) error {
+	if !filepath.IsAbs(dataDirectory) {
+		dataDirectory = filepath.Join(directory, dataDirectory)
+	}
+	files, err := datadir.Create(dataDirectory, key)
+	if err != nil {
+		return err
+	}
+	return store.CreateVoteLog(files, func(salt []byte) { rand.Read(salt) })
 }
 
 // prepareDirectory creates directory if necessary, and fails if it holds one of fileNames.

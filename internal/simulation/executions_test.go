@@ -229,3 +229,23 @@ func TestLeadersThatFailSoonAfterTheStartAreMasked(t *testing.T) {
 	})
 	require.NoError(t, result.Err)
 }
+
+// Random seeds found that a late matcher took its empty vote log for a lost one and abstained.
+func TestMatcherThatStartsLateCompletesTheQuorum(t *testing.T) {
+	t.Parallel()
+	result := runScenario(*firstSeed, getTraceWriter(), func(s *simulation) {
+		s.createNetwork(protocoltest.NewGenesis())
+		for _, m := range s.machines[1:] {
+			m.start()
+		}
+		s.waitForNextSettlement()
+		for _, m := range s.listFaultyMatchers() {
+			m.kill()
+		}
+		s.runFor(time.Second)
+		cut := s.monitor.chain.finalizedCut
+		s.machines[0].start()
+		s.waitUntil("a new batch is settled", resumeTimeout, func() bool { return s.monitor.watermark > cut })
+	})
+	require.NoError(t, result.Err)
+}

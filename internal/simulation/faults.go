@@ -64,7 +64,7 @@ func newInjector(s *simulation) *injector {
 	}
 	i.targets, i.faultyLedger = s.machines, s.getMachine(node.Ledger(s.random.IntN(len(s.network.Ledgers))))
 	for _, m := range append([]*machine{i.faultyLedger}, i.faultyMatchers...) {
-		m.faulty, i.backups[m] = true, memoryfs.New()
+		m.faulty, i.backups[m] = true, m.disk.Clone()
 		s.logger.Info("chose a faulty node", "node", m.id)
 	}
 	return i

@@ -8,6 +8,7 @@ import (
 	"kiwara.example/kiwara/internal/gateway"
 	"kiwara.example/kiwara/internal/ledger"
 	"kiwara.example/kiwara/internal/matcher"
+	"kiwara.example/kiwara/internal/matcher/store"
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/protocol/protocoltest"
 	"kiwara.example/kiwara/internal/signature"
@@ -47,6 +48,9 @@ func (s *simulation) addMachine(id node.ID) *machine {
 	m := &machine{
 		simulation: s, id: id, key: protocoltest.DeriveKey(id.Role.String(), id.Index), disk: memoryfs.New(),
 		clockPercent: time.Duration(98 + s.random.IntN(5)), maxWorkDuration: normalWorkDuration,
+	}
+	if id.Role == node.RoleMatcher {
+		s.requireNoError(store.CreateVoteLog(m.disk.Root(), func(salt []byte) { copy(salt, s.network.ID[:]) }))
 	}
 	s.machines, s.machinesByID[id] = append(s.machines, m), append(s.machinesByID[id], m)
 	return m

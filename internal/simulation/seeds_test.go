@@ -19,6 +19,10 @@ import (
 // repeatInterval selects the seeds that run twice, to detect nondeterminism on rare paths.
 const repeatInterval = 50
 
+// regressionSeeds once failed under the simulate command. Their genesis, faulty nodes
+// and first faults stay the same when the code changes, but their timing does not.
+var regressionSeeds = []uint64{1006692, 1017290, 1018746, 1035649, 1037637, 1063746, 1072125}
+
 var (
 	firstSeed = flag.Uint64("first-seed", 1, "first seed of TestSeeds")
 	seedCount = flag.Int("seeds", 8, "number of seeds of TestSeeds")
@@ -55,6 +59,15 @@ func TestSeeds(t *testing.T) {
 	})
 	for _, name := range slices.Sorted(maps.Keys(totals)) {
 		fmt.Fprintf(t.Output(), "%-32s %d\n", name, totals[name])
+	}
+}
+
+func TestRegressionSeeds(t *testing.T) {
+	for _, seed := range regressionSeeds {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			require.NoError(t, Run(seed, getTraceWriter()).Err)
+		})
 	}
 }
 

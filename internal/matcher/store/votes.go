@@ -1,6 +1,9 @@
 package store
 
 import (
+	"errors"
+
+	"kiwara.example/kiwara/internal/consensus"
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/storage"
 )
@@ -11,6 +14,24 @@ const voteSegmentBytes = 2 << 20
 type Votes struct {
 	writer    *writer
 	recovered [][]byte
+}
+
+// CreateVoteLog writes the vote log of a key that has never voted to the empty
+// directory root. It blocks. Only the code that generates the key may call it.
+func CreateVoteLog(root storage.FS, fillRandom func([]byte)) error {
+	directory, err := root.Sub(voteDirectory)
+	if err != nil {
+		return err
+	}
+	options := storage.LogOptions{SegmentBytes: voteSegmentBytes, FillRandom: fillRandom}
+	log, err := storage.OpenLog(directory, options, func(storage.Position, []byte) error {
+		return errors.New("the directory already holds a vote log")
+	})
+	if err != nil {
+		return err
+	}
+	log.Append(consensus.EncodeInitialRecord())
+	return errors.Join(log.Sync(), log.Close())
 }
 
 func openVotes(environment node.Environment, root storage.FS) (votes *Votes, err error) {
