@@ -46,14 +46,19 @@ func newEnvelope(nonce uint64, salt byte, sizeClass uint8) protocol.Envelope {
 	return sealEnvelope(protocol.Reveal{Trader: 1, Nonce: nonce, Salt: protocol.Salt{salt}}, 1, 5, sizeClass)
 }
 
-// admit admits one chunk per gateway.
 func admit(state *admission.State, chunks ...[]protocol.Envelope) *admission.Cut {
+	defer state.Commit()
+	return decideCut(state, chunks...)
+}
+
+// decideCut decides a batch of one chunk per gateway.
+func decideCut(state *admission.State, chunks ...[]protocol.Envelope) *admission.Cut {
 	gateways := make([]admission.GatewayChunks, len(chunks))
 	for i, envelopes := range chunks {
 		chunk := protocol.NewCommitChunk(network, protocoltest.DeriveKey("gateway", i), protocol.ChunkHeader{Gateway: uint16(i)}, envelopes)
 		gateways[i].Chunks = []*admission.CheckedChunk{admission.CheckChunk(network, chunk)}
 	}
-	return state.Admit(0, gateways)
+	return state.Decide(0, gateways)
 }
 
 func getVerdicts(state *admission.State, envelopes ...protocol.Envelope) []protocol.Verdict {
@@ -79,6 +84,13 @@ func TestReplayedOverQuotaEnvelopeKeepsItsVerdict(t *testing.T) {
 	state, second := newState(), newEnvelope(2, 0, 0)
 	require.Equal(t, newVerdicts(1, protocol.VerdictOverQuota, protocol.VerdictAdmitted), getVerdicts(state, second, newEnvelope(1, 0, 2)))
 	require.Equal(t, newVerdicts(1, protocol.VerdictOverQuota), getVerdicts(state, second))
+}
+
+func TestReplacedDecisionLeavesNoTrace(t *testing.T) {
+	state, discarded := newState(), newEnvelope(1, 0, 0)
+	decideCut(state, []protocol.Envelope{discarded})
+	require.Equal(t, newVerdicts(1, protocol.VerdictAdmitted), getVerdicts(state, newEnvelope(2, 0, 0)))
+	require.Equal(t, newVerdicts(2, protocol.VerdictAdmitted), getVerdicts(state, discarded))
 }
 
 func TestLowestIDWinsANonceWithTwoSalts(t *testing.T) {
@@ -132,7 +144,7 @@ func TestGatewayRootSpansSeveralSubtrees(t *testing.T) {
 	leaf := protocol.CutLeaf(network, envelope.ID(network), protocol.Verdict{Code: protocol.VerdictAdmitted, Batch: 1})
 	for _, count := range []int{0, 1024, 1025, 2100, 5000} {
 		chunk := admission.AdoptSignatures(network, &protocol.Chunk{Envelopes: slices.Repeat([]protocol.Envelope{envelope}, count)}, nil)
-		cut := newState().Admit(0, []admission.GatewayChunks{{Chunks: []*admission.CheckedChunk{chunk}}})
+		cut := newState().Decide(0, []admission.GatewayChunks{{Chunks: []*admission.CheckedChunk{chunk}}})
 		require.Equal(t, merkle.NewTree(slices.Repeat([]protocol.Hash{leaf}, count)).Root(), cut.BuildNotice(0, nil).Cut.Root, "%d envelopes", count)
 	}
 }

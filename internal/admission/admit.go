@@ -17,23 +17,33 @@ const (
 	prefetchDistance = 12
 )
 
-// Admit decides the next batch, N. gateways is indexed by gateway. RecordResult
-// must have been called for batch N - MaxUnsettledBatches.
-func (s *State) Admit(timeMS int64, gateways []GatewayChunks) *Cut {
-	s.advanceBatch()
-	verdicts := s.authenticate(gateways)
-	envelopes, carriers := s.decide(s.scratch.groupByTrader(len(s.traders)))
-	s.scratch.reset()
-	if s.batch%s.network.Parameters.SnapshotIntervalBatches == 0 {
-		checkpoint := &Snapshot{batch: s.batch, traders: slices.Clone(s.traders), runs: slices.Clone(s.nonces.runs)}
-		s.checkpoints = append(s.checkpoints, checkpoint)
+// Decide returns the cut of the next batch, N. gateways is indexed by gateway. It may be
+// called again with other arguments until Commit. RecordResult must have been
+// called for batch N - MaxUnsettledBatches.
+func (s *State) Decide(timeMS int64, gateways []GatewayChunks) *Cut {
+	if !s.isUncommitted {
+		s.advanceBatch()
+		s.isUncommitted = true
 	}
+	verdicts := s.authenticate(gateways)
+	envelopes, carriers := s.decideCandidates(s.scratch.groupByTrader(len(s.traders)))
+	s.scratch.reset()
 	input := protocol.BatchInput{Batch: s.batch, TimeMS: timeMS, Envelopes: envelopes}
 	return newCut(s.network, reveals{input: input, carriers: carriers, pending: &pendingOpenings{}}, gateways, verdicts)
 }
 
+// Commit makes the verdicts of the last Decide final.
+func (s *State) Commit() {
+	s.nonces.add(s.batch, slices.DeleteFunc(s.decidedEntries, func(entry nonceEntry) bool { return entry.code == 0 }))
+	s.isUncommitted, s.decidedEntries = false, nil
+	if s.batch%s.network.Parameters.SnapshotIntervalBatches == 0 {
+		checkpoint := &Snapshot{batch: s.batch, traders: slices.Clone(s.traders), runs: slices.Clone(s.nonces.runs)}
+		s.checkpoints = append(s.checkpoints, checkpoint)
+	}
+}
+
 // authenticate returns the verdicts of each gateway's copies. Those of the
-// authenticated copies, which it adds to the sorter, are filled in by decide.
+// authenticated copies, which it adds to the sorter, are filled in by decideCandidates.
 func (s *State) authenticate(gateways []GatewayChunks) [][]protocol.Verdict {
 	verdicts, totalCount := make([][]protocol.Verdict, len(gateways)), 0
 	for i := range gateways {
@@ -96,9 +106,9 @@ func (s *State) findDefect(envelope *protocol.Envelope, validSignature bool) pro
 	return 0
 }
 
-// decide sets the verdict of each candidate, records the first verdicts in the
-// nonce table and returns their envelopes and carriers. candidates is sorted by trader.
-func (s *State) decide(candidates []candidate) ([]protocol.BatchEnvelope, []carrier) {
+// decideCandidates sets the verdict of each candidate, keeps the first verdicts for
+// Commit and returns their envelopes and carriers. candidates is sorted by trader.
+func (s *State) decideCandidates(candidates []candidate) ([]protocol.BatchEnvelope, []carrier) {
 	carriers := make([]carrier, len(candidates))
 	envelopes, entries := make([]protocol.BatchEnvelope, len(candidates)), make([]nonceEntry, len(candidates))
 	var tasks []func()
@@ -110,14 +120,8 @@ func (s *State) decide(candidates []candidate) ([]protocol.BatchEnvelope, []carr
 		next = end
 	}
 	runTasks(tasks, len(candidates))
-	runTasks([]func(){
-		func() {
-			envelopes = slices.DeleteFunc(envelopes, func(envelope protocol.BatchEnvelope) bool { return envelope.Verdict == 0 })
-		},
-		func() {
-			s.nonces.add(s.batch, slices.DeleteFunc(entries, func(entry nonceEntry) bool { return entry.code == 0 }))
-		},
-	}, len(candidates))
+	s.decidedEntries = entries
+	envelopes = slices.DeleteFunc(envelopes, func(envelope protocol.BatchEnvelope) bool { return envelope.Verdict == 0 })
 	return envelopes, slices.DeleteFunc(carriers, func(gateway carrier) bool { return gateway == 0 })
 }
 

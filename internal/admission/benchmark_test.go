@@ -60,7 +60,7 @@ func TestParallelAdmissionOrdersEveryEnvelopeOnce(t *testing.T) {
 		commit, reveal := generator.generateChunks(1)
 		commits, reveals = append(commits, commit), append(reveals, reveal)
 	}
-	cut := state.Admit(0, []admission.GatewayChunks{{Chunks: commits[:7]}, {Chunks: commits[4:]}})
+	cut := state.Decide(0, []admission.GatewayChunks{{Chunks: commits[:7]}, {Chunks: commits[4:]}})
 	envelopes := cut.BuildInput(reveals).Envelopes
 	for trader, lastNonce := range generator.nonces {
 		for nonce := uint64(1); nonce <= lastNonce; nonce++ {
@@ -88,7 +88,8 @@ func BenchmarkBatch(b *testing.B) {
 			gateway.Chunks, reveals[i] = append(gateway.Chunks, commit), reveal
 		}
 		var cut *admission.Cut
-		measure("admit-ms", func() { cut = state.Admit(0, gateways) })
+		measure("admit-ms", func() { cut = state.Decide(0, gateways) })
+		state.Commit()
 		for _, chunk := range reveals {
 			measure("observe-ms", func() { cut.ObserveReveals(chunk) })
 		}

@@ -26,10 +26,13 @@ import (
 // State is the replicated state behind verdicts. Calls must not overlap.
 type State struct {
 	network *protocol.Network
-	// batch is the last admitted batch.
-	batch   uint64
-	traders []trader
-	nonces  nonceTable
+	// batch is the last decided batch. isUncommitted holds until its Commit, which
+	// moves decidedEntries into nonces.
+	batch          uint64
+	isUncommitted  bool
+	decidedEntries []nonceEntry
+	traders        []trader
+	nonces         nonceTable
 	// updates holds the results of consecutive batches up to clearedBatch that
 	// are not yet applied to traders.
 	updates      [][]protocol.AdmissionUpdate
@@ -70,7 +73,7 @@ func (s *State) RecordResult(batch uint64, updates []protocol.AdmissionUpdate) *
 	}
 	snapshot := s.checkpoints[0]
 	s.checkpoints = slices.Delete(s.checkpoints, 0, 1)
-	// Admit(batch + lag) requires this result, so the updates that were applied
+	// Decide(batch + lag) requires this result, so the updates that were applied
 	// since the checkpoint were copied into it, and the rest are still queued.
 	snapshot.updates = append(snapshot.updates, s.updates...)
 	return snapshot

@@ -157,6 +157,15 @@ func (c *chunkCache) acquireChunks(references []sequencer.Reference) []*chunkHan
 	return handles
 }
 
+// findHandles is acquireChunks without side effects. A chunk that is not in memory gets nil.
+func (c *chunkCache) findHandles(references []sequencer.Reference) []*chunkHandle {
+	handles := make([]*chunkHandle, len(references))
+	for i, reference := range references {
+		handles[i] = c.handles[reference.Digest]
+	}
+	return handles
+}
+
 func (c *chunkCache) loadChunk(handle *chunkHandle) {
 	var decoded decodedChunk
 	var err error
@@ -184,7 +193,7 @@ func (c *chunkCache) evictAll() { clear(c.handles) }
 // collectChecked returns the chunks of handles, and whether all are checked.
 func collectChecked(handles []*chunkHandle) ([]*admission.CheckedChunk, bool) {
 	for _, handle := range handles {
-		if handle.checked == nil {
+		if handle == nil || handle.checked == nil {
 			return nil, false
 		}
 	}

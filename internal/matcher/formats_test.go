@@ -80,8 +80,9 @@ func captureEmptyBatches(t testing.TB, genesis *protocol.Genesis) *capturedState
 	for number := uint64(1); captured.admission == nil; number++ {
 		captured.position = chainPosition{consensus.BlockID{View: number, Height: number}, sequencer.State{CutBatch: number}}
 		batch := sequencedBatch{position: captured.position}
-		result, err := state.exchange.ApplyBatch(batch.admit(fixtureNetwork, state.admission, nil).BuildInput(nil))
+		result, err := state.exchange.ApplyBatch(batch.decideCut(fixtureNetwork, state.admission, nil).BuildInput(nil))
 		require.NoError(t, err)
+		state.admission.Commit()
 		captured.admission = state.admission.RecordResult(number, result.AdmissionUpdates)
 	}
 	captured.exchange = state.exchange.Snapshot()

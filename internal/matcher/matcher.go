@@ -235,7 +235,8 @@ func (m *Matcher) advance() {
 		m.fetcher.scheduleScan()
 	}
 	m.verifier.verifyOverdue()
-	m.pipeline.startStages()
+	m.pipeline.advanceAdmission(m.orderer.proposal)
+	m.pipeline.advanceClearing()
 	m.snapshots.stabilizeSettled(m.getSettledBatch())
 }
 

@@ -8,7 +8,6 @@ import (
 	"kiwara.example/kiwara/internal/admission"
 	"kiwara.example/kiwara/internal/exchange"
 	"kiwara.example/kiwara/internal/node"
-	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/sequencer"
 )
 
@@ -21,18 +20,6 @@ type sequencedBatch struct {
 }
 
 func (b *sequencedBatch) getNumber() uint64 { return b.position.state.CutBatch }
-
-// admit computes the verdicts of the batch, given the chunks of b.commits.
-func (b *sequencedBatch) admit(network *protocol.Network, state *admission.State, chunks []*admission.CheckedChunk) *admission.Cut {
-	gateways := make([]admission.GatewayChunks, network.GatewayCountAt(b.getNumber()))
-	for gateway := range gateways {
-		gateways[gateway].Head = b.position.state.GetHead(gateway).ChainHead
-	}
-	for _, chunk := range chunks {
-		gateways[chunk.Gateway].Chunks = append(gateways[chunk.Gateway].Chunks, chunk)
-	}
-	return state.Admit(b.position.state.TimeMS, gateways)
-}
 
 // pipelineBatch is a batch between its finalized cut and its result.
 type pipelineBatch struct {
@@ -70,9 +57,11 @@ type pipeline struct {
 	// batches holds the finalized cuts after clearedBatch.
 	batches                     []*pipelineBatch
 	admittedBatch, clearedBatch uint64
-	isAdmitting, isClearing     bool
+	isDeciding, isClearing      bool
 	lastClearedAt               time.Duration
 	speculationTimer            deadlineTimer
+	// decided is nil until the verdicts of the batch after admittedBatch are computed.
+	decided *decidedCut
 	// isDiscarded suppresses the outcome of the work that is still running.
 	isDiscarded bool
 }
@@ -167,37 +156,16 @@ func (p *pipeline) listAwaitedChunks() (chunks []sequencer.Reference) {
 	return chunks
 }
 
-// startStages starts each stage whose inputs are complete.
-func (p *pipeline) startStages() {
-	window := p.getWindow()
-	if index := int(p.admittedBatch - p.clearedBatch); !p.isAdmitting && index < len(window) {
-		if chunks, isComplete := collectChecked(window[index].commitHandles); isComplete {
-			p.admitBatch(window[index], chunks)
-		}
-	}
+// advanceClearing starts to clear the next batch, speculatively unless it is closed.
+func (p *pipeline) advanceClearing() {
 	if p.isClearing || p.admittedBatch == p.clearedBatch {
 		return
 	}
-	if next := window[0]; !next.isClosed {
+	if next := p.batches[0]; !next.isClosed {
 		p.speculateBatch(next)
 	} else if chunks, isComplete := collectChecked(next.revealHandles); isComplete && next.observerCount == 0 {
 		p.clearBatch(next, chunks)
 	}
-}
-
-func (p *pipeline) admitBatch(batch *pipelineBatch, chunks []*admission.CheckedChunk) {
-	p.isAdmitting = true
-	p.observeStage("wait_for_verification", batch.cutAt)
-	var cut *admission.Cut
-	startedAt := p.Now()
-	p.runStage(p.admissionQueue, func() { cut = batch.admit(p.network, p.admission, chunks) }, func() {
-		p.observeStage("admit", startedAt)
-		p.isAdmitting, p.admittedBatch = false, batch.getNumber()
-		batch.cut, batch.commitHandles = cut, nil
-		batch.speculation = newSpeculationSchedule(p.Now(), p.network.Parameters.RevealWindow())
-		p.listener.handleAdmitted(cut)
-		p.observeReveals(batch.getNumber(), p.chunks.loadReveals(batch.getNumber())...)
-	})
 }
 
 // observeReveals checks whether chunks complete the reveals of an open, admitted batch.

@@ -125,7 +125,8 @@ func (r *Replay) ClearNextBatch() (*exchange.Result, error) {
 	if err != nil {
 		return nil, fmt.Errorf("batch %d: %w", batch.getNumber(), err)
 	}
-	cut := batch.admit(r.network, r.state.admission, chunks[:len(batch.commits)])
+	cut := batch.decideCut(r.network, r.state.admission, chunks[:len(batch.commits)])
+	r.state.admission.Commit()
 	result, err := r.state.exchange.ApplyBatch(cut.BuildInput(chunks[len(batch.commits):]))
 	if err != nil {
 		return nil, err
