@@ -15,8 +15,6 @@ const (
 	congestionEntryIntervals = 1
 	congestionExitIntervals  = 5
 	throughputIntervals      = 10
-	// ceilingDoublingCuts is the time without saturation from which the ceiling doubles at each cut.
-	ceilingDoublingCuts = 64
 	// maxBurstBatches bounds pending work by that of recent batches.
 	maxBurstBatches = 8
 )
@@ -99,12 +97,8 @@ type limiter struct {
 	congested      bool
 	congestedUntil time.Duration
 	windowCost     int
-	// ceilingCost further bounds the window after saturation, and is 0 otherwise.
-	ceilingCost int
-	// cutsWithoutRefusal counts the cuts since the window refused an envelope.
-	cutsWithoutRefusal    int
-	cutsWithoutSaturation int
-	samples               []throughputSample
+	ceiling        ceiling
+	samples        []throughputSample
 }
 
 func newLimiter(parameters *protocol.Parameters) limiter {
@@ -128,12 +122,13 @@ func (l *limiter) tryAccept(trader *usage, envelope *protocol.Envelope) bool {
 	if l.congested {
 		used, capacity := l.getWindowShare(added.bundleCost > 0)
 		if used+added.unsettledCost > getFairLimit(capacity, trader.unsettledCost, envelope.CancelOnly) {
-			l.cutsWithoutRefusal = 0
+			l.ceiling.recordRefusal()
 			return false
 		}
 	}
 	l.addScaled(added, 1)
 	trader.addScaled(added, 1)
+	l.ceiling.recordDemand(getRequiredCapacity(l.unsettledCost, trader.unsettledCost))
 	return true
 }
 
@@ -148,29 +143,11 @@ func (l *limiter) getPendingLimit() int {
 // the other leaves. Otherwise small traders, who are refused last, would fill the
 // window with one signature per operation, and the throughput would collapse.
 func (l *limiter) getWindowShare(isBundle bool) (used, capacity int) {
-	window, otherCost := min(l.windowCost, cmp.Or(l.ceilingCost, l.windowCost)), l.unsettledCost-l.bundleCost
+	window, otherCost := min(l.windowCost, cmp.Or(l.ceiling.cost, l.windowCost)), l.unsettledCost-l.bundleCost
 	if isBundle {
 		return l.bundleCost, max(window*3/5, window-otherCost)
 	}
 	return otherCost, max(window*2/5, window-l.bundleCost)
-}
-
-// adjustCeiling takes the saturationDetector's result at each cut. Saturation lowers
-// the ceiling by 3% to 28%. Otherwise it rises, slowly at first and to twice its
-// value within about 20 cuts, and is lifted once it refuses nothing.
-func (l *limiter) adjustCeiling(latePercent int) {
-	l.cutsWithoutRefusal++
-	l.cutsWithoutSaturation = min(l.cutsWithoutSaturation+1, ceilingDoublingCuts)
-	switch {
-	case latePercent > 0:
-		l.ceilingCost = max(cmp.Or(l.ceilingCost*(97-latePercent/4)/100, l.unsettledCost), minWindowCost)
-		l.cutsWithoutRefusal, l.cutsWithoutSaturation = 0, 0
-	case l.cutsWithoutRefusal > congestionExitIntervals:
-		l.ceilingCost = 0
-	default:
-		growth := l.ceilingCost * l.cutsWithoutSaturation / ceilingDoublingCuts * l.cutsWithoutSaturation / ceilingDoublingCuts
-		l.ceilingCost = min(l.ceilingCost+growth, l.windowCost)
-	}
 }
 
 // getFairLimit returns how far a trader that holds traderCost of capacity may fill
@@ -183,6 +160,11 @@ func getFairLimit(capacity, traderCost int, cancelOnly bool) int {
 		return limit
 	}
 	return limit - capacity/16
+}
+
+// getRequiredCapacity returns a capacity whose fair limit for any order is at least usedCost.
+func getRequiredCapacity(usedCost, traderCost int) int {
+	return min((usedCost+32*traderCost+traderCost/4)*16/15, (usedCost+traderCost/4)*80/59) + 1
 }
 
 // releaseUsage ends a part of trader's charges.
@@ -243,5 +225,5 @@ func (l *limiter) updateCongestion(now time.Duration) {
 	if wasLate && len(l.unsettled) > 0 && now-l.unsettled[0].sentAt > l.targetDelay {
 		l.congestedUntil = now + congestionExitIntervals*l.batchInterval
 	}
-	l.congested = now < l.congestedUntil || l.ceilingCost > 0
+	l.congested = now < l.congestedUntil || l.ceiling.cost > 0
 }

@@ -128,28 +128,56 @@ func TestBurstIsBoundedByRecentBatches(t *testing.T) {
 	require.InEpsilon(t, subject.pendingCapacity, subject.pendingCost, 0.1)
 }
 
-func TestCeilingFindsTheCapacityAndIsLifted(t *testing.T) {
+// ceilingModel offers a cost of 40,000 to each batch, which settles at once.
+type ceilingModel struct {
+	subject limiter
+	senders *senderGroup
+	batch   uint64
+}
+
+func newCeilingModel(traderCount int) *ceilingModel {
 	parameters := protocol.DefaultParameters()
-	subject, senders := newLimiter(&parameters), newSenderGroup(1000, 0, 20_000)
-	var batch uint64
-	// runBatches returns the mean accepted cost of 30 batches that saturate above capacityCost.
-	runBatches := func(capacityCost int) int {
-		acceptedCost := 0
-		for range 30 {
-			batch++
-			now := time.Duration(batch) * parameters.BatchInterval()
-			open := batchCharges{batch: batch, sentAt: now}
-			senders.offerEnvelopes(&subject, &open)
-			acceptedCost += subject.pendingCost
-			subject.adjustCeiling(max(0, 100-100*capacityCost/subject.pendingCost))
-			subject.recordCut(open)
-			subject.recordSettlement(batch, now)
-		}
-		return acceptedCost / 30
+	return &ceilingModel{subject: newLimiter(&parameters), senders: newSenderGroup(traderCount, 0, 20_000)}
+}
+
+// runBatches returns the mean accepted cost of 30 batches.
+func (m *ceilingModel) runBatches(getLatePercent func(acceptedCost int) int) int {
+	totalCost := 0
+	for range 30 {
+		m.batch++
+		now := time.Duration(m.batch) * m.subject.batchInterval
+		open := batchCharges{batch: m.batch, sentAt: now}
+		m.senders.offerEnvelopes(&m.subject, &open)
+		totalCost += m.subject.pendingCost
+		m.subject.ceiling.recordCut(getLatePercent(m.subject.pendingCost), m.subject.windowCost)
+		m.subject.recordCut(open)
+		m.subject.recordSettlement(m.batch, now)
 	}
-	runBatches(20_000)
-	require.InDelta(t, 20_000, runBatches(20_000), 1000)
-	runBatches(100_000)
-	require.Equal(t, 40_000, runBatches(100_000))
-	require.False(t, subject.congested)
+	return totalCost / 30
+}
+
+func saturateAbove(capacityCost int) func(acceptedCost int) int {
+	return func(acceptedCost int) int { return max(0, 100-100*capacityCost/acceptedCost) }
+}
+
+func TestCeilingFindsTheCapacityAndIsLifted(t *testing.T) {
+	model := newCeilingModel(1000)
+	model.runBatches(saturateAbove(20_000))
+	require.InDelta(t, 20_000, model.runBatches(saturateAbove(20_000)), 1000)
+	model.runBatches(saturateAbove(100_000))
+	require.Equal(t, 40_000, model.runBatches(saturateAbove(100_000)))
+	require.False(t, model.subject.congested)
+}
+
+func TestOccasionalStallsRefuseAlmostNothing(t *testing.T) {
+	model := newCeilingModel(10)
+	stallEveryTenthBatch := func(int) int { return 60 * int(model.batch%10/9) }
+	model.runBatches(stallEveryTenthBatch)
+	require.InEpsilon(t, 40_000, model.runBatches(stallEveryTenthBatch), 0.001)
+}
+
+func TestRequiredCapacityInvertsTheFairLimit(t *testing.T) {
+	for _, traderCost := range []int{0, 2, 700, 100_000} {
+		require.InDelta(t, 100_001, getFairLimit(getRequiredCapacity(100_000, traderCost), traderCost, false), 1, traderCost)
+	}
 }

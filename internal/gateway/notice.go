@@ -133,7 +133,8 @@ func (g *Gateway) applyCut(cut *acknowledgedCut, chunks []*pendingChunk, receive
 	if batch > g.notices.cutBatch {
 		g.notices.cutBatch = batch
 		g.recent.recordCut(&cut.notice.Certificate, now)
-		g.limiter.adjustCeiling(g.saturation.recordCut(now-receivedAt, g.network.Parameters.RevealWindow(), now < g.limiter.congestedUntil))
+		latePercent := g.saturation.recordCut(now-receivedAt, g.network.Parameters.RevealWindow(), now < g.limiter.congestedUntil)
+		g.limiter.ceiling.recordCut(latePercent, g.limiter.windowCost)
 		g.environment.Metrics().ObserveStage("acknowledge", now-receivedAt)
 	}
 	g.expectReveals(batch, cut.members, receivedAt)
