@@ -11,6 +11,7 @@ import (
 	"kiwara.example/kiwara/client"
 	"kiwara.example/kiwara/internal/cluster"
 	"kiwara.example/kiwara/internal/cluster/clustertest"
+	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/protocol/protocoltest"
 	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
 )
@@ -27,6 +28,9 @@ func TestEndToEnd(t *testing.T) {
 	runInParallel(t, func(t *testing.T) *testCluster { return startCluster(t, executable) }, map[string]clusterTest{
 		"trading": testTrading, "recovery": testRecovery, "nodes learn a body only from its reveal": testBodySecrecy,
 	})
+	t.Run("a killed gateway costs no order and no fee", func(t *testing.T) {
+		testGatewayLoss(t, startCluster(t, executable, func(parameters *protocol.Parameters) { parameters.FreeWithholdingIncidents = 0 }))
+	})
 }
 
 type clusterTest func(*testing.T, *testCluster)
@@ -40,10 +44,13 @@ func runInParallel(t *testing.T, getCluster func(*testing.T) *testCluster, tests
 	}
 }
 
-func startCluster(t *testing.T, executable string) *testCluster {
+func startCluster(t *testing.T, executable string, edits ...func(*protocol.Parameters)) *testCluster {
 	genesis := protocoltest.NewGenesis()
 	// Batches close as soon as everyone has revealed, so a long window only tolerates a busy machine.
 	genesis.Parameters.BatchIntervalMS, genesis.Parameters.RevealWindowMS = 100, 2000
+	for _, edit := range edits {
+		edit(&genesis.Parameters)
+	}
 	started := clustertest.Start(t, cluster.Options{Genesis: genesis, Executable: executable, LedgerCount: 3})
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	t.Cleanup(cancel)

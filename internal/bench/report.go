@@ -41,6 +41,9 @@ type Summary struct {
 	FailedReadShare   float64           `json:"failed_read_share"`
 	ReadMS            Latency           `json:"read_ms"`
 
+	WithholdingFees       uint64 `json:"withholding_fees"`
+	HonestWithholdingFees uint64 `json:"honest_withholding_fees"`
+
 	MarketMakerShare float64 `json:"market_maker_share"`
 	CancelShare      float64 `json:"cancel_share"`
 	MarketableShare  float64 `json:"marketable_share"`

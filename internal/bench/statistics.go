@@ -21,6 +21,8 @@ type statistics struct {
 	batches  batchTimes
 	// accountBatches has the last batch in which each account was counted.
 	accountBatches []uint32
+	// hasWithheld marks the traders that have withheld, delayed or corrupted a reveal on purpose.
+	hasWithheld    []bool
 	violationCount int
 
 	operations []protocol.Operation
@@ -33,6 +35,7 @@ func newStatistics(load *workload.Workload) *statistics {
 		timeline:       make([]Second, (load.Duration()+time.Second-1)/time.Second),
 		batches:        newBatchTimes(),
 		accountBatches: make([]uint32, load.Accounts),
+		hasWithheld:    make([]bool, load.Traders+1),
 	}
 	for index := range load.Phases {
 		s.phaseEnds, s.phases = append(s.phaseEnds, load.PhaseStart(index+1)), append(s.phases, newTally())
@@ -77,6 +80,9 @@ func (s *statistics) addEnvelope(envelope *history.Envelope) (err error) {
 	}
 	if envelope.Verdict.Code == protocol.VerdictAdmitted {
 		recordEarliest(s.batches.acknowledgedAt, envelope.Verdict.Batch, envelope.AcknowledgedAt)
+	}
+	if envelope.Behavior.AffectsReveal() && int(envelope.Trader) < len(s.hasWithheld) {
+		s.hasWithheld[envelope.Trader] = true
 	}
 	isSigned := envelope.ID != protocol.Hash{}
 	for i, intendedAt := range envelope.IntendedAt {
@@ -171,8 +177,18 @@ func (s *statistics) addSettlement(settlement *history.Settlement) {
 				s.countAccount(phase, record.Fill.Account, settlement.Batch)
 				phase.counts[counterFills]++
 				phase.countIf(counterHotFills, record.Fill.Account == workload.HotAccount)
+			case protocol.RecordWithholdingCharge:
+				s.countFee(phase, int(section.ID), uint64(record.Charge.Due))
 			}
 		}
+	}
+}
+
+// countFee relies on an envelope being recorded before the settlement of its batch.
+func (s *statistics) countFee(phase *tally, trader int, fee uint64) {
+	phase.counts[counterFees] += fee
+	if trader >= len(s.hasWithheld) || !s.hasWithheld[trader] {
+		phase.counts[counterHonestFees] += fee
 	}
 }
 

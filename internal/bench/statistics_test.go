@@ -109,6 +109,23 @@ func TestGapsAndUnsettledBatches(t *testing.T) {
 	require.Equal(t, 1900.0, report.Phases[1].MaxSettlementGapMS, "a stall that never ends is a gap")
 }
 
+func TestFeesOfTradersThatNeverWithheldAreReportedSeparately(t *testing.T) {
+	var segment history.Segment
+	for trader, behavior := range []history.Behavior{
+		history.BehaviorHonest, history.BehaviorDuplicated, history.BehaviorWithheld, history.BehaviorLateReveal, history.BehaviorBadReveal,
+	} {
+		envelope := newUnappliedEnvelope(behavior, history.DispositionSettled, protocol.OutcomeUnrevealed)
+		envelope.Trader = protocol.TraderID(trader)
+		charge := protocol.Record{Kind: protocol.RecordWithholdingCharge, Charge: protocol.WithholdingCharge{Due: 1 << trader}}
+		sections := []protocol.Section{{Kind: protocol.SectionTrader, ID: uint32(trader), Records: charge.Append(nil)}}
+		segment.Envelopes = append(segment.Envelopes, envelope)
+		segment.Settlements = append(segment.Settlements, history.Settlement{Batch: 1, ReceivedAt: 400 * millisecond, Sections: sections})
+	}
+	report := summarizeSegment(t, segment)
+	require.EqualValues(t, 0b11111, report.WithholdingFees)
+	require.EqualValues(t, 0b00011, report.HonestWithholdingFees)
+}
+
 func TestFillsAndAccountsPerBatch(t *testing.T) {
 	var records []byte
 	for _, account := range []protocol.AccountID{workload.HotAccount, workload.HotAccount, workload.HotAccount, 1} {

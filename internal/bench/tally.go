@@ -43,6 +43,8 @@ const (
 	counterHotFills
 	counterAccounts
 	counterFailedReads
+	counterFees
+	counterHonestFees
 	counterViolations
 	counterCount
 )
@@ -111,6 +113,9 @@ func (t *tally) summarize(duration time.Duration, batchCount uint64) Summary {
 		FailedReadShare:   computeShare(counterFailedReads, t.reads.totalCount+t.counts[counterFailedReads]),
 		ReadMS:            t.reads.summarize(),
 		Violations:        int(t.counts[counterViolations]),
+
+		WithholdingFees:       t.counts[counterFees],
+		HonestWithholdingFees: t.counts[counterHonestFees],
 
 		MarketMakerShare: computeRatio(t.makers.offeredCount, all.offeredCount, shareDecimals),
 		CancelShare:      computeShare(counterCancels, all.offeredCount),

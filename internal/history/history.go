@@ -42,6 +42,11 @@ const (
 	behaviorCount
 )
 
+// AffectsReveal reports whether b can make an admitted envelope end unrevealed.
+func (b Behavior) AffectsReveal() bool {
+	return b == BehaviorWithheld || b == BehaviorLateReveal || b == BehaviorBadReveal
+}
+
 // Disposition is the SDK's final answer for an envelope.
 type Disposition uint8
 
