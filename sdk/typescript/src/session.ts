@@ -2,6 +2,7 @@ import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
 import { checkRange } from "./bytes.js";
 import type { Signer } from "./envelope.js";
 import { GatewayError } from "./errors.js";
+import { FailoverOrder } from "./failover-order.js";
 import type { Hello, ServerMessage } from "./generated/kiwara/v1/gateway_pb.js";
 import { type Endpoint, encodeFrame, Link, type Request } from "./link.js";
 import type { Network } from "./network.js";
@@ -17,6 +18,7 @@ export interface SessionOptions {
   /**
    * The gateways to use, in failover order. A number is an index in the network file, reached with its pinned key
    * (Node.js only). A string is the URL of a browser listener. The default is every index, from a random one.
+   * A client that loses another gateway tries the first one again.
    */
   gateways?: (number | string)[];
   /** Reports that a connection is ready, or why one failed. */
@@ -42,8 +44,8 @@ export class Session {
   settledBatch = 0n;
 
   readonly #options: SessionOptions;
-  /** The first is the current one. */
   readonly #endpoints: Endpoint[];
+  readonly #failover = new FailoverOrder();
   #link?: Link;
   #hasHello = false;
   #failureCount = 0;
@@ -65,7 +67,7 @@ export class Session {
 
   connect(): void {
     try {
-      this.#link = new Link(this.#endpoints[0] as Endpoint, {
+      this.#link = new Link(this.#endpoints[this.#failover.index] as Endpoint, {
         handleMessage: (message) => this.#handleMessage(message),
         handleFailure: (error) => this.#failOver(error),
       });
@@ -137,7 +139,7 @@ export class Session {
     this.#hasHello = false;
     this.#link = undefined;
     this.#lastFailure = error;
-    this.#endpoints.push(...this.#endpoints.splice(0, 1));
+    this.#failover.advance(this.#endpoints.length, this.#failureCount === 0);
     const roundCount = Math.floor(++this.#failureCount / this.#endpoints.length);
     const delayMs = Math.min(MIN_RECONNECT_MS * (2 ** roundCount - 1), MAX_RECONNECT_MS);
     this.#reconnectTimer = setTimeout(() => this.connect(), delayMs * (0.5 + Math.random()));
@@ -181,7 +183,7 @@ export class Session {
 
   #resumeChannels(hello: Hello): void {
     const { network, trader } = this.#options;
-    const pinnedKey = this.#endpoints[0]?.pinnedKey;
+    const pinnedKey = this.#endpoints[this.#failover.index]?.pinnedKey;
     if (pinnedKey && network.getGateway(hello.gateway).key !== pinnedKey) {
       throw new Error(`gateway with key ${pinnedKey} claims to be gateway ${hello.gateway}`);
     }
