@@ -23,9 +23,6 @@ type Config struct {
 	Signer Signer
 	// RecoveryNonce must be different on every start.
 	RecoveryNonce uint64
-	// LogDamaged states that synced records may be missing, so the member
-	// abstains as after a detected rollback. A torn tail is not damage.
-	LogDamaged bool
 	// TrustLog disables abstention. A member that lost votes then counts as faulty.
 	TrustLog bool
 	// Timing defaults to DefaultTiming when it is the zero value.
@@ -40,6 +37,9 @@ type Timing struct {
 	MaxTimeout time.Duration
 	// RetransmitInterval separates repetitions of unanswered votes and requests.
 	RetransmitInterval time.Duration
+	// ForwardDelay is how long a member waits for the last votes of a certificate
+	// before it presumes that a peer lacks a quorum.
+	ForwardDelay time.Duration
 	// RecoveryWait is how long a starting member waits for all of its peers
 	// before it accepts the answers of a quorum.
 	RecoveryWait time.Duration
@@ -51,6 +51,7 @@ func DefaultTiming() Timing {
 		MinTimeout:         120 * time.Millisecond,
 		MaxTimeout:         2 * time.Second,
 		RetransmitInterval: 100 * time.Millisecond,
+		ForwardDelay:       15 * time.Millisecond,
 		RecoveryWait:       500 * time.Millisecond,
 	}
 }

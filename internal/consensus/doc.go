@@ -23,9 +23,9 @@
 //
 // A member never votes both finalize and nullify in a view. It syncs each vote,
 // with the blocks and certificates that justify it, before the vote is sent or
-// counted. It forwards each new certificate, repeats its votes while a view
-// lasts, and fetches missing certificates and blocks from its peers. Two
-// conflicting votes by one member are reported as Evidence.
+// counted. It forwards each new certificate unless all n members soon vote for
+// it, repeats its votes while a view lasts, and fetches missing certificates and
+// blocks from its peers. Two conflicting votes by one member are reported as Evidence.
 //
 // # Timeouts
 //
@@ -48,8 +48,9 @@
 // (or q - 1, after Timing.RecoveryWait) have answered and it has fetched every
 // finalized block.
 //
-// The log is untrusted if it is damaged, if a peer shows a vote that it lacks,
-// or if it is empty although a certificate exists. The member then abstains.
+// The log is untrusted if a gap in it can have held a vote of an unfinalized
+// view, if a peer shows a vote that it lacks, or if it is empty although a
+// certificate exists. The member then abstains.
 // It collects q answers, and lets w be the highest view that they prove. It
 // cannot have voted above w + 1, even if f of the peers lie: a vote in view v
 // follows a certificate for v - 1, and one correct signer of that certificate

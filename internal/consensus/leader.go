@@ -28,7 +28,7 @@ type member struct {
 	// silent is set when the member restarts or fails to propose, and cleared
 	// when it sends a vote.
 	silent bool
-	// latestVotes holds its verified vote with the highest view, by VoteKind.
+	// latestVotes holds its vote with the highest view, by VoteKind.
 	latestVotes    [voteKindCount]*Vote
 	latestVoteView uint64
 	// While lagging is set, a view has ended without its vote at laggingSince, and

@@ -31,6 +31,9 @@ type Machine struct {
 	unsyncedVotes []unsyncedVote
 	lastSyncID    uint64
 
+	// pendingForwards holds the certificates of the last Timing.ForwardDelay.
+	pendingForwards []pendingForward
+
 	members  []member
 	timer    viewTimer
 	fetcher  fetcher
@@ -40,6 +43,8 @@ type Machine struct {
 // New restores a Machine from the records of earlier runs. base is the last
 // block that the application has applied, or the zero BlockID at genesis. The
 // first Step passes the finalized blocks above base to the application.
+//
+// A nil record marks a gap, where synced records may be missing. A torn tail is not a gap.
 func New(config Config, application Application, base BlockID, records [][]byte, now time.Duration) (*Machine, error) {
 	if config.Timing == (Timing{}) {
 		config.Timing = DefaultTiming()
@@ -125,6 +130,7 @@ func (m *Machine) Step(now time.Duration) Output {
 		m.castFinalizeVotes()
 		m.advanceView()
 	}
+	m.forwardCertificates()
 	m.retransmitVotes()
 	output := m.output
 	m.output = Output{}

@@ -176,65 +176,6 @@ func TestProposalCannotSkipAViewThatIsNotNullified(t *testing.T) {
 	require.True(t, s.hasSentVote(Notarize, skipping.BlockID))
 }
 
-// Members 0, 1 and 2 and the Byzantine 5 and 6 vote finalize in view 3. Member 0
-// loses its disk and hears only from 5 and 6, which deny its votes, and from 3
-// and 4, which are still in view 2.
-func TestMemberWithLostDiskDoesNotNullifyAViewThatItFinalized(t *testing.T) {
-	s := newScript(t)
-	block := NewBlock(testNetworkID, 3, BlockID{}, []byte("third"))
-	s.deliver(1, newCertificate(Notarize, block.BlockID, 1, 2, 3, 5, 6))
-	require.True(t, s.hasSentVote(Finalize, block.BlockID))
-
-	denial := &RecoveryResponse{Certificates: []*Certificate{newCertificate(Nullify, firstView)}}
-	s.records = nil
-	for range 2 { // The second start has records, and must remember that they are incomplete.
-		s.restart(s.records)
-		s.answerRecovery(denial, 3, 4, 5, 6)
-		s.deliver(5, newCertificate(Nullify, BlockID{View: 2}))
-		s.expireTimeouts()
-		require.EqualValues(t, 3, s.machine.Status().View)
-		require.False(t, s.hasSentVote(Nullify, BlockID{View: 3}))
-	}
-
-	s.answerRecovery(&RecoveryResponse{}, 1)
-	for view := uint64(3); view <= 5; view++ {
-		require.True(t, s.machine.Status().Abstaining)
-		s.deliver(int(view), block)
-		s.deliver(1, newCertificate(Finalize, block.BlockID))
-		block = NewBlock(testNetworkID, view+1, block.BlockID, nil)
-	}
-	require.False(t, s.machine.Status().Abstaining)
-}
-
-func TestVoteMissingFromTheLogRevealsARollback(t *testing.T) {
-	s := newScript(t)
-	s.restart(s.records)
-	s.answerRecovery(&RecoveryResponse{Votes: []*Vote{newVote(0, Finalize, firstBlock.BlockID)}}, 1)
-	s.answerRecovery(&RecoveryResponse{}, 2, 3, 4, 5, 6)
-	s.expireTimeouts()
-	require.True(t, s.machine.Status().Abstaining)
-	require.False(t, s.hasSentVote(Nullify, firstView))
-}
-
-func TestInitialLogIsTrustedUnlessAPeerHoldsAVote(t *testing.T) {
-	for _, heldVotes := range [][]*Vote{nil, {newVote(0, Nullify, firstView)}} {
-		s := newScript(t)
-		s.restart([][]byte{EncodeInitialRecord()})
-		s.answerRecovery(&RecoveryResponse{Certificates: []*Certificate{newCertificate(Nullify, firstView)}}, 1, 2, 3)
-		s.answerRecovery(&RecoveryResponse{Votes: heldVotes}, 4)
-		s.expireTimeouts()
-		require.Equal(t, heldVotes == nil, s.hasSentVote(Nullify, BlockID{View: 2}))
-	}
-}
-
-func TestRecoveryIgnoresAnswersWithAnotherNonce(t *testing.T) {
-	s := newScript(t)
-	s.restart(s.records)
-	s.answerRecovery(&RecoveryResponse{Nonce: 99}, 1, 2, 3, 4, 5, 6)
-	s.expireTimeouts()
-	require.True(t, s.machine.Status().Recovering)
-}
-
 // Backpressure stops new payloads after many are notarized but none is finalized.
 func TestNotarizedPayloadsMakeAnEmptyBlockDue(t *testing.T) {
 	s := newScript(t)

@@ -14,6 +14,26 @@ import (
 // never voted. Without it, a member cannot tell its first start from a lost disk.
 func EncodeInitialRecord() []byte { return EncodeMessage(&logStateRecord{state: logTrusted}) }
 
+// IsAuthenticRecord reports whether a record of doubtful origin is safe to pass to
+// New: it decodes, and its signatures are valid. A block has none, but takes effect
+// only through a vote or a certificate for its digest.
+func IsAuthenticRecord(config Config, record []byte) bool {
+	message, err := DecodeMessage(config.NetworkID, record)
+	verifier := &Machine{config: config}
+	switch message := message.(type) {
+	case *Block, *logStateRecord:
+	case *Vote:
+		err = verifier.verifyVote(message)
+	case *Certificate:
+		for index := 0; index < len(message.Signatures) && err == nil; index++ {
+			err = verifier.verifyVote(message.voteAt(index))
+		}
+	default:
+		return false
+	}
+	return err == nil
+}
+
 func (m *Machine) appendRecord(message Message) {
 	m.output.Records = append(m.output.Records, EncodeMessage(message))
 }
@@ -70,6 +90,10 @@ func (m *Machine) listLoggedBlocks() []*Block {
 // their signatures are not verified again.
 func (m *Machine) restoreRecords(records [][]byte) error {
 	for index, data := range records {
+		if data == nil {
+			m.recovery.lastGapView = unboundedView
+			continue
+		}
 		message, err := DecodeMessage(m.config.NetworkID, data)
 		if err == nil {
 			err = m.restoreRecord(message)
@@ -77,7 +101,7 @@ func (m *Machine) restoreRecords(records [][]byte) error {
 		if err != nil {
 			return fmt.Errorf("log record %d: %w", index, err)
 		}
-		m.output = Output{}
+		m.output, m.pendingForwards = Output{}, nil
 	}
 	// After a process crash the log may hold votes that were never synced.
 	for _, r := range m.listUnfinalizedRounds() {
@@ -117,6 +141,10 @@ func (m *Machine) restoreRecord(message Message) error {
 func (m *Machine) restoreVote(vote *Vote) error {
 	if vote.Member != m.config.Self {
 		return fmt.Errorf("consensus: the log belongs to member %d, not member %d", vote.Member, m.config.Self)
+	}
+	// A member votes in no view above its current one, and only finalize in a lower one.
+	if m.recovery.lastGapView == unboundedView && vote.Kind != Finalize {
+		m.recovery.lastGapView = vote.Subject.View
 	}
 	if vote.Subject.View <= m.finalized.View {
 		return nil

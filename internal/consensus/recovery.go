@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"fmt"
+	"math"
 	"time"
 )
 
@@ -14,6 +15,9 @@ const (
 	logTrusted
 	logUntrusted
 )
+
+// unboundedView is the lastGapView of a gap that no vote follows.
+const unboundedView = math.MaxUint64
 
 // recovery tracks the start-up handshake and the abstention after a rollback.
 type recovery struct {
@@ -31,6 +35,9 @@ type recovery struct {
 	// lastForgottenView is the highest view in which an untrusted log can lack a
 	// vote. It is 0 until a quorum of peers has answered.
 	lastForgottenView uint64
+	// lastGapView is the highest view in which a gap in the log can have held a
+	// vote, or 0 if there is no gap.
+	lastGapView uint64
 }
 
 func (r *recovery) mayVote() bool { return r.complete && r.logState == logTrusted }
@@ -45,7 +52,7 @@ func (m *Machine) beginRecovery() {
 	for kind := range r.coveredViews {
 		r.coveredViews[kind] = max(r.coveredViews[kind], m.finalized.View)
 	}
-	if m.config.LogDamaged {
+	if r.lastGapView > m.finalized.View {
 		m.setLogState(logUntrusted)
 	}
 }
@@ -123,10 +130,10 @@ func (m *Machine) handleRecoveryResponse(from int, response *RecoveryResponse) e
 		if vote.Member != m.config.Self {
 			return fmt.Errorf("consensus: recovery response for member %d holds a vote of member %d", m.config.Self, vote.Member)
 		}
-		if err := m.verifyVote(vote); err != nil {
-			return err
+		// A correct peer may hold a vote under a key that has been replaced since.
+		if m.verifyVote(vote) == nil {
+			m.detectRollback(vote)
 		}
-		m.detectRollback(vote)
 	}
 	for _, certificate := range response.Certificates {
 		if err := m.handleCertificate(certificate); err != nil {

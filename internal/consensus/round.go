@@ -19,8 +19,9 @@ const (
 type round struct {
 	// proposal is the first block received from the leader.
 	proposal *Block
-	// votes holds the first verified vote of each member, indexed by member. This
-	// member's own votes enter only after they are synced.
+	// votes holds the first vote of each member, indexed by member. It is verified
+	// unless it only repeated a certificate. This member's own votes enter only after
+	// they are synced.
 	votes        [][voteKindCount]*Vote
 	certificates [voteKindCount]*Certificate
 	// ownVotes holds this member's votes, synced or not.
@@ -103,8 +104,12 @@ func (m *Machine) handleVote(from int, vote *Vote) error {
 	if view > m.view+futureViewWindow || view+pastViewWindow <= m.finalized.View || m.holdsVote(vote) {
 		return nil
 	}
-	if err := m.verifyVote(vote); err != nil {
-		return err
+	// A vote for what is already certified only shows that its sender is active,
+	// for which the connection's authentication suffices.
+	if certificate := m.findCertificate(vote.Kind, view); certificate == nil || certificate.Subject != vote.Subject {
+		if err := m.verifyVote(vote); err != nil {
+			return err
+		}
 	}
 	m.addVote(vote)
 	return nil
@@ -129,7 +134,7 @@ func (m *Machine) verifyVote(vote *Vote) error {
 	return nil
 }
 
-// addVote counts a verified vote and forms a certificate at the quorum.
+// addVote counts a vote and forms a certificate at the quorum.
 func (m *Machine) addVote(vote *Vote) {
 	r := m.ensureRound(vote.Subject.View)
 	m.recordVote(r, vote)
@@ -138,20 +143,26 @@ func (m *Machine) addVote(vote *Vote) {
 	}
 }
 
-// recordVote stores a verified vote and reports a conflict with an earlier one.
+// recordVote stores a vote and reports a conflict with an earlier one.
 func (m *Machine) recordVote(r *round, vote *Vote) {
 	held := &r.votes[vote.Member]
 	for _, earlier := range held {
 		if earlier != nil && earlier.conflictsWith(vote) && !r.accused.contains(vote.Member) {
-			r.accused.add(vote.Member)
-			m.members[vote.Member].penaltyEndsAt = m.now + maxPenalty
-			m.output.Evidence = append(m.output.Evidence, Evidence{First: *earlier, Second: *vote})
+			m.reportEvidence(r, Evidence{First: *earlier, Second: *vote})
 		}
 	}
 	if held[vote.Kind] == nil {
 		held[vote.Kind] = vote
 	}
 	m.members[vote.Member].observeVote(vote)
+}
+
+func (m *Machine) reportEvidence(r *round, evidence Evidence) {
+	if evidence.Verify(m.config.NetworkID, m.config.Signer.Verify) == nil {
+		r.accused.add(evidence.First.Member)
+		m.members[evidence.First.Member].penaltyEndsAt = m.now + maxPenalty
+		m.output.Evidence = append(m.output.Evidence, evidence)
+	}
 }
 
 func (m *Machine) handleCertificate(certificate *Certificate) error {
@@ -186,7 +197,7 @@ func (m *Machine) addCertificate(certificate *Certificate) {
 		m.recordVote(r, certificate.voteAt(index))
 	}
 	m.appendRecord(certificate)
-	m.sendMessage(Broadcast, certificate)
+	m.scheduleForward(r, certificate)
 	m.view = max(m.view, view+1)
 	if certificate.Kind == Finalize {
 		m.finalization = certificate

@@ -104,7 +104,7 @@ func (m *Matcher) Start() {
 
 // openStore creates the components that own files, and restores the newest snapshot.
 func (m *Matcher) openStore() (state *restoredState, err error) {
-	if m.store, err = store.Open(m.host, m.config.FS); err != nil {
+	if m.store, err = store.Open(m.host, m.config.FS, newStoreVerifier(m.config.Network)); err != nil {
 		return nil, err
 	}
 	parameters, fileQueue := &m.config.Network.Parameters, m.host.NewQueue()

@@ -67,15 +67,14 @@ func newConsensusConfig(network *protocol.Network, signer consensus.Signer) cons
 func (o *orderer) start(base chainPosition, trustLog bool) (err error) {
 	var nonce [8]byte
 	o.FillRandom(nonce[:])
-	records, isDamaged := o.store.Votes.TakeRecovered()
 	config := newConsensusConfig(o.network, consensusSigner{o.network, o.key, &o.finalized.CutBatch})
-	config.Self, config.RecoveryNonce, config.LogDamaged = o.index, binary.BigEndian.Uint64(nonce[:]), isDamaged
+	config.Self, config.RecoveryNonce = o.index, binary.BigEndian.Uint64(nonce[:])
 	if config.TrustLog = trustLog; trustLog {
 		o.Logger().Warn("trust_vote_log is set; remove it once the network has resumed")
 	}
 	o.evaluated = map[consensus.BlockID]*evaluatedBlock{}
 	o.setFinalized(base)
-	o.machine, err = consensus.New(config, o, base.block, records, o.Now())
+	o.machine, err = consensus.New(config, o, base.block, o.store.Votes.TakeRecovered(), o.Now())
 	return err
 }
 

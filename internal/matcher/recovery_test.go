@@ -64,6 +64,31 @@ func TestMatcherReturnsToServiceFromAnyDisk(t *testing.T) {
 	}
 }
 
+// Half of the seeds flip the same offset on every disk, which can hit every copy of one record.
+func TestOneFlippedBitOnEveryMatcherLosesNothing(t *testing.T) {
+	t.Parallel()
+	for _, directory := range []string{"votes", "chunks", "snapshots"} {
+		for seed := range uint64(4) {
+			t.Run(fmt.Sprintf("%s with seed %d", directory, seed), func(t *testing.T) {
+				t.Parallel()
+				c := newTestCluster(t)
+				if directory == "snapshots" {
+					c.waitUntilStable(2 * testSnapshotInterval)
+				}
+				order := c.gateways[0].placeOrder()
+				c.waitUntilAcknowledged(order)
+				for index, disk := range c.disks {
+					require.NotEmpty(t, disk.FlipBitIn(rand.New(rand.NewPCG(seed, seed%2*uint64(index))), directory))
+				}
+				c.restartMatchers(0, 1, 2, 3, 4, 5, 6)
+				c.gateways[0].revealOrder(order)
+				require.True(t, c.waitUntilSettled(order))
+				c.requireInService(0)
+			})
+		}
+	}
+}
+
 func TestDownloadedSnapshotRemembersEarlierEnvelopes(t *testing.T) {
 	t.Parallel()
 	c := newTestCluster(t)

@@ -41,7 +41,7 @@ type Replay struct {
 
 // OpenReplay starts at the oldest stable snapshot in root, or else at the genesis.
 func OpenReplay(genesis *protocol.Genesis, network *protocol.Network, root storage.FS) (*Replay, error) {
-	archive, err := store.OpenArchive(root)
+	archive, err := store.OpenArchive(root, newStoreVerifier(network))
 	if err != nil {
 		return nil, err
 	}
@@ -154,12 +154,9 @@ func (r *Replay) readChunk(reference sequencer.Reference) (*admission.CheckedChu
 	if err != nil {
 		return nil, err
 	}
-	chunk, err := protocol.DecodeChunk(r.network, encoded)
+	chunk, err := verifyStoredChunk(r.network, reference, encoded)
 	if err != nil {
 		return nil, err
 	}
-	if actual := sequencer.NewReference(chunk); actual != reference {
-		return nil, fmt.Errorf("stored chunk is %+v, expected %+v", actual, reference)
-	}
-	return admission.CheckChunk(r.network, chunk), chunk.Verify(r.network)
+	return admission.CheckChunk(r.network, chunk), nil
 }

@@ -32,6 +32,7 @@ var faults = []fault{
 	{"replayed_messages", true, (*injector).replayMessages},
 	{"matcher_disk_loss", true, func(i *injector, _ *machine) { i.damageDisk(drawElement(i.simulation, i.faultyMatchers)) }},
 	{"ledger_disk_loss", false, func(i *injector, _ *machine) { i.damageDisk(i.faultyLedger) }},
+	{"bit_flips", false, (*injector).flipBits},
 	{"partition", false, (*injector).partitionNetwork},
 	{"lossy_network", false, (*injector).degradeNetwork},
 	{"selective_loss", false, (*injector).dropSelectively},
@@ -48,7 +49,8 @@ type injector struct {
 	faultyMatchers []*machine
 	faultyLedger   *machine
 	// backups holds an earlier state of a faulty machine's disk.
-	backups map[*machine]*memoryfs.Disk
+	backups        map[*machine]*memoryfs.Disk
+	hasFlippedBits bool
 }
 
 // newInjector chooses the faulty nodes, and must precede startNetwork.
@@ -163,6 +165,22 @@ func (i *injector) damageDisk(m *machine) {
 	}
 	i.logger.Info("damaged a disk", "node", m.id, "damage", damage)
 	m.start()
+}
+
+// flipBits inverts one bit on the disk of every matcher, once per run, and restarts most of them.
+func (i *injector) flipBits(*machine) {
+	if i.hasFlippedBits {
+		return
+	}
+	i.hasFlippedBits = true
+	directory := drawElement(i.simulation, []string{"", "votes", "chunks", "snapshots"})
+	for _, m := range i.machines[:len(i.network.Matchers)] {
+		i.logger.Info("flipped a bit", "node", m.id, "file", m.disk.FlipBitIn(i.random, directory))
+		if i.drawChance(0.8) {
+			m.kill()
+			m.start()
+		}
+	}
 }
 
 // partitionNetwork puts the twins of a matcher on different sides, so that each

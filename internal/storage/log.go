@@ -39,7 +39,16 @@ type LogOptions struct {
 	// SkipDamage keeps the valid records that follow a damaged record or segment.
 	// The owner must be able to tell from the records which ones are missing.
 	SkipDamage bool
+	// OnGap, if set instead of SkipDamage, keeps the syncs that follow a damaged one.
+	// It is called, in order with the visitor, wherever synced records may be missing.
+	OnGap func()
+	// AcceptCorrection, if set, enables the correction of one flipped bit per header
+	// or single-block record. It receives each corrected record, possibly on several
+	// goroutines, and must verify it by other means than the log's checksum.
+	AcceptCorrection func(record []byte) bool
 }
+
+func (o *LogOptions) continuesAfterDamage() bool { return o.SkipDamage || o.OnGap != nil }
 
 // Log is an append-only sequence of checksummed records that owns the files
 // named *.log and *.spare in one directory. Read is safe for concurrent use;
@@ -145,7 +154,7 @@ func (l *Log) Read(position Position) ([]byte, error) {
 		return nil, err
 	}
 	defer file.Close()
-	record, _, err := header.readRecord(file, position.Offset)
+	record, _, err := l.readCorrectedRecord(file, &header, position.Offset)
 	return record, err
 }
 
@@ -154,8 +163,8 @@ func (l *Log) openSegment(number uint64) (File, segmentHeader, error) {
 	if err != nil {
 		return nil, segmentHeader{}, err
 	}
-	header, err := readSegmentHeader(file, number)
-	if errors.Is(err, ErrCorrupt) && l.options.SkipDamage {
+	header, err := l.readCorrectedHeader(file, number)
+	if errors.Is(err, ErrCorrupt) && l.options.continuesAfterDamage() {
 		header, err = l.salvageHeader(file, number)
 	}
 	if err != nil {

@@ -13,8 +13,8 @@ type Visitor func(position Position, record []byte) error
 
 // OpenLog opens or creates the log in directory and passes its records from
 // options.Start to visit, in order. It truncates the log at the first invalid
-// record; Corruption says whether that lost synced data. With options.SkipDamage
-// it truncates only after the last valid record. Every visited record is
+// record; Corruption says whether that lost synced data. With options.SkipDamage or
+// OnGap it truncates only after the last visited record. Every visited record is
 // durable once OpenLog has returned. An error from visit aborts and changes nothing.
 func OpenLog(directory FS, options LogOptions, visit Visitor) (*Log, error) {
 	log := &Log{directory: directory, options: options}
@@ -67,30 +67,43 @@ func (l *Log) listSegments() error {
 func (l *Log) scanSegment(number uint64, end *Position, visit Visitor) error {
 	file, header, err := l.openSegment(number)
 	if errors.Is(err, ErrCorrupt) || errors.Is(err, fs.ErrNotExist) {
-		l.corruption = errors.Join(ErrCorrupt, err)
+		l.reportGap(errors.Join(ErrCorrupt, err))
 		return nil
 	} else if err != nil {
 		return err
 	}
 	defer file.Close()
 	if end.Segment != 0 && header.previousLength != end.Offset && !l.options.SkipDamage {
-		l.corruption = fmt.Errorf("segment %d has %d valid bytes, expected %d: %w", end.Segment, end.Offset, header.previousLength, ErrCorrupt)
-		return nil
+		l.reportGap(fmt.Errorf("segment %d has %d valid bytes, expected %d: %w", end.Segment, end.Offset, header.previousLength, ErrCorrupt))
+		if l.options.OnGap == nil {
+			return nil
+		}
 	}
 	*end = Position{number, segmentHeaderBytes}
-	for {
-		record, storedBytes, err := header.readRecord(file, end.Offset)
+	return l.scanRecords(file, &header, end, visit)
+}
+
+func (l *Log) scanRecords(file File, header *segmentHeader, end *Position, visit Visitor) error {
+	for hasNext := true; hasNext; {
+		record, storedBytes, err := l.readCorrectedRecord(file, header, end.Offset)
 		switch {
 		case err == nil:
 			err = l.visitRecord(end, record, storedBytes, visit)
 		case errors.Is(err, ErrCorrupt) && l.options.SkipDamage:
-			return l.salvageRecords(file, &header, end, visit)
+			return l.salvageRecords(file, header, end, visit)
 		case errors.Is(err, ErrCorrupt):
-			return l.checkTail(file, &header, *end)
+			hasNext, err = l.checkTail(file, header, end)
 		}
 		if err != nil {
 			return err
 		}
+	}
+	return nil
+}
+
+func (l *Log) reportGap(cause error) {
+	if l.corruption = cause; l.options.OnGap != nil {
+		l.options.OnGap()
 	}
 }
 
@@ -103,21 +116,28 @@ func (l *Log) visitRecord(end *Position, record []byte, storedBytes int64, visit
 	return err
 }
 
-// checkTail records corruption if a record after end proves that the bytes at
-// end had been synced.
-func (l *Log) checkTail(file File, header *segmentHeader, end Position) error {
+// checkTail reports a gap if a later record proves that the invalid bytes at end
+// had been synced. With OnGap it then advances end to that record.
+func (l *Log) checkTail(file File, header *segmentHeader, end *Position) (hasAdvanced bool, err error) {
 	tail, err := readFrom(file, end.Offset)
 	if err != nil {
-		return err
+		return false, err
 	}
-	for index := bytes.Index(tail, header.salt[:]); index >= 0; index = bytes.Index(tail, header.salt[:]) {
-		if block, valid := header.parseBlockHeader(tail[index:]); valid && block.syncedLength > end.Offset {
-			l.corruption = fmt.Errorf("synced record at %+v: %w", end, ErrCorrupt)
+	for index := 1; index < len(tail); index++ {
+		distance := bytes.Index(tail[index:], header.salt[:])
+		if distance < 0 {
 			break
 		}
-		tail = tail[index+1:]
+		index += distance
+		if block, valid := header.parseBlockHeader(tail[index:]); valid && block.syncedLength > end.Offset {
+			l.reportGap(fmt.Errorf("synced record at %+v: %w", *end, ErrCorrupt))
+			if hasAdvanced = l.options.OnGap != nil; hasAdvanced {
+				end.Offset += int64(index)
+			}
+			break
+		}
 	}
-	return nil
+	return hasAdvanced, nil
 }
 
 // readFrom returns the content of file from offset, which is at most its size.
@@ -144,7 +164,7 @@ func ScanLog(directory FS, options LogOptions, visit Visitor) (*Log, error) {
 
 // scanSegments visits the records from segment first and returns the end of the last.
 func (l *Log) scanSegments(first uint64, visit Visitor) (end Position, err error) {
-	for number := first; number <= l.header.number && (l.corruption == nil || l.options.SkipDamage) && err == nil; number++ {
+	for number := first; number <= l.header.number && (l.corruption == nil || l.options.continuesAfterDamage()) && err == nil; number++ {
 		err = l.scanSegment(number, &end, visit)
 	}
 	return end, err

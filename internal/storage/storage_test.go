@@ -77,8 +77,11 @@ func TestLogReadsPrunesAndTruncatesOnTheOperatingSystem(t *testing.T) {
 }
 
 func TestPowerLossKeepsEverySyncedRecord(t *testing.T) {
-	for seed := range uint64(200) {
+	for seed := range uint64(300) {
 		random, options, disk := rand.New(rand.NewPCG(seed, 0)), newOptions(seed), memoryfs.New()
+		if seed >= 200 {
+			options.OnGap = func() { t.Errorf("seed %d: a torn write was reported as a gap", seed) }
+		}
 		syncedEnd, retainedFrom := 0, 0
 		for range 8 {
 			log, first, end := openLog(t, disk.Root(), options)

@@ -21,28 +21,28 @@ type Archive struct {
 }
 
 // OpenArchive reads the votes and indexes the chunks in root.
-func OpenArchive(root storage.FS) (*Archive, error) {
+func OpenArchive(root storage.FS, verifier Verifier) (*Archive, error) {
 	directory, err := root.Sub(snapshotDirectory)
 	if err != nil {
 		return nil, err
 	}
 	archive := &Archive{Snapshots: &Snapshots{directory}, chunks: &Chunks{index: map[protocol.Hash]*chunkEntry{}}}
-	if _, err = scanLog(root, voteDirectory, func(_ storage.Position, record []byte) error {
+	if _, err = scanLog(root, voteDirectory, verifier.IsValidVoteRecord, func(_ storage.Position, record []byte) error {
 		archive.VoteRecords = append(archive.VoteRecords, record)
 		return nil
 	}); err != nil {
 		return nil, err
 	}
-	archive.chunkLog, err = scanLog(root, chunkDirectory, archive.chunks.indexRecord)
+	archive.chunkLog, err = scanLog(root, chunkDirectory, verifier.isValidChunkRecord, archive.chunks.indexRecord)
 	return archive, err
 }
 
-func scanLog(root storage.FS, name string, visit storage.Visitor) (*storage.Log, error) {
+func scanLog(root storage.FS, name string, acceptCorrection func([]byte) bool, visit storage.Visitor) (*storage.Log, error) {
 	directory, err := root.Sub(name)
 	if err != nil {
 		return nil, err
 	}
-	return storage.ScanLog(directory, storage.LogOptions{SkipDamage: name == chunkDirectory}, visit)
+	return storage.ScanLog(directory, storage.LogOptions{SkipDamage: true, AcceptCorrection: acceptCorrection}, visit)
 }
 
 // ReadChunk returns an encoded chunk. The error wraps fs.ErrNotExist if the chunk

@@ -48,10 +48,10 @@ func (e *chunkEntry) isDurable() bool { return e.position.Segment != 0 }
 
 func (e *chunkEntry) markDurable(position storage.Position) { e.position, e.encoded = position, nil }
 
-func openChunks(environment node.Environment, root storage.FS, segmentBytes int64) (chunks *Chunks, err error) {
+func openChunks(environment node.Environment, root storage.FS, verifier Verifier, segmentBytes int64) (chunks *Chunks, err error) {
 	chunks = &Chunks{environment: environment, index: map[protocol.Hash]*chunkEntry{}}
 	// A chunk that follows a damaged record may be the last copy of a finalized input.
-	options := storage.LogOptions{SegmentBytes: segmentBytes, SkipDamage: true}
+	options := storage.LogOptions{SegmentBytes: segmentBytes, SkipDamage: true, AcceptCorrection: verifier.isValidChunkRecord}
 	chunks.writer, err = openWriter(environment, root, chunkDirectory, options, chunks.indexRecord)
 	return chunks, err
 }

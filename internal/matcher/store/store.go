@@ -16,6 +16,7 @@ import (
 	"fmt"
 
 	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/sequencer"
 	"kiwara.example/kiwara/internal/storage"
 )
 
@@ -33,17 +34,30 @@ type Store struct {
 	Snapshots *Snapshots
 }
 
-// Open opens or initializes root. It blocks while it reads both logs.
-func Open(environment node.Environment, root storage.FS) (*Store, error) {
-	return openWithSegmentSize(environment, root, chunkSegmentBytes)
+// Verifier checks a record in which one flipped bit was corrected. Its functions
+// must be safe for concurrent use.
+type Verifier struct {
+	IsValidVoteRecord func(record []byte) bool
+	IsValidChunk      func(reference sequencer.Reference, encoded []byte) bool
 }
 
-func openWithSegmentSize(environment node.Environment, root storage.FS, chunkSegmentBytes int64) (*Store, error) {
-	chunks, err := openChunks(environment, root, chunkSegmentBytes)
+// isValidChunkRecord rejects the record of a check, which is recomputed instead.
+func (v Verifier) isValidChunkRecord(record []byte) bool {
+	reference, encoded, err := decodeChunkRecord(record)
+	return err == nil && v.IsValidChunk(reference, encoded)
+}
+
+// Open opens or initializes root. It blocks while it reads both logs.
+func Open(environment node.Environment, root storage.FS, verifier Verifier) (*Store, error) {
+	return openWithSegmentSize(environment, root, verifier, chunkSegmentBytes)
+}
+
+func openWithSegmentSize(environment node.Environment, root storage.FS, verifier Verifier, chunkSegmentBytes int64) (*Store, error) {
+	chunks, err := openChunks(environment, root, verifier, chunkSegmentBytes)
 	if err != nil {
 		return nil, fmt.Errorf("open the chunk log: %w", err)
 	}
-	votes, err := openVotes(environment, root)
+	votes, err := openVotes(environment, root, verifier)
 	if err != nil {
 		return nil, fmt.Errorf("open the vote log: %w", err)
 	}

@@ -19,6 +19,11 @@ import (
 
 const testChunkBytes = 4096
 
+var testVerifier = Verifier{
+	IsValidVoteRecord: func([]byte) bool { return true },
+	IsValidChunk:      func(sequencer.Reference, []byte) bool { return true },
+}
+
 // testStore is a Store in virtual time whose chunk log has one chunk per segment.
 type testStore struct {
 	node.Core
@@ -32,7 +37,7 @@ func openTestStore(t *testing.T, disk *memoryfs.Disk) *testStore {
 	s := &testStore{cluster: nodetest.NewCluster(t)}
 	s.cluster.StartNode(node.Matcher(0), func(environment *nodetest.Environment) node.Core {
 		var err error
-		s.Store, err = openWithSegmentSize(environment, disk.Root(), testChunkBytes)
+		s.Store, err = openWithSegmentSize(environment, disk.Root(), testVerifier, testChunkBytes)
 		require.NoError(t, err)
 		return s
 	})
@@ -146,9 +151,8 @@ func TestCheckpointReplacesEarlierVotes(t *testing.T) {
 	s.Votes.Append([][]byte{{3}})
 	s.Votes.Sync(nil)
 	s.completeWork()
-	records, isDamaged := openTestStore(t, disk.Clone()).Votes.TakeRecovered()
+	records := openTestStore(t, disk.Clone()).Votes.TakeRecovered()
 	require.Equal(t, [][]byte{{1}, {2}, {3}}, records)
-	require.False(t, isDamaged)
 }
 
 func FuzzDecodeChunkRecord(f *testing.F) {

@@ -34,9 +34,12 @@ func CreateVoteLog(root storage.FS, fillRandom func([]byte)) error {
 	return errors.Join(log.Sync(), log.Close())
 }
 
-func openVotes(environment node.Environment, root storage.FS) (votes *Votes, err error) {
+func openVotes(environment node.Environment, root storage.FS, verifier Verifier) (votes *Votes, err error) {
 	votes = &Votes{}
-	options := storage.LogOptions{SegmentBytes: voteSegmentBytes}
+	options := storage.LogOptions{
+		SegmentBytes: voteSegmentBytes, AcceptCorrection: verifier.IsValidVoteRecord,
+		OnGap: func() { votes.recovered = append(votes.recovered, nil) },
+	}
 	votes.writer, err = openWriter(environment, root, voteDirectory, options, func(_ storage.Position, record []byte) error {
 		votes.recovered = append(votes.recovered, record)
 		return nil
@@ -44,11 +47,11 @@ func openVotes(environment node.Environment, root storage.FS) (votes *Votes, err
 	return votes, err
 }
 
-// TakeRecovered returns the records that Open found, once, and whether synced
-// records were lost to corruption.
-func (v *Votes) TakeRecovered() (records [][]byte, isDamaged bool) {
+// TakeRecovered returns the records that Open found, once. A nil record stands for
+// synced records that were lost to corruption.
+func (v *Votes) TakeRecovered() (records [][]byte) {
 	records, v.recovered = v.recovered, nil
-	return records, v.writer.log.Corruption() != nil
+	return records
 }
 
 // Append retains records and writes them no later than the next Sync.

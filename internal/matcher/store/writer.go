@@ -44,12 +44,18 @@ func openWriter(environment node.Environment, root storage.FS, name string, opti
 		return nil, err
 	}
 	options.FillRandom = environment.FillRandom
+	isValid := options.AcceptCorrection
+	options.AcceptCorrection = func(record []byte) bool {
+		isCorrected := isValid(record)
+		environment.Logger().Warn("a log record has a flipped bit", "log", name, "corrected", isCorrected)
+		return isCorrected
+	}
 	log, err := storage.OpenLog(directory, options, visit)
 	if err != nil {
 		return nil, err
 	}
 	if err := log.Corruption(); err != nil {
-		environment.Logger().Warn("truncated a corrupt log; peers will supply the lost records", "log", name, "error", err)
+		environment.Logger().Warn("skipped corrupt log records; peers will supply them", "log", name, "error", err)
 	}
 	return &writer{environment: environment, name: name, log: log, queue: environment.NewQueue()}, nil
 }

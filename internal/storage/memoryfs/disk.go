@@ -7,6 +7,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
 
 	"kiwara.example/kiwara/internal/storage"
@@ -93,20 +94,28 @@ func (d *Disk) sumLengths() (total int) {
 
 // FlipBit inverts one uniformly chosen bit of the files and returns the path of
 // that file, or "" if the disk is empty.
-func (d *Disk) FlipBit(random *rand.Rand) string {
+func (d *Disk) FlipBit(random *rand.Rand) string { return d.FlipBitIn(random, "") }
+
+// FlipBitIn is FlipBit among the directories whose path starts with prefix.
+func (d *Disk) FlipBitIn(random *rand.Rand, prefix string) string {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	offset := random.IntN(max(d.sumLengths(), 1))
-	for _, path := range slices.Sorted(maps.Keys(d.directories)) {
-		files := d.directories[path].getEntries()
-		for _, name := range slices.Sorted(maps.Keys(files)) {
-			content := files[name].content
-			if offset < len(content) {
-				content[offset] ^= 1 << random.IntN(8)
-				return path + name
+	contents, totalBytes := map[string][]byte{}, 0
+	for path, directory := range d.directories {
+		for name, inode := range directory.getEntries() {
+			if strings.HasPrefix(path, prefix) {
+				contents[path+name], totalBytes = inode.content, totalBytes+len(inode.content)
 			}
-			offset -= len(content)
 		}
+	}
+	offset := random.IntN(max(totalBytes, 1))
+	for _, path := range slices.Sorted(maps.Keys(contents)) {
+		content := contents[path]
+		if offset < len(content) {
+			content[offset] ^= 1 << random.IntN(8)
+			return path
+		}
+		offset -= len(content)
 	}
 	return ""
 }

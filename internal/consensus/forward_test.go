@@ -1,0 +1,39 @@
+package consensus
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestCertificateIsForwardedUnlessEveryMemberVoted(t *testing.T) {
+	for _, voterCount := range []int{testMemberCount - 1, testMemberCount} {
+		s := newScript(t)
+		s.deliver(1, firstBlock)
+		for member := 1; member < voterCount; member++ {
+			s.deliver(member, newVote(member, Notarize, firstBlock.BlockID))
+		}
+		s.sent = nil
+		s.advance(DefaultTiming().ForwardDelay)
+		if voterCount == testMemberCount {
+			require.Empty(t, s.sent)
+		} else {
+			require.Equal(t, []Message{newCertificate(Notarize, firstBlock.BlockID, 0, 1, 2, 3, 4)}, s.sent)
+		}
+	}
+}
+
+func TestVoteAfterItsCertificateIsVerifiedOnlyAsEvidence(t *testing.T) {
+	s := newScript(t)
+	s.deliver(1, newCertificate(Notarize, firstBlock.BlockID))
+	invalid := newVote(6, Notarize, firstBlock.BlockID)
+	invalid.Signature[0] ^= 1
+	s.deliver(6, invalid)
+	s.deliver(6, newVote(6, Notarize, rivalBlock.BlockID))
+	require.Empty(t, s.evidence)
+
+	s.deliver(1, newCertificate(Finalize, firstBlock.BlockID))
+	s.deliver(6, newVote(6, Finalize, firstBlock.BlockID))
+	s.deliver(6, newVote(6, Nullify, firstView))
+	require.Len(t, s.evidence, 1)
+}
