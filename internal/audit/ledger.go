@@ -78,7 +78,8 @@ func (a *ledgerAudit) checkNextBatch() (*wire.Bundle, error) {
 		return nil, io.EOF
 	}
 	a.previousDigest = merged.Certificate.Header.Digest(a.network)
-	return merged, cmp.Or(a.validator.Validate(merged), a.state.Apply(merged), a.checkZeroSum(merged))
+	_, validationErr := a.validator.Validate(merged)
+	return merged, cmp.Or(validationErr, a.state.Apply(merged), a.checkZeroSum(merged))
 }
 
 // mergeBundle verifies one node's record and adds its slices to merged.

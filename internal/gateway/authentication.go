@@ -225,13 +225,13 @@ func (s *Session) addLogin(id protocol.TraderID, key protocol.PublicKey, batch u
 }
 
 // applyRevocation closes the sessions that authenticated with a key that batch revoked.
-func (g *Gateway) applyRevocation(batch uint64, revoked revocation) {
-	trader := g.getTrader(revoked.trader)
+func (g *Gateway) applyRevocation(batch uint64, revoked wire.Revocation) {
+	trader := g.getTrader(revoked.Trader)
 	trader.lastRevocationBatch = batch
 	for _, login := range slices.Clone(trader.logins) {
-		if login.key == revoked.key {
+		if login.key == revoked.Key {
 			login.session.fail(newError(kiwarav1.ErrorCode_ERROR_CODE_UNAUTHENTICATED,
-				"batch %d revoked key %s of trader %d", batch, revoked.key, revoked.trader))
+				"batch %d revoked key %s of trader %d", batch, revoked.Key, revoked.Trader))
 		}
 	}
 }

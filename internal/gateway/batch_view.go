@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"kiwara.example/kiwara/internal/ledger/reader"
+	"kiwara.example/kiwara/internal/ledger/wire"
 	"kiwara.example/kiwara/internal/protocol"
 	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
 )
@@ -21,6 +22,20 @@ type selection struct {
 	// excludedKinds has bit k set if the traders' records of kind k are omitted.
 	excludedKinds      uint32
 	tickers, canonical bool
+}
+
+// addToFilter makes filter cover s, and reports whether that changed it.
+func (s *selection) addToFilter(filter *wire.Filter) (isChanged bool) {
+	for _, trader := range s.traders {
+		isChanged = filter.Traders.Add(uint32(trader)) || isChanged
+	}
+	for _, instrument := range s.instruments {
+		isChanged = filter.Instruments.Add(uint32(instrument)) || isChanged
+	}
+	if s.tickers && !filter.AllInstruments {
+		filter.AllInstruments, isChanged = true, true
+	}
+	return isChanged
 }
 
 // batchView locates the sections of one settled batch, off the event loop. It is not
@@ -37,7 +52,10 @@ type batchView struct {
 	// tickers is built at its first use.
 	tickers []*kiwarav1.Ticker
 
-	records protocol.RecordReader
+	// Each selectBatch reuses message, the TraderRecords in its capacity, and canonicalRecords.
+	message          *kiwarav1.SettledBatch
+	canonicalRecords []byte
+	records          protocol.RecordReader
 	// err is the first decoding error. Slices are certified, so it means a bug.
 	err error
 }
@@ -110,13 +128,15 @@ func (v *batchView) getError() error {
 	return nil
 }
 
-// selectBatch returns the selected part of the batch. It may alias the slices.
+// selectBatch returns the selected part of the batch, which is valid until the next call.
 func (v *batchView) selectBatch(selected *selection) *kiwarav1.SettledBatch {
-	message := &kiwarav1.SettledBatch{Batch: v.header.Batch, TimeMs: v.header.TimeMS}
+	if v.message == nil {
+		v.message = &kiwarav1.SettledBatch{Batch: v.header.Batch, TimeMs: v.header.TimeMS}
+	}
+	message := v.message
+	message.Traders, message.Markets, message.Tickers, v.canonicalRecords = message.Traders[:0], nil, nil, v.canonicalRecords[:0]
 	for _, trader := range selected.traders {
-		if records := v.selectTrader(trader, selected); records != nil {
-			message.Traders = append(message.Traders, records)
-		}
+		v.appendTrader(trader, selected)
 	}
 	for _, instrument := range selected.instruments {
 		if _, found := v.instruments[instrument]; found {
@@ -133,27 +153,29 @@ func isEmptyBatch(message *kiwarav1.SettledBatch) bool {
 	return len(message.Traders)+len(message.Markets)+len(message.Tickers) == 0
 }
 
-// selectTrader returns nil if trader has no selected record.
-func (v *batchView) selectTrader(trader protocol.TraderID, selected *selection) *kiwarav1.TraderRecords {
+// appendTrader adds trader to v.message if it has a selected record.
+func (v *batchView) appendTrader(trader protocol.TraderID, selected *selection) {
 	sections := v.appendSections(make([]*traderSection, 0, 8), trader)
 	if len(sections) == 0 {
-		return nil
+		return
 	}
-	message := &kiwarav1.TraderRecords{Trader: uint32(trader)}
+	index, start := len(v.message.Traders), len(v.canonicalRecords)
+	traders := slices.Grow(v.message.Traders, 1)[:index+1]
+	if traders[index] == nil {
+		traders[index] = &kiwarav1.TraderRecords{}
+	}
+	message := traders[index]
+	message.Trader, message.Records = uint32(trader), nil
 	for _, section := range sections {
-		switch {
-		case !selected.canonical || selected.excludedKinds != 0:
+		if selected.canonical && selected.excludedKinds == 0 {
+			v.canonicalRecords = append(v.canonicalRecords, section.records...)
+		} else {
 			v.appendRecords(message, section, selected)
-		case message.CanonicalRecords == nil:
-			message.CanonicalRecords = slices.Clip(section.records)
-		default:
-			message.CanonicalRecords = append(message.CanonicalRecords, section.records...)
 		}
 	}
-	if len(message.Records)+len(message.CanonicalRecords) == 0 {
-		return nil
+	if message.CanonicalRecords = v.canonicalRecords[start:]; len(message.Records)+len(message.CanonicalRecords) > 0 {
+		v.message.Traders = traders
 	}
-	return message
 }
 
 func (v *batchView) appendRecords(message *kiwarav1.TraderRecords, section *traderSection, selected *selection) {
@@ -162,7 +184,7 @@ func (v *batchView) appendRecords(message *kiwarav1.TraderRecords, section *trad
 		switch {
 		case isDuplicate || selected.excludedKinds>>record.Kind&1 == 1:
 		case selected.canonical:
-			message.CanonicalRecords = record.Append(message.CanonicalRecords)
+			v.canonicalRecords = record.Append(v.canonicalRecords)
 		default:
 			message.Records = append(message.Records, convertRecord(record))
 		}

@@ -180,7 +180,7 @@ func (g *Gateway) handleTick() {
 }
 
 func (g *Gateway) handleLedgerProgress() {
-	g.publishNextBatch()
+	g.publishSettledBatches()
 	g.releaseWaiters()
 }
 

@@ -3,43 +3,63 @@ package gateway
 import (
 	"errors"
 	"slices"
+	"time"
 
 	"kiwara.example/kiwara/internal/ledger/reader"
+	"kiwara.example/kiwara/internal/ledger/wire"
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/parallel"
-	"kiwara.example/kiwara/internal/protocol"
 	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
 )
 
 const (
 	// progressIntervalBatches is the longest distance between a live stream's messages.
-	progressIntervalBatches = 10
-	deliveriesPerTask       = 64
-	maxEncodingWorkers      = 4
+	progressIntervalBatches      = 10
+	deliveriesPerTask            = 64
+	filterRebuildIntervalBatches = 16
+	maxEncodingWorkers           = 4
 )
 
-// publisher takes the settled batches in order. It first sends each to the live
-// streams, and then summarizes it, so a session sees its own key's revocation.
+// publisher takes the settled batches in order. It encodes each one's frames as soon
+// as its excerpts have arrived, which is normally before it has settled.
 type publisher struct {
-	queue node.Queue
-	// busy is set from taking a batch until it is summarized.
-	busy bool
-	// summarizedBatch is publishedBatch or the one before.
-	publishedBatch, summarizedBatch uint64
+	queue          node.Queue
+	publishedBatch uint64
+	// deliveries belongs to preparedBatch, and to the queue while isEncoding is set.
+	preparedBatch uint64
+	deliveries    []delivery
+	isEncoding    bool
+	// hasUnpreparedStreams is set if a stream may have become live since prepareBatch.
+	hasUnpreparedStreams bool
+	// settledAt is when the watermark passed publishedBatch, or 0.
+	settledAt time.Duration
+
 	// streams is in opening order, and may hold closed streams until the next tick.
 	streams []*stream
 	// closedStreamCount counts the streams closed by request since removeClosedStreams.
 	closedStreamCount int
+	// hasStaleFilter is set if the ledger filter may select sections for removed streams.
+	hasStaleFilter bool
 
-	// replayQueue holds the streams that wait to read their next page.
-	replayQueue []*stream
-	replayCount int
+	recentReplays, oldReplays replayQueue
 }
 
 func (p *publisher) removeClosedStreams() {
-	isClosed := func(candidate *stream) bool { return candidate.closed }
-	p.streams, p.replayQueue = slices.DeleteFunc(p.streams, isClosed), slices.DeleteFunc(p.replayQueue, isClosed)
-	p.closedStreamCount = 0
+	isClosed, previousCount := func(candidate *stream) bool { return candidate.closed }, len(p.streams)
+	for _, streams := range []*[]*stream{&p.streams, &p.recentReplays.waiting, &p.oldReplays.waiting} {
+		*streams = slices.DeleteFunc(*streams, isClosed)
+	}
+	p.closedStreamCount, p.hasStaleFilter = 0, p.hasStaleFilter || len(p.streams) < previousCount
+}
+
+// rebuildFilter reduces filter to what the streams need.
+func (p *publisher) rebuildFilter(filter *wire.Filter) (isChanged bool) {
+	previous := *filter
+	*filter, p.hasStaleFilter = wire.Filter{}, false
+	for _, open := range p.streams {
+		open.selection.addToFilter(filter)
+	}
+	return !filter.Equal(&previous)
 }
 
 // delivery is one live stream's part of a batch.
@@ -50,41 +70,59 @@ type delivery struct {
 	frame []byte
 }
 
-func (g *Gateway) publishNextBatch() {
+func (g *Gateway) publishSettledBatches() {
 	publisher := &g.publisher
-	if publisher.busy {
-		return
+	for publisher.publishedBatch = g.ledger.TakenBatch(); ; {
+		if publisher.settledAt == 0 && g.ledger.Watermark() > publisher.publishedBatch {
+			publisher.settledAt = g.environment.Now()
+			if publisher.hasUnpreparedStreams {
+				publisher.preparedBatch = publisher.publishedBatch
+			}
+		}
+		if next := g.ledger.PeekComplete(); next != nil && !publisher.isEncoding && publisher.preparedBatch < next.Number() {
+			g.prepareBatch(next)
+		}
+		if publisher.isEncoding {
+			return
+		}
+		batch := g.ledger.TakeSettled()
+		if batch == nil {
+			return
+		}
+		// The summary comes second, so that a session sees its own key's revocation.
+		g.deliverBatch(batch.Number())
+		g.applySummary(batch)
 	}
-	publisher.publishedBatch, publisher.summarizedBatch = g.ledger.TakenBatch(), g.ledger.TakenBatch()
-	batch := g.ledger.TakeSettled()
-	if batch == nil {
-		return
-	}
-	publisher.busy = true
-	deliveries := make([]delivery, 0, len(publisher.streams))
+}
+
+// prepareBatch encodes the frames of the live streams that have no delivery of batch yet.
+func (g *Gateway) prepareBatch(batch *reader.Batch) {
+	publisher, preparedCount := &g.publisher, len(g.publisher.deliveries)
 	for _, candidate := range publisher.streams {
-		if !candidate.closed && !candidate.replaying && candidate.position == publisher.publishedBatch {
-			deliveries = append(deliveries, delivery{stream: candidate, isDue: candidate.everyBatch || batch.Number() >= candidate.dueBatch})
+		isLive := !candidate.closed && !candidate.replaying && candidate.position == publisher.publishedBatch
+		if isLive && candidate.filterVersion <= batch.FilterVersion && candidate.preparedBatch < batch.Number() {
+			candidate.preparedBatch = batch.Number()
+			publisher.deliveries = append(publisher.deliveries, delivery{stream: candidate, isDue: candidate.everyBatch || batch.Number() >= candidate.dueBatch})
 		}
 	}
-	startedAt := g.environment.Now()
+	added := publisher.deliveries[preparedCount:]
+	publisher.preparedBatch, publisher.hasUnpreparedStreams, publisher.isEncoding = batch.Number(), false, len(added) > 0
+	if len(added) == 0 {
+		return
+	}
 	var err error
-	publisher.queue.Run(func() { err = encodeDeliveries(batch, deliveries) }, func() {
+	publisher.queue.Run(func() { err = encodeDeliveries(batch, added) }, func() {
 		if err != nil {
 			g.environment.Fail(err)
 			return
 		}
-		g.deliverBatch(batch.Number(), deliveries)
-		g.environment.Metrics().ObserveStage("publish", g.environment.Now()-startedAt)
-		g.summarizeBatch(batch)
+		publisher.isEncoding = false
+		g.handleLedgerProgress()
 	})
 }
 
 // encodeDeliveries runs off the event loop.
 func encodeDeliveries(batch *reader.Batch, deliveries []delivery) error {
-	if len(deliveries) == 0 {
-		return nil
-	}
 	view := newBatchView(batch)
 	parts := slices.Collect(slices.Chunk(deliveries, deliveriesPerTask))
 	errs := make([]error, len(parts))
@@ -106,71 +144,38 @@ func (s *stream) encodeBatch(message *kiwarav1.SettledBatch) []byte {
 	return encodeFrame(&kiwarav1.ServerMessage{RequestId: s.requestID, Body: &kiwarav1.ServerMessage_SettledBatch{SettledBatch: message}})
 }
 
-func (g *Gateway) deliverBatch(batch uint64, deliveries []delivery) {
-	for _, current := range deliveries {
+func (g *Gateway) deliverBatch(batch uint64) {
+	publisher := &g.publisher
+	for _, current := range publisher.deliveries {
 		current.stream.position = batch
 		if current.frame != nil && !current.stream.closed {
 			current.stream.dueBatch = batch + progressIntervalBatches
 			current.stream.session.sendFrame(current.frame)
 		}
 	}
-	g.publisher.publishedBatch = batch
+	g.environment.Metrics().ObserveStage("publish", g.environment.Now()-publisher.settledAt)
+	clear(publisher.deliveries)
+	publisher.publishedBatch, publisher.settledAt, publisher.deliveries = batch, 0, publisher.deliveries[:0]
 	g.releaseSettledBatches()
-	// A stream that was opened, or caught up, while the batch was encoded has missed it.
-	for _, candidate := range g.publisher.streams {
-		g.replayIfBehind(candidate)
+	// A stream that was opened, or caught up, after the batch's excerpts were selected has missed it.
+	for _, candidate := range publisher.streams {
+		g.queueReplayIfBehind(candidate)
+	}
+	g.startReplays()
+	if publisher.hasStaleFilter && batch%filterRebuildIntervalBatches == 0 {
+		g.ledger.UpdateFilter(publisher.rebuildFilter)
 	}
 }
 
-// batchSummary is what the gateway itself needs to know about a settled batch.
-type batchSummary struct {
-	revocations               []revocation
-	changesCatalog            bool
-	operationCount, fillCount uint32
-}
-
-type revocation struct {
-	trader protocol.TraderID
-	key    protocol.PublicKey
-}
-
-func (s *batchSummary) addRecord(section *protocol.Section, record *protocol.Record) {
-	switch record.Kind {
-	case protocol.RecordOutcome:
-		s.operationCount += uint32(len(record.Outcome.Results))
-	case protocol.RecordFill:
-		s.fillCount++
-	case protocol.RecordKeyRevoked:
-		s.revocations = append(s.revocations, revocation{protocol.TraderID(section.ID), record.Key.Key})
-	case protocol.RecordAssetRegistered, protocol.RecordInstrumentListed, protocol.RecordHaltChanged:
-		s.changesCatalog = true
-	default:
+func (g *Gateway) applySummary(batch *reader.Batch) {
+	if recent := g.recent.findBatch(batch.Number()); recent != nil {
+		recent.summary, recent.settledAt, recent.resultSigners = new(batch.Summary), g.environment.Now(), listSigners(batch.Certificate.Signatures)
+		g.environment.Metrics().ObserveStage("acknowledgment_to_publication", max(0, recent.settledAt-recent.cutAt))
 	}
-}
-
-func (g *Gateway) summarizeBatch(batch *reader.Batch) {
-	summary, publishedAt := &batchSummary{}, g.environment.Now()
-	var err error
-	g.publisher.queue.Run(func() {
-		for _, slice := range batch.Slices {
-			err = errors.Join(err, protocol.VisitRecords(slice, summary.addRecord))
-		}
-	}, func() {
-		if err != nil {
-			g.environment.Fail(err)
-			return
-		}
-		if recent := g.recent.findBatch(batch.Number()); recent != nil {
-			recent.summary, recent.settledAt, recent.resultSigners = summary, publishedAt, listSigners(batch.Certificate.Signatures)
-			g.environment.Metrics().ObserveStage("acknowledgment_to_publication", max(0, publishedAt-recent.cutAt))
-		}
-		for _, revoked := range summary.revocations {
-			g.applyRevocation(batch.Number(), revoked)
-		}
-		if summary.changesCatalog {
-			g.catalog.changedBatch = batch.Number()
-		}
-		g.publisher.busy = false
-		g.handleLedgerProgress()
-	})
+	for _, revoked := range batch.Summary.Revocations {
+		g.applyRevocation(batch.Number(), revoked)
+	}
+	if batch.Summary.ChangesCatalog {
+		g.catalog.changedBatch = batch.Number()
+	}
 }

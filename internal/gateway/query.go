@@ -22,7 +22,7 @@ const (
 // queries tracks the unanswered queries.
 type queries struct {
 	count, historyPageCount int
-	// waiters holds the queries whose batch is not summarized yet.
+	// waiters holds the queries whose batch is not published yet.
 	waiters []*query
 	// queue builds the replies that may be large.
 	queue node.Queue
@@ -63,17 +63,17 @@ func (g *Gateway) releaseWaiters() {
 }
 
 // tryDispatch reports whether waiting has stopped waiting. Its batch must be
-// summarized, so that no reply outlives the revocation of the session's key.
+// published, so that no reply outlives the revocation of the session's key.
 func (g *Gateway) tryDispatch(waiting *query) bool {
 	switch {
-	case waiting.batch <= g.publisher.summarizedBatch:
-		waiting.batch = g.publisher.summarizedBatch
+	case waiting.batch <= g.publisher.publishedBatch:
+		waiting.batch = g.publisher.publishedBatch
 		if failure := g.dispatchQuery(waiting); failure != nil {
 			waiting.fail(failure)
 		}
 	case g.environment.Now() >= waiting.deadline:
 		waiting.fail(newError(kiwarav1.ErrorCode_ERROR_CODE_UNAVAILABLE,
-			"the query needs batch %d, and this gateway is at batch %d", waiting.batch, g.publisher.summarizedBatch))
+			"the query needs batch %d, and this gateway is at batch %d", waiting.batch, g.publisher.publishedBatch))
 	default:
 		return false
 	}

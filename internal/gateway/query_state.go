@@ -74,14 +74,14 @@ func (g *Gateway) readMarket(q *query, request *kiwarav1.GetMarket) {
 type catalogCache struct {
 	// message is immutable. It is current if its batch is at least changedBatch.
 	message *kiwarav1.Catalog
-	// changedBatch is the last summarized batch that changed the catalog.
+	// changedBatch is the last published batch that changed the catalog.
 	changedBatch uint64
 	// waiters is not empty while a read is in progress.
 	waiters []*query
 }
 
 func (g *Gateway) readCatalog(q *query) {
-	cache, batch := &g.catalog, g.publisher.summarizedBatch
+	cache, batch := &g.catalog, g.publisher.publishedBatch
 	if cached := cache.message; cached != nil && cached.Batch >= cache.changedBatch {
 		q.replyOffLoop(func() *kiwarav1.ServerMessage {
 			catalog := &kiwarav1.Catalog{Batch: batch, Assets: cached.Assets, Instruments: cached.Instruments}

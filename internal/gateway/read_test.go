@@ -1,6 +1,7 @@
 package gateway_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -158,8 +159,11 @@ func TestHistoryPagesCoverTheRangeOnce(t *testing.T) {
 	cluster := gatewaytest.StartCluster(t)
 	trading := connectClient(t, cluster, 0, 1, 2)
 	firstBatch := trading.settleTrade(1)
-	// The restarted gateway holds only the second trade in memory, so it needs two pages.
-	cluster.StartGateway(1)
+	// More than a page of rejections separates the trades.
+	for range 80 {
+		sealed := trading.submitEnvelope(trading.sealOperations(2, slices.Repeat([]protocol.Operation{newCancel(1 << 63)}, protocol.MaxBodyOperations)...))
+		trading.revealEnvelope(sealed, trading.waitForVerdict(sealed).Batch)
+	}
 	secondBatch := trading.settleTrade(2)
 
 	client := connectClient(t, cluster, 1, 2)
@@ -171,6 +175,7 @@ func TestHistoryPagesCoverTheRangeOnce(t *testing.T) {
 			require.Len(t, batch.Traders[0].Records, 1)
 			batches = append(batches, batch.Batch)
 		}
+		require.Len(t, page.Batches, 1)
 		request.LastBatch = page.NextBatch
 	}
 	require.Equal(t, []uint64{secondBatch, firstBatch}, batches)

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"kiwara.example/kiwara/internal/ledger/wire"
 	"kiwara.example/kiwara/internal/protocol"
 	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
 )
@@ -20,7 +21,7 @@ type recentBatch struct {
 	cutAt, settledAt time.Duration
 	// resultSigners and summary are nil until the batch has settled.
 	resultSigners []uint32
-	summary       *batchSummary
+	summary       *wire.Summary
 }
 
 func (r *recentBatches) recordCut(certificate *protocol.CutCertificate, now time.Duration) {
@@ -56,7 +57,7 @@ func (g *Gateway) getNetworkStatus() *kiwarav1.NetworkStatus {
 		batch := &kiwarav1.BatchStatus{Batch: recent.header.Batch, TimeMs: recent.header.TimeMS, CutSigners: recent.cutSigners}
 		if recent.summary != nil {
 			batch.ResultSigners, batch.SettleMs = recent.resultSigners, uint32(max(0, recent.settledAt-recent.cutAt).Milliseconds())
-			batch.OperationCount, batch.FillCount = &recent.summary.operationCount, &recent.summary.fillCount
+			batch.OperationCount, batch.FillCount = &recent.summary.OperationCount, &recent.summary.FillCount
 		}
 		status.Batches = append(status.Batches, batch)
 	}

@@ -3,20 +3,9 @@ package gateway
 import (
 	"cmp"
 	"slices"
-	"time"
 
-	"kiwara.example/kiwara/internal/ledger/reader"
 	"kiwara.example/kiwara/internal/protocol"
 	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
-)
-
-const (
-	// maxConcurrentReplays bounds the history pages that are read for streams at one time.
-	maxConcurrentReplays = 32
-	// A replay pauses for replayRetryDelay after a failed read, and while its
-	// connection has more than maxReplayQueuedBytes unwritten.
-	replayRetryDelay     = 20 * time.Millisecond
-	maxReplayQueuedBytes = 1 << 20
 )
 
 // stream is one subscription. It is live while its position is the published
@@ -27,9 +16,13 @@ type stream struct {
 	requestID  uint64
 	session    *Session
 	everyBatch bool
+	// filterVersion is the version from which the ledger filter covers selection.
+	filterVersion uint64
 
 	// position is the last batch that was sent or skipped.
 	position uint64
+	// preparedBatch is the last batch for which the stream has had a delivery.
+	preparedBatch uint64
 	// dueBatch is the next batch that is sent even if it is empty.
 	dueBatch          uint64
 	replaying, closed bool
@@ -48,6 +41,7 @@ func (g *Gateway) openStream(session *Session, requestID uint64, request *kiwara
 		},
 		requestID: requestID, session: session, everyBatch: request.EveryBatch, position: g.ledger.Watermark(),
 	}
+	opened.filterVersion = g.ledger.UpdateFilter(opened.selection.addToFilter)
 	// Streams that open together are due in different batches.
 	opened.dueBatch = opened.position + 1 + uint64(len(g.publisher.streams))%progressIntervalBatches
 	if request.AfterBatch != nil {
@@ -55,7 +49,9 @@ func (g *Gateway) openStream(session *Session, requestID uint64, request *kiwara
 	}
 	session.streams, g.publisher.streams = append(session.streams, opened), append(g.publisher.streams, opened)
 	session.send(requestID, &kiwarav1.ServerMessage{Body: &kiwarav1.ServerMessage_Subscribed{Subscribed: &kiwarav1.Subscribed{AfterBatch: opened.position}}})
-	g.replayIfBehind(opened)
+	g.publisher.hasUnpreparedStreams = true
+	g.queueReplayIfBehind(opened)
+	g.startReplays()
 }
 
 func (s *Session) checkSubscription(request *kiwarav1.Subscribe) *kiwarav1.Error {
@@ -92,73 +88,4 @@ func (s *Session) closeStream(requestID uint64) {
 	if publisher.closedStreamCount++; publisher.closedStreamCount > kiwarav1.MaxConnectionStreams {
 		publisher.removeClosedStreams()
 	}
-}
-
-func (g *Gateway) replayIfBehind(candidate *stream) {
-	if !candidate.closed && !candidate.replaying && candidate.position < g.publisher.publishedBatch {
-		candidate.replaying = true
-		g.publisher.replayQueue = append(g.publisher.replayQueue, candidate)
-		g.startReplays()
-	}
-}
-
-// startReplays gives the waiting streams one page each, in rotation.
-func (g *Gateway) startReplays() {
-	publisher := &g.publisher
-	for publisher.replayCount < maxConcurrentReplays && len(publisher.replayQueue) > 0 {
-		next := publisher.replayQueue[0]
-		publisher.replayQueue[0], publisher.replayQueue = nil, publisher.replayQueue[1:]
-		switch {
-		case next.closed:
-		case next.session.connection.QueuedBytes() > maxReplayQueuedBytes:
-			g.environment.After(replayRetryDelay, func() { g.continueReplay(next) })
-		default:
-			publisher.replayCount++
-			g.replayPage(next, func() {
-				publisher.replayCount--
-				g.continueReplay(next)
-			})
-		}
-	}
-}
-
-func (g *Gateway) continueReplay(replayed *stream) {
-	replayed.replaying = false
-	g.replayIfBehind(replayed)
-	g.startReplays()
-}
-
-// replayPage sends the next page of history to replayed, if it can be read, and
-// calls done after returning.
-func (g *Gateway) replayPage(replayed *stream, done func()) {
-	selected := replayed.selection
-	selected.tickers = false
-	query := reader.HistoryQuery{
-		Traders: selected.traders, Instruments: selected.instruments, FirstBatch: replayed.position + 1, LastBatch: g.ledger.TakenBatch(),
-	}
-	g.ledger.ReadHistory(query, func(page reader.HistoryPage, err error) {
-		if err != nil {
-			g.environment.After(replayRetryDelay, done)
-			return
-		}
-		var frames [][]byte
-		g.environment.Run(func() {
-			var messages []*kiwarav1.SettledBatch
-			messages, err = selectBatches(page.Batches, &selected)
-			for _, message := range messages {
-				frames = append(frames, replayed.encodeBatch(message))
-			}
-		}, func() {
-			if err != nil {
-				replayed.session.fail(convertReadError(err))
-			}
-			for _, frame := range frames {
-				if !replayed.closed {
-					replayed.session.sendFrame(frame)
-				}
-			}
-			replayed.position = page.LastBatch
-			done()
-		})
-	})
 }

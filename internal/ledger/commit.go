@@ -2,11 +2,9 @@ package ledger
 
 import (
 	"fmt"
-	"slices"
 	"time"
 
 	"kiwara.example/kiwara/internal/ledger/wire"
-	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/protocol"
 )
 
@@ -19,18 +17,13 @@ func (n *Node) advancePipeline() {
 	if n.needsReplay() || n.download.isComplete() {
 		return // Both need the state to themselves.
 	}
-	acceptedBefore := len(n.uncommitted)
 	for next := n.assemblies[n.acceptedBatch+1]; next != nil && next.isComplete(); next = n.assemblies[n.acceptedBatch+1] {
 		if err := n.acceptBatch(next); err != nil {
 			n.environment.Fail(err)
 			return
 		}
 	}
-	accepted := n.uncommitted[acceptedBefore:]
 	n.startCommit()
-	for _, bundle := range accepted {
-		n.pushToGateways(bundle)
-	}
 	n.startFetches()
 }
 
@@ -48,23 +41,6 @@ func (n *Node) acceptBatch(assembly *assembly) error {
 	return nil
 }
 
-// pushToGateways skips a batch that settled without this node.
-func (n *Node) pushToGateways(bundle *wire.Bundle) {
-	if bundle.Batch()+n.network.Parameters.MaxUnsettledBatches <= n.certifiedBatch {
-		return
-	}
-	var message node.Message
-	var encodedShards []int
-	for gateway := range n.network.Gateways {
-		if shards := n.subscriptions[gateway]; len(shards) > 0 {
-			if !slices.Equal(shards, encodedShards) {
-				message, encodedShards = bundle.SelectShards(shards).Message(), shards
-			}
-			n.environment.Send(node.Gateway(gateway), message)
-		}
-	}
-}
-
 // startCommit appends every accepted batch and syncs them together. The validation
 // runs meanwhile; a stored batch that fails it is never announced, also after a restart.
 func (n *Node) startCommit() {
@@ -73,20 +49,14 @@ func (n *Node) startCommit() {
 	}
 	bundles, startedAt, runningCount := n.uncommitted, n.environment.Now(), 2
 	n.uncommitted, n.committing = nil, true
-	var validationErr error
 	finishStep := func() {
-		if runningCount--; runningCount > 0 {
-			return
+		if runningCount--; runningCount == 0 {
+			n.environment.Metrics().ObserveStage("ledger_commit", n.environment.Now()-startedAt)
+			n.finishCommit(bundles)
 		}
-		if validationErr != nil {
-			n.failOnContradiction(fmt.Errorf("certified result is invalid: %w", validationErr))
-			return
-		}
-		n.environment.Metrics().ObserveStage("ledger_commit", n.environment.Now()-startedAt)
-		n.finishCommit(bundles)
 	}
 	n.writeBundles(bundles, finishStep)
-	n.environment.Run(func() { validationErr = n.store.validateBundles(bundles) }, finishStep)
+	n.validateAndPush(bundles, finishStep)
 }
 
 // writeBundles appends bundles, and calls done once a sync has succeeded.

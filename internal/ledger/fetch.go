@@ -87,5 +87,10 @@ func (n *Node) fetchFromSiblings(batch uint64, assembly *assembly, attempt int) 
 			shardsByLedger[sibling] = append(shardsByLedger[sibling], shard)
 		}
 	}
-	wire.SendFetches(n.environment, batch, shardsByLedger)
+	for sibling, shards := range shardsByLedger {
+		if len(shards) > 0 {
+			n.environment.Send(node.Ledger(sibling), wire.Fetch{Batch: batch, Shards: shards}.Message())
+			n.environment.Metrics().AddCounter("ledger_fetches", 1)
+		}
+	}
 }

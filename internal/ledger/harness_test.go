@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"bytes"
 	"testing"
 	"time"
 
@@ -90,6 +91,10 @@ func (h *harness) startReader() {
 	h.StartNode(node.Gateway(0), func(environment *nodetest.Environment) node.Core {
 		h.reader = reader.New(environment, h.Network, 0, takeBatches)
 		return readerCore{h.reader}
+	})
+	h.reader.UpdateFilter(func(filter *wire.Filter) bool {
+		*filter = wire.Filter{Traders: bytes.Repeat([]byte{0xff}, 256), AllInstruments: true}
+		return true
 	})
 	require.True(h.t, h.RunUntil(recoveryTimeout, h.reader.IsReady))
 	h.RunFor(promptTimeout)

@@ -59,7 +59,7 @@ func (d *download) listSnapshots() (snapshots [][]byte) {
 // advanceDownload starts, repeats or installs a download. It runs at each tick.
 func (n *Node) advanceDownload() {
 	parameters := &n.network.Parameters
-	settledBatch := n.certifiedBatch - min(n.certifiedBatch, parameters.MaxUnsettledBatches)
+	settledBatch := n.getProvenSettledBatch()
 	if n.download != nil {
 		n.download.isOverdue = n.environment.Now() >= n.download.deadline
 	}

@@ -6,9 +6,9 @@
 //
 //  1. Assemble (event loop): collect the certificate and each hosted shard's
 //     slice from matchers or sibling nodes, and verify signatures and Merkle paths.
-//  2. Accept (event loop): in batch order, check the hash chain, and push the
-//     slices to the subscribed gateways.
-//  3. Commit (commit queue, pool): append and sync one record, and validate the postings.
+//  2. Accept (event loop): in batch order, check the hash chain.
+//  3. Commit (commit queue, pool): append and sync one record. Meanwhile validate
+//     the postings, and push each subscribed gateway its excerpt.
 //  4. Announce (event loop): send the durable batch to matchers and gateways,
 //     which compute the watermark.
 //  5. Apply (state queue): update the versioned state and the history index.
@@ -53,9 +53,10 @@ type Node struct {
 	// commitQueue appends to the archive, and fileQueue does all other writes.
 	commitQueue, stateQueue, fileQueue node.Queue
 	// Each kind of read has its own queue, so a flood of one starves no other.
-	stateReads, orderReads, historyReads, fetchReads readQueue
+	stateReads, orderReads, historyReads, recentReads, fetchReads readQueue
 	// queuedQueries keeps the repetitions of a slow query from adding to the load.
 	queuedQueries map[queryKey]bool
+	queuedFetches map[fetchKey]int
 
 	// appliedBatch <= durableBatch <= acceptedBatch <= certifiedBatch.
 	appliedBatch, durableBatch, acceptedBatch uint64
@@ -92,8 +93,8 @@ type Node struct {
 	connected   map[node.ID]bool
 	// pushMatcher is the index of the matcher that this node subscribes to.
 	pushMatcher int
-	// subscriptions holds the shards to push to each gateway.
-	subscriptions map[int][]int
+	// subscriptions is keyed by gateway. Its values are immutable.
+	subscriptions map[int]*wire.Subscription
 	// ignored holds the peers that sent invalid data since the last tick.
 	ignored map[node.ID]bool
 	// fetchSiblings holds, for each shard, the node that last served it.
@@ -117,13 +118,15 @@ func New(environment node.Environment, config Config) *Node {
 		stateReads:    readQueue{queue: stateQueue, capacity: maxLookupReads},
 		orderReads:    readQueue{queue: stateQueue, capacity: maxScanReads},
 		historyReads:  readQueue{queue: environment.NewQueue(), capacity: maxScanReads},
+		recentReads:   readQueue{queue: environment.NewQueue(), capacity: maxScanReads},
 		fetchReads:    readQueue{queue: environment.NewQueue(), capacity: maxScanReads},
 		assemblies:    map[uint64]*assembly{},
 		repairs:       map[uint64]*assembly{},
 		backfills:     map[uint64]*assembly{},
 		queuedQueries: map[queryKey]bool{},
+		queuedFetches: map[fetchKey]int{},
 		connected:     map[node.ID]bool{},
-		subscriptions: map[int][]int{},
+		subscriptions: map[int]*wire.Subscription{},
 		ignored:       map[node.ID]bool{},
 		fetchSiblings: map[int]int{},
 	}
@@ -148,10 +151,10 @@ func (n *Node) dispatchMessage(from node.ID, message node.Message) error {
 		return nil
 	case message.Kind == wire.KindBundle && from.Role != node.RoleGateway:
 		return n.handleBundle(from, message.Payload)
-	case message.Kind == wire.KindFetch && from.Role != node.RoleMatcher:
+	case message.Kind == wire.KindFetch && from.Role == node.RoleLedger:
 		return n.handleFetch(from, message.Payload)
 	case message.Kind == wire.KindSubscription && from.Role == node.RoleGateway:
-		return n.handleSubscription(from.Index, message.Payload)
+		return n.handleSubscription(from, message.Payload)
 	case message.Kind == wire.KindQuery && from.Role != node.RoleMatcher:
 		return n.handleQuery(from, message.Payload)
 	case message.Kind == wire.KindReply && from.Role == node.RoleLedger:

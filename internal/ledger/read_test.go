@@ -108,7 +108,8 @@ func TestHistoryHoldsExactlyTheRequestedSections(t *testing.T) {
 		expectedPageCount int
 	}{
 		{reader.HistoryQuery{Traders: traders[:1], LastBatch: 600}, 1},
-		{reader.HistoryQuery{Traders: traders, FirstBatch: 250, LastBatch: 600, NewestFirst: true}, 2},
+		{reader.HistoryQuery{Traders: traders, FirstBatch: 250, LastBatch: 600, NewestFirst: true}, 1},
+		{reader.HistoryQuery{Traders: traders, Instruments: instruments, LastBatch: 600, NewestFirst: true}, 2},
 		{reader.HistoryQuery{Traders: traders, Instruments: instruments, FirstBatch: 590, LastBatch: 599}, 1},
 		{reader.HistoryQuery{Instruments: instruments, FirstBatch: 3, LastBatch: 598}, 2},
 		{reader.HistoryQuery{Traders: traders, FirstBatch: 601, LastBatch: 600}, 1},

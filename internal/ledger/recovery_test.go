@@ -87,12 +87,9 @@ func TestReaderStartsAtTheWatermarkDespiteAWipedReplica(t *testing.T) {
 	h.settleBatches(15, promptTimeout)
 	h.Intercept = func(packet *nodetest.Packet) bool { return packet.To != node.Ledger(0) }
 	h.startLedger(0, memoryfs.New())
-	h.Intercept = func(packet *nodetest.Packet) bool {
-		require.False(t, packet.From == node.Gateway(0) && packet.Kind == wire.KindFetch, "the reader fetched an old batch")
-		return packet.To != node.Ledger(0)
-	}
 	h.startReader()
 	require.True(t, h.isSettled())
+	require.Zero(t, h.GetEnvironment(node.Gateway(0)).Counters["ledger_fetches"], "the reader fetched an old batch")
 }
 
 func TestFlippedBitIsRepaired(t *testing.T) {

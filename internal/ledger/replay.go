@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 
@@ -29,7 +28,10 @@ func (s *store) replayLog(networkID protocol.Hash, lastBatch uint64) (readErr, f
 		if header := &bundle.Certificate.Header; header.Batch == 1 && header.Previous != networkID {
 			return nil, fmt.Errorf("log is of network %s, expected %s", header.Previous, networkID)
 		}
-		if err := cmp.Or(s.validator.Validate(bundle), s.state.Apply(bundle)); err != nil {
+		if _, err := s.validator.Validate(bundle); err != nil {
+			return nil, err
+		}
+		if err := s.state.Apply(bundle); err != nil {
 			return nil, err
 		}
 	}

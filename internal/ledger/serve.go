@@ -7,34 +7,55 @@ import (
 	"kiwara.example/kiwara/internal/node"
 )
 
-func (n *Node) handleSubscription(gateway int, payload []byte) error {
-	subscription, err := wire.DecodeSubscription(payload)
-	if err == nil {
-		n.subscriptions[gateway] = subscription.Shards
-	}
-	return err
-}
-
-// handleFetch serves a stored batch, applied or not. The peer repeats a fetch that is dropped.
 func (n *Node) handleFetch(from node.ID, payload []byte) error {
 	fetch, err := wire.DecodeFetch(payload)
-	storedBatch := n.store.archive.LastBatch()
-	if len(fetch.Shards) == 0 {
-		fetch.Batch = max(fetch.Batch, storedBatch)
-	}
-	if err != nil || fetch.Batch == 0 || fetch.Batch > storedBatch || n.environment.IsSendingTo(from) {
+	if err != nil {
 		return err
 	}
-	var bundle *wire.Bundle
-	var readErr error
-	n.fetchReads.tryRun(func() { bundle, readErr = n.store.archive.Read(fetch.Batch) }, func() {
-		if readErr != nil {
-			n.handleReadError(readErr)
-			return
-		}
-		n.environment.SendParts(from, wire.KindBundle, bundle.SelectShards(fetch.Shards).EncodeParts()...)
+	if len(fetch.Shards) == 0 {
+		fetch.Batch = max(fetch.Batch, n.store.archive.LastBatch())
+	}
+	n.serveBatch(from, fetch.Batch, func(bundle *wire.Bundle) (node.Message, error) {
+		return bundle.SelectShards(fetch.Shards).Message(), nil
 	})
 	return nil
+}
+
+// serveBatch sends peer what encode makes of a stored batch, applied or not, off
+// the event loop. The peer repeats a request that is dropped.
+func (n *Node) serveBatch(peer node.ID, batch uint64, encode func(*wire.Bundle) (node.Message, error)) {
+	key := fetchKey{peer, batch}
+	if batch == 0 || batch > n.store.archive.LastBatch() || n.queuedFetches[key] == maxRepeatedFetches || n.environment.IsSendingTo(peer) {
+		return
+	}
+	var message node.Message
+	var err error
+	isQueued := n.fetchReads.tryRun(func() {
+		var bundle *wire.Bundle
+		if bundle, err = n.store.archive.Read(batch); err == nil {
+			message, err = encode(bundle)
+		}
+	}, func() {
+		if n.queuedFetches[key]--; n.queuedFetches[key] == 0 {
+			delete(n.queuedFetches, key)
+		}
+		if err != nil {
+			n.handleReadError(err)
+			return
+		}
+		n.environment.Send(peer, message)
+	})
+	if isQueued {
+		n.queuedFetches[key]++
+	}
+}
+
+// maxRepeatedFetches keeps a batch that takes long to read from filling the queue.
+const maxRepeatedFetches = 3
+
+type fetchKey struct {
+	peer  node.ID
+	batch uint64
 }
 
 type queryKey struct {
@@ -54,6 +75,9 @@ func (n *Node) handleQuery(from node.ID, payload []byte) error {
 		queue = &n.orderReads
 	case wire.QueryHistory:
 		queue, query.FirstBatch = &n.historyReads, max(query.FirstBatch, 1)
+		if query.BatchCount() <= wire.RecentHistoryBatches {
+			queue = &n.recentReads
+		}
 	}
 	var message node.Message
 	var readErr error

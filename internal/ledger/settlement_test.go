@@ -23,6 +23,7 @@ func TestNormalPathNeedsNoFetch(t *testing.T) {
 		return true
 	}
 	h.settleBatches(30, promptTimeout)
+	require.Zero(t, h.GetEnvironment(node.Gateway(0)).Counters["ledger_fetches"])
 	for _, matcherFeed := range h.feeds {
 		require.EqualValues(t, 30, matcherFeed.Watermark())
 	}

@@ -22,15 +22,6 @@ func newStore(archive *archive.Archive, state *state.State) *store {
 	return &store{archive, state, state.NewValidator()}
 }
 
-func (s *store) validateBundles(bundles []*wire.Bundle) error {
-	for _, bundle := range bundles {
-		if err := s.validator.Validate(bundle); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
 func (s *store) applyBundle(bundle *wire.Bundle) error {
 	s.archive.IndexBundle(bundle)
 	return s.state.Apply(bundle)

@@ -12,7 +12,7 @@ import (
 
 const (
 	// wireVersion covers the framing and the format of every node.Kind.
-	wireVersion = 1
+	wireVersion = 2
 	// helloBytes is the size of a hello: version, network ID, lane.
 	helloBytes = 1 + codec.HashBytes + 1
 	// frameHeaderBytes is the size of a frame's header: kind, big-endian uint32 payload length.

@@ -22,7 +22,7 @@ func TestHelloNamesAnotherVersion(t *testing.T) {
 	hello := encodeHello(testNetworkID, controlLane)
 	hello[0] = 9
 	_, err := readHello(bytes.NewReader(hello), testNetworkID)
-	require.EqualError(t, err, "peer has protocol version 9, expected 1")
+	require.EqualError(t, err, "peer has protocol version 9, expected 2")
 }
 
 func FuzzReadStream(f *testing.F) {

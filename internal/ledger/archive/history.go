@@ -60,7 +60,7 @@ func (a *Archive) isCandidate(query *wire.Query, batch uint64, candidatesByBlock
 func selectSections(bundle *wire.Bundle, query *wire.Query) wire.Bundle {
 	selected := wire.Bundle{Certificate: bundle.Certificate}
 	for _, slice := range bundle.SelectShards(append([]int{query.Shard}, query.ExtraShards...)).Slices {
-		if data := wire.NewSectionIndex(slice.Data).SelectSections(query); data != nil {
+		if data, sectionCount := wire.SelectSections(slice.Data, query.SelectsSection); sectionCount > 0 {
 			selected.Slices = append(selected.Slices, wire.Slice{Shard: slice.Shard, Data: data})
 		}
 	}

@@ -8,15 +8,6 @@ import (
 	"kiwara.example/kiwara/internal/protocol"
 )
 
-// Bounds on the taken batches that stay in memory. They cover the clients of a
-// failed gateway, which all resume at once from a few batches ago.
-const (
-	maxRecentBatches = 64
-	maxRecentBytes   = 48 << 20
-	// recentPageBytes is the size from which a page built from memory ends.
-	recentPageBytes = 1 << 20
-)
-
 var emptySlice = protocol.AppendSliceHeader(nil)
 
 // HistoryQuery selects sections of the settled batches FirstBatch to LastBatch.
@@ -51,8 +42,8 @@ func (r *Reader) ReadHistory(history HistoryQuery, done func(HistoryPage, error)
 	}
 	shards := r.listHistoryShards(&history)
 	merge := func(replies []*wire.Reply) HistoryPage { return r.mergeHistory(&query, replies) }
-	if reply := r.recent.scanHistory(&query, shards); reply.ScannedCount > 0 || query.BatchCount() == 0 {
-		done(merge([]*wire.Reply{reply}), nil)
+	if query.BatchCount() == 0 {
+		done(merge(nil), nil)
 		return
 	}
 	// Shards with the same hosts share a query, because they share each record.
@@ -115,60 +106,4 @@ func (r *Reader) mergeHistory(query *wire.Query, replies []*wire.Reply) HistoryP
 		slices.Reverse(page.Batches)
 	}
 	return page
-}
-
-// recentBatches caches the last taken batches.
-type recentBatches struct {
-	// entries holds consecutive batches.
-	entries   []recentBatch
-	dataBytes int
-}
-
-type recentBatch struct {
-	*Batch
-	dataBytes int
-	// sections is indexed by shard, and each entry is built at its first use.
-	sections []*wire.SectionIndex
-}
-
-func (r *recentBatches) addBatch(batch *Batch) {
-	entry := recentBatch{Batch: batch, sections: make([]*wire.SectionIndex, len(batch.Slices))}
-	for _, data := range batch.Slices {
-		entry.dataBytes += len(data)
-	}
-	r.entries = append(r.entries, entry)
-	r.dataBytes += entry.dataBytes
-	for len(r.entries) > maxRecentBatches || r.dataBytes > maxRecentBytes {
-		r.dataBytes -= r.entries[0].dataBytes
-		r.entries = slices.Delete(r.entries, 0, 1)
-	}
-}
-
-// scanHistory answers query for all of shards, up to the first batch that is not cached.
-func (r *recentBatches) scanHistory(query *wire.Query, shards []int) *wire.Reply {
-	reply, pageBytes := &wire.Reply{}, 0
-	for ; len(r.entries) > 0 && reply.ScannedCount < query.BatchCount() && pageBytes < recentPageBytes; reply.ScannedCount++ {
-		index := query.GetScanBatch(reply.ScannedCount) - r.entries[0].Number()
-		if index >= uint64(len(r.entries)) {
-			break
-		}
-		if bundle := r.entries[index].selectSections(query, shards); len(bundle.Slices) > 0 {
-			reply.Bundles = append(reply.Bundles, bundle)
-			pageBytes += bundle.DataBytes()
-		}
-	}
-	return reply
-}
-
-func (b *recentBatch) selectSections(query *wire.Query, shards []int) wire.Bundle {
-	bundle := wire.Bundle{Certificate: b.Certificate}
-	for _, shard := range shards {
-		if b.sections[shard] == nil {
-			b.sections[shard] = wire.NewSectionIndex(b.Slices[shard])
-		}
-		if data := b.sections[shard].SelectSections(query); data != nil {
-			bundle.Slices = append(bundle.Slices, wire.Slice{Shard: shard, Data: data})
-		}
-	}
-	return bundle
 }

@@ -2,10 +2,11 @@
 // hands out the settled batches in order, and reads state and history from the
 // ledger nodes.
 //
-// For each shard the Reader subscribes to one replica, which pushes each slice
-// when it is certified, before syncing it. The slices are therefore normally
-// present when the watermark reaches their batch. Missing ones are fetched from
-// a replica that has announced the batch. Nothing above the watermark is exposed.
+// For each shard the Reader subscribes to one replica, with a filter for the sections
+// that the gateway's clients need. The replica pushes that excerpt of each slice
+// while syncing it, so the excerpts are normally present when the watermark reaches
+// their batch. Missing ones are fetched from a replica that has announced the batch.
+// Only PeekComplete exposes anything above the watermark.
 //
 // A Reader performs no I/O. Call its methods on the event loop. A read calls its
 // done callback exactly once, on the event loop, possibly before returning.
@@ -14,15 +15,12 @@ package reader
 import (
 	"errors"
 	"fmt"
-	"time"
+	"slices"
 
 	"kiwara.example/kiwara/internal/ledger/wire"
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/protocol"
 )
-
-// subscriptionInterval is the period at which subscriptions are repeated.
-const subscriptionInterval = 2 * time.Second
 
 // Reader is one gateway's view of the ledger.
 type Reader struct {
@@ -40,7 +38,7 @@ type Reader struct {
 	// pending holds the batches above takenBatch of which some slice has arrived
 	// or has been fetched.
 	pending map[uint64]*pendingBatch
-	recent  recentBatches
+	subscriber
 
 	requests      map[uint64]*request
 	nextRequestID uint64
@@ -68,6 +66,8 @@ func New(environment node.Environment, network *protocol.Network, gateway int, o
 func (r *Reader) Start() {
 	// A random first ID keeps a reply to an earlier process from matching.
 	r.nextRequestID = wire.NewRandomID(r.environment)
+	r.firstFilterVersion = r.nextRequestID / 2
+	r.filterVersion = r.firstFilterVersion
 	for shard := range r.queryReplicas {
 		r.queryReplicas[shard] = r.getHomeReplica(shard)
 	}
@@ -91,8 +91,8 @@ func (r *Reader) dispatchMessage(from node.ID, message node.Message) error {
 		return nil
 	case message.Kind == wire.KindProgress:
 		return r.handleProgress(from.Index, message.Payload)
-	case message.Kind == wire.KindBundle:
-		return r.handleBundle(message.Payload)
+	case message.Kind == wire.KindExcerpt:
+		return r.handleExcerpt(message.Payload)
 	case message.Kind == wire.KindReply:
 		return r.handleReply(from.Index, message.Payload)
 	}
@@ -106,7 +106,7 @@ func (r *Reader) HandleConnection(peer node.ID, connected bool) {
 	}
 	previous := r.assignSubscriptions()
 	r.connected[peer.Index] = connected
-	r.sendSubscriptions(previous)
+	r.sendSubscriptions(func(host int, shards []int) bool { return !slices.Equal(shards, previous[host]) })
 }
 
 // IsReady reports whether the Reader has learned the watermark. It stays true.

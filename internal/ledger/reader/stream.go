@@ -1,11 +1,11 @@
 package reader
 
 import (
+	"math"
 	"slices"
 	"time"
 
 	"kiwara.example/kiwara/internal/ledger/wire"
-	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/protocol"
 )
 
@@ -18,12 +18,16 @@ const (
 	maxFetchTimeout   = 400 * time.Millisecond
 )
 
-// Batch is a settled batch, or the requested part of one. It is immutable.
+// Batch is the requested part of a certified batch. It is immutable.
 type Batch struct {
 	Certificate protocol.ResultCertificate
 	// Slices holds the encoded slices, indexed by shard. In a HistoryPage, a
 	// shard with nothing that was requested has the empty slice.
 	Slices [][]byte
+	// Summary covers the whole batch. Slices holds every section that was in the
+	// filter at FilterVersion and has stayed in it. A HistoryPage sets neither.
+	Summary       wire.Summary
+	FilterVersion uint64
 }
 
 // Number returns the batch number.
@@ -39,6 +43,16 @@ func (b *Batch) addBundle(bundle *wire.Bundle) {
 	}
 }
 
+// addExcerpt adds the slices that a batch under construction lacks.
+func (b *Batch) addExcerpt(excerpt *wire.Excerpt) {
+	for _, slice := range excerpt.Slices {
+		if slice.Shard < len(b.Slices) && b.Slices[slice.Shard] == nil {
+			b.Certificate, b.Slices[slice.Shard], b.FilterVersion = excerpt.Certificate, slice.Data, min(b.FilterVersion, excerpt.FilterVersion)
+			b.Summary.Add(&slice.Summary)
+		}
+	}
+}
+
 func (b *Batch) isComplete() bool {
 	return !slices.ContainsFunc(b.Slices, func(data []byte) bool { return data == nil })
 }
@@ -49,11 +63,20 @@ type pendingBatch struct {
 	cancelFetch func()
 }
 
+// PeekComplete returns the batch after TakenBatch if it is complete, and nil
+// otherwise. No client may see it before TakeSettled has returned it.
+func (r *Reader) PeekComplete() *Batch {
+	if pending := r.pending[r.takenBatch+1]; pending != nil && pending.isComplete() {
+		return &pending.Batch
+	}
+	return nil
+}
+
 // TakeSettled returns the batch after TakenBatch if it is settled and complete,
 // and nil otherwise. It never skips a batch, however late it is called.
 func (r *Reader) TakeSettled() *Batch {
 	pending := r.pending[r.takenBatch+1]
-	if r.takenBatch >= r.watermark.Batch() || pending == nil || !pending.isComplete() {
+	if r.takenBatch >= r.watermark.Batch() || r.PeekComplete() == nil {
 		return nil
 	}
 	if pending.cancelFetch != nil {
@@ -61,7 +84,6 @@ func (r *Reader) TakeSettled() *Batch {
 	}
 	r.takenBatch++
 	delete(r.pending, r.takenBatch)
-	r.recent.addBatch(&pending.Batch)
 	r.startFetches()
 	return &pending.Batch
 }
@@ -82,17 +104,17 @@ func (r *Reader) handleProgress(ledger int, payload []byte) error {
 	return nil
 }
 
-func (r *Reader) handleBundle(payload []byte) error {
-	bundle, err := wire.DecodeBundle(payload)
-	if err != nil {
+func (r *Reader) handleExcerpt(payload []byte) error {
+	excerpt, err := wire.DecodeExcerpt(payload)
+	if err != nil || !r.isOwnFilterVersion(excerpt.FilterVersion) {
 		return err
 	}
-	if !r.ready || bundle.Batch() <= r.takenBatch || bundle.Batch() > r.takenBatch+pushWindowBatches {
+	batch := excerpt.Certificate.Header.Batch
+	if !r.ready || batch <= r.takenBatch || batch > r.takenBatch+pushWindowBatches {
 		return nil
 	}
-	if pending := r.getPending(bundle.Batch()); !pending.isComplete() {
-		pending.addBundle(bundle)
-		if pending.isComplete() && bundle.Batch() <= r.watermark.Batch() {
+	if pending := r.getPending(batch); !pending.isComplete() {
+		if pending.addExcerpt(excerpt); pending.isComplete() {
 			r.onProgress()
 		}
 	}
@@ -101,7 +123,7 @@ func (r *Reader) handleBundle(payload []byte) error {
 
 func (r *Reader) getPending(batch uint64) *pendingBatch {
 	if r.pending[batch] == nil {
-		r.pending[batch] = &pendingBatch{Batch: Batch{Slices: make([][]byte, r.network.Parameters.ShardCount)}}
+		r.pending[batch] = &pendingBatch{Batch: Batch{Slices: make([][]byte, r.network.Parameters.ShardCount), FilterVersion: math.MaxUint64}}
 	}
 	return r.pending[batch]
 }
@@ -132,33 +154,11 @@ func (r *Reader) fetchMissing(batch uint64, attempt int, timeout time.Duration) 
 			shardsByHost[host] = append(shardsByHost[host], shard)
 		}
 	}
-	wire.SendFetches(r.environment, batch, shardsByHost)
+	for host, shards := range shardsByHost {
+		if len(shards) > 0 {
+			r.sendSubscription(host, batch, shards)
+			r.environment.Metrics().AddCounter("ledger_fetches", 1)
+		}
+	}
 	pending.cancelFetch = r.environment.After(timeout, func() { r.fetchMissing(batch, attempt+1, min(2*timeout, maxFetchTimeout)) })
-}
-
-// assignSubscriptions returns the shards that each ledger node is to push.
-func (r *Reader) assignSubscriptions() [][]int {
-	shardsByHost := make([][]int, len(r.network.Ledgers))
-	for shard := range r.network.Parameters.ShardCount {
-		if replica, found := r.findReplica(shard, r.getHomeReplica(shard), 0); found {
-			host := r.network.ReplicaHost(shard, replica)
-			shardsByHost[host] = append(shardsByHost[host], shard)
-		}
-	}
-	return shardsByHost
-}
-
-// sendSubscriptions sends the subscriptions that differ from previous, or all
-// of them if previous is nil.
-func (r *Reader) sendSubscriptions(previous [][]int) {
-	for host, shards := range r.assignSubscriptions() {
-		if r.connected[host] && (previous == nil || !slices.Equal(shards, previous[host])) {
-			r.environment.Send(node.Ledger(host), wire.Subscription{Shards: shards}.Message())
-		}
-	}
-}
-
-func (r *Reader) repeatSubscriptions() {
-	r.sendSubscriptions(nil)
-	r.environment.After(subscriptionInterval, r.repeatSubscriptions)
 }

@@ -43,7 +43,8 @@ func TestLaterBatchesDoNotChangeAVersion(t *testing.T) {
 		state := New(generator.Genesis, allShards)
 		validator, expected := state.NewValidator(), [][][]byte{answerAllQueries(state, 0)}
 		for batch := uint64(1); batch <= 80; batch++ {
-			require.NoError(t, validator.Validate(generator.GenerateBatch()))
+			_, err := validator.Validate(generator.GenerateBatch())
+			require.NoError(t, err)
 			require.NoError(t, state.Apply(generator.Bundles[batch-1]))
 			expected = append(expected, answerAllQueries(state, batch))
 			for _, age := range []uint64{1, 7, 35} {

@@ -1,8 +1,9 @@
 package state
 
 import (
-	"errors"
+	"fmt"
 
+	"kiwara.example/kiwara/internal/codec"
 	"kiwara.example/kiwara/internal/ledger/wire"
 	"kiwara.example/kiwara/internal/protocol"
 )
@@ -23,18 +24,28 @@ func (s *State) NewValidator() *Validator {
 	return validator
 }
 
-// Validate checks that the slices of the next batch decode, and that they make
-// no balance negative except an issuer's.
-func (v *Validator) Validate(bundle *wire.Bundle) error {
-	return visitBundle(bundle, func(_ int, id uint32, record *protocol.Record) error {
-		if record.Kind == protocol.RecordAssetRegistered && int(id) == len(v.issuerAccounts) {
-			v.issuerAccounts = append(v.issuerAccounts, record.Asset.IssuerAccount)
-		}
-		if record.Kind == protocol.RecordPosting && record.Posting.Balance < 0 && !v.isIssuerPosting(&record.Posting) {
-			return errors.New("balance is negative, and the account is not the asset's issuer")
-		}
-		return nil
-	})
+// Validate checks that the next batch makes no balance negative except an issuer's,
+// and returns its wire.NewExcerpt.
+func (v *Validator) Validate(bundle *wire.Bundle) (*wire.Excerpt, error) {
+	return wire.NewExcerpt(bundle, v.validateRecord)
+}
+
+func (v *Validator) validateRecord(section *protocol.Section, kind protocol.RecordKind, payload []byte) error {
+	if kind == protocol.RecordPosting {
+		return v.validatePosting(payload)
+	}
+	if kind == protocol.RecordAssetRegistered && int(section.ID) == len(v.issuerAccounts) {
+		v.issuerAccounts = append(v.issuerAccounts, protocol.ReadAsset(codec.NewDecoder(payload)).IssuerAccount)
+	}
+	return nil
+}
+
+func (v *Validator) validatePosting(payload []byte) error {
+	decoder := codec.NewDecoder(payload)
+	if posting := protocol.ReadPosting(decoder); posting.Balance < 0 && !v.isIssuerPosting(&posting) {
+		return fmt.Errorf("posting %+v: balance is negative, and the account is not the asset's issuer", posting)
+	}
+	return decoder.Finish()
 }
 
 func (v *Validator) isIssuerPosting(posting *protocol.Posting) bool {

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"math"
+	"slices"
 
 	"kiwara.example/kiwara/internal/codec"
 	"kiwara.example/kiwara/internal/node"
@@ -16,6 +17,9 @@ const (
 	MaxQueryIDs = 1 << 16
 	// MaxReplyRows bounds the balances or the open orders in one Reply.
 	MaxReplyRows = 1 << 18
+	// RecentHistoryBatches is the longest range of history that is read in separate queues,
+	// so that the clients of a failed gateway do not wait behind long scans.
+	RecentHistoryBatches = 64
 )
 
 // QueryKind selects the fields of a Query that are read and of a Reply that are set.
@@ -68,6 +72,17 @@ func (q *Query) GetScanBatch(offset uint64) uint64 {
 		return q.Batch - offset
 	}
 	return q.FirstBatch + offset
+}
+
+// SelectsSection reports whether a history scan returns section.
+func (q *Query) SelectsSection(section *protocol.Section) (found bool) {
+	switch section.Kind {
+	case protocol.SectionTrader:
+		_, found = slices.BinarySearch(q.Traders, protocol.TraderID(section.ID))
+	case protocol.SectionInstrument:
+		_, found = slices.BinarySearch(q.Instruments, protocol.InstrumentID(section.ID))
+	}
+	return found
 }
 
 // Message returns q as a message.

@@ -5,8 +5,8 @@
 //	ledger  -> matcher, ledger   Fetch, answered by a Bundle
 //	matcher -> ledger            Bundle with slices, then Bundle with signatures
 //	ledger  -> ledger            Query for a snapshot, answered by a Reply
-//	gateway -> ledger            Subscription, Fetch, Query
-//	ledger  -> gateway           Bundle, Reply
+//	gateway -> ledger            Subscription, Query
+//	ledger  -> gateway           Excerpt, Reply
 //
 // Every message is idempotent, and its sender repeats it until it has taken
 // effect. Decode functions accept untrusted bytes and alias their input.
@@ -32,6 +32,7 @@ const (
 	KindQuery
 	KindReply
 	kindFragment
+	KindExcerpt
 )
 
 // NewRandomID returns an identifier that an earlier start of the node has not used.
@@ -83,31 +84,4 @@ func (f Fetch) Message() node.Message {
 func DecodeFetch(payload []byte) (Fetch, error) {
 	decoder := newDecoder(payload)
 	return Fetch{decoder.Uvarint(), readIDs[int](decoder, math.MaxUint16)}, decoder.Finish()
-}
-
-// SendFetches asks each ledger node for its entry of shardsByLedger, if any.
-func SendFetches(environment node.Environment, batch uint64, shardsByLedger [][]int) {
-	for ledger, shards := range shardsByLedger {
-		if len(shards) > 0 {
-			environment.Send(node.Ledger(ledger), Fetch{batch, shards}.Message())
-			environment.Metrics().AddCounter("ledger_fetches", 1)
-		}
-	}
-}
-
-// Subscription replaces the set of shards whose slices a ledger node pushes to
-// the sending gateway as soon as they are certified.
-type Subscription struct {
-	Shards []int
-}
-
-// Message returns s as a message.
-func (s Subscription) Message() node.Message {
-	return node.Message{Kind: KindSubscription, Payload: appendIDs([]byte{FormatVersion}, s.Shards)}
-}
-
-// DecodeSubscription decodes the payload of a KindSubscription message.
-func DecodeSubscription(payload []byte) (Subscription, error) {
-	decoder := newDecoder(payload)
-	return Subscription{readIDs[int](decoder, math.MaxUint16)}, decoder.Finish()
 }

@@ -45,7 +45,8 @@ var smallLimitPatches = []patch{
 	overrideConstant("internal/ledger/archive", "blockBatches", 4),
 	overrideConstant("internal/ledger/archive", "cachedBlockCount", 1),
 	overrideConstant("internal/ledger/archive", "maxPageBytes", 512),
-	overrideConstant("internal/ledger/reader", "maxRecentBatches", 2),
+	overrideConstant("internal/ledger/wire", "RecentHistoryBatches", 2),
+	overrideConstant("internal/ledger", "maxInlineValidationBytes", 64),
 }
 
 // overrideConstant sets an integer constant and turns its former value into a comment.
@@ -82,7 +83,6 @@ var bugs = []bug{
 	}},
 	{"reading above the watermark", "above the watermark", []patch{
 		{"internal/ledger/reader", "r.takenBatch >= r.watermark.Batch() ||", ""},
-		{"internal/ledger/reader", "&& bundle.Batch() <= r.watermark.Batch()", ""},
 	}},
 	{"counting a signer twice", "(no correct matcher has signed|has forked)", []patch{
 		{"internal/protocol", "signed.Signer <= signatures[i-1].Signer", "signed.Signer < signatures[i-1].Signer"},

@@ -1,0 +1,85 @@
+package gateway_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"kiwara.example/kiwara/internal/gateway/gatewaytest"
+	"kiwara.example/kiwara/internal/ledger/wire"
+	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/node/nodetest"
+	"kiwara.example/kiwara/internal/protocol"
+	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
+)
+
+func TestGatewayReceivesOnlyTheSectionsOfItsStreams(t *testing.T) {
+	cluster, receivedTraders := gatewaytest.StartCluster(t), map[uint32]bool{}
+	cluster.Intercept = func(packet *nodetest.Packet) bool {
+		if packet.Kind == wire.KindExcerpt && packet.To == node.Gateway(1) {
+			excerpt, err := wire.DecodeExcerpt(packet.Payload)
+			require.NoError(t, err)
+			for _, slice := range excerpt.Slices {
+				for sections := protocol.NewSliceReader(slice.Data); sections.Next(); {
+					require.Equal(t, protocol.SectionTrader, sections.Kind)
+					receivedTraders[sections.ID] = true
+				}
+			}
+		}
+		return true
+	}
+	trading, observer := connectClient(t, cluster, 0, 1, 2), connectClient(t, cluster, 1, 2)
+	batch := trading.settleTrade(1)
+	require.Equal(t, map[uint32]bool{2: true}, receivedTraders)
+	cluster.RunFor(time.Second)
+	recent := observer.callGateway(&kiwarav1.GetNetworkStatus{}).GetNetworkStatus().Batches
+	require.EqualValues(t, 2, recent[batch-recent[0].Batch].GetFillCount(), "the summary covers every trader")
+
+	observer.session.Close()
+	cluster.RunFor(5 * time.Second)
+	clear(receivedTraders)
+	trading.settleTrade(2)
+	require.Empty(t, receivedTraders)
+}
+
+func TestStreamMissesNothingWhileTheLedgerHasAnOldFilter(t *testing.T) {
+	for _, isRestarted := range []bool{false, true} {
+		cluster := gatewaytest.StartCluster(t)
+		trading := connectClient(t, cluster, 0, 1, 2)
+		connectClient(t, cluster, 1, 3)
+		cluster.RunFor(time.Second)
+		cluster.Intercept = func(packet *nodetest.Packet) bool {
+			subscription, _ := wire.DecodeSubscription(packet.Payload)
+			return packet.Kind != wire.KindSubscription || subscription.Batch != 0
+		}
+		if isRestarted {
+			cluster.StartGateway(1)
+		}
+		observer := connectClient(t, cluster, 1, 2)
+		trading.settleTrade(1)
+		cluster.RunFor(time.Second)
+		require.Len(t, observer.listBatches(observer.lastRequestID), 2, "isRestarted is %t", isRestarted)
+	}
+}
+
+func TestStreamsThatResumeTogetherShareTheirReads(t *testing.T) {
+	cluster, queryCount := gatewaytest.StartCluster(t), 0
+	client := connectClient(t, cluster, 0, 1, 2)
+	fillBatch := client.settleTrade(1)
+	cluster.Intercept = func(packet *nodetest.Packet) bool {
+		if packet.Kind == wire.KindQuery {
+			queryCount++
+		}
+		return true
+	}
+	streamIDs := make([]uint64, 60)
+	for i := range streamIDs {
+		streamIDs[i] = client.sendRequest(&kiwarav1.Subscribe{AfterBatch: new(uint64(i%2) * (fillBatch - 1)), Traders: []uint32{2}})
+	}
+	cluster.RunFor(time.Second)
+	for i, streamID := range streamIDs {
+		require.Len(t, client.listBatches(streamID), 2-i%2)
+	}
+	require.Less(t, queryCount, len(streamIDs)/2)
+}

@@ -1,0 +1,82 @@
+package ledger
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"kiwara.example/kiwara/internal/ledger/wire"
+	"kiwara.example/kiwara/internal/node"
+)
+
+// maxInlineValidationBytes is the size up to which validating a batch costs less than waking a thread.
+const maxInlineValidationBytes = 32 << 10
+
+// push is an encoded excerpt and its destination.
+type push struct {
+	gateway node.ID
+	message node.Message
+}
+
+// validateAndPush validates bundles, sends their excerpts to the subscribed gateways, and calls done.
+func (n *Node) validateAndPush(bundles []*wire.Bundle, done func()) {
+	subscriptions, settledBatch := maps.Clone(n.subscriptions), n.getProvenSettledBatch()
+	var pushes []push
+	var err error
+	work := func() {
+		for i := 0; i < len(bundles) && err == nil; i++ {
+			var excerpt *wire.Excerpt
+			if excerpt, err = n.store.validator.Validate(bundles[i]); err == nil && bundles[i].Batch() > settledBatch {
+				pushes = appendPushes(pushes, excerpt, subscriptions)
+			}
+		}
+	}
+	finish := func() {
+		if err != nil {
+			n.failOnContradiction(fmt.Errorf("certified result is invalid: %w", err))
+			return
+		}
+		for _, push := range pushes {
+			n.environment.Send(push.gateway, push.message)
+		}
+		done()
+	}
+	if len(bundles) > 1 || bundles[0].DataBytes() > maxInlineValidationBytes {
+		n.environment.Run(work, finish)
+		return
+	}
+	work()
+	finish()
+}
+
+func appendPushes(pushes []push, excerpt *wire.Excerpt, subscriptions map[int]*wire.Subscription) []push {
+	for _, gateway := range slices.Sorted(maps.Keys(subscriptions)) {
+		pushes = append(pushes, push{node.Gateway(gateway), excerpt.Select(subscriptions[gateway]).Message()})
+	}
+	return pushes
+}
+
+// getProvenSettledBatch relies on matchers not cutting more than MaxUnsettledBatches above the watermark.
+func (n *Node) getProvenSettledBatch() uint64 {
+	return n.certifiedBatch - min(n.certifiedBatch, n.network.Parameters.MaxUnsettledBatches)
+}
+
+func (n *Node) handleSubscription(gateway node.ID, payload []byte) error {
+	subscription, err := wire.DecodeSubscription(payload)
+	switch {
+	case err != nil:
+	case subscription.Batch != 0:
+		n.serveBatch(gateway, subscription.Batch, func(bundle *wire.Bundle) (node.Message, error) {
+			excerpt, err := wire.NewExcerpt(bundle.SelectShards(subscription.Shards), nil)
+			if err != nil {
+				return node.Message{}, err
+			}
+			return excerpt.Select(subscription).Message(), nil
+		})
+	case len(subscription.Shards) == 0:
+		delete(n.subscriptions, gateway.Index)
+	default:
+		n.subscriptions[gateway.Index] = subscription
+	}
+	return err
+}
