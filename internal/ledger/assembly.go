@@ -26,6 +26,8 @@ type assembly struct {
 	certifiedAt time.Duration
 	// certifiedBy is the peer that sent the certificate.
 	certifiedBy node.ID
+	// isOffered is set if the subscribed matcher has sent this header, so that its slices are in transit.
+	isOffered bool
 	// cancelFetch is set once the missing parts are being fetched.
 	cancelFetch func()
 }
@@ -67,6 +69,7 @@ func (n *Node) handleBundle(from node.ID, payload []byte) error {
 		assembly.Certificate.Header = bundle.Certificate.Header
 	}
 	if err == nil && assembly != nil && assembly.Certificate.Header == bundle.Certificate.Header {
+		assembly.isOffered = assembly.isOffered || (assembly.cancelFetch == nil && n.isPushExpected(from, bundle.Batch()))
 		err = n.addSlices(from, assembly, bundle)
 	}
 	n.finishRepair(bundle.Batch())
@@ -94,6 +97,7 @@ func (n *Node) addCertificate(from node.ID, assembly *assembly, certificate *pro
 		if assembly.Batch() != 0 && assembly.Certificate.Header != certificate.Header {
 			n.environment.Metrics().AddCounter("ledger_wrong_results", 1)
 			clear(assembly.Slices)
+			assembly.isOffered = false
 		}
 		assembly.Certificate, assembly.certifiedAt, assembly.certifiedBy = *certificate, n.environment.Now(), from
 	}

@@ -36,7 +36,7 @@ func (n *Node) acceptBatch(assembly *assembly) error {
 	assembly.stopFetch()
 	delete(n.assemblies, header.Batch)
 	n.acceptedBatch, n.acceptedDigest = header.Batch, header.Digest(n.network)
-	n.uncommitted = append(n.uncommitted, &assembly.Bundle)
+	n.uncommitted, n.acceptedBytes = append(n.uncommitted, &assembly.Bundle), assembly.DataBytes()
 	n.environment.Metrics().ObserveStage("ledger_assemble", n.environment.Now()-assembly.certifiedAt)
 	return nil
 }
@@ -78,7 +78,7 @@ func (n *Node) writeBundles(bundles []*wire.Bundle, done func()) {
 
 func (n *Node) finishCommit(bundles []*wire.Bundle) {
 	n.durableBatch, n.committing = bundles[len(bundles)-1].Batch(), false
-	n.announceProgress()
+	n.announceCommit(bundles[0].Batch())
 	for _, bundle := range bundles {
 		n.applyBundle(bundle)
 	}

@@ -15,15 +15,34 @@ const (
 	siblingFetchTimeout = 250 * time.Millisecond
 	maxFetchTimeout     = 500 * time.Millisecond
 	maxFetchDoublings   = 6
+	// fetchTimePerByte extends a timeout by the time that a slow link needs for the
+	// previous batch. A second copy would only delay the one that is in transit.
+	fetchTimePerByte = 30 * time.Nanosecond
 )
 
 // startFetches starts fetching every certified batch in the window that is incomplete.
 func (n *Node) startFetches() {
 	for batch := n.acceptedBatch + 1; batch <= min(n.certifiedBatch, n.appliedBatch+windowBatches); batch++ {
-		if assembly := n.getAssembly(batch); assembly.cancelFetch == nil {
-			n.fetchMissing(batch, assembly, 0)
+		if assembly := n.getAssembly(batch); assembly.cancelFetch == nil && !assembly.isComplete() {
+			n.startFetch(batch, assembly)
 		}
 	}
+}
+
+// startFetch waits for an offered push. Otherwise it declines the push and fetches at once.
+func (n *Node) startFetch(batch uint64, assembly *assembly) {
+	if assembly.isOffered {
+		assembly.cancelFetch = n.environment.After(n.getFetchTimeout(matcherFetchTimeout, 0), func() { n.fetchMissing(batch, assembly, 0) })
+		return
+	}
+	n.fetchMissing(batch, assembly, 0)
+	if batch == n.certifiedBatch {
+		n.sendProgress(node.Matcher(n.pushMatcher))
+	}
+}
+
+func (n *Node) getFetchTimeout(firstTimeout time.Duration, attempt int) time.Duration {
+	return min(firstTimeout<<min(attempt, maxFetchDoublings)+time.Duration(n.acceptedBytes)*fetchTimePerByte, maxFetchTimeout)
 }
 
 // fetchMissing asks for the missing parts of assembly, from other peers at each
@@ -43,8 +62,7 @@ func (n *Node) fetchMissing(batch uint64, assembly *assembly, attempt int) {
 	if !isRecent || attempt >= n.network.MaxFaulty() {
 		n.fetchFromSiblings(batch, assembly, attempt)
 	}
-	timeout = min(timeout<<min(attempt, maxFetchDoublings), maxFetchTimeout)
-	assembly.cancelFetch = n.environment.After(timeout, func() { n.fetchMissing(batch, assembly, attempt+1) })
+	assembly.cancelFetch = n.environment.After(n.getFetchTimeout(timeout, attempt), func() { n.fetchMissing(batch, assembly, attempt+1) })
 }
 
 // listMissingShards counts every slice under an uncertified header as missing.
@@ -58,11 +76,12 @@ func (n *Node) listMissingShards(assembly *assembly) (shards []int) {
 }
 
 // chooseMatcher cycles through the connected signers, which have cleared the
-// batch, and starts with the one that sent the certificate.
+// batch, and starts with the one that sent the certificate. It skips a matcher whose
+// offer has timed out.
 func (n *Node) chooseMatcher(assembly *assembly, attempt int) node.ID {
 	var signers []node.ID
 	for _, signed := range assembly.Certificate.Signatures {
-		if signer := node.Matcher(int(signed.Signer)); n.connected[signer] {
+		if signer := node.Matcher(int(signed.Signer)); n.connected[signer] && (!assembly.isOffered || signer.Index != n.pushMatcher) {
 			signers = append(signers, signer)
 		}
 	}

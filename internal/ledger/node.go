@@ -68,6 +68,8 @@ type Node struct {
 	// acceptedDigest is the digest of the header of acceptedBatch. It is zero if
 	// that batch was skipped or is damaged.
 	acceptedDigest protocol.Hash
+	// acceptedBytes is the length of the slices of acceptedBatch.
+	acceptedBytes int
 	// assemblies holds batches above acceptedBatch. Below it, repairs holds
 	// damaged batches and backfills skipped ones.
 	assemblies, repairs, backfills map[uint64]*assembly

@@ -44,20 +44,35 @@ func (n *Node) listSiblings(shard int) (siblings []int) {
 	return siblings
 }
 
-// announceProgress serves the gateways first, because traders wait for them.
 func (n *Node) announceProgress() {
-	n.announcedAt = n.environment.Now()
-	for index := range n.network.Gateways {
-		n.sendProgress(node.Gateway(index))
+	n.announceTo(node.RoleGateway, len(n.network.Gateways))
+	n.announceTo(node.RoleMatcher, len(n.network.Matchers))
+}
+
+// announceCommit announces the batches from firstBatch. Matchers need the watermark
+// only to stay within MaxUnsettledBatches of it, so they are told once per half of
+// the batches that the reveal window and the settlement leave of that limit.
+func (n *Node) announceCommit(firstBatch uint64) {
+	parameters := &n.network.Parameters
+	usualBacklog := 2 + parameters.RevealWindowMS/parameters.BatchIntervalMS
+	interval := uint64(max(1, (int(parameters.MaxUnsettledBatches)-usualBacklog)/2))
+	n.announceTo(node.RoleGateway, len(n.network.Gateways))
+	if n.durableBatch/interval > (firstBatch-1)/interval {
+		n.announceTo(node.RoleMatcher, len(n.network.Matchers))
 	}
-	for index := range n.network.Matchers {
-		n.sendProgress(node.Matcher(index))
+}
+
+func (n *Node) announceTo(role node.Role, peerCount int) {
+	n.announcedAt = n.environment.Now()
+	for index := range peerCount {
+		n.sendProgress(node.ID{Role: role, Index: index})
 	}
 }
 
 func (n *Node) sendProgress(peer node.ID) {
-	progress := wire.Progress{Incarnation: n.incarnation, DurableBatch: n.durableBatch, Subscribed: peer == node.Matcher(n.pushMatcher)}
-	n.environment.Send(peer, progress.Message())
+	n.environment.Send(peer, wire.Progress{
+		Incarnation: n.incarnation, DurableBatch: n.durableBatch, CertifiedBatch: n.certifiedBatch, Subscribed: peer == node.Matcher(n.pushMatcher),
+	}.Message())
 }
 
 // runTick runs once per batch interval. It paces the background work and, when

@@ -25,7 +25,7 @@ func TestNormalPathNeedsNoFetch(t *testing.T) {
 	h.settleBatches(30, promptTimeout)
 	require.Zero(t, h.GetEnvironment(node.Gateway(0)).Counters["ledger_fetches"])
 	for _, matcherFeed := range h.feeds {
-		require.EqualValues(t, 30, matcherFeed.Watermark())
+		require.EqualValues(t, 28, matcherFeed.Watermark(), "matchers are told of every fourth batch")
 	}
 	for index := range h.nodes {
 		require.True(t, h.nodes[index].Status().Ready)
@@ -88,8 +88,8 @@ func (h *harness) replaceSlice(bundle *wire.Bundle, posting protocol.Posting) *w
 
 func TestWrongResultsOfTwoMatchersAreReplaced(t *testing.T) {
 	h := newHarness(t)
-	bundle := h.GenerateBatch()
-	wrong := h.replaceSlice(bundle, protocol.Posting{Account: 4, Delta: 1, Balance: protocoltest.InitialBalance + 1})
+	bundle := h.generateLargeBatch(pushedSliceBytes)
+	wrong := h.enlargeSlice(bundle, 2*pushedSliceBytes)
 	for matcher := range h.feeds {
 		if matcher < 2 {
 			h.addResult(matcher, wrong)
@@ -189,11 +189,6 @@ func TestSettlementSurvivesLossAndReordering(t *testing.T) {
 func TestSliceAboveTheMessageLimitSettles(t *testing.T) {
 	h := newHarness(t)
 	h.Intercept = func(packet *nodetest.Packet) bool { return len(packet.Payload) <= node.MaxPayloadBytes }
-	outcome := protocol.Record{Kind: protocol.RecordOutcome, Outcome: protocol.Outcome{Status: protocol.OutcomeUnrevealed}}
-	record, shardSlices := outcome.Append(nil), ledgertest.ListSlices(h.GenerateBatch())
-	records := slices.Repeat(record, node.MaxPayloadBytes/len(record)+1)
-	shardSlices[0] = protocol.AppendSection(protocol.AppendSliceHeader(nil), protocol.SectionTrader, 4, records)
-	h.Bundles[0] = ledgertest.CertifyResult(h.Network, h.Bundles[0].Certificate.Header, shardSlices)
-	h.publishBatch(h.Bundles[0])
+	h.publishBatch(h.generateLargeBatch(node.MaxPayloadBytes))
 	require.True(t, h.RunUntil(batchInterval, h.isSettled))
 }

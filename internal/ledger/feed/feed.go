@@ -1,10 +1,11 @@
 // Package feed is the matcher's end of settlement. It delivers results to the
 // ledger nodes and computes the watermark from their progress.
 //
-// Each ledger node subscribes to one matcher, which pushes that node's slices
-// as soon as it has cleared a batch, so that their transfer and hashing overlap
-// the exchange of signatures. Each node gets the certificate from f + 1 matchers.
-// A node that then lacks the certified slices fetches them from a signer.
+// Each ledger node gets the certificate from f + 1 matchers, and with it its slices
+// if they are small. Larger ones come from the one matcher that the node subscribes
+// to, as soon as that has cleared the batch, so that their transfer and hashing
+// overlap the exchange of signatures. The header precedes them as an offer. A node
+// that gets the certificate without an offer fetches the slices from a signer.
 //
 // A Feed performs no I/O and keeps only recent results, in memory. Older
 // batches are settled, and a ledger node gets them from its siblings.
@@ -20,14 +21,17 @@ import (
 	"kiwara.example/kiwara/internal/protocol"
 )
 
+// maxAttachedBytes is the size up to which f + 1 copies of slices cost less than a push.
+const maxAttachedBytes = 8 << 10
+
 // Feed serves one matcher's results. Call its methods on the event loop.
 type Feed struct {
 	environment *wire.Fragmenter
 	network     *protocol.Network
 	matcher     int
 	watermark   *wire.Watermark
-	// subscribed is indexed by ledger node.
-	subscribed []bool
+	// progress holds each ledger node's latest announcement.
+	progress []wire.Progress
 	// results holds this matcher's own headers and slices, without signatures.
 	results      map[uint64]*wire.Bundle
 	certificates map[uint64]*wire.Bundle
@@ -42,7 +46,7 @@ func New(environment node.Environment, network *protocol.Network, matcher int) *
 		network:      network,
 		matcher:      matcher,
 		watermark:    wire.NewWatermark(network),
-		subscribed:   make([]bool, len(network.Ledgers)),
+		progress:     make([]wire.Progress, len(network.Ledgers)),
 		results:      map[uint64]*wire.Bundle{},
 		certificates: map[uint64]*wire.Bundle{},
 	}
@@ -55,38 +59,58 @@ func New(environment node.Environment, network *protocol.Network, matcher int) *
 // After a restart, the matcher must add the result and the certificate of every
 // batch above the watermark again.
 func (f *Feed) AddResult(header protocol.ResultHeader, shardSlices [][]byte, tree *merkle.Tree) {
-	f.retainBundle(f.results, wire.NewBundle(header, shardSlices, tree))
+	result := wire.NewBundle(header, shardSlices, tree)
+	f.retainBundle(f.results, result)
+	f.sendCertificates(header.Batch)
+	f.pushResult(result)
+}
+
+func (f *Feed) pushResult(result *wire.Bundle) {
+	bundles := make([]*wire.Bundle, len(f.progress))
 	var ledgers []int
-	for ledger, subscribed := range f.subscribed {
-		if subscribed && !f.watermark.HasBatch(ledger, header.Batch) {
-			ledgers = append(ledgers, ledger)
+	for ledger, progress := range f.progress {
+		if progress.Subscribed && progress.CertifiedBatch < result.Batch() {
+			if bundles[ledger] = result.SelectShards(f.watermark.HostedShards(ledger)); bundles[ledger].DataBytes() > maxAttachedBytes {
+				ledgers = append(ledgers, ledger)
+			}
+		}
+	}
+	// A certificate from this matcher has served as the offer.
+	if f.certificates[result.Batch()] == nil {
+		for _, ledger := range ledgers {
+			f.sendBundle(ledger, result.SelectShards(nil))
 		}
 	}
 	// The largest transfer ends last, so it starts first.
-	countBytes := func(ledger int) int {
-		return f.results[header.Batch].SelectShards(f.watermark.HostedShards(ledger)).DataBytes()
-	}
-	slices.SortStableFunc(ledgers, func(a, b int) int { return countBytes(b) - countBytes(a) })
+	slices.SortStableFunc(ledgers, func(a, b int) int { return bundles[b].DataBytes() - bundles[a].DataBytes() })
 	for _, ledger := range ledgers {
-		f.sendBatch(ledger, header.Batch, f.watermark.HostedShards(ledger))
+		f.sendBundle(ledger, bundles[ledger])
 	}
 }
 
-// AddCertificate retains a verified certificate and sends it to the ledger
-// nodes that lack its batch. It may precede AddResult, and may be repeated.
+// AddCertificate retains a verified certificate, which is sent once the result of
+// its batch has been added too. It may be repeated.
 func (f *Feed) AddCertificate(certificate protocol.ResultCertificate) {
-	batch := certificate.Header.Batch
-	if f.certificates[batch] != nil {
+	if batch := certificate.Header.Batch; f.certificates[batch] == nil {
+		f.retainBundle(f.certificates, &wire.Bundle{Certificate: certificate})
+		f.certifiedBatch = max(f.certifiedBatch, batch)
+		f.sendCertificates(batch)
+	}
+}
+
+func (f *Feed) sendCertificates(batch uint64) {
+	if f.results[batch] == nil || f.certificates[batch] == nil {
 		return
 	}
-	bundle := &wire.Bundle{Certificate: certificate}
-	f.retainBundle(f.certificates, bundle)
-	f.certifiedBatch = max(f.certifiedBatch, batch)
-	message := bundle.Message()
-	for ledger := range f.network.Ledgers {
-		if f.isCertificateSender(ledger) && !f.watermark.HasBatch(ledger, batch) {
-			f.environment.Send(node.Ledger(ledger), message)
+	for ledger, progress := range f.progress {
+		if !f.isCertificateSender(ledger) || progress.DurableBatch >= batch {
+			continue
 		}
+		bundle := f.selectCertified(batch, f.watermark.HostedShards(ledger))
+		if bundle.DataBytes() > maxAttachedBytes {
+			bundle = f.certificates[batch]
+		}
+		f.sendBundle(ledger, bundle)
 	}
 }
 
@@ -95,7 +119,7 @@ func (f *Feed) AddCertificate(certificate protocol.ResultCertificate) {
 // fastest quorum.
 func (f *Feed) isCertificateSender(ledger int) bool {
 	matcherCount := len(f.network.Matchers)
-	return f.subscribed[ledger] || (f.matcher+matcherCount-ledger%matcherCount)%matcherCount <= f.network.MaxFaulty()
+	return f.progress[ledger].Subscribed || (f.matcher+matcherCount-ledger%matcherCount)%matcherCount <= f.network.MaxFaulty()
 }
 
 // retainBundle stores bundle and drops those that are certain to be settled: a
@@ -120,7 +144,7 @@ func (f *Feed) HandleMessage(from node.ID, message node.Message) (watermarkRose 
 	switch message.Kind {
 	case wire.KindProgress:
 		if progress, err := wire.DecodeProgress(message.Payload); err == nil {
-			f.subscribed[from.Index] = progress.Subscribed
+			f.progress[from.Index] = progress
 			return f.watermark.Update(from.Index, progress)
 		}
 	case wire.KindFetch:
@@ -138,22 +162,21 @@ func (f *Feed) serveFetch(ledger int, fetch wire.Fetch) {
 		fetch.Batch = max(fetch.Batch, f.certifiedBatch)
 	}
 	if f.certificates[fetch.Batch] != nil {
-		f.sendBatch(ledger, fetch.Batch, fetch.Shards)
+		f.sendBundle(ledger, f.selectCertified(fetch.Batch, fetch.Shards))
 	}
 }
 
-// sendBatch sends what the feed holds of batch: the certificate, the slices of
-// shards, or both. It omits slices that the certificate contradicts.
-func (f *Feed) sendBatch(ledger int, batch uint64, shards []int) {
+// selectCertified returns the certificate of batch, with the slices of shards
+// unless it contradicts them.
+func (f *Feed) selectCertified(batch uint64, shards []int) *wire.Bundle {
 	result, certified := f.results[batch], f.certificates[batch]
-	bundle := certified
-	switch {
-	case certified == nil:
-		bundle = result.SelectShards(shards)
-	case result != nil && result.Certificate.Header == certified.Certificate.Header:
-		bundle = result.SelectShards(shards)
-		bundle.Certificate = certified.Certificate
+	if result == nil || result.Certificate.Header != certified.Certificate.Header {
+		return certified
 	}
+	return &wire.Bundle{Certificate: certified.Certificate, Slices: result.SelectShards(shards).Slices}
+}
+
+func (f *Feed) sendBundle(ledger int, bundle *wire.Bundle) {
 	f.environment.SendParts(node.Ledger(ledger), wire.KindBundle, bundle.EncodeParts()...)
 }
 

@@ -3,7 +3,7 @@
 //
 //	ledger  -> matcher, gateway  Progress
 //	ledger  -> matcher, ledger   Fetch, answered by a Bundle
-//	matcher -> ledger            Bundle with slices, then Bundle with signatures
+//	matcher -> ledger            Bundles: a header, then its slices, then its signatures
 //	ledger  -> ledger            Query for a snapshot, answered by a Reply
 //	gateway -> ledger            Subscription, Query
 //	ledger  -> gateway           Excerpt, Reply
@@ -43,13 +43,17 @@ func NewRandomID(environment node.Environment) uint64 {
 }
 
 // Progress announces how many batches a ledger node holds durably. The node
-// sends it after each commit and as a heartbeat.
+// sends it to gateways after each commit, to matchers every few batches, and to
+// both as a heartbeat.
 type Progress struct {
 	// Incarnation is drawn at random at each start. DurableBatch never decreases
 	// within one incarnation.
 	Incarnation uint64
 	// DurableBatch is the last batch that is synced for all of the node's replicas.
 	DurableBatch uint64
+	// CertifiedBatch is the last batch whose certificate the node has seen. It fetches
+	// what it lacks up to there, so a push would be a duplicate.
+	CertifiedBatch uint64
 	// Subscribed asks the receiving matcher to push slices after each clear.
 	Subscribed bool
 }
@@ -57,14 +61,14 @@ type Progress struct {
 // Message returns p as a message.
 func (p Progress) Message() node.Message {
 	payload := binary.BigEndian.AppendUint64([]byte{FormatVersion}, p.Incarnation)
-	payload = binary.AppendUvarint(payload, p.DurableBatch)
+	payload = appendUvarints(payload, p.DurableBatch, p.CertifiedBatch)
 	return node.Message{Kind: KindProgress, Payload: codec.AppendBool(payload, p.Subscribed)}
 }
 
 // DecodeProgress decodes the payload of a KindProgress message.
 func DecodeProgress(payload []byte) (Progress, error) {
 	decoder := newDecoder(payload)
-	return Progress{decoder.Uint64(), decoder.Uvarint(), decoder.Bool()}, decoder.Finish()
+	return Progress{decoder.Uint64(), decoder.Uvarint(), decoder.Uvarint(), decoder.Bool()}, decoder.Finish()
 }
 
 // Fetch asks for the certificate of Batch and the slices of Shards. Without

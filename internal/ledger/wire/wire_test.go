@@ -24,7 +24,7 @@ func newExamples() map[string]encodable {
 	market := MarketState{7, protocol.MarketData{Price: 100, Volume: 5, Asks: []protocol.Level{{Price: 101, Quantity: 2}}}}
 	return map[string]encodable{
 		"bundle":       &bundle,
-		"progress":     Progress{Incarnation: 0x0102030405060708, DurableBatch: 300, Subscribed: true},
+		"progress":     Progress{Incarnation: 0x0102030405060708, DurableBatch: 300, CertifiedBatch: 301, Subscribed: true},
 		"fragment":     fragment{transferID: 1, kind: KindBundle, totalBytes: 300, offset: 200, data: []byte{2, 3}},
 		"fetch":        Fetch{Batch: 300, Shards: []int{0, 31}},
 		"subscription": &Subscription{Batch: 3, Shards: []int{4, 5, 6}, FilterVersion: 7, Filter: Filter{IDSet{8, 9}, IDSet{10}, true}},

@@ -47,6 +47,7 @@ var smallLimitPatches = []patch{
 	overrideConstant("internal/ledger/archive", "maxPageBytes", 512),
 	overrideConstant("internal/ledger/wire", "RecentHistoryBatches", 2),
 	overrideConstant("internal/ledger", "maxInlineValidationBytes", 64),
+	overrideConstant("internal/ledger/feed", "maxAttachedBytes", 64),
 }
 
 // overrideConstant sets an integer constant and turns its former value into a comment.

@@ -1,0 +1,93 @@
+package ledger
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"kiwara.example/kiwara/internal/ledger/ledgertest"
+	"kiwara.example/kiwara/internal/ledger/wire"
+	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/node/nodetest"
+	"kiwara.example/kiwara/internal/protocol"
+)
+
+// pushedSliceBytes is too large to be attached to a certificate.
+const pushedSliceBytes = 1 << 20
+
+// enlargeSlice certifies bundle with more than sliceBytes of outcomes as the slice of shard 0.
+func (h *harness) enlargeSlice(bundle *wire.Bundle, sliceBytes int) *wire.Bundle {
+	outcome := protocol.Record{Kind: protocol.RecordOutcome, Outcome: protocol.Outcome{Status: protocol.OutcomeUnrevealed}}
+	record, shardSlices := outcome.Append(nil), ledgertest.ListSlices(bundle)
+	shardSlices[0] = protocol.AppendSection(protocol.AppendSliceHeader(nil), protocol.SectionTrader, 4, slices.Repeat(record, sliceBytes/len(record)+1))
+	return ledgertest.CertifyResult(h.Network, bundle.Certificate.Header, shardSlices)
+}
+
+// generateLargeBatch may be followed only by other large batches, because it drops the records of shard 0.
+func (h *harness) generateLargeBatch(sliceBytes int) *wire.Bundle {
+	bundle := h.GenerateBatch()
+	if bundle.Batch() > 1 {
+		bundle.Certificate.Header.Previous = h.Bundles[bundle.Batch()-2].Certificate.Header.Digest(h.Network)
+	}
+	bundle = h.enlargeSlice(bundle, sliceBytes)
+	h.Bundles[bundle.Batch()-1] = bundle
+	return bundle
+}
+
+// countLargeTransfers counts the copies of shard 0 that matchers send. Each takes delay.
+func (h *harness) countLargeTransfers(delay time.Duration) *int {
+	count := new(int)
+	h.Intercept = func(packet *nodetest.Packet) bool {
+		if packet.From.Role == node.RoleMatcher && len(packet.Payload) > pushedSliceBytes {
+			packet.Delay = delay
+			*count++
+		}
+		return true
+	}
+	return count
+}
+
+func TestPushInTransitIsNotFetchedAgain(t *testing.T) {
+	h := newHarness(t)
+	for _, delay := range []time.Duration{10 * time.Millisecond, 40 * time.Millisecond} {
+		transferCount := h.countLargeTransfers(delay)
+		h.publishBatch(h.generateLargeBatch(pushedSliceBytes))
+		h.RunFor(delay + promptTimeout)
+		require.True(t, h.isSettled())
+		require.Equal(t, h.Network.Parameters.ReplicaCount, *transferCount)
+	}
+}
+
+func TestSlowMatchersDelayNothingAndPushNoDuplicate(t *testing.T) {
+	h := newHarness(t)
+	bundle, transferCount := h.generateLargeBatch(pushedSliceBytes), h.countLargeTransfers(time.Millisecond)
+	for _, matchers := range [][]int{{2, 3, 4, 5, 6}, {0, 1}} {
+		for _, matcher := range matchers {
+			h.feeds[matcher].AddCertificate(bundle.Certificate)
+			h.addResult(matcher, bundle)
+		}
+		h.RunFor(promptTimeout)
+		require.True(t, h.isSettled())
+	}
+	require.Equal(t, h.Network.Parameters.ReplicaCount, *transferCount)
+}
+
+func TestTwoMatchersThatOfferAndSendNoSlicesAreReplaced(t *testing.T) {
+	h := newHarness(t)
+	h.Intercept = func(packet *nodetest.Packet) bool {
+		return len(packet.Payload) < pushedSliceBytes || (packet.From != node.Matcher(0) && packet.From != node.Matcher(1))
+	}
+	h.publishBatch(h.generateLargeBatch(pushedSliceBytes))
+	require.True(t, h.RunUntil(2*matcherFetchTimeout+promptTimeout, h.isSettled))
+}
+
+func TestSmallSlicesNeedNoFetchWithTwoSilentMatchers(t *testing.T) {
+	h := newHarness(t)
+	h.Intercept = func(packet *nodetest.Packet) bool {
+		require.NotEqual(t, wire.KindFetch, packet.Kind)
+		return packet.From != node.Matcher(0) && packet.From != node.Matcher(1)
+	}
+	h.settleBatches(3, promptTimeout)
+}
