@@ -37,6 +37,12 @@ func (q *callbackQueue) runCallbacks() {
 	}
 }
 
+func (q *callbackQueue) getLength() int {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return q.length
+}
+
 // waitForLength blocks until at most maxLength functions are unfinished.
 func (q *callbackQueue) waitForLength(maxLength int) {
 	q.mutex.Lock()

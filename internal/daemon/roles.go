@@ -13,6 +13,7 @@ import (
 	"kiwara.example/kiwara/internal/matcher"
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/pinnedtls"
+	"kiwara.example/kiwara/internal/wspool"
 	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
 	"kiwara.example/kiwara/web"
 )
@@ -53,7 +54,7 @@ func (d *daemon) createGateway() error {
 	core := gateway.New(d.environment, gateway.Config{Network: d.network, Index: d.id.Index, Key: d.key})
 	d.core, d.drain = core, core.Drain
 	mux := http.NewServeMux()
-	mux.Handle(kiwarav1.Path, server.NewHandler(core, d.loop.Post))
+	mux.Handle(kiwarav1.Path, server.NewHandler(core, d.loop.Dispatch, d.partition.WaitUntilHealed))
 	mux.Handle("/", web.NewHandler())
 	mux.HandleFunc("GET /network.json", func(writer http.ResponseWriter, _ *http.Request) {
 		admin.WriteJSON(writer, d.network.NetworkFile)
@@ -73,7 +74,7 @@ func (d *daemon) serveClients(handler http.Handler) error {
 	if err != nil {
 		return err
 	}
-	d.addHTTPService(tls.NewListener(listener, tlsConfig), handler)
+	d.addHTTPService(tls.NewListener(wspool.WrapListener(listener), tlsConfig), handler)
 	return nil
 }
 
@@ -85,6 +86,7 @@ func (d *daemon) serveBrowsers(handler http.Handler) error {
 	if err != nil {
 		return err
 	}
+	listener = wspool.WrapListener(listener)
 	if path := d.configuration.BrowserCertificateFile; path != "" {
 		certificate, err := tls.LoadX509KeyPair(path, d.configuration.BrowserKeyFile)
 		if err != nil {

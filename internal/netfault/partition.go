@@ -8,6 +8,7 @@ import (
 	"net"
 	"os"
 	"sync"
+	"syscall"
 	"time"
 
 	"kiwara.example/kiwara/internal/node"
@@ -44,6 +45,11 @@ func (p *Partition) getHealedChannel() <-chan struct{} {
 	p.mutex.RLock()
 	defer p.mutex.RUnlock()
 	return p.healed
+}
+
+// WaitUntilHealed blocks while the partition is enabled.
+func (p *Partition) WaitUntilHealed() {
+	_ = p.waitUntilHealed(nil) // Nothing cancels the wait.
 }
 
 // waitUntilHealed returns net.ErrClosed if cancelled is closed first.
@@ -121,6 +127,15 @@ func (c *partitionedConnection) TryWrite(buffer []byte) int {
 		return 0
 	}
 	return rawsocket.TryWrite(c.Conn, buffer)
+}
+
+// SyscallConn bypasses the partition, so its user must call WaitUntilHealed before each operation.
+func (c *partitionedConnection) SyscallConn() (syscall.RawConn, error) {
+	source, hasDescriptor := c.Conn.(syscall.Conn)
+	if !hasDescriptor {
+		return nil, errors.ErrUnsupported
+	}
+	return source.SyscallConn()
 }
 
 // Close during a partition fails local reads and writes at once, and closes the socket on healing.

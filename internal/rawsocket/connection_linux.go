@@ -47,14 +47,11 @@ func (c *connection) TryWrite(buffer []byte) int {
 // transferBytes makes one successful read or write under poll, a method of syscall.RawConn.
 func transferBytes(poll func(func(uintptr) bool) error, trap uintptr, buffer []byte, shouldWait bool) (int, error) {
 	var result struct {
-		count uintptr
+		count int
 		errno syscall.Errno
 	}
 	err := poll(func(descriptor uintptr) (isDone bool) {
-		for result.errno = syscall.EINTR; result.errno == syscall.EINTR; {
-			result.count, _, result.errno = syscall.RawSyscall(
-				trap, descriptor, uintptr(unsafe.Pointer(unsafe.SliceData(buffer))), uintptr(min(len(buffer), maxCallBytes)))
-		}
+		result.count, result.errno = TransferOnce(trap, descriptor, buffer)
 		return result.errno != syscall.EAGAIN || !shouldWait
 	})
 	switch {
@@ -63,5 +60,15 @@ func transferBytes(poll func(func(uintptr) bool) error, trap uintptr, buffer []b
 	case result.errno != 0:
 		return 0, result.errno
 	}
-	return int(result.count), nil
+	return result.count, nil
+}
+
+// TransferOnce makes the system call trap, SYS_READ or SYS_WRITE, on a non-blocking descriptor.
+func TransferOnce(trap, descriptor uintptr, buffer []byte) (int, syscall.Errno) {
+	for {
+		count, _, errno := syscall.RawSyscall(trap, descriptor, uintptr(unsafe.Pointer(unsafe.SliceData(buffer))), uintptr(min(len(buffer), maxCallBytes)))
+		if errno != syscall.EINTR {
+			return int(count), errno
+		}
+	}
 }

@@ -1,20 +1,17 @@
-// Package server serves a gateway.Gateway over WebSockets. It owns the sockets and
-// their goroutines, and bounds the memory that clients can occupy.
+// Package server serves a gateway.Gateway over WebSockets, and bounds the memory that
+// clients can occupy.
 //
-// Each connection has one goroutine that reads, decodes and hashes frames and
-// hands them to the event loop, and one that writes. Frames that are queued
-// together leave in one WebSocket message.
+// The workers of a wspool.Pool read, decode and hash frames, and hand them to the
+// event loop in batches. Frames that are queued together leave in one WebSocket message.
 package server
 
 import (
 	"net/http"
-	"sync/atomic"
 	"time"
-
-	"github.com/coder/websocket"
 
 	"kiwara.example/kiwara/internal/gateway"
 	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/wspool"
 	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
 )
 
@@ -30,7 +27,7 @@ type limits struct {
 	congestedWriteTimeout time.Duration
 	// inputBytes is the capacity of the inputBudget.
 	inputBytes int
-	// frameTimeout bounds the time to write a message, and to read a large frame.
+	// frameTimeout bounds the time to read or write a message once it has begun.
 	frameTimeout time.Duration
 }
 
@@ -43,43 +40,49 @@ var defaultLimits = limits{
 	frameTimeout:          10 * time.Second,
 }
 
-// Handler upgrades HTTP requests to client connections. Mount it at kiwarav1.Path.
+// Handler upgrades HTTP requests to client connections. Mount it at kiwarav1.Path,
+// on a listener of wspool.WrapListener.
 type Handler struct {
 	core    *gateway.Gateway
 	network *protocol.Network
-	post    func(func())
 	limits  limits
 
-	connectionCount, outputBytes atomic.Int64
-	inputBudget                  inputBudget
+	sockets     *wspool.Pool
+	inbox       inbox
+	inputBudget inputBudget
 }
 
 // NewHandler returns the Handler of core. post must run its argument on core's
-// event loop, in call order, without blocking.
-func NewHandler(core *gateway.Gateway, post func(func())) *Handler {
-	return &Handler{core: core, network: core.Network(), post: post, limits: defaultLimits, inputBudget: inputBudget{ownerBytes: map[int64]int{}}}
+// event loop, in call order, and may do so before it returns. waitForNetwork, if not
+// nil, blocks while an injected fault stops all traffic.
+func NewHandler(core *gateway.Gateway, post func(func()), waitForNetwork func()) *Handler {
+	return newLimitedHandler(core, post, waitForNetwork, defaultLimits)
+}
+
+func newLimitedHandler(core *gateway.Gateway, post func(func()), waitForNetwork func(), limits limits) *Handler {
+	h := &Handler{core: core, network: core.Network(), limits: limits, inbox: inbox{post: post}, inputBudget: inputBudget{ownerBytes: map[int64]int{}}}
+	h.sockets = wspool.New(wspool.Config{
+		MaxMessageBytes: kiwarav1.MaxClientFrameBytes, MessageTimeout: limits.frameTimeout,
+		BeforeTurn: waitForNetwork, AfterTurns: h.inbox.postEvents,
+	})
+	return h
 }
 
 // ServeHTTP returns once the connection is established, which releases the HTTP
 // server's goroutine and request.
 func (h *Handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
-	if h.connectionCount.Load() >= h.limits.connectionCount {
+	if h.sockets.ConnectionCount() >= h.limits.connectionCount {
 		http.Error(writer, "the gateway has reached its connection limit", http.StatusServiceUnavailable)
 		return
 	}
 	// Any origin may connect: authority comes from signatures, never from cookies.
-	socket, err := websocket.Accept(writer, request, &websocket.AcceptOptions{InsecureSkipVerify: true})
+	socket, err := h.sockets.Upgrade(writer, request)
 	if err != nil {
 		return
 	}
-	socket.SetReadLimit(kiwarav1.MaxClientFrameBytes)
-	h.connectionCount.Add(1)
-	output := newOutput(h, socket)
 	input := newInput(h, socket)
-	h.post(func() { input.session = h.core.OpenSession(output) })
-	go input.readFrames()
-	go func() {
-		output.writeFrames()
-		h.connectionCount.Add(-1)
-	}()
+	h.inbox.post(func() {
+		input.session = h.core.OpenSession(&output{h, socket})
+		socket.Start(input)
+	})
 }

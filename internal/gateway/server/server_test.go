@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"kiwara.example/kiwara/internal/gateway/gatewaytest"
+	"kiwara.example/kiwara/internal/wspool"
 	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
 )
 
@@ -30,23 +31,35 @@ type testServer struct {
 }
 
 // startServer serves gateway 0 of a cluster whose virtual time advances with each post.
+// It also posts periodically, since a throttled session resumes only if that time passes.
 func startServer(t *testing.T, adjust func(*limits)) *testServer {
 	cluster := gatewaytest.StartCluster(t)
 	var loop sync.Mutex
-	handler := NewHandler(cluster.Gateways[0], func(callback func()) {
+	post := func(callback func()) {
 		loop.Lock()
 		defer loop.Unlock()
 		callback()
 		cluster.RunFor(10 * time.Millisecond)
-	})
-	adjust(&handler.limits)
-	listener := httptest.NewServer(handler)
+	}
+	adjusted := defaultLimits
+	adjust(&adjusted)
+	handler := newLimitedHandler(cluster.Gateways[0], post, nil, adjusted)
+	listener := httptest.NewUnstartedServer(handler)
+	listener.Listener = wspool.WrapListener(listener.Listener)
+	listener.Start()
 	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+	var clock sync.WaitGroup
+	clock.Go(func() {
+		for ticks := time.Tick(10 * time.Millisecond); ctx.Err() == nil; <-ticks {
+			post(func() {})
+		}
+	})
 	t.Cleanup(func() {
 		cancel()
+		clock.Wait()
 		listener.Close()
 		require.Eventually(t, func() bool {
-			return handler.connectionCount.Load() == 0 && handler.outputBytes.Load() == 0 && countInputBytes(handler) == 0
+			return handler.sockets.ConnectionCount() == 0 && handler.sockets.QueuedBytes() == 0 && countInputBytes(handler) == 0
 		}, testTimeout, time.Millisecond, "closed connections must release every budget")
 	})
 	return &testServer{t, ctx, cluster, handler, listener.URL}
@@ -61,7 +74,7 @@ func countInputBytes(handler *Handler) int {
 func (s *testServer) connectClient() (*websocket.Conn, *kiwarav1.Hello) {
 	socket, _, err := websocket.Dial(s.ctx, s.url, nil)
 	require.NoError(s.t, err)
-	s.t.Cleanup(func() { abortSocket(socket) })
+	s.t.Cleanup(func() { _ = socket.CloseNow() })
 	socket.SetReadLimit(kiwarav1.MaxServerFrameBytes)
 	return socket, s.readMessages(socket, 1)[0].GetHello()
 }
@@ -94,7 +107,7 @@ func (s *testServer) requireRefused(socket *websocket.Conn, frame []byte) {
 func (s *testServer) startLargeFrame(socket *websocket.Conn) {
 	writer, err := socket.Writer(s.ctx, websocket.MessageBinary)
 	require.NoError(s.t, err)
-	_, err = writer.Write(make([]byte, 3*smallFrameBytes/2))
+	_, err = writer.Write(make([]byte, 3*wspool.SmallMessageBytes/2))
 	require.NoError(s.t, err)
 }
 
@@ -159,7 +172,7 @@ func TestIncompleteFrameTimesOut(t *testing.T) {
 }
 
 func TestAnonymousClientsCannotUseTheTradersInputBudget(t *testing.T) {
-	server := startServer(t, func(l *limits) { l.inputBytes, l.frameTimeout = 3*smallFrameBytes, testTimeout })
+	server := startServer(t, func(l *limits) { l.inputBytes, l.frameTimeout = 3*wspool.SmallMessageBytes, testTimeout })
 	holder, _ := server.connectClient()
 	server.startLargeFrame(holder)
 	require.Eventually(t, func() bool { return countInputBytes(server.handler) > 0 }, testTimeout, time.Millisecond)

@@ -1,0 +1,165 @@
+// Package wspool runs many WebSocket connections, of a server or of clients, on a few goroutines.
+//
+// A connection that has input or output waits in the run queue of its Pool. A worker takes it for
+// one turn, in which it reads, decrypts and delivers a bounded amount of input and writes a bounded
+// amount of output. No step of a turn waits for the network, and a connection has at most one
+// worker at a time. Buffers belong to the workers, so on Linux an idle connection has no goroutine
+// or timer, and no buffer but that of crypto/tls. Other systems use two goroutines per socket.
+//
+// The layers of a connection are, from the top: Connection (queue and life cycle), decoder and
+// encoder (WebSocket frames), crypto/tls if the listener has it, stream, and socket.
+package wspool
+
+import (
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// turnsPerWorker is the queue length that justifies one more worker: waking a thread costs
+	// about as much as two turns. It is also the number of turns between calls of AfterTurns.
+	turnsPerWorker = 32
+	// minWorkerLimit keeps other connections moving beside one slow Receiver on a small machine.
+	minWorkerLimit = 2
+)
+
+// Config applies to every connection of a Pool.
+type Config struct {
+	// MaxMessageBytes bounds a received message.
+	MaxMessageBytes int
+	// MessageTimeout, unless it is 0, bounds the time to read or write a message once it has begun.
+	MessageTimeout time.Duration
+	// BeforeTurn, if not nil, precedes each turn. While it blocks, no socket is read, written or closed.
+	BeforeTurn func()
+	// AfterTurns, if not nil, follows each group of turns, so that receivers can pass on their
+	// messages in batches. Workers call it concurrently.
+	AfterTurns func()
+}
+
+// Pool is a set of connections. It is safe for concurrent use. Without connections it holds no
+// goroutine or file descriptor, so it needs no closing.
+type Pool struct {
+	config                       Config
+	connectionCount, queuedBytes atomic.Int64
+	poller                       poller
+
+	// mutex guards the remaining fields.
+	mutex sync.Mutex
+	// The run queue is linked through Connection.next.
+	first, last              *Connection
+	queueLength, workerCount int
+	// isDispatchDue is set while the poller is certain to call dispatchQueue soon.
+	isDispatchDue bool
+}
+
+// New returns an empty Pool.
+func New(config Config) *Pool { return &Pool{config: config} }
+
+// ConnectionCount returns the number of connections whose sockets are open.
+func (p *Pool) ConnectionCount() int64 { return p.connectionCount.Load() }
+
+// QueuedBytes returns the length of all connections' unwritten messages.
+func (p *Pool) QueuedBytes() int64 { return p.queuedBytes.Load() }
+
+// scheduleTurn queues connection, whose eventScheduled the caller has just set.
+func (p *Pool) scheduleTurn(connection *Connection) {
+	p.mutex.Lock()
+	p.pushConnection(connection)
+	p.unlockAndStartWorker(!p.isDispatchDue || p.queueLength%turnsPerWorker == 0)
+}
+
+// deferDispatch lets the queue grow to turnsPerWorker without a worker, until dispatchQueue.
+func (p *Pool) deferDispatch() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.isDispatchDue = true
+}
+
+// dispatchQueue starts a worker if the queue is not empty. willRepeat promises another call soon.
+func (p *Pool) dispatchQueue(willRepeat bool) {
+	p.mutex.Lock()
+	p.isDispatchDue = willRepeat
+	p.unlockAndStartWorker(p.queueLength > 0)
+}
+
+// getWorkerLimit leaves one thread for the rest of the process, since Go preempts a worker only after 10 ms.
+var getWorkerLimit = sync.OnceValue(func() int { return max(runtime.GOMAXPROCS(0)-1, minWorkerLimit) })
+
+// unlockAndStartWorker releases the mutex first, because starting a goroutine may wake a thread.
+func (p *Pool) unlockAndStartWorker(isNeeded bool) {
+	if isNeeded = isNeeded && p.workerCount < getWorkerLimit(); isNeeded {
+		p.workerCount++
+	}
+	p.mutex.Unlock()
+	if isNeeded {
+		go p.runWorker()
+	}
+}
+
+// pushConnection needs the mutex.
+func (p *Pool) pushConnection(connection *Connection) {
+	if p.first == nil {
+		p.first = connection
+	} else {
+		p.last.next = connection
+	}
+	p.last = connection
+	p.queueLength++
+}
+
+// takeConnection queues unfinished, unless it is nil, and removes the first connection of the
+// queue. If it returns nil, the calling worker must exit.
+func (p *Pool) takeConnection(unfinished *Connection) *Connection {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if unfinished != nil {
+		p.pushConnection(unfinished)
+	}
+	taken := p.first
+	if taken == nil {
+		p.last = nil
+		p.workerCount--
+		return nil
+	}
+	p.first, taken.next = taken.next, nil
+	p.queueLength--
+	return taken
+}
+
+func (p *Pool) runWorker() {
+	buffers := workerBufferPool.Get().(*workerBuffers)
+	defer workerBufferPool.Put(buffers)
+	var unfinished *Connection
+	for turnCount := 1; ; turnCount++ {
+		current := p.takeConnection(unfinished)
+		if current == nil {
+			callHook(p.config.AfterTurns)
+			return
+		}
+		callHook(p.config.BeforeTurn)
+		if unfinished = nil; current.runTurn(buffers) {
+			unfinished = current
+		}
+		// An unfinished connection may have had a long turn, so it also ends the group.
+		if unfinished != nil || turnCount%turnsPerWorker == 0 {
+			callHook(p.config.AfterTurns)
+		}
+	}
+}
+
+func callHook(hook func()) {
+	if hook != nil {
+		hook()
+	}
+}
+
+// workerBuffers is the memory that a connection borrows for one turn.
+type workerBuffers struct {
+	plaintext  [maxSegmentBytes + segmentOverheadBytes]byte
+	ciphertext [maxSegmentBytes + segmentOverheadBytes]byte
+	headers    headerCodec
+}
+
+var workerBufferPool = sync.Pool{New: func() any { return new(workerBuffers) }}
