@@ -5,6 +5,10 @@ import "sync"
 // callbackQueue runs functions in order on a goroutine that exists only while some are queued.
 // Producers bound it with waitForLength.
 type callbackQueue struct {
+	// batch, if not nil, provides that goroutine, and whoever sets it must start its tasks. The lock
+	// that serializes calls of push guards it.
+	batch *taskBatch
+
 	mutex   sync.Mutex
 	changed sync.Cond
 	waiting []func()
@@ -16,7 +20,11 @@ func (q *callbackQueue) push(callback func()) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	q.waiting = append(q.waiting, callback)
-	if q.length++; q.length == 1 {
+	switch q.length++; {
+	case q.length > 1:
+	case q.batch != nil:
+		q.batch.addTask(q.runCallbacks)
+	default:
 		go q.runCallbacks()
 	}
 }

@@ -15,8 +15,12 @@ import (
 // maxQueuedCallbacks is the backlog of callbacks at which the client stops reading its socket.
 const maxQueuedCallbacks = 1 << 14
 
-// sharedSockets lets all clients of a process read and write on a few goroutines.
-var sharedSockets = wspool.New(wspool.Config{MaxMessageBytes: kiwarav1.MaxServerFrameBytes})
+// All clients of a process share a few goroutines for their sockets, timers and callbacks.
+var (
+	sharedSockets   = wspool.New(wspool.Config{MaxMessageBytes: kiwarav1.MaxServerFrameBytes, AfterTurns: sharedCallbacks.startTasks})
+	sharedTimers    = newTimerBatches()
+	sharedCallbacks taskBatch
+)
 
 // environment implements clientcore.Environment. Client.mutex guards it.
 type environment struct {
@@ -36,7 +40,7 @@ type connection struct {
 func (e *environment) Now() time.Time { return time.Now() }
 
 func (e *environment) After(delay time.Duration, callback func()) {
-	time.AfterFunc(delay, func() { e.client.runLocked(callback) })
+	sharedTimers.scheduleTask(delay, func() { e.client.runLocked(callback) })
 }
 
 func (e *environment) FillRandom(buffer []byte) { rand.Read(buffer) }
@@ -86,7 +90,9 @@ func (c *connection) ReserveBytes(int) error { return nil }
 func (c *connection) HandleMessage(frame []byte) (shouldPause bool) {
 	client := c.environment.client
 	c.runIfCurrent(func() {
+		client.callbacks.batch = &sharedCallbacks
 		client.core.HandleFrame(frame)
+		client.callbacks.batch = nil
 		shouldPause = client.callbacks.getLength() > maxQueuedCallbacks
 	})
 	if shouldPause {

@@ -1,0 +1,92 @@
+package client
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// A goroutine for each timer and callback costs more than most of them do: it wakes a thread and
+// grows a new stack. So the tasks that a process's clients have at the same time share one.
+const (
+	// maxTaskWait is how long a task waits for the earlier ones of its batch, which may block.
+	maxTaskWait     = 2 * time.Millisecond
+	timerResolution = time.Millisecond
+)
+
+// runBatch runs tasks in order. Each that has not started after maxTaskWait gets its own goroutine.
+func runBatch(tasks []func()) {
+	var startedCount atomic.Int64
+	takeTasks := func(yield func(func()) bool) {
+		for count := startedCount.Add(1); count <= int64(len(tasks)) && yield(tasks[count-1]); {
+			count = startedCount.Add(1)
+		}
+	}
+	if len(tasks) > 1 {
+		timer := time.AfterFunc(maxTaskWait, func() {
+			for task := range takeTasks {
+				go task()
+			}
+		})
+		defer timer.Stop()
+	}
+	for task := range takeTasks {
+		task()
+	}
+}
+
+// taskBatch collects tasks for runBatch. It is safe for concurrent use.
+type taskBatch struct {
+	mutex sync.Mutex
+	tasks []func()
+}
+
+func (b *taskBatch) addTask(task func()) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.tasks = append(b.tasks, task)
+}
+
+// startTasks runs the collected tasks in the background.
+func (b *taskBatch) startTasks() {
+	b.mutex.Lock()
+	tasks := b.tasks
+	b.tasks = nil
+	b.mutex.Unlock()
+	if len(tasks) > 0 {
+		go runBatch(tasks)
+	}
+}
+
+// timerBatches rounds deadlines up to timerResolution, and has one runtime timer for each.
+// It is safe for concurrent use.
+type timerBatches struct {
+	origin time.Time
+	mutex  sync.Mutex
+	// tasksByDeadline is keyed by the time since origin.
+	tasksByDeadline map[time.Duration][]func()
+}
+
+func newTimerBatches() *timerBatches {
+	return &timerBatches{origin: time.Now(), tasksByDeadline: map[time.Duration][]func(){}}
+}
+
+func (b *timerBatches) scheduleTask(delay time.Duration, task func()) {
+	now := time.Since(b.origin)
+	deadline := (now + delay + timerResolution - 1).Truncate(timerResolution)
+	b.mutex.Lock()
+	tasks := b.tasksByDeadline[deadline]
+	b.tasksByDeadline[deadline] = append(tasks, task)
+	b.mutex.Unlock()
+	if len(tasks) == 0 {
+		time.AfterFunc(deadline-now, func() { runBatch(b.takeTasks(deadline)) })
+	}
+}
+
+func (b *timerBatches) takeTasks(deadline time.Duration) []func() {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	tasks := b.tasksByDeadline[deadline]
+	delete(b.tasksByDeadline, deadline)
+	return tasks
+}

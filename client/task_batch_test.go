@@ -1,0 +1,40 @@
+package client
+
+import (
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestBlockedTasksDelayTheirBatchOnlyOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var batch taskBatch
+		var started sync.WaitGroup
+		for range 100 {
+			started.Add(1)
+			batch.addTask(func() {
+				started.Done()
+				started.Wait()
+			})
+		}
+		startTime := time.Now()
+		batch.startTasks()
+		started.Wait()
+		require.Equal(t, maxTaskWait, time.Since(startTime))
+	})
+}
+
+func TestTimersAreRoundedUp(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		timers, fired := newTimerBatches(), make(chan time.Duration)
+		for _, delay := range []time.Duration{timerResolution + 1, timerResolution, 1, 0} {
+			timers.scheduleTask(delay, func() { fired <- time.Since(timers.origin) })
+		}
+		for _, expected := range []time.Duration{0, timerResolution, timerResolution, 2 * timerResolution} {
+			require.Equal(t, expected, <-fired)
+		}
+	})
+}
