@@ -35,7 +35,9 @@ type connectionState struct {
 	failureCount int
 	// silentTicks counts the ticks since the last frame, and probeTicks those since an unanswered probe.
 	silentTicks, probeTicks int
-	reveals                 revealHealth
+	// isBusy is whether work was pending at the last tick that could have probed.
+	isBusy  bool
+	reveals revealHealth
 }
 
 func (c *Core) getGateway() int { return c.config.Gateways[c.connection.failover.index] }

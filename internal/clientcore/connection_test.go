@@ -79,6 +79,20 @@ func TestSilentGatewayIsReplaced(t *testing.T) {
 	require.Equal(t, []int{0, 1}, h.dialed)
 }
 
+func TestWorkAfterSilenceIsProbedOnlyIfUnanswered(t *testing.T) {
+	for isAnswered, expectedProbeCount := range map[bool]int{true: 0, false: 1} {
+		h := newHarness(t, Config{})
+		tick := h.core.getTickInterval()
+		h.advanceTime(3*tick - time.Millisecond)
+		envelope := h.submitOperations(1, newPlaceOrder(1))
+		if h.advanceTime(tick / 4); isAnswered {
+			h.deliverMessages(newVerdicts(startBatch+1, protocol.VerdictAdmitted, envelope))
+		}
+		h.advanceTime(tick / 2)
+		require.Len(t, collectSent(h, (*kiwarav1.ClientMessage).GetGetProgress), expectedProbeCount)
+	}
+}
+
 func TestGatewayThatMakesRevealsLateIsReplaced(t *testing.T) {
 	h, batch := newHarness(t, Config{BundleInterval: -1}), uint64(startBatch)
 	settleOrders := func(statuses ...protocol.OutcomeStatus) {

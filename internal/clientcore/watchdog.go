@@ -41,10 +41,23 @@ func (c *Core) isGatewayStalled() bool {
 		state.probeTicks++
 		return state.probeTicks >= ticksPerStallTimeout
 	}
-	isBusy := c.pendingOperationCount+len(c.queries) > 0
-	if state.silentTicks >= idleProbeTicks || isBusy && state.silentTicks >= busyProbeTicks {
-		state.probeTicks = 1
-		c.sendMessage(&kiwarav1.ClientMessage{Body: &kiwarav1.ClientMessage_GetProgress{GetProgress: &kiwarav1.GetProgress{}}})
+	wasBusy := state.isBusy
+	state.isBusy = c.pendingOperationCount+len(c.queries) > 0
+	if state.silentTicks < idleProbeTicks && (!state.isBusy || state.silentTicks < busyProbeTicks) {
+		return false
+	}
+	if state.probeTicks = 1; state.isBusy && !wasBusy {
+		// The silence began before the work did, whose answer usually makes the probe unnecessary.
+		c.scheduleCall(c.getTickInterval()/2, c.sendProbe)
+	} else {
+		c.sendProbe()
 	}
 	return false
+}
+
+// sendProbe does nothing if a frame has arrived since the probe became due.
+func (c *Core) sendProbe() {
+	if c.connection.probeTicks > 0 {
+		c.sendMessage(&kiwarav1.ClientMessage{Body: &kiwarav1.ClientMessage_GetProgress{GetProgress: &kiwarav1.GetProgress{}}})
+	}
 }
