@@ -1,10 +1,10 @@
 package state
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 
+	"kiwara.example/kiwara/internal/codec"
 	"kiwara.example/kiwara/internal/ledger/wire"
 	"kiwara.example/kiwara/internal/protocol"
 )
@@ -19,25 +19,9 @@ func (s *State) Apply(bundle *wire.Bundle) error {
 		return fmt.Errorf("batch %d holds other shards than the expected %v", bundle.Batch(), s.shards)
 	}
 	s.batch++
-	undo := s.startUndoLog()
-	return visitBundle(bundle, func(shard int, id uint32, record *protocol.Record) error {
-		return s.applyRecord(undo, shard, id, record)
-	})
-}
-
-// visitBundle passes visit each record of bundle with its section's ID, up to the first error.
-func visitBundle(bundle *wire.Bundle, visit func(shard int, id uint32, record *protocol.Record) error) error {
+	applier := sliceApplier{State: s, undo: s.startUndoLog(), updates: make([]update, 0, updateGroupSize)}
 	for _, slice := range bundle.Slices {
-		var visitErr error
-		decodeErr := protocol.VisitRecords(slice.Data, func(section *protocol.Section, record *protocol.Record) {
-			if visitErr != nil {
-				return
-			}
-			if err := visit(slice.Shard, section.ID, record); err != nil {
-				visitErr = fmt.Errorf("%s %d: %s: %w", section.Kind, section.ID, record, err)
-			}
-		})
-		if err := cmp.Or(visitErr, decodeErr); err != nil {
+		if err := applier.applySlice(slice); err != nil {
 			return fmt.Errorf("slice of shard %d in batch %d: %w", slice.Shard, bundle.Batch(), err)
 		}
 	}
@@ -56,72 +40,30 @@ func (s *State) startUndoLog() *undoLog {
 	return undo
 }
 
-func (s *State) applyRecord(undo *undoLog, shard int, id uint32, record *protocol.Record) error {
-	trader := protocol.TraderID(id)
+// applyRegistryRecord may overtake queued updates, because it changes no balance or order.
+func (s *State) applyRegistryRecord(undo *undoLog, shard int, id uint32, record *protocol.Record) {
 	switch record.Kind {
-	case protocol.RecordPosting:
-		return s.applyPosting(undo, trader, &record.Posting)
-	case protocol.RecordOrderOpened:
-		s.openOrder(trader, wire.OpenOrder{Order: record.Order, Batch: s.batch, Remaining: record.Order.Quantity})
-	case protocol.RecordFill:
-		return s.reduceOrder(undo, trader, record.Fill.ClientOrderID, record.Fill.Quantity, record.Fill.Remaining)
-	case protocol.RecordOrderClosed:
-		return s.reduceOrder(undo, trader, record.Closure.ClientOrderID, record.Closure.Remaining, 0)
 	case protocol.RecordAccountCreated, protocol.RecordKeyAdded, protocol.RecordKeyRevoked:
-		s.applyRegistration(undo, shard, trader, record)
+		s.applyRegistration(undo, shard, protocol.TraderID(id), record)
 	case protocol.RecordAssetRegistered:
 		// Every shard's slice repeats the record.
 		if int(id) == len(s.assets) {
 			s.assets = append(s.assets, record.Asset)
 		}
-	case protocol.RecordInstrumentListed, protocol.RecordHaltChanged, protocol.RecordMarketData:
-		s.updateListing(undo, protocol.InstrumentID(id), record)
+	case protocol.RecordInstrumentListed:
+		s.replaceListing(undo, protocol.InstrumentID(id)).instrument = record.Instrument
+	case protocol.RecordHaltChanged:
+		s.replaceListing(undo, protocol.InstrumentID(id)).halted = record.Halted
 	}
-	return nil
 }
 
-func (s *State) applyPosting(undo *undoLog, owner protocol.TraderID, posting *protocol.Posting) error {
-	account := s.findAccount(posting.Account)
-	if account == nil || account.owner != owner {
-		return fmt.Errorf("account %d is not a hosted account of this trader", posting.Account)
-	}
-	if err := protocol.CheckRange("asset", int(posting.Asset), 0, len(s.assets)-1); err != nil {
-		return err
-	}
-	held := account.getHolding(posting.Asset)
-	if held.amount+posting.Delta != posting.Balance {
-		return fmt.Errorf("previous balance is %d, expected %d", held.amount, posting.Balance-posting.Delta)
-	}
-	undo.balances = append(undo.balances, wire.Balance{Account: posting.Account, Asset: posting.Asset, Amount: held.amount})
-	held.amount = posting.Balance
-	return nil
-}
-
-func (s *State) openOrder(trader protocol.TraderID, order wire.OpenOrder) {
+func (s *State) getOrders(trader protocol.TraderID) *orderTable {
 	orders := s.orders[trader]
 	if orders == nil {
-		orders = map[uint64]wire.OpenOrder{}
+		orders = newOrderTable()
 		s.orders[trader] = orders
 	}
-	orders[order.ClientOrderID] = order
-}
-
-// reduceOrder removes removedLots from an order, which must leave remainingLots.
-func (s *State) reduceOrder(undo *undoLog, trader protocol.TraderID, clientOrderID uint64, removedLots, remainingLots int64) error {
-	orders := s.orders[trader]
-	order, open := orders[clientOrderID]
-	if !open || order.Remaining != removedLots+remainingLots {
-		return fmt.Errorf("order has %d open lots, expected %d", order.Remaining, removedLots+remainingLots)
-	}
-	if order.Batch < s.batch {
-		undo.orders = append(undo.orders, previousOrder{trader, order})
-	}
-	if order.Remaining = remainingLots; remainingLots > 0 {
-		orders[clientOrderID] = order
-	} else {
-		delete(orders, clientOrderID)
-	}
-	return nil
+	return orders
 }
 
 func (s *State) applyRegistration(undo *undoLog, shard int, id protocol.TraderID, record *protocol.Record) {
@@ -156,23 +98,22 @@ func appendAccount(ranges []wire.AccountRange, id protocol.AccountID) []wire.Acc
 	return append(ranges, wire.AccountRange{First: id, Count: 1})
 }
 
-func (s *State) updateListing(undo *undoLog, id protocol.InstrumentID, record *protocol.Record) {
+// replaceListing stores and returns a copy of a listing, for the caller to change.
+func (s *State) replaceListing(undo *undoLog, id protocol.InstrumentID) *listing {
 	current, updated := s.listings[id], &listing{}
 	if current != nil {
 		*updated = *current
 	}
-	switch record.Kind {
-	case protocol.RecordInstrumentListed:
-		updated.instrument = record.Instrument
-	case protocol.RecordHaltChanged:
-		updated.halted = record.Halted
-	default:
-		var scratch [512]byte
-		updated.latest = encodedMarket{s.batch, slices.Clone(record.MarketData.Append(scratch[:0]))}
-		if record.MarketData.Volume > 0 {
-			updated.auction = updated.latest
-		}
-	}
 	undo.listings = append(undo.listings, previousListing{id, current})
 	s.listings[id] = updated
+	return updated
+}
+
+// updateMarket takes an encoded protocol.MarketData, which starts with the price and the volume.
+func (s *State) updateMarket(undo *undoLog, id protocol.InstrumentID, data []byte) {
+	updated, decoder := s.replaceListing(undo, id), codec.NewDecoder(data)
+	updated.latest = encodedMarket{s.batch, slices.Clone(data)}
+	if _, volume := decoder.Uvarint(), decoder.Uvarint(); volume > 0 {
+		updated.auction = updated.latest
+	}
 }

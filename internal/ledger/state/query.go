@@ -88,18 +88,18 @@ func (s *State) readBalances(query *wire.Query) wire.Reply {
 }
 
 func (s *State) readOpenOrders(query *wire.Query) (reply wire.Reply) {
-	current, undone := s.orders[query.Trader], map[uint64]wire.OpenOrder{}
+	current, undone := s.orders[query.Trader], map[uint64]*wire.OpenOrder{}
 	for entry := range iterateUndone(s, query.Batch, (*undoLog).getOrders) {
 		if entry.key == query.Trader && entry.value.Batch <= query.Batch {
-			undone[entry.value.ClientOrderID] = entry.value
+			undone[entry.value.ClientOrderID] = &entry.value
 		}
 	}
-	for _, id := range selectOrderIDs(query, current, undone) {
+	for _, id := range selectOrderIDs(query, current.iterateOrders, maps.Values(undone)) {
 		order, changed := undone[id]
 		if !changed {
-			order = current[id]
+			order = &current.slots[current.findIndex(id)]
 		}
-		reply.Orders = append(reply.Orders, order)
+		reply.Orders = append(reply.Orders, *order)
 	}
 	return reply
 }
@@ -107,7 +107,7 @@ func (s *State) readOpenOrders(query *wire.Query) (reply wire.Reply) {
 // selectOrderIDs returns the query.Limit lowest IDs that match query. It discards
 // the higher half of its candidates whenever they double, so a page of a large
 // book costs one pass and no full sort.
-func selectOrderIDs(query *wire.Query, orderMaps ...map[uint64]wire.OpenOrder) (ids []uint64) {
+func selectOrderIDs(query *wire.Query, sources ...iter.Seq[*wire.OpenOrder]) (ids []uint64) {
 	maxID := uint64(math.MaxUint64)
 	discardHigherIDs := func() {
 		slices.Sort(ids)
@@ -115,8 +115,9 @@ func selectOrderIDs(query *wire.Query, orderMaps ...map[uint64]wire.OpenOrder) (
 			ids, maxID = ids[:query.Limit], ids[query.Limit]
 		}
 	}
-	for _, orders := range orderMaps {
-		for id, order := range orders {
+	for _, orders := range sources {
+		for order := range orders {
+			id := order.ClientOrderID
 			if id < query.FirstOrderID || id > maxID || order.Batch > query.Batch {
 				continue
 			}

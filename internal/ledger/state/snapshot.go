@@ -24,9 +24,8 @@ func (s *State) AppendSnapshot(buffer []byte) []byte {
 		decoded := listed.decode(id)
 		return decoded.Append(buffer)
 	})
-	appendOrder := func(buffer []byte, _ uint64, order wire.OpenOrder) []byte { return order.Append(buffer) }
 	return appendMap(buffer, s.traders, func(buffer []byte, id protocol.TraderID, trader wire.Trader) []byte {
-		return appendMap(trader.Append(binary.AppendUvarint(buffer, uint64(id))), s.orders[id], appendOrder)
+		return s.orders[id].appendSnapshot(trader.Append(binary.AppendUvarint(buffer, uint64(id))))
 	})
 }
 
@@ -83,7 +82,7 @@ func Restore(parameters *protocol.Parameters, shards []int, snapshot []byte) (*S
 		id := protocol.TraderID(decoder.Uvarint32())
 		state.traders[id] = wire.ReadTrader(decoder)
 		for range decoder.Count(9) {
-			state.openOrder(id, wire.ReadOpenOrder(decoder))
+			state.getOrders(id).putOrder(new(wire.ReadOpenOrder(decoder)))
 		}
 	}
 	return state, decoder.Finish()

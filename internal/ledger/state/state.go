@@ -31,8 +31,7 @@ type State struct {
 	// A batch copies a Trader's lists before changing them: undo logs and replies share them.
 	traders  map[protocol.TraderID]wire.Trader
 	listings map[protocol.InstrumentID]*listing
-	// orders is keyed by trader and then by client order ID.
-	orders map[protocol.TraderID]map[uint64]wire.OpenOrder
+	orders   map[protocol.TraderID]*orderTable
 	// undoLogs holds the logs of the last batches, oldest first.
 	undoLogs []*undoLog
 }
@@ -96,7 +95,7 @@ func newEmptyState(parameters *protocol.Parameters, shards []int) *State {
 		accounts:    make([][]account, parameters.ShardCount),
 		traders:     map[protocol.TraderID]wire.Trader{},
 		listings:    map[protocol.InstrumentID]*listing{},
-		orders:      map[protocol.TraderID]map[uint64]wire.OpenOrder{},
+		orders:      map[protocol.TraderID]*orderTable{},
 	}
 	for _, shard := range shards {
 		state.accounts[shard] = []account{}

@@ -116,9 +116,9 @@ func TestRestoredStateContinuesIdentically(t *testing.T) {
 func newFixtureSnapshot() []byte {
 	state := New(protocoltest.NewGenesis(), []int{1})
 	state.batch = 7
-	state.openOrder(5, wire.OpenOrder{Order: protocol.Order{ClientOrderID: 3, Account: 10, Price: 100, Quantity: 9}, Batch: 6, Remaining: 4})
+	state.getOrders(5).putOrder(&wire.OpenOrder{Order: protocol.Order{ClientOrderID: 3, Account: 10, Price: 100, Quantity: 9}, Batch: 6, Remaining: 4})
 	market := protocol.MarketData{Price: 100, Volume: 5, Bids: []protocol.Level{{Price: 100, Quantity: 4}}}
-	state.updateListing(&undoLog{}, 1, &protocol.Record{Kind: protocol.RecordMarketData, MarketData: market})
+	state.updateMarket(&undoLog{}, 1, market.Append(nil))
 	return state.AppendSnapshot(nil)
 }
 
@@ -141,7 +141,7 @@ func BenchmarkReadOpenOrders(b *testing.B) {
 		b.Run(fmt.Sprintf("page of 100 in %d", orderCount), func(b *testing.B) {
 			state := New(protocoltest.NewGenesis(), allShards)
 			for id := range orderCount {
-				state.openOrder(1, wire.OpenOrder{Order: protocol.Order{ClientOrderID: id}})
+				state.getOrders(1).putOrder(&wire.OpenOrder{Order: protocol.Order{ClientOrderID: id}, Remaining: 1})
 			}
 			for b.Loop() {
 				require.Len(b, state.AnswerQuery(&wire.Query{Kind: wire.QueryOpenOrders, Trader: 1, Limit: 100}).Orders, 100)

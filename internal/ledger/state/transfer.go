@@ -14,7 +14,7 @@ func (s *State) extractShard(shard int, batch uint64) *State {
 	extracted := &State{
 		shards: []int{shard}, batch: batch, accounts: make([][]account, len(s.accounts)),
 		assets: s.readAssets(batch), listings: s.copyListings(shard, batch), traders: maps.Clone(s.traders),
-		orders: map[protocol.TraderID]map[uint64]wire.OpenOrder{},
+		orders: map[protocol.TraderID]*orderTable{},
 	}
 	for _, account := range s.accounts[shard] {
 		if account.createdBatch <= batch {
@@ -40,15 +40,15 @@ func (s *State) extractShard(shard int, batch uint64) *State {
 // copyOrders copies the orders of destination's traders as of its batch.
 func (s *State) copyOrders(destination *State) {
 	for trader := range destination.traders {
-		for _, order := range s.orders[trader] {
+		for order := range s.orders[trader].iterateOrders {
 			if order.Batch <= destination.batch {
-				destination.openOrder(trader, order)
+				destination.getOrders(trader).putOrder(order)
 			}
 		}
 	}
 	for entry := range iterateUndone(s, destination.batch, (*undoLog).getOrders) {
 		if _, exists := destination.traders[entry.key]; exists && entry.value.Batch <= destination.batch {
-			destination.openOrder(entry.key, entry.value)
+			destination.getOrders(entry.key).putOrder(&entry.value)
 		}
 	}
 }

@@ -1,0 +1,171 @@
+package state
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+
+	"kiwara.example/kiwara/internal/ledger/wire"
+	"kiwara.example/kiwara/internal/memory"
+	"kiwara.example/kiwara/internal/protocol"
+)
+
+// updateGroupSize is the number of updates whose cache misses overlap.
+const updateGroupSize = 64
+
+// update is a decoded posting or order event that is not yet applied. These make
+// up most of a slice, and each would otherwise wait for one to three cache misses.
+type update struct {
+	kind   protocol.RecordKind
+	trader protocol.TraderID
+
+	posting protocol.Posting
+	// account is nil if it is not hosted.
+	account *account
+
+	orders *orderTable
+	// order has only its ID and Remaining in a fill or closure, which takes removedLots.
+	order       wire.OpenOrder
+	removedLots int64
+}
+
+// sliceApplier applies the slices of one batch.
+type sliceApplier struct {
+	*State
+	undo    *undoLog
+	records protocol.RecordReader
+	updates []update
+	// sectionOrders is the table of the current section's trader, once it was needed.
+	sectionOrders *orderTable
+}
+
+func (a *sliceApplier) applySlice(slice wire.Slice) error {
+	sections := protocol.NewSliceReader(slice.Data)
+	for sections.Next() {
+		if err := a.applySection(slice.Shard, sections.Section); err != nil {
+			return err
+		}
+	}
+	return cmp.Or(sections.Err(), a.flushUpdates())
+}
+
+func (a *sliceApplier) applySection(shard int, section protocol.Section) error {
+	a.sectionOrders = nil
+	for len(section.Records) > 0 {
+		length := a.takeRecord(shard, &section)
+		if length == 0 {
+			return fmt.Errorf("%s %d: %w", section.Kind, section.ID, cmp.Or(a.records.Err(), io.ErrUnexpectedEOF))
+		}
+		if section.Records = section.Records[length:]; len(a.updates) == updateGroupSize {
+			if err := a.flushUpdates(); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// takeRecord applies or queues the first record of section. It returns its length, or 0 if it is malformed.
+func (a *sliceApplier) takeRecord(shard int, section *protocol.Section) (length int) {
+	kind := protocol.RecordKind(section.Records[0])
+	if kind == protocol.RecordOutcome || kind == protocol.RecordMarketData {
+		if length = protocol.MeasureRecord(section.Records); length > 0 && kind == protocol.RecordMarketData {
+			a.updateMarket(a.undo, protocol.InstrumentID(section.ID), section.Records[1:length])
+		}
+		return length
+	}
+	if a.records.Reset(section); !a.records.Next() {
+		return 0
+	}
+	switch record := &a.records.Record; kind {
+	case protocol.RecordPosting, protocol.RecordOrderOpened, protocol.RecordFill, protocol.RecordOrderClosed:
+		a.queueUpdate(protocol.TraderID(section.ID), record)
+	default:
+		a.applyRegistryRecord(a.undo, shard, section.ID, record)
+	}
+	return a.records.Offset()
+}
+
+func (a *sliceApplier) queueUpdate(trader protocol.TraderID, record *protocol.Record) {
+	a.updates = a.updates[:len(a.updates)+1]
+	queued := &a.updates[len(a.updates)-1]
+	queued.kind, queued.trader = record.Kind, trader
+	switch order := &queued.order; record.Kind {
+	case protocol.RecordPosting:
+		queued.posting = record.Posting
+		memory.Prefetch(a.findAccount(record.Posting.Account))
+		return
+	case protocol.RecordOrderOpened:
+		order.Order, order.Batch, order.Remaining = record.Order, a.batch, record.Order.Quantity
+	case protocol.RecordFill:
+		order.ClientOrderID, order.Remaining, queued.removedLots = record.Fill.ClientOrderID, record.Fill.Remaining, record.Fill.Quantity
+	default:
+		order.ClientOrderID, order.Remaining, queued.removedLots = record.Closure.ClientOrderID, 0, record.Closure.Remaining
+	}
+	if a.sectionOrders == nil {
+		a.sectionOrders = a.getOrders(trader)
+		memory.Prefetch(a.sectionOrders)
+	}
+	queued.orders = a.sectionOrders
+}
+
+func (a *sliceApplier) flushUpdates() error {
+	for i := range a.updates {
+		if queued := &a.updates[i]; queued.kind != protocol.RecordPosting {
+			queued.orders.prefetchOrder(queued.order.ClientOrderID)
+		} else if queued.account = a.findAccount(queued.posting.Account); queued.account != nil && len(queued.account.holdings) > 0 {
+			memory.Prefetch(&queued.account.holdings[len(queued.account.holdings)/2])
+		}
+	}
+	for i := range a.updates {
+		if err := a.applyUpdate(&a.updates[i]); err != nil {
+			return fmt.Errorf("%s of trader %d: %w", a.updates[i].kind, a.updates[i].trader, err)
+		}
+	}
+	a.updates = a.updates[:0]
+	return nil
+}
+
+func (a *sliceApplier) applyUpdate(queued *update) error {
+	switch queued.kind {
+	case protocol.RecordPosting:
+		return a.applyPosting(queued)
+	case protocol.RecordOrderOpened:
+		queued.orders.putOrder(&queued.order)
+		return nil
+	default:
+		return a.reduceOrder(queued)
+	}
+}
+
+func (a *sliceApplier) applyPosting(queued *update) error {
+	posting := &queued.posting
+	if queued.account == nil || queued.account.owner != queued.trader {
+		return fmt.Errorf("account %d is not a hosted account of this trader", posting.Account)
+	}
+	if int(posting.Asset) >= len(a.assets) {
+		return fmt.Errorf("asset is %d, expected less than %d", posting.Asset, len(a.assets))
+	}
+	held := queued.account.getHolding(posting.Asset)
+	if held.amount+posting.Delta != posting.Balance {
+		return fmt.Errorf("%+v: previous balance is %d, expected %d", *posting, held.amount, posting.Balance-posting.Delta)
+	}
+	a.undo.balances = append(a.undo.balances, wire.Balance{Account: posting.Account, Asset: posting.Asset, Amount: held.amount})
+	held.amount = posting.Balance
+	return nil
+}
+
+func (a *sliceApplier) reduceOrder(queued *update) error {
+	index, remainingLots := queued.orders.findIndex(queued.order.ClientOrderID), queued.order.Remaining
+	order := &queued.orders.slots[index]
+	if order.Remaining == 0 || order.Remaining != queued.removedLots+remainingLots {
+		return fmt.Errorf("order %d has %d open lots, expected %d", queued.order.ClientOrderID, order.Remaining, queued.removedLots+remainingLots)
+	}
+	if order.Batch < a.batch {
+		a.undo.orders = append(a.undo.orders, previousOrder{queued.trader, *order})
+	}
+	if order.Remaining = remainingLots; remainingLots == 0 {
+		queued.orders.removeAt(index)
+	}
+	return nil
+}
