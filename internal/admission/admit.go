@@ -36,7 +36,7 @@ func (s *State) Decide(timeMS int64, gateways []GatewayChunks) *Cut {
 func (s *State) Commit() {
 	s.nonces.add(s.batch, slices.DeleteFunc(s.decidedEntries, func(entry nonceEntry) bool { return entry.code == 0 }))
 	s.isUncommitted, s.decidedEntries = false, nil
-	if s.batch%s.network.Parameters.SnapshotIntervalBatches == 0 {
+	if s.batch%s.network.Parameters.SnapshotIntervalBatches == 0 || s.isExtraSnapshot != nil && s.isExtraSnapshot(s.batch) {
 		checkpoint := &Snapshot{batch: s.batch, traders: slices.Clone(s.traders), runs: slices.Clone(s.nonces.runs)}
 		s.checkpoints = append(s.checkpoints, checkpoint)
 	}

@@ -40,7 +40,9 @@ type State struct {
 	// checkpoints holds the state after each snapshot batch that is admitted but
 	// not yet cleared, oldest first.
 	checkpoints []*Snapshot
-	scratch     candidateSorter
+	// isExtraSnapshot may be nil.
+	isExtraSnapshot func(batch uint64) bool
+	scratch         candidateSorter
 }
 
 type trader struct {
@@ -59,6 +61,9 @@ func New(network *protocol.Network, genesis *protocol.Genesis) *State {
 	}
 	return state
 }
+
+// SetExtraSnapshots makes RecordResult also return the state at the batches that satisfy isSelected.
+func (s *State) SetExtraSnapshots(isSelected func(batch uint64) bool) { s.isExtraSnapshot = isSelected }
 
 // RecordResult takes the updates of the next cleared batch, which must have been
 // admitted, and retains them. If batch is a multiple of SnapshotIntervalBatches it

@@ -11,12 +11,7 @@ import (
 	"kiwara.example/kiwara/internal/protocol"
 )
 
-const (
-	snapshotVersion = 1
-	// These estimates size buffers in advance.
-	typicalSettingsBytes = 64
-	typicalOrderBytes    = 24
-)
+const snapshotVersion = 1
 
 // Snapshot is an immutable copy of an Exchange. Replicas that applied the same batches encode identical bytes,
 // whether or not they were restored in between. Books and reservations are not stored; Restore derives them from
@@ -35,7 +30,7 @@ type traderSnapshot struct {
 	orders   []order
 }
 
-// Snapshot copies the state. Sorting and most of the encoding are left to Snapshot.Append, which may run
+// Snapshot copies the state. Sorting and most of the encoding are left to Snapshot.Encode, which may run
 // concurrently with later batches. It panics while a batch is running, whose changes may be speculative.
 func (e *Exchange) Snapshot() *Snapshot {
 	if e.batch.input != nil {
@@ -73,20 +68,23 @@ func (e *Exchange) encodeMarkets() []byte {
 
 // Append appends the canonical bytes of s.
 func (s *Snapshot) Append(buffer []byte) []byte {
-	capacity := len(s.markets) + len(s.owners)
-	for i := range s.traders {
-		capacity += typicalSettingsBytes + len(s.traders[i].balances) + typicalOrderBytes*len(s.traders[i].orders)
-	}
-	buffer = append(append(slices.Grow(buffer, capacity), snapshotVersion), s.markets...)
-	buffer = codec.AppendCount(buffer, len(s.traders))
-	for i := range s.traders {
-		buffer = s.traders[i].settings.append(buffer)
-	}
-	buffer = appendOwners(buffer, s.owners)
-	for i := range s.traders {
-		buffer = appendOrders(append(buffer, s.traders[i].balances...), s.traders[i].orders)
-	}
+	s.Encode(func(piece []byte) { buffer = append(buffer, piece...) })
 	return buffer
+}
+
+// Encode passes the canonical bytes of s to write, in pieces that are valid only during the call.
+func (s *Snapshot) Encode(write func(piece []byte)) {
+	buffer := codec.AppendCount(append([]byte{snapshotVersion}, s.markets...), len(s.traders))
+	write(buffer)
+	for i := range s.traders {
+		write(s.traders[i].settings.append(buffer[:0]))
+	}
+	write(appendOwners(slices.Grow(buffer[:0], 2*len(s.owners)), s.owners))
+	for i := range s.traders {
+		write(s.traders[i].balances)
+		buffer = appendOrders(buffer[:0], s.traders[i].orders)
+		write(buffer)
+	}
 }
 
 func (s *traderSettings) append(buffer []byte) []byte {

@@ -109,6 +109,11 @@ func (c *certifier) handleShare(round *signingRound, from int, share *Attestatio
 	return nil
 }
 
+// isCertified reports whether a quorum has signed this matcher's header of a batch in the window.
+func (c *certifier) isCertified(batch uint64) bool {
+	return c.rounds[batch] != nil && c.rounds[batch].certificate != nil
+}
+
 func (c *certifier) isAwaitingQuorum(round *signingRound) bool {
 	return round.own != nil && round.certificate == nil
 }

@@ -169,7 +169,7 @@ func (d *downloader) installSnapshot(snapshot certifiedSnapshot, content []byte)
 	files := d.snapshots.files
 	d.snapshots.fileQueue.Run(func() {
 		if state, err = restoreContent(d.genesis, d.network, content); err == nil {
-			err = files.WriteContent(snapshot.batch, content)
+			err = files.WriteContent(snapshot.batch, slices.Chunk(content, snapshotPartBytes))
 		}
 		if err == nil {
 			err = files.WriteCertificate(snapshot.batch, snapshot.certificate)

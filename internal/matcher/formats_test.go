@@ -92,7 +92,8 @@ func captureEmptyBatches(t testing.TB, genesis *protocol.Genesis) *capturedState
 func FuzzRestoreContent(f *testing.F) {
 	genesis := protocoltest.NewGenesis()
 	captured := captureEmptyBatches(f, genesis)
-	content := captured.appendContent(nil)
+	var content []byte
+	captured.encode(func(piece []byte) { content = append(content, piece...) })
 	// Packages admission and exchange have the fixtures of the rest.
 	const lengthBytes = 8
 	fixture.CheckBytes(f, "snapshot_prefix", content[:len(content)-len(captured.exchange.Append(captured.admission.Append(nil)))-lengthBytes])

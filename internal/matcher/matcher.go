@@ -14,17 +14,20 @@
 //	feed.Feed    sends results to the ledger and tracks the watermark
 //
 // snapshotter bounds the logs, and downloader replaces a state that is too old
-// to replay from. A restart is not a separate path: it restores a snapshot, and
-// consensus finalizes the later blocks again.
+// to replay from. A restart is not a separate path: it restores a snapshot or
+// the checkpointer's later state, and consensus finalizes the later blocks again.
 //
 // Handlers only record their input. After every event, Matcher.advance lets each
 // component take the actions that have become possible.
 package matcher
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"kiwara.example/kiwara/internal/admission"
 	"kiwara.example/kiwara/internal/exchange"
@@ -49,6 +52,8 @@ type Config struct {
 	// a network in which more than f logs were lost, and is off by default because
 	// the matcher may contradict a forgotten vote (journal/sequencing.md).
 	TrustVoteLog bool
+	// Checkpoints defaults to defaultCheckpointPolicy when it is the zero value.
+	Checkpoints CheckpointPolicy
 }
 
 // Matcher implements node.Core.
@@ -57,19 +62,20 @@ type Matcher struct {
 	host   *host
 
 	// Start creates the components.
-	store      *store.Store
-	chunks     *chunkCache
-	verifier   *verifier
-	reporter   *reporter
-	fetcher    *fetcher
-	orderer    *orderer
-	pipeline   *pipeline
-	certifiers [subjectCount]*certifier
-	notifier   *notifier
-	feed       *feed.Feed
-	snapshots  *snapshotter
-	downloader *downloader
-	evidence   *evidenceLog
+	store       *store.Store
+	chunks      *chunkCache
+	verifier    *verifier
+	reporter    *reporter
+	fetcher     *fetcher
+	orderer     *orderer
+	pipeline    *pipeline
+	certifiers  [subjectCount]*certifier
+	notifier    *notifier
+	feed        *feed.Feed
+	snapshots   *snapshotter
+	checkpoints *checkpointer
+	downloader  *downloader
+	evidence    *evidenceLog
 }
 
 // New returns a matcher that has not yet read its disk.
@@ -94,7 +100,10 @@ func (m *Matcher) Start() {
 	}
 	m.host.runPeriodically(m.host.getRetryInterval()/2, m.runMaintenance)
 	m.host.runPeriodically(snapshotOfferInterval, m.snapshots.announceSnapshots)
-	// The first step finalizes the logged blocks, so only unconsumed chunks enter the pool.
+	// These steps finalize the logged blocks, so only unconsumed chunks enter the pool.
+	// The second continues from a checkpoint that a damaged vote log does not reach.
+	m.orderer.step()
+	m.orderer.install(state.position)
 	m.orderer.step()
 	for _, chunk := range m.store.Chunks.List() {
 		m.orderer.pool.Add(chunk, m.config.Index)
@@ -102,11 +111,34 @@ func (m *Matcher) Start() {
 	m.advance()
 }
 
-// openStore creates the components that own files, and restores the newest snapshot.
-func (m *Matcher) openStore() (state *restoredState, err error) {
-	if m.store, err = store.Open(m.host, m.config.FS, newStoreVerifier(m.config.Network)); err != nil {
+// openStore reads the logs and, at the same time, restores the newest stored state.
+func (m *Matcher) openStore() (*restoredState, error) {
+	files, err := store.OpenSnapshots(m.config.FS)
+	if err != nil {
 		return nil, err
 	}
+	var stored *storedState
+	var restoring errgroup.Group
+	restoring.Go(func() (err error) {
+		stored, err = readStoredState(m.config.Genesis, m.config.Network, files)
+		return err
+	})
+	m.store, err = store.Open(m.host, m.config.FS, newStoreVerifier(m.config.Network))
+	if err := errors.Join(err, restoring.Wait()); err != nil {
+		return nil, err
+	}
+	if stored.skipErr != nil {
+		m.host.Logger().Warn("skipped an unreadable snapshot", "error", stored.skipErr)
+	}
+	if stored.isCheckpoint {
+		m.host.Metrics().AddCounter("restored_checkpoints", 1)
+	}
+	m.createFileOwners(stored.stable)
+	return stored.restoredState, nil
+}
+
+// createFileOwners creates the components that write to the snapshot directory.
+func (m *Matcher) createFileOwners(stable certifiedSnapshot) {
 	parameters, fileQueue := &m.config.Network.Parameters, m.host.NewQueue()
 	m.evidence = newEvidenceLog(m.host, m.store.Snapshots, fileQueue)
 	for subject := range subjectCount {
@@ -118,9 +150,12 @@ func (m *Matcher) openStore() (state *restoredState, err error) {
 	m.certifiers[SubjectSnapshot].windowBatches += parameters.SnapshotIntervalBatches
 	m.snapshots = &snapshotter{
 		host: m.host, files: m.store.Snapshots, fileQueue: fileQueue, certifier: m.certifiers[SubjectSnapshot],
-		pruneLogs: m.pruneLogs, readCounts: make([]int, len(m.config.Network.Matchers)),
+		pruneLogs: m.pruneLogs, stable: stable, readCounts: make([]int, len(m.config.Network.Matchers)),
 	}
-	return m.snapshots.restoreNewest(m.config.Genesis)
+	m.checkpoints = &checkpointer{
+		host: m.host, policy: cmp.Or(m.config.Checkpoints, defaultCheckpointPolicy),
+		store: m.store, fileQueue: fileQueue, results: m.certifiers[SubjectResult],
+	}
 }
 
 func (m *Matcher) createComponents(state *restoredState) error {
@@ -142,12 +177,13 @@ func (m *Matcher) createComponents(state *restoredState) error {
 		onReveals:    func(chunk *admission.CheckedChunk) { m.pipeline.observeReveals(chunk.Batch, chunk) },
 		handles:      map[protocol.Hash]*chunkHandle{}, intakes: map[node.ID]*intake{},
 	}
-	m.pipeline, m.reporter = newPipeline(host, m.chunks, m, state), newReporter(host, m.orderer, m.feed)
+	m.pipeline, m.reporter = newPipeline(host, m.chunks, m.checkpoints, m, state), newReporter(host, m.orderer, m.feed)
 	m.downloader = &downloader{
 		host: host, genesis: m.config.Genesis, snapshots: m.snapshots, getSettledBatch: m.getSettledBatch, onRestored: m.handleRestored,
 		getProgress: func() (uint64, time.Duration) { return m.pipeline.clearedBatch, m.pipeline.lastClearedAt },
 	}
-	return m.orderer.start(state.position, m.config.TrustVoteLog)
+	// Consensus starts below a checkpoint, because peers may need every block after the stable snapshot.
+	return m.orderer.start(m.snapshots.stable.position, m.config.TrustVoteLog)
 }
 
 // HandleMessage implements node.Core. While a log cannot be synced, the matcher
@@ -238,6 +274,7 @@ func (m *Matcher) advance() {
 	m.pipeline.advanceAdmission(m.orderer.proposal)
 	m.pipeline.advanceClearing()
 	m.snapshots.stabilizeSettled(m.getSettledBatch())
+	m.checkpoints.writeIfSettled(m.getSettledBatch())
 }
 
 func (m *Matcher) getSettledBatch() uint64 { return max(m.feed.Watermark(), m.getProvenSettledBatch()) }
@@ -291,7 +328,7 @@ func (m *Matcher) handleCleared(result *exchange.Result) {
 }
 
 // handleDiverged stores this matcher's result of batch, if it has one, for an
-// audit, and then stops the matcher.
+// audit, removes the checkpoint, which may hold the cause, and then stops the matcher.
 func (m *Matcher) handleDiverged(batch uint64, cause error) {
 	if m.host.hasDiverged {
 		return
@@ -299,13 +336,20 @@ func (m *Matcher) handleDiverged(batch uint64, cause error) {
 	m.host.hasDiverged = true
 	result := m.feed.GetResult(batch)
 	m.snapshots.fileQueue.Run(func() {
+		cause = errors.Join(cause, m.store.Snapshots.RemoveCheckpoint())
 		if result != nil {
 			cause = errors.Join(cause, m.store.Snapshots.WriteDivergedResult(result.Append(nil)))
 		}
 	}, func() { m.host.Fail(cause) })
 }
 
-func (m *Matcher) handleCaptured(state *capturedState) { m.snapshots.scheduleSnapshot(state) }
+func (m *Matcher) handleCaptured(state *capturedState) {
+	if m.checkpoints.isSnapshotBatch(state.getBatch()) {
+		m.snapshots.scheduleSnapshot(state)
+	} else {
+		m.checkpoints.unsettled = state
+	}
+}
 
 func (m *Matcher) handleRestored(state *restoredState) {
 	m.orderer.install(state.position)

@@ -46,8 +46,9 @@ type pipelineListener interface {
 // separate queues, so a batch is acknowledged while earlier ones are cleared.
 type pipeline struct {
 	*host
-	chunks   *chunkCache
-	listener pipelineListener
+	chunks      *chunkCache
+	checkpoints *checkpointer
+	listener    pipelineListener
 	// Only work on the corresponding queue uses admission and exchange.
 	admission      *admission.State
 	admissionQueue node.Queue
@@ -66,10 +67,11 @@ type pipeline struct {
 	isDiscarded bool
 }
 
-func newPipeline(host *host, chunks *chunkCache, listener pipelineListener, state *restoredState) *pipeline {
+func newPipeline(host *host, chunks *chunkCache, checkpoints *checkpointer, listener pipelineListener, state *restoredState) *pipeline {
 	batch := state.position.state.CutBatch
+	state.admission.SetExtraSnapshots(checkpoints.mayCapture)
 	return &pipeline{
-		host: host, chunks: chunks, listener: listener,
+		host: host, chunks: chunks, checkpoints: checkpoints, listener: listener,
 		admission: state.admission, admissionQueue: host.NewQueue(), exchange: state.exchange, clearingQueue: host.NewQueue(),
 		admittedBatch: batch, clearedBatch: batch, lastClearedAt: host.Now(),
 	}
@@ -79,7 +81,7 @@ func newPipeline(host *host, chunks *chunkCache, listener pipelineListener, stat
 func (p *pipeline) replaceState(state *restoredState) *pipeline {
 	p.isDiscarded = true
 	p.chunks.evictAll()
-	next := newPipeline(p.host, p.chunks, p.listener, state)
+	next := newPipeline(p.host, p.chunks, p.checkpoints, p.listener, state)
 	for _, batch := range p.batches {
 		if batch.getNumber() > next.clearedBatch {
 			next.batches = append(next.batches, &pipelineBatch{sequencedBatch: batch.sequencedBatch, cutAt: p.Now(), closedAt: p.Now()})
@@ -225,12 +227,12 @@ func (p *pipeline) commitBatch(number uint64) {
 	})
 }
 
-// recordResult passes result to admission, and captures the state at a snapshot
-// batch. It queues its work before that of any later batch.
+// recordResult passes result to admission, and captures the state for a snapshot
+// or a checkpoint. It queues its work before that of any later batch.
 func (p *pipeline) recordResult(position chainPosition, result *exchange.Result) {
 	captured := &capturedState{position: position}
 	record := func() { captured.admission = p.admission.RecordResult(result.Header.Batch, result.AdmissionUpdates) }
-	if result.Header.Batch%p.network.Parameters.SnapshotIntervalBatches != 0 {
+	if !p.checkpoints.decideCapture(result, p.isCatchingUp()) {
 		p.admissionQueue.Run(record, nil)
 		return
 	}

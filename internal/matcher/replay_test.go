@@ -3,6 +3,7 @@ package matcher
 import (
 	"errors"
 	"io"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -33,7 +34,7 @@ func TestReplayRejectsAnAlteredSnapshot(t *testing.T) {
 	t.Parallel()
 	c := newTestCluster(t)
 	c.waitUntilStable(testSnapshotInterval)
-	require.NoError(t, c.matchers[0].store.Snapshots.WriteContent(testSnapshotInterval, []byte("altered")))
+	require.NoError(t, c.matchers[0].store.Snapshots.WriteContent(testSnapshotInterval, slices.Chunk([]byte("altered"), snapshotPartBytes)))
 	_, err := OpenReplay(c.genesis, c.network, c.disks[0].Root())
 	require.ErrorContains(t, err, "does not match its certificate")
 }

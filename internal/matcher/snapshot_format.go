@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"iter"
 	"slices"
 
 	"kiwara.example/kiwara/internal/admission"
@@ -41,21 +42,45 @@ func newGenesisState(genesis *protocol.Genesis, network *protocol.Network) *rest
 	return &restoredState{admission: admission.New(network, genesis), exchange: exchange.New(genesis, network)}
 }
 
-// appendContent appends the snapshot's canonical bytes.
-func (s *capturedState) appendContent(buffer []byte) []byte {
-	buffer = s.position.state.Append(s.position.block.Append(append(buffer, protocol.FormatVersion)))
-	lengthOffset := len(buffer)
-	buffer = binary.BigEndian.AppendUint64(buffer, 0)
-	admissionOffset := len(buffer)
-	buffer = s.admission.Append(buffer)
-	binary.BigEndian.PutUint64(buffer[lengthOffset:], uint64(len(buffer)-admissionOffset))
-	return s.exchange.Append(buffer)
+func (s *capturedState) getBatch() uint64 { return s.position.state.CutBatch }
+
+// encode passes the snapshot's canonical bytes to write, in pieces that are valid only during the call.
+func (s *capturedState) encode(write func(piece []byte)) {
+	admissionContent := s.admission.Append(nil)
+	prefix := s.position.state.Append(s.position.block.Append([]byte{protocol.FormatVersion}))
+	write(binary.BigEndian.AppendUint64(prefix, uint64(len(admissionContent))))
+	write(admissionContent)
+	s.exchange.Encode(write)
+}
+
+// encodeParts yields the snapshot's parts in one reused buffer, so that the whole
+// content is never in memory.
+func (s *capturedState) encodeParts() iter.Seq[[]byte] {
+	return func(yield func([]byte) bool) {
+		part, isConsumed := make([]byte, 0, snapshotPartBytes), true
+		s.encode(func(piece []byte) {
+			for len(piece) > 0 && isConsumed {
+				length := min(len(piece), snapshotPartBytes-len(part))
+				if part, piece = append(part, piece[:length]...), piece[length:]; len(part) == snapshotPartBytes {
+					isConsumed, part = yield(part), part[:0]
+				}
+			}
+		})
+		if len(part) > 0 {
+			yield(part)
+		}
+	}
+}
+
+// readPosition reads the start of a snapshot's content.
+func readPosition(decoder *codec.Decoder) chainPosition {
+	decoder.Version(protocol.FormatVersion)
+	return chainPosition{consensus.ReadBlockID(decoder), sequencer.ReadState(decoder)}
 }
 
 func restoreContent(genesis *protocol.Genesis, network *protocol.Network, content []byte) (*restoredState, error) {
 	decoder := codec.NewDecoder(content)
-	decoder.Version(protocol.FormatVersion)
-	state := &restoredState{position: chainPosition{consensus.ReadBlockID(decoder), sequencer.ReadState(decoder)}}
+	state := &restoredState{position: readPosition(decoder)}
 	admissionContent := decoder.Raw(int(decoder.Uint64()))
 	if err := decoder.Err(); err != nil {
 		return nil, fmt.Errorf("decode snapshot: %w", err)
@@ -75,11 +100,15 @@ type manifest struct {
 }
 
 func newManifest(batch uint64, content []byte) manifest {
-	result := manifest{batch: batch, byteCount: len(content)}
+	result := manifest{batch: batch}
 	for part := range slices.Chunk(content, snapshotPartBytes) {
-		result.partHashes = append(result.partHashes, sha256.Sum256(part))
+		result.addPart(part)
 	}
 	return result
+}
+
+func (m *manifest) addPart(part []byte) {
+	m.byteCount, m.partHashes = m.byteCount+len(part), append(m.partHashes, sha256.Sum256(part))
 }
 
 func (m manifest) encode() []byte {

@@ -1,16 +1,11 @@
 package matcher
 
 import (
-	"errors"
-	"fmt"
-	"io/fs"
 	"slices"
 	"time"
 
 	"kiwara.example/kiwara/internal/matcher/store"
 	"kiwara.example/kiwara/internal/node"
-	"kiwara.example/kiwara/internal/protocol"
-	"kiwara.example/kiwara/internal/storage"
 )
 
 const (
@@ -48,41 +43,6 @@ type snapshotter struct {
 	readCounts []int
 }
 
-// restoreNewest returns the newest intact stable snapshot, or else the genesis state.
-func (s *snapshotter) restoreNewest(genesis *protocol.Genesis) (*restoredState, error) {
-	batches, err := s.files.ListStable()
-	if err != nil {
-		return nil, err
-	}
-	for _, batch := range batches {
-		snapshot, content, err := readStableSnapshot(s.network, s.files, batch)
-		if errors.Is(err, storage.ErrCorrupt) || errors.Is(err, fs.ErrNotExist) {
-			s.Logger().Warn("skipping an unreadable snapshot", "batch", batch, "error", err)
-			continue
-		} else if err != nil {
-			return nil, err
-		}
-		state, err := restoreContent(genesis, s.network, content)
-		if err != nil {
-			return nil, fmt.Errorf("snapshot of batch %d: %w", batch, err)
-		}
-		s.stable, s.stable.position = snapshot, state.position
-		return state, nil
-	}
-	return newGenesisState(genesis, s.network), nil
-}
-
-func readStableSnapshot(network *protocol.Network, files *store.Snapshots, batch uint64) (snapshot certifiedSnapshot, content []byte, err error) {
-	content, certificate, err := files.ReadStable(batch)
-	if err == nil {
-		snapshot, err = verifySnapshotCertificate(network, certificate)
-	}
-	if err != nil {
-		return snapshot, nil, fmt.Errorf("snapshot of batch %d: %w", batch, err)
-	}
-	return snapshot, content, nil
-}
-
 // scheduleSnapshot writes state after a delay that differs between the matchers,
 // so that a quorum of them is never slowed down at the same time.
 func (s *snapshotter) scheduleSnapshot(state *capturedState) {
@@ -100,18 +60,23 @@ func (s *snapshotter) scheduleSnapshot(state *capturedState) {
 // writeSnapshot stores and signs state. It skips a snapshot that it cannot
 // store, which only postpones pruning.
 func (s *snapshotter) writeSnapshot(state *capturedState) {
-	position, batch := state.position, state.position.state.CutBatch
+	position, batch := state.position, state.getBatch()
 	if s.isWriting || batch <= s.stable.batch {
 		return
 	}
 	s.isWriting = true
 	stable, startedAt := s.stable, s.Now()
 	s.removeFiles(func(other uint64) bool { return other > stable.batch && other+2*s.certifier.windowBatches < batch })
-	var written manifest
+	written := manifest{batch: batch}
 	var err error
 	s.fileQueue.Run(func() {
-		content := state.appendContent(make([]byte, 0, stable.byteCount+stable.byteCount/8))
-		written, err = newManifest(batch, content), s.files.WriteContent(batch, content)
+		err = s.files.WriteContent(batch, func(yield func([]byte) bool) {
+			for part := range state.encodeParts() {
+				if written.addPart(part); !yield(part) {
+					return
+				}
+			}
+		})
 	}, func() {
 		if s.isWriting = false; err != nil {
 			s.Logger().Warn("storing a snapshot failed", "batch", batch, "error", err)

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"math"
+
+	"kiwara.example/kiwara/internal/parallel"
 )
 
 // MaxAccounts bounds the number of accounts in a network.
@@ -13,7 +15,7 @@ func (g *Genesis) validateState() error {
 	if len(g.Traders) == 0 || len(g.Assets) == 0 {
 		return fmt.Errorf("genesis has %d traders and %d assets, expected at least one of each", len(g.Traders), len(g.Assets))
 	}
-	if err := validateEach("traders", g.Traders, (*GenesisTrader).validate); err != nil {
+	if err := g.validateTraders(); err != nil {
 		return err
 	}
 	accountCount := g.FirstAccounts()[len(g.Traders)]
@@ -34,6 +36,13 @@ func (g *Genesis) validateState() error {
 			return allocation.validate(accountCount, supplies)
 		}),
 	)
+}
+
+// validateTraders runs in parallel, because decoding the keys is a large part of a node's start.
+func (g *Genesis) validateTraders() error {
+	failures := make([]error, len(g.Traders))
+	parallel.ForEach(len(g.Traders), func(i int) { failures[i] = g.Traders[i].validate() })
+	return validateEach("traders", failures, func(err *error) error { return *err })
 }
 
 func validateEach[T any](field string, elements []T, validate func(*T) error) error {

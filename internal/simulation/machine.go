@@ -15,7 +15,10 @@ import (
 	"kiwara.example/kiwara/internal/storage/memoryfs"
 )
 
-const normalWorkDuration = time.Millisecond
+const (
+	normalWorkDuration        = time.Millisecond
+	checkpointIntervalBatches = 5
+)
 
 // machine is the disk, the clocks and the network interface of one node. A
 // matcher with a twin has two machines.
@@ -81,6 +84,7 @@ func (m *machine) newCore(p *process) node.Core {
 		return gateway.New(p, gateway.Config{Network: s.network, Index: m.id.Index, Key: m.key})
 	}
 	config := matcher.Config{Genesis: s.genesis, Network: s.network, Index: m.id.Index, Key: m.key, FS: m.disk.Root()}
+	config.Checkpoints = matcher.CheckpointPolicy{IntervalBatches: checkpointIntervalBatches}
 	if m.faulty {
 		return byzantine.New(p, config)
 	}

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"io/fs"
+	"iter"
 	"slices"
 )
 
@@ -23,6 +25,11 @@ const (
 // WriteFile atomically and durably replaces name with the concatenation of
 // parts. Calls for one directory must not overlap.
 func WriteFile(directory FS, name string, parts ...[]byte) error {
+	return WriteFileFrom(directory, name, slices.Values(parts))
+}
+
+// WriteFileFrom is WriteFile for parts that are each valid only until the next.
+func WriteFileFrom(directory FS, name string, parts iter.Seq[[]byte]) error {
 	file, err := directory.Create(temporaryName)
 	if err != nil {
 		return err
@@ -36,10 +43,26 @@ func WriteFile(directory FS, name string, parts ...[]byte) error {
 	return directory.Sync()
 }
 
-func writeChecksummed(file File, parts [][]byte) error {
+// OverwriteFile is WriteFileFrom in place, which reuses the file's disk blocks and
+// cached pages. A crash may leave the file corrupt or absent, and an error removes it.
+func OverwriteFile(directory FS, name string, parts iter.Seq[[]byte]) error {
+	file, err := directory.Open(name)
+	if errors.Is(err, fs.ErrNotExist) {
+		file, err = directory.Create(name)
+	}
+	if err != nil {
+		return err
+	}
+	if err = errors.Join(writeChecksummed(file, parts), file.Close()); err != nil {
+		return errors.Join(err, directory.Remove(name))
+	}
+	return directory.Sync()
+}
+
+func writeChecksummed(file File, parts iter.Seq[[]byte]) error {
 	var offset, syncedOffset int64
 	var checksum uint32
-	for _, part := range parts {
+	for part := range parts {
 		for block := range slices.Chunk(part, fileSyncBytes) {
 			if _, err := file.WriteAt(block, offset); err != nil {
 				return err
@@ -52,6 +75,9 @@ func writeChecksummed(file File, parts [][]byte) error {
 				syncedOffset = offset
 			}
 		}
+	}
+	if err := file.Truncate(offset + int64(FileTrailerBytes)); err != nil {
+		return err
 	}
 	trailer := append([]byte(fileMagic), formatVersion)
 	return writeAndSync(file, binary.BigEndian.AppendUint32(trailer, crc32.Update(checksum, crcTable, trailer)), offset)

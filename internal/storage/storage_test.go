@@ -5,6 +5,7 @@ import (
 	"io/fs"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"syscall"
 	"testing"
 
@@ -169,6 +170,23 @@ func TestFileIsAtomicDurableAndChecksummed(t *testing.T) {
 	disk.FlipBit(random)
 	_, err = storage.ReadFile(disk.Root(), "snapshot")
 	require.ErrorIs(t, err, storage.ErrCorrupt)
+}
+
+func TestOverwrittenFileIsOldNewOrReportedCorrupt(t *testing.T) {
+	disk, random := memoryfs.New(), rand.New(rand.NewPCG(1, 0))
+	previous, next := bytes.Repeat([]byte{1}, 1000), bytes.Repeat([]byte{2}, 600)
+	require.NoError(t, storage.OverwriteFile(disk.Root(), "file", slices.Chunk(previous, 100)))
+	disk.SetHook(func(memoryfs.Operation, string) error {
+		content, err := storage.ReadFile(disk.Crash(random).Root(), "file")
+		if !bytes.Equal(content, previous) && !bytes.Equal(content, next) {
+			require.ErrorIs(t, err, storage.ErrCorrupt)
+		}
+		return nil
+	})
+	require.NoError(t, storage.OverwriteFile(disk.Root(), "file", slices.Chunk(next, 100)))
+	content, err := storage.ReadFile(disk.Crash(nil).Root(), "file")
+	require.NoError(t, err)
+	require.Equal(t, next, content)
 }
 
 func TestCrashDropsUnsyncedWrites(t *testing.T) {

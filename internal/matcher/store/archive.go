@@ -22,11 +22,11 @@ type Archive struct {
 
 // OpenArchive reads the votes and indexes the chunks in root.
 func OpenArchive(root storage.FS, verifier Verifier) (*Archive, error) {
-	directory, err := root.Sub(snapshotDirectory)
+	snapshots, err := OpenSnapshots(root)
 	if err != nil {
 		return nil, err
 	}
-	archive := &Archive{Snapshots: &Snapshots{directory}, chunks: &Chunks{index: map[protocol.Hash]*chunkEntry{}}}
+	archive := &Archive{Snapshots: snapshots, chunks: &Chunks{index: map[protocol.Hash]*chunkEntry{}}}
 	if _, err = scanLog(root, voteDirectory, verifier.IsValidVoteRecord, func(_ storage.Position, record []byte) error {
 		archive.VoteRecords = append(archive.VoteRecords, record)
 		return nil

@@ -3,6 +3,8 @@ package store
 import (
 	"errors"
 	"fmt"
+	"io/fs"
+	"iter"
 	"slices"
 	"strconv"
 	"strings"
@@ -13,6 +15,7 @@ import (
 const (
 	contentExtension     = "snapshot"
 	certificateExtension = "certificate"
+	checkpointName       = "checkpoint"
 	evidenceName         = "evidence"
 	divergedResultName   = "diverged-result"
 )
@@ -22,6 +25,15 @@ const (
 // goroutine; those that write must not overlap each other.
 type Snapshots struct {
 	directory storage.FS
+}
+
+// OpenSnapshots opens the snapshot files in root, without reading any.
+func OpenSnapshots(root storage.FS) (*Snapshots, error) {
+	directory, err := root.Sub(snapshotDirectory)
+	if err != nil {
+		return nil, fmt.Errorf("open the snapshot directory: %w", err)
+	}
+	return &Snapshots{directory}, nil
 }
 
 func formatSnapshotName(batch uint64, extension string) string {
@@ -35,8 +47,8 @@ func parseSnapshotName(name string) (batch uint64, extension string, isValid boo
 }
 
 // WriteContent stores the state after batch.
-func (s *Snapshots) WriteContent(batch uint64, content []byte) error {
-	return storage.WriteFile(s.directory, formatSnapshotName(batch, contentExtension), content)
+func (s *Snapshots) WriteContent(batch uint64, parts iter.Seq[[]byte]) error {
+	return storage.WriteFileFrom(s.directory, formatSnapshotName(batch, contentExtension), parts)
 }
 
 // WriteCertificate makes the snapshot of batch stable.
@@ -84,6 +96,24 @@ func (s *Snapshots) RemoveIf(isObsolete func(batch uint64) bool) error {
 		}
 	}
 	return err
+}
+
+// WriteCheckpoint replaces the checkpoint, an uncertified snapshot. A failure may destroy the old one.
+func (s *Snapshots) WriteCheckpoint(parts iter.Seq[[]byte]) error {
+	return storage.OverwriteFile(s.directory, checkpointName, parts)
+}
+
+// ReadCheckpoint returns the checkpoint. The error wraps fs.ErrNotExist if there is none.
+func (s *Snapshots) ReadCheckpoint() ([]byte, error) {
+	return storage.ReadFile(s.directory, checkpointName)
+}
+
+// RemoveCheckpoint durably removes the checkpoint, if there is one.
+func (s *Snapshots) RemoveCheckpoint() error {
+	if err := s.directory.Remove(checkpointName); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return s.directory.Sync()
 }
 
 // WriteEvidence replaces the evidence file, which is never pruned.

@@ -2,7 +2,7 @@
 //
 //	chunks/     a log of every accepted chunk, indexed in memory by digest
 //	votes/      a log of consensus records
-//	snapshots/  the newest certified snapshots, evidence, and any diverged result
+//	snapshots/  the newest certified snapshots, the checkpoint, evidence, and any diverged result
 //
 // The two logs are separate so that a vote's sync does not write bulk data, and
 // so that damage to a chunk, which peers can replace, loses no vote.
@@ -61,11 +61,8 @@ func openWithSegmentSize(environment node.Environment, root storage.FS, verifier
 	if err != nil {
 		return nil, fmt.Errorf("open the vote log: %w", err)
 	}
-	directory, err := root.Sub(snapshotDirectory)
-	if err != nil {
-		return nil, fmt.Errorf("open the snapshot directory: %w", err)
-	}
-	return &Store{chunks, votes, &Snapshots{directory}}, nil
+	snapshots, err := OpenSnapshots(root)
+	return &Store{chunks, votes, snapshots}, err
 }
 
 // Err returns the error, such as a full disk, that keeps a log from syncing.

@@ -1,0 +1,98 @@
+package matcher
+
+import (
+	"errors"
+	"io/fs"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/node/nodetest"
+)
+
+// newCheckpointingCluster returns a cluster in which matcher i checkpoints the batches i mod 7.
+func newCheckpointingCluster(t *testing.T, minOperationCount int) *testCluster {
+	c := newTestCluster(t)
+	for index, disk := range c.disks {
+		c.startMatcher(index, disk, func(config *Config) {
+			config.Checkpoints = CheckpointPolicy{IntervalBatches: uint64(len(c.disks)), MinOperationCount: minOperationCount}
+		})
+	}
+	return c
+}
+
+func (c *testCluster) readStoredBatch(index int) uint64 {
+	stored, err := readStoredState(c.genesis, c.network, c.matchers[index].store.Snapshots)
+	require.NoError(c.t, err)
+	return stored.position.state.CutBatch
+}
+
+func TestMatchersRestartFromDifferentCheckpoints(t *testing.T) {
+	t.Parallel()
+	c := newCheckpointingCluster(t, 0)
+	original := c.gateways[0].placeOrder()
+	c.settleBatches(11 - c.settledBatch)
+	c.RunFor(50 * time.Millisecond)
+	c.restartMatchers(0, 1, 2, 3, 4, 5, 6)
+	for index, expected := range []uint64{8, 8, 9, 10, 11, 8, 8} {
+		require.Equal(t, expected, c.matchers[index].pipeline.clearedBatch, "matcher %d", index)
+	}
+	duplicate := c.gateways[1].commitEnvelope(original.envelope, original.reveal)
+	c.waitUntilAcknowledged(duplicate)
+	require.Equal(t, original.verdict, duplicate.verdict)
+	c.requireInService(4)
+}
+
+func TestRestartedMatchersServeTheBlocksBeforeTheirCheckpoints(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t)
+	for index, disk := range c.disks {
+		c.startMatcher(index, disk, func(config *Config) { config.Checkpoints.IntervalBatches = 1 })
+	}
+	c.stopMatchers(6)
+	c.settleBatches(2)
+	c.RunFor(50 * time.Millisecond)
+	c.stopMatchers(4, 5)
+	c.restartMatchers(0, 1, 2, 3, 6)
+	require.EqualValues(t, 3, c.matchers[0].pipeline.clearedBatch)
+	c.requireTrading()
+}
+
+func TestUnsettledBatchIsNotCheckpointed(t *testing.T) {
+	t.Parallel()
+	c := newCheckpointingCluster(t, 0)
+	c.dropPackets(func(packet *nodetest.Packet) bool { return packet.From.Role == node.RoleLedger })
+	c.RunFor(3 * time.Second)
+	require.Greater(t, c.matchers[3].pipeline.clearedBatch, uint64(3))
+	require.Zero(t, c.readStoredBatch(3))
+}
+
+func TestIdleMatcherWritesNoCheckpoint(t *testing.T) {
+	t.Parallel()
+	c := newCheckpointingCluster(t, 1)
+	c.settleBatches(3)
+	_, err := c.matchers[3].store.Snapshots.ReadCheckpoint()
+	require.ErrorIs(t, err, fs.ErrNotExist)
+}
+
+type failureRecorder struct {
+	node.Environment
+	err error
+}
+
+func (r *failureRecorder) Fail(err error) { r.err = err }
+
+func TestDivergedMatcherDiscardsItsCheckpoint(t *testing.T) {
+	t.Parallel()
+	c := newCheckpointingCluster(t, 0)
+	c.settleBatches(6 - c.settledBatch)
+	require.EqualValues(t, 5, c.readStoredBatch(5))
+	diverged := c.matchers[5]
+	recorder := &failureRecorder{Environment: diverged.host.Environment}
+	diverged.host.Environment = recorder
+	diverged.handleDiverged(6, errors.New("diverged"))
+	c.waitUntil("a failure", func() bool { return recorder.err != nil })
+	require.EqualValues(t, testSnapshotInterval, c.readStoredBatch(5))
+}
