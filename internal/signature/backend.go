@@ -1,22 +1,24 @@
 package signature
 
 import (
-	"hash/maphash"
-	"sync/atomic"
-
+	"filippo.io/edwards25519"
 	"github.com/oasisprotocol/curve25519-voi/curve"
 	"github.com/oasisprotocol/curve25519-voi/curve/scalar"
 
-	"kiwara.example/kiwara/internal/signature/ifma"
+	"kiwara.example/kiwara/internal/signature/keycache"
+	"kiwara.example/kiwara/internal/signature/simd"
 )
 
-type term = ifma.Term
+type (
+	term  = simd.Term
+	point = simd.Point
+)
 
-// backend is one implementation of the curve arithmetic. Package ifma documents
-// the three functions. The first keyCount terms of a sum have points that recur in later calls.
+// backend is one implementation of the curve arithmetic. Package simd documents
+// the three functions.
 type backend struct {
 	multiplyBase func(scalars [][32]byte)
-	checkSum     func(terms []term, keyCount int) bool
+	sumTerms     func(terms []term) *edwards25519.Point
 	checkTriples func(triples [][3]term) []bool
 	// One sum covers more than maxExactItems and at most maxCombinedItems signatures.
 	maxExactItems, maxCombinedItems int
@@ -24,7 +26,7 @@ type backend struct {
 
 // portableBackend uses curve25519-voi.
 var portableBackend = &backend{
-	multiplyBase: multiplyBasePortably, checkSum: checkSumPortably, checkTriples: checkTriplesPortably,
+	multiplyBase: multiplyBasePortably, sumTerms: sumTermsPortably, checkTriples: checkTriplesPortably,
 	maxExactItems: 1, maxCombinedItems: 256,
 }
 
@@ -38,28 +40,23 @@ func decodePoint(encoding *[32]byte, out *curve.EdwardsPoint) (valid bool) {
 	return err == nil
 }
 
-type decodedKey struct {
-	encoding [32]byte
-	valid    bool
-	point    curve.EdwardsPoint
-}
+// decodedKeys saves the square root in decoding a key.
+var decodedKeys keycache.Cache[curve.EdwardsPoint]
 
-// keyCache saves the square root in decoding a key. It is direct-mapped, and
-// holds at most 27 MB of immutable entries.
-var (
-	keyCache     [1 << 17]atomic.Pointer[decodedKey]
-	keyCacheSeed = maphash.MakeSeed()
-)
-
-func decodeKey(encoding *[32]byte) *decodedKey {
-	slot := &keyCache[maphash.Bytes(keyCacheSeed, encoding[:])%uint64(len(keyCache))]
-	key := slot.Load()
-	if key == nil || key.encoding != *encoding {
-		key = &decodedKey{encoding: *encoding}
-		key.valid = decodePoint(encoding, &key.point)
-		slot.Store(key)
+// loadPoint returns source decoded, in storage or in the cache, or nil if it is invalid.
+func loadPoint(source *point, storage *curve.EdwardsPoint) *curve.EdwardsPoint {
+	if source.IsKey {
+		if cached := decodedKeys.Get(&source.Encoding); cached != nil {
+			return cached
+		}
 	}
-	return key
+	if !decodePoint(&source.Encoding, storage) {
+		return nil
+	}
+	if source.IsKey {
+		decodedKeys.Put(&source.Encoding, *storage)
+	}
+	return storage
 }
 
 func multiplyBasePortably(scalars [][32]byte) {
@@ -69,34 +66,28 @@ func multiplyBasePortably(scalars [][32]byte) {
 	}
 }
 
-func checkSumPortably(terms []term, keyCount int) bool {
-	scalarValues, pointValues := make([]scalar.Scalar, len(terms)), make([]curve.EdwardsPoint, len(terms)-keyCount)
+func sumTermsPortably(terms []term) *edwards25519.Point {
+	scalarValues, pointValues := make([]scalar.Scalar, len(terms)), make([]curve.EdwardsPoint, len(terms))
 	scalars, points := make([]*scalar.Scalar, len(terms)), make([]*curve.EdwardsPoint, len(terms))
 	for i := range terms {
-		var valid bool
-		if i < keyCount {
-			key := decodeKey(&terms[i].Point)
-			points[i], valid = &key.point, key.valid
-		} else {
-			points[i] = &pointValues[i-keyCount]
-			valid = decodePoint(&terms[i].Point, points[i])
-		}
-		if !valid {
-			return false
+		if points[i] = loadPoint(terms[i].Point, &pointValues[i]); points[i] == nil {
+			return nil
 		}
 		scalars[i] = convertScalar(&terms[i].Scalar, &scalarValues[i])
 	}
-	return curve.NewEdwardsPoint().MultiscalarMulVartime(scalars, points).IsSmallOrder()
+	encoding := curve.NewCompressedEdwardsY().SetEdwardsPoint(curve.NewEdwardsPoint().MultiscalarMulVartime(scalars, points))
+	sum, _ := new(edwards25519.Point).SetBytes(encoding[:]) // The encoding of a point is valid.
+	return sum
 }
 
 // checkTriplesPortably relies on the layout that equation.getTriple gives.
 func checkTriplesPortably(triples [][3]term) []bool {
 	results := make([]bool, len(triples))
 	for i := range triples {
-		var sum, commitment curve.EdwardsPoint
+		var sum, keyStorage, commitment curve.EdwardsPoint
 		triple := &triples[i]
-		if key := decodeKey(&triple[0].Point); key.valid && decodePoint(&triple[2].Point, &commitment) {
-			sum.DoubleScalarMulBasepointVartime(convertScalar(&triple[0].Scalar, scalar.New()), &key.point, convertScalar(&triple[1].Scalar, scalar.New()))
+		if key := loadPoint(triple[0].Point, &keyStorage); key != nil && decodePoint(&triple[2].Point.Encoding, &commitment) {
+			sum.DoubleScalarMulBasepointVartime(convertScalar(&triple[0].Scalar, scalar.New()), key, convertScalar(&triple[1].Scalar, scalar.New()))
 			results[i] = sum.Add(&sum, &commitment).IsSmallOrder()
 		}
 	}

@@ -1,17 +1,17 @@
 package signature
 
-import "kiwara.example/kiwara/internal/signature/ifma"
+import "kiwara.example/kiwara/internal/signature/simd"
 
 var nativeBackend = selectBackend()
 
 func selectBackend() *backend {
-	if !ifma.Supported {
+	if !simd.Supported {
 		return portableBackend
 	}
 	return &backend{
-		multiplyBase:  ifma.MultiplyBase,
-		checkSum:      func(terms []term, _ int) bool { return ifma.CheckSum(terms) },
-		checkTriples:  ifma.CheckTriples,
-		maxExactItems: 8, maxCombinedItems: (ifma.MaxTerms - 1) / 2,
+		multiplyBase:  simd.MultiplyBase,
+		sumTerms:      simd.Sum,
+		checkTriples:  simd.CheckTriples,
+		maxExactItems: simd.LaneCount, maxCombinedItems: (simd.MaxTerms - 1) / 2,
 	}
 }

@@ -58,7 +58,7 @@ type Request struct {
 }
 
 // SignBatch returns the result of Sign for each of requests, at a lower cost per
-// request on processors with AVX-512 IFMA. It runs on the calling goroutine.
+// request on processors with AVX2. It runs on the calling goroutine.
 func SignBatch(requests []Request) []Signature { return nativeBackend.signBatch(requests) }
 
 func (b *backend) signBatch(requests []Request) []Signature {

@@ -39,7 +39,7 @@ func VerifyBatch(items []Item) []bool {
 // equation says that the signature (R, s) with a canonical s is valid under the
 // key A: kA - sB + R has small order, where k is challenge and B the base point.
 type equation struct {
-	*Item
+	key, commitment     point
 	challenge, negatedS edwards25519.Scalar
 	verdict             *bool
 }
@@ -49,8 +49,9 @@ func (b *backend) verifyBatch(items []Item) []bool {
 	for i := range items {
 		item := &items[i]
 		if s, err := edwards25519.NewScalar().SetCanonicalBytes(item.Signature[32:]); err == nil {
-			challenge := hashToScalar([32]byte(item.Signature[:]), item.Key, item.Digest)
-			equations = append(equations, equation{item, challenge, *s.Negate(s), &verdicts[i]})
+			key, commitment := point{Encoding: item.Key, IsKey: true}, point{Encoding: [32]byte(item.Signature[:])}
+			challenge := hashToScalar(commitment.Encoding, item.Key, item.Digest)
+			equations = append(equations, equation{key, commitment, challenge, *s.Negate(s), &verdicts[i]})
 		}
 	}
 	// Equal parts avoid a small last one, which would pay for all the doublings.
@@ -65,61 +66,114 @@ func (b *backend) verifyBatch(items []Item) []bool {
 
 // checkEach sets the verdict of each of equations by an exact check.
 func (b *backend) checkEach(equations []equation) {
-	triples := make([][3]term, len(equations))
+	triples, base := make([][3]term, len(equations)), newBasePoint()
 	for i := range equations {
-		triples[i] = equations[i].getTriple()
+		triples[i] = equations[i].getTriple(base)
 	}
 	for i, valid := range b.checkTriples(triples) {
 		*equations[i].verdict = valid
 	}
 }
 
+func newBasePoint() *point { return &point{Encoding: baseEncoding, IsKey: true} }
+
 // getTriple returns the terms kA, -sB and 1R.
-func (e *equation) getTriple() [3]term {
-	return [3]term{newTerm(&e.challenge, e.Key), newTerm(&e.negatedS, baseEncoding), {Scalar: [32]byte{1}, Point: [32]byte(e.Signature[:])}}
+func (e *equation) getTriple(base *point) [3]term {
+	return [3]term{newTerm(&e.challenge, &e.key), newTerm(&e.negatedS, base), {Scalar: [32]byte{1}, Point: &e.commitment}}
 }
 
-func newTerm(factor *edwards25519.Scalar, point [32]byte) term {
-	return term{Scalar: [32]byte(factor.Bytes()), Point: point}
+func newTerm(factor *edwards25519.Scalar, multiplied *point) term {
+	return term{Scalar: [32]byte(factor.Bytes()), Point: multiplied}
 }
 
-// checkCombined checks the sum of equations, each times a random 126-bit factor,
-// and marks all valid if it holds. Equations under one key share that key's term.
+// checkCombined sets the verdicts of equations if at most one is invalid, and reports
+// whether it did. It is wrong with a probability below 2^-116.
+//
+// The sum S of the equations, each times a random factor, is the identity if all are
+// valid. Otherwise each factor is also multiplied by its equation's index. If that sum
+// is jS, the difference is a random combination of all equations but j, and it holds.
 func (b *backend) checkCombined(equations []equation) bool {
+	factors, invalidIndex := drawFactors(len(equations)), -1
+	sum := b.sumEquations(equations, factors)
+	if sum == nil {
+		return false
+	}
+	if sum.Equal(edwards25519.NewIdentityPoint()) == 0 {
+		for i := range factors {
+			index := convertShortScalar([]byte{byte(i), byte(i >> 8)})
+			factors[i].Multiply(&factors[i], &index)
+		}
+		if invalidIndex = findMultiple(b.sumEquations(equations, factors), sum, len(equations)); invalidIndex < 0 {
+			return false
+		}
+	}
+	for i := range equations {
+		*equations[i].verdict = i != invalidIndex
+	}
+	return true
+}
+
+// drawFactors returns random scalars of 126 bits, so that no signed digit carries beyond factorBytes.
+func drawFactors(count int) []edwards25519.Scalar {
+	factors, random := make([]edwards25519.Scalar, 0, count), make([]byte, count*factorBytes)
+	rand.Read(random)
+	for encoded := range slices.Chunk(random, factorBytes) {
+		encoded[factorBytes-1] >>= 2
+		factors = append(factors, convertShortScalar(encoded))
+	}
+	return factors
+}
+
+func convertShortScalar(littleEndian []byte) (scalar edwards25519.Scalar) {
+	var padded [32]byte
+	copy(padded[:factorBytes], littleEndian)
+	_, _ = scalar.SetCanonicalBytes(padded[:]) // It is below the group order.
+	return scalar
+}
+
+// findMultiple returns the j below limit for which multiple is j times base, or -1.
+func findMultiple(multiple, base *edwards25519.Point, limit int) int {
+	candidate := edwards25519.NewIdentityPoint()
+	for j := range limit {
+		if candidate.Equal(multiple) == 1 {
+			return j
+		}
+		candidate.Add(candidate, base)
+	}
+	return -1
+}
+
+// sumEquations returns the cofactor times the sum of equations, each times its factor,
+// or nil if a point is invalid. Equations under one key share that key's term.
+func (b *backend) sumEquations(equations []equation, factors []edwards25519.Scalar) *edwards25519.Point {
 	keys, keyIndexes := indexKeys(equations)
 	keyFactors, baseFactor := make([]edwards25519.Scalar, len(keys)), edwards25519.NewScalar()
-	terms, random := make([]term, len(keys)+1+len(equations)), make([]byte, len(equations)*factorBytes)
-	rand.Read(random)
+	terms := make([]term, 0, len(equations)+len(keys)+1)
 	for i := range equations {
-		equation, commitment, keyFactor := &equations[i], &terms[len(keys)+1+i], &keyFactors[keyIndexes[i]]
-		commitment.Point = [32]byte(equation.Signature[:])
-		copy(commitment.Scalar[:factorBytes], random[i*factorBytes:])
-		commitment.Scalar[factorBytes-1] >>= 2 // No signed digit carries beyond factorBytes.
-		var factor edwards25519.Scalar
-		_, _ = factor.SetCanonicalBytes(commitment.Scalar[:]) // 126 bits are canonical.
-		keyFactor.MultiplyAdd(&factor, &equation.challenge, keyFactor)
-		baseFactor.MultiplyAdd(&factor, &equation.negatedS, baseFactor)
+		equation, factor, keyFactor := &equations[i], &factors[i], &keyFactors[keyIndexes[i]]
+		keyFactor.MultiplyAdd(factor, &equation.challenge, keyFactor)
+		baseFactor.MultiplyAdd(factor, &equation.negatedS, baseFactor)
+		terms = append(terms, newTerm(factor, &equation.commitment))
 	}
 	for i, key := range keys {
-		terms[i] = newTerm(&keyFactors[i], *key)
+		terms = append(terms, newTerm(&keyFactors[i], key))
 	}
-	terms[len(keys)] = newTerm(baseFactor, baseEncoding)
-	valid := b.checkSum(terms, len(keys)+1)
-	for i := range equations {
-		*equations[i].verdict = valid
+	sum := b.sumTerms(append(terms, newTerm(baseFactor, newBasePoint())))
+	if sum == nil {
+		return nil
 	}
-	return valid
+	return sum.MultByCofactor(sum)
 }
 
 // indexKeys returns the distinct keys and each equation's index in them.
-func indexKeys(equations []equation) (keys []*PublicKey, indexes []uint16) {
-	keys, indexes = make([]*PublicKey, 0, len(equations)), make([]uint16, len(equations))
+func indexKeys(equations []equation) (keys []*point, indexes []uint16) {
+	keys, indexes = make([]*point, 0, len(equations)), make([]uint16, len(equations))
 	// A key that loses its slot to another one merely gets a second term.
 	var slots [1024]uint16
 	for i := range equations {
-		key := &equations[i].Key
-		slot := &slots[(int(key[0])|int(key[1])<<8)%len(slots)]
-		if *slot == 0 || *keys[*slot-1] != *key {
+		key := &equations[i].key
+		slot := &slots[(int(key.Encoding[0])|int(key.Encoding[1])<<8)%len(slots)]
+		if *slot == 0 || keys[*slot-1].Encoding != key.Encoding {
 			keys = append(keys, key)
 			*slot = uint16(len(keys))
 		}

@@ -61,6 +61,18 @@ func TestValidSignaturesPassTheCombinedCheck(t *testing.T) {
 	}
 }
 
+func TestOneInvalidSignatureIsFoundWithoutExactChecks(t *testing.T) {
+	valid := newItems(255, 100)
+	for _, backend := range []backend{*nativeBackend, *portableBackend} {
+		backend.checkTriples = func(triples [][3]term) []bool { return make([]bool, len(triples)) }
+		for _, index := range []int{0, 1, 100, len(valid) - 1} {
+			items, expected := slices.Clone(valid), slices.Repeat([]bool{true}, len(valid))
+			items[index].Digest[31], expected[index] = 1, false
+			require.Equal(t, expected, backend.verifyBatch(items))
+		}
+	}
+}
+
 func TestValidateRejectsAnInvalidEncoding(t *testing.T) {
 	require.NoError(t, GeneratePrivateKey().PublicKey().Validate())
 	require.ErrorContains(t, PublicKey{2}.Validate(), "not a curve point")

@@ -1,5 +1,8 @@
 #include "textflag.h"
+#include "dispatch_amd64.h"
 
+// A word holds one limb below 2^51 + 2^18, within the 52 bits that IFMA multiplies.
+// Every result is carried, so it has magnitude 1.
 // Every function uses only Z16 to Z31, so none needs VZEROUPPER.
 
 #define LOAD(p, r0, r1, r2, r3, r4) \
@@ -61,6 +64,7 @@
 //
 // func multiply(out, a, b *element)
 TEXT ·multiply(SB), NOSPLIT, $0-24
+	WITHOUT_IFMA_USE(multiplyAVX2)
 	MOVQ out+0(FP), DI
 	MOVQ a+8(FP), SI
 	MOVQ b+16(FP), DX
@@ -104,6 +108,7 @@ TEXT ·multiply(SB), NOSPLIT, $0-24
 
 // func square(out, a *element)
 TEXT ·square(SB), NOSPLIT, $0-16
+	WITHOUT_IFMA_USE(squareAVX2)
 	MOVQ out+0(FP), DI
 	MOVQ a+8(FP), SI
 	LOAD(SI, Z26, Z27, Z28, Z29, Z30)
@@ -123,6 +128,7 @@ TEXT ·square(SB), NOSPLIT, $0-16
 
 // func add(out, a, b *element)
 TEXT ·add(SB), NOSPLIT, $0-24
+	WITHOUT_IFMA_USE(addAVX2)
 	MOVQ   out+0(FP), DI
 	MOVQ   a+8(FP), SI
 	MOVQ   b+16(FP), DX
@@ -139,6 +145,7 @@ TEXT ·add(SB), NOSPLIT, $0-24
 
 // func subtract(out, a, b *element)
 TEXT ·subtract(SB), NOSPLIT, $0-24
+	WITHOUT_IFMA_USE(subtractAVX2)
 	MOVQ         out+0(FP), DI
 	MOVQ         a+8(FP), SI
 	MOVQ         b+16(FP), DX
@@ -152,19 +159,25 @@ TEXT ·subtract(SB), NOSPLIT, $0-24
 	CARRY_AND_STORE
 	RET
 
+// func normalize(e *element)
+TEXT ·normalize(SB), NOSPLIT, $0-8
+	WITHOUT_IFMA_USE(normalizeAVX2)
+	RET
+
 #define NEGATE_LIMB(offset, bias) \
 	VMOVDQU64 offset(DI), Z16;         \
 	VMOVDQU64 (320+offset)(DI), Z17;   \
-	VMOVDQU64 (960+offset)(DI), Z18;   \
+	VMOVDQU64 (640+offset)(DI), Z18;   \
 	VPBLENDMQ Z17, Z16, K1, Z19;       \
 	VPBLENDMQ Z16, Z17, K1, Z20;       \
 	VPSUBQ    Z18, bias, K1, Z18;      \
 	VMOVDQU64 Z19, offset(DI);         \
 	VMOVDQU64 Z20, (320+offset)(DI);   \
-	VMOVDQU64 Z18, (960+offset)(DI)
+	VMOVDQU64 Z18, (640+offset)(DI)
 
-// func negateLanes(p *cachedPoint, mask uint8)
+// func negateLanes(p *affinePoint, mask uint8)
 TEXT ·negateLanes(SB), NOSPLIT, $0-9
+	WITHOUT_IFMA_USE(negateLanesAVX2)
 	MOVQ         p+0(FP), DI
 	KMOVB        mask+8(FP), K1
 	VPBROADCASTQ twicePrime<>+0(SB), Z26

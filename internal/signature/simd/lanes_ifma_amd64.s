@@ -1,4 +1,5 @@
 #include "textflag.h"
+#include "dispatch_amd64.h"
 
 // Each iteration of gatherLanes and scatterLanes converts between four words, at
 // offset AX, of eight rows and four vectors.
@@ -13,13 +14,13 @@
 	MOVQ 48(SI), R11; \
 	MOVQ 56(SI), R12
 
-#define ROW_BYTES 160
 #define LOAD_PAIR(p, q, y, z) VMOVDQU64 (p)(AX*1), y; VINSERTI64X4 $1, (q)(AX*1), z, z
 #define STORE_PAIR(y, z, p, q) VMOVDQU64 y, (p)(AX*1); VEXTRACTI64X4 $1, z, (q)(AX*1)
 
-// func gatherLanes(out *cachedPoint, rows *[lanes]*tableRow)
+// func gatherLanes(first *element, rows *[maxLanes]*row)
 TEXT ·gatherLanes(SB), NOSPLIT, $0-16
-	MOVQ out+0(FP), DI
+	WITHOUT_IFMA_USE(gatherLanesAVX2)
+	MOVQ first+0(FP), DI
 	MOVQ rows+8(FP), SI
 	LOAD_ROW_POINTERS
 	XORL AX, AX
@@ -46,10 +47,11 @@ loop:
 	JB          loop
 	RET
 
-// func scatterLanes(rows *[lanes]*tableRow, source *cachedPoint)
+// func scatterLanes(rows *[maxLanes]*row, first *element)
 TEXT ·scatterLanes(SB), NOSPLIT, $0-16
+	WITHOUT_IFMA_USE(scatterLanesAVX2)
 	MOVQ rows+0(FP), SI
-	MOVQ source+8(FP), DI
+	MOVQ first+8(FP), DI
 	LOAD_ROW_POINTERS
 	XORL AX, AX
 
@@ -79,14 +81,38 @@ loop:
 	JB          loop
 	RET
 
+#define BROADCAST_WORD(positive, negative, destination) \
+	VPBROADCASTQ (positive)(SI), Z16;     \
+	VPBROADCASTQ (negative)(SI), K1, Z16; \
+	VMOVDQU64    Z16, (destination)(DI)
+
+#define BROADCAST_LIMB(i) \
+	BROADCAST_WORD(8*i, 40+8*i, 64*i);               \
+	BROADCAST_WORD(40+8*i, 8*i, ELEMENT_BYTES+64*i); \
+	BROADCAST_WORD(80+8*i, 120+8*i, 2*ELEMENT_BYTES+64*i)
+
+// func broadcastPoint(out *affinePoint, source *row, mask uint8)
+TEXT ·broadcastPoint(SB), NOSPLIT, $0-17
+	WITHOUT_IFMA_USE(broadcastPointAVX2)
+	MOVQ  out+0(FP), DI
+	MOVQ  source+8(FP), SI
+	KMOVB mask+16(FP), K1
+	BROADCAST_LIMB(0)
+	BROADCAST_LIMB(1)
+	BROADCAST_LIMB(2)
+	BROADCAST_LIMB(3)
+	BROADCAST_LIMB(4)
+	RET
+
 // MATCH sets k to the lanes of Z16 that equal the counter Z17, after incrementing it.
 #define MATCH(k) VPSUBQ Z18, Z17, Z17; VPCMPEQQ Z17, Z16, k
 
 // The load is separate from the masked move: a masked load may skip memory.
-#define SELECT(index, k) VMOVDQU64 (index*8*ROW_BYTES)(SI)(AX*8), Z20; VMOVDQA64 Z20, k, Z19
+#define SELECT(index, k) VMOVDQU64 (index*64)(SI), Z20; VMOVDQA64 Z20, k, Z19
 
-// func selectLanes(out *cachedPoint, table *[maxDigit + 1]cachedPoint, indexes *[lanes]uint64)
+// func selectLanes(out *affinePoint, table *uint64, indexes *[maxLanes]uint64)
 TEXT ·selectLanes(SB), NOSPLIT, $0-24
+	WITHOUT_IFMA_USE(selectLanesAVX2)
 	MOVQ       out+0(FP), DI
 	MOVQ       table+8(FP), SI
 	MOVQ       indexes+16(FP), DX
@@ -107,8 +133,8 @@ TEXT ·selectLanes(SB), NOSPLIT, $0-24
 	XORL     AX, AX
 
 loop:
-	VMOVDQU64  (SI)(AX*8), Z19
-	VPTERNLOGQ $0xb8, (8*ROW_BYTES)(SI)(AX*8), Z21, Z19
+	VMOVDQU64  (SI), Z19
+	VPTERNLOGQ $0xb8, 64(SI), Z21, Z19
 	SELECT(2, K1)
 	SELECT(3, K2)
 	SELECT(4, K3)
@@ -116,8 +142,9 @@ loop:
 	SELECT(6, K5)
 	SELECT(7, K6)
 	SELECT(8, K7)
-	VMOVDQU64  Z19, (DI)(AX*8)
-	ADDQ       $8, AX
-	CMPQ       AX, $ROW_BYTES
+	VMOVDQU64  Z19, (DI)(AX*1)
+	ADDQ       $(9*64), SI
+	ADDQ       $64, AX
+	CMPQ       AX, $(3*ELEMENT_BYTES)
 	JB         loop
 	RET

@@ -1,18 +1,16 @@
-package ifma
+package simd
 
 import (
 	"encoding/binary"
-	"unsafe"
 
 	"filippo.io/edwards25519/field"
 )
 
 const (
-	// lanes is the number of 64-bit words in a vector register.
-	lanes     = 8
-	limbCount = 5
-	limbBits  = 51
-	limbMask  = 1<<limbBits - 1
+	limbBits = 51
+	limbMask = 1<<limbBits - 1
+	// evenDigitBits is the part of a limb that AVX2 keeps in the low half of a word.
+	evenDigitBits = 26
 	// interleavedCount is the number of independent exponentiations that hide
 	// the latency of each other's squarings.
 	interleavedCount = 4
@@ -21,13 +19,16 @@ const (
 // limbs is one integer modulo p = 2^255 - 19, in radix 2^51.
 type limbs [limbCount]uint64
 
-// element is one integer modulo p per lane. Every limb is below 2^51 + 2^18,
-// within the 52 bits that IFMA multiplies.
-type element [limbCount][lanes]uint64
+// element is one integer modulo p per lane.
+//
+// With AVX2, sums are not carried, so each element has a magnitude that bounds its
+// limbs. It is 1 after multiply, square, normalize and setLane.
+type element [limbCount][maxLanes]uint64
 
 var (
 	zero         = broadcast(limbs{})
 	one          = broadcast(limbs{1})
+	half         = broadcast(limbs{limbMask - 8, limbMask, limbMask, limbMask, limbMask >> 1})
 	curveD       = broadcast(limbs{929955233495203, 466365720129213, 1662059464998953, 2033849074728123, 1442794654840575})
 	twiceCurveD  = broadcast(limbs{1859910466990425, 932731440258426, 1072319116312658, 1815898335770999, 633789495995903})
 	sqrtMinusOne = broadcast(limbs{1718705420411056, 234908883556509, 2233514472574048, 2117202627021982, 765476049583133})
@@ -35,43 +36,66 @@ var (
 
 // In the following functions, out may alias any operand.
 
+// multiply requires magnitudes of at most 5 for a and 3 for b.
+//
 //go:noescape
 func multiply(out, a, b *element)
 
+// square requires a magnitude of at most 3.
+//
 //go:noescape
 func square(out, a *element)
 
+// add also adds the magnitudes.
+//
 //go:noescape
 func add(out, a, b *element)
 
+// subtract requires the magnitude 1 for b, and adds 2 to that of a.
+//
 //go:noescape
 func subtract(out, a, b *element)
 
-// newAligned returns a zero T, which must hold no pointer, on a cache-line
-// boundary. The stack has no such alignment, and would split each vector access.
-func newAligned[T any]() *T {
-	const alignment = 64
-	var value *T
-	buffer := make([]byte, unsafe.Sizeof(*value)+alignment)
-	return (*T)(unsafe.Pointer(&buffer[-uintptr(unsafe.Pointer(&buffer[0]))%alignment]))
-}
+//go:noescape
+func normalize(e *element)
 
 func broadcast(value limbs) *element {
 	e := newAligned[element]()
-	for lane := range lanes {
+	for lane := range LaneCount {
 		e.setLane(lane, value)
 	}
 	return e
 }
 
+func (e *element) setWords(lane int, words *laneWords) {
+	for i, word := range words {
+		e[i][lane] = word
+	}
+}
+
+func (e *element) getWords(lane int) laneWords {
+	return laneWords{e[0][lane], e[1][lane], e[2][lane], e[3][lane], e[4][lane]}
+}
+
 func (e *element) setLane(lane int, value limbs) {
-	for i, limb := range value {
+	for i, limb := range &value {
+		if !hasIFMA {
+			limb = limb%(1<<evenDigitBits) | limb>>evenDigitBits<<32
+		}
 		e[i][lane] = limb
 	}
 }
 
-func (e *element) getLane(lane int) limbs {
-	return limbs{e[0][lane], e[1][lane], e[2][lane], e[3][lane], e[4][lane]}
+// getLane returns the representative in [0, p) of a lane of magnitude 1.
+func (e *element) getLane(lane int) limbs { return e.getWords(lane).unpack().reduce() }
+
+func (w laneWords) unpack() limbs {
+	if !hasIFMA {
+		for i, word := range &w {
+			w[i] = word%(1<<32) + word>>32<<evenDigitBits
+		}
+	}
+	return limbs(w)
 }
 
 // decodeLimbs returns the low 255 bits of a little-endian integer.
@@ -94,10 +118,10 @@ func (l limbs) reduce() limbs {
 	return l
 }
 
-func (e *element) isZero(lane int) bool { return e.getLane(lane).reduce() == limbs{} }
+func (e *element) isZero(lane int) bool { return e.getLane(lane) == limbs{} }
 
-func (e *element) convertFirstLane() (converted field.Element) {
-	l := e.getLane(0).reduce()
+func (w laneWords) toFieldElement() (converted field.Element) {
+	l := w.unpack().reduce()
 	var encoded [32]byte
 	for i, word := range [...]uint64{l[0] | l[1]<<51, l[1]>>13 | l[2]<<38, l[2]>>26 | l[3]<<25, l[3]>>39 | l[4]<<12} {
 		binary.LittleEndian.PutUint64(encoded[8*i:], word)

@@ -1,0 +1,45 @@
+package simd
+
+import (
+	"math/rand/v2"
+	"testing"
+
+	"filippo.io/edwards25519"
+	"github.com/stretchr/testify/require"
+)
+
+// newZeroSum returns terms whose sum, by an independent implementation, is the identity.
+func newZeroSum(t *testing.T, random *rand.ChaCha8, longCount, shortCount int) []Term {
+	drawScalar := func(byteCount int) *edwards25519.Scalar {
+		var wide [64]byte
+		_, _ = random.Read(wide[:byteCount])
+		wide[byteCount-1] >>= 2
+		drawn, err := edwards25519.NewScalar().SetUniformBytes(wide[:])
+		require.NoError(t, err)
+		return drawn
+	}
+	terms, total := make([]Term, longCount+shortCount), edwards25519.NewScalar()
+	for i := 1; i < len(terms); i++ {
+		factor, logarithm := drawScalar(64), drawScalar(64)
+		if i >= longCount {
+			factor = drawScalar(halfBits / 8)
+		}
+		total.MultiplyAdd(factor, logarithm, total)
+		terms[i] = Term{[32]byte(factor.Bytes()), &Point{Encoding: [32]byte(new(edwards25519.Point).ScalarBaseMult(logarithm).Bytes())}}
+	}
+	terms[0] = Term{[32]byte(total.Negate(total).Bytes()), &Point{Encoding: [32]byte(edwards25519.NewGeneratorPoint().Bytes())}}
+	return terms
+}
+
+func TestSumAtEveryWindowWidth(t *testing.T) {
+	skipIfUnsupported(t)
+	random := rand.NewChaCha8([32]byte{})
+	for termCount := MaxTerms; termCount > 1; termCount = termCount * 2 / 3 {
+		for _, longCount := range []int{1, termCount / 2, termCount} {
+			terms := newZeroSum(t, random, longCount, termCount-longCount)
+			require.Equal(t, 1, Sum(terms).Equal(edwards25519.NewIdentityPoint()), "%d terms, %d long", termCount, longCount)
+			terms[termCount-1].Scalar[random.Uint64()%31] ^= 0x40
+			require.Zero(t, Sum(terms).Equal(edwards25519.NewIdentityPoint()), "%d terms, %d long", termCount, longCount)
+		}
+	}
+}
