@@ -14,9 +14,9 @@ const (
 	maxPartsPerPeer = 4
 	// partTimeout is the time after which a source is not asked until its next offer.
 	partTimeout = time.Second
-	// stallTimeout is the time without a cleared batch after which any newer
-	// snapshot is downloaded, because peers may have pruned what is missing.
-	stallTimeout = time.Second
+	// maxWrongParts bounds the hashing that a faulty source causes. It exceeds 1,
+	// because a correct source with a flipped bit still supplies its other parts.
+	maxWrongParts = 8
 )
 
 // downloader fetches a certified snapshot when this matcher is too far behind
@@ -32,6 +32,8 @@ type downloader struct {
 	// onRestored receives a downloaded state that is ahead of getProgress.
 	onRestored func(state *restoredState)
 
+	// offers is indexed by matcher.
+	offers []snapshotOffer
 	// active is nil unless a snapshot is being downloaded or installed.
 	active *download
 }
@@ -45,6 +47,9 @@ type download struct {
 	nextIndex      int
 	missingCount   int
 	lastProgressAt time.Duration
+	turn           downloadTurn
+	// isConfirmed is set once a correct peer has offered the snapshot.
+	isConfirmed bool
 	// sources is indexed by matcher.
 	sources []partSource
 }
@@ -53,45 +58,9 @@ type partSource struct {
 	// isOffering is set by an offer and cleared by a timeout.
 	isOffering bool
 	// requested holds the parts that are outstanding since requestedAt.
-	requested   []int
-	requestedAt time.Duration
-}
-
-func (d *downloader) handleOffer(from int, payload []byte) error {
-	offer, err := DecodeAttestation(payload)
-	if err != nil {
-		return err
-	}
-	if d.shouldDownload(offer.Batch()) {
-		snapshot, err := verifySnapshotCertificate(d.network, payload)
-		if err != nil {
-			return err
-		}
-		d.startDownload(snapshot)
-	}
-	if d.active != nil && offer.Batch() >= d.active.batch {
-		d.active.sources[from].isOffering = true
-		d.requestParts()
-	}
-	return nil
-}
-
-func (d *downloader) shouldDownload(batch uint64) bool {
-	// A certificate does not prove settlement. Skipping unsettled batches would
-	// discard the only means of recomputing results that the ledger still needs.
-	if batch > d.getSettledBatch() {
-		return false
-	}
-	if active := d.active; active != nil {
-		isStalled := active.missingCount > 0 && d.Now()-active.lastProgressAt >= 2*partTimeout
-		// An older snapshot may replace a stalled one, which perhaps only a faulty matcher offers.
-		if !isStalled || batch == active.batch {
-			return false
-		}
-	}
-	clearedBatch, clearedAt := d.getProgress()
-	isFarBehind := batch > clearedBatch+d.network.Parameters.SnapshotIntervalBatches/2+d.network.Parameters.MaxUnsettledBatches
-	return isFarBehind || (batch > clearedBatch && d.Now()-clearedAt >= stallTimeout)
+	requested      []int
+	requestedAt    time.Duration
+	wrongPartCount int
 }
 
 func (d *downloader) startDownload(snapshot certifiedSnapshot) {
@@ -99,7 +68,7 @@ func (d *downloader) startDownload(snapshot certifiedSnapshot) {
 	partCount := len(snapshot.partHashes)
 	d.active = &download{
 		certifiedSnapshot: snapshot, content: make([]byte, snapshot.byteCount), isReceived: make([]bool, partCount),
-		missingCount: partCount, lastProgressAt: d.Now(), sources: make([]partSource, len(d.network.Matchers)),
+		missingCount: partCount, sources: make([]partSource, len(d.network.Matchers)),
 	}
 }
 
@@ -116,9 +85,9 @@ func (d *downloader) requestParts() {
 	for matcher := range active.sources {
 		source := &active.sources[matcher]
 		if len(source.requested) > 0 && d.Now()-source.requestedAt >= partTimeout {
-			*source = partSource{}
+			source.isOffering, source.requested = false, nil
 		}
-		for source.isOffering && len(source.requested) < maxPartsPerPeer {
+		for source.isOffering && source.wrongPartCount < maxWrongParts && len(source.requested) < maxPartsPerPeer {
 			index, exists := active.selectPart(source)
 			if !exists {
 				break
@@ -146,18 +115,22 @@ func (d *downloader) handlePart(from int, payload []byte) error {
 	if err != nil || active == nil || part.batch != active.batch {
 		return err
 	}
-	if part.index >= len(active.partHashes) || sha256.Sum256(part.data) != active.partHashes[part.index] {
-		return fmt.Errorf("part %d does not match the certified snapshot of batch %d", part.index, part.batch)
-	}
 	source := &active.sources[from]
-	source.requested = slices.DeleteFunc(source.requested, func(index int) bool { return index == part.index })
+	if part.index >= len(active.partHashes) || source.wrongPartCount >= maxWrongParts {
+		return protocol.CheckRange("part index", part.index, 0, len(active.partHashes)-1)
+	}
 	if !active.isReceived[part.index] {
+		if sha256.Sum256(part.data) != active.partHashes[part.index] {
+			source.wrongPartCount++
+			return fmt.Errorf("part %d does not match the certified snapshot of batch %d", part.index, part.batch)
+		}
 		copy(active.content[part.index*snapshotPartBytes:], part.data)
 		active.isReceived[part.index], active.lastProgressAt = true, d.Now()
 		if active.missingCount--; active.missingCount == 0 {
 			d.installSnapshot(active.certifiedSnapshot, active.content)
 		}
 	}
+	source.requested = slices.DeleteFunc(source.requested, func(index int) bool { return index == part.index })
 	d.requestParts()
 	return nil
 }

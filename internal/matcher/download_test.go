@@ -1,6 +1,7 @@
 package matcher
 
 import (
+	"log/slog"
 	"testing"
 	"time"
 
@@ -10,26 +11,108 @@ import (
 	"kiwara.example/kiwara/internal/protocol/protocoltest"
 )
 
-type manualClock struct {
+const downloadTestParts = 100
+
+// downloadScript drives a downloader that is stuck at batch 6, with a manual clock.
+type downloadScript struct {
 	node.Environment
-	now time.Duration
+	t          *testing.T
+	now        time.Duration
+	downloader *downloader
+	part       []byte
+	sentCount  int
 }
 
-func (c *manualClock) Now() time.Duration { return c.now }
+func (s *downloadScript) Now() time.Duration         { return s.now }
+func (s *downloadScript) Send(node.ID, node.Message) { s.sentCount++ }
+func (*downloadScript) Logger() *slog.Logger         { return slog.New(slog.DiscardHandler) }
+
+func newDownloadScript(t *testing.T) *downloadScript {
+	s := &downloadScript{t: t, now: stallTimeout, part: make([]byte, snapshotPartBytes)}
+	s.downloader = &downloader{
+		host:            &host{Environment: s, network: protocoltest.NewNetwork(protocoltest.NewGenesis())},
+		getProgress:     func() (uint64, time.Duration) { return 6, 0 },
+		getSettledBatch: func() uint64 { return 1000 },
+		offers:          make([]snapshotOffer, protocoltest.MatcherCount),
+	}
+	return s
+}
+
+func (s *downloadScript) offerSnapshot(batch uint64, peers ...int) {
+	network, header := s.downloader.network, newManifest(batch, s.part)
+	for range downloadTestParts - 1 {
+		header.byteCount, header.partHashes = header.byteCount+snapshotPartBytes, append(header.partHashes, header.partHashes[0])
+	}
+	certificate := &Attestation{Subject: SubjectSnapshot, Header: header.encode()}
+	for signer := range network.Quorum() {
+		share := NewAttestation(network, protocoltest.DeriveKey("matcher", signer), signer, SubjectSnapshot, certificate.Header)
+		certificate.Signatures = append(certificate.Signatures, share.Signatures...)
+	}
+	for _, peer := range peers {
+		require.NoError(s.t, s.downloader.handleOffer(peer, certificate.Append(nil)))
+	}
+}
+
+func (s *downloadScript) sendPart(peer int, data []byte) error {
+	active := s.downloader.active
+	return s.downloader.handlePart(peer, snapshotPart{active.batch, downloadTestParts - active.missingCount, data}.encode())
+}
+
+// serveSlowly sends one part a second for at most limit, and returns the time until another snapshot is chosen.
+func (s *downloadScript) serveSlowly(peer int, limit time.Duration) (elapsed time.Duration) {
+	for batch := s.downloader.active.batch; elapsed < limit && s.downloader.active.batch == batch; elapsed += time.Second {
+		require.NoError(s.t, s.sendPart(peer, s.part))
+		s.now += time.Second
+		s.downloader.advanceTurn()
+	}
+	return elapsed
+}
 
 // The simulator found a run in which only a lying matcher offered the newest snapshot.
 func TestStalledDownloadFallsBackToAnOlderSnapshot(t *testing.T) {
-	clock := &manualClock{now: stallTimeout}
-	subject := &downloader{
-		host:            &host{Environment: clock, network: protocoltest.NewFixtureNetwork()},
-		getProgress:     func() (uint64, time.Duration) { return 6, 0 },
-		getSettledBatch: func() uint64 { return 12 },
-		active:          &download{missingCount: 1},
+	s := newDownloadScript(t)
+	s.offerSnapshot(12, 1)
+	s.offerSnapshot(6, 2)
+	s.offerSnapshot(10, 3)
+	s.downloader.advanceTurn()
+	require.EqualValues(t, 12, s.downloader.active.batch)
+	s.now += progressTimeout
+	s.downloader.advanceTurn()
+	require.EqualValues(t, 10, s.downloader.active.batch)
+}
+
+func TestThreeEqualOffersEndTheChoiceOfTwoLiars(t *testing.T) {
+	s := newDownloadScript(t)
+	s.offerSnapshot(300, 5, 6)
+	s.offerSnapshot(150, 1, 2, 3)
+	require.EqualValues(t, 150, s.downloader.active.batch)
+	s.offerSnapshot(450, 5, 6)
+	require.Equal(t, 10*time.Second, s.serveSlowly(5, 10*time.Second))
+
+	s.offerSnapshot(450, 1)
+	require.EqualValues(t, 450, s.downloader.active.batch, "correct peers no longer keep batch 150")
+}
+
+func TestSlowLiarsGetOneTurnEach(t *testing.T) {
+	s := newDownloadScript(t)
+	s.offerSnapshot(300, 5)
+	s.offerSnapshot(450, 6)
+	s.offerSnapshot(150, 1)
+	require.Equal(t, minTurnDuration, s.serveSlowly(5, time.Minute))
+	require.Equal(t, 2*minTurnDuration, s.serveSlowly(6, time.Minute))
+	require.EqualValues(t, 150, s.downloader.active.batch)
+	require.Equal(t, 4*minTurnDuration, s.serveSlowly(1, time.Minute))
+}
+
+func TestSourceOfWrongPartsIsIgnored(t *testing.T) {
+	s := newDownloadScript(t)
+	s.offerSnapshot(150, 5)
+	for range maxWrongParts {
+		require.ErrorContains(t, s.sendPart(5, []byte{1}), "does not match")
 	}
-	subject.active.batch = 12
-	require.False(t, subject.shouldDownload(10))
-	clock.now = 2 * partTimeout
-	require.True(t, subject.shouldDownload(10))
-	require.False(t, subject.shouldDownload(12))
-	require.False(t, subject.shouldDownload(6))
+	s.now, s.sentCount = s.now+partTimeout, 0
+	s.offerSnapshot(150, 5, 5)
+	require.NoError(t, s.sendPart(5, s.part))
+	require.Equal(t, downloadTestParts, s.downloader.active.missingCount)
+	require.Zero(t, s.sentCount)
 }

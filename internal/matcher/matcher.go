@@ -180,6 +180,7 @@ func (m *Matcher) createComponents(state *restoredState) error {
 	m.pipeline, m.reporter = newPipeline(host, m.chunks, m.checkpoints, m, state), newReporter(host, m.orderer, m.feed)
 	m.downloader = &downloader{
 		host: host, genesis: m.config.Genesis, snapshots: m.snapshots, getSettledBatch: m.getSettledBatch, onRestored: m.handleRestored,
+		offers:      make([]snapshotOffer, len(network.Matchers)),
 		getProgress: func() (uint64, time.Duration) { return m.pipeline.clearedBatch, m.pipeline.lastClearedAt },
 	}
 	// Consensus starts below a checkpoint, because peers may need every block after the stable snapshot.
@@ -289,6 +290,7 @@ func (m *Matcher) getProvenSettledBatch() uint64 {
 func (m *Matcher) runMaintenance() {
 	m.certifiers[SubjectCut].retransmitShares()
 	m.certifiers[SubjectResult].retransmitShares()
+	m.downloader.advanceTurn()
 	m.downloader.requestParts()
 	m.updateGauges()
 }
