@@ -41,7 +41,8 @@ func (s *simulation) addClient() {
 	}
 	config := clientcore.Config{
 		Network: s.network, Traders: c.traders, OnEnvelope: c.recordEnvelope, OnSettlement: c.recordSettlement,
-		Hooks: clientcore.Hooks{Intercept: c.chooseFault, OnVerdict: s.monitor.observeVerdict},
+		MaxOperationsPerEnvelope: s.maxEnvelopeOperations,
+		Hooks:                    clientcore.Hooks{Intercept: c.chooseFault, OnVerdict: s.monitor.observeVerdict},
 	}
 	for offset := range s.network.Gateways {
 		config.Gateways = append(config.Gateways, (len(s.clients)+offset)%len(s.network.Gateways))

@@ -1,6 +1,8 @@
 package simulation
 
 import (
+	"maps"
+	"slices"
 	"testing"
 	"time"
 
@@ -210,6 +212,42 @@ func TestLongOutageRefusesLoadAndCausesNoBurst(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The limit is the lowest that a genesis permits. The load is 30% of it, about what
+// 250,000 single operations a second are of three gateways' default limit.
+func TestBacklogOfThreePausedMatchersFillsBatchesOnlyToTheirLimit(t *testing.T) {
+	t.Parallel()
+	result := runScenario(*firstSeed, getTraceWriter(), func(s *simulation) {
+		genesis := protocoltest.NewGenesis()
+		genesis.Parameters.GatewayBatchEnvelopes, s.maxEnvelopeOperations = protocol.MaxChunkEnvelopes, 1
+		s.startScriptedNetwork(genesis)
+		batchLimit := len(s.network.Gateways) * genesis.Parameters.GatewayBatchEnvelopes
+		s.sendCancels(batchLimit*3/10, 3)
+		for _, m := range s.machines[:3] {
+			m.pause()
+		}
+		s.sendCancels(batchLimit*3/10, 8)
+		watermark := s.monitor.watermark
+		s.runFor(30 * time.Second)
+		require.Equal(t, watermark, s.monitor.watermark)
+		require.NotZero(t, s.counters["envelopes_refused"], "the gateways hold all that they can")
+		s.heal()
+		s.sendCancels(batchLimit*3/10, 3)
+		s.finishRun()
+
+		batchSizes := map[uint64]int{}
+		for _, envelope := range s.history.Envelopes {
+			if envelope.Disposition != history.DispositionRefused {
+				require.Equal(t, protocol.OutcomeApplied, envelope.Status)
+				batchSizes[envelope.Batch]++
+			}
+		}
+		largest := slices.Max(slices.Collect(maps.Values(batchSizes)))
+		require.LessOrEqual(t, largest, batchLimit)
+		require.Greater(t, largest, batchLimit*9/10, "only whole chunks are included")
+	})
+	require.NoError(t, result.Err)
 }
 
 // Random seeds found that the timeouts of two consecutive leaders added up with

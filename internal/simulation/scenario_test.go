@@ -100,3 +100,16 @@ func (s *simulation) pauseShard() {
 	s.getMachine(node.Ledger(0)).pause()
 	s.getMachine(node.Ledger(1)).pause()
 }
+
+// sendCancels submits about countPerBatch operations in each of batchCount batch intervals, evenly over the time and the traders.
+func (s *simulation) sendCancels(countPerBatch, batchCount int) {
+	roundsPerBatch := countPerBatch / (len(s.clients) * tradersPerClient)
+	for range batchCount * roundsPerBatch {
+		for _, c := range s.clients {
+			for _, trader := range c.traders {
+				c.submit(trader.ID, cancelOperation)
+			}
+		}
+		s.runFor(s.network.Parameters.BatchInterval() / time.Duration(roundsPerBatch))
+	}
+}

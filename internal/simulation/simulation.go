@@ -64,6 +64,8 @@ type simulation struct {
 	loadInterval time.Duration
 	// misbehaviorRate is the share of envelopes that their traders corrupt, delay or withhold.
 	misbehaviorRate float64
+	// maxEnvelopeOperations configures the clients that are added later. 0 selects the SDK's default.
+	maxEnvelopeOperations int
 
 	monitor       *monitor
 	history       history.Segment
