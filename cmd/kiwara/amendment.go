@@ -2,8 +2,10 @@ package main
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"kiwara.example/kiwara/internal/config"
 	"kiwara.example/kiwara/internal/jsonfile"
@@ -40,15 +42,42 @@ func (f *amendmentFlags) writeAmendment(network *protocol.Network, amendment *pr
 	return err
 }
 
+// progressFlags name a running node that knows the current batch.
+type progressFlags struct {
+	CheckWith string `placeholder:"TARGET" help:"Refuse an effective batch that this node has reached: an admin listener's HOST:PORT, or a node's configuration file or directory."`
+}
+
+func (f *progressFlags) checkPending(ctx context.Context, network *protocol.Network, amendment *protocol.Amendment) error {
+	const statusTimeout = 3 * time.Second
+	if f.CheckWith == "" {
+		return nil
+	}
+	reports, err := resolveStatusTarget(f.CheckWith)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
+	defer cancel()
+	report := reports[0]
+	switch report.fetchStatus(ctx); {
+	case report.Status == nil:
+		return fmt.Errorf("--check-with %s is unreachable: %s", report.Target, report.Error)
+	case report.Network != network.ID:
+		return fmt.Errorf("--check-with %s belongs to network %s, expected %s", report.Target, report.Network, network.ID)
+	}
+	return amendment.CheckPending(report.Node, report.Batch)
+}
+
 type amendmentProposeCommand struct {
 	amendmentFlags
+	progressFlags
 	Node           node.ID `required:"" placeholder:"ROLE:INDEX" help:"The node to change. The next unused gateway index adds a gateway."`
 	EffectiveBatch uint64  `required:"" help:"The first batch with the change. Every node must have loaded the amendment by then."`
 	Descriptor     string  `required:"" xor:"change" placeholder:"FILE" help:"The descriptor of the new or replacement node."`
 	Address        string  `required:"" xor:"change" placeholder:"HOST:PORT" help:"A new address for a node that keeps its key."`
 }
 
-func (c *amendmentProposeCommand) Run() error {
+func (c *amendmentProposeCommand) Run(ctx context.Context) error {
 	network, err := config.ReadNetwork(c.Network)
 	if err != nil {
 		return err
@@ -59,6 +88,9 @@ func (c *amendmentProposeCommand) Run() error {
 	}
 	amendment, err := network.ProposeAmendment(c.Node, member, c.EffectiveBatch)
 	if err != nil {
+		return err
+	}
+	if err := c.checkPending(ctx, network, amendment); err != nil {
 		return err
 	}
 	return c.writeAmendment(network, amendment)
@@ -85,10 +117,11 @@ func (c *amendmentProposeCommand) buildMember(network *protocol.Network) (protoc
 
 type amendmentSignCommand struct {
 	amendmentFlags
+	progressFlags
 	Key string `required:"" placeholder:"FILE" help:"The key file of your matcher."`
 }
 
-func (c *amendmentSignCommand) Run() error {
+func (c *amendmentSignCommand) Run(ctx context.Context) error {
 	network, amendment, err := c.readFiles()
 	if err != nil {
 		return err
@@ -99,6 +132,9 @@ func (c *amendmentSignCommand) Run() error {
 	}
 	if err := amendment.Sign(network, key); err != nil {
 		return fmt.Errorf("%s: %w", c.File, err)
+	}
+	if err := c.checkPending(ctx, network, amendment); err != nil {
+		return err
 	}
 	return c.writeAmendment(network, amendment)
 }

@@ -40,6 +40,9 @@ type Node struct {
 
 	// TrustVoteLog is matcher.Config.TrustVoteLog.
 	TrustVoteLog bool `json:"trust_vote_log,omitempty"`
+	// AcceptLateAmendments lets the node load an amendment whose effective batch it has passed.
+	// That is safe only if the matchers loaded it in time (journal/governance.md).
+	AcceptLateAmendments bool `json:"accept_late_amendments,omitempty"`
 	// ReservedHeapMiB, if not 0, sets the heap's minimum size and faults it in at start, which removes the
 	// latency spikes of heap growth. It is off by default because the memory stays resident; turn it
 	// on for a dedicated machine, at the node's peak RSS or more (journal/separate-machines.md).

@@ -89,6 +89,7 @@ func (d *daemon) monitorStatus(ctx context.Context) error {
 			return err
 		}
 		d.exportStatus(status)
+		d.highestBatch.Store(max(d.highestBatch.Load(), status.Batch))
 		if err := d.retireKeys(status.Batch); err != nil {
 			return err
 		}

@@ -3,7 +3,7 @@
 // the admin listener.
 //
 // Shutdown drains a gateway, and then closes every listener and connection, so that peers and
-// clients move on at once. It writes nothing: whatever a node has promised is already durable.
+// clients move on at once. It flushes nothing: whatever a node has promised is already durable.
 package daemon
 
 import (
@@ -11,6 +11,7 @@ import (
 	"errors"
 	"io"
 	"log/slog"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -31,7 +32,7 @@ import (
 
 const drainTimeout = 3 * time.Second
 
-// daemon is the wiring of one node. Only faults changes after the services have started.
+// daemon is the wiring of one node. Only faults and highestBatch change after the services have started.
 type daemon struct {
 	*identity
 	configuration *config.Node
@@ -52,6 +53,8 @@ type daemon struct {
 	drain func(done func())
 	// faults belongs to the event loop.
 	faults admin.Faults
+	// highestBatch is the highest batch of any status so far, also of earlier runs.
+	highestBatch atomic.Uint64
 
 	// services run concurrently until their context ends. One that fails stops the others.
 	services []func(ctx context.Context) error
@@ -76,7 +79,7 @@ func Run(ctx context.Context, role node.Role, configPath string, logOutput io.Wr
 	d.logger = slog.New(slog.NewJSONHandler(logOutput, &slog.HandlerOptions{Level: configuration.LogLevel})).With("node", d.id)
 	d.partition = netfault.NewPartition(d.metrics)
 	defer d.close()
-	for _, step := range []func() error{d.openStorage, d.createEnvironment, d.createCore, d.createAdminServer} {
+	for _, step := range []func() error{d.openStorage, d.checkAmendments, d.createEnvironment, d.createCore, d.createAdminServer} {
 		if err := step(); err != nil {
 			return err
 		}
@@ -126,7 +129,7 @@ func (d *daemon) runServices(ctx context.Context) error {
 	defer stopServices()
 	defer context.AfterFunc(ctx, func() { d.beginShutdown(stopServices) })()
 	group, ctx := errgroup.WithContext(serviceContext)
-	for _, service := range append(d.services, d.runCore, d.runTransport, d.monitorStatus) {
+	for _, service := range append(d.services, d.runCore, d.runTransport, d.monitorStatus, d.recordProgress) {
 		group.Go(func() error { return service(ctx) })
 	}
 	if err := group.Wait(); err != nil && !errors.Is(err, context.Canceled) {

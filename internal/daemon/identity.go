@@ -81,18 +81,3 @@ func hasCommonShard(network *protocol.Network, firstLedger, secondLedger int) bo
 func isDialer(self, peer node.ID) bool {
 	return self.Role > peer.Role || self.Role == peer.Role && self.Index > peer.Index
 }
-
-// retireKeys stops accepting the peer keys that were replaced by batch, and fails if this node's
-// own key was.
-func (d *daemon) retireKeys(batch uint64) error {
-	for _, amendment := range d.network.Amendments {
-		members := d.network.ListMembersSince(amendment.Node, batch)
-		if amendment.Node == d.id && !slices.Contains(members, d.member) {
-			return fmt.Errorf("key_file %s: an amendment has replaced the key of %s as of batch %d", d.configuration.KeyFile, d.id, batch)
-		}
-		if slices.Contains(d.peers, amendment.Node) {
-			d.transport.SetIdentities(amendment.Node, members)
-		}
-	}
-	return nil
-}

@@ -139,3 +139,27 @@ func TestAmendmentsReplaceAMatcherAndAddAGateway(t *testing.T) {
 	c.placeOrder(t, c.dialTrader(t, added.Index))
 	c.placeOrder(t, connection) // It has learned the amendments from its gateway.
 }
+
+func TestAmendmentWhoseBatchHasPassedIsRefused(t *testing.T) {
+	t.Parallel()
+	c, id := startCluster(t), node.Ledger(0)
+	require.NoError(t, c.WaitForBatch(c.ctx, 30))
+	shell := clustertest.NewShell(t, clustertest.BuildExecutable(t))
+	const propose = "amendment propose 1.json --network %s --node matcher:3 --address 127.0.0.1:7000 --effective-batch %d --check-with %s"
+	shell.RequireFailure("effective_batch is 2, but ledger:0 has already reached batch", propose, c.NetworkPath(), 2, c.ConfigPath(id))
+	shell.RequireSuccess(propose, c.NetworkPath(), 1_000_000, c.ConfigPath(id))
+
+	gateway := protocol.Member{Key: protocoltest.DeriveKey("gateway", 9).PublicKey(), ClientAddress: clustertest.FindFreeAddress(t)}
+	c.addAmendment(t, node.Gateway(len(c.network.Gateways)), gateway, 2)
+	require.NoError(t, c.Terminate(id))
+	configuration := c.reconfigureNode(t, c.ConfigPath(id))
+	require.ErrorContains(t, daemon.Run(c.ctx, id.Role, c.ConfigPath(id), io.Discard), "effective_batch is 2, but ledger:0 has already reached batch")
+
+	// Once the node has run with the amendment, it no longer needs the setting.
+	for _, configuration.AcceptLateAmendments = range []bool{true, false} {
+		require.NoError(t, jsonfile.Write(c.ConfigPath(id), configuration))
+		require.NoError(t, c.Restart(id))
+		require.NoError(t, c.WaitUntilReady(c.ctx, id))
+		require.NoError(t, c.Terminate(id))
+	}
+}

@@ -50,6 +50,20 @@ func (a *Amendment) Digest(network *Network) Hash {
 	return network.Digest(DomainAmendment, a.Append(nil))
 }
 
+// AffectsCertificates reports whether a replaces a matcher's key or adds a gateway. Either
+// changes what is signed from the effective batch on.
+func (a *Amendment) AffectsCertificates() bool {
+	return a.Member.Epoch != a.Previous.Epoch || a.Previous == (Member{})
+}
+
+// CheckPending returns an error unless a takes effect after batch, which the node id has reached.
+func (a *Amendment) CheckPending(id node.ID, batch uint64) error {
+	if a.EffectiveBatch > batch {
+		return nil
+	}
+	return fmt.Errorf("effective_batch is %d, but %s has already reached batch %d; propose an amendment with a later batch", a.EffectiveBatch, id, batch)
+}
+
 // Sign adds the signature of the matcher that owns key. a must be network's next amendment.
 func (a *Amendment) Sign(network *Network, key *signature.PrivateKey) error {
 	if _, err := network.applyAmendment(a); err != nil {
