@@ -10,7 +10,7 @@ import (
 
 // maxVerifiedPartEnvelopes bounds the signatures that one goroutine verifies, so
 // that a large chunk just before a cut does not delay the acknowledgments.
-const maxVerifiedPartEnvelopes = 384
+const maxVerifiedPartEnvelopes = 511
 
 // CheckedChunk is a chunk with the results of the work that depends on the
 // chunk alone, so that this work can be done on arrival. It is immutable.

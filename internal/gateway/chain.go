@@ -12,7 +12,7 @@ import (
 
 const (
 	// The limits of the rate at which commit chunks that are not full are sent.
-	minFlushesPerBatch = 10
+	minFlushesPerBatch = 6
 	maxFlushesPerBatch = 64
 	// maxPendingChunks is the number of unacknowledged chunks at which every envelope is refused.
 	maxPendingChunks = 480

@@ -13,10 +13,12 @@ import (
 const (
 	// maxRevealChunks is the number of one gateway's chunks that a close report lists.
 	maxRevealChunks = 128
-	// revealFlushesPerWindow is the number of timed flushes within the reveal window.
+	// revealFlushesPerWindow bounds the number of timed flushes within the reveal window.
 	// The interval doubles after every such number of chunks, so that a trickle of
 	// reveals cannot use up maxRevealChunks while the batch is open.
 	revealFlushesPerWindow = 32
+	// flushesBeforeDeadline divides the time until a batch's deadline to give a longer interval.
+	flushesBeforeDeadline = 8
 	// unreservedRevealShares is the number of traders that it takes to use up the
 	// unreserved bytes.
 	unreservedRevealShares = 16
@@ -153,8 +155,15 @@ func (g *Gateway) scheduleRevealFlush(reveals *batchReveals) {
 	if len(reveals.buffer) == 0 || reveals.timer.scheduled || reveals.batch > g.notices.cutBatch {
 		return
 	}
-	interval := (g.network.Parameters.RevealWindow() / revealFlushesPerWindow) << (len(reveals.chunks) / revealFlushesPerWindow)
+	interval := reveals.getFlushInterval(max(g.environment.Now(), reveals.timer.earliest), g.network.Parameters.RevealWindow())
 	reveals.timer.schedule(g.environment, interval, func() { g.flushReveals(reveals) })
+}
+
+// getFlushInterval returns the least time from a flush at flushAt to the next one. Each chunk
+// costs every matcher a message and a signature check, so they are fewer far from the deadline.
+func (r *batchReveals) getFlushInterval(flushAt, revealWindow time.Duration) time.Duration {
+	minInterval := (revealWindow / revealFlushesPerWindow) << (len(r.chunks) / revealFlushesPerWindow)
+	return max(minInterval, (r.deadline-flushAt)/flushesBeforeDeadline)
 }
 
 func (g *Gateway) flushReveals(reveals *batchReveals) {
