@@ -107,5 +107,6 @@ func (n *Node) applyBundle(bundle *wire.Bundle) {
 		n.environment.Metrics().AddCounter("ledger_slice_bytes", uint64(bundle.DataBytes()))
 		n.startSnapshotIfDue()
 		n.startFetches()
+		n.runTickIfDue()
 	})
 }

@@ -90,9 +90,10 @@ type Node struct {
 	// verification is set from an installation until a verified snapshot is stored.
 	verification *verification
 
-	incarnation uint64
-	announcedAt time.Duration
-	connected   map[node.ID]bool
+	incarnation           uint64
+	announcedAt, tickedAt time.Duration
+	cancelTick            func()
+	connected             map[node.ID]bool
 	// pushMatcher is the index of the matcher that this node subscribes to.
 	pushMatcher int
 	// subscriptions is keyed by gateway. Its values are immutable.

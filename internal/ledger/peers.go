@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"time"
+
 	"kiwara.example/kiwara/internal/ledger/wire"
 	"kiwara.example/kiwara/internal/node"
 )
@@ -77,10 +79,12 @@ func (n *Node) sendProgress(peer node.ID) {
 
 // runTick runs once per batch interval. It paces the background work and, when
 // no batch is being committed, recovers from a lost announcement or certificate.
-func (n *Node) runTick() {
+// The next tick follows after at most timeout.
+func (n *Node) runTick(timeout time.Duration) {
 	interval := n.network.Parameters.BatchInterval()
+	n.tickedAt = n.environment.Now()
 	clear(n.ignored)
-	if n.environment.Now()-n.announcedAt > interval*3/2 {
+	if n.environment.Now()-n.announcedAt >= interval*3/2 {
 		n.announceProgress()
 		n.pollCertificate()
 	}
@@ -90,7 +94,15 @@ func (n *Node) runTick() {
 	n.advanceVerification()
 	n.environment.Metrics().SetGauge("ledger_lag_batches", float64(n.certifiedBatch-n.durableBatch))
 	n.environment.Metrics().SetGauge("ledger_missing_batches", float64(n.countMissingBatches()))
-	n.environment.After(interval, n.runTick)
+	n.cancelTick = n.environment.After(timeout, func() { n.runTick(interval) })
+}
+
+// runTickIfDue follows each batch. While batches arrive, no timer has to wake the process.
+func (n *Node) runTickIfDue() {
+	if interval := n.network.Parameters.BatchInterval(); n.environment.Now()-n.tickedAt >= interval/2 {
+		n.cancelTick()
+		n.runTick(interval * 3 / 2)
+	}
 }
 
 // pollCertificate asks enough matchers to include an honest one, and one sibling

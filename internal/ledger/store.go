@@ -52,7 +52,7 @@ func (n *Node) startServing() {
 	n.environment.Logger().Info("opened the ledger",
 		"shards", n.shards, "snapshot_batch", n.snapshotBatch, "applied_batch", n.appliedBatch, "stored_batch", n.recoveredBatch)
 	n.announceProgress()
-	n.runTick()
+	n.runTick(n.network.Parameters.BatchInterval())
 	n.scrubFrom(1, n.recoveredBatch)
 }
 

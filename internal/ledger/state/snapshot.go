@@ -8,6 +8,7 @@ import (
 
 	"kiwara.example/kiwara/internal/codec"
 	"kiwara.example/kiwara/internal/ledger/wire"
+	"kiwara.example/kiwara/internal/memory"
 	"kiwara.example/kiwara/internal/protocol"
 )
 
@@ -17,7 +18,7 @@ const snapshotVersion = 1
 func (s *State) AppendSnapshot(buffer []byte) []byte {
 	buffer = binary.AppendUvarint(append(buffer, snapshotVersion), s.batch)
 	for _, shard := range s.shards {
-		buffer = wire.AppendList(codec.AppendCount(buffer, shard), s.accounts[shard], (*account).appendSnapshot)
+		buffer = appendAccounts(codec.AppendCount(buffer, shard), s.accounts[shard])
 	}
 	buffer = wire.AppendList(buffer, s.assets, (*protocol.Asset).Append)
 	buffer = appendMap(buffer, s.listings, func(buffer []byte, id protocol.InstrumentID, listed *listing) []byte {
@@ -34,6 +35,16 @@ func appendMap[Key cmp.Ordered, Value any](buffer []byte, entries map[Key]Value,
 	buffer = codec.AppendCount(buffer, len(entries))
 	for _, key := range slices.Sorted(maps.Keys(entries)) {
 		buffer = appendEntry(buffer, key, entries[key])
+	}
+	return buffer
+}
+
+func appendAccounts(buffer []byte, accounts []account) []byte {
+	const prefetchDistance = 32
+	buffer = codec.AppendCount(buffer, len(accounts))
+	for i := range accounts {
+		memory.PrefetchSlice(accounts[min(i+prefetchDistance, len(accounts)-1)].holdings)
+		buffer = accounts[i].appendSnapshot(buffer)
 	}
 	return buffer
 }
