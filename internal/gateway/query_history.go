@@ -100,8 +100,8 @@ func (g *Gateway) readOrderStatus(q *query, request *kiwarav1.GetOrderStatus) *k
 	if failure := q.session.checkTrader(request.Trader); failure != nil {
 		return failure
 	}
-	g.ledger.ReadOpenOrders(q.batch, protocol.TraderID(request.Trader), request.ClientOrderId, 1, onRead(q, func(orders []wire.OpenOrder) {
-		if len(orders) == 0 || orders[0].ClientOrderID != request.ClientOrderId {
+	g.ledger.ReadOpenOrder(q.batch, protocol.TraderID(request.Trader), request.ClientOrderId, onRead(q, func(orders []wire.OpenOrder) {
+		if len(orders) == 0 {
 			g.searchOrder(q, request, min(cmp.Or(request.LastBatch, q.batch), q.batch), maxOrderSearchPages)
 			return
 		}
@@ -122,21 +122,19 @@ func (q *query) replyOrderStatus(status *kiwarav1.OrderStatus) {
 func (g *Gateway) searchOrder(q *query, request *kiwarav1.GetOrderStatus, lastBatch uint64, pageCount int) {
 	trader := protocol.TraderID(request.Trader)
 	shard := protocol.ShardOf(trader, g.network.Parameters.ShardCount)
-	history := reader.HistoryQuery{Traders: []protocol.TraderID{trader}, Shards: []int{shard}, LastBatch: lastBatch, NewestFirst: true}
+	history := reader.HistoryQuery{
+		Traders: []protocol.TraderID{trader}, Shards: []int{shard}, LastBatch: lastBatch, NewestFirst: true, EndedOrderID: &request.ClientOrderId,
+	}
 	var status *kiwarav1.OrderStatus
 	g.readHistoryPage(q, history, func(page *reader.HistoryPage) error {
-		for _, batch := range page.Batches {
-			err := protocol.VisitRecords(batch.Slices[shard], func(section *protocol.Section, record *protocol.Record) {
-				if ended := getFinalStatus(record, request.ClientOrderId); ended != nil && section.ID == request.Trader {
-					status, ended.StateBatch = ended, batch.Number()
-				}
-			})
-			if err != nil || status != nil {
-				return err
-			}
+		if len(page.Batches) == 0 {
+			status = &kiwarav1.OrderStatus{NextBatch: getNextBatch(page, true)}
+			return nil
 		}
-		status = &kiwarav1.OrderStatus{NextBatch: getNextBatch(page, true)}
-		return nil
+		return protocol.VisitRecords(page.Batches[0].Slices[shard], func(_ *protocol.Section, record *protocol.Record) {
+			status = convertOrderEnd(record)
+			status.StateBatch = page.Batches[0].Number()
+		})
 	}, func() {
 		if status.NextBatch != 0 && pageCount > 1 {
 			g.searchOrder(q, request, status.NextBatch, pageCount-1)
@@ -146,18 +144,15 @@ func (g *Gateway) searchOrder(q *query, request *kiwarav1.GetOrderStatus, lastBa
 	})
 }
 
-// getFinalStatus returns the status in which record ends an order with clientOrderID, or nil.
-func getFinalStatus(record *protocol.Record, clientOrderID uint64) *kiwarav1.OrderStatus {
-	fill, closure, rejection := &record.Fill, &record.Closure, &record.Rejection
-	switch {
-	case record.Kind == protocol.RecordFill && fill.ClientOrderID == clientOrderID && fill.Remaining == 0:
+func convertOrderEnd(record *protocol.Record) *kiwarav1.OrderStatus {
+	switch closure := &record.Closure; record.Kind {
+	case protocol.RecordFill:
 		return &kiwarav1.OrderStatus{State: kiwarav1.OrderState_ORDER_STATE_FILLED}
-	case record.Kind == protocol.RecordOrderClosed && closure.ClientOrderID == clientOrderID:
+	case protocol.RecordOrderClosed:
 		return &kiwarav1.OrderStatus{
 			State: kiwarav1.OrderState_ORDER_STATE_CLOSED, CloseReason: kiwarav1.CloseReason(closure.Reason), Remaining: closure.Remaining,
 		}
-	case record.Kind == protocol.RecordOrderRejected && rejection.ClientOrderID == clientOrderID && rejection.Operation != protocol.OperationCancelOrder:
-		return &kiwarav1.OrderStatus{State: kiwarav1.OrderState_ORDER_STATE_REJECTED, RejectCode: kiwarav1.ResultCode(rejection.Code)}
+	default:
+		return &kiwarav1.OrderStatus{State: kiwarav1.OrderState_ORDER_STATE_REJECTED, RejectCode: kiwarav1.ResultCode(record.Rejection.Code)}
 	}
-	return nil
 }

@@ -158,3 +158,34 @@ func TestReadsOutlastTheFullQueueOfTheOnlyReplica(t *testing.T) {
 	}
 	require.True(t, h.RunUntil(recoveryTimeout, func() bool { return doneCount == 2*maxScanReads }))
 }
+
+func TestOrderSearchFindsTheLatestEnd(t *testing.T) {
+	h := newHarness(t)
+	h.settleBatches(longHistoryBatches, promptTimeout)
+	for _, lastBatch := range []uint64{3, 200, 257, longHistoryBatches} {
+		expected := map[uint64]string{}
+		h.VisitRecords(lastBatch, func(batch uint64, section *protocol.Section, record *protocol.Record) {
+			switch description := fmt.Sprint(batch, record); {
+			case section.ID != 2:
+			case record.Kind == protocol.RecordFill && record.Fill.Remaining == 0:
+				expected[record.Fill.ClientOrderID] = description
+			case record.Kind == protocol.RecordOrderClosed:
+				expected[record.Closure.ClientOrderID] = description
+			case record.Kind == protocol.RecordOrderRejected && record.Rejection.Operation != protocol.OperationCancelOrder:
+				expected[record.Rejection.ClientOrderID] = description
+			}
+		})
+		actual := map[uint64]string{}
+		for id := range uint64(10) {
+			query := reader.HistoryQuery{Traders: []protocol.TraderID{2}, Shards: []int{2}, LastBatch: lastBatch, NewestFirst: true, EndedOrderID: &id}
+			page, err := awaitRead(h, func(done func(reader.HistoryPage, error)) { h.reader.ReadHistory(query, done) })
+			require.NoError(t, err)
+			for _, batch := range page.Batches {
+				require.NoError(t, protocol.VisitRecords(batch.Slices[2], func(_ *protocol.Section, record *protocol.Record) {
+					actual[id] += fmt.Sprint(batch.Number(), record)
+				}))
+			}
+		}
+		require.Equal(t, expected, actual, "up to batch %d", lastBatch)
+	}
+}

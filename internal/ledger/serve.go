@@ -73,7 +73,7 @@ func (n *Node) handleQuery(from node.ID, payload []byte) error {
 	switch query.Kind {
 	case wire.QueryOpenOrders, wire.QuerySnapshot:
 		queue = &n.orderReads
-	case wire.QueryHistory:
+	case wire.QueryHistory, wire.QueryOrderEnd:
 		queue, query.FirstBatch = &n.historyReads, max(query.FirstBatch, 1)
 		if query.BatchCount() <= wire.RecentHistoryBatches {
 			queue = &n.recentReads
@@ -100,7 +100,7 @@ func (n *Node) handleQuery(from node.ID, payload []byte) error {
 // answerQuery returns a reply to send, also if reading the archive fails.
 func (s *store) answerQuery(query *wire.Query) (message node.Message, err error) {
 	var reply wire.Reply
-	if query.Kind != wire.QueryHistory {
+	if query.Kind != wire.QueryHistory && query.Kind != wire.QueryOrderEnd {
 		reply = s.state.AnswerQuery(query)
 	} else if reply, err = s.archive.ScanHistory(query); err != nil {
 		reply.Status = wire.StatusUnavailable

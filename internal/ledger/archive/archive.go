@@ -10,8 +10,8 @@
 //   - *.log: a storage.Log with one record per batch. A record is a wire.Bundle
 //     with the certificate and every hosted shard's slice and path, so it can be
 //     verified and served to a sibling as it is.
-//   - *.index: for each block of 256 batches, the records' positions and the
-//     batches in which each trader has a section. It is derived from the log.
+//   - *.index: for each block of 256 batches, the records' positions and, for each
+//     trader, its batches and the range of its client order IDs. It is derived from the log.
 //   - *.repair: a copy, fetched from siblings, of a batch that became unreadable.
 //
 // Three sequences of calls may run concurrently: Append and Sync; IndexBundle;

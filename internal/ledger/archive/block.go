@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"sort"
 
@@ -16,14 +17,30 @@ import (
 //
 //	version u8
 //	256 x (segment u64, offset u64)
-//	(trader u32, batchSet) in increasing trader order
+//	(trader u32, batchSet, lowest order ID u64, highest order ID u64) in increasing trader order
+//
+// Version 1 lacks the order IDs.
 const (
-	blockVersion     = 1
+	blockVersion     = 2
 	blockBatches     = 256
 	positionBytes    = 16
 	traderRowsOffset = 1 + blockBatches*positionBytes
-	traderRowBytes   = 4 + len(batchSet{})
+	orderIDsOffset   = 4 + len(batchSet{})
 )
+
+// traderRowBytes is indexed by version.
+var traderRowBytes = [...]int{1: orderIDsOffset, blockVersion: orderIDsOffset + 16}
+
+// traderRow describes one trader's sections in a block. The zero value has none.
+type traderRow struct {
+	batches batchSet
+	// These bound the client order IDs of the fills, closures and rejections.
+	minOrderID, maxOrderID uint64
+}
+
+func (r *traderRow) addOrderEvent(clientOrderID uint64, _ []byte) {
+	r.minOrderID, r.maxOrderID = min(r.minOrderID, clientOrderID), max(r.maxOrderID, clientOrderID)
+}
 
 // batchSet is a bitmap of offsets in one block.
 type batchSet [(blockBatches + 7) / 8]byte
@@ -41,43 +58,48 @@ func (s *batchSet) addAll(other batchSet) {
 // indexBlock indexes blockBatches consecutive batches.
 type indexBlock interface {
 	getPosition(offset int) storage.Position
-	getBatches(trader protocol.TraderID) batchSet
+	getRow(trader protocol.TraderID) traderRow
 }
 
 // openBlock is an indexBlock that is not yet in a file.
 type openBlock struct {
 	positions [blockBatches]storage.Position
-	traders   map[protocol.TraderID]batchSet
+	traders   map[protocol.TraderID]traderRow
 }
 
 func (b *openBlock) getPosition(offset int) storage.Position { return b.positions[offset] }
 
-func (b *openBlock) getBatches(trader protocol.TraderID) batchSet { return b.traders[trader] }
+func (b *openBlock) getRow(trader protocol.TraderID) traderRow { return b.traders[trader] }
 
 func (b *openBlock) addTraders(bundle *wire.Bundle, offset int) {
 	for _, slice := range bundle.Slices {
 		for sections := protocol.NewSliceReader(slice.Data); sections.Next(); {
 			if sections.Kind == protocol.SectionTrader {
-				b.addSection(protocol.TraderID(sections.ID), offset)
+				b.addSection(protocol.TraderID(sections.ID), offset, sections.Records)
 			}
 		}
 	}
 }
 
-func (b *openBlock) addSection(trader protocol.TraderID, offset int) {
-	batches := b.traders[trader]
-	batches.add(offset)
-	b.traders[trader] = batches
+func (b *openBlock) addSection(trader protocol.TraderID, offset int, records []byte) {
+	row, found := b.traders[trader]
+	if !found {
+		row.minOrderID = math.MaxUint64
+	}
+	row.batches.add(offset)
+	visitOrderEvents(records, row.addOrderEvent)
+	b.traders[trader] = row
 }
 
 func (b *openBlock) encode() storedBlock {
-	buffer := append(make([]byte, 0, traderRowsOffset+len(b.traders)*traderRowBytes), blockVersion)
+	buffer := append(make([]byte, 0, traderRowsOffset+len(b.traders)*traderRowBytes[blockVersion]), blockVersion)
 	for _, position := range b.positions {
 		buffer = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(buffer, position.Segment), uint64(position.Offset))
 	}
 	for _, trader := range slices.Sorted(maps.Keys(b.traders)) {
-		batches := b.traders[trader]
-		buffer = append(binary.BigEndian.AppendUint32(buffer, uint32(trader)), batches[:]...)
+		row := b.traders[trader]
+		buffer = append(binary.BigEndian.AppendUint32(buffer, uint32(trader)), row.batches[:]...)
+		buffer = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(buffer, row.minOrderID), row.maxOrderID)
 	}
 	return buffer
 }
@@ -87,8 +109,8 @@ type storedBlock []byte
 
 func readStoredBlock(directory storage.FS, name string) (storedBlock, error) {
 	content, err := storage.ReadFile(directory, name)
-	if err == nil && (len(content) < traderRowsOffset || content[0] != blockVersion) {
-		err = fmt.Errorf("%s is not an index block of version %d", name, blockVersion)
+	if err == nil && (len(content) < traderRowsOffset || content[0] < 1 || content[0] > blockVersion) {
+		err = fmt.Errorf("%s is not an index block of version 1 to %d", name, blockVersion)
 	}
 	return content, err
 }
@@ -98,13 +120,18 @@ func (b storedBlock) getPosition(offset int) storage.Position {
 	return storage.Position{Segment: binary.BigEndian.Uint64(row), Offset: int64(binary.BigEndian.Uint64(row[8:]))}
 }
 
-func (b storedBlock) getBatches(trader protocol.TraderID) batchSet {
-	rows := b[traderRowsOffset:]
-	row, found := sort.Find(len(rows)/traderRowBytes, func(row int) int {
-		return int(trader) - int(binary.BigEndian.Uint32(rows[row*traderRowBytes:]))
+func (b storedBlock) getRow(trader protocol.TraderID) traderRow {
+	rows, rowBytes := b[traderRowsOffset:], traderRowBytes[b[0]]
+	index, found := sort.Find(len(rows)/rowBytes, func(index int) int {
+		return int(trader) - int(binary.BigEndian.Uint32(rows[index*rowBytes:]))
 	})
 	if !found {
-		return batchSet{}
+		return traderRow{}
 	}
-	return batchSet(rows[row*traderRowBytes+4:])
+	encoded := rows[index*rowBytes:][:rowBytes]
+	row := traderRow{batches: batchSet(encoded[4:]), maxOrderID: math.MaxUint64}
+	if ids := encoded[orderIDsOffset:]; len(ids) > 0 {
+		row.minOrderID, row.maxOrderID = binary.BigEndian.Uint64(ids), binary.BigEndian.Uint64(ids[8:])
+	}
+	return row
 }

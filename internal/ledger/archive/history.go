@@ -7,19 +7,22 @@ import (
 // A page of history ends at the first of these bounds, which keeps a scan to a
 // few tens of milliseconds.
 const (
-	maxPageBatches   = 16 * blockBatches
+	maxPageBatches   = 128 * blockBatches
 	maxPageReads     = 512
 	maxPageReadBytes = 16 << 20
 	maxPageBytes     = 1 << 20
 )
 
-// ScanHistory answers a wire.QueryHistory over synced batches. It scans at
-// least one batch unless the range is empty.
+// ScanHistory answers a wire.QueryHistory or wire.QueryOrderEnd over synced batches.
+// It scans at least one batch unless the range is empty.
 func (a *Archive) ScanHistory(query *wire.Query) (wire.Reply, error) {
 	var reply wire.Reply
 	var readCount, readBytes, pageBytes int
 	candidatesByBlock := map[uint64]batchSet{}
 	for batchCount := min(query.BatchCount(), maxPageBatches); reply.ScannedCount < batchCount; reply.ScannedCount++ {
+		if query.Kind == wire.QueryOrderEnd && len(reply.Bundles) > 0 {
+			break
+		}
 		batch := query.GetScanBatch(reply.ScannedCount)
 		if !a.isCandidate(query, batch, candidatesByBlock) {
 			continue
@@ -51,7 +54,7 @@ func (a *Archive) isCandidate(query *wire.Query, batch uint64, candidatesByBlock
 	block, offset := volume.index.splitBatch(batch)
 	candidates, found := candidatesByBlock[batch-uint64(offset)]
 	if !found {
-		candidates = volume.index.findBatches(block, query.Traders)
+		candidates = volume.index.findBatches(block, query)
 		candidatesByBlock[batch-uint64(offset)] = candidates
 	}
 	return candidates.contains(offset)
@@ -60,9 +63,20 @@ func (a *Archive) isCandidate(query *wire.Query, batch uint64, candidatesByBlock
 func selectSections(bundle *wire.Bundle, query *wire.Query) wire.Bundle {
 	selected := wire.Bundle{Certificate: bundle.Certificate}
 	for _, slice := range bundle.SelectShards(append([]int{query.Shard}, query.ExtraShards...)).Slices {
-		if data, sectionCount := wire.SelectSections(slice.Data, query.SelectsSection); sectionCount > 0 {
+		if data := selectRecords(slice.Data, query); data != nil {
 			selected.Slices = append(selected.Slices, wire.Slice{Shard: slice.Shard, Data: data})
 		}
 	}
 	return selected
+}
+
+// selectRecords returns nil if slice has nothing that query asks for.
+func selectRecords(slice []byte, query *wire.Query) []byte {
+	if query.Kind == wire.QueryOrderEnd {
+		return selectOrderEnd(slice, query)
+	}
+	if selected, sectionCount := wire.SelectSections(slice, query.SelectsSection); sectionCount > 0 {
+		return selected
+	}
+	return nil
 }

@@ -47,7 +47,7 @@ func (x *index) addPosition(batch uint64, position storage.Position) {
 	defer x.mutex.Unlock()
 	_, offset := x.splitBatch(batch)
 	if offset == 0 {
-		x.openBlocks = append(x.openBlocks, &openBlock{traders: map[protocol.TraderID]batchSet{}})
+		x.openBlocks = append(x.openBlocks, &openBlock{traders: map[protocol.TraderID]traderRow{}})
 	}
 	x.openBlocks[len(x.openBlocks)-1].positions[offset] = position
 }
@@ -67,16 +67,19 @@ func (x *index) getPosition(batch uint64) (position storage.Position, err error)
 	return position, err
 }
 
-// findBatches returns the batches of a block in which any of traders may have a
-// section: all of them where the index is damaged or not yet built, or was built
+// findBatches returns the batches of a block that may have a record for the traders of
+// query: all of them where the index is damaged or not yet built, or was built
 // while the record was damaged.
-func (x *index) findBatches(number uint64, traders []protocol.TraderID) (batches batchSet) {
+func (x *index) findBatches(number uint64, query *wire.Query) (batches batchSet) {
 	x.mutex.Lock()
 	indexedBatch := x.indexedBatch
 	x.mutex.Unlock()
 	err := x.visitBlock(number, func(block indexBlock) {
-		for _, trader := range traders {
-			batches.addAll(block.getBatches(trader))
+		for _, trader := range query.Traders {
+			row := block.getRow(trader)
+			if query.Kind != wire.QueryOrderEnd || (query.FirstOrderID >= row.minOrderID && query.FirstOrderID <= row.maxOrderID) {
+				batches.addAll(row.batches)
+			}
 		}
 		for offset := range blockBatches {
 			if block.getPosition(offset) == (storage.Position{}) {

@@ -59,7 +59,7 @@ func (a *Archive) RebuildIndex(batch uint64) error {
 		// An unreadable earlier block leaves the zero position.
 		options.Start, _ = volume.index.getPosition(volume.firstBatch + earlier*blockBatches - 1)
 	}
-	block := &openBlock{traders: map[protocol.TraderID]batchSet{}}
+	block := &openBlock{traders: map[protocol.TraderID]traderRow{}}
 	_, err := storage.ScanLog(volume.directory, options, func(position storage.Position, record []byte) error {
 		bundle, err := wire.DecodeBundle(record)
 		if err != nil {

@@ -20,6 +20,9 @@ type HistoryQuery struct {
 	Shards                []int
 	FirstBatch, LastBatch uint64
 	NewestFirst           bool
+	// EndedOrderID, if set, selects only the record that completes, closes or rejects an
+	// order with that client order ID. The page ends at the first batch that has one.
+	EndedOrderID *uint64
 }
 
 // HistoryPage answers a HistoryQuery for the batches FirstBatch to LastBatch: a
@@ -39,6 +42,9 @@ func (r *Reader) ReadHistory(history HistoryQuery, done func(HistoryPage, error)
 	query := wire.Query{
 		Kind: wire.QueryHistory, Traders: sortDistinct(history.Traders), Instruments: sortDistinct(history.Instruments),
 		FirstBatch: max(history.FirstBatch, 1), Batch: history.LastBatch, NewestFirst: history.NewestFirst,
+	}
+	if history.EndedOrderID != nil {
+		query.Kind, query.FirstOrderID = wire.QueryOrderEnd, *history.EndedOrderID
 	}
 	shards := r.listHistoryShards(&history)
 	merge := func(replies []*wire.Reply) HistoryPage { return r.mergeHistory(&query, replies) }

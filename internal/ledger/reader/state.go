@@ -57,10 +57,16 @@ func (r *Reader) ReadBalances(batch uint64, trader protocol.TraderID, accounts [
 // ReadOpenOrders reads trader's open orders with a client order ID of at least
 // firstOrderID: the first limit of them in ID order, and at most wire.MaxReplyRows.
 func (r *Reader) ReadOpenOrders(batch uint64, trader protocol.TraderID, firstOrderID uint64, limit int, done func([]wire.OpenOrder, error)) {
-	query := wire.Query{
-		Kind: wire.QueryOpenOrders, Shard: protocol.ShardOf(trader, r.getShardCount()), Batch: batch,
-		Trader: trader, FirstOrderID: firstOrderID, Limit: min(limit, wire.MaxReplyRows),
-	}
+	r.readOrders(wire.Query{Kind: wire.QueryOpenOrders, Batch: batch, Trader: trader, FirstOrderID: firstOrderID, Limit: min(limit, wire.MaxReplyRows)}, done)
+}
+
+// ReadOpenOrder is ReadOpenOrders for the one order clientOrderID.
+func (r *Reader) ReadOpenOrder(batch uint64, trader protocol.TraderID, clientOrderID uint64, done func([]wire.OpenOrder, error)) {
+	r.readOrders(wire.Query{Kind: wire.QueryOpenOrder, Batch: batch, Trader: trader, FirstOrderID: clientOrderID}, done)
+}
+
+func (r *Reader) readOrders(query wire.Query, done func([]wire.OpenOrder, error)) {
+	query.Shard = protocol.ShardOf(query.Trader, r.getShardCount())
 	gatherReplies(r, []wire.Query{query}, done, func(replies []*wire.Reply) []wire.OpenOrder { return replies[0].Orders })
 }
 

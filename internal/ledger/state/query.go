@@ -11,7 +11,7 @@ import (
 	"kiwara.example/kiwara/internal/protocol"
 )
 
-// AnswerQuery answers any query but wire.QueryHistory. Later batches do not
+// AnswerQuery answers any query but those of history. Later batches do not
 // modify the reply.
 func (s *State) AnswerQuery(query *wire.Query) wire.Reply {
 	if query.Batch <= s.batch && s.batch-query.Batch <= uint64(len(s.undoLogs)) && slices.Contains(s.shards, query.Shard) {
@@ -22,6 +22,8 @@ func (s *State) AnswerQuery(query *wire.Query) wire.Reply {
 			return s.readBalances(query)
 		case wire.QueryOpenOrders:
 			return s.readOpenOrders(query)
+		case wire.QueryOpenOrder:
+			return s.readOpenOrder(query)
 		case wire.QueryListings:
 			return s.readListings(query)
 		case wire.QuerySnapshot:
@@ -85,6 +87,22 @@ func (s *State) readBalances(query *wire.Query) wire.Reply {
 		}
 	}
 	return wire.Reply{Balances: slices.DeleteFunc(balances, func(balance wire.Balance) bool { return balance.Amount == 0 })}
+}
+
+func (s *State) readOpenOrder(query *wire.Query) (reply wire.Reply) {
+	var order wire.OpenOrder
+	if orders := s.orders[query.Trader]; orders != nil {
+		order = orders.slots[orders.findIndex(query.FirstOrderID)]
+	}
+	for entry := range iterateUndone(s, query.Batch, (*undoLog).getOrders) {
+		if entry.key == query.Trader && entry.value.ClientOrderID == query.FirstOrderID {
+			order = entry.value
+		}
+	}
+	if order.Remaining != 0 && order.Batch <= query.Batch {
+		reply.Orders = []wire.OpenOrder{order}
+	}
+	return reply
 }
 
 func (s *State) readOpenOrders(query *wire.Query) (reply wire.Reply) {

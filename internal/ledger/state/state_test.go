@@ -25,6 +25,9 @@ func answerAllQueries(state *State, batch uint64) (replies [][]byte) {
 	for trader := range protocol.TraderID(12) {
 		answer(wire.Query{Kind: wire.QueryTrader, Trader: trader})
 		answer(wire.Query{Kind: wire.QueryOpenOrders, Trader: trader, FirstOrderID: 2, Limit: 3})
+		for id := range uint64(8) {
+			answer(wire.Query{Kind: wire.QueryOpenOrder, Trader: trader, FirstOrderID: id})
+		}
 		for account := range protocol.AccountID(24) {
 			answer(wire.Query{Kind: wire.QueryBalances, Trader: trader, Accounts: []protocol.AccountID{account}})
 		}

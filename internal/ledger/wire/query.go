@@ -41,6 +41,11 @@ const (
 	QueryHistory
 	// QuerySnapshot returns the Snapshot of the whole shard, to a sibling.
 	QuerySnapshot
+	// QueryOpenOrder returns Trader's order FirstOrderID in Orders, if it is open.
+	QueryOpenOrder
+	// QueryOrderEnd is QueryHistory up to the first batch that ends an order FirstOrderID
+	// of Traders. It returns only that batch, with only the last such record.
+	QueryOrderEnd
 )
 
 // Query reads one shard as of one batch. Its lists are strictly increasing.
