@@ -44,30 +44,32 @@ func newBalanceStore() balanceStore { return balanceStore{holdings: make([]holdi
 
 func (s *balanceStore) reserveCapacity(holdingCount int) {
 	s.holdings = slices.Grow(s.holdings, holdingCount)
-	s.byKey.reserveCapacity(holdingCount)
+	s.byKey.reserveCapacity(holdingCount, s.readKey)
 }
+
+func (s *balanceStore) readKey(index uint32) uint64 { return uint64(s.holdings[index].key) }
 
 // find returns the index of a holding, or 0.
 func (s *balanceStore) find(account protocol.AccountID, asset protocol.AssetID) uint32 {
-	return s.byKey.get(uint64(newHoldingKey(account, asset)))
+	return s.byKey.get(uint64(newHoldingKey(account, asset)), s.readKey)
 }
 
 // findOrCreate returns the index of a holding. It may reallocate s.holdings.
 func (s *balanceStore) findOrCreate(key holdingKey) (index uint32, isNew bool) {
-	if index = s.byKey.get(uint64(key)); index != 0 {
+	if index = s.byKey.get(uint64(key), s.readKey); index != 0 {
 		return index, false
 	}
 	index = uint32(len(s.holdings))
 	s.holdings = append(s.holdings, holding{key: key})
-	s.byKey.set(uint64(key), index)
+	s.byKey.insert(uint64(key), index, s.readKey)
 	s.emptyCount++
 	return index, true
 }
 
 // truncate removes the holdings from index length on, which must be empty.
 func (s *balanceStore) truncate(length int) {
-	for _, h := range s.holdings[length:] {
-		s.byKey.remove(uint64(h.key))
+	for index := length; index < len(s.holdings); index++ {
+		s.byKey.remove(uint64(s.holdings[index].key), uint32(index))
 		s.emptyCount--
 	}
 	s.holdings = s.holdings[:length]

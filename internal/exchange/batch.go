@@ -41,7 +41,7 @@ type runningBatch struct {
 
 // batchScratch holds the buffers that batches reuse. Nothing in it carries state from one batch to the next.
 type batchScratch struct {
-	participants []participant
+	summaries []envelopeSummary
 	// isRevealed is the Revealed field of each envelope when it was last observed.
 	isRevealed    []bool
 	traderWeights []int32
@@ -104,7 +104,7 @@ func (e *Exchange) Commit() error {
 		return errors.New("no computed result to commit")
 	}
 	e.runTraderTasks((*traderTask).commit)
-	err := e.checkInvariants()
+	err := e.joinViolations(nil)
 	e.header, e.batch = e.batch.header, runningBatch{}
 	return err
 }
@@ -122,9 +122,13 @@ func (e *Exchange) runTraderTasks(run func(*traderTask)) {
 // applyEnvelopes runs step 1 for the stale participants that isReady selects. In a batch's first call, the task of
 // median weight also hashes the input, which only the auctions need.
 func (e *Exchange) applyEnvelopes(isReady func(*participant) bool) {
+	isFirstCall := e.batch.header.InputDigest == protocol.Hash{}
 	hashingTask := e.scratch.traderRanges[len(e.scratch.traderRanges)/2]
 	e.runTraderTasks(func(task *traderTask) {
-		if task.ids == hashingTask && e.batch.header.InputDigest == (protocol.Hash{}) {
+		if isFirstCall {
+			task.listParticipants()
+		}
+		if isFirstCall && task.ids == hashingTask {
 			e.batch.header.InputDigest = computeInputDigest(e.network, e.batch.input.Envelopes)
 		}
 		task.observeReveals()
@@ -155,7 +159,7 @@ func (e *Exchange) buildResult(effects []*traderEffects, admissionUpdates []prot
 	e.scratch.executions.route(len(e.traders), e.scratch.instrumentExecutions)
 	e.routeMovements(effects)
 	e.encodeSections()
-	if err := e.checkInvariants(); err != nil {
+	if err := e.joinViolations(e.checkAssetSums()); err != nil {
 		return err
 	}
 	result, header := &Result{AdmissionUpdates: admissionUpdates}, &e.batch.header
@@ -193,21 +197,27 @@ func (e *Exchange) encodeSections() {
 	feeTask.encodeTrader(feeOwner, feeTask.takeParticipant(feeOwner))
 }
 
-// checkInvariants returns an error if a task found a violation, or unless each asset's postings sum to zero.
-func (e *Exchange) checkInvariants() error {
+// checkAssetSums returns an error unless each asset's postings sum to zero.
+func (e *Exchange) checkAssetSums() error {
 	sums := make([]int64, len(e.assets))
-	var violations []error
 	for _, task := range e.getTraderTasks() {
-		violations = append(violations, task.violation)
 		for asset, sum := range task.assetSums {
 			sums[asset] += sum
 		}
 	}
 	if asset := slices.IndexFunc(sums, func(sum int64) bool { return sum != 0 }); asset >= 0 {
-		violations = append(violations, fmt.Errorf("the postings of asset %d sum to %d, expected 0", asset, sums[asset]))
+		return fmt.Errorf("the postings of asset %d sum to %d, expected 0", asset, sums[asset])
 	}
-	if err := errors.Join(violations...); err != nil {
-		return fmt.Errorf("batch %d violates an invariant: %w", e.batch.header.Batch, err)
+	return nil
+}
+
+// joinViolations returns an error if violation or that of any task is not nil.
+func (e *Exchange) joinViolations(violation error) error {
+	for _, task := range e.getTraderTasks() {
+		violation = errors.Join(violation, task.violation)
+	}
+	if violation != nil {
+		return fmt.Errorf("batch %d violates an invariant: %w", e.batch.header.Batch, violation)
 	}
 	return nil
 }

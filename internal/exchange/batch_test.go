@@ -199,16 +199,21 @@ func TestFeesSumToTheFeeOfTheCumulativeNotional(t *testing.T) {
 func TestIndexTableMatchesMap(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 0))
 	var table indexTable
-	expected := map[uint64]uint32{}
+	expected, keys := map[uint64]uint32{}, []uint64{0}
+	readKey := func(index uint32) uint64 { return keys[index] }
 	for index := uint32(1); index < 100_000; index++ {
 		key := random.Uint64N(30)<<32 | random.Uint64N(37)
-		require.Equal(t, expected[key], table.get(key))
-		if expected[key] != 0 && random.IntN(2) == 0 {
+		keys = append(keys, key)
+		previous := table.get(key, readKey)
+		require.Equal(t, expected[key], previous)
+		switch expected[key] = index; {
+		case previous == 0:
+			table.insert(key, index, readKey)
+		case random.IntN(4) == 0:
 			delete(expected, key)
-			table.remove(key)
-		} else {
-			expected[key] = index
-			table.set(key, index)
+			table.remove(key, previous)
+		default:
+			table.replace(key, previous, index)
 		}
 		require.Len(t, expected, table.count)
 	}

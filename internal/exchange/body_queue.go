@@ -23,6 +23,7 @@ type bodyQueue struct {
 	group      []decodedBody
 	nextIndex  int
 	operations []protocol.Operation
+	prefetcher operationPrefetcher
 }
 
 func (q *bodyQueue) reset() { q.envelopeIndexes, q.decodedCount = q.envelopeIndexes[:0], 0 }
@@ -51,13 +52,14 @@ func (q *bodyQueue) refillIfEmpty(e *Exchange) {
 		envelope := &envelopes[q.envelopeIndexes[q.decodedCount]]
 		weight += 1 + len(envelope.Body)/typicalOperationBytes
 		memory.PrefetchSlice(envelope.Body)
+		memory.Prefetch(&e.dueTimesMS[envelope.Trader])
 		prefetchElement(e.traders, uint32(envelope.Trader))
 	}
 	q.group, q.nextIndex, q.operations = q.group[:0], 0, q.operations[:0]
 	for _, index := range q.envelopeIndexes[start:q.decodedCount] {
 		q.group = append(q.group, decodedBody{&e.traders[envelopes[index].Trader], q.decodeBody(&envelopes[index])})
 	}
-	e.prefetchOperations(q.group)
+	q.prefetcher.prefetchOperations(e, q.group)
 }
 
 func (q *bodyQueue) decodeBody(envelope *protocol.BatchEnvelope) []protocol.Operation {

@@ -85,12 +85,18 @@ func (s *bookSide) searchLevel(rank int64) int {
 	return low
 }
 
-// findLevel returns the level at rank, or nil.
-func (s *bookSide) findLevel(rank int64) *level {
-	if index := s.searchLevel(rank); index < len(s.levels) && s.levels[index].rank == rank {
-		return &s.levels[index]
+// levelCache remembers level indexes by the low bits of their ranks. It checks each one, so it is never invalidated.
+type levelCache [1024]uint32
+
+// findLevel returns the level of s at rank, or nil.
+func (c *levelCache) findLevel(s *bookSide, rank int64) *level {
+	cached := &c[uint64(rank<<1-rank>>63)%uint64(len(c))]
+	if int(*cached) >= len(s.levels) || s.levels[*cached].rank != rank {
+		if *cached = uint32(s.searchLevel(rank)); int(*cached) == len(s.levels) || s.levels[*cached].rank != rank {
+			return nil
+		}
 	}
-	return nil
+	return &s.levels[*cached]
 }
 
 // addLevels merges in one empty level for each distinct rank, none of which may exist. It reorders ranks.
@@ -136,7 +142,9 @@ func (b *book) insertEntry(l *level, o *bookOrder) uint32 {
 		b.entries = append(b.entries, bookEntry{})
 	}
 	b.firstFree = b.entries[index].next
-	b.entries[index] = bookEntry{bookOrder: *o, previous: l.tail}
+	prefetchElement(b.entries, b.firstFree)
+	entry := &b.entries[index]
+	entry.bookOrder, entry.previous, entry.next = *o, l.tail, 0
 	if l.tail == 0 {
 		l.head = index
 	} else {
@@ -145,11 +153,6 @@ func (b *book) insertEntry(l *level, o *bookOrder) uint32 {
 	l.tail = index
 	l.quantity += o.remaining
 	return index
-}
-
-func (b *book) removeEntry(index uint32) {
-	entry := &b.entries[index]
-	b.reduceEntry(b.sides[entry.side].findLevel(entry.rank), index, entry.remaining)
 }
 
 // reduceEntry takes quantity > 0 from an entry of l, and frees the entry if nothing remains.

@@ -40,6 +40,7 @@ type bookTask struct {
 	claimedEntries  []uint32
 	marketData      protocol.MarketData
 
+	levels        levelCache
 	restingOrders []restingOrder
 	// isSpeculative makes the task save each entry before it changes.
 	isSpeculative bool
@@ -66,7 +67,7 @@ func (t *bookTask) clearBooks(ids idRange) {
 		if id < ids.start || !e.scratch.isBookStale[id] {
 			continue
 		}
-		e.rollBackBook(protocol.InstrumentID(id))
+		t.rollBackBook(protocol.InstrumentID(id))
 		if changes := e.scratch.changes.getMessages(id); len(changes) > 0 {
 			t.clearBook(protocol.InstrumentID(id), changes)
 		}
@@ -131,8 +132,7 @@ func (t *bookTask) removeOneBatchOrders(b *book) {
 			t.executions.send(uint32(entry.trader), execution{trader: entry.trader, slot: entry.slot})
 		}
 		if entry.remaining > 0 {
-			t.saveEntry(index, entry)
-			b.removeEntry(index)
+			t.removeEntry(b, index)
 		}
 	}
 }
@@ -142,9 +142,11 @@ func (t *bookTask) removeOneBatchOrders(b *book) {
 func (t *bookTask) applyChanges(b *book, changes []bookChange) {
 	t.oneBatchEntries, t.deferredChanges = t.oneBatchEntries[:0], t.deferredChanges[:0]
 	for i := range changes {
+		if i%prefetchGroupSize == 0 {
+			b.prefetchRemovedEntries(changes[i:min(i+prefetchGroupSize, len(changes))])
+		}
 		if change := &changes[i]; change.removedEntry != 0 {
-			t.saveEntry(change.removedEntry, &b.entries[change.removedEntry])
-			b.removeEntry(change.removedEntry)
+			t.removeEntry(b, change.removedEntry)
 		} else if !t.insertOrder(b, change) {
 			t.missingRanks[change.side] = append(t.missingRanks[change.side], change.rank)
 			t.deferredChanges = append(t.deferredChanges, change)
@@ -159,9 +161,15 @@ func (t *bookTask) applyChanges(b *book, changes []bookChange) {
 	}
 }
 
+func (t *bookTask) removeEntry(b *book, index uint32) {
+	entry := &b.entries[index]
+	t.saveEntry(index, entry)
+	b.reduceEntry(t.levels.findLevel(&b.sides[entry.side], entry.rank), index, entry.remaining)
+}
+
 // insertOrder reports false, and changes nothing, if the order's level does not exist.
 func (t *bookTask) insertOrder(b *book, change *bookChange) bool {
-	l := b.sides[change.side].findLevel(change.rank)
+	l := t.levels.findLevel(&b.sides[change.side], change.rank)
 	if l == nil {
 		return false
 	}

@@ -53,9 +53,11 @@ type Exchange struct {
 	burstAverages []burstAverage
 }
 
+// instrument is padded to one cache line.
 type instrument struct {
 	protocol.Instrument
 	isHalted bool
+	_        [15]byte
 }
 
 // New returns the state at batch 0. network must be the result of genesis.NewNetwork, which validates genesis.

@@ -5,84 +5,142 @@ import (
 	"math/rand/v2"
 )
 
-const minTableSlots = 8
+const (
+	bucketCapacity = 6
+	// maxAverageLoad bounds the average number of entries in a bucket.
+	maxAverageLoad = 4
+	// tagLowBits has the lowest bit of each tag of bucket.control, and overflowUnit that of its overflow count.
+	tagLowBits   = 0x0101_0101_0101
+	overflowUnit = 1 << (8 * bucketCapacity)
+	// An overflow count that reaches saturatedControl stays there.
+	saturatedControl = 0xffff * overflowUnit
+)
 
-// tableSeed keeps traders from choosing client order IDs that collide. A table is never iterated, so the seed
-// reaches no output.
+// tableSeed keeps traders from choosing client order IDs that collide. The layout of a table reaches no output.
 var tableSeed = rand.Uint64()
 
-// indexTable maps 64-bit keys to non-zero 32-bit indexes by linear probing. The zero value is empty.
-// journal/clearing-data-structures.md compares it with the built-in map.
+// indexTable finds records by a 64-bit key. It stores their non-zero indexes and one byte of each key's hash, and
+// reads the keys from the records. The zero value is empty. journal/clearing-data-structures.md compares it with the
+// built-in map and with linear probing.
 type indexTable struct {
-	// slots has a power-of-two length, and at most three quarters of it are in use.
-	slots []tableSlot
-	count int
+	// buckets has a power-of-two length. An entry that finds its bucket full moves on to the next.
+	buckets []bucket
+	count   int
 }
 
-// tableSlot splits its key to take 12 bytes instead of 16. It is unused if index is 0.
-type tableSlot struct{ keyLow, keyHigh, index uint32 }
+// keyReader returns the key of the record at index.
+type keyReader func(index uint32) uint64
 
-func (s *tableSlot) key() uint64 { return uint64(s.keyHigh)<<32 | uint64(s.keyLow) }
+// bucket takes half a cache line.
+type bucket struct {
+	// control has one tag byte for each element of indexes, which is 0 if that is unused. Its upper 16 bits count the
+	// entries that have moved past this bucket, so a removal needs no tombstone.
+	control uint64
+	indexes [bucketCapacity]uint32
+}
 
-func hashKey(key uint64) int {
+// matchTag returns the highest bit of each tag byte that equals tag.
+func (b *bucket) matchTag(tag uint64) uint64 {
+	const lowSevenBits = 0x7f * tagLowBits
+	difference := b.control ^ tag*tagLowBits
+	return (0x80 * tagLowBits) &^ (difference&lowSevenBits + lowSevenBits | difference)
+}
+
+func getFirstMatch(matches uint64) int { return bits.TrailingZeros64(matches) / 8 }
+
+// locate returns the first bucket and the tag of key. Keys that differ only in their lowest bit share a bucket.
+func (t *indexTable) locate(key uint64) (position int, tag uint64) {
 	const multiplier = 0x9e3779b97f4a7c15
-	high, low := bits.Mul64(key^tableSeed, multiplier)
-	return int((high ^ low) * multiplier >> 33)
+	high, low := bits.Mul64(key>>1^tableSeed, multiplier)
+	hash := (high ^ low) * multiplier
+	return int(hash>>24) & (len(t.buckets) - 1), max(1, hash>>56^key&1)
 }
 
-// probe returns the position of key, or the unused position at which it belongs. slots must not be empty.
-func (t *indexTable) probe(key uint64) int {
-	mask := len(t.slots) - 1
-	position := hashKey(key) & mask
-	for t.slots[position].index != 0 && t.slots[position].key() != key {
-		position = (position + 1) & mask
-	}
-	return position
-}
+func (t *indexTable) getNextPosition(position int) int { return (position + 1) & (len(t.buckets) - 1) }
 
 // get returns the index of key, or 0.
-func (t *indexTable) get(key uint64) uint32 {
-	if t.count == 0 {
-		return 0
+func (t *indexTable) get(key uint64, readKey keyReader) uint32 {
+	position, tag := t.locate(key)
+	for range t.buckets {
+		b := &t.buckets[position]
+		for matches := b.matchTag(tag); matches != 0; matches &= matches - 1 {
+			if index := b.indexes[getFirstMatch(matches)]; readKey(index) == key {
+				return index
+			}
+		}
+		if b.control < overflowUnit {
+			break
+		}
+		position = t.getNextPosition(position)
 	}
-	return t.slots[t.probe(key)].index
+	return 0
 }
 
-func (t *indexTable) set(key uint64, index uint32) {
-	t.reserveCapacity(t.count + 1)
-	slot := &t.slots[t.probe(key)]
-	if slot.index == 0 {
-		t.count++
-	}
-	*slot = tableSlot{uint32(key), uint32(key >> 32), index}
-}
-
-// remove deletes key, which must be present. It moves later keys of the probe sequence back, so that there are no
-// tombstones.
-func (t *indexTable) remove(key uint64) {
-	mask := len(t.slots) - 1
-	gap := t.probe(key)
-	for position := (gap + 1) & mask; t.slots[position].index != 0; position = (position + 1) & mask {
-		if (position-hashKey(t.slots[position].key()))&mask >= (position-gap)&mask {
-			t.slots[gap], gap = t.slots[position], position
+// insert adds key, which must be absent.
+func (t *indexTable) insert(key uint64, index uint32, readKey keyReader) {
+	t.reserveCapacity(t.count+1, readKey)
+	t.count++
+	for position, tag := t.locate(key); ; position = t.getNextPosition(position) {
+		b := &t.buckets[position]
+		if unused := b.matchTag(0); unused != 0 {
+			b.control |= tag << (8 * getFirstMatch(unused))
+			b.indexes[getFirstMatch(unused)] = index
+			return
+		}
+		if b.control < saturatedControl {
+			b.control += overflowUnit
 		}
 	}
-	t.slots[gap] = tableSlot{}
-	t.count--
 }
 
-func (t *indexTable) reserveCapacity(keyCount int) {
-	if 4*keyCount > 3*len(t.slots) {
-		t.resize(max(minTableSlots, 1<<bits.Len(uint(keyCount*4/3))))
+// findEntry returns the bucket and the element that hold index, which must be present under key.
+func (t *indexTable) findEntry(key uint64, index uint32) (position, element int) {
+	for position, tag := t.locate(key); ; position = t.getNextPosition(position) {
+		b := &t.buckets[position]
+		for matches := b.matchTag(tag); matches != 0; matches &= matches - 1 {
+			if element := getFirstMatch(matches); b.indexes[element] == index {
+				return position, element
+			}
+		}
+		if b.control < overflowUnit {
+			panic("index table has no entry for a record")
+		}
 	}
 }
 
-func (t *indexTable) resize(slotCount int) {
-	previous := t.slots
-	t.slots = make([]tableSlot, slotCount)
-	for _, slot := range previous {
-		if slot.index != 0 {
-			t.slots[t.probe(slot.key())] = slot
+// replace changes the index of key from previous to index.
+func (t *indexTable) replace(key uint64, previous, index uint32) {
+	position, element := t.findEntry(key, previous)
+	t.buckets[position].indexes[element] = index
+}
+
+// remove deletes key, whose index is given.
+func (t *indexTable) remove(key uint64, index uint32) {
+	last, element := t.findEntry(key, index)
+	t.buckets[last].control &^= 0xff << (8 * element)
+	t.buckets[last].indexes[element] = 0
+	t.count--
+	for position, _ := t.locate(key); position != last; position = t.getNextPosition(position) {
+		if b := &t.buckets[position]; b.control < saturatedControl {
+			b.control -= overflowUnit
+		}
+	}
+}
+
+func (t *indexTable) reserveCapacity(keyCount int, readKey keyReader) {
+	if keyCount > maxAverageLoad*len(t.buckets) {
+		t.resize(keyCount, readKey)
+	}
+}
+
+func (t *indexTable) resize(keyCount int, readKey keyReader) {
+	previous := t.buckets
+	*t = indexTable{buckets: make([]bucket, 1<<bits.Len(uint((keyCount-1)/maxAverageLoad)))}
+	for i := range previous {
+		for _, index := range previous[i].indexes {
+			if index != 0 {
+				t.insert(readKey(index), index, readKey)
+			}
 		}
 	}
 }

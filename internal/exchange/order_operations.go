@@ -62,7 +62,7 @@ func (t *traderTask) placeOrder(request *protocol.Order, replacedSlot uint32) pr
 		available += orders.slots[replacedSlot].computeReservation(instrument)
 	}
 
-	switch slot := orders.byClientOrderID.get(request.ClientOrderID); {
+	switch slot := orders.find(request.ClientOrderID); {
 	case slot != 0 && slot != replacedSlot:
 		return protocol.ResultDuplicateOrderID
 	case replacedSlot == 0 && orders.byClientOrderID.count >= t.exchange.network.Parameters.MaxOpenOrdersPerTrader:
@@ -124,7 +124,7 @@ func (t *traderTask) closeOrders(slots []uint32, reason protocol.CloseReason) {
 }
 
 func (t *traderTask) cancelOrder(clientOrderID uint64) protocol.ResultCode {
-	slot := t.trader.orders.byClientOrderID.get(clientOrderID)
+	slot := t.trader.orders.find(clientOrderID)
 	if slot == 0 {
 		return protocol.ResultUnknownOrder
 	}
@@ -133,7 +133,7 @@ func (t *traderTask) cancelOrder(clientOrderID uint64) protocol.ResultCode {
 }
 
 func (t *traderTask) replaceOrder(operation *protocol.Operation) protocol.ResultCode {
-	slot := t.trader.orders.byClientOrderID.get(operation.TargetOrderID)
+	slot := t.trader.orders.find(operation.TargetOrderID)
 	if slot == 0 {
 		return protocol.ResultUnknownOrder
 	}

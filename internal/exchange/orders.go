@@ -38,10 +38,8 @@ func (o *order) computeReservation(instrument *instrument) int64 {
 
 // reservedAsset returns the asset that an order on side pays with.
 func (i *instrument) reservedAsset(side protocol.Side) protocol.AssetID {
-	if side == protocol.SideSell {
-		return i.Base
-	}
-	return i.Quote
+	// Indexing replaces an unpredictable branch.
+	return [...]protocol.AssetID{protocol.SideBuy: i.Quote, protocol.SideSell: i.Base}[side]
 }
 
 // toRank converts a limit price to a value that is higher for a better price on either side. It is its own inverse.
@@ -62,6 +60,13 @@ type orderStore struct {
 
 func newOrderStore() orderStore { return orderStore{slots: make([]order, 1)} }
 
+func (s *orderStore) readClientOrderID(slot uint32) uint64 { return s.slots[slot].clientOrderID }
+
+// find returns the slot of an open order, or 0.
+func (s *orderStore) find(clientOrderID uint64) uint32 {
+	return s.byClientOrderID.get(clientOrderID, s.readClientOrderID)
+}
+
 func (s *orderStore) listOpenSlots() (slots []uint32) {
 	for slot := range s.slots {
 		if s.slots[slot].remaining > 0 {
@@ -74,10 +79,12 @@ func (s *orderStore) listOpenSlots() (slots []uint32) {
 // isMostlyStale reports whether an index that does not remove closed orders has grown enough to pay for a rebuild.
 func (s *orderStore) isMostlyStale(entryCount int) bool { return entryCount > 2*len(s.slots) }
 
+func (s *orderStore) needsNewSlot() bool { return 4*s.byClientOrderID.count >= 3*(len(s.slots)-1) }
+
 // allocateSlot sweeps the slots in a circle, so that consecutive orders are adjacent in memory; following a free list
 // costs a cache miss per order. It grows the list unless a quarter is free, so a search averages at most four steps.
 func (s *orderStore) allocateSlot() uint32 {
-	if 4*s.byClientOrderID.count >= 3*(len(s.slots)-1) {
+	if s.needsNewSlot() {
 		s.slots = append(s.slots, order{})
 		return uint32(len(s.slots) - 1)
 	}
@@ -101,7 +108,7 @@ func (s *orderStore) insert(o *order) uint32 {
 // insertAt copies o, which has no heap links, to slot, which must be free.
 func (s *orderStore) insertAt(slot uint32, o *order) {
 	s.slots[slot] = *o
-	s.byClientOrderID.set(o.clientOrderID, slot)
+	s.byClientOrderID.insert(o.clientOrderID, slot, s.readClientOrderID)
 	s.pushHeap(slot)
 	if o.expiryMS != noDeadlineMS {
 		s.scheduleExpiry(slot)
@@ -115,7 +122,7 @@ func (s *orderStore) insertAt(slot uint32, o *order) {
 
 func (s *orderStore) remove(slot uint32) {
 	o := &s.slots[slot]
-	s.byClientOrderID.remove(o.clientOrderID)
+	s.byClientOrderID.remove(o.clientOrderID, slot)
 	s.removeFromHeap(slot)
 	o.remaining = 0
 }

@@ -5,8 +5,11 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"slices"
 	"sort"
 
+	"kiwara.example/kiwara/internal/memory"
+	"kiwara.example/kiwara/internal/parallel"
 	"kiwara.example/kiwara/internal/protocol"
 )
 
@@ -34,7 +37,6 @@ func (e *Exchange) startBatch(input *protocol.BatchInput) error {
 	if e.header.Batch > 0 {
 		e.batch.header.Previous = e.header.Digest(e.network)
 	}
-	e.listParticipants(input)
 	e.planTraderTasks()
 
 	scratch := &e.scratch
@@ -48,18 +50,40 @@ func (e *Exchange) startBatch(input *protocol.BatchInput) error {
 	return nil
 }
 
-func (e *Exchange) validateInput(input *protocol.BatchInput) error {
-	for i := range input.Envelopes {
-		envelope := &input.Envelopes[i]
+// envelopeSummary is what planning needs of an envelope, in a seventeenth of its size.
+type envelopeSummary struct {
+	trader protocol.TraderID
+	weight int32
+}
+
+// summarizeEnvelopes validates envelopes[start:end] and sets their summaries.
+func (e *Exchange) summarizeEnvelopes(envelopes []protocol.BatchEnvelope, start, end int) error {
+	for i := start; i < end; i++ {
+		memory.Prefetch(&envelopes[min(i+prefetchGroupSize, end-1)])
+		envelope := &envelopes[i]
 		if uint64(envelope.Trader) >= uint64(len(e.traders)) || !envelope.Verdict.IsFinal() {
 			return fmt.Errorf("envelope %d has trader %d and verdict %s, expected a registered trader and a final verdict",
 				i, envelope.Trader, envelope.Verdict)
 		}
-		if i > 0 && compareEnvelopes(&input.Envelopes[i-1], envelope) >= 0 {
+		if i > 0 && compareEnvelopes(&envelopes[i-1], envelope) >= 0 {
 			return fmt.Errorf("envelope %d does not follow its predecessor in (trader, nonce, ID) order", i)
 		}
+		e.scratch.summaries[i] = envelopeSummary{envelope.Trader, estimateWeight(envelope)}
 	}
+	return nil
+}
+
+// validateInput also sets the summaries of the envelopes.
+func (e *Exchange) validateInput(input *protocol.BatchInput) error {
+	const partEnvelopes = 4096
+	count := len(input.Envelopes)
+	e.scratch.summaries = slices.Grow(e.scratch.summaries[:0], count)[:count]
+	partErrors := make([]error, (count+partEnvelopes-1)/partEnvelopes)
+	parallel.Run(len(partErrors), countWorkers(), func(part int) {
+		partErrors[part] = e.summarizeEnvelopes(input.Envelopes, part*partEnvelopes, min((part+1)*partEnvelopes, count))
+	})
 	return errors.Join(
+		cmp.Or(partErrors...),
 		protocol.CheckRange("batch", input.Batch, e.header.Batch+1, e.header.Batch+1),
 		protocol.CheckRange("time_ms", input.TimeMS, e.header.TimeMS, noDeadlineMS-protocol.MaxDeadManTimeoutMS-1),
 	)
@@ -72,22 +96,20 @@ func compareEnvelopes(a, b *protocol.BatchEnvelope) int {
 	return cmp.Or(cmp.Compare(a.Trader, b.Trader), cmp.Compare(a.Nonce, b.Nonce))
 }
 
-// listParticipants sets the participants and the traders' weights.
-func (e *Exchange) listParticipants(input *protocol.BatchInput) {
-	participants, weights := e.scratch.participants[:0], resizeZeroed(e.scratch.traderWeights, len(e.traders))
-	end := 0
-	for id, dueTimeMS := range e.dueTimesMS {
+// listParticipants sets t.participants.
+func (t *traderTask) listParticipants() {
+	e, summaries := t.exchange, t.exchange.scratch.summaries
+	t.participants = t.participants[:0]
+	end := sort.Search(len(summaries), func(i int) bool { return int(summaries[i].trader) >= t.ids.start })
+	for id := protocol.TraderID(t.ids.start); int(id) < t.ids.end; id++ {
 		start := end
-		for ; end < len(input.Envelopes) && int(input.Envelopes[end].Trader) == id; end++ {
-			weights[id] += estimateWeight(&input.Envelopes[end])
+		for end < len(summaries) && summaries[end].trader == id {
+			end++
 		}
-		if end > start || dueTimeMS <= input.TimeMS {
-			participants = append(participants, participant{
-				id: protocol.TraderID(id), envelopes: newSpan(start, end), revealProgress: newRevealProgress(e.burstAverages[id]),
-			})
+		if end > start || e.dueTimesMS[id] <= e.batch.header.TimeMS {
+			t.participants = append(t.participants, participant{id: id, envelopes: newSpan(start, end), revealProgress: newRevealProgress(e.burstAverages[id])})
 		}
 	}
-	e.scratch.participants, e.scratch.traderWeights = participants, weights
 }
 
 // estimateWeight returns about one plus the number of operations in envelope, whose body may be unknown yet.
@@ -101,15 +123,16 @@ func estimateWeight(envelope *protocol.BatchEnvelope) int32 {
 // planTraderTasks assigns each trader to one task for the whole batch.
 func (e *Exchange) planTraderTasks() {
 	scratch := &e.scratch
+	scratch.traderWeights = resizeZeroed(scratch.traderWeights, len(e.traders))
+	for _, summary := range scratch.summaries {
+		scratch.traderWeights[summary.trader] += summary.weight
+	}
 	scratch.traderRanges = partitionIDsAround(scratch.traderWeights, int(e.owners[e.feeAccount]))
 	for len(scratch.traderTasks) < len(scratch.traderRanges) {
 		scratch.traderTasks = append(scratch.traderTasks, newTraderTask(e))
 	}
-	findFirst := func(id int) int {
-		return sort.Search(len(scratch.participants), func(i int) bool { return int(scratch.participants[i].id) >= id })
-	}
 	for _, ids := range scratch.traderRanges {
-		scratch.traderTasks[ids.index].reset(ids, scratch.participants[findFirst(ids.start):findFirst(ids.end)])
+		scratch.traderTasks[ids.index].reset(ids)
 	}
 }
 

@@ -26,9 +26,19 @@ func prefetchIfDense[T any](values []T, accessCount int) {
 }
 
 func (t *indexTable) prefetch(key uint64) {
-	if len(t.slots) > 0 {
-		memory.Prefetch(&t.slots[hashKey(key)&(len(t.slots)-1)].index)
+	if position, _ := t.locate(key); len(t.buckets) > 0 {
+		memory.Prefetch(&t.buckets[position])
 	}
+}
+
+// guess usually returns what get does, and otherwise 0 or another record. It reads no record.
+func (t *indexTable) guess(key uint64) uint32 {
+	if position, tag := t.locate(key); len(t.buckets) > 0 {
+		if matches := t.buckets[position].matchTag(tag); matches != 0 {
+			return t.buckets[position].indexes[getFirstMatch(matches)]
+		}
+	}
+	return 0
 }
 
 // prefetchRemoval prefetches what filling or closing the order at slot touches.
@@ -45,57 +55,86 @@ func (t *trader) prefetchRemoval(slot uint32) {
 	}
 }
 
-func (e *Exchange) prefetchOperations(group []decodedBody) {
+// operationPrefetcher separates a group's operations by kind, so that its passes have no unpredictable branch on it.
+type operationPrefetcher struct {
+	placements    []placementKeys
+	cancellations []cancellationKeys
+}
+
+type placementKeys struct {
+	sender              *trader
+	holdingKey, heapKey uint64
+}
+
+type cancellationKeys struct {
+	sender        *trader
+	clientOrderID uint64
+	slot          uint32
+}
+
+func (p *operationPrefetcher) prefetchOperations(e *Exchange, group []decodedBody) {
+	p.placements, p.cancellations = p.placements[:0], p.cancellations[:0]
 	for _, body := range group {
 		memory.PrefetchSlice(body.sender.keys)
-		orders := &body.sender.orders
-		memory.PrefetchSlice(orders.slots[orders.cursor:min(int(orders.cursor)+3, len(orders.slots))])
-	}
-	for depth := range 3 {
-		for _, body := range group {
-			for i := range body.operations {
-				operation := &body.operations[i]
-				if operation.Kind == protocol.OperationPlaceOrder || operation.Kind == protocol.OperationReplaceOrder {
-					e.prefetchPlacement(body.sender, &operation.Order, depth)
-				}
-				if operation.Kind == protocol.OperationCancelOrder || operation.Kind == protocol.OperationReplaceOrder {
-					body.sender.prefetchCancellation(operation.TargetOrderID, depth)
-				}
+		for i := range body.operations {
+			if id := body.operations[i].Order.Instrument; e.hasInstrument(id) {
+				memory.Prefetch(&e.instruments[id])
 			}
 		}
 	}
+	for _, body := range group {
+		p.prefetchBuckets(e, body)
+	}
+	for i := range p.cancellations {
+		keys := &p.cancellations[i]
+		keys.slot = keys.sender.orders.byClientOrderID.guess(keys.clientOrderID)
+		prefetchElement(keys.sender.orders.slots, keys.slot)
+	}
+	for _, keys := range p.placements {
+		orders, balances := &keys.sender.orders, &keys.sender.balances
+		memory.Prefetch(&balances.holdings[balances.byKey.guess(keys.holdingKey)])
+		for side := range uint64(2) {
+			if root := orders.heapRoots.guess(keys.heapKey ^ side); root != 0 {
+				prefetchElement(orders.slots, root)
+			}
+		}
+	}
+	for _, keys := range p.cancellations {
+		keys.sender.prefetchRemoval(keys.slot)
+	}
 }
 
-func (e *Exchange) prefetchPlacement(sender *trader, request *protocol.Order, depth int) {
-	if depth > 1 || !e.hasInstrument(request.Instrument) || !e.hasAccount(request.Account) {
-		return
+// prefetchBuckets makes the first pass over body, and lists its keys for the others.
+func (p *operationPrefetcher) prefetchBuckets(e *Exchange, body decodedBody) {
+	sender, orders, firstPlacement := body.sender, &body.sender.orders, len(p.placements)
+	for i := range body.operations {
+		operation := &body.operations[i]
+		if operation.Kind == protocol.OperationCancelOrder || operation.Kind == protocol.OperationReplaceOrder {
+			p.cancellations = append(p.cancellations, cancellationKeys{sender: sender, clientOrderID: operation.TargetOrderID})
+			orders.byClientOrderID.prefetch(operation.TargetOrderID)
+		}
+		if request := &operation.Order; request.Quantity > 0 && e.hasInstrument(request.Instrument) && e.hasAccount(request.Account) {
+			holdingKey := uint64(newHoldingKey(request.Account, e.instruments[request.Instrument].reservedAsset(request.Side)))
+			heapKey := newHeapKey(uint32(request.Account), request.Instrument, request.Side)
+			p.placements = append(p.placements, placementKeys{sender, holdingKey, heapKey})
+			memory.Prefetch(&e.owners[request.Account])
+			sender.balances.byKey.prefetch(holdingKey)
+			orders.byClientOrderID.prefetch(request.ClientOrderID)
+			orders.heapRoots.prefetch(heapKey)
+		}
 	}
-	orders, balances := &sender.orders, &sender.balances
-	asset := e.instruments[request.Instrument].reservedAsset(request.Side)
-	buyKey := newHeapKey(uint32(request.Account), request.Instrument, protocol.SideBuy)
-	sellKey := newHeapKey(uint32(request.Account), request.Instrument, protocol.SideSell)
-	if depth == 0 {
-		memory.Prefetch(&e.owners[request.Account])
-		balances.byKey.prefetch(uint64(newHoldingKey(request.Account, asset)))
-		orders.byClientOrderID.prefetch(request.ClientOrderID)
-		orders.heapRoots.prefetch(buyKey)
-		orders.heapRoots.prefetch(sellKey)
-		return
-	}
-	memory.Prefetch(&balances.holdings[balances.find(request.Account, asset)])
-	prefetchElement(orders.slots, orders.heapRoots.get(buyKey))
-	prefetchElement(orders.slots, orders.heapRoots.get(sellKey))
+	orders.prefetchFreeSlots(len(p.placements) - firstPlacement)
 }
 
-func (t *trader) prefetchCancellation(clientOrderID uint64, depth int) {
-	switch depth {
-	case 0:
-		t.orders.byClientOrderID.prefetch(clientOrderID)
-	case 1:
-		prefetchElement(t.orders.slots, t.orders.byClientOrderID.get(clientOrderID))
-	default:
-		t.prefetchRemoval(t.orders.byClientOrderID.get(clientOrderID))
+// prefetchFreeSlots prefetches the first slots that count calls of allocateSlot will try.
+func (s *orderStore) prefetchFreeSlots(count int) {
+	start := int(s.cursor) + 1
+	if s.needsNewSlot() {
+		start = len(s.slots)
+	} else if start == len(s.slots) {
+		start = 1
 	}
+	memory.PrefetchSlice(s.slots[start:min(start+min(2*count, 4), cap(s.slots))])
 }
 
 // prefetchBook prefetches the book of id, if it has changes, and the header of a later book.
@@ -104,11 +143,27 @@ func (e *Exchange) prefetchBook(id int) {
 	prefetchElement(e.books, uint32(min(id+headerDistance, len(e.books)-1)))
 	if changeCount := int(e.scratch.changes.counts[id]); changeCount > 0 {
 		b := &e.books[id]
+		memory.PrefetchSlice(e.scratch.changes.getMessages(id)[:min(changeCount, prefetchGroupSize)])
 		prefetchIfDense(b.entries, changeCount)
 		for side := range b.sides {
 			levels := b.sides[side].levels
 			memory.PrefetchSlice(levels[max(0, len(levels)-changeCount*maxElementsPerAccess):])
 		}
+	}
+}
+
+// prefetchRemovedEntries prefetches the entries that group removes, and their neighbors.
+func (b *book) prefetchRemovedEntries(group []bookChange) {
+	if len(b.entries) < prefetchGroupSize {
+		return
+	}
+	for i := range group {
+		prefetchElement(b.entries, group[i].removedEntry)
+	}
+	for i := range group {
+		entry := &b.entries[group[i].removedEntry]
+		memory.Prefetch(&b.entries[entry.previous].next)
+		memory.Prefetch(&b.entries[entry.next].previous)
 	}
 }
 
@@ -147,7 +202,7 @@ func (e *Exchange) prefetchFills(group []execution) {
 				memory.Prefetch(&balances.holdings[o.holding])
 				balances.byKey.prefetch(received)
 			} else {
-				memory.Prefetch(&balances.holdings[balances.byKey.get(received)])
+				memory.Prefetch(&balances.holdings[balances.byKey.guess(received)])
 			}
 		}
 	}
@@ -155,7 +210,9 @@ func (e *Exchange) prefetchFills(group []execution) {
 
 func (e *Exchange) prefetchRemovals(group []execution) {
 	for _, executed := range group {
-		e.traders[executed.trader].prefetchRemovalBySlot(executed.slot)
+		owner := &e.traders[executed.trader]
+		owner.prefetchRemovalBySlot(executed.slot)
+		memory.Prefetch(&e.instruments[owner.orders.slots[executed.slot].instrument])
 	}
 }
 

@@ -135,7 +135,7 @@ func (r *restorer) readOrders(id protocol.TraderID) {
 	decoder, trader := r.decoder, &r.traders[id]
 	count := decoder.Count(minOrderBytes)
 	trader.orders.slots = slices.Grow(trader.orders.slots, count)
-	trader.orders.byClientOrderID.reserveCapacity(count)
+	trader.orders.byClientOrderID.reserveCapacity(count, trader.orders.readClientOrderID)
 	for sequence := range uint32(count) {
 		o := order{
 			clientOrderID: decoder.Uvarint(),
@@ -149,7 +149,7 @@ func (r *restorer) readOrders(id protocol.TraderID) {
 			expiryMS:      r.readDeadline(),
 			sequence:      sequence,
 		}
-		if !r.reserveFunds(trader, &o) || trader.orders.byClientOrderID.get(o.clientOrderID) != 0 {
+		if !r.reserveFunds(trader, &o) || trader.orders.find(o.clientOrderID) != 0 {
 			decoder.Failf("order %d of trader %d is invalid, unfunded or repeated", o.clientOrderID, id)
 			return
 		}

@@ -81,14 +81,14 @@ type bookRollback struct {
 }
 
 // rollBackBook also discards the outputs of the book's auction.
-func (e *Exchange) rollBackBook(id protocol.InstrumentID) {
-	b, scratch := &e.books[id], &e.scratch
+func (t *bookTask) rollBackBook(id protocol.InstrumentID) {
+	b, scratch := &t.exchange.books[id], &t.exchange.scratch
 	rollback := scratch.bookRollbacks[id]
 	if len(rollback.savedEntries) == 0 {
 		return
 	}
 	for i := len(rollback.savedEntries) - 1; i >= 0; i-- {
-		b.restoreEntry(&rollback.savedEntries[i])
+		t.restoreEntry(b, &rollback.savedEntries[i])
 	}
 	b.referencePrice = rollback.referencePrice
 	scratch.bookRollbacks[id], scratch.instrumentRecords[id], scratch.instrumentExecutions[id] = bookRollback{}, nil, outbox[execution]{}
@@ -96,12 +96,13 @@ func (e *Exchange) rollBackBook(id protocol.InstrumentID) {
 
 // restoreEntry reverts the last change of b. So a freed entry is first in the free list, and its former neighbors are
 // adjacent. Its level exists, because empty levels stay until the next auction.
-func (b *book) restoreEntry(saved *savedEntry) {
+func (t *bookTask) restoreEntry(b *book, saved *savedEntry) {
+	entry := &b.entries[saved.index]
 	if saved.remaining == 0 {
-		b.removeEntry(saved.index)
+		b.reduceEntry(t.levels.findLevel(&b.sides[entry.side], entry.rank), saved.index, entry.remaining)
 		return
 	}
-	entry, l := &b.entries[saved.index], b.sides[saved.side].findLevel(saved.rank)
+	l := t.levels.findLevel(&b.sides[saved.side], saved.rank)
 	if entry.remaining == 0 {
 		b.firstFree = entry.next
 	}

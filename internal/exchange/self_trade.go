@@ -17,16 +17,20 @@ func newHeapKey(account uint32, instrument protocol.InstrumentID, side protocol.
 
 func (o *order) heapKey() uint64 { return newHeapKey(o.account, o.instrument, o.side) }
 
+func (s *orderStore) readHeapKey(slot uint32) uint64 { return s.slots[slot].heapKey() }
+
 // crossesOwnOrder reports whether o would cross an open order of the same account.
 func (s *orderStore) crossesOwnOrder(o *order) bool {
-	best := s.heapRoots.get(o.heapKey() ^ 1)
+	best := s.heapRoots.get(o.heapKey()^1, s.readHeapKey)
 	return best != 0 && toRank(o.side, o.price) >= toRank(o.side, s.slots[best].price)
 }
 
 func (s *orderStore) pushHeap(slot uint32) {
 	key := s.slots[slot].heapKey()
-	if s.meldHeaps(s.heapRoots.get(key), slot) == slot {
-		s.heapRoots.set(key, slot)
+	if root := s.heapRoots.get(key, s.readHeapKey); root == 0 {
+		s.heapRoots.insert(key, slot, s.readHeapKey)
+	} else if s.meldHeaps(root, slot) == slot {
+		s.heapRoots.replace(key, root, slot)
 	}
 }
 
@@ -35,10 +39,10 @@ func (s *orderStore) removeFromHeap(slot uint32) {
 	replacement := s.meldSiblings(o.child)
 	switch {
 	case o.previous == 0 && replacement == 0:
-		s.heapRoots.remove(o.heapKey())
+		s.heapRoots.remove(o.heapKey(), slot)
 		return
 	case o.previous == 0:
-		s.heapRoots.set(o.heapKey(), replacement)
+		s.heapRoots.replace(o.heapKey(), slot, replacement)
 		return
 	case replacement == 0:
 		replacement = o.sibling

@@ -75,7 +75,7 @@ func (h *harness) clearWithLateReveal() int {
 	result, err := h.exchange.ApplyBatch(input)
 	require.NoError(h.t, err)
 	require.Same(h.t, speculated, result)
-	return int(h.exchange.scratch.participants[0].runCount)
+	return h.countRuns(1)
 }
 
 func TestSpeculationWaitsForATraderThatHabituallyRevealsLate(t *testing.T) {
@@ -103,8 +103,8 @@ func TestManyLateRevealsRepeatOnlyTheirTraderAFewTimes(t *testing.T) {
 	result, err := h.exchange.ApplyBatch(input)
 	require.NoError(t, err)
 	require.Equal(t, 256+lateCount, result.OperationCount)
-	require.EqualValues(t, maxEarlyRuns+1, h.exchange.scratch.participants[0].runCount)
-	require.EqualValues(t, 1, h.exchange.scratch.participants[1].runCount)
+	require.EqualValues(t, maxEarlyRuns+1, h.countRuns(1))
+	require.EqualValues(t, 1, h.countRuns(2))
 }
 
 func TestRunningBatchIsNotObservable(t *testing.T) {
@@ -118,4 +118,14 @@ func TestRunningBatchIsNotObservable(t *testing.T) {
 	require.ErrorContains(t, h.exchange.Commit(), "no computed result")
 	_, err := h.exchange.ApplyBatch(&protocol.BatchInput{Batch: 2})
 	require.ErrorContains(t, err, "batch 1 is not committed")
+}
+
+// countRuns returns how often step 1 ran for id in the last batch.
+func (h *harness) countRuns(id protocol.TraderID) int {
+	for _, task := range h.exchange.getTraderTasks() {
+		if index := slices.IndexFunc(task.participants, func(p participant) bool { return p.id == id }); index >= 0 {
+			return int(task.participants[index].runCount)
+		}
+	}
+	return 0
 }

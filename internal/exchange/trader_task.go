@@ -56,8 +56,8 @@ func newTraderTask(e *Exchange) *traderTask {
 	return &traderTask{exchange: e, encoder: newSectionEncoder(e.network.Parameters.ShardCount)}
 }
 
-func (t *traderTask) reset(ids idRange, participants []participant) {
-	t.ids, t.participants = ids, participants
+func (t *traderTask) reset(ids idRange) {
+	t.ids = ids
 	t.records, t.closedOrders, t.effects, t.createdHoldingOwners = t.records[:0], t.closedOrders[:0], nil, t.createdHoldingOwners[:0]
 	t.bookChanges.reset()
 	t.operationCount, t.routedCount = 0, 0

@@ -10,13 +10,8 @@ func Prefetch[T any](pointer *T) { prefetch(uintptr(unsafe.Pointer(pointer))) }
 
 // PrefetchSlice prefetches every cache line of values.
 func PrefetchSlice[T any](values []T) {
-	const cacheLineBytes = 64
-	if len(values) == 0 {
-		return
-	}
-	start := uintptr(unsafe.Pointer(&values[0]))
-	end := start + uintptr(len(values))*unsafe.Sizeof(values[0])
-	for address := start &^ (cacheLineBytes - 1); address < end; address += cacheLineBytes {
-		prefetch(address)
+	if len(values) > 0 {
+		start := uintptr(unsafe.Pointer(&values[0]))
+		prefetchRange(start, start+uintptr(len(values))*unsafe.Sizeof(values[0]))
 	}
 }

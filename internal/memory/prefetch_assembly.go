@@ -3,3 +3,6 @@
 package memory
 
 func prefetch(address uintptr)
+
+// prefetchRange covers the 64-byte cache lines of [start, end), which must not be empty.
+func prefetchRange(start, end uintptr)

@@ -3,3 +3,5 @@
 package memory
 
 func prefetch(uintptr) {}
+
+func prefetchRange(_, _ uintptr) {}
