@@ -3,31 +3,49 @@ package clientcore
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"kiwara.example/kiwara/internal/protocol"
 )
 
-// BenchmarkOperation takes one batch of orders from Submit to their outcomes, without sockets.
-func BenchmarkOperation(b *testing.B) {
-	const operationCount = 1024
-	for _, bundleSize := range []int{1, 16, 256} {
-		b.Run(fmt.Sprintf("per_envelope=%d", bundleSize), func(b *testing.B) {
-			h, batch := newHarness(b, Config{MaxOperationsPerEnvelope: bundleSize}), uint64(startBatch)
-			for b.Loop() {
-				for id := range uint64(operationCount) {
-					_, _, _ = h.core.Submit(1, 0, newPlaceOrder(id)) // The count of outcomes is checked below.
-				}
-				h.advanceTime(defaultBundleInterval)
-				b.StopTimer()
-				batch, h.sent, h.finished = batch+1, h.sent[:0], h.finished[:0]
-				frame := encodeFrame(b, newVerdicts(batch, protocol.VerdictAdmitted, h.core.pending...), newSettledBatch(batch, h.core.pending...))
-				b.StartTimer()
-				h.core.HandleFrame(frame)
+// BenchmarkBatch takes one batch of orders from Submit to their outcomes, without sockets, and
+// reports each stage per operation. Many connections or envelopes make the caches cold, as under load.
+func BenchmarkBatch(b *testing.B) {
+	for _, test := range []struct{ connectionCount, operationCount, bundleSize int }{{1, 12_000, 1}, {1, 12_000, 256}, {700, 8, 1}} {
+		b.Run(fmt.Sprintf("connections=%d/per_envelope=%d", test.connectionCount, test.bundleSize), func(b *testing.B) {
+			harnesses, proofs := make([]*harness, test.connectionCount), new(ProofCache)
+			for i := range harnesses {
+				harnesses[i] = newHarness(b, Config{MaxOperationsPerEnvelope: test.bundleSize})
+				harnesses[i].core.proofs = proofs
 			}
-			require.GreaterOrEqual(b, len(h.finished), operationCount/bundleSize)
-			b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*operationCount), "ns/operation")
+			durations := map[string]time.Duration{}
+			measureStage := func(name string, run func(*harness)) {
+				start := time.Now()
+				for _, h := range harnesses {
+					run(h)
+				}
+				durations[name] += time.Since(start)
+			}
+			for batch := uint64(startBatch + 1); b.Loop(); batch++ {
+				measureStage("submit", func(h *harness) {
+					h.sent, h.finished = h.sent[:0], h.finished[:0]
+					for id := range uint64(test.operationCount) {
+						_, _, _ = h.core.Submit(1, 0, newPlaceOrder(id)) // The count of outcomes is checked below.
+					}
+					h.core.flushEnvelopes()
+				})
+				// Every harness has the same seed and clock, and therefore the same envelopes.
+				sent := harnesses[0].core.selectPending(func(*Envelope) bool { return true })
+				verdicts, settled := encodeFrame(b, newVerdicts(batch, protocol.VerdictAdmitted, sent...)), encodeFrame(b, newSettledBatch(batch, sent...))
+				measureStage("acknowledge", func(h *harness) { h.core.HandleFrame(verdicts) })
+				measureStage("settle", func(h *harness) { h.core.HandleFrame(settled) })
+				require.GreaterOrEqual(b, len(harnesses[len(harnesses)-1].finished), test.operationCount/test.bundleSize)
+			}
+			for name, duration := range durations {
+				b.ReportMetric(float64(duration)/float64(b.N*test.connectionCount*test.operationCount), name+"-ns")
+			}
 		})
 	}
 }

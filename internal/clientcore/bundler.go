@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"kiwara.example/kiwara/internal/memory"
 	"kiwara.example/kiwara/internal/protocol"
 	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
 )
@@ -46,7 +47,7 @@ type bundlerState struct {
 // Submit appends operations, each tagged with tag, to one envelope of traderID. It returns that
 // envelope and the index of operations[0] in it. It calls no callback but Hooks.Intercept.
 func (c *Core) Submit(traderID protocol.TraderID, tag int64, operations ...protocol.Operation) (envelope *Envelope, firstIndex int, err error) {
-	trader := c.traders[traderID]
+	trader := c.findTrader(traderID)
 	if trader == nil || c.config.Hooks.ForwardOnly {
 		return nil, 0, newError(kiwarav1.ErrorCode_ERROR_CODE_UNAUTHENTICATED, "this client is not configured to submit for trader %d", traderID)
 	}
@@ -101,21 +102,21 @@ func (c *Core) selectEnvelope(trader *traderState, operations []protocol.Operati
 		}
 	}
 	if *open == nil || len((*open).Tags)+len(operations) > c.config.MaxOperationsPerEnvelope {
-		*open = newEnvelope(trader.ID)
+		*open = newEnvelope(trader)
 		*unsealed = append(*unsealed, *open)
 	}
 	return *open
 }
 
 // newEnvelope makes one allocation that also holds the body and the tag of a typical single order.
-func newEnvelope(trader protocol.TraderID) *Envelope {
+func newEnvelope(trader *traderState) *Envelope {
 	storage := new(struct {
 		envelope Envelope
 		body     [40]byte
 		tags     [1]int64
 	})
 	envelope := &storage.envelope
-	envelope.Trader, envelope.CancelOnly = trader, true
+	envelope.Trader, envelope.sender, envelope.CancelOnly = trader.ID, trader, true
 	envelope.Body, envelope.Tags = protocol.AppendBody(storage.body[:0]), storage.tags[:0]
 	return envelope
 }
@@ -152,24 +153,25 @@ func (c *Core) scheduleFlush() {
 // flushEnvelopes seals and sends every open envelope.
 func (c *Core) flushEnvelopes() {
 	bundler, now := &c.bundler, c.environment.Now()
-	sealed := make([]*Envelope, 0, len(bundler.unsealedCancels)+len(bundler.unsealed))
-	for _, unsealed := range []*[]*Envelope{&bundler.unsealedCancels, &bundler.unsealed} {
-		for _, envelope := range *unsealed {
-			trader := c.traders[envelope.Trader]
-			trader.open, trader.openCancels, trader.openOrderIDs = nil, nil, trader.openOrderIDs[:0]
-			if !envelope.isFinal() {
-				c.sealEnvelope(trader, envelope, now)
-				sealed = append(sealed, envelope)
-			}
-		}
-		*unsealed = slices.Delete(*unsealed, 0, len(*unsealed))
+	sealed := slices.Concat(bundler.unsealedCancels, bundler.unsealed)
+	bundler.unsealedCancels = slices.Delete(bundler.unsealedCancels, 0, len(bundler.unsealedCancels))
+	bundler.unsealed = slices.Delete(bundler.unsealed, 0, len(bundler.unsealed))
+	for _, envelope := range sealed {
+		memory.PrefetchValue(envelope)
+		trader := envelope.sender
+		memory.PrefetchValue(trader.Key)
+		trader.open, trader.openCancels, trader.openOrderIDs = nil, nil, trader.openOrderIDs[:0]
+	}
+	sealed = slices.DeleteFunc(sealed, (*Envelope).isFinal)
+	for _, envelope := range sealed {
+		c.sealEnvelope(envelope, now)
 	}
 	bundler.isFlushScheduled, bundler.flushedAt, bundler.flushCount = false, now, bundler.flushCount+1
 	bundler.separatesCancels = now.Sub(bundler.overloadedAt) < cancelSeparationPeriod
 	c.signAndSend(c.shedEnvelopes(sealed, now))
 }
 
-func (c *Core) sealEnvelope(trader *traderState, envelope *Envelope, now time.Time) {
+func (c *Core) sealEnvelope(envelope *Envelope, now time.Time) {
 	c.bundler.lastNonceUS = max(c.bundler.lastNonceUS+1, uint64(max(now.UnixMicro(), 0)))
 	envelope.Nonce = c.bundler.lastNonceUS<<nonceSuffixBits | c.bundler.nonceSuffix
 	envelope.ExpiryBatch = c.cutBatch + c.config.ExpiryBatches
@@ -177,7 +179,7 @@ func (c *Core) sealEnvelope(trader *traderState, envelope *Envelope, now time.Ti
 	c.environment.FillRandom(envelope.salt[:])
 	reveal := envelope.buildReveal()
 	envelope.Commitment = reveal.Commitment(c.config.Network)
-	envelope.Key, envelope.SealedAt = trader.Key.PublicKey(), now
+	envelope.Key, envelope.SealedAt = envelope.sender.Key.PublicKey(), now
 	envelope.ID = envelope.Envelope.ID(c.config.Network)
 }
 

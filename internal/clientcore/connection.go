@@ -160,7 +160,7 @@ func (c *Core) authenticate(challenge protocol.Challenge) {
 	var traderIDs []uint32
 	gatewayKey := c.config.Network.Gateways[c.getGateway()].Key
 	for _, trader := range c.config.Traders {
-		if c.traders[trader.ID].err != nil {
+		if c.findTrader(trader.ID).err != nil {
 			continue
 		}
 		key := trader.Key.PublicKey()
@@ -182,13 +182,13 @@ func (c *Core) authenticate(challenge protocol.Challenge) {
 func (c *Core) handleCredentialFailures(failures []*kiwarav1.CredentialFailure) (err error) {
 	for _, failure := range failures {
 		err = fmt.Errorf("authenticate trader %d: %w", failure.Trader, failure.Error)
-		trader := c.traders[protocol.TraderID(failure.Trader)]
+		trader := c.findTrader(protocol.TraderID(failure.Trader))
 		if trader == nil || isTransient(failure.Error) {
 			continue
 		}
 		trader.err = err
 		c.abandonEnvelopes(err, func(envelope *Envelope) bool { return envelope.Trader == trader.ID })
-		isAccepted := func(other Trader) bool { return c.traders[other.ID].err == nil }
+		isAccepted := func(other Trader) bool { return c.findTrader(other.ID).err == nil }
 		if !c.connection.hasConnected || !slices.ContainsFunc(c.config.Traders, isAccepted) {
 			c.Stop(err)
 		}

@@ -20,6 +20,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"kiwara.example/kiwara/internal/protocol"
@@ -53,7 +54,9 @@ type Core struct {
 	environment Environment
 	config      Config
 	proofs      *ProofCache
-	traders     map[protocol.TraderID]*traderState
+	// traderIDs is sorted, and has the index of each trader in traders.
+	traderIDs []protocol.TraderID
+	traders   []traderState
 	// usesAllGateways is set if Config.Gateways was left to its default.
 	usesAllGateways bool
 	// err is the reason why the Core stopped.
@@ -64,11 +67,8 @@ type Core struct {
 	shedder    shedder
 
 	// signing holds the sealed envelopes that wait for signatures, in nonce order.
-	signing []*signingJob
-	// pending holds the signed envelopes in nonce order. Final ones are removed lazily.
-	pending []*Envelope
-	// pendingByID holds the signed envelopes that are not final.
-	pendingByID           map[protocol.EnvelopeIDPrefix]*Envelope
+	signing               []*signingJob
+	pending               pendingList
 	pendingOperationCount int
 
 	lastRequestID uint64
@@ -94,25 +94,44 @@ func New(environment Environment, config Config, proofs *ProofCache) (*Core, err
 	}
 	c := &Core{
 		environment: environment, config: config, proofs: proofs, usesAllGateways: usesAllGateways,
-		traders:     make(map[protocol.TraderID]*traderState, len(config.Traders)),
-		pendingByID: map[protocol.EnvelopeIDPrefix]*Envelope{},
-		queries:     map[uint64]*query{},
-		streams:     map[uint64]*stream{},
-		bundler:     bundlerState{nonceSuffix: uint64(drawUint16(environment)) % (1 << nonceSuffixBits)},
+		queries: map[uint64]*query{},
+		streams: map[uint64]*stream{},
+		bundler: bundlerState{nonceSuffix: uint64(drawUint16(environment)) % (1 << nonceSuffixBits)},
 	}
 	c.bundler.cutPhase.interval = config.Network.Parameters.BatchInterval()
-	for i, trader := range config.Traders {
-		if trader.Key == nil {
-			return nil, fmt.Errorf("Config.Traders[%d].Key is nil", i)
-		}
-		if c.traders[trader.ID] != nil {
-			return nil, fmt.Errorf("Config.Traders lists trader %d twice", trader.ID)
-		}
-		c.traders[trader.ID] = &traderState{Trader: trader}
+	if err := c.addTraders(); err != nil {
+		return nil, err
 	}
 	c.settlements = c.addStream(&kiwarav1.Subscribe{AfterBatch: config.AfterBatch, Canonical: true}, c.handleSettlement, c.Stop)
 	c.settledBatch = c.settlements.request.GetAfterBatch()
 	return c, nil
+}
+
+func (c *Core) addTraders() error {
+	for i, trader := range c.config.Traders {
+		if trader.Key == nil {
+			return fmt.Errorf("Config.Traders[%d].Key is nil", i)
+		}
+		c.traderIDs = append(c.traderIDs, trader.ID)
+	}
+	slices.Sort(c.traderIDs)
+	c.traders = make([]traderState, len(c.traderIDs))
+	for _, trader := range c.config.Traders {
+		state := c.findTrader(trader.ID)
+		if state.Key != nil {
+			return fmt.Errorf("Config.Traders lists trader %d twice", trader.ID)
+		}
+		state.Trader = trader
+	}
+	return nil
+}
+
+// findTrader returns nil if id is not in Config.Traders.
+func (c *Core) findTrader(id protocol.TraderID) *traderState {
+	if index, isFound := slices.BinarySearch(c.traderIDs, id); isFound {
+		return &c.traders[index]
+	}
+	return nil
 }
 
 // Start connects to the first gateway.

@@ -3,6 +3,7 @@ package clientcore
 import (
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"kiwara.example/kiwara/internal/protocol"
@@ -17,6 +18,9 @@ const (
 	deliveryTimeout = 5 * time.Second
 )
 
+// payloadBuffers hold a message's payload until it is copied into a frame.
+var payloadBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
 // Forward submits a copy of an envelope that another client of its trader sealed. It is not retried.
 func (c *Core) Forward(envelope *protocol.Envelope) { c.sendSubmit(envelope.Append(nil)) }
 
@@ -28,19 +32,23 @@ func (c *Core) sendEnvelopes(envelopes []*Envelope) {
 	if !c.canSend() {
 		return
 	}
+	buffer := payloadBuffers.Get().(*[]byte)
+	defer payloadBuffers.Put(buffer)
 	for part := range slices.Chunk(envelopes, messagePayloadBytes/protocol.EnvelopeBytes) {
-		encoded := make([]byte, 0, len(part)*protocol.EnvelopeBytes)
+		*buffer = (*buffer)[:0]
 		for _, envelope := range part {
 			envelope.copyCount, envelope.retryAt = envelope.copyCount+1, time.Time{}
-			encoded = envelope.Append(encoded)
+			*buffer = envelope.Append(*buffer)
 		}
-		c.sendSubmit(encoded)
+		c.sendSubmit(*buffer)
 	}
 }
 
 // sendReveals is the only function that lets a salt or a body leave the process.
 func (c *Core) sendReveals(envelopes []*Envelope) {
-	var encoded []byte
+	buffer := payloadBuffers.Get().(*[]byte)
+	defer payloadBuffers.Put(buffer)
+	encoded := (*buffer)[:0]
 	now := c.environment.Now()
 	for i, envelope := range envelopes {
 		if !envelope.isAcknowledged() {
@@ -50,10 +58,10 @@ func (c *Core) sendReveals(envelopes []*Envelope) {
 			envelope.RevealedAt = now
 		}
 		reveal, batch := envelope.buildReveal(), envelope.Verdict.Batch
-		encoded = reveal.Append(slices.Grow(encoded, protocol.RevealOverheadBytes+len(reveal.Body)))
+		encoded = reveal.Append(encoded)
 		if i+1 == len(envelopes) || envelopes[i+1].Verdict.Batch != batch || len(encoded) >= messagePayloadBytes {
 			c.sendMessage(&kiwarav1.ClientMessage{Body: &kiwarav1.ClientMessage_Reveal{Reveal: &kiwarav1.Reveal{Batch: batch, Reveals: encoded}}})
-			encoded = encoded[:0]
+			encoded, *buffer = encoded[:0], encoded
 		}
 	}
 }
@@ -70,14 +78,13 @@ func (c *Core) needsVerdict(envelope *Envelope) bool {
 
 // retryEnvelopes sends the copies that are due, and refuses the envelopes that no gateway took in time.
 func (c *Core) retryEnvelopes() {
-	c.pending = slices.DeleteFunc(c.pending, (*Envelope).isFinal)
 	now := c.environment.Now()
-	for _, envelope := range c.pending {
+	c.pending.visitEnvelopes(func(envelope *Envelope) {
 		if envelope.copyCount == 0 && now.Sub(envelope.SealedAt) >= deliveryTimeout {
 			envelope.Err = newError(kiwarav1.ErrorCode_ERROR_CODE_UNAVAILABLE, "no gateway was available for %s", deliveryTimeout)
 			c.finishEnvelope(envelope, StatusRefused, 0)
 		}
-	}
+	})
 	c.sendEnvelopes(c.selectPending(func(envelope *Envelope) bool {
 		return !envelope.retryAt.IsZero() && !now.Before(envelope.retryAt) && c.needsVerdict(envelope)
 	}))
@@ -95,8 +102,9 @@ func (c *Core) handleRefusal(refusal *kiwarav1.Refusal) error {
 	}
 	// An envelope is refused as unauthenticated if it followed a credential that could not be checked.
 	needsFailover := code == kiwarav1.ErrorCode_ERROR_CODE_UNAVAILABLE || code == kiwarav1.ErrorCode_ERROR_CODE_UNAUTHENTICATED
-	for _, id := range ids {
-		envelope := c.findPending(id)
+	finder := pendingFinder{list: c.pending}
+	for i := range ids {
+		envelope := finder.findByID(&ids[i])
 		if envelope == nil || envelope.isAcknowledged() || envelope.copyCount == 0 {
 			continue
 		}
@@ -118,7 +126,7 @@ func (c *Core) handleRefusal(refusal *kiwarav1.Refusal) error {
 
 // abandonEnvelopes stops following the envelopes that isSelected accepts, sealed or not.
 func (c *Core) abandonEnvelopes(err error, isSelected func(*Envelope) bool) {
-	for _, envelope := range slices.Concat(c.shedder.envelopes, c.pending, c.listUnsigned(), c.bundler.unsealedCancels, c.bundler.unsealed) {
+	for _, envelope := range slices.Concat(c.shedder.envelopes, c.selectPending(isSelected), c.listUnsigned(), c.bundler.unsealedCancels, c.bundler.unsealed) {
 		if envelope.isFinal() || !isSelected(envelope) {
 			continue
 		}
@@ -133,26 +141,18 @@ func (c *Core) abandonEnvelopes(err error, isSelected func(*Envelope) bool) {
 
 func (c *Core) finishEnvelope(envelope *Envelope, status Status, batch uint64) {
 	envelope.Status, envelope.Batch, envelope.DoneAt = status, batch, c.environment.Now()
-	delete(c.pendingByID, protocol.EnvelopeIDPrefix(envelope.ID[:]))
 	c.pendingOperationCount -= len(envelope.Tags)
 	if c.config.OnEnvelope != nil {
 		c.config.OnEnvelope(envelope)
 	}
 }
 
-func (c *Core) findPending(id protocol.Hash) *Envelope {
-	if envelope := c.pendingByID[protocol.EnvelopeIDPrefix(id[:])]; envelope != nil && envelope.ID == id {
-		return envelope
-	}
-	return nil
-}
-
 // selectPending returns the sealed envelopes without a final status that isSelected accepts, in nonce order.
 func (c *Core) selectPending(isSelected func(*Envelope) bool) (selected []*Envelope) {
-	for _, envelope := range c.pending {
-		if !envelope.isFinal() && isSelected(envelope) {
+	c.pending.visitEnvelopes(func(envelope *Envelope) {
+		if isSelected(envelope) {
 			selected = append(selected, envelope)
 		}
-	}
+	})
 	return selected
 }

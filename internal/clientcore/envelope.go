@@ -76,7 +76,8 @@ type Envelope struct {
 	// The time of a step that did not happen is zero.
 	SealedAt, AcknowledgedAt, RevealedAt, DoneAt time.Time
 
-	salt protocol.Salt
+	sender *traderState
+	salt   protocol.Salt
 	// copyCount is the number of copies that were sent and not refused.
 	copyCount int
 	// retryAt is when to send another copy, and zero if none is due.

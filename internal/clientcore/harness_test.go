@@ -164,7 +164,11 @@ func newOutcomes(batch uint64, status protocol.OutcomeStatus, envelopes ...*Enve
 			Nonce: envelope.Nonce, IDPrefix: protocol.EnvelopeIDPrefix(envelope.ID[:]),
 			Status: status, Results: make([]protocol.ResultCode, len(envelope.Tags)),
 		}}
-		settled.Traders = append(settled.Traders, &kiwarav1.TraderRecords{Trader: uint32(envelope.Trader), CanonicalRecords: record.Append(nil)})
+		if len(settled.Traders) == 0 || settled.Traders[len(settled.Traders)-1].Trader != uint32(envelope.Trader) {
+			settled.Traders = append(settled.Traders, &kiwarav1.TraderRecords{Trader: uint32(envelope.Trader)})
+		}
+		last := settled.Traders[len(settled.Traders)-1]
+		last.CanonicalRecords = record.Append(last.CanonicalRecords)
 	}
 	return &kiwarav1.ServerMessage{RequestId: 1, Body: &kiwarav1.ServerMessage_SettledBatch{SettledBatch: settled}}
 }

@@ -59,9 +59,10 @@ func DecodeSettlement(message *kiwarav1.SettledBatch, visit func(TraderRecords, 
 }
 
 func (c *Core) handleSettlement(message *kiwarav1.SettledBatch) error {
+	finder := pendingFinder{list: c.pending}
 	settlement, err := DecodeSettlement(message, func(records TraderRecords, record *protocol.Record) {
 		if record.Kind == protocol.RecordOutcome {
-			c.applyOutcome(message.Batch, records, &record.Outcome)
+			c.applyOutcome(finder.findByNonce(record.Outcome.Nonce), message.Batch, records, &record.Outcome)
 		}
 	})
 	if err != nil {
@@ -75,9 +76,9 @@ func (c *Core) handleSettlement(message *kiwarav1.SettledBatch) error {
 	return nil
 }
 
-func (c *Core) applyOutcome(batch uint64, records TraderRecords, outcome *protocol.Outcome) {
-	envelope := c.pendingByID[outcome.IDPrefix]
-	if envelope == nil || envelope.Trader != records.Trader {
+// applyOutcome takes the envelope with the outcome's nonce, or nil. Another client may have used that nonce too.
+func (c *Core) applyOutcome(envelope *Envelope, batch uint64, records TraderRecords, outcome *protocol.Outcome) {
+	if envelope == nil || envelope.Trader != records.Trader || protocol.EnvelopeIDPrefix(envelope.ID[:]) != outcome.IDPrefix {
 		return
 	}
 	if outcome.Status == protocol.OutcomeApplied && len(outcome.Results) != len(envelope.Tags) {
@@ -92,15 +93,13 @@ func (c *Core) applyOutcome(batch uint64, records TraderRecords, outcome *protoc
 
 // expireEnvelopes ends the envelopes whose outcome would have arrived by settledBatch.
 func (c *Core) expireEnvelopes(settledBatch uint64) {
-	for _, envelope := range c.pending {
+	c.pending.visitEnvelopes(func(envelope *Envelope) {
 		switch {
-		case envelope.isFinal():
 		case envelope.isAcknowledged() && envelope.Verdict.Batch <= settledBatch:
 			envelope.Err = fmt.Errorf("gateway %d omitted the envelope's outcome from batch %d", c.getGateway(), envelope.Verdict.Batch)
 			c.finishEnvelope(envelope, StatusUnknown, 0)
 		case envelope.ExpiryBatch <= settledBatch:
 			c.finishEnvelope(envelope, StatusExpired, envelope.ExpiryBatch)
 		}
-	}
-	c.pending = slices.DeleteFunc(c.pending, (*Envelope).isFinal)
+	})
 }

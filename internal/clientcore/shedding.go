@@ -42,10 +42,10 @@ type shedder struct {
 
 func (c *Core) startBackoff(refused *Envelope, cause *kiwarav1.Error, now time.Time) {
 	shedder := &c.shedder
-	if last := shedder.lastRefusedTrader; shedder.cause != nil && last != refused.Trader && c.traders[last].backoff.coversEnvelope(refused, now) {
+	if last := shedder.lastRefusedTrader; shedder.cause != nil && last != refused.Trader && c.findTrader(last).backoff.coversEnvelope(refused, now) {
 		shedder.backoff.addRefusal(refused)
 	}
-	c.traders[refused.Trader].backoff.addRefusal(refused)
+	refused.sender.backoff.addRefusal(refused)
 	shedder.lastRefusedTrader, shedder.cause = refused.Trader, cause
 }
 
@@ -53,7 +53,7 @@ func (c *Core) startBackoff(refused *Envelope, cause *kiwarav1.Error, now time.T
 func (c *Core) shedEnvelopes(envelopes []*Envelope, now time.Time) []*Envelope {
 	shedder := &c.shedder
 	return slices.DeleteFunc(envelopes, func(envelope *Envelope) bool {
-		if shedder.cause == nil || !shedder.backoff.coversEnvelope(envelope, now) && !c.traders[envelope.Trader].backoff.coversEnvelope(envelope, now) {
+		if shedder.cause == nil || !shedder.backoff.coversEnvelope(envelope, now) && !envelope.sender.backoff.coversEnvelope(envelope, now) {
 			return false
 		}
 		if shedder.envelopes = append(shedder.envelopes, envelope); len(shedder.envelopes) == 1 {

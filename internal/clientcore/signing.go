@@ -3,7 +3,6 @@ package clientcore
 import (
 	"slices"
 
-	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/signature"
 )
 
@@ -28,7 +27,7 @@ func (c *Core) signAndSend(envelopes []*Envelope) {
 	}
 	job, requests := &signingJob{envelopes: envelopes}, make([]signature.Request, len(envelopes))
 	for i, envelope := range envelopes {
-		requests[i] = signature.Request{Key: c.traders[envelope.Trader].Key, Digest: envelope.ID}
+		requests[i] = signature.Request{Key: envelope.sender.Key, Digest: envelope.ID}
 	}
 	c.signing = append(c.signing, job)
 	if c.Offload == nil || len(envelopes) < minOffloadedSignatures || len(c.signing) > maxOffloadedJobs {
@@ -41,7 +40,6 @@ func (c *Core) signAndSend(envelopes []*Envelope) {
 
 func (c *Core) finishSigning(finished *signingJob, signatures []signature.Signature) {
 	finished.signatures = signatures
-	firstIndex := len(c.pending)
 	for len(c.signing) > 0 && c.signing[0].signatures != nil {
 		job := c.signing[0]
 		c.signing = slices.Delete(c.signing, 0, 1)
@@ -50,16 +48,15 @@ func (c *Core) finishSigning(finished *signingJob, signatures []signature.Signat
 				c.addPending(envelope, job.signatures[i])
 			}
 		}
+		c.sendEnvelopes(slices.DeleteFunc(job.envelopes, (*Envelope).isFinal))
 	}
-	c.sendEnvelopes(c.pending[firstIndex:])
 }
 
 func (c *Core) addPending(envelope *Envelope, signed signature.Signature) {
 	if envelope.Signature = signed; c.config.Hooks.Intercept != nil {
 		envelope.applyFault(c.config.Hooks.Intercept(envelope))
 	}
-	c.pending = append(c.pending, envelope)
-	c.pendingByID[protocol.EnvelopeIDPrefix(envelope.ID[:])] = envelope
+	c.pending.addEnvelope(envelope)
 }
 
 func (e *Envelope) applyFault(fault Fault) {

@@ -67,7 +67,7 @@ func TestVectors(t *testing.T) {
 			"reveal": hex.EncodeToString(reveal.Append(nil)), "acknowledgment": envelope.BuildAcknowledgment(testNetwork),
 		})
 	}
-	seed, credential := h.core.traders[1].Key.Seed(), collectSent(h, (*kiwarav1.ClientMessage).GetAuthenticate)[0].Credentials[0]
+	seed, credential := h.core.findTrader(1).Key.Seed(), collectSent(h, (*kiwarav1.ClientMessage).GetAuthenticate)[0].Credentials[0]
 	text, err := json.MarshalIndent(object{
 		"network": object{
 			"version": testNetwork.Version, "id": testNetwork.ID, "matchers": testNetwork.Matchers, "gateways": testNetwork.Gateways,

@@ -3,6 +3,7 @@ package clientcore
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"kiwara.example/kiwara/internal/codec"
 	"kiwara.example/kiwara/internal/merkle"
@@ -25,10 +26,10 @@ func (c *Core) handleAcknowledgments(message *kiwarav1.Acknowledgments) error {
 	if err != nil {
 		return fmt.Errorf("verify acknowledgments: %w", err)
 	}
-	admitted := make([]*Envelope, 0, len(proof.ids))
+	admitted, finder, now := make([]*Envelope, 0, len(proof.ids)), pendingFinder{list: c.pending}, c.environment.Now()
 	for i, id := range proof.ids {
-		if envelope := c.findPending(id); envelope != nil && !envelope.isAcknowledged() {
-			c.applyVerdict(envelope, proof, i)
+		if envelope := finder.findByID(&id); envelope != nil && !envelope.isAcknowledged() {
+			c.applyVerdict(envelope, proof, i, now)
 			if envelope.isAcknowledged() {
 				admitted = append(admitted, envelope)
 			}
@@ -72,11 +73,11 @@ func (c *Core) verifyAcknowledgments(message *kiwarav1.Acknowledgments) (proof *
 
 // applyVerdict records the verdict at index in proof. After a verdict that is not final, the
 // envelope stays pending until another copy is admitted or it expires.
-func (c *Core) applyVerdict(envelope *Envelope, proof *verdictProof, index int) {
+func (c *Core) applyVerdict(envelope *Envelope, proof *verdictProof, index int, now time.Time) {
 	envelope.Verdict = proof.verdicts[index]
 	switch envelope.Verdict.Code {
 	case protocol.VerdictAdmitted:
-		envelope.proof, envelope.leafIndex, envelope.AcknowledgedAt = proof, proof.leaves[index].Index, c.environment.Now()
+		envelope.proof, envelope.leafIndex, envelope.AcknowledgedAt = proof, proof.leaves[index].Index, now
 		if c.OnAcknowledged != nil {
 			c.OnAcknowledged(envelope)
 		}
@@ -86,7 +87,7 @@ func (c *Core) applyVerdict(envelope *Envelope, proof *verdictProof, index int) 
 		c.finishEnvelope(envelope, StatusNonceReused, envelope.Verdict.Batch)
 	case protocol.VerdictUnknownKey:
 		// Verdicts use the keys of max_unsettled_batches ago, so a new key becomes known soon.
-		envelope.retryAt = c.environment.Now()
+		envelope.retryAt = now
 	}
 }
 

@@ -8,6 +8,9 @@ import "unsafe"
 // together overlap, so a loop that prefetches a few dozen addresses before it uses them waits about once.
 func Prefetch[T any](pointer *T) { prefetch(uintptr(unsafe.Pointer(pointer))) }
 
+// PrefetchValue prefetches every cache line of the value at pointer.
+func PrefetchValue[T any](pointer *T) { PrefetchSlice(unsafe.Slice(pointer, 1)) }
+
 // PrefetchSlice prefetches every cache line of values.
 func PrefetchSlice[T any](values []T) {
 	if len(values) > 0 {
