@@ -6,6 +6,7 @@ import (
 	"context"
 	"os"
 	"os/signal"
+	"reflect"
 	"syscall"
 
 	"github.com/alecthomas/kong"
@@ -57,7 +58,7 @@ func main() {
 	if len(os.Args) == 1 {
 		os.Args = append(os.Args, "--help")
 	}
-	command := kong.Parse(&commandLine{},
+	command := kong.Parse(reflect.New(pruneGrammar(reflect.TypeFor[commandLine](), os.Args[1:])).Interface(),
 		kong.Name("kiwara"),
 		kong.Description("A sealed batch-auction exchange that tolerates Byzantine matchers."),
 		kong.Vars{"version": "kiwara " + buildinfo.Version()},
