@@ -51,7 +51,7 @@ func (c *benchCommand) Run(ctx context.Context) error {
 	}
 	memory.ReserveHeap(bench.ComputeCoordinatorHeapBytes(load))
 	report, err := bench.Run(ctx, bench.Options{
-		Workload: load, Logger: slog.Default(), ProfileDirectory: c.Profiles,
+		Workload: load, Logger: slog.Default(), ProfileDirectory: c.Profiles, MayLowerPriority: true,
 		Cluster:     cluster.Options{Directory: c.Directory, GatewayCount: c.Gateways, LedgerCount: c.Ledgers},
 		GenesisPath: c.Genesis, AdminAddresses: c.Admin, GeneratorCount: c.Generators, ListenAddress: c.Listen,
 	})

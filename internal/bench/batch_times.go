@@ -10,10 +10,12 @@ import (
 // acknowledged, and settled.
 type batchTimes struct {
 	acknowledgedAt, settledAt map[uint64]time.Duration
+	// lastSealedAt is when the last of a batch's envelopes was sealed.
+	lastSealedAt map[uint64]time.Duration
 }
 
 func newBatchTimes() batchTimes {
-	return batchTimes{map[uint64]time.Duration{}, map[uint64]time.Duration{}}
+	return batchTimes{map[uint64]time.Duration{}, map[uint64]time.Duration{}, map[uint64]time.Duration{}}
 }
 
 func recordEarliest(times map[uint64]time.Duration, batch uint64, at time.Duration) {

@@ -50,6 +50,9 @@ type Options struct {
 	ListenAddress string
 	// ProfileDirectory, if set, receives one CPU profile per role.
 	ProfileDirectory string
+	// MayLowerPriority lets Run lower this process's scheduling priority for good, so that
+	// the checker yields to the cluster and the generators.
+	MayLowerPriority bool
 }
 
 func (o *Options) validate() error {

@@ -37,6 +37,7 @@ type Summary struct {
 	Failures          map[string]uint64 `json:"failures"`
 	FailedCancelShare float64           `json:"failed_cancel_share"`
 	RejectedShare     float64           `json:"rejected_share"`
+	MissedCutShare    float64           `json:"missed_cut_share"`
 	ReadsPerSecond    float64           `json:"reads_per_s"`
 	FailedReadShare   float64           `json:"failed_read_share"`
 	ReadMS            Latency           `json:"read_ms"`

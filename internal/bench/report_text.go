@@ -63,6 +63,7 @@ func (t textTable) writeServiceRows(total *Summary) {
 		t.writeRow("  "+reason, "%d", func(s *Summary) []any { return []any{s.Failures[reason]} })
 	}
 	t.writeRow("rejected %", "%.3f", func(s *Summary) []any { return convertToPercent(s.RejectedShare) })
+	t.writeRow("% held past a cut", "%.3f", func(s *Summary) []any { return convertToPercent(s.MissedCutShare) })
 	t.writeRow("withholding fees: all / honest traders", "%d / %d", func(s *Summary) []any { return []any{s.WithholdingFees, s.HonestWithholdingFees} })
 	t.writeRow("batch interval ms: mean / longest gap", "%.0f / %.0f", func(s *Summary) []any { return []any{s.BatchIntervalMS, s.MaxSettlementGapMS} })
 	t.writeRow("most unsettled batches", "%d", func(s *Summary) []any { return []any{s.MaxUnsettledBatches} })

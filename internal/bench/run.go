@@ -145,6 +145,10 @@ func (r *run) connectGenerators(ctx context.Context) error {
 
 func (r *run) measureLoad(ctx context.Context) (*Report, error) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(countCheckerThreads(r.Workload)))
+	// A node that a fault restarts would inherit the priority, and fault proxies run in this process.
+	if r.MayLowerPriority && len(r.Workload.Faults) == 0 {
+		lowerPriority()
+	}
 	r.clock = loadgen.Clock{Start: time.Now()}
 	if err := r.pool.sendCommand(commandStart); err != nil {
 		return nil, err

@@ -9,6 +9,9 @@ import (
 	"kiwara.example/kiwara/internal/workload"
 )
 
+// missedCutTolerance covers the SDK's bundling interval, and the spread of the gateways' deadlines.
+const missedCutTolerance = 10 * time.Millisecond
+
 // statistics reduces a history to the figures of a report. An operation counts
 // in the phase of its intended send time.
 type statistics struct {
@@ -80,6 +83,7 @@ func (s *statistics) addEnvelope(envelope *history.Envelope) (err error) {
 	}
 	if envelope.Verdict.Code == protocol.VerdictAdmitted {
 		recordEarliest(s.batches.acknowledgedAt, envelope.Verdict.Batch, envelope.AcknowledgedAt)
+		s.countMissedCuts(envelope)
 	}
 	if envelope.Behavior.AffectsReveal() && int(envelope.Trader) < len(s.hasWithheld) {
 		s.hasWithheld[envelope.Trader] = true
@@ -93,6 +97,19 @@ func (s *statistics) addEnvelope(envelope *history.Envelope) (err error) {
 		s.countOutcome(phase, envelope, i, isValid)
 	}
 	return nil
+}
+
+// countMissedCuts counts the operations that were due in time for the previous batch, and
+// that their client sealed too late for it.
+func (s *statistics) countMissedCuts(envelope *history.Envelope) {
+	lastSealedAt, batch := s.batches.lastSealedAt, envelope.Verdict.Batch
+	lastSealedAt[batch] = max(lastSealedAt[batch], envelope.SealedAt)
+	deadline := min(lastSealedAt[batch-1], envelope.SealedAt) - missedCutTolerance
+	for _, intendedAt := range envelope.IntendedAt {
+		if intendedAt < deadline {
+			s.phases[s.findPhase(intendedAt)].counts[counterMissedCuts]++
+		}
+	}
 }
 
 // countShares counts what was sent, and reports whether the operation is valid:

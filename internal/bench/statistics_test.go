@@ -126,6 +126,16 @@ func TestFeesOfTradersThatNeverWithheldAreReportedSeparately(t *testing.T) {
 	require.EqualValues(t, 0b00011, report.HonestWithholdingFees)
 }
 
+func TestOperationsThatWereHeldPastACutAreCounted(t *testing.T) {
+	segment := history.Segment{Envelopes: []history.Envelope{newAppliedEnvelope(validOrder, protocol.ResultOK)}}
+	for _, times := range []struct{ intendedMS, sealedMS time.Duration }{{100, 160}, {148, 160}, {170, 300}, {130, 131}} {
+		later := newAppliedEnvelope(validOrder, protocol.ResultOK)
+		later.Verdict.Batch, later.IntendedAt[0], later.SealedAt = 2, times.intendedMS*millisecond, times.sealedMS*millisecond
+		segment.Envelopes = append(segment.Envelopes, later)
+	}
+	require.Equal(t, 1.0/5, summarizeSegment(t, segment).MissedCutShare)
+}
+
 func TestFillsAndAccountsPerBatch(t *testing.T) {
 	var records []byte
 	for _, account := range []protocol.AccountID{workload.HotAccount, workload.HotAccount, workload.HotAccount, 1} {

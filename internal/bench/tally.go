@@ -43,6 +43,7 @@ const (
 	counterHotFills
 	counterAccounts
 	counterFailedReads
+	counterMissedCuts
 	counterFees
 	counterHonestFees
 	counterViolations
@@ -109,6 +110,7 @@ func (t *tally) summarize(duration time.Duration, batchCount uint64) Summary {
 		Failures:          t.failureCounts,
 		FailedCancelShare: computeShare(counterFailedCancels, t.counts[counterValidCancels]),
 		RejectedShare:     computeShare(counterRejected, all.validCount),
+		MissedCutShare:    computeShare(counterMissedCuts, all.offeredCount),
 		ReadsPerSecond:    computeRatio(t.reads.totalCount, duration.Seconds(), 1),
 		FailedReadShare:   computeShare(counterFailedReads, t.reads.totalCount+t.counts[counterFailedReads]),
 		ReadMS:            t.reads.summarize(),
