@@ -2,7 +2,6 @@ package memory
 
 import (
 	"math"
-	"os"
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
@@ -15,17 +14,13 @@ const (
 	runtimeOverheadBytes = 64 << 20
 )
 
-// ReserveHeap gives the process a heap of at least sizeBytes: it faults the pages in now, keeps them,
-// and collects garbage only when they are used up. A later rise in load then causes no page fault.
+// ReserveHeap gives the process a heap of at least sizeBytes: on Linux it faults the pages in now,
+// and it collects garbage only when they are used up. A later rise in load then causes no page fault.
 // Once the live heap exceeds half of sizeBytes, the heap grows as usual. Call it at most once.
 func ReserveHeap(sizeBytes int64) {
+	// Fragmentation spreads a full heap over about a tenth more pages.
+	populateHeap(sizeBytes + sizeBytes/10)
 	keepHeapGoal(sizeBytes)
-	block := make([]byte, sizeBytes/10*9)
-	for offset := 0; offset < len(block); offset += os.Getpagesize() {
-		block[offset] = 1
-	}
-	runtime.KeepAlive(block)
-	runtime.GC()
 }
 
 // keepHeapGoal sets the next collection's goal to at least sizeBytes, now and after every collection.

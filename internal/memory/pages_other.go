@@ -4,3 +4,5 @@ package memory
 
 // EnableHugePages does nothing on this platform.
 func EnableHugePages() {}
+
+func populateHeap(int64) {}
