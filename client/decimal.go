@@ -4,11 +4,29 @@ import (
 	"fmt"
 	"math"
 	"math/big"
-	"regexp"
+	"strings"
 )
 
-// numberPattern also accepts the fractions that step.format writes.
-var numberPattern = regexp.MustCompile(`^(\d{1,64}\.?|\d{0,64}\.\d{1,128}|[1-9]\d{0,63}/[1-9]\d{0,63})$`)
+// The limits on the digits of an integer and of a decimal fraction.
+const maxIntegerDigits, maxFractionDigits = 64, 128
+
+// isNumber accepts an unsigned decimal number, and the fractions that step.format writes.
+func isNumber(text string) bool {
+	if numerator, denominator, isRatio := strings.Cut(text, "/"); isRatio {
+		return isPositiveInteger(numerator) && isPositiveInteger(denominator)
+	}
+	integer, fraction, _ := strings.Cut(text, ".")
+	return integer+fraction != "" && hasOnlyDigits(integer, maxIntegerDigits) && hasOnlyDigits(fraction, maxFractionDigits)
+}
+
+// isPositiveInteger rejects a leading zero, which big.Rat would read as an octal prefix.
+func isPositiveInteger(text string) bool {
+	return text != "" && text[0] != '0' && hasOnlyDigits(text, maxIntegerDigits)
+}
+
+func hasOnlyDigits(text string, maxCount int) bool {
+	return len(text) <= maxCount && strings.Trim(text, "0123456789") == ""
+}
 
 // step is the exact decimal value of one unit, tick or lot.
 type step struct {
@@ -29,7 +47,7 @@ func (s *step) format(count int64) string {
 }
 
 func (s *step) parse(text string) (int64, error) {
-	value, isValid := new(big.Rat), numberPattern.MatchString(text)
+	value, isValid := new(big.Rat), isNumber(text)
 	if isValid {
 		_, isValid = value.SetString(text)
 	}

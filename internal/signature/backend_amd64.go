@@ -1,15 +1,33 @@
 package signature
 
-import "kiwara.example/kiwara/internal/signature/simd"
+import (
+	"sync/atomic"
+
+	"kiwara.example/kiwara/internal/signature/simd"
+)
+
+// portableProductCount is how many products a process computes before it builds the vector
+// tables. That takes over a millisecond, which a command that sends one order would not recover.
+const portableProductCount = 16
+
+var productCount atomic.Int64
 
 var nativeBackend = selectBackend()
+
+func multiplyBaseNatively(scalars [][32]byte) {
+	if productCount.Load() < portableProductCount && productCount.Add(int64(len(scalars))) <= portableProductCount {
+		multiplyBasePortably(scalars)
+	} else {
+		simd.MultiplyBase(scalars)
+	}
+}
 
 func selectBackend() *backend {
 	if !simd.Supported {
 		return portableBackend
 	}
 	return &backend{
-		multiplyBase:  simd.MultiplyBase,
+		multiplyBase:  multiplyBaseNatively,
 		sumTerms:      simd.Sum,
 		checkTriples:  simd.CheckTriples,
 		maxExactItems: simd.LaneCount, maxCombinedItems: (simd.MaxTerms - 1) / 2,

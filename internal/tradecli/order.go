@@ -51,12 +51,13 @@ func (c *placeCommand) Run(ctx context.Context, parsed *kong.Context) error {
 	if c.ExpiresIn != nil && *c.ExpiresIn <= 0 {
 		return fmt.Errorf("--expires-in is %s, expected a positive duration", c.ExpiresIn)
 	}
+	var account client.AccountID
+	queryAccount := func(ctx context.Context, s *session) (err error) {
+		account, err = s.resolveAccount(ctx, c.Account)
+		return err
+	}
 	return c.runTraderSession(ctx, func(ctx context.Context, s *session) error {
 		instrument, err := s.catalog.FindInstrument(c.Symbol)
-		if err != nil {
-			return err
-		}
-		account, err := s.resolveAccount(ctx, c.Account)
 		if err != nil {
 			return err
 		}
@@ -70,7 +71,7 @@ func (c *placeCommand) Run(ctx context.Context, parsed *kong.Context) error {
 			order.TimeInForce, order.ExpiryMS = client.GoodTillTime, time.Now().Add(*c.ExpiresIn).UnixMilli()
 		}
 		return c.executeOrder(ctx, s, client.NewPlaceOrder(order))
-	})
+	}, queryAccount)
 }
 
 // executeOrder executes a place or replace operation, and prints the order's state after its first auction.

@@ -4,10 +4,13 @@
 package tradecli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"os"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"kiwara.example/kiwara/client"
 	"kiwara.example/kiwara/internal/jsonfile"
@@ -48,7 +51,12 @@ type session struct {
 // sessionFunc is the body of a command. ctx ends at --timeout; a command that streams uses its own context instead.
 type sessionFunc func(ctx context.Context, s *session) error
 
-func (f *publicFlags) runSession(ctx context.Context, run sessionFunc, traders ...client.Trader) error {
+func (f *publicFlags) runSession(ctx context.Context, run sessionFunc) error {
+	return f.runSessionAs(ctx, nil, run)
+}
+
+// runSessionAs runs queries while it reads the catalog, which they must not use, and then calls run.
+func (f *publicFlags) runSessionAs(ctx context.Context, traders []client.Trader, run sessionFunc, queries ...sessionFunc) error {
 	if f.Timeout <= 0 {
 		return fmt.Errorf("--timeout is %s, expected a positive duration", f.Timeout)
 	}
@@ -63,21 +71,26 @@ func (f *publicFlags) runSession(ctx context.Context, run sessionFunc, traders .
 		return err
 	}
 	defer s.Close()
-	if s.catalog, err = s.GetCatalog(ctx); err != nil {
-		return err
-	}
 	if len(traders) > 0 {
 		s.trader = traders[0].ID
+	}
+	var concurrent errgroup.Group
+	for _, query := range queries {
+		concurrent.Go(func() error { return query(ctx, s) })
+	}
+	s.catalog, err = s.GetCatalog(ctx)
+	if err := cmp.Or(err, concurrent.Wait()); err != nil {
+		return err
 	}
 	return run(ctx, s)
 }
 
-func (f *traderFlags) runTraderSession(ctx context.Context, run sessionFunc) error {
+func (f *traderFlags) runTraderSession(ctx context.Context, run sessionFunc, queries ...sessionFunc) error {
 	key, err := client.ReadKey(f.Key)
 	if err != nil {
 		return err
 	}
-	return f.runSession(ctx, run, client.Trader{ID: f.Trader, Key: key})
+	return f.runSessionAs(ctx, []client.Trader{{ID: f.Trader, Key: key}}, run, queries...)
 }
 
 // executeOperations sends operations in one envelope, and prints its progress until it has settled.
