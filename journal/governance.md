@@ -13,8 +13,16 @@ and auditors all verify certificates, so each must know the right key for every 
 | A new genesis | No new format | A new network ID invalidates every data directory, signature and client configuration |
 | A signed file that nodes load at start | It verifies from the genesis alone. `Network` stays immutable within a process | It needs a rolling restart, and nothing forces operators to finish it in time |
 
-The third was built; the others were rejected on these arguments, without a prototype. Its weakness is real: a node cannot tell a late
-roll-out from a node that is merely catching up, so it cannot refuse an effective batch that has already passed.
+The third was built; the others were rejected on these arguments, without a prototype. Its weakness is a roll-out that ends late.
+
+## Refusing a late amendment
+
+Comparing the effective batch with the network's current batch cannot work: every amendment is in the past for a node that catches up.
+What identifies a late one is that this node passed the batch *without* it. So a node stores its batch with its number of amendments, every
+10 s and at shutdown. Using the restored state's batch instead was rejected, because it lags by up to a snapshot interval and a gateway has none.
+
+The record cannot tell whether the whole network is late or only this node, which must load the amendment to recover. That takes the
+operator's word, `accept_late_amendments`. An unreadable record refuses nothing, so a flipped bit never needs an operator.
 
 ## What was not obvious
 

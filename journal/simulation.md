@@ -44,5 +44,5 @@ Seeds 1,000,001 to 1,100,000 at d5467f5 had no safety violation and seven livene
 
 | Seeds | Cause | Outcome |
 |---|---|---|
-| 1018746 | Only a lying matcher offered the newest snapshot, and a stalled download could be replaced only by a newer one | Any other snapshot may replace it. The seed passes with that change alone; `TestStalledDownloadFallsBackToAnOlderSnapshot` keeps it. A liar that sends one valid part every second or two still slows such a download |
-| 1006692, 1017290, 1035649, 1037637, 1063746, 1072125 | At the first start, both pairs of twins abstained, and so did a correct matcher with an empty log, which leaves no quorum | Not fixed. An empty log cannot be told from a lost one without an operator's word, which is `trust_vote_log`. The simulator still reports it |
+| 1018746 | Only a lying matcher offered the newest snapshot, and a stalled download could be replaced only by a newer one | Any other snapshot may replace it. The seed passes with that change alone; `TestStalledDownloadFallsBackToAnOlderSnapshot` keeps it. Slow senders are in `matcher-recovery.md` |
+| 1006692, 1017290, 1035649, 1037637, 1063746, 1072125 | At the first start, both pairs of twins abstained, and so did a correct matcher with an empty log, which leaves no quorum | `kiwara init` now creates the vote log (`matcher-recovery.md`). All six seeds pass with that change alone. They also failed without the overlay, so `go test` runs them, beside `TestMatcherThatStartsLateCompletesTheQuorum` |
