@@ -99,6 +99,11 @@ func NewNetwork(file NetworkFile) (*Network, error) {
 	for domain, name := range domainNames {
 		network.tags[domain] = computeTag(file.ID, name)
 	}
+	for _, signers := range [][]Member{file.Matchers, file.Gateways} {
+		for _, signer := range signers {
+			signer.Key.MarkFrequent()
+		}
+	}
 	return network, nil
 }
 

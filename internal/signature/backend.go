@@ -15,11 +15,13 @@ type (
 )
 
 // backend is one implementation of the curve arithmetic. Package simd documents
-// the three functions.
+// the functions.
 type backend struct {
 	multiplyBase func(scalars [][32]byte)
 	sumTerms     func(terms []term) *edwards25519.Point
 	checkTriples func(triples [][3]term) []bool
+	// newTable is nil if the backend has no tables.
+	newTable func(*edwards25519.Point) keyTable
 	// One sum covers more than maxExactItems and at most maxCombinedItems signatures.
 	maxExactItems, maxCombinedItems int
 }

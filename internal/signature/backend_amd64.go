@@ -3,6 +3,8 @@ package signature
 import (
 	"sync/atomic"
 
+	"filippo.io/edwards25519"
+
 	"kiwara.example/kiwara/internal/signature/simd"
 )
 
@@ -30,6 +32,7 @@ func selectBackend() *backend {
 		multiplyBase:  multiplyBaseNatively,
 		sumTerms:      simd.Sum,
 		checkTriples:  simd.CheckTriples,
+		newTable:      func(key *edwards25519.Point) keyTable { return simd.NewTable(key) },
 		maxExactItems: simd.LaneCount, maxCombinedItems: (simd.MaxTerms - 1) / 2,
 	}
 }

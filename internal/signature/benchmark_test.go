@@ -15,12 +15,7 @@ func BenchmarkSignBatch(b *testing.B) {
 
 func runPerSignature(b *testing.B, name string, count int, run func(*backend)) {
 	for i, backend := range []*backend{nativeBackend, portableBackend} {
-		b.Run([]string{"native/", "portable/"}[i]+name, func(b *testing.B) {
-			for b.Loop() {
-				run(backend)
-			}
-			b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*count), "ns/signature")
-		})
+		b.Run([]string{"native/", "portable/"}[i]+name, func(b *testing.B) { measurePerSignature(b, count, func() { run(backend) }) })
 	}
 }
 
@@ -35,6 +30,21 @@ func BenchmarkVerifyBatch(b *testing.B) {
 		name := fmt.Sprintf("count=%d/keys=%d/invalid=%d", test.count, test.keyCount, test.invalidCount)
 		runPerSignature(b, name, test.count, func(backend *backend) { backend.verifyBatch(items) })
 	}
+}
+
+func BenchmarkVerifyFrequentKeys(b *testing.B) {
+	for _, count := range []int{1, 5} {
+		items := newItems(count, count)
+		markFrequent(b, items)
+		b.Run(fmt.Sprintf("native/count=%d", count), func(b *testing.B) { measurePerSignature(b, count, func() { VerifyBatch(items) }) })
+	}
+}
+
+func measurePerSignature(b *testing.B, count int, run func()) {
+	for b.Loop() {
+		run()
+	}
+	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*count), "ns/signature")
 }
 
 func newItems(count, keyCount int) []Item {

@@ -9,8 +9,14 @@ import (
 	"kiwara.example/kiwara/internal/codec"
 )
 
-// factorBytes is the length of the random factors of a combined check.
-const factorBytes = 16
+const (
+	// factorBytes is the length of the random factors of a combined check.
+	factorBytes = 16
+	// maxTableItems is the count above which a combined check costs less than tables.
+	maxTableItems = 16
+	// maxPortableItems is the count up to which vector lanes would be mostly idle.
+	maxPortableItems = 2
+)
 
 var baseEncoding = [32]byte(edwards25519.NewGeneratorPoint().Bytes())
 
@@ -28,13 +34,7 @@ func Verify(key PublicKey, digest codec.Hash, signature Signature) bool {
 
 // VerifyBatch returns the verdict of Verify for each of items, at a lower cost
 // per item. It runs on the calling goroutine.
-func VerifyBatch(items []Item) []bool {
-	if len(items) <= 2 {
-		// Vector lanes would be mostly idle.
-		return portableBackend.verifyBatch(items)
-	}
-	return nativeBackend.verifyBatch(items)
-}
+func VerifyBatch(items []Item) []bool { return nativeBackend.verifyBatch(items) }
 
 // equation says that the signature (R, s) with a canonical s is valid under the
 // key A: kA - sB + R has small order, where k is challenge and B the base point.
@@ -54,6 +54,21 @@ func (b *backend) verifyBatch(items []Item) []bool {
 			equations = append(equations, equation{key, commitment, challenge, *s.Negate(s), &verdicts[i]})
 		}
 	}
+	if len(equations) <= maxTableItems {
+		equations = slices.DeleteFunc(equations, func(candidate equation) bool {
+			*candidate.verdict = candidate.isValidByTable()
+			return *candidate.verdict
+		})
+	}
+	if len(equations) <= maxPortableItems {
+		portableBackend.checkEquations(equations)
+	} else {
+		b.checkEquations(equations)
+	}
+	return verdicts
+}
+
+func (b *backend) checkEquations(equations []equation) {
 	// Equal parts avoid a small last one, which would pay for all the doublings.
 	partCount := len(equations)/b.maxCombinedItems + 1
 	for part := range slices.Chunk(equations, len(equations)/partCount+1) {
@@ -61,7 +76,6 @@ func (b *backend) verifyBatch(items []Item) []bool {
 			b.checkEach(part)
 		}
 	}
-	return verdicts
 }
 
 // checkEach sets the verdict of each of equations by an exact check.

@@ -73,6 +73,34 @@ func TestOneInvalidSignatureIsFoundWithoutExactChecks(t *testing.T) {
 	}
 }
 
+func markFrequent(t testing.TB, items []Item) {
+	for _, item := range items {
+		item.Key.MarkFrequent()
+		for range tableCostVerifications {
+			Verify(item.Key, item.Digest, item.Signature)
+		}
+	}
+	t.Cleanup(func() { clear(frequentKeys.byKey) })
+}
+
+func TestTablesOfFrequentKeysChangeNoVerdict(t *testing.T) {
+	items := newItems(8, 3)
+	for _, torsion := range curve.EIGHT_TORSION {
+		items = append(items, signWithTorsion(t, torsion), Item{Key: encodePoint(torsion), Signature: Signature{1}})
+	}
+	markFrequent(t, append(items, Item{Key: PublicKey{2}}))
+	require.Equal(t, len(items), verifyOnEveryPath(t, items))
+	for bit := range 8 * len(Signature{}) {
+		flipped := items[0]
+		flipped.Signature[bit/8] ^= 1 << (bit % 8)
+		require.Equal(t, 1, verifyOnEveryPath(t, []Item{flipped, items[1]}))
+	}
+	if tablesOnly := *nativeBackend; tablesOnly.newTable != nil {
+		tablesOnly.sumTerms, tablesOnly.checkTriples = nil, nil
+		require.NotContains(t, tablesOnly.verifyBatch(items[:8]), false)
+	}
+}
+
 func TestValidateRejectsAnInvalidEncoding(t *testing.T) {
 	require.NoError(t, GeneratePrivateKey().PublicKey().Validate())
 	require.ErrorContains(t, PublicKey{2}.Validate(), "not a curve point")

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"sync"
 
-	"filippo.io/edwards25519"
 	"filippo.io/edwards25519/field"
 )
 
@@ -27,46 +26,28 @@ type baseMultiplier struct {
 
 var baseMultiplierPool = sync.Pool{New: func() any { return newAligned[baseMultiplier]() }}
 
-// getBaseTables returns one table of selectLanes per position. Lane i of an entry
-// is the base point times digit * 16^(position + i * laneDigits).
-var getBaseTables = sync.OnceValue(func() (tables [][]uint64) {
-	points, base := make([]*Point, LaneCount), edwards25519.NewGeneratorPoint()
-	for lane := range points {
-		points[lane] = &Point{Encoding: [32]byte(base.Bytes())}
-		for range laneDigits * digitBits {
-			base.Add(base, base)
-		}
-	}
+// getSigningTables returns getBaseTable as one table of selectLanes per position.
+var getSigningTables = sync.OnceValue(func() (tables [][]uint64) {
 	builder := newAligned[tableBuilder]()
-	builder.decodePoints(points)
-	builder.base.loadPoints(points)
-	for range laneDigits {
-		tables = append(tables, builder.buildTable())
-		builder.base.double(digitBits)
+	for position := range laneDigits {
+		tables = append(tables, builder.convertToAffine(getBaseTable().getMultiples(position)))
 	}
 	return tables
 })
 
-type tableBuilder struct {
-	decoder
-	base, multiple point
-	addend         cachedPoint
-	entry          affinePoint
-}
-
-// buildTable returns the multiples 0 to maxDigit of b.base.
-func (b *tableBuilder) buildTable() []uint64 {
-	elements := [...]*element{&b.entry.yPlusX, &b.entry.yMinusX, &b.entry.twiceDT}
+func (b *tableBuilder) convertToAffine(multiples []row) []uint64 {
+	elements := [...]*element{&b.cached.yPlusX, &b.cached.yMinusX, &b.cached.twiceDT}
 	table := makeAligned[uint64](len(elements) * limbCount * (maxDigit + 1) * LaneCount)
-	b.base.toCached(&b.addend)
-	b.multiple.setIdentity()
 	for digit := range maxDigit + 1 {
-		add(&b.powers[0][0], &b.multiple.z, &b.multiple.z)
-		b.multiple.toAffine(&b.entry, invert(b.powers[:1]))
-		for word := range len(elements) * limbCount {
-			copy(table[(word*(maxDigit+1)+digit)*LaneCount:], elements[word/limbCount][word%limbCount][:LaneCount])
+		loadRows(&b.cached.yPlusX, multiples[digit*LaneCount:], 1)
+		b.powers[0][0] = b.cached.twiceZ
+		scale := invert(b.powers[:1])
+		for index, scaled := range elements {
+			multiply(scaled, scaled, scale)
+			for limb := range limbCount {
+				copy(table[((index*limbCount+limb)*(maxDigit+1)+digit)*LaneCount:], scaled[limb][:LaneCount])
+			}
 		}
-		b.multiple.add(&b.addend)
 	}
 	return table
 }
@@ -88,23 +69,28 @@ func MultiplyBase(scalars [][32]byte) {
 	m := baseMultiplierPool.Get().(*baseMultiplier)
 	defer baseMultiplierPool.Put(m)
 	for part := range slices.Chunk(scalars, maxSharedInversions) {
-		sums := m.partialSums[:len(part)*LaneCount]
 		for i := range part {
 			m.multiplyLanes(&part[i])
-			storeRows(sums[i*LaneCount:], &m.sum.x)
+			storeRows(m.partialSums[i*LaneCount:], &m.sum.x)
 		}
-		for len(sums) > len(part) {
-			sums = m.addPairs(sums)
-		}
-		m.encodePoints(part, sums)
+		m.encodeSums(part)
 	}
+}
+
+// encodeSums sets each of encodings to the total of its partial sums.
+func (m *baseMultiplier) encodeSums(encodings [][32]byte) {
+	sums := m.partialSums[:len(encodings)*LaneCount]
+	for len(sums) > len(encodings) {
+		sums = m.addPairs(sums)
+	}
+	m.encodePoints(encodings, sums)
 }
 
 // multiplyLanes sets each lane of m.sum to the product for its digits of scalar.
 func (m *baseMultiplier) multiplyLanes(scalar *[32]byte) {
 	biased := addBias(scalar, &tableBias)
 	m.sum.setIdentity()
-	for position, table := range getBaseTables() {
+	for position, table := range getSigningTables() {
 		var magnitudes [maxLanes]uint64
 		var negativeMask uint64
 		for lane := range LaneCount {

@@ -7,9 +7,8 @@ import (
 
 // termGroup is one product of a scalar and a point per lane.
 type termGroup struct {
-	scalars [maxLanes]biasedScalar
-	// table[digit][lane] is the cachedPoint of digit times the lane's point.
-	table [maxDigit + 1][maxLanes]row
+	scalars   [maxLanes]biasedScalar
+	multiples [(maxDigit + 1) * maxLanes]row
 }
 
 // tripleChecker computes one sum of three terms per lane with Straus's method: the
@@ -51,46 +50,19 @@ func (c *tripleChecker) evaluateSums(triples [][3]Term) *point {
 			term := &triples[min(lane, len(triples)-1)][i]
 			points[lane], c.groups[i].scalars[lane] = term.Point, addBias(&term.Scalar, &tableBias)
 		}
-		c.buildTable(&c.groups[i], points[:LaneCount])
+		c.sum.loadPoints(points[:LaneCount])
+		c.sum.storeMultiples(c.groups[i].multiples[:], &c.addend, &c.cached)
 	}
 	c.sum.setIdentity()
 	for bit := scalarBits - digitBits; bit >= 0; bit -= digitBits {
 		c.sum.double(digitBits)
 		for i := range c.groups {
-			c.addDigits(&c.groups[i], uint(bit))
+			var selected selection
+			for lane := range LaneCount {
+				selected.selectDigit(c.groups[i].multiples[:], lane, &c.groups[i].scalars[lane], bit)
+			}
+			c.sum.addSelection(&selected, &c.addend)
 		}
 	}
 	return &c.sum
-}
-
-// buildTable overwrites c.sum.
-func (c *tripleChecker) buildTable(group *termGroup, points []*Point) {
-	for lane := range LaneCount {
-		group.table[0][lane] = cachedIdentityRow
-	}
-	c.sum.loadPoints(points)
-	c.sum.toCached(&c.addend)
-	storeRows(group.table[1][:], &c.addend.yPlusX)
-	for digit := 2; digit <= maxDigit; digit++ {
-		c.sum.add(&c.addend)
-		c.sum.toCached(&c.cached)
-		storeRows(group.table[digit][:], &c.cached.yPlusX)
-	}
-}
-
-// addDigits adds each lane's point times the digit at bit of its scalar.
-func (c *tripleChecker) addDigits(group *termGroup, bit uint) {
-	var rows [maxLanes]*row
-	var negativeMask, anyDigit uint64
-	for lane := range LaneCount {
-		magnitude, sign := group.scalars[lane].getDigit(bit, digitBits)
-		rows[lane] = &group.table[magnitude][lane]
-		negativeMask, anyDigit = negativeMask|sign<<lane, anyDigit|magnitude
-	}
-	if anyDigit == 0 {
-		return
-	}
-	gatherLanes(&c.addend.yPlusX, &rows)
-	negateLanes(&c.addend.affinePoint, uint8(negativeMask))
-	c.sum.add(&c.addend)
 }
