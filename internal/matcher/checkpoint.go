@@ -13,8 +13,8 @@ type CheckpointPolicy struct {
 	MinOperationCount int
 }
 
-// defaultCheckpointPolicy bounds a restart's replay to about 10 s of traffic, and
-// writes nothing below about 35,000 operations/s (journal/matcher-recovery.md).
+// defaultCheckpointPolicy bounds a restart's replay to about 10 s of traffic, or
+// at low rates to about a million operations (journal/matcher-recovery.md).
 var defaultCheckpointPolicy = CheckpointPolicy{IntervalBatches: 50, MinOperationCount: 1_000_000}
 
 // checkpointer writes this matcher's state between the snapshots, to shorten the
@@ -28,34 +28,29 @@ type checkpointer struct {
 	fileQueue node.Queue
 	results   *certifier
 
-	// operationCount counts the operations since the last captured state.
+	// operationCount counts the operations since the last checkpoint.
 	operationCount int
 	// unsettled is the state that waits for the settlement of its batch, or nil.
 	unsettled *capturedState
 	isWriting bool
 }
 
-// mayCapture reports whether batch is due for a snapshot or for this matcher's
-// checkpoint. It is safe for concurrent use.
-func (c *checkpointer) mayCapture(batch uint64) bool {
+// isScheduled reports whether batch is one of this matcher's checkpoint batches. It is
+// safe for concurrent use.
+func (c *checkpointer) isScheduled(batch uint64) bool {
 	interval := c.policy.IntervalBatches
-	return c.isSnapshotBatch(batch) || batch%interval == interval*uint64(c.index)/uint64(len(c.network.Matchers))
+	return batch%interval == interval*uint64(c.index)/uint64(len(c.network.Matchers))
 }
 
-func (c *checkpointer) isSnapshotBatch(batch uint64) bool {
-	return batch%c.network.Parameters.SnapshotIntervalBatches == 0
-}
-
-// decideCapture takes each result in order, and reports whether to capture the state after it.
+// decideCapture takes each result in order, and reports whether to checkpoint the state
+// after it. A recent snapshot is no substitute, because it takes seconds to become stable.
 func (c *checkpointer) decideCapture(result *exchange.Result, isCatchingUp bool) bool {
-	batch := result.Header.Batch
 	c.operationCount += result.OperationCount
-	isWorthwhile := c.operationCount >= c.policy.MinOperationCount && !isCatchingUp && !c.isWriting
-	isCaptured := c.isSnapshotBatch(batch) || isWorthwhile && c.mayCapture(batch)
-	if isCaptured {
-		c.operationCount = 0
+	if c.operationCount < c.policy.MinOperationCount || isCatchingUp || c.isWriting || !c.isScheduled(result.Header.Batch) {
+		return false
 	}
-	return isCaptured
+	c.operationCount = 0
+	return true
 }
 
 // writeIfSettled writes the captured state once the ledger no longer needs the

@@ -350,9 +350,10 @@ func (m *Matcher) handleDiverged(batch uint64, cause error) {
 }
 
 func (m *Matcher) handleCaptured(state *capturedState) {
-	if m.checkpoints.isSnapshotBatch(state.getBatch()) {
+	if state.isSnapshot {
 		m.snapshots.scheduleSnapshot(state)
-	} else {
+	}
+	if state.isCheckpoint {
 		m.checkpoints.unsettled = state
 	}
 }

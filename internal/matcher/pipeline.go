@@ -70,7 +70,7 @@ type pipeline struct {
 
 func newPipeline(host *host, chunks *chunkCache, checkpoints *checkpointer, listener pipelineListener, state *restoredState) *pipeline {
 	batch := state.position.state.CutBatch
-	state.admission.SetExtraSnapshots(checkpoints.mayCapture)
+	state.admission.SetExtraSnapshots(checkpoints.isScheduled)
 	return &pipeline{
 		host: host, chunks: chunks, checkpoints: checkpoints, listener: listener,
 		admission: state.admission, admissionQueue: host.NewQueue(), exchange: state.exchange, clearingQueue: host.NewQueue(),
@@ -231,9 +231,13 @@ func (p *pipeline) commitBatch(number uint64) {
 // recordResult passes result to admission, and captures the state for a snapshot
 // or a checkpoint. It queues its work before that of any later batch.
 func (p *pipeline) recordResult(position chainPosition, result *exchange.Result) {
-	captured := &capturedState{position: position}
+	captured := &capturedState{
+		position:     position,
+		isSnapshot:   result.Header.Batch%p.network.Parameters.SnapshotIntervalBatches == 0,
+		isCheckpoint: p.checkpoints.decideCapture(result, p.isCatchingUp()),
+	}
 	record := func() { captured.admission = p.admission.RecordResult(result.Header.Batch, result.AdmissionUpdates) }
-	if !p.checkpoints.decideCapture(result, p.isCatchingUp()) {
+	if !captured.isSnapshot && !captured.isCheckpoint {
 		p.admissionQueue.Run(record, nil)
 		return
 	}

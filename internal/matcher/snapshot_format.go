@@ -29,6 +29,8 @@ type capturedState struct {
 	position  chainPosition
 	admission *admission.Snapshot
 	exchange  *exchange.Snapshot
+	// isSnapshot and isCheckpoint say what the state is captured for. Both may be set.
+	isSnapshot, isCheckpoint bool
 }
 
 // restoredState is the usable form of a capturedState.
