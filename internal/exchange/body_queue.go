@@ -49,6 +49,7 @@ func (q *bodyQueue) refillIfEmpty(e *Exchange) {
 	const typicalOperationBytes = 12
 	envelopes, start := e.batch.input.Envelopes, q.decodedCount
 	for weight := 0; q.decodedCount < len(q.envelopeIndexes) && weight < prefetchGroupSize; q.decodedCount++ {
+		prefetchElement(envelopes, q.envelopeIndexes[min(q.decodedCount+prefetchGroupSize/2, len(q.envelopeIndexes)-1)])
 		envelope := &envelopes[q.envelopeIndexes[q.decodedCount]]
 		weight += 1 + len(envelope.Body)/typicalOperationBytes
 		memory.PrefetchSlice(envelope.Body)

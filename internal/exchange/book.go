@@ -63,8 +63,8 @@ type bookSide struct {
 type book struct {
 	sides   [2]bookSide
 	entries []bookEntry
-	// firstFree starts the list of free entries, which is linked through next.
-	firstFree      uint32
+	// freeEntries is a stack. Unlike a linked list, it shows which entries to prefetch.
+	freeEntries    []uint32
 	referencePrice int64
 }
 
@@ -75,7 +75,13 @@ func newBook() book {
 
 // searchLevel returns the index of the first level whose rank is at least rank.
 func (s *bookSide) searchLevel(rank int64) int {
-	low, length := 0, len(s.levels)
+	// Most changes are near the best price, so the search widens from there and leaves a deep book out of the cache.
+	length := 16
+	for length < len(s.levels) && s.levels[len(s.levels)-length].rank > rank {
+		length *= 4
+	}
+	length = min(length, len(s.levels))
+	low := len(s.levels) - length
 	for length > 0 {
 		half := length / 2
 		// Ranks of one side differ by less than 2^63, so the shift gives a mask that replaces an unpredictable branch.
@@ -134,15 +140,23 @@ func (b *book) appendBestLevels(levels []protocol.Level, side protocol.Side, min
 	return levels
 }
 
+// allocateEntry returns the entry that was freed last, or a new one.
+func (b *book) allocateEntry() uint32 {
+	const prefetchDistance = 12
+	last := len(b.freeEntries) - 1
+	if last < 0 {
+		b.entries = append(b.entries, bookEntry{})
+		return uint32(len(b.entries) - 1)
+	}
+	prefetchElement(b.entries, b.freeEntries[max(0, last-prefetchDistance)])
+	index := b.freeEntries[last]
+	b.freeEntries = b.freeEntries[:last]
+	return index
+}
+
 // insertEntry appends o to l, which is its level, and returns the new entry.
 func (b *book) insertEntry(l *level, o *bookOrder) uint32 {
-	index := b.firstFree
-	if index == 0 {
-		index = uint32(len(b.entries))
-		b.entries = append(b.entries, bookEntry{})
-	}
-	b.firstFree = b.entries[index].next
-	prefetchElement(b.entries, b.firstFree)
+	index := b.allocateEntry()
 	entry := &b.entries[index]
 	entry.bookOrder, entry.previous, entry.next = *o, l.tail, 0
 	if l.tail == 0 {
@@ -163,7 +177,7 @@ func (b *book) reduceEntry(l *level, index uint32, quantity int64) {
 		return
 	}
 	b.linkNeighbors(l, entry, entry.next, entry.previous)
-	entry.next, b.firstFree = b.firstFree, index
+	b.freeEntries = append(b.freeEntries, index)
 	if side := &b.sides[entry.side]; l.quantity == 0 {
 		side.lowestEmptyRank = min(side.lowestEmptyRank, l.rank)
 	}

@@ -12,12 +12,12 @@ func (t *traderTask) commit() {
 		e.prefetchExecutedOrders(group)
 		e.prefetchRemovals(group)
 		for _, executed := range group {
-			t.selectTrader(executed.trader, 0)
+			t.selectTrader(executed.trader)
 			t.commitExecution(executed)
 		}
 	}
 	for _, effects := range t.effects {
-		t.selectTrader(effects.sender, 0)
+		t.selectTrader(effects.sender)
 		t.releaseDebits(effects)
 	}
 	t.commitPostings()

@@ -72,10 +72,9 @@ func (t *traderTask) takeParticipant(id protocol.TraderID) (p *participant) {
 
 // postTrader makes id the current trader, and adds its movements and fills to the deltas of its holdings.
 func (t *traderTask) postTrader(id protocol.TraderID) {
-	executions := t.exchange.scratch.executions.getMessages(int(id))
-	t.selectTrader(id, len(executions))
+	t.selectTrader(id)
 	t.postMovements(t.exchange.scratch.movements.getMessages(int(id)))
-	for _, executed := range executions {
+	for _, executed := range t.exchange.scratch.executions.getMessages(int(id)) {
 		t.prefetchNextExecution()
 		o := &t.trader.orders.slots[executed.slot]
 		if executed.quantity > 0 {

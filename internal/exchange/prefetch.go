@@ -18,13 +18,6 @@ const (
 // prefetchElement covers an element that spans several cache lines.
 func prefetchElement[T any](values []T, index uint32) { memory.PrefetchSlice(values[index : index+1]) }
 
-// prefetchIfDense prefetches all of values if accessCount accesses will touch enough of it.
-func prefetchIfDense[T any](values []T, accessCount int) {
-	if len(values) <= accessCount*maxElementsPerAccess {
-		memory.PrefetchSlice(values)
-	}
-}
-
 func (t *indexTable) prefetch(key uint64) {
 	if position, _ := t.locate(key); len(t.buckets) > 0 {
 		memory.Prefetch(&t.buckets[position])
@@ -144,7 +137,10 @@ func (e *Exchange) prefetchBook(id int) {
 	if changeCount := int(e.scratch.changes.counts[id]); changeCount > 0 {
 		b := &e.books[id]
 		memory.PrefetchSlice(e.scratch.changes.getMessages(id)[:min(changeCount, prefetchGroupSize)])
-		prefetchIfDense(b.entries, changeCount)
+		if len(b.entries) <= changeCount*maxElementsPerAccess {
+			memory.PrefetchSlice(b.entries)
+		}
+		memory.PrefetchSlice(b.freeEntries[max(0, len(b.freeEntries)-changeCount):min(len(b.freeEntries)+1, cap(b.freeEntries))])
 		for side := range b.sides {
 			levels := b.sides[side].levels
 			memory.PrefetchSlice(levels[max(0, len(levels)-changeCount*maxElementsPerAccess):])

@@ -22,7 +22,7 @@ func (t *traderTask) rollBackTrader(p *participant) {
 	}
 	t.removeCreatedHoldings()
 	changes := t.bookChanges.getSpan(p.bookChanges)
-	t.selectTrader(p.id, len(changes.messages))
+	t.selectTrader(p.id)
 	t.rollBackOrders(changes.messages, getSpan(t.closedOrders, p.closedOrders))
 	t.staleInstruments = append(t.staleInstruments, changes.destinations...)
 	changes.withdrawAll()
@@ -94,7 +94,7 @@ func (t *bookTask) rollBackBook(id protocol.InstrumentID) {
 	scratch.bookRollbacks[id], scratch.instrumentRecords[id], scratch.instrumentExecutions[id] = bookRollback{}, nil, outbox[execution]{}
 }
 
-// restoreEntry reverts the last change of b. So a freed entry is first in the free list, and its former neighbors are
+// restoreEntry reverts the last change of b. So a freed entry is the next to be allocated, and its former neighbors are
 // adjacent. Its level exists, because empty levels stay until the next auction.
 func (t *bookTask) restoreEntry(b *book, saved *savedEntry) {
 	entry := &b.entries[saved.index]
@@ -104,7 +104,7 @@ func (t *bookTask) restoreEntry(b *book, saved *savedEntry) {
 	}
 	l := t.levels.findLevel(&b.sides[saved.side], saved.rank)
 	if entry.remaining == 0 {
-		b.firstFree = entry.next
+		b.allocateEntry()
 	}
 	l.quantity += saved.remaining - entry.remaining
 	*entry = saved.bookEntry

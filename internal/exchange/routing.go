@@ -5,18 +5,15 @@ import (
 	"math"
 	"runtime"
 	"slices"
-
-	"kiwara.example/kiwara/internal/parallel"
 )
 
 const (
 	// minTaskWeight is about 1,000 operations or book changes. A smaller batch runs on the calling goroutine.
 	minTaskWeight = 1000
 	// maxTaskWeight keeps a trader that overstates its size classes from merging the other traders' tasks.
-	maxTaskWeight         = 16_000
-	tasksPerWorker        = 4
-	minRoutedPartMessages = 10_000
-	maxWorkers            = 8
+	maxTaskWeight  = 16_000
+	tasksPerWorker = 4
+	maxWorkers     = 8
 )
 
 func countWorkers() int { return min(runtime.GOMAXPROCS(0), maxWorkers) }
@@ -150,33 +147,11 @@ func (r *router[T]) copyMessages(outboxes []outbox[T]) {
 		total += count
 	}
 	r.messages = slices.Grow(r.messages[:0], int(total))[:total]
-	// Each part copies the messages of a range of destinations, so parts share no output.
-	partCount := min(countWorkers(), 1+int(total)/minRoutedPartMessages)
-	starts := make([]int, partCount+1)
-	for part := range starts {
-		starts[part], _ = slices.BinarySearch(cursors, int32(int64(part)*int64(total)/int64(partCount)))
-	}
-	parallel.Run(partCount, partCount, func(part int) {
-		for i := range outboxes {
-			r.copyRange(&outboxes[i], newSpan(starts[part], starts[part+1]))
-		}
-	})
-}
-
-// copyRange copies the messages of source to destinations. It selects a group first, which needs no branch.
-func (r *router[T]) copyRange(source *outbox[T], destinations span) {
-	var selected [prefetchGroupSize]int32
-	for next := 0; next < len(source.destinations); {
-		count := 0
-		for ; next < len(source.destinations) && count < len(selected); next++ {
-			if selected[count] = int32(next); source.destinations[next]-destinations.start < destinations.end-destinations.start {
-				count++
-			}
-		}
-		for _, i := range selected[:count] {
-			if destination := source.destinations[i]; r.counts[destination] > 0 {
-				r.messages[r.offsets[destination+1]] = source.messages[i]
-				r.offsets[destination+1]++
+	for _, outbox := range outboxes {
+		for i, destination := range outbox.destinations {
+			if destination != noDestination && counts[destination] > 0 {
+				r.messages[cursors[destination]] = outbox.messages[i]
+				cursors[destination]++
 			}
 		}
 	}

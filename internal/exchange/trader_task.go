@@ -63,13 +63,8 @@ func (t *traderTask) reset(ids idRange) {
 	t.operationCount, t.routedCount = 0, 0
 }
 
-// selectTrader makes id the current trader, about accessCount of whose orders will be used.
-func (t *traderTask) selectTrader(id protocol.TraderID, accessCount int) {
-	t.id, t.trader = id, &t.exchange.traders[id]
-	if accessCount >= prefetchGroupSize {
-		prefetchIfDense(t.trader.orders.slots, accessCount)
-	}
-}
+// selectTrader makes id the current trader.
+func (t *traderTask) selectTrader(id protocol.TraderID) { t.id, t.trader = id, &t.exchange.traders[id] }
 
 // startRecord returns t.records followed by kind. The caller appends the payload and stores the result in t.records.
 func (t *traderTask) startRecord(kind protocol.RecordKind) []byte {
@@ -102,7 +97,7 @@ func (t *traderTask) applyParticipants(isReady func(*participant) bool) {
 // applyTrader runs step 1 for p, and sets its output.
 func (t *traderTask) applyTrader(p *participant) {
 	e := t.exchange
-	t.selectTrader(p.id, int(e.scratch.traderWeights[p.id]))
+	t.selectTrader(p.id)
 	t.participant, t.outcomes, t.results = p, t.outcomes[:0], t.results[:0]
 	firstRecord, firstChange, firstClosed := len(t.records), len(t.bookChanges.messages), len(t.closedOrders)
 
