@@ -191,3 +191,25 @@ func TestUnitsThatPassThroughManyAccountsLeaveBoundedHoldings(t *testing.T) {
 	h.expectResults("ok", 2, placeOrder(1, 4, sell, 10, 100))
 	require.EqualValues(t, 2*protocoltest.InitialBalance-unitCount-1001, h.getBalance(3, assetUSD))
 }
+
+func TestBalanceLimitRefusesOnlyNewBalances(t *testing.T) {
+	const first, second, third = 16, 17, 18
+	h := newHarness(t)
+	h.expectResults("ok ok ok", 1, slices.Repeat([]protocol.Operation{{Kind: protocol.OperationCreateAccount}}, 3)...)
+	transfer := func(source, destination protocol.AccountID) protocol.Operation {
+		return moveUSD(protocol.OperationTransfer, source, destination, 1000)
+	}
+	h.exchange.balanceCount = baseBalanceLimit + balanceLimitPerAccount*len(h.exchange.owners) - 1
+
+	h.expectResults("ok", 2, transfer(4, first))
+	h.expectResults("limit_exceeded ok", 2, transfer(4, second), transfer(4, 2))
+	h.expectResults("ok ok", 1, placeOrder(1, first, buy, 1, 1), cancelOrder(1))
+
+	h.exchange.traders[1].balances.emptyCount -= guaranteedTraderBalances
+	h.expectResults("limit_exceeded ok", 1, placeOrder(1, first, buy, 1, 1), placeOrder(2, 2, buy, 1, 1))
+
+	h.expectResults("ok", 1, transfer(first, 2))
+	h.expectResults("ok", 2, transfer(4, second))
+	h.expectResults("limit_exceeded", 2, transfer(4, third))
+	h.expectResults("ok", 0, moveUSD(protocol.OperationIssue, 0, third, 1))
+}

@@ -54,6 +54,10 @@ func (s *balanceStore) find(account protocol.AccountID, asset protocol.AssetID) 
 	return s.byKey.get(uint64(newHoldingKey(account, asset)), s.readKey)
 }
 
+func (s *balanceStore) getBalance(account protocol.AccountID, asset protocol.AssetID) int64 {
+	return s.holdings[s.find(account, asset)].balance
+}
+
 // findOrCreate returns the index of a holding. It may reallocate s.holdings.
 func (s *balanceStore) findOrCreate(key holdingKey) (index uint32, isNew bool) {
 	if index = s.byKey.get(uint64(key), s.readKey); index != 0 {

@@ -104,6 +104,9 @@ func (e *Exchange) Commit() error {
 		return errors.New("no computed result to commit")
 	}
 	e.runTraderTasks((*traderTask).commit)
+	for _, task := range e.getTraderTasks() {
+		e.balanceCount += task.addedBalanceCount
+	}
 	err := e.joinViolations(nil)
 	e.header, e.batch = e.batch.header, runningBatch{}
 	return err

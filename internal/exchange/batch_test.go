@@ -82,6 +82,7 @@ func TestResultsAndSnapshotsDoNotDependOnCoresOrRestores(t *testing.T) {
 				require.NoError(t, err)
 				require.Equal(t, h.result, result)
 				require.Equal(t, expectedSnapshot, snapshot.Append(nil), "a snapshot is not affected by later batches")
+				require.Equal(t, h.exchange.countBalances(), replica.balanceCount)
 				fillCount += result.FillCount
 			}
 			require.Greater(t, fillCount, 100)

@@ -42,12 +42,15 @@ func (t *traderTask) commitExecution(executed execution) {
 // commitPostings must follow every change of a reservation, because it checks that each balance covers its own.
 func (t *traderTask) commitPostings() {
 	e := t.exchange
+	t.addedBalanceCount = 0
 	for i, posted := range t.postings {
 		if i%prefetchGroupSize == 0 {
 			e.prefetchPostings(t.postings[i:min(i+prefetchGroupSize, len(t.postings))])
 		}
 		owner := &e.traders[posted.trader]
+		previousCount := owner.balances.countBalances()
 		owner.balances.addBalance(posted.holding, posted.delta)
+		t.addedBalanceCount += owner.balances.countBalances() - previousCount
 		h := &owner.balances.holdings[posted.holding]
 		if h.reserved < 0 || h.reserved > max(0, h.balance) {
 			t.violation = fmt.Errorf("account %d has balance %d and reservation %d of asset %d", h.key.account(), h.balance, h.reserved, h.key.asset())

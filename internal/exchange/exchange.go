@@ -18,6 +18,7 @@ package exchange
 import (
 	"math"
 	"slices"
+	"sync"
 
 	"kiwara.example/kiwara/internal/protocol"
 )
@@ -46,6 +47,10 @@ type Exchange struct {
 	dueTimesMS []int64
 	// owners is indexed by account. It is append-only, so snapshots share it.
 	owners []protocol.TraderID
+	// balanceCount is the number of non-zero balances.
+	balanceCount int
+	// holdingsMutex is held in step 1 to add or remove a holding, or to read one of another task.
+	holdingsMutex sync.RWMutex
 
 	batch   runningBatch
 	scratch batchScratch
@@ -77,6 +82,7 @@ func New(genesis *protocol.Genesis, network *protocol.Network) *Exchange {
 		}
 	}
 	e.allocateBalances(genesis)
+	e.balanceCount = e.countBalances()
 	return e
 }
 

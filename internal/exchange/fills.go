@@ -22,6 +22,8 @@ type postingState struct {
 	// createdHoldingOwners has one element for each holding that the step created.
 	createdHoldingOwners []protocol.TraderID
 	fillCount            int
+	// addedBalanceCount is the change in the number of non-zero balances. Commit sets it.
+	addedBalanceCount int
 	// assetSums is the sum of the postings of each asset.
 	assetSums []int64
 	violation error

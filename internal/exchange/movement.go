@@ -62,14 +62,26 @@ func (t *traderTask) moveAsset(operation *protocol.Operation) protocol.ResultCod
 	case operation.Amount < 1:
 		return protocol.ResultInvalidAmount
 	}
-	switch available := balances.holdings[balances.find(source, operation.Asset)].available(); {
+	index := balances.find(source, operation.Asset)
+	switch available := balances.holdings[index].available(); {
 	case isIssuance && available < operation.Amount-math.MaxInt64:
 		return protocol.ResultLimitExceeded
 	case !isIssuance && available < operation.Amount:
 		return protocol.ResultInsufficientFunds
+	case operation.Kind == protocol.OperationTransfer && e.isTransferOverBalanceLimit(destination, operation.Asset):
+		return protocol.ResultLimitExceeded
 	}
-	t.useEffects()
-	index, _ := balances.findOrCreate(newHoldingKey(source, operation.Asset))
+	if index == 0 {
+		index = t.createIssuerHolding(newHoldingKey(source, operation.Asset))
+	}
 	t.addMovement(index, destination, operation.Amount)
 	return protocol.ResultOK
+}
+
+func (t *traderTask) createIssuerHolding(key holdingKey) uint32 {
+	t.useEffects()
+	t.exchange.holdingsMutex.Lock()
+	defer t.exchange.holdingsMutex.Unlock()
+	index, _ := t.trader.balances.findOrCreate(key)
+	return index
 }

@@ -65,7 +65,8 @@ func (t *traderTask) placeOrder(request *protocol.Order, replacedSlot uint32) pr
 	switch slot := orders.find(request.ClientOrderID); {
 	case slot != 0 && slot != replacedSlot:
 		return protocol.ResultDuplicateOrderID
-	case replacedSlot == 0 && orders.byClientOrderID.count >= t.exchange.network.Parameters.MaxOpenOrdersPerTrader:
+	case replacedSlot == 0 && orders.byClientOrderID.count >= t.exchange.network.Parameters.MaxOpenOrdersPerTrader,
+		t.isOrderOverBalanceLimit(request):
 		return protocol.ResultLimitExceeded
 	case orders.crossesOwnOrder(&opened):
 		return protocol.ResultSelfTrade

@@ -40,6 +40,7 @@ func Restore(genesis *protocol.Genesis, network *protocol.Network, data []byte) 
 		return nil, fmt.Errorf("decode exchange snapshot: %w", err)
 	}
 	r.rebuildBooks()
+	r.balanceCount = r.countBalances()
 	return r.Exchange, nil
 }
 

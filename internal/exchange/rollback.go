@@ -28,7 +28,7 @@ func (t *traderTask) rollBackTrader(p *participant) {
 	changes.withdrawAll()
 	if effects := p.effects; effects != nil {
 		t.releaseDebits(effects)
-		t.trader.balances.truncate(effects.previousHoldingCount)
+		t.exchange.truncateHoldings(p.id, effects.previousHoldingCount)
 		t.trader.traderSettings, effects.isRolledBack = effects.previousSettings, true
 	}
 	t.exchange.updateDueTime(p.id)
@@ -62,8 +62,7 @@ func (t *traderTask) rollBackOrders(changes []bookChange, closedOrders []closedO
 // removeCreatedHoldings reverts the only state change of step 3. The order of creation reaches the snapshot.
 func (t *traderTask) removeCreatedHoldings() {
 	for _, id := range t.createdHoldingOwners {
-		balances := &t.exchange.traders[id].balances
-		balances.truncate(len(balances.holdings) - 1)
+		t.exchange.truncateHoldings(id, len(t.exchange.traders[id].balances.holdings)-1)
 	}
 	t.createdHoldingOwners = t.createdHoldingOwners[:0]
 }

@@ -33,6 +33,9 @@ func TestSpeculationChangesNoResultOrSnapshot(t *testing.T) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			random, h := rand.New(rand.NewPCG(seed, 2)), newScarceHarness(t, seed)
 			replica := New(h.genesis, h.exchange.network)
+			if seed%4 == 0 {
+				h.exchange.balanceCount, replica.balanceCount = 2*baseBalanceLimit, 2*baseBalanceLimit
+			}
 			for range 25 {
 				h.submitRandomBatch(random)
 				input := h.takeInput()

@@ -1,6 +1,7 @@
 // Package model is a second implementation of docs/market-rules.md, which the
 // checker uses to compute what clients should have seen. It shares only type
 // definitions and encodings with the production code, and none of its clearing.
+// It omits the balance limit, which applies only above 33 million balances.
 package model
 
 import (
