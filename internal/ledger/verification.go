@@ -73,6 +73,7 @@ func (n *Node) compareStates(current *verification) {
 		}
 		return readErr, fatalErr
 	}, func() {
+		n.environment.Logger().Info("verified the state against the certified history", "batch", n.appliedBatch)
 		if current.replayed, current.isPassed = nil, true; isWrong {
 			n.environment.Metrics().AddCounter("ledger_wrong_states", 1)
 			n.environment.Logger().Error("replaced a downloaded state that contradicted the certified history")

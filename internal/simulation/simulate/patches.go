@@ -100,6 +100,6 @@ var bugs = []bug{
 	{"announcing a batch before fsync", "after it had announced", []patch{
 		{"internal/ledger", "n.uncommitted, n.committing = nil, true", `n.uncommitted, n.committing = nil, true
 			n.durableBatch = n.acceptedBatch
-			n.sendProgress(node.Matcher(0))`},
+			n.announceProgress()`},
 	}},
 }
