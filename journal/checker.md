@@ -31,6 +31,9 @@ I first reported 863,000/s "on one core" from `-cpu 1,4`, and concluded that par
 not survive setting `GOMAXPROCS=1` in the environment. At about 3 us per operation the checker takes under one core at the
 peak rate, so I kept the model simple rather than dense.
 
+Its profile is mostly cache misses. Prefetching orders, fills, bodies and records a few iterations ahead raised two threads from 453,000,
+505,000 and 463,000 operations/s to 587,000, 569,000 and 569,000, side by side.
+
 ## What clients cannot check
 
 A client's view of settlement lags the watermark by an unbounded time, so "acknowledged batch minus settled batch" is not a

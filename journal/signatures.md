@@ -45,3 +45,34 @@ inversion. Signatures stay those of RFC 8032, byte for byte.
 
 Rejected without building: a pool of precomputed random nonces, which needs no batching. A cloned or restored virtual
 machine would use one nonce twice and disclose the trader's key.
+
+## Second pass: AVX2, buckets and key tables
+
+On a processor without AVX-512, one signature per operation needed about 15 of 32 vCPUs for signatures alone, and verification was
+25% to 30% of a matcher's time even with IFMA. Lanes were full in the sums. They were not in the lane sum of each signature (three
+additions with one useful lane), nor for votes and reports, which arrive singly.
+
+Microseconds per signature on the shared Zen 5, the best of three short runs. AVX2 was forced with `GODEBUG=cpu.avx512vl=off`.
+
+| | Sign 1 | Sign 32 | Verify 5 | 16 | 64 | 256 | 256, 10 keys |
+|---|---|---|---|---|---|---|---|
+| curve25519-voi, before | 11.6 | 15.3 | 25 | 20 | 20 | 13.8 | 11.0 |
+| AVX2 | 9.9 | 6.1 | 34 | 17 | 11.5 | 8.1 | 4.7 |
+| IFMA, before | 8.0 | 3.9 | 14 | 6.5 | 5.3 | 5.2 | 3.3 |
+| IFMA | 7.5 | 3.0 | 12 | 7.2 | 4.1 | 3.5 | 2.1 |
+
+- **Four AVX2 lanes.** Two digits of 26 and 25 bits share the word of one 51-bit limb, so both instruction sets have one memory layout and
+  one set of Go formulas. A multiplication is about 240 vector instructions and takes 27 ns. By instruction count a point addition is no
+  cheaper than the library's, which also uses AVX2. The gain is the square root of each commitment, which the library computes in scalar code.
+  Scalar MULX code (about 100 micro-operations per product against 60) was estimated and not built.
+- **Pippenger's method with one part of the scalar per lane,** so that buckets never conflict and every addition is a mixed one. It needs
+  about 70 additions per signature against Straus's 110. It was measured only together with the cache of key coordinates (the IFMA rows).
+  Straus's method remains for the exact check.
+- **Signing** uses affine tables, and sums the lanes of all signatures of a call pairwise.
+- **One invalid signature among 256.** Bisection was tried again, since sums had become cheaper: 27 us in the worst position with AVX2, because
+  each sum has a fixed cost of about 170 us. Weighting the factors by their index (Law and Matt's method) finds it with one more sum: 16 us, one run.
+  Two or more take the exact path, at 44 us.
+- **A table per node key** removes the doublings from a single verification: 42 to 21 us with AVX2 and 31 to 10 with IFMA, one run each. It
+  also repairs the AVX2 loss for five signatures (20 us). A mismatch takes the ordinary path, so ZIP-215's edge cases keep their verdicts.
+- Not built: tables for traders' keys (17% by estimate, for 30 MB per matcher), and halving the key scalars by lattice reduction, which would
+  cost most of what it saves.

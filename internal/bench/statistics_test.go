@@ -128,9 +128,9 @@ func TestFeesOfTradersThatNeverWithheldAreReportedSeparately(t *testing.T) {
 
 func TestOperationsThatWereHeldPastACutAreCounted(t *testing.T) {
 	segment := history.Segment{Envelopes: []history.Envelope{newAppliedEnvelope(validOrder, protocol.ResultOK)}}
-	for _, times := range []struct{ intendedMS, sealedMS time.Duration }{{100, 160}, {148, 160}, {170, 300}, {130, 131}} {
+	for _, times := range []struct{ intended, sealed time.Duration }{{100, 160}, {148, 160}, {170, 300}, {130, 131}} {
 		later := newAppliedEnvelope(validOrder, protocol.ResultOK)
-		later.Verdict.Batch, later.IntendedAt[0], later.SealedAt = 2, times.intendedMS*millisecond, times.sealedMS*millisecond
+		later.Verdict.Batch, later.IntendedAt[0], later.SealedAt = 2, times.intended*millisecond, times.sealed*millisecond
 		segment.Envelopes = append(segment.Envelopes, later)
 	}
 	require.Equal(t, 1.0/5, summarizeSegment(t, segment).MissedCutShare)

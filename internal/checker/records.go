@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"hash/maphash"
 
+	"kiwara.example/kiwara/internal/memory"
 	"kiwara.example/kiwara/internal/parallel"
 	"kiwara.example/kiwara/internal/protocol"
 )
@@ -25,6 +26,9 @@ type delivery struct {
 func (c *Checker) checkTraderRecords(batch *observedBatch) {
 	deliveries := c.groupDeliveries(batch)
 	parallel.ForEach(len(deliveries), func(index int) {
+		if index+1 < len(deliveries) {
+			deliveries[index+1].prefetchRecords(c.model.Records(deliveries[index+1].trader))
+		}
 		deliveries[index].compare(c.model.Records(deliveries[index].trader))
 	})
 	for index := range deliveries {
@@ -62,6 +66,14 @@ func (c *Checker) groupDeliveries(batch *observedBatch) []delivery {
 		}
 	}
 	return deliveries
+}
+
+func (d *delivery) prefetchRecords(expected []byte) {
+	const maxBytes = 256
+	memory.PrefetchSlice(expected[:min(len(expected), maxBytes)])
+	for _, part := range d.parts {
+		memory.PrefetchSlice(part[:min(len(part), maxBytes)])
+	}
 }
 
 // compare tests multiset equality by summing the hashes of the records, and

@@ -42,7 +42,8 @@ func (b *book) runAuction(inputDigest protocol.Hash) {
 	if len(b.changedOrders) == 0 {
 		return
 	}
-	for _, o := range b.changedOrders {
+	for index, o := range b.changedOrders {
+		prefetchUpcoming(b.changedOrders, index)
 		b.setBookedQuantity(o, o.Quantity)
 	}
 	if b.findClearingPrice(); b.volume > 0 {

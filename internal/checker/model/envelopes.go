@@ -4,6 +4,7 @@ import (
 	"slices"
 	"sync"
 
+	"kiwara.example/kiwara/internal/memory"
 	"kiwara.example/kiwara/internal/protocol"
 )
 
@@ -15,6 +16,9 @@ func (m *Model) applyEnvelopes(t *trader) {
 	defer operationBuffers.Put(buffer)
 	*buffer = (*buffer)[:0]
 	for index := range t.envelopes {
+		for _, upcoming := range listUpcoming(t.envelopes, index) {
+			memory.PrefetchSlice(upcoming.Body)
+		}
 		envelope, start := &t.envelopes[index], len(*buffer)
 		status := t.openEnvelope(envelope, buffer)
 		t.outcomes = append(t.outcomes, protocol.Outcome{

@@ -120,7 +120,7 @@ func (m *Model) Outcomes(trader protocol.TraderID) []protocol.Outcome {
 func (m *Model) ApplyBatch(input *protocol.BatchInput) error {
 	m.beginBatch(input)
 	senders := m.listActiveTraders()
-	parallel.ForEach(len(senders), func(index int) { m.applyEnvelopes(senders[index]) })
+	forEachTrader(senders, m.applyEnvelopes)
 
 	for _, t := range senders {
 		for _, o := range t.changedOrders {
@@ -137,7 +137,7 @@ func (m *Model) ApplyBatch(input *protocol.BatchInput) error {
 		}
 	}
 	participants := m.listActiveTraders()
-	parallel.ForEach(len(participants), func(index int) { m.postFills(participants[index]) })
+	forEachTrader(participants, m.postFills)
 
 	for _, t := range participants {
 		m.postCredits(t)
@@ -146,7 +146,7 @@ func (m *Model) ApplyBatch(input *protocol.BatchInput) error {
 		m.applyRegistrations(t)
 	}
 	affected := m.listActiveTraders()
-	parallel.ForEach(len(affected), func(index int) { affected[index].emitOutcomesAndPostings() })
+	forEachTrader(affected, (*trader).emitOutcomesAndPostings)
 	return m.checkAccounting(affected)
 }
 

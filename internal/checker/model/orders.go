@@ -231,7 +231,8 @@ func (t *trader) removeOrder(o *order) {
 
 // postFills settles a trader's fills and closes the rest of its one-batch orders.
 func (m *Model) postFills(t *trader) {
-	for _, f := range t.fills {
+	for index, f := range t.fills {
+		prefetchFills(t.fills, index)
 		o, b := f.order, m.books[f.order.Instrument]
 		notional, baseUnits := f.quantity*b.lastPrice*b.TickUnits, f.quantity*b.LotUnits
 		fee := b.computeFee(o.filledNotional, notional)
@@ -251,7 +252,8 @@ func (m *Model) postFills(t *trader) {
 			t.removeOrder(o)
 		}
 	}
-	for _, o := range t.changedOrders {
+	for index, o := range t.changedOrders {
+		prefetchUpcoming(t.changedOrders, index)
 		if o.TimeInForce == protocol.OneBatch && o.Quantity > 0 {
 			t.closeOrder(o, protocol.CloseExpired)
 		}
