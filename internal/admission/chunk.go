@@ -2,6 +2,7 @@ package admission
 
 import (
 	"runtime"
+	"slices"
 
 	"kiwara.example/kiwara/internal/parallel"
 	"kiwara.example/kiwara/internal/protocol"
@@ -25,11 +26,8 @@ type CheckedChunk struct {
 // reveals of a reveal chunk. It does not verify the gateway's signature.
 // It is safe for concurrent use.
 func CheckChunk(network *protocol.Network, chunk *protocol.Chunk) *CheckedChunk {
-	checked := &CheckedChunk{Chunk: chunk, digests: make([]protocol.Hash, len(chunk.Envelopes)+len(chunk.Reveals))}
+	checked := &CheckedChunk{Chunk: chunk, digests: chunk.HashEntries(network)}
 	if chunk.Kind == protocol.ChunkReveal {
-		for i := range chunk.Reveals {
-			checked.digests[i] = chunk.Reveals[i].Commitment(network)
-		}
 		return checked
 	}
 	count := len(chunk.Envelopes)
@@ -45,7 +43,6 @@ func (c *CheckedChunk) verifyEnvelopes(network *protocol.Network, start, end int
 	items := make([]signature.Item, 0, end-start)
 	for i := start; i < end; i++ {
 		envelope := &c.Envelopes[i]
-		c.digests[i] = envelope.ID(network)
 		items = append(items, signature.Item{Key: envelope.Key, Digest: c.digests[i], Signature: envelope.Signature})
 	}
 	copy(c.validSignatures[start:], signature.VerifyBatch(items))
@@ -54,11 +51,7 @@ func (c *CheckedChunk) verifyEnvelopes(network *protocol.Network, start, end int
 // AdoptSignatures is CheckChunk for a commit chunk of which a trusted source has
 // already computed ListInvalidSignatures.
 func AdoptSignatures(network *protocol.Network, chunk *protocol.Chunk, invalidIndexes []uint16) *CheckedChunk {
-	count := len(chunk.Envelopes)
-	checked := &CheckedChunk{Chunk: chunk, digests: make([]protocol.Hash, count), validSignatures: make([]bool, count)}
-	for i := range chunk.Envelopes {
-		checked.digests[i], checked.validSignatures[i] = chunk.Envelopes[i].ID(network), true
-	}
+	checked := &CheckedChunk{Chunk: chunk, digests: chunk.HashEntries(network), validSignatures: slices.Repeat([]bool{true}, len(chunk.Envelopes))}
 	for _, index := range invalidIndexes {
 		checked.validSignatures[index] = false
 	}

@@ -79,7 +79,12 @@ func verifyVerdicts(network *protocol.Network, notice *protocol.CutNotice, submi
 		return nil, err
 	}
 	leaves := make([]protocol.Hash, len(submissions))
-	parallel.ForEach(len(leaves), func(i int) { leaves[i] = protocol.CutLeaf(network, submissions[i].id, notice.Verdicts[i]) })
+	parallel.ForEachRange(len(leaves), func(start, end int) {
+		for i := start; i < end; i++ {
+			leaves[i] = submissions[i].id
+		}
+		protocol.ReplaceWithCutLeaves(network, leaves[start:end], notice.Verdicts[start:end])
+	})
 	tree := merkle.NewTree(leaves)
 	if tree.Root() != notice.Cut.Root {
 		return nil, fmt.Errorf("verdicts lead to root %s, expected %s", tree.Root(), notice.Cut.Root)

@@ -16,6 +16,7 @@ import (
 	"fmt"
 	"slices"
 
+	"kiwara.example/kiwara/internal/batchhash"
 	"kiwara.example/kiwara/internal/codec"
 )
 
@@ -36,9 +37,7 @@ func NewTree(leaves []codec.Hash) *Tree {
 	for level := leaves; len(level) > 1; {
 		parents := make([]codec.Hash, (len(level)+1)/2)
 		parents[len(parents)-1] = level[len(level)-1]
-		for i := range len(level) / 2 {
-			parents[i] = hashParent(&level[2*i], &level[2*i+1])
-		}
+		batchhash.Sum(parents[:len(level)/2], func(buffer []byte, i int) []byte { return appendChildren(buffer, &level[2*i], &level[2*i+1]) })
 		tree.levels = append(tree.levels, parents)
 		level = parents
 	}
@@ -149,8 +148,10 @@ func checkIndexes(leafCount int, leaves []Leaf) error {
 }
 
 func hashParent(left, right *codec.Hash) codec.Hash {
-	preimage := [1 + 2*codec.HashBytes]byte{1}
-	copy(preimage[1:], left[:])
-	copy(preimage[1+codec.HashBytes:], right[:])
-	return sha256.Sum256(preimage[:])
+	var buffer [1 + 2*codec.HashBytes]byte
+	return sha256.Sum256(appendChildren(buffer[:0], left, right))
+}
+
+func appendChildren(buffer []byte, left, right *codec.Hash) []byte {
+	return append(append(append(buffer, 1), left[:]...), right[:]...)
 }

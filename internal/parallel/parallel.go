@@ -31,14 +31,19 @@ func Run(count, workerCount int, run func(index int)) {
 	workers.Wait()
 }
 
-// ForEach is Run for short iterations. Workers take contiguous ranges, so that
-// they rarely share a cache line. The ranges grow with the index, which spreads
-// expensive first items. A small count runs on the calling goroutine.
+// ForEach is Run for short iterations, which it divides as ForEachRange does.
 func ForEach(count int, run func(index int)) {
-	rangeCount := int(math.Sqrt(float64(count))) + 1
-	Run(rangeCount, min(count/minItemsPerWorker, maxWorkers, runtime.GOMAXPROCS(0)), func(n int) {
-		for index := n * n; index < min((n+1)*(n+1), count); index++ {
+	ForEachRange(count, func(start, end int) {
+		for index := start; index < end; index++ {
 			run(index)
 		}
 	})
+}
+
+// ForEachRange divides the indexes below count into contiguous ranges, so that
+// workers rarely share a cache line. The ranges grow with the index, which spreads
+// expensive first items. A small count runs on the calling goroutine.
+func ForEachRange(count int, run func(start, end int)) {
+	rangeCount := int(math.Sqrt(float64(count))) + 1
+	Run(rangeCount, min(count/minItemsPerWorker, maxWorkers, runtime.GOMAXPROCS(0)), func(n int) { run(n*n, min((n+1)*(n+1), count)) })
 }

@@ -134,6 +134,19 @@ func DecodeChunk(network *Network, data []byte) (*Chunk, error) {
 	return chunk, nil
 }
 
+// HashEntries returns the ID of each envelope, or the commitment of each reveal.
+func (c *Chunk) HashEntries(network *Network) []Hash {
+	digests := make([]Hash, len(c.Envelopes)+len(c.Reveals))
+	if len(c.Reveals) == 0 {
+		network.digestEach(DomainEnvelope, digests, func(buffer []byte, i int) []byte { return c.Envelopes[i].appendUnsigned(buffer) })
+	} else {
+		network.digestEach(DomainCommitment, digests, func(buffer []byte, i int) []byte {
+			return append(c.Reveals[i].appendPrefix(buffer), c.Reveals[i].Body...)
+		})
+	}
+	return digests
+}
+
 // Verify checks that a registered gateway signed c.
 func (c *Chunk) Verify(network *Network) error {
 	if err := CheckRange("chunk gateway", int(c.Gateway), 0, len(network.Gateways)-1); err != nil {

@@ -58,8 +58,16 @@ func (c *CutCertificate) Verify(network *Network) error {
 // CutLeaf returns the leaf hash of one included copy of an envelope.
 func CutLeaf(network *Network, envelopeID Hash, verdict Verdict) Hash {
 	var buffer [codec.HashBytes + 1 + 8]byte
-	preimage := append(append(buffer[:0], envelopeID[:]...), byte(verdict.Code))
-	return network.Digest(DomainCutLeaf, binary.BigEndian.AppendUint64(preimage, verdict.Batch))
+	return network.Digest(DomainCutLeaf, appendCutLeaf(buffer[:0], &envelopeID, verdict))
+}
+
+// ReplaceWithCutLeaves replaces each of envelopeIDs with its CutLeaf under the verdict at its index.
+func ReplaceWithCutLeaves(network *Network, envelopeIDs []Hash, verdicts []Verdict) {
+	network.digestEach(DomainCutLeaf, envelopeIDs, func(buffer []byte, i int) []byte { return appendCutLeaf(buffer, &envelopeIDs[i], verdicts[i]) })
+}
+
+func appendCutLeaf(buffer []byte, envelopeID *Hash, verdict Verdict) []byte {
+	return binary.BigEndian.AppendUint64(append(append(buffer, envelopeID[:]...), byte(verdict.Code)), verdict.Batch)
 }
 
 // ChainHead is the position of a gateway's chain after a cut: its chunks of

@@ -1,6 +1,10 @@
 package protocol
 
-import "crypto/sha256"
+import (
+	"crypto/sha256"
+
+	"kiwara.example/kiwara/internal/batchhash"
+)
 
 // Domain is the type of a hashed or signed message.
 type Domain uint8
@@ -62,4 +66,9 @@ func (n *Network) Digest(domain Domain, parts ...[]byte) (digest Hash) {
 	}
 	hasher.Sum(digest[:0])
 	return digest
+}
+
+// digestEach sets each of digests to the Digest of the message at its index, as batchhash.Sum does.
+func (n *Network) digestEach(domain Domain, digests []Hash, appendMessage batchhash.AppendMessage) {
+	batchhash.Sum(digests, func(buffer []byte, i int) []byte { return appendMessage(append(buffer, n.tags[domain][:]...), i) })
 }
