@@ -21,29 +21,31 @@ const (
 // called again with other arguments until Commit. RecordResult must have been
 // called for batch N - MaxUnsettledBatches.
 func (s *State) Decide(timeMS int64, gateways []GatewayChunks) *Cut {
-	if !s.isUncommitted {
+	if s.uncommitted == nil {
 		s.advanceBatch()
-		s.isUncommitted = true
+	} else {
+		s.scratch.reset()
 	}
 	verdicts := s.authenticate(gateways)
-	envelopes, carriers := s.decideCandidates(s.scratch.groupByTrader(len(s.traders)))
-	s.scratch.reset()
-	input := protocol.BatchInput{Batch: s.batch, TimeMS: timeMS, Envelopes: envelopes}
-	return newCut(s.network, reveals{input: input, carriers: carriers, pending: &pendingOpenings{}}, gateways, verdicts)
+	s.decideCandidates(s.scratch.groupByTrader(len(s.traders)))
+	s.uncommitted = newCut(s.network, protocol.BatchInput{Batch: s.batch, TimeMS: timeMS}, gateways, verdicts)
+	return s.uncommitted
 }
 
-// Commit makes the verdicts of the last Decide final.
+// Commit makes the verdicts of the last Decide final, and completes its cut for the reveal
+// methods. It does the work that acknowledgments need not wait for.
 func (s *State) Commit() {
-	s.nonces.add(s.batch, slices.DeleteFunc(s.decidedEntries, func(entry nonceEntry) bool { return entry.code == 0 }))
-	s.isUncommitted, s.decidedEntries = false, nil
+	s.recordFirstVerdicts(slices.DeleteFunc(s.scratch.sorted, func(decided candidate) bool { return decided.firstCode == 0 }))
+	s.scratch.reset()
+	s.uncommitted = nil
 	if s.batch%s.network.Parameters.SnapshotIntervalBatches == 0 || s.isExtraSnapshot != nil && s.isExtraSnapshot(s.batch) {
 		checkpoint := &Snapshot{batch: s.batch, traders: slices.Clone(s.traders), runs: slices.Clone(s.nonces.runs)}
 		s.checkpoints = append(s.checkpoints, checkpoint)
 	}
 }
 
-// authenticate returns the verdicts of each gateway's copies. Those of the
-// authenticated copies, which it adds to the sorter, are filled in by decideCandidates.
+// authenticate returns the verdicts of each gateway's copies. The authenticated
+// copies, which it adds to the sorter, are admitted unless decideCandidates says otherwise.
 func (s *State) authenticate(gateways []GatewayChunks) [][]protocol.Verdict {
 	verdicts, totalCount := make([][]protocol.Verdict, len(gateways)), 0
 	for i := range gateways {
@@ -64,7 +66,7 @@ func (s *State) authenticate(gateways []GatewayChunks) [][]protocol.Verdict {
 	return verdicts
 }
 
-// authenticateChunk sets either the verdict or the candidate at each copy's index.
+// authenticateChunk sets the verdict at each copy's index, and the candidate if it has no defect.
 func (s *State) authenticateChunk(chunk *CheckedChunk, verdicts []protocol.Verdict, candidates []candidate) {
 	s.prefetchKeys(chunk.Envelopes)
 	for i := range chunk.Envelopes {
@@ -72,7 +74,8 @@ func (s *State) authenticateChunk(chunk *CheckedChunk, verdicts []protocol.Verdi
 		if code := s.findDefect(envelope, chunk.validSignatures[i]); code != 0 {
 			verdicts[i] = protocol.Verdict{Code: code, Batch: s.batch}
 		} else {
-			candidates[i] = candidate{envelope.Trader, getCarrier(chunk), envelope.Nonce, envelope, &chunk.digests[i], &verdicts[i]}
+			verdicts[i] = protocol.Verdict{Code: protocol.VerdictAdmitted, Batch: s.batch}
+			candidates[i] = candidate{envelope.Trader, getCarrier(chunk), envelope.SizeClass, 0, envelope.Nonce, envelope, &chunk.digests[i], &verdicts[i]}
 		}
 	}
 }
@@ -106,32 +109,23 @@ func (s *State) findDefect(envelope *protocol.Envelope, validSignature bool) pro
 	return 0
 }
 
-// decideCandidates sets the verdict of each candidate, keeps the first verdicts for
-// Commit and returns their envelopes and carriers. candidates is sorted by trader.
-func (s *State) decideCandidates(candidates []candidate) ([]protocol.BatchEnvelope, []carrier) {
-	carriers := make([]carrier, len(candidates))
-	envelopes, entries := make([]protocol.BatchEnvelope, len(candidates)), make([]nonceEntry, len(candidates))
+// decideCandidates decides candidates, which are sorted by trader.
+func (s *State) decideCandidates(candidates []candidate) {
 	var tasks []func()
 	for next := 0; next < len(candidates); {
 		start, end := next, findTraderEnd(candidates, min(next+taskEnvelopes, len(candidates))-1)
-		tasks = append(tasks, func() {
-			s.decideTraders(candidates[start:end], envelopes[start:end], entries[start:end], carriers[start:end])
-		})
+		tasks = append(tasks, func() { s.decideTraders(candidates[start:end]) })
 		next = end
 	}
 	runTasks(tasks, len(candidates))
-	s.decidedEntries = entries
-	envelopes = slices.DeleteFunc(envelopes, func(envelope protocol.BatchEnvelope) bool { return envelope.Verdict == 0 })
-	return envelopes, slices.DeleteFunc(carriers, func(gateway carrier) bool { return gateway == 0 })
 }
 
-// decideTraders sorts and decides all candidates of some traders. It sets envelopes,
-// entries and carriers at the index of each first verdict, and leaves them zero for a retry.
-func (s *State) decideTraders(candidates []candidate, envelopes []protocol.BatchEnvelope, entries []nonceEntry, carriers []carrier) {
+// decideTraders sorts and decides all candidates of some traders. It follows no
+// pointer of a candidate that is admitted with a new highest nonce.
+func (s *State) decideTraders(candidates []candidate) {
 	sortEachTrader(candidates)
 	var freeSlots, firstCopyIndex int
 	for i, candidate := range candidates {
-		candidates[min(i+prefetchDistance, len(candidates)-1)].prefetch()
 		sameTrader := i > 0 && candidates[i-1].trader == candidate.trader
 		sameNonce := sameTrader && candidates[i-1].nonce == candidate.nonce
 		if !sameTrader {
@@ -139,30 +133,44 @@ func (s *State) decideTraders(candidates []candidate, envelopes []protocol.Batch
 		}
 		if sameNonce && *candidates[i-1].id == *candidate.id {
 			*candidate.verdict = *candidates[i-1].verdict
-			carriers[firstCopyIndex].addCopy(candidate.carrier)
+			candidates[firstCopyIndex].carrier.addCopy(candidate.carrier)
 			continue
 		}
 		firstCopyIndex = i
-		envelope := candidate.envelope
-		earlier, nonceUsed := s.nonces.find(envelope, candidate.id, s.batch)
-		code := protocol.VerdictAdmitted
-		switch {
+		earlier, nonceUsed := s.nonces.find(candidate.trader, candidate.nonce, candidate.id, s.batch)
+		switch slots := 1 << candidate.sizeClass; {
 		case earlier.Code != 0:
 			*candidate.verdict = earlier
-			continue
 		case nonceUsed || sameNonce:
-			code = protocol.VerdictNonceReused
-		case envelope.Slots() > freeSlots:
-			code = protocol.VerdictOverQuota
+			candidates[i].reject(protocol.VerdictNonceReused)
+		case slots > freeSlots:
+			candidates[i].reject(protocol.VerdictOverQuota)
 		default:
-			freeSlots -= envelope.Slots()
-		}
-		*candidate.verdict = protocol.Verdict{Code: code, Batch: s.batch}
-		carriers[i] = candidate.carrier
-		entries[i] = nonceEntry{envelope.Trader, code, uint16(envelope.ExpiryBatch - s.batch), envelope.Nonce, *candidate.id}
-		envelopes[i] = protocol.BatchEnvelope{
-			Trader: envelope.Trader, SizeClass: envelope.SizeClass, CancelOnly: envelope.CancelOnly, Verdict: code,
-			Nonce: envelope.Nonce, ID: *candidate.id, Key: envelope.Key, Commitment: envelope.Commitment,
+			candidates[i].firstCode, freeSlots = protocol.VerdictAdmitted, freeSlots-slots
 		}
 	}
+}
+
+// recordFirstVerdicts copies the sorted candidates into the nonce table and the uncommitted cut.
+func (s *State) recordFirstVerdicts(candidates []candidate) {
+	count := len(candidates)
+	envelopes, entries, carriers := make([]protocol.BatchEnvelope, count), make([]nonceEntry, count), make([]carrier, count)
+	var tasks []func()
+	for start := 0; start < count; start += taskEnvelopes {
+		tasks = append(tasks, func() {
+			for i := start; i < min(start+taskEnvelopes, count); i++ {
+				candidates[min(i+prefetchDistance, count-1)].prefetch()
+				envelope, code, id := candidates[i].envelope, candidates[i].firstCode, *candidates[i].id
+				carriers[i] = candidates[i].carrier
+				entries[i] = nonceEntry{envelope.Trader, code, uint16(envelope.ExpiryBatch - s.batch), envelope.Nonce, id}
+				envelopes[i] = protocol.BatchEnvelope{
+					Trader: envelope.Trader, SizeClass: envelope.SizeClass, CancelOnly: envelope.CancelOnly, Verdict: code,
+					Nonce: envelope.Nonce, ID: id, Key: envelope.Key, Commitment: envelope.Commitment,
+				}
+			}
+		})
+	}
+	runTasks(tasks, count)
+	s.nonces.add(s.batch, entries)
+	s.uncommitted.input.Envelopes, s.uncommitted.carriers = envelopes, carriers
 }

@@ -61,6 +61,7 @@ func TestParallelAdmissionOrdersEveryEnvelopeOnce(t *testing.T) {
 		commits, reveals = append(commits, commit), append(reveals, reveal)
 	}
 	cut := state.Decide(0, []admission.GatewayChunks{{Chunks: commits[:7]}, {Chunks: commits[4:]}})
+	state.Commit()
 	envelopes := cut.BuildInput(reveals).Envelopes
 	for trader, lastNonce := range generator.nonces {
 		for nonce := uint64(1); nonce <= lastNonce; nonce++ {
@@ -89,7 +90,7 @@ func BenchmarkBatch(b *testing.B) {
 		}
 		var cut *admission.Cut
 		measure("admit-ms", func() { cut = state.Decide(0, gateways) })
-		state.Commit()
+		measure("commit-ms", state.Commit)
 		for _, chunk := range reveals {
 			measure("observe-ms", func() { cut.ObserveReveals(chunk) })
 		}

@@ -11,21 +11,25 @@ import (
 // candidate is an authenticated, unexpired copy of an envelope.
 type candidate struct {
 	trader protocol.TraderID
-	// carrier is the gateway whose chunk holds the copy.
-	carrier  carrier
-	nonce    uint64
-	envelope *protocol.Envelope
-	id       *protocol.Hash
+	// carrier is the gateway whose chunk holds the copy. The first copy also covers the others.
+	carrier   carrier
+	sizeClass uint8
+	// firstCode is the envelope's first verdict, and 0 for a further copy or a retry.
+	firstCode protocol.VerdictCode
+	nonce     uint64
+	envelope  *protocol.Envelope
+	id        *protocol.Hash
 	// verdict is where the cut stores this copy's verdict.
 	verdict *protocol.Verdict
 }
+
+func (c *candidate) reject(code protocol.VerdictCode) { c.firstCode, c.verdict.Code = code, code }
 
 func (c *candidate) prefetch() {
 	memory.Prefetch(&c.envelope.Trader)
 	memory.Prefetch(&c.envelope.Nonce)
 	memory.Prefetch(&c.envelope.Signature)
 	memory.Prefetch(c.id)
-	memory.Prefetch(c.verdict)
 }
 
 // candidateSorter collects one batch's candidates and reuses its buffers.

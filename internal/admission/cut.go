@@ -6,7 +6,7 @@ import (
 )
 
 // Cut is an admitted batch. Header and BuildNotice may be used concurrently with
-// everything; calls of the reveal methods must not overlap unless they say so.
+// everything; calls of the reveal methods must follow State.Commit and not overlap unless they say so.
 type Cut struct {
 	Header protocol.CutHeader
 
@@ -16,8 +16,9 @@ type Cut struct {
 	reveals
 }
 
-func newCut(network *protocol.Network, reveals reveals, gateways []GatewayChunks, verdicts [][]protocol.Verdict) *Cut {
-	cut := &Cut{gateways: make([]protocol.GatewayCut, len(gateways)), verdicts: verdicts, reveals: reveals}
+func newCut(network *protocol.Network, input protocol.BatchInput, gateways []GatewayChunks, verdicts [][]protocol.Verdict) *Cut {
+	cut := &Cut{gateways: make([]protocol.GatewayCut, len(gateways)), verdicts: verdicts}
+	cut.reveals = reveals{input: input, pending: &pendingOpenings{}}
 	leaves := make([]protocol.Hash, len(gateways))
 	for i, subtreeRoots := range computeSubtreeRoots(network, gateways, verdicts) {
 		cut.gateways[i] = protocol.GatewayCut{
@@ -55,9 +56,7 @@ func computeSubtreeRoots(network *protocol.Network, gateways []GatewayChunks, ve
 
 // hashSubtree replaces ids with their leaves and returns the root over them.
 func hashSubtree(network *protocol.Network, ids []protocol.Hash, verdicts []protocol.Verdict) protocol.Hash {
-	for i := range ids {
-		ids[i] = protocol.CutLeaf(network, ids[i], verdicts[i])
-	}
+	protocol.ReplaceWithCutLeaves(network, ids, verdicts)
 	return merkle.NewTree(ids).Root()
 }
 

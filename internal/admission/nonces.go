@@ -41,12 +41,12 @@ type nonceTable struct {
 
 // find returns the earlier verdict of the envelope with id, whose Code is 0 if
 // there is none, and whether an unexpired envelope holds its nonce at batch.
-func (t *nonceTable) find(envelope *protocol.Envelope, id *protocol.Hash, batch uint64) (verdict protocol.Verdict, used bool) {
-	if int(envelope.Trader) >= len(t.highestNonces) || envelope.Nonce > t.highestNonces[envelope.Trader] {
+func (t *nonceTable) find(trader protocol.TraderID, nonce uint64, id *protocol.Hash, batch uint64) (verdict protocol.Verdict, used bool) {
+	if int(trader) >= len(t.highestNonces) || nonce > t.highestNonces[trader] {
 		return verdict, false
 	}
 	for _, run := range t.runs {
-		entries := run.findNonce(envelope.Trader, envelope.Nonce)
+		entries := run.findNonce(trader, nonce)
 		if len(entries) == 0 || run.batch+uint64(entries[0].lifetime) < batch {
 			continue
 		}

@@ -18,9 +18,9 @@ const severalCarriers carrier = protocol.MaxGateways + 1
 
 func getCarrier(chunk *CheckedChunk) carrier { return carrier(chunk.Gateway + 1) }
 
-// addCopy notes another copy of the envelope. The zero carrier of a retry stays zero.
+// addCopy notes another copy of the envelope.
 func (c *carrier) addCopy(other carrier) {
-	if *c != 0 && *c != other {
+	if *c != other {
 		*c = severalCarriers
 	}
 }

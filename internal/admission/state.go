@@ -26,13 +26,11 @@ import (
 // State is the replicated state behind verdicts. Calls must not overlap.
 type State struct {
 	network *protocol.Network
-	// batch is the last decided batch. isUncommitted holds until its Commit, which
-	// moves decidedEntries into nonces.
-	batch          uint64
-	isUncommitted  bool
-	decidedEntries []nonceEntry
-	traders        []trader
-	nonces         nonceTable
+	// batch is the last decided batch, and uncommitted is its cut until Commit.
+	batch       uint64
+	uncommitted *Cut
+	traders     []trader
+	nonces      nonceTable
 	// updates holds the results of consecutive batches up to clearedBatch that
 	// are not yet applied to traders.
 	updates      [][]protocol.AdmissionUpdate

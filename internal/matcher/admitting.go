@@ -65,7 +65,8 @@ func (p *pipeline) startDecision(batch sequencedBatch, handles []*chunkHandle) {
 
 func (p *pipeline) commitCut(batch *pipelineBatch) {
 	p.observeStage("wait_for_verdicts", batch.cutAt)
-	p.admissionQueue.Run(p.admission.Commit, nil)
+	batch.observerCount++
+	p.runStage(p.admissionQueue, p.admission.Commit, func() { batch.observerCount-- })
 	batch.cut, batch.commitHandles = p.decided.cut, nil
 	p.admittedBatch, p.decided = batch.getNumber(), nil
 	batch.speculation = newSpeculationSchedule(p.Now(), p.network.Parameters.RevealWindow())

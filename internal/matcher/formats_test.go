@@ -80,9 +80,10 @@ func captureEmptyBatches(t testing.TB, genesis *protocol.Genesis) *capturedState
 	for number := uint64(1); captured.admission == nil; number++ {
 		captured.position = chainPosition{consensus.BlockID{View: number, Height: number}, sequencer.State{CutBatch: number}}
 		batch := sequencedBatch{position: captured.position}
-		result, err := state.exchange.ApplyBatch(batch.decideCut(fixtureNetwork, state.admission, nil).BuildInput(nil))
-		require.NoError(t, err)
+		cut := batch.decideCut(fixtureNetwork, state.admission, nil)
 		state.admission.Commit()
+		result, err := state.exchange.ApplyBatch(cut.BuildInput(nil))
+		require.NoError(t, err)
 		captured.admission = state.admission.RecordResult(number, result.AdmissionUpdates)
 	}
 	captured.exchange = state.exchange.Snapshot()

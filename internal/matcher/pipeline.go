@@ -29,7 +29,7 @@ type pipelineBatch struct {
 	commitHandles, revealHandles []*chunkHandle
 	// cut is nil until the batch is admitted.
 	cut *admission.Cut
-	// observerCount is the number of queued ObserveReveals calls, which clearing must not overlap.
+	// observerCount is the number of queued Commit and ObserveReveals calls, which clearing must not overlap.
 	observerCount int
 	speculation   speculationSchedule
 }
