@@ -66,3 +66,70 @@ queued, and retries wait once every replica has been asked.
 Splitting a bundle by shard assumed that one slice fits in a 32 MiB frame. Three traders on one shard that each cancel a
 million orders break that, and a batch that cannot be sent stops settlement for good. Sending all fragments at once would
 overflow the 64 MiB send queue, so the receiver requests them one by one (5f96b65).
+
+That only moved the limit to 256 MiB, and a test with a 300 MiB slice never settled. Bounding the batch instead would
+have meant deferring expiries and fills, which changes the clearing rule. Both limits were removed (acbcc9a). The header
+does not state a slice's length, so the bound against a lying matcher is now the length that f + 1 matchers have offered.
+
+## Bytes that crossed the network needlessly
+
+We found these by reading the code after the runs at 1,000,000 operations/s. The counts follow from the protocol and
+are asserted in `fetch_test.go` and the gateway's `replay_test.go`.
+
+| Path | Before | After |
+|---|---|---|
+| Matcher to node, when the push takes 33 ms | 3 copies: the certificate overtook the push and caused a fetch, and a second after 15 ms | 1 (d450ecc) |
+| Matcher to node, when the matcher is among the slowest two | 2 copies | 1, if the node's refusal arrives first |
+| Ledger to 8 gateways | 8 copies of every slice | Each trader's sections once (9b9bc31) |
+
+The duplicates competed with the first copy, which is a likelier cause of the 26 ms above than slow start.
+
+Filtering cost the gateways their cache of whole batches, which had served the clients of a failed gateway. Reading for
+each of them would be 32 queries per client. Fetching whole batches on demand was considered; letting streams share
+one read removed the cache altogether. A resume now needs every shard to be reachable.
+
+Once matchers computed the result before the close, the push moved there too (894771a). A push that a late reveal
+supersedes doubles the bytes, so a matcher pushes early only if its previous speculation held. Ledger nodes thereby see
+the revealed orders slightly before the window ends, as matchers already did. Gateways, which traders may run, do not.
+
+Not built: striping a slice over matchers, because the receiver's link is the narrow one and the slowest stripe would
+decide; and syncing the slices before the certificate, which needs a second sync just when matchers sync their votes.
+
+## Decoding and cache misses
+
+Slices of the `peak` workload at 50,000 operations per batch, with the caches evicted before each batch. Median
+milliseconds of 80 batches, as the range over three or four runs on the shared machine:
+
+| Step | Hot node, 467 KB: before | After | Typical node, 92 KB: before | After |
+|---|---|---|---|---|
+| Validation, now including the summary | 1.5 to 1.7 | 0.8 to 1.2 | 0.43 to 0.51 | 0.27 to 0.33 |
+| Apply | 9.7 to 13.5 | 3.9 to 5.0 | 2.1 to 2.3 | 1.2 to 1.5 |
+| Encoding a snapshot, two samples | 27, 31 | 19, 20 | 22, 44 | 8, 16 |
+
+Validation now finds record boundaries by counting varint ends eight bytes at a time. We expected a factor of five and
+got two. A separate pass for the gateways' summary would have used up that gain, so both share one pass. Apply queues
+64 decoded records and prefetches their slots, which a built-in map does not allow (b884ff1).
+
+Reusing the protobuf messages cut the allocations of `BenchmarkEncodeDeliveries` from 12,673 to 1,679, but its time only
+from 7.0 to 6.5 ms. The encoding now runs during the ledger's sync instead.
+
+## Attempts without a gain
+
+| Attempt | Result |
+|---|---|
+| Pre-written log files. Median time for 32 concurrent syncs of 130 KB, ext4 without a journal, two runs | Append 11.6 and 8.3 ms; pre-written 7.4 and 8.7; with `O_DIRECT` 5.9 and 9.6. Within the noise, for twice the writes |
+| 5 ms of timer slack for the runtime's monitor thread, idle | 30 to 20 context switches per node and batch, but 0.39 and 0.40 cores against 0.39 and 0.36 |
+
+## The status of an order
+
+The gateway read every section of the trader, newest first, so an unknown ID cost the whole history.
+`go test ./internal/ledger/archive -run '^$' -bench .` times the ledger's part for 300 orders per batch, in ms:
+
+| Batches | Every section, as before | With order ID ranges in the index |
+|---|---|---|
+| 150 | 2.0 | 0.009 |
+| 3,000 | 47 | 0.34 |
+| 54,000 (3 hours) | 1,057 | 6.4 |
+
+What remains is one index file per 256 batches. Random IDs gain only the saved transfer. A Bloom filter would cover
+them, but the hot node ends 4 million orders per block, so each lookup would read megabytes per block.

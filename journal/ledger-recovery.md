@@ -22,6 +22,22 @@ within the fault model, since ledger nodes do not lie, and later postings are ch
 would close the gap, but would put hashing into every matcher's clear. A node that is only a little behind still
 verifies every batch, and the replay continues during the download in case that fails.
 
+## Verifying a downloaded state
+
+"Does not lie" is not "is never wrong": damage that passes a CRC, or a flipped bit in memory, would have spread to the
+new node, and stayed wherever no later posting touched it. The options:
+
+| Option | Outcome |
+|---|---|
+| A state root per shard in the result header | Rejected. It changes the result bytes of existing networks |
+| A checksum that each node accumulates from the slices | Not built. It is still the sibling's word, and a closure lacks the fields of the order that it removes |
+| Require two siblings to agree | Kept, because both were asked anyway. It cannot be mandatory: with one sibling dead, the shard would stall for the whole replay |
+| Replay the backfilled history into a second state, and compare | Kept. It is the only check against certificates |
+
+The comparison is with the live state, not a digest of the download, so the node can adopt the replayed state, and a
+second installation needs no bookkeeping. The replay gains 7 batches per interval, so a day's history takes about
+3.5 hours. Until then reads rest on the siblings' agreement.
+
 ## Truncating at a damaged record lost settled batches
 
 The first version treated damage found at start like a torn write: truncate there and fetch the rest again. The reasoning
