@@ -90,12 +90,28 @@ func (r *reveals) indexMembers() {
 	r.traderOffsets = append(r.traderOffsets, int32(len(r.members)))
 }
 
-func (r *reveals) findMember(reveal *protocol.Reveal) int32 {
-	if int(reveal.Trader) >= len(r.traderOffsets)-1 {
-		return noMember
+// getMembers returns the members of trader, and the index of the first.
+func (r *reveals) getMembers(trader protocol.TraderID) (members []member, offset int32) {
+	if int(trader) >= len(r.traderOffsets)-1 {
+		return nil, 0
 	}
-	offset := r.traderOffsets[reveal.Trader]
-	members := r.members[offset:r.traderOffsets[reveal.Trader+1]]
+	return r.members[r.traderOffsets[trader]:r.traderOffsets[trader+1]], r.traderOffsets[trader]
+}
+
+func (r *reveals) prefetchMembers(chunkReveals []protocol.Reveal) {
+	for i := range chunkReveals {
+		if members, _ := r.getMembers(chunkReveals[i].Trader); len(members) > 0 {
+			memory.Prefetch(&members[len(members)/2])
+		}
+	}
+}
+
+// findMember first tries the member after previous, because a trader usually reveals in nonce order.
+func (r *reveals) findMember(reveal *protocol.Reveal, previous int32) int32 {
+	members, offset := r.getMembers(reveal.Trader)
+	if next := int(previous + 1 - offset); next >= 0 && next < len(members) && members[next].nonce == reveal.Nonce {
+		return previous + 1
+	}
 	index := sort.Search(len(members), func(i int) bool { return members[i].nonce >= reveal.Nonce })
 	if index == len(members) || members[index].nonce != reveal.Nonce {
 		return noMember
@@ -114,8 +130,9 @@ func (r *reveals) ObserveReveals(chunk *CheckedChunk) {
 		return
 	}
 	indexes := make([]int32, len(chunk.Reveals))
+	r.prefetchMembers(chunk.Reveals)
 	for i := range chunk.Reveals {
-		if indexes[i] = r.findMember(&chunk.Reveals[i]); indexes[i] != noMember {
+		if indexes[i] = r.findMember(&chunk.Reveals[i], indexes[max(0, i-1)]); indexes[i] != noMember {
 			memory.Prefetch(&r.getEnvelope(indexes[i]).Commitment)
 		}
 	}

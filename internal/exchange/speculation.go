@@ -3,6 +3,7 @@ package exchange
 import (
 	"slices"
 
+	"kiwara.example/kiwara/internal/memory"
 	"kiwara.example/kiwara/internal/protocol"
 )
 
@@ -76,15 +77,16 @@ func isAlwaysReady(*participant) bool { return true }
 // observeReveals updates each participant's progress. A reveal is rarely withdrawn, so only the final call looks at
 // the participants that are complete and applied.
 func (t *traderTask) observeReveals() {
-	batch, isRevealed := &t.exchange.batch, t.exchange.scratch.isRevealed
+	envelopes, isRevealed := t.exchange.batch.input.Envelopes, t.exchange.scratch.isRevealed
 	for i := range t.participants {
 		p := &t.participants[i]
-		if p.isComplete && !p.isStale && !batch.isFinal {
+		if p.isComplete && !p.isStale && !t.exchange.batch.isFinal {
 			continue
 		}
 		hasChanged, isComplete := false, true
 		for index := p.envelopes.start; index < p.envelopes.end; index++ {
-			envelope := &batch.input.Envelopes[index]
+			memory.Prefetch(&envelopes[min(int(index)+prefetchGroupSize/2, len(envelopes)-1)].Revealed)
+			envelope := &envelopes[index]
 			if envelope.Revealed != isRevealed[index] {
 				isRevealed[index], hasChanged = envelope.Revealed, true
 			}
