@@ -14,24 +14,27 @@ const (
 	timerResolution = time.Millisecond
 )
 
-// runBatch runs tasks in order. Each that has not started after maxTaskWait gets its own goroutine.
+// runBatch runs tasks in order. Those that have not started after maxTaskWait become two new batches,
+// so a task waits for at most log2(len(tasks)) blocked ones.
 func runBatch(tasks []func()) {
 	var startedCount atomic.Int64
-	takeTasks := func(yield func(func()) bool) {
-		for count := startedCount.Add(1); count <= int64(len(tasks)) && yield(tasks[count-1]); {
-			count = startedCount.Add(1)
-		}
+	takeTasks := func(count int) []func() {
+		end := int(startedCount.Add(int64(count)))
+		return tasks[min(end-count, len(tasks)):min(end, len(tasks))]
 	}
+	var timer *time.Timer
 	if len(tasks) > 1 {
-		timer := time.AfterFunc(maxTaskWait, func() {
-			for task := range takeTasks {
-				go task()
-			}
+		timer = time.AfterFunc(maxTaskWait, func() {
+			remaining := takeTasks(len(tasks))
+			go runBatch(remaining[len(remaining)/2:])
+			runBatch(remaining[:len(remaining)/2])
 		})
-		defer timer.Stop()
 	}
-	for task := range takeTasks {
-		task()
+	for next := takeTasks(1); len(next) > 0; next = takeTasks(1) {
+		next[0]()
+	}
+	if timer != nil {
+		timer.Stop() // Not deferred: if a callback calls runtime.Goexit, the timer runs the other tasks.
 	}
 }
 

@@ -9,11 +9,11 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestBlockedTasksDelayTheirBatchOnlyOnce(t *testing.T) {
+func TestBlockedTasksDelayTheirBatchLogarithmically(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var batch taskBatch
 		var started sync.WaitGroup
-		for range 100 {
+		for range 127 {
 			started.Add(1)
 			batch.addTask(func() {
 				started.Done()
@@ -23,7 +23,7 @@ func TestBlockedTasksDelayTheirBatchOnlyOnce(t *testing.T) {
 		startTime := time.Now()
 		batch.startTasks()
 		started.Wait()
-		require.Equal(t, maxTaskWait, time.Since(startTime))
+		require.Equal(t, 6*maxTaskWait, time.Since(startTime))
 	})
 }
 
