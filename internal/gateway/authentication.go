@@ -23,6 +23,8 @@ const (
 	// authenticationQueueCount bounds the threads that verify credentials. All
 	// traders of a failed gateway authenticate at once.
 	authenticationQueueCount = 3
+	// credentialGroupSize is the number of credentials at which no further session joins a verification.
+	credentialGroupSize = 128
 )
 
 // traderState is what the sessions of one trader share.
@@ -66,6 +68,8 @@ type authentication struct {
 	session     *Session
 	requestID   uint64
 	credentials []*kiwarav1.Credential
+	// invalidIndex is set by verifyCredentials: the index of an invalid credential, or -1.
+	invalidIndex int
 	// minBatch covers what the client may have seen settle through another gateway.
 	// A key is rejected only as of that batch, for which the lookup waits until deadline.
 	minBatch uint64
@@ -92,32 +96,41 @@ func (g *Gateway) authenticateTraders(session *Session, request *kiwarav1.Client
 	g.verifyWaitingCredentials()
 }
 
-// verifyWaitingCredentials skips the sessions that have closed meanwhile, so that
-// clients that time out and reconnect do not multiply the work.
-func (g *Gateway) verifyWaitingCredentials() {
-	pool := &g.authenticator
-	for len(pool.idleQueues) > 0 && len(pool.waiting) > 0 {
-		attempt := pool.waiting[0]
-		pool.waiting[0], pool.waiting = nil, pool.waiting[1:]
+// takeGroup removes the sessions that share one verification. It skips those that have closed
+// meanwhile, so that clients that time out and reconnect do not multiply the work.
+func (a *authenticator) takeGroup() (group []*authentication) {
+	for credentialCount := 0; credentialCount < credentialGroupSize && len(a.waiting) > 0; {
+		attempt := a.waiting[0]
+		a.waiting[0], a.waiting = nil, a.waiting[1:]
 		if attempt.session.closed || len(attempt.credentials) == 0 {
 			attempt.finish()
 			continue
 		}
+		group, credentialCount = append(group, attempt), credentialCount+len(attempt.credentials)
+	}
+	return group
+}
+
+func (g *Gateway) verifyWaitingCredentials() {
+	pool := &g.authenticator
+	for len(pool.idleQueues) > 0 && len(pool.waiting) > 0 {
 		queue := pool.idleQueues[0]
 		pool.idleQueues = pool.idleQueues[1:]
-		var invalidIndex int
-		queue.Run(func() { invalidIndex = findInvalidCredential(g.config, attempt.session.challenge, attempt.credentials) }, func() {
+		group := pool.takeGroup()
+		queue.Run(func() { verifyCredentials(g.config, group) }, func() {
 			pool.idleQueues = append(pool.idleQueues, queue)
-			attempt.lookUpKeys(invalidIndex)
+			for _, attempt := range group {
+				attempt.lookUpKeys()
+			}
 			g.verifyWaitingCredentials()
 		})
 	}
 }
 
-// lookUpKeys continues after findInvalidCredential returned invalidIndex.
-func (a *authentication) lookUpKeys(invalidIndex int) {
-	if invalidIndex >= 0 {
-		a.session.fail(newError(kiwarav1.ErrorCode_ERROR_CODE_BAD_SIGNATURE, "credentials[%d] has an invalid key or signature", invalidIndex))
+// lookUpKeys continues after verifyCredentials.
+func (a *authentication) lookUpKeys() {
+	if a.invalidIndex >= 0 {
+		a.session.fail(newError(kiwarav1.ErrorCode_ERROR_CODE_BAD_SIGNATURE, "credentials[%d] has an invalid key or signature", a.invalidIndex))
 		a.finish()
 		return
 	}
@@ -126,18 +139,29 @@ func (a *authentication) lookUpKeys(invalidIndex int) {
 	}
 }
 
-// findInvalidCredential returns the index of a credential whose signature is invalid, or -1.
-func findInvalidCredential(config Config, challenge protocol.Challenge, credentials []*kiwarav1.Credential) int {
-	items := make([]signature.Item, len(credentials))
-	for i, credential := range credentials {
-		item := &items[i]
-		if len(credential.Key) != len(item.Key) || len(credential.Signature) != len(item.Signature) {
-			return i
+// verifyCredentials sets each invalidIndex in group. It runs off the event loop.
+func verifyCredentials(config Config, group []*authentication) {
+	var items []signature.Item
+	for _, attempt := range group {
+		if attempt.invalidIndex = slices.IndexFunc(attempt.credentials, isMalformedCredential); attempt.invalidIndex >= 0 {
+			continue
 		}
-		item.Key, item.Signature = protocol.PublicKey(credential.Key), signature.Signature(credential.Signature)
-		item.Digest = protocol.AuthenticationDigest(config.Network, config.Key.PublicKey(), challenge, protocol.TraderID(credential.Trader), item.Key)
+		for _, credential := range attempt.credentials {
+			key := protocol.PublicKey(credential.Key)
+			digest := protocol.AuthenticationDigest(config.Network, config.Key.PublicKey(), attempt.session.challenge, protocol.TraderID(credential.Trader), key)
+			items = append(items, signature.Item{Key: key, Digest: digest, Signature: signature.Signature(credential.Signature)})
+		}
 	}
-	return slices.Index(signature.VerifyBatch(items), false)
+	verdicts := signature.VerifyBatch(items)
+	for _, attempt := range group {
+		if count := len(attempt.credentials); attempt.invalidIndex < 0 {
+			attempt.invalidIndex, verdicts = slices.Index(verdicts[:count], false), verdicts[count:]
+		}
+	}
+}
+
+func isMalformedCredential(credential *kiwarav1.Credential) bool {
+	return len(credential.Key) != len(protocol.PublicKey{}) || len(credential.Signature) != len(signature.Signature{})
 }
 
 func (a *authentication) lookUpNextKey() {

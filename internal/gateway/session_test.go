@@ -43,6 +43,31 @@ func TestMessagesAfterAuthenticateWaitForIt(t *testing.T) {
 	require.Equal(t, protocol.VerdictAdmitted, client.waitForVerdict(nextFrame).Code)
 }
 
+func TestInvalidCredentialAffectsOnlyItsSessionOfAGroup(t *testing.T) {
+	cluster := gatewaytest.StartCluster(t)
+	clients := make([]*testClient, 300)
+	for i := range clients {
+		clients[i] = connectClient(t, cluster, 0)
+		request := cluster.NewAuthenticate(clients[i].hello, 1, gatewaytest.DeriveTraderKey(1))
+		switch credential := request.GetAuthenticate().Credentials[0]; i % 5 {
+		case 0:
+			credential.Signature[0]++
+		case 1:
+			credential.Key = nil
+		case 2:
+			request.GetAuthenticate().Credentials = nil
+		}
+		clients[i].sendMessages(request)
+	}
+	for i, client := range clients {
+		if i%5 < 2 {
+			require.Equal(t, kiwarav1.ErrorCode_ERROR_CODE_BAD_SIGNATURE, client.waitForClose())
+		} else {
+			require.Equal(t, i%5 > 2, client.callGateway(&kiwarav1.GetTrader{Trader: 1}).GetTrader() != nil)
+		}
+	}
+}
+
 func TestSessionCannotActAsAnotherTrader(t *testing.T) {
 	cluster := gatewaytest.StartCluster(t)
 	client := connectClient(t, cluster, 0, 1)
