@@ -119,6 +119,44 @@ func TestFrameThatArrivesWithTheHandshakeIsDelivered(t *testing.T) {
 	server.requireBytes(startReceiver(receiveValue(server, server.accepted), false), []byte("early"))
 }
 
+func TestUnfinishedHandshakesHoldNoSlot(t *testing.T) {
+	runOnEachServer(t, Config{}, func(t *testing.T, server *testServer) {
+		_, address, _ := strings.Cut(server.url, "://")
+		for range cap(handshakeSlots) {
+			for _, prefix := range []string{"\x16\x03\x01", "GET / HTTP/1.1\r\n", "GET / HTTP/1.1\r\nHost: test\r\n\r\n", "invalid\r\n\r\n"} {
+				peer, err := net.Dial("tcp", address)
+				require.NoError(t, err)
+				defer peer.Close()
+				_, err = peer.Write([]byte(prefix))
+				require.NoError(t, err)
+			}
+			_, err := New(Config{}).Dial(server.ctx, "wss://"+address, nil)
+			require.Error(t, err)
+		}
+		peer, accepted := server.connectPeer()
+		startReceiver(accepted, false)
+		require.NoError(t, peer.Ping(peer.CloseRead(server.ctx)))
+	})
+}
+
+func TestBeforeTurnHoldsBackOutputAndTheClose(t *testing.T) {
+	entered, released := make(chan struct{}), make(chan struct{})
+	server := startServer(t, serverKind{}, Config{BeforeTurn: sync.OnceFunc(func() {
+		close(entered)
+		<-released
+	})})
+	peer, accepted := server.connectPeer()
+	startReceiver(accepted, false)
+	accepted.Send([]byte("held"))
+	accepted.Close()
+	receiveValue(server, entered)
+	require.Equal(t, []int64{1, 4}, []int64{server.pool.ConnectionCount(), server.pool.QueuedBytes()})
+	close(released)
+	_, message, err := peer.Read(server.ctx)
+	require.NoError(t, err)
+	require.Equal(t, "held", string(message))
+}
+
 func TestPingAndCloseAreAnswered(t *testing.T) {
 	runOnEachServer(t, Config{}, func(t *testing.T, server *testServer) {
 		peer, accepted := server.connectPeer()

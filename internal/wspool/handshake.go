@@ -26,7 +26,7 @@ func (l streamListener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &stream{Conn: conn}, nil
+	return newStream(conn, serverFlightCount), nil
 }
 
 // Upgrade answers a WebSocket handshake from any origin, also if it is invalid. The request must
@@ -49,7 +49,9 @@ func (p *Pool) Dial(ctx context.Context, url string, tlsConfig *tls.Config) (*Co
 		if err != nil {
 			return nil, err
 		}
-		return &stream{Conn: conn}, nil
+		dialed := newStream(conn, clientFlightCount)
+		dialed.slot.acquireSlot()
+		return dialed, nil
 	}}
 	transport, buffered, _, err := dialer.Dial(ctx, url)
 	if err != nil {
@@ -70,6 +72,7 @@ func (p *Pool) adoptTransport(transport net.Conn, buffered *bufio.Reader, side w
 		transport.Close()
 		return nil, fmt.Errorf("the connection is a %T, expected one from WrapListener", lowest)
 	}
+	adopted.slot.finishHandshake()
 	c := &Connection{pool: p, transport: transport, stream: adopted}
 	c.events.Store(eventScheduled)
 	c.input.decoder = decoder{state: side, maxMessageBytes: p.config.MaxMessageBytes}
