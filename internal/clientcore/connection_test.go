@@ -3,6 +3,7 @@ package clientcore
 import (
 	"bytes"
 	"io"
+	"slices"
 	"testing"
 	"time"
 
@@ -93,14 +94,36 @@ func TestWorkAfterSilenceIsProbedOnlyIfUnanswered(t *testing.T) {
 	}
 }
 
+func (h *harness) settleEnvelope(batch uint64, operationCount int, status protocol.OutcomeStatus) {
+	envelope := h.submitOperations(1, slices.Repeat([]protocol.Operation{newPlaceOrder(batch)}, operationCount)...)
+	h.deliverMessages(newVerdicts(batch, protocol.VerdictAdmitted, envelope), newOutcomes(batch, status, envelope))
+	require.Equal(h.t, Status(status), envelope.Status)
+}
+
+func TestLightClientLeavesOnlyAGatewayThatStaysSlow(t *testing.T) {
+	h := newHarness(t, Config{BundleInterval: -1, StallTimeout: time.Hour})
+	h.advanceTime(minRatedConnectionAge)
+	for offset := range uint64(minLightLateSpanBatches + 1) {
+		require.Equal(t, []int{0}, h.dialed)
+		h.settleEnvelope(startBatch+1+offset, 1, protocol.OutcomeUnrevealed)
+	}
+	require.Equal(t, []int{0, 1}, h.dialed)
+
+	h.acceptConnection()
+	h.advanceTime(minRatedConnectionAge)
+	for count := range uint64(lightLateBatches) {
+		require.Len(t, h.dialed, 2)
+		h.settleEnvelope(startBatch+20+count*8, 1, protocol.OutcomeUnrevealed)
+	}
+	require.Len(t, h.dialed, 3)
+}
+
 func TestGatewayThatMakesRevealsLateIsReplaced(t *testing.T) {
 	h, batch := newHarness(t, Config{BundleInterval: -1}), uint64(startBatch)
 	settleOrders := func(statuses ...protocol.OutcomeStatus) {
 		for _, status := range statuses {
 			batch++
-			envelope := h.submitOperations(1, newPlaceOrder(batch))
-			h.deliverMessages(newVerdicts(batch, protocol.VerdictAdmitted, envelope), newOutcomes(batch, status, envelope))
-			require.Equal(t, Status(status), envelope.Status)
+			h.settleEnvelope(batch, minBusyLateOperations/busyLateBatches, status)
 		}
 	}
 	settleOrders(protocol.OutcomeUnrevealed, protocol.OutcomeUnrevealed)

@@ -6,8 +6,14 @@ import (
 )
 
 const (
-	// maxLateRevealBatches is below the number of free withholding incidents by default.
-	maxLateRevealBatches = 2
+	// A client leaves after busyLateBatches if they held minBusyLateOperations.
+	busyLateBatches       = 2
+	minBusyLateOperations = 16
+	// A lighter client loses little by waiting, and one stall must not make thousands of them reconnect.
+	// It leaves after lightLateBatches, the default number of free withholding incidents, if they
+	// span minLightLateSpanBatches.
+	lightLateBatches        = 3
+	minLightLateSpanBatches = 15
 	// minRatedConnectionAge excludes the reveals that the previous connection made late, and bounds
 	// the rate of failovers when every gateway is slow.
 	minRatedConnectionAge = 5 * time.Second
@@ -16,26 +22,41 @@ const (
 // revealHealth detects a gateway that answers, but too slowly for the reveal window.
 type revealHealth struct {
 	connectedAt time.Time
-	// lateBatchCount counts the batches in which a prompt reveal was late, since one was in time.
-	lateBatchCount int
-	ratedBatch     uint64
+	// The counts cover the prompt reveals that were late since one was in time, from firstLateBatch on.
+	lateBatchCount, lateOperationCount int
+	firstLateBatch                     uint64
+	ratedBatch                         uint64
 }
 
 // observeOutcome takes an envelope whose outcome the settlement stream has delivered.
 func (h *revealHealth) observeOutcome(envelope *Envelope) {
-	switch {
-	case envelope.Status != StatusUnrevealed:
-		h.lateBatchCount, h.ratedBatch = 0, envelope.Batch
-	case envelope.Fault == Fault{} && envelope.Batch > h.ratedBatch && envelope.SealedAt.Sub(h.connectedAt) >= minRatedConnectionAge:
+	if envelope.Status != StatusUnrevealed {
+		h.lateBatchCount, h.lateOperationCount, h.ratedBatch = 0, 0, envelope.Batch
+		return
+	}
+	if envelope.Fault != (Fault{}) || envelope.SealedAt.Sub(h.connectedAt) < minRatedConnectionAge {
+		return
+	}
+	if h.lateOperationCount += len(envelope.Tags); envelope.Batch > h.ratedBatch {
+		if h.lateBatchCount == 0 {
+			h.firstLateBatch = envelope.Batch
+		}
 		h.lateBatchCount, h.ratedBatch = h.lateBatchCount+1, envelope.Batch
 	}
+}
+
+func (h *revealHealth) isGatewaySlow() bool {
+	if h.lateOperationCount >= minBusyLateOperations {
+		return h.lateBatchCount >= busyLateBatches
+	}
+	return h.lateBatchCount >= lightLateBatches && h.ratedBatch-h.firstLateBatch >= minLightLateSpanBatches
 }
 
 // checkRevealHealth returns an error if the client should try another gateway. It does not while
 // the gateway reports an overload, which reconnecting would deepen.
 func (c *Core) checkRevealHealth() error {
 	count := c.connection.reveals.lateBatchCount
-	if count >= maxLateRevealBatches && len(c.config.Gateways) > 1 && c.environment.Now().Sub(c.bundler.overloadedAt) >= minRatedConnectionAge {
+	if c.connection.reveals.isGatewaySlow() && len(c.config.Gateways) > 1 && c.environment.Now().Sub(c.bundler.overloadedAt) >= minRatedConnectionAge {
 		return fmt.Errorf("reveals through gateway %d were late in %d consecutive batches", c.getGateway(), count)
 	}
 	return nil

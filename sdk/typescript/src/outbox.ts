@@ -203,7 +203,8 @@ export class Outbox implements Channel {
     if (!envelope) {
       return;
     }
-    this.#revealHealth.observeOutcome(applied.batch, envelope.sealedAtMs, status !== OutcomeStatus.UNREVEALED);
+    const isRevealed = status !== OutcomeStatus.UNREVEALED;
+    this.#revealHealth.observeOutcome(applied.batch, envelope.sealedAtMs, envelope.operations.length, isRevealed);
     if (status === OutcomeStatus.APPLIED) {
       this.#pending.delete(bytesToHex(envelopeIdPrefix));
       envelope.applied.resolve(applied);

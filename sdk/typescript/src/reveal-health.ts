@@ -1,5 +1,9 @@
-/** Below the number of free withholding incidents by default. */
-const MAX_LATE_REVEAL_BATCHES = 2;
+/** A client leaves after this many late batches if they held MIN_BUSY_LATE_OPERATIONS. */
+const BUSY_LATE_BATCHES = 2;
+const MIN_BUSY_LATE_OPERATIONS = 16;
+/** One stall must not make thousands of lighter clients reconnect, so their late batches must span longer. */
+const LIGHT_LATE_BATCHES = 3;
+const MIN_LIGHT_LATE_SPAN_BATCHES = 15n;
 /** Excludes the reveals that an earlier connection made late, and bounds the failovers when every gateway is slow. */
 export const RATING_PAUSE_MS = 5000;
 
@@ -8,23 +12,40 @@ export class RevealHealth {
   #ratedFromMs = Infinity;
   /** The batches in which a reveal was late, since one was in time. */
   #lateBatchCount = 0;
+  #lateOperationCount = 0;
+  #firstLateBatch = 0n;
   #ratedBatch = 0n;
 
   /** Called on a new connection, and on an overload, which reconnecting would deepen. */
   pauseRating(): void {
     this.#ratedFromMs = Date.now() + RATING_PAUSE_MS;
-    this.#lateBatchCount = 0;
+    this.#lateBatchCount = this.#lateOperationCount = 0;
   }
 
-  observeOutcome(batch: bigint, sealedAtMs: number, isRevealed: boolean): void {
-    if (isRevealed || (batch > this.#ratedBatch && sealedAtMs >= this.#ratedFromMs)) {
-      this.#lateBatchCount = isRevealed ? 0 : this.#lateBatchCount + 1;
+  observeOutcome(batch: bigint, sealedAtMs: number, operationCount: number, isRevealed: boolean): void {
+    if (isRevealed) {
+      this.#lateBatchCount = this.#lateOperationCount = 0;
       this.#ratedBatch = batch;
+    } else if (sealedAtMs >= this.#ratedFromMs) {
+      this.#lateOperationCount += operationCount;
+      if (batch > this.#ratedBatch) {
+        this.#firstLateBatch = this.#lateBatchCount === 0 ? batch : this.#firstLateBatch;
+        this.#lateBatchCount++;
+        this.#ratedBatch = batch;
+      }
     }
   }
 
+  #isGatewaySlow(): boolean {
+    if (this.#lateOperationCount >= MIN_BUSY_LATE_OPERATIONS) {
+      return this.#lateBatchCount >= BUSY_LATE_BATCHES;
+    }
+    const spanBatches = this.#ratedBatch - this.#firstLateBatch;
+    return this.#lateBatchCount >= LIGHT_LATE_BATCHES && spanBatches >= MIN_LIGHT_LATE_SPAN_BATCHES;
+  }
+
   throwIfUnhealthy(): void {
-    if (this.#lateBatchCount >= MAX_LATE_REVEAL_BATCHES) {
+    if (this.#isGatewaySlow()) {
       throw new Error(`reveals were late in ${this.#lateBatchCount} consecutive batches`);
     }
   }

@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 import { type TestContext, test } from "node:test";
 import { Client, EnvelopeError, Network, PrivateKey, Side } from "../src/index.js";
-import { RATING_PAUSE_MS } from "../src/reveal-health.js";
+import { RATING_PAUSE_MS, RevealHealth } from "../src/reveal-health.js";
 import { startDemo } from "./demo.js";
 import { type ProxyFault, startFaultyProxy } from "./proxy.js";
 
@@ -29,7 +29,18 @@ test("a gateway that loses the reveals of two batches is replaced", async (conte
   const fault = { trigger: "reveal", isDelivered: false, isSilent: false, keepsForwarding: true } as const;
   const client = await connectThroughProxy(context, fault);
   context.mock.timers.enable({ apis: ["Date"], now: Date.now() + RATING_PAUSE_MS });
-  await assert.rejects(client.placeOrder(order), unrevealed);
-  await assert.rejects(client.placeOrder(order), unrevealed);
+  for (let batchCount = 0; batchCount < 2; batchCount++) {
+    await Promise.all(Array.from({ length: 8 }, () => assert.rejects(client.placeOrder(order), unrevealed)));
+  }
   await assert.doesNotReject(client.placeOrder(order));
+});
+
+test("a light client leaves only a gateway that stays slow", () => {
+  const health = new RevealHealth();
+  health.pauseRating();
+  for (const batch of [100n, 101n, 114n, 115n]) {
+    health.throwIfUnhealthy();
+    health.observeOutcome(batch, Date.now() + RATING_PAUSE_MS, 1, false);
+  }
+  assert.throws(() => health.throwIfUnhealthy(), /late in 4 consecutive batches/);
 });
