@@ -306,7 +306,7 @@ func (m *Matcher) handleAdmitted(cut *admission.Cut) {
 	}
 	m.certifiers[SubjectCut].signHeader(cut.Header.Append(nil), func(certificate *Attestation) {
 		m.notifier.sendNotices(cut, certificate.Signatures)
-		m.reporter.startRevealWindow(cut.Header.Batch)
+		m.reporter.startRevealWindow(&cut.Header)
 	})
 }
 

@@ -30,7 +30,7 @@ func TestRevealWindowSeparatesTimelyFromLateReveals(t *testing.T) {
 	t.Parallel()
 	c := newTestCluster(t)
 	window := c.network.Parameters.RevealWindow()
-	c.RunFor(startupRevealWindows * window)
+	c.RunFor(graceWindows * window)
 	timely, late := c.gateways[0].placeOrder(), c.gateways[0].placeOrder()
 	timely.isWithheld, late.isWithheld = true, true
 	c.waitUntilAcknowledged(late)

@@ -6,17 +6,13 @@ import (
 	"time"
 
 	"kiwara.example/kiwara/internal/ledger/feed"
+	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/sequencer"
 )
 
-const (
-	// phaseToleranceDivisor divides the batch interval to give the deviation from
-	// the cut schedule that is attributed to delay and not corrected.
-	phaseToleranceDivisor = 4
-	// startupRevealWindows is the number of reveal windows after a start within
-	// which no window ends. It lets gateways and traders reconnect after an outage.
-	startupRevealWindows = 6
-)
+// phaseToleranceDivisor divides the batch interval to give the deviation from
+// the cut schedule that is attributed to delay and not corrected.
+const phaseToleranceDivisor = 4
 
 // reporter decides when this matcher reports each cut and close.
 //
@@ -34,8 +30,8 @@ type reporter struct {
 	lastCut   uint64
 	nextCutAt time.Duration
 	// isInPhase is set once f + 1 matchers have reported lastCut.
-	isInPhase       bool
-	earliestCloseAt time.Duration
+	isInPhase bool
+	windows   revealWindows
 	// pending holds this matcher's reports until their markers are finalized.
 	pending []pendingReport
 }
@@ -51,8 +47,8 @@ func newReporter(host *host, orderer *orderer, feed *feed.Feed) *reporter {
 	parameters := &host.network.Parameters
 	return &reporter{
 		host: host, orderer: orderer, feed: feed, isInPhase: true,
-		nextCutAt:       host.Now() + parameters.BatchInterval(),
-		earliestCloseAt: host.Now() + startupRevealWindows*parameters.RevealWindow(),
+		nextCutAt: host.Now() + parameters.BatchInterval(),
+		windows:   revealWindows{parameters: parameters, startedAt: host.Now()},
 	}
 }
 
@@ -71,9 +67,9 @@ func (r *reporter) handleReport(from int, payload []byte) error {
 	return nil
 }
 
-// startRevealWindow is called when the cut notices of batch have been sent.
-func (r *reporter) startRevealWindow(batch uint64) {
-	r.scheduleReport(sequencer.CloseOf(batch), max(r.Now()+r.network.Parameters.RevealWindow(), r.earliestCloseAt))
+// startRevealWindow is called when the notices of cut have been sent.
+func (r *reporter) startRevealWindow(cut *protocol.CutHeader) {
+	r.scheduleReport(sequencer.CloseOf(cut.Batch), r.windows.openWindow(cut, r.orderer.finalized.TimeMS, r.Now()))
 }
 
 // closeEarly is called when the listed reveal chunks open every member of batch.

@@ -287,3 +287,18 @@ func TestMatcherThatStartsLateCompletesTheQuorum(t *testing.T) {
 	})
 	require.NoError(t, result.Err)
 }
+
+func TestRevealWindowIsLongerAfterAnOutage(t *testing.T) {
+	runScript(t, nil, func(s *simulation) {
+		for _, m := range s.machines[:3] {
+			m.pause()
+		}
+		backlog := s.submitOperation(1, cancelOperation)
+		s.runFor(3 * time.Second)
+		s.heal()
+		s.clients[0].link.gateway.sendDelay = 400 * time.Millisecond
+		require.Equal(t, clientcore.StatusApplied, s.waitForStatus(backlog))
+		s.runFor(time.Second)
+		require.Equal(t, clientcore.StatusUnrevealed, s.waitForStatus(s.submitOperation(1, cancelOperation)))
+	})
+}
