@@ -10,6 +10,7 @@ import (
 	"kiwara.example/kiwara/internal/daemon"
 	"kiwara.example/kiwara/internal/memory"
 	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/parallel"
 )
 
 // nodeCommand is the commands matcher, ledger and gateway, each named after the role that it runs.
@@ -32,5 +33,8 @@ func (c *nodeCommand) Run(ctx context.Context, parsed *kong.Context) error {
 		}()
 	}
 	memory.EnableHugePages()
+	if role == node.RoleMatcher {
+		parallel.AddSpareThreads()
+	}
 	return daemon.Run(ctx, role, c.Config, os.Stderr)
 }

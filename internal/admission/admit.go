@@ -1,7 +1,6 @@
 package admission
 
 import (
-	"runtime"
 	"slices"
 
 	"kiwara.example/kiwara/internal/memory"
@@ -82,7 +81,7 @@ func (s *State) authenticateChunk(chunk *CheckedChunk, verdicts []protocol.Verdi
 
 // runTasks runs tasks that cover envelopeCount envelopes, in parallel if those are many.
 func runTasks(tasks []func(), envelopeCount int) {
-	parallel.Run(len(tasks), min(runtime.GOMAXPROCS(0), envelopeCount/taskEnvelopes), func(index int) { tasks[index]() })
+	parallel.Run(len(tasks), min(parallel.CountWorkers(), envelopeCount/taskEnvelopes), func(index int) { tasks[index]() })
 }
 
 func (s *State) prefetchKeys(envelopes []protocol.Envelope) {

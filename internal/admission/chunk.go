@@ -1,7 +1,6 @@
 package admission
 
 import (
-	"runtime"
 	"slices"
 
 	"kiwara.example/kiwara/internal/parallel"
@@ -33,7 +32,7 @@ func CheckChunk(network *protocol.Network, chunk *protocol.Chunk) *CheckedChunk 
 	count := len(chunk.Envelopes)
 	checked.validSignatures = make([]bool, count)
 	partCount := count/maxVerifiedPartEnvelopes + 1
-	parallel.Run(partCount, runtime.GOMAXPROCS(0), func(part int) {
+	parallel.Run(partCount, parallel.CountWorkers(), func(part int) {
 		checked.verifyEnvelopes(network, part*count/partCount, (part+1)*count/partCount)
 	})
 	return checked

@@ -16,11 +16,11 @@ import (
 	"crypto/rand"
 	"fmt"
 	"log/slog"
-	"runtime"
 	"sync"
 	"time"
 
 	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/parallel"
 )
 
 const (
@@ -69,7 +69,7 @@ type Loop struct {
 func New(config Config) *Loop {
 	l := &Loop{config: config, startTime: time.Now(), handover: make(chan struct{}, 1), peerBudgets: map[node.ID]*peerBudget{}}
 	// One thread is left for the event loop and the network: Go preempts a worker only after 10 ms.
-	l.pool = executor{loop: l, maxWorkers: max(runtime.GOMAXPROCS(0)-1, minPoolWorkers)}
+	l.pool = executor{loop: l, maxWorkers: max(parallel.CountWorkers()-1, minPoolWorkers)}
 	for _, peer := range config.Peers {
 		l.peerBudgets[peer] = newPeerBudget(peer)
 	}

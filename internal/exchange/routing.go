@@ -3,8 +3,9 @@ package exchange
 import (
 	"cmp"
 	"math"
-	"runtime"
 	"slices"
+
+	"kiwara.example/kiwara/internal/parallel"
 )
 
 const (
@@ -16,7 +17,7 @@ const (
 	maxWorkers     = 8
 )
 
-func countWorkers() int { return min(runtime.GOMAXPROCS(0), maxWorkers) }
+func countWorkers() int { return min(parallel.CountWorkers(), maxWorkers) }
 
 // idRange is the traders or instruments [start, end) of the task at index.
 type idRange struct{ index, start, end, weight int }

@@ -4,7 +4,6 @@ package parallel
 
 import (
 	"math"
-	"runtime"
 	"sync"
 	"sync/atomic"
 )
@@ -45,5 +44,5 @@ func ForEach(count int, run func(index int)) {
 // expensive first items. A small count runs on the calling goroutine.
 func ForEachRange(count int, run func(start, end int)) {
 	rangeCount := int(math.Sqrt(float64(count))) + 1
-	Run(rangeCount, min(count/minItemsPerWorker, maxWorkers, runtime.GOMAXPROCS(0)), func(n int) { run(n*n, min((n+1)*(n+1), count)) })
+	Run(rangeCount, min(count/minItemsPerWorker, maxWorkers, CountWorkers()), func(n int) { run(n*n, min((n+1)*(n+1), count)) })
 }

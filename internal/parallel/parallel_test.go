@@ -1,6 +1,7 @@
 package parallel
 
 import (
+	"runtime"
 	"slices"
 	"testing"
 
@@ -13,4 +14,12 @@ func TestForEachVisitsEveryIndexOnce(t *testing.T) {
 		ForEach(count, func(index int) { visits[index]++ })
 		require.Equal(t, slices.Repeat([]int{1}, count), visits)
 	}
+}
+
+func TestSpareThreadsAreNotWorkers(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(3))
+	defer fixedWorkerCount.Store(0)
+	AddSpareThreads()
+	require.Equal(t, 3, CountWorkers())
+	require.Greater(t, runtime.GOMAXPROCS(0), 2*CountWorkers())
 }
