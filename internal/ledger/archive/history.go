@@ -11,6 +11,8 @@ const (
 	maxPageReads     = 512
 	maxPageReadBytes = 16 << 20
 	maxPageBytes     = 1 << 20
+	// A reader of the newest records rarely needs more than the first page.
+	maxNewestPageBytes = maxPageBytes / 8
 )
 
 // ScanHistory answers a wire.QueryHistory or wire.QueryOrderEnd over synced batches.
@@ -18,6 +20,10 @@ const (
 func (a *Archive) ScanHistory(query *wire.Query) (wire.Reply, error) {
 	var reply wire.Reply
 	var readCount, readBytes, pageBytes int
+	pageLimitBytes := maxPageBytes
+	if query.NewestFirst {
+		pageLimitBytes = maxNewestPageBytes
+	}
 	candidatesByBlock := map[uint64]batchSet{}
 	for batchCount := min(query.BatchCount(), maxPageBatches); reply.ScannedCount < batchCount; reply.ScannedCount++ {
 		if query.Kind == wire.QueryOrderEnd && len(reply.Bundles) > 0 {
@@ -27,7 +33,7 @@ func (a *Archive) ScanHistory(query *wire.Query) (wire.Reply, error) {
 		if !a.isCandidate(query, batch, candidatesByBlock) {
 			continue
 		}
-		if readCount == maxPageReads || readBytes >= maxPageReadBytes || pageBytes >= maxPageBytes {
+		if readCount == maxPageReads || readBytes >= maxPageReadBytes || pageBytes >= pageLimitBytes {
 			break
 		}
 		bundle, err := a.Read(batch)
