@@ -57,3 +57,10 @@ answers, and one of those has seen the view before its last vote. Abstaining als
 The abstention is logged, because otherwise a second restart would find a non-empty log and trust it.
 
 The cost: a wiped matcher counts as a fault until it has seen a finalization, so it cannot help while two others are dead.
+
+## Forwarding certificates only when needed
+
+Each matcher sent 24 consensus messages a view, and half were certificates that every peer was about to form by itself. If all seven votes
+arrive, five came from correct members, who sent them to everyone, so nothing is forwarded. Otherwise the certificate leaves after 15 ms.
+Nullifications still leave at once. The two votes that arrive after a certificate are not verified unless they become evidence, which saves
+about 4 of 12 verifications a view. These are counts; the CPU gain was not measured by itself.
