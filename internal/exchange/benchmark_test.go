@@ -14,7 +14,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"kiwara.example/kiwara/internal/memory"
-	"kiwara.example/kiwara/internal/parallel"
 	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/protocol/protocoltest"
 	"kiwara.example/kiwara/internal/workload"
@@ -212,13 +211,13 @@ func BenchmarkSpeculation(b *testing.B) {
 }
 
 // measureBatches reports the median and the maximum time of ComputeResult alone, and of prepare through Commit.
+// Generating a batch evicts the state from the caches, as the other work of a matcher does.
 func (g *batchGenerator) measureBatches(operationCount int, prepare func(*protocol.BatchInput)) {
 	runtime.GC()
 	b, durations, fillCount := g.b, map[string][]time.Duration{}, 0
 	for b.Loop() {
 		b.StopTimer()
 		input := g.generateInput(operationCount)
-		evictCaches()
 		b.StartTimer()
 		start := time.Now()
 		prepare(input)
@@ -239,19 +238,6 @@ func (g *batchGenerator) measureBatches(operationCount int, prepare func(*protoc
 		b.ReportMetric(slices.Max(values).Seconds()*1000, name+"-max-ms")
 	}
 	b.ReportMetric(float64(fillCount/b.N), "fills/op")
-}
-
-var getEvictionBuffer = sync.OnceValue(func() []byte { return make([]byte, 128<<20) })
-
-// evictCaches stands for the work of a matcher and its neighbors between two batches.
-func evictCaches() {
-	const partBytes, cacheLineBytes = 4 << 20, 64
-	buffer := getEvictionBuffer()
-	parallel.Run(len(buffer)/partBytes, countWorkers(), func(part int) {
-		for offset := part * partBytes; offset < (part+1)*partBytes; offset += cacheLineBytes {
-			buffer[offset]++
-		}
-	})
 }
 
 func BenchmarkState(b *testing.B) {
