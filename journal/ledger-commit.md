@@ -49,6 +49,11 @@ takes 26 ms; TCP slow start after 200 ms of idleness is an untested guess.
 messages per second, but its effect on CPU was below the noise (0.51 before, 0.58 after, one run each). What remains per
 node and batch is a sync, a certificate check and nine announcements.
 
+Since d450ecc small slices travel with the certificate, and matchers hear of every fourth batch. With two gateways a
+node then handles about 7.5 messages per batch instead of 14, and its timer no longer fires while batches arrive (c0a178c).
+That moved the context switches per node and batch less than we expected: 32 after the first change and 29 after the
+second. Half are the Go runtime's monitor thread, which every timer and sync wakes, and 3.5 are the sync itself.
+
 ## Reads
 
 Reads first shared one queue with apply. A page of open orders sorted the trader's whole book, so a flood of such queries
@@ -88,9 +93,9 @@ Filtering cost the gateways their cache of whole batches, which had served the c
 each of them would be 32 queries per client. Fetching whole batches on demand was considered; letting streams share
 one read removed the cache altogether. A resume now needs every shard to be reachable.
 
-Once matchers computed the result before the close, the push moved there too (894771a). A push that a late reveal
-supersedes doubles the bytes, so a matcher pushes early only if its previous speculation held. Ledger nodes thereby see
-the revealed orders slightly before the window ends, as matchers already did. Gateways, which traders may run, do not.
+Once matchers computed the result before the close, we moved the push there too (894771a), and then reverted it. It
+showed ledger operators the likely clearing prices while reveals could still be withheld, and on one machine the median
+`ledger_assemble` was 0.1 ms either way. It could hide up to 20 ms of the transfer on slow links, which we did not measure.
 
 Not built: striping a slice over matchers, because the receiver's link is the narrow one and the slowest stripe would
 decide; and syncing the slices before the certificate, which needs a second sync just when matchers sync their votes.

@@ -91,29 +91,3 @@ func TestSmallSlicesNeedNoFetchWithTwoSilentMatchers(t *testing.T) {
 	}
 	h.settleBatches(3, promptTimeout)
 }
-
-func TestProvisionalResultIsPushedUnlessTheLastOneWasSuperseded(t *testing.T) {
-	h := newHarness(t)
-	for _, step := range []struct {
-		isFinal                              bool
-		expectedEarlyCount, expectedAllCount int
-	}{{true, 3, 3}, {false, 3, 6}, {false, 0, 3}, {true, 0, 3}, {true, 3, 3}} {
-		bundle, transferCount := h.generateLargeBatch(pushedSliceBytes), h.countLargeTransfers(time.Millisecond)
-		provisional := bundle
-		if !step.isFinal {
-			provisional = h.enlargeSlice(bundle, pushedSliceBytes+100)
-		}
-		shardSlices := ledgertest.ListSlices(provisional)
-		for _, matcherFeed := range h.feeds {
-			matcherFeed.AddProvisionalResult(provisional.Certificate.Header, shardSlices, wire.NewSliceTree(h.Network, shardSlices))
-		}
-		h.RunFor(promptTimeout)
-		require.Equal(t, step.expectedEarlyCount, *transferCount)
-		require.Less(t, h.nodes[0].acceptedBatch, bundle.Batch())
-		h.publishBatch(bundle)
-		h.RunFor(promptTimeout)
-		require.True(t, h.isSettled())
-		require.Equal(t, step.expectedAllCount, *transferCount)
-	}
-	require.Zero(t, h.GetEnvironment(node.Ledger(0)).Counters["ledger_wrong_results"])
-}
