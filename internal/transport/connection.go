@@ -92,14 +92,15 @@ func (t *Transport) flushConnection(c *connection) {
 
 // writeFrames makes the writes that may block, and sends heartbeats.
 func (t *Transport) writeFrames(ctx context.Context, c *connection) error {
-	idleTimer := time.NewTimer(heartbeatInterval)
+	idleTimer := time.NewTimer(getHeartbeatDelay())
 	for {
 		select {
 		case <-ctx.Done():
 			return ctx.Err()
 		case <-idleTimer.C:
 			if c.lane == controlLane {
-				idleTimer.Reset(c.queueHeartbeatIfDue())
+				c.queueHeartbeatIfDue()
+				idleTimer.Reset(getHeartbeatDelay())
 			}
 		case <-c.writerWake:
 		}
@@ -109,15 +110,17 @@ func (t *Transport) writeFrames(ctx context.Context, c *connection) error {
 	}
 }
 
-// queueHeartbeatIfDue returns the time until the next heartbeat can be due.
-func (c *connection) queueHeartbeatIfDue() time.Duration {
+// getHeartbeatDelay aligns the heartbeats of all connections, so that they wake a process once.
+func getHeartbeatDelay() time.Duration {
+	return heartbeatInterval - time.Duration(time.Now().UnixNano())%heartbeatInterval
+}
+
+func (c *connection) queueHeartbeatIfDue() {
 	c.writeMutex.Lock()
 	defer c.writeMutex.Unlock()
-	if idleTime := time.Since(c.lastWriteTime); idleTime < heartbeatInterval {
-		return heartbeatInterval - idleTime
+	if time.Since(c.lastWriteTime) >= heartbeatInterval/2 {
+		c.queue.push(node.Message{Kind: heartbeatKind})
 	}
-	c.queue.push(node.Message{Kind: heartbeatKind})
-	return heartbeatInterval
 }
 
 func (t *Transport) writeQueue(c *connection) error {
