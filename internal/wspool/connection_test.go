@@ -14,6 +14,7 @@ import (
 
 	"github.com/coder/websocket"
 	"github.com/gobwas/ws"
+	"github.com/gobwas/ws/wsutil"
 	"github.com/stretchr/testify/require"
 )
 
@@ -98,9 +99,9 @@ func TestPausedConnectionStillWritesAndLosesNoInput(t *testing.T) {
 		receiver := startReceiver(accepted, true)
 		for _, frame := range frames {
 			accepted.Send(receiveValue(server, receiver.messages))
-			echoed, err := ws.ReadFrame(peer)
+			echoed, err := wsutil.ReadServerBinary(peer)
 			require.NoError(t, err)
-			require.True(t, bytes.Equal(frame.Payload, echoed.Payload))
+			require.True(t, bytes.Equal(frame.Payload, echoed))
 			require.Empty(t, receiver.messages)
 			accepted.ResumeInput()
 		}
@@ -117,26 +118,6 @@ func TestFrameThatArrivesWithTheHandshakeIsDelivered(t *testing.T) {
 	_, err = peer.Write(append([]byte(request), encodeClientFrames(ws.NewBinaryFrame([]byte("early")))...))
 	require.NoError(t, err)
 	server.requireBytes(startReceiver(receiveValue(server, server.accepted), false), []byte("early"))
-}
-
-func TestUnfinishedHandshakesHoldNoSlot(t *testing.T) {
-	runOnEachServer(t, Config{}, func(t *testing.T, server *testServer) {
-		_, address, _ := strings.Cut(server.url, "://")
-		for range cap(handshakeSlots) {
-			for _, prefix := range []string{"\x16\x03\x01", "GET / HTTP/1.1\r\n", "GET / HTTP/1.1\r\nHost: test\r\n\r\n", "invalid\r\n\r\n"} {
-				peer, err := net.Dial("tcp", address)
-				require.NoError(t, err)
-				defer peer.Close()
-				_, err = peer.Write([]byte(prefix))
-				require.NoError(t, err)
-			}
-			_, err := New(Config{}).Dial(server.ctx, "wss://"+address, nil)
-			require.Error(t, err)
-		}
-		peer, accepted := server.connectPeer()
-		startReceiver(accepted, false)
-		require.NoError(t, peer.Ping(peer.CloseRead(server.ctx)))
-	})
 }
 
 func TestBeforeTurnHoldsBackOutputAndTheClose(t *testing.T) {

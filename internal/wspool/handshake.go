@@ -26,7 +26,7 @@ func (l streamListener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return newStream(conn, serverFlightCount), nil
+	return &stream{Conn: conn}, nil
 }
 
 // Upgrade answers a WebSocket handshake from any origin, also if it is invalid. The request must
@@ -49,9 +49,7 @@ func (p *Pool) Dial(ctx context.Context, url string, tlsConfig *tls.Config) (*Co
 		if err != nil {
 			return nil, err
 		}
-		dialed := newStream(conn, clientFlightCount)
-		dialed.slot.acquireSlot()
-		return dialed, nil
+		return &stream{Conn: conn}, nil
 	}}
 	transport, buffered, _, err := dialer.Dial(ctx, url)
 	if err != nil {
@@ -72,7 +70,6 @@ func (p *Pool) adoptTransport(transport net.Conn, buffered *bufio.Reader, side w
 		transport.Close()
 		return nil, fmt.Errorf("the connection is a %T, expected one from WrapListener", lowest)
 	}
-	adopted.slot.finishHandshake()
 	c := &Connection{pool: p, transport: transport, stream: adopted}
 	c.events.Store(eventScheduled)
 	c.input.decoder = decoder{state: side, maxMessageBytes: p.config.MaxMessageBytes}

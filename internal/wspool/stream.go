@@ -37,19 +37,12 @@ type socket interface {
 // rather than wait, and Write collects bytes for flushWrites, since crypto/tls cannot resume a write.
 type stream struct {
 	net.Conn
-	slot   handshakeSlot
 	socket socket
 
 	isReadable, hasHangup bool
 	turnReadBytes         int
 	// collected is in the worker's buffer. It follows unsent, which the socket has refused.
 	collected, unsent []byte
-}
-
-func newStream(conn net.Conn, flightCount int64) *stream {
-	s := &stream{Conn: conn}
-	s.slot.remainingFlights.Store(flightCount)
-	return s
 }
 
 func (s *stream) beginTurn(events uint32, buffer []byte) {
@@ -66,8 +59,6 @@ func (s *stream) endTurn() (isReadable bool) {
 
 func (s *stream) Read(buffer []byte) (int, error) {
 	if s.socket == nil {
-		s.slot.releaseSlot()
-		defer s.slot.acquireSlot()
 		return s.Conn.Read(buffer)
 	}
 	if !s.isReadable || s.turnReadBytes >= maxTurnReadBytes {
@@ -84,7 +75,6 @@ func (s *stream) Read(buffer []byte) (int, error) {
 
 func (s *stream) Write(data []byte) (int, error) {
 	if s.socket == nil {
-		s.slot.finishFlight()
 		return s.Conn.Write(data)
 	}
 	s.collected = append(s.collected, data...)
@@ -102,7 +92,6 @@ func (s *stream) SetWriteDeadline(deadline time.Time) error {
 // Close leaves a socket to closeSocket.
 func (s *stream) Close() error {
 	if s.socket == nil {
-		s.slot.finishHandshake()
 		return s.Conn.Close()
 	}
 	return nil
