@@ -19,3 +19,25 @@ Two results were misleading:
   end of that phase. The faults now begin one second into their phases. Before I saw this I moved the verification of credentials from one
   queue to three; that change was kept, and its gain was not measured by itself.
 - `slow-leader` was reported as not observed once it followed `withhold`, apparently because the others still skipped those two as leaders. It now runs first.
+
+## A killed gateway and withholding fees
+
+The report now separates the fees of traders that never withheld on purpose. The kill phase of `one_gateway_down`, with three gateways on the
+quiet Zen 3, alternating:
+
+| Commit | Slowest operation (ms) | Failed, all as unrevealed | Honest traders' fees |
+|---|---|---|---|
+| d10009d | 791, 796, 592 | 0.30%, 0.18%, 0.08% | not reported |
+| b13e3a6 | 610, 574, 769 | 0.99%, 0.32%, 0.13% | 0, 0, 0 |
+
+Two runs on a machine with load averages of 37 and 51 missed the bound: 3.8 and 1.2 s, with 16% and 1.1% failed, and still no honest fee.
+
+The zero is weak evidence, since a kill is one incident and three are free. `testGatewayLoss` in `client` therefore has no free incidents, and a long
+reveal window. It fails if the client does not resend its envelopes.
+
+An envelope fails if the dead gateway forwarded it and its client reconnects after the cut: the copy joins the next batch, whose acknowledgment comes too late.
+The share should therefore follow the time of the kill within the batch, up to one batch of that gateway, which is about 1% of this phase; the runs did not
+control that time. A fix needs a standby connection and a way for another gateway to prove a membership, and was not built.
+
+A silent gateway is still left after 1.5 to 2 s. On a busy machine, reads through live gateways took over 1 s, and needless failovers deepen an overload.
+`StallTimeout` shortens it.

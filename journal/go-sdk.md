@@ -47,3 +47,29 @@ A gateway slowed by 150 ms still answers probes, so the client stayed on it whil
 fails over after two consecutive batches with late reveals and none in time. One run each, `peak` with 4,000 traders on 400
 connections at 8,000 operations/s and one of two gateways slow for 10 s of a 12 s phase: failed operations fell from 18.7% to 0.77%.
 A threshold of one batch was not tried, because a single stall would then reconnect every client at once.
+
+## Finding pending envelopes
+
+Under load the core's time went to cache misses in two hash tables. Verdicts and outcomes arrive in nonce order, so a cursor over a list of keys now finds
+envelopes and prefetches the next ones. Traders are in a sorted slice. `BenchmarkBatch`, nanoseconds per single-order envelope, three alternating runs on the busy Zen 5:
+
+| Case | Acknowledge, before | After | Settle, before | After |
+|---|---|---|---|---|
+| One connection, 12,000 envelopes | 1,440; 1,634; 1,529 | 1,196; 1,064; 1,341 | 649; 867; 773 | 220; 166; 248 |
+| 700 connections, 8 each | 2,157; 1,819; 1,970 | 1,564; 1,484; 1,630 | 1,217; 1,009; 1,017 | 698; 635; 758 |
+
+In a generator's profile at the peak, taken just before this change, socket calls were 24%, signing 17% and frames 11%. The rest has no entry above 3%.
+
+## The CLI's start
+
+A CLI order pays for a process and a connection. On the quiet Zen 3 it added 37, 34 and 34 ms to the Go SDK's p99, and now adds 24, 25 and 25. The steps were timed on the busy Zen 5:
+
+| Change | Gain |
+|---|---|
+| Build the parser for the selected command only | 18 ms |
+| Read the account together with the catalog | about 2 ms |
+| Check decimals without a regular expression, whose counted repetitions compile slowly | 0.7 ms |
+| Sign the first few digests without the vector tables | about 0.6 ms |
+
+What remains there is 12 ms before `main` (loading, and 6 ms of package initializers, most in libraries), 4 ms for signals, flags and files, 4 ms for TLS and the WebSocket,
+4 ms for authentication and queries, and 5 ms for the exit. `/bin/true` takes 2.8 ms. Reaching 10 ms needs a process that keeps its connection, which the SDKs and the FIX bridge are.

@@ -76,3 +76,13 @@ Microseconds per signature on the shared Zen 5, the best of three short runs. AV
   also repairs the AVX2 loss for five signatures (20 us). A mismatch takes the ordinary path, so ZIP-215's edge cases keep their verdicts.
 - Not built: tables for traders' keys (17% by estimate, for 30 MB per matcher), and halving the key scalars by lattice reduction, which would
   cost most of what it saves.
+
+The quiet Zen 3 has AVX2 only. Medians of three alternating runs:
+
+| | Sign 1 | Sign 32 | Verify 1, node key | 5, other keys | 16 | 64 | 256 | 256, 10 keys | 256, one invalid |
+|---|---|---|---|---|---|---|---|---|---|
+| d10009d | 17.4 | 16.5 | 35 | 30 | 25 | 23 | 18.2 | 14.4 | 36 |
+| b13e3a6 | 13.9 | 7.0 | 21 | 45 | 19 | 14.2 | 11.0 | 7.1 | 17.4 |
+
+So a few signatures under traders' keys had become slower. Up to eight now take the library's path when there are only four lanes.
+Point additions are 55% of the remaining time in a matcher, and square roots 20%.

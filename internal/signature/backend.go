@@ -22,6 +22,8 @@ type backend struct {
 	checkTriples func(triples [][3]term) []bool
 	// newTable is nil if the backend has no tables.
 	newTable func(*edwards25519.Point) keyTable
+	// maxPortableItems is the count of signatures up to which portableBackend is faster.
+	maxPortableItems int
 	// One sum covers more than maxExactItems and at most maxCombinedItems signatures.
 	maxExactItems, maxCombinedItems int
 }

@@ -28,11 +28,13 @@ func selectBackend() *backend {
 	if !simd.Supported {
 		return portableBackend
 	}
+	maxPortableItemsByLaneCount := map[int]int{4: 8, 8: 2}
 	return &backend{
-		multiplyBase:  multiplyBaseNatively,
-		sumTerms:      simd.Sum,
-		checkTriples:  simd.CheckTriples,
-		newTable:      func(key *edwards25519.Point) keyTable { return simd.NewTable(key) },
-		maxExactItems: simd.LaneCount, maxCombinedItems: (simd.MaxTerms - 1) / 2,
+		multiplyBase:     multiplyBaseNatively,
+		sumTerms:         simd.Sum,
+		checkTriples:     simd.CheckTriples,
+		newTable:         func(key *edwards25519.Point) keyTable { return simd.NewTable(key) },
+		maxPortableItems: maxPortableItemsByLaneCount[simd.LaneCount],
+		maxExactItems:    simd.LaneCount, maxCombinedItems: (simd.MaxTerms - 1) / 2,
 	}
 }

@@ -14,8 +14,6 @@ const (
 	factorBytes = 16
 	// maxTableItems is the count above which a combined check costs less than tables.
 	maxTableItems = 16
-	// maxPortableItems is the count up to which vector lanes would be mostly idle.
-	maxPortableItems = 2
 )
 
 var baseEncoding = [32]byte(edwards25519.NewGeneratorPoint().Bytes())
@@ -60,7 +58,7 @@ func (b *backend) verifyBatch(items []Item) []bool {
 			return *candidate.verdict
 		})
 	}
-	if len(equations) <= maxPortableItems {
+	if len(equations) <= b.maxPortableItems {
 		portableBackend.checkEquations(equations)
 	} else {
 		b.checkEquations(equations)

@@ -26,7 +26,9 @@ func verifyOnEveryPath(t *testing.T, items []Item) (validCount int) {
 			validCount++
 		}
 	}
-	for _, backend := range []*backend{nativeBackend, portableBackend} {
+	vectorOnly := *nativeBackend
+	vectorOnly.maxPortableItems = 0
+	for _, backend := range []*backend{nativeBackend, &vectorOnly, portableBackend} {
 		require.Equal(t, expected, backend.verifyBatch(items))
 	}
 	return validCount
@@ -96,7 +98,7 @@ func TestTablesOfFrequentKeysChangeNoVerdict(t *testing.T) {
 		require.Equal(t, 1, verifyOnEveryPath(t, []Item{flipped, items[1]}))
 	}
 	if tablesOnly := *nativeBackend; tablesOnly.newTable != nil {
-		tablesOnly.sumTerms, tablesOnly.checkTriples = nil, nil
+		tablesOnly.sumTerms, tablesOnly.checkTriples, tablesOnly.maxPortableItems = nil, nil, 0
 		require.NotContains(t, tablesOnly.verifyBatch(items[:8]), false)
 	}
 }
