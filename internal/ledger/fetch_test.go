@@ -91,3 +91,57 @@ func TestSmallSlicesNeedNoFetchWithTwoSilentMatchers(t *testing.T) {
 	}
 	h.settleBatches(3, promptTimeout)
 }
+
+func TestProvisionalResultIsPushedUnlessTheLastOneWasSuperseded(t *testing.T) {
+	h := newHarness(t)
+	for _, step := range []struct {
+		isFinal                              bool
+		expectedEarlyCount, expectedAllCount int
+	}{{true, 3, 3}, {false, 3, 6}, {false, 0, 3}, {true, 0, 3}, {true, 3, 3}} {
+		bundle, transferCount := h.generateLargeBatch(pushedSliceBytes), h.countLargeTransfers(time.Millisecond)
+		provisional := bundle
+		if !step.isFinal {
+			provisional = h.enlargeSlice(bundle, pushedSliceBytes+100)
+		}
+		h.addProvisionalResult(provisional)
+		h.RunFor(promptTimeout)
+		require.Equal(t, step.expectedEarlyCount, *transferCount)
+		require.Less(t, h.nodes[0].acceptedBatch, bundle.Batch())
+		h.publishBatch(bundle)
+		h.RunFor(promptTimeout)
+		require.True(t, h.isSettled())
+		require.Equal(t, step.expectedAllCount, *transferCount)
+	}
+	require.Zero(t, h.GetEnvironment(node.Ledger(0)).Counters["ledger_wrong_results"])
+}
+
+func TestSupersededProvisionalResultIsNeverStoredOrServed(t *testing.T) {
+	h := newHarness(t)
+	final, usedBytes := h.GenerateBatch(), h.disks[0].UsedBytes()
+	h.Intercept = func(packet *nodetest.Packet) bool {
+		require.False(t, packet.From.Role == node.RoleLedger && len(packet.Payload) > pushedSliceBytes, "%s sent the provisional slice", packet.From)
+		return true
+	}
+	h.addProvisionalResult(h.enlargeSlice(final, pushedSliceBytes))
+	h.RunFor(promptTimeout)
+	require.Greater(t, h.nodes[0].assemblies[1].DataBytes(), pushedSliceBytes)
+
+	request := wire.Subscription{Batch: 1, Shards: []int{0}, Filter: wire.Filter{Traders: wire.IDSet{0xff}}}
+	h.SendMessage(node.Gateway(1), node.Ledger(0), request.Message())
+	h.SendMessage(node.Ledger(1), node.Ledger(0), wire.Fetch{Batch: 1, Shards: []int{0}}.Message())
+	h.RunFor(3 * batchInterval)
+	require.Equal(t, usedBytes, h.disks[0].UsedBytes())
+
+	h.publishBatch(final)
+	require.True(t, h.RunUntil(promptTimeout, h.isSettled))
+	for index := range h.nodes {
+		h.requireArchive(index)
+	}
+}
+
+func (h *harness) addProvisionalResult(bundle *wire.Bundle) {
+	shardSlices := ledgertest.ListSlices(bundle)
+	for _, matcherFeed := range h.feeds {
+		matcherFeed.AddProvisionalResult(bundle.Certificate.Header, shardSlices, wire.NewSliceTree(h.Network, shardSlices))
+	}
+}

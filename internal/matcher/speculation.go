@@ -3,6 +3,8 @@ package matcher
 import (
 	"fmt"
 	"time"
+
+	"kiwara.example/kiwara/internal/exchange"
 )
 
 const (
@@ -51,8 +53,8 @@ func (s *speculationSchedule) startRound(now time.Duration) (isResultDue bool) {
 	return !s.needsResultRound
 }
 
-// speculateBatch starts or schedules a round for the next batch to clear, which must be admitted and open. A round
-// has no output; only clearBatch obtains a result.
+// speculateBatch starts or schedules a round for the next batch to clear, which must be admitted and open. Only
+// clearBatch obtains a result that may be signed.
 func (p *pipeline) speculateBatch(batch *pipelineBatch) {
 	dueAt, exists := batch.speculation.getNextRound()
 	if !exists {
@@ -63,15 +65,21 @@ func (p *pipeline) speculateBatch(batch *pipelineBatch) {
 		return
 	}
 	p.isClearing = true
+	var result *exchange.Result
 	var err error
 	startedAt := p.Now()
 	isResultDue := batch.speculation.startRound(startedAt)
-	p.runStage(p.clearingQueue, func() { err = p.exchange.Speculate(batch.cut.BuildProvisionalInput(), isResultDue) }, func() {
+	p.runStage(p.clearingQueue, func() {
+		err = p.exchange.Speculate(batch.cut.BuildProvisionalInput(), isResultDue)
+		result = p.exchange.GetProvisionalResult()
+	}, func() {
 		if err != nil {
 			p.Fail(fmt.Errorf("speculate on batch %d: %w", batch.getNumber(), err))
 			return
 		}
 		p.observeStage("speculate", startedAt)
-		p.isClearing = false
+		if p.isClearing = false; result != nil {
+			p.listener.handleSpeculated(result)
+		}
 	})
 }

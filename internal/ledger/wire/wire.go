@@ -33,6 +33,8 @@ const (
 	KindReply
 	kindFragment
 	KindExcerpt
+	// KindProvisionalBundle is an unsigned Bundle of a batch that has not closed.
+	KindProvisionalBundle
 )
 
 // NewRandomID returns an identifier that an earlier start of the node has not used.
