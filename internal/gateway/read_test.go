@@ -160,7 +160,7 @@ func TestHistoryPagesCoverTheRangeOnce(t *testing.T) {
 	trading := connectClient(t, cluster, 0, 1, 2)
 	firstBatch := trading.settleTrade(1)
 	// More than a page of rejections separates the trades.
-	for range 12 {
+	for range 80 {
 		sealed := trading.submitEnvelope(trading.sealOperations(2, slices.Repeat([]protocol.Operation{newCancel(1 << 63)}, protocol.MaxBodyOperations)...))
 		trading.revealEnvelope(sealed, trading.waitForVerdict(sealed).Batch)
 	}

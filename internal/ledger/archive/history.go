@@ -11,8 +11,9 @@ const (
 	maxPageReads     = 512
 	maxPageReadBytes = 16 << 20
 	maxPageBytes     = 1 << 20
-	// A reader of the newest records rarely needs more than the first page.
-	maxNewestPageBytes = maxPageBytes / 8
+	// maxNewestReadBytes ends a page that is read newest first and is not empty,
+	// because its reader rarely needs more.
+	maxNewestReadBytes = 1 << 20
 )
 
 // ScanHistory answers a wire.QueryHistory or wire.QueryOrderEnd over synced batches.
@@ -20,10 +21,6 @@ const (
 func (a *Archive) ScanHistory(query *wire.Query) (wire.Reply, error) {
 	var reply wire.Reply
 	var readCount, readBytes, pageBytes int
-	pageLimitBytes := maxPageBytes
-	if query.NewestFirst {
-		pageLimitBytes = maxNewestPageBytes
-	}
 	candidatesByBlock := map[uint64]batchSet{}
 	for batchCount := min(query.BatchCount(), maxPageBatches); reply.ScannedCount < batchCount; reply.ScannedCount++ {
 		if query.Kind == wire.QueryOrderEnd && len(reply.Bundles) > 0 {
@@ -33,7 +30,8 @@ func (a *Archive) ScanHistory(query *wire.Query) (wire.Reply, error) {
 		if !a.isCandidate(query, batch, candidatesByBlock) {
 			continue
 		}
-		if readCount == maxPageReads || readBytes >= maxPageReadBytes || pageBytes >= pageLimitBytes {
+		if readCount == maxPageReads || readBytes >= maxPageReadBytes || pageBytes >= maxPageBytes ||
+			(query.NewestFirst && pageBytes > 0 && readBytes >= maxNewestReadBytes) {
 			break
 		}
 		bundle, err := a.Read(batch)
