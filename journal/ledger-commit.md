@@ -93,11 +93,9 @@ Filtering cost the gateways their cache of whole batches, which had served the c
 each of them would be 32 queries per client. Fetching whole batches on demand was considered; letting streams share
 one read removed the cache altogether. A resume now needs every shard to be reachable.
 
-Once matchers computed the result before the close, the push moved there too (894771a). A push that a late reveal
-supersedes doubles the bytes, so a matcher pushes early only if its previous speculation held. It is meant for slow
-links: on one machine the median `ledger_assemble` is 0.1 ms either way. The price is that ledger operators see the
-likely prices for the last sixth of the reveal window, as matchers already did. Gateways, which traders may run, do not.
-6b7e2ea is the variant without it.
+Once matchers computed the result before the close, we moved the push there too (894771a), and then reverted it. It
+showed ledger operators the likely clearing prices while reveals could still be withheld, and on one machine the median
+`ledger_assemble` was 0.1 ms either way. It could hide up to 20 ms of the transfer on slow links, which we did not measure.
 
 Not built: striping a slice over matchers, because the receiver's link is the narrow one and the slowest stripe would
 decide; and syncing the slices before the certificate, which needs a second sync just when matchers sync their votes.

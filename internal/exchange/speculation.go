@@ -41,9 +41,6 @@ func (e *Exchange) Speculate(input *protocol.BatchInput, isResultDue bool) error
 	return e.buildResult(effects, nil)
 }
 
-// GetProvisionalResult returns the result that Speculate has built, or nil. Later reveals may supersede it.
-func (e *Exchange) GetProvisionalResult() *Result { return e.batch.result }
-
 func (e *Exchange) sumStaleWeights() (total int) {
 	for _, task := range e.getTraderTasks() {
 		total += task.staleWeight

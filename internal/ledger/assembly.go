@@ -26,8 +26,6 @@ type assembly struct {
 	certifiedAt time.Duration
 	// certifiedBy is the peer that sent the certificate.
 	certifiedBy node.ID
-	// isProvisional is set while the header is from before the close.
-	isProvisional bool
 	// isOffered is set if the subscribed matcher has sent this header, so that its slices are in transit.
 	isOffered bool
 	// cancelFetch is set once the missing parts are being fetched.
@@ -40,20 +38,6 @@ func (n *Node) newAssembly() *assembly {
 
 func (a *assembly) isComplete() bool {
 	return a.HasSignatures() && !slices.ContainsFunc(a.Slices, func(slice wire.Slice) bool { return slice.Data == nil })
-}
-
-// acceptsHeader admits one provisional and then one final header without signatures.
-func (a *assembly) acceptsHeader(isProvisional bool) bool {
-	return a.Batch() == 0 || (a.isProvisional && !isProvisional)
-}
-
-// setCertificate discards the slices of another header.
-func (a *assembly) setCertificate(certificate *protocol.ResultCertificate, isProvisional bool) {
-	if a.Certificate.Header != certificate.Header {
-		clear(a.Slices)
-		a.isOffered = false
-	}
-	a.Certificate, a.isProvisional = *certificate, isProvisional
 }
 
 func (a *assembly) stopFetch() {
@@ -73,7 +57,7 @@ func (n *Node) getAssembly(batch uint64) *assembly {
 	return n.assemblies[batch]
 }
 
-func (n *Node) handleBundle(from node.ID, payload []byte, isProvisional bool) error {
+func (n *Node) handleBundle(from node.ID, payload []byte) error {
 	bundle, err := wire.DecodeBundle(payload)
 	if err != nil {
 		return err
@@ -81,8 +65,8 @@ func (n *Node) handleBundle(from node.ID, payload []byte, isProvisional bool) er
 	assembly := n.getAssembly(bundle.Batch())
 	if bundle.HasSignatures() {
 		err = n.addCertificate(from, assembly, &bundle.Certificate)
-	} else if assembly != nil && assembly.acceptsHeader(isProvisional) && n.isPushExpected(from, bundle.Batch()) {
-		assembly.setCertificate(&bundle.Certificate, isProvisional)
+	} else if assembly != nil && assembly.Batch() == 0 && n.isPushExpected(from, bundle.Batch()) {
+		assembly.Certificate.Header = bundle.Certificate.Header
 	}
 	if err == nil && assembly != nil && assembly.Certificate.Header == bundle.Certificate.Header {
 		assembly.isOffered = assembly.isOffered || (assembly.cancelFetch == nil && n.isPushExpected(from, bundle.Batch()))
@@ -110,11 +94,12 @@ func (n *Node) addCertificate(from node.ID, assembly *assembly, certificate *pro
 	}
 	n.certifiedBatch, n.sawCertificate = max(n.certifiedBatch, certificate.Header.Batch), true
 	if isNeeded {
-		if assembly.Batch() != 0 && !assembly.isProvisional && assembly.Certificate.Header != certificate.Header {
+		if assembly.Batch() != 0 && assembly.Certificate.Header != certificate.Header {
 			n.environment.Metrics().AddCounter("ledger_wrong_results", 1)
+			clear(assembly.Slices)
+			assembly.isOffered = false
 		}
-		assembly.setCertificate(certificate, false)
-		assembly.certifiedAt, assembly.certifiedBy = n.environment.Now(), from
+		assembly.Certificate, assembly.certifiedAt, assembly.certifiedBy = *certificate, n.environment.Now(), from
 	}
 	return nil
 }

@@ -153,9 +153,7 @@ func (n *Node) dispatchMessage(from node.ID, message node.Message) error {
 	case !isComplete:
 		return nil
 	case message.Kind == wire.KindBundle && from.Role != node.RoleGateway:
-		return n.handleBundle(from, message.Payload, false)
-	case message.Kind == wire.KindProvisionalBundle && from.Role == node.RoleMatcher:
-		return n.handleBundle(from, message.Payload, true)
+		return n.handleBundle(from, message.Payload)
 	case message.Kind == wire.KindFetch && from.Role == node.RoleLedger:
 		return n.handleFetch(from, message.Payload)
 	case message.Kind == wire.KindSubscription && from.Role == node.RoleGateway:

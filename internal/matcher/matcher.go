@@ -316,10 +316,6 @@ func (m *Matcher) handleFullyRevealed(batch uint64) {
 	}
 }
 
-func (m *Matcher) handleSpeculated(result *exchange.Result) {
-	m.feed.AddProvisionalResult(result.Header, result.Slices, result.SliceTree)
-}
-
 func (m *Matcher) handleCleared(result *exchange.Result) {
 	header := result.Header
 	m.host.Metrics().AddCounter("cleared_operations", uint64(result.OperationCount))

@@ -38,7 +38,6 @@ type pipelineBatch struct {
 type pipelineListener interface {
 	handleAdmitted(cut *admission.Cut)
 	handleFullyRevealed(batch uint64)
-	handleSpeculated(result *exchange.Result)
 	handleCleared(result *exchange.Result)
 	handleCaptured(state *capturedState)
 }

@@ -3,8 +3,6 @@ package matcher
 import (
 	"fmt"
 	"time"
-
-	"kiwara.example/kiwara/internal/exchange"
 )
 
 const (
@@ -53,8 +51,8 @@ func (s *speculationSchedule) startRound(now time.Duration) (isResultDue bool) {
 	return !s.needsResultRound
 }
 
-// speculateBatch starts or schedules a round for the next batch to clear, which must be admitted and open. Only
-// clearBatch obtains a result that may be signed.
+// speculateBatch starts or schedules a round for the next batch to clear, which must be admitted and open. A round
+// has no output; only clearBatch obtains a result.
 func (p *pipeline) speculateBatch(batch *pipelineBatch) {
 	dueAt, exists := batch.speculation.getNextRound()
 	if !exists {
@@ -65,21 +63,15 @@ func (p *pipeline) speculateBatch(batch *pipelineBatch) {
 		return
 	}
 	p.isClearing = true
-	var result *exchange.Result
 	var err error
 	startedAt := p.Now()
 	isResultDue := batch.speculation.startRound(startedAt)
-	p.runStage(p.clearingQueue, func() {
-		err = p.exchange.Speculate(batch.cut.BuildProvisionalInput(), isResultDue)
-		result = p.exchange.GetProvisionalResult()
-	}, func() {
+	p.runStage(p.clearingQueue, func() { err = p.exchange.Speculate(batch.cut.BuildProvisionalInput(), isResultDue) }, func() {
 		if err != nil {
 			p.Fail(fmt.Errorf("speculate on batch %d: %w", batch.getNumber(), err))
 			return
 		}
 		p.observeStage("speculate", startedAt)
-		if p.isClearing = false; result != nil {
-			p.listener.handleSpeculated(result)
-		}
+		p.isClearing = false
 	})
 }

@@ -6,7 +6,6 @@
 // to, as soon as that has cleared the batch, so that their transfer and hashing
 // overlap the exchange of signatures. The header precedes them as an offer. A node
 // that gets the certificate without an offer fetches the slices from a signer.
-// If the matcher computes the result before the close, it pushes the slices then.
 //
 // A Feed performs no I/O and keeps only recent results, in memory. Older
 // batches are settled, and a ledger node gets them from its siblings.
@@ -14,6 +13,7 @@ package feed
 
 import (
 	"maps"
+	"slices"
 
 	"kiwara.example/kiwara/internal/ledger/wire"
 	"kiwara.example/kiwara/internal/merkle"
@@ -37,7 +37,6 @@ type Feed struct {
 	certificates map[uint64]*wire.Bundle
 	// certifiedBatch is the highest key of certificates.
 	certifiedBatch uint64
-	provisional    provisionalPush
 }
 
 // New returns the Feed of the matcher at index matcher.
@@ -64,6 +63,29 @@ func (f *Feed) AddResult(header protocol.ResultHeader, shardSlices [][]byte, tre
 	f.retainBundle(f.results, result)
 	f.sendCertificates(header.Batch)
 	f.pushResult(result)
+}
+
+func (f *Feed) pushResult(result *wire.Bundle) {
+	bundles := make([]*wire.Bundle, len(f.progress))
+	var ledgers []int
+	for ledger, progress := range f.progress {
+		if progress.Subscribed && progress.CertifiedBatch < result.Batch() {
+			if bundles[ledger] = result.SelectShards(f.watermark.HostedShards(ledger)); bundles[ledger].DataBytes() > maxAttachedBytes {
+				ledgers = append(ledgers, ledger)
+			}
+		}
+	}
+	// A certificate from this matcher has served as the offer.
+	if f.certificates[result.Batch()] == nil {
+		for _, ledger := range ledgers {
+			f.sendBundle(ledger, result.SelectShards(nil))
+		}
+	}
+	// The largest transfer ends last, so it starts first.
+	slices.SortStableFunc(ledgers, func(a, b int) int { return bundles[b].DataBytes() - bundles[a].DataBytes() })
+	for _, ledger := range ledgers {
+		f.sendBundle(ledger, bundles[ledger])
+	}
 }
 
 // AddCertificate retains a verified certificate, which is sent once the result of

@@ -33,8 +33,6 @@ const (
 	KindReply
 	kindFragment
 	KindExcerpt
-	// KindProvisionalBundle is an unsigned Bundle of a batch that has not closed.
-	KindProvisionalBundle
 )
 
 // NewRandomID returns an identifier that an earlier start of the node has not used.
