@@ -31,6 +31,12 @@ func TestNormalPathNeedsNoFetch(t *testing.T) {
 		require.True(t, h.nodes[index].Status().Ready)
 		h.requireArchive(index)
 	}
+
+	h.Intercept = nil // An idle node polls for certificates.
+	h.RunFor(batchInterval*3/2 + promptTimeout)
+	for _, matcherFeed := range h.feeds {
+		require.EqualValues(t, 30, matcherFeed.Watermark(), "matchers are told of the last batch if none follows")
+	}
 }
 
 func TestOneFaultyLedgerNodeDelaysNothing(t *testing.T) {
@@ -86,10 +92,8 @@ func (h *harness) replaceSlice(bundle *wire.Bundle, posting protocol.Posting) *w
 	return ledgertest.CertifyResult(h.Network, bundle.Certificate.Header, shardSlices)
 }
 
-func TestWrongResultsOfTwoMatchersAreReplaced(t *testing.T) {
-	h := newHarness(t)
-	bundle := h.generateLargeBatch(pushedSliceBytes)
-	wrong := h.enlargeSlice(bundle, 2*pushedSliceBytes)
+// settleDespiteWrongResults gives matchers 0 and 1 the result wrong, and the others bundle.
+func (h *harness) settleDespiteWrongResults(bundle, wrong *wire.Bundle) {
 	for matcher := range h.feeds {
 		if matcher < 2 {
 			h.addResult(matcher, wrong)
@@ -98,12 +102,26 @@ func TestWrongResultsOfTwoMatchersAreReplaced(t *testing.T) {
 		}
 	}
 	h.publishCertificate(bundle)
-	require.True(t, h.RunUntil(60*time.Millisecond, h.isSettled))
+	require.True(h.t, h.RunUntil(60*time.Millisecond, h.isSettled))
 	h.RunFor(batchInterval)
-	for index := range 2 {
-		require.EqualValues(t, 1, h.GetEnvironment(node.Ledger(index)).Counters["ledger_wrong_results"])
+	for index := range h.nodes {
 		h.requireArchive(index)
 	}
+}
+
+func TestWrongResultsOfTwoMatchersAreReplaced(t *testing.T) {
+	h := newHarness(t)
+	bundle := h.generateLargeBatch(pushedSliceBytes)
+	h.settleDespiteWrongResults(bundle, h.enlargeSlice(bundle, 2*pushedSliceBytes))
+	for index := range 2 {
+		require.EqualValues(t, 1, h.GetEnvironment(node.Ledger(index)).Counters["ledger_wrong_results"])
+	}
+}
+
+func TestWrongResultsThatAreTooSmallToPushAreReplaced(t *testing.T) {
+	h := newHarness(t)
+	bundle := h.GenerateBatch()
+	h.settleDespiteWrongResults(bundle, h.replaceSlice(bundle, protocol.Posting{Account: 4, Delta: 1, Balance: protocoltest.InitialBalance + 1}))
 }
 
 func TestInvalidBundlesAreRejected(t *testing.T) {
