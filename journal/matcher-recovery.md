@@ -65,12 +65,14 @@ Quiet machine, alternating runs, with checkpoints off and on:
 Both rows restore the state while the logs are read, and validate the genesis keys (220 ms on one thread) in parallel. Those two changes
 were not measured by themselves.
 
-Two mistakes:
+Three mistakes:
 
 - Starting consensus from the checkpoint dropped the blocks before it, so a peer that was further behind could not fetch them from anyone.
   `TestRestartedMatchersServeTheBlocksBeforeTheirCheckpoints` halts on that version.
 - Skipping a checkpoint soon after a snapshot ignored that a snapshot takes 6 s to become stable. On a busy machine the gap was 5.9 s
   with that rule and 3.9 s without, in one run each.
+- A checkpoint of corrupted memory has a valid checksum, and would have made every later start fail in the same way. A start now hides
+  the checkpoint until its replay has succeeded. The price is a replay from the snapshot after a second crash within those two seconds.
 
 I expected snapshots to set the p99 of a long run. They do not: in the six runs above, the slowest operation within two seconds of the
 snapshot batch took 428 to 447 ms, against about 415 ms in a typical second, and it is one batch in 150. The capture was left as it is.
@@ -101,5 +103,6 @@ table stayed at 13 to 14 MB and only orders and books grew. Clearing ten minutes
 | Open orders | 70,920 | 74,649 | 88,146 | 105,670 |
 | Live heap of the exchange, MB | 276 | 279 | 285 | 291 |
 
-So there is no leak: the workload's books grow, by 12 MB. The rest is probably the collector, whose goal is twice the live heap, so a
+A cluster that ran 2,500 batches at 9,000 operations/s, with 20,000 accounts, showed nothing that grows per batch either: the live heap was 38, 31 and
+35 MB at batches 590, 1,490 and 2,390. So I found no leak: the workload's books grow, by 12 MB. The rest is probably the collector, whose goal is twice the live heap, so a
 collection during a snapshot counted its buffers twice. Streaming the encoding removed the largest of them.

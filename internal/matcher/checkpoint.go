@@ -33,6 +33,22 @@ type checkpointer struct {
 	// unsettled is the state that waits for the settlement of its batch, or nil.
 	unsettled *capturedState
 	isWriting bool
+	// resumeBatch is the batch whose result ends the suspension of the restored checkpoint, or 0.
+	resumeBatch uint64
+}
+
+// suspendRestored hides the restored checkpoint until a batch after lastLoggedCut is
+// cleared. No quorum vouches for its content, so if that makes the replay fail or panic,
+// the next start uses the stable snapshot. It blocks.
+func (c *checkpointer) suspendRestored(lastLoggedCut uint64) {
+	c.resumeBatch = lastLoggedCut + 1
+	c.logRenameError(c.store.Snapshots.SuspendCheckpoint())
+}
+
+func (c *checkpointer) logRenameError(err error) {
+	if err != nil {
+		c.Logger().Warn("renaming the checkpoint failed", "error", err)
+	}
 }
 
 // isScheduled reports whether batch is one of this matcher's checkpoint batches. It is
@@ -46,6 +62,13 @@ func (c *checkpointer) isScheduled(batch uint64) bool {
 // after it. A recent snapshot is no substitute, because it takes seconds to become stable.
 func (c *checkpointer) decideCapture(result *exchange.Result, isCatchingUp bool) bool {
 	c.operationCount += result.OperationCount
+	if result.Header.Batch < c.resumeBatch || c.hasDiverged {
+		return false
+	}
+	if c.resumeBatch != 0 {
+		c.resumeBatch = 0
+		c.fileQueue.Run(func() { c.logRenameError(c.store.Snapshots.ResumeCheckpoint()) }, nil)
+	}
 	if c.operationCount < c.policy.MinOperationCount || isCatchingUp || c.isWriting || !c.isScheduled(result.Header.Batch) {
 		return false
 	}

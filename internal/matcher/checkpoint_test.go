@@ -3,6 +3,7 @@ package matcher
 import (
 	"errors"
 	"io/fs"
+	"slices"
 	"testing"
 	"time"
 
@@ -75,6 +76,32 @@ func TestIdleMatcherWritesNoCheckpoint(t *testing.T) {
 	c.settleBatches(3)
 	_, err := c.matchers[3].store.Snapshots.ReadCheckpoint()
 	require.ErrorIs(t, err, fs.ErrNotExist)
+}
+
+func TestInvalidCheckpointIsSkipped(t *testing.T) {
+	t.Parallel()
+	c := newCheckpointingCluster(t, 0)
+	c.settleBatches(6 - c.settledBatch)
+	files := c.matchers[5].store.Snapshots
+	content, err := files.ReadCheckpoint()
+	require.NoError(t, err)
+	require.NoError(t, files.WriteCheckpoint(slices.Chunk(content[:len(content)-1], snapshotPartBytes)))
+	c.restartMatchers(5)
+	c.requireInService(5)
+}
+
+func TestCheckpointIsRestoredAgainOnlyAfterACompleteReplay(t *testing.T) {
+	t.Parallel()
+	c := newCheckpointingCluster(t, 0)
+	c.settleBatches(6 - c.settledBatch)
+	c.restartMatchers(5)
+	c.settleBatches(1)
+	c.RunFor(50 * time.Millisecond)
+	c.restartMatchers(5)
+	require.EqualValues(t, 5, c.matchers[5].pipeline.clearedBatch)
+	c.restartMatchers(5)
+	require.EqualValues(t, testSnapshotInterval, c.matchers[5].pipeline.clearedBatch)
+	c.requireInService(5)
 }
 
 type failureRecorder struct {

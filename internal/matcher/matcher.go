@@ -92,7 +92,7 @@ func New(config Config, environment node.Environment) *Matcher {
 func (m *Matcher) Start() {
 	state, err := m.openStore()
 	if err == nil {
-		err = m.createComponents(state)
+		err = m.createComponents(state.restoredState)
 	}
 	if err != nil {
 		m.host.Fail(fmt.Errorf("start matcher %d: %w", m.config.Index, err))
@@ -105,6 +105,10 @@ func (m *Matcher) Start() {
 	m.orderer.step()
 	m.orderer.install(state.position)
 	m.orderer.step()
+	if state.isCheckpoint {
+		m.host.Metrics().AddCounter("restored_checkpoints", 1)
+		m.checkpoints.suspendRestored(m.orderer.finalized.CutBatch)
+	}
 	for _, chunk := range m.store.Chunks.List() {
 		m.orderer.pool.Add(chunk, m.config.Index)
 	}
@@ -112,7 +116,7 @@ func (m *Matcher) Start() {
 }
 
 // openStore reads the logs and, at the same time, restores the newest stored state.
-func (m *Matcher) openStore() (*restoredState, error) {
+func (m *Matcher) openStore() (*storedState, error) {
 	files, err := store.OpenSnapshots(m.config.FS)
 	if err != nil {
 		return nil, err
@@ -130,11 +134,8 @@ func (m *Matcher) openStore() (*restoredState, error) {
 	if stored.skipErr != nil {
 		m.host.Logger().Warn("skipped an unreadable snapshot", "error", stored.skipErr)
 	}
-	if stored.isCheckpoint {
-		m.host.Metrics().AddCounter("restored_checkpoints", 1)
-	}
 	m.createFileOwners(stored.stable)
-	return stored.restoredState, nil
+	return stored, nil
 }
 
 // createFileOwners creates the components that write to the snapshot directory.

@@ -17,7 +17,7 @@ type storedState struct {
 	// stable is the newest intact stable snapshot, or zero.
 	stable       certifiedSnapshot
 	isCheckpoint bool
-	// skipErr describes the newer stable snapshots that are unreadable.
+	// skipErr describes the newer states that are unusable.
 	skipErr error
 }
 
@@ -32,7 +32,11 @@ func readStoredState(genesis *protocol.Genesis, network *protocol.Network, files
 	if checkpoint, err := files.ReadCheckpoint(); err != nil && !isUnreadable(err) {
 		return nil, err
 	} else if err == nil && readPosition(codec.NewDecoder(checkpoint)).state.CutBatch > stored.stable.batch {
-		content, stored.isCheckpoint = checkpoint, true
+		if stored.restoredState, err = restoreContent(genesis, network, checkpoint); err == nil {
+			stored.isCheckpoint = true
+			return stored, nil
+		}
+		stored.skipErr = errors.Join(stored.skipErr, fmt.Errorf("checkpoint: %w", err))
 	}
 	if content == nil {
 		stored.restoredState = newGenesisState(genesis, network)

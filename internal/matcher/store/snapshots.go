@@ -16,6 +16,7 @@ const (
 	contentExtension     = "snapshot"
 	certificateExtension = "certificate"
 	checkpointName       = "checkpoint"
+	suspendedName        = "checkpoint.suspended"
 	evidenceName         = "evidence"
 	divergedResultName   = "diverged-result"
 )
@@ -106,6 +107,16 @@ func (s *Snapshots) WriteCheckpoint(parts iter.Seq[[]byte]) error {
 // ReadCheckpoint returns the checkpoint. The error wraps fs.ErrNotExist if there is none.
 func (s *Snapshots) ReadCheckpoint() ([]byte, error) {
 	return storage.ReadFile(s.directory, checkpointName)
+}
+
+// SuspendCheckpoint hides the checkpoint from ReadCheckpoint until ResumeCheckpoint.
+func (s *Snapshots) SuspendCheckpoint() error {
+	return errors.Join(s.directory.Rename(checkpointName, suspendedName), s.directory.Sync())
+}
+
+// ResumeCheckpoint reverses SuspendCheckpoint.
+func (s *Snapshots) ResumeCheckpoint() error {
+	return errors.Join(s.directory.Rename(suspendedName, checkpointName), s.directory.Sync())
 }
 
 // RemoveCheckpoint durably removes the checkpoint, if there is one.
