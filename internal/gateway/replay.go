@@ -89,6 +89,7 @@ func (g *Gateway) replayPage(group []*stream, done func()) {
 	for _, replayed := range group {
 		query.Traders, query.Instruments = append(query.Traders, replayed.selection.traders...), append(query.Instruments, replayed.selection.instruments...)
 		query.FirstBatch = min(query.FirstBatch, replayed.position+1)
+		query.AllInstruments = query.AllInstruments || replayed.needsTickers()
 	}
 	g.ledger.ReadHistory(query, func(page reader.HistoryPage, err error) {
 		if err != nil {
@@ -129,7 +130,7 @@ func encodeReplay(page *reader.HistoryPage, group []*stream) (deliveries []deliv
 				continue
 			}
 			selected := replayed.selection
-			selected.tickers = false
+			selected.tickers = replayed.needsTickers()
 			if message := view.selectBatch(&selected); !isEmptyBatch(message) {
 				frame := replayed.encodeBatch(message)
 				deliveries, frameBytes = append(deliveries, delivery{stream: replayed, frame: frame}), frameBytes+len(frame)

@@ -49,10 +49,7 @@ func TestStreamMissesNothingWhileTheLedgerHasAnOldFilter(t *testing.T) {
 		trading := connectClient(t, cluster, 0, 1, 2)
 		connectClient(t, cluster, 1, 3)
 		cluster.RunFor(time.Second)
-		cluster.Intercept = func(packet *nodetest.Packet) bool {
-			subscription, _ := wire.DecodeSubscription(packet.Payload)
-			return packet.Kind != wire.KindSubscription || subscription.Batch != 0
-		}
+		cluster.Intercept = dropFilterChanges
 		if isRestarted {
 			cluster.StartGateway(1)
 		}
@@ -82,4 +79,21 @@ func TestStreamsThatResumeTogetherShareTheirReads(t *testing.T) {
 		require.Len(t, client.listBatches(streamID), 2-i%2)
 	}
 	require.Less(t, queryCount, len(streamIDs)/2)
+}
+
+func TestNewStreamGetsTheTickersOfABatchThatAnOlderFilterSelected(t *testing.T) {
+	cluster := gatewaytest.StartCluster(t)
+	trading, observer := connectClient(t, cluster, 0, 1, 2), connectClient(t, cluster, 1)
+	cluster.RunFor(time.Second)
+	cluster.Intercept = dropFilterChanges
+	streamID := observer.sendRequest(&kiwarav1.Subscribe{Tickers: true})
+	trading.settleTrade(1)
+	cluster.RunFor(time.Second)
+	require.Len(t, observer.listBatches(streamID), 1)
+	require.Len(t, observer.listBatches(streamID)[0].Tickers, 1)
+}
+
+func dropFilterChanges(packet *nodetest.Packet) bool {
+	subscription, _ := wire.DecodeSubscription(packet.Payload)
+	return packet.Kind != wire.KindSubscription || subscription.Batch != 0
 }

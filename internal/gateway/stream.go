@@ -16,6 +16,8 @@ type stream struct {
 	requestID  uint64
 	session    *Session
 	everyBatch bool
+	// openedBatch is the watermark at which the stream was opened.
+	openedBatch uint64
 	// filterVersion is the version from which the ledger filter covers selection.
 	filterVersion uint64
 
@@ -28,6 +30,9 @@ type stream struct {
 	replaying, closed bool
 }
 
+// needsTickers excludes a stream that is still replaying what preceded its opening.
+func (s *stream) needsTickers() bool { return s.selection.tickers && s.position >= s.openedBatch }
+
 func (g *Gateway) openStream(session *Session, requestID uint64, request *kiwarav1.Subscribe) {
 	session.closeStream(requestID)
 	if failure := session.checkSubscription(request); failure != nil {
@@ -39,7 +44,7 @@ func (g *Gateway) openStream(session *Session, requestID uint64, request *kiwara
 			traders: sortIDs[protocol.TraderID](request.Traders), instruments: sortIDs[protocol.InstrumentID](request.Instruments),
 			tickers: request.Tickers, canonical: request.Canonical,
 		},
-		requestID: requestID, session: session, everyBatch: request.EveryBatch, position: g.ledger.Watermark(),
+		requestID: requestID, session: session, everyBatch: request.EveryBatch, openedBatch: g.ledger.Watermark(), position: g.ledger.Watermark(),
 	}
 	opened.filterVersion = g.ledger.UpdateFilter(opened.selection.addToFilter)
 	// Streams that open together are due in different batches.

@@ -12,8 +12,9 @@ var emptySlice = protocol.AppendSliceHeader(nil)
 
 // HistoryQuery selects sections of the settled batches FirstBatch to LastBatch.
 type HistoryQuery struct {
-	Traders     []protocol.TraderID
-	Instruments []protocol.InstrumentID
+	Traders        []protocol.TraderID
+	Instruments    []protocol.InstrumentID
+	AllInstruments bool
 	// Shards restricts the query; empty means every shard. A trader's outcomes,
 	// order events and fills are all on the trader's shard, and an account's
 	// postings on the account's shard.
@@ -41,7 +42,7 @@ type HistoryPage struct {
 func (r *Reader) ReadHistory(history HistoryQuery, done func(HistoryPage, error)) {
 	query := wire.Query{
 		Kind: wire.QueryHistory, Traders: sortDistinct(history.Traders), Instruments: sortDistinct(history.Instruments),
-		FirstBatch: max(history.FirstBatch, 1), Batch: history.LastBatch, NewestFirst: history.NewestFirst,
+		FirstBatch: max(history.FirstBatch, 1), Batch: history.LastBatch, NewestFirst: history.NewestFirst, AllInstruments: history.AllInstruments,
 	}
 	if history.EndedOrderID != nil {
 		query.Kind, query.FirstOrderID = wire.QueryOrderEnd, *history.EndedOrderID
@@ -75,7 +76,7 @@ func (r *Reader) listHistoryShards(history *HistoryQuery) (shards []int) {
 			return protocol.ShardOf(instrument, r.getShardCount()) == shard
 		}
 		isSelected := len(history.Shards) == 0 || slices.Contains(history.Shards, shard)
-		if isSelected && (len(history.Traders) > 0 || slices.ContainsFunc(history.Instruments, isOnShard)) {
+		if isSelected && (len(history.Traders) > 0 || history.AllInstruments || slices.ContainsFunc(history.Instruments, isOnShard)) {
 			shards = append(shards, shard)
 		}
 	}

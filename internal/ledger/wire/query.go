@@ -66,6 +66,8 @@ type Query struct {
 	NewestFirst bool
 	// ExtraShards extends a history scan to shards that have the same hosts as Shard.
 	ExtraShards []int
+	// AllInstruments extends a history scan to every instrument.
+	AllInstruments bool
 }
 
 // BatchCount returns the number of batches from FirstBatch to Batch.
@@ -86,6 +88,7 @@ func (q *Query) SelectsSection(section *protocol.Section) (found bool) {
 		_, found = slices.BinarySearch(q.Traders, protocol.TraderID(section.ID))
 	case protocol.SectionInstrument:
 		_, found = slices.BinarySearch(q.Instruments, protocol.InstrumentID(section.ID))
+		found = found || q.AllInstruments
 	}
 	return found
 }
@@ -96,26 +99,28 @@ func (q *Query) Message() node.Message {
 	payload = appendUvarints(payload, uint64(q.Shard), q.Batch, uint64(q.Trader))
 	payload = appendIDs(appendIDs(appendIDs(payload, q.Traders), q.Accounts), q.Instruments)
 	payload = appendUvarints(payload, q.FirstOrderID, uint64(q.Limit), q.FirstBatch)
-	return node.Message{Kind: KindQuery, Payload: appendIDs(codec.AppendBool(payload, q.NewestFirst), q.ExtraShards)}
+	payload = appendIDs(codec.AppendBool(payload, q.NewestFirst), q.ExtraShards)
+	return node.Message{Kind: KindQuery, Payload: codec.AppendBool(payload, q.AllInstruments)}
 }
 
 // DecodeQuery decodes the payload of a KindQuery message.
 func DecodeQuery(payload []byte) (*Query, error) {
 	decoder := newDecoder(payload)
 	return &Query{
-		ID:           decoder.Uint64(),
-		Kind:         QueryKind(decoder.Uint8()),
-		Shard:        decoder.Int(math.MaxUint16),
-		Batch:        decoder.Uvarint(),
-		Trader:       protocol.TraderID(decoder.Uvarint32()),
-		Traders:      readIDs[protocol.TraderID](decoder, math.MaxUint32),
-		Accounts:     readIDs[protocol.AccountID](decoder, math.MaxUint64),
-		Instruments:  readIDs[protocol.InstrumentID](decoder, math.MaxUint32),
-		FirstOrderID: decoder.Uvarint(),
-		Limit:        decoder.Int(MaxReplyRows),
-		FirstBatch:   decoder.Uvarint(),
-		NewestFirst:  decoder.Bool(),
-		ExtraShards:  readIDs[int](decoder, math.MaxUint16),
+		ID:             decoder.Uint64(),
+		Kind:           QueryKind(decoder.Uint8()),
+		Shard:          decoder.Int(math.MaxUint16),
+		Batch:          decoder.Uvarint(),
+		Trader:         protocol.TraderID(decoder.Uvarint32()),
+		Traders:        readIDs[protocol.TraderID](decoder, math.MaxUint32),
+		Accounts:       readIDs[protocol.AccountID](decoder, math.MaxUint64),
+		Instruments:    readIDs[protocol.InstrumentID](decoder, math.MaxUint32),
+		FirstOrderID:   decoder.Uvarint(),
+		Limit:          decoder.Int(MaxReplyRows),
+		FirstBatch:     decoder.Uvarint(),
+		NewestFirst:    decoder.Bool(),
+		ExtraShards:    readIDs[int](decoder, math.MaxUint16),
+		AllInstruments: decoder.Bool(),
 	}, decoder.Finish()
 }
 

@@ -32,6 +32,7 @@ func newExamples() map[string]encodable {
 		"query": &Query{
 			ID: 1, Kind: QueryHistory, Shard: 2, Batch: 300, Trader: 4, Traders: []protocol.TraderID{5, 6}, Accounts: []protocol.AccountID{7},
 			Instruments: []protocol.InstrumentID{8}, FirstOrderID: 9, Limit: 10, FirstBatch: 11, NewestFirst: true, ExtraShards: []int{12},
+			AllInstruments: true,
 		},
 		"reply": &Reply{
 			ID: 1, Status: StatusNotOwner, Bundles: []Bundle{bundle}, ScannedCount: 12, Snapshot: []byte{13},
