@@ -52,7 +52,7 @@ func (a *Archive) ScanHistory(query *wire.Query) (wire.Reply, error) {
 // candidatesByBlock is a cache, keyed by the first batch of the block.
 func (a *Archive) isCandidate(query *wire.Query, batch uint64, candidatesByBlock map[uint64]batchSet) bool {
 	volume := a.findVolume(batch)
-	if len(query.Instruments) > 0 || batch > volume.syncedBatch.Load() {
+	if len(query.Instruments) > 0 || query.AllInstruments || batch > volume.syncedBatch.Load() {
 		return true
 	}
 	block, offset := volume.index.splitBatch(batch)
