@@ -21,6 +21,9 @@ func wrapConnection(socket net.Conn, err error) (net.Conn, error) {
 		return socket, err
 	}
 	raw, err := stream.SyscallConn()
+	if err == nil {
+		err = raw.Control(func(descriptor uintptr) { replaceBBR(int(descriptor), maxShortPathMicroseconds) })
+	}
 	return &connection{stream, raw}, err
 }
 

@@ -3,7 +3,8 @@
 // The runtime assumes that any system call may block: it wakes its monitor thread, which gives the
 // processor to another thread if the call takes 20 us. A socket call never blocks but often takes
 // that long, and each wake-up costs more than the call (journal/node-runtime.md). Deadlines and
-// Close work as usual. Except on Linux, connections are left as they are.
+// Close work as usual. Wrapping also selects a congestion control that suits bursts. Except on
+// Linux, connections are left as they are.
 package rawsocket
 
 import (

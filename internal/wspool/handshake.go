@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"github.com/gobwas/ws"
+
+	"kiwara.example/kiwara/internal/rawsocket"
 )
 
 // responseWriteTimeout bounds the write of the response to a handshake.
@@ -45,7 +47,7 @@ func (p *Pool) Upgrade(writer http.ResponseWriter, request *http.Request) (*Conn
 // Dial connects to a ws or wss URL. ctx bounds only the handshakes. The caller must Start the connection.
 func (p *Pool) Dial(ctx context.Context, url string, tlsConfig *tls.Config) (*Connection, error) {
 	dialer := ws.Dialer{TLSConfig: tlsConfig, NetDial: func(ctx context.Context, network, address string) (net.Conn, error) {
-		conn, err := new(net.Dialer).DialContext(ctx, network, address)
+		conn, err := rawsocket.Dial(ctx, network, address)
 		if err != nil {
 			return nil, err
 		}
