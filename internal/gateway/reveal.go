@@ -84,12 +84,12 @@ func (g *Gateway) expectReveals(batch uint64, admitted members, noticeAt time.Du
 // never dropped, because its bytes were reserved when its envelope was accepted.
 func (g *Gateway) forwardReveals(session *Session, batch uint64, openings []opening) {
 	if batch <= g.ledger.Watermark() || batch > g.notices.cutBatch+g.network.Parameters.MaxUnsettledBatches {
-		g.saturation.recordReveals(len(openings), true)
+		g.recordReveals(len(openings), true)
 		session.dropOpenings(openings)
 		return
 	}
 	reveals := g.getReveals(batch)
-	g.saturation.recordReveals(len(openings), reveals.deadline > 0 && g.environment.Now() > reveals.deadline)
+	g.recordReveals(len(openings), reveals.deadline > 0 && g.environment.Now() > reveals.deadline)
 	hadMembers := len(reveals.members) > 0
 	var dropped []opening
 	accepted := slices.DeleteFunc(openings, func(candidate opening) bool {
@@ -114,6 +114,13 @@ func (g *Gateway) forwardReveals(session *Session, batch uint64, openings []open
 		g.flushReveals(reveals)
 	}
 	g.scheduleRevealFlush(reveals)
+}
+
+func (g *Gateway) recordReveals(count int, isLate bool) {
+	g.saturation.recordReveals(count, isLate)
+	if isLate {
+		g.environment.Metrics().AddCounter("late_reveals", uint64(count))
+	}
 }
 
 func (s *Session) dropOpenings(dropped []opening) {
