@@ -66,7 +66,7 @@ func runAssignment(ctx context.Context, coordinator *link) error {
 	commands := make(chan command, commandStop)
 	go func() { cancel(readCommands(coordinator, commands)) }()
 
-	memory.ReserveHeap(generatorHeapModel.computeReservedBytes(task.Workload, task.Count))
+	memory.ReserveHeap(generatorHeapModel.computeReservedBytes(task.Workload, task.Count, task.CountPerMachine))
 	generator, err := loadgen.Connect(ctx, loadgen.Options{
 		Workload: task.Workload, Network: network, Index: task.Index, Count: task.Count, RecordHistory: true,
 	})

@@ -28,18 +28,19 @@ var (
 const maxReservedMemoryShare = 0.12
 
 // computeReservedBytes returns the heap of each of processCount processes, or 0
-// if this machine is short of memory.
-func (m heapModel) computeReservedBytes(load *workload.Workload, processCount int) int64 {
+// if this machine is short of memory for the localCount of them that it runs.
+func (m heapModel) computeReservedBytes(load *workload.Workload, processCount, localCount int) int64 {
 	totalBytes := m.perAccount*float64(load.Accounts) + m.perConnection*float64(load.Connections) + m.perOperationPerSecond*load.MaxRate()
-	if totalBytes > maxReservedMemoryShare*readAvailableBytes() {
+	processBytes := totalBytes / float64(processCount)
+	if processBytes*float64(localCount) > maxReservedMemoryShare*readAvailableBytes() {
 		return 0
 	}
-	return int64(totalBytes) / int64(processCount)
+	return int64(processBytes)
 }
 
 // ComputeCoordinatorHeapBytes returns the heap to reserve in the process that calls Run.
 func ComputeCoordinatorHeapBytes(load *workload.Workload) int64 {
-	return checkerHeapModel.computeReservedBytes(load, 1)
+	return checkerHeapModel.computeReservedBytes(load, 1, 1)
 }
 
 // readAvailableBytes returns 0 on a system without /proc.

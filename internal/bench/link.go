@@ -10,7 +10,7 @@ import (
 )
 
 // linkVersion changes with the messages below and with the history encoding.
-const linkVersion = 1
+const linkVersion = 2
 
 // link is the TCP connection between the coordinator and one generator. The
 // coordinator sends an assignment, commandStart and commandStop, in that order.
@@ -32,7 +32,9 @@ type assignment struct {
 	Workload     *workload.Workload
 	Network      protocol.NetworkFile
 	Index, Count int
-	IsProfiled   bool
+	// CountPerMachine is the number of generators that are known to share a machine's memory.
+	CountPerMachine int
+	IsProfiled      bool
 }
 
 type command uint8
