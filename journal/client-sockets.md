@@ -3,7 +3,7 @@
 ## Problem
 
 `peak` with 40,000 connections failed 34% to 88% of its operations, and some runs had a delay of 5 s that nobody could explain. Each
-connection had two goroutines at each end. Profiles put 60% of a gateway and 40% of a generator into reading and writing them.
+connection had two goroutines at each end. Profiles put 65% of a gateway and 40% of a generator into reading and writing them.
 A trader with one order in a batch causes four messages: the envelope, its acknowledgment, the reveal and the settlement.
 
 "Zen 3" and "Zen 5" are the machines of [benchmarks.md](../docs/benchmarks.md). Zen 5 ran other jobs throughout, so its latencies rank nothing.
@@ -42,8 +42,11 @@ So cache misses triple the kernel's cost, and a wake-up doubles or triples that.
 | Shared goroutines for the SDK's timers and callbacks | The same, generator cores in `newstack` and `schedule` | 0.91 | 0.35, at 175,000/s |
 | Both | Zen 5, `peak`, one run: cores of gateways + generators | 3.9 + 5.4 | 2.1 + 3.9 |
 | Credentials of waiting sessions verified together | Zen 5, one run: time until 8,000 clients of a killed gateway have streams again | 4.4 s | 1.9 s |
+| 7 threads per local gateway instead of 4, and 8 per generator instead of 6 | Zen 3, 40,000 connections, alternating runs, p99 ms | 508, 442, 472 | 430, 430, 433 |
+| The same | Zen 3, 500,000/s, `--time-scale 0.15`, p99 ms | 467, 462, 463 | 453, 470, 452 |
 
-The third row also contains changes to the event loop and the publisher. Two changes were not measured by themselves: the delayed probe of a client
+The third row also contains changes to the event loop and the publisher. In the fifth, the host happened to delay the runs with fewer threads more.
+Two changes were not measured by themselves: the delayed probe of a client
 that has just become busy (about 10,000 messages a second, by arithmetic), and the failover rule below.
 
 ## The 5 s delay was a reconnect storm
@@ -69,6 +72,6 @@ client stays longer on a gateway that is really slow, and may use its three free
 
 ## What remains
 
-System calls are about 70% of the gateway's socket workers. Decoding a frame still allocates, and is 4% of a gateway with 40,000 connections.
+System calls are about 65% of the gateway's socket workers. Decoding a frame still allocates, and is 4% of a gateway with 40,000 connections.
 A collection there marks about 120 MB and takes 100 to 290 ms beside the workers on the busy machine, which is no shorter than before.
 A mass failover is bound by handshakes and by the admission ceiling, as the figures above show.

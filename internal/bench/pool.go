@@ -18,7 +18,7 @@ import (
 )
 
 const (
-	maxGeneratorThreads = 6
+	maxGeneratorThreads = 8
 	// segmentQueueLength bounds the decoded history that waits for the checker.
 	segmentQueueLength = 256
 )

@@ -20,7 +20,7 @@ const (
 
 // maxThreadsByRole caps GOMAXPROCS. Dozens of processes share the machine, and each would
 // otherwise run a garbage collection worker and an idle scheduler thread on every CPU.
-var maxThreadsByRole = map[node.Role]int{node.RoleMatcher: 6, node.RoleLedger: 2, node.RoleGateway: 4}
+var maxThreadsByRole = map[node.Role]int{node.RoleMatcher: 6, node.RoleLedger: 2, node.RoleGateway: 7}
 
 func (c *Cluster) createFiles() (err error) {
 	c.genesis.Matchers, c.genesis.Ledgers, c.genesis.Gateways = nil, nil, nil
