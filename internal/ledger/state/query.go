@@ -80,12 +80,19 @@ func (s *State) readBalances(query *wire.Query) wire.Reply {
 			balances = append(balances, wire.Balance{Account: id, Asset: held.asset, Amount: held.amount})
 		}
 	}
-	// A holding is never removed, so each undone balance of these accounts is in the list.
+	// removedAmounts holds the balances that have become zero since, under keys without an amount.
+	removedAmounts := map[wire.Balance]int64{}
 	for balance := range iterateUndone(s, query.Batch, (*undoLog).getBalances) {
 		if index, found := slices.BinarySearchFunc(balances, *balance, wire.CompareBalanceKeys); found {
 			balances[index] = *balance
+		} else if _, isQueried := slices.BinarySearch(query.Accounts, balance.Account); isQueried {
+			removedAmounts[wire.Balance{Account: balance.Account, Asset: balance.Asset}] = balance.Amount
 		}
 	}
+	for key, amount := range removedAmounts {
+		balances = append(balances, wire.Balance{Account: key.Account, Asset: key.Asset, Amount: amount})
+	}
+	slices.SortFunc(balances, wire.CompareBalanceKeys)
 	return wire.Reply{Balances: slices.DeleteFunc(balances, func(balance wire.Balance) bool { return balance.Amount == 0 })}
 }
 

@@ -160,11 +160,23 @@ func (s *State) createAccount(id protocol.AccountID, owner protocol.TraderID) {
 	s.findAccount(id).owner = owner
 }
 
-// getHolding inserts a zero holding if a has none of asset.
-func (a *account) getHolding(asset protocol.AssetID) *holding {
-	index, found := slices.BinarySearchFunc(a.holdings, asset, func(held holding, asset protocol.AssetID) int {
+func (a *account) findHolding(asset protocol.AssetID) (index int, found bool) {
+	return slices.BinarySearchFunc(a.holdings, asset, func(held holding, asset protocol.AssetID) int {
 		return cmp.Compare(held.asset, asset)
 	})
+}
+
+// removeHolding frees an existing holding, so that units which pass through many accounts leave nothing behind.
+func (a *account) removeHolding(asset protocol.AssetID) {
+	index, _ := a.findHolding(asset)
+	if a.holdings = slices.Delete(a.holdings, index, index+1); 4*len(a.holdings) < cap(a.holdings) {
+		a.holdings = append([]holding(nil), a.holdings...)
+	}
+}
+
+// getHolding inserts a zero holding if a has none of asset.
+func (a *account) getHolding(asset protocol.AssetID) *holding {
+	index, found := a.findHolding(asset)
 	if !found {
 		a.holdings = slices.Insert(a.holdings, index, holding{asset: asset})
 	}

@@ -116,6 +116,26 @@ func TestRestoredStateContinuesIdentically(t *testing.T) {
 	}
 }
 
+func TestZeroBalanceIsFreedAndItsVersionsStayReadable(t *testing.T) {
+	state := New(protocoltest.NewGenesis(), []int{0})
+	holdingCount, amounts := len(state.findAccount(4).holdings), []int64{protocoltest.InitialBalance, 0, 7, 0}
+	for batch := 1; batch < len(amounts); batch++ {
+		record := protocol.Record{Kind: protocol.RecordPosting, Posting: protocol.Posting{Account: 4, Delta: amounts[batch] - amounts[batch-1], Balance: amounts[batch]}}
+		bundle := &wire.Bundle{Slices: []wire.Slice{{Data: protocol.AppendSection(protocol.AppendSliceHeader(nil), protocol.SectionTrader, 2, record.Append(nil))}}}
+		bundle.Certificate.Header.Batch = uint64(batch)
+		require.NoError(t, state.Apply(bundle))
+	}
+	require.Len(t, state.findAccount(4).holdings, holdingCount-1)
+	for batch, amount := range amounts {
+		expected := wire.Balance{Account: 4, Amount: amount}
+		if amount == 0 {
+			expected = wire.Balance{Account: 4, Asset: 1, Amount: protocoltest.InitialBalance}
+		}
+		reply := state.AnswerQuery(&wire.Query{Kind: wire.QueryBalances, Batch: uint64(batch), Trader: 2, Accounts: []protocol.AccountID{4}})
+		require.Equal(t, expected, reply.Balances[0], "batch %d", batch)
+	}
+}
+
 func newFixtureSnapshot() []byte {
 	state := New(protocoltest.NewGenesis(), []int{1})
 	state.batch = 7

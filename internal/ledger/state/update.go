@@ -151,7 +151,9 @@ func (a *sliceApplier) applyPosting(queued *update) error {
 		return fmt.Errorf("%+v: previous balance is %d, expected %d", *posting, held.amount, posting.Balance-posting.Delta)
 	}
 	a.undo.balances = append(a.undo.balances, wire.Balance{Account: posting.Account, Asset: posting.Asset, Amount: held.amount})
-	held.amount = posting.Balance
+	if held.amount = posting.Balance; held.amount == 0 {
+		queued.account.removeHolding(posting.Asset)
+	}
 	return nil
 }
 
