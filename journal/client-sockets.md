@@ -59,6 +59,8 @@ The kernel counted no backlog drop and no retransmission timeout in such a run, 
 
 Now a client with few late operations leaves only after three late batches that span 3 s, and credentials are verified in groups. The price is that a light
 client stays longer on a gateway that is really slow, and may use its three free withholding incidents there.
+With 400 connections at 6,000 operations/s and one of three gateways slow for 6 s of an 8 s phase, 7.0% of the operations failed, against 3.2% under the old rule
+and 4.3% with a span of 7 batches (one run each; no honest trader paid a fee). The longer span was kept, because the storm above failed 96%.
 
 ## Failures and wrong guesses
 
