@@ -6,6 +6,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"kiwara.example/kiwara/internal/parallel"
 )
 
 const (
@@ -21,18 +23,21 @@ func EnableHugePages() {
 	if unix.Sysinfo(&system) != nil {
 		return
 	}
-	adviseHeap(int64(min(maxHugePageHeapBytes, float64(system.Totalram)*float64(system.Unit)/2)), unix.MADV_HUGEPAGE)
+	adviseHeap(int64(min(maxHugePageHeapBytes, float64(system.Totalram)*float64(system.Unit)/2)), unix.MADV_HUGEPAGE, 1)
 }
 
 // populateHeap faults in the next sizeBytes of the heap. The runtime believes that it has released
-// those pages, so it leaves them resident.
-func populateHeap(sizeBytes int64) { adviseHeap(sizeBytes, unix.MADV_POPULATE_WRITE) }
+// those pages, so it leaves them resident. In a virtual machine whose host must supply the pages,
+// one thread takes several seconds per GiB.
+func populateHeap(sizeBytes int64) {
+	adviseHeap(sizeBytes, unix.MADV_POPULATE_WRITE, parallel.CountWorkers())
+}
 
 // adviseHeap gives advice, which must not change any content, for the next sizeBytes of the heap.
 //
 // The runtime never unmaps heap addresses and allocates from the lowest free ones. So this function grows the heap
 // without touching it, frees those addresses again and then marks them.
-func adviseHeap(sizeBytes int64, advice uintptr) {
+func adviseHeap(sizeBytes int64, advice uintptr, workerCount int) {
 	blocks, addresses := make([][]byte, sizeBytes/blockBytes), make([]uintptr, sizeBytes/blockBytes)
 	for i := range blocks {
 		blocks[i] = make([]byte, blockBytes)
@@ -40,9 +45,7 @@ func adviseHeap(sizeBytes int64, advice uintptr) {
 	}
 	runtime.KeepAlive(blocks)
 	debug.FreeOSMemory()
-	for _, address := range addresses {
-		if _, _, errno := unix.Syscall(unix.SYS_MADVISE, address, blockBytes, advice); errno != 0 {
-			return
-		}
-	}
+	parallel.Run(len(addresses), workerCount, func(i int) {
+		_, _, _ = unix.Syscall(unix.SYS_MADVISE, addresses[i], blockBytes, advice) // An older kernel may refuse it.
+	})
 }
