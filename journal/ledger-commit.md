@@ -118,6 +118,9 @@ got two. A separate pass for the gateways' summary would have used up that gain,
 Reusing the protobuf messages cut the allocations of `BenchmarkEncodeDeliveries` from 12,673 to 1,679, but its time only
 from 7.0 to 6.5 ms. The encoding now runs during the ledger's sync instead.
 
+These changes were not isolated in a whole-cluster run. Three alternating pairs of `peak` runs coincided with a load
+average of up to 107, and 16% to 89% of the operations failed on both sides.
+
 ## Attempts without a gain
 
 | Attempt | Result |
