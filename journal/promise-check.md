@@ -62,8 +62,8 @@ each reported, so the checks can fail.
 | A lagging gateway rejected a settled new key as unregistered, which stops an SDK client permanently | Reading; 12 attempts on real processes missed the race | Fixed in 2cdf976 |
 | `kiwara bench` did not report failed reads, never gave market data to the checker, and did not say when its directory was a tmpfs | Reading | Fixed in 4802c48 |
 | After a full restart at 250,000/s, the resent backlog made 99,000 acknowledged operations unrevealed, and the gap was 8.3 s | One run on a busy machine | Addressed by cfb81f7 and 8c46407; that run was not repeated |
-| A gateway delayed by 150 ms makes nearly all of its traders' orders unrevealed (83,000/s of 250,000/s). The SDK stays on it, and honest traders pay the fee from the fourth incident | A run | Addressed by f3f5e49 and de9e212: the SDKs leave such a gateway. This check has not confirmed that at 250,000/s |
-| A vote log is still truncated at its first damaged record. Damage on every holder of a finalized block would destroy it | Reading | Open; needs more than two damaged matchers |
+| A gateway delayed by 150 ms makes nearly all of its traders' orders unrevealed (83,000/s of 250,000/s). The SDK stays on it, and honest traders pay the fee from the fourth incident | A run | Addressed by f3f5e49 and de9e212: the SDKs leave such a gateway. In 0.2.0, a delay of 3.6 s at 250,000/s cost 34,000 operations, 99% of them in its first second |
+| A vote log is still truncated at its first damaged record. Damage on every holder of a finalized block would destroy it | Reading | Fixed in 0.2.0 |
 | With two replicas rolled back and the third down, a new client read batch 120 after batch 132 had settled | A run | Open; P4 permits it, since that client had seen no batch |
 
 Both losses were invisible to the simulator, because it damages one ledger disk and two matcher disks at most. Within that model,
@@ -110,8 +110,73 @@ A copy of the check that rereads all 200 traders and uses the narrower plaintext
 seed 100030: two replicas, and one bit on every ledger node. It gave one warning, the open stale read above: a new client read batch 99
 after batch 116 had settled. Both versions take `unrevealed` on trust, and ignore audit findings after bit flips.
 
+## Release 0.2.0
+
+A third model, which wrote none of the code, read the changes since 0.1.0 (d10009d) in the matcher, admission, exchange, consensus,
+storage, ledger, gateway, transport, socket and Go SDK code against the list above, and extended the check to 21 scenarios. It did not read the assembly.
+
+| Further promise | Check |
+|---|---|
+| Speculation changes when a result is ready, never its bytes | 1% to 50% of reveals delayed by up to 170 ms, at 6,000 operations/s. Proxies delay the gateways' links to up to six matchers by 10 to 400 ms, with liars and gateway crashes. An instrumented build counted 5,153 book rollbacks and 5,127 retracted reveal chunks |
+| A stream is complete wherever and whenever it starts | In every scenario, clients connect to any gateway at random points of a batch, trade and leave. Half resume after an earlier batch |
+| A lost checkpoint costs only time; a flipped bit on every matcher loses nothing | Everything is killed. One matcher is rolled back, one keeps its checkpoint and loses a log or its certificates, two get a corrupt checkpoint, and all a flipped log bit. Also at 250,000/s |
+| The data of 0.1.0 opens whole, and its clients keep working | Clients built from the 0.1.0 SDK trade through an upgrade after batch 280: once after SIGTERM, and once after SIGKILL with acknowledged batches unsettled |
+| No data race | Nodes and clients built with `-race`, under overlapping faults |
+| P7: no early close. P8: no leak | No batch with a withheld or late reveal settles within the window. Goroutines and descriptors are bounded after the clients have left |
+
+### Changes to the check
+
+| Check | Now |
+|---|---|
+| A refused envelope that settles | Is excused only if another client forwarded it before that batch's first reveal |
+| Leaked plaintext | Only bodies that were also revealed are excluded. All files are also searched for the salt of every unrevealed envelope |
+| Rereads | 200 traders from each replica again, with a longer timeout, since no promise bounds their duration |
+| `kiwara audit` | Must be clean after bit flips too |
+| More than two lost vote logs | Deletes the logs. With flipped bits the scenario failed, because the network rightly no longer halts |
+
+Two failures were errors of the extension: it searched for the all-zero salt of envelopes that were never sealed, and it read a counter that had just been removed.
+
+### Defects
+
+All three came from reading. No run on real processes found one.
+
+| Defect | State |
+|---|---|
+| A new ticker stream missed the tickers of its first batch if an older filter had selected that batch's excerpts. A test of each millisecond offset failed at 3 of 30, and passed on 0.1.0 | Fixed in c91b84d and 5535e55 |
+| A checkpoint with a valid checksum and invalid content, as after a memory error, made every start fail | Fixed in 598a6ee |
+| Matchers freed zero balances, but ledger nodes kept them until a restart | Fixed in 0bcc923 |
+
+### Tests that changed since 0.1.0
+
+No existing workload, seed, simulator invariant or checker rule was relaxed, and the simulator still finds all ten injected bugs.
+
+| Test | Change | Assessment |
+|---|---|---|
+| `TestNormalPathNeedsNoFetch` | Matchers know batch 28, not 30 | Weaker. It again requires 30, after the documented 300 ms |
+| `TestWrongResultsOfTwoMatchersAreReplaced` | Large slices only | Weaker. The small case is a test again |
+| Leaving a slow gateway, in both SDKs | Eight operations per late batch, not one | The promise itself is weaker, and documented. New tests cover light clients, which can now use up all three free withholding incidents before they leave |
+| Simulated matchers | Start with the initial vote log | Right, as `kiwara init` does so. Random seeds no longer cover a first start with empty logs, which can still halt |
+| The simulator's fault table | Has `bit_flips` too | Stricter, but an old seed no longer gives its old run. Scripted tests cover what those seeds found |
+| The checker's model | Omits the new balance limit | Only unit tests cover that limit |
+| `TestHistoryHoldsExactlyTheRequestedSections`, `TestCorruptedStateFailsTheBatch`, `TestReaderStartsAtTheWatermarkDespiteAWipedReplica`, `TestStalledDownloadFallsBackToAnOlderSnapshot`, the gateway server's clock, the field arithmetic | Rewritten for the new code | As strict |
+
+### Result
+
+On 0bcc923 with seed 9137, all 21 scenarios had no violation: 8.3 million operations, 6,143 batches, 192,292 reads and market updates,
+and 38,279 history reads and streams. The load average reached 65 on 32 cores. After each fault a new order settled within 3.1 s, except with the race
+detector, where it twice took longer than 5 s (8.4 and 5.5 s). Under mixed liars, 0 of 32,712 honest envelopes failed, at a p99 of 536 ms
+(372 ms in an earlier run). At 250,000/s, with faults for most of the run, 8.1% of operations were refused and 0.8% were unrevealed without being withheld.
+
+| Further check | Result |
+|---|---|
+| 0.1.0 ran a quarter of `workloads/peak.json`, and was killed | The new audit recomputed 134 results, of 3.6 million operations. The new nodes resumed within 16 s on two threads each, and the audit of 0.1.0 accepted their later, empty batches |
+| The TypeScript SDK of 0.1.0, with its own tests | 21 of 21 pass against the new binary |
+| Go SDK API, schema, configuration fields, each command's help, metric names | Only additions, except that the undocumented stage `wait_for_verification` is now `wait_for_verdicts` |
+| `kiwara bench` built with `-race`: 1,200 connections and seven faults | No race and no violation |
+| Simulator seeds 7,700,001 to 7,701,500 | Pass |
+
 ## Not covered
 
-Power loss and torn writes on real disks, one-way partitions, clock faults, liars other than the shipped behaviours, memory growth,
-fairness under overload, other CPU architectures, registrations, listings and halts, amendments, the TypeScript SDK, the console and the
-FIX bridge. No run had more than a few hundred batches or more than 20,000 accounts.
+Power loss and torn writes on real disks, one-way partitions, clock faults, liars other than the shipped behaviours, heap growth,
+fairness under overload, other CPU architectures, halts, amendments, the balance limit, slices above 32 MiB, the console and the
+FIX bridge. No scenario had more than about 500 batches or more than 20,000 accounts.
