@@ -57,6 +57,43 @@ the free list of order slots. A sweeping cursor (3631ef2) took its first phase f
 That trader remains the limit, so cores beyond four gain little. The next step would be to apply its orders speculatively per
 instrument, with a serial fallback when funds run short or IDs collide. It was not built.
 
+## Second pass
+
+[Speculative clearing](speculative-clearing.md) took most of this work off the critical path, so total CPU time became the aim. A matcher spent 1.3 us per
+operation and the benchmark 0.9 to 1.1, with the same shares per phase. Evicting the caches before each batch changed nothing (14.8 ms either way), because
+generating a batch already does.
+
+Runs of one binary differed by up to 60%. Comparisons became usable when the variants ran together and were stopped and continued in turn every 0.5 s.
+Each row is one such comparison, in ms on one core:
+
+| Change | Case | Before | After |
+|---|---|---|---|
+| Index tables with tags in 32-byte buckets instead of linear probing; both sides of a heap in one bucket | `peak` | 57.3 | 54.6 |
+| One call per prefetched range; prefetch passes over lists by kind | `peak` | 54.6 | 51.9 |
+| Cache level indexes; prefetch removed entries and instruments | `peak` | 51.9 | 49.8 |
+| Validate and list participants in parallel | `peak` | 49.8 | 48.6 |
+| A stack of free book entries instead of a linked list (four cores) | `hot_instrument` | 21.9 | 19.7 |
+| Stop streaming a busy trader's order slots (four cores) | `peak` | 18.9 | 18.0 |
+| Search levels from the best price; prefetch envelopes | `five_million_orders` | 60.3 | 57.7 |
+
+These measured no gain and were not kept: routing in parallel (19.1 against 18.9 ms), twice the tasks, prefetch groups of 32, and building orders and
+book changes in place.
+
+Three comparisons with release 0.1.0 on four cores, at load averages of 10 to 108. They include the separate commit, which by itself added 3 to 14%.
+
+| Case | Release 0.1.0 | Now | Now, until the result |
+|---|---|---|---|
+| `peak` | 18.5, 20.9, 16.6 | 16.6, 20.6, 15.5 | 14.7, 18.9, 14.0 |
+| `ten_times_the_operations` | 147, 138, 129 | 114, 126, 106 | 98, 112, 94 |
+| `single_signature` | 20.4, 21.7, 18.5 | 19.7, 21.0, 17.8 | 18.4, 18.9, 16.3 |
+| `hot_instrument` | 26.5, 21.4, 19.0 | 16.2, 18.2, 13.7 | 14.5, 16.2, 12.8 |
+| `five_thousand_ticks` | 21.4, 17.6, 17.3 | 21.2, 17.3, 17.2 | 18.8, 15.8, 16.1 |
+| `five_million_orders` | 27.2, 21.5, 19.9 | 20.9, 17.7, 19.3 | 19.4, 16.0, 17.4 |
+| `idle` | 0.37, 0.42, 0.39 | 0.60, 0.49, 0.46 | 0.59, 0.48, 0.45 |
+
+The budget is still missed. The profile is flat: stalled prefetches take 11%, and no other line more than 4%. With 5 million orders, the slowest batch of a run
+took 210 to 250 ms, and the profile attributes that to copying lists as they grow. Paged lists would avoid it, and were not built.
+
 ## Costs that one trader could impose
 
 The first version scanned a trader's orders for each cancel-all, and whenever one of its orders expired. With a million open orders a
