@@ -16,6 +16,13 @@ const nonceSuffixBits = 10
 // cancelSeparationPeriod is how long cancels get their own envelopes after an overloaded refusal.
 const cancelSeparationPeriod = 2 * time.Second
 
+// For congestionPeriod after a late reveal, a client sends at most congestedFlushesPerBatch messages
+// per batch interval. That relieves a gateway at the limit of its packet rate, which refusals do not.
+const (
+	congestionPeriod         = 5 * time.Second
+	congestedFlushesPerBatch = 3
+)
+
 // maxUnsealedEnvelopes is the count at which a message's cost is negligible beside its signatures.
 const maxUnsealedEnvelopes = 64
 
@@ -38,6 +45,7 @@ type bundlerState struct {
 	flushCount                uint64
 	cutPhase                  cutPhase
 	flushedAt, overloadedAt   time.Time
+	lateRevealAt              time.Time
 	// separatesCancels changes only while no envelope is open.
 	separatesCancels bool
 
@@ -133,7 +141,8 @@ func (c *Core) scheduleFlush() {
 		return
 	}
 	now := c.environment.Now()
-	delay := min(c.config.BundleInterval-now.Sub(bundler.flushedAt), c.config.BundleInterval)
+	interval := c.getBundleInterval(now)
+	delay := min(interval-now.Sub(bundler.flushedAt), interval)
 	if slack := bundler.cutPhase.computeSlack(now); slack > 0 && c.config.BundleInterval > 0 {
 		delay = max(delay, slack/2+slack/2*time.Duration(drawUint16(c.environment))>>16)
 	}
@@ -148,6 +157,13 @@ func (c *Core) scheduleFlush() {
 			c.flushEnvelopes()
 		}
 	})
+}
+
+func (c *Core) getBundleInterval(now time.Time) time.Duration {
+	if c.config.BundleInterval > 0 && now.Sub(c.bundler.lateRevealAt) < congestionPeriod {
+		return max(c.config.BundleInterval, c.config.Network.Parameters.BatchInterval()/congestedFlushesPerBatch)
+	}
+	return c.config.BundleInterval
 }
 
 // flushEnvelopes seals and sends every open envelope.

@@ -114,6 +114,28 @@ func TestBundlingKeepsTradersApart(t *testing.T) {
 	require.True(t, otherTrader.CancelOnly)
 }
 
+func TestLateRevealLengthensTheBundleInterval(t *testing.T) {
+	h := newHarness(t, Config{StallTimeout: time.Hour})
+	countFlushesPerBatch := func() int {
+		sealTimes := map[time.Time]bool{}
+		var envelopes []*Envelope
+		for range testNetwork.Parameters.BatchInterval() / defaultBundleInterval {
+			envelopes = append(envelopes, h.submitOperations(1, newPlaceOrder(1)))
+			h.advanceTime(defaultBundleInterval)
+		}
+		for _, envelope := range envelopes {
+			sealTimes[envelope.SealedAt] = true
+		}
+		delete(sealTimes, time.Time{})
+		return len(sealTimes)
+	}
+	h.settleEnvelope(startBatch+1, 1, protocol.OutcomeUnrevealed)
+	h.advanceTime(congestionPeriod / 2)
+	require.Equal(t, 1+congestedFlushesPerBatch, countFlushesPerBatch(), "the first operation is sent at once")
+	h.advanceTime(congestionPeriod / 2)
+	require.EqualValues(t, testNetwork.Parameters.BatchInterval()/defaultBundleInterval, countFlushesPerBatch())
+}
+
 func TestOverloadSeparatesIndependentCancels(t *testing.T) {
 	h := newHarness(t, Config{})
 	h.deliverMessages(newRefusal(overloaded, h.submitOperations(1, newPlaceOrder(1))))

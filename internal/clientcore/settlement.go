@@ -89,6 +89,9 @@ func (c *Core) applyOutcome(envelope *Envelope, batch uint64, records TraderReco
 	envelope.Results, envelope.Creations, envelope.Settled = slices.Clone(outcome.Results), slices.Clone(outcome.Creations), records
 	c.finishEnvelope(envelope, Status(outcome.Status), batch)
 	c.connection.reveals.observeOutcome(envelope)
+	if envelope.Status == StatusUnrevealed && envelope.Fault == (Fault{}) {
+		c.bundler.lateRevealAt = c.environment.Now()
+	}
 }
 
 // expireEnvelopes ends the envelopes whose outcome would have arrived by settledBatch.
