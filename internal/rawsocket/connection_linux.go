@@ -36,8 +36,10 @@ func (c *connection) Read(buffer []byte) (int, error) {
 }
 
 func (c *connection) Write(buffer []byte) (totalCount int, err error) {
-	for count := 0; totalCount < len(buffer) && err == nil; totalCount += count {
+	for totalCount < len(buffer) && err == nil {
+		var count int
 		count, err = transferBytes(c.raw.Write, syscall.SYS_WRITE, buffer[totalCount:], true)
+		totalCount += count
 	}
 	return totalCount, err
 }
