@@ -43,3 +43,19 @@ after the expected cut, which leaves 0.7%. With two of every seven cuts 120 ms l
 
 The 1,407 ms run was overloaded on a busy host and is left out of the other columns. Latency fell although operations wait longer, probably
 because the submissions moved out of the 60 ms after a cut, when acknowledgments, reveals and the previous batch's clearing compete for the cores.
+
+## Holding longer, and shorter
+
+`missed_cut_share` now shows what holding costs. I expected fewer messages to lower the latency, and the opposite happened. Quiet Zen 3, `--time-scale 0.2`, alternating:
+
+| Workload | Variant | Settlement p99 (ms) | Held past a cut (%) | Generator cores |
+|---|---|---|---|---|
+| `peak` | As above | 396, 400, 403 | 0.16, 0.27, 0.27 | 3.9 |
+| | Margin 22 ms, a quarter of the drift | 412, 410, 405 | 0.44, 0.40, 0.41 | 3.6 to 3.8 |
+| 500,000/s | 50% to 100% of the slack | 530, 480, 450 | 4.8, 1.4, 0.9 | 5.3 to 5.6 |
+| | 17% to 83% | 470, 451, 450 | 0.9, 0.7, 0.8 | 6.0 to 6.1 |
+| One signature each | 50% to 100% | 615 (7.6% failed), 474, 497 | 4.8, 0.7, 0.8 | 6.2 to 6.3 |
+| | 17% to 83% | 508 (0.8% failed), 441, 453 | 1.4, 0.1, 0.2 | 6.3 to 6.4 |
+
+The host was contended during the first pair of the last four rows, and somewhat more in each run of the narrower range. The third pair is the cleanest: equal at
+500,000/s, and 44 ms apart with one signature per operation. The wider range costs 15% more messages in the unit test's model, so only clients that do not bundle use it.

@@ -11,6 +11,7 @@ Once signatures were cheap, no function stood out. A profile of all processes at
 | The slack and the threads | Zen 3, `peak`, p99 ms | 487, 459, 456 | 457, 452, 455 | Yes |
 | Sign large flushes outside the connection's lock | Busy Zen 5, one signature each, p99 ms, one run | 3,043 | 733 | Yes |
 | Close early after a wrong reveal | Zen 5, `quote_heavy`, acknowledgment to publication, p50 ms | 254 (busy machine) | 72 | Yes |
+| Run the checker at niceness 10 | Zen 3, 500,000/s, p99 ms; the ranges overlap | 464, 462, 480 | 467, 456, 459 | Yes |
 | Profile-guided build | Zen 5, 500,000/s, cores, one run | 24.3 | 23.9 | No |
 | 8 gateways and generators instead of 4 | Zen 5, 40,000 connections, failed | 5%, 7% | 30%, 72% | No |
 

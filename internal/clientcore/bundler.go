@@ -144,7 +144,7 @@ func (c *Core) scheduleFlush() {
 	interval := c.getBundleInterval(now)
 	delay := min(interval-now.Sub(bundler.flushedAt), interval)
 	if slack := bundler.cutPhase.computeSlack(now); slack > 0 && c.config.BundleInterval > 0 {
-		delay = max(delay, slack/2+slack/2*time.Duration(drawUint16(c.environment))>>16)
+		delay = max(delay, c.drawHoldTime(slack))
 	}
 	if delay <= 0 {
 		c.flushEnvelopes()
@@ -164,6 +164,16 @@ func (c *Core) getBundleInterval(now time.Time) time.Duration {
 		return max(c.config.BundleInterval, c.config.Network.Parameters.BatchInterval()/congestedFlushesPerBatch)
 	}
 	return c.config.BundleInterval
+}
+
+// drawHoldTime returns a random part of slack. A late flush saves messages and signatures, and concentrates
+// verification before the cut. A client that does not bundle saves no signatures, so it spreads its flushes more.
+func (c *Core) drawHoldTime(slack time.Duration) time.Duration {
+	shortest, span := slack/2, slack/2
+	if c.config.MaxOperationsPerEnvelope == 1 {
+		shortest, span = slack/6, slack*2/3
+	}
+	return shortest + span*time.Duration(drawUint16(c.environment))>>16
 }
 
 // flushEnvelopes seals and sends every open envelope.
