@@ -66,7 +66,7 @@ func runAssignment(ctx context.Context, coordinator *link) error {
 	commands := make(chan command, commandStop)
 	go func() { cancel(readCommands(coordinator, commands)) }()
 
-	memory.ReserveHeap(generatorHeapModel.computeReservedBytes(task.Workload, task.Count, task.CountPerMachine))
+	memory.ReserveHeap(task.computeHeapBytes())
 	generator, err := loadgen.Connect(ctx, loadgen.Options{
 		Workload: task.Workload, Network: network, Index: task.Index, Count: task.Count, RecordHistory: true,
 	})
@@ -83,6 +83,13 @@ func runAssignment(ctx context.Context, coordinator *link) error {
 	case <-commands:
 		return sendLoad(ctx, coordinator, generator, task, commands)
 	}
+}
+
+func (a *assignment) computeHeapBytes() int64 {
+	if a.IsRemote {
+		return generatorHeapModel.computeDedicatedBytes(a.Workload)
+	}
+	return generatorHeapModel.computeReservedBytes(a.Workload, a.Count)
 }
 
 // readCommands forwards commandStart and commandStop, and returns when the link fails.

@@ -27,20 +27,29 @@ var (
 // maxReservedMemoryShare bounds one role's part of the available memory.
 const maxReservedMemoryShare = 0.12
 
+func (m heapModel) computeTotalBytes(load *workload.Workload) float64 {
+	return m.perAccount*float64(load.Accounts) + m.perConnection*float64(load.Connections) + m.perOperationPerSecond*load.MaxRate()
+}
+
 // computeReservedBytes returns the heap of each of processCount processes, or 0
-// if this machine is short of memory for the localCount of them that it runs.
-func (m heapModel) computeReservedBytes(load *workload.Workload, processCount, localCount int) int64 {
-	totalBytes := m.perAccount*float64(load.Accounts) + m.perConnection*float64(load.Connections) + m.perOperationPerSecond*load.MaxRate()
-	processBytes := totalBytes / float64(processCount)
-	if processBytes*float64(localCount) > maxReservedMemoryShare*readAvailableBytes() {
+// if this machine is short of memory.
+func (m heapModel) computeReservedBytes(load *workload.Workload, processCount int) int64 {
+	totalBytes := m.computeTotalBytes(load)
+	if totalBytes > maxReservedMemoryShare*readAvailableBytes() {
 		return 0
 	}
-	return int64(processBytes)
+	return int64(totalBytes) / int64(processCount)
+}
+
+// computeDedicatedBytes returns the heap of a process on a machine of its own. It does not
+// divide the total, because the generator of the hot trader needs much more than an equal part.
+func (m heapModel) computeDedicatedBytes(load *workload.Workload) int64 {
+	return int64(min(m.computeTotalBytes(load), maxReservedMemoryShare*readAvailableBytes()))
 }
 
 // ComputeCoordinatorHeapBytes returns the heap to reserve in the process that calls Run.
 func ComputeCoordinatorHeapBytes(load *workload.Workload) int64 {
-	return checkerHeapModel.computeReservedBytes(load, 1, 1)
+	return checkerHeapModel.computeReservedBytes(load, 1)
 }
 
 // readAvailableBytes returns 0 on a system without /proc.

@@ -8,13 +8,14 @@ import (
 	"kiwara.example/kiwara/internal/workload"
 )
 
-func TestReservedHeapDependsOnLocalProcessesOnly(t *testing.T) {
+func TestDedicatedMachineReservesAHeapWhenTheTotalDoesNotFit(t *testing.T) {
 	availableBytes := readAvailableBytes()
 	if availableBytes == 0 {
 		t.Skip("the system does not report its available memory")
 	}
 	const processCount = 100
 	model, load := heapModel{perAccount: availableBytes}, &workload.Workload{Accounts: 1, Phases: []workload.Phase{{}}}
-	require.Zero(t, model.computeReservedBytes(load, processCount, processCount))
-	require.Equal(t, int64(availableBytes/processCount), model.computeReservedBytes(load, processCount, 1))
+	require.Zero(t, model.computeReservedBytes(load, processCount))
+	require.Positive(t, model.computeDedicatedBytes(load))
+	require.Less(t, model.computeDedicatedBytes(load), int64(availableBytes))
 }

@@ -32,9 +32,9 @@ type assignment struct {
 	Workload     *workload.Workload
 	Network      protocol.NetworkFile
 	Index, Count int
-	// CountPerMachine is the number of generators that are known to share a machine's memory.
-	CountPerMachine int
-	IsProfiled      bool
+	// IsRemote is set unless the coordinator has started the generator on its own machine.
+	IsRemote   bool
+	IsProfiled bool
 }
 
 type command uint8

@@ -89,7 +89,7 @@ func (o *Options) buildClusterOptions() cluster.Options {
 	for role, count := range map[node.Role]int{
 		node.RoleMatcher: options.MatcherCount, node.RoleLedger: options.LedgerCount, node.RoleGateway: options.GatewayCount,
 	} {
-		reservedMiB[role] = heapModelByRole[role].computeReservedBytes(load, count, count) >> 20
+		reservedMiB[role] = heapModelByRole[role].computeReservedBytes(load, count) >> 20
 	}
 	options.Configure = func(id node.ID, configuration *config.Node) { configuration.ReservedHeapMiB = reservedMiB[id.Role] }
 	return options

@@ -129,14 +129,12 @@ func (r *run) connectGenerators(ctx context.Context) error {
 	defer listener.Close()
 	r.Logger.Info("connecting the traders", "generators", r.GeneratorCount, "connections", r.Workload.Connections,
 		"gateways", len(r.network.Gateways), "ledgers", len(r.network.Ledgers), "coordinator", listener.Addr())
-	countPerMachine := 1
 	if r.ListenAddress == "" {
-		countPerMachine = r.GeneratorCount
 		r.pool.spawnGenerators(ctx, r.Cluster.Executable, listener.Addr().String(), r.GeneratorCount)
 	}
 	if err := r.pool.acceptGenerators(ctx, listener, assignment{
 		Version: linkVersion, Workload: r.Workload, Network: r.network.NetworkFile,
-		Count: r.GeneratorCount, CountPerMachine: countPerMachine, IsProfiled: r.ProfileDirectory != "",
+		Count: r.GeneratorCount, IsRemote: r.ListenAddress != "", IsProfiled: r.ProfileDirectory != "",
 	}); err != nil {
 		return err
 	}
