@@ -43,6 +43,20 @@ alternating runs of 13 to 18 s. The host was contended in some runs, which expla
 | The SDK keeps holding | 700,000, 4 | 83-134 to 156-221 | 1.3-2.6 to 1.1-1.4 | 0.55-0.70 to 0.45-0.73 |
 | The Go SDK refuses before signing until the retry time (a quieter host) | 700,000, 4 | 244-355 to 339-352 | 1.1-1.5 to 1.0-1.1 | 0.39-0.62 to 0.21-0.40 |
 
+## The ceiling refused 40 times what it saved
+
+On a contended host, one `peak` run lost 17,000 operations as unrevealed and refused 672,000. I had blamed the slow recovery. The larger
+cause was the start: the ceiling began at the unsettled work at the moment of a cut, which is about half of its peak if the previous batch
+has just settled, and the fair limit then kept another quarter from large traders. It now starts at the least window that would have refused
+nothing, and falls by more than 3% only if consecutive cuts are late. The change was not measured by itself on real processes. In the model, a
+stall in every tenth batch refuses under 0.1%.
+
+| Option | Why not |
+|---|---|
+| Postpone the close while reveals are still arriving | A large trader could trickle reveals and double its option for free |
+| Postpone it while many of a gateway's members are unopened | One withholder would delay every quiet batch |
+| Let a gateway say when its window starts | A trader may run a gateway |
+
 ## What remains
 
 Before the last change, 13% to 21% of the acknowledged operations ended unrevealed on a contended host, and 6% to 12% on the quieter one. With

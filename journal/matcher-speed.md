@@ -37,6 +37,25 @@ on the machine differed between rows, so compare only within a row.
 
 On separate 8-core machines at 1,000,000 operations/s, mean admission time fell from 26 to 12 ms across the last change.
 
+### Off the path to the acknowledgment
+
+Verdicts were computed after finalization, although the proposal fixes their input two syncs earlier. They are now computed during the vote.
+`peak` on Zen 3, three alternating runs that also include the [cheaper wake-ups](node-runtime.md#wake-ups) and speculative clearing: the
+median wait from finalization to the verdicts went from 8.2-9.4 to 6.3-6.6 ms, and acknowledgment p99 from 266, 259, 255 to 246, 252, 240 ms.
+The gain is smaller than the stage, because the last chunks' signature checks arrive late.
+
+With one signature each, the stage still took 27 ms. Nearly half was copying the envelopes into trader order, which only clearing needs,
+and a third was SHA-256.
+
+| Option | Outcome |
+|---|---|
+| Copy the envelopes after the cut is signed | Chosen. The total work is the same |
+| Interleave two digests on the SHA unit, without `crypto/sha256`'s set-up | Chosen. A tree node takes 67-73 ns instead of 148-163 on Zen 5 |
+| A library for many digests | Those that I knew hash only 64-byte messages, or queue work on channels. None was tried |
+| Hash each leaf on arrival, with a predicted verdict and batch | Not built |
+
+ADMISSION_FIGURES
+
 ## Small changes without a separate measurement
 
 Chunks of 384 or more envelopes are verified on several goroutines, and the chunk log syncs after 256 KiB instead of 1 MiB.

@@ -27,6 +27,30 @@ One queue holds messages, timers and completions. With separate channels and `se
 were already waiting. The worker pool has one thread fewer than `GOMAXPROCS`, because Go preempts a busy goroutine only after 10 ms.
 On separate machines the p99 of `event_loop_wait` on the matchers stayed under 1 ms at 1,500,000 operations/s.
 
+## Wake-ups
+
+An idle cluster used 1.6 cores, and at 50,000 operations/s the matchers used 63% of what they used at 250,000. A profile of all
+processes showed why. A message went from a reader to the event loop to a writer, each hop woke a thread, and each system call woke the
+runtime's monitor thread. On a busy host, waking a halted virtual CPU also took about 0.5 ms, so ordering an empty cut took 15 ms.
+
+Three changes went in together, and were not measured apart: an idle loop runs on the goroutine that has an event, a small message is
+written at the end of its event, and socket calls bypass the scheduler. `idle` on a contended Zen 5 host, one run each:
+
+| | Matcher cores | Ledger cores | In the monitor threads | Ordering a close, p50 |
+|---|---|---|---|---|
+| Before | 1.86 | 1.04 | 0.53 | 15 ms |
+| After | 1.33 | 0.83 | 0.28 | 10 ms |
+
+TLS cannot continue a partial write, so a direct write encrypts into a buffer and leaves what the socket refuses to the connection's goroutine.
+
+Aligning the heartbeat timers of a process's connections took the idle cluster from 0.98 cores to 0.88 and 0.80.
+
+Admission and clearing used every thread of a matcher, and votes then waited for Go's preemption. With 14 threads for 5 workers, instead of
+6 for 6, p99 at 500,000/s on Zen 3 went from 492, 475, 470 to 469, 470, 459 ms. The host was quieter in each second run, and with one
+signature each there was no difference (554, 542, 504 and 536, 573, 461), so the gain is small at best. The product keeps 6 workers.
+
+Batching the signature checks that matchers exchange would save an estimated 0.1 cores. It was not built.
+
 ## Partitions
 
 The first plan dropped messages in a wrapper of `Environment`. That would never exercise the heartbeat timeout or a reconnection,

@@ -26,11 +26,21 @@ Once signatures were cheap, no function stood out. A profile of all processes at
 - I first read five bad runs on Zen 5 as a regression. The previous binary then did as badly, minutes after it had reached 504 to 543 ms at 500,000/s. Single
   runs on that machine cannot rank two versions, which also weakens the last row of the table.
 
-## What remains
+## Page faults despite the reserved heap
 
-Three loads miss their targets, and each needs about 24 of the 32 vCPUs. Two redesigns were considered and not built:
+The matchers still spent 0.69 cores on page faults six seconds into `peak`. The reserve touched nine tenths of the heap goal, because a
+larger block starts a collection, after which the runtime releases pages. It now frees the addresses first and asks the kernel to populate
+110% of the goal, so the runtime never counts them as its own. At 500,000/s faults then took 0.02 cores (one profile each).
 
-- **Clear during the reveal window.** Most reveals arrive early, so clearing could run while the cores are idle and leave the critical path, which would save 20 to 45 ms. A late
-  reveal would need the exchange's state to be rolled back.
-- **An event loop for client sockets.** Two goroutines and their buffers per connection make a collection with 10,000 connections take 90 to 190 ms. `gcshrinkstackoff=1`
-  with 8 gateway threads did not help: 5% failed, against 7%.
+## The three loads that needed 24 vCPUs
+
+Each miss had its own cause. Zen 3, settlement p99 in ms; each step also includes the commits before it.
+
+| Step | `peak` | 500,000/s | One signature each | 40,000 connections |
+|---|---|---|---|---|
+| Release 0.1.0 | 478, 465, 458 | | 28% to 42% failed | |
+| Clear during the reveal window, admit during the vote, fewer wake-ups | 429, 433, 419 | | 28% to 33% failed | |
+| [AVX2 signatures](signatures.md), [a few workers for all client sockets](client-sockets.md), excerpts for gateways | | 492, 475, 470 | 554 (2% failed), 542, 504 | 508, 442, 472 |
+LAST_ROW
+
+Zen 5's host took 7 of its 32 vCPUs on some days, and builds at the lowest priority still cost it a third of its throughput. It served only for profiles.
