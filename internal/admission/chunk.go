@@ -33,12 +33,12 @@ func CheckChunk(network *protocol.Network, chunk *protocol.Chunk) *CheckedChunk 
 	checked.validSignatures = make([]bool, count)
 	partCount := count/maxVerifiedPartEnvelopes + 1
 	parallel.Run(partCount, parallel.CountWorkers(), func(part int) {
-		checked.verifyEnvelopes(network, part*count/partCount, (part+1)*count/partCount)
+		checked.verifyEnvelopes(part*count/partCount, (part+1)*count/partCount)
 	})
 	return checked
 }
 
-func (c *CheckedChunk) verifyEnvelopes(network *protocol.Network, start, end int) {
+func (c *CheckedChunk) verifyEnvelopes(start, end int) {
 	items := make([]signature.Item, 0, end-start)
 	for i := start; i < end; i++ {
 		envelope := &c.Envelopes[i]
