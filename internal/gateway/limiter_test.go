@@ -52,7 +52,7 @@ func runPipeline(workPerMS, signatureWork int, groups ...*senderGroup) (utilizat
 			idleAt, busyTime = max(idleAt, now+parameters.RevealWindow())+clearTime, busyTime+clearTime
 			settlementTimes, maxDelay = append(settlementTimes, idleAt), max(maxDelay, idleAt-now+parameters.BatchInterval())
 			open.sentAt = now
-			subject.recordCut(open)
+			subject.recordCut(open, now)
 			open = batchCharges{batch: open.batch + 1}
 		}
 		for ; len(settlementTimes) > 0 && settlementTimes[0] <= now; settlementTimes = settlementTimes[1:] {
@@ -117,13 +117,24 @@ func TestSaturationNeedsLateRevealsAndSlowAcknowledgments(t *testing.T) {
 	require.Equal(t, 30, recordCuts(1, 30, fast))
 }
 
+func TestCeilingFollowsTheThroughputWhileSettlementFallsBehind(t *testing.T) {
+	var subject ceiling
+	subject.recordCut(0, 32_000, 0)
+	require.Zero(t, subject.cost, "a backlog alone")
+	subject.recordCut(1, 0, 64_000)
+	for range 20 {
+		subject.recordCut(0, 32_000, 0)
+	}
+	require.Equal(t, 30_000, subject.cost)
+}
+
 func TestBurstIsBoundedByRecentBatches(t *testing.T) {
 	parameters := protocol.DefaultParameters()
 	subject, senders := newLimiter(&parameters), newSenderGroup(10_000, 0, 200_000)
 	var first, second batchCharges
 	senders.offerEnvelopes(&subject, &first)
 	require.Less(t, subject.pendingCost, subject.pendingCapacity/3)
-	subject.recordCut(first)
+	subject.recordCut(first, 0)
 	senders.offerEnvelopes(&subject, &second)
 	require.InEpsilon(t, subject.pendingCapacity, subject.pendingCost, 0.1)
 }
@@ -137,7 +148,7 @@ type ceilingModel struct {
 
 func newCeilingModel(traderCount int) *ceilingModel {
 	parameters := protocol.DefaultParameters()
-	return &ceilingModel{subject: newLimiter(&parameters), senders: newSenderGroup(traderCount, 0, 20_000)}
+	return &ceilingModel{subject: newLimiter(&parameters), senders: newSenderGroup(traderCount, 0, 100)}
 }
 
 // runBatches returns the mean accepted cost of 30 batches.
@@ -147,10 +158,13 @@ func (m *ceilingModel) runBatches(getLatePercent func(acceptedCost int) int) int
 		m.batch++
 		now := time.Duration(m.batch) * m.subject.batchInterval
 		open := batchCharges{batch: m.batch, sentAt: now}
-		m.senders.offerEnvelopes(&m.subject, &open)
+		for offeredAt := now - m.subject.batchInterval; offeredAt < now; offeredAt += time.Millisecond {
+			m.subject.updateCongestion(offeredAt)
+			m.senders.offerEnvelopes(&m.subject, &open)
+		}
 		totalCost += m.subject.pendingCost
-		m.subject.ceiling.recordCut(getLatePercent(m.subject.pendingCost), m.subject.windowCost)
-		m.subject.recordCut(open)
+		m.subject.adjustCeiling(getLatePercent(m.subject.pendingCost))
+		m.subject.recordCut(open, now)
 		m.subject.recordSettlement(m.batch, now)
 	}
 	return totalCost / 30
@@ -176,8 +190,14 @@ func TestOccasionalStallsRefuseAlmostNothing(t *testing.T) {
 	require.InEpsilon(t, 40_000, model.runBatches(stallEveryTenthBatch), 0.001)
 }
 
-func TestRequiredCapacityInvertsTheFairLimit(t *testing.T) {
-	for _, traderCost := range []int{0, 2, 700, 100_000} {
-		require.InDelta(t, 100_001, getFairLimit(getRequiredCapacity(100_000, traderCost), traderCost, false), 1, traderCost)
-	}
+func TestSlowCutBarelyRaisesTheBurstLimit(t *testing.T) {
+	parameters := protocol.DefaultParameters()
+	subject, senders := newLimiter(&parameters), newSenderGroup(10_000, 0, 200_000)
+	var first, second batchCharges
+	senders.offerEnvelopes(&subject, &first)
+	firstCost := subject.pendingCost
+	subject.recordCut(first, 2*parameters.BatchInterval())
+	senders.offerEnvelopes(&subject, &second)
+	require.Greater(t, subject.pendingCost, firstCost)
+	require.InEpsilon(t, firstCost, subject.pendingCost, 0.1)
 }

@@ -129,12 +129,12 @@ func (g *Gateway) applyCut(cut *acknowledgedCut, chunks []*pendingChunk, receive
 			total.trader.suspectUntilBatch = batch + suspicionBatches
 		}
 	}
-	g.limiter.recordCut(included)
+	g.limiter.recordCut(included, now)
 	if batch > g.notices.cutBatch {
 		g.notices.cutBatch = batch
 		g.recent.recordCut(&cut.notice.Certificate, now)
 		latePercent := g.saturation.recordCut(now-receivedAt, g.network.Parameters.RevealWindow(), now < g.limiter.congestedUntil)
-		g.limiter.ceiling.recordCut(latePercent, g.limiter.windowCost)
+		g.limiter.adjustCeiling(latePercent)
 		g.environment.Metrics().ObserveStage("acknowledge", now-receivedAt)
 	}
 	g.expectReveals(batch, cut.members, receivedAt)
