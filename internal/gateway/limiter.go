@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -14,7 +15,6 @@ const (
 	congestionEntryIntervals = 1
 	congestionExitIntervals  = 5
 	throughputIntervals      = 10
-	baseDelayIntervals       = 256
 	// maxBurstBatches bounds pending work by that of recent batches.
 	maxBurstBatches = 8
 )
@@ -79,7 +79,7 @@ type throughputSample struct {
 // newest envelopes of consecutive batches take longer than targetDelay to settle,
 // there is a standing queue. The limiter is then congested, and also bounds
 // unsettled work by a window: what has recently settled in twice targetDelay.
-// Saturation also imposes a ceiling on the rate.
+// Saturation imposes a ceiling on that window, which shrinks until it ends.
 type limiter struct {
 	batchInterval   time.Duration
 	targetDelay     time.Duration
@@ -90,8 +90,6 @@ type limiter struct {
 	// recentCutCost is a decaying maximum of the cost of a cut.
 	recentCutCost int
 
-	// lastDelay is the settlement delay of the last batch, and baseDelay a slowly rising minimum of it.
-	lastDelay, baseDelay time.Duration
 	// isLate is set if every batch since lateSince has settled after targetDelay.
 	isLate    bool
 	lateSince time.Duration
@@ -111,8 +109,6 @@ func newLimiter(parameters *protocol.Parameters) limiter {
 		batchInterval:   parameters.BatchInterval(),
 		targetDelay:     2 * (parameters.BatchInterval() + parameters.RevealWindow()),
 		windowCost:      minWindowCost,
-		baseDelay:       parameters.RevealWindow(),
-		ceiling:         ceiling{batchInterval: parameters.BatchInterval()},
 		pendingCapacity: min(reservedRevealBytes/protocol.MaxBodyBytesPerSlot, envelopeCapacity),
 	}
 }
@@ -126,14 +122,13 @@ func (l *limiter) tryAccept(trader *usage, envelope *protocol.Envelope) bool {
 	if l.congested {
 		used, capacity := l.getWindowShare(added.bundleCost > 0)
 		if used+added.unsettledCost > getFairLimit(capacity, trader.unsettledCost, envelope.CancelOnly) {
+			l.ceiling.recordRefusal()
 			return false
 		}
 	}
-	if !l.ceiling.tryAccept(added, trader, envelope.CancelOnly) {
-		return false
-	}
 	l.addScaled(added, 1)
 	trader.addScaled(added, 1)
+	l.ceiling.recordDemand(getRequiredCapacity(l.unsettledCost, trader.unsettledCost))
 	return true
 }
 
@@ -148,20 +143,11 @@ func (l *limiter) getPendingLimit() int {
 // the other leaves. Otherwise small traders, who are refused last, would fill the
 // window with one signature per operation, and the throughput would collapse.
 func (l *limiter) getWindowShare(isBundle bool) (used, capacity int) {
-	window, otherCost := l.windowCost, l.unsettledCost-l.bundleCost
+	window, otherCost := min(l.windowCost, cmp.Or(l.ceiling.cost, l.windowCost)), l.unsettledCost-l.bundleCost
 	if isBundle {
 		return l.bundleCost, max(window*3/5, window-otherCost)
 	}
 	return otherCost, max(window*2/5, window-l.bundleCost)
-}
-
-// adjustCeiling takes the saturationDetector's result at each cut.
-func (l *limiter) adjustCeiling(latePercent int) {
-	settledCost := 0
-	if l.lastDelay > l.baseDelay+l.targetDelay*3/8 {
-		settledCost = int(int64(l.windowCost) * l.batchInterval.Milliseconds() / (2 * l.targetDelay.Milliseconds()))
-	}
-	l.ceiling.recordCut(latePercent, settledCost, l.getPendingLimit()/maxBurstBatches)
 }
 
 // getFairLimit returns how far a trader that holds traderCost of capacity may fill
@@ -174,6 +160,11 @@ func getFairLimit(capacity, traderCost int, cancelOnly bool) int {
 		return limit
 	}
 	return limit - capacity/16
+}
+
+// getRequiredCapacity returns a capacity whose fair limit for any order is at least usedCost.
+func getRequiredCapacity(usedCost, traderCost int) int {
+	return min((usedCost+32*traderCost+traderCost/4)*16/15, (usedCost+traderCost/4)*80/59) + 1
 }
 
 // releaseUsage ends a part of trader's charges.
@@ -213,9 +204,7 @@ func (l *limiter) recordSettlement(settledBatch uint64, now time.Duration) {
 		if !l.isLate {
 			l.lateSince = now
 		}
-		l.lastDelay = now - included.sentAt
-		l.baseDelay = min(l.lastDelay, l.baseDelay+(l.lastDelay-l.baseDelay)/baseDelayIntervals)
-		l.isLate = l.lastDelay > l.targetDelay
+		l.isLate = now-included.sentAt > l.targetDelay
 		return true
 	})
 }
@@ -237,7 +226,6 @@ func (l *limiter) updateWindow(sample throughputSample) {
 // updateCongestion looks at the oldest unsettled batch rather than wait for its
 // settlement, during which an overload would add to the queue.
 func (l *limiter) updateCongestion(now time.Duration) {
-	l.ceiling.drainBuckets(now)
 	wasLate := l.isLate && now-l.lateSince >= congestionEntryIntervals*l.batchInterval
 	if wasLate && len(l.unsettled) > 0 && now-l.unsettled[0].sentAt > l.targetDelay {
 		l.congestedUntil = now + congestionExitIntervals*l.batchInterval

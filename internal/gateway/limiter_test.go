@@ -117,17 +117,6 @@ func TestSaturationNeedsLateRevealsAndSlowAcknowledgments(t *testing.T) {
 	require.Equal(t, 30, recordCuts(1, 30, fast))
 }
 
-func TestCeilingFollowsTheThroughputWhileSettlementFallsBehind(t *testing.T) {
-	var subject ceiling
-	subject.recordCut(0, 32_000, 0)
-	require.Zero(t, subject.cost, "a backlog alone")
-	subject.recordCut(1, 0, 64_000)
-	for range 20 {
-		subject.recordCut(0, 32_000, 0)
-	}
-	require.Equal(t, 30_000, subject.cost)
-}
-
 func TestBurstIsBoundedByRecentBatches(t *testing.T) {
 	parameters := protocol.DefaultParameters()
 	subject, senders := newLimiter(&parameters), newSenderGroup(10_000, 0, 200_000)
@@ -139,6 +128,18 @@ func TestBurstIsBoundedByRecentBatches(t *testing.T) {
 	require.InEpsilon(t, subject.pendingCapacity, subject.pendingCost, 0.1)
 }
 
+func TestSlowCutBarelyRaisesTheBurstLimit(t *testing.T) {
+	parameters := protocol.DefaultParameters()
+	subject, senders := newLimiter(&parameters), newSenderGroup(10_000, 0, 200_000)
+	var first, second batchCharges
+	senders.offerEnvelopes(&subject, &first)
+	firstCost := subject.pendingCost
+	subject.recordCut(first, 2*parameters.BatchInterval())
+	senders.offerEnvelopes(&subject, &second)
+	require.Greater(t, subject.pendingCost, firstCost)
+	require.InEpsilon(t, firstCost, subject.pendingCost, 0.1)
+}
+
 // ceilingModel offers a cost of 40,000 to each batch, which settles at once.
 type ceilingModel struct {
 	subject limiter
@@ -148,7 +149,7 @@ type ceilingModel struct {
 
 func newCeilingModel(traderCount int) *ceilingModel {
 	parameters := protocol.DefaultParameters()
-	return &ceilingModel{subject: newLimiter(&parameters), senders: newSenderGroup(traderCount, 0, 100)}
+	return &ceilingModel{subject: newLimiter(&parameters), senders: newSenderGroup(traderCount, 0, 20_000)}
 }
 
 // runBatches returns the mean accepted cost of 30 batches.
@@ -158,12 +159,9 @@ func (m *ceilingModel) runBatches(getLatePercent func(acceptedCost int) int) int
 		m.batch++
 		now := time.Duration(m.batch) * m.subject.batchInterval
 		open := batchCharges{batch: m.batch, sentAt: now}
-		for offeredAt := now - m.subject.batchInterval; offeredAt < now; offeredAt += time.Millisecond {
-			m.subject.updateCongestion(offeredAt)
-			m.senders.offerEnvelopes(&m.subject, &open)
-		}
+		m.senders.offerEnvelopes(&m.subject, &open)
 		totalCost += m.subject.pendingCost
-		m.subject.adjustCeiling(getLatePercent(m.subject.pendingCost))
+		m.subject.ceiling.recordCut(getLatePercent(m.subject.pendingCost), m.subject.windowCost)
 		m.subject.recordCut(open, now)
 		m.subject.recordSettlement(m.batch, now)
 	}
@@ -190,14 +188,8 @@ func TestOccasionalStallsRefuseAlmostNothing(t *testing.T) {
 	require.InEpsilon(t, 40_000, model.runBatches(stallEveryTenthBatch), 0.001)
 }
 
-func TestSlowCutBarelyRaisesTheBurstLimit(t *testing.T) {
-	parameters := protocol.DefaultParameters()
-	subject, senders := newLimiter(&parameters), newSenderGroup(10_000, 0, 200_000)
-	var first, second batchCharges
-	senders.offerEnvelopes(&subject, &first)
-	firstCost := subject.pendingCost
-	subject.recordCut(first, 2*parameters.BatchInterval())
-	senders.offerEnvelopes(&subject, &second)
-	require.Greater(t, subject.pendingCost, firstCost)
-	require.InEpsilon(t, firstCost, subject.pendingCost, 0.1)
+func TestRequiredCapacityInvertsTheFairLimit(t *testing.T) {
+	for _, traderCost := range []int{0, 2, 700, 100_000} {
+		require.InDelta(t, 100_001, getFairLimit(getRequiredCapacity(100_000, traderCost), traderCost, false), 1, traderCost)
+	}
 }

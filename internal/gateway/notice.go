@@ -134,7 +134,7 @@ func (g *Gateway) applyCut(cut *acknowledgedCut, chunks []*pendingChunk, receive
 		g.notices.cutBatch = batch
 		g.recent.recordCut(&cut.notice.Certificate, now)
 		latePercent := g.saturation.recordCut(now-receivedAt, g.network.Parameters.RevealWindow(), now < g.limiter.congestedUntil)
-		g.limiter.adjustCeiling(latePercent)
+		g.limiter.ceiling.recordCut(latePercent, g.limiter.windowCost)
 		g.environment.Metrics().ObserveStage("acknowledge", now-receivedAt)
 	}
 	g.expectReveals(batch, cut.members, receivedAt)

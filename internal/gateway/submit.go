@@ -85,10 +85,6 @@ func (g *Gateway) tryAccept(candidate *submission, backlog uint64) bool {
 func (g *Gateway) newOverloadedError(format string, arguments ...any) *kiwarav1.Error {
 	failure := newError(kiwarav1.ErrorCode_ERROR_CODE_OVERLOADED, format, arguments...)
 	failure.RetryAfterMs = uint32(g.network.Parameters.BatchIntervalMS)
-	if g.limiter.ceiling.cost > 0 {
-		// Clients that all paused for a whole interval would let the ceiling's buckets run empty.
-		failure.RetryAfterMs = failure.RetryAfterMs/4 + 1
-	}
 	return failure
 }
 
