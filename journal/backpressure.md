@@ -57,11 +57,27 @@ stall in every tenth batch refuses under 0.1%.
 | Postpone it while many of a gateway's members are unopened | One withholder would delay every quiet batch |
 | Let a gateway say when its window starts | A trader may run a gateway |
 
+## Overload of the faster matchers
+
+Once one machine sustained over 500,000/s, 1,200,000 offered gave p99 2.6, 3.1 and 2.2 s on Zen 3. A trace of one gateway showed batches that
+alternated between a cost of 1,000 and 165,000, and at the onset one of 214,000 that took 1.6 s: each slow cut raised the burst limit for the next.
+
+These runs offered 1,100,000/s for 15 s to 26 vCPUs of the shared Zen 5 host, without AVX-512. The first two rows alternated, and so did the last two.
+
+| Design | Settled, thousands/s | p99, s | Unrevealed, thousands |
+|---|---|---|---|
+| The ceiling bounds the window | 488, 435, 485 | 2.2, 1.9, 2.4 | 565, 626, 698 |
+| It bounds the rate with leaky buckets, and a slow cut raises the burst limit by 6% at most (`f6237a7`) | 392, 361, 426 | 2.6, 2.4, 1.6 | 600, 583, 996 |
+| **The window, with that burst limit** | 486, 460, 332 | 1.7, 1.5, 2.5 | 447, 887, 926 |
+| That, and a window 20% smaller | 465, 313, 392 | 2.1, 1.8, 1.7 | 389, 490, 436 |
+
+Pacing made the batches even, and I expected that to end the late reveals. It did not, and it settled 16% less. Engaging it on a standing queue too changed
+nothing. The smaller window lost fewer reveals, but in the model a flood then took a third of the other large traders' orders. The gain of the chosen row is within this noise.
+
 ## What remains
 
-Before the last change, 13% to 21% of the acknowledged operations ended unrevealed on a contended host, and 6% to 12% on the quieter one. With
-it, 3% to 6% do, the onset of the overload included. Its gain in throughput is within the earlier range. The generators and gateways still
-spend 10 of the 32 cores. A credit that the gateway grants each connection was not tried.
+Under overload, several percent of the acknowledged operations still end unrevealed, because the generators and gateways compete with the matchers
+for the same cores. A credit that the gateway grants each connection was not tried.
 
 After an outage, clients resend their backlog at once. A gateway's pending work is therefore limited to eight times its recent batches, or a third
 of a full batch if that is more. The effect on real processes was not measured by itself.

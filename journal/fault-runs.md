@@ -41,3 +41,9 @@ control that time. A fix needs a standby connection and a way for another gatewa
 
 A silent gateway is still left after 1.5 to 2 s. On a busy machine, reads through live gateways took over 1 s, and needless failovers deepen an overload.
 `StallTimeout` shortens it.
+
+## Two clusters at once
+
+To save time, the fault workloads at `f4264d3` first ran two at a time, on a host that was also contended. There was no violation, but the times say
+little: the phase with two slow matchers had p99 752 ms against a limit of 750, and phases without a fault reached 518. Alone and on the same seed, that phase had 635 ms,
+and 646 ms on release 0.1.0, while the host took 3 and 8 vCPUs.

@@ -54,7 +54,7 @@ and a third was SHA-256.
 | A library for many digests | Those that I knew hash only 64-byte messages, or queue work on channels. None was tried |
 | Hash each leaf on arrival, with a predicted verdict and batch | Not built |
 
-ADMISSION_FIGURES
+`BenchmarkBatch` on one Zen 3 core took 52, 41 and 40 ms before both changes. It now takes 17, 16 and 15 ms before the signature, and 15, 14 and 15 ms after it.
 
 ## Small changes without a separate measurement
 

@@ -41,6 +41,6 @@ Each miss had its own cause. Zen 3, settlement p99 in ms; each step also include
 | Release 0.1.0 | 478, 465, 458 | | 28% to 42% failed | |
 | Clear during the reveal window, admit during the vote, fewer wake-ups | 429, 433, 419 | | 28% to 33% failed | |
 | [AVX2 signatures](signatures.md), [a few workers for all client sockets](client-sockets.md), excerpts for gateways | | 492, 475, 470 | 554 (2% failed), 542, 504 | 508, 442, 472 |
-LAST_ROW
+| Paired SHA-256, later copying in admission, more threads, spread flushes | | 470, 451, 450 | 508 (0.8% failed), 441, 453 | 436, 435, 425 |
 
-Zen 5's host took 7 of its 32 vCPUs on some days, and builds at the lowest priority still cost it a third of its throughput. It served only for profiles.
+Zen 5's host took 7 of its 32 vCPUs on some days, and runs beside builds at the lowest priority failed 30% to 50%. It served only for profiles.
