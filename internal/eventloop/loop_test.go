@@ -130,6 +130,7 @@ func TestDispatchedEventsAreSerialAndEndWithServe(t *testing.T) {
 	const senderCount, eventCount = 8, 2000
 	loop := New(Config{Metrics: metrics.NewRegistry()})
 	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
 	var senders sync.WaitGroup
 	var runningCount atomic.Int64
 	var nextIndexes [senderCount]int

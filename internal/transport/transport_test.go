@@ -17,8 +17,8 @@ import (
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/pinnedtls"
 	"kiwara.example/kiwara/internal/protocol"
-	"kiwara.example/kiwara/internal/rawsocket"
 	"kiwara.example/kiwara/internal/protocol/protocoltest"
+	"kiwara.example/kiwara/internal/rawsocket"
 	"kiwara.example/kiwara/internal/signature"
 )
 
