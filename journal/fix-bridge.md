@@ -31,5 +31,5 @@ the closure, the second was never answered. Closing an order now answers all of 
 | `kiwara order`, one process per order | 161.4 | 263.7 |
 
 FIX adds three syncs. The command line misses the goal of 10 ms: on that machine `kiwara --version` alone takes 26 to 34 ms, and each
-order then needs a TLS handshake, authentication and two queries. A resident agent process would avoid the connection but not the
+order then needs a TLS handshake, authentication and two queries. A background process would avoid the connection but not the
 start, so none was added.

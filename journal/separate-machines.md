@@ -89,4 +89,4 @@ A trader who cannot fail over within the reveal window has that envelope rejecte
 
 Restarting all eight gateways in turn then failed 11.6% of operations, for another reason. A client only ever moved on to the next
 gateway, which was the next to be restarted, so the last ones carried most of the load. The Go SDK now returns to its first choice when a
-fallback fails, and the same run failed 0.01%. That build also had the 5% threshold described above. The TypeScript SDK still only rotates.
+fallback fails, and the same run failed 0.01%. That build also had the 5% threshold described above. The TypeScript SDK followed in ed51e07.

@@ -50,7 +50,7 @@ type Options struct {
 	ListenAddress string
 	// ProfileDirectory, if set, receives one CPU profile per role.
 	ProfileDirectory string
-	// MayLowerPriority lets Run lower this process's scheduling priority for good, so that
+	// MayLowerPriority lets Run lower this process's scheduling priority permanently, so that
 	// the checker yields to the cluster and the generators.
 	MayLowerPriority bool
 }

@@ -18,7 +18,7 @@ type Details struct {
 	ClosedBatch      uint64 `json:"closed_batch"`
 	ClearedBatch     uint64 `json:"cleared_batch"`
 	Watermark        uint64 `json:"watermark"`
-	// SnapshotBatch is the batch of the snapshot that a restart would restore.
+	// SnapshotBatch is the batch of the newest stable snapshot.
 	SnapshotBatch     uint64     `json:"snapshot_batch"`
 	PendingChunkCount int        `json:"pending_chunk_count"`
 	Evidence          []Evidence `json:"evidence,omitempty"`

@@ -1,5 +1,5 @@
-// Package memory reduces the cost of random access to a large heap, with huge pages and prefetching. Both are hints:
-// they change no result, and do nothing on platforms that lack them. journal/memory-latency.md has the measurements.
+// Package memory reduces the cost of a large heap, with huge pages, prefetching and a reserved minimum size. None changes
+// a result, and the first two do nothing on platforms that lack them. journal/memory-latency.md has the measurements.
 package memory
 
 import "unsafe"
