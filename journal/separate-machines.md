@@ -90,3 +90,99 @@ A trader who cannot fail over within the reveal window has that envelope rejecte
 Restarting all eight gateways in turn then failed 11.6% of operations, for another reason. A client only ever moved on to the next
 gateway, which was the next to be restarted, so the last ones carried most of the load. The Go SDK now returns to its first choice when a
 fallback fails, and the same run failed 0.01%. That build also had the 5% threshold described above. The TypeScript SDK followed in ed51e07.
+
+## Release 0.2.0
+
+[benchmarks.md](../docs/benchmarks.md#separate-machines) describes layouts A and B, and has the final runs, which are not repeated here.
+Each series had new machines, so only runs within one are comparable. Every machine sampled its CPU, steal time, TCP counters and node metrics once
+a second, and gateways now count `late_reveals`. No run had a violation.
+
+At b13e3a6, with speculative clearing, latency met both targets and failures did not: 1,000,000/s had p99 526 ms with 0.43% failed, and
+40,000 connections (8 gateways, 6 generator machines) had 478 ms with 0.18%. No machine was half busy.
+
+### Congestion control
+
+The machines' default is BBR. It paces bursts and periodically cuts its window to four segments for 200 ms. That mechanism was not traced, but the
+switch was measured by itself, in 25 s runs:
+
+| Rate | Generator heaps | BBR: p99, failed | CUBIC: p99, failed |
+|---|---|---|---|
+| 1,250,000 | not reserved | 523 ms, 0.49% | 514 ms, 0 |
+| 1,250,000 | 2 GiB | 542 ms, 0 | 499 ms, 8 operations (also a 20 ms minimum RTO) |
+| 1,500,000 | 2 GiB | 601 ms, 0.53% | 538 ms, 0; with a 50 ms minimum RTO 527 ms, 0 |
+| 1,500,000, other machines | 1 GiB | 635 ms, 0.15% | 614 ms, 0 |
+
+`rawsocket` now replaces BBR if the handshake took under 20 ms. Long paths keep it: with an ordinary MTU, 0.1% loss would limit CUBIC to a few Mbit/s,
+which the large MTU here hides. With 40,000 connections it made no measurable difference.
+
+### 40,000 connections: a shorter retransmission timeout was the wrong fix
+
+Each cut makes thousands of connections send within a few milliseconds, and the interface queues dropped some of those packets. Linux retransmits a lone
+packet after at least 200 ms, which is too late for a reveal. `TCP_RTO_MIN_US` seemed the obvious remedy. But the same bursts delay packets by over 20 ms,
+so it multiplied retransmissions and drops by ten. Most drops were on the generator machines, which is an artifact of 6,700 traders sharing one.
+
+| Change, 25 s runs | Gateways | Generator machines | p99, ms | Failed |
+|---|---|---|---|---|
+| None | 8 | 6 | 462 | 0.074% |
+| Minimum RTO 20 ms | 8 | 6 | 490 | 0.12% |
+| The same with CUBIC; one generator lost half its CPU time to its host | 8 | 6 | 525, 498 | 2.0%, 1.3% |
+| BBR; CUBIC | 8 | 15 | 476; 484 | 0.006%; 0.007% |
+| BBR; CUBIC twice | 16 | 15 | 480; 484, 468 | 0.075%; 0, 0.22% |
+
+The bursts in the last row reached nearly every gateway in the same second, when one generator machine retransmitted. At three sites, a 50 ms minimum raised
+failures from 0.002% to 0.024%, and to 0.045% with CUBIC (p99 995, 1,007 and 987 ms). The option was dropped.
+
+### Congestion collapse with two gateways
+
+A gateway machine moved 600 MB/s in bulk, but dropped packets at a quarter of that and 260,000 to 340,000 segments/s. Refusals hardly lowered
+that rate, because small traders are refused last and send most of the packets. The SDK now sends at most three messages per batch for 5 s after a late reveal.
+Three alternating runs each, in steps of 15 s:
+
+| Offered | Before: settled per second | After |
+|---|---|---|
+| 750,000 | 552,000, 683,000, 512,000 | 700,000, 674,000, 713,000 |
+| 1,000,000 | 423,000, 604,000, 412,000 | 811,000, 754,000, 458,000 |
+
+One run still collapsed. The gateway's pacing (f6237a7) came later and was not measured in this case.
+
+### Page faults, again
+
+These machines supply a new page at about 250 MB/s per thread. Faulting in a matcher's reserved heap took 15 s of the 20 s until a replacement was ready.
+With all cores doing it, four replacements took 5.9 to 9.0 s.
+
+Generators reserved nothing at high rates, because each compared the heaps of all generators with its own machine's memory. An equal share (486d212)
+was less than the hot trader's generator was seen to use, so a remote generator now reserves up to 12% of its machine (72cb0f3). The evidence is weak: with BBR at
+1,250,000/s the share of operations that missed a cut fell from 0.59% to 0.08% in one pair of runs, and the scaling runs show no clear gain.
+
+### Scaling attempts
+
+Ramps have 10 s per step, and the other runs 30 s. Entries are the rate in thousands, then p99 in ms and the failed share.
+
+| Commit | Matcher cores, gateways, layout | Result |
+|---|---|---|
+| b13e3a6, ramps | 8, 8, A | 1,250: 578, 0.9%. 1,500: 751, 3%. 1,750: 778, 5%. 2,000: 894, 5%. 2,500: 1,300, 20% |
+| | 2, 8, A | 375: 470, 0. 500: 498, 0. 625: 572, 0. 750: 1,364, 7% |
+| | 8, 2, A | 500: 452, 0. 750: 1,284, 23%. 1,000: 794, 50%. 1,250: 1,069, 73% |
+| With CUBIC, ramps | 8, 8, A | 1,750: 618, 0. 2,000: 1,090, 0.8%. 2,250: 1,344, 10%. 2,500: 2,372, 33%. For 60 s, 1,000: 529, 0.008% |
+| | 4, 16, B | 1,000: 525, 0. 1,250: 588, 0. 1,500: 1,657, 1.6% |
+| | 8, 4, A | 750: 472, 0. 1,000: 497, 0. 1,250: 629, 0.005%. 1,500: 900, 2.9% |
+| | 8, 2, A | 500: 483, 0.27%. 625: 1,276, 36%. 750: 3,039, 57%. 875: 1,130, 65% |
+| b56d097 | 8, 8, A | 1,750: 681, 0.14% |
+| | 8, 4, A | 1,000: 564, 0.30%; 485, 0; 503, 0.06%. 1,250: 631, 0.40% |
+| | 2, 8, B | 500: 632, 0.21%. 625: 746, 0.48% |
+| | 4, 8, B | 1,000: 820, 5.7%; 790, 2.7%. 1,250: 938, 7.2% |
+| | 2, 16, B | 625: 576, 0 |
+| | 4, 16, B | 1,250: 634, 0.19%. 1,500: 651, 0 |
+
+In layout B with 8 gateways, the hot trader's gateway was the slowest machine, with an event loop up to three times as busy as the others'.
+That machine was replaced, and the matcher rows moved to 16 gateways, before the final runs.
+
+**Still open.** Now and then most reveals of one batch of the hot trader are late. Some of those seconds had a garbage collection or retransmissions on its
+gateway, and some had neither. Above about 1,250,000/s, ordering also has a slow mode of 50 ms instead of 25 per marker, probably because a close then falls due with the next cut.
+
+### Failures
+
+| Fault | Commit | Result |
+|---|---|---|
+| Random partitions, power losses and slow disks, then power loss on every node | b13e3a6 | Gap of 12.5 s, 4 of them without power. A slow disk during another ledger machine's restart stalled settlement for under 2 s |
+| Two matcher machines destroyed, a third run | f4264d3 | Ready after 9.0 and 7.5 s under load. A generator machine was lost too, so the run has no report and was not checked to its end |
