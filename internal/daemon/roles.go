@@ -22,7 +22,7 @@ import (
 // increment, which Prometheus does not count as an increase.
 var alertCounters = map[node.Role][]string{
 	node.RoleLedger:  {"ledger_repaired_batches", "ledger_wrong_results", "ledger_wrong_states"},
-	node.RoleGateway: {"refused_envelopes"},
+	node.RoleGateway: {"late_reveals", "refused_envelopes"},
 }
 
 func (d *daemon) createCore() error {
