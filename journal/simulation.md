@@ -47,10 +47,11 @@ Seeds 1,000,001 to 1,100,000 at d5467f5 had no safety violation and seven livene
 | 1018746 | Only a lying matcher offered the newest snapshot, and a stalled download could be replaced only by a newer one | Any other snapshot may replace it. The seed passes with that change alone; `TestStalledDownloadFallsBackToAnOlderSnapshot` keeps it. Slow senders are in `matcher-recovery.md` |
 | 1006692, 1017290, 1035649, 1037637, 1063746, 1072125 | At the first start, both pairs of twins abstained, and so did a correct matcher with an empty log, which leaves no quorum | `kiwara init` now creates the vote log (`matcher-recovery.md`). All six seeds pass with that change alone. They also failed without the overlay, so `go test` runs them, beside `TestMatcherThatStartsLateCompletesTheQuorum` |
 
-## 53,500 seeds on 0.2.0
+## 100,000 seeds on 0.2.0
 
 The simulator now also flips one bit on every matcher at once, and every matcher writes a checkpoint each five batches. Seeds 2,000,001 to
 2,053,500 ran on 16 commits from e5ac048 to d4f0f35, with 192,611 restarts from a checkpoint and 51,458 snapshot downloads. None failed.
+Neither did the next 46,500, on d67101e.
 
 That does not cover everything. Two checkpoint bugs (`matcher-recovery.md`) were found by reading the code, and the simulator
 injects no memory corruption, which one of them needs.
