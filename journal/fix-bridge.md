@@ -33,3 +33,7 @@ the closure, the second was never answered. Closing an order now answers all of 
 FIX adds three syncs. The command line misses the goal of 10 ms: on that machine `kiwara --version` alone takes 26 to 34 ms, and each
 order then needs a TLS handshake, authentication and two queries. A background process would avoid the connection but not the
 start, so none was added.
+
+The kill test once failed because its last order was refused with a backlog of 10 batches. Its genesis has 50 ms batches and a 1 s reveal window, so one
+envelope that a kill leaves unrevealed explains that. Raising the backlog limit also passed, but would have removed refusals during recovery from the test.
+The last order is now repeated while it is refused as overloaded, and any other report still fails the test.

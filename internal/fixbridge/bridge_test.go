@@ -3,6 +3,7 @@ package fixbridge_test
 import (
 	"fmt"
 	"os"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -131,7 +132,24 @@ func checkKillUnderLoad(t *testing.T, bridge *fixtest.Bridge, sdk *client.Client
 			bridge.Start()
 		}
 	}
-	expectReplies(t, initiator, "35=D 11=last 55=BBB-USD 54=1 40=2 38=10 44=0.01 59=3", "11=last 150=0", "11=last 150=4")
+	require.NotEmpty(t, acceptedIDs)
+
+	// A kill can leave an envelope unrevealed. Its reveal window spans 20 batches, so the
+	// backlog fills and the gateway refuses orders until the window ends.
+	deadline := time.Now().Add(10 * time.Second)
+	for attempt := 0; ; attempt++ {
+		idField := fmt.Sprintf("11=last%d", attempt)
+		expectReplies(t, initiator, "35=D "+idField+" 55=BBB-USD 54=1 40=2 38=10 44=0.01 59=3")
+		fields := strings.Split(receiveMessage(t, initiator).String(), "\x01")
+		require.Contains(t, fields, idField)
+		if slices.Contains(fields, "150=0") {
+			expectReplies(t, initiator, "", idField+" 150=4")
+			break
+		}
+		require.Contains(t, fields, "150=8")
+		require.Contains(t, strings.Join(fields, " "), "overloaded")
+		require.True(t, time.Now().Before(deadline), "the backlog did not drain")
+	}
 
 	require.ErrorContains(t, sdk.CancelOrder(t.Context(), 3, 1), "unknown_order", "this makes the next read current")
 	open, err := sdk.GetOpenOrders(t.Context(), 3)
