@@ -2,69 +2,32 @@ package fixbridge
 
 import (
 	"context"
-	"crypto/subtle"
-	"fmt"
-	"log/slog"
-	"net"
+	"slices"
 	"time"
 
-	"github.com/quickfixgo/enum"
 	"github.com/quickfixgo/quickfix"
-	"github.com/quickfixgo/quickfix/config"
 	"github.com/quickfixgo/tag"
 )
 
-func (o *Options) buildSettings() (*quickfix.Settings, error) {
-	host, port, err := net.SplitHostPort(o.ListenAddress)
-	if err != nil || port == "0" {
-		return nil, fmt.Errorf("the listen address is %q, expected host:port with a fixed port", o.ListenAddress)
-	}
-	if isLoopback := host == "localhost" || net.ParseIP(host).IsLoopback(); !isLoopback && (o.Password == "" || o.TLSKeyPath == "") {
-		return nil, fmt.Errorf("the listen address %s is not on loopback, which requires a password and TLS", o.ListenAddress)
-	}
-	settings := quickfix.NewSettings()
-	for name, value := range map[string]string{
-		config.BeginString: quickfix.BeginStringFIX44, config.SenderCompID: o.SenderCompID, config.TargetCompID: o.TargetCompID,
-		config.SocketAcceptHost: host, config.SocketAcceptPort: port,
-	} {
-		settings.GlobalSettings().Set(name, value)
-	}
-	if o.TLSKeyPath != "" {
-		// With SocketUseSSL, quickfix does not ask the initiator for a certificate.
-		settings.GlobalSettings().Set(config.SocketUseSSL, "Y")
-		settings.GlobalSettings().Set(config.SocketCertificateFile, o.TLSCertificatePath)
-		settings.GlobalSettings().Set(config.SocketPrivateKeyFile, o.TLSKeyPath)
-	}
-	_, err = settings.AddSession(quickfix.NewSessionSettings())
-	return settings, err
-}
-
-// application implements quickfix.Application.
+// application implements fixsession.Application.
 type application struct{ *bridge }
 
-func (application) OnCreate(quickfix.SessionID)                       {}
-func (application) ToAdmin(*quickfix.Message, quickfix.SessionID)     {}
-func (application) ToApp(*quickfix.Message, quickfix.SessionID) error { return nil }
-
-func (a application) OnLogon(quickfix.SessionID) {
-	a.isLoggedOn.Store(true)
-	a.signalOutbox()
-}
-
-func (a application) OnLogout(quickfix.SessionID) { a.isLoggedOn.Store(false) }
-
-func (a application) FromAdmin(message *quickfix.Message, _ quickfix.SessionID) quickfix.MessageRejectError {
-	password, _ := message.Body.GetBytes(tag.Password)
-	if a.Password != "" && message.IsMsgTypeOf(string(enum.MsgType_LOGON)) && subtle.ConstantTimeCompare(password, []byte(a.Password)) != 1 {
-		return quickfix.RejectLogon{Text: "Password (554) is missing or wrong"}
+func (a application) PeekReport() *quickfix.Message {
+	next := readState(a.journal, func(s *state) []report { return slices.Clone(s.Outbox[:min(1, len(s.Outbox))]) })
+	if len(next) == 0 {
+		return nil
 	}
-	return nil
+	message := next[0].buildMessage(a.catalog.Load())
+	if next[0].IsResend {
+		message.Header.SetBool(tag.PossResend, true)
+	}
+	return message
 }
 
-func (a application) FromApp(message *quickfix.Message, _ quickfix.SessionID) (rejection quickfix.MessageRejectError) {
+func (a application) HandleRequest(message *quickfix.Message) (rejection quickfix.MessageRejectError, err error) {
 	a.refreshCatalogIfUnknown(message)
 	t := translator{catalog: a.catalog.Load(), defaultAccount: a.defaultAccount, message: message, nextID: a.client.NewOrderID()}
-	err := a.journal.update(func(s *state) *entry {
+	err = a.journal.update(func(s *state) *entry {
 		t.state, t.nextID = s, max(t.nextID, s.LastID+1)
 		t.entry = entry{TimeMS: time.Now().UnixMilli(), NextTargetSequence: s.NextTargetSequence + 1}
 		if rejection = t.translate(); rejection != nil {
@@ -74,16 +37,14 @@ func (a application) FromApp(message *quickfix.Message, _ quickfix.SessionID) (r
 	})
 	if err != nil || rejection != nil {
 		// A failed journal consumes no sequence number, so the initiator resends the message after the restart.
-		return rejection
+		return rejection, err
 	}
-	a.store.isTargetAdvanced = true
 	for i, r := range t.entry.Requests {
 		if err := a.client.Enqueue(a.Trader.ID, int64(r.ID), t.operations[i]); err != nil {
 			a.failRequests(err, r.ID)
 		}
 	}
-	a.signalOutbox()
-	return nil
+	return nil, nil
 }
 
 // refreshCatalogIfUnknown finds instruments that were listed since the bridge started.
@@ -99,14 +60,34 @@ func (a application) refreshCatalogIfUnknown(message *quickfix.Message) {
 	}
 }
 
-// eventLog implements quickfix.Log and its factory. It omits the messages, which hold orders that are not yet sealed.
-type eventLog struct{ logger *slog.Logger }
-
-func (l eventLog) Create() (quickfix.Log, error)                             { return l, nil }
-func (l eventLog) CreateSessionLog(quickfix.SessionID) (quickfix.Log, error) { return l, nil }
-func (eventLog) OnIncoming([]byte)                                           {}
-func (eventLog) OnOutgoing([]byte)                                           {}
-func (l eventLog) OnEvent(text string)                                       { l.logger.Info(text) }
-func (l eventLog) OnEventf(format string, arguments ...any) {
-	l.OnEvent(fmt.Sprintf(format, arguments...))
+func (a application) GetNextSenderSequence() int {
+	return readState(a.journal, func(s *state) int { return s.NextSenderSequence })
 }
+
+func (a application) GetNextTargetSequence() int {
+	return readState(a.journal, func(s *state) int { return s.NextTargetSequence })
+}
+
+func (a application) SetNextTargetSequence(sequence int) error {
+	return a.journal.commit(&entry{NextTargetSequence: sequence})
+}
+
+func (a application) StoreMessage(sequence int, encoded []byte) error {
+	e := newMessageEntry(sequence, encoded)
+	e.NextSenderSequence, e.NeedsConfirmation = sequence+1, isReport(encoded)
+	return a.journal.commit(e)
+}
+
+func newMessageEntry(sequence int, encoded []byte) *entry {
+	return &entry{Message: encoded, MessageSequence: sequence}
+}
+
+func (a application) GetMessage(sequence int) []byte {
+	return readState(a.journal, func(s *state) []byte { return s.sentMessages[sequence] })
+}
+
+func (a application) ConfirmMessages(lastSequence int) error {
+	return a.journal.commit(&entry{ConfirmedSequence: lastSequence})
+}
+
+func (a application) ResetSequences() error { return a.journal.resetSession() }

@@ -14,9 +14,11 @@ package fixbridge
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -27,6 +29,7 @@ import (
 	"github.com/quickfixgo/quickfix"
 
 	"kiwara.example/kiwara/client"
+	"kiwara.example/kiwara/internal/fixsession"
 	"kiwara.example/kiwara/internal/storage"
 )
 
@@ -61,18 +64,16 @@ func (o *Options) sessionID() quickfix.SessionID {
 type bridge struct {
 	Options
 	journal        *journal
-	store          *messageStore
 	client         *client.Client
 	defaultAccount client.AccountID
 	catalog        atomic.Pointer[client.Catalog]
-	isLoggedOn     atomic.Bool
-	// outboxChanged wakes sendReports.
+	// outboxChanged wakes the FIX session.
 	outboxChanged chan struct{}
 }
 
 // Run serves the session until ctx ends, which is not an error, or until the journal or the key fails.
 func Run(ctx context.Context, options Options) error {
-	settings, err := options.buildSettings()
+	tlsConfig, err := options.buildTLSConfig()
 	if err != nil {
 		return err
 	}
@@ -89,11 +90,11 @@ func Run(ctx context.Context, options Options) error {
 	if err != nil {
 		return fmt.Errorf("state directory %s: %w", options.Directory, err)
 	}
-	b := &bridge{Options: options, journal: opened, store: &messageStore{journal: opened}, outboxChanged: make(chan struct{}, 1)}
-	return errors.Join(b.connectAndServe(ctx, settings), opened.close())
+	b := &bridge{Options: options, journal: opened, outboxChanged: make(chan struct{}, 1)}
+	return errors.Join(b.connectAndServe(ctx, tlsConfig), opened.close())
 }
 
-func (b *bridge) connectAndServe(ctx context.Context, settings *quickfix.Settings) (err error) {
+func (b *bridge) connectAndServe(ctx context.Context, tlsConfig *tls.Config) (err error) {
 	connectContext, cancel := context.WithTimeout(ctx, connectTimeout)
 	defer cancel()
 	if b.client, err = client.Dial(connectContext, client.Config{
@@ -113,7 +114,7 @@ func (b *bridge) connectAndServe(ctx context.Context, settings *quickfix.Setting
 	if err := b.recordStart(trader.Batch); err != nil {
 		return err
 	}
-	return b.serve(ctx, settings)
+	return b.serve(ctx, tlsConfig)
 }
 
 // recordStart stores a new barrier and, on the first start, the batch after which a restart must resume.
@@ -128,20 +129,22 @@ func (b *bridge) recordStart(settledBatch uint64) error {
 	})
 }
 
-func (b *bridge) serve(ctx context.Context, settings *quickfix.Settings) error {
-	acceptor, err := quickfix.NewAcceptor(application{b}, b.store, settings, eventLog{b.Logger})
+func (b *bridge) serve(ctx context.Context, tlsConfig *tls.Config) error {
+	listener, err := openListener(b.ListenAddress, tlsConfig)
 	if err != nil {
 		return err
 	}
 	barrierID, hasEarlierRequests := readState(b.journal, func(s *state) uint64 { return s.BarrierID }), b.hasPendingRequests()
-	if err := acceptor.Start(); err != nil {
-		return errors.Join(err, quickfix.UnregisterSession(b.sessionID()))
-	}
 	b.Logger.Info("accepting FIX connections", "address", b.ListenAddress, "session", b.sessionID().String())
 
 	ctx, cancel := context.WithCancel(ctx)
 	var workers sync.WaitGroup
-	workers.Go(func() { b.sendReports(ctx) })
+	workers.Go(func() {
+		fixsession.Serve(ctx, listener, fixsession.Config{
+			SenderCompID: b.SenderCompID, TargetCompID: b.TargetCompID, Password: b.Password, Logger: b.Logger,
+			Application: application{b}, RequestTypes: slices.Collect(maps.Keys(requiredTags)), ReportQueued: b.outboxChanged,
+		})
+	})
 	if hasEarlierRequests {
 		workers.Go(func() { b.sendBarrier(ctx, barrierID) })
 	}
@@ -152,7 +155,6 @@ func (b *bridge) serve(ctx context.Context, settings *quickfix.Settings) error {
 	}
 	cancel()
 	workers.Wait()
-	acceptor.Stop()
 	for deadline := time.Now().Add(drainTimeout); b.hasPendingRequests() && time.Now().Before(deadline); {
 		time.Sleep(retryInterval)
 	}
@@ -219,20 +221,5 @@ func (b *bridge) signalOutbox() {
 	select {
 	case b.outboxChanged <- struct{}{}:
 	default:
-	}
-}
-
-// sendReports holds reports back while the initiator is logged out, so that a logon which resets the sequence
-// numbers still receives them. The message store dequeues each report.
-func (b *bridge) sendReports(ctx context.Context) {
-	for ctx.Err() == nil {
-		next := readState(b.journal, func(s *state) []report { return slices.Clone(s.Outbox[:min(1, len(s.Outbox))]) })
-		if len(next) > 0 && b.isLoggedOn.Load() && quickfix.SendToTarget(next[0].buildMessage(b.catalog.Load()), b.sessionID()) == nil {
-			continue
-		}
-		select {
-		case <-ctx.Done():
-		case <-b.outboxChanged:
-		}
 	}
 }

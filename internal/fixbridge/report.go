@@ -32,6 +32,8 @@ type report struct {
 	Order  *order       `json:",omitempty"`
 	Fill   *client.Fill `json:",omitempty"`
 	Fields fields
+	// IsResend is set if the report was already sent before a sequence reset.
+	IsResend bool `json:",omitempty"`
 }
 
 // getMessageType returns the MsgType of an encoded message, which is its third field.

@@ -72,6 +72,8 @@ type state struct {
 	SessionStart                           time.Time
 	// sentMessages holds the messages since SessionStart, by sequence number, for resend requests.
 	sentMessages map[int][]byte
+	// unconfirmed holds the sent reports that the initiator may not have received, oldest first.
+	unconfirmed []sentReport
 }
 
 func newState(id identity) *state {
@@ -100,6 +102,9 @@ type entry struct {
 	MessageSequence    int    `json:",omitempty"`
 	NextSenderSequence int    `json:",omitempty"`
 	NextTargetSequence int    `json:",omitempty"`
+	// NeedsConfirmation keeps the report in Message until an entry's ConfirmedSequence reaches MessageSequence.
+	NeedsConfirmation bool `json:",omitempty"`
+	ConfirmedSequence int  `json:",omitempty"`
 }
 
 func (s *state) apply(e *entry) {
@@ -116,11 +121,7 @@ func (s *state) apply(e *entry) {
 	if e.BarrierID != 0 {
 		s.BarrierID, s.LastID = e.BarrierID, e.BarrierID
 	}
-	if e.Message != nil {
-		if s.sentMessages[e.MessageSequence] = e.Message; isReport(e.Message) {
-			s.Outbox = s.Outbox[min(1, len(s.Outbox)):]
-		}
-	}
+	s.applyDelivery(e)
 	s.NextSenderSequence = cmp.Or(e.NextSenderSequence, s.NextSenderSequence)
 	s.NextTargetSequence = cmp.Or(e.NextTargetSequence, s.NextTargetSequence)
 }
@@ -128,6 +129,7 @@ func (s *state) apply(e *entry) {
 // resetSession starts a FIX session at sequence number 1, and forgets the closed orders that no request names.
 func (s *state) resetSession(now time.Time) {
 	s.NextSenderSequence, s.NextTargetSequence, s.SessionStart, s.sentMessages = 1, 1, now, map[int][]byte{}
+	s.requeueUnconfirmed()
 	isTarget := map[uint64]bool{}
 	for _, r := range s.Requests {
 		isTarget[r.TargetID] = true

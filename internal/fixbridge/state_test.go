@@ -208,16 +208,6 @@ func TestFullDiskStopsTheJournalWithoutApplyingTheEntry(t *testing.T) {
 	require.Equal(t, 1, h.journal.state.NextTargetSequence)
 }
 
-func TestAccessControl(t *testing.T) {
-	_, err := (&Options{ListenAddress: ":9878", Password: "secret"}).buildSettings()
-	require.ErrorContains(t, err, "requires a password and TLS")
-
-	a := application{&bridge{Options: Options{Password: "secret"}}}
-	require.NotNil(t, a.FromAdmin(fixtest.ParseMessage("35=A"), quickfix.SessionID{}))
-	require.NotNil(t, a.FromAdmin(fixtest.ParseMessage("35=A 554=wrong"), quickfix.SessionID{}))
-	require.Nil(t, a.FromAdmin(fixtest.ParseMessage("35=A 554=secret"), quickfix.SessionID{}))
-}
-
 func FuzzEveryRequestCanBeReported(f *testing.F) {
 	f.Add(newOrderA + "35=G 11=B 41=A 59=6 126=20300101-00:00:00")
 	f.Add("35=q 11=B 530=1 55=AAA-USD 54=1")

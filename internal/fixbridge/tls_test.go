@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"kiwara.example/kiwara/client"
+	"kiwara.example/kiwara/internal/fixbridge"
 	"kiwara.example/kiwara/internal/fixbridge/fixtest"
 )
 
@@ -50,4 +51,10 @@ func checkTLSListener(t *testing.T, executable, networkPath string, trader int) 
 	require.NotErrorIs(t, err, os.ErrDeadlineExceeded)
 
 	expectReplies(t, initiator, "35=F 11=B 41=A", "11=B 150=4")
+}
+
+func TestRemoteListenerRequiresPasswordAndTLS(t *testing.T) {
+	for _, options := range []fixbridge.Options{{ListenAddress: ":9878", Password: "secret"}, {ListenAddress: ":9878", TLSKeyPath: "key.pem"}} {
+		require.ErrorContains(t, fixbridge.Run(t.Context(), options), "requires a password and TLS")
+	}
 }

@@ -1,0 +1,179 @@
+// Package fixsession is the acceptor's side of the FIX 4.4 session protocol, for one session.
+//
+// A connection has no access to the session before its first message has authenticated it. From then on one goroutine
+// receives, numbers and sends all messages, so no report is numbered after a Logout.
+//
+// The initiator confirms the messages up to a TestRequest by answering it, and those up to a Logout by completing the
+// logout handshake. The application keeps unconfirmed reports across a sequence reset.
+package fixsession
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"log/slog"
+	"net"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/quickfixgo/enum"
+	"github.com/quickfixgo/quickfix"
+)
+
+const (
+	logonTimeout = 10 * time.Second
+	// maxPendingLogons bounds the connections that have not logged on. One more closes the oldest.
+	maxPendingLogons    = 16
+	acceptRetryInterval = 100 * time.Millisecond
+	// reconnectTimeout is how long a logon waits for the previous connection to end.
+	reconnectTimeout = logoutTimeout + time.Second
+)
+
+// Application holds the session's durable state, and handles its requests. Its methods are not called concurrently.
+// A change is durable when its method returns. An error ends the connection.
+type Application interface {
+	GetNextSenderSequence() int
+	GetNextTargetSequence() int
+	SetNextTargetSequence(sequence int) error
+	// StoreMessage consumes an outgoing sequence number. If encoded is a report, it also dequeues that report.
+	StoreMessage(sequence int, encoded []byte) error
+	// GetMessage returns a message that was stored since the last reset.
+	GetMessage(sequence int) []byte
+	// ConfirmMessages records that the initiator has received the messages up to lastSequence.
+	ConfirmMessages(lastSequence int) error
+	// ResetSequences sets both sequence numbers to 1, and queues the unconfirmed reports again.
+	ResetSequences() error
+	// PeekReport returns the first queued report, or nil.
+	PeekReport() *quickfix.Message
+	// HandleRequest consumes the incoming sequence number, unless it returns a rejection or an error.
+	HandleRequest(request *quickfix.Message) (quickfix.MessageRejectError, error)
+}
+
+// Config describes the session.
+type Config struct {
+	// SenderCompID names the acceptor, and TargetCompID the initiator.
+	SenderCompID, TargetCompID string
+	// Password, if set, must be in Password (554) of each logon.
+	Password    string
+	Application Application
+	// RequestTypes lists the messages that Application handles. Others get a BusinessMessageReject.
+	RequestTypes []enum.MsgType
+	// ReportQueued signals that PeekReport may have a new result.
+	ReportQueued <-chan struct{}
+	Logger       *slog.Logger
+}
+
+type acceptor struct {
+	Config
+	// logonSemaphore has one element while a connection is logged on.
+	logonSemaphore chan struct{}
+	// applicationMutex is held from a connection's logon until it is closed and its last confirmation is stored.
+	applicationMutex sync.Mutex
+}
+
+// Serve accepts connections from a TCP or TLS listener until ctx ends. It then closes listener and logs out.
+func Serve(ctx context.Context, listener net.Listener, config Config) {
+	a := &acceptor{Config: config, logonSemaphore: make(chan struct{}, 1)}
+	context.AfterFunc(ctx, func() { listener.Close() })
+	var handlers sync.WaitGroup
+	defer handlers.Wait()
+	var pending []pendingLogon
+	for ctx.Err() == nil {
+		accepted, err := listener.Accept()
+		if errors.Is(err, net.ErrClosed) {
+			return
+		} else if err != nil {
+			a.Logger.Warn("cannot accept a FIX connection", "error", err)
+			time.Sleep(acceptRetryInterval)
+			continue
+		}
+		if pending = slices.DeleteFunc(pending, func(p pendingLogon) bool { return p.Err() != nil }); len(pending) == maxPendingLogons {
+			pending[0].cancel()
+		}
+		var logon pendingLogon
+		logon.Context, logon.cancel = context.WithTimeout(ctx, logonTimeout)
+		pending = append(pending, logon)
+		handlers.Go(func() {
+			defer accepted.Close()
+			err := a.serveSocket(ctx, logon, accepted.(socket))
+			a.Logger.Info("a FIX connection ended", "address", accepted.RemoteAddr(), "reason", err)
+		})
+	}
+}
+
+// pendingLogon ends when a connection's first message has arrived, or must no longer be waited for.
+type pendingLogon struct {
+	context.Context
+	cancel context.CancelFunc
+}
+
+func (p pendingLogon) readMessage(s socket, scanner *bufio.Scanner) (message, error) {
+	defer p.cancel()
+	stopClosing := context.AfterFunc(p, func() { s.Close() })
+	hasFrame := scanner.Scan()
+	if !stopClosing() {
+		return nil, errors.New("no logon arrived in time")
+	} else if !hasFrame {
+		return nil, cmp.Or(scanner.Err(), io.EOF)
+	}
+	return parseMessage(scanner.Bytes())
+}
+
+// serveSocket returns why the connection ended. It sends nothing to a peer that is not authenticated or is a duplicate,
+// because a reply would consume one of the session's sequence numbers.
+func (a *acceptor) serveSocket(ctx context.Context, pending pendingLogon, s socket) error {
+	scanner := newFrameScanner(s)
+	logon, err := pending.readMessage(s, scanner)
+	if err != nil {
+		return err
+	}
+	if err := a.authenticateLogon(logon); err != nil {
+		return err
+	}
+	select {
+	case a.logonSemaphore <- struct{}{}:
+	case <-time.After(reconnectTimeout):
+		return errors.New("the session is logged on through another connection")
+	}
+	a.applicationMutex.Lock()
+	defer a.applicationMutex.Unlock()
+
+	c := startConnection(s, scanner, func() { a.Logger.Warn("ignoring FIX input", "error", errGarbled) })
+	current := newSession(&a.Config, c.outgoing)
+	current.handleLogon(logon)
+	runSession(ctx, current, c)
+	<-a.logonSemaphore
+	if c.close() == nil && current.isLogoutComplete && !current.hasGapAtLogout {
+		return cmp.Or(a.Application.ConfirmMessages(current.logoutSequence), errLoggedOut)
+	}
+	return current.err
+}
+
+// runSession passes events to s until it ends.
+func runSession(ctx context.Context, s *session, c *connection) {
+	ticker := time.NewTicker(timerResolution)
+	defer ticker.Stop()
+	for shutdown := ctx.Done(); s.err == nil; {
+		if c.hasReportCapacity() {
+			s.sendNextReport()
+		}
+		select {
+		case m, isOpen := <-c.incoming:
+			if isOpen {
+				s.handleMessage(m)
+			} else {
+				s.handleReadError(cmp.Or(c.readErr, io.EOF))
+			}
+		case <-ticker.C:
+			s.checkTimers()
+		case <-shutdown:
+			shutdown = nil
+			s.sendLogout("the acceptor is shutting down")
+		case <-s.ReportQueued:
+		case <-c.written:
+		}
+	}
+}

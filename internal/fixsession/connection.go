@@ -1,0 +1,93 @@
+package fixsession
+
+import (
+	"bufio"
+	"errors"
+	"net"
+	"time"
+)
+
+const (
+	writeTimeout = 30 * time.Second
+	// writeQueueLength bounds the messages that wait for the socket. Reports use at most half of the queue, so an
+	// initiator that writes many requests before it reads does not block the session.
+	writeQueueLength = 64
+	// resetDelay is the time allowed for the TCP reset of a peer that closed before the last message reached it.
+	resetDelay = 250 * time.Millisecond
+)
+
+// socket is a TCP or TLS connection.
+type socket interface {
+	net.Conn
+	CloseWrite() error
+}
+
+// connection reads and writes a socket on two goroutines, which end in close.
+type connection struct {
+	socket socket
+	// incoming omits garbled messages. readErr is set before incoming is closed, and is nil after an orderly close.
+	incoming chan message
+	readErr  error
+	outgoing chan []byte
+	// written signals progress of the writer. writeErr is set before written is closed.
+	written  chan struct{}
+	writeErr error
+}
+
+// startConnection takes over scanner, which reads from s. onGarbled is called once for each run of garbled input.
+func startConnection(s socket, scanner *bufio.Scanner, onGarbled func()) *connection {
+	c := &connection{socket: s, incoming: make(chan message), outgoing: make(chan []byte, writeQueueLength), written: make(chan struct{}, 1)}
+	go c.readMessages(scanner, onGarbled)
+	go c.writeMessages()
+	return c
+}
+
+func (c *connection) readMessages(scanner *bufio.Scanner, onGarbled func()) {
+	defer close(c.incoming)
+	for wasGarbled := false; scanner.Scan(); {
+		m, err := parseMessage(scanner.Bytes())
+		if err == nil {
+			c.incoming <- m
+		} else if !wasGarbled {
+			onGarbled()
+		}
+		wasGarbled = err != nil
+	}
+	c.readErr = scanner.Err()
+}
+
+func (c *connection) writeMessages() {
+	defer close(c.written)
+	for encoded := range c.outgoing {
+		_ = c.socket.SetWriteDeadline(time.Now().Add(writeTimeout)) // It fails only on a closed socket, as Write does.
+		if _, err := c.socket.Write(encoded); err != nil {
+			c.writeErr = err
+			c.socket.Close()
+		}
+		select {
+		case c.written <- struct{}{}:
+		default:
+		}
+	}
+}
+
+func (c *connection) hasReportCapacity() bool { return len(c.outgoing) < writeQueueLength/2 }
+
+// close flushes the queue and closes the socket within logoutTimeout. It returns nil if the peer closed its side after
+// reading everything: a socket that is closed earlier answers with a TCP reset, which fails a read or CloseWrite.
+func (c *connection) close() error {
+	defer c.socket.Close()
+	defer time.AfterFunc(logoutTimeout, func() { c.socket.Close() }).Stop()
+	close(c.outgoing)
+	drainChannel(c.written)
+	time.Sleep(resetDelay)
+	err := c.socket.CloseWrite()
+	drainChannel(c.incoming)
+	return errors.Join(c.writeErr, err, c.readErr)
+}
+
+func drainChannel[T any](channel <-chan T) {
+	for isOpen := true; isOpen; {
+		_, isOpen = <-channel
+	}
+}

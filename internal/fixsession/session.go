@@ -1,0 +1,314 @@
+package fixsession
+
+import (
+	"cmp"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"maps"
+	"math"
+	"time"
+
+	"github.com/quickfixgo/enum"
+	"github.com/quickfixgo/tag"
+)
+
+const (
+	timerResolution = 100 * time.Millisecond
+	logoutTimeout   = 2 * time.Second
+	// confirmationDelay is the time from a report to the TestRequest whose answer confirms it.
+	confirmationDelay = 5 * time.Second
+	// resendTimeout is the time without progress after which a gap is requested again.
+	resendTimeout = 10 * time.Second
+	// maxQueuedMessages bounds the messages that are kept behind a gap. The resend request also covers the others.
+	maxQueuedMessages = 256
+	maxTestRequests   = 64
+)
+
+var errLoggedOut = errors.New("logged out")
+
+// session is the protocol state of one authenticated connection.
+type session struct {
+	sender
+	// heartbeatInterval is 0 if the initiator asked for no heartbeats.
+	heartbeatInterval time.Duration
+	// idleSince is the time of the last incoming message or, if isProbing, of the TestRequest that followed it.
+	idleSince time.Time
+	isProbing bool
+	// confirmationTime is when to send a TestRequest, and zero if no report was sent since the last one.
+	confirmationTime time.Time
+	// testRequests maps the TestReqID of at most maxTestRequests unanswered requests to their sequence numbers.
+	testRequests map[string]int
+
+	// queued holds messages behind a gap, by sequence number. A nil message has already been handled.
+	queued map[int]message
+	// The last resend request covers the messages up to resendEnd. It is not repeated before resendDeadline.
+	resendEnd      int
+	resendDeadline time.Time
+
+	// logoutSequence is that of the Logout that was sent, or 0.
+	logoutSequence int
+	logoutDeadline time.Time
+	// violation is the initiator's error that caused the Logout. After it, only a Logout is accepted.
+	violation error
+	// isLogoutComplete is set if both sides sent a Logout without a violation.
+	isLogoutComplete bool
+	// hasGapAtLogout is set if a resend request followed the Logout, so the initiator may disconnect before the answer.
+	hasGapAtLogout bool
+}
+
+func newSession(config *Config, outgoing chan<- []byte) *session {
+	return &session{sender: sender{Config: config, outgoing: outgoing}, idleSince: time.Now()}
+}
+
+func (s *session) handleLogon(m message) {
+	if err := cmp.Or[error](s.authenticateLogon(m), s.validateFields(m), checkSendingTime(m, time.Now()), s.checkLogonValues(m)); err != nil {
+		s.abortSession(err)
+		return
+	}
+	if m.hasFlag(tag.ResetSeqNumFlag) {
+		s.recordError(s.Application.ResetSequences())
+	}
+	s.heartbeatInterval = time.Duration(m.getNumber(tag.HeartBtInt)) * time.Second
+	s.testRequests, s.queued, s.resendEnd = map[string]int{}, map[int]message{}, 0
+	replySequence := s.sendMessage(newMessage(enum.MsgType_LOGON, field{tag.EncryptMethod, "0"},
+		field{tag.HeartBtInt, m.getValue(tag.HeartBtInt)}, field{tag.ResetSeqNumFlag, m.getValue(tag.ResetSeqNumFlag)}))
+	s.Logger.Info("the FIX initiator logged on", "sequence", m.getNumber(tag.MsgSeqNum), "reset", m.hasFlag(tag.ResetSeqNumFlag))
+	if replySequence > 1 {
+		s.scheduleConfirmation() // The previous connection may have left reports unconfirmed.
+	}
+	if first := m.getNumber(tag.NextExpectedMsgSeqNum); first > 0 && first < replySequence {
+		s.resendMessages(first, replySequence)
+	}
+	s.sequenceMessage(m.getNumber(tag.MsgSeqNum), nil)
+}
+
+func (s *session) checkLogonValues(m message) error {
+	nextSender, nextTarget := s.Application.GetNextSenderSequence(), s.Application.GetNextTargetSequence()
+	if m.hasFlag(tag.ResetSeqNumFlag) {
+		nextSender, nextTarget = 1, 1
+	}
+	switch sequence, nextExpected := m.getNumber(tag.MsgSeqNum), m.getNumber(tag.NextExpectedMsgSeqNum); {
+	case m.getNumber(tag.EncryptMethod) != 0:
+		return fmt.Errorf("EncryptMethod (98) is %d, expected 0", m.getNumber(tag.EncryptMethod))
+	case sequence < nextTarget:
+		return newLowSequenceError(nextTarget, sequence)
+	case m.hasFlag(tag.ResetSeqNumFlag) && sequence != 1:
+		return fmt.Errorf("MsgSeqNum (34) is %d, expected 1 with ResetSeqNumFlag (141)", sequence)
+	case nextExpected == 0 || nextExpected > nextSender:
+		return fmt.Errorf("NextExpectedMsgSeqNum (789) is %d, expected 1 to %d", nextExpected, nextSender)
+	}
+	return nil
+}
+
+func newLowSequenceError(expected, received int) error {
+	return fmt.Errorf("MsgSeqNum too low, expecting %d but received %d", expected, received)
+}
+
+// handleMessage handles each message after the first logon.
+func (s *session) handleMessage(m message) {
+	s.idleSince, s.isProbing = time.Now(), false
+	if s.violation != nil {
+		if m.getType() == enum.MsgType_LOGOUT {
+			s.consumeSequence(m.getNumber(tag.MsgSeqNum))
+			s.recordError(s.violation)
+		}
+	} else if err := checkBeginString(m); err != nil {
+		s.abortSession(err)
+	} else if m.getNumber(tag.MsgSeqNum) < 0 {
+		s.abortSession(fmt.Errorf("MsgSeqNum (34) is %.32q, expected a number from 1 to %d", m.getValue(tag.MsgSeqNum), math.MaxInt32))
+	} else if cause := cmp.Or(s.checkCompIDs(m), checkSendingTime(m, time.Now())); cause != nil {
+		s.sendRejection(m, cause)
+		s.consumeSequence(m.getNumber(tag.MsgSeqNum))
+		s.abortSession(cause)
+	} else {
+		s.routeMessage(m)
+	}
+}
+
+// routeMessage decides by the type and sequence number of m whether it is processed now, in sequence or never.
+func (s *session) routeMessage(m message) {
+	sequence, expected := m.getNumber(tag.MsgSeqNum), s.Application.GetNextTargetSequence()
+	switch messageType := m.getType(); {
+	case messageType == enum.MsgType_LOGON && m.hasFlag(tag.ResetSeqNumFlag) && !m.hasFlag(tag.PossDupFlag) && s.logoutSequence == 0:
+		s.handleLogon(m)
+	case messageType == enum.MsgType_SEQUENCE_RESET && cmp.Or(m.getValue(tag.GapFillFlag), "N") == "N":
+		s.processMessage(m)
+		s.processQueued()
+	case sequence < expected && !m.hasFlag(tag.PossDupFlag):
+		s.abortSession(newLowSequenceError(expected, sequence))
+	case sequence < expected:
+		if cause := validateHeader(m); cause != nil {
+			s.sendRejection(m, cause)
+		}
+	case sequence > expected && (messageType == enum.MsgType_RESEND_REQUEST || messageType == enum.MsgType_LOGOUT):
+		// The initiator would replace these with a gap fill, and wait for their answers forever.
+		s.processMessage(m)
+		s.sequenceMessage(sequence, nil)
+	default:
+		s.sequenceMessage(sequence, m)
+	}
+}
+
+// sequenceMessage processes m once all messages before it have been processed.
+func (s *session) sequenceMessage(sequence int, m message) {
+	expected := s.Application.GetNextTargetSequence()
+	if sequence == expected || len(s.queued) < maxQueuedMessages {
+		s.queued[sequence] = m
+	}
+	if sequence == expected {
+		s.processQueued()
+	} else if s.logoutSequence == 0 && (expected > s.resendEnd || time.Now().After(s.resendDeadline)) {
+		s.sendMessage(newMessage(enum.MsgType_RESEND_REQUEST, field{tag.BeginSeqNo, fmt.Sprint(expected)}, field{tag.EndSeqNo, "0"}))
+		s.resendEnd, s.resendDeadline = sequence, time.Now().Add(resendTimeout)
+	}
+}
+
+func (s *session) processQueued() {
+	for s.err == nil && s.violation == nil {
+		sequence := s.Application.GetNextTargetSequence()
+		m, isQueued := s.queued[sequence]
+		if !isQueued {
+			return
+		}
+		if delete(s.queued, sequence); m != nil {
+			s.processMessage(m)
+		}
+		s.consumeSequence(sequence)
+		s.resendDeadline = time.Now().Add(resendTimeout)
+	}
+}
+
+// consumeSequence has no effect unless sequence is the expected one, or after the application has failed.
+func (s *session) consumeSequence(sequence int) {
+	if (s.err == nil || errors.Is(s.err, errLoggedOut)) && sequence == s.Application.GetNextTargetSequence() {
+		s.recordError(s.Application.SetNextTargetSequence(sequence + 1))
+	}
+}
+
+func (s *session) processMessage(m message) {
+	cause := s.validateFields(m)
+	if cause == nil {
+		cause = s.applyMessage(m)
+	}
+	if cause != nil {
+		s.sendRejection(m, cause)
+	}
+}
+
+func (s *session) applyMessage(m message) rejection {
+	switch m.getType() {
+	case enum.MsgType_HEARTBEAT:
+		s.applyHeartbeat(m)
+	case enum.MsgType_TEST_REQUEST:
+		s.sendMessage(newMessage(enum.MsgType_HEARTBEAT, field{tag.TestReqID, m.getValue(tag.TestReqID)}))
+	case enum.MsgType_RESEND_REQUEST:
+		s.hasGapAtLogout = s.logoutSequence != 0
+		return s.answerResendRequest(m)
+	case enum.MsgType_REJECT:
+		s.Logger.Warn("the FIX initiator rejected a message", "sequence", m.getNumber(tag.RefSeqNum),
+			"reason", m.getNumber(tag.SessionRejectReason), "tag", m.getNumber(tag.RefTagID))
+	case enum.MsgType_SEQUENCE_RESET:
+		return s.applySequenceReset(m)
+	case enum.MsgType_LOGOUT:
+		if s.isLogoutComplete = true; s.logoutSequence != 0 {
+			s.recordError(errLoggedOut)
+		}
+		s.sendLogout("")
+	case enum.MsgType_LOGON:
+		if !m.hasFlag(tag.PossDupFlag) {
+			s.abortSession(errors.New("the session is already logged on"))
+		}
+	default:
+		cause, err := s.Application.HandleRequest(m.buildRequest())
+		s.recordError(err)
+		return cause
+	}
+	return nil
+}
+
+func (s *session) applyHeartbeat(m message) {
+	if sequence, isPending := s.testRequests[m.getValue(tag.TestReqID)]; isPending {
+		maps.DeleteFunc(s.testRequests, func(_ string, other int) bool { return other <= sequence })
+		s.recordError(s.Application.ConfirmMessages(sequence))
+	}
+}
+
+func (s *session) applySequenceReset(m message) rejection {
+	next, minimum := m.getNumber(tag.NewSeqNo), s.Application.GetNextTargetSequence()
+	if m.hasFlag(tag.GapFillFlag) {
+		minimum++
+	}
+	if next < minimum {
+		return newRejection(enum.SessionRejectReason_VALUE_IS_INCORRECT, tag.NewSeqNo, "NewSeqNo (36) is %d, expected at least %d", next, minimum)
+	}
+	maps.DeleteFunc(s.queued, func(sequence int, _ message) bool { return sequence < next })
+	s.recordError(s.Application.SetNextTargetSequence(next))
+	return nil
+}
+
+func (s *session) handleReadError(err error) {
+	if errors.Is(err, errTooLarge) {
+		s.abortSession(err)
+	}
+	s.recordError(cmp.Or(s.violation, err))
+}
+
+func (s *session) abortSession(violation error) {
+	s.violation = violation
+	s.sendLogout(violation.Error())
+}
+
+// sendLogout has no effect if a Logout was already sent.
+func (s *session) sendLogout(text string) {
+	if s.logoutSequence == 0 {
+		s.logoutSequence = s.sendMessage(newMessage(enum.MsgType_LOGOUT, field{tag.Text, text}))
+		s.logoutDeadline = time.Now().Add(logoutTimeout)
+	}
+}
+
+func (s *session) sendNextReport() {
+	if s.logoutSequence != 0 {
+		return
+	}
+	if report := s.Application.PeekReport(); report != nil {
+		s.sendMessage(report)
+		s.scheduleConfirmation()
+	}
+}
+
+func (s *session) scheduleConfirmation() {
+	if s.confirmationTime.IsZero() {
+		s.confirmationTime = time.Now().Add(confirmationDelay)
+	}
+}
+
+func (s *session) sendTestRequest() {
+	id := rand.Text()
+	sequence := s.sendMessage(newMessage(enum.MsgType_TEST_REQUEST, field{tag.TestReqID, id}))
+	if s.confirmationTime = (time.Time{}); len(s.testRequests) == maxTestRequests {
+		clear(s.testRequests)
+	}
+	s.testRequests[id] = sequence
+}
+
+func (s *session) checkTimers() {
+	now, hasHeartbeats := time.Now(), s.heartbeatInterval > 0
+	// FIX suggests 20% of the interval as the allowance for transmission.
+	isIdle := hasHeartbeats && now.Sub(s.idleSince) >= s.heartbeatInterval+s.heartbeatInterval/5
+	switch {
+	case s.logoutSequence != 0:
+		if now.After(s.logoutDeadline) {
+			s.recordError(cmp.Or(s.violation, errLoggedOut))
+		}
+	case isIdle && s.isProbing:
+		s.recordError(errors.New("the initiator did not answer a TestRequest"))
+	case isIdle:
+		s.sendTestRequest()
+		s.idleSince, s.isProbing = time.Now(), true
+	case !s.confirmationTime.IsZero() && !now.Before(s.confirmationTime):
+		s.sendTestRequest()
+	case hasHeartbeats && now.Sub(s.lastSendTime) >= s.heartbeatInterval:
+		s.sendMessage(newMessage(enum.MsgType_HEARTBEAT))
+	}
+}
