@@ -176,9 +176,19 @@ func (c *Core) drawHoldTime(slack time.Duration) time.Duration {
 	return shortest + span*time.Duration(drawUint16(c.environment))>>16
 }
 
-// flushEnvelopes seals and sends every open envelope.
+// flushEnvelopes seals and sends every open envelope, as soon as a recent cut is known.
 func (c *Core) flushEnvelopes() {
-	bundler, now := &c.bundler, c.environment.Now()
+	if now := c.environment.Now(); !c.holdIfCutIsStale(now) {
+		c.sendOpenEnvelopes(now)
+	}
+}
+
+func (c *Core) sendOpenEnvelopes(now time.Time) {
+	c.signAndSend(c.shedEnvelopes(c.sealOpenEnvelopes(now), now))
+}
+
+func (c *Core) sealOpenEnvelopes(now time.Time) []*Envelope {
+	bundler := &c.bundler
 	sealed := slices.Concat(bundler.unsealedCancels, bundler.unsealed)
 	bundler.unsealedCancels = slices.Delete(bundler.unsealedCancels, 0, len(bundler.unsealedCancels))
 	bundler.unsealed = slices.Delete(bundler.unsealed, 0, len(bundler.unsealed))
@@ -194,7 +204,7 @@ func (c *Core) flushEnvelopes() {
 	}
 	bundler.isFlushScheduled, bundler.flushedAt, bundler.flushCount = false, now, bundler.flushCount+1
 	bundler.separatesCancels = now.Sub(bundler.overloadedAt) < cancelSeparationPeriod
-	c.signAndSend(c.shedEnvelopes(sealed, now))
+	return sealed
 }
 
 func (c *Core) sealEnvelope(envelope *Envelope, now time.Time) {

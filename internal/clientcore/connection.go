@@ -127,6 +127,7 @@ func (c *Core) handleHello(hello *kiwarav1.Hello) error {
 		return err
 	}
 	c.cutBatch = max(c.cutBatch, hello.Progress.GetCutBatch())
+	c.cutMonitor.currentAt = c.connection.reveals.connectedAt
 	// A stream that starts in the future would skip the outcomes of new envelopes.
 	if afterBatch := c.settlements.request.GetAfterBatch(); afterBatch > c.cutBatch {
 		return fmt.Errorf("Config.AfterBatch is %d, but the gateway's last cut is %d", afterBatch, c.cutBatch)

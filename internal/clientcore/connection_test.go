@@ -181,3 +181,15 @@ func TestStopEndsEveryRequest(t *testing.T) {
 	require.Empty(t, h.sent)
 	require.Empty(t, h.timers)
 }
+
+func TestCredentialIgnoresTheGatewayThatHelloNames(t *testing.T) {
+	signHello := func(namedGateway uint32) []byte {
+		h := newHarness(t, Config{})
+		h.core.HandleDisconnect(io.EOF)
+		h.sent = nil
+		hello := &kiwarav1.Hello{NetworkId: testNetwork.ID[:], Gateway: namedGateway, Challenge: make([]byte, 32)}
+		h.deliverMessages(&kiwarav1.ServerMessage{Body: &kiwarav1.ServerMessage_Hello{Hello: hello}})
+		return collectSent(h, (*kiwarav1.ClientMessage).GetAuthenticate)[0].Credentials[0].Signature
+	}
+	require.Equal(t, signHello(1), signHello(0))
+}

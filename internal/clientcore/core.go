@@ -65,6 +65,7 @@ type Core struct {
 	connection connectionState
 	bundler    bundlerState
 	shedder    shedder
+	cutMonitor cutMonitor
 
 	// signing holds the sealed envelopes that wait for signatures, in nonce order.
 	signing               []*signingJob
@@ -138,6 +139,7 @@ func (c *Core) findTrader(id protocol.TraderID) *traderState {
 func (c *Core) Start() {
 	c.connect()
 	c.scheduleTick()
+	c.scheduleHeartbeat()
 }
 
 // Stop closes the connection, gives every pending envelope a final status, and ends the queries and

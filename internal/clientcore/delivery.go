@@ -81,13 +81,17 @@ func (c *Core) retryEnvelopes() {
 	now := c.environment.Now()
 	c.pending.visitEnvelopes(func(envelope *Envelope) {
 		if envelope.copyCount == 0 && now.Sub(envelope.SealedAt) >= deliveryTimeout {
-			envelope.Err = newError(kiwarav1.ErrorCode_ERROR_CODE_UNAVAILABLE, "no gateway was available for %s", deliveryTimeout)
-			c.finishEnvelope(envelope, StatusRefused, 0)
+			c.refuseUndelivered(envelope)
 		}
 	})
 	c.sendEnvelopes(c.selectPending(func(envelope *Envelope) bool {
 		return !envelope.retryAt.IsZero() && !now.Before(envelope.retryAt) && c.needsVerdict(envelope)
 	}))
+}
+
+func (c *Core) refuseUndelivered(envelope *Envelope) {
+	envelope.Err = newError(kiwarav1.ErrorCode_ERROR_CODE_UNAVAILABLE, "no gateway was available for %s", deliveryTimeout)
+	c.finishEnvelope(envelope, StatusRefused, 0)
 }
 
 // handleRefusal makes a refusal final only if no other copy can still be admitted.

@@ -3,8 +3,6 @@ package clientcore
 import (
 	"fmt"
 	"time"
-
-	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
 )
 
 // Silence is counted in ticks, so that a pause of the client's own process is not taken for a
@@ -58,6 +56,6 @@ func (c *Core) isGatewayStalled() bool {
 // sendProbe does nothing if a frame has arrived since the probe became due.
 func (c *Core) sendProbe() {
 	if c.connection.probeTicks > 0 {
-		c.sendMessage(&kiwarav1.ClientMessage{Body: &kiwarav1.ClientMessage_GetProgress{GetProgress: &kiwarav1.GetProgress{}}})
+		c.sendMessage(newProgressRequest())
 	}
 }
