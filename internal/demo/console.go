@@ -26,12 +26,16 @@ const (
 	stateRunning = "running"
 	stateKilled  = "killed"
 
+	// consoleGateway is the index of the gateway that the console's listener proxies.
+	consoleGateway = 0
+
 	maxRequestBytes = 1 << 10
 	faultTimeout    = 5 * time.Second
 )
 
 // consoleState is the response of GET /demo/state and PUT /demo/matchers/{index}.
 type consoleState struct {
+	Gateway  int           `json:"gateway"`
 	Trader   consoleTrader `json:"trader"`
 	Matchers []string      `json:"matchers"`
 }
@@ -56,10 +60,11 @@ type controller struct {
 func (d *Demo) newConsoleHandler() http.Handler {
 	seed := d.traders[UserID].Key.Seed()
 	control := &controller{cluster: d.Cluster, state: consoleState{
+		Gateway:  consoleGateway,
 		Trader:   consoleTrader{UserID, getAccount(UserID), hex.EncodeToString(seed[:])},
 		Matchers: slices.Repeat([]string{stateRunning}, len(d.Cluster.Network().Matchers)),
 	}}
-	proxy := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: d.Cluster.BrowserAddress(0)})
+	proxy := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: d.Cluster.BrowserAddress(consoleGateway)})
 	proxy.ErrorHandler = func(writer http.ResponseWriter, _ *http.Request, err error) {
 		http.Error(writer, err.Error(), http.StatusBadGateway)
 	}

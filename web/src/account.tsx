@@ -1,5 +1,6 @@
 import { type Balance, type Client, type Fill, type Order, RecordKind, Side } from "@kiwara/sdk";
 import { useState } from "preact/hooks";
+import { useClickGuard } from "./click-guard.js";
 import { usePolling } from "./polling.js";
 import { ErrorMessage, Panel, Table } from "./widgets.js";
 
@@ -21,6 +22,7 @@ export function AccountPanel({ client, account }: { client: Client; account: num
     POLL_INTERVAL_MS,
   );
   const [cancelError, setCancelError] = useState<Error>();
+  const guardClick = useClickGuard();
   const cancelOrder = (order: Order) =>
     client.cancelOrder(order.clientOrderId).then(() => setCancelError(undefined), setCancelError);
   const { catalog } = client;
@@ -47,11 +49,12 @@ export function AccountPanel({ client, account }: { client: Client; account: num
       <Table
         label="Open orders"
         rows={view?.openOrders ?? []}
+        getKey={(order) => `${order.clientOrderId}`}
         columns={{
           "Open order": renderSide,
           ...sizeColumns,
           "": (order) => (
-            <button type="button" class="compact" onClick={() => cancelOrder(order)}>
+            <button type="button" class="compact" {...guardClick(() => cancelOrder(order))}>
               Cancel
             </button>
           ),

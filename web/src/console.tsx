@@ -7,7 +7,8 @@ async function startConsole(): Promise<void> {
   const [networkResponse, demo] = await Promise.all([fetch("/network.json"), fetchDemoState()]);
   const network = Network.fromJson(await networkResponse.text());
   const trader = demo && { id: demo.trader.id, key: new PrivateKey(demo.trader.seed) };
-  const client = await Client.connect({ network, trader, gateways: [location.origin] });
+  const gateway = demo ? { url: location.origin, index: demo.gateway } : location.origin;
+  const client = await Client.connect({ network, trader, gateways: [gateway] });
   document.body.replaceChildren();
   render(<App client={client} network={network} demo={demo} />, document.body);
 }

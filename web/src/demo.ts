@@ -13,6 +13,8 @@ export const MATCHER_STATES = {
 export type MatcherState = keyof typeof MATCHER_STATES;
 
 export interface DemoState {
+  /** The index of the gateway behind the console's origin. */
+  gateway: number;
   trader: { id: number; account: number; seed: string };
   matchers: MatcherState[];
 }

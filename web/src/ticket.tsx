@@ -1,5 +1,6 @@
 import { type Client, type Instrument, type OrderRequest, Side, TimeInForce } from "@kiwara/sdk";
 import { useEffect, useState } from "preact/hooks";
+import { useClickGuard } from "./click-guard.js";
 import { ErrorMessage, Panel } from "./widgets.js";
 
 export function TicketPanel({
@@ -17,6 +18,7 @@ export function TicketPanel({
   const [steps, setSteps] = useState<string[]>([]);
   const [error, setError] = useState<Error>();
   const [isPending, setPending] = useState(false);
+  const guardClick = useClickGuard(isPending);
   useEffect(() => {
     client.getMarket(instrument.id).then(({ data }) => {
       setPrice((typed) => (typed || !data?.price ? typed : instrument.price.format(data.price)));
@@ -56,10 +58,10 @@ export function TicketPanel({
             <option value={TimeInForce.ONE_BATCH}>One batch</option>
           </select>
         </label>
-        <button type="button" class="submit positive" disabled={isPending} onClick={() => submitTicket(Side.BUY)}>
+        <button type="button" class="submit positive" {...guardClick(() => submitTicket(Side.BUY))}>
           Buy
         </button>
-        <button type="button" class="submit negative" disabled={isPending} onClick={() => submitTicket(Side.SELL)}>
+        <button type="button" class="submit negative" {...guardClick(() => submitTicket(Side.SELL))}>
           Sell
         </button>
       </form>

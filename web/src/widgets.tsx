@@ -28,11 +28,13 @@ export function Statistics({ values }: { values: Record<string, ComponentChildre
 interface TableProps<Row> {
   label: string;
   rows: Row[];
+  /** Identifies a row that has controls, so that a pressed or focused control never passes to another row. */
+  getKey?(row: Row): string;
   /** Maps each heading to the function that renders its cells. */
   columns: Record<string, (row: Row) => ComponentChildren>;
 }
 
-export function Table<Row>({ label, rows, columns }: TableProps<Row>) {
+export function Table<Row>({ label, rows, getKey, columns }: TableProps<Row>) {
   return (
     <table aria-label={label}>
       <thead>
@@ -44,7 +46,7 @@ export function Table<Row>({ label, rows, columns }: TableProps<Row>) {
       </thead>
       <tbody>
         {rows.map((row, index) => (
-          <tr key={index}>
+          <tr key={getKey?.(row) ?? index}>
             {Object.entries(columns).map(([heading, renderCell]) => (
               <td key={heading}>{renderCell(row) ?? "–"}</td>
             ))}

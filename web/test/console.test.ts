@@ -55,6 +55,45 @@ test("a resting order on another instrument is listed and cancelled", async () =
   await page.getByLabel("Instrument").selectOption("ACME-USD");
 });
 
+test("a fraction is not a quantity or a price", async () => {
+  assert.match(await placeOrder("Sell", "20/2", "500.00"), /quantity is "20\/2", expected a positive decimal/);
+  assert.match(await placeOrder("Sell", "10", "1/2"), /price is "1\/2", expected a positive decimal/);
+});
+
+test("a double click places one order and cancels one order", async () => {
+  const rows = findRows("Open orders");
+  const finishDoubleClick = async () => {
+    await page.mouse.down({ clickCount: 2 });
+    await page.mouse.up({ clickCount: 2 });
+  };
+  /** Places one more order, and returns the open orders' prices once every earlier operation is visible. */
+  const listPricesAfterOrder = async (price: string) => {
+    await placeOrder("Buy", "1", price);
+    await rows.filter({ hasText: price }).waitFor();
+    return rows.locator("td:nth-child(3)").allInnerTexts();
+  };
+  // The worst case: the first click has taken full effect before the second arrives.
+  await placeOrder("Buy", "1", "1.01");
+  await finishDoubleClick();
+  assert.deepEqual(await listPricesAfterOrder("1.02"), ["1.01", "1.02"]);
+
+  await rows.first().getByRole("button").click();
+  await rows.filter({ hasText: "1.01" }).waitFor({ state: "detached" });
+  await rows.getByRole("button", { disabled: false }).waitFor();
+  await finishDoubleClick();
+  assert.deepEqual(await listPricesAfterOrder("1.03"), ["1.02", "1.03"]);
+
+  // A keyboard or a touch screen may report no click count. The page's timers fire in order on a busy machine too.
+  const activateTwice = (first: string, second: string) =>
+    page.evaluate(`new Promise((resolve) => {
+      setTimeout(() => resolve(document.querySelector('${second}').click()), 450);
+      document.querySelector('${first}').click();
+    })`);
+  await activateTwice("button.positive", "button.positive");
+  await activateTwice("tr:first-child button", "tr:last-child button");
+  assert.deepEqual(await listPricesAfterOrder("1.04"), ["1.03", "1.03", "1.04"]);
+});
+
 test("orders settle while one matcher is dead and another lies", async () => {
   const linkState = findRows("Matchers").nth(2).getByRole("cell").nth(1);
   await page.getByLabel("Behaviour of matcher 2").selectOption("killed");

@@ -21,6 +21,10 @@ export function checkRange(field: string, value: Integer, minimum: Integer, maxi
   return BigInt(value);
 }
 
+export function checkUint(field: string, value: Integer, bitCount: number): bigint {
+  return checkRange(field, value, 0, 2n ** BigInt(bitCount) - 1n);
+}
+
 export function decodeHex(field: string, text: string, byteCount: number): Uint8Array {
   if (typeof text !== "string" || text.length !== 2 * byteCount || /[^0-9a-f]/i.test(text)) {
     throw new RangeError(`${field} must be ${2 * byteCount} hexadecimal digits`);
@@ -33,7 +37,7 @@ export class Writer {
   readonly #bytes: number[] = [];
 
   writeUint(field: string, value: Integer, byteCount: 1 | 2 | 4 | 8): this {
-    const checked = checkRange(field, value, 0, 256n ** BigInt(byteCount) - 1n);
+    const checked = checkUint(field, value, 8 * byteCount);
     for (let shift = 8 * (byteCount - 1); shift >= 0; shift -= 8) {
       this.#bytes.push(Number((checked >> BigInt(shift)) & 0xffn));
     }
@@ -43,7 +47,7 @@ export class Writer {
   /** Writes each property of `fields` as an unsigned varint, in insertion order. */
   writeUvarints(fields: Record<string, Integer>, bitCount: 32 | 64 = 64): this {
     for (const [field, value] of Object.entries(fields)) {
-      let remaining = checkRange(field, value, 0, 2n ** BigInt(bitCount) - 1n);
+      let remaining = checkUint(field, value, bitCount);
       for (; remaining >= 0x80n; remaining >>= 7n) {
         this.#bytes.push(Number(remaining & 0x7fn) | 0x80);
       }

@@ -1,6 +1,6 @@
-import type { Integer } from "./bytes.js";
+import { checkNoExtraArguments, checkProperties } from "./arguments.js";
+import { checkUint, type Integer } from "./bytes.js";
 import { Catalog } from "./catalog.js";
-import { createTimestampGenerator } from "./envelope.js";
 import {
   type Balances,
   type Market,
@@ -8,58 +8,26 @@ import {
   type OpenOrders,
   OrderState,
   type OrderStatus,
-  type RecordKind,
   type Trader,
 } from "./generated/kiwara/v1/queries_pb.js";
-import { type SettledBatch, type Side, TimeInForce } from "./generated/kiwara/v1/records_pb.js";
-import type { LimitOrder, Operation } from "./operations.js";
+import { type SettledBatch, TimeInForce } from "./generated/kiwara/v1/records_pb.js";
+import { createOrderIdGenerator } from "./identifiers.js";
+import { type LimitOrder, type Operation, ORDER_PROPERTIES } from "./operations.js";
+import {
+  type ClientOptions,
+  checkClientOptions,
+  checkHistoryQuery,
+  checkMarketQuery,
+  type HistoryQuery,
+  type MarketQuery,
+  type OrderRequest,
+} from "./options.js";
 import { Outbox } from "./outbox.js";
 import { openStream, runQuery, type Stream } from "./requests.js";
-import { Session, type SessionOptions } from "./session.js";
+import { Session } from "./session.js";
 import type { OrderResult, Result, Submission } from "./submission.js";
 
 const DEFAULT_CONNECT_TIMEOUT_MS = 10_000;
-
-export interface ClientOptions extends SessionOptions {
-  /** Receives the trader's records in strictly increasing batch order. Batches without any may be skipped. */
-  onSettlement?(batch: SettledBatch): void;
-  /** Resumes `onSettlement` after this batch. The default is the latest settled batch. */
-  afterBatch?: bigint;
-  /** How long `Client.connect` keeps trying the gateways. The default is 10 s. */
-  connectTimeoutMs?: number;
-}
-
-/** A limit order with a decimal price and quantity. */
-export interface OrderRequest {
-  account: Integer;
-  /** A symbol or an ID. */
-  instrument: string | number;
-  side: Side;
-  quantity: string;
-  price: string;
-  /** The default is the Unix time in microseconds. */
-  clientOrderId?: bigint;
-  /** The default is GOOD_TILL_TIME if `expiryMs` is given, and otherwise GOOD_TILL_CANCELLED. */
-  timeInForce?: TimeInForce;
-  expiryMs?: Integer;
-}
-
-export interface HistoryQuery {
-  /** The range is inclusive, and defaults to everything that has settled. */
-  firstBatch?: bigint;
-  lastBatch?: bigint;
-  newestFirst?: boolean;
-  /** The default is every kind. FILL selects fills, and POSTING balance changes. */
-  kinds?: RecordKind[];
-}
-
-export interface MarketQuery {
-  /** These get their clearing price, volume, imbalance, depth and auction curves. */
-  instruments?: number[];
-  /** Adds the price, volume and imbalance of every instrument that trades. Tickers are not replayed. */
-  tickers?: boolean;
-  afterBatch?: bigint;
-}
 
 /**
  * One trader's connection to the exchange. It seals each order, verifies the matchers' acknowledgment, reveals the
@@ -73,7 +41,7 @@ export class Client {
   readonly #session: Session;
   readonly #settlements: Stream;
   readonly #trading?: { trader: number; outbox: Outbox };
-  readonly #generateOrderId = createTimestampGenerator();
+  readonly #generateOrderId = createOrderIdGenerator();
 
   private constructor(options: ClientOptions) {
     const { network, trader, afterBatch, onSettlement } = options;
@@ -93,6 +61,7 @@ export class Client {
 
   /** Connects to a gateway, authenticates and loads the catalog. */
   static async connect(options: ClientOptions): Promise<Client> {
+    checkClientOptions(options);
     const client = new Client(options);
     const session = client.#session;
     const timer = setTimeout(() => {
@@ -127,12 +96,14 @@ export class Client {
   }
 
   /** Places an order, and resolves when its batch has settled. */
-  async placeOrder(request: OrderRequest): Promise<OrderResult> {
+  async placeOrder(request: OrderRequest, ...extraArguments: never[]): Promise<OrderResult> {
+    checkNoExtraArguments("placeOrder", extraArguments);
     const { orders } = await this.execute({ kind: "placeOrder", order: this.buildOrder(request) });
     return orders[0] as OrderResult;
   }
 
-  cancelOrder(clientOrderId: Integer): Promise<Result> {
+  async cancelOrder(clientOrderId: Integer, ...extraArguments: never[]): Promise<Result> {
+    checkNoExtraArguments("cancelOrder", extraArguments);
     return this.execute({ kind: "cancelOrder", clientOrderId });
   }
 
@@ -147,7 +118,9 @@ export class Client {
   }
 
   /** Converts `request` to ticks and lots, or throws a RangeError that names the tick or lot size. */
-  buildOrder(request: OrderRequest): LimitOrder {
+  buildOrder(request: OrderRequest, ...extraArguments: never[]): LimitOrder {
+    checkNoExtraArguments("buildOrder", extraArguments);
+    checkProperties("order", request, ORDER_PROPERTIES);
     const instrument = this.catalog.getInstrument(request.instrument);
     const defaultTimeInForce =
       request.expiryMs === undefined ? TimeInForce.GOOD_TILL_CANCELLED : TimeInForce.GOOD_TILL_TIME;
@@ -161,24 +134,30 @@ export class Client {
     };
   }
 
-  async refreshCatalog(): Promise<Catalog> {
+  async refreshCatalog(...extraArguments: never[]): Promise<Catalog> {
+    checkNoExtraArguments("refreshCatalog", extraArguments);
     this.catalog = new Catalog(await runQuery(this.#session, { case: "getCatalog", value: {} }, "catalog"));
     return this.catalog;
   }
 
   /** Returns the non-zero balances of 1 to 4,096 of the trader's accounts. */
   async getBalances(...accounts: Integer[]): Promise<Balances> {
-    const value = { trader: this.#getTrading().trader, accounts: accounts.map(BigInt) };
+    const value = {
+      trader: this.#getTrading().trader,
+      accounts: accounts.map((account) => checkUint("account", account, 64)),
+    };
     return runQuery(this.#session, { case: "getBalances", value }, "balances");
   }
 
   /** Returns the trader's keys and accounts. */
-  async getTrader(): Promise<Trader> {
+  async getTrader(...extraArguments: never[]): Promise<Trader> {
+    checkNoExtraArguments("getTrader", extraArguments);
     return runQuery(this.#session, { case: "getTrader", value: { trader: this.#getTrading().trader } }, "trader");
   }
 
   /** Returns all open orders at one batch, by increasing client order ID. */
-  async getOpenOrders(): Promise<OpenOrders> {
+  async getOpenOrders(...extraArguments: never[]): Promise<OpenOrders> {
+    checkNoExtraArguments("getOpenOrders", extraArguments);
     const { trader } = this.#getTrading();
     let merged: OpenOrders | undefined;
     do {
@@ -190,7 +169,9 @@ export class Client {
   }
 
   /** Finds the latest order with `clientOrderId` in the whole settled history. */
-  async getOrderStatus(clientOrderId: bigint): Promise<OrderStatus> {
+  async getOrderStatus(clientOrderId: bigint, ...extraArguments: never[]): Promise<OrderStatus> {
+    checkNoExtraArguments("getOrderStatus", extraArguments);
+    checkUint("clientOrderId", clientOrderId, 64);
     const { trader } = this.#getTrading();
     let status: OrderStatus | undefined;
     do {
@@ -201,7 +182,9 @@ export class Client {
   }
 
   /** Yields the batches that have a selected record, and fetches them one page at a time. */
-  async *readHistory(query: HistoryQuery = {}): AsyncGenerator<SettledBatch> {
+  async *readHistory(query: HistoryQuery = {}, ...extraArguments: never[]): AsyncGenerator<SettledBatch> {
+    checkNoExtraArguments("readHistory", extraArguments);
+    checkHistoryQuery(query);
     const value = { ...query, trader: this.#getTrading().trader };
     for (let hasMore = true; hasMore;) {
       const page = await runQuery(this.#session, { case: "getHistory", value }, "history");
@@ -213,17 +196,22 @@ export class Client {
   }
 
   /** Returns the last auction and the depth of the instrument with this ID. */
-  getMarket(instrument: number): Promise<Market> {
+  async getMarket(instrument: number, ...extraArguments: never[]): Promise<Market> {
+    checkNoExtraArguments("getMarket", extraArguments);
+    checkUint("instrument", instrument, 32);
     return runQuery(this.#session, { case: "getMarket", value: { instrument } }, "market");
   }
 
   /** Describes the recent batches, the shards and the backlog as the gateway sees them. */
-  getNetworkStatus(): Promise<NetworkStatus> {
+  async getNetworkStatus(...extraArguments: never[]): Promise<NetworkStatus> {
+    checkNoExtraArguments("getNetworkStatus", extraArguments);
     return runQuery(this.#session, { case: "getNetworkStatus", value: {} }, "networkStatus");
   }
 
   /** Calls `onBatch` in strictly increasing batch order. Batches without a change may be skipped or empty. */
-  watchMarkets(query: MarketQuery, onBatch: (batch: SettledBatch) => void): Stream {
+  watchMarkets(query: MarketQuery, onBatch: (batch: SettledBatch) => void, ...extraArguments: never[]): Stream {
+    checkNoExtraArguments("watchMarkets", extraArguments);
+    checkMarketQuery(query);
     // A microtask keeps an exception in `onBatch` from failing the connection.
     return openStream(this.#session, query, (batch) => queueMicrotask(() => onBatch(batch)));
   }

@@ -2,10 +2,12 @@ import type { Integer } from "./bytes.js";
 
 const MAX_COUNT = 2n ** 63n - 1n;
 const MAX_FRACTION_DIGITS = 128;
+/** A step without a finite decimal form is shown with this many digits more than its denominator has. */
+const GUARD_DIGITS = 5;
 
 /** Converts exactly between decimal strings and whole numbers of one step: a unit, a tick or a lot. */
 export class Scale {
-  /** The fractional digits of one step, and -1 if it has no finite decimal form. */
+  /** The fractional digits that `format` writes. */
   readonly #digitCount: number;
 
   /** One step is `numerator / denominator`. `field` and `stepName` appear in errors. */
@@ -19,46 +21,56 @@ export class Scale {
     while (digitCount <= MAX_FRACTION_DIGITS && (numerator * 10n ** BigInt(digitCount)) % denominator !== 0n) {
       digitCount++;
     }
-    this.#digitCount = digitCount > MAX_FRACTION_DIGITS ? -1 : digitCount;
+    const reducedDenominator = denominator / computeGcd(numerator, denominator);
+    this.#digitCount = digitCount > MAX_FRACTION_DIGITS ? `${reducedDenominator}`.length + GUARD_DIGITS : digitCount;
   }
 
-  /** Converts a positive decimal string to steps. It never rounds. */
+  /** Converts a positive decimal string to steps. It accepts an exact multiple, or what `format` gives for one. */
   parse(text: string): bigint {
-    const [numerator, denominator] = parseFraction(text);
+    const [numerator, denominator] = parseDecimal(text);
     if (numerator === 0n) {
       const shown = typeof text === "string" ? JSON.stringify(text) : `the ${typeof text} ${text}`;
       throw new RangeError(`${this.field} is ${shown}, expected a positive decimal string`);
     }
     const [dividend, divisor] = [numerator * this.denominator, denominator * this.numerator];
-    if (dividend % divisor !== 0n) {
+    const count = divideRounded(dividend, divisor);
+    const isFormattedValue = numerator * 10n ** BigInt(this.#digitCount) === this.#computeDigits(count) * denominator;
+    if (dividend % divisor !== 0n && !isFormattedValue) {
       throw new RangeError(`${this.field} ${text} is not a multiple of ${this.format(1)}, the ${this.stepName}`);
     }
-    if (dividend / divisor > MAX_COUNT) {
+    if (count > MAX_COUNT) {
       throw new RangeError(`${this.field} is ${text}, expected at most ${this.format(MAX_COUNT)}`);
     }
-    return dividend / divisor;
+    return count;
   }
 
-  /** Formats `count` steps. If a step has no finite decimal form, the result is a fraction. */
+  /** Formats `count` steps. If a step has no finite decimal form, the result is rounded. */
   format(count: Integer): string {
     if (count < 0) {
       return `-${this.format(-count)}`;
     }
-    const numerator = BigInt(count) * this.numerator;
-    if (this.#digitCount < 0) {
-      return `${numerator}/${this.denominator}`;
-    }
-    const digits = `${(numerator * 10n ** BigInt(this.#digitCount)) / this.denominator}`.padStart(
-      this.#digitCount + 1,
-      "0",
-    );
+    const digits = `${this.#computeDigits(BigInt(count))}`.padStart(this.#digitCount + 1, "0");
     return this.#digitCount === 0 ? digits : `${digits.slice(0, -this.#digitCount)}.${digits.slice(-this.#digitCount)}`;
+  }
+
+  /** Returns the value of `count` steps in multiples of the last fractional digit. */
+  #computeDigits(count: bigint): bigint {
+    return divideRounded(count * this.numerator * 10n ** BigInt(this.#digitCount), this.denominator);
   }
 }
 
-/** Returns the value of a decimal or a fraction, and 0 for anything else. */
-function parseFraction(text: string): [numerator: bigint, denominator: bigint] {
-  const match = typeof text === "string" ? /^(\d{0,64})(?:\.(\d{0,128})|\/([1-9]\d{0,63}))?$/.exec(text) : null;
-  const [, whole = "", fraction = "", denominator = "1"] = match ?? [];
-  return [BigInt(whole + fraction), BigInt(denominator) * 10n ** BigInt(fraction.length)];
+/** Rounds the quotient of non-negative integers half up. */
+function divideRounded(dividend: bigint, divisor: bigint): bigint {
+  return (2n * dividend + divisor) / (2n * divisor);
+}
+
+function computeGcd(first: bigint, second: bigint): bigint {
+  return second === 0n ? first : computeGcd(second, first % second);
+}
+
+/** Returns the value of a plain decimal number, and 0 for anything else. */
+function parseDecimal(text: string): [numerator: bigint, denominator: bigint] {
+  const match = typeof text === "string" ? /^(\d{0,64})(?:\.(\d{0,128}))?$/.exec(text) : null;
+  const [, whole = "", fraction = ""] = match ?? [];
+  return [BigInt(whole + fraction), 10n ** BigInt(fraction.length)];
 }

@@ -50,12 +50,3 @@ export function sealEnvelope(
     reveal: writePrefix().writeBytes(body).toBytes(),
   };
 }
-
-/** Returns a generator of strictly increasing Unix times in microseconds, which stay unique across restarts. */
-export function createTimestampGenerator(): () => bigint {
-  let lastTimestamp = 0;
-  return () => {
-    lastTimestamp = Math.max(lastTimestamp + 1, Date.now() * 1000);
-    return BigInt(lastTimestamp);
-  };
-}

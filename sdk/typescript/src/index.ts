@@ -1,8 +1,9 @@
 export { type Acknowledgment, verifyAcknowledgment } from "./acknowledgment.js";
 export type { Integer } from "./bytes.js";
 export type { Asset, Catalog, Instrument } from "./catalog.js";
-export { Client, type ClientOptions, type HistoryQuery, type MarketQuery, type OrderRequest } from "./client.js";
+export { Client } from "./client.js";
 export type { Scale } from "./decimal.js";
+export type { GatewayOption } from "./endpoints.js";
 export type { Signer } from "./envelope.js";
 export { EnvelopeError, type FailureStatus, GatewayError, OperationError } from "./errors.js";
 export { ErrorCode } from "./generated/kiwara/v1/gateway_pb.js";
@@ -32,5 +33,6 @@ export { CloseReason, ResultCode, Side, TimeInForce } from "./generated/kiwara/v
 export { PrivateKey } from "./key.js";
 export { Network, type NetworkFile } from "./network.js";
 export type { LimitOrder, Operation } from "./operations.js";
+export type { ClientOptions, HistoryQuery, MarketQuery, OrderRequest } from "./options.js";
 export type { Stream } from "./requests.js";
 export type { OrderResult, Result, Submission } from "./submission.js";

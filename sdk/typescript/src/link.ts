@@ -1,5 +1,6 @@
 import { create, fromBinary, type MessageInitShape, toBinary } from "@bufbuild/protobuf";
 import { checkRange } from "./bytes.js";
+import type { Endpoint } from "./endpoints.js";
 import {
   ClientFrameSchema,
   type ClientMessageSchema,
@@ -17,11 +18,6 @@ const TIMEOUT_TICKS = 4;
 const HANDSHAKE_TIMEOUT_TICKS = 10;
 
 export type Request = MessageInitShape<typeof ClientMessageSchema>;
-
-export interface Endpoint {
-  url: URL;
-  pinnedKey?: string;
-}
 
 export interface LinkHandler {
   /** Called for one message at a time, in order. An exception fails the link. */

@@ -1,4 +1,5 @@
-import { checkRange, type Integer, KEY_BYTES, Writer } from "./bytes.js";
+import { checkBoolean, checkProperties, type PropertySet } from "./arguments.js";
+import { checkRange, checkUint, type Integer, KEY_BYTES, Writer } from "./bytes.js";
 import { Side, TimeInForce } from "./generated/kiwara/v1/records_pb.js";
 
 export const MAX_BODY_OPERATIONS = 1024;
@@ -63,6 +64,43 @@ const KIND_CODES: Record<Operation["kind"], number> = {
   setHalt: 15,
 };
 
+export const ORDER_PROPERTIES: PropertySet<LimitOrder> = {
+  clientOrderId: true,
+  account: true,
+  instrument: true,
+  side: true,
+  timeInForce: true,
+  price: true,
+  quantity: true,
+  expiryMs: true,
+};
+
+const KIND_PROPERTIES: { [Variant in Operation as Variant["kind"]]: PropertySet<Variant> } = {
+  placeOrder: { kind: true, order: true },
+  cancelOrder: { kind: true, clientOrderId: true },
+  replaceOrder: { kind: true, clientOrderId: true, openQuantity: true, order: true },
+  cancelAll: { kind: true, account: true, instrument: true },
+  setDeadManSwitch: { kind: true, timeoutMs: true },
+  transfer: { kind: true, source: true, destination: true, asset: true, amount: true },
+  issue: { kind: true, destination: true, asset: true, amount: true },
+  redeem: { kind: true, source: true, asset: true, amount: true },
+  createAccount: { kind: true },
+  addKey: { kind: true, key: true, tradeOnly: true },
+  revokeKey: { kind: true, key: true },
+  registerTrader: { kind: true, key: true },
+  registerAsset: { kind: true, symbol: true, decimals: true, issuerAccount: true },
+  listInstrument: {
+    kind: true,
+    symbol: true,
+    base: true,
+    quote: true,
+    lotUnits: true,
+    tickUnits: true,
+    feeRatePpm: true,
+  },
+  setHalt: { kind: true, instrument: true, halted: true },
+};
+
 /** Reports whether a cancel-only envelope may hold the operation. */
 export function isCancel({ kind }: Operation): boolean {
   return kind === "cancelOrder" || kind === "cancelAll" || kind === "setDeadManSwitch";
@@ -76,6 +114,7 @@ export function encodeBody(operations: Operation[]): Uint8Array {
     if (!Object.hasOwn(KIND_CODES, operation.kind)) {
       throw new RangeError(`kind is ${operation.kind}, expected one of ${Object.keys(KIND_CODES).join(", ")}`);
     }
+    checkProperties<object>(operation.kind, operation, KIND_PROPERTIES[operation.kind]);
     writeFields(writer.writeRaw([KIND_CODES[operation.kind]]), operation);
   }
   return writer.toBytes();
@@ -111,7 +150,7 @@ function writeFields(writer: Writer, operation: Operation): Writer {
     case "createAccount":
       return writer;
     case "addKey":
-      return writer.writeHex("key", operation.key, KEY_BYTES).writeBool(operation.tradeOnly);
+      return writer.writeHex("key", operation.key, KEY_BYTES).writeBool(checkBoolean("tradeOnly", operation.tradeOnly));
     case "revokeKey":
     case "registerTrader":
       return writer.writeHex("key", operation.key, KEY_BYTES);
@@ -127,15 +166,18 @@ function writeFields(writer: Writer, operation: Operation): Writer {
         .writeUvarints({ lotUnits: operation.lotUnits, tickUnits: operation.tickUnits })
         .writeUvarints({ feeRatePpm: operation.feeRatePpm }, 32);
     case "setHalt":
-      return writer.writeUvarints({ instrument: operation.instrument }, 32).writeBool(operation.halted);
+      return writer
+        .writeUvarints({ instrument: operation.instrument }, 32)
+        .writeBool(checkBoolean("halted", operation.halted));
   }
 }
 
 function writeOrder(writer: Writer, order: LimitOrder): Writer {
+  checkProperties("order", order, ORDER_PROPERTIES);
   const { clientOrderId, account, instrument, side, timeInForce, price, quantity, expiryMs = 0 } = order;
   checkRange("side", side, Side.BUY, Side.SELL);
   checkRange("timeInForce", timeInForce, TimeInForce.ONE_BATCH, TimeInForce.GOOD_TILL_TIME);
-  if (Boolean(expiryMs) !== (timeInForce === TimeInForce.GOOD_TILL_TIME)) {
+  if (Boolean(checkUint("expiryMs", expiryMs, 64)) !== (timeInForce === TimeInForce.GOOD_TILL_TIME)) {
     throw new RangeError(`expiryMs is ${expiryMs}, but timeInForce is ${TimeInForce[timeInForce]}`);
   }
   return writer

@@ -1,11 +1,13 @@
 import { bytesToHex, randomBytes } from "@noble/hashes/utils.js";
 import { type Acknowledgment, type ProvenVerdict, verifyVerdicts } from "./acknowledgment.js";
 import { splitHashes } from "./bytes.js";
+import { CutMonitor } from "./cut-monitor.js";
 import { Deferred } from "./deferred.js";
-import { createTimestampGenerator, SALT_BYTES, type SealedEnvelope, type Signer, sealEnvelope } from "./envelope.js";
+import { SALT_BYTES, type SealedEnvelope, type Signer, sealEnvelope } from "./envelope.js";
 import { EnvelopeError, type FailureStatus, GatewayError } from "./errors.js";
 import { ErrorCode, type Refusal, type ServerMessage, Verdict } from "./generated/kiwara/v1/gateway_pb.js";
 import { OutcomeStatus, type SettledBatch } from "./generated/kiwara/v1/records_pb.js";
+import { createNonceGenerator } from "./identifiers.js";
 import type { Network } from "./network.js";
 import { encodeBody, MAX_BODY_OPERATIONS, type Operation } from "./operations.js";
 import { RevealHealth } from "./reveal-health.js";
@@ -18,13 +20,12 @@ const EXPIRY_MARGIN_BATCHES = 15;
 const DELIVERY_TIMEOUT_MS = 5000;
 const RETRY_INTERVAL_MS = 250;
 const MAX_PENDING_ENVELOPES = 1 << 16;
-/** A nonce is a timestamp and a random suffix, so that two processes of one trader rarely collide. */
-const NONCE_SUFFIX_RANGE = 1024;
 /** An outcome names its envelope by this many hexadecimal digits of the ID. */
 const ID_PREFIX_DIGITS = 32;
 
 interface Bundle {
   operations: Operation[];
+  submittedAtMs: number;
   acknowledged: Deferred<Acknowledgment>;
   applied: Deferred<AppliedEnvelope>;
 }
@@ -44,31 +45,43 @@ interface PendingEnvelope extends Bundle, SealedEnvelope {
 export class Outbox implements Channel {
   /** By ID prefix, in nonce order. */
   readonly #pending = new Map<string, PendingEnvelope>();
-  readonly #generateTimestamp = createTimestampGenerator();
+  readonly #generateNonce = createNonceGenerator();
   readonly #retryTimer = setInterval(() => this.#retryEnvelopes(), RETRY_INTERVAL_MS);
   readonly #revealHealth = new RevealHealth();
+  readonly #cutMonitor: CutMonitor;
   #openBundle?: Bundle;
+  /** The closed bundles that wait for a recent cut to base their expiry on, oldest first. */
+  readonly #heldBundles = new Set<Bundle>();
+  #isRefreshingCut = false;
 
   constructor(
     private readonly session: Session,
     private readonly network: Network,
     private readonly trader: Signer,
-  ) {}
+  ) {
+    this.#cutMonitor = new CutMonitor(session, network.file.parameters.batch_interval_ms);
+  }
 
   /** Adds `submitted` to the bundle that is sealed at the end of the current task. */
   submitOperations(submitted: Operation[]): Submission {
     this.session.throwIfStopped();
-    if (this.#pending.size >= MAX_PENDING_ENVELOPES) {
-      throw new GatewayError({ code: ErrorCode.OVERLOADED, message: `${this.#pending.size} envelopes are pending` });
+    const pendingCount = this.#pending.size + this.#heldBundles.size;
+    if (pendingCount >= MAX_PENDING_ENVELOPES) {
+      throw new GatewayError({ code: ErrorCode.OVERLOADED, message: `${pendingCount} envelopes are pending` });
     }
     const operations = structuredClone(submitted);
     encodeBody(operations); // An invalid operation must fail its own submission, not the bundle.
     if ((this.#openBundle?.operations.length ?? 0) + operations.length > MAX_BODY_OPERATIONS) {
-      this.#sealOpenBundle();
+      this.#closeOpenBundle();
     }
     if (!this.#openBundle) {
-      this.#openBundle = { operations: [], acknowledged: new Deferred(), applied: new Deferred() };
-      queueMicrotask(() => this.#sealOpenBundle());
+      this.#openBundle = {
+        operations: [],
+        submittedAtMs: Date.now(),
+        acknowledged: new Deferred(),
+        applied: new Deferred(),
+      };
+      queueMicrotask(() => this.#closeOpenBundle());
     }
     const bundle = this.#openBundle;
     const firstIndex = bundle.operations.push(...operations) - operations.length;
@@ -114,24 +127,54 @@ export class Outbox implements Channel {
   }
 
   abort(error: Error): void {
-    this.#sealOpenBundle();
+    this.#closeOpenBundle();
+    this.#refuseHeldBundles(error);
+    this.#cutMonitor.stop();
     clearInterval(this.#retryTimer);
     for (const envelope of this.#pending.values()) {
       this.#failEnvelope(envelope, envelope.copyCount === 0 ? "refused" : "unknown", undefined, error);
     }
   }
 
-  #sealOpenBundle(): void {
+  #closeOpenBundle(): void {
     const bundle = this.#openBundle;
     if (!bundle) {
       return;
     }
     this.#openBundle = undefined;
+    if (this.#isRefreshingCut) {
+      this.#heldBundles.add(bundle);
+    } else if (this.#cutMonitor.isStale) {
+      this.#heldBundles.add(bundle);
+      void this.#sealAfterRefresh();
+    } else {
+      this.#sealBundle(bundle);
+    }
+  }
+
+  async #sealAfterRefresh(): Promise<void> {
+    this.#isRefreshingCut = true;
+    await this.#cutMonitor.refreshCut().catch((error) => this.#refuseHeldBundles(error));
+    this.#isRefreshingCut = false;
+    this.#refuseOverdue();
+    for (const bundle of this.#heldBundles) {
+      this.#sealBundle(bundle);
+    }
+    this.#heldBundles.clear();
+  }
+
+  #refuseHeldBundles(cause: Error, bundles: Iterable<Bundle> = this.#heldBundles): void {
+    for (const bundle of bundles) {
+      this.#heldBundles.delete(bundle);
+      rejectBundle(bundle, new EnvelopeError("refused", undefined, cause));
+    }
+  }
+
+  #sealBundle(bundle: Bundle): void {
     const { parameters } = this.network.file;
     const distance = Math.min(parameters.max_unsettled_batches + EXPIRY_MARGIN_BATCHES, parameters.max_expiry_batches);
     const expiryBatch = this.session.cutBatch + BigInt(distance);
-    const suffix = BigInt(Math.floor(Math.random() * NONCE_SUFFIX_RANGE));
-    const nonce = this.#generateTimestamp() * BigInt(NONCE_SUFFIX_RANGE) + suffix;
+    const nonce = this.#generateNonce();
     const salt = randomBytes(SALT_BYTES);
     const sealed = sealEnvelope(this.network, this.trader, bundle.operations, { nonce, expiryBatch, salt });
     const envelope = { ...bundle, ...sealed, expiryBatch, sealedAtMs: Date.now(), copyCount: 0, retryAtMs: Infinity };
@@ -150,12 +193,23 @@ export class Outbox implements Channel {
     }
   }
 
-  #retryEnvelopes(): void {
+  /** Refuses the operations that no gateway has taken within DELIVERY_TIMEOUT_MS. */
+  #refuseOverdue(): void {
+    const isOverdue = (bundle: Bundle) => Date.now() - bundle.submittedAtMs >= DELIVERY_TIMEOUT_MS;
+    const message = `no gateway was reached for ${DELIVERY_TIMEOUT_MS} ms`;
+    const cause = new GatewayError({ code: ErrorCode.UNAVAILABLE, message });
+    this.#refuseHeldBundles(cause, [...this.#heldBundles].filter(isOverdue));
     for (const envelope of this.#pending.values()) {
-      if (envelope.copyCount === 0 && Date.now() - envelope.sealedAtMs >= DELIVERY_TIMEOUT_MS) {
-        const message = `no gateway was available for ${DELIVERY_TIMEOUT_MS} ms`;
-        this.#failEnvelope(envelope, "refused", undefined, new GatewayError({ code: ErrorCode.UNAVAILABLE, message }));
-      } else if (envelope.retryAtMs <= Date.now()) {
+      if (envelope.copyCount === 0 && isOverdue(envelope)) {
+        this.#failEnvelope(envelope, "refused", undefined, cause);
+      }
+    }
+  }
+
+  #retryEnvelopes(): void {
+    this.#refuseOverdue();
+    for (const envelope of this.#pending.values()) {
+      if (envelope.retryAtMs <= Date.now()) {
         this.#sendNextStep(envelope);
       }
     }
@@ -220,8 +274,11 @@ export class Outbox implements Channel {
 
   #failEnvelope(envelope: PendingEnvelope, status: FailureStatus, batch?: bigint, cause?: Error): void {
     this.#pending.delete(envelope.id.slice(0, ID_PREFIX_DIGITS));
-    const error = new EnvelopeError(status, batch, cause);
-    envelope.acknowledged.reject(error);
-    envelope.applied.reject(error);
+    rejectBundle(envelope, new EnvelopeError(status, batch, cause));
   }
+}
+
+function rejectBundle(bundle: Bundle, error: EnvelopeError): void {
+  bundle.acknowledged.reject(error);
+  bundle.applied.reject(error);
 }

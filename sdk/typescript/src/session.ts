@@ -1,13 +1,13 @@
 import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
 import { checkRange } from "./bytes.js";
+import { type Endpoint, type GatewayOption, listEndpoints } from "./endpoints.js";
 import type { Signer } from "./envelope.js";
 import { GatewayError } from "./errors.js";
 import { FailoverOrder } from "./failover-order.js";
 import type { Hello, ServerMessage } from "./generated/kiwara/v1/gateway_pb.js";
-import { type Endpoint, encodeFrame, Link, type Request } from "./link.js";
+import { encodeFrame, Link, type Request } from "./link.js";
 import type { Network } from "./network.js";
 
-const API_PATH = "/v1/connect";
 const MIN_RECONNECT_MS = 25;
 const MAX_RECONNECT_MS = 400;
 
@@ -16,11 +16,10 @@ export interface SessionOptions {
   /** Without a trader, a client reads public data only. */
   trader?: Signer;
   /**
-   * The gateways to use, in failover order. A number is an index in the network file, reached with its pinned key
-   * (Node.js only). A string is the URL of a browser listener. The default is every index, from a random one.
+   * The gateways to use, in failover order. The default is every index, from a random one.
    * A client that loses another gateway tries the first one again.
    */
-  gateways?: (number | string)[];
+  gateways?: GatewayOption[];
   /** Reports that a connection is ready, or why one failed. */
   onConnection?(error?: Error): void;
 }
@@ -56,8 +55,11 @@ export class Session {
 
   constructor(options: SessionOptions) {
     this.#options = options;
-    this.#endpoints = listEndpoints(options);
-    checkRange("trader.id", options.trader ? options.trader.id : 0, 0, 0xffffffff);
+    this.#endpoints = listEndpoints(options.network, options.gateways, Boolean(options.trader));
+  }
+
+  get isConnected(): boolean {
+    return this.#hasHello;
   }
 
   /** The error of the latest connection that failed. */
@@ -183,9 +185,10 @@ export class Session {
 
   #resumeChannels(hello: Hello): void {
     const { network, trader } = this.#options;
-    const pinnedKey = this.#endpoints[this.#failover.index]?.pinnedKey;
-    if (pinnedKey && network.getGateway(hello.gateway).key !== pinnedKey) {
-      throw new Error(`gateway with key ${pinnedKey} claims to be gateway ${hello.gateway}`);
+    // An endpoint that relays another gateway's hello could use the credential there.
+    const { index } = this.#endpoints[this.#failover.index] as Endpoint;
+    if (index !== undefined && hello.gateway !== index) {
+      throw new Error(`hello names gateway ${hello.gateway}, expected ${index}`);
     }
     this.observeCut(hello.progress?.cutBatch ?? 0n);
     // A stream that starts in the future would skip the outcomes of new envelopes.
@@ -203,17 +206,4 @@ export class Session {
       channel.resend();
     }
   }
-}
-
-function listEndpoints({ network, gateways }: SessionOptions): Endpoint[] {
-  const members = network.file.gateways;
-  const offset = Math.floor(Math.random() * members.length);
-  const selected = gateways?.length ? gateways : members.map((_, index) => (index + offset) % members.length);
-  return selected.map((gateway) => {
-    if (typeof gateway === "string") {
-      return { url: new URL(API_PATH, gateway.replace(/^http/, "ws")) };
-    }
-    const member = network.getGateway(gateway);
-    return { url: new URL(API_PATH, `wss://${member.client_address}`), pinnedKey: member.key };
-  });
 }

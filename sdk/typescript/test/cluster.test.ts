@@ -103,7 +103,7 @@ for (const fault of [
     const destination = (await (await connectClient(context)).execute({ kind: "createAccount" })).creations[0]?.account;
     assert(destination);
     const failures: Error[] = [];
-    const gateways = [await startFaultyProxy(context, demo.consoleUrl, fault), 1];
+    const gateways = [{ url: await startFaultyProxy(context, demo.consoleUrl, fault), index: 0 }, 1];
     const client = await connectClient(context, { gateways, onConnection: (error) => error && failures.push(error) });
     await client.execute({ kind: "transfer", source: account, destination, asset: 0, amount: 5 });
     assert.equal(await getQuoteBalance(client, destination), 5n);
@@ -121,6 +121,65 @@ test("a wrong key, account or gateway key is refused", async (context) => {
     Client.connect({ network: new Network({ ...network.file, gateways }), connectTimeoutMs: 1000 }),
     /server key is/,
   );
+});
+
+test("clients of one trader generate distinct order IDs in the same millisecond", async (context) => {
+  const clients = [await connectClient(context), await connectClient(context)];
+  context.mock.timers.enable({ apis: ["Date"], now: Date.now() });
+  const ids = clients.flatMap((client) =>
+    Array.from({ length: 1000 }, () => client.buildOrder(restingOrder).clientOrderId),
+  );
+  assert.equal(new Set(ids).size, ids.length);
+  assert(ids.every((id) => id <= Number.MAX_SAFE_INTEGER));
+});
+
+test("orders settle in submission order after the event loop was blocked for 7 s", async (context) => {
+  const client = await connectClient(context);
+  Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, 7000);
+  const order = client.buildOrder(restingOrder);
+  const placed = client.submit({ kind: "placeOrder", order });
+  await Promise.resolve(); // Ends the first bundle.
+  const results = await Promise.all([placed.settled, client.cancelOrder(order.clientOrderId)]);
+  assert.deepEqual(
+    results.flatMap(({ codes }) => codes),
+    [ResultCode.OK, ResultCode.OK],
+  );
+});
+
+test("an order that waits for the last cut is refused on timeout or close", async (context) => {
+  const client = await connectClient(context);
+  context.mock.timers.enable({ apis: ["Date"], now: Date.now() + 7000 });
+  const overdue = client.placeOrder(restingOrder);
+  context.mock.timers.tick(5000);
+  await assert.rejects(overdue, { status: "refused", message: /no gateway was reached/ });
+  context.mock.timers.tick(7000);
+  const abandoned = client.placeOrder(restingOrder);
+  client.close();
+  await assert.rejects(abandoned, { status: "refused", message: /closed/ });
+});
+
+test("an order from getOpenOrders is accepted as a replacement", async (context) => {
+  const client = await connectClient(context);
+  const { clientOrderId } = await client.placeOrder(restingOrder);
+  const order = (await client.getOpenOrders()).orders[0]?.order;
+  assert(order);
+  const { orders } = await client.execute({
+    kind: "replaceOrder",
+    clientOrderId,
+    order: { ...order, clientOrderId: 3n, quantity: 2 },
+  });
+  assert.equal(orders[0]?.openQuantity, 2n);
+});
+
+test("no credential is signed for a gateway whose hello another endpoint relays", async (context) => {
+  // The console's URL is a proxy of gateway 0, so as gateway 1 it is a relay.
+  const url = demo.consoleUrl;
+  await assert.rejects(connectClient(context, { gateways: [url] }), /expected \{ url, index \}/);
+  await assert.rejects(
+    connectClient(context, { gateways: [{ url, index: 1 }], connectTimeoutMs: 2000 }),
+    /hello names gateway 0, expected 1/,
+  );
+  await assert.doesNotReject(connectClient(context, { gateways: [url], trader: undefined }));
 });
 
 test("a new trade-only key trades until it is revoked", async (context) => {

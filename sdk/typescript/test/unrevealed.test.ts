@@ -14,7 +14,7 @@ async function connectThroughProxy(context: TestContext, fault: ProxyFault): Pro
   const client = await Client.connect({
     network: Network.fromJson(await demo.readText("network.json")),
     trader: { id: 1, key: PrivateKey.fromPem(await demo.readText("trader.key")) },
-    gateways: [await startFaultyProxy(context, demo.consoleUrl, fault), 1],
+    gateways: [{ url: await startFaultyProxy(context, demo.consoleUrl, fault), index: 0 }, 1],
   });
   context.after(() => client.close());
   return client;

@@ -1,0 +1,43 @@
+import { runQuery } from "./requests.js";
+import type { Session } from "./session.js";
+
+/** The part of an envelope's expiry margin that a pause or a disconnection may use up. */
+const MAX_GAP_BATCHES = 5;
+const HEARTBEAT_BATCHES = 2;
+
+/**
+ * Tracks whether `session.cutBatch` is recent enough to base an expiry on. It is not after a blocked event loop, a
+ * suspension or a disconnection. A received message proves nothing then, since it may have waited in a buffer.
+ */
+export class CutMonitor {
+  readonly #heartbeat: ReturnType<typeof setInterval>;
+  /** The last time at which the client was following the network. Unlike a monotonic clock, Date counts suspensions. */
+  #currentAtMs = Date.now();
+
+  constructor(
+    private readonly session: Session,
+    private readonly batchIntervalMs: number,
+  ) {
+    this.#heartbeat = setInterval(() => {
+      if (session.isConnected && !this.isStale) {
+        this.#currentAtMs = Date.now();
+      }
+    }, HEARTBEAT_BATCHES * batchIntervalMs);
+  }
+
+  get isStale(): boolean {
+    return Date.now() - this.#currentAtMs > MAX_GAP_BATCHES * this.batchIntervalMs;
+  }
+
+  /** Resolves once a gateway has reported its last cut. */
+  async refreshCut(): Promise<void> {
+    const requestedAtMs = Date.now();
+    const { cutBatch } = await runQuery(this.session, { case: "getProgress", value: {} }, "progress");
+    this.session.observeCut(cutBatch);
+    this.#currentAtMs = requestedAtMs;
+  }
+
+  stop(): void {
+    clearInterval(this.#heartbeat);
+  }
+}

@@ -1,0 +1,48 @@
+import { checkProperties } from "./arguments.js";
+import { checkRange } from "./bytes.js";
+import type { Network } from "./network.js";
+
+const API_PATH = "/v1/connect";
+
+/**
+ * A number is an index in the network file, reached with its pinned key (Node.js only). An object is the URL of a
+ * browser listener with its gateway's index. A URL alone serves only a client without a trader.
+ */
+export type GatewayOption = number | { url: string; index: number } | string;
+
+export interface Endpoint {
+  url: URL;
+  /** The only gateway for which a credential may be sent to `url`. Always set for a client with a trader. */
+  index?: number;
+  pinnedKey?: string;
+}
+
+/** Resolves `gateways`, whose default is every index, from a random one. */
+export function listEndpoints(network: Network, gateways: GatewayOption[] | undefined, hasTrader: boolean): Endpoint[] {
+  const members = network.file.gateways;
+  const offset = Math.floor(Math.random() * members.length);
+  const selected = gateways?.length ? gateways : members.map((_, index) => (index + offset) % members.length);
+  return selected.map((gateway) => resolveEndpoint(network, gateway, hasTrader));
+}
+
+function resolveEndpoint(network: Network, gateway: GatewayOption, hasTrader: boolean): Endpoint {
+  if (typeof gateway === "number") {
+    const member = network.getGateway(gateway);
+    return { url: buildApiUrl(`wss://${member.client_address}`), index: gateway, pinnedKey: member.key };
+  }
+  if (typeof gateway === "string") {
+    if (hasTrader) {
+      throw new RangeError(
+        `an entry of gateways is ${JSON.stringify(gateway)}, expected { url, index } with the gateway's index in the network file, which a trader's credential is bound to`,
+      );
+    }
+    return { url: buildApiUrl(gateway) };
+  }
+  checkProperties("an entry of gateways", gateway, { url: true, index: true });
+  const index = Number(checkRange("index", gateway.index, 0, network.file.gateways.length - 1));
+  return { url: buildApiUrl(gateway.url), index };
+}
+
+function buildApiUrl(origin: string): URL {
+  return new URL(API_PATH, origin.replace(/^http/, "ws"));
+}

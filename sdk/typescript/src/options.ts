@@ -1,0 +1,85 @@
+/** The objects that the methods of `Client` accept, and their run-time checks. */
+
+import { checkBoolean, checkProperties } from "./arguments.js";
+import { checkUint, type Integer } from "./bytes.js";
+import type { RecordKind } from "./generated/kiwara/v1/queries_pb.js";
+import type { SettledBatch, Side, TimeInForce } from "./generated/kiwara/v1/records_pb.js";
+import type { SessionOptions } from "./session.js";
+
+export interface ClientOptions extends SessionOptions {
+  /** Receives the trader's records in strictly increasing batch order. Batches without any may be skipped. */
+  onSettlement?(batch: SettledBatch): void;
+  /** Resumes `onSettlement` after this batch. The default is the latest settled batch. */
+  afterBatch?: bigint;
+  /** How long `Client.connect` keeps trying the gateways. The default is 10 s. */
+  connectTimeoutMs?: number;
+}
+
+/** A limit order with a decimal price and quantity. */
+export interface OrderRequest {
+  account: Integer;
+  /** A symbol or an ID. */
+  instrument: string | number;
+  side: Side;
+  quantity: string;
+  price: string;
+  /** The default counts up from a random start, so that it differs from the IDs of the trader's other clients. */
+  clientOrderId?: bigint;
+  /** The default is GOOD_TILL_TIME if `expiryMs` is given, and otherwise GOOD_TILL_CANCELLED. */
+  timeInForce?: TimeInForce;
+  expiryMs?: Integer;
+}
+
+export interface HistoryQuery {
+  /** The range is inclusive, and defaults to everything that has settled. */
+  firstBatch?: bigint;
+  lastBatch?: bigint;
+  newestFirst?: boolean;
+  /** The default is every kind. FILL selects fills, and POSTING balance changes. */
+  kinds?: RecordKind[];
+}
+
+export interface MarketQuery {
+  /** These get their clearing price, volume, imbalance, depth and auction curves. */
+  instruments?: number[];
+  /** Adds the price, volume and imbalance of every instrument that trades. Tickers are not replayed. */
+  tickers?: boolean;
+  afterBatch?: bigint;
+}
+
+export function checkClientOptions(options: ClientOptions): void {
+  checkProperties("options", options, {
+    network: true,
+    trader: true,
+    gateways: true,
+    onConnection: true,
+    onSettlement: true,
+    afterBatch: true,
+    connectTimeoutMs: true,
+  });
+  checkUint("afterBatch", options.afterBatch ?? 0, 64);
+  checkUint("connectTimeoutMs", options.connectTimeoutMs ?? 0, 31);
+  if (options.trader) {
+    checkProperties("trader", options.trader, { id: true, key: true });
+    checkUint("trader.id", options.trader.id, 32);
+  }
+}
+
+export function checkHistoryQuery(query: HistoryQuery): void {
+  checkProperties("query", query, { firstBatch: true, lastBatch: true, newestFirst: true, kinds: true });
+  checkUint("firstBatch", query.firstBatch ?? 0, 64);
+  checkUint("lastBatch", query.lastBatch ?? 0, 64);
+  checkBoolean("newestFirst", query.newestFirst ?? false);
+  for (const kind of query.kinds ?? []) {
+    checkUint("an entry of kinds", kind, 31);
+  }
+}
+
+export function checkMarketQuery(query: MarketQuery): void {
+  checkProperties("query", query, { instruments: true, tickers: true, afterBatch: true });
+  checkUint("afterBatch", query.afterBatch ?? 0, 64);
+  checkBoolean("tickers", query.tickers ?? false);
+  for (const instrument of query.instruments ?? []) {
+    checkUint("an entry of instruments", instrument, 32);
+  }
+}
