@@ -45,6 +45,7 @@ func WriteFileFrom(directory FS, name string, parts iter.Seq[[]byte]) error {
 
 // OverwriteFile is WriteFileFrom in place, which reuses the file's disk blocks and
 // cached pages. A crash may leave the file corrupt or absent, and an error removes it.
+// A successful read does not prove such a file durable, so its content must be dispensable.
 func OverwriteFile(directory FS, name string, parts iter.Seq[[]byte]) error {
 	file, err := directory.Open(name)
 	if errors.Is(err, fs.ErrNotExist) {
@@ -84,15 +85,19 @@ func writeChecksummed(file File, parts iter.Seq[[]byte]) error {
 }
 
 // ReadFile returns the content that WriteFile stored under name. The error wraps
-// ErrCorrupt if the file fails its checksum.
+// ErrCorrupt if the file fails its checksum or is unreadable.
 func ReadFile(directory FS, name string) ([]byte, error) {
 	file, err := directory.Open(name)
 	if err != nil {
-		return nil, err
+		return nil, classifyReadError(err)
 	}
 	defer file.Close()
-	data, err := readFrom(file, 0)
+	size, err := file.Size()
 	if err != nil {
+		return nil, err
+	}
+	data := make([]byte, size)
+	if err := readExactly(file, data, 0); err != nil {
 		return nil, err
 	}
 	length := len(data) - FileTrailerBytes

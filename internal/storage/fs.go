@@ -12,7 +12,7 @@ import (
 // formatVersion is the version of log segments and checksummed files.
 const formatVersion = 1
 
-// ErrCorrupt is wrapped by errors about stored bytes that fail their checksum.
+// ErrCorrupt is wrapped by errors about stored bytes that fail their checksum or give EIO.
 var ErrCorrupt = errors.New("stored data is corrupt")
 
 var crcTable = crc32.MakeTable(crc32.Castagnoli)
@@ -43,6 +43,9 @@ type File interface {
 	io.Closer
 	Size() (int64, error)
 	Truncate(size int64) error
-	// Sync makes the content and size durable.
+	// Sync makes the content and size durable. After an error, the unsynced writes may
+	// stay readable from the page cache although no later Sync writes them to disk.
 	Sync() error
+	// DropCache evicts the clean pages, so that reads return what the disk holds.
+	DropCache() error
 }

@@ -42,6 +42,8 @@ type LogOptions struct {
 	// OnGap, if set instead of SkipDamage, keeps the syncs that follow a damaged one.
 	// It is called, in order with the visitor, wherever synced records may be missing.
 	OnGap func()
+	// RefuseDamage makes OpenLog fail, and discard nothing, if synced records were lost.
+	RefuseDamage bool
 	// AcceptCorrection, if set, enables the correction of one flipped bit per header
 	// or single-block record. It receives each corrected record, possibly on several
 	// goroutines, and must verify it by other means than the log's checksum.
@@ -70,6 +72,8 @@ type Log struct {
 	// record in file counts as synced, and before a spare is overwritten.
 	directoryDirty bool
 	corruption     error
+	// hasUnreadableData is set if the scan met EIO.
+	hasUnreadableData bool
 	// salvagedHeaders caches salvageHeader by segment number.
 	salvagedHeaders sync.Map
 }
@@ -147,7 +151,7 @@ func (l *Log) startSegment(number uint64) error {
 }
 
 // Read returns the synced record at position. The error wraps ErrCorrupt if the
-// record fails its checksum, and fs.ErrNotExist or ErrCorrupt if it was pruned.
+// record is damaged, and fs.ErrNotExist or ErrCorrupt if it was pruned.
 func (l *Log) Read(position Position) ([]byte, error) {
 	file, header, err := l.openSegment(position.Segment)
 	if err != nil {
@@ -161,11 +165,11 @@ func (l *Log) Read(position Position) ([]byte, error) {
 func (l *Log) openSegment(number uint64) (File, segmentHeader, error) {
 	file, err := l.directory.Open(formatSegmentName(number))
 	if err != nil {
-		return nil, segmentHeader{}, err
+		return nil, segmentHeader{}, classifyReadError(err)
 	}
 	header, err := l.readCorrectedHeader(file, number)
 	if errors.Is(err, ErrCorrupt) && l.options.continuesAfterDamage() {
-		header, err = l.salvageHeader(file, number)
+		header, err = l.salvageHeader(file, number, err)
 	}
 	if err != nil {
 		return nil, header, errors.Join(err, file.Close())

@@ -15,10 +15,13 @@ type Visitor func(position Position, record []byte) error
 // options.Start to visit, in order. It truncates the log at the first invalid
 // record; Corruption says whether that lost synced data. With options.SkipDamage or
 // OnGap it truncates only after the last visited record. Every visited record is
-// durable once OpenLog has returned. An error from visit aborts and changes nothing.
+// durable, even after a failed sync of an earlier process. An error from visit aborts and changes nothing.
 func OpenLog(directory FS, options LogOptions, visit Visitor) (*Log, error) {
 	log := &Log{directory: directory, options: options}
 	if err := log.listSegments(); err != nil {
+		return nil, err
+	}
+	if err := log.reconcileCache(); err != nil {
 		return nil, err
 	}
 	first := max(log.firstSegment, options.Start.Segment, 1)
@@ -30,16 +33,44 @@ func OpenLog(directory FS, options LogOptions, visit Visitor) (*Log, error) {
 	if end.Segment < start.Segment || (end.Segment == start.Segment && end.Offset < start.Offset) {
 		log.corruption = fmt.Errorf("log ends at %+v, before the start position %+v: %w", end, start, ErrCorrupt)
 	}
+	if log.corruption != nil && options.RefuseDamage {
+		return nil, log.corruption
+	}
+	return log, log.prepareAppend(first, end)
+}
+
+// reconcileCache makes every readable record durable. An earlier process may have left
+// the last segment with dirty pages, or with clean ones that a failed sync did not write.
+func (l *Log) reconcileCache() error {
+	if err := l.directory.Sync(); err != nil {
+		return err
+	}
+	file, err := l.directory.Open(formatSegmentName(l.header.number))
+	if errors.Is(err, fs.ErrNotExist) || isUnreadable(err) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	return errors.Join(file.Sync(), file.DropCache(), file.Close())
+}
+
+// prepareAppend selects the position of the next record after a scan from segment first to end.
+func (l *Log) prepareAppend(first uint64, end Position) error {
+	if l.hasUnreadableData && l.options.continuesAfterDamage() {
+		// Nothing is truncated, because EIO may be transient, and a write to a part of a bad page fails.
+		l.syncedLength = end.Offset
+		return l.startSegment(l.header.number + 1)
+	}
 	if end.Segment != 0 {
-		return log, log.Truncate(end)
+		return l.Truncate(end)
 	}
-	if log.firstSegment == 0 {
-		log.firstSegment = first
+	if l.firstSegment == 0 {
+		l.firstSegment = first
 	}
-	if err := log.removeSegmentsFrom(first); err != nil {
-		return nil, err
+	if err := l.removeSegmentsFrom(first); err != nil {
+		return err
 	}
-	return log, log.startSegment(first)
+	return l.startSegment(first)
 }
 
 // Corruption returns nil unless OpenLog found that synced records were lost.
@@ -86,6 +117,9 @@ func (l *Log) scanSegment(number uint64, end *Position, visit Visitor) error {
 func (l *Log) scanRecords(file File, header *segmentHeader, end *Position, visit Visitor) error {
 	for hasNext := true; hasNext; {
 		record, storedBytes, err := l.readCorrectedRecord(file, header, end.Offset)
+		if isUnreadable(err) {
+			l.reportGap(err) // Unlike a failed checksum, EIO at the end is no sign of a torn write.
+		}
 		switch {
 		case err == nil:
 			err = l.visitRecord(end, record, storedBytes, visit)
@@ -102,6 +136,7 @@ func (l *Log) scanRecords(file File, header *segmentHeader, end *Position, visit
 }
 
 func (l *Log) reportGap(cause error) {
+	l.hasUnreadableData = l.hasUnreadableData || isUnreadable(cause)
 	if l.corruption = cause; l.options.OnGap != nil {
 		l.options.OnGap()
 	}
@@ -119,7 +154,7 @@ func (l *Log) visitRecord(end *Position, record []byte, storedBytes int64, visit
 // checkTail reports a gap if a later record proves that the invalid bytes at end
 // had been synced. With OnGap it then advances end to that record.
 func (l *Log) checkTail(file File, header *segmentHeader, end *Position) (hasAdvanced bool, err error) {
-	tail, err := readFrom(file, end.Offset)
+	tail, err := salvageFrom(file, end.Offset)
 	if err != nil {
 		return false, err
 	}
@@ -138,16 +173,6 @@ func (l *Log) checkTail(file File, header *segmentHeader, end *Position) (hasAdv
 		}
 	}
 	return hasAdvanced, nil
-}
-
-// readFrom returns the content of file from offset, which is at most its size.
-func readFrom(file File, offset int64) ([]byte, error) {
-	size, err := file.Size()
-	if err != nil {
-		return nil, err
-	}
-	content := make([]byte, size-offset)
-	return content, readExactly(file, content, offset)
 }
 
 // ScanLog passes the intact records in directory to visit, in order. It writes

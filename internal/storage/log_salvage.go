@@ -9,7 +9,7 @@ import (
 // every later valid record, and advances end past the last.
 func (l *Log) salvageRecords(file File, header *segmentHeader, end *Position, visit Visitor) error {
 	tailOffset := end.Offset
-	tail, err := readFrom(file, tailOffset)
+	tail, err := salvageFrom(file, tailOffset)
 	if err != nil {
 		return err
 	}
@@ -32,12 +32,12 @@ func (l *Log) salvageRecords(file File, header *segmentHeader, end *Position, vi
 }
 
 // salvageHeader takes the salt of a segment with a damaged header from the first
-// block header that passes its checksum.
-func (l *Log) salvageHeader(file File, number uint64) (segmentHeader, error) {
+// block header that passes its checksum. If there is none, the error wraps cause.
+func (l *Log) salvageHeader(file File, number uint64, cause error) (segmentHeader, error) {
 	if header, found := l.salvagedHeaders.Load(number); found {
 		return header.(segmentHeader), nil
 	}
-	content, err := readFrom(file, 0)
+	content, err := salvageFrom(file, 0)
 	if err != nil {
 		return segmentHeader{}, err
 	}
@@ -48,5 +48,5 @@ func (l *Log) salvageHeader(file File, number uint64) (segmentHeader, error) {
 			return header, nil
 		}
 	}
-	return segmentHeader{}, fmt.Errorf("%s has no valid header or record: %w", formatSegmentName(number), ErrCorrupt)
+	return segmentHeader{}, fmt.Errorf("%s has no valid header or record: %w", formatSegmentName(number), cause)
 }

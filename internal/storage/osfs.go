@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"runtime"
 )
 
 type osFS string
@@ -13,7 +14,7 @@ type osFile struct{ *os.File }
 // OpenDirectory returns the operating system's directory at path, which it
 // creates, accessible to its owner only, if necessary.
 func OpenDirectory(path string) (FS, error) {
-	if err := os.MkdirAll(path, 0o700); err != nil {
+	if err := CreateDirectories(path, 0o700); err != nil {
 		return nil, err
 	}
 	return osFS(path), osFS(filepath.Join(path, "..")).Sync()
@@ -53,6 +54,9 @@ func (d osFS) List() ([]string, error) {
 }
 
 func (d osFS) Sync() error {
+	if runtime.GOOS == "windows" {
+		return nil // Windows cannot sync a directory.
+	}
 	directory, err := os.Open(string(d))
 	if err != nil {
 		return err

@@ -13,3 +13,10 @@ func (f osFile) Sync() error {
 	}
 	return nil
 }
+
+func (f osFile) DropCache() error {
+	if err := unix.Fadvise(int(f.Fd()), 0, 0, unix.FADV_DONTNEED); err != nil {
+		return &os.PathError{Op: "fadvise", Path: f.Name(), Err: err}
+	}
+	return nil
+}

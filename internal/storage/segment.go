@@ -2,7 +2,6 @@ package storage
 
 import (
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"hash/crc32"
 	"io"
@@ -81,18 +80,6 @@ func (h *segmentHeader) encode() []byte {
 	buffer = append(buffer, make([]byte, crc32.Size)...)
 	putCRC(buffer)
 	return buffer
-}
-
-// readExactly fills buffer from offset. A short file is corrupt.
-func readExactly(file io.ReaderAt, buffer []byte, offset int64) error {
-	count, err := file.ReadAt(buffer, offset)
-	if count == len(buffer) {
-		return nil
-	}
-	if errors.Is(err, io.EOF) {
-		return fmt.Errorf("file ends before offset %d: %w", offset+int64(len(buffer)), ErrCorrupt)
-	}
-	return err
 }
 
 func readSegmentHeader(file io.ReaderAt, number uint64) (segmentHeader, error) {

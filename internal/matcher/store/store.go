@@ -62,7 +62,11 @@ func openWithSegmentSize(environment node.Environment, root storage.FS, verifier
 		return nil, fmt.Errorf("open the vote log: %w", err)
 	}
 	snapshots, err := OpenSnapshots(root)
-	return &Store{chunks, votes, snapshots}, err
+	if err != nil {
+		return nil, err
+	}
+	// An earlier process may have renamed a snapshot without syncing its directory.
+	return &Store{chunks, votes, snapshots}, snapshots.directory.Sync()
 }
 
 // Err returns the error, such as a full disk, that keeps a log from syncing.

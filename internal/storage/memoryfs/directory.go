@@ -41,7 +41,7 @@ func (d *directory) withInode(name string, action func(*inode)) error {
 func (d *directory) Create(name string) (storage.File, error) {
 	d.disk.mutex.Lock()
 	defer d.disk.mutex.Unlock()
-	created := &inode{}
+	created := newInode(nil)
 	d.addVersion()[name] = created
 	return &file{d.disk, d.path + name, created}, nil
 }

@@ -1,5 +1,5 @@
 // Package memoryfs implements storage.FS in memory, with power loss, a
-// capacity limit, bit flips and error injection. It is deterministic.
+// capacity limit, bit flips, unreadable pages and error injection. It is deterministic.
 package memoryfs
 
 import (
@@ -25,6 +25,7 @@ const (
 
 // Hook runs before an operation on path; an error fails the operation. It may
 // call the methods of the Disk, for example Crash between a write and its sync.
+// A failed SyncFile leaves the unsynced writes readable, but no later sync stores them.
 type Hook func(operation Operation, path string) error
 
 // Disk is one node's simulated disk.
@@ -98,21 +99,33 @@ func (d *Disk) FlipBit(random *rand.Rand) string { return d.FlipBitIn(random, ""
 
 // FlipBitIn is FlipBit among the directories whose path starts with prefix.
 func (d *Disk) FlipBitIn(random *rand.Rand, prefix string) string {
+	return d.damageByte(random, prefix, func(n *inode, offset int) { n.content[offset] ^= 1 << random.IntN(8) })
+}
+
+// MakePageUnreadable makes the page of one uniformly chosen byte give EIO until it is
+// wholly overwritten. It returns the path of that file, or "" if the disk is empty.
+func (d *Disk) MakePageUnreadable(random *rand.Rand) string {
+	return d.damageByte(random, "", func(n *inode, offset int) {
+		n.unreadablePages = append(n.unreadablePages, offset-offset%pageBytes)
+	})
+}
+
+func (d *Disk) damageByte(random *rand.Rand, prefix string, damage func(n *inode, offset int)) string {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	contents, totalBytes := map[string][]byte{}, 0
+	inodes, totalBytes := map[string]*inode{}, 0
 	for path, directory := range d.directories {
 		for name, inode := range directory.getEntries() {
 			if strings.HasPrefix(path, prefix) {
-				contents[path+name], totalBytes = inode.content, totalBytes+len(inode.content)
+				inodes[path+name], totalBytes = inode, totalBytes+len(inode.content)
 			}
 		}
 	}
 	offset := random.IntN(max(totalBytes, 1))
-	for _, path := range slices.Sorted(maps.Keys(contents)) {
-		content := contents[path]
+	for _, path := range slices.Sorted(maps.Keys(inodes)) {
+		content := inodes[path].content
 		if offset < len(content) {
-			content[offset] ^= 1 << random.IntN(8)
+			damage(inodes[path], offset)
 			return path
 		}
 		offset -= len(content)
@@ -131,7 +144,8 @@ func (d *Disk) Crash(random *rand.Rand) *Disk {
 	return d.copy(random.IntN)
 }
 
-// Clone returns a new disk with everything that was written to d, synced or not.
+// Clone returns a new disk with everything that was written to d, synced or not,
+// except what a failed sync lost.
 func (d *Disk) Clone() *Disk { return d.copy(func(count int) int { return count - 1 }) }
 
 // copy calls choose to select among count states, of which 0 is the synced one

@@ -1,0 +1,74 @@
+package storage
+
+import (
+	"crypto/rand"
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+)
+
+// A plain file is one that users read or edit, so it has no checksum.
+
+// CreateDirectories is a durable os.MkdirAll.
+func CreateDirectories(path string, mode fs.FileMode) error {
+	parent := filepath.Dir(filepath.Clean(path))
+	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) || parent == path {
+		return os.MkdirAll(path, mode)
+	}
+	if err := CreateDirectories(parent, mode); err != nil {
+		return err
+	}
+	if err := os.MkdirAll(path, mode); err != nil {
+		return err
+	}
+	return osFS(parent).Sync()
+}
+
+// CreatePlainFile durably creates the file at path. The error wraps fs.ErrExist if there is one.
+func CreatePlainFile(path string, content []byte, mode fs.FileMode) error {
+	if err := createSyncedFile(path, content, mode); err != nil {
+		return err
+	}
+	return osFS(filepath.Dir(path)).Sync()
+}
+
+// createSyncedFile leaves no partial file after an error.
+func createSyncedFile(path string, content []byte, mode fs.FileMode) error {
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, mode)
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(writeAndSync(osFile{file}, content, 0), file.Close()); err != nil {
+		return errors.Join(err, os.Remove(path))
+	}
+	return nil
+}
+
+// ReplacePlainFile is an atomic and durable os.WriteFile. Like that function, it follows
+// symbolic links, keeps the mode of an existing file, and can write to a device or a pipe.
+func ReplacePlainFile(path string, content []byte, mode fs.FileMode) error {
+	existing, err := os.Stat(path)
+	if err == nil {
+		if mode = existing.Mode(); !mode.IsRegular() {
+			return os.WriteFile(path, content, mode)
+		}
+		if path, err = filepath.EvalSymlinks(path); err != nil {
+			return err
+		}
+	}
+	temporaryPath := path + "." + rand.Text() + ".tmp"
+	if err = createSyncedFile(temporaryPath, content, mode); err != nil {
+		return err
+	}
+	if existing != nil {
+		err = os.Chmod(temporaryPath, mode) // The umask may have cleared bits.
+	}
+	if err == nil {
+		err = os.Rename(temporaryPath, path)
+	}
+	if err != nil {
+		return errors.Join(err, os.Remove(temporaryPath))
+	}
+	return osFS(filepath.Dir(path)).Sync()
+}
