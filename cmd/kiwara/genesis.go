@@ -56,8 +56,10 @@ func (c *genesisCreateCommand) buildInitialState() (*protocol.Genesis, error) {
 	if err != nil {
 		return nil, err
 	}
-	genesis.Name = c.Name
-	genesis.Parameters.TestNetwork = genesis.Parameters.TestNetwork || c.TestNetwork
+	if genesis.Parameters.TestNetwork && !c.TestNetwork {
+		return nil, fmt.Errorf("%s: test_network is true, which allows fault injection: pass --test-network, or remove the field", c.Template)
+	}
+	genesis.Name, genesis.Parameters.TestNetwork = c.Name, c.TestNetwork
 	if c.Administrator != nil {
 		genesis.Administrator = protocol.TraderID(len(genesis.Traders))
 		genesis.FeeAccount = genesis.FirstAccounts()[genesis.Administrator] + 1

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"reflect"
 
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
@@ -28,7 +29,8 @@ func Read(path string, maxBytes int64, target any) error {
 }
 
 // Decode decodes exactly one JSON value of at most maxBytes into target.
-// The text is UTF-8, or UTF-16 with a byte order mark. Unknown fields are errors.
+// The text is UTF-8, or UTF-16 with a byte order mark. Unknown and repeated fields are
+// errors, and so is a missing or null field that has the tag `jsonfile:"required"`.
 func Decode(reader io.Reader, maxBytes int64, target any) error {
 	utf8Reader := transform.NewReader(reader, unicode.BOMOverride(transform.Nop))
 	text, err := io.ReadAll(io.LimitReader(utf8Reader, maxBytes+1))
@@ -46,7 +48,7 @@ func Decode(reader io.Reader, maxBytes int64, target any) error {
 	if _, err := decoder.Token(); !errors.Is(err, io.EOF) {
 		return fmt.Errorf("%s: unexpected text after the JSON value", describeOffset(text, decoder.InputOffset()))
 	}
-	return nil
+	return checkFields(text, reflect.TypeOf(target))
 }
 
 func describeError(text []byte, err error) error {

@@ -3,6 +3,7 @@
 package keyfile
 
 import (
+	"bytes"
 	"crypto/ed25519"
 	"crypto/x509"
 	"encoding/pem"
@@ -12,7 +13,11 @@ import (
 	"os"
 	"runtime"
 
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+
 	"kiwara.example/kiwara/internal/signature"
+	"kiwara.example/kiwara/internal/storage"
 )
 
 const (
@@ -20,17 +25,16 @@ const (
 	maxFileBytes = 16 << 10
 )
 
-// Write creates the file at path with mode 0600. It never replaces an existing file.
+// Write durably creates the file at path with mode 0600. It never replaces an existing file.
 func Write(path string, key *signature.PrivateKey) error {
 	encoded, err := x509.MarshalPKCS8PrivateKey(key.StandardKey())
 	if err != nil {
 		return err
 	}
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
-	if err != nil {
+	if err := storage.CreatePlainFile(path, pem.EncodeToMemory(&pem.Block{Type: blockType, Bytes: encoded}), 0o600); err != nil {
 		return fmt.Errorf("create key file: %w", err)
 	}
-	return errors.Join(pem.Encode(file, &pem.Block{Type: blockType, Bytes: encoded}), file.Sync(), file.Close())
+	return nil
 }
 
 // Read returns the key in the file at path. It refuses a file that other users can access.
@@ -61,14 +65,30 @@ func checkPermissions(file *os.File) error {
 	return nil
 }
 
+// decodeBlock returns the only PEM block of text. Its errors quote no part of a key.
+func decodeBlock(text []byte) (*pem.Block, error) {
+	block, rest := pem.Decode(text)
+	if block == nil {
+		return nil, fmt.Errorf("expected a PEM block of type %q: base64 between the unindented lines -----BEGIN %[1]s----- and -----END %[1]s-----", blockType)
+	}
+	if block.Type != blockType {
+		return nil, fmt.Errorf("expected a PEM block of type %q, got %q", blockType, block.Type)
+	}
+	if bytes.Contains(rest, []byte(blockType+"-----")) {
+		return nil, errors.New("it holds several private keys, expected one")
+	}
+	return block, nil
+}
+
+// decodeKey accepts UTF-8, or UTF-16 with a byte order mark.
 func decodeKey(reader io.Reader) (*signature.PrivateKey, error) {
-	text, err := io.ReadAll(io.LimitReader(reader, maxFileBytes))
+	text, err := io.ReadAll(transform.NewReader(io.LimitReader(reader, maxFileBytes), unicode.BOMOverride(transform.Nop)))
 	if err != nil {
 		return nil, err
 	}
-	block, _ := pem.Decode(text)
-	if block == nil || block.Type != blockType {
-		return nil, fmt.Errorf("expected a PEM block of type %q", blockType)
+	block, err := decodeBlock(text)
+	if err != nil {
+		return nil, err
 	}
 	parsed, err := x509.ParsePKCS8PrivateKey(block.Bytes)
 	if err != nil {

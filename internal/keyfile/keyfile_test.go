@@ -7,6 +7,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/text/encoding"
+	"golang.org/x/text/encoding/unicode"
 
 	"kiwara.example/kiwara/internal/signature"
 )
@@ -37,6 +39,33 @@ func TestReadRefusesOtherContent(t *testing.T) {
 	require.NoError(t, os.WriteFile(path, []byte(key.PublicKey().String()), 0o600))
 	_, err := Read(path)
 	require.ErrorContains(t, err, `expected a PEM block of type "PRIVATE KEY"`)
+}
+
+func TestDecodeKeyAcceptsFilesSavedOnWindows(t *testing.T) {
+	path, expected := writeTestKey(t)
+	text, err := os.ReadFile(path)
+	require.NoError(t, err)
+	for _, textEncoding := range []encoding.Encoding{unicode.UTF8BOM, unicode.UTF16(unicode.LittleEndian, unicode.UseBOM)} {
+		encoded, err := textEncoding.NewEncoder().Bytes(bytes.ReplaceAll(text, []byte("\n"), []byte("\r\n")))
+		require.NoError(t, err)
+		actual, err := decodeKey(bytes.NewReader(encoded))
+		require.NoError(t, err)
+		require.Equal(t, expected.Seed(), actual.Seed())
+	}
+}
+
+func TestDecodeKeyNamesTheCause(t *testing.T) {
+	path, _ := writeTestKey(t)
+	text, err := os.ReadFile(path)
+	require.NoError(t, err)
+	for expected, input := range map[string][]byte{
+		"several private keys":      bytes.Repeat(text, 2),
+		"unindented":                append([]byte("  "), text...),
+		`got "OPENSSH PRIVATE KEY"`: bytes.ReplaceAll(text, []byte("PRIVATE"), []byte("OPENSSH PRIVATE")),
+	} {
+		_, err := decodeKey(bytes.NewReader(input))
+		require.ErrorContains(t, err, expected)
+	}
 }
 
 func FuzzDecodeKey(f *testing.F) {

@@ -58,8 +58,8 @@ func WriteGenesis(directory string, genesis *protocol.Genesis) (*protocol.Networ
 		return nil, err
 	}
 	return network, errors.Join(
-		jsonfile.Write(filepath.Join(directory, GenesisFileName), genesis),
-		jsonfile.Write(filepath.Join(directory, NetworkFileName), network.NetworkFile),
+		jsonfile.Create(filepath.Join(directory, GenesisFileName), genesis),
+		jsonfile.Create(filepath.Join(directory, NetworkFileName), network.NetworkFile),
 	)
 }
 

@@ -18,6 +18,7 @@ import (
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/signature"
+	"kiwara.example/kiwara/internal/storage"
 )
 
 // The names of the files and directories that this package creates or configures.
@@ -63,8 +64,8 @@ func CreateNode(directory string, options NodeOptions) (*protocol.Descriptor, er
 	}
 	return descriptor, errors.Join(
 		keyfile.Write(filepath.Join(directory, KeyFileName), key),
-		jsonfile.Write(filepath.Join(directory, DescriptorFileName), descriptor),
-		jsonfile.Write(filepath.Join(directory, ConfigFileName), configuration),
+		jsonfile.Create(filepath.Join(directory, DescriptorFileName), descriptor),
+		jsonfile.Create(filepath.Join(directory, ConfigFileName), configuration),
 	)
 }
 
@@ -87,5 +88,5 @@ func prepareDirectory(directory string, fileNames ...string) error {
 			return fmt.Errorf("%s: %w", filepath.Join(directory, name), os.ErrExist)
 		}
 	}
-	return os.MkdirAll(directory, 0o755)
+	return storage.CreateDirectories(directory, 0o755)
 }
