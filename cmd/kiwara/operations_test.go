@@ -40,6 +40,23 @@ func TestGenesisNeedsNoTemplate(t *testing.T) {
 	s.RequireFailure("expected the data_directory", "audit --genesis genesis.json ledger0")
 }
 
+func TestGenesisRefusesAnAmbiguousTemplate(t *testing.T) {
+	s := clustertest.NewShell(t, clustertest.BuildExecutable(t))
+	command := "genesis create --name example --template template.json --fee-asset EUR --fee-asset-decimals 2 --administrator " +
+		s.RequireSuccess("key generate administrator.key") + initializeNodes(s)
+	for _, testCase := range []struct{ template, expected string }{
+		{`{"assets": [{"symbol": "USD", "decimals": 2}], "Assets": [{"symbol": "BTC"}]}`, `"assets" is repeated`},
+		{`{"assets": [{"symbol": "USD"}]}`, `"decimals" is required`},
+		{`{"instruments": [{"symbol": "BTC/USD", "base": 1}]}`, `"quote" is required`},
+		{`{"allocations": [{"first_account": 1, "amount": 5}]}`, `"first_asset" is required`},
+		{`{"parameters": {"test_network": true}}`, "pass --test-network"},
+	} {
+		require.NoError(t, os.WriteFile(filepath.Join(s.Directory, "template.json"), []byte(testCase.template), 0o600))
+		s.RequireFailure(testCase.expected, "%s", command)
+	}
+	require.Contains(t, s.RequireSuccess("%s --test-network", command), "Test network:  true")
+}
+
 func TestOperatorsFormAndAmendANetwork(t *testing.T) {
 	s := clustertest.NewShell(t, clustertest.BuildExecutable(t))
 	require.Contains(t, s.RequireSuccess(""), "Usage: kiwara")

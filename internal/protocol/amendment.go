@@ -20,8 +20,8 @@ type Amendment struct {
 	// Sequence numbers a network's amendments from 1.
 	Sequence uint32 `json:"sequence"`
 	// EffectiveBatch is the first batch in which Node is Member.
-	EffectiveBatch uint64  `json:"effective_batch"`
-	Node           node.ID `json:"node"`
+	EffectiveBatch uint64  `json:"effective_batch" jsonfile:"required"`
+	Node           node.ID `json:"node" jsonfile:"required"`
 	// Previous is the member that is replaced. It is zero if a gateway is added.
 	Previous Member `json:"previous,omitzero"`
 	Member   Member `json:"member"`

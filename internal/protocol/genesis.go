@@ -31,7 +31,7 @@ type Genesis struct {
 // GenesisTrader is a trader with one key of full authority. Its first account
 // pays its withholding fees.
 type GenesisTrader struct {
-	Key          PublicKey `json:"key"`
+	Key          PublicKey `json:"key" jsonfile:"required"`
 	AccountCount uint32    `json:"account_count"`
 }
 
@@ -39,12 +39,12 @@ type GenesisTrader struct {
 // to each of AccountCount accounts: FirstAccount, FirstAccount + AccountStride,
 // and so on. Allocations may overlap, and then add up.
 type Allocation struct {
-	FirstAccount  AccountID `json:"first_account"`
+	FirstAccount  AccountID `json:"first_account" jsonfile:"required"`
 	AccountCount  uint32    `json:"account_count"`
 	AccountStride uint32    `json:"account_stride"`
-	FirstAsset    AssetID   `json:"first_asset"`
+	FirstAsset    AssetID   `json:"first_asset" jsonfile:"required"`
 	AssetCount    uint32    `json:"asset_count"`
-	Amount        int64     `json:"amount"`
+	Amount        int64     `json:"amount" jsonfile:"required"`
 }
 
 // GenesisPosting is one term of an initial balance.

@@ -24,7 +24,7 @@ var symbolPattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._/-]*$`)
 type Asset struct {
 	Symbol string `json:"symbol"`
 	// Decimals is the number of fractional digits shown: one unit is 10^-Decimals.
-	Decimals uint8 `json:"decimals"`
+	Decimals uint8 `json:"decimals" jsonfile:"required"`
 	// IssuerAccount is the only account whose balance may be negative. Its
 	// owner issues the asset, and redemptions return to it.
 	IssuerAccount AccountID `json:"issuer_account"`
@@ -44,8 +44,8 @@ func (a *Asset) Validate(accountCount AccountID) error {
 // notional never rounds.
 type Instrument struct {
 	Symbol string  `json:"symbol"`
-	Base   AssetID `json:"base"`
-	Quote  AssetID `json:"quote"`
+	Base   AssetID `json:"base" jsonfile:"required"`
+	Quote  AssetID `json:"quote" jsonfile:"required"`
 	// LotUnits is the number of Base units in one lot.
 	LotUnits int64 `json:"lot_units"`
 	// TickUnits is the number of Quote units that one lot costs at one tick.
