@@ -115,3 +115,17 @@ func TestRefusedDamageIsRefusedAtEveryOpen(t *testing.T) {
 		require.ErrorIs(t, err, storage.ErrCorrupt)
 	}
 }
+
+func TestUnreadablePageInASpareSegmentFailsNoSync(t *testing.T) {
+	options := newOptions(0)
+	options.SegmentBytes = 14_000
+	for seed := range uint64(20) {
+		disk := memoryfs.New()
+		require.NoError(t, storage.WriteFile(disk.Root(), firstSegmentName+".spare", make([]byte, options.SegmentBytes)))
+		disk.MakePageUnreadable(rand.New(rand.NewPCG(seed, 0)))
+		log, _, _ := openLog(t, disk.Root(), options)
+		appendSynced(t, log, 0, 100)
+		_, _, end := openLog(t, disk.Crash(nil).Root(), options)
+		require.Equal(t, 100, end, "seed %d", seed)
+	}
+}

@@ -116,8 +116,14 @@ func (l *Log) Sync() error {
 	return nil
 }
 
+// writeAndSync durably writes data at offset. It may discard the later content of file.
 func writeAndSync(file File, data []byte, offset int64) error {
-	if _, err := file.WriteAt(data, offset); err != nil {
+	_, err := file.WriteAt(data, offset)
+	if isUnreadable(err) && file.Truncate(offset) == nil {
+		// A write to a part of a page reads that page first, so a reused file must lose its bad pages.
+		_, err = file.WriteAt(data, offset)
+	}
+	if err != nil {
 		return err
 	}
 	return file.Sync()
