@@ -27,7 +27,12 @@ func TestCatalogConvertsDecimals(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, client.Order{Account: 9, Side: client.Sell, Quantity: 250, Price: 1201, TimeInForce: client.GoodTillCancelled}, order)
 	require.Equal(t, "0.250", catalog.Instruments[0].FormatQuantity(250))
-	require.Equal(t, "7/300", catalog.Instruments[1].FormatPrice(7))
+	require.Equal(t, "0.02333333", catalog.Instruments[1].FormatPrice(7))
+	ticks, err := catalog.Instruments[1].ParsePrice("0.02333333")
+	require.NoError(t, err)
+	require.EqualValues(t, 7, ticks)
+	_, err = catalog.Instruments[1].ParsePrice("0.0233333")
+	require.ErrorContains(t, err, "not a multiple")
 	require.Equal(t, "-0.05", catalog.Assets[0].FormatAmount(-5))
 }
 
@@ -36,6 +41,7 @@ func TestCatalogErrorsNameTheField(t *testing.T) {
 	for _, test := range []struct{ quantity, price, expected string }{
 		{"1", "60025", "price 60025 is not a multiple of 50, the tick size of BTC-USD"},
 		{"0.0005", "50", "quantity 0.0005 is not a multiple of 0.001, the lot size of BTC-USD"},
+		{"1", "100/2", `price is "100/2", expected a positive decimal number`},
 		{"1", "5e1", `price is "5e1", expected a positive decimal number`},
 		{"1", "0.0", `price is "0.0", expected a positive decimal number`},
 		{"-1", "50", `quantity is "-1", expected a positive decimal number`},
@@ -51,7 +57,7 @@ func TestCatalogErrorsNameTheField(t *testing.T) {
 
 func FuzzParsePrice(f *testing.F) {
 	catalog := newTestCatalog(f)
-	for _, seed := range []string{"50", "100.", "7/300", "0x32", "1/0", ""} {
+	for _, seed := range []string{"50", "100.", "0.02333333", "7/300", "0x32", "1/0", ""} {
 		f.Add(seed)
 	}
 	f.Fuzz(func(t *testing.T, text string) {

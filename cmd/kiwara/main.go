@@ -6,7 +6,6 @@ import (
 	"context"
 	"os"
 	"os/signal"
-	"reflect"
 	"syscall"
 
 	"github.com/alecthomas/kong"
@@ -58,13 +57,13 @@ func main() {
 	if len(os.Args) == 1 {
 		os.Args = append(os.Args, "--help")
 	}
-	command := kong.Parse(reflect.New(pruneGrammar(reflect.TypeFor[commandLine](), os.Args[1:])).Interface(),
+	command := kong.Parse(&commandLine{}, append(newDecimalOptions(),
 		kong.Name("kiwara"),
 		kong.Description("A sealed batch-auction exchange that tolerates Byzantine matchers."),
 		kong.Vars{"version": "kiwara " + buildinfo.Version()},
 		kong.Groups{"local": "Local clusters:", "trading": "Trading:", "nodes": "Nodes:", "operations": "Operations:"},
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true}),
 		kong.BindTo(ctx, (*context.Context)(nil)),
-	)
+	)...)
 	command.FatalIfErrorf(command.Run())
 }

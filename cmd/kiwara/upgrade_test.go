@@ -36,12 +36,23 @@ func TestNetworkOfAnEarlierRelease(t *testing.T) {
 	f.startNodes()
 	for _, path := range f.listPaths("queries/*") {
 		command, expected, _ := strings.Cut(f.readText(path), "\n")
-		require.Equal(t, expected, f.RequireSuccess("%s", command), command)
+		requireSameColumns(t, expected, f.RequireSuccess("%s", command), command)
 	}
 	// Four bids of 6 lots are open: three in the snapshot, and one in the log after it.
 	sale := f.RequireSuccess("order sell ACME-USD 30 101 --one-batch --json --network network.json --trader 2 --key 2.key")
 	require.Regexp(t, `"filled": ?"24"`, sale)
 	f.RequireSuccess("%s", audit)
+}
+
+// requireSameColumns compares two tables or CSV files. actual may have more columns after those of expected.
+func requireSameColumns(t *testing.T, expected, actual, command string) {
+	expectedRows, actualRows := strings.Split(expected, "\n"), strings.Split(actual, "\n")
+	require.Len(t, actualRows, len(expectedRows), command)
+	splitCells := func(row string) []string { return strings.Split(strings.Join(strings.Fields(row), ","), ",") }
+	for i, row := range expectedRows {
+		expectedCells, actualCells := splitCells(row), splitCells(actualRows[i])
+		require.Equal(t, expectedCells, actualCells[:min(len(expectedCells), len(actualCells))], command)
+	}
 }
 
 func (f releaseFixture) extractArchive(archivePath string) {

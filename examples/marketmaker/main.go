@@ -14,6 +14,7 @@ import (
 	"log"
 	"os"
 	"os/signal"
+	"strconv"
 	"time"
 
 	"kiwara.example/kiwara/client"
@@ -27,25 +28,33 @@ const (
 
 type options struct {
 	networkPath, keyPath, symbol, initialPrice, quantity string
-	trader                                               uint
-	halfSpreadTicks                                      int64
+	trader, halfSpreadTicks                              int64
 }
 
 func main() {
-	var o options
+	o := options{halfSpreadTicks: 2}
 	flag.StringVar(&o.networkPath, "network", "network.json", "the network `file`")
 	flag.StringVar(&o.keyPath, "key", "trader.key", "the private key `file`")
-	flag.UintVar(&o.trader, "trader", 0, "the trader ID")
+	flag.Func("trader", "the trader `ID`", newDecimalParser(&o.trader))
 	flag.StringVar(&o.symbol, "symbol", "ACME-USD", "the market")
 	flag.StringVar(&o.initialPrice, "price", "100", "the price to quote around until the market has traded")
 	flag.StringVar(&o.quantity, "quantity", "10", "the quantity of each quote")
-	flag.Int64Var(&o.halfSpreadTicks, "half-spread", 2, "the distance of each quote from the price, in `ticks`")
+	flag.Func("half-spread", "the distance of each quote from the price, in `ticks` (default 2)", newDecimalParser(&o.halfSpreadTicks))
 	flag.Parse()
 
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt)
 	context.AfterFunc(ctx, stop)
 	if err := makeMarket(ctx, o); err != nil {
 		log.Fatal(err)
+	}
+}
+
+// newDecimalParser replaces flag.Int64Var, which reads 010 as 8.
+func newDecimalParser(target *int64) func(string) error {
+	return func(text string) error {
+		value, err := strconv.ParseUint(text, 10, 32)
+		*target = int64(value)
+		return err
 	}
 }
 

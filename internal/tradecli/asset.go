@@ -24,7 +24,7 @@ func (c *listAssetsCommand) Run(ctx context.Context) error {
 		for _, asset := range s.catalog.Assets {
 			assets.addRow(asset.Symbol, asset.ID, asset.Decimals, asset.IssuerAccount)
 		}
-		return c.printTable(assets)
+		return c.printState(assets, s.catalog.Batch)
 	})
 }
 

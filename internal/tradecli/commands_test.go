@@ -53,6 +53,7 @@ func TestCommands(t *testing.T) {
 
 	t.Run("trade", func(t *testing.T) { checkTrade(t, root.switchTrader(t, 1), root.switchTrader(t, 2)) })
 	t.Run("market watch", func(t *testing.T) { checkMarketWatch(t, root.switchTrader(t, 5), root.switchTrader(t, 6)) })
+	t.Run("outcomes", func(t *testing.T) { checkOutcomes(root.switchTrader(t, 1), root.switchTrader(t, 2)) })
 	t.Run("invalid input", func(t *testing.T) { checkInvalidInput(root.switchTrader(t, 3)) })
 	t.Run("keys and accounts", func(t *testing.T) { checkKeysAndAccounts(root.switchTrader(t, 4)) })
 	t.Run("administration", func(t *testing.T) { checkAdministration(t, root.switchTrader(t, 0), root.switchTrader(t, 8)) })
@@ -62,7 +63,7 @@ func checkTrade(t *testing.T, buyer, seller *shell) {
 	buyer.expectOutput("order buy AAA-USD 10 101.50 --id 7 --expires-in 1h --save-acknowledgment saved.json",
 		`^acknowledged in batch \d+ revealed settled in batch \d+ ORDER STATE BATCH FILLED PRICE FEE OPEN 7 open \d+ 0 - 0.00 10$`)
 	buyer.expectOutput("acknowledgment verify saved.json", `true \d+ [0-9a-f]{64}$`)
-	seller.expectOutput("order sell AAA-USD 4 99 --one-batch --json", `"fee":"0.41","filled":"4","open":"0","order":\d+,"price":"101.50","state":"filled"}$`)
+	seller.expectOutput("order sell AAA-USD 4 99 --one-batch --json", `"fee":"0.41","filled":"4","open":"0","order":"\d+","price":"101.50","state":"filled"}$`)
 	buyer.expectOutput("order list", `EXPIRES 7 2 AAA-USD buy 101.50 10 6 \d+ \S+Z$`)
 	buyer.expectOutput("fills", `FEE \S+Z \d+ 2 7 AAA-USD buy 4 101.50 0.41$`)
 	buyer.expectOutput("balances", `2 USD 9999593.59 \d+ 2 AAA 1000000004 .* 3 USD 10000000.00`)
@@ -74,12 +75,12 @@ func checkTrade(t *testing.T, buyer, seller *shell) {
 	seller.expectOutput("order sell AAA-USD 1 105 --id 1", `1 open`)
 	seller.expectOutput("market depth AAA-USD", `QUANTITY sell 105.00 1 buy 100.00 5$`)
 	buyer.expectOutput("order cancel 7", `7 ok \d+$`)
-	buyer.expectOutput("order status 7", `7 cancelled \d+ -$`)
+	buyer.expectOutput("order status 7", `7 cancelled \d+ - AAA-USD 4 5 \d+$`)
 	seller.expectOutput("order cancel-all --symbol BBB-USD", `cancel_all ok`)
 	buyer.expectOutput("market watch AAA-USD --count 1", `ASK \d+ 101.50 0 0 - 105.00$`)
 	seller.expectOutput("order dead-man-switch 1ms", `set_dead_man_switch ok`)
 	seller.expectFailure("order cancel 1", "unknown_order")
-	seller.expectOutput("order list --json", `^\[\]$`)
+	seller.expectOutput("order list --json", `^as of batch \d+ \[\]$`)
 }
 
 func checkMarketWatch(t *testing.T, buyer, seller *shell) {
@@ -109,6 +110,22 @@ func checkMarketWatch(t *testing.T, buyer, seller *shell) {
 	require.NoError(t, tableCommand.Wait())
 }
 
+func checkOutcomes(buyer, seller *shell) {
+	seller.expectOutput("order sell AAA-USD 1005 100 --save-acknowledgment proof.json", `open`)
+	proof := seller.expectOutput("acknowledgment verify proof.json", `true`)
+	seller.expectFailure("order sell AAA-USD 1 100 --save-acknowledgment proof.json", "nothing was sent")
+	require.Equal(seller.t, proof, seller.expectOutput("acknowledgment verify proof.json", `true`))
+
+	buyer.expectOutput("order buy AAA-USD 1006 100 --one-batch --id 18446744073709551615 --json", `"order":"18446744073709551615"`)
+	buyer.expectOutput("order status 18446744073709551615", `expired \d+ - AAA-USD 1005 1 \d+$`)
+	buyer.expectOutput("order buy AAA-USD 2 100 --one-batch --id 18446744073709551615", `expired`)
+	buyer.expectOutput("order status 18446744073709551615", `expired \d+ - AAA-USD 0 2 \d+$`)
+
+	for _, read := range []string{"order list", "balances", "fills", "statement", "market list", "market depth AAA-USD", "asset list", "trader accounts", "trader keys"} {
+		buyer.expectOutput(read, `^as of batch [1-9]`)
+	}
+}
+
 func checkInvalidInput(s *shell) {
 	for line, message := range map[string]string{
 		"order buy AAA-USD 1 100.001":              "price 100.001 is not a multiple of 0.01, the tick size",
@@ -119,6 +136,11 @@ func checkInvalidInput(s *shell) {
 		"order buy AAA-USD 1 1 --expires-in 0s":    "--expires-in is 0s",
 		"market watch ZZZ":                         `instrument "ZZZ" is not listed`,
 		"order replace 5 1 1":                      "order 5 is unknown",
+		"asset transfer USD 1 --to 0xC8":           `--to: got "0xC8", expected a non-negative decimal integer`,
+		"order cancel 1_0":                         `got "1_0"`,
+		"balances --account 0b110":                 `got "0b110"`,
+		"bench --workload none --rate-scale 0x1p4": `got "0x1p4", expected a decimal number`,
+		"order sell AAA-USD 20/2 1":                `quantity is "20/2", expected a positive decimal number`,
 		"order status 5":                           "has no order 5",
 		"balances --account 2":                     "permission_denied",
 		"balances --trader 1":                      "trader 1",
@@ -133,9 +155,9 @@ func checkInvalidInput(s *shell) {
 
 func checkKeysAndAccounts(s *shell) {
 	s.expectOutput("trader create-account", `create_account ok`)
-	s.expectOutput("trader accounts", `^ACCOUNT 8 9 \d+$`)
+	s.expectOutput("trader accounts", `^as of batch \d+ ACCOUNT 8 9 \d+$`)
 	s.expectOutput("asset transfer USD 0.25 --to 9", `transfer ok`)
-	s.expectOutput("balances --account 9 --json", `"account":9,"asset":"USD","balance":"10000000.25"`)
+	s.expectOutput("balances --account 09 --json", `"account":9,"asset":"USD","balance":"10000000.25"`)
 
 	publicKey := s.expectOutput("key generate second.key", `^[0-9a-f]{64}$`)
 	s.expectOutput("trader add-key --trade-only "+publicKey, `add_key ok`)

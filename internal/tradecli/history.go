@@ -13,14 +13,14 @@ import (
 	"kiwara.example/kiwara/internal/protocol"
 )
 
-// visitHistory calls visit for each selected record, until it returns false.
+// visitHistory calls visit for each selected record up to the batch of the catalog, until it returns false.
 func (s *session) visitHistory(ctx context.Context, query client.HistoryQuery, visit func(*client.Settlement, *client.Record) bool) error {
-	query.Trader = s.trader
+	query.Trader, query.LastBatch = s.trader, min(cmp.Or(query.LastBatch, math.MaxUint64), s.catalog.Batch)
+	if reportBatch(query.LastBatch); query.LastBatch < max(query.FirstBatch, 1) {
+		return nil
+	}
 	for settlement, err := range s.ReadHistory(ctx, query) {
 		if err != nil {
-			return err
-		}
-		if err := s.refreshCatalog(ctx, settlement.Batch); err != nil {
 			return err
 		}
 		for _, records := range settlement.Traders {
@@ -39,7 +39,7 @@ var fillColumns = []string{"time", "batch", "account", "order", "symbol", "side"
 func (s *session) formatFill(settlement *client.Settlement, fill *client.Fill) []any {
 	instrument := s.catalog.Instruments[fill.Instrument]
 	return []any{
-		formatTime(settlement.TimeMS), settlement.Batch, fill.Account, fill.ClientOrderID, instrument.Symbol, fill.Side,
+		formatTime(settlement.TimeMS), settlement.Batch, fill.Account, orderID(fill.ClientOrderID), instrument.Symbol, fill.Side,
 		instrument.FormatQuantity(fill.Quantity), instrument.FormatPrice(fill.Price), s.catalog.Assets[instrument.Quote].FormatAmount(fill.Fee),
 	}
 }

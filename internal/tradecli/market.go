@@ -32,7 +32,7 @@ func (c *listMarketsCommand) Run(ctx context.Context) error {
 			markets.addRow(instrument.Symbol, instrument.ID, s.catalog.Assets[instrument.Base].Symbol, s.catalog.Assets[instrument.Quote].Symbol,
 				instrument.FormatQuantity(1), instrument.FormatPrice(1), instrument.FeeRatePPM, instrument.Halted)
 		}
-		return c.printTable(markets)
+		return c.printState(markets, s.catalog.Batch)
 	})
 }
 
@@ -67,7 +67,7 @@ func (c *depthCommand) Run(ctx context.Context) error {
 		for _, level := range market.Data.GetBids() {
 			levels.addRow(client.Buy, instrument.FormatPrice(level.Price), instrument.FormatQuantity(level.Quantity))
 		}
-		return c.printTable(levels)
+		return c.printState(levels, market.Batch)
 	})
 }
 

@@ -5,14 +5,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"strings"
 	"time"
 
 	"github.com/alecthomas/kong"
 
 	"kiwara.example/kiwara/client"
 	"kiwara.example/kiwara/internal/protocol"
-	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
 )
 
 // OrderCommand is `kiwara order`.
@@ -37,7 +35,7 @@ type placeCommand struct {
 	Symbol string `arg:"" help:"The market, such as ACME-USD."`
 	limitArguments
 	Account   *client.AccountID `placeholder:"ID" help:"Default: your first account."`
-	ID        uint64            `placeholder:"ID" help:"The client order ID. Default: the time in microseconds."`
+	ID        uint64            `placeholder:"ID" help:"The client order ID. Default: a random ID."`
 	OneBatch  bool              `xor:"expiry" help:"Take part in one auction only. Default: good till cancelled."`
 	ExpiresIn *time.Duration    `xor:"expiry" placeholder:"DURATION" help:"Expire after this long, such as 90s."`
 	submitFlags
@@ -93,7 +91,7 @@ func (f *submitFlags) executeOrder(ctx context.Context, s *session, operation cl
 		state, openLots = protocol.CloseExpired.String(), 0
 	}
 	return f.printRow([]string{"order", "state", "batch", "filled", "price", "fee", "open"},
-		order.ClientOrderID, state, result.Batch, instrument.FormatQuantity(fill.Quantity), fillPrice,
+		orderID(order.ClientOrderID), state, result.Batch, instrument.FormatQuantity(fill.Quantity), fillPrice,
 		s.catalog.Assets[instrument.Quote].FormatAmount(fill.Fee), instrument.FormatQuantity(openLots))
 }
 
@@ -142,7 +140,7 @@ func (c *cancelCommand) Run(ctx context.Context) error {
 		}
 		results := newTable("order", "result", "batch")
 		for i, id := range c.IDs {
-			results.addRow(id, result.Codes[i], result.Batch)
+			results.addRow(orderID(id), result.Codes[i], result.Batch)
 		}
 		return errors.Join(c.printTable(results), err)
 	})
@@ -198,38 +196,9 @@ func (c *listOrdersCommand) Run(ctx context.Context) error {
 			if client.TimeInForce(order.TimeInForce) == client.GoodTillTime {
 				expiry = formatTime(order.ExpiryMs)
 			}
-			orders.addRow(order.ClientOrderId, order.Account, instrument.Symbol, client.Side(order.Side), instrument.FormatPrice(order.Price),
+			orders.addRow(orderID(order.ClientOrderId), order.Account, instrument.Symbol, client.Side(order.Side), instrument.FormatPrice(order.Price),
 				instrument.FormatQuantity(order.Quantity), instrument.FormatQuantity(open.Remaining), open.OpenedBatch, expiry)
 		}
-		return c.printTable(orders)
+		return c.printState(orders, reply.Batch)
 	})
-}
-
-type orderStatusCommand struct {
-	ID uint64 `arg:"" help:"The client order ID."`
-	traderFlags
-}
-
-func (c *orderStatusCommand) Run(ctx context.Context) error {
-	return c.runTraderSession(ctx, func(ctx context.Context, s *session) error {
-		status, err := s.GetOrderStatus(ctx, s.trader, c.ID)
-		if err != nil {
-			return err
-		}
-		if status.State == kiwarav1.OrderState_ORDER_STATE_UNKNOWN {
-			return fmt.Errorf("trader %d has no order %d as of batch %d", s.trader, c.ID, status.Batch)
-		}
-		var reason any
-		if status.State == kiwarav1.OrderState_ORDER_STATE_REJECTED {
-			reason = client.ResultCode(status.RejectCode)
-		}
-		return c.printRow([]string{"order", "state", "since_batch", "reason"}, c.ID, describeState(status), status.StateBatch, reason)
-	})
-}
-
-func describeState(status *kiwarav1.OrderStatus) string {
-	if status.State == kiwarav1.OrderState_ORDER_STATE_CLOSED {
-		return protocol.CloseReason(status.CloseReason).String()
-	}
-	return strings.ToLower(strings.TrimPrefix(status.State.String(), "ORDER_STATE_"))
 }

@@ -38,7 +38,7 @@ type traderFlags struct {
 // submitFlags serve commands that send an envelope.
 type submitFlags struct {
 	traderFlags
-	SaveAcknowledgment string `placeholder:"FILE" help:"Write the matchers' acknowledgment to this file."`
+	SaveAcknowledgment string `placeholder:"FILE" help:"Write the matchers' acknowledgment to this file, which must not exist."`
 }
 
 // session is one command's connection.
@@ -95,6 +95,13 @@ func (f *traderFlags) runTraderSession(ctx context.Context, run sessionFunc, que
 
 // executeOperations sends operations in one envelope, and prints its progress until it has settled.
 func (f *submitFlags) executeOperations(ctx context.Context, s *session, operations ...client.Operation) (*client.Result, error) {
+	if f.SaveAcknowledgment != "" {
+		release, err := reserveFile(f.SaveAcknowledgment)
+		if err != nil {
+			return nil, fmt.Errorf("nothing was sent: --save-acknowledgment: %w", err)
+		}
+		defer release()
+	}
 	submission, err := s.Submit(s.trader, operations...)
 	if err != nil {
 		return nil, err

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"os"
+	"strconv"
 	"strings"
 	"text/tabwriter"
 	"time"
@@ -70,6 +71,20 @@ func (f *outputFlags) printTable(t *table) error {
 	return writer.Flush()
 }
 
+// printState prints the result of a read. Each JSON object also names the batch.
+func (f *outputFlags) printState(t *table, batch uint64) error {
+	if reportBatch(batch); f.JSON {
+		t.columns = append(t.columns, "batch")
+		for i := range t.rows {
+			t.rows[i] = append(t.rows[i], batch)
+		}
+	}
+	return f.printTable(t)
+}
+
+// reportBatch names the batch of a read, which may have no row to carry it.
+func reportBatch(batch uint64) { fmt.Fprintf(os.Stderr, "as of batch %d\n", batch) }
+
 // printRow prints a table of one row, or one JSON object on one line.
 func (f *outputFlags) printRow(columns []string, values ...any) error {
 	t := &table{columns, [][]any{values}}
@@ -78,6 +93,11 @@ func (f *outputFlags) printRow(columns []string, values ...any) error {
 	}
 	return f.printTable(t)
 }
+
+// orderID is a string in JSON, because a JavaScript number holds only 53 of its 64 bits.
+type orderID uint64
+
+func (id orderID) String() string { return strconv.FormatUint(uint64(id), 10) }
 
 func formatTime(unixMS int64) string {
 	return time.UnixMilli(unixMS).UTC().Format("2006-01-02T15:04:05.000Z")

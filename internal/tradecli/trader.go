@@ -30,7 +30,7 @@ func (c *BalancesCommand) Run(ctx context.Context) error {
 	return c.runTraderSession(ctx, func(ctx context.Context, s *session) (err error) {
 		accounts := c.Account
 		if len(accounts) == 0 {
-			if accounts, err = s.listAccounts(ctx); err != nil {
+			if accounts, _, err = s.listAccounts(ctx); err != nil {
 				return err
 			}
 		}
@@ -43,6 +43,7 @@ func (c *BalancesCommand) Run(ctx context.Context) error {
 			if err := s.refreshCatalog(ctx, reply.Batch); err != nil {
 				return err
 			}
+			reportBatch(reply.Batch)
 			for _, balance := range reply.Balances {
 				asset := s.catalog.Assets[balance.Asset]
 				balances.addRow(balance.Account, asset.Symbol, asset.FormatAmount(balance.Amount), reply.Batch)
@@ -52,21 +53,21 @@ func (c *BalancesCommand) Run(ctx context.Context) error {
 	})
 }
 
-func (s *session) listAccounts(ctx context.Context) (accounts []client.AccountID, err error) {
+func (s *session) listAccounts(ctx context.Context) (accounts []client.AccountID, batch uint64, err error) {
 	trader, err := s.GetTrader(ctx, s.trader)
 	for _, accountRange := range trader.GetAccounts() {
 		for offset := range accountRange.Count {
 			accounts = append(accounts, client.AccountID(accountRange.First+offset))
 		}
 	}
-	return accounts, err
+	return accounts, trader.GetBatch(), err
 }
 
 type listAccountsCommand struct{ traderFlags }
 
 func (c *listAccountsCommand) Run(ctx context.Context) error {
 	return c.runTraderSession(ctx, func(ctx context.Context, s *session) error {
-		ids, err := s.listAccounts(ctx)
+		ids, batch, err := s.listAccounts(ctx)
 		if err != nil {
 			return err
 		}
@@ -74,7 +75,7 @@ func (c *listAccountsCommand) Run(ctx context.Context) error {
 		for _, id := range ids {
 			accounts.addRow(id)
 		}
-		return c.printTable(accounts)
+		return c.printState(accounts, batch)
 	})
 }
 
@@ -96,7 +97,7 @@ func (c *listKeysCommand) Run(ctx context.Context) error {
 		for _, key := range trader.Keys {
 			keys.addRow(fmt.Sprintf("%x", key.Key), key.TradeOnly)
 		}
-		return c.printTable(keys)
+		return c.printState(keys, trader.Batch)
 	})
 }
 
