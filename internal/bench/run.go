@@ -139,6 +139,7 @@ func (r *run) connectGenerators(ctx context.Context) error {
 		return err
 	}
 	r.analysis.checker, r.analysis.statistics = checker.New(r.genesis, r.network), newStatistics(r.Workload)
+	r.analysis.checker.HasLosslessLinks = r.cluster != nil
 	r.analysis.completeThrough = make([]uint64, r.GeneratorCount)
 	return waitUntil(ctx, r.pool.isConnected)
 }

@@ -95,3 +95,10 @@ func TestConflictingOptionsAreNamed(t *testing.T) {
 		require.ErrorContains(t, options.validate(), expected)
 	}
 }
+
+func TestRunFailsUnlessEachFaultOccurredAndItsNodeRecovered(t *testing.T) {
+	getError := func(fault FaultReport) error { return (&Report{Faults: []FaultReport{fault}}).Err() }
+	require.NoError(t, getError(FaultReport{Occurred: true, RecoveryMS: new(0.0)}))
+	require.ErrorContains(t, getError(FaultReport{RecoveryMS: new(0.0)}), "NOT observed")
+	require.ErrorContains(t, getError(FaultReport{Occurred: true}), "NOT back in service")
+}

@@ -24,9 +24,10 @@ type statistics struct {
 	batches  batchTimes
 	// accountBatches has the last batch in which each account was counted.
 	accountBatches []uint32
-	// hasWithheld marks the traders that have withheld, delayed or corrupted a reveal on purpose.
-	hasWithheld    []bool
-	violationCount int
+	// withheldBatches lists, by trader and in increasing order, the batches in which it withheld,
+	// delayed or corrupted a reveal on purpose. A charge removes the entries below its batch.
+	withheldBatches map[protocol.TraderID][]uint64
+	violationCount  int
 
 	operations []protocol.Operation
 	records    protocol.RecordReader
@@ -35,10 +36,10 @@ type statistics struct {
 func newStatistics(load *workload.Workload) *statistics {
 	s := &statistics{
 		workload: load, population: workload.NewPopulation(load), phases: []*tally{newTally()},
-		timeline:       make([]Second, (load.Duration()+time.Second-1)/time.Second),
-		batches:        newBatchTimes(),
-		accountBatches: make([]uint32, load.Accounts),
-		hasWithheld:    make([]bool, load.Traders+1),
+		timeline:        make([]Second, (load.Duration()+time.Second-1)/time.Second),
+		batches:         newBatchTimes(),
+		accountBatches:  make([]uint32, load.Accounts),
+		withheldBatches: map[protocol.TraderID][]uint64{},
 	}
 	for index := range load.Phases {
 		s.phaseEnds, s.phases = append(s.phaseEnds, load.PhaseStart(index+1)), append(s.phases, newTally())
@@ -85,8 +86,11 @@ func (s *statistics) addEnvelope(envelope *history.Envelope) (err error) {
 		recordEarliest(s.batches.acknowledgedAt, envelope.Verdict.Batch, envelope.AcknowledgedAt)
 		s.countMissedCuts(envelope)
 	}
-	if envelope.Behavior.AffectsReveal() && int(envelope.Trader) < len(s.hasWithheld) {
-		s.hasWithheld[envelope.Trader] = true
+	if envelope.Behavior.AffectsReveal() && envelope.Disposition == history.DispositionSettled {
+		batches := s.withheldBatches[envelope.Trader]
+		if index, found := slices.BinarySearch(batches, envelope.Batch); !found {
+			s.withheldBatches[envelope.Trader] = slices.Insert(batches, index, envelope.Batch)
+		}
 	}
 	isSigned := envelope.ID != protocol.Hash{}
 	for i, intendedAt := range envelope.IntendedAt {
@@ -195,16 +199,18 @@ func (s *statistics) addSettlement(settlement *history.Settlement) {
 				phase.counts[counterFills]++
 				phase.countIf(counterHotFills, record.Fill.Account == workload.HotAccount)
 			case protocol.RecordWithholdingCharge:
-				s.countFee(phase, int(section.ID), uint64(record.Charge.Due))
+				s.countFee(phase, protocol.TraderID(section.ID), settlement.Batch, uint64(record.Charge.Due))
 			}
 		}
 	}
 }
 
 // countFee relies on an envelope being recorded before the settlement of its batch.
-func (s *statistics) countFee(phase *tally, trader int, fee uint64) {
+func (s *statistics) countFee(phase *tally, trader protocol.TraderID, batch, fee uint64) {
 	phase.counts[counterFees] += fee
-	if trader >= len(s.hasWithheld) || !s.hasWithheld[trader] {
+	index, hasWithheld := slices.BinarySearch(s.withheldBatches[trader], batch)
+	s.withheldBatches[trader] = s.withheldBatches[trader][index:]
+	if !hasWithheld {
 		phase.counts[counterHonestFees] += fee
 	}
 }

@@ -109,21 +109,23 @@ func TestGapsAndUnsettledBatches(t *testing.T) {
 	require.Equal(t, 1900.0, report.Phases[1].MaxSettlementGapMS, "a stall that never ends is a gap")
 }
 
-func TestFeesOfTradersThatNeverWithheldAreReportedSeparately(t *testing.T) {
+func TestFeeIsHonestUnlessItsTraderWithheldInTheSameBatch(t *testing.T) {
 	var segment history.Segment
 	for trader, behavior := range []history.Behavior{
 		history.BehaviorHonest, history.BehaviorDuplicated, history.BehaviorWithheld, history.BehaviorLateReveal, history.BehaviorBadReveal,
 	} {
 		envelope := newUnappliedEnvelope(behavior, history.DispositionSettled, protocol.OutcomeUnrevealed)
-		envelope.Trader = protocol.TraderID(trader)
+		envelope.Trader, envelope.Batch = protocol.TraderID(trader), 2
 		charge := protocol.Record{Kind: protocol.RecordWithholdingCharge, Charge: protocol.WithholdingCharge{Due: 1 << trader}}
 		sections := []protocol.Section{{Kind: protocol.SectionTrader, ID: uint32(trader), Records: charge.Append(nil)}}
 		segment.Envelopes = append(segment.Envelopes, envelope)
-		segment.Settlements = append(segment.Settlements, history.Settlement{Batch: 1, ReceivedAt: 400 * millisecond, Sections: sections})
+		for batch := uint64(1); batch <= 3; batch++ {
+			segment.Settlements = append(segment.Settlements, history.Settlement{Batch: batch, ReceivedAt: 400 * millisecond, Sections: sections})
+		}
 	}
 	report := summarizeSegment(t, segment)
-	require.EqualValues(t, 0b11111, report.WithholdingFees)
-	require.EqualValues(t, 0b00011, report.HonestWithholdingFees)
+	require.EqualValues(t, 3*0b11111, report.WithholdingFees)
+	require.EqualValues(t, 2*0b11111+0b00011, report.HonestWithholdingFees)
 }
 
 func TestOperationsThatWereHeldPastACutAreCounted(t *testing.T) {

@@ -18,6 +18,10 @@ import (
 
 // Checker checks one history. It is not safe for concurrent use.
 type Checker struct {
+	// HasLosslessLinks states that only the onset of a stall or a fault can lose a timely reveal,
+	// as on loopback. Frequent losses are then a violation.
+	HasLosslessLinks bool
+
 	genesis *protocol.Genesis
 	model   *model.Model
 	report  Report
@@ -36,6 +40,8 @@ type Checker struct {
 	forwarded map[protocol.EnvelopeIDPrefix]history.Envelope
 	// firstSeenAt holds when a client first saw each recently checked batch.
 	firstSeenAt map[uint64]time.Duration
+	// lossBatches lists the recent batches that rejected a timely reveal.
+	lossBatches []uint64
 }
 
 // observedBatch points into the segments that mention one batch.
@@ -114,6 +120,7 @@ func (c *Checker) checkBatch(batch *observedBatch) {
 		c.addViolation(PromiseAtomicSettlement, batch.number, "%v", err)
 	}
 	c.checkResults(batch)
+	c.checkUnrevealed(batch)
 	c.checkTraderRecords(batch)
 	c.checkMarketData(batch)
 	for _, read := range batch.reads {

@@ -23,25 +23,34 @@ func TestProductionHistoriesHaveNoViolation(t *testing.T) {
 	}
 }
 
-// editRecord changes the first record of the given kind, or deletes it if edit is nil.
+// editRecord changes the first record of the given kind.
 func editRecord(segment *history.Segment, kind protocol.RecordKind, edit func(*protocol.Record)) {
+	editMatchingRecord(segment, kind, func(record *protocol.Record) bool {
+		edit(record)
+		return true
+	})
+}
+
+// editMatchingRecord changes the first record of the given kind that edit accepts, or deletes the
+// first if edit is nil. It reports whether there was one.
+func editMatchingRecord(segment *history.Segment, kind protocol.RecordKind, edit recordEdit) bool {
 	var reader protocol.RecordReader
 	for index := range segment.Settlements[0].Sections {
 		section := &segment.Settlements[0].Sections[index]
 		reader.Reset(section)
 		for start := 0; reader.Next(); start = reader.Offset() {
-			if reader.Kind != kind {
+			if reader.Kind != kind || edit != nil && !edit(&reader.Record) {
 				continue
 			}
 			var replacement []byte
 			if edit != nil {
-				edit(&reader.Record)
 				replacement = reader.Append(nil)
 			}
 			section.Records = slices.Concat(section.Records[:start], replacement, section.Records[reader.Offset():])
-			return
+			return true
 		}
 	}
+	return false
 }
 
 func findAppliedEnvelope(segment *history.Segment) *history.Envelope {
@@ -82,15 +91,20 @@ var corruptions = []struct {
 	{"second price", PromiseClearingRule, "unexpected record fill", func(s target) {
 		editRecord(s.Segment, protocol.RecordFill, func(r *protocol.Record) { r.Fill.Price++ })
 	}},
-	{"missing fill", PromiseClearingRule, "did not receive the record fill", func(s target) { editRecord(s.Segment, protocol.RecordFill, nil) }},
+	{"missing fill", PromiseClearingRule, "did not receive the record fill", func(s target) { editMatchingRecord(s.Segment, protocol.RecordFill, nil) }},
 	{"wrong volume", PromiseClearingRule, "market_data", func(s target) {
 		editRecord(s.Segment, protocol.RecordMarketData, func(r *protocol.Record) { r.MarketData.Volume++ })
+	}},
+	{"omitted market data", PromiseClearingRule, "has no market data", func(s target) { editMatchingRecord(s.Segment, protocol.RecordMarketData, nil) }},
+	{"market data without a change", PromiseClearingRule, "expected <nil>", func(s target) {
+		records := (&protocol.Record{Kind: protocol.RecordMarketData}).Append(nil)
+		s.Settlements[0].Sections = append(s.Settlements[0].Sections, protocol.Section{Kind: protocol.SectionInstrument, ID: 9, Records: records})
 	}},
 	{"time steps back", PromiseClearingRule, "before the previous time", func(s target) { s.Settlements[0].TimeMS = 1 }},
 	{"created units", PromiseAtomicSettlement, "unexpected record posting", func(s target) {
 		editRecord(s.Segment, protocol.RecordPosting, func(r *protocol.Record) { r.Posting.Balance++ })
 	}},
-	{"partly settled", PromiseAtomicSettlement, "did not receive the record posting", func(s target) { editRecord(s.Segment, protocol.RecordPosting, nil) }},
+	{"partly settled", PromiseAtomicSettlement, "did not receive the record posting", func(s target) { editMatchingRecord(s.Segment, protocol.RecordPosting, nil) }},
 	{"batch repeated", PromiseOrderedReads, "saw this batch after", func(s target) { s.next.Settlements = append(s.next.Settlements, s.Settlements...) }},
 	{"stale read", PromiseOrderedReads, "after it had seen", func(s target) { s.Reads[0].MinBatch++ }},
 	{"wrong balance", PromiseOrderedReads, "in account 2", func(s target) { s.Reads[0].Balances[0].Amount++ }},
@@ -112,10 +126,7 @@ func TestEachCorruptionIsReported(t *testing.T) {
 		t.Run(test.name, func(t *testing.T) {
 			r := recordRandomHistory(t, 2, 10)
 			test.corrupt(target{r.segments[3], r.segments[4], findAppliedEnvelope(r.segments[3])})
-			report := r.check()
-			require.NotEmpty(t, report.Violations)
-			require.Contains(t, report.Violations[0].Detail, test.detail)
-			require.Equal(t, test.promise, report.Violations[0].Promise)
+			requireFirstViolation(t, r.check(), test.promise, test.detail)
 		})
 	}
 }

@@ -73,7 +73,6 @@ func (c *Checker) adoptForwardedCopies(batch *observedBatch) {
 }
 
 func (c *Checker) addSettledEnvelope(envelope *history.Envelope) {
-	opened := envelope.Status == protocol.OutcomeApplied || envelope.Status == protocol.OutcomeMalformed
 	switch {
 	case envelope.Batch <= c.report.CheckedBatches:
 		c.addEnvelopeViolation(PromiseOrderedReads, envelope, "got its outcome after its connection had seen that batch")
@@ -85,7 +84,7 @@ func (c *Checker) addSettledEnvelope(envelope *history.Envelope) {
 		c.addEnvelopeViolation(PromiseDefiniteOutcome, envelope, "settled after its expiry batch %d", envelope.ExpiryBatch)
 	case envelope.Behavior == history.BehaviorBadSignature:
 		c.addEnvelopeViolation(PromiseDefiniteOutcome, envelope, "is %v despite an invalid signature", envelope.Status)
-	case opened && (envelope.RevealedAt == 0 || envelope.Behavior == history.BehaviorBadReveal):
+	case isOpened(envelope) && (envelope.RevealedAt == 0 || envelope.Behavior == history.BehaviorBadReveal):
 		c.addEnvelopeViolation(PromiseSealing, envelope, "is %v, but its trader sent no valid reveal", envelope.Status)
 	}
 	batch := c.ensureBatch(envelope.Batch)

@@ -135,7 +135,7 @@ func (r *recorder) recordBatch(envelopes []history.Envelope) {
 		e := &envelopes[index]
 		e.Verdict = protocol.Verdict{Code: inferVerdict(e.Status), Batch: batch}
 		e.Disposition, e.Batch, e.ExpiryBatch = history.DispositionSettled, batch, batch+5
-		e.SealedAt, e.AcknowledgedAt = cutAt-1, cutAt+1
+		e.SealedAt, e.AcknowledgedAt, e.FinishedAt = cutAt-1, cutAt+1, cutAt+r.network.Parameters.RevealWindow()
 		if e.Status == protocol.OutcomeApplied {
 			e.RevealedAt = cutAt + 2
 		}
@@ -174,6 +174,7 @@ func (r *recorder) recordBatch(envelopes []history.Envelope) {
 
 func (r *recorder) check() Report {
 	checker := New(r.genesis, r.network)
+	checker.HasLosslessLinks = true
 	for _, segment := range r.segments {
 		checker.Add(segment)
 		checker.CheckThrough(segment.CompleteThrough)

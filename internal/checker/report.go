@@ -25,6 +25,8 @@ const (
 	// PromiseSealing: nothing is revealed before a batch's membership is final,
 	// and nothing joins the batch afterwards.
 	PromiseSealing Promise = "P6"
+	// PromiseTimelyReveals: no batch closes early, and no timely reveal is rejected as withheld.
+	PromiseTimelyReveals Promise = "P7"
 	// PromiseBoundedBacklog: the backlog is bounded, and overload is refused
 	// before the acknowledgment.
 	PromiseBoundedBacklog Promise = "P8"

@@ -1,7 +1,6 @@
 package checker
 
 import (
-	"bytes"
 	"slices"
 	"time"
 
@@ -66,31 +65,37 @@ func (c *Checker) checkBacklog(batch *observedBatch) {
 	delete(c.firstSeenAt, earlier)
 }
 
-// checkMarketData compares each distinct instrument section with the model.
+// checkMarketData compares each instrument section with the model.
 func (c *Checker) checkMarketData(batch *observedBatch) {
-	checked := map[uint32][]byte{}
-	var reader protocol.RecordReader
 	for _, settlement := range batch.settlements {
 		for index := range settlement.Sections {
-			section := &settlement.Sections[index]
-			if section.Kind != protocol.SectionInstrument || bytes.Equal(checked[section.ID], section.Records) {
-				continue
-			}
-			checked[section.ID] = section.Records
-			expected := c.model.MarketData(protocol.InstrumentID(section.ID))
-			for reader.Reset(section); reader.Next(); {
-				if reader.Kind == protocol.RecordMarketData && !equalMarketData(&reader.MarketData, &expected) {
-					c.addViolation(PromiseClearingRule, batch.number, "instrument %d has %v, expected %+v", section.ID, &reader.Record, expected)
-				}
-			}
-			if err := reader.Err(); err != nil {
-				c.addViolation(PromiseClearingRule, batch.number, "instrument %d has a malformed record: %v", section.ID, err)
+			if section := &settlement.Sections[index]; section.Kind == protocol.SectionInstrument {
+				c.checkInstrumentSection(batch.number, section)
 			}
 		}
 	}
 }
 
+func (c *Checker) checkInstrumentSection(batch uint64, section *protocol.Section) {
+	expected := c.model.MarketData(protocol.InstrumentID(section.ID))
+	var reader protocol.RecordReader
+	for reader.Reset(section); reader.Next(); {
+		if reader.Kind != protocol.RecordMarketData {
+			continue
+		}
+		if expected == nil || !equalMarketData(&reader.MarketData, expected) {
+			c.addViolation(PromiseClearingRule, batch, "instrument %d has %v, expected %+v", section.ID, &reader.Record, expected)
+		}
+		expected = nil
+	}
+	if err := reader.Err(); err != nil {
+		c.addViolation(PromiseClearingRule, batch, "instrument %d has a malformed record: %v", section.ID, err)
+	} else if expected != nil {
+		c.addViolation(PromiseClearingRule, batch, "instrument %d has no market data, expected %+v", section.ID, expected)
+	}
+}
+
 func equalMarketData(a, b *protocol.MarketData) bool {
 	return a.Price == b.Price && a.Volume == b.Volume && a.Imbalance == b.Imbalance &&
-		slices.Equal(a.Bids, b.Bids) && slices.Equal(a.Asks, b.Asks)
+		slices.Equal(a.Bids, b.Bids) && slices.Equal(a.Asks, b.Asks) && slices.Equal(a.Demand, b.Demand) && slices.Equal(a.Supply, b.Supply)
 }

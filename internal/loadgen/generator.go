@@ -160,12 +160,15 @@ func (g *Generator) watchBatches(clock Clock) {
 	for rank := 1; rank <= g.options.Workload.Instruments; rank *= 4 {
 		query.Instruments = append(query.Instruments, protocol.InstrumentID(rank-1))
 	}
+	// The first message only names the batch after which the stream starts.
+	var watched []protocol.InstrumentID
 	for batch, err := range operator.client.WatchMarkets(g.lifetime, query) {
 		if err != nil {
 			return
 		}
-		record := history.ConvertMarkets(operator.index+1, batch, clock.Elapsed())
+		record := history.ConvertMarkets(operator.index+1, watched, batch, clock.Elapsed())
 		g.recorder.addRecord(record.Append)
+		watched = query.Instruments
 	}
 }
 

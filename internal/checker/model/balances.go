@@ -124,6 +124,9 @@ func (m *Model) moveAssets(t *trader, operation *protocol.Operation) protocol.Re
 	if !issuing && debited.available() < operation.Amount {
 		return protocol.ResultInsufficientFunds
 	}
+	if operation.Kind == protocol.OperationTransfer && m.isBalanceRefused(destination, operation.Asset) {
+		return protocol.ResultLimitExceeded
+	}
 	m.changeBalance(t, debited, -operation.Amount)
 	t.addCredit(destination, operation.Asset, operation.Amount)
 	return protocol.ResultOK

@@ -22,6 +22,9 @@ type book struct {
 	changedOrders     []*order
 	fills             []fill
 	volume, imbalance int64
+	hasMarketData     bool
+	// curves is indexed by side.
+	curves [2][]protocol.Level
 }
 
 type level struct {
@@ -39,15 +42,18 @@ type fill struct {
 
 func (b *book) runAuction(inputDigest protocol.Hash) {
 	b.fills, b.volume, b.imbalance = b.fills[:0], 0, 0
+	b.hasMarketData, b.curves = false, [2][]protocol.Level{b.curves[0][:0], b.curves[1][:0]}
 	if len(b.changedOrders) == 0 {
 		return
 	}
 	for index, o := range b.changedOrders {
 		prefetchUpcoming(b.changedOrders, index)
+		b.hasMarketData = b.hasMarketData || o.Quantity != o.bookedQuantity
 		b.setBookedQuantity(o, o.Quantity)
 	}
 	if b.findClearingPrice(); b.volume > 0 {
 		for side := range protocol.Side(2) {
+			b.recordCurve(side)
 			seed := sha256.Sum256(append(binary.BigEndian.AppendUint32(inputDigest[:], uint32(b.id)), byte(side)))
 			b.allocateSide(side, binary.BigEndian.Uint64(seed[:]))
 		}
@@ -129,16 +135,16 @@ func (b *book) allocateGroup(group []*order, lots, total, offset int64) {
 	}
 }
 
-// MarketData describes an instrument after the latest batch, without the
-// auction's curves. It is the zero value for an unknown instrument.
-func (m *Model) MarketData(instrument protocol.InstrumentID) protocol.MarketData {
-	if int(instrument) >= len(m.books) {
-		return protocol.MarketData{}
+// MarketData returns an instrument's market data of the latest batch, or nil if it has none.
+func (m *Model) MarketData(instrument protocol.InstrumentID) *protocol.MarketData {
+	if int(instrument) >= len(m.books) || !m.books[instrument].hasMarketData {
+		return nil
 	}
 	b := m.books[instrument]
-	return protocol.MarketData{
+	return &protocol.MarketData{
 		Price: b.lastPrice, Volume: b.volume, Imbalance: b.imbalance,
 		Bids: b.listDepth(protocol.SideBuy), Asks: b.listDepth(protocol.SideSell),
+		Demand: sampleCurve(b.curves[protocol.SideBuy]), Supply: sampleCurve(b.curves[protocol.SideSell]),
 	}
 }
 
@@ -149,4 +155,24 @@ func (b *book) listDepth(side protocol.Side) []protocol.Level {
 		depth = append(depth, protocol.Level{Price: rankPrice(side, l.rank), Quantity: l.quantity})
 	}
 	return depth
+}
+
+// recordCurve lists the cumulative quantity at each limit of side that crosses the other side's best limit.
+func (b *book) recordCurve(side protocol.Side) {
+	opposite, total := b.sides[side.Opposite()], int64(0)
+	for _, l := range slices.Backward(b.sides[side]) {
+		if l.rank+opposite[len(opposite)-1].rank < 0 {
+			break
+		}
+		total += l.quantity
+		b.curves[side] = append(b.curves[side], protocol.Level{Price: rankPrice(side, l.rank), Quantity: total})
+	}
+}
+
+func sampleCurve(curve []protocol.Level) []protocol.Level {
+	samples := make([]protocol.Level, min(len(curve), protocol.MaxCurvePoints))
+	for index := range samples {
+		samples[index] = curve[index*(len(curve)-1)/max(len(samples)-1, 1)]
+	}
+	return samples
 }

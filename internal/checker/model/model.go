@@ -1,7 +1,6 @@
 // Package model is a second implementation of docs/market-rules.md, which the
 // checker uses to compute what clients should have seen. It shares only type
 // definitions and encodings with the production code, and none of its clearing.
-// It omits the balance limit, which applies only above 33 million balances.
 package model
 
 import (
@@ -26,6 +25,8 @@ type Model struct {
 	owners []protocol.TraderID
 	assets []asset
 	books  []*book
+	// balanceCount is the number of non-zero balances. It changes only at the end of a batch.
+	balanceCount int
 }
 
 // trader is accessed by one goroutine at a time, together with its orders and balances.
@@ -39,6 +40,8 @@ type trader struct {
 	positions map[positionKey]*position
 	// balances holds the balances that have been used. The others are as in the genesis.
 	balances map[balanceKey]*balance
+	// balanceCount is the trader's part of Model.balanceCount.
+	balanceCount int
 	// nextExpiryMS is at most the earliest expiry of an open order. It and
 	// deadManDeadlineMS are 0 if there is none.
 	nextExpiryMS, deadManDeadlineMS int64
@@ -80,6 +83,7 @@ func New(genesis *protocol.Genesis, network *protocol.Network) *Model {
 	for _, definition := range genesis.Traders {
 		m.addTrader(definition.Key, int(definition.AccountCount))
 	}
+	m.countGenesisBalances()
 	return m
 }
 
@@ -120,7 +124,14 @@ func (m *Model) Outcomes(trader protocol.TraderID) []protocol.Outcome {
 func (m *Model) ApplyBatch(input *protocol.BatchInput) error {
 	m.beginBatch(input)
 	senders := m.listActiveTraders()
-	forEachTrader(senders, m.applyEnvelopes)
+	if m.isAtBalanceLimit() {
+		// A transfer now reads the balances of another trader.
+		for _, t := range senders {
+			m.applyEnvelopes(t)
+		}
+	} else {
+		forEachTrader(senders, m.applyEnvelopes)
+	}
 
 	for _, t := range senders {
 		for _, o := range t.changedOrders {
@@ -147,6 +158,7 @@ func (m *Model) ApplyBatch(input *protocol.BatchInput) error {
 	}
 	affected := m.listActiveTraders()
 	forEachTrader(affected, (*trader).emitOutcomesAndPostings)
+	m.countChangedBalances(affected)
 	return m.checkAccounting(affected)
 }
 

@@ -111,7 +111,8 @@ func (m *Model) placeOrder(t *trader, request *protocol.Order, replaced *order) 
 	switch sameID := t.orders[request.ClientOrderID]; {
 	case sameID != nil && sameID != replaced:
 		return protocol.ResultDuplicateOrderID
-	case replaced == nil && len(t.orders) >= m.network.Parameters.MaxOpenOrdersPerTrader:
+	case replaced == nil && len(t.orders) >= m.network.Parameters.MaxOpenOrdersPerTrader,
+		t.balanceCount >= minLimitedTraderBalances && m.isBalanceRefused(request.Account, p.funding[request.Side.Opposite()].asset):
 		return protocol.ResultLimitExceeded
 	case len(opposite) > 0 && rank+opposite[len(opposite)-1] >= 0:
 		return protocol.ResultSelfTrade
