@@ -164,6 +164,11 @@ func (c *Client) routeCallbacks(user Config) Config {
 	if user.OnSettlement != nil {
 		routed.OnSettlement = func(settlement *Settlement) { c.callbacks.push(func() { user.OnSettlement(settlement) }) }
 	}
+	if user.Hooks.OnAcknowledgments != nil {
+		routed.Hooks.OnAcknowledgments = func(message *kiwarav1.Acknowledgments) {
+			c.callbacks.push(func() { user.Hooks.OnAcknowledgments(message) })
+		}
+	}
 	if user.Hooks.OnVerdict != nil {
 		routed.Hooks.OnVerdict = func(id Hash, verdict Verdict) { c.callbacks.push(func() { user.Hooks.OnVerdict(id, verdict) }) }
 	}

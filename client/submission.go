@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"kiwara.example/kiwara/internal/protocol"
+	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
 )
 
 // Submission follows the operations of one Submit call. It is safe for concurrent use.
@@ -115,9 +116,16 @@ func (c *Client) Enqueue(trader TraderID, tag int64, operations ...Operation) er
 }
 
 // Forward sends a duplicate of an envelope that another client of the same trader sealed. Its
-// verdict goes to Hooks.OnVerdict.
+// verdict goes to Hooks.OnVerdict and Hooks.OnAcknowledgments.
 func (c *Client) Forward(envelope SealedEnvelope) {
 	c.runLocked(func() { c.core.Forward(&envelope) })
+}
+
+// AcceptAcknowledgments takes a message from Hooks.OnAcknowledgments of a client that forwards c's
+// envelopes. Without it, c reveals too late whenever a duplicate joins an earlier batch than its original.
+func (c *Client) AcceptAcknowledgments(message *kiwarav1.Acknowledgments) (err error) {
+	c.runLocked(func() { err = c.core.AcceptAcknowledgments(message) })
+	return err
 }
 
 func (c *Client) signalAcknowledged(envelope *Envelope) {

@@ -2,6 +2,7 @@ package checker
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"testing"
@@ -37,8 +38,8 @@ var failuresByOperation = map[protocol.OperationKind]string{
 	protocol.OperationSetHalt:          "not_authorized unknown_instrument",
 }
 
-// recordRegistryLimits exceeds the limits that random histories do not reach.
-func recordRegistryLimits(t *testing.T) *recorder {
+// recordRareFailures causes the failures that random histories do not reach.
+func recordRareFailures(t *testing.T) *recorder {
 	genesis := protocoltest.NewGenesis()
 	genesis.Traders[1].AccountCount = protocol.MaxAccountsPerTrader - 1
 	var operations []protocol.Operation
@@ -47,7 +48,10 @@ func recordRegistryLimits(t *testing.T) *recorder {
 			protocol.Operation{Kind: protocol.OperationAddKey, Key: protocoltest.DeriveKey("spare", index).PublicKey()})
 	}
 	r := newRecorder(t, genesis, 0)
-	r.recordBatch([]history.Envelope{r.sealEnvelope(1, operations)})
+	r.recordBatch([]history.Envelope{r.sealEnvelope(0, []protocol.Operation{
+		{Kind: protocol.OperationIssue, Amount: math.MaxInt64},
+		{Kind: protocol.OperationRevokeKey, Key: genesis.Traders[0].Key},
+	}), r.sealEnvelope(1, operations)})
 	return r
 }
 
@@ -58,7 +62,7 @@ func TestEachResultOfEachOperationIsChecked(t *testing.T) {
 			unchecked[fmt.Sprintf("%v: %v", kind, result)] = true
 		}
 	}
-	falsifyResults(t, recordRegistryLimits(t), unchecked)
+	falsifyResults(t, recordRareFailures(t), unchecked)
 	for seed := uint64(0); seed < 100 && len(unchecked) > 0; seed++ {
 		falsifyResults(t, recordRandomHistory(t, seed, 100), unchecked)
 	}

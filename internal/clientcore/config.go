@@ -67,6 +67,9 @@ type Hooks struct {
 	Intercept func(*Envelope) Fault
 	// OnVerdict reports each verified verdict, including those of retries and forwarded envelopes.
 	OnVerdict func(envelopeID protocol.Hash, verdict protocol.Verdict)
+	// OnAcknowledgments reports each verified message of verdicts, for AcceptAcknowledgments of
+	// the client that sealed a forwarded envelope.
+	OnAcknowledgments func(*kiwarav1.Acknowledgments)
 	// ForwardOnly authenticates Traders without subscribing to their records. The client can then
 	// forward their envelopes and cannot submit operations.
 	ForwardOnly bool

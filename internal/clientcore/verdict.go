@@ -21,6 +21,13 @@ type verdictProof struct {
 	multiproof []protocol.Hash
 }
 
+// AcceptAcknowledgments verifies and applies the verdicts that another connection received. A
+// forwarded copy can join an earlier batch than its original, whose own acknowledgment then
+// arrives after the reveal window.
+func (c *Core) AcceptAcknowledgments(message *kiwarav1.Acknowledgments) error {
+	return c.handleAcknowledgments(message)
+}
+
 func (c *Core) handleAcknowledgments(message *kiwarav1.Acknowledgments) error {
 	proof, err := c.verifyAcknowledgments(message)
 	if err != nil {
@@ -44,6 +51,9 @@ func (c *Core) handleAcknowledgments(message *kiwarav1.Acknowledgments) error {
 		c.bundler.cutPhase.addSample(last.Verdict.Batch, first.SealedAt, last.SealedAt)
 	}
 	c.sendReveals(slices.DeleteFunc(admitted, c.deferReveal))
+	if c.config.Hooks.OnAcknowledgments != nil {
+		c.config.Hooks.OnAcknowledgments(message)
+	}
 	return nil
 }
 

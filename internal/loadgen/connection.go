@@ -107,6 +107,9 @@ func (c *connection) handleEnvelope(envelope *client.Envelope) {
 	}
 	record := history.ConvertEnvelope(c.index, envelope, g.getClock().Start)
 	record.IntendedAt, record.Behavior = c.intendedTimes, g.chooseBehavior(envelope)
+	if record.Behavior == history.BehaviorDuplicated {
+		g.sealers.Delete(envelope.ID)
+	}
 	g.recorder.addRecord(record.Append)
 	g.pendingCount.Add(-int64(len(envelope.Tags)))
 }

@@ -52,6 +52,8 @@ type Generator struct {
 	// traders is indexed by ID. Other generators' traders are zero.
 	traders  []trader
 	recorder *recorder
+	// sealers maps the ID of each pending duplicated envelope to its *connection.
+	sealers sync.Map
 
 	// clock is nil before Start.
 	clock atomic.Pointer[Clock]

@@ -4,16 +4,12 @@ import (
 	"context"
 	"math/rand/v2"
 	"slices"
-	"time"
 
 	"kiwara.example/kiwara/client"
 	"kiwara.example/kiwara/internal/history"
+	"kiwara.example/kiwara/internal/protocol"
 	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
 )
-
-// resendDelay makes a duplicate follow its original, as a retry does. A copy that
-// joined an earlier batch would be acknowledged to a forwarder, which cannot reveal.
-const resendDelay = 50 * time.Millisecond
 
 // chooseBehavior is a function of the seed, the trader and the intended time of
 // the envelope's first operation. The last third of invalid_share, orders
@@ -40,8 +36,9 @@ func (g *Generator) chooseBehavior(envelope *client.Envelope) history.Behavior {
 func (g *Generator) interceptEnvelope(envelope *client.Envelope) (fault client.Fault) {
 	switch g.chooseBehavior(envelope) {
 	case history.BehaviorDuplicated:
-		sealed := envelope.Envelope
-		time.AfterFunc(resendDelay, func() { g.traders[sealed.Trader].forwarder.Forward(sealed) })
+		sender := &g.traders[envelope.Trader]
+		g.sealers.Store(envelope.ID, sender.connection)
+		sender.forwarder.Forward(envelope.Envelope)
 	case history.BehaviorWithheld:
 		fault.WithholdReveal = true
 	case history.BehaviorLateReveal:
@@ -52,6 +49,19 @@ func (g *Generator) interceptEnvelope(envelope *client.Envelope) (fault client.F
 		fault.CorruptReveal = true
 	}
 	return fault
+}
+
+// relayAcknowledgments passes a forwarder's verdicts to the connections that can reveal the envelopes.
+func (g *Generator) relayAcknowledgments(message *kiwarav1.Acknowledgments) {
+	sealers := map[*connection]struct{}{}
+	for id := range slices.Chunk(message.EnvelopeIds, len(protocol.Hash{})) {
+		if sealer, found := g.sealers.Load(protocol.Hash(id)); found {
+			sealers[sealer.(*connection)] = struct{}{}
+		}
+	}
+	for sealer := range sealers {
+		_ = sealer.client.AcceptAcknowledgments(message) // The forwarder has verified message.
+	}
 }
 
 // dialForwarders authenticates each trader at the gateway after its first choice.
@@ -65,7 +75,8 @@ func (g *Generator) dialForwarders(ctx context.Context) error {
 	for gateway, allCredentials := range credentialsByGateway {
 		for credentials := range slices.Chunk(allCredentials, kiwarav1.MaxCredentials) {
 			forwarder, err := g.dialClient(ctx, client.Config{
-				Traders: credentials, Gateways: []int{gateway}, Hooks: client.Hooks{ForwardOnly: true},
+				Traders: credentials, Gateways: []int{gateway},
+				Hooks: client.Hooks{ForwardOnly: true, OnAcknowledgments: g.relayAcknowledgments},
 			})
 			if err != nil {
 				return err
