@@ -62,9 +62,10 @@ func (r *fillRecorder) receiveUntil(isDone func(messageType string) bool) {
 			require.False(r.t, r.fillIDs[message[17]], "a duplicate lacks PossResend: %v", message)
 		}
 		require.NotEqual(r.t, "8", message[150], message[58])
-		if message[150] == "F" {
+		switch message[150] {
+		case "F":
 			r.fillIDs[message[17]] = true
-		} else if message[150] == "0" {
+		case "0":
 			r.newCount++
 		}
 		if isDone(message[35]) {

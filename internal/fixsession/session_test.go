@@ -247,13 +247,13 @@ func TestAnsweredTestRequestConfirmsEarlierReports(t *testing.T) {
 	})
 }
 
-func TestMessagesBeyondTheQueueLimitAreRequestedAgain(t *testing.T) {
+func TestGapIsRequestedAgainAndItsQueueIsBounded(t *testing.T) {
 	runWithAcceptor(t, func(_ *testing.T, h *harness) {
 		initiator := h.logOn()
 		initiator.NextSequence++
 		initiator.RunScript(strings.Repeat("> 35=0;", maxQueuedMessages+1) + "< 35=2 7=2")
 		time.Sleep(resendTimeout + time.Second)
-		initiator.RunScript(fmt.Sprint("> 35=0; < 35=2 7=2; > 35=0 34=2; > 35=0; < 35=2 7=", 3+maxQueuedMessages))
+		initiator.RunScript("> 35=0; < 35=2 7=2; > 35=0 34=2" + expectNextTarget(3+maxQueuedMessages))
 	})
 }
 

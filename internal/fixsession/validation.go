@@ -28,7 +28,7 @@ func (c *Config) authenticateLogon(m message) error {
 	if m.getType() != enum.MsgType_LOGON {
 		return fmt.Errorf("MsgType (35) is %.2q, expected A (Logon)", m.getType())
 	}
-	if err := cmp.Or[error](checkBeginString(m), requireFields(m, requiredHeaderTags), c.checkCompIDs(m)); err != nil {
+	if err := cmp.Or[error](checkBeginString(m), requireFields(m, tags{tag.SenderCompID, tag.TargetCompID}), c.checkCompIDs(m)); err != nil {
 		return err
 	}
 	if c.Password != "" && subtle.ConstantTimeCompare([]byte(m.getValue(tag.Password)), []byte(c.Password)) != 1 {
