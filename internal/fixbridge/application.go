@@ -39,11 +39,7 @@ func (a application) HandleRequest(message *quickfix.Message) (rejection quickfi
 		// A failed journal consumes no sequence number, so the initiator resends the message after the restart.
 		return rejection, err
 	}
-	for i, r := range t.entry.Requests {
-		if err := a.client.Enqueue(a.Trader.ID, int64(r.ID), t.operations[i]); err != nil {
-			a.failRequests(err, r.ID)
-		}
-	}
+	a.submitRequests(t.listRequestIDs())
 	return nil, nil
 }
 

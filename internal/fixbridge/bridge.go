@@ -7,7 +7,7 @@
 //   - advancing the settled batch, and queuing the reports of that batch;
 //   - dequeuing a report, and storing it under an outgoing sequence number.
 //
-// A request is sent to the exchange at most once, after it is durable. After a restart the settlement stream resumes
+// A request reaches a batch at most once, after it is durable. After a restart the settlement stream resumes
 // at the journal's batch, and resolves the requests that were in flight. So each request gets one outcome and each
 // report one sequence number, and FIX's resend requests cover the connection.
 package fixbridge
@@ -67,6 +67,8 @@ type bridge struct {
 	client         *client.Client
 	defaultAccount client.AccountID
 	catalog        atomic.Pointer[client.Catalog]
+	// appliedCancelIDs awaits the next settlement. Only the client's callbacks use it.
+	appliedCancelIDs []uint64
 	// outboxChanged wakes the FIX session.
 	outboxChanged chan struct{}
 }
@@ -142,7 +144,7 @@ func (b *bridge) serve(ctx context.Context, tlsConfig *tls.Config) error {
 	workers.Go(func() {
 		fixsession.Serve(ctx, listener, fixsession.Config{
 			SenderCompID: b.SenderCompID, TargetCompID: b.TargetCompID, Password: b.Password, Logger: b.Logger,
-			Application: application{b}, RequestTypes: slices.Collect(maps.Keys(requiredTags)), ReportQueued: b.outboxChanged,
+			Application: application{b}, RequestTypes: slices.Collect(maps.Keys(schemas)), ReportQueued: b.outboxChanged,
 		})
 	})
 	if hasEarlierRequests {
@@ -187,23 +189,12 @@ func (b *bridge) refreshCatalog(ctx context.Context) error {
 }
 
 func (b *bridge) handleSettlement(settlement *client.Settlement) {
-	e := &entry{Batch: &settlement.Batch, TimeMS: settlement.TimeMS}
+	e := &entry{Batch: &settlement.Batch, TimeMS: settlement.TimeMS, AppliedCancelIDs: b.appliedCancelIDs}
+	b.appliedCancelIDs = nil
 	if len(settlement.Traders) > 0 {
 		e.Records = settlement.Traders[0].Encoded
 	}
 	b.commitReports(e)
-}
-
-// handleEnvelope reports the requests of an envelope that was not applied. StatusUnknown is left to the next start.
-func (b *bridge) handleEnvelope(envelope *client.Envelope) {
-	if envelope.Status == client.StatusApplied || envelope.Status == client.StatusUnknown {
-		return
-	}
-	ids := make([]uint64, len(envelope.Tags))
-	for i, id := range envelope.Tags {
-		ids[i] = uint64(id)
-	}
-	b.failRequests(&client.EnvelopeError{Status: envelope.Status, Batch: envelope.Batch, Cause: envelope.Err}, ids...)
 }
 
 func (b *bridge) failRequests(cause error, ids ...uint64) {

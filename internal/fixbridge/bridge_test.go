@@ -3,7 +3,6 @@ package fixbridge_test
 import (
 	"fmt"
 	"os"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -28,6 +27,7 @@ func receiveMessage(t *testing.T, initiator *fixtest.Initiator) *quickfix.Messag
 	t.Helper()
 	select {
 	case message := <-initiator.Messages:
+		fixtest.ValidateMessage(t, message.Bytes())
 		return message
 	case <-time.After(time.Minute):
 		require.FailNow(t, "no FIX message within a minute")
@@ -87,6 +87,12 @@ func checkOrderLifeCycle(t *testing.T, bridge *fixtest.Bridge, sdk *client.Clien
 	expectReplies(t, initiator, "35=D 11=G 55=BBB-USD 54=2 40=2 38=10 44=1 59=1 1=3", "11=G 150=0 1=3")
 	expectReplies(t, initiator, "35=q 11=H 530=1 55=BBB-USD", "35=r 11=H 531=1 533=1", "11=H 41=G 150=4")
 	expectReplies(t, initiator, "35=q 11=I 530=7", "35=r 531=7 533=1", "11=I 41=F 150=4")
+	expectReplies(t, initiator, "35=D 11=K 55=AAA-USD 54=1 40=2 38=10 44=1 18=G", "11=K 150=8 39=8")
+	expectReplies(t, initiator, "35=q 11=K 530=2", "35=r 11=K 531=0")
+
+	expectReplies(t, initiator, "35=D 11=L 55=AAA-USD 54=1 40=2 38=1 44=1 59=1", "11=L 150=0")
+	expectReplies(t, initiator, "35=G 11=M 41=L 55=AAA-USD 54=1 40=2 38=1000000 44=1000")
+	expectReplies(t, initiator, "35=F 11=N 41=M", "35=9 11=M 41=L 39=0 58=insufficient_funds", "11=N 41=L 150=4 39=4")
 	expectReplies(t, initiator, "35=V 262=1", "35=j 380=3")
 	expectReplies(t, initiator, "35=F 11=J", "35=3 371=41")
 }
@@ -132,24 +138,7 @@ func checkKillUnderLoad(t *testing.T, bridge *fixtest.Bridge, sdk *client.Client
 			bridge.Start()
 		}
 	}
-	require.NotEmpty(t, acceptedIDs)
-
-	// A kill can leave an envelope unrevealed. Its reveal window spans 20 batches, so the
-	// backlog fills and the gateway refuses orders until the window ends.
-	deadline := time.Now().Add(10 * time.Second)
-	for attempt := 0; ; attempt++ {
-		idField := fmt.Sprintf("11=last%d", attempt)
-		expectReplies(t, initiator, "35=D "+idField+" 55=BBB-USD 54=1 40=2 38=10 44=0.01 59=3")
-		fields := strings.Split(receiveMessage(t, initiator).String(), "\x01")
-		require.Contains(t, fields, idField)
-		if slices.Contains(fields, "150=0") {
-			expectReplies(t, initiator, "", idField+" 150=4")
-			break
-		}
-		require.Contains(t, fields, "150=8")
-		require.Contains(t, strings.Join(fields, " "), "overloaded")
-		require.True(t, time.Now().Before(deadline), "the backlog did not drain")
-	}
+	expectReplies(t, initiator, "35=D 11=last 55=BBB-USD 54=1 40=2 38=10 44=0.01 59=3", "11=last 150=0", "11=last 150=4")
 
 	require.ErrorContains(t, sdk.CancelOrder(t.Context(), 3, 1), "unknown_order", "this makes the next read current")
 	open, err := sdk.GetOpenOrders(t.Context(), 3)

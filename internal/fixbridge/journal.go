@@ -59,6 +59,7 @@ func replayJournal(directory storage.FS, id identity) (recovered *state, err err
 			return fmt.Errorf("the journal belongs to %+v, expected %+v", e.Checkpoint.Identity, id)
 		case e.Checkpoint != nil:
 			recovered = e.Checkpoint
+			recovered.restoreIndexes()
 			recovered.sentMessages = map[int][]byte{}
 		case recovered != nil: // Pruning may leave entries before the first checkpoint.
 			recovered.apply(&e)

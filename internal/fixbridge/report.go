@@ -64,11 +64,12 @@ func newOrderRejection(o *order, execID, reason string, timeMS int64) report {
 	return r
 }
 
-// newCancelRejection answers a cancel or a replace. target is nil if origClOrdID is unknown.
+// newCancelRejection answers a cancel or a replace. target is the current version of the chain, whose ClOrdID FIX
+// prescribes as OrigClOrdID, or nil if origClOrdID is unknown.
 func newCancelRejection(clOrdID, origClOrdID string, target *order, isReplace bool, reason string, timeMS int64) report {
 	orderID, status, code := noOrderID, enum.OrdStatus_REJECTED, enum.CxlRejReason_UNKNOWN_ORDER
 	if target != nil {
-		orderID, status, code = fmt.Sprint(target.OrderID), target.Status, enum.CxlRejReason_OTHER
+		origClOrdID, orderID, status, code = target.ClOrdID, fmt.Sprint(target.OrderID), target.Status, enum.CxlRejReason_OTHER
 		if !target.isActive() {
 			code = enum.CxlRejReason_TOO_LATE_TO_CANCEL
 		}
@@ -89,11 +90,14 @@ func (r *report) buildMessage(catalog *client.Catalog) *quickfix.Message {
 	body := &message.Body
 	body.SetField(tag.TransactTime, quickfix.FIXUTCTimestamp{Time: time.UnixMilli(r.TimeMS)})
 	if r.Order != nil {
-		formatOrder(r.Order, catalog.Instruments[r.Order.Instrument]).copyTo(&body.FieldMap)
+		formatOrder(r.Order, catalog).copyTo(&body.FieldMap)
 	}
 	if r.Fill != nil {
 		instrument := catalog.Instruments[r.Fill.Instrument]
-		fields{tag.LastQty: instrument.FormatQuantity(r.Fill.Quantity), tag.LastPx: instrument.FormatPrice(r.Fill.Price)}.copyTo(&body.FieldMap)
+		fields{
+			tag.LastQty: instrument.FormatQuantity(r.Fill.Quantity), tag.LastPx: instrument.FormatPrice(r.Fill.Price),
+			tag.GrossTradeAmt: computeFilledAmount(r.Order, catalog).FloatString(int(catalog.Assets[instrument.Quote].Decimals)),
+		}.copyTo(&body.FieldMap)
 		body.SetGroup(buildFeeGroup(catalog.Assets[instrument.Quote], r.Fill.Fee))
 	}
 	r.Fields.copyTo(&body.FieldMap)
@@ -116,7 +120,8 @@ func buildFeeGroup(quote *client.Asset, fee int64) *quickfix.RepeatingGroup {
 	return group
 }
 
-func formatOrder(o *order, instrument *client.Instrument) fields {
+func formatOrder(o *order, catalog *client.Catalog) fields {
+	instrument := catalog.Instruments[o.Instrument]
 	var leavesLots int64
 	if o.isActive() {
 		leavesLots = o.TotalLots - o.FilledLots
@@ -133,13 +138,21 @@ func formatOrder(o *order, instrument *client.Instrument) fields {
 		tag.OrderQty:  instrument.FormatQuantity(o.TotalLots),
 		tag.CumQty:    instrument.FormatQuantity(o.FilledLots),
 		tag.LeavesQty: instrument.FormatQuantity(leavesLots),
-		tag.AvgPx:     formatAveragePrice(o, instrument),
+		tag.AvgPx:     formatAveragePrice(o, catalog),
 	}
 }
 
-func formatAveragePrice(o *order, instrument *client.Instrument) string {
-	price, _ := new(big.Rat).SetString(instrument.FormatPrice(1))
-	digitCount, _ := price.FloatPrec()
-	price.Mul(price, new(big.Rat).SetFrac(o.FilledValue, big.NewInt(max(1, o.FilledLots))))
-	return strings.TrimSuffix(strings.TrimRight(price.FloatString(digitCount+averagePriceExtraDigits), "0"), ".")
+// computeFilledAmount returns the quote amount of the fills of o, without fees. It is exact even if prices are rounded.
+func computeFilledAmount(o *order, catalog *client.Catalog) *big.Rat {
+	instrument := catalog.Instruments[o.Instrument]
+	tickValue, _ := new(big.Rat).SetString(catalog.Assets[instrument.Quote].FormatAmount(instrument.TickUnits))
+	return tickValue.Mul(tickValue, new(big.Rat).SetInt(o.FilledValue))
+}
+
+func formatAveragePrice(o *order, catalog *client.Catalog) string {
+	instrument := catalog.Instruments[o.Instrument]
+	quantity, _ := new(big.Rat).SetString(instrument.FormatQuantity(max(1, o.FilledLots)))
+	_, tickFraction, _ := strings.Cut(instrument.FormatPrice(1), ".")
+	price := new(big.Rat).Quo(computeFilledAmount(o, catalog), quantity)
+	return strings.TrimSuffix(strings.TrimRight(price.FloatString(len(tickFraction)+averagePriceExtraDigits), "0"), ".")
 }

@@ -16,12 +16,12 @@ import (
 const reasonRestarted = "the bridge restarted before the request reached a batch"
 
 // applySettlement turns the trader's records of one batch into reports. It ignores orders that others placed.
-func (s *state) applySettlement(batch uint64, timeMS int64, records []byte) {
-	s.Batch = &batch
-	index, hasBarrier := 0, false
-	for record := range (client.TraderRecords{Encoded: records}).All() {
+func (s *state) applySettlement(e *entry) {
+	s.Batch = new(*e.Batch)
+	index, hasBarrier, appliedCancelIDs := 0, false, slices.Sorted(slices.Values(e.AppliedCancelIDs))
+	for record := range (client.TraderRecords{Encoded: e.Records}).All() {
 		index++
-		event := orderEvent{s, fmt.Sprintf("%d-%d", batch, index), timeMS}
+		event := orderEvent{s, fmt.Sprintf("%d-%d", *e.Batch, index), e.TimeMS, appliedCancelIDs}
 		switch record.Kind {
 		case client.RecordOrderOpened:
 			event.applyOpening(record.Order.ClientOrderID)
@@ -39,7 +39,7 @@ func (s *state) applySettlement(batch uint64, timeMS int64, records []byte) {
 	}
 	for _, id := range slices.Sorted(maps.Keys(s.Requests)) {
 		if id < s.BarrierID {
-			s.failRequest(id, reasonRestarted, timeMS)
+			s.failRequest(id, reasonRestarted, e.TimeMS)
 		}
 	}
 }
@@ -49,6 +49,8 @@ type orderEvent struct {
 	*state
 	execID string
 	timeMS int64
+	// appliedCancelIDs is sorted.
+	appliedCancelIDs []uint64
 }
 
 // addReport queues an execution report of o as it is now, and returns the report's fields for additions.
@@ -64,6 +66,7 @@ func (e orderEvent) applyOpening(id uint64) {
 		return
 	}
 	o, r := e.Orders[id], e.takeRequest(id)
+	e.currentVersions[o.OrderID] = o
 	if o.Status = enum.OrdStatus_NEW; o.FilledLots > 0 {
 		o.Status = enum.OrdStatus_PARTIALLY_FILLED
 	}
@@ -92,14 +95,18 @@ func (e orderEvent) applyClosure(closure protocol.OrderClosure) {
 	if o == nil || !o.isActive() {
 		return
 	}
+	if closure.Reason == protocol.CloseReplaced && e.hasPendingReplacement(o) {
+		// The chain stays open. The opening of the replacement, which is the next record, reports it.
+		e.failPendingCancels(o)
+		o.Status = enum.OrdStatus_CANCELED
+		return
+	}
 	switch o.Status = enum.OrdStatus_CANCELED; {
-	case closure.Reason == protocol.CloseReplaced && e.hasPendingReplacement(o):
-		// The opening of the replacement, which is the next record, reports it.
 	case closure.Reason == protocol.CloseExpired && o.TimeInForce == client.GoodTillTime:
 		o.Status = enum.OrdStatus_EXPIRED
 		e.addReport(o, enum.ExecType_EXPIRED, nil)
 	case closure.Reason == protocol.CloseCancelled && len(o.PendingCancels) > 0:
-		r := e.takeRequest(o.PendingCancels[0])
+		r := e.takeRequest(e.findAppliedCancel(o))
 		maps.Copy(e.addReport(o, enum.ExecType_CANCELED, nil), fields{tag.ClOrdID: r.ClOrdID, tag.OrigClOrdID: o.ClOrdID})
 	default:
 		e.addReport(o, enum.ExecType_CANCELED, nil)[tag.Text] = closure.Reason.String()
@@ -107,10 +114,28 @@ func (e orderEvent) applyClosure(closure protocol.OrderClosure) {
 	e.failPendingCancels(o)
 }
 
-// failPendingCancels answers the cancels of a closed order. A record does not say which of them caused it.
+// findAppliedCancel returns the pending cancel of o that caused the record, which does not name it. After a restart
+// that is unknown, and it returns the oldest.
+func (e orderEvent) findAppliedCancel(o *order) uint64 {
+	return o.PendingCancels[max(0, slices.IndexFunc(o.PendingCancels, func(id uint64) bool {
+		_, isApplied := slices.BinarySearch(e.appliedCancelIDs, id)
+		return isApplied
+	}))]
+}
+
+// failPendingCancels fails the cancels of a version that the exchange does not hold.
 func (e orderEvent) failPendingCancels(o *order) {
 	for len(o.PendingCancels) > 0 {
-		e.failRequest(o.PendingCancels[0], client.ResultUnknownOrder.String(), e.timeMS)
+		e.failCancel(o, o.PendingCancels[0], client.ResultUnknownOrder)
+	}
+}
+
+// failCancel records that the cancel with id cannot close o. The request fails once it can close none of its targets.
+func (e orderEvent) failCancel(o *order, id uint64, code client.ResultCode) {
+	o.removePendingCancel(id)
+	isPending := func(targetID uint64) bool { return slices.Contains(e.Orders[targetID].PendingCancels, id) }
+	if !e.getCurrentVersion(o).isActive() || !slices.ContainsFunc(e.Requests[id].listTargetIDs(), isPending) {
+		e.failRequest(id, code.String(), e.timeMS)
 	}
 }
 
@@ -131,6 +156,6 @@ func (e orderEvent) applyRejection(rejection protocol.OrderRejection) {
 	case !o.isActive():
 		e.failPendingCancels(o)
 	case len(o.PendingCancels) > 0:
-		e.failRequest(o.PendingCancels[0], rejection.Code.String(), e.timeMS)
+		e.failCancel(o, e.findAppliedCancel(o), rejection.Code)
 	}
 }

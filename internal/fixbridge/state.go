@@ -32,6 +32,10 @@ func (o *order) isActive() bool {
 	return o.Status == enum.OrdStatus_PENDING_NEW || o.Status == enum.OrdStatus_NEW || o.Status == enum.OrdStatus_PARTIALLY_FILLED
 }
 
+func (o *order) removePendingCancel(id uint64) {
+	o.PendingCancels = slices.DeleteFunc(slices.Clone(o.PendingCancels), func(other uint64) bool { return other == id })
+}
+
 // request is an operation that was sent to the exchange and has no outcome yet.
 type request struct {
 	// ID increases with each request. It is the client order ID of Order.
@@ -41,6 +45,18 @@ type request struct {
 	Order *order `json:",omitempty"`
 	// TargetID is the client order ID of the order to cancel or replace, and 0 for a new order.
 	TargetID uint64 `json:",omitempty"`
+	// ReplacementIDs are the further targets of a cancel: the chain's pending replacements. At most one version is open
+	// at a time, so the cancel closes the chain whichever of them succeed.
+	ReplacementIDs []uint64 `json:",omitempty"`
+	// TimeMS is when the request arrived.
+	TimeMS int64 `json:",omitempty"`
+}
+
+func (r *request) listTargetIDs() []uint64 {
+	if r.TargetID == 0 {
+		return nil
+	}
+	return append([]uint64{r.TargetID}, r.ReplacementIDs...)
 }
 
 // identity is what a state directory belongs to.
@@ -60,11 +76,16 @@ type state struct {
 	// BarrierID is the target of a cancel that is sent after a restart. When that cancel has settled, no request
 	// with a lower ID can still take effect.
 	BarrierID uint64
-	// Orders is keyed by client order ID. Closed orders stay until the next sequence reset.
+	// Orders is keyed by client order ID. A sequence reset prunes it.
 	Orders   map[uint64]*order
 	Requests map[uint64]*request
-	// ClOrdIDs maps the ClOrdID of each of Orders to its client order ID.
+	// currentVersions indexes Orders by OrderID.
+	currentVersions map[uint64]*order
+	// ClOrdIDs maps each ClOrdID that is in use to its client order ID.
 	ClOrdIDs map[string]uint64
+	// Receipts is keyed by ClOrdID. It is complete for the requests that arrived after PrunedUntilMS.
+	Receipts      map[string]receipt
+	PrunedUntilMS int64
 	// Outbox holds the reports that have no FIX sequence number yet.
 	Outbox []report
 
@@ -77,7 +98,25 @@ type state struct {
 }
 
 func newState(id identity) *state {
-	return &state{Identity: id, Orders: map[uint64]*order{}, Requests: map[uint64]*request{}, ClOrdIDs: map[string]uint64{}}
+	return &state{
+		Identity: id, Orders: map[uint64]*order{}, Requests: map[uint64]*request{}, currentVersions: map[uint64]*order{},
+		ClOrdIDs: map[string]uint64{}, Receipts: map[string]receipt{},
+	}
+}
+
+// restoreIndexes completes a state that was decoded from a checkpoint. Those of release 0.2.0 have no receipts.
+func (s *state) restoreIndexes() {
+	s.indexCurrentVersions()
+	if s.Receipts != nil {
+		return
+	}
+	s.Receipts = map[string]receipt{}
+	for clOrdID, id := range s.ClOrdIDs {
+		s.Receipts[clOrdID] = receipt{s.SessionStart.UnixMilli(), s.Orders[id].OrderID}
+	}
+	if s.LastID != 0 {
+		s.PrunedUntilMS = s.SessionStart.UnixMilli()
+	}
 }
 
 // entry is one atomic change of the state. Each field that is set has an effect.
@@ -87,6 +126,8 @@ type entry struct {
 
 	TimeMS   int64      `json:",omitempty"`
 	Requests []*request `json:",omitempty"`
+	// Receipts are those that Requests does not imply: of a mass cancel, or of a replace that the bridge rejected.
+	Receipts map[string]receipt `json:",omitempty"`
 	// Reports answer a FIX message without the exchange.
 	Reports []report `json:",omitempty"`
 	// FailedIDs are requests that had no effect, because of Reason.
@@ -96,6 +137,8 @@ type entry struct {
 	Batch     *uint64 `json:",omitempty"`
 	Records   []byte  `json:",omitempty"`
 	BarrierID uint64  `json:",omitempty"`
+	// AppliedCancelIDs are the cancel requests of the running process that Batch included.
+	AppliedCancelIDs []uint64 `json:",omitempty"`
 
 	// Message was given MessageSequence. If it is a report, it is the first of the outbox.
 	Message            []byte `json:",omitempty"`
@@ -109,14 +152,15 @@ type entry struct {
 
 func (s *state) apply(e *entry) {
 	for _, r := range e.Requests {
-		s.addRequest(r)
+		s.addRequest(r, e.TimeMS)
 	}
+	maps.Copy(s.Receipts, e.Receipts)
 	s.Outbox = append(s.Outbox, e.Reports...)
 	for _, id := range e.FailedIDs {
 		s.failRequest(id, e.Reason, e.TimeMS)
 	}
 	if e.Batch != nil {
-		s.applySettlement(*e.Batch, e.TimeMS, e.Records)
+		s.applySettlement(e)
 	}
 	if e.BarrierID != 0 {
 		s.BarrierID, s.LastID = e.BarrierID, e.BarrierID
@@ -126,24 +170,25 @@ func (s *state) apply(e *entry) {
 	s.NextTargetSequence = cmp.Or(e.NextTargetSequence, s.NextTargetSequence)
 }
 
-// resetSession starts a FIX session at sequence number 1, and forgets the closed orders that no request names.
+// resetSession starts a FIX session at sequence number 1, and prunes the closed orders.
 func (s *state) resetSession(now time.Time) {
 	s.NextSenderSequence, s.NextTargetSequence, s.SessionStart, s.sentMessages = 1, 1, now, map[int][]byte{}
 	s.requeueUnconfirmed()
-	isTarget := map[uint64]bool{}
-	for _, r := range s.Requests {
-		isTarget[r.TargetID] = true
-	}
-	maps.DeleteFunc(s.Orders, func(id uint64, o *order) bool { return !o.isActive() && !isTarget[id] })
-	maps.DeleteFunc(s.ClOrdIDs, func(_ string, id uint64) bool { return s.Orders[id] == nil })
+	s.pruneReceipts(now)
+	s.pruneOrders()
 }
 
-func (s *state) addRequest(r *request) {
+func (s *state) addRequest(r *request, timeMS int64) {
 	s.Requests[r.ID], s.LastID = r, r.ID
-	if r.Order != nil {
-		s.Orders[r.ID], s.ClOrdIDs[r.ClOrdID] = new(*r.Order), r.ID
-	} else {
-		s.Orders[r.TargetID].PendingCancels = append(s.Orders[r.TargetID].PendingCancels, r.ID)
+	if r.Order == nil {
+		for _, id := range r.listTargetIDs() {
+			s.Orders[id].PendingCancels = append(s.Orders[id].PendingCancels, r.ID)
+		}
+		return
+	}
+	s.Orders[r.ID], s.ClOrdIDs[r.ClOrdID], s.Receipts[r.ClOrdID] = new(*r.Order), r.ID, receipt{timeMS, r.Order.OrderID}
+	if r.TargetID == 0 {
+		s.currentVersions[r.ID] = s.Orders[r.ID]
 	}
 }
 
@@ -152,8 +197,9 @@ func (s *state) takeRequest(id uint64) *request {
 	r := s.Requests[id]
 	delete(s.Requests, id)
 	if r != nil && r.Order == nil {
-		target := s.Orders[r.TargetID]
-		target.PendingCancels = slices.DeleteFunc(slices.Clone(target.PendingCancels), func(other uint64) bool { return other == id })
+		for _, targetID := range r.listTargetIDs() {
+			s.Orders[targetID].removePendingCancel(id)
+		}
 	}
 	return r
 }
@@ -170,7 +216,7 @@ func (s *state) failRequest(id uint64, reason string, timeMS int64) {
 	if r.TargetID == 0 {
 		s.Outbox = append(s.Outbox, newOrderRejection(s.Orders[id], fmt.Sprint("R", id), reason, timeMS))
 	} else {
-		target := s.Orders[r.TargetID]
+		target := s.getCurrentVersion(s.Orders[r.TargetID])
 		s.Outbox = append(s.Outbox, newCancelRejection(r.ClOrdID, target.ClOrdID, target, r.Order != nil, reason, timeMS))
 	}
 }

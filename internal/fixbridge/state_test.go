@@ -32,12 +32,16 @@ type harness struct {
 	// transcript holds the committed entries, one per line.
 	transcript strings.Builder
 	batch      uint64
+	// timeMS is when messages arrive.
+	timeMS int64
+	// rejection is the session-level or business rejection of the last message.
+	rejection quickfix.MessageRejectError
 }
 
 func newHarness(t *testing.T) *harness {
 	catalog, err := client.NewCatalog(&kiwarav1.Catalog{
 		Assets:      []*kiwarav1.Asset{{Symbol: "USD", Decimals: 2}, {Symbol: "AAA"}},
-		Instruments: []*kiwarav1.Instrument{{Symbol: "AAA-USD", Base: 1, LotUnits: 1, TickUnits: 1}},
+		Instruments: []*kiwarav1.Instrument{{Symbol: "AAA-USD", Base: 1, LotUnits: 1, TickUnits: 1}, {Symbol: "LOT3", Base: 1, LotUnits: 3, TickUnits: 1}},
 	})
 	require.NoError(t, err)
 	h := &harness{t: t, disk: memoryfs.New(), catalog: catalog}
@@ -60,10 +64,15 @@ func (h *harness) commit(e *entry) {
 
 func (h *harness) receiveMessage(text string) []client.Operation {
 	t := translator{state: h.journal.state, catalog: h.catalog, message: fixtest.ParseMessage(text), nextID: h.journal.state.LastID + 1}
-	if t.translate() == nil {
+	t.entry.TimeMS = h.timeMS
+	if h.rejection = t.translate(); h.rejection == nil {
 		h.commit(&t.entry)
 	}
-	return t.operations
+	var operations []client.Operation
+	for _, id := range t.listRequestIDs() {
+		operations = append(operations, h.journal.state.buildOperations(id)...)
+	}
+	return operations
 }
 
 func (h *harness) settleRecords(records ...client.Record) {
@@ -79,6 +88,7 @@ func (h *harness) settleRecords(records ...client.Record) {
 func (h *harness) takeReports() (messages []*quickfix.Message) {
 	for _, r := range h.journal.state.Outbox {
 		messages = append(messages, r.buildMessage(h.catalog))
+		validateReport(h.t, r.buildMessage(h.catalog))
 		h.commit(newMessageEntry(len(messages), []byte(messages[len(messages)-1].String())))
 	}
 	require.Empty(h.t, h.journal.state.Outbox)

@@ -6,6 +6,7 @@ import (
 	"net/netip"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -22,6 +23,8 @@ import (
 )
 
 const password = "test-password"
+
+var headerTags = []quickfix.Tag{tag.MsgType, tag.PossDupFlag, tag.PossResend, tag.OrigSendingTime, tag.DeliverToCompID}
 
 // Bridge is a restartable bridge process for one trader of protocoltest.NewGenesis.
 type Bridge struct {
@@ -99,8 +102,8 @@ func ParseMessage(text string) *quickfix.Message {
 	message := quickfix.NewMessage()
 	for field := range strings.FieldsSeq(text) {
 		name, value, _ := strings.Cut(field, "=")
-		if number, _ := strconv.Atoi(name); quickfix.Tag(number) == tag.MsgType {
-			message.Header.SetString(tag.MsgType, value)
+		if number, _ := strconv.Atoi(name); slices.Contains(headerTags, quickfix.Tag(number)) {
+			message.Header.SetString(quickfix.Tag(number), value)
 		} else {
 			message.Body.SetString(quickfix.Tag(number), value)
 		}
