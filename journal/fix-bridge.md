@@ -10,7 +10,7 @@ writes repeats or loses a report, or places an order twice.
 | Store sealed envelopes and resume them | Needs salts on disk, and would place stale orders after a long outage. |
 | One journal that is also quickfix's message store | Chosen. |
 
-A request is sent at most once. After a restart the bridge cancels an order ID that does not exist. Once that rejection has settled,
+A request reaches a batch at most once. After a restart the bridge cancels an order ID that does not exist. Once that rejection has settled,
 every earlier request without a record has provably had no effect. A read of the gateway's cut batch would not prove it, because a gateway
 may lag.
 
@@ -34,6 +34,36 @@ FIX adds three syncs. The command line misses the goal of 10 ms: on that machine
 order then needs a TLS handshake, authentication and two queries. A background process would avoid the connection but not the
 start, so none was added.
 
+## Refusals after a kill
+
 The kill test once failed because its last order was refused with a backlog of 10 batches. Its genesis has 50 ms batches and a 1 s reveal window, so one
-envelope that a kill leaves unrevealed explains that. Raising the backlog limit also passed, but would have removed refusals during recovery from the test.
-The last order is now repeated while it is refused as overloaded, and any other report still fails the test.
+envelope that a kill leaves unrevealed explains that.
+
+| Option | Problem |
+|---|---|
+| Raise the test's backlog limit | Removes refusals during recovery from the test. |
+| Repeat the last order in the test (6e720e5, reverted) | Relaxes the test, and moves the retry to every broker. FIX has no field for a retry time. |
+| The bridge retries a request that was refused as overloaded, for 5 s | Chosen. A refusal precedes the acknowledgment and is final, so the request still takes effect at most once. The SDK already holds a request that long without a gateway. |
+
+## Order chains
+
+Each replace is a new order on the exchange, and reports took their status from the version that a request named. A cancel of a rejected
+replacement therefore said 39=8 while the order stayed open. Reports now use the chain's current version.
+
+| Option for a cancel behind a pending replace | Problem |
+|---|---|
+| Reject it with the true status | The order keeps trading although the broker asked to cancel it. |
+| Hold each request until the chain's previous one has settled | An order that is cancelled at once takes part in one more auction for each request ahead of the cancel. |
+| One envelope cancels the current version and every pending one | Chosen. At most one is open, and no latency is added. |
+
+The property test compares each report with a model, under lost and reordered envelopes. Its first run found a case that the design
+had missed: a replace that the bridge itself rejects left no record, so a cancel that named it got "unknown order" and 39=8.
+
+Journal replay derives the outbox from the entries, so entries of 0.2.0 must yield the same number of reports in the same order. The new
+behaviour is therefore selected by new entry fields, and the format version is unchanged.
+
+## Resent orders
+
+A sequence reset dropped closed orders, so a filled order that was resent with 97=Y was placed again. Rejecting every unknown resent order
+would report 39=8 for an order that filled. Forbidding the reuse of a ClOrdID would break brokers that restart their numbering daily.
+Receipts that outlive a reset, and that only resent requests are checked against, avoid both.

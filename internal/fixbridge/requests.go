@@ -219,7 +219,7 @@ func (t *translator) rejectAmendment(isReplace bool, cause error) report {
 }
 
 func (t *translator) buildOrderRejection(cause error) report {
-	clOrdID, execID := t.getField(tag.ClOrdID), fmt.Sprintf("R%d-%d", t.nextID, t.state.NextTargetSequence)
+	clOrdID, execID := t.getField(tag.ClOrdID), fmt.Sprintf("R%d-%d-%d", t.entry.TimeMS, t.nextID, t.state.NextTargetSequence)
 	if errors.Is(cause, errDuplicateClOrdID) {
 		// The report describes the existing chain, which stays as it is.
 		r := newOrderRejection(t.state.findChain(clOrdID), execID, cause.Error(), t.entry.TimeMS)
