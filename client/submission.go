@@ -2,8 +2,8 @@ package client
 
 import (
 	"context"
+	"math/rand/v2"
 	"slices"
-	"time"
 
 	"kiwara.example/kiwara/internal/protocol"
 	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
@@ -69,14 +69,17 @@ func (c *Client) CancelOrder(ctx context.Context, trader TraderID, clientOrderID
 	return err
 }
 
-// NewOrderID returns a client order ID that increases with each call and across restarts: the Unix
-// time in microseconds.
-func (c *Client) NewOrderID() (id uint64) {
-	c.runLocked(func() {
-		c.lastOrderID = max(c.lastOrderID+1, uint64(time.Now().UnixMicro()))
-		id = c.lastOrderID
-	})
-	return id
+// NewOrderID returns consecutive client order IDs from a random start, so that they differ from those of
+// the trader's other clients. They are above Unix times in microseconds, and exact as JavaScript numbers.
+func (c *Client) NewOrderID() uint64 {
+	const minOrderID, startRange = 1 << 52, 1 << 51
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.lastOrderID == 0 {
+		c.lastOrderID = minOrderID + rand.Uint64N(startRange)
+	}
+	c.lastOrderID++
+	return c.lastOrderID
 }
 
 // Execute is Submit followed by Submission.WaitSettled.
