@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"strconv"
 
 	"kiwara.example/kiwara/internal/config"
 	"kiwara.example/kiwara/internal/jsonfile"
@@ -120,7 +121,7 @@ func printNetwork(network *protocol.Network, asJSON bool) error {
 		return printJSON(network.NetworkFile)
 	}
 	parameters := network.Parameters
-	fmt.Printf("Network:       %s\nID:            %s\nTest network:  %t\n", network.Name, network.ID, parameters.TestNetwork)
+	fmt.Printf("Network:       %s\nID:            %s\nTest network:  %t\n", escapeText(network.Name), network.ID, parameters.TestNetwork)
 	fmt.Printf("Batches:       every %s, reveal window %s\n", parameters.BatchInterval(), parameters.RevealWindow())
 	fmt.Printf("Quorum:        %d of %d matchers\n", network.Quorum(), len(network.Matchers))
 	fmt.Printf("Ledger:        %d shards, %d replicas each\n\n", parameters.ShardCount, parameters.ReplicaCount)
@@ -128,7 +129,13 @@ func printNetwork(network *protocol.Network, asJSON bool) error {
 	fmt.Fprintln(table, "NODE\tNAME\tADDRESS\tKEY")
 	for _, id := range network.ListNodes() {
 		member := network.GetMember(id)
-		fmt.Fprintf(table, "%s\t%s\t%s\t%s\n", id, member.Name, cmp.Or(member.Address, member.ClientAddress), member.Key)
+		fmt.Fprintf(table, "%s\t%s\t%s\t%s\n", id, escapeText(member.Name), escapeText(cmp.Or(member.Address, member.ClientAddress)), member.Key)
 	}
 	return table.Flush()
+}
+
+// escapeText keeps the control characters in another operator's file from forging lines of output.
+func escapeText(text string) string {
+	quoted := strconv.Quote(text)
+	return quoted[1 : len(quoted)-1]
 }

@@ -10,6 +10,7 @@ import (
 
 	"kiwara.example/kiwara/internal/cluster/clustertest"
 	"kiwara.example/kiwara/internal/config"
+	"kiwara.example/kiwara/internal/jsonfile"
 	"kiwara.example/kiwara/internal/protocol"
 )
 
@@ -33,6 +34,10 @@ func TestGenesisNeedsNoTemplate(t *testing.T) {
 	genesis, _, err := config.ReadGenesis(filepath.Join(s.Directory, "genesis.json"))
 	require.NoError(t, err)
 	require.Equal(t, []protocol.Asset{{Symbol: "USD", Decimals: 2}}, genesis.Assets)
+
+	genesis.Matchers[0].Name = "forged\nID: 0"
+	require.NoError(t, jsonfile.Write(filepath.Join(s.Directory, "edited.json"), genesis))
+	require.Contains(t, s.RequireSuccess("genesis verify edited.json"), `forged\nID: 0`)
 
 	s.RequireFailure("expected a genesis file: network.json", "genesis verify network.json")
 	s.RequireFailure("expected a network file: genesis.json", "market list --network genesis.json")

@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 )
 
 // A plain file is one that users read or edit, so it has no checksum.
@@ -45,12 +46,17 @@ func createSyncedFile(path string, content []byte, mode fs.FileMode) error {
 	return nil
 }
 
+// isFileDescriptor reports whether path names an open file, such as redirected standard output.
+func isFileDescriptor(path string) bool {
+	return strings.HasPrefix(path, "/dev/std") || strings.HasPrefix(path, "/dev/fd/")
+}
+
 // ReplacePlainFile is an atomic and durable os.WriteFile. Like that function, it follows
 // symbolic links, keeps the mode of an existing file, and can write to a device or a pipe.
 func ReplacePlainFile(path string, content []byte, mode fs.FileMode) error {
 	existing, err := os.Stat(path)
 	if err == nil {
-		if mode = existing.Mode(); !mode.IsRegular() {
+		if mode = existing.Mode(); !mode.IsRegular() || isFileDescriptor(path) {
 			return os.WriteFile(path, content, mode)
 		}
 		if path, err = filepath.EvalSymlinks(path); err != nil {
