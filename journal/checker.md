@@ -42,3 +42,32 @@ only a backlog that no client saw resolved for 10 s. The simulator checks the ex
 
 Even that gave one false report in the simulator, when no client could see a settled batch for 10 s. The rule is unchanged;
 the simulator now adds the true settlement times to the history.
+
+## Checking `unrevealed`
+
+The model took "revealed or not" from the outcome, so an exchange that dropped reveals passed. A client knows when it sent a
+reveal, but not when it arrived. "Every prompt reveal must count" would report each stall of a gateway, and "a later reveal on
+another connection counted" has the same flaw. The checker uses three narrower rules:
+
+| Rule | Why a stall cannot explain it |
+|---|---|
+| The outcome arrived less than a window after the sealing | The window starts after the cut, which follows the sealing. |
+| The trader's next reveal of the same send counted | Both take one path, in order. |
+| Over 10 of 50 batches reject a reveal sent within half a window of the connection's last sealing | The path was fast just before each loss. The threshold is a judgment. Packet loss would exceed it, so it applies on loopback only. |
+
+A gateway patched to drop one reveal in 20 now fails `smoke.json` with 47 violations. In 60 simulator seeds the first two rules
+reported nothing.
+
+## Rules that the model lacked
+
+A pass through `docs/market-rules.md` found three: the balance limit, the demand and supply curves, and in which batches an
+instrument has market data. The production code agreed with the last two at once. It needs 1.5 GB to reach the balance limit, so
+that test clears a small genesis in production and gives the model, which only counts genesis balances, a large one.
+The limit of 2^30 accounts is in the model and has no test. Definitions and keys are validated by code that both sides share.
+
+## Failover within the reveal window
+
+The TypeScript failover tests were given a 2 s window, which also hid a delayed reconnect. They now run with the default
+window as well, require a reconnect without delay, and accept `unrevealed` only with a measured cause. One cause is a limit of the
+protocol: if a cut separates a delivered envelope from its retry, the second gateway can acknowledge it only with the next cut,
+200 ms later, when the 150 ms window has ended. So the original test could not pass every time on any machine.

@@ -30,5 +30,10 @@ instrument that trades) instead of feedback between processes, which keeps the s
 ## Mistakes
 
 - Duplicates were sent through the second gateway at the same moment as the original. About 1% of them joined the earlier
-  batch, were acknowledged to a connection that could not reveal them, and counted as failed. They now follow after 50 ms.
+  batch, were acknowledged to a connection that could not reveal them, and counted as failed. Delaying them by 50 ms only hid that.
+  The forwarding connection now hands its acknowledgments to the client that can reveal, and the delay is gone. With every envelope
+  duplicated (11,960 operations, alternating runs, load average above 200 on 32 cores), 446, 596 and 635 operations were unrevealed
+  without the handover, and 0, 0 and 127 with it. I did not find the cause of the 127.
+- A fee counted as honest only if its trader had never withheld. With 5% withheld that is soon nobody, so the figure was always 0.
+  It is now judged per batch.
 - Settlements from before the start had the time 0. That showed as a batch interval of 107 ms, and after a first fix as a gap of 1 s.
