@@ -27,18 +27,15 @@ type journal struct {
 	err   error
 }
 
-// openJournal recovers the state in directory, or starts an empty one.
-func openJournal(directory storage.FS, id identity) (*journal, error) {
-	recovered, err := replayJournal(directory, id)
+// openJournal recovers the state in directory, or starts an empty one. A damaged journal is refused at every start.
+func openJournal(directory storage.FS, id identity) (j *journal, err error) {
+	j = &journal{failed: make(chan struct{})}
+	options := storage.LogOptions{SegmentBytes: journalSegmentBytes, FillRandom: func(salt []byte) { rand.Read(salt) }, RefuseDamage: true}
+	j.log, err = storage.OpenLog(directory, options, func(_ storage.Position, record []byte) error { return j.replayRecord(record, id) })
 	if err != nil {
 		return nil, err
 	}
-	j := &journal{failed: make(chan struct{}), state: recovered}
-	options := storage.LogOptions{SegmentBytes: journalSegmentBytes, FillRandom: func(salt []byte) { rand.Read(salt) }}
-	if j.log, err = storage.OpenLog(directory, options, func(storage.Position, []byte) error { return nil }); err != nil {
-		return nil, err
-	}
-	if recovered == nil {
+	if j.state == nil {
 		j.state = newState(id)
 		if err := j.resetSession(); err != nil {
 			return nil, errors.Join(err, j.log.Close())
@@ -47,29 +44,22 @@ func openJournal(directory storage.FS, id identity) (*journal, error) {
 	return j, nil
 }
 
-// replayJournal returns nil if the journal is empty. It only reads, so a damaged journal is refused at every start.
-func replayJournal(directory storage.FS, id identity) (recovered *state, err error) {
-	log, err := storage.ScanLog(directory, storage.LogOptions{}, func(_ storage.Position, record []byte) error {
-		var e entry
-		if err := json.Unmarshal(record, &e); err != nil {
-			return err
-		}
-		switch {
-		case e.Checkpoint != nil && e.Checkpoint.Identity != id:
-			return fmt.Errorf("the journal belongs to %+v, expected %+v", e.Checkpoint.Identity, id)
-		case e.Checkpoint != nil:
-			recovered = e.Checkpoint
-			recovered.restoreIndexes()
-			recovered.sentMessages = map[int][]byte{}
-		case recovered != nil: // Pruning may leave entries before the first checkpoint.
-			recovered.apply(&e)
-		}
-		return nil
-	})
-	if err != nil {
-		return nil, err
+func (j *journal) replayRecord(record []byte, id identity) error {
+	var e entry
+	if err := json.Unmarshal(record, &e); err != nil {
+		return err
 	}
-	return recovered, log.Corruption()
+	switch {
+	case e.Checkpoint != nil && e.Checkpoint.Identity != id:
+		return fmt.Errorf("the journal belongs to %+v, expected %+v", e.Checkpoint.Identity, id)
+	case e.Checkpoint != nil:
+		j.state = e.Checkpoint
+		j.state.restoreIndexes()
+		j.state.sentMessages = map[int][]byte{}
+	case j.state != nil: // Pruning may leave entries before the first checkpoint.
+		j.state.apply(&e)
+	}
+	return nil
 }
 
 // readState returns the result of read, which must not retain or modify the state.
