@@ -1,0 +1,209 @@
+package promisecheck
+
+import (
+	"bytes"
+	"cmp"
+	"maps"
+	"slices"
+
+	"kiwara.example/kiwara/client"
+)
+
+type envelopeKey struct {
+	trader client.TraderID
+	nonce  uint64
+}
+
+// batchChecker steps a model through the settled batches, and compares it with the record.
+type batchChecker struct {
+	model
+	report     *Report
+	quotaSlots int
+	batch      uint64
+	// unsettled holds the envelopes whose outcome has not appeared in a stream yet.
+	unsettled map[envelopeKey]*client.Envelope
+}
+
+// groupByBatch returns the records of all traders, indexed by batch.
+func groupByBatch(record *Record) [][]client.TraderRecords {
+	batches := make([][]client.TraderRecords, record.lastBatch+1)
+	for _, session := range record.sessions {
+		for _, settlement := range session.stream {
+			if settlement.Batch <= record.lastBatch {
+				batches[settlement.Batch] = append(batches[settlement.Batch], settlement.Traders...)
+			}
+		}
+	}
+	return batches
+}
+
+func checkBatches(record *Record, report *Report) {
+	c := &batchChecker{
+		model: newModel(record.traderCount), report: report, quotaSlots: int(record.parameters.TraderQuotaSlots),
+		unsettled: map[envelopeKey]*client.Envelope{},
+	}
+	for envelope := range record.iterateEnvelopes() {
+		if envelope.Status != client.StatusRefused && envelope.Status != client.StatusExpired {
+			c.unsettled[envelopeKey{envelope.Trader, envelope.Nonce}] = envelope
+		}
+	}
+	readsByBatch := map[uint64][]readRecord{}
+	for _, session := range record.sessions {
+		for _, read := range session.reads {
+			readsByBatch[read.batch] = append(readsByBatch[read.batch], read)
+		}
+	}
+	for batch, sections := range groupByBatch(record) {
+		c.batch = uint64(batch)
+		for _, section := range sections {
+			c.checkOutcomes(section)
+		}
+		c.checkAuctions(sections)
+		c.finishBatch()
+		c.checkPostings(sections)
+		for _, read := range readsByBatch[c.batch] {
+			c.checkRead(read)
+		}
+	}
+	for _, envelope := range c.unsettled {
+		report.addViolation("P1 missing outcome", "%s is in no batch", describeEnvelope(envelope))
+	}
+}
+
+func (c *batchChecker) checkOutcomes(section client.TraderRecords) {
+	var envelopes []*client.Envelope
+	slotCount := 0
+	for entry := range section.All() {
+		if entry.Kind == client.RecordWithholdingCharge {
+			c.moveUnits(client.AccountID(section.Trader), feeAccount, quoteAsset, entry.Charge.Paid)
+		}
+		if entry.Kind != client.RecordOutcome {
+			continue
+		}
+		key := envelopeKey{section.Trader, entry.Outcome.Nonce}
+		envelope := c.unsettled[key]
+		if envelope == nil || !bytes.HasPrefix(envelope.ID[:], entry.Outcome.IDPrefix[:]) {
+			c.report.addViolation("P1 unexpected outcome", "batch %d has %+v, which was refused, expired, settled before or never sent", c.batch, key)
+			continue
+		}
+		if envelope.Batch != c.batch || envelope.Status != client.Status(entry.Outcome.Status) || !slices.Equal(envelope.Results, entry.Outcome.Results) {
+			c.report.addViolation("P1 outcome", "%s differs from its outcome in batch %d: %s", describeEnvelope(envelope), c.batch, entry)
+		}
+		delete(c.unsettled, key)
+		envelopes, slotCount = append(envelopes, envelope), slotCount+1<<envelope.SizeClass
+	}
+	slices.SortFunc(envelopes, func(left, right *client.Envelope) int { return cmp.Compare(left.Nonce, right.Nonce) })
+	for _, envelope := range envelopes {
+		if envelope.Status == client.StatusOverQuota && slotCount <= c.quotaSlots && !c.traders[section.Trader].hasReducedQuota {
+			c.report.addViolation("P1 false status", "%s is within the quota of %d slots", describeEnvelope(envelope), c.quotaSlots)
+		}
+		if envelope.Status == client.StatusApplied {
+			c.checkResults(envelope)
+		}
+	}
+}
+
+func (c *batchChecker) checkResults(envelope *client.Envelope) {
+	var expected []client.ResultCode
+	for _, operation := range envelope.AppendOperations(nil) {
+		expected = append(expected, c.applyOperation(envelope.Trader, &operation))
+	}
+	if !slices.Equal(envelope.Results, expected) {
+		c.report.addViolation("P1 result", "%s has the results %v, expected %v", describeEnvelope(envelope), envelope.Results, expected)
+	}
+}
+
+// checkAuctions applies the recorded fills. It leaves the allocation within one limit price unchecked.
+func (c *batchChecker) checkAuctions(sections []client.TraderRecords) {
+	booksBefore := c.books
+	var prices [instrumentCount]int64
+	for _, section := range sections {
+		for entry := range section.All() {
+			if entry.Kind == client.RecordWithholdingCharge && entry.Charge.Paid < entry.Charge.Due {
+				c.traders[section.Trader].hasReducedQuota = true
+			}
+			if entry.Kind == client.RecordFill {
+				c.checkFill(section.Trader, entry.Fill, &prices)
+			}
+		}
+	}
+	for instrument, before := range booksBefore {
+		if expected := before.removeMaxVolume(); c.books[instrument] != expected {
+			c.report.addViolation("P2 volume", "batch %d leaves instrument %d with the lots %v, expected %v", c.batch, instrument, c.books[instrument], expected)
+		}
+	}
+}
+
+func (c *batchChecker) checkFill(trader client.TraderID, fill client.Fill, prices *[instrumentCount]int64) {
+	c.report.FillCount++
+	order := c.traders[trader].orders[fill.ClientOrderID]
+	if order == nil || fill.Account != order.Account || fill.Instrument != order.Instrument || fill.Side != order.Side ||
+		fill.Quantity < 1 || fill.Remaining < 0 || fill.Quantity+fill.Remaining != order.Quantity {
+		c.report.addViolation("P2 fill", "batch %d has the fill %+v, and the open order is %+v", c.batch, fill, order)
+		return
+	}
+	if prices[fill.Instrument] = cmp.Or(prices[fill.Instrument], fill.Price); prices[fill.Instrument] != fill.Price {
+		c.report.addViolation("P2 price", "batch %d clears instrument %d at %d and at %d", c.batch, fill.Instrument, prices[fill.Instrument], fill.Price)
+	}
+	if !acceptsPrice(order.Order, fill.Price) {
+		c.report.addViolation("P2 limit", "batch %d has the fill %+v, and the limit is %d", c.batch, fill, order.Price)
+	}
+	if fee := c.fillOrder(order, fill.Quantity, fill.Price); fee != fill.Fee {
+		c.report.addViolation("P2 fee", "batch %d has the fill %+v, expected a fee of %d", c.batch, fill, fee)
+	}
+}
+
+func (c *batchChecker) checkPostings(sections []client.TraderRecords) {
+	var sums [assetCount]int64
+	deltas := map[balanceKey]int64{}
+	for _, section := range sections {
+		for entry := range section.All() {
+			if entry.Kind != client.RecordPosting {
+				continue
+			}
+			posting := entry.Posting
+			if posting.Account != client.AccountID(section.Trader) || posting.Asset >= assetCount ||
+				posting.Balance != c.traders[section.Trader].balances[posting.Asset] || posting.Balance < 0 {
+				c.report.addViolation("P3 balance", "batch %d gives trader %d the posting %+v, expected the non-negative balances %v",
+					c.batch, section.Trader, posting, c.traders[section.Trader].balances)
+				continue
+			}
+			deltas[balanceKey{posting.Account, posting.Asset}] += posting.Delta
+			sums[posting.Asset] += posting.Delta
+		}
+	}
+	if sums != [assetCount]int64{} {
+		c.report.addViolation("P3 sum", "the postings of batch %d sum to %v", c.batch, sums)
+	}
+	if expected := c.takeDeltas(); !maps.Equal(deltas, expected) {
+		c.report.addViolation("P3 postings", "the %d postings of batch %d differ from the %d that its fills and transfers imply", len(deltas), c.batch, len(expected))
+	}
+}
+
+func (c *batchChecker) checkRead(read readRecord) {
+	c.report.ReadCount++
+	if read.batch < read.seenBatch {
+		c.report.addViolation("P4 stale read", "trader %d read batch %d after batch %d", read.trader, read.batch, read.seenBatch)
+	}
+	trader := &c.traders[read.trader]
+	// The maps hold amounts by asset, or open lots by client order ID.
+	actual, expected := map[uint64]int64{}, map[uint64]int64{}
+	if read.balances != nil {
+		for asset, amount := range trader.balances {
+			actual[uint64(asset)], expected[uint64(asset)] = 0, amount
+		}
+		for _, balance := range read.balances.Balances {
+			actual[uint64(balance.Asset)] += balance.Amount
+		}
+	} else {
+		for id, order := range trader.orders {
+			expected[id] = order.Quantity
+		}
+		for _, order := range read.orders.Orders {
+			actual[order.Order.GetClientOrderId()] += order.Remaining
+		}
+	}
+	if !maps.Equal(actual, expected) {
+		c.report.addViolation("P4 read", "trader %d read %v at batch %d, expected %v", read.trader, actual, read.batch, expected)
+	}
+}

@@ -1,0 +1,187 @@
+package promisecheck
+
+import (
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"kiwara.example/kiwara/client"
+	"kiwara.example/kiwara/internal/cluster"
+	"kiwara.example/kiwara/internal/cluster/clustertest"
+	"kiwara.example/kiwara/internal/protocol"
+	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
+)
+
+type mutation func(*Record)
+
+func cloneRecord(record Record) *Record {
+	record.sessions = clonePointees(record.sessions)
+	for _, session := range record.sessions {
+		session.envelopes, session.stream = clonePointees(session.envelopes), clonePointees(session.stream)
+		session.reads, session.histories = slices.Clone(session.reads), maps.Clone(session.histories)
+		for _, settlement := range session.stream {
+			settlement.Traders = slices.Clone(settlement.Traders)
+		}
+	}
+	return &record
+}
+
+func clonePointees[Value any](pointers []*Value) (clones []*Value) {
+	for _, pointer := range pointers {
+		clones = append(clones, new(*pointer))
+	}
+	return clones
+}
+
+// editEnvelope edits the first acknowledged envelope with status.
+func editEnvelope(status client.Status, edit func(*client.Envelope)) mutation {
+	return func(record *Record) {
+		for envelope := range record.iterateEnvelopes() {
+			if envelope.Status == status && isAcknowledged(envelope) {
+				edit(envelope)
+				return
+			}
+		}
+	}
+}
+
+func editApplied(edit func(*client.Envelope)) mutation {
+	return editEnvelope(client.StatusApplied, edit)
+}
+
+func editAllEnvelopes(edit func(*client.Envelope)) mutation {
+	return func(record *Record) {
+		for envelope := range record.iterateEnvelopes() {
+			edit(envelope)
+		}
+	}
+}
+
+// editSettled edits every record of kind that the last session received.
+func editSettled(kind client.RecordKind, edit func(*client.Record)) mutation {
+	return func(record *Record) {
+		for _, settlement := range record.sessions[sessionCount-1].stream {
+			for i, section := range settlement.Traders {
+				settlement.Traders[i].Encoded = nil
+				for entry := range section.All() {
+					if entry.Kind == kind {
+						edit(entry)
+					}
+					settlement.Traders[i].Encoded = entry.Append(settlement.Traders[i].Encoded)
+				}
+			}
+		}
+	}
+}
+
+func addSettled(entries ...client.Record) mutation {
+	return func(record *Record) {
+		section, settlement := client.TraderRecords{Trader: firstActiveTrader}, record.sessions[0].stream[0]
+		for _, entry := range entries {
+			section.Encoded = entry.Append(section.Encoded)
+		}
+		settlement.Traders = append(settlement.Traders, section)
+	}
+}
+
+func addFault(f fault, duration time.Duration) mutation {
+	return func(record *Record) {
+		record.faults = []faultInterval{{f, record.loadStart, record.loadStart.Add(duration)}}
+	}
+}
+
+func repeatStream(record *Record) {
+	record.sessions[0].stream = slices.Repeat(record.sessions[0].stream, 2)
+}
+
+var (
+	chargeRecord     = client.Record{Kind: client.RecordWithholdingCharge, Charge: protocol.WithholdingCharge{Due: 1, Paid: 1, QuotaSlots: 1}}
+	unrevealedRecord = client.Record{Kind: client.RecordOutcome, Outcome: protocol.Outcome{Status: protocol.OutcomeUnrevealed}}
+)
+
+var mutations = []struct {
+	expectedCheck string
+	mutate        mutation
+}{
+	{"P1 indefinite outcome", editApplied(func(e *client.Envelope) { e.Status = client.StatusUnknown })},
+	{"P1 false status", editApplied(func(e *client.Envelope) { e.Status = client.StatusMalformed })},
+	{"P1 false status", editApplied(func(e *client.Envelope) { e.Status = client.StatusOverQuota })},
+	{"P1 acknowledgment", editApplied(func(e *client.Envelope) { e.Verdict.Batch++ })},
+	{"P1 acknowledgment", editApplied(func(e *client.Envelope) { e.Status = client.StatusRefused })},
+	{"P1 expiry", editApplied(func(e *client.Envelope) { e.ExpiryBatch = e.Batch - 1 })},
+	{"P1 unreported operations", func(r *Record) { r.sessions[0].sentOperationCount++ }},
+	{"P1 missing outcome", func(r *Record) { r.sessions[0].stream = nil }},
+	{"P1 unexpected outcome", editApplied(func(e *client.Envelope) { e.Status = client.StatusExpired })},
+	{"P1 unexpected outcome", repeatStream},
+	{"P1 outcome", editApplied(func(e *client.Envelope) { e.Batch++ })},
+	{"P1 result", editApplied(func(e *client.Envelope) { e.Results = []client.ResultCode{client.ResultInvalidPrice} })},
+	{"P2 fill", editSettled(client.RecordFill, func(r *client.Record) { r.Fill.Quantity++ })},
+	{"P2 price", editSettled(client.RecordFill, func(r *client.Record) { r.Fill.Price++ })},
+	{"P2 limit", editSettled(client.RecordFill, func(r *client.Record) { r.Fill.Price = minPrice - 1 })},
+	{"P2 limit", editSettled(client.RecordFill, func(r *client.Record) { r.Fill.Price = minPrice + priceCount })},
+	{"P2 fee", editSettled(client.RecordFill, func(r *client.Record) { r.Fill.Fee++ })},
+	{"P2 volume", editSettled(client.RecordFill, func(r *client.Record) { r.Fill.Quantity, r.Fill.Remaining = 1, r.Fill.Remaining+r.Fill.Quantity-1 })},
+	{"P3 balance", editSettled(client.RecordPosting, func(r *client.Record) { r.Posting.Balance++ })},
+	{"P3 sum", editSettled(client.RecordPosting, func(r *client.Record) { r.Posting.Delta *= 2 })},
+	{"P3 postings", editSettled(client.RecordPosting, func(r *client.Record) { r.Kind = client.RecordAccountCreated })},
+	{"P4 order", repeatStream},
+	{"P4 stale read", func(r *Record) { r.sessions[0].reads[0].seenBatch = r.sessions[0].reads[0].batch + 1 }},
+	{"P4 read", func(r *Record) { r.sessions[0].reads[0] = readRecord{balances: &kiwarav1.Balances{}} }},
+	{"P4 read", func(r *Record) {
+		r.sessions[0].reads[0] = readRecord{orders: &kiwarav1.OpenOrders{Orders: []*kiwarav1.OpenOrder{{Remaining: 1}}}}
+	}},
+	{"P5 replay", func(r *Record) { r.sessions[0].replay = nil }},
+	{"P5 replay", editSettled(client.RecordFill, func(r *client.Record) { r.Fill.Fee++ })},
+	{"P5 history", func(r *Record) { r.sessions[0].histories[feeAccount] = r.sessions[0].histories[feeAccount][1:] }},
+	{"P5 quorum", addFault(fault{matcherCount: 3}, time.Hour)},
+	{"P5 recovery time", addFault(fault{}, time.Hour)},
+	{"P6 leak", func(r *Record) { r.leakPaths = []string{"node.log"} }},
+	{"P6 early reveal", editApplied(func(e *client.Envelope) { e.RevealedAt = e.SealedAt })},
+	{"P6 applied without reveal", editApplied(func(e *client.Envelope) { e.RevealedAt = time.Time{} })},
+	{"P6 late member", editApplied(func(e *client.Envelope) { e.SealedAt = e.AcknowledgedAt.Add(1) })},
+	{"P7 early close", editEnvelope(client.StatusUnrevealed, func(e *client.Envelope) { e.DoneAt = e.SealedAt.Add(time.Millisecond) })},
+	{"P7 early cut", func(r *Record) { r.parameters.BatchIntervalMS *= 100 }},
+	{"P7 progress", addFault(fault{matcherCount: 2}, 0)},
+	{"P7 failed share", editAllEnvelopes(func(e *client.Envelope) { e.Status = client.StatusExpired })},
+	{"P7 gap", func(r *Record) { r.loadStart = r.loadStart.Add(-maxSettlementGap) }},
+	{"P8 backlog", addFault(fault{ledgerCount: 2}, time.Hour)},
+	{"P9 charge without cause", addSettled(chargeRecord)},
+	{"P9 honest trader charged", addSettled(unrevealedRecord, chargeRecord)},
+	{"coverage", func(r *Record) { r.sessions = nil }},
+}
+
+func TestEachCheckFailsOnAMutatedRecord(t *testing.T) {
+	options := Options{Seed: 1, Rate: 1000, Duration: 8 * time.Second, TraderCount: 64}
+	existing := clustertest.Start(t, cluster.Options{Genesis: BuildGenesis(options.TraderCount), LedgerCount: 3})
+	options.NetworkPath = existing.NetworkPath()
+	record, err := Run(t.Context(), options)
+	require.NoError(t, err)
+	require.Empty(t, Check(record, false).Violations)
+
+	record.onlyTolerableFaults = true
+	for _, test := range mutations {
+		t.Run(test.expectedCheck, func(t *testing.T) {
+			mutated := cloneRecord(*record)
+			test.mutate(mutated)
+			require.Contains(t, Check(mutated, true).Violations, test.expectedCheck)
+		})
+	}
+}
+
+func TestFindLeaksReportsOnlyTheWithheldMarker(t *testing.T) {
+	directory := t.TempDir()
+	_, err := findLeaks(directory)
+	require.ErrorContains(t, err, "cannot detect a leak")
+
+	leakPath := filepath.Join(directory, "withheld")
+	require.NoError(t, os.WriteFile(leakPath, append([]byte("prefix"), withheldMarker[:]...), 0o600))
+	require.NoError(t, os.WriteFile(filepath.Join(directory, "revealed"), revealedMarker[:], 0o600))
+	leakPaths, err := findLeaks(directory)
+	require.NoError(t, err)
+	require.Equal(t, []string{leakPath}, leakPaths)
+}

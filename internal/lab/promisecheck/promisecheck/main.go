@@ -1,0 +1,45 @@
+// Command promisecheck runs the promise check, prints its report as JSON, and fails on a violation.
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/alecthomas/kong"
+
+	"kiwara.example/kiwara/internal/jsonfile"
+	"kiwara.example/kiwara/internal/lab/promisecheck"
+)
+
+type commandLine struct {
+	promisecheck.Options
+	TimeLimits   bool   `default:"true" negatable:"" help:"Also check the limits that need a machine with idle CPUs."`
+	WriteGenesis string `placeholder:"FILE" help:"Write the genesis template that --network needs, and exit."`
+}
+
+func (c *commandLine) Run() error {
+	if c.WriteGenesis != "" {
+		return jsonfile.Write(c.WriteGenesis, promisecheck.BuildGenesis(c.TraderCount))
+	}
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	record, err := promisecheck.Run(ctx, c.Options)
+	if err != nil {
+		return err
+	}
+	report, encoder := promisecheck.Check(record, c.TimeLimits), json.NewEncoder(os.Stdout)
+	encoder.SetIndent("", "  ")
+	if err := encoder.Encode(report); err != nil || len(report.Violations) == 0 {
+		return err
+	}
+	return fmt.Errorf("%d checks failed with --seed %d", len(report.Violations), c.Seed)
+}
+
+func main() {
+	command := kong.Parse(&commandLine{}, kong.Description("Check Kiwara's promises on real processes under load and faults."))
+	command.FatalIfErrorf(command.Run())
+}

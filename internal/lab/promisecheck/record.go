@@ -1,0 +1,123 @@
+// Package promisecheck trades on real processes through the public SDK while nodes fail, records
+// what the clients send and receive, and checks that record against each promise.
+//
+// Its logic follows the documents alone. It must import neither the clearing code nor the history
+// checker, so that an error in those cannot hide itself here.
+package promisecheck
+
+import (
+	"fmt"
+	"iter"
+	"time"
+
+	"kiwara.example/kiwara/client"
+	"kiwara.example/kiwara/internal/protocol"
+	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
+)
+
+// Record is what the clients of one run sent and received. Bodies and settlements stay encoded, so
+// recording costs one append per envelope and per batch.
+type Record struct {
+	parameters  protocol.Parameters
+	traderCount int
+	// lastBatch is the batch up to which every stream and every replay is complete.
+	lastBatch uint64
+	sessions  []*sessionRecord
+	faults    []faultInterval
+	// loadStart and loadEnd bound the time in which operations were sent.
+	loadStart, loadEnd time.Time
+	// onlyTolerableFaults is set if no fault of the run may affect an honest trader.
+	onlyTolerableFaults bool
+	// leakPaths lists the nodes' files that contain the plaintext of a withheld body.
+	leakPaths []string
+}
+
+// sessionRecord is the record of one client. Each trader belongs to one session.
+type sessionRecord struct {
+	sentOperationCount int
+	envelopes          []*client.Envelope
+	reads              []readRecord
+	// stream arrived during the run. replay and histories were read after the final restart.
+	stream, replay []*client.Settlement
+	histories      map[client.TraderID][]*client.Settlement
+}
+
+// readRecord has either balances or orders.
+type readRecord struct {
+	trader client.TraderID
+	// seenBatch is the highest batch that the client had received before the request.
+	seenBatch, batch uint64
+	balances         *kiwarav1.Balances
+	orders           *kiwarav1.OpenOrders
+}
+
+// faultInterval is a time throughout which fault was in effect.
+type faultInterval struct {
+	fault
+	start, end time.Time
+}
+
+func (r *Record) iterateEnvelopes() iter.Seq[*client.Envelope] {
+	return func(yield func(*client.Envelope) bool) {
+		for _, session := range r.sessions {
+			for _, envelope := range session.envelopes {
+				if !yield(envelope) {
+					return
+				}
+			}
+		}
+	}
+}
+
+func isAcknowledged(envelope *client.Envelope) bool { return !envelope.AcknowledgedAt.IsZero() }
+
+func describeEnvelope(envelope *client.Envelope) string {
+	return fmt.Sprintf("envelope with nonce %d of trader %d (%s, batch %d)", envelope.Nonce, envelope.Trader, envelope.Status, envelope.Batch)
+}
+
+// Report is the result of Check.
+type Report struct {
+	BatchCount uint64 `json:"batch_count"`
+	FaultCount int    `json:"fault_count"`
+	FillCount  int    `json:"fill_count"`
+	ReadCount  int    `json:"read_count"`
+	// OperationCounts has the operations of honest traders by envelope status and refusal code.
+	OperationCounts map[string]int `json:"operation_counts"`
+	// Violations is keyed by the name of a check, which starts with its promise.
+	Violations map[string]*Violation `json:"violations"`
+}
+
+// Violation summarizes the failures of one check.
+type Violation struct {
+	Count        int    `json:"count"`
+	FirstMessage string `json:"first_message"`
+}
+
+func (r *Report) addViolation(check, format string, arguments ...any) {
+	if r.Violations[check] == nil {
+		r.Violations[check] = &Violation{FirstMessage: fmt.Sprintf(format, arguments...)}
+	}
+	r.Violations[check].Count++
+}
+
+// Check checks record against each promise. withTimeLimits adds the checks that hold only while no
+// client or correct node is short of CPU.
+func Check(record *Record, withTimeLimits bool) *Report {
+	report := &Report{
+		BatchCount: record.lastBatch, FaultCount: len(record.faults),
+		OperationCounts: map[string]int{}, Violations: map[string]*Violation{},
+	}
+	checkStatuses(record, report)
+	checkStreams(record, report)
+	checkBatches(record, report)
+	checkCuts(record, report)
+	checkFaults(record, report, withTimeLimits)
+	checkTraderReveals(record, report, withTimeLimits)
+	if withTimeLimits {
+		checkTimeLimits(record, report)
+	}
+	if report.FillCount == 0 || report.ReadCount == 0 {
+		report.addViolation("coverage", "the record has %d fills and %d reads, expected at least 1 of each", report.FillCount, report.ReadCount)
+	}
+	return report
+}

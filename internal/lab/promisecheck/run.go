@@ -1,0 +1,178 @@
+package promisecheck
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"kiwara.example/kiwara/client"
+	"kiwara.example/kiwara/internal/cluster"
+	"kiwara.example/kiwara/internal/protocol"
+)
+
+const (
+	sessionCount = 8
+	// phaseTimeout fails a run in which a node, an outcome or a read never arrives.
+	phaseTimeout = 5 * time.Minute
+)
+
+// Options describes one run. The tags define the command's flags.
+type Options struct {
+	Scenario    string        `default:"mixed" help:"The faults of a local cluster: none, tolerable, lying, gateways, no-quorum or mixed."`
+	Seed        uint64        `default:"1" help:"Determines the operations and the faulty nodes."`
+	Rate        int           `default:"2000" help:"Operations per second."`
+	Duration    time.Duration `default:"20s" help:"The minimum duration of the load. Each fault of the scenario occurs at least once."`
+	TraderCount int           `name:"traders" default:"256" help:"The number of traders."`
+	Executable  string        `default:"kiwara" help:"The binary that the nodes of a local cluster run."`
+	Directory   string        `help:"Keep the local cluster's logs and data in this empty directory."`
+	NetworkPath string        `name:"network" placeholder:"FILE" help:"Use the running, so far unused network with this network file, and inject no fault."`
+}
+
+// Validate checks the range of each option.
+func (o Options) Validate() error {
+	if _, exists := scenarios[o.Scenario]; !exists {
+		return fmt.Errorf("--scenario is %q, expected one of %q", o.Scenario, slices.Sorted(maps.Keys(scenarios)))
+	}
+	return errors.Join(
+		protocol.CheckRange("--rate", o.Rate, 100, 10_000_000),
+		protocol.CheckRange("--duration", o.Duration, time.Second, 24*time.Hour),
+		protocol.CheckRange("--traders", o.TraderCount, 32, 500_000),
+	)
+}
+
+type runner struct {
+	options Options
+	// local is nil for an existing network.
+	local    *cluster.Cluster
+	sessions []*session
+	record   Record
+}
+
+// Run trades under faults and returns the record. It fails if a node crashes or does not recover.
+func Run(ctx context.Context, options Options) (record *Record, err error) {
+	r := &runner{options: options}
+	if options.NetworkPath == "" {
+		r.local, err = cluster.Start(ctx, cluster.Options{
+			Genesis: BuildGenesis(options.TraderCount), Executable: options.Executable, Directory: options.Directory,
+			MatcherCount: localMatcherCount, LedgerCount: localLedgerCount, GatewayCount: localGatewayCount,
+		})
+		if err != nil {
+			return nil, err
+		}
+		defer func() { err = errors.Join(err, r.local.Err(), r.local.Stop()) }()
+		options.NetworkPath = r.local.NetworkPath()
+		r.record.onlyTolerableFaults = !slices.ContainsFunc(scenarios[options.Scenario], func(f fault) bool { return !f.isTolerable() })
+	}
+	network, err := client.ReadNetwork(options.NetworkPath)
+	if err != nil {
+		return nil, err
+	}
+	r.record.parameters, r.record.traderCount = network.Parameters, options.TraderCount
+	for index := range sessionCount {
+		defer r.addSession(network, index).closeClients()
+	}
+	for _, step := range []func(context.Context) error{r.dialSessions, r.runLoad, r.drainSessions, r.restartCluster, r.rereadLedger} {
+		stepContext, cancel := context.WithTimeout(ctx, options.Duration+phaseTimeout)
+		err := step(stepContext)
+		cancel()
+		if err != nil {
+			return nil, err
+		}
+	}
+	return &r.record, nil
+}
+
+func (r *runner) addSession(network *client.Network, index int) *session {
+	s := &session{network: network}
+	s.histories = map[client.TraderID][]*client.Settlement{}
+	for id := index * r.options.TraderCount / sessionCount; id < (index+1)*r.options.TraderCount/sessionCount; id++ {
+		s.traders = append(s.traders, client.Trader{ID: client.TraderID(id), Key: deriveKey("trader", id)})
+	}
+	r.sessions, r.record.sessions = append(r.sessions, s), append(r.record.sessions, &s.sessionRecord)
+	return s
+}
+
+func (r *runner) dialSessions(ctx context.Context) error {
+	return runConcurrently(r.sessions, func(s *session) error { return s.dialClients(ctx) })
+}
+
+func (r *runner) runLoad(ctx context.Context) (err error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	var group sync.WaitGroup
+	defer group.Wait()
+	defer cancel(nil)
+	r.record.loadStart = time.Now()
+	for index, s := range r.sessions {
+		random := rand.New(rand.NewPCG(r.options.Seed, uint64(index)))
+		group.Go(func() {
+			cancel(s.sendOperations(ctx, random, float64(r.options.Rate)/sessionCount, r.options.TraderCount))
+		})
+		group.Go(func() {
+			for i := 0; waitForDuration(ctx, readInterval); i++ {
+				_ = s.readState(ctx, s.traders[i%len(s.traders)].ID) // A read may fail during a fault.
+			}
+		})
+	}
+	if r.local != nil && len(scenarios[r.options.Scenario]) > 0 {
+		r.record.faults, err = r.injectFaults(ctx)
+	} else {
+		waitForDuration(ctx, r.options.Duration)
+	}
+	r.record.loadEnd = time.Now()
+	return errors.Join(err, context.Cause(ctx))
+}
+
+func (r *runner) drainSessions(ctx context.Context) error {
+	if err := runConcurrently(r.sessions, func(s *session) error { return s.sender.Drain(ctx) }); err != nil {
+		return fmt.Errorf("wait for the outcome of every envelope: %w", err)
+	}
+	return nil
+}
+
+// restartCluster makes the final reads come from the nodes' disks.
+func (r *runner) restartCluster(ctx context.Context) (err error) {
+	if r.local == nil {
+		return nil
+	}
+	if err = runConcurrently(r.local.NodeIDs(), r.local.Kill); err != nil {
+		return err
+	}
+	r.record.leakPaths, err = findLeaks(r.local.Directory())
+	if err = errors.Join(err, runConcurrently(r.local.NodeIDs(), r.local.Restart)); err != nil {
+		return err
+	}
+	return r.local.WaitUntilReady(ctx)
+}
+
+// rereadLedger extends the record past every read and every expiry, and then reads it all again.
+func (r *runner) rereadLedger(ctx context.Context) error {
+	if err := runConcurrently(r.sessions, func(s *session) error {
+		return s.rereadTraders(ctx, func(trader client.TraderID) error { return s.readState(ctx, trader) })
+	}); err != nil {
+		return err
+	}
+	for _, s := range r.sessions {
+		r.record.lastBatch = max(r.record.lastBatch, s.readBatch, s.expiryBatch.Load())
+	}
+	return runConcurrently(r.sessions, func(s *session) error {
+		if err := s.replayStream(ctx, r.record.lastBatch); err != nil {
+			return err
+		}
+		return s.rereadTraders(ctx, func(trader client.TraderID) error { return s.readHistory(ctx, trader, r.record.lastBatch) })
+	})
+}
+
+func runConcurrently[Item any](items []Item, call func(Item) error) error {
+	var group sync.WaitGroup
+	errs := make([]error, len(items))
+	for i, item := range items {
+		group.Go(func() { errs[i] = call(item) })
+	}
+	group.Wait()
+	return errors.Join(errs...)
+}

@@ -1,0 +1,161 @@
+package promisecheck
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"sync/atomic"
+	"time"
+
+	"kiwara.example/kiwara/client"
+)
+
+const (
+	sendInterval = 5 * time.Millisecond
+	readInterval = 100 * time.Millisecond
+	// duplicateInterval is the number of envelopes per envelope that a second client sends again.
+	duplicateInterval = 20
+	// maxRereadTraders bounds the traders of one session whose state and history are read at the end.
+	maxRereadTraders = 32
+)
+
+// session is one client and its record. Each field of the record has one writer until closeClients.
+type session struct {
+	sessionRecord
+	network            *client.Network
+	traders            []client.Trader
+	sender, duplicator *client.Client
+	streamBatch        atomic.Uint64
+	readBatch          uint64
+	lastApplied        atomic.Pointer[client.Envelope]
+	// expiryBatch is the highest expiry of the finished envelopes.
+	expiryBatch atomic.Uint64
+}
+
+func (s *session) dialClients(ctx context.Context) (err error) {
+	s.duplicator, err = client.Dial(ctx, client.Config{Network: s.network, Traders: s.traders, Hooks: client.Hooks{ForwardOnly: true}})
+	if err != nil {
+		return err
+	}
+	s.sender, err = client.Dial(ctx, client.Config{
+		Network: s.network, Traders: s.traders, AfterBatch: new(uint64), Hooks: client.Hooks{Intercept: chooseRevealFault},
+		OnEnvelope: s.recordEnvelope,
+		OnSettlement: func(settlement *client.Settlement) {
+			s.stream = append(s.stream, settlement)
+			s.streamBatch.Store(settlement.Batch)
+		},
+	})
+	return err
+}
+
+func (s *session) closeClients() {
+	for _, connected := range []*client.Client{s.sender, s.duplicator} {
+		if connected != nil {
+			connected.Close()
+		}
+	}
+}
+
+// recordEnvelope duplicates only admitted envelopes, so no duplicate excuses a false refusal.
+func (s *session) recordEnvelope(envelope *client.Envelope) {
+	s.envelopes = append(s.envelopes, envelope)
+	s.expiryBatch.Store(max(s.expiryBatch.Load(), envelope.ExpiryBatch))
+	if envelope.Status == client.StatusApplied {
+		s.lastApplied.Store(envelope)
+	}
+	if isAdmitted(envelope) && len(s.envelopes)%duplicateInterval == 0 {
+		s.duplicator.Forward(envelope.Envelope)
+	}
+}
+
+// sendOperations sends rate operations per second until ctx ends, without waiting for replies.
+func (s *session) sendOperations(ctx context.Context, random *rand.Rand, rate float64, traderCount int) error {
+	for start := time.Now(); waitForDuration(ctx, sendInterval); {
+		for dueCount := int(time.Since(start).Seconds() * rate); s.sentOperationCount < dueCount; s.sentOperationCount++ {
+			trader := drawSender(random, s.traders)
+			if err := s.sender.Enqueue(trader, 0, drawOperation(random, trader, traderCount)); err != nil {
+				return fmt.Errorf("enqueue an operation of trader %d: %w", trader, err)
+			}
+		}
+	}
+	return nil
+}
+
+func (s *session) readState(ctx context.Context, trader client.TraderID) (err error) {
+	for _, isBalanceRead := range []bool{true, false} {
+		read := readRecord{trader: trader, seenBatch: max(s.streamBatch.Load(), s.readBatch)}
+		if isBalanceRead {
+			read.balances, err = s.sender.GetBalances(ctx, trader, client.AccountID(trader))
+		} else {
+			read.orders, err = s.sender.GetOpenOrders(ctx, trader)
+		}
+		if err != nil {
+			return fmt.Errorf("read the state of trader %d: %w", trader, err)
+		}
+		read.batch = max(read.balances.GetBatch(), read.orders.GetBatch())
+		s.reads, s.readBatch = append(s.reads, read), max(s.readBatch, read.batch)
+	}
+	return nil
+}
+
+func (s *session) readHistory(ctx context.Context, trader client.TraderID, lastBatch uint64) error {
+	s.histories[trader] = nil
+	for settlement, err := range s.sender.ReadHistory(ctx, client.HistoryQuery{Trader: trader, FirstBatch: 1, LastBatch: lastBatch}) {
+		if err != nil {
+			return fmt.Errorf("read the history of trader %d: %w", trader, err)
+		}
+		s.histories[trader] = append(s.histories[trader], settlement)
+	}
+	return nil
+}
+
+// rereadTraders retries each read, because a gateway may refuse one while it starts or is overloaded.
+func (s *session) rereadTraders(ctx context.Context, readTrader func(client.TraderID) error) error {
+	for _, trader := range s.traders[:min(len(s.traders), maxRereadTraders)] {
+		if err := retryCall(ctx, func() error { return readTrader(trader.ID) }); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// replayStream reads the stream again with a new client, and waits until both have reached lastBatch.
+func (s *session) replayStream(ctx context.Context, lastBatch uint64) error {
+	var replayBatch atomic.Uint64
+	replayer, err := client.Dial(ctx, client.Config{
+		Network: s.network, Traders: s.traders, AfterBatch: new(uint64),
+		OnSettlement: func(settlement *client.Settlement) {
+			s.replay = append(s.replay, settlement)
+			replayBatch.Store(settlement.Batch)
+		},
+	})
+	if err != nil {
+		return err
+	}
+	defer replayer.Close()
+	return retryCall(ctx, func() error {
+		if streamed, replayed := s.streamBatch.Load(), replayBatch.Load(); min(streamed, replayed) < lastBatch {
+			return fmt.Errorf("the stream is at batch %d and its replay at batch %d, expected %d", streamed, replayed, lastBatch)
+		}
+		return nil
+	})
+}
+
+// retryCall repeats call until it succeeds or ctx ends, and returns its last error.
+func retryCall(ctx context.Context, call func() error) error {
+	for {
+		if err := call(); err == nil || !waitForDuration(ctx, readInterval) {
+			return err
+		}
+	}
+}
+
+// waitForDuration reports whether duration elapsed before ctx ended.
+func waitForDuration(ctx context.Context, duration time.Duration) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(duration):
+		return true
+	}
+}
