@@ -1,7 +1,7 @@
 # An independent check of the promises
 
 A model that wrote none of the code listed the promises, read the shipped checks and the storage code, and recorded
-client histories on failing clusters with its own program. That program is not in this repository.
+client histories on failing clusters with its own program. That program is not in this repository; the last section describes its successor, which is.
 
 ## The promises
 
@@ -180,3 +180,21 @@ detector, where it twice took longer than 5 s (8.4 and 5.5 s). Under mixed liars
 Power loss and torn writes on real disks, one-way partitions, clock faults, liars other than the shipped behaviours, heap growth,
 fairness under overload, other CPU architectures, halts, amendments, the balance limit, slices above 32 MiB, the console and the
 FIX bridge. No scenario had more than about 500 batches or more than 20,000 accounts.
+
+## The check in the repository
+
+A check that is rewritten for each release protects no commit in between. Another model that wrote none of the system therefore wrote
+`internal/lab/promisecheck` from the documents and the SDK. [testing.md](../docs/testing.md#promise-check) lists its checks.
+
+| Decision | Alternative | Reason |
+|---|---|---|
+| Keep envelopes and settlements encoded, and check after the run | Check during the run | Recording is one append, so checking takes no CPU from the nodes. The cost is memory in proportion to the run |
+| Recompute result codes, postings and reads, but only validate fills | A third auction implementation | The history checker already recomputes the allocation. The remaining book shows a wrong volume or priority |
+| Duplicate only admitted envelopes | Duplicate any envelope, as before | No duplicate can then excuse a false refusal |
+| Bound an early cut or close by the last seal time of a batch | Measure from the acknowledgment | A late acknowledgment on a busy machine would look like an early close |
+| Put wall-clock limits behind a flag | Longer reveal windows in CI | CI keeps the default timing parameters, and the limits stay strict where they apply |
+
+The first version began each fault one second after the nodes were ready. The next fault then fell within the 5 s allowed for the
+previous recovery, which gave three violations that could not be attributed. A fault now waits until every client has traded again.
+
+Its first run found one defect: in `gateways`, with seed 1 on 6e720e5, honest traders were charged the withholding fee 78 times.
