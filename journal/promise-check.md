@@ -197,4 +197,6 @@ A check that is rewritten for each release protects no commit in between. Anothe
 The first version began each fault one second after the nodes were ready. The next fault then fell within the 5 s allowed for the
 previous recovery, which gave three violations that could not be attributed. A fault now waits until every client has traded again.
 
-Its first run found one defect: in `gateways`, with seed 1 on 6e720e5, honest traders were charged the withholding fee 78 times.
+Its first runs found two defects. In `gateways`, with seed 1 on 6e720e5, honest traders were charged the withholding fee 78 times.
+In `mixed`, with nodes built with `-race` that got about 0.27 cores each, nothing settled for over 90 s after two wiped matchers restarted:
+each other matcher had a saturated event loop and sent about 1,050 messages per second. CI runs that build only on 8 or more cores.
