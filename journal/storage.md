@@ -55,4 +55,4 @@ EIO is now damage, like a failed checksum, and takes the same repair paths. It d
 - At the end of a log it is reported as a gap, because it says nothing about whether the record had been synced.
 - It may be transient, so nothing is truncated: appends go to a new segment.
 - A write to a part of a bad page fails too. The first version missed that for reused segments, and two of 100 seeds (18 and 81)
-  left a matcher retrying one write for ever. Such a write now truncates the stale content first.
+  left a matcher retrying one write for ever. Such a write now truncates the stale content first, and seeds 1 to 400 pass.
