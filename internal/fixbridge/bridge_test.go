@@ -62,6 +62,9 @@ func TestBridge(t *testing.T) {
 	}{{"order life cycle", checkOrderLifeCycle}, {"fill during downtime", checkFillDuringDowntime}, {"kill under load", checkKillUnderLoad}} {
 		t.Run(test.name, func(t *testing.T) { test.check(t, fixtest.StartBridge(t, executable, started.NetworkPath(), i+1), sdk) })
 	}
+	t.Run("orders during a stall", func(t *testing.T) {
+		checkOrdersDuringStall(t, fixtest.StartBridge(t, executable, started.NetworkPath(), 6), started.Network())
+	})
 	t.Run("TLS", func(t *testing.T) { checkTLSListener(t, executable, started.NetworkPath(), 4) })
 }
 
@@ -109,6 +112,27 @@ func checkFillDuringDowntime(t *testing.T, bridge *fixtest.Bridge, sdk *client.C
 	initiator.Stop()
 	sellToBridge(t, sdk, 1)
 	expectReplies(t, bridge.Connect("ResetOnLogon=Y"), "", "34=2 11=A 150=F 39=2 14=2")
+}
+
+// A withheld reveal stalls settlement for 20 batches, and the gateways refuse orders as overloaded after 8.
+func checkOrdersDuringStall(t *testing.T, bridge *fixtest.Bridge, network *client.Network) {
+	const orderCount, sendInterval = 20, 50 * time.Millisecond
+	initiator := bridge.Connect()
+	expectReplies(t, initiator, "35=q 11=logon 530=7", "35=r")
+	withholder, err := client.Dial(t.Context(), client.Config{
+		Network: network, Traders: []client.Trader{{ID: counterparty, Key: protocoltest.DeriveKey("trader", counterparty)}},
+		Hooks: client.Hooks{Intercept: func(*client.Envelope) client.Fault { return client.Fault{WithholdReveal: true} }},
+	})
+	require.NoError(t, err)
+	t.Cleanup(withholder.Close)
+	require.NoError(t, withholder.Enqueue(counterparty, 0, client.NewCancelOrder(1)))
+	for index := range orderCount {
+		time.Sleep(sendInterval)
+		expectReplies(t, initiator, fmt.Sprintf("35=D 11=%d 55=BBB-USD 54=1 40=2 38=10 44=0.01 59=1", index))
+	}
+	for range orderCount {
+		expectReplies(t, initiator, "", "150=0")
+	}
 }
 
 // Every order gets exactly one report, and the accepted ones are exactly those that the exchange holds.
