@@ -86,7 +86,7 @@ func (r *RawInitiator) SendMessage(text string) {
 	r.SendBytes(r.EncodeMessage(text))
 }
 
-// ReceiveMessage returns the next message by tag, after checking its BodyLength and CheckSum.
+// ReceiveMessage returns the next message by tag, after validating it.
 func (r *RawInitiator) ReceiveMessage() map[int]string {
 	r.t.Helper()
 	require.NoError(r.t, r.SetReadDeadline(time.Now().Add(rawTimeout)))
@@ -99,6 +99,7 @@ func (r *RawInitiator) ReceiveMessage() map[int]string {
 	}
 	encoded := strings.Join(fields, "")
 	require.Equal(r.t, FrameBody("FIX.4.4", strings.Join(fields[2:len(fields)-1], "")), encoded)
+	ValidateMessage(r.t, []byte(encoded))
 	return values
 }
 
