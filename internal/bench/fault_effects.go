@@ -23,10 +23,15 @@ const (
 	probeTimeout       = 250 * time.Millisecond
 	adminTimeout       = 5 * time.Second
 	statusPollInterval = 50 * time.Millisecond
-	// faultCounterPrefix starts the names of the counters that a node
-	// increments when it blocks, delays or falsifies a message on request.
-	faultCounterPrefix = "fault_"
 )
+
+// counterPrefixByKind starts the names of the counters that a node
+// increments when it blocks, delays or falsifies a message on request.
+var counterPrefixByKind = map[workload.FaultKind]string{
+	workload.FaultPartition: "fault_blocked_", workload.FaultSlow: "fault_delayed_",
+	"equivocate": "fault_conflicting_", "wrong-result": "fault_wrong_", "withhold": "fault_withheld_",
+	"censor": "fault_censored_", "slow-leader": "fault_late_", "flood": "fault_flood_",
+}
 
 // effect is one kind of fault on one node. Its methods are called once, in order.
 type effect interface {
@@ -151,11 +156,11 @@ func (e *messageEffect) collectEvidence(ctx context.Context) (string, bool) {
 	counters := fetchMetrics(ctx, e.cluster.Admin(e.id), adminTimeout).Counters
 	var increases []string
 	for _, name := range slices.Sorted(maps.Keys(counters)) {
-		if increase := counters[name] - e.countersBefore[name]; increase > 0 && strings.HasPrefix(name, faultCounterPrefix) {
+		if increase := counters[name] - e.countersBefore[name]; increase > 0 && strings.HasPrefix(name, counterPrefixByKind[e.kind]) {
 			increases = append(increases, fmt.Sprintf("%s +%.0f", name, increase))
 		}
 	}
-	return cmp.Or(strings.Join(increases, ", "), "no fault counter increased"), len(increases) > 0
+	return cmp.Or(strings.Join(increases, ", "), "no counter of this fault increased"), len(increases) > 0
 }
 
 func (e *messageEffect) remove(ctx context.Context) error { return e.sendFaults(ctx) }

@@ -8,8 +8,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"kiwara.example/kiwara/internal/admin"
 	"kiwara.example/kiwara/internal/cluster"
 	"kiwara.example/kiwara/internal/cluster/clustertest"
+	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/workload"
 )
 
@@ -51,6 +53,18 @@ func TestRun(t *testing.T) {
 			require.True(t, fault.Occurred && fault.RecoveryMS != nil, fault.String())
 		}
 		requireStableFields(t, report)
+	})
+
+	t.Run("another fault of the node is no evidence", func(t *testing.T) {
+		options := newSmallOptions(t, executable, 2)
+		running := clustertest.Start(t, options.buildClusterOptions())
+		require.NoError(t, running.Admin(node.Matcher(0)).SetFaults(t.Context(), admin.Faults{Behavior: "flood"}))
+		hasOccurred := func(kind workload.FaultKind) bool {
+			_, occurred := (&injector{cluster: running}).getEffect(kind, node.Matcher(0)).collectEvidence(t.Context())
+			return occurred
+		}
+		require.Eventually(t, func() bool { return hasOccurred("flood") }, recoveryTimeout, statusPollInterval)
+		require.False(t, hasOccurred(workload.FaultPartition))
 	})
 
 	t.Run("a second run on an existing cluster contradicts the genesis", func(t *testing.T) {
