@@ -99,6 +99,10 @@ const (
 // ApplyFinalized, oldest first, ending with the parent. The slice is valid
 // only during the call.
 type Application interface {
+	// IsChainCurrent reports whether the chain that ends with ancestors holds every
+	// block that the application otherwise knows to be finalized. After a start, the
+	// member does not vote until it has been true.
+	IsChainCurrent(ancestors []*Block) bool
 	// IsPayloadDue reports whether a correct leader should be able to extend
 	// ancestors with a payload. The view timeout runs only while it is true.
 	IsPayloadDue(ancestors []*Block) bool

@@ -45,8 +45,8 @@
 // current. It replays the log, then asks all peers, with a nonce, for their
 // newest certificates and for the latest votes that they hold from it. Peers
 // answer while they are recovering themselves. It votes only after all of them
-// (or q - 1, after Timing.RecoveryWait) have answered and it has fetched every
-// finalized block.
+// (or q - 1, after Timing.RecoveryWait) have answered, it has fetched every
+// finalized block, and Application.IsChainCurrent holds.
 //
 // The log is untrusted if a gap in it can have held a vote of an unfinalized
 // view, if a peer shows a vote that it lacks, or if it is empty although a

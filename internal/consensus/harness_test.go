@@ -259,6 +259,8 @@ func (h *host) countPayloads(ancestors []*Block) int {
 	return count
 }
 
+func (*host) IsChainCurrent([]*Block) bool { return true }
+
 func (h *host) IsPayloadDue(ancestors []*Block) bool {
 	return h.machine.hasReached(time.Duration(h.countPayloads(ancestors)+1) * payloadInterval)
 }

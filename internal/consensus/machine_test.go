@@ -21,6 +21,7 @@ type script struct {
 	evidence  []Evidence
 }
 
+func (*script) IsChainCurrent([]*Block) bool                { return true }
 func (*script) IsPayloadDue([]*Block) bool                  { return true }
 func (*script) BuildPayload([]*Block) []byte                { return nil }
 func (s *script) ValidatePayload([]*Block, *Block) Validity { return s.validity }

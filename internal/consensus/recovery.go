@@ -24,8 +24,8 @@ type recovery struct {
 	startedAt     time.Duration
 	nextRequestAt time.Duration
 	responders    memberSet
-	// complete is true once enough peers have answered and the member has
-	// applied every block that it knows to be finalized.
+	// complete is true once enough peers have answered, the member has applied
+	// every block that it knows to be finalized, and its chain is current.
 	complete bool
 
 	logState logState
@@ -81,7 +81,7 @@ func (m *Machine) advanceRecovery() {
 	if r.mayVote() {
 		return
 	}
-	if !r.complete && m.hasEnoughResponders() && m.blocks.tip == m.finalized {
+	if !r.complete && m.hasEnoughResponders() && m.blocks.tip == m.finalized && m.isChainCurrent() {
 		r.complete = true
 	}
 	if r.logState == logUnknown && m.view > 1 {
@@ -98,6 +98,16 @@ func (m *Machine) advanceRecovery() {
 			}
 		}
 	}
+}
+
+// isChainCurrent also accepts a notarized chain, because a power loss can leave
+// the votes of a finalization but no certificate.
+func (m *Machine) isChainCurrent() bool {
+	if m.application.IsChainCurrent(nil) {
+		return true
+	}
+	_, ancestors, ok := m.selectParent()
+	return ok && m.application.IsChainCurrent(ancestors)
 }
 
 func (m *Machine) hasEnoughResponders() bool {

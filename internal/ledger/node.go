@@ -154,7 +154,7 @@ func (n *Node) dispatchMessage(from node.ID, message node.Message) error {
 		return nil
 	case message.Kind == wire.KindBundle && from.Role != node.RoleGateway:
 		return n.handleBundle(from, message.Payload)
-	case message.Kind == wire.KindFetch && from.Role == node.RoleLedger:
+	case message.Kind == wire.KindFetch && from.Role != node.RoleGateway:
 		return n.handleFetch(from, message.Payload)
 	case message.Kind == wire.KindSubscription && from.Role == node.RoleGateway:
 		return n.handleSubscription(from, message.Payload)

@@ -20,6 +20,8 @@ type certifier struct {
 	rounds        map[uint64]*signingRound
 	latestBatch   uint64
 	windowBatches uint64
+	// hasDeferredShares is set if a round may hold an own signature that was not sent.
+	hasDeferredShares bool
 }
 
 type signingRound struct {
@@ -58,10 +60,30 @@ func (c *certifier) signHeader(header []byte, onCertified func(certificate *Atte
 	}
 	round.own, round.signedAt, round.onCertified = share, c.Now(), onCertified
 	if c.maySign(share.Batch()) {
-		round.shares[c.index] = share
-		c.broadcast(KindAttestation, share.Append(nil))
+		c.sendShare(round)
+	} else {
+		c.hasDeferredShares = true
 	}
 	c.aggregateShares(round)
+}
+
+func (c *certifier) sendShare(round *signingRound) {
+	round.shares[c.index] = round.own
+	c.broadcast(KindAttestation, round.own.Append(nil))
+}
+
+// sendDeferredShares sends the signatures that the rollbackGuard did not permit earlier.
+func (c *certifier) sendDeferredShares() {
+	if !c.hasDeferredShares || !c.guard.permitsSigning() {
+		return
+	}
+	c.hasDeferredShares = false
+	for _, batch := range slices.Sorted(maps.Keys(c.rounds)) {
+		if round := c.rounds[batch]; round.own != nil && round.shares[c.index] == nil && c.maySign(batch) {
+			c.sendShare(round)
+			c.aggregateShares(round)
+		}
+	}
 }
 
 func (c *certifier) handleAttestation(from int, attestation *Attestation, isRetry bool) error {

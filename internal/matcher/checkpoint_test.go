@@ -64,6 +64,9 @@ func TestRestartedMatchersServeTheBlocksBeforeTheirCheckpoints(t *testing.T) {
 func TestUnsettledBatchIsNotCheckpointed(t *testing.T) {
 	t.Parallel()
 	c := newCheckpointingCluster(t, 0)
+	c.waitUntil("ready matchers", func() bool {
+		return !slices.ContainsFunc(c.matchers, func(m *Matcher) bool { return !m.Status().Ready })
+	})
 	c.dropPackets(func(packet *nodetest.Packet) bool { return packet.From.Role == node.RoleLedger })
 	c.RunFor(3 * time.Second)
 	require.Greater(t, c.matchers[3].pipeline.clearedBatch, uint64(3))

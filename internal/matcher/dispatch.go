@@ -12,9 +12,7 @@ func (m *Matcher) HandleMessage(from node.ID, message node.Message) {
 	var err error
 	switch {
 	case from.Role == node.RoleLedger:
-		if watermarkRose := m.feed.HandleMessage(from, message); !watermarkRose {
-			return
-		}
+		m.feed.HandleMessage(from, message)
 	case m.store.Err() != nil && (message.Kind == node.KindChunk || message.Kind == KindConsensus || message.Kind == KindSnapshotOffer):
 		return
 	case from.Role == node.RoleGateway:

@@ -22,6 +22,7 @@ type host struct {
 	afterEvent  func()
 	// hasDiverged is set when a quorum has contradicted this matcher, which then stops.
 	hasDiverged bool
+	guard       *rollbackGuard
 }
 
 func (h *host) wrapCallback(callback func()) func() {
@@ -62,9 +63,20 @@ func (h *host) broadcast(kind node.Kind, payload []byte) {
 	}
 }
 
-// maySign reports whether this matcher's state is sound and its key is registered as of batch.
+// countConnected returns the number of reachable matchers, this one included.
+func (h *host) countConnected() int {
+	count := 1
+	for _, isConnected := range h.isConnected {
+		if isConnected {
+			count++
+		}
+	}
+	return count
+}
+
+// maySign reports whether this matcher's state is sound and current, and its key is registered as of batch.
 func (h *host) maySign(batch uint64) bool {
-	return !h.hasDiverged && h.network.MatcherAt(h.index, batch).Key == h.key.PublicKey()
+	return !h.hasDiverged && h.guard.permitsSigning() && h.network.MatcherAt(h.index, batch).Key == h.key.PublicKey()
 }
 
 // rejectMessage records a message that no correct peer sends.

@@ -16,6 +16,7 @@
 // snapshotter bounds the logs, and downloader replaces a state that is too old
 // to replay from. A restart is not a separate path: it restores a snapshot or
 // the checkpointer's later state, and consensus finalizes the later blocks again.
+// rollbackGuard defers every signature until that state covers the ledger's.
 //
 // Handlers only record their input. After every event, Matcher.advance lets each
 // component take the actions that have become possible.
@@ -86,6 +87,7 @@ func New(config Config, environment node.Environment) *Matcher {
 func (m *Matcher) advance() {
 	if m.store.Err() == nil {
 		m.orderer.step()
+		m.advanceGuard()
 		if !m.orderer.machine.Status().Recovering && m.reporter.sendDueReports() {
 			m.orderer.step()
 		}
@@ -96,6 +98,16 @@ func (m *Matcher) advance() {
 	m.pipeline.advanceClearing()
 	m.snapshots.stabilizeSettled(m.getSettledBatch())
 	m.checkpoints.writeIfSettled(m.getSettledBatch())
+}
+
+// advanceGuard compares the matcher's progress with the ledger's, and sends the signatures that this permits.
+func (m *Matcher) advanceGuard() {
+	if err := m.host.guard.recordProgress(m.orderer.finalized.ClosedBatch, m.pipeline.clearedBatch); err != nil {
+		m.handleDiverged(m.feed.Survey().LatestHeader().Batch, err)
+	}
+	for _, certifier := range m.certifiers {
+		certifier.sendDeferredShares()
+	}
 }
 
 func (m *Matcher) getSettledBatch() uint64 { return max(m.feed.Watermark(), m.getProvenSettledBatch()) }
@@ -138,6 +150,7 @@ func (m *Matcher) handleFullyRevealed(batch uint64) {
 
 func (m *Matcher) handleCleared(result *exchange.Result) {
 	header := result.Header
+	m.host.guard.recordResult(header)
 	m.host.Metrics().AddCounter("cleared_operations", uint64(result.OperationCount))
 	m.host.Metrics().AddCounter("fills", uint64(result.FillCount))
 	if header.Batch <= m.getProvenSettledBatch() {

@@ -150,6 +150,11 @@ func (o *orderer) computeParentState(ancestors []*consensus.Block) sequencer.Sta
 	return state
 }
 
+// IsChainCurrent implements consensus.Application.
+func (o *orderer) IsChainCurrent(ancestors []*consensus.Block) bool {
+	return o.guard.coversLedger(o.computeParentState(ancestors).ClosedBatch)
+}
+
 // IsPayloadDue implements consensus.Application.
 func (o *orderer) IsPayloadDue(ancestors []*consensus.Block) bool {
 	return o.reports.IsMarkerDue(o.computeParentState(ancestors))

@@ -90,6 +90,7 @@ func (m *Matcher) createFileOwners(stable certifiedSnapshot) {
 func (m *Matcher) createComponents(state *restoredState) error {
 	host, network := m.host, m.config.Network
 	m.feed, m.notifier = feed.New(host, network, host.index), &notifier{host: host}
+	host.guard = newRollbackGuard(network, m.feed.Survey())
 	m.orderer = &orderer{
 		host: host, store: m.store, pool: sequencer.NewPool(network), reports: sequencer.NewReportSet(network),
 		evidence: m.evidence, onFinalized: m.handleFinalized,

@@ -36,10 +36,14 @@ func (m *Matcher) findUnreadyReason() string {
 		return fmt.Sprintf("cannot write to the data directory: %v", m.store.Err())
 	case m.downloader.active != nil:
 		return fmt.Sprintf("downloading the snapshot of batch %d", m.downloader.active.batch)
+	case !m.host.guard.permitsSigning():
+		return m.host.guard.describeWait()
 	case status.Recovering:
 		return "recovering the consensus state from a quorum of matchers"
 	case status.Abstaining:
 		return "abstaining until a new view is finalized, because the vote log was empty, old or corrupt"
+	case m.host.countConnected() < m.config.Network.Quorum():
+		return fmt.Sprintf("only %d matchers are connected, this one included; a quorum is %d", m.host.countConnected(), m.config.Network.Quorum())
 	case m.pipeline.isCatchingUp():
 		return fmt.Sprintf("replaying batch %d of %d", m.pipeline.clearedBatch+1, m.orderer.finalized.CutBatch)
 	}

@@ -40,11 +40,15 @@ func (l *stubLedger) Start() {
 func (l *stubLedger) HandleConnection(node.ID, bool) { l.sendProgress() }
 
 func (l *stubLedger) sendProgress() {
-	l.sendToMatchers(wire.Progress{DurableBatch: l.cluster.settledBatch, Subscribed: true}.Message())
+	l.sendToMatchers(wire.Progress{DurableBatch: l.cluster.settledBatch, CertifiedBatch: l.cluster.settledBatch, Subscribed: true}.Message())
 }
 
-func (l *stubLedger) HandleMessage(_ node.ID, message node.Message) {
+func (l *stubLedger) HandleMessage(from node.ID, message node.Message) {
 	c := l.cluster
+	if message.Kind == wire.KindFetch {
+		l.environment.Send(from, c.certificates[c.settledBatch].Message())
+		return
+	}
 	bundle, err := wire.DecodeBundle(message.Payload)
 	require.NoError(c.t, err)
 	for _, slice := range bundle.Slices {
@@ -62,7 +66,7 @@ func (l *stubLedger) HandleMessage(_ node.ID, message node.Message) {
 		return
 	}
 	require.NoError(c.t, bundle.Certificate.Verify(c.network))
-	c.results[bundle.Batch()] = bundle.Certificate.Header
+	c.results[bundle.Batch()], c.certificates[bundle.Batch()] = bundle.Certificate.Header, bundle.SelectShards(nil)
 	for c.results[c.settledBatch+1].Batch != 0 {
 		c.settledBatch++
 	}

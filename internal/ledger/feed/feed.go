@@ -30,6 +30,7 @@ type Feed struct {
 	network     *protocol.Network
 	matcher     int
 	watermark   *wire.Watermark
+	survey      *Survey
 	// progress holds each ledger node's latest announcement.
 	progress []wire.Progress
 	// results holds this matcher's own headers and slices, without signatures.
@@ -46,6 +47,7 @@ func New(environment node.Environment, network *protocol.Network, matcher int) *
 		network:      network,
 		matcher:      matcher,
 		watermark:    wire.NewWatermark(network),
+		survey:       &Survey{environment: environment, network: network, answers: make([]answer, len(network.Ledgers))},
 		progress:     make([]wire.Progress, len(network.Ledgers)),
 		results:      map[uint64]*wire.Bundle{},
 		certificates: map[uint64]*wire.Bundle{},
@@ -131,31 +133,38 @@ func (f *Feed) retainBundle(bundles map[uint64]*wire.Bundle, bundle *wire.Bundle
 	})
 }
 
-// HandleMessage handles any message from a ledger node, and reports whether
-// the watermark rose.
-func (f *Feed) HandleMessage(from node.ID, message node.Message) (watermarkRose bool) {
+// HandleMessage handles any message from a ledger node.
+func (f *Feed) HandleMessage(from node.ID, message node.Message) {
 	if from.Role != node.RoleLedger {
-		return false
+		return
 	}
 	message, isComplete := f.environment.Reassemble(from, message)
 	if !isComplete {
-		return false
+		return
 	}
 	switch message.Kind {
 	case wire.KindProgress:
 		if progress, err := wire.DecodeProgress(message.Payload); err == nil {
 			f.progress[from.Index] = progress
-			return f.watermark.Update(from.Index, progress)
+			f.watermark.Update(from.Index, progress)
+			f.survey.handleProgress(from.Index, progress)
+			return
 		}
 	case wire.KindFetch:
 		if fetch, err := wire.DecodeFetch(message.Payload); err == nil {
 			f.serveFetch(from.Index, fetch)
-			return false
+			return
+		}
+	case wire.KindBundle:
+		if f.survey.handleBundle(from.Index, message.Payload) == nil {
+			return
 		}
 	}
 	f.environment.Metrics().AddCounter("invalid_messages", 1)
-	return false
 }
+
+// Survey returns what the ledger nodes have told this matcher about certified results.
+func (f *Feed) Survey() *Survey { return f.survey }
 
 func (f *Feed) serveFetch(ledger int, fetch wire.Fetch) {
 	if len(fetch.Shards) == 0 {

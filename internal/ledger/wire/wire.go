@@ -4,6 +4,7 @@
 //	ledger  -> matcher, gateway  Progress
 //	ledger  -> matcher, ledger   Fetch, answered by a Bundle
 //	matcher -> ledger            Bundles: a header, then its slices, then its signatures
+//	matcher -> ledger            Fetch of the latest certificate, answered by a Bundle
 //	ledger  -> ledger            Query for a snapshot, answered by a Reply
 //	gateway -> ledger            Subscription, Query
 //	ledger  -> gateway           Excerpt, Reply
