@@ -51,7 +51,7 @@
 // The log is untrusted if a gap in it can have held a vote of an unfinalized
 // view, if a peer shows a vote that it lacks, or if it is empty although a
 // certificate exists. The member then abstains.
-// It collects q answers, and lets w be the highest view that they prove. It
+// It collects at least q answers, and lets w be the highest view that they prove. It
 // cannot have voted above w + 1, even if f of the peers lie: a vote in view v
 // follows a certificate for v - 1, and one correct signer of that certificate
 // is among any q peers. It votes again once a view above w + 1 is finalized.

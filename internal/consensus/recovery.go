@@ -83,6 +83,7 @@ func (m *Machine) advanceRecovery() {
 	}
 	if !r.complete && m.hasEnoughResponders() && m.blocks.tip == m.finalized && m.isChainCurrent() {
 		r.complete = true
+		m.raiseForgottenView()
 	}
 	if r.logState == logUnknown && m.view > 1 {
 		m.setLogState(logUntrusted)
@@ -151,8 +152,14 @@ func (m *Machine) handleRecoveryResponse(from int, response *RecoveryResponse) e
 		}
 	}
 	r.responders.add(from)
-	if r.responders.size() == m.config.Quorum {
-		r.lastForgottenView = m.view + 1
-	}
+	m.raiseForgottenView()
 	return nil
+}
+
+// raiseForgottenView covers every view known so far. The first quorum of answers
+// suffices within the fault bound, but not if those peers have lost their logs too.
+func (m *Machine) raiseForgottenView() {
+	if m.recovery.responders.size() >= m.config.Quorum {
+		m.recovery.lastForgottenView = m.view + 1
+	}
 }
