@@ -35,9 +35,6 @@ type machine struct {
 	// faulty marks a matcher that counts against the fault limit, or a ledger
 	// node that may lose synced data.
 	faulty bool
-	// isRolledBack marks a correct matcher with an old disk. It may contradict a consensus
-	// vote that no peer remembers, but no cut, result or finalized block.
-	isRolledBack bool
 	// behavior is how a matcher lies.
 	behavior string
 

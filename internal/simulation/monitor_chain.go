@@ -53,7 +53,7 @@ func (c *chainMonitor) observeMessage(from *machine, payload []byte) {
 	case *consensus.Block:
 		c.blocks[message.BlockID] = message
 	case *consensus.Vote:
-		if !from.faulty && !from.isRolledBack {
+		if !from.faulty {
 			c.checkCorrectVote(from, message)
 		}
 		c.countVote(message.Kind, message.Subject, message.Member)

@@ -34,7 +34,7 @@ func (s *simulation) restartMatchers(backups diskBackups, oldCount, emptyCount i
 	for rank, index := range s.random.Perm(len(s.network.Matchers)) {
 		m := s.getMachine(node.Matcher(index))
 		if m.kill(); rank < oldCount {
-			m.disk, m.isRolledBack = backups[m].Clone(), true
+			m.disk = backups[m].Clone()
 		} else if rank < oldCount+emptyCount {
 			m.disk = memoryfs.New()
 		}
