@@ -4,6 +4,7 @@ run:
 linters:
   enable:
     - copyloopvar
+    - depguard
     - errorlint
     - gocognit
     - intrange
@@ -14,6 +15,104 @@ linters:
     - usetesting
     - wastedassign
   settings:
+    depguard:
+      rules:
+        # Formats and cryptography perform no I/O.
+        formats:
+          files: ["**/internal/protocol/**", "**/internal/crypto/**", "!$test", "!**/*test/*.go"]
+          list-mode: lax
+          deny: [{pkg: kiwara.example/kiwara/}]
+          allow:
+            - kiwara.example/kiwara/internal/protocol
+            - kiwara.example/kiwara/internal/crypto
+            - kiwara.example/kiwara/internal/node$
+            - kiwara.example/kiwara/internal/platform/memory
+            - kiwara.example/kiwara/internal/platform/parallel
+        # Clearing is a pure function.
+        clearing:
+          files: ["**/internal/clearing/**", "!$test", "!**/*test/*.go"]
+          list-mode: lax
+          deny: [{pkg: kiwara.example/kiwara/}]
+          allow:
+            - kiwara.example/kiwara/internal/protocol
+            - kiwara.example/kiwara/internal/crypto
+            - kiwara.example/kiwara/internal/node$
+            - kiwara.example/kiwara/internal/platform/memory
+            - kiwara.example/kiwara/internal/platform/parallel
+            - kiwara.example/kiwara/internal/clearing
+        # Consensus knows nothing of the exchange.
+        consensus:
+          files: ["**/internal/consensus/**", "!$test", "!**/*test/*.go"]
+          list-mode: lax
+          deny: [{pkg: kiwara.example/kiwara/}]
+          allow:
+            - kiwara.example/kiwara/internal/protocol/codec
+        # The platform knows no role.
+        platform:
+          files: ["**/internal/platform/**", "!$test", "!**/*test/*.go"]
+          list-mode: lax
+          deny: [{pkg: kiwara.example/kiwara/}]
+          allow:
+            - kiwara.example/kiwara/internal/protocol
+            - kiwara.example/kiwara/internal/crypto
+            - kiwara.example/kiwara/internal/node$
+            - kiwara.example/kiwara/internal/platform
+        # A role imports no other role, and only the interfaces of its runtime.
+        gateway:
+          files: ["**/internal/gateway/**", "!$test", "!**/*test/*.go"]
+          list-mode: lax
+          deny: [{pkg: kiwara.example/kiwara/}]
+          allow:
+            - kiwara.example/kiwara/internal/protocol
+            - kiwara.example/kiwara/internal/crypto
+            - kiwara.example/kiwara/internal/node$
+            - kiwara.example/kiwara/internal/platform
+            - kiwara.example/kiwara/internal/gateway
+            - kiwara.example/kiwara/proto
+        # Only matchers order and clear.
+        matcher:
+          files: ["**/internal/matcher/**", "!$test", "!**/*test/*.go"]
+          list-mode: lax
+          deny: [{pkg: kiwara.example/kiwara/}]
+          allow:
+            - kiwara.example/kiwara/internal/protocol
+            - kiwara.example/kiwara/internal/crypto
+            - kiwara.example/kiwara/internal/node$
+            - kiwara.example/kiwara/internal/platform
+            - kiwara.example/kiwara/internal/matcher
+            - kiwara.example/kiwara/internal/clearing
+            - kiwara.example/kiwara/internal/consensus
+        # The ledger applies results and never computes one.
+        ledger:
+          files: ["**/internal/ledger/**", "!$test", "!**/*test/*.go"]
+          list-mode: lax
+          deny: [{pkg: kiwara.example/kiwara/}]
+          allow:
+            - kiwara.example/kiwara/internal/protocol
+            - kiwara.example/kiwara/internal/crypto
+            - kiwara.example/kiwara/internal/node$
+            - kiwara.example/kiwara/internal/platform
+            - kiwara.example/kiwara/internal/ledger
+        # Trader software uses only the public API.
+        trader:
+          files: ["**/client/**", "**/internal/trader/**", "!$test", "!**/*test/*.go"]
+          list-mode: lax
+          deny: [{pkg: kiwara.example/kiwara/}]
+          allow:
+            - kiwara.example/kiwara/internal/protocol
+            - kiwara.example/kiwara/internal/crypto
+            - kiwara.example/kiwara/internal/node$
+            - kiwara.example/kiwara/internal/platform
+            - kiwara.example/kiwara/internal/trader
+            - kiwara.example/kiwara/internal/node/config
+            - kiwara.example/kiwara/client
+            - kiwara.example/kiwara/proto
+        # Only the daemon, which wires in the faults of a test network, imports test equipment.
+        production:
+          files: ["**/internal/operator/**", "**/internal/node/**", "!**/internal/node/daemon/**", "!$test", "!**/*test/*.go"]
+          deny:
+            - pkg: kiwara.example/kiwara/internal/lab
+            - pkg: kiwara.example/kiwara/internal/localnet
     gocognit:
       min-complexity: 30
   exclusions:

@@ -20,7 +20,7 @@ import (
 	"fmt"
 	"sync"
 
-	"kiwara.example/kiwara/internal/clientcore"
+	"kiwara.example/kiwara/internal/trader/clientcore"
 	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
 )
 

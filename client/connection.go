@@ -6,9 +6,9 @@ import (
 	"net"
 	"time"
 
-	"kiwara.example/kiwara/internal/pinnedtls"
+	"kiwara.example/kiwara/internal/platform/pinnedtls"
+	"kiwara.example/kiwara/internal/platform/wspool"
 	"kiwara.example/kiwara/internal/protocol"
-	"kiwara.example/kiwara/internal/wspool"
 	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
 )
 

@@ -1,10 +1,10 @@
 package client
 
 import (
-	"kiwara.example/kiwara/internal/config"
-	"kiwara.example/kiwara/internal/jsonfile"
-	"kiwara.example/kiwara/internal/keyfile"
-	"kiwara.example/kiwara/internal/signature"
+	"kiwara.example/kiwara/internal/crypto/signature"
+	"kiwara.example/kiwara/internal/node/config"
+	"kiwara.example/kiwara/internal/platform/jsonfile"
+	"kiwara.example/kiwara/internal/platform/keyfile"
 )
 
 const maxAcknowledgmentBytes = 1 << 20

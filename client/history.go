@@ -4,7 +4,7 @@ import (
 	"context"
 	"iter"
 
-	"kiwara.example/kiwara/internal/clientcore"
+	"kiwara.example/kiwara/internal/trader/clientcore"
 	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
 )
 

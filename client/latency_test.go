@@ -19,10 +19,10 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"kiwara.example/kiwara/client"
-	"kiwara.example/kiwara/internal/cluster"
-	"kiwara.example/kiwara/internal/cluster/clustertest"
-	"kiwara.example/kiwara/internal/fixbridge/fixtest"
+	"kiwara.example/kiwara/internal/localnet/cluster"
+	"kiwara.example/kiwara/internal/localnet/cluster/clustertest"
 	"kiwara.example/kiwara/internal/protocol/protocoltest"
+	"kiwara.example/kiwara/internal/trader/fix/fixtest"
 )
 
 const (

@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"kiwara.example/kiwara/client"
-	"kiwara.example/kiwara/internal/jsonfile"
+	"kiwara.example/kiwara/internal/platform/jsonfile"
 	"kiwara.example/kiwara/internal/protocol/protocoltest"
 	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
 )

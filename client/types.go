@@ -1,9 +1,9 @@
 package client
 
 import (
-	"kiwara.example/kiwara/internal/clientcore"
+	"kiwara.example/kiwara/internal/crypto/signature"
 	"kiwara.example/kiwara/internal/protocol"
-	"kiwara.example/kiwara/internal/signature"
+	"kiwara.example/kiwara/internal/trader/clientcore"
 )
 
 type (

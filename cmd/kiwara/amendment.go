@@ -7,10 +7,10 @@ import (
 	"fmt"
 	"time"
 
-	"kiwara.example/kiwara/internal/config"
-	"kiwara.example/kiwara/internal/jsonfile"
-	"kiwara.example/kiwara/internal/keyfile"
 	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/node/config"
+	"kiwara.example/kiwara/internal/platform/jsonfile"
+	"kiwara.example/kiwara/internal/platform/keyfile"
 	"kiwara.example/kiwara/internal/protocol"
 )
 

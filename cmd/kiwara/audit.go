@@ -5,10 +5,10 @@ import (
 	"fmt"
 	"os"
 
-	"kiwara.example/kiwara/internal/audit"
-	"kiwara.example/kiwara/internal/config"
-	"kiwara.example/kiwara/internal/datadir"
-	"kiwara.example/kiwara/internal/storage"
+	"kiwara.example/kiwara/internal/node/config"
+	"kiwara.example/kiwara/internal/node/datadir"
+	"kiwara.example/kiwara/internal/operator/audit"
+	"kiwara.example/kiwara/internal/platform/storage"
 )
 
 const auditProgressBatches = 1000

@@ -6,12 +6,12 @@ import (
 	"log/slog"
 	"os"
 
-	"kiwara.example/kiwara/internal/bench"
-	"kiwara.example/kiwara/internal/cluster"
-	"kiwara.example/kiwara/internal/jsonfile"
-	"kiwara.example/kiwara/internal/memory"
+	"kiwara.example/kiwara/internal/lab/bench"
+	"kiwara.example/kiwara/internal/lab/workload"
+	"kiwara.example/kiwara/internal/localnet/cluster"
+	"kiwara.example/kiwara/internal/platform/jsonfile"
+	"kiwara.example/kiwara/internal/platform/memory"
 	"kiwara.example/kiwara/internal/protocol"
-	"kiwara.example/kiwara/internal/workload"
 )
 
 const maxScale = 10_000

@@ -4,8 +4,8 @@ import (
 	"encoding/json"
 	"os"
 
-	"kiwara.example/kiwara/internal/auction"
-	"kiwara.example/kiwara/internal/jsonfile"
+	"kiwara.example/kiwara/internal/clearing/auction"
+	"kiwara.example/kiwara/internal/platform/jsonfile"
 )
 
 const maxAuctionFileBytes = 1 << 30

@@ -9,8 +9,8 @@ import (
 
 	"al.essio.dev/pkg/shellescape"
 
-	"kiwara.example/kiwara/internal/cluster"
-	"kiwara.example/kiwara/internal/demo"
+	"kiwara.example/kiwara/internal/localnet/cluster"
+	"kiwara.example/kiwara/internal/localnet/demo"
 )
 
 type demoCommand struct {

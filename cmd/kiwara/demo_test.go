@@ -12,8 +12,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"kiwara.example/kiwara/internal/cluster/clustertest"
-	"kiwara.example/kiwara/internal/config"
+	"kiwara.example/kiwara/internal/localnet/cluster/clustertest"
+	"kiwara.example/kiwara/internal/node/config"
 )
 
 // readAfterPrefix returns the rest of the next line that has prefix.

@@ -5,7 +5,7 @@ import (
 	"log/slog"
 
 	"kiwara.example/kiwara/client"
-	"kiwara.example/kiwara/internal/fixbridge"
+	"kiwara.example/kiwara/internal/trader/fix"
 )
 
 type fixCommand struct {
@@ -30,7 +30,7 @@ func (c *fixCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return fixbridge.Run(ctx, fixbridge.Options{
+	return fix.Run(ctx, fix.Options{
 		Network: network, Trader: client.Trader{ID: c.Trader, Key: key}, Directory: c.Directory, ListenAddress: c.Listen,
 		SenderCompID: c.SenderCompID, TargetCompID: c.TargetCompID, Password: c.Password,
 		TLSCertificatePath: c.TLSCertificate, TLSKeyPath: c.TLSKey, Logger: slog.Default(),

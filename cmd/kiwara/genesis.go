@@ -6,10 +6,10 @@ import (
 	"fmt"
 	"strconv"
 
-	"kiwara.example/kiwara/internal/config"
-	"kiwara.example/kiwara/internal/jsonfile"
+	"kiwara.example/kiwara/internal/node/config"
+	"kiwara.example/kiwara/internal/operator/setup"
+	"kiwara.example/kiwara/internal/platform/jsonfile"
 	"kiwara.example/kiwara/internal/protocol"
-	"kiwara.example/kiwara/internal/setup"
 )
 
 type genesisCommand struct {

@@ -5,9 +5,9 @@ import (
 	"os"
 	"path/filepath"
 
-	"kiwara.example/kiwara/internal/config"
 	"kiwara.example/kiwara/internal/node"
-	"kiwara.example/kiwara/internal/setup"
+	"kiwara.example/kiwara/internal/node/config"
+	"kiwara.example/kiwara/internal/operator/setup"
 )
 
 type initCommand struct {

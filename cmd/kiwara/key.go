@@ -3,8 +3,8 @@ package main
 import (
 	"fmt"
 
-	"kiwara.example/kiwara/internal/keyfile"
-	"kiwara.example/kiwara/internal/signature"
+	"kiwara.example/kiwara/internal/crypto/signature"
+	"kiwara.example/kiwara/internal/platform/keyfile"
 )
 
 type keyCommand struct {

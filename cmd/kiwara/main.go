@@ -10,8 +10,8 @@ import (
 
 	"github.com/alecthomas/kong"
 
-	"kiwara.example/kiwara/internal/buildinfo"
-	"kiwara.example/kiwara/internal/tradecli"
+	"kiwara.example/kiwara/internal/platform/buildinfo"
+	"kiwara.example/kiwara/internal/trader/cli"
 )
 
 // commandLine lists the commands. Each has the method Run() error or Run(context.Context) error;
@@ -24,16 +24,16 @@ type commandLine struct {
 	Demo  demoCommand  `cmd:"" group:"local" help:"Run a local cluster with simulated trading and a web console."`
 
 	// Trading.
-	Order          tradecli.OrderCommand          `cmd:"" group:"trading" help:"Place, replace, cancel and list orders."`
-	Balances       tradecli.BalancesCommand       `cmd:"" group:"trading" help:"Show your balances, reserved funds included."`
-	Fills          tradecli.FillsCommand          `cmd:"" group:"trading" help:"Show your latest fills."`
-	Statement      tradecli.StatementCommand      `cmd:"" group:"trading" help:"Export your fills and balance changes as CSV."`
-	Market         tradecli.MarketCommand         `cmd:"" group:"trading" help:"List, watch and administer markets."`
-	Asset          tradecli.AssetCommand          `cmd:"" group:"trading" help:"List, transfer, issue and register assets."`
-	Trader         tradecli.TraderCommand         `cmd:"" group:"trading" help:"Manage accounts and keys, and register traders."`
-	Acknowledgment tradecli.AcknowledgmentCommand `cmd:"" group:"trading" help:"Verify a saved acknowledgment offline."`
-	Fix            fixCommand                     `cmd:"" group:"trading" help:"Run a FIX 4.4 bridge beside your key."`
-	Clear          clearCommand                   `cmd:"" group:"trading" help:"Run one auction offline with the production code."`
+	Order          cli.OrderCommand          `cmd:"" group:"trading" help:"Place, replace, cancel and list orders."`
+	Balances       cli.BalancesCommand       `cmd:"" group:"trading" help:"Show your balances, reserved funds included."`
+	Fills          cli.FillsCommand          `cmd:"" group:"trading" help:"Show your latest fills."`
+	Statement      cli.StatementCommand      `cmd:"" group:"trading" help:"Export your fills and balance changes as CSV."`
+	Market         cli.MarketCommand         `cmd:"" group:"trading" help:"List, watch and administer markets."`
+	Asset          cli.AssetCommand          `cmd:"" group:"trading" help:"List, transfer, issue and register assets."`
+	Trader         cli.TraderCommand         `cmd:"" group:"trading" help:"Manage accounts and keys, and register traders."`
+	Acknowledgment cli.AcknowledgmentCommand `cmd:"" group:"trading" help:"Verify a saved acknowledgment offline."`
+	Fix            fixCommand                `cmd:"" group:"trading" help:"Run a FIX 4.4 bridge beside your key."`
+	Clear          clearCommand              `cmd:"" group:"trading" help:"Run one auction offline with the production code."`
 
 	// Nodes.
 	Matcher nodeCommand `cmd:"" group:"nodes" help:"Run a matcher, which orders and clears batches."`

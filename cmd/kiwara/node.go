@@ -7,10 +7,10 @@ import (
 
 	"github.com/alecthomas/kong"
 
-	"kiwara.example/kiwara/internal/daemon"
-	"kiwara.example/kiwara/internal/memory"
 	"kiwara.example/kiwara/internal/node"
-	"kiwara.example/kiwara/internal/parallel"
+	"kiwara.example/kiwara/internal/node/daemon"
+	"kiwara.example/kiwara/internal/platform/memory"
+	"kiwara.example/kiwara/internal/platform/parallel"
 )
 
 // nodeCommand is the commands matcher, ledger and gateway, each named after the role that it runs.

@@ -8,9 +8,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"kiwara.example/kiwara/internal/cluster/clustertest"
-	"kiwara.example/kiwara/internal/config"
-	"kiwara.example/kiwara/internal/jsonfile"
+	"kiwara.example/kiwara/internal/localnet/cluster/clustertest"
+	"kiwara.example/kiwara/internal/node/config"
+	"kiwara.example/kiwara/internal/platform/jsonfile"
 	"kiwara.example/kiwara/internal/protocol"
 )
 

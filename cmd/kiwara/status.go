@@ -12,9 +12,9 @@ import (
 	"sync"
 	"time"
 
-	"kiwara.example/kiwara/internal/admin"
-	"kiwara.example/kiwara/internal/config"
-	"kiwara.example/kiwara/internal/setup"
+	"kiwara.example/kiwara/internal/node/admin"
+	"kiwara.example/kiwara/internal/node/config"
+	"kiwara.example/kiwara/internal/operator/setup"
 )
 
 type statusCommand struct {

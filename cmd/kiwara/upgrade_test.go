@@ -15,7 +15,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"kiwara.example/kiwara/internal/cluster/clustertest"
+	"kiwara.example/kiwara/internal/localnet/cluster/clustertest"
 )
 
 // A genesis fixes its nodes' ports, so only the test that listens on fixtureLockAddress may run a fixture.

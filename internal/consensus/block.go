@@ -6,7 +6,7 @@ import (
 	"encoding/binary"
 	"fmt"
 
-	"kiwara.example/kiwara/internal/codec"
+	"kiwara.example/kiwara/internal/protocol/codec"
 )
 
 const (

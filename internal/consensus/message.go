@@ -4,7 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 
-	"kiwara.example/kiwara/internal/codec"
+	"kiwara.example/kiwara/internal/protocol/codec"
 )
 
 // formatVersion is the first byte of every message and log record.

@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"kiwara.example/kiwara/internal/fixture"
+	"kiwara.example/kiwara/internal/lab/fixture"
 )
 
 func encodeSampleMessages() [][]byte {

@@ -5,7 +5,7 @@ import (
 	"errors"
 	"fmt"
 
-	"kiwara.example/kiwara/internal/codec"
+	"kiwara.example/kiwara/internal/protocol/codec"
 )
 
 const voteDomain = "kiwara consensus vote v1"

@@ -3,8 +3,8 @@ package gateway
 import (
 	"fmt"
 
-	"kiwara.example/kiwara/internal/merkle"
-	"kiwara.example/kiwara/internal/parallel"
+	"kiwara.example/kiwara/internal/crypto/merkle"
+	"kiwara.example/kiwara/internal/platform/parallel"
 	"kiwara.example/kiwara/internal/protocol"
 	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
 )

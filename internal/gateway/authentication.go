@@ -5,11 +5,11 @@ import (
 	"slices"
 	"time"
 
-	"kiwara.example/kiwara/internal/ledger/reader"
-	"kiwara.example/kiwara/internal/ledger/wire"
+	"kiwara.example/kiwara/internal/crypto/signature"
+	"kiwara.example/kiwara/internal/gateway/ledgerclient"
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/protocol"
-	"kiwara.example/kiwara/internal/signature"
+	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
 	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
 )
 
@@ -175,7 +175,7 @@ func (a *authentication) lookUpNextKey() {
 func (a *authentication) lookUpKey(credential *kiwarav1.Credential) {
 	ledger, trader := a.session.gateway.ledger, protocol.TraderID(credential.Trader)
 	batch := ledger.Watermark()
-	ledger.ReadTrader(batch, trader, func(record wire.Trader, err error) {
+	ledger.ReadTrader(batch, trader, func(record ledgerrpc.Trader, err error) {
 		switch failure := checkKeyRegistration(credential, record, err); {
 		case failure == nil:
 			a.finishLookup(credential, a.session.addLogin(trader, protocol.PublicKey(credential.Key), batch))
@@ -209,8 +209,8 @@ func (a *authentication) finishLookup(credential *kiwarav1.Credential, failure *
 	a.lookUpNextKey()
 }
 
-func checkKeyRegistration(credential *kiwarav1.Credential, record wire.Trader, readErr error) *kiwarav1.Error {
-	if readErr != nil && !errors.Is(readErr, reader.ErrNotFound) {
+func checkKeyRegistration(credential *kiwarav1.Credential, record ledgerrpc.Trader, readErr error) *kiwarav1.Error {
+	if readErr != nil && !errors.Is(readErr, ledgerclient.ErrNotFound) {
 		return convertReadError(readErr)
 	}
 	key := protocol.PublicKey(credential.Key)
@@ -249,7 +249,7 @@ func (s *Session) addLogin(id protocol.TraderID, key protocol.PublicKey, batch u
 }
 
 // applyRevocation closes the sessions that authenticated with a key that batch revoked.
-func (g *Gateway) applyRevocation(batch uint64, revoked wire.Revocation) {
+func (g *Gateway) applyRevocation(batch uint64, revoked ledgerrpc.Revocation) {
 	trader := g.getTrader(revoked.Trader)
 	trader.lastRevocationBatch = batch
 	for _, login := range slices.Clone(trader.logins) {

@@ -8,9 +8,9 @@ import (
 	"math/bits"
 	"slices"
 
-	"kiwara.example/kiwara/internal/ledger/reader"
-	"kiwara.example/kiwara/internal/ledger/wire"
+	"kiwara.example/kiwara/internal/gateway/ledgerclient"
 	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
 	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
 )
 
@@ -25,7 +25,7 @@ type selection struct {
 }
 
 // addToFilter makes filter cover s, and reports whether that changed it.
-func (s *selection) addToFilter(filter *wire.Filter) (isChanged bool) {
+func (s *selection) addToFilter(filter *ledgerrpc.Filter) (isChanged bool) {
 	for _, trader := range s.traders {
 		isChanged = filter.Traders.Add(uint32(trader)) || isChanged
 	}
@@ -67,7 +67,7 @@ type traderSection struct {
 	onHomeShard bool
 }
 
-func newBatchView(batch *reader.Batch) *batchView {
+func newBatchView(batch *ledgerclient.Batch) *batchView {
 	// typicalSectionBytes only sizes the first allocations.
 	const typicalSectionBytes = 48
 	capacity := 1
@@ -229,7 +229,7 @@ func (v *batchView) visitRecords(kind protocol.SectionKind, records []byte, visi
 }
 
 // selectBatches returns the selected parts of batches that are not empty.
-func selectBatches(batches []*reader.Batch, selected *selection) (messages []*kiwarav1.SettledBatch, err error) {
+func selectBatches(batches []*ledgerclient.Batch, selected *selection) (messages []*kiwarav1.SettledBatch, err error) {
 	for _, batch := range batches {
 		view := newBatchView(batch)
 		if message := view.selectBatch(selected); !isEmptyBatch(message) {

@@ -8,11 +8,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"kiwara.example/kiwara/client"
-	"kiwara.example/kiwara/internal/cluster"
-	"kiwara.example/kiwara/internal/cluster/clustertest"
-	"kiwara.example/kiwara/internal/loadgen"
+	"kiwara.example/kiwara/internal/lab/loadgen"
+	"kiwara.example/kiwara/internal/lab/workload"
+	"kiwara.example/kiwara/internal/localnet/cluster"
+	"kiwara.example/kiwara/internal/localnet/cluster/clustertest"
 	"kiwara.example/kiwara/internal/protocol"
-	"kiwara.example/kiwara/internal/workload"
 )
 
 // BenchmarkReads times each kind of read through the SDK, on real processes with

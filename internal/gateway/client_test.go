@@ -9,9 +9,9 @@ import (
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
 
+	"kiwara.example/kiwara/internal/crypto/merkle"
 	"kiwara.example/kiwara/internal/gateway"
 	"kiwara.example/kiwara/internal/gateway/gatewaytest"
-	"kiwara.example/kiwara/internal/merkle"
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/protocol/protocoltest"

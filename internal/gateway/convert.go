@@ -3,9 +3,9 @@ package gateway
 import (
 	"bytes"
 
-	"kiwara.example/kiwara/internal/ledger/reader"
-	"kiwara.example/kiwara/internal/ledger/wire"
+	"kiwara.example/kiwara/internal/gateway/ledgerclient"
 	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
 	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
 )
 
@@ -78,7 +78,7 @@ func convertOrder(order *protocol.Order) *kiwarav1.Order {
 	}
 }
 
-func convertOpenOrder(order *wire.OpenOrder) *kiwarav1.OpenOrder {
+func convertOpenOrder(order *ledgerrpc.OpenOrder) *kiwarav1.OpenOrder {
 	return &kiwarav1.OpenOrder{Order: convertOrder(&order.Order), Remaining: order.Remaining, OpenedBatch: order.Batch}
 }
 
@@ -93,11 +93,11 @@ func convertKey(key *protocol.TraderKey) *kiwarav1.TraderKey {
 	return &kiwarav1.TraderKey{Key: bytes.Clone(key.Key[:]), TradeOnly: key.TradeOnly}
 }
 
-func convertAccountRange(accounts *wire.AccountRange) *kiwarav1.AccountRange {
+func convertAccountRange(accounts *ledgerrpc.AccountRange) *kiwarav1.AccountRange {
 	return &kiwarav1.AccountRange{First: uint64(accounts.First), Count: uint64(accounts.Count)}
 }
 
-func convertBalance(balance *wire.Balance) *kiwarav1.Balance {
+func convertBalance(balance *ledgerrpc.Balance) *kiwarav1.Balance {
 	return &kiwarav1.Balance{Account: uint64(balance.Account), Asset: uint32(balance.Asset), Amount: balance.Amount}
 }
 
@@ -113,7 +113,7 @@ func convertLevel(level *protocol.Level) *kiwarav1.Level {
 	return &kiwarav1.Level{Price: level.Price, Quantity: level.Quantity}
 }
 
-func convertCatalog(batch uint64, catalog reader.Catalog) *kiwarav1.Catalog {
+func convertCatalog(batch uint64, catalog ledgerclient.Catalog) *kiwarav1.Catalog {
 	message := &kiwarav1.Catalog{Batch: batch, Instruments: convertEach(catalog.Listings, convertListing)}
 	for id, asset := range catalog.Assets {
 		message.Assets = append(message.Assets, &kiwarav1.Asset{
@@ -123,7 +123,7 @@ func convertCatalog(batch uint64, catalog reader.Catalog) *kiwarav1.Catalog {
 	return message
 }
 
-func convertListing(listing *wire.Listing) *kiwarav1.Instrument {
+func convertListing(listing *ledgerrpc.Listing) *kiwarav1.Instrument {
 	return &kiwarav1.Instrument{
 		Id: uint32(listing.ID), Symbol: listing.Symbol, Base: uint32(listing.Base), Quote: uint32(listing.Quote),
 		LotUnits: listing.LotUnits, TickUnits: listing.TickUnits, FeeRatePpm: listing.FeeRatePPM, Halted: listing.Halted,

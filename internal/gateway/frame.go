@@ -5,8 +5,8 @@ import (
 
 	"google.golang.org/protobuf/encoding/protowire"
 
-	"kiwara.example/kiwara/internal/codec"
 	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/protocol/codec"
 	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
 )
 

@@ -23,10 +23,10 @@ import (
 	"slices"
 	"time"
 
-	"kiwara.example/kiwara/internal/ledger/reader"
+	"kiwara.example/kiwara/internal/crypto/signature"
+	"kiwara.example/kiwara/internal/gateway/ledgerclient"
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/protocol"
-	"kiwara.example/kiwara/internal/signature"
 	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
 )
 
@@ -43,7 +43,7 @@ type Gateway struct {
 	environment node.Environment
 	config      Config
 	network     *protocol.Network
-	ledger      *reader.Reader
+	ledger      *ledgerclient.Reader
 	// matchersConnected is indexed by matcher.
 	matchersConnected []bool
 	isDraining        bool
@@ -84,7 +84,7 @@ func New(environment node.Environment, config Config) *Gateway {
 		publisher:         publisher{queue: environment.NewQueue()},
 		queries:           queries{queue: environment.NewQueue()},
 	}
-	g.ledger = reader.New(environment, config.Network, config.Index, g.handleLedgerProgress)
+	g.ledger = ledgerclient.New(environment, config.Network, config.Index, g.handleLedgerProgress)
 	return g
 }
 

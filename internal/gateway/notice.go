@@ -5,9 +5,9 @@ import (
 	"slices"
 	"time"
 
-	"kiwara.example/kiwara/internal/codec"
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/protocol/codec"
 )
 
 const (

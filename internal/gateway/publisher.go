@@ -5,10 +5,10 @@ import (
 	"slices"
 	"time"
 
-	"kiwara.example/kiwara/internal/ledger/reader"
-	"kiwara.example/kiwara/internal/ledger/wire"
+	"kiwara.example/kiwara/internal/gateway/ledgerclient"
 	"kiwara.example/kiwara/internal/node"
-	"kiwara.example/kiwara/internal/parallel"
+	"kiwara.example/kiwara/internal/platform/parallel"
+	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
 	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
 )
 
@@ -53,9 +53,9 @@ func (p *publisher) removeClosedStreams() {
 }
 
 // rebuildFilter reduces filter to what the streams need.
-func (p *publisher) rebuildFilter(filter *wire.Filter) (isChanged bool) {
+func (p *publisher) rebuildFilter(filter *ledgerrpc.Filter) (isChanged bool) {
 	previous := *filter
-	*filter, p.hasStaleFilter = wire.Filter{}, false
+	*filter, p.hasStaleFilter = ledgerrpc.Filter{}, false
 	for _, open := range p.streams {
 		open.selection.addToFilter(filter)
 	}
@@ -96,7 +96,7 @@ func (g *Gateway) publishSettledBatches() {
 }
 
 // prepareBatch encodes the frames of the live streams that have no delivery of batch yet.
-func (g *Gateway) prepareBatch(batch *reader.Batch) {
+func (g *Gateway) prepareBatch(batch *ledgerclient.Batch) {
 	publisher, preparedCount := &g.publisher, len(g.publisher.deliveries)
 	for _, candidate := range publisher.streams {
 		isLive := !candidate.closed && !candidate.replaying && candidate.position == publisher.publishedBatch
@@ -122,7 +122,7 @@ func (g *Gateway) prepareBatch(batch *reader.Batch) {
 }
 
 // encodeDeliveries runs off the event loop.
-func encodeDeliveries(batch *reader.Batch, deliveries []delivery) error {
+func encodeDeliveries(batch *ledgerclient.Batch, deliveries []delivery) error {
 	view := newBatchView(batch)
 	parts := slices.Collect(slices.Chunk(deliveries, deliveriesPerTask))
 	errs := make([]error, len(parts))
@@ -167,7 +167,7 @@ func (g *Gateway) deliverBatch(batch uint64) {
 	}
 }
 
-func (g *Gateway) applySummary(batch *reader.Batch) {
+func (g *Gateway) applySummary(batch *ledgerclient.Batch) {
 	if recent := g.recent.findBatch(batch.Number()); recent != nil {
 		recent.summary, recent.settledAt, recent.resultSigners = new(batch.Summary), g.environment.Now(), listSigners(batch.Certificate.Signatures)
 		g.environment.Metrics().ObserveStage("acknowledgment_to_publication", max(0, recent.settledAt-recent.cutAt))

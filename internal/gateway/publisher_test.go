@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"kiwara.example/kiwara/internal/ledger/reader"
+	"kiwara.example/kiwara/internal/gateway/ledgerclient"
 	"kiwara.example/kiwara/internal/protocol"
 	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
 )
@@ -14,10 +14,10 @@ import (
 // newRandomBatch returns a batch in which a quarter of the traders with an ID that
 // is a multiple of idStride have a fill on their own shard, and a few have postings
 // on others. Each record's account is its trader's ID. recordCounts is keyed by trader.
-func newRandomBatch(traderCount, idStride int) (batch *reader.Batch, recordCounts map[uint32]int) {
+func newRandomBatch(traderCount, idStride int) (batch *ledgerclient.Batch, recordCounts map[uint32]int) {
 	const shardCount = 32
 	random := rand.New(rand.NewPCG(1, 2))
-	batch, recordCounts = &reader.Batch{}, map[uint32]int{}
+	batch, recordCounts = &ledgerclient.Batch{}, map[uint32]int{}
 	for shard := range shardCount {
 		slice := protocol.AppendSliceHeader(nil)
 		for trader := 0; trader < traderCount; trader += idStride {

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"kiwara.example/kiwara/internal/ledger/reader"
+	"kiwara.example/kiwara/internal/gateway/ledgerclient"
 	"kiwara.example/kiwara/internal/node"
 	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
 )
@@ -147,13 +147,13 @@ func replyOnRead[Result any](q *query, build func(Result) *kiwarav1.ServerMessag
 func convertReadError(err error) *kiwarav1.Error {
 	code := kiwarav1.ErrorCode_ERROR_CODE_INTERNAL
 	switch {
-	case errors.Is(err, reader.ErrUnavailable):
+	case errors.Is(err, ledgerclient.ErrUnavailable):
 		code = kiwarav1.ErrorCode_ERROR_CODE_UNAVAILABLE
-	case errors.Is(err, reader.ErrNotFound):
+	case errors.Is(err, ledgerclient.ErrNotFound):
 		code = kiwarav1.ErrorCode_ERROR_CODE_NOT_FOUND
-	case errors.Is(err, reader.ErrNotOwner):
+	case errors.Is(err, ledgerclient.ErrNotOwner):
 		code = kiwarav1.ErrorCode_ERROR_CODE_PERMISSION_DENIED
-	case errors.Is(err, reader.ErrTooLarge):
+	case errors.Is(err, ledgerclient.ErrTooLarge):
 		code = kiwarav1.ErrorCode_ERROR_CODE_INVALID_ARGUMENT
 	}
 	return newError(code, "%v", err)

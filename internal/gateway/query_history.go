@@ -4,9 +4,9 @@ import (
 	"cmp"
 	"math"
 
-	"kiwara.example/kiwara/internal/ledger/reader"
-	"kiwara.example/kiwara/internal/ledger/wire"
+	"kiwara.example/kiwara/internal/gateway/ledgerclient"
 	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
 	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
 )
 
@@ -21,7 +21,7 @@ const (
 
 // readHistoryPage passes a page to process, off the event loop, and then calls
 // done. If the page cannot be read, it fails q instead.
-func (g *Gateway) readHistoryPage(q *query, history reader.HistoryQuery, process func(*reader.HistoryPage) error, done func()) {
+func (g *Gateway) readHistoryPage(q *query, history ledgerclient.HistoryQuery, process func(*ledgerclient.HistoryPage) error, done func()) {
 	if g.queries.historyPageCount >= maxHistoryPages || q.session.historyPageCount >= maxSessionHistoryPages {
 		q.fail(g.newOverloadedError("%d history reads are in progress, %d of them on this connection",
 			g.queries.historyPageCount, q.session.historyPageCount))
@@ -29,7 +29,7 @@ func (g *Gateway) readHistoryPage(q *query, history reader.HistoryQuery, process
 	}
 	g.queries.historyPageCount++
 	q.session.historyPageCount++
-	g.ledger.ReadHistory(history, func(page reader.HistoryPage, err error) {
+	g.ledger.ReadHistory(history, func(page ledgerclient.HistoryPage, err error) {
 		g.environment.Run(func() {
 			if err == nil {
 				err = process(&page)
@@ -47,7 +47,7 @@ func (g *Gateway) readHistoryPage(q *query, history reader.HistoryQuery, process
 }
 
 // getNextBatch returns the batch at which the page after page starts, or 0.
-func getNextBatch(page *reader.HistoryPage, newestFirst bool) uint64 {
+func getNextBatch(page *ledgerclient.HistoryPage, newestFirst bool) uint64 {
 	switch {
 	case page.Complete:
 		return 0
@@ -64,14 +64,14 @@ func (g *Gateway) readHistory(q *query, request *kiwarav1.GetHistory) *kiwarav1.
 		return failure
 	}
 	selected := selection{traders: []protocol.TraderID{trader}, excludedKinds: excludedKinds, canonical: request.Canonical}
-	history := reader.HistoryQuery{
+	history := ledgerclient.HistoryQuery{
 		Traders: selected.traders, FirstBatch: request.FirstBatch, LastBatch: min(cmp.Or(request.LastBatch, q.batch), q.batch), NewestFirst: request.NewestFirst,
 	}
 	if excludedKinds>>protocol.RecordPosting&1 == 1 {
 		history.Shards = []int{protocol.ShardOf(trader, g.network.Parameters.ShardCount)}
 	}
 	var frame []byte
-	g.readHistoryPage(q, history, func(page *reader.HistoryPage) error {
+	g.readHistoryPage(q, history, func(page *ledgerclient.HistoryPage) error {
 		batches, err := selectBatches(page.Batches, &selected)
 		frame = q.encodeReply(&kiwarav1.ServerMessage{Body: &kiwarav1.ServerMessage_History{History: &kiwarav1.History{
 			Batch: q.batch, Batches: batches, NextBatch: getNextBatch(page, request.NewestFirst),
@@ -100,7 +100,7 @@ func (g *Gateway) readOrderStatus(q *query, request *kiwarav1.GetOrderStatus) *k
 	if failure := q.session.checkTrader(request.Trader); failure != nil {
 		return failure
 	}
-	g.ledger.ReadOpenOrder(q.batch, protocol.TraderID(request.Trader), request.ClientOrderId, onRead(q, func(orders []wire.OpenOrder) {
+	g.ledger.ReadOpenOrder(q.batch, protocol.TraderID(request.Trader), request.ClientOrderId, onRead(q, func(orders []ledgerrpc.OpenOrder) {
 		if len(orders) == 0 {
 			g.searchOrder(q, request, min(cmp.Or(request.LastBatch, q.batch), q.batch), maxOrderSearchPages)
 			return
@@ -122,11 +122,11 @@ func (q *query) replyOrderStatus(status *kiwarav1.OrderStatus) {
 func (g *Gateway) searchOrder(q *query, request *kiwarav1.GetOrderStatus, lastBatch uint64, pageCount int) {
 	trader := protocol.TraderID(request.Trader)
 	shard := protocol.ShardOf(trader, g.network.Parameters.ShardCount)
-	history := reader.HistoryQuery{
+	history := ledgerclient.HistoryQuery{
 		Traders: []protocol.TraderID{trader}, Shards: []int{shard}, LastBatch: lastBatch, NewestFirst: true, EndedOrderID: &request.ClientOrderId,
 	}
 	var status *kiwarav1.OrderStatus
-	g.readHistoryPage(q, history, func(page *reader.HistoryPage) error {
+	g.readHistoryPage(q, history, func(page *ledgerclient.HistoryPage) error {
 		if len(page.Batches) == 0 {
 			status = &kiwarav1.OrderStatus{NextBatch: getNextBatch(page, true)}
 			return nil

@@ -3,9 +3,9 @@ package gateway
 import (
 	"cmp"
 
-	"kiwara.example/kiwara/internal/ledger/reader"
-	"kiwara.example/kiwara/internal/ledger/wire"
+	"kiwara.example/kiwara/internal/gateway/ledgerclient"
 	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
 	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
 )
 
@@ -15,7 +15,7 @@ func (g *Gateway) readTrader(q *query, request *kiwarav1.GetTrader) *kiwarav1.Er
 	if failure := q.session.checkTrader(request.Trader); failure != nil {
 		return failure
 	}
-	g.ledger.ReadTrader(q.batch, protocol.TraderID(request.Trader), replyOnRead(q, func(trader wire.Trader) *kiwarav1.ServerMessage {
+	g.ledger.ReadTrader(q.batch, protocol.TraderID(request.Trader), replyOnRead(q, func(trader ledgerrpc.Trader) *kiwarav1.ServerMessage {
 		return &kiwarav1.ServerMessage{Body: &kiwarav1.ServerMessage_Trader{Trader: &kiwarav1.Trader{
 			Batch: q.batch, Keys: convertEach(trader.Keys, convertKey), Accounts: convertEach(trader.Accounts, convertAccountRange),
 		}}}
@@ -30,7 +30,7 @@ func (g *Gateway) readBalances(q *query, request *kiwarav1.GetBalances) *kiwarav
 		return failure
 	}
 	trader, accounts := protocol.TraderID(request.Trader), sortIDs[protocol.AccountID](request.Accounts)
-	g.ledger.ReadBalances(q.batch, trader, accounts, replyOnRead(q, func(balances []wire.Balance) *kiwarav1.ServerMessage {
+	g.ledger.ReadBalances(q.batch, trader, accounts, replyOnRead(q, func(balances []ledgerrpc.Balance) *kiwarav1.ServerMessage {
 		return &kiwarav1.ServerMessage{Body: &kiwarav1.ServerMessage_Balances{Balances: &kiwarav1.Balances{
 			Batch: q.batch, Balances: convertEach(balances, convertBalance),
 		}}}
@@ -48,8 +48,8 @@ func (g *Gateway) readOpenOrders(q *query, request *kiwarav1.GetOpenOrders) *kiw
 		q.batch = *request.Batch
 	}
 	// One more order than the page holds tells where the next page starts.
-	limit := min(int(cmp.Or(request.Limit, defaultOpenOrdersLimit)), wire.MaxReplyRows-1)
-	buildPage := func(orders []wire.OpenOrder) *kiwarav1.ServerMessage {
+	limit := min(int(cmp.Or(request.Limit, defaultOpenOrdersLimit)), ledgerrpc.MaxReplyRows-1)
+	buildPage := func(orders []ledgerrpc.OpenOrder) *kiwarav1.ServerMessage {
 		page := &kiwarav1.OpenOrders{Batch: q.batch, Orders: convertEach(orders[:min(len(orders), limit)], convertOpenOrder)}
 		if len(orders) > limit {
 			page.NextOrderId = &orders[limit].ClientOrderID
@@ -61,7 +61,7 @@ func (g *Gateway) readOpenOrders(q *query, request *kiwarav1.GetOpenOrders) *kiw
 }
 
 func (g *Gateway) readMarket(q *query, request *kiwarav1.GetMarket) {
-	g.ledger.ReadMarket(q.batch, protocol.InstrumentID(request.Instrument), replyOnRead(q, func(listing wire.Listing) *kiwarav1.ServerMessage {
+	g.ledger.ReadMarket(q.batch, protocol.InstrumentID(request.Instrument), replyOnRead(q, func(listing ledgerrpc.Listing) *kiwarav1.ServerMessage {
 		return &kiwarav1.ServerMessage{Body: &kiwarav1.ServerMessage_Market{Market: &kiwarav1.Market{
 			Batch: q.batch, Instrument: request.Instrument, Data: convertMarketData(&listing.Latest.MarketData),
 			LastAuction: convertMarketData(&listing.Auction.MarketData), LastAuctionBatch: listing.Auction.Batch,
@@ -92,7 +92,7 @@ func (g *Gateway) readCatalog(q *query) {
 	if cache.waiters = append(cache.waiters, q); len(cache.waiters) > 1 {
 		return
 	}
-	g.ledger.ReadCatalog(batch, func(catalog reader.Catalog, err error) {
+	g.ledger.ReadCatalog(batch, func(catalog ledgerclient.Catalog, err error) {
 		waiters := cache.waiters
 		if cache.waiters = nil; err == nil {
 			cache.message = convertCatalog(batch, catalog)

@@ -6,8 +6,8 @@ import (
 	"slices"
 	"time"
 
-	"kiwara.example/kiwara/internal/ledger/reader"
-	"kiwara.example/kiwara/internal/ledger/wire"
+	"kiwara.example/kiwara/internal/gateway/ledgerclient"
+	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
 )
 
 const (
@@ -36,7 +36,7 @@ func (q *replayQueue) takeGroup() (group []*stream) {
 	q.waiting = slices.DeleteFunc(q.waiting, func(candidate *stream) bool {
 		totalIDCount := idCount + len(candidate.selection.traders) + len(candidate.selection.instruments)
 		distance := max(position, candidate.position) - min(position, candidate.position)
-		if len(group) > 0 && (distance > maxReplayGroupDistance || totalIDCount > wire.MaxQueryIDs) {
+		if len(group) > 0 && (distance > maxReplayGroupDistance || totalIDCount > ledgerrpc.MaxQueryIDs) {
 			return false
 		}
 		group, idCount = append(group, candidate), totalIDCount
@@ -54,7 +54,7 @@ func (g *Gateway) queueReplayIfBehind(candidate *stream) {
 	switch recent, old := &g.publisher.recentReplays, &g.publisher.oldReplays; {
 	case candidate.session.connection.QueuedBytes() > maxReplayQueuedBytes:
 		g.environment.After(replayRetryDelay, func() { g.continueReplays(candidate) })
-	case g.publisher.publishedBatch-candidate.position <= wire.RecentHistoryBatches:
+	case g.publisher.publishedBatch-candidate.position <= ledgerrpc.RecentHistoryBatches:
 		recent.waiting = append(recent.waiting, candidate)
 	default:
 		old.waiting = append(old.waiting, candidate)
@@ -85,13 +85,13 @@ func (g *Gateway) continueReplays(streams ...*stream) {
 // replayPage sends the next page of history to group, if it can be read, and
 // calls done after returning.
 func (g *Gateway) replayPage(group []*stream, done func()) {
-	query := reader.HistoryQuery{FirstBatch: math.MaxUint64, LastBatch: g.publisher.publishedBatch}
+	query := ledgerclient.HistoryQuery{FirstBatch: math.MaxUint64, LastBatch: g.publisher.publishedBatch}
 	for _, replayed := range group {
 		query.Traders, query.Instruments = append(query.Traders, replayed.selection.traders...), append(query.Instruments, replayed.selection.instruments...)
 		query.FirstBatch = min(query.FirstBatch, replayed.position+1)
 		query.AllInstruments = query.AllInstruments || replayed.needsTickers()
 	}
-	g.ledger.ReadHistory(query, func(page reader.HistoryPage, err error) {
+	g.ledger.ReadHistory(query, func(page ledgerclient.HistoryPage, err error) {
 		if err != nil {
 			g.environment.After(replayRetryDelay, done)
 			return
@@ -118,7 +118,7 @@ func (g *Gateway) replayPage(group []*stream, done func()) {
 
 // encodeReplay returns the frames of page up to lastBatch. It runs off the event loop,
 // which does not change the position of a replaying stream meanwhile.
-func encodeReplay(page *reader.HistoryPage, group []*stream) (deliveries []delivery, lastBatch uint64, err error) {
+func encodeReplay(page *ledgerclient.HistoryPage, group []*stream) (deliveries []delivery, lastBatch uint64, err error) {
 	frameBytes := 0
 	for _, batch := range page.Batches {
 		if frameBytes > maxReplayFrameBytes {

@@ -7,18 +7,18 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"kiwara.example/kiwara/internal/gateway/gatewaytest"
-	"kiwara.example/kiwara/internal/ledger/wire"
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/node/nodetest"
 	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
 	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
 )
 
 func TestGatewayReceivesOnlyTheSectionsOfItsStreams(t *testing.T) {
 	cluster, receivedTraders := gatewaytest.StartCluster(t), map[uint32]bool{}
 	cluster.Intercept = func(packet *nodetest.Packet) bool {
-		if packet.Kind == wire.KindExcerpt && packet.To == node.Gateway(1) {
-			excerpt, err := wire.DecodeExcerpt(packet.Payload)
+		if packet.Kind == ledgerrpc.KindExcerpt && packet.To == node.Gateway(1) {
+			excerpt, err := ledgerrpc.DecodeExcerpt(packet.Payload)
 			require.NoError(t, err)
 			for _, slice := range excerpt.Slices {
 				for sections := protocol.NewSliceReader(slice.Data); sections.Next(); {
@@ -65,7 +65,7 @@ func TestStreamsThatResumeTogetherShareTheirReads(t *testing.T) {
 	client := connectClient(t, cluster, 0, 1, 2)
 	fillBatch := client.settleTrade(1)
 	cluster.Intercept = func(packet *nodetest.Packet) bool {
-		if packet.Kind == wire.KindQuery {
+		if packet.Kind == ledgerrpc.KindQuery {
 			queryCount++
 		}
 		return true
@@ -94,6 +94,6 @@ func TestNewStreamGetsTheTickersOfABatchThatAnOlderFilterSelected(t *testing.T) 
 }
 
 func dropFilterChanges(packet *nodetest.Packet) bool {
-	subscription, _ := wire.DecodeSubscription(packet.Payload)
-	return packet.Kind != wire.KindSubscription || subscription.Batch != 0
+	subscription, _ := ledgerrpc.DecodeSubscription(packet.Payload)
+	return packet.Kind != ledgerrpc.KindSubscription || subscription.Batch != 0
 }

@@ -3,8 +3,8 @@ package gateway
 import (
 	"time"
 
+	"kiwara.example/kiwara/internal/crypto/signature"
 	"kiwara.example/kiwara/internal/node"
-	"kiwara.example/kiwara/internal/signature"
 	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
 )
 

@@ -8,13 +8,13 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 
-	"kiwara.example/kiwara/internal/fixture"
 	"kiwara.example/kiwara/internal/gateway"
 	"kiwara.example/kiwara/internal/gateway/gatewaytest"
-	"kiwara.example/kiwara/internal/ledger/wire"
+	"kiwara.example/kiwara/internal/lab/fixture"
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/node/nodetest"
 	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
 	"kiwara.example/kiwara/internal/protocol/protocoltest"
 	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
 )
@@ -113,7 +113,7 @@ func TestLaggingGatewayDoesNotRejectANewKey(t *testing.T) {
 	cluster := gatewaytest.StartCluster(t)
 	owner, delegate, key := connectClient(t, cluster, 0, 1), connectClient(t, cluster, 1), protocoltest.DeriveKey("trade-only", 1)
 	cluster.Intercept = func(packet *nodetest.Packet) bool {
-		return packet.Kind != wire.KindProgress || packet.To != node.Gateway(1)
+		return packet.Kind != ledgerrpc.KindProgress || packet.To != node.Gateway(1)
 	}
 	owner.settleOperations(1, protocol.Operation{Kind: protocol.OperationAddKey, Key: key.PublicKey()})
 	request := cluster.NewAuthenticate(delegate.hello, 1, key).GetAuthenticate()

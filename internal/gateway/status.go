@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"kiwara.example/kiwara/internal/ledger/wire"
 	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
 	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
 )
 
@@ -21,7 +21,7 @@ type recentBatch struct {
 	cutAt, settledAt time.Duration
 	// resultSigners and summary are nil until the batch has settled.
 	resultSigners []uint32
-	summary       *wire.Summary
+	summary       *ledgerrpc.Summary
 }
 
 func (r *recentBatches) recordCut(certificate *protocol.CutCertificate, now time.Duration) {

@@ -6,9 +6,9 @@ import (
 	"slices"
 	"time"
 
-	"kiwara.example/kiwara/internal/ledger/wire"
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
 )
 
 const (
@@ -22,7 +22,7 @@ const (
 // missing or verified against its header, which is trusted only once the bundle
 // has signatures.
 type assembly struct {
-	wire.Bundle
+	ledgerrpc.Bundle
 	certifiedAt time.Duration
 	// certifiedBy is the peer that sent the certificate.
 	certifiedBy node.ID
@@ -33,11 +33,11 @@ type assembly struct {
 }
 
 func (n *Node) newAssembly() *assembly {
-	return &assembly{Bundle: wire.Bundle{Slices: make([]wire.Slice, len(n.shards))}}
+	return &assembly{Bundle: ledgerrpc.Bundle{Slices: make([]ledgerrpc.Slice, len(n.shards))}}
 }
 
 func (a *assembly) isComplete() bool {
-	return a.HasSignatures() && !slices.ContainsFunc(a.Slices, func(slice wire.Slice) bool { return slice.Data == nil })
+	return a.HasSignatures() && !slices.ContainsFunc(a.Slices, func(slice ledgerrpc.Slice) bool { return slice.Data == nil })
 }
 
 func (a *assembly) stopFetch() {
@@ -58,7 +58,7 @@ func (n *Node) getAssembly(batch uint64) *assembly {
 }
 
 func (n *Node) handleBundle(from node.ID, payload []byte) error {
-	bundle, err := wire.DecodeBundle(payload)
+	bundle, err := ledgerrpc.DecodeBundle(payload)
 	if err != nil {
 		return err
 	}
@@ -105,7 +105,7 @@ func (n *Node) addCertificate(from node.ID, assembly *assembly, certificate *pro
 }
 
 // addSlices verifies and keeps those slices of bundle that assembly lacks.
-func (n *Node) addSlices(from node.ID, assembly *assembly, bundle *wire.Bundle) error {
+func (n *Node) addSlices(from node.ID, assembly *assembly, bundle *ledgerrpc.Bundle) error {
 	for _, slice := range bundle.Slices {
 		index, hosted := slices.BinarySearch(n.shards, slice.Shard)
 		if !hosted || assembly.Slices[index].Data != nil {

@@ -1,6 +1,6 @@
 package ledger
 
-import "kiwara.example/kiwara/internal/ledger/wire"
+import "kiwara.example/kiwara/internal/protocol/ledgerrpc"
 
 // backfillStepBatches is the number of skipped batches fetched per tick. It keeps
 // the backfill from delaying the syncs of current batches.
@@ -13,7 +13,7 @@ func (n *Node) advanceBackfill() {
 	if n.backfilling || len(gaps) == 0 {
 		return
 	}
-	var bundles []*wire.Bundle
+	var bundles []*ledgerrpc.Bundle
 	for offset := range min(gaps[0].Count, backfillStepBatches) {
 		batch := gaps[0].FirstBatch + offset
 		if batch > n.acceptedBatch {
@@ -31,7 +31,7 @@ func (n *Node) advanceBackfill() {
 	}
 }
 
-func (n *Node) storeBackfill(bundles []*wire.Bundle) {
+func (n *Node) storeBackfill(bundles []*ledgerrpc.Bundle) {
 	n.backfilling = true
 	var err error
 	n.fileQueue.Run(func() { err = n.store.archive.Backfill(bundles) }, func() {

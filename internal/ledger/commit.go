@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"time"
 
-	"kiwara.example/kiwara/internal/ledger/wire"
 	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
 )
 
 // diskRetryInterval is the delay before a failed sync or open is repeated.
@@ -60,7 +60,7 @@ func (n *Node) startCommit() {
 }
 
 // writeBundles appends bundles, and calls done once a sync has succeeded.
-func (n *Node) writeBundles(bundles []*wire.Bundle, done func()) {
+func (n *Node) writeBundles(bundles []*ledgerrpc.Bundle, done func()) {
 	var err error
 	n.commitQueue.Run(func() {
 		for _, bundle := range bundles {
@@ -76,7 +76,7 @@ func (n *Node) writeBundles(bundles []*wire.Bundle, done func()) {
 	})
 }
 
-func (n *Node) finishCommit(bundles []*wire.Bundle) {
+func (n *Node) finishCommit(bundles []*ledgerrpc.Bundle) {
 	n.durableBatch, n.committing = bundles[len(bundles)-1].Batch(), false
 	n.announceCommit(bundles[0].Batch())
 	for _, bundle := range bundles {
@@ -94,7 +94,7 @@ func (n *Node) setDiskErr(err error) {
 
 // applyBundle is queued in the same event as the announcement of its batch, so
 // it precedes every read of that batch in the state queue.
-func (n *Node) applyBundle(bundle *wire.Bundle) {
+func (n *Node) applyBundle(bundle *ledgerrpc.Bundle) {
 	var err error
 	startedAt := n.environment.Now()
 	n.stateQueue.Run(func() { err = n.store.applyBundle(bundle) }, func() {

@@ -9,14 +9,14 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"kiwara.example/kiwara/internal/eventloop"
 	"kiwara.example/kiwara/internal/ledger/ledgertest"
-	"kiwara.example/kiwara/internal/ledger/wire"
-	"kiwara.example/kiwara/internal/metrics"
 	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/node/eventloop"
+	"kiwara.example/kiwara/internal/node/metrics"
+	"kiwara.example/kiwara/internal/platform/storage"
 	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
 	"kiwara.example/kiwara/internal/protocol/protocoltest"
-	"kiwara.example/kiwara/internal/storage"
 )
 
 // BenchmarkCommit measures the time from receiving a certified batch to announcing it, on a real disk.
@@ -32,7 +32,7 @@ func BenchmarkCommit(b *testing.B) {
 			loop := eventloop.New(eventloop.Config{
 				Logger: slog.New(slog.DiscardHandler), Metrics: metrics.NewRegistry(),
 				Send: func(to node.ID, message node.Message) {
-					if progress, err := wire.DecodeProgress(message.Payload); to == node.Gateway(0) && err == nil {
+					if progress, err := ledgerrpc.DecodeProgress(message.Payload); to == node.Gateway(0) && err == nil {
 						announcedBatches <- progress.DurableBatch
 					}
 				},

@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"kiwara.example/kiwara/internal/ledger/wire"
 	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
 )
 
 const (
@@ -56,7 +56,7 @@ func (n *Node) fetchMissing(batch uint64, assembly *assembly, attempt int) {
 	isRecent := batch+n.network.Parameters.MaxUnsettledBatches >= n.certifiedBatch
 	if isRecent {
 		timeout = matcherFetchTimeout
-		n.environment.Send(n.chooseMatcher(assembly, attempt), wire.Fetch{Batch: batch, Shards: n.listMissingShards(assembly)}.Message())
+		n.environment.Send(n.chooseMatcher(assembly, attempt), ledgerrpc.Fetch{Batch: batch, Shards: n.listMissingShards(assembly)}.Message())
 		n.environment.Metrics().AddCounter("ledger_matcher_fetches", 1)
 	}
 	if !isRecent || attempt >= n.network.MaxFaulty() {
@@ -108,7 +108,7 @@ func (n *Node) fetchFromSiblings(batch uint64, assembly *assembly, attempt int) 
 	}
 	for sibling, shards := range shardsByLedger {
 		if len(shards) > 0 {
-			n.environment.Send(node.Ledger(sibling), wire.Fetch{Batch: batch, Shards: shards}.Message())
+			n.environment.Send(node.Ledger(sibling), ledgerrpc.Fetch{Batch: batch, Shards: shards}.Message())
 			n.environment.Metrics().AddCounter("ledger_fetches", 1)
 		}
 	}

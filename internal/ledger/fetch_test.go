@@ -8,17 +8,17 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"kiwara.example/kiwara/internal/ledger/ledgertest"
-	"kiwara.example/kiwara/internal/ledger/wire"
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/node/nodetest"
 	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
 )
 
 // pushedSliceBytes is too large to be attached to a certificate.
 const pushedSliceBytes = 1 << 20
 
 // enlargeSlice certifies bundle with more than sliceBytes of outcomes as the slice of shard 0.
-func (h *harness) enlargeSlice(bundle *wire.Bundle, sliceBytes int) *wire.Bundle {
+func (h *harness) enlargeSlice(bundle *ledgerrpc.Bundle, sliceBytes int) *ledgerrpc.Bundle {
 	outcome := protocol.Record{Kind: protocol.RecordOutcome, Outcome: protocol.Outcome{Status: protocol.OutcomeUnrevealed}}
 	record, shardSlices := outcome.Append(nil), ledgertest.ListSlices(bundle)
 	shardSlices[0] = protocol.AppendSection(protocol.AppendSliceHeader(nil), protocol.SectionTrader, 4, slices.Repeat(record, sliceBytes/len(record)+1))
@@ -26,7 +26,7 @@ func (h *harness) enlargeSlice(bundle *wire.Bundle, sliceBytes int) *wire.Bundle
 }
 
 // generateLargeBatch may be followed only by other large batches, because it drops the records of shard 0.
-func (h *harness) generateLargeBatch(sliceBytes int) *wire.Bundle {
+func (h *harness) generateLargeBatch(sliceBytes int) *ledgerrpc.Bundle {
 	bundle := h.GenerateBatch()
 	if bundle.Batch() > 1 {
 		bundle.Certificate.Header.Previous = h.Bundles[bundle.Batch()-2].Certificate.Header.Digest(h.Network)
@@ -86,7 +86,7 @@ func TestTwoMatchersThatOfferAndSendNoSlicesAreReplaced(t *testing.T) {
 func TestSmallSlicesNeedNoFetchWithTwoSilentMatchers(t *testing.T) {
 	h := newHarness(t)
 	h.Intercept = func(packet *nodetest.Packet) bool {
-		require.NotEqual(t, wire.KindFetch, packet.Kind)
+		require.NotEqual(t, ledgerrpc.KindFetch, packet.Kind)
 		return packet.From != node.Matcher(0) && packet.From != node.Matcher(1)
 	}
 	h.settleBatches(3, promptTimeout)

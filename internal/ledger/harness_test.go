@@ -7,14 +7,14 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"kiwara.example/kiwara/internal/ledger/feed"
+	"kiwara.example/kiwara/internal/gateway/ledgerclient"
 	"kiwara.example/kiwara/internal/ledger/ledgertest"
-	"kiwara.example/kiwara/internal/ledger/reader"
-	"kiwara.example/kiwara/internal/ledger/wire"
+	"kiwara.example/kiwara/internal/matcher/feed"
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/node/nodetest"
+	"kiwara.example/kiwara/internal/platform/storage/memoryfs"
+	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
 	"kiwara.example/kiwara/internal/protocol/protocoltest"
-	"kiwara.example/kiwara/internal/storage/memoryfs"
 )
 
 const (
@@ -33,7 +33,7 @@ type harness struct {
 	feeds  []*feed.Feed
 	nodes  []*Node
 	disks  []*memoryfs.Disk
-	reader *reader.Reader
+	reader *ledgerclient.Reader
 }
 
 type feedCore struct{ feed *feed.Feed }
@@ -45,7 +45,7 @@ func (c feedCore) HandleMessage(from node.ID, message node.Message) {
 	c.feed.HandleMessage(from, message)
 }
 
-type readerCore struct{ *reader.Reader }
+type readerCore struct{ *ledgerclient.Reader }
 
 func (readerCore) Status() node.Status { return node.Status{} }
 
@@ -89,30 +89,30 @@ func (h *harness) startReader() {
 		}
 	}
 	h.StartNode(node.Gateway(0), func(environment *nodetest.Environment) node.Core {
-		h.reader = reader.New(environment, h.Network, 0, takeBatches)
+		h.reader = ledgerclient.New(environment, h.Network, 0, takeBatches)
 		return readerCore{h.reader}
 	})
-	h.reader.UpdateFilter(func(filter *wire.Filter) bool {
-		*filter = wire.Filter{Traders: bytes.Repeat([]byte{0xff}, 256), AllInstruments: true}
+	h.reader.UpdateFilter(func(filter *ledgerrpc.Filter) bool {
+		*filter = ledgerrpc.Filter{Traders: bytes.Repeat([]byte{0xff}, 256), AllInstruments: true}
 		return true
 	})
 	require.True(h.t, h.RunUntil(recoveryTimeout, h.reader.IsReady))
 	h.RunFor(promptTimeout)
 }
 
-func (h *harness) addResult(matcher int, bundle *wire.Bundle) {
+func (h *harness) addResult(matcher int, bundle *ledgerrpc.Bundle) {
 	shardSlices := ledgertest.ListSlices(bundle)
-	h.feeds[matcher].AddResult(bundle.Certificate.Header, shardSlices, wire.NewSliceTree(h.Network, shardSlices))
+	h.feeds[matcher].AddResult(bundle.Certificate.Header, shardSlices, ledgerrpc.NewSliceTree(h.Network, shardSlices))
 }
 
-func (h *harness) publishBatch(bundle *wire.Bundle) {
+func (h *harness) publishBatch(bundle *ledgerrpc.Bundle) {
 	for matcher := range h.feeds {
 		h.addResult(matcher, bundle)
 	}
 	h.publishCertificate(bundle)
 }
 
-func (h *harness) publishCertificate(bundle *wire.Bundle) {
+func (h *harness) publishCertificate(bundle *ledgerrpc.Bundle) {
 	for _, matcherFeed := range h.feeds {
 		matcherFeed.AddCertificate(bundle.Certificate)
 	}

@@ -7,10 +7,10 @@ import (
 	"time"
 
 	"kiwara.example/kiwara/internal/ledger/state"
-	"kiwara.example/kiwara/internal/ledger/wire"
 	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/platform/storage"
 	"kiwara.example/kiwara/internal/protocol"
-	"kiwara.example/kiwara/internal/storage"
+	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
 )
 
 const (
@@ -82,11 +82,11 @@ func (n *Node) advanceDownload() {
 
 func (n *Node) startDownload(batch uint64) {
 	n.download = &download{
-		batch: batch, firstQueryID: wire.NewRandomID(n.environment),
+		batch: batch, firstQueryID: ledgerrpc.NewRandomID(n.environment),
 		shards: make([]shardDownload, len(n.shards)), deadline: n.environment.Now() + downloadTimeout,
 	}
 	for i, shard := range n.shards {
-		query := wire.Query{ID: n.download.firstQueryID + uint64(i), Kind: wire.QuerySnapshot, Shard: shard, Batch: batch}
+		query := ledgerrpc.Query{ID: n.download.firstQueryID + uint64(i), Kind: ledgerrpc.QuerySnapshot, Shard: shard, Batch: batch}
 		n.download.shards[i].awaitedSiblings = n.listSiblings(shard)
 		for _, sibling := range n.download.shards[i].awaitedSiblings {
 			n.environment.Send(node.Ledger(sibling), query.Message())
@@ -95,7 +95,7 @@ func (n *Node) startDownload(batch uint64) {
 }
 
 func (n *Node) handleReply(sibling int, payload []byte) error {
-	reply, err := wire.DecodeReply(payload)
+	reply, err := ledgerrpc.DecodeReply(payload)
 	if err != nil || n.download == nil || n.download.isComplete() {
 		return err
 	}
@@ -108,14 +108,14 @@ func (n *Node) handleReply(sibling int, payload []byte) error {
 }
 
 // addReply returns false if reply contradicts another sibling.
-func (d *shardDownload) addReply(sibling int, reply *wire.Reply) (isConsistent bool) {
+func (d *shardDownload) addReply(sibling int, reply *ledgerrpc.Reply) (isConsistent bool) {
 	index := slices.Index(d.awaitedSiblings, sibling)
 	if index < 0 {
 		return true
 	}
 	d.awaitedSiblings = slices.Delete(d.awaitedSiblings, index, index+1)
 	switch {
-	case reply.Status != wire.StatusOK:
+	case reply.Status != ledgerrpc.StatusOK:
 	case d.snapshot == nil:
 		d.snapshot = reply.Snapshot
 	default:

@@ -7,13 +7,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"kiwara.example/kiwara/internal/gateway/ledgerclient"
 	"kiwara.example/kiwara/internal/ledger/archive"
-	"kiwara.example/kiwara/internal/ledger/reader"
-	"kiwara.example/kiwara/internal/ledger/wire"
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/node/nodetest"
+	"kiwara.example/kiwara/internal/platform/storage/memoryfs"
 	"kiwara.example/kiwara/internal/protocol"
-	"kiwara.example/kiwara/internal/storage/memoryfs"
+	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
 )
 
 // newSlowReplayHarness returns a long history that node 0 takes seconds to fetch.
@@ -21,7 +21,7 @@ func newSlowReplayHarness(t *testing.T, batchCount int) *harness {
 	h := newHarness(t)
 	h.settleBatches(batchCount, promptTimeout)
 	h.Intercept = func(packet *nodetest.Packet) bool {
-		if packet.From.Role == node.RoleLedger && packet.To == node.Ledger(0) && packet.Kind == wire.KindBundle {
+		if packet.From.Role == node.RoleLedger && packet.To == node.Ledger(0) && packet.Kind == ledgerrpc.KindBundle {
 			packet.Delay = batchInterval * 3 / 4
 		}
 		return true
@@ -31,7 +31,7 @@ func newSlowReplayHarness(t *testing.T, batchCount int) *harness {
 
 func TestWipedNodeServesBeforeItHasTheHistory(t *testing.T) {
 	h := newSlowReplayHarness(t, 600)
-	query := reader.HistoryQuery{Traders: []protocol.TraderID{2, 4}, LastBatch: 600}
+	query := ledgerclient.HistoryQuery{Traders: []protocol.TraderID{2, 4}, LastBatch: 600}
 	expectedHistory, _ := h.readAllHistory(query)
 	expectedState := h.nodes[0].store.state.AppendSnapshot(nil)
 

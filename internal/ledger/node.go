@@ -25,10 +25,10 @@ import (
 	"fmt"
 	"time"
 
-	"kiwara.example/kiwara/internal/ledger/wire"
 	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/platform/storage"
 	"kiwara.example/kiwara/internal/protocol"
-	"kiwara.example/kiwara/internal/storage"
+	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
 )
 
 // Config identifies a ledger node and its disk.
@@ -42,7 +42,7 @@ type Config struct {
 
 // Node implements node.Core.
 type Node struct {
-	environment *wire.Fragmenter
+	environment *ledgerrpc.Fragmenter
 	config      Config
 	network     *protocol.Network
 	shards      []int
@@ -74,7 +74,7 @@ type Node struct {
 	// damaged batches and backfills skipped ones.
 	assemblies, repairs, backfills map[uint64]*assembly
 	// uncommitted holds the accepted batches that wait for the running commit.
-	uncommitted []*wire.Bundle
+	uncommitted []*ledgerrpc.Bundle
 	committing  bool
 	// diskErr is set while opening or syncing the log fails.
 	diskErr error
@@ -97,7 +97,7 @@ type Node struct {
 	// pushMatcher is the index of the matcher that this node subscribes to.
 	pushMatcher int
 	// subscriptions is keyed by gateway. Its values are immutable.
-	subscriptions map[int]*wire.Subscription
+	subscriptions map[int]*ledgerrpc.Subscription
 	// ignored holds the peers that sent invalid data since the last tick.
 	ignored map[node.ID]bool
 	// fetchSiblings holds, for each shard, the node that last served it.
@@ -109,9 +109,9 @@ type Node struct {
 
 // New returns a node that has not yet read its disk.
 func New(environment node.Environment, config Config) *Node {
-	shards, stateQueue := wire.ListHostedShards(config.Network, config.Index), environment.NewQueue()
+	shards, stateQueue := ledgerrpc.ListHostedShards(config.Network, config.Index), environment.NewQueue()
 	return &Node{
-		environment:   wire.NewFragmenter(environment, config.Network.MaxFaulty()),
+		environment:   ledgerrpc.NewFragmenter(environment, config.Network.MaxFaulty()),
 		config:        config,
 		network:       config.Network,
 		shards:        shards,
@@ -129,7 +129,7 @@ func New(environment node.Environment, config Config) *Node {
 		queuedQueries: map[queryKey]bool{},
 		queuedFetches: map[fetchKey]int{},
 		connected:     map[node.ID]bool{},
-		subscriptions: map[int]*wire.Subscription{},
+		subscriptions: map[int]*ledgerrpc.Subscription{},
 		ignored:       map[node.ID]bool{},
 		fetchSiblings: map[int]int{},
 	}
@@ -152,15 +152,15 @@ func (n *Node) dispatchMessage(from node.ID, message node.Message) error {
 	switch message, isComplete := n.environment.Reassemble(from, message); {
 	case !isComplete:
 		return nil
-	case message.Kind == wire.KindBundle && from.Role != node.RoleGateway:
+	case message.Kind == ledgerrpc.KindBundle && from.Role != node.RoleGateway:
 		return n.handleBundle(from, message.Payload)
-	case message.Kind == wire.KindFetch && from.Role != node.RoleGateway:
+	case message.Kind == ledgerrpc.KindFetch && from.Role != node.RoleGateway:
 		return n.handleFetch(from, message.Payload)
-	case message.Kind == wire.KindSubscription && from.Role == node.RoleGateway:
+	case message.Kind == ledgerrpc.KindSubscription && from.Role == node.RoleGateway:
 		return n.handleSubscription(from, message.Payload)
-	case message.Kind == wire.KindQuery && from.Role != node.RoleMatcher:
+	case message.Kind == ledgerrpc.KindQuery && from.Role != node.RoleMatcher:
 		return n.handleQuery(from, message.Payload)
-	case message.Kind == wire.KindReply && from.Role == node.RoleLedger:
+	case message.Kind == ledgerrpc.KindReply && from.Role == node.RoleLedger:
 		return n.handleReply(from.Index, message.Payload)
 	}
 	return fmt.Errorf("message kind %d is not expected from a %s", message.Kind, from.Role)

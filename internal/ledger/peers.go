@@ -3,8 +3,8 @@ package ledger
 import (
 	"time"
 
-	"kiwara.example/kiwara/internal/ledger/wire"
 	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
 )
 
 // HandleConnection implements node.Core.
@@ -20,7 +20,7 @@ func (n *Node) HandleConnection(peer node.ID, connected bool) {
 		n.sendProgress(peer)
 	}
 	if connected && peer.Role != node.RoleGateway {
-		n.environment.Send(peer, wire.Fetch{Batch: n.certifiedBatch}.Message())
+		n.environment.Send(peer, ledgerrpc.Fetch{Batch: n.certifiedBatch}.Message())
 	}
 }
 
@@ -72,7 +72,7 @@ func (n *Node) announceTo(role node.Role, peerCount int) {
 }
 
 func (n *Node) sendProgress(peer node.ID) {
-	n.environment.Send(peer, wire.Progress{
+	n.environment.Send(peer, ledgerrpc.Progress{
 		Incarnation: n.incarnation, DurableBatch: n.durableBatch, CertifiedBatch: n.certifiedBatch, Subscribed: peer == node.Matcher(n.pushMatcher),
 	}.Message())
 }
@@ -109,7 +109,7 @@ func (n *Node) runTickIfDue() {
 // per shard, for their latest certificate. Each call chooses other peers.
 func (n *Node) pollCertificate() {
 	n.pollCount++
-	poll := wire.Fetch{Batch: n.certifiedBatch}.Message()
+	poll := ledgerrpc.Fetch{Batch: n.certifiedBatch}.Message()
 	matcher := n.pollCount * (n.network.MaxFaulty() + 1)
 	for range n.network.MaxFaulty() + 1 {
 		matcher = n.findConnectedMatcher(matcher + 1)

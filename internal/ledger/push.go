@@ -5,8 +5,8 @@ import (
 	"maps"
 	"slices"
 
-	"kiwara.example/kiwara/internal/ledger/wire"
 	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
 )
 
 // maxInlineValidationBytes is the size up to which validating a batch costs less than waking a thread.
@@ -19,13 +19,13 @@ type push struct {
 }
 
 // validateAndPush validates bundles, sends their excerpts to the subscribed gateways, and calls done.
-func (n *Node) validateAndPush(bundles []*wire.Bundle, done func()) {
+func (n *Node) validateAndPush(bundles []*ledgerrpc.Bundle, done func()) {
 	subscriptions, settledBatch := maps.Clone(n.subscriptions), n.getProvenSettledBatch()
 	var pushes []push
 	var err error
 	work := func() {
 		for i := 0; i < len(bundles) && err == nil; i++ {
-			var excerpt *wire.Excerpt
+			var excerpt *ledgerrpc.Excerpt
 			if excerpt, err = n.store.validator.Validate(bundles[i]); err == nil && bundles[i].Batch() > settledBatch {
 				pushes = appendPushes(pushes, excerpt, subscriptions)
 			}
@@ -49,7 +49,7 @@ func (n *Node) validateAndPush(bundles []*wire.Bundle, done func()) {
 	finish()
 }
 
-func appendPushes(pushes []push, excerpt *wire.Excerpt, subscriptions map[int]*wire.Subscription) []push {
+func appendPushes(pushes []push, excerpt *ledgerrpc.Excerpt, subscriptions map[int]*ledgerrpc.Subscription) []push {
 	for _, gateway := range slices.Sorted(maps.Keys(subscriptions)) {
 		pushes = append(pushes, push{node.Gateway(gateway), excerpt.Select(subscriptions[gateway]).Message()})
 	}
@@ -62,12 +62,12 @@ func (n *Node) getProvenSettledBatch() uint64 {
 }
 
 func (n *Node) handleSubscription(gateway node.ID, payload []byte) error {
-	subscription, err := wire.DecodeSubscription(payload)
+	subscription, err := ledgerrpc.DecodeSubscription(payload)
 	switch {
 	case err != nil:
 	case subscription.Batch != 0:
-		n.serveBatch(gateway, subscription.Batch, func(bundle *wire.Bundle) (node.Message, error) {
-			excerpt, err := wire.NewExcerpt(bundle.SelectShards(subscription.Shards), nil)
+		n.serveBatch(gateway, subscription.Batch, func(bundle *ledgerrpc.Bundle) (node.Message, error) {
+			excerpt, err := ledgerrpc.NewExcerpt(bundle.SelectShards(subscription.Shards), nil)
 			if err != nil {
 				return node.Message{}, err
 			}

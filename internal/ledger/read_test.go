@@ -8,15 +8,15 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"kiwara.example/kiwara/internal/ledger/reader"
-	"kiwara.example/kiwara/internal/ledger/wire"
+	"kiwara.example/kiwara/internal/gateway/ledgerclient"
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/node/nodetest"
 	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
 )
 
-func (h *harness) readBalances(batch uint64, trader protocol.TraderID, accounts ...protocol.AccountID) ([]wire.Balance, error) {
-	return awaitRead(h, func(done func([]wire.Balance, error)) { h.reader.ReadBalances(batch, trader, accounts, done) })
+func (h *harness) readBalances(batch uint64, trader protocol.TraderID, accounts ...protocol.AccountID) ([]ledgerrpc.Balance, error) {
+	return awaitRead(h, func(done func([]ledgerrpc.Balance, error)) { h.reader.ReadBalances(batch, trader, accounts, done) })
 }
 
 func TestReadsReflectTheNamedBatch(t *testing.T) {
@@ -26,40 +26,40 @@ func TestReadsReflectTheNamedBatch(t *testing.T) {
 		balances, err := h.readBalances(batch, 2, 5, 4, 5)
 		require.NoError(t, err)
 		require.Equal(t, h.ComputeBalances(batch, []protocol.AccountID{4, 5}), balances)
-		orders, err := awaitRead(h, func(done func([]wire.OpenOrder, error)) { h.reader.ReadOpenOrders(batch, 2, 0, 100, done) })
+		orders, err := awaitRead(h, func(done func([]ledgerrpc.OpenOrder, error)) { h.reader.ReadOpenOrders(batch, 2, 0, 100, done) })
 		require.NoError(t, err)
 		require.Equal(t, h.ComputeOpenOrders(batch, 2), orders)
 	}
 	_, err := h.readBalances(1, 2, 4)
-	require.ErrorIs(t, err, reader.ErrUnavailable)
+	require.ErrorIs(t, err, ledgerclient.ErrUnavailable)
 }
 
 func TestTraderCannotReadOtherAccounts(t *testing.T) {
 	h := newHarness(t)
 	for _, account := range []protocol.AccountID{6, 1 << 40} {
 		_, err := h.readBalances(0, 2, 4, account)
-		require.ErrorIs(t, err, reader.ErrNotOwner)
+		require.ErrorIs(t, err, ledgerclient.ErrNotOwner)
 	}
 }
 
 func TestReadTraderAndCatalog(t *testing.T) {
 	h := newHarness(t)
-	trader, err := awaitRead(h, func(done func(wire.Trader, error)) { h.reader.ReadTrader(0, 3, done) })
+	trader, err := awaitRead(h, func(done func(ledgerrpc.Trader, error)) { h.reader.ReadTrader(0, 3, done) })
 	require.NoError(t, err)
 	require.True(t, trader.HasKey(h.Genesis.Traders[3].Key))
-	require.Equal(t, []wire.AccountRange{{First: 6, Count: 2}}, trader.Accounts)
-	_, err = awaitRead(h, func(done func(wire.Trader, error)) { h.reader.ReadTrader(0, 99, done) })
-	require.ErrorIs(t, err, reader.ErrNotFound)
+	require.Equal(t, []ledgerrpc.AccountRange{{First: 6, Count: 2}}, trader.Accounts)
+	_, err = awaitRead(h, func(done func(ledgerrpc.Trader, error)) { h.reader.ReadTrader(0, 99, done) })
+	require.ErrorIs(t, err, ledgerclient.ErrNotFound)
 
-	catalog, err := awaitRead(h, func(done func(reader.Catalog, error)) { h.reader.ReadCatalog(0, done) })
+	catalog, err := awaitRead(h, func(done func(ledgerclient.Catalog, error)) { h.reader.ReadCatalog(0, done) })
 	require.NoError(t, err)
-	expectedListings := []wire.Listing{{ID: 0, Instrument: h.Genesis.Instruments[0]}, {ID: 1, Instrument: h.Genesis.Instruments[1]}}
-	require.Equal(t, reader.Catalog{Assets: h.Genesis.Assets, Listings: expectedListings}, catalog)
-	listing, err := awaitRead(h, func(done func(wire.Listing, error)) { h.reader.ReadMarket(0, 1, done) })
+	expectedListings := []ledgerrpc.Listing{{ID: 0, Instrument: h.Genesis.Instruments[0]}, {ID: 1, Instrument: h.Genesis.Instruments[1]}}
+	require.Equal(t, ledgerclient.Catalog{Assets: h.Genesis.Assets, Listings: expectedListings}, catalog)
+	listing, err := awaitRead(h, func(done func(ledgerrpc.Listing, error)) { h.reader.ReadMarket(0, 1, done) })
 	require.NoError(t, err)
 	require.Equal(t, expectedListings[1], listing)
-	_, err = awaitRead(h, func(done func(wire.Listing, error)) { h.reader.ReadMarket(0, 2, done) })
-	require.ErrorIs(t, err, reader.ErrNotFound)
+	_, err = awaitRead(h, func(done func(ledgerrpc.Listing, error)) { h.reader.ReadMarket(0, 2, done) })
+	require.ErrorIs(t, err, ledgerclient.ErrNotFound)
 }
 
 func TestReadsAvoidAnUnresponsiveReplica(t *testing.T) {
@@ -75,10 +75,10 @@ func TestReadsAvoidAnUnresponsiveReplica(t *testing.T) {
 }
 
 // readAllHistory follows the pages of query and describes each record, oldest batch first.
-func (h *harness) readAllHistory(query reader.HistoryQuery) (records []string, pageCount int) {
-	var batches []*reader.Batch
+func (h *harness) readAllHistory(query ledgerclient.HistoryQuery) (records []string, pageCount int) {
+	var batches []*ledgerclient.Batch
 	for complete := false; !complete; pageCount++ {
-		page, err := awaitRead(h, func(done func(reader.HistoryPage, error)) { h.reader.ReadHistory(query, done) })
+		page, err := awaitRead(h, func(done func(ledgerclient.HistoryPage, error)) { h.reader.ReadHistory(query, done) })
 		require.NoError(h.t, err)
 		if batches, complete = append(batches, page.Batches...), page.Complete; query.NewestFirst {
 			query.LastBatch = page.FirstBatch - 1
@@ -104,15 +104,15 @@ func TestHistoryHoldsExactlyTheRequestedSections(t *testing.T) {
 	h.settleBatches(600, promptTimeout)
 	traders, instruments := []protocol.TraderID{5, 2}, []protocol.InstrumentID{1}
 	for _, test := range []struct {
-		query             reader.HistoryQuery
+		query             ledgerclient.HistoryQuery
 		expectedPageCount int
 	}{
-		{reader.HistoryQuery{Traders: traders[:1], LastBatch: 600}, 1},
-		{reader.HistoryQuery{Traders: traders, FirstBatch: 250, LastBatch: 600, NewestFirst: true}, 1},
-		{reader.HistoryQuery{Traders: traders, Instruments: instruments, LastBatch: 600, NewestFirst: true}, 2},
-		{reader.HistoryQuery{Traders: traders, Instruments: instruments, FirstBatch: 590, LastBatch: 599}, 1},
-		{reader.HistoryQuery{Instruments: instruments, FirstBatch: 3, LastBatch: 598}, 2},
-		{reader.HistoryQuery{Traders: traders, FirstBatch: 601, LastBatch: 600}, 1},
+		{ledgerclient.HistoryQuery{Traders: traders[:1], LastBatch: 600}, 1},
+		{ledgerclient.HistoryQuery{Traders: traders, FirstBatch: 250, LastBatch: 600, NewestFirst: true}, 1},
+		{ledgerclient.HistoryQuery{Traders: traders, Instruments: instruments, LastBatch: 600, NewestFirst: true}, 2},
+		{ledgerclient.HistoryQuery{Traders: traders, Instruments: instruments, FirstBatch: 590, LastBatch: 599}, 1},
+		{ledgerclient.HistoryQuery{Instruments: instruments, FirstBatch: 3, LastBatch: 598}, 2},
+		{ledgerclient.HistoryQuery{Traders: traders, FirstBatch: 601, LastBatch: 600}, 1},
 	} {
 		var expected []string
 		h.VisitRecords(test.query.LastBatch, func(batch uint64, section *protocol.Section, record *protocol.Record) {
@@ -131,13 +131,13 @@ func TestHistoryHoldsExactlyTheRequestedSections(t *testing.T) {
 func TestQueryFloodIsRefusedAndDelaysNoBatch(t *testing.T) {
 	h, refusalCount := newHarness(t), 0
 	h.Intercept = func(packet *nodetest.Packet) bool {
-		if reply, err := wire.DecodeReply(packet.Payload); packet.Kind == wire.KindReply && err == nil && reply.Status == wire.StatusUnavailable {
+		if reply, err := ledgerrpc.DecodeReply(packet.Payload); packet.Kind == ledgerrpc.KindReply && err == nil && reply.Status == ledgerrpc.StatusUnavailable {
 			refusalCount++
 		}
 		return true
 	}
 	for id := range uint64(maxScanReads + 5) {
-		h.SendMessage(node.Gateway(1), node.Ledger(0), (&wire.Query{ID: id, Kind: wire.QueryOpenOrders, Trader: 4, Limit: 10}).Message())
+		h.SendMessage(node.Gateway(1), node.Ledger(0), (&ledgerrpc.Query{ID: id, Kind: ledgerrpc.QueryOpenOrders, Trader: 4, Limit: 10}).Message())
 	}
 	h.publishBatch(h.GenerateBatch())
 	h.RunFor(promptTimeout)
@@ -151,7 +151,7 @@ func TestReadsOutlastTheFullQueueOfTheOnlyReplica(t *testing.T) {
 	h.StopNode(node.Ledger(1))
 	h.StopNode(node.Ledger(2))
 	for range 2 * maxScanReads {
-		h.reader.ReadOpenOrders(0, 4, 0, 10, func(_ []wire.OpenOrder, err error) {
+		h.reader.ReadOpenOrders(0, 4, 0, 10, func(_ []ledgerrpc.OpenOrder, err error) {
 			require.NoError(t, err)
 			doneCount++
 		})
@@ -177,8 +177,8 @@ func TestOrderSearchFindsTheLatestEnd(t *testing.T) {
 		})
 		actual := map[uint64]string{}
 		for id := range uint64(10) {
-			query := reader.HistoryQuery{Traders: []protocol.TraderID{2}, Shards: []int{2}, LastBatch: lastBatch, NewestFirst: true, EndedOrderID: &id}
-			page, err := awaitRead(h, func(done func(reader.HistoryPage, error)) { h.reader.ReadHistory(query, done) })
+			query := ledgerclient.HistoryQuery{Traders: []protocol.TraderID{2}, Shards: []int{2}, LastBatch: lastBatch, NewestFirst: true, EndedOrderID: &id}
+			page, err := awaitRead(h, func(done func(ledgerclient.HistoryPage, error)) { h.reader.ReadHistory(query, done) })
 			require.NoError(t, err)
 			for _, batch := range page.Batches {
 				require.NoError(t, protocol.VisitRecords(batch.Slices[2], func(_ *protocol.Section, record *protocol.Record) {

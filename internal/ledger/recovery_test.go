@@ -7,12 +7,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"kiwara.example/kiwara/internal/ledger/wire"
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/node/nodetest"
+	"kiwara.example/kiwara/internal/platform/storage"
+	"kiwara.example/kiwara/internal/platform/storage/memoryfs"
+	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
 	"kiwara.example/kiwara/internal/protocol/protocoltest"
-	"kiwara.example/kiwara/internal/storage"
-	"kiwara.example/kiwara/internal/storage/memoryfs"
 )
 
 // longHistoryBatches fills one index block and puts a snapshot after it.
@@ -30,8 +30,8 @@ func TestAnnouncedBatchesSurvivePowerLoss(t *testing.T) {
 	h, random := newHarness(t), rand.New(rand.NewPCG(3, 4))
 	crashedDisks := map[uint64]*memoryfs.Disk{}
 	h.Intercept = func(packet *nodetest.Packet) bool {
-		if packet.From == node.Ledger(0) && packet.Kind == wire.KindProgress {
-			if progress, _ := wire.DecodeProgress(packet.Payload); crashedDisks[progress.DurableBatch] == nil {
+		if packet.From == node.Ledger(0) && packet.Kind == ledgerrpc.KindProgress {
+			if progress, _ := ledgerrpc.DecodeProgress(packet.Payload); crashedDisks[progress.DurableBatch] == nil {
 				crashedDisks[progress.DurableBatch] = h.disks[0].Crash(random)
 			}
 		}

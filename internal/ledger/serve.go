@@ -3,19 +3,19 @@ package ledger
 import (
 	"slices"
 
-	"kiwara.example/kiwara/internal/ledger/wire"
 	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
 )
 
 func (n *Node) handleFetch(from node.ID, payload []byte) error {
-	fetch, err := wire.DecodeFetch(payload)
+	fetch, err := ledgerrpc.DecodeFetch(payload)
 	if err != nil {
 		return err
 	}
 	if len(fetch.Shards) == 0 {
 		fetch.Batch = max(fetch.Batch, n.store.archive.LastBatch())
 	}
-	n.serveBatch(from, fetch.Batch, func(bundle *wire.Bundle) (node.Message, error) {
+	n.serveBatch(from, fetch.Batch, func(bundle *ledgerrpc.Bundle) (node.Message, error) {
 		return bundle.SelectShards(fetch.Shards).Message(), nil
 	})
 	return nil
@@ -23,7 +23,7 @@ func (n *Node) handleFetch(from node.ID, payload []byte) error {
 
 // serveBatch sends peer what encode makes of a stored batch, applied or not, off
 // the event loop. The peer repeats a request that is dropped.
-func (n *Node) serveBatch(peer node.ID, batch uint64, encode func(*wire.Bundle) (node.Message, error)) {
+func (n *Node) serveBatch(peer node.ID, batch uint64, encode func(*ledgerrpc.Bundle) (node.Message, error)) {
 	key := fetchKey{peer, batch}
 	if batch == 0 || batch > n.store.archive.LastBatch() || n.queuedFetches[key] == maxRepeatedFetches || n.environment.IsSendingTo(peer) {
 		return
@@ -31,7 +31,7 @@ func (n *Node) serveBatch(peer node.ID, batch uint64, encode func(*wire.Bundle) 
 	var message node.Message
 	var err error
 	isQueued := n.fetchReads.tryRun(func() {
-		var bundle *wire.Bundle
+		var bundle *ledgerrpc.Bundle
 		if bundle, err = n.store.archive.Read(batch); err == nil {
 			message, err = encode(bundle)
 		}
@@ -64,18 +64,18 @@ type queryKey struct {
 }
 
 func (n *Node) handleQuery(from node.ID, payload []byte) error {
-	query, err := wire.DecodeQuery(payload)
+	query, err := ledgerrpc.DecodeQuery(payload)
 	key := queryKey{from, query.ID}
 	if err != nil || n.queuedQueries[key] {
 		return err
 	}
 	queue := &n.stateReads
 	switch query.Kind {
-	case wire.QueryOpenOrders, wire.QuerySnapshot:
+	case ledgerrpc.QueryOpenOrders, ledgerrpc.QuerySnapshot:
 		queue = &n.orderReads
-	case wire.QueryHistory, wire.QueryOrderEnd:
+	case ledgerrpc.QueryHistory, ledgerrpc.QueryOrderEnd:
 		queue, query.FirstBatch = &n.historyReads, max(query.FirstBatch, 1)
-		if query.BatchCount() <= wire.RecentHistoryBatches {
+		if query.BatchCount() <= ledgerrpc.RecentHistoryBatches {
 			queue = &n.recentReads
 		}
 	}
@@ -92,18 +92,18 @@ func (n *Node) handleQuery(from node.ID, payload []byte) error {
 	if isAnswerable && queue.tryRun(func() { message, readErr = n.store.answerQuery(query) }, sendReply) {
 		n.queuedQueries[key] = true
 	} else {
-		n.environment.Send(from, (&wire.Reply{ID: query.ID, Status: wire.StatusUnavailable}).Message())
+		n.environment.Send(from, (&ledgerrpc.Reply{ID: query.ID, Status: ledgerrpc.StatusUnavailable}).Message())
 	}
 	return nil
 }
 
 // answerQuery returns a reply to send, also if reading the archive fails.
-func (s *store) answerQuery(query *wire.Query) (message node.Message, err error) {
-	var reply wire.Reply
-	if query.Kind != wire.QueryHistory && query.Kind != wire.QueryOrderEnd {
+func (s *store) answerQuery(query *ledgerrpc.Query) (message node.Message, err error) {
+	var reply ledgerrpc.Reply
+	if query.Kind != ledgerrpc.QueryHistory && query.Kind != ledgerrpc.QueryOrderEnd {
 		reply = s.state.AnswerQuery(query)
 	} else if reply, err = s.archive.ScanHistory(query); err != nil {
-		reply.Status = wire.StatusUnavailable
+		reply.Status = ledgerrpc.StatusUnavailable
 	}
 	reply.ID = query.ID
 	return reply.Message(), err

@@ -9,17 +9,17 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"kiwara.example/kiwara/internal/ledger/ledgertest"
-	"kiwara.example/kiwara/internal/ledger/wire"
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/node/nodetest"
 	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
 	"kiwara.example/kiwara/internal/protocol/protocoltest"
 )
 
 func TestNormalPathNeedsNoFetch(t *testing.T) {
 	h := newHarness(t)
 	h.Intercept = func(packet *nodetest.Packet) bool {
-		require.NotEqual(t, wire.KindFetch, packet.Kind, "fetch from %s to %s", packet.From, packet.To)
+		require.NotEqual(t, ledgerrpc.KindFetch, packet.Kind, "fetch from %s to %s", packet.From, packet.To)
 		return true
 	}
 	h.settleBatches(30, promptTimeout)
@@ -85,7 +85,7 @@ func TestStalledShardHoldsBackTheWatermark(t *testing.T) {
 }
 
 // replaceSlice certifies bundle with a single posting as the slice of shard 0.
-func (h *harness) replaceSlice(bundle *wire.Bundle, posting protocol.Posting) *wire.Bundle {
+func (h *harness) replaceSlice(bundle *ledgerrpc.Bundle, posting protocol.Posting) *ledgerrpc.Bundle {
 	shardSlices, record := ledgertest.ListSlices(bundle), protocol.Record{Kind: protocol.RecordPosting, Posting: posting}
 	owner := uint32(posting.Account / protocoltest.AccountsPerTrader)
 	shardSlices[0] = protocol.AppendSection(protocol.AppendSliceHeader(nil), protocol.SectionTrader, owner, record.Append(nil))
@@ -93,7 +93,7 @@ func (h *harness) replaceSlice(bundle *wire.Bundle, posting protocol.Posting) *w
 }
 
 // settleDespiteWrongResults gives matchers 0 and 1 the result wrong, and the others bundle.
-func (h *harness) settleDespiteWrongResults(bundle, wrong *wire.Bundle) {
+func (h *harness) settleDespiteWrongResults(bundle, wrong *ledgerrpc.Bundle) {
 	for matcher := range h.feeds {
 		if matcher < 2 {
 			h.addResult(matcher, wrong)
@@ -125,28 +125,30 @@ func TestWrongResultsThatAreTooSmallToPushAreReplaced(t *testing.T) {
 }
 
 func TestInvalidBundlesAreRejected(t *testing.T) {
-	for name, corruptBundle := range map[string]func(*protocol.Network, *wire.Bundle){
-		"four signatures": func(_ *protocol.Network, b *wire.Bundle) { b.Certificate.Signatures = b.Certificate.Signatures[:4] },
-		"five signatures from two signers": func(_ *protocol.Network, b *wire.Bundle) {
+	for name, corruptBundle := range map[string]func(*protocol.Network, *ledgerrpc.Bundle){
+		"four signatures": func(_ *protocol.Network, b *ledgerrpc.Bundle) {
+			b.Certificate.Signatures = b.Certificate.Signatures[:4]
+		},
+		"five signatures from two signers": func(_ *protocol.Network, b *ledgerrpc.Bundle) {
 			copy(b.Certificate.Signatures[2:], slices.Repeat(b.Certificate.Signatures[1:2], 3))
 		},
-		"signer out of range":  func(_ *protocol.Network, b *wire.Bundle) { b.Certificate.Signatures[4].Signer = 7 },
-		"changed batch number": func(_ *protocol.Network, b *wire.Bundle) { b.Certificate.Header.Batch++ },
-		"cut signatures": func(network *protocol.Network, b *wire.Bundle) {
+		"signer out of range":  func(_ *protocol.Network, b *ledgerrpc.Bundle) { b.Certificate.Signatures[4].Signer = 7 },
+		"changed batch number": func(_ *protocol.Network, b *ledgerrpc.Bundle) { b.Certificate.Header.Batch++ },
+		"cut signatures": func(network *protocol.Network, b *ledgerrpc.Bundle) {
 			b.Certificate.Signatures = protocoltest.SignQuorum(network, 1, network.Digest(protocol.DomainCut, b.Certificate.Header.Append(nil)))
 		},
-		"certificate of another network": func(_ *protocol.Network, b *wire.Bundle) {
+		"certificate of another network": func(_ *protocol.Network, b *ledgerrpc.Bundle) {
 			other := protocoltest.NewFixtureNetwork()
 			b.Certificate.Signatures = protocoltest.SignQuorum(other, 1, b.Certificate.Header.Digest(other))
 		},
-		"changed slice": func(_ *protocol.Network, b *wire.Bundle) { b.Slices[0].Data = append(b.Slices[0].Data, 0) },
-		"slice of another shard": func(_ *protocol.Network, b *wire.Bundle) {
+		"changed slice": func(_ *protocol.Network, b *ledgerrpc.Bundle) { b.Slices[0].Data = append(b.Slices[0].Data, 0) },
+		"slice of another shard": func(_ *protocol.Network, b *ledgerrpc.Bundle) {
 			b.Slices[0].Shard, b.Slices[1].Shard = 1, 0
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			h := newHarness(t)
-			bundle, err := wire.DecodeBundle(h.GenerateBatch().Append(nil))
+			bundle, err := ledgerrpc.DecodeBundle(h.GenerateBatch().Append(nil))
 			require.NoError(t, err)
 			corruptBundle(h.Network, bundle)
 			h.SendMessage(node.Matcher(0), node.Ledger(0), bundle.Message())
@@ -162,14 +164,14 @@ func TestInvalidBundlesAreRejected(t *testing.T) {
 }
 
 func TestInconsistentCertifiedResultStopsTheNode(t *testing.T) {
-	for expectedError, buildBundle := range map[string]func(*harness) *wire.Bundle{
-		"balance is negative": func(h *harness) *wire.Bundle {
+	for expectedError, buildBundle := range map[string]func(*harness) *ledgerrpc.Bundle{
+		"balance is negative": func(h *harness) *ledgerrpc.Bundle {
 			return h.replaceSlice(h.GenerateBatch(), protocol.Posting{Account: 4, Delta: -protocoltest.InitialBalance - 1, Balance: -1})
 		},
-		"previous balance is 1000000000, expected 4": func(h *harness) *wire.Bundle {
+		"previous balance is 1000000000, expected 4": func(h *harness) *ledgerrpc.Bundle {
 			return h.replaceSlice(h.GenerateBatch(), protocol.Posting{Account: 4, Delta: 1, Balance: 5})
 		},
-		"certified batch 1 follows header": func(h *harness) *wire.Bundle {
+		"certified batch 1 follows header": func(h *harness) *ledgerrpc.Bundle {
 			return ledgertest.CertifyResult(h.Network, protocol.ResultHeader{Batch: 1}, ledgertest.ListSlices(h.GenerateBatch()))
 		},
 	} {

@@ -5,9 +5,9 @@ import (
 	"fmt"
 	"io/fs"
 
-	"kiwara.example/kiwara/internal/codec"
 	"kiwara.example/kiwara/internal/ledger/state"
-	"kiwara.example/kiwara/internal/storage"
+	"kiwara.example/kiwara/internal/platform/storage"
+	"kiwara.example/kiwara/internal/protocol/codec"
 )
 
 // snapshotName is the file that holds the network ID and then the encoded state.

@@ -8,7 +8,7 @@ import (
 
 	"kiwara.example/kiwara/internal/ledger/archive"
 	"kiwara.example/kiwara/internal/ledger/state"
-	"kiwara.example/kiwara/internal/ledger/wire"
+	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
 )
 
 // store is what a node recovers from its disk. Its methods run off the event loop.
@@ -22,7 +22,7 @@ func newStore(archive *archive.Archive, state *state.State) *store {
 	return &store{archive, state, state.NewValidator()}
 }
 
-func (s *store) applyBundle(bundle *wire.Bundle) error {
+func (s *store) applyBundle(bundle *ledgerrpc.Bundle) error {
 	s.archive.IndexBundle(bundle)
 	return s.state.Apply(bundle)
 }
@@ -41,7 +41,7 @@ func (n *Node) Start() {
 }
 
 func (n *Node) startServing() {
-	n.incarnation, n.diskErr = wire.NewRandomID(n.environment), nil
+	n.incarnation, n.diskErr = ledgerrpc.NewRandomID(n.environment), nil
 	n.appliedBatch, n.recoveredBatch = n.store.state.Batch(), n.store.archive.LastBatch()
 	n.durableBatch, n.acceptedBatch, n.certifiedBatch = n.appliedBatch, n.recoveredBatch, n.recoveredBatch
 	if n.acceptedBatch == 0 {

@@ -6,10 +6,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"kiwara.example/kiwara/internal/ledger/wire"
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/node/nodetest"
-	"kiwara.example/kiwara/internal/storage/memoryfs"
+	"kiwara.example/kiwara/internal/platform/storage/memoryfs"
+	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
 )
 
 // corruptState restarts the node at index with a wrong symbol of instrument 0, on shard 0,
@@ -59,7 +59,7 @@ func TestStateOfOneSiblingIsInstalledAndVerifiedUnderLoadIfTheOtherIsSilent(t *t
 	h := newSlowReplayHarness(t, 1200)
 	delayBundles := h.Intercept
 	h.Intercept = func(packet *nodetest.Packet) bool {
-		return delayBundles(packet) && (packet.From != node.Ledger(2) || packet.Kind != wire.KindReply)
+		return delayBundles(packet) && (packet.From != node.Ledger(2) || packet.Kind != ledgerrpc.KindReply)
 	}
 	h.startLedger(0, memoryfs.New())
 	require.True(t, h.RunUntil(downloadTimeout+3*batchInterval, func() bool { return h.nodes[0].Status().Ready }))

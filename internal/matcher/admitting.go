@@ -1,10 +1,10 @@
 package matcher
 
 import (
-	"kiwara.example/kiwara/internal/admission"
 	"kiwara.example/kiwara/internal/consensus"
+	"kiwara.example/kiwara/internal/matcher/admission"
+	"kiwara.example/kiwara/internal/matcher/sequencer"
 	"kiwara.example/kiwara/internal/protocol"
-	"kiwara.example/kiwara/internal/sequencer"
 )
 
 // decidedCut holds the verdicts that the next batch gets if block is finalized.

@@ -4,9 +4,9 @@ import (
 	"encoding/binary"
 	"fmt"
 
-	"kiwara.example/kiwara/internal/codec"
+	"kiwara.example/kiwara/internal/crypto/signature"
 	"kiwara.example/kiwara/internal/protocol"
-	"kiwara.example/kiwara/internal/signature"
+	"kiwara.example/kiwara/internal/protocol/codec"
 )
 
 const (

@@ -1,7 +1,7 @@
 package matcher
 
 import (
-	"kiwara.example/kiwara/internal/exchange"
+	"kiwara.example/kiwara/internal/clearing/exchange"
 	"kiwara.example/kiwara/internal/matcher/store"
 	"kiwara.example/kiwara/internal/node"
 )

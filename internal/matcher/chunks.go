@@ -4,11 +4,11 @@ import (
 	"fmt"
 	"maps"
 
-	"kiwara.example/kiwara/internal/admission"
+	"kiwara.example/kiwara/internal/matcher/admission"
+	"kiwara.example/kiwara/internal/matcher/sequencer"
 	"kiwara.example/kiwara/internal/matcher/store"
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/protocol"
-	"kiwara.example/kiwara/internal/sequencer"
 )
 
 const (

@@ -7,12 +7,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"kiwara.example/kiwara/internal/ledger/wire"
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/node/nodetest"
+	"kiwara.example/kiwara/internal/platform/storage/memoryfs"
 	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
 	"kiwara.example/kiwara/internal/protocol/protocoltest"
-	"kiwara.example/kiwara/internal/storage/memoryfs"
 )
 
 // testSnapshotInterval is short enough for a test to see several snapshots.
@@ -29,7 +29,7 @@ type testCluster struct {
 	gateways []*stubGateway
 	// results holds every certified header that a ledger node received.
 	results      map[uint64]protocol.ResultHeader
-	certificates map[uint64]*wire.Bundle
+	certificates map[uint64]*ledgerrpc.Bundle
 	// settledBatch is the end of the gapless prefix of results.
 	settledBatch uint64
 	// placedOrderIDs holds the client order IDs in the slices that were received.
@@ -43,7 +43,7 @@ func newTestCluster(t testing.TB) *testCluster {
 	c := &testCluster{
 		Cluster: nodetest.NewCluster(t), t: t, genesis: genesis, network: protocoltest.NewNetwork(genesis),
 		matchers: make([]*Matcher, protocoltest.MatcherCount), disks: make([]*memoryfs.Disk, protocoltest.MatcherCount),
-		results: map[uint64]protocol.ResultHeader{}, certificates: map[uint64]*wire.Bundle{}, placedOrderIDs: map[uint64]bool{},
+		results: map[uint64]protocol.ResultHeader{}, certificates: map[uint64]*ledgerrpc.Bundle{}, placedOrderIDs: map[uint64]bool{},
 	}
 	for index := range c.matchers {
 		c.startMatcher(index, memoryfs.New())

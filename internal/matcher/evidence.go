@@ -6,11 +6,11 @@ import (
 	"fmt"
 	"io/fs"
 
-	"kiwara.example/kiwara/internal/codec"
 	"kiwara.example/kiwara/internal/consensus"
 	"kiwara.example/kiwara/internal/matcher/store"
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/protocol/codec"
 )
 
 // maxEvidencePerMatcher bounds the stored proofs against one matcher.

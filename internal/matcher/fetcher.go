@@ -5,11 +5,11 @@ import (
 	"slices"
 	"time"
 
-	"kiwara.example/kiwara/internal/codec"
+	"kiwara.example/kiwara/internal/matcher/sequencer"
 	"kiwara.example/kiwara/internal/matcher/store"
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/protocol"
-	"kiwara.example/kiwara/internal/sequencer"
+	"kiwara.example/kiwara/internal/protocol/codec"
 )
 
 const (

@@ -3,9 +3,9 @@ package matcher
 import (
 	"time"
 
+	"kiwara.example/kiwara/internal/crypto/signature"
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/protocol"
-	"kiwara.example/kiwara/internal/signature"
 )
 
 // host is what the components of one Matcher share. It wraps the Environment so

@@ -25,14 +25,14 @@ package matcher
 import (
 	"errors"
 
-	"kiwara.example/kiwara/internal/admission"
-	"kiwara.example/kiwara/internal/exchange"
-	"kiwara.example/kiwara/internal/ledger/feed"
+	"kiwara.example/kiwara/internal/clearing/exchange"
+	"kiwara.example/kiwara/internal/crypto/signature"
+	"kiwara.example/kiwara/internal/matcher/admission"
+	"kiwara.example/kiwara/internal/matcher/feed"
 	"kiwara.example/kiwara/internal/matcher/store"
 	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/platform/storage"
 	"kiwara.example/kiwara/internal/protocol"
-	"kiwara.example/kiwara/internal/signature"
-	"kiwara.example/kiwara/internal/storage"
 )
 
 // Config identifies a matcher and its data directory.

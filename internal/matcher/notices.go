@@ -4,10 +4,10 @@ import (
 	"slices"
 	"sort"
 
-	"kiwara.example/kiwara/internal/admission"
-	"kiwara.example/kiwara/internal/codec"
+	"kiwara.example/kiwara/internal/matcher/admission"
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/protocol/codec"
 )
 
 // retainedNoticeBatches is the number of batches whose notices can be sent again.

@@ -7,9 +7,9 @@ import (
 	"slices"
 
 	"kiwara.example/kiwara/internal/consensus"
+	"kiwara.example/kiwara/internal/matcher/sequencer"
 	"kiwara.example/kiwara/internal/matcher/store"
 	"kiwara.example/kiwara/internal/protocol"
-	"kiwara.example/kiwara/internal/sequencer"
 )
 
 // chainPosition is a block and the state after its markers.

@@ -5,10 +5,10 @@ import (
 	"slices"
 	"time"
 
-	"kiwara.example/kiwara/internal/admission"
-	"kiwara.example/kiwara/internal/exchange"
+	"kiwara.example/kiwara/internal/clearing/exchange"
+	"kiwara.example/kiwara/internal/matcher/admission"
+	"kiwara.example/kiwara/internal/matcher/sequencer"
 	"kiwara.example/kiwara/internal/node"
-	"kiwara.example/kiwara/internal/sequencer"
 )
 
 // sequencedBatch is what consensus has decided about one batch.

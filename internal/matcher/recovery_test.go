@@ -11,7 +11,7 @@ import (
 
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/node/nodetest"
-	"kiwara.example/kiwara/internal/storage/memoryfs"
+	"kiwara.example/kiwara/internal/platform/storage/memoryfs"
 )
 
 func (c *testCluster) tradeForBatches(count uint64) {

@@ -11,14 +11,14 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"kiwara.example/kiwara/internal/admission"
+	"kiwara.example/kiwara/internal/clearing/exchange"
 	"kiwara.example/kiwara/internal/consensus"
-	"kiwara.example/kiwara/internal/exchange"
-	"kiwara.example/kiwara/internal/ledger/wire"
+	"kiwara.example/kiwara/internal/matcher/admission"
+	"kiwara.example/kiwara/internal/matcher/sequencer"
 	"kiwara.example/kiwara/internal/matcher/store"
+	"kiwara.example/kiwara/internal/platform/storage"
 	"kiwara.example/kiwara/internal/protocol"
-	"kiwara.example/kiwara/internal/sequencer"
-	"kiwara.example/kiwara/internal/storage"
+	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
 )
 
 // Replay recomputes the batches that a matcher's data directory retains. It
@@ -30,7 +30,7 @@ type Replay struct {
 	// Evidence holds the verified evidence that the matcher has stored.
 	Evidence []Evidence
 	// DivergedResult is the last result on which the matcher was outvoted, or nil.
-	DivergedResult *wire.Bundle
+	DivergedResult *ledgerrpc.Bundle
 
 	network *protocol.Network
 	archive *store.Archive
@@ -59,14 +59,14 @@ func OpenReplay(genesis *protocol.Genesis, network *protocol.Network, root stora
 	return replay, replay.sequenceBatches()
 }
 
-func readDivergedResult(files *store.Snapshots) (*wire.Bundle, error) {
+func readDivergedResult(files *store.Snapshots) (*ledgerrpc.Bundle, error) {
 	content, err := files.ReadDivergedResult()
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	} else if err != nil {
 		return nil, err
 	}
-	return wire.DecodeBundle(content)
+	return ledgerrpc.DecodeBundle(content)
 }
 
 func (r *Replay) restoreOldest(genesis *protocol.Genesis) (*restoredState, error) {

@@ -8,7 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"kiwara.example/kiwara/internal/storage/memoryfs"
+	"kiwara.example/kiwara/internal/platform/storage/memoryfs"
 )
 
 func TestReplayRecomputesTheCertifiedResultsWithoutWriting(t *testing.T) {

@@ -5,9 +5,9 @@ import (
 	"slices"
 	"time"
 
-	"kiwara.example/kiwara/internal/ledger/feed"
+	"kiwara.example/kiwara/internal/matcher/feed"
+	"kiwara.example/kiwara/internal/matcher/sequencer"
 	"kiwara.example/kiwara/internal/protocol"
-	"kiwara.example/kiwara/internal/sequencer"
 )
 
 // phaseToleranceDivisor divides the batch interval to give the deviation from

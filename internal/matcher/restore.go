@@ -5,10 +5,10 @@ import (
 	"fmt"
 	"io/fs"
 
-	"kiwara.example/kiwara/internal/codec"
 	"kiwara.example/kiwara/internal/matcher/store"
+	"kiwara.example/kiwara/internal/platform/storage"
 	"kiwara.example/kiwara/internal/protocol"
-	"kiwara.example/kiwara/internal/storage"
+	"kiwara.example/kiwara/internal/protocol/codec"
 )
 
 // storedState is the newest state that a matcher's files hold.

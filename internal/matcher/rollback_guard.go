@@ -3,7 +3,7 @@ package matcher
 import (
 	"fmt"
 
-	"kiwara.example/kiwara/internal/ledger/feed"
+	"kiwara.example/kiwara/internal/matcher/feed"
 	"kiwara.example/kiwara/internal/protocol"
 )
 

@@ -5,7 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"kiwara.example/kiwara/internal/ledger/feed"
+	"kiwara.example/kiwara/internal/matcher/feed"
 	"kiwara.example/kiwara/internal/node"
 )
 

@@ -4,9 +4,9 @@ import (
 	"slices"
 
 	"kiwara.example/kiwara/internal/consensus"
+	"kiwara.example/kiwara/internal/crypto/signature"
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/protocol"
-	"kiwara.example/kiwara/internal/signature"
 )
 
 // keyGraceBatches is how long a replaced key still verifies votes. It covers the votes that the

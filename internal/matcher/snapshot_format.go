@@ -8,12 +8,12 @@ import (
 	"iter"
 	"slices"
 
-	"kiwara.example/kiwara/internal/admission"
-	"kiwara.example/kiwara/internal/codec"
+	"kiwara.example/kiwara/internal/clearing/exchange"
 	"kiwara.example/kiwara/internal/consensus"
-	"kiwara.example/kiwara/internal/exchange"
+	"kiwara.example/kiwara/internal/matcher/admission"
+	"kiwara.example/kiwara/internal/matcher/sequencer"
 	"kiwara.example/kiwara/internal/protocol"
-	"kiwara.example/kiwara/internal/sequencer"
+	"kiwara.example/kiwara/internal/protocol/codec"
 )
 
 const (

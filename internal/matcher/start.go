@@ -8,12 +8,12 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"kiwara.example/kiwara/internal/admission"
-	"kiwara.example/kiwara/internal/ledger/feed"
+	"kiwara.example/kiwara/internal/matcher/admission"
+	"kiwara.example/kiwara/internal/matcher/feed"
+	"kiwara.example/kiwara/internal/matcher/sequencer"
 	"kiwara.example/kiwara/internal/matcher/store"
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/protocol"
-	"kiwara.example/kiwara/internal/sequencer"
 )
 
 // Start implements node.Core.

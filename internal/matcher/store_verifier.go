@@ -4,9 +4,9 @@ import (
 	"fmt"
 
 	"kiwara.example/kiwara/internal/consensus"
+	"kiwara.example/kiwara/internal/matcher/sequencer"
 	"kiwara.example/kiwara/internal/matcher/store"
 	"kiwara.example/kiwara/internal/protocol"
-	"kiwara.example/kiwara/internal/sequencer"
 )
 
 // newStoreVerifier accepts a corrected record on its digests and signatures.

@@ -6,11 +6,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"kiwara.example/kiwara/internal/ledger/wire"
+	"kiwara.example/kiwara/internal/crypto/signature"
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
 	"kiwara.example/kiwara/internal/protocol/protocoltest"
-	"kiwara.example/kiwara/internal/signature"
 )
 
 // stubCore is a node.Core that ignores everything but messages.
@@ -40,16 +40,16 @@ func (l *stubLedger) Start() {
 func (l *stubLedger) HandleConnection(node.ID, bool) { l.sendProgress() }
 
 func (l *stubLedger) sendProgress() {
-	l.sendToMatchers(wire.Progress{DurableBatch: l.cluster.settledBatch, CertifiedBatch: l.cluster.settledBatch, Subscribed: true}.Message())
+	l.sendToMatchers(ledgerrpc.Progress{DurableBatch: l.cluster.settledBatch, CertifiedBatch: l.cluster.settledBatch, Subscribed: true}.Message())
 }
 
 func (l *stubLedger) HandleMessage(from node.ID, message node.Message) {
 	c := l.cluster
-	if message.Kind == wire.KindFetch {
+	if message.Kind == ledgerrpc.KindFetch {
 		l.environment.Send(from, c.certificates[c.settledBatch].Message())
 		return
 	}
-	bundle, err := wire.DecodeBundle(message.Payload)
+	bundle, err := ledgerrpc.DecodeBundle(message.Payload)
 	require.NoError(c.t, err)
 	for _, slice := range bundle.Slices {
 		require.NoError(c.t, protocol.VisitRecords(slice.Data, func(_ *protocol.Section, record *protocol.Record) {

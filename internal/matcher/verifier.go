@@ -5,10 +5,10 @@ import (
 	"slices"
 	"time"
 
-	"kiwara.example/kiwara/internal/admission"
-	"kiwara.example/kiwara/internal/codec"
+	"kiwara.example/kiwara/internal/matcher/admission"
 	"kiwara.example/kiwara/internal/matcher/store"
 	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/protocol/codec"
 )
 
 const (

@@ -8,9 +8,9 @@ import (
 	"math"
 	"slices"
 
-	"kiwara.example/kiwara/internal/codec"
+	"kiwara.example/kiwara/internal/crypto/signature"
 	"kiwara.example/kiwara/internal/node"
-	"kiwara.example/kiwara/internal/signature"
+	"kiwara.example/kiwara/internal/protocol/codec"
 )
 
 // Amendment is a change of a network's members that a quorum of matcher operators has signed. It

@@ -6,8 +6,8 @@ import (
 	"fmt"
 	"slices"
 
-	"kiwara.example/kiwara/internal/codec"
-	"kiwara.example/kiwara/internal/signature"
+	"kiwara.example/kiwara/internal/crypto/signature"
+	"kiwara.example/kiwara/internal/protocol/codec"
 )
 
 const matcherSignatureBytes = 1 + len(signature.Signature{})

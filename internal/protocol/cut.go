@@ -4,8 +4,8 @@ import (
 	"encoding/binary"
 	"fmt"
 
-	"kiwara.example/kiwara/internal/codec"
-	"kiwara.example/kiwara/internal/merkle"
+	"kiwara.example/kiwara/internal/crypto/merkle"
+	"kiwara.example/kiwara/internal/protocol/codec"
 )
 
 // CutHeader fixes a batch's membership.

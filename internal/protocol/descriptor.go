@@ -7,8 +7,8 @@ import (
 	"net"
 	"strconv"
 
+	"kiwara.example/kiwara/internal/crypto/signature"
 	"kiwara.example/kiwara/internal/node"
-	"kiwara.example/kiwara/internal/signature"
 )
 
 const maxMemberNameBytes = 64

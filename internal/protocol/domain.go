@@ -3,7 +3,7 @@ package protocol
 import (
 	"crypto/sha256"
 
-	"kiwara.example/kiwara/internal/batchhash"
+	"kiwara.example/kiwara/internal/crypto/batchhash"
 )
 
 // Domain is the type of a hashed or signed message.

@@ -3,7 +3,7 @@ package protocol
 import (
 	"fmt"
 
-	"kiwara.example/kiwara/internal/codec"
+	"kiwara.example/kiwara/internal/protocol/codec"
 )
 
 // formatEnum returns the name of value. An undefined value has an empty name or none.

@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"math/bits"
 
-	"kiwara.example/kiwara/internal/codec"
-	"kiwara.example/kiwara/internal/signature"
+	"kiwara.example/kiwara/internal/crypto/signature"
+	"kiwara.example/kiwara/internal/protocol/codec"
 )
 
 // Sizes and limits of envelopes.

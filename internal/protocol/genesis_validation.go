@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"math"
 
-	"kiwara.example/kiwara/internal/parallel"
+	"kiwara.example/kiwara/internal/platform/parallel"
 )
 
 // MaxAccounts bounds the number of accounts in a network.

@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"regexp"
 
-	"kiwara.example/kiwara/internal/codec"
+	"kiwara.example/kiwara/internal/protocol/codec"
 )
 
 // Limits on the definitions of assets and instruments.

@@ -1,6 +1,6 @@
 package protocol
 
-import "kiwara.example/kiwara/internal/codec"
+import "kiwara.example/kiwara/internal/protocol/codec"
 
 // MaxBodyOperations bounds the number of operations in a body.
 const MaxBodyOperations = 1 << MaxSizeClass

@@ -6,7 +6,7 @@ import (
 	"math/bits"
 	"slices"
 
-	"kiwara.example/kiwara/internal/codec"
+	"kiwara.example/kiwara/internal/protocol/codec"
 )
 
 // Limits on one order.

@@ -3,7 +3,7 @@ package protocol
 import (
 	"encoding/binary"
 
-	"kiwara.example/kiwara/internal/codec"
+	"kiwara.example/kiwara/internal/protocol/codec"
 )
 
 // ResultHeader commits to the outcome of clearing one batch.

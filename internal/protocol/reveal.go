@@ -3,7 +3,7 @@ package protocol
 import (
 	"encoding/binary"
 
-	"kiwara.example/kiwara/internal/codec"
+	"kiwara.example/kiwara/internal/protocol/codec"
 )
 
 // Limits on the body of a reveal.

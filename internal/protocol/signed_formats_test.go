@@ -6,9 +6,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"kiwara.example/kiwara/internal/codec"
-	"kiwara.example/kiwara/internal/fixture"
+	"kiwara.example/kiwara/internal/lab/fixture"
 	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/protocol/codec"
 	"kiwara.example/kiwara/internal/protocol/protocoltest"
 )
 

@@ -3,7 +3,7 @@ package protocol
 import (
 	"math"
 
-	"kiwara.example/kiwara/internal/codec"
+	"kiwara.example/kiwara/internal/protocol/codec"
 )
 
 // A slice is one shard's part of a batch's result:

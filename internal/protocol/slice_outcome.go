@@ -3,7 +3,7 @@ package protocol
 import (
 	"encoding/hex"
 
-	"kiwara.example/kiwara/internal/codec"
+	"kiwara.example/kiwara/internal/protocol/codec"
 )
 
 // OutcomeStatus says what became of an envelope as a whole.

@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"strings"
 
-	"kiwara.example/kiwara/internal/codec"
+	"kiwara.example/kiwara/internal/protocol/codec"
 )
 
 // RecordKind selects the field of Record that holds the payload.

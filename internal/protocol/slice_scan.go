@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"math/bits"
 
-	"kiwara.example/kiwara/internal/codec"
+	"kiwara.example/kiwara/internal/protocol/codec"
 )
 
 // ScanRecords is VisitRecords for a caller that decodes few of the records. It only finds their boundaries, which

@@ -3,7 +3,7 @@ package protocol
 import (
 	"encoding/binary"
 
-	"kiwara.example/kiwara/internal/codec"
+	"kiwara.example/kiwara/internal/protocol/codec"
 )
 
 // OrderRejection repeats the failed result of a place, replace or cancel operation under its client order ID, so

@@ -7,8 +7,8 @@
 package protocol
 
 import (
-	"kiwara.example/kiwara/internal/codec"
-	"kiwara.example/kiwara/internal/signature"
+	"kiwara.example/kiwara/internal/crypto/signature"
+	"kiwara.example/kiwara/internal/protocol/codec"
 )
 
 // FormatVersion is the version of every format in this package. It is the

@@ -14,9 +14,9 @@ import (
 	"kiwara.example/kiwara/internal/matcher"
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/node/nodetest"
+	"kiwara.example/kiwara/internal/platform/storage/memoryfs"
 	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/protocol/protocoltest"
-	"kiwara.example/kiwara/internal/storage/memoryfs"
 )
 
 // Cluster is the network of protocoltest.NewGenesis.

@@ -3,9 +3,9 @@ package gatewaytest
 import (
 	"github.com/stretchr/testify/require"
 
+	"kiwara.example/kiwara/internal/crypto/signature"
 	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/protocol/protocoltest"
-	"kiwara.example/kiwara/internal/signature"
 	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
 )
 

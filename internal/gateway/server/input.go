@@ -5,7 +5,7 @@ import (
 	"sync/atomic"
 
 	"kiwara.example/kiwara/internal/gateway"
-	"kiwara.example/kiwara/internal/wspool"
+	"kiwara.example/kiwara/internal/platform/wspool"
 )
 
 // maxUnhandledFrames bounds one connection's frames on the event loop.

@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"time"
 
-	"kiwara.example/kiwara/internal/wspool"
+	"kiwara.example/kiwara/internal/platform/wspool"
 )
 
 // output applies the limits on unwritten frames to a socket. It implements gateway.Connection.

@@ -10,8 +10,8 @@ import (
 	"time"
 
 	"kiwara.example/kiwara/internal/gateway"
+	"kiwara.example/kiwara/internal/platform/wspool"
 	"kiwara.example/kiwara/internal/protocol"
-	"kiwara.example/kiwara/internal/wspool"
 	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
 )
 

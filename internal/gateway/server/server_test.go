@@ -13,7 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"kiwara.example/kiwara/internal/gateway/gatewaytest"
-	"kiwara.example/kiwara/internal/wspool"
+	"kiwara.example/kiwara/internal/platform/wspool"
 	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
 )
 

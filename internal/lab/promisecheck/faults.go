@@ -9,9 +9,9 @@ import (
 	"strings"
 	"time"
 
-	"kiwara.example/kiwara/internal/admin"
-	"kiwara.example/kiwara/internal/cluster"
+	"kiwara.example/kiwara/internal/localnet/cluster"
 	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/node/admin"
 )
 
 const (

@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"kiwara.example/kiwara/client"
-	"kiwara.example/kiwara/internal/cluster"
+	"kiwara.example/kiwara/internal/localnet/cluster"
 	"kiwara.example/kiwara/internal/protocol"
 )
 

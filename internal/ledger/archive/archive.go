@@ -7,7 +7,7 @@
 //
 // A volume has three kinds of files:
 //
-//   - *.log: a storage.Log with one record per batch. A record is a wire.Bundle
+//   - *.log: a storage.Log with one record per batch. A record is a ledgerrpc.Bundle
 //     with the certificate and every hosted shard's slice and path, so it can be
 //     verified and served to a sibling as it is.
 //   - *.index: for each block of 256 batches, the records' positions and, for each
@@ -25,8 +25,8 @@ import (
 	"slices"
 	"sync/atomic"
 
-	"kiwara.example/kiwara/internal/ledger/wire"
-	"kiwara.example/kiwara/internal/storage"
+	"kiwara.example/kiwara/internal/platform/storage"
+	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
 )
 
 // ErrMissing is wrapped by the error for a batch that is not yet backfilled.
@@ -130,7 +130,7 @@ func (a *Archive) ListGaps() (gaps []Gap) {
 }
 
 // Append buffers the next batch until Sync.
-func (a *Archive) Append(bundle *wire.Bundle) { a.findVolume(bundle.Batch()).appendBundle(bundle) }
+func (a *Archive) Append(bundle *ledgerrpc.Bundle) { a.findVolume(bundle.Batch()).appendBundle(bundle) }
 
 // Sync makes the appended batches durable. It may be retried after an error.
 func (a *Archive) Sync() error {
@@ -140,7 +140,7 @@ func (a *Archive) Sync() error {
 
 // IndexBundle adds the next synced batch to the index of traders. Until then,
 // ScanHistory reads that batch for every trader.
-func (a *Archive) IndexBundle(bundle *wire.Bundle) {
+func (a *Archive) IndexBundle(bundle *ledgerrpc.Bundle) {
 	a.findVolume(bundle.Batch()).index.addTraders(bundle)
 }
 
@@ -151,7 +151,7 @@ func (a *Archive) WriteIndexes() error {
 
 // Backfill durably stores and indexes the first batches of a gap. After an error,
 // the next call must start with the same batches.
-func (a *Archive) Backfill(bundles []*wire.Bundle) error {
+func (a *Archive) Backfill(bundles []*ledgerrpc.Bundle) error {
 	volume := a.findVolume(bundles[0].Batch())
 	if err := volume.index.writeCompleteBlocks(); err != nil {
 		return err
@@ -171,12 +171,12 @@ func (a *Archive) Backfill(bundles []*wire.Bundle) error {
 }
 
 // Read returns a batch from 1 to LastBatch. The error may be a *DamageError.
-func (a *Archive) Read(batch uint64) (*wire.Bundle, error) {
+func (a *Archive) Read(batch uint64) (*ledgerrpc.Bundle, error) {
 	return a.findVolume(batch).readBundle(batch)
 }
 
 // Repair durably stores a verified copy of a damaged batch.
-func (a *Archive) Repair(bundle *wire.Bundle) error {
+func (a *Archive) Repair(bundle *ledgerrpc.Bundle) error {
 	return storage.WriteFile(a.findVolume(bundle.Batch()).directory, formatName(bundle.Batch(), repairSuffix), bundle.Append(nil))
 }
 

@@ -8,9 +8,9 @@ import (
 	"slices"
 	"sort"
 
-	"kiwara.example/kiwara/internal/ledger/wire"
+	"kiwara.example/kiwara/internal/platform/storage"
 	"kiwara.example/kiwara/internal/protocol"
-	"kiwara.example/kiwara/internal/storage"
+	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
 )
 
 // An index file has fixed-width, big-endian rows, so it is searched without decoding:
@@ -71,7 +71,7 @@ func (b *openBlock) getPosition(offset int) storage.Position { return b.position
 
 func (b *openBlock) getRow(trader protocol.TraderID) traderRow { return b.traders[trader] }
 
-func (b *openBlock) addTraders(bundle *wire.Bundle, offset int) {
+func (b *openBlock) addTraders(bundle *ledgerrpc.Bundle, offset int) {
 	for _, slice := range bundle.Slices {
 		for sections := protocol.NewSliceReader(slice.Data); sections.Next(); {
 			if sections.Kind == protocol.SectionTrader {

@@ -1,7 +1,7 @@
 package archive
 
 import (
-	"kiwara.example/kiwara/internal/ledger/wire"
+	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
 )
 
 // A page of history ends at the first of these bounds, which keeps a scan to a
@@ -16,14 +16,14 @@ const (
 	maxNewestReadBytes = 1 << 20
 )
 
-// ScanHistory answers a wire.QueryHistory or wire.QueryOrderEnd over synced batches.
+// ScanHistory answers a ledgerrpc.QueryHistory or ledgerrpc.QueryOrderEnd over synced batches.
 // It scans at least one batch unless the range is empty.
-func (a *Archive) ScanHistory(query *wire.Query) (wire.Reply, error) {
-	var reply wire.Reply
+func (a *Archive) ScanHistory(query *ledgerrpc.Query) (ledgerrpc.Reply, error) {
+	var reply ledgerrpc.Reply
 	var readCount, readBytes, pageBytes int
 	candidatesByBlock := map[uint64]batchSet{}
 	for batchCount := min(query.BatchCount(), maxPageBatches); reply.ScannedCount < batchCount; reply.ScannedCount++ {
-		if query.Kind == wire.QueryOrderEnd && len(reply.Bundles) > 0 {
+		if query.Kind == ledgerrpc.QueryOrderEnd && len(reply.Bundles) > 0 {
 			break
 		}
 		batch := query.GetScanBatch(reply.ScannedCount)
@@ -36,7 +36,7 @@ func (a *Archive) ScanHistory(query *wire.Query) (wire.Reply, error) {
 		}
 		bundle, err := a.Read(batch)
 		if err != nil {
-			return wire.Reply{}, err
+			return ledgerrpc.Reply{}, err
 		}
 		readCount, readBytes = readCount+1, readBytes+bundle.DataBytes()
 		if selected := selectSections(bundle, query); len(selected.Slices) > 0 {
@@ -50,7 +50,7 @@ func (a *Archive) ScanHistory(query *wire.Query) (wire.Reply, error) {
 // isCandidate reports whether batch may have a section of query. Instruments
 // are not indexed, because an active one has a section in most batches.
 // candidatesByBlock is a cache, keyed by the first batch of the block.
-func (a *Archive) isCandidate(query *wire.Query, batch uint64, candidatesByBlock map[uint64]batchSet) bool {
+func (a *Archive) isCandidate(query *ledgerrpc.Query, batch uint64, candidatesByBlock map[uint64]batchSet) bool {
 	volume := a.findVolume(batch)
 	if len(query.Instruments) > 0 || query.AllInstruments || batch > volume.syncedBatch.Load() {
 		return true
@@ -64,22 +64,22 @@ func (a *Archive) isCandidate(query *wire.Query, batch uint64, candidatesByBlock
 	return candidates.contains(offset)
 }
 
-func selectSections(bundle *wire.Bundle, query *wire.Query) wire.Bundle {
-	selected := wire.Bundle{Certificate: bundle.Certificate}
+func selectSections(bundle *ledgerrpc.Bundle, query *ledgerrpc.Query) ledgerrpc.Bundle {
+	selected := ledgerrpc.Bundle{Certificate: bundle.Certificate}
 	for _, slice := range bundle.SelectShards(append([]int{query.Shard}, query.ExtraShards...)).Slices {
 		if data := selectRecords(slice.Data, query); data != nil {
-			selected.Slices = append(selected.Slices, wire.Slice{Shard: slice.Shard, Data: data})
+			selected.Slices = append(selected.Slices, ledgerrpc.Slice{Shard: slice.Shard, Data: data})
 		}
 	}
 	return selected
 }
 
 // selectRecords returns nil if slice has nothing that query asks for.
-func selectRecords(slice []byte, query *wire.Query) []byte {
-	if query.Kind == wire.QueryOrderEnd {
+func selectRecords(slice []byte, query *ledgerrpc.Query) []byte {
+	if query.Kind == ledgerrpc.QueryOrderEnd {
 		return selectOrderEnd(slice, query)
 	}
-	if selected, sectionCount := wire.SelectSections(slice, query.SelectsSection); sectionCount > 0 {
+	if selected, sectionCount := ledgerrpc.SelectSections(slice, query.SelectsSection); sectionCount > 0 {
 		return selected
 	}
 	return nil

@@ -7,9 +7,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"kiwara.example/kiwara/internal/ledger/wire"
+	"kiwara.example/kiwara/internal/platform/storage"
 	"kiwara.example/kiwara/internal/protocol"
-	"kiwara.example/kiwara/internal/storage"
+	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
 )
 
 // BenchmarkScanHistory reads every page of a history in which trader 1 closes 300
@@ -22,20 +22,20 @@ func BenchmarkScanHistory(b *testing.B) {
 	require.NoError(b, err)
 	defer archive.Close()
 	for _, batchCount := range []uint64{150, 3000, 54_000} {
-		var bundles []*wire.Bundle
+		var bundles []*ledgerrpc.Bundle
 		for batch := archive.LastBatch() + 1; batch <= batchCount; batch++ {
 			slice := appendClosures(protocol.AppendSliceHeader(nil), 1, batch*ordersPerBatch, ordersPerBatch)
 			if batch%blockBatches == 1 {
 				slice = appendClosures(slice, 2, batch, 1)
 			}
 			certificate := protocol.ResultCertificate{Header: protocol.ResultHeader{Batch: batch}}
-			bundles = append(bundles, &wire.Bundle{Certificate: certificate, Slices: []wire.Slice{{Data: slice}}})
+			bundles = append(bundles, &ledgerrpc.Bundle{Certificate: certificate, Slices: []ledgerrpc.Slice{{Data: slice}}})
 		}
 		require.NoError(b, errors.Join(archive.Backfill(bundles), archive.WriteIndexes()))
-		for name, query := range map[string]wire.Query{
-			"busy_trader":   {Kind: wire.QueryHistory, Traders: []protocol.TraderID{1}},
-			"small_trader":  {Kind: wire.QueryHistory, Traders: []protocol.TraderID{2}},
-			"unknown_order": {Kind: wire.QueryOrderEnd, Traders: []protocol.TraderID{1}, FirstOrderID: 1 << 62},
+		for name, query := range map[string]ledgerrpc.Query{
+			"busy_trader":   {Kind: ledgerrpc.QueryHistory, Traders: []protocol.TraderID{1}},
+			"small_trader":  {Kind: ledgerrpc.QueryHistory, Traders: []protocol.TraderID{2}},
+			"unknown_order": {Kind: ledgerrpc.QueryOrderEnd, Traders: []protocol.TraderID{1}, FirstOrderID: 1 << 62},
 		} {
 			b.Run(fmt.Sprintf("%s/%d_batches", name, batchCount), func(b *testing.B) {
 				for b.Loop() {

@@ -3,9 +3,9 @@ package archive
 import (
 	"sync"
 
-	"kiwara.example/kiwara/internal/ledger/wire"
+	"kiwara.example/kiwara/internal/platform/storage"
 	"kiwara.example/kiwara/internal/protocol"
-	"kiwara.example/kiwara/internal/storage"
+	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
 )
 
 const cachedBlockCount = 4
@@ -53,7 +53,7 @@ func (x *index) addPosition(batch uint64, position storage.Position) {
 }
 
 // addTraders must be called in batch order, after addPosition.
-func (x *index) addTraders(bundle *wire.Bundle) {
+func (x *index) addTraders(bundle *ledgerrpc.Bundle) {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
 	number, offset := x.splitBatch(bundle.Batch())
@@ -70,14 +70,14 @@ func (x *index) getPosition(batch uint64) (position storage.Position, err error)
 // findBatches returns the batches of a block that may have a record for the traders of
 // query: all of them where the index is damaged or not yet built, or was built
 // while the record was damaged.
-func (x *index) findBatches(number uint64, query *wire.Query) (batches batchSet) {
+func (x *index) findBatches(number uint64, query *ledgerrpc.Query) (batches batchSet) {
 	x.mutex.Lock()
 	indexedBatch := x.indexedBatch
 	x.mutex.Unlock()
 	err := x.visitBlock(number, func(block indexBlock) {
 		for _, trader := range query.Traders {
 			row := block.getRow(trader)
-			if query.Kind != wire.QueryOrderEnd || (query.FirstOrderID >= row.minOrderID && query.FirstOrderID <= row.maxOrderID) {
+			if query.Kind != ledgerrpc.QueryOrderEnd || (query.FirstOrderID >= row.minOrderID && query.FirstOrderID <= row.maxOrderID) {
 				batches.addAll(row.batches)
 			}
 		}

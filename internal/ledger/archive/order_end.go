@@ -3,9 +3,9 @@ package archive
 import (
 	"encoding/binary"
 
-	"kiwara.example/kiwara/internal/codec"
-	"kiwara.example/kiwara/internal/ledger/wire"
 	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/protocol/codec"
+	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
 )
 
 // visitOrderEvents calls visit for each fill, closure and rejection in a certified section.
@@ -36,7 +36,7 @@ func isOrderEnd(record []byte) bool {
 }
 
 // selectOrderEnd returns a slice with the last record that ends the order of query, or nil.
-func selectOrderEnd(slice []byte, query *wire.Query) (selected []byte) {
+func selectOrderEnd(slice []byte, query *ledgerrpc.Query) (selected []byte) {
 	for sections := protocol.NewSliceReader(slice); sections.Next(); {
 		if !query.SelectsSection(&sections.Section) {
 			continue

@@ -4,17 +4,17 @@ import (
 	"errors"
 	"iter"
 
-	"kiwara.example/kiwara/internal/ledger/wire"
+	"kiwara.example/kiwara/internal/platform/storage"
 	"kiwara.example/kiwara/internal/protocol"
-	"kiwara.example/kiwara/internal/storage"
+	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
 )
 
 var errScanStopped = errors.New("the consumer stopped the scan")
 
 // ScanBundles yields the batches in root from batch 1 to the first gap or error.
 // It changes no file, so a running node may be using the directory.
-func ScanBundles(root storage.FS) iter.Seq2[*wire.Bundle, error] {
-	return func(yield func(*wire.Bundle, error) bool) {
+func ScanBundles(root storage.FS) iter.Seq2[*ledgerrpc.Bundle, error] {
+	return func(yield func(*ledgerrpc.Bundle, error) bool) {
 		firstBatches, err := listVolumes(root)
 		nextBatch := uint64(1)
 		for _, firstBatch := range firstBatches {
@@ -28,14 +28,14 @@ func ScanBundles(root storage.FS) iter.Seq2[*wire.Bundle, error] {
 	}
 }
 
-func scanVolume(root storage.FS, firstBatch uint64, yield func(*wire.Bundle, error) bool) (nextBatch uint64, err error) {
+func scanVolume(root storage.FS, firstBatch uint64, yield func(*ledgerrpc.Bundle, error) bool) (nextBatch uint64, err error) {
 	directory, err := openVolumeDirectory(root, firstBatch)
 	if err != nil {
 		return 0, err
 	}
 	nextBatch = firstBatch
 	_, err = storage.ScanLog(directory, storage.LogOptions{SkipDamage: true}, func(_ storage.Position, record []byte) error {
-		logged, err := wire.DecodeBundle(record)
+		logged, err := ledgerrpc.DecodeBundle(record)
 		for ; err == nil && nextBatch <= logged.Batch(); nextBatch++ {
 			bundle := logged
 			if nextBatch < logged.Batch() {
@@ -61,7 +61,7 @@ func (a *Archive) RebuildIndex(batch uint64) error {
 	}
 	block := &openBlock{traders: map[protocol.TraderID]traderRow{}}
 	_, err := storage.ScanLog(volume.directory, options, func(position storage.Position, record []byte) error {
-		bundle, err := wire.DecodeBundle(record)
+		bundle, err := ledgerrpc.DecodeBundle(record)
 		if err != nil {
 			return err
 		}

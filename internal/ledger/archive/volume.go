@@ -6,8 +6,8 @@ import (
 	"io/fs"
 	"sync/atomic"
 
-	"kiwara.example/kiwara/internal/ledger/wire"
-	"kiwara.example/kiwara/internal/storage"
+	"kiwara.example/kiwara/internal/platform/storage"
+	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
 )
 
 const segmentBytes = 64 << 20
@@ -72,7 +72,7 @@ func (v *volume) openAtBlock(fillRandom func([]byte), block uint64) (isOpen bool
 // indexRecord indexes a recovered record. The damaged batches before it get the
 // zero position, at which no record can be read.
 func (v *volume) indexRecord(position storage.Position, record []byte) error {
-	bundle, err := wire.DecodeBundle(record)
+	bundle, err := ledgerrpc.DecodeBundle(record)
 	if err != nil {
 		return fmt.Errorf("record at %+v: %w", position, err)
 	} else if bundle.Batch() <= v.appendedBatch {
@@ -98,8 +98,8 @@ func (v *volume) removeStaleIndexes(storedBlocks []uint64) error {
 	return removeFiles(v.directory, names...)
 }
 
-func decodeRecord(record []byte, expectedBatch uint64) (*wire.Bundle, error) {
-	bundle, err := wire.DecodeBundle(record)
+func decodeRecord(record []byte, expectedBatch uint64) (*ledgerrpc.Bundle, error) {
+	bundle, err := ledgerrpc.DecodeBundle(record)
 	if err == nil && bundle.Batch() != expectedBatch {
 		err = fmt.Errorf("it holds batch %d: %w", bundle.Batch(), storage.ErrCorrupt)
 	}
@@ -109,7 +109,7 @@ func decodeRecord(record []byte, expectedBatch uint64) (*wire.Bundle, error) {
 	return bundle, nil
 }
 
-func (v *volume) appendBundle(bundle *wire.Bundle) {
+func (v *volume) appendBundle(bundle *ledgerrpc.Bundle) {
 	v.appendedBatch = bundle.Batch()
 	v.index.addPosition(bundle.Batch(), v.log.Append(bundle.EncodeParts()...))
 }
@@ -122,7 +122,7 @@ func (v *volume) syncLog() error {
 	return err
 }
 
-func (v *volume) readBundle(batch uint64) (*wire.Bundle, error) {
+func (v *volume) readBundle(batch uint64) (*ledgerrpc.Bundle, error) {
 	if batch > v.syncedBatch.Load() {
 		return nil, fmt.Errorf("batch %d: %w", batch, ErrMissing)
 	}
@@ -149,7 +149,7 @@ func isDamage(err error) bool {
 }
 
 // readRepair returns the replacement of a batch whose record is unreadable because of cause.
-func readRepair(directory storage.FS, batch uint64, cause error) (*wire.Bundle, error) {
+func readRepair(directory storage.FS, batch uint64, cause error) (*ledgerrpc.Bundle, error) {
 	record, err := storage.ReadFile(directory, formatName(batch, repairSuffix))
 	if err != nil {
 		return nil, &DamageError{Batch: batch, Cause: cause}

@@ -8,9 +8,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"kiwara.example/kiwara/internal/exchange"
-	"kiwara.example/kiwara/internal/ledger/wire"
+	"kiwara.example/kiwara/internal/clearing/exchange"
 	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
 	"kiwara.example/kiwara/internal/protocol/protocoltest"
 )
 
@@ -19,7 +19,7 @@ type Generator struct {
 	Genesis *protocol.Genesis
 	Network *protocol.Network
 	// Bundles[i] is the whole of batch i + 1.
-	Bundles []*wire.Bundle
+	Bundles []*ledgerrpc.Bundle
 
 	t        testing.TB
 	random   *rand.Rand
@@ -33,7 +33,7 @@ func NewGenerator(t testing.TB, genesis *protocol.Genesis, seed uint64) *Generat
 }
 
 // GenerateBatch clears and certifies the next batch.
-func (g *Generator) GenerateBatch() *wire.Bundle {
+func (g *Generator) GenerateBatch() *ledgerrpc.Bundle {
 	input := protocol.BatchInput{Batch: uint64(len(g.Bundles) + 1), TimeMS: int64(200 * len(g.Bundles))}
 	for trader := range protocol.TraderID(protocoltest.TraderCount) {
 		if g.random.IntN(2) == 0 {
@@ -76,14 +76,14 @@ func (g *Generator) generateOperation(trader protocol.TraderID) protocol.Operati
 }
 
 // CertifyResult sets the slice root of header from shardSlices, and signs it as a quorum.
-func CertifyResult(network *protocol.Network, header protocol.ResultHeader, shardSlices [][]byte) *wire.Bundle {
-	bundle := wire.NewBundle(header, shardSlices, wire.NewSliceTree(network, shardSlices))
+func CertifyResult(network *protocol.Network, header protocol.ResultHeader, shardSlices [][]byte) *ledgerrpc.Bundle {
+	bundle := ledgerrpc.NewBundle(header, shardSlices, ledgerrpc.NewSliceTree(network, shardSlices))
 	bundle.Certificate.Signatures = protocoltest.SignQuorum(network, header.Batch, bundle.Certificate.Header.Digest(network))
 	return bundle
 }
 
 // ListSlices returns the data of each of bundle's slices.
-func ListSlices(bundle *wire.Bundle) (shardSlices [][]byte) {
+func ListSlices(bundle *ledgerrpc.Bundle) (shardSlices [][]byte) {
 	for _, slice := range bundle.Slices {
 		shardSlices = append(shardSlices, slice.Data)
 	}

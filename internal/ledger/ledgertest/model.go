@@ -6,19 +6,19 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"kiwara.example/kiwara/internal/ledger/wire"
 	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
 )
 
 // ComputeBalances sums the postings of accounts from the genesis to batch.
-func (g *Generator) ComputeBalances(batch uint64, accounts []protocol.AccountID) (balances []wire.Balance) {
-	amounts := map[wire.Balance]int64{}
+func (g *Generator) ComputeBalances(batch uint64, accounts []protocol.AccountID) (balances []ledgerrpc.Balance) {
+	amounts := map[ledgerrpc.Balance]int64{}
 	for posting := range g.Genesis.Postings() {
-		amounts[wire.Balance{Account: posting.Account, Asset: posting.Asset}] += posting.Amount
+		amounts[ledgerrpc.Balance{Account: posting.Account, Asset: posting.Asset}] += posting.Amount
 	}
 	g.VisitRecords(batch, func(_ uint64, _ *protocol.Section, record *protocol.Record) {
 		if record.Kind == protocol.RecordPosting {
-			amounts[wire.Balance{Account: record.Posting.Account, Asset: record.Posting.Asset}] += record.Posting.Delta
+			amounts[ledgerrpc.Balance{Account: record.Posting.Account, Asset: record.Posting.Asset}] += record.Posting.Delta
 		}
 	})
 	for balance, amount := range amounts {
@@ -26,18 +26,18 @@ func (g *Generator) ComputeBalances(batch uint64, accounts []protocol.AccountID)
 			balances = append(balances, balance)
 		}
 	}
-	slices.SortFunc(balances, wire.CompareBalanceKeys)
+	slices.SortFunc(balances, ledgerrpc.CompareBalanceKeys)
 	return balances
 }
 
 // ComputeOpenOrders replays the order events of trader up to batch.
-func (g *Generator) ComputeOpenOrders(batch uint64, trader protocol.TraderID) (open []wire.OpenOrder) {
-	orders := map[uint64]*wire.OpenOrder{}
+func (g *Generator) ComputeOpenOrders(batch uint64, trader protocol.TraderID) (open []ledgerrpc.OpenOrder) {
+	orders := map[uint64]*ledgerrpc.OpenOrder{}
 	g.VisitRecords(batch, func(batch uint64, section *protocol.Section, record *protocol.Record) {
 		switch {
 		case section.ID != uint32(trader):
 		case record.Kind == protocol.RecordOrderOpened:
-			orders[record.Order.ClientOrderID] = &wire.OpenOrder{Order: record.Order, Batch: batch, Remaining: record.Order.Quantity}
+			orders[record.Order.ClientOrderID] = &ledgerrpc.OpenOrder{Order: record.Order, Batch: batch, Remaining: record.Order.Quantity}
 		case record.Kind == protocol.RecordFill:
 			orders[record.Fill.ClientOrderID].Remaining -= record.Fill.Quantity
 		case record.Kind == protocol.RecordOrderClosed:
@@ -49,7 +49,7 @@ func (g *Generator) ComputeOpenOrders(batch uint64, trader protocol.TraderID) (o
 			open = append(open, *order)
 		}
 	}
-	slices.SortFunc(open, func(a, b wire.OpenOrder) int { return cmp.Compare(a.ClientOrderID, b.ClientOrderID) })
+	slices.SortFunc(open, func(a, b ledgerrpc.OpenOrder) int { return cmp.Compare(a.ClientOrderID, b.ClientOrderID) })
 	return open
 }
 

@@ -4,18 +4,18 @@ import (
 	"fmt"
 	"slices"
 
-	"kiwara.example/kiwara/internal/codec"
-	"kiwara.example/kiwara/internal/ledger/wire"
 	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/protocol/codec"
+	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
 )
 
 // Apply applies the next batch, given the slice of every hosted shard. An error
 // means that the certified result contradicts s, which is then unusable.
-func (s *State) Apply(bundle *wire.Bundle) error {
+func (s *State) Apply(bundle *ledgerrpc.Bundle) error {
 	if bundle.Batch() != s.batch+1 {
 		return fmt.Errorf("batch is %d, expected %d", bundle.Batch(), s.batch+1)
 	}
-	if !slices.EqualFunc(bundle.Slices, s.shards, func(slice wire.Slice, shard int) bool { return slice.Shard == shard }) {
+	if !slices.EqualFunc(bundle.Slices, s.shards, func(slice ledgerrpc.Slice, shard int) bool { return slice.Shard == shard }) {
 		return fmt.Errorf("batch %d holds other shards than the expected %v", bundle.Batch(), s.shards)
 	}
 	s.batch++
@@ -77,7 +77,7 @@ func (s *State) applyRegistration(undo *undoLog, shard int, id protocol.TraderID
 	// Only the first change of a trader in a batch needs to copy its lists.
 	if count := len(undo.traders); count == 0 || undo.traders[count-1].key != id {
 		undo.traders = append(undo.traders, previousTrader{id, trader})
-		trader = wire.Trader{Keys: slices.Clone(trader.Keys), Accounts: slices.Clone(trader.Accounts)}
+		trader = ledgerrpc.Trader{Keys: slices.Clone(trader.Keys), Accounts: slices.Clone(trader.Accounts)}
 	}
 	switch record.Kind {
 	case protocol.RecordKeyAdded:
@@ -90,12 +90,12 @@ func (s *State) applyRegistration(undo *undoLog, shard int, id protocol.TraderID
 	s.traders[id] = trader
 }
 
-func appendAccount(ranges []wire.AccountRange, id protocol.AccountID) []wire.AccountRange {
+func appendAccount(ranges []ledgerrpc.AccountRange, id protocol.AccountID) []ledgerrpc.AccountRange {
 	if last := len(ranges) - 1; last >= 0 && ranges[last].First+protocol.AccountID(ranges[last].Count) == id {
 		ranges[last].Count++
 		return ranges
 	}
-	return append(ranges, wire.AccountRange{First: id, Count: 1})
+	return append(ranges, ledgerrpc.AccountRange{First: id, Count: 1})
 }
 
 // replaceListing stores and returns a copy of a listing, for the caller to change.

@@ -5,9 +5,9 @@ import (
 	"math/rand/v2"
 	"slices"
 
-	"kiwara.example/kiwara/internal/codec"
-	"kiwara.example/kiwara/internal/ledger/wire"
-	"kiwara.example/kiwara/internal/memory"
+	"kiwara.example/kiwara/internal/platform/memory"
+	"kiwara.example/kiwara/internal/protocol/codec"
+	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
 )
 
 const minOrderSlots = 4
@@ -22,11 +22,13 @@ var orderSeed = rand.Uint64()
 type orderTable struct {
 	// slots has a power-of-two length and is at most three quarters full. An unused
 	// slot has no Remaining lots.
-	slots []wire.OpenOrder
+	slots []ledgerrpc.OpenOrder
 	count int
 }
 
-func newOrderTable() *orderTable { return &orderTable{slots: make([]wire.OpenOrder, minOrderSlots)} }
+func newOrderTable() *orderTable {
+	return &orderTable{slots: make([]ledgerrpc.OpenOrder, minOrderSlots)}
+}
 
 func (t *orderTable) getHomeIndex(clientOrderID uint64) int {
 	const multiplier = 0x9e3779b97f4a7c15
@@ -50,7 +52,7 @@ func (t *orderTable) findIndex(clientOrderID uint64) int {
 }
 
 // putOrder adds or replaces an order, unless it has no remaining lots.
-func (t *orderTable) putOrder(order *wire.OpenOrder) {
+func (t *orderTable) putOrder(order *ledgerrpc.OpenOrder) {
 	if order.Remaining == 0 {
 		return
 	}
@@ -77,14 +79,14 @@ func (t *orderTable) removeAt(gap int) {
 
 func (t *orderTable) resize(slotCount int) {
 	previous := *t
-	t.slots = make([]wire.OpenOrder, slotCount)
+	t.slots = make([]ledgerrpc.OpenOrder, slotCount)
 	for order := range previous.iterateOrders {
 		t.slots[t.findIndex(order.ClientOrderID)] = *order
 	}
 }
 
 // iterateOrders is an iter.Seq of the orders, in no particular order.
-func (t *orderTable) iterateOrders(yield func(*wire.OpenOrder) bool) {
+func (t *orderTable) iterateOrders(yield func(*ledgerrpc.OpenOrder) bool) {
 	for i := 0; t != nil && i < len(t.slots); i++ {
 		if t.slots[i].Remaining != 0 && !yield(&t.slots[i]) {
 			return

@@ -7,8 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"kiwara.example/kiwara/internal/ledger/wire"
 	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
 )
 
 func TestOrderTableAgreesWithAMap(t *testing.T) {
@@ -22,7 +22,7 @@ func TestOrderTableAgreesWithAMap(t *testing.T) {
 			delete(expected, id)
 		} else {
 			expected[id] = 1 + step
-			table.putOrder(&wire.OpenOrder{Order: protocol.Order{ClientOrderID: id}, Remaining: expected[id]})
+			table.putOrder(&ledgerrpc.OpenOrder{Order: protocol.Order{ClientOrderID: id}, Remaining: expected[id]})
 		}
 	}
 	require.Len(t, expected, table.count)

@@ -6,31 +6,31 @@ import (
 	"math"
 	"slices"
 
-	"kiwara.example/kiwara/internal/codec"
-	"kiwara.example/kiwara/internal/ledger/wire"
 	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/protocol/codec"
+	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
 )
 
 // AnswerQuery answers any query but those of history. Later batches do not
 // modify the reply.
-func (s *State) AnswerQuery(query *wire.Query) wire.Reply {
+func (s *State) AnswerQuery(query *ledgerrpc.Query) ledgerrpc.Reply {
 	if query.Batch <= s.batch && s.batch-query.Batch <= uint64(len(s.undoLogs)) && slices.Contains(s.shards, query.Shard) {
 		switch query.Kind {
-		case wire.QueryTrader:
+		case ledgerrpc.QueryTrader:
 			return s.readTrader(query)
-		case wire.QueryBalances:
+		case ledgerrpc.QueryBalances:
 			return s.readBalances(query)
-		case wire.QueryOpenOrders:
+		case ledgerrpc.QueryOpenOrders:
 			return s.readOpenOrders(query)
-		case wire.QueryOpenOrder:
+		case ledgerrpc.QueryOpenOrder:
 			return s.readOpenOrder(query)
-		case wire.QueryListings:
+		case ledgerrpc.QueryListings:
 			return s.readListings(query)
-		case wire.QuerySnapshot:
-			return wire.Reply{Snapshot: s.extractShard(query.Shard, query.Batch).AppendSnapshot(nil)}
+		case ledgerrpc.QuerySnapshot:
+			return ledgerrpc.Reply{Snapshot: s.extractShard(query.Shard, query.Batch).AppendSnapshot(nil)}
 		}
 	}
-	return wire.Reply{Status: wire.StatusUnavailable}
+	return ledgerrpc.Reply{Status: ledgerrpc.StatusUnavailable}
 }
 
 // getLaterLogs returns the undo logs of the batches after batch.
@@ -53,7 +53,7 @@ func iterateUndone[T any](s *State, batch uint64, getList func(*undoLog) []T) it
 	}
 }
 
-func (s *State) readTrader(query *wire.Query) wire.Reply {
+func (s *State) readTrader(query *ledgerrpc.Query) ledgerrpc.Reply {
 	trader := s.traders[query.Trader]
 	for entry := range iterateUndone(s, query.Batch, (*undoLog).getTraders) {
 		if entry.key == query.Trader {
@@ -61,43 +61,43 @@ func (s *State) readTrader(query *wire.Query) wire.Reply {
 		}
 	}
 	if len(trader.Keys) == 0 && len(trader.Accounts) == 0 {
-		return wire.Reply{Status: wire.StatusNotFound}
+		return ledgerrpc.Reply{Status: ledgerrpc.StatusNotFound}
 	}
-	return wire.Reply{Trader: trader}
+	return ledgerrpc.Reply{Trader: trader}
 }
 
-func (s *State) readBalances(query *wire.Query) wire.Reply {
-	var balances []wire.Balance
+func (s *State) readBalances(query *ledgerrpc.Query) ledgerrpc.Reply {
+	var balances []ledgerrpc.Balance
 	for _, id := range query.Accounts {
 		account := s.findAccount(id)
 		if account == nil || account.createdBatch > query.Batch || account.owner != query.Trader {
-			return wire.Reply{Status: wire.StatusNotOwner}
+			return ledgerrpc.Reply{Status: ledgerrpc.StatusNotOwner}
 		}
-		if len(balances)+len(account.holdings) > wire.MaxReplyRows {
-			return wire.Reply{Status: wire.StatusTooLarge}
+		if len(balances)+len(account.holdings) > ledgerrpc.MaxReplyRows {
+			return ledgerrpc.Reply{Status: ledgerrpc.StatusTooLarge}
 		}
 		for _, held := range account.holdings {
-			balances = append(balances, wire.Balance{Account: id, Asset: held.asset, Amount: held.amount})
+			balances = append(balances, ledgerrpc.Balance{Account: id, Asset: held.asset, Amount: held.amount})
 		}
 	}
 	// removedAmounts holds the balances that have become zero since, under keys without an amount.
-	removedAmounts := map[wire.Balance]int64{}
+	removedAmounts := map[ledgerrpc.Balance]int64{}
 	for balance := range iterateUndone(s, query.Batch, (*undoLog).getBalances) {
-		if index, found := slices.BinarySearchFunc(balances, *balance, wire.CompareBalanceKeys); found {
+		if index, found := slices.BinarySearchFunc(balances, *balance, ledgerrpc.CompareBalanceKeys); found {
 			balances[index] = *balance
 		} else if _, isQueried := slices.BinarySearch(query.Accounts, balance.Account); isQueried {
-			removedAmounts[wire.Balance{Account: balance.Account, Asset: balance.Asset}] = balance.Amount
+			removedAmounts[ledgerrpc.Balance{Account: balance.Account, Asset: balance.Asset}] = balance.Amount
 		}
 	}
 	for key, amount := range removedAmounts {
-		balances = append(balances, wire.Balance{Account: key.Account, Asset: key.Asset, Amount: amount})
+		balances = append(balances, ledgerrpc.Balance{Account: key.Account, Asset: key.Asset, Amount: amount})
 	}
-	slices.SortFunc(balances, wire.CompareBalanceKeys)
-	return wire.Reply{Balances: slices.DeleteFunc(balances, func(balance wire.Balance) bool { return balance.Amount == 0 })}
+	slices.SortFunc(balances, ledgerrpc.CompareBalanceKeys)
+	return ledgerrpc.Reply{Balances: slices.DeleteFunc(balances, func(balance ledgerrpc.Balance) bool { return balance.Amount == 0 })}
 }
 
-func (s *State) readOpenOrder(query *wire.Query) (reply wire.Reply) {
-	var order wire.OpenOrder
+func (s *State) readOpenOrder(query *ledgerrpc.Query) (reply ledgerrpc.Reply) {
+	var order ledgerrpc.OpenOrder
 	if orders := s.orders[query.Trader]; orders != nil {
 		order = orders.slots[orders.findIndex(query.FirstOrderID)]
 	}
@@ -107,13 +107,13 @@ func (s *State) readOpenOrder(query *wire.Query) (reply wire.Reply) {
 		}
 	}
 	if order.Remaining != 0 && order.Batch <= query.Batch {
-		reply.Orders = []wire.OpenOrder{order}
+		reply.Orders = []ledgerrpc.OpenOrder{order}
 	}
 	return reply
 }
 
-func (s *State) readOpenOrders(query *wire.Query) (reply wire.Reply) {
-	current, undone := s.orders[query.Trader], map[uint64]*wire.OpenOrder{}
+func (s *State) readOpenOrders(query *ledgerrpc.Query) (reply ledgerrpc.Reply) {
+	current, undone := s.orders[query.Trader], map[uint64]*ledgerrpc.OpenOrder{}
 	for entry := range iterateUndone(s, query.Batch, (*undoLog).getOrders) {
 		if entry.key == query.Trader && entry.value.Batch <= query.Batch {
 			undone[entry.value.ClientOrderID] = &entry.value
@@ -132,7 +132,7 @@ func (s *State) readOpenOrders(query *wire.Query) (reply wire.Reply) {
 // selectOrderIDs returns the query.Limit lowest IDs that match query. It discards
 // the higher half of its candidates whenever they double, so a page of a large
 // book costs one pass and no full sort.
-func selectOrderIDs(query *wire.Query, sources ...iter.Seq[*wire.OpenOrder]) (ids []uint64) {
+func selectOrderIDs(query *ledgerrpc.Query, sources ...iter.Seq[*ledgerrpc.OpenOrder]) (ids []uint64) {
 	maxID := uint64(math.MaxUint64)
 	discardHigherIDs := func() {
 		slices.Sort(ids)
@@ -155,7 +155,7 @@ func selectOrderIDs(query *wire.Query, sources ...iter.Seq[*wire.OpenOrder]) (id
 	return ids
 }
 
-func (s *State) readListings(query *wire.Query) (reply wire.Reply) {
+func (s *State) readListings(query *ledgerrpc.Query) (reply ledgerrpc.Reply) {
 	listings, ids := s.copyListings(query.Shard, query.Batch), query.Instruments
 	if len(ids) == 0 {
 		ids = slices.Sorted(maps.Keys(listings))
@@ -165,7 +165,7 @@ func (s *State) readListings(query *wire.Query) (reply wire.Reply) {
 	}
 	for _, id := range ids {
 		if listings[id] == nil {
-			return wire.Reply{Status: wire.StatusNotFound}
+			return ledgerrpc.Reply{Status: ledgerrpc.StatusNotFound}
 		}
 		reply.Listings = append(reply.Listings, listings[id].decode(id))
 	}
@@ -190,25 +190,25 @@ func (s *State) readAssets(batch uint64) []protocol.Asset {
 	return s.assets
 }
 
-func (l *listing) decode(id protocol.InstrumentID) wire.Listing {
-	return wire.Listing{ID: id, Instrument: l.instrument, Halted: l.halted, Latest: l.latest.decode(), Auction: l.auction.decode()}
+func (l *listing) decode(id protocol.InstrumentID) ledgerrpc.Listing {
+	return ledgerrpc.Listing{ID: id, Instrument: l.instrument, Halted: l.halted, Latest: l.latest.decode(), Auction: l.auction.decode()}
 }
 
-func (m encodedMarket) decode() wire.MarketState {
+func (m encodedMarket) decode() ledgerrpc.MarketState {
 	if m.batch == 0 {
-		return wire.MarketState{}
+		return ledgerrpc.MarketState{}
 	}
-	return wire.MarketState{Batch: m.batch, MarketData: protocol.ReadMarketData(codec.NewDecoder(m.data))}
+	return ledgerrpc.MarketState{Batch: m.batch, MarketData: protocol.ReadMarketData(codec.NewDecoder(m.data))}
 }
 
 // IterateBalances yields the latest balances of every hosted account.
-func (s *State) IterateBalances() iter.Seq[wire.Balance] {
-	return func(yield func(wire.Balance) bool) {
+func (s *State) IterateBalances() iter.Seq[ledgerrpc.Balance] {
+	return func(yield func(ledgerrpc.Balance) bool) {
 		for shard, accounts := range s.accounts {
 			for index, account := range accounts {
 				id := protocol.AccountID(shard + index*len(s.accounts))
 				for _, held := range account.holdings {
-					if !yield(wire.Balance{Account: id, Asset: held.asset, Amount: held.amount}) {
+					if !yield(ledgerrpc.Balance{Account: id, Asset: held.asset, Amount: held.amount}) {
 						return
 					}
 				}

@@ -6,10 +6,10 @@ import (
 	"maps"
 	"slices"
 
-	"kiwara.example/kiwara/internal/codec"
-	"kiwara.example/kiwara/internal/ledger/wire"
-	"kiwara.example/kiwara/internal/memory"
+	"kiwara.example/kiwara/internal/platform/memory"
 	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/protocol/codec"
+	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
 )
 
 const snapshotVersion = 1
@@ -20,12 +20,12 @@ func (s *State) AppendSnapshot(buffer []byte) []byte {
 	for _, shard := range s.shards {
 		buffer = appendAccounts(codec.AppendCount(buffer, shard), s.accounts[shard])
 	}
-	buffer = wire.AppendList(buffer, s.assets, (*protocol.Asset).Append)
+	buffer = ledgerrpc.AppendList(buffer, s.assets, (*protocol.Asset).Append)
 	buffer = appendMap(buffer, s.listings, func(buffer []byte, id protocol.InstrumentID, listed *listing) []byte {
 		decoded := listed.decode(id)
 		return decoded.Append(buffer)
 	})
-	return appendMap(buffer, s.traders, func(buffer []byte, id protocol.TraderID, trader wire.Trader) []byte {
+	return appendMap(buffer, s.traders, func(buffer []byte, id protocol.TraderID, trader ledgerrpc.Trader) []byte {
 		return s.orders[id].appendSnapshot(trader.Append(binary.AppendUvarint(buffer, uint64(id))))
 	})
 }
@@ -84,16 +84,18 @@ func Restore(parameters *protocol.Parameters, shards []int, snapshot []byte) (*S
 			state.accounts[shard][i] = readAccount(decoder)
 		}
 	}
-	state.assets = wire.ReadList(decoder, protocol.ReadAsset)
-	encode := func(market wire.MarketState) encodedMarket { return encodedMarket{market.Batch, market.Append(nil)} }
-	for _, listed := range wire.ReadList(decoder, wire.ReadListing) {
+	state.assets = ledgerrpc.ReadList(decoder, protocol.ReadAsset)
+	encode := func(market ledgerrpc.MarketState) encodedMarket {
+		return encodedMarket{market.Batch, market.Append(nil)}
+	}
+	for _, listed := range ledgerrpc.ReadList(decoder, ledgerrpc.ReadListing) {
 		state.listings[listed.ID] = &listing{listed.Instrument, listed.Halted, encode(listed.Latest), encode(listed.Auction)}
 	}
 	for range decoder.Count(4) {
 		id := protocol.TraderID(decoder.Uvarint32())
-		state.traders[id] = wire.ReadTrader(decoder)
+		state.traders[id] = ledgerrpc.ReadTrader(decoder)
 		for range decoder.Count(9) {
-			state.getOrders(id).putOrder(new(wire.ReadOpenOrder(decoder)))
+			state.getOrders(id).putOrder(new(ledgerrpc.ReadOpenOrder(decoder)))
 		}
 	}
 	return state, decoder.Finish()

@@ -10,8 +10,8 @@ import (
 	"cmp"
 	"slices"
 
-	"kiwara.example/kiwara/internal/ledger/wire"
 	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
 )
 
 // settledVersionCount is the least number of batches below the watermark that
@@ -29,7 +29,7 @@ type State struct {
 	accounts [][]account
 	assets   []protocol.Asset
 	// A batch copies a Trader's lists before changing them: undo logs and replies share them.
-	traders  map[protocol.TraderID]wire.Trader
+	traders  map[protocol.TraderID]ledgerrpc.Trader
 	listings map[protocol.InstrumentID]*listing
 	orders   map[protocol.TraderID]*orderTable
 	// undoLogs holds the logs of the last batches, oldest first.
@@ -64,7 +64,7 @@ type encodedMarket struct {
 // undoLog holds the values that one batch replaced, in order of replacement.
 type undoLog struct {
 	assetCount int
-	balances   []wire.Balance
+	balances   []ledgerrpc.Balance
 	// orders omits the orders that the batch opened, which OpenOrder.Batch identifies.
 	orders []previousOrder
 	// A zero value in traders or listings means that the key did not exist.
@@ -72,10 +72,10 @@ type undoLog struct {
 	listings []previousListing
 }
 
-func (u *undoLog) getBalances() []wire.Balance    { return u.balances }
-func (u *undoLog) getOrders() []previousOrder     { return u.orders }
-func (u *undoLog) getTraders() []previousTrader   { return u.traders }
-func (u *undoLog) getListings() []previousListing { return u.listings }
+func (u *undoLog) getBalances() []ledgerrpc.Balance { return u.balances }
+func (u *undoLog) getOrders() []previousOrder       { return u.orders }
+func (u *undoLog) getTraders() []previousTrader     { return u.traders }
+func (u *undoLog) getListings() []previousListing   { return u.listings }
 
 type previous[Key, Value any] struct {
 	key   Key
@@ -83,8 +83,8 @@ type previous[Key, Value any] struct {
 }
 
 type (
-	previousOrder   = previous[protocol.TraderID, wire.OpenOrder]
-	previousTrader  = previous[protocol.TraderID, wire.Trader]
+	previousOrder   = previous[protocol.TraderID, ledgerrpc.OpenOrder]
+	previousTrader  = previous[protocol.TraderID, ledgerrpc.Trader]
 	previousListing = previous[protocol.InstrumentID, *listing]
 )
 
@@ -93,7 +93,7 @@ func newEmptyState(parameters *protocol.Parameters, shards []int) *State {
 		shards:      shards,
 		maxUndoLogs: int(parameters.MaxUnsettledBatches) + settledVersionCount,
 		accounts:    make([][]account, parameters.ShardCount),
-		traders:     map[protocol.TraderID]wire.Trader{},
+		traders:     map[protocol.TraderID]ledgerrpc.Trader{},
 		listings:    map[protocol.InstrumentID]*listing{},
 		orders:      map[protocol.TraderID]*orderTable{},
 	}
@@ -120,9 +120,9 @@ func New(genesis *protocol.Genesis, shards []int) *State {
 			}
 		}
 		if state.isHosted(uint64(id)) {
-			state.traders[protocol.TraderID(id)] = wire.Trader{
+			state.traders[protocol.TraderID(id)] = ledgerrpc.Trader{
 				Keys:     []protocol.TraderKey{{Key: trader.Key}},
-				Accounts: []wire.AccountRange{{First: firstAccounts[id], Count: trader.AccountCount}},
+				Accounts: []ledgerrpc.AccountRange{{First: firstAccounts[id], Count: trader.AccountCount}},
 			}
 		}
 	}

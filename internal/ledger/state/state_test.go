@@ -6,10 +6,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"kiwara.example/kiwara/internal/fixture"
+	"kiwara.example/kiwara/internal/lab/fixture"
 	"kiwara.example/kiwara/internal/ledger/ledgertest"
-	"kiwara.example/kiwara/internal/ledger/wire"
 	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
 	"kiwara.example/kiwara/internal/protocol/protocoltest"
 )
 
@@ -17,24 +17,24 @@ var allShards = []int{0, 1, 2, 3}
 
 // answerAllQueries encodes the replies to every kind of query, also about IDs that do not exist yet.
 func answerAllQueries(state *State, batch uint64) (replies [][]byte) {
-	answer := func(query wire.Query) {
+	answer := func(query ledgerrpc.Query) {
 		query.Batch = batch
 		reply := state.AnswerQuery(&query)
 		replies = append(replies, reply.Message().Payload)
 	}
 	for trader := range protocol.TraderID(12) {
-		answer(wire.Query{Kind: wire.QueryTrader, Trader: trader})
-		answer(wire.Query{Kind: wire.QueryOpenOrders, Trader: trader, FirstOrderID: 2, Limit: 3})
+		answer(ledgerrpc.Query{Kind: ledgerrpc.QueryTrader, Trader: trader})
+		answer(ledgerrpc.Query{Kind: ledgerrpc.QueryOpenOrders, Trader: trader, FirstOrderID: 2, Limit: 3})
 		for id := range uint64(8) {
-			answer(wire.Query{Kind: wire.QueryOpenOrder, Trader: trader, FirstOrderID: id})
+			answer(ledgerrpc.Query{Kind: ledgerrpc.QueryOpenOrder, Trader: trader, FirstOrderID: id})
 		}
 		for account := range protocol.AccountID(24) {
-			answer(wire.Query{Kind: wire.QueryBalances, Trader: trader, Accounts: []protocol.AccountID{account}})
+			answer(ledgerrpc.Query{Kind: ledgerrpc.QueryBalances, Trader: trader, Accounts: []protocol.AccountID{account}})
 		}
 	}
 	for _, shard := range allShards {
-		answer(wire.Query{Kind: wire.QueryListings, Shard: shard})
-		answer(wire.Query{Kind: wire.QuerySnapshot, Shard: shard})
+		answer(ledgerrpc.Query{Kind: ledgerrpc.QueryListings, Shard: shard})
+		answer(ledgerrpc.Query{Kind: ledgerrpc.QuerySnapshot, Shard: shard})
 	}
 	return replies
 }
@@ -84,19 +84,19 @@ func TestLatestVersionReflectsEachRegistration(t *testing.T) {
 			expectedAssets[section.ID] = record.Asset
 		case protocol.RecordAccountCreated:
 			accounts := []protocol.AccountID{record.Account}
-			reply := state.AnswerQuery(&wire.Query{Kind: wire.QueryBalances, Batch: 200, Trader: trader, Accounts: accounts})
-			require.Equal(t, wire.Reply{Balances: generator.ComputeBalances(200, accounts)}, reply)
+			reply := state.AnswerQuery(&ledgerrpc.Query{Kind: ledgerrpc.QueryBalances, Batch: 200, Trader: trader, Accounts: accounts})
+			require.Equal(t, ledgerrpc.Reply{Balances: generator.ComputeBalances(200, accounts)}, reply)
 		}
 	})
 	for entry, expected := range expectedKeys {
-		reply := state.AnswerQuery(&wire.Query{Kind: wire.QueryTrader, Batch: 200, Trader: entry.trader})
+		reply := state.AnswerQuery(&ledgerrpc.Query{Kind: ledgerrpc.QueryTrader, Batch: 200, Trader: entry.trader})
 		require.Equal(t, expected, reply.Trader.HasKey(entry.key))
 	}
 	for id, expected := range expectedHalts {
-		reply := state.AnswerQuery(&wire.Query{Kind: wire.QueryListings, Batch: 200, Shard: int(id)})
+		reply := state.AnswerQuery(&ledgerrpc.Query{Kind: ledgerrpc.QueryListings, Batch: 200, Shard: int(id)})
 		require.Equal(t, expected, reply.Listings[0].Halted)
 	}
-	catalog := state.AnswerQuery(&wire.Query{Kind: wire.QueryListings, Batch: 200})
+	catalog := state.AnswerQuery(&ledgerrpc.Query{Kind: ledgerrpc.QueryListings, Batch: 200})
 	require.Equal(t, expectedAssets, catalog.Assets)
 	require.Positive(t, catalog.Listings[0].Auction.Volume)
 	require.Equal(t, catalog.Listings[0].Auction.Price, catalog.Listings[0].Latest.Price)
@@ -112,7 +112,7 @@ func TestRestoredStateContinuesIdentically(t *testing.T) {
 		restored, err = Restore(&generator.Genesis.Parameters, allShards, restored.AppendSnapshot(nil))
 		require.NoError(t, err)
 		require.Equal(t, answerAllQueries(original, batch), answerAllQueries(restored, batch))
-		require.Equal(t, wire.StatusUnavailable, restored.AnswerQuery(&wire.Query{Kind: wire.QueryTrader, Batch: batch - 1}).Status)
+		require.Equal(t, ledgerrpc.StatusUnavailable, restored.AnswerQuery(&ledgerrpc.Query{Kind: ledgerrpc.QueryTrader, Batch: batch - 1}).Status)
 	}
 }
 
@@ -121,17 +121,17 @@ func TestZeroBalanceIsFreedAndItsVersionsStayReadable(t *testing.T) {
 	holdingCount, amounts := len(state.findAccount(4).holdings), []int64{protocoltest.InitialBalance, 0, 7, 0}
 	for batch := 1; batch < len(amounts); batch++ {
 		record := protocol.Record{Kind: protocol.RecordPosting, Posting: protocol.Posting{Account: 4, Delta: amounts[batch] - amounts[batch-1], Balance: amounts[batch]}}
-		bundle := &wire.Bundle{Slices: []wire.Slice{{Data: protocol.AppendSection(protocol.AppendSliceHeader(nil), protocol.SectionTrader, 2, record.Append(nil))}}}
+		bundle := &ledgerrpc.Bundle{Slices: []ledgerrpc.Slice{{Data: protocol.AppendSection(protocol.AppendSliceHeader(nil), protocol.SectionTrader, 2, record.Append(nil))}}}
 		bundle.Certificate.Header.Batch = uint64(batch)
 		require.NoError(t, state.Apply(bundle))
 	}
 	require.Len(t, state.findAccount(4).holdings, holdingCount-1)
 	for batch, amount := range amounts {
-		expected := wire.Balance{Account: 4, Amount: amount}
+		expected := ledgerrpc.Balance{Account: 4, Amount: amount}
 		if amount == 0 {
-			expected = wire.Balance{Account: 4, Asset: 1, Amount: protocoltest.InitialBalance}
+			expected = ledgerrpc.Balance{Account: 4, Asset: 1, Amount: protocoltest.InitialBalance}
 		}
-		reply := state.AnswerQuery(&wire.Query{Kind: wire.QueryBalances, Batch: uint64(batch), Trader: 2, Accounts: []protocol.AccountID{4}})
+		reply := state.AnswerQuery(&ledgerrpc.Query{Kind: ledgerrpc.QueryBalances, Batch: uint64(batch), Trader: 2, Accounts: []protocol.AccountID{4}})
 		require.Equal(t, expected, reply.Balances[0], "batch %d", batch)
 	}
 }
@@ -139,7 +139,7 @@ func TestZeroBalanceIsFreedAndItsVersionsStayReadable(t *testing.T) {
 func newFixtureSnapshot() []byte {
 	state := New(protocoltest.NewGenesis(), []int{1})
 	state.batch = 7
-	state.getOrders(5).putOrder(&wire.OpenOrder{Order: protocol.Order{ClientOrderID: 3, Account: 10, Price: 100, Quantity: 9}, Batch: 6, Remaining: 4})
+	state.getOrders(5).putOrder(&ledgerrpc.OpenOrder{Order: protocol.Order{ClientOrderID: 3, Account: 10, Price: 100, Quantity: 9}, Batch: 6, Remaining: 4})
 	market := protocol.MarketData{Price: 100, Volume: 5, Bids: []protocol.Level{{Price: 100, Quantity: 4}}}
 	state.updateMarket(&undoLog{}, 1, market.Append(nil))
 	return state.AppendSnapshot(nil)
@@ -164,10 +164,10 @@ func BenchmarkReadOpenOrders(b *testing.B) {
 		b.Run(fmt.Sprintf("page of 100 in %d", orderCount), func(b *testing.B) {
 			state := New(protocoltest.NewGenesis(), allShards)
 			for id := range orderCount {
-				state.getOrders(1).putOrder(&wire.OpenOrder{Order: protocol.Order{ClientOrderID: id}, Remaining: 1})
+				state.getOrders(1).putOrder(&ledgerrpc.OpenOrder{Order: protocol.Order{ClientOrderID: id}, Remaining: 1})
 			}
 			for b.Loop() {
-				require.Len(b, state.AnswerQuery(&wire.Query{Kind: wire.QueryOpenOrders, Trader: 1, Limit: 100}).Orders, 100)
+				require.Len(b, state.AnswerQuery(&ledgerrpc.Query{Kind: ledgerrpc.QueryOpenOrders, Trader: 1, Limit: 100}).Orders, 100)
 			}
 		})
 	}

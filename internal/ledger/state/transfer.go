@@ -5,8 +5,8 @@ import (
 	"maps"
 	"slices"
 
-	"kiwara.example/kiwara/internal/ledger/wire"
 	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
 )
 
 // extractShard returns a copy of one shard as of a readable batch.
@@ -30,7 +30,7 @@ func (s *State) extractShard(shard int, batch uint64) *State {
 	for entry := range iterateUndone(s, batch, (*undoLog).getTraders) {
 		extracted.traders[entry.key] = entry.value
 	}
-	maps.DeleteFunc(extracted.traders, func(id protocol.TraderID, trader wire.Trader) bool {
+	maps.DeleteFunc(extracted.traders, func(id protocol.TraderID, trader ledgerrpc.Trader) bool {
 		return len(trader.Accounts)+len(trader.Keys) == 0 || s.getShard(uint64(id)) != shard
 	})
 	s.copyOrders(extracted)
@@ -53,7 +53,7 @@ func (s *State) copyOrders(destination *State) {
 	}
 }
 
-// Combine returns the state of shards at batch, given each one's wire.Reply.Snapshot.
+// Combine returns the state of shards at batch, given each one's ledgerrpc.Reply.Snapshot.
 func Combine(parameters *protocol.Parameters, shards []int, batch uint64, snapshots [][]byte) (*State, error) {
 	combined := newEmptyState(parameters, shards)
 	combined.batch = batch

@@ -5,9 +5,9 @@ import (
 	"fmt"
 	"io"
 
-	"kiwara.example/kiwara/internal/ledger/wire"
-	"kiwara.example/kiwara/internal/memory"
+	"kiwara.example/kiwara/internal/platform/memory"
 	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
 )
 
 // updateGroupSize is the number of updates whose cache misses overlap.
@@ -25,7 +25,7 @@ type update struct {
 
 	orders *orderTable
 	// order has only its ID and Remaining in a fill or closure, which takes removedLots.
-	order       wire.OpenOrder
+	order       ledgerrpc.OpenOrder
 	removedLots int64
 }
 
@@ -39,7 +39,7 @@ type sliceApplier struct {
 	sectionOrders *orderTable
 }
 
-func (a *sliceApplier) applySlice(slice wire.Slice) error {
+func (a *sliceApplier) applySlice(slice ledgerrpc.Slice) error {
 	sections := protocol.NewSliceReader(slice.Data)
 	for sections.Next() {
 		if err := a.applySection(slice.Shard, sections.Section); err != nil {
@@ -150,7 +150,7 @@ func (a *sliceApplier) applyPosting(queued *update) error {
 	if held.amount+posting.Delta != posting.Balance {
 		return fmt.Errorf("%+v: previous balance is %d, expected %d", *posting, held.amount, posting.Balance-posting.Delta)
 	}
-	a.undo.balances = append(a.undo.balances, wire.Balance{Account: posting.Account, Asset: posting.Asset, Amount: held.amount})
+	a.undo.balances = append(a.undo.balances, ledgerrpc.Balance{Account: posting.Account, Asset: posting.Asset, Amount: held.amount})
 	if held.amount = posting.Balance; held.amount == 0 {
 		queued.account.removeHolding(posting.Asset)
 	}

@@ -3,9 +3,9 @@ package state
 import (
 	"fmt"
 
-	"kiwara.example/kiwara/internal/codec"
-	"kiwara.example/kiwara/internal/ledger/wire"
 	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/protocol/codec"
+	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
 )
 
 // Validator checks batches before they are stored. It shares no memory with its
@@ -25,9 +25,9 @@ func (s *State) NewValidator() *Validator {
 }
 
 // Validate checks that the next batch makes no balance negative except an issuer's,
-// and returns its wire.NewExcerpt.
-func (v *Validator) Validate(bundle *wire.Bundle) (*wire.Excerpt, error) {
-	return wire.NewExcerpt(bundle, v.validateRecord)
+// and returns its ledgerrpc.NewExcerpt.
+func (v *Validator) Validate(bundle *ledgerrpc.Bundle) (*ledgerrpc.Excerpt, error) {
+	return ledgerrpc.NewExcerpt(bundle, v.validateRecord)
 }
 
 func (v *Validator) validateRecord(section *protocol.Section, kind protocol.RecordKind, payload []byte) error {

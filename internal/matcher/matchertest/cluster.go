@@ -9,10 +9,10 @@ import (
 	"kiwara.example/kiwara/internal/matcher"
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/node/nodetest"
+	"kiwara.example/kiwara/internal/platform/storage"
+	"kiwara.example/kiwara/internal/platform/storage/memoryfs"
 	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/protocol/protocoltest"
-	"kiwara.example/kiwara/internal/storage"
-	"kiwara.example/kiwara/internal/storage/memoryfs"
 )
 
 // Cluster is a running network with the population of protocoltest.NewGenesis.

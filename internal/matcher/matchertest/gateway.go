@@ -1,10 +1,10 @@
 package matchertest
 
 import (
+	"kiwara.example/kiwara/internal/crypto/signature"
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/protocol/protocoltest"
-	"kiwara.example/kiwara/internal/signature"
 )
 
 // Gateway stands in for a gateway with one trader. It commits one order in the

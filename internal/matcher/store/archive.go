@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"io/fs"
 
+	"kiwara.example/kiwara/internal/platform/storage"
 	"kiwara.example/kiwara/internal/protocol"
-	"kiwara.example/kiwara/internal/storage"
 )
 
 // Archive reads a data directory, which a running matcher may be using, without

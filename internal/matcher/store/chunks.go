@@ -6,11 +6,11 @@ import (
 	"fmt"
 	"slices"
 
-	"kiwara.example/kiwara/internal/codec"
+	"kiwara.example/kiwara/internal/matcher/sequencer"
 	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/platform/storage"
 	"kiwara.example/kiwara/internal/protocol"
-	"kiwara.example/kiwara/internal/sequencer"
-	"kiwara.example/kiwara/internal/storage"
+	"kiwara.example/kiwara/internal/protocol/codec"
 )
 
 const (

@@ -9,7 +9,7 @@ import (
 	"strconv"
 	"strings"
 
-	"kiwara.example/kiwara/internal/storage"
+	"kiwara.example/kiwara/internal/platform/storage"
 )
 
 const (

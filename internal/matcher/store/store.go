@@ -15,9 +15,9 @@ import (
 	"cmp"
 	"fmt"
 
+	"kiwara.example/kiwara/internal/matcher/sequencer"
 	"kiwara.example/kiwara/internal/node"
-	"kiwara.example/kiwara/internal/sequencer"
-	"kiwara.example/kiwara/internal/storage"
+	"kiwara.example/kiwara/internal/platform/storage"
 )
 
 // The subdirectories of a data directory.

@@ -5,7 +5,7 @@ import (
 
 	"kiwara.example/kiwara/internal/consensus"
 	"kiwara.example/kiwara/internal/node"
-	"kiwara.example/kiwara/internal/storage"
+	"kiwara.example/kiwara/internal/platform/storage"
 )
 
 const voteSegmentBytes = 2 << 20

@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"kiwara.example/kiwara/internal/node"
-	"kiwara.example/kiwara/internal/storage"
+	"kiwara.example/kiwara/internal/platform/storage"
 )
 
 const syncRetryDelay = 100 * time.Millisecond

@@ -19,7 +19,7 @@ import {
 import { encodeBody } from "../src/operations.js";
 
 const vectors = JSON.parse(
-  readFileSync(new URL("../../../internal/clientcore/testdata/vectors.json", import.meta.url), "utf8"),
+  readFileSync(new URL("../../../internal/trader/clientcore/testdata/vectors.json", import.meta.url), "utf8"),
 );
 const network = new Network(vectors.network);
 const trader = { id: vectors.trader.id, key: new PrivateKey(vectors.trader.seed) };

@@ -11,8 +11,8 @@ import (
 
 	"github.com/alecthomas/kong"
 
-	"kiwara.example/kiwara/internal/jsonfile"
 	"kiwara.example/kiwara/internal/lab/promisecheck"
+	"kiwara.example/kiwara/internal/platform/jsonfile"
 )
 
 type commandLine struct {

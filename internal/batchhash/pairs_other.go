@@ -1,7 +1,0 @@
-//go:build !amd64
-
-package batchhash
-
-import "kiwara.example/kiwara/internal/codec"
-
-func sumPairs([]codec.Hash, AppendMessage) (count int) { return 0 }

@@ -1,0 +1,226 @@
+package exchange
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"kiwara.example/kiwara/internal/crypto/merkle"
+	"kiwara.example/kiwara/internal/platform/parallel"
+	"kiwara.example/kiwara/internal/protocol"
+)
+
+// Result is the outcome of one batch. The caller owns it.
+type Result struct {
+	Header protocol.ResultHeader
+	// Slices is indexed by shard.
+	Slices [][]byte
+	// SliceTree has each shard's protocol.SliceLeaf, under Header.SliceRoot.
+	SliceTree        *merkle.Tree
+	AdmissionUpdates []protocol.AdmissionUpdate
+	// OperationCount counts the operations of applied envelopes, failed ones included.
+	OperationCount int
+	FillCount      int
+}
+
+// runningBatch is the batch between its first Speculate or ComputeResult and its Commit. It is zero between batches.
+type runningBatch struct {
+	input  *protocol.BatchInput
+	header protocol.ResultHeader
+	// result is the last one built. It is out of date if a trader task has hasNewOutput set.
+	result *Result
+	// hasRunAuctions is set once the books have been changed.
+	hasRunAuctions bool
+	// isFinal is set by ComputeResult, after which nothing is rolled back.
+	isFinal bool
+
+	// assetSections is copied to every slice. Step 4 sets it and registrations.
+	assetSections []byte
+	registrations map[protocol.TraderID]*traderRegistrations
+}
+
+// batchScratch holds the buffers that batches reuse. Nothing in it carries state from one batch to the next.
+type batchScratch struct {
+	summaries []envelopeSummary
+	// isRevealed is the Revealed field of each envelope when it was last observed.
+	isRevealed    []bool
+	traderWeights []int32
+	traderRanges  []idRange
+
+	// Tasks are indexed by idRange.index.
+	traderTasks []*traderTask
+	bookTasks   []*bookTask
+	changes     router[bookChange]
+	executions  router[execution]
+	movements   router[movement]
+
+	// These lists are indexed by instrument, and alias the buffers of bookTasks.
+	instrumentRecords    [][]byte
+	instrumentExecutions []outbox[execution]
+	bookRollbacks        []bookRollback
+	// isBookStale marks the instruments whose changes differ from those of their last auction.
+	isBookStale []bool
+}
+
+// ApplyBatch is ComputeResult followed by Commit. It does not retain input.
+func (e *Exchange) ApplyBatch(input *protocol.BatchInput) (*Result, error) {
+	result, err := e.ComputeResult(input)
+	if err != nil {
+		return nil, err
+	}
+	if err := e.Commit(); err != nil {
+		return nil, err
+	}
+	return result, nil
+}
+
+// ComputeResult clears the batch that follows the last one, and reuses whatever Speculate has done for the same
+// reveals. It omits the state changes that the result does not need, so the next call must be Commit.
+//
+// Nothing that a trader sends causes an error. An error means that input is out of order, in which case e is
+// unchanged, or that an invariant is violated, in which case e must be discarded.
+func (e *Exchange) ComputeResult(input *protocol.BatchInput) (*Result, error) {
+	if err := e.startBatch(input); err != nil {
+		return nil, err
+	}
+	e.batch.isFinal = true
+	e.applyEnvelopes(isAlwaysReady)
+	if e.batch.result != nil && !slices.ContainsFunc(e.getTraderTasks(), func(task *traderTask) bool { return task.hasNewOutput }) {
+		return e.batch.result, nil
+	}
+	e.runAuctions()
+	// Step 4 touches no balance or order. Running it before step 3 lets a task encode a trader as soon as it has posted.
+	effects := e.collectEffects()
+	admissionUpdates := e.applyRegistryOperations(effects)
+	if err := e.buildResult(effects, admissionUpdates); err != nil {
+		return nil, err
+	}
+	return e.batch.result, nil
+}
+
+// Commit completes the batch of the last ComputeResult. After an error, e must be discarded.
+func (e *Exchange) Commit() error {
+	if !e.batch.isFinal {
+		return errors.New("no computed result to commit")
+	}
+	e.runTraderTasks((*traderTask).commit)
+	for _, task := range e.getTraderTasks() {
+		e.balanceCount += task.addedBalanceCount
+	}
+	err := e.joinViolations(nil)
+	e.header, e.batch = e.batch.header, runningBatch{}
+	return err
+}
+
+// getTraderTasks returns the running batch's tasks in trader order.
+func (e *Exchange) getTraderTasks() []*traderTask {
+	return e.scratch.traderTasks[:len(e.scratch.traderRanges)]
+}
+
+func (e *Exchange) runTraderTasks(run func(*traderTask)) {
+	ranges := e.scratch.traderRanges
+	parallel.Run(len(ranges), countWorkersFor(ranges), func(i int) { run(e.scratch.traderTasks[ranges[i].index]) })
+}
+
+// applyEnvelopes runs step 1 for the stale participants that isReady selects. In a batch's first call, the task of
+// median weight also hashes the input, which only the auctions need.
+func (e *Exchange) applyEnvelopes(isReady func(*participant) bool) {
+	isFirstCall := e.batch.header.InputDigest == protocol.Hash{}
+	hashingTask := e.scratch.traderRanges[len(e.scratch.traderRanges)/2]
+	e.runTraderTasks(func(task *traderTask) {
+		if isFirstCall {
+			task.listParticipants()
+		}
+		if isFirstCall && task.ids == hashingTask {
+			e.batch.header.InputDigest = computeInputDigest(e.network, e.batch.input.Envelopes)
+		}
+		task.observeReveals()
+		task.applyParticipants(isReady)
+	})
+}
+
+// runAuctions routes the book changes, and runs step 2 for each instrument whose changes are new.
+func (e *Exchange) runAuctions() {
+	scratch := &e.scratch
+	scratch.isBookStale = resizeZeroed(scratch.isBookStale, len(e.instruments))
+	var outboxes []outbox[bookChange]
+	for _, task := range e.getTraderTasks() {
+		task.markStaleBooks(scratch.isBookStale)
+		outboxes = append(outboxes, task.bookChanges)
+	}
+	scratch.changes.routeSelected(scratch.isBookStale, outboxes)
+	ranges := partitionIDs(scratch.changes.counts)
+	for len(scratch.bookTasks) < len(ranges) {
+		scratch.bookTasks = append(scratch.bookTasks, &bookTask{exchange: e})
+	}
+	parallel.Run(len(ranges), countWorkersFor(ranges), func(i int) { scratch.bookTasks[ranges[i].index].clearBooks(ranges[i]) })
+	e.batch.hasRunAuctions = true
+}
+
+// buildResult computes step 3 and sets e.batch.result. admissionUpdates holds those of step 4.
+func (e *Exchange) buildResult(effects []*traderEffects, admissionUpdates []protocol.AdmissionUpdate) error {
+	e.scratch.executions.route(len(e.traders), e.scratch.instrumentExecutions)
+	e.routeMovements(effects)
+	e.encodeSections()
+	if err := e.joinViolations(e.checkAssetSums()); err != nil {
+		return err
+	}
+	result, header := &Result{AdmissionUpdates: admissionUpdates}, &e.batch.header
+	e.assembleSlices(result)
+	header.SliceRoot = result.SliceTree.Root()
+	// The slices record every change of a balance or an order, so a chain over them commits to the state.
+	header.StateDigest = e.network.Digest(protocol.DomainState, e.header.StateDigest[:], header.InputDigest[:], header.SliceRoot[:])
+	result.Header = *header
+	for _, effect := range effects {
+		result.AdmissionUpdates = append(result.AdmissionUpdates, effect.quotaUpdates...)
+	}
+	for _, task := range e.getTraderTasks() {
+		result.FillCount += task.fillCount
+		result.OperationCount += task.operationCount
+		task.hasNewOutput = false
+	}
+	e.batch.result = result
+	return nil
+}
+
+// encodeSections runs step 3. Only the owner of the fee account, which has a task to itself, waits for the others' fills.
+func (e *Exchange) encodeSections() {
+	feeOwner, tasks := e.owners[e.feeAccount], e.getTraderTasks()
+	feeTask := tasks[slices.IndexFunc(tasks, func(task *traderTask) bool { return int(feeOwner) < task.ids.end })]
+	e.runTraderTasks(func(task *traderTask) {
+		if task.startPosting(); task == feeTask {
+			task.postTrader(feeOwner)
+		} else {
+			task.postAndEncodeTraders()
+		}
+	})
+	for _, task := range tasks {
+		feeTask.postMovements(task.fees)
+	}
+	feeTask.encodeTrader(feeOwner, feeTask.takeParticipant(feeOwner))
+}
+
+// checkAssetSums returns an error unless each asset's postings sum to zero.
+func (e *Exchange) checkAssetSums() error {
+	sums := make([]int64, len(e.assets))
+	for _, task := range e.getTraderTasks() {
+		for asset, sum := range task.assetSums {
+			sums[asset] += sum
+		}
+	}
+	if asset := slices.IndexFunc(sums, func(sum int64) bool { return sum != 0 }); asset >= 0 {
+		return fmt.Errorf("the postings of asset %d sum to %d, expected 0", asset, sums[asset])
+	}
+	return nil
+}
+
+// joinViolations returns an error if violation or that of any task is not nil.
+func (e *Exchange) joinViolations(violation error) error {
+	for _, task := range e.getTraderTasks() {
+		violation = errors.Join(violation, task.violation)
+	}
+	if violation != nil {
+		return fmt.Errorf("batch %d violates an invariant: %w", e.batch.header.Batch, violation)
+	}
+	return nil
+}

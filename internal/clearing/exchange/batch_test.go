@@ -1,0 +1,221 @@
+package exchange
+
+import (
+	"fmt"
+	"math/big"
+	"math/rand/v2"
+	"runtime"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"kiwara.example/kiwara/internal/lab/fixture"
+	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/protocol/protocoltest"
+)
+
+func generateOperation(random *rand.Rand, trader protocol.TraderID, timeMS int64) protocol.Operation {
+	const orderIDCount = 400
+	account, instrument := protocol.AccountID(2*int(trader)+random.IntN(2)), protocol.InstrumentID(random.IntN(2))
+	switch choice := random.IntN(1000); {
+	case choice < 2:
+		return protocol.Operation{
+			Kind: protocol.OperationCancelAll, Account: account, Instrument: instrument,
+			FilterByAccount: random.IntN(4) > 0, FilterByInstrument: random.IntN(4) > 0,
+		}
+	case choice < 4:
+		return protocol.Operation{Kind: protocol.OperationSetDeadManSwitch, TimeoutMS: random.Int64N(2000)}
+	case choice < 6:
+		return protocol.Operation{Kind: protocol.OperationCreateAccount}
+	case choice < 40:
+		return protocol.Operation{
+			Kind: protocol.OperationTransfer + protocol.OperationKind(random.IntN(3)), Account: account,
+			Destination: protocol.AccountID(random.IntN(40)), Asset: protocol.AssetID(random.IntN(3)), Amount: random.Int64N(1000),
+		}
+	case choice < 250:
+		return cancelOrder(random.Uint64N(orderIDCount))
+	}
+	// Each account quotes around its own price, so accounts cross each other more often than themselves.
+	side := protocol.Side(random.IntN(2))
+	price := 100 + int64(account) - toRank(side, random.Int64N(20)-1)
+	operation := setInstrument(instrument, placeOrder(random.Uint64N(orderIDCount), account, side, 1+random.Int64N(20), price))
+	operation.Order.TimeInForce, operation.Order.ExpiryMS = protocol.TimeInForce(random.IntN(3)), timeMS+random.Int64N(2000)
+	if random.IntN(4) == 0 {
+		return replaceOrder(random.Uint64N(orderIDCount), operation)
+	}
+	return operation
+}
+
+func (h *harness) submitRandomEnvelopes(random *rand.Rand, count int) {
+	for range count {
+		trader, operations := protocol.TraderID(random.IntN(protocoltest.TraderCount)), make([]protocol.Operation, 1+random.IntN(16))
+		for i := range operations {
+			operations[i] = generateOperation(random, trader, h.exchange.Header().TimeMS)
+		}
+		h.submit(trader, operations...).Revealed = random.IntN(20) > 0
+	}
+}
+
+// The observer checks the primary. The replica runs with other core counts and is restored at random batches.
+func TestResultsAndSnapshotsDoNotDependOnCoresOrRestores(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(0))
+	for seed := range uint64(8) {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			random := rand.New(rand.NewPCG(seed, 0))
+			h := newHarness(t, func(genesis *protocol.Genesis) {
+				genesis.Allocations[0].Amount, genesis.Parameters.MaxUnsettledBatches = 10_000<<seed, 2
+			})
+			replica, fillCount := New(h.genesis, h.exchange.network), 0
+			for range 30 {
+				runtime.GOMAXPROCS(1)
+				h.submitRandomEnvelopes(random, []int{0, 5, 50, 50, 1000}[random.IntN(5)])
+				expectedSnapshot, snapshot := h.exchange.Snapshot().Append(nil), replica.Snapshot()
+				input := h.clearBatch()
+
+				runtime.GOMAXPROCS(2 + random.IntN(7))
+				var err error
+				if random.IntN(4) == 0 {
+					replica, err = Restore(h.genesis, h.exchange.network, expectedSnapshot)
+					require.NoError(t, err)
+				}
+				result, err := replica.ApplyBatch(input)
+				require.NoError(t, err)
+				require.Equal(t, h.result, result)
+				require.Equal(t, expectedSnapshot, snapshot.Append(nil), "a snapshot is not affected by later batches")
+				require.Equal(t, h.exchange.countBalances(), replica.balanceCount)
+				fillCount += result.FillCount
+			}
+			require.Greater(t, fillCount, 100)
+		})
+	}
+}
+
+func TestHeadersFormAChain(t *testing.T) {
+	h := newHarness(t)
+	h.clearBatch()
+	first := h.result.Header
+	require.Equal(t, h.exchange.network.ID, first.Previous)
+
+	admitted := h.submit(1, cancelOrder(1))
+	admitted.Revealed = false
+	h.submit(1, cancelOrder(1)).Verdict = protocol.VerdictOverQuota
+	h.clearBatch()
+	require.Equal(t, first.Digest(h.exchange.network), h.result.Header.Previous)
+	require.Equal(t, h.exchange.network.Digest(protocol.DomainInput, admitted.ID[:]), h.result.Header.InputDigest)
+}
+
+func TestInvalidInputLeavesTheStateUnchanged(t *testing.T) {
+	h := newHarness(t)
+	h.clearBatch()
+	admitted := protocol.BatchEnvelope{Trader: 1, Verdict: protocol.VerdictAdmitted}
+	for expected, input := range map[string]protocol.BatchInput{
+		"batch is 3":                 {Batch: 3, TimeMS: batchIntervalMS},
+		"time_ms is 0":               {Batch: 2},
+		"has trader 8":               {Envelopes: []protocol.BatchEnvelope{{Trader: 8, Verdict: protocol.VerdictAdmitted}}},
+		"envelope 1 does not follow": {Envelopes: []protocol.BatchEnvelope{admitted, admitted}},
+	} {
+		_, err := h.exchange.ApplyBatch(&input)
+		require.ErrorContains(t, err, expected)
+		require.Equal(t, h.result.Header, h.exchange.Header())
+	}
+}
+
+func TestCorruptedStateFailsTheBatch(t *testing.T) {
+	for expected, corrupt := range map[string]func(*order, *holding){
+		"sum to -4000":      func(o *order, _ *holding) { o.instrument = 1 },
+		"has balance -":     func(_ *order, h *holding) { h.balance = 0 },
+		"and reservation -": func(_ *order, h *holding) { h.reserved = 0 },
+	} {
+		h := newHarness(t)
+		h.expectResults("ok", 1, placeOrder(1, 2, buy, 10, 100))
+		buyer := &h.exchange.traders[1]
+		corrupt(&buyer.orders.slots[1], &buyer.balances.holdings[buyer.orders.slots[1].holding])
+		h.submit(2, placeOrder(1, 4, sell, 10, 100))
+		_, err := h.exchange.ApplyBatch(h.takeInput())
+		require.ErrorContains(t, err, expected)
+	}
+}
+
+func newSnapshotFixture(t testing.TB) (*harness, []byte) {
+	h := newHarness(t)
+	h.exchange = New(h.genesis, protocoltest.NewFixtureNetwork())
+	h.submit(2, placeOrder(9, 4, sell, 4, 100), protocol.Operation{Kind: protocol.OperationSetDeadManSwitch, TimeoutMS: 1000})
+	h.submit(3, cancelOrder(1)).Revealed = false
+	h.expectResults("ok ok ok", 1, placeOrder(1, 2, buy, 10, 100), setExpiry(5000, setInstrument(1, placeOrder(2, 3, sell, 1, 7))),
+		protocol.Operation{Kind: protocol.OperationCreateAccount})
+	return h, h.exchange.Snapshot().Append(nil)
+}
+
+func TestSnapshotFixture(t *testing.T) {
+	h, snapshot := newSnapshotFixture(t)
+	fixture.CheckBytes(t, "snapshot", snapshot)
+	for length := range snapshot {
+		_, err := Restore(h.genesis, h.exchange.network, snapshot[:length])
+		require.Error(t, err, "length %d", length)
+	}
+}
+
+func FuzzRestoredStateCanBeRestoredAgain(f *testing.F) {
+	h, snapshot := newSnapshotFixture(f)
+	f.Add(snapshot)
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if restored, err := Restore(h.genesis, h.exchange.network, data); err == nil {
+			_, err = Restore(h.genesis, h.exchange.network, restored.Snapshot().Append(nil))
+			require.NoError(t, err)
+		}
+	})
+}
+
+func FuzzNoBodyViolatesAnInvariant(f *testing.F) {
+	f.Add(uint8(1), protocol.AppendBody(nil, placeOrder(5, 3, sell, 7, 90), replaceOrder(1, placeOrder(1, 2, buy, 9, 95)), reduceUSDBalance(3, 0)))
+	f.Add(uint8(0), protocol.AppendBody(nil, moveUSD(protocol.OperationIssue, 0, 1, 1<<62), protocol.Operation{Kind: protocol.OperationSetHalt}))
+	f.Fuzz(func(t *testing.T, trader uint8, body []byte) {
+		h, _ := newSnapshotFixture(t)
+		for range 2 {
+			envelope := h.submit(protocol.TraderID(trader%protocoltest.TraderCount), cancelOrder(1))
+			envelope.SizeClass, envelope.Body = protocol.MaxSizeClass, body
+			h.clearBatch()
+		}
+	})
+}
+
+func TestFeesSumToTheFeeOfTheCumulativeNotional(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 0))
+	for range 200 {
+		ratePPM := random.Uint32N(protocol.MaxFeeRatePPM + 1)
+		var credit feeCredit
+		var cumulativeNotional, paid, expected big.Int
+		for range 50 {
+			notional := 1 + random.Int64()>>random.IntN(63)
+			var fee int64
+			fee, credit = computeFee(notional, ratePPM, credit)
+			paid.Add(&paid, big.NewInt(fee))
+			expected.Mul(cumulativeNotional.Add(&cumulativeNotional, big.NewInt(notional)), big.NewInt(int64(ratePPM)))
+			expected.Add(&expected, big.NewInt(protocol.FeeRateDenominator-1)).Div(&expected, big.NewInt(protocol.FeeRateDenominator))
+			require.Equal(t, expected.String(), paid.String())
+		}
+	}
+}
+
+func TestIndexTableMatchesMap(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 0))
+	var table indexTable
+	expected, keys := map[uint64]uint32{}, []uint64{0}
+	readKey := func(index uint32) uint64 { return keys[index] }
+	for index := uint32(1); index < 100_000; index++ {
+		key := random.Uint64N(30)<<32 | random.Uint64N(37)
+		keys = append(keys, key)
+		previous := table.get(key, readKey)
+		require.Equal(t, expected[key], previous)
+		switch expected[key] = index; {
+		case previous == 0:
+			table.insert(key, index, readKey)
+		case random.IntN(4) == 0:
+			delete(expected, key)
+			table.remove(key, previous)
+		default:
+			table.replace(key, previous, index)
+		}
+		require.Len(t, expected, table.count)
+	}
+}

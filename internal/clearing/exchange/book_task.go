@@ -1,0 +1,253 @@
+package exchange
+
+import (
+	"math"
+	"slices"
+
+	"kiwara.example/kiwara/internal/clearing/auction"
+	"kiwara.example/kiwara/internal/protocol"
+)
+
+// execution tells a trader that the order at slot traded, or, with a quantity of 0, that it was a one-batch order
+// and did not. The remainder of a one-batch order has left the book either way.
+type execution struct {
+	price, quantity int64
+	trader          protocol.TraderID
+	slot            uint32
+}
+
+// computeNotional cannot overflow: a fill's notional is at most what the instrument's buyers have reserved.
+func (x execution) computeNotional(instrument *instrument) int64 {
+	return x.quantity * x.price * instrument.TickUnits
+}
+
+// restingOrder is a new order that will stay in its book unless it fills.
+type restingOrder struct {
+	trader      protocol.TraderID
+	slot, entry uint32
+}
+
+// bookTask runs the auctions of a range of instruments. It writes only to their books, to itself, and to the
+// bookEntry field of their new orders.
+type bookTask struct {
+	exchange *Exchange
+
+	// These lists serve one book at a time.
+	missingRanks    [2][]int64
+	deferredChanges []*bookChange
+	oneBatchEntries []uint32
+	claims          []auction.Claim
+	claimedEntries  []uint32
+	marketData      protocol.MarketData
+
+	levels        levelCache
+	restingOrders []restingOrder
+	// isSpeculative makes the task save each entry before it changes.
+	isSpeculative bool
+
+	// These buffers grow during a batch, and back the lists of batchScratch.
+	records      []byte
+	executions   outbox[execution]
+	savedEntries []savedEntry
+}
+
+func (t *bookTask) reset() {
+	t.records, t.savedEntries = t.records[:0], t.savedEntries[:0]
+	t.executions.reset()
+}
+
+// clearBooks runs step 2 for the stale books among ids, after a rollback of any earlier run.
+func (t *bookTask) clearBooks(ids idRange) {
+	e := t.exchange
+	t.isSpeculative = !e.batch.isFinal
+	for id := ids.start - 1; id < ids.end; id++ {
+		if id+1 < ids.end {
+			e.prefetchBook(id + 1)
+		}
+		if id < ids.start || !e.scratch.isBookStale[id] {
+			continue
+		}
+		t.rollBackBook(protocol.InstrumentID(id))
+		if changes := e.scratch.changes.getMessages(id); len(changes) > 0 {
+			t.clearBook(protocol.InstrumentID(id), changes)
+		}
+	}
+	t.linkRestingOrders()
+}
+
+// saveEntry records that the entry at index had the value entry before its latest or next change.
+func (t *bookTask) saveEntry(index uint32, entry *bookEntry) {
+	if t.isSpeculative {
+		t.savedEntries = append(t.savedEntries, savedEntry{*entry, index})
+	}
+}
+
+// linkRestingOrders stores each new entry's index in its order. In a loop this short, the cache misses overlap.
+func (t *bookTask) linkRestingOrders() {
+	traders := t.exchange.traders
+	for _, resting := range t.restingOrders {
+		traders[resting.trader].orders.slots[resting.slot].bookEntry = resting.entry
+	}
+	t.restingOrders = t.restingOrders[:0]
+}
+
+// clearBook runs step 2 for one instrument.
+func (t *bookTask) clearBook(id protocol.InstrumentID, changes []bookChange) {
+	b, scratch := &t.exchange.books[id], &t.exchange.scratch
+	previousPrice, firstSaved, firstExecution := b.referencePrice, len(t.savedEntries), len(t.executions.messages)
+	b.sides[protocol.SideBuy].removeEmptyLevels()
+	b.sides[protocol.SideSell].removeEmptyLevels()
+	t.applyChanges(b, changes)
+
+	clearing := t.findPrice(b)
+	if clearing.Volume > 0 {
+		b.referencePrice = clearing.Price
+		t.allocateSide(id, protocol.SideBuy, clearing.Volume)
+		t.allocateSide(id, protocol.SideSell, clearing.Volume)
+	}
+	t.removeOneBatchOrders(b)
+	t.encodeMarketData(id, clearing)
+
+	scratch.bookRollbacks[id] = bookRollback{t.savedEntries[firstSaved:], previousPrice}
+	scratch.instrumentExecutions[id] = t.executions.getSpan(newSpan(firstExecution, len(t.executions.messages)))
+	// An account's worst-priced order is usually a leaf of its self-trade heap, so closing that one first is cheapest.
+	scratch.instrumentExecutions[id].reverse()
+}
+
+func (t *bookTask) encodeMarketData(id protocol.InstrumentID, clearing auction.Clearing) {
+	b, data := &t.exchange.books[id], &t.marketData
+	data.Price, data.Volume, data.Imbalance = b.referencePrice, clearing.Volume, clearing.Imbalance
+	data.Bids = b.appendBestLevels(data.Bids[:0], protocol.SideBuy, math.MinInt64, protocol.MaxDepthLevels)
+	data.Asks = b.appendBestLevels(data.Asks[:0], protocol.SideSell, math.MinInt64, protocol.MaxDepthLevels)
+	data.Demand, data.Supply = convertToCurve(data.Demand), convertToCurve(data.Supply)
+	start := len(t.records)
+	t.records = data.Append(append(t.records, byte(protocol.RecordMarketData)))
+	t.exchange.scratch.instrumentRecords[id] = slices.Clip(t.records[start:])
+}
+
+func (t *bookTask) removeOneBatchOrders(b *book) {
+	for _, index := range t.oneBatchEntries {
+		entry := &b.entries[index]
+		if !entry.hasTraded {
+			t.executions.send(uint32(entry.trader), execution{trader: entry.trader, slot: entry.slot})
+		}
+		if entry.remaining > 0 {
+			t.removeEntry(b, index)
+		}
+	}
+}
+
+// applyChanges defers the orders whose level does not exist, so that all new levels cost one merge. Orders at one
+// price are all deferred or all inserted at once, which keeps their order.
+func (t *bookTask) applyChanges(b *book, changes []bookChange) {
+	t.oneBatchEntries, t.deferredChanges = t.oneBatchEntries[:0], t.deferredChanges[:0]
+	for i := range changes {
+		if i%prefetchGroupSize == 0 {
+			b.prefetchRemovedEntries(changes[i:min(i+prefetchGroupSize, len(changes))])
+		}
+		if change := &changes[i]; change.removedEntry != 0 {
+			t.removeEntry(b, change.removedEntry)
+		} else if !t.insertOrder(b, change) {
+			t.missingRanks[change.side] = append(t.missingRanks[change.side], change.rank)
+			t.deferredChanges = append(t.deferredChanges, change)
+		}
+	}
+	for side, ranks := range t.missingRanks {
+		b.sides[side].addLevels(ranks)
+		t.missingRanks[side] = ranks[:0]
+	}
+	for _, change := range t.deferredChanges {
+		t.insertOrder(b, change)
+	}
+}
+
+func (t *bookTask) removeEntry(b *book, index uint32) {
+	entry := &b.entries[index]
+	t.saveEntry(index, entry)
+	b.reduceEntry(t.levels.findLevel(&b.sides[entry.side], entry.rank), index, entry.remaining)
+}
+
+// insertOrder reports false, and changes nothing, if the order's level does not exist.
+func (t *bookTask) insertOrder(b *book, change *bookChange) bool {
+	l := t.levels.findLevel(&b.sides[change.side], change.rank)
+	if l == nil {
+		return false
+	}
+	entry := b.insertEntry(l, &change.bookOrder)
+	t.saveEntry(entry, &bookEntry{})
+	if change.isOneBatch {
+		t.oneBatchEntries = append(t.oneBatchEntries, entry)
+	} else {
+		t.restingOrders = append(t.restingOrders, restingOrder{change.trader, change.slot, entry})
+	}
+	return true
+}
+
+// findPrice leaves the crossed levels in t.marketData.Demand and Supply.
+func (t *bookTask) findPrice(b *book) auction.Clearing {
+	bids, asks := t.marketData.Demand[:0], t.marketData.Supply[:0]
+	if bestAsk := b.appendBestLevels(asks, protocol.SideSell, math.MinInt64, 1); len(bestAsk) > 0 {
+		bids, asks = b.appendBestLevels(bids, protocol.SideBuy, bestAsk[0].Price, math.MaxInt), bestAsk[:0]
+	}
+	if len(bids) > 0 {
+		asks = b.appendBestLevels(asks, protocol.SideSell, toRank(protocol.SideSell, bids[0].Price), math.MaxInt)
+	}
+	t.marketData.Demand, t.marketData.Supply = bids, asks
+	return auction.FindPrice(bids, asks, b.referencePrice)
+}
+
+// allocateSide fills remainingLots at the book's reference price, by better price and older batch.
+func (t *bookTask) allocateSide(id protocol.InstrumentID, side protocol.Side, remainingLots int64) {
+	b := &t.exchange.books[id]
+	for index := len(b.sides[side].levels) - 1; remainingLots > 0; index-- {
+		l := &b.sides[side].levels[index]
+		for l.quantity > 0 && remainingLots > 0 {
+			groupLots := t.collectOldestGroup(b, l)
+			if groupLots > remainingLots && len(t.claims) == 1 {
+				t.claims[0].Quantity = remainingLots
+			} else if groupLots > remainingLots {
+				auction.AllocateProRata(t.claims, remainingLots, auction.DeriveSeed(t.exchange.batch.header.InputDigest, id, side))
+			}
+			t.executeClaims(b, l)
+			remainingLots -= groupLots
+		}
+	}
+}
+
+// collectOldestGroup sets t.claims to the orders of l's oldest batch, and returns their total quantity.
+func (t *bookTask) collectOldestGroup(b *book, l *level) (groupLots int64) {
+	t.claims, t.claimedEntries = t.claims[:0], t.claimedEntries[:0]
+	for index := l.head; index != 0 && b.entries[index].batch == b.entries[l.head].batch; index = b.entries[index].next {
+		entry := &b.entries[index]
+		t.claims = append(t.claims, auction.Claim{Account: uint64(entry.account), Quantity: entry.remaining, Index: len(t.claims)})
+		t.claimedEntries = append(t.claimedEntries, index)
+		groupLots += entry.remaining
+	}
+	return groupLots
+}
+
+func (t *bookTask) executeClaims(b *book, l *level) {
+	for _, claim := range t.claims {
+		if index := t.claimedEntries[claim.Index]; claim.Quantity > 0 {
+			entry := &b.entries[index]
+			t.executions.send(uint32(entry.trader), execution{b.referencePrice, claim.Quantity, entry.trader, entry.slot})
+			t.saveEntry(index, entry)
+			entry.hasTraded = true
+			b.reduceEntry(l, index, claim.Quantity)
+		}
+	}
+}
+
+// convertToCurve overwrites levels with at most protocol.MaxCurvePoints of their cumulative quantities.
+func convertToCurve(levels []protocol.Level) []protocol.Level {
+	for i := 1; i < len(levels); i++ {
+		levels[i].Quantity += levels[i-1].Quantity
+	}
+	if len(levels) <= protocol.MaxCurvePoints {
+		return levels
+	}
+	for i := range protocol.MaxCurvePoints {
+		levels[i] = levels[i*(len(levels)-1)/(protocol.MaxCurvePoints-1)]
+	}
+	return levels[:protocol.MaxCurvePoints]
+}

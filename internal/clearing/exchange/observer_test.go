@@ -1,0 +1,171 @@
+package exchange
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"kiwara.example/kiwara/internal/clearing/auction"
+	"kiwara.example/kiwara/internal/protocol"
+)
+
+type orderKey struct {
+	trader        uint32
+	clientOrderID uint64
+}
+
+// observedOrder has its open quantity in Quantity.
+type observedOrder struct {
+	protocol.Order
+	key      orderKey
+	batch    uint64
+	sequence int
+	// fill is the running batch's, which Quantity does not reflect yet.
+	fill protocol.Fill
+}
+
+// observer rebuilds balances and books from slices alone. It checks that postings sum to zero, that each auction
+// equals auction.Clear of the whole book, that no account crosses itself, and that the published depth is current.
+// The checker's model covers the remaining rules.
+type observer struct {
+	t          testing.TB
+	balances   map[holdingKey]int64
+	orders     map[orderKey]*observedOrder
+	orderCount int
+	markets    map[protocol.InstrumentID]protocol.MarketData
+	// outcomes is keyed by nonce, and records holds the last batch's formatted records.
+	outcomes map[uint64]protocol.Outcome
+	records  map[protocol.RecordKind][]string
+}
+
+func newObserver(t testing.TB, genesis *protocol.Genesis) *observer {
+	o := &observer{
+		t: t, balances: map[holdingKey]int64{}, orders: map[orderKey]*observedOrder{},
+		markets: map[protocol.InstrumentID]protocol.MarketData{}, outcomes: map[uint64]protocol.Outcome{},
+	}
+	for posting := range genesis.Postings() {
+		o.balances[newHoldingKey(posting.Account, posting.Asset)] += posting.Amount
+	}
+	return o
+}
+
+func (o *observer) observeResult(result *Result) {
+	o.records = map[protocol.RecordKind][]string{}
+	for shard, slice := range result.Slices {
+		require.NoError(o.t, protocol.VisitRecords(slice, func(section *protocol.Section, record *protocol.Record) {
+			if record.Kind == protocol.RecordPosting {
+				require.Equal(o.t, shard, protocol.ShardOf(record.Posting.Account, len(result.Slices)))
+			} else if record.Kind != protocol.RecordAccountCreated && record.Kind != protocol.RecordAssetRegistered {
+				require.Equal(o.t, shard, int(section.ID)%len(result.Slices))
+			}
+			o.records[record.Kind] = append(o.records[record.Kind], record.String())
+			o.observeRecord(result.Header.Batch, section.ID, record)
+		}))
+	}
+	sums := map[protocol.AssetID]int64{}
+	for key, balance := range o.balances {
+		sums[key.asset()] += balance
+	}
+	for asset, sum := range sums {
+		require.Zero(o.t, sum, "asset %d", asset)
+	}
+	books := map[protocol.InstrumentID][]*observedOrder{}
+	for instrument := range o.markets {
+		books[instrument] = nil
+	}
+	for _, order := range slices.SortedFunc(maps.Values(o.orders), func(a, b *observedOrder) int { return a.sequence - b.sequence }) {
+		books[order.Instrument] = append(books[order.Instrument], order)
+	}
+	for instrument, orders := range books {
+		o.checkSelfTrades(orders)
+		o.checkAuction(result.Header.InputDigest, instrument, orders)
+		require.Equal(o.t, aggregateDepth(orders, buy), o.markets[instrument].Bids)
+		require.Equal(o.t, aggregateDepth(orders, sell), o.markets[instrument].Asks)
+	}
+}
+
+func (o *observer) observeRecord(batch uint64, id uint32, record *protocol.Record) {
+	switch record.Kind {
+	case protocol.RecordOutcome:
+		outcome := record.Outcome
+		outcome.Results, outcome.Creations = slices.Clone(outcome.Results), slices.Clone(outcome.Creations)
+		o.outcomes[outcome.Nonce] = outcome
+	case protocol.RecordOrderOpened:
+		key := orderKey{id, record.Order.ClientOrderID}
+		require.Nil(o.t, o.orders[key])
+		o.orderCount++
+		o.orders[key] = &observedOrder{Order: record.Order, key: key, batch: batch, sequence: o.orderCount}
+	case protocol.RecordFill:
+		order := o.orders[orderKey{id, record.Fill.ClientOrderID}]
+		require.Equal(o.t, order.Quantity-record.Fill.Quantity, record.Fill.Remaining)
+		order.fill = record.Fill
+	case protocol.RecordOrderClosed:
+		order := o.orders[orderKey{id, record.Closure.ClientOrderID}]
+		require.Equal(o.t, order.Quantity-order.fill.Quantity, record.Closure.Remaining)
+		if order.TimeInForce != protocol.OneBatch || record.Closure.Reason != protocol.CloseExpired {
+			delete(o.orders, order.key)
+		}
+	case protocol.RecordPosting:
+		key := newHoldingKey(record.Posting.Account, record.Posting.Asset)
+		o.balances[key] += record.Posting.Delta
+		require.Equal(o.t, o.balances[key], record.Posting.Balance)
+	case protocol.RecordMarketData:
+		market := o.markets[protocol.InstrumentID(id)]
+		market.Bids, market.Asks = slices.Concat(record.MarketData.Bids), slices.Concat(record.MarketData.Asks)
+		o.markets[protocol.InstrumentID(id)] = market
+	}
+}
+
+func (o *observer) checkSelfTrades(orders []*observedOrder) {
+	highestBuys := map[protocol.AccountID]int64{}
+	for _, order := range orders {
+		if order.Side == buy {
+			highestBuys[order.Account] = max(highestBuys[order.Account], order.Price)
+		}
+	}
+	for _, order := range orders {
+		require.False(o.t, order.Side == sell && order.Price <= highestBuys[order.Account], "order %v crosses its account", order.key)
+	}
+}
+
+// checkAuction also applies the fills, and removes the orders that the batch closed.
+func (o *observer) checkAuction(inputDigest protocol.Hash, instrument protocol.InstrumentID, orders []*observedOrder) {
+	market := o.markets[instrument]
+	input := &auction.Input{Instrument: instrument, InputDigest: inputDigest, ReferencePrice: market.Price}
+	for _, order := range orders {
+		input.Orders = append(input.Orders, auction.Order{
+			Account: uint64(order.Account), Side: order.Side, Price: order.Price, Quantity: order.Quantity, Batch: order.batch,
+		})
+	}
+	clearing, filled := auction.Clear(input)
+	market.Price = cmp.Or(clearing.Price, market.Price)
+	o.markets[instrument] = market
+	for i, order := range orders {
+		if filled[i] > 0 || order.fill.Quantity > 0 {
+			require.Equal(o.t, filled[i], order.fill.Quantity, "order %v", order.key)
+			require.Equal(o.t, clearing.Price, order.fill.Price)
+			require.GreaterOrEqual(o.t, toRank(order.Side, order.Price), toRank(order.Side, order.fill.Price))
+		}
+		order.Quantity, order.fill = order.Quantity-filled[i], protocol.Fill{}
+		if order.Quantity == 0 || order.TimeInForce == protocol.OneBatch {
+			order.Quantity = 0
+			delete(o.orders, order.key)
+		}
+	}
+}
+
+func aggregateDepth(orders []*observedOrder, side protocol.Side) (levels []protocol.Level) {
+	quantities := map[int64]int64{}
+	for _, order := range orders {
+		if order.Side == side && order.Quantity > 0 {
+			quantities[toRank(side, order.Price)] += order.Quantity
+		}
+	}
+	for _, rank := range slices.Backward(slices.Sorted(maps.Keys(quantities))) {
+		levels = append(levels, protocol.Level{Price: toRank(side, rank), Quantity: quantities[rank]})
+	}
+	return levels[:min(len(levels), protocol.MaxDepthLevels)]
+}

@@ -1,0 +1,149 @@
+package exchange
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"slices"
+	"sort"
+
+	"kiwara.example/kiwara/internal/platform/memory"
+	"kiwara.example/kiwara/internal/platform/parallel"
+	"kiwara.example/kiwara/internal/protocol"
+)
+
+// participant is a trader that has an envelope in the running batch, or a deadline that may be due.
+type participant struct {
+	id        protocol.TraderID
+	envelopes span
+	revealProgress
+	// traderOutput is zero unless step 1 has run for the trader.
+	traderOutput
+}
+
+// startBatch makes input the running batch, unless it is already.
+func (e *Exchange) startBatch(input *protocol.BatchInput) error {
+	switch {
+	case e.batch.input == input && !e.batch.isFinal:
+		return nil
+	case e.batch.input != nil:
+		return fmt.Errorf("input of batch %d: batch %d is not committed", input.Batch, e.batch.header.Batch)
+	}
+	if err := e.validateInput(input); err != nil {
+		return fmt.Errorf("input of batch %d: %w", input.Batch, err)
+	}
+	e.batch = runningBatch{input: input, header: protocol.ResultHeader{Batch: input.Batch, TimeMS: input.TimeMS, Previous: e.network.ID}}
+	if e.header.Batch > 0 {
+		e.batch.header.Previous = e.header.Digest(e.network)
+	}
+	e.planTraderTasks()
+
+	scratch := &e.scratch
+	scratch.isRevealed = resizeZeroed(scratch.isRevealed, len(input.Envelopes))
+	scratch.instrumentRecords = resizeZeroed(scratch.instrumentRecords, len(e.instruments))
+	scratch.instrumentExecutions = resizeZeroed(scratch.instrumentExecutions, len(e.instruments))
+	scratch.bookRollbacks = resizeZeroed(scratch.bookRollbacks, len(e.instruments))
+	for _, task := range scratch.bookTasks {
+		task.reset()
+	}
+	return nil
+}
+
+// envelopeSummary is what planning needs of an envelope, in a seventeenth of its size.
+type envelopeSummary struct {
+	trader protocol.TraderID
+	weight int32
+}
+
+// summarizeEnvelopes validates envelopes[start:end] and sets their summaries.
+func (e *Exchange) summarizeEnvelopes(envelopes []protocol.BatchEnvelope, start, end int) error {
+	for i := start; i < end; i++ {
+		memory.Prefetch(&envelopes[min(i+prefetchGroupSize, end-1)])
+		envelope := &envelopes[i]
+		if uint64(envelope.Trader) >= uint64(len(e.traders)) || !envelope.Verdict.IsFinal() {
+			return fmt.Errorf("envelope %d has trader %d and verdict %s, expected a registered trader and a final verdict",
+				i, envelope.Trader, envelope.Verdict)
+		}
+		if i > 0 && compareEnvelopes(&envelopes[i-1], envelope) >= 0 {
+			return fmt.Errorf("envelope %d does not follow its predecessor in (trader, nonce, ID) order", i)
+		}
+		e.scratch.summaries[i] = envelopeSummary{envelope.Trader, estimateWeight(envelope)}
+	}
+	return nil
+}
+
+// validateInput also sets the summaries of the envelopes.
+func (e *Exchange) validateInput(input *protocol.BatchInput) error {
+	const partEnvelopes = 4096
+	count := len(input.Envelopes)
+	e.scratch.summaries = slices.Grow(e.scratch.summaries[:0], count)[:count]
+	partErrors := make([]error, (count+partEnvelopes-1)/partEnvelopes)
+	parallel.Run(len(partErrors), countWorkers(), func(part int) {
+		partErrors[part] = e.summarizeEnvelopes(input.Envelopes, part*partEnvelopes, min((part+1)*partEnvelopes, count))
+	})
+	return errors.Join(
+		cmp.Or(partErrors...),
+		protocol.CheckRange("batch", input.Batch, e.header.Batch+1, e.header.Batch+1),
+		protocol.CheckRange("time_ms", input.TimeMS, e.header.TimeMS, noDeadlineMS-protocol.MaxDeadManTimeoutMS-1),
+	)
+}
+
+func compareEnvelopes(a, b *protocol.BatchEnvelope) int {
+	if a.Trader == b.Trader && a.Nonce == b.Nonce {
+		return a.ID.Compare(b.ID)
+	}
+	return cmp.Or(cmp.Compare(a.Trader, b.Trader), cmp.Compare(a.Nonce, b.Nonce))
+}
+
+// listParticipants sets t.participants.
+func (t *traderTask) listParticipants() {
+	e, summaries := t.exchange, t.exchange.scratch.summaries
+	t.participants = t.participants[:0]
+	end := sort.Search(len(summaries), func(i int) bool { return int(summaries[i].trader) >= t.ids.start })
+	for id := protocol.TraderID(t.ids.start); int(id) < t.ids.end; id++ {
+		start := end
+		for end < len(summaries) && summaries[end].trader == id {
+			end++
+		}
+		if end > start || e.dueTimesMS[id] <= e.batch.header.TimeMS {
+			t.participants = append(t.participants, participant{id: id, envelopes: newSpan(start, end), revealProgress: newRevealProgress(e.burstAverages[id])})
+		}
+	}
+}
+
+// estimateWeight returns about one plus the number of operations in envelope, whose body may be unknown yet.
+func estimateWeight(envelope *protocol.BatchEnvelope) int32 {
+	if envelope.Verdict != protocol.VerdictAdmitted {
+		return 1
+	}
+	return 1 + 1<<envelope.SizeClass
+}
+
+// planTraderTasks assigns each trader to one task for the whole batch.
+func (e *Exchange) planTraderTasks() {
+	scratch := &e.scratch
+	scratch.traderWeights = resizeZeroed(scratch.traderWeights, len(e.traders))
+	for _, summary := range scratch.summaries {
+		scratch.traderWeights[summary.trader] += summary.weight
+	}
+	scratch.traderRanges = partitionIDsAround(scratch.traderWeights, int(e.owners[e.feeAccount]))
+	for len(scratch.traderTasks) < len(scratch.traderRanges) {
+		scratch.traderTasks = append(scratch.traderTasks, newTraderTask(e))
+	}
+	for _, ids := range scratch.traderRanges {
+		scratch.traderTasks[ids.index].reset(ids)
+	}
+}
+
+func computeInputDigest(network *protocol.Network, envelopes []protocol.BatchEnvelope) protocol.Hash {
+	tag := network.Tag(protocol.DomainInput)
+	hasher := sha256.New()
+	hasher.Write(tag[:])
+	for i := range envelopes {
+		if envelopes[i].Verdict == protocol.VerdictAdmitted {
+			hasher.Write(envelopes[i].ID[:])
+		}
+	}
+	return protocol.Hash(hasher.Sum(nil))
+}

@@ -1,0 +1,63 @@
+package exchange
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"kiwara.example/kiwara/internal/lab/fixture"
+	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/protocol/protocoltest"
+)
+
+// newScarceHarness returns a harness in which funds run short, withholding is soon charged, quotas recover, and most
+// accounts have no holding of some asset.
+func newScarceHarness(t *testing.T, seed uint64) *harness {
+	return newHarness(t, func(genesis *protocol.Genesis) {
+		amount := int64(1000 << (seed % 12))
+		genesis.Allocations = []protocol.Allocation{
+			{FirstAccount: 2, AccountCount: 7, AccountStride: 2, AssetCount: 1, Amount: amount},
+			{FirstAccount: 3, AccountCount: 4, AccountStride: 4, AssetCount: 3, Amount: amount},
+		}
+		genesis.FeeAccount, genesis.Instruments[1].Quote = protocol.AccountID(5*seed%16), protocol.AssetID(seed%2)
+		parameters := &genesis.Parameters
+		parameters.MaxUnsettledBatches, parameters.FreeWithholdingIncidents, parameters.WithholdingWindowBatches = 2, 1, 8
+		parameters.WithholdingFeePerSlot, parameters.MaxOpenOrdersPerTrader = 10, 100
+	})
+}
+
+// submitRandomBatch submits many or few trading operations, and sometimes operations of every kind.
+func (h *harness) submitRandomBatch(random *rand.Rand) {
+	h.submitRandomEnvelopes(random, []int{0, 2, 5, 10, 30, 200}[random.IntN(6)])
+	source := protocoltest.OperationSource{Random: random}
+	for range []int{0, 0, 3, 40}[random.IntN(4)] {
+		trader := protocol.TraderID(random.IntN(protocoltest.TraderCount))
+		h.submit(trader, source.DrawOperation(trader, h.exchange.Header().TimeMS))
+	}
+}
+
+// Release 0.1.0 wrote the fixture. A state digest covers every earlier result.
+func TestRandomBatchesFixture(t *testing.T) {
+	var digests strings.Builder
+	for seed := range uint64(24) {
+		random, h := rand.New(rand.NewPCG(seed, 1)), newScarceHarness(t, seed)
+		h.exchange.network = newFixtureNetwork(t, h.genesis)
+		for range 40 {
+			h.submitRandomBatch(random)
+			h.clearBatch()
+		}
+		fmt.Fprintf(&digests, "seed %d: state %x, snapshot %x\n", seed, h.result.Header.StateDigest[:], sha256.Sum256(h.exchange.Snapshot().Append(nil)))
+	}
+	fixture.CheckText(t, "random_batches.txt", digests.String())
+}
+
+// newFixtureNetwork has the parameters of genesis and a constant ID.
+func newFixtureNetwork(t *testing.T, genesis *protocol.Genesis) *protocol.Network {
+	network, err := protocol.NewNetwork(protocol.NetworkFile{Version: protocol.FormatVersion, ID: protocol.Hash{1}, Topology: genesis.Topology})
+	require.NoError(t, err)
+	return network
+}

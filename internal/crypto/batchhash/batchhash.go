@@ -1,0 +1,28 @@
+// Package batchhash computes the SHA-256 digests of many short messages.
+//
+// One digest leaves a processor's SHA unit half idle, and crypto/sha256 spends as long on the
+// set-up of a short message as on its blocks. On amd64 with the SHA extensions this package hashes
+// two messages at once; elsewhere it calls crypto/sha256 (journal/matcher-speed.md).
+package batchhash
+
+import (
+	"crypto/sha256"
+	"slices"
+
+	"kiwara.example/kiwara/internal/protocol/codec"
+)
+
+const typicalMessageBytes = 4 * sha256.BlockSize
+
+// AppendMessage appends the message at index to buffer.
+type AppendMessage func(buffer []byte, index int) []byte
+
+// Sum sets each of digests to the SHA-256 of the message at its index. It reads the messages in
+// order, and writes a digest only after it has read that message.
+func Sum(digests []codec.Hash, appendMessage AppendMessage) {
+	var message []byte
+	for i := sumPairs(digests, appendMessage); i < len(digests); i++ {
+		message = appendMessage(slices.Grow(message[:0], typicalMessageBytes), i)
+		digests[i] = sha256.Sum256(message)
+	}
+}

@@ -1,0 +1,46 @@
+package batchhash_test
+
+import (
+	"crypto/sha256"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"kiwara.example/kiwara/internal/crypto/batchhash"
+	"kiwara.example/kiwara/internal/protocol/codec"
+)
+
+func TestSumAgreesWithTheStandardLibraryForEveryPairOfLengths(t *testing.T) {
+	data := make([]byte, 600)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(data)
+	for firstLength := range 300 {
+		var messages [][]byte
+		for secondLength := range 300 {
+			messages = append(messages, data[:firstLength], data[300:][:secondLength])
+		}
+		messages = messages[:len(messages)-firstLength%2]
+		expected, actual := make([]codec.Hash, len(messages)), make([]codec.Hash, len(messages))
+		for i, message := range messages {
+			expected[i] = sha256.Sum256(message)
+		}
+		batchhash.Sum(actual, func(buffer []byte, i int) []byte { return append(buffer, messages[i]...) })
+		require.Equal(t, expected, actual, "first length %d", firstLength)
+	}
+}
+
+func BenchmarkThousandTreeNodes(b *testing.B) {
+	digests, message := make([]codec.Hash, 1000), make([]byte, 65)
+	b.Run("batchhash", func(b *testing.B) {
+		for b.Loop() {
+			batchhash.Sum(digests, func(buffer []byte, _ int) []byte { return append(buffer, message...) })
+		}
+	})
+	b.Run("standard", func(b *testing.B) {
+		for b.Loop() {
+			for i := range digests {
+				digests[i] = sha256.Sum256(message)
+			}
+		}
+	})
+}

@@ -1,0 +1,144 @@
+// Package ledgerclient is the gateway's end of settlement. It computes the watermark,
+// hands out the settled batches in order, and reads state and history from the
+// ledger nodes.
+//
+// For each shard the Reader subscribes to one replica, with a filter for the sections
+// that the gateway's clients need. The replica pushes that excerpt of each slice
+// while syncing it, so the excerpts are normally present when the watermark reaches
+// their batch. Missing ones are fetched from a replica that has announced the batch.
+// Only PeekComplete exposes anything above the watermark.
+//
+// A Reader performs no I/O. Call its methods on the event loop. A read calls its
+// done callback exactly once, on the event loop, possibly before returning.
+package ledgerclient
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
+)
+
+// Reader is one gateway's view of the ledger.
+type Reader struct {
+	environment *ledgerrpc.Fragmenter
+	network     *protocol.Network
+	gateway     int
+	onProgress  func()
+	watermark   *ledgerrpc.Watermark
+	// connected is indexed by ledger node.
+	connected []bool
+
+	ready bool
+	// takenBatch is at most the watermark.
+	takenBatch uint64
+	// pending holds the batches above takenBatch of which some slice has arrived
+	// or has been fetched.
+	pending map[uint64]*pendingBatch
+	subscriber
+
+	requests      map[uint64]*request
+	nextRequestID uint64
+	// queryReplicas holds, for each shard, the replica that replied last.
+	queryReplicas []int
+}
+
+// New returns the Reader of the gateway at index gateway. It calls onProgress
+// when it becomes ready, when the watermark rises, and when a batch is complete.
+func New(environment node.Environment, network *protocol.Network, gateway int, onProgress func()) *Reader {
+	return &Reader{
+		environment:   ledgerrpc.NewFragmenter(environment, network.MaxFaulty()),
+		network:       network,
+		gateway:       gateway,
+		onProgress:    onProgress,
+		watermark:     ledgerrpc.NewWatermark(network),
+		connected:     make([]bool, len(network.Ledgers)),
+		pending:       map[uint64]*pendingBatch{},
+		requests:      map[uint64]*request{},
+		queryReplicas: make([]int, network.Parameters.ShardCount),
+	}
+}
+
+// Start starts the Reader's timer. Call it once, before every other method.
+func (r *Reader) Start() {
+	// A random first ID keeps a reply to an earlier process from matching.
+	r.nextRequestID = ledgerrpc.NewRandomID(r.environment)
+	r.firstFilterVersion = r.nextRequestID / 2
+	r.filterVersion = r.firstFilterVersion
+	for shard := range r.queryReplicas {
+		r.queryReplicas[shard] = r.getHomeReplica(shard)
+	}
+	r.repeatSubscriptions()
+}
+
+// HandleMessage handles any message from a ledger node.
+func (r *Reader) HandleMessage(from node.ID, message node.Message) {
+	if err := r.dispatchMessage(from, message); err != nil {
+		r.environment.Metrics().AddCounter("invalid_messages", 1)
+		r.environment.Logger().Debug("dropped a message", "from", from, "error", err)
+	}
+}
+
+func (r *Reader) dispatchMessage(from node.ID, message node.Message) error {
+	if from.Role != node.RoleLedger {
+		return errors.New("sender is not a ledger node")
+	}
+	switch message, isComplete := r.environment.Reassemble(from, message); {
+	case !isComplete:
+		return nil
+	case message.Kind == ledgerrpc.KindProgress:
+		return r.handleProgress(from.Index, message.Payload)
+	case message.Kind == ledgerrpc.KindExcerpt:
+		return r.handleExcerpt(message.Payload)
+	case message.Kind == ledgerrpc.KindReply:
+		return r.handleReply(from.Index, message.Payload)
+	}
+	return fmt.Errorf("unexpected message kind %d", message.Kind)
+}
+
+// HandleConnection records the state of a link. It ignores other roles than ledger.
+func (r *Reader) HandleConnection(peer node.ID, connected bool) {
+	if peer.Role != node.RoleLedger {
+		return
+	}
+	previous := r.assignSubscriptions()
+	r.connected[peer.Index] = connected
+	r.sendSubscriptions(func(host int, shards []int) bool { return !slices.Equal(shards, previous[host]) })
+}
+
+// IsReady reports whether the Reader has learned the watermark. It stays true.
+func (r *Reader) IsReady() bool { return r.ready }
+
+// Watermark returns the last settled batch. It never decreases.
+func (r *Reader) Watermark() uint64 { return r.watermark.Batch() }
+
+// TakenBatch returns the last batch that TakeSettled returned or, before that,
+// the watermark at which the Reader became ready.
+func (r *Reader) TakenBatch() uint64 { return r.takenBatch }
+
+// ShardBatches returns a copy of the last batch that each shard has.
+func (r *Reader) ShardBatches() []uint64 { return r.watermark.ShardBatches() }
+
+// findReplica returns the first replica of shard, in cyclic order from
+// firstReplica, whose host is connected and has announced batch. Batch 0 needs
+// no announcement.
+func (r *Reader) findReplica(shard, firstReplica int, batch uint64) (replica int, found bool) {
+	replicaCount := r.network.Parameters.ReplicaCount
+	for offset := range replicaCount {
+		replica = (firstReplica + offset) % replicaCount
+		if host := r.network.ReplicaHost(shard, replica); r.connected[host] && (batch == 0 || r.watermark.HasBatch(host, batch)) {
+			return replica, true
+		}
+	}
+	return firstReplica % replicaCount, false
+}
+
+// getHomeReplica spreads the gateways over the replicas, and gives consecutive
+// shards the same host, so that their slices share a message.
+func (r *Reader) getHomeReplica(shard int) int {
+	replicaCount := r.network.Parameters.ReplicaCount
+	return (r.gateway + replicaCount - shard%replicaCount) % replicaCount
+}

@@ -1,0 +1,115 @@
+package ledgerclient
+
+import (
+	"fmt"
+	"time"
+
+	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
+)
+
+const (
+	// maxRequests bounds the unanswered queries over all shards.
+	maxRequests = 1 << 16
+	// After firstRequestTimeout a query is also sent to the next replica. The
+	// timeout then doubles, so that a query fails after about three seconds.
+	firstRequestTimeout = 50 * time.Millisecond
+	maxRequestAttempts  = 6
+)
+
+// request is an unanswered query to one shard.
+type request struct {
+	query ledgerrpc.Query
+	// nextReplica is where the next attempt starts to look for a usable replica.
+	nextReplica  int
+	attemptCount int
+	cancelTimer  func()
+	done         func(*ledgerrpc.Reply, error)
+}
+
+// sendQuery sends query to the replicas of its shard until one answers.
+func (r *Reader) sendQuery(query ledgerrpc.Query, done func(*ledgerrpc.Reply, error)) {
+	switch idCount := max(len(query.Traders), len(query.Accounts), len(query.Instruments)); {
+	case !r.ready || query.Batch > r.watermark.Batch():
+		done(nil, fmt.Errorf("batch %d is not known to be settled, the watermark is %d: %w", query.Batch, r.watermark.Batch(), ErrUnavailable))
+	case len(r.requests) >= maxRequests:
+		done(nil, fmt.Errorf("%d queries are in progress: %w", len(r.requests), ErrUnavailable))
+	case idCount > ledgerrpc.MaxQueryIDs:
+		done(nil, fmt.Errorf("query has %d identifiers, expected at most %d: %w", idCount, ledgerrpc.MaxQueryIDs, ErrTooLarge))
+	default:
+		query.ID = r.nextRequestID
+		r.nextRequestID++
+		r.requests[query.ID] = &request{query: query, nextReplica: r.queryReplicas[query.Shard], done: done}
+		r.attemptRequest(r.requests[query.ID])
+	}
+}
+
+func (r *Reader) attemptRequest(request *request) {
+	query := &request.query
+	if request.attemptCount == maxRequestAttempts {
+		r.finishRequest(request, &ledgerrpc.Reply{Status: ledgerrpc.StatusUnavailable})
+		return
+	}
+	if replica, found := r.findReplica(query.Shard, request.nextReplica, query.Batch); found {
+		r.environment.Send(node.Ledger(r.network.ReplicaHost(query.Shard, replica)), query.Message())
+		request.nextReplica = replica + 1
+	}
+	request.cancelTimer = r.environment.After(firstRequestTimeout<<request.attemptCount, func() { r.attemptRequest(request) })
+	request.attemptCount++
+}
+
+func (r *Reader) handleReply(ledger int, payload []byte) error {
+	reply, err := ledgerrpc.DecodeReply(payload)
+	request := r.requests[reply.ID]
+	if err != nil || request == nil {
+		return err
+	}
+	if reply.Status == ledgerrpc.StatusUnavailable {
+		// Once every replica may have been asked, the next attempt waits for the timer.
+		if request.attemptCount < r.network.Parameters.ReplicaCount {
+			request.cancelTimer()
+			r.attemptRequest(request)
+		}
+		return nil
+	}
+	request.cancelTimer()
+	for replica := range r.network.Parameters.ReplicaCount {
+		if r.network.ReplicaHost(request.query.Shard, replica) == ledger {
+			r.queryReplicas[request.query.Shard] = replica
+		}
+	}
+	r.finishRequest(request, reply)
+	return nil
+}
+
+func (r *Reader) finishRequest(request *request, reply *ledgerrpc.Reply) {
+	delete(r.requests, request.query.ID)
+	if err := reply.Status.Err(); err != nil {
+		request.done(nil, fmt.Errorf("shard %d at batch %d: %w", request.query.Shard, request.query.Batch, err))
+		return
+	}
+	request.done(reply, nil)
+}
+
+// gatherReplies sends queries concurrently. It passes done the first error, or
+// the result of merge on the replies, which are in the order of queries.
+func gatherReplies[T any](r *Reader, queries []ledgerrpc.Query, done func(T, error), merge func([]*ledgerrpc.Reply) T) {
+	replies, remaining, failed := make([]*ledgerrpc.Reply, len(queries)), len(queries), false
+	if remaining == 0 {
+		done(merge(nil), nil)
+	}
+	for i := 0; i < len(queries) && !failed; i++ {
+		r.sendQuery(queries[i], func(reply *ledgerrpc.Reply, err error) {
+			if failed {
+				return
+			}
+			replies[i], failed = reply, err != nil
+			if remaining--; failed {
+				var zero T
+				done(zero, err)
+			} else if remaining == 0 {
+				done(merge(replies), nil)
+			}
+		})
+	}
+}

@@ -1,0 +1,108 @@
+package ledgerclient
+
+import (
+	"cmp"
+	"slices"
+
+	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
+)
+
+// The error of a read wraps one of these.
+var (
+	ErrUnavailable = ledgerrpc.ErrUnavailable
+	ErrNotFound    = ledgerrpc.ErrNotFound
+	ErrNotOwner    = ledgerrpc.ErrNotOwner
+	ErrTooLarge    = ledgerrpc.ErrTooLarge
+)
+
+// Catalog holds every asset and every listing, each indexed by its ID.
+type Catalog struct {
+	Assets   []protocol.Asset
+	Listings []ledgerrpc.Listing
+}
+
+// ReadTrader reads the keys and accounts of trader.
+//
+// Like the other reads of state, it reflects exactly the batches up to batch,
+// which must be settled and recent: replicas keep a few seconds of versions.
+func (r *Reader) ReadTrader(batch uint64, trader protocol.TraderID, done func(ledgerrpc.Trader, error)) {
+	query := ledgerrpc.Query{Kind: ledgerrpc.QueryTrader, Shard: protocol.ShardOf(trader, r.getShardCount()), Batch: batch, Trader: trader}
+	gatherReplies(r, []ledgerrpc.Query{query}, done, func(replies []*ledgerrpc.Reply) ledgerrpc.Trader { return replies[0].Trader })
+}
+
+// ReadBalances reads the non-zero balances of accounts, in (account, asset)
+// order. It fails with ErrNotOwner unless trader owns every one of them.
+func (r *Reader) ReadBalances(batch uint64, trader protocol.TraderID, accounts []protocol.AccountID, done func([]ledgerrpc.Balance, error)) {
+	accountsByShard := make([][]protocol.AccountID, r.getShardCount())
+	for _, account := range sortDistinct(accounts) {
+		shard := protocol.ShardOf(account, r.getShardCount())
+		accountsByShard[shard] = append(accountsByShard[shard], account)
+	}
+	var queries []ledgerrpc.Query
+	for shard, accounts := range accountsByShard {
+		if len(accounts) > 0 {
+			queries = append(queries, ledgerrpc.Query{Kind: ledgerrpc.QueryBalances, Shard: shard, Batch: batch, Trader: trader, Accounts: accounts})
+		}
+	}
+	gatherReplies(r, queries, done, func(replies []*ledgerrpc.Reply) (balances []ledgerrpc.Balance) {
+		for _, reply := range replies {
+			balances = append(balances, reply.Balances...)
+		}
+		slices.SortFunc(balances, ledgerrpc.CompareBalanceKeys)
+		return balances
+	})
+}
+
+// ReadOpenOrders reads trader's open orders with a client order ID of at least
+// firstOrderID: the first limit of them in ID order, and at most ledgerrpc.MaxReplyRows.
+func (r *Reader) ReadOpenOrders(batch uint64, trader protocol.TraderID, firstOrderID uint64, limit int, done func([]ledgerrpc.OpenOrder, error)) {
+	r.readOrders(ledgerrpc.Query{Kind: ledgerrpc.QueryOpenOrders, Batch: batch, Trader: trader, FirstOrderID: firstOrderID, Limit: min(limit, ledgerrpc.MaxReplyRows)}, done)
+}
+
+// ReadOpenOrder is ReadOpenOrders for the one order clientOrderID.
+func (r *Reader) ReadOpenOrder(batch uint64, trader protocol.TraderID, clientOrderID uint64, done func([]ledgerrpc.OpenOrder, error)) {
+	r.readOrders(ledgerrpc.Query{Kind: ledgerrpc.QueryOpenOrder, Batch: batch, Trader: trader, FirstOrderID: clientOrderID}, done)
+}
+
+func (r *Reader) readOrders(query ledgerrpc.Query, done func([]ledgerrpc.OpenOrder, error)) {
+	query.Shard = protocol.ShardOf(query.Trader, r.getShardCount())
+	gatherReplies(r, []ledgerrpc.Query{query}, done, func(replies []*ledgerrpc.Reply) []ledgerrpc.OpenOrder { return replies[0].Orders })
+}
+
+// ReadMarket reads the listing of instrument.
+func (r *Reader) ReadMarket(batch uint64, instrument protocol.InstrumentID, done func(ledgerrpc.Listing, error)) {
+	query := ledgerrpc.Query{
+		Kind: ledgerrpc.QueryListings, Shard: protocol.ShardOf(instrument, r.getShardCount()), Batch: batch,
+		Instruments: []protocol.InstrumentID{instrument},
+	}
+	gatherReplies(r, []ledgerrpc.Query{query}, done, func(replies []*ledgerrpc.Reply) (listing ledgerrpc.Listing) {
+		if listings := replies[0].Listings; len(listings) > 0 {
+			listing = listings[0]
+		}
+		return listing
+	})
+}
+
+// ReadCatalog reads every asset and listing. It queries every shard.
+func (r *Reader) ReadCatalog(batch uint64, done func(Catalog, error)) {
+	queries := make([]ledgerrpc.Query, r.getShardCount())
+	for shard := range queries {
+		queries[shard] = ledgerrpc.Query{Kind: ledgerrpc.QueryListings, Shard: shard, Batch: batch}
+	}
+	gatherReplies(r, queries, done, func(replies []*ledgerrpc.Reply) Catalog {
+		catalog := Catalog{Assets: replies[0].Assets}
+		for _, reply := range replies {
+			catalog.Listings = append(catalog.Listings, reply.Listings...)
+		}
+		slices.SortFunc(catalog.Listings, func(a, b ledgerrpc.Listing) int { return cmp.Compare(a.ID, b.ID) })
+		return catalog
+	})
+}
+
+func (r *Reader) getShardCount() int { return r.network.Parameters.ShardCount }
+
+// sortDistinct returns a strictly increasing copy of values.
+func sortDistinct[T cmp.Ordered](values []T) []T {
+	return slices.Compact(slices.Sorted(slices.Values(values)))
+}

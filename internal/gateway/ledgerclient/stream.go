@@ -1,0 +1,164 @@
+package ledgerclient
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
+)
+
+const (
+	// fetchWindowBatches bounds how far above the taken batch slices are fetched.
+	fetchWindowBatches = 4
+	// pushWindowBatches bounds how far above the taken batch slices are kept.
+	pushWindowBatches = 32
+	minFetchTimeout   = 25 * time.Millisecond
+	maxFetchTimeout   = 400 * time.Millisecond
+)
+
+// Batch is the requested part of a certified batch. It is immutable.
+type Batch struct {
+	Certificate protocol.ResultCertificate
+	// Slices holds the encoded slices, indexed by shard. In a HistoryPage, a
+	// shard with nothing that was requested has the empty slice.
+	Slices [][]byte
+	// Summary covers the whole batch. Slices holds every section that was in the
+	// filter at FilterVersion and has stayed in it. A HistoryPage sets neither.
+	Summary       ledgerrpc.Summary
+	FilterVersion uint64
+}
+
+// Number returns the batch number.
+func (b *Batch) Number() uint64 { return b.Certificate.Header.Batch }
+
+// addBundle copies bundle's certificate and slices into a batch under construction.
+func (b *Batch) addBundle(bundle *ledgerrpc.Bundle) {
+	b.Certificate = bundle.Certificate
+	for _, slice := range bundle.Slices {
+		if slice.Shard < len(b.Slices) {
+			b.Slices[slice.Shard] = slice.Data
+		}
+	}
+}
+
+// addExcerpt adds the slices that a batch under construction lacks.
+func (b *Batch) addExcerpt(excerpt *ledgerrpc.Excerpt) {
+	for _, slice := range excerpt.Slices {
+		if slice.Shard < len(b.Slices) && b.Slices[slice.Shard] == nil {
+			b.Certificate, b.Slices[slice.Shard], b.FilterVersion = excerpt.Certificate, slice.Data, min(b.FilterVersion, excerpt.FilterVersion)
+			b.Summary.Add(&slice.Summary)
+		}
+	}
+}
+
+func (b *Batch) isComplete() bool {
+	return !slices.ContainsFunc(b.Slices, func(data []byte) bool { return data == nil })
+}
+
+type pendingBatch struct {
+	Batch
+	// cancelFetch is set once the batch is settled and incomplete.
+	cancelFetch func()
+}
+
+// PeekComplete returns the batch after TakenBatch if it is complete, and nil
+// otherwise. No client may see it before TakeSettled has returned it.
+func (r *Reader) PeekComplete() *Batch {
+	if pending := r.pending[r.takenBatch+1]; pending != nil && pending.isComplete() {
+		return &pending.Batch
+	}
+	return nil
+}
+
+// TakeSettled returns the batch after TakenBatch if it is settled and complete,
+// and nil otherwise. It never skips a batch, however late it is called.
+func (r *Reader) TakeSettled() *Batch {
+	pending := r.pending[r.takenBatch+1]
+	if r.takenBatch >= r.watermark.Batch() || r.PeekComplete() == nil {
+		return nil
+	}
+	if pending.cancelFetch != nil {
+		pending.cancelFetch()
+	}
+	r.takenBatch++
+	delete(r.pending, r.takenBatch)
+	r.startFetches()
+	return &pending.Batch
+}
+
+func (r *Reader) handleProgress(ledger int, payload []byte) error {
+	progress, err := ledgerrpc.DecodeProgress(payload)
+	if err != nil {
+		return err
+	}
+	advanced := r.watermark.Update(ledger, progress)
+	if !r.ready && r.watermark.IsCurrent() {
+		r.ready, r.takenBatch, advanced = true, r.watermark.Batch(), true
+	}
+	if r.ready && advanced {
+		r.startFetches()
+		r.onProgress()
+	}
+	return nil
+}
+
+func (r *Reader) handleExcerpt(payload []byte) error {
+	excerpt, err := ledgerrpc.DecodeExcerpt(payload)
+	if err != nil || !r.isOwnFilterVersion(excerpt.FilterVersion) {
+		return err
+	}
+	batch := excerpt.Certificate.Header.Batch
+	if !r.ready || batch <= r.takenBatch || batch > r.takenBatch+pushWindowBatches {
+		return nil
+	}
+	if pending := r.getPending(batch); !pending.isComplete() {
+		if pending.addExcerpt(excerpt); pending.isComplete() {
+			r.onProgress()
+		}
+	}
+	return nil
+}
+
+func (r *Reader) getPending(batch uint64) *pendingBatch {
+	if r.pending[batch] == nil {
+		r.pending[batch] = &pendingBatch{Batch: Batch{Slices: make([][]byte, r.network.Parameters.ShardCount), FilterVersion: math.MaxUint64}}
+	}
+	return r.pending[batch]
+}
+
+// startFetches starts fetching each settled batch in the window that is incomplete.
+func (r *Reader) startFetches() {
+	for batch := r.takenBatch + 1; batch <= min(r.watermark.Batch(), r.takenBatch+fetchWindowBatches); batch++ {
+		if pending := r.getPending(batch); pending.cancelFetch == nil {
+			r.fetchMissing(batch, 0, minFetchTimeout)
+		}
+	}
+}
+
+// fetchMissing asks for batch's missing slices, from other replicas at each
+// attempt, until the batch is complete.
+func (r *Reader) fetchMissing(batch uint64, attempt int, timeout time.Duration) {
+	pending := r.pending[batch]
+	if pending.isComplete() {
+		return
+	}
+	shardsByHost := make([][]int, len(r.network.Ledgers))
+	for shard, data := range pending.Slices {
+		source, _ := r.findReplica(shard, r.getHomeReplica(shard), 0)
+		replica, found := r.findReplica(shard, source+attempt, batch)
+		// A source pushes a slice before announcing it, so the latest one is in transit.
+		inTransit := attempt == 0 && replica == source && batch == r.watermark.Batch()
+		if host := r.network.ReplicaHost(shard, replica); data == nil && found && !inTransit {
+			shardsByHost[host] = append(shardsByHost[host], shard)
+		}
+	}
+	for host, shards := range shardsByHost {
+		if len(shards) > 0 {
+			r.sendSubscription(host, batch, shards)
+			r.environment.Metrics().AddCounter("ledger_fetches", 1)
+		}
+	}
+	pending.cancelFetch = r.environment.After(timeout, func() { r.fetchMissing(batch, attempt+1, min(2*timeout, maxFetchTimeout)) })
+}

@@ -1,0 +1,87 @@
+package ledgerclient
+
+import (
+	"time"
+
+	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
+)
+
+const (
+	// subscriptionInterval is the period at which subscriptions are repeated.
+	subscriptionInterval = 2 * time.Second
+	// minFilterInterval spaces the messages that a series of filter changes causes.
+	minFilterInterval = 20 * time.Millisecond
+)
+
+// subscriber holds the filter that the Reader's subscriptions carry.
+type subscriber struct {
+	filter ledgerrpc.Filter
+	// filterVersion rises with each change. Its first value is random, which identifies
+	// the excerpts that were selected for an earlier process.
+	firstFilterVersion, filterVersion uint64
+	// isFilterPaused is set for minFilterInterval after a change was sent.
+	isFilterPaused bool
+}
+
+func (s *subscriber) isOwnFilterVersion(version uint64) bool {
+	return version >= s.firstFilterVersion && version <= s.filterVersion
+}
+
+// UpdateFilter calls update, which reports whether it changed the filter, and
+// returns the resulting version. See Batch.FilterVersion.
+func (r *Reader) UpdateFilter(update func(*ledgerrpc.Filter) bool) uint64 {
+	if update(&r.filter) {
+		r.filterVersion++
+		r.sendFilter()
+	}
+	return r.filterVersion
+}
+
+func (r *Reader) sendFilter() {
+	if r.isFilterPaused {
+		return
+	}
+	r.sendSubscriptions(func(_ int, shards []int) bool { return len(shards) > 0 })
+	sentVersion := r.filterVersion
+	r.isFilterPaused = true
+	r.environment.After(minFilterInterval, func() {
+		if r.isFilterPaused = false; r.filterVersion != sentVersion {
+			r.sendFilter()
+		}
+	})
+}
+
+// assignSubscriptions returns the shards that each ledger node is to push.
+func (r *Reader) assignSubscriptions() [][]int {
+	shardsByHost := make([][]int, len(r.network.Ledgers))
+	for shard := range r.network.Parameters.ShardCount {
+		if replica, found := r.findReplica(shard, r.getHomeReplica(shard), 0); found {
+			host := r.network.ReplicaHost(shard, replica)
+			shardsByHost[host] = append(shardsByHost[host], shard)
+		}
+	}
+	return shardsByHost
+}
+
+// sendSubscriptions sends the subscriptions for which isDue holds.
+func (r *Reader) sendSubscriptions(isDue func(host int, shards []int) bool) {
+	for host, shards := range r.assignSubscriptions() {
+		if r.connected[host] && isDue(host, shards) {
+			r.sendSubscription(host, 0, shards)
+		}
+	}
+}
+
+func (r *Reader) sendSubscription(host int, batch uint64, shards []int) {
+	subscription := ledgerrpc.Subscription{Batch: batch, Shards: shards}
+	if len(shards) > 0 {
+		subscription.FilterVersion, subscription.Filter = r.filterVersion, r.filter
+	}
+	r.environment.Send(node.Ledger(host), subscription.Message())
+}
+
+func (r *Reader) repeatSubscriptions() {
+	r.sendSubscriptions(func(int, []int) bool { return true })
+	r.environment.After(subscriptionInterval, r.repeatSubscriptions)
+}

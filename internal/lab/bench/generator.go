@@ -1,0 +1,143 @@
+package bench
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"os"
+	"time"
+
+	"kiwara.example/kiwara/internal/lab/loadgen"
+	"kiwara.example/kiwara/internal/localnet/cluster"
+	"kiwara.example/kiwara/internal/platform/memory"
+	"kiwara.example/kiwara/internal/protocol"
+)
+
+const (
+	updateInterval    = 100 * time.Millisecond
+	joinTimeout       = 5 * time.Minute
+	joinRetryInterval = 250 * time.Millisecond
+)
+
+// RunGenerator sends the part of a load that the coordinator at address assigns
+// to this process. It waits up to five minutes for the coordinator to listen.
+func RunGenerator(ctx context.Context, address string) error {
+	coordinator, err := dialCoordinator(ctx, address)
+	if err != nil {
+		return err
+	}
+	defer coordinator.Close()
+	defer context.AfterFunc(ctx, func() { coordinator.Close() })()
+	if err = runAssignment(ctx, coordinator); err != nil {
+		_ = coordinator.Encode(update{Error: err.Error()}) // The link may be what failed.
+	}
+	return err
+}
+
+func dialCoordinator(ctx context.Context, address string) (*link, error) {
+	if _, _, err := net.SplitHostPort(address); err != nil {
+		return nil, fmt.Errorf("join the coordinator: %w", err)
+	}
+	for clock := (loadgen.Clock{Start: time.Now()}); ; {
+		connection, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+		if err == nil {
+			return newLink(connection), nil
+		}
+		if clock.Elapsed() > joinTimeout || clock.SleepUntil(ctx, clock.Elapsed()+joinRetryInterval) != nil {
+			return nil, fmt.Errorf("join the coordinator: %w", err)
+		}
+	}
+}
+
+func runAssignment(ctx context.Context, coordinator *link) error {
+	var task assignment
+	if err := coordinator.Decode(&task); err != nil {
+		return fmt.Errorf("read the assignment: %w", err)
+	}
+	if task.Version != linkVersion {
+		return fmt.Errorf("the coordinator's link version is %d, expected %d", task.Version, linkVersion)
+	}
+	network, err := protocol.NewNetwork(task.Network)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	commands := make(chan command, commandStop)
+	go func() { cancel(readCommands(coordinator, commands)) }()
+
+	memory.ReserveHeap(task.computeHeapBytes())
+	generator, err := loadgen.Connect(ctx, loadgen.Options{
+		Workload: task.Workload, Network: network, Index: task.Index, Count: task.Count, RecordHistory: true,
+	})
+	if err != nil {
+		return err
+	}
+	defer generator.Close()
+	if err := sendUpdate(coordinator, generator, update{}); err != nil {
+		return err
+	}
+	select {
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	case <-commands:
+		return sendLoad(ctx, coordinator, generator, task, commands)
+	}
+}
+
+func (a *assignment) computeHeapBytes() int64 {
+	if a.IsRemote {
+		return generatorHeapModel.computeDedicatedBytes(a.Workload)
+	}
+	return generatorHeapModel.computeReservedBytes(a.Workload, a.Count)
+}
+
+// readCommands forwards commandStart and commandStop, and returns when the link fails.
+func readCommands(coordinator *link, commands chan<- command) error {
+	for expected := commandStart; ; expected++ {
+		var received command
+		if err := coordinator.Decode(&received); err != nil {
+			return fmt.Errorf("the coordinator disconnected: %w", err)
+		}
+		if received != expected || received > commandStop {
+			return fmt.Errorf("the coordinator sent command %d out of order", received)
+		}
+		commands <- received
+	}
+}
+
+// sendLoad runs generator and streams its history until the next command.
+func sendLoad(ctx context.Context, coordinator *link, generator *loadgen.Generator, task assignment, commands <-chan command) error {
+	clock := loadgen.Clock{Start: time.Now()}
+	generator.Start(clock)
+	profile := make(chan []byte, 1)
+	go func() {
+		if task.IsProfiled {
+			profile <- profileThisProcess(ctx, clock, task.Workload)
+		}
+		close(profile)
+	}()
+	for ticks := time.Tick(updateInterval); ; {
+		select {
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		case <-ticks:
+			if err := sendUpdate(coordinator, generator, update{}); err != nil {
+				return err
+			}
+		case <-commands:
+			generator.Close()
+			return sendUpdate(coordinator, generator, update{IsFinal: true, CPUProfile: <-profile})
+		}
+	}
+}
+
+// sendUpdate adds the generator's state and history to message, and sends it.
+func sendUpdate(coordinator *link, generator *loadgen.Generator, message update) (err error) {
+	// IsDrained is read first, so that History is complete if it is set.
+	message.IsDrained, message.Usage = generator.IsDrained(), cluster.MeasureProcess(os.Getpid())
+	if message.History, err = generator.TakeHistory(); err != nil {
+		return err
+	}
+	return coordinator.Encode(message)
+}

@@ -1,0 +1,66 @@
+package bench
+
+import (
+	"github.com/prometheus/procfs"
+
+	"kiwara.example/kiwara/internal/lab/workload"
+	"kiwara.example/kiwara/internal/node"
+)
+
+// heapModel estimates the heap, in bytes, that all processes of one role reach.
+// Reserving it before the run keeps page faults out of the first seconds of load.
+// An estimate that is too low only brings some of them back.
+type heapModel struct {
+	perAccount, perConnection, perOperationPerSecond float64
+}
+
+var (
+	heapModelByRole = map[node.Role]heapModel{
+		node.RoleMatcher: {perAccount: matcherCount * 350, perOperationPerSecond: matcherCount * 1400},
+		node.RoleLedger:  {perAccount: 700, perOperationPerSecond: 5000},
+		node.RoleGateway: {perConnection: 50_000, perOperationPerSecond: 3000},
+	}
+	generatorHeapModel = heapModel{perConnection: 250_000, perOperationPerSecond: 5000}
+	checkerHeapModel   = heapModel{perAccount: 300, perOperationPerSecond: 4000}
+)
+
+// maxReservedMemoryShare bounds one role's part of the available memory.
+const maxReservedMemoryShare = 0.12
+
+func (m heapModel) computeTotalBytes(load *workload.Workload) float64 {
+	return m.perAccount*float64(load.Accounts) + m.perConnection*float64(load.Connections) + m.perOperationPerSecond*load.MaxRate()
+}
+
+// computeReservedBytes returns the heap of each of processCount processes, or 0
+// if this machine is short of memory.
+func (m heapModel) computeReservedBytes(load *workload.Workload, processCount int) int64 {
+	totalBytes := m.computeTotalBytes(load)
+	if totalBytes > maxReservedMemoryShare*readAvailableBytes() {
+		return 0
+	}
+	return int64(totalBytes) / int64(processCount)
+}
+
+// computeDedicatedBytes returns the heap of a process on a machine of its own. It does not
+// divide the total, because the generator of the hot trader needs much more than an equal part.
+func (m heapModel) computeDedicatedBytes(load *workload.Workload) int64 {
+	return int64(min(m.computeTotalBytes(load), maxReservedMemoryShare*readAvailableBytes()))
+}
+
+// ComputeCoordinatorHeapBytes returns the heap to reserve in the process that calls Run.
+func ComputeCoordinatorHeapBytes(load *workload.Workload) int64 {
+	return checkerHeapModel.computeReservedBytes(load, 1)
+}
+
+// readAvailableBytes returns 0 on a system without /proc.
+func readAvailableBytes() float64 {
+	fileSystem, err := procfs.NewDefaultFS()
+	if err != nil {
+		return 0
+	}
+	info, err := fileSystem.Meminfo()
+	if err != nil || info.MemAvailableBytes == nil {
+		return 0
+	}
+	return float64(*info.MemAvailableBytes)
+}

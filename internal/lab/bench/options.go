@@ -1,0 +1,130 @@
+package bench
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math"
+	"runtime"
+	"slices"
+
+	"kiwara.example/kiwara/internal/lab/workload"
+	"kiwara.example/kiwara/internal/localnet/cluster"
+	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/node/config"
+	"kiwara.example/kiwara/internal/protocol"
+)
+
+const (
+	// connectionsPerProcess leaves room for a failover under a limit of 20,000 open files.
+	connectionsPerProcess = 10_000
+	// singleProcessRate is the highest rate for one generator. The count grows
+	// with the square root of the rate, since a busier process wakes up less per operation.
+	singleProcessRate          = 60_000
+	cpusPerProcess             = 4
+	minCheckerThreads          = 2
+	matcherCount               = 7
+	operationsPerCheckerThread = 100_000
+	minGatewayCount            = 2
+)
+
+// Options configures a run. Workload and Logger are required.
+type Options struct {
+	Workload *workload.Workload
+	Logger   *slog.Logger
+	// Cluster configures the local cluster, whose genesis comes from Workload.
+	// Its Executable also runs the local generators.
+	Cluster cluster.Options
+
+	// GenesisPath selects an existing cluster in place of a local one. No
+	// operation may have reached it yet, since the checker starts from the genesis.
+	GenesisPath string
+	// AdminAddresses lists the existing cluster's admin listeners to measure.
+	AdminAddresses []string
+
+	// GeneratorCount defaults to a number that suits the workload.
+	GeneratorCount int
+	// ListenAddress, if set, is where generators join from other machines. No
+	// local generator is started then.
+	ListenAddress string
+	// ProfileDirectory, if set, receives one CPU profile per role.
+	ProfileDirectory string
+	// MayLowerPriority lets Run lower this process's scheduling priority permanently, so that
+	// the checker yields to the cluster and the generators.
+	MayLowerPriority bool
+}
+
+func (o *Options) validate() error {
+	switch {
+	case o.GenesisPath != "" && len(o.Workload.Faults) > 0:
+		return errors.New("the workload has faults, which cannot be injected into an existing cluster")
+	case o.GenesisPath == "" && o.ListenAddress != "":
+		return errors.New("--listen requires --genesis, because a local cluster listens on loopback only")
+	case o.GenesisPath == "" && len(o.AdminAddresses) > 0:
+		return errors.New("--admin requires --genesis")
+	case o.ListenAddress != "" && o.GeneratorCount == 0:
+		return errors.New("--listen requires --generators, the number of generators that will join")
+	}
+	return errors.Join(
+		o.Workload.Validate(),
+		protocol.CheckRange("--generators", o.GeneratorCount, 0, o.Workload.Connections),
+		protocol.CheckRange("--gateways", o.Cluster.GatewayCount, 0, protocol.MaxGateways),
+		protocol.CheckRange("--ledgers", o.Cluster.LedgerCount, 0, protocol.MaxLedgers),
+	)
+}
+
+// buildClusterOptions sizes the local cluster so that every fault's target exists,
+// and one gateway is no target.
+func (o *Options) buildClusterOptions() cluster.Options {
+	options, load := o.Cluster, o.Workload
+	options.Genesis, options.Profiling = workload.NewPopulation(load).BuildGenesis(), o.ProfileDirectory != ""
+	gatewayCount := max(countProcesses(load), countTargets(load, workload.TargetGateway)+1, minGatewayCount)
+	options.GatewayCount = cmp.Or(options.GatewayCount, min(gatewayCount, protocol.MaxGateways))
+	parameters := options.Genesis.Parameters
+	ledgerCount := max(runtime.GOMAXPROCS(0), countTargets(load, workload.TargetLedger), parameters.ReplicaCount)
+	options.LedgerCount = cmp.Or(options.LedgerCount, min(ledgerCount, parameters.ShardCount))
+	options.MatcherCount = matcherCount
+	reservedMiB := map[node.Role]int64{}
+	for role, count := range map[node.Role]int{
+		node.RoleMatcher: options.MatcherCount, node.RoleLedger: options.LedgerCount, node.RoleGateway: options.GatewayCount,
+	} {
+		reservedMiB[role] = heapModelByRole[role].computeReservedBytes(load, count) >> 20
+	}
+	options.Configure = func(id node.ID, configuration *config.Node) { configuration.ReservedHeapMiB = reservedMiB[id.Role] }
+	return options
+}
+
+// countProcesses returns the default number of generators, and of gateways.
+func countProcesses(load *workload.Workload) int {
+	count := min(int(math.Ceil(math.Sqrt(load.MaxRate()/singleProcessRate))), runtime.GOMAXPROCS(0)/cpusPerProcess)
+	return min(max(count, (load.Connections-1)/connectionsPerProcess+1), load.Connections)
+}
+
+// countCheckerThreads gives the checker about twice the CPU time that it needs.
+// With more threads it would work in bursts that delay the cluster's processes.
+func countCheckerThreads(load *workload.Workload) int {
+	return min(max(int(load.MaxRate()/operationsPerCheckerThread), minCheckerThreads), runtime.GOMAXPROCS(0))
+}
+
+// countTargets returns the number of nodes of one kind that load's faults require.
+func countTargets(load *workload.Workload, kind workload.TargetKind) (count int) {
+	for _, fault := range load.Faults {
+		if fault.Target.Kind == kind {
+			count = max(count, fault.Target.Index+1)
+		}
+	}
+	return count
+}
+
+// checkGenesis fails unless genesis has the population of load.
+func checkGenesis(genesis *protocol.Genesis, load *workload.Workload) error {
+	expected := workload.NewPopulation(load).BuildGenesis()
+	if !genesis.Parameters.TestNetwork {
+		return errors.New("test_network is false, expected true: the keys of simulated traders are public")
+	}
+	if !slices.Equal(genesis.Traders, expected.Traders) || !slices.Equal(genesis.Allocations, expected.Allocations) {
+		return fmt.Errorf("the traders or allocations are not those of workload %q; start from --write-genesis", load.Name)
+	}
+	return nil
+}

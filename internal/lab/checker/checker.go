@@ -1,0 +1,136 @@
+// Package checker tests a recorded client history against Kiwara's promises.
+//
+// It rebuilds each batch's input from the envelopes that clients sent, clears
+// it with an independent model, and compares every record, result and balance
+// that a client saw with the model's. The history must therefore cover every
+// trader from the genesis state on. Memory use follows the exchange's state and
+// the batches that are not yet checked, not the length of the history.
+package checker
+
+import (
+	"fmt"
+	"time"
+
+	"kiwara.example/kiwara/internal/lab/checker/model"
+	"kiwara.example/kiwara/internal/lab/history"
+	"kiwara.example/kiwara/internal/protocol"
+)
+
+// Checker checks one history. It is not safe for concurrent use.
+type Checker struct {
+	// HasLosslessLinks states that only the onset of a stall or a fault can lose a timely reveal,
+	// as on loopback. Frequent losses are then a violation.
+	HasLosslessLinks bool
+
+	genesis *protocol.Genesis
+	model   *model.Model
+	report  Report
+
+	// timeMS is the time of the last checked batch that a client saw.
+	timeMS int64
+	// pending holds what clients saw of the batches that are not yet checked.
+	pending map[uint64]*observedBatch
+	// lastSettled holds the last batch that each connection saw.
+	lastSettled map[uint32]uint64
+	// nonces is indexed by trader.
+	nonces     []nonceTable
+	unanswered []history.Envelope
+	// forwarded holds the unexpired envelopes that one gateway refused and that
+	// the sender also gave to another.
+	forwarded map[protocol.EnvelopeIDPrefix]history.Envelope
+	// firstSeenAt holds when a client first saw each recently checked batch.
+	firstSeenAt map[uint64]time.Duration
+	// lossBatches lists the recent batches that rejected a timely reveal.
+	lossBatches []uint64
+}
+
+// observedBatch points into the segments that mention one batch.
+type observedBatch struct {
+	number      uint64
+	envelopes   []*history.Envelope
+	settlements []*history.Settlement
+	reads       []*history.Read
+}
+
+// New returns a Checker for a history that starts from genesis.
+func New(genesis *protocol.Genesis, network *protocol.Network) *Checker {
+	return &Checker{
+		genesis:     genesis,
+		model:       model.New(genesis, network),
+		pending:     map[uint64]*observedBatch{},
+		lastSettled: map[uint32]uint64{},
+		forwarded:   map[protocol.EnvelopeIDPrefix]history.Envelope{},
+		firstSeenAt: map[uint64]time.Duration{},
+	}
+}
+
+// Add takes the next segment of one process, and retains it until its batches are checked.
+func (c *Checker) Add(segment *history.Segment) {
+	for index := range segment.Envelopes {
+		c.addEnvelope(&segment.Envelopes[index])
+	}
+	for index := range segment.Settlements {
+		c.addSettlement(&segment.Settlements[index])
+	}
+	for index := range segment.Reads {
+		c.addRead(&segment.Reads[index])
+	}
+}
+
+// CheckThrough checks the batches up to lastBatch, through which the history of
+// every process must be complete.
+func (c *Checker) CheckThrough(lastBatch uint64) {
+	for c.report.CheckedBatches < lastBatch {
+		batch := c.ensureBatch(c.report.CheckedBatches + 1)
+		c.checkBatch(batch)
+		delete(c.pending, batch.number)
+		c.report.CheckedBatches++
+	}
+}
+
+// Report returns the findings so far.
+func (c *Checker) Report() Report { return c.report }
+
+// Finish ends the history and returns the findings. Batches above the last
+// CheckThrough stay unchecked.
+func (c *Checker) Finish() Report {
+	for index := range c.unanswered {
+		c.checkUnanswered(&c.unanswered[index])
+	}
+	c.unanswered = nil
+	return c.report
+}
+
+func (c *Checker) ensureBatch(number uint64) *observedBatch {
+	batch := c.pending[number]
+	if batch == nil {
+		batch = &observedBatch{number: number}
+		c.pending[number] = batch
+	}
+	return batch
+}
+
+func (c *Checker) checkBatch(batch *observedBatch) {
+	c.adoptForwardedCopies(batch)
+	c.checkBatchTime(batch)
+	c.checkMembershipWasFinal(batch)
+	c.checkBacklog(batch)
+	input := c.buildInput(batch)
+	if err := c.model.ApplyBatch(input); err != nil {
+		c.addViolation(PromiseAtomicSettlement, batch.number, "%v", err)
+	}
+	c.checkResults(batch)
+	c.checkUnrevealed(batch)
+	c.checkTraderRecords(batch)
+	c.checkMarketData(batch)
+	for _, read := range batch.reads {
+		c.checkBalances(read)
+	}
+}
+
+func (c *Checker) addViolation(promise Promise, batch uint64, format string, arguments ...any) {
+	c.report.ViolationCount++
+	if len(c.report.Violations) < MaxViolations {
+		c.report.Violations = append(c.report.Violations, Violation{promise, batch, fmt.Sprintf(format, arguments...)})
+	}
+}

@@ -1,0 +1,100 @@
+package model
+
+import (
+	"slices"
+	"sync"
+
+	"kiwara.example/kiwara/internal/platform/memory"
+	"kiwara.example/kiwara/internal/protocol"
+)
+
+var operationBuffers = sync.Pool{New: func() any { return new([]protocol.Operation) }}
+
+// applyEnvelopes is the first step of a batch for one trader.
+func (m *Model) applyEnvelopes(t *trader) {
+	buffer := operationBuffers.Get().(*[]protocol.Operation)
+	defer operationBuffers.Put(buffer)
+	*buffer = (*buffer)[:0]
+	for index := range t.envelopes {
+		for _, upcoming := range listUpcoming(t.envelopes, index) {
+			memory.PrefetchSlice(upcoming.Body)
+		}
+		envelope, start := &t.envelopes[index], len(*buffer)
+		status := t.openEnvelope(envelope, buffer)
+		t.outcomes = append(t.outcomes, protocol.Outcome{
+			Nonce: envelope.Nonce, IDPrefix: protocol.EnvelopeIDPrefix(envelope.ID[:]),
+			Status: status, Results: make([]protocol.ResultCode, len(*buffer)-start),
+		})
+	}
+	m.expireOrders(t)
+	m.applyWithholdingRule(t)
+
+	operations := *buffer
+	for envelopeIndex := range t.outcomes {
+		outcome, keyIndex := &t.outcomes[envelopeIndex], t.findKey(t.envelopes[envelopeIndex].Key)
+		for index := range outcome.Results {
+			switch operation := &operations[index]; {
+			case t.keys[keyIndex].TradeOnly && !operation.Kind.IsTrading():
+				outcome.Results[index] = protocol.ResultNotAuthorized
+			case operation.Kind >= protocol.OperationCreateAccount:
+				t.registrations = append(t.registrations, registration{*operation, outcome, index})
+			default:
+				outcome.Results[index] = m.applyOperation(t, operation)
+			}
+		}
+		operations = operations[len(outcome.Results):]
+	}
+}
+
+// findKey returns the index of key in t.keys, or -1.
+func (t *trader) findKey(key protocol.PublicKey) int {
+	return slices.IndexFunc(t.keys, func(registered protocol.TraderKey) bool { return registered.Key == key })
+}
+
+// openEnvelope returns the envelope's status and, if it is applied, appends its
+// operations to buffer.
+func (t *trader) openEnvelope(envelope *protocol.BatchEnvelope, buffer *[]protocol.Operation) protocol.OutcomeStatus {
+	switch {
+	case envelope.Verdict == protocol.VerdictOverQuota:
+		return protocol.OutcomeOverQuota
+	case envelope.Verdict == protocol.VerdictNonceReused:
+		return protocol.OutcomeNonceReused
+	case t.findKey(envelope.Key) < 0:
+		return protocol.OutcomeKeyRevoked
+	case !envelope.Revealed:
+		return protocol.OutcomeUnrevealed
+	}
+	extended, err := protocol.DecodeBody(*buffer, envelope.Body)
+	if err != nil || len(extended)-len(*buffer) > 1<<envelope.SizeClass {
+		return protocol.OutcomeMalformed
+	}
+	for index := len(*buffer); index < len(extended); index++ {
+		if envelope.CancelOnly && !extended[index].Kind.IsCancel() {
+			return protocol.OutcomeMalformed
+		}
+	}
+	*buffer = extended
+	return protocol.OutcomeApplied
+}
+
+func (m *Model) applyOperation(t *trader, operation *protocol.Operation) protocol.ResultCode {
+	rejection := protocol.OrderRejection{ClientOrderID: operation.Order.ClientOrderID, Operation: operation.Kind}
+	switch operation.Kind {
+	case protocol.OperationPlaceOrder:
+		rejection.Code = m.placeOrder(t, &operation.Order, nil)
+	case protocol.OperationReplaceOrder:
+		rejection.Code = m.replaceOrder(t, operation)
+	case protocol.OperationCancelOrder:
+		rejection.ClientOrderID, rejection.Code = operation.TargetOrderID, t.cancelOrder(operation.TargetOrderID)
+	case protocol.OperationCancelAll:
+		return m.cancelAll(t, operation)
+	case protocol.OperationSetDeadManSwitch:
+		return m.setDeadManSwitch(t, operation.TimeoutMS)
+	default:
+		return m.moveAssets(t, operation)
+	}
+	if rejection.Code != protocol.ResultOK {
+		t.records = rejection.Append(t.beginRecord(protocol.RecordOrderRejected))
+	}
+	return rejection.Code
+}

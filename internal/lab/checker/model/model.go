@@ -1,0 +1,218 @@
+// Package model is a second implementation of docs/market-rules.md, which the
+// checker uses to compute what clients should have seen. It shares only type
+// definitions and encodings with the production code, and none of its clearing.
+package model
+
+import (
+	"crypto/sha256"
+	"slices"
+
+	"kiwara.example/kiwara/internal/platform/parallel"
+	"kiwara.example/kiwara/internal/protocol"
+)
+
+// Model is the state of the exchange after some batch.
+type Model struct {
+	genesis *protocol.Genesis
+	network *protocol.Network
+
+	batch       uint64
+	timeMS      int64
+	inputDigest protocol.Hash
+
+	traders []*trader
+	// owners is indexed by account.
+	owners []protocol.TraderID
+	assets []asset
+	books  []*book
+	// balanceCount is the number of non-zero balances. It changes only at the end of a batch.
+	balanceCount int
+}
+
+// trader is accessed by one goroutine at a time, together with its orders and balances.
+type trader struct {
+	id           protocol.TraderID
+	firstAccount protocol.AccountID
+	accountCount int
+	keys         []protocol.TraderKey
+
+	orders    map[uint64]*order
+	positions map[positionKey]*position
+	// balances holds the balances that have been used. The others are as in the genesis.
+	balances map[balanceKey]*balance
+	// balanceCount is the trader's part of Model.balanceCount.
+	balanceCount int
+	// nextExpiryMS is at most the earliest expiry of an open order. It and
+	// deadManDeadlineMS are 0 if there is none.
+	nextExpiryMS, deadManDeadlineMS int64
+	withholding                     withholding
+
+	traderBatch
+}
+
+// traderBatch is the part of a trader that concerns the latest batch only.
+type traderBatch struct {
+	// active is true if any other field is in use.
+	active    bool
+	envelopes []protocol.BatchEnvelope
+	outcomes  []protocol.Outcome
+	records   []byte
+	// changedOrders holds the orders whose book entries must be updated.
+	changedOrders   []*order
+	fills           []fill
+	credits         []credit
+	registrations   []registration
+	changedBalances []*balance
+}
+
+// New returns the state at batch 0.
+func New(genesis *protocol.Genesis, network *protocol.Network) *Model {
+	m := &Model{genesis: genesis, network: network}
+	for _, definition := range genesis.Assets {
+		m.assets = append(m.assets, asset{Asset: definition})
+	}
+	for _, allocation := range genesis.Allocations {
+		for offset := range protocol.AssetID(allocation.AssetCount) {
+			funded := &m.assets[allocation.FirstAsset+offset]
+			funded.allocations = append(funded.allocations, allocation)
+		}
+	}
+	for _, instrument := range genesis.Instruments {
+		m.addBook(instrument)
+	}
+	for _, definition := range genesis.Traders {
+		m.addTrader(definition.Key, int(definition.AccountCount))
+	}
+	m.countGenesisBalances()
+	return m
+}
+
+func (m *Model) addBook(instrument protocol.Instrument) {
+	m.books = append(m.books, &book{id: protocol.InstrumentID(len(m.books)), Instrument: instrument})
+}
+
+func (m *Model) addTrader(key protocol.PublicKey, accountCount int) *trader {
+	t := &trader{
+		id:           protocol.TraderID(len(m.traders)),
+		firstAccount: protocol.AccountID(len(m.owners)),
+		accountCount: accountCount,
+		keys:         []protocol.TraderKey{{Key: key}},
+		orders:       map[uint64]*order{},
+		positions:    map[positionKey]*position{},
+		balances:     map[balanceKey]*balance{},
+	}
+	m.traders = append(m.traders, t)
+	m.owners = append(m.owners, slices.Repeat([]protocol.TraderID{t.id}, accountCount)...)
+	return t
+}
+
+// TraderCount returns the number of registered traders.
+func (m *Model) TraderCount() int { return len(m.traders) }
+
+// Records returns a trader's encoded records of the latest batch, in no
+// particular order and without RecordAccountCreated, whose count depends on
+// sharding. Like Outcomes, it is valid until the next ApplyBatch.
+func (m *Model) Records(trader protocol.TraderID) []byte { return m.traders[trader].records }
+
+// Outcomes returns the outcome of each of a trader's envelopes in the latest batch.
+func (m *Model) Outcomes(trader protocol.TraderID) []protocol.Outcome {
+	return m.traders[trader].outcomes
+}
+
+// ApplyBatch clears one batch, whose envelopes must all be of registered
+// traders. It returns an error if the result violates an accounting invariant.
+func (m *Model) ApplyBatch(input *protocol.BatchInput) error {
+	m.beginBatch(input)
+	senders := m.listActiveTraders()
+	if m.isAtBalanceLimit() {
+		// A transfer now reads the balances of another trader.
+		for _, t := range senders {
+			m.applyEnvelopes(t)
+		}
+	} else {
+		forEachTrader(senders, m.applyEnvelopes)
+	}
+
+	for _, t := range senders {
+		for _, o := range t.changedOrders {
+			b := m.books[o.Instrument]
+			b.changedOrders = append(b.changedOrders, o)
+		}
+	}
+	parallel.ForEach(len(m.books), func(index int) { m.books[index].runAuction(m.inputDigest) })
+
+	for _, b := range m.books {
+		for _, f := range b.fills {
+			owner := m.traders[m.owners[f.order.Account]]
+			owner.active, owner.fills = true, append(owner.fills, f)
+		}
+	}
+	participants := m.listActiveTraders()
+	forEachTrader(participants, m.postFills)
+
+	for _, t := range participants {
+		m.postCredits(t)
+	}
+	for _, t := range senders {
+		m.applyRegistrations(t)
+	}
+	affected := m.listActiveTraders()
+	forEachTrader(affected, (*trader).emitOutcomesAndPostings)
+	m.countChangedBalances(affected)
+	return m.checkAccounting(affected)
+}
+
+func (m *Model) beginBatch(input *protocol.BatchInput) {
+	m.batch, m.timeMS = input.Batch, input.TimeMS
+	for _, t := range m.traders {
+		if t.active {
+			t.traderBatch = traderBatch{
+				records: t.records[:0], changedOrders: t.changedOrders[:0], fills: t.fills[:0],
+				credits: t.credits[:0], changedBalances: t.changedBalances[:0], outcomes: t.outcomes[:0],
+			}
+		}
+		t.active = m.isDue(t.nextExpiryMS) || m.isDue(t.deadManDeadlineMS)
+	}
+	tag := m.network.Tag(protocol.DomainInput)
+	hasher := sha256.New()
+	hasher.Write(tag[:])
+	for index := range input.Envelopes {
+		envelope := &input.Envelopes[index]
+		if envelope.Verdict == protocol.VerdictAdmitted {
+			hasher.Write(envelope.ID[:])
+		}
+		t := m.traders[envelope.Trader]
+		t.active, t.envelopes = true, input.Envelopes[index-len(t.envelopes):index+1]
+	}
+	hasher.Sum(m.inputDigest[:0])
+}
+
+func (m *Model) isDue(deadlineMS int64) bool { return deadlineMS != 0 && deadlineMS <= m.timeMS }
+
+func (m *Model) listActiveTraders() []*trader {
+	var active []*trader
+	for _, t := range m.traders {
+		if t.active {
+			active = append(active, t)
+		}
+	}
+	return active
+}
+
+func (m *Model) ownsAccount(t *trader, account protocol.AccountID) bool {
+	return uint64(account) < uint64(len(m.owners)) && m.owners[account] == t.id
+}
+
+// beginRecord returns t.records with the kind byte of a new record appended.
+func (t *trader) beginRecord(kind protocol.RecordKind) []byte { return append(t.records, byte(kind)) }
+
+func (t *trader) emitOutcomesAndPostings() {
+	for index := range t.outcomes {
+		t.records = t.outcomes[index].Append(t.beginRecord(protocol.RecordOutcome))
+	}
+	for _, b := range t.changedBalances {
+		if posting := b.computePosting(); posting.Delta != 0 {
+			t.records = posting.Append(t.beginRecord(protocol.RecordPosting))
+		}
+	}
+}

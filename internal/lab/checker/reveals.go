@@ -1,0 +1,62 @@
+package checker
+
+import (
+	"slices"
+	"time"
+
+	"kiwara.example/kiwara/internal/lab/history"
+	"kiwara.example/kiwara/internal/protocol"
+)
+
+// A stall that begins just after an acknowledgment makes a timely reveal late, and no client can
+// observe it. That explains at most maxLossBatches of any lossWindowBatches.
+const (
+	maxLossBatches    = 10
+	lossWindowBatches = 50
+)
+
+func isOpened(envelope *history.Envelope) bool {
+	return envelope.Status == protocol.OutcomeApplied || envelope.Status == protocol.OutcomeMalformed
+}
+
+// checkUnrevealed compares each unrevealed outcome with what its client sent. batch.envelopes must be sorted.
+func (c *Checker) checkUnrevealed(batch *observedBatch) {
+	window := c.genesis.Parameters.RevealWindow()
+	// The window starts after the cut, and the cut follows the sealing of every member.
+	lastSealedAt := map[uint32]time.Duration{}
+	for _, envelope := range batch.envelopes {
+		lastSealedAt[envelope.Connection] = max(lastSealedAt[envelope.Connection], envelope.SealedAt)
+	}
+	var nextOpened, timely *history.Envelope
+	for _, envelope := range slices.Backward(batch.envelopes) {
+		if isOpened(envelope) {
+			nextOpened = envelope
+		}
+		if envelope.Status != protocol.OutcomeUnrevealed || envelope.Disposition != history.DispositionSettled ||
+			envelope.Behavior == history.BehaviorBadReveal {
+			continue
+		}
+		switch earliestStart := lastSealedAt[envelope.Connection]; {
+		case envelope.FinishedAt-earliestStart < window*9/10: // A tenth allows for clock drift.
+			c.addEnvelopeViolation(PromiseTimelyReveals, envelope, "settled as unrevealed at most %v after its cut, within the reveal window of %v",
+				envelope.FinishedAt-earliestStart, window)
+		case envelope.RevealedAt == 0:
+		case nextOpened != nil && nextOpened.Trader == envelope.Trader && nextOpened.RevealedAt == envelope.RevealedAt &&
+			!envelope.Behavior.AffectsReveal():
+			c.addEnvelopeViolation(PromiseTimelyReveals, envelope, "is unrevealed, but the reveal of nonce %d, which was sent right behind its own, counted", nextOpened.Nonce)
+		case envelope.RevealedAt-earliestStart < window/2:
+			timely = envelope
+		}
+	}
+	if timely != nil && c.HasLosslessLinks {
+		c.countLostReveal(timely)
+	}
+}
+
+func (c *Checker) countLostReveal(envelope *history.Envelope) {
+	isOld := func(batch uint64) bool { return batch+lossWindowBatches <= envelope.Batch }
+	if c.lossBatches = append(slices.DeleteFunc(c.lossBatches, isOld), envelope.Batch); len(c.lossBatches) > maxLossBatches {
+		c.addEnvelopeViolation(PromiseTimelyReveals, envelope, "is unrevealed despite a reveal in the first half of the window, as in %d of the last %d batches",
+			len(c.lossBatches), lossWindowBatches)
+	}
+}

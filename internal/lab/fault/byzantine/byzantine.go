@@ -1,0 +1,147 @@
+// Package byzantine makes a matcher of a test network lie.
+//
+// A Matcher runs the production core unchanged and rewrites, delays or drops the
+// messages that it sends, signing the forgeries with the matcher's own key. Each
+// lie increments a counter whose name starts with "fault_", so a test can prove
+// that it occurred. Behaviors are deterministic.
+package byzantine
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"kiwara.example/kiwara/internal/consensus"
+	"kiwara.example/kiwara/internal/matcher"
+	"kiwara.example/kiwara/internal/matcher/sequencer"
+	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/protocol"
+)
+
+// The names of the behaviors.
+const (
+	Honest = ""
+	// Equivocate sends different peers conflicting proposals, votes, reports and
+	// cut signatures, reports markers early, and denies a restarted peer's votes.
+	Equivocate = "equivocate"
+	// WrongResult signs and serves a forged result, which is the same on every
+	// such matcher. It also serves forged verdicts and snapshot data.
+	WrongResult = "wrong-result"
+	// Withhold sends messages to the next two matchers only.
+	Withhold = "withhold"
+	// Censor omits the traffic of the traders at gateways with an even index from
+	// its reports and, as far as the other reports allow, from its proposals.
+	Censor = "censor"
+	// SlowLeader delays its proposals until just before the view timeout.
+	SlowLeader = "slow-leader"
+	// Flood follows the protocol, and also sends the other matchers invalid votes
+	// and reports, reports of the maximum size and chunk requests at a high rate.
+	Flood = "flood"
+)
+
+// sendFunc sends a behavior's replacement for one message of the core.
+type sendFunc func(m *Matcher, to node.ID, message node.Message)
+
+var behaviors = map[string]sendFunc{
+	Equivocate:  (*Matcher).sendEquivocating,
+	WrongResult: (*Matcher).sendWrongResult,
+	Withhold:    (*Matcher).sendToTwoPeers,
+	Censor:      (*Matcher).sendCensored,
+	SlowLeader:  (*Matcher).sendProposalLate,
+	Flood:       (*Matcher).sendAndUpdateFlood,
+}
+
+// ListBehaviors returns the sorted names of the behaviors that have an effect in
+// virtual time, which are all but Honest and Flood.
+func ListBehaviors() []string {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(behaviors)), func(name string) bool { return name == Flood })
+}
+
+// Matcher is a node.Core. It is honest until SetBehavior is called.
+type Matcher struct {
+	*matcher.Matcher
+	// environment reaches the peers directly.
+	environment node.Environment
+	config      matcher.Config
+	network     *protocol.Network
+	behavior    string
+
+	// replacedBlock is the core's last proposal, and forgedBlock its replacement.
+	replacedBlock consensus.BlockID
+	forgedBlock   *consensus.Block
+	flood         floodMessages
+	// hasEquivocated is set by the first conflicting proposal.
+	hasEquivocated bool
+	// pushedBatch is the last batch whose forged result went to every ledger node.
+	pushedBatch uint64
+	// peerReports holds, while censoring, each peer's last report of each phase.
+	peerReports map[reportKey]*sequencer.Report
+}
+
+type interceptingEnvironment struct {
+	node.Environment
+	matcher *Matcher
+}
+
+func (e interceptingEnvironment) Send(to node.ID, message node.Message) {
+	if send := behaviors[e.matcher.behavior]; send != nil {
+		send(e.matcher, to, message)
+	} else {
+		e.Environment.Send(to, message)
+	}
+}
+
+// New is matcher.New for a matcher that can lie.
+func New(environment node.Environment, config matcher.Config) *Matcher {
+	m := &Matcher{environment: environment, config: config, network: config.Network, peerReports: map[reportKey]*sequencer.Report{}}
+	m.Matcher = matcher.New(config, interceptingEnvironment{environment, m})
+	return m
+}
+
+// SetBehavior switches to the behavior name. Call it on the event loop.
+func (m *Matcher) SetBehavior(name string) error {
+	if name != Honest && behaviors[name] == nil {
+		return fmt.Errorf("behavior is %q, expected one of %q or an empty string", name, slices.Sorted(maps.Keys(behaviors)))
+	}
+	if name != Honest && !m.network.Parameters.TestNetwork {
+		return fmt.Errorf("behavior %q requires a genesis with test_network set", name)
+	}
+	if m.behavior == Flood {
+		m.flood.cancelTimer()
+	}
+	if m.behavior = name; name == Flood {
+		m.sendFlood()
+	}
+	return nil
+}
+
+// HandleMessage implements node.Core.
+func (m *Matcher) HandleMessage(from node.ID, message node.Message) {
+	if m.behavior == Censor && message.Kind == matcher.KindReport {
+		m.observeReport(from.Index, message.Payload)
+	}
+	if m.behavior == Flood && message.Kind == node.KindChunk && from.Role == node.RoleMatcher {
+		return
+	}
+	m.Matcher.HandleMessage(from, message)
+}
+
+func (m *Matcher) countLie(name string) { m.environment.Metrics().AddCounter("fault_"+name, 1) }
+
+func (m *Matcher) sendToTwoPeers(to node.ID, message node.Message) {
+	matcherCount := len(m.network.Matchers)
+	if to.Role == node.RoleMatcher && (to.Index-m.config.Index+matcherCount)%matcherCount <= 2 {
+		m.environment.Send(to, message)
+	} else {
+		m.countLie("withheld_messages")
+	}
+}
+
+func (m *Matcher) sendProposalLate(to node.ID, message node.Message) {
+	if _, isProposal := m.decodeMessage(message).(*consensus.Block); !isProposal {
+		m.environment.Send(to, message)
+		return
+	}
+	m.countLie("late_proposals")
+	m.environment.After(m.network.Parameters.ViewTimeout()*9/10, func() { m.environment.Send(to, message) })
+}

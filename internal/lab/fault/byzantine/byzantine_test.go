@@ -1,0 +1,127 @@
+package byzantine
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"kiwara.example/kiwara/internal/ledger/archive"
+	"kiwara.example/kiwara/internal/matcher"
+	"kiwara.example/kiwara/internal/matcher/matchertest"
+	"kiwara.example/kiwara/internal/matcher/sequencer"
+	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/node/nodetest"
+	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/protocol/protocoltest"
+)
+
+var expectedCounters = map[string][]string{
+	Equivocate:  {"conflicting_proposals", "conflicting_votes", "conflicting_reports", "conflicting_cut_signatures", "early_reports"},
+	WrongResult: {"wrong_result_signatures", "wrong_bundles", "wrong_verdicts"},
+	Withhold:    {"withheld_messages"},
+	Censor:      {"censored_reports", "censored_proposals", "censored_messages"},
+	SlowLeader:  {"late_proposals"},
+}
+
+func TestTwoLyingMatchersNeitherStopNorCensorOrders(t *testing.T) {
+	for _, behavior := range ListBehaviors() {
+		for _, liars := range [][]int{{0, 1}, {2, 5}} {
+			t.Run(fmt.Sprint(behavior, liars), func(t *testing.T) {
+				t.Parallel()
+				cluster, matchers := runWithLiars(t, behavior, liars)
+				requireEveryOrderApplied(t, cluster)
+				for _, liar := range liars {
+					for _, name := range expectedCounters[behavior] {
+						require.Positive(t, cluster.GetEnvironment(node.Matcher(liar)).Counters["fault_"+name], name)
+					}
+				}
+				var expectedAccused []int
+				if behavior == Equivocate || behavior == WrongResult {
+					expectedAccused = liars
+				}
+				require.Equal(t, expectedAccused, listAccusedMatchers(matchers[6]))
+			})
+		}
+	}
+}
+
+// runWithLiars settles 40 batches with no gap above one second.
+func runWithLiars(t *testing.T, behavior string, liars []int) (cluster *matchertest.Cluster, matchers []*Matcher) {
+	cluster = matchertest.NewCluster(t, func(environment *nodetest.Environment, config matcher.Config) node.Core {
+		matchers = append(matchers, New(environment, config))
+		return matchers[config.Index]
+	})
+	cluster.RunFor(time.Second)
+	for _, liar := range liars {
+		require.NoError(t, matchers[liar].SetBehavior(behavior))
+	}
+	for batch := range uint64(40) {
+		require.True(t, cluster.RunUntil(time.Second, func() bool { return cluster.Ledgers[0].Status().Batch > batch }), "gap after batch %d", batch)
+		require.LessOrEqual(t, len(cluster.Gateways[0].Unacknowledged), 2)
+	}
+	return cluster, matchers
+}
+
+func requireEveryOrderApplied(t *testing.T, cluster *matchertest.Cluster) {
+	outcomeCount := 0
+	for bundle, err := range archive.ScanBundles(cluster.Directories[node.Ledger(0)]) {
+		require.NoError(t, err)
+		for _, slice := range bundle.Slices {
+			require.NoError(t, protocol.VisitRecords(slice.Data, func(_ *protocol.Section, record *protocol.Record) {
+				if record.Kind == protocol.RecordOutcome {
+					require.Equal(t, protocol.OutcomeApplied, record.Outcome.Status, "batch %d", bundle.Batch())
+					outcomeCount++
+				}
+			}))
+		}
+	}
+	require.GreaterOrEqual(t, outcomeCount, 39*len(cluster.Gateways))
+}
+
+func listAccusedMatchers(observer *Matcher) (accused []int) {
+	for _, evidence := range observer.Status().Details.(matcher.Details).Evidence {
+		accused = append(accused, evidence.Matcher)
+	}
+	slices.Sort(accused)
+	return slices.Compact(accused)
+}
+
+func TestSetBehaviorRefusesUnknownNamesAndProductionNetworks(t *testing.T) {
+	genesis := protocoltest.NewGenesis()
+	genesis.Parameters.TestNetwork = false
+	core := &Matcher{network: protocoltest.NewNetwork(genesis)}
+	require.ErrorContains(t, core.SetBehavior("reorder"), `behavior is "reorder", expected one of`)
+	require.ErrorContains(t, core.SetBehavior(Censor), "test_network")
+	require.NoError(t, core.SetBehavior(Honest))
+}
+
+func TestFloodHasValidAndInvalidMessagesAndStops(t *testing.T) {
+	cluster, matchers := runWithLiars(t, Honest, nil)
+	require.NoError(t, matchers[0].SetBehavior(Flood))
+	var largeReportCount, requestedChunkCount int
+	cluster.Intercept = func(packet *nodetest.Packet) bool {
+		if len(packet.Payload) > 100_000 && largeReportCount == 0 {
+			report, err := sequencer.DecodeReport(cluster.Network, packet.Payload)
+			require.NoError(t, err)
+			require.NoError(t, report.Verify(cluster.Network))
+			largeReportCount++
+		}
+		if packet.Kind == node.KindChunk && packet.From == node.Matcher(1) {
+			requestedChunkCount++
+		}
+		return packet.From != node.Matcher(0) || packet.To == node.Matcher(1)
+	}
+	cluster.RunFor(250 * time.Millisecond)
+	require.Positive(t, largeReportCount)
+	require.Positive(t, requestedChunkCount)
+	require.Greater(t, cluster.GetEnvironment(node.Matcher(1)).Counters["invalid_messages"], uint64(100))
+
+	require.NoError(t, matchers[0].SetBehavior(Honest))
+	counters := cluster.GetEnvironment(node.Matcher(0)).Counters
+	sentCount := counters["fault_flood_messages"]
+	cluster.RunFor(10 * floodInterval)
+	require.Equal(t, sentCount, counters["fault_flood_messages"])
+}

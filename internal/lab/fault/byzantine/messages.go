@@ -1,0 +1,80 @@
+package byzantine
+
+import (
+	"fmt"
+
+	"kiwara.example/kiwara/internal/consensus"
+	"kiwara.example/kiwara/internal/matcher"
+	"kiwara.example/kiwara/internal/matcher/sequencer"
+	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
+)
+
+// decodeMessage decodes a message of the core, or returns nil for a kind that no behavior reads.
+func (m *Matcher) decodeMessage(message node.Message) any {
+	switch message.Kind {
+	case matcher.KindConsensus:
+		return mustDecode(consensus.DecodeMessage(m.network.ID, message.Payload))
+	case matcher.KindReport:
+		return mustDecode(sequencer.DecodeReport(m.network, message.Payload))
+	case matcher.KindAttestation, matcher.KindAttestationRetry:
+		return mustDecode(matcher.DecodeAttestation(message.Payload))
+	case node.KindCutNotice:
+		return mustDecode(protocol.DecodeCutNotice(message.Payload))
+	case ledgerrpc.KindBundle:
+		return mustDecode(ledgerrpc.DecodeBundle(message.Payload))
+	}
+	return nil
+}
+
+func mustDecode[T any](decoded T, err error) T {
+	if err != nil {
+		panic(fmt.Sprintf("the core sent a malformed %T: %v", decoded, err))
+	}
+	return decoded
+}
+
+func encodeConsensus(message consensus.Message) node.Message {
+	return node.Message{Kind: matcher.KindConsensus, Payload: consensus.EncodeMessage(message)}
+}
+
+func encodeReport(report *sequencer.Report) node.Message {
+	return node.Message{Kind: matcher.KindReport, Payload: report.Encoded}
+}
+
+func (m *Matcher) signVote(kind consensus.VoteKind, subject consensus.BlockID) node.Message {
+	vote := &consensus.Vote{Kind: kind, Subject: subject}
+	vote.Member = m.config.Index
+	vote.Signature = matcher.NewConsensusSigner(m.network, m.config.Key).Sign(vote.SigningDigest(m.network.ID))
+	return encodeConsensus(vote)
+}
+
+func (m *Matcher) signReport(id sequencer.MarkerID, clockMS int64, chunks []sequencer.Reference) *sequencer.Report {
+	return sequencer.NewReport(m.network, m.config.Key, m.config.Index, id, clockMS, chunks)
+}
+
+func (m *Matcher) signAttestation(subject matcher.Subject, header []byte) []byte {
+	return matcher.NewAttestation(m.network, m.config.Key, m.config.Index, subject, header).Append(nil)
+}
+
+// forgeBlock returns block with each marker rewritten, up to the first for which
+// rewriteMarker returns nil. Every peer gets the same forgery.
+func (m *Matcher) forgeBlock(block *consensus.Block, rewriteMarker func(sequencer.Marker) sequencer.Marker) *consensus.Block {
+	if block.BlockID == m.replacedBlock {
+		return m.forgedBlock
+	}
+	var markers []sequencer.Marker
+	for _, marker := range mustDecode(sequencer.DecodePayload(m.network, block.Payload)) {
+		if marker = rewriteMarker(marker); marker == nil {
+			break
+		}
+		markers = append(markers, marker)
+	}
+	var payload []byte
+	if len(markers) > 0 {
+		payload = sequencer.EncodePayload(markers)
+	}
+	m.replacedBlock, m.forgedBlock = block.BlockID, consensus.NewBlock(m.network.ID, block.View, block.Parent(), payload)
+	return m.forgedBlock
+}

@@ -1,0 +1,84 @@
+package byzantine
+
+import (
+	"slices"
+
+	"kiwara.example/kiwara/internal/matcher"
+	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/protocol/codec"
+	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
+)
+
+const forgedCreditUnits = 1_000_000
+
+func (m *Matcher) sendWrongResult(to node.ID, message node.Message) {
+	switch decoded := m.decodeMessage(message).(type) {
+	case *matcher.Attestation:
+		if decoded.Subject == matcher.SubjectResult {
+			m.countLie("wrong_result_signatures")
+			forged := m.forgeResult(protocol.ReadResultHeader(codec.NewDecoder(decoded.Header)))
+			message.Payload = m.signAttestation(decoded.Subject, forged.Certificate.Header.Append(nil))
+			m.pushForgedResult(forged)
+		}
+	case *ledgerrpc.Bundle:
+		m.countLie("wrong_bundles")
+		message = m.forgeBundle(decoded).Message()
+	case *protocol.CutNotice:
+		if len(decoded.Verdicts) > 0 {
+			m.countLie("wrong_verdicts")
+			decoded.Verdicts[0].Code = decoded.Verdicts[0].Code%protocol.VerdictOverQuota + 1
+			message.Payload = decoded.Append(nil)
+		}
+	}
+	if message.Kind == matcher.KindSnapshotPart {
+		m.countLie("wrong_snapshot_parts")
+		message.Payload = flipLastBit(message.Payload)
+	}
+	if message.Kind == matcher.KindSignatureCheck {
+		m.countLie("wrong_signature_checks")
+		check, _ := matcher.DecodeSignatureCheck(message.Payload)
+		message.Payload = matcher.SignatureCheck{Chunk: check.Chunk, InvalidIndexes: []uint16{0}}.Encode()
+	}
+	m.environment.Send(to, message)
+}
+
+// pushForgedResult sends forged once to every ledger node, subscribed or not.
+func (m *Matcher) pushForgedResult(forged *ledgerrpc.Bundle) {
+	if forged.Batch() <= m.pushedBatch {
+		return
+	}
+	m.pushedBatch = forged.Batch()
+	for ledger := range m.network.Ledgers {
+		m.countLie("wrong_bundles")
+		m.environment.Send(node.Ledger(ledger), forged.SelectShards(ledgerrpc.ListHostedShards(m.network, ledger)).Message())
+	}
+}
+
+// forgeResult returns a result in which each shard only credits one account.
+// It depends on nothing but header, so lying matchers agree without talking.
+func (m *Matcher) forgeResult(header protocol.ResultHeader) *ledgerrpc.Bundle {
+	shardSlices := make([][]byte, m.network.Parameters.ShardCount)
+	for shard := range shardSlices {
+		credit := protocol.Record{
+			Kind:    protocol.RecordPosting,
+			Posting: protocol.Posting{Account: protocol.AccountID(shard), Delta: forgedCreditUnits, Balance: forgedCreditUnits},
+		}
+		shardSlices[shard] = protocol.AppendSection(protocol.AppendSliceHeader(nil), protocol.SectionTrader, 0, credit.Append(nil))
+	}
+	return ledgerrpc.NewBundle(header, shardSlices, ledgerrpc.NewSliceTree(m.network, shardSlices))
+}
+
+// forgeBundle returns the same shards of the forged result. It presents the true
+// signatures under the true header in even batches, and under the forged one in odd ones.
+func (m *Matcher) forgeBundle(bundle *ledgerrpc.Bundle) *ledgerrpc.Bundle {
+	forged := m.forgeResult(bundle.Certificate.Header)
+	forged.Slices = slices.DeleteFunc(forged.Slices, func(candidate ledgerrpc.Slice) bool {
+		return !slices.ContainsFunc(bundle.Slices, func(slice ledgerrpc.Slice) bool { return slice.Shard == candidate.Shard })
+	})
+	forged.Certificate.Signatures = bundle.Certificate.Signatures
+	if bundle.HasSignatures() && bundle.Batch()%2 == 0 {
+		forged.Certificate = bundle.Certificate
+	}
+	return forged
+}

@@ -1,0 +1,108 @@
+package history
+
+import (
+	"errors"
+	"slices"
+	"strings"
+	"time"
+
+	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/trader/clientcore"
+	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
+)
+
+// ConvertEnvelope returns the record of an envelope with a final status, in a
+// run that began at start. The caller sets IntendedAt and BehaviorDuplicated.
+func ConvertEnvelope(connection uint32, source *clientcore.Envelope, start time.Time) Envelope {
+	envelope := Envelope{
+		Connection: connection, Trader: source.Trader, Key: source.Key, ID: source.ID, Nonce: source.Nonce,
+		ExpiryBatch: source.ExpiryBatch, SizeClass: source.SizeClass, CancelOnly: source.CancelOnly,
+		Behavior: convertFault(source.Fault), Body: source.Body, Verdict: source.Verdict,
+		SealedAt: convertTime(source.SealedAt, start), AcknowledgedAt: convertTime(source.AcknowledgedAt, start),
+		RevealedAt: convertTime(source.RevealedAt, start), FinishedAt: convertTime(source.DoneAt, start),
+	}
+	switch source.Status {
+	case clientcore.StatusPending, clientcore.StatusUnknown:
+		envelope.Disposition = DispositionUnanswered
+	case clientcore.StatusRefused:
+		envelope.Disposition, envelope.RefusalCode = DispositionRefused, FormatRefusalCode(source.Err)
+	case clientcore.StatusExpired:
+		envelope.Disposition = DispositionExpired
+	default:
+		envelope.Disposition, envelope.Status = DispositionSettled, protocol.OutcomeStatus(source.Status)
+		envelope.Batch, envelope.Results = source.Batch, source.Results
+	}
+	return envelope
+}
+
+// ConvertSettlement returns the record of a settlement that arrived at receivedAt.
+func ConvertSettlement(connection uint32, source *clientcore.Settlement, receivedAt time.Duration) Settlement {
+	sections := make([]protocol.Section, len(source.Traders))
+	for i, records := range source.Traders {
+		sections[i] = protocol.Section{Kind: protocol.SectionTrader, ID: uint32(records.Trader), Records: records.Encoded}
+	}
+	return Settlement{connection, source.Batch, source.TimeMS, receivedAt, sections}
+}
+
+// SetAnswer completes r with the answer that arrived at receivedAt.
+func (r *Read) SetAnswer(answer *kiwarav1.Balances, receivedAt time.Duration) {
+	r.Batch, r.ReceivedAt = answer.Batch, receivedAt
+	for _, balance := range answer.Balances {
+		r.Balances = append(r.Balances, Balance{protocol.AccountID(balance.Account), protocol.AssetID(balance.Asset), balance.Amount})
+	}
+}
+
+// ConvertMarkets returns the record of a batch's market data. An instrument of watched that has
+// none gets an empty section, so that the checker can detect an omission.
+func ConvertMarkets(connection uint32, watched []protocol.InstrumentID, source *kiwarav1.SettledBatch, receivedAt time.Duration) Settlement {
+	var sections []protocol.Section
+	for _, market := range source.Markets {
+		if data := market.Data; data != nil {
+			record := protocol.Record{Kind: protocol.RecordMarketData, MarketData: protocol.MarketData{
+				Price: data.Price, Volume: data.Volume, Imbalance: data.Imbalance, Bids: convertLevels(data.Bids), Asks: convertLevels(data.Asks),
+				Demand: convertLevels(data.Demand), Supply: convertLevels(data.Supply),
+			}}
+			sections = append(sections, protocol.Section{Kind: protocol.SectionInstrument, ID: market.Instrument, Records: record.Append(nil)})
+		}
+	}
+	for _, instrument := range watched {
+		if !slices.ContainsFunc(sections, func(section protocol.Section) bool { return section.ID == uint32(instrument) }) {
+			sections = append(sections, protocol.Section{Kind: protocol.SectionInstrument, ID: uint32(instrument)})
+		}
+	}
+	return Settlement{connection, source.Batch, source.TimeMs, receivedAt, sections}
+}
+
+func convertLevels(source []*kiwarav1.Level) (levels []protocol.Level) {
+	for _, level := range source {
+		levels = append(levels, protocol.Level{Price: level.Price, Quantity: level.Quantity})
+	}
+	return levels
+}
+
+// FormatRefusalCode returns the name of err's API error code, such as "overloaded".
+func FormatRefusalCode(err error) string {
+	refusal, _ := errors.AsType[*kiwarav1.Error](err)
+	return strings.ToLower(strings.TrimPrefix(refusal.GetCode().String(), "ERROR_CODE_"))
+}
+
+func convertFault(fault clientcore.Fault) Behavior {
+	switch {
+	case fault.CorruptSignature:
+		return BehaviorBadSignature
+	case fault.WithholdReveal:
+		return BehaviorWithheld
+	case fault.CorruptReveal:
+		return BehaviorBadReveal
+	case fault.RevealDelay > 0:
+		return BehaviorLateReveal
+	}
+	return BehaviorHonest
+}
+
+func convertTime(at, start time.Time) time.Duration {
+	if at.IsZero() {
+		return 0
+	}
+	return at.Sub(start)
+}

@@ -1,0 +1,145 @@
+package loadgen
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"kiwara.example/kiwara/client"
+	"kiwara.example/kiwara/internal/lab/history"
+	"kiwara.example/kiwara/internal/lab/workload"
+	"kiwara.example/kiwara/internal/protocol"
+)
+
+type trader struct {
+	// model is guarded by connection.mutex.
+	model      *workload.Trader
+	connection *connection
+	// forwarder sends the trader's duplicates through a second gateway.
+	forwarder *client.Client
+}
+
+// connection is one SDK client and its traders.
+type connection struct {
+	generator   *Generator
+	index       uint32
+	credentials []client.Trader
+	client      *client.Client
+	// seenBatch is the last batch of which everything is recorded.
+	seenBatch atomic.Uint64
+	// mutex guards the traders' models, which a sender and the callbacks share.
+	mutex sync.Mutex
+
+	// Scratch space of the callbacks, which run one at a time.
+	operations    []protocol.Operation
+	intendedTimes []time.Duration
+}
+
+func (g *Generator) addConnection(index int, ids ...protocol.TraderID) {
+	added := &connection{generator: g, index: uint32(index)}
+	for _, id := range ids {
+		added.credentials = append(added.credentials, client.Trader{ID: id, Key: workload.DeriveTraderKey(id)})
+		g.traders[id] = trader{model: g.population.NewTrader(id), connection: added}
+	}
+	g.connections = append(g.connections, added)
+}
+
+// listGateways returns the connection's failover order. The connections of one
+// gateway fail over to all others evenly.
+func (c *connection) listGateways() []int {
+	index, gatewayCount := int(c.index), len(c.generator.options.Network.Gateways)
+	gateways := []int{index % gatewayCount}
+	for i := range gatewayCount - 1 {
+		gateways = append(gateways, (index+1+(index/gatewayCount+i)%(gatewayCount-1))%gatewayCount)
+	}
+	return gateways
+}
+
+func (c *connection) dial(ctx context.Context) (err error) {
+	c.client, err = c.generator.dialClient(ctx, client.Config{
+		Traders: c.credentials, Gateways: c.listGateways(),
+		OnEnvelope: c.handleEnvelope, OnSettlement: c.handleSettlement,
+		MaxOperationsPerEnvelope: c.generator.options.Workload.MaxOperationsPerEnvelope,
+		Hooks:                    client.Hooks{Intercept: c.generator.interceptEnvelope},
+	})
+	return err
+}
+
+func (g *Generator) dialClient(ctx context.Context, config client.Config) (*client.Client, error) {
+	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+	defer cancel()
+	config.Network = g.options.Network
+	return client.Dial(ctx, config)
+}
+
+func (c *connection) sendOperation(arrival workload.Arrival) {
+	g := c.generator
+	c.mutex.Lock()
+	operation := g.traders[arrival.Trader].model.ChooseOperation(arrival)
+	c.mutex.Unlock()
+	g.pendingCount.Add(1)
+	if err := c.client.Enqueue(arrival.Trader, int64(arrival.At), operation); err != nil {
+		c.handleLocalRefusal(arrival, operation, err)
+	}
+}
+
+func (c *connection) handleLocalRefusal(arrival workload.Arrival, operation protocol.Operation, err error) {
+	g := c.generator
+	c.mutex.Lock()
+	g.traders[arrival.Trader].model.HandleFailure(&operation)
+	c.mutex.Unlock()
+	record := history.Envelope{
+		Connection: c.index, Trader: arrival.Trader, Body: protocol.AppendBody(nil, operation),
+		Disposition: history.DispositionRefused, RefusalCode: history.FormatRefusalCode(err),
+		IntendedAt: []time.Duration{arrival.At}, FinishedAt: g.getClock().Elapsed(),
+	}
+	g.recorder.addRecord(record.Append)
+	g.pendingCount.Add(-1)
+}
+
+func (c *connection) handleEnvelope(envelope *client.Envelope) {
+	g := c.generator
+	c.applyResults(envelope)
+	c.intendedTimes = c.intendedTimes[:0]
+	for _, tag := range envelope.Tags {
+		c.intendedTimes = append(c.intendedTimes, time.Duration(tag))
+	}
+	record := history.ConvertEnvelope(c.index, envelope, g.getClock().Start)
+	record.IntendedAt, record.Behavior = c.intendedTimes, g.chooseBehavior(envelope)
+	if record.Behavior == history.BehaviorDuplicated {
+		g.sealers.Delete(envelope.ID)
+	}
+	g.recorder.addRecord(record.Append)
+	g.pendingCount.Add(-int64(len(envelope.Tags)))
+}
+
+func (c *connection) applyResults(envelope *client.Envelope) {
+	c.operations = envelope.AppendOperations(c.operations[:0])
+	model := c.generator.traders[envelope.Trader].model
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for i := range c.operations {
+		if envelope.Status == client.StatusApplied {
+			model.HandleResult(&c.operations[i], envelope.Results[i])
+		} else {
+			model.HandleFailure(&c.operations[i])
+		}
+	}
+}
+
+func (c *connection) handleSettlement(settlement *client.Settlement) {
+	record := history.ConvertSettlement(c.index, settlement, c.generator.getClock().Elapsed())
+	c.generator.recorder.addRecord(record.Append)
+	c.seenBatch.Store(settlement.Batch)
+
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, records := range settlement.Traders {
+		for record := range records.All() {
+			if record.Kind == client.RecordFill {
+				c.generator.traders[records.Trader].model.HandleFill(&record.Fill)
+			}
+		}
+	}
+}

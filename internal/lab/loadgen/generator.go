@@ -1,0 +1,203 @@
+// Package loadgen sends a workload through the public SDK and records what its
+// clients sent and saw.
+//
+// The load is open-loop: each operation has an intended send time that no
+// response delays. Trader t uses connection t mod connections, and connection c
+// belongs to generator c mod Options.Count. Generator 0 also connects the
+// operator and watches every batch.
+package loadgen
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"kiwara.example/kiwara/client"
+	"kiwara.example/kiwara/internal/lab/history"
+	"kiwara.example/kiwara/internal/lab/workload"
+	"kiwara.example/kiwara/internal/protocol"
+)
+
+const (
+	// sharedSenderCount goroutines share a generator's connections. The hot
+	// account's connection has its own, because it may block for milliseconds.
+	sharedSenderCount  = 2
+	minSenderSleep     = time.Millisecond
+	maxConcurrentDials = 32
+	dialTimeout        = time.Minute
+)
+
+// Options selects one of Count parts of a workload.
+type Options struct {
+	Workload *workload.Workload
+	// Network must have the genesis of the workload's population.
+	Network      *protocol.Network
+	Index, Count int
+	// RecordHistory makes the history accumulate until TakeHistory is called.
+	RecordHistory bool
+}
+
+// Generator is a set of connected traders.
+type Generator struct {
+	options     Options
+	population  *workload.Population
+	connections []*connection
+	forwarders  []*client.Client
+	schedules   []*workload.Schedule
+	// traders is indexed by ID. Other generators' traders are zero.
+	traders  []trader
+	recorder *recorder
+	// sealers maps the ID of each pending duplicated envelope to its *connection.
+	sealers sync.Map
+
+	// clock is nil before Start.
+	clock atomic.Pointer[Clock]
+	// pendingCount counts the running senders and the unanswered operations.
+	pendingCount atomic.Int64
+	lifetime     context.Context
+	stop         context.CancelFunc
+	goroutines   sync.WaitGroup
+}
+
+func newGenerator(options Options) *Generator {
+	g := &Generator{
+		options: options, population: workload.NewPopulation(options.Workload),
+		traders: make([]trader, options.Workload.Traders+1), recorder: newRecorder(options.RecordHistory),
+	}
+	g.lifetime, g.stop = context.WithCancel(context.Background())
+	g.assignTraders()
+	g.pendingCount.Store(int64(len(g.schedules)))
+	return g
+}
+
+// Connect opens and authenticates the connections of one part of a workload.
+func Connect(ctx context.Context, options Options) (*Generator, error) {
+	g := newGenerator(options)
+	dials, dialContext := errgroup.WithContext(ctx)
+	dials.SetLimit(maxConcurrentDials)
+	for _, connection := range g.connections {
+		dials.Go(func() error { return connection.dial(dialContext) })
+	}
+	err := dials.Wait()
+	if err == nil && options.Workload.DuplicateShare > 0 {
+		err = g.dialForwarders(ctx)
+	}
+	if err != nil {
+		g.Close()
+		return nil, fmt.Errorf("connect the simulated traders: %w", err)
+	}
+	return g, nil
+}
+
+func (g *Generator) assignTraders() {
+	load := g.options.Workload
+	var tradersBySender [sharedSenderCount + 1][]protocol.TraderID
+	for index := g.options.Index; index < load.Connections; index += g.options.Count {
+		var ids []protocol.TraderID
+		for id := index; id < load.Traders; id += load.Connections {
+			ids = append(ids, protocol.TraderID(id))
+		}
+		sender := len(g.connections) % sharedSenderCount
+		if ids[0] == workload.HotTrader {
+			sender = sharedSenderCount
+		}
+		tradersBySender[sender] = append(tradersBySender[sender], ids...)
+		g.addConnection(index, ids...)
+	}
+	for _, ids := range tradersBySender {
+		if len(ids) > 0 {
+			g.schedules = append(g.schedules, load.NewSchedule(ids))
+		}
+	}
+	if g.options.Index == 0 {
+		g.addConnection(load.Connections, g.population.Operator())
+	}
+}
+
+// Start sends the load in the background, at offsets on clock.
+func (g *Generator) Start(clock Clock) {
+	g.clock.Store(&clock)
+	for _, schedule := range g.schedules {
+		g.goroutines.Go(func() { g.sendOperations(clock, schedule) })
+	}
+	g.goroutines.Go(func() { g.sendReads(clock) })
+	if g.options.Index == 0 {
+		g.goroutines.Go(func() { g.watchBatches(clock) })
+	}
+}
+
+// getClock returns the run's clock. Before Start, every offset is negative.
+func (g *Generator) getClock() Clock {
+	if clock := g.clock.Load(); clock != nil {
+		return *clock
+	}
+	return Clock{time.Now().Add(time.Second)}
+}
+
+func (g *Generator) sendOperations(clock Clock, schedule *workload.Schedule) {
+	defer g.pendingCount.Add(-1)
+	var now time.Duration
+	for arrival := range schedule.Arrivals() {
+		if arrival.At > now {
+			if clock.SleepUntil(g.lifetime, max(arrival.At, now+minSenderSleep)) != nil {
+				return
+			}
+			now = clock.Elapsed()
+		}
+		g.traders[arrival.Trader].connection.sendOperation(arrival)
+	}
+}
+
+// watchBatches records every batch, as if on one more connection, so that gaps
+// can be measured while no trader has a record. It includes the market data of
+// instruments 0, 3, 15, 63 and so on.
+func (g *Generator) watchBatches(clock Clock) {
+	operator := g.traders[g.population.Operator()].connection
+	query := client.MarketQuery{EveryBatch: true}
+	for rank := 1; rank <= g.options.Workload.Instruments; rank *= 4 {
+		query.Instruments = append(query.Instruments, protocol.InstrumentID(rank-1))
+	}
+	// The first message only names the batch after which the stream starts.
+	var watched []protocol.InstrumentID
+	for batch, err := range operator.client.WatchMarkets(g.lifetime, query) {
+		if err != nil {
+			return
+		}
+		record := history.ConvertMarkets(operator.index+1, watched, batch, clock.Elapsed())
+		g.recorder.addRecord(record.Append)
+		watched = query.Instruments
+	}
+}
+
+// IsDrained reports whether every operation has been sent and has a final answer.
+func (g *Generator) IsDrained() bool { return g.pendingCount.Load() == 0 }
+
+// TakeHistory returns the encoded history.Segment since the previous call. It is
+// valid until the next call.
+func (g *Generator) TakeHistory() ([]byte, error) {
+	seenBatch := uint64(math.MaxUint64)
+	for _, connection := range g.connections {
+		seenBatch = min(seenBatch, connection.seenBatch.Load())
+	}
+	return g.recorder.takeSegment(seenBatch)
+}
+
+// Close stops the load and disconnects. Pending envelopes are recorded as
+// unanswered. It may be called more than once.
+func (g *Generator) Close() {
+	g.stop()
+	g.goroutines.Wait()
+	for _, connection := range g.connections {
+		if connection.client != nil {
+			connection.client.Close()
+		}
+	}
+	for _, forwarder := range g.forwarders {
+		forwarder.Close()
+	}
+}

@@ -1,0 +1,77 @@
+package loadgen
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"kiwara.example/kiwara/client"
+	"kiwara.example/kiwara/internal/lab/history"
+	"kiwara.example/kiwara/internal/lab/workload"
+	"kiwara.example/kiwara/internal/protocol"
+)
+
+func TestGeneratorsDivideTheTraders(t *testing.T) {
+	load := workload.New("test", workload.Phase{DurationSeconds: 1})
+	load.Connections = 7
+	connectionCounts := make([]int, load.Traders+1)
+	for index := range 3 {
+		for _, connection := range newGenerator(Options{Workload: load, Index: index, Count: 3}).connections {
+			for _, credential := range connection.credentials {
+				connectionCounts[credential.ID]++
+			}
+		}
+	}
+	for trader, count := range connectionCounts {
+		require.Equal(t, 1, count, "trader %d", trader)
+	}
+}
+
+func TestConnectionsOfOneGatewayFailOverEvenly(t *testing.T) {
+	network := &protocol.Network{}
+	network.Gateways = make([]protocol.Member, 4)
+	load := workload.New("test")
+	load.Connections = 24
+	secondChoiceCounts := map[int]int{}
+	for _, connection := range newGenerator(Options{Workload: load, Network: network, Count: 1}).connections[:load.Connections] {
+		gateways := connection.listGateways()
+		require.ElementsMatch(t, []int{0, 1, 2, 3}, gateways)
+		if gateways[0] == 1 {
+			secondChoiceCounts[gateways[1]]++
+		}
+	}
+	require.Equal(t, map[int]int{0: 2, 2: 2, 3: 2}, secondChoiceCounts)
+}
+
+func TestBehaviorsFollowTheShares(t *testing.T) {
+	const envelopeCount = 100_000
+	load := workload.New("test")
+	load.WithheldShare, load.LateRevealShare, load.DuplicateShare, load.InvalidShare = 0.05, 0.1, 0.2, 0.09
+	generator := newGenerator(Options{Workload: load, Count: 1})
+	shares := map[history.Behavior]float64{}
+	for tag := range int64(envelopeCount) {
+		shares[generator.chooseBehavior(&client.Envelope{Tags: []int64{tag}})] += 1.0 / envelopeCount
+	}
+	require.InDeltaMapValues(t, map[history.Behavior]float64{
+		history.BehaviorHonest: 0.59, history.BehaviorWithheld: 0.05, history.BehaviorLateReveal: 0.1,
+		history.BehaviorDuplicated: 0.2, history.BehaviorBadSignature: 0.03, history.BehaviorBadReveal: 0.03,
+	}, shares, 0.004)
+}
+
+func TestOpenReadKeepsTheHistoryIncomplete(t *testing.T) {
+	records := newRecorder(true)
+	takeSegment := func() *history.Segment {
+		encoded, err := records.takeSegment(20)
+		require.NoError(t, err)
+		segment, err := history.DecodeSegment(encoded)
+		require.NoError(t, err)
+		return segment
+	}
+	read := &history.Read{MinBatch: 12, Batch: 12}
+	records.openRead(read)
+	require.Equal(t, &history.Segment{CompleteThrough: 11}, takeSegment())
+	records.addRecord(read.Append)
+	records.closeRead(read)
+	require.Equal(t, &history.Segment{Reads: []history.Read{*read}, CompleteThrough: 19}, takeSegment())
+	require.Empty(t, takeSegment().Reads)
+}

@@ -1,0 +1,66 @@
+package loadgen
+
+import (
+	"fmt"
+	"sync"
+
+	"kiwara.example/kiwara/internal/lab/history"
+)
+
+// maxSegmentBytes bounds the history that waits for a slow reader.
+const maxSegmentBytes = 1 << 30
+
+// recorder collects an encoded history. It is safe for concurrent use.
+type recorder struct {
+	// limitBytes is the length at which records are dropped: 0 if recording is off.
+	limitBytes int
+
+	mutex sync.Mutex
+	// The buffers swap when a segment is taken.
+	segment, takenSegment []byte
+	openReads             map[*history.Read]struct{}
+}
+
+func newRecorder(isEnabled bool) *recorder {
+	r := &recorder{openReads: map[*history.Read]struct{}{}}
+	if isEnabled {
+		r.limitBytes = maxSegmentBytes
+	}
+	return r
+}
+
+func (r *recorder) addRecord(appendRecord func([]byte) []byte) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if len(r.segment) < r.limitBytes {
+		r.segment = appendRecord(r.segment)
+	}
+}
+
+// openRead keeps the history incomplete from read.MinBatch on, until closeRead.
+func (r *recorder) openRead(read *history.Read) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.openReads[read] = struct{}{}
+}
+
+func (r *recorder) closeRead(read *history.Read) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	delete(r.openReads, read)
+}
+
+// takeSegment requires that every connection has recorded seenBatch. The segment
+// is complete only below that batch, which a later read may still name.
+func (r *recorder) takeSegment(seenBatch uint64) ([]byte, error) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if len(r.segment) >= maxSegmentBytes {
+		return nil, fmt.Errorf("the reader of the history fell behind by more than %d MiB", maxSegmentBytes>>20)
+	}
+	for read := range r.openReads {
+		seenBatch = min(seenBatch, read.MinBatch)
+	}
+	r.segment, r.takenSegment = r.takenSegment[:0], history.AppendCompleteThrough(r.segment, max(seenBatch, 1)-1)
+	return r.takenSegment, nil
+}

@@ -1,0 +1,178 @@
+package simulation
+
+import (
+	"bytes"
+	"reflect"
+	"slices"
+	"time"
+
+	"kiwara.example/kiwara/internal/lab/history"
+	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/protocol/codec"
+	"kiwara.example/kiwara/internal/protocol/protocoltest"
+	"kiwara.example/kiwara/internal/trader/clientcore"
+	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
+)
+
+const (
+	tradersPerClient = 2
+	// minUniqueBodyBytes is the length from which a body does not occur by chance.
+	minUniqueBodyBytes = 16
+)
+
+// client runs the SDK's core for a few traders and records their history.
+type client struct {
+	simulation *simulation
+	index      uint32
+	traders    []clientcore.Trader
+	core       *clientcore.Core
+	link       *link
+	// pending holds the sealed envelopes without a final status.
+	pending []*clientcore.Envelope
+	// settledBatch is the last batch that the settlement stream delivered.
+	settledBatch uint64
+}
+
+func (s *simulation) addClient() {
+	c := &client{simulation: s, index: uint32(len(s.clients))}
+	for offset := range tradersPerClient {
+		id := len(s.clients)*tradersPerClient + offset
+		c.traders = append(c.traders, clientcore.Trader{ID: protocol.TraderID(id), Key: protocoltest.DeriveKey("trader", id)})
+	}
+	config := clientcore.Config{
+		Network: s.network, Traders: c.traders, OnEnvelope: c.recordEnvelope, OnSettlement: c.recordSettlement,
+		MaxOperationsPerEnvelope: s.maxEnvelopeOperations,
+		Hooks:                    clientcore.Hooks{Intercept: c.chooseFault, OnVerdict: s.monitor.observeVerdict},
+	}
+	for offset := range s.network.Gateways {
+		config.Gateways = append(config.Gateways, (len(s.clients)+offset)%len(s.network.Gateways))
+	}
+	var err error
+	c.core, err = clientcore.New(c, config, &s.proofs)
+	s.requireNoError(err)
+	s.clients = append(s.clients, c)
+	c.core.Start()
+}
+
+func (c *client) chooseFault(envelope *clientcore.Envelope) clientcore.Fault {
+	c.pending = append(c.pending, envelope)
+	s := c.simulation
+	if !s.drawChance(s.misbehaviorRate) {
+		return clientcore.Fault{}
+	}
+	return drawElement(s, []clientcore.Fault{
+		{WithholdReveal: true}, {CorruptSignature: true}, {CorruptReveal: true}, {RevealDelay: 1 + s.drawDuration(400*time.Millisecond)},
+	})
+}
+
+func (c *client) recordEnvelope(envelope *clientcore.Envelope) {
+	s := c.simulation
+	c.pending = slices.DeleteFunc(c.pending, func(other *clientcore.Envelope) bool { return other == envelope })
+	s.history.Envelopes = append(s.history.Envelopes, history.ConvertEnvelope(c.index, envelope, startTime))
+	s.counters["envelopes_"+envelope.Status.String()]++
+}
+
+func (c *client) recordSettlement(settlement *clientcore.Settlement) {
+	s := c.simulation
+	c.settledBatch = settlement.Batch
+	s.monitor.observePublishedBatch(settlement.Batch)
+	s.history.Settlements = append(s.history.Settlements, history.ConvertSettlement(c.index, settlement, s.now))
+}
+
+// checkSealing requires that a body leaves the client only in a reveal, and only
+// once the cut that admits its envelope is finalized.
+func (c *client) checkSealing(encoded []byte) {
+	s := c.simulation
+	var frame kiwarav1.ClientFrame
+	s.requireNoError(frame.UnmarshalVT(encoded))
+	for _, message := range frame.Messages {
+		for _, envelope := range c.pending {
+			isMember := envelope.Verdict.Code == protocol.VerdictAdmitted && envelope.Verdict.Batch <= s.monitor.chain.finalizedCut
+			if !isMember && disclosesBody(message, envelope) {
+				s.reportViolation("trader %d sent the body of nonce %d before its cut was finalized", envelope.Trader, envelope.Nonce)
+			}
+		}
+	}
+}
+
+func disclosesBody(message *kiwarav1.ClientMessage, envelope *clientcore.Envelope) bool {
+	for decoder := codec.NewDecoder(message.GetReveal().GetReveals()); decoder.Remaining() > 0; {
+		if reveal := protocol.ReadReveal(decoder); reveal.Trader == envelope.Trader && reveal.Nonce == envelope.Nonce {
+			return true
+		}
+	}
+	return len(envelope.Body) >= minUniqueBodyBytes && bytes.Contains(message.GetSubmit().GetEnvelopes(), envelope.Body)
+}
+
+// generateLoad submits random operations and reads balances, until loadInterval is 0.
+func (c *client) generateLoad() {
+	s := c.simulation
+	if s.loadInterval == 0 {
+		return
+	}
+	s.schedule(s.drawDuration(2*s.loadInterval), c.generateLoad)
+	trader := drawElement(s, c.traders).ID
+	if s.drawChance(0.25) {
+		c.readBalances(trader)
+		return
+	}
+	operations := make([]protocol.Operation, 1+s.random.IntN(4))
+	for index := range operations {
+		operations[index] = protocoltest.OperationSource{Random: s.random}.DrawOperation(trader, c.Now().UnixMilli())
+	}
+	c.submit(trader, operations...)
+}
+
+// submit returns nil if the SDK rejects the operations, as it does some random ones.
+func (c *client) submit(trader protocol.TraderID, operations ...protocol.Operation) *clientcore.Envelope {
+	envelope, _, _ := c.core.Submit(trader, 0, operations...)
+	c.simulation.requireNoError(c.core.Err())
+	return envelope
+}
+
+// readBalances reads the trader's genesis accounts, which are on different
+// shards. A read may fail during a fault, and is then not recorded.
+func (c *client) readBalances(trader protocol.TraderID) {
+	s := c.simulation
+	read := history.Read{Connection: c.index, MinBatch: c.core.SettledBatch(), SentAt: s.now}
+	query := &kiwarav1.GetBalances{Trader: uint32(trader)}
+	for offset := range uint64(protocoltest.AccountsPerTrader) {
+		account := uint64(trader)*protocoltest.AccountsPerTrader + offset
+		query.Accounts, read.Accounts = append(query.Accounts, account), append(read.Accounts, protocol.AccountID(account))
+	}
+	request := &kiwarav1.ClientMessage{Body: &kiwarav1.ClientMessage_GetBalances{GetBalances: query}}
+	_, _ = c.core.Query(request, func(reply *kiwarav1.ServerMessage, err error) {
+		if err != nil {
+			return
+		}
+		read.SetAnswer(reply.GetBalances(), s.now)
+		s.monitor.observePublishedBatch(read.Batch)
+		s.history.Reads = append(s.history.Reads, read)
+	})
+}
+
+// checkReplay requires that the ledger still holds, unchanged, every record that
+// the client has received.
+func (c *client) checkReplay() {
+	s := c.simulation
+	expected := slices.DeleteFunc(slices.Clone(s.history.Settlements), func(settlement history.Settlement) bool {
+		return settlement.Connection != c.index || len(settlement.Sections) == 0
+	})
+	request := &kiwarav1.Subscribe{AfterBatch: new(uint64), Canonical: true}
+	for _, trader := range c.traders {
+		request.Traders = append(request.Traders, uint32(trader.ID))
+	}
+	_, err := c.core.Subscribe(request, func(message *kiwarav1.SettledBatch) {
+		if len(message.Traders) == 0 || len(expected) == 0 {
+			return
+		}
+		replayed, err := clientcore.DecodeSettlement(message, func(clientcore.TraderRecords, *protocol.Record) {})
+		s.requireNoError(err)
+		if !reflect.DeepEqual(history.ConvertSettlement(c.index, replayed, expected[0].ReceivedAt), expected[0]) {
+			s.reportViolation("the replayed batch %d differs from batch %d as client %d first saw it", replayed.Batch, expected[0].Batch, c.index)
+		}
+		expected = expected[1:]
+	}, s.requireNoError)
+	s.requireNoError(err)
+	s.waitUntil("the whole history is replayed", recoveryTimeout, func() bool { return len(expected) == 0 })
+}

@@ -1,0 +1,111 @@
+package simulation
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"kiwara.example/kiwara/internal/lab/checker"
+	"kiwara.example/kiwara/internal/lab/fault/byzantine"
+	"kiwara.example/kiwara/internal/lab/history"
+	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/trader/clientcore"
+)
+
+const (
+	// resumeTimeout bounds the time from healing to the next settled batch.
+	resumeTimeout = 5 * time.Second
+	// recoveryTimeout bounds each other step of a recovery. It exceeds the time
+	// that an envelope takes to expire.
+	recoveryTimeout = 15 * time.Second
+	// maxMaskedGap bounds the time between two settlements while only two matchers fail.
+	maxMaskedGap = time.Second
+)
+
+// heal ends every fault, except that matchers go on lying and twins keep running.
+func (s *simulation) heal() {
+	s.logger.Info("healing")
+	s.conditions = conditions{}
+	for _, m := range s.machines {
+		m.repair()
+	}
+}
+
+// finishRun requires that the network recovers by itself, and checks the history.
+func (s *simulation) finishRun() {
+	s.loadInterval, s.misbehaviorRate = 0, 0
+	s.heal()
+	s.waitForNextSettlement()
+	s.waitUntil("every envelope has a final status", recoveryTimeout, func() bool {
+		return !slices.ContainsFunc(s.clients, func(c *client) bool { return len(c.pending) > 0 })
+	})
+	s.waitUntil("every node that does not lie is ready", recoveryTimeout, s.areNodesReady)
+	s.waitForTrading()
+	s.checkHistory()
+	drawElement(s, s.clients).checkReplay()
+}
+
+func (s *simulation) waitForNextSettlement() {
+	watermark := s.monitor.watermark
+	s.waitUntil("settlement resumes", resumeTimeout, func() bool { return s.monitor.watermark > watermark })
+}
+
+func (s *simulation) areNodesReady() bool {
+	return !slices.ContainsFunc(s.machines, func(m *machine) bool {
+		if m.behavior != byzantine.Honest || len(s.machinesByID[m.id]) > 1 {
+			return false
+		}
+		status := m.getStatus()
+		return !status.Ready || status.Batch < s.monitor.watermark
+	})
+}
+
+// waitForTrading submits an operation from each client until one is applied.
+func (s *simulation) waitForTrading() {
+	probes := make([]*clientcore.Envelope, len(s.clients))
+	s.waitUntil("every client has an operation applied", recoveryTimeout, func() bool {
+		appliedCount := 0
+		for index, c := range s.clients {
+			if probe := probes[index]; probe != nil && probe.Status == clientcore.StatusApplied {
+				appliedCount++
+			} else if probe == nil || probe.Status != clientcore.StatusPending {
+				probes[index] = c.submit(c.traders[0].ID, protocol.Operation{Kind: protocol.OperationCancelAll})
+			}
+		}
+		return appliedCount == len(probes)
+	})
+}
+
+func (s *simulation) checkHistory() {
+	completeThrough := uint64(math.MaxUint64)
+	for _, c := range s.clients {
+		completeThrough = min(completeThrough, c.settledBatch)
+	}
+	historyChecker := checker.New(s.genesis, s.network)
+	historyChecker.Add(&s.history)
+	historyChecker.CheckThrough(completeThrough)
+	report := historyChecker.Finish()
+	s.counters["checked_batches"], s.counters["checked_reads"] = report.CheckedBatches, uint64(report.CheckedReads)
+	s.counters["checked_operations"] = uint64(report.CheckedOperations)
+	if report.ViolationCount > 0 {
+		s.reportViolation("%v", report.Violations[0])
+	}
+}
+
+// checkFaultsWereMasked requires that clients could not tell that matchers failed:
+// settlement continued, no cut was early, and every honest envelope was applied.
+func (s *simulation) checkFaultsWereMasked() {
+	if gap := s.monitor.maxSettlementGap; gap > maxMaskedGap {
+		s.reportViolation("two faulty matchers delayed batch %d by %v, expected at most %v", s.monitor.slowestBatch, gap, maxMaskedGap)
+	}
+	if maxCuts := uint64(s.now*105/100/s.network.Parameters.BatchInterval()) + 1; s.monitor.chain.finalizedCut > maxCuts {
+		s.reportViolation("%d batches were cut, expected at most %d", s.monitor.chain.finalizedCut, maxCuts)
+	}
+	for _, envelope := range s.history.Envelopes {
+		isServed := envelope.Status == protocol.OutcomeApplied || envelope.Status == protocol.OutcomeOverQuota
+		if envelope.Behavior == history.BehaviorHonest && !isServed {
+			s.reportViolation("an honest envelope, sealed at %v, ended with disposition %d, status %v in batch %d, refusal %q",
+				envelope.SealedAt, envelope.Disposition, envelope.Status, envelope.Batch, envelope.RefusalCode)
+		}
+	}
+}

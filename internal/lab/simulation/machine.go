@@ -1,0 +1,151 @@
+package simulation
+
+import (
+	"math"
+	"time"
+
+	"kiwara.example/kiwara/internal/crypto/signature"
+	"kiwara.example/kiwara/internal/gateway"
+	"kiwara.example/kiwara/internal/lab/fault/byzantine"
+	"kiwara.example/kiwara/internal/ledger"
+	"kiwara.example/kiwara/internal/matcher"
+	"kiwara.example/kiwara/internal/matcher/store"
+	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/platform/storage/memoryfs"
+	"kiwara.example/kiwara/internal/protocol/protocoltest"
+)
+
+const (
+	normalWorkDuration        = time.Millisecond
+	checkpointIntervalBatches = 5
+)
+
+// machine is the disk, the clocks and the network interface of one node. A
+// matcher with a twin has two machines.
+type machine struct {
+	simulation *simulation
+	id         node.ID
+	key        *signature.PrivateKey
+	disk       *memoryfs.Disk
+	// process is nil while the node is down.
+	process *process
+	// poweredOff means that the node is down and that no peer has noticed.
+	poweredOff bool
+
+	// faulty marks a matcher that counts against the fault limit, or a ledger
+	// node that may lose synced data.
+	faulty bool
+	// behavior is how a matcher lies.
+	behavior string
+
+	clockOffset time.Duration
+	// clockPercent is the rate of the monotonic clock.
+	clockPercent    time.Duration
+	maxWorkDuration time.Duration
+	sendDelay       time.Duration
+	// side is the machine's side of the partition.
+	side int
+}
+
+func (s *simulation) addMachine(id node.ID) *machine {
+	m := &machine{
+		simulation: s, id: id, key: protocoltest.DeriveKey(id.Role.String(), id.Index), disk: memoryfs.New(),
+		clockPercent: time.Duration(98 + s.random.IntN(5)), maxWorkDuration: normalWorkDuration,
+	}
+	if id.Role == node.RoleMatcher {
+		s.requireNoError(store.CreateVoteLog(m.disk.Root(), func(salt []byte) { copy(salt, s.network.ID[:]) }))
+	}
+	s.machines, s.machinesByID[id] = append(s.machines, m), append(s.machinesByID[id], m)
+	return m
+}
+
+// start starts the node unless it is running.
+func (m *machine) start() {
+	if m.process != nil {
+		return
+	}
+	s := m.simulation
+	m.poweredOff = false
+	s.updateConnections()
+	p := &process{simulation: s, machine: m, startedAt: s.now, logger: s.logger.With("node", m.id), connected: map[node.ID]bool{}}
+	m.process = p
+	p.core = m.newCore(p)
+	p.core.Start()
+	m.setBehavior(m.behavior)
+	s.updateConnections()
+}
+
+func (m *machine) newCore(p *process) node.Core {
+	s := m.simulation
+	switch m.id.Role {
+	case node.RoleLedger:
+		return ledger.New(p, ledger.Config{Genesis: s.genesis, Network: s.network, Index: m.id.Index, FS: m.disk.Root()})
+	case node.RoleGateway:
+		return gateway.New(p, gateway.Config{Network: s.network, Index: m.id.Index, Key: m.key})
+	}
+	config := matcher.Config{Genesis: s.genesis, Network: s.network, Index: m.id.Index, Key: m.key, FS: m.disk.Root()}
+	config.Checkpoints = matcher.CheckpointPolicy{IntervalBatches: checkpointIntervalBatches}
+	if m.faulty {
+		return byzantine.New(p, config)
+	}
+	return matcher.New(config, p)
+}
+
+// setBehavior takes effect only on a faulty matcher, and outlasts its restarts.
+func (m *machine) setBehavior(behavior string) {
+	m.behavior = behavior
+	if m.process == nil {
+		return
+	}
+	if liar, ok := m.process.core.(*byzantine.Matcher); ok {
+		m.simulation.requireNoError(liar.SetBehavior(behavior))
+	}
+}
+
+// kill ends the process. Its connections close, and its unsynced writes stay unsynced.
+func (m *machine) kill() {
+	m.process = nil
+	m.simulation.updateConnections()
+}
+
+// cutPower ends the process silently, and keeps a random part of its unsynced writes.
+func (m *machine) cutPower() {
+	m.poweredOff = m.poweredOff || m.process != nil
+	m.process, m.disk = nil, m.disk.Crash(m.simulation.random)
+}
+
+// cutPowerAtNextSync makes the power fail between a write and its sync.
+func (m *machine) cutPowerAtNextSync() {
+	disk := m.disk
+	disk.SetHook(func(operation memoryfs.Operation, _ string) error {
+		if operation != memoryfs.Write && m.disk == disk {
+			m.cutPower()
+		}
+		return nil
+	})
+}
+
+func (m *machine) pause() {
+	if m.process != nil {
+		m.process.paused = true
+	}
+}
+
+// repair ends every fault of the machine but its lying and its clock offset.
+func (m *machine) repair() {
+	m.maxWorkDuration, m.sendDelay, m.side = normalWorkDuration, 0, 0
+	m.disk.SetHook(nil)
+	m.disk.SetCapacity(math.MaxInt)
+	if m.process != nil {
+		m.process.resume()
+	}
+	m.start()
+	m.simulation.updateConnections()
+}
+
+func (m *machine) getStatus() node.Status {
+	if m.process == nil {
+		return node.Status{Reason: "not running"}
+	}
+	return m.process.core.Status()
+}

@@ -1,0 +1,170 @@
+package simulation
+
+import (
+	"bytes"
+	"math"
+	"slices"
+	"time"
+
+	"kiwara.example/kiwara/internal/lab/history"
+	"kiwara.example/kiwara/internal/matcher"
+	"kiwara.example/kiwara/internal/matcher/sequencer"
+	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/protocol/codec"
+	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
+)
+
+// The monitor has its own thresholds, so that a wrong one in production cannot hide.
+const (
+	matcherQuorum = 5
+	replicaQuorum = 2
+)
+
+// monitor checks the safety invariants whenever a node sends a message or a
+// client receives an answer. It sees every message, including those that are lost.
+type monitor struct {
+	simulation *simulation
+	chain      chainMonitor
+	// lastPayload identifies the repetitions of a broadcast.
+	lastPayload *byte
+
+	// headers holds the header that correct matchers signed.
+	headers map[headerKey][]byte
+	// verdicts holds every verdict that clients verified, by envelope ID.
+	verdicts map[protocol.Hash][]protocol.Verdict
+
+	// durableBatches holds the highest batch that each ledger node has announced.
+	durableBatches []uint64
+	// watermark is the true last settled batch, since settledAt.
+	watermark uint64
+	settledAt time.Duration
+	// maxSettlementGap is the time that slowestBatch settled after its predecessor.
+	maxSettlementGap time.Duration
+	slowestBatch     uint64
+}
+
+type headerKey struct {
+	subject matcher.Subject
+	batch   uint64
+}
+
+func newMonitor(s *simulation) *monitor {
+	return &monitor{
+		simulation: s, chain: newChainMonitor(s), headers: map[headerKey][]byte{},
+		verdicts: map[protocol.Hash][]protocol.Verdict{}, durableBatches: make([]uint64, len(s.network.Ledgers)),
+	}
+}
+
+func (m *monitor) observeMessage(from *machine, message node.Message) {
+	if len(message.Payload) == 0 || &message.Payload[0] == m.lastPayload {
+		return
+	}
+	m.lastPayload = &message.Payload[0]
+	switch {
+	case message.Kind == matcher.KindConsensus:
+		m.chain.observeMessage(from, message.Payload)
+	case message.Kind == ledgerrpc.KindProgress:
+		m.observeProgress(from, message.Payload)
+	case message.Kind == node.KindChunk && from.id.Role == node.RoleGateway:
+		m.chain.observeChunk(message.Payload)
+	case from.faulty:
+	case message.Kind == matcher.KindReport:
+		m.observeReport(from, message.Payload)
+	case message.Kind == matcher.KindAttestation:
+		m.observeAttestation(from, message.Payload)
+	}
+}
+
+func (m *monitor) observeReport(from *machine, payload []byte) {
+	s := m.simulation
+	report, err := sequencer.DecodeReport(s.network, payload)
+	s.requireNoError(err)
+	if report.Phase == sequencer.PhaseCut && report.Batch > m.watermark+s.network.Parameters.MaxUnsettledBatches {
+		s.reportViolation("%v reported %v beyond the backlog limit at watermark %d", from.id, report.MarkerID, m.watermark)
+	}
+}
+
+func (m *monitor) observeAttestation(from *machine, payload []byte) {
+	s := m.simulation
+	attestation, err := matcher.DecodeAttestation(payload)
+	s.requireNoError(err)
+	key, finalizedBatch := headerKey{attestation.Subject, attestation.Batch()}, m.chain.finalizedClose
+	if key.subject == matcher.SubjectCut {
+		finalizedBatch = m.chain.finalizedCut
+	}
+	if key.batch > finalizedBatch {
+		s.reportViolation("%v signed the %v of batch %d before %d matchers had voted to finalize it", from.id, key.subject, key.batch, matcherQuorum)
+	}
+	if first, found := m.headers[key]; found && !bytes.Equal(first, attestation.Header) {
+		s.reportViolation("correct matchers signed different headers for the %v of batch %d", key.subject, key.batch)
+	}
+	m.headers[key] = attestation.Header
+}
+
+func (m *monitor) observeProgress(from *machine, payload []byte) {
+	s := m.simulation
+	progress, err := ledgerrpc.DecodeProgress(payload)
+	s.requireNoError(err)
+	announced := m.durableBatches[from.id.Index]
+	if progress.DurableBatch < announced && !from.faulty {
+		s.reportViolation("%v holds batch %d after it had announced batch %d as durable", from.id, progress.DurableBatch, announced)
+	}
+	if progress.DurableBatch <= announced {
+		return
+	}
+	m.durableBatches[from.id.Index] = progress.DurableBatch
+	if m.headers[headerKey{matcher.SubjectResult, progress.DurableBatch}] == nil {
+		s.reportViolation("%v stored batch %d, which no correct matcher has signed", from.id, progress.DurableBatch)
+	}
+	for m.isSettled(m.watermark + 1) {
+		if gap := s.now - m.settledAt; gap > m.maxSettlementGap {
+			m.maxSettlementGap, m.slowestBatch = gap, m.watermark+1
+		}
+		m.watermark, m.settledAt = m.watermark+1, s.now
+		m.recordSettlement()
+	}
+}
+
+// recordSettlement adds the true time of settlement and the signed batch time to
+// the history. The checker would otherwise take gateways that are all cut off
+// from the ledger for a backlog.
+func (m *monitor) recordSettlement() {
+	s := m.simulation
+	s.logger.Info("settled", "batch", m.watermark)
+	header := protocol.ReadResultHeader(codec.NewDecoder(m.headers[headerKey{matcher.SubjectResult, m.watermark}]))
+	s.history.Settlements = append(s.history.Settlements, history.Settlement{
+		Connection: math.MaxUint32, Batch: m.watermark, TimeMS: header.TimeMS, ReceivedAt: s.now,
+	})
+}
+
+func (m *monitor) isSettled(batch uint64) bool {
+	network := m.simulation.network
+	for shard := range network.Parameters.ShardCount {
+		holderCount := 0
+		for replica := range network.Parameters.ReplicaCount {
+			if m.durableBatches[network.ReplicaHost(shard, replica)] >= batch {
+				holderCount++
+			}
+		}
+		if holderCount < replicaQuorum {
+			return false
+		}
+	}
+	return true
+}
+
+func (m *monitor) observePublishedBatch(batch uint64) {
+	if batch > m.watermark {
+		m.simulation.reportViolation("a client saw batch %d above the watermark %d", batch, m.watermark)
+	}
+}
+
+// observeVerdict requires that every copy of an envelope gets the same final verdict.
+func (m *monitor) observeVerdict(envelopeID protocol.Hash, verdict protocol.Verdict) {
+	contradicts := func(earlier protocol.Verdict) bool { return earlier.Code.IsFinal() && earlier != verdict }
+	if verdict.Code.IsFinal() && slices.ContainsFunc(m.verdicts[envelopeID], contradicts) {
+		m.simulation.reportViolation("envelope %v got the verdict %v after %v", envelopeID, verdict, m.verdicts[envelopeID])
+	}
+	m.verdicts[envelopeID] = append(m.verdicts[envelopeID], verdict)
+}

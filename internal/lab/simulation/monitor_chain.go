@@ -1,0 +1,161 @@
+package simulation
+
+import (
+	"bytes"
+	"io"
+	"math"
+	"math/bits"
+	"slices"
+
+	"kiwara.example/kiwara/internal/consensus"
+	"kiwara.example/kiwara/internal/crypto/signature"
+	"kiwara.example/kiwara/internal/matcher/sequencer"
+	"kiwara.example/kiwara/internal/platform/storage"
+	"kiwara.example/kiwara/internal/protocol"
+)
+
+// durabilitySampleInterval is the number of votes per durability check, which copies a disk.
+const durabilitySampleInterval = 64
+
+// chainMonitor derives the finalized chain from the votes on the network, and
+// checks the voting rules of the correct matchers.
+type chainMonitor struct {
+	simulation *simulation
+	blocks     map[consensus.BlockID]*consensus.Block
+	// finalizers holds a bit for each matcher that voted to finalize a block.
+	finalizers map[consensus.BlockID]uint
+	// votes holds the subjects of the correct matchers' votes.
+	votes map[voteKey]consensus.BlockID
+	// chunkSignatures holds the signature of each chunk that a gateway sent, by digest.
+	chunkSignatures map[protocol.Hash][]byte
+	// finalized is indexed by height.
+	finalized                    []consensus.BlockID
+	finalizedCut, finalizedClose uint64
+}
+
+type voteKey struct {
+	member int
+	view   uint64
+	kind   consensus.VoteKind
+}
+
+func newChainMonitor(s *simulation) chainMonitor {
+	return chainMonitor{
+		simulation: s, blocks: map[consensus.BlockID]*consensus.Block{}, finalizers: map[consensus.BlockID]uint{},
+		votes: map[voteKey]consensus.BlockID{}, chunkSignatures: map[protocol.Hash][]byte{}, finalized: []consensus.BlockID{{}},
+	}
+}
+
+func (c *chainMonitor) observeMessage(from *machine, payload []byte) {
+	message, err := consensus.DecodeMessage(c.simulation.network.ID, payload)
+	c.simulation.requireNoError(err)
+	switch message := message.(type) {
+	case *consensus.Block:
+		c.blocks[message.BlockID] = message
+	case *consensus.Vote:
+		if !from.faulty {
+			c.checkCorrectVote(from, message)
+		}
+		c.countVote(message.Kind, message.Subject, message.Member)
+	case *consensus.Certificate:
+		for _, signed := range message.Signatures {
+			c.countVote(message.Kind, message.Subject, signed.Member)
+		}
+	}
+}
+
+func (c *chainMonitor) checkCorrectVote(from *machine, vote *consensus.Vote) {
+	key := voteKey{vote.Member, vote.Subject.View, vote.Kind}
+	earlier, isRepeated := c.votes[key]
+	c.votes[key] = vote.Subject
+	_, nullified := c.votes[voteKey{key.member, key.view, consensus.Nullify}]
+	_, finalized := c.votes[voteKey{key.member, key.view, consensus.Finalize}]
+	if isRepeated && earlier != vote.Subject || nullified && finalized {
+		c.simulation.reportViolation("%v sent conflicting votes in view %d", from.id, key.view)
+	}
+	// The records of a finalized view may have been pruned.
+	if !isRepeated && len(c.votes)%durabilitySampleInterval == 0 && key.view > c.finalized[len(c.finalized)-1].View {
+		c.checkDurability(from, vote)
+	}
+}
+
+// checkDurability requires that the vote, and the reveal chunks that it selects,
+// would survive a power loss. It finds each by its signature.
+func (c *chainMonitor) checkDurability(from *machine, vote *consensus.Vote) {
+	s, synced := c.simulation, from.disk.Crash(nil).Root()
+	if !bytes.Contains(c.readDirectory(synced, "votes"), vote.Signature[:]) {
+		s.reportViolation("%v sent its %v vote in view %d before the vote was synced", from.id, vote.Kind, vote.Subject.View)
+	}
+	if vote.Kind != consensus.Notarize || c.blocks[vote.Subject] == nil {
+		return
+	}
+	chunkLog := c.readDirectory(synced, "chunks")
+	for _, report := range slices.Concat(c.decodeMarkers(vote.Subject)...) {
+		for _, chunk := range report.Chunks {
+			if report.Phase == sequencer.PhaseClose && !bytes.Contains(chunkLog, c.chunkSignatures[chunk.Digest]) {
+				s.reportViolation("%v voted for %v before chunk %v was synced", from.id, report.MarkerID, chunk.Digest)
+			}
+		}
+	}
+}
+
+// readDirectory returns the concatenated files of a subdirectory of root.
+func (c *chainMonitor) readDirectory(root storage.FS, name string) []byte {
+	directory, err := root.Sub(name)
+	c.simulation.requireNoError(err)
+	fileNames, err := directory.List()
+	c.simulation.requireNoError(err)
+	var content bytes.Buffer
+	for _, fileName := range fileNames {
+		file, err := directory.Open(fileName)
+		c.simulation.requireNoError(err)
+		_, err = content.ReadFrom(io.NewSectionReader(file, 0, math.MaxInt64))
+		c.simulation.requireNoError(err)
+	}
+	return content.Bytes()
+}
+
+func (c *chainMonitor) observeChunk(payload []byte) {
+	chunk, err := protocol.DecodeChunk(c.simulation.network, payload)
+	c.simulation.requireNoError(err)
+	c.chunkSignatures[chunk.Digest] = payload[len(payload)-len(signature.Signature{}):]
+}
+
+func (c *chainMonitor) decodeMarkers(id consensus.BlockID) []sequencer.Marker {
+	markers, err := sequencer.DecodePayload(c.simulation.network, c.blocks[id].Payload)
+	c.simulation.requireNoError(err)
+	return markers
+}
+
+func (c *chainMonitor) countVote(kind consensus.VoteKind, subject consensus.BlockID, member int) {
+	if kind != consensus.Finalize {
+		return
+	}
+	if voters := c.finalizers[subject]; voters&(1<<member) == 0 {
+		c.finalizers[subject] = voters | 1<<member
+		if bits.OnesCount(voters)+1 == matcherQuorum {
+			c.finalizeBlock(subject)
+		}
+	}
+}
+
+// finalizeBlock extends the chain to id, which must not conflict with it.
+func (c *chainMonitor) finalizeBlock(id consensus.BlockID) {
+	s := c.simulation
+	if id.Height < uint64(len(c.finalized)) {
+		if c.finalized[id.Height] != id {
+			s.reportViolation("the conflicting blocks %v and %v are both finalized", id, c.finalized[id.Height])
+		}
+		return
+	}
+	c.finalizeBlock(c.blocks[id].Parent())
+	c.finalized = append(c.finalized, id)
+	for _, marker := range c.decodeMarkers(id) {
+		s.logger.Info("finalized", "marker", marker.ID(), "view", id.View)
+		if marker.ID().Phase == sequencer.PhaseCut {
+			c.finalizedCut = marker.ID().Batch
+		} else {
+			c.finalizedClose = marker.ID().Batch
+		}
+	}
+}

@@ -1,0 +1,79 @@
+package simulation
+
+import (
+	"flag"
+	"fmt"
+	"io"
+	"maps"
+	"os"
+	"runtime"
+	"slices"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"kiwara.example/kiwara/internal/platform/parallel"
+)
+
+// repeatInterval selects the seeds that run twice, to detect nondeterminism on rare paths.
+const repeatInterval = 50
+
+// regressionSeeds once failed under the simulate command. Their genesis, faulty nodes
+// and first faults stay the same when the code changes, but their timing does not.
+var regressionSeeds = []uint64{1006692, 1017290, 1018746, 1035649, 1037637, 1063746, 1072125}
+
+var (
+	firstSeed = flag.Uint64("first-seed", 1, "first seed of TestSeeds")
+	seedCount = flag.Int("seeds", 8, "number of seeds of TestSeeds")
+	trace     = flag.Bool("log", false, "print the faults, the decisions and the nodes' logs")
+)
+
+func getTraceWriter() io.Writer {
+	if *trace {
+		return os.Stdout
+	}
+	return nil
+}
+
+func TestSeeds(t *testing.T) {
+	var mutex sync.Mutex
+	totals := map[string]uint64{}
+	parallel.Run(*seedCount, runtime.GOMAXPROCS(0), func(index int) {
+		seed := *firstSeed + uint64(index)
+		result := Run(seed, getTraceWriter())
+		if seed%repeatInterval == 0 && Run(seed, nil).TraceChecksum != result.TraceChecksum {
+			t.Errorf("seed %d: a second run sent different messages", seed)
+		}
+		mutex.Lock()
+		defer mutex.Unlock()
+		if result.Err != nil {
+			t.Errorf("seed %d: %v", seed, result.Err)
+		}
+		for name, count := range result.Counters {
+			totals[name] += count
+		}
+		if totals["seeds"]++; totals["seeds"]%5000 == 0 {
+			fmt.Fprintf(os.Stderr, "finished %d of %d seeds\n", totals["seeds"], *seedCount)
+		}
+	})
+	for _, name := range slices.Sorted(maps.Keys(totals)) {
+		fmt.Fprintf(t.Output(), "%-32s %d\n", name, totals[name])
+	}
+}
+
+func TestRegressionSeeds(t *testing.T) {
+	for _, seed := range regressionSeeds {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			require.NoError(t, Run(seed, getTraceWriter()).Err)
+		})
+	}
+}
+
+func TestSeedReproducesItsRun(t *testing.T) {
+	t.Parallel()
+	first := Run(*firstSeed, nil)
+	require.Equal(t, first, Run(*firstSeed, io.Discard))
+	require.NotEqual(t, first.TraceChecksum, Run(*firstSeed+1, nil).TraceChecksum)
+}

@@ -1,0 +1,105 @@
+package main
+
+import "fmt"
+
+// hashSignaturePatches replace Ed25519, which takes most of a run's time, with
+// SHA-256(key, digest). Anyone could forge that, but no simulated adversary tries.
+var hashSignaturePatches = []patch{
+	{"internal/crypto/signature", "func SignBatch(", "func _("},
+	{"internal/crypto/signature", "func Verify(", "func _("},
+	{"internal/crypto/signature", "func VerifyBatch(", "func _("},
+	{"internal/crypto/signature", "", `package signature
+		import "crypto/sha256"
+		import "kiwara.example/kiwara/internal/protocol/codec"
+		func signWithHash(key PublicKey, digest codec.Hash) (signature Signature) {
+			copy(signature[copy(signature[:], key[:]):], digest[:])
+			sum := sha256.Sum256(signature[:])
+			copy(signature[copy(signature[:], sum[:]):], sum[:])
+			return signature
+		}
+		func SignBatch(requests []Request) (signatures []Signature) {
+			for _, request := range requests {
+				signatures = append(signatures, signWithHash(request.Key.PublicKey(), request.Digest))
+			}
+			return signatures
+		}
+		func Verify(key PublicKey, digest codec.Hash, signature Signature) bool { return signature == signWithHash(key, digest) }
+		func VerifyBatch(items []Item) (verdicts []bool) {
+			for _, item := range items {
+				verdicts = append(verdicts, Verify(item.Key, item.Digest, item.Signature))
+			}
+			return verdicts
+		}`},
+}
+
+// smallLimitPatches let a run of a few seconds reach the code that production
+// reaches after gigabytes: segment rollover and reuse, pruning, history blocks,
+// multi-part transfers, cache misses and shared signature verification.
+var smallLimitPatches = []patch{
+	overrideConstant("internal/matcher", "minSharedEnvelopes", 1),
+	overrideConstant("internal/matcher", "snapshotPartBytes", 256),
+	overrideConstant("internal/matcher", "retainedNoticeBatches", 12),
+	overrideConstant("internal/matcher/store", "voteSegmentBytes", 8192),
+	overrideConstant("internal/matcher/store", "chunkSegmentBytes", 2048),
+	overrideConstant("internal/ledger/archive", "segmentBytes", 4096),
+	overrideConstant("internal/ledger/archive", "blockBatches", 4),
+	overrideConstant("internal/ledger/archive", "cachedBlockCount", 1),
+	overrideConstant("internal/ledger/archive", "maxPageBytes", 512),
+	overrideConstant("internal/protocol/ledgerrpc", "RecentHistoryBatches", 2),
+	overrideConstant("internal/ledger", "maxInlineValidationBytes", 64),
+	overrideConstant("internal/matcher/feed", "maxAttachedBytes", 64),
+}
+
+// overrideConstant sets an integer constant and turns its former value into a comment.
+func overrideConstant(directory, name string, value int) patch {
+	return patch{directory, name + " = ", fmt.Sprintf("%s = %d // ", name, value)}
+}
+
+// bug is a plausible mistake in the production code.
+type bug struct {
+	name string
+	// symptom is a regular expression for the violation that reveals the bug.
+	symptom string
+	patches []patch
+}
+
+var bugs = []bug{
+	{"quorum of four", "before 5 matchers had voted", []patch{
+		{"internal/protocol", "return len(n.Matchers) - n.MaxFaulty()", "return len(n.Matchers)/2 + 1"},
+	}},
+	{"acknowledging on notarization", "signed the cut .* before 5 matchers had voted", []patch{
+		{"internal/consensus", "if certificate.Kind == Finalize {", "if certificate.Kind != Nullify {"},
+	}},
+	{"voting before fsync", "(before the vote was synced|conflicting votes)", []patch{
+		{"internal/consensus", "m.appendRecord(vote)", "m.appendRecord(vote); m.sendMessage(Broadcast, vote)"},
+	}},
+	{"cutting by local clock", "different headers for the cut", []patch{
+		{"internal/matcher", "o.setFinalized(evaluated.chainPosition)", `
+			for i, decision := range evaluated.decisions {
+				if decision.Phase == sequencer.PhaseCut {
+					evaluated.decisions[i].Chunks = slices.Clone(o.pool.List(decision.MarkerID))
+				}
+			}
+			o.setFinalized(evaluated.chainPosition)`},
+	}},
+	{"reading above the watermark", "above the watermark", []patch{
+		{"internal/gateway/ledgerclient", "r.takenBatch >= r.watermark.Batch() ||", ""},
+	}},
+	{"counting a signer twice", "(no correct matcher has signed|has forked)", []patch{
+		{"internal/protocol", "signed.Signer <= signatures[i-1].Signer", "signed.Signer < signatures[i-1].Signer"},
+	}},
+	{"voting finalize after nullify", "sent conflicting votes", []patch{
+		{"internal/consensus", "r.ownVotes[Nullify] == nil && r.ownVotes[Finalize] == nil", "r.ownVotes[Finalize] == nil"},
+	}},
+	{"forgetting votes in a restart", "(conflicting votes|timeout after)", []patch{
+		{"internal/consensus", "return m.restoreVote(record)", "return nil"},
+	}},
+	{"voting before the chunks are synced", "before chunk .* was synced", []patch{
+		{"internal/matcher", "o.store.Chunks.IsDurable(chunk)", "o.store.Chunks.Contains(chunk)"},
+	}},
+	{"announcing a batch before fsync", "after it had announced", []patch{
+		{"internal/ledger", "n.uncommitted, n.committing = nil, true", `n.uncommitted, n.committing = nil, true
+			n.durableBatch = n.acceptedBatch
+			n.announceProgress()`},
+	}},
+}

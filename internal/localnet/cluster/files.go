@@ -1,0 +1,79 @@
+package cluster
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"runtime"
+	"slices"
+
+	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/node/config"
+	"kiwara.example/kiwara/internal/operator/setup"
+)
+
+const (
+	logFileName        = "node.log"
+	savedDirectoryName = "saved-data"
+)
+
+// maxThreadsByRole caps GOMAXPROCS. Dozens of processes share the machine, and each would
+// otherwise run a garbage collection worker and an idle scheduler thread on every CPU.
+var maxThreadsByRole = map[node.Role]int{node.RoleMatcher: 6, node.RoleLedger: 2, node.RoleGateway: 7}
+
+func (c *Cluster) createFiles() (err error) {
+	c.genesis.Matchers, c.genesis.Ledgers, c.genesis.Gateways = nil, nil, nil
+	err = errors.Join(
+		c.createNodes(node.RoleMatcher, c.options.MatcherCount),
+		c.createNodes(node.RoleLedger, c.options.LedgerCount),
+		c.createNodes(node.RoleGateway, c.options.GatewayCount),
+	)
+	if err == nil {
+		c.network, err = setup.WriteGenesis(c.options.Directory, &c.genesis)
+	}
+	return err
+}
+
+func (c *Cluster) createNodes(role node.Role, count int) error {
+	for index := range count {
+		if err := c.createNode(node.ID{Role: role, Index: index}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (c *Cluster) createNode(id node.ID) error {
+	options := setup.NodeOptions{
+		Role: id.Role, Name: fmt.Sprintf("%s-%d", id.Role, id.Index),
+		Config: config.Node{GenesisFile: filepath.Join("..", setup.GenesisFileName), Profiling: c.options.Profiling},
+	}
+	addresses := []*string{&options.Address, &options.Config.AdminListen}
+	if id.Role == node.RoleGateway {
+		addresses = append(addresses, &options.Config.BrowserListen)
+	}
+	if err := c.ports.assignAddresses(addresses); err != nil {
+		return err
+	}
+	if c.options.Configure != nil {
+		c.options.Configure(id, &options.Config)
+	}
+	directory := filepath.Join(c.options.Directory, options.Name)
+	descriptor, err := setup.CreateNode(directory, options)
+	if err != nil {
+		return err
+	}
+	c.genesis.AddMember(id.Role, descriptor.Member)
+	c.nodeIDs = append(c.nodeIDs, id)
+	c.nodes[id] = &localNode{
+		id: id, executable: c.options.Executable, directory: directory,
+		environment: c.buildEnvironment(id.Role), configuration: options.Config,
+	}
+	return nil
+}
+
+func (c *Cluster) buildEnvironment(role node.Role) []string {
+	threadLimit := fmt.Sprintf("GOMAXPROCS=%d", min(runtime.GOMAXPROCS(0), maxThreadsByRole[role]))
+	return slices.Concat(os.Environ(), []string{threadLimit}, c.options.Environment[role])
+}

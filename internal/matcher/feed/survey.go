@@ -1,0 +1,109 @@
+package feed
+
+import (
+	"fmt"
+	"time"
+
+	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
+)
+
+// surveyTimeout is how long the other ledger nodes are awaited once a majority of every shard
+// has answered. That majority may have old or empty disks, but a dead node must not block a start.
+const surveyTimeout = 2 * time.Second
+
+// Survey finds the latest certified result that the ledger nodes know. A matcher's
+// own disk cannot tell it that, and neither can peers that were restored with it.
+type Survey struct {
+	environment node.Environment
+	network     *protocol.Network
+	// answers is indexed by ledger node.
+	answers        []answer
+	certifiedBatch uint64
+	latestHeader   protocol.ResultHeader
+	// hasMajority is set once a majority of every shard's replicas has answered.
+	hasMajority, isComplete bool
+}
+
+type answer struct {
+	incarnation uint64
+	// isReceived is set once that incarnation has sent its last stored certificate, or announced that it has none.
+	isReceived bool
+}
+
+// IsComplete reports whether every ledger node has answered, or a majority of
+// every shard's replicas did so surveyTimeout ago. It never becomes false again.
+func (s *Survey) IsComplete() bool { return s.isComplete }
+
+// CertifiedBatch returns the highest batch whose certificate a ledger node has verified. It never decreases.
+func (s *Survey) CertifiedBatch() uint64 { return max(s.certifiedBatch, s.latestHeader.Batch) }
+
+// LatestHeader returns the highest certified header among the answers, or the zero value.
+// It changes at most once per start of a ledger node.
+func (s *Survey) LatestHeader() protocol.ResultHeader { return s.latestHeader }
+
+// ListAwaitedLedgers returns the indexes of the ledger nodes that have not answered.
+func (s *Survey) ListAwaitedLedgers() (ledgers []int) {
+	for ledger, answer := range s.answers {
+		if !answer.isReceived {
+			ledgers = append(ledgers, ledger)
+		}
+	}
+	return ledgers
+}
+
+// handleProgress requests the certificate at every announcement until it arrives.
+func (s *Survey) handleProgress(ledger int, progress ledgerrpc.Progress) {
+	s.certifiedBatch = max(s.certifiedBatch, progress.CertifiedBatch)
+	if s.answers[ledger].incarnation != progress.Incarnation {
+		s.answers[ledger] = answer{incarnation: progress.Incarnation}
+	}
+	switch {
+	case s.answers[ledger].isReceived:
+	case progress.DurableBatch == 0:
+		s.recordAnswer(ledger)
+	default:
+		s.environment.Send(node.Ledger(ledger), ledgerrpc.Fetch{}.Message())
+	}
+}
+
+func (s *Survey) handleBundle(ledger int, payload []byte) error {
+	bundle, err := ledgerrpc.DecodeBundle(payload)
+	if err != nil || s.answers[ledger].isReceived {
+		return err
+	}
+	if bundle.Batch() > s.latestHeader.Batch {
+		if err := bundle.Certificate.Verify(s.network); err != nil {
+			return fmt.Errorf("certificate of batch %d: %w", bundle.Batch(), err)
+		}
+		s.latestHeader = bundle.Certificate.Header
+	}
+	s.recordAnswer(ledger)
+	return nil
+}
+
+func (s *Survey) recordAnswer(ledger int) {
+	s.answers[ledger].isReceived = true
+	if len(s.ListAwaitedLedgers()) == 0 {
+		s.isComplete = true
+	} else if !s.hasMajority && s.hasMajorityOfEveryShard() {
+		s.hasMajority = true
+		s.environment.After(surveyTimeout, func() { s.isComplete = true })
+	}
+}
+
+func (s *Survey) hasMajorityOfEveryShard() bool {
+	for shard := range s.network.Parameters.ShardCount {
+		answerCount := 0
+		for replica := range s.network.Parameters.ReplicaCount {
+			if s.answers[s.network.ReplicaHost(shard, replica)].isReceived {
+				answerCount++
+			}
+		}
+		if answerCount < s.network.ReplicaQuorum() {
+			return false
+		}
+	}
+	return true
+}

@@ -1,0 +1,113 @@
+package sequencer
+
+import (
+	"cmp"
+	"encoding/binary"
+
+	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/protocol/codec"
+)
+
+// Bounds on the encoded length of a Reference.
+const (
+	minReferenceBytes = 1 + 1 + codec.HashBytes
+	// maxShortReferenceBytes applies to a reveal chunk, and to a commit chunk
+	// that follows its predecessor in a list.
+	maxShortReferenceBytes = 2 + 3 + codec.HashBytes
+	// maxPositionBytes is the extra length of any other commit chunk.
+	maxPositionBytes = 2 + 2*binary.MaxVarintLen64 + codec.HashBytes
+)
+
+// Reference identifies a chunk and carries all that membership depends on.
+// The Incarnation and Sequence of a reveal chunk's Reference are 0.
+type Reference struct {
+	protocol.ChunkHeader
+	// Size is the envelope count of a commit chunk and the encoded length in
+	// bytes of a reveal chunk.
+	Size   int
+	Digest protocol.Hash
+}
+
+// NewReference returns the Reference of chunk.
+func NewReference(chunk *protocol.Chunk) Reference {
+	reference := Reference{ChunkHeader: chunk.ChunkHeader, Size: len(chunk.Envelopes), Digest: chunk.Digest}
+	if chunk.Kind == protocol.ChunkReveal {
+		reference.Incarnation, reference.Sequence, reference.Size = 0, 0, len(chunk.Encoded)
+	}
+	return reference
+}
+
+// compareReferences orders references by gateway, chain position and digest.
+func compareReferences(a, b Reference) int {
+	return cmp.Or(
+		cmp.Compare(a.Gateway, b.Gateway), cmp.Compare(a.Incarnation, b.Incarnation),
+		cmp.Compare(a.Sequence, b.Sequence), a.Digest.Compare(b.Digest),
+	)
+}
+
+// getSuccessorHeader returns the header of the commit chunk that follows r.
+func (r *Reference) getSuccessorHeader() protocol.ChunkHeader {
+	header := r.ChunkHeader
+	header.Sequence, header.Previous = r.Sequence+1, r.Digest
+	return header
+}
+
+// appendReferences omits the position of a commit chunk that follows its predecessor.
+func appendReferences(buffer []byte, references []Reference) []byte {
+	buffer = codec.AppendCount(buffer, len(references))
+	for i := range references {
+		reference := &references[i]
+		switch {
+		case reference.Kind == protocol.ChunkReveal:
+			buffer = codec.AppendCount(buffer, int(reference.Gateway))
+		case i > 0 && reference.ChunkHeader == references[i-1].getSuccessorHeader():
+			buffer = codec.AppendBool(buffer, false)
+		default:
+			buffer = codec.AppendCount(codec.AppendBool(buffer, true), int(reference.Gateway))
+			buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, reference.Incarnation), reference.Sequence)
+			buffer = append(buffer, reference.Previous[:]...)
+		}
+		buffer = append(codec.AppendCount(buffer, reference.Size), reference.Digest[:]...)
+	}
+	return buffer
+}
+
+// readReferences reads the strictly increasing references of a report for id.
+func readReferences(decoder *codec.Decoder, id MarkerID) []Reference {
+	references := make([]Reference, decoder.Count(minReferenceBytes))
+	var successor protocol.ChunkHeader
+	for i := range references {
+		reference := &references[i]
+		if id.Phase == PhaseClose {
+			reference.ChunkHeader = protocol.ChunkHeader{Kind: protocol.ChunkReveal, Gateway: readGateway(decoder), Batch: id.Batch}
+		} else {
+			reference.ChunkHeader = readCommitHeader(decoder, successor)
+		}
+		reference.Size, reference.Digest = decoder.Int(protocol.MaxChunkBytes), decoder.Hash()
+		if i > 0 && compareReferences(references[i-1], *reference) >= 0 {
+			decoder.Failf("chunk reference %d is not above its predecessor", i)
+		}
+		successor = reference.getSuccessorHeader()
+	}
+	return references
+}
+
+// readCommitHeader reads a position. successor is zero for the first reference.
+func readCommitHeader(decoder *codec.Decoder, successor protocol.ChunkHeader) protocol.ChunkHeader {
+	if hasPosition := decoder.Bool(); !hasPosition {
+		if successor.Kind != protocol.ChunkCommit {
+			decoder.Failf("the first chunk reference has no position")
+		}
+		return successor
+	}
+	header := protocol.ChunkHeader{
+		Kind: protocol.ChunkCommit, Gateway: readGateway(decoder),
+		Incarnation: decoder.Uvarint(), Sequence: decoder.Uvarint(), Previous: decoder.Hash(),
+	}
+	if header == successor {
+		decoder.Failf("chunk reference at sequence %d has a redundant position", header.Sequence)
+	}
+	return header
+}
+
+func readGateway(decoder *codec.Decoder) uint16 { return uint16(decoder.Int(protocol.MaxGateways - 1)) }

@@ -1,0 +1,112 @@
+package daemon
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"fmt"
+	"time"
+
+	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/node/admin"
+	"kiwara.example/kiwara/internal/node/eventloop"
+	"kiwara.example/kiwara/internal/platform/buildinfo"
+	"kiwara.example/kiwara/internal/protocol"
+)
+
+const (
+	statusInterval  = time.Second
+	maxFaultDelayMS = 10_000
+)
+
+func (d *daemon) createAdminServer() error {
+	if d.configuration.AdminListen == "" {
+		return nil
+	}
+	listener, err := d.openListener("admin_listen", d.configuration.AdminListen)
+	if err != nil {
+		return err
+	}
+	server := admin.Server{GetStatus: d.getStatus, Metrics: d.metrics.NewHandler(), Profiling: d.configuration.Profiling}
+	if d.network.Parameters.TestNetwork {
+		server.SetFaults = d.setFaults
+	}
+	d.addHTTPService(listener, server.NewHandler())
+	return nil
+}
+
+func (d *daemon) getStatus(ctx context.Context) (admin.Status, error) {
+	type loopState struct {
+		node.Status
+		faults admin.Faults
+	}
+	state, err := eventloop.Call(ctx, d.loop, func() loopState { return loopState{d.core.Status(), d.faults} })
+	if err != nil {
+		return admin.Status{}, err
+	}
+	status := admin.Status{
+		Node: d.id, Name: d.member.Name, Network: d.network.ID, AmendmentCount: len(d.network.Amendments),
+		Version: buildinfo.Version(), UptimeSeconds: d.loop.Now().Seconds(),
+		Ready: state.Ready, Reason: state.Reason, Batch: state.Batch,
+		PeerCount: len(d.peers), DisconnectedPeers: map[node.ID]string{}, Faults: state.faults,
+	}
+	for peer, reason := range d.transport.ListDisconnected() {
+		status.DisconnectedPeers[peer] = reason.Error()
+	}
+	status.Details, err = json.Marshal(state.Details)
+	return status, err
+}
+
+func (d *daemon) setFaults(ctx context.Context, faults admin.Faults) error {
+	applyErr, err := eventloop.Call(ctx, d.loop, func() error { return d.applyFaults(faults) })
+	return cmp.Or(applyErr, err)
+}
+
+func (d *daemon) applyFaults(faults admin.Faults) error {
+	if err := protocol.CheckRange("delay_ms", faults.DelayMS, 0, maxFaultDelayMS); err != nil {
+		return err
+	}
+	if faults.Behavior != d.faults.Behavior {
+		if d.setBehavior == nil {
+			return fmt.Errorf("behavior %q requires a matcher, and this is %s", faults.Behavior, d.id)
+		}
+		if err := d.setBehavior(faults.Behavior); err != nil {
+			return err
+		}
+	}
+	d.partition.SetEnabled(faults.Partitioned)
+	d.environment.Delay = time.Duration(faults.DelayMS) * time.Millisecond
+	d.faults = faults
+	d.logger.Warn("injected faults changed", "faults", faults)
+	return nil
+}
+
+// monitorStatus exports the core's status as metrics, and retires replaced keys as batches pass.
+func (d *daemon) monitorStatus(ctx context.Context) error {
+	for ticks := time.Tick(statusInterval); ; {
+		status, err := eventloop.Call(ctx, d.loop, d.core.Status)
+		if err != nil {
+			return err
+		}
+		d.exportStatus(status)
+		d.highestBatch.Store(max(d.highestBatch.Load(), status.Batch))
+		if err := d.retireKeys(status.Batch); err != nil {
+			return err
+		}
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-ticks:
+		}
+	}
+}
+
+func (d *daemon) exportStatus(status node.Status) {
+	ready := 0.0
+	if status.Ready {
+		ready = 1
+	}
+	d.metrics.SetGauge("node_ready", ready)
+	d.metrics.SetGauge("node_batch", float64(status.Batch))
+	d.metrics.SetGauge("transport_disconnected_peers", float64(len(d.transport.ListDisconnected())))
+}

@@ -1,0 +1,86 @@
+package daemon
+
+import (
+	"context"
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"time"
+
+	"kiwara.example/kiwara/internal/platform/storage"
+	"kiwara.example/kiwara/internal/protocol/codec"
+)
+
+const (
+	progressFileName = "progress"
+	progressVersion  = 1
+	progressInterval = 10 * time.Second
+)
+
+// progress records that a node reached batch while it knew amendmentCount amendments.
+// That tells a late amendment from an old one that a node meets while it catches up.
+type progress struct {
+	amendmentCount uint32
+	batch          uint64
+}
+
+func (p progress) encode() []byte {
+	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32([]byte{progressVersion}, p.amendmentCount), p.batch)
+}
+
+func decodeProgress(data []byte) (progress, error) {
+	decoder := codec.NewDecoder(data)
+	decoder.Version(progressVersion)
+	decoded := progress{decoder.Uint32(), decoder.Uint64()}
+	return decoded, decoder.Finish()
+}
+
+// checkAmendments refuses a new amendment that would change the certificates of
+// batches that this node has already passed. Without a readable record it refuses nothing.
+func (d *daemon) checkAmendments() error {
+	content, _ := storage.ReadFile(d.fileSystem, progressFileName)
+	stored, err := decodeProgress(content)
+	if err != nil {
+		stored = progress{}
+	}
+	d.highestBatch.Store(stored.batch)
+	for index, amendment := range d.network.Amendments {
+		if amendment.Sequence <= stored.amendmentCount || !amendment.AffectsCertificates() || d.configuration.AcceptLateAmendments {
+			continue
+		}
+		if err := amendment.CheckPending(d.id, stored.batch); err != nil {
+			return fmt.Errorf("%s: %w, or set accept_late_amendments if the matchers loaded this one in time", d.configuration.AmendmentFiles[index], err)
+		}
+	}
+	return nil
+}
+
+// recordProgress stores the node's progress periodically and when ctx ends.
+func (d *daemon) recordProgress(ctx context.Context) error {
+	for ticks := time.Tick(progressInterval); ctx.Err() == nil; {
+		select {
+		case <-ctx.Done():
+		case <-ticks:
+		}
+		content := progress{uint32(len(d.network.Amendments)), d.highestBatch.Load()}.encode()
+		if err := storage.OverwriteFile(d.fileSystem, progressFileName, slices.Values([][]byte{content})); err != nil {
+			d.logger.Warn("storing the progress failed", "error", err)
+		}
+	}
+	return nil
+}
+
+// retireKeys stops accepting the peer keys that were replaced by batch, and fails if this node's
+// own key was.
+func (d *daemon) retireKeys(batch uint64) error {
+	for _, amendment := range d.network.Amendments {
+		members := d.network.ListMembersSince(amendment.Node, batch)
+		if amendment.Node == d.id && !slices.Contains(members, d.member) {
+			return fmt.Errorf("key_file %s: an amendment has replaced the key of %s as of batch %d", d.configuration.KeyFile, d.id, batch)
+		}
+		if slices.Contains(d.peers, amendment.Node) {
+			d.transport.SetIdentities(amendment.Node, members)
+		}
+	}
+	return nil
+}

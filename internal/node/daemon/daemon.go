@@ -1,0 +1,163 @@
+// Package daemon runs one node as a process: it checks the node's configuration against its genesis
+// and data directory, and connects the role's core to the event loop, the transport, the disk and
+// the admin listener.
+//
+// Shutdown drains a gateway, and then closes every listener and connection, so that peers and
+// clients move on at once. It flushes nothing: whatever a node has promised is already durable.
+package daemon
+
+import (
+	"context"
+	"errors"
+	"io"
+	"log/slog"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"kiwara.example/kiwara/internal/lab/fault/netfault"
+	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/node/admin"
+	"kiwara.example/kiwara/internal/node/config"
+	"kiwara.example/kiwara/internal/node/datadir"
+	"kiwara.example/kiwara/internal/node/eventloop"
+	"kiwara.example/kiwara/internal/node/metrics"
+	"kiwara.example/kiwara/internal/platform/buildinfo"
+	"kiwara.example/kiwara/internal/platform/memory"
+	"kiwara.example/kiwara/internal/platform/rawsocket"
+	"kiwara.example/kiwara/internal/platform/storage"
+	"kiwara.example/kiwara/internal/platform/transport"
+)
+
+const drainTimeout = 3 * time.Second
+
+// daemon is the wiring of one node. Only faults and highestBatch change after the services have started.
+type daemon struct {
+	*identity
+	configuration *config.Node
+	logger        *slog.Logger
+	metrics       *metrics.Registry
+	fileSystem    storage.FS
+	peers         []node.ID
+	transport     *transport.Transport
+	loop          *eventloop.Loop
+	core          node.Core
+
+	// environment and partition pass everything through until a test network injects a fault.
+	environment *netfault.DelayedEnvironment
+	partition   *netfault.Partition
+	// setBehavior makes a matcher lie. It is nil for other roles and networks.
+	setBehavior func(name string) error
+	// drain is gateway.Gateway.Drain. It is nil for other roles.
+	drain func(done func())
+	// faults belongs to the event loop.
+	faults admin.Faults
+	// highestBatch is the highest batch of any status so far, also of earlier runs.
+	highestBatch atomic.Uint64
+
+	// services run concurrently until their context ends. One that fails stops the others.
+	services []func(ctx context.Context) error
+	// closers are closed when Run returns.
+	closers []io.Closer
+}
+
+// Run runs the node that the file at configPath configures, which must have the given role, until
+// ctx ends or the node fails. It writes JSON log lines to logOutput.
+func Run(ctx context.Context, role node.Role, configPath string, logOutput io.Writer) error {
+	configuration, err := config.ReadNode(configPath)
+	if err != nil {
+		return err
+	}
+	if configuration.ReservedHeapMiB > 0 {
+		memory.ReserveHeap(configuration.ReservedHeapMiB << 20)
+	}
+	d := &daemon{configuration: configuration, metrics: metrics.NewRegistry()}
+	if d.identity, err = loadIdentity(configuration, role); err != nil {
+		return err
+	}
+	d.logger = slog.New(slog.NewJSONHandler(logOutput, &slog.HandlerOptions{Level: configuration.LogLevel})).With("node", d.id)
+	d.partition = netfault.NewPartition(d.metrics)
+	defer d.close()
+	for _, step := range []func() error{d.openStorage, d.checkAmendments, d.createEnvironment, d.createCore, d.createAdminServer} {
+		if err := step(); err != nil {
+			return err
+		}
+	}
+	return d.runServices(ctx)
+}
+
+func (d *daemon) openStorage() error {
+	fileSystem, lock, err := datadir.Open(d.configuration.DataDirectory, d.network.ID, d.id, d.genesis.GetMember(d.id).Key)
+	if err != nil {
+		return err
+	}
+	d.fileSystem, d.closers = fileSystem, append(d.closers, lock)
+	return nil
+}
+
+func (d *daemon) createEnvironment() (err error) {
+	d.peers = listPeers(d.network, d.id)
+	settings := transport.Config{
+		NetworkID: d.network.ID, Key: d.key, Dial: rawsocket.Dial, Logger: d.logger, Metrics: d.metrics,
+	}
+	if d.network.Parameters.TestNetwork {
+		settings.Dial = d.partition.Dial
+	}
+	for _, peer := range d.peers {
+		settings.Peers = append(settings.Peers,
+			transport.Peer{ID: peer, Dial: isDialer(d.id, peer), Identities: d.network.ListMembersSince(peer, 0)})
+	}
+	if d.id.Role != node.RoleGateway {
+		if settings.Listener, err = d.openPublishedListener("listen", d.configuration.Listen, d.member.Address); err != nil {
+			return err
+		}
+	}
+	if d.transport, err = transport.New(settings); err != nil {
+		return err
+	}
+	d.loop = eventloop.New(eventloop.Config{
+		Peers: d.peers, Send: d.transport.Send, Flush: d.transport.Flush, Logger: d.logger, Metrics: d.metrics,
+	})
+	d.environment = &netfault.DelayedEnvironment{Environment: d.loop}
+	return nil
+}
+
+func (d *daemon) runServices(ctx context.Context) error {
+	d.logger.Info("node starting", "name", d.member.Name, "network", d.network.ID, "version", buildinfo.Version())
+	serviceContext, stopServices := context.WithCancel(context.WithoutCancel(ctx))
+	defer stopServices()
+	defer context.AfterFunc(ctx, func() { d.beginShutdown(stopServices) })()
+	group, ctx := errgroup.WithContext(serviceContext)
+	for _, service := range append(d.services, d.runCore, d.runTransport, d.monitorStatus, d.recordProgress) {
+		group.Go(func() error { return service(ctx) })
+	}
+	if err := group.Wait(); err != nil && !errors.Is(err, context.Canceled) {
+		d.logger.Error("node failed", "error", err)
+		return err
+	}
+	d.logger.Info("node stopped")
+	return nil
+}
+
+func (d *daemon) beginShutdown(stopServices func()) {
+	if d.drain == nil {
+		stopServices()
+		return
+	}
+	time.AfterFunc(drainTimeout, stopServices)
+	d.loop.Post(func() { d.drain(stopServices) })
+}
+
+func (d *daemon) runCore(ctx context.Context) error { return d.loop.Serve(ctx, d.core) }
+
+func (d *daemon) runTransport(ctx context.Context) error {
+	d.transport.Run(ctx, d.loop)
+	return nil
+}
+
+func (d *daemon) close() {
+	for _, closer := range d.closers {
+		closer.Close()
+	}
+}

@@ -1,0 +1,83 @@
+package daemon
+
+import (
+	"fmt"
+	"slices"
+
+	"kiwara.example/kiwara/internal/crypto/signature"
+	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/node/config"
+	"kiwara.example/kiwara/internal/platform/keyfile"
+	"kiwara.example/kiwara/internal/protocol"
+)
+
+// identity is a node's network and its position in it.
+type identity struct {
+	genesis *protocol.Genesis
+	network *protocol.Network
+	key     *signature.PrivateKey
+	id      node.ID
+	member  protocol.Member
+}
+
+func loadIdentity(configuration *config.Node, role node.Role) (*identity, error) {
+	key, err := keyfile.Read(configuration.KeyFile)
+	if err != nil {
+		return nil, err
+	}
+	genesis, network, err := config.ReadGenesis(configuration.GenesisFile, configuration.AmendmentFiles...)
+	if err != nil {
+		return nil, err
+	}
+	id, member, found := findMember(network, key.PublicKey())
+	if !found {
+		return nil, fmt.Errorf("key_file %s: public key %s is not a member of network %q (%s)",
+			configuration.KeyFile, key.PublicKey(), network.Name, network.ID)
+	}
+	if id.Role != role {
+		return nil, fmt.Errorf("key_file %s belongs to %s, expected the key of a %s", configuration.KeyFile, id, role)
+	}
+	return &identity{genesis, network, key, id, member}, nil
+}
+
+// findMember returns the latest member that has key, which an amendment may be about to replace.
+func findMember(network *protocol.Network, key protocol.PublicKey) (node.ID, protocol.Member, bool) {
+	for _, id := range network.ListNodes() {
+		for _, member := range slices.Backward(network.ListMembersSince(id, 0)) {
+			if member.Key == key {
+				return id, member, true
+			}
+		}
+	}
+	return node.ID{}, protocol.Member{}, false
+}
+
+// listPeers returns the nodes that self exchanges messages with: every other node, except that
+// gateways do not link to each other, and ledger nodes only if they share a shard.
+func listPeers(network *protocol.Network, self node.ID) []node.ID {
+	return slices.DeleteFunc(network.ListNodes(), func(peer node.ID) bool {
+		if peer.Role != self.Role {
+			return false
+		}
+		return peer == self || self.Role == node.RoleGateway ||
+			self.Role == node.RoleLedger && !hasCommonShard(network, self.Index, peer.Index)
+	})
+}
+
+func hasCommonShard(network *protocol.Network, firstLedger, secondLedger int) bool {
+	hosts := make([]int, network.Parameters.ReplicaCount)
+	for shard := range network.Parameters.ShardCount {
+		for replica := range hosts {
+			hosts[replica] = network.ReplicaHost(shard, replica)
+		}
+		if slices.Contains(hosts, firstLedger) && slices.Contains(hosts, secondLedger) {
+			return true
+		}
+	}
+	return false
+}
+
+// isDialer reports whether self dials peer. Gateways dial every peer, so they need no peer listener.
+func isDialer(self, peer node.ID) bool {
+	return self.Role > peer.Role || self.Role == peer.Role && self.Index > peer.Index
+}

@@ -1,0 +1,99 @@
+package daemon
+
+import (
+	"crypto/tls"
+	"fmt"
+	"net/http"
+
+	"kiwara.example/kiwara/internal/gateway"
+	"kiwara.example/kiwara/internal/gateway/server"
+	"kiwara.example/kiwara/internal/lab/fault/byzantine"
+	"kiwara.example/kiwara/internal/ledger"
+	"kiwara.example/kiwara/internal/matcher"
+	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/node/admin"
+	"kiwara.example/kiwara/internal/platform/pinnedtls"
+	"kiwara.example/kiwara/internal/platform/wspool"
+	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
+	"kiwara.example/kiwara/web"
+)
+
+// alertCounters are exported as 0 from the start. A counter otherwise appears with its first
+// increment, which Prometheus does not count as an increase.
+var alertCounters = map[node.Role][]string{
+	node.RoleLedger:  {"ledger_repaired_batches", "ledger_wrong_results", "ledger_wrong_states"},
+	node.RoleGateway: {"late_reveals", "refused_envelopes"},
+}
+
+func (d *daemon) createCore() error {
+	for _, name := range alertCounters[d.id.Role] {
+		d.environment.Metrics().AddCounter(name, 0)
+	}
+	switch d.id.Role {
+	case node.RoleMatcher:
+		d.createMatcher()
+	case node.RoleLedger:
+		d.core = ledger.New(d.environment, ledger.Config{Genesis: d.genesis, Network: d.network, Index: d.id.Index, FS: d.fileSystem})
+	case node.RoleGateway:
+		return d.createGateway()
+	}
+	return nil
+}
+
+func (d *daemon) createMatcher() {
+	config := matcher.Config{Genesis: d.genesis, Network: d.network, Index: d.id.Index, Key: d.key, FS: d.fileSystem, TrustVoteLog: d.configuration.TrustVoteLog}
+	if !d.network.Parameters.TestNetwork {
+		d.core = matcher.New(config, d.environment)
+		return
+	}
+	core := byzantine.New(d.environment, config)
+	d.core, d.setBehavior = core, core.SetBehavior
+}
+
+func (d *daemon) createGateway() error {
+	core := gateway.New(d.environment, gateway.Config{Network: d.network, Index: d.id.Index, Key: d.key})
+	d.core, d.drain = core, core.Drain
+	mux := http.NewServeMux()
+	mux.Handle(kiwarav1.Path, server.NewHandler(core, d.loop.Dispatch, d.partition.WaitUntilHealed))
+	mux.Handle("/", web.NewHandler())
+	mux.HandleFunc("GET /network.json", func(writer http.ResponseWriter, _ *http.Request) {
+		admin.WriteJSON(writer, d.network.NetworkFile)
+	})
+	if err := d.serveClients(mux); err != nil {
+		return err
+	}
+	return d.serveBrowsers(mux)
+}
+
+func (d *daemon) serveClients(handler http.Handler) error {
+	tlsConfig, err := pinnedtls.NewServerConfig(d.key)
+	if err != nil {
+		return err
+	}
+	listener, err := d.openPublishedListener("client_listen", d.configuration.ClientListen, d.member.ClientAddress)
+	if err != nil {
+		return err
+	}
+	d.addHTTPService(tls.NewListener(wspool.WrapListener(listener), tlsConfig), handler)
+	return nil
+}
+
+func (d *daemon) serveBrowsers(handler http.Handler) error {
+	if d.configuration.BrowserListen == "" {
+		return nil
+	}
+	listener, err := d.openPublishedListener("browser_listen", d.configuration.BrowserListen, "")
+	if err != nil {
+		return err
+	}
+	listener = wspool.WrapListener(listener)
+	if path := d.configuration.BrowserCertificateFile; path != "" {
+		certificate, err := tls.LoadX509KeyPair(path, d.configuration.BrowserKeyFile)
+		if err != nil {
+			return fmt.Errorf("browser_certificate_file %s: %w", path, err)
+		}
+		listener = tls.NewListener(listener, &tls.Config{MinVersion: tls.VersionTLS13, Certificates: []tls.Certificate{certificate}})
+	}
+	d.addHTTPService(listener, handler)
+	return nil
+}

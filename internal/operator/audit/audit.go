@@ -1,0 +1,102 @@
+// Package audit checks the data directories of ledger nodes and matchers against
+// the genesis alone. It modifies nothing, so the nodes may be running.
+//
+// From the ledger nodes it verifies, for every batch, the certificate, the hash
+// chain and each replica's slices, replays the postings and order events, and
+// checks that each asset sums to zero over all shards. For each matcher it
+// recomputes the retained batches from the certified snapshot, with every
+// signature verified, and compares the results with the certified ones.
+package audit
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+
+	"kiwara.example/kiwara/internal/matcher"
+	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/platform/storage"
+	"kiwara.example/kiwara/internal/protocol"
+)
+
+// Source is the files of one node.
+type Source struct {
+	Node node.ID
+	FS   storage.FS
+}
+
+// Report is the result of an audit.
+type Report struct {
+	// LastBatch is the last batch that was verified on every one of Shards.
+	LastBatch  uint64 `json:"last_batch"`
+	Shards     []int  `json:"shards"`
+	ShardCount int    `json:"shard_count"`
+	// Assets is as of LastBatch. It is empty unless Shards holds every shard.
+	Assets  []AssetTotal    `json:"assets,omitempty"`
+	Replays []ReplaySummary `json:"replays,omitempty"`
+	// Evidence proves that matchers lied. The network tolerates that, so it is not a finding.
+	Evidence []matcher.Evidence `json:"evidence,omitempty"`
+	// Findings describes the failed checks. The audit passed if it is empty.
+	Findings []string `json:"findings"`
+}
+
+// AssetTotal is the sum of one asset's balances, in units.
+type AssetTotal struct {
+	Symbol string `json:"symbol"`
+	// Supply sums the positive balances, and Sum all of them.
+	Supply int64 `json:"supply"`
+	Sum    int64 `json:"sum"`
+}
+
+// ReplaySummary says which batches were recomputed from one matcher's files.
+type ReplaySummary struct {
+	Node          node.ID `json:"node"`
+	SnapshotBatch uint64  `json:"snapshot_batch"`
+	// MatchedCount counts the batches after SnapshotBatch that gave the certified result.
+	MatchedCount uint64 `json:"matched_count"`
+	// StopReason is set if the replay ended because the matcher lacks an input.
+	StopReason string `json:"stop_reason,omitempty"`
+}
+
+func (r *Report) addFinding(format string, arguments ...any) {
+	r.Findings = append(r.Findings, fmt.Sprintf(format, arguments...))
+}
+
+// Run audits sources, which must include a ledger node, and calls onBatch after
+// each batch. A failed check is a finding in the report, not an error.
+func Run(ctx context.Context, genesis *protocol.Genesis, network *protocol.Network, sources []Source, onBatch func(batch uint64)) (*Report, error) {
+	sourcesByRole := map[node.Role][]Source{}
+	for _, source := range sources {
+		sourcesByRole[source.Node.Role] = append(sourcesByRole[source.Node.Role], source)
+	}
+	if len(sourcesByRole[node.RoleLedger]) == 0 {
+		return nil, fmt.Errorf("got %d data directories and none of a ledger node, expected at least one for the certified results", len(sources))
+	}
+	report := &Report{ShardCount: network.Parameters.ShardCount, Findings: []string{}}
+	ledger := newLedgerAudit(genesis, network, sourcesByRole[node.RoleLedger], report)
+	defer ledger.closeLogs()
+	var replays []*replayAudit
+	for _, source := range sourcesByRole[node.RoleMatcher] {
+		replays = append(replays, newReplayAudit(genesis, network, source, report))
+	}
+	for ctx.Err() == nil {
+		certified, err := ledger.checkNextBatch()
+		if errors.Is(err, io.EOF) {
+			ledger.sumAssets()
+			break
+		} else if err != nil {
+			report.addFinding("%v", err)
+			break
+		}
+		for _, replay := range replays {
+			replay.compareBatch(certified)
+		}
+		report.LastBatch = certified.Batch()
+		onBatch(report.LastBatch)
+	}
+	for _, replay := range replays {
+		replay.finishReport()
+	}
+	return report, ctx.Err()
+}

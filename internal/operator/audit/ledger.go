@@ -1,0 +1,148 @@
+package audit
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"iter"
+	"maps"
+	"slices"
+
+	"kiwara.example/kiwara/internal/ledger/archive"
+	"kiwara.example/kiwara/internal/ledger/state"
+	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
+)
+
+// ledgerAudit reads the logs of several ledger nodes in step, and applies each
+// batch to one state that covers all of their shards.
+type ledgerAudit struct {
+	network *protocol.Network
+	report  *Report
+	// logs holds the logs that have neither ended nor failed a check.
+	logs      []ledgerLog
+	state     *state.State
+	validator *state.Validator
+	// verified is the last certificate whose signatures were checked.
+	verified       protocol.ResultCertificate
+	previousDigest protocol.Hash
+}
+
+type ledgerLog struct {
+	node     node.ID
+	readNext func() (*ledgerrpc.Bundle, error, bool)
+	stopScan func()
+}
+
+func newLedgerAudit(genesis *protocol.Genesis, network *protocol.Network, sources []Source, report *Report) *ledgerAudit {
+	audit := &ledgerAudit{network: network, report: report, previousDigest: network.ID}
+	for _, source := range sources {
+		readNext, stopScan := iter.Pull2(archive.ScanBundles(source.FS))
+		audit.logs = append(audit.logs, ledgerLog{source.Node, readNext, stopScan})
+		report.Shards = append(report.Shards, ledgerrpc.ListHostedShards(network, source.Node.Index)...)
+	}
+	slices.Sort(report.Shards)
+	report.Shards = slices.Compact(report.Shards)
+	audit.state = state.New(genesis, report.Shards)
+	audit.validator = audit.state.NewValidator()
+	return audit
+}
+
+func (a *ledgerAudit) closeLogs() {
+	for _, log := range a.logs {
+		log.stopScan()
+	}
+}
+
+func (a *ledgerAudit) hasEveryShard() bool { return len(a.report.Shards) == a.report.ShardCount }
+
+// checkNextBatch returns the next batch, or io.EOF once no log has it for some shard.
+func (a *ledgerAudit) checkNextBatch() (*ledgerrpc.Bundle, error) {
+	merged := &ledgerrpc.Bundle{}
+	a.logs = slices.DeleteFunc(a.logs, func(log ledgerLog) bool {
+		bundle, err, hasNext := log.readNext()
+		if hasNext && err == nil {
+			if err = a.mergeBundle(merged, bundle); err == nil {
+				return false
+			}
+		}
+		if log.stopScan(); err != nil {
+			a.report.addFinding("%s: %v", log.node, err)
+		}
+		return true
+	})
+	slices.SortFunc(merged.Slices, func(a, b ledgerrpc.Slice) int { return a.Shard - b.Shard })
+	merged.Slices = slices.CompactFunc(merged.Slices, func(a, b ledgerrpc.Slice) bool { return a.Shard == b.Shard })
+	if len(a.logs) == 0 || len(merged.Slices) < len(a.report.Shards) {
+		return nil, io.EOF
+	}
+	a.previousDigest = merged.Certificate.Header.Digest(a.network)
+	_, validationErr := a.validator.Validate(merged)
+	return merged, cmp.Or(validationErr, a.state.Apply(merged), a.checkZeroSum(merged))
+}
+
+// mergeBundle verifies one node's record and adds its slices to merged.
+func (a *ledgerAudit) mergeBundle(merged, bundle *ledgerrpc.Bundle) error {
+	header := &bundle.Certificate.Header
+	if *header != a.verified.Header || !slices.Equal(bundle.Certificate.Signatures, a.verified.Signatures) {
+		if err := bundle.Certificate.Verify(a.network); err != nil {
+			return fmt.Errorf("certificate of batch %d: %w", header.Batch, err)
+		}
+		a.verified = bundle.Certificate
+	}
+	if header.Previous != a.previousDigest {
+		return fmt.Errorf("batch %d follows header %s, expected %s", header.Batch, header.Previous, a.previousDigest)
+	}
+	if merged.HasSignatures() && merged.Certificate.Header != *header {
+		return fmt.Errorf("batch %d has two certified headers: %+v and %+v", header.Batch, merged.Certificate.Header, *header)
+	}
+	for _, slice := range bundle.Slices {
+		if err := slice.Verify(a.network, header); err != nil {
+			return err
+		}
+	}
+	merged.Certificate, merged.Slices = bundle.Certificate, append(merged.Slices, bundle.Slices...)
+	return nil
+}
+
+func (a *ledgerAudit) checkZeroSum(bundle *ledgerrpc.Bundle) error {
+	if !a.hasEveryShard() {
+		return nil
+	}
+	sums := map[protocol.AssetID]int64{}
+	for _, slice := range bundle.Slices {
+		if err := protocol.VisitRecords(slice.Data, func(_ *protocol.Section, record *protocol.Record) {
+			if record.Kind == protocol.RecordPosting {
+				sums[record.Posting.Asset] += record.Posting.Delta
+			}
+		}); err != nil {
+			return err
+		}
+	}
+	for _, asset := range slices.Sorted(maps.Keys(sums)) {
+		if sums[asset] != 0 {
+			return fmt.Errorf("the postings of asset %d in batch %d sum to %d, expected 0", asset, bundle.Batch(), sums[asset])
+		}
+	}
+	return nil
+}
+
+// sumAssets adds up the final balances.
+func (a *ledgerAudit) sumAssets() {
+	if !a.hasEveryShard() {
+		return
+	}
+	for _, asset := range a.state.AnswerQuery(&ledgerrpc.Query{Kind: ledgerrpc.QueryListings, Batch: a.state.Batch()}).Assets {
+		a.report.Assets = append(a.report.Assets, AssetTotal{Symbol: asset.Symbol})
+	}
+	for balance := range a.state.IterateBalances() {
+		total := &a.report.Assets[balance.Asset]
+		total.Supply, total.Sum = total.Supply+max(balance.Amount, 0), total.Sum+balance.Amount
+	}
+	for _, total := range a.report.Assets {
+		if total.Sum != 0 {
+			a.report.addFinding("the balances of %s sum to %d, expected 0", total.Symbol, total.Sum)
+		}
+	}
+}

@@ -1,0 +1,79 @@
+package setup
+
+import (
+	"errors"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"kiwara.example/kiwara/internal/platform/jsonfile"
+	"kiwara.example/kiwara/internal/protocol"
+)
+
+// The presets of protocol.Parameters.
+const (
+	// PresetSingleSite suits round trips of a few milliseconds.
+	PresetSingleSite = "single-site"
+	// PresetMultiSite suits round trips of up to 80 ms with some packet loss.
+	PresetMultiSite = "multi-site"
+)
+
+// NewGenesis returns a genesis that has only the parameters of preset.
+func NewGenesis(preset string) (*protocol.Genesis, error) {
+	parameters := protocol.DefaultParameters()
+	switch preset {
+	case PresetSingleSite:
+	case PresetMultiSite:
+		parameters.RevealWindowMS, parameters.ViewTimeoutMS, parameters.MaxUnsettledBatches = 350, 400, 20
+	default:
+		return nil, fmt.Errorf("preset is %q, expected %s or %s", preset, PresetSingleSite, PresetMultiSite)
+	}
+	return &protocol.Genesis{Version: protocol.FormatVersion, Topology: protocol.Topology{Parameters: parameters}}, nil
+}
+
+// SetMembers replaces genesis's members with descriptors. Each role's nodes are numbered in the
+// order of their names, so that every operator derives the same genesis from the same set.
+func SetMembers(genesis *protocol.Genesis, descriptors []protocol.Descriptor) error {
+	genesis.Matchers, genesis.Ledgers, genesis.Gateways = nil, nil, nil
+	sorted := slices.SortedFunc(slices.Values(descriptors), func(left, right protocol.Descriptor) int {
+		return strings.Compare(left.Name, right.Name)
+	})
+	for i, descriptor := range sorted {
+		if i > 0 && descriptor.Name == sorted[i-1].Name {
+			return fmt.Errorf("two descriptors have the name %q", descriptor.Name)
+		}
+		genesis.AddMember(descriptor.Role, descriptor.Member)
+	}
+	return nil
+}
+
+// WriteGenesis validates genesis, and writes it and its network file to directory. It replaces no file.
+func WriteGenesis(directory string, genesis *protocol.Genesis) (*protocol.Network, error) {
+	network, err := genesis.NewNetwork()
+	if err != nil {
+		return nil, fmt.Errorf("genesis: %w", err)
+	}
+	if err := prepareDirectory(directory, GenesisFileName, NetworkFileName); err != nil {
+		return nil, err
+	}
+	return network, errors.Join(
+		jsonfile.Create(filepath.Join(directory, GenesisFileName), genesis),
+		jsonfile.Create(filepath.Join(directory, NetworkFileName), network.NetworkFile),
+	)
+}
+
+// CheckMembership returns an error unless descriptor describes a node of network exactly.
+func CheckMembership(network *protocol.Network, descriptor protocol.Descriptor) error {
+	for _, id := range network.ListNodes() {
+		member := network.GetMember(id)
+		if member.Key != descriptor.Key {
+			continue
+		}
+		if id.Role != descriptor.Role || member != descriptor.Member {
+			return fmt.Errorf("the network has %s as %+v, expected a %s as %+v", id, member, descriptor.Role, descriptor.Member)
+		}
+		return nil
+	}
+	return fmt.Errorf("the network has no node with the key of %q (%s)", descriptor.Name, descriptor.Key)
+}

@@ -1,0 +1,150 @@
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"net"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"kiwara.example/kiwara/internal/platform/pinnedtls"
+)
+
+const (
+	dialTimeout      = time.Second
+	handshakeTimeout = 3 * time.Second
+	minRedialDelay   = 10 * time.Millisecond
+	maxRedialDelay   = 250 * time.Millisecond
+	// maxPendingHandshakes bounds the memory that unauthenticated connections can hold.
+	maxPendingHandshakes = 256
+	handshakeLogInterval = 5 * time.Second
+)
+
+// redialLane keeps one lane of a link connected until ctx ends.
+func (t *Transport) redialLane(ctx context.Context, peerLink *link, selected lane) {
+	delay := minRedialDelay
+	for attempt := 0; ctx.Err() == nil; attempt++ {
+		startTime := time.Now()
+		if err := t.dialLane(ctx, peerLink, selected, attempt); err != nil {
+			peerLink.recordError(err)
+		}
+		if time.Since(startTime) > maxRedialDelay {
+			delay = minRedialDelay
+		}
+		waitForDelay(ctx, delay)
+		delay = min(2*delay, maxRedialDelay)
+	}
+}
+
+// dialLane connects to one of the peer's identities, and serves the connection until it ends.
+func (t *Transport) dialLane(ctx context.Context, peerLink *link, selected lane, attempt int) error {
+	identities := peerLink.getIdentities()
+	identity := identities[attempt%len(identities)]
+	dialContext, cancel := context.WithTimeout(ctx, dialTimeout)
+	socket, err := t.config.Dial(dialContext, "tcp", identity.Address)
+	cancel()
+	if err != nil {
+		return err
+	}
+	defer socket.Close()
+	clientTLS := pinnedtls.NewClientConfig(identity.Key)
+	clientTLS.Certificates = t.serverTLS.Certificates
+	c := newConnection(socket, tls.Client, clientTLS)
+	c.lane = selected
+	if _, err := t.performHandshake(ctx, c); err != nil {
+		return err
+	}
+	peerLink.serveConnection(ctx, c)
+	return nil
+}
+
+func (t *Transport) acceptConnections(ctx context.Context, group *sync.WaitGroup) {
+	listener := t.config.Listener
+	defer listener.Close()
+	defer context.AfterFunc(ctx, func() { listener.Close() })()
+	pendingHandshakes := semaphore.NewWeighted(maxPendingHandshakes)
+	for ctx.Err() == nil {
+		socket, err := listener.Accept()
+		switch {
+		case err != nil:
+			t.reportHandshakeFailure(ctx, listener.Addr(), err)
+			waitForDelay(ctx, maxRedialDelay)
+		case pendingHandshakes.TryAcquire(1):
+			group.Go(func() { t.acceptLane(ctx, socket, pendingHandshakes) })
+		default:
+			socket.Close()
+		}
+	}
+}
+
+func (t *Transport) acceptLane(ctx context.Context, socket net.Conn, pendingHandshakes *semaphore.Weighted) {
+	defer socket.Close()
+	c := newConnection(socket, tls.Server, t.serverTLS)
+	selected, err := t.performHandshake(ctx, c)
+	pendingHandshakes.Release(1)
+	if err != nil {
+		return
+	}
+	if peerLink, err := t.findLink(c.stream.ConnectionState()); err == nil {
+		c.lane = selected
+		peerLink.serveConnection(ctx, c)
+	}
+}
+
+// findLink returns the link of the peer that dialed a connection.
+func (t *Transport) findLink(state tls.ConnectionState) (*link, error) {
+	key, err := pinnedtls.GetPeerKey(state)
+	if err != nil {
+		return nil, err
+	}
+	for _, peerLink := range t.links {
+		if !peerLink.dials && hasKey(peerLink.getIdentities(), key) {
+			return peerLink, nil
+		}
+	}
+	return nil, fmt.Errorf("key %s belongs to no peer that dials this node on network %s", key, t.config.NetworkID)
+}
+
+// performHandshake authenticates c, exchanges hellos, and returns the lane that the peer named.
+func (t *Transport) performHandshake(ctx context.Context, c *connection) (lane, error) {
+	handshakeContext, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	defer cancel()
+	stopClose := context.AfterFunc(handshakeContext, func() { c.socket.Close() })
+	peerLane, err := t.exchangeHellos(c)
+	if !stopClose() {
+		err = handshakeContext.Err()
+	}
+	if err != nil {
+		t.reportHandshakeFailure(ctx, c.socket.RemoteAddr(), err)
+		return 0, fmt.Errorf("handshake with %s: %w", c.socket.RemoteAddr(), err)
+	}
+	return peerLane, nil
+}
+
+func (t *Transport) exchangeHellos(c *connection) (_ lane, err error) {
+	// The first write performs the TLS handshake.
+	if _, err = c.stream.Write(encodeHello(t.config.NetworkID, c.lane)); err != nil {
+		return 0, err
+	}
+	if c.peerKey, err = pinnedtls.GetPeerKey(c.stream.ConnectionState()); err != nil {
+		return 0, err
+	}
+	return readHello(c.stream, t.config.NetworkID)
+}
+
+func (t *Transport) reportHandshakeFailure(ctx context.Context, address net.Addr, err error) {
+	if ctx.Err() == nil {
+		t.config.Metrics.AddCounter("transport_handshake_failures", 1)
+		t.handshakeLog.Do(func() { t.config.Logger.Warn("peer handshake failed", "address", address.String(), "error", err) })
+	}
+}
+
+func waitForDelay(ctx context.Context, delay time.Duration) {
+	select {
+	case <-ctx.Done():
+	case <-time.After(delay):
+	}
+}

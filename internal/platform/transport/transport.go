@@ -1,0 +1,149 @@
+// Package transport carries node.Messages between the nodes of a network.
+//
+// Two peers share a link of two TCP connections, called lanes. Messages above maxControlPayloadBytes
+// use the bulk lane and all others the control lane, so a vote never waits behind a snapshot, in
+// this process or in the kernel. Each lane delivers in order; the two are not ordered with respect
+// to each other. One side of a link dials both lanes, and redials until the transport stops.
+//
+// A connection starts with a mutual TLS 1.3 handshake, in which each side must prove a pinned key,
+// and a hello from each side, in which the version and the network ID must match. Frames follow.
+//
+// A peer is connected while its control lane is. An idle control lane carries heartbeats, and one
+// that receives nothing for readTimeout is closed together with the bulk lane. Sending never blocks:
+// a message is dropped if the peer is disconnected or the lane's queue is full.
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"log/slog"
+	"net"
+	"slices"
+	"sync"
+
+	"golang.org/x/time/rate"
+
+	"kiwara.example/kiwara/internal/crypto/signature"
+	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/platform/pinnedtls"
+	"kiwara.example/kiwara/internal/protocol"
+)
+
+// Peer is a node with which this one keeps a link.
+type Peer struct {
+	ID node.ID
+	// Dial is set on exactly one side of a link.
+	Dial bool
+	// Identities lists the keys that the peer may use, each with its address. There is more than
+	// one only while a key or an address is being replaced.
+	Identities []protocol.Member
+}
+
+// Receiver takes what a Transport receives. Its methods are called from several goroutines.
+type Receiver interface {
+	// DeliverMessage may block, until ctx ends, to slow the peer down.
+	DeliverMessage(ctx context.Context, from node.ID, message node.Message) error
+	// DeliverConnection must not block. Calls for one peer alternate, starting with true.
+	DeliverConnection(peer node.ID, connected bool)
+}
+
+// Config configures a Transport.
+type Config struct {
+	NetworkID protocol.Hash
+	Key       *signature.PrivateKey
+	Peers     []Peer
+	// Listener may be nil if this node dials all of Peers. Run closes it.
+	Listener net.Listener
+	Dial     func(ctx context.Context, network, address string) (net.Conn, error)
+	Logger   *slog.Logger
+	Metrics  node.Metrics
+}
+
+// Transport is one node's set of links. It is safe for concurrent use, except that calls of Send
+// and Flush must not overlap each other.
+type Transport struct {
+	config    Config
+	serverTLS *tls.Config
+	links     map[node.ID]*link // read-only after New
+	receiver  Receiver          // set before Run starts a goroutine
+	// unflushed holds the connections that Send has used since the last Flush.
+	unflushed []*connection
+	// handshakeLog limits the log lines that unauthenticated connections can cause.
+	handshakeLog rate.Sometimes
+}
+
+// New returns a transport whose peers are all disconnected until Run is called.
+func New(config Config) (*Transport, error) {
+	serverTLS, err := pinnedtls.NewServerConfig(config.Key)
+	if err != nil {
+		return nil, err
+	}
+	t := &Transport{config: config, serverTLS: serverTLS, links: map[node.ID]*link{}}
+	t.handshakeLog.Interval = handshakeLogInterval
+	serverTLS.ClientAuth = tls.RequireAnyClientCert
+	serverTLS.VerifyConnection = func(state tls.ConnectionState) error {
+		_, err := t.findLink(state)
+		return err
+	}
+	for _, peer := range config.Peers {
+		t.links[peer.ID] = &link{transport: t, id: peer.ID, dials: peer.Dial, identities: peer.Identities}
+	}
+	return t, nil
+}
+
+// Run keeps the links connected until ctx ends, and returns when every connection is closed.
+func (t *Transport) Run(ctx context.Context, receiver Receiver) {
+	t.receiver = receiver
+	var group sync.WaitGroup
+	if t.config.Listener != nil {
+		group.Go(func() { t.acceptConnections(ctx, &group) })
+	}
+	for _, peerLink := range t.links {
+		if peerLink.dials {
+			group.Go(func() { t.redialLane(ctx, peerLink, controlLane) })
+			group.Go(func() { t.redialLane(ctx, peerLink, bulkLane) })
+		}
+	}
+	group.Wait()
+}
+
+// Send queues message for a peer until the next Flush, or drops it. It never blocks.
+func (t *Transport) Send(to node.ID, message node.Message) {
+	peerLink := t.links[to]
+	if peerLink == nil || message.Kind == heartbeatKind || len(message.Payload) > node.MaxPayloadBytes {
+		t.config.Logger.Error("dropped a message with an invalid peer, kind or size",
+			"peer", to.String(), "kind", message.Kind, "payload_bytes", len(message.Payload))
+		return
+	}
+	if selected := peerLink.selectConnection(len(message.Payload)); selected == nil {
+		t.config.Metrics.AddCounter("transport_disconnected_drops", 1)
+	} else if !selected.queue.push(message) {
+		t.config.Metrics.AddCounter("transport_queue_full_drops", 1)
+	} else if !slices.Contains(t.unflushed, selected) {
+		t.unflushed = append(t.unflushed, selected)
+	}
+}
+
+// Flush starts to transmit the messages that Send has queued. It never blocks.
+func (t *Transport) Flush() {
+	for _, c := range t.unflushed {
+		t.flushConnection(c)
+	}
+	t.unflushed = slices.Delete(t.unflushed, 0, len(t.unflushed))
+}
+
+// SetIdentities replaces a peer's identities, and closes its connections under any other key.
+func (t *Transport) SetIdentities(peer node.ID, identities []protocol.Member) {
+	t.links[peer].setIdentities(identities)
+}
+
+// ListDisconnected returns the peers that are not connected, each with the latest reason.
+func (t *Transport) ListDisconnected() map[node.ID]error {
+	reasons := map[node.ID]error{}
+	for id, peerLink := range t.links {
+		if err := peerLink.getDisconnectReason(); err != nil {
+			reasons[id] = err
+		}
+	}
+	return reasons
+}

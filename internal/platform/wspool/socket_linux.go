@@ -1,0 +1,75 @@
+package wspool
+
+import (
+	"cmp"
+	"io"
+	"net"
+	"os"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+
+	"kiwara.example/kiwara/internal/platform/rawsocket"
+)
+
+// polledSocket is a non-blocking file descriptor that a poller watches.
+type polledSocket struct {
+	poller     *poller
+	descriptor int
+}
+
+// openSocket takes ownership of conn, whose events go to connection. It moves the socket to a new
+// descriptor, because the runtime's poller would wake a thread for each packet on the old one.
+func (p *poller) openSocket(conn net.Conn, connection *Connection) (socket, error) {
+	source, hasDescriptor := conn.(syscall.Conn)
+	if !hasDescriptor {
+		return newPortableSocket(conn, connection.postEvents), nil
+	}
+	defer conn.Close()
+	descriptor, err := duplicateDescriptor(source)
+	if err != nil {
+		return nil, err
+	}
+	if err := p.addSocket(descriptor, connection); err != nil {
+		unix.Close(descriptor)
+		return nil, err
+	}
+	return &polledSocket{p, descriptor}, nil
+}
+
+func duplicateDescriptor(source syscall.Conn) (duplicate int, err error) {
+	raw, err := source.SyscallConn()
+	if err != nil {
+		return 0, err
+	}
+	controlErr := raw.Control(func(descriptor uintptr) { duplicate, err = unix.FcntlInt(descriptor, unix.F_DUPFD_CLOEXEC, 0) })
+	return duplicate, cmp.Or(controlErr, os.NewSyscallError("fcntl", err))
+}
+
+func (s *polledSocket) readBytes(buffer []byte) (int, error) {
+	count, err := s.transferBytes("read", unix.SYS_READ, buffer)
+	if count == 0 && err == nil {
+		return 0, io.EOF
+	}
+	return count, err
+}
+
+func (s *polledSocket) writeBytes(data []byte) (int, error) {
+	return s.transferBytes("write", unix.SYS_WRITE, data)
+}
+
+func (s *polledSocket) transferBytes(name string, trap uintptr, buffer []byte) (int, error) {
+	switch count, errno := rawsocket.TransferOnce(trap, uintptr(s.descriptor), buffer); errno {
+	case 0:
+		return count, nil
+	case unix.EAGAIN:
+		return 0, errWouldBlock
+	default:
+		return 0, os.NewSyscallError(name, errno)
+	}
+}
+
+func (s *polledSocket) closeSocket() {
+	s.poller.removeSocket(s.descriptor)
+	unix.Close(s.descriptor)
+}

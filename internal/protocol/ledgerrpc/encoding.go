@@ -1,0 +1,62 @@
+package ledgerrpc
+
+import (
+	"encoding/binary"
+
+	"kiwara.example/kiwara/internal/protocol/codec"
+)
+
+func newDecoder(payload []byte) *codec.Decoder {
+	decoder := codec.NewDecoder(payload)
+	decoder.Version(FormatVersion)
+	return decoder
+}
+
+type identifier interface{ ~int | ~uint32 | ~uint64 }
+
+func appendIDs[ID identifier](buffer []byte, ids []ID) []byte {
+	buffer = codec.AppendCount(buffer, len(ids))
+	for _, id := range ids {
+		buffer = binary.AppendUvarint(buffer, uint64(id))
+	}
+	return buffer
+}
+
+// readIDs reads a strictly increasing list of identifiers of at most maximum.
+func readIDs[ID identifier](decoder *codec.Decoder, maximum uint64) []ID {
+	var ids []ID
+	for i := range decoder.Int(MaxQueryIDs) {
+		id := decoder.Uvarint()
+		if id > maximum || (i > 0 && ID(id) <= ids[i-1]) {
+			decoder.Failf("identifier %d at index %d is out of order or above %d", id, i, maximum)
+			return nil
+		}
+		ids = append(ids, ID(id))
+	}
+	return ids
+}
+
+func appendUvarints(buffer []byte, values ...uint64) []byte {
+	for _, value := range values {
+		buffer = binary.AppendUvarint(buffer, value)
+	}
+	return buffer
+}
+
+// AppendList appends the length of list and then each element.
+func AppendList[T any](buffer []byte, list []T, appendElement func(*T, []byte) []byte) []byte {
+	buffer = codec.AppendCount(buffer, len(list))
+	for i := range list {
+		buffer = appendElement(&list[i], buffer)
+	}
+	return buffer
+}
+
+// ReadList reads what AppendList wrote.
+func ReadList[T any](decoder *codec.Decoder, readElement func(*codec.Decoder) T) []T {
+	var list []T
+	for count := decoder.Count(1); len(list) < count && decoder.Err() == nil; {
+		list = append(list, readElement(decoder))
+	}
+	return list
+}

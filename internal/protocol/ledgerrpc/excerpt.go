@@ -1,0 +1,131 @@
+package ledgerrpc
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"slices"
+
+	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/protocol/codec"
+)
+
+// Summary is what every gateway needs to know about a slice, whichever traders it serves.
+type Summary struct {
+	OperationCount, FillCount uint32
+	// ChangesCatalog is set if an asset or an instrument was added, halted or resumed.
+	ChangesCatalog bool
+	Revocations    []Revocation
+}
+
+// Revocation names a key that a batch revoked.
+type Revocation struct {
+	Trader protocol.TraderID
+	Key    protocol.PublicKey
+}
+
+// Add makes s the summary of both slices.
+func (s *Summary) Add(other *Summary) {
+	s.OperationCount += other.OperationCount
+	s.FillCount += other.FillCount
+	s.ChangesCatalog = s.ChangesCatalog || other.ChangesCatalog
+	s.Revocations = append(s.Revocations, other.Revocations...)
+}
+
+func (s *Summary) addRecord(section *protocol.Section, kind protocol.RecordKind, payload []byte) {
+	switch kind {
+	case protocol.RecordOutcome:
+		s.OperationCount += uint32(protocol.CountOutcomeResults(payload))
+	case protocol.RecordFill:
+		s.FillCount++
+	case protocol.RecordKeyRevoked:
+		s.Revocations = append(s.Revocations, Revocation{protocol.TraderID(section.ID), protocol.ReadTraderKey(codec.NewDecoder(payload)).Key})
+	case protocol.RecordAssetRegistered, protocol.RecordInstrumentListed, protocol.RecordHaltChanged:
+		s.ChangesCatalog = true
+	}
+}
+
+// Excerpt is one gateway's part of some slices of a batch.
+type Excerpt struct {
+	Certificate   protocol.ResultCertificate
+	FilterVersion uint64
+	Slices        []SummarizedSlice
+}
+
+// SummarizedSlice holds some sections of a slice, and the Summary of all.
+type SummarizedSlice struct {
+	Shard int
+	Summary
+	Data []byte
+}
+
+// NewExcerpt returns the Excerpt with every section of bundle. In the same pass it
+// calls check, unless that is nil, for each record.
+func NewExcerpt(bundle *Bundle, check func(*protocol.Section, protocol.RecordKind, []byte) error) (*Excerpt, error) {
+	excerpt := &Excerpt{Certificate: bundle.Certificate}
+	for _, slice := range bundle.Slices {
+		var summary Summary
+		var checkErr error
+		scanErr := protocol.ScanRecords(slice.Data, func(section *protocol.Section, kind protocol.RecordKind, payload []byte) {
+			if summary.addRecord(section, kind, payload); check != nil && checkErr == nil {
+				checkErr = check(section, kind, payload)
+			}
+		})
+		if err := cmp.Or(checkErr, scanErr); err != nil {
+			return nil, fmt.Errorf("slice of shard %d in batch %d: %w", slice.Shard, bundle.Batch(), err)
+		}
+		excerpt.Slices = append(excerpt.Slices, SummarizedSlice{slice.Shard, summary, slice.Data})
+	}
+	return excerpt, nil
+}
+
+// Select returns the part of e that subscription asks for.
+func (e *Excerpt) Select(subscription *Subscription) *Excerpt {
+	selected := &Excerpt{Certificate: e.Certificate, FilterVersion: subscription.FilterVersion}
+	for _, slice := range e.Slices {
+		if slices.Contains(subscription.Shards, slice.Shard) {
+			slice.Data, _ = SelectSections(slice.Data, subscription.Filter.selectsSection)
+			selected.Slices = append(selected.Slices, slice)
+		}
+	}
+	return selected
+}
+
+// Message returns e as a message.
+func (e *Excerpt) Message() node.Message {
+	capacity := overheadBytes
+	for _, slice := range e.Slices {
+		capacity += overheadBytes + len(slice.Data)
+	}
+	payload := appendUvarints(e.Certificate.Append(append(make([]byte, 0, capacity), FormatVersion)), e.FilterVersion)
+	return node.Message{Kind: KindExcerpt, Payload: AppendList(payload, e.Slices, appendSummarizedSlice)}
+}
+
+func appendSummarizedSlice(slice *SummarizedSlice, buffer []byte) []byte {
+	buffer = appendUvarints(buffer, uint64(slice.Shard), uint64(slice.OperationCount), uint64(slice.FillCount))
+	buffer = AppendList(codec.AppendBool(buffer, slice.ChangesCatalog), slice.Revocations, func(revoked *Revocation, buffer []byte) []byte {
+		return append(appendUvarints(buffer, uint64(revoked.Trader)), revoked.Key[:]...)
+	})
+	return codec.AppendBytes(buffer, slice.Data)
+}
+
+// DecodeExcerpt decodes the payload of a KindExcerpt message.
+func DecodeExcerpt(payload []byte) (*Excerpt, error) {
+	decoder := newDecoder(payload)
+	return &Excerpt{protocol.ReadResultCertificate(decoder), decoder.Uvarint(), ReadList(decoder, readSummarizedSlice)}, decoder.Finish()
+}
+
+func readSummarizedSlice(decoder *codec.Decoder) SummarizedSlice {
+	return SummarizedSlice{
+		Shard:   decoder.Int(math.MaxUint16),
+		Summary: Summary{decoder.Uvarint32(), decoder.Uvarint32(), decoder.Bool(), ReadList(decoder, readRevocation)},
+		Data:    decoder.Bytes(math.MaxInt),
+	}
+}
+
+func readRevocation(decoder *codec.Decoder) Revocation {
+	revoked := Revocation{Trader: protocol.TraderID(decoder.Uvarint32())}
+	decoder.Fill(revoked.Key[:])
+	return revoked
+}

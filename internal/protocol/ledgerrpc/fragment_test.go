@@ -1,0 +1,79 @@
+package ledgerrpc
+
+import (
+	"bytes"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/node/nodetest"
+)
+
+type reassemblingCore struct {
+	*Fragmenter
+	received []node.Message
+}
+
+func (*reassemblingCore) Start()                         {}
+func (*reassemblingCore) HandleConnection(node.ID, bool) {}
+func (*reassemblingCore) Status() node.Status            { return node.Status{} }
+
+func (c *reassemblingCore) HandleMessage(from node.ID, message node.Message) {
+	// Every message arrives twice.
+	for range 2 {
+		if whole, isComplete := c.Reassemble(from, message); isComplete {
+			c.received = append(c.received, whole)
+		}
+	}
+}
+
+func startReassembler(cluster *nodetest.Cluster, id node.ID) *reassemblingCore {
+	core := &reassemblingCore{}
+	cluster.StartNode(id, func(environment *nodetest.Environment) node.Core {
+		core.Fragmenter = NewFragmenter(environment, 2)
+		return core
+	})
+	return core
+}
+
+func TestInterruptedTransferExpiresAndItsRepetitionArrivesOnce(t *testing.T) {
+	cluster := nodetest.NewCluster(t)
+	cores := []*reassemblingCore{startReassembler(cluster, node.Ledger(0)), startReassembler(cluster, node.Ledger(1))}
+	message := node.Message{Kind: KindBundle, Payload: make([]byte, node.MaxPayloadBytes+1)}
+	_, _ = rand.NewChaCha8([32]byte{}).Read(message.Payload)
+	packetCount := 0
+	cluster.Intercept = func(*nodetest.Packet) bool {
+		packetCount++
+		return packetCount != 2
+	}
+	for expectedCount := range 2 {
+		cores[0].Send(node.Ledger(1), message)
+		cluster.RunFor(transferTimeout + time.Second)
+		require.Equal(t, expectedCount, len(cores[1].received))
+		require.Zero(t, len(cores[0].outgoing)+len(cores[1].incoming))
+	}
+	require.Equal(t, KindBundle, cores[1].received[0].Kind)
+	require.True(t, bytes.Equal(message.Payload, cores[1].received[0].Payload))
+}
+
+func TestMessageOfAnyLengthArrivesOnceThreeMatchersHaveOfferedIt(t *testing.T) {
+	cluster := nodetest.NewCluster(t)
+	receiver := startReassembler(cluster, node.Ledger(0))
+	part := make([]byte, 1<<20+1)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(part)
+	const partCount = 257
+	for _, matcher := range []int{0, 1, 0, 1, 2} {
+		require.Zero(t, len(receiver.received)+len(receiver.incoming))
+		startReassembler(cluster, node.Matcher(matcher)).SendParts(node.Ledger(0), KindBundle, slices.Repeat([][]byte{part}, partCount)...)
+		cluster.RunFor(time.Second)
+	}
+	require.Equal(t, 1, len(receiver.received))
+	require.Equal(t, partCount*len(part), len(receiver.received[0].Payload))
+	for actual := range slices.Chunk(receiver.received[0].Payload, len(part)) {
+		require.True(t, bytes.Equal(part, actual))
+	}
+}

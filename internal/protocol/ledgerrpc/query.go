@@ -1,0 +1,199 @@
+package ledgerrpc
+
+import (
+	"encoding/binary"
+	"errors"
+	"math"
+	"slices"
+
+	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/protocol/codec"
+)
+
+// Limits on queries.
+const (
+	// MaxQueryIDs bounds each list of identifiers in a message.
+	MaxQueryIDs = 1 << 16
+	// MaxReplyRows bounds the balances or the open orders in one Reply.
+	MaxReplyRows = 1 << 18
+	// RecentHistoryBatches is the longest range of history that is read in separate queues,
+	// so that the clients of a failed gateway do not wait behind long scans.
+	RecentHistoryBatches = 64
+)
+
+// QueryKind selects the fields of a Query that are read and of a Reply that are set.
+type QueryKind uint8
+
+// The query kinds.
+const (
+	// QueryTrader returns the keys and accounts of Trader.
+	QueryTrader QueryKind = iota + 1
+	// QueryBalances returns the non-zero Balances of Accounts, which Trader must own.
+	QueryBalances
+	// QueryOpenOrders returns up to Limit of Trader's Orders, from FirstOrderID.
+	QueryOpenOrders
+	// QueryListings returns the Listings of Instruments. Without Instruments it
+	// returns all of the shard's, and on shard 0 also the Assets.
+	QueryListings
+	// QueryHistory returns, as Bundles, the sections of Traders and Instruments
+	// in some of the batches from FirstBatch to Batch.
+	QueryHistory
+	// QuerySnapshot returns the Snapshot of the whole shard, to a sibling.
+	QuerySnapshot
+	// QueryOpenOrder returns Trader's order FirstOrderID in Orders, if it is open.
+	QueryOpenOrder
+	// QueryOrderEnd is QueryHistory up to the first batch that ends an order FirstOrderID
+	// of Traders. It returns only that batch, with only the last such record.
+	QueryOrderEnd
+)
+
+// Query reads one shard as of one batch. Its lists are strictly increasing.
+type Query struct {
+	// ID is repeated in the Reply.
+	ID           uint64
+	Kind         QueryKind
+	Shard        int
+	Batch        uint64
+	Trader       protocol.TraderID
+	Traders      []protocol.TraderID
+	Accounts     []protocol.AccountID
+	Instruments  []protocol.InstrumentID
+	FirstOrderID uint64
+	Limit        int
+	FirstBatch   uint64
+	// NewestFirst scans the history from Batch down.
+	NewestFirst bool
+	// ExtraShards extends a history scan to shards that have the same hosts as Shard.
+	ExtraShards []int
+	// AllInstruments extends a history scan to every instrument.
+	AllInstruments bool
+}
+
+// BatchCount returns the number of batches from FirstBatch to Batch.
+func (q *Query) BatchCount() uint64 { return q.Batch + 1 - min(q.FirstBatch, q.Batch+1) }
+
+// GetScanBatch returns the batch that a history scan reads after offset others.
+func (q *Query) GetScanBatch(offset uint64) uint64 {
+	if q.NewestFirst {
+		return q.Batch - offset
+	}
+	return q.FirstBatch + offset
+}
+
+// SelectsSection reports whether a history scan returns section.
+func (q *Query) SelectsSection(section *protocol.Section) (found bool) {
+	switch section.Kind {
+	case protocol.SectionTrader:
+		_, found = slices.BinarySearch(q.Traders, protocol.TraderID(section.ID))
+	case protocol.SectionInstrument:
+		_, found = slices.BinarySearch(q.Instruments, protocol.InstrumentID(section.ID))
+		found = found || q.AllInstruments
+	}
+	return found
+}
+
+// Message returns q as a message.
+func (q *Query) Message() node.Message {
+	payload := append(binary.BigEndian.AppendUint64([]byte{FormatVersion}, q.ID), byte(q.Kind))
+	payload = appendUvarints(payload, uint64(q.Shard), q.Batch, uint64(q.Trader))
+	payload = appendIDs(appendIDs(appendIDs(payload, q.Traders), q.Accounts), q.Instruments)
+	payload = appendUvarints(payload, q.FirstOrderID, uint64(q.Limit), q.FirstBatch)
+	payload = appendIDs(codec.AppendBool(payload, q.NewestFirst), q.ExtraShards)
+	return node.Message{Kind: KindQuery, Payload: codec.AppendBool(payload, q.AllInstruments)}
+}
+
+// DecodeQuery decodes the payload of a KindQuery message.
+func DecodeQuery(payload []byte) (*Query, error) {
+	decoder := newDecoder(payload)
+	return &Query{
+		ID:             decoder.Uint64(),
+		Kind:           QueryKind(decoder.Uint8()),
+		Shard:          decoder.Int(math.MaxUint16),
+		Batch:          decoder.Uvarint(),
+		Trader:         protocol.TraderID(decoder.Uvarint32()),
+		Traders:        readIDs[protocol.TraderID](decoder, math.MaxUint32),
+		Accounts:       readIDs[protocol.AccountID](decoder, math.MaxUint64),
+		Instruments:    readIDs[protocol.InstrumentID](decoder, math.MaxUint32),
+		FirstOrderID:   decoder.Uvarint(),
+		Limit:          decoder.Int(MaxReplyRows),
+		FirstBatch:     decoder.Uvarint(),
+		NewestFirst:    decoder.Bool(),
+		ExtraShards:    readIDs[int](decoder, math.MaxUint16),
+		AllInstruments: decoder.Bool(),
+	}, decoder.Finish()
+}
+
+// Status is the outcome of a Query.
+type Status uint8
+
+// The statuses. Each but StatusOK stands for the error of the same name.
+const (
+	StatusOK Status = iota
+	StatusUnavailable
+	StatusNotFound
+	StatusNotOwner
+	StatusTooLarge
+)
+
+// The errors of a Query.
+var (
+	// ErrUnavailable is temporary: another replica or a later batch may answer.
+	ErrUnavailable = errors.New("no ledger replica can answer at this batch")
+	ErrNotFound    = errors.New("the trader or instrument does not exist")
+	// ErrNotOwner does not disclose whether the account exists.
+	ErrNotOwner = errors.New("an account does not belong to the trader")
+	ErrTooLarge = errors.New("the query or its result exceeds the size limit")
+)
+
+var statusErrors = [...]error{nil, ErrUnavailable, ErrNotFound, ErrNotOwner, ErrTooLarge}
+
+// Err returns the error that s stands for, or nil.
+func (s Status) Err() error { return statusErrors[s] }
+
+// Reply answers the Query with the same ID.
+type Reply struct {
+	ID     uint64
+	Status Status
+	Trader Trader
+	// Balances is in (account, asset) order.
+	Balances []Balance
+	// Orders is in client order ID order.
+	Orders   []OpenOrder
+	Assets   []protocol.Asset
+	Listings []Listing
+	// Bundles holds, in scan order, those of the first ScannedCount batches that
+	// have a requested section. Their slices are filtered and have no path.
+	Bundles      []Bundle
+	ScannedCount uint64
+	Snapshot     []byte
+}
+
+// Message returns r as a message.
+func (r *Reply) Message() node.Message {
+	payload := append(binary.BigEndian.AppendUint64([]byte{FormatVersion}, r.ID), byte(r.Status))
+	payload = r.Trader.Append(payload)
+	payload = AppendList(payload, r.Balances, (*Balance).Append)
+	payload = AppendList(payload, r.Orders, (*OpenOrder).Append)
+	payload = AppendList(payload, r.Assets, (*protocol.Asset).Append)
+	payload = AppendList(payload, r.Listings, (*Listing).Append)
+	payload = AppendList(payload, r.Bundles, (*Bundle).Append)
+	return node.Message{Kind: KindReply, Payload: codec.AppendBytes(binary.AppendUvarint(payload, r.ScannedCount), r.Snapshot)}
+}
+
+// DecodeReply decodes the payload of a KindReply message.
+func DecodeReply(payload []byte) (*Reply, error) {
+	decoder := newDecoder(payload)
+	return &Reply{
+		ID:           decoder.Uint64(),
+		Status:       Status(decoder.Int(len(statusErrors) - 1)),
+		Trader:       ReadTrader(decoder),
+		Balances:     ReadList(decoder, readBalance),
+		Orders:       ReadList(decoder, ReadOpenOrder),
+		Assets:       ReadList(decoder, protocol.ReadAsset),
+		Listings:     ReadList(decoder, ReadListing),
+		Bundles:      ReadList(decoder, readBundle),
+		ScannedCount: decoder.Uvarint(),
+		Snapshot:     decoder.Bytes(math.MaxInt),
+	}, decoder.Finish()
+}

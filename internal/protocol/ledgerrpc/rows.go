@@ -1,0 +1,117 @@
+package ledgerrpc
+
+import (
+	"cmp"
+	"encoding/binary"
+	"slices"
+
+	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/protocol/codec"
+)
+
+// AccountRange is Count consecutive accounts from First.
+type AccountRange struct {
+	First protocol.AccountID
+	Count uint32
+}
+
+// Trader holds a trader's unrevoked keys and its accounts, in increasing order.
+type Trader struct {
+	Keys     []protocol.TraderKey
+	Accounts []AccountRange
+}
+
+// HasKey reports whether key is one of t's unrevoked keys.
+func (t *Trader) HasKey(key protocol.PublicKey) bool {
+	return slices.ContainsFunc(t.Keys, func(traderKey protocol.TraderKey) bool { return traderKey.Key == key })
+}
+
+// Append appends the canonical bytes of t.
+func (t *Trader) Append(buffer []byte) []byte {
+	buffer = AppendList(buffer, t.Keys, (*protocol.TraderKey).Append)
+	return AppendList(buffer, t.Accounts, func(accounts *AccountRange, buffer []byte) []byte {
+		return appendUvarints(buffer, uint64(accounts.First), uint64(accounts.Count))
+	})
+}
+
+// ReadTrader reads what Trader.Append wrote.
+func ReadTrader(decoder *codec.Decoder) Trader {
+	readRange := func(decoder *codec.Decoder) AccountRange {
+		return AccountRange{protocol.AccountID(decoder.Uvarint()), decoder.Uvarint32()}
+	}
+	return Trader{ReadList(decoder, protocol.ReadTraderKey), ReadList(decoder, readRange)}
+}
+
+// Balance is what an account holds of an asset, reserved units included.
+type Balance struct {
+	Account protocol.AccountID
+	Asset   protocol.AssetID
+	Amount  int64
+}
+
+// CompareBalanceKeys orders balances by account, then by asset.
+func CompareBalanceKeys(a, b Balance) int {
+	return cmp.Or(cmp.Compare(a.Account, b.Account), cmp.Compare(a.Asset, b.Asset))
+}
+
+// Append appends the canonical bytes of b.
+func (b *Balance) Append(buffer []byte) []byte {
+	return binary.AppendVarint(appendUvarints(buffer, uint64(b.Account), uint64(b.Asset)), b.Amount)
+}
+
+func readBalance(decoder *codec.Decoder) Balance {
+	return Balance{protocol.AccountID(decoder.Uvarint()), protocol.AssetID(decoder.Uvarint32()), decoder.Varint()}
+}
+
+// OpenOrder is an order that is on the book.
+type OpenOrder struct {
+	protocol.Order
+	// Batch is the batch that opened the order.
+	Batch uint64
+	// Remaining is the open part of Quantity.
+	Remaining int64
+}
+
+// Append appends the canonical bytes of o.
+func (o *OpenOrder) Append(buffer []byte) []byte {
+	return appendUvarints(o.Order.Append(buffer), o.Batch, uint64(o.Remaining))
+}
+
+// ReadOpenOrder reads what OpenOrder.Append wrote.
+func ReadOpenOrder(decoder *codec.Decoder) OpenOrder {
+	return OpenOrder{protocol.ReadOrder(decoder), decoder.Uvarint(), int64(decoder.Uvarint())}
+}
+
+// MarketState is an instrument's market data as of Batch, which is 0 if there is none.
+type MarketState struct {
+	Batch uint64
+	protocol.MarketData
+}
+
+// Listing is an instrument and the state of its market.
+type Listing struct {
+	ID protocol.InstrumentID
+	protocol.Instrument
+	Halted bool
+	// Latest is from the last batch that changed the book, and Auction from the
+	// last one that traded.
+	Latest, Auction MarketState
+}
+
+// Append appends the canonical bytes of l.
+func (l *Listing) Append(buffer []byte) []byte {
+	buffer = codec.AppendBool(l.Instrument.Append(appendUvarints(buffer, uint64(l.ID))), l.Halted)
+	buffer = l.Latest.Append(appendUvarints(buffer, l.Latest.Batch))
+	return l.Auction.Append(appendUvarints(buffer, l.Auction.Batch))
+}
+
+// ReadListing reads what Listing.Append wrote.
+func ReadListing(decoder *codec.Decoder) Listing {
+	return Listing{
+		ID:         protocol.InstrumentID(decoder.Uvarint32()),
+		Instrument: protocol.ReadInstrument(decoder),
+		Halted:     decoder.Bool(),
+		Latest:     MarketState{decoder.Uvarint(), protocol.ReadMarketData(decoder)},
+		Auction:    MarketState{decoder.Uvarint(), protocol.ReadMarketData(decoder)},
+	}
+}

@@ -1,0 +1,77 @@
+package ledgerrpc
+
+import (
+	"bytes"
+	"math"
+
+	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/protocol/codec"
+)
+
+// maxIDSetBytes bounds an IDSet.
+const maxIDSetBytes = 16 << 10
+
+// IDSet is a bitmap of dense IDs. Large IDs share bits, so it may contain more than was added.
+type IDSet []byte
+
+// Add adds id, and reports whether that changed s.
+func (s *IDSet) Add(id uint32) bool {
+	if s.contains(id) {
+		return false
+	}
+	index := int(id / 8 % maxIDSetBytes)
+	*s = append(*s, make([]byte, max(0, index+1-len(*s)))...)
+	(*s)[index] |= 1 << (id % 8)
+	return true
+}
+
+func (s *IDSet) contains(id uint32) bool {
+	index := int(id / 8 % maxIDSetBytes)
+	return index < len(*s) && (*s)[index]>>(id%8)&1 == 1
+}
+
+// Filter selects at least the sections that a gateway's clients have subscribed to.
+type Filter struct {
+	Traders, Instruments IDSet
+	AllInstruments       bool
+}
+
+// Equal reports whether f and other have the same encoding.
+func (f *Filter) Equal(other *Filter) bool {
+	return bytes.Equal(f.Traders, other.Traders) && bytes.Equal(f.Instruments, other.Instruments) && f.AllInstruments == other.AllInstruments
+}
+
+func (f *Filter) selectsSection(section *protocol.Section) bool {
+	if section.Kind == protocol.SectionTrader {
+		return f.Traders.contains(section.ID)
+	}
+	return section.Kind == protocol.SectionAsset || f.AllInstruments || f.Instruments.contains(section.ID)
+}
+
+// Subscription asks a ledger node for the Excerpt of Shards under Filter.
+type Subscription struct {
+	// Batch, if not 0, asks once for that stored batch. Otherwise the message replaces
+	// the gateway's subscription, under which each batch is pushed during its sync.
+	Batch  uint64
+	Shards []int
+	// FilterVersion is repeated in each Excerpt.
+	FilterVersion uint64
+	Filter        Filter
+}
+
+// Message returns s as a message.
+func (s *Subscription) Message() node.Message {
+	payload := appendIDs(appendUvarints([]byte{FormatVersion}, s.Batch), s.Shards)
+	payload = codec.AppendBytes(codec.AppendBytes(appendUvarints(payload, s.FilterVersion), s.Filter.Traders), s.Filter.Instruments)
+	return node.Message{Kind: KindSubscription, Payload: codec.AppendBool(payload, s.Filter.AllInstruments)}
+}
+
+// DecodeSubscription decodes the payload of a KindSubscription message.
+func DecodeSubscription(payload []byte) (*Subscription, error) {
+	decoder := newDecoder(payload)
+	return &Subscription{
+		Batch: decoder.Uvarint(), Shards: readIDs[int](decoder, math.MaxUint16), FilterVersion: decoder.Uvarint(),
+		Filter: Filter{decoder.Bytes(maxIDSetBytes), decoder.Bytes(maxIDSetBytes), decoder.Bool()},
+	}, decoder.Finish()
+}

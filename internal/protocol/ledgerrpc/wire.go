@@ -1,0 +1,92 @@
+// Package ledgerrpc defines the messages that ledger nodes exchange with matchers,
+// gateways and each other, and the watermark that their progress implies.
+//
+//	ledger  -> matcher, gateway  Progress
+//	ledger  -> matcher, ledger   Fetch, answered by a Bundle
+//	matcher -> ledger            Bundles: a header, then its slices, then its signatures
+//	matcher -> ledger            Fetch of the latest certificate, answered by a Bundle
+//	ledger  -> ledger            Query for a snapshot, answered by a Reply
+//	gateway -> ledger            Subscription, Query
+//	ledger  -> gateway           Excerpt, Reply
+//
+// Every message is idempotent, and its sender repeats it until it has taken
+// effect. Decode functions accept untrusted bytes and alias their input.
+package ledgerrpc
+
+import (
+	"encoding/binary"
+	"math"
+
+	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/protocol/codec"
+)
+
+// FormatVersion is the first byte of every message and of every stored Bundle.
+const FormatVersion = 1
+
+// The message kinds. Each carries the type of the same name.
+const (
+	KindBundle = node.FirstLedgerKind + iota
+	KindProgress
+	KindFetch
+	KindSubscription
+	KindQuery
+	KindReply
+	kindFragment
+	KindExcerpt
+)
+
+// NewRandomID returns an identifier that an earlier start of the node has not used.
+func NewRandomID(environment node.Environment) uint64 {
+	var id [8]byte
+	environment.FillRandom(id[:])
+	return binary.BigEndian.Uint64(id[:])
+}
+
+// Progress announces how many batches a ledger node holds durably. The node
+// sends it to gateways after each commit, to matchers every few batches, and to
+// both as a heartbeat.
+type Progress struct {
+	// Incarnation is drawn at random at each start. DurableBatch never decreases
+	// within one incarnation.
+	Incarnation uint64
+	// DurableBatch is the last batch that is synced for all of the node's replicas.
+	DurableBatch uint64
+	// CertifiedBatch is the last batch whose certificate the node has seen. It fetches
+	// what it lacks up to there, so a push would be a duplicate.
+	CertifiedBatch uint64
+	// Subscribed asks the receiving matcher to push slices after each clear.
+	Subscribed bool
+}
+
+// Message returns p as a message.
+func (p Progress) Message() node.Message {
+	payload := binary.BigEndian.AppendUint64([]byte{FormatVersion}, p.Incarnation)
+	payload = appendUvarints(payload, p.DurableBatch, p.CertifiedBatch)
+	return node.Message{Kind: KindProgress, Payload: codec.AppendBool(payload, p.Subscribed)}
+}
+
+// DecodeProgress decodes the payload of a KindProgress message.
+func DecodeProgress(payload []byte) (Progress, error) {
+	decoder := newDecoder(payload)
+	return Progress{decoder.Uint64(), decoder.Uvarint(), decoder.Uvarint(), decoder.Bool()}, decoder.Finish()
+}
+
+// Fetch asks for the certificate of Batch and the slices of Shards. Without
+// Shards, it asks for the receiver's latest certificate if that is of Batch or
+// later. A receiver that has nothing to send stays silent.
+type Fetch struct {
+	Batch  uint64
+	Shards []int
+}
+
+// Message returns f as a message.
+func (f Fetch) Message() node.Message {
+	return node.Message{Kind: KindFetch, Payload: appendIDs(binary.AppendUvarint([]byte{FormatVersion}, f.Batch), f.Shards)}
+}
+
+// DecodeFetch decodes the payload of a KindFetch message.
+func DecodeFetch(payload []byte) (Fetch, error) {
+	decoder := newDecoder(payload)
+	return Fetch{decoder.Uvarint(), readIDs[int](decoder, math.MaxUint16)}, decoder.Finish()
+}

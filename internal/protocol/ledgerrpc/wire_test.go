@@ -1,0 +1,113 @@
+package ledgerrpc
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"kiwara.example/kiwara/internal/lab/fixture"
+	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/protocol/protocoltest"
+)
+
+type encodable interface{ Message() node.Message }
+
+func newExamples() map[string]encodable {
+	bundle := Bundle{
+		Certificate: protocol.ResultCertificate{
+			Header:     protocol.ResultHeader{Batch: 7, TimeMS: 1400, Previous: protocol.Hash{1}, SliceRoot: protocol.Hash{2}},
+			Signatures: protocol.Signatures{{Signer: 3}},
+		},
+		Slices: []Slice{{Shard: 2, Path: []protocol.Hash{{4}, {5}}, Data: protocol.AppendSliceHeader(nil)}},
+	}
+	market := MarketState{7, protocol.MarketData{Price: 100, Volume: 5, Asks: []protocol.Level{{Price: 101, Quantity: 2}}}}
+	return map[string]encodable{
+		"bundle":       &bundle,
+		"progress":     Progress{Incarnation: 0x0102030405060708, DurableBatch: 300, CertifiedBatch: 301, Subscribed: true},
+		"fragment":     fragment{transferID: 1, kind: KindBundle, totalBytes: 300, offset: 200, data: []byte{2, 3}},
+		"fetch":        Fetch{Batch: 300, Shards: []int{0, 31}},
+		"subscription": &Subscription{Batch: 3, Shards: []int{4, 5, 6}, FilterVersion: 7, Filter: Filter{IDSet{8, 9}, IDSet{10}, true}},
+		"excerpt":      &Excerpt{bundle.Certificate, 1, []SummarizedSlice{{2, Summary{3, 4, true, []Revocation{{5, protocol.PublicKey{6}}}}, []byte{7}}}},
+		"query": &Query{
+			ID: 1, Kind: QueryHistory, Shard: 2, Batch: 300, Trader: 4, Traders: []protocol.TraderID{5, 6}, Accounts: []protocol.AccountID{7},
+			Instruments: []protocol.InstrumentID{8}, FirstOrderID: 9, Limit: 10, FirstBatch: 11, NewestFirst: true, ExtraShards: []int{12},
+			AllInstruments: true,
+		},
+		"reply": &Reply{
+			ID: 1, Status: StatusNotOwner, Bundles: []Bundle{bundle}, ScannedCount: 12, Snapshot: []byte{13},
+			Trader:   Trader{Keys: []protocol.TraderKey{{TradeOnly: true}}, Accounts: []AccountRange{{First: 4, Count: 2}}},
+			Balances: []Balance{{Account: 4, Asset: 1, Amount: -3}},
+			Orders:   []OpenOrder{{Order: protocol.Order{ClientOrderID: 5, Price: 100, Quantity: 9}, Batch: 6, Remaining: 4}},
+			Assets:   []protocol.Asset{{Symbol: "USD", Decimals: 2}},
+			Listings: []Listing{{ID: 1, Instrument: protocol.Instrument{Symbol: "A-USD", Base: 1}, Halted: true, Latest: market}},
+		},
+	}
+}
+
+func decodeMessage(message node.Message) (encodable, error) {
+	switch message.Kind {
+	case KindBundle:
+		return DecodeBundle(message.Payload)
+	case KindProgress:
+		return DecodeProgress(message.Payload)
+	case KindFetch:
+		return DecodeFetch(message.Payload)
+	case KindSubscription:
+		return DecodeSubscription(message.Payload)
+	case KindExcerpt:
+		return DecodeExcerpt(message.Payload)
+	case kindFragment:
+		return decodeFragment(message.Payload)
+	case KindQuery:
+		return DecodeQuery(message.Payload)
+	default:
+		return DecodeReply(message.Payload)
+	}
+}
+
+func TestMessagesMatchFixturesAndRejectTruncation(t *testing.T) {
+	for name, example := range newExamples() {
+		message := example.Message()
+		fixture.CheckBytes(t, name, message.Payload)
+		decoded, err := decodeMessage(message)
+		require.NoError(t, err)
+		require.Equal(t, example, decoded)
+		for length := range message.Payload {
+			_, err := decodeMessage(node.Message{Kind: message.Kind, Payload: message.Payload[:length]})
+			require.Error(t, err, "%s truncated to %d bytes", name, length)
+		}
+	}
+}
+
+func FuzzDecodeMessage(f *testing.F) {
+	for _, example := range newExamples() {
+		f.Add(uint8(example.Message().Kind), example.Message().Payload)
+	}
+	f.Fuzz(func(t *testing.T, kind uint8, payload []byte) {
+		if decoded, err := decodeMessage(node.Message{Kind: node.Kind(kind), Payload: payload}); err == nil {
+			require.Equal(t, payload, decoded.Message().Payload)
+		}
+	})
+}
+
+func TestWatermarkNeedsAMajorityOfCurrentReplicas(t *testing.T) {
+	watermark := NewWatermark(protocoltest.NewFixtureNetwork())
+	for _, step := range []struct {
+		description   string
+		ledger        int
+		progress      Progress
+		expectedBatch uint64
+	}{
+		{"one replica is no majority", 0, Progress{Incarnation: 1, DurableBatch: 5}, 0},
+		{"the second highest counts", 1, Progress{Incarnation: 1, DurableBatch: 3}, 3},
+		{"a reordered announcement is ignored", 0, Progress{Incarnation: 1, DurableBatch: 2}, 3},
+		{"the first replica still counts", 2, Progress{Incarnation: 1, DurableBatch: 4}, 4},
+		{"a wipe does not lower the watermark", 0, Progress{Incarnation: 2}, 4},
+		{"the wiped replica no longer counts", 1, Progress{Incarnation: 1, DurableBatch: 5}, 4},
+	} {
+		previousBatch := watermark.Batch()
+		require.Equal(t, step.expectedBatch > previousBatch, watermark.Update(step.ledger, step.progress), step.description)
+		require.Equal(t, step.expectedBatch, watermark.Batch(), step.description)
+	}
+}

@@ -1,0 +1,114 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"encoding/csv"
+	"errors"
+	"math"
+	"os"
+	"slices"
+
+	"kiwara.example/kiwara/client"
+	"kiwara.example/kiwara/internal/protocol"
+)
+
+// visitHistory calls visit for each selected record up to the batch of the catalog, until it returns false.
+func (s *session) visitHistory(ctx context.Context, query client.HistoryQuery, visit func(*client.Settlement, *client.Record) bool) error {
+	query.Trader, query.LastBatch = s.trader, min(cmp.Or(query.LastBatch, math.MaxUint64), s.catalog.Batch)
+	if reportBatch(query.LastBatch); query.LastBatch < max(query.FirstBatch, 1) {
+		return nil
+	}
+	for settlement, err := range s.ReadHistory(ctx, query) {
+		if err != nil {
+			return err
+		}
+		for _, records := range settlement.Traders {
+			for record := range records.All() {
+				if slices.Contains(query.Kinds, record.Kind) && !visit(settlement, record) {
+					return nil
+				}
+			}
+		}
+	}
+	return nil
+}
+
+var fillColumns = []string{"time", "batch", "account", "order", "symbol", "side", "quantity", "price", "fee"}
+
+func (s *session) formatFill(settlement *client.Settlement, fill *client.Fill) []any {
+	instrument := s.catalog.Instruments[fill.Instrument]
+	return []any{
+		formatTime(settlement.TimeMS), settlement.Batch, fill.Account, orderID(fill.ClientOrderID), instrument.Symbol, fill.Side,
+		instrument.FormatQuantity(fill.Quantity), instrument.FormatPrice(fill.Price), s.catalog.Assets[instrument.Quote].FormatAmount(fill.Fee),
+	}
+}
+
+// FillsCommand is `kiwara fills`.
+type FillsCommand struct {
+	Limit int `default:"20" help:"The number of fills to show."`
+	traderFlags
+}
+
+// Run prints the latest fills.
+func (c *FillsCommand) Run(ctx context.Context) error {
+	if err := protocol.CheckRange("--limit", c.Limit, 1, math.MaxInt32); err != nil {
+		return err
+	}
+	return c.runTraderSession(ctx, func(ctx context.Context, s *session) error {
+		fills := newTable(fillColumns...)
+		query := client.HistoryQuery{NewestFirst: true, Kinds: []client.RecordKind{client.RecordFill}}
+		if err := s.visitHistory(ctx, query, func(settlement *client.Settlement, record *client.Record) bool {
+			fills.addRow(s.formatFill(settlement, &record.Fill)...)
+			return len(fills.rows) < c.Limit
+		}); err != nil {
+			return err
+		}
+		return c.printTable(fills)
+	})
+}
+
+// statementColumns extends fillColumns, so that a fill's row starts with formatFill.
+var statementColumns = slices.Concat(fillColumns, []string{"type", "asset", "change", "balance"})
+
+func (s *session) formatStatementRow(settlement *client.Settlement, record *client.Record) []any {
+	if record.Kind == client.RecordFill {
+		return append(s.formatFill(settlement, &record.Fill), record.Kind, nil, nil, nil)
+	}
+	posting, asset := record.Posting, s.catalog.Assets[record.Posting.Asset]
+	row := make([]any, len(fillColumns))
+	copy(row, []any{formatTime(settlement.TimeMS), settlement.Batch, posting.Account})
+	return append(row, record.Kind, asset.Symbol, asset.FormatAmount(posting.Delta), asset.FormatAmount(posting.Balance))
+}
+
+// StatementCommand is `kiwara statement`.
+type StatementCommand struct {
+	FirstBatch uint64 `placeholder:"N" help:"Default: the first batch."`
+	LastBatch  uint64 `placeholder:"N" help:"Default: the latest settled batch."`
+	traderFlags
+}
+
+// Run streams the fills and balance changes as CSV, or as one JSON object per line.
+func (c *StatementCommand) Run(ctx context.Context) error {
+	if err := protocol.CheckRange("--first-batch", c.FirstBatch, 0, cmp.Or(c.LastBatch, math.MaxUint64)); err != nil {
+		return err
+	}
+	return c.runTraderSession(ctx, func(_ context.Context, s *session) error {
+		writer := csv.NewWriter(os.Stdout)
+		var writeErr error
+		if !c.JSON {
+			writeErr = writer.Write(statementColumns)
+		}
+		query := client.HistoryQuery{FirstBatch: c.FirstBatch, LastBatch: c.LastBatch, Kinds: []client.RecordKind{client.RecordFill, client.RecordPosting}}
+		err := s.visitHistory(ctx, query, func(settlement *client.Settlement, record *client.Record) bool {
+			if row := s.formatStatementRow(settlement, record); c.JSON {
+				writeErr = c.printRow(statementColumns, row...)
+			} else {
+				writeErr = writer.Write(formatCells(row, ""))
+			}
+			return writeErr == nil
+		})
+		writer.Flush()
+		return errors.Join(err, writeErr, writer.Error())
+	})
+}

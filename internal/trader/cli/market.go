@@ -1,0 +1,177 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/alecthomas/kong"
+
+	"kiwara.example/kiwara/client"
+	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
+)
+
+// MarketCommand is `kiwara market`.
+type MarketCommand struct {
+	List   listMarketsCommand  `cmd:"" help:"List the markets with their lot and tick sizes."`
+	Depth  depthCommand        `cmd:"" help:"Show a market's best price levels."`
+	Watch  watchCommand        `cmd:"" help:"Print a market's state, then one line for each batch that changes it."`
+	Create createMarketCommand `cmd:"" help:"Administrator: list a new instrument."`
+	Halt   haltCommand         `cmd:"" help:"Administrator: stop accepting orders in a market."`
+	Resume haltCommand         `cmd:"" help:"Administrator: end a halt."`
+}
+
+type listMarketsCommand struct{ publicFlags }
+
+func (c *listMarketsCommand) Run(ctx context.Context) error {
+	return c.runSession(ctx, func(_ context.Context, s *session) error {
+		markets := newTable("symbol", "id", "base", "quote", "lot_size", "tick_size", "fee_ppm", "halted")
+		for _, instrument := range s.catalog.Instruments {
+			markets.addRow(instrument.Symbol, instrument.ID, s.catalog.Assets[instrument.Base].Symbol, s.catalog.Assets[instrument.Quote].Symbol,
+				instrument.FormatQuantity(1), instrument.FormatPrice(1), instrument.FeeRatePPM, instrument.Halted)
+		}
+		return c.printState(markets, s.catalog.Batch)
+	})
+}
+
+// marketFlags serve the commands that read one market.
+type marketFlags struct {
+	Symbol string `arg:"" help:"The market, such as ACME-USD."`
+	publicFlags
+}
+
+func (f *marketFlags) readMarket(ctx context.Context, run func(*session, *client.Instrument, *kiwarav1.Market) error) error {
+	return f.runSession(ctx, func(ctx context.Context, s *session) error {
+		instrument, err := s.catalog.FindInstrument(f.Symbol)
+		if err != nil {
+			return err
+		}
+		market, err := s.GetMarket(ctx, instrument.ID)
+		if err != nil {
+			return err
+		}
+		return run(s, instrument, market)
+	})
+}
+
+type depthCommand struct{ marketFlags }
+
+func (c *depthCommand) Run(ctx context.Context) error {
+	return c.readMarket(ctx, func(_ *session, instrument *client.Instrument, market *kiwarav1.Market) error {
+		levels := newTable("side", "price", "quantity")
+		for _, level := range slices.Backward(market.Data.GetAsks()) {
+			levels.addRow(client.Sell, instrument.FormatPrice(level.Price), instrument.FormatQuantity(level.Quantity))
+		}
+		for _, level := range market.Data.GetBids() {
+			levels.addRow(client.Buy, instrument.FormatPrice(level.Price), instrument.FormatQuantity(level.Quantity))
+		}
+		return c.printState(levels, market.Batch)
+	})
+}
+
+var watchColumns = []string{"batch", "price", "volume", "imbalance", "bid", "ask"}
+
+type watchCommand struct {
+	Count uint `placeholder:"N" help:"Stop after this many lines. Default: run until Ctrl-C."`
+	marketFlags
+}
+
+func (c *watchCommand) Run(ctx context.Context) error {
+	return c.readMarket(ctx, func(s *session, instrument *client.Instrument, market *kiwarav1.Market) error {
+		if !c.JSON {
+			fmt.Println(alignCells(newTable(watchColumns...).formatHeadings()))
+		}
+		// The volume of the latest market data may belong to an earlier batch.
+		state := &kiwarav1.MarketData{Price: market.Data.GetPrice(), Bids: market.Data.GetBids(), Asks: market.Data.GetAsks()}
+		if err := c.printUpdate(instrument, market.Batch, state); err != nil || c.Count == 1 {
+			return err
+		}
+		if err := c.printChanges(ctx, s, instrument, market.Batch); ctx.Err() == nil {
+			return err
+		}
+		return nil
+	})
+}
+
+func (c *watchCommand) printChanges(ctx context.Context, s *session, instrument *client.Instrument, afterBatch uint64) error {
+	lineCount := uint(1)
+	for batch, err := range s.WatchMarkets(ctx, client.MarketQuery{Instruments: []client.InstrumentID{instrument.ID}, AfterBatch: &afterBatch}) {
+		if err != nil {
+			return err
+		}
+		if len(batch.Markets) == 0 || batch.Markets[0].Data == nil {
+			continue
+		}
+		lineCount++
+		if err := c.printUpdate(instrument, batch.Batch, batch.Markets[0].Data); err != nil || lineCount == c.Count {
+			return err
+		}
+	}
+	return nil
+}
+
+func (c *watchCommand) printUpdate(instrument *client.Instrument, batch uint64, data *kiwarav1.MarketData) error {
+	var price, bid, ask any
+	if data.Price > 0 {
+		price = instrument.FormatPrice(data.Price)
+	}
+	if len(data.Bids) > 0 {
+		bid = instrument.FormatPrice(data.Bids[0].Price)
+	}
+	if len(data.Asks) > 0 {
+		ask = instrument.FormatPrice(data.Asks[0].Price)
+	}
+	row := []any{batch, price, instrument.FormatQuantity(data.Volume), instrument.FormatQuantity(data.Imbalance), bid, ask}
+	if c.JSON {
+		return c.printRow(watchColumns, row...)
+	}
+	_, err := fmt.Println(alignCells(formatCells(row, "-")))
+	return err
+}
+
+// alignCells uses a fixed width, because a stream's later rows are not known.
+func alignCells(cells []string) string {
+	for i, cell := range cells {
+		cells[i] = fmt.Sprintf("%11s", cell)
+	}
+	return strings.Join(cells, " ")
+}
+
+type createMarketCommand struct {
+	Symbol    string `arg:"" help:"The new market's symbol."`
+	Base      string `required:"" placeholder:"ASSET" help:"The asset that is traded."`
+	Quote     string `required:"" placeholder:"ASSET" help:"The asset that prices are in."`
+	LotSize   string `required:"" placeholder:"AMOUNT" help:"The amount of the base asset in one lot."`
+	TickValue string `required:"" placeholder:"AMOUNT" help:"The amount of the quote asset that one lot costs at one tick: the tick size times the lot size."`
+	FeePPM    uint32 `placeholder:"N" help:"Each side's fee in millionths of the notional. Default: 0."`
+	submitFlags
+}
+
+func (c *createMarketCommand) Run(ctx context.Context) error {
+	return c.runOperation(ctx, func(_ context.Context, s *session) (client.Operation, error) {
+		base, lotUnits, lotErr := (&amountArguments{c.Base, c.LotSize}).parseAmount(s)
+		quote, tickUnits, tickErr := (&amountArguments{c.Quote, c.TickValue}).parseAmount(s)
+		if err := errors.Join(lotErr, tickErr); err != nil {
+			return client.Operation{}, err
+		}
+		definition := client.InstrumentDefinition{Symbol: c.Symbol, Base: base, Quote: quote, LotUnits: lotUnits, TickUnits: tickUnits, FeeRatePPM: c.FeePPM}
+		return client.NewListInstrument(definition), definition.Validate(len(s.catalog.Assets))
+	})
+}
+
+type haltCommand struct {
+	Symbol string `arg:"" help:"The market, such as ACME-USD."`
+	submitFlags
+}
+
+func (c *haltCommand) Run(ctx context.Context, parsed *kong.Context) error {
+	return c.runOperation(ctx, func(_ context.Context, s *session) (client.Operation, error) {
+		instrument, err := s.catalog.FindInstrument(c.Symbol)
+		if err != nil {
+			return client.Operation{}, err
+		}
+		return client.NewSetHalt(instrument.ID, parsed.Selected().Name == "halt"), nil
+	})
+}

@@ -1,0 +1,110 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+
+	"kiwara.example/kiwara/client"
+	"kiwara.example/kiwara/internal/protocol"
+	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
+)
+
+type orderStatusCommand struct {
+	ID uint64 `arg:"" help:"The client order ID."`
+	traderFlags
+}
+
+func (c *orderStatusCommand) Run(ctx context.Context) error {
+	return c.runTraderSession(ctx, func(ctx context.Context, s *session) error {
+		status, err := s.GetOrderStatus(ctx, s.trader, c.ID)
+		if err != nil {
+			return err
+		}
+		if status.State == kiwarav1.OrderState_ORDER_STATE_UNKNOWN {
+			return fmt.Errorf("trader %d has no order %d as of batch %d", s.trader, c.ID, status.Batch)
+		}
+		if err := s.refreshCatalog(ctx, status.Batch); err != nil {
+			return err
+		}
+		var reason, symbol, filled, unfilled any
+		if status.State == kiwarav1.OrderState_ORDER_STATE_REJECTED {
+			reason = client.ResultCode(status.RejectCode)
+		}
+		// A replacement that lost to a fill is rejected under the ID of the order that filled.
+		if reason == nil || reason == protocol.ResultUnknownOrder {
+			execution, err := s.readExecution(ctx, c.ID, status)
+			if err != nil {
+				return err
+			}
+			if execution.isComplete {
+				instrument := s.catalog.Instruments[execution.instrument]
+				symbol, filled, unfilled = instrument.Symbol, instrument.FormatQuantity(execution.filledLots), instrument.FormatQuantity(status.Remaining)
+			}
+		}
+		return c.printRow([]string{"order", "state", "since_batch", "reason", "symbol", "filled", "unfilled", "batch"},
+			orderID(c.ID), describeState(status), status.StateBatch, reason, symbol, filled, unfilled, status.Batch)
+	})
+}
+
+// execution sums the fills of an order and of the orders that it replaced under the same ID.
+type execution struct {
+	instrument client.InstrumentID
+	filledLots int64
+	// isComplete is set once the first of those orders is found.
+	isComplete bool
+}
+
+// addBatch takes one batch's records of the order ID. Batches must arrive newest first.
+func (e *execution) addBatch(records []client.Record) {
+	for i, record := range slices.Backward(records) {
+		if record.Kind == client.RecordFill {
+			e.filledLots += record.Fill.Quantity
+		}
+		isReplacement := i > 0 && records[i-1].Kind == client.RecordOrderClosed && records[i-1].Closure.Reason == protocol.CloseReplaced
+		if record.Kind == client.RecordOrderOpened && !isReplacement {
+			e.instrument, e.isComplete = record.Order.Instrument, true
+			return
+		}
+	}
+}
+
+func (s *session) readExecution(ctx context.Context, id uint64, status *kiwarav1.OrderStatus) (result execution, err error) {
+	query := client.HistoryQuery{
+		Trader: s.trader, LastBatch: status.StateBatch, NewestFirst: true,
+		Kinds: []client.RecordKind{client.RecordOrderOpened, client.RecordOrderClosed, client.RecordFill},
+	}
+	if status.Order != nil {
+		query.LastBatch = status.Batch
+	}
+	for settlement, err := range s.ReadHistory(ctx, query) {
+		if err != nil {
+			return result, err
+		}
+		if result.addBatch(selectOrderRecords(settlement, id)); result.isComplete {
+			break
+		}
+	}
+	return result, nil
+}
+
+func selectOrderRecords(settlement *client.Settlement, id uint64) (selected []client.Record) {
+	for _, records := range settlement.Traders {
+		for record := range records.All() {
+			if record.Kind == client.RecordOrderOpened && record.Order.ClientOrderID == id ||
+				record.Kind == client.RecordOrderClosed && record.Closure.ClientOrderID == id ||
+				record.Kind == client.RecordFill && record.Fill.ClientOrderID == id {
+				selected = append(selected, *record)
+			}
+		}
+	}
+	return selected
+}
+
+func describeState(status *kiwarav1.OrderStatus) string {
+	if status.State == kiwarav1.OrderState_ORDER_STATE_CLOSED {
+		return protocol.CloseReason(status.CloseReason).String()
+	}
+	return strings.ToLower(strings.TrimPrefix(status.State.String(), "ORDER_STATE_"))
+}

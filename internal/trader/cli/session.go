@@ -1,0 +1,176 @@
+// Package cli implements the commands of traders, issuers and the administrator on the public Go SDK. Each
+// exported type is a kong command. Results go to stdout as a table or as JSON, and progress goes to stderr. Prices,
+// quantities and amounts are decimal strings.
+package cli
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"os"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"kiwara.example/kiwara/client"
+	"kiwara.example/kiwara/internal/platform/jsonfile"
+)
+
+// networkFlags serve commands that need no connection.
+type networkFlags struct {
+	Network string `required:"" env:"KIWARA_NETWORK" placeholder:"FILE" help:"The network file that the operators publish."`
+	outputFlags
+}
+
+// publicFlags serve commands that read public data.
+type publicFlags struct {
+	networkFlags
+	Timeout time.Duration `default:"30s" help:"Limit on connecting, and on waiting for a reply or for settlement."`
+}
+
+// traderFlags serve commands that read a trader's data.
+type traderFlags struct {
+	publicFlags
+	Trader client.TraderID `required:"" env:"KIWARA_TRADER" placeholder:"ID" help:"Your trader ID."`
+	Key    string          `required:"" env:"KIWARA_KEY" placeholder:"FILE" help:"Your private key file."`
+}
+
+// submitFlags serve commands that send an envelope.
+type submitFlags struct {
+	traderFlags
+	SaveAcknowledgment string `placeholder:"FILE" help:"Write the matchers' acknowledgment to this file, which must not exist."`
+}
+
+// session is one command's connection.
+type session struct {
+	*client.Client
+	catalog *client.Catalog
+	trader  client.TraderID
+}
+
+// sessionFunc is the body of a command. ctx ends at --timeout; a command that streams uses its own context instead.
+type sessionFunc func(ctx context.Context, s *session) error
+
+func (f *publicFlags) runSession(ctx context.Context, run sessionFunc) error {
+	return f.runSessionAs(ctx, nil, run)
+}
+
+// runSessionAs runs queries while it reads the catalog, which they must not use, and then calls run.
+func (f *publicFlags) runSessionAs(ctx context.Context, traders []client.Trader, run sessionFunc, queries ...sessionFunc) error {
+	if f.Timeout <= 0 {
+		return fmt.Errorf("--timeout is %s, expected a positive duration", f.Timeout)
+	}
+	network, err := client.ReadNetwork(f.Network)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, f.Timeout)
+	defer cancel()
+	s := &session{}
+	if s.Client, err = client.Dial(ctx, client.Config{Network: network, Traders: traders}); err != nil {
+		return err
+	}
+	defer s.Close()
+	if len(traders) > 0 {
+		s.trader = traders[0].ID
+	}
+	var concurrent errgroup.Group
+	for _, query := range queries {
+		concurrent.Go(func() error { return query(ctx, s) })
+	}
+	s.catalog, err = s.GetCatalog(ctx)
+	if err := cmp.Or(err, concurrent.Wait()); err != nil {
+		return err
+	}
+	return run(ctx, s)
+}
+
+func (f *traderFlags) runTraderSession(ctx context.Context, run sessionFunc, queries ...sessionFunc) error {
+	key, err := client.ReadKey(f.Key)
+	if err != nil {
+		return err
+	}
+	return f.runSessionAs(ctx, []client.Trader{{ID: f.Trader, Key: key}}, run, queries...)
+}
+
+// executeOperations sends operations in one envelope, and prints its progress until it has settled.
+func (f *submitFlags) executeOperations(ctx context.Context, s *session, operations ...client.Operation) (*client.Result, error) {
+	if f.SaveAcknowledgment != "" {
+		release, err := reserveFile(f.SaveAcknowledgment)
+		if err != nil {
+			return nil, fmt.Errorf("nothing was sent: --save-acknowledgment: %w", err)
+		}
+		defer release()
+	}
+	submission, err := s.Submit(s.trader, operations...)
+	if err != nil {
+		return nil, err
+	}
+	// Without an acknowledgment, WaitSettled reports the reason.
+	var saveErr error
+	if acknowledgment, err := submission.WaitAcknowledged(ctx); err == nil {
+		fmt.Fprintf(os.Stderr, "acknowledged in batch %d\nrevealed\n", acknowledgment.Batch)
+		if f.SaveAcknowledgment != "" {
+			saveErr = jsonfile.Write(f.SaveAcknowledgment, acknowledgment)
+		}
+	}
+	result, err := submission.WaitSettled(ctx)
+	if err != nil {
+		return result, err
+	}
+	fmt.Fprintf(os.Stderr, "settled in batch %d\n", result.Batch)
+	if saveErr != nil {
+		return nil, fmt.Errorf("the operation took effect, but --save-acknowledgment failed: %w", saveErr)
+	}
+	return result, nil
+}
+
+// runOperation executes the operation that build returns, and prints its batch and the IDs that it assigned.
+func (f *submitFlags) runOperation(ctx context.Context, build func(context.Context, *session) (client.Operation, error)) error {
+	return f.runTraderSession(ctx, func(ctx context.Context, s *session) error {
+		operation, err := build(ctx, s)
+		if err != nil {
+			return err
+		}
+		result, err := f.executeOperations(ctx, s, operation)
+		if err != nil {
+			return err
+		}
+		columns, values := []string{"operation", "result", "batch"}, []any{operation.Kind, result.Codes[0], result.Batch}
+		for _, creation := range result.Creations {
+			if columns, values = append(columns, "id"), append(values, creation.ID); creation.Account != 0 {
+				columns, values = append(columns, "account"), append(values, creation.Account)
+			}
+		}
+		return f.printRow(columns, values...)
+	})
+}
+
+// runFixedOperation is runOperation for an operation that needs no query.
+func (f *submitFlags) runFixedOperation(ctx context.Context, operation client.Operation) error {
+	return f.runOperation(ctx, func(context.Context, *session) (client.Operation, error) { return operation, nil })
+}
+
+// resolveAccount returns *account, or the trader's first account if account is nil.
+func (s *session) resolveAccount(ctx context.Context, account *client.AccountID) (client.AccountID, error) {
+	if account != nil {
+		return *account, nil
+	}
+	trader, err := s.GetTrader(ctx, s.trader)
+	if err != nil {
+		return 0, err
+	}
+	if len(trader.Accounts) == 0 {
+		return 0, fmt.Errorf("trader %d has no account as of batch %d", s.trader, trader.Batch)
+	}
+	return client.AccountID(trader.Accounts[0].First), nil
+}
+
+// refreshCatalog makes the catalog cover every asset and instrument that a reply of batch can name.
+func (s *session) refreshCatalog(ctx context.Context, batch uint64) (err error) {
+	// A registration takes effect in the batch after its own.
+	if batch > s.catalog.Batch+1 {
+		s.catalog, err = s.GetCatalog(ctx)
+	}
+	return err
+}

@@ -1,0 +1,128 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"kiwara.example/kiwara/client"
+	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
+)
+
+// TraderCommand is `kiwara trader`.
+type TraderCommand struct {
+	Accounts      listAccountsCommand   `cmd:"" help:"List your accounts."`
+	CreateAccount createAccountCommand  `cmd:"" help:"Create a sub-account."`
+	Keys          listKeysCommand       `cmd:"" help:"List your keys."`
+	AddKey        addKeyCommand         `cmd:"" help:"Register another key."`
+	RevokeKey     revokeKeyCommand      `cmd:"" help:"Revoke a key."`
+	Register      registerTraderCommand `cmd:"" help:"Administrator: create a trader with one account."`
+}
+
+// BalancesCommand is `kiwara balances`.
+type BalancesCommand struct {
+	Account []client.AccountID `placeholder:"ID" help:"Default: all of your accounts."`
+	traderFlags
+}
+
+// Run prints the non-zero balances, reserved funds included. Each read names its batch.
+func (c *BalancesCommand) Run(ctx context.Context) error {
+	return c.runTraderSession(ctx, func(ctx context.Context, s *session) (err error) {
+		accounts := c.Account
+		if len(accounts) == 0 {
+			if accounts, _, err = s.listAccounts(ctx); err != nil {
+				return err
+			}
+		}
+		balances := newTable("account", "asset", "balance", "batch")
+		for page := range slices.Chunk(accounts, kiwarav1.MaxBalanceAccounts) {
+			reply, err := s.GetBalances(ctx, s.trader, page...)
+			if err != nil {
+				return err
+			}
+			if err := s.refreshCatalog(ctx, reply.Batch); err != nil {
+				return err
+			}
+			reportBatch(reply.Batch)
+			for _, balance := range reply.Balances {
+				asset := s.catalog.Assets[balance.Asset]
+				balances.addRow(balance.Account, asset.Symbol, asset.FormatAmount(balance.Amount), reply.Batch)
+			}
+		}
+		return c.printTable(balances)
+	})
+}
+
+func (s *session) listAccounts(ctx context.Context) (accounts []client.AccountID, batch uint64, err error) {
+	trader, err := s.GetTrader(ctx, s.trader)
+	for _, accountRange := range trader.GetAccounts() {
+		for offset := range accountRange.Count {
+			accounts = append(accounts, client.AccountID(accountRange.First+offset))
+		}
+	}
+	return accounts, trader.GetBatch(), err
+}
+
+type listAccountsCommand struct{ traderFlags }
+
+func (c *listAccountsCommand) Run(ctx context.Context) error {
+	return c.runTraderSession(ctx, func(ctx context.Context, s *session) error {
+		ids, batch, err := s.listAccounts(ctx)
+		if err != nil {
+			return err
+		}
+		accounts := newTable("account")
+		for _, id := range ids {
+			accounts.addRow(id)
+		}
+		return c.printState(accounts, batch)
+	})
+}
+
+type createAccountCommand struct{ submitFlags }
+
+func (c *createAccountCommand) Run(ctx context.Context) error {
+	return c.runFixedOperation(ctx, client.NewCreateAccount())
+}
+
+type listKeysCommand struct{ traderFlags }
+
+func (c *listKeysCommand) Run(ctx context.Context) error {
+	return c.runTraderSession(ctx, func(ctx context.Context, s *session) error {
+		trader, err := s.GetTrader(ctx, s.trader)
+		if err != nil {
+			return err
+		}
+		keys := newTable("public_key", "trade_only")
+		for _, key := range trader.Keys {
+			keys.addRow(fmt.Sprintf("%x", key.Key), key.TradeOnly)
+		}
+		return c.printState(keys, trader.Batch)
+	})
+}
+
+type publicKeyFlags struct {
+	PublicKey client.PublicKey `arg:"" help:"64 hexadecimal digits, as printed by 'kiwara key generate'."`
+	submitFlags
+}
+
+type addKeyCommand struct {
+	TradeOnly bool `help:"Allow the key to place and cancel orders, but not to move assets or change keys."`
+	publicKeyFlags
+}
+
+func (c *addKeyCommand) Run(ctx context.Context) error {
+	return c.runFixedOperation(ctx, client.NewAddKey(c.PublicKey, c.TradeOnly))
+}
+
+type revokeKeyCommand struct{ publicKeyFlags }
+
+func (c *revokeKeyCommand) Run(ctx context.Context) error {
+	return c.runFixedOperation(ctx, client.NewRevokeKey(c.PublicKey))
+}
+
+type registerTraderCommand struct{ publicKeyFlags }
+
+func (c *registerTraderCommand) Run(ctx context.Context) error {
+	return c.runFixedOperation(ctx, client.NewRegisterTrader(c.PublicKey))
+}

@@ -1,0 +1,112 @@
+package clientcore
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+	"time"
+
+	"kiwara.example/kiwara/internal/crypto/signature"
+	"kiwara.example/kiwara/internal/protocol"
+	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
+)
+
+const (
+	defaultBundleInterval       = 5 * time.Millisecond
+	defaultStallTimeout         = 1500 * time.Millisecond
+	defaultMaxPendingOperations = 1 << 20
+	// expiryMarginBatches covers the 10 batches that an idle stream may skip, and one failover.
+	expiryMarginBatches = 15
+)
+
+// Trader is a trader that a client acts for, with one of its registered keys.
+type Trader struct {
+	ID  protocol.TraderID
+	Key *signature.PrivateKey
+}
+
+// Config configures a client. Only Network is required.
+type Config struct {
+	Network *protocol.Network
+	// Traders share the connection. Without traders a client reads public data only.
+	Traders []Trader
+	// Gateways lists the indexes of the gateways to use, in failover order. The default is all of
+	// them, in random order. A client that loses another gateway tries the first one again.
+	Gateways []int
+	// AfterBatch resumes OnSettlement after this batch. The default is the latest settled batch.
+	AfterBatch *uint64
+
+	// OnEnvelope is called exactly once for each envelope, when its Status is final.
+	OnEnvelope func(*Envelope)
+	// OnSettlement is called in strictly increasing batch order, after the OnEnvelope calls that the
+	// batch caused. Batches without a record of Traders may be skipped.
+	OnSettlement func(*Settlement)
+	// OnConnection reports that gateway is ready (err is nil) or that its connection failed.
+	OnConnection func(gateway int, err error)
+
+	// BundleInterval is the minimum time between two seals. An operation on an idle client is sent
+	// at once. A busy client also holds operations while its acknowledgments show that the next cut
+	// is far away. The default is 5 ms; a negative value disables both.
+	BundleInterval time.Duration
+	// MaxOperationsPerEnvelope defaults to the protocol's limit of 1,024.
+	MaxOperationsPerEnvelope int
+	// MaxPendingOperations bounds the operations without a final status. The default is 2^20.
+	MaxPendingOperations int
+	// ExpiryBatches is the distance from the last known cut to an envelope's expiry. The default
+	// is 15 more than the network's max_unsettled_batches.
+	ExpiryBatches uint64
+	// StallTimeout is how long a gateway may be silent while work is pending. The default is 1.5 s.
+	StallTimeout time.Duration
+
+	Hooks Hooks
+}
+
+// Hooks let a load generator or a test act as a misbehaving trader.
+type Hooks struct {
+	// Intercept chooses the Fault of a sealed envelope before it is sent. It must not call the client.
+	Intercept func(*Envelope) Fault
+	// OnVerdict reports each verified verdict, including those of retries and forwarded envelopes.
+	OnVerdict func(envelopeID protocol.Hash, verdict protocol.Verdict)
+	// OnAcknowledgments reports each verified message of verdicts, for AcceptAcknowledgments of
+	// the client that sealed a forwarded envelope.
+	OnAcknowledgments func(*kiwarav1.Acknowledgments)
+	// ForwardOnly authenticates Traders without subscribing to their records. The client can then
+	// forward their envelopes and cannot submit operations.
+	ForwardOnly bool
+}
+
+// Fault is a deliberate deviation from the protocol. The zero value is none.
+type Fault struct {
+	WithholdReveal   bool
+	CorruptSignature bool
+	CorruptReveal    bool
+	RevealDelay      time.Duration
+}
+
+func (c *Config) applyDefaults(environment Environment) {
+	parameters := &c.Network.Parameters
+	c.BundleInterval = cmp.Or(c.BundleInterval, defaultBundleInterval)
+	c.MaxOperationsPerEnvelope = cmp.Or(c.MaxOperationsPerEnvelope, protocol.MaxBodyOperations)
+	c.MaxPendingOperations = cmp.Or(c.MaxPendingOperations, defaultMaxPendingOperations)
+	c.ExpiryBatches = cmp.Or(c.ExpiryBatches, min(parameters.MaxUnsettledBatches+expiryMarginBatches, parameters.MaxExpiryBatches))
+	c.StallTimeout = cmp.Or(c.StallTimeout, defaultStallTimeout)
+	if len(c.Gateways) == 0 {
+		for i := range c.Network.Gateways {
+			c.Gateways = slices.Insert(c.Gateways, int(drawUint16(environment))%(i+1), i)
+		}
+	}
+}
+
+func (c *Config) validate() error {
+	errs := []error{
+		protocol.CheckRange("the length of Traders", len(c.Traders), 0, kiwarav1.MaxConnectionTraders),
+		protocol.CheckRange("MaxOperationsPerEnvelope", c.MaxOperationsPerEnvelope, 1, protocol.MaxBodyOperations),
+		protocol.CheckRange("MaxPendingOperations", c.MaxPendingOperations, 1, 1<<30),
+		protocol.CheckRange("ExpiryBatches", c.ExpiryBatches, 1, c.Network.Parameters.MaxExpiryBatches),
+		protocol.CheckRange("StallTimeout", c.StallTimeout, time.Millisecond, time.Hour),
+	}
+	for _, gateway := range c.Gateways {
+		errs = append(errs, protocol.CheckRange("an entry of Gateways", gateway, 0, len(c.Network.Gateways)-1))
+	}
+	return errors.Join(errs...)
+}

@@ -1,0 +1,179 @@
+package clientcore
+
+import (
+	"bytes"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"kiwara.example/kiwara/internal/crypto/merkle"
+	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/protocol/protocoltest"
+	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
+)
+
+// startBatch is the last cut and settled batch when a harness connects.
+const startBatch = 100
+
+var testNetwork = protocoltest.NewFixtureNetwork()
+
+type timer struct {
+	deadline time.Time
+	callback func()
+}
+
+// harness is a Core of traders 1 and 2 on virtual time, whose gateway the test scripts.
+type harness struct {
+	t      testing.TB
+	core   *Core
+	now    time.Time
+	timers []timer
+	random *rand.ChaCha8
+
+	dialed []int
+	// sent holds the frames of the current connection.
+	sent        []byte
+	finished    []*Envelope
+	settlements []uint64
+}
+
+func newHarness(t testing.TB, config Config) *harness {
+	h := &harness{t: t, now: time.Unix(1_800_000_000, 0), random: rand.NewChaCha8([32]byte{})}
+	config.Network, config.Gateways = testNetwork, []int{0, 1}
+	config.Traders = []Trader{{1, protocoltest.DeriveKey("trader", 1)}, {2, protocoltest.DeriveKey("trader", 2)}}
+	config.OnEnvelope = func(envelope *Envelope) { h.finished = append(h.finished, envelope) }
+	config.OnSettlement = func(settlement *Settlement) { h.settlements = append(h.settlements, settlement.Batch) }
+	var err error
+	h.core, err = New(h, config, &ProofCache{})
+	require.NoError(t, err)
+	h.core.Start()
+	h.acceptConnection()
+	return h
+}
+
+func (h *harness) Now() time.Time           { return h.now }
+func (h *harness) FillRandom(buffer []byte) { _, _ = h.random.Read(buffer) }
+func (h *harness) Connect(gateway int)      { h.dialed = append(h.dialed, gateway) }
+func (h *harness) Send(frame []byte)        { h.sent = append(h.sent, frame...) }
+func (h *harness) Disconnect()              {}
+
+func (h *harness) After(delay time.Duration, callback func()) {
+	h.timers = append(h.timers, timer{h.now.Add(delay), callback})
+	slices.SortStableFunc(h.timers, func(a, b timer) int { return a.deadline.Compare(b.deadline) })
+}
+
+func (h *harness) advanceTime(duration time.Duration) {
+	end := h.now.Add(duration)
+	for len(h.timers) > 0 && !h.timers[0].deadline.After(end) {
+		due := h.timers[0]
+		h.now, h.timers = due.deadline, h.timers[1:]
+		due.callback()
+	}
+	h.now = end
+}
+
+func encodeFrame(t testing.TB, messages ...*kiwarav1.ServerMessage) []byte {
+	frame, err := (&kiwarav1.ServerFrame{Messages: messages}).MarshalVT()
+	require.NoError(t, err)
+	return frame
+}
+
+func (h *harness) deliverMessages(messages ...*kiwarav1.ServerMessage) {
+	h.core.HandleFrame(encodeFrame(h.t, messages...))
+}
+
+func (h *harness) acceptConnection(amendments ...[]byte) {
+	h.sent = nil
+	hello := &kiwarav1.Hello{NetworkId: testNetwork.ID[:], Challenge: make([]byte, 32), Progress: &kiwarav1.Progress{CutBatch: startBatch}}
+	hello.Amendments = amendments
+	h.deliverMessages(
+		&kiwarav1.ServerMessage{Body: &kiwarav1.ServerMessage_Hello{Hello: hello}},
+		&kiwarav1.ServerMessage{RequestId: 1, Body: &kiwarav1.ServerMessage_Subscribed{Subscribed: &kiwarav1.Subscribed{AfterBatch: startBatch}}},
+	)
+}
+
+// collectSent returns the non-nil results of getBody for the messages of the current connection.
+func collectSent[Body any](h *harness, getBody func(*kiwarav1.ClientMessage) *Body) (bodies []*Body) {
+	var frame kiwarav1.ClientFrame
+	require.NoError(h.t, frame.UnmarshalVT(h.sent))
+	for _, message := range frame.Messages {
+		if body := getBody(message); body != nil {
+			bodies = append(bodies, body)
+		}
+	}
+	return bodies
+}
+
+func (h *harness) countCopies(envelope *Envelope) int {
+	return bytes.Count(h.sent, envelope.Append(nil))
+}
+
+func (h *harness) hasSentPlaintext(envelope *Envelope) bool {
+	return bytes.Contains(h.sent, envelope.Body) || bytes.Contains(h.sent, envelope.salt[:])
+}
+
+func newPlaceOrder(id uint64) protocol.Operation {
+	return protocol.Operation{Kind: protocol.OperationPlaceOrder, Order: protocol.Order{ClientOrderID: id, Account: 2, Price: 10_025, Quantity: 300}}
+}
+
+func newCancelOrder(id uint64) protocol.Operation {
+	return protocol.Operation{Kind: protocol.OperationCancelOrder, TargetOrderID: id}
+}
+
+func (h *harness) submitOperations(trader protocol.TraderID, operations ...protocol.Operation) *Envelope {
+	envelope, _, err := h.core.Submit(trader, 0, operations...)
+	require.NoError(h.t, err)
+	return envelope
+}
+
+// newVerdicts returns a certified cut of batch in which each of envelopes follows two foreign leaves.
+func newVerdicts(batch uint64, code protocol.VerdictCode, envelopes ...*Envelope) *kiwarav1.ServerMessage {
+	message, leaves, indexes := &kiwarav1.Acknowledgments{}, []protocol.Hash{}, []int{}
+	for _, envelope := range envelopes {
+		leaves = append(leaves, protocol.Hash{1}, protocol.Hash{2}, protocol.CutLeaf(testNetwork, envelope.ID, protocol.Verdict{Code: code, Batch: batch}))
+		indexes, message.LeafIndexes = append(indexes, len(leaves)-1), append(message.LeafIndexes, uint32(len(leaves)-1))
+		message.EnvelopeIds = append(message.EnvelopeIds, envelope.ID[:]...)
+		message.Verdicts, message.VerdictBatches = append(message.Verdicts, kiwarav1.Verdict(code)), append(message.VerdictBatches, batch)
+	}
+	tree := merkle.NewTree(leaves)
+	for _, hash := range tree.Prove(indexes...) {
+		message.Proof = append(message.Proof, hash[:]...)
+	}
+	cut := protocol.GatewayCut{
+		Gateway: 1, Head: protocol.ChainHead{Incarnation: 1<<60 + 1, NextSequence: 9}, ChunkCount: 2, EnvelopeCount: uint32(len(leaves)), Root: tree.Root(),
+	}
+	gatewayTree := merkle.NewTree([]protocol.Hash{{3}, cut.GatewayLeaf(testNetwork)})
+	header := protocol.CutHeader{Batch: batch, TimeMS: 1_800_000_000_200, Root: gatewayTree.Root()}
+	certificate := protocol.CutCertificate{Header: header, Signatures: protocoltest.SignQuorum(testNetwork, batch, header.Digest(testNetwork))}
+	message.GatewayProof = (&protocol.GatewayProof{Certificate: certificate, Cut: cut, GatewayCount: 2, Path: gatewayTree.Prove(1)}).Append(nil)
+	return &kiwarav1.ServerMessage{Body: &kiwarav1.ServerMessage_Acknowledgments{Acknowledgments: message}}
+}
+
+// newSettledBatch returns a batch of the settlement stream that applies envelopes.
+func newSettledBatch(batch uint64, envelopes ...*Envelope) *kiwarav1.ServerMessage {
+	return newOutcomes(batch, protocol.OutcomeApplied, envelopes...)
+}
+
+func newOutcomes(batch uint64, status protocol.OutcomeStatus, envelopes ...*Envelope) *kiwarav1.ServerMessage {
+	settled := &kiwarav1.SettledBatch{Batch: batch}
+	for _, envelope := range envelopes {
+		record := protocol.Record{Kind: protocol.RecordOutcome, Outcome: protocol.Outcome{
+			Nonce: envelope.Nonce, IDPrefix: protocol.EnvelopeIDPrefix(envelope.ID[:]),
+			Status: status, Results: make([]protocol.ResultCode, len(envelope.Tags)),
+		}}
+		if len(settled.Traders) == 0 || settled.Traders[len(settled.Traders)-1].Trader != uint32(envelope.Trader) {
+			settled.Traders = append(settled.Traders, &kiwarav1.TraderRecords{Trader: uint32(envelope.Trader)})
+		}
+		last := settled.Traders[len(settled.Traders)-1]
+		last.CanonicalRecords = record.Append(last.CanonicalRecords)
+	}
+	return &kiwarav1.ServerMessage{RequestId: 1, Body: &kiwarav1.ServerMessage_SettledBatch{SettledBatch: settled}}
+}
+
+func newRefusal(code kiwarav1.ErrorCode, envelope *Envelope) *kiwarav1.ServerMessage {
+	refusal := &kiwarav1.Refusal{EnvelopeIds: envelope.ID[:], Error: &kiwarav1.Error{Code: code, RetryAfterMs: 200}}
+	return &kiwarav1.ServerMessage{Body: &kiwarav1.ServerMessage_Refusal{Refusal: refusal}}
+}

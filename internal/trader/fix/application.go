@@ -1,0 +1,89 @@
+package fix
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/quickfixgo/quickfix"
+	"github.com/quickfixgo/tag"
+)
+
+// application implements fixsession.Application.
+type application struct{ *bridge }
+
+func (a application) PeekReport() *quickfix.Message {
+	next := readState(a.journal, func(s *state) []report { return slices.Clone(s.Outbox[:min(1, len(s.Outbox))]) })
+	if len(next) == 0 {
+		return nil
+	}
+	message := next[0].buildMessage(a.catalog.Load())
+	if next[0].IsResend {
+		message.Header.SetBool(tag.PossResend, true)
+	}
+	return message
+}
+
+func (a application) HandleRequest(message *quickfix.Message) (rejection quickfix.MessageRejectError, err error) {
+	a.refreshCatalogIfUnknown(message)
+	t := translator{catalog: a.catalog.Load(), defaultAccount: a.defaultAccount, message: message, nextID: a.client.NewOrderID()}
+	err = a.journal.update(func(s *state) *entry {
+		t.state, t.nextID = s, max(t.nextID, s.LastID+1)
+		t.entry = entry{TimeMS: time.Now().UnixMilli(), NextTargetSequence: s.NextTargetSequence + 1}
+		if rejection = t.translate(); rejection != nil {
+			return nil
+		}
+		return &t.entry
+	})
+	if err != nil || rejection != nil {
+		// A failed journal consumes no sequence number, so the initiator resends the message after the restart.
+		return rejection, err
+	}
+	a.submitRequests(t.listRequestIDs())
+	return nil, nil
+}
+
+// refreshCatalogIfUnknown finds instruments that were listed since the bridge started.
+func (a application) refreshCatalogIfUnknown(message *quickfix.Message) {
+	symbol, _ := message.Body.GetString(tag.Symbol)
+	if _, err := a.catalog.Load().FindInstrument(symbol); err == nil || symbol == "" {
+		return
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), queryTimeout)
+	defer cancel()
+	if err := a.refreshCatalog(ctx); err != nil {
+		a.Logger.Warn("cannot refresh the catalog", "error", err)
+	}
+}
+
+func (a application) GetNextSenderSequence() int {
+	return readState(a.journal, func(s *state) int { return s.NextSenderSequence })
+}
+
+func (a application) GetNextTargetSequence() int {
+	return readState(a.journal, func(s *state) int { return s.NextTargetSequence })
+}
+
+func (a application) SetNextTargetSequence(sequence int) error {
+	return a.journal.commit(&entry{NextTargetSequence: sequence})
+}
+
+func (a application) StoreMessage(sequence int, encoded []byte) error {
+	e := newMessageEntry(sequence, encoded)
+	e.NextSenderSequence, e.NeedsConfirmation = sequence+1, isReport(encoded)
+	return a.journal.commit(e)
+}
+
+func newMessageEntry(sequence int, encoded []byte) *entry {
+	return &entry{Message: encoded, MessageSequence: sequence}
+}
+
+func (a application) GetMessage(sequence int) []byte {
+	return readState(a.journal, func(s *state) []byte { return s.sentMessages[sequence] })
+}
+
+func (a application) ConfirmMessages(lastSequence int) error {
+	return a.journal.commit(&entry{ConfirmedSequence: lastSequence})
+}
+
+func (a application) ResetSequences() error { return a.journal.resetSession() }

@@ -1,0 +1,216 @@
+// Package fix is a FIX 4.4 acceptor that trades on Kiwara with one trader's key. It runs on the broker's side,
+// because it seals and reveals the orders.
+//
+// One journal holds the FIX session and the orders, so that these steps are atomic:
+//
+//   - consuming an incoming sequence number, and recording the requests of that message;
+//   - advancing the settled batch, and queuing the reports of that batch;
+//   - dequeuing a report, and storing it under an outgoing sequence number.
+//
+// A request reaches a batch at most once, after it is durable. After a restart the settlement stream resumes
+// at the journal's batch, and resolves the requests that were in flight. So each request gets one outcome and each
+// report one sequence number, and FIX's resend requests cover the connection.
+package fix
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"path/filepath"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/gofrs/flock"
+	"github.com/quickfixgo/quickfix"
+
+	"kiwara.example/kiwara/client"
+	"kiwara.example/kiwara/internal/platform/storage"
+	"kiwara.example/kiwara/internal/trader/fixsession"
+)
+
+const (
+	connectTimeout = 30 * time.Second
+	queryTimeout   = 2 * time.Second
+	// drainTimeout bounds the wait for pending requests at shutdown. Stopping before a reveal counts as withholding.
+	drainTimeout  = 5 * time.Second
+	retryInterval = 100 * time.Millisecond
+)
+
+// Options configures a bridge for one FIX session.
+type Options struct {
+	Network *client.Network
+	Trader  client.Trader
+	// Directory holds the journal. It is created if necessary.
+	Directory string
+	// ListenAddress is a host:port. Any host but a loopback address requires Password and TLS.
+	ListenAddress string
+	// SenderCompID names the bridge, and TargetCompID the initiator.
+	SenderCompID, TargetCompID string
+	// Password, if set, must be in the Password (554) field of each logon.
+	Password                       string
+	TLSCertificatePath, TLSKeyPath string
+	Logger                         *slog.Logger
+}
+
+func (o *Options) sessionID() quickfix.SessionID {
+	return quickfix.SessionID{BeginString: quickfix.BeginStringFIX44, SenderCompID: o.SenderCompID, TargetCompID: o.TargetCompID}
+}
+
+type bridge struct {
+	Options
+	journal        *journal
+	client         *client.Client
+	defaultAccount client.AccountID
+	catalog        atomic.Pointer[client.Catalog]
+	// appliedCancelIDs awaits the next settlement. Only the client's callbacks use it.
+	appliedCancelIDs []uint64
+	// outboxChanged wakes the FIX session.
+	outboxChanged chan struct{}
+}
+
+// Run serves the session until ctx ends, which is not an error, or until the journal or the key fails.
+func Run(ctx context.Context, options Options) error {
+	tlsConfig, err := options.buildTLSConfig()
+	if err != nil {
+		return err
+	}
+	directory, err := storage.OpenDirectory(options.Directory)
+	if err != nil {
+		return err
+	}
+	lock := flock.New(filepath.Join(options.Directory, "lock"))
+	defer lock.Close()
+	if isLocked, err := lock.TryLock(); !isLocked {
+		return errors.Join(fmt.Errorf("cannot lock the state directory %s; another bridge may be using it", options.Directory), err)
+	}
+	opened, err := openJournal(directory, identity{journalVersion, options.Network.ID, options.Trader.ID, options.sessionID().String()})
+	if err != nil {
+		return fmt.Errorf("state directory %s: %w", options.Directory, err)
+	}
+	b := &bridge{Options: options, journal: opened, outboxChanged: make(chan struct{}, 1)}
+	return errors.Join(b.connectAndServe(ctx, tlsConfig), opened.close())
+}
+
+func (b *bridge) connectAndServe(ctx context.Context, tlsConfig *tls.Config) (err error) {
+	connectContext, cancel := context.WithTimeout(ctx, connectTimeout)
+	defer cancel()
+	if b.client, err = client.Dial(connectContext, client.Config{
+		Network: b.Network, Traders: []client.Trader{b.Trader}, OnSettlement: b.handleSettlement, OnEnvelope: b.handleEnvelope,
+		AfterBatch: readState(b.journal, func(s *state) *uint64 { return s.Batch }),
+	}); err != nil {
+		return err
+	}
+	defer b.client.Close()
+	trader, err := b.client.GetTrader(connectContext, b.Trader.ID)
+	if err = errors.Join(err, b.refreshCatalog(connectContext)); err != nil {
+		return err
+	}
+	if len(trader.Accounts) > 0 {
+		b.defaultAccount = client.AccountID(trader.Accounts[0].First)
+	}
+	if err := b.recordStart(trader.Batch); err != nil {
+		return err
+	}
+	return b.serve(ctx, tlsConfig)
+}
+
+// recordStart stores a new barrier and, on the first start, the batch after which a restart must resume.
+func (b *bridge) recordStart(settledBatch uint64) error {
+	id := b.client.NewOrderID()
+	return b.journal.update(func(s *state) *entry {
+		e := &entry{BarrierID: max(id, s.LastID+1)}
+		if s.Batch == nil {
+			e.Batch = &settledBatch
+		}
+		return e
+	})
+}
+
+func (b *bridge) serve(ctx context.Context, tlsConfig *tls.Config) error {
+	listener, err := openListener(b.ListenAddress, tlsConfig)
+	if err != nil {
+		return err
+	}
+	barrierID, hasEarlierRequests := readState(b.journal, func(s *state) uint64 { return s.BarrierID }), b.hasPendingRequests()
+	b.Logger.Info("accepting FIX connections", "address", b.ListenAddress, "session", b.sessionID().String())
+
+	ctx, cancel := context.WithCancel(ctx)
+	var workers sync.WaitGroup
+	workers.Go(func() {
+		fixsession.Serve(ctx, listener, fixsession.Config{
+			SenderCompID: b.SenderCompID, TargetCompID: b.TargetCompID, Password: b.Password, Logger: b.Logger,
+			Application: application{b}, RequestTypes: slices.Collect(maps.Keys(schemas)), ReportQueued: b.outboxChanged,
+		})
+	})
+	if hasEarlierRequests {
+		workers.Go(func() { b.sendBarrier(ctx, barrierID) })
+	}
+	select {
+	case <-ctx.Done():
+	case <-b.journal.failed:
+	case <-b.client.Done():
+	}
+	cancel()
+	workers.Wait()
+	for deadline := time.Now().Add(drainTimeout); b.hasPendingRequests() && time.Now().Before(deadline); {
+		time.Sleep(retryInterval)
+	}
+	return b.client.Err()
+}
+
+func (b *bridge) hasPendingRequests() bool {
+	return readState(b.journal, func(s *state) bool { return len(s.Requests) > 0 })
+}
+
+// sendBarrier cancels an order that does not exist. A request of the previous process can take effect only if that
+// process revealed it, which it did after the request's cut. So it settles before the rejection of this cancel.
+func (b *bridge) sendBarrier(ctx context.Context, barrierID uint64) {
+	for ctx.Err() == nil {
+		result, err := b.client.Execute(ctx, b.Trader.ID, client.NewCancelOrder(barrierID))
+		if result != nil {
+			return
+		}
+		b.Logger.Warn("the requests from before the restart are still unresolved", "error", err)
+		time.Sleep(retryInterval)
+	}
+}
+
+func (b *bridge) refreshCatalog(ctx context.Context) error {
+	catalog, err := b.client.GetCatalog(ctx)
+	if err == nil {
+		b.catalog.Store(catalog)
+	}
+	return err
+}
+
+func (b *bridge) handleSettlement(settlement *client.Settlement) {
+	e := &entry{Batch: &settlement.Batch, TimeMS: settlement.TimeMS, AppliedCancelIDs: b.appliedCancelIDs}
+	b.appliedCancelIDs = nil
+	if len(settlement.Traders) > 0 {
+		e.Records = settlement.Traders[0].Encoded
+	}
+	b.commitReports(e)
+}
+
+func (b *bridge) failRequests(cause error, ids ...uint64) {
+	b.commitReports(&entry{FailedIDs: ids, Reason: cause.Error(), TimeMS: time.Now().UnixMilli()})
+}
+
+// commitReports commits an entry that may queue reports. A failure ends serve through journal.failed.
+func (b *bridge) commitReports(e *entry) {
+	if b.journal.commit(e) == nil {
+		b.signalOutbox()
+	}
+}
+
+func (b *bridge) signalOutbox() {
+	select {
+	case b.outboxChanged <- struct{}{}:
+	default:
+	}
+}

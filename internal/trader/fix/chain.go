@@ -1,0 +1,71 @@
+package fix
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/quickfixgo/enum"
+)
+
+// An order chain is a NewOrderSingle and its replacements. They share an OrderID. The chain's current version is the
+// last that the exchange opened, or the first if it opened none. Only the current version has the chain's status.
+
+// getCurrentVersion returns the current version of the chain of o, and nil if o is nil.
+func (s *state) getCurrentVersion(o *order) *order {
+	if o == nil {
+		return nil
+	}
+	return s.currentVersions[o.OrderID]
+}
+
+// findChain returns the current version of the chain that clOrdID belongs to, or nil.
+func (s *state) findChain(clOrdID string) *order {
+	if id, isKnown := s.ClOrdIDs[clOrdID]; isKnown {
+		return s.getCurrentVersion(s.Orders[id])
+	}
+	return s.currentVersions[s.Receipts[clOrdID].OrderID]
+}
+
+// groupPendingReplacements maps each OrderID to the client order IDs of its pending replacements, oldest first.
+func (s *state) groupPendingReplacements() map[uint64][]uint64 {
+	groups := map[uint64][]uint64{}
+	for id, r := range s.Requests {
+		if r.Order != nil && r.TargetID != 0 {
+			groups[r.Order.OrderID] = append(groups[r.Order.OrderID], id)
+		}
+	}
+	for _, ids := range groups {
+		slices.Sort(ids)
+	}
+	return groups
+}
+
+func (s *state) indexCurrentVersions() {
+	s.currentVersions = map[uint64]*order{}
+	for _, id := range slices.Sorted(maps.Keys(s.Orders)) {
+		o := s.Orders[id]
+		if s.currentVersions[o.OrderID] == nil || (o.Status != enum.OrdStatus_PENDING_NEW && o.Status != enum.OrdStatus_REJECTED) {
+			s.currentVersions[o.OrderID] = o
+		}
+	}
+}
+
+// pruneOrders releases the ClOrdIDs of the closed versions that no request names. It deletes these versions, except
+// for the current one of a chain that a receipt or a request names.
+func (s *state) pruneOrders() {
+	isTarget, isChainNamed := map[uint64]bool{}, map[uint64]bool{}
+	for _, r := range s.Requests {
+		for _, id := range r.listTargetIDs() {
+			isTarget[id], isChainNamed[s.Orders[id].OrderID] = true, true
+		}
+	}
+	for _, r := range s.Receipts {
+		isChainNamed[r.OrderID] = true
+	}
+	isReleased := func(id uint64) bool { return !s.Orders[id].isActive() && !isTarget[id] }
+	maps.DeleteFunc(s.ClOrdIDs, func(_ string, id uint64) bool { return isReleased(id) })
+	maps.DeleteFunc(s.Orders, func(id uint64, o *order) bool {
+		return isReleased(id) && (!isChainNamed[o.OrderID] || s.getCurrentVersion(o) != o)
+	})
+	s.indexCurrentVersions()
+}

@@ -1,0 +1,93 @@
+package fix
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/quickfixgo/quickfix"
+	"github.com/quickfixgo/tag"
+)
+
+const (
+	// maxResendAge is the age above which a resent order is stale, because the market may have moved.
+	maxResendAge = 2 * time.Minute
+	// A sequence reset keeps the receipts of receiptRetention, at most maxReceipts, and those of open orders.
+	receiptRetention = 7 * 24 * time.Hour
+	maxReceipts      = 50_000
+	// massCancelKeyPrefix separates the receipts of mass cancels from those of orders. No ClOrdID contains it.
+	massCancelKeyPrefix = "\x01"
+)
+
+var errDuplicateClOrdID = errors.New("ClOrdID (11) is already in use")
+
+// receipt records that a request which is not idempotent was received. Unlike state.ClOrdIDs it outlives a sequence
+// reset, so that a resent request is recognized while a new request may reuse the ClOrdID.
+type receipt struct {
+	TimeMS int64
+	// OrderID is 0 for a mass cancel.
+	OrderID uint64 `json:",omitempty"`
+}
+
+func (s *state) pruneReceipts(now time.Time) {
+	keys := slices.SortedFunc(maps.Keys(s.Receipts), func(a, b string) int { return cmp.Compare(s.Receipts[b].TimeMS, s.Receipts[a].TimeMS) })
+	for index, key := range keys {
+		r := s.Receipts[key]
+		current := s.currentVersions[r.OrderID]
+		if (index >= maxReceipts || now.Sub(time.UnixMilli(r.TimeMS)) > receiptRetention) && (current == nil || !current.isActive()) {
+			delete(s.Receipts, key)
+			s.PrunedUntilMS = max(s.PrunedUntilMS, r.TimeMS)
+		}
+	}
+}
+
+func (t *translator) hasHeaderFlag(field quickfix.Tag) bool {
+	value, missing := t.message.Header.GetString(field)
+	return missing == nil && value != "N"
+}
+
+func (t *translator) isResent() bool {
+	return t.hasHeaderFlag(tag.PossDupFlag) || t.hasHeaderFlag(tag.PossResend)
+}
+
+// getOriginalTimeMS returns when a resent request was first sent, and 0 if the message does not say.
+func (t *translator) getOriginalTimeMS() (timeMS int64) {
+	if sent, invalid := t.message.Header.GetTime(tag.OrigSendingTime); invalid == nil {
+		timeMS = max(1, sent.UnixMilli())
+	}
+	if created, invalid := t.message.Body.GetTime(tag.TransactTime); invalid == nil && (timeMS == 0 || created.UnixMilli() < timeMS) {
+		timeMS = max(1, created.UnixMilli())
+	}
+	return timeMS
+}
+
+// checkResend fails unless the request is not resent, or is recent and provably was not received before. If its
+// receipt may have been pruned, the error is a quickfix.MessageRejectError, because no order status is known.
+func (t *translator) checkResend(receiptKey string) error {
+	const businessReasonOther = 0
+	earlier, isReceived := t.state.Receipts[receiptKey]
+	switch originalMS := t.getOriginalTimeMS(); {
+	case !t.isResent():
+	case isReceived && !t.isSentAfter(earlier):
+		return errDuplicateClOrdID
+	case t.state.PrunedUntilMS != 0 && originalMS <= t.state.PrunedUntilMS:
+		text := fmt.Sprintf("the resent request may be a duplicate, because requests up to %s are no longer stored", formatTime(t.state.PrunedUntilMS))
+		return quickfix.NewBusinessMessageRejectErrorWithRefID(text, businessReasonOther, t.getField(tag.ClOrdID), nil)
+	case originalMS != 0 && t.entry.TimeMS-originalMS > maxResendAge.Milliseconds():
+		return fmt.Errorf("the resent request is stale: OrigSendingTime (122) or TransactTime (60) is %s, expected at most %s ago",
+			formatTime(originalMS), maxResendAge)
+	}
+	return nil
+}
+
+// isSentAfter reports whether the request was first sent after earlier, and so only reuses its ClOrdID. PossResend
+// rules that out, because it comes with new sending times.
+func (t *translator) isSentAfter(earlier receipt) bool {
+	const maxClockSkew = 2 * time.Minute
+	return !t.hasHeaderFlag(tag.PossResend) && t.getOriginalTimeMS()-earlier.TimeMS > maxClockSkew.Milliseconds()
+}
+
+func formatTime(timeMS int64) string { return time.UnixMilli(timeMS).UTC().Format(time.RFC3339) }

@@ -1,0 +1,26 @@
+package fix
+
+import (
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"kiwara.example/kiwara/internal/platform/storage/memoryfs"
+)
+
+func TestRestartAfterAFailedSyncRecoversOnlyDurableEntries(t *testing.T) {
+	h := newHarness(t)
+	h.disk.SetHook(func(operation memoryfs.Operation, _ string) error {
+		if operation == memoryfs.SyncFile {
+			return syscall.EIO
+		}
+		return nil
+	})
+	require.ErrorIs(t, h.journal.commit(&entry{NextTargetSequence: 9}), syscall.EIO)
+	h.disk.SetHook(nil)
+	restarted, err := openJournal(h.disk.Root(), testIdentity)
+	require.NoError(t, err)
+	h.crashAndRecover()
+	require.Equal(t, h.journal.state.NextTargetSequence, restarted.state.NextTargetSequence)
+}

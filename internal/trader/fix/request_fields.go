@@ -1,0 +1,106 @@
+package fix
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+
+	"github.com/quickfixgo/enum"
+	"github.com/quickfixgo/quickfix"
+	"github.com/quickfixgo/tag"
+
+	"kiwara.example/kiwara/client"
+)
+
+var fixSides = []enum.Side{client.Buy: enum.Side_BUY, client.Sell: enum.Side_SELL}
+
+// getField returns "" if the field is absent.
+func (t *translator) getField(field quickfix.Tag) string {
+	value, _ := t.message.Body.GetString(field)
+	return value
+}
+
+// orderScope holds the Account, Symbol and Side of a request. An absent field is nil and matches every order.
+type orderScope struct {
+	account    *client.AccountID
+	instrument *client.Instrument
+	side       *client.Side
+}
+
+func (s orderScope) matchesOrder(o *order) bool {
+	return (s.account == nil || *s.account == o.Account) && (s.instrument == nil || s.instrument.ID == o.Instrument) &&
+		(s.side == nil || *s.side == o.Side)
+}
+
+func (t *translator) parseScope() (scope orderScope, err error) {
+	if text := t.getField(tag.Account); text != "" {
+		account, err := strconv.ParseUint(text, 10, 64)
+		if err != nil {
+			return scope, fmt.Errorf("field Account (1) is %.32q, expected a decimal account ID", text)
+		}
+		scope.account = new(client.AccountID(account))
+	}
+	if text := t.getField(tag.Side); text != "" {
+		index := slices.Index(fixSides, enum.Side(text))
+		if index < 0 {
+			return scope, fmt.Errorf("field Side (54) is %.32q, expected 1 (buy) or 2 (sell)", text)
+		}
+		scope.side = new(client.Side(index))
+	}
+	if symbol := t.getField(tag.Symbol); symbol != "" {
+		scope.instrument, err = t.catalog.FindInstrument(symbol)
+	}
+	return scope, err
+}
+
+func (t *translator) parseOrder(defaultAccount client.AccountID) (parsed client.Order, err error) {
+	scope, err := t.parseScope()
+	if err == nil {
+		err = t.checkOrderFields()
+	}
+	if err != nil {
+		return parsed, err
+	}
+	if scope.account == nil {
+		scope.account = &defaultAccount
+	}
+	if parsed, err = scope.instrument.ParseOrder(*scope.account, *scope.side, t.getField(tag.OrderQty), t.getField(tag.Price)); err == nil {
+		parsed.TimeInForce, parsed.ExpiryMS, err = t.parseTimeInForce()
+	}
+	return parsed, err
+}
+
+func (t *translator) checkOrderFields() error {
+	switch {
+	case t.getField(tag.Symbol) == "" || t.getField(tag.Side) == "":
+		return errors.New("fields Symbol (55) and Side (54) are required")
+	case t.getField(tag.OrdType) != string(enum.OrdType_LIMIT):
+		return fmt.Errorf("OrdType (40) is %.32q, expected 2 (limit)", t.getField(tag.OrdType))
+	case !slices.Contains([]string{"", "1", "2"}, t.getField(tag.HandlInst)):
+		return fmt.Errorf("HandlInst (21) is %.32q, expected 1 or 2 (automated execution)", t.getField(tag.HandlInst))
+	case t.getField(tag.ExpireTime) != "" && t.getField(tag.TimeInForce) != string(enum.TimeInForce_GOOD_TILL_DATE):
+		return fmt.Errorf("TimeInForce (59) is %.32q, expected 6 with ExpireTime (126)", t.getField(tag.TimeInForce))
+	}
+	return nil
+}
+
+func (t *translator) parseTimeInForce() (timeInForce client.TimeInForce, expiryMS int64, err error) {
+	const dayMS = 24 * 60 * 60 * 1000
+	switch value := enum.TimeInForce(t.getField(tag.TimeInForce)); value {
+	case "", enum.TimeInForce_DAY:
+		return client.GoodTillTime, (t.entry.TimeMS/dayMS + 1) * dayMS, nil
+	case enum.TimeInForce_GOOD_TILL_CANCEL:
+		return client.GoodTillCancelled, 0, nil
+	case enum.TimeInForce_IMMEDIATE_OR_CANCEL:
+		return client.OneBatch, 0, nil
+	case enum.TimeInForce_GOOD_TILL_DATE:
+		expiry, rejection := t.message.Body.GetTime(tag.ExpireTime)
+		if rejection != nil {
+			return 0, 0, fmt.Errorf("ExpireTime (126) is %.32q, expected a UTC timestamp", t.getField(tag.ExpireTime))
+		}
+		return client.GoodTillTime, expiry.UnixMilli(), nil
+	default:
+		return 0, 0, fmt.Errorf("TimeInForce (59) is %.32q, expected 0, 1, 3 or 6", value)
+	}
+}

@@ -1,0 +1,235 @@
+package fix
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"math/big"
+	"slices"
+
+	"github.com/quickfixgo/enum"
+	"github.com/quickfixgo/quickfix"
+	"github.com/quickfixgo/tag"
+
+	"kiwara.example/kiwara/client"
+)
+
+// maxPendingReplacements bounds the versions of one chain that a cancel must name in one envelope.
+const maxPendingReplacements = 256
+
+// translator converts one FIX message to a journal entry, without changing the state.
+type translator struct {
+	state          *state
+	catalog        *client.Catalog
+	defaultAccount client.AccountID
+	message        *quickfix.Message
+	// nextID is above every earlier request ID.
+	nextID uint64
+
+	entry entry
+}
+
+func (t *translator) translate() quickfix.MessageRejectError {
+	value, _ := t.message.MsgType()
+	messageType := enum.MsgType(value)
+	if schemas[messageType] == nil {
+		return quickfix.UnsupportedMessageType()
+	}
+	if rejection := schemas[messageType].checkSyntax(t.message); rejection != nil {
+		return rejection
+	}
+	err := t.addRequests(messageType)
+	if rejection, isRejection := errors.AsType[quickfix.MessageRejectError](err); isRejection {
+		return rejection
+	}
+	if err != nil {
+		t.entry.Reports = append(t.entry.Reports, t.rejectRequest(messageType, err))
+	}
+	return nil
+}
+
+func (t *translator) listRequestIDs() (ids []uint64) {
+	for _, r := range t.entry.Requests {
+		ids = append(ids, r.ID)
+	}
+	return ids
+}
+
+// addRequests adds nothing to the entry if it fails.
+func (t *translator) addRequests(messageType enum.MsgType) error {
+	if err := t.checkUniqueness(messageType); err != nil {
+		return err
+	}
+	if err := schemas[messageType].checkSupport(t.message); err != nil {
+		return err
+	}
+	switch messageType {
+	case enum.MsgType_ORDER_SINGLE:
+		return t.addOrder(nil)
+	case enum.MsgType_ORDER_MASS_CANCEL_REQUEST:
+		return t.addMassCancel()
+	default:
+		return t.addAmendment(messageType == enum.MsgType_ORDER_CANCEL_REPLACE_REQUEST)
+	}
+}
+
+func (t *translator) checkUniqueness(messageType enum.MsgType) error {
+	clOrdID := t.getField(tag.ClOrdID)
+	switch _, isUsed := t.state.ClOrdIDs[clOrdID]; {
+	case messageType == enum.MsgType_ORDER_CANCEL_REQUEST: // A cancel is idempotent.
+		return nil
+	case messageType == enum.MsgType_ORDER_MASS_CANCEL_REQUEST:
+		return t.checkResend(massCancelKeyPrefix + clOrdID)
+	case isUsed:
+		return errDuplicateClOrdID
+	}
+	return t.checkResend(clOrdID)
+}
+
+func (t *translator) addRequest(r *request) {
+	r.ID, r.ClOrdID, r.TimeMS = t.nextID, t.getField(tag.ClOrdID), t.entry.TimeMS
+	t.entry.Requests = append(t.entry.Requests, r)
+	t.nextID++
+}
+
+// addOrder requests a new order, which replaces target unless that is nil.
+func (t *translator) addOrder(target *order) error {
+	account := t.defaultAccount
+	if target != nil {
+		account = target.Account
+	}
+	parsed, err := t.parseOrder(account)
+	if err != nil {
+		return err
+	}
+	parsed.ClientOrderID = t.nextID
+	o := &order{
+		Order: parsed, ClOrdID: t.getField(tag.ClOrdID), OrderID: t.nextID, TotalLots: parsed.Quantity,
+		FilledValue: new(big.Int), Status: enum.OrdStatus_PENDING_NEW,
+	}
+	if target == nil {
+		t.addRequest(&request{Order: o})
+		return nil
+	}
+	o.OrderID, o.FilledLots, o.FilledValue = target.OrderID, target.FilledLots, target.FilledValue
+	if o.Quantity -= target.FilledLots; o.Quantity <= 0 {
+		return fmt.Errorf("OrderQty (38) is %s, expected more than the filled quantity", t.getField(tag.OrderQty))
+	}
+	t.addRequest(&request{Order: o, TargetID: target.ClientOrderID})
+	return nil
+}
+
+// addAmendment requests the cancel of a whole chain, or the replacement of the version that OrigClOrdID names.
+func (t *translator) addAmendment(isReplace bool) error {
+	origClOrdID := t.getField(tag.OrigClOrdID)
+	current := t.state.findChain(origClOrdID)
+	if current == nil || !current.isActive() {
+		return fmt.Errorf("OrigClOrdID (41) %.64q is not an open order", origClOrdID)
+	}
+	if err := t.checkTarget(current); err != nil {
+		return err
+	}
+	replacementIDs := t.state.groupPendingReplacements()[current.OrderID]
+	switch target := t.state.Orders[t.state.ClOrdIDs[origClOrdID]]; {
+	case !isReplace:
+		t.addRequest(&request{TargetID: current.ClientOrderID, ReplacementIDs: replacementIDs})
+		return nil
+	case target == nil || !target.isActive():
+		return fmt.Errorf("OrigClOrdID (41) %.64q was replaced or rejected, expected %.64q", origClOrdID, current.ClOrdID)
+	case len(replacementIDs) >= maxPendingReplacements:
+		return fmt.Errorf("the order has %d pending replace requests, which is the limit", len(replacementIDs))
+	default:
+		return t.addOrder(target)
+	}
+}
+
+// checkTarget fails if the request describes an order other than target.
+func (t *translator) checkTarget(target *order) error {
+	if orderID := t.getField(tag.OrderID); orderID != "" && orderID != fmt.Sprint(target.OrderID) {
+		return fmt.Errorf("OrderID (37) is %.32q, expected %d", orderID, target.OrderID)
+	}
+	scope, err := t.parseScope()
+	if err == nil && !scope.matchesOrder(target) {
+		err = fmt.Errorf("the request does not match the order's Account (1) %d, Symbol (55) %s and Side (54) %s",
+			target.Account, t.catalog.Instruments[target.Instrument].Symbol, fixSides[target.Side])
+	}
+	return err
+}
+
+// addMassCancel cancels the session's orders one by one, because a cancel-all would also close the orders that the
+// trader placed through other clients.
+func (t *translator) addMassCancel() error {
+	requestType, expectedType := t.getField(tag.MassCancelRequestType), enum.MassCancelRequestType_CANCEL_ALL_ORDERS
+	if t.message.Body.Has(tag.Symbol) {
+		expectedType = enum.MassCancelRequestType_CANCEL_ORDERS_FOR_A_SECURITY
+	}
+	if requestType != string(expectedType) {
+		return fmt.Errorf("MassCancelRequestType (530) is %s, expected 1 with Symbol (55) or 7 without it", requestType)
+	}
+	scope, err := t.parseScope()
+	if err != nil {
+		return err
+	}
+	replacementIDs := t.state.groupPendingReplacements()
+	for _, orderID := range slices.Sorted(maps.Keys(t.state.currentVersions)) {
+		if o := t.state.currentVersions[orderID]; o.isActive() && scope.matchesOrder(o) {
+			t.addRequest(&request{TargetID: o.ClientOrderID, ReplacementIDs: replacementIDs[orderID]})
+		}
+	}
+	t.entry.Receipts = map[string]receipt{massCancelKeyPrefix + t.getField(tag.ClOrdID): {TimeMS: t.entry.TimeMS}}
+	t.entry.Reports = append(t.entry.Reports, t.buildMassCancelReport(fields{
+		tag.MassCancelResponse: requestType, tag.TotalAffectedOrders: fmt.Sprint(len(t.entry.Requests)),
+	}))
+	return nil
+}
+
+func (t *translator) buildMassCancelReport(response fields) report {
+	maps.Copy(response, fields{
+		tag.OrderID: fmt.Sprint(t.nextID), tag.ClOrdID: t.getField(tag.ClOrdID), tag.MassCancelRequestType: t.getField(tag.MassCancelRequestType),
+	})
+	return report{Type: enum.MsgType_ORDER_MASS_CANCEL_REPORT, TimeMS: t.entry.TimeMS, Fields: response}
+}
+
+func (t *translator) rejectRequest(messageType enum.MsgType, cause error) report {
+	switch messageType {
+	case enum.MsgType_ORDER_SINGLE:
+		return t.buildOrderRejection(cause)
+	case enum.MsgType_ORDER_MASS_CANCEL_REQUEST:
+		// The reason 99 (other) is unusable: the dictionary lists it, but declares the field as one character.
+		return t.buildMassCancelReport(fields{
+			tag.MassCancelResponse:     string(enum.MassCancelResponse_CANCEL_REQUEST_REJECTED),
+			tag.MassCancelRejectReason: string(enum.MassCancelRejectReason_MASS_CANCEL_NOT_SUPPORTED), tag.Text: cause.Error(),
+		})
+	default:
+		return t.rejectAmendment(messageType == enum.MsgType_ORDER_CANCEL_REPLACE_REQUEST, cause)
+	}
+}
+
+// rejectAmendment also links the ClOrdID of a replace to its chain, because the next request may already name it.
+func (t *translator) rejectAmendment(isReplace bool, cause error) report {
+	clOrdID, origClOrdID := t.getField(tag.ClOrdID), t.getField(tag.OrigClOrdID)
+	current := t.state.findChain(origClOrdID)
+	r := newCancelRejection(clOrdID, origClOrdID, current, isReplace, cause.Error(), t.entry.TimeMS)
+	if errors.Is(cause, errDuplicateClOrdID) {
+		r.Fields[tag.CxlRejReason] = string(enum.CxlRejReason_DUPLICATE_CLORDID)
+	} else if isReplace && current != nil {
+		t.entry.Receipts = map[string]receipt{clOrdID: {t.entry.TimeMS, current.OrderID}}
+	}
+	return r
+}
+
+func (t *translator) buildOrderRejection(cause error) report {
+	clOrdID, execID := t.getField(tag.ClOrdID), fmt.Sprintf("R%d-%d-%d", t.entry.TimeMS, t.nextID, t.state.NextTargetSequence)
+	if errors.Is(cause, errDuplicateClOrdID) {
+		// The report describes the existing chain, which stays as it is.
+		r := newOrderRejection(t.state.findChain(clOrdID), execID, cause.Error(), t.entry.TimeMS)
+		r.Fields[tag.ClOrdID], r.Fields[tag.OrdRejReason] = clOrdID, string(enum.OrdRejReason_DUPLICATE_ORDER)
+		return r
+	}
+	r := newOrderRejection(nil, execID, cause.Error(), t.entry.TimeMS)
+	maps.Copy(r.Fields, fields{
+		tag.OrderID: noOrderID, tag.ClOrdID: clOrdID, tag.OrdStatus: string(enum.OrdStatus_REJECTED),
+		tag.Symbol: t.getField(tag.Symbol), tag.Side: t.getField(tag.Side), tag.LeavesQty: "0", tag.CumQty: "0", tag.AvgPx: "0",
+	})
+	return r
+}

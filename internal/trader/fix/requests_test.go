@@ -1,0 +1,170 @@
+package fix
+
+import (
+	"bytes"
+	"fmt"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/quickfixgo/quickfix"
+	"github.com/quickfixgo/tag"
+	"github.com/stretchr/testify/require"
+
+	"kiwara.example/kiwara/client"
+	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/trader/fix/fixtest"
+)
+
+var testTime = time.Date(2030, 1, 2, 12, 0, 0, 0, time.UTC)
+
+// validateReport adds a session's header to message and checks it against the dictionary.
+func validateReport(t *testing.T, message *quickfix.Message) {
+	t.Helper()
+	fields{
+		tag.BeginString: quickfix.BeginStringFIX44, tag.SenderCompID: "KIWARA", tag.TargetCompID: "BROKER",
+		tag.MsgSeqNum: "1", tag.SendingTime: "20300102-12:00:00",
+	}.copyTo(&message.Header.FieldMap)
+	fixtest.ValidateMessage(t, message.Bytes())
+}
+
+func (h *harness) resetSessionAt(now time.Time) {
+	h.timeMS = now.UnixMilli()
+	h.journal.state.resetSession(now)
+	h.commit(&entry{Checkpoint: h.journal.state})
+}
+
+func TestUnsupportedInstructionsAreRejected(t *testing.T) {
+	for request, rejection := range map[string]string{
+		newOrderA + "11=B": "35=8 150=8 39=8", newOrderA + "35=G 11=B 41=A": "35=9 39=A", "35=F 11=B 41=A": "35=9 39=A", "35=q 11=B 530=7": "35=r 531=0",
+	} {
+		for field := range strings.FieldsSeq(
+			"18=G 18=6 110=5 111=5 168=20300101-00:00:00 99=1 432=20300101 126=20300101-00:00:00 21=3 15=EUR 9001=Y 128=OTHER " +
+				"38=20/2|44=1 44=1/2 44=1e0 44=0x1 44=1_0 44=+1 1=0x0 1=+0 1=0_0") {
+			h := newHarness(t)
+			h.receiveMessage(newOrderA)
+			require.Empty(t, h.receiveMessage(request+" "+strings.ReplaceAll(field, "|", " ")), "%s %s", request, field)
+			h.expectReports(rejection)
+		}
+	}
+}
+
+func TestValuesThatNoReportCanRepeatGetASessionReject(t *testing.T) {
+	for request, field := range map[string]quickfix.Tag{
+		newOrderA + "54=Z": tag.Side, newOrderA + "54=12": tag.Side, newOrderA + "1=": tag.Account, "35=q 11=B 530=9": tag.MassCancelRequestType,
+	} {
+		h := newHarness(t)
+		require.Empty(t, h.receiveMessage(request))
+		require.Equal(t, field, *h.rejection.RefTagID())
+	}
+}
+
+func TestCancelMustDescribeItsOrder(t *testing.T) {
+	h := newHarness(t)
+	h.receiveMessage(newOrderA + "21=1 60=20300102-12:00:00 58=note")
+	for field := range strings.FieldsSeq("1=5 55=LOT3 54=2 37=9") {
+		require.Empty(t, h.receiveMessage("35=F 11=B 41=A "+field))
+		h.expectReports("35=9 39=A")
+	}
+	require.Len(t, h.receiveMessage("35=F 11=B 41=A 1=0 55=AAA-USD 54=1 37=1 38=10"), 1)
+}
+
+func TestMassCancelHonoursAccount(t *testing.T) {
+	h := newHarness(t)
+	h.receiveMessage(newOrderA + "1=8")
+	h.receiveMessage(newOrderA + "11=B 1=10")
+	require.Empty(t, h.receiveMessage("35=q 11=C 530=7 55=LOT3"))
+	require.Equal(t, []client.Operation{client.NewCancelOrder(2)}, h.receiveMessage("35=q 11=C 530=7 1=010"))
+	h.expectReports("531=0", "531=7 533=1")
+}
+
+func TestCancelOfARejectedReplacementClosesTheChain(t *testing.T) {
+	h := newHarness(t)
+	h.receiveMessage(newOrderA)
+	h.receiveMessage(newOrderA + "35=G 11=B 41=A")
+	require.Equal(t, []client.Operation{client.NewCancelOrder(1), client.NewCancelOrder(2)}, h.receiveMessage("35=F 11=C 41=B"))
+	h.settleRecords(newOpening(1), newRejection(2, protocol.OperationReplaceOrder, client.ResultInsufficientFunds),
+		newClosure(1, protocol.CloseCancelled), newRejection(2, protocol.OperationCancelOrder, client.ResultUnknownOrder))
+	h.expectReports("150=0", "35=9 11=B 41=A 39=0", "11=C 41=A 150=4 39=4")
+}
+
+func TestResentRequestsAreRecognizedAfterASequenceReset(t *testing.T) {
+	const replaceB, massCancel = newOrderA + "35=G 11=B 41=A ", "35=q 11=A 530=7 "
+	h := newHarness(t)
+	h.resetSessionAt(testTime)
+	for _, request := range []string{massCancel, newOrderA, replaceB} {
+		h.receiveMessage(request)
+	}
+	h.settleRecords(newOpening(1), newClosure(1, protocol.CloseReplaced), newOpening(2), newFill(2, 10, 0))
+	h.takeReports()
+	h.resetSessionAt(testTime)
+	h.resetSessionAt(testTime.Add(receiptRetention))
+	for _, flag := range []string{"97=Y", "43=Y 122=20300102-12:00:00"} {
+		for _, request := range []string{newOrderA, replaceB, massCancel} {
+			require.Empty(t, h.receiveMessage(request+flag))
+		}
+		h.expectReports("11=A 37=1 39=2 14=10 103=6", "35=9 11=B 39=2 102=6", "531=0")
+	}
+	require.Len(t, h.receiveMessage(newOrderA+"11=B"), 1, "a request that is not resent may reuse a ClOrdID")
+	require.Len(t, h.receiveMessage(massCancel+"43=Y 122=20300109-12:00:00"), 1, "so may one that was first sent later")
+
+	h.resetSessionAt(testTime.Add(receiptRetention + time.Second))
+	require.Len(t, h.journal.state.Orders, 1)
+	require.Empty(t, h.receiveMessage(newOrderA+"97=Y"))
+	require.True(t, h.rejection.IsBusinessReject())
+	require.Len(t, h.receiveMessage(newOrderA+"11=C 97=Y 60=20300109-12:00:00"), 1)
+}
+
+func TestSequenceResetBoundsTheReceipts(t *testing.T) {
+	h := newHarness(t)
+	s := h.journal.state
+	for id := uint64(1); id <= maxReceipts+1; id++ {
+		s.addRequest(&request{ID: id, ClOrdID: fmt.Sprint(id), Order: &order{OrderID: id}}, testTime.UnixMilli()+int64(id))
+		s.takeRequest(id)
+	}
+	h.resetSessionAt(testTime)
+	require.Len(t, h.journal.state.Orders, maxReceipts)
+	require.Empty(t, h.receiveMessage(newOrderA+"11=1 97=Y 60=20300102-12:00:00"))
+	require.True(t, h.rejection.IsBusinessReject())
+}
+
+func TestStaleResentOrderIsRejected(t *testing.T) {
+	h := newHarness(t)
+	h.resetSessionAt(testTime)
+	for _, header := range []string{"43=Y 122=20300101-10:00:00", "43=Y 122=20300102-11:57:59.999", "97=Y 60=20300101-10:00:00"} {
+		require.Empty(t, h.receiveMessage(newOrderA+header))
+		h.expectReports("11=A 150=8 39=8")
+	}
+	require.Len(t, h.receiveMessage(newOrderA+"43=Y 122=20300102-11:58:00"), 1)
+	require.Len(t, h.receiveMessage("35=F 11=B 41=A 43=Y 122=20300101-10:00:00"), 1)
+}
+
+func TestFillWithoutAFiniteDecimalPrice(t *testing.T) {
+	h := newHarness(t)
+	h.receiveMessage(newOrderA + "55=LOT3 38=6 44=1.01")
+	fill := newFill(1, 2, 0)
+	fill.Fill.Instrument, fill.Fill.Price = 1, 301
+	h.settleRecords(newOpening(1), fill)
+	h.expectReports("150=0 6=0", "32=6 31=1.00333333 6=1.00333333333333 381=6.02")
+}
+
+func TestJournalOfRelease020Opens(t *testing.T) {
+	content, err := os.ReadFile("testdata/journal-0.2.0.jsonl")
+	require.NoError(t, err)
+	h, records := newHarness(t), bytes.Split(bytes.TrimSpace(content), []byte("\n"))
+	replayRecords := func(records [][]byte) {
+		for _, record := range records {
+			h.journal.log.Append(record)
+		}
+		require.NoError(t, h.journal.log.Sync())
+		h.crashAndRecover()
+	}
+	replayRecords(records[:7])
+	require.Len(t, h.journal.state.Outbox, 6, "each of the next six records dequeues one report")
+	replayRecords(records[7:])
+	require.Empty(t, h.receiveMessage(newOrderA+"11=D 97=Y"))
+	h.receiveMessage("35=F 11=E 41=D")
+	h.settleRecords(newOpening(4), newClosure(4, protocol.CloseCancelled))
+	h.expectReports("11=D 39=A 103=6", "11=D 150=0", "11=E 41=D 150=4")
+}

@@ -1,0 +1,132 @@
+package fix_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"kiwara.example/kiwara/client"
+	"kiwara.example/kiwara/internal/localnet/cluster"
+	"kiwara.example/kiwara/internal/localnet/cluster/clustertest"
+	"kiwara.example/kiwara/internal/protocol/protocoltest"
+	"kiwara.example/kiwara/internal/trader/fix/fixtest"
+)
+
+const streamedFillCount = 200
+
+// exchange is a running cluster with a client of the counterparty.
+type exchange struct {
+	executable, networkPath string
+	sdk                     *client.Client
+}
+
+func startExchange(t *testing.T) exchange {
+	genesis := protocoltest.NewGenesis()
+	genesis.Parameters.BatchIntervalMS, genesis.Parameters.RevealWindowMS = 200, 1000
+	executable := clustertest.BuildExecutable(t)
+	started := clustertest.Start(t, cluster.Options{Genesis: genesis, Executable: executable, LedgerCount: 3})
+	sdk, err := client.Dial(t.Context(), client.Config{
+		Network: started.Network(), Traders: []client.Trader{{ID: counterparty, Key: protocoltest.DeriveKey("trader", counterparty)}},
+	})
+	require.NoError(t, err)
+	t.Cleanup(sdk.Close)
+	return exchange{executable, started.NetworkPath(), sdk}
+}
+
+func (e exchange) startBridge(t *testing.T) *fixtest.Bridge {
+	return fixtest.StartBridge(t, e.executable, e.networkPath, 1)
+}
+
+// fillRecorder is an initiator that accepts a repeated ExecID only with PossResend.
+type fillRecorder struct {
+	*fixtest.RawInitiator
+	t                     *testing.T
+	fillIDs               map[string]bool
+	newCount, resendCount int
+}
+
+func (r *fillRecorder) logOnWithReset(bridge *fixtest.Bridge) {
+	r.RawInitiator = bridge.ConnectRaw()
+	r.RunScript("> " + fixtest.Logon + " 141=Y; < 35=A 34=1 141=Y")
+}
+
+// receiveUntil passes the type of each message to isDone.
+func (r *fillRecorder) receiveUntil(isDone func(messageType string) bool) {
+	for {
+		message := r.ReceiveMessage()
+		if message[97] == "Y" {
+			r.resendCount++
+		} else {
+			require.False(r.t, r.fillIDs[message[17]], "a duplicate lacks PossResend: %v", message)
+		}
+		require.NotEqual(r.t, "8", message[150], message[58])
+		switch message[150] {
+		case "F":
+			r.fillIDs[message[17]] = true
+		case "0":
+			r.newCount++
+		}
+		if isDone(message[35]) {
+			return
+		}
+	}
+}
+
+func (r *fillRecorder) logOut() {
+	r.SendMessage("35=5")
+	r.receiveUntil(func(messageType string) bool { return messageType == "5" })
+	r.Close()
+}
+
+// checkFillsAcrossReset calls disconnect after the first fill, and returns how many reports had PossResend.
+func checkFillsAcrossReset(t *testing.T, e exchange, disconnect func(*fillRecorder, *fixtest.Bridge)) int {
+	bridge, r := e.startBridge(t), &fillRecorder{t: t, fillIDs: map[string]bool{}}
+	r.logOnWithReset(bridge)
+	for index := range streamedFillCount {
+		r.SendMessage(fmt.Sprintf("35=D 11=%d 55=AAA-USD 54=1 40=2 38=1 44=1 59=1", index))
+	}
+	r.receiveUntil(func(string) bool { return r.newCount == streamedFillCount })
+	require.NoError(t, e.sdk.Enqueue(counterparty, 0, client.NewPlaceOrder(client.Order{
+		ClientOrderID: e.sdk.NewOrderID(), Account: counterpartyAccount, Side: client.Sell, Quantity: streamedFillCount, Price: 1,
+	})))
+	r.receiveUntil(func(string) bool { return len(r.fillIDs) > 0 })
+	disconnect(r, bridge)
+
+	r.logOnWithReset(bridge)
+	r.SendMessage("35=q 11=last 530=7")
+	r.receiveUntil(func(messageType string) bool { return messageType == "r" })
+	require.Equal(t, streamedFillCount, len(r.fillIDs))
+	return r.resendCount
+}
+
+func TestSession(t *testing.T) {
+	e := startExchange(t)
+	t.Run("reset after a logout", func(t *testing.T) {
+		require.Zero(t, checkFillsAcrossReset(t, e, func(r *fillRecorder, _ *fixtest.Bridge) { r.logOut() }))
+	})
+	for name, disconnect := range map[string]func(*fillRecorder, *fixtest.Bridge){
+		"reset after an incomplete logout": func(r *fillRecorder, _ *fixtest.Bridge) { r.SendMessage("35=5"); r.Close() },
+		"reset after a disconnect":         func(r *fillRecorder, _ *fixtest.Bridge) { r.Close() },
+		"reset after a kill":               func(_ *fillRecorder, bridge *fixtest.Bridge) { bridge.Kill(); bridge.Start() },
+	} {
+		t.Run(name, func(t *testing.T) { require.Positive(t, checkFillsAcrossReset(t, e, disconnect)) })
+	}
+
+	const logOn, probe = "> " + fixtest.Logon + "; < 35=A 34=1;", "> 35=1 112=X; < 35=0 112=X"
+	t.Run("failed logon", func(t *testing.T) {
+		bridge := e.startBridge(t)
+		bridge.ConnectRaw().RunScript("> 35=A 98=0 108=30 554=wrong; EOF")
+		bridge.ConnectRaw().RunScript(logOn + probe)
+	})
+	t.Run("empty EndSeqNo", func(t *testing.T) {
+		e.startBridge(t).ConnectRaw().RunScript(logOn + "> 35=2 7=1 16=; < 35=3 371=16 373=4;" + probe)
+	})
+	t.Run("wrong CheckSum", func(t *testing.T) {
+		initiator := e.startBridge(t).ConnectRaw()
+		initiator.RunScript(logOn + probe)
+		initiator.SendBytes(strings.Replace(initiator.EncodeMessage("35=D 34=3 11=A 55=AAA-USD 54=1 40=2 38=1 44=1 59=3"), "38=1", "38=9", 1))
+		initiator.RunScript(probe)
+	})
+}

@@ -1,0 +1,161 @@
+package fix
+
+import (
+	"fmt"
+	"maps"
+	"math/big"
+	"slices"
+
+	"github.com/quickfixgo/enum"
+	"github.com/quickfixgo/tag"
+
+	"kiwara.example/kiwara/client"
+	"kiwara.example/kiwara/internal/protocol"
+)
+
+const reasonRestarted = "the bridge restarted before the request reached a batch"
+
+// applySettlement turns the trader's records of one batch into reports. It ignores orders that others placed.
+func (s *state) applySettlement(e *entry) {
+	s.Batch = new(*e.Batch)
+	index, hasBarrier, appliedCancelIDs := 0, false, slices.Sorted(slices.Values(e.AppliedCancelIDs))
+	for record := range (client.TraderRecords{Encoded: e.Records}).All() {
+		index++
+		event := orderEvent{s, fmt.Sprintf("%d-%d", *e.Batch, index), e.TimeMS, appliedCancelIDs}
+		switch record.Kind {
+		case client.RecordOrderOpened:
+			event.applyOpening(record.Order.ClientOrderID)
+		case client.RecordFill:
+			event.applyFill(record.Fill)
+		case client.RecordOrderClosed:
+			event.applyClosure(record.Closure)
+		case client.RecordOrderRejected:
+			event.applyRejection(record.Rejection)
+			hasBarrier = hasBarrier || record.Rejection.ClientOrderID == s.BarrierID
+		}
+	}
+	if !hasBarrier {
+		return
+	}
+	for _, id := range slices.Sorted(maps.Keys(s.Requests)) {
+		if id < s.BarrierID {
+			s.failRequest(id, reasonRestarted, e.TimeMS)
+		}
+	}
+}
+
+// orderEvent applies one record.
+type orderEvent struct {
+	*state
+	execID string
+	timeMS int64
+	// appliedCancelIDs is sorted.
+	appliedCancelIDs []uint64
+}
+
+// addReport queues an execution report of o as it is now, and returns the report's fields for additions.
+func (e orderEvent) addReport(o *order, execType enum.ExecType, fill *client.Fill) fields {
+	r := newExecutionReport(o, execType, e.execID, e.timeMS)
+	r.Fill = fill
+	e.Outbox = append(e.Outbox, r)
+	return r.Fields
+}
+
+func (e orderEvent) applyOpening(id uint64) {
+	if e.Orders[id] == nil || e.Requests[id] == nil {
+		return
+	}
+	o, r := e.Orders[id], e.takeRequest(id)
+	e.currentVersions[o.OrderID] = o
+	if o.Status = enum.OrdStatus_NEW; o.FilledLots > 0 {
+		o.Status = enum.OrdStatus_PARTIALLY_FILLED
+	}
+	if r.TargetID == 0 {
+		e.addReport(o, enum.ExecType_NEW, nil)
+	} else {
+		e.addReport(o, enum.ExecType_REPLACED, nil)[tag.OrigClOrdID] = e.Orders[r.TargetID].ClOrdID
+	}
+}
+
+func (e orderEvent) applyFill(fill client.Fill) {
+	o := e.Orders[fill.ClientOrderID]
+	if o == nil || !o.isActive() {
+		return
+	}
+	o.FilledLots += fill.Quantity
+	o.FilledValue = new(big.Int).Add(o.FilledValue, big.NewInt(fill.Quantity*fill.Price))
+	if o.Status = enum.OrdStatus_PARTIALLY_FILLED; fill.Remaining == 0 {
+		o.Status = enum.OrdStatus_FILLED
+	}
+	e.addReport(o, enum.ExecType_TRADE, &fill)
+}
+
+func (e orderEvent) applyClosure(closure protocol.OrderClosure) {
+	o := e.Orders[closure.ClientOrderID]
+	if o == nil || !o.isActive() {
+		return
+	}
+	if closure.Reason == protocol.CloseReplaced && e.hasPendingReplacement(o) {
+		// The chain stays open. The opening of the replacement, which is the next record, reports it.
+		e.failPendingCancels(o)
+		o.Status = enum.OrdStatus_CANCELED
+		return
+	}
+	switch o.Status = enum.OrdStatus_CANCELED; {
+	case closure.Reason == protocol.CloseExpired && o.TimeInForce == client.GoodTillTime:
+		o.Status = enum.OrdStatus_EXPIRED
+		e.addReport(o, enum.ExecType_EXPIRED, nil)
+	case closure.Reason == protocol.CloseCancelled && len(o.PendingCancels) > 0:
+		r := e.takeRequest(e.findAppliedCancel(o))
+		maps.Copy(e.addReport(o, enum.ExecType_CANCELED, nil), fields{tag.ClOrdID: r.ClOrdID, tag.OrigClOrdID: o.ClOrdID})
+	default:
+		e.addReport(o, enum.ExecType_CANCELED, nil)[tag.Text] = closure.Reason.String()
+	}
+	e.failPendingCancels(o)
+}
+
+// findAppliedCancel returns the pending cancel of o that caused the record, which does not name it. After a restart
+// that is unknown, and it returns the oldest.
+func (e orderEvent) findAppliedCancel(o *order) uint64 {
+	return o.PendingCancels[max(0, slices.IndexFunc(o.PendingCancels, func(id uint64) bool {
+		_, isApplied := slices.BinarySearch(e.appliedCancelIDs, id)
+		return isApplied
+	}))]
+}
+
+// failPendingCancels fails the cancels of a version that the exchange does not hold.
+func (e orderEvent) failPendingCancels(o *order) {
+	for len(o.PendingCancels) > 0 {
+		e.failCancel(o, o.PendingCancels[0], client.ResultUnknownOrder)
+	}
+}
+
+// failCancel records that the cancel with id cannot close o. The request fails once it can close none of its targets.
+func (e orderEvent) failCancel(o *order, id uint64, code client.ResultCode) {
+	o.removePendingCancel(id)
+	isPending := func(targetID uint64) bool { return slices.Contains(e.Orders[targetID].PendingCancels, id) }
+	if !e.getCurrentVersion(o).isActive() || !slices.ContainsFunc(e.Requests[id].listTargetIDs(), isPending) {
+		e.failRequest(id, code.String(), e.timeMS)
+	}
+}
+
+func (s *state) hasPendingReplacement(o *order) bool {
+	for _, r := range s.Requests {
+		if r.Order != nil && r.TargetID == o.ClientOrderID {
+			return true
+		}
+	}
+	return false
+}
+
+func (e orderEvent) applyRejection(rejection protocol.OrderRejection) {
+	switch o := e.Orders[rejection.ClientOrderID]; {
+	case o == nil:
+	case rejection.Operation != protocol.OperationCancelOrder:
+		e.failRequest(o.ClientOrderID, rejection.Code.String(), e.timeMS)
+	case !o.isActive():
+		e.failPendingCancels(o)
+	case len(o.PendingCancels) > 0:
+		e.failCancel(o, e.findAppliedCancel(o), rejection.Code)
+	}
+}

@@ -1,0 +1,222 @@
+package fix
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"math/big"
+	"slices"
+	"time"
+
+	"github.com/quickfixgo/enum"
+
+	"kiwara.example/kiwara/client"
+)
+
+// order is one version of a FIX order. Each replacement is a new order on the exchange, with its own client order ID.
+// Quantity is that of the exchange order, and TotalLots is the FIX OrderQty, which includes earlier fills.
+type order struct {
+	client.Order
+	ClOrdID string
+	// OrderID is the client order ID of the first version.
+	OrderID               uint64
+	TotalLots, FilledLots int64
+	// FilledValue is the sum of ticks times lots over the fills. It is replaced, never modified, so copies share it.
+	FilledValue *big.Int
+	Status      enum.OrdStatus
+	// PendingCancels lists the IDs of the cancel requests that have no outcome yet, oldest first.
+	PendingCancels []uint64 `json:",omitempty"`
+}
+
+func (o *order) isActive() bool {
+	return o.Status == enum.OrdStatus_PENDING_NEW || o.Status == enum.OrdStatus_NEW || o.Status == enum.OrdStatus_PARTIALLY_FILLED
+}
+
+func (o *order) removePendingCancel(id uint64) {
+	o.PendingCancels = slices.DeleteFunc(slices.Clone(o.PendingCancels), func(other uint64) bool { return other == id })
+}
+
+// request is an operation that was sent to the exchange and has no outcome yet.
+type request struct {
+	// ID increases with each request. It is the client order ID of Order.
+	ID      uint64
+	ClOrdID string
+	// Order is nil for a cancel.
+	Order *order `json:",omitempty"`
+	// TargetID is the client order ID of the order to cancel or replace, and 0 for a new order.
+	TargetID uint64 `json:",omitempty"`
+	// ReplacementIDs are the further targets of a cancel: the chain's pending replacements. At most one version is open
+	// at a time, so the cancel closes the chain whichever of them succeed.
+	ReplacementIDs []uint64 `json:",omitempty"`
+	// TimeMS is when the request arrived.
+	TimeMS int64 `json:",omitempty"`
+}
+
+func (r *request) listTargetIDs() []uint64 {
+	if r.TargetID == 0 {
+		return nil
+	}
+	return append([]uint64{r.TargetID}, r.ReplacementIDs...)
+}
+
+// identity is what a state directory belongs to.
+type identity struct {
+	Version int
+	Network client.Hash
+	Trader  client.TraderID
+	Session string
+}
+
+// state is a deterministic function of the journal's entries.
+type state struct {
+	Identity identity
+	// Batch is the last settled batch that is applied, and nil before the first connection.
+	Batch  *uint64
+	LastID uint64
+	// BarrierID is the target of a cancel that is sent after a restart. When that cancel has settled, no request
+	// with a lower ID can still take effect.
+	BarrierID uint64
+	// Orders is keyed by client order ID. A sequence reset prunes it.
+	Orders   map[uint64]*order
+	Requests map[uint64]*request
+	// currentVersions indexes Orders by OrderID.
+	currentVersions map[uint64]*order
+	// ClOrdIDs maps each ClOrdID that is in use to its client order ID.
+	ClOrdIDs map[string]uint64
+	// Receipts is keyed by ClOrdID. It is complete for the requests that arrived after PrunedUntilMS.
+	Receipts      map[string]receipt
+	PrunedUntilMS int64
+	// Outbox holds the reports that have no FIX sequence number yet.
+	Outbox []report
+
+	NextSenderSequence, NextTargetSequence int
+	SessionStart                           time.Time
+	// sentMessages holds the messages since SessionStart, by sequence number, for resend requests.
+	sentMessages map[int][]byte
+	// unconfirmed holds the sent reports that the initiator may not have received, oldest first.
+	unconfirmed []sentReport
+}
+
+func newState(id identity) *state {
+	return &state{
+		Identity: id, Orders: map[uint64]*order{}, Requests: map[uint64]*request{}, currentVersions: map[uint64]*order{},
+		ClOrdIDs: map[string]uint64{}, Receipts: map[string]receipt{},
+	}
+}
+
+// restoreIndexes completes a state that was decoded from a checkpoint. Those of release 0.2.0 have no receipts.
+func (s *state) restoreIndexes() {
+	s.indexCurrentVersions()
+	if s.Receipts != nil {
+		return
+	}
+	s.Receipts = map[string]receipt{}
+	for clOrdID, id := range s.ClOrdIDs {
+		s.Receipts[clOrdID] = receipt{s.SessionStart.UnixMilli(), s.Orders[id].OrderID}
+	}
+	if s.LastID != 0 {
+		s.PrunedUntilMS = s.SessionStart.UnixMilli()
+	}
+}
+
+// entry is one atomic change of the state. Each field that is set has an effect.
+type entry struct {
+	// Checkpoint replaces the whole state.
+	Checkpoint *state `json:",omitempty"`
+
+	TimeMS   int64      `json:",omitempty"`
+	Requests []*request `json:",omitempty"`
+	// Receipts are those that Requests does not imply: of a mass cancel, or of a replace that the bridge rejected.
+	Receipts map[string]receipt `json:",omitempty"`
+	// Reports answer a FIX message without the exchange.
+	Reports []report `json:",omitempty"`
+	// FailedIDs are requests that had no effect, because of Reason.
+	FailedIDs []uint64 `json:",omitempty"`
+	Reason    string   `json:",omitempty"`
+	// Batch has settled with the trader's canonical Records.
+	Batch     *uint64 `json:",omitempty"`
+	Records   []byte  `json:",omitempty"`
+	BarrierID uint64  `json:",omitempty"`
+	// AppliedCancelIDs are the cancel requests of the running process that Batch included.
+	AppliedCancelIDs []uint64 `json:",omitempty"`
+
+	// Message was given MessageSequence. If it is a report, it is the first of the outbox.
+	Message            []byte `json:",omitempty"`
+	MessageSequence    int    `json:",omitempty"`
+	NextSenderSequence int    `json:",omitempty"`
+	NextTargetSequence int    `json:",omitempty"`
+	// NeedsConfirmation keeps the report in Message until an entry's ConfirmedSequence reaches MessageSequence.
+	NeedsConfirmation bool `json:",omitempty"`
+	ConfirmedSequence int  `json:",omitempty"`
+}
+
+func (s *state) apply(e *entry) {
+	for _, r := range e.Requests {
+		s.addRequest(r, e.TimeMS)
+	}
+	maps.Copy(s.Receipts, e.Receipts)
+	s.Outbox = append(s.Outbox, e.Reports...)
+	for _, id := range e.FailedIDs {
+		s.failRequest(id, e.Reason, e.TimeMS)
+	}
+	if e.Batch != nil {
+		s.applySettlement(e)
+	}
+	if e.BarrierID != 0 {
+		s.BarrierID, s.LastID = e.BarrierID, e.BarrierID
+	}
+	s.applyDelivery(e)
+	s.NextSenderSequence = cmp.Or(e.NextSenderSequence, s.NextSenderSequence)
+	s.NextTargetSequence = cmp.Or(e.NextTargetSequence, s.NextTargetSequence)
+}
+
+// resetSession starts a FIX session at sequence number 1, and prunes the closed orders.
+func (s *state) resetSession(now time.Time) {
+	s.NextSenderSequence, s.NextTargetSequence, s.SessionStart, s.sentMessages = 1, 1, now, map[int][]byte{}
+	s.requeueUnconfirmed()
+	s.pruneReceipts(now)
+	s.pruneOrders()
+}
+
+func (s *state) addRequest(r *request, timeMS int64) {
+	s.Requests[r.ID], s.LastID = r, r.ID
+	if r.Order == nil {
+		for _, id := range r.listTargetIDs() {
+			s.Orders[id].PendingCancels = append(s.Orders[id].PendingCancels, r.ID)
+		}
+		return
+	}
+	s.Orders[r.ID], s.ClOrdIDs[r.ClOrdID], s.Receipts[r.ClOrdID] = new(*r.Order), r.ID, receipt{timeMS, r.Order.OrderID}
+	if r.TargetID == 0 {
+		s.currentVersions[r.ID] = s.Orders[r.ID]
+	}
+}
+
+// takeRequest removes a pending request. It returns nil if there is none.
+func (s *state) takeRequest(id uint64) *request {
+	r := s.Requests[id]
+	delete(s.Requests, id)
+	if r != nil && r.Order == nil {
+		for _, targetID := range r.listTargetIDs() {
+			s.Orders[targetID].removePendingCancel(id)
+		}
+	}
+	return r
+}
+
+// failRequest reports that a request had no effect.
+func (s *state) failRequest(id uint64, reason string, timeMS int64) {
+	r := s.takeRequest(id)
+	if r == nil {
+		return
+	}
+	if r.Order != nil {
+		s.Orders[id].Status = enum.OrdStatus_REJECTED
+	}
+	if r.TargetID == 0 {
+		s.Outbox = append(s.Outbox, newOrderRejection(s.Orders[id], fmt.Sprint("R", id), reason, timeMS))
+	} else {
+		target := s.getCurrentVersion(s.Orders[r.TargetID])
+		s.Outbox = append(s.Outbox, newCancelRejection(r.ClOrdID, target.ClOrdID, target, r.Order != nil, reason, timeMS))
+	}
+}

@@ -1,0 +1,89 @@
+package fix
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"kiwara.example/kiwara/client"
+	"kiwara.example/kiwara/internal/protocol"
+	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
+)
+
+// overloadRetryTimeout is how long after its arrival a request that a gateway refused as overloaded is submitted
+// again. It equals the time for which the SDK holds a request while no gateway is reachable.
+const overloadRetryTimeout = 5 * time.Second
+
+// buildOperations returns the operations of a request, which must share an envelope, or nil if it is not pending.
+func (s *state) buildOperations(id uint64) (operations []client.Operation) {
+	switch r := s.Requests[id]; {
+	case r == nil:
+	case r.Order == nil:
+		for _, targetID := range r.listTargetIDs() {
+			operations = append(operations, client.NewCancelOrder(targetID))
+		}
+	case r.TargetID == 0:
+		operations = append(operations, client.NewPlaceOrder(r.Order.Order))
+	default:
+		operations = append(operations, client.NewReplaceOrder(r.TargetID, r.Order.Order))
+		// A fill that the request does not include then fails the replace, instead of letting the order exceed OrderQty.
+		operations[0].TargetQuantity = s.Orders[r.TargetID].TotalLots - r.Order.FilledLots
+	}
+	return operations
+}
+
+// submitRequests sends requests that are durable. Those that follow Client.Close are left to the next start.
+func (b *bridge) submitRequests(ids []uint64) {
+	for _, id := range ids {
+		operations := readState(b.journal, func(s *state) []client.Operation { return s.buildOperations(id) })
+		if operations == nil {
+			continue
+		}
+		if err := b.client.Enqueue(b.Trader.ID, int64(id), operations...); err != nil && !errors.Is(err, client.ErrClosed) {
+			b.failRequests(err, id)
+		}
+	}
+}
+
+// handleEnvelope retries or fails the requests of an envelope that was not applied. StatusUnknown is left to the
+// next start.
+func (b *bridge) handleEnvelope(envelope *client.Envelope) {
+	switch envelope.Status {
+	case client.StatusUnknown:
+	case client.StatusApplied:
+		for i, operation := range envelope.AppendOperations(nil) {
+			if operation.Kind == protocol.OperationCancelOrder {
+				b.appliedCancelIDs = append(b.appliedCancelIDs, uint64(envelope.Tags[i]))
+			}
+		}
+	default:
+		b.handleFailedEnvelope(envelope)
+	}
+}
+
+// handleFailedEnvelope may submit a request a second time, because a refused envelope is final and had no effect.
+func (b *bridge) handleFailedEnvelope(envelope *client.Envelope) {
+	refusal, _ := errors.AsType[*client.Error](envelope.Err)
+	isOverloaded := envelope.Status == client.StatusRefused && refusal.GetCode() == kiwarav1.ErrorCode_ERROR_CODE_OVERLOADED
+	retryTime := time.Now().Add(max(retryInterval, time.Duration(refusal.GetRetryAfterMs())*time.Millisecond))
+	var retriedIDs, failedIDs []uint64
+	for _, operationTag := range slices.Compact(slices.Clone(envelope.Tags)) {
+		if id := uint64(operationTag); isOverloaded && readState(b.journal, func(s *state) bool { return s.canRetry(id, retryTime) }) {
+			retriedIDs = append(retriedIDs, id)
+		} else {
+			failedIDs = append(failedIDs, id)
+		}
+	}
+	if retriedIDs != nil {
+		time.AfterFunc(time.Until(retryTime), func() { b.submitRequests(retriedIDs) })
+	}
+	if failedIDs != nil {
+		b.failRequests(&client.EnvelopeError{Status: envelope.Status, Batch: envelope.Batch, Cause: envelope.Err}, failedIDs...)
+	}
+}
+
+// canRetry is false for an order with a pending cancel, because the cancel would overtake it.
+func (s *state) canRetry(id uint64, retryTime time.Time) bool {
+	r := s.Requests[id]
+	return r != nil && retryTime.Sub(time.UnixMilli(r.TimeMS)) <= overloadRetryTimeout && (r.Order == nil || len(s.Orders[id].PendingCancels) == 0)
+}

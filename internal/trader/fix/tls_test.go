@@ -1,0 +1,60 @@
+package fix_test
+
+import (
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/pem"
+	"io"
+	"net"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"kiwara.example/kiwara/client"
+	"kiwara.example/kiwara/internal/trader/fix"
+	"kiwara.example/kiwara/internal/trader/fix/fixtest"
+)
+
+// writeCertificate writes a self-signed certificate for 127.0.0.1, and its key.
+func writeCertificate(t *testing.T) (certificatePath, keyPath string) {
+	key := client.NewKey([32]byte{1})
+	template := &x509.Certificate{IPAddresses: []net.IP{net.IPv4(127, 0, 0, 1)}, NotBefore: time.Unix(0, 0), NotAfter: time.Now().AddDate(1, 0, 0)}
+	certificate, err := x509.CreateCertificate(rand.Reader, template, template, key.StandardKey().Public(), key.StandardKey())
+	require.NoError(t, err)
+	certificatePath, keyPath = filepath.Join(t.TempDir(), "certificate.pem"), filepath.Join(t.TempDir(), "key.pem")
+	require.NoError(t, os.WriteFile(certificatePath, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificate}), 0o600))
+	require.NoError(t, client.WriteKey(keyPath, key))
+	return certificatePath, keyPath
+}
+
+func checkTLSListener(t *testing.T, executable, networkPath string, trader int) {
+	certificatePath, keyPath := writeCertificate(t)
+	bridge := fixtest.StartBridge(t, executable, networkPath, trader, "--tls-certificate", certificatePath, "--tls-key", keyPath)
+	initiator := bridge.Connect("SocketUseSSL=Y", "SocketCAFile="+certificatePath)
+	expectReplies(t, initiator, "35=D 11=A 55=AAA-USD 54=1 40=2 38=1 44=1 59=1", "11=A 150=0")
+
+	_, err := tls.Dial("tcp", bridge.Address.String(), &tls.Config{MinVersion: tls.VersionTLS10, MaxVersion: tls.VersionTLS11})
+	require.ErrorContains(t, err, "protocol version not supported")
+
+	plainConnection, err := net.Dial("tcp", bridge.Address.String())
+	require.NoError(t, err)
+	defer plainConnection.Close()
+	require.NoError(t, plainConnection.SetDeadline(time.Now().Add(time.Minute)))
+	// An acceptor without TLS would wait for the rest of this logon.
+	_, err = io.WriteString(plainConnection, "8=FIX.4.4\x019=70\x0135=A\x01")
+	require.NoError(t, err)
+	_, err = io.ReadAll(plainConnection)
+	require.NotErrorIs(t, err, os.ErrDeadlineExceeded)
+
+	expectReplies(t, initiator, "35=F 11=B 41=A", "11=B 150=4")
+}
+
+func TestRemoteListenerRequiresPasswordAndTLS(t *testing.T) {
+	for _, options := range []fix.Options{{ListenAddress: ":9878", Password: "secret"}, {ListenAddress: ":9878", TLSKeyPath: "key.pem"}} {
+		require.ErrorContains(t, fix.Run(t.Context(), options), "requires a password and TLS")
+	}
+}
