@@ -4,6 +4,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -12,7 +13,12 @@ import (
 // writeConfig writes a valid configuration in which fields, a JSON fragment, take precedence.
 func writeConfig(t *testing.T, fields string) string {
 	path := filepath.Join(t.TempDir(), "config.json")
-	text := `{"version": 1, "genesis_file": "/etc/genesis.json", "key_file": "node.key", "data_directory": "data", ` + fields + "}\r\n"
+	for name, value := range map[string]string{`"version"`: "1", `"genesis_file"`: `"/etc/genesis.json"`, `"key_file"`: `"node.key"`, `"data_directory"`: `"data"`} {
+		if !strings.Contains(fields, name) {
+			fields += ", " + name + ": " + value
+		}
+	}
+	text := "{" + fields + "}\r\n"
 	require.NoError(t, os.WriteFile(path, []byte(text), 0o600))
 	return path
 }
