@@ -36,7 +36,12 @@ func (t *translator) translate() quickfix.MessageRejectError {
 		return quickfix.UnsupportedMessageType()
 	}
 	if rejection := schemas[messageType].checkSyntax(t.message); rejection != nil {
-		return rejection
+		if messageType != enum.MsgType_ORDER_CANCEL_REPLACE_REQUEST || slices.Contains(schemas[messageType].required, *rejection.RefTagID()) {
+			return rejection
+		}
+		// An OrderCancelReject repeats only the required fields, and links the ClOrdID to its chain.
+		t.entry.Reports = append(t.entry.Reports, t.rejectAmendment(true, fmt.Errorf("tag %d: %w", *rejection.RefTagID(), rejection)))
+		return nil
 	}
 	err := t.addRequests(messageType)
 	if rejection, isRejection := errors.AsType[quickfix.MessageRejectError](err); isRejection {

@@ -168,3 +168,11 @@ func TestJournalOfRelease020Opens(t *testing.T) {
 	h.settleRecords(newOpening(4), newClosure(4, protocol.CloseCancelled))
 	h.expectReports("11=D 39=A 103=6", "11=D 150=0", "11=E 41=D 150=4")
 }
+
+func TestCancelOfAMalformedReplacementClosesTheChain(t *testing.T) {
+	h := newHarness(t)
+	h.receiveMessage(newOrderA)
+	require.Empty(t, h.receiveMessage(newOrderA+"35=G 11=B 41=A 54=Z"))
+	h.expectReports("35=9 11=B 41=A 39=A")
+	require.Equal(t, []client.Operation{client.NewCancelOrder(1)}, h.receiveMessage("35=F 11=C 41=B"))
+}
