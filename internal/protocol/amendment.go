@@ -31,7 +31,7 @@ type Amendment struct {
 
 // Append appends the canonical bytes of every field but Signatures.
 func (a *Amendment) Append(buffer []byte) []byte {
-	buffer = binary.BigEndian.AppendUint32(append(buffer, FormatVersion), a.Sequence)
+	buffer = binary.BigEndian.AppendUint32(append(buffer, AmendmentVersion), a.Sequence)
 	buffer = binary.BigEndian.AppendUint64(buffer, a.EffectiveBatch)
 	buffer = codec.AppendCount(append(buffer, byte(a.Node.Role)), a.Node.Index)
 	return a.Member.append(a.Previous.append(buffer))
@@ -127,7 +127,11 @@ func (n *Network) applyAmendment(amendment *Amendment) (*Network, error) {
 	file.Amendments = append(slices.Clip(file.Amendments), *amendment)
 	members, index := file.getMemberList(amendment.Node.Role), amendment.Node.Index
 	*members = slices.Replace(slices.Clone(*members), index, min(index+1, len(*members)), amendment.Member)
-	return NewNetwork(file)
+	amended, err := NewNetwork(file)
+	if err == nil {
+		amended.schedule.Store(n.schedule.Load())
+	}
+	return amended, err
 }
 
 func (n *Network) validateAmendment(a *Amendment) error {

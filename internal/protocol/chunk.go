@@ -82,7 +82,7 @@ func NewRevealChunk(network *Network, key *signature.PrivateKey, header ChunkHea
 }
 
 func (h *ChunkHeader) append(buffer []byte) []byte {
-	buffer = binary.BigEndian.AppendUint16(append(buffer, FormatVersion, byte(h.Kind)), h.Gateway)
+	buffer = binary.BigEndian.AppendUint16(append(buffer, ChunkVersion, byte(h.Kind)), h.Gateway)
 	buffer = binary.BigEndian.AppendUint64(buffer, h.Incarnation)
 	buffer = binary.BigEndian.AppendUint64(buffer, h.Sequence)
 	if h.Kind == ChunkCommit {
@@ -105,7 +105,7 @@ func DecodeChunk(network *Network, data []byte) (*Chunk, error) {
 		return nil, err
 	}
 	decoder := codec.NewDecoder(data)
-	decoder.Version(FormatVersion)
+	decoder.Version(ChunkVersion)
 	chunk := &Chunk{Encoded: data, ChunkHeader: ChunkHeader{
 		Kind: ChunkKind(decoder.Uint8()), Gateway: decoder.Uint16(), Incarnation: decoder.Uint64(), Sequence: decoder.Uint64(),
 	}}

@@ -21,13 +21,13 @@ type CutHeader struct {
 
 // Append appends the canonical bytes of h.
 func (h *CutHeader) Append(buffer []byte) []byte {
-	buffer = binary.BigEndian.AppendUint64(append(buffer, FormatVersion), h.Batch)
+	buffer = binary.BigEndian.AppendUint64(append(buffer, CutVersion), h.Batch)
 	return append(binary.BigEndian.AppendUint64(buffer, uint64(h.TimeMS)), h.Root[:]...)
 }
 
 // ReadCutHeader reads what CutHeader.Append wrote.
 func ReadCutHeader(decoder *codec.Decoder) CutHeader {
-	decoder.Version(FormatVersion)
+	decoder.Version(CutVersion)
 	return CutHeader{Batch: decoder.Uint64(), TimeMS: int64(decoder.Uint64()), Root: decoder.Hash()}
 }
 

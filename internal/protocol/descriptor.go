@@ -25,7 +25,7 @@ type Descriptor struct {
 // NewDescriptor returns the descriptor of member, whose Key it sets.
 func NewDescriptor(role node.Role, member Member, key *signature.PrivateKey) (*Descriptor, error) {
 	member.Key = key.PublicKey()
-	descriptor := &Descriptor{Version: FormatVersion, Role: role, Member: member}
+	descriptor := &Descriptor{Version: DescriptorVersion, Role: role, Member: member}
 	descriptor.Signature = key.Sign(descriptor.computeDigest())
 	return descriptor, descriptor.Verify()
 }
@@ -38,7 +38,7 @@ func (d *Descriptor) computeDigest() Hash {
 
 // Verify checks d's fields and signature.
 func (d *Descriptor) Verify() error {
-	err := errors.Join(CheckRange("version", d.Version, 1, FormatVersion), d.Key.Validate(), d.ValidateEndpoint(d.Role))
+	err := errors.Join(CheckRange("version", d.Version, 1, DescriptorVersion), d.Key.Validate(), d.ValidateEndpoint(d.Role))
 	if err == nil && !signature.Verify(d.Key, d.computeDigest(), d.Signature) {
 		return fmt.Errorf("signature is invalid for key %s: the descriptor was changed after it was signed", d.Key)
 	}

@@ -25,6 +25,7 @@ const (
 	DomainSnapshot
 	DomainAuthentication
 	DomainAmendment
+	DomainLiveAmendment
 	domainCount
 )
 
@@ -43,13 +44,14 @@ var domainNames = [domainCount]string{
 	DomainSnapshot:       "snapshot",
 	DomainAuthentication: "authentication",
 	DomainAmendment:      "amendment",
+	DomainLiveAmendment:  "live-amendment",
 }
 
 func (d Domain) String() string { return domainNames[d] }
 
-// computeTag returns SHA-256("kiwara", FormatVersion, networkID, name).
+// computeTag returns SHA-256("kiwara", tagVersion, networkID, name).
 func computeTag(networkID Hash, name string) Hash {
-	preimage := append([]byte("kiwara"), FormatVersion)
+	preimage := append([]byte("kiwara"), tagVersion)
 	return sha256.Sum256(append(append(preimage, networkID[:]...), name...))
 }
 

@@ -58,7 +58,7 @@ func (e *Envelope) Sign(network *Network, key *signature.PrivateKey) Hash {
 }
 
 func (e *Envelope) appendUnsigned(buffer []byte) []byte {
-	buffer = append(buffer, FormatVersion)
+	buffer = append(buffer, EnvelopeVersion)
 	buffer = binary.BigEndian.AppendUint32(buffer, uint32(e.Trader))
 	buffer = append(buffer, e.Key[:]...)
 	buffer = binary.BigEndian.AppendUint64(buffer, e.Nonce)
@@ -74,7 +74,7 @@ func (e *Envelope) Append(buffer []byte) []byte {
 
 // ReadEnvelope reads what Envelope.Append wrote.
 func ReadEnvelope(decoder *codec.Decoder) (envelope Envelope) {
-	decoder.Version(FormatVersion)
+	decoder.Version(EnvelopeVersion)
 	envelope.Trader = TraderID(decoder.Uint32())
 	decoder.Fill(envelope.Key[:])
 	envelope.Nonce = decoder.Uint64()

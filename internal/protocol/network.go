@@ -3,6 +3,7 @@ package protocol
 import (
 	"errors"
 	"fmt"
+	"sync/atomic"
 
 	"kiwara.example/kiwara/internal/node"
 )
@@ -28,7 +29,8 @@ type Member struct {
 
 // Topology is a network's parameters and nodes.
 type Topology struct {
-	Name       string     `json:"name"`
+	Name string `json:"name"`
+	// Parameters are those of the genesis. Network.ParametersAt applies the amendments.
 	Parameters Parameters `json:"parameters"`
 	Matchers   []Member   `json:"matchers"`
 	Ledgers    []Member   `json:"ledgers"`
@@ -88,14 +90,17 @@ type NetworkFile struct {
 type Network struct {
 	NetworkFile
 	tags [domainCount]Hash
+	// schedule is replaced whole when a LiveAmendment is adopted.
+	schedule atomic.Pointer[schedule]
 }
 
 // NewNetwork validates file and returns its Network.
 func NewNetwork(file NetworkFile) (*Network, error) {
-	if err := errors.Join(CheckRange("version", file.Version, 1, FormatVersion), file.validate()); err != nil {
+	if err := errors.Join(CheckRange("version", file.Version, 1, GenesisVersion), file.validate()); err != nil {
 		return nil, err
 	}
 	network := &Network{NetworkFile: file}
+	network.schedule.Store(newSchedule(file.Parameters))
 	for domain, name := range domainNames {
 		network.tags[domain] = computeTag(file.ID, name)
 	}
@@ -110,7 +115,7 @@ func NewNetwork(file NetworkFile) (*Network, error) {
 func (t *Topology) validate() error {
 	keys := map[PublicKey]bool{}
 	return errors.Join(
-		t.Parameters.Validate(),
+		t.validateParameters(&t.Parameters),
 		validateMembers("matchers", t.Matchers, 4, MaxMatchers, keys),
 		validateMembers("ledgers", t.Ledgers, t.Parameters.ReplicaCount, MaxLedgers, keys),
 		validateMembers("gateways", t.Gateways, 1, MaxGateways, keys),

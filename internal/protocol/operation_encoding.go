@@ -5,9 +5,9 @@ import "kiwara.example/kiwara/internal/protocol/codec"
 // MaxBodyOperations bounds the number of operations in a body.
 const MaxBodyOperations = 1 << MaxSizeClass
 
-// AppendBody appends a body: FormatVersion, then each operation. There is no count, so Operation.Append extends a body.
+// AppendBody appends a body: BodyVersion, then each operation. There is no count, so Operation.Append extends a body.
 func AppendBody(buffer []byte, operations ...Operation) []byte {
-	buffer = append(buffer, FormatVersion)
+	buffer = append(buffer, BodyVersion)
 	for i := range operations {
 		buffer = operations[i].Append(buffer)
 	}
@@ -18,7 +18,7 @@ func AppendBody(buffer []byte, operations ...Operation) []byte {
 // a value that is out of range gets a ResultCode when the operation is applied.
 func DecodeBody(operations []Operation, body []byte) ([]Operation, error) {
 	decoder := codec.NewDecoder(body)
-	decoder.Version(FormatVersion)
+	decoder.Version(BodyVersion)
 	for range MaxBodyOperations {
 		operations = append(operations, Operation{})
 		operations[len(operations)-1].read(decoder)

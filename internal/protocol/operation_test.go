@@ -67,7 +67,7 @@ func TestDecodeBodyRejectsInvalidStructure(t *testing.T) {
 	for expected, body := range map[string][]byte{
 		"format version is 2":            {2, byte(protocol.OperationCreateAccount)},
 		"expected 1 bytes":               protocol.AppendBody(nil),
-		"operation kind 99 is undefined": {protocol.FormatVersion, 99},
+		"operation kind 99 is undefined": {protocol.BodyVersion, 99},
 		"side 2 is undefined":            protocol.AppendBody(nil, protocol.Operation{Kind: protocol.OperationPlaceOrder, Order: protocol.Order{Side: 2}}),
 		"1 trailing bytes":               protocol.AppendBody(nil, tooMany...),
 	} {

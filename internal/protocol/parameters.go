@@ -10,13 +10,17 @@ import (
 // MaxGatewayBatchEnvelopes bounds Parameters.GatewayBatchEnvelopes.
 const MaxGatewayBatchEnvelopes = 1 << 20
 
-// Parameters are the constants that every node of a network must agree on.
+// Parameters are the values that every node of a network must agree on. A LiveAmendment can change
+// the fields that are tagged amendable: read those through Network.ParametersAt.
+//
+// A new field needs the option omitzero, and its zero value must mean the behaviour before it
+// existed, because the JSON of a genesis determines the network ID.
 type Parameters struct {
 	// TestNetwork permits fault injection and lying behaviours.
 	TestNetwork bool `json:"test_network"`
 
-	BatchIntervalMS int `json:"batch_interval_ms"`
-	RevealWindowMS  int `json:"reveal_window_ms"`
+	BatchIntervalMS int `json:"batch_interval_ms" amendable:"true"`
+	RevealWindowMS  int `json:"reveal_window_ms" amendable:"true"`
 	// ViewTimeoutMS is the lowest timeout of a consensus view.
 	ViewTimeoutMS int `json:"view_timeout_ms"`
 	// MaxUnsettledBatches bounds the distance between a cut and the watermark.
@@ -36,14 +40,18 @@ type Parameters struct {
 	GatewayRevealBytes int `json:"gateway_reveal_bytes"`
 	// TraderQuotaSlots is the initial bound on one trader's slots in one batch.
 	TraderQuotaSlots       uint32 `json:"trader_quota_slots"`
-	MaxOpenOrdersPerTrader int    `json:"max_open_orders_per_trader"`
+	MaxOpenOrdersPerTrader int    `json:"max_open_orders_per_trader" amendable:"true"`
 
 	// A trader's first FreeWithholdingIncidents incidents in any
 	// WithholdingWindowBatches are free. Later ones cost WithholdingFeePerSlot
 	// units of Genesis.WithholdingFeeAsset for each of its slots in the batch.
-	FreeWithholdingIncidents int    `json:"free_withholding_incidents"`
-	WithholdingWindowBatches uint64 `json:"withholding_window_batches"`
-	WithholdingFeePerSlot    int64  `json:"withholding_fee_per_slot"`
+	FreeWithholdingIncidents int    `json:"free_withholding_incidents" amendable:"true"`
+	WithholdingWindowBatches uint64 `json:"withholding_window_batches" amendable:"true"`
+	WithholdingFeePerSlot    int64  `json:"withholding_fee_per_slot" amendable:"true"`
+
+	// RulesVersion is 0, which means Rules1, in a genesis of release 0.2.0.
+	RulesVersion RulesVersion `json:"rules_version,omitzero" amendable:"true"`
+	RevealMode   RevealMode   `json:"reveal_mode,omitzero" amendable:"true"`
 }
 
 // DefaultParameters returns the parameters for a network within one site.
@@ -64,6 +72,7 @@ func DefaultParameters() Parameters {
 		FreeWithholdingIncidents: 3,
 		WithholdingWindowBatches: 3000,
 		WithholdingFeePerSlot:    1,
+		RulesVersion:             LatestRules,
 	}
 }
 
@@ -100,6 +109,7 @@ func (p *Parameters) Validate() error {
 		CheckRange("free_withholding_incidents", p.FreeWithholdingIncidents, 0, 8),
 		CheckRange("withholding_window_batches", p.WithholdingWindowBatches, 1, 1<<32),
 		CheckRange("withholding_fee_per_slot", p.WithholdingFeePerSlot, 0, 1<<32),
+		p.validateRules(),
 	)
 }
 

@@ -22,7 +22,7 @@ type ResultHeader struct {
 
 // Append appends the canonical bytes of h.
 func (h *ResultHeader) Append(buffer []byte) []byte {
-	buffer = binary.BigEndian.AppendUint64(append(buffer, FormatVersion), h.Batch)
+	buffer = binary.BigEndian.AppendUint64(append(buffer, ResultVersion), h.Batch)
 	buffer = binary.BigEndian.AppendUint64(buffer, uint64(h.TimeMS))
 	for _, hash := range []*Hash{&h.Previous, &h.InputDigest, &h.StateDigest, &h.SliceRoot} {
 		buffer = append(buffer, hash[:]...)
@@ -32,7 +32,7 @@ func (h *ResultHeader) Append(buffer []byte) []byte {
 
 // ReadResultHeader reads what ResultHeader.Append wrote.
 func ReadResultHeader(decoder *codec.Decoder) ResultHeader {
-	decoder.Version(FormatVersion)
+	decoder.Version(ResultVersion)
 	return ResultHeader{
 		Batch: decoder.Uint64(), TimeMS: int64(decoder.Uint64()),
 		Previous: decoder.Hash(), InputDigest: decoder.Hash(), StateDigest: decoder.Hash(), SliceRoot: decoder.Hash(),

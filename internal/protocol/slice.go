@@ -8,7 +8,7 @@ import (
 
 // A slice is one shard's part of a batch's result:
 //
-//	slice   = FormatVersion section*          strictly increasing in (kind, ID)
+//	slice   = SliceVersion section*          strictly increasing in (kind, ID)
 //	section = kind ID:uvarint length:uvarint record*
 //	record  = kind payload
 //
@@ -40,7 +40,7 @@ type Section struct {
 }
 
 // AppendSliceHeader appends the bytes that precede the sections. On their own they are the empty slice.
-func AppendSliceHeader(buffer []byte) []byte { return append(buffer, FormatVersion) }
+func AppendSliceHeader(buffer []byte) []byte { return append(buffer, SliceVersion) }
 
 // AppendSection appends the section whose records are the concatenation of parts.
 func AppendSection(buffer []byte, kind SectionKind, id uint32, parts ...[]byte) []byte {
@@ -66,7 +66,7 @@ type SliceReader struct {
 // NewSliceReader returns a reader that is positioned before the first section.
 func NewSliceReader(slice []byte) *SliceReader {
 	reader := &SliceReader{slice: slice, decoder: *codec.NewDecoder(slice)}
-	reader.decoder.Version(FormatVersion)
+	reader.decoder.Version(SliceVersion)
 	return reader
 }
 

@@ -11,8 +11,7 @@ import (
 	"kiwara.example/kiwara/internal/protocol/codec"
 )
 
-// FormatVersion is the version of every format in this package. It is the
-// first byte of each top-level encoding and is part of each domain tag.
+// FormatVersion is the version of the formats of other packages that declare none of their own.
 const FormatVersion = 1
 
 // Hash is a SHA-256 digest.

@@ -33,7 +33,7 @@ func NewGenesis() *protocol.Genesis {
 	parameters := protocol.DefaultParameters()
 	parameters.TestNetwork, parameters.ShardCount = true, 4
 	genesis := &protocol.Genesis{
-		Version: protocol.FormatVersion,
+		Version: protocol.GenesisVersion,
 		Topology: protocol.Topology{
 			Name: "test", Parameters: parameters, Matchers: newMembers("matcher", MatcherCount),
 			Ledgers: newMembers("ledger", LedgerCount), Gateways: newMembers("gateway", GatewayCount),
@@ -71,9 +71,12 @@ func NewNetwork(genesis *protocol.Genesis) *protocol.Network {
 
 // NewFixtureNetwork returns the members of NewGenesis under a constant network
 // ID, so that byte-level fixtures do not depend on the default parameters.
+// It has the rules of release 0.2.0.
 func NewFixtureNetwork() *protocol.Network {
+	topology := NewGenesis().Topology
+	topology.Parameters.RulesVersion = 0
 	return mustSucceed(protocol.NewNetwork(protocol.NetworkFile{
-		Version: protocol.FormatVersion, ID: sha256.Sum256([]byte("fixture")), Topology: NewGenesis().Topology,
+		Version: protocol.GenesisVersion, ID: sha256.Sum256([]byte("fixture")), Topology: topology,
 	}))
 }
 
@@ -104,4 +107,22 @@ func SignAmendment(network *protocol.Network, id node.ID, member protocol.Member
 		panic(err)
 	}
 	return amendment
+}
+
+// SignLiveAmendment returns network's next live amendment, complete with the signatures of the
+// first Quorum matchers. It panics if the amendment is invalid.
+func SignLiveAmendment(network *protocol.Network, effectiveBatch uint64, change protocol.Change) *protocol.LiveAmendment {
+	amendment, err := network.ProposeLiveAmendment(change, effectiveBatch)
+	if err != nil {
+		panic(err)
+	}
+	amendment.Signatures = SignQuorum(network, effectiveBatch-1, amendment.Digest(network))
+	return amendment
+}
+
+// Amend makes change take effect on network, in place, from effectiveBatch on.
+func Amend(network *protocol.Network, effectiveBatch uint64, change protocol.Change) {
+	if err := network.Adopt(SignLiveAmendment(network, effectiveBatch, change)); err != nil {
+		panic(err)
+	}
 }

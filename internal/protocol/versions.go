@@ -1,0 +1,29 @@
+package protocol
+
+// The version of each format of this package, which is the first byte of its encoding or the
+// field "version" of its JSON. A format of another package has its constant beside its encoder.
+const (
+	// GenesisVersion covers the genesis and the network file.
+	GenesisVersion = 1
+
+	DescriptorVersion = 1
+
+	AmendmentVersion = 1
+
+	LiveAmendmentVersion = 1
+
+	EnvelopeVersion = 1
+
+	ChunkVersion = 1
+
+	CutVersion = 1
+
+	BodyVersion = 1
+
+	SliceVersion = 1
+
+	ResultVersion = 1
+)
+
+// tagVersion is part of every domain tag and of the network ID, so it never changes.
+const tagVersion = 1
