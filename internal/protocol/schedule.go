@@ -44,10 +44,18 @@ func (n *Network) RulesAt(batch uint64) RulesVersion { return n.ParametersAt(bat
 // A switch to RevealEscrow also waits for its epoch, which only the cut header shows.
 func (n *Network) RevealModeAt(batch uint64) RevealMode { return n.ParametersAt(batch).RevealMode }
 
-// ListEpochSetups returns, in increasing order, the batches at which the setup of an escrow epoch
-// starts: that of epoch e is at index e - 1. A setup starts when escrow is enabled (at batch 0 for a
-// genesis), when an amendment requests one, and when a matcher's key is replaced under escrow.
-func (n *Network) ListEpochSetups() (batches []uint64) {
+// EscrowSetupAt returns the latest escrow epoch whose setup starts by batch, and the batch at which
+// it starts. A setup starts when escrow is enabled, when an amendment requests one, and when a
+// matcher's key is replaced under escrow. Epochs count from 1; epoch is 0 under RevealTrader.
+func (n *Network) EscrowSetupAt(batch uint64) (epoch uint32, setupBatch uint64) {
+	if n.RevealModeAt(batch) != RevealEscrow {
+		return 0, 0
+	}
+	started := slices.DeleteFunc(n.listEpochSetups(), func(start uint64) bool { return start > batch })
+	return uint32(len(started)), max(1, started[len(started)-1])
+}
+
+func (n *Network) listEpochSetups() (batches []uint64) {
 	for _, period := range n.schedule.Load().periods {
 		if period.startsEpochSetup {
 			batches = append(batches, period.FirstBatch)
