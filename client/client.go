@@ -16,161 +16,44 @@ package client
 
 import (
 	"context"
-	"errors"
-	"fmt"
-	"sync"
+	"sync/atomic"
 
-	"kiwara.example/kiwara/internal/trader/clientcore"
-	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
+	"kiwara.example/kiwara/internal/trader/clientconn"
 )
 
-// sharedProofs lets all clients of a process verify each cut certificate once.
-var sharedProofs clientcore.ProofCache
-
-// Client is a connection to one gateway at a time, on behalf of any number of traders.
+// Client is a connection to the exchange, on behalf of any number of traders.
 type Client struct {
-	callbacks  callbackQueue
-	querySlots chan struct{}
-	// connected is closed when the first connection is ready.
-	connected chan struct{}
-	// lifetime is cancelled, with the cause, when the core stops.
-	lifetime    context.Context
-	endLifetime context.CancelCauseFunc
-
-	// mutex guards the remaining fields. It is held during every call to and from core.
-	mutex             sync.Mutex
-	core              *clientcore.Core
-	signals           map[*Envelope]*envelopeSignals
-	lastConnectionErr error
-	lastOrderID       uint64
-	// drained is not nil while a Drain waits.
-	drained chan struct{}
+	connection  *clientconn.Client
+	lastOrderID atomic.Uint64
 }
 
 // Dial connects to a gateway and authenticates config.Traders. It keeps trying the gateways until
 // one is ready, a key is rejected or ctx ends. ctx does not bound the client's lifetime.
 func Dial(ctx context.Context, config Config) (*Client, error) {
-	c := &Client{
-		querySlots: make(chan struct{}, kiwarav1.MaxConnectionQueries),
-		connected:  make(chan struct{}),
-		signals:    map[*Envelope]*envelopeSignals{},
-	}
-	c.callbacks.changed.L = &c.callbacks.mutex
-	core, err := clientcore.New(&environment{client: c}, c.routeCallbacks(config), &sharedProofs)
+	connection, err := clientconn.Dial(ctx, config)
 	if err != nil {
 		return nil, err
 	}
-	c.core, core.OnAcknowledged = core, c.signalAcknowledged
-	core.Offload = c.offloadWork
-	c.lifetime, c.endLifetime = context.WithCancelCause(context.Background())
-	c.runLocked(core.Start)
-	select {
-	case <-c.connected:
-		return c, nil
-	case <-c.Done():
-	case <-ctx.Done():
-		c.runLocked(func() { core.Stop(fmt.Errorf("no gateway is ready: %w", errors.Join(c.lastConnectionErr, ctx.Err()))) })
-	}
-	return nil, c.Err()
+	return &Client{connection: connection}, nil
 }
 
 // Drain waits until no operation is pending. Call it before Close, so that every admitted envelope
 // is revealed and every outcome is known.
-func (c *Client) Drain(ctx context.Context) error {
-	var drained chan struct{}
-	c.runLocked(func() {
-		if c.drained == nil {
-			c.drained = make(chan struct{})
-		}
-		drained = c.drained
-	})
-	select {
-	case <-drained:
-		return c.Err()
-	case <-ctx.Done():
-		return ctx.Err()
-	}
-}
-
-func (c *Client) signalIfDrained() {
-	if c.drained != nil && c.core.CountPendingOperations() == 0 {
-		close(c.drained)
-		c.drained = nil
-	}
-}
+func (c *Client) Drain(ctx context.Context) error { return c.connection.Drain(ctx) }
 
 // Close disconnects and waits for the remaining callbacks, so a callback must not call it. Pending
 // envelopes end as StatusUnknown or StatusRefused; one that is admitted and not yet revealed counts
 // as withheld. Open orders stay open.
-func (c *Client) Close() {
-	c.runLocked(func() { c.core.Stop(ErrClosed) })
-	c.callbacks.waitForLength(0)
-}
+func (c *Client) Close() { c.connection.Close() }
 
 // Done is closed when the client has stopped: after Close, or when all of its keys are rejected.
-func (c *Client) Done() <-chan struct{} { return c.lifetime.Done() }
+func (c *Client) Done() <-chan struct{} { return c.connection.Done() }
 
 // Err returns the reason why the client stopped, or nil.
-func (c *Client) Err() error { return context.Cause(c.lifetime) }
+func (c *Client) Err() error { return c.connection.Err() }
 
 // Network returns Config.Network with the amendments that the client has verified since.
-func (c *Client) Network() (network *Network) {
-	c.runLocked(func() { network = c.core.Network() })
-	return network
-}
+func (c *Client) Network() *Network { return c.connection.Network() }
 
 // SettledBatch returns the highest settled batch that the client has seen. No later read is older.
-func (c *Client) SettledBatch() (batch uint64) {
-	c.runLocked(func() { batch = c.core.SettledBatch() })
-	return batch
-}
-
-func (c *Client) runLocked(action func()) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	action()
-	if err := c.core.Err(); err != nil {
-		c.endLifetime(err)
-	}
-	c.signalIfDrained()
-}
-
-func (c *Client) offloadWork(work, done func()) {
-	go func() {
-		work()
-		c.runLocked(done)
-	}()
-}
-
-// routeCallbacks returns user with callbacks that update c and queue the user's own.
-func (c *Client) routeCallbacks(user Config) Config {
-	routed, markConnected := user, sync.OnceFunc(func() { close(c.connected) })
-	routed.OnEnvelope = func(envelope *Envelope) {
-		c.signalDone(envelope)
-		if user.OnEnvelope != nil {
-			c.callbacks.push(func() { user.OnEnvelope(envelope) })
-		}
-	}
-	routed.OnConnection = func(gateway int, err error) {
-		if err == nil {
-			markConnected()
-		} else {
-			c.lastConnectionErr = fmt.Errorf("gateway %d at %s: %w", gateway, c.core.Network().Gateways[gateway].ClientAddress, err)
-		}
-		if user.OnConnection != nil {
-			c.callbacks.push(func() { user.OnConnection(gateway, err) })
-		}
-	}
-	if user.OnSettlement != nil {
-		routed.OnSettlement = func(settlement *Settlement) { c.callbacks.push(func() { user.OnSettlement(settlement) }) }
-	}
-	if user.Hooks.OnAcknowledgments != nil {
-		routed.Hooks.OnAcknowledgments = func(message *kiwarav1.Acknowledgments) {
-			c.callbacks.push(func() { user.Hooks.OnAcknowledgments(message) })
-		}
-	}
-	if user.Hooks.OnVerdict != nil {
-		routed.Hooks.OnVerdict = func(id Hash, verdict Verdict) { c.callbacks.push(func() { user.Hooks.OnVerdict(id, verdict) }) }
-	}
-	return routed
-}
+func (c *Client) SettledBatch() uint64 { return c.connection.SettledBatch() }

@@ -1,15 +1,15 @@
 package client
 
 import (
-	"errors"
 	"fmt"
 
 	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/trader/clientconn"
 	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
 )
 
 // ErrClosed is the cause of every failure after Client.Close.
-var ErrClosed = errors.New("the client is closed")
+var ErrClosed = clientconn.ErrClosed
 
 // Error is a refused request or envelope. Its Code is stable, and RetryAfterMs accompanies overload.
 type Error = kiwarav1.Error

@@ -4,6 +4,7 @@ import (
 	"context"
 	"iter"
 
+	"kiwara.example/kiwara/internal/trader/clientconn"
 	"kiwara.example/kiwara/internal/trader/clientcore"
 	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
 )
@@ -31,7 +32,7 @@ func (c *Client) GetHistory(ctx context.Context, query HistoryQuery) (*HistoryPa
 		Trader: uint32(query.Trader), FirstBatch: query.FirstBatch, LastBatch: query.LastBatch,
 		NewestFirst: query.NewestFirst, Kinds: convertAll[kiwarav1.RecordKind](query.Kinds), Canonical: true,
 	}}
-	reply, err := runQuery(ctx, c, &kiwarav1.ClientMessage{Body: body}, (*kiwarav1.ServerMessage).GetHistory)
+	reply, err := clientconn.RunQuery(ctx, c.connection, &kiwarav1.ClientMessage{Body: body}, (*kiwarav1.ServerMessage).GetHistory)
 	if err != nil {
 		return nil, err
 	}

@@ -50,18 +50,18 @@ func (c *Client) followStream(
 	ctx context.Context, request *kiwarav1.Subscribe, batches chan *kiwarav1.SettledBatch, yield func(*kiwarav1.SettledBatch, error) bool,
 ) (isSuspended bool, err error) {
 	ended := make(chan error, 1)
-	var cancel func()
-	deliver := func(batch *kiwarav1.SettledBatch) {
-		if batches <- batch; len(batches) == cap(batches) {
-			cancel()
+	deliver := func(batch *kiwarav1.SettledBatch) (hasRoom bool) {
+		batches <- batch
+		if hasRoom = len(batches) < cap(batches); !hasRoom {
 			close(batches)
 		}
+		return hasRoom
 	}
-	c.runLocked(func() { cancel, err = c.core.Subscribe(request, deliver, func(err error) { ended <- err }) })
+	cancel, err := c.connection.Subscribe(request, deliver, func(err error) { ended <- err })
 	if err != nil {
 		return false, err
 	}
-	defer c.runLocked(cancel)
+	defer cancel()
 	for {
 		select {
 		case batch, isOpen := <-batches:

@@ -2,57 +2,21 @@ package client
 
 import (
 	"context"
-	"fmt"
 
+	"kiwara.example/kiwara/internal/trader/clientconn"
 	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
 )
-
-// runQuery sends request and returns the part of the reply that getBody selects.
-func runQuery[Reply any](ctx context.Context, c *Client, request *kiwarav1.ClientMessage, getBody func(*kiwarav1.ServerMessage) *Reply) (*Reply, error) {
-	select {
-	case c.querySlots <- struct{}{}:
-		defer func() { <-c.querySlots }()
-	case <-ctx.Done():
-		return nil, ctx.Err()
-	}
-	var reply *kiwarav1.ServerMessage
-	done := make(chan error, 1)
-	c.mutex.Lock()
-	cancel, err := c.core.Query(request, func(message *kiwarav1.ServerMessage, err error) {
-		reply = message
-		done <- err
-	})
-	c.mutex.Unlock()
-	if err != nil {
-		return nil, err
-	}
-	select {
-	case err = <-done:
-	case <-ctx.Done():
-		c.runLocked(cancel)
-		err = ctx.Err()
-	}
-	if err != nil {
-		return nil, err
-	}
-	if body := getBody(reply); body != nil {
-		return body, nil
-	}
-	return nil, fmt.Errorf("gateway answered %T with %T", request.Body, reply.Body)
-}
 
 // GetBalances returns the non-zero balances of 1 to 4,096 accounts of trader. Like every query, it
 // reflects one settled batch, which it names and which is not older than SettledBatch.
 func (c *Client) GetBalances(ctx context.Context, trader TraderID, accounts ...AccountID) (*kiwarav1.Balances, error) {
-	request := &kiwarav1.GetBalances{Trader: uint32(trader), Accounts: convertAll[uint64](accounts)}
-	body := &kiwarav1.ClientMessage_GetBalances{GetBalances: request}
-	return runQuery(ctx, c, &kiwarav1.ClientMessage{Body: body}, (*kiwarav1.ServerMessage).GetBalances)
+	return c.connection.GetBalances(ctx, trader, accounts...)
 }
 
 // GetTrader returns the keys and accounts of trader.
 func (c *Client) GetTrader(ctx context.Context, trader TraderID) (*kiwarav1.Trader, error) {
 	body := &kiwarav1.ClientMessage_GetTrader{GetTrader: &kiwarav1.GetTrader{Trader: uint32(trader)}}
-	return runQuery(ctx, c, &kiwarav1.ClientMessage{Body: body}, (*kiwarav1.ServerMessage).GetTrader)
+	return clientconn.RunQuery(ctx, c.connection, &kiwarav1.ClientMessage{Body: body}, (*kiwarav1.ServerMessage).GetTrader)
 }
 
 // GetOpenOrders returns all open orders of trader at one batch, by increasing client order ID.
@@ -60,7 +24,7 @@ func (c *Client) GetOpenOrders(ctx context.Context, trader TraderID) (*kiwarav1.
 	var orders []*kiwarav1.OpenOrder
 	for request := (&kiwarav1.GetOpenOrders{Trader: uint32(trader), Limit: kiwarav1.MaxOpenOrdersLimit}); ; {
 		body := &kiwarav1.ClientMessage_GetOpenOrders{GetOpenOrders: request}
-		page, err := runQuery(ctx, c, &kiwarav1.ClientMessage{Body: body}, (*kiwarav1.ServerMessage).GetOpenOrders)
+		page, err := clientconn.RunQuery(ctx, c.connection, &kiwarav1.ClientMessage{Body: body}, (*kiwarav1.ServerMessage).GetOpenOrders)
 		if err != nil {
 			return nil, err
 		}
@@ -75,7 +39,7 @@ func (c *Client) GetOpenOrders(ctx context.Context, trader TraderID) (*kiwarav1.
 func (c *Client) GetOrderStatus(ctx context.Context, trader TraderID, clientOrderID uint64) (*kiwarav1.OrderStatus, error) {
 	for request := (&kiwarav1.GetOrderStatus{Trader: uint32(trader), ClientOrderId: clientOrderID}); ; {
 		body := &kiwarav1.ClientMessage_GetOrderStatus{GetOrderStatus: request}
-		status, err := runQuery(ctx, c, &kiwarav1.ClientMessage{Body: body}, (*kiwarav1.ServerMessage).GetOrderStatus)
+		status, err := clientconn.RunQuery(ctx, c.connection, &kiwarav1.ClientMessage{Body: body}, (*kiwarav1.ServerMessage).GetOrderStatus)
 		if err != nil || status.State != kiwarav1.OrderState_ORDER_STATE_UNKNOWN || status.NextBatch == 0 {
 			return status, err
 		}
@@ -86,13 +50,13 @@ func (c *Client) GetOrderStatus(ctx context.Context, trader TraderID, clientOrde
 // GetMarket returns the last auction and the depth of instrument.
 func (c *Client) GetMarket(ctx context.Context, instrument InstrumentID) (*kiwarav1.Market, error) {
 	body := &kiwarav1.ClientMessage_GetMarket{GetMarket: &kiwarav1.GetMarket{Instrument: uint32(instrument)}}
-	return runQuery(ctx, c, &kiwarav1.ClientMessage{Body: body}, (*kiwarav1.ServerMessage).GetMarket)
+	return clientconn.RunQuery(ctx, c.connection, &kiwarav1.ClientMessage{Body: body}, (*kiwarav1.ServerMessage).GetMarket)
 }
 
 // GetCatalog returns the assets and instruments, which convert decimal strings.
 func (c *Client) GetCatalog(ctx context.Context) (*Catalog, error) {
 	body := &kiwarav1.ClientMessage_GetCatalog{GetCatalog: &kiwarav1.GetCatalog{}}
-	reply, err := runQuery(ctx, c, &kiwarav1.ClientMessage{Body: body}, (*kiwarav1.ServerMessage).GetCatalog)
+	reply, err := clientconn.RunQuery(ctx, c.connection, &kiwarav1.ClientMessage{Body: body}, (*kiwarav1.ServerMessage).GetCatalog)
 	if err != nil {
 		return nil, err
 	}
@@ -102,7 +66,7 @@ func (c *Client) GetCatalog(ctx context.Context) (*Catalog, error) {
 // GetNetworkStatus describes the recent batches, the shards and the backlog as the gateway sees them.
 func (c *Client) GetNetworkStatus(ctx context.Context) (*kiwarav1.NetworkStatus, error) {
 	body := &kiwarav1.ClientMessage_GetNetworkStatus{GetNetworkStatus: &kiwarav1.GetNetworkStatus{}}
-	return runQuery(ctx, c, &kiwarav1.ClientMessage{Body: body}, (*kiwarav1.ServerMessage).GetNetworkStatus)
+	return clientconn.RunQuery(ctx, c.connection, &kiwarav1.ClientMessage{Body: body}, (*kiwarav1.ServerMessage).GetNetworkStatus)
 }
 
 type integer interface {

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/trader/clientconn"
 	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
 )
 
@@ -13,13 +14,9 @@ import (
 type Submission struct {
 	network  *Network
 	envelope *Envelope
-	signals  *envelopeSignals
+	signals  *clientconn.Signals
 	// The operations are [firstIndex, endIndex) of envelope, which other submissions may share.
 	firstIndex, endIndex int
-}
-
-type envelopeSignals struct {
-	acknowledged, done chan struct{}
 }
 
 // Result is the settled outcome of a submission. Indexes are relative to the submission.
@@ -73,13 +70,8 @@ func (c *Client) CancelOrder(ctx context.Context, trader TraderID, clientOrderID
 // the trader's other clients. They are above Unix times in microseconds, and exact as JavaScript numbers.
 func (c *Client) NewOrderID() uint64 {
 	const minOrderID, startRange = 1 << 52, 1 << 51
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if c.lastOrderID == 0 {
-		c.lastOrderID = minOrderID + rand.Uint64N(startRange)
-	}
-	c.lastOrderID++
-	return c.lastOrderID
+	c.lastOrderID.CompareAndSwap(0, minOrderID+rand.Uint64N(startRange))
+	return c.lastOrderID.Add(1)
 }
 
 // Execute is Submit followed by Submission.WaitSettled.
@@ -97,59 +89,33 @@ func (c *Client) Execute(ctx context.Context, trader TraderID, operations ...Ope
 // Submit sends 1 to 1,024 operations in one envelope, so that they are applied in order in one
 // batch. Each succeeds or fails by itself. Submit does not block; after an error nothing was sent.
 func (c *Client) Submit(trader TraderID, operations ...Operation) (*Submission, error) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	envelope, firstIndex, err := c.core.Submit(trader, 0, operations...)
+	sent, err := c.connection.Submit(trader, operations...)
 	if err != nil {
 		return nil, err
 	}
-	if c.signals[envelope] == nil {
-		c.signals[envelope] = &envelopeSignals{make(chan struct{}), make(chan struct{})}
-	}
-	return &Submission{c.core.Network(), envelope, c.signals[envelope], firstIndex, firstIndex + len(operations)}, nil
+	return &Submission{c.Network(), sent.Envelope, sent.Signals, sent.FirstIndex, sent.FirstIndex + len(operations)}, nil
 }
 
 // Enqueue is Submit without a Submission. Config.OnEnvelope reports the outcome, with tag in
 // Envelope.Tags once for each operation.
 func (c *Client) Enqueue(trader TraderID, tag int64, operations ...Operation) error {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	_, _, err := c.core.Submit(trader, tag, operations...)
-	return err
+	return c.connection.Enqueue(trader, tag, operations...)
 }
 
-// Forward sends a duplicate of an envelope that another client of the same trader sealed. Its
-// verdict goes to Hooks.OnVerdict and Hooks.OnAcknowledgments.
-func (c *Client) Forward(envelope SealedEnvelope) {
-	c.runLocked(func() { c.core.Forward(&envelope) })
-}
+// Forward sends a duplicate of an envelope that another client of the same trader sealed.
+func (c *Client) Forward(envelope SealedEnvelope) { c.connection.Forward(envelope) }
 
-// AcceptAcknowledgments takes a message from Hooks.OnAcknowledgments of a client that forwards c's
-// envelopes. Without it, c reveals too late whenever a duplicate joins an earlier batch than its original.
-func (c *Client) AcceptAcknowledgments(message *kiwarav1.Acknowledgments) (err error) {
-	c.runLocked(func() { err = c.core.AcceptAcknowledgments(message) })
-	return err
-}
-
-func (c *Client) signalAcknowledged(envelope *Envelope) {
-	if signals := c.signals[envelope]; signals != nil {
-		close(signals.acknowledged)
-	}
-}
-
-func (c *Client) signalDone(envelope *Envelope) {
-	if signals := c.signals[envelope]; signals != nil {
-		close(signals.done)
-		delete(c.signals, envelope)
-	}
+// AcceptAcknowledgments takes a message from Hooks.OnAcknowledgments of a forwarding client.
+func (c *Client) AcceptAcknowledgments(message *kiwarav1.Acknowledgments) error {
+	return c.connection.AcceptAcknowledgments(message)
 }
 
 // WaitAcknowledged returns the verified acknowledgment, upon which the client sends the reveal.
 // The error is an *EnvelopeError.
 func (s *Submission) WaitAcknowledged(ctx context.Context) (*Acknowledgment, error) {
 	select {
-	case <-s.signals.acknowledged:
-	case <-s.signals.done:
+	case <-s.signals.Acknowledged:
+	case <-s.signals.Done:
 	case <-ctx.Done():
 		return nil, &EnvelopeError{Status: StatusUnknown, Cause: ctx.Err()}
 	}
@@ -164,7 +130,7 @@ func (s *Submission) WaitAcknowledged(ctx context.Context) (*Acknowledgment, err
 // *OperationError. The end of ctx gives StatusUnknown and does not withdraw the operations.
 func (s *Submission) WaitSettled(ctx context.Context) (*Result, error) {
 	select {
-	case <-s.signals.done:
+	case <-s.signals.Done:
 	case <-ctx.Done():
 		return nil, &EnvelopeError{Status: StatusUnknown, Cause: ctx.Err()}
 	}

@@ -1,4 +1,4 @@
-package client
+package clientconn
 
 import (
 	"context"
@@ -24,15 +24,17 @@ var (
 
 // environment implements clientcore.Environment. Client.mutex guards it.
 type environment struct {
-	client  *Client
-	current *connection
+	client      *Client
+	interceptor Interceptor
+	current     *connection
 }
 
 // connection is one attempt to use a gateway. It implements wspool.Receiver. The core's limits on
 // pending operations and queries bound its output.
 type connection struct {
-	environment *environment
-	cancelDial  context.CancelFunc
+	environment       *environment
+	cancelDial        context.CancelFunc
+	onSend, onReceive func(frame []byte)
 	// socket is nil until the handshake ends. Client.mutex guards that change.
 	socket *wspool.Connection
 }
@@ -48,11 +50,14 @@ func (e *environment) FillRandom(buffer []byte) { rand.Read(buffer) }
 func (e *environment) Connect(gateway int) {
 	ctx, cancel := context.WithCancel(context.Background())
 	e.current = &connection{environment: e, cancelDial: cancel}
+	e.current.onSend, e.current.onReceive = e.interceptor(gateway, e.current.writeFrame, e.current.deliverFrame)
 	go e.current.dialGateway(ctx, e.client.core.Network().Gateways[gateway])
 }
 
-// Send has a socket, because the core sends nothing before the gateway's Hello.
-func (e *environment) Send(frame []byte) { e.current.socket.Send(frame) }
+func (e *environment) Send(frame []byte) { e.current.onSend(frame) }
+
+// writeFrame has a socket, because the core sends nothing before the gateway's Hello.
+func (c *connection) writeFrame(frame []byte) { c.socket.Send(frame) }
 
 func (e *environment) Disconnect() {
 	if e.current == nil {
@@ -87,15 +92,15 @@ func (c *connection) runIfCurrent(action func()) {
 // ReserveBytes sets no limit beyond MaxServerFrameBytes.
 func (c *connection) ReserveBytes(int) error { return nil }
 
+func (c *connection) deliverFrame(frame []byte) {
+	c.runIfCurrent(func() { c.environment.client.core.HandleFrame(frame) })
+}
+
 func (c *connection) HandleMessage(frame []byte) (shouldPause bool) {
 	client := c.environment.client
-	c.runIfCurrent(func() {
-		client.callbacks.batch = &sharedCallbacks
-		client.core.HandleFrame(frame)
-		client.callbacks.batch = nil
-		shouldPause = client.callbacks.getLength() > maxQueuedCallbacks
-	})
-	if shouldPause {
+	client.callbacks.beginSocketRead()
+	c.onReceive(frame)
+	if shouldPause = client.callbacks.endSocketRead() > maxQueuedCallbacks; shouldPause {
 		go func() {
 			client.callbacks.waitForLength(maxQueuedCallbacks)
 			c.socket.ResumeInput()

@@ -1,19 +1,17 @@
-package client
+package clientconn
 
 import "sync"
 
 // callbackQueue runs functions in order on a goroutine that exists only while some are queued.
 // Producers bound it with waitForLength.
 type callbackQueue struct {
-	// batch, if not nil, provides that goroutine, and whoever sets it must start its tasks. The lock
-	// that serializes calls of push guards it.
-	batch *taskBatch
-
 	mutex   sync.Mutex
 	changed sync.Cond
 	waiting []func()
 	// length counts the waiting functions and those that the goroutine has taken and not finished.
 	length int
+	// readCount counts the socket reads in progress. sharedCallbacks is started after each of them.
+	readCount int
 }
 
 func (q *callbackQueue) push(callback func()) {
@@ -22,8 +20,8 @@ func (q *callbackQueue) push(callback func()) {
 	q.waiting = append(q.waiting, callback)
 	switch q.length++; {
 	case q.length > 1:
-	case q.batch != nil:
-		q.batch.addTask(q.runCallbacks)
+	case q.readCount > 0:
+		sharedCallbacks.addTask(q.runCallbacks)
 	default:
 		go q.runCallbacks()
 	}
@@ -45,9 +43,16 @@ func (q *callbackQueue) runCallbacks() {
 	}
 }
 
-func (q *callbackQueue) getLength() int {
+func (q *callbackQueue) beginSocketRead() {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
+	q.readCount++
+}
+
+func (q *callbackQueue) endSocketRead() (length int) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.readCount--
 	return q.length
 }
 

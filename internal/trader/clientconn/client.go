@@ -1,0 +1,171 @@
+// Package clientconn runs a clientcore.Core on WebSockets and real time, for concurrent callers.
+// Package client adds the public types to it.
+//
+// The callbacks of the Config run one at a time, in order, on a goroutine of their own.
+package clientconn
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+
+	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/trader/clientcore"
+	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
+)
+
+// ErrClosed is the cause of every failure after Client.Close.
+var ErrClosed = errors.New("the client is closed")
+
+// sharedProofs lets all clients of a process verify each cut certificate once.
+var sharedProofs clientcore.ProofCache
+
+// Client is a connection to one gateway at a time, on behalf of any number of traders.
+type Client struct {
+	callbacks  callbackQueue
+	querySlots chan struct{}
+	// connected is closed when the first connection is ready.
+	connected chan struct{}
+	// lifetime is cancelled, with the cause, when the core stops.
+	lifetime    context.Context
+	endLifetime context.CancelCauseFunc
+
+	// mutex guards the remaining fields. It is held during every call to and from core.
+	mutex             sync.Mutex
+	core              *clientcore.Core
+	signals           map[*clientcore.Envelope]*Signals
+	lastConnectionErr error
+	// drained is not nil while a Drain waits.
+	drained chan struct{}
+}
+
+// Dial connects to a gateway and authenticates config.Traders. It keeps trying the gateways until
+// one is ready, a key is rejected or ctx ends. ctx does not bound the client's lifetime.
+func Dial(ctx context.Context, config clientcore.Config) (*Client, error) {
+	c := &Client{
+		querySlots: make(chan struct{}, kiwarav1.MaxConnectionQueries),
+		connected:  make(chan struct{}),
+		signals:    map[*clientcore.Envelope]*Signals{},
+	}
+	c.callbacks.changed.L = &c.callbacks.mutex
+	core, err := clientcore.New(&environment{client: c, interceptor: getInterceptor(ctx)}, c.routeCallbacks(config), &sharedProofs)
+	if err != nil {
+		return nil, err
+	}
+	c.core, core.OnAcknowledged = core, c.signalAcknowledged
+	core.Offload = c.offloadWork
+	c.lifetime, c.endLifetime = context.WithCancelCause(context.Background())
+	c.runLocked(core.Start)
+	select {
+	case <-c.connected:
+		return c, nil
+	case <-c.Done():
+	case <-ctx.Done():
+		c.runLocked(func() { core.Stop(fmt.Errorf("no gateway is ready: %w", errors.Join(c.lastConnectionErr, ctx.Err()))) })
+	}
+	return nil, c.Err()
+}
+
+// Drain waits until no operation is pending. Call it before Close, so that every admitted envelope
+// is revealed and every outcome is known.
+func (c *Client) Drain(ctx context.Context) error {
+	var drained chan struct{}
+	c.runLocked(func() {
+		if c.drained == nil {
+			c.drained = make(chan struct{})
+		}
+		drained = c.drained
+	})
+	select {
+	case <-drained:
+		return c.Err()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+func (c *Client) signalIfDrained() {
+	if c.drained != nil && c.core.CountPendingOperations() == 0 {
+		close(c.drained)
+		c.drained = nil
+	}
+}
+
+// Close disconnects and waits for the remaining callbacks, so a callback must not call it. Pending
+// envelopes end as StatusUnknown or StatusRefused; one that is admitted and not yet revealed counts
+// as withheld. Open orders stay open.
+func (c *Client) Close() {
+	c.runLocked(func() { c.core.Stop(ErrClosed) })
+	c.callbacks.waitForLength(0)
+}
+
+// Done is closed when the client has stopped: after Close, or when all of its keys are rejected.
+func (c *Client) Done() <-chan struct{} { return c.lifetime.Done() }
+
+// Err returns the reason why the client stopped, or nil.
+func (c *Client) Err() error { return context.Cause(c.lifetime) }
+
+// Network returns Config.Network with the amendments that the client has verified since.
+func (c *Client) Network() (network *protocol.Network) {
+	c.runLocked(func() { network = c.core.Network() })
+	return network
+}
+
+// SettledBatch returns the highest settled batch that the client has seen. No later read is older.
+func (c *Client) SettledBatch() (batch uint64) {
+	c.runLocked(func() { batch = c.core.SettledBatch() })
+	return batch
+}
+
+func (c *Client) runLocked(action func()) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	action()
+	if err := c.core.Err(); err != nil {
+		c.endLifetime(err)
+	}
+	c.signalIfDrained()
+}
+
+func (c *Client) offloadWork(work, done func()) {
+	go func() {
+		work()
+		c.runLocked(done)
+	}()
+}
+
+// routeCallbacks returns user with callbacks that update c and queue the user's own.
+func (c *Client) routeCallbacks(user clientcore.Config) clientcore.Config {
+	routed, markConnected := user, sync.OnceFunc(func() { close(c.connected) })
+	routed.OnEnvelope = func(envelope *clientcore.Envelope) {
+		c.signalDone(envelope)
+		if user.OnEnvelope != nil {
+			c.callbacks.push(func() { user.OnEnvelope(envelope) })
+		}
+	}
+	routed.OnConnection = func(gateway int, err error) {
+		if err == nil {
+			markConnected()
+		} else {
+			c.lastConnectionErr = fmt.Errorf("gateway %d at %s: %w", gateway, c.core.Network().Gateways[gateway].ClientAddress, err)
+		}
+		if user.OnConnection != nil {
+			c.callbacks.push(func() { user.OnConnection(gateway, err) })
+		}
+	}
+	if user.OnSettlement != nil {
+		routed.OnSettlement = func(settlement *clientcore.Settlement) { c.callbacks.push(func() { user.OnSettlement(settlement) }) }
+	}
+	if user.Hooks.OnAcknowledgments != nil {
+		routed.Hooks.OnAcknowledgments = func(message *kiwarav1.Acknowledgments) {
+			c.callbacks.push(func() { user.Hooks.OnAcknowledgments(message) })
+		}
+	}
+	if user.Hooks.OnVerdict != nil {
+		routed.Hooks.OnVerdict = func(id protocol.Hash, verdict protocol.Verdict) {
+			c.callbacks.push(func() { user.Hooks.OnVerdict(id, verdict) })
+		}
+	}
+	return routed
+}
