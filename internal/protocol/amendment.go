@@ -69,17 +69,7 @@ func (a *Amendment) Sign(network *Network, key *signature.PrivateKey) error {
 	if _, err := network.applyAmendment(a); err != nil {
 		return err
 	}
-	for signer := range network.Matchers {
-		if network.MatcherAt(signer, a.EffectiveBatch-1).Key != key.PublicKey() {
-			continue
-		}
-		signed := network.SignAsMatcher(key, signer, a.EffectiveBatch-1, a.Digest(network))
-		others := slices.DeleteFunc(a.Signatures, func(other MatcherSignature) bool { return other.Signer == signed.Signer })
-		a.Signatures = append(others, signed)
-		slices.SortFunc(a.Signatures, func(left, right MatcherSignature) int { return int(left.Signer) - int(right.Signer) })
-		return nil
-	}
-	return fmt.Errorf("key %s belongs to no matcher as of batch %d", key.PublicKey(), a.EffectiveBatch-1)
+	return a.Signatures.sign(network, key, a.EffectiveBatch-1, a.Digest(network))
 }
 
 // ProposeAmendment returns n's next amendment, unsigned, which makes member the node id.
@@ -107,9 +97,14 @@ func (n *Network) Amend(amendment *Amendment) (*Network, error) {
 }
 
 // EncodeAmendments returns the JSON of each of n's amendments, which gateways pass on to clients.
-func (n *Network) EncodeAmendments() (encoded [][]byte) {
-	for i := range n.Amendments {
-		text, err := json.Marshal(&n.Amendments[i])
+func (n *Network) EncodeAmendments() [][]byte { return encodeEach(n.Amendments) }
+
+// EncodeLiveAmendments is EncodeAmendments for the live amendments.
+func (n *Network) EncodeLiveAmendments() [][]byte { return encodeEach(n.LiveAmendments()) }
+
+func encodeEach[T Amendment | LiveAmendment](amendments []T) (encoded [][]byte) {
+	for i := range amendments {
+		text, err := json.Marshal(&amendments[i])
 		if err != nil {
 			panic(err) // No field has a value that JSON cannot represent.
 		}

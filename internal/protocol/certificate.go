@@ -51,6 +51,24 @@ func ReadSignatures(decoder *codec.Decoder) Signatures {
 	return signatures
 }
 
+// With returns a copy of s in which signed is the signature of its signer.
+func (s Signatures) With(signed MatcherSignature) Signatures {
+	merged := append(slices.DeleteFunc(slices.Clone(s), func(other MatcherSignature) bool { return other.Signer == signed.Signer }), signed)
+	slices.SortFunc(merged, func(left, right MatcherSignature) int { return int(left.Signer) - int(right.Signer) })
+	return merged
+}
+
+// sign adds the signature of digest by the matcher that has key as of batch.
+func (s *Signatures) sign(network *Network, key *signature.PrivateKey, batch uint64, digest Hash) error {
+	for signer := range network.Matchers {
+		if network.MatcherAt(signer, batch).Key == key.PublicKey() {
+			*s = s.With(network.SignAsMatcher(key, signer, batch, digest))
+			return nil
+		}
+	}
+	return fmt.Errorf("key %s belongs to no matcher as of batch %d", key.PublicKey(), batch)
+}
+
 // bindEpoch returns SHA-256(digest, epoch), the message that a matcher signs.
 func bindEpoch(digest Hash, epoch uint32) Hash {
 	return sha256.Sum256(binary.BigEndian.AppendUint32(digest[:], epoch))

@@ -9,7 +9,11 @@ import (
 	"reflect"
 	"slices"
 	"strings"
+
+	"kiwara.example/kiwara/internal/protocol/codec"
 )
+
+const maxChangeBytes = 16 << 10
 
 // Change is the content of a LiveAmendment. Its form is the same for every kind, so a release can
 // verify, store and forward a change that it cannot apply.
@@ -51,6 +55,30 @@ func (c Change) String() string {
 		words = append(words, name+"="+c.Arguments[name])
 	}
 	return strings.Join(words, " ")
+}
+
+func (c Change) append(buffer []byte) []byte {
+	return codec.AppendList(codec.AppendBytes(buffer, c.Kind), slices.Sorted(maps.Keys(c.Arguments)), func(name *string, buffer []byte) []byte {
+		return codec.AppendBytes(codec.AppendBytes(buffer, *name), c.Arguments[*name])
+	})
+}
+
+func readChange(decoder *codec.Decoder) Change {
+	start, previousName := decoder.Offset(), ""
+	change := Change{Kind: ChangeKind(decoder.Bytes(maxChangeBytes)), Arguments: map[string]string{}}
+	for range decoder.Int(maxChangeBytes) {
+		name := string(decoder.Bytes(maxChangeBytes))
+		if name <= previousName || decoder.Offset()-start > maxChangeBytes {
+			decoder.Failf("argument %.80q is out of order or beyond %d bytes", name, maxChangeBytes)
+			break
+		}
+		change.Arguments[name], previousName = string(decoder.Bytes(maxChangeBytes)), name
+	}
+	return change
+}
+
+func (c Change) checkSize() error {
+	return CheckRange("the size of change in bytes", len(c.append(nil)), 0, maxChangeBytes)
 }
 
 func (c Change) apply(topology *Topology, next *Period) error {

@@ -1,8 +1,6 @@
 package protocol
 
 import (
-	"crypto/sha256"
-	"encoding/json"
 	"fmt"
 	"iter"
 )
@@ -86,17 +84,14 @@ func (g *Genesis) FirstAccounts() []AccountID {
 	return firstAccounts
 }
 
-// NewNetwork validates g and returns its Network. The network ID is the hash
-// of g's compact JSON, so it does not depend on the formatting of a file.
+// NewNetwork validates g and returns its Network.
 func (g *Genesis) NewNetwork() (*Network, error) {
 	if err := g.validateState(); err != nil {
 		return nil, err
 	}
-	tag := computeTag(Hash{}, "genesis")
-	hasher := sha256.New()
-	hasher.Write(tag[:])
-	if err := json.NewEncoder(hasher).Encode(g); err != nil {
+	id, err := computeNetworkID(g)
+	if err != nil {
 		return nil, fmt.Errorf("encode genesis: %w", err)
 	}
-	return NewNetwork(NetworkFile{Version: g.Version, ID: Hash(hasher.Sum(nil)), Topology: g.Topology})
+	return NewNetwork(NetworkFile{Version: g.Version, ID: id, Topology: g.Topology})
 }

@@ -1,66 +1,115 @@
 package protocol
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"maps"
 	"math"
-	"slices"
 
+	"kiwara.example/kiwara/internal/crypto/signature"
 	"kiwara.example/kiwara/internal/protocol/codec"
 )
 
 // LiveAmendment is a Change that a quorum of matcher operators has signed, and that a running
-// network adopts without a restart. Live amendments are numbered, stored and sent apart from
-// those of type Amendment, which clients of release 0.2.0 decode.
+// network adopts without a restart. It is in force only if a finalized block carries it.
+// Live amendments are numbered, stored and sent apart from those of type Amendment, which clients
+// of release 0.2.0 decode.
 type LiveAmendment struct {
 	// Sequence numbers a network's live amendments from 1.
 	Sequence uint32 `json:"sequence"`
+	// ProposalBatch was cut before the amendment was proposed. It selects the matcher keys of
+	// Signatures and Confirmations, so that no later key replacement invalidates them.
+	ProposalBatch uint64 `json:"proposal_batch"`
 	// EffectiveBatch is the first batch to which Change applies.
 	EffectiveBatch uint64 `json:"effective_batch" jsonfile:"required"`
 	Change         Change `json:"change" jsonfile:"required"`
-	// Signatures are those of the matchers as of the batch before EffectiveBatch.
+	// Signatures are the operators' approvals.
 	Signatures Signatures `json:"signatures"`
+	// Confirmations are running matchers' statements that the amendment is finalized. Those of
+	// f + 1 matchers prove it to anyone who does not follow consensus.
+	Confirmations Signatures `json:"confirmations,omitempty"`
+}
+
+func (a *LiveAmendment) appendUnsigned(buffer []byte) []byte {
+	buffer = binary.BigEndian.AppendUint32(append(buffer, LiveAmendmentVersion), a.Sequence)
+	return a.Change.append(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(buffer, a.ProposalBatch), a.EffectiveBatch))
+}
+
+// Append appends the canonical bytes of a.
+func (a *LiveAmendment) Append(buffer []byte) []byte {
+	return a.Confirmations.Append(a.Signatures.Append(a.appendUnsigned(buffer)))
+}
+
+// ReadLiveAmendment reads what LiveAmendment.Append wrote.
+func ReadLiveAmendment(decoder *codec.Decoder) LiveAmendment {
+	decoder.Version(LiveAmendmentVersion)
+	return LiveAmendment{decoder.Uint32(), decoder.Uint64(), decoder.Uint64(), readChange(decoder), ReadSignatures(decoder), ReadSignatures(decoder)}
+}
+
+// HasSameContent reports whether a and other differ at most in their signatures and confirmations.
+func (a *LiveAmendment) HasSameContent(other *LiveAmendment) bool {
+	return bytes.Equal(a.appendUnsigned(nil), other.appendUnsigned(nil))
 }
 
 // Digest returns the digest that operators sign.
 func (a *LiveAmendment) Digest(network *Network) Hash {
-	buffer := binary.BigEndian.AppendUint32([]byte{LiveAmendmentVersion}, a.Sequence)
-	buffer = codec.AppendBytes(binary.BigEndian.AppendUint64(buffer, a.EffectiveBatch), a.Change.Kind)
-	for _, name := range slices.Sorted(maps.Keys(a.Change.Arguments)) {
-		buffer = codec.AppendBytes(codec.AppendBytes(buffer, name), a.Change.Arguments[name])
-	}
-	return network.Digest(DomainLiveAmendment, buffer)
+	return network.Digest(DomainLiveAmendment, []byte{0}, a.appendUnsigned(nil))
 }
 
-// ProposeLiveAmendment returns n's next live amendment, unsigned.
-func (n *Network) ProposeLiveAmendment(change Change, effectiveBatch uint64) (*LiveAmendment, error) {
-	current := n.schedule.Load()
-	amendment := &LiveAmendment{Sequence: uint32(len(current.amendments) + 1), EffectiveBatch: effectiveBatch, Change: change}
-	_, err := current.extend(&n.Topology, amendment)
-	return amendment, err
+// ConfirmationDigest returns the digest that running matchers sign.
+func (a *LiveAmendment) ConfirmationDigest(network *Network) Hash {
+	return network.Digest(DomainLiveAmendment, []byte{1}, a.appendUnsigned(nil))
 }
 
-// Adopt verifies that amendment is n's next live amendment, and applies it to n in place.
-func (n *Network) Adopt(amendment *LiveAmendment) error {
-	extended, err := n.schedule.Load().extend(&n.Topology, amendment)
-	if err == nil {
-		err = n.VerifyQuorum(amendment.EffectiveBatch-1, amendment.Digest(n), amendment.Signatures)
-	}
-	if err != nil {
-		return fmt.Errorf("live amendment %d: %w", amendment.Sequence, err)
-	}
-	n.schedule.Store(extended)
-	return nil
+// Sign adds the approval of the operator whose matcher has key.
+func (a *LiveAmendment) Sign(network *Network, key *signature.PrivateKey) error {
+	return a.Signatures.sign(network, key, a.ProposalBatch, a.Digest(network))
 }
 
-func (s *schedule) extend(topology *Topology, a *LiveAmendment) (*schedule, error) {
-	next, sequence := *s.periods[len(s.periods)-1], uint32(len(s.amendments)+1)
-	err := errors.Join(CheckRange("sequence", a.Sequence, sequence, sequence), CheckRange("effective_batch", a.EffectiveBatch, next.FirstBatch+1, math.MaxInt64))
-	if err != nil {
-		return nil, err
-	}
-	next.FirstBatch, next.startsEpochSetup = a.EffectiveBatch, false
-	return &schedule{append(slices.Clip(s.amendments), a), append(slices.Clip(s.periods), &next)}, a.Change.apply(topology, &next)
+// Confirm adds the confirmation of the matcher that has key.
+func (a *LiveAmendment) Confirm(network *Network, key *signature.PrivateKey) error {
+	return a.Confirmations.sign(network, key, a.ProposalBatch, a.ConfirmationDigest(network))
 }
+
+// VerifyConfirmations returns an error unless a's confirmations prove that it is finalized.
+func (a *LiveAmendment) VerifyConfirmations(network *Network) error {
+	if err := CheckRange("confirmation count", len(a.Confirmations), network.MaxFaulty()+1, len(network.Matchers)); err != nil {
+		return err
+	}
+	return network.VerifySignatures(a.ProposalBatch, a.ConfirmationDigest(network), a.Confirmations...)
+}
+
+// GetMinEffectiveBatch returns the lowest effective batch of a live amendment in a block that
+// follows the cut of cutBatch. No matcher can report the cut before that batch until a later
+// batch than the block's is settled, so the block is final before the amendment matters.
+func (n *Network) GetMinEffectiveBatch(cutBatch uint64) uint64 {
+	return cutBatch + n.Parameters.MaxUnsettledBatches + 3
+}
+
+// Validate checks all but the signatures of a, as the successor of previous in a block that
+// follows the cut of cutBatch. The error wraps ErrUnsupported if a later release might accept a.
+func (a *LiveAmendment) Validate(network *Network, previous []LiveAmendment, cutBatch uint64) error {
+	replayed := newSchedule(network.Parameters)
+	for i := range previous {
+		replayed = replayed.extend(&network.Topology, &previous[i])
+	}
+	if err := errors.Join(replayed.checkOrder(a), CheckRange("proposal_batch", a.ProposalBatch, 0, cutBatch), a.Change.checkSize()); err != nil {
+		return err
+	}
+	if minBatch := network.GetMinEffectiveBatch(cutBatch); a.EffectiveBatch < minBatch {
+		return fmt.Errorf("effective_batch is %d, expected at least %d because the network has reached batch %d", a.EffectiveBatch, minBatch, cutBatch)
+	}
+	return replayed.extend(&network.Topology, a).unsupported
+}
+
+// VerifyApproval returns an error unless a quorum has signed a with keys that are still theirs in cutBatch.
+func (a *LiveAmendment) VerifyApproval(network *Network, cutBatch uint64) error {
+	if err := network.VerifyQuorum(a.ProposalBatch, a.Digest(network), a.Signatures); err != nil {
+		return err
+	}
+	return network.VerifyQuorum(cutBatch, a.Digest(network), a.Signatures)
+}
+
+// maxEffectiveBatch is the largest integer that every JSON parser reads exactly.
+const maxEffectiveBatch = math.MaxUint64 >> 11

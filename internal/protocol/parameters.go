@@ -13,8 +13,8 @@ const MaxGatewayBatchEnvelopes = 1 << 20
 // Parameters are the values that every node of a network must agree on. A LiveAmendment can change
 // the fields that are tagged amendable: read those through Network.ParametersAt.
 //
-// A new field needs the option omitzero, and its zero value must mean the behaviour before it
-// existed, because the JSON of a genesis determines the network ID.
+// The zero value of a new field must mean the behaviour before it existed, because an older
+// genesis has that value. The option omitzero keeps such a network's file readable by older clients.
 type Parameters struct {
 	// TestNetwork permits fault injection and lying behaviours.
 	TestNetwork bool `json:"test_network"`

@@ -1,6 +1,10 @@
 package protocol
 
-import "slices"
+import (
+	"errors"
+	"fmt"
+	"slices"
+)
 
 // Period is a range of batches between two live amendments. It is read-only.
 type Period struct {
@@ -13,14 +17,92 @@ type Period struct {
 
 // schedule is a network's live amendments and the periods that they define. It is immutable.
 type schedule struct {
-	amendments []*LiveAmendment
+	amendments []LiveAmendment
 	// periods starts with that of the genesis.
 	periods []*Period
+	// unsupported, if not nil, says why this release cannot apply the amendment that follows the
+	// last period.
+	unsupported error
 }
 
 func newSchedule(parameters Parameters) *schedule {
 	parameters.RulesVersion = max(parameters.RulesVersion, Rules1)
 	return &schedule{periods: []*Period{{Parameters: parameters, startsEpochSetup: parameters.RevealMode == RevealEscrow}}}
+}
+
+// checkOrder returns an error unless a can follow the amendments of s.
+func (s *schedule) checkOrder(a *LiveAmendment) error {
+	var last LiveAmendment
+	if count := len(s.amendments); count > 0 {
+		last = s.amendments[count-1]
+	}
+	if a.Sequence != last.Sequence+1 {
+		return fmt.Errorf("sequence is %d, expected %d", a.Sequence, last.Sequence+1)
+	}
+	return errors.Join(
+		CheckRange("proposal_batch", a.ProposalBatch, last.ProposalBatch, maxEffectiveBatch),
+		CheckRange("effective_batch", a.EffectiveBatch, last.EffectiveBatch+1, maxEffectiveBatch),
+	)
+}
+
+// extend returns s followed by a.
+func (s *schedule) extend(topology *Topology, a *LiveAmendment) *schedule {
+	extended := &schedule{append(slices.Clip(s.amendments), *a), s.periods, s.unsupported}
+	if s.unsupported != nil {
+		return extended
+	}
+	next := *s.periods[len(s.periods)-1]
+	next.FirstBatch, next.startsEpochSetup = a.EffectiveBatch, false
+	if extended.unsupported = a.Change.apply(topology, &next); extended.unsupported == nil {
+		extended.periods = append(slices.Clip(s.periods), &next)
+	}
+	return extended
+}
+
+// LiveAmendments returns the live amendments that n has adopted, which are read-only.
+func (n *Network) LiveAmendments() []LiveAmendment { return n.schedule.Load().amendments }
+
+// Adopt verifies the signatures and confirmations of amendment, and applies it to n in place.
+// It accepts an amendment that n already has, and one that this release cannot apply: see CheckSupported.
+func (n *Network) Adopt(amendment *LiveAmendment) error {
+	if int(amendment.Sequence) > len(n.LiveAmendments()) {
+		err := errors.Join(n.VerifyQuorum(amendment.ProposalBatch, amendment.Digest(n), amendment.Signatures), amendment.VerifyConfirmations(n))
+		if err != nil {
+			return fmt.Errorf("live amendment %d: %w", amendment.Sequence, err)
+		}
+	}
+	return n.AdoptFinalized(amendment)
+}
+
+// AdoptFinalized is Adopt for an amendment from a finalized block, which needs no verification.
+func (n *Network) AdoptFinalized(amendment *LiveAmendment) error {
+	for {
+		current := n.schedule.Load()
+		if index := amendment.Sequence - 1; index < uint32(len(current.amendments)) && current.amendments[index].HasSameContent(amendment) {
+			return nil
+		}
+		if err := current.checkOrder(amendment); err != nil {
+			return fmt.Errorf("live amendment %d: %w", amendment.Sequence, err)
+		}
+		if n.schedule.CompareAndSwap(current, current.extend(&n.Topology, amendment)) {
+			return nil
+		}
+	}
+}
+
+// CheckSupported returns an error if an amendment that this release cannot apply is in force in batch.
+// The methods that take a batch ignore that amendment and all later ones.
+func (n *Network) CheckSupported(batch uint64) error {
+	current := n.schedule.Load()
+	if current.unsupported == nil {
+		return nil
+	}
+	amendment := &current.amendments[len(current.periods)-1]
+	if batch < amendment.EffectiveBatch {
+		return nil
+	}
+	return fmt.Errorf("batch %d needs a release after %s that supports live amendment %d (%.200q): %w",
+		amendment.EffectiveBatch, Release, amendment.Sequence, amendment.Change, current.unsupported)
 }
 
 // PeriodAt returns the period that contains batch. It neither locks nor allocates.

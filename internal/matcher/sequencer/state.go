@@ -34,6 +34,8 @@ type State struct {
 	CutBatch, ClosedBatch uint64
 	// TimeMS is the time of CutBatch in Unix milliseconds. It never decreases.
 	TimeMS int64
+	// Amendments holds the live amendments of all blocks so far.
+	Amendments []protocol.LiveAmendment
 	// heads is indexed by gateway, up to the last one that has an included chunk.
 	heads []Head
 }
@@ -158,6 +160,7 @@ func groupByGateway(references []Reference) iter.Seq[[]Reference] {
 
 // Append appends the canonical bytes of s.
 func (s State) Append(buffer []byte) []byte {
+	buffer = appendAmendmentPrefix(buffer, s.Amendments)
 	buffer = binary.AppendUvarint(binary.AppendUvarint(append(buffer, protocol.FormatVersion), s.CutBatch), s.ClosedBatch)
 	buffer = codec.AppendCount(binary.AppendVarint(buffer, s.TimeMS), len(s.heads))
 	for _, head := range s.heads {
@@ -169,6 +172,13 @@ func (s State) Append(buffer []byte) []byte {
 
 // ReadState reads what State.Append wrote.
 func ReadState(decoder *codec.Decoder) State {
+	amendments := readAmendmentPrefix(decoder)
+	state := readMarkerState(decoder)
+	state.Amendments = amendments
+	return state
+}
+
+func readMarkerState(decoder *codec.Decoder) State {
 	decoder.Version(protocol.FormatVersion)
 	state := State{CutBatch: decoder.Uvarint(), ClosedBatch: decoder.Uvarint(), TimeMS: decoder.Varint()}
 	for range decoder.Int(protocol.MaxGateways) {

@@ -64,6 +64,15 @@ func (d *Decoder) Version(expected uint8) {
 	}
 }
 
+// SkipByte reads the next byte if it equals value, and reports whether it did.
+func (d *Decoder) SkipByte(value uint8) bool {
+	if d.Remaining() == 0 || d.data[d.offset] != value {
+		return false
+	}
+	d.offset++
+	return true
+}
+
 // Uint8 reads one byte.
 func (d *Decoder) Uint8() uint8 {
 	if d.offset == len(d.data) {

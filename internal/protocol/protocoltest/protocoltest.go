@@ -3,6 +3,7 @@ package protocoltest
 
 import (
 	"crypto/sha256"
+	"errors"
 	"fmt"
 
 	"kiwara.example/kiwara/internal/crypto/signature"
@@ -109,20 +110,18 @@ func SignAmendment(network *protocol.Network, id node.ID, member protocol.Member
 	return amendment
 }
 
-// SignLiveAmendment returns network's next live amendment, complete with the signatures of the
-// first Quorum matchers. It panics if the amendment is invalid.
+// SignLiveAmendment returns network's next live amendment, signed but not confirmed.
 func SignLiveAmendment(network *protocol.Network, effectiveBatch uint64, change protocol.Change) *protocol.LiveAmendment {
-	amendment, err := network.ProposeLiveAmendment(change, effectiveBatch)
-	if err != nil {
-		panic(err)
-	}
-	amendment.Signatures = SignQuorum(network, effectiveBatch-1, amendment.Digest(network))
+	amendment := &protocol.LiveAmendment{Sequence: uint32(len(network.LiveAmendments()) + 1), EffectiveBatch: effectiveBatch, Change: change}
+	amendment.Signatures = SignQuorum(network, 0, amendment.Digest(network))
 	return amendment
 }
 
-// Amend makes change take effect on network, in place, from effectiveBatch on.
+// Amend makes change take effect on network, in place, from effectiveBatch on. It panics if change is invalid.
 func Amend(network *protocol.Network, effectiveBatch uint64, change protocol.Change) {
-	if err := network.Adopt(SignLiveAmendment(network, effectiveBatch, change)); err != nil {
+	amendment := SignLiveAmendment(network, effectiveBatch, change)
+	amendment.Confirmations = SignQuorum(network, 0, amendment.ConfirmationDigest(network))
+	if err := errors.Join(network.Adopt(amendment), network.CheckSupported(effectiveBatch)); err != nil {
 		panic(err)
 	}
 }
