@@ -5,8 +5,10 @@ const (
 	MaxDeadManTimeoutMS = 24 * 60 * 60 * 1000
 	// MaxKeysPerTrader bounds a trader's unrevoked keys.
 	MaxKeysPerTrader = 16
-	// MaxAccountsPerTrader bounds OperationCreateAccount. A genesis may assign more.
+	// MaxAccountsPerTrader is the default of LimitAccounts. A genesis may assign more.
 	MaxAccountsPerTrader = 1 << 16
+	// MovementIDRetentionMS is the batch time for which a used Operation.MovementID is refused.
+	MovementIDRetentionMS = 24 * 60 * 60 * 1000
 )
 
 // OperationKind selects an operation and the fields of Operation that it uses.
@@ -48,6 +50,8 @@ const (
 	OperationListInstrument
 	// OperationSetHalt halts Instrument if Halted is set, and resumes it otherwise.
 	OperationSetHalt
+	// OperationSetLimit sets Limit for Trader. It exists from rules 2 on.
+	OperationSetLimit
 )
 
 var operationKindNames = []string{
@@ -66,6 +70,7 @@ var operationKindNames = []string{
 	OperationRegisterAsset:    "register_asset",
 	OperationListInstrument:   "list_instrument",
 	OperationSetHalt:          "set_halt",
+	OperationSetLimit:         "set_limit",
 }
 
 func (k OperationKind) String() string { return formatEnum(k, operationKindNames) }
@@ -100,8 +105,23 @@ type Operation struct {
 	Destination AccountID
 	// Amount is in units of Asset.
 	Amount int64
+	// MovementID, unless it is 0, makes a transfer, an issuance or a redemption take effect at most once. Reference is
+	// text for the statements of both parties. Both exist from rules 2 on.
+	MovementID uint64
+	Reference  string
+
+	Trader TraderID
+	Limit  Limit
 
 	Key           PublicKey
 	NewAsset      *Asset
 	NewInstrument *Instrument
+}
+
+// GetMinRules returns the first rules version under which a body with o is well formed.
+func (o *Operation) GetMinRules() RulesVersion {
+	if o.Kind > OperationSetHalt || o.isAnnotated() {
+		return Rules2
+	}
+	return Rules1
 }

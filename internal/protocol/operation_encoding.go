@@ -5,6 +5,15 @@ import "kiwara.example/kiwara/internal/protocol/codec"
 // MaxBodyOperations bounds the number of operations in a body.
 const MaxBodyOperations = 1 << MaxSizeClass
 
+// annotatedKindFlag is added to the kind of a movement that is followed by its ID and reference.
+const annotatedKindFlag = 0x80
+
+func (k OperationKind) isMovement() bool { return k >= OperationTransfer && k <= OperationRedeem }
+
+func (o *Operation) isAnnotated() bool {
+	return o.Kind.isMovement() && (o.MovementID != 0 || o.Reference != "")
+}
+
 // AppendBody appends a body: BodyVersion, then each operation. There is no count, so Operation.Append extends a body.
 func AppendBody(buffer []byte, operations ...Operation) []byte {
 	buffer = append(buffer, BodyVersion)
@@ -31,6 +40,10 @@ func DecodeBody(operations []Operation, body []byte) ([]Operation, error) {
 
 // Append appends the canonical bytes of o, which are fewer than MaxBodyBytesPerSlot.
 func (o *Operation) Append(buffer []byte) []byte {
+	if o.isAnnotated() {
+		buffer = o.appendMovement(append(buffer, byte(o.Kind)+annotatedKindFlag))
+		return codec.AppendBytes(appendUvarint(buffer, o.MovementID), o.Reference)
+	}
 	buffer = append(buffer, byte(o.Kind))
 	switch o.Kind {
 	case OperationPlaceOrder:
@@ -60,6 +73,8 @@ func (o *Operation) Append(buffer []byte) []byte {
 		return o.NewInstrument.Append(buffer)
 	case OperationSetHalt:
 		return codec.AppendBool(appendUvarint(buffer, o.Instrument), o.Halted)
+	case OperationSetLimit:
+		return o.Limit.Append(appendUvarint(buffer, o.Trader))
 	}
 	return buffer
 }
@@ -76,8 +91,7 @@ func (o *Operation) appendMovement(buffer []byte) []byte {
 
 // read decodes into o, which must be zero.
 func (o *Operation) read(decoder *codec.Decoder) {
-	o.Kind = readEnum[OperationKind](decoder, "operation kind", operationKindNames)
-	switch o.Kind {
+	switch o.Kind = OperationKind(decoder.Uint8()); o.Kind {
 	case OperationPlaceOrder:
 		o.Order.read(decoder)
 	case OperationCancelOrder:
@@ -95,6 +109,13 @@ func (o *Operation) read(decoder *codec.Decoder) {
 		o.TimeoutMS = int64(decoder.Uvarint())
 	case OperationTransfer, OperationIssue, OperationRedeem:
 		o.readMovement(decoder)
+	case OperationTransfer + annotatedKindFlag, OperationIssue + annotatedKindFlag, OperationRedeem + annotatedKindFlag:
+		o.Kind -= annotatedKindFlag
+		o.readMovement(decoder)
+		if o.MovementID, o.Reference = decoder.Uvarint(), readReference(decoder); !o.isAnnotated() {
+			decoder.Failf("annotated %s has neither an ID nor a reference", o.Kind)
+		}
+	case OperationCreateAccount:
 	case OperationAddKey:
 		decoder.Fill(o.Key[:])
 		o.TradeOnly = decoder.Bool()
@@ -106,6 +127,10 @@ func (o *Operation) read(decoder *codec.Decoder) {
 		o.NewInstrument = new(ReadInstrument(decoder))
 	case OperationSetHalt:
 		o.Instrument, o.Halted = InstrumentID(decoder.Uvarint32()), decoder.Bool()
+	case OperationSetLimit:
+		o.Trader, o.Limit = TraderID(decoder.Uvarint32()), readLimit(decoder)
+	default:
+		decoder.Failf("operation kind %d is undefined", uint8(o.Kind))
 	}
 }
 

@@ -29,7 +29,7 @@ const (
 	ResultDuplicateOrderID
 	ResultDuplicateKey
 	ResultDuplicateSymbol
-	// ResultLimitExceeded: too many open orders, keys or accounts, or a supply of 2^63 units or more.
+	// ResultLimitExceeded: a Limit is reached, or there would be too many keys or a supply of 2^63 units or more.
 	ResultLimitExceeded
 	ResultSelfTrade
 	ResultInsufficientFunds
@@ -37,32 +37,40 @@ const (
 	ResultReplaceMismatch
 	// ResultLastKey: the key is the trader's only one that is not trade-only.
 	ResultLastKey
+	// ResultAlreadyApplied: an identical movement with that ID has taken effect.
+	ResultAlreadyApplied
+	// ResultMovementIDConflict: a different movement with that ID has taken effect.
+	ResultMovementIDConflict
+	ResultUnknownTrader
 )
 
 var resultCodeNames = []string{
-	ResultOK:                "ok",
-	ResultNotAuthorized:     "not_authorized",
-	ResultUnknownAccount:    "unknown_account",
-	ResultUnknownAsset:      "unknown_asset",
-	ResultUnknownInstrument: "unknown_instrument",
-	ResultUnknownOrder:      "unknown_order",
-	ResultUnknownKey:        "unknown_key",
-	ResultInstrumentHalted:  "instrument_halted",
-	ResultInvalidQuantity:   "invalid_quantity",
-	ResultInvalidPrice:      "invalid_price",
-	ResultNotionalTooLarge:  "notional_too_large",
-	ResultInvalidTime:       "invalid_time",
-	ResultInvalidAmount:     "invalid_amount",
-	ResultInvalidKey:        "invalid_key",
-	ResultInvalidDefinition: "invalid_definition",
-	ResultDuplicateOrderID:  "duplicate_order_id",
-	ResultDuplicateKey:      "duplicate_key",
-	ResultDuplicateSymbol:   "duplicate_symbol",
-	ResultLimitExceeded:     "limit_exceeded",
-	ResultSelfTrade:         "self_trade",
-	ResultInsufficientFunds: "insufficient_funds",
-	ResultReplaceMismatch:   "replace_mismatch",
-	ResultLastKey:           "last_key",
+	ResultOK:                 "ok",
+	ResultNotAuthorized:      "not_authorized",
+	ResultUnknownAccount:     "unknown_account",
+	ResultUnknownAsset:       "unknown_asset",
+	ResultUnknownInstrument:  "unknown_instrument",
+	ResultUnknownOrder:       "unknown_order",
+	ResultUnknownKey:         "unknown_key",
+	ResultInstrumentHalted:   "instrument_halted",
+	ResultInvalidQuantity:    "invalid_quantity",
+	ResultInvalidPrice:       "invalid_price",
+	ResultNotionalTooLarge:   "notional_too_large",
+	ResultInvalidTime:        "invalid_time",
+	ResultInvalidAmount:      "invalid_amount",
+	ResultInvalidKey:         "invalid_key",
+	ResultInvalidDefinition:  "invalid_definition",
+	ResultDuplicateOrderID:   "duplicate_order_id",
+	ResultDuplicateKey:       "duplicate_key",
+	ResultDuplicateSymbol:    "duplicate_symbol",
+	ResultLimitExceeded:      "limit_exceeded",
+	ResultSelfTrade:          "self_trade",
+	ResultInsufficientFunds:  "insufficient_funds",
+	ResultReplaceMismatch:    "replace_mismatch",
+	ResultLastKey:            "last_key",
+	ResultAlreadyApplied:     "already_applied",
+	ResultMovementIDConflict: "movement_id_conflict",
+	ResultUnknownTrader:      "unknown_trader",
 }
 
 func (c ResultCode) String() string { return formatEnum(c, resultCodeNames) }

@@ -47,12 +47,36 @@ func TestBodyFixture(t *testing.T) {
 	require.Equal(t, sampleOperations, decoded)
 }
 
+var rules2Operations = []protocol.Operation{
+	{Kind: protocol.OperationTransfer, Account: 2, Destination: 4, Asset: 1, Amount: 1000, MovementID: 300, Reference: "Rechnung 7ä"},
+	{Kind: protocol.OperationIssue, Destination: 4, Asset: 1, Amount: 1000, MovementID: 1},
+	{Kind: protocol.OperationRedeem, Account: 2, Asset: 1, Amount: 1000, Reference: "r"},
+	{Kind: protocol.OperationSetLimit, Trader: 3, Limit: protocol.Limit{Kind: protocol.LimitOpenOrders, Value: 500}},
+}
+
+func TestRules2BodyFixture(t *testing.T) {
+	body := protocol.AppendBody(nil, rules2Operations...)
+	fixture.CheckBytes(t, "body_rules2", body)
+	decoded, err := protocol.DecodeBody(nil, body)
+	require.NoError(t, err)
+	require.Equal(t, rules2Operations, decoded)
+	for rules, operations := range map[protocol.RulesVersion][]protocol.Operation{protocol.Rules1: sampleOperations, protocol.Rules2: decoded} {
+		for _, operation := range operations {
+			require.Equal(t, rules, operation.GetMinRules())
+		}
+	}
+}
+
 func TestLongestOperationsFitOneSlot(t *testing.T) {
 	for _, operation := range []protocol.Operation{
 		{Kind: protocol.OperationReplaceOrder, TargetOrderID: math.MaxUint64, TargetQuantity: -1, Order: protocol.Order{
 			ClientOrderID: math.MaxUint64, Account: math.MaxUint64, Instrument: math.MaxUint32,
 			TimeInForce: protocol.GoodTillTime, Price: -1, Quantity: -1, ExpiryMS: -1,
 		}},
+		{
+			Kind: protocol.OperationTransfer, Account: math.MaxUint64, Destination: math.MaxUint64, Asset: math.MaxUint32, Amount: -1,
+			MovementID: math.MaxUint64, Reference: strings.Repeat("A", protocol.MaxReferenceBytes),
+		},
 		{Kind: protocol.OperationListInstrument, NewInstrument: &protocol.Instrument{
 			Symbol: strings.Repeat("A", protocol.MaxSymbolBytes), Base: math.MaxUint32, Quote: math.MaxUint32,
 			LotUnits: -1, TickUnits: -1, FeeRatePPM: math.MaxUint32,
@@ -69,6 +93,9 @@ func TestDecodeBodyRejectsInvalidStructure(t *testing.T) {
 		"expected 1 bytes":               protocol.AppendBody(nil),
 		"operation kind 99 is undefined": {protocol.BodyVersion, 99},
 		"side 2 is undefined":            protocol.AppendBody(nil, protocol.Operation{Kind: protocol.OperationPlaceOrder, Order: protocol.Order{Side: 2}}),
+		"neither an ID nor a reference":  {protocol.BodyVersion, 0x80 + byte(protocol.OperationIssue), 1, 1, 1, 0, 0},
+		"without control characters":     protocol.AppendBody(nil, protocol.Operation{Kind: protocol.OperationIssue, Reference: "a\nb"}),
+		"bytes of UTF-8":                 protocol.AppendBody(nil, protocol.Operation{Kind: protocol.OperationIssue, Reference: "\xff"}),
 		"1 trailing bytes":               protocol.AppendBody(nil, tooMany...),
 	} {
 		_, err := protocol.DecodeBody(nil, body)
@@ -78,6 +105,7 @@ func TestDecodeBodyRejectsInvalidStructure(t *testing.T) {
 
 func FuzzBodyIsCanonical(f *testing.F) {
 	f.Add(protocol.AppendBody(nil, sampleOperations...))
+	f.Add(protocol.AppendBody(nil, rules2Operations...))
 	f.Fuzz(func(t *testing.T, body []byte) {
 		if operations, err := protocol.DecodeBody(nil, body); err == nil {
 			require.Equal(t, body, protocol.AppendBody(nil, operations...))

@@ -65,8 +65,3 @@ func ReadResultCertificate(decoder *codec.Decoder) ResultCertificate {
 func (c *ResultCertificate) Verify(network *Network) error {
 	return network.VerifyQuorum(c.Header.Batch, c.Header.Digest(network), c.Signatures)
 }
-
-// SliceLeaf returns the leaf hash, at index shard, of an encoded slice.
-func SliceLeaf(network *Network, shard int, slice []byte) Hash {
-	return network.Digest(DomainSlice, binary.BigEndian.AppendUint16(nil, uint16(shard)), slice)
-}

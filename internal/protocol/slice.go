@@ -8,11 +8,19 @@ import (
 
 // A slice is one shard's part of a batch's result:
 //
-//	slice   = SliceVersion section*          strictly increasing in (kind, ID)
-//	section = kind ID:uvarint length:uvarint record*
+//	slice   = SliceVersion section*                        under rules 1
+//	        | ProvableSliceVersion [section+ saltKey[16]]  from rules 2 on; see SectionTree
+//	section = kind ID:uvarint length:uvarint record*       strictly increasing in (kind, ID)
 //	record  = kind payload
 //
 // Sections are self-contained, so AppendSliceHeader followed by any subsequence of Section.Encoded is a valid slice.
+
+// ProvableSliceVersion starts a slice whose sections can be proved separately.
+const ProvableSliceVersion = 2
+
+// MaxUnsplitEventBytes is the length above which rules 2 move a trader's events from its SectionTrader to sections of
+// kind SectionTraderPart.
+const MaxUnsplitEventBytes = 64 << 10
 
 // SectionKind says what a section's ID identifies.
 type SectionKind uint8
@@ -22,9 +30,28 @@ const (
 	SectionAsset SectionKind = iota + 1
 	SectionInstrument
 	SectionTrader
+	// SectionTraderPart holds consecutive events of a trader that has many, so that no shard stores them all. The
+	// trader's records are its parts in the order of GetPartIndex, and then its sections of kind SectionTrader. A
+	// shard's state does not depend on its parts.
+	SectionTraderPart
+	// SectionOrderChanges is on the shard of a trader that has parts. It repeats the records of the orders that are
+	// open before or after the batch: the closures, then the openings, then the fills. It serves only to update the
+	// shard's open orders.
+	SectionOrderChanges
 )
 
-var sectionKindNames = []string{SectionAsset: "asset", SectionInstrument: "instrument", SectionTrader: "trader"}
+var sectionKindNames = []string{
+	SectionAsset: "asset", SectionInstrument: "instrument", SectionTrader: "trader",
+	SectionTraderPart: "trader_part", SectionOrderChanges: "order_changes",
+}
+
+// IsTraderHistory reports whether a section of kind k has records for the client of the trader that its ID names.
+func (k SectionKind) IsTraderHistory() bool { return k == SectionTrader || k == SectionTraderPart }
+
+// GetPartIndex returns the index of the SectionTraderPart of trader on shard. Part 0 is on the trader's own shard.
+func GetPartIndex(trader TraderID, shard, shardCount int) int {
+	return (shard + shardCount - ShardOf(trader, shardCount)) % shardCount
+}
 
 func (k SectionKind) String() string { return formatEnum(k, sectionKindNames) }
 
@@ -66,7 +93,16 @@ type SliceReader struct {
 // NewSliceReader returns a reader that is positioned before the first section.
 func NewSliceReader(slice []byte) *SliceReader {
 	reader := &SliceReader{slice: slice, decoder: *codec.NewDecoder(slice)}
-	reader.decoder.Version(SliceVersion)
+	switch {
+	case len(slice) == 0 || slice[0] != ProvableSliceVersion:
+		reader.decoder.Version(SliceVersion)
+		return reader
+	case len(slice) > 1+SaltBytes:
+		reader.decoder = *codec.NewDecoder(slice[:len(slice)-SaltBytes])
+	case len(slice) > 1:
+		reader.decoder.Failf("slice has %d bytes, expected sections and a salt key", len(slice))
+	}
+	reader.decoder.Version(ProvableSliceVersion)
 	return reader
 }
 
@@ -89,12 +125,15 @@ func (r *SliceReader) Next() bool {
 // Err returns the error that ended the iteration, if any.
 func (r *SliceReader) Err() error { return r.decoder.Err() }
 
-// VisitRecords calls visit for every record of slice, in order, until a decoding error. Both arguments of visit are
-// reused by the next call.
+// VisitRecords calls visit for every record of slice, in order, until a decoding error. It skips the repeated records
+// of SectionOrderChanges. Both arguments of visit are reused by the next call.
 func VisitRecords(slice []byte, visit func(*Section, *Record)) error {
 	sections := NewSliceReader(slice)
 	var records RecordReader
 	for sections.Next() {
+		if sections.Kind == SectionOrderChanges {
+			continue
+		}
 		for records.Reset(&sections.Section); records.Next(); {
 			visit(&sections.Section, &records.Record)
 		}

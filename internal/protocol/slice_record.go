@@ -10,9 +10,10 @@ import (
 // RecordKind selects the field of Record that holds the payload.
 type RecordKind uint8
 
-// The record kinds. A trader's section holds its outcomes, then its order events and withholding charge in the order
-// in which they happened, then its key and account changes, then its postings. Records are on the trader's shard
-// unless stated otherwise. Every opened order ends with a fill whose Remaining is 0 or with a RecordOrderClosed.
+// The record kinds. A trader's events are its outcomes, then its order records and withholding charge in the order
+// in which they happened, then its movements. Its key, limit and account changes and its postings follow. Records are
+// on the trader's shard unless stated otherwise.
+// Every opened order ends with a fill whose Remaining is 0 or with a RecordOrderClosed.
 const (
 	// RecordOutcome has Outcome. Outcomes are in (nonce, envelope ID) order.
 	RecordOutcome RecordKind = iota + 1
@@ -36,13 +37,17 @@ const (
 	RecordPosting
 	// RecordAssetRegistered has Asset. It is in the asset's section on every shard.
 	RecordAssetRegistered
-	// RecordInstrumentListed has Instrument. This kind and the following ones are in the instrument's section on
+	// RecordInstrumentListed has Instrument. This kind and the next two are in the instrument's section on
 	// the instrument's shard.
 	RecordInstrumentListed
 	// RecordHaltChanged has Halted.
 	RecordHaltChanged
 	// RecordMarketData has MarketData.
 	RecordMarketData
+	// RecordMovement has Movement. This kind and the following ones are a trader's, and exist from rules 2 on.
+	RecordMovement
+	// RecordLimitChanged has Limit.
+	RecordLimitChanged
 )
 
 var recordKindNames = []string{
@@ -60,13 +65,20 @@ var recordKindNames = []string{
 	RecordInstrumentListed:  "instrument_listed",
 	RecordHaltChanged:       "halt_changed",
 	RecordMarketData:        "market_data",
+	RecordMovement:          "movement",
+	RecordLimitChanged:      "limit_changed",
 }
 
 func (k RecordKind) String() string { return formatEnum(k, recordKindNames) }
 
+// IsTraderRecord reports whether k is defined and belongs in a trader's sections.
+func (k RecordKind) IsTraderRecord() bool {
+	return k > 0 && int(k) < len(recordKindNames) && k.sectionKind() == SectionTrader
+}
+
 func (k RecordKind) sectionKind() SectionKind {
 	switch {
-	case k < RecordAssetRegistered:
+	case k < RecordAssetRegistered || k > RecordMarketData:
 		return SectionTrader
 	case k == RecordAssetRegistered:
 		return SectionAsset
@@ -91,6 +103,8 @@ type Record struct {
 	Asset      Asset
 	Instrument Instrument
 	MarketData MarketData
+	Movement   Movement
+	Limit      Limit
 }
 
 // recordPayload is a pointer to one field of a Record.
@@ -121,6 +135,10 @@ func (r *Record) payload() recordPayload {
 		return &r.Instrument
 	case RecordMarketData:
 		return &r.MarketData
+	case RecordMovement:
+		return &r.Movement
+	case RecordLimitChanged:
+		return &r.Limit
 	default:
 		return nil
 	}
@@ -162,7 +180,7 @@ type RecordReader struct {
 
 // Reset positions r before the first record of section.
 func (r *RecordReader) Reset(section *Section) {
-	r.sectionKind, r.decoder = section.Kind, *codec.NewDecoder(section.Records)
+	r.sectionKind, r.decoder = min(section.Kind, SectionTrader), *codec.NewDecoder(section.Records)
 }
 
 // Next reads the next record. It returns false at the end of the section and on error.
@@ -201,6 +219,10 @@ func (r *RecordReader) Next() bool {
 		r.Halted = decoder.Bool()
 	case RecordMarketData:
 		r.MarketData.read(decoder)
+	case RecordMovement:
+		r.Movement = readMovement(decoder)
+	case RecordLimitChanged:
+		r.Limit = readLimit(decoder)
 	}
 	return decoder.Err() == nil
 }

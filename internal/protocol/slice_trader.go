@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"encoding/binary"
+	"fmt"
 
 	"kiwara.example/kiwara/internal/protocol/codec"
 )
@@ -93,6 +94,11 @@ func (f *Fill) Append(buffer []byte) []byte {
 	buffer = append(appendUvarint(buffer, f.Instrument), byte(f.Side))
 	buffer = appendUvarint(appendUvarint(buffer, f.Price), f.Quantity)
 	return appendUvarint(appendUvarint(buffer, f.Remaining), f.Fee)
+}
+
+// FormatFillID returns the ID of a fill, which is unique in its network: an order fills at most once in a batch.
+func FormatFillID(batch uint64, trader TraderID, clientOrderID uint64) string {
+	return fmt.Sprintf("%d-%d-%d", batch, trader, clientOrderID)
 }
 
 // ReadFill reads what Fill.Append wrote.

@@ -153,6 +153,7 @@ func BenchmarkApplyBatch(b *testing.B) {
 	}{
 		{"peak", peakBatchOperations, 0, nil},
 		{"idle", 1, 0, nil},
+		{"four_times_the_operations", 4 * peakBatchOperations, 0, func(w *workload.Workload) { w.WithheldShare = 0 }},
 		{"ten_times_the_operations", 10 * peakBatchOperations, 0, nil},
 		{"single_signature", peakBatchOperations, 0, func(w *workload.Workload) { w.MaxOperationsPerEnvelope = 1 }},
 		// This exponent puts 70% of the operations on one instrument.

@@ -1,0 +1,69 @@
+package protocol
+
+import (
+	"fmt"
+	"slices"
+
+	"kiwara.example/kiwara/internal/protocol/codec"
+)
+
+// LimitKind names a limit that the administrator can set for each trader. docs/market-rules.md has the defaults.
+type LimitKind uint8
+
+// The limit kinds.
+const (
+	// LimitQuotaSlots bounds the trader's slots in one batch.
+	LimitQuotaSlots LimitKind = iota + 1
+	LimitOpenOrders
+	LimitAccounts
+	// LimitBalances bounds the trader's non-zero balances that no other trader sponsors.
+	LimitBalances
+	// LimitSponsoredBalances bounds the non-zero balances that the trader's movements created for other traders.
+	LimitSponsoredBalances
+	// LimitMovementIDs bounds the movement IDs that the trader used within MovementIDRetentionMS.
+	LimitMovementIDs
+	// LimitHistoryRate bounds the trader's failed and non-trading operations per batch, on average.
+	LimitHistoryRate
+	LastLimitKind = LimitHistoryRate
+)
+
+var limitKindNames = []string{
+	LimitQuotaSlots:        "quota_slots",
+	LimitOpenOrders:        "open_orders",
+	LimitAccounts:          "accounts",
+	LimitBalances:          "balances",
+	LimitSponsoredBalances: "sponsored_balances",
+	LimitMovementIDs:       "movement_ids",
+	LimitHistoryRate:       "history_rate",
+}
+
+func (k LimitKind) String() string { return formatEnum(k, limitKindNames) }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (k *LimitKind) UnmarshalText(text []byte) error {
+	index := slices.Index(limitKindNames, string(text))
+	if index < 1 {
+		return fmt.Errorf("limit is %.64q, expected one of %q", text, limitKindNames[1:])
+	}
+	*k = LimitKind(index)
+	return nil
+}
+
+// MaxLimitValue bounds Limit.Value.
+const MaxLimitValue = 1 << 28
+
+// Limit is one limit of one trader.
+type Limit struct {
+	Kind LimitKind
+	// Value is 0 for the default.
+	Value uint32
+}
+
+// Append appends the canonical bytes of l.
+func (l *Limit) Append(buffer []byte) []byte {
+	return appendUvarint(append(buffer, byte(l.Kind)), l.Value)
+}
+
+func readLimit(decoder *codec.Decoder) Limit {
+	return Limit{readEnum[LimitKind](decoder, "limit kind", limitKindNames), decoder.Uvarint32()}
+}
