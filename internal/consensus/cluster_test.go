@@ -52,7 +52,7 @@ func TestLeadersJustUnderTheTimeoutAreSkipped(t *testing.T) {
 	c.runFor(60 * time.Second)
 	c.requireCaughtUp()
 	slowBlocks := slices.DeleteFunc(slices.Clone(c.chain), func(block *Block) bool {
-		return c.hosts[block.View%testMemberCount].proposalDelay == 0
+		return c.hosts[block.View%testVoterCount].proposalDelay == 0
 	})
 	require.Less(t, len(slowBlocks), len(c.chain)/25)
 }
@@ -67,7 +67,7 @@ func TestTimeoutFollowsTheMeasuredLatency(t *testing.T) {
 	require.Greater(t, len(c.chain), 50)
 }
 
-func TestFullRestartWithTwoDeadMembers(t *testing.T) {
+func TestFullRestartWithTwoDeadVoters(t *testing.T) {
 	for seed := range uint64(20) {
 		c := newCluster(t, seed)
 		c.runFor(time.Second + c.drawDuration(8*time.Millisecond))
@@ -82,7 +82,7 @@ func TestFullRestartWithTwoDeadMembers(t *testing.T) {
 	}
 }
 
-func TestWipedMemberInstallsSnapshotAndVotesAgain(t *testing.T) {
+func TestWipedVoterInstallsSnapshotAndVotesAgain(t *testing.T) {
 	c := newCluster(t, 5)
 	c.runFor(2 * time.Second)
 	wiped := c.hosts[0]
@@ -123,11 +123,11 @@ func TestRandomFaults(t *testing.T) {
 	}
 }
 
-// runRandomFaults makes two members faulty, each as a twin or by losing its
-// disk. Any member may crash. It then heals everything and requires progress.
+// runRandomFaults makes two voters faulty, each as a twin or by losing its
+// disk. Any voter may crash. It then heals everything and requires progress.
 func runRandomFaults(t *testing.T, seed uint64) *cluster {
 	random := rand.New(rand.NewPCG(seed, 1))
-	faulty := random.Perm(testMemberCount)[:2]
+	faulty := random.Perm(testVoterCount)[:2]
 	twinCount := random.IntN(3)
 	c := newCluster(t, seed, faulty[:twinCount]...)
 	c.runFor(300 * time.Millisecond)
@@ -151,7 +151,7 @@ func (c *cluster) startCrashedHosts() {
 	}
 }
 
-func (c *cluster) injectRandomFault(diskLossMembers []int) {
+func (c *cluster) injectRandomFault(diskLossVoters []int) {
 	h := c.hosts[c.random.IntN(len(c.hosts))]
 	switch c.random.IntN(8) {
 	case 0, 1:
@@ -175,19 +175,19 @@ func (c *cluster) injectRandomFault(diskLossMembers []int) {
 			}
 		}
 	case 7:
-		for _, member := range diskLossMembers {
-			c.hosts[member].rollBackDisk()
+		for _, voter := range diskLossVoters {
+			c.hosts[voter].rollBackDisk()
 		}
 	}
 }
 
-// partitionRandomly splits the hosts in two, with the twins of a member on
+// partitionRandomly splits the hosts in two, with the twins of a voter on
 // different sides. Half of the partitions block one direction only.
 func (c *cluster) partitionRandomly() {
 	for index, h := range c.hosts {
 		h.side = c.random.IntN(2)
-		if index >= testMemberCount {
-			h.side = 1 - c.hosts[h.member].side
+		if index >= testVoterCount {
+			h.side = 1 - c.hosts[h.voter].side
 		}
 	}
 	oneWay := c.random.IntN(2) == 0
@@ -196,7 +196,7 @@ func (c *cluster) partitionRandomly() {
 
 func (h *host) rollBackDisk() {
 	h.crash()
-	h.cluster.rolledBack.add(h.member)
+	h.cluster.rolledBack.add(h.voter)
 	if h.cluster.random.IntN(2) == 0 {
 		h.replaceDisk(BlockID{}, nil)
 	} else {

@@ -6,24 +6,24 @@ import (
 	"time"
 )
 
-// MaxMemberCount is the largest supported number of members.
-const MaxMemberCount = 64
+// MaxVoterCount is the largest supported number of voters.
+const MaxVoterCount = 64
 
-// Broadcast as the destination of an Outgoing message means every other member.
+// Broadcast as the destination of an Outgoing message means every other voter.
 const Broadcast = -1
 
 // Config holds the settings of one Machine.
 type Config struct {
 	// NetworkID is covered by every block digest and vote signature.
 	NetworkID [32]byte
-	// MemberCount is the number of members and Self is this member's index.
-	MemberCount, Self int
+	// VoterCount is the number of voters and Self is this voter's index.
+	VoterCount, Self int
 	// Quorum is the number of votes in a certificate.
 	Quorum int
 	Signer Signer
 	// RecoveryNonce must be different on every start.
 	RecoveryNonce uint64
-	// TrustLog disables abstention. A member that lost votes then counts as faulty.
+	// TrustLog disables abstention. A voter that lost votes then counts as faulty.
 	TrustLog bool
 	// Timing defaults to DefaultTiming when it is the zero value.
 	Timing Timing
@@ -37,10 +37,10 @@ type Timing struct {
 	MaxTimeout time.Duration
 	// RetransmitInterval separates repetitions of unanswered votes and requests.
 	RetransmitInterval time.Duration
-	// ForwardDelay is how long a member waits for the last votes of a certificate
+	// ForwardDelay is how long a voter waits for the last votes of a certificate
 	// before it presumes that a peer lacks a quorum.
 	ForwardDelay time.Duration
-	// RecoveryWait is how long a starting member waits for all of its peers
+	// RecoveryWait is how long a starting voter waits for all of its peers
 	// before it accepts the answers of a quorum.
 	RecoveryWait time.Duration
 }
@@ -58,27 +58,27 @@ func DefaultTiming() Timing {
 
 func (c *Config) validate() error {
 	switch {
-	case c.MemberCount < 1 || c.MemberCount > MaxMemberCount:
-		return fmt.Errorf("consensus: MemberCount %d is outside [1, %d]", c.MemberCount, MaxMemberCount)
-	case c.Self < 0 || c.Self >= c.MemberCount:
-		return fmt.Errorf("consensus: Self %d is outside [0, %d)", c.Self, c.MemberCount)
-	case c.Quorum <= c.MemberCount/2 || c.Quorum > c.MemberCount:
-		return fmt.Errorf("consensus: Quorum %d is not a majority of MemberCount %d", c.Quorum, c.MemberCount)
+	case c.VoterCount < 1 || c.VoterCount > MaxVoterCount:
+		return fmt.Errorf("consensus: VoterCount %d is outside [1, %d]", c.VoterCount, MaxVoterCount)
+	case c.Self < 0 || c.Self >= c.VoterCount:
+		return fmt.Errorf("consensus: Self %d is outside [0, %d)", c.Self, c.VoterCount)
+	case c.Quorum <= c.VoterCount/2 || c.Quorum > c.VoterCount:
+		return fmt.Errorf("consensus: Quorum %d is not a majority of VoterCount %d", c.Quorum, c.VoterCount)
 	case c.Signer == nil:
 		return errors.New("consensus: Signer is nil")
 	}
 	return nil
 }
 
-// faultLimit returns f, the number of members that may be faulty.
-func (c *Config) faultLimit() int { return c.MemberCount - c.Quorum }
+// faultLimit returns f, the number of voters that may be faulty.
+func (c *Config) faultLimit() int { return c.VoterCount - c.Quorum }
 
 // Signer signs and verifies vote digests.
 type Signer interface {
-	// Sign signs digest with this member's key.
+	// Sign signs digest with this voter's key.
 	Sign(digest [32]byte) [64]byte
-	// Verify reports whether member signed digest.
-	Verify(member int, digest [32]byte, signature [64]byte) bool
+	// Verify reports whether voter signed digest.
+	Verify(voter int, digest [32]byte, signature [64]byte) bool
 }
 
 // Validity is the application's answer about a proposed payload.
@@ -101,12 +101,12 @@ const (
 type Application interface {
 	// IsChainCurrent reports whether the chain that ends with ancestors holds every
 	// block that the application otherwise knows to be finalized. After a start, the
-	// member does not vote until it has been true.
+	// voter does not vote until it has been true.
 	IsChainCurrent(ancestors []*Block) bool
 	// IsPayloadDue reports whether a correct leader should be able to extend
 	// ancestors with a payload. The view timeout runs only while it is true.
 	IsPayloadDue(ancestors []*Block) bool
-	// BuildPayload returns the payload that this member proposes as leader, of
+	// BuildPayload returns the payload that this voter proposes as leader, of
 	// at most MaxPayloadBytes, or nil if there is none yet. The Machine takes
 	// ownership of the bytes.
 	BuildPayload(ancestors []*Block) []byte
@@ -134,11 +134,11 @@ type Output struct {
 	// Deadline is the time by which Step must be called again.
 	Deadline time.Duration
 	// Err is not nil when two conflicting blocks are finalized, which takes more
-	// than f faulty members. The host must stop.
+	// than f faulty voters. The host must stop.
 	Err error
 }
 
-// Outgoing is an encoded message for one member or for Broadcast.
+// Outgoing is an encoded message for one voter or for Broadcast.
 type Outgoing struct {
 	To   int
 	Data []byte
@@ -154,9 +154,9 @@ type Status struct {
 	// Tip.Height while blocks are being fetched.
 	FinalizedHeight uint64
 	// Recovering is true from the start until the peers have answered and the
-	// member has caught up.
+	// voter has caught up.
 	Recovering bool
-	// Abstaining is true while the member withholds its votes because its log
+	// Abstaining is true while the voter withholds its votes because its log
 	// was empty, old or damaged.
 	Abstaining bool
 	// NeedsSnapshot is true when peers have pruned the blocks after Tip.

@@ -2,30 +2,30 @@
 // is a pure state machine: messages, connection changes, sync confirmations and
 // the time go in, and messages, log records and a deadline come out.
 //
-// With n members and a quorum q, f = n - q members may be Byzantine. Safety
+// With n voters and a quorum q, f = n - q voters may be Byzantine. Safety
 // requires 2q - n > f and never depends on timing.
 //
 // # Views
 //
-// Member v mod n leads view v. A certificate is q votes of one kind for one
+// Voter v mod n leads view v. A certificate is q votes of one kind for one
 // subject: a notarization, a nullification or a finalization. In view v:
 //
 //  1. The leader proposes a block when the application has a payload. The
 //     block's parent is notarized and every view in between is nullified.
 //     Proposals are authenticated by the connection and are not signed, so they
 //     leave before any sync; the leader's notarize vote makes it accountable.
-//  2. A member votes notarize for at most one block, once the application has
+//  2. A voter votes notarize for at most one block, once the application has
 //     validated the payload against the block's ancestors.
-//  3. On a notarization, a member votes finalize unless it voted nullify in v,
+//  3. On a notarization, a voter votes finalize unless it voted nullify in v,
 //     and enters v + 1.
-//  4. On a timeout, a member votes nullify. On a nullification it enters v + 1.
+//  4. On a timeout, a voter votes nullify. On a nullification it enters v + 1.
 //  5. A finalization commits the block and its ancestors.
 //
-// A member never votes both finalize and nullify in a view. It syncs each vote,
+// A voter never votes both finalize and nullify in a view. It syncs each vote,
 // with the blocks and certificates that justify it, before the vote is sent or
-// counted. It forwards each new certificate unless all n members soon vote for
+// counted. It forwards each new certificate unless all n voters soon vote for
 // it, repeats its votes while a view lasts, and fetches missing certificates and
-// blocks from its peers. Two conflicting votes by one member are reported as Evidence.
+// blocks from its peers. Two conflicting votes by one voter are reported as Evidence.
 //
 // # Timeouts
 //
@@ -34,14 +34,14 @@
 // empty block. It follows the median measured vote latency, doubles from the
 // f-th expiry on, and resets when a payload is finalized.
 //
-// A member votes nullify without waiting when f + 1 members have voted nullify
+// A voter votes nullify without waiting when f + 1 voters have voted nullify
 // or for another block, or when the leader is disconnected, has stopped voting,
 // or recently proposed late or equivocated. Such views end in the idle time
 // between payloads.
 //
 // # Recovery
 //
-// Every start is the same, because a member cannot know whether its log is
+// Every start is the same, because a voter cannot know whether its log is
 // current. It replays the log, then asks all peers, with a nonce, for their
 // newest certificates and for the latest votes that they hold from it. Peers
 // answer while they are recovering themselves. It votes only after all of them
@@ -50,13 +50,13 @@
 //
 // The log is untrusted if a gap in it can have held a vote of an unfinalized
 // view, if a peer shows a vote that it lacks, or if it is empty although a
-// certificate exists. The member then abstains.
+// certificate exists. The voter then abstains.
 // It collects at least q answers, and lets w be the highest view that they prove. It
 // cannot have voted above w + 1, even if f of the peers lie: a vote in view v
 // follows a certificate for v - 1, and one correct signer of that certificate
 // is among any q peers. It votes again once a view above w + 1 is finalized.
-// A member whose rollback no peer reveals counts as one of the f faults.
+// A voter whose rollback no peer reveals counts as one of the f faults.
 //
-// The log of a new key starts with EncodeInitialRecord, so a member that joins
+// The log of a new key starts with EncodeInitialRecord, so a voter that joins
 // late votes at once. A rollback to that record is treated as any other.
 package consensus

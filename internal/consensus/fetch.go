@@ -24,7 +24,7 @@ type fetcher struct {
 	// attemptCount counts the requests for target.
 	attemptCount int
 	// prunedPeers holds the peers that have pruned a block above the tip.
-	prunedPeers memberSet
+	prunedPeers voterSet
 
 	nextCertificateRequestAt time.Duration
 }
@@ -47,14 +47,14 @@ func (m *Machine) requestBlock(id BlockID) {
 	if outstanding && !m.hasReached(f.retryAt) {
 		return
 	}
-	if outstanding || !m.members[f.peer].connected {
+	if outstanding || !m.voters[f.peer].connected {
 		f.peer = m.findNextConnectedPeer(f.peer)
 	}
 	if !outstanding {
 		f.attemptCount = 0
 	}
 	f.target, f.retryAt = id, m.now+m.config.Timing.RetransmitInterval
-	if m.members[f.peer].connected {
+	if m.voters[f.peer].connected {
 		f.attemptCount++
 		m.sendMessage(f.peer, &blockRequest{target: id, aboveHeight: m.blocks.tip.Height})
 	}
@@ -62,8 +62,8 @@ func (m *Machine) requestBlock(id BlockID) {
 
 // findNextConnectedPeer returns previous if no other peer is connected.
 func (m *Machine) findNextConnectedPeer(previous int) int {
-	for offset := 1; offset < len(m.members); offset++ {
-		if peer := (previous + offset) % len(m.members); m.members[peer].connected {
+	for offset := 1; offset < len(m.voters); offset++ {
+		if peer := (previous + offset) % len(m.voters); m.voters[peer].connected {
 			return peer
 		}
 	}
@@ -95,14 +95,14 @@ func (m *Machine) handleBlockResponse(from int, response *blockResponse) error {
 			f.prunedPeers.add(from)
 		}
 		// Ask the next peer at once, until each has been asked.
-		if from == f.peer && f.attemptCount < m.config.MemberCount {
+		if from == f.peer && f.attemptCount < m.config.VoterCount {
 			f.retryAt = m.now
 		}
 	}
 	expected := f.target
 	for _, block := range response.blocks {
 		if block.BlockID != expected {
-			return fmt.Errorf("consensus: member %d answered with block %v, expected %v", from, block.BlockID, expected)
+			return fmt.Errorf("consensus: voter %d answered with block %v, expected %v", from, block.BlockID, expected)
 		}
 		if block.View > m.blocks.tip.View {
 			m.blocks.add(block)
@@ -117,7 +117,7 @@ func (m *Machine) handleBlockResponse(from int, response *blockResponse) error {
 func (m *Machine) needsSnapshot() bool {
 	prunedCount := m.fetcher.prunedPeers.size()
 	return m.blocks.tip != m.finalized &&
-		(prunedCount > m.config.faultLimit() || prunedCount > 0 && m.fetcher.attemptCount > m.config.MemberCount)
+		(prunedCount > m.config.faultLimit() || prunedCount > 0 && m.fetcher.attemptCount > m.config.VoterCount)
 }
 
 // requestCertificates asks every peer for the unfinalized views up to lastView.
@@ -145,7 +145,7 @@ func (m *Machine) handleCertificateRequest(from int, request *certificateRequest
 	}
 }
 
-// listNewestCertificates returns the certificates that prove this member's
+// listNewestCertificates returns the certificates that prove this voter's
 // finalized block and its current view.
 func (m *Machine) listNewestCertificates() []*Certificate {
 	var newest []*Certificate
@@ -157,7 +157,7 @@ func (m *Machine) listNewestCertificates() []*Certificate {
 	return newest
 }
 
-// retransmitVotes repeats this member's proposal and synced votes while a view
+// retransmitVotes repeats this voter's proposal and synced votes while a view
 // lasts, and asks whether the peers have moved on.
 func (m *Machine) retransmitVotes() {
 	if !m.hasReached(m.timer.retransmitAt) {

@@ -21,7 +21,7 @@ func (m *Machine) scheduleForward(r *round, certificate *Certificate) {
 	m.pendingForwards = append(m.pendingForwards, pendingForward{certificate: certificate, round: r})
 }
 
-// forwardCertificates drops each pending certificate for which every member has
+// forwardCertificates drops each pending certificate for which every voter has
 // voted: the correct ones are a quorum, and they sent their votes to every peer.
 func (m *Machine) forwardCertificates() {
 	remaining := m.pendingForwards[:0]
@@ -30,7 +30,7 @@ func (m *Machine) forwardCertificates() {
 			pending.dueAt = m.now + m.config.Timing.ForwardDelay
 		}
 		switch certificate := pending.certificate; {
-		case pending.round.countVotes(certificate.Kind, certificate.Subject) == m.config.MemberCount:
+		case pending.round.countVotes(certificate.Kind, certificate.Subject) == m.config.VoterCount:
 		case m.hasReached(pending.dueAt):
 			m.sendMessage(Broadcast, certificate)
 		default:

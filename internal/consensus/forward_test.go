@@ -6,16 +6,16 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestCertificateIsForwardedUnlessEveryMemberVoted(t *testing.T) {
-	for _, voterCount := range []int{testMemberCount - 1, testMemberCount} {
+func TestCertificateIsForwardedUnlessEveryVoterVoted(t *testing.T) {
+	for _, voterCount := range []int{testVoterCount - 1, testVoterCount} {
 		s := newScript(t)
 		s.deliver(1, firstBlock)
-		for member := 1; member < voterCount; member++ {
-			s.deliver(member, newVote(member, Notarize, firstBlock.BlockID))
+		for voter := 1; voter < voterCount; voter++ {
+			s.deliver(voter, newVote(voter, Notarize, firstBlock.BlockID))
 		}
 		s.sent = nil
 		s.advance(DefaultTiming().ForwardDelay)
-		if voterCount == testMemberCount {
+		if voterCount == testVoterCount {
 			require.Empty(t, s.sent)
 		} else {
 			require.Equal(t, []Message{newCertificate(Notarize, firstBlock.BlockID, 0, 1, 2, 3, 4)}, s.sent)

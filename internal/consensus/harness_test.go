@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	testMemberCount = 7
+	testVoterCount  = 7
 	testQuorum      = 5
 	payloadInterval = 100 * time.Millisecond
 )
@@ -29,12 +29,12 @@ func (s hashSigner) Sign(digest [32]byte) (signature [64]byte) {
 	return signature
 }
 
-func (hashSigner) Verify(member int, digest [32]byte, signature [64]byte) bool {
-	return signature == hashSigner(member).Sign(digest)
+func (hashSigner) Verify(voter int, digest [32]byte, signature [64]byte) bool {
+	return signature == hashSigner(voter).Sign(digest)
 }
 
 func newTestConfig(self int) Config {
-	return Config{NetworkID: testNetworkID, MemberCount: testMemberCount, Quorum: testQuorum, Self: self, Signer: hashSigner(self)}
+	return Config{NetworkID: testNetworkID, VoterCount: testVoterCount, Quorum: testQuorum, Self: self, Signer: hashSigner(self)}
 }
 
 type event struct {
@@ -50,10 +50,10 @@ type cluster struct {
 	now    time.Duration
 	// events is sorted by descending time.
 	events []event
-	// hosts begins with one host per member. Later ones are twins.
+	// hosts begins with one host per voter. Later ones are twins.
 	hosts []*host
-	// Only members that are byzantine or rolledBack may equivocate.
-	byzantine, rolledBack memberSet
+	// Only voters that are byzantine or rolledBack may equivocate.
+	byzantine, rolledBack voterSet
 	minDelay              time.Duration
 	maxDelay              time.Duration
 	lossRate              float64
@@ -72,7 +72,7 @@ type cluster struct {
 // payloadInterval, and validates that payloads are numbered consecutively.
 type host struct {
 	cluster *cluster
-	member  int
+	voter   int
 	side    int
 	machine *Machine
 	// proposalDelay postpones this host's proposals.
@@ -85,17 +85,17 @@ type host struct {
 	height      uint64
 }
 
-func newCluster(t *testing.T, seed uint64, twinMembers ...int) *cluster {
+func newCluster(t *testing.T, seed uint64, twinVoters ...int) *cluster {
 	c := &cluster{
 		t: t, random: rand.New(rand.NewPCG(seed, 0)), payloadCounts: []int{0},
 		maxDelay: 2 * time.Millisecond, isBlocked: func(from, to *host) bool { return from.side != to.side },
 	}
-	for member := range testMemberCount {
-		c.hosts = append(c.hosts, &host{cluster: c, member: member})
+	for voter := range testVoterCount {
+		c.hosts = append(c.hosts, &host{cluster: c, voter: voter})
 	}
-	for _, member := range twinMembers {
-		c.hosts = append(c.hosts, &host{cluster: c, member: member})
-		c.byzantine.add(member)
+	for _, voter := range twinVoters {
+		c.hosts = append(c.hosts, &host{cluster: c, voter: voter})
+		c.byzantine.add(voter)
 	}
 	for _, h := range c.hosts {
 		h.start()
@@ -128,12 +128,12 @@ func (c *cluster) drawDuration(limit time.Duration) time.Duration {
 func (c *cluster) requireCaughtUp() {
 	c.t.Helper()
 	for _, h := range c.hosts {
-		if h.machine == nil || c.byzantine.contains(h.member) {
+		if h.machine == nil || c.byzantine.contains(h.voter) {
 			continue
 		}
 		status := h.machine.Status()
-		require.GreaterOrEqual(c.t, c.payloadCounts[h.height], int(c.now/payloadInterval)-10, "member %d: %+v", h.member, status)
-		require.False(c.t, status.Recovering || status.Abstaining, "member %d: %+v", h.member, status)
+		require.GreaterOrEqual(c.t, c.payloadCounts[h.height], int(c.now/payloadInterval)-10, "voter %d: %+v", h.voter, status)
+		require.False(c.t, status.Recovering || status.Abstaining, "voter %d: %+v", h.voter, status)
 	}
 }
 
@@ -146,15 +146,15 @@ func (c *cluster) updateConnections() {
 		if h.machine == nil {
 			continue
 		}
-		for _, peer := range c.hosts[:testMemberCount] {
-			h.machine.SetConnected(peer.member, peer.machine != nil)
+		for _, peer := range c.hosts[:testVoterCount] {
+			h.machine.SetConnected(peer.voter, peer.machine != nil)
 		}
 		h.step()
 	}
 }
 
 func (h *host) start() {
-	config := newTestConfig(h.member)
+	config := newTestConfig(h.voter)
 	config.RecoveryNonce = h.cluster.random.Uint64()
 	machine, err := New(config, h, h.base, h.records, h.cluster.now)
 	require.NoError(h.cluster.t, err)
@@ -176,7 +176,7 @@ func (h *host) replaceDisk(base BlockID, records [][]byte) {
 // compactLog stores a snapshot at the tip and prunes everything below it.
 func (h *host) compactLog() {
 	tip := h.machine.Status().Tip
-	h.replaceDisk(tip, h.machine.Checkpoint(tip.Height))
+	h.replaceDisk(tip, h.machine.CompactRecords(tip.Height))
 	h.machine.Prune(tip.Height)
 }
 
@@ -193,7 +193,7 @@ func (h *host) scheduleStep(delay time.Duration, input func()) {
 
 func (h *host) step() {
 	c := h.cluster
-	if c.byzantine.contains(h.member) {
+	if c.byzantine.contains(h.voter) {
 		h.machine.recovery.logState = logTrusted // Twins would detect each other and abstain.
 	}
 	if h.machine.Status().NeedsSnapshot {
@@ -204,7 +204,7 @@ func (h *host) step() {
 		c.t.Fatal(output.Err)
 	}
 	for _, evidence := range output.Evidence {
-		require.True(c.t, (c.byzantine | c.rolledBack).contains(evidence.First.Member), "correct member equivocated: %+v", evidence)
+		require.True(c.t, (c.byzantine | c.rolledBack).contains(evidence.First.Voter), "correct voter equivocated: %+v", evidence)
 		c.evidence = append(c.evidence, evidence)
 	}
 	h.records = append(h.records, output.Records...)
@@ -236,12 +236,12 @@ func (h *host) installSnapshot() {
 func (h *host) sendMessage(message Outgoing) {
 	c := h.cluster
 	for _, to := range c.hosts {
-		addressed := to.member == message.To || message.To == Broadcast && to.member != h.member
+		addressed := to.voter == message.To || message.To == Broadcast && to.voter != h.voter
 		if !addressed || c.isBlocked(h, to) || c.random.Float64() < c.lossRate {
 			continue
 		}
 		to.scheduleStep(c.minDelay+c.drawDuration(c.maxDelay), func() {
-			if err := to.machine.HandleMessage(h.member, message.Data); err != nil {
+			if err := to.machine.HandleMessage(h.voter, message.Data); err != nil {
 				c.t.Fatal(err)
 			}
 		})
@@ -284,7 +284,7 @@ func (h *host) ValidatePayload(ancestors []*Block, block *Block) Validity {
 func (h *host) ApplyFinalized(block *Block) {
 	c := h.cluster
 	if block.Height != h.height+1 {
-		c.t.Fatalf("member %d applied height %d after height %d", h.member, block.Height, h.height)
+		c.t.Fatalf("voter %d applied height %d after height %d", h.voter, block.Height, h.height)
 	}
 	if int(block.Height) > len(c.chain) {
 		c.chain = append(c.chain, block)
@@ -292,7 +292,7 @@ func (h *host) ApplyFinalized(block *Block) {
 		c.payloadCounts = append(c.payloadCounts, h.countPayloads([]*Block{block}))
 	}
 	if expected := c.chain[h.height]; expected.BlockID != block.BlockID {
-		c.t.Fatalf("member %d finalized %v, another member finalized %v", h.member, block.BlockID, expected.BlockID)
+		c.t.Fatalf("voter %d finalized %v, another voter finalized %v", h.voter, block.BlockID, expected.BlockID)
 	}
 	h.height++
 }

@@ -8,24 +8,24 @@ import (
 const (
 	// A leader that times out or proposes late is skipped for minPenalty. The
 	// penalty quadruples, up to maxPenalty, with each failure that occurs within
-	// penaltyMemory of the end of the previous penalty. Evidence against a member
+	// penaltyMemory of the end of the previous penalty. Evidence against a voter
 	// costs it maxPenalty.
 	minPenalty    = time.Second
 	maxPenalty    = 32 * time.Second
 	penaltyMemory = 4 * time.Second
 )
 
-// memberSet is a set of member indexes.
-type memberSet uint64
+// voterSet is a set of voter indexes.
+type voterSet uint64
 
-func (s memberSet) contains(index int) bool { return s&(1<<index) != 0 }
-func (s memberSet) size() int               { return bits.OnesCount64(uint64(s)) }
-func (s *memberSet) add(index int)          { *s |= 1 << index }
+func (s voterSet) contains(index int) bool { return s&(1<<index) != 0 }
+func (s voterSet) size() int               { return bits.OnesCount64(uint64(s)) }
+func (s *voterSet) add(index int)          { *s |= 1 << index }
 
-// member holds what this member has observed about one member.
-type member struct {
+// voter holds what this voter has observed about one voter.
+type voter struct {
 	connected bool
-	// silent is set when the member restarts or fails to propose, and cleared
+	// silent is set when the voter restarts or fails to propose, and cleared
 	// when it sends a vote.
 	silent bool
 	// latestVotes holds its vote with the highest view, by VoteKind.
@@ -40,7 +40,7 @@ type member struct {
 	penaltyEndsAt time.Duration
 }
 
-func (p *member) observeVote(vote *Vote) {
+func (p *voter) observeVote(vote *Vote) {
 	if latest := p.latestVotes[vote.Kind]; latest == nil || vote.Subject.View > latest.Subject.View {
 		p.latestVotes[vote.Kind] = vote
 	}
@@ -49,7 +49,7 @@ func (p *member) observeVote(vote *Vote) {
 	}
 }
 
-func (p *member) addPenalty(now time.Duration) {
+func (p *voter) addPenalty(now time.Duration) {
 	if now > p.penaltyEndsAt+penaltyMemory {
 		p.penalty = 0
 	}
@@ -57,13 +57,13 @@ func (p *member) addPenalty(now time.Duration) {
 	p.penaltyEndsAt = now + p.penalty
 }
 
-func (m *Machine) leaderOf(view uint64) int { return int(view % uint64(m.config.MemberCount)) }
+func (m *Machine) leaderOf(view uint64) int { return int(view % uint64(m.config.VoterCount)) }
 
 // beginView starts the timer's view and notes who has not voted in the previous one.
 func (m *Machine) beginView() {
 	m.timer.enterView(m.view, m.now)
-	for index := range m.members {
-		if state := &m.members[index]; !state.lagging && state.latestVoteView+1 < m.view {
+	for index := range m.voters {
+		if state := &m.voters[index]; !state.lagging && state.latestVoteView+1 < m.view {
 			state.lagging, state.laggingSince = true, m.now
 		}
 	}
@@ -77,7 +77,7 @@ func (m *Machine) rateProposalDelay() {
 	}
 	m.timer.proposalSeen = true
 	if m.now-m.timer.startedAt > m.timer.timeout()/2 {
-		m.members[m.leaderOf(m.view)].addPenalty(m.now)
+		m.voters[m.leaderOf(m.view)].addPenalty(m.now)
 	}
 }
 
@@ -86,25 +86,25 @@ func (m *Machine) isLeaderSuspected(leader int) bool {
 	if leader == m.config.Self {
 		return false
 	}
-	state := &m.members[leader]
+	state := &m.voters[leader]
 	if !state.connected || state.silent || state.lagging && m.hasReached(state.laggingSince+m.timer.timeout()) {
 		return true
 	}
-	// Members may disagree about penalties, and together skip every leader. So
+	// Voters may disagree about penalties, and together skip every leader. So
 	// penalties are ignored after one rotation without a finalization.
-	return m.view <= m.finalized.View+uint64(m.config.MemberCount) && m.isPenalized(leader)
+	return m.view <= m.finalized.View+uint64(m.config.VoterCount) && m.isPenalized(leader)
 }
 
 // isPenalized reports whether leader has one of the f longest running
 // penalties. More than f slow leaders indicate a slow network instead.
 func (m *Machine) isPenalized(leader int) bool {
-	endsAt := m.members[leader].penaltyEndsAt
+	endsAt := m.voters[leader].penaltyEndsAt
 	if m.now >= endsAt {
 		return false
 	}
 	longerCount := 0
-	for index := range m.members {
-		if m.members[index].penaltyEndsAt > endsAt {
+	for index := range m.voters {
+		if m.voters[index].penaltyEndsAt > endsAt {
 			longerCount++
 		}
 	}

@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-// Machine is one member's consensus state. It is not safe for concurrent use.
+// Machine is one voter's consensus state. It is not safe for concurrent use.
 //
 // HandleMessage, SetConnected, ConfirmSync and Install only record their input.
 // The host calls Step after them, after any change to the application's
@@ -27,14 +27,14 @@ type Machine struct {
 	finalization *Certificate
 	blocks       blockStore
 
-	// unsyncedVotes are this member's votes that await ConfirmSync, oldest first.
+	// unsyncedVotes are this voter's votes that await ConfirmSync, oldest first.
 	unsyncedVotes []unsyncedVote
 	lastSyncID    uint64
 
 	// pendingForwards holds the certificates of the last Timing.ForwardDelay.
 	pendingForwards []pendingForward
 
-	members  []member
+	voters   []voter
 	timer    viewTimer
 	fetcher  fetcher
 	recovery recovery
@@ -60,7 +60,7 @@ func New(config Config, application Application, base BlockID, records [][]byte,
 		rounds:      make(map[uint64]*round),
 		finalized:   base,
 		blocks:      blockStore{tip: base, pending: make(map[[32]byte]*storedBlock)},
-		members:     make([]member, config.MemberCount),
+		voters:      make([]voter, config.VoterCount),
 		timer:       viewTimer{timing: config.Timing, faultLimit: config.faultLimit()},
 		fetcher:     fetcher{peer: config.Self},
 	}
@@ -72,11 +72,11 @@ func New(config Config, application Application, base BlockID, records [][]byte,
 }
 
 // HandleMessage processes a message that the host has authenticated as coming
-// from member from. It does not retain data. An error means that the sender is
+// from voter from. It does not retain data. An error means that the sender is
 // faulty; the Machine remains usable.
 func (m *Machine) HandleMessage(from int, data []byte) error {
 	if !m.isPeer(from) {
-		return fmt.Errorf("consensus: sender %d is not a peer of member %d", from, m.config.Self)
+		return fmt.Errorf("consensus: sender %d is not a peer of voter %d", from, m.config.Self)
 	}
 	message, err := DecodeMessage(m.config.NetworkID, data)
 	if err != nil {
@@ -110,7 +110,7 @@ func (m *Machine) SetConnected(peer int, connected bool) {
 	if !m.isPeer(peer) {
 		return
 	}
-	m.members[peer].connected = connected
+	m.voters[peer].connected = connected
 	if connected {
 		m.recovery.nextRequestAt = m.now
 	}
@@ -188,7 +188,7 @@ func (m *Machine) applyFinalizedBlocks() {
 }
 
 func (m *Machine) isPeer(index int) bool {
-	return index >= 0 && index < m.config.MemberCount && index != m.config.Self
+	return index >= 0 && index < m.config.VoterCount && index != m.config.Self
 }
 
 func (m *Machine) sendMessage(to int, message Message) {

@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// script drives member 0 one message at a time. A payload is always due.
+// script drives voter 0 one message at a time. A payload is always due.
 type script struct {
 	t        *testing.T
 	machine  *Machine
@@ -27,7 +27,7 @@ func (*script) BuildPayload([]*Block) []byte                { return nil }
 func (s *script) ValidatePayload([]*Block, *Block) Validity { return s.validity }
 func (s *script) ApplyFinalized(block *Block)               { s.applied = append(s.applied, block) }
 
-// newScript returns a member that has recovered at genesis.
+// newScript returns a voter that has recovered at genesis.
 func newScript(t *testing.T) *script {
 	s := &script{t: t, validity: Valid}
 	s.restart(nil)
@@ -39,7 +39,7 @@ func (s *script) restart(records [][]byte) {
 	machine, err := New(newTestConfig(0), s, BlockID{}, records, s.now)
 	require.NoError(s.t, err)
 	s.machine, s.records, s.sent, s.applied = machine, records, nil, nil
-	for peer := range testMemberCount {
+	for peer := range testVoterCount {
 		machine.SetConnected(peer, true)
 	}
 	s.advance(0)
@@ -87,20 +87,20 @@ func (s *script) hasSentVote(kind VoteKind, subject BlockID) bool {
 	return false
 }
 
-func newVote(member int, kind VoteKind, subject BlockID) *Vote {
+func newVote(voter int, kind VoteKind, subject BlockID) *Vote {
 	vote := &Vote{Kind: kind, Subject: subject}
-	vote.MemberSignature = MemberSignature{member, hashSigner(member).Sign(vote.SigningDigest(testNetworkID))}
+	vote.VoterSignature = VoterSignature{voter, hashSigner(voter).Sign(vote.SigningDigest(testNetworkID))}
 	return vote
 }
 
-// newCertificate is signed by members, or by members 1 to 5 if none is given.
-func newCertificate(kind VoteKind, subject BlockID, members ...int) *Certificate {
-	if members == nil {
-		members = []int{1, 2, 3, 4, 5}
+// newCertificate is signed by voters, or by voters 1 to 5 if none is given.
+func newCertificate(kind VoteKind, subject BlockID, voters ...int) *Certificate {
+	if voters == nil {
+		voters = []int{1, 2, 3, 4, 5}
 	}
 	certificate := &Certificate{Kind: kind, Subject: subject}
-	for _, member := range members {
-		certificate.Signatures = append(certificate.Signatures, newVote(member, kind, subject).MemberSignature)
+	for _, voter := range voters {
+		certificate.Signatures = append(certificate.Signatures, newVote(voter, kind, subject).VoterSignature)
 	}
 	return certificate
 }
@@ -115,8 +115,8 @@ func TestVoteIsNeitherSentNorCountedBeforeSync(t *testing.T) {
 	s := newScript(t)
 	s.holdSyncs = true
 	s.deliver(1, firstBlock)
-	for member := 1; member < testQuorum; member++ {
-		s.deliver(member, newVote(member, Notarize, firstBlock.BlockID))
+	for voter := 1; voter < testQuorum; voter++ {
+		s.deliver(voter, newVote(voter, Notarize, firstBlock.BlockID))
 	}
 	s.advance(DefaultTiming().RetransmitInterval)
 	require.False(t, s.hasSentVote(Notarize, firstBlock.BlockID))
@@ -136,7 +136,7 @@ func TestBlockIsAppliedOnlyOnFinalization(t *testing.T) {
 	s.deliver(1, newCertificate(Finalize, firstBlock.BlockID))
 	require.Equal(t, []*Block{firstBlock}, s.applied)
 
-	s.restart(s.machine.Checkpoint(0))
+	s.restart(s.machine.CompactRecords(0))
 	require.Equal(t, []*Block{firstBlock}, s.applied, "a restart applies it again without any peer")
 }
 
@@ -152,7 +152,7 @@ func TestApplicationDecidesTheVote(t *testing.T) {
 	}
 }
 
-func TestRestartedMemberKeepsItsVotes(t *testing.T) {
+func TestRestartedVoterKeepsItsVotes(t *testing.T) {
 	s := newScript(t)
 	s.deliver(1, firstBlock)
 	s.expireTimeouts()
@@ -181,18 +181,18 @@ func TestProposalCannotSkipAViewThatIsNotNullified(t *testing.T) {
 func TestNotarizedPayloadsMakeAnEmptyBlockDue(t *testing.T) {
 	s := newScript(t)
 	var parent BlockID
-	for view := uint64(1); view < 2*testMemberCount; view++ {
-		if view == testMemberCount {
+	for view := uint64(1); view < 2*testVoterCount; view++ {
+		if view == testVoterCount {
 			s.deliver(1, newCertificate(Nullify, BlockID{View: view}))
 			continue
 		}
 		block := NewBlock(testNetworkID, view, parent, []byte("cut"))
-		s.deliver(int(view%testMemberCount), block)
+		s.deliver(int(view%testVoterCount), block)
 		s.deliver(1, newCertificate(Notarize, block.BlockID))
 		parent = block.BlockID
 	}
 	s.advance(DefaultTiming().MinTimeout / 2)
-	empty := NewBlock(testNetworkID, 2*testMemberCount, parent, nil)
+	empty := NewBlock(testNetworkID, 2*testVoterCount, parent, nil)
 	require.True(t, s.hasSentVote(Notarize, empty.BlockID))
 	s.deliver(1, newCertificate(Finalize, empty.BlockID))
 	require.Len(t, s.applied, 13)
@@ -241,14 +241,14 @@ func TestInvalidMessagesAreRejected(t *testing.T) {
 	foreign := newVote(2, Nullify, firstView)
 	foreign.Signature = hashSigner(2).Sign(foreign.SigningDigest([32]byte{2}))
 	cases := map[string]Message{
-		"has 4 signers":                 newCertificate(Finalize, firstBlock.BlockID, 1, 2, 3, 4),
-		"signer 2 follows signer 2":     newCertificate(Finalize, firstBlock.BlockID, 1, 2, 2, 3, 4),
-		"signer 7 is outside":           newCertificate(Finalize, firstBlock.BlockID, 1, 2, 3, 4, 7),
-		"invalid signature of member 1": relabeled,
-		"invalid signature of member 2": foreign,
-		"sent a vote of member 3":       newVote(3, Nullify, firstView),
-		"which member 1 leads":          firstBlock,
-		"valid only in the log":         &logStateRecord{state: logTrusted},
+		"has 4 signers":                newCertificate(Finalize, firstBlock.BlockID, 1, 2, 3, 4),
+		"signer 2 follows signer 2":    newCertificate(Finalize, firstBlock.BlockID, 1, 2, 2, 3, 4),
+		"signer 7 is outside":          newCertificate(Finalize, firstBlock.BlockID, 1, 2, 3, 4, 7),
+		"invalid signature of voter 1": relabeled,
+		"invalid signature of voter 2": foreign,
+		"sent a vote of voter 3":       newVote(3, Nullify, firstView),
+		"which voter 1 leads":          firstBlock,
+		"valid only in the log":        &logStateRecord{state: logTrusted},
 	}
 	for expected, message := range cases {
 		s := newScript(t)

@@ -148,7 +148,7 @@ func (r *recoveryRequest) appendBody(buffer []byte) []byte {
 	return binary.BigEndian.AppendUint64(buffer, r.nonce)
 }
 
-// RecoveryResponse answers a starting member.
+// RecoveryResponse answers a starting voter.
 type RecoveryResponse struct {
 	// Nonce repeats the requester's Config.RecoveryNonce.
 	Nonce uint64

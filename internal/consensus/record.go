@@ -7,11 +7,11 @@ import (
 	"slices"
 )
 
-// A log record is an encoded message: a block, one of this member's votes, a
+// A log record is an encoded message: a block, one of this voter's votes, a
 // certificate or a logStateRecord.
 
 // EncodeInitialRecord returns the record that starts the log of a key that has
-// never voted. Without it, a member cannot tell its first start from a lost disk.
+// never voted. Without it, a voter cannot tell its first start from a lost disk.
 func EncodeInitialRecord() []byte { return EncodeMessage(&logStateRecord{state: logTrusted}) }
 
 // IsAuthenticRecord reports whether a record of doubtful origin is safe to pass to
@@ -46,11 +46,11 @@ func (m *Machine) logBlock(block *Block) {
 	}
 }
 
-// Checkpoint returns records that, once synced, replace all earlier ones for a
+// CompactRecords returns records that, once synced, replace all earlier ones for a
 // restart from a base at or above baseHeight. Blocks above baseHeight must not
-// have been pruned. Passing both the earlier records and the checkpoint to New
+// have been pruned. Passing both the earlier records and these to New
 // is harmless.
-func (m *Machine) Checkpoint(baseHeight uint64) [][]byte {
+func (m *Machine) CompactRecords(baseHeight uint64) [][]byte {
 	var records [][]byte
 	add := func(message Message) { records = append(records, EncodeMessage(message)) }
 	for _, block := range m.listLoggedBlocks() {
@@ -123,8 +123,8 @@ func (m *Machine) restoreRecord(message Message) error {
 	case *Vote:
 		return m.restoreVote(record)
 	case *Certificate:
-		if last := record.Signatures[len(record.Signatures)-1].Member; last >= m.config.MemberCount {
-			return fmt.Errorf("consensus: signer %d is outside [0, %d)", last, m.config.MemberCount)
+		if last := record.Signatures[len(record.Signatures)-1].Voter; last >= m.config.VoterCount {
+			return fmt.Errorf("consensus: signer %d is outside [0, %d)", last, m.config.VoterCount)
 		}
 		m.addCertificate(record)
 		if record.Kind == Finalize && record.Subject == m.finalized {
@@ -139,10 +139,10 @@ func (m *Machine) restoreRecord(message Message) error {
 }
 
 func (m *Machine) restoreVote(vote *Vote) error {
-	if vote.Member != m.config.Self {
-		return fmt.Errorf("consensus: the log belongs to member %d, not member %d", vote.Member, m.config.Self)
+	if vote.Voter != m.config.Self {
+		return fmt.Errorf("consensus: the log belongs to voter %d, not voter %d", vote.Voter, m.config.Self)
 	}
-	// A member votes in no view above its current one, and only finalize in a lower one.
+	// A voter votes in no view above its current one, and only finalize in a lower one.
 	if m.recovery.lastGapView == unboundedView && vote.Kind != Finalize {
 		m.recovery.lastGapView = vote.Subject.View
 	}

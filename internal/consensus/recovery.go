@@ -6,7 +6,7 @@ import (
 	"time"
 )
 
-// logState says whether the log holds every vote that this member has sent.
+// logState says whether the log holds every vote that this voter has sent.
 type logState uint8
 
 const (
@@ -23,14 +23,14 @@ const unboundedView = math.MaxUint64
 type recovery struct {
 	startedAt     time.Duration
 	nextRequestAt time.Duration
-	responders    memberSet
-	// complete is true once enough peers have answered, the member has applied
+	responders    voterSet
+	// complete is true once enough peers have answered, the voter has applied
 	// every block that it knows to be finalized, and its chain is current.
 	complete bool
 
 	logState logState
 	// coveredViews holds, by VoteKind, the highest view in which the log has a
-	// vote of this member or which it shows to be finalized.
+	// vote of this voter or which it shows to be finalized.
 	coveredViews [voteKindCount]uint64
 	// lastForgottenView is the highest view in which an untrusted log can lack a
 	// vote. It is 0 until a quorum of peers has answered.
@@ -66,11 +66,11 @@ func (m *Machine) setLogState(state logState) {
 	}
 }
 
-// detectRollback distrusts the log if the verified vote is one of this member's
+// detectRollback distrusts the log if the verified vote is one of this voter's
 // that the log lacks.
 func (m *Machine) detectRollback(vote *Vote) {
 	r := &m.recovery
-	if vote.Member == m.config.Self && vote.Subject.View > r.coveredViews[vote.Kind] {
+	if vote.Voter == m.config.Self && vote.Subject.View > r.coveredViews[vote.Kind] {
 		r.observeOwnVote(vote)
 		m.setLogState(logUntrusted)
 	}
@@ -93,7 +93,7 @@ func (m *Machine) advanceRecovery() {
 	}
 	if !r.mayVote() && m.hasReached(r.nextRequestAt) {
 		r.nextRequestAt = m.now + m.config.Timing.RetransmitInterval
-		for peer := range m.members {
+		for peer := range m.voters {
 			if m.isPeer(peer) && !r.responders.contains(peer) {
 				m.sendMessage(peer, &recoveryRequest{nonce: m.config.RecoveryNonce})
 			}
@@ -113,7 +113,7 @@ func (m *Machine) isChainCurrent() bool {
 
 func (m *Machine) hasEnoughResponders() bool {
 	count := m.recovery.responders.size()
-	return count == m.config.MemberCount-1 ||
+	return count == m.config.VoterCount-1 ||
 		count >= m.config.Quorum-1 && m.hasReached(m.recovery.startedAt+m.config.Timing.RecoveryWait)
 }
 
@@ -122,9 +122,9 @@ func (m *Machine) isAbstentionOver() bool {
 }
 
 func (m *Machine) handleRecoveryRequest(from int, request *recoveryRequest) {
-	m.members[from].silent = true
+	m.voters[from].silent = true
 	response := &RecoveryResponse{Nonce: request.nonce, Certificates: m.listNewestCertificates()}
-	for _, vote := range m.members[from].latestVotes {
+	for _, vote := range m.voters[from].latestVotes {
 		if vote != nil {
 			response.Votes = append(response.Votes, vote)
 		}
@@ -138,8 +138,8 @@ func (m *Machine) handleRecoveryResponse(from int, response *RecoveryResponse) e
 		return nil
 	}
 	for _, vote := range response.Votes {
-		if vote.Member != m.config.Self {
-			return fmt.Errorf("consensus: recovery response for member %d holds a vote of member %d", m.config.Self, vote.Member)
+		if vote.Voter != m.config.Self {
+			return fmt.Errorf("consensus: recovery response for voter %d holds a vote of voter %d", m.config.Self, vote.Voter)
 		}
 		// A correct peer may hold a vote under a key that has been replaced since.
 		if m.verifyVote(vote) == nil {

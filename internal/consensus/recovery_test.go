@@ -7,10 +7,10 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// Members 0, 1 and 2 and the Byzantine 5 and 6 vote finalize in view 3. Member 0
+// Voters 0, 1 and 2 and the Byzantine 5 and 6 vote finalize in view 3. Voter 0
 // loses its disk and hears only from 5 and 6, which deny its votes, and from 3
 // and 4, which are still in view 2.
-func TestMemberWithLostDiskDoesNotNullifyAViewThatItFinalized(t *testing.T) {
+func TestVoterWithLostDiskDoesNotNullifyAViewThatItFinalized(t *testing.T) {
 	s := newScript(t)
 	block := NewBlock(testNetworkID, 3, BlockID{}, []byte("third"))
 	s.deliver(1, newCertificate(Notarize, block.BlockID, 1, 2, 3, 5, 6))
@@ -80,7 +80,7 @@ func TestGapCausesAbstentionOnlyIfItCanHideAVoteOfAnUnfinalizedView(t *testing.T
 	}
 }
 
-// Peers keep a member's last nullify vote for as long as they run.
+// Peers keep a voter's last nullify vote for as long as they run.
 func TestOldVoteOfAReplacedKeyDoesNotBlockRecovery(t *testing.T) {
 	s := newScript(t)
 	s.deliver(1, firstBlock)

@@ -8,26 +8,26 @@ import (
 
 const (
 	// futureViewWindow bounds how far above the current view votes and proposals
-	// are kept. A member that is further behind advances on certificates.
+	// are kept. A voter that is further behind advances on certificates.
 	futureViewWindow = 16
 	// pastViewWindow is how many finalized views keep their votes, so that a
 	// late conflicting vote still yields evidence.
 	pastViewWindow = 8
 )
 
-// round holds what a member knows about one view. Arrays are indexed by VoteKind.
+// round holds what a voter knows about one view. Arrays are indexed by VoteKind.
 type round struct {
 	// proposal is the first block received from the leader.
 	proposal *Block
-	// votes holds the first vote of each member, indexed by member. It is verified
-	// unless it only repeated a certificate. This member's own votes enter only after
+	// votes holds the first vote of each voter, indexed by voter. It is verified
+	// unless it only repeated a certificate. This voter's own votes enter only after
 	// they are synced.
 	votes        [][voteKindCount]*Vote
 	certificates [voteKindCount]*Certificate
-	// ownVotes holds this member's votes, synced or not.
+	// ownVotes holds this voter's votes, synced or not.
 	ownVotes [voteKindCount]*Vote
-	// accused holds the members against which evidence has been reported.
-	accused memberSet
+	// accused holds the voters against which evidence has been reported.
+	accused voterSet
 }
 
 type unsyncedVote struct {
@@ -45,7 +45,7 @@ func (r *round) countVotes(kind VoteKind, subject BlockID) int {
 	return count
 }
 
-// countDissenters counts the members that voted nullify, or notarize for another
+// countDissenters counts the voters that voted nullify, or notarize for another
 // block than the proposal.
 func (r *round) countDissenters() int {
 	count := 0
@@ -61,7 +61,7 @@ func (r *round) buildCertificate(kind VoteKind, subject BlockID) *Certificate {
 	certificate := &Certificate{Kind: kind, Subject: subject}
 	for _, votes := range r.votes {
 		if votes[kind] != nil && votes[kind].Subject == subject {
-			certificate.Signatures = append(certificate.Signatures, votes[kind].MemberSignature)
+			certificate.Signatures = append(certificate.Signatures, votes[kind].VoterSignature)
 		}
 	}
 	return certificate
@@ -70,7 +70,7 @@ func (r *round) buildCertificate(kind VoteKind, subject BlockID) *Certificate {
 func (m *Machine) ensureRound(view uint64) *round {
 	r := m.rounds[view]
 	if r == nil {
-		r = &round{votes: make([][voteKindCount]*Vote, m.config.MemberCount)}
+		r = &round{votes: make([][voteKindCount]*Vote, m.config.VoterCount)}
 		m.rounds[view] = r
 	}
 	return r
@@ -96,10 +96,10 @@ func (m *Machine) listUnfinalizedRounds() []*round {
 }
 
 func (m *Machine) handleVote(from int, vote *Vote) error {
-	if vote.Member != from {
-		return fmt.Errorf("consensus: member %d sent a vote of member %d", from, vote.Member)
+	if vote.Voter != from {
+		return fmt.Errorf("consensus: voter %d sent a vote of voter %d", from, vote.Voter)
 	}
-	m.members[from].silent = false
+	m.voters[from].silent = false
 	view := vote.Subject.View
 	if view > m.view+futureViewWindow || view+pastViewWindow <= m.finalized.View || m.holdsVote(vote) {
 		return nil
@@ -120,15 +120,15 @@ func (m *Machine) holdsVote(vote *Vote) bool {
 	if r == nil {
 		return false
 	}
-	held := r.votes[vote.Member][vote.Kind]
+	held := r.votes[vote.Voter][vote.Kind]
 	return held != nil && *held == *vote
 }
 
 func (m *Machine) verifyVote(vote *Vote) error {
-	if vote.Member >= m.config.MemberCount {
-		return fmt.Errorf("consensus: signer %d is outside [0, %d)", vote.Member, m.config.MemberCount)
+	if vote.Voter >= m.config.VoterCount {
+		return fmt.Errorf("consensus: signer %d is outside [0, %d)", vote.Voter, m.config.VoterCount)
 	}
-	if !m.holdsVote(vote) && !m.config.Signer.Verify(vote.Member, vote.SigningDigest(m.config.NetworkID), vote.Signature) {
+	if !m.holdsVote(vote) && !m.config.Signer.Verify(vote.Voter, vote.SigningDigest(m.config.NetworkID), vote.Signature) {
 		return newSignatureError(vote)
 	}
 	return nil
@@ -145,22 +145,22 @@ func (m *Machine) addVote(vote *Vote) {
 
 // recordVote stores a vote and reports a conflict with an earlier one.
 func (m *Machine) recordVote(r *round, vote *Vote) {
-	held := &r.votes[vote.Member]
+	held := &r.votes[vote.Voter]
 	for _, earlier := range held {
-		if earlier != nil && earlier.conflictsWith(vote) && !r.accused.contains(vote.Member) {
+		if earlier != nil && earlier.conflictsWith(vote) && !r.accused.contains(vote.Voter) {
 			m.reportEvidence(r, Evidence{First: *earlier, Second: *vote})
 		}
 	}
 	if held[vote.Kind] == nil {
 		held[vote.Kind] = vote
 	}
-	m.members[vote.Member].observeVote(vote)
+	m.voters[vote.Voter].observeVote(vote)
 }
 
 func (m *Machine) reportEvidence(r *round, evidence Evidence) {
 	if evidence.Verify(m.config.NetworkID, m.config.Signer.Verify) == nil {
-		r.accused.add(evidence.First.Member)
-		m.members[evidence.First.Member].penaltyEndsAt = m.now + maxPenalty
+		r.accused.add(evidence.First.Voter)
+		m.voters[evidence.First.Voter].penaltyEndsAt = m.now + maxPenalty
 		m.output.Evidence = append(m.output.Evidence, evidence)
 	}
 }
@@ -216,7 +216,7 @@ func (m *Machine) advanceFinalized(block BlockID) {
 
 // castVote signs and logs a vote. ConfirmSync sends and counts it.
 func (m *Machine) castVote(kind VoteKind, subject BlockID) {
-	vote := &Vote{Kind: kind, Subject: subject, MemberSignature: MemberSignature{Member: m.config.Self}}
+	vote := &Vote{Kind: kind, Subject: subject, VoterSignature: VoterSignature{Voter: m.config.Self}}
 	vote.Signature = m.config.Signer.Sign(vote.SigningDigest(m.config.NetworkID))
 	m.ensureRound(subject.View).ownVotes[kind] = vote
 	m.recovery.observeOwnVote(vote)

@@ -5,7 +5,7 @@ import (
 	"slices"
 )
 
-// blockStore holds a member's blocks in memory.
+// blockStore holds a voter's blocks in memory.
 type blockStore struct {
 	// tip is the last block passed to the application.
 	tip BlockID

@@ -6,7 +6,7 @@ import (
 )
 
 const (
-	// latencySampleCount covers two leader rotations of seven members, so the
+	// latencySampleCount covers two leader rotations of seven voters, so the
 	// views of faulty leaders cannot move the median.
 	latencySampleCount = 15
 	// latencyMultiple is the number of measured latencies added to MinTimeout.
@@ -33,7 +33,7 @@ type viewTimer struct {
 	recentExpiries int
 	expiryCount    uint64
 
-	// A latency sample is the time from this member's notarize vote to the
+	// A latency sample is the time from this voter's notarize vote to the
 	// finalization of that block: two syncs and two network hops. One view is
 	// sampled at a time; sampledView is 0 if none is.
 	sampledView   uint64

@@ -12,7 +12,7 @@ func (m *Machine) firstRecentView() uint64 {
 
 func (m *Machine) handleProposal(from int, block *Block) error {
 	if leader := m.leaderOf(block.View); from != leader {
-		return fmt.Errorf("consensus: member %d proposed in view %d, which member %d leads", from, block.View, leader)
+		return fmt.Errorf("consensus: voter %d proposed in view %d, which voter %d leads", from, block.View, leader)
 	}
 	if block.View <= m.blocks.tip.View || block.View > m.view+futureViewWindow || block.View+pastViewWindow <= m.view {
 		return nil
@@ -33,7 +33,7 @@ func (m *Machine) castFinalizeVotes() {
 	}
 }
 
-// advanceView proposes, votes and times out in the current view. A member
+// advanceView proposes, votes and times out in the current view. A voter
 // votes finalize only in views that it has left, so nullify cannot follow it.
 func (m *Machine) advanceView() {
 	r := m.ensureRound(m.view)
@@ -176,7 +176,7 @@ func (m *Machine) checkTimeout(r *round) bool {
 		return false
 	}
 	m.timer.recordExpiry()
-	leader := &m.members[m.leaderOf(m.view)]
+	leader := &m.voters[m.leaderOf(m.view)]
 	leader.silent = r.proposal == nil
 	leader.addPenalty(m.now)
 	return true

@@ -23,40 +23,40 @@ const (
 
 func (k VoteKind) String() string { return [...]string{"notarize", "nullify", "finalize"}[k] }
 
-// MemberSignature is one member's signature of Vote.SigningDigest.
-type MemberSignature struct {
-	Member    int
+// VoterSignature is one voter's signature of Vote.SigningDigest.
+type VoterSignature struct {
+	Voter     int
 	Signature [64]byte
 }
 
-func (s *MemberSignature) appendTo(buffer []byte) []byte {
-	return append(codec.AppendCount(buffer, s.Member), s.Signature[:]...)
+func (s *VoterSignature) appendTo(buffer []byte) []byte {
+	return append(codec.AppendCount(buffer, s.Voter), s.Signature[:]...)
 }
 
-func readMemberSignature(decoder *codec.Decoder) MemberSignature {
-	signed := MemberSignature{Member: decoder.Int(MaxMemberCount - 1)}
+func readVoterSignature(decoder *codec.Decoder) VoterSignature {
+	signed := VoterSignature{Voter: decoder.Int(MaxVoterCount - 1)}
 	decoder.Fill(signed.Signature[:])
 	return signed
 }
 
-// Vote is one member's signed statement about a view.
+// Vote is one voter's signed statement about a view.
 type Vote struct {
 	Kind VoteKind
 	// Subject is the block voted for. A Nullify vote sets only its View.
 	Subject BlockID
-	MemberSignature
+	VoterSignature
 }
 
-// SigningDigest returns the digest that the vote's member signs.
+// SigningDigest returns the digest that the vote's voter signs.
 func (v *Vote) SigningDigest(networkID [32]byte) [32]byte {
 	preimage := append(make([]byte, 0, 128), voteDomain...)
 	return sha256.Sum256(appendStatement(append(preimage, networkID[:]...), v.Kind, v.Subject))
 }
 
-// conflictsWith reports whether no correct member casts both v and other.
+// conflictsWith reports whether no correct voter casts both v and other.
 func (v *Vote) conflictsWith(other *Vote) bool {
 	switch {
-	case v.Member != other.Member || v.Subject.View != other.Subject.View:
+	case v.Voter != other.Voter || v.Subject.View != other.Subject.View:
 		return false
 	case v.Kind == other.Kind:
 		return v.Subject != other.Subject
@@ -72,7 +72,7 @@ func (v *Vote) appendBody(buffer []byte) []byte {
 
 func readVote(decoder *codec.Decoder) *Vote {
 	kind, subject := readStatement(decoder)
-	return &Vote{Kind: kind, Subject: subject, MemberSignature: readMemberSignature(decoder)}
+	return &Vote{Kind: kind, Subject: subject, VoterSignature: readVoterSignature(decoder)}
 }
 
 func appendStatement(buffer []byte, kind VoteKind, subject BlockID) []byte {
@@ -91,13 +91,13 @@ func readStatement(decoder *codec.Decoder) (VoteKind, BlockID) {
 type Certificate struct {
 	Kind    VoteKind
 	Subject BlockID
-	// Signatures is not empty and is strictly increasing in Member. The decoder
-	// enforces both, so that no member is counted twice.
-	Signatures []MemberSignature
+	// Signatures is not empty and is strictly increasing in Voter. The decoder
+	// enforces both, so that no voter is counted twice.
+	Signatures []VoterSignature
 }
 
 func (c *Certificate) voteAt(index int) *Vote {
-	return &Vote{Kind: c.Kind, Subject: c.Subject, MemberSignature: c.Signatures[index]}
+	return &Vote{Kind: c.Kind, Subject: c.Subject, VoterSignature: c.Signatures[index]}
 }
 
 func (*Certificate) kind() messageKind { return kindCertificate }
@@ -112,19 +112,19 @@ func (c *Certificate) appendBody(buffer []byte) []byte {
 
 func readCertificate(decoder *codec.Decoder) *Certificate {
 	kind, subject := readStatement(decoder)
-	signatures := readList(decoder, MaxMemberCount, readMemberSignature)
+	signatures := readList(decoder, MaxVoterCount, readVoterSignature)
 	if len(signatures) == 0 {
 		decoder.Failf("certificate has no signatures")
 	}
 	for index := 1; index < len(signatures); index++ {
-		if previous, signer := signatures[index-1].Member, signatures[index].Member; signer <= previous {
+		if previous, signer := signatures[index-1].Voter, signatures[index].Voter; signer <= previous {
 			decoder.Failf("signer %d follows signer %d, expected distinct increasing signers", signer, previous)
 		}
 	}
 	return &Certificate{Kind: kind, Subject: subject, Signatures: signatures}
 }
 
-// Evidence is a pair of votes by one member that no correct member casts.
+// Evidence is a pair of votes by one voter that no correct voter casts.
 type Evidence struct {
 	First, Second Vote
 }
@@ -144,12 +144,12 @@ func DecodeEvidence(data []byte) (Evidence, error) {
 
 // Verify returns an error unless the votes conflict and isValid accepts both
 // signatures. isValid has the meaning of Signer.Verify.
-func (e *Evidence) Verify(networkID [32]byte, isValid func(member int, digest [32]byte, signature [64]byte) bool) error {
+func (e *Evidence) Verify(networkID [32]byte, isValid func(voter int, digest [32]byte, signature [64]byte) bool) error {
 	if !e.First.conflictsWith(&e.Second) {
 		return errors.New("consensus: the votes do not conflict")
 	}
 	for _, vote := range []*Vote{&e.First, &e.Second} {
-		if !isValid(vote.Member, vote.SigningDigest(networkID), vote.Signature) {
+		if !isValid(vote.Voter, vote.SigningDigest(networkID), vote.Signature) {
 			return newSignatureError(vote)
 		}
 	}
@@ -157,5 +157,5 @@ func (e *Evidence) Verify(networkID [32]byte, isValid func(member int, digest [3
 }
 
 func newSignatureError(vote *Vote) error {
-	return fmt.Errorf("consensus: invalid signature of member %d on %v vote in view %d", vote.Member, vote.Kind, vote.Subject.View)
+	return fmt.Errorf("consensus: invalid signature of voter %d on %v vote in view %d", vote.Voter, vote.Kind, vote.Subject.View)
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"kiwara.example/kiwara/internal/matcher/snapshot"
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/node/nodetest"
 )
@@ -18,16 +19,16 @@ func newCheckpointingCluster(t *testing.T, minOperationCount int) *testCluster {
 	c := newTestCluster(t)
 	for index, disk := range c.disks {
 		c.startMatcher(index, disk, func(config *Config) {
-			config.Checkpoints = CheckpointPolicy{IntervalBatches: uint64(len(c.disks)), MinOperationCount: minOperationCount}
+			config.Checkpoints = snapshot.CheckpointPolicy{IntervalBatches: uint64(len(c.disks)), MinOperationCount: minOperationCount}
 		})
 	}
 	return c
 }
 
 func (c *testCluster) readStoredBatch(index int) uint64 {
-	stored, err := readStoredState(c.genesis, c.network, c.matchers[index].store.Snapshots)
+	stored, err := snapshot.ReadStoredState(c.genesis, c.network, c.matchers[index].store.Snapshots)
 	require.NoError(c.t, err)
-	return stored.position.state.CutBatch
+	return stored.Position.State.CutBatch
 }
 
 func TestMatchersRestartFromDifferentCheckpoints(t *testing.T) {
@@ -38,7 +39,7 @@ func TestMatchersRestartFromDifferentCheckpoints(t *testing.T) {
 	c.RunFor(50 * time.Millisecond)
 	c.restartMatchers(0, 1, 2, 3, 4, 5, 6)
 	for index, expected := range []uint64{8, 8, 9, 10, 11, 8, 8} {
-		require.Equal(t, expected, c.matchers[index].pipeline.clearedBatch, "matcher %d", index)
+		require.Equal(t, expected, c.matchers[index].pipeline.ClearedBatch(), "matcher %d", index)
 	}
 	duplicate := c.gateways[1].commitEnvelope(original.envelope, original.reveal)
 	c.waitUntilAcknowledged(duplicate)
@@ -57,7 +58,7 @@ func TestRestartedMatchersServeTheBlocksBeforeTheirCheckpoints(t *testing.T) {
 	c.RunFor(50 * time.Millisecond)
 	c.stopMatchers(4, 5)
 	c.restartMatchers(0, 1, 2, 3, 6)
-	require.EqualValues(t, 3, c.matchers[0].pipeline.clearedBatch)
+	require.EqualValues(t, 3, c.matchers[0].pipeline.ClearedBatch())
 	c.requireTrading()
 }
 
@@ -69,7 +70,7 @@ func TestUnsettledBatchIsNotCheckpointed(t *testing.T) {
 	})
 	c.dropPackets(func(packet *nodetest.Packet) bool { return packet.From.Role == node.RoleLedger })
 	c.RunFor(3 * time.Second)
-	require.Greater(t, c.matchers[3].pipeline.clearedBatch, uint64(3))
+	require.Greater(t, c.matchers[3].pipeline.ClearedBatch(), uint64(3))
 	require.Zero(t, c.readStoredBatch(3))
 }
 
@@ -88,7 +89,7 @@ func TestInvalidCheckpointIsSkipped(t *testing.T) {
 	files := c.matchers[5].store.Snapshots
 	content, err := files.ReadCheckpoint()
 	require.NoError(t, err)
-	require.NoError(t, files.WriteCheckpoint(slices.Chunk(content[:len(content)-1], snapshotPartBytes)))
+	require.NoError(t, files.WriteCheckpoint(slices.Values([][]byte{content[:len(content)-1]})))
 	c.restartMatchers(5)
 	c.requireInService(5)
 }
@@ -101,9 +102,9 @@ func TestCheckpointIsRestoredAgainOnlyAfterACompleteReplay(t *testing.T) {
 	c.settleBatches(1)
 	c.RunFor(50 * time.Millisecond)
 	c.restartMatchers(5)
-	require.EqualValues(t, 5, c.matchers[5].pipeline.clearedBatch)
+	require.EqualValues(t, 5, c.matchers[5].pipeline.ClearedBatch())
 	c.restartMatchers(5)
-	require.EqualValues(t, testSnapshotInterval, c.matchers[5].pipeline.clearedBatch)
+	require.EqualValues(t, testSnapshotInterval, c.matchers[5].pipeline.ClearedBatch())
 	c.requireInService(5)
 }
 
@@ -120,9 +121,9 @@ func TestDivergedMatcherDiscardsItsCheckpoint(t *testing.T) {
 	c.settleBatches(6 - c.settledBatch)
 	require.EqualValues(t, 5, c.readStoredBatch(5))
 	diverged := c.matchers[5]
-	recorder := &failureRecorder{Environment: diverged.host.Environment}
-	diverged.host.Environment = recorder
-	diverged.handleDiverged(6, errors.New("diverged"))
+	recorder := &failureRecorder{Environment: diverged.environment.Environment}
+	diverged.environment.Environment = recorder
+	diverged.guard.ReportDivergence(6, errors.New("diverged"))
 	c.waitUntil("a failure", func() bool { return recorder.err != nil })
 	require.EqualValues(t, testSnapshotInterval, c.readStoredBatch(5))
 }

@@ -149,7 +149,7 @@ func (c *testCluster) requireInService(index int) {
 
 func (c *testCluster) waitUntilStable(snapshotBatch uint64) {
 	c.t.Helper()
-	c.waitUntil("a stable snapshot", func() bool { return c.matchers[0].snapshots.stable.batch == snapshotBatch })
+	c.waitUntil("a stable snapshot", func() bool { return c.matchers[0].snapshots.StablePosition().State.CutBatch == snapshotBatch })
 	c.settleBatches(1)
 }
 

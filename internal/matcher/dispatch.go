@@ -3,6 +3,8 @@ package matcher
 import (
 	"fmt"
 
+	"kiwara.example/kiwara/internal/matcher/certify"
+	"kiwara.example/kiwara/internal/matcher/peers"
 	"kiwara.example/kiwara/internal/node"
 )
 
@@ -13,7 +15,7 @@ func (m *Matcher) HandleMessage(from node.ID, message node.Message) {
 	switch {
 	case from.Role == node.RoleLedger:
 		m.feed.HandleMessage(from, message)
-	case m.store.Err() != nil && (message.Kind == node.KindChunk || message.Kind == KindConsensus || message.Kind == KindSnapshotOffer):
+	case m.store.Err() != nil && (message.Kind == node.KindChunk || message.Kind == peers.KindConsensus || message.Kind == peers.KindSnapshotOffer):
 		return
 	case from.Role == node.RoleGateway:
 		err = m.handleGatewayMessage(from, message)
@@ -21,7 +23,7 @@ func (m *Matcher) HandleMessage(from node.ID, message node.Message) {
 		err = m.handleMatcherMessage(from, message)
 	}
 	if err != nil {
-		m.host.rejectMessage(from, err)
+		peers.RejectMessage(m.environment, from, err)
 	}
 	m.advance()
 }
@@ -29,7 +31,7 @@ func (m *Matcher) HandleMessage(from node.ID, message node.Message) {
 func (m *Matcher) handleGatewayMessage(from node.ID, message node.Message) error {
 	switch message.Kind {
 	case node.KindChunk:
-		m.chunks.handleChunk(from, message.Payload)
+		m.chunks.HandleChunk(from, message.Payload)
 		return nil
 	case node.KindCutNoticeRequest:
 		return m.notifier.handleRequest(from.Index, message.Payload)
@@ -40,29 +42,29 @@ func (m *Matcher) handleGatewayMessage(from node.ID, message node.Message) error
 func (m *Matcher) handleMatcherMessage(from node.ID, message node.Message) error {
 	switch message.Kind {
 	case node.KindChunk:
-		m.fetcher.isUnresponsive[from.Index] = false
-		m.chunks.handleChunk(from, message.Payload)
+		m.fetcher.RecordResponse(from.Index)
+		m.chunks.HandleChunk(from, message.Payload)
 		return nil
-	case KindConsensus:
-		return m.orderer.machine.HandleMessage(from.Index, message.Payload)
-	case KindReport:
-		return m.reporter.handleReport(from.Index, message.Payload)
-	case KindChunkRequest:
-		return m.fetcher.handleRequest(from.Index, message.Payload)
-	case KindAttestation, KindAttestationRetry:
-		attestation, err := DecodeAttestation(message.Payload)
+	case peers.KindConsensus:
+		return m.orderer.HandleMessage(from.Index, message.Payload)
+	case peers.KindReport:
+		return m.reporter.HandleReport(from.Index, message.Payload)
+	case peers.KindChunkRequest:
+		return m.fetcher.HandleRequest(from.Index, message.Payload)
+	case peers.KindAttestation, peers.KindAttestationRetry:
+		attestation, err := certify.DecodeAttestation(message.Payload)
 		if err != nil {
 			return err
 		}
-		return m.certifiers[attestation.Subject].handleAttestation(from.Index, attestation, message.Kind == KindAttestationRetry)
-	case KindSignatureCheck:
-		return m.verifier.handleCheck(from.Index, message.Payload)
-	case KindSnapshotOffer:
-		return m.downloader.handleOffer(from.Index, message.Payload)
-	case KindSnapshotRequest:
-		return m.snapshots.handleRequest(from.Index, message.Payload)
-	case KindSnapshotPart:
-		return m.downloader.handlePart(from.Index, message.Payload)
+		return m.certifiers[attestation.Subject].HandleAttestation(from.Index, attestation, message.Kind == peers.KindAttestationRetry)
+	case peers.KindSignatureCheck:
+		return m.verifier.HandleCheck(from.Index, message.Payload)
+	case peers.KindSnapshotOffer:
+		return m.downloader.HandleOffer(from.Index, message.Payload)
+	case peers.KindSnapshotRequest:
+		return m.snapshots.HandleRequest(from.Index, message.Payload)
+	case peers.KindSnapshotPart:
+		return m.downloader.HandlePart(from.Index, message.Payload)
 	}
 	return fmt.Errorf("message kind %d is not valid from a matcher", message.Kind)
 }
@@ -71,10 +73,10 @@ func (m *Matcher) handleMatcherMessage(from node.ID, message node.Message) error
 func (m *Matcher) HandleConnection(peer node.ID, connected bool) {
 	switch {
 	case peer.Role == node.RoleMatcher:
-		m.host.isConnected[peer.Index] = connected
-		m.orderer.machine.SetConnected(peer.Index, connected)
+		m.peers.SetConnected(peer.Index, connected)
+		m.orderer.SetConnected(peer.Index, connected)
 	case peer.Role == node.RoleGateway && connected:
-		m.notifier.resendNotices(peer.Index, m.orderer.finalized.ClosedBatch+1)
+		m.notifier.resendNotices(peer.Index, m.orderer.Finalized().ClosedBatch+1)
 	}
 	m.advance()
 }

@@ -1,22 +1,18 @@
 // Package matcher is the core of the matcher role. It performs I/O only through
 // node.Environment and storage.FS. docs/protocol.md specifies the protocol.
 //
-// A batch passes through these components:
+// This package only connects the components in its subpackages, each of which owns its state:
 //
-//	chunkCache   accepts and stores the gateways' chunks
-//	verifier     checks their envelopes' signatures, sharing the work with the peers
-//	reporter     reports the held chunks when a cut or a close is due
-//	fetcher      requests the chunks that reports and markers name
-//	orderer      runs consensus on markers
-//	pipeline     admits each cut, speculates on its reveals, and clears it at its finalized close
-//	certifier    collects a quorum's signatures on each cut, result and snapshot
-//	notifier     sends certified cuts to the gateways
-//	feed.Feed    sends results to the ledger and tracks the watermark
+//	chunks     accepts, verifies and fetches the gateways' chunks
+//	ordering   reports the held chunks, and runs consensus on the markers of package sequencer
+//	pipeline   computes a finalized cut's verdicts, has it opened, and clears it
+//	opening    turns a finalized cut into the input of clearing
+//	certify    collects a quorum's signatures on each cut, result and snapshot
+//	feed       sends results to the ledger and tracks the watermark
+//	snapshot   bounds the logs, and replaces a state that is too old to replay from
 //
-// snapshotter bounds the logs, and downloader replaces a state that is too old
-// to replay from. A restart is not a separate path: it restores a snapshot or
-// the checkpointer's later state, and consensus finalizes the later blocks again.
-// rollbackGuard defers every signature until that state covers the ledger's.
+// A restart is not a separate path: it restores a snapshot or a checkpoint, and
+// consensus finalizes the later blocks again.
 //
 // Handlers only record their input. After every event, Matcher.advance lets each
 // component take the actions that have become possible.
@@ -27,9 +23,17 @@ import (
 
 	"kiwara.example/kiwara/internal/clearing/exchange"
 	"kiwara.example/kiwara/internal/crypto/signature"
-	"kiwara.example/kiwara/internal/matcher/admission"
+	"kiwara.example/kiwara/internal/matcher/certify"
+	"kiwara.example/kiwara/internal/matcher/chunks"
 	"kiwara.example/kiwara/internal/matcher/feed"
+	"kiwara.example/kiwara/internal/matcher/opening"
+	"kiwara.example/kiwara/internal/matcher/ordering"
+	"kiwara.example/kiwara/internal/matcher/peers"
+	"kiwara.example/kiwara/internal/matcher/pipeline"
+	"kiwara.example/kiwara/internal/matcher/sequencer"
+	"kiwara.example/kiwara/internal/matcher/snapshot"
 	"kiwara.example/kiwara/internal/matcher/store"
+	"kiwara.example/kiwara/internal/matcher/verdict"
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/platform/storage"
 	"kiwara.example/kiwara/internal/protocol"
@@ -47,116 +51,115 @@ type Config struct {
 	// a network in which more than f logs were lost, and is off by default because
 	// the matcher may contradict a forgotten vote (journal/sequencing.md).
 	TrustVoteLog bool
-	// Checkpoints defaults to defaultCheckpointPolicy when it is the zero value.
-	Checkpoints CheckpointPolicy
+	// Checkpoints is the default policy when it is the zero value.
+	Checkpoints snapshot.CheckpointPolicy
 }
 
 // Matcher implements node.Core.
 type Matcher struct {
-	config Config
-	host   *host
+	config      Config
+	environment *observedEnvironment
+	peers       *peers.Group
 
 	// Start creates the components.
-	store       *store.Store
-	chunks      *chunkCache
-	verifier    *verifier
-	reporter    *reporter
-	fetcher     *fetcher
-	orderer     *orderer
-	pipeline    *pipeline
-	certifiers  [subjectCount]*certifier
+	store *store.Store
+	// fileQueue serializes the writes to the snapshot directory.
+	fileQueue   node.Queue
+	pool        *sequencer.Pool
+	chunks      *chunks.Cache
+	verifier    *chunks.Verifier
+	fetcher     *chunks.Fetcher
+	reporter    *ordering.Reporter
+	orderer     *ordering.Orderer
+	opening     opening.Stage
+	pipeline    *pipeline.Pipeline
+	guard       *certify.Guard
+	certifiers  [certify.SubjectCount]*certify.Certifier
+	evidence    *certify.EvidenceLog
 	notifier    *notifier
 	feed        *feed.Feed
-	snapshots   *snapshotter
-	checkpoints *checkpointer
-	downloader  *downloader
-	evidence    *evidenceLog
+	snapshots   *snapshot.Manager
+	checkpoints *snapshot.Checkpointer
+	downloader  *snapshot.Downloader
 }
 
 // New returns a matcher that has not yet read its disk.
 func New(config Config, environment node.Environment) *Matcher {
-	m := &Matcher{config: config}
-	m.host = &host{
-		Environment: environment, network: config.Network, index: config.Index, key: config.Key,
-		isConnected: make([]bool, len(config.Network.Matchers)), afterEvent: m.advance,
-	}
+	m := &Matcher{config: config, peers: peers.NewGroup(environment, config.Index, len(config.Network.Matchers))}
+	m.environment = &observedEnvironment{environment, m.advance}
 	return m
 }
 
 // advance takes every action that the events so far have made possible.
 func (m *Matcher) advance() {
 	if m.store.Err() == nil {
-		m.orderer.step()
-		m.advanceGuard()
-		if !m.orderer.machine.Status().Recovering && m.reporter.sendDueReports() {
-			m.orderer.step()
-		}
-		m.fetcher.scheduleScan()
+		m.advanceOrdering()
 	}
-	m.verifier.verifyOverdue()
-	m.pipeline.advanceAdmission(m.orderer.proposal)
-	m.pipeline.advanceClearing()
-	m.snapshots.stabilizeSettled(m.getSettledBatch())
-	m.checkpoints.writeIfSettled(m.getSettledBatch())
+	m.verifier.VerifyOverdue()
+	m.pipeline.Advance(m.orderer.Proposal())
+	m.snapshots.StabilizeSettled(m.getSettledBatch())
+	m.checkpoints.WriteIfSettled(m.getSettledBatch())
 }
 
-// advanceGuard compares the matcher's progress with the ledger's, and sends the signatures that this permits.
-func (m *Matcher) advanceGuard() {
-	if err := m.host.guard.recordProgress(m.orderer.finalized.ClosedBatch, m.pipeline.clearedBatch); err != nil {
-		m.handleDiverged(m.feed.Survey().LatestHeader().Batch, err)
-	}
+// advanceOrdering runs consensus, and sends the signatures and reports that the guard permits.
+func (m *Matcher) advanceOrdering() {
+	m.orderer.Step()
+	progress := ordering.Progress{Finalized: m.orderer.Finalized(), ProposedCut: m.orderer.ProposedCut(), Watermark: m.feed.Watermark()}
+	m.guard.RecordProgress(progress.Finalized.ClosedBatch, m.pipeline.ClearedBatch())
 	for _, certifier := range m.certifiers {
-		certifier.sendDeferredShares()
+		certifier.SendDeferredSignatures()
 	}
+	if !m.orderer.Status().Recovering && m.reporter.SendDueReports(progress) {
+		m.orderer.Step()
+	}
+	m.fetcher.ScheduleScan()
 }
 
 func (m *Matcher) getSettledBatch() uint64 { return max(m.feed.Watermark(), m.getProvenSettledBatch()) }
 
-// getProvenSettledBatch returns a batch that the finalized cuts prove to be
-// settled, because a correct matcher reported each within the backlog limit.
 func (m *Matcher) getProvenSettledBatch() uint64 {
-	cutBatch := m.orderer.finalized.CutBatch
-	return cutBatch - min(cutBatch, m.config.Network.Parameters.MaxUnsettledBatches)
+	return m.config.Network.ComputeProvenSettledBatch(m.orderer.Finalized().CutBatch)
+}
+
+func (m *Matcher) getChunkDemand() chunks.Demand {
+	return chunks.Demand{Proposed: m.orderer.ListProposedChunks(), Finalized: m.chunks.ListAwaitedChunks(), Reported: m.orderer.VisitReportedChunks}
+}
+
+func (m *Matcher) getClearingProgress() snapshot.Progress {
+	return snapshot.Progress{ClearedBatch: m.pipeline.ClearedBatch(), ClearedAt: m.pipeline.LastClearedAt(), SettledBatch: m.getSettledBatch()}
 }
 
 func (m *Matcher) runMaintenance() {
-	m.certifiers[SubjectCut].retransmitShares()
-	m.certifiers[SubjectResult].retransmitShares()
-	m.downloader.advanceTurn()
-	m.downloader.requestParts()
+	m.certifiers[certify.SubjectCut].RetransmitSignatures()
+	m.certifiers[certify.SubjectResult].RetransmitSignatures()
+	m.downloader.HandleTimeouts()
 	m.updateGauges()
 }
 
-func (m *Matcher) handleFinalized(block *evaluatedBlock) {
-	m.pipeline.addBlock(block)
-	m.chunks.evictObsolete(block.state)
+func (m *Matcher) handleFinalized(block *ordering.Block) {
+	m.pipeline.AddBlock(block)
+	m.chunks.EvictObsolete(block.State)
 }
 
-func (m *Matcher) handleAdmitted(cut *admission.Cut) {
+func (m *Matcher) handleAdmitted(cut *verdict.Cut) {
 	if cut.Header.Batch <= m.getProvenSettledBatch() {
 		return
 	}
-	m.certifiers[SubjectCut].signHeader(cut.Header.Append(nil), func(certificate *Attestation) {
+	m.certifiers[certify.SubjectCut].SignHeader(cut.Header.Append(nil), func(certificate *certify.Attestation) {
 		m.notifier.sendNotices(cut, certificate.Signatures)
-		m.reporter.startRevealWindow(&cut.Header)
+		m.opening.HandleAcknowledged(&cut.Header)
 	})
-}
-
-func (m *Matcher) handleFullyRevealed(batch uint64) {
-	if m.orderer.pool.ListsAllReveals(batch) {
-		m.reporter.closeEarly(batch)
-	}
 }
 
 func (m *Matcher) handleCleared(result *exchange.Result) {
 	header := result.Header
-	m.host.guard.recordResult(header)
-	m.host.Metrics().AddCounter("cleared_operations", uint64(result.OperationCount))
-	m.host.Metrics().AddCounter("fills", uint64(result.FillCount))
+	m.guard.RecordResult(header)
+	m.environment.Metrics().AddCounter("cleared_operations", uint64(result.OperationCount))
+	m.environment.Metrics().AddCounter("fills", uint64(result.FillCount))
 	if header.Batch <= m.getProvenSettledBatch() {
 		return
 	}
-	m.certifiers[SubjectResult].signHeader(header.Append(nil), func(certificate *Attestation) {
+	m.certifiers[certify.SubjectResult].SignHeader(header.Append(nil), func(certificate *certify.Attestation) {
 		m.feed.AddCertificate(protocol.ResultCertificate{Header: header, Signatures: certificate.Signatures})
 	})
 	m.feed.AddResult(header, result.Slices, result.SliceTree)
@@ -165,37 +168,33 @@ func (m *Matcher) handleCleared(result *exchange.Result) {
 // handleDiverged stores this matcher's result of batch, if it has one, for an
 // audit, removes the checkpoint, which may hold the cause, and then stops the matcher.
 func (m *Matcher) handleDiverged(batch uint64, cause error) {
-	if m.host.hasDiverged {
-		return
-	}
-	m.host.hasDiverged = true
 	result := m.feed.GetResult(batch)
-	m.snapshots.fileQueue.Run(func() {
+	m.fileQueue.Run(func() {
 		cause = errors.Join(cause, m.store.Snapshots.RemoveCheckpoint())
 		if result != nil {
 			cause = errors.Join(cause, m.store.Snapshots.WriteDivergedResult(result.Append(nil)))
 		}
-	}, func() { m.host.Fail(cause) })
+	}, func() { m.environment.Fail(cause) })
 }
 
-func (m *Matcher) handleCaptured(state *capturedState) {
-	if state.isSnapshot {
-		m.snapshots.scheduleSnapshot(state)
+func (m *Matcher) handleCaptured(state *snapshot.Capture) {
+	if state.IsSnapshot {
+		m.snapshots.ScheduleSnapshot(state)
 	}
-	if state.isCheckpoint {
-		m.checkpoints.unsettled = state
+	if state.IsCheckpoint {
+		m.checkpoints.ScheduleCheckpoint(state)
 	}
 }
 
-func (m *Matcher) handleRestored(state *restoredState) {
-	m.orderer.install(state.position)
-	m.pipeline = m.pipeline.replaceState(state)
-	m.pipeline.acquireChunks()
+func (m *Matcher) handleRestored(state *snapshot.State) {
+	m.orderer.Install(state.Position)
+	m.chunks.EvictAll()
+	m.pipeline = m.pipeline.ReplaceState(state)
 }
 
-func (m *Matcher) pruneLogs(base chainPosition) {
-	m.orderer.prune(base)
-	cleared := base.state
+func (m *Matcher) pruneLogs(base ordering.Position) {
+	m.orderer.Prune(base)
+	cleared := base.State
 	cleared.ClosedBatch = cleared.CutBatch
-	m.store.Chunks.Prune(cleared, m.orderer.finalized)
+	m.store.Chunks.Prune(cleared, m.orderer.Finalized())
 }

@@ -7,6 +7,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"kiwara.example/kiwara/internal/matcher/certify"
+	"kiwara.example/kiwara/internal/matcher/opening/reveal"
+	"kiwara.example/kiwara/internal/matcher/peers"
+	"kiwara.example/kiwara/internal/matcher/replay"
 	"kiwara.example/kiwara/internal/matcher/sequencer"
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/node/nodetest"
@@ -30,7 +34,7 @@ func TestRevealWindowSeparatesTimelyFromLateReveals(t *testing.T) {
 	t.Parallel()
 	c := newTestCluster(t)
 	window := c.network.Parameters.RevealWindow()
-	c.RunFor(graceWindows * window)
+	c.RunFor(reveal.GraceWindows * window)
 	timely, late := c.gateways[0].placeOrder(), c.gateways[0].placeOrder()
 	timely.isWithheld, late.isWithheld = true, true
 	c.waitUntilAcknowledged(late)
@@ -68,7 +72,7 @@ func TestCutsStopAtTheBacklogLimitAndResumeWithoutABurst(t *testing.T) {
 
 // rewriteReports lets matchers 0 and 1 list the chunks that listChunks returns.
 func (c *testCluster) rewriteReports(packet *nodetest.Packet, listChunks func(id sequencer.MarkerID) []sequencer.Reference) {
-	if signer := packet.From.Index; packet.Kind == KindReport && isMatcherIn(packet.From, 0, 1) {
+	if signer := packet.From.Index; packet.Kind == peers.KindReport && isMatcherIn(packet.From, 0, 1) {
 		report, err := sequencer.DecodeReport(c.network, packet.Payload)
 		require.NoError(c.t, err)
 		key := protocoltest.DeriveKey("matcher", signer)
@@ -86,11 +90,11 @@ func TestBrokenLinkAndTwoLyingReportersDoNotCensor(t *testing.T) {
 			}
 			return []sequencer.Reference{{ChunkHeader: protocol.ChunkHeader{Kind: protocol.ChunkReveal}, Digest: protocol.Hash{1}}}
 		})
-		isLiarVote := packet.Kind == KindConsensus && isMatcherIn(packet.From, 0, 1)
+		isLiarVote := packet.Kind == peers.KindConsensus && isMatcherIn(packet.From, 0, 1)
 		return isLiarVote || (packet.From == node.Gateway(0) && packet.To == node.Matcher(2))
 	})
 	for range 3 {
-		lastBatch, order := c.matchers[3].orderer.proposedCut, c.gateways[0].placeOrder()
+		lastBatch, order := c.matchers[3].orderer.ProposedCut(), c.gateways[0].placeOrder()
 		require.True(t, c.waitUntilSettled(order))
 		require.LessOrEqual(t, order.verdict.Batch, lastBatch+2)
 	}
@@ -104,12 +108,13 @@ func TestTwoMatchersCannotCutOrCloseEarly(t *testing.T) {
 	c.waitUntilAcknowledged(order)
 	for signer := range 2 {
 		for _, id := range []sequencer.MarkerID{sequencer.CloseOf(order.verdict.Batch), sequencer.CutOf(order.verdict.Batch + 1)} {
-			c.matchers[signer].reporter.sendReport(id)
+			report := sequencer.NewReport(c.network, c.matchers[signer].config.Key, signer, id, 0, nil)
+			c.matchers[signer].peers.Broadcast(peers.KindReport, report.Encoded)
 		}
 	}
-	before := c.matchers[2].orderer.finalized
+	before := c.matchers[2].orderer.Finalized()
 	c.RunFor(c.network.Parameters.RevealWindow() - 5*time.Millisecond)
-	require.Equal(t, before, c.matchers[2].orderer.finalized)
+	require.Equal(t, before, c.matchers[2].orderer.Finalized())
 }
 
 func TestChunkThatReachedOneMatcherIsIncluded(t *testing.T) {
@@ -146,9 +151,9 @@ func TestOutvotedMatcherStopsAndItsPeersKeepEvidence(t *testing.T) {
 	c.requireTrading()
 	c.settleBatches(1)
 	require.ErrorContains(t, failure, "diverged at the result of batch")
-	replay, err := OpenReplay(c.genesis, c.network, c.disks[6].Root())
+	opened, err := replay.Open(c.genesis, c.network, c.disks[6].Root())
 	require.NoError(t, err)
-	require.NotEqual(t, c.results[replay.DivergedResult.Batch()], replay.DivergedResult.Certificate.Header)
+	require.NotEqual(t, c.results[opened.DivergedResult.Batch()], opened.DivergedResult.Certificate.Header)
 
 	c.restartMatchers(0)
 	evidence := c.matchers[0].collectDetails().Evidence
@@ -163,11 +168,11 @@ func TestInvalidMessagesAreCountedAndIgnored(t *testing.T) {
 	wrongKey, header := protocoltest.DeriveKey("matcher", 2), protocol.CutHeader{Batch: 3}
 	messages := []node.Message{
 		{Kind: node.KindChunk, Payload: protocol.NewCommitChunk(c.network, wrongKey, protocol.ChunkHeader{Incarnation: 9}, nil).Encoded},
-		{Kind: KindReport, Payload: sequencer.NewReport(c.network, wrongKey, 1, sequencer.CutOf(3), 0, nil).Encoded},
-		{Kind: KindAttestation, Payload: NewAttestation(c.network, wrongKey, 1, SubjectCut, header.Append(nil)).Append(nil)},
-		{Kind: KindAttestation, Payload: NewAttestation(c.network, wrongKey, 2, SubjectCut, header.Append(nil)).Append(nil)},
+		{Kind: peers.KindReport, Payload: sequencer.NewReport(c.network, wrongKey, 1, sequencer.CutOf(3), 0, nil).Encoded},
+		{Kind: peers.KindAttestation, Payload: certify.NewAttestation(c.network, wrongKey, 1, certify.SubjectCut, header.Append(nil)).Append(nil)},
+		{Kind: peers.KindAttestation, Payload: certify.NewAttestation(c.network, wrongKey, 2, certify.SubjectCut, header.Append(nil)).Append(nil)},
 	}
-	for kind := KindConsensus; kind <= KindSignatureCheck+1; kind++ {
+	for kind := peers.KindConsensus; kind <= peers.KindSignatureCheck+1; kind++ {
 		messages = append(messages, node.Message{Kind: kind, Payload: []byte{protocol.FormatVersion}})
 	}
 	for _, message := range messages {

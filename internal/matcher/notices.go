@@ -4,7 +4,7 @@ import (
 	"slices"
 	"sort"
 
-	"kiwara.example/kiwara/internal/matcher/admission"
+	"kiwara.example/kiwara/internal/matcher/verdict"
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/protocol/codec"
@@ -15,7 +15,8 @@ const retainedNoticeBatches = 64
 
 // notifier sends the cut notices to the gateways.
 type notifier struct {
-	*host
+	environment node.Environment
+	network     *protocol.Network
 	// retained is in increasing batch order.
 	retained []batchNotices
 }
@@ -26,7 +27,7 @@ type batchNotices struct {
 	encoded [][]byte
 }
 
-func (n *notifier) sendNotices(cut *admission.Cut, signatures protocol.Signatures) {
+func (n *notifier) sendNotices(cut *verdict.Cut, signatures protocol.Signatures) {
 	notices := batchNotices{cut.Header.Batch, make([][]byte, n.network.GatewayCountAt(cut.Header.Batch))}
 	for gateway := range notices.encoded {
 		notices.encoded[gateway] = cut.BuildNotice(gateway, signatures).Append(nil)
@@ -43,7 +44,7 @@ func (n *notifier) findBatch(batch uint64) int {
 
 func (n *notifier) sendNotice(notices batchNotices, gateway int) {
 	if gateway < len(notices.encoded) {
-		n.Send(node.Gateway(gateway), node.Message{Kind: node.KindCutNotice, Payload: notices.encoded[gateway]})
+		n.environment.Send(node.Gateway(gateway), node.Message{Kind: node.KindCutNotice, Payload: notices.encoded[gateway]})
 	}
 }
 

@@ -1,14 +1,18 @@
 package matcher
 
 import (
+	"encoding/binary"
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"kiwara.example/kiwara/internal/matcher/certify"
+	"kiwara.example/kiwara/internal/matcher/peers"
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/node/nodetest"
 	"kiwara.example/kiwara/internal/platform/storage/memoryfs"
@@ -95,7 +99,7 @@ func TestDownloadedSnapshotRemembersEarlierEnvelopes(t *testing.T) {
 	original := c.gateways[0].placeOrder()
 	c.settleBatches(2 * testSnapshotInterval)
 	c.Intercept = func(packet *nodetest.Packet) bool {
-		if packet.Kind == KindSnapshotPart && isMatcherIn(packet.From, 0, 1) {
+		if packet.Kind == peers.KindSnapshotPart && isMatcherIn(packet.From, 0, 1) {
 			packet.Payload[len(packet.Payload)-1] ^= 1
 		}
 		return true
@@ -113,17 +117,25 @@ func TestDownloadedSnapshotRemembersEarlierEnvelopes(t *testing.T) {
 func TestSnapshotIsDownloadedOnlyIfCertifiedAndSettled(t *testing.T) {
 	t.Parallel()
 	c := newTestCluster(t)
+	certificate := &certify.Attestation{Subject: certify.SubjectSnapshot}
 	c.dropPackets(func(packet *nodetest.Packet) bool {
+		if signed, err := certify.DecodeAttestation(packet.Payload); err == nil && packet.Kind == peers.KindAttestation &&
+			signed.Subject == certify.SubjectSnapshot && signed.Batch() == testSnapshotInterval && packet.From.Index == len(certificate.Signatures) && packet.From.Index < c.network.Quorum() {
+			certificate.Header, certificate.Signatures = signed.Header, append(certificate.Signatures, signed.Signatures[0])
+		}
 		isShardStalled := packet.From.Role == node.RoleLedger && c.settledBatch >= testSnapshotInterval
-		return isShardStalled || (packet.Kind == KindConsensus && packet.To == node.Matcher(6))
+		return isShardStalled || (packet.Kind == peers.KindConsensus && packet.To == node.Matcher(6))
 	})
 	c.RunFor(3 * time.Second)
-	uncertified := NewAttestation(c.network, c.matchers[0].host.key, 0, SubjectSnapshot, newManifest(testSnapshotInterval-1, []byte{1}).encode())
-	for _, offer := range [][]byte{c.matchers[0].snapshots.unsettled[0].certificate, uncertified.Append(nil)} {
-		c.SendMessage(node.Matcher(0), node.Matcher(6), node.Message{Kind: KindSnapshotOffer, Payload: offer})
+	require.NoError(t, certificate.VerifyQuorum(c.network))
+	settledHeader := slices.Clone(certificate.Header)
+	binary.BigEndian.PutUint64(settledHeader[1:], testSnapshotInterval-1)
+	uncertified := certify.NewAttestation(c.network, c.matchers[0].config.Key, 0, certify.SubjectSnapshot, settledHeader)
+	for _, offer := range [][]byte{certificate.Append(nil), uncertified.Append(nil)} {
+		c.SendMessage(node.Matcher(0), node.Matcher(6), node.Message{Kind: peers.KindSnapshotOffer, Payload: offer})
 	}
 	c.RunFor(2 * nodetest.MessageDelay)
-	require.Nil(t, c.matchers[6].downloader.active)
+	require.Zero(t, c.matchers[6].downloader.ActiveBatch())
 	require.EqualValues(t, 1, c.getCounter(6, "invalid_messages"))
 }
 
@@ -176,7 +188,7 @@ func TestStoredChunksAndSnapshotsAreBounded(t *testing.T) {
 	matcher := c.matchers[0]
 	const chunksPerBatch = 2
 	require.LessOrEqual(t, len(matcher.store.Chunks.List()), 2*testSnapshotInterval*chunksPerBatch)
-	require.Empty(t, matcher.chunks.handles)
+	require.Zero(t, matcher.chunks.Len())
 	batches, err := matcher.store.Snapshots.ListStable()
 	require.NoError(t, err)
 	require.Equal(t, []uint64{4 * testSnapshotInterval, 3 * testSnapshotInterval}, batches)
@@ -186,9 +198,9 @@ func TestMatchersWriteASnapshotAtDifferentTimes(t *testing.T) {
 	t.Parallel()
 	c := newTestCluster(t)
 	for index, matcher := range c.matchers {
-		c.waitUntil("a snapshot write", func() bool { return matcher.snapshots.isWriting })
+		c.waitUntil("a snapshot write", func() bool { return matcher.snapshots.IsWriting() })
 		for otherIndex, other := range c.matchers {
-			require.Equal(t, otherIndex == index, other.snapshots.isWriting)
+			require.Equal(t, otherIndex == index, other.snapshots.IsWriting())
 		}
 	}
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"kiwara.example/kiwara/internal/matcher/replay"
 	"kiwara.example/kiwara/internal/platform/storage/memoryfs"
 )
 
@@ -17,16 +18,16 @@ func TestReplayRecomputesTheCertifiedResultsWithoutWriting(t *testing.T) {
 	c.tradeForBatches(2 * testSnapshotInterval)
 	c.waitUntilStable(2 * testSnapshotInterval)
 	c.disks[0].SetHook(func(memoryfs.Operation, string) error { return errors.New("the disk is read-only") })
-	replay, err := OpenReplay(c.genesis, c.network, c.disks[0].Root())
+	opened, err := replay.Open(c.genesis, c.network, c.disks[0].Root())
 	require.NoError(t, err)
-	require.Equal(t, c.results[testSnapshotInterval], replay.Start)
-	for batch := replay.Start.Batch + 1; batch < c.settledBatch; batch++ {
-		result, err := replay.ClearNextBatch()
+	require.Equal(t, c.results[testSnapshotInterval], opened.Start)
+	for batch := opened.Start.Batch + 1; batch < c.settledBatch; batch++ {
+		result, err := opened.ClearNextBatch()
 		require.NoError(t, err)
 		require.Equal(t, c.results[batch], result.Header)
 	}
 	// The finalization of the last close is written only with the next vote.
-	_, err = replay.ClearNextBatch()
+	_, err = opened.ClearNextBatch()
 	require.ErrorIs(t, err, io.EOF)
 }
 
@@ -34,7 +35,7 @@ func TestReplayRejectsAnAlteredSnapshot(t *testing.T) {
 	t.Parallel()
 	c := newTestCluster(t)
 	c.waitUntilStable(testSnapshotInterval)
-	require.NoError(t, c.matchers[0].store.Snapshots.WriteContent(testSnapshotInterval, slices.Chunk([]byte("altered"), snapshotPartBytes)))
-	_, err := OpenReplay(c.genesis, c.network, c.disks[0].Root())
+	require.NoError(t, c.matchers[0].store.Snapshots.WriteContent(testSnapshotInterval, slices.Values([][]byte{[]byte("altered")})))
+	_, err := replay.Open(c.genesis, c.network, c.disks[0].Root())
 	require.ErrorContains(t, err, "does not match its certificate")
 }

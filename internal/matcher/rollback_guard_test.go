@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"kiwara.example/kiwara/internal/matcher/certify"
 	"kiwara.example/kiwara/internal/matcher/feed"
 	"kiwara.example/kiwara/internal/node"
 )
@@ -13,26 +14,31 @@ func TestGuardPermitsSigningOnlyAfterTheCertifiedResultIsReproduced(t *testing.T
 	c := newTestCluster(t)
 	batch, certified := c.settledBatch, c.certificates[c.settledBatch]
 	ledgerFeed := feed.New(c.GetEnvironment(node.Matcher(0)), c.network, 0)
-	guard := newRollbackGuard(c.network, ledgerFeed.Survey())
+	var divergence error
+	guard := certify.NewGuard(c.network, 0, c.matchers[0].config.Key, ledgerFeed.Survey(), func(_ uint64, cause error) { divergence = cause })
 
 	forged := *certified
 	forged.Certificate.Header.Batch++
 	ledgerFeed.HandleMessage(node.Ledger(0), forged.Message())
-	require.Zero(t, guard.survey.CertifiedBatch())
+	require.Zero(t, ledgerFeed.Survey().CertifiedBatch())
 	for index := range c.network.Ledgers {
-		require.False(t, guard.permitsSigning())
+		require.False(t, guard.PermitsSigning())
 		ledgerFeed.HandleMessage(node.Ledger(index), certified.Message())
 	}
-	require.NoError(t, guard.recordProgress(batch, batch-1))
-	require.False(t, guard.permitsSigning())
+	guard.RecordProgress(batch, batch-1)
+	require.NoError(t, divergence)
+	require.False(t, guard.PermitsSigning())
 
 	different := certified.Certificate.Header
 	different.InputDigest[0]++
-	guard.recordResult(different)
-	require.ErrorContains(t, guard.recordProgress(batch, batch), "diverged")
-	require.False(t, guard.permitsSigning())
+	guard.RecordResult(different)
+	guard.RecordProgress(batch, batch)
+	require.ErrorContains(t, divergence, "diverged")
+	require.False(t, guard.PermitsSigning())
 
-	guard.recordResult(certified.Certificate.Header)
-	require.NoError(t, guard.recordProgress(batch, batch))
-	require.True(t, guard.permitsSigning())
+	divergence = nil
+	guard.RecordResult(certified.Certificate.Header)
+	guard.RecordProgress(batch, batch)
+	require.NoError(t, divergence)
+	require.True(t, guard.PermitsSigning())
 }

@@ -2,8 +2,8 @@ package matcher
 
 import (
 	"fmt"
-	"slices"
 
+	"kiwara.example/kiwara/internal/matcher/certify"
 	"kiwara.example/kiwara/internal/node"
 )
 
@@ -19,49 +19,49 @@ type Details struct {
 	ClearedBatch     uint64 `json:"cleared_batch"`
 	Watermark        uint64 `json:"watermark"`
 	// SnapshotBatch is the batch of the newest stable snapshot.
-	SnapshotBatch     uint64     `json:"snapshot_batch"`
-	PendingChunkCount int        `json:"pending_chunk_count"`
-	Evidence          []Evidence `json:"evidence,omitempty"`
+	SnapshotBatch     uint64             `json:"snapshot_batch"`
+	PendingChunkCount int                `json:"pending_chunk_count"`
+	Evidence          []certify.Evidence `json:"evidence,omitempty"`
 }
 
 // Status implements node.Core.
 func (m *Matcher) Status() node.Status {
 	reason := m.findUnreadyReason()
-	return node.Status{Ready: reason == "", Reason: reason, Batch: m.pipeline.clearedBatch, Details: m.collectDetails()}
+	return node.Status{Ready: reason == "", Reason: reason, Batch: m.pipeline.ClearedBatch(), Details: m.collectDetails()}
 }
 
 func (m *Matcher) findUnreadyReason() string {
-	switch status := m.orderer.machine.Status(); {
+	switch status := m.orderer.Status(); {
 	case m.store.Err() != nil:
 		return fmt.Sprintf("cannot write to the data directory: %v", m.store.Err())
-	case m.downloader.active != nil:
-		return fmt.Sprintf("downloading the snapshot of batch %d", m.downloader.active.batch)
-	case !m.host.guard.permitsSigning():
-		return m.host.guard.describeWait()
+	case m.downloader.ActiveBatch() != 0:
+		return fmt.Sprintf("downloading the snapshot of batch %d", m.downloader.ActiveBatch())
+	case !m.guard.PermitsSigning():
+		return m.guard.DescribeWait()
 	case status.Recovering:
 		return "recovering the consensus state from a quorum of matchers"
 	case status.Abstaining:
 		return "abstaining until a new view is finalized, because the vote log was empty, old or corrupt"
-	case m.host.countConnected() < m.config.Network.Quorum():
-		return fmt.Sprintf("only %d matchers are connected, this one included; a quorum is %d", m.host.countConnected(), m.config.Network.Quorum())
-	case m.pipeline.isCatchingUp():
-		return fmt.Sprintf("replaying batch %d of %d", m.pipeline.clearedBatch+1, m.orderer.finalized.CutBatch)
+	case m.peers.CountConnected() < m.config.Network.Quorum():
+		return fmt.Sprintf("only %d matchers are connected, this one included; a quorum is %d", m.peers.CountConnected(), m.config.Network.Quorum())
+	case m.pipeline.IsCatchingUp():
+		return fmt.Sprintf("replaying batch %d of %d", m.pipeline.ClearedBatch()+1, m.orderer.Finalized().CutBatch)
 	}
 	return ""
 }
 
 func (m *Matcher) collectDetails() Details {
-	status := m.orderer.machine.Status()
+	status := m.orderer.Status()
 	return Details{
 		View: status.View, Leader: status.Leader, FinalizedHeight: status.Tip.Height, ViewTimeoutCount: status.TimeoutCount,
-		CutBatch: m.orderer.finalized.CutBatch, ClosedBatch: m.orderer.finalized.ClosedBatch,
-		ClearedBatch: m.pipeline.clearedBatch, Watermark: m.feed.Watermark(), SnapshotBatch: m.snapshots.stable.batch,
-		PendingChunkCount: m.orderer.pool.Len(), Evidence: slices.Clone(m.evidence.entries),
+		CutBatch: m.orderer.Finalized().CutBatch, ClosedBatch: m.orderer.Finalized().ClosedBatch,
+		ClearedBatch: m.pipeline.ClearedBatch(), Watermark: m.feed.Watermark(), SnapshotBatch: m.snapshots.StablePosition().State.CutBatch,
+		PendingChunkCount: m.pool.Len(), Evidence: m.evidence.List(),
 	}
 }
 
 func (m *Matcher) updateGauges() {
-	details, metrics := m.collectDetails(), m.host.Metrics()
+	details, metrics := m.collectDetails(), m.environment.Metrics()
 	metrics.SetGauge("view", float64(details.View))
 	metrics.SetGauge("view_timeouts", float64(details.ViewTimeoutCount))
 	metrics.SetGauge("cut_batch", float64(details.CutBatch))

@@ -5,6 +5,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"kiwara.example/kiwara/internal/matcher/certify"
+	"kiwara.example/kiwara/internal/matcher/chunks"
+	"kiwara.example/kiwara/internal/matcher/peers"
 	"kiwara.example/kiwara/internal/node/nodetest"
 	"kiwara.example/kiwara/internal/protocol"
 )
@@ -13,7 +16,7 @@ import (
 // large enough for shared verification, and checks their verdicts.
 func (c *testCluster) requireSignatureVerdicts() {
 	gateway := c.gateways[0]
-	gateway.copyCount = minSharedEnvelopes
+	gateway.copyCount = chunks.MinSharedEnvelopes
 	expected := map[*testOrder]protocol.VerdictCode{}
 	for range 10 {
 		valid := gateway.placeOrder()
@@ -46,7 +49,7 @@ func TestRestartReusesTheStoredSignatureChecks(t *testing.T) {
 	c.requireSignatureVerdicts()
 	c.restartMatchers(0)
 	c.settleBatches(2)
-	require.Equal(t, c.results[c.settledBatch], c.matchers[0].pipeline.exchange.Header())
+	require.True(t, c.matchers[0].certifiers[certify.SubjectResult].IsCertified(c.settledBatch))
 	require.Zero(t, c.getCounter(0, "verified_signatures"))
 }
 
@@ -55,18 +58,14 @@ func TestTwoLyingOrSilentVerifiersChangeNoVerdict(t *testing.T) {
 	for _, isSilent := range []bool{false, true} {
 		c := newTestCluster(t)
 		c.dropPackets(func(packet *nodetest.Packet) bool {
-			if packet.Kind != KindSignatureCheck || !isMatcherIn(packet.From, 0, 1) {
+			if packet.Kind != peers.KindSignatureCheck || !isMatcherIn(packet.From, 0, 1) {
 				return false
 			}
-			check, err := DecodeSignatureCheck(packet.Payload)
+			check, err := chunks.DecodeSignatureCheck(packet.Payload)
 			require.NoError(t, err)
-			packet.Payload = SignatureCheck{check.Chunk, []uint16{1}}.Encode()
+			packet.Payload = chunks.SignatureCheck{Chunk: check.Chunk, InvalidIndexes: []uint16{1}}.Encode()
 			return isSilent
 		})
 		c.requireSignatureVerdicts()
 	}
-}
-
-func FuzzDecodeSignatureCheck(f *testing.F) {
-	fuzzCanonicalFormat(f, "signature_check", SignatureCheck{protocol.Hash{1}, []uint16{2, 300}}, DecodeSignatureCheck, SignatureCheck.Encode)
 }

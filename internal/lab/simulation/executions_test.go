@@ -12,6 +12,7 @@ import (
 	"kiwara.example/kiwara/internal/lab/fault/byzantine"
 	"kiwara.example/kiwara/internal/lab/history"
 	"kiwara.example/kiwara/internal/matcher"
+	"kiwara.example/kiwara/internal/matcher/peers"
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/platform/storage/memoryfs"
 	"kiwara.example/kiwara/internal/protocol"
@@ -27,7 +28,7 @@ func TestReportsSplitByAViewChangeStillFormACut(t *testing.T) {
 		getView := func() uint64 { return s.machines[0].getStatus().Details.(matcher.Details).View }
 		view, envelope := getView(), s.submitOrder(2, protocol.SideBuy, 1)
 		s.conditions.shouldDrop = func(from, _ node.ID, message node.Message) bool {
-			return message.Kind == matcher.KindReport && from.Index > 2
+			return message.Kind == peers.KindReport && from.Index > 2
 		}
 		s.runFor(300 * time.Millisecond)
 		require.Zero(t, envelope.Verdict, "no matcher holds more than four reports")
@@ -134,7 +135,7 @@ func TestGatewayDiesDuringABroadcast(t *testing.T) {
 func TestSelectiveCutSignaturesDoNotShortenTheRevealWindow(t *testing.T) {
 	runScript(t, nil, func(s *simulation) {
 		s.conditions.shouldDrop = func(from, to node.ID, message node.Message) bool {
-			isAttestation := message.Kind == matcher.KindAttestation || message.Kind == matcher.KindAttestationRetry
+			isAttestation := message.Kind == peers.KindAttestation || message.Kind == peers.KindAttestationRetry
 			return from.Role == node.RoleMatcher && from.Index >= firstFaultyMatcher && (to.Role == node.RoleGateway || isAttestation && to.Index > 2)
 		}
 		s.machines[3].sendDelay, s.machines[4].sendDelay = 300*time.Millisecond, 300*time.Millisecond

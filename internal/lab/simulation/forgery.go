@@ -3,7 +3,7 @@ package simulation
 import (
 	"slices"
 
-	"kiwara.example/kiwara/internal/matcher"
+	"kiwara.example/kiwara/internal/matcher/certify"
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
@@ -46,10 +46,10 @@ func reuseOtherNetwork(_ *simulation, header protocol.ResultHeader, _ protocol.S
 // that is not yet cleared. Only its signatures are invalid.
 func (s *simulation) sendForgedResult(sender, accomplice *machine, forge forgery) {
 	batch := s.monitor.watermark + 1
-	for s.monitor.headers[headerKey{matcher.SubjectResult, batch}] != nil {
+	for s.monitor.headers[headerKey{certify.SubjectResult, batch}] != nil {
 		batch++
 	}
-	previous := s.network.Digest(protocol.DomainResult, s.monitor.headers[headerKey{matcher.SubjectResult, batch - 1}])
+	previous := s.network.Digest(protocol.DomainResult, s.monitor.headers[headerKey{certify.SubjectResult, batch - 1}])
 	emptySlices := slices.Repeat([][]byte{protocol.AppendSliceHeader(nil)}, s.network.Parameters.ShardCount)
 	bundle := ledgerrpc.NewBundle(protocol.ResultHeader{Batch: batch, Previous: previous}, emptySlices, ledgerrpc.NewSliceTree(s.network, emptySlices))
 

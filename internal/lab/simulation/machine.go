@@ -9,6 +9,7 @@ import (
 	"kiwara.example/kiwara/internal/lab/fault/byzantine"
 	"kiwara.example/kiwara/internal/ledger"
 	"kiwara.example/kiwara/internal/matcher"
+	"kiwara.example/kiwara/internal/matcher/snapshot"
 	"kiwara.example/kiwara/internal/matcher/store"
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/platform/storage/memoryfs"
@@ -84,7 +85,7 @@ func (m *machine) newCore(p *process) node.Core {
 		return gateway.New(p, gateway.Config{Network: s.network, Index: m.id.Index, Key: m.key})
 	}
 	config := matcher.Config{Genesis: s.genesis, Network: s.network, Index: m.id.Index, Key: m.key, FS: m.disk.Root()}
-	config.Checkpoints = matcher.CheckpointPolicy{IntervalBatches: checkpointIntervalBatches}
+	config.Checkpoints = snapshot.CheckpointPolicy{IntervalBatches: checkpointIntervalBatches}
 	if m.faulty {
 		return byzantine.New(p, config)
 	}

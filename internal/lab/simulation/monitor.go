@@ -7,7 +7,8 @@ import (
 	"time"
 
 	"kiwara.example/kiwara/internal/lab/history"
-	"kiwara.example/kiwara/internal/matcher"
+	"kiwara.example/kiwara/internal/matcher/certify"
+	"kiwara.example/kiwara/internal/matcher/peers"
 	"kiwara.example/kiwara/internal/matcher/sequencer"
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/protocol"
@@ -45,7 +46,7 @@ type monitor struct {
 }
 
 type headerKey struct {
-	subject matcher.Subject
+	subject certify.Subject
 	batch   uint64
 }
 
@@ -62,16 +63,16 @@ func (m *monitor) observeMessage(from *machine, message node.Message) {
 	}
 	m.lastPayload = &message.Payload[0]
 	switch {
-	case message.Kind == matcher.KindConsensus:
+	case message.Kind == peers.KindConsensus:
 		m.chain.observeMessage(from, message.Payload)
 	case message.Kind == ledgerrpc.KindProgress:
 		m.observeProgress(from, message.Payload)
 	case message.Kind == node.KindChunk && from.id.Role == node.RoleGateway:
 		m.chain.observeChunk(message.Payload)
 	case from.faulty:
-	case message.Kind == matcher.KindReport:
+	case message.Kind == peers.KindReport:
 		m.observeReport(from, message.Payload)
-	case message.Kind == matcher.KindAttestation:
+	case message.Kind == peers.KindAttestation:
 		m.observeAttestation(from, message.Payload)
 	}
 }
@@ -87,10 +88,10 @@ func (m *monitor) observeReport(from *machine, payload []byte) {
 
 func (m *monitor) observeAttestation(from *machine, payload []byte) {
 	s := m.simulation
-	attestation, err := matcher.DecodeAttestation(payload)
+	attestation, err := certify.DecodeAttestation(payload)
 	s.requireNoError(err)
 	key, finalizedBatch := headerKey{attestation.Subject, attestation.Batch()}, m.chain.finalizedClose
-	if key.subject == matcher.SubjectCut {
+	if key.subject == certify.SubjectCut {
 		finalizedBatch = m.chain.finalizedCut
 	}
 	if key.batch > finalizedBatch {
@@ -114,7 +115,7 @@ func (m *monitor) observeProgress(from *machine, payload []byte) {
 		return
 	}
 	m.durableBatches[from.id.Index] = progress.DurableBatch
-	if m.headers[headerKey{matcher.SubjectResult, progress.DurableBatch}] == nil {
+	if m.headers[headerKey{certify.SubjectResult, progress.DurableBatch}] == nil {
 		s.reportViolation("%v stored batch %d, which no correct matcher has signed", from.id, progress.DurableBatch)
 	}
 	for m.isSettled(m.watermark + 1) {
@@ -132,7 +133,7 @@ func (m *monitor) observeProgress(from *machine, payload []byte) {
 func (m *monitor) recordSettlement() {
 	s := m.simulation
 	s.logger.Info("settled", "batch", m.watermark)
-	header := protocol.ReadResultHeader(codec.NewDecoder(m.headers[headerKey{matcher.SubjectResult, m.watermark}]))
+	header := protocol.ReadResultHeader(codec.NewDecoder(m.headers[headerKey{certify.SubjectResult, m.watermark}]))
 	s.history.Settlements = append(s.history.Settlements, history.Settlement{
 		Connection: math.MaxUint32, Batch: m.watermark, TimeMS: header.TimeMS, ReceivedAt: s.now,
 	})

@@ -56,16 +56,16 @@ func (c *chainMonitor) observeMessage(from *machine, payload []byte) {
 		if !from.faulty {
 			c.checkCorrectVote(from, message)
 		}
-		c.countVote(message.Kind, message.Subject, message.Member)
+		c.countVote(message.Kind, message.Subject, message.Voter)
 	case *consensus.Certificate:
 		for _, signed := range message.Signatures {
-			c.countVote(message.Kind, message.Subject, signed.Member)
+			c.countVote(message.Kind, message.Subject, signed.Voter)
 		}
 	}
 }
 
 func (c *chainMonitor) checkCorrectVote(from *machine, vote *consensus.Vote) {
-	key := voteKey{vote.Member, vote.Subject.View, vote.Kind}
+	key := voteKey{vote.Voter, vote.Subject.View, vote.Kind}
 	earlier, isRepeated := c.votes[key]
 	c.votes[key] = vote.Subject
 	_, nullified := c.votes[voteKey{key.member, key.view, consensus.Nullify}]

@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"kiwara.example/kiwara/internal/consensus"
-	"kiwara.example/kiwara/internal/matcher"
+	"kiwara.example/kiwara/internal/matcher/peers"
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/protocol/protocoltest"
@@ -74,7 +74,7 @@ func (s *simulation) forwardCopy(envelope protocol.Envelope) protocol.Verdict {
 }
 
 func (s *simulation) decodeConsensus(message node.Message) consensus.Message {
-	if message.Kind != matcher.KindConsensus {
+	if message.Kind != peers.KindConsensus {
 		return nil
 	}
 	decoded, err := consensus.DecodeMessage(s.network.ID, message.Payload)

@@ -142,7 +142,7 @@ func TestCheckRecordMatchesItsFixtureAndSurvivesARestart(t *testing.T) {
 	require.Equal(t, "check", string(openTestStore(t, disk.Crash(nil)).Chunks.GetCheck(reference.Digest)))
 }
 
-func TestCheckpointReplacesEarlierVotes(t *testing.T) {
+func TestCompactedRecordsReplaceEarlierVotes(t *testing.T) {
 	disk := memoryfs.New()
 	s := openTestStore(t, disk)
 	s.Votes.Append([][]byte{make([]byte, voteSegmentBytes)})

@@ -67,11 +67,11 @@ func (v *Votes) Append(records [][]byte) {
 // Sync calls onDurable once every appended record is durable.
 func (v *Votes) Sync(onDurable func()) { v.writer.flush(onDurable) }
 
-// Replace appends checkpoint, which must not be empty, and discards the earlier
+// Replace appends compacted, which must not be empty, and discards the earlier
 // records once it is durable. Some of them may still be recovered.
-func (v *Votes) Replace(checkpoint [][]byte) {
+func (v *Votes) Replace(compacted [][]byte) {
 	var start storage.Position
-	v.writer.appendRecord(func(position storage.Position) { start = position }, checkpoint[0])
-	v.Append(checkpoint[1:])
+	v.writer.appendRecord(func(position storage.Position) { start = position }, compacted[0])
+	v.Append(compacted[1:])
 	v.Sync(func() { v.writer.prune(start) })
 }

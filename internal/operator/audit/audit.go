@@ -14,7 +14,7 @@ import (
 	"fmt"
 	"io"
 
-	"kiwara.example/kiwara/internal/matcher"
+	"kiwara.example/kiwara/internal/matcher/certify"
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/platform/storage"
 	"kiwara.example/kiwara/internal/protocol"
@@ -36,7 +36,7 @@ type Report struct {
 	Assets  []AssetTotal    `json:"assets,omitempty"`
 	Replays []ReplaySummary `json:"replays,omitempty"`
 	// Evidence proves that matchers lied. The network tolerates that, so it is not a finding.
-	Evidence []matcher.Evidence `json:"evidence,omitempty"`
+	Evidence []certify.Evidence `json:"evidence,omitempty"`
 	// Findings describes the failed checks. The audit passed if it is empty.
 	Findings []string `json:"findings"`
 }

@@ -7,7 +7,8 @@ import (
 	"io/fs"
 	"slices"
 
-	"kiwara.example/kiwara/internal/matcher"
+	"kiwara.example/kiwara/internal/matcher/certify"
+	"kiwara.example/kiwara/internal/matcher/replay"
 	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
 )
@@ -17,21 +18,21 @@ type replayAudit struct {
 	report  *Report
 	summary ReplaySummary
 	// replay is nil once it has ended.
-	replay *matcher.Replay
+	replay *replay.Replay
 	// diverged is the result on which the matcher was outvoted, until it is compared.
 	diverged *ledgerrpc.Bundle
 }
 
 func newReplayAudit(genesis *protocol.Genesis, network *protocol.Network, source Source, report *Report) *replayAudit {
 	audit := &replayAudit{report: report, summary: ReplaySummary{Node: source.Node}}
-	replay, err := matcher.OpenReplay(genesis, network, source.FS)
+	opened, err := replay.Open(genesis, network, source.FS)
 	if err != nil {
 		report.addFinding("%s: %v", source.Node, err)
 		return audit
 	}
-	audit.replay, audit.diverged, audit.summary.SnapshotBatch = replay, replay.DivergedResult, replay.Start.Batch
-	for _, evidence := range replay.Evidence {
-		if !slices.ContainsFunc(report.Evidence, func(known matcher.Evidence) bool {
+	audit.replay, audit.diverged, audit.summary.SnapshotBatch = opened, opened.DivergedResult, opened.Start.Batch
+	for _, evidence := range opened.Evidence {
+		if !slices.ContainsFunc(report.Evidence, func(known certify.Evidence) bool {
 			return known.Matcher == evidence.Matcher && known.Description == evidence.Description
 		}) {
 			report.Evidence = append(report.Evidence, evidence)

@@ -13,6 +13,7 @@ import (
 
 	"kiwara.example/kiwara/internal/consensus"
 	"kiwara.example/kiwara/internal/matcher"
+	"kiwara.example/kiwara/internal/matcher/peers"
 	"kiwara.example/kiwara/internal/matcher/sequencer"
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/protocol"
@@ -117,7 +118,7 @@ func (m *Matcher) SetBehavior(name string) error {
 
 // HandleMessage implements node.Core.
 func (m *Matcher) HandleMessage(from node.ID, message node.Message) {
-	if m.behavior == Censor && message.Kind == matcher.KindReport {
+	if m.behavior == Censor && message.Kind == peers.KindReport {
 		m.observeReport(from.Index, message.Payload)
 	}
 	if m.behavior == Flood && message.Kind == node.KindChunk && from.Role == node.RoleMatcher {

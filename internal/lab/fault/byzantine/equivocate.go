@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"kiwara.example/kiwara/internal/consensus"
-	"kiwara.example/kiwara/internal/matcher"
+	"kiwara.example/kiwara/internal/matcher/certify"
 	"kiwara.example/kiwara/internal/matcher/sequencer"
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/protocol"
@@ -36,8 +36,8 @@ func (m *Matcher) sendEquivocating(to node.ID, message node.Message) {
 		m.sendConflicting(to, decoded.Batch, "conflicting_reports", message, encodeReport(forged))
 		m.sendEarlyReports(to, decoded)
 		return
-	case *matcher.Attestation:
-		if decoded.Subject == matcher.SubjectCut {
+	case *certify.Attestation:
+		if decoded.Subject == certify.SubjectCut {
 			forged := node.Message{Kind: message.Kind, Payload: m.signAttestation(decoded.Subject, flipLastBit(decoded.Header))}
 			m.sendConflicting(to, decoded.Batch(), "conflicting_cut_signatures", message, forged)
 			return

@@ -4,7 +4,9 @@ import (
 	"fmt"
 
 	"kiwara.example/kiwara/internal/consensus"
-	"kiwara.example/kiwara/internal/matcher"
+	"kiwara.example/kiwara/internal/matcher/certify"
+	"kiwara.example/kiwara/internal/matcher/ordering"
+	"kiwara.example/kiwara/internal/matcher/peers"
 	"kiwara.example/kiwara/internal/matcher/sequencer"
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/protocol"
@@ -14,12 +16,12 @@ import (
 // decodeMessage decodes a message of the core, or returns nil for a kind that no behavior reads.
 func (m *Matcher) decodeMessage(message node.Message) any {
 	switch message.Kind {
-	case matcher.KindConsensus:
+	case peers.KindConsensus:
 		return mustDecode(consensus.DecodeMessage(m.network.ID, message.Payload))
-	case matcher.KindReport:
+	case peers.KindReport:
 		return mustDecode(sequencer.DecodeReport(m.network, message.Payload))
-	case matcher.KindAttestation, matcher.KindAttestationRetry:
-		return mustDecode(matcher.DecodeAttestation(message.Payload))
+	case peers.KindAttestation, peers.KindAttestationRetry:
+		return mustDecode(certify.DecodeAttestation(message.Payload))
 	case node.KindCutNotice:
 		return mustDecode(protocol.DecodeCutNotice(message.Payload))
 	case ledgerrpc.KindBundle:
@@ -36,17 +38,17 @@ func mustDecode[T any](decoded T, err error) T {
 }
 
 func encodeConsensus(message consensus.Message) node.Message {
-	return node.Message{Kind: matcher.KindConsensus, Payload: consensus.EncodeMessage(message)}
+	return node.Message{Kind: peers.KindConsensus, Payload: consensus.EncodeMessage(message)}
 }
 
 func encodeReport(report *sequencer.Report) node.Message {
-	return node.Message{Kind: matcher.KindReport, Payload: report.Encoded}
+	return node.Message{Kind: peers.KindReport, Payload: report.Encoded}
 }
 
 func (m *Matcher) signVote(kind consensus.VoteKind, subject consensus.BlockID) node.Message {
 	vote := &consensus.Vote{Kind: kind, Subject: subject}
-	vote.Member = m.config.Index
-	vote.Signature = matcher.NewConsensusSigner(m.network, m.config.Key).Sign(vote.SigningDigest(m.network.ID))
+	vote.Voter = m.config.Index
+	vote.Signature = ordering.NewConsensusSigner(m.network, m.config.Key).Sign(vote.SigningDigest(m.network.ID))
 	return encodeConsensus(vote)
 }
 
@@ -54,8 +56,8 @@ func (m *Matcher) signReport(id sequencer.MarkerID, clockMS int64, chunks []sequ
 	return sequencer.NewReport(m.network, m.config.Key, m.config.Index, id, clockMS, chunks)
 }
 
-func (m *Matcher) signAttestation(subject matcher.Subject, header []byte) []byte {
-	return matcher.NewAttestation(m.network, m.config.Key, m.config.Index, subject, header).Append(nil)
+func (m *Matcher) signAttestation(subject certify.Subject, header []byte) []byte {
+	return certify.NewAttestation(m.network, m.config.Key, m.config.Index, subject, header).Append(nil)
 }
 
 // forgeBlock returns block with each marker rewritten, up to the first for which

@@ -3,7 +3,9 @@ package byzantine
 import (
 	"slices"
 
-	"kiwara.example/kiwara/internal/matcher"
+	"kiwara.example/kiwara/internal/matcher/certify"
+	"kiwara.example/kiwara/internal/matcher/chunks"
+	"kiwara.example/kiwara/internal/matcher/peers"
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/protocol/codec"
@@ -14,8 +16,8 @@ const forgedCreditUnits = 1_000_000
 
 func (m *Matcher) sendWrongResult(to node.ID, message node.Message) {
 	switch decoded := m.decodeMessage(message).(type) {
-	case *matcher.Attestation:
-		if decoded.Subject == matcher.SubjectResult {
+	case *certify.Attestation:
+		if decoded.Subject == certify.SubjectResult {
 			m.countLie("wrong_result_signatures")
 			forged := m.forgeResult(protocol.ReadResultHeader(codec.NewDecoder(decoded.Header)))
 			message.Payload = m.signAttestation(decoded.Subject, forged.Certificate.Header.Append(nil))
@@ -31,14 +33,14 @@ func (m *Matcher) sendWrongResult(to node.ID, message node.Message) {
 			message.Payload = decoded.Append(nil)
 		}
 	}
-	if message.Kind == matcher.KindSnapshotPart {
+	if message.Kind == peers.KindSnapshotPart {
 		m.countLie("wrong_snapshot_parts")
 		message.Payload = flipLastBit(message.Payload)
 	}
-	if message.Kind == matcher.KindSignatureCheck {
+	if message.Kind == peers.KindSignatureCheck {
 		m.countLie("wrong_signature_checks")
-		check, _ := matcher.DecodeSignatureCheck(message.Payload)
-		message.Payload = matcher.SignatureCheck{Chunk: check.Chunk, InvalidIndexes: []uint16{0}}.Encode()
+		check, _ := chunks.DecodeSignatureCheck(message.Payload)
+		message.Payload = chunks.SignatureCheck{Chunk: check.Chunk, InvalidIndexes: []uint16{0}}.Encode()
 	}
 	m.environment.Send(to, message)
 }

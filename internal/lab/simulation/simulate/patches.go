@@ -36,8 +36,8 @@ var hashSignaturePatches = []patch{
 // reaches after gigabytes: segment rollover and reuse, pruning, history blocks,
 // multi-part transfers, cache misses and shared signature verification.
 var smallLimitPatches = []patch{
-	overrideConstant("internal/matcher", "minSharedEnvelopes", 1),
-	overrideConstant("internal/matcher", "snapshotPartBytes", 256),
+	overrideConstant("internal/matcher/chunks", "MinSharedEnvelopes", 1),
+	overrideConstant("internal/matcher/snapshot", "snapshotPartBytes", 256),
 	overrideConstant("internal/matcher", "retainedNoticeBatches", 12),
 	overrideConstant("internal/matcher/store", "voteSegmentBytes", 8192),
 	overrideConstant("internal/matcher/store", "chunkSegmentBytes", 2048),
@@ -74,13 +74,13 @@ var bugs = []bug{
 		{"internal/consensus", "m.appendRecord(vote)", "m.appendRecord(vote); m.sendMessage(Broadcast, vote)"},
 	}},
 	{"cutting by local clock", "different headers for the cut", []patch{
-		{"internal/matcher", "o.setFinalized(evaluated.chainPosition)", `
-			for i, decision := range evaluated.decisions {
+		{"internal/matcher/ordering", "o.setFinalized(evaluated.Position)", `
+			for i, decision := range evaluated.Decisions {
 				if decision.Phase == sequencer.PhaseCut {
-					evaluated.decisions[i].Chunks = slices.Clone(o.pool.List(decision.MarkerID))
+					evaluated.Decisions[i].Chunks = slices.Clone(o.pool.List(decision.MarkerID))
 				}
 			}
-			o.setFinalized(evaluated.chainPosition)`},
+			o.setFinalized(evaluated.Position)`},
 	}},
 	{"reading above the watermark", "above the watermark", []patch{
 		{"internal/gateway/ledgerclient", "r.takenBatch >= r.watermark.Batch() ||", ""},
@@ -95,7 +95,7 @@ var bugs = []bug{
 		{"internal/consensus", "return m.restoreVote(record)", "return nil"},
 	}},
 	{"voting before the chunks are synced", "before chunk .* was synced", []patch{
-		{"internal/matcher", "o.store.Chunks.IsDurable(chunk)", "o.store.Chunks.Contains(chunk)"},
+		{"internal/matcher/ordering", "o.store.Chunks.IsDurable(chunk)", "o.store.Chunks.Contains(chunk)"},
 	}},
 	{"announcing a batch before fsync", "after it had announced", []patch{
 		{"internal/ledger", "n.uncommitted, n.committing = nil, true", `n.uncommitted, n.committing = nil, true

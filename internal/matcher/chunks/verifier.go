@@ -1,0 +1,210 @@
+package chunks
+
+import (
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"kiwara.example/kiwara/internal/matcher/peers"
+	"kiwara.example/kiwara/internal/matcher/store"
+	"kiwara.example/kiwara/internal/matcher/verdict"
+	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/protocol/codec"
+)
+
+const (
+	// MinSharedEnvelopes is the chunk size below which verifying the signatures
+	// costs less than exchanging a SignatureCheck.
+	MinSharedEnvelopes = 32
+	// checkGenerationSize bounds each of the two generations of one peer's checks.
+	checkGenerationSize = 1024
+	// latencyDecaySamples is the time constant of Verifier.localLatency, in verifications.
+	latencyDecaySamples = 32
+	// maxLoadAllowance bounds what the local load adds to the wait for checks.
+	maxLoadAllowance = time.Second
+)
+
+// SignatureCheck is a matcher's statement of which envelopes in a commit chunk
+// have an invalid signature. The connection authenticates it.
+type SignatureCheck struct {
+	Chunk protocol.Hash
+	// InvalidIndexes is in increasing order if the sender is correct.
+	InvalidIndexes []uint16
+}
+
+// Encode returns the canonical bytes of c.
+func (c SignatureCheck) Encode() []byte {
+	buffer := codec.AppendCount(append([]byte{protocol.FormatVersion}, c.Chunk[:]...), len(c.InvalidIndexes))
+	for _, index := range c.InvalidIndexes {
+		buffer = binary.BigEndian.AppendUint16(buffer, index)
+	}
+	return buffer
+}
+
+// DecodeSignatureCheck decodes what SignatureCheck.Encode returned.
+func DecodeSignatureCheck(data []byte) (SignatureCheck, error) {
+	decoder := codec.NewDecoder(data)
+	decoder.Version(protocol.FormatVersion)
+	check := SignatureCheck{Chunk: decoder.Hash()}
+	for range decoder.Int(protocol.MaxChunkEnvelopes) {
+		check.InvalidIndexes = append(check.InvalidIndexes, decoder.Uint16())
+	}
+	return check, decoder.Finish()
+}
+
+// Verifier divides the verification of envelope signatures among the matchers.
+//
+// A chunk's digest assigns it to f + 1 matchers, which verify it and broadcast a
+// SignatureCheck. The others adopt f + 1 identical checks, because one of them
+// is from a correct matcher. They verify the chunk themselves after a timeout,
+// or at once if an assigned matcher has stopped sending checks. So
+// sharing changes the cost of a verdict and never the verdict.
+type Verifier struct {
+	environment node.Environment
+	network     *protocol.Network
+	peers       *peers.Group
+	store       *store.Chunks
+	// checks is indexed by matcher.
+	checks []peerChecks
+	// waiting holds the chunks that await checks, oldest first.
+	waiting []waitingChunk
+	timer   node.DeadlineTimer
+	// localLatency is the decaying maximum of the time that a local verification took.
+	localLatency time.Duration
+}
+
+// NewVerifier returns a Verifier that stores its checks in log.
+func NewVerifier(environment node.Environment, network *protocol.Network, group *peers.Group, log *store.Chunks) *Verifier {
+	return &Verifier{environment: environment, network: network, peers: group, store: log, checks: make([]peerChecks, len(network.Matchers))}
+}
+
+type checkCallback func(checked *verdict.CheckedChunk)
+
+// peerChecks holds one peer's recent checks by chunk digest.
+type peerChecks struct {
+	current, previous map[protocol.Hash][]uint16
+	lastCheckAt       time.Duration
+	// isSilent holds from a whole timeout without any check until the next check.
+	isSilent bool
+}
+
+func (p *peerChecks) findCheck(chunk protocol.Hash) (invalidIndexes []uint16, exists bool) {
+	if invalidIndexes, exists = p.current[chunk]; !exists {
+		invalidIndexes, exists = p.previous[chunk]
+	}
+	return invalidIndexes, exists
+}
+
+type waitingChunk struct {
+	chunk     *protocol.Chunk
+	onChecked checkCallback
+	arrivedAt time.Duration
+}
+
+// verifyShared calls onChecked for a chunk that every matcher is receiving
+// from its gateway.
+func (v *Verifier) verifyShared(chunk *protocol.Chunk, onChecked checkCallback) {
+	assigned := v.listAssigned(chunk.Digest)
+	isSilent := func(peer int) bool { return v.checks[peer].isSilent || !v.peers.IsConnected(peer) }
+	switch {
+	case len(chunk.Envelopes) < MinSharedEnvelopes:
+		v.verifyLocally(chunk, onChecked, false)
+	case slices.Contains(assigned, v.peers.Index()):
+		v.verifyLocally(chunk, onChecked, true)
+	case slices.ContainsFunc(assigned, isSilent):
+		v.verifyLocally(chunk, onChecked, false)
+	case !v.adoptChecks(chunk, onChecked):
+		v.waiting = append(v.waiting, waitingChunk{chunk, onChecked, v.environment.Now()})
+	}
+}
+
+func (v *Verifier) listAssigned(chunk protocol.Hash) []int {
+	assigned := make([]int, v.network.MaxFaulty()+1)
+	for i := range assigned {
+		assigned[i] = (int(binary.BigEndian.Uint16(chunk[:])) + i) % len(v.checks)
+	}
+	return assigned
+}
+
+// verifyLocally calls onChecked without waiting for any peer.
+func (v *Verifier) verifyLocally(chunk *protocol.Chunk, onChecked checkCallback, shouldBroadcast bool) {
+	v.environment.Metrics().AddCounter("verified_signatures", uint64(len(chunk.Envelopes)))
+	var checked *verdict.CheckedChunk
+	startedAt := v.environment.Now()
+	v.environment.Run(func() { checked = verdict.CheckChunk(v.network, chunk) }, func() {
+		v.localLatency = max(v.environment.Now()-startedAt, v.localLatency-v.localLatency/latencyDecaySamples)
+		check := SignatureCheck{chunk.Digest, checked.ListInvalidSignatures()}.Encode()
+		v.store.PutCheck(chunk.Digest, check)
+		if onChecked(checked); shouldBroadcast {
+			v.peers.Broadcast(peers.KindSignatureCheck, check)
+		}
+	})
+}
+
+// adoptChecks reports whether f + 1 peers agree on chunk, and if so calls onChecked.
+func (v *Verifier) adoptChecks(chunk *protocol.Chunk, onChecked checkCallback) bool {
+	var agreed []uint16
+	for i, peer := range v.listAssigned(chunk.Digest) {
+		invalidIndexes, exists := v.checks[peer].findCheck(chunk.Digest)
+		if !exists || (i > 0 && !slices.Equal(invalidIndexes, agreed)) {
+			return false
+		}
+		agreed = invalidIndexes
+	}
+	v.environment.Metrics().AddCounter("adopted_signatures", uint64(len(chunk.Envelopes)))
+	v.store.PutCheck(chunk.Digest, SignatureCheck{chunk.Digest, agreed}.Encode())
+	v.applyCheck(chunk, onChecked, agreed)
+	return true
+}
+
+// verifyStored calls onChecked for a chunk that was fetched or read from the disk.
+func (v *Verifier) verifyStored(chunk *protocol.Chunk, onChecked checkCallback) {
+	if check, err := DecodeSignatureCheck(v.store.GetCheck(chunk.Digest)); err == nil {
+		v.applyCheck(chunk, onChecked, check.InvalidIndexes)
+	} else {
+		v.verifyLocally(chunk, onChecked, false)
+	}
+}
+
+func (v *Verifier) applyCheck(chunk *protocol.Chunk, onChecked checkCallback, invalidIndexes []uint16) {
+	var checked *verdict.CheckedChunk
+	v.environment.Run(func() { checked = verdict.AdoptSignatures(v.network, chunk, invalidIndexes) }, func() { onChecked(checked) })
+}
+
+// HandleCheck takes a peer's encoded SignatureCheck.
+func (v *Verifier) HandleCheck(from int, payload []byte) error {
+	check, err := DecodeSignatureCheck(payload)
+	if err != nil {
+		return err
+	}
+	peer := &v.checks[from]
+	if peer.current == nil || len(peer.current) == checkGenerationSize {
+		peer.previous, peer.current = peer.current, map[protocol.Hash][]uint16{}
+	}
+	peer.current[check.Chunk], peer.lastCheckAt, peer.isSilent = check.InvalidIndexes, v.environment.Now(), false
+	v.waiting = slices.DeleteFunc(v.waiting, func(waiting waitingChunk) bool {
+		return waiting.chunk.Digest == check.Chunk && v.adoptChecks(waiting.chunk, waiting.onChecked)
+	})
+	return nil
+}
+
+// VerifyOverdue verifies the chunks whose checks are late or disagree. The timeout
+// follows the local load, because under overload the peers are late too, and
+// repeating their work would deepen it.
+func (v *Verifier) VerifyOverdue() {
+	timeout := v.network.Parameters.ViewTimeout()/2 + min(2*v.localLatency, maxLoadAllowance)
+	for len(v.waiting) > 0 && v.waiting[0].arrivedAt+timeout <= v.environment.Now() {
+		overdue := v.waiting[0]
+		v.waiting = slices.Delete(v.waiting, 0, 1)
+		for _, peer := range v.listAssigned(overdue.chunk.Digest) {
+			if v.checks[peer].lastCheckAt < overdue.arrivedAt {
+				v.checks[peer].isSilent = true
+			}
+		}
+		v.verifyLocally(overdue.chunk, overdue.onChecked, false)
+	}
+	if len(v.waiting) > 0 {
+		v.timer.Schedule(v.environment, v.waiting[0].arrivedAt+timeout)
+	}
+}

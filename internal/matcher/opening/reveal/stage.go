@@ -1,0 +1,191 @@
+// Package reveal is the opening stage of trader mode. Each trader reveals its own
+// commitment after the acknowledgment, and a close marker fixes the reveals that count.
+package reveal
+
+import (
+	"time"
+
+	"kiwara.example/kiwara/internal/matcher/chunks"
+	"kiwara.example/kiwara/internal/matcher/opening"
+	"kiwara.example/kiwara/internal/matcher/sequencer"
+	"kiwara.example/kiwara/internal/matcher/verdict"
+	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/protocol"
+)
+
+// ChunkSource supplies reveal chunks.
+type ChunkSource interface {
+	AcquireChunks(references []sequencer.Reference) []*chunks.Handle
+	// LoadReveals returns the pending reveal chunks of batch that are in memory. The others reach HandleChunk later.
+	LoadReveals(batch uint64) []*verdict.CheckedChunk
+}
+
+// CloseReporter reports the close of a batch to the peers.
+type CloseReporter struct {
+	// ScheduleReport makes a marker due no later than dueAt.
+	ScheduleReport func(id sequencer.MarkerID, dueAt time.Duration)
+	// ListsAllReveals reports whether a report would list every reveal chunk of batch.
+	ListsAllReveals func(batch uint64) bool
+}
+
+// Stage implements opening.Stage.
+type Stage struct {
+	environment node.Environment
+	network     *protocol.Network
+	chunks      ChunkSource
+	reporter    CloseReporter
+
+	windows          revealWindows
+	speculationTimer node.DeadlineTimer
+	// finalizedTimeMS is the time of the newest finalized cut.
+	finalizedTimeMS int64
+	clearedBatch    uint64
+	// batches and closes hold only batches after clearedBatch.
+	batches map[uint64]*openBatch
+	closes  map[uint64]*finalizedClose
+}
+
+type openBatch struct {
+	openings batchOpenings
+	queue    node.Queue
+	// observerCount is the number of queued observations, which the final input must not overlap.
+	observerCount int
+	speculation   speculationSchedule
+}
+
+type finalizedClose struct {
+	references  []sequencer.Reference
+	finalizedAt time.Duration
+	// handles is nil until the chunks are acquired.
+	handles []*chunks.Handle
+}
+
+// NewStage returns a Stage before the first batch.
+func NewStage(environment node.Environment, network *protocol.Network, source ChunkSource, reporter CloseReporter) *Stage {
+	return &Stage{
+		environment: environment, network: network, chunks: source, reporter: reporter,
+		windows: revealWindows{parameters: &network.Parameters, startedAt: environment.Now()},
+		batches: map[uint64]*openBatch{}, closes: map[uint64]*finalizedClose{},
+	}
+}
+
+// HandleChunk implements opening.Stage.
+func (s *Stage) HandleChunk(chunk *verdict.CheckedChunk) {
+	if chunk.Kind == protocol.ChunkReveal {
+		s.observeReveals(chunk.Batch, chunk)
+	}
+}
+
+// HandleFinalized implements opening.Stage.
+func (s *Stage) HandleFinalized(state sequencer.State, decisions []sequencer.Decision) {
+	s.finalizedTimeMS = state.TimeMS
+	for _, decision := range decisions {
+		if decision.Phase == sequencer.PhaseClose && decision.Batch > s.clearedBatch {
+			s.closes[decision.Batch] = &finalizedClose{references: decision.Chunks, finalizedAt: s.environment.Now()}
+		}
+	}
+	s.acquireChunks()
+}
+
+// acquireChunks keeps the reveals of the next MaxUnsettledBatches in memory.
+func (s *Stage) acquireChunks() {
+	for offset := range s.network.Parameters.MaxUnsettledBatches {
+		if closed := s.closes[s.clearedBatch+1+offset]; closed != nil && closed.handles == nil {
+			closed.handles = s.chunks.AcquireChunks(closed.references)
+		}
+	}
+}
+
+// OpenBatch implements opening.Stage.
+func (s *Stage) OpenBatch(cut *verdict.Cut) {
+	number := cut.Header.Batch
+	s.batches[number] = &openBatch{
+		openings: batchOpenings{cut: cut}, queue: s.environment.NewQueue(),
+		speculation: newSpeculationSchedule(s.environment.Now(), s.network.Parameters.RevealWindow()),
+	}
+	s.observeReveals(number, s.chunks.LoadReveals(number)...)
+}
+
+// HandleAcknowledged implements opening.Stage. It starts the reveal window.
+func (s *Stage) HandleAcknowledged(header *protocol.CutHeader) {
+	s.reporter.ScheduleReport(sequencer.CloseOf(header.Batch), s.windows.openWindow(header, s.finalizedTimeMS, s.environment.Now()))
+}
+
+// observeReveals matches reveals with an open batch, and closes it early if they complete it.
+func (s *Stage) observeReveals(number uint64, reveals ...*verdict.CheckedChunk) {
+	batch := s.batches[number]
+	if batch == nil || s.closes[number] != nil {
+		return
+	}
+	var isFullyRevealed bool
+	batch.observerCount++
+	batch.queue.Run(func() {
+		for _, chunk := range reveals {
+			batch.openings.observeReveals(chunk)
+		}
+		isFullyRevealed = batch.openings.isFullyRevealed()
+	}, func() {
+		if len(reveals) > 0 {
+			batch.speculation.recordReveals(s.environment.Now(), isFullyRevealed)
+		}
+		if batch.observerCount--; isFullyRevealed && s.reporter.ListsAllReveals(number) {
+			s.reporter.ScheduleReport(sequencer.CloseOf(number), s.environment.Now())
+		}
+	})
+}
+
+// TakeInput implements opening.Stage. The input is provisional until the batch is closed.
+func (s *Stage) TakeInput(number uint64) *opening.Input {
+	batch, closed := s.batches[number], s.closes[number]
+	if batch == nil {
+		return nil
+	}
+	if closed == nil {
+		return s.takeProvisionalInput(batch)
+	}
+	reveals, isComplete := chunks.CollectChecked(closed.handles)
+	if !isComplete || batch.observerCount > 0 {
+		return nil
+	}
+	node.ObserveSince(s.environment, "wait_for_clear", closed.finalizedAt)
+	return &opening.Input{Finality: opening.Final, Build: func() *protocol.BatchInput { return batch.openings.buildInput(reveals) }}
+}
+
+// takeProvisionalInput starts or schedules a round of speculation.
+func (s *Stage) takeProvisionalInput(batch *openBatch) *opening.Input {
+	dueAt, exists := batch.speculation.getNextRound()
+	if !exists {
+		return nil
+	}
+	if s.environment.Now() < dueAt {
+		s.speculationTimer.Schedule(s.environment, dueAt)
+		return nil
+	}
+	input := &opening.Input{Finality: opening.Partial, Build: batch.openings.buildProvisionalInput}
+	if batch.speculation.startRound(s.environment.Now()) {
+		input.Finality = opening.Probable
+	}
+	return input
+}
+
+// IsDurable implements opening.Stage. A quorum has synced the chunks of a finalized close.
+func (*Stage) IsDurable(uint64) bool { return true }
+
+// SetCleared implements opening.Stage.
+func (s *Stage) SetCleared(clearedBatch uint64) {
+	s.clearedBatch = clearedBatch
+	delete(s.batches, clearedBatch)
+	delete(s.closes, clearedBatch)
+	s.acquireChunks()
+}
+
+// Reset implements opening.Stage.
+func (s *Stage) Reset(clearedBatch uint64) {
+	clear(s.batches)
+	for number, closed := range s.closes {
+		if closed.handles, closed.finalizedAt = nil, s.environment.Now(); number <= clearedBatch {
+			delete(s.closes, number)
+		}
+	}
+	s.SetCleared(clearedBatch)
+}

@@ -1,0 +1,64 @@
+package ordering
+
+import (
+	"errors"
+	"fmt"
+
+	"kiwara.example/kiwara/internal/consensus"
+	"kiwara.example/kiwara/internal/matcher/sequencer"
+	"kiwara.example/kiwara/internal/matcher/store"
+	"kiwara.example/kiwara/internal/protocol"
+)
+
+// Position is a block and the state after its markers.
+type Position struct {
+	BlockID consensus.BlockID
+	State   sequencer.State
+}
+
+// Block is the outcome of applying a block's markers to its parent's state.
+type Block struct {
+	Position
+	markers   []sequencer.Marker
+	Decisions []sequencer.Decision
+	// err is not nil if the block is invalid.
+	err error
+}
+
+func evaluateBlock(network *protocol.Network, parent sequencer.State, block *consensus.Block) *Block {
+	evaluated := &Block{Position: Position{BlockID: block.BlockID}}
+	if evaluated.markers, evaluated.err = sequencer.DecodePayload(network, block.Payload); evaluated.err == nil {
+		evaluated.State, evaluated.Decisions, evaluated.err = parent.Apply(network, evaluated.markers)
+	}
+	return evaluated
+}
+
+// ReadFinalizedBlocks returns the blocks after base in the records of a vote log. It
+// verifies their finalization and every report.
+func ReadFinalizedBlocks(network *protocol.Network, base Position, voteRecords [][]byte) ([]*Block, error) {
+	finalized, err := consensus.ReadFinalizedBlocks(newConsensusConfig(network, NewConsensusSigner(network, nil)), base.BlockID, voteRecords)
+	if err != nil {
+		return nil, err
+	}
+	blocks, state := make([]*Block, len(finalized)), base.State
+	for i, block := range finalized {
+		blocks[i] = evaluateBlock(network, state, block)
+		if err := errors.Join(blocks[i].err, sequencer.NewReportSet(network).VerifyMarkers(blocks[i].markers)); err != nil {
+			return nil, fmt.Errorf("block %s: %w", block.BlockID, err)
+		}
+		state = blocks[i].State
+	}
+	return blocks, nil
+}
+
+// NewStoreVerifier accepts a corrected record on its digests and signatures.
+func NewStoreVerifier(network *protocol.Network) store.Verifier {
+	config := newConsensusConfig(network, NewConsensusSigner(network, nil))
+	return store.Verifier{
+		IsValidVoteRecord: func(record []byte) bool { return consensus.IsAuthenticRecord(config, record) },
+		IsValidChunk: func(reference sequencer.Reference, encoded []byte) bool {
+			_, err := store.VerifyChunk(network, reference, encoded)
+			return err == nil
+		},
+	}
+}

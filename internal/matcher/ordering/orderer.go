@@ -1,0 +1,256 @@
+// Package ordering reports the markers that are due and runs consensus on them.
+package ordering
+
+import (
+	"encoding/binary"
+	"fmt"
+	"maps"
+	"slices"
+
+	"kiwara.example/kiwara/internal/consensus"
+	"kiwara.example/kiwara/internal/crypto/signature"
+	"kiwara.example/kiwara/internal/matcher/peers"
+	"kiwara.example/kiwara/internal/matcher/sequencer"
+	"kiwara.example/kiwara/internal/matcher/store"
+	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/protocol"
+)
+
+// Orderer runs consensus on markers. It is the consensus.Application.
+type Orderer struct {
+	environment node.Environment
+	network     *protocol.Network
+	peers       *peers.Group
+	store       *store.Store
+	pool        *sequencer.Pool
+	reports     *sequencer.ReportSet
+	callbacks   Callbacks
+
+	machine   *consensus.Machine
+	timer     node.DeadlineTimer
+	finalized sequencer.State
+	// proposedCut is the highest cut seen with a verified quorum of reports.
+	proposedCut uint64
+	// evaluated caches proposal and the unfinalized ancestors.
+	evaluated map[consensus.BlockID]*Block
+	// proposal is the last block that consensus asked about, until it is superseded.
+	proposal *Block
+}
+
+func newConsensusConfig(network *protocol.Network, signer consensus.Signer) consensus.Config {
+	timing := consensus.DefaultTiming()
+	timing.MinTimeout = network.Parameters.ViewTimeout()
+	timing.MaxTimeout = max(timing.MaxTimeout, 4*timing.MinTimeout)
+	return consensus.Config{NetworkID: network.ID, VoterCount: len(network.Matchers), Quorum: network.Quorum(), Signer: signer, Timing: timing}
+}
+
+// Callbacks receives the outputs of an Orderer, during Step.
+type Callbacks struct {
+	// OnFinalized receives each finalized block, in order.
+	OnFinalized func(block *Block)
+	OnEvidence  func(votes *consensus.Evidence)
+	// CoversLedger reports whether a chain whose last close is closedBatch holds every certified batch.
+	CoversLedger func(closedBatch uint64) bool
+}
+
+// NewOrderer returns an Orderer that must be started.
+func NewOrderer(environment node.Environment, network *protocol.Network, group *peers.Group, logs *store.Store, pool *sequencer.Pool, reports *sequencer.ReportSet, callbacks Callbacks) *Orderer {
+	return &Orderer{environment: environment, network: network, peers: group, store: logs, pool: pool, reports: reports, callbacks: callbacks}
+}
+
+// Start restores consensus from the vote log, as of base.
+func (o *Orderer) Start(key *signature.PrivateKey, base Position, trustLog bool) (err error) {
+	var nonce [8]byte
+	o.environment.FillRandom(nonce[:])
+	config := newConsensusConfig(o.network, consensusSigner{o.network, key, &o.finalized.CutBatch})
+	config.Self, config.RecoveryNonce = o.peers.Index(), binary.BigEndian.Uint64(nonce[:])
+	if config.TrustLog = trustLog; trustLog {
+		o.environment.Logger().Warn("trust_vote_log is set; remove it once the network has resumed")
+	}
+	o.evaluated = map[consensus.BlockID]*Block{}
+	o.setFinalized(base)
+	o.machine, err = consensus.New(config, o, base.BlockID, o.store.Votes.TakeRecovered(), o.environment.Now())
+	return err
+}
+
+// HandleMessage takes a message of package consensus.
+func (o *Orderer) HandleMessage(from int, payload []byte) error {
+	return o.machine.HandleMessage(from, payload)
+}
+
+// SetConnected records the state of the link to matcher.
+func (o *Orderer) SetConnected(matcher int, isConnected bool) {
+	o.machine.SetConnected(matcher, isConnected)
+}
+
+// Status returns the state of consensus.
+func (o *Orderer) Status() consensus.Status { return o.machine.Status() }
+
+// Finalized returns the state after the last finalized block.
+func (o *Orderer) Finalized() sequencer.State { return o.finalized }
+
+// ProposedCut returns the highest cut seen with a verified quorum of reports.
+func (o *Orderer) ProposedCut() uint64 { return o.proposedCut }
+
+// Install skips to base, the position of a certified snapshot, unless it is already past it.
+func (o *Orderer) Install(base Position) {
+	if base.BlockID.Height > o.machine.Status().Tip.Height {
+		o.machine.Install(base.BlockID)
+		o.setFinalized(base)
+	}
+}
+
+// Prune discards the blocks and votes that a restart from base does not need.
+func (o *Orderer) Prune(base Position) {
+	o.store.Votes.Replace(o.machine.CompactRecords(base.BlockID.Height))
+	o.machine.Prune(base.BlockID.Height)
+}
+
+func (o *Orderer) setFinalized(position Position) {
+	o.finalized, o.proposedCut = position.State, max(o.proposedCut, position.State.CutBatch)
+	o.pool.Advance(position.State)
+	o.reports.Advance(position.State)
+	maps.DeleteFunc(o.evaluated, func(id consensus.BlockID, _ *Block) bool { return id.Height <= position.BlockID.Height })
+	if o.proposal != nil && o.proposal.BlockID.Height <= position.BlockID.Height {
+		o.proposal = nil
+	}
+}
+
+// Step lets consensus act on every input so far, and carries out its output.
+func (o *Orderer) Step() {
+	output := o.machine.Step(o.environment.Now())
+	if output.Err != nil {
+		o.environment.Fail(output.Err)
+		return
+	}
+	for _, message := range output.Messages {
+		if message.To == consensus.Broadcast {
+			o.peers.Broadcast(peers.KindConsensus, message.Data)
+		} else {
+			o.peers.Send(message.To, peers.KindConsensus, message.Data)
+		}
+	}
+	o.store.Votes.Append(output.Records)
+	if syncID := output.SyncID; syncID != 0 {
+		o.store.Votes.Sync(func() { o.machine.ConfirmSync(syncID) })
+	}
+	for i := range output.Evidence {
+		o.callbacks.OnEvidence(&output.Evidence[i])
+	}
+	o.timer.Schedule(o.environment, output.Deadline)
+}
+
+// evaluateCertified evaluates a notarized or finalized block. Correct matchers
+// have validated it, so it is invalid only if more than f matchers are faulty.
+func (o *Orderer) evaluateCertified(parent sequencer.State, block *consensus.Block) *Block {
+	evaluated := o.evaluated[block.BlockID]
+	if evaluated == nil {
+		evaluated = evaluateBlock(o.network, parent, block)
+		o.evaluated[block.BlockID] = evaluated
+	}
+	if evaluated.err != nil {
+		o.environment.Fail(fmt.Errorf("a quorum voted for the invalid block %s: %w", block.BlockID, evaluated.err))
+	}
+	return evaluated
+}
+
+// computeParentState returns the state after ancestors.
+func (o *Orderer) computeParentState(ancestors []*consensus.Block) sequencer.State {
+	state := o.finalized
+	for _, ancestor := range ancestors {
+		state = o.evaluateCertified(state, ancestor).State
+	}
+	o.proposedCut = max(o.proposedCut, state.CutBatch)
+	return state
+}
+
+// IsChainCurrent implements consensus.Application.
+func (o *Orderer) IsChainCurrent(ancestors []*consensus.Block) bool {
+	return o.callbacks.CoversLedger(o.computeParentState(ancestors).ClosedBatch)
+}
+
+// IsPayloadDue implements consensus.Application.
+func (o *Orderer) IsPayloadDue(ancestors []*consensus.Block) bool {
+	return o.reports.IsMarkerDue(o.computeParentState(ancestors))
+}
+
+// BuildPayload implements consensus.Application.
+func (o *Orderer) BuildPayload(ancestors []*consensus.Block) []byte {
+	markers := o.reports.BuildMarkers(o.computeParentState(ancestors), o.pool)
+	if len(markers) == 0 {
+		return nil
+	}
+	return sequencer.EncodePayload(markers)
+}
+
+// ValidatePayload implements consensus.Application. A well-formed block is
+// pending until every chunk that it selects is durable.
+func (o *Orderer) ValidatePayload(ancestors []*consensus.Block, block *consensus.Block) consensus.Validity {
+	if o.proposal == nil || o.proposal.BlockID != block.BlockID {
+		o.evaluateProposal(ancestors, block)
+	}
+	if o.proposal.err != nil {
+		return consensus.Invalid
+	}
+	for _, decision := range o.proposal.Decisions {
+		for _, chunk := range decision.Chunks {
+			if !o.store.Chunks.IsDurable(chunk) {
+				o.store.Chunks.Flush()
+				return consensus.Pending
+			}
+		}
+	}
+	return consensus.Valid
+}
+
+func (o *Orderer) evaluateProposal(ancestors []*consensus.Block, block *consensus.Block) {
+	maps.DeleteFunc(o.evaluated, func(id consensus.BlockID, _ *Block) bool {
+		return !slices.ContainsFunc(ancestors, func(ancestor *consensus.Block) bool { return ancestor.BlockID == id })
+	})
+	o.proposal = evaluateBlock(o.network, o.computeParentState(ancestors), block)
+	if o.proposal.err == nil {
+		o.proposal.err = o.reports.VerifyMarkers(o.proposal.markers)
+	}
+	if o.proposal.err != nil {
+		o.environment.Logger().Warn("rejected a proposal", "block", block.BlockID, "error", o.proposal.err)
+		return
+	}
+	o.evaluated[block.BlockID], o.proposedCut = o.proposal, max(o.proposedCut, o.proposal.State.CutBatch)
+}
+
+// ApplyFinalized implements consensus.Application.
+func (o *Orderer) ApplyFinalized(block *consensus.Block) {
+	if evaluated := o.evaluateCertified(o.finalized, block); evaluated.err == nil {
+		o.setFinalized(evaluated.Position)
+		o.callbacks.OnFinalized(evaluated)
+	}
+}
+
+// Proposal returns the valid block that consensus is voting on, or nil.
+func (o *Orderer) Proposal() *Block {
+	if o.proposal == nil || o.proposal.err != nil {
+		return nil
+	}
+	return o.proposal
+}
+
+// ListProposedChunks returns the chunks that a vote for the current proposal needs.
+func (o *Orderer) ListProposedChunks() (chunks []sequencer.Reference) {
+	if o.Proposal() != nil {
+		for _, decision := range o.proposal.Decisions {
+			chunks = append(chunks, decision.Chunks...)
+		}
+	}
+	return chunks
+}
+
+// VisitReportedChunks yields each reported chunk that a future marker may select, with its reporter.
+func (o *Orderer) VisitReportedChunks(yield func(sequencer.Reference, int) bool) {
+	for _, report := range o.reports.List() {
+		for _, chunk := range report.Chunks {
+			if !o.finalized.IsObsolete(&chunk.ChunkHeader) && !yield(chunk, int(report.Signer)) {
+				return
+			}
+		}
+	}
+}

@@ -1,0 +1,28 @@
+package peers
+
+import "kiwara.example/kiwara/internal/node"
+
+// Kinds of the messages between matchers. They also exchange node.KindChunk.
+const (
+	// KindConsensus carries a message of package consensus.
+	KindConsensus = node.FirstMatcherKind + iota
+	// KindReport carries the sender's encoded sequencer.Report.
+	KindReport
+	// KindChunkRequest carries a list of digests. The receiver answers with the
+	// chunks that it has.
+	KindChunkRequest
+	// KindAttestation carries an encoded Attestation.
+	KindAttestation
+	// KindAttestationRetry repeats an Attestation, and asks for the receiver's
+	// certificate or, if it has none, its signature.
+	KindAttestationRetry
+	// KindSnapshotOffer carries the Attestation that certifies the sender's
+	// newest stable snapshot.
+	KindSnapshotOffer
+	// KindSnapshotRequest carries a snapshotPart without data.
+	KindSnapshotRequest
+	// KindSnapshotPart answers KindSnapshotRequest.
+	KindSnapshotPart
+	// KindSignatureCheck carries an encoded SignatureCheck.
+	KindSignatureCheck
+)

@@ -1,0 +1,173 @@
+// Package snapshot saves and restores a matcher's replicated state. A snapshot is taken by
+// every matcher at the same batch, certified, and served to peers. A checkpoint has the
+// same format, but is private to one matcher and only shortens its replay.
+package snapshot
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"iter"
+	"slices"
+
+	"kiwara.example/kiwara/internal/clearing/exchange"
+	"kiwara.example/kiwara/internal/consensus"
+	"kiwara.example/kiwara/internal/matcher/certify"
+	"kiwara.example/kiwara/internal/matcher/ordering"
+	"kiwara.example/kiwara/internal/matcher/sequencer"
+	"kiwara.example/kiwara/internal/matcher/verdict"
+	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/protocol/codec"
+)
+
+const (
+	snapshotPartBytes = 1 << 20
+)
+
+// Capture is an immutable copy of the state after one batch. position is
+// that of the batch's cut, so the blocks after it hold every later cut.
+type Capture struct {
+	Position ordering.Position
+	Verdicts *verdict.Snapshot
+	Exchange *exchange.Snapshot
+	// IsSnapshot and IsCheckpoint say what the state is captured for. Both may be set.
+	IsSnapshot, IsCheckpoint bool
+}
+
+// State is the usable form of a Capture.
+type State struct {
+	Position ordering.Position
+	Verdicts *verdict.State
+	Exchange *exchange.Exchange
+}
+
+// NewGenesisState returns the state before batch 1.
+func NewGenesisState(genesis *protocol.Genesis, network *protocol.Network) *State {
+	return &State{Verdicts: verdict.New(network, genesis), Exchange: exchange.New(genesis, network)}
+}
+
+func (s *Capture) getBatch() uint64 { return s.Position.State.CutBatch }
+
+// encode passes the snapshot's canonical bytes to write, in pieces that are valid only during the call.
+func (s *Capture) encode(write func(piece []byte)) {
+	admissionContent := s.Verdicts.Append(nil)
+	prefix := s.Position.State.Append(s.Position.BlockID.Append([]byte{protocol.FormatVersion}))
+	write(binary.BigEndian.AppendUint64(prefix, uint64(len(admissionContent))))
+	write(admissionContent)
+	s.Exchange.Encode(write)
+}
+
+// encodeParts yields the snapshot's parts in one reused buffer, so that the whole
+// content is never in memory.
+func (s *Capture) encodeParts() iter.Seq[[]byte] {
+	return func(yield func([]byte) bool) {
+		part, isConsumed := make([]byte, 0, snapshotPartBytes), true
+		s.encode(func(piece []byte) {
+			for len(piece) > 0 && isConsumed {
+				length := min(len(piece), snapshotPartBytes-len(part))
+				if part, piece = append(part, piece[:length]...), piece[length:]; len(part) == snapshotPartBytes {
+					isConsumed, part = yield(part), part[:0]
+				}
+			}
+		})
+		if len(part) > 0 {
+			yield(part)
+		}
+	}
+}
+
+// readPosition reads the start of a snapshot's content.
+func readPosition(decoder *codec.Decoder) ordering.Position {
+	decoder.Version(protocol.FormatVersion)
+	return ordering.Position{BlockID: consensus.ReadBlockID(decoder), State: sequencer.ReadState(decoder)}
+}
+
+func restoreContent(genesis *protocol.Genesis, network *protocol.Network, content []byte) (*State, error) {
+	decoder := codec.NewDecoder(content)
+	state := &State{Position: readPosition(decoder)}
+	admissionContent := decoder.Raw(int(decoder.Uint64()))
+	if err := decoder.Err(); err != nil {
+		return nil, fmt.Errorf("decode snapshot: %w", err)
+	}
+	var admissionErr, exchangeErr error
+	state.Verdicts, admissionErr = verdict.Restore(network, admissionContent)
+	state.Exchange, exchangeErr = exchange.Restore(genesis, network, content[decoder.Offset():])
+	return state, errors.Join(admissionErr, exchangeErr)
+}
+
+// manifest is the header that matchers sign for a snapshot. It has a hash for
+// each part, so a download can take any part from any peer and check it alone.
+type manifest struct {
+	batch      uint64
+	byteCount  int
+	partHashes []protocol.Hash
+}
+
+func newManifest(batch uint64, content []byte) manifest {
+	result := manifest{batch: batch}
+	for part := range slices.Chunk(content, snapshotPartBytes) {
+		result.addPart(part)
+	}
+	return result
+}
+
+func (m *manifest) addPart(part []byte) {
+	m.byteCount, m.partHashes = m.byteCount+len(part), append(m.partHashes, sha256.Sum256(part))
+}
+
+func (m manifest) encode() []byte {
+	buffer := binary.BigEndian.AppendUint64([]byte{protocol.FormatVersion}, m.batch)
+	return codec.AppendHashes(codec.AppendCount(buffer, m.byteCount), m.partHashes)
+}
+
+func decodeManifest(data []byte) (manifest, error) {
+	decoder := codec.NewDecoder(data)
+	decoder.Version(protocol.FormatVersion)
+	result := manifest{decoder.Uint64(), decoder.Int(certify.MaxSnapshotParts * snapshotPartBytes), decoder.Hashes()}
+	if expected := (result.byteCount + snapshotPartBytes - 1) / snapshotPartBytes; len(result.partHashes) != expected {
+		decoder.Failf("manifest has %d part hashes, expected %d", len(result.partHashes), expected)
+	}
+	return result, decoder.Finish()
+}
+
+// snapshotPart is one part of the snapshot of batch, or without data a request for it.
+type snapshotPart struct {
+	batch uint64
+	index int
+	data  []byte
+}
+
+func (p snapshotPart) encode() []byte {
+	buffer := binary.BigEndian.AppendUint64([]byte{protocol.FormatVersion}, p.batch)
+	return codec.AppendBytes(codec.AppendCount(buffer, p.index), p.data)
+}
+
+func decodeSnapshotPart(data []byte) (snapshotPart, error) {
+	decoder := codec.NewDecoder(data)
+	decoder.Version(protocol.FormatVersion)
+	part := snapshotPart{decoder.Uint64(), decoder.Int(certify.MaxSnapshotParts - 1), decoder.Bytes(snapshotPartBytes)}
+	return part, decoder.Finish()
+}
+
+// certifiedSnapshot describes a snapshot that a quorum has signed.
+type certifiedSnapshot struct {
+	manifest
+	// certificate is the encoded certify.Attestation of the manifest.
+	certificate []byte
+	// position is known only once the content is.
+	Position ordering.Position
+}
+
+// verifySnapshotCertificate decodes and verifies an encoded certify.Attestation of a manifest.
+func verifySnapshotCertificate(network *protocol.Network, certificate []byte) (certifiedSnapshot, error) {
+	attestation, err := certify.DecodeAttestation(certificate)
+	if err != nil {
+		return certifiedSnapshot{}, err
+	}
+	if attestation.Subject != certify.SubjectSnapshot {
+		return certifiedSnapshot{}, fmt.Errorf("certificate subject is %s, expected %s", attestation.Subject, certify.SubjectSnapshot)
+	}
+	decoded, err := decodeManifest(attestation.Header)
+	return certifiedSnapshot{manifest: decoded, certificate: certificate}, errors.Join(err, attestation.VerifyQuorum(network))
+}

@@ -1,0 +1,103 @@
+package snapshot
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+
+	"kiwara.example/kiwara/internal/matcher/store"
+	"kiwara.example/kiwara/internal/platform/storage"
+	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/protocol/codec"
+)
+
+// StoredState is the newest state that a matcher's files hold.
+type StoredState struct {
+	*State
+	// stable is the newest intact stable snapshot, or zero.
+	stable       certifiedSnapshot
+	IsCheckpoint bool
+	// SkipErr describes the newer states that are unusable.
+	SkipErr error
+}
+
+// ReadStoredState restores the later of the checkpoint and the newest intact stable
+// snapshot, or else the genesis. It only reads files, and may run on any goroutine.
+func ReadStoredState(genesis *protocol.Genesis, network *protocol.Network, files *store.Snapshots) (*StoredState, error) {
+	stored := &StoredState{}
+	content, err := stored.readNewestStable(network, files)
+	if err != nil {
+		return nil, err
+	}
+	if checkpoint, err := files.ReadCheckpoint(); err != nil && !isUnreadable(err) {
+		return nil, err
+	} else if err == nil && readPosition(codec.NewDecoder(checkpoint)).State.CutBatch > stored.stable.batch {
+		if stored.State, err = restoreContent(genesis, network, checkpoint); err == nil {
+			stored.IsCheckpoint = true
+			return stored, nil
+		}
+		stored.SkipErr = errors.Join(stored.SkipErr, fmt.Errorf("checkpoint: %w", err))
+	}
+	if content == nil {
+		stored.State = NewGenesisState(genesis, network)
+		return stored, nil
+	}
+	stored.State, err = restoreContent(genesis, network, content)
+	return stored, err
+}
+
+// readNewestStable sets s.stable and returns its content, or nil if there is none.
+func (s *StoredState) readNewestStable(network *protocol.Network, files *store.Snapshots) ([]byte, error) {
+	batches, err := files.ListStable()
+	if err != nil {
+		return nil, err
+	}
+	for _, batch := range batches {
+		snapshot, content, err := readStableSnapshot(network, files, batch)
+		if isUnreadable(err) {
+			s.SkipErr = errors.Join(s.SkipErr, err)
+			continue
+		} else if err != nil {
+			return nil, err
+		}
+		s.stable, s.stable.Position = snapshot, readPosition(codec.NewDecoder(content))
+		return content, nil
+	}
+	return nil, nil
+}
+
+func isUnreadable(err error) bool {
+	return errors.Is(err, storage.ErrCorrupt) || errors.Is(err, fs.ErrNotExist)
+}
+
+func readStableSnapshot(network *protocol.Network, files *store.Snapshots, batch uint64) (snapshot certifiedSnapshot, content []byte, err error) {
+	content, certificate, err := files.ReadStable(batch)
+	if err == nil {
+		snapshot, err = verifySnapshotCertificate(network, certificate)
+	}
+	if err != nil {
+		return snapshot, nil, fmt.Errorf("snapshot of batch %d: %w", batch, err)
+	}
+	return snapshot, content, nil
+}
+
+// RestoreOldest returns the state of the oldest stable snapshot, verified against its certificate, or else the genesis.
+func RestoreOldest(genesis *protocol.Genesis, network *protocol.Network, files *store.Snapshots) (*State, error) {
+	batches, err := files.ListStable()
+	if err != nil {
+		return nil, err
+	}
+	if len(batches) == 0 {
+		return NewGenesisState(genesis, network), nil
+	}
+	snapshot, content, err := readStableSnapshot(network, files, slices.Min(batches))
+	if err != nil {
+		return nil, err
+	}
+	if !bytes.Equal(snapshot.encode(), newManifest(snapshot.batch, content).encode()) {
+		return nil, fmt.Errorf("the snapshot of batch %d does not match its certificate", snapshot.batch)
+	}
+	return restoreContent(genesis, network, content)
+}

@@ -1,0 +1,96 @@
+package verdict_test
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"kiwara.example/kiwara/internal/matcher/verdict"
+	"kiwara.example/kiwara/internal/platform/memory"
+	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/protocol/protocoltest"
+)
+
+// The benchmark's batch has 50,000 envelopes, of which 70% are from 40 traders.
+const (
+	benchmarkTraders, benchmarkMakers      = 40_000, 40
+	benchmarkChunks, benchmarkChunkEntries = 100, 500
+)
+
+var benchmarkNetwork = protocoltest.NewFixtureNetwork()
+
+type batchGenerator struct {
+	random *rand.Rand
+	key    protocol.PublicKey
+	nonces [benchmarkTraders]uint64
+}
+
+func newBatchGenerator() (*batchGenerator, *verdict.State) {
+	genesis := protocoltest.NewGenesis()
+	genesis.Traders = slices.Repeat(genesis.Traders[:1], benchmarkTraders)
+	return &batchGenerator{random: rand.New(rand.NewPCG(1, 1)), key: genesis.Traders[0].Key}, verdict.New(benchmarkNetwork, genesis)
+}
+
+func (g *batchGenerator) generateChunk(batch uint64) *verdict.CheckedChunk {
+	commits := &protocol.Chunk{ChunkHeader: protocol.ChunkHeader{Kind: protocol.ChunkCommit}}
+	for range benchmarkChunkEntries {
+		trader := protocol.TraderID(g.random.IntN(benchmarkTraders))
+		if g.random.IntN(10) < 7 {
+			trader %= benchmarkMakers
+		}
+		g.nonces[trader]++
+		opening := protocol.Reveal{Trader: trader, Nonce: g.nonces[trader]}
+		commits.Envelopes = append(commits.Envelopes, protocol.Envelope{
+			Trader: trader, Key: g.key, Nonce: opening.Nonce, ExpiryBatch: batch + 25, Commitment: opening.Commitment(benchmarkNetwork),
+		})
+	}
+	return verdict.AdoptSignatures(benchmarkNetwork, commits, nil)
+}
+
+func TestParallelDecisionOrdersEveryEnvelopeOnce(t *testing.T) {
+	generator, state := newBatchGenerator()
+	var commits []*verdict.CheckedChunk
+	for range 10 {
+		commit := generator.generateChunk(1)
+		commits = append(commits, commit)
+	}
+	cut := state.Decide(0, []verdict.GatewayChunks{{Chunks: commits[:7]}, {Chunks: commits[4:]}})
+	state.Commit()
+	envelopes := cut.Input.Envelopes
+	for trader, lastNonce := range generator.nonces {
+		for nonce := uint64(1); nonce <= lastNonce; nonce++ {
+			require.Equal(t, []any{protocol.TraderID(trader), nonce}, []any{envelopes[0].Trader, envelopes[0].Nonce})
+			envelopes = envelopes[1:]
+		}
+	}
+	require.Empty(t, envelopes)
+}
+
+func BenchmarkBatch(b *testing.B) {
+	memory.EnableHugePages()
+	generator, state := newBatchGenerator()
+	totals := map[string]time.Duration{}
+	measure := func(unit string, step func()) {
+		startedAt := time.Now()
+		step()
+		totals[unit] += time.Since(startedAt)
+	}
+	for batch := uint64(1); b.Loop(); batch++ {
+		gateways := make([]verdict.GatewayChunks, 4)
+		for i := range benchmarkChunks {
+			commit := generator.generateChunk(batch)
+			gateway := &gateways[i*len(gateways)/benchmarkChunks]
+			gateway.Chunks = append(gateway.Chunks, commit)
+		}
+		measure("admit-ms", func() { state.Decide(0, gateways) })
+		measure("commit-ms", state.Commit)
+		state.RecordResult(batch, nil)
+	}
+	b.ReportMetric(0, "ns/op")
+	for unit, total := range totals {
+		b.ReportMetric(total.Seconds()*1000/float64(b.N), unit)
+	}
+}

@@ -1,0 +1,83 @@
+package verdict
+
+import (
+	"slices"
+
+	"kiwara.example/kiwara/internal/crypto/signature"
+	"kiwara.example/kiwara/internal/platform/parallel"
+	"kiwara.example/kiwara/internal/protocol"
+)
+
+// maxVerifiedPartEnvelopes bounds the signatures that one goroutine verifies, so
+// that a large chunk just before a cut does not delay the acknowledgments.
+const maxVerifiedPartEnvelopes = 511
+
+// CheckedChunk is a chunk with the results of the work that depends on the
+// chunk alone, so that this work can be done on arrival. It is immutable.
+type CheckedChunk struct {
+	*protocol.Chunk
+	// Digests holds each envelope's ID, or each reveal's commitment.
+	Digests         []protocol.Hash
+	validSignatures []bool
+}
+
+// CheckChunk hashes and verifies the envelopes of a commit chunk, or hashes the
+// reveals of a reveal chunk. It does not verify the gateway's signature.
+// It is safe for concurrent use.
+func CheckChunk(network *protocol.Network, chunk *protocol.Chunk) *CheckedChunk {
+	checked := &CheckedChunk{Chunk: chunk, Digests: chunk.HashEntries(network)}
+	if chunk.Kind == protocol.ChunkReveal {
+		return checked
+	}
+	count := len(chunk.Envelopes)
+	checked.validSignatures = make([]bool, count)
+	partCount := count/maxVerifiedPartEnvelopes + 1
+	parallel.Run(partCount, parallel.CountWorkers(), func(part int) {
+		checked.verifyEnvelopes(part*count/partCount, (part+1)*count/partCount)
+	})
+	return checked
+}
+
+func (c *CheckedChunk) verifyEnvelopes(start, end int) {
+	items := make([]signature.Item, 0, end-start)
+	for i := start; i < end; i++ {
+		envelope := &c.Envelopes[i]
+		items = append(items, signature.Item{Key: envelope.Key, Digest: c.Digests[i], Signature: envelope.Signature})
+	}
+	copy(c.validSignatures[start:], signature.VerifyBatch(items))
+}
+
+// AdoptSignatures is CheckChunk for a commit chunk of which a trusted source has
+// already computed ListInvalidSignatures.
+func AdoptSignatures(network *protocol.Network, chunk *protocol.Chunk, invalidIndexes []uint16) *CheckedChunk {
+	checked := &CheckedChunk{Chunk: chunk, Digests: chunk.HashEntries(network), validSignatures: slices.Repeat([]bool{true}, len(chunk.Envelopes))}
+	for _, index := range invalidIndexes {
+		checked.validSignatures[index] = false
+	}
+	return checked
+}
+
+// ListInvalidSignatures returns the indexes of the envelopes whose signature is invalid.
+func (c *CheckedChunk) ListInvalidSignatures() (indexes []uint16) {
+	for index, isValid := range c.validSignatures {
+		if !isValid {
+			indexes = append(indexes, uint16(index))
+		}
+	}
+	return indexes
+}
+
+// GatewayChunks is what one cut includes from one gateway.
+type GatewayChunks struct {
+	// Head is the position of the gateway's chain after the cut.
+	Head protocol.ChainHead
+	// Chunks are the commit chunks before Head, in chain order.
+	Chunks []*CheckedChunk
+}
+
+func (g *GatewayChunks) countEnvelopes() (count int) {
+	for _, chunk := range g.Chunks {
+		count += len(chunk.Envelopes)
+	}
+	return count
+}

@@ -1,0 +1,7 @@
+package protocol
+
+// ComputeProvenSettledBatch returns the highest batch that must be settled, given that cutBatch
+// has been cut. A correct matcher reports a cut only within MaxUnsettledBatches of the watermark.
+func (n *Network) ComputeProvenSettledBatch(cutBatch uint64) uint64 {
+	return cutBatch - min(cutBatch, n.Parameters.MaxUnsettledBatches)
+}
