@@ -17,12 +17,13 @@ import (
 const maxScale = 10_000
 
 type benchCommand struct {
-	Workload  string  `required:"" xor:"mode" placeholder:"FILE" help:"The workload to run."`
-	JSON      bool    `help:"Print the report as JSON."`
-	Seed      *uint64 `placeholder:"N" help:"Replace the workload's seed."`
-	RateScale float64 `default:"1" placeholder:"X" help:"Multiply the rates of the phases."`
-	TimeScale float64 `default:"1" placeholder:"X" help:"Multiply durations and fault times."`
-	Profiles  string  `placeholder:"DIRECTORY" help:"Save a CPU profile of each role, from the end of the last phase."`
+	Workload   string              `required:"" xor:"mode" placeholder:"FILE" help:"The workload to run."`
+	JSON       bool                `help:"Print the report as JSON."`
+	Seed       *uint64             `placeholder:"N" help:"Replace the workload's seed."`
+	RateScale  float64             `default:"1" placeholder:"X" help:"Multiply the rates of the phases."`
+	TimeScale  float64             `default:"1" placeholder:"X" help:"Multiply durations and fault times."`
+	RevealMode protocol.RevealMode `default:"trader" placeholder:"trader|escrow" help:"Who opens the commitments. An existing cluster keeps its own mode."`
+	Profiles   string              `placeholder:"DIRECTORY" help:"Save a CPU profile of each role, from the end of the last phase."`
 
 	Gateways  int    `group:"Local cluster:" placeholder:"N" help:"Gateway processes. The default follows the rate and the connections."`
 	Ledgers   int    `group:"Local cluster:" placeholder:"N" help:"Ledger processes. The default is one per shard, or per CPU if there are fewer."`
@@ -72,7 +73,7 @@ func (c *benchCommand) readWorkload() (*workload.Workload, error) {
 	); err != nil {
 		return nil, err
 	}
-	if c.Seed != nil {
+	if load.RevealMode = c.RevealMode; c.Seed != nil {
 		load.Seed = *c.Seed
 	}
 	return load.Scale(c.RateScale, c.TimeScale), nil

@@ -67,7 +67,7 @@ func runAssignment(ctx context.Context, coordinator *link) error {
 	go func() { cancel(readCommands(coordinator, commands)) }()
 
 	memory.ReserveHeap(task.computeHeapBytes())
-	generator, err := loadgen.Connect(ctx, loadgen.Options{
+	generator, err := connectTraders(ctx, loadgen.Options{
 		Workload: task.Workload, Network: network, Index: task.Index, Count: task.Count, RecordHistory: true,
 	})
 	if err != nil {
@@ -83,6 +83,21 @@ func runAssignment(ctx context.Context, coordinator *link) error {
 	case <-commands:
 		return sendLoad(ctx, coordinator, generator, task, commands)
 	}
+}
+
+// loadSource is a *loadgen.Generator or a *loadgen.Disruptors.
+type loadSource interface {
+	Start(loadgen.Clock)
+	IsDrained() bool
+	TakeHistory() ([]byte, error)
+	Close()
+}
+
+func connectTraders(ctx context.Context, options loadgen.Options) (loadSource, error) {
+	if options.Index == options.Count {
+		return loadgen.ConnectDisruptors(ctx, options)
+	}
+	return loadgen.Connect(ctx, options)
 }
 
 func (a *assignment) computeHeapBytes() int64 {
@@ -107,7 +122,7 @@ func readCommands(coordinator *link, commands chan<- command) error {
 }
 
 // sendLoad runs generator and streams its history until the next command.
-func sendLoad(ctx context.Context, coordinator *link, generator *loadgen.Generator, task assignment, commands <-chan command) error {
+func sendLoad(ctx context.Context, coordinator *link, generator loadSource, task assignment, commands <-chan command) error {
 	clock := loadgen.Clock{Start: time.Now()}
 	generator.Start(clock)
 	profile := make(chan []byte, 1)
@@ -133,11 +148,14 @@ func sendLoad(ctx context.Context, coordinator *link, generator *loadgen.Generat
 }
 
 // sendUpdate adds the generator's state and history to message, and sends it.
-func sendUpdate(coordinator *link, generator *loadgen.Generator, message update) (err error) {
+func sendUpdate(coordinator *link, generator loadSource, message update) (err error) {
 	// IsDrained is read first, so that History is complete if it is set.
 	message.IsDrained, message.Usage = generator.IsDrained(), cluster.MeasureProcess(os.Getpid())
 	if message.History, err = generator.TakeHistory(); err != nil {
 		return err
+	}
+	if disruptors, isDisruptive := generator.(*loadgen.Disruptors); isDisruptive {
+		message.DisruptorEffects = disruptors.ListEffects()
 	}
 	return coordinator.Encode(message)
 }

@@ -4,6 +4,7 @@ import (
 	"encoding/gob"
 	"net"
 
+	"kiwara.example/kiwara/internal/lab/fault/disruptive"
 	"kiwara.example/kiwara/internal/lab/workload"
 	"kiwara.example/kiwara/internal/localnet/cluster"
 	"kiwara.example/kiwara/internal/protocol"
@@ -53,5 +54,7 @@ type update struct {
 	IsFinal   bool
 	// CPUProfile is in the final update, if the assignment asked for it.
 	CPUProfile []byte
-	Error      string
+	// DisruptorEffects is set by the process of the client faults, whose Index equals Count.
+	DisruptorEffects []disruptive.Effect
+	Error            string
 }

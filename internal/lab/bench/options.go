@@ -78,9 +78,10 @@ func (o *Options) validate() error {
 // and one gateway is no target.
 func (o *Options) buildClusterOptions() cluster.Options {
 	options, load := o.Cluster, o.Workload
-	options.Genesis, options.Profiling = workload.NewPopulation(load).BuildGenesis(), o.ProfileDirectory != ""
 	gatewayCount := max(countProcesses(load), countTargets(load, workload.TargetGateway)+1, minGatewayCount)
 	options.GatewayCount = cmp.Or(options.GatewayCount, min(gatewayCount, protocol.MaxGateways))
+	load.GatewayCount = options.GatewayCount
+	options.Genesis, options.Profiling = workload.NewPopulation(load).BuildGenesis(), o.ProfileDirectory != ""
 	parameters := options.Genesis.Parameters
 	ledgerCount := max(runtime.GOMAXPROCS(0), countTargets(load, workload.TargetLedger), parameters.ReplicaCount)
 	options.LedgerCount = cmp.Or(options.LedgerCount, min(ledgerCount, parameters.ShardCount))

@@ -63,12 +63,13 @@ func (p *generatorPool) spawnGenerators(ctx context.Context, executable, address
 // and reads their updates in the background until ctx is done.
 func (p *generatorPool) acceptGenerators(ctx context.Context, listener net.Listener, task assignment) error {
 	defer context.AfterFunc(ctx, func() { listener.Close() })()
-	p.segments, p.latest = make(chan sourcedSegment, segmentQueueLength), make([]*update, task.Count)
+	processCount := task.Count + countDisruptorProcesses(task.Workload)
+	p.segments, p.latest = make(chan sourcedSegment, segmentQueueLength), make([]*update, processCount)
 	var readers sync.WaitGroup
-	for index := range task.Count {
+	for index := range processCount {
 		connection, err := listener.Accept()
 		if err != nil {
-			return fmt.Errorf("%d of %d generators joined: %w", index, task.Count, errors.Join(context.Cause(ctx), err))
+			return fmt.Errorf("%d of %d generators joined: %w", index, processCount, errors.Join(context.Cause(ctx), err))
 		}
 		generator := newLink(connection)
 		context.AfterFunc(ctx, func() { generator.Close() })

@@ -113,6 +113,7 @@ func (r *run) attachCluster(ctx context.Context) (err error) {
 	if r.genesis, r.network, err = config.ReadGenesis(r.GenesisPath); err != nil {
 		return err
 	}
+	r.Workload.RevealMode = r.genesis.Parameters.RevealMode
 	if err := checkGenesis(r.genesis, r.Workload); err != nil {
 		return fmt.Errorf("%s: %w", r.GenesisPath, err)
 	}
@@ -130,7 +131,7 @@ func (r *run) connectGenerators(ctx context.Context) error {
 	r.Logger.Info("connecting the traders", "generators", r.GeneratorCount, "connections", r.Workload.Connections,
 		"gateways", len(r.network.Gateways), "ledgers", len(r.network.Ledgers), "coordinator", listener.Addr())
 	if r.ListenAddress == "" {
-		r.pool.spawnGenerators(ctx, r.Cluster.Executable, listener.Addr().String(), r.GeneratorCount)
+		r.pool.spawnGenerators(ctx, r.Cluster.Executable, listener.Addr().String(), r.GeneratorCount+countDisruptorProcesses(r.Workload))
 	}
 	if err := r.pool.acceptGenerators(ctx, listener, assignment{
 		Version: linkVersion, Workload: r.Workload, Network: r.network.NetworkFile,
@@ -140,14 +141,14 @@ func (r *run) connectGenerators(ctx context.Context) error {
 	}
 	r.analysis.checker, r.analysis.statistics = checker.New(r.genesis, r.network), newStatistics(r.Workload)
 	r.analysis.checker.HasLosslessLinks = r.cluster != nil
-	r.analysis.completeThrough = make([]uint64, r.GeneratorCount)
+	r.analysis.completeThrough = make([]uint64, len(r.pool.links))
 	return waitUntil(ctx, r.pool.isConnected)
 }
 
 func (r *run) measureLoad(ctx context.Context) (*Report, error) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(countCheckerThreads(r.Workload)))
 	// A node that a fault restarts would inherit the priority, and fault proxies run in this process.
-	if r.MayLowerPriority && len(r.Workload.Faults) == 0 {
+	if r.MayLowerPriority && len(r.Workload.ListNodeFaults()) == 0 {
 		lowerPriority()
 	}
 	r.clock = loadgen.Clock{Start: time.Now()}
@@ -228,7 +229,7 @@ func (r *run) stopGenerators(ctx context.Context) (time.Duration, error) {
 
 func (r *run) buildReport(samples []resourceSample, faults []FaultReport, stoppedAt time.Duration) *Report {
 	report := r.analysis.buildReport(stoppedAt)
-	report.Faults, report.Resources = faults, summarizeResources(samples[0], samples[len(samples)-1])
+	report.Faults, report.Resources = append(faults, r.reportClientFaults()...), summarizeResources(samples[0], samples[len(samples)-1])
 	report.UncheckedBatches = r.lastLoadedBatch - min(r.lastLoadedBatch, report.Checked.Batches)
 	for i := range report.Phases {
 		report.Phases[i].Resources = summarizeResources(samples[i], samples[i+1])

@@ -55,6 +55,21 @@ func TestRun(t *testing.T) {
 		requireStableFields(t, report)
 	})
 
+	t.Run("client faults occur and stay out of the figures", func(t *testing.T) {
+		options := newSmallOptions(t, executable, 4)
+		options.Cluster.GatewayCount = 1
+		for i, kind := range []workload.FaultKind{workload.FaultMassCancel, workload.FaultDust, workload.FaultRejectFlood} {
+			options.Workload.Faults = append(options.Workload.Faults, workload.Fault{
+				AtSeconds: float64(i), DurationSeconds: 0.5, Kind: kind, Target: workload.Target{Kind: workload.TargetClient},
+			})
+		}
+		report, err := Run(t.Context(), options)
+		require.NoError(t, err)
+		require.NoError(t, report.Err())
+		require.Len(t, report.Faults, len(options.Workload.Faults))
+		require.InEpsilon(t, 200, report.OfferedPerSecond, 0.2)
+	})
+
 	t.Run("another fault of the node is no evidence", func(t *testing.T) {
 		options := newSmallOptions(t, executable, 2)
 		running := clustertest.Start(t, options.buildClusterOptions())

@@ -79,6 +79,9 @@ func (s *statistics) updateViolationCount(totalCount int, checkedBatch uint64) {
 }
 
 func (s *statistics) addEnvelope(envelope *history.Envelope) (err error) {
+	if s.population.IsDisruptor(envelope.Trader) {
+		return nil
+	}
 	if s.operations, err = protocol.DecodeBody(s.operations[:0], envelope.Body); err != nil {
 		return err
 	}
@@ -117,7 +120,7 @@ func (s *statistics) countMissedCuts(envelope *history.Envelope) {
 }
 
 // countShares counts what was sent, and reports whether the operation is valid:
-// neither withheld, late nor invalid on purpose.
+// not invalid on purpose and, with trader reveals, neither withheld nor late.
 func (s *statistics) countShares(phase *tally, behavior history.Behavior, operation *protocol.Operation, at time.Duration) bool {
 	isOrder := operation.Kind == protocol.OperationPlaceOrder
 	isInvalid := behavior == history.BehaviorBadSignature || behavior == history.BehaviorBadReveal ||
@@ -129,7 +132,7 @@ func (s *statistics) countShares(phase *tally, behavior history.Behavior, operat
 	phase.countIf(counterLate, behavior == history.BehaviorLateReveal)
 	phase.countIf(counterDuplicated, behavior == history.BehaviorDuplicated)
 	phase.countIf(counterInvalid, isInvalid)
-	return !isInvalid && behavior != history.BehaviorWithheld && behavior != history.BehaviorLateReveal
+	return !isInvalid && (s.workload.RevealMode == protocol.RevealEscrow || !behavior.AffectsReveal())
 }
 
 // countOutcome counts what became of the operation at index in envelope.
@@ -187,6 +190,9 @@ func (s *statistics) addSettlement(settlement *history.Settlement) {
 	phase := s.phases[s.findPhase(settlement.ReceivedAt)]
 	for i := range settlement.Sections {
 		section := &settlement.Sections[i]
+		if section.Kind == protocol.SectionTrader && s.population.IsDisruptor(protocol.TraderID(section.ID)) {
+			continue
+		}
 		for s.records.Reset(section); s.records.Next(); {
 			switch record := &s.records.Record; record.Kind {
 			case protocol.RecordOrderOpened:

@@ -36,13 +36,14 @@ func (k FaultKind) IsByzantine() bool { return slices.Contains(byzantineKinds, k
 // TargetKind is the part of a Target before the colon.
 type TargetKind string
 
-// The target kinds. TargetLeader has no index.
+// The target kinds. TargetLeader and TargetClient have no index.
 const (
 	TargetMatcher TargetKind = "matcher"
 	TargetShard   TargetKind = "shard"
 	TargetLedger  TargetKind = "ledger"
 	TargetGateway TargetKind = "gateway"
 	TargetLeader  TargetKind = "leader"
+	TargetClient  TargetKind = "client"
 )
 
 // Target selects the nodes of a fault. Its text form is "matcher:3" or "leader".
@@ -52,7 +53,7 @@ type Target struct {
 }
 
 func (t Target) String() string {
-	if t.Kind == TargetLeader {
+	if t.Kind == TargetLeader || t.Kind == TargetClient {
 		return string(t.Kind)
 	}
 	return fmt.Sprintf("%s:%d", t.Kind, t.Index)
@@ -63,14 +64,14 @@ func (t Target) MarshalText() ([]byte, error) { return []byte(t.String()), nil }
 
 // UnmarshalText implements encoding.TextUnmarshaler.
 func (t *Target) UnmarshalText(text []byte) error {
-	if TargetKind(text) == TargetLeader {
-		*t = Target{Kind: TargetLeader}
+	if kind := TargetKind(text); kind == TargetLeader || kind == TargetClient {
+		*t = Target{Kind: kind}
 		return nil
 	}
 	kind, indexText, _ := strings.Cut(string(text), ":")
 	index, err := strconv.ParseUint(indexText, 10, 16)
 	if err != nil || !slices.Contains([]TargetKind{TargetMatcher, TargetShard, TargetLedger, TargetGateway}, TargetKind(kind)) {
-		return fmt.Errorf("target is %.64q, expected matcher:N, shard:N, ledger:N, gateway:N or leader", text)
+		return fmt.Errorf("target is %.64q, expected matcher:N, shard:N, ledger:N, gateway:N, leader or client", text)
 	}
 	*t = Target{TargetKind(kind), int(index)}
 	return nil
@@ -94,6 +95,10 @@ func (f Fault) validate(runSeconds float64) error {
 	switch {
 	case f.Target.Kind == "":
 		return errors.New("target is missing")
+	case f.Target.Kind == TargetClient:
+		if !slices.Contains(clientFaultKinds, f.Kind) {
+			return fmt.Errorf("kind is %.64q, expected one of %v for target client", f.Kind, clientFaultKinds)
+		}
 	case !f.Kind.IsByzantine() && !slices.Contains(nodeFaultKinds, f.Kind):
 		return fmt.Errorf("kind is %.64q, expected one of %v", f.Kind, slices.Concat(nodeFaultKinds, byzantineKinds))
 	case f.Kind.IsByzantine() && f.Target.Kind != TargetMatcher && f.Target.Kind != TargetLeader:

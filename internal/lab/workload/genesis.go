@@ -33,7 +33,7 @@ func (p *Population) BuildGenesis() *protocol.Genesis {
 		Assets:              []protocol.Asset{{Symbol: "USD", Decimals: 2, IssuerAccount: issuerAccount}},
 		Allocations:         p.buildAllocations(),
 	}
-	genesis.Parameters.TestNetwork = true
+	genesis.Parameters.TestNetwork, genesis.Parameters.RevealMode = true, p.workload.RevealMode
 	for instrument := range protocol.InstrumentID(p.workload.Instruments) {
 		symbol := formatSymbol(instrument)
 		genesis.Assets = append(genesis.Assets, protocol.Asset{Symbol: symbol, IssuerAccount: issuerAccount})
@@ -48,6 +48,7 @@ func (p *Population) BuildGenesis() *protocol.Genesis {
 			Key: DeriveTraderKey(trader).PublicKey(), AccountCount: uint32(accountCount),
 		})
 	}
+	p.addDisruptors(genesis)
 	return genesis
 }
 

@@ -31,7 +31,7 @@ const (
 
 // Population assigns a workload's accounts and holdings to its traders. It does
 // not depend on the seed. Traders are numbered from 0: market makers, brokers,
-// and last the operator, who issues the assets and receives the fees.
+// the operator, who issues the assets and receives the fees, and last any disruptors.
 //
 // A market maker's accounts hold every asset. The other accounts are divided
 // evenly among the brokers, and each holds QuoteAsset and one instrument.
@@ -86,8 +86,10 @@ func (p *Population) findFirstAccount(trader int) int {
 		return trader * p.makerAccountCount / w.MarketMakers
 	case trader < w.Traders:
 		return p.makerAccountCount + (trader-w.MarketMakers)*(w.Accounts-p.makerAccountCount)/p.brokerCount()
+	case trader == w.Traders:
+		return w.Accounts
 	default:
-		return w.Accounts + (trader-w.Traders)*operatorAccountCount
+		return w.Accounts + operatorAccountCount + (trader-w.Traders-1)*disruptorAccountCount
 	}
 }
 

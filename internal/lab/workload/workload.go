@@ -65,6 +65,11 @@ type Workload struct {
 
 	Phases []Phase `json:"phases"`
 	Faults []Fault `json:"faults"`
+
+	// The run supplies these, not the file.
+	RevealMode protocol.RevealMode `json:"-"`
+	// GatewayCount is the number of disruptors of each client fault.
+	GatewayCount int `json:"-"`
 }
 
 // New returns a workload with the default of every optional field.

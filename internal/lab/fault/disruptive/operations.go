@@ -1,0 +1,82 @@
+package disruptive
+
+import (
+	"context"
+	"math"
+
+	"kiwara.example/kiwara/client"
+	"kiwara.example/kiwara/internal/lab/workload"
+)
+
+// sendOperations sends count operations as fast as the SDK accepts them, with up to a batch's quota pending.
+func (c *Client) sendOperations(ctx context.Context, count int, build func(index int) client.Operation) {
+	quota := int64(c.Network.Parameters.TraderQuotaSlots)
+	for index := 0; index < count && ctx.Err() == nil; index++ {
+		operation := build(index)
+		waitUntil(ctx, func() bool {
+			if c.pendingCount.Add(1) <= quota && c.SDK.Enqueue(c.Trader, 0, operation) == nil {
+				return true
+			}
+			c.pendingCount.Add(-1)
+			return false
+		})
+	}
+}
+
+// buildOrder spreads bids over the trader's accounts and all instruments, 7% below the market.
+func (c *Client) buildOrder(index int) client.Order {
+	firstAccount, accountCount := c.Population.AccountRange(c.Trader)
+	return client.Order{
+		ClientOrderID: c.nextOrderID.Add(1), Account: firstAccount + client.AccountID(index%accountCount),
+		Instrument: client.InstrumentID(index % c.Workload.Instruments), Side: client.Buy, TimeInForce: client.GoodTillCancelled,
+		Price: c.Population.ReferencePriceTicks()*93/100 - int64(index%101), Quantity: 1,
+	}
+}
+
+func (c *Client) buildUnfundedOrder(index int) client.Operation {
+	order := c.buildOrder(index)
+	order.Quantity = workload.UnfundedLots
+	return client.NewPlaceOrder(order)
+}
+
+func (c *Client) restOrders(ctx context.Context) {
+	c.sendOperations(ctx, c.Network.Parameters.MaxOpenOrdersPerTrader, func(index int) client.Operation {
+		return client.NewPlaceOrder(c.buildOrder(index))
+	})
+}
+
+// cancelOrders closes all orders in one batch, and repeats the cancel until it has been applied.
+func (c *Client) cancelOrders(ctx context.Context) {
+	waitUntil(ctx, c.IsDrained)
+	for countBefore := c.settledCount.Load(); ctx.Err() == nil && c.settledCount.Load() == countBefore; {
+		c.sendOperations(ctx, 1, func(int) client.Operation { return client.NewCancelAll(client.OrderFilter{}) })
+		waitUntil(ctx, c.IsDrained)
+	}
+}
+
+// sendDust alternates between the trader's own accounts and everyone else's.
+func (c *Client) sendDust(ctx context.Context) {
+	source, accountCount := c.Population.AccountRange(c.Trader)
+	c.sendOperations(ctx, math.MaxInt, func(index int) client.Operation {
+		asset, round := workload.BaseAsset(client.InstrumentID(index/2%c.Workload.Instruments)), index/2/c.Workload.Instruments
+		destination := source + client.AccountID(1+round%(accountCount-1))
+		if index%2 == 1 {
+			destination = client.AccountID(c.Workload.Accounts - 1 - round%c.Workload.Accounts)
+		}
+		return client.NewTransfer(source, destination, asset, 1)
+	})
+}
+
+func (c *Client) floodRejections(ctx context.Context) {
+	key := client.GenerateKey().PublicKey()
+	c.sendOperations(ctx, math.MaxInt, func(index int) client.Operation {
+		switch index % 16 {
+		case 0:
+			return client.NewAddKey(key, true)
+		case 1:
+			return client.NewRevokeKey(key)
+		default:
+			return c.buildUnfundedOrder(index)
+		}
+	})
+}
