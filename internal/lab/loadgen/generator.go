@@ -21,6 +21,7 @@ import (
 	"kiwara.example/kiwara/internal/lab/history"
 	"kiwara.example/kiwara/internal/lab/workload"
 	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/trader/clientconn"
 )
 
 const (
@@ -78,6 +79,9 @@ func newGenerator(options Options) *Generator {
 // Connect opens and authenticates the connections of one part of a workload.
 func Connect(ctx context.Context, options Options) (*Generator, error) {
 	g := newGenerator(options)
+	if options.Workload.ClientRoundTripMS > 0 {
+		ctx = clientconn.WithInterceptor(ctx, g.delayFrames)
+	}
 	dials, dialContext := errgroup.WithContext(ctx)
 	dials.SetLimit(maxConcurrentDials)
 	for _, connection := range g.connections {

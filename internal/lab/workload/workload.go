@@ -61,6 +61,7 @@ type Workload struct {
 	// MaxOperationsPerEnvelope is 0 for the SDK's default.
 	MaxOperationsPerEnvelope int     `json:"max_operations_per_envelope"`
 	Connections              int     `json:"connections"`
+	ClientRoundTripMS        float64 `json:"client_round_trip_ms"`
 	ReadsPerSecond           float64 `json:"reads_per_s"`
 
 	Phases []Phase `json:"phases"`
@@ -137,6 +138,7 @@ func (w *Workload) Validate() error {
 		protocol.CheckRange("price_levels", w.PriceLevels, 1, maxPriceLevels),
 		protocol.CheckRange("max_operations_per_envelope", w.MaxOperationsPerEnvelope, 0, 1<<protocol.MaxSizeClass),
 		protocol.CheckRange("connections", w.Connections, 1, maxTraders),
+		protocol.CheckRange("client_round_trip_ms", w.ClientRoundTripMS, 0, 10_000),
 		protocol.CheckRange("reads_per_s", w.ReadsPerSecond, 0, 1_000_000),
 		protocol.CheckRange("the length of phases", len(w.Phases), 1, 1000),
 	}
@@ -192,6 +194,9 @@ func (w *Workload) MaxRate() (rate float64) {
 
 // LateRevealDelay returns LateRevealMS as a duration.
 func (w *Workload) LateRevealDelay() time.Duration { return convertSeconds(w.LateRevealMS / 1000) }
+
+// ClientRoundTrip returns ClientRoundTripMS as a duration.
+func (w *Workload) ClientRoundTrip() time.Duration { return convertSeconds(w.ClientRoundTripMS / 1000) }
 
 func convertSeconds(seconds float64) time.Duration {
 	return time.Duration(math.Round(seconds * float64(time.Second)))
