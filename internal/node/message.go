@@ -22,6 +22,11 @@ const (
 	// KindCutNoticeRequest asks a matcher to resend the notices that it retains,
 	// starting at the batch in the payload, a big-endian uint64.
 	KindCutNoticeRequest
+	// KindSubkeyRequests carries 1 to escrow.MaxSubkeyRequests concatenated
+	// escrow.SubkeyRequest values from a gateway to a matcher.
+	KindSubkeyRequests
+	// KindSubkeyResponses answers them with concatenated escrow.SubkeyResponse values.
+	KindSubkeyResponses
 )
 
 // Packages that own both ends of an exchange number their kinds from these.

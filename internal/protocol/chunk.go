@@ -53,11 +53,16 @@ type Chunk struct {
 	Encoded []byte
 }
 
-// NewCommitChunk signs a chunk of at most MaxChunkEnvelopes and retains envelopes.
+// NewCommitChunk signs a chunk of at most MaxChunkEnvelopes that must encode to at most
+// MaxChunkBytes, and retains envelopes.
 func NewCommitChunk(network *Network, key *signature.PrivateKey, header ChunkHeader, envelopes []Envelope) *Chunk {
 	header.Kind, header.Batch = ChunkCommit, 0
 	chunk := &Chunk{ChunkHeader: header, Envelopes: envelopes}
-	buffer := header.append(make([]byte, 0, ChunkOverheadBytes+len(envelopes)*EnvelopeBytes))
+	capacity := ChunkOverheadBytes
+	for i := range envelopes {
+		capacity += envelopes[i].EncodedBytes()
+	}
+	buffer := header.append(make([]byte, 0, capacity))
 	buffer = codec.AppendCount(buffer, len(envelopes))
 	for i := range envelopes {
 		buffer = envelopes[i].Append(buffer)
@@ -138,9 +143,9 @@ func DecodeChunk(network *Network, data []byte) (*Chunk, error) {
 func (c *Chunk) HashEntries(network *Network) []Hash {
 	digests := make([]Hash, len(c.Envelopes)+len(c.Reveals))
 	if len(c.Reveals) == 0 {
-		network.digestEach(DomainEnvelope, digests, func(buffer []byte, i int) []byte { return c.Envelopes[i].appendUnsigned(buffer) })
+		ComputeEnvelopeIDs(network, digests, func(i int) *Envelope { return &c.Envelopes[i] })
 	} else {
-		network.digestEach(DomainCommitment, digests, func(buffer []byte, i int) []byte {
+		network.DigestEach(DomainCommitment, digests, func(buffer []byte, i int) []byte {
 			return append(c.Reveals[i].appendPrefix(buffer), c.Reveals[i].Body...)
 		})
 	}

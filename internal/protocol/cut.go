@@ -17,18 +17,34 @@ type CutHeader struct {
 	// TimeMS is the batch time in Unix milliseconds.
 	TimeMS int64 `json:"time_ms"`
 	Root   Hash  `json:"root"`
+	// Epoch is the batch's escrow epoch, and 0 if its traders reveal.
+	Epoch uint32 `json:"epoch,omitempty"`
 }
+
+// escrowCutVersion replaces CutVersion in a header that has an epoch.
+const escrowCutVersion = 2
 
 // Append appends the canonical bytes of h.
 func (h *CutHeader) Append(buffer []byte) []byte {
-	buffer = binary.BigEndian.AppendUint64(append(buffer, CutVersion), h.Batch)
+	if h.Epoch == 0 {
+		return h.appendCommonFields(append(buffer, CutVersion))
+	}
+	return binary.BigEndian.AppendUint32(h.appendCommonFields(append(buffer, escrowCutVersion)), h.Epoch)
+}
+
+func (h *CutHeader) appendCommonFields(buffer []byte) []byte {
+	buffer = binary.BigEndian.AppendUint64(buffer, h.Batch)
 	return append(binary.BigEndian.AppendUint64(buffer, uint64(h.TimeMS)), h.Root[:]...)
 }
 
 // ReadCutHeader reads what CutHeader.Append wrote.
 func ReadCutHeader(decoder *codec.Decoder) CutHeader {
-	decoder.Version(CutVersion)
-	return CutHeader{Batch: decoder.Uint64(), TimeMS: int64(decoder.Uint64()), Root: decoder.Hash()}
+	version := decoder.VersionUpTo(escrowCutVersion)
+	header := CutHeader{Batch: decoder.Uint64(), TimeMS: int64(decoder.Uint64()), Root: decoder.Hash()}
+	if version == escrowCutVersion {
+		header.Epoch = ReadEpoch(decoder)
+	}
+	return header
 }
 
 // Digest returns the digest that matchers sign.
@@ -63,7 +79,7 @@ func CutLeaf(network *Network, envelopeID Hash, verdict Verdict) Hash {
 
 // ReplaceWithCutLeaves replaces each of envelopeIDs with its CutLeaf under the verdict at its index.
 func ReplaceWithCutLeaves(network *Network, envelopeIDs []Hash, verdicts []Verdict) {
-	network.digestEach(DomainCutLeaf, envelopeIDs, func(buffer []byte, i int) []byte { return appendCutLeaf(buffer, &envelopeIDs[i], verdicts[i]) })
+	network.DigestEach(DomainCutLeaf, envelopeIDs, func(buffer []byte, i int) []byte { return appendCutLeaf(buffer, &envelopeIDs[i], verdicts[i]) })
 }
 
 func appendCutLeaf(buffer []byte, envelopeID *Hash, verdict Verdict) []byte {

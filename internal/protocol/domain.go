@@ -26,25 +26,39 @@ const (
 	DomainAuthentication
 	DomainAmendment
 	DomainLiveAmendment
+	DomainEscrowKey
+	DomainEscrowDealing
+	DomainEscrowFetch
+	DomainEscrowSubkey
+	DomainEscrowRequest
+	DomainEscrowResponse
+	DomainEscrowKeyVector
 	domainCount
 )
 
 var domainNames = [domainCount]string{
-	DomainEnvelope:       "envelope",
-	DomainCommitment:     "commitment",
-	DomainChunk:          "chunk",
-	DomainReport:         "report",
-	DomainCutLeaf:        "cut-leaf",
-	DomainCutGateway:     "cut-gateway",
-	DomainCut:            "cut",
-	DomainInput:          "input",
-	DomainState:          "state",
-	DomainSlice:          "slice",
-	DomainResult:         "result",
-	DomainSnapshot:       "snapshot",
-	DomainAuthentication: "authentication",
-	DomainAmendment:      "amendment",
-	DomainLiveAmendment:  "live-amendment",
+	DomainEnvelope:        "envelope",
+	DomainCommitment:      "commitment",
+	DomainChunk:           "chunk",
+	DomainReport:          "report",
+	DomainCutLeaf:         "cut-leaf",
+	DomainCutGateway:      "cut-gateway",
+	DomainCut:             "cut",
+	DomainInput:           "input",
+	DomainState:           "state",
+	DomainSlice:           "slice",
+	DomainResult:          "result",
+	DomainSnapshot:        "snapshot",
+	DomainAuthentication:  "authentication",
+	DomainAmendment:       "amendment",
+	DomainEscrowKey:       "escrow-key",
+	DomainEscrowDealing:   "escrow-dealing",
+	DomainEscrowFetch:     "escrow-fetch",
+	DomainEscrowSubkey:    "escrow-subkey",
+	DomainEscrowRequest:   "escrow-request",
+	DomainEscrowResponse:  "escrow-response",
+	DomainEscrowKeyVector: "escrow-key-vector",
+	DomainLiveAmendment:   "live-amendment",
 }
 
 func (d Domain) String() string { return domainNames[d] }
@@ -70,7 +84,7 @@ func (n *Network) Digest(domain Domain, parts ...[]byte) (digest Hash) {
 	return digest
 }
 
-// digestEach sets each of digests to the Digest of the message at its index, as batchhash.Sum does.
-func (n *Network) digestEach(domain Domain, digests []Hash, appendMessage batchhash.AppendMessage) {
+// DigestEach sets each of digests to the Digest of the message at its index, as batchhash.Sum does.
+func (n *Network) DigestEach(domain Domain, digests []Hash, appendMessage batchhash.AppendMessage) {
 	batchhash.Sum(digests, func(buffer []byte, i int) []byte { return appendMessage(append(buffer, n.tags[domain][:]...), i) })
 }

@@ -1,10 +1,12 @@
 package protocol
 
 import (
+	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
 	"math/bits"
 
+	"kiwara.example/kiwara/internal/crypto/batchhash"
 	"kiwara.example/kiwara/internal/crypto/signature"
 	"kiwara.example/kiwara/internal/protocol/codec"
 )
@@ -13,10 +15,20 @@ import (
 const (
 	// MaxSizeClass bounds an envelope to 1,024 operations.
 	MaxSizeClass = 10
-	// EnvelopeBytes is the length of an encoded Envelope.
+	// EnvelopeBytes is the length of an encoded Envelope that is not escrowed, and the minimum.
 	EnvelopeBytes         = unsignedEnvelopeBytes + len(signature.Signature{})
 	unsignedEnvelopeBytes = 1 + 4 + len(PublicKey{}) + 8 + 8 + 1 + 1 + codec.HashBytes
+	// MaxEnvelopeBytes bounds Envelope.EncodedBytes.
+	MaxEnvelopeBytes = EnvelopeBytes + escrowFieldBytes + CiphertextOverheadBytes + MaxBodyBytes
+	// ShortSlotBytes is the SlotBytes of every body that fits it. Others have MaxBodyBytesPerSlot.
+	ShortSlotBytes = 32
+	// CiphertextOverheadBytes holds the salt, the body's version and the first padding byte.
+	CiphertextOverheadBytes = len(Salt{}) + 2
+	escrowFieldBytes        = 4 + 1
 )
+
+// escrowEnvelopeVersion replaces EnvelopeVersion in an escrowed envelope.
+const escrowEnvelopeVersion = 2
 
 // Envelope is a trader's signed commitment to a hidden body of operations.
 type Envelope struct {
@@ -31,6 +43,12 @@ type Envelope struct {
 	SizeClass uint8
 	// CancelOnly restricts the body to cancels, which are refused last under overload.
 	CancelOnly bool
+	// SlotBytes is the ciphertext's capacity per slot, and 0 unless e is escrowed.
+	SlotBytes uint8
+	// Epoch is the escrow epoch whose keys open Ciphertext. It is 0 if the trader reveals the body.
+	Epoch uint32
+	// Ciphertext is the encrypted salt and padded body of an escrowed envelope.
+	Ciphertext []byte
 	// Commitment is Reveal.Commitment of the hidden body.
 	Commitment Hash
 	// Signature is Key's signature of the envelope ID.
@@ -43,10 +61,41 @@ func SizeClassFor(operationCount int) uint8 { return uint8(bits.Len(uint(operati
 // Slots returns the number of operations that e is charged for.
 func (e *Envelope) Slots() int { return 1 << e.SizeClass }
 
+// IsEscrowed reports whether the matchers, not the trader, open e.
+func (e *Envelope) IsEscrowed() bool { return e.Epoch != 0 }
+
+// CiphertextBytes returns the length of Ciphertext that SizeClass and SlotBytes require.
+func (e *Envelope) CiphertextBytes() int {
+	return CiphertextOverheadBytes + int(e.SlotBytes)<<e.SizeClass
+}
+
+// EncodedBytes returns the number of bytes that Append appends.
+func (e *Envelope) EncodedBytes() int {
+	if !e.IsEscrowed() {
+		return EnvelopeBytes
+	}
+	return EnvelopeBytes + escrowFieldBytes + len(e.Ciphertext)
+}
+
 // ID returns the digest of every field of e but Signature.
 func (e *Envelope) ID(network *Network) Hash {
-	var buffer [unsignedEnvelopeBytes]byte
-	return network.Digest(DomainEnvelope, e.appendUnsigned(buffer[:0]))
+	var buffer [unsignedEnvelopeBytes + escrowFieldBytes + codec.HashBytes]byte
+	var ciphertextHash Hash
+	if e.IsEscrowed() {
+		ciphertextHash = sha256.Sum256(e.Ciphertext)
+	}
+	return network.Digest(DomainEnvelope, e.appendUnsigned(buffer[:0], ciphertextHash[:]))
+}
+
+// ComputeEnvelopeIDs sets each of ids to the ID of the envelope at its index, faster than Envelope.ID.
+func ComputeEnvelopeIDs(network *Network, ids []Hash, getEnvelope func(index int) *Envelope) {
+	for i := range ids {
+		if getEnvelope(i).IsEscrowed() {
+			batchhash.Sum(ids, func(buffer []byte, i int) []byte { return append(buffer, getEnvelope(i).Ciphertext...) })
+			break
+		}
+	}
+	network.DigestEach(DomainEnvelope, ids, func(buffer []byte, i int) []byte { return getEnvelope(i).appendUnsigned(buffer, ids[i][:]) })
 }
 
 // Sign sets Key and Signature, and returns the envelope ID.
@@ -57,8 +106,17 @@ func (e *Envelope) Sign(network *Network, key *signature.PrivateKey) Hash {
 	return id
 }
 
-func (e *Envelope) appendUnsigned(buffer []byte) []byte {
-	buffer = append(buffer, EnvelopeVersion)
+// appendUnsigned appends every field but Signature. An escrowed envelope ends with
+// ciphertextField: the ciphertext on the wire, and its hash in the ID's preimage.
+func (e *Envelope) appendUnsigned(buffer, ciphertextField []byte) []byte {
+	if !e.IsEscrowed() {
+		return e.appendCommonFields(append(buffer, EnvelopeVersion))
+	}
+	buffer = binary.BigEndian.AppendUint32(e.appendCommonFields(append(buffer, escrowEnvelopeVersion)), e.Epoch)
+	return append(append(buffer, e.SlotBytes), ciphertextField...)
+}
+
+func (e *Envelope) appendCommonFields(buffer []byte) []byte {
 	buffer = binary.BigEndian.AppendUint32(buffer, uint32(e.Trader))
 	buffer = append(buffer, e.Key[:]...)
 	buffer = binary.BigEndian.AppendUint64(buffer, e.Nonce)
@@ -67,14 +125,14 @@ func (e *Envelope) appendUnsigned(buffer []byte) []byte {
 	return append(buffer, e.Commitment[:]...)
 }
 
-// Append appends the EnvelopeBytes canonical bytes of e.
+// Append appends the canonical bytes of e.
 func (e *Envelope) Append(buffer []byte) []byte {
-	return append(e.appendUnsigned(buffer), e.Signature[:]...)
+	return append(e.appendUnsigned(buffer, e.Ciphertext), e.Signature[:]...)
 }
 
-// ReadEnvelope reads what Envelope.Append wrote.
+// ReadEnvelope reads what Envelope.Append wrote. Ciphertext aliases the input.
 func ReadEnvelope(decoder *codec.Decoder) (envelope Envelope) {
-	decoder.Version(EnvelopeVersion)
+	version := decoder.VersionUpTo(escrowEnvelopeVersion)
 	envelope.Trader = TraderID(decoder.Uint32())
 	decoder.Fill(envelope.Key[:])
 	envelope.Nonce = decoder.Uint64()
@@ -84,8 +142,24 @@ func ReadEnvelope(decoder *codec.Decoder) (envelope Envelope) {
 	}
 	envelope.CancelOnly = decoder.Bool()
 	envelope.Commitment = decoder.Hash()
+	if version == escrowEnvelopeVersion {
+		envelope.Epoch = ReadEpoch(decoder)
+		if envelope.SlotBytes = decoder.Uint8(); envelope.SlotBytes != ShortSlotBytes && envelope.SlotBytes != MaxBodyBytesPerSlot {
+			decoder.Failf("slot_bytes is %d, expected %d or %d", envelope.SlotBytes, ShortSlotBytes, MaxBodyBytesPerSlot)
+		}
+		envelope.Ciphertext = decoder.Raw(envelope.CiphertextBytes())
+	}
 	decoder.Fill(envelope.Signature[:])
 	return envelope
+}
+
+// ReadEpoch reads the number of an escrow epoch, a positive big-endian uint32.
+func ReadEpoch(decoder *codec.Decoder) uint32 {
+	epoch := decoder.Uint32()
+	if epoch == 0 {
+		decoder.Failf("epoch is 0, expected at least 1")
+	}
+	return epoch
 }
 
 // DecodeEnvelope decodes exactly one envelope.

@@ -30,6 +30,9 @@ const (
 	// VerdictExpiryTooFar: ExpiryBatch was more than MaxExpiryBatches ahead. A
 	// later copy may be admitted.
 	VerdictExpiryTooFar
+	// VerdictWrongEpoch: the batch did not admit the envelope's reveal mode or escrow
+	// epoch. A later copy is admitted if that changes before the envelope expires.
+	VerdictWrongEpoch
 )
 
 var verdictNames = [...]string{
@@ -40,6 +43,7 @@ var verdictNames = [...]string{
 	VerdictUnknownKey:   "unknown_key",
 	VerdictExpired:      "expired",
 	VerdictExpiryTooFar: "expiry_too_far",
+	VerdictWrongEpoch:   "wrong_epoch",
 }
 
 // IsValid reports whether c is a defined code.

@@ -73,6 +73,15 @@ func (d *Decoder) SkipByte(value uint8) bool {
 	return true
 }
 
+// VersionUpTo reads a one-byte format version and fails unless it is 1 to latest.
+func (d *Decoder) VersionUpTo(latest uint8) uint8 {
+	version := d.Uint8()
+	if version < 1 || version > latest {
+		d.Failf("format version is %d, expected 1 to %d", version, latest)
+	}
+	return version
+}
+
 // Uint8 reads one byte.
 func (d *Decoder) Uint8() uint8 {
 	if d.offset == len(d.data) {

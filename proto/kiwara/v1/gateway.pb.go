@@ -108,6 +108,8 @@ const (
 	Verdict_VERDICT_UNKNOWN_KEY    Verdict = 5
 	Verdict_VERDICT_EXPIRED        Verdict = 6
 	Verdict_VERDICT_EXPIRY_TOO_FAR Verdict = 7
+	// The batch did not admit the envelope's reveal mode or escrow epoch.
+	Verdict_VERDICT_WRONG_EPOCH Verdict = 8
 )
 
 // Enum value maps for Verdict.
@@ -121,6 +123,7 @@ var (
 		5: "VERDICT_UNKNOWN_KEY",
 		6: "VERDICT_EXPIRED",
 		7: "VERDICT_EXPIRY_TOO_FAR",
+		8: "VERDICT_WRONG_EPOCH",
 	}
 	Verdict_value = map[string]int32{
 		"VERDICT_UNSPECIFIED":    0,
@@ -131,6 +134,7 @@ var (
 		"VERDICT_UNKNOWN_KEY":    5,
 		"VERDICT_EXPIRED":        6,
 		"VERDICT_EXPIRY_TOO_FAR": 7,
+		"VERDICT_WRONG_EPOCH":    8,
 	}
 )
 
@@ -276,6 +280,7 @@ type ClientMessage struct {
 	//	*ClientMessage_GetOrderStatus
 	//	*ClientMessage_GetHistory
 	//	*ClientMessage_GetNetworkStatus
+	//	*ClientMessage_RequestSubkeys
 	Body          isClientMessage_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -458,6 +463,15 @@ func (x *ClientMessage) GetGetNetworkStatus() *GetNetworkStatus {
 	return nil
 }
 
+func (x *ClientMessage) GetRequestSubkeys() *RequestSubkeys {
+	if x != nil {
+		if x, ok := x.Body.(*ClientMessage_RequestSubkeys); ok {
+			return x.RequestSubkeys
+		}
+	}
+	return nil
+}
+
 type isClientMessage_Body interface {
 	isClientMessage_Body()
 }
@@ -518,6 +532,10 @@ type ClientMessage_GetNetworkStatus struct {
 	GetNetworkStatus *GetNetworkStatus `protobuf:"bytes,16,opt,name=get_network_status,json=getNetworkStatus,proto3,oneof"`
 }
 
+type ClientMessage_RequestSubkeys struct {
+	RequestSubkeys *RequestSubkeys `protobuf:"bytes,20,opt,name=request_subkeys,json=requestSubkeys,proto3,oneof"`
+}
+
 func (*ClientMessage_Authenticate) isClientMessage_Body() {}
 
 func (*ClientMessage_Submit) isClientMessage_Body() {}
@@ -546,6 +564,8 @@ func (*ClientMessage_GetHistory) isClientMessage_Body() {}
 
 func (*ClientMessage_GetNetworkStatus) isClientMessage_Body() {}
 
+func (*ClientMessage_RequestSubkeys) isClientMessage_Body() {}
+
 type ServerMessage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// 0 for Hello, Acknowledgments and Refusal.
@@ -568,6 +588,7 @@ type ServerMessage struct {
 	//	*ServerMessage_OrderStatus
 	//	*ServerMessage_History
 	//	*ServerMessage_NetworkStatus
+	//	*ServerMessage_SubkeyResponses
 	Body          isServerMessage_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -761,6 +782,15 @@ func (x *ServerMessage) GetNetworkStatus() *NetworkStatus {
 	return nil
 }
 
+func (x *ServerMessage) GetSubkeyResponses() *SubkeyResponses {
+	if x != nil {
+		if x, ok := x.Body.(*ServerMessage_SubkeyResponses); ok {
+			return x.SubkeyResponses
+		}
+	}
+	return nil
+}
+
 type isServerMessage_Body interface {
 	isServerMessage_Body()
 }
@@ -829,6 +859,10 @@ type ServerMessage_NetworkStatus struct {
 	NetworkStatus *NetworkStatus `protobuf:"bytes,17,opt,name=network_status,json=networkStatus,proto3,oneof"`
 }
 
+type ServerMessage_SubkeyResponses struct {
+	SubkeyResponses *SubkeyResponses `protobuf:"bytes,20,opt,name=subkey_responses,json=subkeyResponses,proto3,oneof"`
+}
+
 func (*ServerMessage_Error) isServerMessage_Body() {}
 
 func (*ServerMessage_Hello) isServerMessage_Body() {}
@@ -860,6 +894,8 @@ func (*ServerMessage_OrderStatus) isServerMessage_Body() {}
 func (*ServerMessage_History) isServerMessage_Body() {}
 
 func (*ServerMessage_NetworkStatus) isServerMessage_Body() {}
+
+func (*ServerMessage_SubkeyResponses) isServerMessage_Body() {}
 
 // Ends the request or stream that ServerMessage.request_id names.
 type Error struct {
@@ -1401,6 +1437,99 @@ func (x *Acknowledgments) GetProof() []byte {
 	return nil
 }
 
+// Asks every matcher for traders' escrow subkeys. A matcher may not answer, so
+// repeat a request until enough responses agree.
+type RequestSubkeys struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// At most 256 concatenated canonical subkey requests of authenticated traders.
+	Requests      []byte `protobuf:"bytes,1,opt,name=requests,proto3" json:"requests,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RequestSubkeys) Reset() {
+	*x = RequestSubkeys{}
+	mi := &file_kiwara_v1_gateway_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RequestSubkeys) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RequestSubkeys) ProtoMessage() {}
+
+func (x *RequestSubkeys) ProtoReflect() protoreflect.Message {
+	mi := &file_kiwara_v1_gateway_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RequestSubkeys.ProtoReflect.Descriptor instead.
+func (*RequestSubkeys) Descriptor() ([]byte, []int) {
+	return file_kiwara_v1_gateway_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *RequestSubkeys) GetRequests() []byte {
+	if x != nil {
+		return x.Requests
+	}
+	return nil
+}
+
+// Its request_id is 0: each response names its request's digest.
+type SubkeyResponses struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Concatenated canonical subkey responses.
+	Responses     []byte `protobuf:"bytes,1,opt,name=responses,proto3" json:"responses,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SubkeyResponses) Reset() {
+	*x = SubkeyResponses{}
+	mi := &file_kiwara_v1_gateway_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SubkeyResponses) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SubkeyResponses) ProtoMessage() {}
+
+func (x *SubkeyResponses) ProtoReflect() protoreflect.Message {
+	mi := &file_kiwara_v1_gateway_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SubkeyResponses.ProtoReflect.Descriptor instead.
+func (*SubkeyResponses) Descriptor() ([]byte, []int) {
+	return file_kiwara_v1_gateway_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *SubkeyResponses) GetResponses() []byte {
+	if x != nil {
+		return x.Responses
+	}
+	return nil
+}
+
 // Opens admitted envelopes, through any gateway. Send it only after verifying
 // their acknowledgment. The answer is the Outcome in the settled batch.
 type Reveal struct {
@@ -1415,7 +1544,7 @@ type Reveal struct {
 
 func (x *Reveal) Reset() {
 	*x = Reveal{}
-	mi := &file_kiwara_v1_gateway_proto_msgTypes[13]
+	mi := &file_kiwara_v1_gateway_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1427,7 +1556,7 @@ func (x *Reveal) String() string {
 func (*Reveal) ProtoMessage() {}
 
 func (x *Reveal) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_gateway_proto_msgTypes[13]
+	mi := &file_kiwara_v1_gateway_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1440,7 +1569,7 @@ func (x *Reveal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reveal.ProtoReflect.Descriptor instead.
 func (*Reveal) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_gateway_proto_rawDescGZIP(), []int{13}
+	return file_kiwara_v1_gateway_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Reveal) GetBatch() uint64 {
@@ -1481,7 +1610,7 @@ type Subscribe struct {
 
 func (x *Subscribe) Reset() {
 	*x = Subscribe{}
-	mi := &file_kiwara_v1_gateway_proto_msgTypes[14]
+	mi := &file_kiwara_v1_gateway_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1493,7 +1622,7 @@ func (x *Subscribe) String() string {
 func (*Subscribe) ProtoMessage() {}
 
 func (x *Subscribe) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_gateway_proto_msgTypes[14]
+	mi := &file_kiwara_v1_gateway_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1506,7 +1635,7 @@ func (x *Subscribe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Subscribe.ProtoReflect.Descriptor instead.
 func (*Subscribe) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_gateway_proto_rawDescGZIP(), []int{14}
+	return file_kiwara_v1_gateway_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Subscribe) GetAfterBatch() uint64 {
@@ -1562,7 +1691,7 @@ type Subscribed struct {
 
 func (x *Subscribed) Reset() {
 	*x = Subscribed{}
-	mi := &file_kiwara_v1_gateway_proto_msgTypes[15]
+	mi := &file_kiwara_v1_gateway_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1574,7 +1703,7 @@ func (x *Subscribed) String() string {
 func (*Subscribed) ProtoMessage() {}
 
 func (x *Subscribed) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_gateway_proto_msgTypes[15]
+	mi := &file_kiwara_v1_gateway_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1587,7 +1716,7 @@ func (x *Subscribed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Subscribed.ProtoReflect.Descriptor instead.
 func (*Subscribed) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_gateway_proto_rawDescGZIP(), []int{15}
+	return file_kiwara_v1_gateway_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Subscribed) GetAfterBatch() uint64 {
@@ -1606,7 +1735,7 @@ type Unsubscribe struct {
 
 func (x *Unsubscribe) Reset() {
 	*x = Unsubscribe{}
-	mi := &file_kiwara_v1_gateway_proto_msgTypes[16]
+	mi := &file_kiwara_v1_gateway_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1618,7 +1747,7 @@ func (x *Unsubscribe) String() string {
 func (*Unsubscribe) ProtoMessage() {}
 
 func (x *Unsubscribe) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_gateway_proto_msgTypes[16]
+	mi := &file_kiwara_v1_gateway_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1631,7 +1760,7 @@ func (x *Unsubscribe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unsubscribe.ProtoReflect.Descriptor instead.
 func (*Unsubscribe) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_gateway_proto_rawDescGZIP(), []int{16}
+	return file_kiwara_v1_gateway_proto_rawDescGZIP(), []int{18}
 }
 
 var File_kiwara_v1_gateway_proto protoreflect.FileDescriptor
@@ -1642,7 +1771,7 @@ const file_kiwara_v1_gateway_proto_rawDesc = "" +
 	"\vClientFrame\x124\n" +
 	"\bmessages\x18\x01 \x03(\v2\x18.kiwara.v1.ClientMessageR\bmessages\"C\n" +
 	"\vServerFrame\x124\n" +
-	"\bmessages\x18\x01 \x03(\v2\x18.kiwara.v1.ServerMessageR\bmessages\"\x92\a\n" +
+	"\bmessages\x18\x01 \x03(\v2\x18.kiwara.v1.ServerMessageR\bmessages\"\xd8\a\n" +
 	"\rClientMessage\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12\x1b\n" +
@@ -1665,8 +1794,9 @@ const file_kiwara_v1_gateway_proto_rawDesc = "" +
 	"\x10get_order_status\x18\x0e \x01(\v2\x19.kiwara.v1.GetOrderStatusH\x00R\x0egetOrderStatus\x128\n" +
 	"\vget_history\x18\x0f \x01(\v2\x15.kiwara.v1.GetHistoryH\x00R\n" +
 	"getHistory\x12K\n" +
-	"\x12get_network_status\x18\x10 \x01(\v2\x1b.kiwara.v1.GetNetworkStatusH\x00R\x10getNetworkStatusB\x06\n" +
-	"\x04body\"\x97\a\n" +
+	"\x12get_network_status\x18\x10 \x01(\v2\x1b.kiwara.v1.GetNetworkStatusH\x00R\x10getNetworkStatus\x12D\n" +
+	"\x0frequest_subkeys\x18\x14 \x01(\v2\x19.kiwara.v1.RequestSubkeysH\x00R\x0erequestSubkeysB\x06\n" +
+	"\x04body\"\xe0\a\n" +
 	"\rServerMessage\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12(\n" +
@@ -1689,7 +1819,8 @@ const file_kiwara_v1_gateway_proto_rawDesc = "" +
 	"openOrders\x12;\n" +
 	"\forder_status\x18\x0f \x01(\v2\x16.kiwara.v1.OrderStatusH\x00R\vorderStatus\x12.\n" +
 	"\ahistory\x18\x10 \x01(\v2\x12.kiwara.v1.HistoryH\x00R\ahistory\x12A\n" +
-	"\x0enetwork_status\x18\x11 \x01(\v2\x18.kiwara.v1.NetworkStatusH\x00R\rnetworkStatusB\x06\n" +
+	"\x0enetwork_status\x18\x11 \x01(\v2\x18.kiwara.v1.NetworkStatusH\x00R\rnetworkStatus\x12G\n" +
+	"\x10subkey_responses\x18\x14 \x01(\v2\x1a.kiwara.v1.SubkeyResponsesH\x00R\x0fsubkeyResponsesB\x06\n" +
 	"\x04body\"q\n" +
 	"\x05Error\x12(\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x14.kiwara.v1.ErrorCodeR\x04code\x12\x18\n" +
@@ -1727,7 +1858,11 @@ const file_kiwara_v1_gateway_proto_rawDesc = "" +
 	"\fenvelope_ids\x18\x03 \x01(\fR\venvelopeIds\x12.\n" +
 	"\bverdicts\x18\x04 \x03(\x0e2\x12.kiwara.v1.VerdictR\bverdicts\x12'\n" +
 	"\x0fverdict_batches\x18\x05 \x03(\x04R\x0everdictBatches\x12\x14\n" +
-	"\x05proof\x18\x06 \x01(\fR\x05proof\"8\n" +
+	"\x05proof\x18\x06 \x01(\fR\x05proof\",\n" +
+	"\x0eRequestSubkeys\x12\x1a\n" +
+	"\brequests\x18\x01 \x01(\fR\brequests\"/\n" +
+	"\x0fSubkeyResponses\x12\x1c\n" +
+	"\tresponses\x18\x01 \x01(\fR\tresponses\"8\n" +
 	"\x06Reveal\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\x04R\x05batch\x12\x18\n" +
 	"\areveals\x18\x02 \x01(\fR\areveals\"\xd6\x01\n" +
@@ -1755,7 +1890,7 @@ const file_kiwara_v1_gateway_proto_rawDesc = "" +
 	"\x15ERROR_CODE_OVERLOADED\x10\x05\x12\x1a\n" +
 	"\x16ERROR_CODE_UNAVAILABLE\x10\x06\x12\x1c\n" +
 	"\x18ERROR_CODE_BAD_SIGNATURE\x10\a\x12\x17\n" +
-	"\x13ERROR_CODE_INTERNAL\x10\b*\xcf\x01\n" +
+	"\x13ERROR_CODE_INTERNAL\x10\b*\xe8\x01\n" +
 	"\aVerdict\x12\x17\n" +
 	"\x13VERDICT_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10VERDICT_ADMITTED\x10\x01\x12\x16\n" +
@@ -1764,7 +1899,8 @@ const file_kiwara_v1_gateway_proto_rawDesc = "" +
 	"\x15VERDICT_BAD_SIGNATURE\x10\x04\x12\x17\n" +
 	"\x13VERDICT_UNKNOWN_KEY\x10\x05\x12\x13\n" +
 	"\x0fVERDICT_EXPIRED\x10\x06\x12\x1a\n" +
-	"\x16VERDICT_EXPIRY_TOO_FAR\x10\aB0Z.kiwara.example/kiwara/proto/kiwara/v1;kiwarav1b\x06proto3"
+	"\x16VERDICT_EXPIRY_TOO_FAR\x10\a\x12\x17\n" +
+	"\x13VERDICT_WRONG_EPOCH\x10\bB0Z.kiwara.example/kiwara/proto/kiwara/v1;kiwarav1b\x06proto3"
 
 var (
 	file_kiwara_v1_gateway_proto_rawDescOnce sync.Once
@@ -1779,7 +1915,7 @@ func file_kiwara_v1_gateway_proto_rawDescGZIP() []byte {
 }
 
 var file_kiwara_v1_gateway_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_kiwara_v1_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_kiwara_v1_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_kiwara_v1_gateway_proto_goTypes = []any{
 	(ErrorCode)(0),            // 0: kiwara.v1.ErrorCode
 	(Verdict)(0),              // 1: kiwara.v1.Verdict
@@ -1796,75 +1932,79 @@ var file_kiwara_v1_gateway_proto_goTypes = []any{
 	(*Submit)(nil),            // 12: kiwara.v1.Submit
 	(*Refusal)(nil),           // 13: kiwara.v1.Refusal
 	(*Acknowledgments)(nil),   // 14: kiwara.v1.Acknowledgments
-	(*Reveal)(nil),            // 15: kiwara.v1.Reveal
-	(*Subscribe)(nil),         // 16: kiwara.v1.Subscribe
-	(*Subscribed)(nil),        // 17: kiwara.v1.Subscribed
-	(*Unsubscribe)(nil),       // 18: kiwara.v1.Unsubscribe
-	(*GetProgress)(nil),       // 19: kiwara.v1.GetProgress
-	(*GetCatalog)(nil),        // 20: kiwara.v1.GetCatalog
-	(*GetMarket)(nil),         // 21: kiwara.v1.GetMarket
-	(*GetTrader)(nil),         // 22: kiwara.v1.GetTrader
-	(*GetBalances)(nil),       // 23: kiwara.v1.GetBalances
-	(*GetOpenOrders)(nil),     // 24: kiwara.v1.GetOpenOrders
-	(*GetOrderStatus)(nil),    // 25: kiwara.v1.GetOrderStatus
-	(*GetHistory)(nil),        // 26: kiwara.v1.GetHistory
-	(*GetNetworkStatus)(nil),  // 27: kiwara.v1.GetNetworkStatus
-	(*SettledBatch)(nil),      // 28: kiwara.v1.SettledBatch
-	(*Progress)(nil),          // 29: kiwara.v1.Progress
-	(*Catalog)(nil),           // 30: kiwara.v1.Catalog
-	(*Market)(nil),            // 31: kiwara.v1.Market
-	(*Trader)(nil),            // 32: kiwara.v1.Trader
-	(*Balances)(nil),          // 33: kiwara.v1.Balances
-	(*OpenOrders)(nil),        // 34: kiwara.v1.OpenOrders
-	(*OrderStatus)(nil),       // 35: kiwara.v1.OrderStatus
-	(*History)(nil),           // 36: kiwara.v1.History
-	(*NetworkStatus)(nil),     // 37: kiwara.v1.NetworkStatus
+	(*RequestSubkeys)(nil),    // 15: kiwara.v1.RequestSubkeys
+	(*SubkeyResponses)(nil),   // 16: kiwara.v1.SubkeyResponses
+	(*Reveal)(nil),            // 17: kiwara.v1.Reveal
+	(*Subscribe)(nil),         // 18: kiwara.v1.Subscribe
+	(*Subscribed)(nil),        // 19: kiwara.v1.Subscribed
+	(*Unsubscribe)(nil),       // 20: kiwara.v1.Unsubscribe
+	(*GetProgress)(nil),       // 21: kiwara.v1.GetProgress
+	(*GetCatalog)(nil),        // 22: kiwara.v1.GetCatalog
+	(*GetMarket)(nil),         // 23: kiwara.v1.GetMarket
+	(*GetTrader)(nil),         // 24: kiwara.v1.GetTrader
+	(*GetBalances)(nil),       // 25: kiwara.v1.GetBalances
+	(*GetOpenOrders)(nil),     // 26: kiwara.v1.GetOpenOrders
+	(*GetOrderStatus)(nil),    // 27: kiwara.v1.GetOrderStatus
+	(*GetHistory)(nil),        // 28: kiwara.v1.GetHistory
+	(*GetNetworkStatus)(nil),  // 29: kiwara.v1.GetNetworkStatus
+	(*SettledBatch)(nil),      // 30: kiwara.v1.SettledBatch
+	(*Progress)(nil),          // 31: kiwara.v1.Progress
+	(*Catalog)(nil),           // 32: kiwara.v1.Catalog
+	(*Market)(nil),            // 33: kiwara.v1.Market
+	(*Trader)(nil),            // 34: kiwara.v1.Trader
+	(*Balances)(nil),          // 35: kiwara.v1.Balances
+	(*OpenOrders)(nil),        // 36: kiwara.v1.OpenOrders
+	(*OrderStatus)(nil),       // 37: kiwara.v1.OrderStatus
+	(*History)(nil),           // 38: kiwara.v1.History
+	(*NetworkStatus)(nil),     // 39: kiwara.v1.NetworkStatus
 }
 var file_kiwara_v1_gateway_proto_depIdxs = []int32{
 	4,  // 0: kiwara.v1.ClientFrame.messages:type_name -> kiwara.v1.ClientMessage
 	5,  // 1: kiwara.v1.ServerFrame.messages:type_name -> kiwara.v1.ServerMessage
 	8,  // 2: kiwara.v1.ClientMessage.authenticate:type_name -> kiwara.v1.Authenticate
 	12, // 3: kiwara.v1.ClientMessage.submit:type_name -> kiwara.v1.Submit
-	15, // 4: kiwara.v1.ClientMessage.reveal:type_name -> kiwara.v1.Reveal
-	16, // 5: kiwara.v1.ClientMessage.subscribe:type_name -> kiwara.v1.Subscribe
-	18, // 6: kiwara.v1.ClientMessage.unsubscribe:type_name -> kiwara.v1.Unsubscribe
-	19, // 7: kiwara.v1.ClientMessage.get_progress:type_name -> kiwara.v1.GetProgress
-	20, // 8: kiwara.v1.ClientMessage.get_catalog:type_name -> kiwara.v1.GetCatalog
-	21, // 9: kiwara.v1.ClientMessage.get_market:type_name -> kiwara.v1.GetMarket
-	22, // 10: kiwara.v1.ClientMessage.get_trader:type_name -> kiwara.v1.GetTrader
-	23, // 11: kiwara.v1.ClientMessage.get_balances:type_name -> kiwara.v1.GetBalances
-	24, // 12: kiwara.v1.ClientMessage.get_open_orders:type_name -> kiwara.v1.GetOpenOrders
-	25, // 13: kiwara.v1.ClientMessage.get_order_status:type_name -> kiwara.v1.GetOrderStatus
-	26, // 14: kiwara.v1.ClientMessage.get_history:type_name -> kiwara.v1.GetHistory
-	27, // 15: kiwara.v1.ClientMessage.get_network_status:type_name -> kiwara.v1.GetNetworkStatus
-	6,  // 16: kiwara.v1.ServerMessage.error:type_name -> kiwara.v1.Error
-	7,  // 17: kiwara.v1.ServerMessage.hello:type_name -> kiwara.v1.Hello
-	10, // 18: kiwara.v1.ServerMessage.authenticated:type_name -> kiwara.v1.Authenticated
-	14, // 19: kiwara.v1.ServerMessage.acknowledgments:type_name -> kiwara.v1.Acknowledgments
-	13, // 20: kiwara.v1.ServerMessage.refusal:type_name -> kiwara.v1.Refusal
-	17, // 21: kiwara.v1.ServerMessage.subscribed:type_name -> kiwara.v1.Subscribed
-	28, // 22: kiwara.v1.ServerMessage.settled_batch:type_name -> kiwara.v1.SettledBatch
-	29, // 23: kiwara.v1.ServerMessage.progress:type_name -> kiwara.v1.Progress
-	30, // 24: kiwara.v1.ServerMessage.catalog:type_name -> kiwara.v1.Catalog
-	31, // 25: kiwara.v1.ServerMessage.market:type_name -> kiwara.v1.Market
-	32, // 26: kiwara.v1.ServerMessage.trader:type_name -> kiwara.v1.Trader
-	33, // 27: kiwara.v1.ServerMessage.balances:type_name -> kiwara.v1.Balances
-	34, // 28: kiwara.v1.ServerMessage.open_orders:type_name -> kiwara.v1.OpenOrders
-	35, // 29: kiwara.v1.ServerMessage.order_status:type_name -> kiwara.v1.OrderStatus
-	36, // 30: kiwara.v1.ServerMessage.history:type_name -> kiwara.v1.History
-	37, // 31: kiwara.v1.ServerMessage.network_status:type_name -> kiwara.v1.NetworkStatus
-	0,  // 32: kiwara.v1.Error.code:type_name -> kiwara.v1.ErrorCode
-	29, // 33: kiwara.v1.Hello.progress:type_name -> kiwara.v1.Progress
-	9,  // 34: kiwara.v1.Authenticate.credentials:type_name -> kiwara.v1.Credential
-	11, // 35: kiwara.v1.Authenticated.failures:type_name -> kiwara.v1.CredentialFailure
-	6,  // 36: kiwara.v1.CredentialFailure.error:type_name -> kiwara.v1.Error
-	6,  // 37: kiwara.v1.Refusal.error:type_name -> kiwara.v1.Error
-	1,  // 38: kiwara.v1.Acknowledgments.verdicts:type_name -> kiwara.v1.Verdict
-	39, // [39:39] is the sub-list for method output_type
-	39, // [39:39] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	17, // 4: kiwara.v1.ClientMessage.reveal:type_name -> kiwara.v1.Reveal
+	18, // 5: kiwara.v1.ClientMessage.subscribe:type_name -> kiwara.v1.Subscribe
+	20, // 6: kiwara.v1.ClientMessage.unsubscribe:type_name -> kiwara.v1.Unsubscribe
+	21, // 7: kiwara.v1.ClientMessage.get_progress:type_name -> kiwara.v1.GetProgress
+	22, // 8: kiwara.v1.ClientMessage.get_catalog:type_name -> kiwara.v1.GetCatalog
+	23, // 9: kiwara.v1.ClientMessage.get_market:type_name -> kiwara.v1.GetMarket
+	24, // 10: kiwara.v1.ClientMessage.get_trader:type_name -> kiwara.v1.GetTrader
+	25, // 11: kiwara.v1.ClientMessage.get_balances:type_name -> kiwara.v1.GetBalances
+	26, // 12: kiwara.v1.ClientMessage.get_open_orders:type_name -> kiwara.v1.GetOpenOrders
+	27, // 13: kiwara.v1.ClientMessage.get_order_status:type_name -> kiwara.v1.GetOrderStatus
+	28, // 14: kiwara.v1.ClientMessage.get_history:type_name -> kiwara.v1.GetHistory
+	29, // 15: kiwara.v1.ClientMessage.get_network_status:type_name -> kiwara.v1.GetNetworkStatus
+	15, // 16: kiwara.v1.ClientMessage.request_subkeys:type_name -> kiwara.v1.RequestSubkeys
+	6,  // 17: kiwara.v1.ServerMessage.error:type_name -> kiwara.v1.Error
+	7,  // 18: kiwara.v1.ServerMessage.hello:type_name -> kiwara.v1.Hello
+	10, // 19: kiwara.v1.ServerMessage.authenticated:type_name -> kiwara.v1.Authenticated
+	14, // 20: kiwara.v1.ServerMessage.acknowledgments:type_name -> kiwara.v1.Acknowledgments
+	13, // 21: kiwara.v1.ServerMessage.refusal:type_name -> kiwara.v1.Refusal
+	19, // 22: kiwara.v1.ServerMessage.subscribed:type_name -> kiwara.v1.Subscribed
+	30, // 23: kiwara.v1.ServerMessage.settled_batch:type_name -> kiwara.v1.SettledBatch
+	31, // 24: kiwara.v1.ServerMessage.progress:type_name -> kiwara.v1.Progress
+	32, // 25: kiwara.v1.ServerMessage.catalog:type_name -> kiwara.v1.Catalog
+	33, // 26: kiwara.v1.ServerMessage.market:type_name -> kiwara.v1.Market
+	34, // 27: kiwara.v1.ServerMessage.trader:type_name -> kiwara.v1.Trader
+	35, // 28: kiwara.v1.ServerMessage.balances:type_name -> kiwara.v1.Balances
+	36, // 29: kiwara.v1.ServerMessage.open_orders:type_name -> kiwara.v1.OpenOrders
+	37, // 30: kiwara.v1.ServerMessage.order_status:type_name -> kiwara.v1.OrderStatus
+	38, // 31: kiwara.v1.ServerMessage.history:type_name -> kiwara.v1.History
+	39, // 32: kiwara.v1.ServerMessage.network_status:type_name -> kiwara.v1.NetworkStatus
+	16, // 33: kiwara.v1.ServerMessage.subkey_responses:type_name -> kiwara.v1.SubkeyResponses
+	0,  // 34: kiwara.v1.Error.code:type_name -> kiwara.v1.ErrorCode
+	31, // 35: kiwara.v1.Hello.progress:type_name -> kiwara.v1.Progress
+	9,  // 36: kiwara.v1.Authenticate.credentials:type_name -> kiwara.v1.Credential
+	11, // 37: kiwara.v1.Authenticated.failures:type_name -> kiwara.v1.CredentialFailure
+	6,  // 38: kiwara.v1.CredentialFailure.error:type_name -> kiwara.v1.Error
+	6,  // 39: kiwara.v1.Refusal.error:type_name -> kiwara.v1.Error
+	1,  // 40: kiwara.v1.Acknowledgments.verdicts:type_name -> kiwara.v1.Verdict
+	41, // [41:41] is the sub-list for method output_type
+	41, // [41:41] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_kiwara_v1_gateway_proto_init() }
@@ -1889,6 +2029,7 @@ func file_kiwara_v1_gateway_proto_init() {
 		(*ClientMessage_GetOrderStatus)(nil),
 		(*ClientMessage_GetHistory)(nil),
 		(*ClientMessage_GetNetworkStatus)(nil),
+		(*ClientMessage_RequestSubkeys)(nil),
 	}
 	file_kiwara_v1_gateway_proto_msgTypes[3].OneofWrappers = []any{
 		(*ServerMessage_Error)(nil),
@@ -1907,15 +2048,16 @@ func file_kiwara_v1_gateway_proto_init() {
 		(*ServerMessage_OrderStatus)(nil),
 		(*ServerMessage_History)(nil),
 		(*ServerMessage_NetworkStatus)(nil),
+		(*ServerMessage_SubkeyResponses)(nil),
 	}
-	file_kiwara_v1_gateway_proto_msgTypes[14].OneofWrappers = []any{}
+	file_kiwara_v1_gateway_proto_msgTypes[16].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_kiwara_v1_gateway_proto_rawDesc), len(file_kiwara_v1_gateway_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   17,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,49 @@
+package escrow
+
+import "bytes"
+
+// combineBlockBytes is the part of the vectors that is checked at once. It fits the L1 cache, and
+// bounds the work that follows the first mismatch.
+const combineBlockBytes = 2048
+
+// Combine reports whether the share vectors of 2f + 1 distinct matchers lie on polynomials of
+// degree f, and if so leaves their values at 0 in keys. It stops at the first mismatch. Each
+// vector has the length of keys. Keys are correct only if the whole vectors are consistent, so a
+// caller that combines ranges separately must use the same matchers for all of them.
+func Combine(matchers []int, vectors []Vector, keys Vector) bool {
+	basisCount := len(matchers)/2 + 1
+	var basis Set
+	for _, matcher := range matchers[:basisCount] {
+		basis |= 1 << matcher
+	}
+	computeWeights := func(x byte) (weights []byte) {
+		for _, matcher := range matchers[:basisCount] {
+			weights = append(weights, evaluateBasis(basis&^(1<<matcher), getPoint(matcher), x))
+		}
+		return weights
+	}
+	keyWeights, checkWeights := computeWeights(0), [][]byte{}
+	for _, matcher := range matchers[basisCount:] {
+		checkWeights = append(checkWeights, computeWeights(getPoint(matcher)))
+	}
+	var buffer [combineBlockBytes]byte
+	for start := 0; start < len(keys); start += combineBlockBytes {
+		end := min(start+combineBlockBytes, len(keys))
+		for i, weights := range checkWeights {
+			expected := buffer[:end-start]
+			if sumWeighted(expected, vectors, start, weights); !bytes.Equal(expected, vectors[basisCount+i][start:end]) {
+				return false
+			}
+		}
+		sumWeighted(keys[start:end], vectors, start, keyWeights)
+	}
+	return true
+}
+
+// sumWeighted sets sum to the sum of weights[i] * vectors[i][offset:].
+func sumWeighted(sum []byte, vectors []Vector, offset int, weights []byte) {
+	clear(sum)
+	for i, weight := range weights {
+		addProduct(sum, vectors[i][offset:offset+len(sum)], weight)
+	}
+}
