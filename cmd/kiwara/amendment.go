@@ -5,9 +5,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"time"
 
 	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/node/admin"
 	"kiwara.example/kiwara/internal/node/config"
 	"kiwara.example/kiwara/internal/platform/jsonfile"
 	"kiwara.example/kiwara/internal/platform/keyfile"
@@ -15,66 +15,81 @@ import (
 )
 
 type amendmentCommand struct {
-	Propose amendmentProposeCommand `cmd:"" help:"Write an unsigned amendment that replaces a node's key or address, or adds a gateway."`
+	Propose amendmentProposeCommand `cmd:"" help:"Write an unsigned amendment that changes parameters, the rules version, the reveal mode or a node."`
 	Sign    amendmentSignCommand    `cmd:"" help:"Add a matcher operator's signature to an amendment."`
-	Apply   amendmentApplyCommand   `cmd:"" help:"Verify an amendment's quorum and update the network file that clients load."`
+	Submit  amendmentSubmitCommand  `cmd:"" help:"Hand a signed live amendment to the running network."`
+	List    amendmentListCommand    `cmd:"" help:"Show a running network's rules version, reveal mode and live amendments."`
+	Apply   amendmentApplyCommand   `cmd:"" help:"Verify the quorum of an amendment that changes a node, and update the network file that clients load."`
 }
 
 type amendmentFlags struct {
 	File    string `arg:"" help:"The amendment file."`
-	Network string `required:"" placeholder:"FILE" help:"The network file, with every earlier amendment applied."`
+	Network string `required:"" placeholder:"FILE" help:"The network file, with every earlier change of a node applied."`
 }
 
-func (f *amendmentFlags) readFiles() (*protocol.Network, *protocol.Amendment, error) {
+func (f *amendmentFlags) readFiles() (*protocol.Network, config.AmendmentFile, error) {
 	network, networkErr := config.ReadNetwork(f.Network)
-	amendment, amendmentErr := config.ReadAmendment(f.File)
-	return network, amendment, errors.Join(networkErr, amendmentErr)
+	file, amendmentErr := config.ReadAmendment(f.File)
+	return network, file, errors.Join(networkErr, amendmentErr)
 }
 
-func (f *amendmentFlags) writeAmendment(network *protocol.Network, amendment *protocol.Amendment) error {
-	if err := jsonfile.Write(f.File, amendment); err != nil {
+func (f *amendmentFlags) writeAmendment(network *protocol.Network, file config.AmendmentFile) error {
+	write := func(amendment any, description string, signatures protocol.Signatures) error {
+		if err := jsonfile.Write(f.File, amendment); err != nil {
+			return err
+		}
+		_, err := fmt.Printf("%s\nSignatures: %d of the required %d.\n", description, len(signatures), network.Quorum())
 		return err
 	}
-	member := amendment.Member
-	_, err := fmt.Printf("Amendment %d: from batch %d, %s is %q at %s with key %s.\nSignatures: %d of the required %d.\n",
-		amendment.Sequence, amendment.EffectiveBatch, amendment.Node, member.Name, cmp.Or(member.Address, member.ClientAddress),
-		member.Key, len(amendment.Signatures), network.Quorum())
-	return err
+	if file.Live != nil {
+		return write(file.Live, describeLiveAmendment(file.Live), file.Live.Signatures)
+	}
+	amendment, member := file.Node, file.Node.Member
+	return write(amendment, fmt.Sprintf("Amendment %d: from batch %d, %s is %q at %s with key %s.", amendment.Sequence,
+		amendment.EffectiveBatch, amendment.Node, member.Name, cmp.Or(member.Address, member.ClientAddress), member.Key), amendment.Signatures)
 }
 
 // progressFlags name a running node that knows the current batch.
 type progressFlags struct {
-	CheckWith string `placeholder:"TARGET" help:"Refuse an effective batch that this node has reached: an admin listener's HOST:PORT, or a node's configuration file or directory."`
+	CheckWith string `placeholder:"TARGET" help:"Check the amendment against this running node: an admin listener's HOST:PORT, or a node's configuration file or directory."`
 }
 
-func (f *progressFlags) checkPending(ctx context.Context, network *protocol.Network, amendment *protocol.Amendment) error {
-	const statusTimeout = 3 * time.Second
+func (f *progressFlags) fetchGovernance(ctx context.Context, network *protocol.Network) (admin.Governance, error) {
+	state, err := fetchGovernance(ctx, f.CheckWith)
+	switch {
+	case err != nil:
+		return state, fmt.Errorf("--check-with %w", err)
+	case state.Network != network.ID:
+		return state, fmt.Errorf("--check-with %s belongs to network %s, expected %s", f.CheckWith, state.Network, network.ID)
+	}
+	return state, nil
+}
+
+func (f *progressFlags) checkPending(ctx context.Context, network *protocol.Network, file config.AmendmentFile) error {
 	if f.CheckWith == "" {
 		return nil
 	}
-	reports, err := resolveStatusTarget(f.CheckWith)
+	state, err := f.fetchGovernance(ctx, network)
 	if err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
-	defer cancel()
-	report := reports[0]
-	switch report.fetchStatus(ctx); {
-	case report.Status == nil:
-		return fmt.Errorf("--check-with %s is unreachable: %s", report.Target, report.Error)
-	case report.Network != network.ID:
-		return fmt.Errorf("--check-with %s belongs to network %s, expected %s", report.Target, report.Network, network.ID)
+	if file.Live != nil {
+		return file.Live.Validate(network, state.Amendments, state.Batch)
 	}
-	return amendment.CheckPending(report.Node, report.Batch)
+	return file.Node.CheckPending(state.Node, state.Batch)
 }
 
 type amendmentProposeCommand struct {
 	amendmentFlags
 	progressFlags
-	Node           node.ID `required:"" placeholder:"ROLE:INDEX" help:"The node to change. The next unused gateway index adds a gateway."`
-	EffectiveBatch uint64  `required:"" help:"The first batch with the change. Every node must have loaded the amendment by then."`
-	Descriptor     string  `required:"" xor:"change" placeholder:"FILE" help:"The descriptor of the new or replacement node."`
-	Address        string  `required:"" xor:"change" placeholder:"HOST:PORT" help:"A new address for a node that keeps its key."`
+	EffectiveBatch uint64 `required:"" help:"The first batch with the change."`
+
+	Set         map[string]string `required:"" xor:"change" placeholder:"NAME=VALUE" help:"Set a parameter, such as rules_version=2 or reveal_mode=escrow. May be repeated. Needs --check-with."`
+	EscrowEpoch bool              `required:"" xor:"change" help:"Replace the escrow keys. Needs --check-with."`
+
+	Node       node.ID `placeholder:"ROLE:INDEX" help:"The node to change. The next unused gateway index adds a gateway."`
+	Descriptor string  `required:"" xor:"change" placeholder:"FILE" help:"The descriptor of the new or replacement --node."`
+	Address    string  `required:"" xor:"change" placeholder:"HOST:PORT" help:"A new address for a --node that keeps its key."`
 }
 
 func (c *amendmentProposeCommand) Run(ctx context.Context) error {
@@ -82,18 +97,45 @@ func (c *amendmentProposeCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	member, err := c.buildMember(network)
+	var file config.AmendmentFile
+	switch changesNode := c.Descriptor != "" || c.Address != ""; {
+	case changesNode != (c.Node != node.ID{}):
+		err = errors.New("pass --node together with --descriptor or --address, and only with those")
+	case changesNode:
+		file.Node, err = c.proposeNodeChange(ctx, network)
+	case c.EscrowEpoch:
+		file.Live, err = c.proposeLiveChange(ctx, network, protocol.Change{Kind: protocol.ChangeEscrowEpoch})
+	default:
+		file.Live, err = c.proposeLiveChange(ctx, network, protocol.Change{Kind: protocol.ChangeParameters, Arguments: c.Set})
+	}
 	if err != nil {
 		return err
+	}
+	return c.writeAmendment(network, file)
+}
+
+func (c *amendmentProposeCommand) proposeLiveChange(ctx context.Context, network *protocol.Network, change protocol.Change) (*protocol.LiveAmendment, error) {
+	if c.CheckWith == "" {
+		return nil, errors.New("a live amendment needs --check-with, a running node that knows the batch and the earlier amendments")
+	}
+	state, err := c.fetchGovernance(ctx, network)
+	if err != nil {
+		return nil, err
+	}
+	amendment := network.ProposeLiveAmendment(state.Amendments, state.Batch, change, c.EffectiveBatch)
+	return amendment, amendment.Validate(network, state.Amendments, state.Batch)
+}
+
+func (c *amendmentProposeCommand) proposeNodeChange(ctx context.Context, network *protocol.Network) (*protocol.Amendment, error) {
+	member, err := c.buildMember(network)
+	if err != nil {
+		return nil, err
 	}
 	amendment, err := network.ProposeAmendment(c.Node, member, c.EffectiveBatch)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	if err := c.checkPending(ctx, network, amendment); err != nil {
-		return err
-	}
-	return c.writeAmendment(network, amendment)
+	return amendment, c.checkPending(ctx, network, config.AmendmentFile{Node: amendment})
 }
 
 func (c *amendmentProposeCommand) buildMember(network *protocol.Network) (protocol.Member, error) {
@@ -122,7 +164,7 @@ type amendmentSignCommand struct {
 }
 
 func (c *amendmentSignCommand) Run(ctx context.Context) error {
-	network, amendment, err := c.readFiles()
+	network, file, err := c.readFiles()
 	if err != nil {
 		return err
 	}
@@ -130,13 +172,17 @@ func (c *amendmentSignCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if err := amendment.Sign(network, key); err != nil {
+	sign := file.Node.Sign
+	if file.Live != nil {
+		sign = file.Live.Sign
+	}
+	if err := sign(network, key); err != nil {
 		return fmt.Errorf("%s: %w", c.File, err)
 	}
-	if err := c.checkPending(ctx, network, amendment); err != nil {
+	if err := c.checkPending(ctx, network, file); err != nil {
 		return err
 	}
-	return c.writeAmendment(network, amendment)
+	return c.writeAmendment(network, file)
 }
 
 type amendmentApplyCommand struct {
@@ -145,11 +191,14 @@ type amendmentApplyCommand struct {
 }
 
 func (c *amendmentApplyCommand) Run() error {
-	network, amendment, err := c.readFiles()
+	network, file, err := c.readFiles()
 	if err != nil {
 		return err
 	}
-	if network, err = network.Amend(amendment); err != nil {
+	if file.Live != nil {
+		return fmt.Errorf("%s is a live amendment, which the network file does not hold: use 'kiwara amendment submit'", c.File)
+	}
+	if network, err = network.Amend(file.Node); err != nil {
 		return fmt.Errorf("%s: %w", c.File, err)
 	}
 	if err := jsonfile.Write(c.Network, network.NetworkFile); err != nil {

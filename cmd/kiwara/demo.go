@@ -11,13 +11,15 @@ import (
 
 	"kiwara.example/kiwara/internal/localnet/cluster"
 	"kiwara.example/kiwara/internal/localnet/demo"
+	"kiwara.example/kiwara/internal/protocol"
 )
 
 type demoCommand struct {
-	Duration     time.Duration `placeholder:"DURATION" help:"Stop after trading for this long, such as 30s. Default: run until Ctrl-C."`
-	Port         uint16        `placeholder:"PORT" help:"The console's port on loopback. Default: any free port."`
-	Directory    string        `type:"path" placeholder:"DIRECTORY" help:"Keep the keys, logs and data in this new directory. Default: a temporary one."`
-	RevealWindow time.Duration `placeholder:"DURATION" help:"How long a batch waits for reveals after its cut. Default: 150ms."`
+	Duration     time.Duration       `placeholder:"DURATION" help:"Stop after trading for this long, such as 30s. Default: run until Ctrl-C."`
+	Port         uint16              `placeholder:"PORT" help:"The console's port on loopback. Default: any free port."`
+	Directory    string              `type:"path" placeholder:"DIRECTORY" help:"Keep the keys, logs and data in this new directory. Default: a temporary one."`
+	RevealMode   protocol.RevealMode `placeholder:"trader|escrow" help:"Who opens sealed orders: their traders, or the matchers from an escrow. Default: trader."`
+	RevealWindow time.Duration       `placeholder:"DURATION" help:"How long a batch waits for reveals after its cut. Default: 150ms."`
 }
 
 func (c *demoCommand) Run(ctx context.Context) error {
@@ -30,7 +32,8 @@ func (c *demoCommand) Run(ctx context.Context) error {
 	}
 	fmt.Fprintln(os.Stderr, "Starting a local cluster...")
 	started, err := demo.Start(ctx, demo.Options{
-		Cluster: cluster.Options{Executable: executable, Directory: c.Directory}, ConsolePort: c.Port, RevealWindow: c.RevealWindow,
+		Cluster: cluster.Options{Executable: executable, Directory: c.Directory}, ConsolePort: c.Port,
+		RevealMode: c.RevealMode, RevealWindow: c.RevealWindow,
 	})
 	if errors.Is(err, context.Canceled) {
 		return errors.New("interrupted before the cluster was ready")

@@ -18,16 +18,17 @@ type genesisCommand struct {
 }
 
 type genesisCreateCommand struct {
-	Descriptors      []string            `arg:"" help:"The descriptor file of every node, in any order."`
-	Name             string              `required:"" help:"The network's name."`
-	Preset           string              `default:"single-site" help:"Timing parameters: single-site or multi-site."`
-	Template         string              `placeholder:"FILE" help:"A partial genesis with the initial assets, instruments, traders and balances. Its parameters override the preset's."`
-	Administrator    *protocol.PublicKey `placeholder:"PUBLIC_KEY" help:"Add a trader with this key who administers the network and receives its fees."`
-	FeeAsset         string              `and:"fee-asset" placeholder:"SYMBOL" help:"Add an asset that the administrator issues and that withholding fees are paid in."`
-	FeeAssetDecimals uint8               `and:"fee-asset" placeholder:"N" help:"That asset's number of fractional digits."`
-	TestNetwork      bool                `help:"Allow fault injection through the nodes' admin listeners."`
-	OutputDirectory  string              `default:"." placeholder:"DIRECTORY" help:"Where to write the two files."`
-	JSON             bool                `help:"Print the network as JSON."`
+	Descriptors      []string             `arg:"" help:"The descriptor file of every node, in any order."`
+	Name             string               `required:"" help:"The network's name."`
+	Preset           string               `default:"single-site" help:"Timing parameters: single-site or multi-site."`
+	RevealMode       *protocol.RevealMode `placeholder:"trader|escrow" help:"Who opens sealed orders: their traders, or the matchers from an escrow. Default: that of the template, or trader."`
+	Template         string               `placeholder:"FILE" help:"A partial genesis with the initial assets, instruments, traders and balances. Its parameters override the preset's."`
+	Administrator    *protocol.PublicKey  `placeholder:"PUBLIC_KEY" help:"Add a trader with this key who administers the network and receives its fees."`
+	FeeAsset         string               `and:"fee-asset" placeholder:"SYMBOL" help:"Add an asset that the administrator issues and that withholding fees are paid in."`
+	FeeAssetDecimals uint8                `and:"fee-asset" placeholder:"N" help:"That asset's number of fractional digits."`
+	TestNetwork      bool                 `help:"Allow fault injection through the nodes' admin listeners."`
+	OutputDirectory  string               `default:"." placeholder:"DIRECTORY" help:"Where to write the two files."`
+	JSON             bool                 `help:"Print the network as JSON."`
 }
 
 func (c *genesisCreateCommand) Run() error {
@@ -61,6 +62,9 @@ func (c *genesisCreateCommand) buildInitialState() (*protocol.Genesis, error) {
 		return nil, fmt.Errorf("%s: test_network is true, which allows fault injection: pass --test-network, or remove the field", c.Template)
 	}
 	genesis.Name, genesis.Parameters.TestNetwork = c.Name, c.TestNetwork
+	if c.RevealMode != nil {
+		genesis.Parameters.RevealMode = *c.RevealMode
+	}
 	if c.Administrator != nil {
 		genesis.Administrator = protocol.TraderID(len(genesis.Traders))
 		genesis.FeeAccount = genesis.FirstAccounts()[genesis.Administrator] + 1
@@ -120,9 +124,10 @@ func printNetwork(network *protocol.Network, asJSON bool) error {
 	if asJSON {
 		return printJSON(network.NetworkFile)
 	}
-	parameters := network.Parameters
+	parameters := network.ParametersAt(0)
 	fmt.Printf("Network:       %s\nID:            %s\nTest network:  %t\n", escapeText(network.Name), network.ID, parameters.TestNetwork)
 	fmt.Printf("Batches:       every %s, reveal window %s\n", parameters.BatchInterval(), parameters.RevealWindow())
+	fmt.Printf("Rules:         version %d, reveal mode %s\n", parameters.RulesVersion, parameters.RevealMode)
 	fmt.Printf("Quorum:        %d of %d matchers\n", network.Quorum(), len(network.Matchers))
 	fmt.Printf("Ledger:        %d shards, %d replicas each\n\n", parameters.ShardCount, parameters.ReplicaCount)
 	table := newTableWriter()

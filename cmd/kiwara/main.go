@@ -44,7 +44,7 @@ type commandLine struct {
 	Key       keyCommand       `cmd:"" group:"operations" help:"Generate or show a key."`
 	Init      initCommand      `cmd:"" group:"operations" help:"Create a node's key, public descriptor and configuration."`
 	Genesis   genesisCommand   `cmd:"" group:"operations" help:"Assemble or verify a network's genesis."`
-	Amendment amendmentCommand `cmd:"" group:"operations" help:"Change a network's members with a quorum of operators."`
+	Amendment amendmentCommand `cmd:"" group:"operations" help:"Change a network's rules, parameters or nodes with a quorum of operators."`
 	Status    statusCommand    `cmd:"" group:"operations" help:"Show the state of running nodes. Fails unless all are ready."`
 	Audit     auditCommand     `cmd:"" group:"operations" help:"Verify and recompute the batches in nodes' data directories."`
 }

@@ -126,6 +126,9 @@ func (c *statusCommand) printReports(reports []*statusReport) error {
 		if !report.Ready {
 			state = "not ready: " + report.Reason
 		}
+		if report.UpgradeRequired != "" {
+			state += "; " + escapeText(report.UpgradeRequired)
+		}
 		fmt.Fprintf(table, "%s\t%s\t%.8s\t%d\t%d/%d\t%s\t%s\n", report.Node, report.Name, report.Network, report.Batch,
 			report.PeerCount-len(report.DisconnectedPeers), report.PeerCount, time.Duration(report.UptimeSeconds)*time.Second, state)
 	}

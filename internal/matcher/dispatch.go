@@ -13,6 +13,8 @@ import (
 func (m *Matcher) HandleMessage(from node.ID, message node.Message) {
 	var err error
 	switch {
+	case message.Kind == node.KindAmendmentProposal:
+		err = m.orderer.HandleAmendmentProposal(message.Payload)
 	case from.Role == node.RoleLedger:
 		m.feed.HandleMessage(from, message)
 	case m.store.Err() != nil && (message.Kind == node.KindChunk || message.Kind == peers.KindConsensus || message.Kind == peers.KindSnapshotOffer):

@@ -18,9 +18,9 @@ import (
 type LiveAmendment struct {
 	// Sequence numbers a network's live amendments from 1.
 	Sequence uint32 `json:"sequence"`
-	// ProposalBatch was cut before the amendment was proposed. It selects the matcher keys of
+	// KeyBatch was cut before the amendment was proposed. It selects the matcher keys of
 	// Signatures and Confirmations, so that no later key replacement invalidates them.
-	ProposalBatch uint64 `json:"proposal_batch"`
+	KeyBatch uint64 `json:"key_batch"`
 	// EffectiveBatch is the first batch to which Change applies.
 	EffectiveBatch uint64 `json:"effective_batch" jsonfile:"required"`
 	Change         Change `json:"change" jsonfile:"required"`
@@ -31,9 +31,24 @@ type LiveAmendment struct {
 	Confirmations Signatures `json:"confirmations,omitempty"`
 }
 
+// ProposeLiveAmendment returns the unsigned successor of previous. Its KeyBatch is the first
+// batch with the matcher keys of currentBatch, so a node that lags slightly can check it too.
+func (n *Network) ProposeLiveAmendment(previous []LiveAmendment, currentBatch uint64, change Change, effectiveBatch uint64) *LiveAmendment {
+	proposed := &LiveAmendment{Sequence: uint32(len(previous) + 1), EffectiveBatch: effectiveBatch, Change: change}
+	if len(previous) > 0 {
+		proposed.KeyBatch = previous[len(previous)-1].KeyBatch
+	}
+	for i := range n.Amendments {
+		if batch := n.Amendments[i].EffectiveBatch; batch <= currentBatch {
+			proposed.KeyBatch = max(proposed.KeyBatch, batch)
+		}
+	}
+	return proposed
+}
+
 func (a *LiveAmendment) appendUnsigned(buffer []byte) []byte {
 	buffer = binary.BigEndian.AppendUint32(append(buffer, LiveAmendmentVersion), a.Sequence)
-	return a.Change.append(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(buffer, a.ProposalBatch), a.EffectiveBatch))
+	return a.Change.append(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(buffer, a.KeyBatch), a.EffectiveBatch))
 }
 
 // Append appends the canonical bytes of a.
@@ -64,12 +79,12 @@ func (a *LiveAmendment) ConfirmationDigest(network *Network) Hash {
 
 // Sign adds the approval of the operator whose matcher has key.
 func (a *LiveAmendment) Sign(network *Network, key *signature.PrivateKey) error {
-	return a.Signatures.sign(network, key, a.ProposalBatch, a.Digest(network))
+	return a.Signatures.sign(network, key, a.KeyBatch, a.Digest(network))
 }
 
 // Confirm adds the confirmation of the matcher that has key.
 func (a *LiveAmendment) Confirm(network *Network, key *signature.PrivateKey) error {
-	return a.Confirmations.sign(network, key, a.ProposalBatch, a.ConfirmationDigest(network))
+	return a.Confirmations.sign(network, key, a.KeyBatch, a.ConfirmationDigest(network))
 }
 
 // VerifyConfirmations returns an error unless a's confirmations prove that it is finalized.
@@ -77,7 +92,7 @@ func (a *LiveAmendment) VerifyConfirmations(network *Network) error {
 	if err := CheckRange("confirmation count", len(a.Confirmations), network.MaxFaulty()+1, len(network.Matchers)); err != nil {
 		return err
 	}
-	return network.VerifySignatures(a.ProposalBatch, a.ConfirmationDigest(network), a.Confirmations...)
+	return network.VerifySignatures(a.KeyBatch, a.ConfirmationDigest(network), a.Confirmations...)
 }
 
 // GetMinEffectiveBatch returns the lowest effective batch of a live amendment in a block that
@@ -94,7 +109,7 @@ func (a *LiveAmendment) Validate(network *Network, previous []LiveAmendment, cut
 	for i := range previous {
 		replayed = replayed.extend(&network.Topology, &previous[i])
 	}
-	if err := errors.Join(replayed.checkOrder(a), CheckRange("proposal_batch", a.ProposalBatch, 0, cutBatch), a.Change.checkSize()); err != nil {
+	if err := errors.Join(replayed.checkOrder(a), CheckRange("key_batch", a.KeyBatch, 0, cutBatch), a.Change.checkSize()); err != nil {
 		return err
 	}
 	if minBatch := network.GetMinEffectiveBatch(cutBatch); a.EffectiveBatch < minBatch {
@@ -105,7 +120,7 @@ func (a *LiveAmendment) Validate(network *Network, previous []LiveAmendment, cut
 
 // VerifyApproval returns an error unless a quorum has signed a with keys that are still theirs in cutBatch.
 func (a *LiveAmendment) VerifyApproval(network *Network, cutBatch uint64) error {
-	if err := network.VerifyQuorum(a.ProposalBatch, a.Digest(network), a.Signatures); err != nil {
+	if err := network.VerifyQuorum(a.KeyBatch, a.Digest(network), a.Signatures); err != nil {
 		return err
 	}
 	return network.VerifyQuorum(cutBatch, a.Digest(network), a.Signatures)

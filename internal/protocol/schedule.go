@@ -40,7 +40,7 @@ func (s *schedule) checkOrder(a *LiveAmendment) error {
 		return fmt.Errorf("sequence is %d, expected %d", a.Sequence, last.Sequence+1)
 	}
 	return errors.Join(
-		CheckRange("proposal_batch", a.ProposalBatch, last.ProposalBatch, maxEffectiveBatch),
+		CheckRange("key_batch", a.KeyBatch, last.KeyBatch, maxEffectiveBatch),
 		CheckRange("effective_batch", a.EffectiveBatch, last.EffectiveBatch+1, maxEffectiveBatch),
 	)
 }
@@ -66,7 +66,7 @@ func (n *Network) LiveAmendments() []LiveAmendment { return n.schedule.Load().am
 // It accepts an amendment that n already has, and one that this release cannot apply: see CheckSupported.
 func (n *Network) Adopt(amendment *LiveAmendment) error {
 	if int(amendment.Sequence) > len(n.LiveAmendments()) {
-		err := errors.Join(n.VerifyQuorum(amendment.ProposalBatch, amendment.Digest(n), amendment.Signatures), amendment.VerifyConfirmations(n))
+		err := errors.Join(n.VerifyQuorum(amendment.KeyBatch, amendment.Digest(n), amendment.Signatures), amendment.VerifyConfirmations(n))
 		if err != nil {
 			return fmt.Errorf("live amendment %d: %w", amendment.Sequence, err)
 		}

@@ -17,6 +17,7 @@ import (
 	"kiwara.example/kiwara/client"
 	"kiwara.example/kiwara/internal/localnet/cluster"
 	"kiwara.example/kiwara/internal/platform/keyfile"
+	"kiwara.example/kiwara/internal/protocol"
 )
 
 const (
@@ -30,6 +31,7 @@ type Options struct {
 	Cluster cluster.Options
 	// ConsolePort is 0 for any free port.
 	ConsolePort uint16
+	RevealMode  protocol.RevealMode
 	// RevealWindow is 0 for that of protocol.DefaultParameters.
 	RevealWindow time.Duration
 }
@@ -51,6 +53,7 @@ func Start(ctx context.Context, options Options) (_ *Demo, err error) {
 		return nil, fmt.Errorf("console: %w", err)
 	}
 	options.Cluster.Genesis, d.traders = generateGenesis()
+	options.Cluster.Genesis.Parameters.RevealMode = options.RevealMode
 	if options.RevealWindow != 0 {
 		options.Cluster.Genesis.Parameters.RevealWindowMS = int(options.RevealWindow.Milliseconds())
 	}

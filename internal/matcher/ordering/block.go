@@ -27,7 +27,11 @@ type Block struct {
 
 func evaluateBlock(network *protocol.Network, parent sequencer.State, block *consensus.Block) *Block {
 	evaluated := &Block{Position: Position{BlockID: block.BlockID}}
-	if evaluated.markers, evaluated.err = sequencer.DecodePayload(network, block.Payload); evaluated.err == nil {
+	var payload []byte
+	if parent, payload, evaluated.err = parent.ApplyAmendment(network, block.Payload); evaluated.err != nil {
+		return evaluated
+	}
+	if evaluated.markers, evaluated.err = sequencer.DecodePayload(network, payload); evaluated.err == nil {
 		evaluated.State, evaluated.Decisions, evaluated.err = parent.Apply(network, evaluated.markers)
 	}
 	return evaluated

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 
 	"kiwara.example/kiwara/internal/consensus"
@@ -34,7 +35,8 @@ type Orderer struct {
 	// evaluated caches proposal and the unfinalized ancestors.
 	evaluated map[consensus.BlockID]*Block
 	// proposal is the last block that consensus asked about, until it is superseded.
-	proposal *Block
+	proposal   *Block
+	amendments amendmentPool
 }
 
 func newConsensusConfig(network *protocol.Network, signer consensus.Signer) consensus.Config {
@@ -78,6 +80,11 @@ func (o *Orderer) HandleMessage(from int, payload []byte) error {
 	return o.machine.HandleMessage(from, payload)
 }
 
+// HandleAmendmentProposal takes a signed live amendment for the next block that this matcher leads.
+func (o *Orderer) HandleAmendmentProposal(payload []byte) error {
+	return o.amendments.addProposal(o.network, o.finalized, payload)
+}
+
 // SetConnected records the state of the link to matcher.
 func (o *Orderer) SetConnected(matcher int, isConnected bool) {
 	o.machine.SetConnected(matcher, isConnected)
@@ -108,6 +115,10 @@ func (o *Orderer) Prune(base Position) {
 
 func (o *Orderer) setFinalized(position Position) {
 	o.finalized, o.proposedCut = position.State, max(o.proposedCut, position.State.CutBatch)
+	if err := o.finalized.AdoptAmendments(o.network, math.MaxUint64); err != nil {
+		o.environment.Fail(err)
+	}
+	o.amendments.removeObsolete(position.State)
 	o.pool.Advance(position.State)
 	o.reports.Advance(position.State)
 	maps.DeleteFunc(o.evaluated, func(id consensus.BlockID, _ *Block) bool { return id.Height <= position.BlockID.Height })
@@ -149,7 +160,7 @@ func (o *Orderer) evaluateCertified(parent sequencer.State, block *consensus.Blo
 		o.evaluated[block.BlockID] = evaluated
 	}
 	if evaluated.err != nil {
-		o.environment.Fail(fmt.Errorf("a quorum voted for the invalid block %s: %w", block.BlockID, evaluated.err))
+		o.environment.Fail(fmt.Errorf("a quorum voted for block %s, which this matcher cannot apply: %w", block.BlockID, evaluated.err))
 	}
 	return evaluated
 }
@@ -176,11 +187,12 @@ func (o *Orderer) IsPayloadDue(ancestors []*consensus.Block) bool {
 
 // BuildPayload implements consensus.Application.
 func (o *Orderer) BuildPayload(ancestors []*consensus.Block) []byte {
-	markers := o.reports.BuildMarkers(o.computeParentState(ancestors), o.pool)
+	parent := o.computeParentState(ancestors)
+	markers := o.reports.BuildMarkers(parent, o.pool)
 	if len(markers) == 0 {
 		return nil
 	}
-	return sequencer.EncodePayload(markers)
+	return o.amendments.attachPending(o.network, parent, sequencer.EncodePayload(markers))
 }
 
 // ValidatePayload implements consensus.Application. A well-formed block is

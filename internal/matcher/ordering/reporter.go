@@ -149,7 +149,7 @@ func (r *Reporter) sendReport(id sequencer.MarkerID) {
 // scheduleCuts makes the next cut due only after the previous one was proposed,
 // so the cuts missed during an outage are not made up for.
 func (r *Reporter) scheduleCuts() {
-	now, interval := r.environment.Now(), r.network.Parameters.BatchInterval()
+	now, interval := r.environment.Now(), r.getIntervalAfter(r.lastCut)
 	tolerance := interval / phaseToleranceDivisor
 	if !r.isInPhase && r.hasCorrectReporter(r.lastCut) {
 		if r.isInPhase = true; now+interval > r.nextCutAt+tolerance {
@@ -161,7 +161,7 @@ func (r *Reporter) scheduleCuts() {
 		for batch := max(r.lastCut, r.progress.Finalized.CutBatch) + 1; batch <= proposedCut; batch++ {
 			r.pending = append(r.pending, pendingReport{sequencer.CutOf(batch), now, now + r.network.Parameters.ViewTimeout()})
 		}
-		r.lastCut, r.nextCutAt, r.isInPhase = proposedCut, now+interval, true
+		r.lastCut, r.nextCutAt, r.isInPhase = proposedCut, now+r.getIntervalAfter(proposedCut), true
 	}
 	next := sequencer.CutOf(r.lastCut + 1)
 	if r.lastCut > r.progress.ProposedCut || !r.isWithinBacklogLimit(next) {
@@ -174,8 +174,13 @@ func (r *Reporter) scheduleCuts() {
 	if now < r.nextCutAt || now > r.nextCutAt+tolerance {
 		r.nextCutAt = now
 	}
-	r.lastCut, r.nextCutAt, r.isInPhase = next.Batch, r.nextCutAt+interval, false
+	r.lastCut, r.nextCutAt, r.isInPhase = next.Batch, r.nextCutAt+r.getIntervalAfter(next.Batch), false
 	r.ScheduleReport(next, now)
+}
+
+// getIntervalAfter returns the time from the cut of batch to the next one.
+func (r *Reporter) getIntervalAfter(batch uint64) time.Duration {
+	return r.network.ParametersAt(batch + 1).BatchInterval()
 }
 
 func (r *Reporter) hasCorrectReporter(cutBatch uint64) bool {

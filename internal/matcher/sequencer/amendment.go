@@ -49,9 +49,6 @@ func (s State) ApplyAmendment(network *protocol.Network, payload []byte) (State,
 	if err := s.AdoptAmendments(network, s.CutBatch+1); err != nil {
 		return s, nil, err
 	}
-	if err := network.CheckSupported(s.CutBatch + 1); err != nil {
-		return s, nil, err
-	}
 	decoder := codec.NewDecoder(payload)
 	amendments := readAmendmentPrefix(decoder)
 	if decoder.Err() != nil || len(amendments) == 0 {
@@ -78,11 +75,12 @@ func (s State) CheckAmendment(network *protocol.Network, amendment *protocol.Liv
 }
 
 // AdoptAmendments makes network adopt the amendments of s that take effect by batch, which must be final.
+// It fails if this release cannot process the next cut.
 func (s State) AdoptAmendments(network *protocol.Network, batch uint64) error {
 	for i := len(network.LiveAmendments()); i < len(s.Amendments) && s.Amendments[i].EffectiveBatch <= batch; i++ {
 		if err := network.AdoptFinalized(&s.Amendments[i]); err != nil {
 			return err
 		}
 	}
-	return nil
+	return network.CheckSupported(s.CutBatch + 1)
 }

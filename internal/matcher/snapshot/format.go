@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"math"
 	"slices"
 
 	"kiwara.example/kiwara/internal/clearing/exchange"
@@ -89,6 +90,9 @@ func restoreContent(genesis *protocol.Genesis, network *protocol.Network, conten
 	admissionContent := decoder.Raw(int(decoder.Uint64()))
 	if err := decoder.Err(); err != nil {
 		return nil, fmt.Errorf("decode snapshot: %w", err)
+	}
+	if err := state.Position.State.AdoptAmendments(network, math.MaxUint64); err != nil {
+		return nil, err
 	}
 	var admissionErr, exchangeErr error
 	state.Verdicts, admissionErr = verdict.Restore(network, admissionContent)

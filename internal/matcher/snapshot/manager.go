@@ -69,7 +69,7 @@ func (s *Manager) IsWriting() bool { return s.isWriting }
 // so that a quorum of them is never slowed down at the same time.
 func (s *Manager) ScheduleSnapshot(state *Capture) {
 	if s.scheduled == nil {
-		parameters := &s.network.Parameters
+		parameters := s.network.ParametersAt(state.Position.State.CutBatch)
 		spread := time.Duration(parameters.SnapshotIntervalBatches) * parameters.BatchInterval() / snapshotSpreadDivisor
 		s.environment.After(spread*time.Duration(s.peers.Index())/time.Duration(len(s.network.Matchers)), func() {
 			s.writeSnapshot(s.scheduled)

@@ -4,6 +4,8 @@
 //	GET /readyz        200 while the node is in service, otherwise 503 with the reason
 //	GET /status        Status as JSON
 //	GET /metrics       Prometheus text format
+//	GET /amendments    Governance as JSON
+//	POST /amendments   a protocol.LiveAmendment as JSON, which its signatures authenticate
 //	PUT /faults        Faults as JSON; only on a test network
 //	GET /debug/pprof/  only if configured
 //
@@ -25,6 +27,10 @@ type Status struct {
 	AmendmentCount int           `json:"amendment_count"`
 	Version        string        `json:"version"`
 	UptimeSeconds  float64       `json:"uptime_seconds"`
+	// ProtocolVersion is the lowest version that the node has negotiated with a connected peer.
+	ProtocolVersion uint8 `json:"protocol_version"`
+	// UpgradeRequired, if set, names the batch before which this release will stop, and why.
+	UpgradeRequired string `json:"upgrade_required,omitempty"`
 
 	// Ready, Reason, Batch and Details are those of node.Status.
 	Ready   bool            `json:"ready"`

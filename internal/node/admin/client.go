@@ -32,12 +32,15 @@ func NewClient(address string) *Client {
 
 // GetStatus returns the node's status.
 func (c *Client) GetStatus(ctx context.Context) (Status, error) {
-	var status Status
-	body, err := c.sendRequest(ctx, http.MethodGet, "/status", nil)
+	return getJSON[Status](ctx, c, "/status")
+}
+
+func getJSON[T any](ctx context.Context, c *Client, path string) (value T, err error) {
+	body, err := c.sendRequest(ctx, http.MethodGet, path, nil)
 	if err == nil {
-		err = json.Unmarshal(body, &status)
+		err = json.Unmarshal(body, &value)
 	}
-	return status, err
+	return value, err
 }
 
 // GetMetrics returns the node's metrics since its process started.
@@ -75,7 +78,7 @@ func (c *Client) sendRequest(ctx context.Context, method, path string, body []by
 	defer response.Body.Close()
 	responseBody, err := io.ReadAll(io.LimitReader(response.Body, maxResponseBytes))
 	if err == nil && response.StatusCode != http.StatusOK {
-		return nil, fmt.Errorf("%s %s: %s: %.200s", method, request.URL, response.Status, bytes.TrimSpace(responseBody))
+		return nil, fmt.Errorf("%s %s: %s: %.1000s", method, request.URL, response.Status, bytes.TrimSpace(responseBody))
 	}
 	return responseBody, err
 }

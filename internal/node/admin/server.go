@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"kiwara.example/kiwara/internal/platform/jsonfile"
+	"kiwara.example/kiwara/internal/protocol"
 )
 
 const (
@@ -21,9 +22,12 @@ type Server struct {
 	// GetStatus fails if the event loop does not respond before ctx ends.
 	GetStatus func(ctx context.Context) (Status, error)
 	// SetFaults replaces the injected faults. It is nil except on a test network.
-	SetFaults func(ctx context.Context, faults Faults) error
-	Metrics   http.Handler
-	Profiling bool
+	SetFaults     func(ctx context.Context, faults Faults) error
+	GetGovernance func(ctx context.Context) (Governance, error)
+	// SubmitAmendment checks a signed amendment and forwards it to the matchers.
+	SubmitAmendment func(ctx context.Context, amendment protocol.LiveAmendment) error
+	Metrics         http.Handler
+	Profiling       bool
 }
 
 // NewHandler returns the handler of every route.
@@ -33,6 +37,8 @@ func (s *Server) NewHandler() http.Handler {
 	mux.Handle("GET /readyz", s.newStatusHandler(writeReadiness))
 	mux.Handle("GET /status", s.newStatusHandler(writeStatus))
 	mux.Handle("GET /metrics", s.Metrics)
+	mux.HandleFunc("GET /amendments", s.handleGovernance)
+	mux.HandleFunc("POST /amendments", s.handleAmendment)
 	mux.HandleFunc("PUT /faults", s.handleFaults)
 	if s.Profiling {
 		mux.HandleFunc("GET /debug/pprof/", pprof.Index)

@@ -23,17 +23,38 @@ func ReadGenesis(path string, amendmentPaths ...string) (*protocol.Genesis, *pro
 		if err != nil {
 			return nil, nil, err
 		}
-		if network, err = network.Amend(amendment); err != nil {
+		if network, err = amendment.apply(network); err != nil {
 			return nil, nil, fmt.Errorf("%s: %w", amendmentPath, err)
 		}
 	}
 	return &genesis, network, nil
 }
 
+// AmendmentFile is the content of an amendment file. Exactly one field is set.
+type AmendmentFile struct {
+	Node *protocol.Amendment
+	Live *protocol.LiveAmendment
+}
+
 // ReadAmendment reads the amendment file at path without verifying it.
-func ReadAmendment(path string) (*protocol.Amendment, error) {
-	amendment := &protocol.Amendment{}
-	return amendment, readJSONFile("an amendment", path, maxNodeFileBytes, amendment)
+func ReadAmendment(path string) (file AmendmentFile, err error) {
+	var fields map[string]any
+	if err := readJSONFile("an amendment", path, maxNodeFileBytes, &fields); err != nil {
+		return file, err
+	}
+	if _, isLive := fields["change"]; isLive {
+		file.Live = &protocol.LiveAmendment{}
+		return file, readJSONFile("an amendment", path, maxNodeFileBytes, file.Live)
+	}
+	file.Node = &protocol.Amendment{}
+	return file, readJSONFile("an amendment", path, maxNodeFileBytes, file.Node)
+}
+
+func (f AmendmentFile) apply(network *protocol.Network) (*protocol.Network, error) {
+	if f.Live != nil {
+		return network, network.Adopt(f.Live)
+	}
+	return network.Amend(f.Node)
 }
 
 // ReadDescriptors reads and verifies the descriptor files at paths.

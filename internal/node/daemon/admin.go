@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"math"
 	"time"
 
 	"kiwara.example/kiwara/internal/node"
@@ -27,7 +28,10 @@ func (d *daemon) createAdminServer() error {
 	if err != nil {
 		return err
 	}
-	server := admin.Server{GetStatus: d.getStatus, Metrics: d.metrics.NewHandler(), Profiling: d.configuration.Profiling}
+	server := admin.Server{
+		GetStatus: d.getStatus, GetGovernance: d.getGovernance, SubmitAmendment: d.submitAmendment,
+		Metrics: d.metrics.NewHandler(), Profiling: d.configuration.Profiling,
+	}
 	if d.network.Parameters.TestNetwork {
 		server.SetFaults = d.setFaults
 	}
@@ -46,9 +50,12 @@ func (d *daemon) getStatus(ctx context.Context) (admin.Status, error) {
 	}
 	status := admin.Status{
 		Node: d.id, Name: d.member.Name, Network: d.network.ID, AmendmentCount: len(d.network.Amendments),
-		Version: buildinfo.Version(), UptimeSeconds: d.loop.Now().Seconds(),
+		Version: buildinfo.Version(), UptimeSeconds: d.loop.Now().Seconds(), ProtocolVersion: d.transport.GetLowestVersion(),
 		Ready: state.Ready, Reason: state.Reason, Batch: state.Batch,
 		PeerCount: len(d.peers), DisconnectedPeers: map[node.ID]string{}, Faults: state.faults,
+	}
+	if err := d.network.CheckSupported(math.MaxUint64); err != nil {
+		status.UpgradeRequired = err.Error()
 	}
 	for peer, reason := range d.transport.ListDisconnected() {
 		status.DisconnectedPeers[peer] = reason.Error()

@@ -1,13 +1,18 @@
 package daemon
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"fmt"
 	"slices"
 	"time"
 
+	"kiwara.example/kiwara/internal/node/admin"
+	"kiwara.example/kiwara/internal/node/eventloop"
+	"kiwara.example/kiwara/internal/node/governance"
 	"kiwara.example/kiwara/internal/platform/storage"
+	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/protocol/codec"
 )
 
@@ -83,4 +88,24 @@ func (d *daemon) retireKeys(batch uint64) error {
 		}
 	}
 	return nil
+}
+
+func (d *daemon) createRelay() error {
+	d.relay = governance.NewRelay(d.environment, governance.Config{Network: d.network, ID: d.id, Key: d.key, FS: d.fileSystem}, d.core)
+	d.core = d.relay
+	return nil
+}
+
+func (d *daemon) getGovernance(ctx context.Context) (admin.Governance, error) {
+	return eventloop.Call(ctx, d.loop, func() admin.Governance {
+		batch := d.core.Status().Batch
+		return admin.Governance{
+			Node: d.id, Network: d.network.ID, Batch: batch, Parameters: *d.network.ParametersAt(batch), Amendments: d.relay.ListConfirmed(),
+		}
+	})
+}
+
+func (d *daemon) submitAmendment(ctx context.Context, amendment protocol.LiveAmendment) error {
+	submitErr, err := eventloop.Call(ctx, d.loop, func() error { return d.relay.Submit(amendment) })
+	return cmp.Or(submitErr, err)
 }

@@ -22,6 +22,7 @@ import (
 	"kiwara.example/kiwara/internal/node/config"
 	"kiwara.example/kiwara/internal/node/datadir"
 	"kiwara.example/kiwara/internal/node/eventloop"
+	"kiwara.example/kiwara/internal/node/governance"
 	"kiwara.example/kiwara/internal/node/metrics"
 	"kiwara.example/kiwara/internal/platform/buildinfo"
 	"kiwara.example/kiwara/internal/platform/memory"
@@ -43,6 +44,8 @@ type daemon struct {
 	transport     *transport.Transport
 	loop          *eventloop.Loop
 	core          node.Core
+	// relay wraps the core of the role, and then replaces it as core.
+	relay *governance.Relay
 
 	// environment and partition pass everything through until a test network injects a fault.
 	environment *netfault.DelayedEnvironment
@@ -79,7 +82,7 @@ func Run(ctx context.Context, role node.Role, configPath string, logOutput io.Wr
 	d.logger = slog.New(slog.NewJSONHandler(logOutput, &slog.HandlerOptions{Level: configuration.LogLevel})).With("node", d.id)
 	d.partition = netfault.NewPartition(d.metrics)
 	defer d.close()
-	for _, step := range []func() error{d.openStorage, d.checkAmendments, d.createEnvironment, d.createCore, d.createAdminServer} {
+	for _, step := range []func() error{d.openStorage, d.checkAmendments, d.createEnvironment, d.createCore, d.createRelay, d.createAdminServer} {
 		if err := step(); err != nil {
 			return err
 		}

@@ -28,6 +28,7 @@ type connection struct {
 	socket  *bufferedSocket
 	stream  *tls.Conn
 	lane    lane
+	version uint8
 	peerKey protocol.PublicKey
 	queue   sendQueue
 	// cancel ends exchangeFrames. It is set before the connection is attached to a link.

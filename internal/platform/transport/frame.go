@@ -11,10 +11,8 @@ import (
 )
 
 const (
-	// wireVersion covers the framing and the format of every node.Kind.
-	wireVersion = 2
-	// helloBytes is the size of a hello: version, network ID, lane.
-	helloBytes = 1 + codec.HashBytes + 1
+	// helloBytes is the size of a hello: highest version, network ID, lane, lowest version.
+	helloBytes = 1 + codec.HashBytes + 1 + 1
 	// frameHeaderBytes is the size of a frame's header: kind, big-endian uint32 payload length.
 	frameHeaderBytes = 1 + 4
 
@@ -29,23 +27,46 @@ const (
 	laneCount
 )
 
-func encodeHello(networkID protocol.Hash, selected lane) []byte {
-	return append(append([]byte{wireVersion}, networkID[:]...), byte(selected))
+// versionRange is the protocol versions that a node speaks. A version covers the framing and the
+// format of every node.Kind.
+type versionRange struct{ lowest, highest uint8 }
+
+// supportedVersions must overlap the range of the previous release, so that nodes can be upgraded
+// one at a time. Version 2 had no negotiation.
+var supportedVersions = versionRange{3, 3}
+
+// hello is the first message of each side of a connection. Its layout never changes.
+type hello struct {
+	versions  versionRange
+	networkID protocol.Hash
+	lane      lane
 }
 
-func readHello(reader io.Reader, networkID protocol.Hash) (lane, error) {
-	var hello [helloBytes]byte
-	if _, err := io.ReadFull(reader, hello[:]); err != nil {
-		return 0, err
+func (h hello) encode() []byte {
+	return append(append([]byte{h.versions.highest}, h.networkID[:]...), byte(h.lane), h.versions.lowest)
+}
+
+// negotiate reads the peer's hello, and returns its lane and the highest version that both sides speak.
+func (h hello) negotiate(reader io.Reader) (_ lane, version uint8, _ error) {
+	var received [helloBytes]byte
+	// A hello of version 2 lacks the last byte.
+	if _, err := io.ReadFull(reader, received[:helloBytes-1]); err != nil {
+		return 0, 0, err
 	}
-	if hello[0] != wireVersion {
-		return 0, fmt.Errorf("peer has protocol version %d, expected %d", hello[0], wireVersion)
+	if received[0] < h.versions.lowest {
+		return 0, 0, fmt.Errorf("peer has protocol version %d, expected at least %d: upgrade the peer", received[0], h.versions.lowest)
 	}
-	if peerNetworkID := protocol.Hash(hello[1:]); peerNetworkID != networkID {
-		return 0, fmt.Errorf("peer is on network %s, expected %s", peerNetworkID, networkID)
+	if _, err := io.ReadFull(reader, received[helloBytes-1:]); err != nil {
+		return 0, 0, err
 	}
-	selected := lane(hello[helloBytes-1])
-	return selected, protocol.CheckRange("lane", selected, controlLane, bulkLane)
+	if lowest := received[helloBytes-1]; lowest > h.versions.highest {
+		return 0, 0, fmt.Errorf("peer needs protocol version %d, expected at most %d: upgrade this node", lowest, h.versions.highest)
+	}
+	if peerNetworkID := protocol.Hash(received[1:]); peerNetworkID != h.networkID {
+		return 0, 0, fmt.Errorf("peer is on network %s, expected %s", peerNetworkID, h.networkID)
+	}
+	selected := lane(received[1+codec.HashBytes])
+	return selected, min(received[0], h.versions.highest), protocol.CheckRange("lane", selected, controlLane, bulkLane)
 }
 
 func appendFrameHeader(buffer []byte, message node.Message) []byte {

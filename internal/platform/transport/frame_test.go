@@ -2,12 +2,14 @@ package transport
 
 import (
 	"bytes"
+	"io"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"kiwara.example/kiwara/internal/lab/fixture"
 	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/protocol"
 )
 
 func encodeStream(selected lane, message node.Message) []byte {
@@ -18,11 +20,29 @@ func TestStreamFixture(t *testing.T) {
 	fixture.CheckBytes(t, "stream", encodeStream(bulkLane, node.Message{Kind: 7, Payload: []byte("payload")}))
 }
 
-func TestHelloNamesAnotherVersion(t *testing.T) {
-	hello := encodeHello(testNetworkID, controlLane)
-	hello[0] = 9
-	_, err := readHello(bytes.NewReader(hello), testNetworkID)
-	require.EqualError(t, err, "peer has protocol version 9, expected 2")
+func encodeHello(networkID protocol.Hash, selected lane) []byte {
+	return hello{supportedVersions, networkID, selected}.encode()
+}
+
+func readHello(reader io.Reader, networkID protocol.Hash) (lane, error) {
+	selected, _, err := hello{versions: supportedVersions, networkID: networkID}.negotiate(reader)
+	return selected, err
+}
+
+func TestNegotiationSelectsTheHighestCommonVersion(t *testing.T) {
+	negotiate := func(own, peer versionRange) (uint8, error) {
+		_, version, err := hello{versions: own}.negotiate(bytes.NewReader(hello{versions: peer}.encode()))
+		return version, err
+	}
+	for _, ranges := range [][2]versionRange{{{3, 4}, {3, 6}}, {{4, 6}, {3, 4}}} {
+		version, err := negotiate(ranges[0], ranges[1])
+		require.NoError(t, err)
+		require.EqualValues(t, 4, version)
+	}
+	_, err := negotiate(versionRange{3, 4}, versionRange{5, 6})
+	require.EqualError(t, err, "peer needs protocol version 5, expected at most 4: upgrade this node")
+	_, err = readHello(bytes.NewReader(hello{versions: versionRange{highest: 2}}.encode()[:helloBytes-1]), testNetworkID)
+	require.EqualError(t, err, "peer has protocol version 2, expected at least 3: upgrade the peer")
 }
 
 func FuzzReadStream(f *testing.F) {
@@ -31,7 +51,7 @@ func FuzzReadStream(f *testing.F) {
 		reader := frameReader{source: bytes.NewReader(data)}
 		selected, helloErr := readHello(reader.source, testNetworkID)
 		if message, err := reader.readFrame(); helloErr == nil && err == nil {
-			require.True(t, bytes.HasPrefix(data, encodeStream(selected, message)))
+			require.True(t, bytes.HasPrefix(data[helloBytes:], encodeStream(selected, message)[helloBytes:]))
 		}
 	})
 }

@@ -124,15 +124,17 @@ func (t *Transport) performHandshake(ctx context.Context, c *connection) (lane, 
 	return peerLane, nil
 }
 
-func (t *Transport) exchangeHellos(c *connection) (_ lane, err error) {
+func (t *Transport) exchangeHellos(c *connection) (peerLane lane, err error) {
+	own := hello{supportedVersions, t.config.NetworkID, c.lane}
 	// The first write performs the TLS handshake.
-	if _, err = c.stream.Write(encodeHello(t.config.NetworkID, c.lane)); err != nil {
+	if _, err = c.stream.Write(own.encode()); err != nil {
 		return 0, err
 	}
 	if c.peerKey, err = pinnedtls.GetPeerKey(c.stream.ConnectionState()); err != nil {
 		return 0, err
 	}
-	return readHello(c.stream, t.config.NetworkID)
+	peerLane, c.version, err = own.negotiate(c.stream)
+	return peerLane, err
 }
 
 func (t *Transport) reportHandshakeFailure(ctx context.Context, address net.Addr, err error) {

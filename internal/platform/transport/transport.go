@@ -6,7 +6,8 @@
 // to each other. One side of a link dials both lanes, and redials until the transport stops.
 //
 // A connection starts with a mutual TLS 1.3 handshake, in which each side must prove a pinned key,
-// and a hello from each side, in which the version and the network ID must match. Frames follow.
+// and a hello from each side, in which the network ID must match and the ranges of protocol versions
+// must overlap. Frames of the highest common version follow.
 //
 // A peer is connected while its control lane is. An idle control lane carries heartbeats, and one
 // that receives nothing for readTimeout is closed together with the bulk lane. Sending never blocks:
@@ -146,4 +147,15 @@ func (t *Transport) ListDisconnected() map[node.ID]error {
 		}
 	}
 	return reasons
+}
+
+// GetLowestVersion returns the lowest protocol version that a connected peer has negotiated.
+func (t *Transport) GetLowestVersion() uint8 {
+	version := supportedVersions.highest
+	for _, peerLink := range t.links {
+		if c := peerLink.selectConnection(0); c != nil {
+			version = min(version, c.version)
+		}
+	}
+	return version
 }

@@ -64,7 +64,7 @@ type finalizedClose struct {
 func NewStage(environment node.Environment, network *protocol.Network, source ChunkSource, reporter CloseReporter) *Stage {
 	return &Stage{
 		environment: environment, network: network, chunks: source, reporter: reporter,
-		windows: revealWindows{parameters: &network.Parameters, startedAt: environment.Now()},
+		windows: revealWindows{network: network, startedAt: environment.Now()},
 		batches: map[uint64]*openBatch{}, closes: map[uint64]*finalizedClose{},
 	}
 }
@@ -101,7 +101,7 @@ func (s *Stage) OpenBatch(cut *verdict.Cut) {
 	number := cut.Header.Batch
 	s.batches[number] = &openBatch{
 		openings: batchOpenings{cut: cut}, queue: s.environment.NewQueue(),
-		speculation: newSpeculationSchedule(s.environment.Now(), s.network.Parameters.RevealWindow()),
+		speculation: newSpeculationSchedule(s.environment.Now(), s.network.ParametersAt(number).RevealWindow()),
 	}
 	s.observeReveals(number, s.chunks.LoadReveals(number)...)
 }

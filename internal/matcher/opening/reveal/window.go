@@ -21,8 +21,8 @@ const (
 
 // revealWindows computes when this matcher's reveal windows end.
 type revealWindows struct {
-	parameters *protocol.Parameters
-	startedAt  time.Duration
+	network   *protocol.Network
+	startedAt time.Duration
 	// lastOpenedAt and lastCutMS are the local and the batch time of the last window.
 	lastOpenedAt time.Duration
 	lastCutMS    int64
@@ -34,15 +34,16 @@ type revealWindows struct {
 // openWindow returns the end of the window of cut, whose notices are sent now.
 // finalizedTimeMS is the time of the newest finalized cut.
 func (w *revealWindows) openWindow(cut *protocol.CutHeader, finalizedTimeMS int64, now time.Duration) time.Duration {
-	grace := GraceWindows * w.parameters.RevealWindow()
+	parameters := w.network.ParametersAt(cut.Batch)
+	grace := GraceWindows * parameters.RevealWindow()
 	// After a restart, only the batch times show the outage.
 	batchGap := time.Duration(finalizedTimeMS-cmp.Or(w.lastCutMS, cut.TimeMS)) * time.Millisecond
-	if max(batchGap, now-cmp.Or(w.lastOpenedAt, now)) > grace+outageIntervals*w.parameters.BatchInterval() {
+	if max(batchGap, now-cmp.Or(w.lastOpenedAt, now)) > grace+outageIntervals*parameters.BatchInterval() {
 		w.lastGraceBatch = cut.Batch + graceBatches - 1
 	}
 	w.lastOpenedAt, w.lastCutMS = now, max(w.lastCutMS, cut.TimeMS)
 	if cut.Batch <= w.lastGraceBatch {
 		return now + grace
 	}
-	return max(now+w.parameters.RevealWindow(), w.startedAt+grace)
+	return max(now+parameters.RevealWindow(), w.startedAt+grace)
 }

@@ -1,0 +1,211 @@
+// Package governance spreads live amendments to the nodes that do not follow consensus.
+//
+// A matcher adopts an amendment from a finalized block. Its Relay then signs a confirmation and
+// exchanges it with the other matchers. With f + 1 confirmations the amendment proves itself: every
+// node stores it, and sends it to each peer until that peer reports having it.
+package governance
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"math"
+	"slices"
+	"time"
+
+	"kiwara.example/kiwara/internal/crypto/signature"
+	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/platform/storage"
+	"kiwara.example/kiwara/internal/protocol"
+)
+
+const (
+	tickInterval         = 100 * time.Millisecond
+	maxMessageAmendments = 8
+)
+
+// Config identifies a node.
+type Config struct {
+	// Network must be the one that the wrapped core uses.
+	Network *protocol.Network
+	ID      node.ID
+	Key     *signature.PrivateKey
+	FS      storage.FS
+}
+
+// Relay is a node.Core that handles live amendments and passes all else to the core that it wraps.
+type Relay struct {
+	node.Core
+	config      Config
+	environment node.Environment
+	store       store
+	// amendments mirrors those of the network, with the confirmations collected so far.
+	amendments []protocol.LiveAmendment
+	// confirmedCount is the length of the prefix of amendments that have f + 1 confirmations.
+	confirmedCount int
+	peers          []peer
+}
+
+// peer is a connected node, with the last confirmedCount that it reported.
+type peer struct {
+	id             node.ID
+	confirmedCount int
+}
+
+// NewRelay wraps core.
+func NewRelay(environment node.Environment, config Config, core node.Core) *Relay {
+	return &Relay{Core: core, config: config, environment: environment, store: store{environment: environment, root: config.FS}}
+}
+
+// Start implements node.Core. An unreadable file only delays the amendments until a peer connects.
+func (r *Relay) Start() {
+	stored, err := r.store.read()
+	if err == nil {
+		err = r.addAmendments(stored)
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		r.environment.Logger().Warn("skipped the stored live amendments", "error", err)
+	}
+	r.store.storedCount = min(len(stored), r.confirmedCount)
+	r.Core.Start()
+	r.environment.After(tickInterval, r.handleTick)
+}
+
+// HandleConnection implements node.Core. A new peer receives the amendments before any other message.
+func (r *Relay) HandleConnection(id node.ID, connected bool) {
+	r.peers = slices.DeleteFunc(r.peers, func(other peer) bool { return other.id == id })
+	if connected {
+		r.peers = append(r.peers, peer{id: id})
+		r.sendMissing(peer{id: id})
+	}
+	r.Core.HandleConnection(id, connected)
+}
+
+// HandleMessage implements node.Core.
+func (r *Relay) HandleMessage(from node.ID, message node.Message) {
+	if message.Kind != node.KindAmendments {
+		r.Core.HandleMessage(from, message)
+		return
+	}
+	if err := r.handleUpdate(from, message.Payload); err != nil {
+		r.environment.Metrics().AddCounter("rejected_amendment_updates", 1)
+		r.environment.Logger().Debug("rejected live amendments", "peer", from, "error", err)
+	}
+}
+
+func (r *Relay) handleUpdate(from node.ID, payload []byte) error {
+	received, err := decodeUpdate(payload, maxMessageAmendments)
+	if err != nil {
+		return err
+	}
+	if index := slices.IndexFunc(r.peers, func(other peer) bool { return other.id == from }); index >= 0 {
+		r.peers[index].confirmedCount = received.confirmedCount
+	}
+	if len(received.amendments) > 0 {
+		err = r.addAmendments(received.amendments)
+		r.sendUpdate(from, nil)
+	}
+	return err
+}
+
+func (r *Relay) handleTick() {
+	r.environment.After(tickInterval, r.handleTick)
+	r.followNetwork()
+	for _, peer := range r.peers {
+		r.sendMissing(peer)
+	}
+	r.store.writeIfChanged(r.amendments[:r.confirmedCount])
+	if network := r.config.Network; network.CheckSupported(math.MaxUint64) != nil {
+		r.environment.Metrics().SetGauge("upgrade_required", 1)
+		if err := network.CheckSupported(r.Status().Batch + network.Parameters.MaxUnsettledBatches + 1); err != nil {
+			r.environment.Fail(err)
+		}
+	}
+}
+
+// followNetwork copies the amendments that the network has adopted, and counts the confirmed ones.
+func (r *Relay) followNetwork() {
+	network := r.config.Network
+	for _, amendment := range network.LiveAmendments()[len(r.amendments):] {
+		if len(amendment.Confirmations) == 0 {
+			_ = amendment.Confirm(network, r.config.Key) // A key that is newer than the amendment cannot confirm it.
+		}
+		r.amendments = append(r.amendments, amendment)
+		r.environment.Logger().Info("adopted a live amendment",
+			"sequence", amendment.Sequence, "effective_batch", amendment.EffectiveBatch, "change", amendment.Change.String())
+	}
+	for r.confirmedCount < len(r.amendments) && len(r.amendments[r.confirmedCount].Confirmations) > network.MaxFaulty() {
+		r.confirmedCount++
+	}
+}
+
+func (r *Relay) addAmendments(amendments []protocol.LiveAmendment) error {
+	r.followNetwork()
+	for i := range amendments {
+		if err := r.addAmendment(&amendments[i]); err != nil {
+			return err
+		}
+		r.followNetwork()
+	}
+	return nil
+}
+
+func (r *Relay) addAmendment(received *protocol.LiveAmendment) error {
+	network, sequence := r.config.Network, int(received.Sequence)
+	switch {
+	case sequence <= r.confirmedCount:
+	case sequence <= len(r.amendments):
+		held := &r.amendments[sequence-1]
+		if err := network.VerifySignatures(held.KeyBatch, held.ConfirmationDigest(network), received.Confirmations...); err != nil {
+			return err
+		}
+		for _, confirmation := range received.Confirmations {
+			held.Confirmations = held.Confirmations.With(confirmation)
+		}
+	case len(received.Confirmations) > network.MaxFaulty():
+		return network.Adopt(received)
+	}
+	return nil
+}
+
+// sendMissing sends the next amendments that to lacks. Only a matcher can use an unconfirmed one.
+func (r *Relay) sendMissing(to peer) {
+	end := r.confirmedCount
+	if to.id.Role == node.RoleMatcher {
+		end = len(r.amendments)
+	}
+	if to.confirmedCount < end {
+		r.sendUpdate(to.id, r.amendments[to.confirmedCount:min(end, to.confirmedCount+maxMessageAmendments)])
+	}
+}
+
+func (r *Relay) sendUpdate(to node.ID, amendments []protocol.LiveAmendment) {
+	r.environment.Send(to, node.Message{Kind: node.KindAmendments, Payload: update{r.confirmedCount, amendments}.encode()})
+}
+
+// ListConfirmed returns the amendments that have f + 1 confirmations.
+func (r *Relay) ListConfirmed() []protocol.LiveAmendment {
+	return append([]protocol.LiveAmendment{}, r.amendments[:r.confirmedCount]...)
+}
+
+// Submit checks amendment and asks every matcher once to put it in a block. The caller repeats
+// that until ListConfirmed has it.
+func (r *Relay) Submit(amendment protocol.LiveAmendment) error {
+	network, batch := r.config.Network, r.Status().Batch
+	if slices.ContainsFunc(network.LiveAmendments(), func(held protocol.LiveAmendment) bool { return held.HasSameContent(&amendment) }) {
+		return nil
+	}
+	if err := errors.Join(amendment.Validate(network, network.LiveAmendments(), batch), amendment.VerifyApproval(network, batch)); err != nil {
+		return fmt.Errorf("live amendment %d: %w", amendment.Sequence, err)
+	}
+	amendment.Confirmations = nil
+	message := node.Message{Kind: node.KindAmendmentProposal, Payload: amendment.Append(nil)}
+	for index := range network.Matchers {
+		if id := node.Matcher(index); id == r.config.ID {
+			r.Core.HandleMessage(id, message)
+		} else {
+			r.environment.Send(id, message)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,61 @@
+package governance
+
+import (
+	"time"
+
+	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/platform/storage"
+	"kiwara.example/kiwara/internal/protocol"
+)
+
+const (
+	directoryName   = "governance"
+	fileName        = "amendments"
+	writeRetryDelay = 5 * time.Second
+)
+
+// store keeps the confirmed amendments in one file.
+type store struct {
+	environment node.Environment
+	root        storage.FS
+	storedCount int
+	isBusy      bool
+}
+
+func (s *store) read() ([]protocol.LiveAmendment, error) {
+	directory, err := s.root.Sub(directoryName)
+	if err != nil {
+		return nil, err
+	}
+	content, err := storage.ReadFile(directory, fileName)
+	if err != nil {
+		return nil, err
+	}
+	stored, err := decodeUpdate(content, len(content))
+	return stored.amendments, err
+}
+
+func (s *store) writeIfChanged(amendments []protocol.LiveAmendment) {
+	if s.isBusy || s.storedCount == len(amendments) {
+		return
+	}
+	s.isBusy = true
+	content := update{len(amendments), amendments}.encode()
+	var err error
+	s.environment.Run(func() { err = s.writeFile(content) }, func() {
+		if err == nil {
+			s.storedCount, s.isBusy = len(amendments), false
+			return
+		}
+		s.environment.Logger().Warn("storing the live amendments failed", "error", err)
+		s.environment.After(writeRetryDelay, func() { s.isBusy = false })
+	})
+}
+
+func (s *store) writeFile(content []byte) error {
+	directory, err := s.root.Sub(directoryName)
+	if err != nil {
+		return err
+	}
+	return storage.WriteFile(directory, fileName, content)
+}
