@@ -4,9 +4,12 @@ import (
 	"fmt"
 	"slices"
 
+	"kiwara.example/kiwara/internal/crypto/escrow"
 	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/protocol/codec"
 )
+
+const payloadVersion = 1
 
 // MaxPayloadBytes bounds an encoded list of markers.
 const MaxPayloadBytes = 1 << 20
@@ -20,7 +23,7 @@ func (m Marker) ID() MarkerID { return m[0].MarkerID }
 // EncodePayload encodes the longest prefix of markers that fits in
 // MaxPayloadBytes. The first marker always fits.
 func EncodePayload(markers []Marker) []byte {
-	payload := []byte{protocol.FormatVersion}
+	payload := []byte{payloadVersion}
 	for _, marker := range markers {
 		previousLength := len(payload)
 		for _, report := range marker {
@@ -40,7 +43,7 @@ func DecodePayload(network *protocol.Network, payload []byte) ([]Marker, error) 
 		return nil, nil
 	}
 	decoder := codec.NewDecoder(payload)
-	decoder.Version(protocol.FormatVersion)
+	decoder.Version(payloadVersion)
 	var markers []Marker
 	for len(markers) == 0 || decoder.Remaining() > 0 {
 		marker, err := readMarker(network, decoder)
@@ -90,6 +93,16 @@ func (m Marker) selectListed(threshold int) []Reference {
 	}
 	slices.SortStableFunc(selected, compareReferences)
 	return selected
+}
+
+// listDefinitions returns the epoch definitions of the reports that have one.
+func (m Marker) listDefinitions() (definitions []escrow.Definition) {
+	for _, report := range m {
+		if report.Definition != nil {
+			definitions = append(definitions, report.Definition)
+		}
+	}
+	return definitions
 }
 
 // getMedianClockMS returns a time between the clocks of two correct matchers.

@@ -4,13 +4,20 @@ import (
 	"encoding/binary"
 	"fmt"
 
+	"kiwara.example/kiwara/internal/crypto/escrow"
 	"kiwara.example/kiwara/internal/crypto/signature"
 	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/protocol/codec"
 )
 
-// reportOverheadBytes bounds what a report adds to a payload besides its references.
+// reportOverheadBytes bounds what a report adds to a payload besides its references and its definition.
 const reportOverheadBytes = 128
+
+// The versions of a report without and with a Definition.
+const (
+	reportVersion           = 1
+	definitionReportVersion = 2
+)
 
 // Phase is the step of a batch that a marker ends.
 type Phase uint8
@@ -51,6 +58,9 @@ type Report struct {
 	ClockMS int64
 	// Chunks is strictly increasing in gateway, chain position and digest.
 	Chunks []Reference
+	// Definition is set in the cut reports of a matcher that holds enough certified dealings for
+	// a requested escrow epoch. Every marker has a correct report, so no leader can omit them all.
+	Definition escrow.Definition
 	protocol.MatcherSignature
 	// Encoded is the canonical form, signature included.
 	Encoded []byte
@@ -58,13 +68,17 @@ type Report struct {
 	unsignedBytes int
 }
 
-// NewReport signs a report as the matcher at index signer, and retains chunks.
-func NewReport(network *protocol.Network, key *signature.PrivateKey, signer int, id MarkerID, clockMS int64, chunks []Reference) *Report {
-	unsigned := binary.BigEndian.AppendUint64([]byte{protocol.FormatVersion, byte(id.Phase)}, id.Batch)
+// NewReport signs a report as the matcher at index signer, and retains chunks and definition.
+func NewReport(network *protocol.Network, key *signature.PrivateKey, signer int, id MarkerID, clockMS int64, chunks []Reference, definition ...escrow.Dealing) *Report {
+	unsigned := binary.BigEndian.AppendUint64([]byte{reportVersion, byte(id.Phase)}, id.Batch)
 	unsigned = appendReferences(binary.BigEndian.AppendUint64(unsigned, uint64(clockMS)), chunks)
+	if definition != nil {
+		unsigned[0] = definitionReportVersion
+		unsigned = escrow.Definition(definition).Append(unsigned)
+	}
 	signed := network.SignAsMatcher(key, signer, id.Batch, network.Digest(protocol.DomainReport, unsigned))
 	return &Report{
-		MarkerID: id, ClockMS: clockMS, Chunks: chunks, MatcherSignature: signed,
+		MarkerID: id, ClockMS: clockMS, Chunks: chunks, Definition: definition, MatcherSignature: signed,
 		Encoded: signed.Append(unsigned), unsignedBytes: len(unsigned),
 	}
 }
@@ -75,12 +89,15 @@ func DecodeReport(network *protocol.Network, data []byte) (*Report, error) {
 		return nil, err
 	}
 	decoder := codec.NewDecoder(data)
-	decoder.Version(protocol.FormatVersion)
+	version := decoder.VersionUpTo(definitionReportVersion)
 	report := &Report{MarkerID: MarkerID{Phase(decoder.Uint8()), decoder.Uint64()}, ClockMS: int64(decoder.Uint64()), Encoded: data}
 	if report.Phase != PhaseCut && report.Phase != PhaseClose {
 		decoder.Failf("phase is %d, expected %d or %d", report.Phase, PhaseCut, PhaseClose)
 	}
 	report.Chunks = readReferences(decoder, report.MarkerID)
+	if version == definitionReportVersion {
+		report.Definition = escrow.ReadDefinition(network, decoder)
+	}
 	report.unsignedBytes = decoder.Offset()
 	report.MatcherSignature = protocol.ReadMatcherSignature(decoder)
 	if err := decoder.Finish(); err != nil {
@@ -89,10 +106,13 @@ func DecodeReport(network *protocol.Network, data []byte) (*Report, error) {
 	return report, nil
 }
 
-// Verify checks the signature of r.
+// Verify checks the signature of r and the certificates of its definition.
 func (r *Report) Verify(network *protocol.Network) error {
 	digest := network.Digest(protocol.DomainReport, r.Encoded[:r.unsignedBytes])
-	return network.VerifySignatures(r.Batch, digest, r.MatcherSignature)
+	if err := network.VerifySignatures(r.Batch, digest, r.MatcherSignature); err != nil {
+		return err
+	}
+	return r.Definition.Verify(network)
 }
 
 // getMaxReportBytes returns the length at which any quorum of reports, with
@@ -103,6 +123,6 @@ func getMaxReportBytes(network *protocol.Network) int {
 
 // getMaxListedChunks returns the number of chunks of each gateway that fit in one report.
 func getMaxListedChunks(network *protocol.Network) int {
-	gatewayBytes := (getMaxReportBytes(network) - reportOverheadBytes) / len(network.Gateways)
+	gatewayBytes := (getMaxReportBytes(network) - reportOverheadBytes - escrow.GetMaxDefinitionBytes(network)) / len(network.Gateways)
 	return min(maxQuotaChunks, (gatewayBytes-maxPositionBytes)/maxShortReferenceBytes)
 }

@@ -6,8 +6,15 @@ import (
 	"iter"
 	"slices"
 
+	"kiwara.example/kiwara/internal/crypto/escrow"
 	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/protocol/codec"
+)
+
+// The versions of an encoded State without and with Epochs.
+const (
+	stateVersion       = 1
+	escrowStateVersion = 2
 )
 
 // Head is the end of a gateway's included chain.
@@ -36,6 +43,8 @@ type State struct {
 	TimeMS int64
 	// Amendments holds the live amendments of all blocks so far.
 	Amendments []protocol.LiveAmendment
+	// Epochs is the escrow schedule as of CutBatch.
+	Epochs escrow.Schedule
 	// heads is indexed by gateway, up to the last one that has an included chunk.
 	heads []Head
 }
@@ -82,6 +91,7 @@ func (s State) Apply(network *protocol.Network, markers []Marker) (State, []Deci
 			candidates := removeUnregistered(network, id.Batch, marker.selectListed(network.MaxFaulty()+1))
 			decisions[i] = Decision{id, s.selectChains(candidates, network.Parameters.GatewayBatchEnvelopes)}
 			s.CutBatch, s.TimeMS = id.Batch, max(s.TimeMS, marker.getMedianClockMS())
+			s.Epochs = s.Epochs.ApplyCut(network, id.Batch, marker.listDefinitions())
 			s.heads = advanceHeads(s.heads, decisions[i].Chunks)
 		case id == CloseOf(s.ClosedBatch+1) && id.Batch <= s.CutBatch:
 			decisions[i] = Decision{id, removeUnregistered(network, id.Batch, marker.selectListed(1))}
@@ -161,11 +171,16 @@ func groupByGateway(references []Reference) iter.Seq[[]Reference] {
 // Append appends the canonical bytes of s.
 func (s State) Append(buffer []byte) []byte {
 	buffer = appendAmendmentPrefix(buffer, s.Amendments)
-	buffer = binary.AppendUvarint(binary.AppendUvarint(append(buffer, protocol.FormatVersion), s.CutBatch), s.ClosedBatch)
+	versionOffset := len(buffer)
+	buffer = binary.AppendUvarint(binary.AppendUvarint(append(buffer, stateVersion), s.CutBatch), s.ClosedBatch)
 	buffer = codec.AppendCount(binary.AppendVarint(buffer, s.TimeMS), len(s.heads))
 	for _, head := range s.heads {
 		buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, head.Incarnation), head.NextSequence)
 		buffer = append(buffer, head.Digest[:]...)
+	}
+	if !s.Epochs.IsZero() {
+		buffer[versionOffset] = escrowStateVersion
+		buffer = s.Epochs.Append(buffer)
 	}
 	return buffer
 }
@@ -179,11 +194,14 @@ func ReadState(decoder *codec.Decoder) State {
 }
 
 func readMarkerState(decoder *codec.Decoder) State {
-	decoder.Version(protocol.FormatVersion)
+	version := decoder.VersionUpTo(escrowStateVersion)
 	state := State{CutBatch: decoder.Uvarint(), ClosedBatch: decoder.Uvarint(), TimeMS: decoder.Varint()}
 	for range decoder.Int(protocol.MaxGateways) {
 		position := protocol.ChainHead{Incarnation: decoder.Uvarint(), NextSequence: decoder.Uvarint()}
 		state.heads = append(state.heads, Head{position, decoder.Hash()})
+	}
+	if version == escrowStateVersion {
+		state.Epochs = escrow.ReadSchedule(decoder, state.CutBatch)
 	}
 	return state
 }

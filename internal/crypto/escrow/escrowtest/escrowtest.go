@@ -44,3 +44,19 @@ func NewGenesis(matcherCount int) *protocol.Genesis {
 	}
 	return genesis
 }
+
+// NewDefinition returns certified dealings that give ListMasterKeys to the epoch that is requested at batch.
+func NewDefinition(network *protocol.Network, batch uint64) (definition escrow.Definition) {
+	epoch, setupBatch := network.EscrowSetupAt(batch)
+	keys := ListMasterKeys(network, epoch)
+	for dealer := range network.MaxFaulty() + 1 {
+		dealing := escrow.Dealing{Epoch: epoch, SetupBatch: setupBatch, Dealer: uint8(dealer)}
+		for _, setIndex := range escrow.ListHeldSetIndexes(network, dealer) {
+			id := escrow.KeyID{Epoch: epoch, Dealer: dealing.Dealer, Set: escrow.ListSets(network)[setIndex]}
+			dealing.Hashes = append(dealing.Hashes, id.HashKey(network, keys[setIndex]))
+		}
+		dealing.Signatures = protocoltest.SignQuorum(network, setupBatch, dealing.Digest(network))
+		definition = append(definition, dealing)
+	}
+	return definition
+}
