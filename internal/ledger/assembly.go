@@ -19,10 +19,10 @@ const (
 )
 
 // assembly collects the record of one batch. Each of its slices is either
-// missing or verified against its header, which is trusted only once the bundle
+// missing or verified against its header, which is trusted only once the entry
 // has signatures.
 type assembly struct {
-	ledgerrpc.Bundle
+	ledgerrpc.Entry
 	certifiedAt time.Duration
 	// certifiedBy is the peer that sent the certificate.
 	certifiedBy node.ID
@@ -33,7 +33,7 @@ type assembly struct {
 }
 
 func (n *Node) newAssembly() *assembly {
-	return &assembly{Bundle: ledgerrpc.Bundle{Slices: make([]ledgerrpc.Slice, len(n.shards))}}
+	return &assembly{Entry: ledgerrpc.Entry{Slices: make([]ledgerrpc.Slice, len(n.shards))}}
 }
 
 func (a *assembly) isComplete() bool {
@@ -57,22 +57,22 @@ func (n *Node) getAssembly(batch uint64) *assembly {
 	return n.assemblies[batch]
 }
 
-func (n *Node) handleBundle(from node.ID, payload []byte) error {
-	bundle, err := ledgerrpc.DecodeBundle(payload)
+func (n *Node) handleEntry(from node.ID, payload []byte) error {
+	entry, err := ledgerrpc.DecodeEntry(payload)
 	if err != nil {
 		return err
 	}
-	assembly := n.getAssembly(bundle.Batch())
-	if bundle.HasSignatures() {
-		err = n.addCertificate(from, assembly, &bundle.Certificate)
-	} else if assembly != nil && assembly.Batch() == 0 && n.isPushExpected(from, bundle.Batch()) {
-		assembly.Certificate.Header = bundle.Certificate.Header
+	assembly := n.getAssembly(entry.Batch())
+	if entry.HasSignatures() {
+		err = n.addCertificate(from, assembly, &entry.Certificate)
+	} else if assembly != nil && assembly.Batch() == 0 && n.isPushExpected(from, entry.Batch()) {
+		assembly.Certificate.Header = entry.Certificate.Header
 	}
-	if err == nil && assembly != nil && assembly.Certificate.Header == bundle.Certificate.Header {
-		assembly.isOffered = assembly.isOffered || (assembly.cancelFetch == nil && n.isPushExpected(from, bundle.Batch()))
-		err = n.addSlices(from, assembly, bundle)
+	if err == nil && assembly != nil && assembly.Certificate.Header == entry.Certificate.Header {
+		assembly.isOffered = assembly.isOffered || (assembly.cancelFetch == nil && n.isPushExpected(from, entry.Batch()))
+		err = n.addSlices(from, assembly, entry)
 	}
-	n.finishRepair(bundle.Batch())
+	n.finishRepair(entry.Batch())
 	n.advancePipeline()
 	return err
 }
@@ -104,9 +104,9 @@ func (n *Node) addCertificate(from node.ID, assembly *assembly, certificate *pro
 	return nil
 }
 
-// addSlices verifies and keeps those slices of bundle that assembly lacks.
-func (n *Node) addSlices(from node.ID, assembly *assembly, bundle *ledgerrpc.Bundle) error {
-	for _, slice := range bundle.Slices {
+// addSlices verifies and keeps those slices of entry that assembly lacks.
+func (n *Node) addSlices(from node.ID, assembly *assembly, entry *ledgerrpc.Entry) error {
+	for _, slice := range entry.Slices {
 		index, hosted := slices.BinarySearch(n.shards, slice.Shard)
 		if !hosted || assembly.Slices[index].Data != nil {
 			continue

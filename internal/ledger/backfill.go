@@ -6,14 +6,14 @@ import "kiwara.example/kiwara/internal/protocol/ledgerrpc"
 // the backfill from delaying the syncs of current batches.
 const backfillStepBatches = 32
 
-// advanceBackfill stores the assembled batches at the start of the archive's
+// advanceBackfill stores the assembled batches at the start of the history's
 // first gap, and fetches those that follow.
 func (n *Node) advanceBackfill() {
-	gaps := n.store.archive.ListGaps()
+	gaps := n.store.history.ListGaps()
 	if n.backfilling || len(gaps) == 0 {
 		return
 	}
-	var bundles []*ledgerrpc.Bundle
+	var entries []*ledgerrpc.Entry
 	for offset := range min(gaps[0].Count, backfillStepBatches) {
 		batch := gaps[0].FirstBatch + offset
 		if batch > n.acceptedBatch {
@@ -22,26 +22,26 @@ func (n *Node) advanceBackfill() {
 		if assembly := n.backfills[batch]; assembly == nil {
 			n.backfills[batch] = n.newAssembly()
 			n.fetchMissing(batch, n.backfills[batch], 0)
-		} else if assembly.isComplete() && uint64(len(bundles)) == offset {
-			bundles = append(bundles, &assembly.Bundle)
+		} else if assembly.isComplete() && uint64(len(entries)) == offset {
+			entries = append(entries, &assembly.Entry)
 		}
 	}
-	if len(bundles) > 0 {
-		n.storeBackfill(bundles)
+	if len(entries) > 0 {
+		n.storeBackfill(entries)
 	}
 }
 
-func (n *Node) storeBackfill(bundles []*ledgerrpc.Bundle) {
+func (n *Node) storeBackfill(entries []*ledgerrpc.Entry) {
 	n.backfilling = true
 	var err error
-	n.fileQueue.Run(func() { err = n.store.archive.Backfill(bundles) }, func() {
+	n.fileQueue.Run(func() { err = n.store.history.Backfill(entries) }, func() {
 		if n.backfilling = false; err != nil {
 			n.environment.Logger().Debug("cannot store skipped batches; retrying", "error", err)
 			return
 		}
-		for _, bundle := range bundles {
-			n.backfills[bundle.Batch()].stopFetch()
-			delete(n.backfills, bundle.Batch())
+		for _, entry := range entries {
+			n.backfills[entry.Batch()].stopFetch()
+			delete(n.backfills, entry.Batch())
 		}
 		n.advanceBackfill()
 	})
@@ -50,7 +50,7 @@ func (n *Node) storeBackfill(bundles []*ledgerrpc.Bundle) {
 // countMissingBatches returns the number of batches that are still to be backfilled.
 func (n *Node) countMissingBatches() (count uint64) {
 	if n.store != nil {
-		for _, gap := range n.store.archive.ListGaps() {
+		for _, gap := range n.store.history.ListGaps() {
 			count += gap.Count
 		}
 	}

@@ -36,7 +36,7 @@ func (n *Node) acceptBatch(assembly *assembly) error {
 	assembly.stopFetch()
 	delete(n.assemblies, header.Batch)
 	n.acceptedBatch, n.acceptedDigest = header.Batch, header.Digest(n.network)
-	n.uncommitted, n.acceptedBytes = append(n.uncommitted, &assembly.Bundle), assembly.DataBytes()
+	n.uncommitted, n.acceptedBytes = append(n.uncommitted, &assembly.Entry), assembly.DataBytes()
 	n.environment.Metrics().ObserveStage("ledger_assemble", n.environment.Now()-assembly.certifiedAt)
 	return nil
 }
@@ -47,40 +47,40 @@ func (n *Node) startCommit() {
 	if n.committing || len(n.uncommitted) == 0 {
 		return
 	}
-	bundles, startedAt, runningCount := n.uncommitted, n.environment.Now(), 2
+	entries, startedAt, runningCount := n.uncommitted, n.environment.Now(), 2
 	n.uncommitted, n.committing = nil, true
 	finishStep := func() {
 		if runningCount--; runningCount == 0 {
 			n.environment.Metrics().ObserveStage("ledger_commit", n.environment.Now()-startedAt)
-			n.finishCommit(bundles)
+			n.finishCommit(entries)
 		}
 	}
-	n.writeBundles(bundles, finishStep)
-	n.validateAndPush(bundles, finishStep)
+	n.writeEntries(entries, finishStep)
+	n.validateAndPush(entries, finishStep)
 }
 
-// writeBundles appends bundles, and calls done once a sync has succeeded.
-func (n *Node) writeBundles(bundles []*ledgerrpc.Bundle, done func()) {
+// writeEntries appends entries, and calls done once a sync has succeeded.
+func (n *Node) writeEntries(entries []*ledgerrpc.Entry, done func()) {
 	var err error
 	n.commitQueue.Run(func() {
-		for _, bundle := range bundles {
-			n.store.archive.Append(bundle)
+		for _, entry := range entries {
+			n.store.history.Append(entry)
 		}
-		err = n.store.archive.Sync()
+		err = n.store.history.Sync()
 	}, func() {
 		if n.setDiskErr(err); err != nil {
-			n.environment.After(diskRetryInterval, func() { n.writeBundles(nil, done) })
+			n.environment.After(diskRetryInterval, func() { n.writeEntries(nil, done) })
 			return
 		}
 		done()
 	})
 }
 
-func (n *Node) finishCommit(bundles []*ledgerrpc.Bundle) {
-	n.durableBatch, n.committing = bundles[len(bundles)-1].Batch(), false
-	n.announceCommit(bundles[0].Batch())
-	for _, bundle := range bundles {
-		n.applyBundle(bundle)
+func (n *Node) finishCommit(entries []*ledgerrpc.Entry) {
+	n.durableBatch, n.committing = entries[len(entries)-1].Batch(), false
+	n.announceCommit(entries[0].Batch())
+	for _, entry := range entries {
+		n.applyEntry(entry)
 	}
 	n.startCommit()
 }
@@ -92,19 +92,19 @@ func (n *Node) setDiskErr(err error) {
 	n.diskErr = err
 }
 
-// applyBundle is queued in the same event as the announcement of its batch, so
+// applyEntry is queued in the same event as the announcement of its batch, so
 // it precedes every read of that batch in the state queue.
-func (n *Node) applyBundle(bundle *ledgerrpc.Bundle) {
+func (n *Node) applyEntry(entry *ledgerrpc.Entry) {
 	var err error
 	startedAt := n.environment.Now()
-	n.stateQueue.Run(func() { err = n.store.applyBundle(bundle) }, func() {
+	n.stateQueue.Run(func() { err = n.store.applyEntry(entry) }, func() {
 		if err != nil {
 			n.failOnContradiction(fmt.Errorf("certified result contradicts the ledger's state: %w", err))
 			return
 		}
-		n.appliedBatch = bundle.Batch()
+		n.appliedBatch = entry.Batch()
 		n.environment.Metrics().ObserveStage("ledger_apply", n.environment.Now()-startedAt)
-		n.environment.Metrics().AddCounter("ledger_slice_bytes", uint64(bundle.DataBytes()))
+		n.environment.Metrics().AddCounter("ledger_slice_bytes", uint64(entry.DataBytes()))
 		n.startSnapshotIfDue()
 		n.startFetches()
 		n.runTickIfDue()

@@ -46,9 +46,9 @@ func BenchmarkCommit(b *testing.B) {
 			}()
 			for header := (protocol.ResultHeader{Batch: 1, Previous: network.ID}); b.Loop(); header.Batch++ {
 				b.StopTimer()
-				bundle := ledgertest.CertifyResult(network, header, shardSlices)
-				message := bundle.Message()
-				header.Previous = bundle.Certificate.Header.Digest(network)
+				entry := ledgertest.CertifyResult(network, header, shardSlices)
+				message := entry.Message()
+				header.Previous = entry.Certificate.Header.Digest(network)
 				applied := make(chan struct{})
 				loop.Post(func() { core.stateQueue.Run(func() { close(applied) }, nil) })
 				<-applied

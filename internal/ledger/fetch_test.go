@@ -17,23 +17,23 @@ import (
 // pushedSliceBytes is too large to be attached to a certificate.
 const pushedSliceBytes = 1 << 20
 
-// enlargeSlice certifies bundle with more than sliceBytes of outcomes as the slice of shard 0.
-func (h *harness) enlargeSlice(bundle *ledgerrpc.Bundle, sliceBytes int) *ledgerrpc.Bundle {
+// enlargeSlice certifies entry with more than sliceBytes of outcomes as the slice of shard 0.
+func (h *harness) enlargeSlice(entry *ledgerrpc.Entry, sliceBytes int) *ledgerrpc.Entry {
 	outcome := protocol.Record{Kind: protocol.RecordOutcome, Outcome: protocol.Outcome{Status: protocol.OutcomeUnrevealed}}
-	record, shardSlices := outcome.Append(nil), ledgertest.ListSlices(bundle)
+	record, shardSlices := outcome.Append(nil), ledgertest.ListSlices(entry)
 	shardSlices[0] = protocol.AppendSection(protocol.AppendSliceHeader(nil), protocol.SectionTrader, 4, slices.Repeat(record, sliceBytes/len(record)+1))
-	return ledgertest.CertifyResult(h.Network, bundle.Certificate.Header, shardSlices)
+	return ledgertest.CertifyResult(h.Network, entry.Certificate.Header, shardSlices)
 }
 
 // generateLargeBatch may be followed only by other large batches, because it drops the records of shard 0.
-func (h *harness) generateLargeBatch(sliceBytes int) *ledgerrpc.Bundle {
-	bundle := h.GenerateBatch()
-	if bundle.Batch() > 1 {
-		bundle.Certificate.Header.Previous = h.Bundles[bundle.Batch()-2].Certificate.Header.Digest(h.Network)
+func (h *harness) generateLargeBatch(sliceBytes int) *ledgerrpc.Entry {
+	entry := h.GenerateBatch()
+	if entry.Batch() > 1 {
+		entry.Certificate.Header.Previous = h.Entries[entry.Batch()-2].Certificate.Header.Digest(h.Network)
 	}
-	bundle = h.enlargeSlice(bundle, sliceBytes)
-	h.Bundles[bundle.Batch()-1] = bundle
-	return bundle
+	entry = h.enlargeSlice(entry, sliceBytes)
+	h.Entries[entry.Batch()-1] = entry
+	return entry
 }
 
 // countLargeTransfers counts the copies of shard 0 that matchers send. Each takes delay.
@@ -62,11 +62,11 @@ func TestPushInTransitIsNotFetchedAgain(t *testing.T) {
 
 func TestSlowMatchersDelayNothingAndPushNoDuplicate(t *testing.T) {
 	h := newHarness(t)
-	bundle, transferCount := h.generateLargeBatch(pushedSliceBytes), h.countLargeTransfers(time.Millisecond)
+	entry, transferCount := h.generateLargeBatch(pushedSliceBytes), h.countLargeTransfers(time.Millisecond)
 	for _, matchers := range [][]int{{2, 3, 4, 5, 6}, {0, 1}} {
 		for _, matcher := range matchers {
-			h.feeds[matcher].AddCertificate(bundle.Certificate)
-			h.addResult(matcher, bundle)
+			h.feeds[matcher].AddCertificate(entry.Certificate)
+			h.addResult(matcher, entry)
 		}
 		h.RunFor(promptTimeout)
 		require.True(t, h.isSettled())

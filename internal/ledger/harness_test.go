@@ -84,8 +84,8 @@ func (h *harness) startReader() {
 			if batch == nil {
 				return
 			}
-			require.Equal(h.t, h.Bundles[expected-1].Certificate, batch.Certificate)
-			require.Equal(h.t, ledgertest.ListSlices(h.Bundles[expected-1]), batch.Slices)
+			require.Equal(h.t, h.Entries[expected-1].Certificate, batch.Certificate)
+			require.Equal(h.t, ledgertest.ListSlices(h.Entries[expected-1]), batch.Slices)
 		}
 	}
 	h.StartNode(node.Gateway(0), func(environment *nodetest.Environment) node.Core {
@@ -100,25 +100,25 @@ func (h *harness) startReader() {
 	h.RunFor(promptTimeout)
 }
 
-func (h *harness) addResult(matcher int, bundle *ledgerrpc.Bundle) {
-	shardSlices := ledgertest.ListSlices(bundle)
-	h.feeds[matcher].AddResult(bundle.Certificate.Header, shardSlices, ledgerrpc.NewSliceTree(h.Network, shardSlices))
+func (h *harness) addResult(matcher int, entry *ledgerrpc.Entry) {
+	shardSlices := ledgertest.ListSlices(entry)
+	h.feeds[matcher].AddResult(entry.Certificate.Header, shardSlices, ledgerrpc.NewSliceTree(h.Network, shardSlices))
 }
 
-func (h *harness) publishBatch(bundle *ledgerrpc.Bundle) {
+func (h *harness) publishBatch(entry *ledgerrpc.Entry) {
 	for matcher := range h.feeds {
-		h.addResult(matcher, bundle)
+		h.addResult(matcher, entry)
 	}
-	h.publishCertificate(bundle)
+	h.publishCertificate(entry)
 }
 
-func (h *harness) publishCertificate(bundle *ledgerrpc.Bundle) {
+func (h *harness) publishCertificate(entry *ledgerrpc.Entry) {
 	for _, matcherFeed := range h.feeds {
-		matcherFeed.AddCertificate(bundle.Certificate)
+		matcherFeed.AddCertificate(entry.Certificate)
 	}
 }
 
-func (h *harness) isSettled() bool { return h.reader.TakenBatch() == uint64(len(h.Bundles)) }
+func (h *harness) isSettled() bool { return h.reader.TakenBatch() == uint64(len(h.Entries)) }
 
 // settleBatches publishes one batch per interval. Each must settle within timeout.
 func (h *harness) settleBatches(count int, timeout time.Duration) {
@@ -126,7 +126,7 @@ func (h *harness) settleBatches(count int, timeout time.Duration) {
 	for range count {
 		publishedAt := h.Now()
 		h.publishBatch(h.GenerateBatch())
-		require.True(h.t, h.RunUntil(timeout, h.isSettled), "batch %d did not settle within %s", len(h.Bundles), timeout)
+		require.True(h.t, h.RunUntil(timeout, h.isSettled), "batch %d did not settle within %s", len(h.Entries), timeout)
 		h.RunFor(max(0, publishedAt+batchInterval-h.Now()))
 	}
 }
@@ -135,16 +135,16 @@ func (h *harness) settleBatches(count int, timeout time.Duration) {
 func (h *harness) waitUntilCurrent(index int) {
 	h.t.Helper()
 	isCurrent := func() bool {
-		return h.nodes[index].Status().Ready && h.nodes[index].countMissingBatches() == 0 && h.nodes[index].appliedBatch == uint64(len(h.Bundles))
+		return h.nodes[index].Status().Ready && h.nodes[index].countMissingBatches() == 0 && h.nodes[index].appliedBatch == uint64(len(h.Entries))
 	}
 	require.True(h.t, h.RunUntil(recoveryTimeout, isCurrent), "status of node %d: %+v", index, h.nodes[index].Status())
 }
 
-// requireArchive checks that the node at index stores every batch as certified.
-func (h *harness) requireArchive(index int) {
+// requireHistory checks that the node at index stores every batch as certified.
+func (h *harness) requireHistory(index int) {
 	h.t.Helper()
-	for _, expected := range h.Bundles {
-		actual, err := h.nodes[index].store.archive.Read(expected.Batch())
+	for _, expected := range h.Entries {
+		actual, err := h.nodes[index].store.history.Read(expected.Batch())
 		require.NoError(h.t, err)
 		require.Equal(h.t, expected.SelectShards(h.nodes[index].shards), actual)
 	}

@@ -151,7 +151,7 @@ func (n *Node) storeInstalledState(installed *state.State) error {
 	if err := storage.WriteFile(n.config.FS, unverifiedName); err != nil {
 		return err
 	}
-	if err := n.store.archive.StartVolume(installed.Batch() + 1); err != nil {
+	if err := n.store.history.StartVolume(installed.Batch() + 1); err != nil {
 		return err
 	}
 	return n.writeSnapshot(installed.AppendSnapshot(nil))

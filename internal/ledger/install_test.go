@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"kiwara.example/kiwara/internal/gateway/ledgerclient"
-	"kiwara.example/kiwara/internal/ledger/archive"
+	"kiwara.example/kiwara/internal/ledger/history"
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/node/nodetest"
 	"kiwara.example/kiwara/internal/platform/storage/memoryfs"
@@ -21,7 +21,7 @@ func newSlowReplayHarness(t *testing.T, batchCount int) *harness {
 	h := newHarness(t)
 	h.settleBatches(batchCount, promptTimeout)
 	h.Intercept = func(packet *nodetest.Packet) bool {
-		if packet.From.Role == node.RoleLedger && packet.To == node.Ledger(0) && packet.Kind == ledgerrpc.KindBundle {
+		if packet.From.Role == node.RoleLedger && packet.To == node.Ledger(0) && packet.Kind == ledgerrpc.KindEntry {
 			packet.Delay = batchInterval * 3 / 4
 		}
 		return true
@@ -47,7 +47,7 @@ func TestWipedNodeServesBeforeItHasTheHistory(t *testing.T) {
 	require.Greater(t, h.nodes[0].Status().Details.(Details).MissingCount, uint64(300))
 
 	h.waitUntilCurrent(0)
-	h.requireArchive(0)
+	h.requireHistory(0)
 	h.StopNode(node.Ledger(2))
 	actualHistory, _ = h.readAllHistory(query)
 	require.Equal(t, expectedHistory, actualHistory)
@@ -57,11 +57,11 @@ func TestWipedNodeServesBeforeItHasTheHistory(t *testing.T) {
 // requireScan checks that an audit can read every batch from disk.
 func (h *harness) requireScan(disk *memoryfs.Disk) {
 	scannedCount := 0
-	for _, err := range archive.ScanBundles(disk.Root()) {
+	for _, err := range history.ScanEntries(disk.Root()) {
 		require.NoError(h.t, err)
 		scannedCount++
 	}
-	require.Len(h.t, h.Bundles, scannedCount)
+	require.Len(h.t, h.Entries, scannedCount)
 }
 
 func TestInstallationSurvivesPowerLossAndSnapshotLossAtEveryWrite(t *testing.T) {
@@ -84,7 +84,7 @@ func TestInstallationSurvivesPowerLossAndSnapshotLossAtEveryWrite(t *testing.T) 
 			h.startLedger(0, crashed)
 			h.waitUntilCurrent(0)
 		}
-		h.requireArchive(0)
+		h.requireHistory(0)
 		require.Equal(t, expectedState, h.nodes[0].store.state.AppendSnapshot(nil))
 	}
 }
@@ -102,6 +102,6 @@ func TestInstallationAndBackfillRetryFailedWrites(t *testing.T) {
 		h.startLedger(0, disk)
 		h.waitUntilCurrent(0)
 		h.startLedger(0, disk.Crash(random))
-		h.requireArchive(0)
+		h.requireHistory(0)
 	}
 }

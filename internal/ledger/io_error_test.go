@@ -18,7 +18,7 @@ func TestUnreadablePageIsRepaired(t *testing.T) {
 		h.startLedger(0, disk)
 		h.RunFor(recoveryTimeout)
 		h.waitUntilCurrent(0)
-		h.requireArchive(0)
+		h.requireHistory(0)
 		h.requireScan(disk)
 		require.Equal(t, expectedState, h.nodes[0].store.state.AppendSnapshot(nil), "seed %d", seed)
 	}

@@ -50,7 +50,7 @@ type Node struct {
 	// store is nil until the disk has been read.
 	store *store
 	// The running commit owns store.validator, and stateQueue owns store.state.
-	// commitQueue appends to the archive, and fileQueue does all other writes.
+	// commitQueue appends to the history, and fileQueue does all other writes.
 	commitQueue, stateQueue, fileQueue node.Queue
 	// Each kind of read has its own queue, so a flood of one starves no other.
 	stateReads, orderReads, historyReads, recentReads, fetchReads readQueue
@@ -74,7 +74,7 @@ type Node struct {
 	// damaged batches and backfills skipped ones.
 	assemblies, repairs, backfills map[uint64]*assembly
 	// uncommitted holds the accepted batches that wait for the running commit.
-	uncommitted []*ledgerrpc.Bundle
+	uncommitted []*ledgerrpc.Entry
 	committing  bool
 	// diskErr is set while opening or syncing the log fails.
 	diskErr error
@@ -152,8 +152,8 @@ func (n *Node) dispatchMessage(from node.ID, message node.Message) error {
 	switch message, isComplete := n.environment.Reassemble(from, message); {
 	case !isComplete:
 		return nil
-	case message.Kind == ledgerrpc.KindBundle && from.Role != node.RoleGateway:
-		return n.handleBundle(from, message.Payload)
+	case message.Kind == ledgerrpc.KindEntry && from.Role != node.RoleGateway:
+		return n.handleEntry(from, message.Payload)
 	case message.Kind == ledgerrpc.KindFetch && from.Role != node.RoleGateway:
 		return n.handleFetch(from, message.Payload)
 	case message.Kind == ledgerrpc.KindSubscription && from.Role == node.RoleGateway:

@@ -18,15 +18,15 @@ type push struct {
 	message node.Message
 }
 
-// validateAndPush validates bundles, sends their excerpts to the subscribed gateways, and calls done.
-func (n *Node) validateAndPush(bundles []*ledgerrpc.Bundle, done func()) {
+// validateAndPush validates entries, sends their excerpts to the subscribed gateways, and calls done.
+func (n *Node) validateAndPush(entries []*ledgerrpc.Entry, done func()) {
 	subscriptions, settledBatch := maps.Clone(n.subscriptions), n.getProvenSettledBatch()
 	var pushes []push
 	var err error
 	work := func() {
-		for i := 0; i < len(bundles) && err == nil; i++ {
+		for i := 0; i < len(entries) && err == nil; i++ {
 			var excerpt *ledgerrpc.Excerpt
-			if excerpt, err = n.store.validator.Validate(bundles[i]); err == nil && bundles[i].Batch() > settledBatch {
+			if excerpt, err = n.store.validator.Validate(entries[i]); err == nil && entries[i].Batch() > settledBatch {
 				pushes = appendPushes(pushes, excerpt, subscriptions)
 			}
 		}
@@ -41,7 +41,7 @@ func (n *Node) validateAndPush(bundles []*ledgerrpc.Bundle, done func()) {
 		}
 		done()
 	}
-	if len(bundles) > 1 || bundles[0].DataBytes() > maxInlineValidationBytes {
+	if len(entries) > 1 || entries[0].DataBytes() > maxInlineValidationBytes {
 		n.environment.Run(work, finish)
 		return
 	}
@@ -66,8 +66,8 @@ func (n *Node) handleSubscription(gateway node.ID, payload []byte) error {
 	switch {
 	case err != nil:
 	case subscription.Batch != 0:
-		n.serveBatch(gateway, subscription.Batch, func(bundle *ledgerrpc.Bundle) (node.Message, error) {
-			excerpt, err := ledgerrpc.NewExcerpt(bundle.SelectShards(subscription.Shards), nil)
+		n.serveBatch(gateway, subscription.Batch, func(entry *ledgerrpc.Entry) (node.Message, error) {
+			excerpt, err := ledgerrpc.NewExcerpt(entry.SelectShards(subscription.Shards), nil)
 			if err != nil {
 				return node.Message{}, err
 			}

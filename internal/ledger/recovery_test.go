@@ -59,7 +59,7 @@ func TestNodeRecoversFromPowerLossAtEveryWrite(t *testing.T) {
 	for _, disk := range crashedDisks {
 		h.startLedger(0, disk)
 		h.waitUntilCurrent(0)
-		h.requireArchive(0)
+		h.requireHistory(0)
 		require.Equal(t, expectedState, h.nodes[0].store.state.AppendSnapshot(nil))
 	}
 }
@@ -77,7 +77,7 @@ func TestNodeRebuildsFromSiblings(t *testing.T) {
 		h.RunFor(5 * time.Millisecond)
 		require.Contains(t, h.nodes[0].Status().Reason, "catching up")
 		h.waitUntilCurrent(0)
-		h.requireArchive(0)
+		h.requireHistory(0)
 		require.Equal(t, expectedState, h.nodes[0].store.state.AppendSnapshot(nil))
 	}
 }
@@ -114,7 +114,7 @@ func TestFlippedBitIsRepaired(t *testing.T) {
 		h.startLedger(0, disk)
 		h.RunFor(recoveryTimeout)
 		h.waitUntilCurrent(0)
-		h.requireArchive(0)
+		h.requireHistory(0)
 		require.Equal(t, expectedState, h.nodes[0].store.state.AppendSnapshot(nil), "%+v", damage)
 		require.Equal(t, damage.expectedRepairs, h.nodes[0].repairedCount, "%+v", damage)
 	}
@@ -156,7 +156,7 @@ func TestReplicasDamagedInDifferentRecordsRepairEachOther(t *testing.T) {
 		h.RunFor(recoveryTimeout)
 		for index, disk := range h.disks {
 			h.waitUntilCurrent(index)
-			h.requireArchive(index)
+			h.requireHistory(index)
 			require.EqualValues(t, 1, h.nodes[index].repairedCount)
 			h.requireScan(disk)
 		}
@@ -181,7 +181,7 @@ func TestMissingIndexIsRebuiltFromTheLog(t *testing.T) {
 	h.settleBatches(longHistoryBatches, promptTimeout)
 	require.NoError(t, h.disks[0].Root().Remove("000000000000.index"))
 	h.startLedger(0, h.disks[0])
-	h.requireArchive(0)
+	h.requireHistory(0)
 }
 
 func TestFullDiskStopsAnnouncementsUntilSpaceReturns(t *testing.T) {
@@ -195,7 +195,7 @@ func TestFullDiskStopsAnnouncementsUntilSpaceReturns(t *testing.T) {
 
 	h.disks[0].SetCapacity(1 << 30)
 	h.waitUntilCurrent(0)
-	h.requireArchive(0)
+	h.requireHistory(0)
 }
 
 func TestNodeStartsOnceAFullDiskHasSpace(t *testing.T) {

@@ -4,12 +4,12 @@ import (
 	"errors"
 	"time"
 
-	"kiwara.example/kiwara/internal/ledger/archive"
+	"kiwara.example/kiwara/internal/ledger/history"
 )
 
 const (
 	maxRepairs = 16
-	// A scrub reads the whole archive to find damage that no query has met. It
+	// A scrub reads the whole history to find damage that no query has met. It
 	// reads scrubStepBatches per batch interval, and starts again after scrubPause.
 	scrubStepBatches = 16
 	scrubPause       = time.Hour
@@ -17,12 +17,12 @@ const (
 
 // handleReadError starts the repair of a damaged batch.
 func (n *Node) handleReadError(err error) {
-	if errors.Is(err, archive.ErrMissing) {
+	if errors.Is(err, history.ErrMissing) {
 		return
 	}
-	damage, isDamage := errors.AsType[*archive.DamageError](err)
+	damage, isDamage := errors.AsType[*history.DamageError](err)
 	if !isDamage {
-		n.environment.Logger().Error("cannot read the archive", "error", err)
+		n.environment.Logger().Error("cannot read the history", "error", err)
 		return
 	}
 	if damage.IsIndex {
@@ -37,14 +37,14 @@ func (n *Node) handleReadError(err error) {
 	}
 }
 
-func (n *Node) rebuildIndex(damage *archive.DamageError) {
+func (n *Node) rebuildIndex(damage *history.DamageError) {
 	if n.rebuildingIndex {
 		return
 	}
 	n.rebuildingIndex = true
 	n.environment.Logger().Error("rebuilding a damaged index from the log", "error", damage)
 	var err error
-	n.fileQueue.Run(func() { err = n.store.archive.RebuildIndex(damage.Batch) }, func() {
+	n.fileQueue.Run(func() { err = n.store.history.RebuildIndex(damage.Batch) }, func() {
 		if n.rebuildingIndex = false; err != nil {
 			n.environment.Logger().Error("cannot rebuild the index", "batch", damage.Batch, "error", err)
 		}
@@ -61,7 +61,7 @@ func (n *Node) finishRepair(batch uint64) {
 	assembly.stopFetch()
 	delete(n.repairs, batch)
 	var err error
-	n.fileQueue.Run(func() { err = n.store.archive.Repair(&assembly.Bundle) }, func() {
+	n.fileQueue.Run(func() { err = n.store.history.Repair(&assembly.Entry) }, func() {
 		if err != nil {
 			n.environment.Logger().Error("cannot store a repaired batch", "batch", batch, "error", err)
 			return
@@ -81,7 +81,7 @@ func (n *Node) scrubFrom(firstBatch, lastBatch uint64) {
 	var readErrs []error
 	n.fileQueue.Run(func() {
 		for batch := firstBatch; batch < endBatch; batch++ {
-			if _, err := n.store.archive.Read(batch); err != nil {
+			if _, err := n.store.history.Read(batch); err != nil {
 				readErrs = append(readErrs, err)
 			}
 		}

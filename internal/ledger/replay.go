@@ -4,7 +4,7 @@ import (
 	"errors"
 	"fmt"
 
-	"kiwara.example/kiwara/internal/ledger/archive"
+	"kiwara.example/kiwara/internal/ledger/history"
 	"kiwara.example/kiwara/internal/protocol"
 )
 
@@ -18,20 +18,20 @@ const (
 // replayLog applies the stored batches up to lastBatch. It stops with readErr at
 // one that must first be repaired or backfilled.
 func (s *store) replayLog(networkID protocol.Hash, lastBatch uint64) (readErr, fatalErr error) {
-	for s.state.Batch() < min(lastBatch, s.archive.LastBatch()) {
-		bundle, err := s.archive.Read(s.state.Batch() + 1)
-		if _, isDamage := errors.AsType[*archive.DamageError](err); isDamage || errors.Is(err, archive.ErrMissing) {
+	for s.state.Batch() < min(lastBatch, s.history.LastBatch()) {
+		entry, err := s.history.Read(s.state.Batch() + 1)
+		if _, isDamage := errors.AsType[*history.DamageError](err); isDamage || errors.Is(err, history.ErrMissing) {
 			return err, nil
 		} else if err != nil {
 			return nil, err
 		}
-		if header := &bundle.Certificate.Header; header.Batch == 1 && header.Previous != networkID {
+		if header := &entry.Certificate.Header; header.Batch == 1 && header.Previous != networkID {
 			return nil, fmt.Errorf("log is of network %s, expected %s", header.Previous, networkID)
 		}
-		if _, err := s.validator.Validate(bundle); err != nil {
+		if _, err := s.validator.Validate(entry); err != nil {
 			return nil, err
 		}
-		if err := s.state.Apply(bundle); err != nil {
+		if err := s.state.Apply(entry); err != nil {
 			return nil, err
 		}
 	}

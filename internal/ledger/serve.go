@@ -13,27 +13,27 @@ func (n *Node) handleFetch(from node.ID, payload []byte) error {
 		return err
 	}
 	if len(fetch.Shards) == 0 {
-		fetch.Batch = max(fetch.Batch, n.store.archive.LastBatch())
+		fetch.Batch = max(fetch.Batch, n.store.history.LastBatch())
 	}
-	n.serveBatch(from, fetch.Batch, func(bundle *ledgerrpc.Bundle) (node.Message, error) {
-		return bundle.SelectShards(fetch.Shards).Message(), nil
+	n.serveBatch(from, fetch.Batch, func(entry *ledgerrpc.Entry) (node.Message, error) {
+		return entry.SelectShards(fetch.Shards).Message(), nil
 	})
 	return nil
 }
 
 // serveBatch sends peer what encode makes of a stored batch, applied or not, off
 // the event loop. The peer repeats a request that is dropped.
-func (n *Node) serveBatch(peer node.ID, batch uint64, encode func(*ledgerrpc.Bundle) (node.Message, error)) {
+func (n *Node) serveBatch(peer node.ID, batch uint64, encode func(*ledgerrpc.Entry) (node.Message, error)) {
 	key := fetchKey{peer, batch}
-	if batch == 0 || batch > n.store.archive.LastBatch() || n.queuedFetches[key] == maxRepeatedFetches || n.environment.IsSendingTo(peer) {
+	if batch == 0 || batch > n.store.history.LastBatch() || n.queuedFetches[key] == maxRepeatedFetches || n.environment.IsSendingTo(peer) {
 		return
 	}
 	var message node.Message
 	var err error
 	isQueued := n.fetchReads.tryRun(func() {
-		var bundle *ledgerrpc.Bundle
-		if bundle, err = n.store.archive.Read(batch); err == nil {
-			message, err = encode(bundle)
+		var entry *ledgerrpc.Entry
+		if entry, err = n.store.history.Read(batch); err == nil {
+			message, err = encode(entry)
 		}
 	}, func() {
 		if n.queuedFetches[key]--; n.queuedFetches[key] == 0 {
@@ -97,12 +97,12 @@ func (n *Node) handleQuery(from node.ID, payload []byte) error {
 	return nil
 }
 
-// answerQuery returns a reply to send, also if reading the archive fails.
+// answerQuery returns a reply to send, also if reading the history fails.
 func (s *store) answerQuery(query *ledgerrpc.Query) (message node.Message, err error) {
 	var reply ledgerrpc.Reply
 	if query.Kind != ledgerrpc.QueryHistory && query.Kind != ledgerrpc.QueryOrderEnd {
 		reply = s.state.AnswerQuery(query)
-	} else if reply, err = s.archive.ScanHistory(query); err != nil {
+	} else if reply, err = s.history.ScanHistory(query); err != nil {
 		reply.Status = ledgerrpc.StatusUnavailable
 	}
 	reply.ID = query.ID

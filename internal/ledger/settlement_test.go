@@ -29,7 +29,7 @@ func TestNormalPathNeedsNoFetch(t *testing.T) {
 	}
 	for index := range h.nodes {
 		require.True(t, h.nodes[index].Status().Ready)
-		h.requireArchive(index)
+		h.requireHistory(index)
 	}
 
 	h.Intercept = nil // An idle node polls for certificates.
@@ -84,35 +84,35 @@ func TestStalledShardHoldsBackTheWatermark(t *testing.T) {
 	require.True(t, h.RunUntil(2*batchInterval, h.isSettled))
 }
 
-// replaceSlice certifies bundle with a single posting as the slice of shard 0.
-func (h *harness) replaceSlice(bundle *ledgerrpc.Bundle, posting protocol.Posting) *ledgerrpc.Bundle {
-	shardSlices, record := ledgertest.ListSlices(bundle), protocol.Record{Kind: protocol.RecordPosting, Posting: posting}
+// replaceSlice certifies entry with a single posting as the slice of shard 0.
+func (h *harness) replaceSlice(entry *ledgerrpc.Entry, posting protocol.Posting) *ledgerrpc.Entry {
+	shardSlices, record := ledgertest.ListSlices(entry), protocol.Record{Kind: protocol.RecordPosting, Posting: posting}
 	owner := uint32(posting.Account / protocoltest.AccountsPerTrader)
 	shardSlices[0] = protocol.AppendSection(protocol.AppendSliceHeader(nil), protocol.SectionTrader, owner, record.Append(nil))
-	return ledgertest.CertifyResult(h.Network, bundle.Certificate.Header, shardSlices)
+	return ledgertest.CertifyResult(h.Network, entry.Certificate.Header, shardSlices)
 }
 
-// settleDespiteWrongResults gives matchers 0 and 1 the result wrong, and the others bundle.
-func (h *harness) settleDespiteWrongResults(bundle, wrong *ledgerrpc.Bundle) {
+// settleDespiteWrongResults gives matchers 0 and 1 the result wrong, and the others entry.
+func (h *harness) settleDespiteWrongResults(entry, wrong *ledgerrpc.Entry) {
 	for matcher := range h.feeds {
 		if matcher < 2 {
 			h.addResult(matcher, wrong)
 		} else {
-			h.addResult(matcher, bundle)
+			h.addResult(matcher, entry)
 		}
 	}
-	h.publishCertificate(bundle)
+	h.publishCertificate(entry)
 	require.True(h.t, h.RunUntil(60*time.Millisecond, h.isSettled))
 	h.RunFor(batchInterval)
 	for index := range h.nodes {
-		h.requireArchive(index)
+		h.requireHistory(index)
 	}
 }
 
 func TestWrongResultsOfTwoMatchersAreReplaced(t *testing.T) {
 	h := newHarness(t)
-	bundle := h.generateLargeBatch(pushedSliceBytes)
-	h.settleDespiteWrongResults(bundle, h.enlargeSlice(bundle, 2*pushedSliceBytes))
+	entry := h.generateLargeBatch(pushedSliceBytes)
+	h.settleDespiteWrongResults(entry, h.enlargeSlice(entry, 2*pushedSliceBytes))
 	for index := range 2 {
 		require.EqualValues(t, 1, h.GetEnvironment(node.Ledger(index)).Counters["ledger_wrong_results"])
 	}
@@ -120,43 +120,43 @@ func TestWrongResultsOfTwoMatchersAreReplaced(t *testing.T) {
 
 func TestWrongResultsThatAreTooSmallToPushAreReplaced(t *testing.T) {
 	h := newHarness(t)
-	bundle := h.GenerateBatch()
-	h.settleDespiteWrongResults(bundle, h.replaceSlice(bundle, protocol.Posting{Account: 4, Delta: 1, Balance: protocoltest.InitialBalance + 1}))
+	entry := h.GenerateBatch()
+	h.settleDespiteWrongResults(entry, h.replaceSlice(entry, protocol.Posting{Account: 4, Delta: 1, Balance: protocoltest.InitialBalance + 1}))
 }
 
-func TestInvalidBundlesAreRejected(t *testing.T) {
-	for name, corruptBundle := range map[string]func(*protocol.Network, *ledgerrpc.Bundle){
-		"four signatures": func(_ *protocol.Network, b *ledgerrpc.Bundle) {
+func TestInvalidEntriesAreRejected(t *testing.T) {
+	for name, corruptEntry := range map[string]func(*protocol.Network, *ledgerrpc.Entry){
+		"four signatures": func(_ *protocol.Network, b *ledgerrpc.Entry) {
 			b.Certificate.Signatures = b.Certificate.Signatures[:4]
 		},
-		"five signatures from two signers": func(_ *protocol.Network, b *ledgerrpc.Bundle) {
+		"five signatures from two signers": func(_ *protocol.Network, b *ledgerrpc.Entry) {
 			copy(b.Certificate.Signatures[2:], slices.Repeat(b.Certificate.Signatures[1:2], 3))
 		},
-		"signer out of range":  func(_ *protocol.Network, b *ledgerrpc.Bundle) { b.Certificate.Signatures[4].Signer = 7 },
-		"changed batch number": func(_ *protocol.Network, b *ledgerrpc.Bundle) { b.Certificate.Header.Batch++ },
-		"cut signatures": func(network *protocol.Network, b *ledgerrpc.Bundle) {
+		"signer out of range":  func(_ *protocol.Network, b *ledgerrpc.Entry) { b.Certificate.Signatures[4].Signer = 7 },
+		"changed batch number": func(_ *protocol.Network, b *ledgerrpc.Entry) { b.Certificate.Header.Batch++ },
+		"cut signatures": func(network *protocol.Network, b *ledgerrpc.Entry) {
 			b.Certificate.Signatures = protocoltest.SignQuorum(network, 1, network.Digest(protocol.DomainCut, b.Certificate.Header.Append(nil)))
 		},
-		"certificate of another network": func(_ *protocol.Network, b *ledgerrpc.Bundle) {
+		"certificate of another network": func(_ *protocol.Network, b *ledgerrpc.Entry) {
 			other := protocoltest.NewFixtureNetwork()
 			b.Certificate.Signatures = protocoltest.SignQuorum(other, 1, b.Certificate.Header.Digest(other))
 		},
-		"changed slice": func(_ *protocol.Network, b *ledgerrpc.Bundle) { b.Slices[0].Data = append(b.Slices[0].Data, 0) },
-		"slice of another shard": func(_ *protocol.Network, b *ledgerrpc.Bundle) {
+		"changed slice": func(_ *protocol.Network, b *ledgerrpc.Entry) { b.Slices[0].Data = append(b.Slices[0].Data, 0) },
+		"slice of another shard": func(_ *protocol.Network, b *ledgerrpc.Entry) {
 			b.Slices[0].Shard, b.Slices[1].Shard = 1, 0
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			h := newHarness(t)
-			bundle, err := ledgerrpc.DecodeBundle(h.GenerateBatch().Append(nil))
+			entry, err := ledgerrpc.DecodeEntry(h.GenerateBatch().Append(nil))
 			require.NoError(t, err)
-			corruptBundle(h.Network, bundle)
-			h.SendMessage(node.Matcher(0), node.Ledger(0), bundle.Message())
+			corruptEntry(h.Network, entry)
+			h.SendMessage(node.Matcher(0), node.Ledger(0), entry.Message())
 			h.RunFor(promptTimeout)
 			require.Zero(t, h.nodes[0].Status().Batch)
 			require.EqualValues(t, 1, h.GetEnvironment(node.Ledger(0)).Counters["invalid_messages"])
 
-			h.SendMessage(node.Matcher(1), node.Ledger(0), h.Bundles[0].Message())
+			h.SendMessage(node.Matcher(1), node.Ledger(0), h.Entries[0].Message())
 			h.RunFor(promptTimeout)
 			require.EqualValues(t, 1, h.nodes[0].Status().Batch)
 		})
@@ -164,14 +164,14 @@ func TestInvalidBundlesAreRejected(t *testing.T) {
 }
 
 func TestInconsistentCertifiedResultStopsTheNode(t *testing.T) {
-	for expectedError, buildBundle := range map[string]func(*harness) *ledgerrpc.Bundle{
-		"balance is negative": func(h *harness) *ledgerrpc.Bundle {
+	for expectedError, buildEntry := range map[string]func(*harness) *ledgerrpc.Entry{
+		"balance is negative": func(h *harness) *ledgerrpc.Entry {
 			return h.replaceSlice(h.GenerateBatch(), protocol.Posting{Account: 4, Delta: -protocoltest.InitialBalance - 1, Balance: -1})
 		},
-		"previous balance is 1000000000, expected 4": func(h *harness) *ledgerrpc.Bundle {
+		"previous balance is 1000000000, expected 4": func(h *harness) *ledgerrpc.Entry {
 			return h.replaceSlice(h.GenerateBatch(), protocol.Posting{Account: 4, Delta: 1, Balance: 5})
 		},
-		"certified batch 1 follows header": func(h *harness) *ledgerrpc.Bundle {
+		"certified batch 1 follows header": func(h *harness) *ledgerrpc.Entry {
 			return ledgertest.CertifyResult(h.Network, protocol.ResultHeader{Batch: 1}, ledgertest.ListSlices(h.GenerateBatch()))
 		},
 	} {
@@ -179,7 +179,7 @@ func TestInconsistentCertifiedResultStopsTheNode(t *testing.T) {
 			h := newHarness(t)
 			var failure error
 			h.GetEnvironment(node.Ledger(0)).OnFail = func(err error) { failure = err }
-			h.SendMessage(node.Matcher(0), node.Ledger(0), buildBundle(h).Message())
+			h.SendMessage(node.Matcher(0), node.Ledger(0), buildEntry(h).Message())
 			h.RunFor(promptTimeout)
 			require.ErrorContains(t, failure, expectedError)
 
@@ -202,7 +202,7 @@ func TestSettlementSurvivesLossAndReordering(t *testing.T) {
 	h.settleBatches(60, recoveryTimeout)
 	for index := range h.nodes {
 		h.waitUntilCurrent(index)
-		h.requireArchive(index)
+		h.requireHistory(index)
 	}
 }
 

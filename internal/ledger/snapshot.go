@@ -49,7 +49,7 @@ func (n *Node) startSnapshotIfDue() {
 
 // writeSnapshot runs in the file queue.
 func (n *Node) writeSnapshot(encodedState []byte) error {
-	if err := n.store.archive.WriteIndexes(); err != nil {
+	if err := n.store.history.WriteIndexes(); err != nil {
 		return err
 	}
 	return storage.WriteFile(n.config.FS, snapshotName, n.network.ID[:], encodedState)

@@ -6,25 +6,25 @@ import (
 	"slices"
 	"syscall"
 
-	"kiwara.example/kiwara/internal/ledger/archive"
+	"kiwara.example/kiwara/internal/ledger/history"
 	"kiwara.example/kiwara/internal/ledger/state"
 	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
 )
 
 // store is what a node recovers from its disk. Its methods run off the event loop.
 type store struct {
-	archive   *archive.Archive
+	history   *history.Store
 	state     *state.State
 	validator *state.Validator
 }
 
-func newStore(archive *archive.Archive, state *state.State) *store {
-	return &store{archive, state, state.NewValidator()}
+func newStore(history *history.Store, state *state.State) *store {
+	return &store{history, state, state.NewValidator()}
 }
 
-func (s *store) applyBundle(bundle *ledgerrpc.Bundle) error {
-	s.archive.IndexBundle(bundle)
-	return s.state.Apply(bundle)
+func (s *store) applyEntry(entry *ledgerrpc.Entry) error {
+	s.history.IndexEntry(entry)
+	return s.state.Apply(entry)
 }
 
 // Start implements node.Core. It loads the snapshot and replays the log after it.
@@ -42,11 +42,11 @@ func (n *Node) Start() {
 
 func (n *Node) startServing() {
 	n.incarnation, n.diskErr = ledgerrpc.NewRandomID(n.environment), nil
-	n.appliedBatch, n.recoveredBatch = n.store.state.Batch(), n.store.archive.LastBatch()
+	n.appliedBatch, n.recoveredBatch = n.store.state.Batch(), n.store.history.LastBatch()
 	n.durableBatch, n.acceptedBatch, n.certifiedBatch = n.appliedBatch, n.recoveredBatch, n.recoveredBatch
 	if n.acceptedBatch == 0 {
 		n.acceptedDigest = n.network.ID
-	} else if last, err := n.store.archive.Read(n.acceptedBatch); err == nil {
+	} else if last, err := n.store.history.Read(n.acceptedBatch); err == nil {
 		n.acceptedDigest = last.Certificate.Header.Digest(n.network)
 	}
 	n.environment.Logger().Info("opened the ledger",
@@ -63,7 +63,7 @@ func (n *Node) openStore() error {
 	} else if slices.Contains(names, unverifiedName) {
 		n.verification = &verification{}
 	}
-	opened, err := archive.Open(n.config.FS, n.environment.FillRandom)
+	opened, err := history.Open(n.config.FS, n.environment.FillRandom)
 	if err != nil {
 		return err
 	}

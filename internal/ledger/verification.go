@@ -37,7 +37,7 @@ func (n *Node) advanceVerification() {
 	}
 	n.runVerificationStep(n.environment, current, func() (readErr, fatalErr error) {
 		if current.replayed == nil {
-			current.replayed = newStore(n.store.archive, state.New(n.config.Genesis, n.shards))
+			current.replayed = newStore(n.store.history, state.New(n.config.Genesis, n.shards))
 		}
 		return current.replayed.replayLog(n.network.ID, min(current.replayed.state.Batch()+verificationStepBatches, appliedBatch))
 	}, func() {

@@ -57,9 +57,9 @@ func TestWrongStateOfTheOnlySiblingIsReplacedFromTheCertifiedHistory(t *testing.
 
 func TestStateOfOneSiblingIsInstalledAndVerifiedUnderLoadIfTheOtherIsSilent(t *testing.T) {
 	h := newSlowReplayHarness(t, 1200)
-	delayBundles := h.Intercept
+	delayEntries := h.Intercept
 	h.Intercept = func(packet *nodetest.Packet) bool {
-		return delayBundles(packet) && (packet.From != node.Ledger(2) || packet.Kind != ledgerrpc.KindReply)
+		return delayEntries(packet) && (packet.From != node.Ledger(2) || packet.Kind != ledgerrpc.KindReply)
 	}
 	h.startLedger(0, memoryfs.New())
 	require.True(t, h.RunUntil(downloadTimeout+3*batchInterval, func() bool { return h.nodes[0].Status().Ready }))

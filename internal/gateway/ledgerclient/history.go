@@ -97,12 +97,12 @@ func (r *Reader) mergeHistory(query *ledgerrpc.Query, replies []*ledgerrpc.Reply
 	}
 	batches := map[uint64]*Batch{}
 	for _, reply := range replies {
-		for _, bundle := range reply.Bundles {
-			if number := bundle.Batch(); number >= page.FirstBatch && number <= page.LastBatch {
+		for _, entry := range reply.Entries {
+			if number := entry.Batch(); number >= page.FirstBatch && number <= page.LastBatch {
 				if batches[number] == nil {
 					batches[number] = &Batch{Slices: slices.Repeat([][]byte{emptySlice}, r.getShardCount())}
 				}
-				batches[number].addBundle(&bundle)
+				batches[number].addEntry(&entry)
 			}
 		}
 	}

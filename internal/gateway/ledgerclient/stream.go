@@ -33,10 +33,10 @@ type Batch struct {
 // Number returns the batch number.
 func (b *Batch) Number() uint64 { return b.Certificate.Header.Batch }
 
-// addBundle copies bundle's certificate and slices into a batch under construction.
-func (b *Batch) addBundle(bundle *ledgerrpc.Bundle) {
-	b.Certificate = bundle.Certificate
-	for _, slice := range bundle.Slices {
+// addEntry copies entry's certificate and slices into a batch under construction.
+func (b *Batch) addEntry(entry *ledgerrpc.Entry) {
+	b.Certificate = entry.Certificate
+	for _, slice := range entry.Slices {
 		if slice.Shard < len(b.Slices) {
 			b.Slices[slice.Shard] = slice.Data
 		}

@@ -51,9 +51,9 @@ func (s *simulation) sendForgedResult(sender, accomplice *machine, forge forgery
 	}
 	previous := s.network.Digest(protocol.DomainResult, s.monitor.headers[headerKey{certify.SubjectResult, batch - 1}])
 	emptySlices := slices.Repeat([][]byte{protocol.AppendSliceHeader(nil)}, s.network.Parameters.ShardCount)
-	bundle := ledgerrpc.NewBundle(protocol.ResultHeader{Batch: batch, Previous: previous}, emptySlices, ledgerrpc.NewSliceTree(s.network, emptySlices))
+	entry := ledgerrpc.NewEntry(protocol.ResultHeader{Batch: batch, Previous: previous}, emptySlices, ledgerrpc.NewSliceTree(s.network, emptySlices))
 
-	header := bundle.Certificate.Header
+	header := entry.Certificate.Header
 	var genuine protocol.Signatures
 	for _, m := range []*machine{sender, accomplice} {
 		genuine = append(genuine, s.network.SignAsMatcher(m.key, m.id.Index, batch, header.Digest(s.network)))
@@ -61,8 +61,8 @@ func (s *simulation) sendForgedResult(sender, accomplice *machine, forge forgery
 	if sender.id.Index > accomplice.id.Index {
 		slices.Reverse(genuine)
 	}
-	bundle.Certificate.Signatures = forge(s, header, genuine)
+	entry.Certificate.Signatures = forge(s, header, genuine)
 	for index := range s.network.Ledgers {
-		s.sendMessage(sender, node.Ledger(index), bundle.SelectShards(ledgerrpc.ListHostedShards(s.network, index)).Message())
+		s.sendMessage(sender, node.Ledger(index), entry.SelectShards(ledgerrpc.ListHostedShards(s.network, index)).Message())
 	}
 }

@@ -18,8 +18,8 @@ import (
 type Generator struct {
 	Genesis *protocol.Genesis
 	Network *protocol.Network
-	// Bundles[i] is the whole of batch i + 1.
-	Bundles []*ledgerrpc.Bundle
+	// Entries[i] is the whole of batch i + 1.
+	Entries []*ledgerrpc.Entry
 
 	t        testing.TB
 	random   *rand.Rand
@@ -33,8 +33,8 @@ func NewGenerator(t testing.TB, genesis *protocol.Genesis, seed uint64) *Generat
 }
 
 // GenerateBatch clears and certifies the next batch.
-func (g *Generator) GenerateBatch() *ledgerrpc.Bundle {
-	input := protocol.BatchInput{Batch: uint64(len(g.Bundles) + 1), TimeMS: int64(200 * len(g.Bundles))}
+func (g *Generator) GenerateBatch() *ledgerrpc.Entry {
+	input := protocol.BatchInput{Batch: uint64(len(g.Entries) + 1), TimeMS: int64(200 * len(g.Entries))}
 	for trader := range protocol.TraderID(protocoltest.TraderCount) {
 		if g.random.IntN(2) == 0 {
 			continue
@@ -47,8 +47,8 @@ func (g *Generator) GenerateBatch() *ledgerrpc.Bundle {
 	}
 	result, err := g.exchange.ApplyBatch(&input)
 	require.NoError(g.t, err)
-	g.Bundles = append(g.Bundles, CertifyResult(g.Network, result.Header, result.Slices))
-	return g.Bundles[len(g.Bundles)-1]
+	g.Entries = append(g.Entries, CertifyResult(g.Network, result.Header, result.Slices))
+	return g.Entries[len(g.Entries)-1]
 }
 
 // generateOperation draws from few client order IDs, so that they are reused.
@@ -76,15 +76,15 @@ func (g *Generator) generateOperation(trader protocol.TraderID) protocol.Operati
 }
 
 // CertifyResult sets the slice root of header from shardSlices, and signs it as a quorum.
-func CertifyResult(network *protocol.Network, header protocol.ResultHeader, shardSlices [][]byte) *ledgerrpc.Bundle {
-	bundle := ledgerrpc.NewBundle(header, shardSlices, ledgerrpc.NewSliceTree(network, shardSlices))
-	bundle.Certificate.Signatures = protocoltest.SignQuorum(network, header.Batch, bundle.Certificate.Header.Digest(network))
-	return bundle
+func CertifyResult(network *protocol.Network, header protocol.ResultHeader, shardSlices [][]byte) *ledgerrpc.Entry {
+	entry := ledgerrpc.NewEntry(header, shardSlices, ledgerrpc.NewSliceTree(network, shardSlices))
+	entry.Certificate.Signatures = protocoltest.SignQuorum(network, header.Batch, entry.Certificate.Header.Digest(network))
+	return entry
 }
 
-// ListSlices returns the data of each of bundle's slices.
-func ListSlices(bundle *ledgerrpc.Bundle) (shardSlices [][]byte) {
-	for _, slice := range bundle.Slices {
+// ListSlices returns the data of each of entry's slices.
+func ListSlices(entry *ledgerrpc.Entry) (shardSlices [][]byte) {
+	for _, slice := range entry.Slices {
 		shardSlices = append(shardSlices, slice.Data)
 	}
 	return shardSlices

@@ -55,10 +55,10 @@ func (g *Generator) ComputeOpenOrders(batch uint64, trader protocol.TraderID) (o
 
 // VisitRecords calls visit for every record up to lastBatch.
 func (g *Generator) VisitRecords(lastBatch uint64, visit func(batch uint64, section *protocol.Section, record *protocol.Record)) {
-	for _, bundle := range g.Bundles[:lastBatch] {
-		for _, slice := range bundle.Slices {
+	for _, entry := range g.Entries[:lastBatch] {
+		for _, slice := range entry.Slices {
 			require.NoError(g.t, protocol.VisitRecords(slice.Data, func(section *protocol.Section, record *protocol.Record) {
-				visit(bundle.Batch(), section, record)
+				visit(entry.Batch(), section, record)
 			}))
 		}
 	}

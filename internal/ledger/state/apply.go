@@ -11,18 +11,18 @@ import (
 
 // Apply applies the next batch, given the slice of every hosted shard. An error
 // means that the certified result contradicts s, which is then unusable.
-func (s *State) Apply(bundle *ledgerrpc.Bundle) error {
-	if bundle.Batch() != s.batch+1 {
-		return fmt.Errorf("batch is %d, expected %d", bundle.Batch(), s.batch+1)
+func (s *State) Apply(entry *ledgerrpc.Entry) error {
+	if entry.Batch() != s.batch+1 {
+		return fmt.Errorf("batch is %d, expected %d", entry.Batch(), s.batch+1)
 	}
-	if !slices.EqualFunc(bundle.Slices, s.shards, func(slice ledgerrpc.Slice, shard int) bool { return slice.Shard == shard }) {
-		return fmt.Errorf("batch %d holds other shards than the expected %v", bundle.Batch(), s.shards)
+	if !slices.EqualFunc(entry.Slices, s.shards, func(slice ledgerrpc.Slice, shard int) bool { return slice.Shard == shard }) {
+		return fmt.Errorf("batch %d holds other shards than the expected %v", entry.Batch(), s.shards)
 	}
 	s.batch++
 	applier := sliceApplier{State: s, undo: s.startUndoLog(), updates: make([]update, 0, updateGroupSize)}
-	for _, slice := range bundle.Slices {
+	for _, slice := range entry.Slices {
 		if err := applier.applySlice(slice); err != nil {
-			return fmt.Errorf("slice of shard %d in batch %d: %w", slice.Shard, bundle.Batch(), err)
+			return fmt.Errorf("slice of shard %d in batch %d: %w", slice.Shard, entry.Batch(), err)
 		}
 	}
 	return nil

@@ -48,7 +48,7 @@ func TestLaterBatchesDoNotChangeAVersion(t *testing.T) {
 		for batch := uint64(1); batch <= 80; batch++ {
 			_, err := validator.Validate(generator.GenerateBatch())
 			require.NoError(t, err)
-			require.NoError(t, state.Apply(generator.Bundles[batch-1]))
+			require.NoError(t, state.Apply(generator.Entries[batch-1]))
 			expected = append(expected, answerAllQueries(state, batch))
 			for _, age := range []uint64{1, 7, 35} {
 				version := batch - min(age, batch)
@@ -107,7 +107,7 @@ func TestRestoredStateContinuesIdentically(t *testing.T) {
 	original, restored := New(generator.Genesis, allShards), New(generator.Genesis, allShards)
 	for batch := uint64(1); batch <= 60; batch++ {
 		require.NoError(t, original.Apply(generator.GenerateBatch()))
-		require.NoError(t, restored.Apply(generator.Bundles[batch-1]))
+		require.NoError(t, restored.Apply(generator.Entries[batch-1]))
 		var err error
 		restored, err = Restore(&generator.Genesis.Parameters, allShards, restored.AppendSnapshot(nil))
 		require.NoError(t, err)
@@ -121,9 +121,9 @@ func TestZeroBalanceIsFreedAndItsVersionsStayReadable(t *testing.T) {
 	holdingCount, amounts := len(state.findAccount(4).holdings), []int64{protocoltest.InitialBalance, 0, 7, 0}
 	for batch := 1; batch < len(amounts); batch++ {
 		record := protocol.Record{Kind: protocol.RecordPosting, Posting: protocol.Posting{Account: 4, Delta: amounts[batch] - amounts[batch-1], Balance: amounts[batch]}}
-		bundle := &ledgerrpc.Bundle{Slices: []ledgerrpc.Slice{{Data: protocol.AppendSection(protocol.AppendSliceHeader(nil), protocol.SectionTrader, 2, record.Append(nil))}}}
-		bundle.Certificate.Header.Batch = uint64(batch)
-		require.NoError(t, state.Apply(bundle))
+		entry := &ledgerrpc.Entry{Slices: []ledgerrpc.Slice{{Data: protocol.AppendSection(protocol.AppendSliceHeader(nil), protocol.SectionTrader, 2, record.Append(nil))}}}
+		entry.Certificate.Header.Batch = uint64(batch)
+		require.NoError(t, state.Apply(entry))
 	}
 	require.Len(t, state.findAccount(4).holdings, holdingCount-1)
 	for batch, amount := range amounts {

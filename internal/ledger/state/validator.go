@@ -26,8 +26,8 @@ func (s *State) NewValidator() *Validator {
 
 // Validate checks that the next batch makes no balance negative except an issuer's,
 // and returns its ledgerrpc.NewExcerpt.
-func (v *Validator) Validate(bundle *ledgerrpc.Bundle) (*ledgerrpc.Excerpt, error) {
-	return ledgerrpc.NewExcerpt(bundle, v.validateRecord)
+func (v *Validator) Validate(entry *ledgerrpc.Entry) (*ledgerrpc.Excerpt, error) {
+	return ledgerrpc.NewExcerpt(entry, v.validateRecord)
 }
 
 func (v *Validator) validateRecord(section *protocol.Section, kind protocol.RecordKind, payload []byte) error {

@@ -34,8 +34,8 @@ type Feed struct {
 	// progress holds each ledger node's latest announcement.
 	progress []ledgerrpc.Progress
 	// results holds this matcher's own headers and slices, without signatures.
-	results      map[uint64]*ledgerrpc.Bundle
-	certificates map[uint64]*ledgerrpc.Bundle
+	results      map[uint64]*ledgerrpc.Entry
+	certificates map[uint64]*ledgerrpc.Entry
 	// certifiedBatch is the highest key of certificates.
 	certifiedBatch uint64
 }
@@ -49,8 +49,8 @@ func New(environment node.Environment, network *protocol.Network, matcher int) *
 		watermark:    ledgerrpc.NewWatermark(network),
 		survey:       &Survey{environment: environment, network: network, answers: make([]answer, len(network.Ledgers))},
 		progress:     make([]ledgerrpc.Progress, len(network.Ledgers)),
-		results:      map[uint64]*ledgerrpc.Bundle{},
-		certificates: map[uint64]*ledgerrpc.Bundle{},
+		results:      map[uint64]*ledgerrpc.Entry{},
+		certificates: map[uint64]*ledgerrpc.Entry{},
 	}
 }
 
@@ -61,18 +61,18 @@ func New(environment node.Environment, network *protocol.Network, matcher int) *
 // After a restart, the matcher must add the result and the certificate of every
 // batch above the watermark again.
 func (f *Feed) AddResult(header protocol.ResultHeader, shardSlices [][]byte, tree *merkle.Tree) {
-	result := ledgerrpc.NewBundle(header, shardSlices, tree)
-	f.retainBundle(f.results, result)
+	result := ledgerrpc.NewEntry(header, shardSlices, tree)
+	f.retainEntry(f.results, result)
 	f.sendCertificates(header.Batch)
 	f.pushResult(result)
 }
 
-func (f *Feed) pushResult(result *ledgerrpc.Bundle) {
-	bundles := make([]*ledgerrpc.Bundle, len(f.progress))
+func (f *Feed) pushResult(result *ledgerrpc.Entry) {
+	entries := make([]*ledgerrpc.Entry, len(f.progress))
 	var ledgers []int
 	for ledger, progress := range f.progress {
 		if progress.Subscribed && progress.CertifiedBatch < result.Batch() {
-			if bundles[ledger] = result.SelectShards(f.watermark.HostedShards(ledger)); bundles[ledger].DataBytes() > maxAttachedBytes {
+			if entries[ledger] = result.SelectShards(f.watermark.HostedShards(ledger)); entries[ledger].DataBytes() > maxAttachedBytes {
 				ledgers = append(ledgers, ledger)
 			}
 		}
@@ -80,13 +80,13 @@ func (f *Feed) pushResult(result *ledgerrpc.Bundle) {
 	// A certificate from this matcher has served as the offer.
 	if f.certificates[result.Batch()] == nil {
 		for _, ledger := range ledgers {
-			f.sendBundle(ledger, result.SelectShards(nil))
+			f.sendEntry(ledger, result.SelectShards(nil))
 		}
 	}
 	// The largest transfer ends last, so it starts first.
-	slices.SortStableFunc(ledgers, func(a, b int) int { return bundles[b].DataBytes() - bundles[a].DataBytes() })
+	slices.SortStableFunc(ledgers, func(a, b int) int { return entries[b].DataBytes() - entries[a].DataBytes() })
 	for _, ledger := range ledgers {
-		f.sendBundle(ledger, bundles[ledger])
+		f.sendEntry(ledger, entries[ledger])
 	}
 }
 
@@ -94,7 +94,7 @@ func (f *Feed) pushResult(result *ledgerrpc.Bundle) {
 // its batch has been added too. It may be repeated.
 func (f *Feed) AddCertificate(certificate protocol.ResultCertificate) {
 	if batch := certificate.Header.Batch; f.certificates[batch] == nil {
-		f.retainBundle(f.certificates, &ledgerrpc.Bundle{Certificate: certificate})
+		f.retainEntry(f.certificates, &ledgerrpc.Entry{Certificate: certificate})
 		f.certifiedBatch = max(f.certifiedBatch, batch)
 		f.sendCertificates(batch)
 	}
@@ -108,11 +108,11 @@ func (f *Feed) sendCertificates(batch uint64) {
 		if !f.isCertificateSender(ledger) || progress.DurableBatch >= batch {
 			continue
 		}
-		bundle := f.selectCertified(batch, f.watermark.HostedShards(ledger))
-		if bundle.DataBytes() > maxAttachedBytes {
-			bundle = f.certificates[batch]
+		entry := f.selectCertified(batch, f.watermark.HostedShards(ledger))
+		if entry.DataBytes() > maxAttachedBytes {
+			entry = f.certificates[batch]
 		}
-		f.sendBundle(ledger, bundle)
+		f.sendEntry(ledger, entry)
 	}
 }
 
@@ -124,12 +124,12 @@ func (f *Feed) isCertificateSender(ledger int) bool {
 	return f.progress[ledger].Subscribed || (f.matcher+matcherCount-ledger%matcherCount)%matcherCount <= f.network.MaxFaulty()
 }
 
-// retainBundle stores bundle and drops those that are certain to be settled: a
+// retainEntry stores entry and drops those that are certain to be settled: a
 // batch is cut only if it is within MaxUnsettledBatches of the watermark.
-func (f *Feed) retainBundle(bundles map[uint64]*ledgerrpc.Bundle, bundle *ledgerrpc.Bundle) {
-	bundles[bundle.Batch()] = bundle
-	maps.DeleteFunc(bundles, func(batch uint64, _ *ledgerrpc.Bundle) bool {
-		return batch+f.network.Parameters.MaxUnsettledBatches < bundle.Batch()
+func (f *Feed) retainEntry(entries map[uint64]*ledgerrpc.Entry, entry *ledgerrpc.Entry) {
+	entries[entry.Batch()] = entry
+	maps.DeleteFunc(entries, func(batch uint64, _ *ledgerrpc.Entry) bool {
+		return batch+f.network.Parameters.MaxUnsettledBatches < entry.Batch()
 	})
 }
 
@@ -155,8 +155,8 @@ func (f *Feed) HandleMessage(from node.ID, message node.Message) {
 			f.serveFetch(from.Index, fetch)
 			return
 		}
-	case ledgerrpc.KindBundle:
-		if f.survey.handleBundle(from.Index, message.Payload) == nil {
+	case ledgerrpc.KindEntry:
+		if f.survey.handleEntry(from.Index, message.Payload) == nil {
 			return
 		}
 	}
@@ -171,22 +171,22 @@ func (f *Feed) serveFetch(ledger int, fetch ledgerrpc.Fetch) {
 		fetch.Batch = max(fetch.Batch, f.certifiedBatch)
 	}
 	if f.certificates[fetch.Batch] != nil {
-		f.sendBundle(ledger, f.selectCertified(fetch.Batch, fetch.Shards))
+		f.sendEntry(ledger, f.selectCertified(fetch.Batch, fetch.Shards))
 	}
 }
 
 // selectCertified returns the certificate of batch, with the slices of shards
 // unless it contradicts them.
-func (f *Feed) selectCertified(batch uint64, shards []int) *ledgerrpc.Bundle {
+func (f *Feed) selectCertified(batch uint64, shards []int) *ledgerrpc.Entry {
 	result, certified := f.results[batch], f.certificates[batch]
 	if result == nil || result.Certificate.Header != certified.Certificate.Header {
 		return certified
 	}
-	return &ledgerrpc.Bundle{Certificate: certified.Certificate, Slices: result.SelectShards(shards).Slices}
+	return &ledgerrpc.Entry{Certificate: certified.Certificate, Slices: result.SelectShards(shards).Slices}
 }
 
-func (f *Feed) sendBundle(ledger int, bundle *ledgerrpc.Bundle) {
-	f.environment.SendParts(node.Ledger(ledger), ledgerrpc.KindBundle, bundle.EncodeParts()...)
+func (f *Feed) sendEntry(ledger int, entry *ledgerrpc.Entry) {
+	f.environment.SendParts(node.Ledger(ledger), ledgerrpc.KindEntry, entry.EncodeParts()...)
 }
 
 // Watermark returns the last settled batch. It starts at 0 and never decreases.
@@ -196,4 +196,4 @@ func (f *Feed) Watermark() uint64 { return f.watermark.Batch() }
 func (f *Feed) ShardBatches() []uint64 { return f.watermark.ShardBatches() }
 
 // GetResult returns this matcher's own result of batch, or nil if it is not retained.
-func (f *Feed) GetResult(batch uint64) *ledgerrpc.Bundle { return f.results[batch] }
+func (f *Feed) GetResult(batch uint64) *ledgerrpc.Entry { return f.results[batch] }

@@ -68,16 +68,16 @@ func (s *Survey) handleProgress(ledger int, progress ledgerrpc.Progress) {
 	}
 }
 
-func (s *Survey) handleBundle(ledger int, payload []byte) error {
-	bundle, err := ledgerrpc.DecodeBundle(payload)
+func (s *Survey) handleEntry(ledger int, payload []byte) error {
+	entry, err := ledgerrpc.DecodeEntry(payload)
 	if err != nil || s.answers[ledger].isReceived {
 		return err
 	}
-	if bundle.Batch() > s.latestHeader.Batch {
-		if err := bundle.Certificate.Verify(s.network); err != nil {
-			return fmt.Errorf("certificate of batch %d: %w", bundle.Batch(), err)
+	if entry.Batch() > s.latestHeader.Batch {
+		if err := entry.Certificate.Verify(s.network); err != nil {
+			return fmt.Errorf("certificate of batch %d: %w", entry.Batch(), err)
 		}
-		s.latestHeader = bundle.Certificate.Header
+		s.latestHeader = entry.Certificate.Header
 	}
 	s.recordAnswer(ledger)
 	return nil

@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"kiwara.example/kiwara/internal/lab/fault/byzantine"
-	"kiwara.example/kiwara/internal/ledger/archive"
+	"kiwara.example/kiwara/internal/ledger/history"
 	"kiwara.example/kiwara/internal/ledger/ledgertest"
 	"kiwara.example/kiwara/internal/matcher"
 	"kiwara.example/kiwara/internal/matcher/matchertest"
@@ -77,9 +77,9 @@ func TestDivergedMatcherIsTracedToARecord(t *testing.T) {
 func rewriteLedger(t *testing.T, cluster *matchertest.Cluster, rewriteBundle func(*ledgerrpc.Bundle)) {
 	directory := memoryfs.New().Root()
 	cluster.Directories[node.Ledger(0)] = directory
-	rewritten, err := archive.Open(directory, func([]byte) {})
+	rewritten, err := history.Open(directory, func([]byte) {})
 	require.NoError(t, err)
-	for bundle, err := range archive.ScanBundles(cluster.Directories[node.Ledger(1)]) {
+	for bundle, err := range history.ScanEntries(cluster.Directories[node.Ledger(1)]) {
 		if require.NoError(t, err); bundle.Batch() == 25 {
 			rewriteBundle(bundle)
 		} else if bundle.Batch() > 25 {

@@ -8,7 +8,7 @@ import (
 	"maps"
 	"slices"
 
-	"kiwara.example/kiwara/internal/ledger/archive"
+	"kiwara.example/kiwara/internal/ledger/history"
 	"kiwara.example/kiwara/internal/ledger/state"
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/protocol"
@@ -38,7 +38,7 @@ type ledgerLog struct {
 func newLedgerAudit(genesis *protocol.Genesis, network *protocol.Network, sources []Source, report *Report) *ledgerAudit {
 	audit := &ledgerAudit{network: network, report: report, previousDigest: network.ID}
 	for _, source := range sources {
-		readNext, stopScan := iter.Pull2(archive.ScanBundles(source.FS))
+		readNext, stopScan := iter.Pull2(history.ScanEntries(source.FS))
 		audit.logs = append(audit.logs, ledgerLog{source.Node, readNext, stopScan})
 		report.Shards = append(report.Shards, ledgerrpc.ListHostedShards(network, source.Node.Index)...)
 	}

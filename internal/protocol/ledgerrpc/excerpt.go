@@ -60,11 +60,11 @@ type SummarizedSlice struct {
 	Data []byte
 }
 
-// NewExcerpt returns the Excerpt with every section of bundle. In the same pass it
+// NewExcerpt returns the Excerpt with every section of entry. In the same pass it
 // calls check, unless that is nil, for each record.
-func NewExcerpt(bundle *Bundle, check func(*protocol.Section, protocol.RecordKind, []byte) error) (*Excerpt, error) {
-	excerpt := &Excerpt{Certificate: bundle.Certificate}
-	for _, slice := range bundle.Slices {
+func NewExcerpt(entry *Entry, check func(*protocol.Section, protocol.RecordKind, []byte) error) (*Excerpt, error) {
+	excerpt := &Excerpt{Certificate: entry.Certificate}
+	for _, slice := range entry.Slices {
 		var summary Summary
 		var checkErr error
 		scanErr := protocol.ScanRecords(slice.Data, func(section *protocol.Section, kind protocol.RecordKind, payload []byte) {
@@ -73,7 +73,7 @@ func NewExcerpt(bundle *Bundle, check func(*protocol.Section, protocol.RecordKin
 			}
 		})
 		if err := cmp.Or(checkErr, scanErr); err != nil {
-			return nil, fmt.Errorf("slice of shard %d in batch %d: %w", slice.Shard, bundle.Batch(), err)
+			return nil, fmt.Errorf("slice of shard %d in batch %d: %w", slice.Shard, entry.Batch(), err)
 		}
 		excerpt.Slices = append(excerpt.Slices, SummarizedSlice{slice.Shard, summary, slice.Data})
 	}

@@ -43,7 +43,7 @@ func startReassembler(cluster *nodetest.Cluster, id node.ID) *reassemblingCore {
 func TestInterruptedTransferExpiresAndItsRepetitionArrivesOnce(t *testing.T) {
 	cluster := nodetest.NewCluster(t)
 	cores := []*reassemblingCore{startReassembler(cluster, node.Ledger(0)), startReassembler(cluster, node.Ledger(1))}
-	message := node.Message{Kind: KindBundle, Payload: make([]byte, node.MaxPayloadBytes+1)}
+	message := node.Message{Kind: KindEntry, Payload: make([]byte, node.MaxPayloadBytes+1)}
 	_, _ = rand.NewChaCha8([32]byte{}).Read(message.Payload)
 	packetCount := 0
 	cluster.Intercept = func(*nodetest.Packet) bool {
@@ -56,7 +56,7 @@ func TestInterruptedTransferExpiresAndItsRepetitionArrivesOnce(t *testing.T) {
 		require.Equal(t, expectedCount, len(cores[1].received))
 		require.Zero(t, len(cores[0].outgoing)+len(cores[1].incoming))
 	}
-	require.Equal(t, KindBundle, cores[1].received[0].Kind)
+	require.Equal(t, KindEntry, cores[1].received[0].Kind)
 	require.True(t, bytes.Equal(message.Payload, cores[1].received[0].Payload))
 }
 
@@ -68,7 +68,7 @@ func TestMessageOfAnyLengthArrivesOnceThreeMatchersHaveOfferedIt(t *testing.T) {
 	const partCount = 257
 	for _, matcher := range []int{0, 1, 0, 1, 2} {
 		require.Zero(t, len(receiver.received)+len(receiver.incoming))
-		startReassembler(cluster, node.Matcher(matcher)).SendParts(node.Ledger(0), KindBundle, slices.Repeat([][]byte{part}, partCount)...)
+		startReassembler(cluster, node.Matcher(matcher)).SendParts(node.Ledger(0), KindEntry, slices.Repeat([][]byte{part}, partCount)...)
 		cluster.RunFor(time.Second)
 	}
 	require.Equal(t, 1, len(receiver.received))

@@ -36,7 +36,7 @@ const (
 	// QueryListings returns the Listings of Instruments. Without Instruments it
 	// returns all of the shard's, and on shard 0 also the Assets.
 	QueryListings
-	// QueryHistory returns, as Bundles, the sections of Traders and Instruments
+	// QueryHistory returns, as Entries, the sections of Traders and Instruments
 	// in some of the batches from FirstBatch to Batch.
 	QueryHistory
 	// QuerySnapshot returns the Snapshot of the whole shard, to a sibling.
@@ -162,9 +162,9 @@ type Reply struct {
 	Orders   []OpenOrder
 	Assets   []protocol.Asset
 	Listings []Listing
-	// Bundles holds, in scan order, those of the first ScannedCount batches that
+	// Entries holds, in scan order, those of the first ScannedCount batches that
 	// have a requested section. Their slices are filtered and have no path.
-	Bundles      []Bundle
+	Entries      []Entry
 	ScannedCount uint64
 	Snapshot     []byte
 }
@@ -177,7 +177,7 @@ func (r *Reply) Message() node.Message {
 	payload = AppendList(payload, r.Orders, (*OpenOrder).Append)
 	payload = AppendList(payload, r.Assets, (*protocol.Asset).Append)
 	payload = AppendList(payload, r.Listings, (*Listing).Append)
-	payload = AppendList(payload, r.Bundles, (*Bundle).Append)
+	payload = AppendList(payload, r.Entries, (*Entry).Append)
 	return node.Message{Kind: KindReply, Payload: codec.AppendBytes(binary.AppendUvarint(payload, r.ScannedCount), r.Snapshot)}
 }
 
@@ -192,7 +192,7 @@ func DecodeReply(payload []byte) (*Reply, error) {
 		Orders:       ReadList(decoder, ReadOpenOrder),
 		Assets:       ReadList(decoder, protocol.ReadAsset),
 		Listings:     ReadList(decoder, ReadListing),
-		Bundles:      ReadList(decoder, readBundle),
+		Entries:      ReadList(decoder, readEntry),
 		ScannedCount: decoder.Uvarint(),
 		Snapshot:     decoder.Bytes(math.MaxInt),
 	}, decoder.Finish()

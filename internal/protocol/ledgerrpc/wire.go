@@ -2,9 +2,9 @@
 // gateways and each other, and the watermark that their progress implies.
 //
 //	ledger  -> matcher, gateway  Progress
-//	ledger  -> matcher, ledger   Fetch, answered by a Bundle
-//	matcher -> ledger            Bundles: a header, then its slices, then its signatures
-//	matcher -> ledger            Fetch of the latest certificate, answered by a Bundle
+//	ledger  -> matcher, ledger   Fetch, answered by an Entry
+//	matcher -> ledger            Entries: a header, then its slices, then its signatures
+//	matcher -> ledger            Fetch of the latest certificate, answered by an Entry
 //	ledger  -> ledger            Query for a snapshot, answered by a Reply
 //	gateway -> ledger            Subscription, Query
 //	ledger  -> gateway           Excerpt, Reply
@@ -21,12 +21,12 @@ import (
 	"kiwara.example/kiwara/internal/protocol/codec"
 )
 
-// FormatVersion is the first byte of every message and of every stored Bundle.
+// FormatVersion is the first byte of every message and of every stored Entry.
 const FormatVersion = 1
 
 // The message kinds. Each carries the type of the same name.
 const (
-	KindBundle = node.FirstLedgerKind + iota
+	KindEntry = node.FirstLedgerKind + iota
 	KindProgress
 	KindFetch
 	KindSubscription

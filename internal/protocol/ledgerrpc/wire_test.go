@@ -14,7 +14,7 @@ import (
 type encodable interface{ Message() node.Message }
 
 func newExamples() map[string]encodable {
-	bundle := Bundle{
+	entry := Entry{
 		Certificate: protocol.ResultCertificate{
 			Header:     protocol.ResultHeader{Batch: 7, TimeMS: 1400, Previous: protocol.Hash{1}, SliceRoot: protocol.Hash{2}},
 			Signatures: protocol.Signatures{{Signer: 3}},
@@ -23,19 +23,19 @@ func newExamples() map[string]encodable {
 	}
 	market := MarketState{7, protocol.MarketData{Price: 100, Volume: 5, Asks: []protocol.Level{{Price: 101, Quantity: 2}}}}
 	return map[string]encodable{
-		"bundle":       &bundle,
+		"entry":        &entry,
 		"progress":     Progress{Incarnation: 0x0102030405060708, DurableBatch: 300, CertifiedBatch: 301, Subscribed: true},
-		"fragment":     fragment{transferID: 1, kind: KindBundle, totalBytes: 300, offset: 200, data: []byte{2, 3}},
+		"fragment":     fragment{transferID: 1, kind: KindEntry, totalBytes: 300, offset: 200, data: []byte{2, 3}},
 		"fetch":        Fetch{Batch: 300, Shards: []int{0, 31}},
 		"subscription": &Subscription{Batch: 3, Shards: []int{4, 5, 6}, FilterVersion: 7, Filter: Filter{IDSet{8, 9}, IDSet{10}, true}},
-		"excerpt":      &Excerpt{bundle.Certificate, 1, []SummarizedSlice{{2, Summary{3, 4, true, []Revocation{{5, protocol.PublicKey{6}}}}, []byte{7}}}},
+		"excerpt":      &Excerpt{entry.Certificate, 1, []SummarizedSlice{{2, Summary{3, 4, true, []Revocation{{5, protocol.PublicKey{6}}}}, []byte{7}}}},
 		"query": &Query{
 			ID: 1, Kind: QueryHistory, Shard: 2, Batch: 300, Trader: 4, Traders: []protocol.TraderID{5, 6}, Accounts: []protocol.AccountID{7},
 			Instruments: []protocol.InstrumentID{8}, FirstOrderID: 9, Limit: 10, FirstBatch: 11, NewestFirst: true, ExtraShards: []int{12},
 			AllInstruments: true,
 		},
 		"reply": &Reply{
-			ID: 1, Status: StatusNotOwner, Bundles: []Bundle{bundle}, ScannedCount: 12, Snapshot: []byte{13},
+			ID: 1, Status: StatusNotOwner, Entries: []Entry{entry}, ScannedCount: 12, Snapshot: []byte{13},
 			Trader:   Trader{Keys: []protocol.TraderKey{{TradeOnly: true}}, Accounts: []AccountRange{{First: 4, Count: 2}}},
 			Balances: []Balance{{Account: 4, Asset: 1, Amount: -3}},
 			Orders:   []OpenOrder{{Order: protocol.Order{ClientOrderID: 5, Price: 100, Quantity: 9}, Batch: 6, Remaining: 4}},
@@ -47,8 +47,8 @@ func newExamples() map[string]encodable {
 
 func decodeMessage(message node.Message) (encodable, error) {
 	switch message.Kind {
-	case KindBundle:
-		return DecodeBundle(message.Payload)
+	case KindEntry:
+		return DecodeEntry(message.Payload)
 	case KindProgress:
 		return DecodeProgress(message.Payload)
 	case KindFetch:

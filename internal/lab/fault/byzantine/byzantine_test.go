@@ -8,7 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"kiwara.example/kiwara/internal/ledger/archive"
+	"kiwara.example/kiwara/internal/ledger/history"
 	"kiwara.example/kiwara/internal/matcher"
 	"kiwara.example/kiwara/internal/matcher/matchertest"
 	"kiwara.example/kiwara/internal/matcher/sequencer"
@@ -67,7 +67,7 @@ func runWithLiars(t *testing.T, behavior string, liars []int) (cluster *matchert
 
 func requireEveryOrderApplied(t *testing.T, cluster *matchertest.Cluster) {
 	outcomeCount := 0
-	for bundle, err := range archive.ScanBundles(cluster.Directories[node.Ledger(0)]) {
+	for bundle, err := range history.ScanEntries(cluster.Directories[node.Ledger(0)]) {
 		require.NoError(t, err)
 		for _, slice := range bundle.Slices {
 			require.NoError(t, protocol.VisitRecords(slice.Data, func(_ *protocol.Section, record *protocol.Record) {

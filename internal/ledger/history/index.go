@@ -1,4 +1,4 @@
-package archive
+package history
 
 import (
 	"sync"
@@ -53,12 +53,12 @@ func (x *index) addPosition(batch uint64, position storage.Position) {
 }
 
 // addTraders must be called in batch order, after addPosition.
-func (x *index) addTraders(bundle *ledgerrpc.Bundle) {
+func (x *index) addTraders(entry *ledgerrpc.Entry) {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
-	number, offset := x.splitBatch(bundle.Batch())
-	x.openBlocks[number-x.firstOpenBlock].addTraders(bundle, offset)
-	x.indexedBatch = bundle.Batch()
+	number, offset := x.splitBatch(entry.Batch())
+	x.openBlocks[number-x.firstOpenBlock].addTraders(entry, offset)
+	x.indexedBatch = entry.Batch()
 }
 
 func (x *index) getPosition(batch uint64) (position storage.Position, err error) {

@@ -1,4 +1,4 @@
-package archive
+package history
 
 import (
 	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
@@ -18,29 +18,29 @@ const (
 
 // ScanHistory answers a ledgerrpc.QueryHistory or ledgerrpc.QueryOrderEnd over synced batches.
 // It scans at least one batch unless the range is empty.
-func (a *Archive) ScanHistory(query *ledgerrpc.Query) (ledgerrpc.Reply, error) {
+func (s *Store) ScanHistory(query *ledgerrpc.Query) (ledgerrpc.Reply, error) {
 	var reply ledgerrpc.Reply
 	var readCount, readBytes, pageBytes int
 	candidatesByBlock := map[uint64]batchSet{}
 	for batchCount := min(query.BatchCount(), maxPageBatches); reply.ScannedCount < batchCount; reply.ScannedCount++ {
-		if query.Kind == ledgerrpc.QueryOrderEnd && len(reply.Bundles) > 0 {
+		if query.Kind == ledgerrpc.QueryOrderEnd && len(reply.Entries) > 0 {
 			break
 		}
 		batch := query.GetScanBatch(reply.ScannedCount)
-		if !a.isCandidate(query, batch, candidatesByBlock) {
+		if !s.isCandidate(query, batch, candidatesByBlock) {
 			continue
 		}
 		if readCount == maxPageReads || readBytes >= maxPageReadBytes || pageBytes >= maxPageBytes ||
 			(query.NewestFirst && pageBytes > 0 && readBytes >= maxNewestReadBytes) {
 			break
 		}
-		bundle, err := a.Read(batch)
+		entry, err := s.Read(batch)
 		if err != nil {
 			return ledgerrpc.Reply{}, err
 		}
-		readCount, readBytes = readCount+1, readBytes+bundle.DataBytes()
-		if selected := selectSections(bundle, query); len(selected.Slices) > 0 {
-			reply.Bundles = append(reply.Bundles, selected)
+		readCount, readBytes = readCount+1, readBytes+entry.DataBytes()
+		if selected := selectSections(entry, query); len(selected.Slices) > 0 {
+			reply.Entries = append(reply.Entries, selected)
 			pageBytes += selected.DataBytes()
 		}
 	}
@@ -50,8 +50,8 @@ func (a *Archive) ScanHistory(query *ledgerrpc.Query) (ledgerrpc.Reply, error) {
 // isCandidate reports whether batch may have a section of query. Instruments
 // are not indexed, because an active one has a section in most batches.
 // candidatesByBlock is a cache, keyed by the first batch of the block.
-func (a *Archive) isCandidate(query *ledgerrpc.Query, batch uint64, candidatesByBlock map[uint64]batchSet) bool {
-	volume := a.findVolume(batch)
+func (s *Store) isCandidate(query *ledgerrpc.Query, batch uint64, candidatesByBlock map[uint64]batchSet) bool {
+	volume := s.findVolume(batch)
 	if len(query.Instruments) > 0 || query.AllInstruments || batch > volume.syncedBatch.Load() {
 		return true
 	}
@@ -64,9 +64,9 @@ func (a *Archive) isCandidate(query *ledgerrpc.Query, batch uint64, candidatesBy
 	return candidates.contains(offset)
 }
 
-func selectSections(bundle *ledgerrpc.Bundle, query *ledgerrpc.Query) ledgerrpc.Bundle {
-	selected := ledgerrpc.Bundle{Certificate: bundle.Certificate}
-	for _, slice := range bundle.SelectShards(append([]int{query.Shard}, query.ExtraShards...)).Slices {
+func selectSections(entry *ledgerrpc.Entry, query *ledgerrpc.Query) ledgerrpc.Entry {
+	selected := ledgerrpc.Entry{Certificate: entry.Certificate}
+	for _, slice := range entry.SelectShards(append([]int{query.Shard}, query.ExtraShards...)).Slices {
 		if data := selectRecords(slice.Data, query); data != nil {
 			selected.Slices = append(selected.Slices, ledgerrpc.Slice{Shard: slice.Shard, Data: data})
 		}

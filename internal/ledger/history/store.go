@@ -1,23 +1,23 @@
-// Package archive stores a ledger node's batches forever and finds them again.
+// Package history stores a ledger node's batches forever and finds them again.
 //
-// An archive is a sequence of volumes, each of consecutive batches. The first
-// starts at batch 1 and is in the archive's own directory. A node that skips
+// A store is a sequence of volumes, each of consecutive batches. The first
+// starts at batch 1 and is in the store's own directory. A node that skips
 // ahead to batch N starts another, in the subdirectory N, which the empty file
 // N.volume registers. Backfill then extends the previous volume up to it.
 //
 // A volume has three kinds of files:
 //
-//   - *.log: a storage.Log with one record per batch. A record is a ledgerrpc.Bundle
+//   - *.log: a storage.Log with one record per batch. A record is a ledgerrpc.Entry
 //     with the certificate and every hosted shard's slice and path, so it can be
 //     verified and served to a sibling as it is.
 //   - *.index: for each block of 256 batches, the records' positions and, for each
 //     trader, its batches and the range of its client order IDs. It is derived from the log.
 //   - *.repair: a copy, fetched from siblings, of a batch that became unreadable.
 //
-// Three sequences of calls may run concurrently: Append and Sync; IndexBundle;
+// Three sequences of calls may run concurrently: Append and Sync; IndexEntry;
 // and WriteIndexes, RebuildIndex, Repair and Backfill. StartVolume must overlap
 // none of them. The other methods are always safe.
-package archive
+package history
 
 import (
 	"errors"
@@ -46,60 +46,60 @@ func (e *DamageError) Error() string {
 
 func (e *DamageError) Unwrap() error { return e.Cause }
 
-// Archive is the stored history of one ledger node.
-type Archive struct {
+// Store is the stored history of one ledger node.
+type Store struct {
 	directory  storage.FS
 	fillRandom func([]byte)
 	// volumes points to an immutable list in batch order.
 	volumes atomic.Pointer[[]*volume]
 }
 
-// Open opens or creates the archive in directory. It keeps every intact record:
+// Open opens or creates the store in directory. It keeps every intact record:
 // one that follows a damaged record may be the last copy of its batch.
-func Open(directory storage.FS, fillRandom func([]byte)) (*Archive, error) {
-	archive := &Archive{directory: directory, fillRandom: fillRandom}
-	archive.volumes.Store(&[]*volume{})
+func Open(directory storage.FS, fillRandom func([]byte)) (*Store, error) {
+	store := &Store{directory: directory, fillRandom: fillRandom}
+	store.volumes.Store(&[]*volume{})
 	firstBatches, err := listVolumes(directory)
 	if err != nil {
 		return nil, err
 	}
 	for _, firstBatch := range firstBatches {
-		if err := archive.addVolume(firstBatch); err != nil {
-			return nil, errors.Join(err, archive.Close())
+		if err := store.addVolume(firstBatch); err != nil {
+			return nil, errors.Join(err, store.Close())
 		}
 	}
-	return archive, nil
+	return store, nil
 }
 
-func (a *Archive) addVolume(firstBatch uint64) error {
-	directory, err := openVolumeDirectory(a.directory, firstBatch)
+func (s *Store) addVolume(firstBatch uint64) error {
+	directory, err := openVolumeDirectory(s.directory, firstBatch)
 	if err != nil {
 		return err
 	}
 	opened := &volume{directory: directory, firstBatch: firstBatch}
-	if err = opened.open(a.fillRandom); err == nil {
-		a.volumes.Store(new(append(slices.Clone(a.getVolumes()), opened)))
+	if err = opened.open(s.fillRandom); err == nil {
+		s.volumes.Store(new(append(slices.Clone(s.getVolumes()), opened)))
 	}
 	return err
 }
 
-// StartVolume makes firstBatch the next batch to Append, unless the archive has
+// StartVolume makes firstBatch the next batch to Append, unless the store has
 // reached it already. It may be repeated after an error.
-func (a *Archive) StartVolume(firstBatch uint64) error {
-	if firstBatch <= a.LastBatch()+1 {
+func (s *Store) StartVolume(firstBatch uint64) error {
+	if firstBatch <= s.LastBatch()+1 {
 		return nil
 	}
-	if err := registerVolume(a.directory, firstBatch); err != nil {
+	if err := registerVolume(s.directory, firstBatch); err != nil {
 		return err
 	}
-	return a.addVolume(firstBatch)
+	return s.addVolume(firstBatch)
 }
 
-func (a *Archive) getVolumes() []*volume { return *a.volumes.Load() }
+func (s *Store) getVolumes() []*volume { return *s.volumes.Load() }
 
 // findVolume returns the volume that holds batch or will hold it.
-func (a *Archive) findVolume(batch uint64) *volume {
-	volumes := a.getVolumes()
+func (s *Store) findVolume(batch uint64) *volume {
+	volumes := s.getVolumes()
 	for len(volumes) > 1 && volumes[1].firstBatch <= batch {
 		volumes = volumes[1:]
 	}
@@ -107,8 +107,8 @@ func (a *Archive) findVolume(batch uint64) *volume {
 }
 
 // LastBatch returns the batch before the first one that is still to be synced.
-func (a *Archive) LastBatch() (batch uint64) {
-	for _, volume := range a.getVolumes() {
+func (s *Store) LastBatch() (batch uint64) {
+	for _, volume := range s.getVolumes() {
 		batch = volume.syncedBatch.Load()
 	}
 	return batch
@@ -118,9 +118,9 @@ func (a *Archive) LastBatch() (batch uint64) {
 type Gap struct{ FirstBatch, Count uint64 }
 
 // ListGaps returns the batches that are missing between volumes, in order.
-func (a *Archive) ListGaps() (gaps []Gap) {
+func (s *Store) ListGaps() (gaps []Gap) {
 	nextBatch := uint64(1)
-	for _, volume := range a.getVolumes() {
+	for _, volume := range s.getVolumes() {
 		if nextBatch < volume.firstBatch {
 			gaps = append(gaps, Gap{nextBatch, volume.firstBatch - nextBatch})
 		}
@@ -130,63 +130,63 @@ func (a *Archive) ListGaps() (gaps []Gap) {
 }
 
 // Append buffers the next batch until Sync.
-func (a *Archive) Append(bundle *ledgerrpc.Bundle) { a.findVolume(bundle.Batch()).appendBundle(bundle) }
+func (s *Store) Append(entry *ledgerrpc.Entry) { s.findVolume(entry.Batch()).appendEntry(entry) }
 
 // Sync makes the appended batches durable. It may be retried after an error.
-func (a *Archive) Sync() error {
-	volumes := a.getVolumes()
+func (s *Store) Sync() error {
+	volumes := s.getVolumes()
 	return volumes[len(volumes)-1].syncLog()
 }
 
-// IndexBundle adds the next synced batch to the index of traders. Until then,
+// IndexEntry adds the next synced batch to the index of traders. Until then,
 // ScanHistory reads that batch for every trader.
-func (a *Archive) IndexBundle(bundle *ledgerrpc.Bundle) {
-	a.findVolume(bundle.Batch()).index.addTraders(bundle)
+func (s *Store) IndexEntry(entry *ledgerrpc.Entry) {
+	s.findVolume(entry.Batch()).index.addTraders(entry)
 }
 
 // WriteIndexes moves the complete index blocks from memory to files.
-func (a *Archive) WriteIndexes() error {
-	return a.visitVolumes(func(volume *volume) error { return volume.index.writeCompleteBlocks() })
+func (s *Store) WriteIndexes() error {
+	return s.visitVolumes(func(volume *volume) error { return volume.index.writeCompleteBlocks() })
 }
 
 // Backfill durably stores and indexes the first batches of a gap. After an error,
 // the next call must start with the same batches.
-func (a *Archive) Backfill(bundles []*ledgerrpc.Bundle) error {
-	volume := a.findVolume(bundles[0].Batch())
+func (s *Store) Backfill(entries []*ledgerrpc.Entry) error {
+	volume := s.findVolume(entries[0].Batch())
 	if err := volume.index.writeCompleteBlocks(); err != nil {
 		return err
 	}
-	for _, bundle := range bundles {
-		if bundle.Batch() > volume.appendedBatch {
-			volume.appendBundle(bundle)
+	for _, entry := range entries {
+		if entry.Batch() > volume.appendedBatch {
+			volume.appendEntry(entry)
 		}
 	}
 	if err := volume.syncLog(); err != nil {
 		return err
 	}
-	for _, bundle := range bundles {
-		volume.index.addTraders(bundle)
+	for _, entry := range entries {
+		volume.index.addTraders(entry)
 	}
 	return nil
 }
 
 // Read returns a batch from 1 to LastBatch. The error may be a *DamageError.
-func (a *Archive) Read(batch uint64) (*ledgerrpc.Bundle, error) {
-	return a.findVolume(batch).readBundle(batch)
+func (s *Store) Read(batch uint64) (*ledgerrpc.Entry, error) {
+	return s.findVolume(batch).readEntry(batch)
 }
 
 // Repair durably stores a verified copy of a damaged batch.
-func (a *Archive) Repair(bundle *ledgerrpc.Bundle) error {
-	return storage.WriteFile(a.findVolume(bundle.Batch()).directory, formatName(bundle.Batch(), repairSuffix), bundle.Append(nil))
+func (s *Store) Repair(entry *ledgerrpc.Entry) error {
+	return storage.WriteFile(s.findVolume(entry.Batch()).directory, formatName(entry.Batch(), repairSuffix), entry.Append(nil))
 }
 
 // Close releases the logs.
-func (a *Archive) Close() error {
-	return a.visitVolumes(func(volume *volume) error { return volume.log.Close() })
+func (s *Store) Close() error {
+	return s.visitVolumes(func(volume *volume) error { return volume.log.Close() })
 }
 
-func (a *Archive) visitVolumes(visit func(*volume) error) (err error) {
-	for _, volume := range a.getVolumes() {
+func (s *Store) visitVolumes(visit func(*volume) error) (err error) {
+	for _, volume := range s.getVolumes() {
 		err = errors.Join(err, visit(volume))
 	}
 	return err

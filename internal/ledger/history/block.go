@@ -1,4 +1,4 @@
-package archive
+package history
 
 import (
 	"encoding/binary"
@@ -71,8 +71,8 @@ func (b *openBlock) getPosition(offset int) storage.Position { return b.position
 
 func (b *openBlock) getRow(trader protocol.TraderID) traderRow { return b.traders[trader] }
 
-func (b *openBlock) addTraders(bundle *ledgerrpc.Bundle, offset int) {
-	for _, slice := range bundle.Slices {
+func (b *openBlock) addTraders(entry *ledgerrpc.Entry, offset int) {
+	for _, slice := range entry.Slices {
 		for sections := protocol.NewSliceReader(slice.Data); sections.Next(); {
 			if sections.Kind == protocol.SectionTrader {
 				b.addSection(protocol.TraderID(sections.ID), offset, sections.Records)

@@ -1,4 +1,4 @@
-package archive
+package history
 
 import (
 	"errors"
@@ -18,20 +18,20 @@ func BenchmarkScanHistory(b *testing.B) {
 	const ordersPerBatch = 300
 	directory, err := storage.OpenDirectory(b.TempDir())
 	require.NoError(b, err)
-	archive, err := Open(directory, func([]byte) {})
+	store, err := Open(directory, func([]byte) {})
 	require.NoError(b, err)
-	defer archive.Close()
+	defer store.Close()
 	for _, batchCount := range []uint64{150, 3000, 54_000} {
-		var bundles []*ledgerrpc.Bundle
-		for batch := archive.LastBatch() + 1; batch <= batchCount; batch++ {
+		var entries []*ledgerrpc.Entry
+		for batch := store.LastBatch() + 1; batch <= batchCount; batch++ {
 			slice := appendClosures(protocol.AppendSliceHeader(nil), 1, batch*ordersPerBatch, ordersPerBatch)
 			if batch%blockBatches == 1 {
 				slice = appendClosures(slice, 2, batch, 1)
 			}
 			certificate := protocol.ResultCertificate{Header: protocol.ResultHeader{Batch: batch}}
-			bundles = append(bundles, &ledgerrpc.Bundle{Certificate: certificate, Slices: []ledgerrpc.Slice{{Data: slice}}})
+			entries = append(entries, &ledgerrpc.Entry{Certificate: certificate, Slices: []ledgerrpc.Slice{{Data: slice}}})
 		}
-		require.NoError(b, errors.Join(archive.Backfill(bundles), archive.WriteIndexes()))
+		require.NoError(b, errors.Join(store.Backfill(entries), store.WriteIndexes()))
 		for name, query := range map[string]ledgerrpc.Query{
 			"busy_trader":   {Kind: ledgerrpc.QueryHistory, Traders: []protocol.TraderID{1}},
 			"small_trader":  {Kind: ledgerrpc.QueryHistory, Traders: []protocol.TraderID{2}},
@@ -40,7 +40,7 @@ func BenchmarkScanHistory(b *testing.B) {
 			b.Run(fmt.Sprintf("%s/%d_batches", name, batchCount), func(b *testing.B) {
 				for b.Loop() {
 					for query.FirstBatch, query.Batch = 1, batchCount; query.BatchCount() > 0; {
-						reply, err := archive.ScanHistory(&query)
+						reply, err := store.ScanHistory(&query)
 						require.NoError(b, err)
 						query.FirstBatch += reply.ScannedCount
 					}

@@ -1,4 +1,4 @@
-package archive
+package history
 
 import (
 	"errors"
@@ -72,17 +72,17 @@ func (v *volume) openAtBlock(fillRandom func([]byte), block uint64) (isOpen bool
 // indexRecord indexes a recovered record. The damaged batches before it get the
 // zero position, at which no record can be read.
 func (v *volume) indexRecord(position storage.Position, record []byte) error {
-	bundle, err := ledgerrpc.DecodeBundle(record)
+	entry, err := ledgerrpc.DecodeEntry(record)
 	if err != nil {
 		return fmt.Errorf("record at %+v: %w", position, err)
-	} else if bundle.Batch() <= v.appendedBatch {
+	} else if entry.Batch() <= v.appendedBatch {
 		return nil
 	}
-	for v.appendedBatch++; v.appendedBatch < bundle.Batch(); v.appendedBatch++ {
+	for v.appendedBatch++; v.appendedBatch < entry.Batch(); v.appendedBatch++ {
 		v.index.addPosition(v.appendedBatch, storage.Position{})
 	}
 	v.index.addPosition(v.appendedBatch, position)
-	v.index.addTraders(bundle)
+	v.index.addTraders(entry)
 	return v.index.writeCompleteBlocks()
 }
 
@@ -98,20 +98,20 @@ func (v *volume) removeStaleIndexes(storedBlocks []uint64) error {
 	return removeFiles(v.directory, names...)
 }
 
-func decodeRecord(record []byte, expectedBatch uint64) (*ledgerrpc.Bundle, error) {
-	bundle, err := ledgerrpc.DecodeBundle(record)
-	if err == nil && bundle.Batch() != expectedBatch {
-		err = fmt.Errorf("it holds batch %d: %w", bundle.Batch(), storage.ErrCorrupt)
+func decodeRecord(record []byte, expectedBatch uint64) (*ledgerrpc.Entry, error) {
+	entry, err := ledgerrpc.DecodeEntry(record)
+	if err == nil && entry.Batch() != expectedBatch {
+		err = fmt.Errorf("it holds batch %d: %w", entry.Batch(), storage.ErrCorrupt)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("record of batch %d: %w", expectedBatch, err)
 	}
-	return bundle, nil
+	return entry, nil
 }
 
-func (v *volume) appendBundle(bundle *ledgerrpc.Bundle) {
-	v.appendedBatch = bundle.Batch()
-	v.index.addPosition(bundle.Batch(), v.log.Append(bundle.EncodeParts()...))
+func (v *volume) appendEntry(entry *ledgerrpc.Entry) {
+	v.appendedBatch = entry.Batch()
+	v.index.addPosition(entry.Batch(), v.log.Append(entry.EncodeParts()...))
 }
 
 func (v *volume) syncLog() error {
@@ -122,7 +122,7 @@ func (v *volume) syncLog() error {
 	return err
 }
 
-func (v *volume) readBundle(batch uint64) (*ledgerrpc.Bundle, error) {
+func (v *volume) readEntry(batch uint64) (*ledgerrpc.Entry, error) {
 	if batch > v.syncedBatch.Load() {
 		return nil, fmt.Errorf("batch %d: %w", batch, ErrMissing)
 	}
@@ -149,7 +149,7 @@ func isDamage(err error) bool {
 }
 
 // readRepair returns the replacement of a batch whose record is unreadable because of cause.
-func readRepair(directory storage.FS, batch uint64, cause error) (*ledgerrpc.Bundle, error) {
+func readRepair(directory storage.FS, batch uint64, cause error) (*ledgerrpc.Entry, error) {
 	record, err := storage.ReadFile(directory, formatName(batch, repairSuffix))
 	if err != nil {
 		return nil, &DamageError{Batch: batch, Cause: cause}

@@ -1,4 +1,4 @@
-package archive
+package history
 
 import (
 	"errors"
@@ -11,10 +11,10 @@ import (
 
 var errScanStopped = errors.New("the consumer stopped the scan")
 
-// ScanBundles yields the batches in root from batch 1 to the first gap or error.
+// ScanEntries yields the batches in root from batch 1 to the first gap or error.
 // It changes no file, so a running node may be using the directory.
-func ScanBundles(root storage.FS) iter.Seq2[*ledgerrpc.Bundle, error] {
-	return func(yield func(*ledgerrpc.Bundle, error) bool) {
+func ScanEntries(root storage.FS) iter.Seq2[*ledgerrpc.Entry, error] {
+	return func(yield func(*ledgerrpc.Entry, error) bool) {
 		firstBatches, err := listVolumes(root)
 		nextBatch := uint64(1)
 		for _, firstBatch := range firstBatches {
@@ -28,20 +28,20 @@ func ScanBundles(root storage.FS) iter.Seq2[*ledgerrpc.Bundle, error] {
 	}
 }
 
-func scanVolume(root storage.FS, firstBatch uint64, yield func(*ledgerrpc.Bundle, error) bool) (nextBatch uint64, err error) {
+func scanVolume(root storage.FS, firstBatch uint64, yield func(*ledgerrpc.Entry, error) bool) (nextBatch uint64, err error) {
 	directory, err := openVolumeDirectory(root, firstBatch)
 	if err != nil {
 		return 0, err
 	}
 	nextBatch = firstBatch
 	_, err = storage.ScanLog(directory, storage.LogOptions{SkipDamage: true}, func(_ storage.Position, record []byte) error {
-		logged, err := ledgerrpc.DecodeBundle(record)
+		logged, err := ledgerrpc.DecodeEntry(record)
 		for ; err == nil && nextBatch <= logged.Batch(); nextBatch++ {
-			bundle := logged
+			entry := logged
 			if nextBatch < logged.Batch() {
-				bundle, err = readRepair(directory, nextBatch, storage.ErrCorrupt)
+				entry, err = readRepair(directory, nextBatch, storage.ErrCorrupt)
 			}
-			if err == nil && !yield(bundle, nil) {
+			if err == nil && !yield(entry, nil) {
 				return errScanStopped
 			}
 		}
@@ -51,8 +51,8 @@ func scanVolume(root storage.FS, firstBatch uint64, yield func(*ledgerrpc.Bundle
 }
 
 // RebuildIndex rewrites, from the log, the index file that covers batch.
-func (a *Archive) RebuildIndex(batch uint64) error {
-	volume := a.findVolume(batch)
+func (s *Store) RebuildIndex(batch uint64) error {
+	volume := s.findVolume(batch)
 	number, _ := volume.index.splitBatch(batch)
 	options := storage.LogOptions{SkipDamage: true}
 	for earlier := number; earlier > 0 && options.Start == (storage.Position{}); earlier-- {
@@ -61,15 +61,15 @@ func (a *Archive) RebuildIndex(batch uint64) error {
 	}
 	block := &openBlock{traders: map[protocol.TraderID]traderRow{}}
 	_, err := storage.ScanLog(volume.directory, options, func(position storage.Position, record []byte) error {
-		bundle, err := ledgerrpc.DecodeBundle(record)
+		entry, err := ledgerrpc.DecodeEntry(record)
 		if err != nil {
 			return err
 		}
-		if recordBlock, offset := volume.index.splitBatch(bundle.Batch()); recordBlock > number {
+		if recordBlock, offset := volume.index.splitBatch(entry.Batch()); recordBlock > number {
 			return errScanStopped
 		} else if recordBlock == number {
 			block.positions[offset] = position
-			block.addTraders(bundle, offset)
+			block.addTraders(entry, offset)
 		}
 		return nil
 	})

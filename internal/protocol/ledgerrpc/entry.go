@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	maxBundleSlices = 1024
+	maxEntrySlices = 1024
 	// overheadBytes estimates the encoded size of a certificate or a Merkle path.
 	overheadBytes = 512
 )
@@ -33,9 +33,9 @@ func (s *Slice) Verify(network *protocol.Network, header *protocol.ResultHeader)
 	return nil
 }
 
-// Bundle is any part of one batch's result. It is the unit in which results
+// Entry is any part of one batch's result. It is the unit in which results
 // travel, and the record that a ledger node stores for a batch.
-type Bundle struct {
+type Entry struct {
 	// Certificate has no signatures if the sender had not yet collected them.
 	Certificate protocol.ResultCertificate
 	Slices      []Slice
@@ -50,25 +50,25 @@ func NewSliceTree(network *protocol.Network, shardSlices [][]byte) *merkle.Tree 
 	return merkle.NewTree(leaves)
 }
 
-// NewBundle returns the unsigned Bundle of every shard's encoded slice. tree
+// NewEntry returns the unsigned Entry of every shard's encoded slice. tree
 // holds their protocol.SliceLeaf hashes, and its root becomes header.SliceRoot.
-func NewBundle(header protocol.ResultHeader, shardSlices [][]byte, tree *merkle.Tree) *Bundle {
+func NewEntry(header protocol.ResultHeader, shardSlices [][]byte, tree *merkle.Tree) *Entry {
 	header.SliceRoot = tree.Root()
-	bundle := &Bundle{protocol.ResultCertificate{Header: header}, make([]Slice, len(shardSlices))}
+	entry := &Entry{protocol.ResultCertificate{Header: header}, make([]Slice, len(shardSlices))}
 	for shard, data := range shardSlices {
-		bundle.Slices[shard] = Slice{shard, tree.Prove(shard), data}
+		entry.Slices[shard] = Slice{shard, tree.Prove(shard), data}
 	}
-	return bundle
+	return entry
 }
 
 // Batch returns the number of b's batch.
-func (b *Bundle) Batch() uint64 { return b.Certificate.Header.Batch }
+func (b *Entry) Batch() uint64 { return b.Certificate.Header.Batch }
 
 // HasSignatures reports whether b claims to carry a complete certificate.
-func (b *Bundle) HasSignatures() bool { return len(b.Certificate.Signatures) > 0 }
+func (b *Entry) HasSignatures() bool { return len(b.Certificate.Signatures) > 0 }
 
 // DataBytes returns the total length of b's slices.
-func (b *Bundle) DataBytes() (total int) {
+func (b *Entry) DataBytes() (total int) {
 	for _, slice := range b.Slices {
 		total += len(slice.Data)
 	}
@@ -76,8 +76,8 @@ func (b *Bundle) DataBytes() (total int) {
 }
 
 // SelectShards returns b with only the slices of shards.
-func (b *Bundle) SelectShards(shards []int) *Bundle {
-	selected := &Bundle{Certificate: b.Certificate}
+func (b *Entry) SelectShards(shards []int) *Entry {
+	selected := &Entry{Certificate: b.Certificate}
 	for _, slice := range b.Slices {
 		if slices.Contains(shards, slice.Shard) {
 			selected.Slices = append(selected.Slices, slice)
@@ -87,7 +87,7 @@ func (b *Bundle) SelectShards(shards []int) *Bundle {
 }
 
 // EncodeParts returns the canonical bytes of b as parts that alias its slices.
-func (b *Bundle) EncodeParts() [][]byte {
+func (b *Entry) EncodeParts() [][]byte {
 	header := b.Certificate.Append(append(make([]byte, 0, overheadBytes), FormatVersion))
 	parts := append(make([][]byte, 0, 1+2*len(b.Slices)), codec.AppendCount(header, len(b.Slices)))
 	for _, slice := range b.Slices {
@@ -98,7 +98,7 @@ func (b *Bundle) EncodeParts() [][]byte {
 }
 
 // Append appends the canonical bytes of b.
-func (b *Bundle) Append(buffer []byte) []byte {
+func (b *Entry) Append(buffer []byte) []byte {
 	buffer = slices.Grow(buffer, b.DataBytes()+overheadBytes*(1+len(b.Slices)))
 	for _, part := range b.EncodeParts() {
 		buffer = append(buffer, part...)
@@ -107,23 +107,23 @@ func (b *Bundle) Append(buffer []byte) []byte {
 }
 
 // Message returns b as one message.
-func (b *Bundle) Message() node.Message {
-	return node.Message{Kind: KindBundle, Payload: b.Append(nil)}
+func (b *Entry) Message() node.Message {
+	return node.Message{Kind: KindEntry, Payload: b.Append(nil)}
 }
 
-// DecodeBundle decodes what Bundle.Append wrote.
-func DecodeBundle(payload []byte) (*Bundle, error) {
+// DecodeEntry decodes what Entry.Append wrote.
+func DecodeEntry(payload []byte) (*Entry, error) {
 	decoder := codec.NewDecoder(payload)
-	bundle := readBundle(decoder)
-	return &bundle, decoder.Finish()
+	entry := readEntry(decoder)
+	return &entry, decoder.Finish()
 }
 
-func readBundle(decoder *codec.Decoder) Bundle {
+func readEntry(decoder *codec.Decoder) Entry {
 	decoder.Version(FormatVersion)
-	bundle := Bundle{Certificate: protocol.ReadResultCertificate(decoder)}
-	for range decoder.Int(maxBundleSlices) {
+	entry := Entry{Certificate: protocol.ReadResultCertificate(decoder)}
+	for range decoder.Int(maxEntrySlices) {
 		slice := Slice{decoder.Int(math.MaxUint16), decoder.Hashes(), decoder.Bytes(math.MaxInt)}
-		bundle.Slices = append(bundle.Slices, slice)
+		entry.Slices = append(entry.Slices, slice)
 	}
-	return bundle
+	return entry
 }
