@@ -46,6 +46,7 @@ type commandLine struct {
 	Genesis   genesisCommand   `cmd:"" group:"operations" help:"Assemble or verify a network's genesis."`
 	Amendment amendmentCommand `cmd:"" group:"operations" help:"Change a network's rules, parameters or nodes with a quorum of operators."`
 	Status    statusCommand    `cmd:"" group:"operations" help:"Show the state of running nodes. Fails unless all are ready."`
+	CanStop   canStopCommand   `cmd:"" group:"operations" help:"Check that a node can safely be stopped or wiped now. Fails otherwise."`
 	Audit     auditCommand     `cmd:"" group:"operations" help:"Verify and recompute the batches in nodes' data directories."`
 }
 

@@ -32,22 +32,10 @@ type statusReport struct {
 }
 
 func (c *statusCommand) Run(ctx context.Context) error {
-	var reports []*statusReport
-	for _, target := range c.Targets {
-		resolved, err := resolveStatusTarget(target)
-		if err != nil {
-			return err
-		}
-		reports = append(reports, resolved...)
+	reports, err := fetchStatusReports(ctx, c.Targets, c.Timeout)
+	if err != nil {
+		return err
 	}
-	ctx, cancel := context.WithTimeout(ctx, c.Timeout)
-	defer cancel()
-	var group sync.WaitGroup
-	for _, report := range reports {
-		group.Go(func() { report.fetchStatus(ctx) })
-	}
-	group.Wait()
-	slices.SortStableFunc(reports, compareStatusReports)
 	if err := c.printReports(reports); err != nil {
 		return err
 	}
@@ -56,6 +44,26 @@ func (c *statusCommand) Run(ctx context.Context) error {
 		return fmt.Errorf("%d of %d nodes are not ready", failedCount, totalCount)
 	}
 	return nil
+}
+
+func fetchStatusReports(ctx context.Context, targets []string, timeout time.Duration) ([]*statusReport, error) {
+	var reports []*statusReport
+	for _, target := range targets {
+		resolved, err := resolveStatusTarget(target)
+		if err != nil {
+			return nil, err
+		}
+		reports = append(reports, resolved...)
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	var group sync.WaitGroup
+	for _, report := range reports {
+		group.Go(func() { report.fetchStatus(ctx) })
+	}
+	group.Wait()
+	slices.SortStableFunc(reports, compareStatusReports)
+	return reports, nil
 }
 
 func resolveStatusTarget(target string) ([]*statusReport, error) {

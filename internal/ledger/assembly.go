@@ -86,13 +86,14 @@ func (n *Node) isPushExpected(peer node.ID, batch uint64) bool {
 // or if it is the highest so far.
 func (n *Node) addCertificate(from node.ID, assembly *assembly, certificate *protocol.ResultCertificate) error {
 	isNeeded := assembly != nil && !assembly.HasSignatures()
-	if !isNeeded && certificate.Header.Batch <= n.certifiedBatch && n.sawCertificate {
+	if !isNeeded && certificate.Header.Batch <= n.certifiedBatch {
+		n.certificateSenders[from] = true
 		return nil
 	}
 	if err := certificate.Verify(n.network); err != nil {
 		return fmt.Errorf("certificate of batch %d: %w", certificate.Header.Batch, err)
 	}
-	n.certifiedBatch, n.sawCertificate = max(n.certifiedBatch, certificate.Header.Batch), true
+	n.certifiedBatch, n.certificateSenders[from] = max(n.certifiedBatch, certificate.Header.Batch), true
 	if isNeeded {
 		if assembly.Batch() != 0 && assembly.Certificate.Header != certificate.Header {
 			n.environment.Metrics().AddCounter("ledger_wrong_results", 1)
@@ -120,4 +121,18 @@ func (n *Node) addSlices(from node.ID, assembly *assembly, entry *ledgerrpc.Entr
 		}
 	}
 	return nil
+}
+
+// knowsCertifiedBatch reports whether f + 1 matchers, or a sibling for each shard, have sent a certificate.
+func (n *Node) knowsCertifiedBatch() bool {
+	matcherCount, shards := 0, slices.Clone(n.shards)
+	for sender := range n.certificateSenders {
+		if sender.Role == node.RoleMatcher {
+			matcherCount++
+			continue
+		}
+		hosted := ledgerrpc.ListHostedShards(n.network, sender.Index)
+		shards = slices.DeleteFunc(shards, func(shard int) bool { return slices.Contains(hosted, shard) })
+	}
+	return matcherCount > n.network.MaxFaulty() || len(shards) == 0
 }

@@ -47,12 +47,17 @@ func (n *Node) storeBackfill(entries []*ledgerrpc.Entry) {
 	})
 }
 
-// countMissingBatches returns the number of batches that are still to be backfilled.
+// countMissingBatches returns the number of certified batches of which the node has no intact
+// copy. It is at least 1 until the node knows how far the network is.
 func (n *Node) countMissingBatches() (count uint64) {
 	if n.store != nil {
+		count = n.certifiedBatch - min(n.certifiedBatch, n.store.history.LastBatch()) + uint64(len(n.repairs))
 		for _, gap := range n.store.history.ListGaps() {
 			count += gap.Count
 		}
+	}
+	if !n.knowsCertifiedBatch() {
+		return max(count, 1)
 	}
 	return count
 }

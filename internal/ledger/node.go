@@ -103,8 +103,8 @@ type Node struct {
 	// fetchSiblings holds, for each shard, the node that last served it.
 	fetchSiblings map[int]int
 	pollCount     int
-	// sawCertificate is set once a peer has shown how far the network is.
-	sawCertificate bool
+	// certificateSenders holds the peers that have shown how far the network is.
+	certificateSenders map[node.ID]bool
 }
 
 // New returns a node that has not yet read its disk.
@@ -132,6 +132,8 @@ func New(environment node.Environment, config Config) *Node {
 		subscriptions: map[int]*ledgerrpc.Subscription{},
 		ignored:       map[node.ID]bool{},
 		fetchSiblings: map[int]int{},
+
+		certificateSenders: map[node.ID]bool{},
 	}
 }
 
@@ -174,7 +176,7 @@ type Details struct {
 	SnapshotBatch  uint64 `json:"snapshot_batch"`
 	// RepairedCount is the number of damaged batches replaced since the start.
 	RepairedCount uint64 `json:"repaired_count"`
-	// MissingCount is the number of old batches that are still to be backfilled.
+	// MissingCount is the number of certified batches that the node lacks, and at least 1 while that is unknown.
 	MissingCount uint64 `json:"missing_count"`
 	// StateVerified is false until a downloaded state is checked against the certified history.
 	StateVerified bool `json:"state_verified"`
@@ -192,7 +194,7 @@ func (n *Node) Status() node.Status {
 	switch {
 	case n.diskErr != nil:
 		status.Reason = fmt.Sprintf("cannot write the log: %v", n.diskErr)
-	case !n.sawCertificate:
+	case !n.knowsCertifiedBatch():
 		status.Reason = "waiting for a result certificate"
 	case n.durableBatch+maxReadyLagBatches < n.certifiedBatch:
 		status.Reason = fmt.Sprintf("catching up: batch %d of %d", n.durableBatch, n.certifiedBatch)

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"bytes"
 	"math/rand/v2"
 	"testing"
 	"time"
@@ -80,6 +81,27 @@ func TestNodeRebuildsFromSiblings(t *testing.T) {
 		h.requireHistory(0)
 		require.Equal(t, expectedState, h.nodes[0].store.state.AppendSnapshot(nil))
 	}
+}
+
+func TestWipedNodeNeverReportsACompleteHistoryEarly(t *testing.T) {
+	h := newSlowReplayHarness(t, 150)
+	h.startLedger(0, memoryfs.New())
+	require.True(t, h.RunUntil(recoveryTimeout, func() bool { return h.nodes[0].Status().Details.(Details).MissingCount == 0 }))
+	h.requireHistory(0)
+}
+
+func TestOldCertificateOfOnePeerDoesNotMakeAWipedNodeReady(t *testing.T) {
+	h := newHarness(t)
+	h.settleBatches(30, promptTimeout)
+	old := h.Entries[0].Message()
+	h.Intercept = func(packet *nodetest.Packet) bool { return bytes.Equal(packet.Payload, old.Payload) }
+	h.startLedger(0, memoryfs.New())
+	h.SendMessage(node.Matcher(0), node.Ledger(0), old)
+	h.RunFor(recoveryTimeout)
+	status := h.nodes[0].Status()
+	require.EqualValues(t, 1, status.Batch)
+	require.False(t, status.Ready)
+	require.NotZero(t, status.Details.(Details).MissingCount)
 }
 
 func TestReaderStartsAtTheWatermarkDespiteAWipedReplica(t *testing.T) {

@@ -1,0 +1,61 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/node/admin"
+	"kiwara.example/kiwara/internal/node/config"
+	"kiwara.example/kiwara/internal/operator/maintenance"
+	"kiwara.example/kiwara/internal/protocol"
+)
+
+// canStopInterval is no multiple of the batch interval, so the checks do not all meet a batch in transit.
+const canStopInterval = 130 * time.Millisecond
+
+type canStopCommand struct {
+	Node    node.ID       `arg:"" help:"The node to stop, such as ledger:2."`
+	Targets []string      `arg:"" help:"The nodes of the same role, as for kiwara status. One that is not listed counts as down."`
+	Network string        `required:"" placeholder:"FILE" help:"The network file, with every amendment applied."`
+	Wipe    bool          `help:"Check that the node's data can be deleted too."`
+	Wait    time.Duration `default:"2s" help:"How long to repeat a check that fails."`
+	Timeout time.Duration `default:"3s" help:"How long to wait for a node's response."`
+}
+
+func (c *canStopCommand) Run(ctx context.Context) error {
+	network, err := config.ReadNetwork(c.Network)
+	if err != nil {
+		return err
+	}
+	if network.GetMember(c.Node) == (protocol.Member{}) {
+		return fmt.Errorf("node is %s, which %s does not list", c.Node, c.Network)
+	}
+	action, verb := maintenance.Action{Node: c.Node, Wipe: c.Wipe}, "stopped"
+	if c.Wipe {
+		verb = "wiped"
+	}
+	for deadline := time.Now().Add(c.Wait); ; time.Sleep(canStopInterval) {
+		statuses, err := c.fetchStatuses(ctx)
+		if err != nil {
+			return err
+		}
+		if err = action.Check(network, statuses); err == nil {
+			fmt.Printf("%s can be %s now\n", c.Node, verb)
+			return nil
+		} else if time.Now().After(deadline) || ctx.Err() != nil {
+			return fmt.Errorf("%s must not be %s: %w", c.Node, verb, err)
+		}
+	}
+}
+
+func (c *canStopCommand) fetchStatuses(ctx context.Context) (statuses []admin.Status, err error) {
+	reports, err := fetchStatusReports(ctx, c.Targets, c.Timeout)
+	for _, report := range reports {
+		if report.Status != nil {
+			statuses = append(statuses, *report.Status)
+		}
+	}
+	return statuses, err
+}

@@ -1,0 +1,105 @@
+// Package maintenance decides, from the other nodes' statuses, whether a node can be stopped or
+// wiped. A node without a status counts as down, so missing information gives a refusal.
+package maintenance
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+
+	"kiwara.example/kiwara/internal/ledger"
+	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/node/admin"
+	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
+)
+
+// Action is the planned removal of one node from service.
+type Action struct {
+	Node node.ID
+	// Wipe is set if the node's data will be lost too.
+	Wipe bool
+}
+
+// Check returns nil if settlement continues without a.Node and, for a wipe, a quorum of the other
+// nodes holds all of its data. Otherwise the error lists the nodes that prevent it.
+func (a Action) Check(network *protocol.Network, statuses []admin.Status) error {
+	c := check{a, network, map[node.ID]admin.Status{}}
+	for _, status := range statuses {
+		if status.Network == network.ID {
+			c.statuses[status.Node] = status
+		}
+	}
+	switch a.Node.Role {
+	case node.RoleMatcher:
+		return c.requireOthers("matchers", c.listRoleNodes(), network.Quorum(), c.checkBatch)
+	case node.RoleGateway:
+		return c.requireOthers("gateways", c.listRoleNodes(), 1, func(admin.Status) error { return nil })
+	default:
+		return c.checkShards()
+	}
+}
+
+type check struct {
+	Action
+	network  *protocol.Network
+	statuses map[node.ID]admin.Status
+}
+
+func (c check) listRoleNodes() []node.ID {
+	return slices.DeleteFunc(c.network.ListNodes(), func(id node.ID) bool { return id.Role != c.Node.Role })
+}
+
+func (c check) checkShards() error {
+	for _, shard := range ledgerrpc.ListHostedShards(c.network, c.Node.Index) {
+		var hosts []node.ID
+		for replica := range c.network.Parameters.ReplicaCount {
+			hosts = append(hosts, node.Ledger(c.network.ReplicaHost(shard, replica)))
+		}
+		checkReplica := func(status admin.Status) error { return c.checkReplica(shard, status) }
+		if err := c.requireOthers(fmt.Sprint("replicas of shard ", shard), hosts, c.network.ReplicaQuorum(), checkReplica); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// requireOthers returns an error unless minCount of ids, without c.Node, are ready and pass checkStatus.
+func (c check) requireOthers(description string, ids []node.ID, minCount int, checkStatus func(admin.Status) error) error {
+	var causes []error
+	ids = slices.DeleteFunc(ids, func(id node.ID) bool { return id == c.Node })
+	for _, id := range ids {
+		if status, found := c.statuses[id]; !found {
+			causes = append(causes, fmt.Errorf("%s is unreachable or not among the targets", id))
+		} else if !status.Ready {
+			causes = append(causes, fmt.Errorf("%s is not ready: %s", id, status.Reason))
+		} else if err := checkStatus(status); err != nil {
+			causes = append(causes, fmt.Errorf("%s %w", id, err))
+		}
+	}
+	if count := len(ids) - len(causes); count < minCount {
+		return errors.Join(fmt.Errorf("the number of other usable %s is %d, expected at least %d", description, count, minCount), errors.Join(causes...))
+	}
+	return nil
+}
+
+func (c check) checkBatch(status admin.Status) error {
+	if batch := c.statuses[c.Node].Batch; c.Wipe && status.Batch < batch {
+		return fmt.Errorf("is at batch %d, behind batch %d of %s", status.Batch, batch, c.Node)
+	}
+	return nil
+}
+
+func (c check) checkReplica(shard int, status admin.Status) error {
+	var details ledger.Details
+	switch err := json.Unmarshal(status.Details, &details); {
+	case err != nil:
+		return fmt.Errorf("reports unreadable details: %w", err)
+	case !slices.Contains(details.Shards, shard):
+		return fmt.Errorf("does not host shard %d", shard)
+	case c.Wipe && details.MissingCount > 0:
+		return fmt.Errorf("lacks %d batches", details.MissingCount)
+	}
+	return c.checkBatch(status)
+}

@@ -1,0 +1,53 @@
+package maintenance
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/node/admin"
+	"kiwara.example/kiwara/internal/protocol/protocoltest"
+)
+
+func TestActionNeedsAQuorumOfOtherNodes(t *testing.T) {
+	network := protocoltest.NewNetwork(protocoltest.NewGenesis())
+	setUnready := func(status *admin.Status) { status.Ready, status.Reason = false, "catching up" }
+	setForeign := func(status *admin.Status) { status.Network[0]++ }
+	setBehind := func(status *admin.Status) { status.Batch-- }
+	setBackfilling := func(status *admin.Status) { status.Details = []byte(`{"shards": [0, 1, 2, 3], "missing_count": 7}`) }
+	for _, test := range []struct {
+		action        Action
+		changedNodes  []node.ID
+		change        func(*admin.Status)
+		expectedError string
+	}{
+		{Action{node.Ledger(0), true}, []node.ID{node.Ledger(0)}, setForeign, ""},
+		{Action{node.Ledger(0), false}, []node.ID{node.Ledger(1)}, setUnready, "ledger:1 is not ready: catching up"},
+		{Action{node.Ledger(0), false}, []node.ID{node.Ledger(1)}, setForeign, "ledger:1 is unreachable"},
+		{Action{node.Ledger(0), false}, []node.ID{node.Ledger(1)}, setBackfilling, ""},
+		{Action{node.Ledger(0), true}, []node.ID{node.Ledger(1)}, setBackfilling, "ledger:1 lacks 7 batches"},
+		{Action{node.Ledger(0), true}, []node.ID{node.Ledger(2)}, setBehind, "ledger:2 is at batch 99"},
+		{Action{node.Matcher(0), true}, []node.ID{node.Matcher(1)}, setUnready, ""},
+		{Action{node.Matcher(0), false}, []node.ID{node.Matcher(1), node.Matcher(2)}, setUnready, "matchers is 4, expected at least 5"},
+		{Action{node.Matcher(0), true}, []node.ID{node.Matcher(1), node.Matcher(2)}, setBehind, "matcher:2 is at batch 99"},
+		{Action{node.Gateway(0), true}, []node.ID{node.Gateway(1)}, setBehind, ""},
+		{Action{node.Gateway(0), false}, []node.ID{node.Gateway(1)}, setUnready, "gateways is 0"},
+	} {
+		var statuses []admin.Status
+		for _, id := range network.ListNodes() {
+			status := admin.Status{Node: id, Network: network.ID, Ready: true, Batch: 100, Details: []byte(`{"shards": [0, 1, 2, 3]}`)}
+			for _, changed := range test.changedNodes {
+				if changed == id {
+					test.change(&status)
+				}
+			}
+			statuses = append(statuses, status)
+		}
+		if err := test.action.Check(network, statuses); test.expectedError == "" {
+			require.NoError(t, err, "%+v", test.action)
+		} else {
+			require.ErrorContains(t, err, test.expectedError)
+		}
+	}
+}
