@@ -38,7 +38,7 @@ type traderRow struct {
 	minOrderID, maxOrderID uint64
 }
 
-func (r *traderRow) addOrderEvent(clientOrderID uint64, _ []byte) {
+func (r *traderRow) addOrderEvent(clientOrderID uint64, _ *protocol.Record) {
 	r.minOrderID, r.maxOrderID = min(r.minOrderID, clientOrderID), max(r.maxOrderID, clientOrderID)
 }
 
@@ -74,7 +74,7 @@ func (b *openBlock) getRow(trader protocol.TraderID) traderRow { return b.trader
 func (b *openBlock) addTraders(entry *ledgerrpc.Entry, offset int) {
 	for _, slice := range entry.Slices {
 		for sections := protocol.NewSliceReader(slice.Data); sections.Next(); {
-			if sections.Kind == protocol.SectionTrader {
+			if sections.Kind.IsTraderHistory() {
 				b.addSection(protocol.TraderID(sections.ID), offset, sections.Records)
 			}
 		}

@@ -1,35 +1,31 @@
 package history
 
 import (
-	"encoding/binary"
-
 	"kiwara.example/kiwara/internal/protocol"
-	"kiwara.example/kiwara/internal/protocol/codec"
 	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
 )
 
 // visitOrderEvents calls visit for each fill, closure and rejection in a certified section.
-func visitOrderEvents(records []byte, visit func(clientOrderID uint64, record []byte)) {
-	for len(records) > 0 {
-		length := protocol.MeasureRecord(records)
-		if length == 0 {
-			return
+func visitOrderEvents(records []byte, visit func(clientOrderID uint64, record *protocol.Record)) {
+	var reader protocol.RecordReader
+	for reader.Reset(&protocol.Section{Kind: protocol.SectionTrader, Records: records}); reader.Next(); {
+		switch record := &reader.Record; record.Kind {
+		case protocol.RecordFill:
+			visit(record.Fill.ClientOrderID, record)
+		case protocol.RecordOrderClosed:
+			visit(record.Closure.ClientOrderID, record)
+		case protocol.RecordOrderRejected:
+			visit(record.Rejection.ClientOrderID, record)
 		}
-		switch protocol.RecordKind(records[0]) {
-		case protocol.RecordFill, protocol.RecordOrderClosed, protocol.RecordOrderRejected:
-			clientOrderID, _ := binary.Uvarint(records[1:])
-			visit(clientOrderID, records[:length])
-		}
-		records = records[length:]
 	}
 }
 
-func isOrderEnd(record []byte) bool {
-	switch protocol.RecordKind(record[0]) {
+func isOrderEnd(record *protocol.Record) bool {
+	switch record.Kind {
 	case protocol.RecordFill:
-		return protocol.ReadFill(codec.NewDecoder(record[1:])).Remaining == 0
+		return record.Fill.Remaining == 0
 	case protocol.RecordOrderRejected:
-		return protocol.ReadOrderRejection(codec.NewDecoder(record[1:])).Operation != protocol.OperationCancelOrder
+		return record.Rejection.Operation != protocol.OperationCancelOrder
 	default:
 		return true
 	}
@@ -41,9 +37,9 @@ func selectOrderEnd(slice []byte, query *ledgerrpc.Query) (selected []byte) {
 		if !query.SelectsSection(&sections.Section) {
 			continue
 		}
-		visitOrderEvents(sections.Records, func(clientOrderID uint64, record []byte) {
+		visitOrderEvents(sections.Records, func(clientOrderID uint64, record *protocol.Record) {
 			if clientOrderID == query.FirstOrderID && isOrderEnd(record) {
-				selected = protocol.AppendSection(protocol.AppendSliceHeader(nil), sections.Kind, sections.ID, record)
+				selected = protocol.AppendSection(protocol.AppendSliceHeader(nil), sections.Kind, sections.ID, record.Append(nil))
 			}
 		})
 	}

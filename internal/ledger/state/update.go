@@ -3,7 +3,6 @@ package state
 import (
 	"cmp"
 	"fmt"
-	"io"
 
 	"kiwara.example/kiwara/internal/platform/memory"
 	"kiwara.example/kiwara/internal/protocol"
@@ -42,6 +41,9 @@ type sliceApplier struct {
 func (a *sliceApplier) applySlice(slice ledgerrpc.Slice) error {
 	sections := protocol.NewSliceReader(slice.Data)
 	for sections.Next() {
+		if sections.Kind == protocol.SectionTraderPart {
+			continue
+		}
 		if err := a.applySection(slice.Shard, sections.Section); err != nil {
 			return err
 		}
@@ -51,39 +53,26 @@ func (a *sliceApplier) applySlice(slice ledgerrpc.Slice) error {
 
 func (a *sliceApplier) applySection(shard int, section protocol.Section) error {
 	a.sectionOrders = nil
-	for len(section.Records) > 0 {
-		length := a.takeRecord(shard, &section)
-		if length == 0 {
-			return fmt.Errorf("%s %d: %w", section.Kind, section.ID, cmp.Or(a.records.Err(), io.ErrUnexpectedEOF))
+	a.records.Reset(&section)
+	for start := 0; a.records.Next(); start = a.records.Offset() {
+		switch record := &a.records.Record; record.Kind {
+		case protocol.RecordPosting, protocol.RecordOrderOpened, protocol.RecordFill, protocol.RecordOrderClosed:
+			a.queueUpdate(protocol.TraderID(section.ID), record)
+		case protocol.RecordMarketData:
+			a.updateMarket(a.undo, protocol.InstrumentID(section.ID), section.Records[start+1:a.records.Offset()])
+		default:
+			a.applyRegistryRecord(a.undo, shard, section.ID, record)
 		}
-		if section.Records = section.Records[length:]; len(a.updates) == updateGroupSize {
+		if len(a.updates) == updateGroupSize {
 			if err := a.flushUpdates(); err != nil {
 				return err
 			}
 		}
 	}
+	if err := a.records.Err(); err != nil {
+		return fmt.Errorf("%s %d: %w", section.Kind, section.ID, err)
+	}
 	return nil
-}
-
-// takeRecord applies or queues the first record of section. It returns its length, or 0 if it is malformed.
-func (a *sliceApplier) takeRecord(shard int, section *protocol.Section) (length int) {
-	kind := protocol.RecordKind(section.Records[0])
-	if kind == protocol.RecordOutcome || kind == protocol.RecordMarketData {
-		if length = protocol.MeasureRecord(section.Records); length > 0 && kind == protocol.RecordMarketData {
-			a.updateMarket(a.undo, protocol.InstrumentID(section.ID), section.Records[1:length])
-		}
-		return length
-	}
-	if a.records.Reset(section); !a.records.Next() {
-		return 0
-	}
-	switch record := &a.records.Record; kind {
-	case protocol.RecordPosting, protocol.RecordOrderOpened, protocol.RecordFill, protocol.RecordOrderClosed:
-		a.queueUpdate(protocol.TraderID(section.ID), record)
-	default:
-		a.applyRegistryRecord(a.undo, shard, section.ID, record)
-	}
-	return a.records.Offset()
 }
 
 func (a *sliceApplier) queueUpdate(trader protocol.TraderID, record *protocol.Record) {

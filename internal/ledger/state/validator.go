@@ -4,7 +4,6 @@ import (
 	"fmt"
 
 	"kiwara.example/kiwara/internal/protocol"
-	"kiwara.example/kiwara/internal/protocol/codec"
 	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
 )
 
@@ -30,22 +29,14 @@ func (v *Validator) Validate(entry *ledgerrpc.Entry) (*ledgerrpc.Excerpt, error)
 	return ledgerrpc.NewExcerpt(entry, v.validateRecord)
 }
 
-func (v *Validator) validateRecord(section *protocol.Section, kind protocol.RecordKind, payload []byte) error {
-	if kind == protocol.RecordPosting {
-		return v.validatePosting(payload)
+func (v *Validator) validateRecord(section *protocol.Section, record *protocol.Record) error {
+	if record.Kind == protocol.RecordPosting && record.Posting.Balance < 0 && !v.isIssuerPosting(&record.Posting) {
+		return fmt.Errorf("posting %+v: balance is negative, and the account is not the asset's issuer", record.Posting)
 	}
-	if kind == protocol.RecordAssetRegistered && int(section.ID) == len(v.issuerAccounts) {
-		v.issuerAccounts = append(v.issuerAccounts, protocol.ReadAsset(codec.NewDecoder(payload)).IssuerAccount)
+	if record.Kind == protocol.RecordAssetRegistered && int(section.ID) == len(v.issuerAccounts) {
+		v.issuerAccounts = append(v.issuerAccounts, record.Asset.IssuerAccount)
 	}
 	return nil
-}
-
-func (v *Validator) validatePosting(payload []byte) error {
-	decoder := codec.NewDecoder(payload)
-	if posting := protocol.ReadPosting(decoder); posting.Balance < 0 && !v.isIssuerPosting(&posting) {
-		return fmt.Errorf("posting %+v: balance is negative, and the account is not the asset's issuer", posting)
-	}
-	return decoder.Finish()
 }
 
 func (v *Validator) isIssuerPosting(posting *protocol.Posting) bool {

@@ -33,14 +33,14 @@ func (s *Summary) Add(other *Summary) {
 	s.Revocations = append(s.Revocations, other.Revocations...)
 }
 
-func (s *Summary) addRecord(section *protocol.Section, kind protocol.RecordKind, payload []byte) {
-	switch kind {
+func (s *Summary) addRecord(section *protocol.Section, record *protocol.Record) {
+	switch record.Kind {
 	case protocol.RecordOutcome:
-		s.OperationCount += uint32(protocol.CountOutcomeResults(payload))
+		s.OperationCount += uint32(len(record.Outcome.Results))
 	case protocol.RecordFill:
 		s.FillCount++
 	case protocol.RecordKeyRevoked:
-		s.Revocations = append(s.Revocations, Revocation{protocol.TraderID(section.ID), protocol.ReadTraderKey(codec.NewDecoder(payload)).Key})
+		s.Revocations = append(s.Revocations, Revocation{protocol.TraderID(section.ID), record.Key.Key})
 	case protocol.RecordAssetRegistered, protocol.RecordInstrumentListed, protocol.RecordHaltChanged:
 		s.ChangesCatalog = true
 	}
@@ -62,14 +62,14 @@ type SummarizedSlice struct {
 
 // NewExcerpt returns the Excerpt with every section of entry. In the same pass it
 // calls check, unless that is nil, for each record.
-func NewExcerpt(entry *Entry, check func(*protocol.Section, protocol.RecordKind, []byte) error) (*Excerpt, error) {
+func NewExcerpt(entry *Entry, check func(*protocol.Section, *protocol.Record) error) (*Excerpt, error) {
 	excerpt := &Excerpt{Certificate: entry.Certificate}
 	for _, slice := range entry.Slices {
 		var summary Summary
 		var checkErr error
-		scanErr := protocol.ScanRecords(slice.Data, func(section *protocol.Section, kind protocol.RecordKind, payload []byte) {
-			if summary.addRecord(section, kind, payload); check != nil && checkErr == nil {
-				checkErr = check(section, kind, payload)
+		scanErr := protocol.VisitRecords(slice.Data, func(section *protocol.Section, record *protocol.Record) {
+			if summary.addRecord(section, record); check != nil && checkErr == nil {
+				checkErr = check(section, record)
 			}
 		})
 		if err := cmp.Or(checkErr, scanErr); err != nil {

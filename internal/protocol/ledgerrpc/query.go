@@ -84,7 +84,7 @@ func (q *Query) GetScanBatch(offset uint64) uint64 {
 // SelectsSection reports whether a history scan returns section.
 func (q *Query) SelectsSection(section *protocol.Section) (found bool) {
 	switch section.Kind {
-	case protocol.SectionTrader:
+	case protocol.SectionTrader, protocol.SectionTraderPart:
 		_, found = slices.BinarySearch(q.Traders, protocol.TraderID(section.ID))
 	case protocol.SectionInstrument:
 		_, found = slices.BinarySearch(q.Instruments, protocol.InstrumentID(section.ID))

@@ -43,10 +43,10 @@ func (f *Filter) Equal(other *Filter) bool {
 }
 
 func (f *Filter) selectsSection(section *protocol.Section) bool {
-	if section.Kind == protocol.SectionTrader {
-		return f.Traders.contains(section.ID)
+	if section.Kind == protocol.SectionInstrument {
+		return f.AllInstruments || f.Instruments.contains(section.ID)
 	}
-	return section.Kind == protocol.SectionAsset || f.AllInstruments || f.Instruments.contains(section.ID)
+	return section.Kind == protocol.SectionAsset || (section.Kind.IsTraderHistory() && f.Traders.contains(section.ID))
 }
 
 // Subscription asks a ledger node for the Excerpt of Shards under Filter.
