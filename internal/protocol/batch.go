@@ -9,7 +9,12 @@ type BatchEnvelope struct {
 	// the others are recorded as outcomes and have no effect.
 	Verdict VerdictCode
 	// Revealed is set if the close marker holds an opening of Commitment.
-	Revealed   bool
+	Revealed bool
+	// Excused is set from rules 2 on if an admitted envelope is not revealed, and the close marker
+	// holds no evidence from Gateway, which carried it, that its trader had the time to reveal.
+	Excused bool
+	// Gateway is 0 unless Excused is set.
+	Gateway    uint16
 	Nonce      uint64
 	ID         Hash
 	Key        PublicKey

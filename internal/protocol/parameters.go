@@ -86,6 +86,10 @@ func (p *Parameters) RevealWindow() time.Duration {
 	return time.Duration(p.RevealWindowMS) * time.Millisecond
 }
 
+// RevealDeadline returns the time from an acknowledgment until its gateway attests a missing
+// reveal. The rest of the window is for the round trip between the matchers and the gateway.
+func (p *Parameters) RevealDeadline() time.Duration { return p.RevealWindow() * 3 / 4 }
+
 // ViewTimeout returns ViewTimeoutMS as a duration.
 func (p *Parameters) ViewTimeout() time.Duration {
 	return time.Duration(p.ViewTimeoutMS) * time.Millisecond

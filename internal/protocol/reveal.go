@@ -53,3 +53,9 @@ func ReadReveal(decoder *codec.Decoder) (reveal Reveal) {
 	reveal.Body = decoder.Bytes(MaxBodyBytes)
 	return reveal
 }
+
+// NewMissAttestation returns the entry of a reveal chunk by which a gateway attests that the
+// trader of an envelope had the time to reveal it. It is a reveal with an empty body.
+func NewMissAttestation(trader TraderID, nonce uint64) Reveal {
+	return Reveal{Trader: trader, Nonce: nonce}
+}

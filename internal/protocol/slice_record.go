@@ -48,6 +48,8 @@ const (
 	RecordMovement
 	// RecordLimitChanged has Limit.
 	RecordLimitChanged
+	// RecordExcusedMiss has Miss. It precedes any withholding charge.
+	RecordExcusedMiss
 )
 
 var recordKindNames = []string{
@@ -67,6 +69,7 @@ var recordKindNames = []string{
 	RecordMarketData:        "market_data",
 	RecordMovement:          "movement",
 	RecordLimitChanged:      "limit_changed",
+	RecordExcusedMiss:       "excused_miss",
 }
 
 func (k RecordKind) String() string { return formatEnum(k, recordKindNames) }
@@ -105,6 +108,7 @@ type Record struct {
 	MarketData MarketData
 	Movement   Movement
 	Limit      Limit
+	Miss       ExcusedMiss
 }
 
 // recordPayload is a pointer to one field of a Record.
@@ -139,6 +143,8 @@ func (r *Record) payload() recordPayload {
 		return &r.Movement
 	case RecordLimitChanged:
 		return &r.Limit
+	case RecordExcusedMiss:
+		return &r.Miss
 	default:
 		return nil
 	}
@@ -223,6 +229,8 @@ func (r *RecordReader) Next() bool {
 		r.Movement = readMovement(decoder)
 	case RecordLimitChanged:
 		r.Limit = readLimit(decoder)
+	case RecordExcusedMiss:
+		r.Miss = readExcusedMiss(decoder)
 	}
 	return decoder.Err() == nil
 }

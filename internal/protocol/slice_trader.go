@@ -154,6 +154,21 @@ func readWithholdingCharge(decoder *codec.Decoder) WithholdingCharge {
 	return WithholdingCharge{int64(decoder.Uvarint()), int64(decoder.Uvarint()), decoder.Uvarint32()}
 }
 
+// ExcusedMiss says that an unrevealed envelope counts against the gateway that carried it, not against its trader.
+type ExcusedMiss struct {
+	Nonce   uint64
+	Gateway uint16
+}
+
+// Append appends the canonical bytes of m.
+func (m *ExcusedMiss) Append(buffer []byte) []byte {
+	return codec.AppendCount(appendUvarint(buffer, m.Nonce), int(m.Gateway))
+}
+
+func readExcusedMiss(decoder *codec.Decoder) ExcusedMiss {
+	return ExcusedMiss{decoder.Uvarint(), uint16(decoder.Int(MaxGateways - 1))}
+}
+
 // TraderKey is a key that signs a trader's envelopes.
 type TraderKey struct {
 	Key PublicKey
