@@ -64,14 +64,14 @@ func readMessage(networkID [32]byte, decoder *codec.Decoder) Message {
 		return &blockRequest{target: ReadBlockID(decoder), aboveHeight: readView(decoder)}
 	case kindBlockResponse:
 		read := func(decoder *codec.Decoder) *Block { return readBlock(networkID, decoder) }
-		return &blockResponse{target: ReadBlockID(decoder), prunedHeight: readView(decoder), blocks: readList(decoder, maxBlocksPerResponse, read)}
+		return &blockResponse{target: ReadBlockID(decoder), prunedHeight: readView(decoder), blocks: codec.ReadBoundedList(decoder, maxBlocksPerResponse, read)}
 	case kindRecoveryRequest:
 		return &recoveryRequest{nonce: decoder.Uint64()}
 	case kindRecoveryResponse:
 		return &RecoveryResponse{
 			Nonce:        decoder.Uint64(),
-			Votes:        readList(decoder, int(voteKindCount), readVote),
-			Certificates: readList(decoder, int(voteKindCount), readCertificate),
+			Votes:        codec.ReadBoundedList(decoder, int(voteKindCount), readVote),
+			Certificates: codec.ReadBoundedList(decoder, int(voteKindCount), readCertificate),
 		}
 	case kindLogState:
 		return &logStateRecord{state: logState(decoder.Int(int(logUntrusted)))}
@@ -81,20 +81,8 @@ func readMessage(networkID [32]byte, decoder *codec.Decoder) Message {
 	}
 }
 
-func appendList[T Message](buffer []byte, items []T) []byte {
-	buffer = codec.AppendCount(buffer, len(items))
-	for _, item := range items {
-		buffer = item.appendBody(buffer)
-	}
-	return buffer
-}
-
-func readList[T any](decoder *codec.Decoder, maxCount int, read func(*codec.Decoder) T) []T {
-	var items []T
-	for count := decoder.Int(maxCount); count > 0 && decoder.Err() == nil; count-- {
-		items = append(items, read(decoder))
-	}
-	return items
+func appendMessages[T Message](buffer []byte, messages []T) []byte {
+	return codec.AppendList(buffer, messages, func(message *T, buffer []byte) []byte { return (*message).appendBody(buffer) })
 }
 
 // certificateRequest asks for the notarizations and nullifications of the views
@@ -135,7 +123,7 @@ type blockResponse struct {
 func (*blockResponse) kind() messageKind { return kindBlockResponse }
 
 func (r *blockResponse) appendBody(buffer []byte) []byte {
-	return appendList(binary.AppendUvarint(r.target.Append(buffer), r.prunedHeight), r.blocks)
+	return appendMessages(binary.AppendUvarint(r.target.Append(buffer), r.prunedHeight), r.blocks)
 }
 
 type recoveryRequest struct {
@@ -161,7 +149,7 @@ type RecoveryResponse struct {
 func (*RecoveryResponse) kind() messageKind { return kindRecoveryResponse }
 
 func (r *RecoveryResponse) appendBody(buffer []byte) []byte {
-	return appendList(appendList(binary.BigEndian.AppendUint64(buffer, r.Nonce), r.Votes), r.Certificates)
+	return appendMessages(appendMessages(binary.BigEndian.AppendUint64(buffer, r.Nonce), r.Votes), r.Certificates)
 }
 
 // logStateRecord appears only in the log. The last one is in force.

@@ -112,7 +112,7 @@ func (c *Certificate) appendBody(buffer []byte) []byte {
 
 func readCertificate(decoder *codec.Decoder) *Certificate {
 	kind, subject := readStatement(decoder)
-	signatures := readList(decoder, MaxVoterCount, readVoterSignature)
+	signatures := codec.ReadBoundedList(decoder, MaxVoterCount, readVoterSignature)
 	if len(signatures) == 0 {
 		decoder.Failf("certificate has no signatures")
 	}

@@ -173,7 +173,7 @@ func TestInvalidMessagesAreCountedAndIgnored(t *testing.T) {
 		{Kind: peers.KindAttestation, Payload: certify.NewAttestation(c.network, wrongKey, 2, certify.SubjectCut, header.Append(nil)).Append(nil)},
 	}
 	for kind := peers.KindConsensus; kind <= peers.KindSignatureCheck+1; kind++ {
-		messages = append(messages, node.Message{Kind: kind, Payload: []byte{protocol.FormatVersion}})
+		messages = append(messages, node.Message{Kind: kind, Payload: []byte{1}})
 	}
 	for _, message := range messages {
 		c.SendMessage(node.Matcher(1), node.Matcher(0), message)

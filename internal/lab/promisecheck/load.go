@@ -46,7 +46,7 @@ func deriveKey(purpose string, index int) *client.PrivateKey {
 // BuildGenesis returns the genesis, without members, that Run needs. Its traders' keys are public.
 func BuildGenesis(traderCount int) *protocol.Genesis {
 	genesis := &protocol.Genesis{
-		Version: protocol.FormatVersion, FeeAccount: feeAccount, Assets: []client.AssetDefinition{{Symbol: "USD"}},
+		Version: protocol.GenesisVersion, FeeAccount: feeAccount, Assets: []client.AssetDefinition{{Symbol: "USD"}},
 		Topology: protocol.Topology{Name: "promise-check", Parameters: protocol.DefaultParameters()},
 	}
 	genesis.Parameters.TestNetwork, genesis.Parameters.ShardCount, genesis.Parameters.SnapshotIntervalBatches = true, 8, 20

@@ -25,7 +25,7 @@ const (
 func (p *Population) BuildGenesis() *protocol.Genesis {
 	issuerAccount, _ := p.AccountRange(p.Operator())
 	genesis := &protocol.Genesis{
-		Version:             protocol.FormatVersion,
+		Version:             protocol.GenesisVersion,
 		Topology:            protocol.Topology{Name: p.workload.Name, Parameters: protocol.DefaultParameters()},
 		Administrator:       p.Operator(),
 		FeeAccount:          issuerAccount + 1,

@@ -39,7 +39,7 @@ func getAccount(trader protocol.TraderID) protocol.AccountID { return protocol.A
 // generateGenesis returns a test network without members, and its traders with new random keys.
 func generateGenesis() (*protocol.Genesis, []client.Trader) {
 	genesis := &protocol.Genesis{
-		Version:    protocol.FormatVersion,
+		Version:    protocol.GenesisVersion,
 		Topology:   protocol.Topology{Name: "demo", Parameters: protocol.DefaultParameters()},
 		FeeAccount: getAccount(AdministratorID),
 		Assets:     []protocol.Asset{quoteAsset: {Symbol: "USD", Decimals: 2}},

@@ -11,6 +11,8 @@ import (
 	"kiwara.example/kiwara/internal/protocol/codec"
 )
 
+const attestationVersion = 1
+
 const (
 	// headerPrefixBytes is the format version and the big-endian batch number
 	// that start the header of every Subject.
@@ -76,7 +78,7 @@ func (a *Attestation) VerifyQuorum(network *protocol.Network) error {
 
 // Append appends the canonical bytes of a.
 func (a *Attestation) Append(buffer []byte) []byte {
-	return a.Signatures.Append(codec.AppendBytes(append(buffer, protocol.FormatVersion, byte(a.Subject)), a.Header))
+	return a.Signatures.Append(codec.AppendBytes(append(buffer, attestationVersion, byte(a.Subject)), a.Header))
 }
 
 // DecodeAttestation decodes and retains data. It verifies no signature.
@@ -90,7 +92,7 @@ func DecodeAttestation(data []byte) (*Attestation, error) {
 }
 
 func readAttestation(decoder *codec.Decoder) *Attestation {
-	decoder.Version(protocol.FormatVersion)
+	decoder.Version(attestationVersion)
 	subject, maxHeaderBytes := Subject(decoder.Int(int(SubjectCount)-1)), maxBatchHeaderBytes
 	if subject == SubjectSnapshot {
 		maxHeaderBytes = maxManifestBytes

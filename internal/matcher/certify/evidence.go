@@ -15,6 +15,8 @@ import (
 	"kiwara.example/kiwara/internal/protocol/codec"
 )
 
+const evidenceVersion = 1
+
 // maxEvidencePerMatcher bounds the stored proofs against one matcher.
 const maxEvidencePerMatcher = 4
 
@@ -75,7 +77,7 @@ func verifyConflictingAttestations(network *protocol.Network, signed, other *Att
 }
 
 func encodeEvidenceFile(entries []Evidence) []byte {
-	content := []byte{protocol.FormatVersion}
+	content := []byte{evidenceVersion}
 	for _, entry := range entries {
 		content = codec.AppendBytes(content, entry.Proof)
 	}
@@ -85,7 +87,7 @@ func encodeEvidenceFile(entries []Evidence) []byte {
 // decodeEvidenceFile returns the verified entries, up to the first error.
 func decodeEvidenceFile(network *protocol.Network, content []byte) ([]Evidence, error) {
 	decoder := codec.NewDecoder(content)
-	decoder.Version(protocol.FormatVersion)
+	decoder.Version(evidenceVersion)
 	var entries []Evidence
 	for decoder.Remaining() > 0 {
 		entry, err := VerifyEvidence(network, decoder.Bytes(len(content)))

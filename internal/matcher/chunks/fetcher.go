@@ -14,6 +14,8 @@ import (
 	"kiwara.example/kiwara/internal/protocol/codec"
 )
 
+const requestVersion = 1
+
 const (
 	// fetchScanInterval separates the scans for missing chunks. A chunk that is
 	// only reported is requested on its second scan, because it is usually in
@@ -109,7 +111,7 @@ func (f *Fetcher) requestMissing() {
 	for matcher := range digests {
 		for part := range slices.Chunk(digests[matcher], maxRequestedChunks) {
 			f.environment.Metrics().AddCounter("requested_chunks", uint64(len(part)))
-			f.peers.Send(matcher, peers.KindChunkRequest, encodeChunkRequest(part))
+			f.peers.Send(matcher, peers.KindChunkRequest, EncodeRequest(part))
 		}
 	}
 }
@@ -183,13 +185,14 @@ func (f *Fetcher) startAttempt(request *chunkRequest) {
 	request.sendAt = f.environment.Now() + time.Duration(min(request.attemptCount, maxFetchBackoff))*f.network.Parameters.ViewTimeout()
 }
 
-func encodeChunkRequest(digests []protocol.Hash) []byte {
-	return codec.AppendHashes([]byte{protocol.FormatVersion}, digests)
+// EncodeRequest returns the payload of peers.KindChunkRequest.
+func EncodeRequest(digests []protocol.Hash) []byte {
+	return codec.AppendHashes([]byte{requestVersion}, digests)
 }
 
 func decodeChunkRequest(payload []byte) ([]protocol.Hash, error) {
 	decoder := codec.NewDecoder(payload)
-	decoder.Version(protocol.FormatVersion)
+	decoder.Version(requestVersion)
 	digests := decoder.Hashes()
 	return digests, errors.Join(decoder.Finish(), protocol.CheckRange("requested chunk count", len(digests), 1, maxRequestedChunks))
 }

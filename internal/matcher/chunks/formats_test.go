@@ -8,7 +8,7 @@ import (
 )
 
 func FuzzDecodeChunkRequest(f *testing.F) {
-	fixture.FuzzCanonicalFormat(f, "chunk_request", []protocol.Hash{{1}, {2}}, decodeChunkRequest, encodeChunkRequest)
+	fixture.FuzzCanonicalFormat(f, "chunk_request", []protocol.Hash{{1}, {2}}, decodeChunkRequest, EncodeRequest)
 }
 
 func FuzzDecodeSignatureCheck(f *testing.F) {

@@ -13,6 +13,8 @@ import (
 	"kiwara.example/kiwara/internal/protocol/codec"
 )
 
+const signatureCheckVersion = 1
+
 const (
 	// MinSharedEnvelopes is the chunk size below which verifying the signatures
 	// costs less than exchanging a SignatureCheck.
@@ -35,7 +37,7 @@ type SignatureCheck struct {
 
 // Encode returns the canonical bytes of c.
 func (c SignatureCheck) Encode() []byte {
-	buffer := codec.AppendCount(append([]byte{protocol.FormatVersion}, c.Chunk[:]...), len(c.InvalidIndexes))
+	buffer := codec.AppendCount(append([]byte{signatureCheckVersion}, c.Chunk[:]...), len(c.InvalidIndexes))
 	for _, index := range c.InvalidIndexes {
 		buffer = binary.BigEndian.AppendUint16(buffer, index)
 	}
@@ -45,7 +47,7 @@ func (c SignatureCheck) Encode() []byte {
 // DecodeSignatureCheck decodes what SignatureCheck.Encode returned.
 func DecodeSignatureCheck(data []byte) (SignatureCheck, error) {
 	decoder := codec.NewDecoder(data)
-	decoder.Version(protocol.FormatVersion)
+	decoder.Version(signatureCheckVersion)
 	check := SignatureCheck{Chunk: decoder.Hash()}
 	for range decoder.Int(protocol.MaxChunkEnvelopes) {
 		check.InvalidIndexes = append(check.InvalidIndexes, decoder.Uint16())

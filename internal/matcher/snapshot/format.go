@@ -23,6 +23,12 @@ import (
 )
 
 const (
+	contentVersion  = 1
+	manifestVersion = 1
+	partVersion     = 1
+)
+
+const (
 	snapshotPartBytes = 1 << 20
 )
 
@@ -53,7 +59,7 @@ func (s *Capture) getBatch() uint64 { return s.Position.State.CutBatch }
 // encode passes the snapshot's canonical bytes to write, in pieces that are valid only during the call.
 func (s *Capture) encode(write func(piece []byte)) {
 	admissionContent := s.Verdicts.Append(nil)
-	prefix := s.Position.State.Append(s.Position.BlockID.Append([]byte{protocol.FormatVersion}))
+	prefix := s.Position.State.Append(s.Position.BlockID.Append([]byte{contentVersion}))
 	write(binary.BigEndian.AppendUint64(prefix, uint64(len(admissionContent))))
 	write(admissionContent)
 	s.Exchange.Encode(write)
@@ -80,7 +86,7 @@ func (s *Capture) encodeParts() iter.Seq[[]byte] {
 
 // readPosition reads the start of a snapshot's content.
 func readPosition(decoder *codec.Decoder) ordering.Position {
-	decoder.Version(protocol.FormatVersion)
+	decoder.Version(contentVersion)
 	return ordering.Position{BlockID: consensus.ReadBlockID(decoder), State: sequencer.ReadState(decoder)}
 }
 
@@ -121,13 +127,13 @@ func (m *manifest) addPart(part []byte) {
 }
 
 func (m manifest) encode() []byte {
-	buffer := binary.BigEndian.AppendUint64([]byte{protocol.FormatVersion}, m.batch)
+	buffer := binary.BigEndian.AppendUint64([]byte{manifestVersion}, m.batch)
 	return codec.AppendHashes(codec.AppendCount(buffer, m.byteCount), m.partHashes)
 }
 
 func decodeManifest(data []byte) (manifest, error) {
 	decoder := codec.NewDecoder(data)
-	decoder.Version(protocol.FormatVersion)
+	decoder.Version(manifestVersion)
 	result := manifest{decoder.Uint64(), decoder.Int(certify.MaxSnapshotParts * snapshotPartBytes), decoder.Hashes()}
 	if expected := (result.byteCount + snapshotPartBytes - 1) / snapshotPartBytes; len(result.partHashes) != expected {
 		decoder.Failf("manifest has %d part hashes, expected %d", len(result.partHashes), expected)
@@ -143,13 +149,13 @@ type snapshotPart struct {
 }
 
 func (p snapshotPart) encode() []byte {
-	buffer := binary.BigEndian.AppendUint64([]byte{protocol.FormatVersion}, p.batch)
+	buffer := binary.BigEndian.AppendUint64([]byte{partVersion}, p.batch)
 	return codec.AppendBytes(codec.AppendCount(buffer, p.index), p.data)
 }
 
 func decodeSnapshotPart(data []byte) (snapshotPart, error) {
 	decoder := codec.NewDecoder(data)
-	decoder.Version(protocol.FormatVersion)
+	decoder.Version(partVersion)
 	part := snapshotPart{decoder.Uint64(), decoder.Int(certify.MaxSnapshotParts - 1), decoder.Bytes(snapshotPartBytes)}
 	return part, decoder.Finish()
 }

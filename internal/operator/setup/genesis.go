@@ -29,7 +29,7 @@ func NewGenesis(preset string) (*protocol.Genesis, error) {
 	default:
 		return nil, fmt.Errorf("preset is %q, expected %s or %s", preset, PresetSingleSite, PresetMultiSite)
 	}
-	return &protocol.Genesis{Version: protocol.FormatVersion, Topology: protocol.Topology{Parameters: parameters}}, nil
+	return &protocol.Genesis{Version: protocol.GenesisVersion, Topology: protocol.Topology{Parameters: parameters}}, nil
 }
 
 // SetMembers replaces genesis's members with descriptors. Each role's nodes are numbered in the

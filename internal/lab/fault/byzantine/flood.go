@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"kiwara.example/kiwara/internal/consensus"
+	"kiwara.example/kiwara/internal/matcher/chunks"
 	"kiwara.example/kiwara/internal/matcher/peers"
 	"kiwara.example/kiwara/internal/matcher/sequencer"
 	"kiwara.example/kiwara/internal/node"
@@ -45,7 +46,7 @@ func (m *Matcher) sendAndUpdateFlood(to node.ID, message node.Message) {
 		for _, chunk := range decoded.Chunks {
 			digests = append(digests, chunk.Digest)
 		}
-		m.flood.chunkRequest = node.Message{Kind: peers.KindChunkRequest, Payload: codec.AppendHashes([]byte{protocol.FormatVersion}, digests)}
+		m.flood.chunkRequest = node.Message{Kind: peers.KindChunkRequest, Payload: chunks.EncodeRequest(digests)}
 	}
 }
 
