@@ -61,6 +61,10 @@ func (m *Matcher) handleMatcherMessage(from node.ID, message node.Message) error
 		return m.certifiers[attestation.Subject].HandleAttestation(from.Index, attestation, message.Kind == peers.KindAttestationRetry)
 	case peers.KindSignatureCheck:
 		return m.verifier.HandleCheck(from.Index, message.Payload)
+	case peers.KindShares, peers.KindEnvelopeKeys:
+		return m.escrow.HandleVector(from.Index, message)
+	case peers.KindVectorRequest:
+		return m.escrow.HandleRequest(from.Index, message.Payload)
 	case peers.KindSnapshotOffer:
 		return m.downloader.HandleOffer(from.Index, message.Payload)
 	case peers.KindSnapshotRequest:
@@ -76,7 +80,9 @@ func (m *Matcher) HandleConnection(peer node.ID, connected bool) {
 	switch {
 	case peer.Role == node.RoleMatcher:
 		m.peers.SetConnected(peer.Index, connected)
-		m.orderer.SetConnected(peer.Index, connected)
+		if m.orderer.SetConnected(peer.Index, connected); connected {
+			m.escrow.HandleConnected(peer.Index)
+		}
 	case peer.Role == node.RoleGateway && connected:
 		m.notifier.resendNotices(peer.Index, m.orderer.Finalized().ClosedBatch+1)
 	}

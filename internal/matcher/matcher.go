@@ -21,6 +21,8 @@ package matcher
 import (
 	"errors"
 
+	"kiwara.example/kiwara/internal/matcher/opening/escrow"
+
 	"kiwara.example/kiwara/internal/clearing/exchange"
 	"kiwara.example/kiwara/internal/crypto/signature"
 	"kiwara.example/kiwara/internal/matcher/certify"
@@ -72,6 +74,7 @@ type Matcher struct {
 	reporter    *ordering.Reporter
 	orderer     *ordering.Orderer
 	opening     opening.Stage
+	escrow      *escrow.Stage
 	pipeline    *pipeline.Pipeline
 	guard       *certify.Guard
 	certifiers  [certify.SubjectCount]*certify.Certifier
@@ -197,4 +200,5 @@ func (m *Matcher) pruneLogs(base ordering.Position) {
 	cleared := base.State
 	cleared.ClosedBatch = cleared.CutBatch
 	m.store.Chunks.Prune(cleared, m.orderer.Finalized())
+	m.store.Keys.Prune(base.State.CutBatch)
 }

@@ -4,6 +4,10 @@ import (
 	"errors"
 	"fmt"
 
+	crypto "kiwara.example/kiwara/internal/crypto/escrow"
+	"kiwara.example/kiwara/internal/matcher/opening"
+	"kiwara.example/kiwara/internal/matcher/opening/escrow"
+
 	"golang.org/x/sync/errgroup"
 
 	"kiwara.example/kiwara/internal/matcher/certify"
@@ -119,7 +123,9 @@ func (m *Matcher) createSnapshotting(stored *snapshot.StoredState) {
 
 func (m *Matcher) createPipeline(state *snapshot.State) {
 	network := m.config.Network
-	m.opening = reveal.NewStage(m.environment, network, m.chunks, reveal.CloseReporter{ScheduleReport: m.reporter.ScheduleReport, ListsAllReveals: m.pool.ListsAllReveals})
+	reveals := reveal.NewStage(m.environment, network, m.chunks, reveal.CloseReporter{ScheduleReport: m.reporter.ScheduleReport, ListsAllReveals: m.pool.ListsAllReveals})
+	m.escrow = escrow.NewStage(m.environment, escrow.Config{Network: network, Peers: m.peers, KeyLog: m.store.Keys, GetKeyring: func(uint32) *crypto.Keyring { return nil }})
+	m.opening = opening.Switch{Trader: reveals, Escrow: m.escrow}
 	m.pipeline = pipeline.New(m.environment, pipeline.Config{
 		Network: network, Chunks: m.chunks, Opening: m.opening, Checkpoints: m.checkpoints,
 		OnAdmitted: m.handleAdmitted, OnCleared: m.handleCleared, OnCaptured: m.handleCaptured,

@@ -61,6 +61,9 @@ func SizeClassFor(operationCount int) uint8 { return uint8(bits.Len(uint(operati
 // Slots returns the number of operations that e is charged for.
 func (e *Envelope) Slots() int { return 1 << e.SizeClass }
 
+// QuotaSlots returns what e uses of its trader's quota: a slot for each ShortSlotBytes of an escrowed body.
+func (e *Envelope) QuotaSlots() int { return max(1, int(e.SlotBytes)/ShortSlotBytes) << e.SizeClass }
+
 // IsEscrowed reports whether the matchers, not the trader, open e.
 func (e *Envelope) IsEscrowed() bool { return e.Epoch != 0 }
 

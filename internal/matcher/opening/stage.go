@@ -35,15 +35,20 @@ type Stage interface {
 	HandleChunk(chunk *verdict.CheckedChunk)
 	// HandleFinalized takes the decisions of each finalized block and the state after them.
 	HandleFinalized(state sequencer.State, decisions []sequencer.Decision)
-	// OpenBatch takes each finalized cut, in batch order.
+	// PrepareBatch takes a cut that may never be finalized, so nothing about it may be sent or
+	// stored. It replaces the last prepared cut.
+	PrepareBatch(cut *verdict.Cut)
+	// OpenBatch takes each finalized cut, in batch order. It is the last prepared one.
 	OpenBatch(cut *verdict.Cut)
 	// HandleAcknowledged is called when the certificate of a cut has been sent to the gateways.
 	HandleAcknowledged(header *protocol.CutHeader)
+	// Advance takes the actions that have become possible. It is called after every event.
+	Advance()
 	// TakeInput returns what the next batch to clear is ready for, or nil. Whenever the
 	// answer changes, the stage causes an event.
 	TakeInput(batch uint64) *Input
 	// IsDurable reports whether the Final input of batch can be rebuilt after a power loss.
-	// The result of batch is not signed earlier.
+	// The result of batch is not signed earlier. It holds for a batch of another stage.
 	IsDurable(batch uint64) bool
 	// SetCleared is called for each cleared batch, in order, and discards it.
 	SetCleared(clearedBatch uint64)

@@ -26,3 +26,13 @@ const (
 	// KindSignatureCheck carries an encoded SignatureCheck.
 	KindSignatureCheck
 )
+
+// Kinds of the messages that open an escrowed batch.
+const (
+	// KindShares carries an escrow.VectorPart of the sender's shares of a finalized cut.
+	KindShares = node.FirstMatcherKind + 24 + iota
+	// KindEnvelopeKeys carries an escrow.VectorPart of the keys that the sender has accepted.
+	KindEnvelopeKeys
+	// KindVectorRequest asks for the receiver's shares or keys of one batch.
+	KindVectorRequest
+)

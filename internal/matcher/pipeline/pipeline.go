@@ -131,6 +131,7 @@ func (p *Pipeline) addCut(position ordering.Position, references []sequencer.Ref
 func (p *Pipeline) Advance(proposal *ordering.Block) {
 	p.publishResult()
 	p.advanceVerdicts(proposal)
+	p.config.Opening.Advance()
 	p.advanceClearing()
 }
 
@@ -155,4 +156,9 @@ func (p *Pipeline) runWork(queue node.Queue, work, done func()) {
 			done()
 		}
 	})
+}
+
+// IsRegistered reports whether key belongs to trader as of the newest verdicts. It is safe for concurrent use.
+func (p *Pipeline) IsRegistered(trader protocol.TraderID, key protocol.PublicKey) bool {
+	return p.verdicts.IsRegistered(trader, key)
 }

@@ -13,6 +13,8 @@ import (
 type decidedCut struct {
 	block consensus.BlockID
 	cut   *verdict.Cut
+	// The opening stage gets the cut once both are set.
+	isPrepared, isFinalized bool
 }
 
 // advanceVerdicts takes the next step of admitting a batch, if its inputs are complete. Verdicts
@@ -59,6 +61,11 @@ func (p *Pipeline) startDecision(position ordering.Position, handles []*chunks.H
 		node.ObserveSince(p.environment, "admit", startedAt)
 		p.isDeciding, p.decided = false, decided
 	})
+	p.runWork(p.verdictQueue, p.verdicts.BuildInput, func() {
+		p.config.Opening.PrepareBatch(decided.cut)
+		decided.isPrepared = true
+		p.openIfReady(decided)
+	})
 }
 
 // decideCut computes the verdicts of the last cut of state, given its chunks.
@@ -70,13 +77,20 @@ func (p *Pipeline) decideCut(state sequencer.State, commits []*verdict.CheckedCh
 	for _, chunk := range commits {
 		gateways[chunk.Gateway].Chunks = append(gateways[chunk.Gateway].Chunks, chunk)
 	}
-	return p.verdicts.Decide(state.TimeMS, gateways)
+	return p.verdicts.Decide(verdict.Terms{TimeMS: state.TimeMS}, gateways)
 }
 
 func (p *Pipeline) commitVerdicts(batch *finalizedCut) {
 	node.ObserveSince(p.environment, "wait_for_verdicts", batch.finalizedAt)
-	cut := p.decided.cut
-	p.admittedBatch, p.decided, batch.handles = batch.getBatch(), nil, nil
-	p.runWork(p.verdictQueue, p.verdicts.Commit, func() { p.config.Opening.OpenBatch(cut) })
-	p.config.OnAdmitted(cut)
+	decided := p.decided
+	p.admittedBatch, p.decided, batch.handles, decided.isFinalized = batch.getBatch(), nil, nil, true
+	p.verdictQueue.Run(p.verdicts.Commit, nil)
+	p.openIfReady(decided)
+	p.config.OnAdmitted(decided.cut)
+}
+
+func (p *Pipeline) openIfReady(decided *decidedCut) {
+	if decided.isPrepared && decided.isFinalized {
+		p.config.Opening.OpenBatch(decided.cut)
+	}
 }

@@ -7,6 +7,10 @@ import (
 	"io"
 	"io/fs"
 
+	crypto "kiwara.example/kiwara/internal/crypto/escrow"
+	"kiwara.example/kiwara/internal/matcher/opening/escrow"
+	"kiwara.example/kiwara/internal/matcher/peers"
+
 	"kiwara.example/kiwara/internal/clearing/exchange"
 	"kiwara.example/kiwara/internal/matcher/certify"
 	"kiwara.example/kiwara/internal/matcher/opening"
@@ -33,7 +37,8 @@ type Replay struct {
 	DivergedResult *ledgerrpc.Bundle
 
 	environment offlineEnvironment
-	chunks      *archivedChunks
+	escrow      *escrow.Stage
+	inputs      *archivedInputs
 	pipeline    *pipeline.Pipeline
 	// blocks holds the finalized blocks that the pipeline has not received.
 	blocks []*ordering.Block
@@ -47,7 +52,7 @@ func Open(genesis *protocol.Genesis, network *protocol.Network, root storage.FS)
 	if err != nil {
 		return nil, err
 	}
-	replay := &Replay{chunks: &archivedChunks{network: network, archive: archive}}
+	replay := &Replay{inputs: &archivedInputs{network: network, archive: archive}}
 	if replay.Evidence, err = certify.ReadEvidence(network, archive.Snapshots); err != nil {
 		return nil, err
 	}
@@ -60,7 +65,7 @@ func Open(genesis *protocol.Genesis, network *protocol.Network, root storage.FS)
 	}
 	replay.Start = state.Exchange.Header()
 	replay.pipeline = pipeline.New(&replay.environment, pipeline.Config{
-		Network: network, Chunks: replay.chunks, Opening: replay.newOpeningStage(network), Checkpoints: noCheckpoints{},
+		Network: network, Chunks: replay.inputs, Opening: replay.newOpeningStage(network), Checkpoints: noCheckpoints{},
 		OnAdmitted: func(*verdict.Cut) {}, OnCaptured: func(*snapshot.Capture) {},
 		OnCleared: func(result *exchange.Result) { replay.results = append(replay.results, result) },
 	}, state)
@@ -68,12 +73,18 @@ func Open(genesis *protocol.Genesis, network *protocol.Network, root storage.FS)
 	return replay, err
 }
 
+// newOpeningStage returns a matcher's opening stage, without peers or master keys.
 func (r *Replay) newOpeningStage(network *protocol.Network) opening.Stage {
-	return reveal.NewStage(&r.environment, network, r.chunks, reveal.CloseReporter{ListsAllReveals: func(uint64) bool { return false }})
+	r.escrow = escrow.NewStage(&r.environment, escrow.Config{
+		Network: network, Peers: peers.NewGroup(&r.environment, 0, len(network.Matchers)), KeyLog: r.inputs,
+		GetKeyring: func(uint32) *crypto.Keyring { return nil },
+	})
+	reporter := reveal.CloseReporter{ListsAllReveals: func(uint64) bool { return false }}
+	return opening.Switch{Trader: reveal.NewStage(&r.environment, network, r.inputs, reporter), Escrow: r.escrow}
 }
 
 // ClearNextBatch recomputes one result. It returns io.EOF after the last closed
-// batch, and an error that wraps fs.ErrNotExist if a chunk is not stored, as on
+// batch, and an error that wraps fs.ErrNotExist if an input is not stored, as on
 // a matcher that was catching up or that has pruned it since Open.
 func (r *Replay) ClearNextBatch() (*exchange.Result, error) {
 	for len(r.results) == 0 {
@@ -81,8 +92,10 @@ func (r *Replay) ClearNextBatch() (*exchange.Result, error) {
 		case r.environment.failure != nil:
 			return nil, r.environment.failure
 		case r.environment.runNextTask():
-		case r.chunks.err != nil:
-			return nil, fmt.Errorf("after batch %d: %w", r.pipeline.ClearedBatch(), r.chunks.err)
+		case r.inputs.err != nil:
+			return nil, fmt.Errorf("after batch %d: %w", r.pipeline.ClearedBatch(), r.inputs.err)
+		case r.escrow.FindAwaitedBatch() != 0:
+			return nil, fmt.Errorf("the stored envelope keys of batch %d are not for its cut", r.escrow.FindAwaitedBatch())
 		case len(r.blocks) == 0:
 			return nil, io.EOF
 		default:

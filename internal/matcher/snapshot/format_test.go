@@ -9,6 +9,7 @@ import (
 	"kiwara.example/kiwara/internal/lab/fixture"
 	"kiwara.example/kiwara/internal/matcher/ordering"
 	"kiwara.example/kiwara/internal/matcher/sequencer"
+	"kiwara.example/kiwara/internal/matcher/verdict"
 	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/protocol/protocoltest"
 )
@@ -28,7 +29,7 @@ func captureEmptyBatches(t testing.TB, genesis *protocol.Genesis) *Capture {
 	state, captured := NewGenesisState(genesis, fixtureNetwork), &Capture{}
 	for number := uint64(1); captured.Verdicts == nil; number++ {
 		captured.Position = ordering.Position{BlockID: consensus.BlockID{View: number, Height: number}, State: sequencer.State{CutBatch: number}}
-		cut := state.Verdicts.Decide(0, nil)
+		cut := state.Verdicts.Decide(verdict.Terms{}, nil)
 		state.Verdicts.Commit()
 		result, err := state.Exchange.ApplyBatch(&cut.Input)
 		require.NoError(t, err)

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"errors"
 	"fmt"
 	"io/fs"
 
@@ -17,7 +18,9 @@ type Archive struct {
 
 	chunkLog *storage.Log
 	// chunks has only its index.
-	chunks *Chunks
+	chunks   *Chunks
+	keyLog   *storage.Log
+	keyIndex keyIndex
 }
 
 // OpenArchive reads the votes and indexes the chunks in root.
@@ -26,11 +29,14 @@ func OpenArchive(root storage.FS, verifier Verifier) (*Archive, error) {
 	if err != nil {
 		return nil, err
 	}
-	archive := &Archive{Snapshots: snapshots, chunks: &Chunks{index: map[protocol.Hash]*chunkEntry{}}}
+	archive := &Archive{Snapshots: snapshots, keyIndex: keyIndex{}, chunks: &Chunks{index: map[protocol.Hash]*chunkEntry{}}}
 	if _, err = scanLog(root, voteDirectory, verifier.IsValidVoteRecord, func(_ storage.Position, record []byte) error {
 		archive.VoteRecords = append(archive.VoteRecords, record)
 		return nil
 	}); err != nil {
+		return nil, err
+	}
+	if archive.keyLog, err = scanLog(root, keyDirectory, isValidKeyRecord, archive.keyIndex.addRecord); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
 	archive.chunkLog, err = scanLog(root, chunkDirectory, verifier.isValidChunkRecord, archive.chunks.indexRecord)
@@ -53,4 +59,13 @@ func (a *Archive) ReadChunk(digest protocol.Hash) ([]byte, error) {
 		return nil, fmt.Errorf("chunk %s: %w", digest, fs.ErrNotExist)
 	}
 	return readChunk(a.chunkLog, entry.position)
+}
+
+// ReadKeys returns the envelope keys of batch. The error wraps fs.ErrNotExist if they are not stored.
+func (a *Archive) ReadKeys(batch uint64) (*BatchKeys, error) {
+	position, exists := a.keyIndex[batch]
+	if !exists {
+		return nil, fmt.Errorf("envelope keys of batch %d: %w", batch, fs.ErrNotExist)
+	}
+	return readKeys(a.keyLog, position)
 }

@@ -2,9 +2,10 @@
 //
 //	chunks/     a log of every accepted chunk, indexed in memory by digest
 //	votes/      a log of consensus records
+//	keys/       a log of the envelope keys of each opened escrow batch
 //	snapshots/  the newest certified snapshots, the checkpoint, evidence, and any diverged result
 //
-// The two logs are separate so that a vote's sync does not write bulk data, and
+// The logs are separate so that a vote's sync does not write bulk data, and
 // so that damage to a chunk, which peers can replace, loses no vote.
 //
 // Unless stated otherwise, methods are called on the event loop. They return at
@@ -23,6 +24,7 @@ import (
 // The subdirectories of a data directory.
 const (
 	chunkDirectory    = "chunks"
+	keyDirectory      = "keys"
 	voteDirectory     = "votes"
 	snapshotDirectory = "snapshots"
 )
@@ -31,6 +33,7 @@ const (
 type Store struct {
 	Chunks    *Chunks
 	Votes     *Votes
+	Keys      *Keys
 	Snapshots *Snapshots
 }
 
@@ -47,7 +50,7 @@ func (v Verifier) isValidChunkRecord(record []byte) bool {
 	return err == nil && v.IsValidChunk(reference, encoded)
 }
 
-// Open opens or initializes root. It blocks while it reads both logs.
+// Open opens or initializes root. It blocks while it reads the logs.
 func Open(environment node.Environment, root storage.FS, verifier Verifier) (*Store, error) {
 	return openWithSegmentSize(environment, root, verifier, chunkSegmentBytes)
 }
@@ -61,14 +64,20 @@ func openWithSegmentSize(environment node.Environment, root storage.FS, verifier
 	if err != nil {
 		return nil, fmt.Errorf("open the vote log: %w", err)
 	}
+	keys, err := openKeys(environment, root)
+	if err != nil {
+		return nil, fmt.Errorf("open the key log: %w", err)
+	}
 	snapshots, err := OpenSnapshots(root)
 	if err != nil {
 		return nil, err
 	}
 	// An earlier process may have renamed a snapshot without syncing its directory.
-	return &Store{chunks, votes, snapshots}, snapshots.directory.Sync()
+	return &Store{chunks, votes, keys, snapshots}, snapshots.directory.Sync()
 }
 
 // Err returns the error, such as a full disk, that keeps a log from syncing.
 // The sync is retried until it succeeds, and Err then returns nil again.
-func (s *Store) Err() error { return cmp.Or(s.Votes.writer.err, s.Chunks.writer.err) }
+func (s *Store) Err() error {
+	return cmp.Or(s.Votes.writer.err, s.Chunks.writer.err, s.Keys.writer.err)
+}

@@ -57,7 +57,7 @@ func TestParallelDecisionOrdersEveryEnvelopeOnce(t *testing.T) {
 		commit := generator.generateChunk(1)
 		commits = append(commits, commit)
 	}
-	cut := state.Decide(0, []verdict.GatewayChunks{{Chunks: commits[:7]}, {Chunks: commits[4:]}})
+	cut := state.Decide(verdict.Terms{}, []verdict.GatewayChunks{{Chunks: commits[:7]}, {Chunks: commits[4:]}})
 	state.Commit()
 	envelopes := cut.Input.Envelopes
 	for trader, lastNonce := range generator.nonces {
@@ -85,7 +85,7 @@ func BenchmarkBatch(b *testing.B) {
 			gateway := &gateways[i*len(gateways)/benchmarkChunks]
 			gateway.Chunks = append(gateway.Chunks, commit)
 		}
-		measure("admit-ms", func() { state.Decide(0, gateways) })
+		measure("admit-ms", func() { state.Decide(verdict.Terms{}, gateways) })
 		measure("commit-ms", state.Commit)
 		state.RecordResult(batch, nil)
 	}

@@ -12,8 +12,8 @@ import (
 type candidate struct {
 	trader protocol.TraderID
 	// source locates the copy. That of the first copy also covers the others.
-	source    Source
-	sizeClass uint8
+	source     Source
+	quotaSlots uint16
 	// firstCode is the envelope's first verdict, and 0 for a further copy or a retry.
 	firstCode protocol.VerdictCode
 	nonce     uint64

@@ -13,12 +13,14 @@ import (
 const maxVerifiedPartEnvelopes = 511
 
 // CheckedChunk is a chunk with the results of the work that depends on the
-// chunk alone, so that this work can be done on arrival. It is immutable.
+// chunk alone, so that this work can be done on arrival. Only OpeningCache changes.
 type CheckedChunk struct {
 	*protocol.Chunk
 	// Digests holds each envelope's ID, or each reveal's commitment.
 	Digests         []protocol.Hash
 	validSignatures []bool
+	// OpeningCache belongs to the opening stage, which uses it on the event loop.
+	OpeningCache any
 }
 
 // CheckChunk hashes and verifies the envelopes of a commit chunk, or hashes the

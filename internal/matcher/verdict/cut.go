@@ -21,7 +21,7 @@ type Cut struct {
 	Header protocol.CutHeader
 	// Chunks holds the commit chunks of every gateway.
 	Chunks []*CheckedChunk
-	// Input lacks the bodies, which the opening stage adds. It is complete after State.Commit.
+	// Input lacks the bodies, which the opening stage adds. It is complete after State.BuildInput.
 	Input protocol.BatchInput
 	// Sources has one element per envelope of Input.
 	Sources []Source

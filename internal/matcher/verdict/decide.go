@@ -16,27 +16,47 @@ const (
 	prefetchDistance = 12
 )
 
+// Terms are the properties of a batch that its cut marker fixes.
+type Terms struct {
+	TimeMS int64
+	// Epoch is that of the cut header.
+	Epoch uint32
+	// AdmitsEpoch reports whether the batch admits an Envelope.Epoch. If it is nil, only Epoch is admitted.
+	AdmitsEpoch func(epoch uint32) bool
+}
+
 // Decide returns the cut of the next batch, N. gateways is indexed by gateway. It may be
 // called again with other arguments until Commit. RecordResult must have been
 // called for batch N - MaxUnsettledBatches.
-func (s *State) Decide(timeMS int64, gateways []GatewayChunks) *Cut {
+func (s *State) Decide(terms Terms, gateways []GatewayChunks) *Cut {
 	if s.uncommitted == nil {
 		s.advanceBatch()
 	} else {
 		s.scratch.reset()
 	}
+	if s.admitsEpoch = terms.AdmitsEpoch; s.admitsEpoch == nil {
+		s.admitsEpoch = func(epoch uint32) bool { return epoch == terms.Epoch }
+	}
 	verdicts := s.authenticate(gateways)
 	s.decideCandidates(s.scratch.groupByTrader(len(s.traders)))
-	s.uncommitted = newCut(s.network, protocol.BatchInput{Batch: s.batch, TimeMS: timeMS}, gateways, verdicts)
+	s.uncommitted = newCut(s.network, protocol.BatchInput{Batch: s.batch, TimeMS: terms.TimeMS}, gateways, verdicts)
+	s.uncommitted.Header.Epoch, s.uncommittedEntries = terms.Epoch, nil
 	return s.uncommitted
 }
 
-// Commit makes the verdicts of the last Decide final, and completes its cut's
-// Input. It does the work that acknowledgments need not wait for.
+// BuildInput completes the Input and Sources of the last Decide, which acknowledgments need not wait for.
+func (s *State) BuildInput() {
+	if s.uncommittedEntries == nil {
+		s.recordFirstVerdicts(slices.DeleteFunc(s.scratch.sorted, func(decided candidate) bool { return decided.firstCode == 0 }))
+		s.scratch.reset()
+	}
+}
+
+// Commit makes the verdicts of the last Decide final. It implies BuildInput.
 func (s *State) Commit() {
-	s.recordFirstVerdicts(slices.DeleteFunc(s.scratch.sorted, func(decided candidate) bool { return decided.firstCode == 0 }))
-	s.scratch.reset()
-	s.uncommitted = nil
+	s.BuildInput()
+	s.nonces.add(s.batch, s.uncommittedEntries)
+	s.uncommitted, s.uncommittedEntries = nil, nil
 	if s.batch%s.network.Parameters.SnapshotIntervalBatches == 0 || s.isCheckpointBatch != nil && s.isCheckpointBatch(s.batch) {
 		snapshot := &Snapshot{batch: s.batch, traders: slices.Clone(s.traders), runs: slices.Clone(s.nonces.runs)}
 		s.pendingSnapshots = append(s.pendingSnapshots, snapshot)
@@ -74,7 +94,7 @@ func (s *State) authenticateChunk(chunk *CheckedChunk, chunkIndex uint32, verdic
 			verdicts[i] = protocol.Verdict{Code: code, Batch: s.batch}
 		} else {
 			verdicts[i] = protocol.Verdict{Code: protocol.VerdictAdmitted, Batch: s.batch}
-			candidates[i] = candidate{envelope.Trader, Source{chunkIndex, uint16(i), chunk.Gateway}, envelope.SizeClass, 0, envelope.Nonce, envelope, &chunk.Digests[i], &verdicts[i]}
+			candidates[i] = candidate{envelope.Trader, Source{chunkIndex, uint16(i), chunk.Gateway}, uint16(envelope.QuotaSlots()), 0, envelope.Nonce, envelope, &chunk.Digests[i], &verdicts[i]}
 		}
 	}
 }
@@ -98,12 +118,14 @@ func (s *State) findDefect(envelope *protocol.Envelope, validSignature bool) pro
 	switch {
 	case !validSignature:
 		return protocol.VerdictBadSignature
-	case int(envelope.Trader) >= len(s.traders) || !slices.Contains(s.traders[envelope.Trader].keys, envelope.Key):
+	case !s.hasKey(envelope.Trader, envelope.Key):
 		return protocol.VerdictUnknownKey
 	case envelope.ExpiryBatch < s.batch:
 		return protocol.VerdictExpired
 	case envelope.ExpiryBatch-s.batch > s.network.Parameters.MaxExpiryBatches:
 		return protocol.VerdictExpiryTooFar
+	case !s.admitsEpoch(envelope.Epoch):
+		return protocol.VerdictWrongEpoch
 	}
 	return 0
 }
@@ -139,7 +161,7 @@ func (s *State) decideTraders(candidates []candidate) {
 		}
 		firstCopyIndex = i
 		earlier, nonceUsed := s.nonces.find(candidate.trader, candidate.nonce, candidate.id, s.batch)
-		switch slots := 1 << candidate.sizeClass; {
+		switch slots := int(candidate.quotaSlots); {
 		case earlier.Code != 0:
 			*candidate.verdict = earlier
 		case nonceUsed || sameNonce:
@@ -152,7 +174,7 @@ func (s *State) decideTraders(candidates []candidate) {
 	}
 }
 
-// recordFirstVerdicts copies the sorted candidates into the nonce table and the uncommitted cut.
+// recordFirstVerdicts copies the sorted candidates into uncommittedEntries and the uncommitted cut.
 func (s *State) recordFirstVerdicts(candidates []candidate) {
 	count := len(candidates)
 	envelopes, entries, sources := make([]protocol.BatchEnvelope, count), make([]nonceEntry, count), make([]Source, count)
@@ -172,6 +194,6 @@ func (s *State) recordFirstVerdicts(candidates []candidate) {
 		})
 	}
 	runTasks(tasks, count)
-	s.nonces.add(s.batch, entries)
+	s.uncommittedEntries = entries
 	s.uncommitted.Input.Envelopes, s.uncommitted.Sources = envelopes, sources
 }

@@ -3,8 +3,8 @@
 //
 // Each included copy of an envelope in batch N gets the first verdict that applies:
 //
-//  1. bad_signature, unknown_key, expired or expiry_too_far. Such a copy leaves
-//     no trace, so it can never shadow the real envelope.
+//  1. bad_signature, unknown_key, expired, expiry_too_far or wrong_epoch. Such a copy
+//     leaves no trace, so it can never shadow the real envelope.
 //  2. The earlier verdict of the same envelope ID, with its batch.
 //  3. nonce_reused, if an unexpired envelope of an earlier batch, or one with a
 //     lower ID in this batch, has the same trader and nonce.
@@ -19,16 +19,22 @@ package verdict
 import (
 	"fmt"
 	"slices"
+	"sync"
 
 	"kiwara.example/kiwara/internal/protocol"
 )
 
-// State is the replicated state behind verdicts. Calls must not overlap.
+// State is the replicated state behind verdicts. Calls must not overlap, except those of IsRegistered.
 type State struct {
 	network *protocol.Network
 	// batch is the last decided batch, and uncommitted is its cut until Commit.
 	batch       uint64
 	uncommitted *Cut
+	// uncommittedEntries is nil until BuildInput.
+	uncommittedEntries []nonceEntry
+	admitsEpoch        func(epoch uint32) bool
+	// traderMutex is held to modify traders, and by IsRegistered.
+	traderMutex sync.RWMutex
 	traders     []trader
 	nonces      nonceTable
 	// updates holds the results of consecutive batches up to clearedBatch that
@@ -102,7 +108,20 @@ func (s *State) advanceBatch() {
 	s.updates = slices.Delete(s.updates, 0, 1)
 }
 
+// IsRegistered reports whether key belongs to trader as of the last decided batch. It is safe for concurrent use.
+func (s *State) IsRegistered(trader protocol.TraderID, key protocol.PublicKey) bool {
+	s.traderMutex.RLock()
+	defer s.traderMutex.RUnlock()
+	return s.hasKey(trader, key)
+}
+
+func (s *State) hasKey(trader protocol.TraderID, key protocol.PublicKey) bool {
+	return int(trader) < len(s.traders) && slices.Contains(s.traders[trader].keys, key)
+}
+
 func (s *State) applyUpdate(update protocol.AdmissionUpdate) {
+	s.traderMutex.Lock()
+	defer s.traderMutex.Unlock()
 	if int(update.Trader) == len(s.traders) {
 		s.traders = append(s.traders, trader{quotaSlots: s.network.Parameters.TraderQuotaSlots})
 	}

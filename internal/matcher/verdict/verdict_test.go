@@ -57,7 +57,7 @@ func decideCut(state *verdict.State, chunks ...[]protocol.Envelope) *verdict.Cut
 		chunk := protocol.NewCommitChunk(network, protocoltest.DeriveKey("gateway", i), protocol.ChunkHeader{Gateway: uint16(i)}, envelopes)
 		gateways[i].Chunks = []*verdict.CheckedChunk{verdict.CheckChunk(network, chunk)}
 	}
-	return state.Decide(0, gateways)
+	return state.Decide(verdict.Terms{}, gateways)
 }
 
 func getVerdicts(state *verdict.State, envelopes ...protocol.Envelope) []protocol.Verdict {
@@ -143,7 +143,7 @@ func TestGatewayRootSpansSeveralSubtrees(t *testing.T) {
 	leaf := protocol.CutLeaf(network, envelope.ID(network), protocol.Verdict{Code: protocol.VerdictAdmitted, Batch: 1})
 	for _, count := range []int{0, 1024, 1025, 2100, 5000} {
 		chunk := verdict.AdoptSignatures(network, &protocol.Chunk{Envelopes: slices.Repeat([]protocol.Envelope{envelope}, count)}, nil)
-		cut := newState().Decide(0, []verdict.GatewayChunks{{Chunks: []*verdict.CheckedChunk{chunk}}})
+		cut := newState().Decide(verdict.Terms{}, []verdict.GatewayChunks{{Chunks: []*verdict.CheckedChunk{chunk}}})
 		require.Equal(t, merkle.NewTree(slices.Repeat([]protocol.Hash{leaf}, count)).Root(), cut.BuildNotice(0, nil).Cut.Root, "%d envelopes", count)
 	}
 }

@@ -30,7 +30,7 @@ func admitChunks(chunks ...[]protocol.Envelope) *batchOpenings {
 	}
 	state := verdict.New(network, protocoltest.NewGenesis())
 	defer state.Commit()
-	return &batchOpenings{cut: state.Decide(0, gateways)}
+	return &batchOpenings{cut: state.Decide(verdict.Terms{}, gateways)}
 }
 
 func TestShuffledRevealsOpenEveryCommitment(t *testing.T) {

@@ -96,6 +96,9 @@ func (s *Stage) acquireChunks() {
 	}
 }
 
+// PrepareBatch implements opening.Stage.
+func (*Stage) PrepareBatch(*verdict.Cut) {}
+
 // OpenBatch implements opening.Stage.
 func (s *Stage) OpenBatch(cut *verdict.Cut) {
 	number := cut.Header.Batch
@@ -133,6 +136,9 @@ func (s *Stage) observeReveals(number uint64, reveals ...*verdict.CheckedChunk) 
 		}
 	})
 }
+
+// Advance implements opening.Stage.
+func (*Stage) Advance() {}
 
 // TakeInput implements opening.Stage. The input is provisional until the batch is closed.
 func (s *Stage) TakeInput(number uint64) *opening.Input {

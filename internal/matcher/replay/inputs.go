@@ -13,15 +13,15 @@ import (
 	"kiwara.example/kiwara/internal/protocol"
 )
 
-// archivedChunks supplies the pipeline with stored chunks, and verifies every signature in them.
-type archivedChunks struct {
+// archivedInputs supplies the pipeline with stored chunks and keys, and verifies every signature in them.
+type archivedInputs struct {
 	network *protocol.Network
 	archive *store.Archive
 	// err is the first failure. The handle of an unreadable chunk is nil.
 	err error
 }
 
-func (a *archivedChunks) AcquireChunks(references []sequencer.Reference) []*chunks.Handle {
+func (a *archivedInputs) AcquireChunks(references []sequencer.Reference) []*chunks.Handle {
 	handles := make([]*chunks.Handle, len(references))
 	var group errgroup.Group
 	group.SetLimit(runtime.GOMAXPROCS(0))
@@ -35,7 +35,7 @@ func (a *archivedChunks) AcquireChunks(references []sequencer.Reference) []*chun
 	return handles
 }
 
-func (a *archivedChunks) readChunk(reference sequencer.Reference) (*chunks.Handle, error) {
+func (a *archivedInputs) readChunk(reference sequencer.Reference) (*chunks.Handle, error) {
 	encoded, err := a.archive.ReadChunk(reference.Digest)
 	if err != nil {
 		return nil, err
@@ -47,8 +47,17 @@ func (a *archivedChunks) readChunk(reference sequencer.Reference) (*chunks.Handl
 	return chunks.NewHandle(verdict.CheckChunk(a.network, chunk)), nil
 }
 
-func (*archivedChunks) FindHandles(references []sequencer.Reference) []*chunks.Handle {
+func (*archivedInputs) FindHandles(references []sequencer.Reference) []*chunks.Handle {
 	return make([]*chunks.Handle, len(references))
 }
 
-func (*archivedChunks) LoadReveals(uint64) []*verdict.CheckedChunk { return nil }
+func (*archivedInputs) LoadReveals(uint64) []*verdict.CheckedChunk { return nil }
+
+func (a *archivedInputs) Read(batch uint64, done func(*store.BatchKeys)) {
+	keys, err := a.archive.ReadKeys(batch)
+	a.err = cmp.Or(a.err, err)
+	done(keys)
+}
+
+// Put is never called, because a replay has no peers.
+func (*archivedInputs) Put(*store.BatchKeys, func()) {}

@@ -1,0 +1,178 @@
+package escrow
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	crypto "kiwara.example/kiwara/internal/crypto/escrow"
+	"kiwara.example/kiwara/internal/matcher/peers"
+	"kiwara.example/kiwara/internal/matcher/store"
+	"kiwara.example/kiwara/internal/matcher/verdict"
+	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/protocol"
+)
+
+// phase is the progress of a batch. Every phase but phaseSealed, phaseCollecting and phaseOpened has work running.
+type phase uint8
+
+const (
+	phaseListing phase = iota
+	// phaseSealed lasts until the cut and every earlier close are finalized.
+	phaseSealed
+	phaseReadingLog
+	phaseCollecting
+	phaseCombining
+	phaseDecrypting
+	phaseOpened
+)
+
+// batchOpener obtains the keys of one cut and decrypts it.
+type batchOpener struct {
+	environment node.Environment
+	config      *Config
+	number      uint64
+	cutDigest   protocol.Hash
+	cut         *verdict.Cut
+	// admitted is nil in phaseListing.
+	admitted   *admittedEnvelopes
+	phase      phase
+	isDurable  bool
+	releasedAt time.Duration
+
+	shares, keys vectorSet
+	// ownShares holds the encoded parts of this matcher's vector, once they are assembled.
+	ownShares [][]byte
+	// needsOwnShares is cleared when the assembly starts.
+	needsOwnShares, hasSentShares bool
+	requestAt                     time.Duration
+	requestCount                  int
+}
+
+// newBatchOpener starts to list the admitted envelopes of cut.
+func newBatchOpener(environment node.Environment, config *Config, cut *verdict.Cut) *batchOpener {
+	b := &batchOpener{environment: environment, config: config, number: cut.Header.Batch, cutDigest: cut.Header.Digest(config.Network), cut: cut}
+	var admitted *admittedEnvelopes
+	environment.Run(func() { admitted = listAdmitted(cut) }, func() {
+		count := len(admitted.envelopes)
+		b.admitted, b.phase, b.needsOwnShares = admitted, phaseSealed, count > 0
+		b.shares, b.keys = newVectorSet(count), newVectorSet(count)
+	})
+	return b
+}
+
+// startOwnShares assembles this matcher's vector, if it holds the keys of every epoch in the cut.
+func (b *batchOpener) startOwnShares() {
+	if !b.needsOwnShares {
+		return
+	}
+	keyrings := b.config.listKeyrings(b.admitted.epochs)
+	if len(keyrings) < len(b.admitted.epochs) {
+		return
+	}
+	b.needsOwnShares = false
+	chunks, sources := make([]*chunkShares, len(b.cut.Chunks)), b.admitted.sources
+	for i, chunk := range b.cut.Chunks {
+		chunks[i] = ensureChunkShares(chunk)
+	}
+	var messages [][]byte
+	b.environment.Run(func() {
+		messages = encodeVector(b.number, b.cutDigest, assembleShares(b.config.Network, keyrings, chunks, sources))
+	}, func() { b.ownShares = messages })
+}
+
+// release ends phaseSealed. The first request for missing vectors follows after requestDelay.
+func (b *batchOpener) release(requestDelay time.Duration) {
+	b.releasedAt, b.requestAt = b.environment.Now(), b.environment.Now()+requestDelay
+	if len(b.admitted.envelopes) == 0 {
+		b.phase, b.isDurable = phaseOpened, true
+		return
+	}
+	b.phase = phaseReadingLog
+	b.config.KeyLog.Read(b.number, func(logged *store.BatchKeys) {
+		if b.phase = phaseCollecting; logged != nil && logged.Cut == b.cutDigest && len(logged.Keys) == b.keys.byteCount {
+			b.isDurable = true
+			b.startDecryption(logged.Keys)
+		}
+	})
+}
+
+// sendOwnShares broadcasts this matcher's vector, once. Nothing else sends a share before it has.
+func (b *batchOpener) sendOwnShares() {
+	if b.phase <= phaseSealed || b.ownShares == nil || b.hasSentShares {
+		return
+	}
+	b.hasSentShares = true
+	for _, message := range b.ownShares {
+		b.config.Peers.Broadcast(peers.KindShares, message)
+		part, err := DecodeVectorPart(message)
+		if err := errors.Join(err, b.addPart(receivedPart{part, b.config.Peers.Index(), peers.KindShares})); err != nil {
+			b.environment.Fail(fmt.Errorf("own shares: %w", err))
+		}
+	}
+}
+
+// addPart must be called after release.
+func (b *batchOpener) addPart(part receivedPart) error {
+	switch {
+	case part.Cut != b.cutDigest:
+		return fmt.Errorf("vector of batch %d is for cut %s, expected %s", b.number, part.Cut, b.cutDigest)
+	case b.phase >= phaseDecrypting:
+		return nil
+	case part.kind == peers.KindShares:
+		return b.shares.addPart(part.sender, part.VectorPart)
+	}
+	return b.keys.addPart(part.sender, part.VectorPart)
+}
+
+// startTrial tries the new subsets of vectors, if there are any.
+func (b *batchOpener) startTrial() {
+	maxFaulty := b.config.Network.MaxFaulty()
+	if b.phase != phaseCollecting || (!b.shares.hasUntriedSubset(2*maxFaulty+1) && !b.keys.hasUntriedSubset(maxFaulty+1)) {
+		return
+	}
+	b.phase = phaseCombining
+	shareTrial, keyTrial := b.shares.takeTrial(), b.keys.takeTrial()
+	var keys crypto.Vector
+	b.environment.Run(func() {
+		if keys = keyTrial.findAgreedKeys(maxFaulty); keys == nil {
+			keys = shareTrial.combineShares(maxFaulty)
+		}
+	}, func() {
+		if keys == nil {
+			b.environment.Metrics().AddCounter("inconsistent_vectors", 1)
+			b.phase = phaseCollecting
+			return
+		}
+		node.ObserveSince(b.environment, "accept_keys", b.releasedAt)
+		b.startDecryption(keys)
+		b.config.KeyLog.Put(&store.BatchKeys{Batch: b.number, Cut: b.cutDigest, Keys: keys}, func() { b.isDurable = true })
+	})
+}
+
+func (b *batchOpener) startDecryption(keys crypto.Vector) {
+	b.phase, b.shares, b.keys = phaseDecrypting, vectorSet{}, vectorSet{}
+	admitted, startedAt := b.admitted, b.environment.Now()
+	b.environment.Run(func() { admitted.decryptBodies(b.config.Network, keys) }, func() {
+		node.ObserveSince(b.environment, "decrypt", startedAt)
+		b.phase = phaseOpened
+	})
+}
+
+// requestOverdue asks every peer for its vectors if they are overdue. b must be in phaseCollecting.
+func (b *batchOpener) requestOverdue() {
+	if b.environment.Now() < b.requestAt {
+		return
+	}
+	for matcher := range b.config.Network.Matchers {
+		b.requestVectors(matcher)
+	}
+	b.requestAt = b.environment.Now() + peers.ComputeRetryDelay(b.config.Network, b.requestCount)
+	b.requestCount++
+}
+
+func (b *batchOpener) requestVectors(matcher int) {
+	if b.phase == phaseCollecting && b.config.Peers.IsConnected(matcher) {
+		b.config.Peers.Send(matcher, peers.KindVectorRequest, vectorRequest{b.number, b.shares.lacksVector(matcher), b.keys.lacksVector(matcher)}.encode())
+	}
+}

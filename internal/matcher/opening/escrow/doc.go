@@ -1,0 +1,21 @@
+// Package escrow is the opening stage of escrow mode. The matchers exchange shares of each
+// envelope's key, and decrypt the batch themselves. docs/escrow.md has the protocol.
+//
+// # Release
+//
+// A matcher computes its shares when a chunk arrives, and assembles its vector while consensus
+// votes. It sends the vector only once the cut and every earlier close are finalized. The vector
+// covers the envelopes first admitted in that batch, in (trader, nonce) order. Shares are never stored.
+//
+// # Acceptance
+//
+// The keys of a batch are accepted from 2f + 1 share vectors that lie on polynomials of degree f,
+// from f + 1 equal key vectors, or from this matcher's key log. No timeout applies, and opening a
+// commitment is never evidence for a key.
+//
+// # Recovery
+//
+// The keys are synced before the result is signed, so f + 1 correct matchers hold those of a
+// certified batch. For any other batch, the correct matchers may need every one of their share
+// vectors. So a matcher computes and serves its shares of the unsettled batches even if it has their keys.
+package escrow
