@@ -27,6 +27,9 @@ const (
 	KindSubkeyRequests
 	// KindSubkeyResponses answers them with concatenated escrow.SubkeyResponse values.
 	KindSubkeyResponses
+	// KindCapacity carries a big-endian uint64 from a matcher to a gateway: the credit
+	// units per batch interval that the matcher can sustain from that gateway.
+	KindCapacity
 )
 
 // Packages that own both ends of an exchange number their kinds from these.

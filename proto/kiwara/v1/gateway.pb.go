@@ -41,6 +41,8 @@ const (
 	ErrorCode_ERROR_CODE_UNAVAILABLE   ErrorCode = 6
 	ErrorCode_ERROR_CODE_BAD_SIGNATURE ErrorCode = 7
 	ErrorCode_ERROR_CODE_INTERNAL      ErrorCode = 8
+	// The complete reply exceeds a limit. Ask for pages or fragments.
+	ErrorCode_ERROR_CODE_TOO_LARGE ErrorCode = 9
 )
 
 // Enum value maps for ErrorCode.
@@ -55,6 +57,7 @@ var (
 		6: "ERROR_CODE_UNAVAILABLE",
 		7: "ERROR_CODE_BAD_SIGNATURE",
 		8: "ERROR_CODE_INTERNAL",
+		9: "ERROR_CODE_TOO_LARGE",
 	}
 	ErrorCode_value = map[string]int32{
 		"ERROR_CODE_UNSPECIFIED":       0,
@@ -66,6 +69,7 @@ var (
 		"ERROR_CODE_UNAVAILABLE":       6,
 		"ERROR_CODE_BAD_SIGNATURE":     7,
 		"ERROR_CODE_INTERNAL":          8,
+		"ERROR_CODE_TOO_LARGE":         9,
 	}
 )
 
@@ -1250,9 +1254,12 @@ func (x *CredentialFailure) GetError() *Error {
 type Submit struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Concatenated canonical envelopes of authenticated traders.
-	Envelopes     []byte `protobuf:"bytes,1,opt,name=envelopes,proto3" json:"envelopes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Envelopes []byte `protobuf:"bytes,1,opt,name=envelopes,proto3" json:"envelopes,omitempty"`
+	// The gateway through which these envelopes were sent before. If a cut has included them
+	// there, this gateway fetches that acknowledgment, which saves the wait for the next cut.
+	PreviousGateway *uint32 `protobuf:"varint,2,opt,name=previous_gateway,json=previousGateway,proto3,oneof" json:"previous_gateway,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Submit) Reset() {
@@ -1292,12 +1299,20 @@ func (x *Submit) GetEnvelopes() []byte {
 	return nil
 }
 
+func (x *Submit) GetPreviousGateway() uint32 {
+	if x != nil && x.PreviousGateway != nil {
+		return *x.PreviousGateway
+	}
+	return 0
+}
+
 // This gateway did not forward these copies. Another copy may still be admitted.
 type Refusal struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Concatenated 32-byte IDs.
-	EnvelopeIds   []byte `protobuf:"bytes,1,opt,name=envelope_ids,json=envelopeIds,proto3" json:"envelope_ids,omitempty"`
-	Error         *Error `protobuf:"bytes,2,opt,name=error,proto3" json:"error,omitempty"`
+	EnvelopeIds   []byte  `protobuf:"bytes,1,opt,name=envelope_ids,json=envelopeIds,proto3" json:"envelope_ids,omitempty"`
+	Error         *Error  `protobuf:"bytes,2,opt,name=error,proto3" json:"error,omitempty"`
+	Credit        *Credit `protobuf:"bytes,3,opt,name=credit,proto3" json:"credit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1346,11 +1361,19 @@ func (x *Refusal) GetError() *Error {
 	return nil
 }
 
+func (x *Refusal) GetCredit() *Credit {
+	if x != nil {
+		return x.Credit
+	}
+	return nil
+}
+
 // The verdicts on the connection's envelopes that one cut included, with their proof.
 // Fields 2 to 5 have one entry per envelope.
 type Acknowledgments struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// A canonical gateway proof: the cut certificate and this gateway's root under it.
+	// A canonical gateway proof: the cut certificate and a gateway's root under it. The
+	// gateway is this one, or Submit.previous_gateway.
 	GatewayProof []byte `protobuf:"bytes,1,opt,name=gateway_proof,json=gatewayProof,proto3" json:"gateway_proof,omitempty"`
 	// Strictly increasing indexes in the gateway's tree.
 	LeafIndexes []uint32 `protobuf:"varint,2,rep,packed,name=leaf_indexes,json=leafIndexes,proto3" json:"leaf_indexes,omitempty"`
@@ -1360,7 +1383,9 @@ type Acknowledgments struct {
 	// The batch of each verdict: earlier than the certificate's for a retry.
 	VerdictBatches []uint64 `protobuf:"varint,5,rep,packed,name=verdict_batches,json=verdictBatches,proto3" json:"verdict_batches,omitempty"`
 	// The concatenated 32-byte hashes of the leaves' Merkle multiproof.
-	Proof         []byte `protobuf:"bytes,6,opt,name=proof,proto3" json:"proof,omitempty"`
+	Proof         []byte   `protobuf:"bytes,6,opt,name=proof,proto3" json:"proof,omitempty"`
+	Credit        *Credit  `protobuf:"bytes,7,opt,name=credit,proto3" json:"credit,omitempty"`
+	NextCut       *NextCut `protobuf:"bytes,8,opt,name=next_cut,json=nextCut,proto3" json:"next_cut,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1433,6 +1458,20 @@ func (x *Acknowledgments) GetVerdictBatches() []uint64 {
 func (x *Acknowledgments) GetProof() []byte {
 	if x != nil {
 		return x.Proof
+	}
+	return nil
+}
+
+func (x *Acknowledgments) GetCredit() *Credit {
+	if x != nil {
+		return x.Credit
+	}
+	return nil
+}
+
+func (x *Acknowledgments) GetNextCut() *NextCut {
+	if x != nil {
+		return x.NextCut
 	}
 	return nil
 }
@@ -1603,7 +1642,10 @@ type Subscribe struct {
 	// Selects TraderRecords.canonical_records, which both ends process faster.
 	Canonical bool `protobuf:"varint,5,opt,name=canonical,proto3" json:"canonical,omitempty"`
 	// Skips no batch once the stream has caught up.
-	EveryBatch    bool `protobuf:"varint,6,opt,name=every_batch,json=everyBatch,proto3" json:"every_batch,omitempty"`
+	EveryBatch bool `protobuf:"varint,6,opt,name=every_batch,json=everyBatch,proto3" json:"every_batch,omitempty"`
+	// Allows SettledBatch.has_more. Without it, a batch that exceeds a frame ends the stream
+	// with TOO_LARGE.
+	Fragments     bool `protobuf:"varint,7,opt,name=fragments,proto3" json:"fragments,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1676,6 +1718,13 @@ func (x *Subscribe) GetCanonical() bool {
 func (x *Subscribe) GetEveryBatch() bool {
 	if x != nil {
 		return x.EveryBatch
+	}
+	return false
+}
+
+func (x *Subscribe) GetFragments() bool {
+	if x != nil {
+		return x.Fragments
 	}
 	return false
 }
@@ -1846,26 +1895,31 @@ const file_kiwara_v1_gateway_proto_rawDesc = "" +
 	"\bfailures\x18\x01 \x03(\v2\x1c.kiwara.v1.CredentialFailureR\bfailures\"S\n" +
 	"\x11CredentialFailure\x12\x16\n" +
 	"\x06trader\x18\x01 \x01(\rR\x06trader\x12&\n" +
-	"\x05error\x18\x02 \x01(\v2\x10.kiwara.v1.ErrorR\x05error\"&\n" +
+	"\x05error\x18\x02 \x01(\v2\x10.kiwara.v1.ErrorR\x05error\"k\n" +
 	"\x06Submit\x12\x1c\n" +
-	"\tenvelopes\x18\x01 \x01(\fR\tenvelopes\"T\n" +
+	"\tenvelopes\x18\x01 \x01(\fR\tenvelopes\x12.\n" +
+	"\x10previous_gateway\x18\x02 \x01(\rH\x00R\x0fpreviousGateway\x88\x01\x01B\x13\n" +
+	"\x11_previous_gateway\"\x7f\n" +
 	"\aRefusal\x12!\n" +
 	"\fenvelope_ids\x18\x01 \x01(\fR\venvelopeIds\x12&\n" +
-	"\x05error\x18\x02 \x01(\v2\x10.kiwara.v1.ErrorR\x05error\"\xeb\x01\n" +
+	"\x05error\x18\x02 \x01(\v2\x10.kiwara.v1.ErrorR\x05error\x12)\n" +
+	"\x06credit\x18\x03 \x01(\v2\x11.kiwara.v1.CreditR\x06credit\"\xc5\x02\n" +
 	"\x0fAcknowledgments\x12#\n" +
 	"\rgateway_proof\x18\x01 \x01(\fR\fgatewayProof\x12!\n" +
 	"\fleaf_indexes\x18\x02 \x03(\rR\vleafIndexes\x12!\n" +
 	"\fenvelope_ids\x18\x03 \x01(\fR\venvelopeIds\x12.\n" +
 	"\bverdicts\x18\x04 \x03(\x0e2\x12.kiwara.v1.VerdictR\bverdicts\x12'\n" +
 	"\x0fverdict_batches\x18\x05 \x03(\x04R\x0everdictBatches\x12\x14\n" +
-	"\x05proof\x18\x06 \x01(\fR\x05proof\",\n" +
+	"\x05proof\x18\x06 \x01(\fR\x05proof\x12)\n" +
+	"\x06credit\x18\a \x01(\v2\x11.kiwara.v1.CreditR\x06credit\x12-\n" +
+	"\bnext_cut\x18\b \x01(\v2\x12.kiwara.v1.NextCutR\anextCut\",\n" +
 	"\x0eRequestSubkeys\x12\x1a\n" +
 	"\brequests\x18\x01 \x01(\fR\brequests\"/\n" +
 	"\x0fSubkeyResponses\x12\x1c\n" +
 	"\tresponses\x18\x01 \x01(\fR\tresponses\"8\n" +
 	"\x06Reveal\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\x04R\x05batch\x12\x18\n" +
-	"\areveals\x18\x02 \x01(\fR\areveals\"\xd6\x01\n" +
+	"\areveals\x18\x02 \x01(\fR\areveals\"\xf4\x01\n" +
 	"\tSubscribe\x12$\n" +
 	"\vafter_batch\x18\x01 \x01(\x04H\x00R\n" +
 	"afterBatch\x88\x01\x01\x12\x18\n" +
@@ -1874,13 +1928,14 @@ const file_kiwara_v1_gateway_proto_rawDesc = "" +
 	"\atickers\x18\x04 \x01(\bR\atickers\x12\x1c\n" +
 	"\tcanonical\x18\x05 \x01(\bR\tcanonical\x12\x1f\n" +
 	"\vevery_batch\x18\x06 \x01(\bR\n" +
-	"everyBatchB\x0e\n" +
+	"everyBatch\x12\x1c\n" +
+	"\tfragments\x18\a \x01(\bR\tfragmentsB\x0e\n" +
 	"\f_after_batch\"-\n" +
 	"\n" +
 	"Subscribed\x12\x1f\n" +
 	"\vafter_batch\x18\x01 \x01(\x04R\n" +
 	"afterBatch\"\r\n" +
-	"\vUnsubscribe*\x92\x02\n" +
+	"\vUnsubscribe*\xac\x02\n" +
 	"\tErrorCode\x12\x1a\n" +
 	"\x16ERROR_CODE_UNSPECIFIED\x10\x00\x12\x1f\n" +
 	"\x1bERROR_CODE_INVALID_ARGUMENT\x10\x01\x12\x1e\n" +
@@ -1890,7 +1945,8 @@ const file_kiwara_v1_gateway_proto_rawDesc = "" +
 	"\x15ERROR_CODE_OVERLOADED\x10\x05\x12\x1a\n" +
 	"\x16ERROR_CODE_UNAVAILABLE\x10\x06\x12\x1c\n" +
 	"\x18ERROR_CODE_BAD_SIGNATURE\x10\a\x12\x17\n" +
-	"\x13ERROR_CODE_INTERNAL\x10\b*\xe8\x01\n" +
+	"\x13ERROR_CODE_INTERNAL\x10\b\x12\x18\n" +
+	"\x14ERROR_CODE_TOO_LARGE\x10\t*\xe8\x01\n" +
 	"\aVerdict\x12\x17\n" +
 	"\x13VERDICT_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10VERDICT_ADMITTED\x10\x01\x12\x16\n" +
@@ -1957,6 +2013,8 @@ var file_kiwara_v1_gateway_proto_goTypes = []any{
 	(*OrderStatus)(nil),       // 37: kiwara.v1.OrderStatus
 	(*History)(nil),           // 38: kiwara.v1.History
 	(*NetworkStatus)(nil),     // 39: kiwara.v1.NetworkStatus
+	(*Credit)(nil),            // 40: kiwara.v1.Credit
+	(*NextCut)(nil),           // 41: kiwara.v1.NextCut
 }
 var file_kiwara_v1_gateway_proto_depIdxs = []int32{
 	4,  // 0: kiwara.v1.ClientFrame.messages:type_name -> kiwara.v1.ClientMessage
@@ -1999,12 +2057,15 @@ var file_kiwara_v1_gateway_proto_depIdxs = []int32{
 	11, // 37: kiwara.v1.Authenticated.failures:type_name -> kiwara.v1.CredentialFailure
 	6,  // 38: kiwara.v1.CredentialFailure.error:type_name -> kiwara.v1.Error
 	6,  // 39: kiwara.v1.Refusal.error:type_name -> kiwara.v1.Error
-	1,  // 40: kiwara.v1.Acknowledgments.verdicts:type_name -> kiwara.v1.Verdict
-	41, // [41:41] is the sub-list for method output_type
-	41, // [41:41] is the sub-list for method input_type
-	41, // [41:41] is the sub-list for extension type_name
-	41, // [41:41] is the sub-list for extension extendee
-	0,  // [0:41] is the sub-list for field type_name
+	40, // 40: kiwara.v1.Refusal.credit:type_name -> kiwara.v1.Credit
+	1,  // 41: kiwara.v1.Acknowledgments.verdicts:type_name -> kiwara.v1.Verdict
+	40, // 42: kiwara.v1.Acknowledgments.credit:type_name -> kiwara.v1.Credit
+	41, // 43: kiwara.v1.Acknowledgments.next_cut:type_name -> kiwara.v1.NextCut
+	44, // [44:44] is the sub-list for method output_type
+	44, // [44:44] is the sub-list for method input_type
+	44, // [44:44] is the sub-list for extension type_name
+	44, // [44:44] is the sub-list for extension extendee
+	0,  // [0:44] is the sub-list for field type_name
 }
 
 func init() { file_kiwara_v1_gateway_proto_init() }
@@ -2050,6 +2111,7 @@ func file_kiwara_v1_gateway_proto_init() {
 		(*ServerMessage_NetworkStatus)(nil),
 		(*ServerMessage_SubkeyResponses)(nil),
 	}
+	file_kiwara_v1_gateway_proto_msgTypes[10].OneofWrappers = []any{}
 	file_kiwara_v1_gateway_proto_msgTypes[16].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -407,7 +407,11 @@ type SettledBatch struct {
 	// One entry for each requested instrument that changed, by increasing ID.
 	Markets []*MarketUpdate `protobuf:"bytes,4,rep,name=markets,proto3" json:"markets,omitempty"`
 	// One entry for each instrument that traded, if Subscribe.tickers is set.
-	Tickers       []*Ticker `protobuf:"bytes,5,rep,name=tickers,proto3" json:"tickers,omitempty"`
+	Tickers []*Ticker `protobuf:"bytes,5,rep,name=tickers,proto3" json:"tickers,omitempty"`
+	// Set only if the request set `fragments`: the next SettledBatch of the stream or the history
+	// continues this batch. Concatenate the lists, and the records of a trader that is in both. A
+	// record is never split. The batch counts as received only after its last fragment.
+	HasMore       bool `protobuf:"varint,6,opt,name=has_more,json=hasMore,proto3" json:"has_more,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -475,6 +479,13 @@ func (x *SettledBatch) GetTickers() []*Ticker {
 		return x.Tickers
 	}
 	return nil
+}
+
+func (x *SettledBatch) GetHasMore() bool {
+	if x != nil {
+		return x.HasMore
+	}
+	return false
 }
 
 // A trader's outcomes, then its order events in the order in which they
@@ -1859,13 +1870,14 @@ var File_kiwara_v1_records_proto protoreflect.FileDescriptor
 
 const file_kiwara_v1_records_proto_rawDesc = "" +
 	"\n" +
-	"\x17kiwara/v1/records.proto\x12\tkiwara.v1\"\xd1\x01\n" +
+	"\x17kiwara/v1/records.proto\x12\tkiwara.v1\"\xec\x01\n" +
 	"\fSettledBatch\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\x04R\x05batch\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x122\n" +
 	"\atraders\x18\x03 \x03(\v2\x18.kiwara.v1.TraderRecordsR\atraders\x121\n" +
 	"\amarkets\x18\x04 \x03(\v2\x17.kiwara.v1.MarketUpdateR\amarkets\x12+\n" +
-	"\atickers\x18\x05 \x03(\v2\x11.kiwara.v1.TickerR\atickers\"\x81\x01\n" +
+	"\atickers\x18\x05 \x03(\v2\x11.kiwara.v1.TickerR\atickers\x12\x19\n" +
+	"\bhas_more\x18\x06 \x01(\bR\ahasMore\"\x81\x01\n" +
 	"\rTraderRecords\x12\x16\n" +
 	"\x06trader\x18\x01 \x01(\rR\x06trader\x12+\n" +
 	"\arecords\x18\x02 \x03(\v2\x11.kiwara.v1.RecordR\arecords\x12+\n" +

@@ -7,7 +7,7 @@
 
 import type { GenEnum, GenFile, GenMessage } from "@bufbuild/protobuf/codegenv2";
 import { enumDesc, fileDesc, messageDesc } from "@bufbuild/protobuf/codegenv2";
-import type { Balances, Catalog, GetBalances, GetCatalog, GetHistory, GetMarket, GetNetworkStatus, GetOpenOrders, GetOrderStatus, GetProgress, GetTrader, History, Market, NetworkStatus, OpenOrders, OrderStatus, Progress, Trader } from "./queries_pb.js";
+import type { Balances, Catalog, Credit, GetBalances, GetCatalog, GetHistory, GetMarket, GetNetworkStatus, GetOpenOrders, GetOrderStatus, GetProgress, GetTrader, History, Market, NetworkStatus, NextCut, OpenOrders, OrderStatus, Progress, Trader } from "./queries_pb.js";
 import { file_kiwara_v1_queries } from "./queries_pb.js";
 import type { SettledBatch } from "./records_pb.js";
 import { file_kiwara_v1_records } from "./records_pb.js";
@@ -17,7 +17,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file kiwara/v1/gateway.proto.
  */
 export const file_kiwara_v1_gateway: GenFile = /*@__PURE__*/
-  fileDesc("ChdraXdhcmEvdjEvZ2F0ZXdheS5wcm90bxIJa2l3YXJhLnYxIjkKC0NsaWVudEZyYW1lEioKCG1lc3NhZ2VzGAEgAygLMhgua2l3YXJhLnYxLkNsaWVudE1lc3NhZ2UiOQoLU2VydmVyRnJhbWUSKgoIbWVzc2FnZXMYASADKAsyGC5raXdhcmEudjEuU2VydmVyTWVzc2FnZSLOBQoNQ2xpZW50TWVzc2FnZRISCgpyZXF1ZXN0X2lkGAEgASgEEhEKCW1pbl9iYXRjaBgCIAEoBBIvCgxhdXRoZW50aWNhdGUYAyABKAsyFy5raXdhcmEudjEuQXV0aGVudGljYXRlSAASIwoGc3VibWl0GAQgASgLMhEua2l3YXJhLnYxLlN1Ym1pdEgAEiMKBnJldmVhbBgFIAEoCzIRLmtpd2FyYS52MS5SZXZlYWxIABIpCglzdWJzY3JpYmUYBiABKAsyFC5raXdhcmEudjEuU3Vic2NyaWJlSAASLQoLdW5zdWJzY3JpYmUYByABKAsyFi5raXdhcmEudjEuVW5zdWJzY3JpYmVIABIuCgxnZXRfcHJvZ3Jlc3MYCCABKAsyFi5raXdhcmEudjEuR2V0UHJvZ3Jlc3NIABIsCgtnZXRfY2F0YWxvZxgJIAEoCzIVLmtpd2FyYS52MS5HZXRDYXRhbG9nSAASKgoKZ2V0X21hcmtldBgKIAEoCzIULmtpd2FyYS52MS5HZXRNYXJrZXRIABIqCgpnZXRfdHJhZGVyGAsgASgLMhQua2l3YXJhLnYxLkdldFRyYWRlckgAEi4KDGdldF9iYWxhbmNlcxgMIAEoCzIWLmtpd2FyYS52MS5HZXRCYWxhbmNlc0gAEjMKD2dldF9vcGVuX29yZGVycxgNIAEoCzIYLmtpd2FyYS52MS5HZXRPcGVuT3JkZXJzSAASNQoQZ2V0X29yZGVyX3N0YXR1cxgOIAEoCzIZLmtpd2FyYS52MS5HZXRPcmRlclN0YXR1c0gAEiwKC2dldF9oaXN0b3J5GA8gASgLMhUua2l3YXJhLnYxLkdldEhpc3RvcnlIABI5ChJnZXRfbmV0d29ya19zdGF0dXMYECABKAsyGy5raXdhcmEudjEuR2V0TmV0d29ya1N0YXR1c0gAQgYKBGJvZHki3QUKDVNlcnZlck1lc3NhZ2USEgoKcmVxdWVzdF9pZBgBIAEoBBIhCgVlcnJvchgCIAEoCzIQLmtpd2FyYS52MS5FcnJvckgAEiEKBWhlbGxvGAMgASgLMhAua2l3YXJhLnYxLkhlbGxvSAASMQoNYXV0aGVudGljYXRlZBgEIAEoCzIYLmtpd2FyYS52MS5BdXRoZW50aWNhdGVkSAASNQoPYWNrbm93bGVkZ21lbnRzGAUgASgLMhoua2l3YXJhLnYxLkFja25vd2xlZGdtZW50c0gAEiUKB3JlZnVzYWwYBiABKAsyEi5raXdhcmEudjEuUmVmdXNhbEgAEisKCnN1YnNjcmliZWQYByABKAsyFS5raXdhcmEudjEuU3Vic2NyaWJlZEgAEjAKDXNldHRsZWRfYmF0Y2gYCCABKAsyFy5raXdhcmEudjEuU2V0dGxlZEJhdGNoSAASJwoIcHJvZ3Jlc3MYCSABKAsyEy5raXdhcmEudjEuUHJvZ3Jlc3NIABIlCgdjYXRhbG9nGAogASgLMhIua2l3YXJhLnYxLkNhdGFsb2dIABIjCgZtYXJrZXQYCyABKAsyES5raXdhcmEudjEuTWFya2V0SAASIwoGdHJhZGVyGAwgASgLMhEua2l3YXJhLnYxLlRyYWRlckgAEicKCGJhbGFuY2VzGA0gASgLMhMua2l3YXJhLnYxLkJhbGFuY2VzSAASLAoLb3Blbl9vcmRlcnMYDiABKAsyFS5raXdhcmEudjEuT3Blbk9yZGVyc0gAEi4KDG9yZGVyX3N0YXR1cxgPIAEoCzIWLmtpd2FyYS52MS5PcmRlclN0YXR1c0gAEiUKB2hpc3RvcnkYECABKAsyEi5raXdhcmEudjEuSGlzdG9yeUgAEjIKDm5ldHdvcmtfc3RhdHVzGBEgASgLMhgua2l3YXJhLnYxLk5ldHdvcmtTdGF0dXNIAEIGCgRib2R5IlQKBUVycm9yEiIKBGNvZGUYASABKA4yFC5raXdhcmEudjEuRXJyb3JDb2RlEg8KB21lc3NhZ2UYAiABKAkSFgoOcmV0cnlfYWZ0ZXJfbXMYAyABKA0iegoFSGVsbG8SEgoKbmV0d29ya19pZBgBIAEoDBIPCgdnYXRld2F5GAIgASgNEhEKCWNoYWxsZW5nZRgDIAEoDBIlCghwcm9ncmVzcxgEIAEoCzITLmtpd2FyYS52MS5Qcm9ncmVzcxISCgphbWVuZG1lbnRzGAUgAygMIjoKDEF1dGhlbnRpY2F0ZRIqCgtjcmVkZW50aWFscxgBIAMoCzIVLmtpd2FyYS52MS5DcmVkZW50aWFsIjwKCkNyZWRlbnRpYWwSDgoGdHJhZGVyGAEgASgNEgsKA2tleRgCIAEoDBIRCglzaWduYXR1cmUYAyABKAwiPwoNQXV0aGVudGljYXRlZBIuCghmYWlsdXJlcxgBIAMoCzIcLmtpd2FyYS52MS5DcmVkZW50aWFsRmFpbHVyZSJEChFDcmVkZW50aWFsRmFpbHVyZRIOCgZ0cmFkZXIYASABKA0SHwoFZXJyb3IYAiABKAsyEC5raXdhcmEudjEuRXJyb3IiGwoGU3VibWl0EhEKCWVudmVsb3BlcxgBIAEoDCJACgdSZWZ1c2FsEhQKDGVudmVsb3BlX2lkcxgBIAEoDBIfCgVlcnJvchgCIAEoCzIQLmtpd2FyYS52MS5FcnJvciKiAQoPQWNrbm93bGVkZ21lbnRzEhUKDWdhdGV3YXlfcHJvb2YYASABKAwSFAoMbGVhZl9pbmRleGVzGAIgAygNEhQKDGVudmVsb3BlX2lkcxgDIAEoDBIkCgh2ZXJkaWN0cxgEIAMoDjISLmtpd2FyYS52MS5WZXJkaWN0EhcKD3ZlcmRpY3RfYmF0Y2hlcxgFIAMoBBINCgVwcm9vZhgGIAEoDCIoCgZSZXZlYWwSDQoFYmF0Y2gYASABKAQSDwoHcmV2ZWFscxgCIAEoDCKUAQoJU3Vic2NyaWJlEhgKC2FmdGVyX2JhdGNoGAEgASgESACIAQESDwoHdHJhZGVycxgCIAMoDRITCgtpbnN0cnVtZW50cxgDIAMoDRIPCgd0aWNrZXJzGAQgASgIEhEKCWNhbm9uaWNhbBgFIAEoCBITCgtldmVyeV9iYXRjaBgGIAEoCEIOCgxfYWZ0ZXJfYmF0Y2giIQoKU3Vic2NyaWJlZBITCgthZnRlcl9iYXRjaBgBIAEoBCINCgtVbnN1YnNjcmliZSqSAgoJRXJyb3JDb2RlEhoKFkVSUk9SX0NPREVfVU5TUEVDSUZJRUQQABIfChtFUlJPUl9DT0RFX0lOVkFMSURfQVJHVU1FTlQQARIeChpFUlJPUl9DT0RFX1VOQVVUSEVOVElDQVRFRBACEiAKHEVSUk9SX0NPREVfUEVSTUlTU0lPTl9ERU5JRUQQAxIYChRFUlJPUl9DT0RFX05PVF9GT1VORBAEEhkKFUVSUk9SX0NPREVfT1ZFUkxPQURFRBAFEhoKFkVSUk9SX0NPREVfVU5BVkFJTEFCTEUQBhIcChhFUlJPUl9DT0RFX0JBRF9TSUdOQVRVUkUQBxIXChNFUlJPUl9DT0RFX0lOVEVSTkFMEAgqzwEKB1ZlcmRpY3QSFwoTVkVSRElDVF9VTlNQRUNJRklFRBAAEhQKEFZFUkRJQ1RfQURNSVRURUQQARIWChJWRVJESUNUX09WRVJfUVVPVEEQAhIYChRWRVJESUNUX05PTkNFX1JFVVNFRBADEhkKFVZFUkRJQ1RfQkFEX1NJR05BVFVSRRAEEhcKE1ZFUkRJQ1RfVU5LTk9XTl9LRVkQBRITCg9WRVJESUNUX0VYUElSRUQQBhIaChZWRVJESUNUX0VYUElSWV9UT09fRkFSEAdCMFoua2l3YXJhLmV4YW1wbGUva2l3YXJhL3Byb3RvL2tpd2FyYS92MTtraXdhcmF2MWIGcHJvdG8z", [file_kiwara_v1_queries, file_kiwara_v1_records]);
+  fileDesc("ChdraXdhcmEvdjEvZ2F0ZXdheS5wcm90bxIJa2l3YXJhLnYxIjkKC0NsaWVudEZyYW1lEioKCG1lc3NhZ2VzGAEgAygLMhgua2l3YXJhLnYxLkNsaWVudE1lc3NhZ2UiOQoLU2VydmVyRnJhbWUSKgoIbWVzc2FnZXMYASADKAsyGC5raXdhcmEudjEuU2VydmVyTWVzc2FnZSKEBgoNQ2xpZW50TWVzc2FnZRISCgpyZXF1ZXN0X2lkGAEgASgEEhEKCW1pbl9iYXRjaBgCIAEoBBIvCgxhdXRoZW50aWNhdGUYAyABKAsyFy5raXdhcmEudjEuQXV0aGVudGljYXRlSAASIwoGc3VibWl0GAQgASgLMhEua2l3YXJhLnYxLlN1Ym1pdEgAEiMKBnJldmVhbBgFIAEoCzIRLmtpd2FyYS52MS5SZXZlYWxIABIpCglzdWJzY3JpYmUYBiABKAsyFC5raXdhcmEudjEuU3Vic2NyaWJlSAASLQoLdW5zdWJzY3JpYmUYByABKAsyFi5raXdhcmEudjEuVW5zdWJzY3JpYmVIABIuCgxnZXRfcHJvZ3Jlc3MYCCABKAsyFi5raXdhcmEudjEuR2V0UHJvZ3Jlc3NIABIsCgtnZXRfY2F0YWxvZxgJIAEoCzIVLmtpd2FyYS52MS5HZXRDYXRhbG9nSAASKgoKZ2V0X21hcmtldBgKIAEoCzIULmtpd2FyYS52MS5HZXRNYXJrZXRIABIqCgpnZXRfdHJhZGVyGAsgASgLMhQua2l3YXJhLnYxLkdldFRyYWRlckgAEi4KDGdldF9iYWxhbmNlcxgMIAEoCzIWLmtpd2FyYS52MS5HZXRCYWxhbmNlc0gAEjMKD2dldF9vcGVuX29yZGVycxgNIAEoCzIYLmtpd2FyYS52MS5HZXRPcGVuT3JkZXJzSAASNQoQZ2V0X29yZGVyX3N0YXR1cxgOIAEoCzIZLmtpd2FyYS52MS5HZXRPcmRlclN0YXR1c0gAEiwKC2dldF9oaXN0b3J5GA8gASgLMhUua2l3YXJhLnYxLkdldEhpc3RvcnlIABI5ChJnZXRfbmV0d29ya19zdGF0dXMYECABKAsyGy5raXdhcmEudjEuR2V0TmV0d29ya1N0YXR1c0gAEjQKD3JlcXVlc3Rfc3Via2V5cxgUIAEoCzIZLmtpd2FyYS52MS5SZXF1ZXN0U3Via2V5c0gAQgYKBGJvZHkilQYKDVNlcnZlck1lc3NhZ2USEgoKcmVxdWVzdF9pZBgBIAEoBBIhCgVlcnJvchgCIAEoCzIQLmtpd2FyYS52MS5FcnJvckgAEiEKBWhlbGxvGAMgASgLMhAua2l3YXJhLnYxLkhlbGxvSAASMQoNYXV0aGVudGljYXRlZBgEIAEoCzIYLmtpd2FyYS52MS5BdXRoZW50aWNhdGVkSAASNQoPYWNrbm93bGVkZ21lbnRzGAUgASgLMhoua2l3YXJhLnYxLkFja25vd2xlZGdtZW50c0gAEiUKB3JlZnVzYWwYBiABKAsyEi5raXdhcmEudjEuUmVmdXNhbEgAEisKCnN1YnNjcmliZWQYByABKAsyFS5raXdhcmEudjEuU3Vic2NyaWJlZEgAEjAKDXNldHRsZWRfYmF0Y2gYCCABKAsyFy5raXdhcmEudjEuU2V0dGxlZEJhdGNoSAASJwoIcHJvZ3Jlc3MYCSABKAsyEy5raXdhcmEudjEuUHJvZ3Jlc3NIABIlCgdjYXRhbG9nGAogASgLMhIua2l3YXJhLnYxLkNhdGFsb2dIABIjCgZtYXJrZXQYCyABKAsyES5raXdhcmEudjEuTWFya2V0SAASIwoGdHJhZGVyGAwgASgLMhEua2l3YXJhLnYxLlRyYWRlckgAEicKCGJhbGFuY2VzGA0gASgLMhMua2l3YXJhLnYxLkJhbGFuY2VzSAASLAoLb3Blbl9vcmRlcnMYDiABKAsyFS5raXdhcmEudjEuT3Blbk9yZGVyc0gAEi4KDG9yZGVyX3N0YXR1cxgPIAEoCzIWLmtpd2FyYS52MS5PcmRlclN0YXR1c0gAEiUKB2hpc3RvcnkYECABKAsyEi5raXdhcmEudjEuSGlzdG9yeUgAEjIKDm5ldHdvcmtfc3RhdHVzGBEgASgLMhgua2l3YXJhLnYxLk5ldHdvcmtTdGF0dXNIABI2ChBzdWJrZXlfcmVzcG9uc2VzGBQgASgLMhoua2l3YXJhLnYxLlN1YmtleVJlc3BvbnNlc0gAQgYKBGJvZHkiVAoFRXJyb3ISIgoEY29kZRgBIAEoDjIULmtpd2FyYS52MS5FcnJvckNvZGUSDwoHbWVzc2FnZRgCIAEoCRIWCg5yZXRyeV9hZnRlcl9tcxgDIAEoDSJ6CgVIZWxsbxISCgpuZXR3b3JrX2lkGAEgASgMEg8KB2dhdGV3YXkYAiABKA0SEQoJY2hhbGxlbmdlGAMgASgMEiUKCHByb2dyZXNzGAQgASgLMhMua2l3YXJhLnYxLlByb2dyZXNzEhIKCmFtZW5kbWVudHMYBSADKAwiOgoMQXV0aGVudGljYXRlEioKC2NyZWRlbnRpYWxzGAEgAygLMhUua2l3YXJhLnYxLkNyZWRlbnRpYWwiPAoKQ3JlZGVudGlhbBIOCgZ0cmFkZXIYASABKA0SCwoDa2V5GAIgASgMEhEKCXNpZ25hdHVyZRgDIAEoDCI/Cg1BdXRoZW50aWNhdGVkEi4KCGZhaWx1cmVzGAEgAygLMhwua2l3YXJhLnYxLkNyZWRlbnRpYWxGYWlsdXJlIkQKEUNyZWRlbnRpYWxGYWlsdXJlEg4KBnRyYWRlchgBIAEoDRIfCgVlcnJvchgCIAEoCzIQLmtpd2FyYS52MS5FcnJvciJPCgZTdWJtaXQSEQoJZW52ZWxvcGVzGAEgASgMEh0KEHByZXZpb3VzX2dhdGV3YXkYAiABKA1IAIgBAUITChFfcHJldmlvdXNfZ2F0ZXdheSJjCgdSZWZ1c2FsEhQKDGVudmVsb3BlX2lkcxgBIAEoDBIfCgVlcnJvchgCIAEoCzIQLmtpd2FyYS52MS5FcnJvchIhCgZjcmVkaXQYAyABKAsyES5raXdhcmEudjEuQ3JlZGl0IusBCg9BY2tub3dsZWRnbWVudHMSFQoNZ2F0ZXdheV9wcm9vZhgBIAEoDBIUCgxsZWFmX2luZGV4ZXMYAiADKA0SFAoMZW52ZWxvcGVfaWRzGAMgASgMEiQKCHZlcmRpY3RzGAQgAygOMhIua2l3YXJhLnYxLlZlcmRpY3QSFwoPdmVyZGljdF9iYXRjaGVzGAUgAygEEg0KBXByb29mGAYgASgMEiEKBmNyZWRpdBgHIAEoCzIRLmtpd2FyYS52MS5DcmVkaXQSJAoIbmV4dF9jdXQYCCABKAsyEi5raXdhcmEudjEuTmV4dEN1dCIiCg5SZXF1ZXN0U3Via2V5cxIQCghyZXF1ZXN0cxgBIAEoDCIkCg9TdWJrZXlSZXNwb25zZXMSEQoJcmVzcG9uc2VzGAEgASgMIigKBlJldmVhbBINCgViYXRjaBgBIAEoBBIPCgdyZXZlYWxzGAIgASgMIqcBCglTdWJzY3JpYmUSGAoLYWZ0ZXJfYmF0Y2gYASABKARIAIgBARIPCgd0cmFkZXJzGAIgAygNEhMKC2luc3RydW1lbnRzGAMgAygNEg8KB3RpY2tlcnMYBCABKAgSEQoJY2Fub25pY2FsGAUgASgIEhMKC2V2ZXJ5X2JhdGNoGAYgASgIEhEKCWZyYWdtZW50cxgHIAEoCEIOCgxfYWZ0ZXJfYmF0Y2giIQoKU3Vic2NyaWJlZBITCgthZnRlcl9iYXRjaBgBIAEoBCINCgtVbnN1YnNjcmliZSqsAgoJRXJyb3JDb2RlEhoKFkVSUk9SX0NPREVfVU5TUEVDSUZJRUQQABIfChtFUlJPUl9DT0RFX0lOVkFMSURfQVJHVU1FTlQQARIeChpFUlJPUl9DT0RFX1VOQVVUSEVOVElDQVRFRBACEiAKHEVSUk9SX0NPREVfUEVSTUlTU0lPTl9ERU5JRUQQAxIYChRFUlJPUl9DT0RFX05PVF9GT1VORBAEEhkKFUVSUk9SX0NPREVfT1ZFUkxPQURFRBAFEhoKFkVSUk9SX0NPREVfVU5BVkFJTEFCTEUQBhIcChhFUlJPUl9DT0RFX0JBRF9TSUdOQVRVUkUQBxIXChNFUlJPUl9DT0RFX0lOVEVSTkFMEAgSGAoURVJST1JfQ09ERV9UT09fTEFSR0UQCSroAQoHVmVyZGljdBIXChNWRVJESUNUX1VOU1BFQ0lGSUVEEAASFAoQVkVSRElDVF9BRE1JVFRFRBABEhYKElZFUkRJQ1RfT1ZFUl9RVU9UQRACEhgKFFZFUkRJQ1RfTk9OQ0VfUkVVU0VEEAMSGQoVVkVSRElDVF9CQURfU0lHTkFUVVJFEAQSFwoTVkVSRElDVF9VTktOT1dOX0tFWRAFEhMKD1ZFUkRJQ1RfRVhQSVJFRBAGEhoKFlZFUkRJQ1RfRVhQSVJZX1RPT19GQVIQBxIXChNWRVJESUNUX1dST05HX0VQT0NIEAhCMFoua2l3YXJhLmV4YW1wbGUva2l3YXJhL3Byb3RvL2tpd2FyYS92MTtraXdhcmF2MWIGcHJvdG8z", [file_kiwara_v1_queries, file_kiwara_v1_records]);
 
 /**
  * At most 1 MiB and 4,096 messages.
@@ -166,6 +166,12 @@ export type ClientMessage = Message<"kiwara.v1.ClientMessage"> & {
      */
     value: GetNetworkStatus;
     case: "getNetworkStatus";
+  } | {
+    /**
+     * @generated from field: kiwara.v1.RequestSubkeys request_subkeys = 20;
+     */
+    value: RequestSubkeys;
+    case: "requestSubkeys";
   } | { case: undefined; value?: undefined };
 };
 
@@ -286,6 +292,12 @@ export type ServerMessage = Message<"kiwara.v1.ServerMessage"> & {
      */
     value: NetworkStatus;
     case: "networkStatus";
+  } | {
+    /**
+     * @generated from field: kiwara.v1.SubkeyResponses subkey_responses = 20;
+     */
+    value: SubkeyResponses;
+    case: "subkeyResponses";
   } | { case: undefined; value?: undefined };
 };
 
@@ -477,6 +489,14 @@ export type Submit = Message<"kiwara.v1.Submit"> & {
    * @generated from field: bytes envelopes = 1;
    */
   envelopes: Uint8Array;
+
+  /**
+   * The gateway through which these envelopes were sent before. If a cut has included them
+   * there, this gateway fetches that acknowledgment, which saves the wait for the next cut.
+   *
+   * @generated from field: optional uint32 previous_gateway = 2;
+   */
+  previousGateway?: number | undefined;
 };
 
 /**
@@ -503,6 +523,11 @@ export type Refusal = Message<"kiwara.v1.Refusal"> & {
    * @generated from field: kiwara.v1.Error error = 2;
    */
   error?: Error | undefined;
+
+  /**
+   * @generated from field: kiwara.v1.Credit credit = 3;
+   */
+  credit?: Credit | undefined;
 };
 
 /**
@@ -520,7 +545,8 @@ export const RefusalSchema: GenMessage<Refusal> = /*@__PURE__*/
  */
 export type Acknowledgments = Message<"kiwara.v1.Acknowledgments"> & {
   /**
-   * A canonical gateway proof: the cut certificate and this gateway's root under it.
+   * A canonical gateway proof: the cut certificate and a gateway's root under it. The
+   * gateway is this one, or Submit.previous_gateway.
    *
    * @generated from field: bytes gateway_proof = 1;
    */
@@ -558,6 +584,16 @@ export type Acknowledgments = Message<"kiwara.v1.Acknowledgments"> & {
    * @generated from field: bytes proof = 6;
    */
   proof: Uint8Array;
+
+  /**
+   * @generated from field: kiwara.v1.Credit credit = 7;
+   */
+  credit?: Credit | undefined;
+
+  /**
+   * @generated from field: kiwara.v1.NextCut next_cut = 8;
+   */
+  nextCut?: NextCut | undefined;
 };
 
 /**
@@ -566,6 +602,49 @@ export type Acknowledgments = Message<"kiwara.v1.Acknowledgments"> & {
  */
 export const AcknowledgmentsSchema: GenMessage<Acknowledgments> = /*@__PURE__*/
   messageDesc(file_kiwara_v1_gateway, 12);
+
+/**
+ * Asks every matcher for traders' escrow subkeys. A matcher may not answer, so
+ * repeat a request until enough responses agree.
+ *
+ * @generated from message kiwara.v1.RequestSubkeys
+ */
+export type RequestSubkeys = Message<"kiwara.v1.RequestSubkeys"> & {
+  /**
+   * At most 256 concatenated canonical subkey requests of authenticated traders.
+   *
+   * @generated from field: bytes requests = 1;
+   */
+  requests: Uint8Array;
+};
+
+/**
+ * Describes the message kiwara.v1.RequestSubkeys.
+ * Use `create(RequestSubkeysSchema)` to create a new message.
+ */
+export const RequestSubkeysSchema: GenMessage<RequestSubkeys> = /*@__PURE__*/
+  messageDesc(file_kiwara_v1_gateway, 13);
+
+/**
+ * Its request_id is 0: each response names its request's digest.
+ *
+ * @generated from message kiwara.v1.SubkeyResponses
+ */
+export type SubkeyResponses = Message<"kiwara.v1.SubkeyResponses"> & {
+  /**
+   * Concatenated canonical subkey responses.
+   *
+   * @generated from field: bytes responses = 1;
+   */
+  responses: Uint8Array;
+};
+
+/**
+ * Describes the message kiwara.v1.SubkeyResponses.
+ * Use `create(SubkeyResponsesSchema)` to create a new message.
+ */
+export const SubkeyResponsesSchema: GenMessage<SubkeyResponses> = /*@__PURE__*/
+  messageDesc(file_kiwara_v1_gateway, 14);
 
 /**
  * Opens admitted envelopes, through any gateway. Send it only after verifying
@@ -594,7 +673,7 @@ export type Reveal = Message<"kiwara.v1.Reveal"> & {
  * Use `create(RevealSchema)` to create a new message.
  */
 export const RevealSchema: GenMessage<Reveal> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_gateway, 13);
+  messageDesc(file_kiwara_v1_gateway, 15);
 
 /**
  * Opens the stream that request_id names, or replaces it. The reply is Subscribed,
@@ -646,6 +725,14 @@ export type Subscribe = Message<"kiwara.v1.Subscribe"> & {
    * @generated from field: bool every_batch = 6;
    */
   everyBatch: boolean;
+
+  /**
+   * Allows SettledBatch.has_more. Without it, a batch that exceeds a frame ends the stream
+   * with TOO_LARGE.
+   *
+   * @generated from field: bool fragments = 7;
+   */
+  fragments: boolean;
 };
 
 /**
@@ -653,7 +740,7 @@ export type Subscribe = Message<"kiwara.v1.Subscribe"> & {
  * Use `create(SubscribeSchema)` to create a new message.
  */
 export const SubscribeSchema: GenMessage<Subscribe> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_gateway, 14);
+  messageDesc(file_kiwara_v1_gateway, 16);
 
 /**
  * A SettledBatch with the same request_id that precedes this message belongs to
@@ -673,7 +760,7 @@ export type Subscribed = Message<"kiwara.v1.Subscribed"> & {
  * Use `create(SubscribedSchema)` to create a new message.
  */
 export const SubscribedSchema: GenMessage<Subscribed> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_gateway, 15);
+  messageDesc(file_kiwara_v1_gateway, 17);
 
 /**
  * Closes the stream that request_id names. It has no reply.
@@ -688,7 +775,7 @@ export type Unsubscribe = Message<"kiwara.v1.Unsubscribe"> & {
  * Use `create(UnsubscribeSchema)` to create a new message.
  */
 export const UnsubscribeSchema: GenMessage<Unsubscribe> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_gateway, 16);
+  messageDesc(file_kiwara_v1_gateway, 18);
 
 /**
  * Codes are stable; messages are not.
@@ -748,6 +835,13 @@ export enum ErrorCode {
    * @generated from enum value: ERROR_CODE_INTERNAL = 8;
    */
   INTERNAL = 8,
+
+  /**
+   * The complete reply exceeds a limit. Ask for pages or fragments.
+   *
+   * @generated from enum value: ERROR_CODE_TOO_LARGE = 9;
+   */
+  TOO_LARGE = 9,
 }
 
 /**
@@ -801,6 +895,13 @@ export enum Verdict {
    * @generated from enum value: VERDICT_EXPIRY_TOO_FAR = 7;
    */
   EXPIRY_TOO_FAR = 7,
+
+  /**
+   * The batch did not admit the envelope's reveal mode or escrow epoch.
+   *
+   * @generated from enum value: VERDICT_WRONG_EPOCH = 8;
+   */
+  WRONG_EPOCH = 8,
 }
 
 /**
