@@ -2,12 +2,12 @@ package eventloop
 
 import (
 	"context"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
 
 	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/platform/tokenbucket"
 )
 
 const (
@@ -33,13 +33,14 @@ const (
 type peerBudget struct {
 	isMatcher      bool
 	unhandledBytes *semaphore.Weighted
-	// repaidAt is the Loop.Now at which the peer's share has covered every charge.
-	// Only the event loop writes it.
-	repaidAt atomic.Int64
+	timeShare      tokenbucket.Bucket
 }
 
 func newPeerBudget(peer node.ID) *peerBudget {
-	return &peerBudget{isMatcher: peer.Role == node.RoleMatcher, unhandledBytes: semaphore.NewWeighted(peerBudgetBytes)}
+	return &peerBudget{
+		isMatcher: peer.Role == node.RoleMatcher, unhandledBytes: semaphore.NewWeighted(peerBudgetBytes),
+		timeShare: tokenbucket.NewTimeShare(1.0/timeShareDivisor, burstTime, maxChargedTime),
+	}
 }
 
 func (b *peerBudget) getCostBytes(message node.Message) int64 {
@@ -56,19 +57,13 @@ func (b *peerBudget) chargeMessage(now time.Duration, message node.Message, hand
 		return
 	}
 	charge := min(handlerTime+time.Duration(len(message.Payload)/chargedBytesPerNanosecond), maxChargedTime)
-	repaidAt := max(time.Duration(b.repaidAt.Load()), now) + charge*timeShareDivisor
-	b.repaidAt.Store(int64(min(repaidAt, now+(burstTime+maxChargedTime)*timeShareDivisor)))
-}
-
-// getDelay returns how long the peer must wait, which is not positive within its share.
-func (b *peerBudget) getDelay(now time.Duration) time.Duration {
-	return time.Duration(b.repaidAt.Load()) - burstTime*timeShareDivisor - now
+	b.timeShare.Charge(now, int(charge))
 }
 
 // DeliverMessage dispatches a call of HandleMessage. It blocks while from has exhausted its budget.
 func (l *Loop) DeliverMessage(ctx context.Context, from node.ID, message node.Message) error {
 	budget := l.peerBudgets[from]
-	if delay := budget.getDelay(l.Now()); delay > 0 {
+	if delay := budget.timeShare.GetDelay(l.Now()); delay > 0 {
 		l.config.Metrics.ObserveStage("peer_throttle", delay)
 		select {
 		case <-time.After(delay):

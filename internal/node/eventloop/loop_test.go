@@ -210,5 +210,5 @@ func TestFloodingMatcherGetsOnlyItsShareOfTime(t *testing.T) {
 func TestPauseOfThisProcessDoesNotThrottleAPeer(t *testing.T) {
 	budget := newPeerBudget(node.Matcher(0))
 	budget.chargeMessage(time.Second, node.Message{}, time.Minute)
-	require.Negative(t, budget.getDelay(time.Second))
+	require.Negative(t, budget.timeShare.GetDelay(time.Second))
 }

@@ -1,0 +1,57 @@
+// Package tokenbucket limits work that is charged after it was allowed, so that an
+// item of any size can pass and the following ones wait for it.
+package tokenbucket
+
+import (
+	"math"
+	"time"
+
+	"golang.org/x/time/rate"
+)
+
+// Bucket is a token bucket whose balance may be negative. Times are monotonic, from
+// any origin. It is safe for concurrent use.
+type Bucket struct {
+	// limiter holds the balance plus maxDebt.
+	limiter *rate.Limiter
+	maxDebt int
+}
+
+// New returns a full Bucket. Its balance stays between -maxDebt and burst.
+func New(tokensPerSecond float64, burst, maxDebt int) Bucket {
+	return Bucket{rate.NewLimiter(rate.Limit(tokensPerSecond), burst+maxDebt), maxDebt}
+}
+
+// NewTimeShare returns a Bucket of nanoseconds that earns share of the elapsed time.
+func NewTimeShare(share float64, burst, maxDebt time.Duration) Bucket {
+	return New(share*float64(time.Second), int(burst), int(maxDebt))
+}
+
+func convertTime(now time.Duration) time.Time { return time.Unix(0, int64(now)) }
+
+// Configure changes the rate and the burst from now on.
+func (b Bucket) Configure(now time.Duration, tokensPerSecond float64, burst int) {
+	b.limiter.SetLimitAt(convertTime(now), rate.Limit(tokensPerSecond))
+	b.limiter.SetBurstAt(convertTime(now), burst+b.maxDebt)
+}
+
+// Charge subtracts tokenCount from the balance.
+func (b Bucket) Charge(now time.Duration, tokenCount int) {
+	if at := convertTime(now); !b.limiter.AllowN(at, tokenCount) {
+		b.limiter.ReserveN(at, int(b.limiter.TokensAt(at)))
+	}
+}
+
+// GetBalance returns the tokens that are left, which is negative in debt.
+func (b Bucket) GetBalance(now time.Duration) float64 {
+	return b.limiter.TokensAt(convertTime(now)) - float64(b.maxDebt)
+}
+
+// GetDelay returns the time until the balance is not negative. The rate must be positive.
+func (b Bucket) GetDelay(now time.Duration) time.Duration {
+	balance := b.GetBalance(now)
+	if balance >= 0 {
+		return 0
+	}
+	return time.Duration(math.Ceil(-balance / float64(b.limiter.Limit()) * float64(time.Second)))
+}
