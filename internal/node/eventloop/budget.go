@@ -77,7 +77,8 @@ func (l *Loop) DeliverMessage(ctx context.Context, from node.ID, message node.Me
 	l.Dispatch(func() {
 		startTime := l.Now()
 		l.core.HandleMessage(from, message)
-		budget.chargeMessage(startTime, message, l.Now()-startTime)
+		endTime := l.Now()
+		budget.chargeMessage(endTime, message, endTime-startTime)
 		budget.unhandledBytes.Release(costBytes)
 	})
 	return nil

@@ -9,8 +9,8 @@ import (
 	"golang.org/x/time/rate"
 )
 
-// Bucket is a token bucket whose balance may be negative. Times are monotonic, from
-// any origin. It is safe for concurrent use.
+// Bucket is a token bucket whose balance may be negative. Times have any origin, and
+// must not decrease. It is safe for concurrent use.
 type Bucket struct {
 	// limiter holds the balance plus maxDebt.
 	limiter *rate.Limiter
@@ -47,11 +47,8 @@ func (b Bucket) GetBalance(now time.Duration) float64 {
 	return b.limiter.TokensAt(convertTime(now)) - float64(b.maxDebt)
 }
 
-// GetDelay returns the time until the balance is not negative. The rate must be positive.
+// GetDelay returns the time until a debt is repaid, which is not positive without one. The
+// rate must be positive.
 func (b Bucket) GetDelay(now time.Duration) time.Duration {
-	balance := b.GetBalance(now)
-	if balance >= 0 {
-		return 0
-	}
-	return time.Duration(math.Ceil(-balance / float64(b.limiter.Limit()) * float64(time.Second)))
+	return time.Duration(math.Ceil(-b.GetBalance(now) / float64(b.limiter.Limit()) * float64(time.Second)))
 }
