@@ -77,7 +77,7 @@ func (p *Pipeline) decideCut(state sequencer.State, commits []*verdict.CheckedCh
 	for _, chunk := range commits {
 		gateways[chunk.Gateway].Chunks = append(gateways[chunk.Gateway].Chunks, chunk)
 	}
-	return p.verdicts.Decide(verdict.Terms{TimeMS: state.TimeMS}, gateways)
+	return p.verdicts.Decide(verdict.Terms{TimeMS: state.TimeMS, Epoch: state.Epochs.GetCurrent(), AdmitsEpoch: state.Epochs.Admits}, gateways)
 }
 
 func (p *Pipeline) commitVerdicts(batch *finalizedCut) {

@@ -18,19 +18,22 @@ const (
 	maxPositionBytes = 2 + 2*binary.MaxVarintLen64 + codec.HashBytes
 )
 
+// commitUnitBytes makes every limit on a count of envelopes also a limit on their bytes.
+const commitUnitBytes = protocol.MaxChunkBytes / protocol.MaxChunkEnvelopes
+
 // Reference identifies a chunk and carries all that membership depends on.
 // The Incarnation and Sequence of a reveal chunk's Reference are 0.
 type Reference struct {
 	protocol.ChunkHeader
-	// Size is the envelope count of a commit chunk and the encoded length in
-	// bytes of a reveal chunk.
+	// Size is the encoded length in bytes of a reveal chunk. For a commit chunk it is
+	// the envelope count, or the length in units of commitUnitBytes if that is more.
 	Size   int
 	Digest protocol.Hash
 }
 
 // NewReference returns the Reference of chunk.
 func NewReference(chunk *protocol.Chunk) Reference {
-	reference := Reference{ChunkHeader: chunk.ChunkHeader, Size: len(chunk.Envelopes), Digest: chunk.Digest}
+	reference := Reference{ChunkHeader: chunk.ChunkHeader, Size: max(len(chunk.Envelopes), len(chunk.Encoded)/commitUnitBytes), Digest: chunk.Digest}
 	if chunk.Kind == protocol.ChunkReveal {
 		reference.Incarnation, reference.Sequence, reference.Size = 0, 0, len(chunk.Encoded)
 	}

@@ -37,7 +37,8 @@ func newHead(chunk *Reference) Head {
 // State is the result of applying a sequence of markers. It is an immutable
 // value, and the zero State precedes the first marker.
 type State struct {
-	// CutBatch and ClosedBatch are the batches of the last cut and the last close.
+	// CutBatch and ClosedBatch are the batches of the last cut and the last close. An escrow
+	// batch has no close marker, and counts as closed once every earlier batch is.
 	CutBatch, ClosedBatch uint64
 	// TimeMS is the time of CutBatch in Unix milliseconds. It never decreases.
 	TimeMS int64
@@ -98,6 +99,9 @@ func (s State) Apply(network *protocol.Network, markers []Marker) (State, []Deci
 			s.ClosedBatch = id.Batch
 		default:
 			return State{}, nil, fmt.Errorf("%s cannot follow cut %d and close %d", id, s.CutBatch, s.ClosedBatch)
+		}
+		for s.ClosedBatch < s.CutBatch && s.Epochs.GetCurrentAt(s.ClosedBatch+1) != 0 {
+			s.ClosedBatch++
 		}
 	}
 	return s, decisions, nil
