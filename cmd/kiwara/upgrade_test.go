@@ -2,7 +2,9 @@ package main
 
 import (
 	"archive/tar"
+	"cmp"
 	"compress/bzip2"
+	"encoding/json"
 	"errors"
 	"io"
 	"io/fs"
@@ -16,6 +18,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"kiwara.example/kiwara/internal/localnet/cluster/clustertest"
+	"kiwara.example/kiwara/internal/node/admin"
+	"kiwara.example/kiwara/internal/node/config"
+	"kiwara.example/kiwara/internal/operator/audit"
+	"kiwara.example/kiwara/internal/platform/jsonfile"
 )
 
 // A genesis fixes its nodes' ports, so only the test that listens on fixtureLockAddress may run a fixture.
@@ -28,11 +34,21 @@ type releaseFixture struct {
 }
 
 func TestNetworkOfAnEarlierRelease(t *testing.T) {
-	f := releaseFixture{clustertest.NewShell(t, clustertest.BuildExecutable(t)), t}
-	f.extractArchive("testdata/release-0.1.0.tar.bz2")
-	audit := "audit --json --genesis genesis.json " + strings.Join(f.listPaths("[lm]*/data"), " ")
-	require.JSONEq(t, f.readText("audit.json"), f.RequireSuccess("%s", audit), "the stored batches are recomputed to the same results")
+	executable := clustertest.BuildExecutable(t)
+	for _, release := range []string{"0.1.0", "0.2.0"} {
+		t.Run(release, func(t *testing.T) {
+			f := releaseFixture{clustertest.NewShell(t, executable), t}
+			f.extractArchive("testdata/release-" + release + ".tar.bz2")
+			checkUpgrade(t, f)
+		})
+	}
+}
 
+func checkUpgrade(t *testing.T, f releaseFixture) {
+	auditCommand := "audit --json --genesis genesis.json " + strings.Join(f.listPaths("[lm]*/data"), " ")
+	require.JSONEq(t, f.readText("audit.json"), f.RequireSuccess("%s", auditCommand), "the stored batches are recomputed to the same results")
+
+	adminAddress := f.enableAdminListener("gateway0")
 	f.startNodes()
 	for _, path := range f.listPaths("queries/*") {
 		command, expected, _ := strings.Cut(f.readText(path), "\n")
@@ -41,7 +57,57 @@ func TestNetworkOfAnEarlierRelease(t *testing.T) {
 	// Four bids of 6 lots are open: three in the snapshot, and one in the log after it.
 	sale := f.RequireSuccess("order sell ACME-USD 30 101 --one-batch --json --network network.json --trader 2 --key 2.key")
 	require.Regexp(t, `"filled": ?"24"`, sale)
-	f.RequireSuccess("%s", audit)
+	f.RequireSuccess("%s", auditCommand)
+
+	effectiveBatch := f.amendRulesUnderLoad(admin.NewClient(adminAddress))
+	var report audit.Report
+	require.NoError(t, json.Unmarshal([]byte(f.RequireSuccess("%s", auditCommand)), &report))
+	require.Greater(t, report.LastBatch, effectiveBatch)
+}
+
+// amendRulesUnderLoad trades before, in and after the first batch of rules 2, and returns that batch.
+// KIWARA_PREVIOUS_RELEASE may name the binary of an earlier release, which then does the trading.
+func (f releaseFixture) amendRulesUnderLoad(gateway *admin.Client) (effectiveBatch uint64) {
+	const marginBatches = 10
+	getState := func() admin.Governance {
+		state, err := gateway.GetGovernance(f.t.Context())
+		require.NoError(f.t, err)
+		return state
+	}
+	const propose = "amendment propose rules.json --network network.json --check-with gateway0"
+	f.RequireFailure("effective_batch is 5, expected at least", "%s --effective-batch 5 --set rules_version=2", propose)
+	f.RequireFailure("shard_count is fixed", "%s --effective-batch 9999 --set shard_count=2", propose)
+	f.RequireFailure("requires reveal_mode escrow", "%s --effective-batch 9999 --escrow-epoch", propose)
+	effectiveBatch = getState().Batch + 4*marginBatches
+	f.RequireSuccess("%s --effective-batch %d --set rules_version=2 --set batch_interval_ms=100", propose, effectiveBatch)
+	f.RequireFailure("signature count is 0", "amendment submit rules.json gateway0")
+	for signer := range 5 {
+		f.RequireSuccess("amendment sign rules.json --network network.json --key matcher%d/node.key", signer)
+	}
+	require.Contains(f.t, f.RequireSuccess("amendment submit rules.json gateway0"), "Confirmed by")
+
+	trader := *f.Shell
+	trader.Executable = cmp.Or(os.Getenv("KIWARA_PREVIOUS_RELEASE"), f.Executable)
+	for isDone := false; !isDone; {
+		isDone = getState().Batch > effectiveBatch+marginBatches
+		trader.RequireSuccess("order buy ACME-USD 1 50 --network network.json --trader 1 --key 1.key")
+		require.Regexp(f.t, `"filled": ?"1"`, trader.RequireSuccess("order sell ACME-USD 1 50 --json --network network.json --trader 2 --key 2.key"))
+		trader.RequireSuccess("asset transfer ACME 1 --to 3 --network network.json --trader 1 --key 1.key")
+		trader.RequireSuccess("statement --network network.json --trader 2 --key 2.key")
+	}
+	require.Equal(f.t, 100, getState().Parameters.BatchIntervalMS)
+	require.Contains(f.t, f.RequireSuccess("amendment list gateway0"), "has rules_version 2")
+	require.Contains(f.t, f.RequireSuccess("amendment submit rules.json gateway0"), "Confirmed by", "a repeated submission succeeds")
+	return effectiveBatch
+}
+
+func (f releaseFixture) enableAdminListener(directory string) (address string) {
+	path := filepath.Join(f.Directory, directory, "config.json")
+	configuration, err := config.ReadNode(path)
+	require.NoError(f.t, err)
+	configuration.AdminListen = clustertest.FindFreeAddress(f.t)
+	require.NoError(f.t, jsonfile.Write(path, configuration))
+	return configuration.AdminListen
 }
 
 // requireSameColumns compares two tables or CSV files. actual may have more columns after those of expected.
