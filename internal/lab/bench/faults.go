@@ -60,7 +60,7 @@ func checkFaultTargets(faults []workload.Fault, network *protocol.Network) error
 	counts := map[workload.TargetKind]int{
 		workload.TargetMatcher: len(network.Matchers), workload.TargetLedger: len(network.Ledgers),
 		workload.TargetGateway: len(network.Gateways), workload.TargetShard: network.Parameters.ShardCount,
-		workload.TargetLeader: 1, workload.TargetClient: 1,
+		workload.TargetLeader: 1, workload.TargetAll: 1, workload.TargetClient: 1,
 	}
 	for i, fault := range faults {
 		if count := counts[fault.Target.Kind]; fault.Target.Index >= count {
@@ -132,6 +132,8 @@ func (j *injector) listCandidates(fault workload.Fault) []node.ID {
 		return []node.ID{node.Ledger(index)}
 	case workload.TargetGateway:
 		return []node.ID{node.Gateway(index)}
+	case workload.TargetAll:
+		return j.cluster.Network().ListNodes()
 	case workload.TargetShard:
 		network := j.cluster.Network()
 		var hosts []node.ID

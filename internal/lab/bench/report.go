@@ -5,12 +5,15 @@ import (
 	"fmt"
 
 	"kiwara.example/kiwara/internal/lab/checker"
+	"kiwara.example/kiwara/internal/protocol"
 )
 
 // Report is the result of a run. docs/workloads.md defines each field.
 type Report struct {
-	Workload string `json:"workload"`
-	Seed     uint64 `json:"seed"`
+	Workload    string              `json:"workload"`
+	Seed        uint64              `json:"seed"`
+	RevealMode  protocol.RevealMode `json:"reveal_mode"`
+	Connections int                 `json:"connections"`
 	Summary
 	ViolationDetails []checker.Violation `json:"violation_details"`
 	Checked          Checked             `json:"checked"`
@@ -34,13 +37,16 @@ type Summary struct {
 	MarketMakers Service `json:"market_makers"`
 	OtherTraders Service `json:"other_traders"`
 	// Failures counts the failed valid operations by reason.
-	Failures          map[string]uint64 `json:"failures"`
-	FailedCancelShare float64           `json:"failed_cancel_share"`
-	RejectedShare     float64           `json:"rejected_share"`
-	MissedCutShare    float64           `json:"missed_cut_share"`
-	ReadsPerSecond    float64           `json:"reads_per_s"`
-	FailedReadShare   float64           `json:"failed_read_share"`
-	ReadMS            Latency           `json:"read_ms"`
+	Failures map[string]uint64 `json:"failures"`
+	// AcknowledgedLost counts the valid operations that were acknowledged as admitted and did not reach clearing.
+	AcknowledgedLost  uint64  `json:"acknowledged_lost"`
+	RefusedShare      float64 `json:"refused_share"`
+	FailedCancelShare float64 `json:"failed_cancel_share"`
+	RejectedShare     float64 `json:"rejected_share"`
+	MissedCutShare    float64 `json:"missed_cut_share"`
+	ReadsPerSecond    float64 `json:"reads_per_s"`
+	FailedReadShare   float64 `json:"failed_read_share"`
+	ReadMS            Latency `json:"read_ms"`
 
 	WithholdingFees       uint64 `json:"withholding_fees"`
 	HonestWithholdingFees uint64 `json:"honest_withholding_fees"`

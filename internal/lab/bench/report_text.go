@@ -29,7 +29,7 @@ func (l Latency) String() string {
 // WriteText writes r as a table, followed by its faults and violations.
 func (r *Report) WriteText(writer io.Writer) error {
 	table := textTable{tabwriter.NewWriter(writer, 0, 0, 3, ' ', 0), append(slices.Clone(r.Phases), r.Summary)}
-	fmt.Fprintf(table, "%s, seed %d", r.Workload, r.Seed)
+	fmt.Fprintf(table, "%s, seed %d, %s mode, %d connections", r.Workload, r.Seed, r.RevealMode, r.Connections)
 	for index, phase := range r.Phases {
 		fmt.Fprintf(table, "\tphase %d (%.4g s)", index, phase.DurationSeconds)
 	}
@@ -62,7 +62,8 @@ func (t textTable) writeServiceRows(total *Summary) {
 	for _, reason := range slices.Sorted(maps.Keys(total.Failures)) {
 		t.writeRow("  "+reason, "%d", func(s *Summary) []any { return []any{s.Failures[reason]} })
 	}
-	t.writeRow("rejected %", "%.3f", func(s *Summary) []any { return convertToPercent(s.RejectedShare) })
+	t.writeRow("acknowledged and lost", "%d", func(s *Summary) []any { return []any{s.AcknowledgedLost} })
+	t.writeRow("refused % / rejected %", "%.3f / %.3f", func(s *Summary) []any { return convertToPercent(s.RefusedShare, s.RejectedShare) })
 	t.writeRow("% held past a cut", "%.3f", func(s *Summary) []any { return convertToPercent(s.MissedCutShare) })
 	t.writeRow("withholding fees: all / honest traders", "%d / %d", func(s *Summary) []any { return []any{s.WithholdingFees, s.HonestWithholdingFees} })
 	t.writeRow("batch interval ms: mean / longest gap", "%.0f / %.0f", func(s *Summary) []any { return []any{s.BatchIntervalMS, s.MaxSettlementGapMS} })

@@ -161,6 +161,8 @@ func (s *statistics) countOutcome(phase *tally, envelope *history.Envelope, inde
 	if !isApplied {
 		class.failedCount++
 		second.Failed++
+		phase.countIf(counterRefused, envelope.Disposition == history.DispositionRefused)
+		phase.countIf(counterAcknowledgedLost, envelope.Verdict.Code == protocol.VerdictAdmitted)
 		phase.countIf(counterFailedCancels, isCancel)
 		phase.failureCounts[describeFailure(envelope)]++
 		return
@@ -233,7 +235,8 @@ func (s *statistics) countAccount(phase *tally, account protocol.AccountID, batc
 // buildReport fills the fields that the history determines. The clients stopped
 // listening at stoppedAt.
 func (s *statistics) buildReport(stoppedAt time.Duration) *Report {
-	report, total := &Report{Workload: s.workload.Name, Seed: s.workload.Seed, Timeline: s.timeline}, newTally()
+	load, total := s.workload, newTally()
+	report := &Report{Workload: load.Name, Seed: load.Seed, RevealMode: load.RevealMode, Connections: load.Connections, Timeline: s.timeline}
 	for index, end := range s.phaseEnds {
 		total.merge(s.phases[index])
 		report.Phases = append(report.Phases, s.summarize(s.phases[index], s.workload.PhaseStart(index), end, stoppedAt))

@@ -152,3 +152,24 @@ func TestFillsAndAccountsPerBatch(t *testing.T) {
 	require.Equal(t, 2.0, report.AccountsPerBatch)
 	require.Equal(t, 0.75, report.HotAccountFillShare)
 }
+
+func TestAcknowledgedLostCountsWithheldOperationsOnlyWithEscrow(t *testing.T) {
+	refused := newUnappliedEnvelope(history.BehaviorHonest, history.DispositionRefused, 0)
+	refused.Verdict = protocol.Verdict{}
+	segment := history.Segment{Envelopes: []history.Envelope{
+		newAppliedEnvelope(validOrder, protocol.ResultOK), refused,
+		newUnappliedEnvelope(history.BehaviorHonest, history.DispositionSettled, protocol.OutcomeMalformed),
+		newUnappliedEnvelope(history.BehaviorHonest, history.DispositionUnanswered, 0),
+		newUnappliedEnvelope(history.BehaviorWithheld, history.DispositionSettled, protocol.OutcomeUnrevealed),
+		newUnappliedEnvelope(history.BehaviorBadReveal, history.DispositionSettled, protocol.OutcomeMalformed),
+	}}
+	for mode, lostCount := range map[protocol.RevealMode]uint64{protocol.RevealTrader: 2, protocol.RevealEscrow: 3} {
+		load := workload.New("test", workload.Phase{DurationSeconds: 1})
+		load.RevealMode = mode
+		collected := newStatistics(load)
+		require.NoError(t, collected.addSegment(&segment))
+		report := collected.buildReport(time.Second)
+		require.Equal(t, lostCount, report.AcknowledgedLost)
+		require.Equal(t, 1/float64(lostCount+2), report.RefusedShare)
+	}
+}

@@ -28,6 +28,8 @@ type counter int
 const (
 	counterSettled counter = iota
 	counterRejected
+	counterRefused
+	counterAcknowledgedLost
 	counterCancels
 	counterValidCancels
 	counterFailedCancels
@@ -108,6 +110,8 @@ func (t *tally) summarize(duration time.Duration, batchCount uint64) Summary {
 		MarketMakers:      t.makers.summarize(),
 		OtherTraders:      t.brokers.summarize(),
 		Failures:          t.failureCounts,
+		RefusedShare:      computeShare(counterRefused, all.validCount),
+		AcknowledgedLost:  t.counts[counterAcknowledgedLost],
 		FailedCancelShare: computeShare(counterFailedCancels, t.counts[counterValidCancels]),
 		RejectedShare:     computeShare(counterRejected, all.validCount),
 		MissedCutShare:    computeShare(counterMissedCuts, all.offeredCount),

@@ -9,6 +9,7 @@ import (
 
 	"kiwara.example/kiwara/internal/lab/fault/byzantine"
 	"kiwara.example/kiwara/internal/lab/history"
+	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/protocol/protocoltest"
 )
 
@@ -22,7 +23,7 @@ func BenchmarkProtocolLatency(b *testing.B) {
 	measure("killed", (*machine).kill)
 	measure("paused", (*machine).pause)
 	measure("slow", func(m *machine) { m.sendDelay = 150 * time.Millisecond })
-	for _, behavior := range byzantine.ListBehaviors() {
+	for _, behavior := range byzantine.ListBehaviors(protocol.RevealTrader) {
 		measure(behavior, func(m *machine) { m.setBehavior(behavior) })
 	}
 }

@@ -27,7 +27,7 @@ const (
 var (
 	nodeFaultKinds = []FaultKind{FaultKill, FaultWipe, FaultRollback, FaultPause, FaultPartition, FaultSlow}
 	// byzantineKinds are the names of a matcher's lying behaviors.
-	byzantineKinds = []FaultKind{"equivocate", "wrong-result", "withhold", "censor", "slow-leader", "flood"}
+	byzantineKinds = []FaultKind{"equivocate", "wrong-result", "withhold", "censor", "slow-leader", "flood", "wrong-shares"}
 )
 
 // IsByzantine reports whether k makes a matcher lie.
@@ -36,15 +36,20 @@ func (k FaultKind) IsByzantine() bool { return slices.Contains(byzantineKinds, k
 // TargetKind is the part of a Target before the colon.
 type TargetKind string
 
-// The target kinds. TargetLeader and TargetClient have no index.
+// The target kinds. TargetLeader, TargetAll and TargetClient have no index.
 const (
 	TargetMatcher TargetKind = "matcher"
 	TargetShard   TargetKind = "shard"
 	TargetLedger  TargetKind = "ledger"
 	TargetGateway TargetKind = "gateway"
 	TargetLeader  TargetKind = "leader"
+	TargetAll     TargetKind = "all"
 	TargetClient  TargetKind = "client"
 )
+
+func (k TargetKind) lacksIndex() bool {
+	return k == TargetLeader || k == TargetAll || k == TargetClient
+}
 
 // Target selects the nodes of a fault. Its text form is "matcher:3" or "leader".
 type Target struct {
@@ -53,7 +58,7 @@ type Target struct {
 }
 
 func (t Target) String() string {
-	if t.Kind == TargetLeader || t.Kind == TargetClient {
+	if t.Kind.lacksIndex() {
 		return string(t.Kind)
 	}
 	return fmt.Sprintf("%s:%d", t.Kind, t.Index)
@@ -64,14 +69,14 @@ func (t Target) MarshalText() ([]byte, error) { return []byte(t.String()), nil }
 
 // UnmarshalText implements encoding.TextUnmarshaler.
 func (t *Target) UnmarshalText(text []byte) error {
-	if kind := TargetKind(text); kind == TargetLeader || kind == TargetClient {
+	if kind := TargetKind(text); kind.lacksIndex() {
 		*t = Target{Kind: kind}
 		return nil
 	}
 	kind, indexText, _ := strings.Cut(string(text), ":")
 	index, err := strconv.ParseUint(indexText, 10, 16)
 	if err != nil || !slices.Contains([]TargetKind{TargetMatcher, TargetShard, TargetLedger, TargetGateway}, TargetKind(kind)) {
-		return fmt.Errorf("target is %.64q, expected matcher:N, shard:N, ledger:N, gateway:N, leader or client", text)
+		return fmt.Errorf("target is %.64q, expected matcher:N, shard:N, ledger:N, gateway:N, leader, all or client", text)
 	}
 	*t = Target{TargetKind(kind), int(index)}
 	return nil

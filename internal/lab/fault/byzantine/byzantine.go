@@ -13,6 +13,7 @@ import (
 
 	"kiwara.example/kiwara/internal/consensus"
 	"kiwara.example/kiwara/internal/matcher"
+	"kiwara.example/kiwara/internal/matcher/opening/escrow"
 	"kiwara.example/kiwara/internal/matcher/peers"
 	"kiwara.example/kiwara/internal/matcher/sequencer"
 	"kiwara.example/kiwara/internal/node"
@@ -38,6 +39,9 @@ const (
 	// Flood follows the protocol, and also sends the other matchers invalid votes
 	// and reports, reports of the maximum size and chunk requests at a high rate.
 	Flood = "flood"
+	// WrongShares corrupts, truncates, equivocates and replays its escrow shares, and sends some for
+	// future batches. It serves a wrong key vector, which is the same on every such matcher.
+	WrongShares = "wrong-shares"
 )
 
 // sendFunc sends a behavior's replacement for one message of the core.
@@ -50,12 +54,18 @@ var behaviors = map[string]sendFunc{
 	Censor:      (*Matcher).sendCensored,
 	SlowLeader:  (*Matcher).sendProposalLate,
 	Flood:       (*Matcher).sendAndUpdateFlood,
+	WrongShares: (*Matcher).sendWrongShares,
 }
 
-// ListBehaviors returns the sorted names of the behaviors that have an effect in
-// virtual time, which are all but Honest and Flood.
-func ListBehaviors() []string {
-	return slices.DeleteFunc(slices.Sorted(maps.Keys(behaviors)), func(name string) bool { return name == Flood })
+// escrowBehaviors have no effect while traders reveal.
+var escrowBehaviors = []string{WrongShares}
+
+// ListBehaviors returns the sorted names of the behaviors that have an effect in mode and in
+// virtual time, which excludes Honest and Flood.
+func ListBehaviors(mode protocol.RevealMode) []string {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(behaviors)), func(name string) bool {
+		return name == Flood || mode != protocol.RevealEscrow && slices.Contains(escrowBehaviors, name)
+	})
 }
 
 // Matcher is a node.Core. It is honest until SetBehavior is called.
@@ -75,6 +85,8 @@ type Matcher struct {
 	hasEquivocated bool
 	// pushedBatch is the last batch whose forged result went to every ledger node.
 	pushedBatch uint64
+	// latestShares and previousShares are parts of the core's last two share vectors.
+	latestShares, previousShares escrow.VectorPart
 	// peerReports holds, while censoring, each peer's last report of each phase.
 	peerReports map[reportKey]*sequencer.Report
 }

@@ -27,7 +27,7 @@ var expectedCounters = map[string][]string{
 }
 
 func TestTwoLyingMatchersNeitherStopNorCensorOrders(t *testing.T) {
-	for _, behavior := range ListBehaviors() {
+	for _, behavior := range ListBehaviors(protocol.RevealTrader) {
 		for _, liars := range [][]int{{0, 1}, {2, 5}} {
 			t.Run(fmt.Sprint(behavior, liars), func(t *testing.T) {
 				t.Parallel()
