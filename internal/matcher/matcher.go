@@ -29,6 +29,7 @@ import (
 	"kiwara.example/kiwara/internal/matcher/chunks"
 	"kiwara.example/kiwara/internal/matcher/feed"
 	"kiwara.example/kiwara/internal/matcher/opening"
+	"kiwara.example/kiwara/internal/matcher/opening/reveal"
 	"kiwara.example/kiwara/internal/matcher/ordering"
 	"kiwara.example/kiwara/internal/matcher/peers"
 	"kiwara.example/kiwara/internal/matcher/pipeline"
@@ -74,6 +75,7 @@ type Matcher struct {
 	reporter    *ordering.Reporter
 	orderer     *ordering.Orderer
 	opening     opening.Stage
+	reveals     *reveal.Stage
 	escrow      *escrow.Stage
 	pipeline    *pipeline.Pipeline
 	guard       *certify.Guard

@@ -123,9 +123,9 @@ func (m *Matcher) createSnapshotting(stored *snapshot.StoredState) {
 
 func (m *Matcher) createPipeline(state *snapshot.State) {
 	network := m.config.Network
-	reveals := reveal.NewStage(m.environment, network, m.chunks, reveal.CloseReporter{ScheduleReport: m.reporter.ScheduleReport, ListsAllReveals: m.pool.ListsAllReveals})
+	m.reveals = reveal.NewStage(m.environment, network, m.chunks, reveal.CloseReporter{ScheduleReport: m.reporter.ScheduleReport, ListsAllReveals: m.pool.ListsAllReveals})
 	m.escrow = escrow.NewStage(m.environment, escrow.Config{Network: network, Peers: m.peers, KeyLog: m.store.Keys, GetKeyring: func(uint32) *crypto.Keyring { return nil }})
-	m.opening = opening.Switch{Trader: reveals, Escrow: m.escrow}
+	m.opening = opening.Switch{Trader: m.reveals, Escrow: m.escrow}
 	m.pipeline = pipeline.New(m.environment, pipeline.Config{
 		Network: network, Chunks: m.chunks, Opening: m.opening, Checkpoints: m.checkpoints,
 		OnAdmitted: m.handleAdmitted, OnCleared: m.handleCleared, OnCaptured: m.handleCaptured,

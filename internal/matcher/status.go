@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"kiwara.example/kiwara/internal/matcher/certify"
+	"kiwara.example/kiwara/internal/matcher/opening/reveal"
 	"kiwara.example/kiwara/internal/node"
 )
 
@@ -22,6 +23,8 @@ type Details struct {
 	SnapshotBatch     uint64             `json:"snapshot_batch"`
 	PendingChunkCount int                `json:"pending_chunk_count"`
 	Evidence          []certify.Evidence `json:"evidence,omitempty"`
+	// ExcusedMisses covers the batches that this process has cleared.
+	ExcusedMisses reveal.MissCounts `json:"excused_misses,omitempty"`
 }
 
 // Status implements node.Core.
@@ -56,7 +59,7 @@ func (m *Matcher) collectDetails() Details {
 		View: status.View, Leader: status.Leader, FinalizedHeight: status.Tip.Height, ViewTimeoutCount: status.TimeoutCount,
 		CutBatch: m.orderer.Finalized().CutBatch, ClosedBatch: m.orderer.Finalized().ClosedBatch,
 		ClearedBatch: m.pipeline.ClearedBatch(), Watermark: m.feed.Watermark(), SnapshotBatch: m.snapshots.StablePosition().State.CutBatch,
-		PendingChunkCount: m.pool.Len(), Evidence: m.evidence.List(),
+		PendingChunkCount: m.pool.Len(), Evidence: m.evidence.List(), ExcusedMisses: m.reveals.CountExcused(),
 	}
 }
 

@@ -5,15 +5,13 @@ import (
 	"kiwara.example/kiwara/internal/protocol"
 )
 
-// SeveralGateways is the Source.Gateway of an envelope that more than one gateway included.
-const SeveralGateways = protocol.MaxGateways
-
 // Source locates an authenticated copy of an envelope in Cut.Chunks.
 type Source struct {
 	ChunkIndex    uint32
 	EnvelopeIndex uint16
-	// Gateway included every authenticated copy, unless it is SeveralGateways.
-	Gateway uint16
+	// Gateway is the lowest of the gateways that included an authenticated copy.
+	Gateway            uint8
+	HasSeveralGateways bool
 }
 
 // Cut is a batch with its verdicts. Header and BuildNotice may be used concurrently with everything.

@@ -94,7 +94,7 @@ func (s *State) authenticateChunk(chunk *CheckedChunk, chunkIndex uint32, verdic
 			verdicts[i] = protocol.Verdict{Code: code, Batch: s.batch}
 		} else {
 			verdicts[i] = protocol.Verdict{Code: protocol.VerdictAdmitted, Batch: s.batch}
-			candidates[i] = candidate{envelope.Trader, Source{chunkIndex, uint16(i), chunk.Gateway}, uint16(envelope.QuotaSlots()), 0, envelope.Nonce, envelope, &chunk.Digests[i], &verdicts[i]}
+			candidates[i] = candidate{envelope.Trader, Source{chunkIndex, uint16(i), uint8(chunk.Gateway), false}, uint16(envelope.QuotaSlots()), 0, envelope.Nonce, envelope, &chunk.Digests[i], &verdicts[i]}
 		}
 	}
 }
@@ -155,7 +155,7 @@ func (s *State) decideTraders(candidates []candidate) {
 		if sameNonce && *candidates[i-1].id == *candidate.id {
 			*candidate.verdict = *candidates[i-1].verdict
 			if first := &candidates[firstCopyIndex].source; first.Gateway != candidate.source.Gateway {
-				first.Gateway = SeveralGateways
+				first.Gateway, first.HasSeveralGateways = min(first.Gateway, candidate.source.Gateway), true
 			}
 			continue
 		}

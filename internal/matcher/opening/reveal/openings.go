@@ -56,6 +56,8 @@ type commitment struct {
 	// openingCount is the number of reveals in openings that open the commitment.
 	openingCount int32
 	isAnswered   bool
+	// hasEvidence is set by excuseMisses.
+	hasEvidence bool
 }
 
 // indexCommitments runs on first use, which keeps it off the path to the acknowledgment.
@@ -134,7 +136,7 @@ func (b *batchOpenings) observeReveals(chunk *verdict.CheckedChunk) {
 func (b *batchOpenings) tryOpen(commitmentIndex int32, chunk *verdict.CheckedChunk, revealIndex int) bool {
 	commitment, envelope := &b.commitments[commitmentIndex], b.getEnvelope(commitmentIndex)
 	isValid := envelope.Commitment == chunk.Digests[revealIndex]
-	if !commitment.isAnswered && (isValid || b.cut.Sources[commitment.envelopeIndex].Gateway == chunk.Gateway) {
+	if !commitment.isAnswered && (isValid || isFinalWrongOpening(b.cut.Sources[commitment.envelopeIndex], chunk, revealIndex)) {
 		commitment.isAnswered = true
 		b.answeredCount++
 	}
@@ -142,6 +144,11 @@ func (b *batchOpenings) tryOpen(commitmentIndex int32, chunk *verdict.CheckedChu
 		commitment.openingCount++
 	}
 	return isValid
+}
+
+// isFinalWrongOpening is false for a miss attestation, after which a reveal may still arrive in time.
+func isFinalWrongOpening(source verdict.Source, chunk *verdict.CheckedChunk, revealIndex int) bool {
+	return uint16(source.Gateway) == chunk.Gateway && !source.HasSeveralGateways && len(chunk.Reveals[revealIndex].Body) > 0
 }
 
 // retractReveals undoes the openings of observeReveals. Every opening of a commitment has the

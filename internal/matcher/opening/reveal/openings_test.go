@@ -67,7 +67,7 @@ func TestOnlyValidOpeningsInTheCloseMarkerCount(t *testing.T) {
 }
 
 func TestWrongOpeningEndsTheWaitOnlyFromTheOnlyGateway(t *testing.T) {
-	envelopes, wrong := []protocol.Envelope{sealEnvelope(protocol.Reveal{Trader: 1, Nonce: 1})}, protocol.Reveal{Trader: 1, Nonce: 1, Salt: protocol.Salt{1}}
+	envelopes, wrong := []protocol.Envelope{sealEnvelope(protocol.Reveal{Trader: 1, Nonce: 1})}, protocol.Reveal{Trader: 1, Nonce: 1, Body: []byte("other")}
 	carriedByBoth, carriedByFirst := admitChunks(envelopes, envelopes), admitChunks(envelopes, nil)
 	for _, gateway := range []uint16{1, 0} {
 		carriedByBoth.observeReveals(newRevealChunk(gateway, wrong))

@@ -41,8 +41,9 @@ type Stage struct {
 	finalizedTimeMS int64
 	clearedBatch    uint64
 	// batches and closes hold only batches after clearedBatch.
-	batches map[uint64]*openBatch
-	closes  map[uint64]*finalizedClose
+	batches       map[uint64]*openBatch
+	closes        map[uint64]*finalizedClose
+	excusedCounts MissCounts
 }
 
 type openBatch struct {
@@ -51,6 +52,8 @@ type openBatch struct {
 	// observerCount is the number of queued observations, which the final input must not overlap.
 	observerCount int
 	speculation   speculationSchedule
+	// excusedCounts is set with the final input.
+	excusedCounts MissCounts
 }
 
 type finalizedClose struct {
@@ -65,7 +68,7 @@ func NewStage(environment node.Environment, network *protocol.Network, source Ch
 	return &Stage{
 		environment: environment, network: network, chunks: source, reporter: reporter,
 		windows: revealWindows{network: network, startedAt: environment.Now()},
-		batches: map[uint64]*openBatch{}, closes: map[uint64]*finalizedClose{},
+		batches: map[uint64]*openBatch{}, closes: map[uint64]*finalizedClose{}, excusedCounts: MissCounts{},
 	}
 }
 
@@ -154,7 +157,13 @@ func (s *Stage) TakeInput(number uint64) *opening.Input {
 		return nil
 	}
 	node.ObserveSince(s.environment, "wait_for_clear", closed.finalizedAt)
-	return &opening.Input{Finality: opening.Final, Build: func() *protocol.BatchInput { return batch.openings.buildInput(reveals) }}
+	return &opening.Input{Finality: opening.Final, Build: func() *protocol.BatchInput {
+		input := batch.openings.buildInput(reveals)
+		if s.network.RulesAt(number) >= protocol.Rules2 {
+			batch.excusedCounts = batch.openings.excuseMisses(reveals)
+		}
+		return input
+	}}
 }
 
 // takeProvisionalInput starts or schedules a round of speculation.
@@ -180,6 +189,9 @@ func (*Stage) IsDurable(uint64) bool { return true }
 // SetCleared implements opening.Stage.
 func (s *Stage) SetCleared(clearedBatch uint64) {
 	s.clearedBatch = clearedBatch
+	if batch := s.batches[clearedBatch]; batch != nil {
+		s.recordExcused(batch.excusedCounts)
+	}
 	delete(s.batches, clearedBatch)
 	delete(s.closes, clearedBatch)
 	s.acquireChunks()
