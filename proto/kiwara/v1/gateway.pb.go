@@ -593,6 +593,7 @@ type ServerMessage struct {
 	//	*ServerMessage_History
 	//	*ServerMessage_NetworkStatus
 	//	*ServerMessage_SubkeyResponses
+	//	*ServerMessage_LiveAmendments
 	Body          isServerMessage_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -795,6 +796,15 @@ func (x *ServerMessage) GetSubkeyResponses() *SubkeyResponses {
 	return nil
 }
 
+func (x *ServerMessage) GetLiveAmendments() *LiveAmendments {
+	if x != nil {
+		if x, ok := x.Body.(*ServerMessage_LiveAmendments); ok {
+			return x.LiveAmendments
+		}
+	}
+	return nil
+}
+
 type isServerMessage_Body interface {
 	isServerMessage_Body()
 }
@@ -867,6 +877,10 @@ type ServerMessage_SubkeyResponses struct {
 	SubkeyResponses *SubkeyResponses `protobuf:"bytes,20,opt,name=subkey_responses,json=subkeyResponses,proto3,oneof"`
 }
 
+type ServerMessage_LiveAmendments struct {
+	LiveAmendments *LiveAmendments `protobuf:"bytes,30,opt,name=live_amendments,json=liveAmendments,proto3,oneof"`
+}
+
 func (*ServerMessage_Error) isServerMessage_Body() {}
 
 func (*ServerMessage_Hello) isServerMessage_Body() {}
@@ -900,6 +914,8 @@ func (*ServerMessage_History) isServerMessage_Body() {}
 func (*ServerMessage_NetworkStatus) isServerMessage_Body() {}
 
 func (*ServerMessage_SubkeyResponses) isServerMessage_Body() {}
+
+func (*ServerMessage_LiveAmendments) isServerMessage_Body() {}
 
 // Ends the request or stream that ServerMessage.request_id names.
 type Error struct {
@@ -974,9 +990,11 @@ type Hello struct {
 	Progress  *Progress `protobuf:"bytes,4,opt,name=progress,proto3" json:"progress,omitempty"`
 	// Every amendment of the network, oldest first, each in the JSON form of the
 	// network file. A client verifies the quorum of those that it does not have.
-	Amendments    [][]byte `protobuf:"bytes,5,rep,name=amendments,proto3" json:"amendments,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Amendments [][]byte `protobuf:"bytes,5,rep,name=amendments,proto3" json:"amendments,omitempty"`
+	// As in LiveAmendments.
+	LiveAmendments [][]byte `protobuf:"bytes,15,rep,name=live_amendments,json=liveAmendments,proto3" json:"live_amendments,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Hello) Reset() {
@@ -1044,6 +1062,60 @@ func (x *Hello) GetAmendments() [][]byte {
 	return nil
 }
 
+func (x *Hello) GetLiveAmendments() [][]byte {
+	if x != nil {
+		return x.LiveAmendments
+	}
+	return nil
+}
+
+// Sent with request_id 0 whenever the network has adopted a change of its parameters,
+// rules version or reveal mode.
+type LiveAmendments struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Every such change, oldest first, as JSON. A client verifies those that it does not have.
+	Amendments    [][]byte `protobuf:"bytes,1,rep,name=amendments,proto3" json:"amendments,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LiveAmendments) Reset() {
+	*x = LiveAmendments{}
+	mi := &file_kiwara_v1_gateway_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LiveAmendments) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LiveAmendments) ProtoMessage() {}
+
+func (x *LiveAmendments) ProtoReflect() protoreflect.Message {
+	mi := &file_kiwara_v1_gateway_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LiveAmendments.ProtoReflect.Descriptor instead.
+func (*LiveAmendments) Descriptor() ([]byte, []int) {
+	return file_kiwara_v1_gateway_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *LiveAmendments) GetAmendments() [][]byte {
+	if x != nil {
+		return x.Amendments
+	}
+	return nil
+}
+
 // Adds up to 4,096 traders to the connection.
 type Authenticate struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1054,7 +1126,7 @@ type Authenticate struct {
 
 func (x *Authenticate) Reset() {
 	*x = Authenticate{}
-	mi := &file_kiwara_v1_gateway_proto_msgTypes[6]
+	mi := &file_kiwara_v1_gateway_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1066,7 +1138,7 @@ func (x *Authenticate) String() string {
 func (*Authenticate) ProtoMessage() {}
 
 func (x *Authenticate) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_gateway_proto_msgTypes[6]
+	mi := &file_kiwara_v1_gateway_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1079,7 +1151,7 @@ func (x *Authenticate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Authenticate.ProtoReflect.Descriptor instead.
 func (*Authenticate) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_gateway_proto_rawDescGZIP(), []int{6}
+	return file_kiwara_v1_gateway_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Authenticate) GetCredentials() []*Credential {
@@ -1103,7 +1175,7 @@ type Credential struct {
 
 func (x *Credential) Reset() {
 	*x = Credential{}
-	mi := &file_kiwara_v1_gateway_proto_msgTypes[7]
+	mi := &file_kiwara_v1_gateway_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1115,7 +1187,7 @@ func (x *Credential) String() string {
 func (*Credential) ProtoMessage() {}
 
 func (x *Credential) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_gateway_proto_msgTypes[7]
+	mi := &file_kiwara_v1_gateway_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1128,7 +1200,7 @@ func (x *Credential) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Credential.ProtoReflect.Descriptor instead.
 func (*Credential) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_gateway_proto_rawDescGZIP(), []int{7}
+	return file_kiwara_v1_gateway_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Credential) GetTrader() uint32 {
@@ -1162,7 +1234,7 @@ type Authenticated struct {
 
 func (x *Authenticated) Reset() {
 	*x = Authenticated{}
-	mi := &file_kiwara_v1_gateway_proto_msgTypes[8]
+	mi := &file_kiwara_v1_gateway_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1174,7 +1246,7 @@ func (x *Authenticated) String() string {
 func (*Authenticated) ProtoMessage() {}
 
 func (x *Authenticated) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_gateway_proto_msgTypes[8]
+	mi := &file_kiwara_v1_gateway_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1187,7 +1259,7 @@ func (x *Authenticated) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Authenticated.ProtoReflect.Descriptor instead.
 func (*Authenticated) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_gateway_proto_rawDescGZIP(), []int{8}
+	return file_kiwara_v1_gateway_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Authenticated) GetFailures() []*CredentialFailure {
@@ -1207,7 +1279,7 @@ type CredentialFailure struct {
 
 func (x *CredentialFailure) Reset() {
 	*x = CredentialFailure{}
-	mi := &file_kiwara_v1_gateway_proto_msgTypes[9]
+	mi := &file_kiwara_v1_gateway_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1219,7 +1291,7 @@ func (x *CredentialFailure) String() string {
 func (*CredentialFailure) ProtoMessage() {}
 
 func (x *CredentialFailure) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_gateway_proto_msgTypes[9]
+	mi := &file_kiwara_v1_gateway_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1232,7 +1304,7 @@ func (x *CredentialFailure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CredentialFailure.ProtoReflect.Descriptor instead.
 func (*CredentialFailure) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_gateway_proto_rawDescGZIP(), []int{9}
+	return file_kiwara_v1_gateway_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *CredentialFailure) GetTrader() uint32 {
@@ -1264,7 +1336,7 @@ type Submit struct {
 
 func (x *Submit) Reset() {
 	*x = Submit{}
-	mi := &file_kiwara_v1_gateway_proto_msgTypes[10]
+	mi := &file_kiwara_v1_gateway_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1276,7 +1348,7 @@ func (x *Submit) String() string {
 func (*Submit) ProtoMessage() {}
 
 func (x *Submit) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_gateway_proto_msgTypes[10]
+	mi := &file_kiwara_v1_gateway_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1289,7 +1361,7 @@ func (x *Submit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Submit.ProtoReflect.Descriptor instead.
 func (*Submit) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_gateway_proto_rawDescGZIP(), []int{10}
+	return file_kiwara_v1_gateway_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Submit) GetEnvelopes() []byte {
@@ -1319,7 +1391,7 @@ type Refusal struct {
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_kiwara_v1_gateway_proto_msgTypes[11]
+	mi := &file_kiwara_v1_gateway_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1331,7 +1403,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_gateway_proto_msgTypes[11]
+	mi := &file_kiwara_v1_gateway_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1344,7 +1416,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_gateway_proto_rawDescGZIP(), []int{11}
+	return file_kiwara_v1_gateway_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Refusal) GetEnvelopeIds() []byte {
@@ -1392,7 +1464,7 @@ type Acknowledgments struct {
 
 func (x *Acknowledgments) Reset() {
 	*x = Acknowledgments{}
-	mi := &file_kiwara_v1_gateway_proto_msgTypes[12]
+	mi := &file_kiwara_v1_gateway_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1404,7 +1476,7 @@ func (x *Acknowledgments) String() string {
 func (*Acknowledgments) ProtoMessage() {}
 
 func (x *Acknowledgments) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_gateway_proto_msgTypes[12]
+	mi := &file_kiwara_v1_gateway_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1417,7 +1489,7 @@ func (x *Acknowledgments) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Acknowledgments.ProtoReflect.Descriptor instead.
 func (*Acknowledgments) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_gateway_proto_rawDescGZIP(), []int{12}
+	return file_kiwara_v1_gateway_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Acknowledgments) GetGatewayProof() []byte {
@@ -1488,7 +1560,7 @@ type RequestSubkeys struct {
 
 func (x *RequestSubkeys) Reset() {
 	*x = RequestSubkeys{}
-	mi := &file_kiwara_v1_gateway_proto_msgTypes[13]
+	mi := &file_kiwara_v1_gateway_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1500,7 +1572,7 @@ func (x *RequestSubkeys) String() string {
 func (*RequestSubkeys) ProtoMessage() {}
 
 func (x *RequestSubkeys) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_gateway_proto_msgTypes[13]
+	mi := &file_kiwara_v1_gateway_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1513,7 +1585,7 @@ func (x *RequestSubkeys) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestSubkeys.ProtoReflect.Descriptor instead.
 func (*RequestSubkeys) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_gateway_proto_rawDescGZIP(), []int{13}
+	return file_kiwara_v1_gateway_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RequestSubkeys) GetRequests() []byte {
@@ -1534,7 +1606,7 @@ type SubkeyResponses struct {
 
 func (x *SubkeyResponses) Reset() {
 	*x = SubkeyResponses{}
-	mi := &file_kiwara_v1_gateway_proto_msgTypes[14]
+	mi := &file_kiwara_v1_gateway_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1546,7 +1618,7 @@ func (x *SubkeyResponses) String() string {
 func (*SubkeyResponses) ProtoMessage() {}
 
 func (x *SubkeyResponses) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_gateway_proto_msgTypes[14]
+	mi := &file_kiwara_v1_gateway_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1559,7 +1631,7 @@ func (x *SubkeyResponses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubkeyResponses.ProtoReflect.Descriptor instead.
 func (*SubkeyResponses) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_gateway_proto_rawDescGZIP(), []int{14}
+	return file_kiwara_v1_gateway_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SubkeyResponses) GetResponses() []byte {
@@ -1583,7 +1655,7 @@ type Reveal struct {
 
 func (x *Reveal) Reset() {
 	*x = Reveal{}
-	mi := &file_kiwara_v1_gateway_proto_msgTypes[15]
+	mi := &file_kiwara_v1_gateway_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1595,7 +1667,7 @@ func (x *Reveal) String() string {
 func (*Reveal) ProtoMessage() {}
 
 func (x *Reveal) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_gateway_proto_msgTypes[15]
+	mi := &file_kiwara_v1_gateway_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1608,7 +1680,7 @@ func (x *Reveal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reveal.ProtoReflect.Descriptor instead.
 func (*Reveal) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_gateway_proto_rawDescGZIP(), []int{15}
+	return file_kiwara_v1_gateway_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Reveal) GetBatch() uint64 {
@@ -1652,7 +1724,7 @@ type Subscribe struct {
 
 func (x *Subscribe) Reset() {
 	*x = Subscribe{}
-	mi := &file_kiwara_v1_gateway_proto_msgTypes[16]
+	mi := &file_kiwara_v1_gateway_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1664,7 +1736,7 @@ func (x *Subscribe) String() string {
 func (*Subscribe) ProtoMessage() {}
 
 func (x *Subscribe) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_gateway_proto_msgTypes[16]
+	mi := &file_kiwara_v1_gateway_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1677,7 +1749,7 @@ func (x *Subscribe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Subscribe.ProtoReflect.Descriptor instead.
 func (*Subscribe) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_gateway_proto_rawDescGZIP(), []int{16}
+	return file_kiwara_v1_gateway_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Subscribe) GetAfterBatch() uint64 {
@@ -1740,7 +1812,7 @@ type Subscribed struct {
 
 func (x *Subscribed) Reset() {
 	*x = Subscribed{}
-	mi := &file_kiwara_v1_gateway_proto_msgTypes[17]
+	mi := &file_kiwara_v1_gateway_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1752,7 +1824,7 @@ func (x *Subscribed) String() string {
 func (*Subscribed) ProtoMessage() {}
 
 func (x *Subscribed) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_gateway_proto_msgTypes[17]
+	mi := &file_kiwara_v1_gateway_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1765,7 +1837,7 @@ func (x *Subscribed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Subscribed.ProtoReflect.Descriptor instead.
 func (*Subscribed) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_gateway_proto_rawDescGZIP(), []int{17}
+	return file_kiwara_v1_gateway_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Subscribed) GetAfterBatch() uint64 {
@@ -1784,7 +1856,7 @@ type Unsubscribe struct {
 
 func (x *Unsubscribe) Reset() {
 	*x = Unsubscribe{}
-	mi := &file_kiwara_v1_gateway_proto_msgTypes[18]
+	mi := &file_kiwara_v1_gateway_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1796,7 +1868,7 @@ func (x *Unsubscribe) String() string {
 func (*Unsubscribe) ProtoMessage() {}
 
 func (x *Unsubscribe) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_gateway_proto_msgTypes[18]
+	mi := &file_kiwara_v1_gateway_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1809,7 +1881,7 @@ func (x *Unsubscribe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unsubscribe.ProtoReflect.Descriptor instead.
 func (*Unsubscribe) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_gateway_proto_rawDescGZIP(), []int{18}
+	return file_kiwara_v1_gateway_proto_rawDescGZIP(), []int{19}
 }
 
 var File_kiwara_v1_gateway_proto protoreflect.FileDescriptor
@@ -1845,7 +1917,7 @@ const file_kiwara_v1_gateway_proto_rawDesc = "" +
 	"getHistory\x12K\n" +
 	"\x12get_network_status\x18\x10 \x01(\v2\x1b.kiwara.v1.GetNetworkStatusH\x00R\x10getNetworkStatus\x12D\n" +
 	"\x0frequest_subkeys\x18\x14 \x01(\v2\x19.kiwara.v1.RequestSubkeysH\x00R\x0erequestSubkeysB\x06\n" +
-	"\x04body\"\xe0\a\n" +
+	"\x04body\"\xa6\b\n" +
 	"\rServerMessage\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12(\n" +
@@ -1869,12 +1941,13 @@ const file_kiwara_v1_gateway_proto_rawDesc = "" +
 	"\forder_status\x18\x0f \x01(\v2\x16.kiwara.v1.OrderStatusH\x00R\vorderStatus\x12.\n" +
 	"\ahistory\x18\x10 \x01(\v2\x12.kiwara.v1.HistoryH\x00R\ahistory\x12A\n" +
 	"\x0enetwork_status\x18\x11 \x01(\v2\x18.kiwara.v1.NetworkStatusH\x00R\rnetworkStatus\x12G\n" +
-	"\x10subkey_responses\x18\x14 \x01(\v2\x1a.kiwara.v1.SubkeyResponsesH\x00R\x0fsubkeyResponsesB\x06\n" +
+	"\x10subkey_responses\x18\x14 \x01(\v2\x1a.kiwara.v1.SubkeyResponsesH\x00R\x0fsubkeyResponses\x12D\n" +
+	"\x0flive_amendments\x18\x1e \x01(\v2\x19.kiwara.v1.LiveAmendmentsH\x00R\x0eliveAmendmentsB\x06\n" +
 	"\x04body\"q\n" +
 	"\x05Error\x12(\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x14.kiwara.v1.ErrorCodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12$\n" +
-	"\x0eretry_after_ms\x18\x03 \x01(\rR\fretryAfterMs\"\xaf\x01\n" +
+	"\x0eretry_after_ms\x18\x03 \x01(\rR\fretryAfterMs\"\xd8\x01\n" +
 	"\x05Hello\x12\x1d\n" +
 	"\n" +
 	"network_id\x18\x01 \x01(\fR\tnetworkId\x12\x18\n" +
@@ -1883,6 +1956,11 @@ const file_kiwara_v1_gateway_proto_rawDesc = "" +
 	"\bprogress\x18\x04 \x01(\v2\x13.kiwara.v1.ProgressR\bprogress\x12\x1e\n" +
 	"\n" +
 	"amendments\x18\x05 \x03(\fR\n" +
+	"amendments\x12'\n" +
+	"\x0flive_amendments\x18\x0f \x03(\fR\x0eliveAmendments\"0\n" +
+	"\x0eLiveAmendments\x12\x1e\n" +
+	"\n" +
+	"amendments\x18\x01 \x03(\fR\n" +
 	"amendments\"G\n" +
 	"\fAuthenticate\x127\n" +
 	"\vcredentials\x18\x01 \x03(\v2\x15.kiwara.v1.CredentialR\vcredentials\"T\n" +
@@ -1971,7 +2049,7 @@ func file_kiwara_v1_gateway_proto_rawDescGZIP() []byte {
 }
 
 var file_kiwara_v1_gateway_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_kiwara_v1_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_kiwara_v1_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_kiwara_v1_gateway_proto_goTypes = []any{
 	(ErrorCode)(0),            // 0: kiwara.v1.ErrorCode
 	(Verdict)(0),              // 1: kiwara.v1.Verdict
@@ -1981,91 +2059,93 @@ var file_kiwara_v1_gateway_proto_goTypes = []any{
 	(*ServerMessage)(nil),     // 5: kiwara.v1.ServerMessage
 	(*Error)(nil),             // 6: kiwara.v1.Error
 	(*Hello)(nil),             // 7: kiwara.v1.Hello
-	(*Authenticate)(nil),      // 8: kiwara.v1.Authenticate
-	(*Credential)(nil),        // 9: kiwara.v1.Credential
-	(*Authenticated)(nil),     // 10: kiwara.v1.Authenticated
-	(*CredentialFailure)(nil), // 11: kiwara.v1.CredentialFailure
-	(*Submit)(nil),            // 12: kiwara.v1.Submit
-	(*Refusal)(nil),           // 13: kiwara.v1.Refusal
-	(*Acknowledgments)(nil),   // 14: kiwara.v1.Acknowledgments
-	(*RequestSubkeys)(nil),    // 15: kiwara.v1.RequestSubkeys
-	(*SubkeyResponses)(nil),   // 16: kiwara.v1.SubkeyResponses
-	(*Reveal)(nil),            // 17: kiwara.v1.Reveal
-	(*Subscribe)(nil),         // 18: kiwara.v1.Subscribe
-	(*Subscribed)(nil),        // 19: kiwara.v1.Subscribed
-	(*Unsubscribe)(nil),       // 20: kiwara.v1.Unsubscribe
-	(*GetProgress)(nil),       // 21: kiwara.v1.GetProgress
-	(*GetCatalog)(nil),        // 22: kiwara.v1.GetCatalog
-	(*GetMarket)(nil),         // 23: kiwara.v1.GetMarket
-	(*GetTrader)(nil),         // 24: kiwara.v1.GetTrader
-	(*GetBalances)(nil),       // 25: kiwara.v1.GetBalances
-	(*GetOpenOrders)(nil),     // 26: kiwara.v1.GetOpenOrders
-	(*GetOrderStatus)(nil),    // 27: kiwara.v1.GetOrderStatus
-	(*GetHistory)(nil),        // 28: kiwara.v1.GetHistory
-	(*GetNetworkStatus)(nil),  // 29: kiwara.v1.GetNetworkStatus
-	(*SettledBatch)(nil),      // 30: kiwara.v1.SettledBatch
-	(*Progress)(nil),          // 31: kiwara.v1.Progress
-	(*Catalog)(nil),           // 32: kiwara.v1.Catalog
-	(*Market)(nil),            // 33: kiwara.v1.Market
-	(*Trader)(nil),            // 34: kiwara.v1.Trader
-	(*Balances)(nil),          // 35: kiwara.v1.Balances
-	(*OpenOrders)(nil),        // 36: kiwara.v1.OpenOrders
-	(*OrderStatus)(nil),       // 37: kiwara.v1.OrderStatus
-	(*History)(nil),           // 38: kiwara.v1.History
-	(*NetworkStatus)(nil),     // 39: kiwara.v1.NetworkStatus
-	(*Credit)(nil),            // 40: kiwara.v1.Credit
-	(*NextCut)(nil),           // 41: kiwara.v1.NextCut
+	(*LiveAmendments)(nil),    // 8: kiwara.v1.LiveAmendments
+	(*Authenticate)(nil),      // 9: kiwara.v1.Authenticate
+	(*Credential)(nil),        // 10: kiwara.v1.Credential
+	(*Authenticated)(nil),     // 11: kiwara.v1.Authenticated
+	(*CredentialFailure)(nil), // 12: kiwara.v1.CredentialFailure
+	(*Submit)(nil),            // 13: kiwara.v1.Submit
+	(*Refusal)(nil),           // 14: kiwara.v1.Refusal
+	(*Acknowledgments)(nil),   // 15: kiwara.v1.Acknowledgments
+	(*RequestSubkeys)(nil),    // 16: kiwara.v1.RequestSubkeys
+	(*SubkeyResponses)(nil),   // 17: kiwara.v1.SubkeyResponses
+	(*Reveal)(nil),            // 18: kiwara.v1.Reveal
+	(*Subscribe)(nil),         // 19: kiwara.v1.Subscribe
+	(*Subscribed)(nil),        // 20: kiwara.v1.Subscribed
+	(*Unsubscribe)(nil),       // 21: kiwara.v1.Unsubscribe
+	(*GetProgress)(nil),       // 22: kiwara.v1.GetProgress
+	(*GetCatalog)(nil),        // 23: kiwara.v1.GetCatalog
+	(*GetMarket)(nil),         // 24: kiwara.v1.GetMarket
+	(*GetTrader)(nil),         // 25: kiwara.v1.GetTrader
+	(*GetBalances)(nil),       // 26: kiwara.v1.GetBalances
+	(*GetOpenOrders)(nil),     // 27: kiwara.v1.GetOpenOrders
+	(*GetOrderStatus)(nil),    // 28: kiwara.v1.GetOrderStatus
+	(*GetHistory)(nil),        // 29: kiwara.v1.GetHistory
+	(*GetNetworkStatus)(nil),  // 30: kiwara.v1.GetNetworkStatus
+	(*SettledBatch)(nil),      // 31: kiwara.v1.SettledBatch
+	(*Progress)(nil),          // 32: kiwara.v1.Progress
+	(*Catalog)(nil),           // 33: kiwara.v1.Catalog
+	(*Market)(nil),            // 34: kiwara.v1.Market
+	(*Trader)(nil),            // 35: kiwara.v1.Trader
+	(*Balances)(nil),          // 36: kiwara.v1.Balances
+	(*OpenOrders)(nil),        // 37: kiwara.v1.OpenOrders
+	(*OrderStatus)(nil),       // 38: kiwara.v1.OrderStatus
+	(*History)(nil),           // 39: kiwara.v1.History
+	(*NetworkStatus)(nil),     // 40: kiwara.v1.NetworkStatus
+	(*Credit)(nil),            // 41: kiwara.v1.Credit
+	(*NextCut)(nil),           // 42: kiwara.v1.NextCut
 }
 var file_kiwara_v1_gateway_proto_depIdxs = []int32{
 	4,  // 0: kiwara.v1.ClientFrame.messages:type_name -> kiwara.v1.ClientMessage
 	5,  // 1: kiwara.v1.ServerFrame.messages:type_name -> kiwara.v1.ServerMessage
-	8,  // 2: kiwara.v1.ClientMessage.authenticate:type_name -> kiwara.v1.Authenticate
-	12, // 3: kiwara.v1.ClientMessage.submit:type_name -> kiwara.v1.Submit
-	17, // 4: kiwara.v1.ClientMessage.reveal:type_name -> kiwara.v1.Reveal
-	18, // 5: kiwara.v1.ClientMessage.subscribe:type_name -> kiwara.v1.Subscribe
-	20, // 6: kiwara.v1.ClientMessage.unsubscribe:type_name -> kiwara.v1.Unsubscribe
-	21, // 7: kiwara.v1.ClientMessage.get_progress:type_name -> kiwara.v1.GetProgress
-	22, // 8: kiwara.v1.ClientMessage.get_catalog:type_name -> kiwara.v1.GetCatalog
-	23, // 9: kiwara.v1.ClientMessage.get_market:type_name -> kiwara.v1.GetMarket
-	24, // 10: kiwara.v1.ClientMessage.get_trader:type_name -> kiwara.v1.GetTrader
-	25, // 11: kiwara.v1.ClientMessage.get_balances:type_name -> kiwara.v1.GetBalances
-	26, // 12: kiwara.v1.ClientMessage.get_open_orders:type_name -> kiwara.v1.GetOpenOrders
-	27, // 13: kiwara.v1.ClientMessage.get_order_status:type_name -> kiwara.v1.GetOrderStatus
-	28, // 14: kiwara.v1.ClientMessage.get_history:type_name -> kiwara.v1.GetHistory
-	29, // 15: kiwara.v1.ClientMessage.get_network_status:type_name -> kiwara.v1.GetNetworkStatus
-	15, // 16: kiwara.v1.ClientMessage.request_subkeys:type_name -> kiwara.v1.RequestSubkeys
+	9,  // 2: kiwara.v1.ClientMessage.authenticate:type_name -> kiwara.v1.Authenticate
+	13, // 3: kiwara.v1.ClientMessage.submit:type_name -> kiwara.v1.Submit
+	18, // 4: kiwara.v1.ClientMessage.reveal:type_name -> kiwara.v1.Reveal
+	19, // 5: kiwara.v1.ClientMessage.subscribe:type_name -> kiwara.v1.Subscribe
+	21, // 6: kiwara.v1.ClientMessage.unsubscribe:type_name -> kiwara.v1.Unsubscribe
+	22, // 7: kiwara.v1.ClientMessage.get_progress:type_name -> kiwara.v1.GetProgress
+	23, // 8: kiwara.v1.ClientMessage.get_catalog:type_name -> kiwara.v1.GetCatalog
+	24, // 9: kiwara.v1.ClientMessage.get_market:type_name -> kiwara.v1.GetMarket
+	25, // 10: kiwara.v1.ClientMessage.get_trader:type_name -> kiwara.v1.GetTrader
+	26, // 11: kiwara.v1.ClientMessage.get_balances:type_name -> kiwara.v1.GetBalances
+	27, // 12: kiwara.v1.ClientMessage.get_open_orders:type_name -> kiwara.v1.GetOpenOrders
+	28, // 13: kiwara.v1.ClientMessage.get_order_status:type_name -> kiwara.v1.GetOrderStatus
+	29, // 14: kiwara.v1.ClientMessage.get_history:type_name -> kiwara.v1.GetHistory
+	30, // 15: kiwara.v1.ClientMessage.get_network_status:type_name -> kiwara.v1.GetNetworkStatus
+	16, // 16: kiwara.v1.ClientMessage.request_subkeys:type_name -> kiwara.v1.RequestSubkeys
 	6,  // 17: kiwara.v1.ServerMessage.error:type_name -> kiwara.v1.Error
 	7,  // 18: kiwara.v1.ServerMessage.hello:type_name -> kiwara.v1.Hello
-	10, // 19: kiwara.v1.ServerMessage.authenticated:type_name -> kiwara.v1.Authenticated
-	14, // 20: kiwara.v1.ServerMessage.acknowledgments:type_name -> kiwara.v1.Acknowledgments
-	13, // 21: kiwara.v1.ServerMessage.refusal:type_name -> kiwara.v1.Refusal
-	19, // 22: kiwara.v1.ServerMessage.subscribed:type_name -> kiwara.v1.Subscribed
-	30, // 23: kiwara.v1.ServerMessage.settled_batch:type_name -> kiwara.v1.SettledBatch
-	31, // 24: kiwara.v1.ServerMessage.progress:type_name -> kiwara.v1.Progress
-	32, // 25: kiwara.v1.ServerMessage.catalog:type_name -> kiwara.v1.Catalog
-	33, // 26: kiwara.v1.ServerMessage.market:type_name -> kiwara.v1.Market
-	34, // 27: kiwara.v1.ServerMessage.trader:type_name -> kiwara.v1.Trader
-	35, // 28: kiwara.v1.ServerMessage.balances:type_name -> kiwara.v1.Balances
-	36, // 29: kiwara.v1.ServerMessage.open_orders:type_name -> kiwara.v1.OpenOrders
-	37, // 30: kiwara.v1.ServerMessage.order_status:type_name -> kiwara.v1.OrderStatus
-	38, // 31: kiwara.v1.ServerMessage.history:type_name -> kiwara.v1.History
-	39, // 32: kiwara.v1.ServerMessage.network_status:type_name -> kiwara.v1.NetworkStatus
-	16, // 33: kiwara.v1.ServerMessage.subkey_responses:type_name -> kiwara.v1.SubkeyResponses
-	0,  // 34: kiwara.v1.Error.code:type_name -> kiwara.v1.ErrorCode
-	31, // 35: kiwara.v1.Hello.progress:type_name -> kiwara.v1.Progress
-	9,  // 36: kiwara.v1.Authenticate.credentials:type_name -> kiwara.v1.Credential
-	11, // 37: kiwara.v1.Authenticated.failures:type_name -> kiwara.v1.CredentialFailure
-	6,  // 38: kiwara.v1.CredentialFailure.error:type_name -> kiwara.v1.Error
-	6,  // 39: kiwara.v1.Refusal.error:type_name -> kiwara.v1.Error
-	40, // 40: kiwara.v1.Refusal.credit:type_name -> kiwara.v1.Credit
-	1,  // 41: kiwara.v1.Acknowledgments.verdicts:type_name -> kiwara.v1.Verdict
-	40, // 42: kiwara.v1.Acknowledgments.credit:type_name -> kiwara.v1.Credit
-	41, // 43: kiwara.v1.Acknowledgments.next_cut:type_name -> kiwara.v1.NextCut
-	44, // [44:44] is the sub-list for method output_type
-	44, // [44:44] is the sub-list for method input_type
-	44, // [44:44] is the sub-list for extension type_name
-	44, // [44:44] is the sub-list for extension extendee
-	0,  // [0:44] is the sub-list for field type_name
+	11, // 19: kiwara.v1.ServerMessage.authenticated:type_name -> kiwara.v1.Authenticated
+	15, // 20: kiwara.v1.ServerMessage.acknowledgments:type_name -> kiwara.v1.Acknowledgments
+	14, // 21: kiwara.v1.ServerMessage.refusal:type_name -> kiwara.v1.Refusal
+	20, // 22: kiwara.v1.ServerMessage.subscribed:type_name -> kiwara.v1.Subscribed
+	31, // 23: kiwara.v1.ServerMessage.settled_batch:type_name -> kiwara.v1.SettledBatch
+	32, // 24: kiwara.v1.ServerMessage.progress:type_name -> kiwara.v1.Progress
+	33, // 25: kiwara.v1.ServerMessage.catalog:type_name -> kiwara.v1.Catalog
+	34, // 26: kiwara.v1.ServerMessage.market:type_name -> kiwara.v1.Market
+	35, // 27: kiwara.v1.ServerMessage.trader:type_name -> kiwara.v1.Trader
+	36, // 28: kiwara.v1.ServerMessage.balances:type_name -> kiwara.v1.Balances
+	37, // 29: kiwara.v1.ServerMessage.open_orders:type_name -> kiwara.v1.OpenOrders
+	38, // 30: kiwara.v1.ServerMessage.order_status:type_name -> kiwara.v1.OrderStatus
+	39, // 31: kiwara.v1.ServerMessage.history:type_name -> kiwara.v1.History
+	40, // 32: kiwara.v1.ServerMessage.network_status:type_name -> kiwara.v1.NetworkStatus
+	17, // 33: kiwara.v1.ServerMessage.subkey_responses:type_name -> kiwara.v1.SubkeyResponses
+	8,  // 34: kiwara.v1.ServerMessage.live_amendments:type_name -> kiwara.v1.LiveAmendments
+	0,  // 35: kiwara.v1.Error.code:type_name -> kiwara.v1.ErrorCode
+	32, // 36: kiwara.v1.Hello.progress:type_name -> kiwara.v1.Progress
+	10, // 37: kiwara.v1.Authenticate.credentials:type_name -> kiwara.v1.Credential
+	12, // 38: kiwara.v1.Authenticated.failures:type_name -> kiwara.v1.CredentialFailure
+	6,  // 39: kiwara.v1.CredentialFailure.error:type_name -> kiwara.v1.Error
+	6,  // 40: kiwara.v1.Refusal.error:type_name -> kiwara.v1.Error
+	41, // 41: kiwara.v1.Refusal.credit:type_name -> kiwara.v1.Credit
+	1,  // 42: kiwara.v1.Acknowledgments.verdicts:type_name -> kiwara.v1.Verdict
+	41, // 43: kiwara.v1.Acknowledgments.credit:type_name -> kiwara.v1.Credit
+	42, // 44: kiwara.v1.Acknowledgments.next_cut:type_name -> kiwara.v1.NextCut
+	45, // [45:45] is the sub-list for method output_type
+	45, // [45:45] is the sub-list for method input_type
+	45, // [45:45] is the sub-list for extension type_name
+	45, // [45:45] is the sub-list for extension extendee
+	0,  // [0:45] is the sub-list for field type_name
 }
 
 func init() { file_kiwara_v1_gateway_proto_init() }
@@ -2110,16 +2190,17 @@ func file_kiwara_v1_gateway_proto_init() {
 		(*ServerMessage_History)(nil),
 		(*ServerMessage_NetworkStatus)(nil),
 		(*ServerMessage_SubkeyResponses)(nil),
+		(*ServerMessage_LiveAmendments)(nil),
 	}
-	file_kiwara_v1_gateway_proto_msgTypes[10].OneofWrappers = []any{}
-	file_kiwara_v1_gateway_proto_msgTypes[16].OneofWrappers = []any{}
+	file_kiwara_v1_gateway_proto_msgTypes[11].OneofWrappers = []any{}
+	file_kiwara_v1_gateway_proto_msgTypes[17].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_kiwara_v1_gateway_proto_rawDesc), len(file_kiwara_v1_gateway_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   19,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

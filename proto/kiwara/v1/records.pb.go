@@ -567,6 +567,7 @@ type Record struct {
 	//	*Record_KeyRevoked
 	//	*Record_AccountCreated
 	//	*Record_Posting
+	//	*Record_ExcusedMiss
 	Record        isRecord_Record `protobuf_oneof:"record"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -699,6 +700,15 @@ func (x *Record) GetPosting() *Posting {
 	return nil
 }
 
+func (x *Record) GetExcusedMiss() *ExcusedMiss {
+	if x != nil {
+		if x, ok := x.Record.(*Record_ExcusedMiss); ok {
+			return x.ExcusedMiss
+		}
+	}
+	return nil
+}
+
 type isRecord_Record interface {
 	isRecord_Record()
 }
@@ -743,6 +753,10 @@ type Record_Posting struct {
 	Posting *Posting `protobuf:"bytes,10,opt,name=posting,proto3,oneof"`
 }
 
+type Record_ExcusedMiss struct {
+	ExcusedMiss *ExcusedMiss `protobuf:"bytes,17,opt,name=excused_miss,json=excusedMiss,proto3,oneof"`
+}
+
 func (*Record_Outcome) isRecord_Record() {}
 
 func (*Record_OrderOpened) isRecord_Record() {}
@@ -762,6 +776,8 @@ func (*Record_KeyRevoked) isRecord_Record() {}
 func (*Record_AccountCreated) isRecord_Record() {}
 
 func (*Record_Posting) isRecord_Record() {}
+
+func (*Record_ExcusedMiss) isRecord_Record() {}
 
 // The final answer to one envelope.
 type Outcome struct {
@@ -1866,6 +1882,60 @@ func (x *Ticker) GetImbalance() int64 {
 	return 0
 }
 
+// The unrevealed envelope with this nonce costs its trader nothing, because the gateway
+// that carried it did not attest that the trader had the time to reveal it.
+type ExcusedMiss struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Nonce         uint64                 `protobuf:"varint,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	Gateway       uint32                 `protobuf:"varint,2,opt,name=gateway,proto3" json:"gateway,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ExcusedMiss) Reset() {
+	*x = ExcusedMiss{}
+	mi := &file_kiwara_v1_records_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExcusedMiss) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExcusedMiss) ProtoMessage() {}
+
+func (x *ExcusedMiss) ProtoReflect() protoreflect.Message {
+	mi := &file_kiwara_v1_records_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExcusedMiss.ProtoReflect.Descriptor instead.
+func (*ExcusedMiss) Descriptor() ([]byte, []int) {
+	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *ExcusedMiss) GetNonce() uint64 {
+	if x != nil {
+		return x.Nonce
+	}
+	return 0
+}
+
+func (x *ExcusedMiss) GetGateway() uint32 {
+	if x != nil {
+		return x.Gateway
+	}
+	return 0
+}
+
 var File_kiwara_v1_records_proto protoreflect.FileDescriptor
 
 const file_kiwara_v1_records_proto_rawDesc = "" +
@@ -1881,7 +1951,7 @@ const file_kiwara_v1_records_proto_rawDesc = "" +
 	"\rTraderRecords\x12\x16\n" +
 	"\x06trader\x18\x01 \x01(\rR\x06trader\x12+\n" +
 	"\arecords\x18\x02 \x03(\v2\x11.kiwara.v1.RecordR\arecords\x12+\n" +
-	"\x11canonical_records\x18\x03 \x01(\fR\x10canonicalRecords\"\xba\x04\n" +
+	"\x11canonical_records\x18\x03 \x01(\fR\x10canonicalRecords\"\xf7\x04\n" +
 	"\x06Record\x12.\n" +
 	"\aoutcome\x18\x01 \x01(\v2\x12.kiwara.v1.OutcomeH\x00R\aoutcome\x125\n" +
 	"\forder_opened\x18\x02 \x01(\v2\x10.kiwara.v1.OrderH\x00R\vorderOpened\x12B\n" +
@@ -1894,7 +1964,8 @@ const file_kiwara_v1_records_proto_rawDesc = "" +
 	"keyRevoked\x12)\n" +
 	"\x0faccount_created\x18\t \x01(\x04H\x00R\x0eaccountCreated\x12.\n" +
 	"\aposting\x18\n" +
-	" \x01(\v2\x12.kiwara.v1.PostingH\x00R\apostingB\b\n" +
+	" \x01(\v2\x12.kiwara.v1.PostingH\x00R\aposting\x12;\n" +
+	"\fexcused_miss\x18\x11 \x01(\v2\x16.kiwara.v1.ExcusedMissH\x00R\vexcusedMissB\b\n" +
 	"\x06record\"\xe3\x01\n" +
 	"\aOutcome\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x04R\x05nonce\x12,\n" +
@@ -1992,7 +2063,10 @@ const file_kiwara_v1_records_proto_rawDesc = "" +
 	"instrument\x12\x14\n" +
 	"\x05price\x18\x02 \x01(\x03R\x05price\x12\x16\n" +
 	"\x06volume\x18\x03 \x01(\x03R\x06volume\x12\x1c\n" +
-	"\timbalance\x18\x04 \x01(\x12R\timbalance*\xe8\x01\n" +
+	"\timbalance\x18\x04 \x01(\x12R\timbalance\"=\n" +
+	"\vExcusedMiss\x12\x14\n" +
+	"\x05nonce\x18\x01 \x01(\x04R\x05nonce\x12\x18\n" +
+	"\agateway\x18\x02 \x01(\rR\agateway*\xe8\x01\n" +
 	"\rOutcomeStatus\x12\x1e\n" +
 	"\x1aOUTCOME_STATUS_UNSPECIFIED\x10\x00\x12\x1a\n" +
 	"\x16OUTCOME_STATUS_APPLIED\x10\x01\x12\x1d\n" +
@@ -2059,7 +2133,7 @@ func file_kiwara_v1_records_proto_rawDescGZIP() []byte {
 }
 
 var file_kiwara_v1_records_proto_enumTypes = make([]protoimpl.EnumInfo, 6)
-var file_kiwara_v1_records_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_kiwara_v1_records_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_kiwara_v1_records_proto_goTypes = []any{
 	(OutcomeStatus)(0),        // 0: kiwara.v1.OutcomeStatus
 	(ResultCode)(0),           // 1: kiwara.v1.ResultCode
@@ -2085,6 +2159,7 @@ var file_kiwara_v1_records_proto_goTypes = []any{
 	(*MarketData)(nil),        // 21: kiwara.v1.MarketData
 	(*Level)(nil),             // 22: kiwara.v1.Level
 	(*Ticker)(nil),            // 23: kiwara.v1.Ticker
+	(*ExcusedMiss)(nil),       // 24: kiwara.v1.ExcusedMiss
 }
 var file_kiwara_v1_records_proto_depIdxs = []int32{
 	7,  // 0: kiwara.v1.SettledBatch.traders:type_name -> kiwara.v1.TraderRecords
@@ -2100,25 +2175,26 @@ var file_kiwara_v1_records_proto_depIdxs = []int32{
 	17, // 10: kiwara.v1.Record.key_added:type_name -> kiwara.v1.TraderKey
 	17, // 11: kiwara.v1.Record.key_revoked:type_name -> kiwara.v1.TraderKey
 	15, // 12: kiwara.v1.Record.posting:type_name -> kiwara.v1.Posting
-	0,  // 13: kiwara.v1.Outcome.status:type_name -> kiwara.v1.OutcomeStatus
-	1,  // 14: kiwara.v1.Outcome.results:type_name -> kiwara.v1.ResultCode
-	10, // 15: kiwara.v1.Outcome.creations:type_name -> kiwara.v1.Creation
-	2,  // 16: kiwara.v1.Order.side:type_name -> kiwara.v1.Side
-	3,  // 17: kiwara.v1.Order.time_in_force:type_name -> kiwara.v1.TimeInForce
-	4,  // 18: kiwara.v1.OrderRejection.operation:type_name -> kiwara.v1.OrderOperation
-	1,  // 19: kiwara.v1.OrderRejection.code:type_name -> kiwara.v1.ResultCode
-	5,  // 20: kiwara.v1.OrderClosure.reason:type_name -> kiwara.v1.CloseReason
-	2,  // 21: kiwara.v1.Fill.side:type_name -> kiwara.v1.Side
-	21, // 22: kiwara.v1.MarketUpdate.data:type_name -> kiwara.v1.MarketData
-	22, // 23: kiwara.v1.MarketData.bids:type_name -> kiwara.v1.Level
-	22, // 24: kiwara.v1.MarketData.asks:type_name -> kiwara.v1.Level
-	22, // 25: kiwara.v1.MarketData.demand:type_name -> kiwara.v1.Level
-	22, // 26: kiwara.v1.MarketData.supply:type_name -> kiwara.v1.Level
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	24, // 13: kiwara.v1.Record.excused_miss:type_name -> kiwara.v1.ExcusedMiss
+	0,  // 14: kiwara.v1.Outcome.status:type_name -> kiwara.v1.OutcomeStatus
+	1,  // 15: kiwara.v1.Outcome.results:type_name -> kiwara.v1.ResultCode
+	10, // 16: kiwara.v1.Outcome.creations:type_name -> kiwara.v1.Creation
+	2,  // 17: kiwara.v1.Order.side:type_name -> kiwara.v1.Side
+	3,  // 18: kiwara.v1.Order.time_in_force:type_name -> kiwara.v1.TimeInForce
+	4,  // 19: kiwara.v1.OrderRejection.operation:type_name -> kiwara.v1.OrderOperation
+	1,  // 20: kiwara.v1.OrderRejection.code:type_name -> kiwara.v1.ResultCode
+	5,  // 21: kiwara.v1.OrderClosure.reason:type_name -> kiwara.v1.CloseReason
+	2,  // 22: kiwara.v1.Fill.side:type_name -> kiwara.v1.Side
+	21, // 23: kiwara.v1.MarketUpdate.data:type_name -> kiwara.v1.MarketData
+	22, // 24: kiwara.v1.MarketData.bids:type_name -> kiwara.v1.Level
+	22, // 25: kiwara.v1.MarketData.asks:type_name -> kiwara.v1.Level
+	22, // 26: kiwara.v1.MarketData.demand:type_name -> kiwara.v1.Level
+	22, // 27: kiwara.v1.MarketData.supply:type_name -> kiwara.v1.Level
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_kiwara_v1_records_proto_init() }
@@ -2137,6 +2213,7 @@ func file_kiwara_v1_records_proto_init() {
 		(*Record_KeyRevoked)(nil),
 		(*Record_AccountCreated)(nil),
 		(*Record_Posting)(nil),
+		(*Record_ExcusedMiss)(nil),
 	}
 	file_kiwara_v1_records_proto_msgTypes[14].OneofWrappers = []any{}
 	type x struct{}
@@ -2145,7 +2222,7 @@ func file_kiwara_v1_records_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_kiwara_v1_records_proto_rawDesc), len(file_kiwara_v1_records_proto_rawDesc)),
 			NumEnums:      6,
-			NumMessages:   18,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
