@@ -10,6 +10,7 @@ import (
 	"kiwara.example/kiwara/internal/localnet/cluster"
 	"kiwara.example/kiwara/internal/localnet/cluster/clustertest"
 	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/node/datadir"
 	"kiwara.example/kiwara/internal/platform/storage"
 	"kiwara.example/kiwara/internal/protocol/protocoltest"
 )
@@ -34,7 +35,9 @@ func TestWipingEveryLedgerNodeInTurnLosesNoBatch(t *testing.T) {
 	}
 	s.RequireSuccess("can-stop ledger:0 %s --wipe --wait 1m", arguments)
 	for index := range 3 {
-		directory, err := storage.OpenDirectory(running.DataDirectory(node.Ledger(index)))
+		_, path, err := datadir.Find(running.DataDirectory(node.Ledger(index)), running.Network().ID)
+		require.NoError(t, err)
+		directory, err := storage.OpenDirectory(path)
 		require.NoError(t, err)
 		batchCount := 0
 		for _, err := range history.ScanEntries(directory) {

@@ -19,7 +19,7 @@ const (
 	// KindSnapshotOffer carries the Attestation that certifies the sender's
 	// newest stable snapshot.
 	KindSnapshotOffer
-	// KindSnapshotRequest carries a snapshotPart without data.
+	// KindSnapshotRequest carries a bulk.Part without data.
 	KindSnapshotRequest
 	// KindSnapshotPart answers KindSnapshotRequest.
 	KindSnapshotPart

@@ -2,24 +2,16 @@ package snapshot
 
 import (
 	"crypto/sha256"
-	"fmt"
-	"slices"
 	"time"
 
 	"kiwara.example/kiwara/internal/matcher/peers"
 	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/platform/bulk"
 	"kiwara.example/kiwara/internal/protocol"
 )
 
-const (
-	// maxPartsPerPeer bounds the outstanding part requests to one peer.
-	maxPartsPerPeer = 4
-	// partTimeout is the time after which a source is not asked until its next offer.
-	partTimeout = time.Second
-	// maxWrongParts bounds the hashing that a faulty source causes. It exceeds 1,
-	// because a correct source with a flipped bit still supplies its other parts.
-	maxWrongParts = 8
-)
+// partTimeout is the time after which a source is not asked until its next offer.
+const partTimeout = time.Second
 
 // Downloader fetches a certified snapshot when this matcher is too far behind
 // to replay. It asks only peers that offer the snapshot.
@@ -74,100 +66,52 @@ func (d *Downloader) HandleTimeouts() {
 
 type download struct {
 	certifiedSnapshot
-	content []byte
-	// isReceived is indexed by part. nextIndex cycles through the parts, so those
-	// that a silent source was asked for are also requested from the others.
-	isReceived     []bool
-	nextIndex      int
-	missingCount   int
+	*bulk.Download
 	lastProgressAt time.Duration
 	attempt        downloadAttempt
 	// isConfirmed is set once a correct peer has offered the snapshot.
 	isConfirmed bool
-	// sources is indexed by matcher.
-	sources []partSource
-}
-
-type partSource struct {
-	// isOffering is set by an offer and cleared by a timeout.
-	isOffering bool
-	// requested holds the parts that are outstanding since requestedAt.
-	requested      []int
-	requestedAt    time.Duration
-	wrongPartCount int
 }
 
 func (d *Downloader) startDownload(snapshot certifiedSnapshot) {
 	d.environment.Logger().Info("downloading a snapshot", "batch", snapshot.batch, "bytes", snapshot.byteCount)
-	partCount := len(snapshot.partHashes)
-	d.active = &download{
-		certifiedSnapshot: snapshot, content: make([]byte, snapshot.byteCount), isReceived: make([]bool, partCount),
-		missingCount: partCount, sources: make([]partSource, len(d.network.Matchers)),
-	}
+	d.active = &download{certifiedSnapshot: snapshot, Download: bulk.NewDownload(bulk.Config{
+		ContentID: snapshot.batch, TotalBytes: snapshot.byteCount, PartBytes: snapshotPartBytes,
+		SourceCount: len(d.network.Matchers), RequestTimeout: partTimeout,
+		IsPartValid: func(part bulk.Part) bool { return sha256.Sum256(part.Data) == snapshot.partHashes[part.Index] },
+	})}
 }
 
 // requestParts keeps every source busy. It abandons a download that replay has overtaken.
 func (d *Downloader) requestParts() {
 	active := d.active
-	if active == nil || active.missingCount == 0 {
+	if active == nil || active.MissingCount() == 0 {
 		return
 	}
 	if d.getProgress().ClearedBatch >= active.batch {
 		d.active = nil
 		return
 	}
-	for matcher := range active.sources {
-		source := &active.sources[matcher]
-		if len(source.requested) > 0 && d.environment.Now()-source.requestedAt >= partTimeout {
-			source.isOffering, source.requested = false, nil
-		}
-		for source.isOffering && source.wrongPartCount < maxWrongParts && len(source.requested) < maxPartsPerPeer {
-			index, exists := active.selectPart(source)
-			if !exists {
-				break
-			}
-			source.requested, source.requestedAt = append(source.requested, index), d.environment.Now()
-			d.peers.Send(matcher, peers.KindSnapshotRequest, snapshotPart{batch: active.batch, index: index}.encode())
-		}
-	}
-}
-
-// selectPart returns the next missing part that source was not asked for.
-func (d *download) selectPart(source *partSource) (index int, exists bool) {
-	for range d.isReceived {
-		index, d.nextIndex = d.nextIndex, (d.nextIndex+1)%len(d.isReceived)
-		if !d.isReceived[index] && !slices.Contains(source.requested, index) {
-			return index, true
-		}
-	}
-	return 0, false
+	active.RequestParts(d.environment.Now(), func(matcher int, request bulk.Part) {
+		d.peers.Send(matcher, peers.KindSnapshotRequest, request.Encode())
+	})
 }
 
 // HandlePart takes one part of the active download.
 func (d *Downloader) HandlePart(from int, payload []byte) error {
-	part, err := decodeSnapshotPart(payload)
+	part, err := bulk.DecodePart(payload)
 	active := d.active
-	if err != nil || active == nil || part.batch != active.batch {
+	if err != nil || active == nil {
 		return err
 	}
-	source := &active.sources[from]
-	if part.index >= len(active.partHashes) || source.wrongPartCount >= maxWrongParts {
-		return protocol.CheckRange("part index", part.index, 0, len(active.partHashes)-1)
-	}
-	if !active.isReceived[part.index] {
-		if sha256.Sum256(part.data) != active.partHashes[part.index] {
-			source.wrongPartCount++
-			return fmt.Errorf("part %d does not match the certified snapshot of batch %d", part.index, part.batch)
-		}
-		copy(active.content[part.index*snapshotPartBytes:], part.data)
-		active.isReceived[part.index], active.lastProgressAt = true, d.environment.Now()
-		if active.missingCount--; active.missingCount == 0 {
-			d.installSnapshot(active.certifiedSnapshot, active.content)
+	isNew, err := active.AddPart(from, part)
+	if isNew {
+		if active.lastProgressAt = d.environment.Now(); active.MissingCount() == 0 {
+			d.installSnapshot(active.certifiedSnapshot, active.Content())
 		}
 	}
-	source.requested = slices.DeleteFunc(source.requested, func(index int) bool { return index == part.index })
 	d.requestParts()
-	return nil
+	return err
 }
 
 // installSnapshot stores the complete snapshot and then continues from it.

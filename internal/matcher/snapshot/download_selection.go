@@ -49,7 +49,7 @@ func (d *Downloader) HandleOffer(from int, payload []byte) error {
 		}
 	}
 	if active := d.active; active != nil && batch >= active.batch {
-		active.sources[from].isOffering = true
+		active.AddSource(from)
 		active.isConfirmed = active.isConfirmed || d.hasCorrectOfferer(active.batch)
 		d.requestParts()
 	}
@@ -82,13 +82,13 @@ func (d *Downloader) supersedesActive(batch uint64) bool {
 	active := d.active
 	// A correct peer keeps only its two newest snapshots.
 	isObsolete := batch >= active.batch+2*d.network.Parameters.SnapshotIntervalBatches
-	return active.missingCount > 0 && (!active.isConfirmed || isObsolete) && d.hasCorrectOfferer(batch)
+	return active.MissingCount() > 0 && (!active.isConfirmed || isObsolete) && d.hasCorrectOfferer(batch)
 }
 
 // rotateSource passes an overdue download to the next peer with a useful offer.
 func (d *Downloader) rotateSource() {
 	active := d.active
-	if active == nil || active.missingCount == 0 {
+	if active == nil || active.MissingCount() == 0 {
 		return
 	}
 	attempt := active.attempt

@@ -10,6 +10,7 @@ import (
 	"kiwara.example/kiwara/internal/matcher/certify"
 	"kiwara.example/kiwara/internal/matcher/peers"
 	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/platform/bulk"
 	"kiwara.example/kiwara/internal/protocol/protocoltest"
 )
 
@@ -53,7 +54,7 @@ func (s *downloadScript) offerSnapshot(batch uint64, peers ...int) {
 
 func (s *downloadScript) sendPart(peer int, data []byte) error {
 	active := s.downloader.active
-	return s.downloader.HandlePart(peer, snapshotPart{active.batch, downloadTestParts - active.missingCount, data}.encode())
+	return s.downloader.HandlePart(peer, bulk.Part{ContentID: active.batch, Index: downloadTestParts - active.MissingCount(), Data: data}.Encode())
 }
 
 // serveSlowly sends one part a second for at most limit, and returns the time until another snapshot is chosen.
@@ -105,12 +106,12 @@ func TestSlowLiarsGetOneAttemptEach(t *testing.T) {
 func TestSourceOfWrongPartsIsIgnored(t *testing.T) {
 	s := newDownloadScript(t)
 	s.offerSnapshot(150, 5)
-	for range maxWrongParts {
+	for range bulk.MaxWrongParts {
 		require.ErrorContains(t, s.sendPart(5, []byte{1}), "does not match")
 	}
 	s.now, s.sentCount = s.now+partTimeout, 0
 	s.offerSnapshot(150, 5, 5)
 	require.NoError(t, s.sendPart(5, s.part))
-	require.Equal(t, downloadTestParts, s.downloader.active.missingCount)
+	require.Equal(t, downloadTestParts, s.downloader.active.MissingCount())
 	require.Zero(t, s.sentCount)
 }

@@ -18,6 +18,7 @@ import (
 	"kiwara.example/kiwara/internal/matcher/ordering"
 	"kiwara.example/kiwara/internal/matcher/sequencer"
 	"kiwara.example/kiwara/internal/matcher/verdict"
+	"kiwara.example/kiwara/internal/platform/bulk"
 	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/protocol/codec"
 )
@@ -135,29 +136,10 @@ func decodeManifest(data []byte) (manifest, error) {
 	decoder := codec.NewDecoder(data)
 	decoder.Version(manifestVersion)
 	result := manifest{decoder.Uint64(), decoder.Int(certify.MaxSnapshotParts * snapshotPartBytes), decoder.Hashes()}
-	if expected := (result.byteCount + snapshotPartBytes - 1) / snapshotPartBytes; len(result.partHashes) != expected {
+	if expected := bulk.CountParts(result.byteCount, snapshotPartBytes); len(result.partHashes) != expected {
 		decoder.Failf("manifest has %d part hashes, expected %d", len(result.partHashes), expected)
 	}
 	return result, decoder.Finish()
-}
-
-// snapshotPart is one part of the snapshot of batch, or without data a request for it.
-type snapshotPart struct {
-	batch uint64
-	index int
-	data  []byte
-}
-
-func (p snapshotPart) encode() []byte {
-	buffer := binary.BigEndian.AppendUint64([]byte{partVersion}, p.batch)
-	return codec.AppendBytes(codec.AppendCount(buffer, p.index), p.data)
-}
-
-func decodeSnapshotPart(data []byte) (snapshotPart, error) {
-	decoder := codec.NewDecoder(data)
-	decoder.Version(partVersion)
-	part := snapshotPart{decoder.Uint64(), decoder.Int(certify.MaxSnapshotParts - 1), decoder.Bytes(snapshotPartBytes)}
-	return part, decoder.Finish()
 }
 
 // certifiedSnapshot describes a snapshot that a quorum has signed.

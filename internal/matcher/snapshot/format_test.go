@@ -10,6 +10,7 @@ import (
 	"kiwara.example/kiwara/internal/matcher/ordering"
 	"kiwara.example/kiwara/internal/matcher/sequencer"
 	"kiwara.example/kiwara/internal/matcher/verdict"
+	"kiwara.example/kiwara/internal/platform/bulk"
 	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/protocol/protocoltest"
 )
@@ -21,7 +22,7 @@ func FuzzDecodeManifest(f *testing.F) {
 }
 
 func FuzzDecodeSnapshotPart(f *testing.F) {
-	fixture.FuzzCanonicalFormat(f, "snapshot_part", snapshotPart{150, 3, []byte("data")}, decodeSnapshotPart, snapshotPart.encode)
+	fixture.FuzzCanonicalFormat(f, "snapshot_part", bulk.Part{ContentID: 150, Index: 3, Data: []byte("data")}, bulk.DecodePart, bulk.Part.Encode)
 }
 
 // captureEmptyBatches returns the first snapshot of a network without traffic.

@@ -9,6 +9,7 @@ import (
 	"kiwara.example/kiwara/internal/matcher/peers"
 	"kiwara.example/kiwara/internal/matcher/store"
 	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/platform/bulk"
 	"kiwara.example/kiwara/internal/protocol"
 )
 
@@ -156,21 +157,21 @@ func (s *Manager) AnnounceSnapshots() {
 
 // HandleRequest sends a peer one part of a stable snapshot.
 func (s *Manager) HandleRequest(from int, payload []byte) error {
-	part, err := decodeSnapshotPart(payload)
+	part, err := bulk.DecodePart(payload)
 	snapshot := s.stable
-	if part.batch == s.previous.batch {
+	if part.ContentID == s.previous.batch {
 		snapshot = s.previous
 	}
-	if err != nil || part.batch != snapshot.batch || part.index >= len(snapshot.partHashes) || s.readCounts[from] >= 2*maxPartsPerPeer {
+	if err != nil || part.ContentID != snapshot.batch || part.Index >= len(snapshot.partHashes) || s.readCounts[from] >= 2*bulk.MaxRequestsPerSource {
 		return err
 	}
 	s.readCounts[from]++
 	var response []byte
 	s.environment.Run(func() {
-		offset := part.index * snapshotPartBytes
-		part.data = make([]byte, min(snapshotPartBytes, snapshot.byteCount-offset))
-		if s.files.ReadRange(part.batch, offset, part.data) == nil {
-			response = part.encode()
+		offset := part.Index * snapshotPartBytes
+		part.Data = make([]byte, min(snapshotPartBytes, snapshot.byteCount-offset))
+		if s.files.ReadRange(part.ContentID, offset, part.Data) == nil {
+			response = part.Encode()
 		}
 	}, func() {
 		if s.readCounts[from]--; response != nil {

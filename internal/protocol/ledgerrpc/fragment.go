@@ -4,47 +4,43 @@ import (
 	"bytes"
 	"encoding/binary"
 	"math"
+	"slices"
 	"time"
 
 	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/platform/bulk"
 	"kiwara.example/kiwara/internal/protocol/codec"
 )
 
 const (
-	fragmentBytes = 4 << 20
+	fragmentBytes = 1 << 20
 	// transferTimeout ends a transfer in which the peer has stopped responding.
 	transferTimeout = 2 * time.Second
 )
 
-// fragment is a part of the payload of a message or, with no data, the request for it.
-type fragment struct {
-	transferID         uint64
-	kind               node.Kind
-	totalBytes, offset int
-	data               []byte
+// transferOffer announces a message whose payload the receiver is to request as bulk.Parts.
+type transferOffer struct {
+	id         uint64
+	kind       node.Kind
+	totalBytes int
 }
 
-func (f fragment) Message() node.Message {
-	payload := append(binary.BigEndian.AppendUint64([]byte{FormatVersion}, f.transferID), byte(f.kind))
-	payload = codec.AppendCount(codec.AppendCount(payload, f.totalBytes), f.offset)
-	return node.Message{Kind: kindFragment, Payload: codec.AppendBytes(payload, f.data)}
+func (o transferOffer) Message() node.Message {
+	payload := append(binary.BigEndian.AppendUint64([]byte{FormatVersion}, o.id), byte(o.kind))
+	return node.Message{Kind: kindTransferOffer, Payload: codec.AppendCount(payload, o.totalBytes)}
 }
 
-func decodeFragment(payload []byte) (fragment, error) {
+func decodeTransferOffer(payload []byte) (transferOffer, error) {
 	decoder := newDecoder(payload)
-	return fragment{
-		transferID: decoder.Uint64(), kind: node.Kind(decoder.Uint8()),
-		totalBytes: decoder.Int(math.MaxInt), offset: decoder.Int(math.MaxInt), data: decoder.Bytes(fragmentBytes),
-	}, decoder.Finish()
+	return transferOffer{decoder.Uint64(), node.Kind(decoder.Uint8()), decoder.Int(math.MaxInt)}, decoder.Finish()
 }
 
 // Fragmenter is a node.Environment that can send a message of any length. A slice
 // has no size limit, because one batch may close every resting order, and
 // settlement cannot pass a batch that cannot be sent.
 //
-// The receiver requests one fragment at a time, so a transfer cannot overflow a
-// send queue. There is one transfer per peer and direction; another large message
-// is lost meanwhile, as is one of which a fragment is lost.
+// There is one transfer per peer and direction. Another large message is lost
+// meanwhile, as is one of which a fragment is lost.
 //
 // A lying matcher must not be able to fill the receiver's memory. So a transfer from
 // a matcher is refused until f + 1 matchers have offered at least its length.
@@ -57,13 +53,13 @@ type Fragmenter struct {
 }
 
 type transfer struct {
-	id         uint64
-	kind       node.Kind
-	totalBytes int
-	// parts is the payload, of which an incoming transfer has receivedBytes.
-	parts         [][]byte
-	receivedBytes int
-	cancelExpiry  func()
+	transferOffer
+	// An outgoing transfer has the payload in parts, and isSent, which is indexed by fragment.
+	parts  [][]byte
+	isSent []bool
+	// download is set for an incoming transfer.
+	download     *bulk.Download
+	cancelExpiry func()
 }
 
 // copyRange returns the payload from start to end.
@@ -102,64 +98,82 @@ func (f *Fragmenter) SendParts(to node.ID, kind node.Kind, parts ...[]byte) {
 	if totalBytes <= node.MaxPayloadBytes {
 		f.Environment.Send(to, node.Message{Kind: kind, Payload: bytes.Join(parts, nil)})
 	} else if f.outgoing[to] == nil {
-		f.outgoing[to] = &transfer{id: NewRandomID(f), kind: kind, totalBytes: totalBytes, parts: parts}
-		f.sendFragment(to, fragment{transferID: f.outgoing[to].id})
+		offer := transferOffer{NewRandomID(f), kind, totalBytes}
+		f.outgoing[to] = &transfer{transferOffer: offer, parts: parts, isSent: make([]bool, bulk.CountParts(totalBytes, fragmentBytes))}
+		f.Environment.Send(to, offer.Message())
+		f.recordProgress(f.outgoing, to, false)
 	}
 }
 
 // IsSendingTo reports whether a message above node.MaxPayloadBytes is being sent to peer.
 func (f *Fragmenter) IsSendingTo(peer node.ID) bool { return f.outgoing[peer] != nil }
 
-func (f *Fragmenter) sendFragment(to node.ID, request fragment) {
+func (f *Fragmenter) sendFragment(to node.ID, part bulk.Part) {
 	outgoing := f.outgoing[to]
-	if outgoing == nil || outgoing.id != request.transferID || request.offset >= outgoing.totalBytes {
+	if outgoing == nil || outgoing.id != part.ContentID || part.Index >= len(outgoing.isSent) {
 		return
 	}
-	end := min(request.offset+fragmentBytes, outgoing.totalBytes)
-	f.Environment.Send(to, fragment{outgoing.id, outgoing.kind, outgoing.totalBytes, request.offset, outgoing.copyRange(request.offset, end)}.Message())
-	f.recordProgress(f.outgoing, to, end == outgoing.totalBytes)
+	start := part.Index * fragmentBytes
+	part.Data, outgoing.isSent[part.Index] = outgoing.copyRange(start, min(start+fragmentBytes, outgoing.totalBytes)), true
+	f.Environment.Send(to, node.Message{Kind: kindFragment, Payload: part.Encode()})
+	f.recordProgress(f.outgoing, to, !slices.Contains(outgoing.isSent, false))
 }
 
 // Reassemble must see every message from a peer that has a Fragmenter. It returns
 // the message to handle, or false if message was consumed by a transfer.
 func (f *Fragmenter) Reassemble(from node.ID, message node.Message) (whole node.Message, isComplete bool) {
-	if message.Kind != kindFragment {
-		return message, true
+	switch message.Kind {
+	case kindTransferOffer:
+		if offer, err := decodeTransferOffer(message.Payload); err == nil {
+			f.receiveOffer(from, offer)
+			return node.Message{}, false
+		}
+	case kindFragment:
+		if part, err := bulk.DecodePart(message.Payload); err == nil && len(part.Data) > 0 {
+			return f.receiveFragment(from, part)
+		} else if err == nil {
+			f.sendFragment(from, part)
+			return node.Message{}, false
+		}
 	}
-	part, err := decodeFragment(message.Payload)
-	if err != nil {
-		return message, true
-	}
-	if len(part.data) == 0 {
-		f.sendFragment(from, part)
-		return node.Message{}, false
-	}
-	return f.receiveFragment(from, part)
+	return message, true
 }
 
-func (f *Fragmenter) receiveFragment(from node.ID, part fragment) (whole node.Message, isComplete bool) {
-	if part.offset == 0 && f.incoming[from] == nil && f.admitTransfer(from, part.totalBytes) {
-		f.incoming[from] = &transfer{id: part.transferID, kind: part.kind, totalBytes: part.totalBytes}
+func (f *Fragmenter) receiveOffer(from node.ID, offer transferOffer) {
+	if f.incoming[from] != nil || !f.acceptTransfer(from, offer.totalBytes) {
+		return
 	}
+	download := bulk.NewDownload(bulk.Config{
+		ContentID: offer.id, TotalBytes: offer.totalBytes, PartBytes: fragmentBytes, SourceCount: 1, RequestTimeout: transferTimeout,
+	})
+	download.AddSource(0)
+	f.incoming[from] = &transfer{transferOffer: offer, download: download}
+	f.requestFragments(from, download)
+}
+
+func (f *Fragmenter) receiveFragment(from node.ID, part bulk.Part) (whole node.Message, isComplete bool) {
 	incoming := f.incoming[from]
-	if incoming == nil || incoming.id != part.transferID || part.offset != incoming.receivedBytes ||
-		len(part.data) != min(fragmentBytes, incoming.totalBytes-part.offset) {
+	if incoming == nil {
 		return node.Message{}, false
 	}
-	incoming.parts, incoming.receivedBytes = append(incoming.parts, part.data), part.offset+len(part.data)
-	if isComplete = incoming.receivedBytes == incoming.totalBytes; isComplete {
-		whole = node.Message{Kind: incoming.kind, Payload: bytes.Join(incoming.parts, nil)}
-	} else {
-		f.Environment.Send(from, fragment{transferID: incoming.id, offset: incoming.receivedBytes}.Message())
+	// A fragment of the wrong length lets the transfer expire.
+	if isNew, _ := incoming.download.AddPart(0, part); isNew {
+		f.requestFragments(from, incoming.download)
 	}
-	f.recordProgress(f.incoming, from, isComplete)
-	return whole, isComplete
+	return node.Message{Kind: incoming.kind, Payload: incoming.download.Content()}, incoming.download.MissingCount() == 0
 }
 
-// admitTransfer records an offer, and reports whether a correct node has vouched for totalBytes.
-func (f *Fragmenter) admitTransfer(from node.ID, totalBytes int) bool {
+func (f *Fragmenter) requestFragments(from node.ID, download *bulk.Download) {
+	download.RequestParts(f.Now(), func(_ int, request bulk.Part) {
+		f.Environment.Send(from, node.Message{Kind: kindFragment, Payload: request.Encode()})
+	})
+	f.recordProgress(f.incoming, from, download.MissingCount() == 0)
+}
+
+// acceptTransfer records an offer, and reports whether a correct node has vouched for totalBytes.
+func (f *Fragmenter) acceptTransfer(from node.ID, totalBytes int) bool {
 	if from.Role != node.RoleMatcher {
-		return true
+		return from.Role == node.RoleLedger
 	}
 	f.offeredBytes[from] = max(f.offeredBytes[from], totalBytes)
 	offerCount, transferCount := 0, 0

@@ -34,6 +34,7 @@ const (
 	KindReply
 	kindFragment
 	KindExcerpt
+	kindTransferOffer
 )
 
 // NewRandomID returns an identifier that an earlier start of the node has not used.

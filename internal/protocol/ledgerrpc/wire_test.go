@@ -23,12 +23,12 @@ func newExamples() map[string]encodable {
 	}
 	market := MarketState{7, protocol.MarketData{Price: 100, Volume: 5, Asks: []protocol.Level{{Price: 101, Quantity: 2}}}}
 	return map[string]encodable{
-		"entry":        &entry,
-		"progress":     Progress{Incarnation: 0x0102030405060708, DurableBatch: 300, CertifiedBatch: 301, Subscribed: true},
-		"fragment":     fragment{transferID: 1, kind: KindEntry, totalBytes: 300, offset: 200, data: []byte{2, 3}},
-		"fetch":        Fetch{Batch: 300, Shards: []int{0, 31}},
-		"subscription": &Subscription{Batch: 3, Shards: []int{4, 5, 6}, FilterVersion: 7, Filter: Filter{IDSet{8, 9}, IDSet{10}, true}},
-		"excerpt":      &Excerpt{entry.Certificate, 1, []SummarizedSlice{{2, Summary{3, 4, true, []Revocation{{5, protocol.PublicKey{6}}}}, []byte{7}}}},
+		"entry":          &entry,
+		"progress":       Progress{Incarnation: 0x0102030405060708, DurableBatch: 300, CertifiedBatch: 301, Subscribed: true},
+		"transfer_offer": transferOffer{id: 1, kind: KindEntry, totalBytes: 300},
+		"fetch":          Fetch{Batch: 300, Shards: []int{0, 31}},
+		"subscription":   &Subscription{Batch: 3, Shards: []int{4, 5, 6}, FilterVersion: 7, Filter: Filter{IDSet{8, 9}, IDSet{10}, true}},
+		"excerpt":        &Excerpt{entry.Certificate, 1, []SummarizedSlice{{2, Summary{3, 4, true, []Revocation{{5, protocol.PublicKey{6}}}}, []byte{7}}}},
 		"query": &Query{
 			ID: 1, Kind: QueryHistory, Shard: 2, Batch: 300, Trader: 4, Traders: []protocol.TraderID{5, 6}, Accounts: []protocol.AccountID{7},
 			Instruments: []protocol.InstrumentID{8}, FirstOrderID: 9, Limit: 10, FirstBatch: 11, NewestFirst: true, ExtraShards: []int{12},
@@ -57,8 +57,8 @@ func decodeMessage(message node.Message) (encodable, error) {
 		return DecodeSubscription(message.Payload)
 	case KindExcerpt:
 		return DecodeExcerpt(message.Payload)
-	case kindFragment:
-		return decodeFragment(message.Payload)
+	case kindTransferOffer:
+		return decodeTransferOffer(message.Payload)
 	case KindQuery:
 		return DecodeQuery(message.Payload)
 	default:
