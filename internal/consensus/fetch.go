@@ -163,7 +163,7 @@ func (m *Machine) retransmitVotes() {
 	if !m.hasReached(m.timer.retransmitAt) {
 		return
 	}
-	m.timer.retransmitAt = m.now + m.config.Timing.RetransmitInterval
+	m.timer.recordRetransmission(m.now)
 	m.sendMessage(Broadcast, &certificateRequest{finalizedView: m.finalized.View, aboveView: m.view - 1, lastView: m.view})
 	if !m.recovery.mayVote() {
 		return

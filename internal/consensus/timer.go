@@ -13,6 +13,8 @@ const (
 	latencyMultiple = 3
 	// maxDoublings keeps the shift in timeout from overflowing.
 	maxDoublings = 16
+	// maxRetransmitIntervals bounds the backoff of retransmissions, which keeps them from saturating slow peers.
+	maxRetransmitIntervals = 4
 )
 
 // viewTimer computes the view timeout and tracks the times of the current view.
@@ -27,6 +29,8 @@ type viewTimer struct {
 	startedAt    time.Duration
 	proposalSeen bool
 	retransmitAt time.Duration
+	// retransmitCount counts the retransmissions in this view while a block was due.
+	retransmitCount int
 
 	// recentExpiries counts the expiries since a payload was last finalized. The
 	// first faultLimit leaders get the same timeout, because all may be faulty.
@@ -50,7 +54,7 @@ func (t *viewTimer) timeout() time.Duration {
 
 func (t *viewTimer) enterView(view uint64, now time.Duration) {
 	t.view, t.enteredAt = view, now
-	t.running, t.proposalSeen = false, false
+	t.running, t.proposalSeen, t.retransmitCount = false, false, 0
 	t.retransmitAt = now + t.timing.RetransmitInterval
 }
 
@@ -59,6 +63,13 @@ func (t *viewTimer) setRunning(running bool, now time.Duration) {
 		t.startedAt = now
 	}
 	t.running = running
+}
+
+func (t *viewTimer) recordRetransmission(now time.Duration) {
+	t.retransmitAt = now + time.Duration(min(1+t.retransmitCount, maxRetransmitIntervals))*t.timing.RetransmitInterval
+	if t.running {
+		t.retransmitCount++
+	}
 }
 
 func (t *viewTimer) recordExpiry() {

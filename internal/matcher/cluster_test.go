@@ -34,16 +34,20 @@ type testCluster struct {
 	settledBatch uint64
 	// placedOrderIDs holds the client order IDs in the slices that were received.
 	placedOrderIDs map[uint64]bool
+	// outcomes holds the status of each envelope in those slices, by nonce.
+	outcomes map[uint64]protocol.OutcomeStatus
 }
 
 // newTestCluster returns a cluster that has settled its first batch.
-func newTestCluster(t testing.TB) *testCluster {
-	genesis := protocoltest.NewGenesis()
+func newTestCluster(t testing.TB) *testCluster { return startCluster(t, protocoltest.NewGenesis()) }
+
+func startCluster(t testing.TB, genesis *protocol.Genesis) *testCluster {
 	genesis.Parameters.SnapshotIntervalBatches, genesis.Parameters.MaxUnsettledBatches = testSnapshotInterval, 5
 	c := &testCluster{
 		Cluster: nodetest.NewCluster(t), t: t, genesis: genesis, network: protocoltest.NewNetwork(genesis),
-		matchers: make([]*Matcher, protocoltest.MatcherCount), disks: make([]*memoryfs.Disk, protocoltest.MatcherCount),
+		matchers: make([]*Matcher, len(genesis.Matchers)), disks: make([]*memoryfs.Disk, len(genesis.Matchers)),
 		results: map[uint64]protocol.ResultHeader{}, certificates: map[uint64]*ledgerrpc.Bundle{}, placedOrderIDs: map[uint64]bool{},
+		outcomes: map[uint64]protocol.OutcomeStatus{},
 	}
 	for index := range c.matchers {
 		c.startMatcher(index, memoryfs.New())

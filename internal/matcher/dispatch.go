@@ -82,6 +82,7 @@ func (m *Matcher) HandleConnection(peer node.ID, connected bool) {
 		m.peers.SetConnected(peer.Index, connected)
 		if m.orderer.SetConnected(peer.Index, connected); connected {
 			m.escrow.HandleConnected(peer.Index)
+			m.reporter.HandleConnected()
 		}
 	case peer.Role == node.RoleGateway && connected:
 		m.notifier.resendNotices(peer.Index, m.orderer.Finalized().ClosedBatch+1)

@@ -13,6 +13,7 @@ import (
 
 	"kiwara.example/kiwara/internal/matcher/certify"
 	"kiwara.example/kiwara/internal/matcher/peers"
+	"kiwara.example/kiwara/internal/matcher/sequencer"
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/node/nodetest"
 	"kiwara.example/kiwara/internal/platform/storage/memoryfs"
@@ -203,4 +204,24 @@ func TestMatchersWriteASnapshotAtDifferentTimes(t *testing.T) {
 			require.Equal(t, otherIndex == index, other.snapshots.IsWriting())
 		}
 	}
+}
+
+// Each matcher handles its peers' messages in order, at a rate that suffices only without retries.
+func TestRetriesAfterAStallDoNotSaturateSlowMatchers(t *testing.T) {
+	t.Parallel()
+	const handlingTime = 3 * time.Millisecond
+	c := newTestCluster(t)
+	idleAt, stallEnd := make([]time.Duration, len(c.matchers)), c.Now()+3*time.Second
+	c.Intercept = func(packet *nodetest.Packet) bool {
+		if receiver := packet.To.Index; packet.From.Role == node.RoleMatcher && packet.To.Role == node.RoleMatcher {
+			if report, err := sequencer.DecodeReport(c.network, packet.Payload); c.Now() < stallEnd && packet.Kind == peers.KindReport && err == nil && report.Phase == sequencer.PhaseClose {
+				return false
+			}
+			idleAt[receiver] = max(idleAt[receiver], c.Now()) + handlingTime
+			packet.Delay = idleAt[receiver] - c.Now()
+		}
+		return true
+	}
+	c.RunFor(stallEnd - c.Now())
+	require.Less(t, c.settleBatches(15), 5*time.Second)
 }

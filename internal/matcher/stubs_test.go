@@ -4,6 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"kiwara.example/kiwara/internal/crypto/escrow"
+
 	"github.com/stretchr/testify/require"
 
 	"kiwara.example/kiwara/internal/crypto/signature"
@@ -53,6 +55,9 @@ func (l *stubLedger) HandleMessage(from node.ID, message node.Message) {
 	require.NoError(c.t, err)
 	for _, slice := range bundle.Slices {
 		require.NoError(c.t, protocol.VisitRecords(slice.Data, func(_ *protocol.Section, record *protocol.Record) {
+			if record.Kind == protocol.RecordOutcome {
+				c.outcomes[record.Outcome.Nonce] = record.Outcome.Status
+			}
 			if record.Kind == protocol.RecordOrderOpened {
 				c.placedOrderIDs[record.Order.ClientOrderID] = true
 			}
@@ -92,7 +97,9 @@ type stubGateway struct {
 	// copyCount is the number of copies of the envelope in each commit chunk.
 	copyCount int
 	// cuts holds the header of each batch's first notice.
-	cuts map[uint64]protocol.CutHeader
+	cuts      map[uint64]protocol.CutHeader
+	collector *escrow.Collector
+	subkeys   *escrow.Subkeys
 }
 
 func newStubGateway(core stubCore, index int) *stubGateway {
@@ -103,7 +110,10 @@ func newStubGateway(core stubCore, index int) *stubGateway {
 }
 
 // placeOrder commits to a resting order whose client order ID is its nonce.
-func (g *stubGateway) placeOrder() *testOrder {
+func (g *stubGateway) placeOrder() *testOrder { return g.commitEnvelope(g.sealOrder()) }
+
+// sealOrder returns the next order, which is escrowed if the gateway has subkeys.
+func (g *stubGateway) sealOrder() (protocol.Envelope, protocol.Reveal) {
 	trader := 1 + int(g.header.Gateway)
 	nonce := uint64(1000*trader + len(g.orders))
 	body := protocol.AppendBody(nil, protocol.Operation{Kind: protocol.OperationPlaceOrder, Order: protocol.Order{
@@ -114,8 +124,25 @@ func (g *stubGateway) placeOrder() *testOrder {
 	envelope := protocol.Envelope{
 		Trader: reveal.Trader, Nonce: nonce, ExpiryBatch: g.cluster.settledBatch + 40, Commitment: reveal.Commitment(g.cluster.network),
 	}
-	envelope.Sign(g.cluster.network, protocoltest.DeriveKey("trader", trader))
-	return g.commitEnvelope(envelope, reveal)
+	if g.subkeys != nil {
+		g.subkeys.Seal(&envelope, reveal.Salt, reveal.Body)
+	}
+	return g.signEnvelope(envelope), reveal
+}
+
+func (g *stubGateway) signEnvelope(envelope protocol.Envelope) protocol.Envelope {
+	envelope.Sign(g.cluster.network, protocoltest.DeriveKey("trader", int(envelope.Trader)))
+	return envelope
+}
+
+// fetchSubkeys waits for epoch, and obtains the trader's subkeys from the matchers.
+func (g *stubGateway) fetchSubkeys(epoch uint32) {
+	c, trader := g.cluster, 1+int(g.header.Gateway)
+	c.waitUntil("the epoch", func() bool { return g.cuts[uint64(len(g.cuts))].Epoch == epoch })
+	g.collector = escrow.NewCollector(c.network, epoch, protocol.TraderID(trader), protocoltest.DeriveKey("trader", trader), [32]byte{1})
+	g.sendToMatchers(node.Message{Kind: node.KindSubkeyRequests, Payload: g.collector.Request.Append(nil)})
+	c.waitUntil("subkeys", func() bool { return g.collector.GetSubkeys() != nil })
+	g.subkeys = g.collector.GetSubkeys()
 }
 
 func (g *stubGateway) commitEnvelope(envelope protocol.Envelope, reveal protocol.Reveal) *testOrder {
@@ -134,6 +161,14 @@ func (g *stubGateway) revealOrder(order *testOrder) {
 
 func (g *stubGateway) HandleMessage(_ node.ID, message node.Message) {
 	t := g.cluster.t
+	if message.Kind == node.KindSubkeyResponses {
+		responses, err := escrow.DecodeSubkeyResponses(message.Payload)
+		require.NoError(t, err)
+		require.NoError(t, g.collector.Add(g.cluster.network, g.cluster.settledBatch, &responses[0]))
+	}
+	if message.Kind != node.KindCutNotice {
+		return
+	}
 	notice, err := protocol.DecodeCutNotice(message.Payload)
 	require.NoError(t, err)
 	header := notice.Certificate.Header
@@ -145,7 +180,7 @@ func (g *stubGateway) HandleMessage(_ node.ID, message node.Message) {
 	g.cuts[header.Batch] = header
 	end := int(notice.Cut.Head.NextSequence)
 	for i, order := range g.orders[end-int(notice.Cut.ChunkCount) : end] {
-		if order.verdict = notice.Verdicts[i*g.copyCount]; !order.isWithheld {
+		if order.verdict = notice.Verdicts[i*g.copyCount]; !order.isWithheld && header.Epoch == 0 {
 			g.revealOrder(order)
 		}
 	}

@@ -53,6 +53,8 @@ type signingRound struct {
 	certificate *Attestation
 	signedAt    time.Duration
 	onCertified func(certificate *Attestation)
+	retryAt     time.Duration
+	retryCount  int
 }
 
 // ensureRound returns the round of batch, or nil if batch is outside the window.
@@ -80,6 +82,7 @@ func (c *Certifier) SignHeader(header []byte, onCertified func(certificate *Atte
 		return
 	}
 	round.own, round.signedAt, round.onCertified = signed, c.environment.Now(), onCertified
+	round.retryAt, round.retryCount = round.signedAt+peers.ComputeRetryDelay(c.network, 0), 0
 	if c.guard.MaySign(signed.Batch()) {
 		c.sendSignature(round)
 	} else {
@@ -199,11 +202,13 @@ func (c *Certifier) completeRound(round *signingRound, certificate *Attestation)
 	onCertified(certificate)
 }
 
-// RetransmitSignatures repeats the signatures that have waited for a retry interval.
+// RetransmitSignatures repeats the signatures whose certificate is overdue.
 func (c *Certifier) RetransmitSignatures() {
 	for _, batch := range slices.Sorted(maps.Keys(c.rounds)) {
 		round := c.rounds[batch]
-		if c.isAwaitingQuorum(round) && c.guard.MaySign(batch) && c.environment.Now()-round.signedAt >= c.network.Parameters.ViewTimeout() {
+		if c.isAwaitingQuorum(round) && c.guard.MaySign(batch) && c.environment.Now() >= round.retryAt {
+			round.retryCount++
+			round.retryAt = c.environment.Now() + peers.ComputeRetryDelay(c.network, round.retryCount)
 			c.peers.Broadcast(peers.KindAttestationRetry, round.own.Append(nil))
 		}
 	}

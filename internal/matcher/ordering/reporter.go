@@ -50,6 +50,7 @@ type pendingReport struct {
 	// dueAt is when the marker became or becomes due, and sendAt is the time of
 	// the next transmission.
 	dueAt, sendAt time.Duration
+	sendCount     int
 }
 
 // Progress is what the schedule of reports depends on.
@@ -94,9 +95,18 @@ func (r *Reporter) HandleReport(from int, payload []byte) error {
 func (r *Reporter) ScheduleReport(id sequencer.MarkerID, dueAt time.Duration) {
 	index := slices.IndexFunc(r.pending, func(report pendingReport) bool { return report.id == id })
 	if index < 0 {
-		r.pending = append(r.pending, pendingReport{id, dueAt, dueAt})
+		r.pending = append(r.pending, pendingReport{id: id, dueAt: dueAt, sendAt: dueAt})
 	} else if dueAt < r.pending[index].dueAt {
-		r.pending[index] = pendingReport{id, dueAt, dueAt}
+		r.pending[index] = pendingReport{id: id, dueAt: dueAt, sendAt: dueAt}
+	}
+}
+
+// HandleConnected repeats the reports soon, because a peer has missed them.
+func (r *Reporter) HandleConnected() {
+	for i := range r.pending {
+		if report := &r.pending[i]; report.sendCount > 0 {
+			report.sendAt = min(report.sendAt, r.environment.Now()+r.network.Parameters.ViewTimeout()/4)
+		}
 	}
 }
 
@@ -113,7 +123,8 @@ func (r *Reporter) SendDueReports(progress Progress) (hasSigned bool) {
 		}
 		if r.environment.Now() >= report.sendAt {
 			r.sendReport(report.id)
-			report.sendAt, hasSigned = r.environment.Now()+r.network.Parameters.ViewTimeout(), true
+			report.sendAt, hasSigned = r.environment.Now()+peers.ComputeRetryDelay(r.network, report.sendCount), true
+			report.sendCount++
 		}
 		r.timer.Schedule(r.environment, report.sendAt)
 	}
@@ -159,7 +170,7 @@ func (r *Reporter) scheduleCuts() {
 	if proposedCut := r.progress.ProposedCut; proposedCut > r.lastCut {
 		// These reports are needed only if the proposals fail.
 		for batch := max(r.lastCut, r.progress.Finalized.CutBatch) + 1; batch <= proposedCut; batch++ {
-			r.pending = append(r.pending, pendingReport{sequencer.CutOf(batch), now, now + r.network.Parameters.ViewTimeout()})
+			r.pending = append(r.pending, pendingReport{id: sequencer.CutOf(batch), dueAt: now, sendAt: now + r.network.Parameters.ViewTimeout()})
 		}
 		r.lastCut, r.nextCutAt, r.isInPhase = proposedCut, now+r.getIntervalAfter(proposedCut), true
 	}
