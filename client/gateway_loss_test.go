@@ -7,6 +7,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"kiwara.example/kiwara/client"
+	"kiwara.example/kiwara/internal/lab/fault/traderfault"
+	"kiwara.example/kiwara/internal/lab/history"
 	"kiwara.example/kiwara/internal/node"
 )
 
@@ -15,15 +17,15 @@ import (
 func testGatewayLoss(t *testing.T, c *testCluster) {
 	const honestTrader, withholdingTrader client.TraderID = 1, 2
 	var chargedTraders []client.TraderID
-	sdk := c.dialConfig(t, client.Config{
+	sdk := c.dialWithFaults(t, client.Config{
 		Traders: deriveTraders(honestTrader, withholdingTrader), Gateways: []int{0, 1}, BundleInterval: -1,
-		Hooks: client.Hooks{Intercept: func(envelope *client.Envelope) client.Fault {
-			// The delay leaves an acknowledged envelope unrevealed at the time of the kill.
-			return client.Fault{WithholdReveal: envelope.Trader == withholdingTrader, RevealDelay: 20 * time.Millisecond}
-		}},
 		OnSettlement: func(settlement *client.Settlement) {
 			chargedTraders = append(chargedTraders, listChargedTraders(settlement)...)
 		},
+	}, map[client.TraderID]traderfault.Fault{
+		// The delay leaves an acknowledged envelope unrevealed at the time of the kill.
+		honestTrader:      {Behavior: history.BehaviorLateReveal, RevealDelay: 20 * time.Millisecond},
+		withholdingTrader: {Behavior: history.BehaviorWithheld},
 	})
 	var submissions []*client.Submission
 	submitOrder := func() *client.Submission {

@@ -9,10 +9,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"kiwara.example/kiwara/client"
+	"kiwara.example/kiwara/internal/lab/fault/traderfault"
 	"kiwara.example/kiwara/internal/localnet/cluster"
 	"kiwara.example/kiwara/internal/localnet/cluster/clustertest"
 	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/protocol/protocoltest"
+	"kiwara.example/kiwara/internal/trader/clientconn"
 	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
 )
 
@@ -81,6 +83,13 @@ func (c *testCluster) dialConfig(t *testing.T, config client.Config) *client.Cli
 	require.NoError(t, err)
 	t.Cleanup(connected.Close)
 	return connected
+}
+
+// dialWithFaults returns a client whose connections apply the fault of each trader.
+func (c *testCluster) dialWithFaults(t *testing.T, config client.Config, faults map[client.TraderID]traderfault.Fault) *client.Client {
+	t.Helper()
+	injector := &traderfault.Injector{Clock: traderfault.RealClock{}, ChooseFault: func(key traderfault.EnvelopeKey) traderfault.Fault { return faults[key.Trader] }}
+	return (&testCluster{c.Cluster, clientconn.WithInterceptor(c.ctx, injector.Intercept)}).dialConfig(t, config)
 }
 
 func (c *testCluster) dialTraders(t *testing.T, ids ...client.TraderID) *client.Client {

@@ -9,6 +9,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"kiwara.example/kiwara/client"
+	"kiwara.example/kiwara/internal/lab/fault/traderfault"
+	"kiwara.example/kiwara/internal/lab/history"
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/protocol/protocoltest"
 )
@@ -70,14 +72,14 @@ func testRecovery(t *testing.T, c *testCluster) {
 // testBodySecrecy searches every node's disk and log for two bodies.
 func testBodySecrecy(t *testing.T, c *testCluster) {
 	bodies := map[client.TraderID][]byte{}
-	sdk := c.dialConfig(t, client.Config{Traders: deriveTraders(1, 2), Hooks: client.Hooks{Intercept: func(envelope *client.Envelope) client.Fault {
-		bodies[envelope.Trader] = envelope.Body
-		return client.Fault{WithholdReveal: envelope.Trader == 1}
-	}}})
+	config := client.Config{Traders: deriveTraders(1, 2), OnEnvelope: func(envelope *client.Envelope) { bodies[envelope.Trader] = envelope.Body }}
+	sdk := c.dialWithFaults(t, config, map[client.TraderID]traderfault.Fault{1: {Behavior: history.BehaviorWithheld}})
 	_, err := sdk.PlaceOrder(c.ctx, 2, newOrder(2, 0, client.Buy, 1, 1))
 	require.NoError(t, err)
 	_, err = sdk.PlaceOrder(c.ctx, 1, newOrder(1, 0, client.Buy, 1, 1))
 	require.Equal(t, client.StatusUnrevealed, requireErrorType[*client.EnvelopeError](t, err).Status)
+	sdk.Close()
+	require.Len(t, bodies, 2)
 	for _, id := range c.NodeIDs() {
 		require.NoError(t, c.Kill(id))
 	}

@@ -7,7 +7,6 @@ import (
 
 	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/trader/clientconn"
-	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
 )
 
 // Submission follows the operations of one Submit call. It is safe for concurrent use.
@@ -100,14 +99,6 @@ func (c *Client) Submit(trader TraderID, operations ...Operation) (*Submission, 
 // Envelope.Tags once for each operation.
 func (c *Client) Enqueue(trader TraderID, tag int64, operations ...Operation) error {
 	return c.connection.Enqueue(trader, tag, operations...)
-}
-
-// Forward sends a duplicate of an envelope that another client of the same trader sealed.
-func (c *Client) Forward(envelope SealedEnvelope) { c.connection.Forward(envelope) }
-
-// AcceptAcknowledgments takes a message from Hooks.OnAcknowledgments of a forwarding client.
-func (c *Client) AcceptAcknowledgments(message *kiwarav1.Acknowledgments) error {
-	return c.connection.AcceptAcknowledgments(message)
 }
 
 // WaitAcknowledged returns the verified acknowledgment, upon which the client sends the reveal.

@@ -11,10 +11,6 @@ type (
 	Config = clientcore.Config
 	// Trader is a trader's ID with one of its registered keys.
 	Trader = clientcore.Trader
-	// Hooks let a load generator or a test act as a misbehaving trader.
-	Hooks = clientcore.Hooks
-	// Fault is a deliberate deviation from the protocol, chosen by Hooks.Intercept.
-	Fault = clientcore.Fault
 
 	// Network holds a network's ID, parameters and node keys: everything that a client trusts.
 	Network = protocol.Network
@@ -53,8 +49,6 @@ type (
 
 	// Envelope is one trader's bundle of operations, with its timestamps and final status.
 	Envelope = clientcore.Envelope
-	// SealedEnvelope is the signed public part of an Envelope.
-	SealedEnvelope = protocol.Envelope
 	// Status is what became of an envelope.
 	Status = clientcore.Status
 	// Verdict is the matchers' decision on the admission of an envelope.

@@ -12,12 +12,12 @@ import (
 )
 
 // ConvertEnvelope returns the record of an envelope with a final status, in a
-// run that began at start. The caller sets IntendedAt and BehaviorDuplicated.
+// run that began at start. The caller sets IntendedAt and Behavior.
 func ConvertEnvelope(connection uint32, source *clientcore.Envelope, start time.Time) Envelope {
 	envelope := Envelope{
 		Connection: connection, Trader: source.Trader, Key: source.Key, ID: source.ID, Nonce: source.Nonce,
 		ExpiryBatch: source.ExpiryBatch, SizeClass: source.SizeClass, CancelOnly: source.CancelOnly,
-		Behavior: convertFault(source.Fault), Body: source.Body, Verdict: source.Verdict,
+		Body: source.Body, Verdict: source.Verdict,
 		SealedAt: convertTime(source.SealedAt, start), AcknowledgedAt: convertTime(source.AcknowledgedAt, start),
 		RevealedAt: convertTime(source.RevealedAt, start), FinishedAt: convertTime(source.DoneAt, start),
 	}
@@ -84,20 +84,6 @@ func convertLevels(source []*kiwarav1.Level) (levels []protocol.Level) {
 func FormatRefusalCode(err error) string {
 	refusal, _ := errors.AsType[*kiwarav1.Error](err)
 	return strings.ToLower(strings.TrimPrefix(refusal.GetCode().String(), "ERROR_CODE_"))
-}
-
-func convertFault(fault clientcore.Fault) Behavior {
-	switch {
-	case fault.CorruptSignature:
-		return BehaviorBadSignature
-	case fault.WithholdReveal:
-		return BehaviorWithheld
-	case fault.CorruptReveal:
-		return BehaviorBadReveal
-	case fault.RevealDelay > 0:
-		return BehaviorLateReveal
-	}
-	return BehaviorHonest
 }
 
 func convertTime(at, start time.Time) time.Duration {

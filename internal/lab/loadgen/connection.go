@@ -6,10 +6,12 @@ import (
 	"sync/atomic"
 	"time"
 
-	"kiwara.example/kiwara/client"
+	"kiwara.example/kiwara/internal/lab/fault/traderfault"
 	"kiwara.example/kiwara/internal/lab/history"
 	"kiwara.example/kiwara/internal/lab/workload"
 	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/trader/clientconn"
+	"kiwara.example/kiwara/internal/trader/clientcore"
 )
 
 type trader struct {
@@ -17,15 +19,18 @@ type trader struct {
 	model      *workload.Trader
 	connection *connection
 	// forwarder sends the trader's duplicates through a second gateway.
-	forwarder *client.Client
+	forwarder *traderfault.Forwarder
 }
 
 // connection is one SDK client and its traders.
 type connection struct {
 	generator   *Generator
 	index       uint32
-	credentials []client.Trader
-	client      *client.Client
+	credentials []clientcore.Trader
+	client      *clientconn.Client
+	injector    traderfault.Injector
+	// deliver passes a frame to the socket that is sending. The lock of client guards it.
+	deliver *func(frame []byte)
 	// seenBatch is the last batch of which everything is recorded.
 	seenBatch atomic.Uint64
 	// mutex guards the traders' models, which a sender and the callbacks share.
@@ -39,7 +44,7 @@ type connection struct {
 func (g *Generator) addConnection(index int, ids ...protocol.TraderID) {
 	added := &connection{generator: g, index: uint32(index)}
 	for _, id := range ids {
-		added.credentials = append(added.credentials, client.Trader{ID: id, Key: workload.DeriveTraderKey(id)})
+		added.credentials = append(added.credentials, clientcore.Trader{ID: id, Key: workload.DeriveTraderKey(id)})
 		g.traders[id] = trader{model: g.population.NewTrader(id), connection: added}
 	}
 	g.connections = append(g.connections, added)
@@ -57,20 +62,15 @@ func (c *connection) listGateways() []int {
 }
 
 func (c *connection) dial(ctx context.Context) (err error) {
-	c.client, err = c.generator.dialClient(ctx, client.Config{
-		Traders: c.credentials, Gateways: c.listGateways(),
+	ctx, cancel := context.WithTimeout(clientconn.WithInterceptor(ctx, c.injectFaults), dialTimeout)
+	defer cancel()
+	c.injector = traderfault.Injector{Clock: traderfault.RealClock{}, ChooseFault: c.generator.chooseFault, OnSubmit: c.forwardIfDuplicated}
+	c.client, err = clientconn.Dial(ctx, clientcore.Config{
+		Network: c.generator.options.Network, Traders: c.credentials, Gateways: c.listGateways(),
 		OnEnvelope: c.handleEnvelope, OnSettlement: c.handleSettlement,
 		MaxOperationsPerEnvelope: c.generator.options.Workload.MaxOperationsPerEnvelope,
-		Hooks:                    client.Hooks{Intercept: c.generator.interceptEnvelope},
 	})
 	return err
-}
-
-func (g *Generator) dialClient(ctx context.Context, config client.Config) (*client.Client, error) {
-	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
-	defer cancel()
-	config.Network = g.options.Network
-	return client.Dial(ctx, config)
 }
 
 func (c *connection) sendOperation(arrival workload.Arrival) {
@@ -98,7 +98,7 @@ func (c *connection) handleLocalRefusal(arrival workload.Arrival, operation prot
 	g.pendingCount.Add(-1)
 }
 
-func (c *connection) handleEnvelope(envelope *client.Envelope) {
+func (c *connection) handleEnvelope(envelope *clientcore.Envelope) {
 	g := c.generator
 	c.applyResults(envelope)
 	c.intendedTimes = c.intendedTimes[:0]
@@ -106,7 +106,8 @@ func (c *connection) handleEnvelope(envelope *client.Envelope) {
 		c.intendedTimes = append(c.intendedTimes, time.Duration(tag))
 	}
 	record := history.ConvertEnvelope(c.index, envelope, g.getClock().Start)
-	record.IntendedAt, record.Behavior = c.intendedTimes, g.chooseBehavior(envelope)
+	record.IntendedAt = c.intendedTimes
+	c.injector.CorrectRecord(&record, envelope.IsEscrowed(), g.getClock().Start)
 	if record.Behavior == history.BehaviorDuplicated {
 		g.sealers.Delete(envelope.ID)
 	}
@@ -114,13 +115,13 @@ func (c *connection) handleEnvelope(envelope *client.Envelope) {
 	g.pendingCount.Add(-int64(len(envelope.Tags)))
 }
 
-func (c *connection) applyResults(envelope *client.Envelope) {
+func (c *connection) applyResults(envelope *clientcore.Envelope) {
 	c.operations = envelope.AppendOperations(c.operations[:0])
 	model := c.generator.traders[envelope.Trader].model
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for i := range c.operations {
-		if envelope.Status == client.StatusApplied {
+		if envelope.Status == clientcore.StatusApplied {
 			model.HandleResult(&c.operations[i], envelope.Results[i])
 		} else {
 			model.HandleFailure(&c.operations[i])
@@ -128,7 +129,7 @@ func (c *connection) applyResults(envelope *client.Envelope) {
 	}
 }
 
-func (c *connection) handleSettlement(settlement *client.Settlement) {
+func (c *connection) handleSettlement(settlement *clientcore.Settlement) {
 	record := history.ConvertSettlement(c.index, settlement, c.generator.getClock().Elapsed())
 	c.generator.recorder.addRecord(record.Append)
 	c.seenBatch.Store(settlement.Batch)
@@ -137,7 +138,7 @@ func (c *connection) handleSettlement(settlement *client.Settlement) {
 	defer c.mutex.Unlock()
 	for _, records := range settlement.Traders {
 		for record := range records.All() {
-			if record.Kind == client.RecordFill {
+			if record.Kind == protocol.RecordFill {
 				c.generator.traders[records.Trader].model.HandleFill(&record.Fill)
 			}
 		}

@@ -1,4 +1,4 @@
-// Package loadgen sends a workload through the public SDK and records what its
+// Package loadgen sends a workload through the SDK and records what its
 // clients sent and saw.
 //
 // The load is open-loop: each operation has an intended send time that no
@@ -17,11 +17,12 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"kiwara.example/kiwara/client"
+	"kiwara.example/kiwara/internal/lab/fault/traderfault"
 	"kiwara.example/kiwara/internal/lab/history"
 	"kiwara.example/kiwara/internal/lab/workload"
 	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/trader/clientconn"
+	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
 )
 
 const (
@@ -30,6 +31,7 @@ const (
 	sharedSenderCount  = 2
 	minSenderSleep     = time.Millisecond
 	maxConcurrentDials = 32
+	setupPollInterval  = 10 * time.Millisecond
 	dialTimeout        = time.Minute
 )
 
@@ -48,7 +50,7 @@ type Generator struct {
 	options     Options
 	population  *workload.Population
 	connections []*connection
-	forwarders  []*client.Client
+	forwarders  []*traderfault.Forwarder
 	schedules   []*workload.Schedule
 	// traders is indexed by ID. Other generators' traders are zero.
 	traders  []trader
@@ -91,11 +93,28 @@ func Connect(ctx context.Context, options Options) (*Generator, error) {
 	if err == nil && options.Workload.DuplicateShare > 0 {
 		err = g.dialForwarders(ctx)
 	}
+	if err == nil {
+		err = g.waitForSetup(ctx)
+	}
 	if err != nil {
 		g.Close()
 		return nil, fmt.Errorf("connect the simulated traders: %w", err)
 	}
 	return g, nil
+}
+
+// waitForSetup waits until every client has its standby connection and its subkeys, as a trader's does soon after it starts.
+func (g *Generator) waitForSetup(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+	defer cancel()
+	for _, connection := range g.connections {
+		for !connection.client.IsSetupComplete() {
+			if time.Sleep(setupPollInterval); ctx.Err() != nil {
+				return fmt.Errorf("connection %d lacks its standby or its subkeys: %w", connection.index, ctx.Err())
+			}
+		}
+	}
+	return nil
 }
 
 func (g *Generator) assignTraders() {
@@ -162,19 +181,21 @@ func (g *Generator) sendOperations(clock Clock, schedule *workload.Schedule) {
 // instruments 0, 3, 15, 63 and so on.
 func (g *Generator) watchBatches(clock Clock) {
 	operator := g.traders[g.population.Operator()].connection
-	query := client.MarketQuery{EveryBatch: true}
+	request := &kiwarav1.Subscribe{EveryBatch: true}
+	// watched is empty for the first message, which only names the batch after which the stream starts.
+	var instruments, watched []protocol.InstrumentID
 	for rank := 1; rank <= g.options.Workload.Instruments; rank *= 4 {
-		query.Instruments = append(query.Instruments, protocol.InstrumentID(rank-1))
+		instruments, request.Instruments = append(instruments, protocol.InstrumentID(rank-1)), append(request.Instruments, uint32(rank-1))
 	}
-	// The first message only names the batch after which the stream starts.
-	var watched []protocol.InstrumentID
-	for batch, err := range operator.client.WatchMarkets(g.lifetime, query) {
-		if err != nil {
-			return
-		}
+	cancel, err := operator.client.Subscribe(request, func(batch *kiwarav1.SettledBatch) bool {
 		record := history.ConvertMarkets(operator.index+1, watched, batch, clock.Elapsed())
 		g.recorder.addRecord(record.Append)
-		watched = query.Instruments
+		watched = instruments
+		return true
+	}, func(error) {})
+	if err == nil {
+		<-g.lifetime.Done()
+		cancel()
 	}
 }
 

@@ -5,7 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"kiwara.example/kiwara/client"
+	"kiwara.example/kiwara/internal/lab/fault/traderfault"
 	"kiwara.example/kiwara/internal/lab/history"
 	"kiwara.example/kiwara/internal/lab/workload"
 	"kiwara.example/kiwara/internal/protocol"
@@ -49,8 +49,8 @@ func TestBehaviorsFollowTheShares(t *testing.T) {
 	load.WithheldShare, load.LateRevealShare, load.DuplicateShare, load.InvalidShare = 0.05, 0.1, 0.2, 0.09
 	generator := newGenerator(Options{Workload: load, Count: 1})
 	shares := map[history.Behavior]float64{}
-	for tag := range int64(envelopeCount) {
-		shares[generator.chooseBehavior(&client.Envelope{Tags: []int64{tag}})] += 1.0 / envelopeCount
+	for nonce := range uint64(envelopeCount) {
+		shares[generator.chooseBehavior(traderfault.EnvelopeKey{Nonce: nonce << 10})] += 1.0 / envelopeCount
 	}
 	require.InDeltaMapValues(t, map[history.Behavior]float64{
 		history.BehaviorHonest: 0.59, history.BehaviorWithheld: 0.05, history.BehaviorLateReveal: 0.1,

@@ -5,19 +5,20 @@ import (
 	"math/rand/v2"
 	"slices"
 
-	"kiwara.example/kiwara/client"
+	"kiwara.example/kiwara/internal/lab/fault/traderfault"
 	"kiwara.example/kiwara/internal/lab/history"
 	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/trader/clientcore"
 	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
 )
 
-// chooseBehavior is a function of the seed, the trader and the intended time of
-// the envelope's first operation. The last third of invalid_share, orders
+// chooseBehavior is a function of the seed, the trader and the nonce.
+// The last third of invalid_share, orders
 // without funds, is chosen by workload.Trader.
-func (g *Generator) chooseBehavior(envelope *client.Envelope) history.Behavior {
+func (g *Generator) chooseBehavior(key traderfault.EnvelopeKey) history.Behavior {
 	load := g.options.Workload
 	var source rand.PCG
-	source.Seed(load.Seed<<32^uint64(envelope.Trader), uint64(envelope.Tags[0]))
+	source.Seed(load.Seed<<32^uint64(key.Trader), key.Nonce)
 	draw := float64(source.Uint64()>>11) / (1 << 53)
 	for behavior, share := range [...]float64{
 		history.BehaviorDuplicated:   load.DuplicateShare,
@@ -33,51 +34,54 @@ func (g *Generator) chooseBehavior(envelope *client.Envelope) history.Behavior {
 	return history.BehaviorHonest
 }
 
-func (g *Generator) interceptEnvelope(envelope *client.Envelope) (fault client.Fault) {
-	switch g.chooseBehavior(envelope) {
-	case history.BehaviorDuplicated:
-		sender := &g.traders[envelope.Trader]
-		g.sealers.Store(envelope.ID, sender.connection)
-		sender.forwarder.Forward(envelope.Envelope)
-	case history.BehaviorWithheld:
-		fault.WithholdReveal = true
-	case history.BehaviorLateReveal:
-		fault.RevealDelay = g.options.Workload.LateRevealDelay()
-	case history.BehaviorBadSignature:
-		fault.CorruptSignature = true
-	case history.BehaviorBadReveal:
-		fault.CorruptReveal = true
-	}
-	return fault
+func (g *Generator) chooseFault(key traderfault.EnvelopeKey) traderfault.Fault {
+	return traderfault.Fault{Behavior: g.chooseBehavior(key), RevealDelay: g.options.Workload.LateRevealDelay()}
 }
 
-// relayAcknowledgments passes a forwarder's verdicts to the connections that can reveal the envelopes.
-func (g *Generator) relayAcknowledgments(message *kiwarav1.Acknowledgments) {
-	sealers := map[*connection]struct{}{}
-	for id := range slices.Chunk(message.EnvelopeIds, len(protocol.Hash{})) {
+// injectFaults is the clientconn.Interceptor of a trading connection.
+func (c *connection) injectFaults(_ int, send, deliver func([]byte)) (onSend, onReceive func([]byte)) {
+	return func(frame []byte) {
+		c.deliver = &deliver
+		c.injector.SendFrame(frame, send)
+	}, deliver
+}
+
+func (c *connection) forwardIfDuplicated(envelope *protocol.Envelope, fault traderfault.Fault) {
+	if g := c.generator; fault.Behavior == history.BehaviorDuplicated {
+		g.sealers.Store(envelope.ID(g.options.Network), c.deliver)
+		g.traders[envelope.Trader].forwarder.Forward(envelope)
+	}
+}
+
+// relayAcknowledgments passes a forwarder's verdicts to the connections that can reveal the envelopes. A copy
+// can join an earlier batch than its original, whose own acknowledgment then arrives after the reveal window.
+func (g *Generator) relayAcknowledgments(message *kiwarav1.ServerMessage) {
+	sealers := map[*func([]byte)]struct{}{}
+	for id := range slices.Chunk(message.GetAcknowledgments().EnvelopeIds, len(protocol.Hash{})) {
 		if sealer, found := g.sealers.Load(protocol.Hash(id)); found {
-			sealers[sealer.(*connection)] = struct{}{}
+			sealers[sealer.(*func([]byte))] = struct{}{}
 		}
 	}
-	for sealer := range sealers {
-		_ = sealer.client.AcceptAcknowledgments(message) // The forwarder has verified message.
+	frame, _ := (&kiwarav1.ServerFrame{Messages: []*kiwarav1.ServerMessage{message}}).MarshalVT() // The encoder has no failing case.
+	for deliver := range sealers {
+		(*deliver)(frame)
 	}
 }
 
 // dialForwarders authenticates each trader at the gateway after its first choice.
 func (g *Generator) dialForwarders(ctx context.Context) error {
 	gatewayCount := len(g.options.Network.Gateways)
-	credentialsByGateway := make([][]client.Trader, gatewayCount)
+	credentialsByGateway := make([][]clientcore.Trader, gatewayCount)
 	for _, connection := range g.connections {
 		gateway := (connection.listGateways()[0] + 1) % gatewayCount
 		credentialsByGateway[gateway] = append(credentialsByGateway[gateway], connection.credentials...)
 	}
 	for gateway, allCredentials := range credentialsByGateway {
 		for credentials := range slices.Chunk(allCredentials, kiwarav1.MaxCredentials) {
-			forwarder, err := g.dialClient(ctx, client.Config{
-				Traders: credentials, Gateways: []int{gateway},
-				Hooks: client.Hooks{ForwardOnly: true, OnAcknowledgments: g.relayAcknowledgments},
-			})
+			ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+			config := clientcore.Config{Network: g.options.Network, Traders: credentials, Gateways: []int{gateway}}
+			forwarder, err := traderfault.DialForwarder(ctx, config, g.relayAcknowledgments)
+			cancel()
 			if err != nil {
 				return err
 			}

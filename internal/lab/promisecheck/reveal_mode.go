@@ -10,6 +10,8 @@ import (
 	"path/filepath"
 
 	"kiwara.example/kiwara/client"
+	"kiwara.example/kiwara/internal/lab/fault/traderfault"
+	"kiwara.example/kiwara/internal/lab/history"
 )
 
 // Withholding traders send only withheldMarker, and honest ones sometimes send revealedMarker.
@@ -20,8 +22,11 @@ var (
 
 func isHonest(trader client.TraderID) bool { return trader%32 != 31 }
 
-func chooseRevealFault(envelope *client.Envelope) client.Fault {
-	return client.Fault{WithholdReveal: !isHonest(envelope.Trader)}
+func chooseRevealFault(key traderfault.EnvelopeKey) (fault traderfault.Fault) {
+	if !isHonest(key.Trader) {
+		fault.Behavior = history.BehaviorWithheld
+	}
+	return fault
 }
 
 // findLeaks returns the files below directory that contain withheldMarker. No node may be running.
@@ -51,7 +56,7 @@ func checkTraderReveals(record *Record, report *Report, withTimeLimits bool) {
 	}
 	cuts := findCutBounds(record)
 	for envelope := range record.iterateEnvelopes() {
-		isRevealed := !envelope.RevealedAt.IsZero()
+		isRevealed := !envelope.RevealedAt.IsZero() && isHonest(envelope.Trader)
 		if isRevealed && (!isAcknowledged(envelope) || envelope.RevealedAt.Before(envelope.AcknowledgedAt)) {
 			report.addViolation("P6 early reveal", "%s was revealed before its acknowledgment", describeEnvelope(envelope))
 		}

@@ -4,10 +4,15 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"kiwara.example/kiwara/client"
+	"kiwara.example/kiwara/internal/lab/fault/traderfault"
+	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/trader/clientconn"
+	"kiwara.example/kiwara/internal/trader/clientcore"
 )
 
 const (
@@ -22,23 +27,33 @@ const (
 // session is one client and its record. Each field of the record has one writer until closeClients.
 type session struct {
 	sessionRecord
-	network            *client.Network
-	traders            []client.Trader
-	sender, duplicator *client.Client
-	streamBatch        atomic.Uint64
-	readBatch          uint64
-	lastApplied        atomic.Pointer[client.Envelope]
+	network    *client.Network
+	traders    []client.Trader
+	sender     *client.Client
+	duplicator *traderfault.Forwarder
+	// sentCopies maps the nonce of each pending envelope to its protocol.Envelope.
+	sentCopies  sync.Map
+	streamBatch atomic.Uint64
+	readBatch   uint64
+	lastApplied atomic.Pointer[client.Envelope]
 	// expiryBatch is the highest expiry of the finished envelopes.
 	expiryBatch atomic.Uint64
 }
 
 func (s *session) dialClients(ctx context.Context) (err error) {
-	s.duplicator, err = client.Dial(ctx, client.Config{Network: s.network, Traders: s.traders, Hooks: client.Hooks{ForwardOnly: true}})
-	if err != nil {
+	config := clientcore.Config{Network: s.network}
+	for _, trader := range s.traders {
+		config.Traders = append(config.Traders, clientcore.Trader(trader))
+	}
+	if s.duplicator, err = traderfault.DialForwarder(ctx, config, nil); err != nil {
 		return err
 	}
-	s.sender, err = client.Dial(ctx, client.Config{
-		Network: s.network, Traders: s.traders, AfterBatch: new(uint64), Hooks: client.Hooks{Intercept: chooseRevealFault},
+	injector := &traderfault.Injector{
+		ChooseFault: chooseRevealFault,
+		OnSubmit:    func(envelope *protocol.Envelope, _ traderfault.Fault) { s.sentCopies.Store(envelope.Nonce, *envelope) },
+	}
+	s.sender, err = client.Dial(clientconn.WithInterceptor(ctx, injector.Intercept), client.Config{
+		Network: s.network, Traders: s.traders, AfterBatch: new(uint64),
 		OnEnvelope: s.recordEnvelope,
 		OnSettlement: func(settlement *client.Settlement) {
 			s.stream = append(s.stream, settlement)
@@ -49,10 +64,11 @@ func (s *session) dialClients(ctx context.Context) (err error) {
 }
 
 func (s *session) closeClients() {
-	for _, connected := range []*client.Client{s.sender, s.duplicator} {
-		if connected != nil {
-			connected.Close()
-		}
+	if s.sender != nil {
+		s.sender.Close()
+	}
+	if s.duplicator != nil {
+		s.duplicator.Close()
 	}
 }
 
@@ -63,8 +79,8 @@ func (s *session) recordEnvelope(envelope *client.Envelope) {
 	if envelope.Status == client.StatusApplied {
 		s.lastApplied.Store(envelope)
 	}
-	if isAdmitted(envelope) && len(s.envelopes)%duplicateInterval == 0 {
-		s.duplicator.Forward(envelope.Envelope)
+	if sent, _ := s.sentCopies.LoadAndDelete(envelope.Nonce); isAdmitted(envelope) && len(s.envelopes)%duplicateInterval == 0 {
+		s.duplicator.Forward(new(sent.(protocol.Envelope)))
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"kiwara.example/kiwara/internal/lab/fault/traderfault"
 	"kiwara.example/kiwara/internal/lab/history"
 	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/protocol/codec"
@@ -26,8 +27,13 @@ type client struct {
 	index      uint32
 	traders    []clientcore.Trader
 	core       *clientcore.Core
-	link       *link
-	// pending holds the sealed envelopes without a final status.
+	// links holds the open links. link is the one that carries the settlement stream, or nil.
+	links       []*link
+	link        *link
+	lastMessage *kiwarav1.ClientMessage
+	injector    traderfault.Injector
+	faults      map[traderfault.EnvelopeKey]traderfault.Fault
+	// pending holds the envelopes without a final status.
 	pending []*clientcore.Envelope
 	// settledBatch is the last batch that the settlement stream delivered.
 	settledBatch uint64
@@ -42,11 +48,11 @@ func (s *simulation) addClient() {
 	config := clientcore.Config{
 		Network: s.network, Traders: c.traders, OnEnvelope: c.recordEnvelope, OnSettlement: c.recordSettlement,
 		MaxOperationsPerEnvelope: s.maxEnvelopeOperations,
-		Hooks:                    clientcore.Hooks{Intercept: c.chooseFault, OnVerdict: s.monitor.observeVerdict},
 	}
 	for offset := range s.network.Gateways {
 		config.Gateways = append(config.Gateways, (len(s.clients)+offset)%len(s.network.Gateways))
 	}
+	c.injector, c.faults = traderfault.Injector{Clock: c, ChooseFault: c.chooseFault}, map[traderfault.EnvelopeKey]traderfault.Fault{}
 	var err error
 	c.core, err = clientcore.New(c, config, &s.proofs)
 	s.requireNoError(err)
@@ -54,21 +60,38 @@ func (s *simulation) addClient() {
 	c.core.Start()
 }
 
-func (c *client) chooseFault(envelope *clientcore.Envelope) clientcore.Fault {
-	c.pending = append(c.pending, envelope)
+func (c *client) chooseFault(key traderfault.EnvelopeKey) traderfault.Fault {
 	s := c.simulation
-	if !s.drawChance(s.misbehaviorRate) {
-		return clientcore.Fault{}
+	fault, isChosen := c.faults[key]
+	if !isChosen && s.drawChance(s.misbehaviorRate) {
+		fault = drawElement(s, []traderfault.Fault{
+			{Behavior: history.BehaviorWithheld}, {Behavior: history.BehaviorBadSignature}, {Behavior: history.BehaviorBadReveal},
+			{Behavior: history.BehaviorLateReveal, RevealDelay: 1 + s.drawDuration(400*time.Millisecond)},
+		})
 	}
-	return drawElement(s, []clientcore.Fault{
-		{WithholdReveal: true}, {CorruptSignature: true}, {CorruptReveal: true}, {RevealDelay: 1 + s.drawDuration(400*time.Millisecond)},
-	})
+	c.faults[key] = fault
+	return fault
+}
+
+// observeVerdicts reports every verdict of an incoming frame, also those of retries and forwarded copies.
+func (c *client) observeVerdicts(encoded []byte) {
+	var frame kiwarav1.ServerFrame
+	c.simulation.requireNoError(frame.UnmarshalVT(encoded))
+	for _, message := range frame.Messages {
+		verdicts := message.GetAcknowledgments()
+		for i, code := range verdicts.GetVerdicts() {
+			verdict := protocol.Verdict{Code: protocol.VerdictCode(code), Batch: verdicts.VerdictBatches[i]}
+			c.simulation.monitor.observeVerdict(protocol.Hash(verdicts.EnvelopeIds[i*codec.HashBytes:]), verdict)
+		}
+	}
 }
 
 func (c *client) recordEnvelope(envelope *clientcore.Envelope) {
 	s := c.simulation
 	c.pending = slices.DeleteFunc(c.pending, func(other *clientcore.Envelope) bool { return other == envelope })
-	s.history.Envelopes = append(s.history.Envelopes, history.ConvertEnvelope(c.index, envelope, startTime))
+	record := history.ConvertEnvelope(c.index, envelope, startTime)
+	c.injector.CorrectRecord(&record, envelope.IsEscrowed(), startTime)
+	s.history.Envelopes = append(s.history.Envelopes, record)
 	s.counters["envelopes_"+envelope.Status.String()]++
 }
 
@@ -81,16 +104,12 @@ func (c *client) recordSettlement(settlement *clientcore.Settlement) {
 
 // checkSealing requires that a body leaves the client only in a reveal, and only
 // once the cut that admits its envelope is finalized.
-func (c *client) checkSealing(encoded []byte) {
+func (c *client) checkSealing(message *kiwarav1.ClientMessage) {
 	s := c.simulation
-	var frame kiwarav1.ClientFrame
-	s.requireNoError(frame.UnmarshalVT(encoded))
-	for _, message := range frame.Messages {
-		for _, envelope := range c.pending {
-			isMember := envelope.Verdict.Code == protocol.VerdictAdmitted && envelope.Verdict.Batch <= s.monitor.chain.finalizedCut
-			if !isMember && disclosesBody(message, envelope) {
-				s.reportViolation("trader %d sent the body of nonce %d before its cut was finalized", envelope.Trader, envelope.Nonce)
-			}
+	for _, envelope := range c.pending {
+		isMember := envelope.Verdict.Code == protocol.VerdictAdmitted && envelope.Verdict.Batch <= s.monitor.chain.finalizedCut
+		if !isMember && disclosesBody(message, envelope) {
+			s.reportViolation("trader %d sent the body of nonce %d before its cut was finalized", envelope.Trader, envelope.Nonce)
 		}
 	}
 }
@@ -125,7 +144,11 @@ func (c *client) generateLoad() {
 
 // submit returns nil if the SDK rejects the operations, as it does some random ones.
 func (c *client) submit(trader protocol.TraderID, operations ...protocol.Operation) *clientcore.Envelope {
-	envelope, _, _ := c.core.Submit(trader, 0, operations...)
+	envelope, firstIndex, err := c.core.Submit(trader, 0, operations...)
+	if err == nil && firstIndex == 0 {
+		c.pending = append(c.pending, envelope)
+		c.checkSealing(c.lastMessage) // Submit may have sent the envelope at once.
+	}
 	c.simulation.requireNoError(c.core.Err())
 	return envelope
 }

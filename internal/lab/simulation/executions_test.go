@@ -10,6 +10,7 @@ import (
 
 	"kiwara.example/kiwara/internal/consensus"
 	"kiwara.example/kiwara/internal/lab/fault/byzantine"
+	"kiwara.example/kiwara/internal/lab/fault/traderfault"
 	"kiwara.example/kiwara/internal/lab/history"
 	"kiwara.example/kiwara/internal/matcher"
 	"kiwara.example/kiwara/internal/matcher/peers"
@@ -300,6 +301,9 @@ func TestRevealWindowIsLongerAfterAnOutage(t *testing.T) {
 		s.clients[0].link.gateway.sendDelay = 400 * time.Millisecond
 		require.Equal(t, clientcore.StatusApplied, s.waitForStatus(backlog))
 		s.runFor(time.Second)
-		require.Equal(t, clientcore.StatusUnrevealed, s.waitForStatus(s.submitOperation(1, cancelOperation)))
+		// The client leaves the slow gateway, so the same delay is applied to the reveal itself.
+		late := s.submitOperation(1, cancelOperation)
+		s.clients[0].faults[traderfault.EnvelopeKey{Trader: 1, Nonce: late.Nonce}] = traderfault.Fault{Behavior: history.BehaviorLateReveal, RevealDelay: 400 * time.Millisecond}
+		require.Equal(t, clientcore.StatusUnrevealed, s.waitForStatus(late))
 	})
 }

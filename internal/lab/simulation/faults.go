@@ -243,7 +243,7 @@ func (i *injector) breakClientLink(*machine) {
 	if c := drawElement(i.simulation, i.clients); c.link != nil {
 		c.link.broken = true
 		if i.drawChance(0.5) {
-			c.core.HandleDisconnect(io.ErrUnexpectedEOF)
+			c.link.receiver.HandleDisconnect(io.ErrUnexpectedEOF)
 		}
 	}
 }

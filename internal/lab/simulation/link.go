@@ -2,17 +2,21 @@ package simulation
 
 import (
 	"io"
+	"slices"
 	"time"
 
 	"kiwara.example/kiwara/internal/gateway"
 	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/trader/clientcore"
+	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
 )
 
 // link is a reliable, ordered connection between a client and a gateway. It
 // implements gateway.Connection.
 type link struct {
-	client  *client
-	gateway *machine
+	client   *client
+	receiver clientcore.Receiver
+	gateway  *machine
 	// process is nil if the gateway was down when the client connected.
 	process *process
 	session *gateway.Session
@@ -34,7 +38,7 @@ func (l *link) postToClient(action func()) {
 	s := l.client.simulation
 	l.toClientAt = max(l.toClientAt, s.now+l.gateway.sendDelay+s.drawDelay())
 	s.schedule(l.toClientAt-s.now, func() {
-		if l.client.link == l && !l.broken {
+		if slices.Contains(l.client.links, l) && !l.broken {
 			action()
 		}
 	})
@@ -42,36 +46,55 @@ func (l *link) postToClient(action func()) {
 
 func (l *link) Send(frame []byte) {
 	l.client.simulation.addToTrace(frame)
-	l.postToClient(func() { l.client.core.HandleFrame(frame) })
+	l.postToClient(func() {
+		l.client.observeVerdicts(frame)
+		l.receiver.HandleFrame(frame)
+	})
 }
 
 func (l *link) QueuedBytes() int { return 0 }
 
-func (l *link) Close() { l.postToClient(func() { l.client.core.HandleDisconnect(io.EOF) }) }
+func (l *link) Close() { l.postToClient(func() { l.receiver.HandleDisconnect(io.EOF) }) }
 
-// The following methods implement clientcore.Environment.
+// clientEnd is the client's side of a link. It implements clientcore.Connection.
+type clientEnd struct{ *link }
 
-func (c *client) Connect(index int) {
-	target := c.simulation.getMachine(node.Gateway(index))
-	l := &link{client: c, gateway: target, process: target.process}
-	if c.link = l; l.process == nil {
-		l.Close()
+func (e clientEnd) Send(frame []byte) {
+	var decoded kiwarav1.ClientFrame
+	e.client.simulation.requireNoError(decoded.UnmarshalVT(frame))
+	for _, message := range decoded.Messages {
+		if e.client.lastMessage = message; message.GetSubscribe() != nil {
+			e.client.link = e.link
+		}
+		e.client.checkSealing(message)
 	}
-	l.postToGateway(func() { l.session = l.process.core.(*gateway.Gateway).OpenSession(l) })
+	e.client.injector.SendFrame(frame, e.sendToGateway)
 }
 
-func (c *client) Send(frame []byte) {
-	s, l := c.simulation, c.link
+func (e clientEnd) Close() {
+	c := e.client
+	if c.links = slices.DeleteFunc(c.links, func(other *link) bool { return other == e.link }); c.link == e.link {
+		c.link = nil
+	}
+	e.postToGateway(func() { e.session.Close() })
+}
+
+func (l *link) sendToGateway(frame []byte) {
+	s := l.client.simulation
 	s.addToTrace(frame)
-	c.checkSealing(frame)
 	l.postToGateway(func() { l.session.HandleFrame(gateway.DecodeFrame(s.network, frame), nil) })
 }
 
-func (c *client) Disconnect() {
-	if l := c.link; l != nil {
-		c.link = nil
-		l.postToGateway(func() { l.session.Close() })
+// The following methods implement clientcore.Environment.
+
+func (c *client) Connect(index int, receiver clientcore.Receiver) clientcore.Connection {
+	target := c.simulation.getMachine(node.Gateway(index))
+	l := &link{client: c, receiver: receiver, gateway: target, process: target.process}
+	if c.links = append(c.links, l); l.process == nil {
+		l.Close()
 	}
+	l.postToGateway(func() { l.session = l.process.core.(*gateway.Gateway).OpenSession(l) })
+	return clientEnd{l}
 }
 
 func (c *client) Now() time.Time { return startTime.Add(c.simulation.now) }

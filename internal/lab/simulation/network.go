@@ -90,8 +90,10 @@ func (s *simulation) updateConnections() {
 		}
 	}
 	for _, c := range s.clients {
-		if link := c.link; link != nil && link.gateway.process == nil && !link.gateway.poweredOff {
-			link.Close()
+		for _, link := range c.links {
+			if link.gateway.process == nil && !link.gateway.poweredOff {
+				link.Close()
+			}
 		}
 	}
 }

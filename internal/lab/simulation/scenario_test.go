@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"kiwara.example/kiwara/internal/consensus"
+	"kiwara.example/kiwara/internal/lab/fault/traderfault"
 	"kiwara.example/kiwara/internal/matcher/peers"
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/protocol"
@@ -68,7 +69,7 @@ func (s *simulation) waitForStatus(envelope *clientcore.Envelope) clientcore.Sta
 func (s *simulation) forwardCopy(envelope protocol.Envelope) protocol.Verdict {
 	id := envelope.ID(s.network)
 	count := len(s.monitor.verdicts[id])
-	s.clients[envelope.Trader/tradersPerClient].core.Forward(&envelope)
+	s.clients[envelope.Trader/tradersPerClient].link.sendToGateway(traderfault.EncodeSubmit(&envelope))
 	s.waitUntil("the copy has a verdict", time.Second, func() bool { return len(s.monitor.verdicts[id]) > count })
 	return s.monitor.verdicts[id][count]
 }

@@ -53,8 +53,7 @@ func Dial(ctx context.Context, config clientcore.Config) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	c.core, core.OnAcknowledged = core, c.signalAcknowledged
-	core.Offload = c.offloadWork
+	c.core = core
 	c.lifetime, c.endLifetime = context.WithCancelCause(context.Background())
 	c.runLocked(core.Start)
 	select {
@@ -118,6 +117,12 @@ func (c *Client) SettledBatch() (batch uint64) {
 	return batch
 }
 
+// IsSetupComplete reports whether the client has its standby connection and every trader's subkeys.
+func (c *Client) IsSetupComplete() (isComplete bool) {
+	c.runLocked(func() { isComplete = c.core.IsSetupComplete() })
+	return isComplete
+}
+
 func (c *Client) runLocked(action func()) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -157,15 +162,6 @@ func (c *Client) routeCallbacks(user clientcore.Config) clientcore.Config {
 	if user.OnSettlement != nil {
 		routed.OnSettlement = func(settlement *clientcore.Settlement) { c.callbacks.push(func() { user.OnSettlement(settlement) }) }
 	}
-	if user.Hooks.OnAcknowledgments != nil {
-		routed.Hooks.OnAcknowledgments = func(message *kiwarav1.Acknowledgments) {
-			c.callbacks.push(func() { user.Hooks.OnAcknowledgments(message) })
-		}
-	}
-	if user.Hooks.OnVerdict != nil {
-		routed.Hooks.OnVerdict = func(id protocol.Hash, verdict protocol.Verdict) {
-			c.callbacks.push(func() { user.Hooks.OnVerdict(id, verdict) })
-		}
-	}
+	routed.OnAcknowledged, routed.Offload = c.signalAcknowledged, c.offloadWork
 	return routed
 }

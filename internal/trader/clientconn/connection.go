@@ -9,6 +9,7 @@ import (
 	"kiwara.example/kiwara/internal/platform/pinnedtls"
 	"kiwara.example/kiwara/internal/platform/wspool"
 	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/trader/clientcore"
 	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
 )
 
@@ -22,17 +23,17 @@ var (
 	sharedCallbacks taskBatch
 )
 
-// environment implements clientcore.Environment. Client.mutex guards it.
+// environment implements clientcore.Environment.
 type environment struct {
 	client      *Client
 	interceptor Interceptor
-	current     *connection
 }
 
-// connection is one attempt to use a gateway. It implements wspool.Receiver. The core's limits on
-// pending operations and queries bound its output.
+// connection is one attempt to use a gateway. It implements clientcore.Connection and
+// wspool.Receiver. The core's limits on pending operations and queries bound its output.
 type connection struct {
-	environment       *environment
+	client            *Client
+	receiver          clientcore.Receiver
 	cancelDial        context.CancelFunc
 	onSend, onReceive func(frame []byte)
 	// socket is nil until the handshake ends. Client.mutex guards that change.
@@ -47,26 +48,23 @@ func (e *environment) After(delay time.Duration, callback func()) {
 
 func (e *environment) FillRandom(buffer []byte) { rand.Read(buffer) }
 
-func (e *environment) Connect(gateway int) {
+func (e *environment) Connect(gateway int, receiver clientcore.Receiver) clientcore.Connection {
 	ctx, cancel := context.WithCancel(context.Background())
-	e.current = &connection{environment: e, cancelDial: cancel}
-	e.current.onSend, e.current.onReceive = e.interceptor(gateway, e.current.writeFrame, e.current.deliverFrame)
-	go e.current.dialGateway(ctx, e.client.core.Network().Gateways[gateway])
+	opened := &connection{client: e.client, receiver: receiver, cancelDial: cancel}
+	opened.onSend, opened.onReceive = e.interceptor(gateway, opened.writeFrame, opened.deliverFrame)
+	go opened.dialGateway(ctx, e.client.core.Network().Gateways[gateway])
+	return opened
 }
 
-func (e *environment) Send(frame []byte) { e.current.onSend(frame) }
+func (c *connection) Send(frame []byte) { c.onSend(frame) }
 
 // writeFrame has a socket, because the core sends nothing before the gateway's Hello.
 func (c *connection) writeFrame(frame []byte) { c.socket.Send(frame) }
 
-func (e *environment) Disconnect() {
-	if e.current == nil {
-		return
+func (c *connection) Close() {
+	if c.cancelDial(); c.socket != nil {
+		c.socket.Abort(net.ErrClosed)
 	}
-	if e.current.cancelDial(); e.current.socket != nil {
-		e.current.socket.Abort(net.ErrClosed)
-	}
-	e.current = nil
 }
 
 func (c *connection) dialGateway(ctx context.Context, gateway protocol.Member) {
@@ -75,29 +73,21 @@ func (c *connection) dialGateway(ctx context.Context, gateway protocol.Member) {
 		c.HandleClose(err)
 		return
 	}
-	if c.runIfCurrent(func() { c.socket = socket }); c.socket == nil {
+	if c.client.runLocked(func() { c.socket = socket }); ctx.Err() != nil {
 		socket.Abort(net.ErrClosed)
 	}
 	socket.Start(c)
-}
-
-func (c *connection) runIfCurrent(action func()) {
-	c.environment.client.runLocked(func() {
-		if c.environment.current == c {
-			action()
-		}
-	})
 }
 
 // ReserveBytes sets no limit beyond MaxServerFrameBytes.
 func (c *connection) ReserveBytes(int) error { return nil }
 
 func (c *connection) deliverFrame(frame []byte) {
-	c.runIfCurrent(func() { c.environment.client.core.HandleFrame(frame) })
+	c.client.runLocked(func() { c.receiver.HandleFrame(frame) })
 }
 
 func (c *connection) HandleMessage(frame []byte) (shouldPause bool) {
-	client := c.environment.client
+	client := c.client
 	client.callbacks.beginSocketRead()
 	c.onReceive(frame)
 	if shouldPause = client.callbacks.endSocketRead() > maxQueuedCallbacks; shouldPause {
@@ -110,5 +100,5 @@ func (c *connection) HandleMessage(frame []byte) (shouldPause bool) {
 }
 
 func (c *connection) HandleClose(cause error) {
-	c.runIfCurrent(func() { c.environment.client.core.HandleDisconnect(cause) })
+	c.client.runLocked(func() { c.receiver.HandleDisconnect(cause) })
 }

@@ -10,8 +10,15 @@ type Interceptor func(gateway int, send, deliver func(frame []byte)) (onSend, on
 type interceptorKey struct{}
 
 // WithInterceptor returns a context with which Dial applies interceptor to each connection of its client.
+// The interceptors that ctx already has stay nearer to the socket.
 func WithInterceptor(ctx context.Context, interceptor Interceptor) context.Context {
-	return context.WithValue(ctx, interceptorKey{}, interceptor)
+	outer := getInterceptor(ctx)
+	return context.WithValue(ctx, interceptorKey{}, Interceptor(func(gateway int, send, deliver func([]byte)) (onSend, onReceive func([]byte)) {
+		var innerOnReceive func([]byte)
+		send, onReceive = outer(gateway, send, func(frame []byte) { innerOnReceive(frame) })
+		onSend, innerOnReceive = interceptor(gateway, send, deliver)
+		return onSend, onReceive
+	}))
 }
 
 func getInterceptor(ctx context.Context) Interceptor {

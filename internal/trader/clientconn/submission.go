@@ -3,7 +3,6 @@ package clientconn
 import (
 	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/trader/clientcore"
-	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
 )
 
 // Signals are closed as an envelope progresses.
@@ -42,17 +41,10 @@ func (c *Client) Enqueue(trader protocol.TraderID, tag int64, operations ...prot
 	return err
 }
 
-// Forward sends a duplicate of an envelope that another client of the same trader sealed. Its
-// verdict goes to Hooks.OnVerdict and Hooks.OnAcknowledgments.
-func (c *Client) Forward(envelope protocol.Envelope) {
-	c.runLocked(func() { c.core.Forward(&envelope) })
-}
-
-// AcceptAcknowledgments takes a message from Hooks.OnAcknowledgments of a client that forwards c's
-// envelopes. Without it, c reveals too late whenever a duplicate joins an earlier batch than its original.
-func (c *Client) AcceptAcknowledgments(message *kiwarav1.Acknowledgments) (err error) {
-	c.runLocked(func() { err = c.core.AcceptAcknowledgments(message) })
-	return err
+// ExportHandle is clientcore.Core.ExportHandle. After an empty result, envelope may be read.
+func (c *Client) ExportHandle(envelope *clientcore.Envelope, cause error) (handle string) {
+	c.runLocked(func() { handle = c.core.ExportHandle(envelope, cause) })
+	return handle
 }
 
 func (c *Client) signalAcknowledged(envelope *clientcore.Envelope) {

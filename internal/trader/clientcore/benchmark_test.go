@@ -18,7 +18,7 @@ func BenchmarkBatch(b *testing.B) {
 			harnesses, proofs := make([]*harness, test.connectionCount), new(ProofCache)
 			for i := range harnesses {
 				harnesses[i] = newHarness(b, Config{MaxOperationsPerEnvelope: test.bundleSize})
-				harnesses[i].core.proofs = proofs
+				harnesses[i].core.view.proofs = proofs
 			}
 			durations := map[string]time.Duration{}
 			measureStage := func(name string, run func(*harness)) {
@@ -34,13 +34,13 @@ func BenchmarkBatch(b *testing.B) {
 					for id := range uint64(test.operationCount) {
 						_, _, _ = h.core.Submit(1, 0, newPlaceOrder(id)) // The count of outcomes is checked below.
 					}
-					h.core.flushEnvelopes()
+					h.core.bundler.flush()
 				})
 				// Every harness has the same seed and clock, and therefore the same envelopes.
-				sent := harnesses[0].core.selectPending(func(*Envelope) bool { return true })
+				sent := harnesses[0].core.outbox.selectPending(func(*Envelope) bool { return true })
 				verdicts, settled := encodeFrame(b, newVerdicts(batch, protocol.VerdictAdmitted, sent...)), encodeFrame(b, newSettledBatch(batch, sent...))
-				measureStage("acknowledge", func(h *harness) { h.core.HandleFrame(verdicts) })
-				measureStage("settle", func(h *harness) { h.core.HandleFrame(settled) })
+				measureStage("acknowledge", func(h *harness) { h.HandleFrame(verdicts) })
+				measureStage("settle", func(h *harness) { h.HandleFrame(settled) })
 				require.GreaterOrEqual(b, len(harnesses[len(harnesses)-1].finished), test.operationCount/test.bundleSize)
 			}
 			for name, duration := range durations {

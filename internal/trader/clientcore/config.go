@@ -31,7 +31,7 @@ type Config struct {
 	// Traders share the connection. Without traders a client reads public data only.
 	Traders []Trader
 	// Gateways lists the indexes of the gateways to use, in failover order. The default is all of
-	// them, in random order. A client that loses another gateway tries the first one again.
+	// them, in random order. A client returns to the first one when that is its standby.
 	Gateways []int
 	// AfterBatch resumes OnSettlement after this batch. The default is the latest settled batch.
 	AfterBatch *uint64
@@ -57,33 +57,17 @@ type Config struct {
 	ExpiryBatches uint64
 	// StallTimeout is how long a gateway may be silent while work is pending. The default is 1.5 s.
 	StallTimeout time.Duration
+	// DisableStandby keeps no second connection. A silent gateway then costs StallTimeout.
+	DisableStandby bool
 
-	Hooks Hooks
+	// OnAcknowledged is called once an envelope's Acknowledgment is available.
+	OnAcknowledged func(*Envelope)
+	// Offload calls work on another thread, and then done serialized with the Core's methods. It lets
+	// one connection sign on several cores.
+	Offload func(work, done func())
 }
 
-// Hooks let a load generator or a test act as a misbehaving trader.
-type Hooks struct {
-	// Intercept chooses the Fault of a sealed envelope before it is sent. It must not call the client.
-	Intercept func(*Envelope) Fault
-	// OnVerdict reports each verified verdict, including those of retries and forwarded envelopes.
-	OnVerdict func(envelopeID protocol.Hash, verdict protocol.Verdict)
-	// OnAcknowledgments reports each verified message of verdicts, for AcceptAcknowledgments of
-	// the client that sealed a forwarded envelope.
-	OnAcknowledgments func(*kiwarav1.Acknowledgments)
-	// ForwardOnly authenticates Traders without subscribing to their records. The client can then
-	// forward their envelopes and cannot submit operations.
-	ForwardOnly bool
-}
-
-// Fault is a deliberate deviation from the protocol. The zero value is none.
-type Fault struct {
-	WithholdReveal   bool
-	CorruptSignature bool
-	CorruptReveal    bool
-	RevealDelay      time.Duration
-}
-
-func (c *Config) applyDefaults(environment Environment) {
+func (c *Config) applyDefaults(clock *clock) {
 	parameters := &c.Network.Parameters
 	c.BundleInterval = cmp.Or(c.BundleInterval, defaultBundleInterval)
 	c.MaxOperationsPerEnvelope = cmp.Or(c.MaxOperationsPerEnvelope, protocol.MaxBodyOperations)
@@ -92,7 +76,7 @@ func (c *Config) applyDefaults(environment Environment) {
 	c.StallTimeout = cmp.Or(c.StallTimeout, defaultStallTimeout)
 	if len(c.Gateways) == 0 {
 		for i := range c.Network.Gateways {
-			c.Gateways = slices.Insert(c.Gateways, int(drawUint16(environment))%(i+1), i)
+			c.Gateways = slices.Insert(c.Gateways, int(clock.drawUint16())%(i+1), i)
 		}
 	}
 }

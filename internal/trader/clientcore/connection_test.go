@@ -27,7 +27,7 @@ func TestFailoverRepeatsPendingWork(t *testing.T) {
 	_, err := h.core.Query(query, func(*kiwarav1.ServerMessage, error) {})
 	require.NoError(t, err)
 
-	h.core.HandleDisconnect(io.EOF)
+	h.HandleDisconnect(io.EOF)
 	require.Equal(t, []int{0, 1}, h.dialed)
 	h.acceptConnection()
 	require.Equal(t, []int{0, 0, 1}, []int{h.countCopies(settled), h.countCopies(revealed), h.countCopies(unacknowledged)})
@@ -51,7 +51,7 @@ func newAmendedNetwork(t *testing.T) *protocol.Network {
 
 func TestOnlySignedAmendmentsAreAdopted(t *testing.T) {
 	h, amended := newHarness(t, Config{}), newAmendedNetwork(t)
-	h.core.HandleDisconnect(io.EOF)
+	h.HandleDisconnect(io.EOF)
 	h.acceptConnection(bytes.Replace(amended.EncodeAmendments()[0], []byte("new.example"), []byte("bad.example"), 1))
 	require.Same(t, testNetwork, h.core.Network())
 
@@ -73,17 +73,17 @@ func TestSilentGatewayIsReplaced(t *testing.T) {
 	for probeCount := 1; probeCount <= 10; probeCount++ {
 		h.advanceTime(time.Second)
 		require.Len(t, collectSent(h, (*kiwarav1.ClientMessage).GetGetProgress), probeCount)
-		h.deliverMessages(&kiwarav1.ServerMessage{Body: &kiwarav1.ServerMessage_Progress{Progress: &kiwarav1.Progress{}}})
+		h.deliverMessages(newProgress(0, &kiwarav1.Progress{}))
 	}
 	require.Equal(t, []int{0}, h.dialed, "a gateway that answers is kept while the network is stalled")
-	h.advanceTime(defaultStallTimeout + h.core.getTickInterval())
+	h.advanceTime(defaultStallTimeout + h.core.failover.tickInterval)
 	require.Equal(t, []int{0, 1}, h.dialed)
 }
 
 func TestWorkAfterSilenceIsProbedOnlyIfUnanswered(t *testing.T) {
 	for isAnswered, expectedProbeCount := range map[bool]int{true: 0, false: 1} {
 		h := newHarness(t, Config{})
-		tick := h.core.getTickInterval()
+		tick := h.core.failover.tickInterval
 		h.advanceTime(3*tick - time.Millisecond)
 		envelope := h.submitOperations(1, newPlaceOrder(1))
 		if h.advanceTime(tick / 4); isAnswered {
@@ -100,48 +100,10 @@ func (h *harness) settleEnvelope(batch uint64, operationCount int, status protoc
 	require.Equal(h.t, Status(status), envelope.Status)
 }
 
-func TestLightClientLeavesOnlyAGatewayThatStaysSlow(t *testing.T) {
-	h := newHarness(t, Config{BundleInterval: -1, StallTimeout: time.Hour})
-	h.advanceTime(minRatedConnectionAge)
-	for offset := range uint64(minLightLateSpanBatches + 1) {
-		require.Equal(t, []int{0}, h.dialed)
-		h.settleEnvelope(startBatch+1+offset, 1, protocol.OutcomeUnrevealed)
-	}
-	require.Equal(t, []int{0, 1}, h.dialed)
-
-	h.acceptConnection()
-	h.advanceTime(minRatedConnectionAge)
-	for count := range uint64(lightLateBatches) {
-		require.Len(t, h.dialed, 2)
-		h.settleEnvelope(startBatch+20+count*8, 1, protocol.OutcomeUnrevealed)
-	}
-	require.Len(t, h.dialed, 3)
-}
-
-func TestGatewayThatMakesRevealsLateIsReplaced(t *testing.T) {
-	h, batch := newHarness(t, Config{BundleInterval: -1}), uint64(startBatch)
-	settleOrders := func(statuses ...protocol.OutcomeStatus) {
-		for _, status := range statuses {
-			batch++
-			h.settleEnvelope(batch, minBusyLateOperations/busyLateBatches, status)
-		}
-	}
-	settleOrders(protocol.OutcomeUnrevealed, protocol.OutcomeUnrevealed)
-	h.advanceTime(minRatedConnectionAge / 2)
-	settleOrders(protocol.OutcomeUnrevealed)
-	h.advanceTime(minRatedConnectionAge / 2)
-	settleOrders(protocol.OutcomeUnrevealed, protocol.OutcomeApplied, protocol.OutcomeUnrevealed)
-	require.Equal(t, []int{0}, h.dialed)
-	settleOrders(protocol.OutcomeUnrevealed)
-	require.Equal(t, []int{0, 1}, h.dialed)
-	h.acceptConnection()
-	require.Equal(t, batch, collectSent(h, (*kiwarav1.ClientMessage).GetSubscribe)[0].GetAfterBatch())
-}
-
 func TestOutageRefusesUnsentEnvelopes(t *testing.T) {
 	h := newHarness(t, Config{BundleInterval: -1})
 	sent := h.submitOperations(1, newPlaceOrder(1))
-	h.core.HandleDisconnect(io.EOF)
+	h.HandleDisconnect(io.EOF)
 	unsent := h.submitOperations(1, newPlaceOrder(2))
 	h.advanceTime(time.Minute)
 	require.Equal(t, []Status{StatusPending, StatusRefused}, []Status{sent.Status, unsent.Status})
@@ -185,7 +147,7 @@ func TestStopEndsEveryRequest(t *testing.T) {
 func TestCredentialIgnoresTheGatewayThatHelloNames(t *testing.T) {
 	signHello := func(namedGateway uint32) []byte {
 		h := newHarness(t, Config{})
-		h.core.HandleDisconnect(io.EOF)
+		h.HandleDisconnect(io.EOF)
 		h.sent = nil
 		hello := &kiwarav1.Hello{NetworkId: testNetwork.ID[:], Gateway: namedGateway, Challenge: make([]byte, 32)}
 		h.deliverMessages(&kiwarav1.ServerMessage{Body: &kiwarav1.ServerMessage_Hello{Hello: hello}})

@@ -1,25 +1,30 @@
 // Package clientcore is the trader's side of the protocol as a state machine without I/O. Package
-// client runs it on a WebSocket, and the simulator on a simulated network.
+// clientconn runs it on WebSockets, and the simulator on a simulated network.
 //
-// An operation joins its trader's open envelope. The envelope is sealed and submitted, and its body
-// is revealed only after the Core has verified a cut certificate that admits it. The envelope's
-// status becomes final at the first of these events:
+// An operation passes through these components:
 //
-//   - the settlement stream delivers its outcome;
+//	bundler   joins it to its trader's open envelope, and decides when to flush
+//	sealGate  holds the envelope until a recent cut and, with escrow, the trader's subkeys are known
+//	sealer    assigns the nonce and the expiry, commits to the body, and encrypts it for escrow
+//	signer    signs in nonce order
+//	outbox    sends, reveals after a verified admission, and follows the envelope to a final status
+//
+// The status becomes final at the first of these events:
+//
+//   - the settlement stream delivers the envelope's outcome;
 //   - a certified verdict rejects it for good;
-//   - every copy that was sent has been refused;
+//   - no copy has left the process, or it needs a reveal and every copy has been refused;
 //   - the settlement stream passes its expiry batch without an outcome.
 //
-// When a connection fails, the Core connects to the next gateway and repeats everything that is
-// pending: the same envelope bytes, reveals, queries, and each stream from its last batch.
+// The failover component keeps a primary link and a standby. When the primary changes, the Core
+// repeats everything that is pending: the same envelope bytes, reveals, queries, and each stream
+// from its last batch.
 //
 // A Core is single-threaded. Callbacks run inside its methods and must not call it.
 package clientcore
 
 import (
-	"encoding/binary"
 	"errors"
-	"fmt"
 	"slices"
 	"time"
 
@@ -27,60 +32,30 @@ import (
 	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
 )
 
-// Environment is a Core's only access to the network, the clock and randomness. No method blocks
-// or calls the Core before it returns.
-type Environment interface {
-	Now() time.Time
-	// After calls callback after delay, serialized with the Core's methods.
-	After(delay time.Duration, callback func())
-	FillRandom(buffer []byte)
-	// Connect opens a reliable, ordered connection. Its frames go to HandleFrame, and its failure,
-	// including a failure to open, goes to HandleDisconnect.
-	Connect(gateway int)
-	// Send queues an encoded ClientFrame on the connection.
-	Send(frame []byte)
-	// Disconnect closes the connection, if there is one. Nothing more is delivered from it.
-	Disconnect()
-}
-
-// Core is one client.
+// Core is one client. It connects the components and dispatches the gateways' messages.
 type Core struct {
-	// OnAcknowledged, if set before Start, is called once an envelope's Acknowledgment is available.
-	OnAcknowledged func(*Envelope)
-	// Offload, if set before Start, calls work on another thread, and then done serialized with the
-	// Core's methods. It lets one connection sign on several cores.
-	Offload func(work, done func())
-
-	environment Environment
-	config      Config
-	proofs      *ProofCache
-	// traderIDs is sorted, and has the index of each trader in traders.
-	traderIDs []protocol.TraderID
-	traders   []traderState
-	// usesAllGateways is set if Config.Gateways was left to its default.
-	usesAllGateways bool
+	config Config
 	// err is the reason why the Core stopped.
-	err error
+	err          error
+	hasConnected bool
 
-	connection connectionState
-	bundler    bundlerState
-	shedder    shedder
-	cutMonitor cutMonitor
+	clock    clock
+	view     chainView
+	roster   roster
+	failover failover
+	overdue  overdueMonitor
+	requests requestTable
+	// settlements is the stream of the traders' own records.
+	settlements *stream
 
-	// signing holds the sealed envelopes that wait for signatures, in nonce order.
-	signing               []*signingJob
-	pending               pendingList
-	pendingOperationCount int
-
-	lastRequestID uint64
-	queries       map[uint64]*query
-	streams       map[uint64]*stream
-	settlements   *stream
-
-	// cutBatch is a lower bound on the network's last cut.
-	cutBatch uint64
-	// settledBatch is the highest settled batch that any stream or reply has shown.
-	settledBatch uint64
+	bundler  bundler
+	gate     sealGate
+	subkeys  subkeyFetcher
+	sealer   sealer
+	signer   signer
+	shedder  shedder
+	outbox   outbox
+	finisher finisher
 }
 
 // New returns a Core that is idle until Start. Cores may share proofs.
@@ -88,113 +63,185 @@ func New(environment Environment, config Config, proofs *ProofCache) (*Core, err
 	if config.Network == nil {
 		return nil, errors.New("Config.Network is nil")
 	}
+	c := &Core{clock: clock{Environment: environment}, view: chainView{network: config.Network, proofs: proofs}}
 	usesAllGateways := len(config.Gateways) == 0
-	config.applyDefaults(environment)
-	if err := config.validate(); err != nil {
+	config.applyDefaults(&c.clock)
+	if err := errors.Join(config.validate(), c.roster.addTraders(config.Traders)); err != nil {
 		return nil, err
 	}
-	c := &Core{
-		environment: environment, config: config, proofs: proofs, usesAllGateways: usesAllGateways,
-		queries: map[uint64]*query{},
-		streams: map[uint64]*stream{},
-		bundler: bundlerState{nonceSuffix: uint64(drawUint16(environment)) % (1 << nonceSuffixBits)},
+	c.config = config
+	c.failover = failover{
+		clock: &c.clock, handler: c, gateways: newGatewayOrder(config.Gateways, usesAllGateways),
+		tickInterval: config.StallTimeout / ticksPerStallTimeout, usesStandby: len(config.Traders) > 0 && !config.DisableStandby,
 	}
-	c.bundler.cutPhase.interval = config.Network.Parameters.BatchInterval()
-	if err := c.addTraders(); err != nil {
-		return nil, err
-	}
-	c.settlements = c.addStream(&kiwarav1.Subscribe{AfterBatch: config.AfterBatch, Canonical: true}, c.handleSettlement, c.Stop)
-	c.settledBatch = c.settlements.request.GetAfterBatch()
+	c.overdue = overdueMonitor{clock: &c.clock, view: &c.view, failover: &c.failover, outbox: &c.outbox}
+	c.requests = newRequestTable(&c.view, &c.failover)
+	c.settlements = c.requests.addStream(&kiwarav1.Subscribe{AfterBatch: config.AfterBatch, Canonical: true}, c.handleSettlement, c.Stop)
+	c.settlements.onOpen = c.markReady
+	c.view.settledBatch = c.settlements.request.GetAfterBatch()
+	c.wireOrderPath()
 	return c, nil
 }
 
-func (c *Core) addTraders() error {
-	for i, trader := range c.config.Traders {
-		if trader.Key == nil {
-			return fmt.Errorf("Config.Traders[%d].Key is nil", i)
-		}
-		c.traderIDs = append(c.traderIDs, trader.ID)
+func (c *Core) wireOrderPath() {
+	config := &c.config
+	c.finisher = finisher{clock: &c.clock, onEnvelope: config.OnEnvelope}
+	c.bundler = bundler{
+		clock: &c.clock, view: &c.view, interval: config.BundleInterval, maxOperations: config.MaxOperationsPerEnvelope, emit: c.gate.addEnvelopes,
 	}
-	slices.Sort(c.traderIDs)
-	c.traders = make([]traderState, len(c.traderIDs))
-	for _, trader := range c.config.Traders {
-		state := c.findTrader(trader.ID)
-		if state.Key != nil {
-			return fmt.Errorf("Config.Traders lists trader %d twice", trader.ID)
-		}
-		state.Trader = trader
-	}
-	return nil
-}
-
-// findTrader returns nil if id is not in Config.Traders.
-func (c *Core) findTrader(id protocol.TraderID) *traderState {
-	if index, isFound := slices.BinarySearch(c.traderIDs, id); isFound {
-		return &c.traders[index]
-	}
-	return nil
+	c.gate = sealGate{clock: &c.clock, view: &c.view, failover: &c.failover, subkeys: &c.subkeys, finisher: &c.finisher, emit: c.sealAndSign}
+	c.subkeys = subkeyFetcher{clock: &c.clock, view: &c.view, roster: &c.roster, sender: &c.failover}
+	c.sealer = sealer{clock: &c.clock, view: &c.view, expiryBatches: config.ExpiryBatches, nonceSuffix: uint64(c.clock.drawUint16()) % (1 << nonceSuffixBits)}
+	c.signer = signer{offload: config.Offload, emit: c.sendSigned}
+	c.outbox = outbox{clock: &c.clock, view: &c.view, sender: &c.failover, finisher: &c.finisher, onAcknowledged: config.OnAcknowledged}
 }
 
 // Start connects to the first gateway.
 func (c *Core) Start() {
-	c.connect()
-	c.scheduleTick()
+	c.failover.start()
 	c.scheduleHeartbeat()
 }
 
-// Stop closes the connection, gives every pending envelope a final status, and ends the queries and
+// Stop closes the connections, gives every pending envelope a final status, and ends the queries and
 // streams with err. Later calls have no effect.
 func (c *Core) Stop(err error) {
 	if c.err != nil {
 		return
 	}
-	c.err, c.connection.phase = err, phaseDisconnected
-	c.environment.Disconnect()
+	c.err, c.clock.isStopped = err, true
+	c.failover.closeLinks()
 	c.abandonEnvelopes(err, func(*Envelope) bool { return true })
-	c.abortRequests(err)
+	c.requests.abortAll(err)
 }
 
 // Err returns the reason why c stopped, or nil. A Core stops itself if its credentials are rejected.
 func (c *Core) Err() error { return c.err }
 
 // Network returns Config.Network with the amendments that c has verified since.
-func (c *Core) Network() *protocol.Network { return c.config.Network }
+func (c *Core) Network() *protocol.Network { return c.view.network }
 
 // HasConnected reports whether a connection has ever been ready, which Submit requires.
-func (c *Core) HasConnected() bool { return c.connection.hasConnected }
+func (c *Core) HasConnected() bool { return c.hasConnected }
+
+// IsSetupComplete reports whether c has its standby connection and every trader's current subkeys.
+func (c *Core) IsSetupComplete() bool { return !c.failover.lacksStandby() && c.subkeys.isComplete() }
 
 // SettledBatch returns the highest settled batch that c has seen.
-func (c *Core) SettledBatch() uint64 { return c.settledBatch }
+func (c *Core) SettledBatch() uint64 { return c.view.settledBatch }
 
 // CountPendingOperations returns the number of submitted operations without a final status.
-func (c *Core) CountPendingOperations() int { return c.pendingOperationCount }
+func (c *Core) CountPendingOperations() int { return c.finisher.pendingOperationCount }
 
-func (c *Core) observeSettled(batch uint64) {
-	c.settledBatch, c.cutBatch = max(c.settledBatch, batch), max(c.cutBatch, batch)
+// Submit appends operations, each tagged with tag, to one envelope of traderID. It returns that
+// envelope and the index of operations[0] in it. It calls no callback.
+func (c *Core) Submit(traderID protocol.TraderID, tag int64, operations ...protocol.Operation) (envelope *Envelope, firstIndex int, err error) {
+	trader := c.roster.findTrader(traderID)
+	if trader == nil {
+		return nil, 0, newError(kiwarav1.ErrorCode_ERROR_CODE_UNAUTHENTICATED, "this client is not configured to submit for trader %d", traderID)
+	}
+	if err := c.checkSubmission(trader, operations); err != nil {
+		return nil, 0, err
+	}
+	c.finisher.pendingOperationCount += len(operations)
+	envelope, firstIndex = c.bundler.addOperations(trader, tag, operations)
+	return envelope, firstIndex, nil
 }
 
-// scheduleCall calls callback after delay, unless c has stopped by then.
-func (c *Core) scheduleCall(delay time.Duration, callback func()) {
-	c.environment.After(delay, func() {
-		if c.err == nil {
-			callback()
+func (c *Core) checkSubmission(trader *traderState, operations []protocol.Operation) error {
+	switch {
+	case c.err != nil:
+		return c.err
+	case trader.err != nil:
+		return trader.err
+	case !c.hasConnected:
+		return newError(kiwarav1.ErrorCode_ERROR_CODE_UNAVAILABLE, "the client has not connected yet")
+	case c.CountPendingOperations()+len(operations) > c.config.MaxPendingOperations:
+		return newError(kiwarav1.ErrorCode_ERROR_CODE_OVERLOADED, "%d operations are pending, and MaxPendingOperations is %d",
+			c.CountPendingOperations(), c.config.MaxPendingOperations)
+	}
+	if err := validateOperations(operations, c.config.MaxOperationsPerEnvelope); err != nil {
+		return newError(kiwarav1.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "%v", err)
+	}
+	return nil
+}
+
+// ExportHandle returns the handle of an envelope for a caller that stops waiting because of cause.
+// The envelope is never sealed again afterwards, so the handle stays complete. If the envelope cannot
+// be sealed now, it is refused with cause. The result is empty if the status is final.
+func (c *Core) ExportHandle(envelope *Envelope, cause error) string {
+	if !envelope.isFinal() && !envelope.isSealed() {
+		c.bundler.flush()
+	}
+	if !envelope.isFinal() && !envelope.isSealed() {
+		c.finisher.abandonEnvelope(envelope, cause)
+	}
+	if envelope.isFinal() {
+		return ""
+	}
+	envelope.hasHandle = true
+	return envelope.FormatHandle(c.view.network)
+}
+
+// Query takes ownership of request, sends it, and repeats it after a failover. It calls done once,
+// with the reply or an error, unless cancel is called first.
+func (c *Core) Query(request *kiwarav1.ClientMessage, done func(*kiwarav1.ServerMessage, error)) (cancel func(), err error) {
+	if c.err != nil {
+		return nil, c.err
+	}
+	return c.requests.startQuery(request, done)
+}
+
+// Subscribe takes ownership of request and opens a stream that survives failovers. It calls deliver
+// in strictly increasing batch order, until it calls end or cancel is called. deliver may call cancel.
+func (c *Core) Subscribe(request *kiwarav1.Subscribe, deliver func(*kiwarav1.SettledBatch), end func(error)) (cancel func(), err error) {
+	if c.err != nil {
+		return nil, c.err
+	}
+	return c.requests.openStream(request, deliver, end)
+}
+
+func (c *Core) sealAndSign(envelopes []*Envelope, now time.Time) {
+	envelopes = slices.DeleteFunc(envelopes, func(envelope *Envelope) bool {
+		c.sealer.sealEnvelope(envelope, now)
+		err := c.shedder.checkEnvelope(envelope, now)
+		if err != nil {
+			c.finisher.refuseLater(envelope, err)
 		}
+		return err != nil
+	})
+	c.signer.signEnvelopes(envelopes)
+}
+
+func (c *Core) sendSigned(envelopes []*Envelope) {
+	c.outbox.addEnvelopes(envelopes)
+	c.overdue.startMonitoring()
+}
+
+// releaseEnvelopes sends what waited for an epoch, subkeys or a recent cut, oldest first.
+func (c *Core) releaseEnvelopes() {
+	now := c.clock.Now()
+	c.outbox.resealEnvelopes(func(envelope *Envelope) bool {
+		return c.subkeys.checkTrader(envelope.sender, now) == nil && c.sealer.resealEnvelope(envelope)
+	})
+	c.gate.releaseEnvelopes(now)
+	c.subkeys.sendRequests(now)
+}
+
+func (c *Core) scheduleHeartbeat() {
+	c.clock.schedule(min(heartbeatBatches*c.view.getBatchInterval(), maxHeartbeatInterval), func() {
+		c.scheduleHeartbeat()
+		c.gate.observeHeartbeat(c.clock.Now())
+		c.releaseEnvelopes()
+		c.outbox.retryEnvelopes()
 	})
 }
 
-func drawUint16(environment Environment) uint16 {
-	var random [2]byte
-	environment.FillRandom(random[:])
-	return binary.BigEndian.Uint16(random[:])
-}
-
-func newError(code kiwarav1.ErrorCode, format string, arguments ...any) *kiwarav1.Error {
-	return &kiwarav1.Error{Code: code, Message: fmt.Sprintf(format, arguments...)}
-}
-
-// isTransient reports whether another gateway, or a later attempt, may not fail with err.
-func isTransient(err *kiwarav1.Error) bool {
-	code := err.GetCode()
-	return code == kiwarav1.ErrorCode_ERROR_CODE_UNAVAILABLE || code == kiwarav1.ErrorCode_ERROR_CODE_OVERLOADED ||
-		code == kiwarav1.ErrorCode_ERROR_CODE_INTERNAL
+// abandonEnvelopes stops following the envelopes that isSelected accepts, sealed or not.
+func (c *Core) abandonEnvelopes(err error, isSelected func(*Envelope) bool) {
+	envelopes := slices.Concat(c.finisher.refused, c.outbox.selectPending(isSelected), c.signer.listEnvelopes(), c.gate.held, c.bundler.listEnvelopes())
+	for _, envelope := range envelopes {
+		if !envelope.isFinal() && isSelected(envelope) {
+			c.finisher.abandonEnvelope(envelope, err)
+		}
+	}
 }

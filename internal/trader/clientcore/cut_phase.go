@@ -61,10 +61,13 @@ func (p *cutPhase) addSample(batch uint64, firstSentAt, lastSentAt time.Time) {
 
 // computeSlack returns how long an operation can be held at now without changing its batch.
 func (p *cutPhase) computeSlack(now time.Time) time.Duration {
+	if p.batch == 0 {
+		return 0
+	}
 	offset := now.Sub(p.origin)
 	// The next cut is batchesAhead after that of the last sample.
 	batchesAhead := (offset-p.latest-p.interval/cutProbeDivisor)/p.interval + 1
-	if p.batch == 0 || batchesAhead < 1 || batchesAhead > maxCutPhaseAgeBatches {
+	if batchesAhead < 1 || batchesAhead > maxCutPhaseAgeBatches {
 		return 0
 	}
 	nextCut := p.earliest + batchesAhead*(p.interval-p.interval/cutDriftDivisor)

@@ -24,7 +24,7 @@ const (
 const (
 	// StatusPending is the only status that is not final.
 	StatusPending Status = 0
-	// StatusRefused: no gateway forwarded the envelope.
+	// StatusRefused: the envelope never left the process, or it needs a reveal and no gateway forwarded it.
 	StatusRefused Status = iota + 128
 	// StatusExpired: the expiry batch settled, and no batch admitted the envelope.
 	StatusExpired
@@ -51,13 +51,12 @@ func (s Status) String() string {
 // is final, and never afterwards.
 type Envelope struct {
 	protocol.Envelope
-	// ID is zero if the client stopped before it sealed the envelope.
+	// ID is zero if the envelope was refused before it was sealed.
 	ID protocol.Hash
 	// Body is the canonical encoding of the operations.
 	Body []byte
 	// Tags holds the caller's tag of each operation.
-	Tags  []int64
-	Fault Fault
+	Tags []int64
 
 	// Verdict is the last verified verdict, and zero if none arrived. The envelope was acknowledged
 	// if its code is VerdictAdmitted.
@@ -65,7 +64,7 @@ type Envelope struct {
 	Status  Status
 	// Batch is the batch that decided Status, and 0 for StatusRefused and StatusUnknown.
 	Batch uint64
-	// Err is the cause of StatusRefused or StatusUnknown.
+	// Err is the cause of StatusRefused or StatusUnknown, and the last refusal, if any, for StatusExpired.
 	Err error
 	// Results has one code per operation if Status is StatusApplied.
 	Results   []protocol.ResultCode
@@ -78,13 +77,29 @@ type Envelope struct {
 
 	sender *traderState
 	salt   protocol.Salt
-	// copyCount is the number of copies that were sent and not refused.
+	// otherVersions are the envelope's other seals, for other reveal modes or epochs.
+	otherVersions []envelopeVersion
+	// firstBatch is the first batch that can admit the envelope.
+	firstBatch uint64
+	hasHandle  bool
+	// heldSince is when the sealGate first held the envelope, or zero.
+	heldSince time.Time
+	// copyCount is the number of sent copies that may take effect.
 	copyCount int
+	// sentAt is the time of the last copy, and zero once that has been answered.
+	sentAt time.Time
 	// retryAt is when to send another copy, and zero if none is due.
 	retryAt time.Time
 	// proof and leafIndex are set once, by the acknowledgment.
 	proof     *verdictProof
 	leafIndex int
+}
+
+// envelopeVersion is one seal of an Envelope. All versions have one nonce and one expiry.
+type envelopeVersion struct {
+	envelope protocol.Envelope
+	id       protocol.Hash
+	salt     protocol.Salt
 }
 
 // AppendOperations appends the operations of e to operations.
@@ -99,3 +114,27 @@ func (e *Envelope) AppendOperations(operations []protocol.Operation) []protocol.
 func (e *Envelope) isFinal() bool { return e.Status != StatusPending }
 
 func (e *Envelope) isAcknowledged() bool { return e.proof != nil }
+
+func (e *Envelope) isSealed() bool { return !e.SealedAt.IsZero() }
+
+func (e *Envelope) awaitsVerdict() bool { return !e.isFinal() && !e.sentAt.IsZero() }
+
+func (e *Envelope) canReseal() bool {
+	return !e.isFinal() && !e.hasHandle && 1+len(e.otherVersions) < maxEnvelopeVersions
+}
+
+// selectVersion makes the version with idPrefix the current one, and reports whether there is one.
+// The version of an acknowledged envelope is fixed.
+func (e *Envelope) selectVersion(idPrefix protocol.EnvelopeIDPrefix) bool {
+	for i := range e.otherVersions {
+		if other := e.otherVersions[i]; protocol.EnvelopeIDPrefix(other.id[:]) == idPrefix && !e.isAcknowledged() {
+			e.otherVersions[i] = envelopeVersion{e.Envelope, e.ID, e.salt}
+			e.Envelope, e.ID, e.salt = other.envelope, other.id, other.salt
+		}
+	}
+	return protocol.EnvelopeIDPrefix(e.ID[:]) == idPrefix
+}
+
+func (e *Envelope) buildReveal() protocol.Reveal {
+	return protocol.Reveal{Trader: e.Trader, Nonce: e.Nonce, Salt: e.salt, Body: e.Body}
+}

@@ -85,7 +85,7 @@ func TestUnansweredEnvelopeExpires(t *testing.T) {
 func TestRefusalIsFinalOnlyWithoutOtherCopies(t *testing.T) {
 	h := newHarness(t, Config{BundleInterval: -1})
 	resent := h.submitOperations(1, newPlaceOrder(1))
-	h.core.HandleDisconnect(io.EOF)
+	h.HandleDisconnect(io.EOF)
 	h.acceptConnection()
 	single := h.submitOperations(1, newPlaceOrder(2))
 	h.deliverMessages(newRefusal(overloaded, resent), newRefusal(overloaded, single))
@@ -112,28 +112,6 @@ func TestBundlingKeepsTradersApart(t *testing.T) {
 	require.Less(t, bundle.Nonce, overflow.Nonce)
 	require.False(t, bundle.CancelOnly)
 	require.True(t, otherTrader.CancelOnly)
-}
-
-func TestLateRevealLengthensTheBundleInterval(t *testing.T) {
-	h := newHarness(t, Config{StallTimeout: time.Hour})
-	countFlushesPerBatch := func() int {
-		sealTimes := map[time.Time]bool{}
-		var envelopes []*Envelope
-		for range testNetwork.Parameters.BatchInterval() / defaultBundleInterval {
-			envelopes = append(envelopes, h.submitOperations(1, newPlaceOrder(1)))
-			h.advanceTime(defaultBundleInterval)
-		}
-		for _, envelope := range envelopes {
-			sealTimes[envelope.SealedAt] = true
-		}
-		delete(sealTimes, time.Time{})
-		return len(sealTimes)
-	}
-	h.settleEnvelope(startBatch+1, 1, protocol.OutcomeUnrevealed)
-	h.advanceTime(congestionPeriod / 2)
-	require.Equal(t, 1+congestedFlushesPerBatch, countFlushesPerBatch(), "the first operation is sent at once")
-	h.advanceTime(congestionPeriod / 2)
-	require.EqualValues(t, testNetwork.Parameters.BatchInterval()/defaultBundleInterval, countFlushesPerBatch())
 }
 
 func TestOverloadSeparatesIndependentCancels(t *testing.T) {
@@ -180,15 +158,6 @@ func TestSubmitRejectsInvalidInput(t *testing.T) {
 	require.Empty(t, collectSent(h, (*kiwarav1.ClientMessage).GetSubmit))
 }
 
-func TestRevealDelayFault(t *testing.T) {
-	h := newHarness(t, Config{Hooks: Hooks{Intercept: func(*Envelope) Fault { return Fault{RevealDelay: time.Second} }}})
-	envelope := h.submitOperations(1, newPlaceOrder(1))
-	h.deliverMessages(newVerdicts(101, protocol.VerdictAdmitted, envelope))
-	require.False(t, h.hasSentPlaintext(envelope))
-	h.advanceTime(time.Second)
-	require.True(t, h.hasSentPlaintext(envelope))
-}
-
 func FuzzHandleFrame(f *testing.F) {
 	seed := newHarness(f, Config{}).submitOperations(1, newPlaceOrder(1))
 	f.Add(encodeFrame(f, newVerdicts(101, protocol.VerdictAdmitted, seed), newSettledBatch(101, seed)))
@@ -196,7 +165,7 @@ func FuzzHandleFrame(f *testing.F) {
 	f.Fuzz(func(t *testing.T, frame []byte) {
 		h := newHarness(t, Config{})
 		envelope := h.submitOperations(1, newPlaceOrder(1))
-		h.core.HandleFrame(frame)
+		h.HandleFrame(frame)
 		if h.hasSentPlaintext(envelope) {
 			require.NoError(t, envelope.BuildAcknowledgment(testNetwork).Verify(testNetwork))
 		}

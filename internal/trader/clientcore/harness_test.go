@@ -33,15 +33,33 @@ type harness struct {
 	timers []timer
 	random *rand.ChaCha8
 
-	dialed []int
-	// sent holds the frames of the current connection.
-	sent        []byte
+	// cutBatch is the last cut that a handshake names.
+	cutBatch    uint64
+	dialed      []int
+	connections []*testConnection
+	// testConnection is the connection that the test scripts: by default, the last one opened.
+	*testConnection
 	finished    []*Envelope
 	settlements []uint64
 }
 
+type testConnection struct {
+	Receiver
+	sent     []byte
+	isClosed bool
+}
+
+func (c *testConnection) Send(frame []byte) { c.sent = append(c.sent, frame...) }
+func (c *testConnection) Close()            { c.isClosed = true }
+
+// newHarness returns a harness with one connection.
 func newHarness(t testing.TB, config Config) *harness {
-	h := &harness{t: t, now: time.Unix(1_800_000_000, 0), random: rand.NewChaCha8([32]byte{})}
+	config.DisableStandby = true
+	return startHarness(t, config)
+}
+
+func startHarness(t testing.TB, config Config) *harness {
+	h := &harness{t: t, cutBatch: startBatch, now: time.Unix(1_800_000_000, 0), random: rand.NewChaCha8([32]byte{})}
 	config.Network, config.Gateways = testNetwork, []int{0, 1}
 	config.Traders = []Trader{{1, protocoltest.DeriveKey("trader", 1)}, {2, protocoltest.DeriveKey("trader", 2)}}
 	config.OnEnvelope = func(envelope *Envelope) { h.finished = append(h.finished, envelope) }
@@ -56,9 +74,12 @@ func newHarness(t testing.TB, config Config) *harness {
 
 func (h *harness) Now() time.Time           { return h.now }
 func (h *harness) FillRandom(buffer []byte) { _, _ = h.random.Read(buffer) }
-func (h *harness) Connect(gateway int)      { h.dialed = append(h.dialed, gateway) }
-func (h *harness) Send(frame []byte)        { h.sent = append(h.sent, frame...) }
-func (h *harness) Disconnect()              {}
+
+func (h *harness) Connect(gateway int, receiver Receiver) Connection {
+	h.testConnection = &testConnection{Receiver: receiver}
+	h.dialed, h.connections = append(h.dialed, gateway), append(h.connections, h.testConnection)
+	return h.testConnection
+}
 
 func (h *harness) After(delay time.Duration, callback func()) {
 	h.timers = append(h.timers, timer{h.now.Add(delay), callback})
@@ -82,17 +103,50 @@ func encodeFrame(t testing.TB, messages ...*kiwarav1.ServerMessage) []byte {
 }
 
 func (h *harness) deliverMessages(messages ...*kiwarav1.ServerMessage) {
-	h.core.HandleFrame(encodeFrame(h.t, messages...))
+	h.HandleFrame(encodeFrame(h.t, messages...))
 }
 
+// acceptConnection completes the handshake, and removes its probe from the sent frames.
 func (h *harness) acceptConnection(amendments ...[]byte) {
-	h.sent = nil
-	hello := &kiwarav1.Hello{NetworkId: testNetwork.ID[:], Challenge: make([]byte, 32), Progress: &kiwarav1.Progress{CutBatch: startBatch}}
+	hello := &kiwarav1.Hello{NetworkId: testNetwork.ID[:], Challenge: make([]byte, 32), Progress: &kiwarav1.Progress{CutBatch: h.cutBatch}}
 	hello.Amendments = amendments
-	h.deliverMessages(
-		&kiwarav1.ServerMessage{Body: &kiwarav1.ServerMessage_Hello{Hello: hello}},
-		&kiwarav1.ServerMessage{RequestId: 1, Body: &kiwarav1.ServerMessage_Subscribed{Subscribed: &kiwarav1.Subscribed{AfterBatch: startBatch}}},
-	)
+	h.deliverMessages(&kiwarav1.ServerMessage{Body: &kiwarav1.ServerMessage_Hello{Hello: hello}})
+	if len(h.sent) == 0 {
+		return
+	}
+	probe := &kiwarav1.ClientFrame{Messages: h.listSent()[:1]}
+	h.sent = h.sent[probe.SizeVT():]
+	h.deliverMessages(newProgress(probe.Messages[0].RequestId, &kiwarav1.Progress{CutBatch: h.cutBatch}))
+	h.confirmSubscription()
+}
+
+func (h *harness) confirmSubscription() {
+	if len(collectSent(h, (*kiwarav1.ClientMessage).GetSubscribe)) > 0 {
+		h.deliverMessages(&kiwarav1.ServerMessage{RequestId: h.core.settlements.id, Body: &kiwarav1.ServerMessage_Subscribed{Subscribed: &kiwarav1.Subscribed{AfterBatch: startBatch}}})
+	}
+}
+
+func (h *harness) listSent() []*kiwarav1.ClientMessage {
+	return collectSent(h, func(message *kiwarav1.ClientMessage) *kiwarav1.ClientMessage { return message })
+}
+
+func newProgress(requestID uint64, progress *kiwarav1.Progress) *kiwarav1.ServerMessage {
+	return &kiwarav1.ServerMessage{RequestId: requestID, Body: &kiwarav1.ServerMessage_Progress{Progress: progress}}
+}
+
+// answerProbe replies to the connection's latest probe.
+func (h *harness) answerProbe(progress *kiwarav1.Progress) {
+	for _, message := range slices.Backward(h.listSent()) {
+		if message.GetGetProgress() != nil {
+			h.deliverMessages(newProgress(message.RequestId, progress))
+			return
+		}
+	}
+	require.FailNow(h.t, "the connection has no probe")
+}
+
+func (h *harness) answerProgress(cutBatch uint64) {
+	h.answerProbe(&kiwarav1.Progress{CutBatch: cutBatch})
 }
 
 // collectSent returns the non-nil results of getBody for the messages of the current connection.
@@ -131,6 +185,15 @@ func (h *harness) submitOperations(trader protocol.TraderID, operations ...proto
 
 // newVerdicts returns a certified cut of batch in which each of envelopes follows two foreign leaves.
 func newVerdicts(batch uint64, code protocol.VerdictCode, envelopes ...*Envelope) *kiwarav1.ServerMessage {
+	return newVerdictsUnder(protocol.CutHeader{Batch: batch, TimeMS: 1_800_000_000_200}, code, envelopes...)
+}
+
+func certifyHeader(header protocol.CutHeader) protocol.CutCertificate {
+	return protocol.CutCertificate{Header: header, Signatures: protocoltest.SignQuorum(testNetwork, header.Batch, header.Digest(testNetwork))}
+}
+
+func newVerdictsUnder(header protocol.CutHeader, code protocol.VerdictCode, envelopes ...*Envelope) *kiwarav1.ServerMessage {
+	batch := header.Batch
 	message, leaves, indexes := &kiwarav1.Acknowledgments{}, []protocol.Hash{}, []int{}
 	for _, envelope := range envelopes {
 		leaves = append(leaves, protocol.Hash{1}, protocol.Hash{2}, protocol.CutLeaf(testNetwork, envelope.ID, protocol.Verdict{Code: code, Batch: batch}))
@@ -146,9 +209,8 @@ func newVerdicts(batch uint64, code protocol.VerdictCode, envelopes ...*Envelope
 		Gateway: 1, Head: protocol.ChainHead{Incarnation: 1<<60 + 1, NextSequence: 9}, ChunkCount: 2, EnvelopeCount: uint32(len(leaves)), Root: tree.Root(),
 	}
 	gatewayTree := merkle.NewTree([]protocol.Hash{{3}, cut.GatewayLeaf(testNetwork)})
-	header := protocol.CutHeader{Batch: batch, TimeMS: 1_800_000_000_200, Root: gatewayTree.Root()}
-	certificate := protocol.CutCertificate{Header: header, Signatures: protocoltest.SignQuorum(testNetwork, batch, header.Digest(testNetwork))}
-	message.GatewayProof = (&protocol.GatewayProof{Certificate: certificate, Cut: cut, GatewayCount: 2, Path: gatewayTree.Prove(1)}).Append(nil)
+	header.Root = gatewayTree.Root()
+	message.GatewayProof = (&protocol.GatewayProof{Certificate: certifyHeader(header), Cut: cut, GatewayCount: 2, Path: gatewayTree.Prove(1)}).Append(nil)
 	return &kiwarav1.ServerMessage{Body: &kiwarav1.ServerMessage_Acknowledgments{Acknowledgments: message}}
 }
 

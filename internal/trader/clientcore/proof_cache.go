@@ -6,14 +6,16 @@ import (
 	"sync"
 
 	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/protocol/codec"
 )
 
 const maxCacheEntries = 256
 
-// ProofCache verifies each gateway proof and each amendment once, however many connections receive
-// it. The zero value is ready, and it is safe for concurrent use.
+// ProofCache verifies each gateway proof, cut certificate and amendment once, however many connections
+// receive it. The zero value is ready, and it is safe for concurrent use.
 type ProofCache struct {
 	proofs   verificationCache[protocol.GatewayProof]
+	headers  verificationCache[protocol.CutHeader]
 	networks verificationCache[protocol.Network]
 }
 
@@ -24,6 +26,17 @@ func (p *ProofCache) verifyProof(network *protocol.Network, encoded []byte) (*pr
 			return nil, err
 		}
 		return &proof, proof.Verify(network)
+	})
+}
+
+func (p *ProofCache) verifyCertificate(network *protocol.Network, encoded []byte) (*protocol.CutHeader, error) {
+	return p.headers.getOrVerify(network, encoded, func() (*protocol.CutHeader, error) {
+		decoder := codec.NewDecoder(encoded)
+		certificate := protocol.ReadCutCertificate(decoder)
+		if err := decoder.Finish(); err != nil {
+			return nil, err
+		}
+		return &certificate.Header, certificate.Verify(network)
 	})
 }
 

@@ -20,82 +20,125 @@ type stream struct {
 	// deliver returns an error if the batch is malformed.
 	deliver func(*kiwarav1.SettledBatch) error
 	end     func(error)
+	// onOpen is set for the settlement stream only.
+	onOpen func()
 }
 
-// Query takes ownership of request, sends it, and repeats it after a failover. It calls done once,
-// with the reply or an error, unless cancel is called first.
-func (c *Core) Query(request *kiwarav1.ClientMessage, done func(*kiwarav1.ServerMessage, error)) (cancel func(), err error) {
-	if err := c.checkRequestCount("queries", len(c.queries), kiwarav1.MaxConnectionQueries); err != nil {
-		return nil, err
-	}
-	c.lastRequestID++
-	request.RequestId, request.MinBatch = c.lastRequestID, max(request.MinBatch, c.settledBatch)
-	c.queries[request.RequestId] = &query{request, done}
-	c.sendMessage(request)
-	return func() { delete(c.queries, request.RequestId) }, nil
+// requestTable holds the unanswered queries and the open streams, by request ID.
+type requestTable struct {
+	view   *chainView
+	sender sender
+
+	lastRequestID uint64
+	queries       map[uint64]*query
+	streams       map[uint64]*stream
 }
 
-// Subscribe takes ownership of request and opens a stream that survives failovers. It calls deliver
-// in strictly increasing batch order, until it calls end or cancel is called. deliver may call cancel.
-func (c *Core) Subscribe(request *kiwarav1.Subscribe, deliver func(*kiwarav1.SettledBatch), end func(error)) (cancel func(), err error) {
-	if err := c.checkRequestCount("streams", len(c.streams), kiwarav1.MaxConnectionStreams); err != nil {
+func newRequestTable(view *chainView, sender sender) requestTable {
+	return requestTable{view: view, sender: sender, queries: map[uint64]*query{}, streams: map[uint64]*stream{}}
+}
+
+func (t *requestTable) startQuery(request *kiwarav1.ClientMessage, done func(*kiwarav1.ServerMessage, error)) (cancel func(), err error) {
+	if err := checkRequestCount("queries", len(t.queries), kiwarav1.MaxConnectionQueries); err != nil {
 		return nil, err
 	}
-	added := c.addStream(request, func(batch *kiwarav1.SettledBatch) error { deliver(batch); return nil }, end)
-	c.sendSubscribe(added)
+	t.lastRequestID++
+	request.RequestId, request.MinBatch = t.lastRequestID, max(request.MinBatch, t.view.settledBatch)
+	t.queries[request.RequestId] = &query{request, done}
+	t.sender.sendMessage(request)
+	return func() { delete(t.queries, request.RequestId) }, nil
+}
+
+func (t *requestTable) openStream(request *kiwarav1.Subscribe, deliver func(*kiwarav1.SettledBatch), end func(error)) (cancel func(), err error) {
+	if err := checkRequestCount("streams", len(t.streams), kiwarav1.MaxConnectionStreams); err != nil {
+		return nil, err
+	}
+	added := t.addStream(request, func(batch *kiwarav1.SettledBatch) error { deliver(batch); return nil }, end)
+	t.sendSubscribe(added)
 	return func() {
-		if c.streams[added.id] == nil {
+		if t.streams[added.id] == nil {
 			return
 		}
-		delete(c.streams, added.id)
-		c.sendMessage(&kiwarav1.ClientMessage{RequestId: added.id, Body: &kiwarav1.ClientMessage_Unsubscribe{Unsubscribe: &kiwarav1.Unsubscribe{}}})
+		delete(t.streams, added.id)
+		sendUnsubscribe(t.sender, added.id)
 	}, nil
 }
 
-func (c *Core) checkRequestCount(kind string, count, limit int) error {
-	if c.err == nil && count >= limit {
+func sendUnsubscribe(target sender, id uint64) {
+	target.sendMessage(&kiwarav1.ClientMessage{RequestId: id, Body: &kiwarav1.ClientMessage_Unsubscribe{Unsubscribe: &kiwarav1.Unsubscribe{}}})
+}
+
+func checkRequestCount(kind string, count, limit int) error {
+	if count >= limit {
 		return newError(kiwarav1.ErrorCode_ERROR_CODE_OVERLOADED, "the connection has reached its limit of %d %s", limit, kind)
 	}
-	return c.err
+	return nil
 }
 
-func (c *Core) addStream(request *kiwarav1.Subscribe, deliver func(*kiwarav1.SettledBatch) error, end func(error)) *stream {
-	c.lastRequestID++
-	c.streams[c.lastRequestID] = &stream{c.lastRequestID, request, deliver, end}
-	return c.streams[c.lastRequestID]
+func (t *requestTable) addStream(request *kiwarav1.Subscribe, deliver func(*kiwarav1.SettledBatch) error, end func(error)) *stream {
+	t.lastRequestID++
+	t.streams[t.lastRequestID] = &stream{id: t.lastRequestID, request: request, deliver: deliver, end: end}
+	return t.streams[t.lastRequestID]
 }
 
-func (c *Core) sendSubscribe(stream *stream) {
-	c.sendMessage(&kiwarav1.ClientMessage{RequestId: stream.id, Body: &kiwarav1.ClientMessage_Subscribe{Subscribe: stream.request}})
+func (t *requestTable) sendSubscribe(stream *stream) {
+	t.sender.sendMessage(&kiwarav1.ClientMessage{RequestId: stream.id, Body: &kiwarav1.ClientMessage_Subscribe{Subscribe: stream.request}})
 }
 
-func (c *Core) resendRequests() {
-	for _, id := range slices.Sorted(maps.Keys(c.streams)) {
-		c.sendSubscribe(c.streams[id])
+func (t *requestTable) resendAll() {
+	for _, id := range slices.Sorted(maps.Keys(t.streams)) {
+		t.sendSubscribe(t.streams[id])
 	}
-	for _, id := range slices.Sorted(maps.Keys(c.queries)) {
-		c.sendMessage(c.queries[id].request)
+	for _, id := range slices.Sorted(maps.Keys(t.queries)) {
+		t.sender.sendMessage(t.queries[id].request)
 	}
 }
 
-func (c *Core) abortRequests(err error) {
-	for _, id := range slices.Sorted(maps.Keys(c.streams)) {
-		c.streams[id].end(err)
+// withdrawFrom closes the streams on a link that stays open. Every request gets a new ID, so that
+// what the link still delivers is ignored.
+func (t *requestTable) withdrawFrom(demoted sender) {
+	for _, id := range slices.Sorted(maps.Keys(t.streams)) {
+		sendUnsubscribe(demoted, id)
+		t.lastRequestID++
+		t.streams[id].id, t.streams[t.lastRequestID] = t.lastRequestID, t.streams[id]
+		delete(t.streams, id)
 	}
-	for _, id := range slices.Sorted(maps.Keys(c.queries)) {
-		c.queries[id].done(nil, err)
+	for _, id := range slices.Sorted(maps.Keys(t.queries)) {
+		t.lastRequestID++
+		t.queries[id].request.RequestId, t.queries[t.lastRequestID] = t.lastRequestID, t.queries[id]
+		delete(t.queries, id)
 	}
-	clear(c.streams)
-	clear(c.queries)
 }
 
-func (c *Core) handleReply(query *query, reply *kiwarav1.ServerMessage) {
-	delete(c.queries, reply.RequestId)
+func (t *requestTable) abortAll(err error) {
+	for _, id := range slices.Sorted(maps.Keys(t.streams)) {
+		t.streams[id].end(err)
+	}
+	for _, id := range slices.Sorted(maps.Keys(t.queries)) {
+		t.queries[id].done(nil, err)
+	}
+	clear(t.streams)
+	clear(t.queries)
+}
+
+// handleMessage ignores the messages of cancelled requests. It returns an error if the link must be abandoned.
+func (t *requestTable) handleMessage(message *kiwarav1.ServerMessage) error {
+	if stream := t.streams[message.RequestId]; stream != nil {
+		return t.handleStreamMessage(stream, message)
+	}
+	if query := t.queries[message.RequestId]; query != nil {
+		t.handleReply(query, message)
+	}
+	return nil
+}
+
+func (t *requestTable) handleReply(query *query, reply *kiwarav1.ServerMessage) {
+	delete(t.queries, reply.RequestId)
 	if err := reply.GetError(); err != nil {
 		query.done(nil, err)
 		return
 	}
-	c.observeSettled(max(
+	t.view.observeSettled(max(
 		reply.GetProgress().GetSettledBatch(), reply.GetCatalog().GetBatch(), reply.GetMarket().GetBatch(),
 		reply.GetTrader().GetBatch(), reply.GetBalances().GetBatch(), reply.GetOpenOrders().GetBatch(),
 		reply.GetOrderStatus().GetBatch(), reply.GetHistory().GetBatch(),
@@ -103,22 +146,22 @@ func (c *Core) handleReply(query *query, reply *kiwarav1.ServerMessage) {
 	query.done(reply, nil)
 }
 
-func (c *Core) handleStreamMessage(stream *stream, message *kiwarav1.ServerMessage) error {
+func (t *requestTable) handleStreamMessage(stream *stream, message *kiwarav1.ServerMessage) error {
 	switch body := message.Body.(type) {
 	case *kiwarav1.ServerMessage_Subscribed:
 		if stream.request.AfterBatch == nil {
 			stream.request.AfterBatch = &body.Subscribed.AfterBatch
-			c.observeSettled(body.Subscribed.AfterBatch)
+			t.view.observeSettled(body.Subscribed.AfterBatch)
 		}
-		if stream == c.settlements {
-			c.markReady()
+		if stream.onOpen != nil {
+			stream.onOpen()
 		}
 	case *kiwarav1.ServerMessage_SettledBatch:
 		batch := body.SettledBatch.Batch
 		if previous := stream.request.GetAfterBatch(); batch <= previous {
 			return fmt.Errorf("gateway sent batch %d after batch %d", batch, previous)
 		}
-		c.observeSettled(batch)
+		t.view.observeSettled(batch)
 		if err := stream.deliver(body.SettledBatch); err != nil {
 			return err
 		}
@@ -126,10 +169,10 @@ func (c *Core) handleStreamMessage(stream *stream, message *kiwarav1.ServerMessa
 	case *kiwarav1.ServerMessage_Error:
 		// A credential failure ends the settlement stream too; handleCredentialFailures decides on it.
 		isUnauthenticated := body.Error.Code == kiwarav1.ErrorCode_ERROR_CODE_UNAUTHENTICATED
-		if isTransient(body.Error) || stream == c.settlements && isUnauthenticated {
+		if isTransient(body.Error) || stream.onOpen != nil && isUnauthenticated {
 			return body.Error
 		}
-		delete(c.streams, stream.id)
+		delete(t.streams, stream.id)
 		stream.end(body.Error)
 	}
 	return nil

@@ -3,7 +3,6 @@ package clientcore
 import (
 	"fmt"
 	"iter"
-	"slices"
 
 	"kiwara.example/kiwara/internal/protocol"
 	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
@@ -56,53 +55,4 @@ func DecodeSettlement(message *kiwarav1.SettledBatch, visit func(TraderRecords, 
 		settlement.Traders[i] = records
 	}
 	return settlement, nil
-}
-
-func (c *Core) handleSettlement(message *kiwarav1.SettledBatch) error {
-	finder := pendingFinder{list: c.pending}
-	settlement, err := DecodeSettlement(message, func(records TraderRecords, record *protocol.Record) {
-		if record.Kind == protocol.RecordOutcome {
-			c.applyOutcome(finder.findByNonce(record.Outcome.Nonce), message.Batch, records, &record.Outcome)
-		}
-	})
-	if err != nil {
-		return err
-	}
-	c.connection.failureCount = 0
-	c.expireEnvelopes(message.Batch)
-	if c.config.OnSettlement != nil {
-		c.config.OnSettlement(settlement)
-	}
-	return nil
-}
-
-// applyOutcome takes the envelope with the outcome's nonce, or nil. Another client may have used that nonce too.
-func (c *Core) applyOutcome(envelope *Envelope, batch uint64, records TraderRecords, outcome *protocol.Outcome) {
-	if envelope == nil || envelope.Trader != records.Trader || protocol.EnvelopeIDPrefix(envelope.ID[:]) != outcome.IDPrefix {
-		return
-	}
-	if outcome.Status == protocol.OutcomeApplied && len(outcome.Results) != len(envelope.Tags) {
-		envelope.Err = fmt.Errorf("the outcome in batch %d has %d results, expected %d", batch, len(outcome.Results), len(envelope.Tags))
-		c.finishEnvelope(envelope, StatusUnknown, 0)
-		return
-	}
-	envelope.Results, envelope.Creations, envelope.Settled = slices.Clone(outcome.Results), slices.Clone(outcome.Creations), records
-	c.finishEnvelope(envelope, Status(outcome.Status), batch)
-	c.connection.reveals.observeOutcome(envelope)
-	if envelope.Status == StatusUnrevealed && envelope.Fault == (Fault{}) {
-		c.bundler.lateRevealAt = c.environment.Now()
-	}
-}
-
-// expireEnvelopes ends the envelopes whose outcome would have arrived by settledBatch.
-func (c *Core) expireEnvelopes(settledBatch uint64) {
-	c.pending.visitEnvelopes(func(envelope *Envelope) {
-		switch {
-		case envelope.isAcknowledged() && envelope.Verdict.Batch <= settledBatch:
-			envelope.Err = fmt.Errorf("gateway %d omitted the envelope's outcome from batch %d", c.getGateway(), envelope.Verdict.Batch)
-			c.finishEnvelope(envelope, StatusUnknown, 0)
-		case envelope.ExpiryBatch <= settledBatch:
-			c.finishEnvelope(envelope, StatusExpired, envelope.ExpiryBatch)
-		}
-	})
 }

@@ -1,10 +1,8 @@
 package clientcore
 
 import (
-	"slices"
 	"time"
 
-	"kiwara.example/kiwara/internal/protocol"
 	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
 )
 
@@ -32,43 +30,24 @@ func (b *backoff) coversEnvelope(envelope *Envelope, now time.Time) bool {
 type shedder struct {
 	// backoff covers every trader. It starts only when a second trader is refused, since the
 	// refusal of one may concern that trader's share alone.
-	backoff           backoff
-	lastRefusedTrader protocol.TraderID
+	backoff     backoff
+	lastRefused *traderState
 	// cause is the last overloaded refusal, and nil before the first.
 	cause *kiwarav1.Error
-	// envelopes awaits its final status, which must not be reported from within Submit.
-	envelopes []*Envelope
 }
 
-func (c *Core) startBackoff(refused *Envelope, cause *kiwarav1.Error, now time.Time) {
-	shedder := &c.shedder
-	if last := shedder.lastRefusedTrader; shedder.cause != nil && last != refused.Trader && c.findTrader(last).backoff.coversEnvelope(refused, now) {
-		shedder.backoff.addRefusal(refused)
+func (s *shedder) addRefusal(refused *Envelope, cause *kiwarav1.Error, now time.Time) {
+	if last := s.lastRefused; last != nil && last != refused.sender && last.backoff.coversEnvelope(refused, now) {
+		s.backoff.addRefusal(refused)
 	}
 	refused.sender.backoff.addRefusal(refused)
-	shedder.lastRefusedTrader, shedder.cause = refused.Trader, cause
+	s.lastRefused, s.cause = refused.sender, cause
 }
 
-// shedEnvelopes refuses the envelopes that a backoff covers, and returns the others.
-func (c *Core) shedEnvelopes(envelopes []*Envelope, now time.Time) []*Envelope {
-	shedder := &c.shedder
-	return slices.DeleteFunc(envelopes, func(envelope *Envelope) bool {
-		if shedder.cause == nil || !shedder.backoff.coversEnvelope(envelope, now) && !envelope.sender.backoff.coversEnvelope(envelope, now) {
-			return false
-		}
-		if shedder.envelopes = append(shedder.envelopes, envelope); len(shedder.envelopes) == 1 {
-			c.scheduleCall(0, c.finishShedEnvelopes)
-		}
-		return true
-	})
-}
-
-func (c *Core) finishShedEnvelopes() {
-	for _, envelope := range c.shedder.envelopes {
-		if !envelope.isFinal() {
-			envelope.Err = c.shedder.cause
-			c.finishEnvelope(envelope, StatusRefused, 0)
-		}
+// checkEnvelope returns the cause of the backoff that covers envelope, or nil.
+func (s *shedder) checkEnvelope(envelope *Envelope, now time.Time) error {
+	if s.cause != nil && (s.backoff.coversEnvelope(envelope, now) || envelope.sender.backoff.coversEnvelope(envelope, now)) {
+		return s.cause
 	}
-	c.shedder.envelopes = nil
+	return nil
 }

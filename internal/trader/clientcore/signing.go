@@ -20,8 +20,16 @@ type signingJob struct {
 	signatures []signature.Signature
 }
 
-// signAndSend sends envelopes once they and those of every earlier call are signed.
-func (c *Core) signAndSend(envelopes []*Envelope) {
+// signer signs sealed envelopes, on other threads if there are many.
+type signer struct {
+	offload func(work, done func())
+	emit    func([]*Envelope)
+	// jobs is in nonce order.
+	jobs []*signingJob
+}
+
+// signEnvelopes emits envelopes once they and those of every earlier call are signed.
+func (s *signer) signEnvelopes(envelopes []*Envelope) {
 	if len(envelopes) == 0 {
 		return
 	}
@@ -29,47 +37,31 @@ func (c *Core) signAndSend(envelopes []*Envelope) {
 	for i, envelope := range envelopes {
 		requests[i] = signature.Request{Key: envelope.sender.Key, Digest: envelope.ID}
 	}
-	c.signing = append(c.signing, job)
-	if c.Offload == nil || len(envelopes) < minOffloadedSignatures || len(c.signing) > maxOffloadedJobs {
-		c.finishSigning(job, signature.SignBatch(requests))
+	s.jobs = append(s.jobs, job)
+	if s.offload == nil || len(envelopes) < minOffloadedSignatures || len(s.jobs) > maxOffloadedJobs {
+		s.finishJob(job, signature.SignBatch(requests))
 		return
 	}
 	var signatures []signature.Signature
-	c.Offload(func() { signatures = signature.SignBatch(requests) }, func() { c.finishSigning(job, signatures) })
+	s.offload(func() { signatures = signature.SignBatch(requests) }, func() { s.finishJob(job, signatures) })
 }
 
-func (c *Core) finishSigning(finished *signingJob, signatures []signature.Signature) {
+func (s *signer) finishJob(finished *signingJob, signatures []signature.Signature) {
 	finished.signatures = signatures
-	for len(c.signing) > 0 && c.signing[0].signatures != nil {
-		job := c.signing[0]
-		c.signing = slices.Delete(c.signing, 0, 1)
+	for len(s.jobs) > 0 && s.jobs[0].signatures != nil {
+		job := s.jobs[0]
+		s.jobs = slices.Delete(s.jobs, 0, 1)
 		for i, envelope := range job.envelopes {
 			if !envelope.isFinal() {
-				c.addPending(envelope, job.signatures[i])
+				envelope.Signature = job.signatures[i]
 			}
 		}
-		c.sendEnvelopes(slices.DeleteFunc(job.envelopes, (*Envelope).isFinal))
+		s.emit(slices.DeleteFunc(job.envelopes, (*Envelope).isFinal))
 	}
 }
 
-func (c *Core) addPending(envelope *Envelope, signed signature.Signature) {
-	if envelope.Signature = signed; c.config.Hooks.Intercept != nil {
-		envelope.applyFault(c.config.Hooks.Intercept(envelope))
-	}
-	c.pending.addEnvelope(envelope)
-}
-
-func (e *Envelope) applyFault(fault Fault) {
-	if e.Fault = fault; fault.CorruptSignature {
-		e.Signature[len(e.Signature)/2] ^= 1
-	}
-	if fault.CorruptReveal {
-		e.salt[0] ^= 1
-	}
-}
-
-func (c *Core) listUnsigned() (envelopes []*Envelope) {
-	for _, job := range c.signing {
+func (s *signer) listEnvelopes() (envelopes []*Envelope) {
+	for _, job := range s.jobs {
 		envelopes = append(envelopes, job.envelopes...)
 	}
 	return envelopes

@@ -14,7 +14,7 @@ import (
 // of each, and the functions that complete the offloaded ones.
 func startSigningJobs(t *testing.T) (h *harness, envelopes []*Envelope, completions []func()) {
 	h = newHarness(t, Config{MaxOperationsPerEnvelope: 1})
-	h.core.Offload = func(work, done func()) { completions = append(completions, func() { work(); done() }) }
+	h.core.signer.offload = func(work, done func()) { completions = append(completions, func() { work(); done() }) }
 	h.submitOperations(1, newPlaceOrder(1))
 	for _, envelopeCount := range []int{maxUnsealedEnvelopes, maxUnsealedEnvelopes, 1} {
 		for range envelopeCount - 1 {
@@ -29,7 +29,7 @@ func startSigningJobs(t *testing.T) (h *harness, envelopes []*Envelope, completi
 
 func TestOffloadedSigningKeepsNonceOrderAcrossAFailover(t *testing.T) {
 	h, envelopes, completions := startSigningJobs(t)
-	h.core.HandleDisconnect(errors.New("connection reset"))
+	h.HandleDisconnect(errors.New("connection reset"))
 	h.acceptConnection()
 	completions[1]()
 	for _, envelope := range envelopes {

@@ -55,7 +55,7 @@ func TestVectors(t *testing.T) {
 		envelopes = append(envelopes, h.submitOperations(1, operations...))
 	}
 	frame := encodeFrame(t, newVerdicts(101, protocol.VerdictAdmitted, envelopes...))
-	h.core.HandleFrame(frame)
+	h.HandleFrame(frame)
 
 	var described []object
 	for _, envelope := range envelopes {
@@ -67,7 +67,7 @@ func TestVectors(t *testing.T) {
 			"reveal": hex.EncodeToString(reveal.Append(nil)), "acknowledgment": envelope.BuildAcknowledgment(testNetwork),
 		})
 	}
-	seed, credential := h.core.findTrader(1).Key.Seed(), collectSent(h, (*kiwarav1.ClientMessage).GetAuthenticate)[0].Credentials[0]
+	seed, credential := h.core.roster.findTrader(1).Key.Seed(), collectSent(h, (*kiwarav1.ClientMessage).GetAuthenticate)[0].Credentials[0]
 	text, err := json.MarshalIndent(object{
 		"network": object{
 			"version": testNetwork.Version, "id": testNetwork.ID, "matchers": testNetwork.Matchers, "gateways": testNetwork.Gateways,

@@ -12,9 +12,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"kiwara.example/kiwara/client"
+	"kiwara.example/kiwara/internal/lab/fault/traderfault"
+	"kiwara.example/kiwara/internal/lab/history"
 	"kiwara.example/kiwara/internal/localnet/cluster"
 	"kiwara.example/kiwara/internal/localnet/cluster/clustertest"
 	"kiwara.example/kiwara/internal/protocol/protocoltest"
+	"kiwara.example/kiwara/internal/trader/clientconn"
 	"kiwara.example/kiwara/internal/trader/fix/fixtest"
 )
 
@@ -119,9 +122,11 @@ func checkOrdersDuringStall(t *testing.T, bridge *fixtest.Bridge, network *clien
 	const orderCount, sendInterval = 20, 50 * time.Millisecond
 	initiator := bridge.Connect()
 	expectReplies(t, initiator, "35=q 11=logon 530=7", "35=r")
-	withholder, err := client.Dial(t.Context(), client.Config{
+	injector := &traderfault.Injector{ChooseFault: func(traderfault.EnvelopeKey) traderfault.Fault {
+		return traderfault.Fault{Behavior: history.BehaviorWithheld}
+	}}
+	withholder, err := client.Dial(clientconn.WithInterceptor(t.Context(), injector.Intercept), client.Config{
 		Network: network, Traders: []client.Trader{{ID: counterparty, Key: protocoltest.DeriveKey("trader", counterparty)}},
-		Hooks: client.Hooks{Intercept: func(*client.Envelope) client.Fault { return client.Fault{WithholdReveal: true} }},
 	})
 	require.NoError(t, err)
 	t.Cleanup(withholder.Close)

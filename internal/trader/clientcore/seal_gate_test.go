@@ -20,12 +20,6 @@ func (h *harness) pauseProcess(duration time.Duration) {
 	}
 }
 
-// answerProgress replies to the latest request.
-func (h *harness) answerProgress(cutBatch uint64) {
-	body := &kiwarav1.ServerMessage_Progress{Progress: &kiwarav1.Progress{CutBatch: cutBatch}}
-	h.deliverMessages(&kiwarav1.ServerMessage{RequestId: h.core.lastRequestID, Body: body})
-}
-
 func TestExpiryFollowsTheLastCutAfterAPause(t *testing.T) {
 	for _, readsBacklogFirst := range []bool{false, true} {
 		h := newHarness(t, Config{BundleInterval: -1})
@@ -45,15 +39,15 @@ func TestExpiryFollowsTheLastCutAfterAPause(t *testing.T) {
 
 func TestExpiryFollowsTheLastCutAfterAnOutage(t *testing.T) {
 	h := newHarness(t, Config{StallTimeout: time.Hour})
-	h.core.HandleDisconnect(io.EOF)
+	h.HandleDisconnect(io.EOF)
 	h.advanceTime(time.Minute)
 	overdue := h.submitOperations(1, newPlaceOrder(1))
 	h.advanceTime(deliveryTimeout + time.Second)
 	require.Equal(t, StatusRefused, overdue.Status)
 
 	envelope := h.submitOperations(1, newPlaceOrder(2))
+	h.cutBatch += 330
 	h.acceptConnection()
-	h.answerProgress(startBatch + 330)
 	require.Equal(t, startBatch+330+h.core.config.ExpiryBatches, envelope.ExpiryBatch)
 	require.Equal(t, []int{0, 1}, []int{h.countCopies(overdue), h.countCopies(envelope)})
 }

@@ -1,0 +1,132 @@
+package clientcore
+
+import (
+	"fmt"
+	"time"
+
+	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/protocol/codec"
+	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
+)
+
+const (
+	// maxGapBatches is the part of expiryMarginBatches that a pause or a disconnection may use up.
+	maxGapBatches        = 5
+	heartbeatBatches     = 2
+	maxHeartbeatInterval = 400 * time.Millisecond
+	// maxHeaderAge bounds how long a gateway can keep a client sealing for an epoch that has ended.
+	maxHeaderAge     = time.Minute
+	headerRefreshAge = maxHeaderAge / 2
+	// previousEpochBatches is half of the time for which the matchers still admit the previous epoch.
+	previousEpochBatches = 150
+)
+
+// chainView is what a client knows of the network's progress.
+type chainView struct {
+	network *protocol.Network
+	proofs  *ProofCache
+	// cutBatch is a lower bound on the network's last cut.
+	cutBatch uint64
+	// currentAt is the last time at which cutBatch was known to follow the network. A received frame
+	// does not prove that, since it may have waited in a buffer while the process was paused.
+	currentAt time.Time
+	// settledBatch is the highest settled batch that any stream or reply has shown.
+	settledBatch uint64
+	// header is the latest certified cut header, and previousHeader the latest of the epoch before it.
+	// An epoch of 0 means that traders reveal.
+	header, previousHeader protocol.CutHeader
+}
+
+func (v *chainView) getBatchInterval() time.Duration {
+	return v.network.ParametersAt(v.cutBatch + 1).BatchInterval()
+}
+
+// getRevealWindow returns 0 under escrow.
+func (v *chainView) getRevealWindow() time.Duration {
+	if v.header.Epoch != 0 {
+		return 0
+	}
+	return v.network.ParametersAt(v.cutBatch + 1).RevealWindow()
+}
+
+func (v *chainView) observeSettled(batch uint64) {
+	v.settledBatch, v.cutBatch = max(v.settledBatch, batch), max(v.cutBatch, batch)
+}
+
+// observeHeader takes a verified header.
+func (v *chainView) observeHeader(header *protocol.CutHeader) {
+	if header.Batch <= v.header.Batch {
+		return
+	}
+	if header.Epoch != v.header.Epoch {
+		v.previousHeader = v.header
+	}
+	v.header, v.cutBatch = *header, max(v.cutBatch, header.Batch)
+}
+
+// observeProgress verifies the certificate only if it has another epoch or the known header is aging.
+func (v *chainView) observeProgress(progress *kiwarav1.Progress, now time.Time) error {
+	v.cutBatch = max(v.cutBatch, progress.GetCutBatch())
+	encoded := progress.GetCutCertificate()
+	if len(encoded) == 0 {
+		return nil
+	}
+	if claimed := protocol.ReadCutHeader(codec.NewDecoder(encoded)); claimed.Epoch == v.header.Epoch && !v.needsHeader(now) {
+		return nil
+	}
+	header, err := v.proofs.verifyCertificate(v.network, encoded)
+	if err != nil {
+		return fmt.Errorf("verify cut_certificate: %w", err)
+	}
+	v.observeHeader(header)
+	return nil
+}
+
+func computeHeaderAge(header *protocol.CutHeader, now time.Time) time.Duration {
+	return time.Duration(now.UnixMilli()-header.TimeMS) * time.Millisecond
+}
+
+// needsHeader reports whether the client should ask for a newer certified header.
+func (v *chainView) needsHeader(now time.Time) bool {
+	return v.header.Epoch != 0 && computeHeaderAge(&v.header, now) > headerRefreshAge
+}
+
+// isEpochUsable reports whether a recent certified header shows that the matchers admit epoch.
+func (v *chainView) isEpochUsable(epoch uint32, now time.Time) bool {
+	if epoch == v.header.Epoch {
+		return computeHeaderAge(&v.header, now).Abs() < maxHeaderAge
+	}
+	previous := &v.previousHeader
+	return epoch == previous.Epoch && v.cutBatch < previous.Batch+previousEpochBatches && computeHeaderAge(previous, now).Abs() < maxHeaderAge
+}
+
+// retireEpoch stops the use of epoch as the previous one, after the matchers have rejected it.
+func (v *chainView) retireEpoch(epoch uint32) {
+	if v.previousHeader.Epoch == epoch {
+		v.previousHeader = protocol.CutHeader{}
+	}
+}
+
+func (v *chainView) markCurrent(at time.Time) {
+	if at.After(v.currentAt) {
+		v.currentAt = at
+	}
+}
+
+// isCutStale reports whether cutBatch is too old to base an expiry on.
+func (v *chainView) isCutStale(now time.Time) bool {
+	// Round strips the monotonic reading, which does not count a suspension of the machine.
+	return now.Round(0).Sub(v.currentAt) > maxGapBatches*v.getBatchInterval()
+}
+
+// adoptAmendments verifies and applies the amendments that the network file does not have yet.
+func (v *chainView) adoptAmendments(amendments [][]byte) error {
+	for len(v.network.Amendments) < len(amendments) {
+		amended, err := v.proofs.amendNetwork(v.network, amendments[len(v.network.Amendments)])
+		if err != nil {
+			return err
+		}
+		v.network = amended
+	}
+	return nil
+}

@@ -1,0 +1,179 @@
+package clientcore
+
+import (
+	"bytes"
+	"fmt"
+
+	"kiwara.example/kiwara/internal/protocol"
+	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
+)
+
+// handleMessage returns an error if source must be abandoned. A standby that was the primary still
+// delivers the answers to the envelopes that it carried.
+func (c *Core) handleMessage(source *link, message *kiwarav1.ServerMessage) error {
+	if isProbeID(message.RequestId) {
+		return c.handleProbeReply(source, message)
+	}
+	if message.RequestId != 0 {
+		return c.requests.handleMessage(message)
+	}
+	switch body := message.Body.(type) {
+	case *kiwarav1.ServerMessage_Hello:
+		return c.handleHello(source, body.Hello)
+	case *kiwarav1.ServerMessage_Authenticated:
+		return c.handleCredentialFailures(source, body.Authenticated.Failures)
+	case *kiwarav1.ServerMessage_Acknowledgments:
+		return c.handleAcknowledgments(source, body.Acknowledgments)
+	case *kiwarav1.ServerMessage_Refusal:
+		return c.handleRefusal(body.Refusal)
+	case *kiwarav1.ServerMessage_SubkeyResponses:
+		return c.handleSubkeyResponses(body.SubkeyResponses)
+	case *kiwarav1.ServerMessage_Progress:
+		return c.view.observeProgress(body.Progress, c.clock.Now())
+	case *kiwarav1.ServerMessage_Error:
+		return body.Error
+	}
+	return nil
+}
+
+func (c *Core) handleHello(source *link, hello *kiwarav1.Hello) error {
+	if id := c.view.network.ID; !bytes.Equal(hello.NetworkId, id[:]) {
+		return fmt.Errorf("gateway serves network %x, expected %s", hello.NetworkId, id)
+	}
+	if source.canSend() || len(hello.Challenge) != len(protocol.Challenge{}) {
+		return fmt.Errorf("hello is repeated or its challenge has %d bytes, expected 32", len(hello.Challenge))
+	}
+	if err := c.view.adoptAmendments(hello.Amendments); err != nil {
+		return err
+	}
+	c.failover.gateways.extendTo(len(c.view.network.Gateways))
+	if err := c.view.observeProgress(hello.Progress, c.clock.Now()); err != nil {
+		return err
+	}
+	c.view.markCurrent(source.openedAt)
+	// A stream that starts in the future would skip the outcomes of new envelopes.
+	if afterBatch := c.settlements.request.GetAfterBatch(); afterBatch > c.view.cutBatch {
+		return fmt.Errorf("Config.AfterBatch is %d, but the gateway's last cut is %d", afterBatch, c.view.cutBatch)
+	}
+	source.phase = phaseAuthenticating
+	source.sendProbe()
+	c.roster.authenticate(source, &c.view, protocol.Challenge(hello.Challenge))
+	if source == c.failover.primary {
+		c.resumeOnPrimary()
+	}
+	return nil
+}
+
+// resumeOnPrimary repeats what the previous primary may have lost.
+func (c *Core) resumeOnPrimary() {
+	c.settlements.request.Traders = c.roster.listAcceptedIDs()
+	c.outbox.resendEnvelopes()
+	c.requests.resendAll()
+	c.subkeys.expireRequests()
+	c.releaseEnvelopes()
+}
+
+func (c *Core) handleDemotion(demoted *link) { c.requests.withdrawFrom(demoted) }
+
+func (c *Core) reportConnection(gateway int, err error) {
+	if c.config.OnConnection != nil {
+		c.config.OnConnection(gateway, err)
+	}
+}
+
+func (c *Core) markReady() {
+	if primary := c.failover.primary; primary.canSend() {
+		primary.phase, c.hasConnected = phaseReady, true
+		c.failover.scheduleStandby()
+		c.reportConnection(primary.gateway, nil)
+	}
+}
+
+func (c *Core) handleProbeReply(source *link, reply *kiwarav1.ServerMessage) error {
+	now, progress := c.clock.Now(), reply.GetProgress()
+	sentAt := source.observeProbeReply(reply.RequestId, now)
+	if progress == nil {
+		return nil
+	}
+	if err := c.view.observeProgress(progress, now); err != nil {
+		return err
+	}
+	c.view.markCurrent(sentAt)
+	source.cutBatch = progress.CutBatch
+	if source.roundTrip.addSample(now.Sub(sentAt), c.view.getRevealWindow()); source.roundTrip.needsSample() {
+		source.sendProbe()
+	}
+	if source == c.failover.standby && source.canSend() {
+		source.phase = phaseReady
+		c.overdue.compareLinks(now)
+	}
+	c.releaseEnvelopes()
+	return nil
+}
+
+// handleCredentialFailures stops c if a key is rejected on the first connection or no trader is
+// left. Otherwise it drops the rejected traders, and the others continue on a new connection.
+func (c *Core) handleCredentialFailures(source *link, failures []*kiwarav1.CredentialFailure) (err error) {
+	for _, failure := range failures {
+		err = fmt.Errorf("authenticate trader %d: %w", failure.Trader, failure.Error)
+		trader := c.roster.findTrader(protocol.TraderID(failure.Trader))
+		if trader == nil || isTransient(failure.Error) || source != c.failover.primary {
+			continue
+		}
+		trader.err = err
+		c.abandonEnvelopes(err, func(envelope *Envelope) bool { return envelope.Trader == trader.ID })
+		if !c.hasConnected || len(c.roster.listAcceptedIDs()) == 0 {
+			c.Stop(err)
+		}
+	}
+	return err
+}
+
+func (c *Core) handleAcknowledgments(source *link, message *kiwarav1.Acknowledgments) error {
+	proof, err := c.view.verifyAcknowledgments(message)
+	if err != nil {
+		return fmt.Errorf("verify acknowledgments: %w", err)
+	}
+	admitted := c.outbox.applyVerdicts(proof)
+	if len(admitted) > 0 {
+		c.bundler.observeAdmissions(admitted)
+	}
+	c.outbox.sendReveals(source, admitted)
+	c.releaseEnvelopes()
+	return nil
+}
+
+func (c *Core) handleRefusal(refusal *kiwarav1.Refusal) error {
+	return c.outbox.applyRefusal(refusal, func(envelope *Envelope) {
+		if refusal.Error.GetCode() == kiwarav1.ErrorCode_ERROR_CODE_OVERLOADED {
+			now := c.clock.Now()
+			c.bundler.overloadedAt = now
+			c.shedder.addRefusal(envelope, refusal.Error, now)
+		}
+	})
+}
+
+func (c *Core) handleSubkeyResponses(message *kiwarav1.SubkeyResponses) error {
+	hasNewSubkeys, err := c.subkeys.addResponses(message.Responses)
+	if hasNewSubkeys {
+		c.releaseEnvelopes()
+	}
+	return err
+}
+
+func (c *Core) handleSettlement(message *kiwarav1.SettledBatch) error {
+	settlement, reveals, err := c.outbox.applySettlement(message)
+	if err != nil {
+		return err
+	}
+	c.failover.failureCount = 0
+	if primary := c.failover.primary; primary.canSend() && primary.roundTrip.observeReveals(reveals) {
+		primary.sendProbe()
+	}
+	if c.config.OnSettlement != nil {
+		c.config.OnSettlement(settlement)
+	}
+	return nil
+}
+
+func (c *Core) isBusy() bool { return c.CountPendingOperations()+len(c.requests.queries) > 0 }

@@ -1,0 +1,199 @@
+package clientcore
+
+import (
+	"context"
+	"io"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"kiwara.example/kiwara/internal/crypto/escrow"
+	"kiwara.example/kiwara/internal/crypto/escrow/escrowtest"
+	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/protocol/protocoltest"
+	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
+)
+
+func (h *harness) newHeader(batch uint64, epoch uint32) protocol.CutHeader {
+	return protocol.CutHeader{Batch: batch, TimeMS: h.now.UnixMilli(), Epoch: epoch}
+}
+
+func (h *harness) deliverCertificate(certificate protocol.CutCertificate) {
+	h.deliverMessages(newProgress(0, &kiwarav1.Progress{CutBatch: certificate.Header.Batch, CutCertificate: certificate.Append(nil)}))
+}
+
+// grantSubkeys lets matchers answer every request so far. Matchers 0 and 1 send wrong subkeys.
+func (h *harness) grantSubkeys(matchers ...int) {
+	var encoded []byte
+	for _, message := range collectSent(h, (*kiwarav1.ClientMessage).GetRequestSubkeys) {
+		requests, err := escrow.DecodeSubkeyRequests(message.Requests)
+		require.NoError(h.t, err)
+		for _, request := range requests {
+			for _, matcher := range matchers {
+				keyring := escrowtest.NewKeyring(testNetwork, request.Epoch, matcher)
+				if matcher < 2 {
+					keyring = escrow.NewKeyring(testNetwork, request.Epoch, matcher, make([]escrow.Key, len(escrow.ListHeldSetIndexes(testNetwork, matcher))))
+				}
+				response := keyring.GrantSubkeys(testNetwork, protocoltest.DeriveKey("matcher", matcher), startBatch, &request)
+				encoded = response.Append(encoded)
+			}
+		}
+	}
+	h.deliverMessages(&kiwarav1.ServerMessage{Body: &kiwarav1.ServerMessage_SubkeyResponses{SubkeyResponses: &kiwarav1.SubkeyResponses{Responses: encoded}}})
+}
+
+func (h *harness) grantAllSubkeys() { h.grantSubkeys(0, 1, 2, 3, 4, 5, 6) }
+
+// newEscrowHarness returns a harness whose traders have the subkeys of epoch 1.
+func newEscrowHarness(t *testing.T) *harness {
+	h := newHarness(t, Config{BundleInterval: -1, StallTimeout: time.Hour})
+	h.deliverCertificate(certifyHeader(h.newHeader(startBatch, 1)))
+	h.advanceTime(maxHeartbeatInterval)
+	h.grantAllSubkeys()
+	require.True(t, h.core.IsSetupComplete())
+	return h
+}
+
+func requireOpens(t *testing.T, epoch uint32, envelope *Envelope) {
+	t.Helper()
+	require.Equal(t, epoch, envelope.Epoch)
+	key := escrowtest.NewSubkeys(testNetwork, epoch, envelope.Trader, envelope.Key).DeriveEnvelopeKey(envelope.Commitment)
+	require.Equal(t, [][]byte{envelope.Body}, escrow.OpenEnvelopes(testNetwork, []*protocol.Envelope{&envelope.Envelope}, key[:]))
+}
+
+func TestEscrowedEnvelopeWaitsForSubkeysAndIsNeverRevealed(t *testing.T) {
+	h := newHarness(t, Config{BundleInterval: -1})
+	h.deliverCertificate(certifyHeader(h.newHeader(startBatch, 1)))
+	order, cancel := h.submitOperations(1, newPlaceOrder(1)), h.submitOperations(1, newCancelOrder(1))
+	h.grantSubkeys(0, 1, 2, 3, 4, 5)
+	require.Empty(t, collectSent(h, (*kiwarav1.ClientMessage).GetSubmit))
+	h.grantSubkeys(6)
+	requireOpens(t, 1, order)
+	require.Equal(t, 1, h.countCopies(order))
+	require.Less(t, order.Nonce, cancel.Nonce)
+
+	h.deliverMessages(newVerdictsUnder(h.newHeader(101, 1), protocol.VerdictAdmitted, order))
+	require.NoError(t, order.BuildAcknowledgment(testNetwork).Verify(testNetwork))
+	require.False(t, h.hasSentPlaintext(order))
+	h.HandleDisconnect(io.EOF)
+	h.acceptConnection()
+	require.Empty(t, collectSent(h, (*kiwarav1.ClientMessage).GetReveal))
+}
+
+func TestMissingSubkeysRefuse(t *testing.T) {
+	h := newHarness(t, Config{StallTimeout: time.Hour})
+	h.deliverCertificate(certifyHeader(h.newHeader(startBatch, 1)))
+	envelope := h.submitOperations(1, newPlaceOrder(1))
+	h.advanceTime(deliveryTimeout + time.Second)
+	require.Equal(t, StatusRefused, envelope.Status)
+	require.ErrorContains(t, envelope.Err, "escrow subkeys")
+	require.Greater(t, len(collectSent(h, (*kiwarav1.ClientMessage).GetRequestSubkeys)), 2)
+}
+
+func TestOldOrForgedHeaderSealsNothing(t *testing.T) {
+	h := newEscrowHarness(t)
+	replayed := certifyHeader(h.newHeader(101, 1))
+	h.advanceTime(maxHeaderAge)
+	h.deliverCertificate(replayed)
+	envelope := h.submitOperations(1, newPlaceOrder(1))
+	h.advanceTime(deliveryTimeout + time.Second)
+	require.Equal(t, StatusRefused, envelope.Status)
+	require.ErrorContains(t, envelope.Err, "the clock is wrong or the network is stalled")
+
+	replayed.Header = h.newHeader(500, 1)
+	h.deliverCertificate(replayed)
+	require.Equal(t, []int{0, 1}, h.dialed)
+}
+
+func TestRefusedEscrowedEnvelopeMayStillExecute(t *testing.T) {
+	h := newEscrowHarness(t)
+	applied, expired := h.submitOperations(1, newPlaceOrder(1)), h.submitOperations(1, newPlaceOrder(2))
+	h.deliverMessages(newRefusal(overloaded, applied), newRefusal(overloaded, expired))
+	h.advanceTime(time.Second)
+	require.Empty(t, h.finished)
+	require.Equal(t, 2, h.countCopies(applied))
+
+	h.deliverMessages(newSettledBatch(startBatch+20, applied), newSettledBatch(expired.ExpiryBatch))
+	abandoned := h.submitOperations(1, newPlaceOrder(3))
+	h.deliverMessages(newRefusal(overloaded, abandoned))
+	h.core.Stop(io.EOF)
+	require.Equal(t, []Status{StatusApplied, StatusExpired, StatusUnknown}, []Status{applied.Status, expired.Status, abandoned.Status})
+	require.ErrorContains(t, expired.Err, "overloaded")
+}
+
+func TestModeSwitchResealsUnderOneNonce(t *testing.T) {
+	for _, isFirstVersionAdmitted := range []bool{false, true} {
+		h := newHarness(t, Config{BundleInterval: -1})
+		order, cancel := h.submitOperations(1, newPlaceOrder(1)), h.submitOperations(1, newCancelOrder(1))
+		first := *order
+		h.deliverMessages(newVerdictsUnder(h.newHeader(101, 1), protocol.VerdictWrongEpoch, order))
+		h.grantAllSubkeys()
+		requireOpens(t, 1, order)
+		requireOpens(t, 1, cancel)
+		require.Equal(t, []uint64{first.Nonce, first.ExpiryBatch}, []uint64{order.Nonce, order.ExpiryBatch})
+		require.NotEqual(t, first.salt, order.salt)
+		require.Equal(t, 1, h.countCopies(order))
+
+		admitted, rejected := new(*order), &first
+		if isFirstVersionAdmitted {
+			admitted, rejected = rejected, admitted
+		}
+		h.deliverMessages(newVerdicts(102, protocol.VerdictNonceReused, rejected), newOutcomes(102, protocol.OutcomeNonceReused, rejected))
+		require.Empty(t, h.finished)
+		h.deliverMessages(newVerdicts(103, protocol.VerdictAdmitted, admitted), newSettledBatch(103, admitted))
+		require.Equal(t, StatusApplied, order.Status)
+		require.Equal(t, admitted.ID, order.ID)
+		require.Equal(t, isFirstVersionAdmitted, h.hasSentPlaintext(order))
+	}
+}
+
+func TestSwitchToTraderRevealsReseals(t *testing.T) {
+	h := newEscrowHarness(t)
+	envelope := h.submitOperations(1, newPlaceOrder(1))
+	h.deliverMessages(newVerdicts(101, protocol.VerdictWrongEpoch, envelope))
+	require.False(t, envelope.IsEscrowed())
+	require.Equal(t, 1, h.countCopies(envelope))
+	h.deliverMessages(newVerdicts(102, protocol.VerdictAdmitted, envelope))
+	require.True(t, h.hasSentPlaintext(envelope))
+}
+
+func TestNewEpochDelaysNoEnvelope(t *testing.T) {
+	h := newEscrowHarness(t)
+	h.deliverCertificate(certifyHeader(h.newHeader(101, 2)))
+	requireOpens(t, 1, h.submitOperations(1, newPlaceOrder(1)))
+	h.advanceTime(maxRenewalDelay + time.Second)
+	h.grantAllSubkeys()
+	requireOpens(t, 2, h.submitOperations(1, newPlaceOrder(2)))
+}
+
+func TestHandleNamesEveryVersion(t *testing.T) {
+	h := newEscrowHarness(t)
+	resealed, exported := h.submitOperations(1, newPlaceOrder(1)), h.submitOperations(1, newPlaceOrder(2))
+	firstID, text := resealed.ID, h.core.ExportHandle(exported, context.Canceled)
+	h.deliverMessages(newVerdicts(101, protocol.VerdictWrongEpoch, resealed, exported))
+	require.Equal(t, text, exported.FormatHandle(testNetwork), "an exported handle stays complete")
+
+	handle, err := ParseHandle(testNetwork, resealed.FormatHandle(testNetwork))
+	require.NoError(t, err)
+	require.Equal(t, &Handle{1, resealed.Nonce, 101, resealed.ExpiryBatch, []protocol.EnvelopeIDPrefix{[16]byte(resealed.ID[:]), [16]byte(firstID[:])}}, handle)
+	for _, invalid := range []string{"", "!", text[:20], text[:10] + "-" + text[11:]} {
+		_, err := ParseHandle(testNetwork, invalid)
+		require.ErrorContains(t, err, "handle")
+	}
+}
+
+func TestHandleOfAnUnsealedEnvelope(t *testing.T) {
+	h := newHarness(t, Config{})
+	h.submitOperations(1, newPlaceOrder(1))
+	open := h.submitOperations(1, newPlaceOrder(2))
+	require.NotEmpty(t, h.core.ExportHandle(open, context.Canceled))
+	require.Equal(t, 1, h.countCopies(open))
+
+	h.pauseProcess(time.Minute)
+	held := h.submitOperations(1, newPlaceOrder(3))
+	require.Empty(t, h.core.ExportHandle(held, context.Canceled))
+	h.answerProgress(400)
+	require.Equal(t, StatusRefused, held.Status)
+	require.Len(t, collectSent(h, (*kiwarav1.ClientMessage).GetSubmit), 2)
+}

@@ -1,0 +1,154 @@
+package clientcore
+
+import (
+	"io"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"kiwara.example/kiwara/internal/protocol"
+	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
+)
+
+// newStandbyHarness scripts the primary, at gateway 0. Connection 1 is the standby.
+func newStandbyHarness(t *testing.T) *harness {
+	h := startHarness(t, Config{BundleInterval: -1})
+	require.False(t, h.core.IsSetupComplete())
+	h.advanceTime(maxFirstStandbyDelay)
+	h.acceptConnection()
+	require.True(t, h.core.IsSetupComplete())
+	require.Len(t, collectSent(h, (*kiwarav1.ClientMessage).GetAuthenticate), 1)
+	require.False(t, h.hasSubscribed())
+	return h.selectConnection(0)
+}
+
+func (h *harness) selectConnection(index int) *harness {
+	h.testConnection = h.connections[index]
+	return h
+}
+
+func (h *harness) hasSubscribed() bool {
+	return len(collectSent(h, (*kiwarav1.ClientMessage).GetSubscribe)) > 0
+}
+
+// runGateways advances the time while each connection in cutBatches answers its probes with that batch.
+func (h *harness) runGateways(duration time.Duration, cutBatches map[int]uint64) {
+	for range duration / time.Millisecond {
+		h.advanceTime(time.Millisecond)
+		for index, connection := range h.connections {
+			if cutBatch, isAlive := cutBatches[index]; isAlive && !connection.Receiver.(*link).probedAt.IsZero() {
+				h.selectConnection(index).answerProgress(cutBatch)
+			}
+		}
+	}
+}
+
+func TestOverdueEnvelopeIsResentWithoutAHandshake(t *testing.T) {
+	h := newStandbyHarness(t)
+	envelope := h.submitOperations(1, newPlaceOrder(1))
+	h.runGateways(230*time.Millisecond, map[int]uint64{1: startBatch})
+	require.Zero(t, h.selectConnection(1).countCopies(envelope))
+	h.runGateways(70*time.Millisecond, map[int]uint64{1: startBatch})
+	require.Equal(t, 1, h.countCopies(envelope))
+	require.True(t, h.hasSubscribed())
+	require.Equal(t, []int{0, 1}, h.dialed)
+
+	// The first gateway resumes. Its acknowledgment counts, and its stream does not.
+	h.selectConnection(0).deliverMessages(newVerdicts(101, protocol.VerdictAdmitted, envelope), newSettledBatch(101, envelope))
+	require.True(t, h.hasSentPlaintext(envelope))
+	require.Len(t, collectSent(h, (*kiwarav1.ClientMessage).GetUnsubscribe), 1)
+	settled := newSettledBatch(101, envelope)
+	settled.RequestId = h.core.settlements.id
+	h.selectConnection(1).deliverMessages(settled)
+	require.Equal(t, []uint64{101}, h.settlements)
+	require.Equal(t, StatusApplied, envelope.Status)
+
+	h.confirmSubscription()
+	h.runGateways(time.Minute, map[int]uint64{0: 101, 1: 101})
+	require.Zero(t, h.core.failover.primary.gateway, "the client returns to its first choice")
+	require.Equal(t, []int{0, 1}, h.dialed)
+}
+
+func TestOverdueOutcomeMovesTheStream(t *testing.T) {
+	h := newStandbyHarness(t)
+	h.deliverMessages(newVerdicts(101, protocol.VerdictAdmitted, h.submitOperations(1, newPlaceOrder(1))))
+	h.runGateways(450*time.Millisecond, map[int]uint64{1: 102})
+	require.True(t, h.selectConnection(1).hasSubscribed())
+}
+
+func TestStalledNetworkCausesNoResend(t *testing.T) {
+	h := newStandbyHarness(t)
+	envelope := h.submitOperations(1, newPlaceOrder(1))
+	h.runGateways(10*time.Second, map[int]uint64{0: startBatch, 1: startBatch})
+	require.Zero(t, h.selectConnection(1).countCopies(envelope))
+	require.False(t, h.hasSubscribed())
+	require.Equal(t, []int{0, 1}, h.dialed)
+}
+
+func TestGatewayThatAnswersButDoesNotForwardIsLeft(t *testing.T) {
+	h := newStandbyHarness(t)
+	envelope := h.submitOperations(1, newPlaceOrder(1))
+	h.runGateways(600*time.Millisecond, map[int]uint64{0: startBatch, 1: startBatch + 2})
+	require.Equal(t, 1, h.selectConnection(1).countCopies(envelope))
+	h.confirmSubscription()
+	h.deliverMessages(newVerdicts(103, protocol.VerdictOverQuota, envelope))
+	h.runGateways(time.Minute, map[int]uint64{0: 103, 1: 103})
+	require.Equal(t, 1, h.core.failover.primary.gateway)
+}
+
+func TestClosedPrimaryIsReplacedByTheStandby(t *testing.T) {
+	h := newStandbyHarness(t)
+	envelope := h.submitOperations(1, newPlaceOrder(1))
+	h.HandleDisconnect(io.EOF)
+	require.Equal(t, 1, h.selectConnection(1).countCopies(envelope))
+	h.confirmSubscription()
+	h.runGateways(minStandbyDelay, map[int]uint64{1: startBatch})
+	require.Equal(t, []int{0, 1}, h.dialed)
+	h.runGateways(maxReplacementStandbyDelay, map[int]uint64{1: startBatch})
+	require.Equal(t, []int{0, 1, 0}, h.dialed[:3])
+}
+
+func TestFailedGatewaysAreTriedLast(t *testing.T) {
+	order, now := newGatewayOrder([]int{2, 0, 1}, false), time.Unix(1000, 0)
+	for _, expected := range []int{2, 0, 1, 2} {
+		require.Equal(t, expected, order.selectGateway(noGateway, now))
+		order.recordFailure(expected, now)
+	}
+	require.Equal(t, 1, order.selectGateway(0, now))
+	require.Equal(t, 2, order.selectGateway(0, now.Add(2*failureMemory)))
+}
+
+// makeRoundTripSlow settles late reveals until the client measures its round trip, which takes 170 ms.
+func (h *harness) makeRoundTripSlow() (held *Envelope) {
+	for offset := range uint64(lateRevealBatches) {
+		h.settleEnvelope(startBatch+1+offset, 1, protocol.OutcomeUnrevealed)
+	}
+	for sampleIndex := range slowSampleCount {
+		h.advanceTime(170 * time.Millisecond)
+		if h.answerProgress(startBatch + 2); sampleIndex == 0 {
+			held = h.submitOperations(1, newPlaceOrder(1))
+		}
+	}
+	h.advanceTime(0)
+	return held
+}
+
+func TestRoundTripBeyondTheRevealWindowRefusesBeforeCommitting(t *testing.T) {
+	h := newHarness(t, Config{BundleInterval: -1})
+	held := h.makeRoundTripSlow()
+	require.Equal(t, StatusRefused, held.Status)
+	require.ErrorContains(t, held.Err, "the round trip to gateway 0 takes 170ms, so a reveal would miss the reveal window of 150ms")
+	require.Len(t, collectSent(h, (*kiwarav1.ClientMessage).GetSubmit), lateRevealBatches)
+
+	h.runGateways(maxHeartbeatInterval, map[int]uint64{0: startBatch + 3})
+	require.Equal(t, 1, h.countCopies(h.submitOperations(1, newPlaceOrder(2))))
+}
+
+func TestGatewayThatMakesRevealsLateIsReplaced(t *testing.T) {
+	h := newStandbyHarness(t)
+	h.makeRoundTripSlow()
+	h.runGateways(maxHeartbeatInterval, map[int]uint64{1: startBatch + 3})
+	require.EqualValues(t, startBatch+lateRevealBatches, collectSent(h.selectConnection(1), (*kiwarav1.ClientMessage).GetSubscribe)[0].GetAfterBatch())
+	require.Equal(t, 1, h.countCopies(h.submitOperations(1, newPlaceOrder(2))))
+}

@@ -1,0 +1,78 @@
+package clientcore
+
+import (
+	"encoding/base64"
+	"encoding/binary"
+	"fmt"
+	"hash/crc32"
+	"slices"
+
+	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/protocol/codec"
+)
+
+const (
+	handleVersion = 1
+	// maxEnvelopeVersions bounds how often one envelope is sealed.
+	maxEnvelopeVersions = 4
+)
+
+// Handle locates the outcome of a sent envelope in its trader's history. It holds no secret.
+//
+// Its text is the unpadded URL-safe Base64 of: version u8, trader u32, nonce u64, first batch u64,
+// expiry batch u64, count u8, each ID prefix [16], and the CRC-32 of the network ID and those bytes.
+// Without the checksum, a mistyped handle or one of another network would resolve to "expired".
+type Handle struct {
+	Trader protocol.TraderID
+	Nonce  uint64
+	// Only these batches and those between them can admit the envelope.
+	FirstBatch, ExpiryBatch uint64
+	// IDPrefixes has one entry for each time that the envelope was sealed.
+	IDPrefixes []protocol.EnvelopeIDPrefix
+}
+
+// FormatHandle returns the text of the Handle of e, which must be sealed.
+func (e *Envelope) FormatHandle(network *protocol.Network) string {
+	encoded := binary.BigEndian.AppendUint32([]byte{handleVersion}, uint32(e.Trader))
+	for _, value := range []uint64{e.Nonce, e.firstBatch, e.ExpiryBatch} {
+		encoded = binary.BigEndian.AppendUint64(encoded, value)
+	}
+	const prefixBytes = len(protocol.EnvelopeIDPrefix{})
+	encoded = append(append(encoded, byte(1+len(e.otherVersions))), e.ID[:prefixBytes]...)
+	for _, version := range e.otherVersions {
+		encoded = append(encoded, version.id[:prefixBytes]...)
+	}
+	return base64.RawURLEncoding.EncodeToString(binary.BigEndian.AppendUint32(encoded, computeHandleChecksum(network, encoded)))
+}
+
+func computeHandleChecksum(network *protocol.Network, fields []byte) uint32 {
+	return crc32.ChecksumIEEE(slices.Concat(network.ID[:], fields))
+}
+
+// ParseHandle reads what FormatHandle wrote for the same network.
+func ParseHandle(network *protocol.Network, text string) (*Handle, error) {
+	encoded, err := base64.RawURLEncoding.DecodeString(text)
+	if err != nil {
+		return nil, fmt.Errorf("handle %.160q: %w", text, err)
+	}
+	decoder := codec.NewDecoder(encoded)
+	decoder.Version(handleVersion)
+	handle := &Handle{Trader: protocol.TraderID(decoder.Uint32()), Nonce: decoder.Uint64(), FirstBatch: decoder.Uint64(), ExpiryBatch: decoder.Uint64()}
+	handle.IDPrefixes = make([]protocol.EnvelopeIDPrefix, decoder.Uint8())
+	for i := range handle.IDPrefixes {
+		decoder.Fill(handle.IDPrefixes[i][:])
+	}
+	checksum := decoder.Uint32()
+	if err := decoder.Finish(); err != nil {
+		return nil, fmt.Errorf("handle %.160q: %w", text, err)
+	}
+	if checksum != computeHandleChecksum(network, encoded[:len(encoded)-crc32.Size]) {
+		return nil, fmt.Errorf("handle %.160q is mistyped or does not belong to network %s", text, network.ID)
+	}
+	return handle, nil
+}
+
+// MatchesOutcome reports whether outcome, a record of h.Trader, is the final answer to the envelope.
+func (h *Handle) MatchesOutcome(outcome *protocol.Outcome) bool {
+	return outcome.Nonce == h.Nonce && slices.Contains(h.IDPrefixes, outcome.IDPrefix) && isDecisive(outcome, len(h.IDPrefixes))
+}

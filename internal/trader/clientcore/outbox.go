@@ -1,0 +1,163 @@
+package clientcore
+
+import (
+	"fmt"
+	"sync"
+	"time"
+
+	"kiwara.example/kiwara/internal/protocol"
+	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
+)
+
+const (
+	// messagePayloadBytes is the size at which a Submit or a Reveal ends. One more entry still fits a frame.
+	messagePayloadBytes = kiwarav1.MaxClientFrameBytes / 4
+	// deliveryTimeout bounds the wait for a gateway that forwards an envelope, so that an order is
+	// not placed long after an outage began.
+	deliveryTimeout = 5 * time.Second
+)
+
+// payloadBuffers hold a message's payload until it is copied into a frame.
+var payloadBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
+// outbox sends signed envelopes and their reveals, and follows them to a final status.
+type outbox struct {
+	clock          *clock
+	view           *chainView
+	sender         sender
+	finisher       *finisher
+	onAcknowledged func(*Envelope)
+
+	pending pendingList
+	// resealed maps the ID of each of Envelope.otherVersions to its pending envelope.
+	resealed map[protocol.Hash]*Envelope
+	// hasWrongEpoch is set while an envelope may need to be sealed again.
+	hasWrongEpoch bool
+}
+
+func (o *outbox) addEnvelopes(envelopes []*Envelope) {
+	for _, envelope := range envelopes {
+		o.pending.addEnvelope(envelope)
+	}
+	o.sendEnvelopes(envelopes)
+}
+
+func (o *outbox) sendEnvelopes(envelopes []*Envelope) {
+	if len(envelopes) == 0 || !o.sender.canSend() {
+		return
+	}
+	buffer := payloadBuffers.Get().(*[]byte)
+	defer payloadBuffers.Put(buffer)
+	encoded, now := (*buffer)[:0], o.clock.Now()
+	for i, envelope := range envelopes {
+		envelope.copyCount, envelope.sentAt, envelope.retryAt = envelope.copyCount+1, now, time.Time{}
+		if encoded = envelope.Append(encoded); i+1 == len(envelopes) || len(encoded) >= messagePayloadBytes {
+			o.sender.sendMessage(&kiwarav1.ClientMessage{Body: &kiwarav1.ClientMessage_Submit{Submit: &kiwarav1.Submit{Envelopes: encoded}}})
+			encoded, *buffer = encoded[:0], encoded
+		}
+	}
+}
+
+// sendReveals is the only function that lets a salt or a body leave the process unencrypted. It skips
+// escrowed envelopes.
+func (o *outbox) sendReveals(target sender, envelopes []*Envelope) {
+	buffer := payloadBuffers.Get().(*[]byte)
+	defer payloadBuffers.Put(buffer)
+	encoded, now := (*buffer)[:0], o.clock.Now()
+	for i, envelope := range envelopes {
+		if !envelope.isAcknowledged() {
+			panic(fmt.Sprintf("reveal of envelope %s precedes its acknowledgment", envelope.ID))
+		}
+		if !envelope.IsEscrowed() {
+			if envelope.RevealedAt.IsZero() {
+				envelope.RevealedAt = now
+			}
+			reveal := envelope.buildReveal()
+			encoded = reveal.Append(encoded)
+		}
+		batch := envelope.Verdict.Batch
+		if len(encoded) > 0 && (i+1 == len(envelopes) || envelopes[i+1].Verdict.Batch != batch || len(encoded) >= messagePayloadBytes) {
+			target.sendMessage(&kiwarav1.ClientMessage{Body: &kiwarav1.ClientMessage_Reveal{Reveal: &kiwarav1.Reveal{Batch: batch, Reveals: encoded}}})
+			encoded, *buffer = encoded[:0], encoded
+		}
+	}
+}
+
+// resendEnvelopes repeats on a new primary what the previous one may have lost.
+func (o *outbox) resendEnvelopes() {
+	o.sendReveals(o.sender, o.selectPending((*Envelope).isAcknowledged))
+	o.sendEnvelopes(o.selectPending(o.needsVerdict))
+}
+
+func (o *outbox) needsVerdict(envelope *Envelope) bool {
+	return !envelope.isAcknowledged() && envelope.ExpiryBatch > o.view.cutBatch
+}
+
+// retryEnvelopes sends the copies that are due, and refuses the envelopes that no gateway took in time.
+func (o *outbox) retryEnvelopes() {
+	now := o.clock.Now()
+	o.sendEnvelopes(o.selectPending(func(envelope *Envelope) bool {
+		if envelope.copyCount == 0 && now.Sub(envelope.SealedAt) >= deliveryTimeout {
+			o.finisher.abandonEnvelope(envelope, errNoGateway)
+			return false
+		}
+		return !envelope.retryAt.IsZero() && !now.Before(envelope.retryAt) && o.needsVerdict(envelope)
+	}))
+}
+
+// resealEnvelopes passes reseal the envelopes of a mode or epoch that the matchers have rejected, and
+// sends those for which it reports true. It includes the later envelopes of the same epoch without
+// waiting for their verdicts, since new envelopes would otherwise overtake them.
+func (o *outbox) resealEnvelopes(reseal func(*Envelope) bool) {
+	if !o.hasWrongEpoch {
+		return
+	}
+	o.hasWrongEpoch = false
+	var resealed []*Envelope
+	rejectedEpochs := map[uint32]bool{}
+	for i, entry := range o.pending {
+		envelope, id := entry.envelope, entry.envelope.ID
+		if envelope.Verdict.Code == protocol.VerdictWrongEpoch && envelope.Epoch != o.view.header.Epoch {
+			rejectedEpochs[envelope.Epoch] = true
+		}
+		if !rejectedEpochs[envelope.Epoch] || !envelope.canReseal() || !o.needsVerdict(envelope) {
+			continue
+		}
+		if !reseal(envelope) {
+			o.hasWrongEpoch = true
+			continue
+		}
+		if o.resealed == nil {
+			o.resealed = map[protocol.Hash]*Envelope{}
+		}
+		envelope.Verdict, o.pending[i].idWord = protocol.Verdict{}, getIDWord(&envelope.ID)
+		o.resealed[id], resealed = envelope, append(resealed, envelope)
+	}
+	o.sendEnvelopes(resealed)
+}
+
+// findLongestWait returns the envelope whose answer has been awaited longest, or nil, and the start
+// of that wait: its last copy, or the end of its reveal window.
+func (o *outbox) findLongestWait() (oldest *Envelope, since time.Time) {
+	revealWindow := o.view.getRevealWindow()
+	o.pending.visitEnvelopes(func(envelope *Envelope) {
+		start := envelope.sentAt
+		if envelope.isAcknowledged() {
+			start = envelope.AcknowledgedAt.Add(revealWindow)
+		}
+		if !start.IsZero() && (oldest == nil || start.Before(since)) {
+			oldest, since = envelope, start
+		}
+	})
+	return oldest, since
+}
+
+// selectPending returns the signed envelopes without a final status that isSelected accepts, in nonce order.
+func (o *outbox) selectPending(isSelected func(*Envelope) bool) (selected []*Envelope) {
+	o.pending.visitEnvelopes(func(envelope *Envelope) {
+		if isSelected(envelope) {
+			selected = append(selected, envelope)
+		}
+	})
+	return selected
+}

@@ -1,0 +1,140 @@
+package clientcore
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"kiwara.example/kiwara/internal/protocol"
+	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
+)
+
+// applyVerdicts returns the envelopes that proof acknowledges for the first time.
+func (o *outbox) applyVerdicts(proof *verdictProof) []*Envelope {
+	admitted, finder, now := make([]*Envelope, 0, len(proof.ids)), pendingFinder{list: o.pending}, o.clock.Now()
+	for i := range proof.ids {
+		envelope := finder.findByID(&proof.ids[i])
+		if envelope == nil && proof.verdicts[i].Code == protocol.VerdictAdmitted {
+			envelope = o.resealed[proof.ids[i]]
+		}
+		if envelope == nil || envelope.isFinal() || envelope.isAcknowledged() {
+			continue
+		}
+		if o.applyVerdict(envelope, proof, i, now); envelope.isAcknowledged() {
+			admitted = append(admitted, envelope)
+		}
+	}
+	return admitted
+}
+
+// applyVerdict records the verdict at index in proof. After a verdict that is not final, or that
+// rejects only one of several versions, the envelope stays pending until it is admitted or expires.
+func (o *outbox) applyVerdict(envelope *Envelope, proof *verdictProof, index int, now time.Time) {
+	envelope.Verdict, envelope.sentAt = proof.verdicts[index], time.Time{}
+	switch code, hasOneVersion := envelope.Verdict.Code, len(envelope.otherVersions) == 0; {
+	case code == protocol.VerdictAdmitted:
+		envelope.selectVersion(protocol.EnvelopeIDPrefix(proof.ids[index][:]))
+		envelope.proof, envelope.leafIndex, envelope.AcknowledgedAt = proof, proof.leaves[index].Index, now
+		if o.onAcknowledged != nil {
+			o.onAcknowledged(envelope)
+		}
+	case code == protocol.VerdictOverQuota && hasOneVersion:
+		o.finisher.finishEnvelope(envelope, StatusOverQuota, envelope.Verdict.Batch, nil)
+	case code == protocol.VerdictNonceReused && hasOneVersion:
+		o.finisher.finishEnvelope(envelope, StatusNonceReused, envelope.Verdict.Batch, nil)
+	case code == protocol.VerdictUnknownKey:
+		// Verdicts use the keys of max_unsettled_batches ago, so a new key becomes known soon.
+		envelope.retryAt = now
+	case code == protocol.VerdictWrongEpoch:
+		// A new network admits nothing before its first epoch, of which the retry's verdict tells.
+		envelope.retryAt, o.hasWrongEpoch = now, true
+		o.view.retireEpoch(envelope.Epoch)
+	}
+}
+
+// applyRefusal calls visit with each refused envelope, and returns an error if the gateway should be left.
+//
+// A refusal is final only if no copy can still take effect. That is never so for an escrowed
+// envelope, which needs no reveal: the gateway may forward it whatever it says.
+func (o *outbox) applyRefusal(refusal *kiwarav1.Refusal, visit func(*Envelope)) error {
+	ids, err := splitHashes("envelope_ids", refusal.EnvelopeIds)
+	if err != nil {
+		return err
+	}
+	// An envelope is refused as unauthenticated if it followed a credential that could not be checked.
+	code := refusal.Error.GetCode()
+	needsFailover := code == kiwarav1.ErrorCode_ERROR_CODE_UNAVAILABLE || code == kiwarav1.ErrorCode_ERROR_CODE_UNAUTHENTICATED
+	retryAt := o.clock.Now().Add(time.Duration(refusal.Error.GetRetryAfterMs()) * time.Millisecond)
+	finder := pendingFinder{list: o.pending}
+	for i := range ids {
+		envelope := finder.findByID(&ids[i])
+		if envelope == nil || envelope.isAcknowledged() || envelope.copyCount == 0 {
+			continue
+		}
+		if envelope.sentAt, envelope.Err = (time.Time{}), refusal.Error; needsFailover || isTransient(refusal.Error) {
+			envelope.retryAt = retryAt
+		}
+		if visit(envelope); !envelope.IsEscrowed() {
+			envelope.copyCount--
+		}
+		if envelope.copyCount == 0 && !needsFailover {
+			o.finisher.abandonEnvelope(envelope, refusal.Error)
+		}
+	}
+	if needsFailover {
+		return refusal.Error
+	}
+	return nil
+}
+
+// applySettlement ends the envelopes that have an outcome in message, or can have none after it.
+func (o *outbox) applySettlement(message *kiwarav1.SettledBatch) (settlement *Settlement, counts revealCounts, err error) {
+	finder := pendingFinder{list: o.pending}
+	settlement, err = DecodeSettlement(message, func(records TraderRecords, record *protocol.Record) {
+		if record.Kind != protocol.RecordOutcome {
+			return
+		}
+		// Another client may have used the nonce too.
+		outcome, envelope := &record.Outcome, finder.findByNonce(record.Outcome.Nonce)
+		if envelope == nil || envelope.Trader != records.Trader || !isDecisive(outcome, 1+len(envelope.otherVersions)) || !envelope.selectVersion(outcome.IDPrefix) {
+			return
+		}
+		if o.applyOutcome(envelope, message.Batch, records, outcome); outcome.Status == protocol.OutcomeUnrevealed {
+			counts.unrevealed++
+		} else {
+			counts.opened++
+		}
+	})
+	if err == nil {
+		o.expireEnvelopes(message.Batch)
+	}
+	return settlement, counts, err
+}
+
+// isDecisive reports whether the outcome of one of an envelope's versionCount versions is that of the envelope.
+func isDecisive(outcome *protocol.Outcome, versionCount int) bool {
+	return versionCount == 1 || outcome.Status != protocol.OutcomeNonceReused && outcome.Status != protocol.OutcomeOverQuota
+}
+
+func (o *outbox) applyOutcome(envelope *Envelope, batch uint64, records TraderRecords, outcome *protocol.Outcome) {
+	if outcome.Status == protocol.OutcomeApplied && len(outcome.Results) != len(envelope.Tags) {
+		o.finisher.finishEnvelope(envelope, StatusUnknown, 0, fmt.Errorf("the outcome in batch %d has %d results, expected %d", batch, len(outcome.Results), len(envelope.Tags)))
+		return
+	}
+	envelope.Results, envelope.Creations, envelope.Settled = slices.Clone(outcome.Results), slices.Clone(outcome.Creations), records
+	o.finisher.finishEnvelope(envelope, Status(outcome.Status), batch, nil)
+}
+
+// expireEnvelopes ends the envelopes whose outcome would have arrived by settledBatch.
+func (o *outbox) expireEnvelopes(settledBatch uint64) {
+	o.pending.visitEnvelopes(func(envelope *Envelope) {
+		switch {
+		case envelope.isAcknowledged() && envelope.Verdict.Batch <= settledBatch:
+			o.finisher.finishEnvelope(envelope, StatusUnknown, 0, fmt.Errorf("the gateway omitted the envelope's outcome from batch %d", envelope.Verdict.Batch))
+		case envelope.ExpiryBatch <= settledBatch:
+			o.finisher.finishEnvelope(envelope, StatusExpired, envelope.ExpiryBatch, envelope.Err)
+		}
+	})
+	maps.DeleteFunc(o.resealed, func(_ protocol.Hash, envelope *Envelope) bool { return envelope.isFinal() })
+}

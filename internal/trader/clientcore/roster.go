@@ -1,0 +1,83 @@
+package clientcore
+
+import (
+	"fmt"
+	"slices"
+
+	"kiwara.example/kiwara/internal/crypto/escrow"
+	"kiwara.example/kiwara/internal/protocol"
+	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
+)
+
+// traderState holds each component's state for one trader.
+type traderState struct {
+	Trader
+	// err is set once a gateway has rejected the trader's key.
+	err     error
+	open    openEnvelopes
+	backoff backoff
+	// heldCount counts the trader's envelopes in the sealGate.
+	heldCount int
+	// subkeys are the latest that the subkeyFetcher obtained, and fetch is its pending request. Both may be nil.
+	subkeys *escrow.Subkeys
+	fetch   *subkeyFetch
+}
+
+// roster holds a client's traders.
+type roster struct {
+	// ids is sorted, and has the index of each trader in traders.
+	ids     []protocol.TraderID
+	traders []traderState
+}
+
+func (r *roster) addTraders(traders []Trader) error {
+	for i, trader := range traders {
+		if trader.Key == nil {
+			return fmt.Errorf("Config.Traders[%d].Key is nil", i)
+		}
+		r.ids = append(r.ids, trader.ID)
+	}
+	slices.Sort(r.ids)
+	r.traders = make([]traderState, len(r.ids))
+	for _, trader := range traders {
+		state := r.findTrader(trader.ID)
+		if state.Key != nil {
+			return fmt.Errorf("Config.Traders lists trader %d twice", trader.ID)
+		}
+		state.Trader = trader
+	}
+	return nil
+}
+
+// findTrader returns nil if id is not in Config.Traders.
+func (r *roster) findTrader(id protocol.TraderID) *traderState {
+	if index, isFound := slices.BinarySearch(r.ids, id); isFound {
+		return &r.traders[index]
+	}
+	return nil
+}
+
+// listAcceptedIDs returns the traders whose keys have not been rejected.
+func (r *roster) listAcceptedIDs() (ids []uint32) {
+	for i := range r.traders {
+		if trader := &r.traders[i]; trader.err == nil {
+			ids = append(ids, uint32(trader.ID))
+		}
+	}
+	return ids
+}
+
+// authenticate sends the credentials that have not been rejected.
+func (r *roster) authenticate(target *link, view *chainView, challenge protocol.Challenge) {
+	gatewayKey := view.network.Gateways[target.gateway].Key
+	for ids := range slices.Chunk(r.listAcceptedIDs(), kiwarav1.MaxCredentials) {
+		request := &kiwarav1.Authenticate{}
+		for _, id := range ids {
+			trader := r.findTrader(protocol.TraderID(id))
+			key := trader.Key.PublicKey()
+			signed := trader.Key.Sign(protocol.AuthenticationDigest(view.network, gatewayKey, challenge, trader.ID, key))
+			request.Credentials = append(request.Credentials, &kiwarav1.Credential{Trader: id, Key: key[:], Signature: signed[:]})
+		}
+		target.sendMessage(&kiwarav1.ClientMessage{MinBatch: view.settledBatch, Body: &kiwarav1.ClientMessage_Authenticate{Authenticate: request}})
+	}
+}

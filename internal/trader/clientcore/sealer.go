@@ -1,0 +1,56 @@
+package clientcore
+
+import (
+	"time"
+
+	"kiwara.example/kiwara/internal/protocol"
+)
+
+// A nonce is a strictly increasing Unix time in microseconds, followed by nonceSuffixBits that each
+// client draws at random. It needs no stored state, and two processes of one trader rarely collide.
+const nonceSuffixBits = 10
+
+// sealer fills in the signed fields of envelopes, for the reveal mode of the latest certified header.
+// Under escrow, the envelope's trader must have subkeys.
+type sealer struct {
+	clock         *clock
+	view          *chainView
+	expiryBatches uint64
+
+	lastNonceUS, nonceSuffix uint64
+}
+
+func (s *sealer) sealEnvelope(envelope *Envelope, now time.Time) {
+	s.lastNonceUS = max(s.lastNonceUS+1, uint64(max(now.UnixMicro(), 0)))
+	envelope.Nonce = s.lastNonceUS<<nonceSuffixBits | s.nonceSuffix
+	envelope.firstBatch, envelope.ExpiryBatch = s.view.cutBatch+1, s.view.cutBatch+s.expiryBatches
+	envelope.Key, envelope.SealedAt = envelope.sender.Key.PublicKey(), now
+	s.commitToBody(envelope)
+}
+
+func (s *sealer) commitToBody(envelope *Envelope) {
+	s.clock.FillRandom(envelope.salt[:])
+	reveal := envelope.buildReveal()
+	envelope.Commitment, envelope.SizeClass = reveal.Commitment(s.view.network), protocol.SizeClassFor(len(envelope.Tags))
+	if s.view.header.Epoch != 0 {
+		envelope.sender.subkeys.Seal(&envelope.Envelope, envelope.salt, envelope.Body)
+	}
+	envelope.ID = envelope.Envelope.ID(s.view.network)
+}
+
+// resealEnvelope seals and signs envelope for another mode or epoch, and reports false if there is none.
+// The earlier version stays valid until its expiry, so both have one nonce, which takes effect once.
+func (s *sealer) resealEnvelope(envelope *Envelope) bool {
+	var epoch uint32
+	if s.view.header.Epoch != 0 {
+		epoch = envelope.sender.subkeys.Epoch
+	}
+	if epoch == envelope.Epoch {
+		return false
+	}
+	envelope.otherVersions = append(envelope.otherVersions, envelopeVersion{envelope.Envelope, envelope.ID, envelope.salt})
+	envelope.Epoch, envelope.SlotBytes, envelope.Ciphertext = 0, 0, nil
+	s.commitToBody(envelope)
+	envelope.Signature = envelope.sender.Key.Sign(envelope.ID)
+	return true
+}

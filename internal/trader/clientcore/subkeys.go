@@ -1,0 +1,141 @@
+package clientcore
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"kiwara.example/kiwara/internal/crypto/escrow"
+	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
+)
+
+const (
+	// maxPrefetchCount bounds the pending requests of traders that have no envelope waiting.
+	maxPrefetchCount = 64
+	// A request is repeated after a random delay whose range doubles up to maxSubkeyRetryShift times.
+	minSubkeyRetryDelay = 500 * time.Millisecond
+	maxSubkeyRetryShift = 2
+	// maxRenewalDelay spreads the requests that follow a change of epoch, while the previous one is still admitted.
+	maxRenewalDelay = 10 * time.Second
+)
+
+var errNoSubkeys = newError(kiwarav1.ErrorCode_ERROR_CODE_UNAVAILABLE, "too few matchers sent the trader's escrow subkeys within %s", deliveryTimeout)
+
+// subkeyFetch is one trader's pending request.
+type subkeyFetch struct {
+	trader    *traderState
+	collector *escrow.Collector
+	sendCount int
+	retryAt   time.Time
+	// err explains the delay.
+	err error
+}
+
+// subkeyFetcher obtains every trader's escrow subkeys for the epoch of the latest certified header.
+type subkeyFetcher struct {
+	clock  *clock
+	view   *chainView
+	roster *roster
+	sender sender
+
+	epoch   uint32
+	fetches []*subkeyFetch
+	// The traders from prefetchIndex on have not been examined in epoch, and are not before prefetchAt.
+	prefetchIndex int
+	prefetchAt    time.Time
+}
+
+func (f *subkeyFetcher) isComplete() bool {
+	return f.view.header.Epoch == 0 || f.epoch == f.view.header.Epoch && len(f.fetches) == 0 && f.prefetchIndex == len(f.roster.traders)
+}
+
+// checkTrader returns the reason why trader cannot seal now, and queues a request if that helps.
+func (f *subkeyFetcher) checkTrader(trader *traderState, now time.Time) error {
+	header := &f.view.header
+	if header.Epoch == 0 || trader.subkeys != nil && f.view.isEpochUsable(trader.subkeys.Epoch, now) {
+		return nil
+	}
+	if !f.view.isEpochUsable(header.Epoch, now) {
+		return newError(kiwarav1.ErrorCode_ERROR_CODE_UNAVAILABLE,
+			"the latest certified cut, batch %d, is %s old by this machine's clock, expected less than %s: the clock is wrong or the network is stalled",
+			header.Batch, computeHeaderAge(header, now).Round(time.Second), maxHeaderAge)
+	}
+	f.followEpoch(now)
+	f.startFetch(trader)
+	return trader.fetch.err
+}
+
+// followEpoch abandons the requests for an earlier epoch.
+func (f *subkeyFetcher) followEpoch(now time.Time) {
+	if f.epoch == f.view.header.Epoch {
+		return
+	}
+	for _, fetch := range f.fetches {
+		fetch.trader.fetch = nil
+	}
+	if f.epoch != 0 && f.view.header.Epoch != 0 {
+		f.prefetchAt = now.Add(f.clock.drawDuration(0, min(maxRenewalDelay, previousEpochBatches/3*f.view.getBatchInterval())))
+	}
+	f.epoch, f.fetches, f.prefetchIndex = f.view.header.Epoch, nil, 0
+}
+
+func (f *subkeyFetcher) startFetch(trader *traderState) {
+	if trader.fetch != nil {
+		return
+	}
+	var secret [32]byte
+	f.clock.FillRandom(secret[:])
+	trader.fetch = &subkeyFetch{trader: trader, collector: escrow.NewCollector(f.view.network, f.epoch, trader.ID, trader.Key, secret), err: errNoSubkeys}
+	f.fetches = append(f.fetches, trader.fetch)
+}
+
+// sendRequests starts further prefetches, and sends the requests that are due.
+func (f *subkeyFetcher) sendRequests(now time.Time) {
+	if f.followEpoch(now); f.isComplete() || !f.sender.canSend() {
+		return
+	}
+	f.fetches = slices.DeleteFunc(f.fetches, func(fetch *subkeyFetch) bool { return fetch.trader.fetch != fetch || fetch.trader.err != nil })
+	for ; f.prefetchIndex < len(f.roster.traders) && len(f.fetches) < maxPrefetchCount && !now.Before(f.prefetchAt); f.prefetchIndex++ {
+		if trader := &f.roster.traders[f.prefetchIndex]; trader.err == nil && (trader.subkeys == nil || trader.subkeys.Epoch != f.epoch) {
+			f.startFetch(trader)
+		}
+	}
+	var encoded []byte
+	for _, fetch := range f.fetches {
+		if !now.Before(fetch.retryAt) {
+			delay := minSubkeyRetryDelay << min(fetch.sendCount/2, maxSubkeyRetryShift)
+			fetch.sendCount, fetch.retryAt = fetch.sendCount+1, now.Add(f.clock.drawDuration(delay, delay*3/2))
+			encoded = fetch.collector.Request.Append(encoded)
+		}
+	}
+	for requests := range slices.Chunk(encoded, escrow.MaxSubkeyRequests*escrow.SubkeyRequestBytes) {
+		f.sender.sendMessage(&kiwarav1.ClientMessage{Body: &kiwarav1.ClientMessage_RequestSubkeys{RequestSubkeys: &kiwarav1.RequestSubkeys{Requests: requests}}})
+	}
+}
+
+// expireRequests makes every pending request due.
+func (f *subkeyFetcher) expireRequests() {
+	for _, fetch := range f.fetches {
+		fetch.retryAt = time.Time{}
+	}
+}
+
+// addResponses ignores an invalid response, since a faulty matcher can send one through a correct gateway.
+func (f *subkeyFetcher) addResponses(encoded []byte) (hasNewSubkeys bool, err error) {
+	responses, err := escrow.DecodeSubkeyResponses(encoded)
+	if err != nil {
+		return false, fmt.Errorf("subkey responses: %w", err)
+	}
+	for i := range responses {
+		trader := f.roster.findTrader(responses[i].Trader)
+		if trader == nil || trader.fetch == nil || responses[i].RequestDigest != trader.fetch.collector.RequestDigest {
+			continue
+		}
+		if err := trader.fetch.collector.Add(f.view.network, f.view.header.Batch, &responses[i]); err != nil {
+			trader.fetch.err = newError(errNoSubkeys.Code, "%s: %v", errNoSubkeys.Message, err)
+		} else if subkeys := trader.fetch.collector.GetSubkeys(); subkeys != nil {
+			trader.subkeys, trader.fetch, hasNewSubkeys = subkeys, nil, true
+		}
+	}
+	return hasNewSubkeys, nil
+}
