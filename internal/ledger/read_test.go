@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"kiwara.example/kiwara/internal/gateway/ledgerclient"
+	"kiwara.example/kiwara/internal/ledger/ledgertest"
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/node/nodetest"
 	"kiwara.example/kiwara/internal/protocol"
@@ -187,5 +188,64 @@ func TestOrderSearchFindsTheLatestEnd(t *testing.T) {
 			}
 		}
 		require.Equal(t, expected, actual, "up to batch %d", lastBatch)
+	}
+}
+
+func TestBalancePagesOverSeveralShardsJoinToTheWholeReply(t *testing.T) {
+	h, accounts := newHarness(t), []protocol.AccountID{4, 5}
+	h.settleBatches(20, promptTimeout)
+	for limit := 1; limit <= 7; limit++ {
+		var balances []ledgerrpc.Balance
+		for next := new(ledgerrpc.BalanceKey); next != nil; {
+			page, err := awaitRead(h, func(done func(ledgerclient.BalancePage, error)) {
+				h.reader.ReadBalancePage(10, 2, accounts, *next, limit, done)
+			})
+			require.NoError(t, err)
+			require.LessOrEqual(t, len(page.Balances), limit)
+			balances, next = append(balances, page.Balances...), page.Next
+		}
+		require.Equal(t, h.ComputeBalances(10, accounts), balances)
+	}
+}
+
+func TestOrderEventsOfASplitTraderAreFoundOnEveryShard(t *testing.T) {
+	const trader = 2
+	h, shardSlices := newHarness(t), make([][]byte, 4)
+	for shard := range shardSlices {
+		var records []byte
+		for id := range uint64(3) {
+			closure := protocol.OrderClosure{ClientOrderID: id, Reason: protocol.CloseExpired, Remaining: int64(protocol.GetPartIndex(trader, shard, 4))}
+			records = (&protocol.Record{Kind: protocol.RecordOrderClosed, Closure: closure}).Append(records)
+		}
+		shardSlices[shard] = protocol.AppendSection(protocol.AppendSliceHeader(nil), protocol.SectionTraderPart, trader, records)
+	}
+	h.Entries = append(h.Entries, ledgertest.CertifyResult(h.Network, protocol.ResultHeader{Batch: 1, Previous: h.Network.ID}, shardSlices))
+	h.publishBatch(h.Entries[0])
+	require.True(t, h.RunUntil(promptTimeout, h.isSettled))
+
+	events, _ := h.readAllHistory(ledgerclient.HistoryQuery{Traders: []protocol.TraderID{trader}, LastBatch: 1, OrderID: new(uint64(1))})
+	require.Len(t, events, 4)
+	ends, _ := h.readAllHistory(ledgerclient.HistoryQuery{Traders: []protocol.TraderID{trader}, LastBatch: 1, EndedOrderID: new(uint64(1))})
+	require.Equal(t, []string{"1 2 order_closed {ClientOrderID:1 Reason:expired Remaining:3}"}, ends)
+}
+
+func TestOpenOrdersBeyondOnePageAreJoined(t *testing.T) {
+	const orderCount = 2*ledgerrpc.MaxPageRows + 10
+	h, shardSlices := newHarness(t), slices.Repeat([][]byte{protocol.AppendSliceHeader(nil)}, 4)
+	var records []byte
+	var expected []ledgerrpc.OpenOrder
+	for id := range uint64(orderCount) {
+		order := protocol.Order{ClientOrderID: 3 * id, Quantity: 1}
+		records = (&protocol.Record{Kind: protocol.RecordOrderOpened, Order: order}).Append(records)
+		expected = append(expected, ledgerrpc.OpenOrder{Order: order, Batch: 1, Remaining: 1})
+	}
+	shardSlices[0] = protocol.AppendSection(protocol.AppendSliceHeader(nil), protocol.SectionTrader, 4, records)
+	h.Entries = append(h.Entries, ledgertest.CertifyResult(h.Network, protocol.ResultHeader{Batch: 1, Previous: h.Network.ID}, shardSlices))
+	h.publishBatch(h.Entries[0])
+	require.True(t, h.RunUntil(promptTimeout, h.isSettled))
+	for _, limit := range []int{ledgerrpc.MaxPageRows, orderCount - 1, ledgerrpc.MaxReplyRows} {
+		orders, err := awaitRead(h, func(done func([]ledgerrpc.OpenOrder, error)) { h.reader.ReadOpenOrders(1, 4, 0, limit, done) })
+		require.NoError(t, err)
+		require.Equal(t, expected[:min(limit, orderCount)], orders)
 	}
 }

@@ -73,7 +73,7 @@ func (n *Node) handleQuery(from node.ID, payload []byte) error {
 	switch query.Kind {
 	case ledgerrpc.QueryOpenOrders, ledgerrpc.QuerySnapshot:
 		queue = &n.orderReads
-	case ledgerrpc.QueryHistory, ledgerrpc.QueryOrderEnd:
+	case ledgerrpc.QueryHistory, ledgerrpc.QueryOrderEnd, ledgerrpc.QueryOrderEvents:
 		queue, query.FirstBatch = &n.historyReads, max(query.FirstBatch, 1)
 		if query.BatchCount() <= ledgerrpc.RecentHistoryBatches {
 			queue = &n.recentReads
@@ -100,7 +100,7 @@ func (n *Node) handleQuery(from node.ID, payload []byte) error {
 // answerQuery returns a reply to send, also if reading the history fails.
 func (s *store) answerQuery(query *ledgerrpc.Query) (message node.Message, err error) {
 	var reply ledgerrpc.Reply
-	if query.Kind != ledgerrpc.QueryHistory && query.Kind != ledgerrpc.QueryOrderEnd {
+	if !query.Kind.IsHistory() {
 		reply = s.state.AnswerQuery(query)
 	} else if reply, err = s.history.ScanHistory(query); err != nil {
 		reply.Status = ledgerrpc.StatusUnavailable

@@ -3,10 +3,14 @@ package ledgerclient
 import (
 	"maps"
 	"slices"
+	"time"
 
 	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
 )
+
+// maxPageBytes is divided between the queries of a page. Each reply may exceed its share by one batch.
+const maxPageBytes = 4 << 20
 
 var emptySlice = protocol.AppendSliceHeader(nil)
 
@@ -15,15 +19,20 @@ type HistoryQuery struct {
 	Traders        []protocol.TraderID
 	Instruments    []protocol.InstrumentID
 	AllInstruments bool
-	// Shards restricts the query; empty means every shard. A trader's outcomes,
-	// order events and fills are all on the trader's shard, and an account's
-	// postings on the account's shard.
-	Shards                []int
+	// Shards restricts the query; empty means every shard. An account's postings are on the account's shard.
+	Shards []int
+	// EventsOnly replaces Shards, for one trader, with those that can hold its records other than postings.
+	EventsOnly bool
+	// Client is charged for the read. It defaults to the trader if there is exactly one.
+	Client                ledgerrpc.ClientID
 	FirstBatch, LastBatch uint64
 	NewestFirst           bool
 	// EndedOrderID, if set, selects only the record that completes, closes or rejects an
 	// order with that client order ID. The page ends at the first batch that has one.
+	// That record is in the slice of the trader's shard. It implies EventsOnly.
 	EndedOrderID *uint64
+	// OrderID, if set, selects only the records of that client order ID. It implies EventsOnly.
+	OrderID *uint64
 }
 
 // HistoryPage answers a HistoryQuery for the batches FirstBatch to LastBatch: a
@@ -36,6 +45,8 @@ type HistoryPage struct {
 	FirstBatch, LastBatch uint64
 	// Complete is set if the page covers the whole requested range.
 	Complete bool
+	// Cost estimates the time that the ledger nodes spent.
+	Cost time.Duration
 }
 
 // ReadHistory reads one page of history.
@@ -47,14 +58,44 @@ func (r *Reader) ReadHistory(history HistoryQuery, done func(HistoryPage, error)
 	if history.EndedOrderID != nil {
 		query.Kind, query.FirstOrderID = ledgerrpc.QueryOrderEnd, *history.EndedOrderID
 	}
-	shards := r.listHistoryShards(&history)
-	merge := func(replies []*ledgerrpc.Reply) HistoryPage { return r.mergeHistory(&query, replies) }
-	if query.BatchCount() == 0 {
-		done(merge(nil), nil)
-		return
+	if history.OrderID != nil {
+		query.Kind, query.FirstOrderID = ledgerrpc.QueryOrderEvents, *history.OrderID
 	}
-	// Shards with the same hosts share a query, because they share each record.
-	var queries []ledgerrpc.Query
+	if query.Client = history.Client; query.Client == ledgerrpc.AnonymousClient && len(query.Traders) == 1 {
+		query.Client = ledgerrpc.GetTraderClient(query.Traders[0])
+	}
+	merge := func(replies []*ledgerrpc.Reply) HistoryPage { return r.mergeHistory(&query, replies) }
+	switch {
+	case query.BatchCount() == 0:
+		done(merge(nil), nil)
+	case len(query.Traders) == 1 && (history.EventsOnly || query.Kind != ledgerrpc.QueryHistory):
+		r.readEvents(query, done, merge)
+	default:
+		gatherReplies(r, r.splitHistoryQuery(query, r.listHistoryShards(&history)), done, merge)
+	}
+}
+
+// readEvents reads the trader's own shard. That shard has part 0 of each batch in which the
+// trader has parts, so it tells whether the same range must be read on the others.
+func (r *Reader) readEvents(query ledgerrpc.Query, done func(HistoryPage, error), merge func([]*ledgerrpc.Reply) HistoryPage) {
+	query.Shard = protocol.ShardOf(query.Traders[0], r.getShardCount())
+	r.sendQuery(query, func(reply *ledgerrpc.Reply, err error) {
+		switch {
+		case err != nil:
+			done(HistoryPage{}, err)
+		case !reply.HasParts:
+			done(merge([]*ledgerrpc.Reply{reply}), nil)
+		default:
+			first, last := query.GetScanBatch(0), query.GetScanBatch(reply.ScannedCount-1)
+			query.FirstBatch, query.Batch = min(first, last), max(first, last)
+			others := slices.Delete(r.listHistoryShards(&HistoryQuery{Traders: query.Traders}), query.Shard, query.Shard+1)
+			gatherReplies(r, r.splitHistoryQuery(query, others), done, func(replies []*ledgerrpc.Reply) HistoryPage { return merge(append(replies, reply)) })
+		}
+	})
+}
+
+// splitHistoryQuery gives the shards with the same hosts one query, because they share each record.
+func (r *Reader) splitHistoryQuery(query ledgerrpc.Query, shards []int) (queries []ledgerrpc.Query) {
 	for _, shard := range shards {
 		index := slices.IndexFunc(queries, func(other ledgerrpc.Query) bool {
 			return r.network.ReplicaHost(other.Shard, 0) == r.network.ReplicaHost(shard, 0)
@@ -66,7 +107,10 @@ func (r *Reader) ReadHistory(history HistoryQuery, done func(HistoryPage, error)
 			queries = append(queries, query)
 		}
 	}
-	gatherReplies(r, queries, done, merge)
+	for i := range queries {
+		queries[i].MaxBytes = maxPageBytes / len(queries)
+	}
+	return queries
 }
 
 // listHistoryShards returns the shards that may hold a section of history.
@@ -89,7 +133,7 @@ func (r *Reader) mergeHistory(query *ledgerrpc.Query, replies []*ledgerrpc.Reply
 	for _, reply := range replies {
 		scannedCount = min(scannedCount, reply.ScannedCount)
 	}
-	page := HistoryPage{FirstBatch: query.FirstBatch, LastBatch: query.Batch, Complete: scannedCount == query.BatchCount()}
+	page := HistoryPage{FirstBatch: query.FirstBatch, LastBatch: query.Batch, Complete: scannedCount == query.BatchCount(), Cost: sumCosts(replies)}
 	if query.NewestFirst {
 		page.FirstBatch = query.Batch + 1 - scannedCount
 	} else {
@@ -112,5 +156,17 @@ func (r *Reader) mergeHistory(query *ledgerrpc.Query, replies []*ledgerrpc.Reply
 	if query.NewestFirst {
 		slices.Reverse(page.Batches)
 	}
+	if query.Kind == ledgerrpc.QueryOrderEnd && len(page.Batches) > 0 {
+		keepLastPart(page.Batches[0].Slices, protocol.ShardOf(query.Traders[0], r.getShardCount()))
+	}
 	return page
+}
+
+// keepLastPart moves the last slice that is not empty, in part order, to homeShard, and empties the others.
+func keepLastPart(shardSlices [][]byte, homeShard int) {
+	for part := 1; part < len(shardSlices); part++ {
+		if shard := (homeShard + part) % len(shardSlices); len(shardSlices[shard]) > len(emptySlice) {
+			shardSlices[homeShard], shardSlices[shard] = shardSlices[shard], emptySlice
+		}
+	}
 }

@@ -15,6 +15,9 @@ const (
 	// timeout then doubles, so that a query fails after about three seconds.
 	firstRequestTimeout = 50 * time.Millisecond
 	maxRequestAttempts  = 6
+	// Replies above maxInlineReplyBytes are decoded, and those above maxInlineMergeCost are merged, off the event loop.
+	maxInlineReplyBytes = 16 << 10
+	maxInlineMergeCost  = 500 * time.Microsecond
 )
 
 // request is an unanswered query to one shard.
@@ -59,18 +62,36 @@ func (r *Reader) attemptRequest(request *request) {
 }
 
 func (r *Reader) handleReply(ledger int, payload []byte) error {
-	reply, err := ledgerrpc.DecodeReply(payload)
-	request := r.requests[reply.ID]
-	if err != nil || request == nil {
-		return err
+	var reply *ledgerrpc.Reply
+	var err error
+	r.runWork(len(payload) <= maxInlineReplyBytes, func() { reply, err = ledgerrpc.DecodeReply(payload) }, func() {
+		if request := r.requests[reply.ID]; err == nil && request != nil {
+			r.acceptReply(ledger, request, reply)
+		} else if err != nil {
+			r.environment.Metrics().AddCounter("invalid_messages", 1)
+		}
+	})
+	return nil
+}
+
+// runWork is node.Environment.Run, but calls both functions at once if isInline is set.
+func (r *Reader) runWork(isInline bool, work, done func()) {
+	if !isInline {
+		r.environment.Run(work, done)
+		return
 	}
+	work()
+	done()
+}
+
+func (r *Reader) acceptReply(ledger int, request *request, reply *ledgerrpc.Reply) {
 	if reply.Status == ledgerrpc.StatusUnavailable {
 		// Once every replica may have been asked, the next attempt waits for the timer.
 		if request.attemptCount < r.network.Parameters.ReplicaCount {
 			request.cancelTimer()
 			r.attemptRequest(request)
 		}
-		return nil
+		return
 	}
 	request.cancelTimer()
 	for replica := range r.network.Parameters.ReplicaCount {
@@ -79,7 +100,6 @@ func (r *Reader) handleReply(ledger int, payload []byte) error {
 		}
 	}
 	r.finishRequest(request, reply)
-	return nil
 }
 
 func (r *Reader) finishRequest(request *request, reply *ledgerrpc.Reply) {
@@ -108,8 +128,16 @@ func gatherReplies[T any](r *Reader, queries []ledgerrpc.Query, done func(T, err
 				var zero T
 				done(zero, err)
 			} else if remaining == 0 {
-				done(merge(replies), nil)
+				var merged T
+				r.runWork(sumCosts(replies) <= maxInlineMergeCost, func() { merged = merge(replies) }, func() { done(merged, nil) })
 			}
 		})
 	}
+}
+
+func sumCosts(replies []*ledgerrpc.Reply) (cost time.Duration) {
+	for _, reply := range replies {
+		cost += reply.Cost
+	}
+	return cost
 }

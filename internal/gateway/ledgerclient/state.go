@@ -25,49 +25,41 @@ type Catalog struct {
 // ReadTrader reads the keys and accounts of trader.
 //
 // Like the other reads of state, it reflects exactly the batches up to batch,
-// which must be settled and recent: replicas keep a few seconds of versions.
+// which must be settled and recent: replicas keep a few seconds of versions, and
+// a batch that is being paged for up to a minute.
 func (r *Reader) ReadTrader(batch uint64, trader protocol.TraderID, done func(ledgerrpc.Trader, error)) {
 	query := ledgerrpc.Query{Kind: ledgerrpc.QueryTrader, Shard: protocol.ShardOf(trader, r.getShardCount()), Batch: batch, Trader: trader}
+	// Anyone can cause this read by trying to authenticate, so it is not charged to the trader.
+	query.Client = ^ledgerrpc.GetTraderClient(trader)
 	gatherReplies(r, []ledgerrpc.Query{query}, done, func(replies []*ledgerrpc.Reply) ledgerrpc.Trader { return replies[0].Trader })
-}
-
-// ReadBalances reads the non-zero balances of accounts, in (account, asset)
-// order. It fails with ErrNotOwner unless trader owns every one of them.
-func (r *Reader) ReadBalances(batch uint64, trader protocol.TraderID, accounts []protocol.AccountID, done func([]ledgerrpc.Balance, error)) {
-	accountsByShard := make([][]protocol.AccountID, r.getShardCount())
-	for _, account := range sortDistinct(accounts) {
-		shard := protocol.ShardOf(account, r.getShardCount())
-		accountsByShard[shard] = append(accountsByShard[shard], account)
-	}
-	var queries []ledgerrpc.Query
-	for shard, accounts := range accountsByShard {
-		if len(accounts) > 0 {
-			queries = append(queries, ledgerrpc.Query{Kind: ledgerrpc.QueryBalances, Shard: shard, Batch: batch, Trader: trader, Accounts: accounts})
-		}
-	}
-	gatherReplies(r, queries, done, func(replies []*ledgerrpc.Reply) (balances []ledgerrpc.Balance) {
-		for _, reply := range replies {
-			balances = append(balances, reply.Balances...)
-		}
-		slices.SortFunc(balances, ledgerrpc.CompareBalanceKeys)
-		return balances
-	})
 }
 
 // ReadOpenOrders reads trader's open orders with a client order ID of at least
 // firstOrderID: the first limit of them in ID order, and at most ledgerrpc.MaxReplyRows.
 func (r *Reader) ReadOpenOrders(batch uint64, trader protocol.TraderID, firstOrderID uint64, limit int, done func([]ledgerrpc.OpenOrder, error)) {
-	r.readOrders(ledgerrpc.Query{Kind: ledgerrpc.QueryOpenOrders, Batch: batch, Trader: trader, FirstOrderID: firstOrderID, Limit: min(limit, ledgerrpc.MaxReplyRows)}, done)
+	r.appendOrders(nil, ledgerrpc.Query{Kind: ledgerrpc.QueryOpenOrders, Batch: batch, Trader: trader, FirstOrderID: firstOrderID, Limit: min(limit, ledgerrpc.MaxReplyRows)}, done)
 }
 
 // ReadOpenOrder is ReadOpenOrders for the one order clientOrderID.
 func (r *Reader) ReadOpenOrder(batch uint64, trader protocol.TraderID, clientOrderID uint64, done func([]ledgerrpc.OpenOrder, error)) {
-	r.readOrders(ledgerrpc.Query{Kind: ledgerrpc.QueryOpenOrder, Batch: batch, Trader: trader, FirstOrderID: clientOrderID}, done)
+	r.appendOrders(nil, ledgerrpc.Query{Kind: ledgerrpc.QueryOpenOrder, Batch: batch, Trader: trader, FirstOrderID: clientOrderID}, done)
 }
 
-func (r *Reader) readOrders(query ledgerrpc.Query, done func([]ledgerrpc.OpenOrder, error)) {
-	query.Shard = protocol.ShardOf(query.Trader, r.getShardCount())
-	gatherReplies(r, []ledgerrpc.Query{query}, done, func(replies []*ledgerrpc.Reply) []ledgerrpc.OpenOrder { return replies[0].Orders })
+// appendOrders appends pages to orders until query.Limit is used up.
+func (r *Reader) appendOrders(orders []ledgerrpc.OpenOrder, query ledgerrpc.Query, done func([]ledgerrpc.OpenOrder, error)) {
+	query.Shard, query.Client = protocol.ShardOf(query.Trader, r.getShardCount()), ledgerrpc.GetTraderClient(query.Trader)
+	r.sendQuery(query, func(reply *ledgerrpc.Reply, err error) {
+		if err != nil {
+			done(nil, err)
+			return
+		}
+		if orders, query.Limit = append(orders, reply.Orders...), query.Limit-len(reply.Orders); !reply.HasMore || query.Limit <= 0 {
+			done(orders, nil)
+			return
+		}
+		query.FirstOrderID = orders[len(orders)-1].ClientOrderID + 1
+		r.appendOrders(orders, query, done)
+	})
 }
 
 // ReadMarket reads the listing of instrument.

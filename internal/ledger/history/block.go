@@ -17,11 +17,13 @@ import (
 //
 //	version u8
 //	256 x (segment u64, offset u64)
-//	(trader u32, batchSet, lowest order ID u64, highest order ID u64) in increasing trader order
+//	(trader u32, batchSet, lowest order ID u64, highest order ID u64) in trader order
 //
+// A trader's first row is traderRow.all. An empty range follows if it has parts, and then its
+// ranges if it has several. Version 2 has one row per trader, whose IDs omit the openings.
 // Version 1 lacks the order IDs.
 const (
-	blockVersion     = 2
+	blockVersion     = 3
 	blockBatches     = 256
 	positionBytes    = 16
 	traderRowsOffset = 1 + blockBatches*positionBytes
@@ -29,18 +31,7 @@ const (
 )
 
 // traderRowBytes is indexed by version.
-var traderRowBytes = [...]int{1: orderIDsOffset, blockVersion: orderIDsOffset + 16}
-
-// traderRow describes one trader's sections in a block. The zero value has none.
-type traderRow struct {
-	batches batchSet
-	// These bound the client order IDs of the fills, closures and rejections.
-	minOrderID, maxOrderID uint64
-}
-
-func (r *traderRow) addOrderEvent(clientOrderID uint64, _ *protocol.Record) {
-	r.minOrderID, r.maxOrderID = min(r.minOrderID, clientOrderID), max(r.maxOrderID, clientOrderID)
-}
+var traderRowBytes = [...]int{1: orderIDsOffset, 2: orderIDsOffset + 16, blockVersion: orderIDsOffset + 16}
 
 // batchSet is a bitmap of offsets in one block.
 type batchSet [(blockBatches + 7) / 8]byte
@@ -59,36 +50,56 @@ func (s *batchSet) addAll(other batchSet) {
 type indexBlock interface {
 	getPosition(offset int) storage.Position
 	getRow(trader protocol.TraderID) traderRow
+	indexesOpenings() bool
 }
 
 // openBlock is an indexBlock that is not yet in a file.
 type openBlock struct {
 	positions [blockBatches]storage.Position
-	traders   map[protocol.TraderID]traderRow
+	traders   map[protocol.TraderID]*rowBuilder
+	reader    protocol.RecordReader
 }
+
+func newOpenBlock() *openBlock { return &openBlock{traders: map[protocol.TraderID]*rowBuilder{}} }
 
 func (b *openBlock) getPosition(offset int) storage.Position { return b.positions[offset] }
 
-func (b *openBlock) getRow(trader protocol.TraderID) traderRow { return b.traders[trader] }
+func (b *openBlock) indexesOpenings() bool { return true }
+
+func (b *openBlock) getRow(trader protocol.TraderID) (row traderRow) {
+	if builder := b.traders[trader]; builder != nil {
+		row = builder.traderRow
+	}
+	if len(row.ranges) == 1 {
+		row.ranges = nil
+	}
+	return row
+}
 
 func (b *openBlock) addTraders(entry *ledgerrpc.Entry, offset int) {
 	for _, slice := range entry.Slices {
 		for sections := protocol.NewSliceReader(slice.Data); sections.Next(); {
 			if sections.Kind.IsTraderHistory() {
-				b.addSection(protocol.TraderID(sections.ID), offset, sections.Records)
+				b.addSection(&sections.Section, offset)
 			}
 		}
 	}
 }
 
-func (b *openBlock) addSection(trader protocol.TraderID, offset int, records []byte) {
-	row, found := b.traders[trader]
-	if !found {
-		row.minOrderID = math.MaxUint64
+func (b *openBlock) addSection(section *protocol.Section, offset int) {
+	row := b.traders[protocol.TraderID(section.ID)]
+	if row == nil {
+		row = &rowBuilder{traderRow: traderRow{all: emptyOrderRange}, rangeBits: minOrderRangeBits}
+		b.traders[protocol.TraderID(section.ID)] = row
 	}
-	row.batches.add(offset)
-	visitOrderEvents(records, row.addOrderEvent)
-	b.traders[trader] = row
+	row.all.batches.add(offset)
+	row.hasParts = row.hasParts || section.Kind == protocol.SectionTraderPart
+	visitOrderEvents(&b.reader, section, func(clientOrderID uint64, _ *protocol.Record) { row.addOrderEvent(clientOrderID, offset) })
+}
+
+func (r *orderRange) appendRow(buffer []byte, trader protocol.TraderID) []byte {
+	buffer = append(binary.BigEndian.AppendUint32(buffer, uint32(trader)), r.batches[:]...)
+	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(buffer, r.minID), r.maxID)
 }
 
 func (b *openBlock) encode() storedBlock {
@@ -97,9 +108,13 @@ func (b *openBlock) encode() storedBlock {
 		buffer = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(buffer, position.Segment), uint64(position.Offset))
 	}
 	for _, trader := range slices.Sorted(maps.Keys(b.traders)) {
-		row := b.traders[trader]
-		buffer = append(binary.BigEndian.AppendUint32(buffer, uint32(trader)), row.batches[:]...)
-		buffer = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(buffer, row.minOrderID), row.maxOrderID)
+		row := b.getRow(trader)
+		if buffer = row.all.appendRow(buffer, trader); row.hasParts {
+			buffer = emptyOrderRange.appendRow(buffer, trader)
+		}
+		for i := range row.ranges {
+			buffer = row.ranges[i].appendRow(buffer, trader)
+		}
 	}
 	return buffer
 }
@@ -120,18 +135,31 @@ func (b storedBlock) getPosition(offset int) storage.Position {
 	return storage.Position{Segment: binary.BigEndian.Uint64(row), Offset: int64(binary.BigEndian.Uint64(row[8:]))}
 }
 
-func (b storedBlock) getRow(trader protocol.TraderID) traderRow {
+func (b storedBlock) indexesOpenings() bool { return b[0] == blockVersion }
+
+func (b storedBlock) getRow(trader protocol.TraderID) (row traderRow) {
 	rows, rowBytes := b[traderRowsOffset:], traderRowBytes[b[0]]
-	index, found := sort.Find(len(rows)/rowBytes, func(index int) int {
-		return int(trader) - int(binary.BigEndian.Uint32(rows[index*rowBytes:]))
-	})
-	if !found {
-		return traderRow{}
+	getTrader := func(index int) protocol.TraderID {
+		return protocol.TraderID(binary.BigEndian.Uint32(rows[index*rowBytes:]))
 	}
-	encoded := rows[index*rowBytes:][:rowBytes]
-	row := traderRow{batches: batchSet(encoded[4:]), maxOrderID: math.MaxUint64}
-	if ids := encoded[orderIDsOffset:]; len(ids) > 0 {
-		row.minOrderID, row.maxOrderID = binary.BigEndian.Uint64(ids), binary.BigEndian.Uint64(ids[8:])
+	first := sort.Search(len(rows)/rowBytes, func(index int) bool { return getTrader(index) >= trader })
+	for index := first; index < len(rows)/rowBytes && getTrader(index) == trader; index++ {
+		switch decoded := decodeOrderRange(rows[index*rowBytes:][:rowBytes]); {
+		case index == first:
+			row.all = decoded
+		case decoded == emptyOrderRange:
+			row.hasParts = true
+		default:
+			row.ranges = append(row.ranges, decoded)
+		}
 	}
 	return row
+}
+
+func decodeOrderRange(row []byte) orderRange {
+	decoded := orderRange{batches: batchSet(row[4:]), maxID: math.MaxUint64}
+	if ids := row[orderIDsOffset:]; len(ids) > 0 {
+		decoded.minID, decoded.maxID = binary.BigEndian.Uint64(ids), binary.BigEndian.Uint64(ids[8:])
+	}
+	return decoded
 }

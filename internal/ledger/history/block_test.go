@@ -1,8 +1,11 @@
 package history
 
 import (
+	"cmp"
 	"encoding/hex"
+	"fmt"
 	"math"
+	"math/rand/v2"
 	"os"
 	"strings"
 	"testing"
@@ -16,11 +19,15 @@ import (
 )
 
 func newExampleBlock() *openBlock {
-	block := &openBlock{traders: map[protocol.TraderID]traderRow{}}
+	block := newOpenBlock()
 	for offset := range blockBatches {
 		block.positions[offset] = storage.Position{Segment: uint64(1 + offset/100), Offset: int64(32 + 500*(offset%100))}
 		fill := protocol.Record{Kind: protocol.RecordFill, Fill: protocol.Fill{ClientOrderID: uint64(1000 + offset)}}
-		block.addSection(protocol.TraderID(offset%3*7), offset, fill.Append(nil))
+		section := protocol.Section{Kind: protocol.SectionTrader, ID: uint32(offset % 3 * 7), Records: fill.Append(nil)}
+		if section.ID == 14 {
+			section.Kind = protocol.SectionTraderPart
+		}
+		block.addSection(&section, offset)
 	}
 	return block
 }
@@ -35,8 +42,8 @@ func TestStoredBlockEqualsOpenBlock(t *testing.T) {
 	}
 }
 
-func TestBlockOfVersion1MayHoldAnyOrder(t *testing.T) {
-	text, err := os.ReadFile("testdata/index_block_version_1.hex")
+func readOldBlock(t *testing.T, version int) storedBlock {
+	text, err := os.ReadFile(fmt.Sprintf("testdata/index_block_version_%d.hex", version))
 	require.NoError(t, err)
 	content, err := hex.DecodeString(strings.ReplaceAll(string(text), "\n", ""))
 	require.NoError(t, err)
@@ -44,7 +51,35 @@ func TestBlockOfVersion1MayHoldAnyOrder(t *testing.T) {
 	require.NoError(t, storage.WriteFile(directory, "block", content))
 	stored, err := readStoredBlock(directory, "block")
 	require.NoError(t, err)
-	require.Equal(t, traderRow{batches: newExampleBlock().getRow(7).batches, maxOrderID: math.MaxUint64}, stored.getRow(7))
+	return stored
+}
+
+func TestBlocksOfOlderVersionsHaveOneRange(t *testing.T) {
+	all := newExampleBlock().getRow(7).all
+	require.Equal(t, traderRow{all: orderRange{batches: all.batches, maxID: math.MaxUint64}}, readOldBlock(t, 1).getRow(7))
+	require.Equal(t, traderRow{all: all}, readOldBlock(t, 2).getRow(7))
+}
+
+func TestRangesFindEveryOrderAndExcludeTheIDsBetweenClients(t *testing.T) {
+	for _, clientCount := range []int{1, 2, 100, 10 * maxOrderRanges} {
+		random, block, offsets := rand.New(rand.NewPCG(1, 2)), newOpenBlock(), map[uint64]int{}
+		nextIDs := make([]uint64, clientCount)
+		for event := range 100 * blockBatches {
+			id := &nextIDs[random.IntN(clientCount)]
+			*id = cmp.Or(*id, random.Uint64()/2) + 1
+			record := protocol.Record{Kind: protocol.RecordOrderOpened, Order: protocol.Order{ClientOrderID: *id}}
+			block.addSection(&protocol.Section{Kind: protocol.SectionTrader, Records: record.Append(nil)}, event/100)
+			offsets[*id] = event / 100
+		}
+		row := block.encode().getRow(0)
+		require.LessOrEqual(t, len(row.ranges), maxOrderRanges)
+		for id, offset := range offsets {
+			require.True(t, new(row.findOrderBatches(id)).contains(offset))
+			if clientCount < maxOrderRanges {
+				require.Zero(t, row.findOrderBatches(id+1<<32))
+			}
+		}
+	}
 }
 
 func FuzzReadStoredBlock(f *testing.F) {

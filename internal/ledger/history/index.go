@@ -4,7 +4,6 @@ import (
 	"sync"
 
 	"kiwara.example/kiwara/internal/platform/storage"
-	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
 )
 
@@ -47,7 +46,7 @@ func (x *index) addPosition(batch uint64, position storage.Position) {
 	defer x.mutex.Unlock()
 	_, offset := x.splitBatch(batch)
 	if offset == 0 {
-		x.openBlocks = append(x.openBlocks, &openBlock{traders: map[protocol.TraderID]traderRow{}})
+		x.openBlocks = append(x.openBlocks, newOpenBlock())
 	}
 	x.openBlocks[len(x.openBlocks)-1].positions[offset] = position
 }
@@ -69,16 +68,19 @@ func (x *index) getPosition(batch uint64) (position storage.Position, err error)
 
 // findBatches returns the batches of a block that may have a record for the traders of
 // query: all of them where the index is damaged or not yet built, or was built
-// while the record was damaged.
-func (x *index) findBatches(number uint64, query *ledgerrpc.Query) (batches batchSet) {
+// while the record was damaged. hasParts is that of their rows.
+func (x *index) findBatches(number uint64, query *ledgerrpc.Query) (batches batchSet, hasParts bool) {
 	x.mutex.Lock()
 	indexedBatch := x.indexedBatch
 	x.mutex.Unlock()
 	err := x.visitBlock(number, func(block indexBlock) {
 		for _, trader := range query.Traders {
 			row := block.getRow(trader)
-			if query.Kind != ledgerrpc.QueryOrderEnd || (query.FirstOrderID >= row.minOrderID && query.FirstOrderID <= row.maxOrderID) {
-				batches.addAll(row.batches)
+			hasParts = hasParts || row.hasParts
+			if query.Kind == ledgerrpc.QueryOrderEnd || (query.Kind == ledgerrpc.QueryOrderEvents && block.indexesOpenings()) {
+				batches.addAll(row.findOrderBatches(query.FirstOrderID))
+			} else {
+				batches.addAll(row.all.batches)
 			}
 		}
 		for offset := range blockBatches {
@@ -92,7 +94,7 @@ func (x *index) findBatches(number uint64, query *ledgerrpc.Query) (batches batc
 			batches.add(offset)
 		}
 	}
-	return batches
+	return batches, hasParts
 }
 
 // visitBlock calls visit with a block that has at least one position.

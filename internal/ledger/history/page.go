@@ -1,6 +1,10 @@
 package history
 
 import (
+	"cmp"
+	"time"
+
+	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
 )
 
@@ -16,71 +20,100 @@ const (
 	maxNewestReadBytes = 1 << 20
 )
 
-// ScanHistory answers a ledgerrpc.QueryHistory or ledgerrpc.QueryOrderEnd over synced batches.
+// The estimated times of a page, of each index block and record that it reads, and of each byte of those records.
+const (
+	pageCost   = 5 * time.Microsecond
+	blockCost  = 50 * time.Microsecond
+	recordCost = 10 * time.Microsecond
+	byteCost   = time.Nanosecond
+)
+
+// pageScan is one history query in progress.
+type pageScan struct {
+	store                           *Store
+	query                           *ledgerrpc.Query
+	reply                           ledgerrpc.Reply
+	readCount, readBytes, pageBytes int
+	// candidates belongs to the block that starts at blockFirstBatch.
+	candidates      batchSet
+	blockFirstBatch uint64
+}
+
+// ScanHistory answers a query for which IsHistory holds, over synced batches.
 // It scans at least one batch unless the range is empty.
 func (s *Store) ScanHistory(query *ledgerrpc.Query) (ledgerrpc.Reply, error) {
-	var reply ledgerrpc.Reply
-	var readCount, readBytes, pageBytes int
-	candidatesByBlock := map[uint64]batchSet{}
-	for batchCount := min(query.BatchCount(), maxPageBatches); reply.ScannedCount < batchCount; reply.ScannedCount++ {
+	scan := pageScan{store: s, query: query, reply: ledgerrpc.Reply{Cost: pageCost}}
+	for reply := &scan.reply; reply.ScannedCount < min(query.BatchCount(), maxPageBatches); reply.ScannedCount++ {
 		if query.Kind == ledgerrpc.QueryOrderEnd && len(reply.Entries) > 0 {
 			break
 		}
 		batch := query.GetScanBatch(reply.ScannedCount)
-		if !s.isCandidate(query, batch, candidatesByBlock) {
+		if !scan.isCandidate(batch) {
 			continue
 		}
-		if readCount == maxPageReads || readBytes >= maxPageReadBytes || pageBytes >= maxPageBytes ||
-			(query.NewestFirst && pageBytes > 0 && readBytes >= maxNewestReadBytes) {
+		if scan.isFull() {
 			break
 		}
-		entry, err := s.Read(batch)
-		if err != nil {
-			return ledgerrpc.Reply{}, err
-		}
-		readCount, readBytes = readCount+1, readBytes+entry.DataBytes()
-		if selected := selectSections(entry, query); len(selected.Slices) > 0 {
-			reply.Entries = append(reply.Entries, selected)
-			pageBytes += selected.DataBytes()
+		if err := scan.readBatch(batch); err != nil {
+			return ledgerrpc.Reply{Status: ledgerrpc.StatusUnavailable, Cost: reply.Cost}, err
 		}
 	}
-	return reply, nil
+	return scan.reply, nil
 }
 
-// isCandidate reports whether batch may have a section of query. Instruments
-// are not indexed, because an active one has a section in most batches.
-// candidatesByBlock is a cache, keyed by the first batch of the block.
-func (s *Store) isCandidate(query *ledgerrpc.Query, batch uint64, candidatesByBlock map[uint64]batchSet) bool {
-	volume := s.findVolume(batch)
-	if len(query.Instruments) > 0 || query.AllInstruments || batch > volume.syncedBatch.Load() {
-		return true
-	}
-	block, offset := volume.index.splitBatch(batch)
-	candidates, found := candidatesByBlock[batch-uint64(offset)]
-	if !found {
-		candidates = volume.index.findBatches(block, query)
-		candidatesByBlock[batch-uint64(offset)] = candidates
-	}
-	return candidates.contains(offset)
+func (p *pageScan) isFull() bool {
+	return p.readCount == maxPageReads || p.readBytes >= maxPageReadBytes || p.pageBytes >= min(maxPageBytes, cmp.Or(p.query.MaxBytes, maxPageBytes)) ||
+		(p.query.NewestFirst && p.pageBytes > 0 && p.readBytes >= maxNewestReadBytes)
 }
 
-func selectSections(entry *ledgerrpc.Entry, query *ledgerrpc.Query) ledgerrpc.Entry {
+func (p *pageScan) readBatch(batch uint64) error {
+	entry, err := p.store.Read(batch)
+	if err != nil {
+		return err
+	}
+	p.readCount, p.readBytes = p.readCount+1, p.readBytes+entry.DataBytes()
+	p.reply.Cost += recordCost + time.Duration(entry.DataBytes())*byteCost
 	selected := ledgerrpc.Entry{Certificate: entry.Certificate}
-	for _, slice := range entry.SelectShards(append([]int{query.Shard}, query.ExtraShards...)).Slices {
-		if data := selectRecords(slice.Data, query); data != nil {
+	for _, slice := range entry.SelectShards(append([]int{p.query.Shard}, p.query.ExtraShards...)).Slices {
+		if data := p.selectRecords(slice.Data); data != nil {
 			selected.Slices = append(selected.Slices, ledgerrpc.Slice{Shard: slice.Shard, Data: data})
 		}
 	}
-	return selected
-}
-
-// selectRecords returns nil if slice has nothing that query asks for.
-func selectRecords(slice []byte, query *ledgerrpc.Query) []byte {
-	if query.Kind == ledgerrpc.QueryOrderEnd {
-		return selectOrderEnd(slice, query)
-	}
-	if selected, sectionCount := ledgerrpc.SelectSections(slice, query.SelectsSection); sectionCount > 0 {
-		return selected
+	if len(selected.Slices) > 0 {
+		p.reply.Entries, p.pageBytes = append(p.reply.Entries, selected), p.pageBytes+selected.DataBytes()
 	}
 	return nil
+}
+
+// isCandidate reports whether batch may have a section of the query. Instruments
+// are not indexed, because an active one has a section in most batches.
+func (p *pageScan) isCandidate(batch uint64) bool {
+	volume := p.store.findVolume(batch)
+	if len(p.query.Instruments) > 0 || p.query.AllInstruments || batch > volume.syncedBatch.Load() {
+		return true
+	}
+	block, offset := volume.index.splitBatch(batch)
+	if firstBatch := batch - uint64(offset); firstBatch != p.blockFirstBatch {
+		candidates, hasParts := volume.index.findBatches(block, p.query)
+		p.candidates, p.blockFirstBatch = candidates, firstBatch
+		p.reply.HasParts, p.reply.Cost = p.reply.HasParts || hasParts, p.reply.Cost+blockCost
+	}
+	return p.candidates.contains(offset)
+}
+
+// selectRecords returns nil if slice has nothing that the query asks for.
+func (p *pageScan) selectRecords(slice []byte) []byte {
+	selected, sectionCount := ledgerrpc.SelectSections(slice, func(section *protocol.Section) bool {
+		isSelected := p.query.SelectsSection(section)
+		p.reply.HasParts = p.reply.HasParts || (isSelected && section.Kind == protocol.SectionTraderPart)
+		return isSelected
+	})
+	switch {
+	case sectionCount == 0:
+		return nil
+	case p.query.Kind == ledgerrpc.QueryHistory:
+		return selected
+	default:
+		return selectOrderEvents(selected, p.query)
+	}
 }

@@ -5,7 +5,6 @@ import (
 	"iter"
 
 	"kiwara.example/kiwara/internal/platform/storage"
-	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
 )
 
@@ -59,7 +58,7 @@ func (s *Store) RebuildIndex(batch uint64) error {
 		// An unreadable earlier block leaves the zero position.
 		options.Start, _ = volume.index.getPosition(volume.firstBatch + earlier*blockBatches - 1)
 	}
-	block := &openBlock{traders: map[protocol.TraderID]traderRow{}}
+	block := newOpenBlock()
 	_, err := storage.ScanLog(volume.directory, options, func(position storage.Position, record []byte) error {
 		entry, err := ledgerrpc.DecodeEntry(record)
 		if err != nil {

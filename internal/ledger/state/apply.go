@@ -28,18 +28,6 @@ func (s *State) Apply(entry *ledgerrpc.Entry) error {
 	return nil
 }
 
-// startUndoLog appends an empty log, which reuses the memory of the one it evicts.
-func (s *State) startUndoLog() *undoLog {
-	undo := &undoLog{assetCount: len(s.assets)}
-	if len(s.undoLogs) == s.maxUndoLogs {
-		evicted := s.undoLogs[0]
-		undo.balances, undo.orders, undo.listings = evicted.balances[:0], evicted.orders[:0], evicted.listings[:0]
-		s.undoLogs = slices.Delete(s.undoLogs, 0, 1)
-	}
-	s.undoLogs = append(s.undoLogs, undo)
-	return undo
-}
-
 // applyRegistryRecord may overtake queued updates, because it changes no balance or order.
 func (s *State) applyRegistryRecord(undo *undoLog, shard int, id uint32, record *protocol.Record) {
 	switch record.Kind {
@@ -57,10 +45,10 @@ func (s *State) applyRegistryRecord(undo *undoLog, shard int, id uint32, record 
 	}
 }
 
-func (s *State) getOrders(trader protocol.TraderID) *orderTable {
+func (s *State) getOrders(trader protocol.TraderID) *orderSet {
 	orders := s.orders[trader]
 	if orders == nil {
-		orders = newOrderTable()
+		orders = newOrderSet(s.hashSeed)
 		s.orders[trader] = orders
 	}
 	return orders
@@ -75,8 +63,8 @@ func (s *State) applyRegistration(undo *undoLog, shard int, id protocol.TraderID
 	}
 	trader := s.traders[id]
 	// Only the first change of a trader in a batch needs to copy its lists.
-	if count := len(undo.traders); count == 0 || undo.traders[count-1].key != id {
-		undo.traders = append(undo.traders, previousTrader{id, trader})
+	if !undo.traders.endsWith(id) {
+		undo.traders.add(id, &trader)
 		trader = ledgerrpc.Trader{Keys: slices.Clone(trader.Keys), Accounts: slices.Clone(trader.Accounts)}
 	}
 	switch record.Kind {
@@ -104,7 +92,7 @@ func (s *State) replaceListing(undo *undoLog, id protocol.InstrumentID) *listing
 	if current != nil {
 		*updated = *current
 	}
-	undo.listings = append(undo.listings, previousListing{id, current})
+	undo.listings.add(id, &current)
 	s.listings[id] = updated
 	return updated
 }

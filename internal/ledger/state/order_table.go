@@ -2,37 +2,48 @@ package state
 
 import (
 	"math/bits"
-	"math/rand/v2"
-	"slices"
+	"sync"
 
 	"kiwara.example/kiwara/internal/platform/memory"
-	"kiwara.example/kiwara/internal/protocol/codec"
 	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
 )
 
-const minOrderSlots = 4
+const (
+	minOrderSlots = 4
+	// minShrunkOrderSlots keeps a small trader's table from being resized in every batch.
+	minShrunkOrderSlots = 32
+)
 
-// orderSeed keeps traders from choosing client order IDs that collide. Every
-// iteration is sorted afterwards, so the seed reaches no output.
-var orderSeed = rand.Uint64()
+// slotPool holds the slots of the largest tables, which increasing IDs split and merge steadily.
+var slotPool = sync.Pool{New: func() any { return new([maxOrderSlots]ledgerrpc.OpenOrder) }}
 
-// orderTable holds one trader's open orders by client order ID, with linear probing.
+func allocateSlots(count int) []ledgerrpc.OpenOrder {
+	if count == maxOrderSlots {
+		return slotPool.Get().(*[maxOrderSlots]ledgerrpc.OpenOrder)[:]
+	}
+	return make([]ledgerrpc.OpenOrder, count)
+}
+
+func releaseSlots(slots []ledgerrpc.OpenOrder) {
+	if len(slots) == maxOrderSlots {
+		clear(slots)
+		slotPool.Put((*[maxOrderSlots]ledgerrpc.OpenOrder)(slots))
+	}
+}
+
+// orderTable holds open orders from firstID on by client order ID, with linear probing.
 // Unlike a built-in map, it can prefetch the one cache line that a lookup needs.
-// A nil table is empty.
 type orderTable struct {
 	// slots has a power-of-two length and is at most three quarters full. An unused
 	// slot has no Remaining lots.
-	slots []ledgerrpc.OpenOrder
-	count int
-}
-
-func newOrderTable() *orderTable {
-	return &orderTable{slots: make([]ledgerrpc.OpenOrder, minOrderSlots)}
+	slots             []ledgerrpc.OpenOrder
+	count             int
+	firstID, hashSeed uint64
 }
 
 func (t *orderTable) getHomeIndex(clientOrderID uint64) int {
 	const multiplier = 0x9e3779b97f4a7c15
-	high, low := bits.Mul64(clientOrderID^orderSeed, multiplier)
+	high, low := bits.Mul64(clientOrderID^t.hashSeed, multiplier)
 	return int((high^low)*multiplier>>33) & (len(t.slots) - 1)
 }
 
@@ -51,18 +62,13 @@ func (t *orderTable) findIndex(clientOrderID uint64) int {
 	return index
 }
 
-// putOrder adds or replaces an order, unless it has no remaining lots.
+// putOrder adds or replaces an order. t must have an unused slot.
 func (t *orderTable) putOrder(order *ledgerrpc.OpenOrder) {
-	if order.Remaining == 0 {
-		return
-	}
 	slot := &t.slots[t.findIndex(order.ClientOrderID)]
 	if slot.Remaining == 0 {
 		t.count++
 	}
-	if *slot = *order; 4*t.count > 3*len(t.slots) {
-		t.resize(2 * len(t.slots))
-	}
+	*slot = *order
 }
 
 // removeAt moves later orders of the probe sequence back, so that there are no tombstones.
@@ -79,30 +85,18 @@ func (t *orderTable) removeAt(gap int) {
 
 func (t *orderTable) resize(slotCount int) {
 	previous := *t
-	t.slots = make([]ledgerrpc.OpenOrder, slotCount)
+	t.slots = allocateSlots(slotCount)
 	for order := range previous.iterateOrders {
 		t.slots[t.findIndex(order.ClientOrderID)] = *order
 	}
+	releaseSlots(previous.slots)
 }
 
 // iterateOrders is an iter.Seq of the orders, in no particular order.
 func (t *orderTable) iterateOrders(yield func(*ledgerrpc.OpenOrder) bool) {
-	for i := 0; t != nil && i < len(t.slots); i++ {
+	for i := range t.slots {
 		if t.slots[i].Remaining != 0 && !yield(&t.slots[i]) {
 			return
 		}
 	}
-}
-
-func (t *orderTable) appendSnapshot(buffer []byte) []byte {
-	ids := make([]uint64, 0, 64)
-	for order := range t.iterateOrders {
-		ids = append(ids, order.ClientOrderID)
-	}
-	slices.Sort(ids)
-	buffer = codec.AppendCount(buffer, len(ids))
-	for _, id := range ids {
-		buffer = t.slots[t.findIndex(id)].Append(buffer)
-	}
-	return buffer
 }

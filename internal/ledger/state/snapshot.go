@@ -20,13 +20,17 @@ func (s *State) AppendSnapshot(buffer []byte) []byte {
 	for _, shard := range s.shards {
 		buffer = appendAccounts(codec.AppendCount(buffer, shard), s.accounts[shard])
 	}
-	buffer = ledgerrpc.AppendList(buffer, s.assets, (*protocol.Asset).Append)
+	buffer = codec.AppendList(buffer, s.assets, (*protocol.Asset).Append)
 	buffer = appendMap(buffer, s.listings, func(buffer []byte, id protocol.InstrumentID, listed *listing) []byte {
 		decoded := listed.decode(id)
 		return decoded.Append(buffer)
 	})
 	return appendMap(buffer, s.traders, func(buffer []byte, id protocol.TraderID, trader ledgerrpc.Trader) []byte {
-		return s.orders[id].appendSnapshot(trader.Append(binary.AppendUvarint(buffer, uint64(id))))
+		buffer = codec.AppendCount(trader.Append(binary.AppendUvarint(buffer, uint64(id))), s.orders[id].countOrders())
+		for order := range s.orders[id].iterateFrom(0) {
+			buffer = order.Append(buffer)
+		}
+		return buffer
 	})
 }
 
@@ -84,11 +88,11 @@ func Restore(parameters *protocol.Parameters, shards []int, snapshot []byte) (*S
 			state.accounts[shard][i] = readAccount(decoder)
 		}
 	}
-	state.assets = ledgerrpc.ReadList(decoder, protocol.ReadAsset)
+	state.assets = codec.ReadList(decoder, protocol.ReadAsset)
 	encode := func(market ledgerrpc.MarketState) encodedMarket {
 		return encodedMarket{market.Batch, market.Append(nil)}
 	}
-	for _, listed := range ledgerrpc.ReadList(decoder, ledgerrpc.ReadListing) {
+	for _, listed := range codec.ReadList(decoder, ledgerrpc.ReadListing) {
 		state.listings[listed.ID] = &listing{listed.Instrument, listed.Halted, encode(listed.Latest), encode(listed.Auction)}
 	}
 	for range decoder.Count(4) {

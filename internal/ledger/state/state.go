@@ -8,20 +8,18 @@ package state
 
 import (
 	"cmp"
+	"math/rand/v2"
 	"slices"
 
 	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
 )
 
-// settledVersionCount is the least number of batches below the watermark that
-// stay readable.
-const settledVersionCount = 25
-
 // State is the state of a set of shards after one batch.
 type State struct {
-	shards      []int
-	maxUndoLogs int
+	shards          []int
+	minVersionCount int
+	hashSeed        uint64
 
 	batch uint64
 	// accounts[shard][i] is account shard + i * len(accounts). It is nil for a
@@ -31,7 +29,7 @@ type State struct {
 	// A batch copies a Trader's lists before changing them: undo logs and replies share them.
 	traders  map[protocol.TraderID]ledgerrpc.Trader
 	listings map[protocol.InstrumentID]*listing
-	orders   map[protocol.TraderID]*orderTable
+	orders   map[protocol.TraderID]*orderSet
 	// undoLogs holds the logs of the last batches, oldest first.
 	undoLogs []*undoLog
 }
@@ -61,41 +59,15 @@ type encodedMarket struct {
 	data  []byte
 }
 
-// undoLog holds the values that one batch replaced, in order of replacement.
-type undoLog struct {
-	assetCount int
-	balances   []ledgerrpc.Balance
-	// orders omits the orders that the batch opened, which OpenOrder.Batch identifies.
-	orders []previousOrder
-	// A zero value in traders or listings means that the key did not exist.
-	traders  []previousTrader
-	listings []previousListing
-}
-
-func (u *undoLog) getBalances() []ledgerrpc.Balance { return u.balances }
-func (u *undoLog) getOrders() []previousOrder       { return u.orders }
-func (u *undoLog) getTraders() []previousTrader     { return u.traders }
-func (u *undoLog) getListings() []previousListing   { return u.listings }
-
-type previous[Key, Value any] struct {
-	key   Key
-	value Value
-}
-
-type (
-	previousOrder   = previous[protocol.TraderID, ledgerrpc.OpenOrder]
-	previousTrader  = previous[protocol.TraderID, ledgerrpc.Trader]
-	previousListing = previous[protocol.InstrumentID, *listing]
-)
-
 func newEmptyState(parameters *protocol.Parameters, shards []int) *State {
 	state := &State{
-		shards:      shards,
-		maxUndoLogs: int(parameters.MaxUnsettledBatches) + settledVersionCount,
-		accounts:    make([][]account, parameters.ShardCount),
-		traders:     map[protocol.TraderID]ledgerrpc.Trader{},
-		listings:    map[protocol.InstrumentID]*listing{},
-		orders:      map[protocol.TraderID]*orderTable{},
+		shards:          shards,
+		hashSeed:        rand.Uint64(),
+		minVersionCount: int(parameters.MaxUnsettledBatches) + settledVersionCount,
+		accounts:        make([][]account, parameters.ShardCount),
+		traders:         map[protocol.TraderID]ledgerrpc.Trader{},
+		listings:        map[protocol.InstrumentID]*listing{},
+		orders:          map[protocol.TraderID]*orderSet{},
 	}
 	for _, shard := range shards {
 		state.accounts[shard] = []account{}

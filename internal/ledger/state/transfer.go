@@ -11,46 +11,38 @@ import (
 
 // extractShard returns a copy of one shard as of a readable batch.
 func (s *State) extractShard(shard int, batch uint64) *State {
-	extracted := &State{
-		shards: []int{shard}, batch: batch, accounts: make([][]account, len(s.accounts)),
-		assets: s.readAssets(batch), listings: s.copyListings(shard, batch), traders: maps.Clone(s.traders),
-		orders: map[protocol.TraderID]*orderTable{},
-	}
+	extracted := newEmptyState(&protocol.Parameters{ShardCount: len(s.accounts)}, []int{shard})
+	extracted.batch, extracted.assets = batch, s.readAssets(batch)
+	r := &read{Query: &ledgerrpc.Query{Batch: batch}, state: s}
 	for _, account := range s.accounts[shard] {
 		if account.createdBatch <= batch {
 			account.holdings = slices.Clone(account.holdings)
 			extracted.accounts[shard] = append(extracted.accounts[shard], account)
 		}
 	}
-	for balance := range iterateUndone(s, batch, (*undoLog).getBalances) {
-		if account := extracted.findAccount(balance.Account); account != nil {
-			account.getHolding(balance.Asset).amount = balance.Amount
-		}
-	}
-	for entry := range iterateUndone(s, batch, (*undoLog).getTraders) {
-		extracted.traders[entry.key] = entry.value
-	}
-	maps.DeleteFunc(extracted.traders, func(id protocol.TraderID, trader ledgerrpc.Trader) bool {
-		return len(trader.Accounts)+len(trader.Keys) == 0 || s.getShard(uint64(id)) != shard
-	})
-	s.copyOrders(extracted)
-	return extracted
-}
-
-// copyOrders copies the orders of destination's traders as of its batch.
-func (s *State) copyOrders(destination *State) {
-	for trader := range destination.traders {
-		for order := range s.orders[trader].iterateOrders {
-			if order.Batch <= destination.batch {
-				destination.getOrders(trader).putOrder(order)
+	for _, undo := range slices.Backward(s.getLaterLogs(batch)) {
+		for _, undone := range slices.Backward(undo.balances.entries) {
+			if account := extracted.findAccount(undone.value.Account); account != nil {
+				account.getHolding(undone.value.Asset).amount = undone.value.Amount
 			}
 		}
 	}
-	for entry := range iterateUndone(s, destination.batch, (*undoLog).getOrders) {
-		if _, exists := destination.traders[entry.key]; exists && entry.value.Batch <= destination.batch {
-			destination.getOrders(entry.key).putOrder(&entry.value)
+	for id := range s.listings {
+		if listed := r.findListing(id); listed != nil && extracted.isHosted(uint64(id)) {
+			extracted.listings[id] = listed
 		}
 	}
+	for r.Trader = range s.traders {
+		if reply := r.readTrader(); reply.Status == ledgerrpc.StatusOK && extracted.isHosted(uint64(r.Trader)) {
+			extracted.traders[r.Trader] = reply.Trader
+			for _, order := range slices.AppendSeq(slices.Collect(s.orders[r.Trader].iterateFrom(0)), iterateUndone(r, r.Trader, (*undoLog).getOrders)) {
+				if order.Batch <= batch {
+					extracted.getOrders(r.Trader).putOrder(order)
+				}
+			}
+		}
+	}
+	return extracted
 }
 
 // Combine returns the state of shards at batch, given each one's ledgerrpc.Reply.Snapshot.

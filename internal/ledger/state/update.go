@@ -22,7 +22,7 @@ type update struct {
 	// account is nil if it is not hosted.
 	account *account
 
-	orders *orderTable
+	orders *orderSet
 	// order has only its ID and Remaining in a fill or closure, which takes removedLots.
 	order       ledgerrpc.OpenOrder
 	removedLots int64
@@ -35,7 +35,7 @@ type sliceApplier struct {
 	records protocol.RecordReader
 	updates []update
 	// sectionOrders is the table of the current section's trader, once it was needed.
-	sectionOrders *orderTable
+	sectionOrders *orderSet
 }
 
 func (a *sliceApplier) applySlice(slice ledgerrpc.Slice) error {
@@ -139,7 +139,7 @@ func (a *sliceApplier) applyPosting(queued *update) error {
 	if held.amount+posting.Delta != posting.Balance {
 		return fmt.Errorf("%+v: previous balance is %d, expected %d", *posting, held.amount, posting.Balance-posting.Delta)
 	}
-	a.undo.balances = append(a.undo.balances, ledgerrpc.Balance{Account: posting.Account, Asset: posting.Asset, Amount: held.amount})
+	a.undo.balances.add(queued.trader, &ledgerrpc.Balance{Account: posting.Account, Asset: posting.Asset, Amount: held.amount})
 	if held.amount = posting.Balance; held.amount == 0 {
 		queued.account.removeHolding(posting.Asset)
 	}
@@ -147,16 +147,18 @@ func (a *sliceApplier) applyPosting(queued *update) error {
 }
 
 func (a *sliceApplier) reduceOrder(queued *update) error {
-	index, remainingLots := queued.orders.findIndex(queued.order.ClientOrderID), queued.order.Remaining
-	order := &queued.orders.slots[index]
+	tableIndex := queued.orders.findTableIndex(queued.order.ClientOrderID)
+	table := &queued.orders.tables[tableIndex]
+	index, remainingLots := table.findIndex(queued.order.ClientOrderID), queued.order.Remaining
+	order := &table.slots[index]
 	if order.Remaining == 0 || order.Remaining != queued.removedLots+remainingLots {
 		return fmt.Errorf("order %d has %d open lots, expected %d", queued.order.ClientOrderID, order.Remaining, queued.removedLots+remainingLots)
 	}
 	if order.Batch < a.batch {
-		a.undo.orders = append(a.undo.orders, previousOrder{queued.trader, *order})
+		a.undo.orders.add(queued.trader, order)
 	}
 	if order.Remaining = remainingLots; remainingLots == 0 {
-		queued.orders.removeAt(index)
+		queued.orders.removeOrder(tableIndex, index)
 	}
 	return nil
 }

@@ -99,12 +99,12 @@ func (e *Excerpt) Message() node.Message {
 		capacity += overheadBytes + len(slice.Data)
 	}
 	payload := appendUvarints(e.Certificate.Append(append(make([]byte, 0, capacity), FormatVersion)), e.FilterVersion)
-	return node.Message{Kind: KindExcerpt, Payload: AppendList(payload, e.Slices, appendSummarizedSlice)}
+	return node.Message{Kind: KindExcerpt, Payload: codec.AppendList(payload, e.Slices, appendSummarizedSlice)}
 }
 
 func appendSummarizedSlice(slice *SummarizedSlice, buffer []byte) []byte {
 	buffer = appendUvarints(buffer, uint64(slice.Shard), uint64(slice.OperationCount), uint64(slice.FillCount))
-	buffer = AppendList(codec.AppendBool(buffer, slice.ChangesCatalog), slice.Revocations, func(revoked *Revocation, buffer []byte) []byte {
+	buffer = codec.AppendList(codec.AppendBool(buffer, slice.ChangesCatalog), slice.Revocations, func(revoked *Revocation, buffer []byte) []byte {
 		return append(appendUvarints(buffer, uint64(revoked.Trader)), revoked.Key[:]...)
 	})
 	return codec.AppendBytes(buffer, slice.Data)
@@ -113,13 +113,13 @@ func appendSummarizedSlice(slice *SummarizedSlice, buffer []byte) []byte {
 // DecodeExcerpt decodes the payload of a KindExcerpt message.
 func DecodeExcerpt(payload []byte) (*Excerpt, error) {
 	decoder := newDecoder(payload)
-	return &Excerpt{protocol.ReadResultCertificate(decoder), decoder.Uvarint(), ReadList(decoder, readSummarizedSlice)}, decoder.Finish()
+	return &Excerpt{protocol.ReadResultCertificate(decoder), decoder.Uvarint(), codec.ReadList(decoder, readSummarizedSlice)}, decoder.Finish()
 }
 
 func readSummarizedSlice(decoder *codec.Decoder) SummarizedSlice {
 	return SummarizedSlice{
 		Shard:   decoder.Int(math.MaxUint16),
-		Summary: Summary{decoder.Uvarint32(), decoder.Uvarint32(), decoder.Bool(), ReadList(decoder, readRevocation)},
+		Summary: Summary{decoder.Uvarint32(), decoder.Uvarint32(), decoder.Bool(), codec.ReadList(decoder, readRevocation)},
 		Data:    decoder.Bytes(math.MaxInt),
 	}
 }

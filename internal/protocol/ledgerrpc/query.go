@@ -1,21 +1,28 @@
 package ledgerrpc
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"math"
 	"slices"
+	"time"
 
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/protocol/codec"
 )
 
+// queryVersion is the first byte of a Query and of a Reply.
+const queryVersion = 2
+
 // Limits on queries.
 const (
 	// MaxQueryIDs bounds each list of identifiers in a message.
 	MaxQueryIDs = 1 << 16
-	// MaxReplyRows bounds the balances or the open orders in one Reply.
+	// MaxPageRows bounds the balances or the open orders in one Reply, and so the time for which it delays others.
+	MaxPageRows = 8192
+	// MaxReplyRows bounds the rows that a gateway assembles from several pages.
 	MaxReplyRows = 1 << 18
 	// RecentHistoryBatches is the longest range of history that is read in separate queues,
 	// so that the clients of a failed gateway do not wait behind long scans.
@@ -29,7 +36,8 @@ type QueryKind uint8
 const (
 	// QueryTrader returns the keys and accounts of Trader.
 	QueryTrader QueryKind = iota + 1
-	// QueryBalances returns the non-zero Balances of Accounts, which Trader must own.
+	// QueryBalances returns up to Limit non-zero Balances of Accounts, which Trader must own,
+	// from FirstAsset of the first account.
 	QueryBalances
 	// QueryOpenOrders returns up to Limit of Trader's Orders, from FirstOrderID.
 	QueryOpenOrders
@@ -46,7 +54,29 @@ const (
 	// QueryOrderEnd is QueryHistory up to the first batch that ends an order FirstOrderID
 	// of Traders. It returns only that batch, with only the last such record.
 	QueryOrderEnd
+	// QueryOrderEvents is QueryHistory with only the openings, fills, closures and rejections of FirstOrderID.
+	QueryOrderEvents
 )
+
+// IsHistory reports whether k reads the history rather than the state.
+func (k QueryKind) IsHistory() bool {
+	return k == QueryHistory || k == QueryOrderEnd || k == QueryOrderEvents
+}
+
+// ClientID names the party that a read is charged to. A ledger node shares its time equally between them.
+type ClientID uint64
+
+// The parties that are no trader.
+const (
+	// AnonymousClient stands for all readers of public data.
+	AnonymousClient ClientID = iota
+	// GatewayClient is a gateway's own reads, such as one that several streams share.
+	GatewayClient
+	firstTraderClient
+)
+
+// GetTraderClient returns the ClientID of trader.
+func GetTraderClient(trader protocol.TraderID) ClientID { return firstTraderClient + ClientID(trader) }
 
 // Query reads one shard as of one batch. Its lists are strictly increasing.
 type Query struct {
@@ -68,7 +98,14 @@ type Query struct {
 	ExtraShards []int
 	// AllInstruments extends a history scan to every instrument.
 	AllInstruments bool
+	Client         ClientID
+	FirstAsset     protocol.AssetID
+	// MaxBytes, if not 0, lowers the length of the selected sections after which a page of history ends.
+	MaxBytes int
 }
+
+// GetPageRows returns the number of rows that a Reply may hold.
+func (q *Query) GetPageRows() int { return min(cmp.Or(q.Limit, MaxPageRows), MaxPageRows) }
 
 // BatchCount returns the number of batches from FirstBatch to Batch.
 func (q *Query) BatchCount() uint64 { return q.Batch + 1 - min(q.FirstBatch, q.Batch+1) }
@@ -95,17 +132,19 @@ func (q *Query) SelectsSection(section *protocol.Section) (found bool) {
 
 // Message returns q as a message.
 func (q *Query) Message() node.Message {
-	payload := append(binary.BigEndian.AppendUint64([]byte{FormatVersion}, q.ID), byte(q.Kind))
+	payload := append(binary.BigEndian.AppendUint64([]byte{queryVersion}, q.ID), byte(q.Kind))
 	payload = appendUvarints(payload, uint64(q.Shard), q.Batch, uint64(q.Trader))
 	payload = appendIDs(appendIDs(appendIDs(payload, q.Traders), q.Accounts), q.Instruments)
 	payload = appendUvarints(payload, q.FirstOrderID, uint64(q.Limit), q.FirstBatch)
 	payload = appendIDs(codec.AppendBool(payload, q.NewestFirst), q.ExtraShards)
-	return node.Message{Kind: KindQuery, Payload: codec.AppendBool(payload, q.AllInstruments)}
+	payload = appendUvarints(codec.AppendBool(payload, q.AllInstruments), uint64(q.Client), uint64(q.FirstAsset), uint64(q.MaxBytes))
+	return node.Message{Kind: KindQuery, Payload: payload}
 }
 
 // DecodeQuery decodes the payload of a KindQuery message.
 func DecodeQuery(payload []byte) (*Query, error) {
-	decoder := newDecoder(payload)
+	decoder := codec.NewDecoder(payload)
+	decoder.Version(queryVersion)
 	return &Query{
 		ID:             decoder.Uint64(),
 		Kind:           QueryKind(decoder.Uint8()),
@@ -121,6 +160,9 @@ func DecodeQuery(payload []byte) (*Query, error) {
 		NewestFirst:    decoder.Bool(),
 		ExtraShards:    readIDs[int](decoder, math.MaxUint16),
 		AllInstruments: decoder.Bool(),
+		Client:         ClientID(decoder.Uvarint()),
+		FirstAsset:     protocol.AssetID(decoder.Uvarint32()),
+		MaxBytes:       decoder.Int(math.MaxInt32),
 	}, decoder.Finish()
 }
 
@@ -167,33 +209,47 @@ type Reply struct {
 	Entries      []Entry
 	ScannedCount uint64
 	Snapshot     []byte
+	// HasMore is set if the page ends before the last balance or order. The next page of balances starts at NextBalance.
+	HasMore     bool
+	NextBalance BalanceKey
+	// HasParts is set if one of Query.Traders may have a protocol.SectionTraderPart in the scanned batches.
+	HasParts bool
+	// Cost estimates the time that the query took. It is computed from the rows and bytes read.
+	Cost time.Duration
 }
 
 // Message returns r as a message.
 func (r *Reply) Message() node.Message {
-	payload := append(binary.BigEndian.AppendUint64([]byte{FormatVersion}, r.ID), byte(r.Status))
+	payload := append(binary.BigEndian.AppendUint64([]byte{queryVersion}, r.ID), byte(r.Status))
 	payload = r.Trader.Append(payload)
-	payload = AppendList(payload, r.Balances, (*Balance).Append)
-	payload = AppendList(payload, r.Orders, (*OpenOrder).Append)
-	payload = AppendList(payload, r.Assets, (*protocol.Asset).Append)
-	payload = AppendList(payload, r.Listings, (*Listing).Append)
-	payload = AppendList(payload, r.Entries, (*Entry).Append)
-	return node.Message{Kind: KindReply, Payload: codec.AppendBytes(binary.AppendUvarint(payload, r.ScannedCount), r.Snapshot)}
+	payload = codec.AppendList(payload, r.Balances, (*Balance).Append)
+	payload = codec.AppendList(payload, r.Orders, (*OpenOrder).Append)
+	payload = codec.AppendList(payload, r.Assets, (*protocol.Asset).Append)
+	payload = codec.AppendList(payload, r.Listings, (*Listing).Append)
+	payload = codec.AppendList(payload, r.Entries, (*Entry).Append)
+	payload = codec.AppendBytes(binary.AppendUvarint(payload, r.ScannedCount), r.Snapshot)
+	payload = appendUvarints(codec.AppendBool(payload, r.HasMore), uint64(r.NextBalance.Account), uint64(r.NextBalance.Asset))
+	return node.Message{Kind: KindReply, Payload: appendUvarints(codec.AppendBool(payload, r.HasParts), uint64(r.Cost))}
 }
 
 // DecodeReply decodes the payload of a KindReply message.
 func DecodeReply(payload []byte) (*Reply, error) {
-	decoder := newDecoder(payload)
+	decoder := codec.NewDecoder(payload)
+	decoder.Version(queryVersion)
 	return &Reply{
 		ID:           decoder.Uint64(),
 		Status:       Status(decoder.Int(len(statusErrors) - 1)),
 		Trader:       ReadTrader(decoder),
-		Balances:     ReadList(decoder, readBalance),
-		Orders:       ReadList(decoder, ReadOpenOrder),
-		Assets:       ReadList(decoder, protocol.ReadAsset),
-		Listings:     ReadList(decoder, ReadListing),
-		Entries:      ReadList(decoder, readEntry),
+		Balances:     codec.ReadList(decoder, readBalance),
+		Orders:       codec.ReadList(decoder, ReadOpenOrder),
+		Assets:       codec.ReadList(decoder, protocol.ReadAsset),
+		Listings:     codec.ReadList(decoder, ReadListing),
+		Entries:      codec.ReadList(decoder, readEntry),
 		ScannedCount: decoder.Uvarint(),
 		Snapshot:     decoder.Bytes(math.MaxInt),
+		HasMore:      decoder.Bool(),
+		NextBalance:  BalanceKey{protocol.AccountID(decoder.Uvarint()), protocol.AssetID(decoder.Uvarint32())},
+		HasParts:     decoder.Bool(),
+		Cost:         time.Duration(decoder.Int(math.MaxInt)),
 	}, decoder.Finish()
 }

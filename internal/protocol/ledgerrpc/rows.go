@@ -28,8 +28,8 @@ func (t *Trader) HasKey(key protocol.PublicKey) bool {
 
 // Append appends the canonical bytes of t.
 func (t *Trader) Append(buffer []byte) []byte {
-	buffer = AppendList(buffer, t.Keys, (*protocol.TraderKey).Append)
-	return AppendList(buffer, t.Accounts, func(accounts *AccountRange, buffer []byte) []byte {
+	buffer = codec.AppendList(buffer, t.Keys, (*protocol.TraderKey).Append)
+	return codec.AppendList(buffer, t.Accounts, func(accounts *AccountRange, buffer []byte) []byte {
 		return appendUvarints(buffer, uint64(accounts.First), uint64(accounts.Count))
 	})
 }
@@ -39,7 +39,7 @@ func ReadTrader(decoder *codec.Decoder) Trader {
 	readRange := func(decoder *codec.Decoder) AccountRange {
 		return AccountRange{protocol.AccountID(decoder.Uvarint()), decoder.Uvarint32()}
 	}
-	return Trader{ReadList(decoder, protocol.ReadTraderKey), ReadList(decoder, readRange)}
+	return Trader{codec.ReadList(decoder, protocol.ReadTraderKey), codec.ReadList(decoder, readRange)}
 }
 
 // Balance is what an account holds of an asset, reserved units included.
@@ -49,10 +49,22 @@ type Balance struct {
 	Amount  int64
 }
 
-// CompareBalanceKeys orders balances by account, then by asset.
-func CompareBalanceKeys(a, b Balance) int {
-	return cmp.Or(cmp.Compare(a.Account, b.Account), cmp.Compare(a.Asset, b.Asset))
+// BalanceKey identifies a Balance.
+type BalanceKey struct {
+	Account protocol.AccountID
+	Asset   protocol.AssetID
 }
+
+// Compare orders keys by account, then by asset.
+func (k BalanceKey) Compare(other BalanceKey) int {
+	return cmp.Or(cmp.Compare(k.Account, other.Account), cmp.Compare(k.Asset, other.Asset))
+}
+
+// Key returns the account and the asset of b.
+func (b *Balance) Key() BalanceKey { return BalanceKey{b.Account, b.Asset} }
+
+// CompareBalanceKeys orders balances by their keys.
+func CompareBalanceKeys(a, b Balance) int { return a.Key().Compare(b.Key()) }
 
 // Append appends the canonical bytes of b.
 func (b *Balance) Append(buffer []byte) []byte {

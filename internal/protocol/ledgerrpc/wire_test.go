@@ -32,10 +32,11 @@ func newExamples() map[string]encodable {
 		"query": &Query{
 			ID: 1, Kind: QueryHistory, Shard: 2, Batch: 300, Trader: 4, Traders: []protocol.TraderID{5, 6}, Accounts: []protocol.AccountID{7},
 			Instruments: []protocol.InstrumentID{8}, FirstOrderID: 9, Limit: 10, FirstBatch: 11, NewestFirst: true, ExtraShards: []int{12},
-			AllInstruments: true,
+			AllInstruments: true, Client: 13, FirstAsset: 14, MaxBytes: 15,
 		},
 		"reply": &Reply{
 			ID: 1, Status: StatusNotOwner, Entries: []Entry{entry}, ScannedCount: 12, Snapshot: []byte{13},
+			HasMore: true, NextBalance: BalanceKey{14, 15}, HasParts: true, Cost: 16,
 			Trader:   Trader{Keys: []protocol.TraderKey{{TradeOnly: true}}, Accounts: []AccountRange{{First: 4, Count: 2}}},
 			Balances: []Balance{{Account: 4, Asset: 1, Amount: -3}},
 			Orders:   []OpenOrder{{Order: protocol.Order{ClientOrderID: 5, Price: 100, Quantity: 9}, Batch: 6, Remaining: 4}},
