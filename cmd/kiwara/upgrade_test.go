@@ -110,14 +110,15 @@ func (f releaseFixture) enableAdminListener(directory string) (address string) {
 	return configuration.AdminListen
 }
 
-// requireSameColumns compares two tables or CSV files. actual may have more columns after those of expected.
+// requireSameColumns compares two tables or CSV files byte for byte, but for columns that the header of actual appends.
 func requireSameColumns(t *testing.T, expected, actual, command string) {
 	expectedRows, actualRows := strings.Split(expected, "\n"), strings.Split(actual, "\n")
 	require.Len(t, actualRows, len(expectedRows), command)
-	splitCells := func(row string) []string { return strings.Split(strings.Join(strings.Fields(row), ","), ",") }
 	for i, row := range expectedRows {
-		expectedCells, actualCells := splitCells(row), splitCells(actualRows[i])
-		require.Equal(t, expectedCells, actualCells[:min(len(expectedCells), len(actualCells))], command)
+		hasAppendedCells := strings.HasPrefix(actualRows[i], row+",") || strings.HasPrefix(actualRows[i], row+"  ")
+		if actualRows[0] == expectedRows[0] || !hasAppendedCells {
+			require.Equal(t, row, actualRows[i], command)
+		}
 	}
 }
 

@@ -118,6 +118,7 @@ func TestSession(t *testing.T) {
 	t.Run("failed logon", func(t *testing.T) {
 		bridge := e.startBridge(t)
 		bridge.ConnectRaw().RunScript("> 35=A 98=0 108=30 554=wrong; EOF")
+		bridge.ConnectRaw().RunScript("> 35=A 98=0 108=30; EOF")
 		bridge.ConnectRaw().RunScript(logOn + probe)
 	})
 	t.Run("empty EndSeqNo", func(t *testing.T) {
