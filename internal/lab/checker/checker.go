@@ -23,9 +23,12 @@ type Checker struct {
 	HasLosslessLinks bool
 
 	genesis *protocol.Genesis
+	network *protocol.Network
 	model   *model.Model
 	report  Report
 
+	// mode is the reveal mode of the last checked batch.
+	mode protocol.RevealMode
 	// timeMS is the time of the last checked batch that a client saw.
 	timeMS int64
 	// pending holds what clients saw of the batches that are not yet checked.
@@ -52,10 +55,12 @@ type observedBatch struct {
 	reads       []*history.Read
 }
 
-// New returns a Checker for a history that starts from genesis.
+// New returns a Checker for a history that starts from genesis. network must have each live
+// amendment by the time that its effective batch is checked.
 func New(genesis *protocol.Genesis, network *protocol.Network) *Checker {
 	return &Checker{
 		genesis:     genesis,
+		network:     network,
 		model:       model.New(genesis, network),
 		pending:     map[uint64]*observedBatch{},
 		lastSettled: map[uint32]uint64{},
@@ -113,6 +118,7 @@ func (c *Checker) ensureBatch(number uint64) *observedBatch {
 func (c *Checker) checkBatch(batch *observedBatch) {
 	c.adoptForwardedCopies(batch)
 	c.checkBatchTime(batch)
+	c.checkRevealMode(batch)
 	c.checkMembershipWasFinal(batch)
 	c.checkBacklog(batch)
 	input := c.buildInput(batch)

@@ -32,6 +32,9 @@ func (c *Checker) addEnvelope(envelope *history.Envelope) {
 	if envelope.RevealedAt != 0 && (!admitted || envelope.RevealedAt < envelope.AcknowledgedAt) {
 		c.addEnvelopeViolation(PromiseSealing, envelope, "was revealed at %v, before its admission was acknowledged", envelope.RevealedAt)
 	}
+	if envelope.RevealedAt != 0 && envelope.IsEscrowed() {
+		c.addEnvelopeViolation(PromiseSealing, envelope, "is escrowed, but its trader revealed it")
+	}
 	switch {
 	case envelope.Disposition == history.DispositionSettled:
 		c.addSettledEnvelope(envelope)
@@ -84,7 +87,7 @@ func (c *Checker) addSettledEnvelope(envelope *history.Envelope) {
 		c.addEnvelopeViolation(PromiseDefiniteOutcome, envelope, "settled after its expiry batch %d", envelope.ExpiryBatch)
 	case envelope.Behavior == history.BehaviorBadSignature:
 		c.addEnvelopeViolation(PromiseDefiniteOutcome, envelope, "is %v despite an invalid signature", envelope.Status)
-	case isOpened(envelope) && (envelope.RevealedAt == 0 || envelope.Behavior == history.BehaviorBadReveal):
+	case isOpened(envelope) && !envelope.IsEscrowed() && (envelope.RevealedAt == 0 || envelope.Behavior == history.BehaviorBadReveal):
 		c.addEnvelopeViolation(PromiseSealing, envelope, "is %v, but its trader sent no valid reveal", envelope.Status)
 	}
 	batch := c.ensureBatch(envelope.Batch)
@@ -146,7 +149,7 @@ func (c *Checker) buildInput(batch *observedBatch) *protocol.BatchInput {
 		if index == 0 || envelope.Trader != batch.envelopes[index-1].Trader {
 			freeSlots = c.model.QuotaSlots(envelope.Trader)
 		}
-		expected, slots := protocol.VerdictAdmitted, 1<<envelope.SizeClass
+		expected, slots := protocol.VerdictAdmitted, max(1, int(envelope.SlotBytes)/protocol.ShortSlotBytes)<<envelope.SizeClass
 		switch {
 		case !c.nonces[envelope.Trader].claimNonce(envelope):
 			expected = protocol.VerdictNonceReused
@@ -159,10 +162,11 @@ func (c *Checker) buildInput(batch *observedBatch) *protocol.BatchInput {
 		if verdict != expected {
 			c.addEnvelopeViolation(PromiseDefiniteOutcome, envelope, "has the verdict %v, expected %v", verdict, expected)
 		}
+		isRevealed, body := inferOpening(envelope)
 		input.Envelopes[index] = protocol.BatchEnvelope{
 			Trader: envelope.Trader, SizeClass: envelope.SizeClass, CancelOnly: envelope.CancelOnly,
-			Verdict: verdict, Revealed: envelope.Status != protocol.OutcomeUnrevealed,
-			Nonce: envelope.Nonce, ID: envelope.ID, Key: envelope.Key, Body: envelope.Body,
+			Verdict: verdict, Revealed: isRevealed,
+			Nonce: envelope.Nonce, ID: envelope.ID, Key: envelope.Key, Body: body,
 		}
 	}
 	return input

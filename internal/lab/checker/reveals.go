@@ -21,7 +21,7 @@ func isOpened(envelope *history.Envelope) bool {
 
 // checkUnrevealed compares each unrevealed outcome with what its client sent. batch.envelopes must be sorted.
 func (c *Checker) checkUnrevealed(batch *observedBatch) {
-	window := c.genesis.Parameters.RevealWindow()
+	window := c.network.ParametersAt(batch.number).RevealWindow()
 	// The window starts after the cut, and the cut follows the sealing of every member.
 	lastSealedAt := map[uint32]time.Duration{}
 	for _, envelope := range batch.envelopes {

@@ -38,6 +38,7 @@ const (
 	BehaviorWithheld
 	BehaviorLateReveal
 	BehaviorBadSignature
+	// BehaviorBadReveal sends a wrong salt: in the reveal, or with escrow in the ciphertext.
 	BehaviorBadReveal
 	behaviorCount
 )
@@ -75,8 +76,10 @@ type Envelope struct {
 	Nonce       uint64
 	ExpiryBatch uint64
 	SizeClass   uint8
-	CancelOnly  bool
-	Behavior    Behavior
+	// SlotBytes is 0 unless the envelope is escrowed.
+	SlotBytes  uint8
+	CancelOnly bool
+	Behavior   Behavior
 	// Body is the committed body, in the format of protocol.AppendBody.
 	Body []byte
 
@@ -95,6 +98,14 @@ type Envelope struct {
 	IntendedAt []time.Duration
 	// RevealedAt is the time at which the body first left the SDK.
 	SealedAt, AcknowledgedAt, RevealedAt, FinishedAt time.Duration
+}
+
+// IsEscrowed reports whether the matchers, not the trader, open e.
+func (e *Envelope) IsEscrowed() bool { return e.SlotBytes != 0 }
+
+// IsAdmitted reports whether e has settled as a member of its batch.
+func (e *Envelope) IsAdmitted() bool {
+	return e.Disposition == DispositionSettled && e.Status != protocol.OutcomeOverQuota && e.Status != protocol.OutcomeNonceReused
 }
 
 // Settlement is one connection's notice that a batch has settled. A connection

@@ -8,7 +8,6 @@ import (
 	"kiwara.example/kiwara/internal/lab/fault/byzantine"
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/platform/storage/memoryfs"
-	"kiwara.example/kiwara/internal/protocol"
 )
 
 // fault is one kind of failure. inject may ignore its random target.
@@ -118,7 +117,7 @@ func (i *injector) repairRandomly() {
 }
 
 func (i *injector) startLying(*machine) {
-	behaviors := byzantine.ListBehaviors(protocol.RevealTrader)
+	behaviors := byzantine.ListBehaviors(i.network.RevealModeAt(i.getLastEffectiveBatch()))
 	shared := drawElement(i.simulation, behaviors)
 	for _, m := range i.faultyMatchers {
 		m.setBehavior(drawElement(i.simulation, []string{shared, shared, drawElement(i.simulation, behaviors)}))

@@ -46,8 +46,8 @@ func (i *injector) makePageUnreadable(m *machine) {
 	m.start()
 }
 
-func runIOFaults(s *simulation) {
-	s.createNetwork(drawGenesis(s, false))
+func (v variant) runIOFaults(s *simulation) {
+	s.createNetwork(v.drawGenesis(s, false))
 	injector := newInjector(s)
 	s.startNetwork()
 	s.startLoad(150 * time.Millisecond)
@@ -63,7 +63,7 @@ func TestIOErrorSeeds(t *testing.T) {
 	for index := range uint64(*seedCount) {
 		t.Run(fmt.Sprint(*firstSeed+index), func(t *testing.T) {
 			t.Parallel()
-			require.NoError(t, runScenario(*firstSeed+index, getTraceWriter(), runIOFaults).Err)
+			require.NoError(t, runScenario(*firstSeed+index, getTraceWriter(), traderVariant.runIOFaults).Err)
 		})
 	}
 }

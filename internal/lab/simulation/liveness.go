@@ -36,12 +36,14 @@ func (s *simulation) finishRun() {
 	s.loadInterval, s.misbehaviorRate = 0, 0
 	s.heal()
 	s.waitForNextSettlement()
+	s.waitUntil("every amendment is in force", recoveryTimeout, s.areChangesInForce)
 	s.waitUntil("every envelope has a final status", recoveryTimeout, func() bool {
 		return !slices.ContainsFunc(s.clients, func(c *client) bool { return len(c.pending) > 0 })
 	})
 	s.waitUntil("every node that does not lie is ready", recoveryTimeout, s.areNodesReady)
 	s.waitForTrading()
 	s.checkHistory()
+	s.monitor.checkReleasedCounts()
 	drawElement(s, s.clients).checkReplay()
 }
 

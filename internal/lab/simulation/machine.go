@@ -12,7 +12,9 @@ import (
 	"kiwara.example/kiwara/internal/matcher/snapshot"
 	"kiwara.example/kiwara/internal/matcher/store"
 	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/node/governance"
 	"kiwara.example/kiwara/internal/platform/storage/memoryfs"
+	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/protocol/protocoltest"
 )
 
@@ -70,21 +72,23 @@ func (m *machine) start() {
 	s.updateConnections()
 	p := &process{simulation: s, machine: m, startedAt: s.now, logger: s.logger.With("node", m.id), connected: map[node.ID]bool{}}
 	m.process = p
-	p.core = m.newCore(p)
-	p.core.Start()
+	network := s.genesisNetwork.Clone()
+	p.core = m.newCore(p, network)
+	p.relay = governance.NewRelay(p, governance.Config{Network: network, ID: m.id, Key: m.key, FS: m.disk.Root()}, p.core)
+	p.relay.Start()
 	m.setBehavior(m.behavior)
 	s.updateConnections()
 }
 
-func (m *machine) newCore(p *process) node.Core {
+func (m *machine) newCore(p *process, network *protocol.Network) node.Core {
 	s := m.simulation
 	switch m.id.Role {
 	case node.RoleLedger:
-		return ledger.New(p, ledger.Config{Genesis: s.genesis, Network: s.network, Index: m.id.Index, FS: m.disk.Root()})
+		return ledger.New(p, ledger.Config{Genesis: s.genesis, Network: network, Index: m.id.Index, FS: m.disk.Root()})
 	case node.RoleGateway:
-		return gateway.New(p, gateway.Config{Network: s.network, Index: m.id.Index, Key: m.key})
+		return gateway.New(p, gateway.Config{Network: network, Index: m.id.Index, Key: m.key})
 	}
-	config := matcher.Config{Genesis: s.genesis, Network: s.network, Index: m.id.Index, Key: m.key, FS: m.disk.Root()}
+	config := matcher.Config{Genesis: s.genesis, Network: network, Index: m.id.Index, Key: m.key, FS: m.disk.Root()}
 	config.Checkpoints = snapshot.CheckpointPolicy{IntervalBatches: checkpointIntervalBatches}
 	if m.faulty {
 		return byzantine.New(p, config)

@@ -34,6 +34,8 @@ type monitor struct {
 	headers map[headerKey][]byte
 	// verdicts holds every verdict that clients verified, by envelope ID.
 	verdicts map[protocol.Hash][]protocol.Verdict
+	// released is indexed by batch.
+	released map[uint64]releasedVector
 
 	// durableBatches holds the highest batch that each ledger node has announced.
 	durableBatches []uint64
@@ -52,7 +54,7 @@ type headerKey struct {
 
 func newMonitor(s *simulation) *monitor {
 	return &monitor{
-		simulation: s, chain: newChainMonitor(s), headers: map[headerKey][]byte{},
+		simulation: s, chain: newChainMonitor(s), headers: map[headerKey][]byte{}, released: map[uint64]releasedVector{},
 		verdicts: map[protocol.Hash][]protocol.Verdict{}, durableBatches: make([]uint64, len(s.network.Ledgers)),
 	}
 }
@@ -70,6 +72,8 @@ func (m *monitor) observeMessage(from *machine, message node.Message) {
 	case message.Kind == node.KindChunk && from.id.Role == node.RoleGateway:
 		m.chain.observeChunk(message.Payload)
 	case from.faulty:
+	case message.Kind == peers.KindShares, message.Kind == peers.KindEnvelopeKeys:
+		m.observeRelease(from, message.Payload)
 	case message.Kind == peers.KindReport:
 		m.observeReport(from, message.Payload)
 	case message.Kind == peers.KindAttestation:

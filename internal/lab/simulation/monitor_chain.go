@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"bytes"
+	"errors"
 	"io"
 	"math"
 	"math/bits"
@@ -29,8 +30,10 @@ type chainMonitor struct {
 	// chunkSignatures holds the signature of each chunk that a gateway sent, by digest.
 	chunkSignatures map[protocol.Hash][]byte
 	// finalized is indexed by height.
-	finalized                    []consensus.BlockID
+	finalized []consensus.BlockID
+	// finalizedClose also counts an escrow batch, which has no close marker.
 	finalizedCut, finalizedClose uint64
+	state                        sequencer.State
 }
 
 type voteKey struct {
@@ -122,7 +125,9 @@ func (c *chainMonitor) observeChunk(payload []byte) {
 }
 
 func (c *chainMonitor) decodeMarkers(id consensus.BlockID) []sequencer.Marker {
-	markers, err := sequencer.DecodePayload(c.simulation.network, c.blocks[id].Payload)
+	_, encoded, err := sequencer.SplitPayload(c.blocks[id].Payload)
+	c.simulation.requireNoError(err)
+	markers, err := sequencer.DecodePayload(c.simulation.network, encoded)
 	c.simulation.requireNoError(err)
 	return markers
 }
@@ -150,12 +155,25 @@ func (c *chainMonitor) finalizeBlock(id consensus.BlockID) {
 	}
 	c.finalizeBlock(c.blocks[id].Parent())
 	c.finalized = append(c.finalized, id)
-	for _, marker := range c.decodeMarkers(id) {
-		s.logger.Info("finalized", "marker", marker.ID(), "view", id.View)
+	c.applyBlock(id)
+}
+
+// applyBlock makes the simulation's own Network adopt the block's amendment, and follows its markers.
+func (c *chainMonitor) applyBlock(id consensus.BlockID) {
+	s, markers := c.simulation, c.decodeMarkers(id)
+	amended, _, err := c.state.ApplyAmendment(s.network, c.blocks[id].Payload)
+	s.requireNoError(errors.Join(err, amended.AdoptAmendments(s.network, math.MaxUint64)))
+	c.state, _, err = amended.Apply(s.network, markers)
+	s.requireNoError(err)
+	for _, marker := range markers {
+		s.logger.Info("finalized", "marker", marker.ID(), "view", id.View, "epoch", c.state.Epochs.GetCurrentAt(marker.ID().Batch))
 		if marker.ID().Phase == sequencer.PhaseCut {
 			c.finalizedCut = marker.ID().Batch
 		} else {
 			c.finalizedClose = marker.ID().Batch
+		}
+		for c.finalizedClose < c.finalizedCut && c.state.Epochs.GetCurrentAt(c.finalizedClose+1) != 0 {
+			c.finalizedClose++
 		}
 	}
 }

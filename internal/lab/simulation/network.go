@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"kiwara.example/kiwara/internal/matcher/peers"
 	"kiwara.example/kiwara/internal/node"
 )
 
@@ -47,7 +48,11 @@ func (s *simulation) drawDelay() time.Duration {
 // sendMessage delivers message to the processes that run the node to, if they
 // are still running on arrival.
 func (s *simulation) sendMessage(from *machine, to node.ID, message node.Message) {
-	s.addToTrace(message.Payload)
+	if message.Kind == peers.KindMasterKeys || message.Kind == node.KindSubkeyResponses {
+		s.addToTrace(nil) // HPKE takes its ephemeral key from the operating system.
+	} else {
+		s.addToTrace(message.Payload)
+	}
 	if s.traceChecksum%messagesPerSample == 0 {
 		s.sampledMessages = append(s.sampledMessages[len(s.sampledMessages)/maxSampledMessages:], sampledMessage{to, message})
 	}
@@ -59,7 +64,7 @@ func (s *simulation) sendMessage(from *machine, to node.ID, message node.Message
 		if receiver == nil || s.conditions.isBlocked(from, destination) || s.drawChance(s.conditions.lossRate) {
 			continue
 		}
-		deliver := func() { receiver.core.HandleMessage(from.id, message) }
+		deliver := func() { receiver.relay.HandleMessage(from.id, message) }
 		receiver.post(from.sendDelay+s.drawDelay(), deliver)
 		if s.drawChance(s.conditions.duplicateRate) {
 			receiver.post(s.drawDuration(time.Second), deliver)
@@ -85,7 +90,7 @@ func (s *simulation) updateConnections() {
 		for _, peer := range s.nodeIDs {
 			if connected := s.isLinkUp(m, peer); connected != p.connected[peer] {
 				p.connected[peer] = connected
-				p.post(0, func() { p.core.HandleConnection(peer, connected) })
+				p.post(0, func() { p.relay.HandleConnection(peer, connected) })
 			}
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/node/governance"
 )
 
 // process is one start of a node. It implements node.Environment and node.Metrics.
@@ -14,8 +15,10 @@ type process struct {
 	simulation *simulation
 	machine    *machine
 	core       node.Core
-	logger     *slog.Logger
-	startedAt  time.Duration
+	// relay wraps core, as in a daemon.
+	relay     *governance.Relay
+	logger    *slog.Logger
+	startedAt time.Duration
 	// connected holds what the core has been told about each peer.
 	connected map[node.ID]bool
 	// While paused is set, the process's events collect in deferred.

@@ -23,11 +23,31 @@ const (
 
 // Run simulates the network, the load and the faults that seed selects. If log
 // is not nil, it receives the faults, the decisions and the nodes' logs.
-func Run(seed uint64, log io.Writer) Result { return runScenario(seed, log, runRandomFaults) }
+func Run(seed uint64, log io.Writer) Result {
+	return runScenario(seed, log, traderVariant.runRandomFaults)
+}
 
-func runRandomFaults(s *simulation) {
+// variant is the rules and the reveal mode with which a run starts.
+type variant struct {
+	rules protocol.RulesVersion
+	mode  protocol.RevealMode
+	// isAmended makes the operators change them during the faults.
+	isAmended bool
+}
+
+var (
+	traderVariant = variant{protocol.LatestRules, protocol.RevealTrader, false}
+	escrowVariant = variant{protocol.LatestRules, protocol.RevealEscrow, false}
+	// The length of variants is coprime to repeatInterval.
+	variants = []variant{
+		traderVariant, escrowVariant, {protocol.Rules1, protocol.RevealTrader, true}, {protocol.LatestRules, protocol.RevealEscrow, true},
+		traderVariant, escrowVariant, {protocol.LatestRules, protocol.RevealTrader, true},
+	}
+)
+
+func (v variant) runRandomFaults(s *simulation) {
 	isMasked := s.drawChance(maskedRunShare)
-	s.createNetwork(drawGenesis(s, isMasked))
+	s.createNetwork(v.drawGenesis(s, isMasked))
 	injector := newInjector(s)
 	if !isMasked && s.drawChance(faultyStartShare) {
 		injector.startUnderFaults()
@@ -35,6 +55,9 @@ func runRandomFaults(s *simulation) {
 	s.startNetwork()
 	s.misbehaviorRate = 0.05
 	s.startLoad(150 * time.Millisecond)
+	if v.isAmended {
+		s.amendNetwork(drawChanges(s)...)
+	}
 
 	// Each run uses a random subset of the faults, which makes their rare
 	// combinations more likely than a uniform choice would.
@@ -58,6 +81,10 @@ func runRandomFaults(s *simulation) {
 		s.runFor(s.drawDuration(maxGap))
 		injector.repairRandomly()
 	}
+	if v.isAmended {
+		s.heal()
+		s.waitUntil("every amendment is in force under load", recoveryTimeout, s.areChangesInForce)
+	}
 	s.finishRun()
 	if isMasked {
 		s.checkFaultsWereMasked()
@@ -66,9 +93,10 @@ func runRandomFaults(s *simulation) {
 
 // drawGenesis shortens the intervals, so that a short run reaches snapshots,
 // pruning, quotas and backpressure.
-func drawGenesis(s *simulation, isMasked bool) *protocol.Genesis {
+func (v variant) drawGenesis(s *simulation, isMasked bool) *protocol.Genesis {
 	genesis := protocoltest.NewGenesis()
 	parameters := &genesis.Parameters
+	parameters.RulesVersion, parameters.RevealMode = v.rules, v.mode
 	parameters.SnapshotIntervalBatches = 2 + s.random.Uint64N(8)
 	parameters.TraderQuotaSlots, parameters.FreeWithholdingIncidents = 4<<s.random.IntN(3), s.random.IntN(2)
 	if !isMasked {

@@ -66,7 +66,7 @@ func TestRegressionSeeds(t *testing.T) {
 	for _, seed := range regressionSeeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			require.NoError(t, Run(seed, getTraceWriter()).Err)
+			require.NoError(t, runScenario(seed, getTraceWriter(), traderVariant.runRandomFaults).Err)
 		})
 	}
 }

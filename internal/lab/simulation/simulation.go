@@ -50,8 +50,11 @@ type simulation struct {
 	random *rand.Rand
 	logger *slog.Logger
 
-	genesis         *protocol.Genesis
-	network         *protocol.Network
+	genesis *protocol.Genesis
+	// network has the finalized amendments. Each process and client starts from a copy of genesisNetwork.
+	network, genesisNetwork *protocol.Network
+	// changes lists what the operators have decided to amend.
+	changes         []protocol.Change
 	nodeIDs         []node.ID
 	machines        []*machine
 	machinesByID    map[node.ID][]*machine
@@ -129,7 +132,7 @@ func (s *simulation) requireNoError(err error) {
 // createNetwork adds a machine for each node of genesis.
 func (s *simulation) createNetwork(genesis *protocol.Genesis) {
 	s.genesis, s.network, s.nodeIDs = genesis, protocoltest.NewNetwork(genesis), genesis.ListNodes()
-	s.monitor = newMonitor(s)
+	s.genesisNetwork, s.monitor = s.network.Clone(), newMonitor(s)
 	for _, id := range s.nodeIDs {
 		s.addMachine(id)
 	}

@@ -40,6 +40,13 @@ func AttachAmendment(payload []byte, amendment *protocol.LiveAmendment) []byte {
 	return append(prefix, payload...)
 }
 
+// SplitPayload returns the unverified live amendments of a block's payload, and the input of DecodePayload.
+func SplitPayload(payload []byte) (amendments []protocol.LiveAmendment, markers []byte, err error) {
+	decoder := codec.NewDecoder(payload)
+	amendments = readAmendmentPrefix(decoder)
+	return amendments, payload[decoder.Offset():], decoder.Err()
+}
+
 // ApplyAmendment returns the state after the live amendment of a block's payload, if it has one,
 // and the rest of the payload. s must be the state after a notarized block.
 //
@@ -49,16 +56,15 @@ func (s State) ApplyAmendment(network *protocol.Network, payload []byte) (State,
 	if err := s.AdoptAmendments(network, s.CutBatch+1); err != nil {
 		return s, nil, err
 	}
-	decoder := codec.NewDecoder(payload)
-	amendments := readAmendmentPrefix(decoder)
-	if decoder.Err() != nil || len(amendments) == 0 {
-		return s, payload, decoder.Err()
+	amendments, markers, err := SplitPayload(payload)
+	if err != nil || len(amendments) == 0 {
+		return s, payload, err
 	}
 	if err := errors.Join(protocol.CheckRange("live amendment count", len(amendments), 1, 1), s.CheckAmendment(network, &amendments[0])); err != nil {
 		return s, nil, err
 	}
 	s.Amendments = append(slices.Clip(s.Amendments), amendments[0])
-	return s, payload[decoder.Offset():], nil
+	return s, markers, nil
 }
 
 // CheckAmendment returns an error unless the block after s may carry amendment. A change that only

@@ -61,13 +61,14 @@ func (m *Matcher) signAttestation(subject certify.Subject, header []byte) []byte
 }
 
 // forgeBlock returns block with each marker rewritten, up to the first for which
-// rewriteMarker returns nil. Every peer gets the same forgery.
+// rewriteMarker returns nil, and without its amendment. Every peer gets the same forgery.
 func (m *Matcher) forgeBlock(block *consensus.Block, rewriteMarker func(sequencer.Marker) sequencer.Marker) *consensus.Block {
 	if block.BlockID == m.replacedBlock {
 		return m.forgedBlock
 	}
 	var markers []sequencer.Marker
-	for _, marker := range mustDecode(sequencer.DecodePayload(m.network, block.Payload)) {
+	_, encoded, err := sequencer.SplitPayload(block.Payload)
+	for _, marker := range mustDecode(sequencer.DecodePayload(m.network, mustDecode(encoded, err))) {
 		if marker = rewriteMarker(marker); marker == nil {
 			break
 		}

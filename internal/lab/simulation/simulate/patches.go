@@ -37,6 +37,7 @@ var hashSignaturePatches = []patch{
 // multi-part transfers, cache misses and shared signature verification.
 var smallLimitPatches = []patch{
 	overrideConstant("internal/matcher/chunks", "MinSharedEnvelopes", 1),
+	overrideConstant("internal/matcher/opening/escrow", "partEnvelopes", 2),
 	overrideConstant("internal/matcher/snapshot", "snapshotPartBytes", 256),
 	overrideConstant("internal/matcher", "retainedNoticeBatches", 12),
 	overrideConstant("internal/matcher/store", "voteSegmentBytes", 8192),
@@ -101,5 +102,21 @@ var bugs = []bug{
 		{"internal/ledger", "n.uncommitted, n.committing = nil, true", `n.uncommitted, n.committing = nil, true
 			n.durableBatch = n.acceptedBatch
 			n.announceProgress()`},
+	}},
+	{"releasing shares on notarization", "released shares .* before 5 matchers had voted", []patch{
+		{"internal/matcher/opening/escrow", "s.prepared.startOwnShares()", `s.prepared.startOwnShares()
+			if !s.prepared.hasSentEarly && s.prepared.ownShares != nil {
+				s.prepared.hasSentEarly = true
+				s.config.Peers.Broadcast(peers.KindShares, s.prepared.ownShares[0])
+			}`},
+		{"internal/matcher/opening/escrow", "type batchOpener struct {", "type batchOpener struct { hasSentEarly bool"},
+	}},
+	{"accepting three shares", "(different headers for the result|is malformed with results .*, expected applied)", []patch{
+		{"internal/matcher/opening/escrow", "hasUntriedSubset(2*maxFaulty+1)", "hasUntriedSubset(maxFaulty+1)"},
+		{"internal/matcher/opening/escrow", "iterateSubsets(2*maxFaulty + 1)", "iterateSubsets(maxFaulty + 1)"},
+		{"internal/crypto/escrow", "len(matchers)/2 + 1", "len(matchers)"},
+	}},
+	{"opening a copy that was not admitted", "released .* shares of batch .*, which admitted", []patch{
+		{"internal/matcher/opening/escrow", ".Verdict != protocol.VerdictAdmitted", ".Verdict == 0"},
 	}},
 }
