@@ -25,7 +25,8 @@ export function App({ client, network, demo }: { client: Client; network: Networ
         <div>
           <h1>Kiwara</h1>
           <p class="muted">
-            Network {network.file.name}: one sealed auction every {network.file.parameters.batch_interval_ms} ms
+            Network {network.file.name}: one sealed auction every{" "}
+            {network.getParameters(status?.progress?.cutBatch ?? 0).batch_interval_ms} ms
           </p>
         </div>
         <ErrorMessage error={error} />

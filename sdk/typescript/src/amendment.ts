@@ -47,3 +47,33 @@ export function encodeAmendment(amendment: Amendment): Writer {
   }
   return writer;
 }
+
+/** A change of a running network's parameters or rules. Live amendments are numbered apart from the others. */
+export interface LiveAmendment {
+  sequence: number;
+  /** Selects the matcher keys of `signatures` and `confirmations`. */
+  key_batch: number;
+  effective_batch: number;
+  change: { kind: string; arguments?: Record<string, string> };
+  signatures: MatcherSignature[];
+  confirmations?: MatcherSignature[];
+}
+
+/** Writes the bytes that the operators sign, or that the matchers confirm. */
+export function encodeLiveAmendment(amendment: LiveAmendment, isConfirmation: boolean): Writer {
+  const entries = Object.entries(amendment.change.arguments ?? {}).toSorted(([left], [right]) =>
+    left < right ? -1 : 1,
+  );
+  const writer = new Writer()
+    .writeBool(isConfirmation)
+    .writeVersion()
+    .writeUint("sequence", amendment.sequence, 4)
+    .writeUint("key_batch", amendment.key_batch, 8)
+    .writeUint("effective_batch", amendment.effective_batch, 8)
+    .writeBytes(utf8ToBytes(amendment.change.kind))
+    .writeUvarints({ count: entries.length });
+  for (const text of entries.flat()) {
+    writer.writeBytes(utf8ToBytes(text));
+  }
+  return writer;
+}

@@ -1,3 +1,4 @@
+import type { Network } from "./network.js";
 import { runQuery } from "./requests.js";
 import type { Session } from "./session.js";
 
@@ -10,23 +11,30 @@ const HEARTBEAT_BATCHES = 2;
  * suspension or a disconnection. A received message proves nothing then, since it may have waited in a buffer.
  */
 export class CutMonitor {
-  readonly #heartbeat: ReturnType<typeof setInterval>;
+  #heartbeat?: ReturnType<typeof setTimeout>;
+  #batchIntervalMs = 0;
   /** The last time at which the client was following the network. Unlike a monotonic clock, Date counts suspensions. */
   #currentAtMs = Date.now();
 
   constructor(
     private readonly session: Session,
-    private readonly batchIntervalMs: number,
+    private readonly network: Network,
   ) {
-    this.#heartbeat = setInterval(() => {
-      if (session.isConnected && !this.isStale) {
+    this.#scheduleHeartbeat();
+  }
+
+  #scheduleHeartbeat(): void {
+    this.#batchIntervalMs = this.network.getParameters(this.session.cutBatch).batch_interval_ms;
+    this.#heartbeat = setTimeout(() => {
+      if (this.session.isConnected && !this.isStale) {
         this.#currentAtMs = Date.now();
       }
-    }, HEARTBEAT_BATCHES * batchIntervalMs);
+      this.#scheduleHeartbeat();
+    }, HEARTBEAT_BATCHES * this.#batchIntervalMs);
   }
 
   get isStale(): boolean {
-    return Date.now() - this.#currentAtMs > MAX_GAP_BATCHES * this.batchIntervalMs;
+    return Date.now() - this.#currentAtMs > MAX_GAP_BATCHES * this.#batchIntervalMs;
   }
 
   /** Resolves once a gateway has reported its last cut. */
@@ -38,6 +46,6 @@ export class CutMonitor {
   }
 
   stop(): void {
-    clearInterval(this.#heartbeat);
+    clearTimeout(this.#heartbeat);
   }
 }

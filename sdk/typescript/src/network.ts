@@ -1,6 +1,6 @@
 import { sha256 } from "@noble/hashes/sha2.js";
 import { concatBytes, utf8ToBytes } from "@noble/hashes/utils.js";
-import { type Amendment, encodeAmendment, parseNodeId } from "./amendment.js";
+import { type Amendment, encodeAmendment, encodeLiveAmendment, type LiveAmendment, parseNodeId } from "./amendment.js";
 import { checkRange, decodeHex, FORMAT_VERSION, HASH_BYTES, KEY_BYTES, Writer } from "./bytes.js";
 import { verifySignature } from "./key.js";
 
@@ -12,12 +12,24 @@ export interface Member {
   client_address?: string;
 }
 
+/** The parameters that a client uses. */
+export interface NetworkParameters {
+  batch_interval_ms: number;
+  reveal_window_ms: number;
+  max_unsettled_batches: number;
+  max_expiry_batches: number;
+  /** Absent means 1. */
+  rules_version?: number;
+  /** Absent means "trader". */
+  reveal_mode?: "trader" | "escrow";
+}
+
 /** The fields of a network file that a client uses. */
 export interface NetworkFile {
   version: number;
   id: string;
   name: string;
-  parameters: { batch_interval_ms: number; max_unsettled_batches: number; max_expiry_batches: number };
+  parameters: NetworkParameters;
   matchers: Member[];
   ledgers?: Member[];
   gateways: Member[];
@@ -29,12 +41,15 @@ export interface MatcherSignature {
   signature: string;
 }
 
-export type Domain = "envelope" | "commitment" | "cut-leaf" | "cut-gateway" | "cut" | "authentication" | "amendment";
+export type Domain =
+  "envelope" | "commitment" | "cut-leaf" | "cut-gateway" | "cut" | "authentication" | "amendment" | "live-amendment";
 
 /** Hashes and verifies under the identity of one network. Its file is everything that a client trusts. */
 export class Network {
   readonly #tagPrefix: Uint8Array;
   #file: NetworkFile;
+  /** The parameters after each live amendment. */
+  readonly #periods: { firstBatch: number; parameters: NetworkParameters }[] = [];
 
   constructor(file: NetworkFile) {
     this.#file = file;
@@ -60,6 +75,11 @@ export class Network {
     return this.file.matchers.length - Math.floor((this.file.matchers.length - 1) / 3);
   }
 
+  /** Returns the parameters as of `batch`. Those in `file` are the genesis's. */
+  getParameters(batch: bigint | number): NetworkParameters {
+    return this.#periods.findLast(({ firstBatch }) => firstBatch <= batch)?.parameters ?? this.file.parameters;
+  }
+
   getGateway(index: number): Member {
     return getMember("gateway", this.file.gateways, index);
   }
@@ -81,8 +101,17 @@ export class Network {
 
   /** Rejects unless a quorum of distinct matchers, with their keys as of `batch`, signed `digest`. */
   async verifyQuorum(batch: number, digest: Uint8Array, signatures: MatcherSignature[]): Promise<void> {
+    await this.#verifySignatures(batch, digest, signatures, this.quorum);
+  }
+
+  async #verifySignatures(
+    batch: number,
+    digest: Uint8Array,
+    signatures: MatcherSignature[],
+    minCount: number,
+  ): Promise<void> {
     const matcherCount = this.file.matchers.length;
-    checkRange("signature count", signatures.length, this.quorum, matcherCount);
+    checkRange("signature count", signatures.length, minCount, matcherCount);
     const verifications = signatures.map(async ({ signer, signature }, index) => {
       checkRange("signer", signer, (signatures[index - 1]?.signer ?? -1) + 1, matcherCount - 1);
       const matcher = this.#getMatcher(signer, batch);
@@ -118,6 +147,30 @@ export class Network {
       const members = (file[`${role}s`] ?? []).toSpliced(index, 1, amendment.member);
       this.#file = { ...file, [`${role}s`]: members, amendments: [...amendments, amendment] };
     }
+  }
+
+  /** Verifies and applies the network's next live amendment, and ignores an earlier one. */
+  async applyLiveAmendment(amendment: LiveAmendment): Promise<void> {
+    const { sequence, key_batch, effective_batch, change, signatures, confirmations = [] } = amendment;
+    const knownCount = this.#periods.length;
+    if (checkRange("sequence", sequence, 1, knownCount + 1) <= knownCount) {
+      return;
+    }
+    const computeDigest = (isConfirmation: boolean) =>
+      this.computeDigest("live-amendment", encodeLiveAmendment(amendment, isConfirmation));
+    await this.verifyQuorum(key_batch, computeDigest(false), signatures);
+    await this.#verifySignatures(
+      key_batch,
+      computeDigest(true),
+      confirmations,
+      this.file.matchers.length - this.quorum + 1,
+    );
+    const entries = Object.entries((change.kind === "parameters" && change.arguments) || {});
+    const changed = Object.fromEntries(entries.map(([name, text]) => [name, /^\d+$/.test(text) ? Number(text) : text]));
+    this.#periods[knownCount] = {
+      firstBatch: effective_batch,
+      parameters: { ...this.getParameters(effective_batch), ...changed },
+    };
   }
 
   #getMatcher(index: number, batch: number): Member {

@@ -59,7 +59,7 @@ export class Outbox implements Channel {
     private readonly network: Network,
     private readonly trader: Signer,
   ) {
-    this.#cutMonitor = new CutMonitor(session, network.file.parameters.batch_interval_ms);
+    this.#cutMonitor = new CutMonitor(session, network);
   }
 
   /** Adds `submitted` to the bundle that is sealed at the end of the current task. */

@@ -153,6 +153,8 @@ export class Session {
       await this.channels.get(requestId)?.handleMessage(body);
     } else if (body.case === "hello") {
       await this.#handleHello(body.value);
+    } else if (body.case === "liveAmendments") {
+      await this.#applyLiveAmendments(body.value.amendments);
     } else if (body.case === "progress") {
       this.observeCut(body.value.cutBatch);
     } else if (body.case === "error") {
@@ -178,8 +180,15 @@ export class Session {
         await network.applyAmendment(amendment);
       }
     }
+    await this.#applyLiveAmendments(hello.liveAmendments);
     if (link === this.#link) {
       this.#resumeChannels(hello);
+    }
+  }
+
+  async #applyLiveAmendments(amendments: Uint8Array[]): Promise<void> {
+    for (const encoded of amendments) {
+      await this.#options.network.applyLiveAmendment(JSON.parse(new TextDecoder().decode(encoded)));
     }
   }
 

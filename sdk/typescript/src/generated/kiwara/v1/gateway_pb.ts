@@ -17,7 +17,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file kiwara/v1/gateway.proto.
  */
 export const file_kiwara_v1_gateway: GenFile = /*@__PURE__*/
-  fileDesc("ChdraXdhcmEvdjEvZ2F0ZXdheS5wcm90bxIJa2l3YXJhLnYxIjkKC0NsaWVudEZyYW1lEioKCG1lc3NhZ2VzGAEgAygLMhgua2l3YXJhLnYxLkNsaWVudE1lc3NhZ2UiOQoLU2VydmVyRnJhbWUSKgoIbWVzc2FnZXMYASADKAsyGC5raXdhcmEudjEuU2VydmVyTWVzc2FnZSKEBgoNQ2xpZW50TWVzc2FnZRISCgpyZXF1ZXN0X2lkGAEgASgEEhEKCW1pbl9iYXRjaBgCIAEoBBIvCgxhdXRoZW50aWNhdGUYAyABKAsyFy5raXdhcmEudjEuQXV0aGVudGljYXRlSAASIwoGc3VibWl0GAQgASgLMhEua2l3YXJhLnYxLlN1Ym1pdEgAEiMKBnJldmVhbBgFIAEoCzIRLmtpd2FyYS52MS5SZXZlYWxIABIpCglzdWJzY3JpYmUYBiABKAsyFC5raXdhcmEudjEuU3Vic2NyaWJlSAASLQoLdW5zdWJzY3JpYmUYByABKAsyFi5raXdhcmEudjEuVW5zdWJzY3JpYmVIABIuCgxnZXRfcHJvZ3Jlc3MYCCABKAsyFi5raXdhcmEudjEuR2V0UHJvZ3Jlc3NIABIsCgtnZXRfY2F0YWxvZxgJIAEoCzIVLmtpd2FyYS52MS5HZXRDYXRhbG9nSAASKgoKZ2V0X21hcmtldBgKIAEoCzIULmtpd2FyYS52MS5HZXRNYXJrZXRIABIqCgpnZXRfdHJhZGVyGAsgASgLMhQua2l3YXJhLnYxLkdldFRyYWRlckgAEi4KDGdldF9iYWxhbmNlcxgMIAEoCzIWLmtpd2FyYS52MS5HZXRCYWxhbmNlc0gAEjMKD2dldF9vcGVuX29yZGVycxgNIAEoCzIYLmtpd2FyYS52MS5HZXRPcGVuT3JkZXJzSAASNQoQZ2V0X29yZGVyX3N0YXR1cxgOIAEoCzIZLmtpd2FyYS52MS5HZXRPcmRlclN0YXR1c0gAEiwKC2dldF9oaXN0b3J5GA8gASgLMhUua2l3YXJhLnYxLkdldEhpc3RvcnlIABI5ChJnZXRfbmV0d29ya19zdGF0dXMYECABKAsyGy5raXdhcmEudjEuR2V0TmV0d29ya1N0YXR1c0gAEjQKD3JlcXVlc3Rfc3Via2V5cxgUIAEoCzIZLmtpd2FyYS52MS5SZXF1ZXN0U3Via2V5c0gAQgYKBGJvZHkilQYKDVNlcnZlck1lc3NhZ2USEgoKcmVxdWVzdF9pZBgBIAEoBBIhCgVlcnJvchgCIAEoCzIQLmtpd2FyYS52MS5FcnJvckgAEiEKBWhlbGxvGAMgASgLMhAua2l3YXJhLnYxLkhlbGxvSAASMQoNYXV0aGVudGljYXRlZBgEIAEoCzIYLmtpd2FyYS52MS5BdXRoZW50aWNhdGVkSAASNQoPYWNrbm93bGVkZ21lbnRzGAUgASgLMhoua2l3YXJhLnYxLkFja25vd2xlZGdtZW50c0gAEiUKB3JlZnVzYWwYBiABKAsyEi5raXdhcmEudjEuUmVmdXNhbEgAEisKCnN1YnNjcmliZWQYByABKAsyFS5raXdhcmEudjEuU3Vic2NyaWJlZEgAEjAKDXNldHRsZWRfYmF0Y2gYCCABKAsyFy5raXdhcmEudjEuU2V0dGxlZEJhdGNoSAASJwoIcHJvZ3Jlc3MYCSABKAsyEy5raXdhcmEudjEuUHJvZ3Jlc3NIABIlCgdjYXRhbG9nGAogASgLMhIua2l3YXJhLnYxLkNhdGFsb2dIABIjCgZtYXJrZXQYCyABKAsyES5raXdhcmEudjEuTWFya2V0SAASIwoGdHJhZGVyGAwgASgLMhEua2l3YXJhLnYxLlRyYWRlckgAEicKCGJhbGFuY2VzGA0gASgLMhMua2l3YXJhLnYxLkJhbGFuY2VzSAASLAoLb3Blbl9vcmRlcnMYDiABKAsyFS5raXdhcmEudjEuT3Blbk9yZGVyc0gAEi4KDG9yZGVyX3N0YXR1cxgPIAEoCzIWLmtpd2FyYS52MS5PcmRlclN0YXR1c0gAEiUKB2hpc3RvcnkYECABKAsyEi5raXdhcmEudjEuSGlzdG9yeUgAEjIKDm5ldHdvcmtfc3RhdHVzGBEgASgLMhgua2l3YXJhLnYxLk5ldHdvcmtTdGF0dXNIABI2ChBzdWJrZXlfcmVzcG9uc2VzGBQgASgLMhoua2l3YXJhLnYxLlN1YmtleVJlc3BvbnNlc0gAQgYKBGJvZHkiVAoFRXJyb3ISIgoEY29kZRgBIAEoDjIULmtpd2FyYS52MS5FcnJvckNvZGUSDwoHbWVzc2FnZRgCIAEoCRIWCg5yZXRyeV9hZnRlcl9tcxgDIAEoDSJ6CgVIZWxsbxISCgpuZXR3b3JrX2lkGAEgASgMEg8KB2dhdGV3YXkYAiABKA0SEQoJY2hhbGxlbmdlGAMgASgMEiUKCHByb2dyZXNzGAQgASgLMhMua2l3YXJhLnYxLlByb2dyZXNzEhIKCmFtZW5kbWVudHMYBSADKAwiOgoMQXV0aGVudGljYXRlEioKC2NyZWRlbnRpYWxzGAEgAygLMhUua2l3YXJhLnYxLkNyZWRlbnRpYWwiPAoKQ3JlZGVudGlhbBIOCgZ0cmFkZXIYASABKA0SCwoDa2V5GAIgASgMEhEKCXNpZ25hdHVyZRgDIAEoDCI/Cg1BdXRoZW50aWNhdGVkEi4KCGZhaWx1cmVzGAEgAygLMhwua2l3YXJhLnYxLkNyZWRlbnRpYWxGYWlsdXJlIkQKEUNyZWRlbnRpYWxGYWlsdXJlEg4KBnRyYWRlchgBIAEoDRIfCgVlcnJvchgCIAEoCzIQLmtpd2FyYS52MS5FcnJvciJPCgZTdWJtaXQSEQoJZW52ZWxvcGVzGAEgASgMEh0KEHByZXZpb3VzX2dhdGV3YXkYAiABKA1IAIgBAUITChFfcHJldmlvdXNfZ2F0ZXdheSJjCgdSZWZ1c2FsEhQKDGVudmVsb3BlX2lkcxgBIAEoDBIfCgVlcnJvchgCIAEoCzIQLmtpd2FyYS52MS5FcnJvchIhCgZjcmVkaXQYAyABKAsyES5raXdhcmEudjEuQ3JlZGl0IusBCg9BY2tub3dsZWRnbWVudHMSFQoNZ2F0ZXdheV9wcm9vZhgBIAEoDBIUCgxsZWFmX2luZGV4ZXMYAiADKA0SFAoMZW52ZWxvcGVfaWRzGAMgASgMEiQKCHZlcmRpY3RzGAQgAygOMhIua2l3YXJhLnYxLlZlcmRpY3QSFwoPdmVyZGljdF9iYXRjaGVzGAUgAygEEg0KBXByb29mGAYgASgMEiEKBmNyZWRpdBgHIAEoCzIRLmtpd2FyYS52MS5DcmVkaXQSJAoIbmV4dF9jdXQYCCABKAsyEi5raXdhcmEudjEuTmV4dEN1dCIiCg5SZXF1ZXN0U3Via2V5cxIQCghyZXF1ZXN0cxgBIAEoDCIkCg9TdWJrZXlSZXNwb25zZXMSEQoJcmVzcG9uc2VzGAEgASgMIigKBlJldmVhbBINCgViYXRjaBgBIAEoBBIPCgdyZXZlYWxzGAIgASgMIqcBCglTdWJzY3JpYmUSGAoLYWZ0ZXJfYmF0Y2gYASABKARIAIgBARIPCgd0cmFkZXJzGAIgAygNEhMKC2luc3RydW1lbnRzGAMgAygNEg8KB3RpY2tlcnMYBCABKAgSEQoJY2Fub25pY2FsGAUgASgIEhMKC2V2ZXJ5X2JhdGNoGAYgASgIEhEKCWZyYWdtZW50cxgHIAEoCEIOCgxfYWZ0ZXJfYmF0Y2giIQoKU3Vic2NyaWJlZBITCgthZnRlcl9iYXRjaBgBIAEoBCINCgtVbnN1YnNjcmliZSqsAgoJRXJyb3JDb2RlEhoKFkVSUk9SX0NPREVfVU5TUEVDSUZJRUQQABIfChtFUlJPUl9DT0RFX0lOVkFMSURfQVJHVU1FTlQQARIeChpFUlJPUl9DT0RFX1VOQVVUSEVOVElDQVRFRBACEiAKHEVSUk9SX0NPREVfUEVSTUlTU0lPTl9ERU5JRUQQAxIYChRFUlJPUl9DT0RFX05PVF9GT1VORBAEEhkKFUVSUk9SX0NPREVfT1ZFUkxPQURFRBAFEhoKFkVSUk9SX0NPREVfVU5BVkFJTEFCTEUQBhIcChhFUlJPUl9DT0RFX0JBRF9TSUdOQVRVUkUQBxIXChNFUlJPUl9DT0RFX0lOVEVSTkFMEAgSGAoURVJST1JfQ09ERV9UT09fTEFSR0UQCSroAQoHVmVyZGljdBIXChNWRVJESUNUX1VOU1BFQ0lGSUVEEAASFAoQVkVSRElDVF9BRE1JVFRFRBABEhYKElZFUkRJQ1RfT1ZFUl9RVU9UQRACEhgKFFZFUkRJQ1RfTk9OQ0VfUkVVU0VEEAMSGQoVVkVSRElDVF9CQURfU0lHTkFUVVJFEAQSFwoTVkVSRElDVF9VTktOT1dOX0tFWRAFEhMKD1ZFUkRJQ1RfRVhQSVJFRBAGEhoKFlZFUkRJQ1RfRVhQSVJZX1RPT19GQVIQBxIXChNWRVJESUNUX1dST05HX0VQT0NIEAhCMFoua2l3YXJhLmV4YW1wbGUva2l3YXJhL3Byb3RvL2tpd2FyYS92MTtraXdhcmF2MWIGcHJvdG8z", [file_kiwara_v1_queries, file_kiwara_v1_records]);
+  fileDesc("ChdraXdhcmEvdjEvZ2F0ZXdheS5wcm90bxIJa2l3YXJhLnYxIjkKC0NsaWVudEZyYW1lEioKCG1lc3NhZ2VzGAEgAygLMhgua2l3YXJhLnYxLkNsaWVudE1lc3NhZ2UiOQoLU2VydmVyRnJhbWUSKgoIbWVzc2FnZXMYASADKAsyGC5raXdhcmEudjEuU2VydmVyTWVzc2FnZSKEBgoNQ2xpZW50TWVzc2FnZRISCgpyZXF1ZXN0X2lkGAEgASgEEhEKCW1pbl9iYXRjaBgCIAEoBBIvCgxhdXRoZW50aWNhdGUYAyABKAsyFy5raXdhcmEudjEuQXV0aGVudGljYXRlSAASIwoGc3VibWl0GAQgASgLMhEua2l3YXJhLnYxLlN1Ym1pdEgAEiMKBnJldmVhbBgFIAEoCzIRLmtpd2FyYS52MS5SZXZlYWxIABIpCglzdWJzY3JpYmUYBiABKAsyFC5raXdhcmEudjEuU3Vic2NyaWJlSAASLQoLdW5zdWJzY3JpYmUYByABKAsyFi5raXdhcmEudjEuVW5zdWJzY3JpYmVIABIuCgxnZXRfcHJvZ3Jlc3MYCCABKAsyFi5raXdhcmEudjEuR2V0UHJvZ3Jlc3NIABIsCgtnZXRfY2F0YWxvZxgJIAEoCzIVLmtpd2FyYS52MS5HZXRDYXRhbG9nSAASKgoKZ2V0X21hcmtldBgKIAEoCzIULmtpd2FyYS52MS5HZXRNYXJrZXRIABIqCgpnZXRfdHJhZGVyGAsgASgLMhQua2l3YXJhLnYxLkdldFRyYWRlckgAEi4KDGdldF9iYWxhbmNlcxgMIAEoCzIWLmtpd2FyYS52MS5HZXRCYWxhbmNlc0gAEjMKD2dldF9vcGVuX29yZGVycxgNIAEoCzIYLmtpd2FyYS52MS5HZXRPcGVuT3JkZXJzSAASNQoQZ2V0X29yZGVyX3N0YXR1cxgOIAEoCzIZLmtpd2FyYS52MS5HZXRPcmRlclN0YXR1c0gAEiwKC2dldF9oaXN0b3J5GA8gASgLMhUua2l3YXJhLnYxLkdldEhpc3RvcnlIABI5ChJnZXRfbmV0d29ya19zdGF0dXMYECABKAsyGy5raXdhcmEudjEuR2V0TmV0d29ya1N0YXR1c0gAEjQKD3JlcXVlc3Rfc3Via2V5cxgUIAEoCzIZLmtpd2FyYS52MS5SZXF1ZXN0U3Via2V5c0gAQgYKBGJvZHkiywYKDVNlcnZlck1lc3NhZ2USEgoKcmVxdWVzdF9pZBgBIAEoBBIhCgVlcnJvchgCIAEoCzIQLmtpd2FyYS52MS5FcnJvckgAEiEKBWhlbGxvGAMgASgLMhAua2l3YXJhLnYxLkhlbGxvSAASMQoNYXV0aGVudGljYXRlZBgEIAEoCzIYLmtpd2FyYS52MS5BdXRoZW50aWNhdGVkSAASNQoPYWNrbm93bGVkZ21lbnRzGAUgASgLMhoua2l3YXJhLnYxLkFja25vd2xlZGdtZW50c0gAEiUKB3JlZnVzYWwYBiABKAsyEi5raXdhcmEudjEuUmVmdXNhbEgAEisKCnN1YnNjcmliZWQYByABKAsyFS5raXdhcmEudjEuU3Vic2NyaWJlZEgAEjAKDXNldHRsZWRfYmF0Y2gYCCABKAsyFy5raXdhcmEudjEuU2V0dGxlZEJhdGNoSAASJwoIcHJvZ3Jlc3MYCSABKAsyEy5raXdhcmEudjEuUHJvZ3Jlc3NIABIlCgdjYXRhbG9nGAogASgLMhIua2l3YXJhLnYxLkNhdGFsb2dIABIjCgZtYXJrZXQYCyABKAsyES5raXdhcmEudjEuTWFya2V0SAASIwoGdHJhZGVyGAwgASgLMhEua2l3YXJhLnYxLlRyYWRlckgAEicKCGJhbGFuY2VzGA0gASgLMhMua2l3YXJhLnYxLkJhbGFuY2VzSAASLAoLb3Blbl9vcmRlcnMYDiABKAsyFS5raXdhcmEudjEuT3Blbk9yZGVyc0gAEi4KDG9yZGVyX3N0YXR1cxgPIAEoCzIWLmtpd2FyYS52MS5PcmRlclN0YXR1c0gAEiUKB2hpc3RvcnkYECABKAsyEi5raXdhcmEudjEuSGlzdG9yeUgAEjIKDm5ldHdvcmtfc3RhdHVzGBEgASgLMhgua2l3YXJhLnYxLk5ldHdvcmtTdGF0dXNIABI2ChBzdWJrZXlfcmVzcG9uc2VzGBQgASgLMhoua2l3YXJhLnYxLlN1YmtleVJlc3BvbnNlc0gAEjQKD2xpdmVfYW1lbmRtZW50cxgeIAEoCzIZLmtpd2FyYS52MS5MaXZlQW1lbmRtZW50c0gAQgYKBGJvZHkiVAoFRXJyb3ISIgoEY29kZRgBIAEoDjIULmtpd2FyYS52MS5FcnJvckNvZGUSDwoHbWVzc2FnZRgCIAEoCRIWCg5yZXRyeV9hZnRlcl9tcxgDIAEoDSKTAQoFSGVsbG8SEgoKbmV0d29ya19pZBgBIAEoDBIPCgdnYXRld2F5GAIgASgNEhEKCWNoYWxsZW5nZRgDIAEoDBIlCghwcm9ncmVzcxgEIAEoCzITLmtpd2FyYS52MS5Qcm9ncmVzcxISCgphbWVuZG1lbnRzGAUgAygMEhcKD2xpdmVfYW1lbmRtZW50cxgPIAMoDCIkCg5MaXZlQW1lbmRtZW50cxISCgphbWVuZG1lbnRzGAEgAygMIjoKDEF1dGhlbnRpY2F0ZRIqCgtjcmVkZW50aWFscxgBIAMoCzIVLmtpd2FyYS52MS5DcmVkZW50aWFsIjwKCkNyZWRlbnRpYWwSDgoGdHJhZGVyGAEgASgNEgsKA2tleRgCIAEoDBIRCglzaWduYXR1cmUYAyABKAwiPwoNQXV0aGVudGljYXRlZBIuCghmYWlsdXJlcxgBIAMoCzIcLmtpd2FyYS52MS5DcmVkZW50aWFsRmFpbHVyZSJEChFDcmVkZW50aWFsRmFpbHVyZRIOCgZ0cmFkZXIYASABKA0SHwoFZXJyb3IYAiABKAsyEC5raXdhcmEudjEuRXJyb3IiTwoGU3VibWl0EhEKCWVudmVsb3BlcxgBIAEoDBIdChBwcmV2aW91c19nYXRld2F5GAIgASgNSACIAQFCEwoRX3ByZXZpb3VzX2dhdGV3YXkiYwoHUmVmdXNhbBIUCgxlbnZlbG9wZV9pZHMYASABKAwSHwoFZXJyb3IYAiABKAsyEC5raXdhcmEudjEuRXJyb3ISIQoGY3JlZGl0GAMgASgLMhEua2l3YXJhLnYxLkNyZWRpdCLrAQoPQWNrbm93bGVkZ21lbnRzEhUKDWdhdGV3YXlfcHJvb2YYASABKAwSFAoMbGVhZl9pbmRleGVzGAIgAygNEhQKDGVudmVsb3BlX2lkcxgDIAEoDBIkCgh2ZXJkaWN0cxgEIAMoDjISLmtpd2FyYS52MS5WZXJkaWN0EhcKD3ZlcmRpY3RfYmF0Y2hlcxgFIAMoBBINCgVwcm9vZhgGIAEoDBIhCgZjcmVkaXQYByABKAsyES5raXdhcmEudjEuQ3JlZGl0EiQKCG5leHRfY3V0GAggASgLMhIua2l3YXJhLnYxLk5leHRDdXQiIgoOUmVxdWVzdFN1YmtleXMSEAoIcmVxdWVzdHMYASABKAwiJAoPU3Via2V5UmVzcG9uc2VzEhEKCXJlc3BvbnNlcxgBIAEoDCIoCgZSZXZlYWwSDQoFYmF0Y2gYASABKAQSDwoHcmV2ZWFscxgCIAEoDCKnAQoJU3Vic2NyaWJlEhgKC2FmdGVyX2JhdGNoGAEgASgESACIAQESDwoHdHJhZGVycxgCIAMoDRITCgtpbnN0cnVtZW50cxgDIAMoDRIPCgd0aWNrZXJzGAQgASgIEhEKCWNhbm9uaWNhbBgFIAEoCBITCgtldmVyeV9iYXRjaBgGIAEoCBIRCglmcmFnbWVudHMYByABKAhCDgoMX2FmdGVyX2JhdGNoIiEKClN1YnNjcmliZWQSEwoLYWZ0ZXJfYmF0Y2gYASABKAQiDQoLVW5zdWJzY3JpYmUqrAIKCUVycm9yQ29kZRIaChZFUlJPUl9DT0RFX1VOU1BFQ0lGSUVEEAASHwobRVJST1JfQ09ERV9JTlZBTElEX0FSR1VNRU5UEAESHgoaRVJST1JfQ09ERV9VTkFVVEhFTlRJQ0FURUQQAhIgChxFUlJPUl9DT0RFX1BFUk1JU1NJT05fREVOSUVEEAMSGAoURVJST1JfQ09ERV9OT1RfRk9VTkQQBBIZChVFUlJPUl9DT0RFX09WRVJMT0FERUQQBRIaChZFUlJPUl9DT0RFX1VOQVZBSUxBQkxFEAYSHAoYRVJST1JfQ09ERV9CQURfU0lHTkFUVVJFEAcSFwoTRVJST1JfQ09ERV9JTlRFUk5BTBAIEhgKFEVSUk9SX0NPREVfVE9PX0xBUkdFEAkq6AEKB1ZlcmRpY3QSFwoTVkVSRElDVF9VTlNQRUNJRklFRBAAEhQKEFZFUkRJQ1RfQURNSVRURUQQARIWChJWRVJESUNUX09WRVJfUVVPVEEQAhIYChRWRVJESUNUX05PTkNFX1JFVVNFRBADEhkKFVZFUkRJQ1RfQkFEX1NJR05BVFVSRRAEEhcKE1ZFUkRJQ1RfVU5LTk9XTl9LRVkQBRITCg9WRVJESUNUX0VYUElSRUQQBhIaChZWRVJESUNUX0VYUElSWV9UT09fRkFSEAcSFwoTVkVSRElDVF9XUk9OR19FUE9DSBAIQjBaLmtpd2FyYS5leGFtcGxlL2tpd2FyYS9wcm90by9raXdhcmEvdjE7a2l3YXJhdjFiBnByb3RvMw", [file_kiwara_v1_queries, file_kiwara_v1_records]);
 
 /**
  * At most 1 MiB and 4,096 messages.
@@ -298,6 +298,12 @@ export type ServerMessage = Message<"kiwara.v1.ServerMessage"> & {
      */
     value: SubkeyResponses;
     case: "subkeyResponses";
+  } | {
+    /**
+     * @generated from field: kiwara.v1.LiveAmendments live_amendments = 30;
+     */
+    value: LiveAmendments;
+    case: "liveAmendments";
   } | { case: undefined; value?: undefined };
 };
 
@@ -375,6 +381,13 @@ export type Hello = Message<"kiwara.v1.Hello"> & {
    * @generated from field: repeated bytes amendments = 5;
    */
   amendments: Uint8Array[];
+
+  /**
+   * As in LiveAmendments.
+   *
+   * @generated from field: repeated bytes live_amendments = 15;
+   */
+  liveAmendments: Uint8Array[];
 };
 
 /**
@@ -383,6 +396,28 @@ export type Hello = Message<"kiwara.v1.Hello"> & {
  */
 export const HelloSchema: GenMessage<Hello> = /*@__PURE__*/
   messageDesc(file_kiwara_v1_gateway, 5);
+
+/**
+ * Sent with request_id 0 whenever the network has adopted a change of its parameters,
+ * rules version or reveal mode.
+ *
+ * @generated from message kiwara.v1.LiveAmendments
+ */
+export type LiveAmendments = Message<"kiwara.v1.LiveAmendments"> & {
+  /**
+   * Every such change, oldest first, as JSON. A client verifies those that it does not have.
+   *
+   * @generated from field: repeated bytes amendments = 1;
+   */
+  amendments: Uint8Array[];
+};
+
+/**
+ * Describes the message kiwara.v1.LiveAmendments.
+ * Use `create(LiveAmendmentsSchema)` to create a new message.
+ */
+export const LiveAmendmentsSchema: GenMessage<LiveAmendments> = /*@__PURE__*/
+  messageDesc(file_kiwara_v1_gateway, 6);
 
 /**
  * Adds up to 4,096 traders to the connection.
@@ -401,7 +436,7 @@ export type Authenticate = Message<"kiwara.v1.Authenticate"> & {
  * Use `create(AuthenticateSchema)` to create a new message.
  */
 export const AuthenticateSchema: GenMessage<Authenticate> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_gateway, 6);
+  messageDesc(file_kiwara_v1_gateway, 7);
 
 /**
  * @generated from message kiwara.v1.Credential
@@ -433,7 +468,7 @@ export type Credential = Message<"kiwara.v1.Credential"> & {
  * Use `create(CredentialSchema)` to create a new message.
  */
 export const CredentialSchema: GenMessage<Credential> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_gateway, 7);
+  messageDesc(file_kiwara_v1_gateway, 8);
 
 /**
  * Every credential that is not listed was accepted.
@@ -452,7 +487,7 @@ export type Authenticated = Message<"kiwara.v1.Authenticated"> & {
  * Use `create(AuthenticatedSchema)` to create a new message.
  */
 export const AuthenticatedSchema: GenMessage<Authenticated> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_gateway, 8);
+  messageDesc(file_kiwara_v1_gateway, 9);
 
 /**
  * @generated from message kiwara.v1.CredentialFailure
@@ -474,7 +509,7 @@ export type CredentialFailure = Message<"kiwara.v1.CredentialFailure"> & {
  * Use `create(CredentialFailureSchema)` to create a new message.
  */
 export const CredentialFailureSchema: GenMessage<CredentialFailure> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_gateway, 9);
+  messageDesc(file_kiwara_v1_gateway, 10);
 
 /**
  * Each envelope is answered by an Acknowledgments or a Refusal, or else the
@@ -504,7 +539,7 @@ export type Submit = Message<"kiwara.v1.Submit"> & {
  * Use `create(SubmitSchema)` to create a new message.
  */
 export const SubmitSchema: GenMessage<Submit> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_gateway, 10);
+  messageDesc(file_kiwara_v1_gateway, 11);
 
 /**
  * This gateway did not forward these copies. Another copy may still be admitted.
@@ -535,7 +570,7 @@ export type Refusal = Message<"kiwara.v1.Refusal"> & {
  * Use `create(RefusalSchema)` to create a new message.
  */
 export const RefusalSchema: GenMessage<Refusal> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_gateway, 11);
+  messageDesc(file_kiwara_v1_gateway, 12);
 
 /**
  * The verdicts on the connection's envelopes that one cut included, with their proof.
@@ -601,7 +636,7 @@ export type Acknowledgments = Message<"kiwara.v1.Acknowledgments"> & {
  * Use `create(AcknowledgmentsSchema)` to create a new message.
  */
 export const AcknowledgmentsSchema: GenMessage<Acknowledgments> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_gateway, 12);
+  messageDesc(file_kiwara_v1_gateway, 13);
 
 /**
  * Asks every matcher for traders' escrow subkeys. A matcher may not answer, so
@@ -623,7 +658,7 @@ export type RequestSubkeys = Message<"kiwara.v1.RequestSubkeys"> & {
  * Use `create(RequestSubkeysSchema)` to create a new message.
  */
 export const RequestSubkeysSchema: GenMessage<RequestSubkeys> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_gateway, 13);
+  messageDesc(file_kiwara_v1_gateway, 14);
 
 /**
  * Its request_id is 0: each response names its request's digest.
@@ -644,7 +679,7 @@ export type SubkeyResponses = Message<"kiwara.v1.SubkeyResponses"> & {
  * Use `create(SubkeyResponsesSchema)` to create a new message.
  */
 export const SubkeyResponsesSchema: GenMessage<SubkeyResponses> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_gateway, 14);
+  messageDesc(file_kiwara_v1_gateway, 15);
 
 /**
  * Opens admitted envelopes, through any gateway. Send it only after verifying
@@ -673,7 +708,7 @@ export type Reveal = Message<"kiwara.v1.Reveal"> & {
  * Use `create(RevealSchema)` to create a new message.
  */
 export const RevealSchema: GenMessage<Reveal> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_gateway, 15);
+  messageDesc(file_kiwara_v1_gateway, 16);
 
 /**
  * Opens the stream that request_id names, or replaces it. The reply is Subscribed,
@@ -740,7 +775,7 @@ export type Subscribe = Message<"kiwara.v1.Subscribe"> & {
  * Use `create(SubscribeSchema)` to create a new message.
  */
 export const SubscribeSchema: GenMessage<Subscribe> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_gateway, 16);
+  messageDesc(file_kiwara_v1_gateway, 17);
 
 /**
  * A SettledBatch with the same request_id that precedes this message belongs to
@@ -760,7 +795,7 @@ export type Subscribed = Message<"kiwara.v1.Subscribed"> & {
  * Use `create(SubscribedSchema)` to create a new message.
  */
 export const SubscribedSchema: GenMessage<Subscribed> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_gateway, 17);
+  messageDesc(file_kiwara_v1_gateway, 18);
 
 /**
  * Closes the stream that request_id names. It has no reply.
@@ -775,7 +810,7 @@ export type Unsubscribe = Message<"kiwara.v1.Unsubscribe"> & {
  * Use `create(UnsubscribeSchema)` to create a new message.
  */
 export const UnsubscribeSchema: GenMessage<Unsubscribe> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_gateway, 18);
+  messageDesc(file_kiwara_v1_gateway, 19);
 
 /**
  * Codes are stable; messages are not.

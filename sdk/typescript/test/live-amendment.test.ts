@@ -1,0 +1,24 @@
+import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
+import { test } from "node:test";
+import { Network } from "../src/index.js";
+
+function readFixture(path: string) {
+  return JSON.parse(readFileSync(new URL(`../../../internal/${path}`, import.meta.url), "utf8"));
+}
+
+test("a confirmed live amendment changes parameters from its effective batch", async () => {
+  const network = new Network(readFixture("trader/clientcore/testdata/vectors.json").network);
+  const amendment = readFixture("protocol/testdata/live_amendment.json");
+  const applyEdited = (fields: object) => network.applyLiveAmendment({ ...amendment, ...fields });
+  await assert.rejects(applyEdited({ effective_batch: 1 }), /is invalid/);
+  await assert.rejects(applyEdited({ confirmations: amendment.signatures }), /is invalid/);
+  await assert.rejects(applyEdited({ confirmations: amendment.confirmations.slice(0, 2) }), /signature count is 2/);
+  await Promise.all([applyEdited({}), applyEdited({ confirmations: amendment.confirmations.slice(0, 3) })]);
+  assert.deepEqual(network.getParameters(499n), network.file.parameters);
+  assert.deepEqual(network.getParameters(500n), {
+    ...network.file.parameters,
+    batch_interval_ms: 100,
+    rules_version: 2,
+  });
+});
