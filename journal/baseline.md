@@ -1,6 +1,6 @@
 # The baseline
 
-The tag `baseline` is commit 92f2009, the first on which the whole protocol ran with the workload's shares. A few commits earlier, 4b60a3e ran `peak --rate-scale 0.1
+The baseline is commit 92f2009, the first on which the whole protocol ran with the workload's shares. A few commits earlier, 4b60a3e ran `peak --rate-scale 0.1
 --time-scale 0.3` at settlement p99 439 ms, with 0.001% failed and no violation.
 
 Its highest sustained rate is **150,000 operations/s**, on a 32-vCPU Zen 3 VM: p99 was 473, 473 and 534 ms in three runs of 12 s, and 473, 490

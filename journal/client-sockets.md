@@ -6,7 +6,7 @@
 connection had two goroutines at each end. Profiles put 65% of a gateway and 40% of a generator into reading and writing them.
 A trader with one order in a batch causes four messages: the envelope, its acknowledgment, the reveal and the settlement.
 
-"Zen 3" and "Zen 5" are the machines of [benchmarks.md](../docs/benchmarks.md). Zen 5 ran other jobs throughout, so its latencies rank nothing.
+"Zen 3" and "Zen 5" are the machines of [benchmarks-0.2.0.md](benchmarks-0.2.0.md). Zen 5 ran other jobs throughout, so its latencies rank nothing.
 Cluster runs used `--time-scale 0.25` unless stated otherwise.
 
 ## The floor

@@ -1,7 +1,7 @@
 # Fitting 46 processes on one machine
 
 Once signatures were cheap, no function stood out. A profile of all processes at 250,000 operations/s had 30% in the kernel: 8% in page faults,
-7% in writes and 3.5% under the Go runtime's monitor thread. "Zen 3" and "Zen 5" are the machines of [benchmarks.md](../docs/benchmarks.md).
+7% in writes and 3.5% under the Go runtime's monitor thread. "Zen 3" and "Zen 5" are the machines of [benchmarks-0.2.0.md](benchmarks-0.2.0.md).
 
 | Change | Measurement | Before | After | Kept |
 |---|---|---|---|---|

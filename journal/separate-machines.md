@@ -93,7 +93,7 @@ fallback fails, and the same run failed 0.01%. That build also had the 5% thresh
 
 ## Release 0.2.0
 
-[benchmarks.md](../docs/benchmarks.md#separate-machines) describes layouts A and B, and has the final runs, which are not repeated here.
+[benchmarks-0.2.0.md](benchmarks-0.2.0.md#separate-machines) describes layouts A and B, and has the final runs, which are not repeated here.
 Each series had new machines, so only runs within one are comparable. Every machine sampled its CPU, steal time, TCP counters and node metrics once
 a second, and gateways now count `late_reveals`. No run had a violation.
 

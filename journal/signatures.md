@@ -2,7 +2,7 @@
 
 ## Problem
 
-At `baseline`, 82% of the matchers' CPU time at 150,000 operations/s was Ed25519 verification, and signing was the
+At 92f2009, 82% of the matchers' CPU time at 150,000 operations/s was Ed25519 verification, and signing was the
 largest cost of the generator. With one signature per operation, 250,000 operations/s would have needed
 250,000 x 7 x 25 us = 44 cores for verification and 4 for signing.
 
