@@ -20,7 +20,9 @@ package matcher
 
 import (
 	"errors"
+	"time"
 
+	"kiwara.example/kiwara/internal/matcher/capacity"
 	"kiwara.example/kiwara/internal/matcher/opening/escrow"
 
 	"kiwara.example/kiwara/internal/clearing/exchange"
@@ -81,6 +83,7 @@ type Matcher struct {
 	guard       *certify.Guard
 	certifiers  [certify.SubjectCount]*certify.Certifier
 	evidence    *certify.EvidenceLog
+	capacity    *capacity.Advertiser
 	notifier    *notifier
 	feed        *feed.Feed
 	snapshots   *snapshot.Manager
@@ -150,13 +153,14 @@ func (m *Matcher) handleAdmitted(cut *verdict.Cut) {
 	if cut.Header.Batch <= m.getProvenSettledBatch() {
 		return
 	}
+	m.capacity.RecordCut(cut)
 	m.certifiers[certify.SubjectCut].SignHeader(cut.Header.Append(nil), func(certificate *certify.Attestation) {
 		m.notifier.sendNotices(cut, certificate.Signatures)
 		m.opening.HandleAcknowledged(&cut.Header)
 	})
 }
 
-func (m *Matcher) handleCleared(result *exchange.Result) {
+func (m *Matcher) handleCleared(result *exchange.Result, clearingTime time.Duration) {
 	header := result.Header
 	m.guard.RecordResult(header)
 	m.environment.Metrics().AddCounter("cleared_operations", uint64(result.OperationCount))
@@ -168,6 +172,7 @@ func (m *Matcher) handleCleared(result *exchange.Result) {
 		m.feed.AddCertificate(protocol.ResultCertificate{Header: header, Signatures: certificate.Signatures})
 	})
 	m.feed.AddResult(header, result.Slices, result.SliceTree)
+	m.capacity.RecordResult(header.Batch, clearingTime)
 }
 
 // handleDiverged stores this matcher's result of batch, if it has one, for an

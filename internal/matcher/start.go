@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	crypto "kiwara.example/kiwara/internal/crypto/escrow"
+	"kiwara.example/kiwara/internal/matcher/capacity"
 	"kiwara.example/kiwara/internal/matcher/opening"
 	"kiwara.example/kiwara/internal/matcher/opening/escrow"
 
@@ -58,14 +59,17 @@ func (m *Matcher) openStore() (*snapshot.StoredState, error) {
 	}
 	var stored *snapshot.StoredState
 	var restoring errgroup.Group
+	startedAt := m.environment.Now()
 	restoring.Go(func() (err error) {
 		stored, err = snapshot.ReadStoredState(m.config.Genesis, m.config.Network, files)
 		return err
 	})
 	m.store, err = store.Open(m.environment, m.config.FS, ordering.NewStoreVerifier(m.config.Network))
+	node.ObserveSince(m.environment, "open_logs", startedAt)
 	if err := errors.Join(err, restoring.Wait()); err != nil {
 		return nil, err
 	}
+	node.ObserveSince(m.environment, "restore_state", startedAt)
 	if stored.SkipErr != nil {
 		m.environment.Logger().Warn("skipped an unreadable snapshot", "error", stored.SkipErr)
 	}
@@ -126,6 +130,7 @@ func (m *Matcher) createPipeline(state *snapshot.State) {
 	m.reveals = reveal.NewStage(m.environment, network, m.chunks, reveal.CloseReporter{ScheduleReport: m.reporter.ScheduleReport, ListsAllReveals: m.pool.ListsAllReveals})
 	m.escrow = escrow.NewStage(m.environment, escrow.Config{Network: network, Peers: m.peers, KeyLog: m.store.Keys, GetKeyring: func(uint32) *crypto.Keyring { return nil }})
 	m.opening = opening.Switch{Trader: m.reveals, Escrow: m.escrow}
+	m.capacity = capacity.NewAdvertiser(m.environment, network)
 	m.pipeline = pipeline.New(m.environment, pipeline.Config{
 		Network: network, Chunks: m.chunks, Opening: m.opening, Checkpoints: m.checkpoints,
 		OnAdmitted: m.handleAdmitted, OnCleared: m.handleCleared, OnCaptured: m.handleCaptured,

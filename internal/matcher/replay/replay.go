@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"time"
 
 	crypto "kiwara.example/kiwara/internal/crypto/escrow"
 	"kiwara.example/kiwara/internal/matcher/opening/escrow"
@@ -67,7 +68,7 @@ func Open(genesis *protocol.Genesis, network *protocol.Network, root storage.FS)
 	replay.pipeline = pipeline.New(&replay.environment, pipeline.Config{
 		Network: network, Chunks: replay.inputs, Opening: replay.newOpeningStage(network), Checkpoints: noCheckpoints{},
 		OnAdmitted: func(*verdict.Cut) {}, OnCaptured: func(*snapshot.Capture) {},
-		OnCleared: func(result *exchange.Result) { replay.results = append(replay.results, result) },
+		OnCleared: func(result *exchange.Result, _ time.Duration) { replay.results = append(replay.results, result) },
 	}, state)
 	replay.blocks, err = ordering.ReadFinalizedBlocks(network, state.Position, archive.VoteRecords)
 	return replay, err

@@ -19,6 +19,8 @@ type CheckedChunk struct {
 	// Digests holds each envelope's ID, or each reveal's commitment.
 	Digests         []protocol.Hash
 	validSignatures []bool
+	// CreditUnits is the sum over the envelopes.
+	CreditUnits int
 	// OpeningCache belongs to the opening stage, which uses it on the event loop.
 	OpeningCache any
 }
@@ -27,7 +29,7 @@ type CheckedChunk struct {
 // reveals of a reveal chunk. It does not verify the gateway's signature.
 // It is safe for concurrent use.
 func CheckChunk(network *protocol.Network, chunk *protocol.Chunk) *CheckedChunk {
-	checked := &CheckedChunk{Chunk: chunk, Digests: chunk.HashEntries(network)}
+	checked := hashChunk(network, chunk)
 	if chunk.Kind == protocol.ChunkReveal {
 		return checked
 	}
@@ -37,6 +39,14 @@ func CheckChunk(network *protocol.Network, chunk *protocol.Chunk) *CheckedChunk 
 	parallel.Run(partCount, parallel.CountWorkers(), func(part int) {
 		checked.verifyEnvelopes(part*count/partCount, (part+1)*count/partCount)
 	})
+	return checked
+}
+
+func hashChunk(network *protocol.Network, chunk *protocol.Chunk) *CheckedChunk {
+	checked := &CheckedChunk{Chunk: chunk, Digests: chunk.HashEntries(network)}
+	for i := range chunk.Envelopes {
+		checked.CreditUnits += chunk.Envelopes[i].CreditUnits()
+	}
 	return checked
 }
 
@@ -52,7 +62,8 @@ func (c *CheckedChunk) verifyEnvelopes(start, end int) {
 // AdoptSignatures is CheckChunk for a commit chunk of which a trusted source has
 // already computed ListInvalidSignatures.
 func AdoptSignatures(network *protocol.Network, chunk *protocol.Chunk, invalidIndexes []uint16) *CheckedChunk {
-	checked := &CheckedChunk{Chunk: chunk, Digests: chunk.HashEntries(network), validSignatures: slices.Repeat([]bool{true}, len(chunk.Envelopes))}
+	checked := hashChunk(network, chunk)
+	checked.validSignatures = slices.Repeat([]bool{true}, len(chunk.Envelopes))
 	for _, index := range invalidIndexes {
 		checked.validSignatures[index] = false
 	}

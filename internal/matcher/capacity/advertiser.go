@@ -1,0 +1,78 @@
+// Package capacity tells each gateway how much traffic this matcher can clear.
+package capacity
+
+import (
+	"encoding/binary"
+	"maps"
+	"slices"
+	"time"
+
+	"kiwara.example/kiwara/internal/matcher/verdict"
+	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/protocol"
+)
+
+const (
+	// sampleCount is the number of batches of which the fastest sets the estimate.
+	sampleCount = 10
+	// minSampleUnits excludes the batches whose time says little about their size.
+	minSampleUnits = 1 << 13
+)
+
+// Advertiser measures clearing in credit units per batch interval, and divides that
+// between the gateways. It errs high: gateways react to a backlog by themselves.
+type Advertiser struct {
+	environment node.Environment
+	network     *protocol.Network
+	// usage holds the units of each gateway in each batch that is admitted and not cleared.
+	usage map[uint64][]uint64
+	// unitsPerSecond holds the last samples.
+	unitsPerSecond []float64
+}
+
+// NewAdvertiser returns an Advertiser without an estimate.
+func NewAdvertiser(environment node.Environment, network *protocol.Network) *Advertiser {
+	return &Advertiser{environment: environment, network: network, usage: map[uint64][]uint64{}}
+}
+
+// RecordCut takes each finalized cut.
+func (a *Advertiser) RecordCut(cut *verdict.Cut) {
+	usage := make([]uint64, a.network.GatewayCountAt(cut.Header.Batch))
+	for _, chunk := range cut.Chunks {
+		usage[chunk.Gateway] += uint64(chunk.CreditUnits)
+	}
+	a.usage[cut.Header.Batch] = usage
+}
+
+// RecordResult takes the time that clearing spent on batch, and sends the estimate if there is one.
+func (a *Advertiser) RecordResult(batch uint64, busyTime time.Duration) {
+	usage := a.usage[batch]
+	maps.DeleteFunc(a.usage, func(other uint64, _ []uint64) bool { return other <= batch })
+	var units uint64
+	for _, gatewayUnits := range usage {
+		units += gatewayUnits
+	}
+	if units >= minSampleUnits && busyTime > 0 {
+		a.unitsPerSecond = append(a.unitsPerSecond[max(0, len(a.unitsPerSecond)+1-sampleCount):], float64(units)/busyTime.Seconds())
+	}
+	if len(a.unitsPerSecond) == 0 {
+		return
+	}
+	// The lower bound leaves room for the batches that correct a low estimate.
+	capacity := max(uint64(slices.Max(a.unitsPerSecond)*a.network.ParametersAt(batch).BatchInterval().Seconds()), 4*minSampleUnits)
+	for gateway := range usage {
+		payload := binary.BigEndian.AppendUint64(nil, computeFairShare(capacity, usage, gateway))
+		a.environment.Send(node.Gateway(gateway), node.Message{Kind: node.KindCapacity, Payload: payload})
+	}
+}
+
+// computeFairShare returns the max-min fair part of capacity that gateway gets if its demand
+// is unlimited and that of the others is their usage.
+func computeFairShare(capacity uint64, usage []uint64, gateway int) uint64 {
+	others := slices.Delete(slices.Clone(usage), gateway, gateway+1)
+	slices.Sort(others)
+	for i, units := range others {
+		capacity -= min(units, capacity/uint64(len(usage)-i))
+	}
+	return capacity
+}

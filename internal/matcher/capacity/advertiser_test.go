@@ -1,0 +1,46 @@
+package capacity
+
+import (
+	"encoding/binary"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"kiwara.example/kiwara/internal/matcher/verdict"
+	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/protocol/protocoltest"
+)
+
+type recordingEnvironment struct {
+	node.Environment
+	advertised map[int]uint64
+}
+
+func (e recordingEnvironment) Send(to node.ID, message node.Message) {
+	e.advertised[to.Index] = binary.BigEndian.Uint64(message.Payload)
+}
+
+func TestEstimateFollowsTheFastestRecentLargeBatch(t *testing.T) {
+	environment := recordingEnvironment{advertised: map[int]uint64{}}
+	advertiser, batch := NewAdvertiser(environment, protocoltest.NewFixtureNetwork()), uint64(0)
+	clearBatch := func(units int, busyTime time.Duration) {
+		batch++
+		advertiser.RecordCut(&verdict.Cut{Header: protocol.CutHeader{Batch: batch}, Chunks: []*verdict.CheckedChunk{{Chunk: &protocol.Chunk{}, CreditUnits: units}}})
+		advertiser.RecordResult(batch, busyTime)
+	}
+	clearBatch(100, time.Second)
+	require.Empty(t, environment.advertised)
+	clearBatch(250_000, time.Second/16)
+	for range sampleCount - 1 {
+		clearBatch(250_000, time.Second/2)
+	}
+	require.Equal(t, map[int]uint64{0: 800_000, 1: 550_000}, environment.advertised)
+	clearBatch(250_000, time.Second/2)
+	require.Equal(t, map[int]uint64{0: 100_000, 1: 50_000}, environment.advertised)
+}
+
+func TestUnusedSharesGoToTheOtherGateways(t *testing.T) {
+	require.EqualValues(t, 45, computeFairShare(100, []uint64{500, 10, 0, 20}, 3))
+}
