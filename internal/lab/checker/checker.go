@@ -39,7 +39,7 @@ type Checker struct {
 	nonces     []nonceTable
 	unanswered []history.Envelope
 	// forwarded holds the unexpired envelopes that one gateway refused and that
-	// the sender also gave to another.
+	// the sender also gave to another, and the untracked ones.
 	forwarded map[protocol.EnvelopeIDPrefix]history.Envelope
 	// firstSeenAt holds when a client first saw each recently checked batch.
 	firstSeenAt map[uint64]time.Duration

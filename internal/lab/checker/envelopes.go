@@ -44,7 +44,8 @@ func (c *Checker) addEnvelope(envelope *history.Envelope) {
 		c.addEnvelopeViolation(PromiseBoundedBacklog, envelope, "was refused as %q after its acknowledgment", envelope.RefusalCode)
 	case admitted:
 		c.addEnvelopeViolation(PromiseDefiniteOutcome, envelope, "was acknowledged, but expired without an outcome")
-	case envelope.Behavior == history.BehaviorDuplicated && envelope.Disposition == history.DispositionRefused:
+	case envelope.Behavior == history.BehaviorDuplicated && envelope.Disposition == history.DispositionRefused,
+		envelope.Disposition == history.DispositionUntracked:
 		retained := *envelope
 		retained.Body, retained.IntendedAt = slices.Clone(envelope.Body), nil
 		c.forwarded[protocol.EnvelopeIDPrefix(envelope.ID[:])] = retained
@@ -85,6 +86,10 @@ func (c *Checker) addSettledEnvelope(envelope *history.Envelope) {
 			envelope.Status, envelope.Verdict.Code, envelope.Verdict.Batch)
 	case envelope.Batch > envelope.ExpiryBatch:
 		c.addEnvelopeViolation(PromiseDefiniteOutcome, envelope, "settled after its expiry batch %d", envelope.ExpiryBatch)
+	case envelope.Disposition == history.DispositionUntracked && envelope.Behavior != history.BehaviorBadReveal && envelope.Status != protocol.OutcomeNonceReused:
+		c.addEnvelopeViolation(PromiseDefiniteOutcome, envelope, "is %v, but the SDK reported the outcome of another seal", envelope.Status)
+	case envelope.Disposition == history.DispositionRefused && envelope.IsEscrowed():
+		c.addEnvelopeViolation(PromiseDefiniteOutcome, envelope, "is %v, although the SDK reported it as refused", envelope.Status)
 	case envelope.Behavior == history.BehaviorBadSignature:
 		c.addEnvelopeViolation(PromiseDefiniteOutcome, envelope, "is %v despite an invalid signature", envelope.Status)
 	case isOpened(envelope) && !envelope.IsEscrowed() && (envelope.RevealedAt == 0 || envelope.Behavior == history.BehaviorBadReveal):

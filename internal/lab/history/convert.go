@@ -16,7 +16,7 @@ import (
 func ConvertEnvelope(connection uint32, source *clientcore.Envelope, start time.Time) Envelope {
 	envelope := Envelope{
 		Connection: connection, Trader: source.Trader, Key: source.Key, ID: source.ID, Nonce: source.Nonce,
-		ExpiryBatch: source.ExpiryBatch, SizeClass: source.SizeClass, CancelOnly: source.CancelOnly,
+		ExpiryBatch: source.ExpiryBatch, SizeClass: source.SizeClass, SlotBytes: source.SlotBytes, CancelOnly: source.CancelOnly,
 		Body: source.Body, Verdict: source.Verdict,
 		SealedAt: convertTime(source.SealedAt, start), AcknowledgedAt: convertTime(source.AcknowledgedAt, start),
 		RevealedAt: convertTime(source.RevealedAt, start), FinishedAt: convertTime(source.DoneAt, start),
@@ -33,6 +33,14 @@ func ConvertEnvelope(connection uint32, source *clientcore.Envelope, start time.
 		envelope.Batch, envelope.Results = source.Batch, source.Results
 	}
 	return envelope
+}
+
+// ConvertUntracked returns the record of an envelope with DispositionUntracked.
+func ConvertUntracked(connection uint32, network *protocol.Network, source *protocol.Envelope, behavior Behavior) Envelope {
+	return Envelope{
+		Connection: connection, Trader: source.Trader, Key: source.Key, ID: source.ID(network), Nonce: source.Nonce, ExpiryBatch: source.ExpiryBatch,
+		SizeClass: source.SizeClass, SlotBytes: source.SlotBytes, CancelOnly: source.CancelOnly, Behavior: behavior, Disposition: DispositionUntracked,
+	}
 }
 
 // ConvertSettlement returns the record of a settlement that arrived at receivedAt.

@@ -38,7 +38,7 @@ const (
 	BehaviorWithheld
 	BehaviorLateReveal
 	BehaviorBadSignature
-	// BehaviorBadReveal sends a wrong salt: in the reveal, or with escrow in the ciphertext.
+	// BehaviorBadReveal sends a wrong reveal or, with escrow, a wrong ciphertext.
 	BehaviorBadReveal
 	behaviorCount
 )
@@ -62,6 +62,10 @@ const (
 	DispositionRefused
 	// DispositionExpired means that ExpiryBatch settled without the envelope.
 	DispositionExpired
+	// DispositionUntracked means that only the settlements show the outcome, if there is one. The
+	// envelope is either forged, with BehaviorBadReveal, or a seal that the SDK has replaced. It
+	// must be recorded before the settlement of its batch.
+	DispositionUntracked
 	dispositionCount
 )
 
@@ -102,11 +106,6 @@ type Envelope struct {
 
 // IsEscrowed reports whether the matchers, not the trader, open e.
 func (e *Envelope) IsEscrowed() bool { return e.SlotBytes != 0 }
-
-// IsAdmitted reports whether e has settled as a member of its batch.
-func (e *Envelope) IsAdmitted() bool {
-	return e.Disposition == DispositionSettled && e.Status != protocol.OutcomeOverQuota && e.Status != protocol.OutcomeNonceReused
-}
 
 // Settlement is one connection's notice that a batch has settled. A connection
 // may get none for a batch that has no records for it.

@@ -64,7 +64,7 @@ func (c *connection) listGateways() []int {
 func (c *connection) dial(ctx context.Context) (err error) {
 	ctx, cancel := context.WithTimeout(clientconn.WithInterceptor(ctx, c.injectFaults), dialTimeout)
 	defer cancel()
-	c.injector = traderfault.Injector{Clock: traderfault.RealClock{}, ChooseFault: c.generator.chooseFault, OnSubmit: c.forwardIfDuplicated}
+	c.injector = traderfault.Injector{Clock: traderfault.RealClock{}, ChooseFault: c.generator.chooseFault, OnSubmit: c.forwardIfDuplicated, SignForgery: c.signForgery}
 	c.client, err = clientconn.Dial(ctx, clientcore.Config{
 		Network: c.generator.options.Network, Traders: c.credentials, Gateways: c.listGateways(),
 		OnEnvelope: c.handleEnvelope, OnSettlement: c.handleSettlement,
@@ -107,12 +107,21 @@ func (c *connection) handleEnvelope(envelope *clientcore.Envelope) {
 	}
 	record := history.ConvertEnvelope(c.index, envelope, g.getClock().Start)
 	record.IntendedAt = c.intendedTimes
-	c.injector.CorrectRecord(&record, envelope.IsEscrowed(), g.getClock().Start)
+	c.injector.CorrectRecord(&record, g.getClock().Start)
 	if record.Behavior == history.BehaviorDuplicated {
 		g.sealers.Delete(envelope.ID)
 	}
 	g.recorder.addRecord(record.Append)
 	g.pendingCount.Add(-int64(len(envelope.Tags)))
+}
+
+// signForgery records envelope as one invalid cancel.
+func (c *connection) signForgery(envelope *protocol.Envelope) {
+	g := c.generator
+	envelope.Sign(g.options.Network, workload.DeriveTraderKey(envelope.Trader))
+	record := history.ConvertUntracked(c.index, g.options.Network, envelope, history.BehaviorBadReveal)
+	record.Body, record.IntendedAt = protocol.AppendBody(nil, protocol.Operation{Kind: protocol.OperationCancelAll}), []time.Duration{g.getClock().Elapsed()}
+	g.recorder.addRecord(record.Append)
 }
 
 func (c *connection) applyResults(envelope *clientcore.Envelope) {

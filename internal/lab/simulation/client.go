@@ -33,6 +33,8 @@ type client struct {
 	lastMessage *kiwarav1.ClientMessage
 	injector    traderfault.Injector
 	faults      map[traderfault.EnvelopeKey]traderfault.Fault
+	// seals holds each version of an envelope that the SDK has sent.
+	seals map[traderfault.EnvelopeKey][]history.Envelope
 	// pending holds the envelopes without a final status.
 	pending []*clientcore.Envelope
 	// settledBatch is the last batch that the settlement stream delivered.
@@ -46,13 +48,14 @@ func (s *simulation) addClient() {
 		c.traders = append(c.traders, clientcore.Trader{ID: protocol.TraderID(id), Key: protocoltest.DeriveKey("trader", id)})
 	}
 	config := clientcore.Config{
-		Network: s.network, Traders: c.traders, OnEnvelope: c.recordEnvelope, OnSettlement: c.recordSettlement,
+		Network: s.genesisNetwork.Clone(), Traders: c.traders, OnEnvelope: c.recordEnvelope, OnSettlement: c.recordSettlement,
 		MaxOperationsPerEnvelope: s.maxEnvelopeOperations,
 	}
 	for offset := range s.network.Gateways {
 		config.Gateways = append(config.Gateways, (len(s.clients)+offset)%len(s.network.Gateways))
 	}
-	c.injector, c.faults = traderfault.Injector{Clock: c, ChooseFault: c.chooseFault}, map[traderfault.EnvelopeKey]traderfault.Fault{}
+	c.injector = traderfault.Injector{Clock: c, ChooseFault: c.chooseFault, OnSubmit: c.recordSeal, SignForgery: c.signForgery}
+	c.faults, c.seals = map[traderfault.EnvelopeKey]traderfault.Fault{}, map[traderfault.EnvelopeKey][]history.Envelope{}
 	var err error
 	c.core, err = clientcore.New(c, config, &s.proofs)
 	s.requireNoError(err)
@@ -73,10 +76,20 @@ func (c *client) chooseFault(key traderfault.EnvelopeKey) traderfault.Fault {
 	return fault
 }
 
+func (c *client) recordSeal(envelope *protocol.Envelope, _ traderfault.Fault) {
+	key := traderfault.EnvelopeKey{Trader: envelope.Trader, Nonce: envelope.Nonce}
+	c.seals[key] = append(c.seals[key], history.ConvertUntracked(c.index, c.simulation.network, envelope, history.BehaviorHonest))
+}
+
+func (c *client) signForgery(envelope *protocol.Envelope) {
+	s := c.simulation
+	envelope.Sign(s.network, c.traders[envelope.Trader%tradersPerClient].Key)
+	s.history.Envelopes = append(s.history.Envelopes, history.ConvertUntracked(c.index, s.network, envelope, history.BehaviorBadReveal))
+	s.counters["wrong_ciphertexts"]++
+}
+
 // observeVerdicts reports every verdict of an incoming frame, also those of retries and forwarded copies.
-func (c *client) observeVerdicts(encoded []byte) {
-	var frame kiwarav1.ServerFrame
-	c.simulation.requireNoError(frame.UnmarshalVT(encoded))
+func (c *client) observeVerdicts(frame *kiwarav1.ServerFrame) {
 	for _, message := range frame.Messages {
 		verdicts := message.GetAcknowledgments()
 		for i, code := range verdicts.GetVerdicts() {
@@ -90,8 +103,14 @@ func (c *client) recordEnvelope(envelope *clientcore.Envelope) {
 	s := c.simulation
 	c.pending = slices.DeleteFunc(c.pending, func(other *clientcore.Envelope) bool { return other == envelope })
 	record := history.ConvertEnvelope(c.index, envelope, startTime)
-	c.injector.CorrectRecord(&record, envelope.IsEscrowed(), startTime)
+	c.injector.CorrectRecord(&record, startTime)
 	s.history.Envelopes = append(s.history.Envelopes, record)
+	for _, seal := range c.seals[traderfault.EnvelopeKey{Trader: envelope.Trader, Nonce: envelope.Nonce}] {
+		if seal.ID != record.ID {
+			s.history.Envelopes = append(s.history.Envelopes, seal)
+			s.counters["replaced_seals"]++
+		}
+	}
 	s.counters["envelopes_"+envelope.Status.String()]++
 }
 
@@ -108,8 +127,8 @@ func (c *client) checkSealing(message *kiwarav1.ClientMessage) {
 	s := c.simulation
 	for _, envelope := range c.pending {
 		isMember := envelope.Verdict.Code == protocol.VerdictAdmitted && envelope.Verdict.Batch <= s.monitor.chain.finalizedCut
-		if !isMember && disclosesBody(message, envelope) {
-			s.reportViolation("trader %d sent the body of nonce %d before its cut was finalized", envelope.Trader, envelope.Nonce)
+		if (!isMember || envelope.IsEscrowed()) && disclosesBody(message, envelope) {
+			s.reportViolation("trader %d sent the body of nonce %d although it is escrowed or its cut is not finalized", envelope.Trader, envelope.Nonce)
 		}
 	}
 }

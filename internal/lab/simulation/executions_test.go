@@ -295,15 +295,18 @@ func TestRevealWindowIsLongerAfterAnOutage(t *testing.T) {
 		for _, m := range s.machines[:3] {
 			m.pause()
 		}
+		delayReveal := func(envelope *clientcore.Envelope) {
+			fault := traderfault.Fault{Behavior: history.BehaviorLateReveal, RevealDelay: 400 * time.Millisecond}
+			s.clients[0].faults[traderfault.EnvelopeKey{Trader: 1, Nonce: envelope.Nonce}] = fault
+		}
 		backlog := s.submitOperation(1, cancelOperation)
 		s.runFor(3 * time.Second)
 		s.heal()
-		s.clients[0].link.gateway.sendDelay = 400 * time.Millisecond
+		delayReveal(backlog)
 		require.Equal(t, clientcore.StatusApplied, s.waitForStatus(backlog))
 		s.runFor(time.Second)
-		// The client leaves the slow gateway, so the same delay is applied to the reveal itself.
 		late := s.submitOperation(1, cancelOperation)
-		s.clients[0].faults[traderfault.EnvelopeKey{Trader: 1, Nonce: late.Nonce}] = traderfault.Fault{Behavior: history.BehaviorLateReveal, RevealDelay: 400 * time.Millisecond}
+		delayReveal(late)
 		require.Equal(t, clientcore.StatusUnrevealed, s.waitForStatus(late))
 	})
 }

@@ -45,9 +45,14 @@ func (l *link) postToClient(action func()) {
 }
 
 func (l *link) Send(frame []byte) {
-	l.client.simulation.addToTrace(frame)
+	s, decoded := l.client.simulation, &kiwarav1.ServerFrame{}
+	s.requireNoError(decoded.UnmarshalVT(frame))
+	// HPKE takes its ephemeral key from the operating system.
+	if !slices.ContainsFunc(decoded.Messages, func(message *kiwarav1.ServerMessage) bool { return message.GetSubkeyResponses() != nil }) {
+		s.addToTrace(frame)
+	}
 	l.postToClient(func() {
-		l.client.observeVerdicts(frame)
+		l.client.observeVerdicts(decoded)
 		l.receiver.HandleFrame(frame)
 	})
 }

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"iter"
 	"math"
 	"slices"
 	"time"
@@ -43,7 +44,6 @@ func (s *simulation) finishRun() {
 	s.waitUntil("every node that does not lie is ready", recoveryTimeout, s.areNodesReady)
 	s.waitForTrading()
 	s.checkHistory()
-	s.monitor.checkReleasedCounts()
 	drawElement(s, s.clients).checkReplay()
 }
 
@@ -91,6 +91,23 @@ func (s *simulation) checkHistory() {
 	s.counters["checked_operations"] = uint64(report.CheckedOperations)
 	if report.ViolationCount > 0 {
 		s.reportViolation("%v", report.Violations[0])
+	}
+	s.monitor.checkReleasedCounts(completeThrough)
+}
+
+// iterateRecords yields each record of kind that a client has received, with its batch.
+func (s *simulation) iterateRecords(kind protocol.RecordKind) iter.Seq2[uint64, *protocol.Record] {
+	return func(yield func(uint64, *protocol.Record) bool) {
+		var reader protocol.RecordReader
+		for _, settlement := range s.history.Settlements {
+			for _, section := range settlement.Sections {
+				for reader.Reset(&section); reader.Next(); {
+					if reader.Kind == kind && !yield(settlement.Batch, &reader.Record) {
+						return
+					}
+				}
+			}
+		}
 	}
 }
 

@@ -39,13 +39,11 @@ func (m *monitor) observeRelease(from *machine, payload []byte) {
 }
 
 // checkReleasedCounts requires that each batch has one share per envelope that it admitted first.
-// Every envelope must have a final status.
-func (m *monitor) checkReleasedCounts() {
+func (m *monitor) checkReleasedCounts(lastBatch uint64) {
 	s, admittedCounts := m.simulation, map[uint64]int{}
-	for index := range s.history.Envelopes {
-		if envelope := &s.history.Envelopes[index]; envelope.IsEscrowed() && envelope.IsAdmitted() {
-			admittedCounts[envelope.Batch]++
-			s.counters["checked_escrowed_envelopes"]++
+	for batch, record := range s.iterateRecords(protocol.RecordOutcome) {
+		if status := record.Outcome.Status; status != protocol.OutcomeOverQuota && status != protocol.OutcomeNonceReused {
+			admittedCounts[batch]++
 		}
 	}
 	for _, batch := range slices.Sorted(maps.Keys(m.released)) {
@@ -53,7 +51,8 @@ func (m *monitor) checkReleasedCounts() {
 		for _, length := range m.released[batch].partBytes {
 			shareCount += length / crypto.KeyBytes
 		}
-		if shareCount != admittedCounts[batch] {
+		s.counters["checked_shares"] += uint64(shareCount)
+		if batch <= lastBatch && shareCount != admittedCounts[batch] {
 			s.reportViolation("a correct matcher released %d shares of batch %d, which admitted %d envelopes", shareCount, batch, admittedCounts[batch])
 		}
 	}

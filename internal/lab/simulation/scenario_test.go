@@ -1,7 +1,6 @@
 package simulation
 
 import (
-	"slices"
 	"testing"
 	"time"
 
@@ -85,15 +84,10 @@ func (s *simulation) decodeConsensus(message node.Message) consensus.Message {
 
 // listRecords returns the records of one kind that clients have received.
 func (s *simulation) listRecords(kind protocol.RecordKind) (records []protocol.Record) {
-	var reader protocol.RecordReader
-	for _, settlement := range s.history.Settlements {
-		for _, section := range settlement.Sections {
-			for reader.Reset(&section); reader.Next(); {
-				records = append(records, reader.Record)
-			}
-		}
+	for _, record := range s.iterateRecords(kind) {
+		records = append(records, *record)
 	}
-	return slices.DeleteFunc(records, func(record protocol.Record) bool { return record.Kind != kind })
+	return records
 }
 
 // pauseShard pauses two of the three replicas of every shard.

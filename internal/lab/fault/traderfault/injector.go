@@ -47,6 +47,9 @@ type Injector struct {
 	ChooseFault func(EnvelopeKey) Fault
 	// OnSubmit, if set, is called with each copy of an envelope before it is sent.
 	OnSubmit func(*protocol.Envelope, Fault)
+	// SignForgery, if set, signs and records an envelope with a wrong ciphertext. BehaviorBadReveal sends
+	// it in addition to an escrowed envelope, whose ciphertext cannot change without changing its ID.
+	SignForgery func(*protocol.Envelope)
 
 	// revealTimes maps the key of each delayed reveal to the time at which it was sent, or to the zero time.
 	revealTimes sync.Map
@@ -81,6 +84,7 @@ func (i *Injector) SendFrame(encoded []byte, send func([]byte)) {
 
 func (i *Injector) editSubmit(submit *kiwarav1.Submit) (isChanged bool) {
 	var envelope protocol.Envelope
+	var forgeries []byte
 	for decoder := codec.NewDecoder(submit.Envelopes); decoder.Remaining() > 0; {
 		envelope = protocol.ReadEnvelope(decoder)
 		fault := i.ChooseFault(EnvelopeKey{envelope.Trader, envelope.Nonce})
@@ -91,8 +95,20 @@ func (i *Injector) editSubmit(submit *kiwarav1.Submit) (isChanged bool) {
 		if i.OnSubmit != nil {
 			i.OnSubmit(&envelope, fault)
 		}
+		if fault.Behavior == history.BehaviorBadReveal && envelope.IsEscrowed() && i.SignForgery != nil {
+			forgeries, isChanged = i.appendForgery(forgeries, envelope), true
+		}
 	}
+	submit.Envelopes = append(submit.Envelopes, forgeries...)
 	return isChanged
+}
+
+// appendForgery changes the commitment, from which the key derives, and takes a nonce that the SDK does not use.
+func (i *Injector) appendForgery(buffer []byte, envelope protocol.Envelope) []byte {
+	envelope.Commitment[0] ^= 1
+	envelope.Nonce ^= 1 << 62
+	i.SignForgery(&envelope)
+	return envelope.Append(buffer)
 }
 
 func (i *Injector) editReveal(message *kiwarav1.Reveal, send func([]byte)) (isChanged bool) {
@@ -131,15 +147,16 @@ func (i *Injector) delayReveal(reveal protocol.Reveal, batch uint64, delay time.
 
 // CorrectRecord sets the Behavior of a final envelope's record, and the time at which its reveal
 // really left, in a run that began at start. An escrowed envelope has no reveal to tamper with.
-func (i *Injector) CorrectRecord(record *history.Envelope, isEscrowed bool, start time.Time) {
+func (i *Injector) CorrectRecord(record *history.Envelope, start time.Time) {
 	if record.ID == (protocol.Hash{}) {
 		return
 	}
 	key := EnvelopeKey{record.Trader, record.Nonce}
 	revealTime, _ := i.revealTimes.LoadAndDelete(key)
 	switch record.Behavior = i.ChooseFault(key).Behavior; {
-	case isEscrowed && record.Behavior != history.BehaviorBadSignature && record.Behavior != history.BehaviorDuplicated:
+	case record.IsEscrowed() && record.Behavior == history.BehaviorBadReveal:
 		record.Behavior = history.BehaviorHonest
+	case record.IsEscrowed():
 	case record.Behavior == history.BehaviorWithheld, record.Behavior == history.BehaviorLateReveal:
 		record.RevealedAt = 0
 		if sentAt, _ := revealTime.(time.Time); !sentAt.IsZero() {
