@@ -146,7 +146,7 @@ func (c *Chunk) HashEntries(network *Network) []Hash {
 		ComputeEnvelopeIDs(network, digests, func(i int) *Envelope { return &c.Envelopes[i] })
 	} else {
 		network.DigestEach(DomainCommitment, digests, func(buffer []byte, i int) []byte {
-			return append(c.Reveals[i].appendPrefix(buffer), c.Reveals[i].Body...)
+			return c.Reveals[i].AppendPreimage(buffer)
 		})
 	}
 	return digests

@@ -35,6 +35,11 @@ func (r *Reveal) Commitment(network *Network) Hash {
 	return network.Digest(DomainCommitment, r.appendPrefix(buffer[:0]), r.Body)
 }
 
+// AppendPreimage appends the bytes whose digest in DomainCommitment is Commitment.
+func (r *Reveal) AppendPreimage(buffer []byte) []byte {
+	return append(r.appendPrefix(buffer), r.Body...)
+}
+
 func (r *Reveal) appendPrefix(buffer []byte) []byte {
 	buffer = binary.BigEndian.AppendUint32(buffer, uint32(r.Trader))
 	return append(binary.BigEndian.AppendUint64(buffer, r.Nonce), r.Salt[:]...)

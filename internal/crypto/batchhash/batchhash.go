@@ -1,8 +1,9 @@
 // Package batchhash computes the SHA-256 digests of many short messages.
 //
 // One digest leaves a processor's SHA unit half idle, and crypto/sha256 spends as long on the
-// set-up of a short message as on its blocks. On amd64 with the SHA extensions this package hashes
-// two messages at once; elsewhere it calls crypto/sha256 (journal/matcher-speed.md).
+// set-up of a short message as on its blocks. This package hashes sixteen messages at once with
+// AVX-512 (journal/escrow-speed.md) and two with the SHA extensions (journal/matcher-speed.md).
+// Elsewhere it calls crypto/sha256.
 package batchhash
 
 import (
@@ -17,9 +18,12 @@ const typicalMessageBytes = 4 * sha256.BlockSize
 // AppendMessage appends the message at index to buffer.
 type AppendMessage func(buffer []byte, index int) []byte
 
-// Sum sets each of digests to the SHA-256 of the message at its index. It reads the messages in
+// Sum sets each of digests to the SHA-256 of the message at its index. It reads each message once, in
 // order, and writes a digest only after it has read that message.
 func Sum(digests []codec.Hash, appendMessage AppendMessage) {
+	if sumLanes(digests, appendMessage) {
+		return
+	}
 	var message []byte
 	for i := sumPairs(digests, appendMessage); i < len(digests); i++ {
 		message = appendMessage(slices.Grow(message[:0], typicalMessageBytes), i)

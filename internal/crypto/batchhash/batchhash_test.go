@@ -1,4 +1,4 @@
-package batchhash_test
+package batchhash
 
 import (
 	"crypto/sha256"
@@ -7,7 +7,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"kiwara.example/kiwara/internal/crypto/batchhash"
 	"kiwara.example/kiwara/internal/protocol/codec"
 )
 
@@ -24,8 +23,51 @@ func TestSumAgreesWithTheStandardLibraryForEveryPairOfLengths(t *testing.T) {
 		for i, message := range messages {
 			expected[i] = sha256.Sum256(message)
 		}
-		batchhash.Sum(actual, func(buffer []byte, i int) []byte { return append(buffer, messages[i]...) })
+		Sum(actual, func(buffer []byte, i int) []byte { return append(buffer, messages[i]...) })
 		require.Equal(t, expected, actual, "first length %d", firstLength)
+	}
+}
+
+func TestSumAgreesWithTheStandardLibraryForEveryCount(t *testing.T) {
+	data, source := make([]byte, 1<<12), rand.NewChaCha8([32]byte{})
+	_, _ = source.Read(data)
+	random := rand.New(source)
+	for count := range 100 {
+		expected, actual := []codec.Hash{}, make([]codec.Hash, count)
+		Sum(actual, func(buffer []byte, _ int) []byte {
+			message := data[:random.IntN(1<<random.IntN(13))]
+			expected = append(expected, sha256.Sum256(message))
+			return append(buffer, message...)
+		})
+		require.Equal(t, expected, actual)
+	}
+}
+
+func TestLaneBlockAgreesWithTheStandardLibrary(t *testing.T) {
+	data := make([]byte, 100)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(data)
+	for wordCount := range 14 {
+		var block LaneBlock
+		var digests LaneDigests
+		block.Pad(wordCount)
+		for lane := range LaneCount {
+			WriteLane(block[:wordCount], lane, data[lane:])
+		}
+		block.Sum(&digests)
+		for lane := range LaneCount {
+			var actual [sha256.Size]byte
+			ReadLane(digests[:], lane, actual[:])
+			require.Equal(t, sha256.Sum256(data[lane:][:4*wordCount]), actual)
+		}
+	}
+}
+
+func BenchmarkLaneBlock(b *testing.B) {
+	var block LaneBlock
+	var digests LaneDigests
+	block.Pad(12)
+	for b.Loop() {
+		block.Sum(&digests)
 	}
 }
 
@@ -33,7 +75,7 @@ func BenchmarkThousandTreeNodes(b *testing.B) {
 	digests, message := make([]codec.Hash, 1000), make([]byte, 65)
 	b.Run("batchhash", func(b *testing.B) {
 		for b.Loop() {
-			batchhash.Sum(digests, func(buffer []byte, _ int) []byte { return append(buffer, message...) })
+			Sum(digests, func(buffer []byte, _ int) []byte { return append(buffer, message...) })
 		}
 	})
 	b.Run("standard", func(b *testing.B) {

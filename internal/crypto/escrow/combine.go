@@ -16,13 +16,13 @@ func Combine(matchers []int, vectors []Vector, keys Vector) bool {
 	for _, matcher := range matchers[:basisCount] {
 		basis |= 1 << matcher
 	}
-	computeWeights := func(x byte) (weights []byte) {
+	computeWeights := func(x byte) (weights []multiplier) {
 		for _, matcher := range matchers[:basisCount] {
-			weights = append(weights, evaluateBasis(basis&^(1<<matcher), getPoint(matcher), x))
+			weights = append(weights, newMultiplier(evaluateBasis(basis&^(1<<matcher), getPoint(matcher), x)))
 		}
 		return weights
 	}
-	keyWeights, checkWeights := computeWeights(0), [][]byte{}
+	keyWeights, checkWeights := computeWeights(0), [][]multiplier{}
 	for _, matcher := range matchers[basisCount:] {
 		checkWeights = append(checkWeights, computeWeights(getPoint(matcher)))
 	}
@@ -41,9 +41,9 @@ func Combine(matchers []int, vectors []Vector, keys Vector) bool {
 }
 
 // sumWeighted sets sum to the sum of weights[i] * vectors[i][offset:].
-func sumWeighted(sum []byte, vectors []Vector, offset int, weights []byte) {
+func sumWeighted(sum []byte, vectors []Vector, offset int, weights []multiplier) {
 	clear(sum)
-	for i, weight := range weights {
-		addProduct(sum, vectors[i][offset:offset+len(sum)], weight)
+	for i := range weights {
+		weights[i].addProduct(sum, vectors[i][offset:offset+len(sum)])
 	}
 }

@@ -33,9 +33,21 @@ func divideElements(dividend, divisor byte) byte {
 	return dividend
 }
 
-// addProduct adds factor * source to sum, in constant time. Both have the same length, a multiple of KeyBytes.
-func addProduct(sum, source []byte, factor byte) {
-	for offset := 0; offset < len(sum); offset += 8 {
+// multiplier holds the products of one factor with each low nibble and with each high nibble.
+type multiplier struct{ low, high [16]byte }
+
+func newMultiplier(factor byte) (m multiplier) {
+	for i, nibbles := range [...]uint64{0x0001020304050607, 0x08090a0b0c0d0e0f} {
+		binary.BigEndian.PutUint64(m.low[8*i:], multiplyBytes(nibbles, factor))
+		binary.BigEndian.PutUint64(m.high[8*i:], multiplyBytes(nibbles<<4, factor))
+	}
+	return m
+}
+
+// addProduct adds the factor times source to sum, in constant time. Both have the same length, a multiple of KeyBytes.
+func (m *multiplier) addProduct(sum, source []byte) {
+	factor := m.low[1]
+	for offset := m.addProductPrefix(sum, source); offset < len(sum); offset += 8 {
 		product := multiplyBytes(binary.LittleEndian.Uint64(source[offset:]), factor)
 		binary.LittleEndian.PutUint64(sum[offset:], binary.LittleEndian.Uint64(sum[offset:])^product)
 	}

@@ -1,9 +1,9 @@
 package escrow
 
 import (
-	"crypto/sha256"
 	"encoding/binary"
 
+	"kiwara.example/kiwara/internal/crypto/batchhash"
 	"kiwara.example/kiwara/internal/protocol"
 )
 
@@ -16,11 +16,45 @@ type Key [KeyBytes]byte
 // A Vector is the concatenated shares, or keys, of a list of envelopes.
 type Vector = []byte
 
-func computePRF(key *Key, input *protocol.Hash) Key {
-	var preimage [KeyBytes + len(input)]byte
-	copy(preimage[copy(preimage[:], key[:]):], input[:])
-	digest := sha256.Sum256(preimage[:])
-	return Key(digest[:])
+// The lengths of a key and of the PRF's preimage in 32-bit words.
+const (
+	keyWords      = KeyBytes / 4
+	preimageWords = keyWords + len(protocol.Hash{})/4
+)
+
+// laneKeys is batchhash.LaneCount keys.
+type laneKeys [keyWords]batchhash.Word
+
+// lanePRF evaluates the PRF on batchhash.LaneCount pairs of a key and an input.
+type lanePRF struct {
+	preimages batchhash.LaneBlock
+	digests   batchhash.LaneDigests
+}
+
+func (p *lanePRF) initialize()              { p.preimages.Pad(preimageWords) }
+func (p *lanePRF) keys() *laneKeys          { return (*laneKeys)(p.preimages[:]) }
+func (p *lanePRF) inputs() []batchhash.Word { return p.preimages[keyWords:preimageWords] }
+
+func (p *lanePRF) computeOutputs() *laneKeys {
+	p.preimages.Sum(&p.digests)
+	return (*laneKeys)(p.digests[:])
+}
+
+// applyPRF sets outputs[i] to the PRF of input under keys[i].
+func applyPRF(outputs, keys []Key, input protocol.Hash) {
+	var prf lanePRF
+	prf.initialize()
+	batchhash.WriteAllLanes(prf.inputs(), input[:])
+	for start := 0; start < len(keys); start += batchhash.LaneCount {
+		laneCount := min(batchhash.LaneCount, len(keys)-start)
+		for lane := range laneCount {
+			batchhash.WriteLane(prf.keys()[:], lane, keys[start+lane][:])
+		}
+		results := prf.computeOutputs()
+		for lane := range laneCount {
+			batchhash.ReadLane(results[:], lane, outputs[start+lane][:])
+		}
+	}
 }
 
 // appendSubkeyInput appends the preimage of the digest from which a trader key's subkeys derive.
@@ -32,8 +66,6 @@ func appendSubkeyInput(buffer []byte, epoch uint32, trader protocol.TraderID, ke
 func DeriveSubkeys(network *protocol.Network, epoch uint32, masterKeys []Key, trader protocol.TraderID, key protocol.PublicKey) []Key {
 	input := network.Digest(protocol.DomainEscrowSubkey, appendSubkeyInput(nil, epoch, trader, &key))
 	subkeys := make([]Key, len(masterKeys))
-	for i := range masterKeys {
-		subkeys[i] = computePRF(&masterKeys[i], &input)
-	}
+	applyPRF(subkeys, masterKeys, input)
 	return subkeys
 }

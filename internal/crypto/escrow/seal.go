@@ -1,11 +1,12 @@
 package escrow
 
 import (
-	"bytes"
 	"crypto/sha256"
 	"crypto/subtle"
 	"encoding/binary"
+	"slices"
 
+	"kiwara.example/kiwara/internal/crypto/batchhash"
 	"kiwara.example/kiwara/internal/protocol"
 )
 
@@ -38,9 +39,12 @@ func (s *Subkeys) Seal(envelope *protocol.Envelope, salt protocol.Salt, body []b
 
 // DeriveEnvelopeKey returns the key of the envelope with commitment.
 func (s *Subkeys) DeriveEnvelopeKey(commitment protocol.Hash) (key Key) {
-	for i := range s.Keys {
-		term := computePRF(&s.Keys[i], &commitment)
-		subtle.XORBytes(key[:], key[:], term[:])
+	var terms [2 * batchhash.LaneCount]Key
+	for subkeys := range slices.Chunk(s.Keys, len(terms)) {
+		applyPRF(terms[:], subkeys, commitment)
+		for i := range subkeys {
+			subtle.XORBytes(key[:], key[:], terms[i][:])
+		}
 	}
 	return key
 }
@@ -54,35 +58,4 @@ func ApplyKeystream(key Key, text []byte) {
 		block := sha256.Sum256(preimage[:])
 		text = text[subtle.XORBytes(text, text, block[:]):]
 	}
-}
-
-// OpenEnvelopes decrypts each of envelopes with the key at its index in keys, and returns the
-// bodies, which share one allocation. A body is nil if its padding or its commitment is wrong.
-// It runs on the calling goroutine.
-func OpenEnvelopes(network *protocol.Network, envelopes []*protocol.Envelope, keys Vector) [][]byte {
-	byteCount := 0
-	for _, envelope := range envelopes {
-		byteCount += len(envelope.Ciphertext)
-	}
-	arena, bodies := make([]byte, byteCount), make([][]byte, len(envelopes))
-	for i, envelope := range envelopes {
-		plaintext := arena[:copy(arena, envelope.Ciphertext)]
-		arena = arena[len(plaintext):]
-		ApplyKeystream(Key(keys[i*KeyBytes:]), plaintext)
-		reveal := protocol.Reveal{Trader: envelope.Trader, Nonce: envelope.Nonce, Salt: protocol.Salt(plaintext), Body: extractBody(envelope, plaintext)}
-		if reveal.Commitment(network) == envelope.Commitment {
-			bodies[i] = reveal.Body
-		}
-	}
-	return bodies
-}
-
-// extractBody returns the bytes between the salt and the padding, or nil if either length is invalid.
-func extractBody(envelope *protocol.Envelope, plaintext []byte) []byte {
-	marked := bytes.TrimRight(plaintext[len(protocol.Salt{}):], "\x00")
-	length := len(marked) - 1
-	if length < 0 || marked[length] != paddingMarker || length > protocol.MaxBodyBytesPerSlot<<envelope.SizeClass {
-		return nil
-	}
-	return marked[:length:length]
 }

@@ -1,0 +1,10 @@
+package batchhash
+
+import "testing"
+
+func TestWithoutAVX512(t *testing.T) {
+	defer func(supported bool) { hasAVX512 = supported }(hasAVX512)
+	hasAVX512 = false
+	TestSumAgreesWithTheStandardLibraryForEveryPairOfLengths(t)
+	TestLaneBlockAgreesWithTheStandardLibrary(t)
+}

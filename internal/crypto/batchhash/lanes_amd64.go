@@ -1,0 +1,114 @@
+package batchhash
+
+import (
+	"crypto/sha256"
+	"math/bits"
+	"sync"
+
+	"github.com/klauspost/cpuid/v2"
+
+	"kiwara.example/kiwara/internal/protocol/codec"
+)
+
+// minActiveLanes is the number of messages below which hashing them one by one is faster.
+const minActiveLanes = 5
+
+var hasAVX512 = cpuid.CPU.Supports(cpuid.AVX512F, cpuid.AVX512BW)
+
+var initialLanes = func() (state LaneDigests) {
+	for i, word := range [...]uint32{0x6a09e667, 0xbb67ae85, 0x3c6ef372, 0xa54ff53a, 0x510e527f, 0x9b05688c, 0x1f83d9ab, 0x5be0cd19} {
+		state[i] = repeatWord(word)
+	}
+	return state
+}()
+
+// compressLanes applies the SHA-256 compression function in each lane. next may equal previous.
+//
+//go:noescape
+func compressLanes(next, previous *LaneDigests, block *LaneBlock)
+
+// transposeBlocks sets each lane of block to the source at its index.
+//
+//go:noescape
+func transposeBlocks(block *LaneBlock, sources *[LaneCount]*[sha256.BlockSize]byte)
+
+// sumLaneBlock is LaneBlock.Sum, and reports whether the processor supports it.
+func sumLaneBlock(digests *LaneDigests, block *LaneBlock) bool {
+	if hasAVX512 {
+		compressLanes(digests, &initialLanes, block)
+	}
+	return hasAVX512
+}
+
+// laneHasher hashes messages of any lengths. A lane takes the next message as soon as its own ends.
+type laneHasher struct {
+	state   LaneDigests
+	block   LaneBlock
+	sources [LaneCount]*[sha256.BlockSize]byte
+	lanes   [LaneCount]laneMessage
+}
+
+type laneMessage struct {
+	padded []byte
+	// index is that of the digest, length excludes the padding, and offset is that of the next block.
+	index, length, offset int
+}
+
+var laneHashers = sync.Pool{New: func() any {
+	hasher := new(laneHasher)
+	for lane := range hasher.lanes {
+		hasher.lanes[lane].padded = make([]byte, typicalMessageBytes)
+		hasher.sources[lane] = (*[sha256.BlockSize]byte)(hasher.lanes[lane].padded)
+	}
+	return hasher
+}}
+
+// sumLanes is Sum, and reports whether the processor and the number of digests permit it.
+func sumLanes(digests []codec.Hash, appendMessage AppendMessage) bool {
+	if !hasAVX512 || len(digests) < 2*minActiveLanes {
+		return false
+	}
+	h := laneHashers.Get().(*laneHasher)
+	defer laneHashers.Put(h)
+	var activeMask uint16
+	for nextIndex := 0; nextIndex < len(digests) || bits.OnesCount16(activeMask) >= minActiveLanes; {
+		for ; ^activeMask != 0 && nextIndex < len(digests); nextIndex++ {
+			h.startMessage(bits.TrailingZeros16(^activeMask), nextIndex, appendMessage)
+			activeMask |= activeMask + 1
+		}
+		endedMask := h.hashNextBlocks(activeMask)
+		for activeMask &^= endedMask; endedMask != 0; endedMask &= endedMask - 1 {
+			lane := bits.TrailingZeros16(endedMask)
+			ReadLane(h.state[:], lane, digests[h.lanes[lane].index][:])
+		}
+	}
+	for ; activeMask != 0; activeMask &= activeMask - 1 {
+		message := &h.lanes[bits.TrailingZeros16(activeMask)]
+		digests[message.index] = sha256.Sum256(message.padded[:message.length])
+	}
+	return true
+}
+
+func (h *laneHasher) startMessage(lane, index int, appendMessage AppendMessage) {
+	message := &h.lanes[lane]
+	data := appendMessage(message.padded[:0], index)
+	message.padded, message.index, message.length, message.offset = padMessage(data), index, len(data), 0
+	for i := range h.state {
+		h.state[i][lane] = initialLanes[i][0]
+	}
+}
+
+// hashNextBlocks hashes one block in each lane of activeMask, and returns the lanes whose message has ended.
+func (h *laneHasher) hashNextBlocks(activeMask uint16) (endedMask uint16) {
+	for ; activeMask != 0; activeMask &= activeMask - 1 {
+		lane := bits.TrailingZeros16(activeMask)
+		message := &h.lanes[lane]
+		h.sources[lane] = (*[sha256.BlockSize]byte)(message.padded[message.offset:])
+		if message.offset += sha256.BlockSize; message.offset == len(message.padded) {
+			endedMask |= activeMask & -activeMask
+		}
+	}
+	transposeBlocks(&h.block, &h.sources)
+	compressLanes(&h.state, &h.state, &h.block)
+	return endedMask
+}

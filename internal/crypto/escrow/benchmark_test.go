@@ -1,0 +1,70 @@
+package escrow_test
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"kiwara.example/kiwara/internal/crypto/escrow"
+	"kiwara.example/kiwara/internal/crypto/escrow/escrowtest"
+	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/protocol/protocoltest"
+)
+
+// BenchmarkEnvelope uses envelopes of 4.1 slots on average, in chunks of 256.
+func BenchmarkEnvelope(b *testing.B) {
+	const envelopeCount, chunkEnvelopes = 8192, 256
+	network, matchers := protocoltest.NewFixtureNetwork(), []int{0, 2, 3, 5, 6}
+	batch := sealBatch(network, envelopeCount, func(random *rand.Rand) int { return []int{0, 0, 0, 1, 1, 1, 2, 2, 3, 4}[random.IntN(10)] })
+	keyring, subkeys := escrowtest.NewKeyring(network, testEpoch, 0), escrowtest.NewSubkeys(network, testEpoch, 1, protocol.PublicKey{})
+	vectors, output, ids := computeVectors(network, matchers, batch.envelopes...), make(escrow.Vector, len(batch.keys)), make([]protocol.Hash, chunkEnvelopes)
+	runStep := func(name string, step func()) {
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				step()
+			}
+			b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*envelopeCount), "ns/envelope")
+		})
+	}
+	runStep("seal", func() {
+		for i, envelope := range batch.envelopes {
+			subkeys.Seal(&envelope, protocol.Salt{}, batch.bodies[i])
+		}
+	})
+	runStep("id", func() {
+		for chunk := range slices.Chunk(batch.pointers, chunkEnvelopes) {
+			protocol.ComputeEnvelopeIDs(network, ids, func(i int) *protocol.Envelope { return chunk[i] })
+		}
+	})
+	runStep("share", func() {
+		for chunk := range slices.Chunk(batch.envelopes, chunkEnvelopes) {
+			keyring.ComputeShares(network, chunk, output)
+		}
+	})
+	runStep("combine", func() { escrow.Combine(matchers, vectors, output) })
+	runStep("open", func() { escrow.OpenEnvelopes(network, batch.pointers, batch.keys) })
+}
+
+func BenchmarkSubkeys(b *testing.B) {
+	network := protocoltest.NewFixtureNetwork()
+	request, keyring, nodeKey := &newCollector(network, 1).Request, escrowtest.NewKeyring(network, testEpoch, 0), protocoltest.DeriveKey("matcher", 0)
+	b.Run("grant", func(b *testing.B) {
+		for b.Loop() {
+			keyring.GrantSubkeys(network, nodeKey, 1, request)
+		}
+	})
+	var responses []*escrow.SubkeyResponse
+	for matcher := range network.Quorum() {
+		responses = append(responses, grantSubkeys(network, matcher, testEpoch, request))
+	}
+	b.Run("collect", func(b *testing.B) {
+		for b.Loop() {
+			collector := newCollector(network, 1)
+			for _, response := range responses {
+				if err := collector.Add(network, 1, response); err != nil {
+					b.Fatal(err)
+				}
+			}
+		}
+	})
+}
