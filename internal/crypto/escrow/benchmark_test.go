@@ -16,6 +16,13 @@ func BenchmarkEnvelope(b *testing.B) {
 	const envelopeCount, chunkEnvelopes = 8192, 256
 	network, matchers := protocoltest.NewFixtureNetwork(), []int{0, 2, 3, 5, 6}
 	batch := sealBatch(network, envelopeCount, func(random *rand.Rand) int { return []int{0, 0, 0, 1, 1, 1, 2, 2, 3, 4}[random.IntN(10)] })
+	for chunk := range slices.Chunk(batch.envelopes, chunkEnvelopes) {
+		decoded, err := protocol.DecodeChunk(network, protocol.NewCommitChunk(network, protocoltest.DeriveKey("gateway", 0), protocol.ChunkHeader{}, chunk).Encoded)
+		if err != nil {
+			b.Fatal(err)
+		}
+		copy(chunk, decoded.Envelopes)
+	}
 	keyring, subkeys := escrowtest.NewKeyring(network, testEpoch, 0), escrowtest.NewSubkeys(network, testEpoch, 1, protocol.PublicKey{})
 	vectors, output, ids := computeVectors(network, matchers, batch.envelopes...), make(escrow.Vector, len(batch.keys)), make([]protocol.Hash, chunkEnvelopes)
 	runStep := func(name string, step func()) {

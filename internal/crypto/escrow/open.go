@@ -6,6 +6,7 @@ import (
 	"math/bits"
 
 	"kiwara.example/kiwara/internal/crypto/batchhash"
+	"kiwara.example/kiwara/internal/platform/memory"
 	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/protocol/codec"
 )
@@ -48,6 +49,7 @@ func countKeystreamBlocks(envelope *protocol.Envelope) int {
 func expandKeys(envelopes []*protocol.Envelope, keys Vector) []byte {
 	blockCount := 0
 	for _, envelope := range envelopes {
+		memory.PrefetchValue(envelope)
 		blockCount += countKeystreamBlocks(envelope)
 	}
 	var preimages batchhash.LaneBlock
@@ -56,6 +58,7 @@ func expandKeys(envelopes []*protocol.Envelope, keys Vector) []byte {
 	keystreams, laneCount := make([]byte, blockCount*codec.HashBytes), 0
 	unwritten := keystreams
 	for i, envelope := range envelopes {
+		memory.PrefetchSlice(envelope.Ciphertext)
 		for counter := range countKeystreamBlocks(envelope) {
 			batchhash.WriteLane(preimages[:keyWords], laneCount, keys[i*KeyBytes:][:KeyBytes])
 			preimages[keyWords][laneCount] = uint32(counter + 1)

@@ -27,7 +27,7 @@ const (
 var (
 	nodeFaultKinds = []FaultKind{FaultKill, FaultWipe, FaultRollback, FaultPause, FaultPartition, FaultSlow}
 	// byzantineKinds are the names of a matcher's lying behaviors.
-	byzantineKinds = []FaultKind{"equivocate", "wrong-result", "withhold", "censor", "slow-leader", "flood", "wrong-shares"}
+	byzantineKinds = []FaultKind{"equivocate", "wrong-result", "withhold", "censor", "slow-leader", "flood", "wrong-shares", "wrong-keys"}
 )
 
 // IsByzantine reports whether k makes a matcher lie.

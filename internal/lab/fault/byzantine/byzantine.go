@@ -42,6 +42,9 @@ const (
 	// WrongShares corrupts, truncates, equivocates and replays its escrow shares, and sends some for
 	// future batches. It serves a wrong key vector, which is the same on every such matcher.
 	WrongShares = "wrong-shares"
+	// WrongKeys equivocates its dealing, serves a peer wrong master keys, and omits dealings from its
+	// reports. It gives traders wrong subkeys, which are the same on every such matcher.
+	WrongKeys = "wrong-keys"
 )
 
 // sendFunc sends a behavior's replacement for one message of the core.
@@ -55,10 +58,11 @@ var behaviors = map[string]sendFunc{
 	SlowLeader:  (*Matcher).sendProposalLate,
 	Flood:       (*Matcher).sendAndUpdateFlood,
 	WrongShares: (*Matcher).sendWrongShares,
+	WrongKeys:   (*Matcher).sendWrongDealings,
 }
 
 // escrowBehaviors have no effect while traders reveal.
-var escrowBehaviors = []string{WrongShares}
+var escrowBehaviors = []string{WrongShares, WrongKeys}
 
 // ListBehaviors returns the sorted names of the behaviors that have an effect in mode and in
 // virtual time, which excludes Honest and Flood.
@@ -136,14 +140,16 @@ func (m *Matcher) HandleMessage(from node.ID, message node.Message) {
 	if m.behavior == Flood && message.Kind == node.KindChunk && from.Role == node.RoleMatcher {
 		return
 	}
+	if m.behavior == WrongKeys && m.answerKeyRequest(from, message) {
+		return
+	}
 	m.Matcher.HandleMessage(from, message)
 }
 
 func (m *Matcher) countLie(name string) { m.environment.Metrics().AddCounter("fault_"+name, 1) }
 
 func (m *Matcher) sendToTwoPeers(to node.ID, message node.Message) {
-	matcherCount := len(m.network.Matchers)
-	if to.Role == node.RoleMatcher && (to.Index-m.config.Index+matcherCount)%matcherCount <= 2 {
+	if to.Role == node.RoleMatcher && m.getPeerDistance(to) <= 2 {
 		m.environment.Send(to, message)
 	} else {
 		m.countLie("withheld_messages")
