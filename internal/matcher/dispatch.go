@@ -35,6 +35,8 @@ func (m *Matcher) handleGatewayMessage(from node.ID, message node.Message) error
 	case node.KindChunk:
 		m.chunks.HandleChunk(from, message.Payload)
 		return nil
+	case node.KindSubkeyRequests:
+		return m.subkeys.HandleRequests(from.Index, message.Payload)
 	case node.KindCutNoticeRequest:
 		return m.notifier.handleRequest(from.Index, message.Payload)
 	}
@@ -65,6 +67,8 @@ func (m *Matcher) handleMatcherMessage(from node.ID, message node.Message) error
 		return m.escrow.HandleVector(from.Index, message)
 	case peers.KindVectorRequest:
 		return m.escrow.HandleRequest(from.Index, message.Payload)
+	case peers.KindDealing, peers.KindDealingSignature, peers.KindMasterKeyRequest, peers.KindMasterKeys:
+		return m.epochs.HandleMessage(from.Index, message)
 	case peers.KindSnapshotOffer:
 		return m.downloader.HandleOffer(from.Index, message.Payload)
 	case peers.KindSnapshotRequest:

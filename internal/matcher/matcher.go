@@ -7,6 +7,7 @@
 //	ordering   reports the held chunks, and runs consensus on the markers of package sequencer
 //	pipeline   computes a finalized cut's verdicts, has it opened, and clears it
 //	opening    turns a finalized cut into the input of clearing
+//	epoch      sets up, stores and serves the keys of escrowed envelopes
 //	certify    collects a quorum's signatures on each cut, result and snapshot
 //	feed       sends results to the ledger and tracks the watermark
 //	snapshot   bounds the logs, and replaces a state that is too old to replay from
@@ -29,6 +30,7 @@ import (
 	"kiwara.example/kiwara/internal/crypto/signature"
 	"kiwara.example/kiwara/internal/matcher/certify"
 	"kiwara.example/kiwara/internal/matcher/chunks"
+	"kiwara.example/kiwara/internal/matcher/epoch"
 	"kiwara.example/kiwara/internal/matcher/feed"
 	"kiwara.example/kiwara/internal/matcher/opening"
 	"kiwara.example/kiwara/internal/matcher/opening/reveal"
@@ -79,6 +81,8 @@ type Matcher struct {
 	opening     opening.Stage
 	reveals     *reveal.Stage
 	escrow      *escrow.Stage
+	epochs      *epoch.Manager
+	subkeys     *epoch.SubkeyService
 	pipeline    *pipeline.Pipeline
 	guard       *certify.Guard
 	certifiers  [certify.SubjectCount]*certify.Certifier
@@ -103,6 +107,7 @@ func (m *Matcher) advance() {
 	if m.store.Err() == nil {
 		m.advanceOrdering()
 	}
+	m.epochs.Advance(m.orderer.Finalized().CutBatch, m.orderer.Finalized().Epochs)
 	m.verifier.VerifyOverdue()
 	m.pipeline.Advance(m.orderer.Proposal())
 	m.snapshots.StabilizeSettled(m.getSettledBatch())
@@ -113,6 +118,7 @@ func (m *Matcher) advance() {
 func (m *Matcher) advanceOrdering() {
 	m.orderer.Step()
 	progress := ordering.Progress{Finalized: m.orderer.Finalized(), ProposedCut: m.orderer.ProposedCut(), Watermark: m.feed.Watermark()}
+	progress.Definition = m.epochs.GetDefinition()
 	m.guard.RecordProgress(progress.Finalized.ClosedBatch, m.pipeline.ClearedBatch())
 	for _, certifier := range m.certifiers {
 		certifier.SendDeferredSignatures()
@@ -127,6 +133,10 @@ func (m *Matcher) getSettledBatch() uint64 { return max(m.feed.Watermark(), m.ge
 
 func (m *Matcher) getProvenSettledBatch() uint64 {
 	return m.config.Network.ComputeProvenSettledBatch(m.orderer.Finalized().CutBatch)
+}
+
+func (m *Matcher) isRegistered(trader protocol.TraderID, key protocol.PublicKey) bool {
+	return m.pipeline.IsRegistered(trader, key)
 }
 
 func (m *Matcher) getChunkDemand() chunks.Demand {
@@ -208,4 +218,5 @@ func (m *Matcher) pruneLogs(base ordering.Position) {
 	cleared.ClosedBatch = cleared.CutBatch
 	m.store.Chunks.Prune(cleared, m.orderer.Finalized())
 	m.store.Keys.Prune(base.State.CutBatch)
+	m.epochs.Prune(base.State.CutBatch, base.State.Epochs)
 }

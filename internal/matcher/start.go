@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 
-	crypto "kiwara.example/kiwara/internal/crypto/escrow"
 	"kiwara.example/kiwara/internal/matcher/capacity"
 	"kiwara.example/kiwara/internal/matcher/opening"
 	"kiwara.example/kiwara/internal/matcher/opening/escrow"
@@ -13,6 +12,7 @@ import (
 
 	"kiwara.example/kiwara/internal/matcher/certify"
 	"kiwara.example/kiwara/internal/matcher/chunks"
+	"kiwara.example/kiwara/internal/matcher/epoch"
 	"kiwara.example/kiwara/internal/matcher/feed"
 	"kiwara.example/kiwara/internal/matcher/opening/reveal"
 	"kiwara.example/kiwara/internal/matcher/ordering"
@@ -78,6 +78,9 @@ func (m *Matcher) openStore() (*snapshot.StoredState, error) {
 
 func (m *Matcher) createComponents(stored *snapshot.StoredState) error {
 	m.fileQueue, m.pool = m.environment.NewQueue(), sequencer.NewPool(m.config.Network)
+	if err := m.createEpochs(); err != nil {
+		return err
+	}
 	m.createCertification()
 	m.createChunkPath()
 	m.createOrdering()
@@ -85,6 +88,14 @@ func (m *Matcher) createComponents(stored *snapshot.StoredState) error {
 	m.createPipeline(stored.State)
 	// Consensus starts below a checkpoint, because peers may need every block after the stable snapshot.
 	return m.orderer.Start(m.config.Key, m.snapshots.StablePosition(), m.config.TrustVoteLog)
+}
+
+func (m *Matcher) createEpochs() (err error) {
+	m.epochs, err = epoch.Open(epoch.Config{Environment: m.environment, Network: m.config.Network, Peers: m.peers, Key: m.config.Key}, m.config.FS)
+	if err == nil {
+		m.subkeys = epoch.NewSubkeyService(m.epochs, m.isRegistered)
+	}
+	return err
 }
 
 func (m *Matcher) createCertification() {
@@ -128,7 +139,7 @@ func (m *Matcher) createSnapshotting(stored *snapshot.StoredState) {
 func (m *Matcher) createPipeline(state *snapshot.State) {
 	network := m.config.Network
 	m.reveals = reveal.NewStage(m.environment, network, m.chunks, reveal.CloseReporter{ScheduleReport: m.reporter.ScheduleReport, ListsAllReveals: m.pool.ListsAllReveals})
-	m.escrow = escrow.NewStage(m.environment, escrow.Config{Network: network, Peers: m.peers, KeyLog: m.store.Keys, GetKeyring: func(uint32) *crypto.Keyring { return nil }})
+	m.escrow = escrow.NewStage(m.environment, escrow.Config{Network: network, Peers: m.peers, KeyLog: m.store.Keys, GetKeyring: m.epochs.GetKeyring})
 	m.opening = opening.Switch{Trader: m.reveals, Escrow: m.escrow}
 	m.capacity = capacity.NewAdvertiser(m.environment, network)
 	m.pipeline = pipeline.New(m.environment, pipeline.Config{

@@ -19,6 +19,10 @@ type Details struct {
 	ClosedBatch      uint64 `json:"closed_batch"`
 	ClearedBatch     uint64 `json:"cleared_batch"`
 	Watermark        uint64 `json:"watermark"`
+	// EscrowEpoch is the epoch of CutBatch. While MissingEscrowKeyCount is positive, wiping other
+	// matchers can destroy the last copy of a master key.
+	EscrowEpoch           uint32 `json:"escrow_epoch,omitempty"`
+	MissingEscrowKeyCount int    `json:"missing_escrow_key_count,omitempty"`
 	// SnapshotBatch is the batch of the newest stable snapshot.
 	SnapshotBatch     uint64             `json:"snapshot_batch"`
 	PendingChunkCount int                `json:"pending_chunk_count"`
@@ -50,7 +54,7 @@ func (m *Matcher) findUnreadyReason() string {
 	case m.pipeline.IsCatchingUp():
 		return fmt.Sprintf("replaying batch %d of %d", m.pipeline.ClearedBatch()+1, m.orderer.Finalized().CutBatch)
 	}
-	return ""
+	return m.epochs.FindUnreadyReason()
 }
 
 func (m *Matcher) collectDetails() Details {
@@ -59,6 +63,7 @@ func (m *Matcher) collectDetails() Details {
 		View: status.View, Leader: status.Leader, FinalizedHeight: status.Tip.Height, ViewTimeoutCount: status.TimeoutCount,
 		CutBatch: m.orderer.Finalized().CutBatch, ClosedBatch: m.orderer.Finalized().ClosedBatch,
 		ClearedBatch: m.pipeline.ClearedBatch(), Watermark: m.feed.Watermark(), SnapshotBatch: m.snapshots.StablePosition().State.CutBatch,
+		EscrowEpoch: m.orderer.Finalized().Epochs.GetCurrent(), MissingEscrowKeyCount: m.epochs.CountMissingKeys(),
 		PendingChunkCount: m.pool.Len(), Evidence: m.evidence.List(), ExcusedMisses: m.reveals.CountExcused(),
 	}
 }
@@ -71,6 +76,8 @@ func (m *Matcher) updateGauges() {
 	metrics.SetGauge("cleared_batch", float64(details.ClearedBatch))
 	metrics.SetGauge("watermark", float64(details.Watermark))
 	metrics.SetGauge("snapshot_batch", float64(details.SnapshotBatch))
+	metrics.SetGauge("escrow_epoch", float64(details.EscrowEpoch))
+	metrics.SetGauge("missing_escrow_keys", float64(details.MissingEscrowKeyCount))
 	metrics.SetGauge("pending_chunks", float64(details.PendingChunkCount))
 	metrics.SetGauge("evidence_entries", float64(len(details.Evidence)))
 }

@@ -62,7 +62,9 @@ func (r *KeyRequest) Digest(network *protocol.Network) protocol.Hash {
 }
 
 // Append appends the canonical bytes of r.
-func (r *KeyRequest) Append(buffer []byte) []byte { return append(r.appendUnsigned(buffer), r.Signature[:]...) }
+func (r *KeyRequest) Append(buffer []byte) []byte {
+	return append(r.appendUnsigned(buffer), r.Signature[:]...)
+}
 
 // DecodeKeyRequest decodes the payload of peers.KindMasterKeyRequest. It verifies no signature.
 func DecodeKeyRequest(network *protocol.Network, data []byte) (*KeyRequest, error) {

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"kiwara.example/kiwara/internal/crypto/escrow"
 	"kiwara.example/kiwara/internal/crypto/signature"
 	"kiwara.example/kiwara/internal/matcher/peers"
 	"kiwara.example/kiwara/internal/matcher/sequencer"
@@ -59,6 +60,8 @@ type Progress struct {
 	// ProposedCut is the highest cut seen with a verified quorum of reports.
 	ProposedCut uint64
 	Watermark   uint64
+	// Definition, if not nil, is added to each cut report.
+	Definition escrow.Definition
 }
 
 // Signer holds a matcher's key, and says for which batches it may be used.
@@ -150,7 +153,11 @@ func (r *Reporter) isWithinBacklogLimit(id sequencer.MarkerID) bool {
 }
 
 func (r *Reporter) sendReport(id sequencer.MarkerID) {
-	report := sequencer.NewReport(r.network, r.signer.Key(), r.peers.Index(), id, r.environment.WallClock().UnixMilli(), r.pool.List(id))
+	var definition escrow.Definition
+	if id.Phase == sequencer.PhaseCut {
+		definition = r.progress.Definition
+	}
+	report := sequencer.NewReport(r.network, r.signer.Key(), r.peers.Index(), id, r.environment.WallClock().UnixMilli(), r.pool.List(id), definition...)
 	r.peers.Broadcast(peers.KindReport, report.Encoded)
 	r.reports.Add(report)
 	// The sync overlaps the exchange of reports, so that the vote need not wait for it.
