@@ -8,6 +8,8 @@ import (
 	"kiwara.example/kiwara/internal/protocol"
 )
 
+const acknowledgmentVersion = 1
+
 // Acknowledgment proves that an envelope is a member of a batch. It can be stored as JSON, and
 // anyone who has the network file can verify it offline.
 type Acknowledgment struct {
@@ -24,7 +26,7 @@ type Acknowledgment struct {
 
 // Verify checks that a quorum of network's matchers admitted a.EnvelopeID to a.Batch.
 func (a *Acknowledgment) Verify(network *protocol.Network) error {
-	if err := protocol.CheckRange("version", a.Version, 1, protocol.FormatVersion); err != nil {
+	if err := protocol.CheckRange("version", a.Version, 1, acknowledgmentVersion); err != nil {
 		return err
 	}
 	if a.NetworkID != network.ID {
@@ -50,7 +52,7 @@ func (e *Envelope) BuildAcknowledgment(network *protocol.Network) *Acknowledgmen
 		panic(err) // The multiproof has been verified.
 	}
 	return &Acknowledgment{
-		Version: protocol.FormatVersion, NetworkID: network.ID, EnvelopeID: e.ID, Batch: e.Verdict.Batch,
+		Version: acknowledgmentVersion, NetworkID: network.ID, EnvelopeID: e.ID, Batch: e.Verdict.Batch,
 		LeafIndex: e.leafIndex, Path: append([]protocol.Hash{}, path...), GatewayProof: gateway,
 	}
 }

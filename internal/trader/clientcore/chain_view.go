@@ -1,6 +1,7 @@
 package clientcore
 
 import (
+	"encoding/json"
 	"fmt"
 	"time"
 
@@ -127,6 +128,20 @@ func (v *chainView) adoptAmendments(amendments [][]byte) error {
 			return err
 		}
 		v.network = amended
+	}
+	return nil
+}
+
+// adoptLiveAmendments amends the network in place, so connections that share it verify each one once.
+func (v *chainView) adoptLiveAmendments(amendments [][]byte) error {
+	for _, encoded := range amendments[min(len(amendments), len(v.network.LiveAmendments())):] {
+		var amendment protocol.LiveAmendment
+		if err := json.Unmarshal(encoded, &amendment); err != nil {
+			return fmt.Errorf("decode live amendment: %w", err)
+		}
+		if err := v.network.Adopt(&amendment); err != nil {
+			return err
+		}
 	}
 	return nil
 }

@@ -28,6 +28,8 @@ func (c *Core) handleMessage(source *link, message *kiwarav1.ServerMessage) erro
 		return c.handleRefusal(body.Refusal)
 	case *kiwarav1.ServerMessage_SubkeyResponses:
 		return c.handleSubkeyResponses(body.SubkeyResponses)
+	case *kiwarav1.ServerMessage_LiveAmendments:
+		return c.view.adoptLiveAmendments(body.LiveAmendments.GetAmendments())
 	case *kiwarav1.ServerMessage_Progress:
 		return c.view.observeProgress(body.Progress, c.clock.Now())
 	case *kiwarav1.ServerMessage_Error:
@@ -44,6 +46,9 @@ func (c *Core) handleHello(source *link, hello *kiwarav1.Hello) error {
 		return fmt.Errorf("hello is repeated or its challenge has %d bytes, expected 32", len(hello.Challenge))
 	}
 	if err := c.view.adoptAmendments(hello.Amendments); err != nil {
+		return err
+	}
+	if err := c.view.adoptLiveAmendments(hello.LiveAmendments); err != nil {
 		return err
 	}
 	c.failover.gateways.extendTo(len(c.view.network.Gateways))
