@@ -50,7 +50,7 @@ func NewCatalog(message *kiwarav1.Catalog) (*Catalog, error) {
 			Symbol: instrument.Symbol, Base: AssetID(instrument.Base), Quote: AssetID(instrument.Quote),
 			LotUnits: instrument.LotUnits, TickUnits: instrument.TickUnits, FeeRatePPM: instrument.FeeRatePpm,
 		}
-		if err := definition.Validate(len(catalog.Assets)); err != nil {
+		if err := (*protocol.Instrument)(&definition).Validate(len(catalog.Assets)); err != nil {
 			return nil, fmt.Errorf("instrument %d: %w", id, err)
 		}
 		lotSize := catalog.Assets[definition.Base].unit.multiply(definition.LotUnits)
@@ -107,7 +107,7 @@ func (i *Instrument) ParseOrder(account AccountID, side Side, quantity, price st
 	if order.Price, err = i.ParsePrice(price); err != nil {
 		return Order{}, err
 	}
-	if code := i.CheckOrderSize(order.Price, order.Quantity); code != ResultOK {
+	if code := (*protocol.Instrument)(&i.InstrumentDefinition).CheckOrderSize(order.Price, order.Quantity); code != ResultOK {
 		return Order{}, fmt.Errorf("quantity %s at price %s exceeds the order limits of %s: %s", quantity, price, i.Symbol, code)
 	}
 	return order, nil

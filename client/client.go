@@ -1,8 +1,9 @@
 // Package client is the Go SDK of the Kiwara exchange.
 //
-// One call places an order. The client seals it, verifies the matchers' acknowledgment, reveals it,
-// fails over between gateways without repeating its effect, and reports the settled outcome. No
-// order content leaves the process before its batch's membership is final.
+// One call places an order. The client seals it, verifies the matchers' acknowledgment, fails over
+// between gateways without repeating its effect, and reports the settled outcome. It follows the
+// network's reveal mode by itself: it either encrypts the order for the matchers' escrow, or reveals
+// it once its batch's membership is final.
 //
 // Operations are sent at one of three levels:
 //
@@ -30,7 +31,7 @@ type Client struct {
 // Dial connects to a gateway and authenticates config.Traders. It keeps trying the gateways until
 // one is ready, a key is rejected or ctx ends. ctx does not bound the client's lifetime.
 func Dial(ctx context.Context, config Config) (*Client, error) {
-	connection, err := clientconn.Dial(ctx, config)
+	connection, err := clientconn.Dial(ctx, config.convert())
 	if err != nil {
 		return nil, err
 	}

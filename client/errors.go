@@ -3,7 +3,6 @@ package client
 import (
 	"fmt"
 
-	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/trader/clientconn"
 	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
 )
@@ -22,20 +21,17 @@ type EnvelopeError struct {
 	Batch uint64
 	// Cause may be nil. For a gateway's refusal it is an *Error.
 	Cause error
-}
-
-func newEnvelopeError(envelope *Envelope) *EnvelopeError {
-	cause := envelope.Err
-	if envelope.Status == StatusExpired && envelope.Verdict.Code.IsValid() {
-		cause = fmt.Errorf("the last verdict was %s", envelope.Verdict.Code)
-	}
-	return &EnvelopeError{envelope.Status, envelope.Batch, cause}
+	// Handle is set for StatusUnknown. Client.Resolve turns it into a definite outcome.
+	Handle Handle
 }
 
 func (e *EnvelopeError) Error() string {
 	message := "envelope status is " + e.Status.String()
 	if e.Batch != 0 {
 		message += fmt.Sprintf(" in batch %d", e.Batch)
+	}
+	if e.Handle != "" {
+		message += " (handle " + string(e.Handle) + ")"
 	}
 	if e.Cause != nil {
 		message += ": " + e.Cause.Error()
@@ -49,7 +45,7 @@ func (e *EnvelopeError) Unwrap() error { return e.Cause }
 type OperationError struct {
 	// Index is the operation's index in the submission.
 	Index int
-	Kind  protocol.OperationKind
+	Kind  OperationKind
 	Code  ResultCode
 	Batch uint64
 }

@@ -29,6 +29,7 @@ func TestEndToEnd(t *testing.T) {
 	executable := clustertest.BuildExecutable(t)
 	runInParallel(t, func(t *testing.T) *testCluster { return startCluster(t, executable) }, map[string]clusterTest{
 		"trading": testTrading, "recovery": testRecovery, "nodes learn a body only from its reveal": testBodySecrecy,
+		"another client resolves an unknown status": testResolution,
 	})
 	t.Run("a killed gateway costs no order and no fee", func(t *testing.T) {
 		testGatewayLoss(t, startCluster(t, executable, func(parameters *protocol.Parameters) { parameters.FreeWithholdingIncidents = 0 }))
@@ -90,6 +91,22 @@ func (c *testCluster) dialWithFaults(t *testing.T, config client.Config, faults 
 	t.Helper()
 	injector := &traderfault.Injector{Clock: traderfault.RealClock{}, ChooseFault: func(key traderfault.EnvelopeKey) traderfault.Fault { return faults[key.Trader] }}
 	return (&testCluster{c.Cluster, clientconn.WithInterceptor(c.ctx, injector.Intercept)}).dialConfig(t, config)
+}
+
+// dialHoldingEnvelopes returns a client whose first Submit goes to held, and whose later ones are lost.
+func (c *testCluster) dialHoldingEnvelopes(t *testing.T, config client.Config) (sdk *client.Client, held <-chan *kiwarav1.Submit) {
+	submits := make(chan *kiwarav1.Submit, 1)
+	ctx := clientconn.WithInterceptor(c.ctx, func(_ int, send, deliver func([]byte)) (onSend, onReceive func([]byte)) {
+		return func(encoded []byte) {
+			var frame kiwarav1.ClientFrame
+			if frame.UnmarshalVT(encoded) != nil || frame.Messages[0].GetSubmit() == nil {
+				send(encoded)
+			} else if len(submits) == 0 {
+				submits <- frame.Messages[0].GetSubmit()
+			}
+		}, deliver
+	})
+	return (&testCluster{c.Cluster, ctx}).dialConfig(t, config), submits
 }
 
 func (c *testCluster) dialTraders(t *testing.T, ids ...client.TraderID) *client.Client {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"iter"
 
+	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/trader/clientconn"
 	"kiwara.example/kiwara/internal/trader/clientcore"
 	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
@@ -28,19 +29,17 @@ type HistoryPage struct {
 
 // GetHistory returns the first page of query.
 func (c *Client) GetHistory(ctx context.Context, query HistoryQuery) (*HistoryPage, error) {
-	body := &kiwarav1.ClientMessage_GetHistory{GetHistory: &kiwarav1.GetHistory{
-		Trader: uint32(query.Trader), FirstBatch: query.FirstBatch, LastBatch: query.LastBatch,
-		NewestFirst: query.NewestFirst, Kinds: convertAll[kiwarav1.RecordKind](query.Kinds), Canonical: true,
-	}}
-	reply, err := clientconn.RunQuery(ctx, c.connection, &kiwarav1.ClientMessage{Body: body}, (*kiwarav1.ServerMessage).GetHistory)
+	reply, err := c.readWholeBatches(ctx, query)
 	if err != nil {
 		return nil, err
 	}
 	page := &HistoryPage{Settlements: make([]*Settlement, len(reply.Batches))}
 	for i, batch := range reply.Batches {
-		if page.Settlements[i], err = clientcore.DecodeSettlement(batch, func(TraderRecords, *Record) {}); err != nil {
+		settlement, err := clientcore.DecodeSettlement(batch, func(clientcore.TraderRecords, *protocol.Record) {})
+		if err != nil {
 			return nil, err
 		}
+		page.Settlements[i] = newSettlement(settlement)
 	}
 	switch {
 	case reply.NextBatch == 0:
@@ -54,6 +53,40 @@ func (c *Client) GetHistory(ctx context.Context, query HistoryQuery) (*HistoryPa
 	}
 	page.Next = &query
 	return page, nil
+}
+
+// readWholeBatches reads the gateway's pages until it has a whole batch, or a page has no fragment.
+func (c *Client) readWholeBatches(ctx context.Context, query HistoryQuery) (*kiwarav1.History, error) {
+	whole := &kiwarav1.History{}
+	var partial *kiwarav1.SettledBatch
+	for {
+		body := &kiwarav1.ClientMessage_GetHistory{GetHistory: &kiwarav1.GetHistory{
+			Trader: uint32(query.Trader), FirstBatch: query.FirstBatch, LastBatch: query.LastBatch, NewestFirst: query.NewestFirst,
+			Kinds: convertAll[kiwarav1.RecordKind](query.Kinds), Canonical: true, Fragments: true, Offset: whole.NextOffset,
+		}}
+		page, err := clientconn.RunQuery(ctx, c.connection, &kiwarav1.ClientMessage{Body: body}, (*kiwarav1.ServerMessage).GetHistory)
+		if err != nil {
+			return nil, err
+		}
+		whole.Batch, whole.NextBatch, whole.NextOffset = page.Batch, page.NextBatch, page.NextOffset
+		for _, fragment := range page.Batches {
+			if partial, err = clientcore.JoinFragment(partial, fragment); err != nil {
+				return nil, err
+			}
+			if !partial.HasMore {
+				whole.Batches, partial = append(whole.Batches, partial), nil
+			}
+		}
+		// The next call reads an incomplete last batch again, from its start.
+		if partial == nil || len(whole.Batches) > 0 {
+			return whole, nil
+		}
+		if query.NewestFirst {
+			query.LastBatch = page.NextBatch
+		} else {
+			query.FirstBatch = page.NextBatch
+		}
+	}
 }
 
 // ReadHistory yields the settlements of every page of query. An error ends the sequence.

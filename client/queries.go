@@ -15,24 +15,32 @@ func (c *Client) GetBalances(ctx context.Context, trader TraderID, accounts ...A
 
 // GetTrader returns the keys and accounts of trader.
 func (c *Client) GetTrader(ctx context.Context, trader TraderID) (*kiwarav1.Trader, error) {
-	body := &kiwarav1.ClientMessage_GetTrader{GetTrader: &kiwarav1.GetTrader{Trader: uint32(trader)}}
-	return clientconn.RunQuery(ctx, c.connection, &kiwarav1.ClientMessage{Body: body}, (*kiwarav1.ServerMessage).GetTrader)
+	return clientconn.Pager[kiwarav1.Trader]{
+		BuildRequest: func(previous *kiwarav1.Trader, batch *uint64) *kiwarav1.ClientMessage {
+			request := &kiwarav1.GetTrader{Trader: uint32(trader), FirstAccount: previous.GetNextAccount(), Limit: clientconn.PageLimit, Batch: batch}
+			return &kiwarav1.ClientMessage{Body: &kiwarav1.ClientMessage_GetTrader{GetTrader: request}}
+		},
+		GetPage: (*kiwarav1.ServerMessage).GetTrader,
+		AppendPage: func(whole, page *kiwarav1.Trader) (uint64, bool) {
+			whole.Batch, whole.Keys, whole.Accounts = page.Batch, page.Keys, append(whole.Accounts, page.Accounts...)
+			return page.Batch, page.NextAccount != nil
+		},
+	}.ReadAll(ctx, c.connection)
 }
 
 // GetOpenOrders returns all open orders of trader at one batch, by increasing client order ID.
 func (c *Client) GetOpenOrders(ctx context.Context, trader TraderID) (*kiwarav1.OpenOrders, error) {
-	var orders []*kiwarav1.OpenOrder
-	for request := (&kiwarav1.GetOpenOrders{Trader: uint32(trader), Limit: kiwarav1.MaxOpenOrdersLimit}); ; {
-		body := &kiwarav1.ClientMessage_GetOpenOrders{GetOpenOrders: request}
-		page, err := clientconn.RunQuery(ctx, c.connection, &kiwarav1.ClientMessage{Body: body}, (*kiwarav1.ServerMessage).GetOpenOrders)
-		if err != nil {
-			return nil, err
-		}
-		if orders = append(orders, page.Orders...); page.NextOrderId == nil {
-			return &kiwarav1.OpenOrders{Batch: page.Batch, Orders: orders}, nil
-		}
-		request.FirstOrderId, request.Batch = *page.NextOrderId, &page.Batch
-	}
+	return clientconn.Pager[kiwarav1.OpenOrders]{
+		BuildRequest: func(previous *kiwarav1.OpenOrders, batch *uint64) *kiwarav1.ClientMessage {
+			request := &kiwarav1.GetOpenOrders{Trader: uint32(trader), FirstOrderId: previous.GetNextOrderId(), Limit: clientconn.PageLimit, Batch: batch}
+			return &kiwarav1.ClientMessage{Body: &kiwarav1.ClientMessage_GetOpenOrders{GetOpenOrders: request}}
+		},
+		GetPage: (*kiwarav1.ServerMessage).GetOpenOrders,
+		AppendPage: func(whole, page *kiwarav1.OpenOrders) (uint64, bool) {
+			whole.Batch, whole.Orders = page.Batch, append(whole.Orders, page.Orders...)
+			return page.Batch, page.NextOrderId != nil
+		},
+	}.ReadAll(ctx, c.connection)
 }
 
 // GetOrderStatus finds the latest order of trader with clientOrderID in the whole settled history.
@@ -55,8 +63,17 @@ func (c *Client) GetMarket(ctx context.Context, instrument InstrumentID) (*kiwar
 
 // GetCatalog returns the assets and instruments, which convert decimal strings.
 func (c *Client) GetCatalog(ctx context.Context) (*Catalog, error) {
-	body := &kiwarav1.ClientMessage_GetCatalog{GetCatalog: &kiwarav1.GetCatalog{}}
-	reply, err := clientconn.RunQuery(ctx, c.connection, &kiwarav1.ClientMessage{Body: body}, (*kiwarav1.ServerMessage).GetCatalog)
+	reply, err := clientconn.Pager[kiwarav1.Catalog]{
+		BuildRequest: func(previous *kiwarav1.Catalog, batch *uint64) *kiwarav1.ClientMessage {
+			request := &kiwarav1.GetCatalog{FirstId: previous.GetNextId(), Limit: clientconn.PageLimit, Batch: batch}
+			return &kiwarav1.ClientMessage{Body: &kiwarav1.ClientMessage_GetCatalog{GetCatalog: request}}
+		},
+		GetPage: (*kiwarav1.ServerMessage).GetCatalog,
+		AppendPage: func(whole, page *kiwarav1.Catalog) (uint64, bool) {
+			whole.Batch, whole.Assets, whole.Instruments = page.Batch, append(whole.Assets, page.Assets...), append(whole.Instruments, page.Instruments...)
+			return page.Batch, page.NextId != nil
+		},
+	}.ReadAll(ctx, c.connection)
 	if err != nil {
 		return nil, err
 	}
@@ -67,16 +84,4 @@ func (c *Client) GetCatalog(ctx context.Context) (*Catalog, error) {
 func (c *Client) GetNetworkStatus(ctx context.Context) (*kiwarav1.NetworkStatus, error) {
 	body := &kiwarav1.ClientMessage_GetNetworkStatus{GetNetworkStatus: &kiwarav1.GetNetworkStatus{}}
 	return clientconn.RunQuery(ctx, c.connection, &kiwarav1.ClientMessage{Body: body}, (*kiwarav1.ServerMessage).GetNetworkStatus)
-}
-
-type integer interface {
-	~uint8 | ~int32 | ~uint32 | ~uint64
-}
-
-func convertAll[To, From integer](values []From) []To {
-	converted := make([]To, len(values))
-	for i, value := range values {
-		converted[i] = To(value)
-	}
-	return converted
 }

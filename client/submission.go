@@ -2,20 +2,22 @@ package client
 
 import (
 	"context"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 
 	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/trader/clientconn"
+	"kiwara.example/kiwara/internal/trader/clientcore"
 )
 
 // Submission follows the operations of one Submit call. It is safe for concurrent use.
 type Submission struct {
-	network  *Network
-	envelope *Envelope
-	signals  *clientconn.Signals
-	// The operations are [firstIndex, endIndex) of envelope, which other submissions may share.
-	firstIndex, endIndex int
+	connection *clientconn.Client
+	envelope   *clientcore.Envelope
+	signals    *clientconn.Signals
+	// operations is a part of envelope, which other submissions may share.
+	operations clientcore.OperationRange
 }
 
 // Result is the settled outcome of a submission. Indexes are relative to the submission.
@@ -88,63 +90,99 @@ func (c *Client) Execute(ctx context.Context, trader TraderID, operations ...Ope
 // Submit sends 1 to 1,024 operations in one envelope, so that they are applied in order in one
 // batch. Each succeeds or fails by itself. Submit does not block; after an error nothing was sent.
 func (c *Client) Submit(trader TraderID, operations ...Operation) (*Submission, error) {
-	sent, err := c.connection.Submit(trader, operations...)
+	sent, err := c.connection.Submit(trader, appendConverted(make([]protocol.Operation, 0, 1), operations)...)
 	if err != nil {
 		return nil, err
 	}
-	return &Submission{c.Network(), sent.Envelope, sent.Signals, sent.FirstIndex, sent.FirstIndex + len(operations)}, nil
+	return &Submission{c.connection, sent.Envelope, sent.Signals, clientcore.OperationRange{FirstIndex: sent.FirstIndex, EndIndex: sent.FirstIndex + len(operations)}}, nil
 }
 
 // Enqueue is Submit without a Submission. Config.OnEnvelope reports the outcome, with tag in
 // Envelope.Tags once for each operation.
 func (c *Client) Enqueue(trader TraderID, tag int64, operations ...Operation) error {
-	return c.connection.Enqueue(trader, tag, operations...)
+	return c.connection.Enqueue(trader, tag, appendConverted(make([]protocol.Operation, 0, 1), operations)...)
 }
 
-// WaitAcknowledged returns the verified acknowledgment, upon which the client sends the reveal.
-// The error is an *EnvelopeError.
+// WaitAcknowledged returns the verified acknowledgment. The error is an *EnvelopeError.
 func (s *Submission) WaitAcknowledged(ctx context.Context) (*Acknowledgment, error) {
 	select {
 	case <-s.signals.Acknowledged:
 	case <-s.signals.Done:
 	case <-ctx.Done():
-		return nil, &EnvelopeError{Status: StatusUnknown, Cause: ctx.Err()}
+		if err := s.stopWaiting(ctx.Err()); err != nil {
+			return nil, err
+		}
 	}
-	if acknowledgment := s.envelope.BuildAcknowledgment(s.network); acknowledgment != nil {
-		return acknowledgment, nil
+	if acknowledgment := s.envelope.BuildAcknowledgment(s.connection.Network()); acknowledgment != nil {
+		return (*Acknowledgment)(acknowledgment), nil
 	}
-	return nil, newEnvelopeError(s.envelope)
+	return nil, s.buildError()
+}
+
+// stopWaiting returns an error with a handle, or nil if the envelope's status is final.
+func (s *Submission) stopWaiting(cause error) error {
+	if handle := s.connection.ExportHandle(s.envelope, s.operations, cause); handle != "" {
+		return &EnvelopeError{Status: StatusUnknown, Cause: cause, Handle: Handle(handle)}
+	}
+	return nil
+}
+
+// buildError describes a final status other than StatusApplied.
+func (s *Submission) buildError() error {
+	envelope := s.envelope
+	failure := &EnvelopeError{Status: envelope.Status, Batch: envelope.Batch, Cause: envelope.Err}
+	if envelope.Status == StatusExpired && envelope.Verdict.Code.IsValid() {
+		failure.Cause = fmt.Errorf("the last verdict was %s", envelope.Verdict.Code)
+	}
+	if envelope.Status == StatusUnknown {
+		failure.Handle = Handle(envelope.FormatHandle(s.connection.Network(), s.operations))
+	}
+	return failure
 }
 
 // WaitSettled waits for the final status. If the envelope was not applied, it returns an
 // *EnvelopeError. If clearing rejected an operation, it returns both the Result and an
-// *OperationError. The end of ctx gives StatusUnknown and does not withdraw the operations.
+// *OperationError. The end of ctx gives StatusUnknown with a Handle and does not withdraw the operations,
+// or StatusRefused if they could not be sent yet.
 func (s *Submission) WaitSettled(ctx context.Context) (*Result, error) {
 	select {
 	case <-s.signals.Done:
 	case <-ctx.Done():
-		return nil, &EnvelopeError{Status: StatusUnknown, Cause: ctx.Err()}
+		if err := s.stopWaiting(ctx.Err()); err != nil {
+			return nil, err
+		}
 	}
 	envelope := s.envelope
 	if envelope.Status != StatusApplied {
-		return nil, newEnvelopeError(envelope)
+		return nil, s.buildError()
 	}
-	operations := envelope.AppendOperations(nil)[s.firstIndex:s.endIndex]
-	result := &Result{Batch: envelope.Batch, Codes: slices.Clone(envelope.Results[s.firstIndex:s.endIndex])}
-	for _, creation := range envelope.Creations {
-		if creation.Index -= s.firstIndex; creation.Index >= 0 && creation.Index < len(operations) {
-			result.Creations = append(result.Creations, creation)
-		}
-	}
+	operations := envelope.AppendOperations(nil)[s.operations.FirstIndex:s.operations.EndIndex]
+	result := &Result{Batch: envelope.Batch}
+	result.Codes, result.Creations = selectResults(s.operations, envelope.Results, envelope.Creations)
 	result.collectOrderEvents(operations, envelope.Settled)
-	if index := slices.IndexFunc(result.Codes, func(code ResultCode) bool { return code != ResultOK }); index >= 0 {
+	if index := slices.IndexFunc(result.Codes, func(code ResultCode) bool { return !isSuccess(code) }); index >= 0 {
 		return result, &OperationError{index, operations[index].Kind, result.Codes[index], result.Batch}
 	}
 	return result, nil
 }
 
+// isSuccess reports whether the operation has taken effect, now or under the same movement ID before.
+func isSuccess(code ResultCode) bool { return code == ResultOK || code == ResultAlreadyApplied }
+
+// selectResults returns the part of an envelope's results that concerns operations, with relative indexes.
+func selectResults(operations clientcore.OperationRange, allCodes []ResultCode, allCreations []protocol.Creation) (codes []ResultCode, creations []Creation) {
+	for _, creation := range allCreations {
+		if creation.Index >= operations.FirstIndex && creation.Index < operations.EndIndex {
+			creation.Index -= operations.FirstIndex
+			creations = append(creations, Creation(creation))
+		}
+	}
+	endIndex := min(operations.EndIndex, len(allCodes))
+	return slices.Clone(allCodes[min(operations.FirstIndex, endIndex):endIndex]), creations
+}
+
 // collectOrderEvents finds what happened in the batch to the orders that operations opened.
-func (r *Result) collectOrderEvents(operations []Operation, records TraderRecords) {
+func (r *Result) collectOrderEvents(operations []protocol.Operation, records clientcore.TraderRecords) {
 	r.openQuantities = map[uint64]int64{}
 	for i, operation := range operations {
 		opensOrder := operation.Kind == protocol.OperationPlaceOrder || operation.Kind == protocol.OperationReplaceOrder
@@ -166,7 +204,7 @@ func (r *Result) collectOrderEvents(operations []Operation, records TraderRecord
 			setOpenQuantity(record.Closure.ClientOrderID, 0)
 		case RecordFill:
 			if setOpenQuantity(record.Fill.ClientOrderID, record.Fill.Remaining) {
-				r.Fills = append(r.Fills, record.Fill)
+				r.Fills = append(r.Fills, Fill(record.Fill))
 			}
 		}
 	}

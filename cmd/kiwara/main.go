@@ -31,6 +31,7 @@ type commandLine struct {
 	Market         cli.MarketCommand         `cmd:"" group:"trading" help:"List, watch and administer markets."`
 	Asset          cli.AssetCommand          `cmd:"" group:"trading" help:"List, transfer, issue and register assets."`
 	Trader         cli.TraderCommand         `cmd:"" group:"trading" help:"Manage accounts and keys, and register traders."`
+	Resolve        cli.ResolveCommand        `cmd:"" group:"trading" help:"Find out whether a command with an unknown status was applied, rejected or expired."`
 	Acknowledgment cli.AcknowledgmentCommand `cmd:"" group:"trading" help:"Verify a saved acknowledgment offline."`
 	Fix            fixCommand                `cmd:"" group:"trading" help:"Run a FIX 4.4 bridge beside your key."`
 	Clear          clearCommand              `cmd:"" group:"trading" help:"Run one auction offline with the production code."`

@@ -13,6 +13,8 @@ import (
 	"kiwara.example/kiwara/internal/lab/fault/disruptive"
 	"kiwara.example/kiwara/internal/lab/history"
 	"kiwara.example/kiwara/internal/lab/workload"
+	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/trader/clientcore"
 )
 
 // Disruptors runs the client faults of a workload. It records their history, because the checker needs every operation.
@@ -60,18 +62,37 @@ func (d *Disruptors) dial(ctx context.Context, c *recordedDisruptor) (err error)
 	c.SDK, err = client.Dial(ctx, client.Config{
 		Network: c.Network, Gateways: []int{c.Gateway}, Traders: []client.Trader{{ID: c.Trader, Key: workload.DeriveTraderKey(c.Trader)}},
 		OnEnvelope: func(envelope *client.Envelope) {
-			record := history.ConvertEnvelope(connection, envelope, d.clock.Load().Start)
+			record := history.ConvertEnvelope(connection, convertEnvelope(envelope), d.clock.Load().Start)
 			record.IntendedAt = slices.Repeat([]time.Duration{record.SealedAt}, len(envelope.Tags))
 			d.recorder.addRecord(record.Append)
 			c.HandleEnvelope(envelope)
 		},
 		OnSettlement: func(settlement *client.Settlement) {
-			record := history.ConvertSettlement(connection, settlement, d.clock.Load().Elapsed())
+			record := history.ConvertSettlement(connection, convertSettlement(settlement), d.clock.Load().Elapsed())
 			d.recorder.addRecord(record.Append)
 			c.seenBatch.Store(settlement.Batch)
 		},
 	})
 	return err
+}
+
+func convertEnvelope(e *client.Envelope) *clientcore.Envelope {
+	return &clientcore.Envelope{
+		Envelope: protocol.Envelope{
+			Trader: e.Trader, Key: workload.DeriveTraderKey(e.Trader).PublicKey(), Nonce: e.Nonce, ExpiryBatch: e.ExpiryBatch,
+			SizeClass: e.SizeClass, CancelOnly: e.CancelOnly, Epoch: e.Epoch, SlotBytes: e.SlotBytes,
+		},
+		ID: e.ID, Body: e.Body, Verdict: protocol.Verdict(e.Verdict), Status: e.Status, Batch: e.Batch, Err: e.Err, Results: e.Results,
+		SealedAt: e.SealedAt, AcknowledgedAt: e.AcknowledgedAt, RevealedAt: e.RevealedAt, DoneAt: e.DoneAt,
+	}
+}
+
+func convertSettlement(source *client.Settlement) *clientcore.Settlement {
+	settlement := &clientcore.Settlement{Batch: source.Batch, TimeMS: source.TimeMS}
+	for _, records := range source.Traders {
+		settlement.Traders = append(settlement.Traders, clientcore.TraderRecords(records))
+	}
+	return settlement
 }
 
 // Start runs each fault in the background, at its offset on clock. A fault that outlasts the load ends with it.

@@ -87,7 +87,7 @@ func (c *batchChecker) checkOutcomes(section client.TraderRecords) {
 			continue
 		}
 		if envelope.Batch != c.batch || envelope.Status != client.Status(entry.Outcome.Status) || !slices.Equal(envelope.Results, entry.Outcome.Results) {
-			c.report.addViolation("P1 outcome", "%s differs from its outcome in batch %d: %s", describeEnvelope(envelope), c.batch, entry)
+			c.report.addViolation("P1 outcome", "%s differs from its outcome in batch %d: %+v", describeEnvelope(envelope), c.batch, entry.Outcome)
 		}
 		delete(c.unsettled, key)
 		envelopes, slotCount = append(envelopes, envelope), slotCount+1<<envelope.SizeClass

@@ -14,6 +14,7 @@ import (
 	"kiwara.example/kiwara/internal/localnet/cluster"
 	"kiwara.example/kiwara/internal/localnet/cluster/clustertest"
 	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/trader/clientcore"
 	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
 )
 
@@ -63,12 +64,12 @@ func editAllEnvelopes(edit func(*client.Envelope)) mutation {
 }
 
 // editSettled edits every record of kind that the last session received.
-func editSettled(kind client.RecordKind, edit func(*client.Record)) mutation {
+func editSettled(kind client.RecordKind, edit func(*protocol.Record)) mutation {
 	return func(record *Record) {
 		for _, settlement := range record.sessions[sessionCount-1].stream {
 			for i, section := range settlement.Traders {
 				settlement.Traders[i].Encoded = nil
-				for entry := range section.All() {
+				for entry := range clientcore.TraderRecords(section).All() {
 					if entry.Kind == kind {
 						edit(entry)
 					}
@@ -79,7 +80,7 @@ func editSettled(kind client.RecordKind, edit func(*client.Record)) mutation {
 	}
 }
 
-func addSettled(entries ...client.Record) mutation {
+func addSettled(entries ...protocol.Record) mutation {
 	return func(record *Record) {
 		section, settlement := client.TraderRecords{Trader: firstActiveTrader}, record.sessions[0].stream[0]
 		for _, entry := range entries {
@@ -100,8 +101,8 @@ func repeatStream(record *Record) {
 }
 
 var (
-	chargeRecord     = client.Record{Kind: client.RecordWithholdingCharge, Charge: protocol.WithholdingCharge{Due: 1, Paid: 1, QuotaSlots: 1}}
-	unrevealedRecord = client.Record{Kind: client.RecordOutcome, Outcome: protocol.Outcome{Status: protocol.OutcomeUnrevealed}}
+	chargeRecord     = protocol.Record{Kind: client.RecordWithholdingCharge, Charge: protocol.WithholdingCharge{Due: 1, Paid: 1, QuotaSlots: 1}}
+	unrevealedRecord = protocol.Record{Kind: client.RecordOutcome, Outcome: protocol.Outcome{Status: protocol.OutcomeUnrevealed}}
 )
 
 var mutations = []struct {
@@ -120,15 +121,15 @@ var mutations = []struct {
 	{"P1 unexpected outcome", repeatStream},
 	{"P1 outcome", editApplied(func(e *client.Envelope) { e.Batch++ })},
 	{"P1 result", editApplied(func(e *client.Envelope) { e.Results = []client.ResultCode{client.ResultInvalidPrice} })},
-	{"P2 fill", editSettled(client.RecordFill, func(r *client.Record) { r.Fill.Quantity++ })},
-	{"P2 price", editSettled(client.RecordFill, func(r *client.Record) { r.Fill.Price++ })},
-	{"P2 limit", editSettled(client.RecordFill, func(r *client.Record) { r.Fill.Price = minPrice - 1 })},
-	{"P2 limit", editSettled(client.RecordFill, func(r *client.Record) { r.Fill.Price = minPrice + priceCount })},
-	{"P2 fee", editSettled(client.RecordFill, func(r *client.Record) { r.Fill.Fee++ })},
-	{"P2 volume", editSettled(client.RecordFill, func(r *client.Record) { r.Fill.Quantity, r.Fill.Remaining = 1, r.Fill.Remaining+r.Fill.Quantity-1 })},
-	{"P3 balance", editSettled(client.RecordPosting, func(r *client.Record) { r.Posting.Balance++ })},
-	{"P3 sum", editSettled(client.RecordPosting, func(r *client.Record) { r.Posting.Delta *= 2 })},
-	{"P3 postings", editSettled(client.RecordPosting, func(r *client.Record) { r.Kind = client.RecordAccountCreated })},
+	{"P2 fill", editSettled(client.RecordFill, func(r *protocol.Record) { r.Fill.Quantity++ })},
+	{"P2 price", editSettled(client.RecordFill, func(r *protocol.Record) { r.Fill.Price++ })},
+	{"P2 limit", editSettled(client.RecordFill, func(r *protocol.Record) { r.Fill.Price = minPrice - 1 })},
+	{"P2 limit", editSettled(client.RecordFill, func(r *protocol.Record) { r.Fill.Price = minPrice + priceCount })},
+	{"P2 fee", editSettled(client.RecordFill, func(r *protocol.Record) { r.Fill.Fee++ })},
+	{"P2 volume", editSettled(client.RecordFill, func(r *protocol.Record) { r.Fill.Quantity, r.Fill.Remaining = 1, r.Fill.Remaining+r.Fill.Quantity-1 })},
+	{"P3 balance", editSettled(client.RecordPosting, func(r *protocol.Record) { r.Posting.Balance++ })},
+	{"P3 sum", editSettled(client.RecordPosting, func(r *protocol.Record) { r.Posting.Delta *= 2 })},
+	{"P3 postings", editSettled(client.RecordPosting, func(r *protocol.Record) { r.Kind = client.RecordAccountCreated })},
 	{"P4 order", repeatStream},
 	{"P4 stale read", func(r *Record) { r.sessions[0].reads[0].seenBatch = r.sessions[0].reads[0].batch + 1 }},
 	{"P4 read", func(r *Record) { r.sessions[0].reads[0] = readRecord{balances: &kiwarav1.Balances{}} }},
@@ -136,7 +137,7 @@ var mutations = []struct {
 		r.sessions[0].reads[0] = readRecord{orders: &kiwarav1.OpenOrders{Orders: []*kiwarav1.OpenOrder{{Remaining: 1}}}}
 	}},
 	{"P5 replay", func(r *Record) { r.sessions[0].replay = nil }},
-	{"P5 replay", editSettled(client.RecordFill, func(r *client.Record) { r.Fill.Fee++ })},
+	{"P5 replay", editSettled(client.RecordFill, func(r *protocol.Record) { r.Fill.Fee++ })},
 	{"P5 history", func(r *Record) { r.sessions[0].histories[feeAccount] = r.sessions[0].histories[feeAccount][1:] }},
 	{"P5 quorum", addFault(fault{matcherCount: 3}, time.Hour)},
 	{"P5 recovery time", addFault(fault{}, time.Hour)},

@@ -46,14 +46,14 @@ func deriveKey(purpose string, index int) *client.PrivateKey {
 // BuildGenesis returns the genesis, without members, that Run needs. Its traders' keys are public.
 func BuildGenesis(traderCount int) *protocol.Genesis {
 	genesis := &protocol.Genesis{
-		Version: protocol.GenesisVersion, FeeAccount: feeAccount, Assets: []client.AssetDefinition{{Symbol: "USD"}},
+		Version: protocol.GenesisVersion, FeeAccount: feeAccount, Assets: []protocol.Asset{{Symbol: "USD"}},
 		Topology: protocol.Topology{Name: "promise-check", Parameters: protocol.DefaultParameters()},
 	}
 	genesis.Parameters.TestNetwork, genesis.Parameters.ShardCount, genesis.Parameters.SnapshotIntervalBatches = true, 8, 20
 	for id := range client.InstrumentID(instrumentCount) {
 		symbol := fmt.Sprintf("BASE%d", id)
-		genesis.Assets = append(genesis.Assets, client.AssetDefinition{Symbol: symbol})
-		genesis.Instruments = append(genesis.Instruments, client.InstrumentDefinition{
+		genesis.Assets = append(genesis.Assets, protocol.Asset{Symbol: symbol})
+		genesis.Instruments = append(genesis.Instruments, protocol.Instrument{
 			Symbol: symbol + "-USD", Base: getBaseAsset(id), LotUnits: lotUnits, TickUnits: tickUnits, FeeRatePPM: feeRatePPM,
 		})
 	}

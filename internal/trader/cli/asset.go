@@ -97,7 +97,7 @@ type registerAssetCommand struct {
 
 func (c *registerAssetCommand) Run(ctx context.Context) error {
 	definition := client.AssetDefinition{Symbol: c.Symbol, Decimals: c.Decimals, IssuerAccount: c.IssuerAccount}
-	if err := definition.Validate(protocol.MaxAccounts); err != nil {
+	if err := (*protocol.Asset)(&definition).Validate(protocol.MaxAccounts); err != nil {
 		return err
 	}
 	return c.runFixedOperation(ctx, client.NewRegisterAsset(definition))

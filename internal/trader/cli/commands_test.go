@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -15,6 +16,7 @@ import (
 	"kiwara.example/kiwara/client"
 	"kiwara.example/kiwara/internal/localnet/cluster"
 	"kiwara.example/kiwara/internal/localnet/cluster/clustertest"
+	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/protocol/protocoltest"
 )
 
@@ -49,7 +51,8 @@ func TestCommands(t *testing.T) {
 	genesis := protocoltest.NewGenesis()
 	genesis.Parameters.BatchIntervalMS, genesis.Parameters.RevealWindowMS = 50, 2000
 	root := shell{Shell: clustertest.NewShell(t, clustertest.BuildExecutable(t))}
-	root.networkPath = clustertest.Start(t, cluster.Options{Genesis: genesis, Executable: root.Executable, LedgerCount: 3}).NetworkPath()
+	started := clustertest.Start(t, cluster.Options{Genesis: genesis, Executable: root.Executable, LedgerCount: 3})
+	root.networkPath = started.NetworkPath()
 
 	t.Run("trade", func(t *testing.T) { checkTrade(t, root.switchTrader(t, 1), root.switchTrader(t, 2)) })
 	t.Run("market watch", func(t *testing.T) { checkMarketWatch(t, root.switchTrader(t, 5), root.switchTrader(t, 6)) })
@@ -57,6 +60,25 @@ func TestCommands(t *testing.T) {
 	t.Run("invalid input", func(t *testing.T) { checkInvalidInput(root.switchTrader(t, 3)) })
 	t.Run("keys and accounts", func(t *testing.T) { checkKeysAndAccounts(root.switchTrader(t, 4)) })
 	t.Run("administration", func(t *testing.T) { checkAdministration(t, root.switchTrader(t, 0), root.switchTrader(t, 8)) })
+	t.Run("unknown status", func(t *testing.T) { checkResolution(t, started, root.switchTrader(t, 7)) })
+}
+
+func checkResolution(t *testing.T, started *cluster.Cluster, sender *shell) {
+	matchers := started.NodeIDs(node.RoleMatcher)[:3]
+	for _, id := range matchers {
+		require.NoError(t, started.Pause(id))
+	}
+	command := exec.CommandContext(t.Context(), sender.Executable, strings.Fields("asset transfer USD 1 --to 2 --timeout 1s")...)
+	command.Dir, command.Env = sender.Directory, sender.Environment
+	output, err := command.CombinedOutput()
+	require.Error(t, err)
+	_, handle, hasHandle := strings.Cut(strings.TrimSpace(string(output)), "kiwara resolve ")
+	require.True(t, hasHandle, "%s", output)
+	for _, id := range matchers {
+		require.NoError(t, started.Resume(id))
+	}
+	sender.expectOutput("resolve "+handle, `^STATE RESULT BATCH rejected unrevealed \d+$`)
+	sender.expectFailure("resolve "+handle[:40], "handle")
 }
 
 func checkTrade(t *testing.T, buyer, seller *shell) {

@@ -10,6 +10,7 @@ import (
 	"github.com/alecthomas/kong"
 
 	"kiwara.example/kiwara/client"
+	"kiwara.example/kiwara/internal/protocol"
 	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
 )
 
@@ -157,7 +158,7 @@ func (c *createMarketCommand) Run(ctx context.Context) error {
 			return client.Operation{}, err
 		}
 		definition := client.InstrumentDefinition{Symbol: c.Symbol, Base: base, Quote: quote, LotUnits: lotUnits, TickUnits: tickUnits, FeeRatePPM: c.FeePPM}
-		return client.NewListInstrument(definition), definition.Validate(len(s.catalog.Assets))
+		return client.NewListInstrument(definition), (*protocol.Instrument)(&definition).Validate(len(s.catalog.Assets))
 	})
 }
 

@@ -109,14 +109,17 @@ func (f *submitFlags) executeOperations(ctx context.Context, s *session, operati
 	// Without an acknowledgment, WaitSettled reports the reason.
 	var saveErr error
 	if acknowledgment, err := submission.WaitAcknowledged(ctx); err == nil {
-		fmt.Fprintf(os.Stderr, "acknowledged in batch %d\nrevealed\n", acknowledgment.Batch)
+		fmt.Fprintf(os.Stderr, "acknowledged in batch %d\n", acknowledgment.Batch)
+		if acknowledgment.GatewayProof.Certificate.Header.Epoch == 0 {
+			fmt.Fprintln(os.Stderr, "revealed")
+		}
 		if f.SaveAcknowledgment != "" {
 			saveErr = jsonfile.Write(f.SaveAcknowledgment, acknowledgment)
 		}
 	}
 	result, err := submission.WaitSettled(ctx)
 	if err != nil {
-		return result, err
+		return result, explainUnknownStatus(err)
 	}
 	fmt.Fprintf(os.Stderr, "settled in batch %d\n", result.Batch)
 	if saveErr != nil {
@@ -136,14 +139,19 @@ func (f *submitFlags) runOperation(ctx context.Context, build func(context.Conte
 		if err != nil {
 			return err
 		}
-		columns, values := []string{"operation", "result", "batch"}, []any{operation.Kind, result.Codes[0], result.Batch}
-		for _, creation := range result.Creations {
-			if columns, values = append(columns, "id"), append(values, creation.ID); creation.Account != 0 {
-				columns, values = append(columns, "account"), append(values, creation.Account)
-			}
-		}
+		columns, values := appendCreations([]string{"operation", "result", "batch"}, []any{operation.Kind, result.Codes[0], result.Batch}, result.Creations)
 		return f.printRow(columns, values...)
 	})
+}
+
+// appendCreations adds the IDs that a single operation assigned to a row.
+func appendCreations(columns []string, values []any, creations []client.Creation) ([]string, []any) {
+	if len(creations) == 1 {
+		if columns, values = append(columns, "id"), append(values, creations[0].ID); creations[0].Account != 0 {
+			columns, values = append(columns, "account"), append(values, creations[0].Account)
+		}
+	}
+	return columns, values
 }
 
 // runFixedOperation is runOperation for an operation that needs no query.

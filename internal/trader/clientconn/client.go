@@ -117,6 +117,9 @@ func (c *Client) SettledBatch() (batch uint64) {
 	return batch
 }
 
+// ExpiryBatches returns Config.ExpiryBatches or its default.
+func (c *Client) ExpiryBatches() uint64 { return c.core.ExpiryBatches() }
+
 // IsSetupComplete reports whether the client has its standby connection and every trader's subkeys.
 func (c *Client) IsSetupComplete() (isComplete bool) {
 	c.runLocked(func() { isComplete = c.core.IsSetupComplete() })

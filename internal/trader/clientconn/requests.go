@@ -2,6 +2,7 @@ package clientconn
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"kiwara.example/kiwara/internal/protocol"
@@ -42,14 +43,59 @@ func RunQuery[Reply any](ctx context.Context, c *Client, request *kiwarav1.Clien
 	return nil, fmt.Errorf("gateway answered %T with %T", request.Body, reply.Body)
 }
 
+// PageLimit is the number of entries that a paged query asks for.
+const PageLimit = 10_000
+
+// maxReadAttempts bounds how often a paged read starts, if its batch is no longer kept.
+const maxReadAttempts = 3
+
+// Pager describes a query whose pages all reflect one batch.
+type Pager[Reply any] struct {
+	// BuildRequest returns the request for the page after previous, which is nil at first.
+	BuildRequest func(previous *Reply, batch *uint64) *kiwarav1.ClientMessage
+	GetPage      func(*kiwarav1.ServerMessage) *Reply
+	// AppendPage adds page to whole, and returns its batch and whether a page follows.
+	AppendPage func(whole, page *Reply) (batch uint64, hasMore bool)
+}
+
+// ReadAll returns the concatenation of all pages.
+func (p Pager[Reply]) ReadAll(ctx context.Context, c *Client) (*Reply, error) {
+	var previous *Reply
+	var batch *uint64
+	for whole, attemptCount := new(Reply), 1; ; {
+		page, err := RunQuery(ctx, c, p.BuildRequest(previous, batch), p.GetPage)
+		if refusal, _ := errors.AsType[*kiwarav1.Error](err); refusal.GetCode() == kiwarav1.ErrorCode_ERROR_CODE_UNAVAILABLE && previous != nil && attemptCount < maxReadAttempts {
+			whole, previous, batch, attemptCount = new(Reply), nil, nil, attemptCount+1
+			continue
+		}
+		if err != nil {
+			return nil, err
+		}
+		pageBatch, hasMore := p.AppendPage(whole, page)
+		if !hasMore {
+			return whole, nil
+		}
+		previous, batch = page, &pageBatch
+	}
+}
+
 // GetBalances returns the non-zero balances of accounts at one settled batch.
 func (c *Client) GetBalances(ctx context.Context, trader protocol.TraderID, accounts ...protocol.AccountID) (*kiwarav1.Balances, error) {
-	request := &kiwarav1.GetBalances{Trader: uint32(trader)}
-	for _, account := range accounts {
-		request.Accounts = append(request.Accounts, uint64(account))
+	accountIDs := make([]uint64, len(accounts))
+	for i, account := range accounts {
+		accountIDs[i] = uint64(account)
 	}
-	body := &kiwarav1.ClientMessage_GetBalances{GetBalances: request}
-	return RunQuery(ctx, c, &kiwarav1.ClientMessage{Body: body}, (*kiwarav1.ServerMessage).GetBalances)
+	return Pager[kiwarav1.Balances]{
+		BuildRequest: func(previous *kiwarav1.Balances, batch *uint64) *kiwarav1.ClientMessage {
+			request := &kiwarav1.GetBalances{Trader: uint32(trader), Accounts: accountIDs, Limit: PageLimit, First: previous.GetNext(), Batch: batch}
+			return &kiwarav1.ClientMessage{Body: &kiwarav1.ClientMessage_GetBalances{GetBalances: request}}
+		},
+		GetPage: (*kiwarav1.ServerMessage).GetBalances,
+		AppendPage: func(whole, page *kiwarav1.Balances) (uint64, bool) {
+			whole.Batch, whole.Balances = page.Batch, append(whole.Balances, page.Balances...)
+			return page.Batch, page.Next != nil
+		},
+	}.ReadAll(ctx, c)
 }
 
 // Subscribe opens a stream. deliver and end run under the client's lock, so they must not block or

@@ -42,8 +42,8 @@ func (c *Client) Enqueue(trader protocol.TraderID, tag int64, operations ...prot
 }
 
 // ExportHandle is clientcore.Core.ExportHandle. After an empty result, envelope may be read.
-func (c *Client) ExportHandle(envelope *clientcore.Envelope, cause error) (handle string) {
-	c.runLocked(func() { handle = c.core.ExportHandle(envelope, cause) })
+func (c *Client) ExportHandle(envelope *clientcore.Envelope, operations clientcore.OperationRange, cause error) (handle string) {
+	c.runLocked(func() { handle = c.core.ExportHandle(envelope, operations, cause) })
 	return handle
 }
 

@@ -126,6 +126,9 @@ func (c *Core) HasConnected() bool { return c.hasConnected }
 // IsSetupComplete reports whether c has its standby connection and every trader's current subkeys.
 func (c *Core) IsSetupComplete() bool { return !c.failover.lacksStandby() && c.subkeys.isComplete() }
 
+// ExpiryBatches returns Config.ExpiryBatches or its default.
+func (c *Core) ExpiryBatches() uint64 { return c.config.ExpiryBatches }
+
 // SettledBatch returns the highest settled batch that c has seen.
 func (c *Core) SettledBatch() uint64 { return c.view.settledBatch }
 
@@ -168,7 +171,7 @@ func (c *Core) checkSubmission(trader *traderState, operations []protocol.Operat
 // ExportHandle returns the handle of an envelope for a caller that stops waiting because of cause.
 // The envelope is never sealed again afterwards, so the handle stays complete. If the envelope cannot
 // be sealed now, it is refused with cause. The result is empty if the status is final.
-func (c *Core) ExportHandle(envelope *Envelope, cause error) string {
+func (c *Core) ExportHandle(envelope *Envelope, operations OperationRange, cause error) string {
 	if !envelope.isFinal() && !envelope.isSealed() {
 		c.bundler.flush()
 	}
@@ -179,7 +182,7 @@ func (c *Core) ExportHandle(envelope *Envelope, cause error) string {
 		return ""
 	}
 	envelope.hasHandle = true
-	return envelope.FormatHandle(c.view.network)
+	return envelope.FormatHandle(c.view.network, operations)
 }
 
 // Query takes ownership of request, sends it, and repeats it after a failover. It calls done once,

@@ -170,13 +170,13 @@ func TestNewEpochDelaysNoEnvelope(t *testing.T) {
 func TestHandleNamesEveryVersion(t *testing.T) {
 	h := newEscrowHarness(t)
 	resealed, exported := h.submitOperations(1, newPlaceOrder(1)), h.submitOperations(1, newPlaceOrder(2))
-	firstID, text := resealed.ID, h.core.ExportHandle(exported, context.Canceled)
+	firstID, text := resealed.ID, h.core.ExportHandle(exported, OperationRange{0, 1}, context.Canceled)
 	h.deliverMessages(newVerdicts(101, protocol.VerdictWrongEpoch, resealed, exported))
-	require.Equal(t, text, exported.FormatHandle(testNetwork), "an exported handle stays complete")
+	require.Equal(t, text, exported.FormatHandle(testNetwork, OperationRange{0, 1}), "an exported handle stays complete")
 
-	handle, err := ParseHandle(testNetwork, resealed.FormatHandle(testNetwork))
+	handle, err := ParseHandle(testNetwork, resealed.FormatHandle(testNetwork, OperationRange{0, 1}))
 	require.NoError(t, err)
-	require.Equal(t, &Handle{1, resealed.Nonce, 101, resealed.ExpiryBatch, []protocol.EnvelopeIDPrefix{[16]byte(resealed.ID[:]), [16]byte(firstID[:])}}, handle)
+	require.Equal(t, &Handle{1, resealed.Nonce, 101, resealed.ExpiryBatch, OperationRange{0, 1}, []protocol.EnvelopeIDPrefix{[16]byte(resealed.ID[:]), [16]byte(firstID[:])}}, handle)
 	for _, invalid := range []string{"", "!", text[:20], text[:10] + "-" + text[11:]} {
 		_, err := ParseHandle(testNetwork, invalid)
 		require.ErrorContains(t, err, "handle")
@@ -187,12 +187,12 @@ func TestHandleOfAnUnsealedEnvelope(t *testing.T) {
 	h := newHarness(t, Config{})
 	h.submitOperations(1, newPlaceOrder(1))
 	open := h.submitOperations(1, newPlaceOrder(2))
-	require.NotEmpty(t, h.core.ExportHandle(open, context.Canceled))
+	require.NotEmpty(t, h.core.ExportHandle(open, OperationRange{0, 1}, context.Canceled))
 	require.Equal(t, 1, h.countCopies(open))
 
 	h.pauseProcess(time.Minute)
 	held := h.submitOperations(1, newPlaceOrder(3))
-	require.Empty(t, h.core.ExportHandle(held, context.Canceled))
+	require.Empty(t, h.core.ExportHandle(held, OperationRange{0, 1}, context.Canceled))
 	h.answerProgress(400)
 	require.Equal(t, StatusRefused, held.Status)
 	require.Len(t, collectSent(h, (*kiwarav1.ClientMessage).GetSubmit), 2)

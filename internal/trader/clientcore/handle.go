@@ -1,10 +1,10 @@
 package clientcore
 
 import (
+	"crypto/sha256"
 	"encoding/base64"
 	"encoding/binary"
 	"fmt"
-	"hash/crc32"
 	"slices"
 
 	"kiwara.example/kiwara/internal/protocol"
@@ -17,26 +17,34 @@ const (
 	maxEnvelopeVersions = 4
 )
 
+// OperationRange selects the operations of one submission in its envelope.
+type OperationRange struct {
+	FirstIndex, EndIndex int
+}
+
 // Handle locates the outcome of a sent envelope in its trader's history. It holds no secret.
 //
 // Its text is the unpadded URL-safe Base64 of: version u8, trader u32, nonce u64, first batch u64,
-// expiry batch u64, count u8, each ID prefix [16], and the CRC-32 of the network ID and those bytes.
+// expiry batch u64, first index u16, end index u16, count u8, each ID prefix [16], and the first four
+// bytes of the SHA-256 of the network ID and those bytes.
 // Without the checksum, a mistyped handle or one of another network would resolve to "expired".
 type Handle struct {
 	Trader protocol.TraderID
 	Nonce  uint64
 	// Only these batches and those between them can admit the envelope.
 	FirstBatch, ExpiryBatch uint64
+	Operations              OperationRange
 	// IDPrefixes has one entry for each time that the envelope was sealed.
 	IDPrefixes []protocol.EnvelopeIDPrefix
 }
 
 // FormatHandle returns the text of the Handle of e, which must be sealed.
-func (e *Envelope) FormatHandle(network *protocol.Network) string {
+func (e *Envelope) FormatHandle(network *protocol.Network, operations OperationRange) string {
 	encoded := binary.BigEndian.AppendUint32([]byte{handleVersion}, uint32(e.Trader))
 	for _, value := range []uint64{e.Nonce, e.firstBatch, e.ExpiryBatch} {
 		encoded = binary.BigEndian.AppendUint64(encoded, value)
 	}
+	encoded = binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint16(encoded, uint16(operations.FirstIndex)), uint16(operations.EndIndex))
 	const prefixBytes = len(protocol.EnvelopeIDPrefix{})
 	encoded = append(append(encoded, byte(1+len(e.otherVersions))), e.ID[:prefixBytes]...)
 	for _, version := range e.otherVersions {
@@ -46,7 +54,8 @@ func (e *Envelope) FormatHandle(network *protocol.Network) string {
 }
 
 func computeHandleChecksum(network *protocol.Network, fields []byte) uint32 {
-	return crc32.ChecksumIEEE(slices.Concat(network.ID[:], fields))
+	digest := sha256.Sum256(slices.Concat(network.ID[:], fields))
+	return binary.BigEndian.Uint32(digest[:])
 }
 
 // ParseHandle reads what FormatHandle wrote for the same network.
@@ -58,6 +67,7 @@ func ParseHandle(network *protocol.Network, text string) (*Handle, error) {
 	decoder := codec.NewDecoder(encoded)
 	decoder.Version(handleVersion)
 	handle := &Handle{Trader: protocol.TraderID(decoder.Uint32()), Nonce: decoder.Uint64(), FirstBatch: decoder.Uint64(), ExpiryBatch: decoder.Uint64()}
+	handle.Operations = OperationRange{int(decoder.Uint16()), int(decoder.Uint16())}
 	handle.IDPrefixes = make([]protocol.EnvelopeIDPrefix, decoder.Uint8())
 	for i := range handle.IDPrefixes {
 		decoder.Fill(handle.IDPrefixes[i][:])
@@ -66,7 +76,7 @@ func ParseHandle(network *protocol.Network, text string) (*Handle, error) {
 	if err := decoder.Finish(); err != nil {
 		return nil, fmt.Errorf("handle %.160q: %w", text, err)
 	}
-	if checksum != computeHandleChecksum(network, encoded[:len(encoded)-crc32.Size]) {
+	if checksum != computeHandleChecksum(network, encoded[:len(encoded)-binary.Size(checksum)]) {
 		return nil, fmt.Errorf("handle %.160q is mistyped or does not belong to network %s", text, network.ID)
 	}
 	return handle, nil

@@ -20,6 +20,8 @@ type stream struct {
 	// deliver returns an error if the batch is malformed.
 	deliver func(*kiwarav1.SettledBatch) error
 	end     func(error)
+	// partial holds the fragments of an incomplete batch.
+	partial *kiwarav1.SettledBatch
 	// onOpen is set for the settlement stream only.
 	onOpen func()
 }
@@ -82,6 +84,7 @@ func (t *requestTable) addStream(request *kiwarav1.Subscribe, deliver func(*kiwa
 }
 
 func (t *requestTable) sendSubscribe(stream *stream) {
+	stream.request.Fragments, stream.partial = true, nil
 	t.sender.sendMessage(&kiwarav1.ClientMessage{RequestId: stream.id, Body: &kiwarav1.ClientMessage_Subscribe{Subscribe: stream.request}})
 }
 
@@ -157,15 +160,7 @@ func (t *requestTable) handleStreamMessage(stream *stream, message *kiwarav1.Ser
 			stream.onOpen()
 		}
 	case *kiwarav1.ServerMessage_SettledBatch:
-		batch := body.SettledBatch.Batch
-		if previous := stream.request.GetAfterBatch(); batch <= previous {
-			return fmt.Errorf("gateway sent batch %d after batch %d", batch, previous)
-		}
-		t.view.observeSettled(batch)
-		if err := stream.deliver(body.SettledBatch); err != nil {
-			return err
-		}
-		stream.request.AfterBatch = &batch
+		return t.handleFragment(stream, body.SettledBatch)
 	case *kiwarav1.ServerMessage_Error:
 		// A credential failure ends the settlement stream too; handleCredentialFailures decides on it.
 		isUnauthenticated := body.Error.Code == kiwarav1.ErrorCode_ERROR_CODE_UNAUTHENTICATED
@@ -175,5 +170,23 @@ func (t *requestTable) handleStreamMessage(stream *stream, message *kiwarav1.Ser
 		delete(t.streams, stream.id)
 		stream.end(body.Error)
 	}
+	return nil
+}
+
+func (t *requestTable) handleFragment(stream *stream, fragment *kiwarav1.SettledBatch) error {
+	if previous := stream.request.GetAfterBatch(); fragment.Batch <= previous {
+		return fmt.Errorf("gateway sent batch %d after batch %d", fragment.Batch, previous)
+	}
+	batch, err := JoinFragment(stream.partial, fragment)
+	if stream.partial = batch; err != nil || batch.HasMore {
+		return err
+	}
+	stream.partial = nil
+	t.view.observeSettled(batch.Batch)
+	afterBatch := batch.Batch
+	if err := stream.deliver(batch); err != nil {
+		return err
+	}
+	stream.request.AfterBatch = &afterBatch
 	return nil
 }

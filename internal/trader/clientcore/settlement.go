@@ -56,3 +56,22 @@ func DecodeSettlement(message *kiwarav1.SettledBatch, visit func(TraderRecords, 
 	}
 	return settlement, nil
 }
+
+// JoinFragment appends fragment to partial, which is nil before a batch's first fragment, and returns the result.
+func JoinFragment(partial, fragment *kiwarav1.SettledBatch) (*kiwarav1.SettledBatch, error) {
+	if partial == nil {
+		return fragment, nil
+	}
+	if fragment.Batch != partial.Batch {
+		return nil, fmt.Errorf("gateway sent batch %d before the last fragment of batch %d", fragment.Batch, partial.Batch)
+	}
+	traders := fragment.Traders
+	if count := len(partial.Traders); count > 0 && len(traders) > 0 && traders[0].Trader == partial.Traders[count-1].Trader {
+		last := partial.Traders[count-1]
+		last.Records, last.CanonicalRecords = append(last.Records, traders[0].Records...), append(last.CanonicalRecords, traders[0].CanonicalRecords...)
+		traders = traders[1:]
+	}
+	partial.Traders, partial.HasMore = append(partial.Traders, traders...), fragment.HasMore
+	partial.Markets, partial.Tickers = append(partial.Markets, fragment.Markets...), append(partial.Tickers, fragment.Tickers...)
+	return partial, nil
+}

@@ -64,6 +64,7 @@ func TestVectors(t *testing.T) {
 			"nonce": strconv.FormatUint(envelope.Nonce, 10), "expiry_batch": envelope.ExpiryBatch,
 			"salt": hex.EncodeToString(envelope.salt[:]), "body": hex.EncodeToString(envelope.Body),
 			"commitment": envelope.Commitment, "id": envelope.ID, "envelope": hex.EncodeToString(envelope.Append(nil)),
+			"handle": envelope.FormatHandle(testNetwork, OperationRange{0, len(envelope.Tags)}),
 			"reveal": hex.EncodeToString(reveal.Append(nil)), "acknowledgment": envelope.BuildAcknowledgment(testNetwork),
 		})
 	}

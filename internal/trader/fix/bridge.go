@@ -167,13 +167,19 @@ func (b *bridge) hasPendingRequests() bool {
 	return readState(b.journal, func(s *state) bool { return len(s.Requests) > 0 })
 }
 
-// sendBarrier cancels an order that does not exist. A request of the previous process can take effect only if that
-// process revealed it, which it did after the request's cut. So it settles before the rejection of this cancel.
+// sendBarrier cancels an order that does not exist, once every envelope of the previous process has expired: an
+// escrowed one can take effect without that process. So each settles before the rejection of this cancel, or never.
 func (b *bridge) sendBarrier(ctx context.Context, barrierID uint64) {
-	for ctx.Err() == nil {
-		result, err := b.client.Execute(ctx, b.Trader.ID, client.NewCancelOrder(barrierID))
-		if result != nil {
-			return
+	for hasExpired := false; ctx.Err() == nil; {
+		var err error
+		if !hasExpired {
+			err = b.client.WaitForEarlierEnvelopes(ctx)
+		}
+		if hasExpired = err == nil; hasExpired {
+			var result *client.Result
+			if result, err = b.client.Execute(ctx, b.Trader.ID, client.NewCancelOrder(barrierID)); result != nil {
+				return
+			}
 		}
 		b.Logger.Warn("the requests from before the restart are still unresolved", "error", err)
 		time.Sleep(retryInterval)

@@ -167,6 +167,7 @@ func checkKillUnderLoad(t *testing.T, bridge *fixtest.Bridge, sdk *client.Client
 			bridge.Start()
 		}
 	}
+	require.NotEmpty(t, acceptedIDs)
 	expectReplies(t, initiator, "35=D 11=last 55=BBB-USD 54=1 40=2 38=10 44=0.01 59=3", "11=last 150=0", "11=last 150=4")
 
 	require.ErrorContains(t, sdk.CancelOrder(t.Context(), 3, 1), "unknown_order", "this makes the next read current")

@@ -25,27 +25,27 @@ type chainModel struct {
 	status               enum.OrdStatus
 }
 
-func (m *chainModel) applyOperation(operation client.Operation, hasFunds bool) []client.Record {
+func (m *chainModel) applyOperation(operation client.Operation, hasFunds bool) []protocol.Record {
 	id, isTargetOpen := operation.Order.ClientOrderID, m.openID != 0 && operation.TargetOrderID == m.openID
 	switch {
 	case operation.Kind == protocol.OperationCancelOrder && isTargetOpen:
 		m.openID, m.openLots, m.status = 0, 0, enum.OrdStatus_CANCELED
-		return []client.Record{newClosure(operation.TargetOrderID, protocol.CloseCancelled)}
+		return []protocol.Record{newClosure(operation.TargetOrderID, protocol.CloseCancelled)}
 	case operation.Kind == protocol.OperationCancelOrder:
 		id = operation.TargetOrderID
 	case operation.Kind == protocol.OperationPlaceOrder && hasFunds:
 		m.openID, m.openLots, m.status = id, operation.Order.Quantity, enum.OrdStatus_NEW
-		return []client.Record{newOpening(id)}
+		return []protocol.Record{newOpening(id)}
 	case operation.Kind == protocol.OperationPlaceOrder:
 		m.status = enum.OrdStatus_REJECTED
 	case isTargetOpen && hasFunds && operation.TargetQuantity == m.openLots:
 		m.openID, m.openLots = id, operation.Order.Quantity
-		return []client.Record{newClosure(operation.TargetOrderID, protocol.CloseReplaced), newOpening(id)}
+		return []protocol.Record{newClosure(operation.TargetOrderID, protocol.CloseReplaced), newOpening(id)}
 	}
-	return []client.Record{newRejection(id, operation.Kind, client.ResultUnknownOrder)}
+	return []protocol.Record{newRejection(id, operation.Kind, client.ResultUnknownOrder)}
 }
 
-func (m *chainModel) fillLots(lots int64) client.Record {
+func (m *chainModel) fillLots(lots int64) protocol.Record {
 	m.openLots, m.filledLots, m.status = m.openLots-lots, m.filledLots+lots, enum.OrdStatus_PARTIALLY_FILLED
 	record := newFill(m.openID, lots, m.openLots)
 	if m.openLots == 0 {
@@ -122,7 +122,7 @@ func (s *chainSimulation) settleEnvelope() {
 	}
 }
 
-func (s *chainSimulation) settleRecords(requestID uint64, records ...client.Record) {
+func (s *chainSimulation) settleRecords(requestID uint64, records ...protocol.Record) {
 	e := &entry{Batch: new(uint64(1)), AppliedCancelIDs: []uint64{requestID}}
 	for _, record := range records {
 		e.Records = record.Append(e.Records)

@@ -90,7 +90,7 @@ func (e orderEvent) applyFill(fill client.Fill) {
 	e.addReport(o, enum.ExecType_TRADE, &fill)
 }
 
-func (e orderEvent) applyClosure(closure protocol.OrderClosure) {
+func (e orderEvent) applyClosure(closure client.OrderClosure) {
 	o := e.Orders[closure.ClientOrderID]
 	if o == nil || !o.isActive() {
 		return
@@ -148,7 +148,7 @@ func (s *state) hasPendingReplacement(o *order) bool {
 	return false
 }
 
-func (e orderEvent) applyRejection(rejection protocol.OrderRejection) {
+func (e orderEvent) applyRejection(rejection client.OrderRejection) {
 	switch o := e.Orders[rejection.ClientOrderID]; {
 	case o == nil:
 	case rejection.Operation != protocol.OperationCancelOrder:

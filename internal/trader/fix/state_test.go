@@ -75,7 +75,7 @@ func (h *harness) receiveMessage(text string) []client.Operation {
 	return operations
 }
 
-func (h *harness) settleRecords(records ...client.Record) {
+func (h *harness) settleRecords(records ...protocol.Record) {
 	h.batch++
 	e := &entry{Batch: new(h.batch)}
 	for _, record := range records {
@@ -104,20 +104,20 @@ func (h *harness) expectReports(expected ...string) {
 	}
 }
 
-func newOpening(id uint64) client.Record {
-	return client.Record{Kind: client.RecordOrderOpened, Order: client.Order{ClientOrderID: id}}
+func newOpening(id uint64) protocol.Record {
+	return protocol.Record{Kind: client.RecordOrderOpened, Order: protocol.Order{ClientOrderID: id}}
 }
 
-func newFill(id uint64, quantity, remaining int64) client.Record {
-	return client.Record{Kind: client.RecordFill, Fill: client.Fill{ClientOrderID: id, Price: 99, Quantity: quantity, Remaining: remaining}}
+func newFill(id uint64, quantity, remaining int64) protocol.Record {
+	return protocol.Record{Kind: client.RecordFill, Fill: protocol.Fill{ClientOrderID: id, Price: 99, Quantity: quantity, Remaining: remaining}}
 }
 
-func newClosure(id uint64, reason protocol.CloseReason) client.Record {
-	return client.Record{Kind: client.RecordOrderClosed, Closure: protocol.OrderClosure{ClientOrderID: id, Reason: reason}}
+func newClosure(id uint64, reason protocol.CloseReason) protocol.Record {
+	return protocol.Record{Kind: client.RecordOrderClosed, Closure: protocol.OrderClosure{ClientOrderID: id, Reason: reason}}
 }
 
-func newRejection(id uint64, kind protocol.OperationKind, code client.ResultCode) client.Record {
-	return client.Record{Kind: client.RecordOrderRejected, Rejection: protocol.OrderRejection{ClientOrderID: id, Operation: kind, Code: code}}
+func newRejection(id uint64, kind protocol.OperationKind, code client.ResultCode) protocol.Record {
+	return protocol.Record{Kind: client.RecordOrderRejected, Rejection: protocol.OrderRejection{ClientOrderID: id, Operation: kind, Code: code}}
 }
 
 func TestInvalidRequestsAreRejectedWithTheirField(t *testing.T) {

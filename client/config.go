@@ -1,0 +1,67 @@
+package client
+
+import (
+	"time"
+
+	"kiwara.example/kiwara/internal/trader/clientcore"
+)
+
+// Trader is a trader that a client acts for, with one of its registered keys.
+type Trader struct {
+	ID  TraderID
+	Key *PrivateKey
+}
+
+// Config configures Dial. Only Network is required.
+type Config struct {
+	Network *Network
+	// Traders share the client's connections. Without traders a client reads public data only.
+	Traders []Trader
+	// Gateways lists the indexes of the gateways to use, in order of preference. The default is all
+	// of them, in random order.
+	Gateways []int
+	// AfterBatch resumes OnSettlement after this batch. The default is the latest settled batch.
+	AfterBatch *uint64
+
+	// OnEnvelope is called exactly once for each envelope, when its Status is final.
+	OnEnvelope func(*Envelope)
+	// OnSettlement is called in strictly increasing batch order, after the OnEnvelope calls that the
+	// batch caused. Batches without a record of Traders may be skipped.
+	OnSettlement func(*Settlement)
+	// OnConnection reports that gateway now carries the client's traffic (err is nil), or that it failed to.
+	OnConnection func(gateway int, err error)
+
+	// BundleInterval is the minimum time between two seals. An operation on an idle client is sent
+	// at once. A busy client also holds operations while the next cut is far away. The default is
+	// 5 ms; a negative value disables both.
+	BundleInterval time.Duration
+	// MaxOperationsPerEnvelope defaults to the protocol's limit of 1,024.
+	MaxOperationsPerEnvelope int
+	// MaxPendingOperations bounds the operations without a final status. The default is 2^20.
+	MaxPendingOperations int
+	// ExpiryBatches is the distance from the last known cut to an envelope's expiry, and so bounds how
+	// late a sent operation can take effect. The default is 15 more than the network's max_unsettled_batches.
+	ExpiryBatches uint64
+	// StallTimeout is how long a gateway may be silent, while work is pending, before its connection
+	// is closed. The default is 1.5 s.
+	StallTimeout time.Duration
+	// DisableStandby keeps no idle connection to a second gateway. A silent gateway then delays
+	// operations by StallTimeout instead of about one batch.
+	DisableStandby bool
+}
+
+func (c *Config) convert() clientcore.Config {
+	converted := clientcore.Config{
+		Network: c.Network, Gateways: c.Gateways, AfterBatch: c.AfterBatch, OnConnection: c.OnConnection,
+		Traders:        mapSlice(c.Traders, func(trader Trader) clientcore.Trader { return clientcore.Trader(trader) }),
+		BundleInterval: c.BundleInterval, MaxOperationsPerEnvelope: c.MaxOperationsPerEnvelope, MaxPendingOperations: c.MaxPendingOperations,
+		ExpiryBatches: c.ExpiryBatches, StallTimeout: c.StallTimeout, DisableStandby: c.DisableStandby,
+	}
+	if c.OnEnvelope != nil {
+		converted.OnEnvelope = func(envelope *clientcore.Envelope) { c.OnEnvelope(newEnvelope(c.Network, envelope)) }
+	}
+	if c.OnSettlement != nil {
+		converted.OnSettlement = func(settlement *clientcore.Settlement) { c.OnSettlement(newSettlement(settlement)) }
+	}
+	return converted
+}

@@ -1,0 +1,117 @@
+package client
+
+import "kiwara.example/kiwara/internal/protocol"
+
+// Order is a limit order. Instrument.ParseOrder builds one from decimal strings.
+type Order struct {
+	// ClientOrderID is unique among the trader's open orders.
+	ClientOrderID uint64
+	Account       AccountID
+	Instrument    InstrumentID
+	// Side is Buy or Sell.
+	Side Side
+	// TimeInForce is OneBatch, GoodTillCancelled or GoodTillTime.
+	TimeInForce TimeInForce
+	// Price is the limit in ticks.
+	Price int64
+	// Quantity is in lots.
+	Quantity int64
+	// ExpiryMS is the end of a GoodTillTime order, in Unix milliseconds.
+	ExpiryMS int64
+}
+
+// AssetDefinition describes something that accounts hold, in whole units.
+type AssetDefinition struct {
+	Symbol string `json:"symbol"`
+	// Decimals is the number of fractional digits shown: one unit is 10^-Decimals.
+	Decimals uint8 `json:"decimals"`
+	// IssuerAccount's owner issues the asset, and redemptions return to it.
+	IssuerAccount AccountID `json:"issuer_account"`
+}
+
+// InstrumentDefinition describes a market in which Base is bought with Quote.
+type InstrumentDefinition struct {
+	Symbol string  `json:"symbol"`
+	Base   AssetID `json:"base"`
+	Quote  AssetID `json:"quote"`
+	// LotUnits is the number of Base units in one lot.
+	LotUnits int64 `json:"lot_units"`
+	// TickUnits is the number of Quote units that one lot costs at one tick.
+	TickUnits int64 `json:"tick_units"`
+	// FeeRatePPM is charged to each side, in Quote, in millionths of the notional.
+	FeeRatePPM uint32 `json:"fee_rate_ppm"`
+}
+
+// Limit is one limit of one trader.
+type Limit struct {
+	Kind LimitKind
+	// Value is 0 for the network's default.
+	Value uint32
+}
+
+// Operation is an order, a cancel or an account action. The New functions build each kind, and set
+// the fields that it uses.
+type Operation struct {
+	Kind OperationKind
+	// FilterByAccount and FilterByInstrument restrict a cancel-all to Account and Instrument.
+	FilterByAccount, FilterByInstrument bool
+	// TradeOnly restricts an added Key to placing and cancelling orders.
+	TradeOnly bool
+	// Halted is the new state of Instrument.
+	Halted bool
+
+	// Order is the order to open.
+	Order Order
+	// TargetOrderID is the client order ID of the order to cancel or replace.
+	TargetOrderID uint64
+	// TargetQuantity, unless it is 0, fails a replace whose target has another open quantity.
+	TargetQuantity int64
+	// TimeoutMS is the delay of the dead-man switch.
+	TimeoutMS int64
+
+	Instrument InstrumentID
+	Asset      AssetID
+	// Account is debited, and Destination credited, with Amount units of Asset.
+	Account, Destination AccountID
+	Amount               int64
+	// MovementID, unless it is 0, makes a transfer, an issuance or a redemption take effect at most once.
+	MovementID uint64
+	// Reference is text for the statements of both parties to a movement.
+	Reference string
+
+	// Trader gets Limit.
+	Trader TraderID
+	Limit  Limit
+
+	// Key is the key to add or revoke, or that of a new trader.
+	Key           PublicKey
+	NewAsset      *AssetDefinition
+	NewInstrument *InstrumentDefinition
+}
+
+func (o *Operation) convert() protocol.Operation {
+	return protocol.Operation{
+		Kind: o.Kind, FilterByAccount: o.FilterByAccount, FilterByInstrument: o.FilterByInstrument, TradeOnly: o.TradeOnly, Halted: o.Halted,
+		Order: protocol.Order(o.Order), TargetOrderID: o.TargetOrderID, TargetQuantity: o.TargetQuantity, TimeoutMS: o.TimeoutMS,
+		Instrument: o.Instrument, Asset: o.Asset, Account: o.Account, Destination: o.Destination, Amount: o.Amount,
+		MovementID: o.MovementID, Reference: o.Reference, Trader: o.Trader, Limit: protocol.Limit(o.Limit),
+		Key: o.Key, NewAsset: (*protocol.Asset)(o.NewAsset), NewInstrument: (*protocol.Instrument)(o.NewInstrument),
+	}
+}
+
+func newOperation(o protocol.Operation) Operation {
+	return Operation{
+		Kind: o.Kind, FilterByAccount: o.FilterByAccount, FilterByInstrument: o.FilterByInstrument, TradeOnly: o.TradeOnly, Halted: o.Halted,
+		Order: Order(o.Order), TargetOrderID: o.TargetOrderID, TargetQuantity: o.TargetQuantity, TimeoutMS: o.TimeoutMS,
+		Instrument: o.Instrument, Asset: o.Asset, Account: o.Account, Destination: o.Destination, Amount: o.Amount,
+		MovementID: o.MovementID, Reference: o.Reference, Trader: o.Trader, Limit: Limit(o.Limit),
+		Key: o.Key, NewAsset: (*AssetDefinition)(o.NewAsset), NewInstrument: (*InstrumentDefinition)(o.NewInstrument),
+	}
+}
+
+func appendConverted(converted []protocol.Operation, operations []Operation) []protocol.Operation {
+	for i := range operations {
+		converted = append(converted, operations[i].convert())
+	}
+	return converted
+}

@@ -1,0 +1,116 @@
+package client
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/trader/clientconn"
+	"kiwara.example/kiwara/internal/trader/clientcore"
+	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
+)
+
+// Handle names an envelope whose status is unknown. It is printable, holds no secret and never expires.
+type Handle string
+
+// ResolvedState summarizes a Resolution.
+type ResolvedState string
+
+// The resolved states. After any but ResolvedApplied, it is safe to submit the operations again.
+const (
+	// ResolvedApplied: at least one operation of the envelope took effect.
+	ResolvedApplied ResolvedState = "applied"
+	// ResolvedRejected: the matchers rejected the envelope, or clearing rejected all of its operations.
+	ResolvedRejected ResolvedState = "rejected"
+	// ResolvedExpired: no batch admitted the envelope, and none can.
+	ResolvedExpired ResolvedState = "expired"
+)
+
+// Resolution is what became of the envelope that a Handle names.
+type Resolution struct {
+	State ResolvedState
+	// Status is the envelope's final status, and Batch decided it.
+	Status Status
+	Batch  uint64
+	// Codes has one entry per operation if Status is StatusApplied. The handle of an EnvelopeError
+	// selects the operations of that submission, to which the indexes of Creations are relative too.
+	Codes     []ResultCode
+	Creations []Creation
+}
+
+// Resolve waits until the envelope that handle names has an outcome or has expired. Any client of the
+// envelope's trader can call it, in any process and at any later time.
+func (c *Client) Resolve(ctx context.Context, handle Handle) (*Resolution, error) {
+	parsed, err := clientcore.ParseHandle(c.Network(), string(handle))
+	if err != nil {
+		return nil, err
+	}
+	query := HistoryQuery{Trader: parsed.Trader, FirstBatch: parsed.FirstBatch, Kinds: []RecordKind{RecordOutcome}}
+	for ; query.FirstBatch <= parsed.ExpiryBatch; query.FirstBatch = query.LastBatch + 1 {
+		if err := c.waitUntilSettled(ctx, query.FirstBatch); err != nil {
+			return nil, err
+		}
+		query.LastBatch = min(parsed.ExpiryBatch, c.SettledBatch())
+		for settlement, err := range c.ReadHistory(ctx, query) {
+			if err != nil {
+				return nil, err
+			}
+			if resolution := findResolution(parsed, settlement); resolution != nil {
+				return resolution, nil
+			}
+		}
+	}
+	return &Resolution{State: ResolvedExpired, Status: StatusExpired, Batch: parsed.ExpiryBatch}, nil
+}
+
+func findResolution(handle *clientcore.Handle, settlement *Settlement) *Resolution {
+	for _, records := range settlement.Traders {
+		for record := range clientcore.TraderRecords(records).All() {
+			if record.Kind == RecordOutcome && handle.MatchesOutcome(&record.Outcome) {
+				return newResolution(handle, settlement.Batch, &record.Outcome)
+			}
+		}
+	}
+	return nil
+}
+
+func newResolution(handle *clientcore.Handle, batch uint64, outcome *protocol.Outcome) *Resolution {
+	resolution := &Resolution{State: ResolvedRejected, Status: Status(outcome.Status), Batch: batch}
+	resolution.Codes, resolution.Creations = selectResults(handle.Operations, outcome.Results, outcome.Creations)
+	if slices.ContainsFunc(resolution.Codes, isSuccess) {
+		resolution.State = ResolvedApplied
+	}
+	return resolution
+}
+
+// WaitForEarlierEnvelopes waits until every envelope that was sent before the call has settled or
+// expired, provided that its client had no greater Config.ExpiryBatches. After a crash, call it before
+// concluding from a query that an operation did not take effect.
+func (c *Client) WaitForEarlierEnvelopes(ctx context.Context) error {
+	progress, err := c.getProgress(ctx)
+	if err != nil {
+		return err
+	}
+	// The earlier client may have heard of a cut that this gateway has not.
+	return c.waitUntilSettled(ctx, progress.CutBatch+c.Network().Parameters.MaxUnsettledBatches+c.connection.ExpiryBatches())
+}
+
+func (c *Client) getProgress(ctx context.Context) (*kiwarav1.Progress, error) {
+	body := &kiwarav1.ClientMessage_GetProgress{GetProgress: &kiwarav1.GetProgress{}}
+	return clientconn.RunQuery(ctx, c.connection, &kiwarav1.ClientMessage{Body: body}, (*kiwarav1.ServerMessage).GetProgress)
+}
+
+// waitUntilSettled polls, because the settlement stream skips batches.
+func (c *Client) waitUntilSettled(ctx context.Context, batch uint64) error {
+	for {
+		if _, err := c.getProgress(ctx); err != nil || c.SettledBatch() >= batch {
+			return err
+		}
+		select {
+		case <-time.After(c.Network().ParametersAt(batch).BatchInterval()):
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
