@@ -31,8 +31,11 @@ type operatedCluster struct {
 	amendmentPaths []string
 }
 
-func startCluster(t *testing.T) *operatedCluster {
+func startCluster(t *testing.T) *operatedCluster { return startClusterInMode(t, protocol.RevealTrader) }
+
+func startClusterInMode(t *testing.T, mode protocol.RevealMode) *operatedCluster {
 	genesis := protocoltest.NewGenesis()
+	genesis.Parameters.RevealMode = mode
 	genesis.Parameters.BatchIntervalMS, genesis.Parameters.RevealWindowMS = 100, 2000
 	genesis.Parameters.SnapshotIntervalBatches = 10
 	started := clustertest.Start(t, cluster.Options{Genesis: genesis, LedgerCount: 3})
