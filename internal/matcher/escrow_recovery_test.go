@@ -1,0 +1,166 @@
+package matcher
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"math"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	crypto "kiwara.example/kiwara/internal/crypto/escrow"
+	"kiwara.example/kiwara/internal/matcher/opening/escrow"
+	"kiwara.example/kiwara/internal/matcher/ordering"
+	"kiwara.example/kiwara/internal/matcher/peers"
+	"kiwara.example/kiwara/internal/matcher/replay"
+	"kiwara.example/kiwara/internal/matcher/store"
+	"kiwara.example/kiwara/internal/node/nodetest"
+	"kiwara.example/kiwara/internal/platform/storage/memoryfs"
+	"kiwara.example/kiwara/internal/protocol"
+)
+
+func (c *testCluster) readLoggedKeys(index int, batch uint64) *store.BatchKeys {
+	archive, err := store.OpenArchive(c.disks[index].Root(), ordering.NewStoreVerifier(c.network))
+	require.NoError(c.t, err)
+	keys, err := archive.ReadKeys(batch)
+	require.NoError(c.t, err)
+	return keys
+}
+
+// The delays put the power loss in each stage from the proposal to the result.
+func TestEscrowedOrderSurvivesAPowerLossAfterWhichTwoMatchersStayDown(t *testing.T) {
+	t.Parallel()
+	for delay := time.Duration(0); delay < 16*time.Millisecond; delay += nodetest.WorkDuration {
+		c := newEscrowCluster(t, 7)
+		order := c.gateways[0].placeOrder()
+		c.waitUntil("a proposal", func() bool { return c.matchers[0].orderer.Proposal() != nil })
+		c.RunFor(delay)
+		c.stopMatchers(0, 1)
+		c.restartMatchers(2, 3, 4, 5, 6)
+		require.True(t, c.waitUntilSettled(order), "power loss %s after the proposal", delay)
+		c.requireTrading()
+	}
+}
+
+func TestResultIsSignedOnlyAfterItsKeysAreSynced(t *testing.T) {
+	t.Parallel()
+	c := newEscrowCluster(t, 7)
+	c.disks[3].SetHook(func(_ memoryfs.Operation, path string) error {
+		if strings.Contains(path, "keys/") {
+			return errors.New("the key log is not writable")
+		}
+		return nil
+	})
+	order := c.gateways[0].placeOrder()
+	require.True(t, c.waitUntilSettled(order))
+	c.RunFor(time.Second)
+	require.Equal(t, order.verdict.Batch-1, c.matchers[3].Status().Batch)
+	c.disks[3].SetHook(nil)
+	c.requireInService(3)
+}
+
+func TestRestartedMatchersWithLoggedKeysRepeatTheirShares(t *testing.T) {
+	t.Parallel()
+	c := newEscrowCluster(t, 7)
+	c.interceptVectors(peers.KindShares, func(packet *nodetest.Packet, _ *escrow.VectorPart) bool { return isMatcherIn(packet.To, 2, 3) })
+	order := c.gateways[0].placeOrder()
+	c.waitUntilAcknowledged(order)
+	c.RunFor(time.Second)
+	c.stopMatchers(0, 1)
+	c.restartMatchers(2, 3)
+	c.RunFor(time.Second)
+	require.GreaterOrEqual(t, c.matchers[2].Status().Batch, order.verdict.Batch)
+	require.Less(t, c.settledBatch, order.verdict.Batch)
+	c.Intercept = nil
+	require.True(t, c.waitUntilSettled(order))
+}
+
+func TestTwoWipedMatchersFetchTheirKeysAndResume(t *testing.T) {
+	t.Parallel()
+	c := newEscrowCluster(t, 7)
+	c.tradeForBatches(3 * testSnapshotInterval)
+	c.startMatcher(2, memoryfs.New())
+	c.startMatcher(3, memoryfs.New())
+	c.waitUntil("a ready matcher", func() bool { return c.matchers[2].Status().Ready })
+	c.requireInService(3)
+}
+
+func TestLaggingMatcherAcceptsOnlyTheKeyVectorOfThreePeers(t *testing.T) {
+	t.Parallel()
+	c := newEscrowCluster(t, 7)
+	c.stopMatchers(6)
+	c.tradeForBatches(2)
+	c.interceptVectors(peers.KindEnvelopeKeys, func(packet *nodetest.Packet, part *escrow.VectorPart) bool {
+		if isMatcherIn(packet.From, 0, 1) {
+			part.Data[0]++
+		} else {
+			packet.Delay *= 10
+		}
+		return !isMatcherIn(packet.From, 2)
+	})
+	missedBatch := c.settledBatch
+	c.alsoDropPackets(func(packet *nodetest.Packet) bool {
+		return packet.Kind == peers.KindShares || packet.Kind == peers.KindSnapshotOffer
+	})
+	c.restartMatchers(6)
+	c.waitUntil("a replay", func() bool { return c.matchers[6].Status().Batch >= missedBatch })
+	require.Equal(t, c.readLoggedKeys(5, missedBatch), c.readLoggedKeys(6, missedBatch))
+	c.Intercept = nil
+	c.requireInService(6)
+}
+
+func (c *testCluster) replayBatch(index int, batch uint64) protocol.ResultHeader {
+	opened, err := replay.Open(c.genesis, c.network, c.disks[index].Root())
+	require.NoError(c.t, err)
+	for {
+		result, err := opened.ClearNextBatch()
+		require.NoError(c.t, err)
+		if result.Header.Batch == batch {
+			return result.Header
+		}
+	}
+}
+
+func TestReplayDecryptsWithTheLoggedKeysAndDetectsAChangedOne(t *testing.T) {
+	t.Parallel()
+	c := newEscrowCluster(t, 7)
+	c.waitUntilStable(2 * testSnapshotInterval)
+	c.requireTrading()
+	batch := c.settledBatch
+	c.settleBatches(1)
+	require.Equal(t, c.results[batch], c.replayBatch(0, batch))
+
+	keys := c.readLoggedKeys(0, batch)
+	keys.Keys[0]++
+	c.matchers[0].store.Keys.Put(keys, nil)
+	c.RunFor(10 * nodetest.WorkDuration)
+	require.NotEqual(t, c.results[batch], c.replayBatch(0, batch))
+}
+
+func TestDataDirectoryHoldsEnvelopeKeysButNoShare(t *testing.T) {
+	t.Parallel()
+	c := newEscrowCluster(t, 7)
+	order := c.gateways[0].placeOrder()
+	c.waitUntilSettled(order)
+	var content []byte
+	for _, name := range []string{"chunks", "votes", "keys", "snapshots"} {
+		directory, err := c.disks[0].Root().Sub(name)
+		require.NoError(t, err)
+		fileNames, err := directory.List()
+		require.NoError(t, err)
+		for _, fileName := range fileNames {
+			file, err := directory.Open(fileName)
+			require.NoError(t, err)
+			data, err := io.ReadAll(io.NewSectionReader(file, 0, math.MaxInt32))
+			require.NoError(t, err)
+			content = append(content, data...)
+		}
+	}
+	key, share := c.gateways[0].subkeys.DeriveEnvelopeKey(order.envelope.Commitment), crypto.Key{}
+	c.matchers[0].epochs.GetKeyring(1).ComputeShares(c.network, []protocol.Envelope{order.envelope}, share[:])
+	require.True(t, bytes.Contains(content, key[:]))
+	require.False(t, bytes.Contains(content, share[:]))
+}
