@@ -18,7 +18,7 @@ import (
 	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
 )
 
-// testClient is a gateway.Connection that records and checks what it receives.
+// testClient is a session.Connection that records and checks what it receives.
 type testClient struct {
 	t       testing.TB
 	cluster *gatewaytest.Cluster
@@ -52,12 +52,12 @@ func connectClient(t testing.TB, cluster *gatewaytest.Cluster, gatewayIndex int,
 		require.Empty(t, reply.GetAuthenticated().Failures)
 	}
 	if len(traders) > 0 {
-		c.sendRequest(&kiwarav1.Subscribe{Traders: traders})
+		require.NotNil(t, c.callGateway(&kiwarav1.Subscribe{Traders: traders}).GetSubscribed())
 	}
 	return c
 }
 
-func (c *testClient) QueuedBytes() int { return c.queuedBytes }
+func (c *testClient) IsWritable() bool { return c.queuedBytes == 0 }
 
 func (c *testClient) Close() { c.closed = true }
 

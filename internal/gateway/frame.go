@@ -2,16 +2,21 @@ package gateway
 
 import (
 	"fmt"
+	"time"
 
 	"google.golang.org/protobuf/encoding/protowire"
 
+	"kiwara.example/kiwara/internal/crypto/signature"
+	"kiwara.example/kiwara/internal/gateway/ingest"
 	"kiwara.example/kiwara/internal/protocol"
-	"kiwara.example/kiwara/internal/protocol/codec"
 	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
 )
 
 // authenticateField is the field number of ClientMessage.authenticate.
 const authenticateField = 3
+
+// credentialBytes is the least encoded length of a valid Credential.
+const credentialBytes = len(protocol.PublicKey{}) + len(signature.Signature{})
 
 // Frame is a decoded ClientFrame, or the reason why it is malformed.
 type Frame struct {
@@ -21,9 +26,12 @@ type Frame struct {
 
 // request is a ClientMessage with its canonical payload decoded and hashed.
 type request struct {
+	// ClientMessage is nil in the one request of an empty frame.
 	*kiwarav1.ClientMessage
-	submissions []submission
-	openings    []opening
+	submissions []ingest.Submission
+	openings    []ingest.Opening
+	// unpaidTime is 0 once the session's owner has been charged.
+	unpaidTime time.Duration
 }
 
 // DecodeFrame decodes and hashes data, which it does not retain. It is safe for
@@ -36,16 +44,17 @@ func DecodeFrame(network *protocol.Network, data []byte) Frame {
 	if err := decoded.UnmarshalVT(data); err != nil {
 		return Frame{err: err}
 	}
-	frame := Frame{requests: make([]request, len(decoded.Messages))}
+	frame := Frame{requests: make([]request, max(1, len(decoded.Messages)))}
+	frame.requests[0].unpaidTime = frameByteTime*time.Duration(len(data)) + messageTime
 	for i, message := range decoded.Messages {
 		request := &frame.requests[i]
-		request.ClientMessage = message
+		request.ClientMessage, request.unpaidTime = message, request.unpaidTime+getRequestTime(message)
 		var err error
 		switch body := message.Body.(type) {
 		case *kiwarav1.ClientMessage_Submit:
-			request.submissions, err = decodeSubmissions(network, body.Submit.GetEnvelopes())
+			request.submissions, err = ingest.DecodeSubmissions(network, body.Submit.GetEnvelopes())
 		case *kiwarav1.ClientMessage_Reveal:
-			request.openings, err = decodeOpenings(network, body.Reveal.GetReveals())
+			request.openings, err = ingest.DecodeOpenings(network, body.Reveal.GetReveals())
 		}
 		if err != nil {
 			return Frame{err: fmt.Errorf("messages[%d]: %w", i, err)}
@@ -97,52 +106,4 @@ func visitFields(message []byte, visit func(number protowire.Number, value []byt
 		message = message[length:]
 	}
 	return true
-}
-
-func decodeSubmissions(network *protocol.Network, envelopes []byte) ([]submission, error) {
-	if len(envelopes)%protocol.EnvelopeBytes != 0 {
-		return nil, fmt.Errorf("envelopes has %d bytes, expected a multiple of %d", len(envelopes), protocol.EnvelopeBytes)
-	}
-	decoder := codec.NewDecoder(envelopes)
-	submissions := make([]submission, len(envelopes)/protocol.EnvelopeBytes)
-	for i := range submissions {
-		submissions[i].envelope = protocol.ReadEnvelope(decoder)
-		submissions[i].id = submissions[i].envelope.ID(network)
-	}
-	return submissions, decoder.Finish()
-}
-
-func decodeOpenings(network *protocol.Network, reveals []byte) ([]opening, error) {
-	var openings []opening
-	decoder := codec.NewDecoder(reveals)
-	for decoder.Remaining() > 0 && decoder.Err() == nil {
-		reveal := protocol.ReadReveal(decoder)
-		openings = append(openings, opening{reveal, reveal.Commitment(network)})
-	}
-	return openings, decoder.Finish()
-}
-
-// encodeFrame returns the ServerFrame that holds message.
-func encodeFrame(message *kiwarav1.ServerMessage) []byte {
-	encoded, err := (&kiwarav1.ServerFrame{Messages: []*kiwarav1.ServerMessage{message}}).MarshalVT()
-	if err != nil {
-		panic(fmt.Errorf("encode server frame: %w", err))
-	}
-	return encoded
-}
-
-func newError(code kiwarav1.ErrorCode, format string, arguments ...any) *kiwarav1.Error {
-	return &kiwarav1.Error{Code: code, Message: fmt.Sprintf(format, arguments...)}
-}
-
-func newErrorMessage(failure *kiwarav1.Error) *kiwarav1.ServerMessage {
-	return &kiwarav1.ServerMessage{Body: &kiwarav1.ServerMessage_Error{Error: failure}}
-}
-
-// checkArgument returns an INVALID_ARGUMENT error unless value is in [minimum, maximum].
-func checkArgument[T int | uint32 | uint64](field string, value, minimum, maximum T) *kiwarav1.Error {
-	if err := protocol.CheckRange(field, value, minimum, maximum); err != nil {
-		return newError(kiwarav1.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "%v", err)
-	}
-	return nil
 }

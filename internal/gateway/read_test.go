@@ -46,6 +46,7 @@ func TestStreamCarriesOnlyItsSelection(t *testing.T) {
 		protocol.RecordOutcome, protocol.RecordOrderOpened, protocol.RecordFill, protocol.RecordPosting, protocol.RecordPosting,
 	}, kinds)
 
+	cluster.RunFor(10 * time.Millisecond)
 	markets := anonymous.listBatches(marketStream)
 	require.Len(t, markets, 2)
 	require.Empty(t, markets[1].Traders)

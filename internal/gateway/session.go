@@ -2,43 +2,48 @@ package gateway
 
 import (
 	"slices"
+	"time"
 
+	"kiwara.example/kiwara/internal/crypto/escrow"
+	"kiwara.example/kiwara/internal/gateway/session"
+	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/protocol"
 	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
 )
 
-// Connection is the gateway's end of a reliable, ordered link to one client. Its
-// methods never block and never call the Session.
-type Connection interface {
-	// Send queues an encoded ServerFrame, which nobody modifies afterwards. If the
-	// client does not read, the Connection ends the link rather than drop a frame.
-	Send(frame []byte)
-	// QueuedBytes returns the length of the frames that are not yet written.
-	QueuedBytes() int
-	// Close ends the link after the queued frames.
-	Close()
-}
+// The nominal time on a session loop of what a client can send.
+const (
+	messageTime   = 2 * time.Microsecond
+	frameByteTime = time.Nanosecond
+	// readRequestTime includes the read loop's time to queue the request.
+	readRequestTime     = 20 * time.Microsecond
+	idTime              = 50 * time.Nanosecond
+	refusedEnvelopeTime = 500 * time.Nanosecond
+	// signatureTime is for a credential or a subkey request. The budget limits further credentials.
+	signatureTime         = 20 * time.Microsecond
+	maxChargedCredentials = 64
+	suspensionTime        = 10 * time.Microsecond
+)
 
-// Session is the state of one client connection.
+const (
+	// minSuspension is the delay below which a session is not worth a timer.
+	minSuspension = 5 * time.Millisecond
+	// freeRequestCount requests of a new session are not charged, so that anonymous clients
+	// cannot keep traders from connecting.
+	freeRequestCount = 4
+)
+
+// Session handles the frames of one client connection. HandleFrame must be called on its loop.
 type Session struct {
-	gateway    *Gateway
-	connection Connection
-	challenge  protocol.Challenge
-	closed     bool
+	*session.Session
+	gateway *Gateway
+	loop    node.Loop
 
 	// frames holds the input that waits while the session is suspended, either for
-	// an authentication in progress or by its throttle.
-	frames             []queuedFrame
-	suspended          bool
-	throttle           *throttle
-	hasSentCredentials bool
-
-	// firstTrader is valid if traders is not empty.
-	firstTrader protocol.TraderID
-	traders     map[protocol.TraderID]*traderState
-	streams     []*stream
-	// queryCount counts the unanswered queries, and historyPageCount their history reads.
-	queryCount, historyPageCount int
+	// an authentication in progress or for its owner's time.
+	frames       []queuedFrame
+	isSuspended  bool
+	requestCount int
 }
 
 type queuedFrame struct {
@@ -46,124 +51,132 @@ type queuedFrame struct {
 	done func()
 }
 
-// OpenSession greets a new client, or closes connection if the gateway is not ready.
-func (g *Gateway) OpenSession(connection Connection) *Session {
-	session := &Session{gateway: g, connection: connection, throttle: &g.anonymousThrottle, traders: map[protocol.TraderID]*traderState{}}
-	if reason := g.getUnreadyReason(); reason != "" {
-		session.fail(newError(kiwarav1.ErrorCode_ERROR_CODE_UNAVAILABLE, "%s", reason))
-		return session
+// ChooseSessionLoop returns the index in Loops.Sessions for a new session. It is safe for concurrent use.
+func (g *Gateway) ChooseSessionLoop() int { return int(g.openedCount.Add(1)) % len(g.loops.Sessions) }
+
+// OpenSession is OpenSessionOnLoop for a Gateway whose loops share a thread.
+func (g *Gateway) OpenSession(connection session.Connection) *Session {
+	return g.OpenSessionOnLoop(g.ChooseSessionLoop(), connection)
+}
+
+// OpenSessionOnLoop greets a new client, or closes connection if the gateway cannot serve
+// it. It must be called on the session loop at loopIndex.
+func (g *Gateway) OpenSessionOnLoop(loopIndex int, connection session.Connection) *Session {
+	s := &Session{gateway: g, loop: g.loops.Sessions[loopIndex]}
+	var challenge protocol.Challenge
+	s.loop.FillRandom(challenge[:])
+	s.Session = g.sessions.OpenSession(connection, challenge)
+	if reason := g.getUnavailableReason(); reason != "" {
+		s.Fail(session.NewError(kiwarav1.ErrorCode_ERROR_CODE_UNAVAILABLE, "%s", reason))
+		return s
 	}
-	g.environment.FillRandom(session.challenge[:])
-	g.sessions = append(g.sessions, session)
-	session.send(0, &kiwarav1.ServerMessage{Body: &kiwarav1.ServerMessage_Hello{Hello: &kiwarav1.Hello{
-		NetworkId: g.network.ID[:], Gateway: uint32(g.config.Index), Challenge: session.challenge[:], Progress: g.getProgress(),
-		Amendments: g.network.EncodeAmendments(),
+	network := g.config.Network
+	s.SendMessage(0, &kiwarav1.ServerMessage{Body: &kiwarav1.ServerMessage_Hello{Hello: &kiwarav1.Hello{
+		NetworkId: network.ID[:], Gateway: uint32(g.config.Index), Challenge: challenge[:], Progress: g.describeProgress(s.loop.Now(), true),
+		Amendments: network.EncodeAmendments(),
 	}}})
-	return session
+	return s
 }
 
 // HandleFrame handles the messages of frame after those of earlier frames, and
 // then calls done, if it is not nil. The caller bounds the frames that are not done.
 func (s *Session) HandleFrame(frame Frame, done func()) {
+	s.MarkActive()
 	s.frames = append(s.frames, queuedFrame{frame, done})
 	s.handleQueuedFrames()
 }
 
-// FirstTrader returns the trader that the session's resources are charged to, if
-// one has authenticated.
-func (s *Session) FirstTrader() (trader protocol.TraderID, found bool) {
-	return s.firstTrader, len(s.traders) > 0
-}
-
-// Close ends the session and its connection. Its accepted envelopes are still
-// forwarded. Further calls do nothing.
-func (s *Session) Close() {
-	if s.closed {
-		return
-	}
-	s.closed = true
-	for _, stream := range s.streams {
-		stream.closed = true
-	}
-	for _, trader := range s.traders {
-		trader.logins = slices.DeleteFunc(trader.logins, func(login login) bool { return login.session == s })
-	}
-	s.traders, s.streams = nil, nil
-	s.connection.Close()
-}
-
 func (s *Session) resumeInput() {
-	s.suspended = false
+	s.isSuspended = false
 	s.handleQueuedFrames()
 }
 
 func (s *Session) handleQueuedFrames() {
-	for len(s.frames) > 0 && !s.suspended {
+	for len(s.frames) > 0 && !s.isSuspended {
 		frame := &s.frames[0]
 		if frame.err != nil {
-			s.fail(newError(kiwarav1.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "malformed frame: %v", frame.err))
+			s.Fail(session.NewError(kiwarav1.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "malformed frame: %v", frame.err))
 		}
-		if len(frame.requests) > 0 && !s.closed {
-			request := &frame.requests[0]
-			if s.suspendIfThrottled(request.ClientMessage) {
-				return
+		switch {
+		case len(frame.requests) == 0 || s.IsClosed():
+			done := frame.done
+			if s.frames = slices.Delete(s.frames, 0, 1); done != nil {
+				done()
 			}
+		case frame.requests[0].unpaidTime > 0:
+			s.chargeRequest(&frame.requests[0])
+		default:
+			request := &frame.requests[0]
 			frame.requests = frame.requests[1:]
 			s.handleRequest(request)
-			continue
-		}
-		done := frame.done
-		if s.frames = slices.Delete(s.frames, 0, 1); done != nil {
-			done()
 		}
 	}
+}
+
+// chargeRequest suspends s until its owner has earned the time for next. Sessions of one owner
+// therefore resume in the order of their charges.
+func (s *Session) chargeRequest(next *request) {
+	now, bucket, charge := s.loop.Now(), s.GetOwner().InputTime, next.unpaidTime
+	if s.requestCount, next.unpaidTime = s.requestCount+1, 0; s.requestCount <= freeRequestCount {
+		return
+	}
+	bucket.Charge(now, int(charge))
+	if delay := bucket.GetDelay(now); delay > minSuspension {
+		bucket.Charge(now, int(suspensionTime))
+		s.isSuspended = true
+		s.loop.Metrics().AddCounter("throttled_sessions", 1)
+		s.loop.After(delay, s.resumeInput)
+	}
+}
+
+func getRequestTime(request *kiwarav1.ClientMessage) time.Duration {
+	switch body := request.Body.(type) {
+	case *kiwarav1.ClientMessage_Submit, *kiwarav1.ClientMessage_Reveal, *kiwarav1.ClientMessage_GetProgress:
+		return messageTime
+	case *kiwarav1.ClientMessage_Authenticate:
+		return readRequestTime + signatureTime*time.Duration(min(len(body.Authenticate.GetCredentials()), maxChargedCredentials))
+	case *kiwarav1.ClientMessage_RequestSubkeys:
+		return readRequestTime + signatureTime*time.Duration(len(body.RequestSubkeys.GetRequests())/escrow.SubkeyRequestBytes)
+	}
+	idCount := len(request.GetSubscribe().GetTraders()) + len(request.GetSubscribe().GetInstruments()) +
+		len(request.GetGetBalances().GetAccounts()) + len(request.GetGetHistory().GetKinds())
+	return readRequestTime + idTime*time.Duration(idCount)
 }
 
 func (s *Session) handleRequest(request *request) {
-	g := s.gateway
-	s.chargeWork(getRequestWork(request.ClientMessage))
-	switch body := request.Body.(type) {
+	g, message := s.gateway, request.ClientMessage
+	if message == nil {
+		return
+	}
+	switch body := message.Body.(type) {
 	case *kiwarav1.ClientMessage_Submit:
-		g.submitEnvelopes(s, request.submissions)
+		if refusedCount := g.ingest.SubmitEnvelopes(s.loop.Now(), s.Session, request.submissions); refusedCount > 0 {
+			s.GetOwner().InputTime.Charge(s.loop.Now(), refusedCount*int(refusedEnvelopeTime))
+		}
 	case *kiwarav1.ClientMessage_Reveal:
-		g.forwardReveals(s, body.Reveal.GetBatch(), request.openings)
-	case *kiwarav1.ClientMessage_Authenticate:
-		g.authenticateTraders(s, request.ClientMessage)
-	case *kiwarav1.ClientMessage_Subscribe:
-		g.openStream(s, request.RequestId, body.Subscribe)
-	case *kiwarav1.ClientMessage_Unsubscribe:
-		s.closeStream(request.RequestId)
+		g.ingest.SubmitReveals(s.Session, body.Reveal.GetBatch(), request.openings)
 	case *kiwarav1.ClientMessage_GetProgress:
-		s.send(request.RequestId, &kiwarav1.ServerMessage{Body: &kiwarav1.ServerMessage_Progress{Progress: g.getProgress()}})
+		progress := g.describeProgress(s.loop.Now(), body.GetProgress.GetCertificate())
+		s.SendMessage(message.RequestId, &kiwarav1.ServerMessage{Body: &kiwarav1.ServerMessage_Progress{Progress: progress}})
+	case *kiwarav1.ClientMessage_RequestSubkeys:
+		g.loops.Main.Post(func() { g.subkeys.ForwardRequests(s.Session, message.RequestId, body.RequestSubkeys.GetRequests()) })
 	default:
-		g.startQuery(s, request.ClientMessage)
+		s.isSuspended = message.GetAuthenticate() != nil
+		g.loops.Read.Post(func() { s.handleReadRequest(message) })
 	}
 }
 
-// checkTrader returns an error unless trader has authenticated on s.
-func (s *Session) checkTrader(trader uint32) *kiwarav1.Error {
-	if s.traders[protocol.TraderID(trader)] == nil {
-		return newError(kiwarav1.ErrorCode_ERROR_CODE_UNAUTHENTICATED, "trader %d has not authenticated on this connection", trader)
-	}
-	return nil
-}
-
-func (s *Session) send(requestID uint64, message *kiwarav1.ServerMessage) {
-	message.RequestId = requestID
-	s.sendFrame(encodeFrame(message))
-}
-
-func (s *Session) sendFrame(frame []byte) {
-	if !s.closed {
-		s.connection.Send(frame)
-	}
-}
-
-// fail reports failure to the client and closes s.
-func (s *Session) fail(failure *kiwarav1.Error) {
-	if !s.closed {
-		s.gateway.environment.Metrics().AddCounter("failed_sessions", 1)
-		s.send(0, newErrorMessage(failure))
-		s.Close()
+// handleReadRequest runs on the read loop.
+func (s *Session) handleReadRequest(message *kiwarav1.ClientMessage) {
+	reads := s.gateway.reads
+	switch body := message.Body.(type) {
+	case *kiwarav1.ClientMessage_Authenticate:
+		reads.authenticator.AuthenticateSession(s.Session, message, s.gateway.ingest.GetLatestCut().Batch, func() { s.loop.Post(s.resumeInput) })
+	case *kiwarav1.ClientMessage_Subscribe:
+		reads.publisher.OpenStream(s.Session, message.RequestId, body.Subscribe)
+	case *kiwarav1.ClientMessage_Unsubscribe:
+		reads.publisher.CloseStream(s.Session, message.RequestId)
+	default:
+		reads.queries.StartQuery(s.Session, message)
 	}
 }

@@ -1,65 +1,94 @@
 package gateway
 
 import (
+	"cmp"
+	"fmt"
 	"slices"
 	"time"
 
-	"kiwara.example/kiwara/internal/protocol"
-	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
+	"kiwara.example/kiwara/internal/gateway/credit"
+	"kiwara.example/kiwara/internal/node"
 	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
 )
 
-// maxRecentBatches bounds NetworkStatus.batches.
-const maxRecentBatches = 32
-
-// recentBatches describes the latest cuts, by increasing batch.
-type recentBatches []recentBatch
-
-type recentBatch struct {
-	header           protocol.CutHeader
-	cutSigners       []uint32
-	cutAt, settledAt time.Duration
-	// resultSigners and summary are nil until the batch has settled.
-	resultSigners []uint32
-	summary       *ledgerrpc.Summary
+// Details is the role-specific part of a gateway's node.Status.
+type Details struct {
+	CutBatch         uint64 `json:"cut_batch"`
+	Watermark        uint64 `json:"watermark"`
+	ConnectionCount  int    `json:"connection_count"`
+	PendingEnvelopes int    `json:"pending_envelopes"`
+	// Congested is set while credit limits some trader.
+	Congested bool `json:"congested"`
 }
 
-func (r *recentBatches) recordCut(certificate *protocol.CutCertificate, now time.Duration) {
-	if len(*r) == maxRecentBatches {
-		*r = slices.Delete(*r, 0, 1)
+// Status implements node.Core.
+func (g *Gateway) Status() node.Status {
+	ledger, reason := g.reads.getState(), cmp.Or(g.getUnavailableReason(), g.getDegradedReason())
+	if g.ingest.IsDraining() {
+		reason = "shutting down"
 	}
-	*r = append(*r, recentBatch{header: certificate.Header, cutSigners: listSigners(certificate.Signatures), cutAt: now})
+	return node.Status{Ready: reason == "", Reason: reason, Batch: ledger.publishedBatch, Details: Details{
+		CutBatch: g.ingest.GetLatestCut().Batch, Watermark: ledger.watermark, ConnectionCount: g.sessions.CountSessions(),
+		PendingEnvelopes: g.ingest.CountPendingEnvelopes(), Congested: g.ingest.DescribeCredit() != nil,
+	}}
 }
 
-// findBatch returns the entry of batch, or nil if the gateway did not see its cut.
-func (r *recentBatches) findBatch(batch uint64) *recentBatch {
-	if index := slices.IndexFunc(*r, func(recent recentBatch) bool { return recent.header.Batch == batch }); index >= 0 {
-		return &(*r)[index]
+// getUnavailableReason says why clients should use another gateway, or returns "". It
+// is safe for concurrent use.
+func (g *Gateway) getUnavailableReason() string {
+	ledger, cut := g.reads.getState(), g.ingest.GetLatestCut()
+	switch {
+	case !slices.Contains(g.ingest.GetMatchersConnected(), true):
+		return "no matcher is connected"
+	case !ledger.hasWatermark:
+		return "waiting for the watermark"
+	case cut.Batch == 0:
+		return "waiting for a cut notice"
+	case !ledger.isProvenCurrent && (cut.FirstOwnBatch == 0 || ledger.watermark+1 < cut.FirstOwnBatch):
+		// A batch that settled before this process started precedes the cut of its first chunk.
+		return fmt.Sprintf("waiting for proof that no batch after %d has settled", ledger.watermark)
+	case cut.Batch > ledger.watermark+2*g.config.Network.Parameters.MaxUnsettledBatches:
+		// Matchers do not cut this far ahead, so it is this gateway that lags.
+		return fmt.Sprintf("watermark %d is out of date at cut %d", ledger.watermark, cut.Batch)
 	}
-	return nil
+	return ""
 }
 
-func listSigners(signatures protocol.Signatures) []uint32 {
-	signers := make([]uint32, len(signatures))
-	for i := range signatures {
-		signers[i] = uint32(signatures[i].Signer)
+// getDegradedReason says why orders cannot settle, or returns "". The other gateways are
+// probably no better, so the sessions stay open.
+func (g *Gateway) getDegradedReason() string {
+	matcherCount := len(slices.DeleteFunc(slices.Clone(g.ingest.GetMatchersConnected()), func(isConnected bool) bool { return !isConnected }))
+	switch shard := g.reads.getState().unreachableShard; {
+	case shard >= 0:
+		return fmt.Sprintf("most replicas of shard %d do not respond", shard)
+	case matcherCount < g.config.Network.Quorum():
+		return fmt.Sprintf("%d matchers are connected, and a quorum is %d", matcherCount, g.config.Network.Quorum())
+	case g.ingest.GetGrant().Stall != credit.NoStall:
+		return "orders are refused because batches do not settle"
 	}
-	return signers
+	return ""
 }
 
-// getNetworkStatus returns a message that shares no mutable memory with g.
-func (g *Gateway) getNetworkStatus() *kiwarav1.NetworkStatus {
+// describeProgress is safe for concurrent use.
+func (g *Gateway) describeProgress(now time.Duration, hasCertificate bool) *kiwarav1.Progress {
+	watermark, cut := g.reads.getState().watermark, g.ingest.GetLatestCut()
+	progress := &kiwarav1.Progress{
+		CutBatch: max(cut.Batch, watermark), SettledBatch: watermark, Epoch: cut.Epoch, Credit: g.ingest.DescribeCredit(), NextCut: g.ingest.DescribeNextCut(now),
+	}
+	if hasCertificate {
+		progress.CutCertificate = cut.Certificate
+	}
+	return progress
+}
+
+// describeNetwork runs on the read loop, which must encode the result at once.
+func (g *Gateway) describeNetwork() *kiwarav1.NetworkStatus {
 	status := &kiwarav1.NetworkStatus{
-		Progress: g.getProgress(), ShardBatches: g.ledger.ShardBatches(), MatchersConnected: slices.Clone(g.matchersConnected),
-		PendingEnvelopes: uint32(g.limiter.pendingEnvelopes), ConnectionCount: uint32(len(g.sessions)),
+		Progress: g.describeProgress(g.loops.Read.Now(), false), ShardBatches: g.reads.ledger.ShardBatches(), MatchersConnected: g.ingest.GetMatchersConnected(),
+		PendingEnvelopes: uint32(g.ingest.CountPendingEnvelopes()), ConnectionCount: uint32(g.sessions.CountSessions()),
 	}
-	for _, recent := range g.recent {
-		batch := &kiwarav1.BatchStatus{Batch: recent.header.Batch, TimeMs: recent.header.TimeMS, CutSigners: recent.cutSigners}
-		if recent.summary != nil {
-			batch.ResultSigners, batch.SettleMs = recent.resultSigners, uint32(max(0, recent.settledAt-recent.cutAt).Milliseconds())
-			batch.OperationCount, batch.FillCount = &recent.summary.OperationCount, &recent.summary.FillCount
-		}
-		status.Batches = append(status.Batches, batch)
+	for _, recent := range g.reads.recent {
+		status.Batches = append(status.Batches, recent.status)
 	}
 	return status
 }

@@ -54,11 +54,16 @@ func StartCluster(t testing.TB, options ...func(*protocol.Parameters)) *Cluster 
 
 // StartGateway starts or restarts a gateway, and waits until it is ready.
 func (c *Cluster) StartGateway(index int) {
+	c.LaunchGateway(index)
+	c.WaitUntil("the gateway is ready", func() bool { return c.Gateways[index].Status().Ready })
+}
+
+// LaunchGateway is StartGateway without the wait.
+func (c *Cluster) LaunchGateway(index int) {
 	c.StartNode(node.Gateway(index), func(environment *nodetest.Environment) node.Core {
 		c.Gateways[index] = gateway.New(environment, gateway.Config{Network: c.Network, Index: index, Key: protocoltest.DeriveKey("gateway", index)})
 		return c.Gateways[index]
 	})
-	c.WaitUntil("the gateway is ready", func() bool { return c.Gateways[index].Status().Ready })
 }
 
 // WaitUntil fails the test unless condition holds within ten virtual seconds.

@@ -15,7 +15,9 @@ package ledgerclient
 import (
 	"errors"
 	"fmt"
+	"math"
 	"slices"
+	"time"
 
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/protocol"
@@ -29,8 +31,11 @@ type Reader struct {
 	gateway     int
 	onProgress  func()
 	watermark   *ledgerrpc.Watermark
-	// connected is indexed by ledger node.
-	connected []bool
+	// connected and announcedAt are indexed by ledger node.
+	connected   []bool
+	announcedAt []time.Duration
+	// settledBound is at least every batch that had settled when the Reader started.
+	settledBound uint64
 
 	ready bool
 	// takenBatch is at most the watermark.
@@ -56,6 +61,8 @@ func New(environment node.Environment, network *protocol.Network, gateway int, o
 		onProgress:    onProgress,
 		watermark:     ledgerrpc.NewWatermark(network),
 		connected:     make([]bool, len(network.Ledgers)),
+		announcedAt:   make([]time.Duration, len(network.Ledgers)),
+		settledBound:  math.MaxUint64,
 		pending:       map[uint64]*pendingBatch{},
 		requests:      map[uint64]*request{},
 		queryReplicas: make([]int, network.Parameters.ShardCount),
@@ -111,6 +118,29 @@ func (r *Reader) HandleConnection(peer node.ID, connected bool) {
 
 // IsReady reports whether the Reader has learned the watermark. It stays true.
 func (r *Reader) IsReady() bool { return r.ready }
+
+// IsProvenCurrent reports whether the announcements prove that the watermark covers every batch
+// that had settled when the Reader started. A majority cannot, because a replica may have been
+// restored from a backup. It stays true.
+func (r *Reader) IsProvenCurrent() bool { return r.ready && r.watermark.Batch() >= r.settledBound }
+
+// FindUnreachableShard returns a shard most of whose replicas are disconnected or silent, or -1.
+func (r *Reader) FindUnreachableShard() int {
+	const maxSilentIntervals = 10
+	silentSince := r.environment.Now() - max(2*time.Second, maxSilentIntervals*r.network.ParametersAt(r.takenBatch).BatchInterval())
+	for shard := range r.getShardCount() {
+		respondingCount := 0
+		for replica := range r.network.Parameters.ReplicaCount {
+			if host := r.network.ReplicaHost(shard, replica); r.connected[host] && r.announcedAt[host] > silentSince {
+				respondingCount++
+			}
+		}
+		if respondingCount < r.network.ReplicaQuorum() {
+			return shard
+		}
+	}
+	return -1
+}
 
 // Watermark returns the last settled batch. It never decreases.
 func (r *Reader) Watermark() uint64 { return r.watermark.Batch() }

@@ -94,6 +94,9 @@ func (r *Reader) handleProgress(ledger int, payload []byte) error {
 		return err
 	}
 	advanced := r.watermark.Update(ledger, progress)
+	if r.announcedAt[ledger] = r.environment.Now(); r.settledBound == math.MaxUint64 {
+		r.settledBound = r.watermark.GetUpperBound()
+	}
 	if !r.ready && r.watermark.IsCurrent() {
 		r.ready, r.takenBatch, advanced = true, r.watermark.Batch(), true
 	}

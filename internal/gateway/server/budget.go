@@ -1,22 +1,22 @@
 package server
 
-import "sync"
+import (
+	"sync"
 
-// anonymousOwner owns the frames of all connections that have no trader.
-const anonymousOwner = -1
+	"kiwara.example/kiwara/internal/gateway/session"
+)
 
 // inputBudget counts the bytes of the large frames that are being read or handled.
 // It is safe for concurrent use.
 type inputBudget struct {
 	mutex      sync.Mutex
 	totalBytes int
-	// ownerBytes is keyed by a connection's first trader, or by anonymousOwner.
-	ownerBytes map[int64]int
+	ownerBytes map[*session.Owner]int
 }
 
 // reservation is one frame's part of an inputBudget.
 type reservation struct {
-	owner int64
+	owner *session.Owner
 	bytes int
 }
 

@@ -5,41 +5,67 @@ import (
 	"sync/atomic"
 
 	"kiwara.example/kiwara/internal/gateway"
-	"kiwara.example/kiwara/internal/platform/wspool"
+	"kiwara.example/kiwara/internal/platform/mailbox"
 )
 
-// maxUnhandledFrames bounds one connection's frames on the event loop.
+// maxUnhandledFrames bounds one connection's frames on its session loop.
 const maxUnhandledFrames = 8
 
 var errInputBudget = errors.New("the budget for large frames is used up")
 
+// inputEvent is a decoded frame of source, or the end of source if done is nil.
+type inputEvent struct {
+	source *input
+	frame  gateway.Frame
+	done   func()
+}
+
+// shard passes the input of some connections to their session loop in batches.
+type shard struct {
+	dispatch func(func())
+	events   mailbox.Mailbox[inputEvent]
+	// isDue is set while events needs a call of dispatchEvents.
+	isDue atomic.Bool
+}
+
+// addEvent queues event, at the longest until the next dispatchEvents.
+func (s *shard) addEvent(event inputEvent) {
+	if s.events.AddItem(event) {
+		s.isDue.Store(true)
+	}
+}
+
+func (s *shard) dispatchEvents() {
+	if s.isDue.Load() && s.isDue.Swap(false) {
+		s.dispatch(func() { s.events.HandleItems(handleEvent) })
+	}
+}
+
+func handleEvent(event inputEvent) {
+	if event.done == nil {
+		event.source.session.Close()
+	} else {
+		event.source.session.HandleFrame(event.frame, event.done)
+	}
+}
+
 // input decodes a socket's frames for its session. It implements wspool.Receiver.
 type input struct {
-	handler *Handler
-	socket  *wspool.Connection
-	// session belongs to the event loop.
+	output
+	shard   *shard
 	session *gateway.Session
 	// reserved is for the frame that is being read. It belongs to the socket's worker.
 	reserved reservation
 	// unhandledCount counts the frames that the session has not finished.
 	unhandledCount atomic.Int32
-	// owner is the key under which the inputBudget counts the connection's frames.
-	owner atomic.Int64
 	// finishSmallFrame is finishFrame without a reservation, allocated once.
 	finishSmallFrame func()
-}
-
-func newInput(handler *Handler, socket *wspool.Connection) *input {
-	created := &input{handler: handler, socket: socket}
-	created.owner.Store(anonymousOwner)
-	created.finishSmallFrame = func() { created.finishFrame(reservation{}) }
-	return created
 }
 
 // ReserveBytes implements wspool.Receiver.
 func (i *input) ReserveBytes(count int) error {
 	if i.reserved.bytes == 0 {
-		i.reserved.owner = i.owner.Load()
+		i.reserved.owner = i.session.GetOwner()
 	}
 	if !i.handler.inputBudget.tryExtend(&i.reserved, count, i.handler.limits.inputBytes) {
 		return errInputBudget
@@ -54,23 +80,19 @@ func (i *input) HandleMessage(message []byte) (shouldPause bool) {
 		i.reserved, done = reservation{}, func() { i.finishFrame(reserved) }
 	}
 	shouldPause = i.unhandledCount.Add(1) == maxUnhandledFrames
-	i.handler.inbox.addEvent(inputEvent{source: i, frame: gateway.DecodeFrame(i.handler.network, message), done: done})
+	i.shard.addEvent(inputEvent{i, gateway.DecodeFrame(i.handler.network, message), done})
 	return shouldPause
 }
 
 // HandleClose implements wspool.Receiver.
 func (i *input) HandleClose(error) {
 	i.handler.inputBudget.releaseReservation(i.reserved)
-	i.handler.inbox.addEvent(inputEvent{source: i})
+	i.shard.addEvent(inputEvent{source: i})
 }
 
-// finishFrame runs on the event loop.
+// finishFrame runs on the session loop.
 func (i *input) finishFrame(reserved reservation) {
-	if i.owner.Load() == anonymousOwner {
-		if trader, found := i.session.FirstTrader(); found {
-			i.owner.Store(int64(trader))
-		}
-	}
+	i.setOwner(i.session.GetOwner())
 	i.handler.inputBudget.releaseReservation(reserved)
 	if i.unhandledCount.Add(-1) == maxUnhandledFrames-1 {
 		i.socket.ResumeInput()

@@ -2,7 +2,7 @@
 // clients can occupy.
 //
 // The workers of a wspool.Pool read, decode and hash frames, and hand them to the
-// event loop in batches. Frames that are queued together leave in one WebSocket message.
+// session loops in batches. Frames that are queued together leave in one WebSocket message.
 package server
 
 import (
@@ -10,21 +10,27 @@ import (
 	"time"
 
 	"kiwara.example/kiwara/internal/gateway"
+	"kiwara.example/kiwara/internal/gateway/session"
 	"kiwara.example/kiwara/internal/platform/wspool"
 	"kiwara.example/kiwara/internal/protocol"
 	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
 )
 
+// SpareSocketCount is the number of sockets that a Handler may have beyond its gateway's sessions.
+const SpareSocketCount = 128
+
 // limits bounds the resources of a Handler.
 type limits struct {
-	connectionCount int64
-	// connectionOutputBytes bounds one connection's unwritten frames. A frame of
-	// any size is accepted while they are below it.
-	connectionOutputBytes int
-	// Above outputBytes over all connections, a connection whose current write began
-	// more than congestedWriteTimeout ago is closed rather than given another frame.
-	outputBytes           int64
+	// spareSocketCount allows for the sockets of sessions that are being opened or closed.
+	spareSocketCount int64
+	// No batch or reply is built for a connection that has connectionOutputBytes unread, or whose
+	// owner has more than ownerOutputBytes or than is left of outputBytes.
+	connectionOutputBytes         int
+	ownerOutputBytes, outputBytes int64
+	// A connection of such an owner is closed if its current write began more than
+	// congestedWriteTimeout ago, or if the owner has maxOwnerOutputBytes unread.
 	congestedWriteTimeout time.Duration
+	maxOwnerOutputBytes   int64
 	// inputBytes is the capacity of the inputBudget.
 	inputBytes int
 	// frameTimeout bounds the time to read or write a message once it has begun.
@@ -32,9 +38,11 @@ type limits struct {
 }
 
 var defaultLimits = limits{
-	connectionCount:       1 << 16,
-	connectionOutputBytes: 16 << 20,
-	outputBytes:           128 << 20,
+	spareSocketCount:      SpareSocketCount,
+	connectionOutputBytes: 8 << 20,
+	ownerOutputBytes:      64 << 20,
+	outputBytes:           192 << 20,
+	maxOwnerOutputBytes:   128 << 20,
 	congestedWriteTimeout: 250 * time.Millisecond,
 	inputBytes:            128 << 20,
 	frameTimeout:          10 * time.Second,
@@ -48,30 +56,41 @@ type Handler struct {
 	limits  limits
 
 	sockets     *wspool.Pool
-	inbox       inbox
+	shards      []shard
 	inputBudget inputBudget
 }
 
-// NewHandler returns the Handler of core. post must run its argument on core's
-// event loop, in call order, and may do so before it returns. waitForNetwork, if not
-// nil, blocks while an injected fault stops all traffic.
-func NewHandler(core *gateway.Gateway, post func(func()), waitForNetwork func()) *Handler {
-	return newLimitedHandler(core, post, waitForNetwork, defaultLimits)
+// NewHandler returns the Handler of core. Each of dispatchers must run its argument on the session
+// loop of its index, in call order, and may do so before it returns. waitForNetwork, if not nil,
+// blocks while an injected fault stops all traffic.
+func NewHandler(core *gateway.Gateway, dispatchers []func(func()), waitForNetwork func()) *Handler {
+	return newLimitedHandler(core, dispatchers, waitForNetwork, defaultLimits)
 }
 
-func newLimitedHandler(core *gateway.Gateway, post func(func()), waitForNetwork func(), limits limits) *Handler {
-	h := &Handler{core: core, network: core.Network(), limits: limits, inbox: inbox{post: post}, inputBudget: inputBudget{ownerBytes: map[int64]int{}}}
+func newLimitedHandler(core *gateway.Gateway, dispatchers []func(func()), waitForNetwork func(), limits limits) *Handler {
+	h := &Handler{
+		core: core, network: core.GetConfig().Network, limits: limits,
+		shards: make([]shard, len(dispatchers)), inputBudget: inputBudget{ownerBytes: map[*session.Owner]int{}},
+	}
+	for i := range h.shards {
+		h.shards[i].dispatch = dispatchers[i]
+	}
 	h.sockets = wspool.New(wspool.Config{
-		MaxMessageBytes: kiwarav1.MaxClientFrameBytes, MessageTimeout: limits.frameTimeout,
-		BeforeTurn: waitForNetwork, AfterTurns: h.inbox.postEvents,
+		MaxMessageBytes: kiwarav1.MaxClientFrameBytes, MessageTimeout: limits.frameTimeout, BeforeTurn: waitForNetwork, AfterTurns: h.dispatchEvents,
 	})
 	return h
+}
+
+func (h *Handler) dispatchEvents() {
+	for i := range h.shards {
+		h.shards[i].dispatchEvents()
+	}
 }
 
 // ServeHTTP returns once the connection is established, which releases the HTTP
 // server's goroutine and request.
 func (h *Handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
-	if h.sockets.ConnectionCount() >= h.limits.connectionCount {
+	if h.sockets.ConnectionCount() >= int64(h.core.GetConfig().MaxSessions)+h.limits.spareSocketCount {
 		http.Error(writer, "the gateway has reached its connection limit", http.StatusServiceUnavailable)
 		return
 	}
@@ -80,9 +99,12 @@ func (h *Handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	if err != nil {
 		return
 	}
-	input := newInput(h, socket)
-	h.inbox.post(func() {
-		input.session = h.core.OpenSession(&output{h, socket})
-		socket.Start(input)
+	loopIndex := h.core.ChooseSessionLoop()
+	opened := &input{output: output{handler: h, socket: socket}, shard: &h.shards[loopIndex]}
+	opened.finishSmallFrame = func() { opened.finishFrame(reservation{}) }
+	opened.shard.dispatch(func() {
+		opened.session = h.core.OpenSessionOnLoop(loopIndex, &opened.output)
+		opened.setOwner(opened.session.GetOwner())
+		socket.Start(opened)
 	})
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/coder/websocket"
 	"github.com/stretchr/testify/require"
 
+	"kiwara.example/kiwara/internal/gateway"
 	"kiwara.example/kiwara/internal/gateway/gatewaytest"
 	"kiwara.example/kiwara/internal/platform/wspool"
 	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
@@ -43,7 +44,7 @@ func startServer(t *testing.T, adjust func(*limits)) *testServer {
 	}
 	adjusted := defaultLimits
 	adjust(&adjusted)
-	handler := newLimitedHandler(cluster.Gateways[0], post, nil, adjusted)
+	handler := newLimitedHandler(cluster.Gateways[0], []func(func()){post, post}, nil, adjusted)
 	listener := httptest.NewUnstartedServer(handler)
 	listener.Listener = wspool.WrapListener(listener.Listener)
 	listener.Start()
@@ -141,13 +142,13 @@ func TestOversizedFrameIsRefused(t *testing.T) {
 
 func TestClientThatStopsReadingIsDisconnected(t *testing.T) {
 	for name, adjust := range map[string]func(*limits){
-		"connection limit": func(l *limits) { l.connectionOutputBytes = 64 << 10 },
-		"total limit":      func(l *limits) { l.outputBytes = 64 << 10 },
-		"write timeout":    func(l *limits) { l.frameTimeout = time.Second },
+		"owner limit":   func(l *limits) { l.ownerOutputBytes = 64 << 10 },
+		"total limit":   func(l *limits) { l.outputBytes = 64 << 10 },
+		"write timeout": func(l *limits) { l.frameTimeout = time.Second },
 	} {
 		t.Run(name, func(t *testing.T) {
 			server := startServer(t, func(l *limits) {
-				l.connectionOutputBytes, l.outputBytes, l.frameTimeout = 1<<30, 1<<30, 2*testTimeout
+				l.connectionOutputBytes, l.ownerOutputBytes, l.outputBytes, l.frameTimeout = 1<<30, 1<<30, 1<<30, 2*testTimeout
 				adjust(l)
 			})
 			stalled, _ := server.connectClient()
@@ -187,7 +188,7 @@ func TestAnonymousClientsCannotUseTheTradersInputBudget(t *testing.T) {
 }
 
 func TestConnectionLimitIsEnforced(t *testing.T) {
-	server := startServer(t, func(l *limits) { l.connectionCount = 1 })
+	server := startServer(t, func(l *limits) { l.spareSocketCount = 1 - gateway.DefaultMaxSessions })
 	server.connectClient()
 	_, response, err := websocket.Dial(server.ctx, server.url, nil)
 	require.Error(t, err)

@@ -12,7 +12,7 @@ import (
 )
 
 // link is a reliable, ordered connection between a client and a gateway. It
-// implements gateway.Connection.
+// implements session.Connection.
 type link struct {
 	client   *client
 	receiver clientcore.Receiver
@@ -57,7 +57,7 @@ func (l *link) Send(frame []byte) {
 	})
 }
 
-func (l *link) QueuedBytes() int { return 0 }
+func (l *link) IsWritable() bool { return true }
 
 func (l *link) Close() { l.postToClient(func() { l.receiver.HandleDisconnect(io.EOF) }) }
 

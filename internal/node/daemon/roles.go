@@ -12,6 +12,8 @@ import (
 	"kiwara.example/kiwara/internal/matcher"
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/node/admin"
+	"kiwara.example/kiwara/internal/node/eventloop"
+	"kiwara.example/kiwara/internal/platform/parallel"
 	"kiwara.example/kiwara/internal/platform/pinnedtls"
 	"kiwara.example/kiwara/internal/platform/wspool"
 	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
@@ -51,10 +53,11 @@ func (d *daemon) createMatcher() {
 }
 
 func (d *daemon) createGateway() error {
-	core := gateway.New(d.environment, gateway.Config{Network: d.network, Index: d.id.Index, Key: d.key})
+	loops, dispatchers := d.createGatewayLoops()
+	core := gateway.New(d.environment, gateway.Config{Network: d.network, Index: d.id.Index, Key: d.key, MaxSessions: getMaxSessions(), Loops: loops})
 	d.core, d.drain = core, core.Drain
 	mux := http.NewServeMux()
-	mux.Handle(kiwarav1.Path, server.NewHandler(core, d.loop.Dispatch, d.partition.WaitUntilHealed))
+	mux.Handle(kiwarav1.Path, server.NewHandler(core, dispatchers, d.partition.WaitUntilHealed))
 	mux.Handle("/", web.NewHandler())
 	mux.HandleFunc("GET /network.json", func(writer http.ResponseWriter, _ *http.Request) {
 		admin.WriteJSON(writer, d.network.NetworkFile)
@@ -63,6 +66,36 @@ func (d *daemon) createGateway() error {
 		return err
 	}
 	return d.serveBrowsers(mux)
+}
+
+// createGatewayLoops gives queries and replays a quarter of the cores.
+func (d *daemon) createGatewayLoops() (loops *gateway.Loops, dispatchers []func(func())) {
+	const maxSessionLoops = 8
+	coreCount := parallel.CountWorkers()
+	addLoop := func(name string, workerCount int) *eventloop.Loop {
+		loop := d.loop.NewSecondary(name, d.environment.Send, workerCount)
+		d.services = append(d.services, loop.ServeEvents)
+		return loop
+	}
+	loops = &gateway.Loops{Main: mainLoop{d.environment, d.loop}, Read: addLoop("read_loop", max(1, coreCount/4))}
+	for range min(coreCount, maxSessionLoops) {
+		loop := addLoop("session_loop", 1)
+		loops.Sessions, dispatchers = append(loops.Sessions, loop), append(dispatchers, loop.Dispatch)
+	}
+	return loops, dispatchers
+}
+
+// mainLoop is the node.Loop of an environment that wraps an event loop.
+type mainLoop struct {
+	node.Environment
+	loop *eventloop.Loop
+}
+
+func (l mainLoop) Post(event func()) { l.loop.Post(event) }
+
+// getMaxSessions leaves an eighth of the file descriptors for peers and handshakes.
+func getMaxSessions() int {
+	return int(min(getFileLimit()/8*7, gateway.DefaultMaxSessions))
 }
 
 func (d *daemon) serveClients(handler http.Handler) error {

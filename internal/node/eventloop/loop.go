@@ -20,6 +20,7 @@ import (
 	"time"
 
 	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/platform/mailbox"
 	"kiwara.example/kiwara/internal/platform/parallel"
 )
 
@@ -43,10 +44,12 @@ type Config struct {
 
 // Loop runs one core. Post, Call and the Deliver methods are safe for concurrent use.
 type Loop struct {
-	config      Config
-	startTime   time.Time
-	pool        executor
-	peerBudgets map[node.ID]*peerBudget // read-only after New
+	config    Config
+	startTime time.Time
+	pool      executor
+	// waitStage and busyCounter name the loop's metrics.
+	waitStage, busyCounter string
+	peerBudgets            map[node.ID]*peerBudget // read-only after New
 
 	// Only the owner uses these fields.
 	core         node.Core
@@ -68,6 +71,7 @@ type Loop struct {
 // New returns a loop that queues events until Serve is called.
 func New(config Config) *Loop {
 	l := &Loop{config: config, startTime: time.Now(), handover: make(chan struct{}, 1), peerBudgets: map[node.ID]*peerBudget{}}
+	l.waitStage, l.busyCounter = "event_loop_wait", "event_loop_busy_nanoseconds"
 	// One thread is left for the event loop and the network: Go preempts a worker only after 10 ms.
 	l.pool = executor{loop: l, maxWorkers: max(parallel.CountWorkers()-1, minPoolWorkers)}
 	for _, peer := range config.Peers {
@@ -76,11 +80,34 @@ func New(config Config) *Loop {
 	return l
 }
 
+// NewSecondary returns a further loop of l's node, whose metrics start with name and whose work runs
+// on up to workerCount goroutines. Its messages are passed to send on l.
+func (l *Loop) NewSecondary(name string, send func(node.ID, node.Message), workerCount int) *Loop {
+	type addressedMessage struct {
+		to      node.ID
+		message node.Message
+	}
+	var outbox mailbox.Mailbox[addressedMessage]
+	sendMessages := func() { outbox.HandleItems(func(item addressedMessage) { send(item.to, item.message) }) }
+	secondary := New(Config{
+		Send:  func(to node.ID, message node.Message) { outbox.AddItem(addressedMessage{to, message}) },
+		Flush: func() { l.Post(sendMessages) }, Logger: l.config.Logger, Metrics: l.config.Metrics,
+	})
+	secondary.startTime, secondary.pool.maxWorkers = l.startTime, workerCount
+	secondary.waitStage, secondary.busyCounter = name+"_wait", name+"_busy_nanoseconds"
+	return secondary
+}
+
 // Serve starts core and runs its events until ctx ends, or until the core calls Fail, whose error
 // it returns. It does not wait for work: a core must survive a crash at any point anyway.
 func (l *Loop) Serve(ctx context.Context, core node.Core) error {
 	l.core = core
 	l.runEvent(core.Start)
+	return l.ServeEvents(ctx)
+}
+
+// ServeEvents is Serve for a loop without a core.
+func (l *Loop) ServeEvents(ctx context.Context) error {
 	for l.failure == nil && ctx.Err() == nil {
 		if l.runRound() {
 			continue
@@ -118,8 +145,8 @@ func (l *Loop) runRound() (isOwner bool) {
 		events[i] = nil
 	}
 	if l.spareEvents = events[:0]; len(events) > 0 {
-		l.config.Metrics.ObserveStage("event_loop_wait", startTime-firstPostTime)
-		l.config.Metrics.AddCounter("event_loop_busy_nanoseconds", uint64(l.Now()-startTime))
+		l.config.Metrics.ObserveStage(l.waitStage, startTime-firstPostTime)
+		l.config.Metrics.AddCounter(l.busyCounter, uint64(l.Now()-startTime))
 	}
 
 	l.mutex.Lock()

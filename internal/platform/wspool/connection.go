@@ -49,6 +49,8 @@ type Connection struct {
 	queue [][]byte
 	// queuedBytes covers queue and the message that is being written.
 	queuedBytes int
+	// queueCounter, if not nil, includes queuedBytes.
+	queueCounter *atomic.Int64
 	// waitingSince is when a message was last finished or queuedBytes last became positive.
 	waitingSince time.Time
 	isClosing    bool
@@ -91,6 +93,17 @@ func (c *Connection) Backlog() (queuedBytes int, waitingSince time.Time) {
 	return c.queuedBytes, c.waitingSince
 }
 
+// SetQueueCounter makes counter include the length of the unwritten messages, in place of the previous counter.
+func (c *Connection) SetQueueCounter(counter *atomic.Int64) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.queueCounter != nil {
+		c.queueCounter.Add(-int64(c.queuedBytes))
+	}
+	c.queueCounter = counter
+	counter.Add(int64(c.queuedBytes))
+}
+
 // ResumeInput ends the pause that Receiver.HandleMessage requested.
 func (c *Connection) ResumeInput() { c.postEvents(eventResume) }
 
@@ -120,6 +133,9 @@ func (c *Connection) addQueuedBytes(delta int) {
 	}
 	c.queuedBytes += delta
 	c.pool.queuedBytes.Add(int64(delta))
+	if c.queueCounter != nil {
+		c.queueCounter.Add(int64(delta))
+	}
 }
 
 // runTurn reads before it writes, so that the receiver's replies leave in the same turn.

@@ -1,6 +1,7 @@
 package ledgerrpc
 
 import (
+	"math"
 	"slices"
 
 	"kiwara.example/kiwara/internal/protocol"
@@ -86,6 +87,24 @@ func (w *Watermark) IsCurrent() bool {
 	limit := w.Batch() + w.network.Parameters.MaxUnsettledBatches
 	isAhead := func(progress *Progress) bool { return progress != nil && progress.DurableBatch > limit }
 	return !slices.Contains(w.shardReported, false) && !slices.ContainsFunc(w.progress, isAhead)
+}
+
+// GetUpperBound returns a batch above which none had settled before the announcements, or
+// math.MaxUint64. That takes every replica of some shard, of which one keeps each settled batch.
+func (w *Watermark) GetUpperBound() uint64 {
+	announcedCounts, highestBatch := make([]int, len(w.shardBatches)), uint64(0)
+	for ledger, progress := range w.progress {
+		if progress != nil {
+			highestBatch = max(highestBatch, progress.DurableBatch)
+			for _, shard := range w.hostedShards[ledger] {
+				announcedCounts[shard]++
+			}
+		}
+	}
+	if slices.Max(announcedCounts) < w.network.Parameters.ReplicaCount {
+		return math.MaxUint64
+	}
+	return highestBatch
 }
 
 // ShardBatches returns a copy of the last batch that each shard has.

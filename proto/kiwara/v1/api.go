@@ -21,7 +21,9 @@ const (
 	// MaxConnectionQueries bounds one connection's unanswered queries.
 	MaxConnectionQueries = 64
 	MaxBalanceAccounts   = 4096
-	MaxOpenOrdersLimit   = 10_000
+	// MaxPageLimit bounds the limit field of a query.
+	MaxPageLimit       = 10_000
+	MaxOpenOrdersLimit = MaxPageLimit
 )
 
 // Error formats the code and the message, so that an *Error is a Go error.

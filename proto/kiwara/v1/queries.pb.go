@@ -1500,7 +1500,9 @@ type GetHistory struct {
 	// Allows a page to end inside a batch. Without it, a batch that exceeds a frame is TOO_LARGE.
 	Fragments bool `protobuf:"varint,7,opt,name=fragments,proto3" json:"fragments,omitempty"`
 	// Continues inside the first batch to be read: the earlier reply's next_offset.
-	Offset        uint64 `protobuf:"varint,8,opt,name=offset,proto3" json:"offset,omitempty"`
+	Offset uint64 `protobuf:"varint,8,opt,name=offset,proto3" json:"offset,omitempty"`
+	// Selects only the records of the orders with this ID.
+	ClientOrderId *uint64 `protobuf:"varint,9,opt,name=client_order_id,json=clientOrderId,proto3,oneof" json:"client_order_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1587,6 +1589,13 @@ func (x *GetHistory) GetFragments() bool {
 func (x *GetHistory) GetOffset() uint64 {
 	if x != nil {
 		return x.Offset
+	}
+	return 0
+}
+
+func (x *GetHistory) GetClientOrderId() uint64 {
+	if x != nil && x.ClientOrderId != nil {
+		return *x.ClientOrderId
 	}
 	return 0
 }
@@ -1999,7 +2008,7 @@ const file_kiwara_v1_queries_proto_rawDesc = "" +
 	"\vreject_code\x18\a \x01(\x0e2\x15.kiwara.v1.ResultCodeR\n" +
 	"rejectCode\x12\x1d\n" +
 	"\n" +
-	"next_batch\x18\b \x01(\x04R\tnextBatch\"\x88\x02\n" +
+	"next_batch\x18\b \x01(\x04R\tnextBatch\"\xc9\x02\n" +
 	"\n" +
 	"GetHistory\x12\x16\n" +
 	"\x06trader\x18\x01 \x01(\rR\x06trader\x12\x1f\n" +
@@ -2011,7 +2020,9 @@ const file_kiwara_v1_queries_proto_rawDesc = "" +
 	"\x05kinds\x18\x05 \x03(\x0e2\x15.kiwara.v1.RecordKindR\x05kinds\x12\x1c\n" +
 	"\tcanonical\x18\x06 \x01(\bR\tcanonical\x12\x1c\n" +
 	"\tfragments\x18\a \x01(\bR\tfragments\x12\x16\n" +
-	"\x06offset\x18\b \x01(\x04R\x06offset\"\x92\x01\n" +
+	"\x06offset\x18\b \x01(\x04R\x06offset\x12+\n" +
+	"\x0fclient_order_id\x18\t \x01(\x04H\x00R\rclientOrderId\x88\x01\x01B\x12\n" +
+	"\x10_client_order_id\"\x92\x01\n" +
 	"\aHistory\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\x04R\x05batch\x121\n" +
 	"\abatches\x18\x02 \x03(\v2\x17.kiwara.v1.SettledBatchR\abatches\x12\x1d\n" +
@@ -2154,6 +2165,7 @@ func file_kiwara_v1_queries_proto_init() {
 	file_kiwara_v1_queries_proto_msgTypes[11].OneofWrappers = []any{}
 	file_kiwara_v1_queries_proto_msgTypes[15].OneofWrappers = []any{}
 	file_kiwara_v1_queries_proto_msgTypes[16].OneofWrappers = []any{}
+	file_kiwara_v1_queries_proto_msgTypes[20].OneofWrappers = []any{}
 	file_kiwara_v1_queries_proto_msgTypes[24].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -1,0 +1,106 @@
+package auth
+
+import (
+	"errors"
+	"time"
+
+	"kiwara.example/kiwara/internal/gateway/ledgerclient"
+	"kiwara.example/kiwara/internal/gateway/records"
+	"kiwara.example/kiwara/internal/gateway/session"
+	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
+	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
+)
+
+// attempt is one Authenticate in progress.
+type attempt struct {
+	authenticator *Authenticator
+	session       *session.Session
+	requestID     uint64
+	done          func()
+	// minBatch covers what the client may have seen settle through another gateway.
+	// A key is rejected only as of that batch, for which the lookup waits until deadline.
+	minBatch uint64
+	deadline time.Duration
+
+	remaining []*kiwarav1.Credential
+	failures  []*kiwarav1.CredentialFailure
+}
+
+// checkNextGroup is a budget.Job.
+func (a *attempt) checkNextGroup(finishJob func(cost time.Duration)) {
+	if len(a.remaining) == 0 || a.session.IsClosed() {
+		finishJob(0)
+		a.sendResult()
+		return
+	}
+	group := a.remaining[:min(len(a.remaining), groupSize)]
+	a.remaining = a.remaining[len(group):]
+	a.authenticator.verifier.verifyCredentials(a.session, group, func(invalidIndex int) {
+		if invalidIndex >= 0 {
+			a.session.Fail(session.NewError(kiwarav1.ErrorCode_ERROR_CODE_BAD_SIGNATURE,
+				"the credential of trader %d has an invalid key or signature", group[invalidIndex].Trader))
+			a.checkNextGroup(finishJob)
+			return
+		}
+		a.lookUpKeys(group, finishJob)
+	})
+}
+
+func (a *attempt) lookUpKeys(group []*kiwarav1.Credential, finishJob func(cost time.Duration)) {
+	runningCount, cost := len(group), time.Duration(0)
+	for _, credential := range group {
+		a.lookUpKey(credential, func(isAdded bool, failure *kiwarav1.Error) {
+			if failure != nil {
+				a.failures = append(a.failures, &kiwarav1.CredentialFailure{Trader: credential.Trader, Error: failure})
+			}
+			if !isAdded {
+				cost += uselessCredentialCost
+			}
+			if runningCount--; runningCount > 0 {
+				return
+			}
+			if finishJob(cost); len(a.remaining) > 0 {
+				a.authenticator.scheduler.SubmitJob(a.session, groupEstimate, a.checkNextGroup)
+			} else {
+				a.sendResult()
+			}
+		})
+	}
+}
+
+func (a *attempt) lookUpKey(credential *kiwarav1.Credential, done func(isAdded bool, failure *kiwarav1.Error)) {
+	ledger, trader, key := a.authenticator.ledger, protocol.TraderID(credential.Trader), protocol.PublicKey(credential.Key)
+	batch := ledger.Watermark()
+	ledger.ReadTrader(batch, trader, func(record ledgerrpc.Trader, err error) {
+		switch {
+		case err != nil && !errors.Is(err, ledgerclient.ErrNotFound):
+			done(false, records.ConvertError(err))
+		case err == nil && record.HasKey(key):
+			done(a.authenticator.addLogin(a.session, trader, key, batch))
+		case batch < a.minBatch:
+			a.repeatLookupAtMinBatch(credential, done)
+		default:
+			done(false, session.NewError(kiwarav1.ErrorCode_ERROR_CODE_UNAUTHENTICATED, "key %s is not registered for trader %d", key, trader))
+		}
+	})
+}
+
+func (a *attempt) repeatLookupAtMinBatch(credential *kiwarav1.Credential, done func(isAdded bool, failure *kiwarav1.Error)) {
+	environment, watermark := a.authenticator.environment, a.authenticator.ledger.Watermark()
+	switch {
+	case watermark >= a.minBatch:
+		a.lookUpKey(credential, done)
+	case environment.Now() >= a.deadline || a.session.IsClosed():
+		done(false, session.NewError(kiwarav1.ErrorCode_ERROR_CODE_UNAVAILABLE,
+			"the key is not registered as of batch %d, and batch %d has not settled here", watermark, a.minBatch))
+	default:
+		environment.After(a.authenticator.network.ParametersAt(watermark).BatchInterval()/2, func() { a.repeatLookupAtMinBatch(credential, done) })
+	}
+}
+
+func (a *attempt) sendResult() {
+	result := &kiwarav1.Authenticated{Failures: a.failures}
+	a.session.SendMessage(a.requestID, &kiwarav1.ServerMessage{Body: &kiwarav1.ServerMessage_Authenticated{Authenticated: result}})
+	a.done()
+}

@@ -1,0 +1,134 @@
+// Package auth lets sessions act as traders: it verifies credentials, looks their keys up
+// in the ledger, and closes the sessions of a revoked key.
+package auth
+
+import (
+	"slices"
+	"time"
+
+	"kiwara.example/kiwara/internal/gateway/budget"
+	"kiwara.example/kiwara/internal/gateway/session"
+	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
+	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
+)
+
+const (
+	// maxTraderLogins bounds one trader's connections to one gateway.
+	maxTraderLogins = 256
+	// groupSize is the number of one Authenticate's credentials that are checked at a time.
+	groupSize = 64
+	// After the first group, the credentials that add no login are charged to the session's
+	// budget, because anyone can make valid signatures of unregistered keys.
+	groupEstimate         = time.Millisecond
+	uselessCredentialCost = 100 * time.Microsecond
+)
+
+// Ledger is the part of a ledgerclient.Reader that an Authenticator uses.
+type Ledger interface {
+	Watermark() uint64
+	ReadTrader(batch uint64, trader protocol.TraderID, done func(ledgerrpc.Trader, error))
+}
+
+// Authenticator holds the traders that have authenticated. One event loop must make all calls.
+type Authenticator struct {
+	environment node.Environment
+	network     *protocol.Network
+	ledger      Ledger
+	scheduler   *budget.Scheduler
+	verifier    *verifier
+	traders     map[protocol.TraderID]*traderLogins
+}
+
+type traderLogins struct {
+	// shared is nil before the first login.
+	shared *session.Trader
+	// logins may hold closed sessions.
+	logins []login
+	// lastRevocationBatch is the last published batch that revoked one of the trader's keys.
+	lastRevocationBatch uint64
+}
+
+type login struct {
+	session *session.Session
+	key     protocol.PublicKey
+}
+
+// New returns the Authenticator of the gateway that has gatewayKey.
+func New(environment node.Environment, network *protocol.Network, gatewayKey protocol.PublicKey, ledger Ledger, scheduler *budget.Scheduler) *Authenticator {
+	return &Authenticator{environment, network, ledger, scheduler, newVerifier(environment, network, gatewayKey), map[protocol.TraderID]*traderLogins{}}
+}
+
+// AuthenticateSession answers an Authenticate, and then calls done. cutBatch is the latest
+// cut. An invalid signature closes the session, because no correct client sends one.
+func (a *Authenticator) AuthenticateSession(client *session.Session, request *kiwarav1.ClientMessage, cutBatch uint64, done func()) {
+	credentials := request.GetAuthenticate().GetCredentials()
+	if failure := session.CheckArgument("credential count", len(credentials), 0, kiwarav1.MaxCredentials); failure != nil {
+		client.SendError(request.RequestId, failure)
+		done()
+		return
+	}
+	parameters := a.network.ParametersAt(cutBatch)
+	started := &attempt{
+		authenticator: a, session: client, requestID: request.RequestId, remaining: credentials, minBatch: max(request.MinBatch, cutBatch),
+		deadline: a.environment.Now() + time.Duration(parameters.MaxUnsettledBatches)*parameters.BatchInterval(), done: done,
+	}
+	started.checkNextGroup(func(time.Duration) {})
+}
+
+func (a *Authenticator) getTrader(id protocol.TraderID) *traderLogins {
+	if a.traders[id] == nil {
+		a.traders[id] = &traderLogins{}
+	}
+	return a.traders[id]
+}
+
+// addLogin adds the trader id to client, given that key was registered as of batch.
+func (a *Authenticator) addLogin(client *session.Session, id protocol.TraderID, key protocol.PublicKey, batch uint64) (isAdded bool, failure *kiwarav1.Error) {
+	trader := a.getTrader(id)
+	trader.logins = slices.DeleteFunc(trader.logins, func(old login) bool { return old.session.IsClosed() })
+	switch {
+	case client.IsClosed() || slices.Contains(trader.logins, login{client, key}):
+		return false, nil
+	case trader.lastRevocationBatch > batch:
+		return false, session.NewError(kiwarav1.ErrorCode_ERROR_CODE_UNAVAILABLE, "batch %d changed the keys of trader %d", trader.lastRevocationBatch, id)
+	case len(trader.logins) >= maxTraderLogins:
+		return false, session.NewOverloadedError(session.RetryDelay, "trader %d has %d connections", id, len(trader.logins))
+	case trader.shared == nil:
+		trader.shared = session.NewTrader(id)
+	}
+	if failure = client.AddTrader(trader.shared); failure != nil {
+		return false, failure
+	}
+	trader.logins = append(trader.logins, login{client, key})
+	return true, nil
+}
+
+// ApplyRevocations closes the sessions that authenticated with a key that batch revoked.
+func (a *Authenticator) ApplyRevocations(batch uint64, revocations []ledgerrpc.Revocation) {
+	var trader *traderLogins
+	var loginKeys map[protocol.PublicKey]bool
+	for i, revoked := range revocations {
+		if i == 0 || revoked.Trader != revocations[i-1].Trader {
+			trader, loginKeys = a.getTrader(revoked.Trader), map[protocol.PublicKey]bool{}
+			trader.lastRevocationBatch = batch
+			for _, current := range trader.logins {
+				loginKeys[current.key] = true
+			}
+		}
+		if loginKeys[revoked.Key] {
+			delete(loginKeys, revoked.Key)
+			trader.closeLogins(batch, revoked)
+		}
+	}
+}
+
+func (t *traderLogins) closeLogins(batch uint64, revoked ledgerrpc.Revocation) {
+	for _, current := range t.logins {
+		if current.key == revoked.Key {
+			current.session.Fail(session.NewError(kiwarav1.ErrorCode_ERROR_CODE_UNAUTHENTICATED,
+				"batch %d revoked key %s of trader %d", batch, revoked.Key, revoked.Trader))
+		}
+	}
+}

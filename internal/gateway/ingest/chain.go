@@ -1,0 +1,180 @@
+package ingest
+
+import (
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/protocol"
+)
+
+const (
+	// maxPendingChunks is the number of unacknowledged chunks at which every envelope is refused.
+	maxPendingChunks = 480
+	// A chunk is resent after a delay that doubles between these numbers of batch intervals.
+	minResendIntervals = 2
+	maxResendIntervals = 8
+	// maxNoticeRequests bounds the requests for the lost notice of an included chunk.
+	maxNoticeRequests = 14
+)
+
+// chain is the gateway's sequence of commit chunks.
+type chain struct {
+	environment node.Environment
+	config      Config
+	matchers    *matcherLinks
+	// onAbandon receives each chunk that will never be acknowledged.
+	onAbandon func(*pendingChunk)
+
+	// cutBatch is the highest batch of adoptHead.
+	cutBatch uint64
+	// next is the header of the next chunk. Its Incarnation is 0 before the first notice.
+	next protocol.ChunkHeader
+	// includedSequence is the sequence number below which every chunk is known to be included.
+	includedSequence uint64
+	// chunks holds the unacknowledged chunks by increasing sequence number.
+	chunks []*pendingChunk
+
+	// buffer holds the accepted envelopes that are in no chunk yet.
+	buffer      []*Submission
+	bufferBytes int
+	// envelopes is scratch space for sendChunk.
+	envelopes []protocol.Envelope
+}
+
+// pendingChunk is a commit chunk whose envelopes are not acknowledged. Only its
+// last group of fields changes.
+type pendingChunk struct {
+	sequence    uint64
+	encoded     []byte
+	submissions []*Submission
+	units       int
+	sentAt      time.Duration
+	// firstBatch is the lowest batch that can include the chunk.
+	firstBatch uint64
+
+	resentAt                        time.Duration
+	resendCount, noticeRequestCount int
+	// isInVerification is set while a notice that includes the chunk is being verified.
+	isInVerification bool
+}
+
+func (c *chain) appendSubmission(accepted *Submission) {
+	envelopeBytes := accepted.envelope.EncodedBytes()
+	if len(c.buffer) == protocol.MaxChunkEnvelopes || protocol.ChunkOverheadBytes+c.bufferBytes+envelopeBytes > protocol.MaxChunkBytes {
+		c.sendChunk()
+	}
+	c.buffer, c.bufferBytes = append(c.buffer, accepted), c.bufferBytes+envelopeBytes
+}
+
+func (c *chain) flushBuffer() {
+	if len(c.buffer) > 0 {
+		c.sendChunk()
+	}
+}
+
+// sendChunk moves the buffer, even an empty one, to a new chunk.
+func (c *chain) sendChunk() {
+	now := c.environment.Now()
+	pending := &pendingChunk{sequence: c.next.Sequence, submissions: slices.Clone(c.buffer), sentAt: now, resentAt: now, firstBatch: c.cutBatch + 1}
+	for _, accepted := range c.buffer {
+		c.envelopes, pending.units = append(c.envelopes, accepted.envelope), pending.units+accepted.envelope.CreditUnits()
+		accepted.envelope.Ciphertext = nil // It would keep the client's frame in memory.
+	}
+	chunk := protocol.NewCommitChunk(c.config.Network, c.config.Key, c.next, c.envelopes)
+	pending.encoded, c.chunks = chunk.Encoded, append(c.chunks, pending)
+	c.next.Sequence, c.next.Previous = chunk.Sequence+1, chunk.Digest
+	c.environment.Metrics().AddCounter("forwarded_envelopes", uint64(len(c.buffer)))
+	clear(c.buffer)
+	clear(c.envelopes)
+	c.buffer, c.bufferBytes, c.envelopes = c.buffer[:0], 0, c.envelopes[:0]
+	c.matchers.broadcastChunk(chunk.Encoded)
+}
+
+// findChunks returns the chunks that cut includes. There are none if cut has those of
+// another incarnation, or was already acknowledged.
+func (c *chain) findChunks(cut *protocol.GatewayCut) []*pendingChunk {
+	firstSequence := cut.Head.NextSequence - uint64(cut.ChunkCount)
+	start := slices.IndexFunc(c.chunks, func(chunk *pendingChunk) bool { return chunk.sequence == firstSequence })
+	if cut.Head.Incarnation != c.next.Incarnation || start < 0 || uint64(cut.ChunkCount) > uint64(len(c.chunks)-start) {
+		return nil
+	}
+	return slices.Clone(c.chunks[start : start+int(cut.ChunkCount)])
+}
+
+// endVerification clears isInVerification, and removes those chunks if their notice was valid.
+func (c *chain) endVerification(isValid bool) {
+	c.chunks = slices.DeleteFunc(c.chunks, func(chunk *pendingChunk) bool {
+		isAcknowledged := chunk.isInVerification && isValid
+		chunk.isInVerification = false
+		return isAcknowledged
+	})
+}
+
+// findExcludedChunk returns the first chunk that no known cut includes, or nil.
+func (c *chain) findExcludedChunk() *pendingChunk {
+	if index := slices.IndexFunc(c.chunks, func(chunk *pendingChunk) bool { return chunk.sequence >= c.includedSequence }); index >= 0 {
+		return c.chunks[index]
+	}
+	return nil
+}
+
+// getFirstMissingBatch returns the lowest batch whose notice may be needed.
+func (c *chain) getFirstMissingBatch() uint64 {
+	if len(c.chunks) > 0 && c.chunks[0].sequence < c.includedSequence {
+		return c.chunks[0].firstBatch
+	}
+	return c.cutBatch + 1
+}
+
+// adoptHead takes the certified position of the gateway's chain after batch, and reports
+// whether that is in this incarnation. If it belongs to a later one, or none was started
+// yet, it starts one above it.
+func (c *chain) adoptHead(batch uint64, head protocol.ChainHead) (isOwn bool) {
+	c.cutBatch = max(c.cutBatch, batch)
+	if c.next.Incarnation == 0 || head.Incarnation > c.next.Incarnation {
+		for _, chunk := range c.chunks {
+			c.onAbandon(chunk)
+		}
+		// The random half keeps this chain distinct from that of an earlier process
+		// that saw the same head, without a disk or a clock.
+		var suffix [4]byte
+		c.environment.FillRandom(suffix[:])
+		incarnation := (head.Incarnation>>32+1)<<32 | uint64(binary.BigEndian.Uint32(suffix[:]))
+		c.next = protocol.ChunkHeader{Gateway: uint16(c.config.Index), Incarnation: incarnation}
+		c.chunks, c.includedSequence = nil, 0
+	}
+	if isOwn = head.Incarnation == c.next.Incarnation; isOwn {
+		c.includedSequence = max(c.includedSequence, head.NextSequence)
+	}
+	return isOwn
+}
+
+// retryChunks resends the overdue chunks, and reports whether a notice may have been lost.
+func (c *chain) retryChunks(batchInterval time.Duration) (needsNotice bool) {
+	now := c.environment.Now()
+	for _, chunk := range c.chunks {
+		switch {
+		case chunk.sequence < c.includedSequence:
+			chunk.noticeRequestCount++
+			needsNotice = true
+		case now >= chunk.resentAt+min(minResendIntervals*batchInterval<<min(chunk.resendCount, 8), maxResendIntervals*batchInterval):
+			chunk.resendCount++
+			chunk.resentAt, needsNotice = now, true
+			c.environment.Metrics().AddCounter("resent_chunks", 1)
+			c.matchers.broadcastChunk(chunk.encoded)
+		}
+	}
+	for len(c.chunks) > 0 && c.chunks[0].noticeRequestCount > maxNoticeRequests && !c.chunks[0].isInVerification {
+		c.onAbandon(c.chunks[0])
+		c.chunks = slices.Delete(c.chunks, 0, 1)
+	}
+	return needsNotice
+}
+
+func (c *chain) resendChunks(matcher int) {
+	for _, chunk := range c.chunks {
+		c.matchers.sendChunk(matcher, chunk.encoded)
+	}
+}

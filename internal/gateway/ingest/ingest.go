@@ -1,0 +1,228 @@
+// Package ingest takes envelopes and reveals from clients to the matchers, and
+// acknowledgments back.
+//
+//  1. SubmitEnvelopes, on a session loop, accepts an envelope if its trader has credit.
+//  2. The chain packs it into a commit chunk, which is sent to every matcher until a
+//     cut includes it.
+//  3. The first valid notice of that cut yields one Acknowledgments message per session.
+//  4. Unless the envelope is escrowed, the client's reveal goes into a reveal chunk,
+//     within bytes that were reserved on acceptance.
+//
+// Every accepted envelope is acknowledged or refused, or its session is closed so that
+// the client resends it.
+package ingest
+
+import (
+	"encoding/binary"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"kiwara.example/kiwara/internal/crypto/signature"
+	"kiwara.example/kiwara/internal/gateway/credit"
+	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/protocol"
+	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
+)
+
+// Config identifies a gateway.
+type Config struct {
+	Network *protocol.Network
+	// Index is the gateway's index in Network.Gateways.
+	Index int
+	Key   *signature.PrivateKey
+}
+
+// Cut describes the latest cut. It is immutable.
+type Cut struct {
+	protocol.CutHeader
+	// Certificate is encoded, and nil before the first cut.
+	Certificate []byte
+	// FirstOwnBatch, if not 0, included a chunk of this process, and so was cut after its start.
+	FirstOwnBatch uint64
+	// nextDeadline is when an envelope must arrive to make the next cut.
+	nextDeadline time.Duration
+}
+
+// Ingest is the order path of one gateway. Its methods run on the loop that New was
+// given, unless they are documented as safe for concurrent use.
+type Ingest struct {
+	loop      node.Loop
+	config    Config
+	onCut     func(*protocol.CutCertificate)
+	latestCut atomic.Pointer[Cut]
+
+	matchers  *matcherLinks
+	control   *creditControl
+	intake    intake
+	screening *screening
+	chain     *chain
+	notices   *noticeVerifier
+	reveals   *revealPacker
+	schedule  cutSchedule
+}
+
+// New returns an Ingest that calls onCut for each later cut that it learns of.
+func New(loop node.Loop, config Config, onCut func(*protocol.CutCertificate)) *Ingest {
+	i := &Ingest{loop: loop, config: config, onCut: onCut, matchers: newMatcherLinks(loop, len(config.Network.Matchers))}
+	i.latestCut.Store(&Cut{})
+	i.control = newCreditControl(loop, config.Network)
+	i.chain = &chain{environment: loop, config: config, matchers: i.matchers, onAbandon: i.abandonSubmissions}
+	i.screening = newScreening(loop, i.appendScreened)
+	i.notices = newNoticeVerifier(loop, config, i.chain, i.applyCut)
+	i.reveals = &revealPacker{environment: loop, config: config, matchers: i.matchers, batches: map[uint64]*batchReveals{}}
+	return i
+}
+
+// Start starts the timer.
+func (i *Ingest) Start() { i.handleTick() }
+
+// GetLatestCut is safe for concurrent use.
+func (i *Ingest) GetLatestCut() *Cut { return i.latestCut.Load() }
+
+// GetMatchersConnected returns a read-only slice that is indexed by matcher. It is safe for concurrent use.
+func (i *Ingest) GetMatchersConnected() []bool { return *i.matchers.connected.Load() }
+
+// CountPendingEnvelopes counts the accepted envelopes that await a cut. It is safe for concurrent use.
+func (i *Ingest) CountPendingEnvelopes() int {
+	envelopeCount, _ := i.control.allocator.GetPending()
+	return envelopeCount
+}
+
+// GetGrant returns what each trader may send. It is safe for concurrent use.
+func (i *Ingest) GetGrant() *credit.Grant { return i.control.allocator.GetGrant() }
+
+// DescribeCredit returns the API form of GetGrant. It is safe for concurrent use.
+func (i *Ingest) DescribeCredit() *kiwarav1.Credit { return describeGrant(i.GetGrant()) }
+
+// DescribeNextCut returns nil while cuts are overdue. It is safe for concurrent use.
+func (i *Ingest) DescribeNextCut(now time.Duration) *kiwarav1.NextCut {
+	latest, interval := i.GetLatestCut(), i.getParameters().BatchInterval()
+	batch, remaining := latest.Batch+1, latest.nextDeadline-now
+	if remaining < 0 {
+		batch, remaining = batch+1, remaining+interval
+	}
+	if latest.Batch == 0 || remaining < 0 {
+		return nil
+	}
+	return &kiwarav1.NextCut{Batch: batch, DeadlineUs: uint32(remaining.Microseconds()), IntervalUs: uint32(interval.Microseconds())}
+}
+
+func (i *Ingest) getParameters() *protocol.Parameters {
+	return i.config.Network.ParametersAt(i.GetLatestCut().Batch + 1)
+}
+
+// HandleMessage handles a message from a matcher.
+func (i *Ingest) HandleMessage(matcher int, message node.Message) {
+	switch {
+	case message.Kind == node.KindCutNotice:
+		i.notices.addNotice(matcher, message.Payload)
+	case message.Kind == node.KindCapacity && len(message.Payload) == 8:
+		i.control.estimator.RecordCapacity(i.loop.Now(), matcher, binary.BigEndian.Uint64(message.Payload))
+	default:
+		i.loop.Metrics().AddCounter("invalid_messages", 1)
+	}
+}
+
+// HandleConnection records the state of the link to a matcher.
+func (i *Ingest) HandleConnection(matcher int, connected bool) {
+	if i.matchers.setConnected(matcher, connected); connected {
+		i.reveals.resendChunks(matcher)
+		i.chain.resendChunks(matcher)
+		i.notices.requestNotices(matcher)
+	}
+}
+
+// HandleSettlement takes the last batch that the gateway has published.
+func (i *Ingest) HandleSettlement(batch uint64) {
+	i.control.publishedBatch = batch
+	i.releaseSettledBatches()
+}
+
+// releaseSettledBatches drops the state of the batches that have settled. A cut
+// implies a lower bound on the watermark, which bounds that state even if the
+// ledger is unreachable.
+func (i *Ingest) releaseSettledBatches() {
+	settledBatch := max(i.control.publishedBatch, i.config.Network.ComputeProvenSettledBatch(i.GetLatestCut().Batch))
+	i.control.recordSettlement(settledBatch, i.GetLatestCut(), i.chain)
+	i.reveals.discardBatches(settledBatch)
+}
+
+// SendProbe makes sure that Cut.FirstOwnBatch is set eventually, even if no client submits anything.
+func (i *Ingest) SendProbe() {
+	if latest := i.GetLatestCut(); latest.Batch != 0 && latest.FirstOwnBatch == 0 && len(i.chain.chunks) == 0 {
+		i.chain.sendChunk()
+	}
+}
+
+// handleTick runs twice per batch interval.
+func (i *Ingest) handleTick() {
+	interval := i.getParameters().BatchInterval()
+	if needsNotice := i.chain.retryChunks(interval); needsNotice || i.GetLatestCut().Batch == 0 {
+		i.notices.requestNoticesInRotation()
+	}
+	i.control.updateGrant(i.GetLatestCut(), i.chain)
+	i.loop.After(interval/2, i.handleTick)
+}
+
+// applyCut takes a verified cut that included chunks.
+func (i *Ingest) applyCut(cut *acknowledgedCut, chunks []*pendingChunk, receivedAt time.Duration) {
+	certificate := &cut.notice.Certificate
+	batch, latest := certificate.Header.Batch, *i.GetLatestCut()
+	isLatest := batch > latest.Batch
+	if i.chain.adoptHead(batch, cut.notice.Cut.Head) && latest.FirstOwnBatch == 0 {
+		latest.FirstOwnBatch = batch
+	}
+	if isLatest {
+		deadline := i.schedule.recordCut(certificate.Header.TimeMS, receivedAt, i.chain.findExcludedChunk(), i.getParameters().BatchInterval())
+		latest.CutHeader, latest.Certificate = certificate.Header, certificate.Append(nil)
+		latest.nextDeadline = deadline + i.config.Network.ParametersAt(batch+1).BatchInterval()
+	}
+	i.latestCut.Store(&latest)
+	i.reveals.expectReveals(batch, i.chain.next.Incarnation, cut.commitments, receivedAt)
+	i.sendAcknowledgments(cut, receivedAt)
+
+	i.screening.recordCut(batch, cut.badSigners)
+	if len(chunks) > 0 {
+		i.control.recordCut(batch, chunks)
+		node.ObserveSince(i.loop, "first_chunk_to_acknowledgment", chunks[0].sentAt)
+	}
+	i.releaseSettledBatches()
+	if isLatest {
+		i.onCut(certificate)
+	}
+}
+
+// sendAcknowledgments encodes off the event loop, where each frame is sent as soon as it is built.
+func (i *Ingest) sendAcknowledgments(cut *acknowledgedCut, receivedAt time.Duration) {
+	const minSessionsPerTask, maxTasks = 32, 16
+	template := &kiwarav1.Acknowledgments{GatewayProof: cut.notice.GatewayProof.Append(nil), Credit: i.DescribeCredit(), NextCut: i.DescribeNextCut(i.loop.Now())}
+	remainingCount := len(cut.sessions)
+	for part := range slices.Chunk(cut.sessions, max(minSessionsPerTask, len(cut.sessions)/maxTasks)) {
+		i.loop.Run(func() { cut.sendAcknowledgments(part, template) }, func() {
+			if remainingCount -= len(part); remainingCount == 0 {
+				node.ObserveSince(i.loop, "acknowledge", receivedAt)
+			}
+		})
+	}
+}
+
+// flushTimer spaces the flushes of a buffer, without delaying the first one after a pause.
+type flushTimer struct {
+	// earliest is the first time at which the next flush may run.
+	earliest  time.Duration
+	scheduled bool
+}
+
+// schedule arranges one call of flush, unless one is already due. flush returns the
+// least time until the following call.
+func (t *flushTimer) schedule(environment node.Environment, flush func() time.Duration) {
+	if t.scheduled {
+		return
+	}
+	t.scheduled = true
+	environment.After(max(0, t.earliest-environment.Now()), func() {
+		t.scheduled = false
+		t.earliest = environment.Now() + flush()
+	})
+}

@@ -1,0 +1,209 @@
+package ingest
+
+import (
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"kiwara.example/kiwara/internal/gateway/credit"
+	"kiwara.example/kiwara/internal/gateway/session"
+	"kiwara.example/kiwara/internal/platform/mailbox"
+	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/protocol/codec"
+	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
+)
+
+const (
+	// The limits of the rate at which commit chunks that are not full are sent.
+	minFlushesPerBatch = 6
+	maxFlushesPerBatch = 64
+	// revealIntakeInterval spaces the wake-ups of the loop for reveals.
+	revealIntakeInterval = time.Millisecond
+	drainPollInterval    = 10 * time.Millisecond
+)
+
+// Submission is one copy of an envelope.
+type Submission struct {
+	envelope protocol.Envelope
+	id       protocol.Hash
+	// session is set on acceptance.
+	session *session.Session
+}
+
+// Opening is a reveal with the commitment that it opens.
+type Opening struct {
+	reveal     protocol.Reveal
+	commitment protocol.Hash
+}
+
+type sessionOpenings struct {
+	session  *session.Session
+	batch    uint64
+	openings []Opening
+}
+
+// intake holds what the session loops have accepted until the next flush, so that
+// they wake the ingest loop once per chunk and not once per frame.
+type intake struct {
+	isDraining               atomic.Bool
+	submissions              mailbox.Mailbox[[]Submission]
+	openings                 mailbox.Mailbox[sessionOpenings]
+	commitTimer, revealTimer flushTimer
+}
+
+// DecodeSubmissions decodes and hashes concatenated envelopes, which the result aliases.
+func DecodeSubmissions(network *protocol.Network, envelopes []byte) ([]Submission, error) {
+	const maxInitialCapacity = 8
+	decoder, submissions := codec.NewDecoder(envelopes), make([]Submission, 0, min(len(envelopes)/protocol.EnvelopeBytes, maxInitialCapacity))
+	for decoder.Remaining() > 0 && decoder.Err() == nil {
+		submissions = append(submissions, Submission{envelope: protocol.ReadEnvelope(decoder)})
+	}
+	if err := decoder.Finish(); err != nil {
+		return nil, fmt.Errorf("envelopes has %d bytes: %w", len(envelopes), err)
+	}
+	for i := range submissions {
+		submissions[i].id = submissions[i].envelope.ID(network)
+	}
+	return submissions, nil
+}
+
+// DecodeOpenings decodes and hashes concatenated reveals, which the result aliases.
+func DecodeOpenings(network *protocol.Network, reveals []byte) ([]Opening, error) {
+	var openings []Opening
+	decoder := codec.NewDecoder(reveals)
+	for decoder.Remaining() > 0 && decoder.Err() == nil {
+		reveal := protocol.ReadReveal(decoder)
+		openings = append(openings, Opening{reveal, reveal.Commitment(network)})
+	}
+	return openings, decoder.Finish()
+}
+
+// SubmitEnvelopes accepts or refuses each of submissions, and retains the slice. It is
+// safe for concurrent use.
+func (i *Ingest) SubmitEnvelopes(now time.Duration, client *session.Session, submissions []Submission) (refusedCount int) {
+	if i.intake.isDraining.Load() {
+		return len(submissions)
+	}
+	var unauthenticatedIDs, overloadedIDs []byte
+	accepted := submissions[:0]
+	for _, current := range submissions {
+		current.session = client
+		switch trader := client.FindTrader(current.envelope.Trader); {
+		case trader == nil:
+			unauthenticatedIDs = append(unauthenticatedIDs, current.id[:]...)
+		case !i.control.allocator.TryCharge(now, trader.Credit, &current.envelope):
+			overloadedIDs = append(overloadedIDs, current.id[:]...)
+		default:
+			accepted = append(accepted, current)
+		}
+	}
+	if refusedCount = len(submissions) - len(accepted); refusedCount > 0 {
+		// A few accepted envelopes must not keep a large frame in memory.
+		accepted = slices.Clone(accepted)
+	}
+	if len(accepted) > 0 && i.intake.submissions.AddItem(accepted) {
+		i.loop.Post(i.scheduleCommits)
+	}
+	if unauthenticatedIDs != nil {
+		i.refuseEnvelopes(client, unauthenticatedIDs,
+			session.NewError(kiwarav1.ErrorCode_ERROR_CODE_UNAUTHENTICATED, "the envelope's trader has not authenticated on this connection"))
+	}
+	if overloadedIDs != nil {
+		i.refuseEnvelopes(client, overloadedIDs, i.describeOverload())
+	}
+	return refusedCount
+}
+
+func (i *Ingest) describeOverload() *kiwarav1.Error {
+	grant := i.GetGrant()
+	if grant.Stall != credit.NoStall {
+		return session.NewOverloadedError(grant.Interval, "batches do not settle, and %d envelopes are pending", i.CountPendingEnvelopes())
+	}
+	return session.NewOverloadedError(grant.Interval, "the trader has used its credit, and %d envelopes are pending", i.CountPendingEnvelopes())
+}
+
+func (i *Ingest) refuseEnvelopes(client *session.Session, envelopeIDs []byte, failure *kiwarav1.Error) {
+	i.loop.Metrics().AddCounter("refused_envelopes", uint64(len(envelopeIDs)/len(protocol.Hash{})))
+	refusal := &kiwarav1.Refusal{EnvelopeIds: envelopeIDs, Error: failure, Credit: i.DescribeCredit()}
+	client.SendMessage(0, &kiwarav1.ServerMessage{Body: &kiwarav1.ServerMessage_Refusal{Refusal: refusal}})
+}
+
+func (i *Ingest) scheduleCommits() { i.intake.commitTimer.schedule(i.loop, i.flushCommits) }
+
+// flushCommits returns the least time until the next flush. Each chunk costs every matcher
+// a signature check and a log record, but waiting delays an envelope only if it makes it
+// miss a cut. So the interval is half the distance to the nearest deadline, within limits.
+func (i *Ingest) flushCommits() time.Duration {
+	i.intake.submissions.HandleItems(func(accepted []Submission) {
+		for index := range accepted {
+			if current := &accepted[index]; !i.screening.isScreened(current.envelope.Trader) {
+				i.chain.appendSubmission(current)
+			} else if !i.screening.tryAdd(current) {
+				i.refuseAccepted(current, i.describeOverload())
+			}
+		}
+	})
+	i.chain.flushBuffer()
+	interval := i.getParameters().BatchInterval()
+	distance := (i.loop.Now() - i.GetLatestCut().nextDeadline).Abs() % interval
+	return min(max(min(distance, interval-distance)/2, interval/maxFlushesPerBatch), interval/minFlushesPerBatch)
+}
+
+func (i *Ingest) appendScreened(screened *Submission, isValid bool) {
+	if !isValid {
+		i.refuseAccepted(screened, session.NewError(kiwarav1.ErrorCode_ERROR_CODE_BAD_SIGNATURE, "the signature of envelope %s is invalid", screened.id))
+		return
+	}
+	i.chain.appendSubmission(screened)
+	i.scheduleCommits()
+}
+
+func (i *Ingest) refuseAccepted(refused *Submission, failure *kiwarav1.Error) {
+	i.control.allocator.ReleasePending(1, refused.envelope.CreditUnits())
+	i.refuseEnvelopes(refused.session, refused.id[:], failure)
+}
+
+// abandonSubmissions closes the sessions of a chunk that cannot be acknowledged. Their
+// clients resend the envelopes, and get the first verdicts if there were any.
+func (i *Ingest) abandonSubmissions(chunk *pendingChunk) {
+	i.loop.Metrics().AddCounter("abandoned_chunks", 1)
+	i.control.allocator.ReleasePending(len(chunk.submissions), chunk.units)
+	failure := session.NewError(kiwarav1.ErrorCode_ERROR_CODE_UNAVAILABLE, "chunk %d cannot be acknowledged; reconnect and resend", chunk.sequence)
+	for _, abandoned := range chunk.submissions {
+		abandoned.session.Fail(failure)
+	}
+}
+
+// SubmitReveals forwards openings, and retains the slice. It is safe for concurrent use.
+func (i *Ingest) SubmitReveals(client *session.Session, batch uint64, openings []Opening) {
+	receivedCount := len(openings)
+	openings = slices.DeleteFunc(openings, func(candidate Opening) bool { return client.FindTrader(candidate.reveal.Trader) == nil })
+	if len(openings) < receivedCount {
+		i.loop.Metrics().AddCounter("dropped_reveals", uint64(receivedCount-len(openings)))
+		cloneBodies(openings)
+	}
+	if len(openings) > 0 && i.intake.openings.AddItem(sessionOpenings{client, batch, openings}) {
+		i.loop.Post(func() { i.intake.revealTimer.schedule(i.loop, i.takeReveals) })
+	}
+}
+
+func (i *Ingest) takeReveals() time.Duration {
+	i.intake.openings.HandleItems(i.reveals.forwardOpenings)
+	return revealIntakeInterval
+}
+
+// Drain prepares for shutdown, so that no trader has to fail over within a reveal window. It calls
+// done one reveal window after the last accepted envelope was cut, which never happens if the
+// matchers have stalled. New envelopes are ignored: clients resend them when the connection closes.
+func (i *Ingest) Drain(done func()) {
+	i.intake.isDraining.Store(true)
+	if i.CountPendingEnvelopes() > 0 {
+		i.loop.After(drainPollInterval, func() { i.Drain(done) })
+		return
+	}
+	i.loop.After(i.getParameters().RevealWindow(), done)
+}
+
+// IsDraining reports whether Drain has been called.
+func (i *Ingest) IsDraining() bool { return i.intake.isDraining.Load() }

@@ -1,0 +1,39 @@
+package ingest
+
+import (
+	"slices"
+	"sync/atomic"
+
+	"kiwara.example/kiwara/internal/node"
+)
+
+// matcherLinks sends chunks to the connected matchers.
+type matcherLinks struct {
+	environment node.Environment
+	// connected points to an immutable slice that is indexed by matcher.
+	connected atomic.Pointer[[]bool]
+}
+
+func newMatcherLinks(environment node.Environment, matcherCount int) *matcherLinks {
+	links := &matcherLinks{environment: environment}
+	links.connected.Store(new(make([]bool, matcherCount)))
+	return links
+}
+
+func (l *matcherLinks) setConnected(matcher int, isConnected bool) {
+	connected := slices.Clone(*l.connected.Load())
+	connected[matcher] = isConnected
+	l.connected.Store(&connected)
+}
+
+func (l *matcherLinks) sendChunk(matcher int, encoded []byte) {
+	l.environment.Send(node.Matcher(matcher), node.Message{Kind: node.KindChunk, Payload: encoded})
+}
+
+func (l *matcherLinks) broadcastChunk(encoded []byte) {
+	for matcher, isConnected := range *l.connected.Load() {
+		if isConnected {
+			l.sendChunk(matcher, encoded)
+		}
+	}
+}

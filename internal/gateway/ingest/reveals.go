@@ -1,0 +1,225 @@
+package ingest
+
+import (
+	"bytes"
+	"maps"
+	"slices"
+	"time"
+
+	"kiwara.example/kiwara/internal/gateway/session"
+	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/protocol"
+)
+
+const (
+	// maxRevealChunks is the number of one gateway's chunks that a close report lists.
+	maxRevealChunks = 128
+	// revealFlushesPerWindow bounds the number of timed flushes within the reveal window.
+	// The interval doubles after every such number of chunks, so that a trickle of
+	// reveals cannot use up maxRevealChunks while the batch is open.
+	revealFlushesPerWindow = 32
+	// flushesBeforeDeadline divides the time until a batch's deadline to give a longer interval.
+	flushesBeforeDeadline = 8
+	// unreservedRevealShares is the number of traders that it takes to use up the
+	// unreserved bytes.
+	unreservedRevealShares = 16
+	// droppedRevealTime is charged to a client for each KiB of a reveal that is not forwarded.
+	droppedRevealTime = 500 * time.Nanosecond
+)
+
+// getUnreservedRevealBytes returns the bytes per batch for reveals that the gateway
+// cannot match with a commitment: those of envelopes that another gateway carried.
+func getUnreservedRevealBytes(parameters *protocol.Parameters) int {
+	return parameters.GatewayRevealBytes / 4
+}
+
+type commitment struct {
+	trader protocol.TraderID
+	hash   protocol.Hash
+}
+
+// commitments maps this gateway's unopened envelopes in one batch to their size classes.
+type commitments map[commitment]uint8
+
+// listCommitments returns the submissions that the batch of notice admitted, and that
+// their traders must reveal. It runs off the event loop.
+func listCommitments(notice *protocol.CutNotice, submissions []*Submission) commitments {
+	if notice.Certificate.Header.Epoch != 0 {
+		return nil
+	}
+	admitted := protocol.Verdict{Code: protocol.VerdictAdmitted, Batch: notice.Certificate.Header.Batch}
+	listed := make(commitments, len(submissions))
+	for i, included := range submissions {
+		if notice.Verdicts[i] == admitted {
+			listed[commitment{included.envelope.Trader, included.envelope.Commitment}] = included.envelope.SizeClass
+		}
+	}
+	return listed
+}
+
+// revealPacker packs the reveals of each unsettled batch into chunks.
+type revealPacker struct {
+	environment node.Environment
+	config      Config
+	matchers    *matcherLinks
+
+	cutBatch, settledBatch uint64
+	// incarnation is that of the commit chain.
+	incarnation uint64
+	batches     map[uint64]*batchReveals
+}
+
+type batchReveals struct {
+	batch    uint64
+	unopened commitments
+	// deadline, if not 0, leaves a reveal the time to reach the matchers. Later ones are still forwarded.
+	deadline time.Duration
+	// unreservedBytes is the sum of traderBytes.
+	unreservedBytes int
+	traderBytes     map[protocol.TraderID]int
+
+	buffer      []protocol.Reveal
+	bufferBytes int
+	timer       flushTimer
+	// chunks holds the encoded chunks, for a matcher that reconnects.
+	chunks [][]byte
+}
+
+func (p *revealPacker) getReveals(batch uint64) *batchReveals {
+	if p.batches[batch] == nil {
+		p.batches[batch] = &batchReveals{batch: batch, traderBytes: map[protocol.TraderID]int{}}
+	}
+	return p.batches[batch]
+}
+
+// expectReveals records the commitments of a cut, and releases the reveals that
+// arrived before the gateway knew of their cut.
+func (p *revealPacker) expectReveals(batch, incarnation uint64, admitted commitments, noticeAt time.Duration) {
+	if p.cutBatch, p.incarnation = max(p.cutBatch, batch), incarnation; len(admitted) > 0 {
+		reveals := p.getReveals(batch)
+		reveals.unopened, reveals.deadline = admitted, noticeAt+p.config.Network.ParametersAt(batch).RevealWindow()*3/4
+	}
+	for _, known := range slices.Sorted(maps.Keys(p.batches)) {
+		p.scheduleFlush(p.batches[known])
+	}
+}
+
+// forwardOpenings sends reveals to the matchers. The first opening of a commitment is
+// never dropped, because its bytes were reserved when its envelope was accepted.
+func (p *revealPacker) forwardOpenings(received sessionOpenings) {
+	if received.batch <= p.settledBatch || received.batch > p.cutBatch+p.config.Network.Parameters.MaxUnsettledBatches {
+		p.environment.Metrics().AddCounter("late_reveals", uint64(len(received.openings)))
+		p.dropOpenings(received.session, received.openings)
+		return
+	}
+	reveals := p.getReveals(received.batch)
+	if reveals.deadline > 0 && p.environment.Now() > reveals.deadline {
+		p.environment.Metrics().AddCounter("late_reveals", uint64(len(received.openings)))
+	}
+	hadUnopened := len(reveals.unopened) > 0
+	var dropped []Opening
+	accepted := slices.DeleteFunc(received.openings, func(candidate Opening) bool {
+		isDropped := !reveals.tryAccept(&candidate, &p.config.Network.Parameters)
+		if isDropped {
+			dropped = append(dropped, candidate)
+		}
+		return isDropped
+	})
+	if len(dropped) > 0 {
+		p.dropOpenings(received.session, dropped)
+		cloneBodies(accepted)
+	}
+	for i := range accepted {
+		p.appendReveal(reveals, accepted[i].reveal)
+	}
+	if hadUnopened && len(reveals.unopened) == 0 {
+		// The batch may be waiting only for these to close early.
+		p.flushReveals(reveals)
+	}
+	p.scheduleFlush(reveals)
+}
+
+// cloneBodies keeps a few accepted reveals from holding a large frame in memory.
+func cloneBodies(openings []Opening) {
+	for i := range openings {
+		openings[i].reveal.Body = bytes.Clone(openings[i].reveal.Body)
+	}
+}
+
+func (p *revealPacker) dropOpenings(client *session.Session, dropped []Opening) {
+	p.environment.Metrics().AddCounter("dropped_reveals", uint64(len(dropped)))
+	itemCount := len(dropped)
+	for i := range dropped {
+		itemCount += len(dropped[i].reveal.Body) >> 10
+	}
+	client.GetOwner().InputTime.Charge(p.environment.Now(), itemCount*int(droppedRevealTime))
+}
+
+// tryAccept charges candidate to its commitment's reservation or to the unreserved bytes.
+func (r *batchReveals) tryAccept(candidate *Opening, parameters *protocol.Parameters) bool {
+	trader, bodyBytes := candidate.reveal.Trader, len(candidate.reveal.Body)
+	key := commitment{trader, candidate.commitment}
+	if sizeClass, found := r.unopened[key]; found && bodyBytes <= protocol.MaxBodyBytesPerSlot<<sizeClass {
+		delete(r.unopened, key)
+		return true
+	}
+	size, limit := protocol.RevealOverheadBytes+bodyBytes, getUnreservedRevealBytes(parameters)
+	if r.unreservedBytes+size > limit || r.traderBytes[trader] >= limit/unreservedRevealShares {
+		return false
+	}
+	r.unreservedBytes += size
+	r.traderBytes[trader] += size
+	return true
+}
+
+func (p *revealPacker) appendReveal(reveals *batchReveals, reveal protocol.Reveal) {
+	size := protocol.RevealOverheadBytes + len(reveal.Body)
+	if protocol.ChunkOverheadBytes+reveals.bufferBytes+size > protocol.MaxChunkBytes {
+		p.flushReveals(reveals)
+	}
+	reveals.buffer = append(reveals.buffer, reveal)
+	reveals.bufferBytes += size
+}
+
+// scheduleFlush makes chunks fewer far from the deadline, because each costs every matcher a
+// message and a signature check.
+func (p *revealPacker) scheduleFlush(reveals *batchReveals) {
+	if len(reveals.buffer) == 0 || reveals.timer.scheduled || reveals.batch > p.cutBatch {
+		return
+	}
+	reveals.timer.schedule(p.environment, func() time.Duration {
+		minInterval := (p.config.Network.ParametersAt(reveals.batch).RevealWindow() / revealFlushesPerWindow) << (len(reveals.chunks) / revealFlushesPerWindow)
+		p.flushReveals(reveals)
+		return max(minInterval, (reveals.deadline-p.environment.Now())/flushesBeforeDeadline)
+	})
+}
+
+func (p *revealPacker) flushReveals(reveals *batchReveals) {
+	buffer := reveals.buffer
+	reveals.buffer, reveals.bufferBytes = buffer[:0], 0
+	defer clear(buffer)
+	if len(buffer) == 0 {
+		return
+	}
+	if len(reveals.chunks) == maxRevealChunks {
+		p.environment.Metrics().AddCounter("dropped_reveals", uint64(len(buffer)))
+		return
+	}
+	header := protocol.ChunkHeader{Gateway: uint16(p.config.Index), Incarnation: p.incarnation, Sequence: uint64(len(reveals.chunks)), Batch: reveals.batch}
+	encoded := protocol.NewRevealChunk(p.config.Network, p.config.Key, header, buffer).Encoded
+	reveals.chunks = append(reveals.chunks, encoded)
+	p.matchers.broadcastChunk(encoded)
+}
+
+func (p *revealPacker) resendChunks(matcher int) {
+	for _, batch := range slices.Sorted(maps.Keys(p.batches)) {
+		for _, encoded := range p.batches[batch].chunks {
+			p.matchers.sendChunk(matcher, encoded)
+		}
+	}
+}
+
+func (p *revealPacker) discardBatches(settledBatch uint64) {
+	p.settledBatch = settledBatch
+	maps.DeleteFunc(p.batches, func(batch uint64, _ *batchReveals) bool { return batch <= settledBatch })
+}

@@ -1,0 +1,38 @@
+package ingest
+
+import (
+	"slices"
+	"time"
+)
+
+// maxScheduleSamples is the number of cuts from which a deadline is estimated.
+const maxScheduleSamples = 16
+
+// cutSchedule converts a batch's time to the last local time at which a chunk could have
+// been sent for it. It needs no synchronized clocks.
+type cutSchedule struct {
+	// offsets holds the times of recent notices minus their batch times. The lowest is the
+	// clocks' difference plus the shortest time from a cut to its notice.
+	offsets []time.Duration
+	// leads holds by how much a chunk preceded that earliest notice, and still missed the cut.
+	leads []time.Duration
+}
+
+// recordCut returns the deadline of a cut. excluded, unless it is nil, is the first chunk that missed it.
+func (s *cutSchedule) recordCut(timeMS int64, noticeAt time.Duration, excluded *pendingChunk, batchInterval time.Duration) time.Duration {
+	batchTime := time.Duration(timeMS) * time.Millisecond
+	s.offsets = appendSample(s.offsets, noticeAt-batchTime)
+	earliestNoticeAt := max(batchTime+slices.Min(s.offsets), noticeAt-batchInterval)
+	if excluded != nil && earliestNoticeAt-excluded.sentAt < 3*batchInterval {
+		s.leads = appendSample(s.leads, max(0, earliestNoticeAt-excluded.sentAt))
+	}
+	if len(s.leads) == 0 {
+		return earliestNoticeAt - batchInterval/8
+	}
+	// Each lead is a lower bound, except that of a chunk that was lost.
+	return earliestNoticeAt - slices.Sorted(slices.Values(s.leads))[len(s.leads)*3/4]
+}
+
+func appendSample(samples []time.Duration, sample time.Duration) []time.Duration {
+	return append(slices.Delete(samples, 0, len(samples)/maxScheduleSamples), sample)
+}

@@ -1,0 +1,156 @@
+package query
+
+import (
+	"cmp"
+	"math"
+	"time"
+
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"kiwara.example/kiwara/internal/gateway/ledgerclient"
+	"kiwara.example/kiwara/internal/gateway/records"
+	"kiwara.example/kiwara/internal/gateway/session"
+	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
+	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
+)
+
+const (
+	// historyEstimate keeps the pages in memory, of megabytes each, to two per owner.
+	historyEstimate = 4 * time.Millisecond
+	// A reply ends after the fragment that exceeds maxHistoryCost or maxHistoryBytes.
+	maxHistoryCost  = 20 * time.Millisecond
+	maxHistoryBytes = 4 << 20
+	// One GetOrderStatus searches at most maxOrderSearchPages, and stops at maxOrderSearchCost.
+	maxOrderSearchPages = 16
+	maxOrderSearchCost  = 100 * time.Millisecond
+	// The field numbers of ServerMessage.history and History.batches.
+	historyField, historyBatchesField = 16, 2
+)
+
+// getNextBatch returns the batch at which the page after page starts, or 0.
+func getNextBatch(page *ledgerclient.HistoryPage, newestFirst bool) uint64 {
+	switch {
+	case page.Complete:
+		return 0
+	case newestFirst:
+		return page.FirstBatch - 1
+	}
+	return page.LastBatch + 1
+}
+
+func (q *query) planHistory(request *kiwarav1.GetHistory) plan {
+	trader := protocol.TraderID(request.Trader)
+	excludedKinds, failure := getExcludedKinds(request.Kinds)
+	selected := records.Selection{Traders: []protocol.TraderID{trader}, ExcludedKinds: excludedKinds, Canonical: request.Canonical, Fragments: request.Fragments}
+	failure = cmp.Or(q.session.CheckTrader(request.Trader), failure, session.CheckArgument("offset", request.Offset, 0, math.MaxUint32))
+	return plan{failure, historyEstimate, func() {
+		history := ledgerclient.HistoryQuery{
+			Traders: selected.Traders, FirstBatch: request.FirstBatch, LastBatch: min(cmp.Or(request.LastBatch, q.batch), q.batch),
+			NewestFirst: request.NewestFirst, EventsOnly: excludedKinds>>protocol.RecordPosting&1 == 1, OrderID: request.ClientOrderId,
+		}
+		q.service.ledger.ReadHistory(history, onRead(q, func(page ledgerclient.HistoryPage) {
+			var frame []byte
+			q.service.environment.Run(func() { frame = q.encodeHistory(&page, &selected, request) }, func() { q.finish(frame) })
+		}))
+	}}
+}
+
+// encodeHistory returns the reply for a prefix of page. It runs off the event loop.
+func (q *query) encodeHistory(page *ledgerclient.HistoryPage, selected *records.Selection, request *kiwarav1.GetHistory) []byte {
+	defer func() { q.cost += records.GetPageCost(page) }()
+	var encoder records.Encoder
+	var body []byte
+	rest, offset := &kiwarav1.History{Batch: q.batch, NextBatch: getNextBatch(page, request.NewestFirst)}, int(request.Offset)
+	for _, batch := range page.Batches {
+		var fragment records.Fragment
+		view, err := records.NewView(batch)
+		if err == nil {
+			fragment, err = encoder.EncodeFragment(view, selected, offset)
+		}
+		q.cost, offset = q.cost+fragment.Cost, 0
+		if len(body) > 0 && (err != nil || q.cost > maxHistoryCost || len(body)+len(fragment.Body) > maxHistoryBytes) {
+			rest.NextBatch = batch.Number()
+			break
+		}
+		if err != nil {
+			return session.EncodeError(q.request.RequestId, records.ConvertError(err))
+		}
+		if !fragment.IsEmpty {
+			body = protowire.AppendBytes(protowire.AppendTag(body, historyBatchesField, protowire.BytesType), fragment.Body)
+		}
+		if fragment.NextOffset != 0 {
+			rest.NextBatch, rest.NextOffset = batch.Number(), uint64(fragment.NextOffset)
+			break
+		}
+	}
+	return session.WrapBody(q.request.RequestId, historyField, append(body, session.EncodeMessage(rest)...))
+}
+
+// getExcludedKinds returns the records.Selection.ExcludedKinds that leaves only kinds, if there are any.
+func getExcludedKinds(kinds []kiwarav1.RecordKind) (excluded uint32, failure *kiwarav1.Error) {
+	if len(kinds) == 0 {
+		return records.NewerKinds, nil
+	}
+	excluded = math.MaxUint32
+	for _, kind := range kinds {
+		if kind <= 0 || kiwarav1.RecordKind_name[int32(kind)] == "" {
+			return 0, session.NewError(kiwarav1.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "an element of kinds is %d, expected a RecordKind", kind)
+		}
+		excluded &^= 1 << kind
+	}
+	return excluded, nil
+}
+
+func (q *query) planOrderStatus(request *kiwarav1.GetOrderStatus) plan {
+	handleOpenOrders := func(orders []ledgerrpc.OpenOrder) {
+		if len(orders) == 0 {
+			q.searchOrder(request, min(cmp.Or(request.LastBatch, q.batch), q.batch), maxOrderSearchPages)
+			return
+		}
+		open := &orders[0]
+		q.replyOrderStatus(&kiwarav1.OrderStatus{
+			State: kiwarav1.OrderState_ORDER_STATE_OPEN, StateBatch: open.Batch, Order: records.ConvertOrder(&open.Order), Remaining: open.Remaining,
+		})
+	}
+	return plan{q.session.CheckTrader(request.Trader), historyEstimate / 4, func() {
+		q.service.ledger.ReadOpenOrder(q.batch, protocol.TraderID(request.Trader), request.ClientOrderId, onRead(q, handleOpenOrders))
+	}}
+}
+
+func (q *query) replyOrderStatus(status *kiwarav1.OrderStatus) {
+	status.Batch = q.batch
+	q.reply(&kiwarav1.ServerMessage{Body: &kiwarav1.ServerMessage_OrderStatus{OrderStatus: status}})
+}
+
+// searchOrder looks for the end of the order in up to pageCount pages, from lastBatch down.
+func (q *query) searchOrder(request *kiwarav1.GetOrderStatus, lastBatch uint64, pageCount int) {
+	trader := protocol.TraderID(request.Trader)
+	history := ledgerclient.HistoryQuery{Traders: []protocol.TraderID{trader}, LastBatch: lastBatch, NewestFirst: true, EndedOrderID: &request.ClientOrderId}
+	q.service.ledger.ReadHistory(history, onRead(q, func(page ledgerclient.HistoryPage) {
+		q.cost += records.GetPageCost(&page)
+		switch nextBatch := getNextBatch(&page, true); {
+		case len(page.Batches) > 0:
+			onRead(q, q.replyOrderStatus)(readOrderEnd(page.Batches[0], trader))
+		case nextBatch != 0 && pageCount > 1 && q.cost < maxOrderSearchCost:
+			q.searchOrder(request, nextBatch, pageCount-1)
+		default:
+			q.replyOrderStatus(&kiwarav1.OrderStatus{NextBatch: nextBatch})
+		}
+	}))
+}
+
+func readOrderEnd(batch *ledgerclient.Batch, trader protocol.TraderID) (*kiwarav1.OrderStatus, error) {
+	status := &kiwarav1.OrderStatus{StateBatch: batch.Number()}
+	return status, protocol.VisitRecords(batch.Slices[protocol.ShardOf(trader, len(batch.Slices))], func(_ *protocol.Section, record *protocol.Record) {
+		switch record.Kind {
+		case protocol.RecordFill:
+			status.State = kiwarav1.OrderState_ORDER_STATE_FILLED
+		case protocol.RecordOrderClosed:
+			status.State, status.CloseReason = kiwarav1.OrderState_ORDER_STATE_CLOSED, kiwarav1.CloseReason(record.Closure.Reason)
+			status.Remaining = record.Closure.Remaining
+		default:
+			status.State, status.RejectCode = kiwarav1.OrderState_ORDER_STATE_REJECTED, kiwarav1.ResultCode(record.Rejection.Code)
+		}
+	})
+}

@@ -1,0 +1,219 @@
+// Package query answers clients' queries from the ledger, each as a budget.Job.
+package query
+
+import (
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"slices"
+	"time"
+
+	"kiwara.example/kiwara/internal/gateway/budget"
+	"kiwara.example/kiwara/internal/gateway/ledgerclient"
+	"kiwara.example/kiwara/internal/gateway/records"
+	"kiwara.example/kiwara/internal/gateway/session"
+	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
+	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
+)
+
+const (
+	// An owner may have maxOwnerQueries unanswered queries, and beyond that each of its
+	// sessions guaranteedQueries, because anonymous clients share an owner.
+	maxOwnerQueries   = 1024
+	guaranteedQueries = 4
+	// maxRequestBytes bounds a waiting query, apart from its accounts.
+	maxRequestBytes = 1 << 10
+	// minBatchTimeout bounds the wait for a query's min_batch.
+	minBatchTimeout = time.Second
+)
+
+// The nominal CPU time of a query, at the gateway and the ledger.
+const (
+	queryCost = 50 * time.Microsecond
+	// shardCost is for each further shard that a query reads.
+	shardCost     = 30 * time.Microsecond
+	rowCost       = time.Microsecond
+	replyByteCost = 2 * time.Nanosecond
+)
+
+// Service answers the queries of all sessions. One event loop must make all calls.
+type Service struct {
+	environment node.Environment
+	ledger      *ledgerclient.Reader
+	scheduler   *budget.Scheduler
+	getStatus   func() *kiwarav1.NetworkStatus
+	catalog     catalogCache
+
+	// publishedBatch is the last batch whose revocations have been applied.
+	publishedBatch uint64
+	sessionCounts  map[*session.Session]int
+	ownerCounts    map[*session.Owner]int
+	// waiters holds the queries whose batch is not published yet.
+	waiters []*query
+}
+
+// query is one unanswered query. It ends with exactly one call of finish.
+type query struct {
+	service *Service
+	session *session.Session
+	owner   *session.Owner
+	request *kiwarav1.ClientMessage
+	// batch is the lowest acceptable batch while the query waits, and then the one that is read.
+	batch    uint64
+	deadline time.Duration
+	cost     time.Duration
+	// finishJob is nil before the query runs.
+	finishJob func(cost time.Duration)
+}
+
+// plan says how to answer a query, or why it is invalid.
+type plan struct {
+	failure  *kiwarav1.Error
+	estimate time.Duration
+	run      func()
+}
+
+// NewService returns a Service that answers GetNetworkStatus with the result of getStatus.
+func NewService(environment node.Environment, ledger *ledgerclient.Reader, scheduler *budget.Scheduler, getStatus func() *kiwarav1.NetworkStatus) *Service {
+	return &Service{
+		environment: environment, ledger: ledger, scheduler: scheduler, getStatus: getStatus,
+		sessionCounts: map[*session.Session]int{}, ownerCounts: map[*session.Owner]int{},
+	}
+}
+
+// StartQuery reads at the watermark or later, which covers every batch that this
+// gateway has shown to anyone.
+func (s *Service) StartQuery(client *session.Session, request *kiwarav1.ClientMessage) {
+	owner, sessionCount := client.GetOwner(), s.sessionCounts[client]
+	if sessionCount >= kiwarav1.MaxConnectionQueries || sessionCount >= guaranteedQueries && s.ownerCounts[owner] >= maxOwnerQueries {
+		client.SendError(request.RequestId, session.NewOverloadedError(session.RetryDelay,
+			"the client has %d queries in progress, %d of them on this connection", s.ownerCounts[owner], sessionCount))
+		return
+	}
+	s.sessionCounts[client]++
+	s.ownerCounts[owner]++
+	started := &query{
+		service: s, session: client, owner: owner, request: request,
+		batch: max(request.MinBatch, s.ledger.Watermark()), deadline: s.environment.Now() + minBatchTimeout,
+	}
+	maxBytes := maxRequestBytes + binary.MaxVarintLen64*len(request.GetGetBalances().GetAccounts())
+	if failure := cmp.Or(started.makePlan().failure, session.CheckArgument("the query's length", request.SizeVT(), 0, maxBytes)); failure != nil {
+		started.fail(failure)
+	} else if !s.trySubmit(started) {
+		s.waiters = append(s.waiters, started)
+	}
+}
+
+// HandleCatalogChange precedes the HandleProgress of a batch that changed the catalog.
+func (s *Service) HandleCatalogChange(batch uint64) { s.catalog.changedBatch = batch }
+
+// HandleProgress takes the last published batch. Call it also periodically, for the timeouts.
+func (s *Service) HandleProgress(publishedBatch uint64) {
+	if s.publishedBatch = publishedBatch; s.catalog.changedBatch == 0 {
+		s.catalog.changedBatch = publishedBatch
+	}
+	s.waiters = slices.DeleteFunc(s.waiters, s.trySubmit)
+}
+
+// trySubmit reports whether waiting has stopped waiting. Its batch must be
+// published, so that no reply outlives the revocation of the session's key.
+func (s *Service) trySubmit(waiting *query) bool {
+	switch {
+	case waiting.batch <= s.publishedBatch:
+		planned := waiting.makePlan()
+		s.scheduler.SubmitJob(waiting.session, queryCost+planned.estimate, func(finishJob func(time.Duration)) {
+			if waiting.batch, waiting.finishJob = s.publishedBatch, finishJob; waiting.session.IsClosed() {
+				waiting.finish(nil)
+				return
+			}
+			planned.run()
+		})
+	case s.environment.Now() >= waiting.deadline:
+		waiting.fail(session.NewError(kiwarav1.ErrorCode_ERROR_CODE_UNAVAILABLE,
+			"the query needs batch %d, and this gateway is at batch %d", waiting.batch, s.publishedBatch))
+	default:
+		return false
+	}
+	return true
+}
+
+func (q *query) makePlan() plan {
+	switch body := q.request.Body.(type) {
+	case *kiwarav1.ClientMessage_GetTrader:
+		return q.planTrader(body.GetTrader)
+	case *kiwarav1.ClientMessage_GetBalances:
+		return q.planBalances(body.GetBalances)
+	case *kiwarav1.ClientMessage_GetOpenOrders:
+		return q.planOpenOrders(body.GetOpenOrders)
+	case *kiwarav1.ClientMessage_GetOrderStatus:
+		return q.planOrderStatus(body.GetOrderStatus)
+	case *kiwarav1.ClientMessage_GetHistory:
+		return q.planHistory(body.GetHistory)
+	case *kiwarav1.ClientMessage_GetMarket:
+		return plan{run: func() { q.readMarket(body.GetMarket) }}
+	case *kiwarav1.ClientMessage_GetCatalog:
+		return plan{estimate: catalogEstimate, run: func() { q.service.catalog.readCatalog(q) }}
+	case *kiwarav1.ClientMessage_GetNetworkStatus:
+		return plan{run: func() {
+			q.reply(&kiwarav1.ServerMessage{Body: &kiwarav1.ServerMessage_NetworkStatus{NetworkStatus: q.service.getStatus()}})
+		}}
+	}
+	return plan{failure: session.NewError(kiwarav1.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "the message has no body that this gateway knows")}
+}
+
+// selectBatch makes q continue the read of an earlier page, unless pageBatch is nil.
+func (q *query) selectBatch(pageBatch *uint64) {
+	if pageBatch != nil {
+		q.batch = *pageBatch
+	}
+}
+
+func (q *query) finish(frame []byte) {
+	decrementCount(q.service.sessionCounts, q.session)
+	decrementCount(q.service.ownerCounts, q.owner)
+	if q.session.SendFrame(frame); q.finishJob != nil {
+		q.finishJob(queryCost + q.cost + replyByteCost*time.Duration(len(frame)))
+	}
+}
+
+func decrementCount[Key comparable](counts map[Key]int, key Key) {
+	if counts[key]--; counts[key] == 0 {
+		delete(counts, key)
+	}
+}
+
+func (q *query) reply(message *kiwarav1.ServerMessage) {
+	q.finish(session.EncodeFrame(q.request.RequestId, message))
+}
+
+func (q *query) fail(failure *kiwarav1.Error) {
+	q.finish(session.EncodeError(q.request.RequestId, failure))
+}
+
+// replyOffLoop calls build, and encodes its result, off the event loop. build may add to q.cost.
+func (q *query) replyOffLoop(build func() *kiwarav1.ServerMessage) {
+	var frame []byte
+	q.service.environment.Run(func() { frame = session.EncodeFrame(q.request.RequestId, build()) }, func() { q.finish(frame) })
+}
+
+// onRead returns a ledger callback that fails q on an error, and otherwise calls handle.
+func onRead[Result any](q *query, handle func(Result)) func(Result, error) {
+	return func(result Result, err error) {
+		if errors.Is(err, ledgerclient.ErrTooLarge) {
+			q.cost += rowCost * ledgerrpc.MaxReplyRows
+		}
+		if err != nil {
+			q.fail(records.ConvertError(err))
+			return
+		}
+		handle(result)
+	}
+}
+
+// replyOnRead is onRead that answers q with the result of build, called off the event loop.
+func replyOnRead[Result any](q *query, build func(Result) *kiwarav1.ServerMessage) func(Result, error) {
+	return onRead(q, func(result Result) {
+		q.replyOffLoop(func() *kiwarav1.ServerMessage { return build(result) })
+	})
+}

@@ -1,0 +1,97 @@
+package query
+
+import (
+	"cmp"
+	"sort"
+	"time"
+
+	"kiwara.example/kiwara/internal/gateway/ledgerclient"
+	"kiwara.example/kiwara/internal/gateway/records"
+	"kiwara.example/kiwara/internal/gateway/session"
+	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
+	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
+)
+
+const (
+	defaultOpenOrdersLimit = 1000
+	// estimatedAccountBalances is assumed until the ledger has answered.
+	estimatedAccountBalances = 8
+)
+
+func checkPageLimit(limit uint32) *kiwarav1.Error {
+	return session.CheckArgument("limit", limit, 0, kiwarav1.MaxPageLimit)
+}
+
+func (q *query) planTrader(request *kiwarav1.GetTrader) plan {
+	buildPage := func(trader ledgerrpc.Trader) *kiwarav1.ServerMessage {
+		q.cost += rowCost * time.Duration(len(trader.Keys)+len(trader.Accounts))
+		page := &kiwarav1.Trader{Batch: q.batch, Keys: records.ConvertEach(trader.Keys, records.ConvertKey)}
+		ranges := trader.Accounts[sort.Search(len(trader.Accounts), func(i int) bool { return uint64(trader.Accounts[i].First) >= request.FirstAccount }):]
+		if limit := int(request.Limit); limit > 0 && len(ranges) > limit {
+			ranges, page.NextAccount = ranges[:limit], new(uint64(ranges[limit].First))
+		}
+		page.Accounts = records.ConvertEach(ranges, records.ConvertAccountRange)
+		return &kiwarav1.ServerMessage{Body: &kiwarav1.ServerMessage_Trader{Trader: page}}
+	}
+	return plan{failure: cmp.Or(q.session.CheckTrader(request.Trader), checkPageLimit(request.Limit)), run: func() {
+		q.selectBatch(request.Batch)
+		q.service.ledger.ReadTrader(q.batch, protocol.TraderID(request.Trader), replyOnRead(q, buildPage))
+	}}
+}
+
+func (q *query) planBalances(request *kiwarav1.GetBalances) plan {
+	failure := cmp.Or(
+		q.session.CheckTrader(request.Trader), checkPageLimit(request.Limit),
+		session.CheckArgument("the length of accounts", len(request.Accounts), 1, kiwarav1.MaxBalanceAccounts),
+	)
+	return plan{failure, rowCost * estimatedAccountBalances * time.Duration(len(request.Accounts)), func() { q.readBalances(request) }}
+}
+
+func (q *query) readBalances(request *kiwarav1.GetBalances) {
+	const typicalShardCount = 32
+	trader, accounts := protocol.TraderID(request.Trader), records.SortIDs[protocol.AccountID](request.Accounts)
+	q.cost += shardCost*time.Duration(min(len(accounts), typicalShardCount)-1) + rowCost*time.Duration(len(accounts))
+	buildPage := func(page ledgerclient.BalancePage) *kiwarav1.ServerMessage {
+		q.cost += rowCost * time.Duration(len(page.Balances))
+		balances := &kiwarav1.Balances{Batch: q.batch, Balances: records.ConvertEach(page.Balances, records.ConvertBalance)}
+		if page.Next != nil {
+			balances.Next = &kiwarav1.BalanceKey{Account: uint64(page.Next.Account), Asset: uint32(page.Next.Asset)}
+		}
+		return &kiwarav1.ServerMessage{Body: &kiwarav1.ServerMessage_Balances{Balances: balances}}
+	}
+	if q.selectBatch(request.Batch); request.Limit == 0 && request.First == nil {
+		q.service.ledger.ReadBalances(q.batch, trader, accounts, replyOnRead(q, func(balances []ledgerrpc.Balance) *kiwarav1.ServerMessage {
+			return buildPage(ledgerclient.BalancePage{Balances: balances})
+		}))
+		return
+	}
+	first := ledgerrpc.BalanceKey{Account: protocol.AccountID(request.First.GetAccount()), Asset: protocol.AssetID(request.First.GetAsset())}
+	q.service.ledger.ReadBalancePage(q.batch, trader, accounts, first, int(cmp.Or(request.Limit, kiwarav1.MaxPageLimit)), replyOnRead(q, buildPage))
+}
+
+func (q *query) planOpenOrders(request *kiwarav1.GetOpenOrders) plan {
+	limit := int(cmp.Or(request.Limit, defaultOpenOrdersLimit))
+	buildPage := func(orders []ledgerrpc.OpenOrder) *kiwarav1.ServerMessage {
+		q.cost += rowCost * time.Duration(len(orders))
+		page := &kiwarav1.OpenOrders{Batch: q.batch, Orders: records.ConvertEach(orders[:min(len(orders), limit)], records.ConvertOpenOrder)}
+		if len(orders) > limit {
+			page.NextOrderId = &orders[limit].ClientOrderID
+		}
+		return &kiwarav1.ServerMessage{Body: &kiwarav1.ServerMessage_OpenOrders{OpenOrders: page}}
+	}
+	return plan{cmp.Or(q.session.CheckTrader(request.Trader), checkPageLimit(request.Limit)), rowCost * time.Duration(limit) / 2, func() {
+		q.selectBatch(request.Batch)
+		// One more order than the page holds tells where the next page starts.
+		q.service.ledger.ReadOpenOrders(q.batch, protocol.TraderID(request.Trader), request.FirstOrderId, limit+1, replyOnRead(q, buildPage))
+	}}
+}
+
+func (q *query) readMarket(request *kiwarav1.GetMarket) {
+	q.service.ledger.ReadMarket(q.batch, protocol.InstrumentID(request.Instrument), replyOnRead(q, func(listing ledgerrpc.Listing) *kiwarav1.ServerMessage {
+		return &kiwarav1.ServerMessage{Body: &kiwarav1.ServerMessage_Market{Market: &kiwarav1.Market{
+			Batch: q.batch, Instrument: request.Instrument, Data: records.ConvertMarketData(&listing.Latest.MarketData),
+			LastAuction: records.ConvertMarketData(&listing.Auction.MarketData), LastAuctionBatch: listing.Auction.Batch,
+		}}}
+	}))
+}

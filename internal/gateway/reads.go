@@ -1,0 +1,78 @@
+package gateway
+
+import (
+	"sync/atomic"
+	"time"
+
+	"kiwara.example/kiwara/internal/gateway/auth"
+	"kiwara.example/kiwara/internal/gateway/budget"
+	"kiwara.example/kiwara/internal/gateway/ledgerclient"
+	"kiwara.example/kiwara/internal/gateway/query"
+	"kiwara.example/kiwara/internal/gateway/stream"
+	"kiwara.example/kiwara/internal/node"
+	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
+)
+
+// ledgerState is what the other loops know of the read loop. It is immutable.
+type ledgerState struct {
+	watermark, publishedBatch uint64
+	hasWatermark              bool
+	// isProvenCurrent is ledgerclient.Reader.IsProvenCurrent.
+	isProvenCurrent bool
+	// unreachableShard is -1 if a majority of every shard's replicas responds.
+	unreachableShard int
+}
+
+// readPath wires the components of the read loop.
+type readPath struct {
+	loop          node.Loop
+	ledger        *ledgerclient.Reader
+	authenticator *auth.Authenticator
+	publisher     *stream.Publisher
+	queries       *query.Service
+	recent        recentBatches
+	onSettlement  func(batch uint64)
+	state         atomic.Pointer[ledgerState]
+}
+
+func newReadPath(loop node.Loop, config Config, describeNetwork func() *kiwarav1.NetworkStatus, onSettlement func(batch uint64)) *readPath {
+	r, scheduler := &readPath{loop: loop, onSettlement: onSettlement}, budget.NewScheduler(loop)
+	r.ledger = ledgerclient.New(loop, config.Network, config.Index, func() {
+		r.updateState()
+		r.publisher.PublishBatches()
+	})
+	r.authenticator = auth.New(loop, config.Network, config.Key.PublicKey(), r.ledger, scheduler)
+	r.publisher = stream.NewPublisher(loop, r.ledger, scheduler, r.handlePublication)
+	r.queries = query.NewService(loop, r.ledger, scheduler, describeNetwork)
+	r.state.Store(&ledgerState{})
+	return r
+}
+
+func (r *readPath) start() {
+	const tickInterval = 100 * time.Millisecond
+	r.ledger.Start()
+	node.RunPeriodically(r.loop, tickInterval, r.updateState)
+}
+
+// getState is safe for concurrent use.
+func (r *readPath) getState() *ledgerState { return r.state.Load() }
+
+func (r *readPath) updateState() {
+	state := &ledgerState{r.ledger.Watermark(), r.ledger.TakenBatch(), r.ledger.IsReady(), r.ledger.IsProvenCurrent(), r.ledger.FindUnreachableShard()}
+	if previous := r.state.Swap(state); state.publishedBatch > previous.publishedBatch {
+		r.onSettlement(state.publishedBatch)
+	}
+	r.queries.HandleProgress(state.publishedBatch)
+}
+
+func (r *readPath) handlePublication(batch *ledgerclient.Batch) {
+	if recent := r.recent.findBatch(batch.Number()); recent != nil {
+		recent.recordSettlement(batch, r.loop.Now())
+		node.ObserveSince(r.loop, "acknowledgment_to_publication", recent.cutAt)
+	}
+	r.authenticator.ApplyRevocations(batch.Number(), batch.Summary.Revocations)
+	if batch.Summary.ChangesCatalog {
+		r.queries.HandleCatalogChange(batch.Number())
+	}
+	r.updateState()
+}

@@ -1,0 +1,156 @@
+package records
+
+import (
+	"bytes"
+	"errors"
+
+	"kiwara.example/kiwara/internal/gateway/ledgerclient"
+	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
+	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
+)
+
+// The functions of this file turn canonical values into API messages. A result
+// shares no memory with its argument, which a protocol.RecordReader reuses.
+
+// ConvertEach applies convert to each of values.
+func ConvertEach[From, To any](values []From, convert func(*From) To) []To {
+	converted := make([]To, len(values))
+	for i := range values {
+		converted[i] = convert(&values[i])
+	}
+	return converted
+}
+
+// convertRecord converts a record of a trader's section.
+func convertRecord(record *protocol.Record) *kiwarav1.Record {
+	message := &kiwarav1.Record{}
+	switch record.Kind {
+	case protocol.RecordOutcome:
+		message.Record = &kiwarav1.Record_Outcome{Outcome: convertOutcome(&record.Outcome)}
+	case protocol.RecordOrderOpened:
+		message.Record = &kiwarav1.Record_OrderOpened{OrderOpened: ConvertOrder(&record.Order)}
+	case protocol.RecordOrderRejected:
+		rejection := &record.Rejection
+		message.Record = &kiwarav1.Record_OrderRejected{OrderRejected: &kiwarav1.OrderRejection{
+			ClientOrderId: rejection.ClientOrderID, Operation: kiwarav1.OrderOperation(rejection.Operation), Code: kiwarav1.ResultCode(rejection.Code),
+		}}
+	case protocol.RecordOrderClosed:
+		closure := &record.Closure
+		message.Record = &kiwarav1.Record_OrderClosed{OrderClosed: &kiwarav1.OrderClosure{
+			ClientOrderId: closure.ClientOrderID, Reason: kiwarav1.CloseReason(closure.Reason), Remaining: closure.Remaining,
+		}}
+	case protocol.RecordFill:
+		message.Record = &kiwarav1.Record_Fill{Fill: convertFill(&record.Fill)}
+	case protocol.RecordWithholdingCharge:
+		message.Record = &kiwarav1.Record_WithholdingCharge{WithholdingCharge: &kiwarav1.WithholdingCharge{
+			Due: record.Charge.Due, Paid: record.Charge.Paid, QuotaSlots: record.Charge.QuotaSlots,
+		}}
+	case protocol.RecordKeyAdded:
+		message.Record = &kiwarav1.Record_KeyAdded{KeyAdded: ConvertKey(&record.Key)}
+	case protocol.RecordKeyRevoked:
+		message.Record = &kiwarav1.Record_KeyRevoked{KeyRevoked: ConvertKey(&record.Key)}
+	case protocol.RecordAccountCreated:
+		message.Record = &kiwarav1.Record_AccountCreated{AccountCreated: uint64(record.Account)}
+	case protocol.RecordPosting:
+		posting := &record.Posting
+		message.Record = &kiwarav1.Record_Posting{Posting: &kiwarav1.Posting{
+			Account: uint64(posting.Account), Asset: uint32(posting.Asset), Delta: posting.Delta, Balance: posting.Balance,
+		}}
+	default:
+	}
+	return message
+}
+
+func convertOutcome(outcome *protocol.Outcome) *kiwarav1.Outcome {
+	return &kiwarav1.Outcome{
+		Nonce: outcome.Nonce, EnvelopeIdPrefix: bytes.Clone(outcome.IDPrefix[:]), Status: kiwarav1.OutcomeStatus(outcome.Status),
+		Results: ConvertEach(outcome.Results, func(code *protocol.ResultCode) kiwarav1.ResultCode { return kiwarav1.ResultCode(*code) }),
+		Creations: ConvertEach(outcome.Creations, func(creation *protocol.Creation) *kiwarav1.Creation {
+			return &kiwarav1.Creation{Index: uint32(creation.Index), Id: creation.ID, Account: uint64(creation.Account)}
+		}),
+	}
+}
+
+// ConvertOrder returns the API form of order.
+func ConvertOrder(order *protocol.Order) *kiwarav1.Order {
+	return &kiwarav1.Order{
+		ClientOrderId: order.ClientOrderID, Account: uint64(order.Account), Instrument: uint32(order.Instrument),
+		Side: kiwarav1.Side(order.Side), TimeInForce: kiwarav1.TimeInForce(order.TimeInForce),
+		Price: order.Price, Quantity: order.Quantity, ExpiryMs: order.ExpiryMS,
+	}
+}
+
+// ConvertOpenOrder returns the API form of order.
+func ConvertOpenOrder(order *ledgerrpc.OpenOrder) *kiwarav1.OpenOrder {
+	return &kiwarav1.OpenOrder{Order: ConvertOrder(&order.Order), Remaining: order.Remaining, OpenedBatch: order.Batch}
+}
+
+func convertFill(fill *protocol.Fill) *kiwarav1.Fill {
+	return &kiwarav1.Fill{
+		ClientOrderId: fill.ClientOrderID, Account: uint64(fill.Account), Instrument: uint32(fill.Instrument),
+		Side: kiwarav1.Side(fill.Side), Price: fill.Price, Quantity: fill.Quantity, Remaining: fill.Remaining, Fee: fill.Fee,
+	}
+}
+
+// ConvertKey returns the API form of key.
+func ConvertKey(key *protocol.TraderKey) *kiwarav1.TraderKey {
+	return &kiwarav1.TraderKey{Key: bytes.Clone(key.Key[:]), TradeOnly: key.TradeOnly}
+}
+
+// ConvertAccountRange returns the API form of accounts.
+func ConvertAccountRange(accounts *ledgerrpc.AccountRange) *kiwarav1.AccountRange {
+	return &kiwarav1.AccountRange{First: uint64(accounts.First), Count: uint64(accounts.Count)}
+}
+
+// ConvertBalance returns the API form of balance.
+func ConvertBalance(balance *ledgerrpc.Balance) *kiwarav1.Balance {
+	return &kiwarav1.Balance{Account: uint64(balance.Account), Asset: uint32(balance.Asset), Amount: balance.Amount}
+}
+
+// ConvertMarketData returns the API form of data.
+func ConvertMarketData(data *protocol.MarketData) *kiwarav1.MarketData {
+	return &kiwarav1.MarketData{
+		Price: data.Price, Volume: data.Volume, Imbalance: data.Imbalance,
+		Bids: ConvertEach(data.Bids, convertLevel), Asks: ConvertEach(data.Asks, convertLevel),
+		Demand: ConvertEach(data.Demand, convertLevel), Supply: ConvertEach(data.Supply, convertLevel),
+	}
+}
+
+func convertLevel(level *protocol.Level) *kiwarav1.Level {
+	return &kiwarav1.Level{Price: level.Price, Quantity: level.Quantity}
+}
+
+// ConvertCatalog returns the API form of catalog.
+func ConvertCatalog(batch uint64, catalog ledgerclient.Catalog) *kiwarav1.Catalog {
+	message := &kiwarav1.Catalog{Batch: batch, Instruments: ConvertEach(catalog.Listings, convertListing)}
+	for id, asset := range catalog.Assets {
+		message.Assets = append(message.Assets, &kiwarav1.Asset{
+			Id: uint32(id), Symbol: asset.Symbol, Decimals: uint32(asset.Decimals), IssuerAccount: uint64(asset.IssuerAccount),
+		})
+	}
+	return message
+}
+
+func convertListing(listing *ledgerrpc.Listing) *kiwarav1.Instrument {
+	return &kiwarav1.Instrument{
+		Id: uint32(listing.ID), Symbol: listing.Symbol, Base: uint32(listing.Base), Quote: uint32(listing.Quote),
+		LotUnits: listing.LotUnits, TickUnits: listing.TickUnits, FeeRatePpm: listing.FeeRatePPM, Halted: listing.Halted,
+	}
+}
+
+// ConvertError returns the API form of the error of a ledger read or an Encoder.
+func ConvertError(err error) *kiwarav1.Error {
+	code := kiwarav1.ErrorCode_ERROR_CODE_INTERNAL
+	switch {
+	case errors.Is(err, ledgerclient.ErrUnavailable):
+		code = kiwarav1.ErrorCode_ERROR_CODE_UNAVAILABLE
+	case errors.Is(err, ledgerclient.ErrNotFound):
+		code = kiwarav1.ErrorCode_ERROR_CODE_NOT_FOUND
+	case errors.Is(err, ledgerclient.ErrNotOwner):
+		code = kiwarav1.ErrorCode_ERROR_CODE_PERMISSION_DENIED
+	case errors.Is(err, ledgerclient.ErrTooLarge):
+		code = kiwarav1.ErrorCode_ERROR_CODE_TOO_LARGE
+	}
+	return &kiwarav1.Error{Code: code, Message: err.Error()}
+}

@@ -1,0 +1,175 @@
+// Package session holds what every part of a gateway needs to know about a client
+// connection: who has authenticated on it, whose budgets it uses, and how to reach it.
+// Everything in it is safe for concurrent use.
+package session
+
+import (
+	"container/list"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"kiwara.example/kiwara/internal/gateway/credit"
+	"kiwara.example/kiwara/internal/platform/tokenbucket"
+	"kiwara.example/kiwara/internal/protocol"
+	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
+)
+
+// An Owner's share of one session loop, and the nominal time that it can save or owe.
+const (
+	inputTimeShare   = 1.0 / 8
+	inputTimeBurst   = 12 * time.Millisecond
+	maxInputTimeDebt = 10 * time.Second
+)
+
+// Connection is the gateway's end of a reliable, ordered link to one client. Its
+// methods are safe for concurrent use, never block and never call the Session.
+type Connection interface {
+	// Send queues an encoded ServerFrame, which nobody modifies afterwards. If the
+	// client does not read, the Connection ends the link rather than drop a frame.
+	Send(frame []byte)
+	// IsWritable reports whether the limits on unread output allow building another
+	// batch or reply for this client.
+	IsWritable() bool
+	// Close ends the link after the queued frames.
+	Close()
+}
+
+// Owner is the unit that budgets apply to: the sessions that first authenticated as
+// one trader, or all sessions that have not authenticated.
+type Owner struct {
+	// InputTime limits the session loops' time for the owner's requests.
+	InputTime tokenbucket.Bucket
+	// UnreadBytes is kept by the Connections.
+	UnreadBytes atomic.Int64
+}
+
+func newOwner() *Owner {
+	return &Owner{InputTime: tokenbucket.NewTimeShare(inputTimeShare, inputTimeBurst, maxInputTimeDebt)}
+}
+
+// Trader is what the sessions of one trader share.
+type Trader struct {
+	ID     protocol.TraderID
+	Credit *credit.Account
+	owner  *Owner
+}
+
+// NewTrader returns a Trader that has used nothing.
+func NewTrader(id protocol.TraderID) *Trader { return &Trader{id, credit.NewAccount(), newOwner()} }
+
+// Session is one client connection.
+type Session struct {
+	// Challenge is immutable.
+	Challenge protocol.Challenge
+
+	registry   *Registry
+	connection Connection
+	// firstTrader is nil while the session is anonymous.
+	firstTrader atomic.Pointer[Trader]
+	// isActive is set by a frame in either direction, and cleared by Registry.CloseIdleSessions.
+	isActive atomic.Bool
+	// isClosed is set under mutex.
+	isClosed atomic.Bool
+
+	// mutex guards the remaining fields, and orders Send before Close.
+	mutex   sync.Mutex
+	traders map[protocol.TraderID]*Trader
+	element *list.Element
+}
+
+// GetOwner returns the Owner that s is charged to. It changes at the first AddTrader.
+func (s *Session) GetOwner() *Owner {
+	if trader := s.firstTrader.Load(); trader != nil {
+		return trader.owner
+	}
+	return s.registry.anonymousOwner
+}
+
+// GetFirstTrader returns the trader that authenticated first, or nil.
+func (s *Session) GetFirstTrader() *Trader { return s.firstTrader.Load() }
+
+// AddTrader lets s act as trader.
+func (s *Session) AddTrader(trader *Trader) *kiwarav1.Error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	switch {
+	case s.IsClosed():
+		return nil
+	case len(s.traders) >= kiwarav1.MaxConnectionTraders:
+		return NewError(kiwarav1.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "the connection already has %d traders", len(s.traders))
+	case s.traders == nil:
+		s.traders, s.element = map[protocol.TraderID]*Trader{}, s.registry.markAuthenticated(s.element)
+		s.firstTrader.Store(trader)
+	}
+	s.traders[trader.ID] = trader
+	return nil
+}
+
+// FindTrader returns the trader id if it has authenticated on s, and nil otherwise.
+func (s *Session) FindTrader(id protocol.TraderID) *Trader {
+	if first := s.firstTrader.Load(); first == nil || first.ID == id {
+		return first
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.traders[id]
+}
+
+// CheckTrader returns an error unless trader has authenticated on s.
+func (s *Session) CheckTrader(trader uint32) *kiwarav1.Error {
+	if s.FindTrader(protocol.TraderID(trader)) == nil {
+		return NewError(kiwarav1.ErrorCode_ERROR_CODE_UNAUTHENTICATED, "trader %d has not authenticated on this connection", trader)
+	}
+	return nil
+}
+
+// SendMessage sends message as an answer to requestID.
+func (s *Session) SendMessage(requestID uint64, message *kiwarav1.ServerMessage) {
+	s.SendFrame(EncodeFrame(requestID, message))
+}
+
+// SendError ends the request or stream requestID with failure.
+func (s *Session) SendError(requestID uint64, failure *kiwarav1.Error) {
+	s.SendFrame(EncodeError(requestID, failure))
+}
+
+// SendFrame sends an encoded ServerFrame, unless s is closed.
+func (s *Session) SendFrame(frame []byte) {
+	s.MarkActive()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if !s.IsClosed() {
+		s.connection.Send(frame)
+	}
+}
+
+// MarkActive postpones the expiry of an anonymous session.
+func (s *Session) MarkActive() { s.isActive.Store(true) }
+
+// IsWritable is Connection.IsWritable.
+func (s *Session) IsWritable() bool { return s.connection.IsWritable() }
+
+// IsClosed reports whether Close has been called.
+func (s *Session) IsClosed() bool { return s.isClosed.Load() }
+
+// Close ends s and its connection. Its accepted envelopes are still forwarded.
+// Further calls do nothing.
+func (s *Session) Close() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if !s.isClosed.Swap(true) {
+		s.registry.removeSession(s.element)
+		s.traders, s.element = nil, nil
+		s.connection.Close()
+	}
+}
+
+// Fail reports failure to the client and closes s.
+func (s *Session) Fail(failure *kiwarav1.Error) {
+	if !s.IsClosed() {
+		s.registry.metrics.AddCounter("failed_sessions", 1)
+		s.SendError(0, failure)
+		s.Close()
+	}
+}

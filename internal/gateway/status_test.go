@@ -1,0 +1,62 @@
+package gateway_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"kiwara.example/kiwara/internal/gateway/gatewaytest"
+	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/node/nodetest"
+	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
+	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
+)
+
+// Replica 0 is paused, and the others announce an old batch: one is behind, and one was restored.
+func TestRestartedGatewayWaitsWhileASettledBatchMayBeHidden(t *testing.T) {
+	cluster := gatewaytest.StartCluster(t)
+	cluster.RunFor(time.Second)
+	settledBatch := connectClient(t, cluster, 0, 1).settleOperations(1, newOrder(1, 1, protocol.SideBuy))
+	cluster.Intercept = func(packet *nodetest.Packet) bool {
+		if packet.Kind == ledgerrpc.KindProgress {
+			packet.Message = ledgerrpc.Progress{DurableBatch: settledBatch - 4}.Message()
+		}
+		return packet.From != node.Ledger(0)
+	}
+	cluster.LaunchGateway(0)
+	isReady := func() bool { return cluster.Gateways[0].Status().Ready }
+	require.False(t, cluster.RunUntil(5*time.Second, isReady))
+	require.Equal(t, kiwarav1.ErrorCode_ERROR_CODE_UNAVAILABLE, connectClient(t, cluster, 0).waitForClose())
+
+	cluster.Intercept = nil
+	cluster.WaitUntil("the gateway is ready", isReady)
+	require.GreaterOrEqual(t, getDetails(cluster, 0).Watermark, settledBatch)
+}
+
+func TestGatewayRestartsWhileALedgerNodeIsDown(t *testing.T) {
+	cluster := gatewaytest.StartCluster(t)
+	cluster.StopNode(node.Ledger(0))
+	cluster.StartGateway(0)
+	connectClient(t, cluster, 0, 1).settleOperations(1, newOrder(1, 1, protocol.SideBuy))
+}
+
+func TestGatewayIsNotReadyWhileOrdersCannotSettle(t *testing.T) {
+	for name, injectFault := range map[string]func(*gatewaytest.Cluster, int){
+		"ledger nodes stopped": func(cluster *gatewaytest.Cluster, index int) { cluster.StopNode(node.Ledger(index)) },
+		"matchers stopped":     func(cluster *gatewaytest.Cluster, index int) { cluster.StopNode(node.Matcher(index)) },
+		"all peers paused": func(cluster *gatewaytest.Cluster, _ int) {
+			cluster.Intercept = func(*nodetest.Packet) bool { return false }
+		},
+	} {
+		cluster := gatewaytest.StartCluster(t)
+		client := connectClient(t, cluster, 0, 1)
+		for index := range 3 {
+			injectFault(cluster, index)
+		}
+		cluster.RunFor(3 * time.Second)
+		require.False(t, cluster.Gateways[0].Status().Ready, name)
+		require.False(t, client.closed, name)
+	}
+}

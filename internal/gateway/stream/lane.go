@@ -1,0 +1,166 @@
+package stream
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"kiwara.example/kiwara/internal/gateway/ledgerclient"
+	"kiwara.example/kiwara/internal/gateway/records"
+	"kiwara.example/kiwara/internal/gateway/session"
+	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/platform/parallel"
+)
+
+// The nominal CPU time that the live frames of one batch may take. It also bounds their bytes,
+// since a byte costs at least a nanosecond.
+const (
+	// maxOwnCost is for one owner's own settlements, which credit also bounds.
+	maxOwnCost = 24 * time.Millisecond
+	// maxOwnerExtraCost and maxExtraCost are for everything else, of one owner and of all.
+	maxOwnerExtraCost = 8 * time.Millisecond
+	maxExtraCost      = 96 * time.Millisecond
+	// guaranteedExtraCost is left to each owner beyond maxExtraCost.
+	guaranteedExtraCost = 20 * time.Microsecond
+	streamCost          = time.Microsecond
+	// frameCost is for a frame's write. The first ones with a trader's records are free.
+	frameCost = 10 * time.Microsecond
+)
+
+const deliveriesPerTask = 64
+
+// lane encodes one batch at a time for a set of live streams.
+type lane struct {
+	environment node.Environment
+	queue       node.Queue
+	workerCount int
+	// streams is in opening order, and may hold closed ones.
+	streams        []*stream
+	publishedBatch uint64
+	// deliveries belongs to the queue while isEncoding is set.
+	deliveries []delivery
+	isEncoding bool
+}
+
+// delivery is one live stream's part of a batch.
+type delivery struct {
+	stream *stream
+	// isDue makes a frame even of an empty batch.
+	isDue bool
+	// cost is at first the stream's liveCost.
+	cost time.Duration
+	// isAdmitted is set if the batch fits the limits. frame is nil if the stream skips it.
+	isAdmitted, needsFrame bool
+	frame                  []byte
+}
+
+// prepareBatch encodes the frames of the live streams that have no delivery of batch yet. If
+// there are any, it sets isEncoding until it calls done.
+func (l *lane) prepareBatch(batch *ledgerclient.Batch, done func()) {
+	preparedCount := len(l.deliveries)
+	for _, candidate := range l.streams {
+		isLive := !candidate.isClosed && !candidate.isReplaying && candidate.position+1 == batch.Number() && candidate.offset == 0
+		if isLive && candidate.filterVersion <= batch.FilterVersion && candidate.preparedBatch < batch.Number() {
+			candidate.preparedBatch = batch.Number()
+			isDue := candidate.everyBatch || batch.Number() >= candidate.dueBatch
+			l.deliveries = append(l.deliveries, delivery{stream: candidate, isDue: isDue, cost: candidate.liveCost})
+		}
+	}
+	added := l.deliveries[preparedCount:]
+	if l.isEncoding = len(added) > 0; !l.isEncoding {
+		return
+	}
+	var err error
+	l.queue.Run(func() { err = encodeDeliveries(batch, added, l.workerCount) }, func() {
+		if err != nil {
+			l.environment.Fail(err)
+			return
+		}
+		l.isEncoding = false
+		done()
+	})
+}
+
+// deliverBatch sends the prepared frames.
+func (l *lane) deliverBatch(batch uint64) {
+	deferredCount := 0
+	for _, current := range l.deliveries {
+		target := current.stream
+		if target.liveCost = current.cost; !current.isAdmitted {
+			deferredCount++
+			continue
+		}
+		if target.position = batch; current.frame != nil && !target.isClosed {
+			target.dueBatch = batch + progressIntervalBatches
+			target.session.SendFrame(current.frame)
+		}
+	}
+	l.environment.Metrics().AddCounter("deferred_stream_batches", uint64(deferredCount))
+	clear(l.deliveries)
+	l.publishedBatch, l.deliveries = batch, l.deliveries[:0]
+}
+
+// encodeDeliveries runs off the event loop.
+func encodeDeliveries(batch *ledgerclient.Batch, deliveries []delivery, workerCount int) error {
+	view, err := records.NewView(batch)
+	if err != nil {
+		return err
+	}
+	admitDeliveries(records.NewMeter(view), deliveries)
+	parts := slices.Collect(slices.Chunk(deliveries, deliveriesPerTask))
+	errs := make([]error, len(parts))
+	parallel.Run(len(parts), workerCount, func(i int) { errs[i] = encodeFrames(view, parts[i]) })
+	return errors.Join(errs...)
+}
+
+// admitDeliveries applies the limits before any frame is built. Cheap streams go first, so that
+// among anonymous clients only the expensive ones fall behind.
+func admitDeliveries(meter *records.Meter, deliveries []delivery) {
+	type ownerCost struct{ own, extra time.Duration }
+	slices.SortStableFunc(deliveries, func(a, b delivery) int { return cmp.Compare(a.cost, b.cost) })
+	ownerCosts, totalExtraCost := make(map[*session.Owner]ownerCost, len(deliveries)), time.Duration(0)
+	for i := range deliveries {
+		current := &deliveries[i]
+		owner, fixedCost := current.stream.session.GetOwner(), streamCost+current.stream.selection.GetLookupCost()
+		used := ownerCosts[owner]
+		room := min(maxOwnerExtraCost-used.extra, max(maxExtraCost-totalExtraCost, guaranteedExtraCost-used.extra)) - fixedCost
+		if room < 0 {
+			continue
+		}
+		ownCost, extraCost := meter.MeasureSelection(&current.stream.selection)
+		if current.needsFrame = current.isDue || ownCost+extraCost > 0; ownCost == 0 && extraCost > 0 {
+			extraCost += frameCost
+		}
+		current.cost = fixedCost + extraCost
+		current.isAdmitted = used.own+ownCost <= maxOwnCost && extraCost <= room && (!current.needsFrame || current.stream.session.IsWritable())
+		if !current.isAdmitted {
+			ownCost, extraCost = 0, 0
+		}
+		ownerCosts[owner], totalExtraCost = ownerCost{used.own + ownCost, used.extra + fixedCost + extraCost}, totalExtraCost+fixedCost+extraCost
+	}
+}
+
+var encoderPool = sync.Pool{New: func() any { return new(records.Encoder) }}
+
+func encodeFrames(view *records.View, deliveries []delivery) error {
+	encoder := encoderPool.Get().(*records.Encoder)
+	defer encoderPool.Put(encoder)
+	for i := range deliveries {
+		current := &deliveries[i]
+		if !current.isAdmitted || !current.needsFrame {
+			continue
+		}
+		whole := current.stream.selection
+		whole.Fragments = false
+		fragment, err := encoder.EncodeFragment(view, &whole, 0)
+		if err != nil {
+			return err
+		}
+		if current.isDue || !fragment.IsEmpty {
+			current.frame = session.WrapBody(current.stream.requestID, settledBatchField, fragment.Body)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,197 @@
+package stream
+
+import (
+	"slices"
+	"time"
+
+	"kiwara.example/kiwara/internal/gateway/budget"
+	"kiwara.example/kiwara/internal/gateway/ledgerclient"
+	"kiwara.example/kiwara/internal/gateway/records"
+	"kiwara.example/kiwara/internal/gateway/session"
+	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
+	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
+)
+
+const (
+	filterRebuildIntervalBatches = 16
+	settlementWorkerCount        = 4
+	// maxQueuedMarketBatches is how far the market lane may lag before its streams must replay.
+	maxQueuedMarketBatches = 16
+)
+
+// Ledger is the part of a ledgerclient.Reader that a Publisher uses.
+type Ledger interface {
+	Watermark() uint64
+	TakenBatch() uint64
+	PeekComplete() *ledgerclient.Batch
+	TakeSettled() *ledgerclient.Batch
+	UpdateFilter(update func(*ledgerrpc.Filter) bool) uint64
+	ReadHistory(query ledgerclient.HistoryQuery, done func(ledgerclient.HistoryPage, error))
+}
+
+// Publisher takes the settled batches in order. It encodes the traders' frames as soon as a
+// batch's excerpts have arrived, which is normally before it has settled. One event loop
+// must make all calls.
+type Publisher struct {
+	environment node.Environment
+	ledger      Ledger
+	onPublish   func(*ledgerclient.Batch)
+	registry    registry
+	replayer    *replayer
+
+	// settlements has the streams that select a trader. It never waits for markets, which has the others.
+	settlements, markets lane
+	// preparedBatch is the last batch that settlements has prepared.
+	preparedBatch uint64
+	// hasUnpreparedStreams is set if a stream may have become live since then.
+	hasUnpreparedStreams bool
+	// settledAt is when the watermark passed the published batch, or 0.
+	settledAt time.Duration
+	// marketBatches holds the published batches that markets has not started.
+	marketBatches []*ledgerclient.Batch
+	// hasStaleFilter is set if the ledger filter may select sections for removed streams.
+	hasStaleFilter bool
+}
+
+// NewPublisher returns a Publisher that calls onPublish after it has sent a batch to its traders.
+func NewPublisher(environment node.Environment, ledger Ledger, scheduler *budget.Scheduler, onPublish func(*ledgerclient.Batch)) *Publisher {
+	p := &Publisher{
+		environment: environment, ledger: ledger, onPublish: onPublish,
+		registry:    registry{map[*session.Session][]*stream{}, map[*session.Owner]int{}},
+		settlements: lane{environment: environment, queue: environment.NewQueue(), workerCount: settlementWorkerCount},
+		markets:     lane{environment: environment, queue: environment.NewQueue(), workerCount: 1},
+	}
+	p.replayer = &replayer{environment: environment, ledger: ledger, scheduler: scheduler, onPage: p.continueStream}
+	return p
+}
+
+// OpenStream answers a Subscribe.
+func (p *Publisher) OpenStream(client *session.Session, requestID uint64, request *kiwarav1.Subscribe) {
+	p.CloseStream(client, requestID)
+	if failure := p.registry.checkSubscription(client, request); failure != nil {
+		client.SendError(requestID, failure)
+		return
+	}
+	opened := &stream{
+		selection: records.Selection{
+			Traders: records.SortIDs[protocol.TraderID](request.Traders), Instruments: records.SortIDs[protocol.InstrumentID](request.Instruments),
+			ExcludedKinds: records.NewerKinds, Tickers: request.Tickers, Canonical: request.Canonical, Fragments: request.Fragments,
+		},
+		requestID: requestID, session: client, owner: client.GetOwner(), everyBatch: request.EveryBatch, lane: &p.settlements,
+		openedBatch: p.ledger.Watermark(), position: p.ledger.Watermark(), liveCost: maxOwnerExtraCost / 64,
+	}
+	if len(request.Traders) == 0 {
+		opened.lane = &p.markets
+	}
+	opened.filterVersion = p.ledger.UpdateFilter(opened.selection.AddToFilter)
+	// Streams that open together are due in different batches.
+	opened.dueBatch = opened.position + 1 + uint64(len(opened.lane.streams))%progressIntervalBatches
+	if request.AfterBatch != nil {
+		opened.position = *request.AfterBatch
+	}
+	p.registry.addStream(opened)
+	opened.lane.streams = append(opened.lane.streams, opened)
+	client.SendMessage(requestID, &kiwarav1.ServerMessage{Body: &kiwarav1.ServerMessage_Subscribed{Subscribed: &kiwarav1.Subscribed{AfterBatch: opened.position}}})
+	p.continueStream(opened, nil)
+}
+
+// CloseStream answers an Unsubscribe.
+func (p *Publisher) CloseStream(client *session.Session, requestID uint64) {
+	if closed := p.registry.findStream(client, requestID); closed != nil {
+		p.registry.closeStream(closed)
+	}
+}
+
+// continueStream takes a stream that is new or has replayed a page, unless err ends it.
+func (p *Publisher) continueStream(current *stream, err error) {
+	if err != nil && !current.isClosed {
+		current.session.SendError(current.requestID, records.ConvertError(err))
+		p.registry.closeStream(current)
+	}
+	p.replayer.startIfBehind(current)
+	p.hasUnpreparedStreams = p.hasUnpreparedStreams || current.lane == &p.settlements && !current.isReplaying
+}
+
+// PublishBatches sends the batches that have settled, and prepares the next one.
+func (p *Publisher) PublishBatches() {
+	if p.settlements.publishedBatch == 0 {
+		p.markets.publishedBatch = p.ledger.TakenBatch()
+	}
+	for p.settlements.publishedBatch = p.ledger.TakenBatch(); ; {
+		if p.settledAt == 0 && p.ledger.Watermark() > p.settlements.publishedBatch {
+			if p.settledAt = p.environment.Now(); p.hasUnpreparedStreams {
+				p.preparedBatch = p.settlements.publishedBatch
+			}
+		}
+		if next := p.ledger.PeekComplete(); next != nil && !p.settlements.isEncoding && p.preparedBatch < next.Number() {
+			p.preparedBatch, p.hasUnpreparedStreams = next.Number(), false
+			p.settlements.prepareBatch(next, p.PublishBatches)
+		}
+		if p.settlements.isEncoding {
+			return
+		}
+		batch := p.ledger.TakeSettled()
+		if batch == nil {
+			return
+		}
+		p.publishBatch(batch)
+	}
+}
+
+func (p *Publisher) publishBatch(batch *ledgerclient.Batch) {
+	p.settlements.deliverBatch(batch.Number())
+	node.ObserveSince(p.environment, "publish", p.settledAt)
+	p.settledAt = 0
+	// This comes second, so that a session sees its own key's revocation.
+	p.onPublish(batch)
+	p.reviewStreams(&p.settlements)
+	if p.hasStaleFilter && batch.Number()%filterRebuildIntervalBatches == 0 {
+		p.ledger.UpdateFilter(p.rebuildFilter)
+	}
+	p.marketBatches = append(slices.Delete(p.marketBatches, 0, len(p.marketBatches)/maxQueuedMarketBatches), batch)
+	p.publishMarkets()
+}
+
+func (p *Publisher) publishMarkets() {
+	for len(p.marketBatches) > 0 && !p.markets.isEncoding {
+		batch := p.marketBatches[0]
+		p.marketBatches = slices.Delete(p.marketBatches, 0, 1)
+		deliver := func() {
+			p.markets.deliverBatch(batch.Number())
+			p.reviewStreams(&p.markets)
+		}
+		p.markets.prepareBatch(batch, func() {
+			deliver()
+			p.publishMarkets()
+		})
+		if !p.markets.isEncoding {
+			deliver()
+		}
+	}
+}
+
+// reviewStreams removes the closed streams of reviewed, and starts the replay of those that have missed a batch.
+func (p *Publisher) reviewStreams(reviewed *lane) {
+	reviewed.streams = slices.DeleteFunc(reviewed.streams, func(current *stream) bool {
+		if current.isOpen() || current.isReplaying {
+			p.replayer.startIfBehind(current)
+			return false
+		}
+		p.registry.closeStream(current)
+		p.registry.releaseWeight(current)
+		p.hasStaleFilter = true
+		return true
+	})
+}
+
+// rebuildFilter reduces filter to what the streams need.
+func (p *Publisher) rebuildFilter(filter *ledgerrpc.Filter) (isChanged bool) {
+	previous := *filter
+	*filter, p.hasStaleFilter = ledgerrpc.Filter{}, false
+	for _, open := range slices.Concat(p.settlements.streams, p.markets.streams) {
+		open.selection.AddToFilter(filter)
+	}
+	return !filter.Equal(&previous)
+}

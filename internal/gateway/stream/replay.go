@@ -1,0 +1,213 @@
+package stream
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"kiwara.example/kiwara/internal/gateway/budget"
+	"kiwara.example/kiwara/internal/gateway/ledgerclient"
+	"kiwara.example/kiwara/internal/gateway/records"
+	"kiwara.example/kiwara/internal/gateway/session"
+	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
+)
+
+const (
+	// maxConcurrentReplays bounds the pages of history that each replayQueue reads at one time.
+	maxConcurrentReplays = 4
+	// maxReplayGroupDistance is how many batches apart two streams may be and still share a page.
+	maxReplayGroupDistance = progressIntervalBatches
+	// A stream whose last page cost more than maxSharedReplayCost reads alone.
+	maxSharedReplayCost = 2 * time.Millisecond
+	// replayRetryDelay follows a failed read.
+	replayRetryDelay = 20 * time.Millisecond
+	// A stream's part of a page ends after the fragment that exceeds maxStreamPageCost or
+	// maxStreamPageBytes, and the page ends for all at maxPageBytes.
+	maxStreamPageCost  = 20 * time.Millisecond
+	maxStreamPageBytes = 4 << 20
+	maxPageBytes       = 16 << 20
+	// minReplayCost is charged for any page.
+	minReplayCost = 50 * time.Microsecond
+)
+
+// replayer gives each stream that is behind one page of history at a time, as a budget.Job.
+type replayer struct {
+	environment node.Environment
+	ledger      Ledger
+	scheduler   *budget.Scheduler
+	// onPage follows each page of a stream. An error ends the stream.
+	onPage func(*stream, error)
+	// recent has the cheap streams that are a few batches behind, such as those of a failed gateway.
+	recent, old replayQueue
+}
+
+// replayQueue lets streams at nearby positions share a read.
+type replayQueue struct {
+	waiting      []*replay
+	runningCount int
+}
+
+// replay is one stream's part of a page. It belongs to a worker while that encodes the page.
+type replay struct {
+	stream    *stream
+	finishJob func(cost time.Duration)
+	// position and offset are those of the stream after frames. lastBatch bounds position.
+	position, lastBatch uint64
+	offset              int
+	frames              [][]byte
+	frameBytes          int
+	cost                time.Duration
+	err                 error
+}
+
+func (r *replayer) startIfBehind(current *stream) {
+	if current.isReplaying || current.position >= current.lane.publishedBatch || !current.isOpen() {
+		return
+	}
+	current.isReplaying = true
+	r.scheduler.SubmitJob(current.session, current.estimateReplayCost(), func(finishJob func(time.Duration)) {
+		if !current.isOpen() {
+			current.isReplaying = false
+			finishJob(0)
+			return
+		}
+		queue := &r.old
+		if current.lane.publishedBatch-current.position <= ledgerrpc.RecentHistoryBatches && current.sharesPages() {
+			queue = &r.recent
+		}
+		queue.waiting = append(queue.waiting, &replay{stream: current, finishJob: finishJob, position: current.position, offset: current.offset})
+		if len(queue.waiting) == 1 {
+			// The streams that start in this event share the read.
+			r.environment.After(0, func() { r.startReads(queue) })
+		}
+	})
+}
+
+// estimateReplayCost assumes that a stream of many instruments is expensive from its first page.
+func (s *stream) estimateReplayCost() time.Duration {
+	const instrumentCost = 10 * time.Microsecond
+	return max(s.replayCost, minReplayCost+min(instrumentCost*time.Duration(len(s.selection.Instruments)), maxStreamPageCost))
+}
+
+func (s *stream) sharesPages() bool { return s.estimateReplayCost() <= maxSharedReplayCost }
+
+// needsTickers excludes a stream that is still replaying what preceded its opening.
+func (s *stream) needsTickers() bool { return s.selection.Tickers && s.position >= s.openedBatch }
+
+func (r *replayer) startReads(queue *replayQueue) {
+	for queue.runningCount < maxConcurrentReplays && len(queue.waiting) > 0 {
+		group := queue.takeGroup()
+		queue.runningCount++
+		r.readPage(group, func() {
+			queue.runningCount--
+			for _, finished := range group {
+				r.finishReplay(finished)
+			}
+			r.startReads(queue)
+		})
+	}
+}
+
+// takeGroup removes and returns the first waiting replay and those that can share its page.
+func (q *replayQueue) takeGroup() (group []*replay) {
+	first, idCount := q.waiting[0].stream, 0
+	q.waiting = slices.DeleteFunc(q.waiting, func(candidate *replay) bool {
+		totalIDCount := idCount + candidate.stream.selection.CountIDs()
+		distance := max(first.position, candidate.position) - min(first.position, candidate.position)
+		canShare := first.sharesPages() && candidate.stream.sharesPages() && distance <= maxReplayGroupDistance && totalIDCount <= ledgerrpc.MaxQueryIDs
+		if len(group) > 0 && !canShare {
+			return false
+		}
+		group, idCount = append(group, candidate), totalIDCount
+		return true
+	})
+	return group
+}
+
+// readPage encodes the next page of history for group, if it can be read, and calls done after returning.
+func (r *replayer) readPage(group []*replay, done func()) {
+	query := ledgerclient.HistoryQuery{FirstBatch: math.MaxUint64}
+	for _, current := range group {
+		selected := &current.stream.selection
+		current.lastBatch = current.stream.lane.publishedBatch
+		query.Traders, query.Instruments = append(query.Traders, selected.Traders...), append(query.Instruments, selected.Instruments...)
+		query.FirstBatch, query.LastBatch = min(query.FirstBatch, current.position+1), max(query.LastBatch, current.lastBatch)
+		query.AllInstruments = query.AllInstruments || current.stream.needsTickers()
+	}
+	if trader := group[0].stream.session.GetFirstTrader(); trader != nil {
+		query.Client = ledgerrpc.GetTraderClient(trader.ID)
+	}
+	if slices.ContainsFunc(group, func(other *replay) bool { return other.stream.owner != group[0].stream.owner }) {
+		query.Client = ledgerrpc.GatewayClient
+	}
+	r.ledger.ReadHistory(query, func(page ledgerclient.HistoryPage, err error) {
+		if err != nil {
+			r.environment.After(replayRetryDelay, done)
+			return
+		}
+		r.environment.Run(func() { err = encodePage(&page, group) }, func() {
+			if err != nil {
+				r.environment.Fail(err)
+				return
+			}
+			done()
+		})
+	})
+}
+
+func (r *replayer) finishReplay(finished *replay) {
+	current := finished.stream
+	for i := 0; i < len(finished.frames) && !current.isClosed; i++ {
+		current.session.SendFrame(finished.frames[i])
+	}
+	current.position, current.offset, current.replayCost, current.isReplaying = finished.position, finished.offset, minReplayCost+finished.cost, false
+	finished.finishJob(current.replayCost)
+	r.onPage(current, finished.err)
+}
+
+// encodePage runs off the event loop, which does not change a replaying stream meanwhile.
+func encodePage(page *ledgerclient.HistoryPage, group []*replay) (err error) {
+	views := make([]*records.View, len(page.Batches))
+	for i, batch := range page.Batches {
+		if views[i], err = records.NewView(batch); err != nil {
+			return err
+		}
+	}
+	var encoder records.Encoder
+	pageBytes, encodingCost := 0, time.Duration(1)
+	for i := 0; i < len(group) && pageBytes < maxPageBytes; i++ {
+		group[i].encodeBatches(&encoder, page, views)
+		pageBytes, encodingCost = pageBytes+group[i].frameBytes, encodingCost+group[i].cost
+	}
+	// The read is charged in proportion to what each stream got from it.
+	readShare := float64(records.GetPageCost(page)) / float64(encodingCost+minReplayCost*time.Duration(len(group)))
+	for _, current := range group {
+		current.cost += time.Duration(readShare * float64(current.cost+minReplayCost))
+	}
+	return nil
+}
+
+func (r *replay) encodeBatches(encoder *records.Encoder, page *ledgerclient.HistoryPage, views []*records.View) {
+	selected := r.stream.selection
+	// The page has every instrument if needsTickers held when it was requested.
+	selected.Tickers = r.stream.needsTickers()
+	for i, batch := range page.Batches {
+		for r.position < batch.Number() && batch.Number() <= r.lastBatch {
+			if r.position = batch.Number() - 1; r.cost > maxStreamPageCost || r.frameBytes > maxStreamPageBytes {
+				return
+			}
+			fragment, err := encoder.EncodeFragment(views[i], &selected, r.offset)
+			if r.cost, r.err = r.cost+fragment.Cost, err; err != nil {
+				return
+			}
+			if !fragment.IsEmpty {
+				r.frames, r.frameBytes = append(r.frames, session.WrapBody(r.stream.requestID, settledBatchField, fragment.Body)), r.frameBytes+len(fragment.Body)
+			}
+			if r.offset = fragment.NextOffset; r.offset == 0 {
+				r.position++
+			}
+		}
+	}
+	r.position = max(r.position, min(page.LastBatch, r.lastBatch))
+}

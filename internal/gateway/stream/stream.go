@@ -1,0 +1,122 @@
+// Package stream sends settled batches to their subscribers, in order.
+//
+// A stream is live while it has every published batch: its next frame is then encoded together
+// with all others. A stream whose frame would exceed its owner's allowance, or whose client does
+// not read, gets none and so falls behind. It holds no memory, and catches up by replaying the
+// ledger's history within its owner's budget. A batch that is too large to be sent live takes
+// the same path.
+package stream
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"kiwara.example/kiwara/internal/gateway/records"
+	"kiwara.example/kiwara/internal/gateway/session"
+	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
+)
+
+const (
+	// progressIntervalBatches is the longest distance between a live stream's messages.
+	progressIntervalBatches = 10
+	// A stream's memory counts as streamWeight IDs plus its own. One owner's streams may weigh
+	// maxOwnerWeight, and light sessions may add more, because anonymous clients share an owner.
+	streamWeight        = 64
+	maxOwnerWeight      = 1 << 21
+	maxLightOwnerWeight = 1 << 23
+	lightSessionWeight  = 4 * streamWeight
+	// settledBatchField is the field number of ServerMessage.settled_batch.
+	settledBatchField = 8
+)
+
+// stream is one subscription.
+type stream struct {
+	// This group is immutable, and is read off the event loop.
+	selection  records.Selection
+	requestID  uint64
+	session    *session.Session
+	everyBatch bool
+	// owner is the one that the stream's weight counts against.
+	owner *session.Owner
+	// openedBatch is the watermark at which the stream was opened.
+	openedBatch uint64
+	// filterVersion is the version from which the ledger filter covers selection.
+	filterVersion uint64
+	lane          *lane
+
+	// position is the last batch that was sent or skipped, and offset the part of the next one that was sent.
+	position uint64
+	offset   int
+	// preparedBatch is the last batch for which the stream has had a delivery.
+	preparedBatch uint64
+	// dueBatch is the next batch that is sent even if it is empty.
+	dueBatch uint64
+	// liveCost and replayCost are what the last batch and the last page were charged.
+	liveCost, replayCost  time.Duration
+	isReplaying, isClosed bool
+}
+
+func (s *stream) isOpen() bool { return !s.isClosed && !s.session.IsClosed() }
+
+func (s *stream) getWeight() int { return streamWeight + s.selection.CountIDs() }
+
+// registry holds the streams of each session, and applies the limits on their number and size.
+type registry struct {
+	sessionStreams map[*session.Session][]*stream
+	ownerWeights   map[*session.Owner]int
+}
+
+func (r *registry) checkSubscription(client *session.Session, request *kiwarav1.Subscribe) *kiwarav1.Error {
+	streams, addedCount := r.sessionStreams[client], len(request.Traders)+len(request.Instruments)
+	idCount := addedCount
+	for _, open := range streams {
+		idCount += open.selection.CountIDs()
+	}
+	failure := cmp.Or(
+		session.CheckArgument("the connection's stream count", len(streams)+1, 1, kiwarav1.MaxConnectionStreams),
+		session.CheckArgument("the connection's count of subscribed traders and instruments", idCount, 0, kiwarav1.MaxConnectionTraders),
+	)
+	for i := 0; i < len(request.Traders) && failure == nil; i++ {
+		failure = client.CheckTrader(request.Traders[i])
+	}
+	maxWeight := maxOwnerWeight
+	if len(streams)*streamWeight+idCount <= lightSessionWeight {
+		maxWeight = maxLightOwnerWeight
+	}
+	if failure == nil && r.ownerWeights[client.GetOwner()]+addedCount > maxWeight {
+		return session.NewOverloadedError(session.RetryDelay, "the streams of this trader, or of all anonymous clients, exceed %d identifiers", maxWeight)
+	}
+	return failure
+}
+
+func (r *registry) addStream(added *stream) {
+	r.sessionStreams[added.session] = append(r.sessionStreams[added.session], added)
+	r.ownerWeights[added.owner] += added.getWeight()
+}
+
+// findStream returns the stream that requestID names, or nil.
+func (r *registry) findStream(client *session.Session, requestID uint64) *stream {
+	streams := r.sessionStreams[client]
+	if index := slices.IndexFunc(streams, func(open *stream) bool { return open.requestID == requestID }); index >= 0 {
+		return streams[index]
+	}
+	return nil
+}
+
+// closeStream does nothing to a closed stream. Its weight counts until releaseWeight.
+func (r *registry) closeStream(closed *stream) {
+	closed.isClosed = true
+	if streams := slices.DeleteFunc(r.sessionStreams[closed.session], func(open *stream) bool { return open == closed }); len(streams) > 0 {
+		r.sessionStreams[closed.session] = streams
+	} else {
+		delete(r.sessionStreams, closed.session)
+	}
+}
+
+// releaseWeight follows the removal of the last reference to a stream.
+func (r *registry) releaseWeight(removed *stream) {
+	if r.ownerWeights[removed.owner] -= removed.getWeight(); r.ownerWeights[removed.owner] == 0 {
+		delete(r.ownerWeights, removed.owner)
+	}
+}
