@@ -18,16 +18,22 @@ func ReadGenesis(path string, amendmentPaths ...string) (*protocol.Genesis, *pro
 	if err != nil {
 		return nil, nil, fmt.Errorf("%s: %w", path, err)
 	}
+	network, err = ApplyAmendmentFiles(network, amendmentPaths)
+	return &genesis, network, err
+}
+
+// ApplyAmendmentFiles returns network after the amendments at amendmentPaths.
+func ApplyAmendmentFiles(network *protocol.Network, amendmentPaths []string) (*protocol.Network, error) {
 	for _, amendmentPath := range amendmentPaths {
 		amendment, err := ReadAmendment(amendmentPath)
 		if err != nil {
-			return nil, nil, err
+			return nil, err
 		}
 		if network, err = amendment.apply(network); err != nil {
-			return nil, nil, fmt.Errorf("%s: %w", amendmentPath, err)
+			return nil, fmt.Errorf("%s: %w", amendmentPath, err)
 		}
 	}
-	return &genesis, network, nil
+	return network, nil
 }
 
 // AmendmentFile is the content of an amendment file. Exactly one field is set.

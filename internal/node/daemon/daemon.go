@@ -96,6 +96,9 @@ func (d *daemon) openStorage() error {
 		return err
 	}
 	d.fileSystem, d.closers = fileSystem, append(d.closers, lock)
+	if err := d.writeGenesisCache(); err != nil {
+		d.logger.Warn("caching the genesis failed", "error", err)
+	}
 	return nil
 }
 

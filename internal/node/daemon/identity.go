@@ -2,6 +2,7 @@ package daemon
 
 import (
 	"fmt"
+	"path/filepath"
 	"slices"
 
 	"kiwara.example/kiwara/internal/crypto/signature"
@@ -18,6 +19,8 @@ type identity struct {
 	key     *signature.PrivateKey
 	id      node.ID
 	member  protocol.Member
+	// writeGenesisCache needs the data directory to be locked.
+	writeGenesisCache func() error
 }
 
 func loadIdentity(configuration *config.Node, role node.Role) (*identity, error) {
@@ -25,7 +28,11 @@ func loadIdentity(configuration *config.Node, role node.Role) (*identity, error)
 	if err != nil {
 		return nil, err
 	}
-	genesis, network, err := config.ReadGenesis(configuration.GenesisFile, configuration.AmendmentFiles...)
+	cached, err := config.ReadCachedGenesis(configuration.GenesisFile, filepath.Join(configuration.DataDirectory, "genesis.cache"))
+	if err != nil {
+		return nil, err
+	}
+	network, err := config.ApplyAmendmentFiles(cached.Network, configuration.AmendmentFiles)
 	if err != nil {
 		return nil, err
 	}
@@ -37,7 +44,7 @@ func loadIdentity(configuration *config.Node, role node.Role) (*identity, error)
 	if id.Role != role {
 		return nil, fmt.Errorf("key_file %s belongs to %s, expected the key of a %s", configuration.KeyFile, id, role)
 	}
-	return &identity{genesis, network, key, id, member}, nil
+	return &identity{cached.Genesis, network, key, id, member, cached.WriteCache}, nil
 }
 
 // findMember returns the latest member that has key, which an amendment may be about to replace.

@@ -1,0 +1,97 @@
+package config
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/gob"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+
+	"kiwara.example/kiwara/internal/platform/jsonfile"
+	"kiwara.example/kiwara/internal/protocol"
+)
+
+// CachedGenesis is a validated genesis. Parsing and validating the JSON of a large one takes
+// a good part of a node's start, so a node keeps the outcome in a cache file.
+type CachedGenesis struct {
+	Genesis *protocol.Genesis
+	Network *protocol.Network
+
+	cachePath string
+	// newCache is the content that the cache file lacks, or nil.
+	newCache []byte
+}
+
+// genesisCacheEntry follows a digest in the cache file. The digest covers the genesis file, this
+// type's definition and the encoded entry, so a change of any of them is a cache miss.
+type genesisCacheEntry struct {
+	Genesis   protocol.Genesis
+	NetworkID protocol.Hash
+}
+
+// ReadCachedGenesis reads the genesis at path, through the cache file at cachePath. It writes nothing.
+func ReadCachedGenesis(path, cachePath string) (*CachedGenesis, error) {
+	text, err := readLimitedFile(path, protocol.MaxGenesisBytes+1)
+	if err != nil {
+		return nil, fmt.Errorf("expected a genesis file: %w", err)
+	}
+	cached, key := &CachedGenesis{cachePath: cachePath}, sha256.Sum256(text)
+	entry, isHit := readCacheEntry(cachePath, key)
+	if isHit {
+		cached.Network, err = protocol.NewNetwork(protocol.NetworkFile{Version: entry.Genesis.Version, ID: entry.NetworkID, Topology: entry.Genesis.Topology})
+	} else if err = jsonfile.Decode(bytes.NewReader(text), protocol.MaxGenesisBytes, &entry.Genesis); err != nil {
+		return nil, fmt.Errorf("expected a genesis file: %s: %w", path, err)
+	} else if cached.Network, err = entry.Genesis.NewNetwork(); err == nil {
+		entry.NetworkID = cached.Network.ID
+		encoded := entry.encode()
+		cached.newCache = append(computeCacheDigest(key, encoded), encoded...)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	cached.Genesis = &entry.Genesis
+	return cached, nil
+}
+
+// WriteCache updates the cache file after a miss. A torn write is another miss.
+func (c *CachedGenesis) WriteCache() error {
+	content := c.newCache
+	if c.newCache = nil; content == nil {
+		return nil
+	}
+	return os.WriteFile(c.cachePath, content, 0o600)
+}
+
+func readLimitedFile(path string, maxBytes int64) ([]byte, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	return io.ReadAll(io.LimitReader(file, maxBytes))
+}
+
+func (e *genesisCacheEntry) encode() []byte {
+	var buffer bytes.Buffer
+	if err := gob.NewEncoder(&buffer).Encode(e); err != nil {
+		panic(err) // The type is encodable.
+	}
+	return buffer.Bytes()
+}
+
+func computeCacheDigest(key [sha256.Size]byte, encodedEntry []byte) []byte {
+	digest := sha256.Sum256(slices.Concat(key[:], new(genesisCacheEntry).encode(), encodedEntry))
+	return digest[:]
+}
+
+// readCacheEntry returns an empty entry on a miss.
+func readCacheEntry(cachePath string, key [sha256.Size]byte) (entry *genesisCacheEntry, isHit bool) {
+	content, err := os.ReadFile(cachePath)
+	encoded := content[min(len(content), sha256.Size):]
+	if err != nil || !bytes.HasPrefix(content, computeCacheDigest(key, encoded)) || gob.NewDecoder(bytes.NewReader(encoded)).Decode(&entry) != nil {
+		return &genesisCacheEntry{}, false
+	}
+	return entry, true
+}
