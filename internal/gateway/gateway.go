@@ -59,6 +59,8 @@ type Gateway struct {
 	reads    *readPath
 	// openedCount assigns sessions to loops in rotation.
 	openedCount atomic.Uint32
+	// announcedCount is the number of live amendments that every session has been sent.
+	announcedCount int
 }
 
 // New returns the Gateway that config describes.
@@ -86,7 +88,7 @@ func (g *Gateway) Start() {
 	g.ingest.Start()
 	g.subkeys.Start()
 	node.RunPeriodically(g.loops.Main, anonymousIdleTimeout, g.sessions.CloseIdleSessions)
-	node.RunPeriodically(g.loops.Main, g.config.Network.Parameters.BatchInterval()/2, g.handleTick)
+	g.scheduleTick()
 }
 
 // HandleMessage implements node.Core.
@@ -120,8 +122,25 @@ func (g *Gateway) handleCut(certificate *protocol.CutCertificate) {
 	g.loops.Read.Post(func() { g.reads.recent.recordCut(certificate, now) })
 }
 
+func (g *Gateway) announceAmendments() {
+	if network := g.config.Network; g.announcedCount < len(network.LiveAmendments()) {
+		message := &kiwarav1.LiveAmendments{Amendments: network.EncodeLiveAmendments()}
+		g.announcedCount = len(message.Amendments)
+		g.loops.Read.Post(func() {
+			g.sessions.BroadcastMessage(&kiwarav1.ServerMessage{Body: &kiwarav1.ServerMessage_LiveAmendments{LiveAmendments: message}})
+		})
+	}
+}
+
+func (g *Gateway) scheduleTick() {
+	g.loops.Main.After(g.config.Network.ParametersAt(g.ingest.GetLatestCut().Batch+1).BatchInterval()/2, g.handleTick)
+}
+
 func (g *Gateway) handleTick() {
+	g.scheduleTick()
+	g.announceAmendments()
 	if reason := g.getUnavailableReason(); reason != "" {
+		g.ingest.RecordDisruption()
 		g.sessions.FailSessions(session.NewError(kiwarav1.ErrorCode_ERROR_CODE_UNAVAILABLE, "%s", reason))
 	}
 	ledger, cutBatch := g.reads.getState(), g.ingest.GetLatestCut().Batch

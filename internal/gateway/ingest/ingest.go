@@ -60,6 +60,8 @@ type Ingest struct {
 	notices   *noticeVerifier
 	reveals   *revealPacker
 	schedule  cutSchedule
+
+	disruptions disruptionMonitor
 }
 
 // New returns an Ingest that calls onCut for each later cut that it learns of.
@@ -67,15 +69,22 @@ func New(loop node.Loop, config Config, onCut func(*protocol.CutCertificate)) *I
 	i := &Ingest{loop: loop, config: config, onCut: onCut, matchers: newMatcherLinks(loop, len(config.Network.Matchers))}
 	i.latestCut.Store(&Cut{})
 	i.control = newCreditControl(loop, config.Network)
-	i.chain = &chain{environment: loop, config: config, matchers: i.matchers, onAbandon: i.abandonSubmissions}
+	i.chain = &chain{environment: loop, config: config, matchers: i.matchers, onAbandon: func(chunk *pendingChunk) {
+		i.RecordDisruption()
+		i.abandonSubmissions(chunk)
+	}}
 	i.screening = newScreening(loop, i.appendScreened)
 	i.notices = newNoticeVerifier(loop, config, i.chain, i.applyCut)
 	i.reveals = &revealPacker{environment: loop, config: config, matchers: i.matchers, batches: map[uint64]*batchReveals{}}
+	i.disruptions = disruptionMonitor{environment: loop, getParameters: i.getParameters, disruptedAt: loop.Now()}
 	return i
 }
 
-// Start starts the timer.
-func (i *Ingest) Start() { i.handleTick() }
+// Start starts the timers.
+func (i *Ingest) Start() {
+	i.handleTick()
+	i.disruptions.scheduleProbe()
+}
 
 // GetLatestCut is safe for concurrent use.
 func (i *Ingest) GetLatestCut() *Cut { return i.latestCut.Load() }
@@ -189,6 +198,7 @@ func (i *Ingest) applyCut(cut *acknowledgedCut, chunks []*pendingChunk, received
 	}
 	i.releaseSettledBatches()
 	if isLatest {
+		i.disruptions.lastCutAt = receivedAt
 		i.onCut(certificate)
 	}
 }
@@ -202,6 +212,7 @@ func (i *Ingest) sendAcknowledgments(cut *acknowledgedCut, receivedAt time.Durat
 		i.loop.Run(func() { cut.sendAcknowledgments(part, template) }, func() {
 			if remainingCount -= len(part); remainingCount == 0 {
 				node.ObserveSince(i.loop, "acknowledge", receivedAt)
+				i.scheduleAttestation(cut.notice.Certificate.Header.Batch)
 			}
 		})
 	}

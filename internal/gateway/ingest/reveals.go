@@ -35,11 +35,12 @@ func getUnreservedRevealBytes(parameters *protocol.Parameters) int {
 
 type commitment struct {
 	trader protocol.TraderID
+	nonce  uint64
 	hash   protocol.Hash
 }
 
-// commitments maps this gateway's unopened envelopes in one batch to their size classes.
-type commitments map[commitment]uint8
+// commitments maps this gateway's unopened envelopes in one batch to their submissions.
+type commitments map[commitment]*Submission
 
 // listCommitments returns the submissions that the batch of notice admitted, and that
 // their traders must reveal. It runs off the event loop.
@@ -51,7 +52,7 @@ func listCommitments(notice *protocol.CutNotice, submissions []*Submission) comm
 	listed := make(commitments, len(submissions))
 	for i, included := range submissions {
 		if notice.Verdicts[i] == admitted {
-			listed[commitment{included.envelope.Trader, included.envelope.Commitment}] = included.envelope.SizeClass
+			listed[commitment{included.envelope.Trader, included.envelope.Nonce, included.envelope.Commitment}] = included
 		}
 	}
 	return listed
@@ -97,7 +98,7 @@ func (p *revealPacker) getReveals(batch uint64) *batchReveals {
 func (p *revealPacker) expectReveals(batch, incarnation uint64, admitted commitments, noticeAt time.Duration) {
 	if p.cutBatch, p.incarnation = max(p.cutBatch, batch), incarnation; len(admitted) > 0 {
 		reveals := p.getReveals(batch)
-		reveals.unopened, reveals.deadline = admitted, noticeAt+p.config.Network.ParametersAt(batch).RevealWindow()*3/4
+		reveals.unopened, reveals.deadline = admitted, noticeAt+p.config.Network.ParametersAt(batch).RevealDeadline()
 	}
 	for _, known := range slices.Sorted(maps.Keys(p.batches)) {
 		p.scheduleFlush(p.batches[known])
@@ -158,8 +159,8 @@ func (p *revealPacker) dropOpenings(client *session.Session, dropped []Opening) 
 // tryAccept charges candidate to its commitment's reservation or to the unreserved bytes.
 func (r *batchReveals) tryAccept(candidate *Opening, parameters *protocol.Parameters) bool {
 	trader, bodyBytes := candidate.reveal.Trader, len(candidate.reveal.Body)
-	key := commitment{trader, candidate.commitment}
-	if sizeClass, found := r.unopened[key]; found && bodyBytes <= protocol.MaxBodyBytesPerSlot<<sizeClass {
+	key := commitment{trader, candidate.reveal.Nonce, candidate.commitment}
+	if opened, found := r.unopened[key]; found && bodyBytes <= protocol.MaxBodyBytesPerSlot<<opened.envelope.SizeClass {
 		delete(r.unopened, key)
 		return true
 	}

@@ -72,6 +72,14 @@ func (r *Registry) listSessions(lists ...*list.List) (sessions []*Session) {
 	return sessions
 }
 
+// BroadcastMessage sends message to every session.
+func (r *Registry) BroadcastMessage(message *kiwarav1.ServerMessage) {
+	frame := EncodeFrame(0, message)
+	for _, open := range r.listSessions(&r.anonymous, &r.authenticated) {
+		open.SendFrame(frame)
+	}
+}
+
 // FailSessions closes every session with failure.
 func (r *Registry) FailSessions(failure *kiwarav1.Error) {
 	for _, open := range r.listSessions(&r.anonymous, &r.authenticated) {

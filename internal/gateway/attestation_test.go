@@ -1,0 +1,111 @@
+package gateway_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"kiwara.example/kiwara/internal/gateway"
+	"kiwara.example/kiwara/internal/gateway/gatewaytest"
+	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/node/nodetest"
+	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/protocol/protocoltest"
+	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
+)
+
+// pausedTimers defers the timers that become due before resumeAt.
+type pausedTimers struct {
+	*nodetest.Environment
+	resumeAt time.Duration
+}
+
+func (p *pausedTimers) After(delay time.Duration, callback func()) (cancel func()) {
+	return p.Environment.After(delay, func() { p.Environment.After(p.resumeAt-p.Now(), callback) })
+}
+
+// missScenario has a trader that submits through gateway 0, and an observer of it at gateway 1.
+type missScenario struct {
+	*gatewaytest.Cluster
+	timers           *pausedTimers
+	trader, observer *testClient
+}
+
+func startMissScenario(t *testing.T) *missScenario {
+	s := &missScenario{Cluster: gatewaytest.StartCluster(t, func(parameters *protocol.Parameters) { parameters.FreeWithholdingIncidents = 0 })}
+	s.StartNode(node.Gateway(0), func(environment *nodetest.Environment) node.Core {
+		s.timers = &pausedTimers{Environment: environment}
+		s.Gateways[0] = gateway.New(s.timers, gateway.Config{Network: s.Network, Key: protocoltest.DeriveKey("gateway", 0)})
+		return s.Gateways[0]
+	})
+	s.RunFor(3 * time.Second)
+	s.trader, s.observer = connectClient(t, s.Cluster, 0, 1), connectClient(t, s.Cluster, 1, 1)
+	return s
+}
+
+// pauseGateway pauses so briefly that an attestation would still reach the close.
+func (s *missScenario) pauseGateway() {
+	s.timers.resumeAt = s.Now() + 60*time.Millisecond
+	s.RunFor(61 * time.Millisecond)
+}
+
+func (s *missScenario) disconnectTrader() { s.trader.session.Close() }
+
+func (s *missScenario) delayChunks() {
+	s.Intercept = func(packet *nodetest.Packet) bool {
+		if packet.From == node.Gateway(0) {
+			packet.Delay = 150 * time.Millisecond
+		}
+		return true
+	}
+}
+
+func TestOnlyAnAttestedMissCountsAgainstItsTrader(t *testing.T) {
+	skipStep := func(*missScenario) {}
+	for name, testCase := range map[string]struct {
+		beforeSubmit, afterSubmit, afterAcknowledgment func(*missScenario)
+		isExcused                                      bool
+	}{
+		"withheld":                         {skipStep, skipStep, skipStep, false},
+		"disconnected before the cut":      {skipStep, (*missScenario).disconnectTrader, skipStep, false},
+		"disconnected after the cut":       {skipStep, skipStep, (*missScenario).disconnectTrader, false},
+		"withheld after a pause":           {(*missScenario).pauseGateway, skipStep, skipStep, false},
+		"disconnected right after a pause": {(*missScenario).pauseGateway, (*missScenario).disconnectTrader, skipStep, true},
+		"paused gateway":                   {skipStep, skipStep, (*missScenario).pauseGateway, true},
+		"slow gateway":                     {skipStep, skipStep, (*missScenario).delayChunks, true},
+		"killed gateway":                   {skipStep, skipStep, func(s *missScenario) { s.StopNode(node.Gateway(0)) }, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := startMissScenario(t)
+			testCase.beforeSubmit(s)
+			sealed := s.trader.submitEnvelope(s.trader.sealBuy(1))
+			testCase.afterSubmit(s)
+			if !s.trader.closed {
+				s.trader.waitForVerdict(sealed)
+			}
+			testCase.afterAcknowledgment(s)
+			require.Equal(t, kiwarav1.OutcomeStatus_OUTCOME_STATUS_UNREVEALED, s.observer.waitForOutcome(sealed).Status)
+			require.Equal(t, testCase.isExcused, s.GetEnvironment(node.Matcher(0)).Counters["excused_misses"] == 1)
+		})
+	}
+}
+
+func TestLiveAmendmentsReachOpenAndNewSessions(t *testing.T) {
+	cluster := gatewaytest.StartCluster(t)
+	open := connectClient(t, cluster, 0)
+	protocoltest.Amend(cluster.Network, 100, protocol.SetParameters("reveal_window_ms", "300"))
+	cluster.RunFor(time.Second)
+	require.Len(t, open.replies[0], 2)
+	require.Equal(t, cluster.Network.EncodeLiveAmendments(), open.replies[0][1].GetLiveAmendments().GetAmendments())
+	require.Equal(t, cluster.Network.EncodeLiveAmendments(), connectClient(t, cluster, 0).hello.LiveAmendments)
+}
+
+func TestEnvelopesWithOneCommitmentAreAttestedSeparately(t *testing.T) {
+	s := startMissScenario(t)
+	first, second := s.trader.submitEnvelope(s.trader.sealBuy(1)), s.trader.sealBuy(1)
+	second.Commitment = first.Commitment
+	second.id = second.Sign(s.Network, gatewaytest.DeriveTraderKey(1))
+	s.observer.waitForOutcome(s.trader.submitEnvelope(second))
+	require.EqualValues(t, 2, getCounter(s.Cluster, "attested_misses"))
+}
