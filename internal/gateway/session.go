@@ -150,7 +150,7 @@ func (s *Session) handleRequest(request *request) {
 	}
 	switch body := message.Body.(type) {
 	case *kiwarav1.ClientMessage_Submit:
-		if refusedCount := g.ingest.SubmitEnvelopes(s.loop.Now(), s.Session, request.submissions); refusedCount > 0 {
+		if refusedCount := g.ingest.SubmitEnvelopes(s.loop.Now(), s.Session, request.submissions, body.Submit.PreviousGateway); refusedCount > 0 {
 			s.GetOwner().InputTime.Charge(s.loop.Now(), refusedCount*int(refusedEnvelopeTime))
 		}
 	case *kiwarav1.ClientMessage_Reveal:

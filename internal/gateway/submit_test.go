@@ -46,6 +46,35 @@ func TestRetryThroughAnotherGatewayGetsTheFirstVerdict(t *testing.T) {
 	second.requireApplied(sealed)
 }
 
+// The first gateway forwards the envelope and hears nothing more. The resend comes before or after the cut's notice.
+func TestResendGetsTheFirstGatewaysAcknowledgmentWithinTheRevealWindow(t *testing.T) {
+	for _, isAfterNotice := range []bool{false, true} {
+		cluster := gatewaytest.StartCluster(t)
+		first, second := connectClient(t, cluster, 0, 1), connectClient(t, cluster, 1, 1)
+		isCut := false
+		cluster.Intercept = func(packet *nodetest.Packet) bool {
+			isCut = isCut || decodeNonEmptyNotice(t, packet) != nil
+			if packet.Kind == node.KindCutLeaves && packet.From.Index%3 > 0 {
+				packet.Payload = slices.Clone(packet.Payload)
+				packet.Payload[20]++
+			}
+			if packet.Kind == node.KindCutNotice {
+				packet.Delay = 5 * time.Millisecond
+			}
+			return packet.To != node.Gateway(0)
+		}
+		first.submitEnvelope(first.sealBuy(1))
+		sealed := first.submitEnvelope(first.sealBuy(1))
+		if cluster.WaitUntil("the envelope is cut", func() bool { return isCut }); isAfterNotice {
+			cluster.RunFor(60 * time.Millisecond)
+		}
+		second.sendRequest(&kiwarav1.Submit{Envelopes: sealed.Append(nil), PreviousGateway: new(uint32)})
+		second.revealEnvelope(sealed, second.waitForVerdict(sealed).Batch)
+		second.requireApplied(sealed)
+		require.Len(t, second.verdicts, 1)
+	}
+}
+
 func TestRevealBeforeTheGatewayKnowsOfItsCutIsForwarded(t *testing.T) {
 	cluster := gatewaytest.StartCluster(t)
 	first, second := connectClient(t, cluster, 0, 1), connectClient(t, cluster, 1, 1)

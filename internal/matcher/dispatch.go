@@ -37,6 +37,8 @@ func (m *Matcher) handleGatewayMessage(from node.ID, message node.Message) error
 		return nil
 	case node.KindSubkeyRequests:
 		return m.subkeys.HandleRequests(from.Index, message.Payload)
+	case node.KindCutLeavesRequest:
+		return m.notifier.handleLeavesRequest(from.Index, message.Payload)
 	case node.KindCutNoticeRequest:
 		return m.notifier.handleRequest(from.Index, message.Payload)
 	}

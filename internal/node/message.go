@@ -30,6 +30,10 @@ const (
 	// KindCapacity carries a big-endian uint64 from a matcher to a gateway: the credit
 	// units per batch interval that the matcher can sustain from that gateway.
 	KindCapacity
+	// KindCutLeavesRequest carries an encoded protocol.CutLeavesKey of a recent cut to a matcher.
+	KindCutLeavesRequest
+	// KindCutLeaves answers it with encoded protocol.CutLeaves.
+	KindCutLeaves
 )
 
 // Packages that own both ends of an exchange number their kinds from these.

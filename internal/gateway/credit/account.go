@@ -18,7 +18,7 @@ const (
 	// A bucket holds burstIntervals of the level plus minBurstUnits. That exceeds a client's
 	// own bucket, so that network jitter gets no conforming client refused.
 	burstIntervals = 1.5
-	minBurstUnits  = 16
+	minBurstUnits  = 8
 	// maxEnvelopeUnits is the deepest debt, since a positive balance admits any envelope.
 	maxEnvelopeUnits = protocol.EnvelopeCreditUnits + protocol.MaxBodyBytesPerSlot/protocol.ShortSlotBytes<<protocol.MaxSizeClass
 	// saturatedShare is the part of the level from which a trader is assumed to need more.

@@ -1,6 +1,7 @@
 package credit
 
 import (
+	"math"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -14,6 +15,9 @@ const (
 	periodsPerInterval = 2
 	// minLevel lets every trader repay a one-slot envelope within 16 batches.
 	minLevel = 0.25
+	// gainExponent is the part of a prediction's error that one period corrects.
+	gainExponent = 0.25
+	maxGain      = 2.0
 )
 
 // Stall says what a gateway refuses because batches do not settle.
@@ -50,6 +54,8 @@ type Allocator struct {
 	accounts             []*Account
 	periodStarts         [periodsPerInterval]time.Duration
 	previousReserveUnits int64
+	// gain corrects the budget for the error of the last periods' predictions.
+	gain, previousBudget float64
 	// demands is scratch space.
 	demands []float64
 }
@@ -57,7 +63,7 @@ type Allocator struct {
 // NewAllocator returns an Allocator that keeps the envelopes that await a cut, each counted
 // as its slots plus one, within maxPendingSlots.
 func NewAllocator(maxPendingSlots int, batchInterval time.Duration) *Allocator {
-	a := &Allocator{maxPendingSlots: maxPendingSlots}
+	a := &Allocator{maxPendingSlots: maxPendingSlots, gain: 1}
 	a.grant.Store(&Grant{Level: float64(maxPendingSlots), Interval: batchInterval})
 	return a
 }
@@ -133,27 +139,41 @@ func (a *Allocator) SetStall(stall Stall) {
 func (a *Allocator) DivideBudget(now, batchInterval time.Duration, budgetUnits float64) {
 	previous, reserveUnits := a.GetGrant(), a.reserveUnits.Swap(0)
 	scale := float64(batchInterval) / float64(max(batchInterval, now-a.periodStarts[1]))
-	saturatedCount := a.measureDemands(now, scale, previous.Level)
+	usedUnits, saturatedCount := a.measureDemands(now, scale, previous.Level)
 	budgetUnits -= min(scale*float64(reserveUnits+a.previousReserveUnits), budgetUnits/2)
-	level, isLimiting := computeLevel(budgetUnits, a.demands, saturatedCount)
+	a.updateGain(previous, usedUnits, budgetUnits)
+	level, isLimiting := computeLevel(a.gain*budgetUnits, a.demands, saturatedCount)
 	a.grant.Store(&Grant{max(level, minLevel), batchInterval, isLimiting, previous.Stall})
 	a.periodStarts, a.previousReserveUnits = [...]time.Duration{now, a.periodStarts[0]}, reserveUnits
 }
 
+// updateGain allows for saturated traders that use less than the level, and for new ones.
+func (a *Allocator) updateGain(previous *Grant, usedUnits, budgetUnits float64) {
+	// usedUnits covers two periods, so it says nothing right after a large change.
+	isSteady := a.previousBudget < maxGain*budgetUnits && usedUnits < maxGain*budgetUnits && previous.Stall == NoStall
+	if !previous.IsLimiting {
+		a.gain = 1
+	} else if isSteady {
+		a.gain = min(max(a.gain*math.Pow(a.previousBudget/usedUnits, gainExponent), 1/maxGain), maxGain)
+	}
+	a.previousBudget = budgetUnits
+}
+
 // measureDemands sets a.demands to the rates of the traders that level does not limit, and counts the others.
-func (a *Allocator) measureDemands(now time.Duration, scale, level float64) (saturatedCount int) {
+func (a *Allocator) measureDemands(now time.Duration, scale, level float64) (usedUnits float64, saturatedCount int) {
 	a.activated.HandleItems(func(account *Account) { a.accounts = append(a.accounts, account) })
 	a.demands = a.demands[:0]
 	a.accounts = slices.DeleteFunc(a.accounts, func(account *Account) bool {
 		recentUnits, isInDebt, isTracked := account.endPeriod(now)
-		if demand := scale * float64(recentUnits); isInDebt || demand >= saturatedShare*level {
+		demand := scale * float64(recentUnits)
+		if usedUnits += demand; isInDebt || demand >= saturatedShare*level {
 			saturatedCount++
 		} else {
 			a.demands = append(a.demands, demand)
 		}
 		return !isTracked
 	})
-	return saturatedCount
+	return usedUnits, saturatedCount
 }
 
 // computeLevel returns the max-min fair level for demands and saturatedCount unlimited

@@ -2,7 +2,6 @@ package credit
 
 import (
 	"cmp"
-	"math"
 	"slices"
 	"time"
 )
@@ -10,7 +9,9 @@ import (
 // The Estimator's times, in batch intervals.
 const (
 	// queueIntervals is the delay above the baseline that an overloaded gateway aims for.
-	queueIntervals = 1.0
+	queueIntervals = 1.25
+	// A batch is late if it takes entryIntervals more than that.
+	entryIntervals = 0.5
 	// correctionIntervals is the time over which it removes a deviation from that.
 	correctionIntervals = 4.0
 	// An overload ends after exitIntervals in which no trader was limited.
@@ -25,8 +26,11 @@ const (
 const (
 	// minBudgetUnits is a rate that is never refused while batches settle.
 	minBudgetUnits = 2048
+	maxBudgetUnits = 1 << 24
 	// maxSamples is the number of settled batches that give the throughput and the baseline.
 	maxSamples = 8
+	// baselineDrift bounds the rise of the baseline per batch.
+	baselineDrift = 250 * time.Microsecond
 	// provenSampleCount consecutive timely batches prove a rate, which then decays by
 	// provenDecay per batch. A demand above surgeFactor times that rate is a surge.
 	provenSampleCount = 4
@@ -74,7 +78,7 @@ type Estimator struct {
 	// settled is oldest first.
 	settled []sample
 
-	// baseline is the delay of timely batches, and provenUnits a rate at which they were timely.
+	// baseline is the delay without a queue, and provenUnits a rate at which batches were timely.
 	baseline    time.Duration
 	provenUnits float64
 	// timelyCount counts the consecutive timely batches, and lateCount the late ones, of
@@ -91,7 +95,7 @@ func NewEstimator(matcherCount, quorum int) *Estimator {
 
 // RecordCapacity takes the units per batch interval that matcher can sustain from this gateway.
 func (e *Estimator) RecordCapacity(now time.Duration, matcher int, units uint64) {
-	e.advertisements[matcher] = advertisement{float64(units), now}
+	e.advertisements[matcher] = advertisement{float64(min(units, maxBudgetUnits)), now}
 }
 
 // RecordCut takes the units that batch included, the newest of which were sent at sentAt.
@@ -112,20 +116,16 @@ func (e *Estimator) RecordSettlement(now time.Duration, settledBatch uint64, pip
 
 func (e *Estimator) addSample(added sample, pipeline Pipeline) {
 	e.settled = append(slices.Delete(e.settled, 0, len(e.settled)/maxSamples), added)
-	if len(e.settled) > 1 && added.getDelay() > e.getTargetDelay(pipeline) {
+	if len(e.settled) > 1 && e.getExcessIntervals(added.getDelay(), pipeline) > entryIntervals {
 		if e.timelyCount, e.lateCount = 0, e.lateCount+1; e.lateCount == 1 {
 			e.lateSince = added.settledAt
 		}
 	} else {
 		e.timelyCount, e.lateCount = e.timelyCount+1, 0
 	}
+	e.updateBaseline(added, pipeline.BatchInterval)
 	if e.IsOverloaded(added.settledAt) {
 		e.timelyCount = 0
-		return
-	}
-	// Small batches cannot have caused their own delay, so they may raise the baseline.
-	if e.timelyCount >= provenSampleCount || len(e.settled) == 1 || added.units < minBudgetUnits {
-		e.baseline = slices.MinFunc(e.settled, func(a, b sample) int { return cmp.Compare(a.getDelay(), b.getDelay()) }).getDelay()
 	}
 	if e.timelyCount >= provenSampleCount {
 		smallest := slices.MinFunc(e.settled[len(e.settled)-provenSampleCount:], func(a, b sample) int { return cmp.Compare(a.units, b.units) })
@@ -133,28 +133,53 @@ func (e *Estimator) addSample(added sample, pipeline Pipeline) {
 	}
 }
 
-func (e *Estimator) getTargetDelay(pipeline Pipeline) time.Duration {
+// updateBaseline follows a longer delay slowly, unless it is steady and the batches are too small to have caused it.
+func (e *Estimator) updateBaseline(added sample, batchInterval time.Duration) {
+	shortest := slices.MinFunc(e.settled, func(a, b sample) int { return cmp.Compare(a.getDelay(), b.getDelay()) }).getDelay()
+	isSteady := (added.getDelay() - e.settled[0].getDelay()).Abs() < batchInterval/4
+	if len(e.settled) == 1 || isSteady && !slices.ContainsFunc(e.settled, e.isLarge) {
+		e.baseline = shortest
+	} else if !e.IsOverloaded(added.settledAt) {
+		e.baseline += baselineDrift
+	}
+	e.baseline = min(e.baseline, shortest)
+}
+
+func (e *Estimator) isLarge(settled sample) bool {
+	return float64(settled.units) > surgeFactor*e.getMinBudget()
+}
+
+// getMinBudget keeps a long delay that has another cause from reducing the budget to nothing.
+func (e *Estimator) getMinBudget() float64 { return max(e.provenUnits/2, minBudgetUnits) }
+
+// getExcessIntervals returns by how much delay exceeds the target.
+func (e *Estimator) getExcessIntervals(delay time.Duration, pipeline Pipeline) float64 {
 	// A batch may close early, so the baseline need not include the reveal window.
-	return max(e.baseline, pipeline.RevealWindow) + time.Duration(queueIntervals*float64(pipeline.BatchInterval))
+	return float64(delay-max(e.baseline, pipeline.RevealWindow))/float64(pipeline.BatchInterval) - queueIntervals
 }
 
 // IsOverloaded reports whether the budget follows the measured throughput.
 func (e *Estimator) IsOverloaded(now time.Duration) bool { return now < e.overloadedUntil }
 
-// UpdateBudget returns the units per batch interval that the gateway may accept, which may be infinite.
+// UpdateBudget returns the units per batch interval that the gateway may accept.
 func (e *Estimator) UpdateBudget(now time.Duration, pipeline Pipeline) float64 {
 	delay := e.measureDelay(now, pipeline)
-	excessIntervals := float64(delay-e.getTargetDelay(pipeline)) / float64(pipeline.BatchInterval)
+	excessIntervals := e.getExcessIntervals(delay, pipeline)
 	hasStandingQueue := excessIntervals > standingQueueIntervals-queueIntervals && e.lateCount >= maxSamples &&
 		now-e.lateSince > standingQueueAgeIntervals*pipeline.BatchInterval
-	if hasStandingQueue || excessIntervals > 0 && e.isSurging(delay, pipeline) || e.IsOverloaded(now) && pipeline.IsLimiting {
+	if hasStandingQueue || excessIntervals > entryIntervals && e.isSurging(delay, pipeline) || e.IsOverloaded(now) && pipeline.IsLimiting {
 		e.overloadedUntil = now + exitIntervals*pipeline.BatchInterval
 	}
 	if !e.IsOverloaded(now) {
 		return max(e.getAdvertisedUnits(now, pipeline.BatchInterval), 2*e.provenUnits, minBudgetUnits)
 	}
 	correction := min(max(1-excessIntervals/correctionIntervals, 0.5), 1.5)
-	return max(correction*e.computeThroughput(pipeline.BatchInterval), e.provenUnits/2, minBudgetUnits)
+	throughput := e.computeThroughput(pipeline.BatchInterval)
+	if len(e.unsettled) > 0 && excessIntervals > 0 {
+		// Until the first batch of a surge has settled, assume that it is half done.
+		throughput = max(throughput, float64(e.unsettled[0].units)/(2*(queueIntervals+excessIntervals)))
+	}
+	return max(correction*throughput, e.getMinBudget())
 }
 
 // measureDelay includes the work in progress, since an overload adds to the queue until that settles.
@@ -195,7 +220,7 @@ func (e *Estimator) computeThroughput(batchInterval time.Duration) float64 {
 func (e *Estimator) getAdvertisedUnits(now, batchInterval time.Duration) float64 {
 	limits := make([]float64, len(e.advertisements))
 	for matcher, advertised := range e.advertisements {
-		if limits[matcher] = math.Inf(1); advertised.units > 0 && now-advertised.receivedAt < advertisementIntervals*batchInterval {
+		if limits[matcher] = maxBudgetUnits; advertised.units > 0 && now-advertised.receivedAt < advertisementIntervals*batchInterval {
 			limits[matcher] = advertised.units
 		}
 	}

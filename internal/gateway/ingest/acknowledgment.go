@@ -15,6 +15,8 @@ import (
 // immutable, except that commitments passes to the revealPacker.
 type acknowledgedCut struct {
 	verdictTree
+	// matcher sent the notice.
+	matcher int
 	// sessions is in the order of their first envelopes.
 	sessions    []sessionLeaves
 	commitments commitments

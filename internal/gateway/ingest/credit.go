@@ -49,7 +49,7 @@ func (c *creditControl) recordSettlement(settledBatch uint64, latest *Cut, chain
 
 func (c *creditControl) updateGrant(latest *Cut, chain *chain) {
 	now, pipeline := c.environment.Now(), c.describePipeline(latest, chain)
-	c.allocator.DivideBudget(now, pipeline.BatchInterval, min(c.estimator.UpdateBudget(now, pipeline), 1<<24))
+	c.allocator.DivideBudget(now, pipeline.BatchInterval, c.estimator.UpdateBudget(now, pipeline))
 	c.updateStall(latest, chain, pipeline)
 	c.environment.Metrics().SetGauge("credit_level_units", c.allocator.GetGrant().Level)
 }

@@ -59,6 +59,7 @@ type Ingest struct {
 	chain     *chain
 	notices   *noticeVerifier
 	reveals   *revealPacker
+	resends   *resendTracker
 	schedule  cutSchedule
 
 	disruptions disruptionMonitor
@@ -77,6 +78,7 @@ func New(loop node.Loop, config Config, onCut func(*protocol.CutCertificate)) *I
 	i.notices = newNoticeVerifier(loop, config, i.chain, i.applyCut)
 	i.reveals = &revealPacker{environment: loop, config: config, matchers: i.matchers, batches: map[uint64]*batchReveals{}}
 	i.disruptions = disruptionMonitor{environment: loop, getParameters: i.getParameters, disruptedAt: loop.Now()}
+	i.resends = &resendTracker{environment: loop, network: config.Network, queue: loop.NewQueue(), lookups: make([]*cutLookup, len(config.Network.Gateways))}
 	return i
 }
 
@@ -126,6 +128,8 @@ func (i *Ingest) HandleMessage(matcher int, message node.Message) {
 	switch {
 	case message.Kind == node.KindCutNotice:
 		i.notices.addNotice(matcher, message.Payload)
+	case message.Kind == node.KindCutLeaves:
+		i.resends.handleLeaves(matcher, message.Payload)
 	case message.Kind == node.KindCapacity && len(message.Payload) == 8:
 		i.control.estimator.RecordCapacity(i.loop.Now(), matcher, binary.BigEndian.Uint64(message.Payload))
 	default:
@@ -199,6 +203,7 @@ func (i *Ingest) applyCut(cut *acknowledgedCut, chunks []*pendingChunk, received
 	i.releaseSettledBatches()
 	if isLatest {
 		i.disruptions.lastCutAt = receivedAt
+		i.resends.recordCut(batch, cut.matcher)
 		i.onCut(certificate)
 	}
 }

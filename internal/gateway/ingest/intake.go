@@ -49,6 +49,7 @@ type intake struct {
 	isDraining               atomic.Bool
 	submissions              mailbox.Mailbox[[]Submission]
 	openings                 mailbox.Mailbox[sessionOpenings]
+	resends                  mailbox.Mailbox[resend]
 	commitTimer, revealTimer flushTimer
 }
 
@@ -79,9 +80,9 @@ func DecodeOpenings(network *protocol.Network, reveals []byte) ([]Opening, error
 	return openings, decoder.Finish()
 }
 
-// SubmitEnvelopes accepts or refuses each of submissions, and retains the slice. It is
-// safe for concurrent use.
-func (i *Ingest) SubmitEnvelopes(now time.Duration, client *session.Session, submissions []Submission) (refusedCount int) {
+// SubmitEnvelopes accepts or refuses each of submissions, and retains the slice. previousGateway
+// is that of the Submit. It is safe for concurrent use.
+func (i *Ingest) SubmitEnvelopes(now time.Duration, client *session.Session, submissions []Submission, previousGateway *uint32) (refusedCount int) {
 	if i.intake.isDraining.Load() {
 		return len(submissions)
 	}
@@ -102,6 +103,9 @@ func (i *Ingest) SubmitEnvelopes(now time.Duration, client *session.Session, sub
 		// A few accepted envelopes must not keep a large frame in memory.
 		accepted = slices.Clone(accepted)
 	}
+	if previousGateway != nil && len(accepted) > 0 {
+		i.trackResend(client, *previousGateway, accepted)
+	}
 	if len(accepted) > 0 && i.intake.submissions.AddItem(accepted) {
 		i.loop.Post(i.scheduleCommits)
 	}
@@ -113,6 +117,17 @@ func (i *Ingest) SubmitEnvelopes(now time.Duration, client *session.Session, sub
 		i.refuseEnvelopes(client, overloadedIDs, i.describeOverload())
 	}
 	return refusedCount
+}
+
+// trackResend ignores a gateway that this one does not know yet.
+func (i *Ingest) trackResend(client *session.Session, gateway uint32, accepted []Submission) {
+	tracked := resend{uint16(gateway), client, make([]protocol.Hash, len(accepted))}
+	for index := range accepted {
+		tracked.envelopeIDs[index] = accepted[index].id
+	}
+	if gateway < uint32(len(i.config.Network.Gateways)) && i.intake.resends.AddItem(tracked) {
+		i.loop.Post(func() { i.intake.resends.HandleItems(i.resends.addResend) })
+	}
 }
 
 func (i *Ingest) describeOverload() *kiwarav1.Error {

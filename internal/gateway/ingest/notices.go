@@ -113,6 +113,7 @@ func (v *noticeVerifier) verifyNotice(queued queuedNotice) {
 		if v.chain.endVerification(err == nil); err != nil {
 			v.rejectNotice(queued, err)
 		} else {
+			cut.matcher = queued.matcher
 			v.onCut(cut, chunks, queued.receivedAt)
 		}
 		v.verifyNextNotice()
