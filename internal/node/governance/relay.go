@@ -67,6 +67,7 @@ func (r *Relay) Start() {
 		r.environment.Logger().Warn("skipped the stored live amendments", "error", err)
 	}
 	r.store.storedCount = min(len(stored), r.confirmedCount)
+	r.environment.Metrics().SetGauge("upgrade_required", 0)
 	r.Core.Start()
 	r.environment.After(tickInterval, r.handleTick)
 }
