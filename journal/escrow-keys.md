@@ -34,3 +34,6 @@ On one busy Zen 5 thread a response costs a matcher 130 to 150 us, and five of t
 service has a single worker: it cannot take more than a core from clearing, and a new epoch overlaps its predecessor by 300 batches.
 
 A limit per trader alone would let one gateway exhaust a trader's allowance everywhere by replaying its signed request. Every limit is per gateway, and gateways are served in rotation.
+
+**Check.** One run of the `peak` mix with 40,000 traders at 15,000 operations/s, on a shared 32-core machine: an amendment requested a new epoch while two matchers lied about
+dealings, master keys and subkeys. Every trader renewed its subkeys within 16 s, with 22% repeated requests. No operation failed, the checker found no violation, and settlement p99 was 422 ms.
