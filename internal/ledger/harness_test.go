@@ -13,6 +13,7 @@ import (
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/node/nodetest"
 	"kiwara.example/kiwara/internal/platform/storage/memoryfs"
+	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
 	"kiwara.example/kiwara/internal/protocol/protocoltest"
 )
@@ -85,7 +86,15 @@ func (h *harness) startReader() {
 				return
 			}
 			require.Equal(h.t, h.Entries[expected-1].Certificate, batch.Certificate)
-			require.Equal(h.t, ledgertest.ListSlices(h.Entries[expected-1]), batch.Slices)
+			expectedSlices := ledgertest.ListSlices(h.Entries[expected-1])
+			for shard, slice := range expectedSlices {
+				// An excerpt has no salt key.
+				expectedSlices[shard] = protocol.AppendSliceHeader(nil)
+				for sections := protocol.NewSliceReader(slice); sections.Next(); {
+					expectedSlices[shard] = append(expectedSlices[shard], sections.Encoded...)
+				}
+			}
+			require.Equal(h.t, expectedSlices, batch.Slices)
 		}
 	}
 	h.StartNode(node.Gateway(0), func(environment *nodetest.Environment) node.Core {

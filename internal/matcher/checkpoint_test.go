@@ -26,7 +26,7 @@ func newCheckpointingCluster(t *testing.T, minOperationCount int) *testCluster {
 }
 
 func (c *testCluster) readStoredBatch(index int) uint64 {
-	stored, err := snapshot.ReadStoredState(c.genesis, c.network, c.matchers[index].store.Snapshots)
+	stored, err := snapshot.ReadStoredState(c.genesis, c.network, c.matchers[index].store.Snapshots, 0)
 	require.NoError(c.t, err)
 	return stored.Position.State.CutBatch
 }

@@ -60,8 +60,9 @@ func (m *Matcher) openStore() (*snapshot.StoredState, error) {
 	var stored *snapshot.StoredState
 	var restoring errgroup.Group
 	startedAt := m.environment.Now()
+	hashSeed := node.DrawUint64(m.environment)
 	restoring.Go(func() (err error) {
-		stored, err = snapshot.ReadStoredState(m.config.Genesis, m.config.Network, files)
+		stored, err = snapshot.ReadStoredState(m.config.Genesis, m.config.Network, files, hashSeed)
 		return err
 	})
 	m.store, err = store.Open(m.environment, m.config.FS, ordering.NewStoreVerifier(m.config.Network))

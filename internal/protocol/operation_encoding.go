@@ -23,19 +23,51 @@ func AppendBody(buffer []byte, operations ...Operation) []byte {
 	return buffer
 }
 
-// DecodeBody appends the 1 to MaxBodyOperations operations of body to operations. It checks the structure only;
-// a value that is out of range gets a ResultCode when the operation is applied.
-func DecodeBody(operations []Operation, body []byte) ([]Operation, error) {
-	decoder := codec.NewDecoder(body)
-	decoder.Version(BodyVersion)
-	for range MaxBodyOperations {
-		operations = append(operations, Operation{})
-		operations[len(operations)-1].read(decoder)
-		if decoder.Remaining() == 0 {
-			break
-		}
+// BodyReader iterates over the 1 to MaxBodyOperations operations of a body. It checks the structure only; a value that
+// is out of range gets a ResultCode when the operation is applied. The zero value is ready for Reset.
+type BodyReader struct {
+	// Operation is the operation that the last Next read.
+	Operation
+	readCount int
+	decoder   codec.Decoder
+}
+
+// Reset positions r before the first operation of body.
+func (r *BodyReader) Reset(body []byte) {
+	r.readCount, r.decoder = 0, *codec.NewDecoder(body)
+	r.decoder.Version(BodyVersion)
+}
+
+// Next reads the next operation. It returns false at the end of the body and on error.
+func (r *BodyReader) Next() bool {
+	if r.readCount == MaxBodyOperations || (r.readCount > 0 && r.decoder.Remaining() == 0) {
+		return false
 	}
-	return operations, finishDecoding("body", decoder)
+	r.readCount++
+	r.Operation = Operation{}
+	r.read(&r.decoder)
+	return r.decoder.Err() == nil
+}
+
+// Offset returns the index in the body of the next operation.
+func (r *BodyReader) Offset() int { return r.decoder.Offset() }
+
+// Finish returns an error unless the iteration ended with a well-formed body.
+func (r *BodyReader) Finish() error { return finishDecoding("body", &r.decoder) }
+
+// DecodeBody appends the operations that a BodyReader finds in body.
+func DecodeBody(operations []Operation, body []byte) ([]Operation, error) {
+	var reader BodyReader
+	for reader.Reset(body); reader.Next(); {
+		operations = append(operations, reader.Operation)
+	}
+	return operations, reader.Finish()
+}
+
+// ReadOperation reads what Operation.Append wrote.
+func ReadOperation(decoder *codec.Decoder) (operation Operation) {
+	operation.read(decoder)
+	return operation
 }
 
 // Append appends the canonical bytes of o, which are fewer than MaxBodyBytesPerSlot.

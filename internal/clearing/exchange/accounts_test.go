@@ -156,7 +156,7 @@ func TestUnitsThatPassThroughManyAccountsLeaveBoundedHoldings(t *testing.T) {
 	const accountCount, assetCount, unitCount = 30_000, 3, 5000
 	const firstAccount = protocoltest.TraderCount * protocoltest.AccountsPerTrader
 	h := newHarness(t)
-	replica := New(h.genesis, h.exchange.network)
+	replica := New(h.genesis, h.exchange.network, 1)
 	applyOperations := func(operations []protocol.Operation) {
 		for body := range slices.Chunk(operations, protocol.MaxBodyOperations) {
 			h.submit(1, body...)
@@ -166,9 +166,11 @@ func TestUnitsThatPassThroughManyAccountsLeaveBoundedHoldings(t *testing.T) {
 		require.Equal(t, h.result.Header, result.Header)
 		snapshot := replica.Snapshot().Append(nil)
 		require.Equal(t, h.exchange.Snapshot().Append(nil), snapshot)
-		replica, err = Restore(h.genesis, h.exchange.network, snapshot)
+		replica, err = Restore(h.genesis, h.exchange.network, snapshot, 2)
 		require.NoError(t, err)
 	}
+	h.submit(0, setLimit(1, protocol.LimitHistoryRate, accountCount))
+	applyOperations(nil)
 	applyOperations(slices.Repeat([]protocol.Operation{{Kind: protocol.OperationCreateAccount}}, accountCount))
 	// The order reserves a holding that follows an empty one, so its index changes.
 	applyOperations([]protocol.Operation{reduceUSDBalance(2, 0), placeOrder(1, 3, buy, 10, 100)})
@@ -192,20 +194,20 @@ func TestUnitsThatPassThroughManyAccountsLeaveBoundedHoldings(t *testing.T) {
 	require.EqualValues(t, 2*protocoltest.InitialBalance-unitCount-1001, h.getBalance(3, assetUSD))
 }
 
-func TestBalanceLimitRefusesOnlyNewBalances(t *testing.T) {
+func TestRules1BalanceLimitRefusesOnlyNewBalances(t *testing.T) {
 	const first, second, third = 16, 17, 18
-	h := newHarness(t)
+	h := newHarness(t, useRules1)
 	h.expectResults("ok ok ok", 1, slices.Repeat([]protocol.Operation{{Kind: protocol.OperationCreateAccount}}, 3)...)
 	transfer := func(source, destination protocol.AccountID) protocol.Operation {
 		return moveUSD(protocol.OperationTransfer, source, destination, 1000)
 	}
-	h.exchange.balanceCount = baseBalanceLimit + balanceLimitPerAccount*len(h.exchange.owners) - 1
+	h.exchange.balanceCount = rules1BaseBalanceLimit + rules1BalanceLimitPerAccount*len(h.exchange.owners) - 1
 
 	h.expectResults("ok", 2, transfer(4, first))
 	h.expectResults("limit_exceeded ok", 2, transfer(4, second), transfer(4, 2))
 	h.expectResults("ok ok", 1, placeOrder(1, first, buy, 1, 1), cancelOrder(1))
 
-	h.exchange.traders[1].balances.emptyCount -= guaranteedTraderBalances
+	h.exchange.traders[1].balances.emptyCount -= rules1TraderBalanceLimit
 	h.expectResults("limit_exceeded ok", 1, placeOrder(1, first, buy, 1, 1), placeOrder(2, 2, buy, 1, 1))
 
 	h.expectResults("ok", 1, transfer(first, 2))

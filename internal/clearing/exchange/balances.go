@@ -25,9 +25,14 @@ type holding struct {
 	key      holdingKey
 	balance  int64
 	reserved int64
-	// delta sums the postings of step 3 while the holding's trader is the current one, and is 0 otherwise.
-	delta int64
+	// postingNumber is one more than the index in traderTask.traderPostings while step 3 posts to the holding's trader,
+	// and 0 otherwise.
+	postingNumber uint32
+	sponsor       sponsorID
 }
+
+// sponsorID is one more than the ID of the trader whose limit a balance counts against, or 0 for its owner.
+type sponsorID uint32
 
 func (h *holding) available() int64 { return h.balance - h.reserved }
 
@@ -37,10 +42,24 @@ type balanceStore struct {
 	holdings []holding
 	byKey    indexTable
 	// emptyCount counts the holdings, other than holdings[0], whose balance is 0.
-	emptyCount int
+	emptyCount int32
+	// sponsoredCount counts the holdings that have a sponsor.
+	sponsoredCount int32
 }
 
-func newBalanceStore() balanceStore { return balanceStore{holdings: make([]holding, 1)} }
+func newBalanceStore(hashSeed uint32) balanceStore {
+	return balanceStore{holdings: make([]holding, 1), byKey: indexTable{seed: hashSeed}}
+}
+
+// countBalances returns the number of non-zero balances.
+func (s *balanceStore) countBalances() int { return len(s.holdings) - 1 - int(s.emptyCount) }
+
+func (e *Exchange) countBalances() (count int) {
+	for id := range e.traders {
+		count += e.traders[id].balances.countBalances()
+	}
+	return count
+}
 
 func (s *balanceStore) reserveCapacity(holdingCount int) {
 	s.holdings = slices.Grow(s.holdings, holdingCount)
@@ -94,10 +113,10 @@ func (s *balanceStore) addBalance(index uint32, amount int64) {
 // Otherwise one unit that is passed from account to account would leave a holding in each. No order reserves an empty one.
 func (t *trader) freeEmptyHoldings() {
 	previous := t.balances.holdings
-	if t.balances.emptyCount <= max(retainedEmptyHoldings, len(previous)/2) {
+	if int(t.balances.emptyCount) <= max(retainedEmptyHoldings, len(previous)/2) {
 		return
 	}
-	t.balances = newBalanceStore()
+	t.balances.holdings, t.balances.byKey = make([]holding, 1), indexTable{seed: t.balances.byKey.seed}
 	newIndexes := make([]uint32, len(previous))
 	for index, h := range previous {
 		if h.balance != 0 {

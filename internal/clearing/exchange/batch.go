@@ -23,41 +23,49 @@ type Result struct {
 	FillCount      int
 }
 
-// runningBatch is the batch between its first Speculate or ComputeResult and its Commit. It is zero between batches.
+// runningBatch is the batch between its first speculation or ComputeResult and its Commit. It is zero between batches.
 type runningBatch struct {
-	input  *protocol.BatchInput
-	header protocol.ResultHeader
+	input         *protocol.BatchInput
+	header        protocol.ResultHeader
+	parameters    *protocol.Parameters
+	rules         protocol.RulesVersion
+	defaultLimits limitValues
+	// saltSecret gives the salt keys of the slices.
+	saltSecret protocol.Hash
 	// result is the last one built. It is out of date if a trader task has hasNewOutput set.
 	result *Result
-	// hasRunAuctions is set once the books have been changed.
-	hasRunAuctions bool
 	// isFinal is set by ComputeResult, after which nothing is rolled back.
 	isFinal bool
 
-	// assetSections is copied to every slice. Step 4 sets it and registrations.
+	// assetSections is copied to every slice. Step 4 sets it and the following fields.
 	assetSections []byte
 	registrations map[protocol.TraderID]*traderRegistrations
+	// registeredTraders has the keys of registrations in ascending order.
+	registeredTraders []protocol.TraderID
+	limitQuotaUpdates []protocol.AdmissionUpdate
 }
 
 // batchScratch holds the buffers that batches reuse. Nothing in it carries state from one batch to the next.
 type batchScratch struct {
 	summaries []envelopeSummary
-	// isRevealed is the Revealed field of each envelope when it was last observed.
-	isRevealed    []bool
-	traderWeights []int32
-	traderRanges  []idRange
+	// isRevealed is the Revealed field of each envelope when step 1 last ran for its trader.
+	isRevealed   []bool
+	traderRanges []idRange
+	// taskStarts has the first trader of each task.
+	taskStarts []int
 
 	// Tasks are indexed by idRange.index.
 	traderTasks []*traderTask
 	bookTasks   []*bookTask
 	changes     router[bookChange]
-	executions  router[execution]
-	movements   router[movement]
+	// executions and movements are addressed to trader tasks.
+	executions        router[execution]
+	movements         router[movement]
+	executionOutboxes []outbox[execution]
 
-	// These lists are indexed by instrument, and alias the buffers of bookTasks.
-	instrumentRecords    [][]byte
-	instrumentExecutions []outbox[execution]
-	bookRollbacks        []bookRollback
+	// These lists are indexed by instrument. instrumentRecords has the records of step 4.
+	auctions          []auctionOutput
+	instrumentRecords [][]byte
 	// isBookStale marks the instruments whose changes differ from those of their last auction.
 	isBookStale []bool
 }
@@ -74,7 +82,7 @@ func (e *Exchange) ApplyBatch(input *protocol.BatchInput) (*Result, error) {
 	return result, nil
 }
 
-// ComputeResult clears the batch that follows the last one, and reuses whatever Speculate has done for the same
+// ComputeResult clears the batch that follows the last one, and reuses whatever speculation has done for the same
 // reveals. It omits the state changes that the result does not need, so the next call must be Commit.
 //
 // Nothing that a trader sends causes an error. An error means that input is out of order, in which case e is
@@ -84,7 +92,7 @@ func (e *Exchange) ComputeResult(input *protocol.BatchInput) (*Result, error) {
 		return nil, err
 	}
 	e.batch.isFinal = true
-	e.applyEnvelopes(isAlwaysReady)
+	e.applyEnvelopes(selectEveryTrader)
 	if e.batch.result != nil && !slices.ContainsFunc(e.getTraderTasks(), func(task *traderTask) bool { return task.hasNewOutput }) {
 		return e.batch.result, nil
 	}
@@ -103,9 +111,12 @@ func (e *Exchange) Commit() error {
 	if !e.batch.isFinal {
 		return errors.New("no computed result to commit")
 	}
-	e.runTraderTasks((*traderTask).commit)
+	e.runTraderTasksWith(e.commitMarketData, (*traderTask).commit)
 	for _, task := range e.getTraderTasks() {
 		e.balanceCount += task.addedBalanceCount
+		for _, change := range task.sponsorshipChanges {
+			e.traders[change.sponsor-1].sponsoringCount += change.delta
+		}
 	}
 	err := e.joinViolations(nil)
 	e.header, e.batch = e.batch.header, runningBatch{}
@@ -122,44 +133,71 @@ func (e *Exchange) runTraderTasks(run func(*traderTask)) {
 	parallel.Run(len(ranges), countWorkersFor(ranges), func(i int) { run(e.scratch.traderTasks[ranges[i].index]) })
 }
 
-// applyEnvelopes runs step 1 for the stale participants that isReady selects. In a batch's first call, the task of
-// median weight also hashes the input, which only the auctions need.
-func (e *Exchange) applyEnvelopes(isReady func(*participant) bool) {
+// runTraderTasksWith is runTraderTasks, in which the task of median weight also calls extra.
+func (e *Exchange) runTraderTasksWith(extra func(), run func(*traderTask)) {
+	medianIndex := e.scratch.traderRanges[len(e.scratch.traderRanges)/2].index
+	e.runTraderTasks(func(task *traderTask) {
+		if task.ids.index == medianIndex {
+			extra()
+		}
+		run(task)
+	})
+}
+
+func selectEveryTrader(protocol.TraderID) bool { return true }
+
+// applyEnvelopes runs step 1 for the selected participants, unless it has run for their current reveals. Every rollback
+// precedes every run, so a transfer may read the balances of another task.
+func (e *Exchange) applyEnvelopes(isSelected func(protocol.TraderID) bool) {
 	isFirstCall := e.batch.header.InputDigest == protocol.Hash{}
-	hashingTask := e.scratch.traderRanges[len(e.scratch.traderRanges)/2]
 	e.runTraderTasks(func(task *traderTask) {
 		if isFirstCall {
 			task.listParticipants()
 		}
-		if isFirstCall && task.ids == hashingTask {
-			e.batch.header.InputDigest = computeInputDigest(e.network, e.batch.input.Envelopes)
-		}
-		task.observeReveals()
-		task.applyParticipants(isReady)
+		task.selectParticipants(isSelected)
 	})
+	e.prepareHeavyTasks()
+	if isFirstCall {
+		e.runTraderTasksWith(e.hashInput, (*traderTask).applyParticipants)
+	} else {
+		e.runTraderTasks((*traderTask).applyParticipants)
+	}
+}
+
+// prepareHeavyTasks makes all workers prepare the operations of each task that would otherwise finish last.
+func (e *Exchange) prepareHeavyTasks() {
+	ranges := e.scratch.traderRanges
+	for _, ids := range ranges {
+		if ids.weight <= max(e.thresholds.sharedPreparationWeight, sumWeights(ranges)/countWorkers()) {
+			return
+		}
+		e.scratch.traderTasks[ids.index].bodies.prepareAll(e)
+	}
 }
 
 // runAuctions routes the book changes, and runs step 2 for each instrument whose changes are new.
 func (e *Exchange) runAuctions() {
+	const outboxMessages = 1024
 	scratch := &e.scratch
 	scratch.isBookStale = resizeZeroed(scratch.isBookStale, len(e.instruments))
 	var outboxes []outbox[bookChange]
 	for _, task := range e.getTraderTasks() {
 		task.markStaleBooks(scratch.isBookStale)
-		outboxes = append(outboxes, task.bookChanges)
+		for start, count := 0, len(task.bookChanges.messages); start < count; start += outboxMessages {
+			outboxes = append(outboxes, task.bookChanges.getSpan(newSpan(start, min(start+outboxMessages, count))))
+		}
 	}
-	scratch.changes.routeSelected(scratch.isBookStale, outboxes)
+	scratch.changes.route(len(e.instruments), outboxes, scratch.isBookStale)
 	ranges := partitionIDs(scratch.changes.counts)
 	for len(scratch.bookTasks) < len(ranges) {
-		scratch.bookTasks = append(scratch.bookTasks, &bookTask{exchange: e})
+		scratch.bookTasks = append(scratch.bookTasks, &bookTask{exchange: e, index: uint16(len(scratch.bookTasks))})
 	}
 	parallel.Run(len(ranges), countWorkersFor(ranges), func(i int) { scratch.bookTasks[ranges[i].index].clearBooks(ranges[i]) })
-	e.batch.hasRunAuctions = true
 }
 
-// buildResult computes step 3 and sets e.batch.result. admissionUpdates holds those of step 4.
+// buildResult computes step 3 and sets e.batch.result. admissionUpdates holds step 4's changes of keys.
 func (e *Exchange) buildResult(effects []*traderEffects, admissionUpdates []protocol.AdmissionUpdate) error {
-	e.scratch.executions.route(len(e.traders), e.scratch.instrumentExecutions)
+	e.routeExecutions()
 	e.routeMovements(effects)
 	e.encodeSections()
 	if err := e.joinViolations(e.checkAssetSums()); err != nil {
@@ -174,10 +212,13 @@ func (e *Exchange) buildResult(effects []*traderEffects, admissionUpdates []prot
 	for _, effect := range effects {
 		result.AdmissionUpdates = append(result.AdmissionUpdates, effect.quotaUpdates...)
 	}
+	result.AdmissionUpdates = append(result.AdmissionUpdates, e.batch.limitQuotaUpdates...)
 	for _, task := range e.getTraderTasks() {
-		result.FillCount += task.fillCount
 		result.OperationCount += task.operationCount
 		task.hasNewOutput = false
+	}
+	for id := range e.scratch.auctions {
+		result.FillCount += e.scratch.auctions[id].fillCount
 	}
 	e.batch.result = result
 	return nil
@@ -186,7 +227,7 @@ func (e *Exchange) buildResult(effects []*traderEffects, admissionUpdates []prot
 // encodeSections runs step 3. Only the owner of the fee account, which has a task to itself, waits for the others' fills.
 func (e *Exchange) encodeSections() {
 	feeOwner, tasks := e.owners[e.feeAccount], e.getTraderTasks()
-	feeTask := tasks[slices.IndexFunc(tasks, func(task *traderTask) bool { return int(feeOwner) < task.ids.end })]
+	feeTask := tasks[e.findTaskIndex(feeOwner)]
 	e.runTraderTasks(func(task *traderTask) {
 		if task.startPosting(); task == feeTask {
 			task.postTrader(feeOwner)
@@ -195,7 +236,9 @@ func (e *Exchange) encodeSections() {
 		}
 	})
 	for _, task := range tasks {
-		feeTask.postMovements(task.fees)
+		for _, fee := range task.fees {
+			feeTask.post(fee.key, fee.amount)
+		}
 	}
 	feeTask.encodeTrader(feeOwner, feeTask.takeParticipant(feeOwner))
 }

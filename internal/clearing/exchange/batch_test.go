@@ -5,6 +5,7 @@ import (
 	"math/big"
 	"math/rand/v2"
 	"runtime"
+	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -64,21 +65,29 @@ func TestResultsAndSnapshotsDoNotDependOnCoresOrRestores(t *testing.T) {
 			random := rand.New(rand.NewPCG(seed, 0))
 			h := newHarness(t, func(genesis *protocol.Genesis) {
 				genesis.Allocations[0].Amount, genesis.Parameters.MaxUnsettledBatches = 10_000<<seed, 2
-			})
-			replica, fillCount := New(h.genesis, h.exchange.network), 0
+			}, useRules1)
+			h.upgradeRulesAt(1 + seed%3*10)
+			replica, fillCount := h.restoreReplica(seed), 0
 			for range 30 {
 				runtime.GOMAXPROCS(1)
 				h.submitRandomEnvelopes(random, []int{0, 5, 50, 50, 1000}[random.IntN(5)])
+				h.submitRules2Operations(random)
 				expectedSnapshot, snapshot := h.exchange.Snapshot().Append(nil), replica.Snapshot()
 				input := h.clearBatch()
 
 				runtime.GOMAXPROCS(2 + random.IntN(7))
 				var err error
 				if random.IntN(4) == 0 {
-					replica, err = Restore(h.genesis, h.exchange.network, expectedSnapshot)
+					replica, err = Restore(h.genesis, h.exchange.network, expectedSnapshot, 2)
 					require.NoError(t, err)
+					replica.thresholds = h.exchange.thresholds
+				}
+				var encoder sync.WaitGroup
+				if random.IntN(2) == 0 {
+					encoder.Go(func() { snapshot.Append(nil) })
 				}
 				result, err := replica.ApplyBatch(input)
+				encoder.Wait()
 				require.NoError(t, err)
 				require.Equal(t, h.result, result)
 				require.Equal(t, expectedSnapshot, snapshot.Append(nil), "a snapshot is not affected by later batches")
@@ -121,15 +130,15 @@ func TestInvalidInputLeavesTheStateUnchanged(t *testing.T) {
 }
 
 func TestCorruptedStateFailsTheBatch(t *testing.T) {
-	for expected, corrupt := range map[string]func(*order, *holding){
-		"sum to -4000":      func(o *order, _ *holding) { o.instrument = 1 },
-		"has balance -":     func(_ *order, h *holding) { h.balance = 0 },
-		"and reservation -": func(_ *order, h *holding) { h.reserved = 0 },
+	for expected, corrupt := range map[string]func(*bookEntry, *holding){
+		"sum to 2000":       func(entry *bookEntry, _ *holding) { entry.side = sell },
+		"has balance -":     func(_ *bookEntry, h *holding) { h.balance = 0 },
+		"and reservation -": func(_ *bookEntry, h *holding) { h.reserved = 0 },
 	} {
 		h := newHarness(t)
 		h.expectResults("ok", 1, placeOrder(1, 2, buy, 10, 100))
 		buyer := &h.exchange.traders[1]
-		corrupt(&buyer.orders.slots[1], &buyer.balances.holdings[buyer.orders.slots[1].holding])
+		corrupt(&h.exchange.books[0].entries[1], &buyer.balances.holdings[buyer.orders.slots[1].holding])
 		h.submit(2, placeOrder(1, 4, sell, 10, 100))
 		_, err := h.exchange.ApplyBatch(h.takeInput())
 		require.ErrorContains(t, err, expected)
@@ -138,7 +147,7 @@ func TestCorruptedStateFailsTheBatch(t *testing.T) {
 
 func newSnapshotFixture(t testing.TB) (*harness, []byte) {
 	h := newHarness(t)
-	h.exchange = New(h.genesis, protocoltest.NewFixtureNetwork())
+	h.exchange = New(h.genesis, protocoltest.NewFixtureNetwork(), 1)
 	h.submit(2, placeOrder(9, 4, sell, 4, 100), protocol.Operation{Kind: protocol.OperationSetDeadManSwitch, TimeoutMS: 1000})
 	h.submit(3, cancelOrder(1)).Revealed = false
 	h.expectResults("ok ok ok", 1, placeOrder(1, 2, buy, 10, 100), setExpiry(5000, setInstrument(1, placeOrder(2, 3, sell, 1, 7))),
@@ -150,7 +159,7 @@ func TestSnapshotFixture(t *testing.T) {
 	h, snapshot := newSnapshotFixture(t)
 	fixture.CheckBytes(t, "snapshot", snapshot)
 	for length := range snapshot {
-		_, err := Restore(h.genesis, h.exchange.network, snapshot[:length])
+		_, err := Restore(h.genesis, h.exchange.network, snapshot[:length], 2)
 		require.Error(t, err, "length %d", length)
 	}
 }
@@ -159,8 +168,8 @@ func FuzzRestoredStateCanBeRestoredAgain(f *testing.F) {
 	h, snapshot := newSnapshotFixture(f)
 	f.Add(snapshot)
 	f.Fuzz(func(t *testing.T, data []byte) {
-		if restored, err := Restore(h.genesis, h.exchange.network, data); err == nil {
-			_, err = Restore(h.genesis, h.exchange.network, restored.Snapshot().Append(nil))
+		if restored, err := Restore(h.genesis, h.exchange.network, data, 2); err == nil {
+			_, err = Restore(h.genesis, h.exchange.network, restored.Snapshot().Append(nil), 2)
 			require.NoError(t, err)
 		}
 	})
@@ -216,6 +225,6 @@ func TestIndexTableMatchesMap(t *testing.T) {
 		default:
 			table.replace(key, previous, index)
 		}
-		require.Len(t, expected, table.count)
+		require.Len(t, expected, int(table.count))
 	}
 }

@@ -13,6 +13,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"kiwara.example/kiwara/internal/clearing/speculation"
 	"kiwara.example/kiwara/internal/lab/workload"
 	"kiwara.example/kiwara/internal/platform/memory"
 	"kiwara.example/kiwara/internal/protocol"
@@ -56,7 +57,7 @@ func newBatchGenerator(b *testing.B, operationCount int, adjust func(*workload.W
 	g.genesis = g.population.BuildGenesis()
 	members := protocoltest.NewGenesis()
 	g.genesis.Matchers, g.genesis.Ledgers, g.genesis.Gateways = members.Matchers, members.Ledgers, members.Gateways
-	g.exchange = New(g.genesis, protocoltest.NewNetwork(g.genesis))
+	g.exchange = New(g.genesis, protocoltest.NewNetwork(g.genesis), 1)
 	var ids []protocol.TraderID
 	for id := range g.population.Operator() {
 		ids, g.traders = append(ids, id), append(g.traders, g.population.NewTrader(id))
@@ -140,7 +141,7 @@ func (g *batchGenerator) addRestingOrders(count int) {
 func (g *batchGenerator) reportStateSize() {
 	orderCount := 0
 	for id := range g.exchange.traders {
-		orderCount += g.exchange.traders[id].orders.byClientOrderID.count
+		orderCount += g.exchange.traders[id].orders.countOrders()
 	}
 	g.b.ReportMetric(float64(orderCount), "open-orders")
 }
@@ -186,6 +187,7 @@ func BenchmarkSpeculation(b *testing.B) {
 	} {
 		b.Run(scenario.name, func(b *testing.B) {
 			g := newBatchGenerator(b, peakBatchOperations, nil)
+			var policy speculation.Policy
 			g.measureBatches(peakBatchOperations, func(input *protocol.BatchInput) {
 				var rounds [afterLastRound + 1][]*protocol.BatchEnvelope
 				for i := range input.Envelopes {
@@ -203,7 +205,7 @@ func BenchmarkSpeculation(b *testing.B) {
 						envelope.Revealed = true
 					}
 					if round <= resultRound {
-						require.NoError(b, g.exchange.Speculate(input, round == resultRound))
+						require.NoError(b, policy.Speculate(g.exchange, input, round == resultRound))
 					}
 				}
 			})
@@ -249,11 +251,11 @@ func BenchmarkState(b *testing.B) {
 		name string
 		run  func()
 	}{
-		{"genesis", func() { New(g.genesis, g.exchange.network) }},
+		{"genesis", func() { New(g.genesis, g.exchange.network, 1) }},
 		{"copy", func() { g.exchange.Snapshot() }},
 		{"encode", func() { snapshot.Append(nil) }},
 		{"restore", func() {
-			_, err := Restore(g.genesis, g.exchange.network, encoded)
+			_, err := Restore(g.genesis, g.exchange.network, encoded, 2)
 			require.NoError(b, err)
 		}},
 	} {

@@ -1,78 +1,75 @@
 package exchange
 
 import (
-	"slices"
-
 	"kiwara.example/kiwara/internal/platform/memory"
-	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/platform/parallel"
 )
 
-// decodedBody has no operations if its envelope is unrevealed or malformed.
-type decodedBody struct {
-	sender     *trader
-	operations []protocol.Operation
-}
+// groupWeight is the weight of the envelopes whose cache misses overlap.
+const groupWeight = 160
 
-// bodyQueue decodes a task's envelopes a group at a time, so that the state which their operations use can be
-// prefetched together.
+// bodyQueue prepares a task's envelopes a group at a time, just before step 1 applies them, or all in advance.
 type bodyQueue struct {
-	// envelopeIndexes[decodedCount:] is not yet decoded.
 	envelopeIndexes []uint32
-	decodedCount    int
-	// group[nextIndex:] is decoded and not yet taken. operations backs its lists.
-	group      []decodedBody
-	nextIndex  int
-	operations []protocol.Operation
-	prefetcher operationPrefetcher
+	// groupSpans divides envelopeIndexes. lastWeight is the weight of its last element.
+	groupSpans []span
+	lastWeight int32
+	// groups matches groupSpans if isPrepared is set. Otherwise reusedGroup serves each in turn.
+	groups      []bodyGroup
+	reusedGroup bodyGroup
+	isPrepared  bool
+
+	// current.bodies[nextBody:] and the groups from nextGroup on are not yet taken.
+	current             *bodyGroup
+	nextGroup, nextBody int
 }
 
-func (q *bodyQueue) reset() { q.envelopeIndexes, q.decodedCount = q.envelopeIndexes[:0], 0 }
+func (q *bodyQueue) reset() {
+	q.envelopeIndexes, q.groupSpans, q.lastWeight = q.envelopeIndexes[:0], q.groupSpans[:0], groupWeight
+	q.isPrepared, q.current, q.nextGroup, q.nextBody = false, &q.reusedGroup, 0, len(q.reusedGroup.bodies)
+}
 
 // addEnvelopes queues envelopes of the running batch. Each must be taken before the next reset.
-func (q *bodyQueue) addEnvelopes(envelopes span) {
+func (q *bodyQueue) addEnvelopes(envelopes span, summaries []envelopeSummary) {
 	for index := envelopes.start; index < envelopes.end; index++ {
+		if count := len(q.envelopeIndexes); q.lastWeight >= groupWeight {
+			q.groupSpans, q.lastWeight = append(q.groupSpans, newSpan(count, count)), 0
+		}
 		q.envelopeIndexes = append(q.envelopeIndexes, index)
+		q.groupSpans[len(q.groupSpans)-1].end++
+		q.lastWeight += summaries[index].weight
 	}
 }
 
-// takeNext returns the operations of the next envelope. They are valid until the next call of a method.
-func (q *bodyQueue) takeNext(e *Exchange) []protocol.Operation {
+// prepareAll prepares every group, on all workers.
+func (q *bodyQueue) prepareAll(e *Exchange) {
+	q.groups, q.isPrepared = append(q.groups, make([]bodyGroup, max(0, len(q.groupSpans)-len(q.groups)))...), true
+	parallel.Run(len(q.groupSpans), countWorkers(), func(i int) {
+		// Adjacent elements share cache lines, so the work is done on a copy.
+		group := q.groups[i]
+		group.prepare(e, getSpan(q.envelopeIndexes, q.groupSpans[i]))
+		q.groups[i] = group
+	})
+}
+
+// takeNext returns the operations of the next envelope, or none if it is unrevealed or malformed. They are valid until
+// the next call of a method.
+func (q *bodyQueue) takeNext(e *Exchange) []preparedOperation {
 	q.refillIfEmpty(e)
-	q.nextIndex++
-	return q.group[q.nextIndex-1].operations
+	q.nextBody++
+	return getSpan(q.current.operations, q.current.bodies[q.nextBody-1])
 }
 
 func (q *bodyQueue) refillIfEmpty(e *Exchange) {
-	if q.nextIndex < len(q.group) {
+	if q.nextBody < len(q.current.bodies) || q.nextGroup == len(q.groupSpans) {
 		return
 	}
-	const typicalOperationBytes = 12
-	envelopes, start := e.batch.input.Envelopes, q.decodedCount
-	for weight := 0; q.decodedCount < len(q.envelopeIndexes) && weight < prefetchGroupSize; q.decodedCount++ {
-		prefetchElement(envelopes, q.envelopeIndexes[min(q.decodedCount+prefetchGroupSize/2, len(q.envelopeIndexes)-1)])
-		envelope := &envelopes[q.envelopeIndexes[q.decodedCount]]
-		weight += 1 + len(envelope.Body)/typicalOperationBytes
-		memory.PrefetchSlice(envelope.Body)
-		memory.Prefetch(&e.dueTimesMS[envelope.Trader])
-		prefetchElement(e.traders, uint32(envelope.Trader))
+	if q.isPrepared {
+		q.current = &q.groups[q.nextGroup]
+		memory.PrefetchSlice(q.current.operations)
+	} else {
+		q.current.prepare(e, getSpan(q.envelopeIndexes, q.groupSpans[q.nextGroup]))
 	}
-	q.group, q.nextIndex, q.operations = q.group[:0], 0, q.operations[:0]
-	for _, index := range q.envelopeIndexes[start:q.decodedCount] {
-		q.group = append(q.group, decodedBody{&e.traders[envelopes[index].Trader], q.decodeBody(&envelopes[index])})
-	}
-	q.prefetcher.prefetchOperations(e, q.group)
-}
-
-func (q *bodyQueue) decodeBody(envelope *protocol.BatchEnvelope) []protocol.Operation {
-	if !envelope.Revealed {
-		return nil
-	}
-	extended, err := protocol.DecodeBody(q.operations, envelope.Body)
-	operations := extended[len(q.operations):]
-	isForbidden := func(operation protocol.Operation) bool { return !operation.Kind.IsCancel() }
-	if err != nil || len(operations) > 1<<envelope.SizeClass || (envelope.CancelOnly && slices.ContainsFunc(operations, isForbidden)) {
-		return nil
-	}
-	q.operations = extended
-	return operations
+	e.prefetchTargets(q.current.targets)
+	q.nextGroup, q.nextBody = q.nextGroup+1, 0
 }

@@ -7,41 +7,53 @@ import (
 	"kiwara.example/kiwara/internal/protocol"
 )
 
-// bookOrder is a book's copy of the fields of an order that an auction reads.
+// bookOrder is a book's copy of the fields of a new order that an auction reads.
 type bookOrder struct {
 	// rank is toRank of the limit price.
-	rank      int64
-	remaining int64
-	batch     uint64
-	trader    protocol.TraderID
-	// slot is the order's index in its trader's orderStore.
-	slot    uint32
-	account uint32
-	side    protocol.Side
-	// hasTraded matters for one-batch orders only.
-	hasTraded bool
+	rank          int64
+	remaining     int64
+	clientOrderID uint64
+	trader        protocol.TraderID
+	account       uint32
 }
 
-// bookChange removes an entry if removedEntry is not 0, and inserts bookOrder otherwise.
+type changeKind uint8
+
+const (
+	changeRemove changeKind = iota
+	changeInsertResting
+	changeInsertOneBatch
+)
+
+// bookChange removes the entry at index, or inserts bookOrder. A resting order is at index in the restingOrders of the
+// trader task at taskIndex.
 type bookChange struct {
 	bookOrder
-	removedEntry uint32
-	isOneBatch   bool
+	index     uint32
+	taskIndex uint16
+	side      protocol.Side
+	kind      changeKind
 }
 
-func newBookInsertion(trader protocol.TraderID, slot uint32, o *order) bookChange {
-	return bookChange{
-		bookOrder: bookOrder{
-			rank: toRank(o.side, o.price), remaining: o.remaining, batch: o.batch, trader: trader, slot: slot, account: o.account, side: o.side,
-		},
-		isOneBatch: o.isOneBatch,
+// setInsertion writes in place, because copying a struct right after storing its narrow fields stalls the processor.
+func (c *bookChange) setInsertion(trader protocol.TraderID, o *order) {
+	c.rank, c.remaining, c.clientOrderID, c.trader, c.account = toRank(o.side, o.price), o.remaining, o.clientOrderID, trader, o.account
+	if c.side, c.kind = o.side, changeInsertResting; o.isOneBatch {
+		c.kind = changeInsertOneBatch
 	}
 }
 
-// bookEntry is a node of its level's list. It is free if remaining is 0.
+// bookEntry is a node of its level's list, and fills one cache line. It is free if remaining is 0.
 type bookEntry struct {
 	bookOrder
+	batch          uint64
 	previous, next uint32
+	feeCredit      feeCredit
+	side           protocol.Side
+	isOneBatch     bool
+	// hasTraded matters for one-batch orders only.
+	hasTraded bool
+	_         [8]byte
 }
 
 // level lists the orders at one price by (batch, trader, operation). It is empty if quantity is 0.
@@ -66,6 +78,16 @@ type book struct {
 	// freeEntries is a stack. Unlike a linked list, it shows which entries to prefetch.
 	freeEntries    []uint32
 	referencePrice int64
+}
+
+// marketRecords holds an instrument's last market data since rules 2, and the last with a volume. No rule reads them;
+// they are part of the shard state that matchers certify.
+type marketRecords struct{ latest, auction marketRecord }
+
+// marketRecord is an encoded protocol.MarketData, or zero.
+type marketRecord struct {
+	batch   uint64
+	payload []byte
 }
 
 func newBook() book {
@@ -154,18 +176,20 @@ func (b *book) allocateEntry() uint32 {
 	return index
 }
 
-// insertEntry appends o to l, which is its level, and returns the new entry.
-func (b *book) insertEntry(l *level, o *bookOrder) uint32 {
+// insertEntry appends the order of change to l, which is its level, and returns the new entry.
+func (b *book) insertEntry(l *level, change *bookChange, batch uint64) uint32 {
 	index := b.allocateEntry()
 	entry := &b.entries[index]
-	entry.bookOrder, entry.previous, entry.next = *o, l.tail, 0
+	entry.bookOrder = change.bookOrder
+	entry.batch, entry.previous, entry.next, entry.feeCredit = batch, l.tail, 0, 0
+	entry.side, entry.isOneBatch, entry.hasTraded = change.side, change.kind == changeInsertOneBatch, false
 	if l.tail == 0 {
 		l.head = index
 	} else {
 		b.entries[l.tail].next = index
 	}
 	l.tail = index
-	l.quantity += o.remaining
+	l.quantity += change.remaining
 	return index
 }
 

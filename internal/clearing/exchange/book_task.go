@@ -8,29 +8,28 @@ import (
 	"kiwara.example/kiwara/internal/protocol"
 )
 
-// execution tells a trader that the order at slot traded, or, with a quantity of 0, that it was a one-batch order
-// and did not. The remainder of a one-batch order has left the book either way.
-type execution struct {
-	price, quantity int64
-	trader          protocol.TraderID
-	slot            uint32
+// insertedOrder is a new order that will stay in its book unless it fills.
+type insertedOrder struct {
+	change *bookChange
+	entry  uint32
 }
 
-// computeNotional cannot overflow: a fill's notional is at most what the instrument's buyers have reserved.
-func (x execution) computeNotional(instrument *instrument) int64 {
-	return x.quantity * x.price * instrument.TickUnits
-}
-
-// restingOrder is a new order that will stay in its book unless it fills.
-type restingOrder struct {
-	trader      protocol.TraderID
-	slot, entry uint32
+// auctionOutput is what step 2 has produced for one instrument. It aliases the buffers of a bookTask.
+type auctionOutput struct {
+	executions outbox[execution]
+	// marketData is an encoded protocol.MarketData.
+	marketData []byte
+	fillCount  int
+	// These fields revert a speculative auction.
+	savedEntries  []savedEntry
+	previousPrice int64
 }
 
 // bookTask runs the auctions of a range of instruments. It writes only to their books, to itself, and to the
 // bookEntry field of their new orders.
 type bookTask struct {
 	exchange *Exchange
+	index    uint16
 
 	// These lists serve one book at a time.
 	missingRanks    [2][]int64
@@ -38,10 +37,11 @@ type bookTask struct {
 	oneBatchEntries []uint32
 	claims          []auction.Claim
 	claimedEntries  []uint32
+	executedEntries []executedEntry
 	marketData      protocol.MarketData
 
-	levels        levelCache
-	restingOrders []restingOrder
+	levels         levelCache
+	insertedOrders []insertedOrder
 	// isSpeculative makes the task save each entry before it changes.
 	isSpeculative bool
 
@@ -84,17 +84,18 @@ func (t *bookTask) saveEntry(index uint32, entry *bookEntry) {
 
 // linkRestingOrders stores each new entry's index in its order. In a loop this short, the cache misses overlap.
 func (t *bookTask) linkRestingOrders() {
-	traders := t.exchange.traders
-	for _, resting := range t.restingOrders {
-		traders[resting.trader].orders.slots[resting.slot].bookEntry = resting.entry
+	tasks := t.exchange.scratch.traderTasks
+	for _, inserted := range t.insertedOrders {
+		tasks[inserted.change.taskIndex].restingOrders[inserted.change.index].bookEntry = inserted.entry
 	}
-	t.restingOrders = t.restingOrders[:0]
+	t.insertedOrders = t.insertedOrders[:0]
 }
 
 // clearBook runs step 2 for one instrument.
 func (t *bookTask) clearBook(id protocol.InstrumentID, changes []bookChange) {
-	b, scratch := &t.exchange.books[id], &t.exchange.scratch
-	previousPrice, firstSaved, firstExecution := b.referencePrice, len(t.savedEntries), len(t.executions.messages)
+	b, output := &t.exchange.books[id], &t.exchange.scratch.auctions[id]
+	firstSaved, firstInserted := len(t.savedEntries), len(t.insertedOrders)
+	output.previousPrice = b.referencePrice
 	b.sides[protocol.SideBuy].removeEmptyLevels()
 	b.sides[protocol.SideSell].removeEmptyLevels()
 	t.applyChanges(b, changes)
@@ -106,30 +107,30 @@ func (t *bookTask) clearBook(id protocol.InstrumentID, changes []bookChange) {
 		t.allocateSide(id, protocol.SideSell, clearing.Volume)
 	}
 	t.removeOneBatchOrders(b)
-	t.encodeMarketData(id, clearing)
-
-	scratch.bookRollbacks[id] = bookRollback{t.savedEntries[firstSaved:], previousPrice}
-	scratch.instrumentExecutions[id] = t.executions.getSpan(newSpan(firstExecution, len(t.executions.messages)))
-	// An account's worst-priced order is usually a leaf of its self-trade heap, so closing that one first is cheapest.
-	scratch.instrumentExecutions[id].reverse()
+	for i := firstInserted; i < len(t.insertedOrders); i++ {
+		if inserted := &t.insertedOrders[i]; b.entries[inserted.entry].remaining == 0 {
+			inserted.entry = 0
+		}
+	}
+	output.savedEntries, output.executions, output.marketData = t.savedEntries[firstSaved:], t.encodeExecutions(id), t.encodeMarketData(b, clearing)
 }
 
-func (t *bookTask) encodeMarketData(id protocol.InstrumentID, clearing auction.Clearing) {
-	b, data := &t.exchange.books[id], &t.marketData
+func (t *bookTask) encodeMarketData(b *book, clearing auction.Clearing) []byte {
+	data := &t.marketData
 	data.Price, data.Volume, data.Imbalance = b.referencePrice, clearing.Volume, clearing.Imbalance
 	data.Bids = b.appendBestLevels(data.Bids[:0], protocol.SideBuy, math.MinInt64, protocol.MaxDepthLevels)
 	data.Asks = b.appendBestLevels(data.Asks[:0], protocol.SideSell, math.MinInt64, protocol.MaxDepthLevels)
 	data.Demand, data.Supply = convertToCurve(data.Demand), convertToCurve(data.Supply)
 	start := len(t.records)
-	t.records = data.Append(append(t.records, byte(protocol.RecordMarketData)))
-	t.exchange.scratch.instrumentRecords[id] = slices.Clip(t.records[start:])
+	t.records = data.Append(t.records)
+	return slices.Clip(t.records[start:])
 }
 
 func (t *bookTask) removeOneBatchOrders(b *book) {
 	for _, index := range t.oneBatchEntries {
 		entry := &b.entries[index]
 		if !entry.hasTraded {
-			t.executions.send(uint32(entry.trader), execution{trader: entry.trader, slot: entry.slot})
+			t.executedEntries = append(t.executedEntries, executedEntry{0, entry.remaining, index})
 		}
 		if entry.remaining > 0 {
 			t.removeEntry(b, index)
@@ -145,8 +146,8 @@ func (t *bookTask) applyChanges(b *book, changes []bookChange) {
 		if i%prefetchGroupSize == 0 {
 			b.prefetchRemovedEntries(changes[i:min(i+prefetchGroupSize, len(changes))])
 		}
-		if change := &changes[i]; change.removedEntry != 0 {
-			t.removeEntry(b, change.removedEntry)
+		if change := &changes[i]; change.kind == changeRemove {
+			t.removeEntry(b, change.index)
 		} else if !t.insertOrder(b, change) {
 			t.missingRanks[change.side] = append(t.missingRanks[change.side], change.rank)
 			t.deferredChanges = append(t.deferredChanges, change)
@@ -173,12 +174,12 @@ func (t *bookTask) insertOrder(b *book, change *bookChange) bool {
 	if l == nil {
 		return false
 	}
-	entry := b.insertEntry(l, &change.bookOrder)
+	entry := b.insertEntry(l, change, t.exchange.batch.header.Batch)
 	t.saveEntry(entry, &bookEntry{})
-	if change.isOneBatch {
+	if change.kind == changeInsertOneBatch {
 		t.oneBatchEntries = append(t.oneBatchEntries, entry)
 	} else {
-		t.restingOrders = append(t.restingOrders, restingOrder{change.trader, change.slot, entry})
+		t.insertedOrders = append(t.insertedOrders, insertedOrder{change, entry})
 	}
 	return true
 }
@@ -230,7 +231,7 @@ func (t *bookTask) executeClaims(b *book, l *level) {
 	for _, claim := range t.claims {
 		if index := t.claimedEntries[claim.Index]; claim.Quantity > 0 {
 			entry := &b.entries[index]
-			t.executions.send(uint32(entry.trader), execution{b.referencePrice, claim.Quantity, entry.trader, entry.slot})
+			t.executedEntries = append(t.executedEntries, executedEntry{claim.Quantity, entry.remaining - claim.Quantity, index})
 			t.saveEntry(index, entry)
 			entry.hasTraded = true
 			b.reduceEntry(l, index, claim.Quantity)

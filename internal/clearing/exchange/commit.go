@@ -3,46 +3,78 @@ package exchange
 import (
 	"fmt"
 	"slices"
+
+	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/protocol/codec"
 )
 
-// commit applies the executions and the postings of the final result to the task's traders.
+type sponsorshipChange struct {
+	sponsor sponsorID
+	delta   int
+}
+
+// commit applies the new orders, the executions and the postings of the final result to the task's traders.
 func (t *traderTask) commit() {
-	e := t.exchange
-	for group := range slices.Chunk(e.scratch.executions.getRange(t.ids.start, t.ids.end), prefetchGroupSize) {
-		e.prefetchExecutedOrders(group)
-		e.prefetchRemovals(group)
-		for _, executed := range group {
-			t.selectTrader(executed.trader)
-			t.commitExecution(executed)
-		}
-	}
-	for _, effects := range t.effects {
-		t.selectTrader(effects.sender)
-		t.releaseDebits(effects)
+	t.insertOrders(t.restingOrders)
+	for keys := range slices.Chunk(t.executions.keys, 2*prefetchGroupSize) {
+		t.commitExecutions(keys)
 	}
 	t.commitPostings()
-	for i := range t.participants {
-		e.burstAverages[t.participants[i].id].addBatch(t.participants[i].burstCount)
+	for _, effects := range t.effects {
+		t.selectTrader(effects.sender)
+		t.trader.movementIDs.removeExpired(t.exchange.batch.header.TimeMS, 2*len(effects.usedMovementIDs))
+		for _, used := range effects.usedMovementIDs {
+			t.trader.addMovementID(used)
+		}
 	}
 }
 
-func (t *traderTask) commitExecution(executed execution) {
-	o := &t.trader.orders.slots[executed.slot]
-	if o.isOneBatch || executed.quantity == o.remaining {
-		t.removeOrder(executed.slot)
+// insertOrders adds those of orders that have a book entry to their traders, which step 1 has made writable.
+func (t *traderTask) insertOrders(orders []ownedOrder) {
+	e := t.exchange
+	for group := range slices.Chunk(orders, prefetchGroupSize) {
+		e.prefetchInsertions(group)
+		for i := range group {
+			if o := &group[i]; o.bookEntry != 0 {
+				e.traders[o.trader].insertOrder(&o.order, &e.instruments[o.instrument])
+				e.dueTimesMS[o.trader] = min(e.dueTimesMS[o.trader], o.expiryMS)
+			}
+		}
+	}
+}
+
+// commitExecutions applies the fills of the lasting executions under keys.
+func (t *traderTask) commitExecutions(keys []uint64) {
+	e, fills, targets := t.exchange, make([]protocol.Fill, 0, 2*prefetchGroupSize), make([]orderTarget, 0, 2*prefetchGroupSize)
+	for _, key := range keys {
+		if x := t.executions.getMessage(key); x.isLasting {
+			fills = append(fills, protocol.ReadFill(codec.NewDecoder(e.getExecutionRecords(x)[1:])))
+			targets = append(targets, orderTarget{owner: &e.traders[x.trader], clientOrderID: fills[len(fills)-1].ClientOrderID})
+		}
+	}
+	e.prefetchTargets(targets)
+	for i := range fills {
+		targets[i].owner.commitFill(&fills[i], &e.instruments[fills[i].Instrument])
+	}
+}
+
+func (t *trader) commitFill(fill *protocol.Fill, instrument *instrument) {
+	slot := t.orders.find(fill.ClientOrderID)
+	if fill.Remaining == 0 {
+		t.removeOrder(slot, instrument)
 		return
 	}
-	instrument := &t.exchange.instruments[o.instrument]
+	o := &t.orders.slots[slot]
 	previousReservation := o.computeReservation(instrument)
-	_, o.feeCredit = computeFee(executed.computeNotional(instrument), instrument.FeeRatePPM, o.feeCredit)
-	o.remaining -= executed.quantity
-	t.trader.balances.holdings[o.holding].reserved += o.computeReservation(instrument) - previousReservation
+	_, o.feeCredit = computeFee(fill.Quantity*fill.Price*instrument.TickUnits, instrument.FeeRatePPM, o.feeCredit)
+	o.remaining = fill.Remaining
+	t.balances.holdings[o.holding].reserved += o.computeReservation(instrument) - previousReservation
 }
 
 // commitPostings must follow every change of a reservation, because it checks that each balance covers its own.
 func (t *traderTask) commitPostings() {
 	e := t.exchange
-	t.addedBalanceCount = 0
+	t.addedBalanceCount, t.sponsorshipChanges = 0, t.sponsorshipChanges[:0]
 	for i, posted := range t.postings {
 		if i%prefetchGroupSize == 0 {
 			e.prefetchPostings(t.postings[i:min(i+prefetchGroupSize, len(t.postings))])
@@ -52,11 +84,38 @@ func (t *traderTask) commitPostings() {
 		owner.balances.addBalance(posted.holding, posted.delta)
 		t.addedBalanceCount += owner.balances.countBalances() - previousCount
 		h := &owner.balances.holdings[posted.holding]
+		t.updateSponsor(&owner.balances, h, posted.sponsor)
 		if h.reserved < 0 || h.reserved > max(0, h.balance) {
 			t.violation = fmt.Errorf("account %d has balance %d and reservation %d of asset %d", h.key.account(), h.balance, h.reserved, h.key.asset())
 		}
 		if i+1 == len(t.postings) || t.postings[i+1].trader != posted.trader {
 			owner.freeEmptyHoldings()
+		}
+	}
+}
+
+// updateSponsor starts or ends the sponsorship of h, whose balance has just changed.
+func (t *traderTask) updateSponsor(balances *balanceStore, h *holding, newSponsor sponsorID) {
+	if newSponsor != 0 {
+		h.sponsor, t.sponsorshipChanges = newSponsor, append(t.sponsorshipChanges, sponsorshipChange{newSponsor, 1})
+		balances.sponsoredCount++
+	} else if h.sponsor != 0 && h.balance == 0 {
+		h.sponsor, t.sponsorshipChanges = 0, append(t.sponsorshipChanges, sponsorshipChange{h.sponsor, -1})
+		balances.sponsoredCount--
+	}
+}
+
+func (e *Exchange) commitMarketData() {
+	if e.batch.rules == protocol.Rules1 {
+		return
+	}
+	for id := range e.scratch.auctions {
+		output, records := &e.scratch.auctions[id], &e.marketData[id]
+		if output.marketData != nil {
+			records.latest = marketRecord{e.batch.header.Batch, slices.Clone(output.marketData)}
+		}
+		if output.fillCount > 0 {
+			records.auction = records.latest
 		}
 	}
 }

@@ -9,25 +9,26 @@ import (
 
 // traderEffects holds what step 1 did for one trader apart from its orders. Most participants have none.
 type traderEffects struct {
-	sender             protocol.TraderID
+	sender protocol.TraderID
+	// movements has a debit and a credit for each movement. issuedAssets is in the order of their first issuance.
 	movements          []movement
+	issuedAssets       []protocol.AssetID
+	usedMovementIDs    []usedMovementID
 	quotaUpdates       []protocol.AdmissionUpdate
 	registryOperations []registryOperation
 	// outcomes is set if there are registryOperations, whose results step 4 writes to it.
 	outcomes []protocol.Outcome
 
 	// These fields serve a rollback.
-	previousSettings     traderSettings
-	previousHoldingCount int
-	isRolledBack         bool
+	previousSettings traderSettings
+	isRolledBack     bool
 }
 
-// useEffects returns the effects of the current trader. It must be called before step 1 changes the trader's settings
-// or creates a holding.
+// useEffects returns the effects of the current trader. It must be called before step 1 changes the trader's settings.
 func (t *traderTask) useEffects() *traderEffects {
 	p := t.participant
 	if p.effects == nil {
-		p.effects = &traderEffects{sender: p.id, previousSettings: t.trader.traderSettings, previousHoldingCount: len(t.trader.balances.holdings)}
+		p.effects = &traderEffects{sender: p.id, previousSettings: t.trader.traderSettings}
 		t.effects = append(t.effects, p.effects)
 	}
 	return p.effects

@@ -7,9 +7,13 @@
 // book changes are routed to their instruments and executions to their traders, in an order that does not depend on
 // how the work was divided.
 //
-// A matcher splits ApplyBatch to shorten the time from a batch's close to its result. [Exchange.Speculate] runs the
-// phases while the reveals arrive, [Exchange.ComputeResult] rolls back and repeats the traders and the books that the
-// final reveals affect, and [Exchange.Commit] updates the executed orders and the balances afterwards.
+// A trader's operations must be applied in order, so that part is kept short. Decoding them and reading the state of
+// earlier batches is a separate stage, which all cores share for a trader that dominates a batch. A new order joins its
+// trader's state only if it is still open after its auction, and the auctions encode the fills.
+//
+// A matcher splits ApplyBatch to shorten the time to a batch's result. [Exchange.SpeculateTraders] and
+// [Exchange.SpeculateResult] run the phases while reveals arrive, [Exchange.ComputeResult] rolls back and repeats the
+// traders and the books that the final reveals affect, and [Exchange.Commit] updates the orders and the balances afterwards.
 //
 // Orders, balances and book entries are in pointer-free slices that are addressed by 32-bit indexes. Index 0 is
 // never used and means "none".
@@ -18,7 +22,6 @@ package exchange
 import (
 	"math"
 	"slices"
-	"sync"
 
 	"kiwara.example/kiwara/internal/protocol"
 )
@@ -32,6 +35,8 @@ type Exchange struct {
 	administrator       protocol.TraderID
 	feeAccount          protocol.AccountID
 	withholdingFeeAsset protocol.AssetID
+	hashSeed            uint32
+	thresholds          thresholds
 
 	// header is that of the last committed batch.
 	header            protocol.ResultHeader
@@ -39,23 +44,29 @@ type Exchange struct {
 	instruments       []instrument
 	assetSymbols      map[string]bool
 	instrumentSymbols map[string]bool
-	// books is indexed by instrument.
-	books   []book
-	traders []trader
+	// books and marketData are indexed by instrument.
+	books      []book
+	marketData []marketRecords
+	traders    []trader
 	// dueTimesMS holds, for each trader, a time before which none of its orders expires. It is separate from traders
 	// so that a batch scans it cheaply.
 	dueTimesMS []int64
 	// owners is indexed by account. It is append-only, so snapshots share it.
 	owners []protocol.TraderID
-	// balanceCount is the number of non-zero balances.
+	// balanceCount is the number of non-zero balances, which rules 1 limit.
 	balanceCount int
-	// holdingsMutex is held in step 1 to add or remove a holding, or to read one of another task.
-	holdingsMutex sync.RWMutex
+	// tradersByRegistrationKey has the traders that were registered under rules 2 or later.
+	tradersByRegistrationKey map[protocol.PublicKey]protocol.TraderID
+	// pendingSnapshot is the latest snapshot, until it has copied every trader.
+	pendingSnapshot *Snapshot
 
 	batch   runningBatch
 	scratch batchScratch
-	// burstAverages is indexed by trader. It affects only when work is done.
-	burstAverages []burstAverage
+}
+
+// thresholds holds constants that only tests lower, so that small batches reach every path.
+type thresholds struct {
+	massCloseOrders, unsplitEventBytes, sharedPreparationWeight int
 }
 
 // instrument is padded to one cache line.
@@ -66,8 +77,9 @@ type instrument struct {
 }
 
 // New returns the state at batch 0. network must be the result of genesis.NewNetwork, which validates genesis.
-func New(genesis *protocol.Genesis, network *protocol.Network) *Exchange {
-	e := newEmptyExchange(genesis, network)
+// hashSeed affects no output. If traders cannot guess it, they cannot choose keys that collide in a hash table.
+func New(genesis *protocol.Genesis, network *protocol.Network, hashSeed uint64) *Exchange {
+	e := newEmptyExchange(genesis, network, hashSeed)
 	for _, asset := range genesis.Assets {
 		e.addAsset(asset)
 	}
@@ -86,7 +98,7 @@ func New(genesis *protocol.Genesis, network *protocol.Network) *Exchange {
 	return e
 }
 
-func newEmptyExchange(genesis *protocol.Genesis, network *protocol.Network) *Exchange {
+func newEmptyExchange(genesis *protocol.Genesis, network *protocol.Network, hashSeed uint64) *Exchange {
 	return &Exchange{
 		network:             network,
 		administrator:       genesis.Administrator,
@@ -94,6 +106,10 @@ func newEmptyExchange(genesis *protocol.Genesis, network *protocol.Network) *Exc
 		withholdingFeeAsset: genesis.WithholdingFeeAsset,
 		assetSymbols:        map[string]bool{},
 		instrumentSymbols:   map[string]bool{},
+		hashSeed:            uint32(hashSeed ^ hashSeed>>32),
+		thresholds:          thresholds{maxMassCloseOrders, math.MaxInt, 2 * minTaskWeight},
+
+		tradersByRegistrationKey: map[protocol.PublicKey]protocol.TraderID{},
 	}
 }
 
@@ -123,7 +139,7 @@ func (e *Exchange) addAsset(asset protocol.Asset) protocol.AssetID {
 
 func (e *Exchange) addInstrument(definition protocol.Instrument) protocol.InstrumentID {
 	e.instruments = append(e.instruments, instrument{Instrument: definition})
-	e.books = append(e.books, newBook())
+	e.books, e.marketData = append(e.books, newBook()), append(e.marketData, marketRecords{})
 	e.instrumentSymbols[definition.Symbol] = true
 	return protocol.InstrumentID(len(e.instruments) - 1)
 }
@@ -132,12 +148,12 @@ func (e *Exchange) addInstrument(definition protocol.Instrument) protocol.Instru
 func (e *Exchange) addTrader(keys []protocol.TraderKey) protocol.TraderID {
 	e.traders = append(e.traders, trader{
 		traderSettings: traderSettings{
-			keys: keys, deadManDeadlineMS: noDeadlineMS, quotaSlots: e.network.Parameters.TraderQuotaSlots,
+			keys: keys, deadManDeadlineMS: noDeadlineMS, limitState: &defaultLimitState,
 		},
-		balances: newBalanceStore(),
-		orders:   newOrderStore(),
+		balances: newBalanceStore(e.hashSeed),
+		orders:   orderStore{orderSet: newOrderSet(e.hashSeed)},
 	})
-	e.dueTimesMS, e.burstAverages = append(e.dueTimesMS, noDeadlineMS), append(e.burstAverages, 0)
+	e.dueTimesMS = append(e.dueTimesMS, noDeadlineMS)
 	return protocol.TraderID(len(e.traders) - 1)
 }
 
@@ -168,15 +184,24 @@ type trader struct {
 	firstAccount protocol.AccountID
 	accountCount int
 	balances     balanceStore
-	orders       orderStore
+	// orders holds the open orders of earlier batches.
+	orders orderStore
+	// movementIDs is nil until the trader uses one.
+	movementIDs *movementLog
+	// sponsoringCount is the number of other traders' balances that it sponsors.
+	sponsoringCount int
+	// registrationKey is nil unless the trader was registered under rules 2 or later.
+	registrationKey *protocol.PublicKey
 }
 
-// traderSettings is the small part of a trader's state. Its lists are replaced and never modified in place, so
+// traderSettings is the small part of a trader's state. Its lists and its limitState are replaced and never modified in place, so
 // snapshots share them.
 type traderSettings struct {
 	keys              []protocol.TraderKey
 	deadManDeadlineMS int64
-	quotaSlots        uint32
+	*limitState
+	// reducedQuotaSlots is 0 unless the withholding rule has reduced the quota.
+	reducedQuotaSlots uint32
 	// isIncidentCharged says whether the last of incidentStarts is outside the free incidents.
 	isIncidentCharged bool
 	quotaReducedBatch uint64

@@ -1,50 +1,49 @@
 package exchange
 
 import (
-	"container/heap"
+	"slices"
 
 	"kiwara.example/kiwara/internal/protocol"
 )
 
-// expiry may be stale: closing an order does not remove it.
-type expiry struct {
-	timeMS int64
-	slot   uint32
-}
-
-// expiryQueue implements heap.Interface, earliest first.
-type expiryQueue []expiry
-
-func (q *expiryQueue) Len() int           { return len(*q) }
-func (q *expiryQueue) Less(i, j int) bool { return (*q)[i].timeMS < (*q)[j].timeMS }
-func (q *expiryQueue) Swap(i, j int)      { (*q)[i], (*q)[j] = (*q)[j], (*q)[i] }
-func (q *expiryQueue) Push(value any)     { *q = append(*q, value.(expiry)) }
-
-func (q *expiryQueue) Pop() (last any) {
-	last, *q = (*q)[len(*q)-1], (*q)[:len(*q)-1]
-	return last
-}
-
-// scheduleExpiry queues the open good-till-time order at slot.
+// scheduleExpiry queues the open good-till-time order at slot. Closing an order leaves its entry in the queue.
 func (s *orderStore) scheduleExpiry(slot uint32) {
 	if !s.isMostlyStale(len(s.expiries)) {
-		heap.Push(&s.expiries, expiry{s.slots[slot].expiryMS, slot})
+		s.expiries.push(queuedSlot{uint64(s.slots[slot].expiryMS), slot})
 		return
 	}
 	s.expiries = s.expiries[:0]
 	for _, slot := range s.listOpenSlots() {
 		if timeMS := s.slots[slot].expiryMS; timeMS != noDeadlineMS {
-			s.expiries = append(s.expiries, expiry{timeMS, slot})
+			s.expiries = append(s.expiries, queuedSlot{uint64(timeMS), slot})
 		}
 	}
-	heap.Init(&s.expiries)
+	s.expiries.heapify()
 }
 
-// takeExpiredSlots returns the slots of the open orders that are due at timeMS, which the caller must close.
-func (s *orderStore) takeExpiredSlots(timeMS int64) (slots []uint32) {
-	for len(s.expiries) > 0 && s.expiries[0].timeMS <= timeMS {
-		if slot := heap.Pop(&s.expiries).(expiry).slot; s.slots[slot].remaining > 0 && s.slots[slot].expiryMS <= timeMS {
-			slots = append(slots, slot)
+// listExpiredSlots returns, in ascending order, the slots of the orders that are due at timeMS and not withdrawn.
+func (s *orderStore) listExpiredSlots(timeMS int64) []uint32 {
+	slots := sortDistinctSlots(s.expiries.appendSlotsUpTo(nil, uint64(timeMS), 0), len(s.slots))
+	return slices.DeleteFunc(slots, func(slot uint32) bool {
+		o := &s.slots[slot]
+		return o.remaining == 0 || o.withdrawalReason != 0 || o.expiryMS > timeMS
+	})
+}
+
+// sortDistinctSlots sorts slots, which are below slotCount, and removes repetitions. Many slots take linear time.
+func sortDistinctSlots(slots []uint32, slotCount int) []uint32 {
+	if len(slots) < slotCount/bulkDivisor {
+		slices.Sort(slots)
+		return slices.Compact(slots)
+	}
+	isListed := make([]bool, slotCount)
+	for _, slot := range slots {
+		isListed[slot] = true
+	}
+	slots = slots[:0]
+	for slot := range isListed {
+		if isListed[slot] {
+			slots = append(slots, uint32(slot))
 		}
 	}
 	return slots
@@ -55,17 +54,25 @@ func (t *traderTask) expireOrders() {
 	if t.exchange.dueTimesMS[t.id] > timeMS {
 		return
 	}
-	t.closeOrders(orders.takeExpiredSlots(timeMS), protocol.CloseExpired)
+	t.closeWithdrawnOrders()
+	if t.closeManyOrders(orders.listExpiredSlots(timeMS), nil, protocol.CloseExpired) {
+		orders.expiries.removeUpTo(uint64(timeMS))
+	}
 	if t.trader.deadManDeadlineMS <= timeMS {
 		t.useEffects()
 		t.trader.deadManDeadlineMS = noDeadlineMS
-		t.closeOrders(orders.takeMatchingSlots(orderFilter{matchAny, matchAny}), protocol.CloseDeadManSwitch)
+		t.closeMatchingOrders(orderFilter{matchAny, matchAny}, protocol.CloseDeadManSwitch)
 	}
 }
 
 func (e *Exchange) updateDueTime(id protocol.TraderID) {
 	trader := &e.traders[id]
-	if e.dueTimesMS[id] = trader.deadManDeadlineMS; len(trader.orders.expiries) > 0 {
-		e.dueTimesMS[id] = min(trader.deadManDeadlineMS, trader.orders.expiries[0].timeMS)
+	switch {
+	case len(trader.orders.withdrawn) > 0:
+		e.dueTimesMS[id] = 0
+	case len(trader.orders.expiries) > 0:
+		e.dueTimesMS[id] = min(trader.deadManDeadlineMS, int64(trader.orders.expiries[0].key))
+	default:
+		e.dueTimesMS[id] = trader.deadManDeadlineMS
 	}
 }

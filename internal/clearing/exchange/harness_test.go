@@ -32,6 +32,8 @@ type harness struct {
 
 	pending   []*protocol.BatchEnvelope
 	lastNonce uint64
+	// skippedMS is added to the time of each batch.
+	skippedMS int64
 	result    *Result
 }
 
@@ -40,7 +42,29 @@ func newHarness(t testing.TB, adjustments ...func(*protocol.Genesis)) *harness {
 	for _, adjust := range adjustments {
 		adjust(genesis)
 	}
-	return &harness{t: t, genesis: genesis, exchange: New(genesis, protocoltest.NewNetwork(genesis)), observer: newObserver(t, genesis)}
+	return &harness{t: t, genesis: genesis, exchange: New(genesis, protocoltest.NewNetwork(genesis), 1), observer: newObserver(t, genesis)}
+}
+
+func useRules1(genesis *protocol.Genesis) { genesis.Parameters.RulesVersion = protocol.Rules1 }
+
+// upgradeRulesAt schedules rules 2, with thresholds that small batches exceed.
+func (h *harness) upgradeRulesAt(batch uint64) {
+	protocoltest.Amend(h.exchange.network, batch, protocol.SetParameters("rules_version", "2"))
+	h.exchange.thresholds = thresholds{massCloseOrders: 3, unsplitEventBytes: 200}
+}
+
+// restoreReplica returns a copy of the exchange.
+func (h *harness) restoreReplica(hashSeed uint64) *Exchange {
+	replica, err := Restore(h.genesis, h.exchange.network, h.exchange.Snapshot().Append(nil), hashSeed)
+	require.NoError(h.t, err)
+	replica.thresholds = h.exchange.thresholds
+	return replica
+}
+
+// isWithdrawn reports whether an open order has left its book, which no record shows.
+func (h *harness) isWithdrawn(key orderKey) bool {
+	orders := &h.exchange.traders[key.trader].orders
+	return orders.slots[orders.find(key.clientOrderID)].withdrawalReason != 0
 }
 
 // submit adds an admitted and revealed envelope to the next batch. The caller may modify it.
@@ -58,7 +82,7 @@ func (h *harness) submit(trader protocol.TraderID, operations ...protocol.Operat
 // takeInput returns the next batch, which has the pending envelopes.
 func (h *harness) takeInput() *protocol.BatchInput {
 	batch := h.exchange.Header().Batch + 1
-	input := &protocol.BatchInput{Batch: batch, TimeMS: int64(batch) * batchIntervalMS}
+	input := &protocol.BatchInput{Batch: batch, TimeMS: int64(batch)*batchIntervalMS + h.skippedMS}
 	slices.SortFunc(h.pending, compareEnvelopes)
 	for _, envelope := range h.pending {
 		input.Envelopes = append(input.Envelopes, *envelope)
@@ -74,7 +98,7 @@ func (h *harness) clearBatch() *protocol.BatchInput {
 	var err error
 	h.result, err = h.exchange.ApplyBatch(input)
 	require.NoError(h.t, err)
-	h.observer.observeResult(h.result)
+	h.observer.observeResult(h.result, h.isWithdrawn)
 	return input
 }
 

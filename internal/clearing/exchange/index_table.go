@@ -1,9 +1,6 @@
 package exchange
 
-import (
-	"math/bits"
-	"math/rand/v2"
-)
+import "math/bits"
 
 const (
 	bucketCapacity = 6
@@ -16,16 +13,15 @@ const (
 	saturatedControl = 0xffff * overflowUnit
 )
 
-// tableSeed keeps traders from choosing client order IDs that collide. The layout of a table reaches no output.
-var tableSeed = rand.Uint64()
-
 // indexTable finds records by a 64-bit key. It stores their non-zero indexes and one byte of each key's hash, and
 // reads the keys from the records. The zero value is empty. journal/clearing-data-structures.md compares it with the
 // built-in map and with linear probing.
 type indexTable struct {
 	// buckets has a power-of-two length. An entry that finds its bucket full moves on to the next.
 	buckets []bucket
-	count   int
+	count   int32
+	// seed keeps traders from choosing keys that collide. The layout of a table reaches no output.
+	seed uint32
 }
 
 // keyReader returns the key of the record at index.
@@ -51,7 +47,7 @@ func getFirstMatch(matches uint64) int { return bits.TrailingZeros64(matches) / 
 // locate returns the first bucket and the tag of key. Keys that differ only in their lowest bit share a bucket.
 func (t *indexTable) locate(key uint64) (position int, tag uint64) {
 	const multiplier = 0x9e3779b97f4a7c15
-	high, low := bits.Mul64(key>>1^tableSeed, multiplier)
+	high, low := bits.Mul64(key>>1^uint64(t.seed)*multiplier, multiplier)
 	hash := (high ^ low) * multiplier
 	return int(hash>>24) & (len(t.buckets) - 1), max(1, hash>>56^key&1)
 }
@@ -78,7 +74,7 @@ func (t *indexTable) get(key uint64, readKey keyReader) uint32 {
 
 // insert adds key, which must be absent.
 func (t *indexTable) insert(key uint64, index uint32, readKey keyReader) {
-	t.reserveCapacity(t.count+1, readKey)
+	t.reserveCapacity(int(t.count)+1, readKey)
 	t.count++
 	for position, tag := t.locate(key); ; position = t.getNextPosition(position) {
 		b := &t.buckets[position]
@@ -135,7 +131,8 @@ func (t *indexTable) reserveCapacity(keyCount int, readKey keyReader) {
 
 func (t *indexTable) resize(keyCount int, readKey keyReader) {
 	previous := t.buckets
-	*t = indexTable{buckets: make([]bucket, 1<<bits.Len(uint((keyCount-1)/maxAverageLoad)))}
+	t.buckets = nil
+	t.reset(keyCount)
 	for i := range previous {
 		for _, index := range previous[i].indexes {
 			if index != 0 {
@@ -143,4 +140,9 @@ func (t *indexTable) resize(keyCount int, readKey keyReader) {
 			}
 		}
 	}
+}
+
+// reset empties t, and gives it the capacity for keyCount keys.
+func (t *indexTable) reset(keyCount int) {
+	t.buckets, t.count = resizeZeroed(t.buckets, 1<<bits.Len(uint((keyCount-1)/maxAverageLoad))), 0
 }

@@ -35,7 +35,9 @@ type observer struct {
 	balances   map[holdingKey]int64
 	orders     map[orderKey]*observedOrder
 	orderCount int
-	markets    map[protocol.InstrumentID]protocol.MarketData
+	// shardOrders holds the open orders according to the sections other than parts.
+	shardOrders map[orderKey]protocol.Order
+	markets     map[protocol.InstrumentID]protocol.MarketData
 	// outcomes is keyed by nonce, and records holds the last batch's formatted records.
 	outcomes map[uint64]protocol.Outcome
 	records  map[protocol.RecordKind][]string
@@ -43,7 +45,7 @@ type observer struct {
 
 func newObserver(t testing.TB, genesis *protocol.Genesis) *observer {
 	o := &observer{
-		t: t, balances: map[holdingKey]int64{}, orders: map[orderKey]*observedOrder{},
+		t: t, balances: map[holdingKey]int64{}, orders: map[orderKey]*observedOrder{}, shardOrders: map[orderKey]protocol.Order{},
 		markets: map[protocol.InstrumentID]protocol.MarketData{}, outcomes: map[uint64]protocol.Outcome{},
 	}
 	for posting := range genesis.Postings() {
@@ -52,19 +54,66 @@ func newObserver(t testing.TB, genesis *protocol.Genesis) *observer {
 	return o
 }
 
-func (o *observer) observeResult(result *Result) {
-	o.records = map[protocol.RecordKind][]string{}
+// observeSections observes each trader's parts in order, and updates o.shardOrders as a ledger node does.
+func (o *observer) observeSections(result *Result) {
+	shardCount := len(result.Slices)
+	sectionsByPart := make([][]protocol.Section, shardCount)
 	for shard, slice := range result.Slices {
-		require.NoError(o.t, protocol.VisitRecords(slice, func(section *protocol.Section, record *protocol.Record) {
-			if record.Kind == protocol.RecordPosting {
-				require.Equal(o.t, shard, protocol.ShardOf(record.Posting.Account, len(result.Slices)))
-			} else if record.Kind != protocol.RecordAccountCreated && record.Kind != protocol.RecordAssetRegistered {
-				require.Equal(o.t, shard, int(section.ID)%len(result.Slices))
+		sections := protocol.NewSliceReader(slice)
+		for sections.Next() {
+			if index := protocol.GetPartIndex(protocol.TraderID(sections.ID), shard, shardCount); sections.Kind != protocol.SectionOrderChanges {
+				sectionsByPart[index] = append(sectionsByPart[index], sections.Section)
 			}
+			if sections.Kind != protocol.SectionTraderPart {
+				o.visitRecords(&sections.Section, func(record *protocol.Record) { o.applyShardRecord(shard, shardCount, sections.ID, record) })
+			}
+		}
+		require.NoError(o.t, sections.Err())
+	}
+	for _, section := range slices.Concat(sectionsByPart...) {
+		o.visitRecords(&section, func(record *protocol.Record) {
 			o.records[record.Kind] = append(o.records[record.Kind], record.String())
 			o.observeRecord(result.Header.Batch, section.ID, record)
-		}))
+		})
 	}
+}
+
+func (o *observer) visitRecords(section *protocol.Section, visit func(*protocol.Record)) {
+	var records protocol.RecordReader
+	for records.Reset(section); records.Next(); {
+		visit(&records.Record)
+	}
+	require.NoError(o.t, records.Err())
+}
+
+func (o *observer) applyShardRecord(shard, shardCount int, id uint32, record *protocol.Record) {
+	expectedShard := int(id) % shardCount
+	switch record.Kind {
+	case protocol.RecordPosting:
+		expectedShard = protocol.ShardOf(record.Posting.Account, shardCount)
+	case protocol.RecordAccountCreated, protocol.RecordAssetRegistered:
+		expectedShard = shard
+	case protocol.RecordOrderOpened:
+		o.shardOrders[orderKey{id, record.Order.ClientOrderID}] = record.Order
+	case protocol.RecordFill:
+		o.reduceShardOrder(orderKey{id, record.Fill.ClientOrderID}, record.Fill.Quantity)
+	case protocol.RecordOrderClosed:
+		o.reduceShardOrder(orderKey{id, record.Closure.ClientOrderID}, record.Closure.Remaining)
+	}
+	require.Equal(o.t, expectedShard, shard)
+}
+
+func (o *observer) reduceShardOrder(key orderKey, quantity int64) {
+	order := o.shardOrders[key]
+	order.Quantity -= quantity
+	if o.shardOrders[key] = order; order.Quantity == 0 {
+		delete(o.shardOrders, key)
+	}
+}
+
+func (o *observer) observeResult(result *Result, isWithdrawn func(orderKey) bool) {
+	o.records = map[protocol.RecordKind][]string{}
+	o.observeSections(result)
 	sums := map[protocol.AssetID]int64{}
 	for key, balance := range o.balances {
 		sums[key.asset()] += balance
@@ -77,7 +126,9 @@ func (o *observer) observeResult(result *Result) {
 		books[instrument] = nil
 	}
 	for _, order := range slices.SortedFunc(maps.Values(o.orders), func(a, b *observedOrder) int { return a.sequence - b.sequence }) {
-		books[order.Instrument] = append(books[order.Instrument], order)
+		if !isWithdrawn(order.key) {
+			books[order.Instrument] = append(books[order.Instrument], order)
+		}
 	}
 	for instrument, orders := range books {
 		o.checkSelfTrades(orders)
@@ -85,6 +136,8 @@ func (o *observer) observeResult(result *Result) {
 		require.Equal(o.t, aggregateDepth(orders, buy), o.markets[instrument].Bids)
 		require.Equal(o.t, aggregateDepth(orders, sell), o.markets[instrument].Asks)
 	}
+	require.True(o.t, maps.EqualFunc(o.orders, o.shardOrders, func(a *observedOrder, b protocol.Order) bool { return a.Order == b }),
+		"the shards' open orders differ from those that the traders' events give")
 }
 
 func (o *observer) observeRecord(batch uint64, id uint32, record *protocol.Record) {

@@ -1,149 +1,161 @@
 package exchange
 
-import (
-	"cmp"
-	"slices"
+import "kiwara.example/kiwara/internal/protocol"
 
-	"kiwara.example/kiwara/internal/protocol"
-)
+// orderLocation is the slot of one of the current trader's open orders. The zero value is no order.
+type orderLocation struct {
+	slot uint32
+	// isNew selects traderTask.newOrders instead of trader.orders.
+	isNew bool
+}
 
-// recordRejection records code unless it is ResultOK, and returns it.
-func (t *traderTask) recordRejection(kind protocol.OperationKind, clientOrderID uint64, code protocol.ResultCode) protocol.ResultCode {
-	if code != protocol.ResultOK {
+func (t *traderTask) getOrder(location orderLocation) *order {
+	if location.isNew {
+		return &t.newOrders.slots[location.slot]
+	}
+	return &t.trader.orders.slots[location.slot]
+}
+
+// findTarget returns the order that a cancel or a replacement names, unless it is withdrawn.
+func (t *traderTask) findTarget(clientOrderID uint64) orderLocation {
+	if slot := t.trader.orders.find(clientOrderID); slot != 0 && t.trader.orders.slots[slot].withdrawalReason == 0 {
+		return orderLocation{slot, false}
+	}
+	return orderLocation{t.newOrders.find(clientOrderID), true}
+}
+
+// countOrderResult must be called with the result of each order operation, and returns it.
+func (t *traderTask) countOrderResult(code protocol.ResultCode) protocol.ResultCode {
+	if code == protocol.ResultOK {
+		t.usage.orderSuccessCount++
+	}
+	return code
+}
+
+// recordOrderResult is countOrderResult for an operation whose failure has a record.
+func (t *traderTask) recordOrderResult(kind protocol.OperationKind, clientOrderID uint64, code protocol.ResultCode) protocol.ResultCode {
+	if t.countOrderResult(code) != protocol.ResultOK {
 		rejection := protocol.OrderRejection{ClientOrderID: clientOrderID, Operation: kind, Code: code}
-		t.records = rejection.Append(t.startRecord(protocol.RecordOrderRejected))
+		t.records.data = rejection.Append(t.records.startRecord(protocol.RecordOrderRejected))
 	}
 	return code
 }
 
-// validateOrder makes the checks that do not depend on the trader's orders and balances.
-func (t *traderTask) validateOrder(request *protocol.Order) protocol.ResultCode {
-	e := t.exchange
-	switch {
-	case !e.hasInstrument(request.Instrument):
-		return protocol.ResultUnknownInstrument
-	case !e.isOwner(t.id, request.Account):
-		return protocol.ResultUnknownAccount
-	case e.instruments[request.Instrument].isHalted:
-		return protocol.ResultInstrumentHalted
+// checkOrder makes the checks that depend on the trader's earlier operations, as if replaced, which may be nil, were
+// closed. Step 1 only closes the orders of earlier batches, so a conflict that preparation did not find cannot arise.
+func (t *traderTask) checkOrder(operation *preparedOperation, replaced *order) protocol.ResultCode {
+	if operation.code != protocol.ResultOK {
+		return operation.code
 	}
-	code := e.instruments[request.Instrument].CheckOrderSize(request.Price, request.Quantity)
-	if code == protocol.ResultOK && request.TimeInForce == protocol.GoodTillTime && request.ExpiryMS <= e.batch.header.TimeMS {
-		return protocol.ResultInvalidTime
+	request, orders := &operation.order, &t.trader.orders
+	available := t.trader.balances.holdings[operation.holding].available()
+	if replaced != nil {
+		available += replaced.computeReservation(&t.exchange.instruments[replaced.instrument])
 	}
-	return code
-}
-
-// placeOrder opens request and closes the order at replacedSlot, unless that is 0, or does neither.
-func (t *traderTask) placeOrder(request *protocol.Order, replacedSlot uint32) protocol.ResultCode {
-	if code := t.validateOrder(request); code != protocol.ResultOK {
-		return code
-	}
-	instrument, orders := &t.exchange.instruments[request.Instrument], &t.trader.orders
-	opened := order{
-		clientOrderID: request.ClientOrderID,
-		price:         request.Price,
-		remaining:     request.Quantity,
-		expiryMS:      noDeadlineMS,
-		batch:         t.exchange.batch.header.Batch,
-		sequence:      uint32(len(t.openedSlots)),
-		account:       uint32(request.Account),
-		instrument:    request.Instrument,
-		side:          request.Side,
-		isOneBatch:    request.TimeInForce == protocol.OneBatch,
-	}
-	if request.TimeInForce == protocol.GoodTillTime {
-		opened.expiryMS = request.ExpiryMS
-	}
-	opened.holding = t.trader.balances.find(request.Account, instrument.reservedAsset(request.Side))
-	holding, reservation := &t.trader.balances.holdings[opened.holding], opened.computeReservation(instrument)
-	available := holding.available()
-	if replacedSlot != 0 {
-		available += orders.slots[replacedSlot].computeReservation(instrument)
-	}
-
-	switch slot := orders.find(request.ClientOrderID); {
-	case slot != 0 && slot != replacedSlot:
+	switch id := request.ClientOrderID; {
+	case (replaced == nil || replaced.clientOrderID != id) && ((operation.hasConflict && orders.find(id) != 0) || t.newOrders.find(id) != 0):
 		return protocol.ResultDuplicateOrderID
-	case replacedSlot == 0 && orders.byClientOrderID.count >= t.exchange.network.Parameters.MaxOpenOrdersPerTrader,
-		t.isOrderOverBalanceLimit(request):
+	case replaced == nil && orders.countOrders()+t.newOrders.countOrders() >= t.exchange.getLimit(t.id, protocol.LimitOpenOrders),
+		operation.isOverBalanceLimit:
 		return protocol.ResultLimitExceeded
-	case orders.crossesOwnOrder(&opened):
+	case (operation.hasConflict && orders.crossesOwnOrder(request)) || t.newOrders.crossesOwnOrder(request):
 		return protocol.ResultSelfTrade
-	case available < reservation:
+	case available < operation.reservation:
 		return protocol.ResultInsufficientFunds
 	}
-
-	if replacedSlot != 0 {
-		t.closeOrder(replacedSlot, protocol.CloseReplaced)
-	}
-	holding.reserved += reservation
-	t.openedSlots = append(t.openedSlots, orders.insert(&opened))
-	t.records = request.Append(t.startRecord(protocol.RecordOrderOpened))
 	return protocol.ResultOK
 }
 
-// submitOpenedOrders sends the trader's new orders that are still open to their books.
-func (t *traderTask) submitOpenedOrders() {
-	for sequence, slot := range t.openedSlots {
-		o := &t.trader.orders.slots[slot]
-		if o.remaining == 0 || int(o.sequence) != sequence {
-			continue // The order was closed, and a later one may have reused its slot.
-		}
-		t.bookChanges.send(uint32(o.instrument), newBookInsertion(t.id, slot, o))
+func (t *traderTask) openOrder(operation *preparedOperation) {
+	slot := t.newOrders.appendSlot()
+	request, o := &operation.order, &t.newOrders.slots[slot]
+	o.price, o.account, o.instrument, o.side = request.Price, uint32(request.Account), request.Instrument, request.Side
+	o.isOneBatch = request.TimeInForce == protocol.OneBatch
+	o.clientOrderID, o.remaining, o.holding, o.expiryMS = request.ClientOrderID, request.Quantity, operation.holding, noDeadlineMS
+	if request.TimeInForce == protocol.GoodTillTime {
+		o.expiryMS = request.ExpiryMS
 	}
-	t.openedSlots = t.openedSlots[:0]
+	t.newOrders.indexOrder(slot)
+	t.reserveFunds(operation.holding, operation.reservation)
 }
 
-func (t *traderTask) closeOrder(slot uint32, reason protocol.CloseReason) {
-	o := &t.trader.orders.slots[slot]
-	closure := protocol.OrderClosure{ClientOrderID: o.clientOrderID, Reason: reason, Remaining: o.remaining}
-	t.records = closure.Append(t.startRecord(protocol.RecordOrderClosed))
-	if o.bookEntry != 0 {
-		t.bookChanges.send(uint32(o.instrument), bookChange{removedEntry: o.bookEntry})
-		if !t.exchange.batch.isFinal {
-			t.closedOrders = append(t.closedOrders, closedOrder{*o, slot})
-		}
+func (t *traderTask) placeOrder(operation *preparedOperation, body []byte) protocol.ResultCode {
+	code := t.checkOrder(operation, nil)
+	if code == protocol.ResultOK {
+		t.openOrder(operation)
+		// The operation and the record have the same payload.
+		t.records.data = append(t.records.startRecord(protocol.RecordOrderOpened), getSpan(body, operation.encoded)[1:]...)
 	}
-	t.removeOrder(slot)
-}
-
-// removeOrder releases the reservation of the current trader's order at slot, and frees the slot.
-func (t *traderTask) removeOrder(slot uint32) {
-	o := &t.trader.orders.slots[slot]
-	t.trader.balances.holdings[o.holding].reserved -= o.computeReservation(&t.exchange.instruments[o.instrument])
-	t.trader.orders.remove(slot)
-}
-
-// closeOrders sorts slots by client order ID, and closes each distinct one.
-func (t *traderTask) closeOrders(slots []uint32, reason protocol.CloseReason) {
-	orders := t.trader.orders.slots
-	slices.SortFunc(slots, func(a, b uint32) int { return cmp.Compare(orders[a].clientOrderID, orders[b].clientOrderID) })
-	for _, slot := range slices.Compact(slots) {
-		t.closeOrder(slot, reason)
-	}
+	return t.recordOrderResult(operation.kind, operation.order.ClientOrderID, code)
 }
 
 func (t *traderTask) cancelOrder(clientOrderID uint64) protocol.ResultCode {
-	slot := t.trader.orders.find(clientOrderID)
-	if slot == 0 {
-		return protocol.ResultUnknownOrder
+	target := t.findTarget(clientOrderID)
+	if target.slot == 0 {
+		return t.recordOrderResult(protocol.OperationCancelOrder, clientOrderID, protocol.ResultUnknownOrder)
 	}
-	t.closeOrder(slot, protocol.CloseCancelled)
-	return protocol.ResultOK
+	t.closeOrder(target, protocol.CloseCancelled)
+	return t.countOrderResult(protocol.ResultOK)
 }
 
-func (t *traderTask) replaceOrder(operation *protocol.Operation) protocol.ResultCode {
-	slot := t.trader.orders.find(operation.TargetOrderID)
-	if slot == 0 {
+func (t *traderTask) replaceOrder(operation *preparedOperation) protocol.ResultCode {
+	location := t.findTarget(operation.targetOrderID)
+	if location.slot == 0 {
 		return protocol.ResultUnknownOrder
 	}
-	target, request := &t.trader.orders.slots[slot], &operation.Order
+	target, request := t.getOrder(location), &operation.order
 	if protocol.AccountID(target.account) != request.Account || target.instrument != request.Instrument || target.side != request.Side ||
-		(operation.TargetQuantity != 0 && operation.TargetQuantity != target.remaining) {
+		(operation.targetQuantity != 0 && operation.targetQuantity != target.remaining) {
 		return protocol.ResultReplaceMismatch
 	}
-	return t.placeOrder(request, slot)
+	code := t.checkOrder(operation, target)
+	if code == protocol.ResultOK {
+		t.closeOrder(location, protocol.CloseReplaced)
+		t.openOrder(operation)
+		t.records.data = request.Append(t.records.startRecord(protocol.RecordOrderOpened))
+	}
+	return code
+}
+
+// submitNewOrders sends the trader's new orders that are still open to their books.
+func (t *traderTask) submitNewOrders() {
+	batch := &t.exchange.batch
+	for slot := 1; slot < len(t.newOrders.slots); slot++ {
+		o := &t.newOrders.slots[slot]
+		if o.remaining == 0 {
+			continue
+		}
+		change := t.bookChanges.allocate(uint32(o.instrument))
+		if change.setInsertion(t.id, o); o.isOneBatch {
+			continue
+		}
+		change.taskIndex, change.index = uint16(t.ids.index), uint32(len(t.restingOrders))
+		t.restingOrders = append(t.restingOrders, ownedOrder{order: *o})
+		resting := &t.restingOrders[change.index]
+		if resting.trader, resting.batch, resting.sequence = t.id, batch.header.Batch, uint32(slot); batch.rules >= protocol.Rules2 {
+			resting.quantity = o.remaining
+		}
+	}
+}
+
+func (t *traderTask) closeOrder(location orderLocation, reason protocol.CloseReason) {
+	o, start := t.getOrder(location), len(t.records.data)
+	instrument := &t.exchange.instruments[o.instrument]
+	closure := protocol.OrderClosure{ClientOrderID: o.clientOrderID, Reason: reason, Remaining: o.remaining}
+	t.records.data = closure.Append(t.records.startRecord(protocol.RecordOrderClosed))
+	if location.isNew {
+		t.reserveFunds(o.holding, -o.computeReservation(instrument))
+		t.newOrders.remove(location.slot)
+		return
+	}
+	t.closureRecords = append(t.closureRecords, newSpan(start, len(t.records.data)))
+	if o.withdrawalReason == 0 {
+		t.bookChanges.allocate(uint32(o.instrument)).index = o.bookEntry
+	}
+	if !t.exchange.batch.isFinal {
+		t.closedOrders = append(t.closedOrders, ownedOrder{*o, t.id})
+	}
+	t.trader.removeOrder(location.slot, instrument)
 }
 
 func (t *traderTask) setDeadManSwitch(timeoutMS int64) protocol.ResultCode {

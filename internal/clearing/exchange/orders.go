@@ -4,36 +4,43 @@ import (
 	"kiwara.example/kiwara/internal/protocol"
 )
 
-// order is an open order. A slot of orderStore is free if its remaining is 0.
+// order is an open order. A slot of an orderSet is free if its remaining is 0.
 type order struct {
+	// A self-trade heap reads the fields of this group, which are adjacent so that they usually share a cache line.
+	price int64
+	heapLinks
+	account    uint32
+	instrument protocol.InstrumentID
+	side       protocol.Side
+	isOneBatch bool
+	// withdrawalReason is 0 unless a mass close has taken the order out of its book.
+	withdrawalReason protocol.CloseReason
+
 	clientOrderID uint64
-	price         int64
 	remaining     int64
+	// holding is the index of the balance that the order reserves.
+	holding uint32
+	// bookEntry is the order's index in its book. It is 0 until the order has outlasted an auction.
+	bookEntry uint32
+	feeCredit feeCredit
+	// sequence orders the trader's orders of one batch.
+	sequence uint32
 	// expiryMS is noDeadlineMS unless the order is good till a time.
 	expiryMS int64
 	batch    uint64
-	// sequence orders the trader's orders of one batch.
-	sequence   uint32
-	account    uint32
-	instrument protocol.InstrumentID
-	// holding is the index of the balance that the order reserves.
-	holding uint32
-	// bookEntry is the order's index in its book. It is 0 until the order has reached an auction.
-	bookEntry uint32
-	feeCredit feeCredit
-	heapLinks
-	side       protocol.Side
-	isOneBatch bool
+	// quantity is the original one. It is 0 for an order of rules 1, whose snapshots lack it.
+	quantity int64
 }
 
 // computeReservation returns the units that o reserves of the asset that it pays with.
 func (o *order) computeReservation(instrument *instrument) int64 {
-	if o.side == protocol.SideSell {
-		return o.remaining * instrument.LotUnits
-	}
-	notional := o.remaining * o.price * instrument.TickUnits
-	fee, _ := computeFee(notional, instrument.FeeRatePPM, o.feeCredit)
-	return notional + fee
+	return instrument.computeReservation(o.side, o.price, o.remaining, o.feeCredit)
+}
+
+func (i *instrument) computeReservation(side protocol.Side, price, quantity int64, credit feeCredit) int64 {
+	notional := quantity * price * i.TickUnits
+	fee, _ := computeFee(notional, i.FeeRatePPM, credit)
+	return [...]int64{protocol.SideBuy: notional + fee, protocol.SideSell: quantity * i.LotUnits}[side]
 }
 
 // reservedAsset returns the asset that an order on side pays with.
@@ -45,29 +52,37 @@ func (i *instrument) reservedAsset(side protocol.Side) protocol.AssetID {
 // toRank converts a limit price to a value that is higher for a better price on either side. It is its own inverse.
 func toRank(side protocol.Side, price int64) int64 { return price * (1 - 2*int64(side)) }
 
-// orderStore holds one trader's open orders. Slot numbers reach no output, so a restored store may assign others.
-type orderStore struct {
-	slots []order
-	// cursor is where the search for a free slot continues.
-	cursor          uint32
+// orderSet holds some of one trader's open orders. Slot numbers reach no output, so a restored set may assign others.
+type orderSet struct {
+	slots           []order
 	byClientOrderID indexTable
 	// heapRoots holds the best-priced order of each (account, instrument, side).
 	heapRoots indexTable
-	// byFilter is nil unless the trader has used cancel-all recently.
+	// byFilter is nil unless the set is large or a cancel-all has used it recently.
 	byFilter *filterIndex
-	expiries expiryQueue
 }
 
-func newOrderStore() orderStore { return orderStore{slots: make([]order, 1)} }
+func newOrderSet(hashSeed uint32) orderSet {
+	return orderSet{slots: make([]order, 1), byClientOrderID: indexTable{seed: hashSeed}, heapRoots: indexTable{seed: hashSeed}}
+}
 
-func (s *orderStore) readClientOrderID(slot uint32) uint64 { return s.slots[slot].clientOrderID }
+// reset empties s, and gives its tables the capacity for orderCount orders.
+func (s *orderSet) reset(orderCount int) {
+	s.slots, s.byFilter = s.slots[:1], nil
+	s.byClientOrderID.reset(orderCount)
+	s.heapRoots.reset(orderCount)
+}
+
+func (s *orderSet) countOrders() int { return int(s.byClientOrderID.count) }
+
+func (s *orderSet) readClientOrderID(slot uint32) uint64 { return s.slots[slot].clientOrderID }
 
 // find returns the slot of an open order, or 0.
-func (s *orderStore) find(clientOrderID uint64) uint32 {
+func (s *orderSet) find(clientOrderID uint64) uint32 {
 	return s.byClientOrderID.get(clientOrderID, s.readClientOrderID)
 }
 
-func (s *orderStore) listOpenSlots() (slots []uint32) {
+func (s *orderSet) listOpenSlots() (slots []uint32) {
 	for slot := range s.slots {
 		if s.slots[slot].remaining > 0 {
 			slots = append(slots, uint32(slot))
@@ -76,17 +91,50 @@ func (s *orderStore) listOpenSlots() (slots []uint32) {
 	return slots
 }
 
-// isMostlyStale reports whether an index that does not remove closed orders has grown enough to pay for a rebuild.
-func (s *orderStore) isMostlyStale(entryCount int) bool { return entryCount > 2*len(s.slots) }
+// appendSlot returns a new, zero slot. It may reallocate s.slots.
+func (s *orderSet) appendSlot() uint32 {
+	s.slots = append(s.slots, order{})
+	return uint32(len(s.slots) - 1)
+}
 
-func (s *orderStore) needsNewSlot() bool { return 4*s.byClientOrderID.count >= 3*(len(s.slots)-1) }
+// indexOrder adds the order at slot, which has no heap links, to the indexes.
+func (s *orderSet) indexOrder(slot uint32) {
+	s.byClientOrderID.insert(s.slots[slot].clientOrderID, slot, s.readClientOrderID)
+	s.pushHeap(slot)
+	if s.byFilter != nil {
+		s.byFilter.addOrder(slot, &s.slots[slot])
+	}
+}
+
+func (s *orderSet) remove(slot uint32) {
+	o := &s.slots[slot]
+	s.byClientOrderID.remove(o.clientOrderID, slot)
+	s.removeFromHeap(slot)
+	if s.byFilter != nil {
+		s.byFilter.removeOrder(slot, o)
+	}
+	o.remaining = 0
+}
+
+// orderStore is an orderSet that lasts: it reuses slots, and queues the orders that close without an operation.
+type orderStore struct {
+	orderSet
+	// cursor is where the search for a free slot continues.
+	cursor uint32
+	// expiries is keyed by time, and may have stale entries. withdrawn is keyed by client order ID.
+	expiries, withdrawn slotQueue
+}
+
+// isMostlyStale reports whether an index has had enough additions to pay for a rebuild.
+func (s *orderStore) isMostlyStale(additionCount int) bool { return additionCount > 2*len(s.slots) }
+
+func (s *orderStore) needsNewSlot() bool { return 4*s.countOrders() >= 3*(len(s.slots)-1) }
 
 // allocateSlot sweeps the slots in a circle, so that consecutive orders are adjacent in memory; following a free list
 // costs a cache miss per order. It grows the list unless a quarter is free, so a search averages at most four steps.
 func (s *orderStore) allocateSlot() uint32 {
 	if s.needsNewSlot() {
-		s.slots = append(s.slots, order{})
-		return uint32(len(s.slots) - 1)
+		return s.appendSlot()
 	}
 	for {
 		if s.cursor++; int(s.cursor) == len(s.slots) {
@@ -101,28 +149,31 @@ func (s *orderStore) allocateSlot() uint32 {
 // insert copies o to a free slot and returns that slot. It may reallocate s.slots.
 func (s *orderStore) insert(o *order) uint32 {
 	slot := s.allocateSlot()
-	s.insertAt(slot, o)
+	s.slots[slot] = *o
+	s.slots[slot].heapLinks = heapLinks{}
+	s.indexOrder(slot)
+	if o.withdrawalReason != 0 {
+		s.withdrawn.push(queuedSlot{o.clientOrderID, slot})
+	} else if o.expiryMS != noDeadlineMS {
+		s.scheduleExpiry(slot)
+	}
+	if s.countOrders() > maxUnindexedOrders {
+		s.useFilterIndex()
+	} else if s.byFilter != nil && s.isMostlyStale(s.byFilter.addedCount) {
+		s.byFilter = nil
+	}
 	return slot
 }
 
-// insertAt copies o, which has no heap links, to slot, which must be free.
-func (s *orderStore) insertAt(slot uint32, o *order) {
-	s.slots[slot] = *o
-	s.byClientOrderID.insert(o.clientOrderID, slot, s.readClientOrderID)
-	s.pushHeap(slot)
-	if o.expiryMS != noDeadlineMS {
-		s.scheduleExpiry(slot)
-	}
-	if s.byFilter != nil {
-		if s.byFilter.addOrder(slot, o); s.isMostlyStale(s.byFilter.addedCount) {
-			s.byFilter = nil
-		}
-	}
+// insertOrder adds o to the trader's orders, and reserves its funds.
+func (t *trader) insertOrder(o *order, instrument *instrument) uint32 {
+	t.balances.holdings[o.holding].reserved += o.computeReservation(instrument)
+	return t.orders.insert(o)
 }
 
-func (s *orderStore) remove(slot uint32) {
-	o := &s.slots[slot]
-	s.byClientOrderID.remove(o.clientOrderID, slot)
-	s.removeFromHeap(slot)
-	o.remaining = 0
+// removeOrder releases the reservation of the order at slot, and frees the slot.
+func (t *trader) removeOrder(slot uint32, instrument *instrument) {
+	o := &t.orders.slots[slot]
+	t.balances.holdings[o.holding].reserved -= o.computeReservation(instrument)
+	t.orders.remove(slot)
 }

@@ -120,13 +120,15 @@ func TestCancelAllFilters(t *testing.T) {
 func TestStaleIndexEntriesAreBoundedAndCloseNothing(t *testing.T) {
 	h := newHarness(t)
 	cancelAccount := protocol.Operation{Kind: protocol.OperationCancelAll, FilterByAccount: true, Account: 3}
-	h.submit(1, setExpiry(2*batchIntervalMS, placeOrder(1, 2, buy, 1, 1)))
+	const expiryMS = 102 * batchIntervalMS
+	h.submit(1, setExpiry(expiryMS, placeOrder(1, 2, buy, 1, 1)))
 	for range 100 {
-		h.submit(1, cancelAccount, setExpiry(2*batchIntervalMS, placeOrder(2, 3, buy, 1, 1)), cancelOrder(2))
+		h.submit(1, cancelOrder(2), cancelAccount, setExpiry(expiryMS, placeOrder(2, 3, buy, 1, 1)))
+		h.clearBatch()
 	}
-	h.expectResults("ok ok", 1, placeOrder(3, 2, buy, 1, 1), cancelAccount)
+	h.expectResults("ok ok ok", 1, cancelOrder(2), placeOrder(3, 2, buy, 1, 1), cancelAccount)
 	require.Less(t, len(h.exchange.traders[1].orders.expiries), 10)
-	require.Less(t, h.exchange.traders[1].orders.byFilter.addedCount, 10)
+	require.Len(t, h.exchange.traders[1].orders.byFilter.slots[orderFilter{matchAny, matchAny}], 2)
 	h.clearBatch()
 	require.Equal(t, []uint64{3}, h.listOpenOrderIDs())
 }

@@ -17,7 +17,10 @@ import (
 type participant struct {
 	id        protocol.TraderID
 	envelopes span
-	revealProgress
+	// weight is at least the number of its operations.
+	weight int32
+	// isDeferred is set if its step 1 cannot be rolled back, and so waits for ComputeResult.
+	isDeferred bool
 	// traderOutput is zero unless step 1 has run for the trader.
 	traderOutput
 }
@@ -34,16 +37,18 @@ func (e *Exchange) startBatch(input *protocol.BatchInput) error {
 		return fmt.Errorf("input of batch %d: %w", input.Batch, err)
 	}
 	e.batch = runningBatch{input: input, header: protocol.ResultHeader{Batch: input.Batch, TimeMS: input.TimeMS, Previous: e.network.ID}}
+	e.batch.parameters = e.network.ParametersAt(input.Batch)
+	e.batch.rules, e.batch.defaultLimits = e.batch.parameters.RulesVersion, e.computeDefaultLimits()
 	if e.header.Batch > 0 {
 		e.batch.header.Previous = e.header.Digest(e.network)
 	}
+	e.releaseCopiedSnapshot()
 	e.planTraderTasks()
 
 	scratch := &e.scratch
 	scratch.isRevealed = resizeZeroed(scratch.isRevealed, len(input.Envelopes))
 	scratch.instrumentRecords = resizeZeroed(scratch.instrumentRecords, len(e.instruments))
-	scratch.instrumentExecutions = resizeZeroed(scratch.instrumentExecutions, len(e.instruments))
-	scratch.bookRollbacks = resizeZeroed(scratch.bookRollbacks, len(e.instruments))
+	scratch.auctions = resizeZeroed(scratch.auctions, len(e.instruments))
 	for _, task := range scratch.bookTasks {
 		task.reset()
 	}
@@ -102,12 +107,12 @@ func (t *traderTask) listParticipants() {
 	t.participants = t.participants[:0]
 	end := sort.Search(len(summaries), func(i int) bool { return int(summaries[i].trader) >= t.ids.start })
 	for id := protocol.TraderID(t.ids.start); int(id) < t.ids.end; id++ {
-		start := end
-		for end < len(summaries) && summaries[end].trader == id {
-			end++
+		start, weight := end, int32(0)
+		for ; end < len(summaries) && summaries[end].trader == id; end++ {
+			weight += summaries[end].weight
 		}
 		if end > start || e.dueTimesMS[id] <= e.batch.header.TimeMS {
-			t.participants = append(t.participants, participant{id: id, envelopes: newSpan(start, end), revealProgress: newRevealProgress(e.burstAverages[id])})
+			t.participants = append(t.participants, participant{id: id, envelopes: newSpan(start, end), weight: weight})
 		}
 	}
 }
@@ -123,27 +128,67 @@ func estimateWeight(envelope *protocol.BatchEnvelope) int32 {
 // planTraderTasks assigns each trader to one task for the whole batch.
 func (e *Exchange) planTraderTasks() {
 	scratch := &e.scratch
-	scratch.traderWeights = resizeZeroed(scratch.traderWeights, len(e.traders))
-	for _, summary := range scratch.summaries {
-		scratch.traderWeights[summary.trader] += summary.weight
-	}
-	scratch.traderRanges = partitionIDsAround(scratch.traderWeights, int(e.owners[e.feeAccount]))
+	scratch.traderRanges = e.partitionTraders()
+	scratch.taskStarts = resizeZeroed(scratch.taskStarts, len(scratch.traderRanges))
 	for len(scratch.traderTasks) < len(scratch.traderRanges) {
 		scratch.traderTasks = append(scratch.traderTasks, newTraderTask(e))
 	}
 	for _, ids := range scratch.traderRanges {
 		scratch.traderTasks[ids.index].reset(ids)
+		scratch.taskStarts[ids.index] = ids.start
 	}
 }
 
-func computeInputDigest(network *protocol.Network, envelopes []protocol.BatchEnvelope) protocol.Hash {
-	tag := network.Tag(protocol.DomainInput)
-	hasher := sha256.New()
-	hasher.Write(tag[:])
-	for i := range envelopes {
-		if envelopes[i].Verdict == protocol.VerdictAdmitted {
-			hasher.Write(envelopes[i].ID[:])
+// partitionTraders gives the owner of the fee account a range of its own, which is never the last.
+func (e *Exchange) partitionTraders() []idRange {
+	summaries, feeOwner, total := e.scratch.summaries, int(e.owners[e.feeAccount]), 0
+	for _, summary := range summaries {
+		total += int(summary.weight)
+	}
+	p := newPartitioner(total)
+	addTradersBelow := func(end int) {
+		for len(summaries) > 0 && int(summaries[0].trader) < end {
+			id, weight := summaries[0].trader, 0
+			for ; len(summaries) > 0 && summaries[0].trader == id; summaries = summaries[1:] {
+				weight += int(summaries[0].weight)
+			}
+			p.addID(int(id), weight)
 		}
 	}
-	return protocol.Hash(hasher.Sum(nil))
+	for _, end := range [...]int{feeOwner, feeOwner + 1} {
+		addTradersBelow(end)
+		p.endRange(end)
+	}
+	addTradersBelow(len(e.traders))
+	return p.finish(len(e.traders))
+}
+
+// findTaskIndex returns the index of the task that processes id in the running batch.
+func (e *Exchange) findTaskIndex(id protocol.TraderID) uint32 {
+	starts, index := e.scratch.taskStarts, 0
+	for length := len(starts); length > 1; length -= length / 2 {
+		// The shift gives a mask that replaces an unpredictable branch.
+		index += length / 2 &^ ((int(id) - starts[index+length/2]) >> 63)
+	}
+	return uint32(index)
+}
+
+// hashInput sets the input digest, and derives from the same envelope IDs a secret that no client can compute.
+func (e *Exchange) hashInput() {
+	const bufferBytes = 4096
+	tag, hasher, envelopes := e.network.Tag(protocol.DomainInput), sha256.New(), e.batch.input.Envelopes
+	buffer := append(make([]byte, 0, bufferBytes), tag[:]...)
+	for i := range envelopes {
+		if len(buffer) == bufferBytes {
+			hasher.Write(buffer)
+			buffer = buffer[:0]
+		}
+		if envelopes[i].Verdict == protocol.VerdictAdmitted {
+			buffer = append(buffer, envelopes[i].ID[:]...)
+		}
+	}
+	hasher.Write(buffer)
+	hasher.Sum(e.batch.header.InputDigest[:0])
+	hasher.Write([]byte{protocol.ProvableSliceVersion})
+	hasher.Sum(e.batch.saltSecret[:0])
 }

@@ -2,7 +2,6 @@ package exchange
 
 import (
 	"kiwara.example/kiwara/internal/platform/memory"
-	"kiwara.example/kiwara/internal/protocol"
 )
 
 // The state is far larger than the cache, so a batch would spend most of its time waiting for one cache miss after
@@ -48,86 +47,58 @@ func (t *trader) prefetchRemoval(slot uint32) {
 	}
 }
 
-// operationPrefetcher separates a group's operations by kind, so that its passes have no unpredictable branch on it.
-type operationPrefetcher struct {
-	placements    []placementKeys
-	cancellations []cancellationKeys
-}
-
-type placementKeys struct {
-	sender              *trader
-	holdingKey, heapKey uint64
-}
-
-type cancellationKeys struct {
-	sender        *trader
+// orderTarget is an order that is about to be filled or closed.
+type orderTarget struct {
+	owner         *trader
 	clientOrderID uint64
 	slot          uint32
 }
 
-func (p *operationPrefetcher) prefetchOperations(e *Exchange, group []decodedBody) {
-	p.placements, p.cancellations = p.placements[:0], p.cancellations[:0]
-	for _, body := range group {
-		memory.PrefetchSlice(body.sender.keys)
-		for i := range body.operations {
-			if id := body.operations[i].Order.Instrument; e.hasInstrument(id) {
-				memory.Prefetch(&e.instruments[id])
-			}
+func (e *Exchange) prefetchTargets(targets []orderTarget) {
+	for i := range targets {
+		targets[i].owner.orders.byClientOrderID.prefetch(targets[i].clientOrderID)
+	}
+	for i := range targets {
+		target := &targets[i]
+		target.slot = target.owner.orders.byClientOrderID.guess(target.clientOrderID)
+		prefetchElement(target.owner.orders.slots, target.slot)
+	}
+	for i := range targets {
+		target := &targets[i]
+		target.owner.prefetchRemoval(target.slot)
+		if target.slot != 0 {
+			memory.Prefetch(&e.instruments[target.owner.orders.slots[target.slot].instrument])
 		}
-	}
-	for _, body := range group {
-		p.prefetchBuckets(e, body)
-	}
-	for i := range p.cancellations {
-		keys := &p.cancellations[i]
-		keys.slot = keys.sender.orders.byClientOrderID.guess(keys.clientOrderID)
-		prefetchElement(keys.sender.orders.slots, keys.slot)
-	}
-	for _, keys := range p.placements {
-		orders, balances := &keys.sender.orders, &keys.sender.balances
-		memory.Prefetch(&balances.holdings[balances.byKey.guess(keys.holdingKey)])
-		for side := range uint64(2) {
-			if root := orders.heapRoots.guess(keys.heapKey ^ side); root != 0 {
-				prefetchElement(orders.slots, root)
-			}
-		}
-	}
-	for _, keys := range p.cancellations {
-		keys.sender.prefetchRemoval(keys.slot)
 	}
 }
 
-// prefetchBuckets makes the first pass over body, and lists its keys for the others.
-func (p *operationPrefetcher) prefetchBuckets(e *Exchange, body decodedBody) {
-	sender, orders, firstPlacement := body.sender, &body.sender.orders, len(p.placements)
-	for i := range body.operations {
-		operation := &body.operations[i]
-		if operation.Kind == protocol.OperationCancelOrder || operation.Kind == protocol.OperationReplaceOrder {
-			p.cancellations = append(p.cancellations, cancellationKeys{sender: sender, clientOrderID: operation.TargetOrderID})
-			orders.byClientOrderID.prefetch(operation.TargetOrderID)
-		}
-		if request := &operation.Order; request.Quantity > 0 && e.hasInstrument(request.Instrument) && e.hasAccount(request.Account) {
-			holdingKey := uint64(newHoldingKey(request.Account, e.instruments[request.Instrument].reservedAsset(request.Side)))
-			heapKey := newHeapKey(uint32(request.Account), request.Instrument, request.Side)
-			p.placements = append(p.placements, placementKeys{sender, holdingKey, heapKey})
-			memory.Prefetch(&e.owners[request.Account])
-			sender.balances.byKey.prefetch(holdingKey)
-			orders.byClientOrderID.prefetch(request.ClientOrderID)
-			orders.heapRoots.prefetch(heapKey)
+// prefetchPlacements prefetches what preparedOperation.readState reads.
+func prefetchPlacements(placements []placement) {
+	for i := range placements {
+		p := &placements[i]
+		p.sender.balances.byKey.prefetch(uint64(p.holdingKey))
+		p.sender.orders.byClientOrderID.prefetch(p.clientOrderID)
+		p.sender.orders.heapRoots.prefetch(p.oppositeHeapKey)
+	}
+	for i := range placements {
+		p := &placements[i]
+		orders, balances := &p.sender.orders, &p.sender.balances
+		memory.Prefetch(&balances.holdings[balances.byKey.guess(uint64(p.holdingKey))])
+		if root := orders.heapRoots.guess(p.oppositeHeapKey); root != 0 {
+			memory.Prefetch(&orders.slots[root].heapLinks)
 		}
 	}
-	orders.prefetchFreeSlots(len(p.placements) - firstPlacement)
 }
 
-// prefetchFreeSlots prefetches the first slots that count calls of allocateSlot will try.
-func (s *orderStore) prefetchFreeSlots(count int) {
+// prefetchFreeSlots prefetches the first slots that allocateSlot will try.
+func (s *orderStore) prefetchFreeSlots() {
 	start := int(s.cursor) + 1
 	if s.needsNewSlot() {
 		start = len(s.slots)
 	} else if start == len(s.slots) {
 		start = 1
 	}
-	memory.PrefetchSlice(s.slots[start:min(start+min(2*count, 4), cap(s.slots))])
+	memory.PrefetchSlice(s.slots[start:min(start+2, cap(s.slots))])
 }
 
 // prefetchBook prefetches the book of id, if it has changes, and the header of a later book.
@@ -154,85 +125,70 @@ func (b *book) prefetchRemovedEntries(group []bookChange) {
 		return
 	}
 	for i := range group {
-		prefetchElement(b.entries, group[i].removedEntry)
+		prefetchElement(b.entries, group[i].getRemovedEntry())
 	}
 	for i := range group {
-		entry := &b.entries[group[i].removedEntry]
+		entry := &b.entries[group[i].getRemovedEntry()]
 		memory.Prefetch(&b.entries[entry.previous].next)
 		memory.Prefetch(&b.entries[entry.next].previous)
 	}
 }
 
-func (e *Exchange) prefetchExecutedOrders(group []execution) {
-	for i, executed := range group {
-		if i == 0 || executed.trader != group[i-1].trader {
-			prefetchElement(e.traders, uint32(executed.trader))
-		}
-	}
-	for _, executed := range group {
-		prefetchElement(e.traders[executed.trader].orders.slots, executed.slot)
-	}
+// getRemovedEntry returns 0 for an insertion.
+func (c *bookChange) getRemovedEntry() uint32 {
+	return [...]uint32{changeRemove: c.index, changeInsertOneBatch: 0}[c.kind]
 }
 
-// prefetchNextExecution must be called before step 3 uses each of the task's executions.
-func (t *traderTask) prefetchNextExecution() {
-	if t.prefetchedCount == 0 {
-		t.prefetchedCount = min(prefetchGroupSize, len(t.unprefetchedExecutions))
-		t.exchange.prefetchFills(t.unprefetchedExecutions[:t.prefetchedCount])
-		t.unprefetchedExecutions = t.unprefetchedExecutions[t.prefetchedCount:]
+// prefetchExecutions prefetches what posting the executions under keys touches.
+func (t *traderTask) prefetchExecutions(keys []uint64) {
+	e := t.exchange
+	for _, key := range keys {
+		executed := t.executions.getMessage(key)
+		memory.PrefetchValue(&e.traders[executed.trader].balances)
+		memory.PrefetchSlice(e.getExecutionRecords(executed))
 	}
-	t.prefetchedCount--
-}
-
-func (e *Exchange) prefetchFills(group []execution) {
-	e.prefetchExecutedOrders(group)
 	for depth := range 2 {
-		for _, executed := range group {
-			if executed.quantity == 0 {
+		for _, key := range keys {
+			executed := t.executions.getMessage(key)
+			if executed.paid == 0 {
 				continue
 			}
-			owner := &e.traders[executed.trader]
-			o, balances := &owner.orders.slots[executed.slot], &owner.balances
-			received := uint64(newHoldingKey(protocol.AccountID(o.account), e.instruments[o.instrument].reservedAsset(o.side.Opposite())))
-			if depth == 0 {
-				memory.Prefetch(&balances.holdings[o.holding])
-				balances.byKey.prefetch(received)
-			} else {
-				memory.Prefetch(&balances.holdings[balances.byKey.guess(received)])
+			balances := &e.traders[executed.trader].balances
+			for _, held := range [...]holdingKey{executed.getPaidKey(), executed.getReceivedKey()} {
+				if depth == 0 {
+					balances.byKey.prefetch(uint64(held))
+				} else {
+					memory.Prefetch(&balances.holdings[balances.byKey.guess(uint64(held))])
+				}
 			}
 		}
 	}
 }
 
-func (e *Exchange) prefetchRemovals(group []execution) {
-	for _, executed := range group {
-		owner := &e.traders[executed.trader]
-		owner.prefetchRemovalBySlot(executed.slot)
-		memory.Prefetch(&e.instruments[owner.orders.slots[executed.slot].instrument])
-	}
-}
-
-func (t *trader) prefetchRemovalBySlot(slot uint32) {
-	t.orders.byClientOrderID.prefetch(t.orders.slots[slot].clientOrderID)
-	t.prefetchRemoval(slot)
-}
-
-func (t *trader) prefetchInsertedOrders(group []bookChange) {
+// prefetchInsertions prefetches what trader.insertOrder touches.
+func (e *Exchange) prefetchInsertions(group []ownedOrder) {
 	for i := range group {
-		prefetchElement(t.orders.slots, group[i].slot)
+		if i == 0 || group[i].trader != group[i-1].trader {
+			prefetchElement(e.traders, uint32(group[i].trader))
+		}
 	}
 	for i := range group {
-		t.prefetchRemovalBySlot(group[i].slot)
+		if o, owner := &group[i], &e.traders[group[i].trader]; o.bookEntry != 0 {
+			memory.Prefetch(&owner.balances.holdings[o.holding])
+			memory.Prefetch(&e.instruments[o.instrument])
+			owner.orders.byClientOrderID.prefetch(o.clientOrderID)
+			owner.orders.heapRoots.prefetch(o.heapKey())
+			if i == 0 || o.trader != group[i-1].trader {
+				owner.orders.prefetchFreeSlots()
+			}
+		}
 	}
-}
-
-func (t *trader) prefetchClosedOrders(group []closedOrder) {
 	for i := range group {
-		closed := &group[i]
-		prefetchElement(t.orders.slots, closed.slot)
-		memory.Prefetch(&t.balances.holdings[closed.holding])
-		t.orders.byClientOrderID.prefetch(closed.clientOrderID)
-		t.orders.heapRoots.prefetch(closed.heapKey())
+		if o, orders := &group[i], &e.traders[group[i].trader].orders; o.bookEntry != 0 {
+			if root := orders.heapRoots.guess(o.heapKey()); root != 0 {
+				memory.Prefetch(&orders.slots[root].heapLinks)
+			}
+		}
 	}
 }
 

@@ -14,10 +14,10 @@ import (
 	"kiwara.example/kiwara/internal/protocol/protocoltest"
 )
 
-// newScarceHarness returns a harness in which funds run short, withholding is soon charged, quotas recover, and most
+// newScarceHarness returns a harness of rules 1 in which funds run short, withholding is soon charged, quotas recover, and most
 // accounts have no holding of some asset.
 func newScarceHarness(t *testing.T, seed uint64) *harness {
-	return newHarness(t, func(genesis *protocol.Genesis) {
+	return newHarness(t, useRules1, func(genesis *protocol.Genesis) {
 		amount := int64(1000 << (seed % 12))
 		genesis.Allocations = []protocol.Allocation{
 			{FirstAccount: 2, AccountCount: 7, AccountStride: 2, AssetCount: 1, Amount: amount},
@@ -38,6 +38,32 @@ func (h *harness) submitRandomBatch(random *rand.Rand) {
 		trader := protocol.TraderID(random.IntN(protocoltest.TraderCount))
 		h.submit(trader, source.DrawOperation(trader, h.exchange.Header().TimeMS))
 	}
+}
+
+// submitRules2Operations submits movements whose IDs collide, and low limits.
+func (h *harness) submitRules2Operations(random *rand.Rand) {
+	source := protocoltest.OperationSource{Random: random}
+	for range []int{0, 0, 5, 30}[random.IntN(4)] {
+		trader := protocol.TraderID(random.IntN(protocoltest.TraderCount))
+		h.submit(trader, source.DrawRules2Operation(trader))
+	}
+}
+
+// Release 0.3.0 wrote the fixture.
+func TestUpgradedRandomBatchesFixture(t *testing.T) {
+	var digests strings.Builder
+	for seed := range uint64(8) {
+		random, h := rand.New(rand.NewPCG(seed, 3)), newScarceHarness(t, seed)
+		h.exchange.network = newFixtureNetwork(t, h.genesis)
+		h.upgradeRulesAt(10)
+		for range 40 {
+			h.submitRandomBatch(random)
+			h.submitRules2Operations(random)
+			h.clearBatch()
+		}
+		fmt.Fprintf(&digests, "seed %d: state %x, snapshot %x\n", seed, h.result.Header.StateDigest[:], sha256.Sum256(h.exchange.Snapshot().Append(nil)))
+	}
+	fixture.CheckText(t, "upgraded_random_batches.txt", digests.String())
 }
 
 // Release 0.1.0 wrote the fixture. A state digest covers every earlier result.

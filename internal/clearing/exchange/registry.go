@@ -1,6 +1,7 @@
 package exchange
 
 import (
+	"maps"
 	"slices"
 
 	"kiwara.example/kiwara/internal/protocol"
@@ -18,10 +19,10 @@ func (o *registryOperation) reportCreation(id uint64, account protocol.AccountID
 	o.outcome.Creations = append(o.outcome.Creations, protocol.Creation{Index: o.index, ID: id, Account: account})
 }
 
-// traderRegistrations holds the changes of one trader's keys and accounts in the running batch.
+// traderRegistrations holds the changes of one trader's keys, limits and accounts in the running batch.
 type traderRegistrations struct {
-	keyRecords []byte
-	accounts   []protocol.AccountID
+	records  []byte
+	accounts []protocol.AccountID
 }
 
 // registry applies the operations that change shared state. It runs on one goroutine.
@@ -41,6 +42,7 @@ func (e *Exchange) applyRegistryOperations(effects []*traderEffects) []protocol.
 	}
 	// The last task encodes the sections of new traders.
 	tasks[len(tasks)-1].ids.end = len(e.traders)
+	e.batch.registeredTraders = slices.Sorted(maps.Keys(e.batch.registrations))
 	return r.admissionUpdates
 }
 
@@ -60,6 +62,8 @@ func (r *registry) applyOperation(operation *registryOperation) protocol.ResultC
 		return r.registerAsset(operation)
 	case kind == protocol.OperationListInstrument:
 		return r.listInstrument(operation)
+	case kind == protocol.OperationSetLimit:
+		return r.setLimit(operation.Trader, operation.Limit)
 	default:
 		return r.setHalt(operation.Instrument, operation.Halted)
 	}
@@ -77,7 +81,7 @@ func (r *registry) getRegistrations(id protocol.TraderID) *traderRegistrations {
 
 func (r *registry) recordKeyChange(id protocol.TraderID, key protocol.TraderKey, kind protocol.RecordKind, update protocol.AdmissionUpdateKind) {
 	registrations := r.getRegistrations(id)
-	registrations.keyRecords = (&protocol.Record{Kind: kind, Key: key}).Append(registrations.keyRecords)
+	registrations.records = (&protocol.Record{Kind: kind, Key: key}).Append(registrations.records)
 	r.admissionUpdates = append(r.admissionUpdates, protocol.AdmissionUpdate{Kind: update, Trader: id, Key: key.Key})
 }
 
@@ -88,7 +92,7 @@ func (r *registry) openAccount(owner protocol.TraderID) protocol.AccountID {
 }
 
 func (r *registry) createAccount(operation *registryOperation) protocol.ResultCode {
-	if len(r.owners) >= protocol.MaxAccounts || r.traders[operation.sender].accountCount >= protocol.MaxAccountsPerTrader {
+	if len(r.owners) >= protocol.MaxAccounts || r.traders[operation.sender].accountCount >= r.getLimit(operation.sender, protocol.LimitAccounts) {
 		return protocol.ResultLimitExceeded
 	}
 	account := r.openAccount(operation.sender)
@@ -127,7 +131,12 @@ func (r *registry) revokeKey(id protocol.TraderID, key protocol.PublicKey) proto
 }
 
 func (r *registry) registerTrader(operation *registryOperation) protocol.ResultCode {
-	switch {
+	switch existing, isRepeated := r.tradersByRegistrationKey[operation.Key]; {
+	case isRepeated && r.traders[existing].findKey(operation.Key) < 0:
+		return protocol.ResultDuplicateKey
+	case isRepeated:
+		operation.reportCreation(uint64(existing), r.traders[existing].firstAccount)
+		return protocol.ResultOK
 	case operation.Key.Validate() != nil:
 		return protocol.ResultInvalidKey
 	case len(r.owners) >= protocol.MaxAccounts:
@@ -135,8 +144,29 @@ func (r *registry) registerTrader(operation *registryOperation) protocol.ResultC
 	}
 	key := protocol.TraderKey{Key: operation.Key}
 	id := r.addTrader([]protocol.TraderKey{key})
+	if r.batch.rules >= protocol.Rules2 {
+		r.setRegistrationKey(id, operation.Key)
+	}
 	r.recordKeyChange(id, key, protocol.RecordKeyAdded, protocol.AdmissionAddKey)
 	operation.reportCreation(uint64(id), r.openAccount(id))
+	return protocol.ResultOK
+}
+
+func (e *Exchange) setRegistrationKey(id protocol.TraderID, key protocol.PublicKey) {
+	e.traders[id].registrationKey, e.tradersByRegistrationKey[key] = &key, id
+}
+
+func (r *registry) setLimit(id protocol.TraderID, limit protocol.Limit) protocol.ResultCode {
+	switch {
+	case uint64(id) >= uint64(len(r.traders)):
+		return protocol.ResultUnknownTrader
+	case limit.Value > protocol.MaxLimitValue:
+		return protocol.ResultInvalidAmount
+	}
+	r.getWritableTrader(id).replaceLimitState().limits[limit.Kind] = limit.Value
+	registrations := r.getRegistrations(id)
+	registrations.records = limit.Append(append(registrations.records, byte(protocol.RecordLimitChanged)))
+	r.batch.limitQuotaUpdates = append(r.batch.limitQuotaUpdates, r.newQuotaUpdate(id))
 	return protocol.ResultOK
 }
 

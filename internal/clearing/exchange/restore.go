@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 
 	"kiwara.example/kiwara/internal/platform/parallel"
@@ -19,13 +20,19 @@ const (
 	minKeyBytes        = 33
 	minBalanceBytes    = 3
 	minOrderBytes      = 9
+	minMovementIDBytes = 10
 )
 
 // Restore returns the Exchange whose Snapshot encoded to data, and does not retain data. It checks the structure and
 // every reference. That the state is the network's is for the caller to check, against a certificate.
-func Restore(genesis *protocol.Genesis, network *protocol.Network, data []byte) (*Exchange, error) {
-	r := restorer{Exchange: newEmptyExchange(genesis, network), decoder: codec.NewDecoder(data)}
-	r.decoder.Version(snapshotVersion)
+// hashSeed is as for New.
+func Restore(genesis *protocol.Genesis, network *protocol.Network, data []byte, hashSeed uint64) (*Exchange, error) {
+	r := restorer{Exchange: newEmptyExchange(genesis, network, hashSeed), decoder: codec.NewDecoder(data)}
+	if r.hasRules2State = len(data) == 0 || data[0] != rules1SnapshotVersion; r.hasRules2State {
+		r.decoder.Version(snapshotVersion)
+	} else {
+		r.decoder.Version(rules1SnapshotVersion)
+	}
 	r.readMarkets()
 	for range r.decoder.Count(minSettingsBytes) {
 		r.readSettings()
@@ -46,7 +53,8 @@ func Restore(genesis *protocol.Genesis, network *protocol.Network, data []byte) 
 
 type restorer struct {
 	*Exchange
-	decoder *codec.Decoder
+	decoder        *codec.Decoder
+	hasRules2State bool
 	// orders is addressed to instruments, in (trader, age) order.
 	orders outbox[orderReference]
 }
@@ -66,7 +74,14 @@ func (r *restorer) readMarkets() {
 	for range decoder.Count(minInstrumentBytes) {
 		id := r.addInstrument(protocol.ReadInstrument(decoder))
 		r.instruments[id].isHalted, r.books[id].referencePrice = decoder.Bool(), decoder.Varint()
+		if r.hasRules2State {
+			r.marketData[id] = marketRecords{r.readMarketRecord(), r.readMarketRecord()}
+		}
 	}
+}
+
+func (r *restorer) readMarketRecord() marketRecord {
+	return marketRecord{r.decoder.Uvarint(), slices.Clone(r.decoder.Bytes(math.MaxInt))}
 }
 
 func (r *restorer) readDeadline() int64 { return cmp.Or(r.decoder.Varint(), noDeadlineMS) }
@@ -79,10 +94,32 @@ func (r *restorer) readSettings() {
 	}
 	id := r.addTrader(keys)
 	trader := &r.traders[id]
-	trader.deadManDeadlineMS, trader.quotaSlots = r.readDeadline(), decoder.Uvarint32()
+	trader.deadManDeadlineMS, trader.reducedQuotaSlots = r.readDeadline(), decoder.Uvarint32()
 	trader.isIncidentCharged, trader.quotaReducedBatch = decoder.Bool(), decoder.Uvarint()
-	for range decoder.Int(r.network.Parameters.FreeWithholdingIncidents + 1) {
+	for range decoder.Count(1) {
 		trader.incidentStarts = append(trader.incidentStarts, decoder.Uvarint())
+	}
+	if r.hasRules2State {
+		r.readRules2State(id)
+	} else if trader.reducedQuotaSlots == r.network.Parameters.TraderQuotaSlots {
+		trader.reducedQuotaSlots = 0
+	}
+}
+
+func (r *restorer) readRules2State(id protocol.TraderID) {
+	decoder, trader := r.decoder, &r.traders[id]
+	var state limitState
+	for kind := 1; kind < len(state.limits); kind++ {
+		state.limits[kind] = uint32(decoder.Int(protocol.MaxLimitValue))
+	}
+	if state.historyDebt, state.historyBatch, state.isThrottled = decoder.Uvarint(), decoder.Uvarint(), decoder.Bool(); state != defaultLimitState {
+		*trader.replaceLimitState() = state
+	}
+	if decoder.Bool() {
+		r.setRegistrationKey(id, protocol.PublicKey(decoder.Hash()))
+	}
+	for range decoder.Count(minMovementIDBytes) {
+		trader.addMovementID(usedMovementID{id: decoder.Uvarint(), timeMS: int64(decoder.Uvarint()), fingerprint: decoder.Uint64()})
 	}
 }
 
@@ -130,6 +167,22 @@ func (r *restorer) readBalances(id protocol.TraderID) {
 		}
 		balances.addBalance(index, decoder.Varint())
 	}
+	if r.hasRules2State {
+		r.readSponsors(balances)
+	}
+}
+
+func (r *restorer) readSponsors(balances *balanceStore) {
+	holdings := balances.holdings[1:]
+	for range r.decoder.Int(len(holdings)) {
+		h, sponsor := &holdings[r.decoder.Int(len(holdings)-1)], r.decoder.Int(len(r.traders)-1)
+		if h.sponsor != 0 || h.balance == 0 {
+			r.decoder.Failf("the sponsored balance of account %d in asset %d is repeated or zero", h.key.account(), h.key.asset())
+		}
+		h.sponsor = sponsorID(sponsor + 1)
+		balances.sponsoredCount++
+		r.traders[sponsor].sponsoringCount++
+	}
 }
 
 func (r *restorer) readOrders(id protocol.TraderID) {
@@ -150,49 +203,56 @@ func (r *restorer) readOrders(id protocol.TraderID) {
 			expiryMS:      r.readDeadline(),
 			sequence:      sequence,
 		}
-		if !r.reserveFunds(trader, &o) || trader.orders.find(o.clientOrderID) != 0 {
+		if r.hasRules2State {
+			o.quantity, o.withdrawalReason = int64(decoder.Uvarint()), protocol.CloseReason(decoder.Int(int(protocol.CloseDeadManSwitch)))
+		}
+		if !r.findFunds(trader, &o) || trader.orders.find(o.clientOrderID) != 0 {
 			decoder.Failf("order %d of trader %d is invalid, unfunded or repeated", o.clientOrderID, id)
 			return
 		}
-		r.orders.send(uint32(o.instrument), orderReference{o.batch, id, trader.orders.insert(&o)})
+		if slot := trader.insertOrder(&o, &r.instruments[o.instrument]); o.withdrawalReason == 0 {
+			r.orders.send(uint32(o.instrument), orderReference{o.batch, id, slot})
+		}
 	}
 	r.updateDueTime(id)
 }
 
-// reserveFunds sets o.holding, and reports whether o is valid and funded.
-func (r *restorer) reserveFunds(trader *trader, o *order) bool {
+// findFunds sets o.holding, and reports whether o is valid and funded.
+func (r *restorer) findFunds(trader *trader, o *order) bool {
 	if !r.hasInstrument(o.instrument) || r.instruments[o.instrument].CheckOrderSize(o.price, o.remaining) != protocol.ResultOK {
 		return false
 	}
 	instrument := &r.instruments[o.instrument]
 	o.holding = trader.balances.find(protocol.AccountID(o.account), instrument.reservedAsset(o.side))
-	holding, reservation := &trader.balances.holdings[o.holding], o.computeReservation(instrument)
-	if holding.available() < reservation {
-		return false
-	}
-	holding.reserved += reservation
-	return true
+	return trader.balances.holdings[o.holding].available() >= o.computeReservation(instrument)
 }
 
 func (r *restorer) rebuildBooks() {
 	var orders router[orderReference]
-	orders.route(len(r.instruments), []outbox[orderReference]{r.orders})
+	orders.route(len(r.instruments), []outbox[orderReference]{r.orders}, nil)
 	ranges := partitionIDs(orders.counts)
 	parallel.Run(len(ranges), countWorkers(), func(i int) {
 		task := bookTask{exchange: r.Exchange}
-		var changes []bookChange
 		for id := ranges[i].start; id < ranges[i].end; id++ {
-			references := orders.getMessages(id)
-			// A restored trader's slots are in age order.
-			slices.SortFunc(references, func(a, b orderReference) int {
-				return cmp.Or(cmp.Compare(a.batch, b.batch), cmp.Compare(a.trader, b.trader), cmp.Compare(a.slot, b.slot))
-			})
-			changes = changes[:0]
-			for _, o := range references {
-				changes = append(changes, newBookInsertion(o.trader, o.slot, &r.traders[o.trader].orders.slots[o.slot]))
-			}
-			task.applyChanges(&r.books[id], changes)
-			task.linkRestingOrders()
+			task.rebuildBook(&r.books[id], orders.getMessages(id))
 		}
 	})
+}
+
+func (t *bookTask) rebuildBook(b *book, references []orderReference) {
+	// A restored trader's slots are in age order.
+	slices.SortFunc(references, func(a, b orderReference) int {
+		return cmp.Or(cmp.Compare(a.batch, b.batch), cmp.Compare(a.trader, b.trader), cmp.Compare(a.slot, b.slot))
+	})
+	traders, changes := t.exchange.traders, make([]bookChange, len(references))
+	for i, reference := range references {
+		changes[i].setInsertion(reference.trader, &traders[reference.trader].orders.slots[reference.slot])
+		changes[i].index = reference.slot
+	}
+	t.insertedOrders = t.insertedOrders[:0]
+	t.applyChanges(b, changes)
+	for _, inserted := range t.insertedOrders {
+		o, entry := &traders[inserted.change.trader].orders.slots[inserted.change.index], &b.entries[inserted.entry]
+		o.bookEntry, entry.batch, entry.feeCredit = inserted.entry, o.batch, o.feeCredit
+	}
 }

@@ -1,68 +1,34 @@
 package exchange
 
-import (
-	"slices"
+import "kiwara.example/kiwara/internal/protocol"
 
-	"kiwara.example/kiwara/internal/protocol"
-)
-
-// A rollback restores the logical state. Slot numbers of new orders, heap shapes and table layouts may differ
-// afterwards, and reach no output.
-
-// closedOrder is an order of an earlier batch, as it was before step 1 closed it.
-type closedOrder struct {
-	order
-	slot uint32
-}
+// A rollback restores the logical state. Slot numbers, heap shapes and table layouts may differ afterwards, and reach
+// no output.
 
 // rollBackTrader reverts step 1 for p, if it has run. The books that p changed are reverted before their next auction.
 func (t *traderTask) rollBackTrader(p *participant) {
-	if p.traderOutput == (traderOutput{}) {
+	if !p.hasRun {
 		return
 	}
 	t.removeCreatedHoldings()
+	t.insertOrders(getSpan(t.closedOrders, p.closedOrders))
+	clear(getSpan(t.restingOrders, p.restingOrders))
 	changes := t.bookChanges.getSpan(p.bookChanges)
-	t.selectTrader(p.id)
-	t.rollBackOrders(changes.messages, getSpan(t.closedOrders, p.closedOrders))
 	t.staleInstruments = append(t.staleInstruments, changes.destinations...)
-	changes.withdrawAll()
+	changes.discardAll()
 	if effects := p.effects; effects != nil {
-		t.releaseDebits(effects)
-		t.exchange.truncateHoldings(p.id, effects.previousHoldingCount)
-		t.trader.traderSettings, effects.isRolledBack = effects.previousSettings, true
+		t.exchange.traders[p.id].traderSettings, effects.isRolledBack = effects.previousSettings, true
 	}
 	t.exchange.updateDueTime(p.id)
 	t.operationCount -= int(p.operationCount)
 	p.traderOutput = traderOutput{}
 }
 
-// rollBackOrders removes the new orders first, because they may have the slots and the IDs of closed ones. A closed
-// order returns to its slot, which its book entry names.
-func (t *traderTask) rollBackOrders(changes []bookChange, closedOrders []closedOrder) {
-	orders := &t.trader.orders
-	for group := range slices.Chunk(changes, prefetchGroupSize) {
-		t.trader.prefetchInsertedOrders(group)
-		for i := range group {
-			if change := &group[i]; change.removedEntry == 0 {
-				t.removeOrder(change.slot)
-			}
-		}
-	}
-	for group := range slices.Chunk(closedOrders, prefetchGroupSize) {
-		t.trader.prefetchClosedOrders(group)
-		for i := range group {
-			o := &group[i].order
-			o.heapLinks = heapLinks{}
-			orders.insertAt(group[i].slot, o)
-			t.trader.balances.holdings[o.holding].reserved += o.computeReservation(&t.exchange.instruments[o.instrument])
-		}
-	}
-}
-
 // removeCreatedHoldings reverts the only state change of step 3. The order of creation reaches the snapshot.
 func (t *traderTask) removeCreatedHoldings() {
 	for _, id := range t.createdHoldingOwners {
-		t.exchange.truncateHoldings(id, len(t.exchange.traders[id].balances.holdings)-1)
+		balances := &t.exchange.traders[id].balances
+		balances.truncate(len(balances.holdings) - 1)
 	}
 	t.createdHoldingOwners = t.createdHoldingOwners[:0]
 }
@@ -73,24 +39,16 @@ type savedEntry struct {
 	index uint32
 }
 
-// bookRollback reverts a speculative auction. It is zero if there was none.
-type bookRollback struct {
-	savedEntries   []savedEntry
-	referencePrice int64
-}
-
-// rollBackBook also discards the outputs of the book's auction.
+// rollBackBook also discards the output of the book's auction.
 func (t *bookTask) rollBackBook(id protocol.InstrumentID) {
-	b, scratch := &t.exchange.books[id], &t.exchange.scratch
-	rollback := scratch.bookRollbacks[id]
-	if len(rollback.savedEntries) == 0 {
+	b, output := &t.exchange.books[id], &t.exchange.scratch.auctions[id]
+	if len(output.savedEntries) == 0 {
 		return
 	}
-	for i := len(rollback.savedEntries) - 1; i >= 0; i-- {
-		t.restoreEntry(b, &rollback.savedEntries[i])
+	for i := len(output.savedEntries) - 1; i >= 0; i-- {
+		t.restoreEntry(b, &output.savedEntries[i])
 	}
-	b.referencePrice = rollback.referencePrice
-	scratch.bookRollbacks[id], scratch.instrumentRecords[id], scratch.instrumentExecutions[id] = bookRollback{}, nil, outbox[execution]{}
+	b.referencePrice, *output = output.previousPrice, auctionOutput{}
 }
 
 // restoreEntry reverts the last change of b. So a freed entry is the next to be allocated, and its former neighbors are

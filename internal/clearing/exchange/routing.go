@@ -33,35 +33,50 @@ func countWorkersFor(ranges []idRange) int {
 	return min(countWorkers(), 1+sumWeights(ranges)/minTaskWeight)
 }
 
-// partitionIDs divides the IDs below len(weights) into ranges of similar weight. Their indexes follow the IDs, and
-// the list has the heaviest range first, so that a hot trader or instrument starts first.
-func partitionIDs(weights []int32) []idRange { return partitionIDsAround(weights, len(weights)) }
+// partitioner divides IDs into ranges of similar weight.
+type partitioner struct {
+	targetWeight int
+	ranges       []idRange
+	current      idRange
+}
 
-// partitionIDsAround is partitionIDs with a range that holds only isolatedID. That range is never the last.
-func partitionIDsAround(weights []int32, isolatedID int) []idRange {
+func newPartitioner(totalWeight int) partitioner {
+	return partitioner{targetWeight: min(maxTaskWeight, max(minTaskWeight, totalWeight/(tasksPerWorker*countWorkers())))}
+}
+
+// addID must be called in ascending order. An ID that is skipped has no weight.
+func (p *partitioner) addID(id, weight int) {
+	if p.current.weight > 0 && p.current.weight+weight > p.targetWeight {
+		p.endRange(id)
+	}
+	p.current.weight += weight
+}
+
+func (p *partitioner) endRange(end int) {
+	p.current.end = end
+	p.ranges = append(p.ranges, p.current)
+	p.current = idRange{index: len(p.ranges), start: end}
+}
+
+// finish returns ranges that cover the IDs below end. Their indexes follow the IDs, and the list has the heaviest
+// range first, so that a hot trader or instrument starts first.
+func (p *partitioner) finish(end int) []idRange {
+	p.endRange(end)
+	slices.SortFunc(p.ranges, func(a, b idRange) int { return cmp.Compare(b.weight, a.weight) })
+	return p.ranges
+}
+
+// partitionIDs divides the IDs below len(weights).
+func partitionIDs(weights []int32) []idRange {
 	total := 0
 	for _, weight := range weights {
 		total += int(weight)
 	}
-	targetWeight := min(maxTaskWeight, max(minTaskWeight, total/(tasksPerWorker*countWorkers())))
-	var ranges []idRange
-	var current idRange
-	endRange := func(end int) {
-		current.end = end
-		ranges = append(ranges, current)
-		current = idRange{index: len(ranges), start: end}
-	}
+	p := newPartitioner(total)
 	for id, weight := range weights {
-		if id == isolatedID || (current.weight > 0 && current.weight+int(weight) > targetWeight) {
-			endRange(id)
-		}
-		if current.weight += int(weight); id == isolatedID {
-			endRange(id + 1)
-		}
+		p.addID(id, int(weight))
 	}
-	endRange(len(weights))
-	slices.SortFunc(ranges, func(a, b idRange) int { return cmp.Compare(b.weight, a.weight) })
-	return ranges
+	return p.finish(len(weights))
 }
 
 // span is the elements [start, end) of a buffer. Unlike a slice, it stays valid when the buffer is reallocated.
@@ -71,7 +86,7 @@ func newSpan(start, end int) span { return span{uint32(start), uint32(end)} }
 
 func getSpan[T any](buffer []T, s span) []T { return buffer[s.start:s.end] }
 
-// noDestination marks a withdrawn message.
+// noDestination marks a discarded message.
 const noDestination = math.MaxUint32
 
 // outbox collects one task's messages to traders or instruments.
@@ -84,6 +99,17 @@ func (o *outbox[T]) send(destination uint32, message T) {
 	o.destinations, o.messages = append(o.destinations, destination), append(o.messages, message)
 }
 
+// allocate sends a zero message, and returns it for the caller to fill.
+func (o *outbox[T]) allocate(destination uint32) *T {
+	var zero T
+	o.destinations, o.messages = append(o.destinations, destination), append(o.messages, zero)
+	return &o.messages[len(o.messages)-1]
+}
+
+func (o *outbox[T]) reserveCapacity(count int) {
+	o.destinations, o.messages = slices.Grow(o.destinations, count), slices.Grow(o.messages, count)
+}
+
 func (o *outbox[T]) reset() { *o = o.getSpan(span{}) }
 
 // getSpan returns an outbox that aliases some of o's messages.
@@ -91,77 +117,85 @@ func (o *outbox[T]) getSpan(s span) outbox[T] {
 	return outbox[T]{getSpan(o.destinations, s), getSpan(o.messages, s)}
 }
 
-// withdrawAll makes routers skip o's messages.
-func (o *outbox[T]) withdrawAll() {
+// discardAll makes routers skip o's messages.
+func (o *outbox[T]) discardAll() {
 	for i := range o.destinations {
 		o.destinations[i] = noDestination
 	}
 }
 
-func (o *outbox[T]) reverse() {
-	slices.Reverse(o.destinations)
-	slices.Reverse(o.messages)
-}
-
 // router groups messages by destination with a counting sort.
 type router[T any] struct {
-	// counts and offsets are indexed by destination. offsets has one more element, the total.
+	// counts and offsets are indexed by destination.
 	counts, offsets []int32
 	messages        []T
+	parts           []routedPart[T]
+	// cursors backs those of parts.
+	cursors []int32
+}
+
+// routedPart is the consecutive outboxes that one worker copies.
+type routedPart[T any] struct {
+	outboxes []outbox[T]
+	// cursors starts with each destination's number of messages in earlier parts.
+	cursors []int32
 }
 
 // route copies the messages of outboxes. Each destination's keep the order of outboxes, and their order within each.
-func (r *router[T]) route(destinationCount int, outboxes []outbox[T]) {
+// If isSelected is not nil, only the destinations at which it is set get any.
+func (r *router[T]) route(destinationCount int, outboxes []outbox[T], isSelected []bool) {
 	r.countMessages(destinationCount, outboxes)
-	r.copyMessages(outboxes)
-}
-
-// routeSelected is route for only the destinations at which isSelected is set.
-func (r *router[T]) routeSelected(isSelected []bool, outboxes []outbox[T]) {
-	r.countMessages(len(isSelected), outboxes)
-	for destination := range isSelected {
-		if !isSelected[destination] {
+	r.offsets = resizeZeroed(r.offsets, destinationCount)
+	var total int32
+	for destination := range r.counts {
+		if isSelected != nil && !isSelected[destination] {
 			r.counts[destination] = 0
 		}
+		r.offsets[destination] = total
+		total += r.counts[destination]
 	}
-	r.copyMessages(outboxes)
+	r.messages = slices.Grow(r.messages[:0], int(total))[:total]
+	parallel.Run(len(r.parts), countWorkers(), func(i int) { r.copyMessages(r.parts[i]) })
 }
 
 func (r *router[T]) countMessages(destinationCount int, outboxes []outbox[T]) {
-	r.counts = resizeZeroed(r.counts, destinationCount)
+	const minPartMessages = 4096
+	total := 0
 	for i := range outboxes {
-		for _, destination := range outboxes[i].destinations {
-			if destination != noDestination {
-				r.counts[destination]++
+		total += len(outboxes[i].destinations)
+	}
+	partMessages, counts := max(minPartMessages, total/countWorkers()), resizeZeroed(r.counts, destinationCount)
+	r.counts, r.parts, r.cursors = counts, r.parts[:0], r.cursors[:0]
+	for end, countedMessages := 0, 0; countedMessages < total; {
+		start := end
+		r.cursors = append(r.cursors, counts...)
+		for ; end < len(outboxes) && countedMessages < (len(r.parts)+1)*partMessages; end++ {
+			countedMessages += len(outboxes[end].destinations)
+			for _, destination := range outboxes[end].destinations {
+				if destination != noDestination {
+					counts[destination]++
+				}
 			}
 		}
+		r.parts = append(r.parts, routedPart[T]{outboxes[start:end], r.cursors[len(r.cursors)-destinationCount:]})
 	}
 }
 
-func (r *router[T]) copyMessages(outboxes []outbox[T]) {
-	r.offsets = resizeZeroed(r.offsets, len(r.counts)+1)
-	// Each cursor moves from the start of its destination to the end, which is the next destination's offset.
-	counts, cursors := r.counts, r.offsets[1:]
-	var total int32
-	for destination, count := range counts {
-		cursors[destination] = total
-		total += count
-	}
-	r.messages = slices.Grow(r.messages[:0], int(total))[:total]
-	for _, outbox := range outboxes {
+func (r *router[T]) copyMessages(part routedPart[T]) {
+	counts, offsets, messages := r.counts, r.offsets, r.messages
+	for _, outbox := range part.outboxes {
 		for i, destination := range outbox.destinations {
 			if destination != noDestination && counts[destination] > 0 {
-				r.messages[cursors[destination]] = outbox.messages[i]
-				cursors[destination]++
+				messages[offsets[destination]+part.cursors[destination]] = outbox.messages[i]
+				part.cursors[destination]++
 			}
 		}
 	}
 }
 
-func (r *router[T]) getMessages(destination int) []T { return r.getRange(destination, destination+1) }
-
-// getRange returns the messages of the destinations in [start, end).
-func (r *router[T]) getRange(start, end int) []T { return r.messages[r.offsets[start]:r.offsets[end]] }
+func (r *router[T]) getMessages(destination int) []T {
+	return r.messages[r.offsets[destination]:][:r.counts[destination]]
+}
 
 // resizeZeroed returns length zero values, in the array of buffer if it is large enough.
 func resizeZeroed[T any](buffer []T, length int) []T {

@@ -17,15 +17,15 @@ func newHeapKey(account uint32, instrument protocol.InstrumentID, side protocol.
 
 func (o *order) heapKey() uint64 { return newHeapKey(o.account, o.instrument, o.side) }
 
-func (s *orderStore) readHeapKey(slot uint32) uint64 { return s.slots[slot].heapKey() }
+func (s *orderSet) readHeapKey(slot uint32) uint64 { return s.slots[slot].heapKey() }
 
-// crossesOwnOrder reports whether o would cross an open order of the same account.
-func (s *orderStore) crossesOwnOrder(o *order) bool {
-	best := s.heapRoots.get(o.heapKey()^1, s.readHeapKey)
-	return best != 0 && toRank(o.side, o.price) >= toRank(o.side, s.slots[best].price)
+// crossesOwnOrder reports whether request would cross an order of the same account in s.
+func (s *orderSet) crossesOwnOrder(request *protocol.Order) bool {
+	best := s.heapRoots.get(newHeapKey(uint32(request.Account), request.Instrument, request.Side.Opposite()), s.readHeapKey)
+	return best != 0 && toRank(request.Side, request.Price) >= toRank(request.Side, s.slots[best].price)
 }
 
-func (s *orderStore) pushHeap(slot uint32) {
+func (s *orderSet) pushHeap(slot uint32) {
 	key := s.slots[slot].heapKey()
 	if root := s.heapRoots.get(key, s.readHeapKey); root == 0 {
 		s.heapRoots.insert(key, slot, s.readHeapKey)
@@ -34,7 +34,7 @@ func (s *orderStore) pushHeap(slot uint32) {
 	}
 }
 
-func (s *orderStore) removeFromHeap(slot uint32) {
+func (s *orderSet) removeFromHeap(slot uint32) {
 	o := &s.slots[slot]
 	replacement := s.meldSiblings(o.child)
 	switch {
@@ -57,14 +57,14 @@ func (s *orderStore) removeFromHeap(slot uint32) {
 }
 
 // setLink points link, which is the child or sibling field of source, at target, which may be 0.
-func (s *orderStore) setLink(source uint32, link *uint32, target uint32) {
+func (s *orderSet) setLink(source uint32, link *uint32, target uint32) {
 	if *link = target; target != 0 {
 		s.slots[target].previous = source
 	}
 }
 
 // meldHeaps joins two roots, either of which may be 0, and returns the new root.
-func (s *orderStore) meldHeaps(first, second uint32) uint32 {
+func (s *orderSet) meldHeaps(first, second uint32) uint32 {
 	if first == 0 || second == 0 {
 		return first | second
 	}
@@ -77,7 +77,7 @@ func (s *orderStore) meldHeaps(first, second uint32) uint32 {
 }
 
 // meldSiblings joins a list of siblings into one heap: in pairs from the left, then the pairs from the right.
-func (s *orderStore) meldSiblings(list uint32) (root uint32) {
+func (s *orderSet) meldSiblings(list uint32) (root uint32) {
 	var pairs uint32
 	for list != 0 {
 		pair := s.popSibling(&list)
@@ -93,7 +93,7 @@ func (s *orderStore) meldSiblings(list uint32) (root uint32) {
 }
 
 // popSibling detaches the first node of a non-empty list and returns it as a root.
-func (s *orderStore) popSibling(list *uint32) uint32 {
+func (s *orderSet) popSibling(list *uint32) uint32 {
 	slot := *list
 	node := &s.slots[slot]
 	*list, node.sibling, node.previous = node.sibling, 0, 0

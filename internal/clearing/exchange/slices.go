@@ -1,7 +1,10 @@
 package exchange
 
 import (
+	"bytes"
 	"cmp"
+	"crypto/sha256"
+	"encoding/binary"
 	"fmt"
 	"slices"
 
@@ -10,13 +13,10 @@ import (
 	"kiwara.example/kiwara/internal/protocol"
 )
 
-// maxSectionHeaderBytes bounds a section's kind, ID and length.
-const maxSectionHeaderBytes = 11
-
 // sectionEncoder writes the sections of one task's traders.
 type sectionEncoder struct {
-	// sections is indexed by shard.
-	sections [][]byte
+	// These lists are indexed by shard, and hold one kind of section each.
+	sections, parts, orderChanges [][]byte
 	// accountRecords holds the current trader's account creations and postings by shard. usedShards lists the
 	// entries that are not empty.
 	accountRecords [][]byte
@@ -24,56 +24,52 @@ type sectionEncoder struct {
 }
 
 func newSectionEncoder(shardCount int) sectionEncoder {
-	return sectionEncoder{sections: make([][]byte, shardCount), accountRecords: make([][]byte, shardCount)}
+	return sectionEncoder{
+		sections: make([][]byte, shardCount), parts: make([][]byte, shardCount), orderChanges: make([][]byte, shardCount),
+		accountRecords: make([][]byte, shardCount),
+	}
 }
 
 func (c *sectionEncoder) reset() {
 	for shard := range c.sections {
-		c.sections[shard] = c.sections[shard][:0]
+		c.sections[shard], c.parts[shard], c.orderChanges[shard] = c.sections[shard][:0], c.parts[shard][:0], c.orderChanges[shard][:0]
 	}
-}
-
-func appendOutcomes(records []byte, outcomes []protocol.Outcome) []byte {
-	for i := range outcomes {
-		records = outcomes[i].Append(append(records, byte(protocol.RecordOutcome)))
-	}
-	return records
-}
-
-// getRecords returns the records of step 1 for p, which may be nil.
-func (t *traderTask) getRecords(p *participant) (outcomeRecords, operationRecords []byte) {
-	if p == nil {
-		return nil, nil
-	}
-	if p.effects != nil && p.effects.outcomes != nil {
-		return appendOutcomes(nil, p.effects.outcomes), getSpan(t.records, p.operationRecords)
-	}
-	return getSpan(t.records, p.outcomeRecords), getSpan(t.records, p.operationRecords)
 }
 
 // encodeTrader writes the sections of id, and consumes what postTrader has produced for it. p may be nil.
 func (t *traderTask) encodeTrader(id protocol.TraderID, p *participant) {
 	c := &t.encoder
 	homeShard := protocol.ShardOf(id, len(c.sections))
-	var keyRecords []byte
-	if registrations := t.exchange.batch.registrations[id]; registrations != nil {
-		keyRecords = registrations.keyRecords
+	var registryRecords []byte
+	if registrations := t.takeRegistrations(id); registrations != nil {
+		registryRecords = registrations.records
 		c.encodeAccounts(registrations.accounts, homeShard)
 	}
-	if len(t.changedHoldings) > 0 {
+	if len(t.traderPostings) > 0 {
 		t.encodePostings()
 	}
-	outcomeRecords, operationRecords := t.getRecords(p)
-	if len(outcomeRecords)+len(operationRecords)+len(t.fillRecords)+len(keyRecords) > 0 {
+	events := [...]recordSpan{{buffer: &t.records}, {buffer: &t.records}, {&t.postedRecords, newSpan(0, len(t.postedRecords.data))}}
+	if p != nil {
+		events[0].span, events[1].span = p.outcomeRecords, p.operationRecords
+		if p.effects != nil && p.effects.outcomes != nil {
+			events[0].span = t.records.addOutcomes(p.effects.outcomes)
+		}
+	}
+	if e := t.exchange; countBytes(events[:]) > e.thresholds.unsplitEventBytes && e.batch.rules >= protocol.Rules2 {
+		c.encodeParts(id, events[:])
+		t.encodeOrderChanges(id, p)
+	}
+	if countBytes(events[:])+len(registryRecords) > 0 {
 		c.sections[homeShard] = protocol.AppendSection(c.sections[homeShard], protocol.SectionTrader, uint32(id),
-			outcomeRecords, operationRecords, t.fillRecords, keyRecords, c.takeAccountRecords(homeShard))
+			events[0].getBytes(), events[1].getBytes(), events[2].getBytes(), registryRecords, c.takeAccountRecords(homeShard))
 	}
 	for _, shard := range c.usedShards {
 		if records := c.takeAccountRecords(shard); len(records) > 0 {
 			c.sections[shard] = protocol.AppendSection(c.sections[shard], protocol.SectionTrader, uint32(id), records)
 		}
 	}
-	c.usedShards, t.fillRecords = c.usedShards[:0], t.fillRecords[:0]
+	c.usedShards, t.lastingFillRecords = c.usedShards[:0], t.lastingFillRecords[:0]
+	t.postedRecords.reset()
 }
 
 // useAccountRecords returns the buffer of shard, to which the caller must append a record.
@@ -101,16 +97,16 @@ func (c *sectionEncoder) encodeAccounts(accounts []protocol.AccountID, homeShard
 	}
 }
 
-// encodePostings moves the deltas of the current trader's holdings to its records and to t.postings.
+// encodePostings moves t.traderPostings to the current trader's records and to t.postings.
 func (t *traderTask) encodePostings() {
-	slices.SortFunc(t.changedHoldings, func(a, b holdingReference) int { return cmp.Compare(a.key, b.key) })
-	for _, changed := range t.changedHoldings {
-		h := &t.trader.balances.holdings[changed.index]
-		if h.delta == 0 {
+	slices.SortFunc(t.traderPostings, func(a, b traderPosting) int { return cmp.Compare(a.key, b.key) })
+	for _, changed := range t.traderPostings {
+		h := &t.trader.balances.holdings[changed.holding]
+		if h.postingNumber = 0; changed.delta == 0 {
 			continue
 		}
-		posting := protocol.Posting{Account: h.key.account(), Asset: h.key.asset(), Delta: h.delta, Balance: h.balance + h.delta}
-		t.postings, h.delta = append(t.postings, netPosting{t.id, changed.index, h.delta}), 0
+		posting := protocol.Posting{Account: h.key.account(), Asset: h.key.asset(), Delta: changed.delta, Balance: h.balance + changed.delta}
+		t.postings = append(t.postings, netPosting{changed.delta, t.id, changed.holding, changed.sponsor})
 		t.assetSums[posting.Asset] += posting.Delta
 		if posting.Balance < 0 && t.exchange.assets[posting.Asset].IssuerAccount != posting.Account {
 			t.violation = fmt.Errorf("account %d has balance %d of asset %d", posting.Account, posting.Balance, posting.Asset)
@@ -118,7 +114,7 @@ func (t *traderTask) encodePostings() {
 		records := t.encoder.useAccountRecords(protocol.ShardOf(posting.Account, len(t.encoder.sections)))
 		*records = posting.Append(append(*records, byte(protocol.RecordPosting)))
 	}
-	t.changedHoldings = t.changedHoldings[:0]
+	t.traderPostings = t.traderPostings[:0]
 }
 
 // assembleSlices sets result.Slices and result.SliceTree.
@@ -134,25 +130,32 @@ func (e *Exchange) assembleSlices(result *Result) {
 }
 
 func (e *Exchange) assembleSlice(shard int) []byte {
-	shardCount, instrumentRecords := e.network.Parameters.ShardCount, e.scratch.instrumentRecords
-	capacity := 1 + len(e.batch.assetSections)
-	for id := shard; id < len(instrumentRecords); id += shardCount {
-		if length := len(instrumentRecords[id]); length > 0 {
-			capacity += maxSectionHeaderBytes + length
+	tasks := e.getTraderTasks()
+	pieces := append(make([][]byte, 0, 4+3*len(tasks)), protocol.AppendSliceHeader(nil), e.batch.assetSections, e.encodeInstrumentSections(shard))
+	for kind := range 3 {
+		for _, task := range tasks {
+			pieces = append(pieces, [...][][]byte{task.encoder.sections, task.encoder.parts, task.encoder.orderChanges}[kind][shard])
 		}
 	}
-	for _, task := range e.getTraderTasks() {
-		capacity += len(task.encoder.sections[shard])
+	if e.batch.rules >= protocol.Rules2 {
+		pieces[0] = []byte{protocol.ProvableSliceVersion}
+		if slices.ContainsFunc(pieces[1:], func(piece []byte) bool { return len(piece) > 0 }) {
+			saltKey := sha256.Sum256(binary.BigEndian.AppendUint16(e.batch.saltSecret[:], uint16(shard)))
+			pieces = append(pieces, saltKey[:protocol.SaltBytes])
+		}
 	}
+	return bytes.Join(pieces, nil)
+}
 
-	slice := append(protocol.AppendSliceHeader(make([]byte, 0, capacity)), e.batch.assetSections...)
-	for id := shard; id < len(instrumentRecords); id += shardCount {
-		if len(instrumentRecords[id]) > 0 {
-			slice = protocol.AppendSection(slice, protocol.SectionInstrument, uint32(id), instrumentRecords[id])
+func (e *Exchange) encodeInstrumentSections(shard int) (sections []byte) {
+	auctions, registryRecords := e.scratch.auctions, e.scratch.instrumentRecords
+	for id := shard; id < len(registryRecords); id += e.network.Parameters.ShardCount {
+		if id < len(auctions) && auctions[id].marketData != nil {
+			kind := []byte{byte(protocol.RecordMarketData)}
+			sections = protocol.AppendSection(sections, protocol.SectionInstrument, uint32(id), kind, auctions[id].marketData, registryRecords[id])
+		} else if len(registryRecords[id]) > 0 {
+			sections = protocol.AppendSection(sections, protocol.SectionInstrument, uint32(id), registryRecords[id])
 		}
 	}
-	for _, task := range e.getTraderTasks() {
-		slice = append(slice, task.encoder.sections[shard]...)
-	}
-	return slice
+	return sections
 }

@@ -11,7 +11,7 @@ import (
 	"kiwara.example/kiwara/internal/protocol"
 )
 
-// speculateRandomly calls Speculate with reveals that are added and withdrawn, and then restores those of input.
+// speculateRandomly speculates with reveals that are added and withdrawn, and then restores those of input.
 func speculateRandomly(t *testing.T, e *Exchange, input *protocol.BatchInput, random *rand.Rand) {
 	final := slices.Clone(input.Envelopes)
 	for range random.IntN(6) {
@@ -21,7 +21,11 @@ func speculateRandomly(t *testing.T, e *Exchange, input *protocol.BatchInput, ra
 			input.Envelopes[i].Revealed = final[i].Revealed != isWrong
 		}
 		for range 1 + random.IntN(2) {
-			require.NoError(t, e.Speculate(input, random.IntN(3) == 0))
+			if selectedTraders := random.Uint32(); random.IntN(3) > 0 {
+				require.NoError(t, e.SpeculateTraders(input, func(id protocol.TraderID) bool { return selectedTraders>>id&1 == 1 }))
+			} else {
+				require.NoError(t, e.SpeculateResult(input))
+			}
 		}
 	}
 	copy(input.Envelopes, final)
@@ -32,12 +36,14 @@ func TestSpeculationChangesNoResultOrSnapshot(t *testing.T) {
 	for seed := range uint64(80) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			random, h := rand.New(rand.NewPCG(seed, 2)), newScarceHarness(t, seed)
-			replica := New(h.genesis, h.exchange.network)
+			h.upgradeRulesAt(1 + seed%3*10)
+			replica := h.restoreReplica(seed)
 			if seed%4 == 0 {
-				h.exchange.balanceCount, replica.balanceCount = 2*baseBalanceLimit, 2*baseBalanceLimit
+				h.exchange.balanceCount, replica.balanceCount = 2*rules1BaseBalanceLimit, 2*rules1BaseBalanceLimit
 			}
 			for range 25 {
 				h.submitRandomBatch(random)
+				h.submitRules2Operations(random)
 				input := h.takeInput()
 				expected, err := h.exchange.ApplyBatch(input)
 				require.NoError(t, err)
@@ -63,72 +69,34 @@ func TestSpeculationChangesNoResultOrSnapshot(t *testing.T) {
 	require.Greater(t, min(reusedCount, rebuiltCount), 50)
 }
 
-// clearWithLateReveal clears a batch in which trader 1 reveals one envelope at once, one late and one never. It
-// returns how often step 1 ran for that trader.
-func (h *harness) clearWithLateReveal() int {
-	h.submit(1, cancelOrder(1))
-	h.submit(1, cancelOrder(2)).Revealed = false
-	h.submit(1, cancelOrder(3)).Revealed = false
-	input := h.takeInput()
-	for round := range 6 {
-		input.Envelopes[1].Revealed = round >= 3
-		require.NoError(h.t, h.exchange.Speculate(input, round == 5))
-	}
-	speculated := h.exchange.batch.result
-	result, err := h.exchange.ApplyBatch(input)
-	require.NoError(h.t, err)
-	require.Same(h.t, speculated, result)
-	return h.countRuns(1)
-}
-
-func TestSpeculationWaitsForATraderThatHabituallyRevealsLate(t *testing.T) {
+func TestLateRevealRepeatsOnlyItsTrader(t *testing.T) {
 	h := newHarness(t)
-	require.Equal(t, 2, h.clearWithLateReveal())
-	for range burstAverageBatches {
-		h.clearWithLateReveal()
-	}
-	require.Equal(t, 1, h.clearWithLateReveal())
-}
-
-func TestManyLateRevealsRepeatOnlyTheirTraderAFewTimes(t *testing.T) {
-	const lateCount = 10
-	h := newHarness(t)
-	for range lateCount + 1 {
-		h.submit(1, cancelOrder(1)).Revealed = false
-	}
-	h.submit(2, slices.Repeat([]protocol.Operation{cancelOrder(1)}, 256)...)
+	h.submit(1, cancelOrder(1)).Revealed = false
+	h.submit(2, cancelOrder(1))
 	input := h.takeInput()
-	for round := range 2 * lateCount {
-		input.Envelopes[round/2].Revealed = true
-		require.NoError(t, h.exchange.Speculate(input, true))
-		require.Equal(t, 257, h.exchange.batch.result.OperationCount, "the result is speculated once")
-	}
+	require.NoError(t, h.exchange.SpeculateResult(input))
+	input.Envelopes[0].Revealed = true
 	result, err := h.exchange.ApplyBatch(input)
 	require.NoError(t, err)
-	require.Equal(t, 256+lateCount, result.OperationCount)
-	require.EqualValues(t, maxEarlyRuns+1, h.countRuns(1))
-	require.EqualValues(t, 1, h.countRuns(2))
+	require.Equal(t, 2, result.OperationCount)
+	var repeated []protocol.TraderID
+	for _, task := range h.exchange.getTraderTasks() {
+		for _, p := range task.selected {
+			repeated = append(repeated, p.id)
+		}
+	}
+	require.Equal(t, []protocol.TraderID{1}, repeated)
 }
 
 func TestRunningBatchIsNotObservable(t *testing.T) {
 	h := newHarness(t)
 	h.submit(1, placeOrder(1, 2, buy, 1, 100))
 	require.ErrorContains(t, h.exchange.Commit(), "no computed result")
-	require.NoError(t, h.exchange.Speculate(h.takeInput(), true))
+	require.NoError(t, h.exchange.SpeculateResult(h.takeInput()))
 
 	require.Zero(t, h.exchange.Header())
 	require.Panics(t, func() { h.exchange.Snapshot() })
 	require.ErrorContains(t, h.exchange.Commit(), "no computed result")
 	_, err := h.exchange.ApplyBatch(&protocol.BatchInput{Batch: 2})
 	require.ErrorContains(t, err, "batch 1 is not committed")
-}
-
-// countRuns returns how often step 1 ran for id in the last batch.
-func (h *harness) countRuns(id protocol.TraderID) int {
-	for _, task := range h.exchange.getTraderTasks() {
-		if index := slices.IndexFunc(task.participants, func(p participant) bool { return p.id == id }); index >= 0 {
-			return int(task.participants[index].runCount)
-		}
-	}
-	return 0
 }

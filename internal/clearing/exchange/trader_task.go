@@ -2,15 +2,24 @@ package exchange
 
 import (
 	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/protocol/codec"
 )
 
 // traderOutput is what step 1 has produced for one trader. Its spans refer to the buffers of the trader's task.
 type traderOutput struct {
 	// outcomeRecords is empty if effects has the outcomes.
 	operationRecords, outcomeRecords span
-	bookChanges, closedOrders        span
+	bookChanges, restingOrders       span
+	closedOrders, closureRecords     span
 	operationCount                   uint32
+	hasRun                           bool
 	effects                          *traderEffects
+}
+
+// ownedOrder is an order outside its trader's orderStore.
+type ownedOrder struct {
+	order
+	trader protocol.TraderID
 }
 
 // traderTask processes a range of traders. During a parallel phase it writes only to those traders and to itself;
@@ -27,24 +36,29 @@ type traderTask struct {
 	id          protocol.TraderID
 	trader      *trader
 	participant *participant
-	// openedSlots is indexed by the sequence of the orders that this trader opened in the batch.
-	openedSlots []uint32
-	outcomes    []protocol.Outcome
-	results     []protocol.ResultCode
+	// newOrders holds the orders that the trader has opened in the batch, in that order.
+	newOrders orderSet
+	// reservations lists what the trader's new orders and debits reserve until its last operation has run.
+	reservations []reservation
+	usage        batchUsage
+	outcomes     []protocol.Outcome
+	results      []protocol.ResultCode
 
 	// These buffers grow during a batch, and back the traders' outputs.
-	records      []byte
-	bookChanges  outbox[bookChange]
-	closedOrders []closedOrder
-	effects      []*traderEffects
+	records     recordBuffer
+	bookChanges outbox[bookChange]
+	// restingOrders holds the new orders that may outlast the batch. Step 2 sets the bookEntry of those that do.
+	restingOrders []ownedOrder
+	// closureRecords locates the closures of earlier batches' orders. closedOrders has those that speculation closed.
+	closureRecords []span
+	closedOrders   []ownedOrder
+	effects        []*traderEffects
 
 	operationCount int
-	// staleWeight is the weight of the participants that the last applyParticipants left stale.
-	staleWeight int
 	// hasNewOutput is set if step 1 has run for a trader since the last result was built.
-	hasNewOutput bool
+	hasNewOutput, hasDeferredParticipant bool
 	// routedCount is the length of bookChanges at the last auctions. staleInstruments lists the destinations of the
-	// changes that were withdrawn since.
+	// changes that were discarded since.
 	routedCount      int
 	staleInstruments []uint32
 
@@ -53,44 +67,44 @@ type traderTask struct {
 }
 
 func newTraderTask(e *Exchange) *traderTask {
-	return &traderTask{exchange: e, encoder: newSectionEncoder(e.network.Parameters.ShardCount)}
+	return &traderTask{exchange: e, newOrders: newOrderSet(e.hashSeed), encoder: newSectionEncoder(e.network.Parameters.ShardCount)}
 }
 
 func (t *traderTask) reset(ids idRange) {
 	t.ids = ids
-	t.records, t.closedOrders, t.effects, t.createdHoldingOwners = t.records[:0], t.closedOrders[:0], nil, t.createdHoldingOwners[:0]
+	t.restingOrders, t.closedOrders, t.closureRecords = t.restingOrders[:0], t.closedOrders[:0], t.closureRecords[:0]
+	t.effects, t.createdHoldingOwners = nil, t.createdHoldingOwners[:0]
+	t.records.reset()
 	t.bookChanges.reset()
-	t.operationCount, t.routedCount = 0, 0
+	t.operationCount, t.routedCount, t.hasDeferredParticipant = 0, 0, false
 }
 
 // selectTrader makes id the current trader.
-func (t *traderTask) selectTrader(id protocol.TraderID) { t.id, t.trader = id, &t.exchange.traders[id] }
-
-// startRecord returns t.records followed by kind. The caller appends the payload and stores the result in t.records.
-func (t *traderTask) startRecord(kind protocol.RecordKind) []byte {
-	return append(t.records, byte(kind))
+func (t *traderTask) selectTrader(id protocol.TraderID) {
+	t.id, t.trader = id, t.exchange.getWritableTrader(id)
 }
 
-// applyParticipants runs step 1 for the stale participants that isReady selects, after a rollback of any earlier run.
-func (t *traderTask) applyParticipants(isReady func(*participant) bool) {
-	e := t.exchange
-	t.selected, t.staleWeight = t.selected[:0], 0
+// selectParticipants queues the selected participants whose step 1 is out of date, and rolls back any earlier run.
+func (t *traderTask) selectParticipants(isSelected func(protocol.TraderID) bool) {
+	isFinal := t.exchange.batch.isFinal
+	t.selected = t.selected[:0]
 	t.bodies.reset()
 	for i := range t.participants {
-		if p := &t.participants[i]; p.isStale && isReady(p) {
+		p := &t.participants[i]
+		isRequired := isFinal && (!p.hasRun || p.isDeferred)
+		if isRequired || (!p.isDeferred && isSelected(p.id) && (t.observeReveals(p) || !p.hasRun)) {
+			t.rollBackTrader(p)
 			t.selected = append(t.selected, p)
-			t.bodies.addEnvelopes(p.envelopes)
-		} else if p.isStale {
-			t.staleWeight += int(e.scratch.traderWeights[p.id])
+			t.bodies.addEnvelopes(p.envelopes, t.exchange.scratch.summaries)
 		}
 	}
+}
+
+func (t *traderTask) applyParticipants() {
 	for _, p := range t.selected {
-		t.bodies.refillIfEmpty(e)
-		t.rollBackTrader(p)
+		t.bodies.refillIfEmpty(t.exchange)
 		t.applyTrader(p)
-		if p.isStale, t.hasNewOutput = false, true; p.burstCount > 0 {
-			p.runCount++
-		}
+		t.hasNewOutput = true
 	}
 }
 
@@ -98,8 +112,10 @@ func (t *traderTask) applyParticipants(isReady func(*participant) bool) {
 func (t *traderTask) applyTrader(p *participant) {
 	e := t.exchange
 	t.selectTrader(p.id)
-	t.participant, t.outcomes, t.results = p, t.outcomes[:0], t.results[:0]
-	firstRecord, firstChange, firstClosed := len(t.records), len(t.bookChanges.messages), len(t.closedOrders)
+	t.participant, t.outcomes, t.results, t.usage = p, t.outcomes[:0], t.results[:0], batchUsage{}
+	t.newOrders.reset(int(p.weight))
+	firstRecord, firstChange, firstResting := len(t.records.data), len(t.bookChanges.messages), len(t.restingOrders)
+	firstClosed, firstClosure := len(t.closedOrders), len(t.closureRecords)
 
 	t.expireOrders()
 	if envelopes := getSpan(e.batch.input.Envelopes, p.envelopes); len(envelopes) > 0 {
@@ -107,30 +123,31 @@ func (t *traderTask) applyTrader(p *participant) {
 	}
 	e.updateDueTime(p.id)
 
-	p.operationRecords, p.operationCount = newSpan(firstRecord, len(t.records)), uint32(len(t.results))
-	p.bookChanges, p.closedOrders = newSpan(firstChange, len(t.bookChanges.messages)), newSpan(firstClosed, len(t.closedOrders))
+	p.operationRecords, p.operationCount, p.hasRun = newSpan(firstRecord, len(t.records.data)), uint32(len(t.results)), true
+	p.bookChanges, p.restingOrders = newSpan(firstChange, len(t.bookChanges.messages)), newSpan(firstResting, len(t.restingOrders))
+	p.closedOrders, p.closureRecords = newSpan(firstClosed, len(t.closedOrders)), newSpan(firstClosure, len(t.closureRecords))
 	t.operationCount += len(t.results)
 	if p.effects != nil && len(p.effects.registryOperations) > 0 {
 		p.effects.outcomes, t.outcomes, t.results = t.outcomes, nil, nil
 	}
-	t.records = appendOutcomes(t.records, t.outcomes)
-	p.outcomeRecords = newSpan(int(p.operationRecords.end), len(t.records))
+	p.outcomeRecords = t.records.addOutcomes(t.outcomes)
 }
 
 func (t *traderTask) applyEnvelopes(envelopes []protocol.BatchEnvelope) {
+	t.outcomes = resizeZeroed(t.outcomes, len(envelopes))
 	for i := range envelopes {
-		envelope := &envelopes[i]
-		t.outcomes = append(t.outcomes, protocol.Outcome{
-			Nonce: envelope.Nonce, IDPrefix: protocol.EnvelopeIDPrefix(envelope.ID[:]), Status: t.classifyEnvelope(envelope),
-		})
+		envelope, outcome := &envelopes[i], &t.outcomes[i]
+		outcome.Nonce, outcome.IDPrefix, outcome.Status = envelope.Nonce, protocol.EnvelopeIDPrefix(envelope.ID[:]), t.classifyEnvelope(envelope)
 	}
 	t.applyWithholdingRule(envelopes)
 	for i := range envelopes {
 		if operations := t.bodies.takeNext(t.exchange); t.outcomes[i].Status == protocol.OutcomeApplied {
-			t.applyBody(operations, envelopes[i].Key, &t.outcomes[i])
+			t.applyBody(operations, &envelopes[i], &t.outcomes[i])
 		}
 	}
-	t.submitOpenedOrders()
+	t.applyHistoryRule()
+	t.submitNewOrders()
+	t.releaseReservations()
 }
 
 // markStaleBooks sets isStale for each instrument whose changes from this task differ from those at the last call.
@@ -160,41 +177,67 @@ func (t *traderTask) classifyEnvelope(envelope *protocol.BatchEnvelope) protocol
 	return protocol.OutcomeApplied
 }
 
-func (t *traderTask) applyBody(operations []protocol.Operation, key protocol.PublicKey, outcome *protocol.Outcome) {
+func (t *traderTask) applyBody(operations []preparedOperation, envelope *protocol.BatchEnvelope, outcome *protocol.Outcome) {
 	if len(operations) == 0 {
 		outcome.Status = protocol.OutcomeMalformed
 		return
 	}
-	isTradeOnly := t.trader.keys[t.trader.findKey(key)].TradeOnly
 	firstResult := len(t.results)
 	for index := range operations {
-		code := protocol.ResultNotAuthorized
-		if operation := &operations[index]; !isTradeOnly || operation.Kind.IsTrading() {
-			code = t.applyOperation(operation, outcome, index)
+		var code protocol.ResultCode
+		switch operation := &operations[index]; operation.kind {
+		case protocol.OperationPlaceOrder:
+			code = t.placeOrder(operation, envelope.Body)
+		case protocol.OperationCancelOrder:
+			code = t.cancelOrder(operation.targetOrderID)
+		case protocol.OperationReplaceOrder:
+			code = t.recordOrderResult(operation.kind, operation.order.ClientOrderID, t.replaceOrder(operation))
+		default:
+			decoded := protocol.ReadOperation(codec.NewDecoder(getSpan(envelope.Body, operation.encoded)))
+			code = t.applyOtherOperation(&decoded, envelope.Key, outcome, index)
 		}
 		t.results = append(t.results, code)
 	}
 	outcome.Results = t.results[firstResult:]
+	t.records.markBoundary()
 }
 
-func (t *traderTask) applyOperation(operation *protocol.Operation, outcome *protocol.Outcome, index int) protocol.ResultCode {
-	switch operation.Kind {
-	case protocol.OperationPlaceOrder:
-		return t.recordRejection(operation.Kind, operation.Order.ClientOrderID, t.placeOrder(&operation.Order, 0))
-	case protocol.OperationCancelOrder:
-		return t.recordRejection(operation.Kind, operation.TargetOrderID, t.cancelOrder(operation.TargetOrderID))
-	case protocol.OperationReplaceOrder:
-		return t.recordRejection(operation.Kind, operation.Order.ClientOrderID, t.replaceOrder(operation))
-	case protocol.OperationCancelAll:
-		return t.cancelAllOrders(operation)
-	case protocol.OperationSetDeadManSwitch:
-		return t.setDeadManSwitch(operation.TimeoutMS)
-	case protocol.OperationTransfer, protocol.OperationIssue, protocol.OperationRedeem:
+// applyOtherOperation applies an operation that names no single order.
+func (t *traderTask) applyOtherOperation(operation *protocol.Operation, key protocol.PublicKey, outcome *protocol.Outcome, index int) protocol.ResultCode {
+	switch kind := operation.Kind; {
+	case kind == protocol.OperationCancelAll:
+		return t.countOrderResult(t.cancelAllOrders(operation))
+	case kind == protocol.OperationSetDeadManSwitch:
+		return t.countOrderResult(t.setDeadManSwitch(operation.TimeoutMS))
+	case t.trader.keys[t.trader.findKey(key)].TradeOnly:
+		return protocol.ResultNotAuthorized
+	case !t.admitNonOrderOperation(kind):
+		return protocol.ResultLimitExceeded
+	case kind <= protocol.OperationRedeem:
 		return t.moveAsset(operation)
-	default:
-		// Step 4 overwrites the result.
-		effects := t.useEffects()
-		effects.registryOperations = append(effects.registryOperations, registryOperation{*operation, t.id, outcome, index})
-		return protocol.ResultOK
 	}
+	// Step 4 overwrites the result.
+	effects := t.useEffects()
+	effects.registryOperations = append(effects.registryOperations, registryOperation{*operation, t.id, outcome, index})
+	return protocol.ResultOK
+}
+
+type reservation struct {
+	amount  int64
+	holding uint32
+}
+
+// reserveFunds makes amount unavailable to the current trader's later operations in the batch.
+func (t *traderTask) reserveFunds(holding uint32, amount int64) {
+	t.trader.balances.holdings[holding].reserved += amount
+	t.reservations = append(t.reservations, reservation{amount, holding})
+}
+
+// releaseReservations reverts every reserveFunds. Commit reserves again for the orders that are still open.
+func (t *traderTask) releaseReservations() {
+	holdings := t.trader.balances.holdings
+	for _, reserved := range t.reservations {
+		holdings[reserved.holding].reserved -= reserved.amount
+	}
+	t.reservations = t.reservations[:0]
 }

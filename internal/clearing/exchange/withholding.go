@@ -8,9 +8,9 @@ import (
 
 // applyWithholdingRule runs before the trader's operations, so that they cannot move the fee out of reach.
 func (t *traderTask) applyWithholdingRule(envelopes []protocol.BatchEnvelope) {
-	parameters, batch, trader := &t.exchange.network.Parameters, t.exchange.batch.header.Batch, t.trader
-	if trader.quotaSlots < parameters.TraderQuotaSlots && batch-trader.quotaReducedBatch >= parameters.WithholdingWindowBatches {
-		t.setQuota(parameters.TraderQuotaSlots)
+	parameters, batch, trader := t.exchange.batch.parameters, t.exchange.batch.header.Batch, t.trader
+	if trader.reducedQuotaSlots != 0 && batch-trader.quotaReducedBatch >= parameters.WithholdingWindowBatches {
+		t.setReducedQuota(0)
 	}
 
 	var slotCount int64
@@ -46,21 +46,24 @@ func (s *traderSettings) startIncident(batch uint64, parameters *protocol.Parame
 func (t *traderTask) chargeWithholdingFee(slotCount int64) {
 	e, trader := t.exchange, t.trader
 	holding := trader.balances.find(trader.firstAccount, e.withholdingFeeAsset)
-	due := slotCount * e.network.Parameters.WithholdingFeePerSlot
+	due := slotCount * e.batch.parameters.WithholdingFeePerSlot
 	paid := max(0, min(due, trader.balances.holdings[holding].available()))
 	if paid > 0 {
-		t.addMovement(holding, e.feeAccount, paid)
+		t.reserveFunds(holding, paid)
+		t.addMovement(protocol.Movement{
+			Kind: protocol.MovementPenalty, Account: trader.firstAccount, Counterparty: e.feeAccount, Asset: e.withholdingFeeAsset, Amount: -paid,
+		}, 0)
 	}
 	if paid < due {
-		t.setQuota(uint32(max(1, min(int64(trader.quotaSlots), slotCount)/2)))
+		t.setReducedQuota(uint32(max(1, min(int64(e.getQuota(t.id)), slotCount)/2)))
 		trader.quotaReducedBatch = e.batch.header.Batch
 	}
-	charge := protocol.WithholdingCharge{Due: due, Paid: paid, QuotaSlots: trader.quotaSlots}
-	t.records = charge.Append(t.startRecord(protocol.RecordWithholdingCharge))
+	charge := protocol.WithholdingCharge{Due: due, Paid: paid, QuotaSlots: e.getQuota(t.id)}
+	t.records.data = charge.Append(t.records.startRecord(protocol.RecordWithholdingCharge))
 }
 
-func (t *traderTask) setQuota(slotCount uint32) {
+func (t *traderTask) setReducedQuota(slotCount uint32) {
 	effects := t.useEffects()
-	t.trader.quotaSlots = slotCount
-	effects.quotaUpdates = append(effects.quotaUpdates, protocol.AdmissionUpdate{Kind: protocol.AdmissionSetQuota, Trader: t.id, QuotaSlots: slotCount})
+	t.trader.reducedQuotaSlots = slotCount
+	effects.quotaUpdates = append(effects.quotaUpdates, t.exchange.newQuotaUpdate(t.id))
 }

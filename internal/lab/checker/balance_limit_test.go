@@ -36,7 +36,7 @@ func TestOperationAcceptedAtTheBalanceLimitIsReported(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			genesis := protocoltest.NewGenesis()
-			genesis.Allocations[0].AssetCount = otherAsset
+			genesis.Allocations[0].AssetCount, genesis.Parameters.RulesVersion = otherAsset, protocol.Rules1
 			r := newRecorder(t, genesis, 0)
 			for _, operations := range test.batches {
 				r.recordBatch([]history.Envelope{r.sealEnvelope(1, operations)})

@@ -9,6 +9,7 @@ import (
 
 	"kiwara.example/kiwara/internal/lab/history"
 	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/protocol/protocoltest"
 )
 
 // The production clearing code and the model were written separately from the
@@ -21,6 +22,33 @@ func TestProductionHistoriesHaveNoViolation(t *testing.T) {
 		require.Equal(t, 100, report.CheckedReads)
 		require.Greater(t, report.CheckedOperations, 1000)
 	}
+}
+
+func TestUpgradedHistoriesHaveNoViolation(t *testing.T) {
+	for seed := range uint64(40) {
+		require.Empty(t, recordUpgradedHistory(t, seed).check().Violations, "seed %d", seed)
+	}
+}
+
+func TestMassCloseOverSeveralBatchesHasNoViolation(t *testing.T) {
+	r := newRecorder(t, protocoltest.NewGenesis(), 0)
+	var envelopes []history.Envelope
+	for range 40 {
+		operations := make([]protocol.Operation, protocol.MaxBodyOperations)
+		for index := range operations {
+			operations[index] = protocol.Operation{Kind: protocol.OperationPlaceOrder, Order: protocol.Order{
+				ClientOrderID: r.source.Random.Uint64(), Account: 2, TimeInForce: protocol.GoodTillTime, Price: 100, Quantity: 1,
+				ExpiryMS: (2 + int64(index%2)) * batchInterval.Milliseconds(),
+			}}
+		}
+		envelopes = append(envelopes, r.sealEnvelope(1, operations))
+	}
+	r.recordBatch(envelopes)
+	r.recordBatch([]history.Envelope{r.sealEnvelope(1, []protocol.Operation{{Kind: protocol.OperationCancelAll}})})
+	for range 3 {
+		r.recordBatch(r.drawEnvelopes())
+	}
+	require.Empty(t, r.check().Violations)
 }
 
 // editRecord changes the first record of the given kind.

@@ -16,7 +16,7 @@ import (
 
 const (
 	orderFailures    = "invalid_quantity invalid_price notional_too_large invalid_time duplicate_order_id self_trade insufficient_funds"
-	movementFailures = "unknown_asset unknown_account invalid_amount"
+	movementFailures = "unknown_asset unknown_account invalid_amount already_applied movement_id_conflict"
 )
 
 // failuresByOperation lists the failures of docs/market-rules.md.
@@ -36,6 +36,7 @@ var failuresByOperation = map[protocol.OperationKind]string{
 	protocol.OperationRegisterAsset:    "not_authorized invalid_definition duplicate_symbol",
 	protocol.OperationListInstrument:   "not_authorized invalid_definition duplicate_symbol",
 	protocol.OperationSetHalt:          "not_authorized unknown_instrument",
+	protocol.OperationSetLimit:         "not_authorized unknown_trader invalid_amount",
 }
 
 // recordRareFailures causes the failures that random histories do not reach.
@@ -65,6 +66,7 @@ func TestEachResultOfEachOperationIsChecked(t *testing.T) {
 	falsifyResults(t, recordRareFailures(t), unchecked)
 	for seed := uint64(0); seed < 100 && len(unchecked) > 0; seed++ {
 		falsifyResults(t, recordRandomHistory(t, seed, 100), unchecked)
+		falsifyResults(t, recordUpgradedHistory(t, seed), unchecked)
 	}
 	require.Empty(t, unchecked)
 }

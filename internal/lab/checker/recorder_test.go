@@ -20,12 +20,13 @@ const batchInterval = 200 * time.Millisecond
 // recorder produces the history that one connection would see of the production
 // clearing code. It keeps balances and quotas from that code's output.
 type recorder struct {
-	t        testing.TB
-	genesis  *protocol.Genesis
-	network  *protocol.Network
-	exchange *exchange.Exchange
-	source   protocoltest.OperationSource
-	nonce    uint64
+	t           testing.TB
+	genesis     *protocol.Genesis
+	network     *protocol.Network
+	exchange    *exchange.Exchange
+	source      protocoltest.OperationSource
+	drawsRules2 bool
+	nonce       uint64
 	// segments has one entry per batch.
 	segments []*history.Segment
 	updates  [][]protocol.AdmissionUpdate
@@ -39,7 +40,7 @@ const readAccount = 2
 func newRecorder(t testing.TB, genesis *protocol.Genesis, seed uint64) *recorder {
 	network := protocoltest.NewNetwork(genesis)
 	r := &recorder{
-		t: t, genesis: genesis, network: network, exchange: exchange.New(genesis, network),
+		t: t, genesis: genesis, network: network, exchange: exchange.New(genesis, network, seed),
 		source: protocoltest.OperationSource{Random: rand.New(rand.NewPCG(seed, 0))},
 		quotas: map[protocol.TraderID]int{}, balances: map[protocol.AssetID]int64{},
 	}
@@ -51,15 +52,31 @@ func newRecorder(t testing.TB, genesis *protocol.Genesis, seed uint64) *recorder
 	return r
 }
 
-// recordRandomHistory uses limits that are low enough to be reached.
-func recordRandomHistory(t testing.TB, seed uint64, batchCount int) *recorder {
+// newLimitedGenesis has limits that are low enough to be reached.
+func newLimitedGenesis(seed uint64) *protocol.Genesis {
 	genesis := protocoltest.NewGenesis()
 	parameters := &genesis.Parameters
 	parameters.MaxUnsettledBatches, parameters.TraderQuotaSlots, parameters.MaxOpenOrdersPerTrader = 3, 20, 8
 	parameters.FreeWithholdingIncidents, parameters.WithholdingWindowBatches = 1, 12
 	parameters.WithholdingFeePerSlot = []int64{1, 30_000_000}[seed%2]
-	r := newRecorder(t, genesis, seed)
+	return genesis
+}
+
+func recordRandomHistory(t testing.TB, seed uint64, batchCount int) *recorder {
+	r := newRecorder(t, newLimitedGenesis(seed), seed)
 	for range batchCount {
+		r.recordBatch(r.drawEnvelopes())
+	}
+	return r
+}
+
+// recordUpgradedHistory also draws the operations of rules 2, which start at batch 20.
+func recordUpgradedHistory(t testing.TB, seed uint64) *recorder {
+	genesis := newLimitedGenesis(seed)
+	genesis.Parameters.RulesVersion = protocol.Rules1
+	r := newRecorder(t, genesis, seed)
+	protocoltest.Amend(r.network, 20, protocol.SetParameters("rules_version", "2"))
+	for r.drawsRules2 = true; len(r.segments) < 150; {
 		r.recordBatch(r.drawEnvelopes())
 	}
 	return r
@@ -108,6 +125,9 @@ func (r *recorder) drawEnvelope(trader protocol.TraderID) history.Envelope {
 	operations := make([]protocol.Operation, 1+random.IntN(6))
 	for index := range operations {
 		operations[index] = r.source.DrawOperation(trader, r.nextBatchTime().Milliseconds())
+		if r.drawsRules2 && random.IntN(4) == 0 {
+			operations[index] = r.source.DrawRules2Operation(trader)
+		}
 	}
 	envelope := r.sealEnvelope(trader, operations)
 	switch random.IntN(30) {
@@ -151,7 +171,11 @@ func (r *recorder) recordBatch(envelopes []history.Envelope) {
 	settlement := history.Settlement{Batch: batch, TimeMS: input.TimeMS, ReceivedAt: cutAt + 3}
 	for _, slice := range result.Slices {
 		for sections := protocol.NewSliceReader(slice); sections.Next(); {
-			settlement.Sections = append(settlement.Sections, sections.Section)
+			section := sections.Section
+			if section.Kind == protocol.SectionTraderPart {
+				section.Kind = protocol.SectionTrader
+			}
+			settlement.Sections = append(settlement.Sections, section)
 		}
 		require.NoError(r.t, protocol.VisitRecords(slice, func(_ *protocol.Section, record *protocol.Record) {
 			if record.Kind == protocol.RecordOutcome {

@@ -31,7 +31,7 @@ const warmupBatchCount = 10
 func runMarket(t *testing.T, workload *Workload) *marketRun {
 	r := &marketRun{population: NewPopulation(workload), counts: map[string]float64{}, input: protocol.BatchInput{Batch: 1}}
 	r.genesis = r.population.BuildGenesis()
-	r.exchange = exchange.New(r.genesis, protocoltest.NewFixtureNetwork())
+	r.exchange = exchange.New(r.genesis, protocoltest.NewFixtureNetwork(), 0)
 	var ids []protocol.TraderID
 	for id := range r.population.Operator() {
 		ids, r.traders = append(ids, id), append(r.traders, r.population.NewTrader(id))

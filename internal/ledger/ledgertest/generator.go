@@ -29,7 +29,7 @@ type Generator struct {
 // NewGenerator returns a Generator for a genesis with the population of protocoltest.NewGenesis.
 func NewGenerator(t testing.TB, genesis *protocol.Genesis, seed uint64) *Generator {
 	network := protocoltest.NewNetwork(genesis)
-	return &Generator{Genesis: genesis, Network: network, t: t, random: rand.New(rand.NewPCG(seed, 0)), exchange: exchange.New(genesis, network)}
+	return &Generator{Genesis: genesis, Network: network, t: t, random: rand.New(rand.NewPCG(seed, 0)), exchange: exchange.New(genesis, network, seed)}
 }
 
 // GenerateBatch clears and certifies the next batch.

@@ -23,7 +23,9 @@ func (p *Pipeline) advanceClearing() {
 	}
 	p.isClearing = true
 	if input.Finality != opening.Final {
-		speculate := func() error { return p.exchange.Speculate(input.Build(), input.Finality == opening.Probable) }
+		speculate := func() error {
+			return p.speculation.Speculate(p.exchange, input.Build(), input.Finality == opening.Probable)
+		}
 		p.runClearingStage("speculate", batch, speculate, func() { p.isClearing = false })
 		return
 	}

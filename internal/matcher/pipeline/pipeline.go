@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"kiwara.example/kiwara/internal/clearing/exchange"
+	"kiwara.example/kiwara/internal/clearing/speculation"
 	"kiwara.example/kiwara/internal/matcher/chunks"
 	"kiwara.example/kiwara/internal/matcher/opening"
 	"kiwara.example/kiwara/internal/matcher/ordering"
@@ -50,6 +51,7 @@ type Pipeline struct {
 	verdicts      *verdict.State
 	verdictQueue  node.Queue
 	exchange      *exchange.Exchange
+	speculation   speculation.Policy
 	clearingQueue node.Queue
 
 	// batches holds the finalized cuts after clearedBatch.

@@ -21,6 +21,7 @@ import (
 	"kiwara.example/kiwara/internal/matcher/snapshot"
 	"kiwara.example/kiwara/internal/matcher/store"
 	"kiwara.example/kiwara/internal/matcher/verdict"
+	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/platform/storage"
 	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
@@ -60,7 +61,7 @@ func Open(genesis *protocol.Genesis, network *protocol.Network, root storage.FS)
 	if replay.DivergedResult, err = readDivergedResult(archive.Snapshots); err != nil {
 		return nil, err
 	}
-	state, err := snapshot.RestoreOldest(genesis, network, archive.Snapshots)
+	state, err := snapshot.RestoreOldest(genesis, network, archive.Snapshots, node.DrawUint64(&offlineEnvironment{}))
 	if err != nil {
 		return nil, err
 	}

@@ -51,8 +51,8 @@ type State struct {
 }
 
 // NewGenesisState returns the state before batch 1.
-func NewGenesisState(genesis *protocol.Genesis, network *protocol.Network) *State {
-	return &State{Verdicts: verdict.New(network, genesis), Exchange: exchange.New(genesis, network)}
+func NewGenesisState(genesis *protocol.Genesis, network *protocol.Network, hashSeed uint64) *State {
+	return &State{Verdicts: verdict.New(network, genesis), Exchange: exchange.New(genesis, network, hashSeed)}
 }
 
 func (s *Capture) getBatch() uint64 { return s.Position.State.CutBatch }
@@ -91,7 +91,7 @@ func readPosition(decoder *codec.Decoder) ordering.Position {
 	return ordering.Position{BlockID: consensus.ReadBlockID(decoder), State: sequencer.ReadState(decoder)}
 }
 
-func restoreContent(genesis *protocol.Genesis, network *protocol.Network, content []byte) (*State, error) {
+func restoreContent(genesis *protocol.Genesis, network *protocol.Network, content []byte, hashSeed uint64) (*State, error) {
 	decoder := codec.NewDecoder(content)
 	state := &State{Position: readPosition(decoder)}
 	admissionContent := decoder.Raw(int(decoder.Uint64()))
@@ -103,7 +103,7 @@ func restoreContent(genesis *protocol.Genesis, network *protocol.Network, conten
 	}
 	var admissionErr, exchangeErr error
 	state.Verdicts, admissionErr = verdict.Restore(network, admissionContent)
-	state.Exchange, exchangeErr = exchange.Restore(genesis, network, content[decoder.Offset():])
+	state.Exchange, exchangeErr = exchange.Restore(genesis, network, content[decoder.Offset():], hashSeed)
 	return state, errors.Join(admissionErr, exchangeErr)
 }
 

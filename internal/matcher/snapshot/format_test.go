@@ -27,7 +27,7 @@ func FuzzDecodeSnapshotPart(f *testing.F) {
 
 // captureEmptyBatches returns the first snapshot of a network without traffic.
 func captureEmptyBatches(t testing.TB, genesis *protocol.Genesis) *Capture {
-	state, captured := NewGenesisState(genesis, fixtureNetwork), &Capture{}
+	state, captured := NewGenesisState(genesis, fixtureNetwork, 0), &Capture{}
 	for number := uint64(1); captured.Verdicts == nil; number++ {
 		captured.Position = ordering.Position{BlockID: consensus.BlockID{View: number, Height: number}, State: sequencer.State{CutBatch: number}}
 		cut := state.Verdicts.Decide(verdict.Terms{}, nil)
@@ -48,13 +48,13 @@ func FuzzRestoreContent(f *testing.F) {
 	// Packages verdict and exchange have the fixtures of the rest.
 	const lengthBytes = 8
 	fixture.CheckBytes(f, "snapshot_prefix", content[:len(content)-len(captured.Exchange.Append(captured.Verdicts.Append(nil)))-lengthBytes])
-	restored, err := restoreContent(genesis, fixtureNetwork, content)
+	restored, err := restoreContent(genesis, fixtureNetwork, content, 0)
 	require.NoError(f, err)
 	require.Equal(f, captured.Position, restored.Position)
 	f.Add(content)
 	f.Fuzz(func(t *testing.T, data []byte) {
-		if _, err := restoreContent(genesis, fixtureNetwork, data); err == nil {
-			_, err = restoreContent(genesis, fixtureNetwork, data[:len(data)-1])
+		if _, err := restoreContent(genesis, fixtureNetwork, data, 0); err == nil {
+			_, err = restoreContent(genesis, fixtureNetwork, data[:len(data)-1], 0)
 			require.Error(t, err, "a truncated snapshot was accepted")
 		}
 	})

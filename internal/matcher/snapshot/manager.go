@@ -185,8 +185,9 @@ func (s *Manager) HandleRequest(from int, payload []byte) error {
 func (s *Manager) importSnapshot(genesis *protocol.Genesis, snapshot certifiedSnapshot, content []byte, done func(*State, error)) {
 	var state *State
 	var err error
+	hashSeed := node.DrawUint64(s.environment)
 	s.fileQueue.Run(func() {
-		if state, err = restoreContent(genesis, s.network, content); err == nil {
+		if state, err = restoreContent(genesis, s.network, content, hashSeed); err == nil {
 			err = s.files.WriteContent(snapshot.batch, slices.Chunk(content, snapshotPartBytes))
 		}
 		if err == nil {

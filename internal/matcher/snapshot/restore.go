@@ -25,7 +25,7 @@ type StoredState struct {
 
 // ReadStoredState restores the later of the checkpoint and the newest intact stable
 // snapshot, or else the genesis. It only reads files, and may run on any goroutine.
-func ReadStoredState(genesis *protocol.Genesis, network *protocol.Network, files *store.Snapshots) (*StoredState, error) {
+func ReadStoredState(genesis *protocol.Genesis, network *protocol.Network, files *store.Snapshots, hashSeed uint64) (*StoredState, error) {
 	stored := &StoredState{}
 	content, err := stored.readNewestStable(network, files)
 	if err != nil {
@@ -34,17 +34,17 @@ func ReadStoredState(genesis *protocol.Genesis, network *protocol.Network, files
 	if checkpoint, err := files.ReadCheckpoint(); err != nil && !isUnreadable(err) {
 		return nil, err
 	} else if err == nil && readPosition(codec.NewDecoder(checkpoint)).State.CutBatch > stored.stable.batch {
-		if stored.State, err = restoreContent(genesis, network, checkpoint); err == nil {
+		if stored.State, err = restoreContent(genesis, network, checkpoint, hashSeed); err == nil {
 			stored.IsCheckpoint = true
 			return stored, nil
 		}
 		stored.SkipErr = errors.Join(stored.SkipErr, fmt.Errorf("checkpoint: %w", err))
 	}
 	if content == nil {
-		stored.State = NewGenesisState(genesis, network)
+		stored.State = NewGenesisState(genesis, network, hashSeed)
 		return stored, nil
 	}
-	stored.State, err = restoreContent(genesis, network, content)
+	stored.State, err = restoreContent(genesis, network, content, hashSeed)
 	return stored, err
 }
 
@@ -84,13 +84,13 @@ func readStableSnapshot(network *protocol.Network, files *store.Snapshots, batch
 }
 
 // RestoreOldest returns the state of the oldest stable snapshot, verified against its certificate, or else the genesis.
-func RestoreOldest(genesis *protocol.Genesis, network *protocol.Network, files *store.Snapshots) (*State, error) {
+func RestoreOldest(genesis *protocol.Genesis, network *protocol.Network, files *store.Snapshots, hashSeed uint64) (*State, error) {
 	batches, err := files.ListStable()
 	if err != nil {
 		return nil, err
 	}
 	if len(batches) == 0 {
-		return NewGenesisState(genesis, network), nil
+		return NewGenesisState(genesis, network, hashSeed), nil
 	}
 	snapshot, content, err := readStableSnapshot(network, files, slices.Min(batches))
 	if err != nil {
@@ -99,5 +99,5 @@ func RestoreOldest(genesis *protocol.Genesis, network *protocol.Network, files *
 	if !bytes.Equal(snapshot.encode(), newManifest(snapshot.batch, content).encode()) {
 		return nil, fmt.Errorf("the snapshot of batch %d does not match its certificate", snapshot.batch)
 	}
-	return restoreContent(genesis, network, content)
+	return restoreContent(genesis, network, content, hashSeed)
 }

@@ -17,7 +17,7 @@ type OperationSource struct {
 	Random *rand.Rand
 }
 
-// DrawOperation returns an operation of any kind. timeMS is the approximate batch time.
+// DrawOperation returns an operation of any kind of rules 1. timeMS is the approximate batch time.
 func (s OperationSource) DrawOperation(trader protocol.TraderID, timeMS int64) protocol.Operation {
 	random := s.Random
 	operation := protocol.Operation{
@@ -44,6 +44,20 @@ func (s OperationSource) DrawOperation(trader protocol.TraderID, timeMS int64) p
 		s.drawDefinitions(&operation)
 	}
 	return operation
+}
+
+// DrawRules2Operation returns a movement whose ID is often in use, or a low limit.
+func (s OperationSource) DrawRules2Operation(trader protocol.TraderID) protocol.Operation {
+	random := s.Random
+	if random.IntN(3) == 0 {
+		limit := protocol.Limit{Kind: protocol.LimitKind(1 + random.IntN(int(protocol.LastLimitKind))), Value: uint32(s.drawValue(0, 5))}
+		return protocol.Operation{Kind: protocol.OperationSetLimit, Trader: protocol.TraderID(s.drawID(TraderCount)), Limit: limit}
+	}
+	return protocol.Operation{
+		Kind: protocol.OperationTransfer + protocol.OperationKind(random.IntN(4)%3), Account: s.drawAccount(trader),
+		Destination: protocol.AccountID(s.drawID(TraderCount*AccountsPerTrader + 4)), Asset: protocol.AssetID(s.drawID(2)),
+		Amount: s.drawValue(1, 1), MovementID: random.Uint64N(8), Reference: []string{"", "invoice 7"}[random.IntN(2)],
+	}
 }
 
 func (s OperationSource) drawDefinitions(operation *protocol.Operation) {

@@ -2,17 +2,13 @@ package model
 
 import "kiwara.example/kiwara/internal/protocol"
 
-// minLimitedTraderBalances is the number of balances from which the limit applies to a trader's orders.
+// minLimitedTraderBalances is the number of balances from which the limit of rules 1 applies to a trader's orders.
 const minLimitedTraderBalances = 65_536
 
 func (m *Model) isAtBalanceLimit() bool { return m.balanceCount >= 1<<25+16*len(m.owners) }
 
-// isBalanceRefused reports whether the batch started at the balance limit, with none of assetID in account.
-func (m *Model) isBalanceRefused(account protocol.AccountID, assetID protocol.AssetID) bool {
-	if !m.isAtBalanceLimit() {
-		return false
-	}
-	b := m.loadBalance(m.traders[m.owners[account]], account, assetID)
+// startedAtZero reports whether b was zero at the start of the batch.
+func (m *Model) startedAtZero(b *balance) bool {
 	if b.changedInBatch == m.batch {
 		return b.previousAmount == 0
 	}
@@ -46,6 +42,7 @@ func (m *Model) countGenesisBalances() {
 func (m *Model) countChangedBalances(traders []*trader) {
 	for _, t := range traders {
 		for _, b := range t.changedBalances {
+			updateSponsor(t, b)
 			if b.previousAmount == 0 {
 				m.addBalanceCount(t, 1)
 			}

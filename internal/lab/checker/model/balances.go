@@ -3,7 +3,6 @@ package model
 import (
 	"fmt"
 	"maps"
-	"math"
 
 	"kiwara.example/kiwara/internal/protocol"
 )
@@ -24,12 +23,15 @@ type balance struct {
 	// previousAmount is the amount before changedInBatch.
 	previousAmount int64
 	changedInBatch uint64
+	sponsor        *trader
 }
 
 // credit is an amount that an account receives after the auctions.
 type credit struct {
 	balanceKey
 	amount int64
+	// record is nil for a trading fee, and under rules 1.
+	record *protocol.Movement
 }
 
 func (b *balance) available() int64 { return b.amount - b.reserved }
@@ -98,48 +100,21 @@ func (m *Model) Balances(account protocol.AccountID) map[protocol.AssetID]int64 
 	return amounts
 }
 
-// moveAssets applies a transfer, an issuance or a redemption.
-func (m *Model) moveAssets(t *trader, operation *protocol.Operation) protocol.ResultCode {
-	if int(operation.Asset) >= len(m.assets) {
-		return protocol.ResultUnknownAsset
-	}
-	source, destination, issuing := operation.Account, operation.Destination, operation.Kind == protocol.OperationIssue
-	if issuing {
-		source = m.assets[operation.Asset].IssuerAccount
-	} else if operation.Kind == protocol.OperationRedeem {
-		destination = m.assets[operation.Asset].IssuerAccount
-	}
-	switch {
-	case issuing && !m.ownsAccount(t, source):
-		return protocol.ResultNotAuthorized
-	case !m.ownsAccount(t, source) || uint64(destination) >= uint64(len(m.owners)):
-		return protocol.ResultUnknownAccount
-	case operation.Amount < 1:
-		return protocol.ResultInvalidAmount
-	}
-	debited := m.loadBalance(t, source, operation.Asset)
-	if issuing && debited.amount < operation.Amount-math.MaxInt64 {
-		return protocol.ResultLimitExceeded
-	}
-	if !issuing && debited.available() < operation.Amount {
-		return protocol.ResultInsufficientFunds
-	}
-	if operation.Kind == protocol.OperationTransfer && m.isBalanceRefused(destination, operation.Asset) {
-		return protocol.ResultLimitExceeded
-	}
-	m.changeBalance(t, debited, -operation.Amount)
-	t.addCredit(destination, operation.Asset, operation.Amount)
-	return protocol.ResultOK
-}
-
 func (t *trader) addCredit(account protocol.AccountID, assetID protocol.AssetID, amount int64) {
-	t.credits = append(t.credits, credit{balanceKey{account, assetID}, amount})
+	t.credits = append(t.credits, credit{balanceKey{account, assetID}, amount, nil})
 }
 
 func (m *Model) postCredits(sender *trader) {
 	for _, c := range sender.credits {
 		owner := m.traders[m.owners[c.account]]
-		m.changeBalance(owner, m.loadBalance(owner, c.account, c.asset), c.amount)
+		b := m.loadBalance(owner, c.account, c.asset)
+		if m.changeBalance(owner, b, c.amount); c.record == nil {
+			continue
+		}
+		owner.records = c.record.Append(owner.beginRecord(protocol.RecordMovement))
+		if b.previousAmount == 0 && b.sponsor == nil && owner != sender && c.record.Kind != protocol.MovementPenalty {
+			b.sponsor = sender
+		}
 	}
 }
 

@@ -48,8 +48,8 @@ func (b *book) runAuction(inputDigest protocol.Hash) {
 	}
 	for index, o := range b.changedOrders {
 		prefetchUpcoming(b.changedOrders, index)
-		b.hasMarketData = b.hasMarketData || o.Quantity != o.bookedQuantity
-		b.setBookedQuantity(o, o.Quantity)
+		b.hasMarketData = b.hasMarketData || o.getTradableQuantity() != o.bookedQuantity
+		b.setBookedQuantity(o, o.getTradableQuantity())
 	}
 	if b.findClearingPrice(); b.volume > 0 {
 		for side := range protocol.Side(2) {

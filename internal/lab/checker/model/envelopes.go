@@ -10,7 +10,7 @@ import (
 
 var operationBuffers = sync.Pool{New: func() any { return new([]protocol.Operation) }}
 
-// applyEnvelopes is the first step of a batch for one trader.
+// applyEnvelopes is the first step of a batch for one trader. If it sets t.isSerial, it has done nothing else.
 func (m *Model) applyEnvelopes(t *trader) {
 	buffer := operationBuffers.Get().(*[]protocol.Operation)
 	defer operationBuffers.Put(buffer)
@@ -20,30 +20,48 @@ func (m *Model) applyEnvelopes(t *trader) {
 			memory.PrefetchSlice(upcoming.Body)
 		}
 		envelope, start := &t.envelopes[index], len(*buffer)
-		status := t.openEnvelope(envelope, buffer)
+		status := t.openEnvelope(envelope, buffer, m.hasRules2())
 		t.outcomes = append(t.outcomes, protocol.Outcome{
 			Nonce: envelope.Nonce, IDPrefix: protocol.EnvelopeIDPrefix(envelope.ID[:]),
 			Status: status, Results: make([]protocol.ResultCode, len(*buffer)-start),
 		})
 	}
+	if !t.isSerial && hasMovement(*buffer) {
+		t.isSerial, t.outcomes = true, t.outcomes[:0]
+		return
+	}
 	m.expireOrders(t)
 	m.applyWithholdingRule(t)
 
-	operations := *buffer
+	operations, orderSuccessCount := *buffer, 0
 	for envelopeIndex := range t.outcomes {
 		outcome, keyIndex := &t.outcomes[envelopeIndex], t.findKey(t.envelopes[envelopeIndex].Key)
 		for index := range outcome.Results {
 			switch operation := &operations[index]; {
 			case t.keys[keyIndex].TradeOnly && !operation.Kind.IsTrading():
 				outcome.Results[index] = protocol.ResultNotAuthorized
+			case m.exceedsBatchLimit(t, operation.Kind):
+				outcome.Results[index] = protocol.ResultLimitExceeded
 			case operation.Kind >= protocol.OperationCreateAccount:
 				t.registrations = append(t.registrations, registration{*operation, outcome, index})
 			default:
-				outcome.Results[index] = m.applyOperation(t, operation)
+				if outcome.Results[index] = m.applyOperation(t, operation); outcome.Results[index] == protocol.ResultOK && operation.Kind.IsTrading() {
+					orderSuccessCount++
+				}
 			}
 		}
 		operations = operations[len(outcome.Results):]
 	}
+	m.applyHistoryRule(t, orderSuccessCount)
+}
+
+func hasMovement(operations []protocol.Operation) bool {
+	for index := range operations {
+		if kind := operations[index].Kind; kind >= protocol.OperationTransfer && kind <= protocol.OperationRedeem {
+			return true
+		}
+	}
+	return false
 }
 
 // findKey returns the index of key in t.keys, or -1.
@@ -53,7 +71,7 @@ func (t *trader) findKey(key protocol.PublicKey) int {
 
 // openEnvelope returns the envelope's status and, if it is applied, appends its
 // operations to buffer.
-func (t *trader) openEnvelope(envelope *protocol.BatchEnvelope, buffer *[]protocol.Operation) protocol.OutcomeStatus {
+func (t *trader) openEnvelope(envelope *protocol.BatchEnvelope, buffer *[]protocol.Operation, hasRules2 bool) protocol.OutcomeStatus {
 	switch {
 	case envelope.Verdict == protocol.VerdictOverQuota:
 		return protocol.OutcomeOverQuota
@@ -69,7 +87,9 @@ func (t *trader) openEnvelope(envelope *protocol.BatchEnvelope, buffer *[]protoc
 		return protocol.OutcomeMalformed
 	}
 	for index := len(*buffer); index < len(extended); index++ {
-		if envelope.CancelOnly && !extended[index].Kind.IsCancel() {
+		operation := &extended[index]
+		needsRules2 := operation.Kind == protocol.OperationSetLimit || operation.MovementID != 0 || operation.Reference != ""
+		if (envelope.CancelOnly && !operation.Kind.IsCancel()) || (needsRules2 && !hasRules2) {
 			return protocol.OutcomeMalformed
 		}
 	}

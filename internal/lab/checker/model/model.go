@@ -21,6 +21,8 @@ type Model struct {
 	inputDigest protocol.Hash
 
 	traders []*trader
+	// registeredTraders has those that rules 2 created, by their first key.
+	registeredTraders map[protocol.PublicKey]*trader
 	// owners is indexed by account.
 	owners []protocol.TraderID
 	assets []asset
@@ -46,6 +48,10 @@ type trader struct {
 	// deadManDeadlineMS are 0 if there is none.
 	nextExpiryMS, deadManDeadlineMS int64
 	withholding                     withholding
+	limits                          limits
+	movementIDs                     movementIDs
+	// withdrawnOrders is in client order ID order.
+	withdrawnOrders []*order
 
 	traderBatch
 }
@@ -63,11 +69,15 @@ type traderBatch struct {
 	credits         []credit
 	registrations   []registration
 	changedBalances []*balance
+	// isSerial is set if the trader sends a movement, which reads the balances of another trader.
+	isSerial bool
+
+	massCloseCount, keyChangeCount, nonOrderCount, sponsoringCreditCount int
 }
 
 // New returns the state at batch 0.
 func New(genesis *protocol.Genesis, network *protocol.Network) *Model {
-	m := &Model{genesis: genesis, network: network}
+	m := &Model{genesis: genesis, network: network, registeredTraders: map[protocol.PublicKey]*trader{}}
 	for _, definition := range genesis.Assets {
 		m.assets = append(m.assets, asset{Asset: definition})
 	}
@@ -124,13 +134,11 @@ func (m *Model) Outcomes(trader protocol.TraderID) []protocol.Outcome {
 func (m *Model) ApplyBatch(input *protocol.BatchInput) error {
 	m.beginBatch(input)
 	senders := m.listActiveTraders()
-	if m.isAtBalanceLimit() {
-		// A transfer now reads the balances of another trader.
-		for _, t := range senders {
+	forEachTrader(senders, m.applyEnvelopes)
+	for _, t := range senders {
+		if t.isSerial {
 			m.applyEnvelopes(t)
 		}
-	} else {
-		forEachTrader(senders, m.applyEnvelopes)
 	}
 
 	for _, t := range senders {
@@ -171,7 +179,7 @@ func (m *Model) beginBatch(input *protocol.BatchInput) {
 				credits: t.credits[:0], changedBalances: t.changedBalances[:0], outcomes: t.outcomes[:0],
 			}
 		}
-		t.active = m.isDue(t.nextExpiryMS) || m.isDue(t.deadManDeadlineMS)
+		t.active = m.isDue(t.nextExpiryMS) || m.isDue(t.deadManDeadlineMS) || len(t.withdrawnOrders) > 0
 	}
 	tag := m.network.Tag(protocol.DomainInput)
 	hasher := sha256.New()

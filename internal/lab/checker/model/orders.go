@@ -18,6 +18,8 @@ type order struct {
 	// bookedQuantity is what the order adds to its price level. Only the book's
 	// goroutine uses it.
 	bookedQuantity int64
+	// withdrawalReason is 0 unless the order is withdrawn.
+	withdrawalReason protocol.CloseReason
 }
 
 type positionKey struct {
@@ -111,8 +113,8 @@ func (m *Model) placeOrder(t *trader, request *protocol.Order, replaced *order) 
 	switch sameID := t.orders[request.ClientOrderID]; {
 	case sameID != nil && sameID != replaced:
 		return protocol.ResultDuplicateOrderID
-	case replaced == nil && len(t.orders) >= m.network.Parameters.MaxOpenOrdersPerTrader,
-		t.balanceCount >= minLimitedTraderBalances && m.isBalanceRefused(request.Account, p.funding[request.Side.Opposite()].asset):
+	case replaced == nil && len(t.orders) >= m.getLimit(t, protocol.LimitOpenOrders),
+		m.startedAtZero(p.funding[request.Side.Opposite()]) && m.isAtOwnBalanceLimit(t):
 		return protocol.ResultLimitExceeded
 	case len(opposite) > 0 && rank+opposite[len(opposite)-1] >= 0:
 		return protocol.ResultSelfTrade
@@ -139,7 +141,7 @@ func (m *Model) placeOrder(t *trader, request *protocol.Order, replaced *order) 
 
 func (m *Model) replaceOrder(t *trader, operation *protocol.Operation) protocol.ResultCode {
 	switch target, request := t.orders[operation.TargetOrderID], &operation.Order; {
-	case target == nil:
+	case target == nil || target.withdrawalReason != 0:
 		return protocol.ResultUnknownOrder
 	case target.Account != request.Account || target.Instrument != request.Instrument || target.Side != request.Side,
 		operation.TargetQuantity != 0 && operation.TargetQuantity != target.Quantity:
@@ -151,7 +153,7 @@ func (m *Model) replaceOrder(t *trader, operation *protocol.Operation) protocol.
 
 func (t *trader) cancelOrder(clientOrderID uint64) protocol.ResultCode {
 	target := t.orders[clientOrderID]
-	if target == nil {
+	if target == nil || target.withdrawalReason != 0 {
 		return protocol.ResultUnknownOrder
 	}
 	t.closeOrder(target, protocol.CloseCancelled)
@@ -165,11 +167,9 @@ func (m *Model) cancelAll(t *trader, filter *protocol.Operation) protocol.Result
 	if filter.FilterByAccount && !m.ownsAccount(t, filter.Account) {
 		return protocol.ResultUnknownAccount
 	}
-	for _, o := range t.orders {
-		if (!filter.FilterByAccount || o.Account == filter.Account) && (!filter.FilterByInstrument || o.Instrument == filter.Instrument) {
-			t.closeOrder(o, protocol.CloseCancelled)
-		}
-	}
+	m.closeSelected(t, protocol.CloseCancelled, func(o *order) bool {
+		return (!filter.FilterByAccount || o.Account == filter.Account) && (!filter.FilterByInstrument || o.Instrument == filter.Instrument)
+	})
 	return protocol.ResultOK
 }
 
@@ -192,22 +192,20 @@ func (t *trader) scheduleExpiry(o *order) {
 }
 
 func (m *Model) expireOrders(t *trader) {
-	switchFires := m.isDue(t.deadManDeadlineMS)
-	if switchFires {
-		t.deadManDeadlineMS = 0
-	} else if !m.isDue(t.nextExpiryMS) {
-		return
+	t.closeWithdrawnOrders()
+	if m.isDue(t.nextExpiryMS) {
+		t.nextExpiryMS = 0
+		m.closeSelected(t, protocol.CloseExpired, func(o *order) bool {
+			isExpired := o.TimeInForce == protocol.GoodTillTime && o.ExpiryMS <= m.timeMS
+			if !isExpired {
+				t.scheduleExpiry(o)
+			}
+			return isExpired
+		})
 	}
-	t.nextExpiryMS = 0
-	for _, o := range t.orders {
-		switch {
-		case o.TimeInForce == protocol.GoodTillTime && o.ExpiryMS <= m.timeMS:
-			t.closeOrder(o, protocol.CloseExpired)
-		case switchFires:
-			t.closeOrder(o, protocol.CloseDeadManSwitch)
-		default:
-			t.scheduleExpiry(o)
-		}
+	if m.isDue(t.deadManDeadlineMS) {
+		t.deadManDeadlineMS = 0
+		m.closeSelected(t, protocol.CloseDeadManSwitch, func(*order) bool { return true })
 	}
 }
 

@@ -42,6 +42,8 @@ func (m *Model) applyRegistration(t *trader, r *registration) protocol.ResultCod
 		return m.registerAsset(r)
 	case r.Kind == protocol.OperationListInstrument:
 		return m.listInstrument(r)
+	case r.Kind == protocol.OperationSetLimit:
+		return m.setLimit(r)
 	case int(r.Instrument) >= len(m.books):
 		return protocol.ResultUnknownInstrument
 	}
@@ -51,7 +53,7 @@ func (m *Model) applyRegistration(t *trader, r *registration) protocol.ResultCod
 
 func (m *Model) createAccount(t *trader, r *registration) protocol.ResultCode {
 	account := len(m.owners)
-	if t.accountCount >= protocol.MaxAccountsPerTrader || account >= maxAccountCount {
+	if t.accountCount >= m.getLimit(t, protocol.LimitAccounts) || account >= maxAccountCount {
 		return protocol.ResultLimitExceeded
 	}
 	t.accountCount++
@@ -91,10 +93,20 @@ func (m *Model) registerTrader(r *registration) protocol.ResultCode {
 	if r.Key.Validate() != nil {
 		return protocol.ResultInvalidKey
 	}
+	if t := m.registeredTraders[r.Key]; t != nil {
+		if t.findKey(r.Key) < 0 {
+			return protocol.ResultDuplicateKey
+		}
+		r.addCreation(int(t.id), t.firstAccount)
+		return protocol.ResultOK
+	}
 	if len(m.owners) >= maxAccountCount {
 		return protocol.ResultLimitExceeded
 	}
 	t := m.addTrader(r.Key, 1)
+	if m.hasRules2() {
+		m.registeredTraders[r.Key] = t
+	}
 	t.active, t.records = true, t.keys[0].Append(t.beginRecord(protocol.RecordKeyAdded))
 	r.addCreation(int(t.id), t.firstAccount)
 	return protocol.ResultOK

@@ -13,6 +13,8 @@ type withholding struct {
 	lastIncidentIsFree bool
 	// quotaChanges holds the changes that a cut may still use, oldest first.
 	quotaChanges []quotaChange
+	// reduction has no slots unless the rule has reduced the quota.
+	reduction quotaChange
 }
 
 type quotaChange struct {
@@ -36,7 +38,15 @@ func (m *Model) findQuota(t *trader, batch uint64) quotaChange {
 	return quotaChange{slots: m.network.Parameters.TraderQuotaSlots}
 }
 
-func (m *Model) setQuota(t *trader, slots uint32) {
+// updateQuota must follow each change of a value that the quota of t depends on.
+func (m *Model) updateQuota(t *trader) {
+	slots := uint32(m.getLimit(t, protocol.LimitQuotaSlots))
+	if reduced := t.withholding.reduction.slots; reduced != 0 {
+		slots = min(slots, reduced)
+	}
+	if t.limits.isThrottled {
+		slots = min(slots, uint32(m.getLimit(t, protocol.LimitHistoryRate)))
+	}
 	changes := append(t.withholding.quotaChanges, quotaChange{m.batch, slots})
 	for len(changes) > 1 && changes[1].batch+m.network.Parameters.MaxUnsettledBatches <= m.batch {
 		changes = changes[1:]
@@ -48,9 +58,10 @@ func (m *Model) applyWithholdingRule(t *trader) {
 	if len(t.envelopes) == 0 {
 		return
 	}
-	parameters := &m.network.Parameters
-	if quota := m.findQuota(t, m.batch); quota.slots < parameters.TraderQuotaSlots && quota.batch+parameters.WithholdingWindowBatches <= m.batch {
-		m.setQuota(t, parameters.TraderQuotaSlots)
+	parameters := m.network.ParametersAt(m.batch)
+	if reduction := &t.withholding.reduction; reduction.slots != 0 && reduction.batch+parameters.WithholdingWindowBatches <= m.batch {
+		reduction.slots = 0
+		m.updateQuota(t)
 	}
 	withheld, slots := false, int64(0)
 	for index := range t.outcomes {
@@ -67,11 +78,13 @@ func (m *Model) applyWithholdingRule(t *trader) {
 	payer := m.loadBalance(t, t.firstAccount, m.genesis.WithholdingFeeAsset)
 	charge := protocol.WithholdingCharge{Due: slots * parameters.WithholdingFeePerSlot, QuotaSlots: m.findQuota(t, m.batch).slots}
 	charge.Paid = min(charge.Due, max(payer.available(), 0))
-	m.changeBalance(t, payer, -charge.Paid)
-	t.addCredit(m.genesis.FeeAccount, m.genesis.WithholdingFeeAsset, charge.Paid)
+	if charge.Paid > 0 {
+		m.postMovement(t, protocol.Movement{Kind: protocol.MovementPenalty, Account: payer.account, Counterparty: m.genesis.FeeAccount, Asset: payer.asset, Amount: -charge.Paid})
+	}
 	if charge.Paid < charge.Due {
 		charge.QuotaSlots = uint32(max(1, min(int64(charge.QuotaSlots), slots)/2))
-		m.setQuota(t, charge.QuotaSlots)
+		t.withholding.reduction = quotaChange{m.batch, charge.QuotaSlots}
+		m.updateQuota(t)
 	}
 	t.records = charge.Append(t.beginRecord(protocol.RecordWithholdingCharge))
 }

@@ -1,0 +1,106 @@
+package exchange
+
+import (
+	"cmp"
+	"slices"
+
+	"kiwara.example/kiwara/internal/protocol"
+)
+
+// maxMassCloseOrders bounds the orders of earlier batches that expiry, the dead-man switch and cancel-all close for one
+// trader in one batch, from rules 2 on. It thereby bounds the work of the ledger, the gateways and the trader's clients.
+const maxMassCloseOrders = 1 << 14
+
+func (t *traderTask) cancelAllOrders(operation *protocol.Operation) protocol.ResultCode {
+	filter := orderFilter{matchAny, matchAny}
+	if operation.FilterByInstrument {
+		if !t.exchange.hasInstrument(operation.Instrument) {
+			return protocol.ResultUnknownInstrument
+		}
+		filter.instrument = operation.Instrument
+	}
+	if operation.FilterByAccount {
+		if !t.exchange.isOwner(t.id, operation.Account) {
+			return protocol.ResultUnknownAccount
+		}
+		filter.account = uint32(operation.Account)
+	}
+	t.closeMatchingOrders(filter, protocol.CloseCancelled)
+	return protocol.ResultOK
+}
+
+func (t *traderTask) closeMatchingOrders(filter orderFilter, reason protocol.CloseReason) {
+	if t.participant.isDeferred && !t.exchange.batch.isFinal {
+		return
+	}
+	orders := &t.trader.orders
+	if t.closeManyOrders(orders.listMatchingSlots(filter), t.newOrders.listMatchingSlots(filter), reason) && orders.byFilter != nil {
+		// Only withdrawn orders remain in the list.
+		delete(orders.byFilter.slots, filter)
+	}
+}
+
+// closeManyOrders closes or withdraws orders of earlier batches and new orders. A withdrawal has no rollback, so if
+// speculation needs one, the call instead defers the participant and reports false.
+func (t *traderTask) closeManyOrders(earlierSlots, newSlots []uint32, reason protocol.CloseReason) bool {
+	e := t.exchange
+	if e.batch.rules >= protocol.Rules2 && t.usage.massCloseCount+len(earlierSlots) > e.thresholds.massCloseOrders {
+		if !e.batch.isFinal {
+			t.participant.isDeferred, t.hasDeferredParticipant = true, true
+			return false
+		}
+		t.withdrawOrders(earlierSlots, reason)
+		t.closeWithdrawnOrders()
+		earlierSlots = nil
+	}
+	t.usage.massCloseCount += len(earlierSlots)
+
+	type closure struct {
+		clientOrderID uint64
+		location      orderLocation
+	}
+	closures := make([]closure, 0, len(earlierSlots)+len(newSlots))
+	for i, slot := range slices.Concat(earlierSlots, newSlots) {
+		location := orderLocation{slot, i >= len(earlierSlots)}
+		closures = append(closures, closure{t.getOrder(location).clientOrderID, location})
+	}
+	slices.SortFunc(closures, func(a, b closure) int { return cmp.Compare(a.clientOrderID, b.clientOrderID) })
+	for _, closed := range closures {
+		t.closeOrder(closed.location, reason)
+		t.records.markBoundary()
+	}
+	return true
+}
+
+// withdrawOrders takes orders of earlier batches out of their books, and queues them for closeWithdrawnOrders.
+func (t *traderTask) withdrawOrders(slots []uint32, reason protocol.CloseReason) {
+	orders := &t.trader.orders
+	t.bookChanges.reserveCapacity(len(slots))
+	orders.withdrawn = slices.Grow(orders.withdrawn, len(slots))
+	for _, slot := range slots {
+		o := &orders.slots[slot]
+		o.withdrawalReason = reason
+		t.bookChanges.allocate(uint32(o.instrument)).index = o.bookEntry
+		orders.withdrawn.push(queuedSlot{o.clientOrderID, slot})
+	}
+}
+
+func (t *traderTask) closeWithdrawnOrders() {
+	orders := &t.trader.orders
+	targets := make([]orderTarget, max(0, min(len(orders.withdrawn), t.exchange.thresholds.massCloseOrders-t.usage.massCloseCount)))
+	t.usage.massCloseCount += len(targets)
+	for i := range targets {
+		targets[i] = orderTarget{owner: t.trader, clientOrderID: orders.withdrawn.pop().key}
+	}
+	for group := range slices.Chunk(targets, prefetchGroupSize) {
+		t.exchange.prefetchTargets(group)
+		for _, target := range group {
+			slot := orders.find(target.clientOrderID)
+			t.closeOrder(orderLocation{slot: slot}, orders.slots[slot].withdrawalReason)
+		}
+		t.records.markBoundary()
+	}
+	if len(orders.withdrawn) == 0 {
+		orders.withdrawn = nil
+	}
+}

@@ -1,0 +1,53 @@
+package exchange
+
+import "kiwara.example/kiwara/internal/protocol"
+
+// minPartBytes is the average length below which a trader's events are not divided further.
+const minPartBytes = protocol.MaxUnsplitEventBytes / 8
+
+// encodeParts moves all of events to sections of kind SectionTraderPart, of nearly equal length.
+func (c *sectionEncoder) encodeParts(id protocol.TraderID, events []recordSpan) {
+	totalBytes, pieces := countBytes(events), make([][]byte, len(events))
+	partCount := min(len(c.parts), max(2, totalBytes/minPartBytes))
+	for index := range partCount {
+		previousBytes, laterBytes := countBytes(events), totalBytes*(partCount-1-index)/partCount
+		for i := range events {
+			pieces[i] = events[i].takePrefix(countBytes(events) - laterBytes)
+		}
+		if shard := (int(id) + index) % len(c.parts); countBytes(events) < previousBytes {
+			c.parts[shard] = protocol.AppendSection(c.parts[shard], protocol.SectionTraderPart, uint32(id), pieces...)
+		}
+	}
+}
+
+// encodeOrderChanges writes the SectionOrderChanges of id. p may be nil.
+func (t *traderTask) encodeOrderChanges(id protocol.TraderID, p *participant) {
+	var records []byte
+	if p != nil {
+		for _, closure := range getSpan(t.closureRecords, p.closureRecords) {
+			records = append(records, getSpan(t.records.data, closure)...)
+		}
+		for index := p.restingOrders.start; index < p.restingOrders.end; index++ {
+			if o := &t.restingOrders[index]; o.bookEntry != 0 {
+				request := o.getRequest()
+				records = request.Append(append(records, byte(protocol.RecordOrderOpened)))
+			}
+		}
+	}
+	if len(records)+len(t.lastingFillRecords) > 0 {
+		sections := &t.encoder.orderChanges[protocol.ShardOf(id, len(t.encoder.sections))]
+		*sections = protocol.AppendSection(*sections, protocol.SectionOrderChanges, uint32(id), records, t.lastingFillRecords)
+	}
+}
+
+// getRequest returns o, which is not a one-batch order, as it was placed.
+func (o *order) getRequest() protocol.Order {
+	request := protocol.Order{
+		ClientOrderID: o.clientOrderID, Account: protocol.AccountID(o.account), Instrument: o.instrument, Side: o.side,
+		TimeInForce: protocol.GoodTillCancelled, Price: o.price, Quantity: o.quantity,
+	}
+	if o.expiryMS != noDeadlineMS {
+		request.TimeInForce, request.ExpiryMS = protocol.GoodTillTime, o.expiryMS
+	}
+	return request
+}

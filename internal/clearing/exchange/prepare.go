@@ -1,0 +1,141 @@
+package exchange
+
+import (
+	"kiwara.example/kiwara/internal/platform/memory"
+	"kiwara.example/kiwara/internal/protocol"
+)
+
+// preparedOperation is a decoded operation, with everything about it that does not depend on the trader's other
+// operations of the batch.
+type preparedOperation struct {
+	order          protocol.Order
+	targetOrderID  uint64
+	targetQuantity int64
+	// encoded locates the operation in its body.
+	encoded span
+
+	// The following fields describe order. The others are set only if code, its first failed check, is ResultOK.
+	reservation int64
+	holding     uint32
+	code        protocol.ResultCode
+	// hasConflict is set if an order that was open at the start of the batch has the same ID or would cross it.
+	hasConflict, isOverBalanceLimit bool
+
+	kind protocol.OperationKind
+}
+
+// placement holds the keys under which the new order of the operation at index reads its trader's state.
+type placement struct {
+	sender                         *trader
+	holdingKey                     holdingKey
+	clientOrderID, oppositeHeapKey uint64
+	senderID                       protocol.TraderID
+	index                          uint32
+}
+
+// bodyGroup holds the operations of some envelopes. Preparing it only reads the exchange, so any worker may do it.
+type bodyGroup struct {
+	// bodies has a span of operations for each envelope.
+	bodies     []span
+	operations []preparedOperation
+	// These lists separate the operations by kind, so that passes over them have no unpredictable branch on it.
+	placements []placement
+	targets    []orderTarget
+}
+
+func (g *bodyGroup) prepare(e *Exchange, envelopeIndexes []uint32) {
+	envelopes := e.batch.input.Envelopes
+	for _, index := range envelopeIndexes {
+		prefetchElement(envelopes, min(index+uint32(len(envelopeIndexes)), uint32(len(envelopes)-1)))
+		memory.PrefetchSlice(envelopes[index].Body)
+		prefetchElement(e.traders, uint32(envelopes[index].Trader))
+	}
+	g.bodies, g.operations, g.placements, g.targets = g.bodies[:0], g.operations[:0], g.placements[:0], g.targets[:0]
+	var reader protocol.BodyReader
+	for _, index := range envelopeIndexes {
+		envelope, start, placementCount := &envelopes[index], len(g.operations), len(g.placements)
+		memory.PrefetchSlice(e.traders[envelope.Trader].keys)
+		if envelope.Revealed && !g.decodeBody(e, envelope, &reader) {
+			g.operations, g.placements = g.operations[:start], g.placements[:placementCount]
+		}
+		g.bodies = append(g.bodies, newSpan(start, len(g.operations)))
+	}
+	for i := range g.placements {
+		request := &g.operations[g.placements[i].index].order
+		g.placements[i].holdingKey = newHoldingKey(request.Account, e.instruments[request.Instrument].reservedAsset(request.Side))
+	}
+	prefetchPlacements(g.placements)
+	for i := range g.placements {
+		g.operations[g.placements[i].index].readState(e, &g.placements[i])
+	}
+}
+
+// decodeBody appends the operations of envelope, and reports whether it is well formed.
+func (g *bodyGroup) decodeBody(e *Exchange, envelope *protocol.BatchEnvelope, reader *protocol.BodyReader) bool {
+	sender, maxLength := &e.traders[envelope.Trader], len(g.operations)+1<<envelope.SizeClass
+	reader.Reset(envelope.Body)
+	for start := reader.Offset(); reader.Next(); start = reader.Offset() {
+		kind := reader.Kind
+		if len(g.operations) == maxLength || (envelope.CancelOnly && !kind.IsCancel()) || reader.GetMinRules() > e.batch.rules {
+			return false
+		}
+		g.operations = append(g.operations, preparedOperation{})
+		operation := &g.operations[len(g.operations)-1]
+		operation.kind, operation.encoded = kind, newSpan(start, reader.Offset())
+		if kind == protocol.OperationCancelOrder || kind == protocol.OperationReplaceOrder {
+			operation.targetOrderID, operation.targetQuantity = reader.TargetOrderID, reader.TargetQuantity
+			g.targets = append(g.targets, orderTarget{owner: sender, clientOrderID: reader.TargetOrderID})
+		}
+		if kind == protocol.OperationPlaceOrder || kind == protocol.OperationReplaceOrder {
+			operation.code = g.addPlacement(e, envelope.Trader, &reader.Order)
+			operation.order = reader.Order
+		}
+	}
+	return reader.Finish() == nil
+}
+
+// addPlacement lists request, which belongs to the last operation, unless it names something that does not exist.
+func (g *bodyGroup) addPlacement(e *Exchange, sender protocol.TraderID, request *protocol.Order) protocol.ResultCode {
+	switch {
+	case !e.hasInstrument(request.Instrument):
+		return protocol.ResultUnknownInstrument
+	case !e.hasAccount(request.Account):
+		return protocol.ResultUnknownAccount
+	}
+	g.placements = append(g.placements, placement{})
+	p := &g.placements[len(g.placements)-1]
+	p.sender, p.senderID, p.index, p.clientOrderID = &e.traders[sender], sender, uint32(len(g.operations)-1), request.ClientOrderID
+	memory.Prefetch(&e.instruments[request.Instrument])
+	p.oppositeHeapKey = newHeapKey(uint32(request.Account), request.Instrument, request.Side.Opposite())
+	return protocol.ResultOK
+}
+
+// readState sets the fields that describe o.order.
+func (o *preparedOperation) readState(e *Exchange, p *placement) {
+	request, balances, orders := &o.order, &p.sender.balances, &p.sender.orders
+	instrument := &e.instruments[request.Instrument]
+	o.holding = balances.byKey.get(uint64(p.holdingKey), balances.readKey)
+	// A holding shows that the account is the sender's, which saves a cache miss.
+	if o.holding == 0 && !e.isOwner(p.senderID, request.Account) {
+		o.code = protocol.ResultUnknownAccount
+		return
+	}
+	if o.code = instrument.validateOrder(request, e.batch.header.TimeMS); o.code != protocol.ResultOK {
+		return
+	}
+	o.reservation = instrument.computeReservation(request.Side, request.Price, request.Quantity, 0)
+	o.hasConflict = orders.find(request.ClientOrderID) != 0 || orders.crossesOwnOrder(request)
+	o.isOverBalanceLimit = e.isAtBalanceLimit(p.senderID) && balances.getBalance(request.Account, instrument.reservedAsset(request.Side.Opposite())) == 0
+}
+
+// validateOrder makes the checks that do not depend on the trader.
+func (i *instrument) validateOrder(request *protocol.Order, timeMS int64) protocol.ResultCode {
+	if i.isHalted {
+		return protocol.ResultInstrumentHalted
+	}
+	code := i.CheckOrderSize(request.Price, request.Quantity)
+	if code == protocol.ResultOK && request.TimeInForce == protocol.GoodTillTime && request.ExpiryMS <= timeMS {
+		return protocol.ResultInvalidTime
+	}
+	return code
+}

@@ -1,0 +1,178 @@
+package exchange
+
+import (
+	"cmp"
+	"encoding/binary"
+	"slices"
+
+	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/protocol/codec"
+)
+
+// The snapshot versions. Version 2 adds the state of rules 2, each part directly after what it extends.
+const (
+	rules1SnapshotVersion = 1
+	snapshotVersion       = 2
+)
+
+func getSnapshotVersion(rules protocol.RulesVersion) uint8 {
+	if rules == protocol.Rules1 {
+		return rules1SnapshotVersion
+	}
+	return snapshotVersion
+}
+
+func appendUvarints(buffer []byte, values ...uint64) []byte {
+	for _, value := range values {
+		buffer = binary.AppendUvarint(buffer, value)
+	}
+	return buffer
+}
+
+func (s *Snapshot) appendMarkets(buffer []byte) []byte {
+	buffer = codec.AppendCount(s.header.Append(buffer), len(s.assets))
+	for id := range s.assets {
+		buffer = s.assets[id].Append(buffer)
+	}
+	buffer = codec.AppendCount(buffer, len(s.instruments))
+	for id := range s.instruments {
+		buffer = codec.AppendBool(s.instruments[id].Append(buffer), s.instruments[id].isHalted)
+		if buffer = binary.AppendVarint(buffer, s.referencePrices[id]); s.version == rules1SnapshotVersion {
+			continue
+		}
+		for _, record := range [...]marketRecord{s.marketData[id].latest, s.marketData[id].auction} {
+			buffer = codec.AppendBytes(appendUvarints(buffer, record.batch), record.payload)
+		}
+	}
+	return buffer
+}
+
+// Append appends the canonical bytes of s.
+func (s *Snapshot) Append(buffer []byte) []byte {
+	s.Encode(func(piece []byte) { buffer = append(buffer, piece...) })
+	return buffer
+}
+
+// Encode passes the canonical bytes of s to write, in pieces that are valid only during the call.
+func (s *Snapshot) Encode(write func(piece []byte)) {
+	traderCount := protocol.TraderID(len(s.liveTraders))
+	// Copying every trader first leaves fewer for later batches to copy.
+	for id := range traderCount {
+		s.getTrader(id)
+	}
+	buffer := codec.AppendCount(s.appendMarkets([]byte{s.version}), len(s.liveTraders))
+	write(buffer)
+	for id := range traderCount {
+		buffer = s.appendSettings(buffer[:0], s.getTrader(id))
+		write(buffer)
+	}
+	write(appendOwners(slices.Grow(buffer[:0], 2*len(s.owners)), s.owners))
+	for id := range traderCount {
+		write(s.getTrader(id).balances)
+		buffer = s.appendOrders(buffer[:0], s.getTrader(id).orders)
+		write(buffer)
+	}
+}
+
+func (s *Snapshot) appendSettings(buffer []byte, trader *traderSnapshot) []byte {
+	settings, quotaSlots := &trader.settings, trader.settings.reducedQuotaSlots
+	if s.version == rules1SnapshotVersion {
+		quotaSlots = cmp.Or(quotaSlots, s.defaultQuotaSlots)
+	}
+	buffer = codec.AppendCount(buffer, len(settings.keys))
+	for i := range settings.keys {
+		buffer = settings.keys[i].Append(buffer)
+	}
+	buffer = appendUvarints(appendDeadline(buffer, settings.deadManDeadlineMS), uint64(quotaSlots))
+	buffer = appendUvarints(codec.AppendBool(buffer, settings.isIncidentCharged), settings.quotaReducedBatch)
+	buffer = appendUvarints(codec.AppendCount(buffer, len(settings.incidentStarts)), settings.incidentStarts...)
+	if s.version == rules1SnapshotVersion {
+		return buffer
+	}
+	return trader.appendRules2State(buffer)
+}
+
+func (t *traderSnapshot) appendRules2State(buffer []byte) []byte {
+	for _, limit := range t.settings.limits[1:] {
+		buffer = appendUvarints(buffer, uint64(limit))
+	}
+	buffer = codec.AppendBool(appendUvarints(buffer, t.settings.historyDebt, t.settings.historyBatch), t.settings.isThrottled)
+	if buffer = codec.AppendBool(buffer, t.registrationKey != nil); t.registrationKey != nil {
+		buffer = append(buffer, t.registrationKey[:]...)
+	}
+	buffer = codec.AppendCount(buffer, len(t.movementIDs))
+	for _, used := range t.movementIDs {
+		buffer = binary.BigEndian.AppendUint64(appendUvarints(buffer, used.id, uint64(used.timeMS)), used.fingerprint)
+	}
+	return buffer
+}
+
+// appendDeadline writes noDeadlineMS as 0. A real deadline is after some batch time, so it is positive.
+func appendDeadline(buffer []byte, deadlineMS int64) []byte {
+	if deadlineMS == noDeadlineMS {
+		deadlineMS = 0
+	}
+	return binary.AppendVarint(buffer, deadlineMS)
+}
+
+// appendOwners writes each owner as the difference from the previous one.
+func appendOwners(buffer []byte, owners []protocol.TraderID) []byte {
+	buffer = codec.AppendCount(buffer, len(owners))
+	var previous protocol.TraderID
+	for _, owner := range owners {
+		buffer, previous = binary.AppendVarint(buffer, int64(owner)-int64(previous)), owner
+	}
+	return buffer
+}
+
+// encodeBalances writes each account as the difference from the previous one. The indexes and the sponsors of the
+// sponsored balances follow.
+func (s *Snapshot) encodeBalances(balances *balanceStore) []byte {
+	const typicalBalanceBytes = 9
+	holdings := balances.holdings[1:]
+	buffer := codec.AppendCount(make([]byte, 0, typicalBalanceBytes*len(balances.holdings)), len(holdings))
+	var previous protocol.AccountID
+	for i := range holdings {
+		key := holdings[i].key
+		buffer, previous = binary.AppendVarint(buffer, int64(key.account()-previous)), key.account()
+		buffer = binary.AppendVarint(binary.AppendUvarint(buffer, uint64(key.asset())), holdings[i].balance)
+	}
+	if s.version == rules1SnapshotVersion {
+		return buffer
+	}
+	buffer = codec.AppendCount(buffer, int(balances.sponsoredCount))
+	for i := 0; i < len(holdings) && balances.sponsoredCount > 0; i++ {
+		if sponsor := holdings[i].sponsor; sponsor != 0 {
+			buffer = appendUvarints(buffer, uint64(i), uint64(sponsor-1))
+		}
+	}
+	return buffer
+}
+
+// appendOrders writes orders oldest first.
+func (s *Snapshot) appendOrders(buffer []byte, orders []order) []byte {
+	type sortKey struct {
+		batch           uint64
+		sequence, index uint32
+	}
+	keys := make([]sortKey, len(orders))
+	for i := range orders {
+		keys[i] = sortKey{orders[i].batch, orders[i].sequence, uint32(i)}
+	}
+	slices.SortFunc(keys, func(a, b sortKey) int {
+		if a.batch != b.batch {
+			return cmp.Compare(a.batch, b.batch)
+		}
+		return cmp.Compare(a.sequence, b.sequence)
+	})
+	buffer = codec.AppendCount(buffer, len(keys))
+	for _, key := range keys {
+		o := &orders[key.index]
+		buffer = appendUvarints(buffer, o.clientOrderID, uint64(o.price), uint64(o.remaining), o.batch,
+			uint64(o.account), uint64(o.instrument), uint64(o.feeCredit), uint64(o.side))
+		if buffer = appendDeadline(buffer, o.expiryMS); s.version > rules1SnapshotVersion {
+			buffer = appendUvarints(buffer, uint64(o.quantity), uint64(o.withdrawalReason))
+		}
+	}
+	return buffer
+}

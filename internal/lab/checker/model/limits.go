@@ -1,0 +1,102 @@
+package model
+
+import (
+	"cmp"
+
+	"kiwara.example/kiwara/internal/protocol"
+)
+
+// limits is a trader's state under the limits of rules 2.
+type limits struct {
+	// values is indexed by kind, and has 0 for a default.
+	values [protocol.LastLimitKind + 1]int
+	// sponsoredCount counts its balances that have a sponsor, and sponsoringCount those that it sponsors.
+	sponsoredCount, sponsoringCount int
+	debt                            int
+	lastEnvelopeBatch               uint64
+	isThrottled                     bool
+}
+
+func (m *Model) hasRules2() bool { return m.network.RulesAt(m.batch) >= protocol.Rules2 }
+
+func (m *Model) getLimit(t *trader, kind protocol.LimitKind) int {
+	parameters := m.network.ParametersAt(m.batch)
+	defaults := [...]int{0, int(parameters.TraderQuotaSlots), parameters.MaxOpenOrdersPerTrader, 65_536, 1_048_576, 65_536, 262_144, 1024}
+	if t.id == m.genesis.Administrator && kind > protocol.LimitAccounts {
+		defaults[kind] = 1 << 28
+	}
+	return cmp.Or(t.limits.values[kind], defaults[kind])
+}
+
+func (m *Model) setLimit(r *registration) protocol.ResultCode {
+	if int(r.Trader) >= len(m.traders) {
+		return protocol.ResultUnknownTrader
+	}
+	if r.Limit.Value > 1<<28 {
+		return protocol.ResultInvalidAmount
+	}
+	t := m.traders[r.Trader]
+	t.limits.values[r.Limit.Kind] = int(r.Limit.Value)
+	t.active, t.records = true, r.Limit.Append(t.beginRecord(protocol.RecordLimitChanged))
+	m.updateQuota(t)
+	return protocol.ResultOK
+}
+
+// isAtOwnBalanceLimit reports whether t may not add a balance in this batch.
+func (m *Model) isAtOwnBalanceLimit(t *trader) bool {
+	if !m.hasRules2() {
+		return t.balanceCount >= minLimitedTraderBalances && m.isAtBalanceLimit()
+	}
+	return t.balanceCount-t.limits.sponsoredCount >= m.getLimit(t, protocol.LimitBalances)
+}
+
+// exceedsBatchLimit counts an operation, and reports whether t has sent too many of its class in this batch.
+func (m *Model) exceedsBatchLimit(t *trader, kind protocol.OperationKind) bool {
+	if kind.IsTrading() || !m.hasRules2() {
+		return false
+	}
+	if kind == protocol.OperationAddKey || kind == protocol.OperationRevokeKey {
+		t.keyChangeCount++
+		return t.keyChangeCount > 64
+	}
+	t.nonOrderCount++
+	return t.nonOrderCount > 16*m.getLimit(t, protocol.LimitHistoryRate)
+}
+
+// applyHistoryRule takes the number of t's successful order operations in this batch.
+func (m *Model) applyHistoryRule(t *trader, orderSuccessCount int) {
+	if len(t.envelopes) == 0 || !m.hasRules2() {
+		return
+	}
+	chargedCount := -orderSuccessCount
+	for index := range t.outcomes {
+		outcome := &t.outcomes[index]
+		if chargedCount += len(outcome.Results); outcome.Status == protocol.OutcomeMalformed || outcome.Status == protocol.OutcomeKeyRevoked {
+			chargedCount++
+		}
+	}
+	l, rate := &t.limits, m.getLimit(t, protocol.LimitHistoryRate)
+	l.debt = max(0, max(0, l.debt-rate*int(m.batch-l.lastEnvelopeBatch-1))+max(0, chargedCount-orderSuccessCount)-rate)
+	if l.lastEnvelopeBatch = m.batch; l.isThrottled != (l.debt > 1024*rate) {
+		l.isThrottled = !l.isThrottled
+		m.updateQuota(t)
+	}
+}
+
+// updateSponsor ends or starts the sponsorship of b, a balance of t that this batch has touched.
+func updateSponsor(t *trader, b *balance) {
+	if b.sponsor == nil {
+		return
+	}
+	delta := 0
+	if b.previousAmount == 0 {
+		delta++
+	}
+	if b.amount == 0 {
+		delta--
+	}
+	t.limits.sponsoredCount += delta
+	if b.sponsor.limits.sponsoringCount += delta; b.amount == 0 {
+		b.sponsor = nil
+	}
+}
