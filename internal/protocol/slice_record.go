@@ -72,6 +72,9 @@ var recordKindNames = []string{
 	RecordExcusedMiss:       "excused_miss",
 }
 
+// GetLastRecordKind returns the highest kind that a RecordReader decodes.
+func GetLastRecordKind() RecordKind { return RecordKind(len(recordKindNames) - 1) }
+
 func (k RecordKind) String() string { return formatEnum(k, recordKindNames) }
 
 // IsTraderRecord reports whether k is defined and belongs in a trader's sections.

@@ -57,6 +57,14 @@ func convertRecord(record *protocol.Record) *kiwarav1.Record {
 		message.Record = &kiwarav1.Record_Posting{Posting: &kiwarav1.Posting{
 			Account: uint64(posting.Account), Asset: uint32(posting.Asset), Delta: posting.Delta, Balance: posting.Balance,
 		}}
+	case protocol.RecordMovement:
+		moved := &record.Movement
+		message.Record = &kiwarav1.Record_Movement{Movement: &kiwarav1.Movement{
+			Kind: kiwarav1.MovementKind(moved.Kind), Account: uint64(moved.Account), Counterparty: uint64(moved.Counterparty),
+			Asset: uint32(moved.Asset), Amount: moved.Amount, Id: moved.ID, Reference: moved.Reference,
+		}}
+	case protocol.RecordLimitChanged:
+		message.Record = &kiwarav1.Record_LimitChanged{LimitChanged: &kiwarav1.Limit{Kind: kiwarav1.LimitKind(record.Limit.Kind), Value: record.Limit.Value}}
 	default:
 	}
 	return message

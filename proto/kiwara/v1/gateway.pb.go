@@ -1717,9 +1717,11 @@ type Subscribe struct {
 	EveryBatch bool `protobuf:"varint,6,opt,name=every_batch,json=everyBatch,proto3" json:"every_batch,omitempty"`
 	// Allows SettledBatch.has_more. Without it, a batch that exceeds a frame ends the stream
 	// with TOO_LARGE.
-	Fragments     bool `protobuf:"varint,7,opt,name=fragments,proto3" json:"fragments,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Fragments bool `protobuf:"varint,7,opt,name=fragments,proto3" json:"fragments,omitempty"`
+	// The highest RecordKind that the client knows. Higher ones are omitted. 0 means POSTING.
+	LastRecordKind uint32 `protobuf:"varint,8,opt,name=last_record_kind,json=lastRecordKind,proto3" json:"last_record_kind,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Subscribe) Reset() {
@@ -1799,6 +1801,13 @@ func (x *Subscribe) GetFragments() bool {
 		return x.Fragments
 	}
 	return false
+}
+
+func (x *Subscribe) GetLastRecordKind() uint32 {
+	if x != nil {
+		return x.LastRecordKind
+	}
+	return 0
 }
 
 // A SettledBatch with the same request_id that precedes this message belongs to
@@ -1997,7 +2006,7 @@ const file_kiwara_v1_gateway_proto_rawDesc = "" +
 	"\tresponses\x18\x01 \x01(\fR\tresponses\"8\n" +
 	"\x06Reveal\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\x04R\x05batch\x12\x18\n" +
-	"\areveals\x18\x02 \x01(\fR\areveals\"\xf4\x01\n" +
+	"\areveals\x18\x02 \x01(\fR\areveals\"\x9e\x02\n" +
 	"\tSubscribe\x12$\n" +
 	"\vafter_batch\x18\x01 \x01(\x04H\x00R\n" +
 	"afterBatch\x88\x01\x01\x12\x18\n" +
@@ -2007,7 +2016,8 @@ const file_kiwara_v1_gateway_proto_rawDesc = "" +
 	"\tcanonical\x18\x05 \x01(\bR\tcanonical\x12\x1f\n" +
 	"\vevery_batch\x18\x06 \x01(\bR\n" +
 	"everyBatch\x12\x1c\n" +
-	"\tfragments\x18\a \x01(\bR\tfragmentsB\x0e\n" +
+	"\tfragments\x18\a \x01(\bR\tfragments\x12(\n" +
+	"\x10last_record_kind\x18\b \x01(\rR\x0elastRecordKindB\x0e\n" +
 	"\f_after_batch\"-\n" +
 	"\n" +
 	"Subscribed\x12\x1f\n" +

@@ -1603,6 +1603,11 @@ func (m *Subscribe) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LastRecordKind != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastRecordKind))
+		i--
+		dAtA[i] = 0x40
+	}
 	if m.Fragments {
 		i--
 		if m.Fragments {
@@ -2537,6 +2542,9 @@ func (m *Subscribe) SizeVT() (n int) {
 	}
 	if m.Fragments {
 		n += 2
+	}
+	if m.LastRecordKind != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastRecordKind))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6366,6 +6374,25 @@ func (m *Subscribe) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Fragments = bool(v != 0)
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastRecordKind", wireType)
+			}
+			m.LastRecordKind = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastRecordKind |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

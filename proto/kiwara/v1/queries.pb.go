@@ -100,6 +100,8 @@ const (
 	RecordKind_RECORD_KIND_KEY_REVOKED        RecordKind = 8
 	RecordKind_RECORD_KIND_ACCOUNT_CREATED    RecordKind = 9
 	RecordKind_RECORD_KIND_POSTING            RecordKind = 10
+	RecordKind_RECORD_KIND_MOVEMENT           RecordKind = 15
+	RecordKind_RECORD_KIND_LIMIT_CHANGED      RecordKind = 16
 )
 
 // Enum value maps for RecordKind.
@@ -116,6 +118,8 @@ var (
 		8:  "RECORD_KIND_KEY_REVOKED",
 		9:  "RECORD_KIND_ACCOUNT_CREATED",
 		10: "RECORD_KIND_POSTING",
+		15: "RECORD_KIND_MOVEMENT",
+		16: "RECORD_KIND_LIMIT_CHANGED",
 	}
 	RecordKind_value = map[string]int32{
 		"RECORD_KIND_UNSPECIFIED":        0,
@@ -129,6 +133,8 @@ var (
 		"RECORD_KIND_KEY_REVOKED":        8,
 		"RECORD_KIND_ACCOUNT_CREATED":    9,
 		"RECORD_KIND_POSTING":            10,
+		"RECORD_KIND_MOVEMENT":           15,
+		"RECORD_KIND_LIMIT_CHANGED":      16,
 	}
 )
 
@@ -1503,8 +1509,11 @@ type GetHistory struct {
 	Offset uint64 `protobuf:"varint,8,opt,name=offset,proto3" json:"offset,omitempty"`
 	// Selects only the records of the orders with this ID.
 	ClientOrderId *uint64 `protobuf:"varint,9,opt,name=client_order_id,json=clientOrderId,proto3,oneof" json:"client_order_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The highest RecordKind that the client knows. Higher ones are omitted, unless `kinds`
+	// lists them. 0 means POSTING.
+	LastRecordKind uint32 `protobuf:"varint,10,opt,name=last_record_kind,json=lastRecordKind,proto3" json:"last_record_kind,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *GetHistory) Reset() {
@@ -1596,6 +1605,13 @@ func (x *GetHistory) GetOffset() uint64 {
 func (x *GetHistory) GetClientOrderId() uint64 {
 	if x != nil && x.ClientOrderId != nil {
 		return *x.ClientOrderId
+	}
+	return 0
+}
+
+func (x *GetHistory) GetLastRecordKind() uint32 {
+	if x != nil {
+		return x.LastRecordKind
 	}
 	return 0
 }
@@ -2008,7 +2024,7 @@ const file_kiwara_v1_queries_proto_rawDesc = "" +
 	"\vreject_code\x18\a \x01(\x0e2\x15.kiwara.v1.ResultCodeR\n" +
 	"rejectCode\x12\x1d\n" +
 	"\n" +
-	"next_batch\x18\b \x01(\x04R\tnextBatch\"\xc9\x02\n" +
+	"next_batch\x18\b \x01(\x04R\tnextBatch\"\xf3\x02\n" +
 	"\n" +
 	"GetHistory\x12\x16\n" +
 	"\x06trader\x18\x01 \x01(\rR\x06trader\x12\x1f\n" +
@@ -2021,7 +2037,9 @@ const file_kiwara_v1_queries_proto_rawDesc = "" +
 	"\tcanonical\x18\x06 \x01(\bR\tcanonical\x12\x1c\n" +
 	"\tfragments\x18\a \x01(\bR\tfragments\x12\x16\n" +
 	"\x06offset\x18\b \x01(\x04R\x06offset\x12+\n" +
-	"\x0fclient_order_id\x18\t \x01(\x04H\x00R\rclientOrderId\x88\x01\x01B\x12\n" +
+	"\x0fclient_order_id\x18\t \x01(\x04H\x00R\rclientOrderId\x88\x01\x01\x12(\n" +
+	"\x10last_record_kind\x18\n" +
+	" \x01(\rR\x0elastRecordKindB\x12\n" +
 	"\x10_client_order_id\"\x92\x01\n" +
 	"\aHistory\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\x04R\x05batch\x121\n" +
@@ -2056,7 +2074,7 @@ const file_kiwara_v1_queries_proto_rawDesc = "" +
 	"\x10ORDER_STATE_OPEN\x10\x01\x12\x16\n" +
 	"\x12ORDER_STATE_FILLED\x10\x02\x12\x16\n" +
 	"\x12ORDER_STATE_CLOSED\x10\x03\x12\x18\n" +
-	"\x14ORDER_STATE_REJECTED\x10\x04*\xca\x02\n" +
+	"\x14ORDER_STATE_REJECTED\x10\x04*\x83\x03\n" +
 	"\n" +
 	"RecordKind\x12\x1b\n" +
 	"\x17RECORD_KIND_UNSPECIFIED\x10\x00\x12\x17\n" +
@@ -2070,7 +2088,9 @@ const file_kiwara_v1_queries_proto_rawDesc = "" +
 	"\x17RECORD_KIND_KEY_REVOKED\x10\b\x12\x1f\n" +
 	"\x1bRECORD_KIND_ACCOUNT_CREATED\x10\t\x12\x17\n" +
 	"\x13RECORD_KIND_POSTING\x10\n" +
-	"B0Z.kiwara.example/kiwara/proto/kiwara/v1;kiwarav1b\x06proto3"
+	"\x12\x18\n" +
+	"\x14RECORD_KIND_MOVEMENT\x10\x0f\x12\x1d\n" +
+	"\x19RECORD_KIND_LIMIT_CHANGED\x10\x10B0Z.kiwara.example/kiwara/proto/kiwara/v1;kiwarav1b\x06proto3"
 
 var (
 	file_kiwara_v1_queries_proto_rawDescOnce sync.Once

@@ -1162,6 +1162,11 @@ func (m *GetHistory) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LastRecordKind != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastRecordKind))
+		i--
+		dAtA[i] = 0x50
+	}
 	if m.ClientOrderId != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.ClientOrderId))
 		i--
@@ -2007,6 +2012,9 @@ func (m *GetHistory) SizeVT() (n int) {
 	}
 	if m.ClientOrderId != nil {
 		n += 1 + protohelpers.SizeOfVarint(uint64(*m.ClientOrderId))
+	}
+	if m.LastRecordKind != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastRecordKind))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5034,6 +5042,25 @@ func (m *GetHistory) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.ClientOrderId = &v
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastRecordKind", wireType)
+			}
+			m.LastRecordKind = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastRecordKind |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

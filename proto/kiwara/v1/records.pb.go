@@ -88,29 +88,32 @@ func (OutcomeStatus) EnumDescriptor() ([]byte, []int) {
 type ResultCode int32
 
 const (
-	ResultCode_RESULT_CODE_OK                 ResultCode = 0
-	ResultCode_RESULT_CODE_NOT_AUTHORIZED     ResultCode = 1
-	ResultCode_RESULT_CODE_UNKNOWN_ACCOUNT    ResultCode = 2
-	ResultCode_RESULT_CODE_UNKNOWN_ASSET      ResultCode = 3
-	ResultCode_RESULT_CODE_UNKNOWN_INSTRUMENT ResultCode = 4
-	ResultCode_RESULT_CODE_UNKNOWN_ORDER      ResultCode = 5
-	ResultCode_RESULT_CODE_UNKNOWN_KEY        ResultCode = 6
-	ResultCode_RESULT_CODE_INSTRUMENT_HALTED  ResultCode = 7
-	ResultCode_RESULT_CODE_INVALID_QUANTITY   ResultCode = 8
-	ResultCode_RESULT_CODE_INVALID_PRICE      ResultCode = 9
-	ResultCode_RESULT_CODE_NOTIONAL_TOO_LARGE ResultCode = 10
-	ResultCode_RESULT_CODE_INVALID_TIME       ResultCode = 11
-	ResultCode_RESULT_CODE_INVALID_AMOUNT     ResultCode = 12
-	ResultCode_RESULT_CODE_INVALID_KEY        ResultCode = 13
-	ResultCode_RESULT_CODE_INVALID_DEFINITION ResultCode = 14
-	ResultCode_RESULT_CODE_DUPLICATE_ORDER_ID ResultCode = 15
-	ResultCode_RESULT_CODE_DUPLICATE_KEY      ResultCode = 16
-	ResultCode_RESULT_CODE_DUPLICATE_SYMBOL   ResultCode = 17
-	ResultCode_RESULT_CODE_LIMIT_EXCEEDED     ResultCode = 18
-	ResultCode_RESULT_CODE_SELF_TRADE         ResultCode = 19
-	ResultCode_RESULT_CODE_INSUFFICIENT_FUNDS ResultCode = 20
-	ResultCode_RESULT_CODE_REPLACE_MISMATCH   ResultCode = 21
-	ResultCode_RESULT_CODE_LAST_KEY           ResultCode = 22
+	ResultCode_RESULT_CODE_OK                   ResultCode = 0
+	ResultCode_RESULT_CODE_NOT_AUTHORIZED       ResultCode = 1
+	ResultCode_RESULT_CODE_UNKNOWN_ACCOUNT      ResultCode = 2
+	ResultCode_RESULT_CODE_UNKNOWN_ASSET        ResultCode = 3
+	ResultCode_RESULT_CODE_UNKNOWN_INSTRUMENT   ResultCode = 4
+	ResultCode_RESULT_CODE_UNKNOWN_ORDER        ResultCode = 5
+	ResultCode_RESULT_CODE_UNKNOWN_KEY          ResultCode = 6
+	ResultCode_RESULT_CODE_INSTRUMENT_HALTED    ResultCode = 7
+	ResultCode_RESULT_CODE_INVALID_QUANTITY     ResultCode = 8
+	ResultCode_RESULT_CODE_INVALID_PRICE        ResultCode = 9
+	ResultCode_RESULT_CODE_NOTIONAL_TOO_LARGE   ResultCode = 10
+	ResultCode_RESULT_CODE_INVALID_TIME         ResultCode = 11
+	ResultCode_RESULT_CODE_INVALID_AMOUNT       ResultCode = 12
+	ResultCode_RESULT_CODE_INVALID_KEY          ResultCode = 13
+	ResultCode_RESULT_CODE_INVALID_DEFINITION   ResultCode = 14
+	ResultCode_RESULT_CODE_DUPLICATE_ORDER_ID   ResultCode = 15
+	ResultCode_RESULT_CODE_DUPLICATE_KEY        ResultCode = 16
+	ResultCode_RESULT_CODE_DUPLICATE_SYMBOL     ResultCode = 17
+	ResultCode_RESULT_CODE_LIMIT_EXCEEDED       ResultCode = 18
+	ResultCode_RESULT_CODE_SELF_TRADE           ResultCode = 19
+	ResultCode_RESULT_CODE_INSUFFICIENT_FUNDS   ResultCode = 20
+	ResultCode_RESULT_CODE_REPLACE_MISMATCH     ResultCode = 21
+	ResultCode_RESULT_CODE_LAST_KEY             ResultCode = 22
+	ResultCode_RESULT_CODE_ALREADY_APPLIED      ResultCode = 23
+	ResultCode_RESULT_CODE_MOVEMENT_ID_CONFLICT ResultCode = 24
+	ResultCode_RESULT_CODE_UNKNOWN_TRADER       ResultCode = 25
 )
 
 // Enum value maps for ResultCode.
@@ -139,31 +142,37 @@ var (
 		20: "RESULT_CODE_INSUFFICIENT_FUNDS",
 		21: "RESULT_CODE_REPLACE_MISMATCH",
 		22: "RESULT_CODE_LAST_KEY",
+		23: "RESULT_CODE_ALREADY_APPLIED",
+		24: "RESULT_CODE_MOVEMENT_ID_CONFLICT",
+		25: "RESULT_CODE_UNKNOWN_TRADER",
 	}
 	ResultCode_value = map[string]int32{
-		"RESULT_CODE_OK":                 0,
-		"RESULT_CODE_NOT_AUTHORIZED":     1,
-		"RESULT_CODE_UNKNOWN_ACCOUNT":    2,
-		"RESULT_CODE_UNKNOWN_ASSET":      3,
-		"RESULT_CODE_UNKNOWN_INSTRUMENT": 4,
-		"RESULT_CODE_UNKNOWN_ORDER":      5,
-		"RESULT_CODE_UNKNOWN_KEY":        6,
-		"RESULT_CODE_INSTRUMENT_HALTED":  7,
-		"RESULT_CODE_INVALID_QUANTITY":   8,
-		"RESULT_CODE_INVALID_PRICE":      9,
-		"RESULT_CODE_NOTIONAL_TOO_LARGE": 10,
-		"RESULT_CODE_INVALID_TIME":       11,
-		"RESULT_CODE_INVALID_AMOUNT":     12,
-		"RESULT_CODE_INVALID_KEY":        13,
-		"RESULT_CODE_INVALID_DEFINITION": 14,
-		"RESULT_CODE_DUPLICATE_ORDER_ID": 15,
-		"RESULT_CODE_DUPLICATE_KEY":      16,
-		"RESULT_CODE_DUPLICATE_SYMBOL":   17,
-		"RESULT_CODE_LIMIT_EXCEEDED":     18,
-		"RESULT_CODE_SELF_TRADE":         19,
-		"RESULT_CODE_INSUFFICIENT_FUNDS": 20,
-		"RESULT_CODE_REPLACE_MISMATCH":   21,
-		"RESULT_CODE_LAST_KEY":           22,
+		"RESULT_CODE_OK":                   0,
+		"RESULT_CODE_NOT_AUTHORIZED":       1,
+		"RESULT_CODE_UNKNOWN_ACCOUNT":      2,
+		"RESULT_CODE_UNKNOWN_ASSET":        3,
+		"RESULT_CODE_UNKNOWN_INSTRUMENT":   4,
+		"RESULT_CODE_UNKNOWN_ORDER":        5,
+		"RESULT_CODE_UNKNOWN_KEY":          6,
+		"RESULT_CODE_INSTRUMENT_HALTED":    7,
+		"RESULT_CODE_INVALID_QUANTITY":     8,
+		"RESULT_CODE_INVALID_PRICE":        9,
+		"RESULT_CODE_NOTIONAL_TOO_LARGE":   10,
+		"RESULT_CODE_INVALID_TIME":         11,
+		"RESULT_CODE_INVALID_AMOUNT":       12,
+		"RESULT_CODE_INVALID_KEY":          13,
+		"RESULT_CODE_INVALID_DEFINITION":   14,
+		"RESULT_CODE_DUPLICATE_ORDER_ID":   15,
+		"RESULT_CODE_DUPLICATE_KEY":        16,
+		"RESULT_CODE_DUPLICATE_SYMBOL":     17,
+		"RESULT_CODE_LIMIT_EXCEEDED":       18,
+		"RESULT_CODE_SELF_TRADE":           19,
+		"RESULT_CODE_INSUFFICIENT_FUNDS":   20,
+		"RESULT_CODE_REPLACE_MISMATCH":     21,
+		"RESULT_CODE_LAST_KEY":             22,
+		"RESULT_CODE_ALREADY_APPLIED":      23,
+		"RESULT_CODE_MOVEMENT_ID_CONFLICT": 24,
+		"RESULT_CODE_UNKNOWN_TRADER":       25,
 	}
 )
 
@@ -396,6 +405,125 @@ func (CloseReason) EnumDescriptor() ([]byte, []int) {
 	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{5}
 }
 
+type MovementKind int32
+
+const (
+	MovementKind_MOVEMENT_KIND_UNSPECIFIED MovementKind = 0
+	MovementKind_MOVEMENT_KIND_TRANSFER    MovementKind = 1
+	MovementKind_MOVEMENT_KIND_ISSUANCE    MovementKind = 2
+	MovementKind_MOVEMENT_KIND_REDEMPTION  MovementKind = 3
+	MovementKind_MOVEMENT_KIND_PENALTY     MovementKind = 4
+)
+
+// Enum value maps for MovementKind.
+var (
+	MovementKind_name = map[int32]string{
+		0: "MOVEMENT_KIND_UNSPECIFIED",
+		1: "MOVEMENT_KIND_TRANSFER",
+		2: "MOVEMENT_KIND_ISSUANCE",
+		3: "MOVEMENT_KIND_REDEMPTION",
+		4: "MOVEMENT_KIND_PENALTY",
+	}
+	MovementKind_value = map[string]int32{
+		"MOVEMENT_KIND_UNSPECIFIED": 0,
+		"MOVEMENT_KIND_TRANSFER":    1,
+		"MOVEMENT_KIND_ISSUANCE":    2,
+		"MOVEMENT_KIND_REDEMPTION":  3,
+		"MOVEMENT_KIND_PENALTY":     4,
+	}
+)
+
+func (x MovementKind) Enum() *MovementKind {
+	p := new(MovementKind)
+	*p = x
+	return p
+}
+
+func (x MovementKind) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (MovementKind) Descriptor() protoreflect.EnumDescriptor {
+	return file_kiwara_v1_records_proto_enumTypes[6].Descriptor()
+}
+
+func (MovementKind) Type() protoreflect.EnumType {
+	return &file_kiwara_v1_records_proto_enumTypes[6]
+}
+
+func (x MovementKind) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use MovementKind.Descriptor instead.
+func (MovementKind) EnumDescriptor() ([]byte, []int) {
+	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{6}
+}
+
+type LimitKind int32
+
+const (
+	LimitKind_LIMIT_KIND_UNSPECIFIED        LimitKind = 0
+	LimitKind_LIMIT_KIND_QUOTA_SLOTS        LimitKind = 1
+	LimitKind_LIMIT_KIND_OPEN_ORDERS        LimitKind = 2
+	LimitKind_LIMIT_KIND_ACCOUNTS           LimitKind = 3
+	LimitKind_LIMIT_KIND_BALANCES           LimitKind = 4
+	LimitKind_LIMIT_KIND_SPONSORED_BALANCES LimitKind = 5
+	LimitKind_LIMIT_KIND_MOVEMENT_IDS       LimitKind = 6
+	LimitKind_LIMIT_KIND_HISTORY_RATE       LimitKind = 7
+)
+
+// Enum value maps for LimitKind.
+var (
+	LimitKind_name = map[int32]string{
+		0: "LIMIT_KIND_UNSPECIFIED",
+		1: "LIMIT_KIND_QUOTA_SLOTS",
+		2: "LIMIT_KIND_OPEN_ORDERS",
+		3: "LIMIT_KIND_ACCOUNTS",
+		4: "LIMIT_KIND_BALANCES",
+		5: "LIMIT_KIND_SPONSORED_BALANCES",
+		6: "LIMIT_KIND_MOVEMENT_IDS",
+		7: "LIMIT_KIND_HISTORY_RATE",
+	}
+	LimitKind_value = map[string]int32{
+		"LIMIT_KIND_UNSPECIFIED":        0,
+		"LIMIT_KIND_QUOTA_SLOTS":        1,
+		"LIMIT_KIND_OPEN_ORDERS":        2,
+		"LIMIT_KIND_ACCOUNTS":           3,
+		"LIMIT_KIND_BALANCES":           4,
+		"LIMIT_KIND_SPONSORED_BALANCES": 5,
+		"LIMIT_KIND_MOVEMENT_IDS":       6,
+		"LIMIT_KIND_HISTORY_RATE":       7,
+	}
+)
+
+func (x LimitKind) Enum() *LimitKind {
+	p := new(LimitKind)
+	*p = x
+	return p
+}
+
+func (x LimitKind) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (LimitKind) Descriptor() protoreflect.EnumDescriptor {
+	return file_kiwara_v1_records_proto_enumTypes[7].Descriptor()
+}
+
+func (LimitKind) Type() protoreflect.EnumType {
+	return &file_kiwara_v1_records_proto_enumTypes[7]
+}
+
+func (x LimitKind) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use LimitKind.Descriptor instead.
+func (LimitKind) EnumDescriptor() ([]byte, []int) {
+	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{7}
+}
+
 // The requested part of one settled batch.
 type SettledBatch struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -489,7 +617,7 @@ func (x *SettledBatch) GetHasMore() bool {
 }
 
 // A trader's outcomes, then its order events in the order in which they
-// happened, then its key and account changes and its postings.
+// happened, then its movements, its key, limit and account changes and its postings.
 type TraderRecords struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Trader uint32                 `protobuf:"varint,1,opt,name=trader,proto3" json:"trader,omitempty"`
@@ -567,6 +695,8 @@ type Record struct {
 	//	*Record_KeyRevoked
 	//	*Record_AccountCreated
 	//	*Record_Posting
+	//	*Record_Movement
+	//	*Record_LimitChanged
 	//	*Record_ExcusedMiss
 	Record        isRecord_Record `protobuf_oneof:"record"`
 	unknownFields protoimpl.UnknownFields
@@ -700,6 +830,24 @@ func (x *Record) GetPosting() *Posting {
 	return nil
 }
 
+func (x *Record) GetMovement() *Movement {
+	if x != nil {
+		if x, ok := x.Record.(*Record_Movement); ok {
+			return x.Movement
+		}
+	}
+	return nil
+}
+
+func (x *Record) GetLimitChanged() *Limit {
+	if x != nil {
+		if x, ok := x.Record.(*Record_LimitChanged); ok {
+			return x.LimitChanged
+		}
+	}
+	return nil
+}
+
 func (x *Record) GetExcusedMiss() *ExcusedMiss {
 	if x != nil {
 		if x, ok := x.Record.(*Record_ExcusedMiss); ok {
@@ -753,6 +901,15 @@ type Record_Posting struct {
 	Posting *Posting `protobuf:"bytes,10,opt,name=posting,proto3,oneof"`
 }
 
+type Record_Movement struct {
+	// These are sent only if the request's last_record_kind allows them.
+	Movement *Movement `protobuf:"bytes,15,opt,name=movement,proto3,oneof"`
+}
+
+type Record_LimitChanged struct {
+	LimitChanged *Limit `protobuf:"bytes,16,opt,name=limit_changed,json=limitChanged,proto3,oneof"`
+}
+
 type Record_ExcusedMiss struct {
 	ExcusedMiss *ExcusedMiss `protobuf:"bytes,17,opt,name=excused_miss,json=excusedMiss,proto3,oneof"`
 }
@@ -776,6 +933,10 @@ func (*Record_KeyRevoked) isRecord_Record() {}
 func (*Record_AccountCreated) isRecord_Record() {}
 
 func (*Record_Posting) isRecord_Record() {}
+
+func (*Record_Movement) isRecord_Record() {}
+
+func (*Record_LimitChanged) isRecord_Record() {}
 
 func (*Record_ExcusedMiss) isRecord_Record() {}
 
@@ -1158,7 +1319,9 @@ type Fill struct {
 	// The order's open quantity after this fill.
 	Remaining int64 `protobuf:"varint,7,opt,name=remaining,proto3" json:"remaining,omitempty"`
 	// In the instrument's quote asset.
-	Fee           int64 `protobuf:"varint,8,opt,name=fee,proto3" json:"fee,omitempty"`
+	Fee int64 `protobuf:"varint,8,opt,name=fee,proto3" json:"fee,omitempty"`
+	// "BATCH-TRADER-CLIENT_ORDER_ID", unique in the network.
+	Id            string `protobuf:"bytes,9,opt,name=id,proto3" json:"id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1249,6 +1412,164 @@ func (x *Fill) GetFee() int64 {
 	return 0
 }
 
+func (x *Fill) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+// One debit or credit outside an auction. The account's Posting includes it.
+type Movement struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Kind    MovementKind           `protobuf:"varint,1,opt,name=kind,proto3,enum=kiwara.v1.MovementKind" json:"kind,omitempty"`
+	Account uint64                 `protobuf:"varint,2,opt,name=account,proto3" json:"account,omitempty"`
+	// The other account.
+	Counterparty uint64 `protobuf:"varint,3,opt,name=counterparty,proto3" json:"counterparty,omitempty"`
+	Asset        uint32 `protobuf:"varint,4,opt,name=asset,proto3" json:"asset,omitempty"`
+	// Negative for a debit.
+	Amount int64 `protobuf:"zigzag64,5,opt,name=amount,proto3" json:"amount,omitempty"`
+	// The sender's movement ID, or 0.
+	Id uint64 `protobuf:"varint,6,opt,name=id,proto3" json:"id,omitempty"`
+	// The sender's text.
+	Reference     string `protobuf:"bytes,7,opt,name=reference,proto3" json:"reference,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Movement) Reset() {
+	*x = Movement{}
+	mi := &file_kiwara_v1_records_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Movement) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Movement) ProtoMessage() {}
+
+func (x *Movement) ProtoReflect() protoreflect.Message {
+	mi := &file_kiwara_v1_records_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Movement.ProtoReflect.Descriptor instead.
+func (*Movement) Descriptor() ([]byte, []int) {
+	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Movement) GetKind() MovementKind {
+	if x != nil {
+		return x.Kind
+	}
+	return MovementKind_MOVEMENT_KIND_UNSPECIFIED
+}
+
+func (x *Movement) GetAccount() uint64 {
+	if x != nil {
+		return x.Account
+	}
+	return 0
+}
+
+func (x *Movement) GetCounterparty() uint64 {
+	if x != nil {
+		return x.Counterparty
+	}
+	return 0
+}
+
+func (x *Movement) GetAsset() uint32 {
+	if x != nil {
+		return x.Asset
+	}
+	return 0
+}
+
+func (x *Movement) GetAmount() int64 {
+	if x != nil {
+		return x.Amount
+	}
+	return 0
+}
+
+func (x *Movement) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Movement) GetReference() string {
+	if x != nil {
+		return x.Reference
+	}
+	return ""
+}
+
+// A limit that the administrator set for the trader.
+type Limit struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Kind  LimitKind              `protobuf:"varint,1,opt,name=kind,proto3,enum=kiwara.v1.LimitKind" json:"kind,omitempty"`
+	// 0 for the default.
+	Value         uint32 `protobuf:"varint,2,opt,name=value,proto3" json:"value,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Limit) Reset() {
+	*x = Limit{}
+	mi := &file_kiwara_v1_records_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Limit) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Limit) ProtoMessage() {}
+
+func (x *Limit) ProtoReflect() protoreflect.Message {
+	mi := &file_kiwara_v1_records_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Limit.ProtoReflect.Descriptor instead.
+func (*Limit) Descriptor() ([]byte, []int) {
+	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *Limit) GetKind() LimitKind {
+	if x != nil {
+		return x.Kind
+	}
+	return LimitKind_LIMIT_KIND_UNSPECIFIED
+}
+
+func (x *Limit) GetValue() uint32 {
+	if x != nil {
+		return x.Value
+	}
+	return 0
+}
+
 // The net change of one balance in one batch.
 type Posting struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -1263,7 +1584,7 @@ type Posting struct {
 
 func (x *Posting) Reset() {
 	*x = Posting{}
-	mi := &file_kiwara_v1_records_proto_msgTypes[9]
+	mi := &file_kiwara_v1_records_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1275,7 +1596,7 @@ func (x *Posting) String() string {
 func (*Posting) ProtoMessage() {}
 
 func (x *Posting) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_records_proto_msgTypes[9]
+	mi := &file_kiwara_v1_records_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1288,7 +1609,7 @@ func (x *Posting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Posting.ProtoReflect.Descriptor instead.
 func (*Posting) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{9}
+	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Posting) GetAccount() uint64 {
@@ -1331,7 +1652,7 @@ type WithholdingCharge struct {
 
 func (x *WithholdingCharge) Reset() {
 	*x = WithholdingCharge{}
-	mi := &file_kiwara_v1_records_proto_msgTypes[10]
+	mi := &file_kiwara_v1_records_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1343,7 +1664,7 @@ func (x *WithholdingCharge) String() string {
 func (*WithholdingCharge) ProtoMessage() {}
 
 func (x *WithholdingCharge) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_records_proto_msgTypes[10]
+	mi := &file_kiwara_v1_records_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1356,7 +1677,7 @@ func (x *WithholdingCharge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WithholdingCharge.ProtoReflect.Descriptor instead.
 func (*WithholdingCharge) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{10}
+	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *WithholdingCharge) GetDue() int64 {
@@ -1391,7 +1712,7 @@ type TraderKey struct {
 
 func (x *TraderKey) Reset() {
 	*x = TraderKey{}
-	mi := &file_kiwara_v1_records_proto_msgTypes[11]
+	mi := &file_kiwara_v1_records_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1403,7 +1724,7 @@ func (x *TraderKey) String() string {
 func (*TraderKey) ProtoMessage() {}
 
 func (x *TraderKey) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_records_proto_msgTypes[11]
+	mi := &file_kiwara_v1_records_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1416,7 +1737,7 @@ func (x *TraderKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TraderKey.ProtoReflect.Descriptor instead.
 func (*TraderKey) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{11}
+	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *TraderKey) GetKey() []byte {
@@ -1446,7 +1767,7 @@ type Asset struct {
 
 func (x *Asset) Reset() {
 	*x = Asset{}
-	mi := &file_kiwara_v1_records_proto_msgTypes[12]
+	mi := &file_kiwara_v1_records_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1458,7 +1779,7 @@ func (x *Asset) String() string {
 func (*Asset) ProtoMessage() {}
 
 func (x *Asset) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_records_proto_msgTypes[12]
+	mi := &file_kiwara_v1_records_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1471,7 +1792,7 @@ func (x *Asset) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Asset.ProtoReflect.Descriptor instead.
 func (*Asset) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{12}
+	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Asset) GetId() uint32 {
@@ -1520,7 +1841,7 @@ type Instrument struct {
 
 func (x *Instrument) Reset() {
 	*x = Instrument{}
-	mi := &file_kiwara_v1_records_proto_msgTypes[13]
+	mi := &file_kiwara_v1_records_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1532,7 +1853,7 @@ func (x *Instrument) String() string {
 func (*Instrument) ProtoMessage() {}
 
 func (x *Instrument) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_records_proto_msgTypes[13]
+	mi := &file_kiwara_v1_records_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1545,7 +1866,7 @@ func (x *Instrument) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Instrument.ProtoReflect.Descriptor instead.
 func (*Instrument) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{13}
+	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Instrument) GetId() uint32 {
@@ -1616,7 +1937,7 @@ type MarketUpdate struct {
 
 func (x *MarketUpdate) Reset() {
 	*x = MarketUpdate{}
-	mi := &file_kiwara_v1_records_proto_msgTypes[14]
+	mi := &file_kiwara_v1_records_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1628,7 +1949,7 @@ func (x *MarketUpdate) String() string {
 func (*MarketUpdate) ProtoMessage() {}
 
 func (x *MarketUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_records_proto_msgTypes[14]
+	mi := &file_kiwara_v1_records_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1641,7 +1962,7 @@ func (x *MarketUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarketUpdate.ProtoReflect.Descriptor instead.
 func (*MarketUpdate) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{14}
+	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *MarketUpdate) GetInstrument() uint32 {
@@ -1685,7 +2006,7 @@ type MarketData struct {
 
 func (x *MarketData) Reset() {
 	*x = MarketData{}
-	mi := &file_kiwara_v1_records_proto_msgTypes[15]
+	mi := &file_kiwara_v1_records_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1697,7 +2018,7 @@ func (x *MarketData) String() string {
 func (*MarketData) ProtoMessage() {}
 
 func (x *MarketData) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_records_proto_msgTypes[15]
+	mi := &file_kiwara_v1_records_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1710,7 +2031,7 @@ func (x *MarketData) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarketData.ProtoReflect.Descriptor instead.
 func (*MarketData) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{15}
+	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *MarketData) GetPrice() int64 {
@@ -1772,7 +2093,7 @@ type Level struct {
 
 func (x *Level) Reset() {
 	*x = Level{}
-	mi := &file_kiwara_v1_records_proto_msgTypes[16]
+	mi := &file_kiwara_v1_records_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1784,7 +2105,7 @@ func (x *Level) String() string {
 func (*Level) ProtoMessage() {}
 
 func (x *Level) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_records_proto_msgTypes[16]
+	mi := &file_kiwara_v1_records_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1797,7 +2118,7 @@ func (x *Level) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Level.ProtoReflect.Descriptor instead.
 func (*Level) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{16}
+	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Level) GetPrice() int64 {
@@ -1826,7 +2147,7 @@ type Ticker struct {
 
 func (x *Ticker) Reset() {
 	*x = Ticker{}
-	mi := &file_kiwara_v1_records_proto_msgTypes[17]
+	mi := &file_kiwara_v1_records_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1838,7 +2159,7 @@ func (x *Ticker) String() string {
 func (*Ticker) ProtoMessage() {}
 
 func (x *Ticker) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_records_proto_msgTypes[17]
+	mi := &file_kiwara_v1_records_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1851,7 +2172,7 @@ func (x *Ticker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ticker.ProtoReflect.Descriptor instead.
 func (*Ticker) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{17}
+	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Ticker) GetInstrument() uint32 {
@@ -1894,7 +2215,7 @@ type ExcusedMiss struct {
 
 func (x *ExcusedMiss) Reset() {
 	*x = ExcusedMiss{}
-	mi := &file_kiwara_v1_records_proto_msgTypes[18]
+	mi := &file_kiwara_v1_records_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1906,7 +2227,7 @@ func (x *ExcusedMiss) String() string {
 func (*ExcusedMiss) ProtoMessage() {}
 
 func (x *ExcusedMiss) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_records_proto_msgTypes[18]
+	mi := &file_kiwara_v1_records_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1919,7 +2240,7 @@ func (x *ExcusedMiss) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExcusedMiss.ProtoReflect.Descriptor instead.
 func (*ExcusedMiss) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{18}
+	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ExcusedMiss) GetNonce() uint64 {
@@ -1951,7 +2272,7 @@ const file_kiwara_v1_records_proto_rawDesc = "" +
 	"\rTraderRecords\x12\x16\n" +
 	"\x06trader\x18\x01 \x01(\rR\x06trader\x12+\n" +
 	"\arecords\x18\x02 \x03(\v2\x11.kiwara.v1.RecordR\arecords\x12+\n" +
-	"\x11canonical_records\x18\x03 \x01(\fR\x10canonicalRecords\"\xf7\x04\n" +
+	"\x11canonical_records\x18\x03 \x01(\fR\x10canonicalRecords\"\xe3\x05\n" +
 	"\x06Record\x12.\n" +
 	"\aoutcome\x18\x01 \x01(\v2\x12.kiwara.v1.OutcomeH\x00R\aoutcome\x125\n" +
 	"\forder_opened\x18\x02 \x01(\v2\x10.kiwara.v1.OrderH\x00R\vorderOpened\x12B\n" +
@@ -1964,7 +2285,9 @@ const file_kiwara_v1_records_proto_rawDesc = "" +
 	"keyRevoked\x12)\n" +
 	"\x0faccount_created\x18\t \x01(\x04H\x00R\x0eaccountCreated\x12.\n" +
 	"\aposting\x18\n" +
-	" \x01(\v2\x12.kiwara.v1.PostingH\x00R\aposting\x12;\n" +
+	" \x01(\v2\x12.kiwara.v1.PostingH\x00R\aposting\x121\n" +
+	"\bmovement\x18\x0f \x01(\v2\x13.kiwara.v1.MovementH\x00R\bmovement\x127\n" +
+	"\rlimit_changed\x18\x10 \x01(\v2\x10.kiwara.v1.LimitH\x00R\flimitChanged\x12;\n" +
 	"\fexcused_miss\x18\x11 \x01(\v2\x16.kiwara.v1.ExcusedMissH\x00R\vexcusedMissB\b\n" +
 	"\x06record\"\xe3\x01\n" +
 	"\aOutcome\x12\x14\n" +
@@ -1995,7 +2318,7 @@ const file_kiwara_v1_records_proto_rawDesc = "" +
 	"\fOrderClosure\x12&\n" +
 	"\x0fclient_order_id\x18\x01 \x01(\x04R\rclientOrderId\x12.\n" +
 	"\x06reason\x18\x02 \x01(\x0e2\x16.kiwara.v1.CloseReasonR\x06reason\x12\x1c\n" +
-	"\tremaining\x18\x03 \x01(\x03R\tremaining\"\xef\x01\n" +
+	"\tremaining\x18\x03 \x01(\x03R\tremaining\"\xff\x01\n" +
 	"\x04Fill\x12&\n" +
 	"\x0fclient_order_id\x18\x01 \x01(\x04R\rclientOrderId\x12\x18\n" +
 	"\aaccount\x18\x02 \x01(\x04R\aaccount\x12\x1e\n" +
@@ -2006,7 +2329,19 @@ const file_kiwara_v1_records_proto_rawDesc = "" +
 	"\x05price\x18\x05 \x01(\x03R\x05price\x12\x1a\n" +
 	"\bquantity\x18\x06 \x01(\x03R\bquantity\x12\x1c\n" +
 	"\tremaining\x18\a \x01(\x03R\tremaining\x12\x10\n" +
-	"\x03fee\x18\b \x01(\x03R\x03fee\"i\n" +
+	"\x03fee\x18\b \x01(\x03R\x03fee\x12\x0e\n" +
+	"\x02id\x18\t \x01(\tR\x02id\"\xd1\x01\n" +
+	"\bMovement\x12+\n" +
+	"\x04kind\x18\x01 \x01(\x0e2\x17.kiwara.v1.MovementKindR\x04kind\x12\x18\n" +
+	"\aaccount\x18\x02 \x01(\x04R\aaccount\x12\"\n" +
+	"\fcounterparty\x18\x03 \x01(\x04R\fcounterparty\x12\x14\n" +
+	"\x05asset\x18\x04 \x01(\rR\x05asset\x12\x16\n" +
+	"\x06amount\x18\x05 \x01(\x12R\x06amount\x12\x0e\n" +
+	"\x02id\x18\x06 \x01(\x04R\x02id\x12\x1c\n" +
+	"\treference\x18\a \x01(\tR\treference\"G\n" +
+	"\x05Limit\x12(\n" +
+	"\x04kind\x18\x01 \x01(\x0e2\x14.kiwara.v1.LimitKindR\x04kind\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value\"i\n" +
 	"\aPosting\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\x04R\aaccount\x12\x14\n" +
 	"\x05asset\x18\x02 \x01(\rR\x05asset\x12\x14\n" +
@@ -2074,7 +2409,7 @@ const file_kiwara_v1_records_proto_rawDesc = "" +
 	"\x18OUTCOME_STATUS_MALFORMED\x10\x03\x12\x1e\n" +
 	"\x1aOUTCOME_STATUS_KEY_REVOKED\x10\x04\x12\x1d\n" +
 	"\x19OUTCOME_STATUS_OVER_QUOTA\x10\x05\x12\x1f\n" +
-	"\x1bOUTCOME_STATUS_NONCE_REUSED\x10\x06*\xe8\x05\n" +
+	"\x1bOUTCOME_STATUS_NONCE_REUSED\x10\x06*\xcf\x06\n" +
 	"\n" +
 	"ResultCode\x12\x12\n" +
 	"\x0eRESULT_CODE_OK\x10\x00\x12\x1e\n" +
@@ -2100,7 +2435,10 @@ const file_kiwara_v1_records_proto_rawDesc = "" +
 	"\x16RESULT_CODE_SELF_TRADE\x10\x13\x12\"\n" +
 	"\x1eRESULT_CODE_INSUFFICIENT_FUNDS\x10\x14\x12 \n" +
 	"\x1cRESULT_CODE_REPLACE_MISMATCH\x10\x15\x12\x18\n" +
-	"\x14RESULT_CODE_LAST_KEY\x10\x16*#\n" +
+	"\x14RESULT_CODE_LAST_KEY\x10\x16\x12\x1f\n" +
+	"\x1bRESULT_CODE_ALREADY_APPLIED\x10\x17\x12$\n" +
+	" RESULT_CODE_MOVEMENT_ID_CONFLICT\x10\x18\x12\x1e\n" +
+	"\x1aRESULT_CODE_UNKNOWN_TRADER\x10\x19*#\n" +
 	"\x04Side\x12\f\n" +
 	"\bSIDE_BUY\x10\x00\x12\r\n" +
 	"\tSIDE_SELL\x10\x01*s\n" +
@@ -2118,7 +2456,22 @@ const file_kiwara_v1_records_proto_rawDesc = "" +
 	"\x16CLOSE_REASON_CANCELLED\x10\x01\x12\x19\n" +
 	"\x15CLOSE_REASON_REPLACED\x10\x02\x12\x18\n" +
 	"\x14CLOSE_REASON_EXPIRED\x10\x03\x12 \n" +
-	"\x1cCLOSE_REASON_DEAD_MAN_SWITCH\x10\x04B0Z.kiwara.example/kiwara/proto/kiwara/v1;kiwarav1b\x06proto3"
+	"\x1cCLOSE_REASON_DEAD_MAN_SWITCH\x10\x04*\x9e\x01\n" +
+	"\fMovementKind\x12\x1d\n" +
+	"\x19MOVEMENT_KIND_UNSPECIFIED\x10\x00\x12\x1a\n" +
+	"\x16MOVEMENT_KIND_TRANSFER\x10\x01\x12\x1a\n" +
+	"\x16MOVEMENT_KIND_ISSUANCE\x10\x02\x12\x1c\n" +
+	"\x18MOVEMENT_KIND_REDEMPTION\x10\x03\x12\x19\n" +
+	"\x15MOVEMENT_KIND_PENALTY\x10\x04*\xee\x01\n" +
+	"\tLimitKind\x12\x1a\n" +
+	"\x16LIMIT_KIND_UNSPECIFIED\x10\x00\x12\x1a\n" +
+	"\x16LIMIT_KIND_QUOTA_SLOTS\x10\x01\x12\x1a\n" +
+	"\x16LIMIT_KIND_OPEN_ORDERS\x10\x02\x12\x17\n" +
+	"\x13LIMIT_KIND_ACCOUNTS\x10\x03\x12\x17\n" +
+	"\x13LIMIT_KIND_BALANCES\x10\x04\x12!\n" +
+	"\x1dLIMIT_KIND_SPONSORED_BALANCES\x10\x05\x12\x1b\n" +
+	"\x17LIMIT_KIND_MOVEMENT_IDS\x10\x06\x12\x1b\n" +
+	"\x17LIMIT_KIND_HISTORY_RATE\x10\aB0Z.kiwara.example/kiwara/proto/kiwara/v1;kiwarav1b\x06proto3"
 
 var (
 	file_kiwara_v1_records_proto_rawDescOnce sync.Once
@@ -2132,8 +2485,8 @@ func file_kiwara_v1_records_proto_rawDescGZIP() []byte {
 	return file_kiwara_v1_records_proto_rawDescData
 }
 
-var file_kiwara_v1_records_proto_enumTypes = make([]protoimpl.EnumInfo, 6)
-var file_kiwara_v1_records_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_kiwara_v1_records_proto_enumTypes = make([]protoimpl.EnumInfo, 8)
+var file_kiwara_v1_records_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_kiwara_v1_records_proto_goTypes = []any{
 	(OutcomeStatus)(0),        // 0: kiwara.v1.OutcomeStatus
 	(ResultCode)(0),           // 1: kiwara.v1.ResultCode
@@ -2141,60 +2494,68 @@ var file_kiwara_v1_records_proto_goTypes = []any{
 	(TimeInForce)(0),          // 3: kiwara.v1.TimeInForce
 	(OrderOperation)(0),       // 4: kiwara.v1.OrderOperation
 	(CloseReason)(0),          // 5: kiwara.v1.CloseReason
-	(*SettledBatch)(nil),      // 6: kiwara.v1.SettledBatch
-	(*TraderRecords)(nil),     // 7: kiwara.v1.TraderRecords
-	(*Record)(nil),            // 8: kiwara.v1.Record
-	(*Outcome)(nil),           // 9: kiwara.v1.Outcome
-	(*Creation)(nil),          // 10: kiwara.v1.Creation
-	(*Order)(nil),             // 11: kiwara.v1.Order
-	(*OrderRejection)(nil),    // 12: kiwara.v1.OrderRejection
-	(*OrderClosure)(nil),      // 13: kiwara.v1.OrderClosure
-	(*Fill)(nil),              // 14: kiwara.v1.Fill
-	(*Posting)(nil),           // 15: kiwara.v1.Posting
-	(*WithholdingCharge)(nil), // 16: kiwara.v1.WithholdingCharge
-	(*TraderKey)(nil),         // 17: kiwara.v1.TraderKey
-	(*Asset)(nil),             // 18: kiwara.v1.Asset
-	(*Instrument)(nil),        // 19: kiwara.v1.Instrument
-	(*MarketUpdate)(nil),      // 20: kiwara.v1.MarketUpdate
-	(*MarketData)(nil),        // 21: kiwara.v1.MarketData
-	(*Level)(nil),             // 22: kiwara.v1.Level
-	(*Ticker)(nil),            // 23: kiwara.v1.Ticker
-	(*ExcusedMiss)(nil),       // 24: kiwara.v1.ExcusedMiss
+	(MovementKind)(0),         // 6: kiwara.v1.MovementKind
+	(LimitKind)(0),            // 7: kiwara.v1.LimitKind
+	(*SettledBatch)(nil),      // 8: kiwara.v1.SettledBatch
+	(*TraderRecords)(nil),     // 9: kiwara.v1.TraderRecords
+	(*Record)(nil),            // 10: kiwara.v1.Record
+	(*Outcome)(nil),           // 11: kiwara.v1.Outcome
+	(*Creation)(nil),          // 12: kiwara.v1.Creation
+	(*Order)(nil),             // 13: kiwara.v1.Order
+	(*OrderRejection)(nil),    // 14: kiwara.v1.OrderRejection
+	(*OrderClosure)(nil),      // 15: kiwara.v1.OrderClosure
+	(*Fill)(nil),              // 16: kiwara.v1.Fill
+	(*Movement)(nil),          // 17: kiwara.v1.Movement
+	(*Limit)(nil),             // 18: kiwara.v1.Limit
+	(*Posting)(nil),           // 19: kiwara.v1.Posting
+	(*WithholdingCharge)(nil), // 20: kiwara.v1.WithholdingCharge
+	(*TraderKey)(nil),         // 21: kiwara.v1.TraderKey
+	(*Asset)(nil),             // 22: kiwara.v1.Asset
+	(*Instrument)(nil),        // 23: kiwara.v1.Instrument
+	(*MarketUpdate)(nil),      // 24: kiwara.v1.MarketUpdate
+	(*MarketData)(nil),        // 25: kiwara.v1.MarketData
+	(*Level)(nil),             // 26: kiwara.v1.Level
+	(*Ticker)(nil),            // 27: kiwara.v1.Ticker
+	(*ExcusedMiss)(nil),       // 28: kiwara.v1.ExcusedMiss
 }
 var file_kiwara_v1_records_proto_depIdxs = []int32{
-	7,  // 0: kiwara.v1.SettledBatch.traders:type_name -> kiwara.v1.TraderRecords
-	20, // 1: kiwara.v1.SettledBatch.markets:type_name -> kiwara.v1.MarketUpdate
-	23, // 2: kiwara.v1.SettledBatch.tickers:type_name -> kiwara.v1.Ticker
-	8,  // 3: kiwara.v1.TraderRecords.records:type_name -> kiwara.v1.Record
-	9,  // 4: kiwara.v1.Record.outcome:type_name -> kiwara.v1.Outcome
-	11, // 5: kiwara.v1.Record.order_opened:type_name -> kiwara.v1.Order
-	12, // 6: kiwara.v1.Record.order_rejected:type_name -> kiwara.v1.OrderRejection
-	13, // 7: kiwara.v1.Record.order_closed:type_name -> kiwara.v1.OrderClosure
-	14, // 8: kiwara.v1.Record.fill:type_name -> kiwara.v1.Fill
-	16, // 9: kiwara.v1.Record.withholding_charge:type_name -> kiwara.v1.WithholdingCharge
-	17, // 10: kiwara.v1.Record.key_added:type_name -> kiwara.v1.TraderKey
-	17, // 11: kiwara.v1.Record.key_revoked:type_name -> kiwara.v1.TraderKey
-	15, // 12: kiwara.v1.Record.posting:type_name -> kiwara.v1.Posting
-	24, // 13: kiwara.v1.Record.excused_miss:type_name -> kiwara.v1.ExcusedMiss
-	0,  // 14: kiwara.v1.Outcome.status:type_name -> kiwara.v1.OutcomeStatus
-	1,  // 15: kiwara.v1.Outcome.results:type_name -> kiwara.v1.ResultCode
-	10, // 16: kiwara.v1.Outcome.creations:type_name -> kiwara.v1.Creation
-	2,  // 17: kiwara.v1.Order.side:type_name -> kiwara.v1.Side
-	3,  // 18: kiwara.v1.Order.time_in_force:type_name -> kiwara.v1.TimeInForce
-	4,  // 19: kiwara.v1.OrderRejection.operation:type_name -> kiwara.v1.OrderOperation
-	1,  // 20: kiwara.v1.OrderRejection.code:type_name -> kiwara.v1.ResultCode
-	5,  // 21: kiwara.v1.OrderClosure.reason:type_name -> kiwara.v1.CloseReason
-	2,  // 22: kiwara.v1.Fill.side:type_name -> kiwara.v1.Side
-	21, // 23: kiwara.v1.MarketUpdate.data:type_name -> kiwara.v1.MarketData
-	22, // 24: kiwara.v1.MarketData.bids:type_name -> kiwara.v1.Level
-	22, // 25: kiwara.v1.MarketData.asks:type_name -> kiwara.v1.Level
-	22, // 26: kiwara.v1.MarketData.demand:type_name -> kiwara.v1.Level
-	22, // 27: kiwara.v1.MarketData.supply:type_name -> kiwara.v1.Level
-	28, // [28:28] is the sub-list for method output_type
-	28, // [28:28] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	9,  // 0: kiwara.v1.SettledBatch.traders:type_name -> kiwara.v1.TraderRecords
+	24, // 1: kiwara.v1.SettledBatch.markets:type_name -> kiwara.v1.MarketUpdate
+	27, // 2: kiwara.v1.SettledBatch.tickers:type_name -> kiwara.v1.Ticker
+	10, // 3: kiwara.v1.TraderRecords.records:type_name -> kiwara.v1.Record
+	11, // 4: kiwara.v1.Record.outcome:type_name -> kiwara.v1.Outcome
+	13, // 5: kiwara.v1.Record.order_opened:type_name -> kiwara.v1.Order
+	14, // 6: kiwara.v1.Record.order_rejected:type_name -> kiwara.v1.OrderRejection
+	15, // 7: kiwara.v1.Record.order_closed:type_name -> kiwara.v1.OrderClosure
+	16, // 8: kiwara.v1.Record.fill:type_name -> kiwara.v1.Fill
+	20, // 9: kiwara.v1.Record.withholding_charge:type_name -> kiwara.v1.WithholdingCharge
+	21, // 10: kiwara.v1.Record.key_added:type_name -> kiwara.v1.TraderKey
+	21, // 11: kiwara.v1.Record.key_revoked:type_name -> kiwara.v1.TraderKey
+	19, // 12: kiwara.v1.Record.posting:type_name -> kiwara.v1.Posting
+	17, // 13: kiwara.v1.Record.movement:type_name -> kiwara.v1.Movement
+	18, // 14: kiwara.v1.Record.limit_changed:type_name -> kiwara.v1.Limit
+	28, // 15: kiwara.v1.Record.excused_miss:type_name -> kiwara.v1.ExcusedMiss
+	0,  // 16: kiwara.v1.Outcome.status:type_name -> kiwara.v1.OutcomeStatus
+	1,  // 17: kiwara.v1.Outcome.results:type_name -> kiwara.v1.ResultCode
+	12, // 18: kiwara.v1.Outcome.creations:type_name -> kiwara.v1.Creation
+	2,  // 19: kiwara.v1.Order.side:type_name -> kiwara.v1.Side
+	3,  // 20: kiwara.v1.Order.time_in_force:type_name -> kiwara.v1.TimeInForce
+	4,  // 21: kiwara.v1.OrderRejection.operation:type_name -> kiwara.v1.OrderOperation
+	1,  // 22: kiwara.v1.OrderRejection.code:type_name -> kiwara.v1.ResultCode
+	5,  // 23: kiwara.v1.OrderClosure.reason:type_name -> kiwara.v1.CloseReason
+	2,  // 24: kiwara.v1.Fill.side:type_name -> kiwara.v1.Side
+	6,  // 25: kiwara.v1.Movement.kind:type_name -> kiwara.v1.MovementKind
+	7,  // 26: kiwara.v1.Limit.kind:type_name -> kiwara.v1.LimitKind
+	25, // 27: kiwara.v1.MarketUpdate.data:type_name -> kiwara.v1.MarketData
+	26, // 28: kiwara.v1.MarketData.bids:type_name -> kiwara.v1.Level
+	26, // 29: kiwara.v1.MarketData.asks:type_name -> kiwara.v1.Level
+	26, // 30: kiwara.v1.MarketData.demand:type_name -> kiwara.v1.Level
+	26, // 31: kiwara.v1.MarketData.supply:type_name -> kiwara.v1.Level
+	32, // [32:32] is the sub-list for method output_type
+	32, // [32:32] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_kiwara_v1_records_proto_init() }
@@ -2213,16 +2574,18 @@ func file_kiwara_v1_records_proto_init() {
 		(*Record_KeyRevoked)(nil),
 		(*Record_AccountCreated)(nil),
 		(*Record_Posting)(nil),
+		(*Record_Movement)(nil),
+		(*Record_LimitChanged)(nil),
 		(*Record_ExcusedMiss)(nil),
 	}
-	file_kiwara_v1_records_proto_msgTypes[14].OneofWrappers = []any{}
+	file_kiwara_v1_records_proto_msgTypes[16].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_kiwara_v1_records_proto_rawDesc), len(file_kiwara_v1_records_proto_rawDesc)),
-			NumEnums:      6,
-			NumMessages:   19,
+			NumEnums:      8,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -13,7 +13,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file kiwara/v1/records.proto.
  */
 export const file_kiwara_v1_records: GenFile = /*@__PURE__*/
-  fileDesc("ChdraXdhcmEvdjEvcmVjb3Jkcy5wcm90bxIJa2l3YXJhLnYxIrkBCgxTZXR0bGVkQmF0Y2gSDQoFYmF0Y2gYASABKAQSDwoHdGltZV9tcxgCIAEoAxIpCgd0cmFkZXJzGAMgAygLMhgua2l3YXJhLnYxLlRyYWRlclJlY29yZHMSKAoHbWFya2V0cxgEIAMoCzIXLmtpd2FyYS52MS5NYXJrZXRVcGRhdGUSIgoHdGlja2VycxgFIAMoCzIRLmtpd2FyYS52MS5UaWNrZXISEAoIaGFzX21vcmUYBiABKAgiXgoNVHJhZGVyUmVjb3JkcxIOCgZ0cmFkZXIYASABKA0SIgoHcmVjb3JkcxgCIAMoCzIRLmtpd2FyYS52MS5SZWNvcmQSGQoRY2Fub25pY2FsX3JlY29yZHMYAyABKAwi8AMKBlJlY29yZBIlCgdvdXRjb21lGAEgASgLMhIua2l3YXJhLnYxLk91dGNvbWVIABIoCgxvcmRlcl9vcGVuZWQYAiABKAsyEC5raXdhcmEudjEuT3JkZXJIABIzCg5vcmRlcl9yZWplY3RlZBgDIAEoCzIZLmtpd2FyYS52MS5PcmRlclJlamVjdGlvbkgAEi8KDG9yZGVyX2Nsb3NlZBgEIAEoCzIXLmtpd2FyYS52MS5PcmRlckNsb3N1cmVIABIfCgRmaWxsGAUgASgLMg8ua2l3YXJhLnYxLkZpbGxIABI6ChJ3aXRoaG9sZGluZ19jaGFyZ2UYBiABKAsyHC5raXdhcmEudjEuV2l0aGhvbGRpbmdDaGFyZ2VIABIpCglrZXlfYWRkZWQYByABKAsyFC5raXdhcmEudjEuVHJhZGVyS2V5SAASKwoLa2V5X3Jldm9rZWQYCCABKAsyFC5raXdhcmEudjEuVHJhZGVyS2V5SAASGQoPYWNjb3VudF9jcmVhdGVkGAkgASgESAASJQoHcG9zdGluZxgKIAEoCzISLmtpd2FyYS52MS5Qb3N0aW5nSAASLgoMZXhjdXNlZF9taXNzGBEgASgLMhYua2l3YXJhLnYxLkV4Y3VzZWRNaXNzSABCCAoGcmVjb3JkIq4BCgdPdXRjb21lEg0KBW5vbmNlGAEgASgEEhoKEmVudmVsb3BlX2lkX3ByZWZpeBgCIAEoDBIoCgZzdGF0dXMYAyABKA4yGC5raXdhcmEudjEuT3V0Y29tZVN0YXR1cxImCgdyZXN1bHRzGAQgAygOMhUua2l3YXJhLnYxLlJlc3VsdENvZGUSJgoJY3JlYXRpb25zGAUgAygLMhMua2l3YXJhLnYxLkNyZWF0aW9uIjYKCENyZWF0aW9uEg0KBWluZGV4GAEgASgNEgoKAmlkGAIgASgEEg8KB2FjY291bnQYAyABKAQixwEKBU9yZGVyEhcKD2NsaWVudF9vcmRlcl9pZBgBIAEoBBIPCgdhY2NvdW50GAIgASgEEhIKCmluc3RydW1lbnQYAyABKA0SHQoEc2lkZRgEIAEoDjIPLmtpd2FyYS52MS5TaWRlEi0KDXRpbWVfaW5fZm9yY2UYBSABKA4yFi5raXdhcmEudjEuVGltZUluRm9yY2USDQoFcHJpY2UYBiABKAMSEAoIcXVhbnRpdHkYByABKAMSEQoJZXhwaXJ5X21zGAggASgDInwKDk9yZGVyUmVqZWN0aW9uEhcKD2NsaWVudF9vcmRlcl9pZBgBIAEoBBIsCglvcGVyYXRpb24YAiABKA4yGS5raXdhcmEudjEuT3JkZXJPcGVyYXRpb24SIwoEY29kZRgDIAEoDjIVLmtpd2FyYS52MS5SZXN1bHRDb2RlImIKDE9yZGVyQ2xvc3VyZRIXCg9jbGllbnRfb3JkZXJfaWQYASABKAQSJgoGcmVhc29uGAIgASgOMhYua2l3YXJhLnYxLkNsb3NlUmVhc29uEhEKCXJlbWFpbmluZxgDIAEoAyKkAQoERmlsbBIXCg9jbGllbnRfb3JkZXJfaWQYASABKAQSDwoHYWNjb3VudBgCIAEoBBISCgppbnN0cnVtZW50GAMgASgNEh0KBHNpZGUYBCABKA4yDy5raXdhcmEudjEuU2lkZRINCgVwcmljZRgFIAEoAxIQCghxdWFudGl0eRgGIAEoAxIRCglyZW1haW5pbmcYByABKAMSCwoDZmVlGAggASgDIkkKB1Bvc3RpbmcSDwoHYWNjb3VudBgBIAEoBBINCgVhc3NldBgCIAEoDRINCgVkZWx0YRgDIAEoEhIPCgdiYWxhbmNlGAQgASgSIkMKEVdpdGhob2xkaW5nQ2hhcmdlEgsKA2R1ZRgBIAEoAxIMCgRwYWlkGAIgASgDEhMKC3F1b3RhX3Nsb3RzGAMgASgNIiwKCVRyYWRlcktleRILCgNrZXkYASABKAwSEgoKdHJhZGVfb25seRgCIAEoCCJNCgVBc3NldBIKCgJpZBgBIAEoDRIOCgZzeW1ib2wYAiABKAkSEAoIZGVjaW1hbHMYAyABKA0SFgoOaXNzdWVyX2FjY291bnQYBCABKAQikgEKCkluc3RydW1lbnQSCgoCaWQYASABKA0SDgoGc3ltYm9sGAIgASgJEgwKBGJhc2UYAyABKA0SDQoFcXVvdGUYBCABKA0SEQoJbG90X3VuaXRzGAUgASgDEhIKCnRpY2tfdW5pdHMYBiABKAMSFAoMZmVlX3JhdGVfcHBtGAcgASgNEg4KBmhhbHRlZBgIIAEoCCJnCgxNYXJrZXRVcGRhdGUSEgoKaW5zdHJ1bWVudBgBIAEoDRIjCgRkYXRhGAIgASgLMhUua2l3YXJhLnYxLk1hcmtldERhdGESEwoGaGFsdGVkGAMgASgISACIAQFCCQoHX2hhbHRlZCLCAQoKTWFya2V0RGF0YRINCgVwcmljZRgBIAEoAxIOCgZ2b2x1bWUYAiABKAMSEQoJaW1iYWxhbmNlGAMgASgSEh4KBGJpZHMYBCADKAsyEC5raXdhcmEudjEuTGV2ZWwSHgoEYXNrcxgFIAMoCzIQLmtpd2FyYS52MS5MZXZlbBIgCgZkZW1hbmQYBiADKAsyEC5raXdhcmEudjEuTGV2ZWwSIAoGc3VwcGx5GAcgAygLMhAua2l3YXJhLnYxLkxldmVsIigKBUxldmVsEg0KBXByaWNlGAEgASgDEhAKCHF1YW50aXR5GAIgASgDIk4KBlRpY2tlchISCgppbnN0cnVtZW50GAEgASgNEg0KBXByaWNlGAIgASgDEg4KBnZvbHVtZRgDIAEoAxIRCglpbWJhbGFuY2UYBCABKBIiLQoLRXhjdXNlZE1pc3MSDQoFbm9uY2UYASABKAQSDwoHZ2F0ZXdheRgCIAEoDSroAQoNT3V0Y29tZVN0YXR1cxIeChpPVVRDT01FX1NUQVRVU19VTlNQRUNJRklFRBAAEhoKFk9VVENPTUVfU1RBVFVTX0FQUExJRUQQARIdChlPVVRDT01FX1NUQVRVU19VTlJFVkVBTEVEEAISHAoYT1VUQ09NRV9TVEFUVVNfTUFMRk9STUVEEAMSHgoaT1VUQ09NRV9TVEFUVVNfS0VZX1JFVk9LRUQQBBIdChlPVVRDT01FX1NUQVRVU19PVkVSX1FVT1RBEAUSHwobT1VUQ09NRV9TVEFUVVNfTk9OQ0VfUkVVU0VEEAYq6AUKClJlc3VsdENvZGUSEgoOUkVTVUxUX0NPREVfT0sQABIeChpSRVNVTFRfQ09ERV9OT1RfQVVUSE9SSVpFRBABEh8KG1JFU1VMVF9DT0RFX1VOS05PV05fQUNDT1VOVBACEh0KGVJFU1VMVF9DT0RFX1VOS05PV05fQVNTRVQQAxIiCh5SRVNVTFRfQ09ERV9VTktOT1dOX0lOU1RSVU1FTlQQBBIdChlSRVNVTFRfQ09ERV9VTktOT1dOX09SREVSEAUSGwoXUkVTVUxUX0NPREVfVU5LTk9XTl9LRVkQBhIhCh1SRVNVTFRfQ09ERV9JTlNUUlVNRU5UX0hBTFRFRBAHEiAKHFJFU1VMVF9DT0RFX0lOVkFMSURfUVVBTlRJVFkQCBIdChlSRVNVTFRfQ09ERV9JTlZBTElEX1BSSUNFEAkSIgoeUkVTVUxUX0NPREVfTk9USU9OQUxfVE9PX0xBUkdFEAoSHAoYUkVTVUxUX0NPREVfSU5WQUxJRF9USU1FEAsSHgoaUkVTVUxUX0NPREVfSU5WQUxJRF9BTU9VTlQQDBIbChdSRVNVTFRfQ09ERV9JTlZBTElEX0tFWRANEiIKHlJFU1VMVF9DT0RFX0lOVkFMSURfREVGSU5JVElPThAOEiIKHlJFU1VMVF9DT0RFX0RVUExJQ0FURV9PUkRFUl9JRBAPEh0KGVJFU1VMVF9DT0RFX0RVUExJQ0FURV9LRVkQEBIgChxSRVNVTFRfQ09ERV9EVVBMSUNBVEVfU1lNQk9MEBESHgoaUkVTVUxUX0NPREVfTElNSVRfRVhDRUVERUQQEhIaChZSRVNVTFRfQ09ERV9TRUxGX1RSQURFEBMSIgoeUkVTVUxUX0NPREVfSU5TVUZGSUNJRU5UX0ZVTkRTEBQSIAocUkVTVUxUX0NPREVfUkVQTEFDRV9NSVNNQVRDSBAVEhgKFFJFU1VMVF9DT0RFX0xBU1RfS0VZEBYqIwoEU2lkZRIMCghTSURFX0JVWRAAEg0KCVNJREVfU0VMTBABKnMKC1RpbWVJbkZvcmNlEhsKF1RJTUVfSU5fRk9SQ0VfT05FX0JBVENIEAASJQohVElNRV9JTl9GT1JDRV9HT09EX1RJTExfQ0FOQ0VMTEVEEAESIAocVElNRV9JTl9GT1JDRV9HT09EX1RJTExfVElNRRACKoUBCg5PcmRlck9wZXJhdGlvbhIfChtPUkRFUl9PUEVSQVRJT05fVU5TUEVDSUZJRUQQABIZChVPUkRFUl9PUEVSQVRJT05fUExBQ0UQARIaChZPUkRFUl9PUEVSQVRJT05fQ0FOQ0VMEAISGwoXT1JERVJfT1BFUkFUSU9OX1JFUExBQ0UQAyqeAQoLQ2xvc2VSZWFzb24SHAoYQ0xPU0VfUkVBU09OX1VOU1BFQ0lGSUVEEAASGgoWQ0xPU0VfUkVBU09OX0NBTkNFTExFRBABEhkKFUNMT1NFX1JFQVNPTl9SRVBMQUNFRBACEhgKFENMT1NFX1JFQVNPTl9FWFBJUkVEEAMSIAocQ0xPU0VfUkVBU09OX0RFQURfTUFOX1NXSVRDSBAEQjBaLmtpd2FyYS5leGFtcGxlL2tpd2FyYS9wcm90by9raXdhcmEvdjE7a2l3YXJhdjFiBnByb3RvMw");
+  fileDesc("ChdraXdhcmEvdjEvcmVjb3Jkcy5wcm90bxIJa2l3YXJhLnYxIrkBCgxTZXR0bGVkQmF0Y2gSDQoFYmF0Y2gYASABKAQSDwoHdGltZV9tcxgCIAEoAxIpCgd0cmFkZXJzGAMgAygLMhgua2l3YXJhLnYxLlRyYWRlclJlY29yZHMSKAoHbWFya2V0cxgEIAMoCzIXLmtpd2FyYS52MS5NYXJrZXRVcGRhdGUSIgoHdGlja2VycxgFIAMoCzIRLmtpd2FyYS52MS5UaWNrZXISEAoIaGFzX21vcmUYBiABKAgiXgoNVHJhZGVyUmVjb3JkcxIOCgZ0cmFkZXIYASABKA0SIgoHcmVjb3JkcxgCIAMoCzIRLmtpd2FyYS52MS5SZWNvcmQSGQoRY2Fub25pY2FsX3JlY29yZHMYAyABKAwixAQKBlJlY29yZBIlCgdvdXRjb21lGAEgASgLMhIua2l3YXJhLnYxLk91dGNvbWVIABIoCgxvcmRlcl9vcGVuZWQYAiABKAsyEC5raXdhcmEudjEuT3JkZXJIABIzCg5vcmRlcl9yZWplY3RlZBgDIAEoCzIZLmtpd2FyYS52MS5PcmRlclJlamVjdGlvbkgAEi8KDG9yZGVyX2Nsb3NlZBgEIAEoCzIXLmtpd2FyYS52MS5PcmRlckNsb3N1cmVIABIfCgRmaWxsGAUgASgLMg8ua2l3YXJhLnYxLkZpbGxIABI6ChJ3aXRoaG9sZGluZ19jaGFyZ2UYBiABKAsyHC5raXdhcmEudjEuV2l0aGhvbGRpbmdDaGFyZ2VIABIpCglrZXlfYWRkZWQYByABKAsyFC5raXdhcmEudjEuVHJhZGVyS2V5SAASKwoLa2V5X3Jldm9rZWQYCCABKAsyFC5raXdhcmEudjEuVHJhZGVyS2V5SAASGQoPYWNjb3VudF9jcmVhdGVkGAkgASgESAASJQoHcG9zdGluZxgKIAEoCzISLmtpd2FyYS52MS5Qb3N0aW5nSAASJwoIbW92ZW1lbnQYDyABKAsyEy5raXdhcmEudjEuTW92ZW1lbnRIABIpCg1saW1pdF9jaGFuZ2VkGBAgASgLMhAua2l3YXJhLnYxLkxpbWl0SAASLgoMZXhjdXNlZF9taXNzGBEgASgLMhYua2l3YXJhLnYxLkV4Y3VzZWRNaXNzSABCCAoGcmVjb3JkIq4BCgdPdXRjb21lEg0KBW5vbmNlGAEgASgEEhoKEmVudmVsb3BlX2lkX3ByZWZpeBgCIAEoDBIoCgZzdGF0dXMYAyABKA4yGC5raXdhcmEudjEuT3V0Y29tZVN0YXR1cxImCgdyZXN1bHRzGAQgAygOMhUua2l3YXJhLnYxLlJlc3VsdENvZGUSJgoJY3JlYXRpb25zGAUgAygLMhMua2l3YXJhLnYxLkNyZWF0aW9uIjYKCENyZWF0aW9uEg0KBWluZGV4GAEgASgNEgoKAmlkGAIgASgEEg8KB2FjY291bnQYAyABKAQixwEKBU9yZGVyEhcKD2NsaWVudF9vcmRlcl9pZBgBIAEoBBIPCgdhY2NvdW50GAIgASgEEhIKCmluc3RydW1lbnQYAyABKA0SHQoEc2lkZRgEIAEoDjIPLmtpd2FyYS52MS5TaWRlEi0KDXRpbWVfaW5fZm9yY2UYBSABKA4yFi5raXdhcmEudjEuVGltZUluRm9yY2USDQoFcHJpY2UYBiABKAMSEAoIcXVhbnRpdHkYByABKAMSEQoJZXhwaXJ5X21zGAggASgDInwKDk9yZGVyUmVqZWN0aW9uEhcKD2NsaWVudF9vcmRlcl9pZBgBIAEoBBIsCglvcGVyYXRpb24YAiABKA4yGS5raXdhcmEudjEuT3JkZXJPcGVyYXRpb24SIwoEY29kZRgDIAEoDjIVLmtpd2FyYS52MS5SZXN1bHRDb2RlImIKDE9yZGVyQ2xvc3VyZRIXCg9jbGllbnRfb3JkZXJfaWQYASABKAQSJgoGcmVhc29uGAIgASgOMhYua2l3YXJhLnYxLkNsb3NlUmVhc29uEhEKCXJlbWFpbmluZxgDIAEoAyKwAQoERmlsbBIXCg9jbGllbnRfb3JkZXJfaWQYASABKAQSDwoHYWNjb3VudBgCIAEoBBISCgppbnN0cnVtZW50GAMgASgNEh0KBHNpZGUYBCABKA4yDy5raXdhcmEudjEuU2lkZRINCgVwcmljZRgFIAEoAxIQCghxdWFudGl0eRgGIAEoAxIRCglyZW1haW5pbmcYByABKAMSCwoDZmVlGAggASgDEgoKAmlkGAkgASgJIpYBCghNb3ZlbWVudBIlCgRraW5kGAEgASgOMhcua2l3YXJhLnYxLk1vdmVtZW50S2luZBIPCgdhY2NvdW50GAIgASgEEhQKDGNvdW50ZXJwYXJ0eRgDIAEoBBINCgVhc3NldBgEIAEoDRIOCgZhbW91bnQYBSABKBISCgoCaWQYBiABKAQSEQoJcmVmZXJlbmNlGAcgASgJIjoKBUxpbWl0EiIKBGtpbmQYASABKA4yFC5raXdhcmEudjEuTGltaXRLaW5kEg0KBXZhbHVlGAIgASgNIkkKB1Bvc3RpbmcSDwoHYWNjb3VudBgBIAEoBBINCgVhc3NldBgCIAEoDRINCgVkZWx0YRgDIAEoEhIPCgdiYWxhbmNlGAQgASgSIkMKEVdpdGhob2xkaW5nQ2hhcmdlEgsKA2R1ZRgBIAEoAxIMCgRwYWlkGAIgASgDEhMKC3F1b3RhX3Nsb3RzGAMgASgNIiwKCVRyYWRlcktleRILCgNrZXkYASABKAwSEgoKdHJhZGVfb25seRgCIAEoCCJNCgVBc3NldBIKCgJpZBgBIAEoDRIOCgZzeW1ib2wYAiABKAkSEAoIZGVjaW1hbHMYAyABKA0SFgoOaXNzdWVyX2FjY291bnQYBCABKAQikgEKCkluc3RydW1lbnQSCgoCaWQYASABKA0SDgoGc3ltYm9sGAIgASgJEgwKBGJhc2UYAyABKA0SDQoFcXVvdGUYBCABKA0SEQoJbG90X3VuaXRzGAUgASgDEhIKCnRpY2tfdW5pdHMYBiABKAMSFAoMZmVlX3JhdGVfcHBtGAcgASgNEg4KBmhhbHRlZBgIIAEoCCJnCgxNYXJrZXRVcGRhdGUSEgoKaW5zdHJ1bWVudBgBIAEoDRIjCgRkYXRhGAIgASgLMhUua2l3YXJhLnYxLk1hcmtldERhdGESEwoGaGFsdGVkGAMgASgISACIAQFCCQoHX2hhbHRlZCLCAQoKTWFya2V0RGF0YRINCgVwcmljZRgBIAEoAxIOCgZ2b2x1bWUYAiABKAMSEQoJaW1iYWxhbmNlGAMgASgSEh4KBGJpZHMYBCADKAsyEC5raXdhcmEudjEuTGV2ZWwSHgoEYXNrcxgFIAMoCzIQLmtpd2FyYS52MS5MZXZlbBIgCgZkZW1hbmQYBiADKAsyEC5raXdhcmEudjEuTGV2ZWwSIAoGc3VwcGx5GAcgAygLMhAua2l3YXJhLnYxLkxldmVsIigKBUxldmVsEg0KBXByaWNlGAEgASgDEhAKCHF1YW50aXR5GAIgASgDIk4KBlRpY2tlchISCgppbnN0cnVtZW50GAEgASgNEg0KBXByaWNlGAIgASgDEg4KBnZvbHVtZRgDIAEoAxIRCglpbWJhbGFuY2UYBCABKBIiLQoLRXhjdXNlZE1pc3MSDQoFbm9uY2UYASABKAQSDwoHZ2F0ZXdheRgCIAEoDSroAQoNT3V0Y29tZVN0YXR1cxIeChpPVVRDT01FX1NUQVRVU19VTlNQRUNJRklFRBAAEhoKFk9VVENPTUVfU1RBVFVTX0FQUExJRUQQARIdChlPVVRDT01FX1NUQVRVU19VTlJFVkVBTEVEEAISHAoYT1VUQ09NRV9TVEFUVVNfTUFMRk9STUVEEAMSHgoaT1VUQ09NRV9TVEFUVVNfS0VZX1JFVk9LRUQQBBIdChlPVVRDT01FX1NUQVRVU19PVkVSX1FVT1RBEAUSHwobT1VUQ09NRV9TVEFUVVNfTk9OQ0VfUkVVU0VEEAYqzwYKClJlc3VsdENvZGUSEgoOUkVTVUxUX0NPREVfT0sQABIeChpSRVNVTFRfQ09ERV9OT1RfQVVUSE9SSVpFRBABEh8KG1JFU1VMVF9DT0RFX1VOS05PV05fQUNDT1VOVBACEh0KGVJFU1VMVF9DT0RFX1VOS05PV05fQVNTRVQQAxIiCh5SRVNVTFRfQ09ERV9VTktOT1dOX0lOU1RSVU1FTlQQBBIdChlSRVNVTFRfQ09ERV9VTktOT1dOX09SREVSEAUSGwoXUkVTVUxUX0NPREVfVU5LTk9XTl9LRVkQBhIhCh1SRVNVTFRfQ09ERV9JTlNUUlVNRU5UX0hBTFRFRBAHEiAKHFJFU1VMVF9DT0RFX0lOVkFMSURfUVVBTlRJVFkQCBIdChlSRVNVTFRfQ09ERV9JTlZBTElEX1BSSUNFEAkSIgoeUkVTVUxUX0NPREVfTk9USU9OQUxfVE9PX0xBUkdFEAoSHAoYUkVTVUxUX0NPREVfSU5WQUxJRF9USU1FEAsSHgoaUkVTVUxUX0NPREVfSU5WQUxJRF9BTU9VTlQQDBIbChdSRVNVTFRfQ09ERV9JTlZBTElEX0tFWRANEiIKHlJFU1VMVF9DT0RFX0lOVkFMSURfREVGSU5JVElPThAOEiIKHlJFU1VMVF9DT0RFX0RVUExJQ0FURV9PUkRFUl9JRBAPEh0KGVJFU1VMVF9DT0RFX0RVUExJQ0FURV9LRVkQEBIgChxSRVNVTFRfQ09ERV9EVVBMSUNBVEVfU1lNQk9MEBESHgoaUkVTVUxUX0NPREVfTElNSVRfRVhDRUVERUQQEhIaChZSRVNVTFRfQ09ERV9TRUxGX1RSQURFEBMSIgoeUkVTVUxUX0NPREVfSU5TVUZGSUNJRU5UX0ZVTkRTEBQSIAocUkVTVUxUX0NPREVfUkVQTEFDRV9NSVNNQVRDSBAVEhgKFFJFU1VMVF9DT0RFX0xBU1RfS0VZEBYSHwobUkVTVUxUX0NPREVfQUxSRUFEWV9BUFBMSUVEEBcSJAogUkVTVUxUX0NPREVfTU9WRU1FTlRfSURfQ09ORkxJQ1QQGBIeChpSRVNVTFRfQ09ERV9VTktOT1dOX1RSQURFUhAZKiMKBFNpZGUSDAoIU0lERV9CVVkQABINCglTSURFX1NFTEwQASpzCgtUaW1lSW5Gb3JjZRIbChdUSU1FX0lOX0ZPUkNFX09ORV9CQVRDSBAAEiUKIVRJTUVfSU5fRk9SQ0VfR09PRF9USUxMX0NBTkNFTExFRBABEiAKHFRJTUVfSU5fRk9SQ0VfR09PRF9USUxMX1RJTUUQAiqFAQoOT3JkZXJPcGVyYXRpb24SHwobT1JERVJfT1BFUkFUSU9OX1VOU1BFQ0lGSUVEEAASGQoVT1JERVJfT1BFUkFUSU9OX1BMQUNFEAESGgoWT1JERVJfT1BFUkFUSU9OX0NBTkNFTBACEhsKF09SREVSX09QRVJBVElPTl9SRVBMQUNFEAMqngEKC0Nsb3NlUmVhc29uEhwKGENMT1NFX1JFQVNPTl9VTlNQRUNJRklFRBAAEhoKFkNMT1NFX1JFQVNPTl9DQU5DRUxMRUQQARIZChVDTE9TRV9SRUFTT05fUkVQTEFDRUQQAhIYChRDTE9TRV9SRUFTT05fRVhQSVJFRBADEiAKHENMT1NFX1JFQVNPTl9ERUFEX01BTl9TV0lUQ0gQBCqeAQoMTW92ZW1lbnRLaW5kEh0KGU1PVkVNRU5UX0tJTkRfVU5TUEVDSUZJRUQQABIaChZNT1ZFTUVOVF9LSU5EX1RSQU5TRkVSEAESGgoWTU9WRU1FTlRfS0lORF9JU1NVQU5DRRACEhwKGE1PVkVNRU5UX0tJTkRfUkVERU1QVElPThADEhkKFU1PVkVNRU5UX0tJTkRfUEVOQUxUWRAEKu4BCglMaW1pdEtpbmQSGgoWTElNSVRfS0lORF9VTlNQRUNJRklFRBAAEhoKFkxJTUlUX0tJTkRfUVVPVEFfU0xPVFMQARIaChZMSU1JVF9LSU5EX09QRU5fT1JERVJTEAISFwoTTElNSVRfS0lORF9BQ0NPVU5UUxADEhcKE0xJTUlUX0tJTkRfQkFMQU5DRVMQBBIhCh1MSU1JVF9LSU5EX1NQT05TT1JFRF9CQUxBTkNFUxAFEhsKF0xJTUlUX0tJTkRfTU9WRU1FTlRfSURTEAYSGwoXTElNSVRfS0lORF9ISVNUT1JZX1JBVEUQB0IwWi5raXdhcmEuZXhhbXBsZS9raXdhcmEvcHJvdG8va2l3YXJhL3YxO2tpd2FyYXYxYgZwcm90bzM");
 
 /**
  * The requested part of one settled batch.
@@ -73,7 +73,7 @@ export const SettledBatchSchema: GenMessage<SettledBatch> = /*@__PURE__*/
 
 /**
  * A trader's outcomes, then its order events in the order in which they
- * happened, then its key and account changes and its postings.
+ * happened, then its movements, its key, limit and account changes and its postings.
  *
  * @generated from message kiwara.v1.TraderRecords
  */
@@ -173,6 +173,20 @@ export type Record = Message<"kiwara.v1.Record"> & {
      */
     value: Posting;
     case: "posting";
+  } | {
+    /**
+     * These are sent only if the request's last_record_kind allows them.
+     *
+     * @generated from field: kiwara.v1.Movement movement = 15;
+     */
+    value: Movement;
+    case: "movement";
+  } | {
+    /**
+     * @generated from field: kiwara.v1.Limit limit_changed = 16;
+     */
+    value: Limit;
+    case: "limitChanged";
   } | {
     /**
      * @generated from field: kiwara.v1.ExcusedMiss excused_miss = 17;
@@ -430,6 +444,13 @@ export type Fill = Message<"kiwara.v1.Fill"> & {
    * @generated from field: int64 fee = 8;
    */
   fee: bigint;
+
+  /**
+   * "BATCH-TRADER-CLIENT_ORDER_ID", unique in the network.
+   *
+   * @generated from field: string id = 9;
+   */
+  id: string;
 };
 
 /**
@@ -438,6 +459,89 @@ export type Fill = Message<"kiwara.v1.Fill"> & {
  */
 export const FillSchema: GenMessage<Fill> = /*@__PURE__*/
   messageDesc(file_kiwara_v1_records, 8);
+
+/**
+ * One debit or credit outside an auction. The account's Posting includes it.
+ *
+ * @generated from message kiwara.v1.Movement
+ */
+export type Movement = Message<"kiwara.v1.Movement"> & {
+  /**
+   * @generated from field: kiwara.v1.MovementKind kind = 1;
+   */
+  kind: MovementKind;
+
+  /**
+   * @generated from field: uint64 account = 2;
+   */
+  account: bigint;
+
+  /**
+   * The other account.
+   *
+   * @generated from field: uint64 counterparty = 3;
+   */
+  counterparty: bigint;
+
+  /**
+   * @generated from field: uint32 asset = 4;
+   */
+  asset: number;
+
+  /**
+   * Negative for a debit.
+   *
+   * @generated from field: sint64 amount = 5;
+   */
+  amount: bigint;
+
+  /**
+   * The sender's movement ID, or 0.
+   *
+   * @generated from field: uint64 id = 6;
+   */
+  id: bigint;
+
+  /**
+   * The sender's text.
+   *
+   * @generated from field: string reference = 7;
+   */
+  reference: string;
+};
+
+/**
+ * Describes the message kiwara.v1.Movement.
+ * Use `create(MovementSchema)` to create a new message.
+ */
+export const MovementSchema: GenMessage<Movement> = /*@__PURE__*/
+  messageDesc(file_kiwara_v1_records, 9);
+
+/**
+ * A limit that the administrator set for the trader.
+ *
+ * @generated from message kiwara.v1.Limit
+ */
+export type Limit = Message<"kiwara.v1.Limit"> & {
+  /**
+   * @generated from field: kiwara.v1.LimitKind kind = 1;
+   */
+  kind: LimitKind;
+
+  /**
+   * 0 for the default.
+   *
+   * @generated from field: uint32 value = 2;
+   */
+  value: number;
+};
+
+/**
+ * Describes the message kiwara.v1.Limit.
+ * Use `create(LimitSchema)` to create a new message.
+ */
+export const LimitSchema: GenMessage<Limit> = /*@__PURE__*/
+  messageDesc(file_kiwara_v1_records, 10);
 
 /**
  * The net change of one balance in one batch.
@@ -473,7 +577,7 @@ export type Posting = Message<"kiwara.v1.Posting"> & {
  * Use `create(PostingSchema)` to create a new message.
  */
 export const PostingSchema: GenMessage<Posting> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_records, 9);
+  messageDesc(file_kiwara_v1_records, 11);
 
 /**
  * @generated from message kiwara.v1.WithholdingCharge
@@ -502,7 +606,7 @@ export type WithholdingCharge = Message<"kiwara.v1.WithholdingCharge"> & {
  * Use `create(WithholdingChargeSchema)` to create a new message.
  */
 export const WithholdingChargeSchema: GenMessage<WithholdingCharge> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_records, 10);
+  messageDesc(file_kiwara_v1_records, 12);
 
 /**
  * @generated from message kiwara.v1.TraderKey
@@ -526,7 +630,7 @@ export type TraderKey = Message<"kiwara.v1.TraderKey"> & {
  * Use `create(TraderKeySchema)` to create a new message.
  */
 export const TraderKeySchema: GenMessage<TraderKey> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_records, 11);
+  messageDesc(file_kiwara_v1_records, 13);
 
 /**
  * @generated from message kiwara.v1.Asset
@@ -560,7 +664,7 @@ export type Asset = Message<"kiwara.v1.Asset"> & {
  * Use `create(AssetSchema)` to create a new message.
  */
 export const AssetSchema: GenMessage<Asset> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_records, 12);
+  messageDesc(file_kiwara_v1_records, 14);
 
 /**
  * A fill of q lots at p ticks moves q * lot_units of `base` and
@@ -615,7 +719,7 @@ export type Instrument = Message<"kiwara.v1.Instrument"> & {
  * Use `create(InstrumentSchema)` to create a new message.
  */
 export const InstrumentSchema: GenMessage<Instrument> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_records, 13);
+  messageDesc(file_kiwara_v1_records, 15);
 
 /**
  * The changes of one instrument in one batch. An absent field did not change.
@@ -644,7 +748,7 @@ export type MarketUpdate = Message<"kiwara.v1.MarketUpdate"> & {
  * Use `create(MarketUpdateSchema)` to create a new message.
  */
 export const MarketUpdateSchema: GenMessage<MarketUpdate> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_records, 14);
+  messageDesc(file_kiwara_v1_records, 16);
 
 /**
  * An instrument after a batch that changed its book. It replaces the previous depth.
@@ -701,7 +805,7 @@ export type MarketData = Message<"kiwara.v1.MarketData"> & {
  * Use `create(MarketDataSchema)` to create a new message.
  */
 export const MarketDataSchema: GenMessage<MarketData> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_records, 15);
+  messageDesc(file_kiwara_v1_records, 17);
 
 /**
  * @generated from message kiwara.v1.Level
@@ -723,7 +827,7 @@ export type Level = Message<"kiwara.v1.Level"> & {
  * Use `create(LevelSchema)` to create a new message.
  */
 export const LevelSchema: GenMessage<Level> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_records, 16);
+  messageDesc(file_kiwara_v1_records, 18);
 
 /**
  * @generated from message kiwara.v1.Ticker
@@ -755,7 +859,7 @@ export type Ticker = Message<"kiwara.v1.Ticker"> & {
  * Use `create(TickerSchema)` to create a new message.
  */
 export const TickerSchema: GenMessage<Ticker> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_records, 17);
+  messageDesc(file_kiwara_v1_records, 19);
 
 /**
  * The unrevealed envelope with this nonce costs its trader nothing, because the gateway
@@ -780,7 +884,7 @@ export type ExcusedMiss = Message<"kiwara.v1.ExcusedMiss"> & {
  * Use `create(ExcusedMissSchema)` to create a new message.
  */
 export const ExcusedMissSchema: GenMessage<ExcusedMiss> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_records, 18);
+  messageDesc(file_kiwara_v1_records, 20);
 
 /**
  * @generated from enum kiwara.v1.OutcomeStatus
@@ -946,6 +1050,21 @@ export enum ResultCode {
    * @generated from enum value: RESULT_CODE_LAST_KEY = 22;
    */
   LAST_KEY = 22,
+
+  /**
+   * @generated from enum value: RESULT_CODE_ALREADY_APPLIED = 23;
+   */
+  ALREADY_APPLIED = 23,
+
+  /**
+   * @generated from enum value: RESULT_CODE_MOVEMENT_ID_CONFLICT = 24;
+   */
+  MOVEMENT_ID_CONFLICT = 24,
+
+  /**
+   * @generated from enum value: RESULT_CODE_UNKNOWN_TRADER = 25;
+   */
+  UNKNOWN_TRADER = 25,
 }
 
 /**
@@ -1067,4 +1186,91 @@ export enum CloseReason {
  */
 export const CloseReasonSchema: GenEnum<CloseReason> = /*@__PURE__*/
   enumDesc(file_kiwara_v1_records, 5);
+
+/**
+ * @generated from enum kiwara.v1.MovementKind
+ */
+export enum MovementKind {
+  /**
+   * @generated from enum value: MOVEMENT_KIND_UNSPECIFIED = 0;
+   */
+  UNSPECIFIED = 0,
+
+  /**
+   * @generated from enum value: MOVEMENT_KIND_TRANSFER = 1;
+   */
+  TRANSFER = 1,
+
+  /**
+   * @generated from enum value: MOVEMENT_KIND_ISSUANCE = 2;
+   */
+  ISSUANCE = 2,
+
+  /**
+   * @generated from enum value: MOVEMENT_KIND_REDEMPTION = 3;
+   */
+  REDEMPTION = 3,
+
+  /**
+   * @generated from enum value: MOVEMENT_KIND_PENALTY = 4;
+   */
+  PENALTY = 4,
+}
+
+/**
+ * Describes the enum kiwara.v1.MovementKind.
+ */
+export const MovementKindSchema: GenEnum<MovementKind> = /*@__PURE__*/
+  enumDesc(file_kiwara_v1_records, 6);
+
+/**
+ * @generated from enum kiwara.v1.LimitKind
+ */
+export enum LimitKind {
+  /**
+   * @generated from enum value: LIMIT_KIND_UNSPECIFIED = 0;
+   */
+  UNSPECIFIED = 0,
+
+  /**
+   * @generated from enum value: LIMIT_KIND_QUOTA_SLOTS = 1;
+   */
+  QUOTA_SLOTS = 1,
+
+  /**
+   * @generated from enum value: LIMIT_KIND_OPEN_ORDERS = 2;
+   */
+  OPEN_ORDERS = 2,
+
+  /**
+   * @generated from enum value: LIMIT_KIND_ACCOUNTS = 3;
+   */
+  ACCOUNTS = 3,
+
+  /**
+   * @generated from enum value: LIMIT_KIND_BALANCES = 4;
+   */
+  BALANCES = 4,
+
+  /**
+   * @generated from enum value: LIMIT_KIND_SPONSORED_BALANCES = 5;
+   */
+  SPONSORED_BALANCES = 5,
+
+  /**
+   * @generated from enum value: LIMIT_KIND_MOVEMENT_IDS = 6;
+   */
+  MOVEMENT_IDS = 6,
+
+  /**
+   * @generated from enum value: LIMIT_KIND_HISTORY_RATE = 7;
+   */
+  HISTORY_RATE = 7,
+}
+
+/**
+ * Describes the enum kiwara.v1.LimitKind.
+ */
+export const LimitKindSchema: GenEnum<LimitKind> = /*@__PURE__*/
+  enumDesc(file_kiwara_v1_records, 7);
 
