@@ -2,6 +2,7 @@ package gateway_test
 
 import (
 	"bytes"
+	"slices"
 	"testing"
 	"time"
 
@@ -189,4 +190,20 @@ func FuzzHandleFrame(f *testing.F) {
 		cluster.WaitUntil("the frame is finished", func() bool { return finished })
 		client.session.Close()
 	})
+}
+
+func TestFloodOfUnregisteredCredentialsDoesNotDelayATrader(t *testing.T) {
+	cluster := gatewaytest.StartCluster(t)
+	var flooders []*testClient
+	for range 8 {
+		flooder := connectClient(t, cluster, 0)
+		request := cluster.NewAuthenticate(flooder.hello, 1, protocoltest.DeriveKey("unregistered", 0)).GetAuthenticate()
+		request.Credentials = slices.Repeat(request.Credentials, kiwarav1.MaxCredentials)
+		flooder.sendRequest(request)
+		flooders = append(flooders, flooder)
+	}
+	connectClient(t, cluster, 0, 2).settleOperations(2, newOrder(2, 1, protocol.SideBuy))
+	for _, flooder := range flooders {
+		require.Empty(t, flooder.replies[flooder.lastRequestID], "the flood waits for its budget")
+	}
 }

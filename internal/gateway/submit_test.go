@@ -297,3 +297,35 @@ func TestChunksAreFrequentOnlyNearTheCut(t *testing.T) {
 	require.LessOrEqual(t, lastCut.ChunkCount, uint32(20))
 	require.LessOrEqual(t, chunkSizes[lastCut.Head.NextSequence], 4, "envelopes in the first chunk that missed the cut")
 }
+
+func TestEnvelopeBeforeTheAnnouncedDeadlineMakesTheCut(t *testing.T) {
+	const margin = 8 * time.Millisecond
+	cluster := gatewaytest.StartCluster(t)
+	client := connectClient(t, cluster, 0, 1)
+	for range 500 {
+		client.submitEnvelope(client.sealBuy(1))
+		cluster.RunFor(3 * time.Millisecond)
+	}
+	for missedCount, offset := range []time.Duration{-margin, margin} {
+		client.waitForVerdict(client.submitEnvelope(client.sealBuy(1)))
+		next := client.callGateway(&kiwarav1.GetProgress{}).GetProgress().NextCut
+		cluster.RunFor(time.Duration(next.DeadlineUs)*time.Microsecond + offset)
+		require.Equal(t, next.Batch+uint64(missedCount), client.waitForVerdict(client.submitEnvelope(client.sealBuy(1))).Batch)
+	}
+}
+
+func TestLargeEscrowEnvelopesAreSplitIntoChunksByBytes(t *testing.T) {
+	cluster := gatewaytest.StartCluster(t)
+	client := connectClient(t, cluster, 0, 1)
+	var envelopes []*sealedEnvelope
+	for range 2 * protocol.MaxChunkBytes / protocol.MaxEnvelopeBytes {
+		sealed := client.sealBuy(1)
+		sealed.Epoch, sealed.SizeClass, sealed.SlotBytes = 1, protocol.MaxSizeClass, protocol.MaxBodyBytesPerSlot
+		sealed.Ciphertext = make([]byte, sealed.CiphertextBytes())
+		sealed.id = sealed.Sign(cluster.Network, gatewaytest.DeriveTraderKey(1))
+		envelopes = append(envelopes, client.submitEnvelope(sealed))
+	}
+	for _, sealed := range envelopes {
+		require.Equal(t, protocol.VerdictWrongEpoch, client.waitForVerdict(sealed).Code)
+	}
+}

@@ -39,7 +39,7 @@ type waitingJob struct {
 type flow struct {
 	session *session.Session
 	jobs    []waitingJob
-	// finishTime is the virtual time of self-clocked fair queueing at which jobs[0] ends.
+	// finishTime is the virtual time at which jobs[0] would end if all flows ran concurrently.
 	finishTime time.Duration
 }
 
@@ -140,7 +140,8 @@ func (s *Scheduler) serveOwner(served *owner) {
 
 func (s *Scheduler) startJob(charged *owner, source *flow) {
 	job := source.jobs[0]
-	source.jobs[0], source.jobs, charged.virtualTime = waitingJob{}, source.jobs[1:], source.finishTime
+	source.jobs[0], source.jobs = waitingJob{}, source.jobs[1:]
+	charged.virtualTime += job.estimate / time.Duration(1+len(charged.ready))
 	if len(source.jobs) > 0 {
 		charged.addReadyFlow(source)
 	} else {

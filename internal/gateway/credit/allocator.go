@@ -16,8 +16,8 @@ const (
 	// minLevel lets every trader repay a one-slot envelope within 16 batches.
 	minLevel = 0.25
 	// gainExponent is the part of a prediction's error that one period corrects.
-	gainExponent = 0.25
-	maxGain      = 2.0
+	gainExponent     = 0.25
+	minGain, maxGain = 0.75, 2.0
 )
 
 // Stall says what a gateway refuses because batches do not settle.
@@ -154,7 +154,7 @@ func (a *Allocator) updateGain(previous *Grant, usedUnits, budgetUnits float64) 
 	if !previous.IsLimiting {
 		a.gain = 1
 	} else if isSteady {
-		a.gain = min(max(a.gain*math.Pow(a.previousBudget/usedUnits, gainExponent), 1/maxGain), maxGain)
+		a.gain = min(max(a.gain*math.Pow(a.previousBudget/usedUnits, gainExponent), minGain), maxGain)
 	}
 	a.previousBudget = budgetUnits
 }

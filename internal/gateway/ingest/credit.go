@@ -2,6 +2,7 @@ package ingest
 
 import (
 	"math"
+	"time"
 
 	"kiwara.example/kiwara/internal/gateway/credit"
 	"kiwara.example/kiwara/internal/node"
@@ -32,13 +33,15 @@ func newCreditControl(environment node.Environment, network *protocol.Network) *
 	}
 }
 
-func (c *creditControl) recordCut(batch uint64, chunks []*pendingChunk) {
+// recordCut takes the chunks of a batch, which took those sent before closedAt. An empty batch
+// also counts, since it shows the delay without a queue.
+func (c *creditControl) recordCut(batch uint64, chunks []*pendingChunk, closedAt time.Duration) {
 	units := 0
 	for _, chunk := range chunks {
 		c.allocator.ReleasePending(len(chunk.submissions), chunk.units)
-		units += chunk.units
+		units, closedAt = units+chunk.units, max(closedAt, chunk.sentAt)
 	}
-	c.estimator.RecordCut(batch, units, chunks[len(chunks)-1].sentAt)
+	c.estimator.RecordCut(batch, units, closedAt)
 }
 
 func (c *creditControl) recordSettlement(settledBatch uint64, latest *Cut, chain *chain) {

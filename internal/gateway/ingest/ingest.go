@@ -186,8 +186,9 @@ func (i *Ingest) applyCut(cut *acknowledgedCut, chunks []*pendingChunk, received
 	if i.chain.adoptHead(batch, cut.notice.Cut.Head) && latest.FirstOwnBatch == 0 {
 		latest.FirstOwnBatch = batch
 	}
+	deadline, excluded := receivedAt, i.chain.findExcludedChunk()
 	if isLatest {
-		deadline := i.schedule.recordCut(certificate.Header.TimeMS, receivedAt, i.chain.findExcludedChunk(), i.getParameters().BatchInterval())
+		deadline = i.schedule.recordCut(certificate.Header.TimeMS, receivedAt, excluded, i.getParameters().BatchInterval())
 		latest.CutHeader, latest.Certificate = certificate.Header, certificate.Append(nil)
 		latest.nextDeadline = deadline + i.config.Network.ParametersAt(batch+1).BatchInterval()
 	}
@@ -196,8 +197,10 @@ func (i *Ingest) applyCut(cut *acknowledgedCut, chunks []*pendingChunk, received
 	i.sendAcknowledgments(cut, receivedAt)
 
 	i.screening.recordCut(batch, cut.badSigners)
-	if len(chunks) > 0 {
-		i.control.recordCut(batch, chunks)
+	if excluded != nil {
+		deadline = min(deadline, excluded.sentAt)
+	}
+	if i.control.recordCut(batch, chunks, deadline); len(chunks) > 0 {
 		node.ObserveSince(i.loop, "first_chunk_to_acknowledgment", chunks[0].sentAt)
 	}
 	i.releaseSettledBatches()

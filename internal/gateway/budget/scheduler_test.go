@@ -1,0 +1,85 @@
+package budget
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"kiwara.example/kiwara/internal/gateway/session"
+	"kiwara.example/kiwara/internal/gateway/session/sessiontest"
+)
+
+type harness struct {
+	*sessiontest.Harness
+	scheduler *Scheduler
+}
+
+func newHarness(t *testing.T) *harness {
+	h := sessiontest.NewHarness(t, 1000)
+	return &harness{h, NewScheduler(h.Environment)}
+}
+
+// startFlood keeps a job of cost outstanding for client, and adds each one's cost to total.
+func (h *harness) startFlood(client *session.Session, cost time.Duration, total *time.Duration) {
+	h.scheduler.SubmitJob(client, cost, func(finish func(time.Duration)) {
+		h.Environment.After(cost, func() {
+			*total += cost
+			finish(cost)
+			h.startFlood(client, cost, total)
+		})
+	})
+}
+
+// measureWait returns the time until a cheap job of client starts.
+func (h *harness) measureWait(client *session.Session) time.Duration {
+	submittedAt, isStarted := h.Now(), false
+	h.scheduler.SubmitJob(client, time.Microsecond, func(finish func(time.Duration)) {
+		isStarted = true
+		finish(time.Microsecond)
+	})
+	h.RunUntil(time.Minute, func() bool { return isStarted })
+	return h.Now() - submittedAt
+}
+
+func TestFloodGetsOnlyItsShareAndDelaysNoOtherTrader(t *testing.T) {
+	h, flooder := newHarness(t), session.NewTrader(1)
+	var total time.Duration
+	for range 256 {
+		client, _ := h.OpenSession(flooder)
+		h.startFlood(client, 20*time.Millisecond, &total)
+	}
+	h.RunFor(10 * time.Second)
+	require.InEpsilon(t, timeShare*10, total.Seconds(), 0.1)
+	other, _ := h.OpenSession(session.NewTrader(2))
+	require.Zero(t, h.measureWait(other))
+}
+
+func TestCheapAnonymousJobOvertakesExpensiveOnes(t *testing.T) {
+	const cost = 20 * time.Millisecond
+	h := newHarness(t)
+	for range 64 {
+		client, _ := h.OpenSession()
+		h.startFlood(client, cost, new(time.Duration))
+	}
+	other, _ := h.OpenSession()
+	for range 20 {
+		h.RunFor(time.Second)
+		require.LessOrEqual(t, h.measureWait(other), 2*time.Duration(float64(cost)/timeShare))
+	}
+}
+
+func TestJobWaitsWhileItsClientDoesNotRead(t *testing.T) {
+	h, trader := newHarness(t), session.NewTrader(1)
+	blocked, connection := h.OpenSession(trader)
+	connection.IsBlocked = true
+	var total time.Duration
+	h.startFlood(blocked, time.Millisecond, &total)
+	reading, _ := h.OpenSession(trader)
+	require.Zero(t, h.measureWait(reading))
+	h.RunFor(time.Second)
+	require.Zero(t, total)
+	connection.IsBlocked = false
+	h.RunFor(time.Second)
+	require.Positive(t, total)
+}
