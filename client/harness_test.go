@@ -29,6 +29,7 @@ func TestEndToEnd(t *testing.T) {
 	executable := clustertest.BuildExecutable(t)
 	runInParallel(t, func(t *testing.T) *testCluster { return startCluster(t, executable) }, map[string]clusterTest{
 		"trading": testTrading, "recovery": testRecovery, "nodes learn a body only from its reveal": testBodySecrecy,
+		"a large batch arrives in order":            testLargeBatch,
 		"another client resolves an unknown status": testResolution,
 	})
 	t.Run("a killed gateway costs no order and no fee", func(t *testing.T) {

@@ -63,6 +63,7 @@ func (c *Client) readWholeBatches(ctx context.Context, query HistoryQuery) (*kiw
 		body := &kiwarav1.ClientMessage_GetHistory{GetHistory: &kiwarav1.GetHistory{
 			Trader: uint32(query.Trader), FirstBatch: query.FirstBatch, LastBatch: query.LastBatch, NewestFirst: query.NewestFirst,
 			Kinds: convertAll[kiwarav1.RecordKind](query.Kinds), Canonical: true, Fragments: true, Offset: whole.NextOffset,
+			LastRecordKind: uint32(protocol.GetLastRecordKind()),
 		}}
 		page, err := clientconn.RunQuery(ctx, c.connection, &kiwarav1.ClientMessage{Body: body}, (*kiwarav1.ServerMessage).GetHistory)
 		if err != nil {

@@ -55,6 +55,13 @@ func NewTransfer(source, destination AccountID, asset AssetID, amount int64) Ope
 	return Operation{Kind: protocol.OperationTransfer, Account: source, Destination: destination, Asset: asset, Amount: amount}
 }
 
+// WithID returns a transfer, an issuance or a redemption that takes effect at most once within 24 hours, however
+// often and from whichever process the trader sends it. A repetition succeeds with ResultAlreadyApplied. id must not be 0.
+func (o Operation) WithID(id uint64) Operation {
+	o.MovementID = id
+	return o
+}
+
 // NewCreateAccount gives the trader a sub-account, whose ID is in Result.Creations.
 func NewCreateAccount() Operation { return Operation{Kind: protocol.OperationCreateAccount} }
 
@@ -96,4 +103,9 @@ func NewListInstrument(definition InstrumentDefinition) Operation {
 // NewSetHalt halts or resumes instrument. Only the administrator may send it.
 func NewSetHalt(instrument InstrumentID, halted bool) Operation {
 	return Operation{Kind: protocol.OperationSetHalt, Instrument: instrument, Halted: halted}
+}
+
+// NewSetLimit sets one limit of trader. Only the administrator may send it.
+func NewSetLimit(trader TraderID, limit Limit) Operation {
+	return Operation{Kind: protocol.OperationSetLimit, Trader: trader, Limit: limit}
 }

@@ -105,6 +105,11 @@ type Fill struct {
 	Fee int64
 }
 
+// FormatID returns the fill's ID, which is unique in its network, given its Settlement.Batch and its trader.
+func (f *Fill) FormatID(batch uint64, trader TraderID) string {
+	return protocol.FormatFillID(batch, trader, f.ClientOrderID)
+}
+
 // WithholdingCharge is the fee for a batch with an unrevealed envelope.
 type WithholdingCharge struct {
 	// Due and Paid are in units of the network's withholding fee asset.

@@ -33,7 +33,7 @@ func TestStreamCarriesOnlyItsSelection(t *testing.T) {
 	require.Len(t, batches[0].Traders, 1)
 	records := batches[0].Traders[0].Records
 	require.Len(t, records, 5)
-	requireEqualMessages(t, &kiwarav1.Fill{ClientOrderId: 7, Account: 2, Price: 100, Quantity: 10, Fee: 1}, records[2].GetFill())
+	requireEqualMessages(t, &kiwarav1.Fill{ClientOrderId: 7, Account: 2, Price: 100, Quantity: 10, Fee: 1, Id: "3-1-7"}, records[2].GetFill())
 	requireEqualMessages(t, &kiwarav1.Posting{Account: 2, Delta: -1001, Balance: protocoltest.InitialBalance - 1001}, records[3].GetPosting())
 
 	var kinds []protocol.RecordKind

@@ -107,7 +107,7 @@ func newEmptyExchange(genesis *protocol.Genesis, network *protocol.Network, hash
 		assetSymbols:        map[string]bool{},
 		instrumentSymbols:   map[string]bool{},
 		hashSeed:            uint32(hashSeed ^ hashSeed>>32),
-		thresholds:          thresholds{maxMassCloseOrders, math.MaxInt, 2 * minTaskWeight},
+		thresholds:          thresholds{maxMassCloseOrders, protocol.MaxUnsplitEventBytes, 2 * minTaskWeight},
 
 		tradersByRegistrationKey: map[protocol.PublicKey]protocol.TraderID{},
 	}

@@ -183,7 +183,6 @@ func TestMassCloseTakesEffectAtOnceAndIsRecordedInBoundedSteps(t *testing.T) {
 func TestHotTradersRecordsAreSpreadOverTheShards(t *testing.T) {
 	const envelopeCount = 6
 	h := newHarness(t)
-	h.exchange.thresholds.unsplitEventBytes = protocol.MaxUnsplitEventBytes
 	h.submit(2, placeOrder(1, 4, sell, envelopeCount*protocol.MaxBodyOperations, 1))
 	for envelope := range uint64(envelopeCount) {
 		operations := make([]protocol.Operation, protocol.MaxBodyOperations)

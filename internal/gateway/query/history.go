@@ -41,7 +41,7 @@ func getNextBatch(page *ledgerclient.HistoryPage, newestFirst bool) uint64 {
 
 func (q *query) planHistory(request *kiwarav1.GetHistory) plan {
 	trader := protocol.TraderID(request.Trader)
-	excludedKinds, failure := getExcludedKinds(request.Kinds)
+	excludedKinds, failure := getExcludedKinds(request.Kinds, request.LastRecordKind)
 	selected := records.Selection{Traders: []protocol.TraderID{trader}, ExcludedKinds: excludedKinds, Canonical: request.Canonical, Fragments: request.Fragments}
 	failure = cmp.Or(q.session.CheckTrader(request.Trader), failure, session.CheckArgument("offset", request.Offset, 0, math.MaxUint32))
 	return plan{failure, historyEstimate, func() {
@@ -88,9 +88,9 @@ func (q *query) encodeHistory(page *ledgerclient.HistoryPage, selected *records.
 }
 
 // getExcludedKinds returns the records.Selection.ExcludedKinds that leaves only kinds, if there are any.
-func getExcludedKinds(kinds []kiwarav1.RecordKind) (excluded uint32, failure *kiwarav1.Error) {
+func getExcludedKinds(kinds []kiwarav1.RecordKind, lastKind uint32) (excluded uint32, failure *kiwarav1.Error) {
 	if len(kinds) == 0 {
-		return records.NewerKinds, nil
+		return records.GetUnknownKinds(lastKind), nil
 	}
 	excluded = math.MaxUint32
 	for _, kind := range kinds {

@@ -136,7 +136,11 @@ func (e *Encoder) appendRecords(section *traderSection, sectionStart int) {
 			if e.selected.Canonical {
 				e.traderRecords = append(e.traderRecords, section.records[offset:reader.Offset()]...)
 			} else {
-				e.traderRecords, byteCost = appendMessage(e.traderRecords, recordsField, convertRecord(&reader.Record)), convertedByteCost
+				message := convertRecord(&reader.Record)
+				if fill := message.GetFill(); fill != nil {
+					fill.Id = protocol.FormatFillID(e.view.header.Batch, section.trader, fill.ClientOrderId)
+				}
+				e.traderRecords, byteCost = appendMessage(e.traderRecords, recordsField, message), convertedByteCost
 			}
 			e.checkLength()
 		}

@@ -10,8 +10,13 @@ import (
 	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
 )
 
-// NewerKinds is the Selection.ExcludedKinds of a client that knows only the records of rules 1.
-const NewerKinds uint32 = math.MaxUint32 &^ (1<<protocol.RecordMovement - 1)
+// GetUnknownKinds returns the Selection.ExcludedKinds of a request's last_record_kind.
+func GetUnknownKinds(lastKind uint32) uint32 {
+	if lastKind >= uint32(protocol.GetLastRecordKind()) {
+		return 0
+	}
+	return math.MaxUint32 << (max(lastKind, uint32(protocol.RecordPosting)) + 1)
+}
 
 // The nominal CPU time to look up an ID, and to send a byte of a slice.
 const (

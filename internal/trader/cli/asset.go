@@ -2,6 +2,8 @@ package cli
 
 import (
 	"context"
+	"errors"
+	"fmt"
 
 	"kiwara.example/kiwara/client"
 	"kiwara.example/kiwara/internal/protocol"
@@ -42,19 +44,45 @@ func (a *amountArguments) parseAmount(s *session) (client.AssetID, int64, error)
 	return asset.ID, units, err
 }
 
-// debitFlags serve the commands that debit one of the sender's accounts.
-type debitFlags struct {
+// movementFlags serve the commands that move an asset.
+type movementFlags struct {
 	amountArguments
-	From *client.AccountID `placeholder:"ACCOUNT" help:"Default: your first account."`
+	ID        *uint64 `placeholder:"N" help:"Your idempotency key. Repeating the command with it within 24 hours moves nothing more."`
+	Reference string  `placeholder:"TEXT" help:"Up to 48 bytes for the statements of both parties."`
 	submitFlags
 }
 
-func (f *debitFlags) runDebit(ctx context.Context, build func(client.AccountID, client.AssetID, int64) client.Operation) error {
+type movementBuilder func(ctx context.Context, s *session, asset client.AssetID, units int64) (client.Operation, error)
+
+func (f *movementFlags) runMovement(ctx context.Context, build movementBuilder) error {
+	var id uint64
+	if f.ID != nil {
+		if id = *f.ID; id == 0 {
+			return errors.New("--id is 0, expected a positive integer")
+		}
+	}
+	if err := protocol.ValidateReference(f.Reference); err != nil {
+		return fmt.Errorf("--%w", err)
+	}
 	return f.runOperation(ctx, func(ctx context.Context, s *session) (client.Operation, error) {
 		asset, units, err := f.parseAmount(s)
 		if err != nil {
 			return client.Operation{}, err
 		}
+		operation, err := build(ctx, s, asset, units)
+		operation.Reference = f.Reference
+		return operation.WithID(id), err
+	})
+}
+
+// debitFlags serve the commands that debit one of the sender's accounts.
+type debitFlags struct {
+	From *client.AccountID `placeholder:"ACCOUNT" help:"Default: your first account."`
+	movementFlags
+}
+
+func (f *debitFlags) runDebit(ctx context.Context, build func(client.AccountID, client.AssetID, int64) client.Operation) error {
+	return f.runMovement(ctx, func(ctx context.Context, s *session, asset client.AssetID, units int64) (client.Operation, error) {
 		source, err := s.resolveAccount(ctx, f.From)
 		return build(source, asset, units), err
 	})
@@ -76,15 +104,13 @@ type redeemCommand struct{ debitFlags }
 func (c *redeemCommand) Run(ctx context.Context) error { return c.runDebit(ctx, client.NewRedeem) }
 
 type issueCommand struct {
-	amountArguments
 	To client.AccountID `required:"" placeholder:"ACCOUNT" help:"The account to credit."`
-	submitFlags
+	movementFlags
 }
 
 func (c *issueCommand) Run(ctx context.Context) error {
-	return c.runOperation(ctx, func(_ context.Context, s *session) (client.Operation, error) {
-		asset, units, err := c.parseAmount(s)
-		return client.NewIssue(c.To, asset, units), err
+	return c.runMovement(ctx, func(_ context.Context, _ *session, asset client.AssetID, units int64) (client.Operation, error) {
+		return client.NewIssue(c.To, asset, units), nil
 	})
 }
 

@@ -60,7 +60,27 @@ func TestCommands(t *testing.T) {
 	t.Run("invalid input", func(t *testing.T) { checkInvalidInput(root.switchTrader(t, 3)) })
 	t.Run("keys and accounts", func(t *testing.T) { checkKeysAndAccounts(root.switchTrader(t, 4)) })
 	t.Run("administration", func(t *testing.T) { checkAdministration(t, root.switchTrader(t, 0), root.switchTrader(t, 8)) })
+	t.Run("retried transfer", func(t *testing.T) { checkRetriedTransfer(t, started, root.switchTrader(t, 3), root.switchTrader(t, 4)) })
 	t.Run("unknown status", func(t *testing.T) { checkResolution(t, started, root.switchTrader(t, 7)) })
+}
+
+func checkRetriedTransfer(t *testing.T, started *cluster.Cluster, sender, recipient *shell) {
+	const transfer = "asset transfer USD 3 --from 6 --to 8 --id 12 --reference =1+1"
+	matchers := started.NodeIDs(node.RoleMatcher)[:3]
+	for _, id := range matchers {
+		require.NoError(t, started.Pause(id))
+	}
+	sender.expectFailure(transfer+" --timeout 1s", "unknown")
+	for _, id := range matchers {
+		require.NoError(t, started.Resume(id))
+	}
+	sender.expectOutput(transfer, `transfer (ok|already_applied) \d+$`)
+	sender.expectOutput(transfer, `transfer already_applied \d+$`)
+	sender.expectFailure("asset redeem USD 3 --id 12", "movement_id_conflict")
+	sender.expectFailure("asset redeem USD 3 --id 0", "--id is 0")
+	sender.expectOutput("balances --account 6", `6 USD 9999997.00 `)
+	sender.expectOutput("statement --json", `"amount":"-3.00",.*"counterparty":8,.*"id":"12",.*"reference":"=1\+1",.*"type":"transfer"`)
+	recipient.expectOutput("statement", `,transfer,USD,,,12,3.00,6,'=1\+1 `)
 }
 
 func checkResolution(t *testing.T, started *cluster.Cluster, sender *shell) {
@@ -87,7 +107,7 @@ func checkTrade(t *testing.T, buyer, seller *shell) {
 	buyer.expectOutput("acknowledgment verify saved.json", `true \d+ [0-9a-f]{64}$`)
 	seller.expectOutput("order sell AAA-USD 4 99 --one-batch --json", `"fee":"0.41","filled":"4","open":"0","order":"\d+","price":"101.50","state":"filled"}$`)
 	buyer.expectOutput("order list", `EXPIRES 7 2 AAA-USD buy 101.50 10 6 \d+ \S+Z$`)
-	buyer.expectOutput("fills", `FEE \S+Z \d+ 2 7 AAA-USD buy 4 101.50 0.41$`)
+	buyer.expectOutput("fills", `FEE ID \S+Z \d+ 2 7 AAA-USD buy 4 101.50 0.41 \d+-1-7$`)
 	buyer.expectOutput("balances", `2 USD 9999593.59 \d+ 2 AAA 1000000004 .* 3 USD 10000000.00`)
 	rows, err := csv.NewReader(strings.NewReader(buyer.expectOutput("statement", `,posting,USD,-406.41,9999593.59`))).ReadAll()
 	require.NoError(t, err)
@@ -194,6 +214,10 @@ func checkAdministration(t *testing.T, administrator, issuer *shell) {
 	var created struct{ Account int }
 	output := administrator.expectOutput("trader register --json "+protocoltest.DeriveKey("trader", 8).PublicKey().String(), `"id":8`)
 	require.NoError(t, json.Unmarshal([]byte(output), &created))
+	administrator.expectOutput("trader register --json "+protocoltest.DeriveKey("trader", 8).PublicKey().String(), `"id":8`)
+	administrator.expectOutput("trader set-limit 8 accounts 1", `set_limit ok`)
+	administrator.expectFailure("trader set-limit 8 orders 1", "open_orders")
+	issuer.expectFailure("trader create-account", "limit_exceeded")
 	administrator.expectOutput(fmt.Sprint("asset register GOLD --decimals 3 --issuer-account ", created.Account), `register_asset ok \d+ 3$`)
 	administrator.expectOutput("market create GOLD-USD --base GOLD --quote USD --lot-size 0.1 --tick-value 0.01", `list_instrument ok`)
 	issuer.expectOutput("asset issue GOLD 2.5 --to 1", `issue ok`)

@@ -8,6 +8,8 @@ import (
 	"math"
 	"os"
 	"slices"
+	"strconv"
+	"strings"
 
 	"kiwara.example/kiwara/client"
 	"kiwara.example/kiwara/internal/protocol"
@@ -56,10 +58,10 @@ func (c *FillsCommand) Run(ctx context.Context) error {
 		return err
 	}
 	return c.runTraderSession(ctx, func(ctx context.Context, s *session) error {
-		fills := newTable(fillColumns...)
+		fills := newTable(slices.Concat(fillColumns, []string{"id"})...)
 		query := client.HistoryQuery{NewestFirst: true, Kinds: []client.RecordKind{client.RecordFill}}
 		if err := s.visitHistory(ctx, query, func(settlement *client.Settlement, record *client.Record) bool {
-			fills.addRow(s.formatFill(settlement, &record.Fill)...)
+			fills.addRow(append(s.formatFill(settlement, &record.Fill), record.Fill.FormatID(settlement.Batch, s.trader))...)
 			return len(fills.rows) < c.Limit
 		}); err != nil {
 			return err
@@ -68,17 +70,38 @@ func (c *FillsCommand) Run(ctx context.Context) error {
 	})
 }
 
-// statementColumns extends fillColumns, so that a fill's row starts with formatFill.
-var statementColumns = slices.Concat(fillColumns, []string{"type", "asset", "change", "balance"})
+// statementColumns extends fillColumns, so that a fill's row starts with formatFill. The last is another trader's text.
+var statementColumns = slices.Concat(fillColumns, []string{"type", "asset", "change", "balance", "id", "amount", "counterparty", "reference"})
 
 func (s *session) formatStatementRow(settlement *client.Settlement, record *client.Record) []any {
-	if record.Kind == client.RecordFill {
-		return append(s.formatFill(settlement, &record.Fill), record.Kind, nil, nil, nil)
+	row := make([]any, len(statementColumns))
+	details := row[len(fillColumns):]
+	switch record.Kind {
+	case client.RecordFill:
+		copy(row, s.formatFill(settlement, &record.Fill))
+		copy(details, []any{record.Kind, nil, nil, nil, record.Fill.FormatID(settlement.Batch, s.trader)})
+	case client.RecordMovement:
+		moved, asset := &record.Movement, s.catalog.Assets[record.Movement.Asset]
+		var id any
+		if moved.ID != 0 {
+			id = strconv.FormatUint(moved.ID, 10)
+		}
+		copy(row, []any{formatTime(settlement.TimeMS), settlement.Batch, moved.Account})
+		copy(details, []any{moved.Kind, asset.Symbol, nil, nil, id, asset.FormatAmount(moved.Amount), moved.Counterparty, moved.Reference})
+	default:
+		posting, asset := &record.Posting, s.catalog.Assets[record.Posting.Asset]
+		copy(row, []any{formatTime(settlement.TimeMS), settlement.Batch, posting.Account})
+		copy(details, []any{record.Kind, asset.Symbol, asset.FormatAmount(posting.Delta), asset.FormatAmount(posting.Balance)})
 	}
-	posting, asset := record.Posting, s.catalog.Assets[record.Posting.Asset]
-	row := make([]any, len(fillColumns))
-	copy(row, []any{formatTime(settlement.TimeMS), settlement.Batch, posting.Account})
-	return append(row, record.Kind, asset.Symbol, asset.FormatAmount(posting.Delta), asset.FormatAmount(posting.Balance))
+	return row
+}
+
+// escapeFormula adds an apostrophe to text that a spreadsheet would evaluate, or that starts with one.
+func escapeFormula(text string) string {
+	if strings.IndexAny(strings.TrimSpace(text), "=+-@'") == 0 {
+		return "'" + text
+	}
+	return text
 }
 
 // StatementCommand is `kiwara statement`.
@@ -88,7 +111,7 @@ type StatementCommand struct {
 	traderFlags
 }
 
-// Run streams the fills and balance changes as CSV, or as one JSON object per line.
+// Run streams the fills, movements and balance changes as CSV, or as one JSON object per line.
 func (c *StatementCommand) Run(ctx context.Context) error {
 	if err := protocol.CheckRange("--first-batch", c.FirstBatch, 0, cmp.Or(c.LastBatch, math.MaxUint64)); err != nil {
 		return err
@@ -99,12 +122,15 @@ func (c *StatementCommand) Run(ctx context.Context) error {
 		if !c.JSON {
 			writeErr = writer.Write(statementColumns)
 		}
-		query := client.HistoryQuery{FirstBatch: c.FirstBatch, LastBatch: c.LastBatch, Kinds: []client.RecordKind{client.RecordFill, client.RecordPosting}}
+		kinds := []client.RecordKind{client.RecordFill, client.RecordMovement, client.RecordPosting}
+		query := client.HistoryQuery{FirstBatch: c.FirstBatch, LastBatch: c.LastBatch, Kinds: kinds}
 		err := s.visitHistory(ctx, query, func(settlement *client.Settlement, record *client.Record) bool {
 			if row := s.formatStatementRow(settlement, record); c.JSON {
 				writeErr = c.printRow(statementColumns, row...)
 			} else {
-				writeErr = writer.Write(formatCells(row, ""))
+				cells := formatCells(row, "")
+				cells[len(cells)-1] = escapeFormula(cells[len(cells)-1])
+				writeErr = writer.Write(cells)
 			}
 			return writeErr == nil
 		})

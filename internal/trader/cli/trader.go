@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"kiwara.example/kiwara/client"
+	"kiwara.example/kiwara/internal/protocol"
 	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
 )
 
@@ -17,6 +18,7 @@ type TraderCommand struct {
 	AddKey        addKeyCommand         `cmd:"" help:"Register another key."`
 	RevokeKey     revokeKeyCommand      `cmd:"" help:"Revoke a key."`
 	Register      registerTraderCommand `cmd:"" help:"Administrator: create a trader with one account."`
+	SetLimit      setLimitCommand       `cmd:"" help:"Administrator: set one limit of a trader."`
 }
 
 // BalancesCommand is `kiwara balances`.
@@ -125,4 +127,18 @@ type registerTraderCommand struct{ publicKeyFlags }
 
 func (c *registerTraderCommand) Run(ctx context.Context) error {
 	return c.runFixedOperation(ctx, client.NewRegisterTrader(c.PublicKey))
+}
+
+type setLimitCommand struct {
+	Target client.TraderID  `arg:"" name:"trader-id" help:"The trader whose limit changes."`
+	Limit  client.LimitKind `arg:"" help:"quota_slots, open_orders, accounts, balances, sponsored_balances, movement_ids or history_rate."`
+	Value  uint32           `arg:"" help:"The new limit, or 0 for the default."`
+	submitFlags
+}
+
+func (c *setLimitCommand) Run(ctx context.Context) error {
+	if err := protocol.CheckRange("value", c.Value, 0, protocol.MaxLimitValue); err != nil {
+		return err
+	}
+	return c.runFixedOperation(ctx, client.NewSetLimit(c.Target, client.Limit{Kind: c.Limit, Value: c.Value}))
 }

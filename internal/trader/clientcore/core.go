@@ -76,7 +76,8 @@ func New(environment Environment, config Config, proofs *ProofCache) (*Core, err
 	}
 	c.overdue = overdueMonitor{clock: &c.clock, view: &c.view, failover: &c.failover, outbox: &c.outbox}
 	c.requests = newRequestTable(&c.view, &c.failover)
-	c.settlements = c.requests.addStream(&kiwarav1.Subscribe{AfterBatch: config.AfterBatch, Canonical: true}, c.handleSettlement, c.Stop)
+	subscription := &kiwarav1.Subscribe{AfterBatch: config.AfterBatch, Canonical: true, LastRecordKind: uint32(protocol.GetLastRecordKind())}
+	c.settlements = c.requests.addStream(subscription, c.handleSettlement, c.Stop)
 	c.settlements.onOpen = c.markReady
 	c.view.settledBatch = c.settlements.request.GetAfterBatch()
 	c.wireOrderPath()
@@ -162,7 +163,7 @@ func (c *Core) checkSubmission(trader *traderState, operations []protocol.Operat
 		return newError(kiwarav1.ErrorCode_ERROR_CODE_OVERLOADED, "%d operations are pending, and MaxPendingOperations is %d",
 			c.CountPendingOperations(), c.config.MaxPendingOperations)
 	}
-	if err := validateOperations(operations, c.config.MaxOperationsPerEnvelope); err != nil {
+	if err := validateOperations(operations, c.config.MaxOperationsPerEnvelope, c.view.network.RulesAt(c.view.cutBatch+1)); err != nil {
 		return newError(kiwarav1.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "%v", err)
 	}
 	return nil
