@@ -6,6 +6,8 @@
 package server
 
 import (
+	"container/list"
+	"net"
 	"net/http"
 	"time"
 
@@ -16,13 +18,12 @@ import (
 	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
 )
 
-// SpareSocketCount is the number of sockets that a Handler may have beyond its gateway's sessions.
-const SpareSocketCount = 128
-
 // limits bounds the resources of a Handler.
 type limits struct {
 	// spareSocketCount allows for the sockets of sessions that are being opened or closed.
 	spareSocketCount int64
+	// handshakeCount bounds the HTTP connections.
+	handshakeCount int
 	// No batch or reply is built for a connection that has connectionOutputBytes unread, or whose
 	// owner has more than ownerOutputBytes or than is left of outputBytes.
 	connectionOutputBytes         int
@@ -38,7 +39,8 @@ type limits struct {
 }
 
 var defaultLimits = limits{
-	spareSocketCount:      SpareSocketCount,
+	spareSocketCount:      32,
+	handshakeCount:        1 << 14,
 	connectionOutputBytes: 8 << 20,
 	ownerOutputBytes:      64 << 20,
 	outputBytes:           192 << 20,
@@ -58,6 +60,7 @@ type Handler struct {
 	sockets     *wspool.Pool
 	shards      []shard
 	inputBudget inputBudget
+	handshakes  handshakeList
 }
 
 // NewHandler returns the Handler of core. Each of dispatchers must run its argument on the session
@@ -69,7 +72,7 @@ func NewHandler(core *gateway.Gateway, dispatchers []func(func()), waitForNetwor
 
 func newLimitedHandler(core *gateway.Gateway, dispatchers []func(func()), waitForNetwork func(), limits limits) *Handler {
 	h := &Handler{
-		core: core, network: core.GetConfig().Network, limits: limits,
+		core: core, network: core.GetConfig().Network, limits: limits, handshakes: handshakeList{elements: map[net.Conn]*list.Element{}},
 		shards: make([]shard, len(dispatchers)), inputBudget: inputBudget{ownerBytes: map[*session.Owner]int{}},
 	}
 	for i := range h.shards {

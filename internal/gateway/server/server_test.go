@@ -2,9 +2,12 @@ package server
 
 import (
 	"context"
+	"io"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -47,6 +50,7 @@ func startServer(t *testing.T, adjust func(*limits)) *testServer {
 	handler := newLimitedHandler(cluster.Gateways[0], []func(func()){post, post}, nil, adjusted)
 	listener := httptest.NewUnstartedServer(handler)
 	listener.Listener = wspool.WrapListener(listener.Listener)
+	listener.Config.ConnState = handler.TrackConnection
 	listener.Start()
 	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 	var clock sync.WaitGroup
@@ -193,4 +197,15 @@ func TestConnectionLimitIsEnforced(t *testing.T) {
 	_, response, err := websocket.Dial(server.ctx, server.url, nil)
 	require.Error(t, err)
 	require.Equal(t, http.StatusServiceUnavailable, response.StatusCode)
+}
+
+func TestOldestIdleHTTPConnectionIsClosedAtTheLimit(t *testing.T) {
+	server := startServer(t, func(l *limits) { l.handshakeCount = 1 })
+	idle, err := net.Dial("tcp", strings.TrimPrefix(server.url, "http://"))
+	require.NoError(t, err)
+	defer idle.Close()
+	server.connectClient()
+	require.NoError(t, idle.SetReadDeadline(time.Now().Add(testTimeout)))
+	_, err = idle.Read(make([]byte, 1))
+	require.ErrorIs(t, err, io.EOF)
 }

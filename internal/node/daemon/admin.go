@@ -35,7 +35,7 @@ func (d *daemon) createAdminServer() error {
 	if d.network.Parameters.TestNetwork {
 		server.SetFaults = d.setFaults
 	}
-	d.addHTTPService(listener, server.NewHandler())
+	d.addHTTPService(listener, server.NewHandler(), nil)
 	return nil
 }
 

@@ -51,10 +51,11 @@ func (d *daemon) openPublishedListener(field, address, publishedAddress string) 
 }
 
 // addHTTPService serves handler on listener while the node runs. Shutdown ends requests' contexts.
-func (d *daemon) addHTTPService(listener net.Listener, handler http.Handler) {
+func (d *daemon) addHTTPService(listener net.Listener, handler http.Handler, trackConnection func(net.Conn, http.ConnState)) {
 	d.services = append(d.services, func(ctx context.Context) error {
 		server := &http.Server{
 			Handler:           handler,
+			ConnState:         trackConnection,
 			ReadHeaderTimeout: httpHeaderTimeout,
 			IdleTimeout:       httpIdleTimeout,
 			MaxHeaderBytes:    maxHTTPHeaderBytes,

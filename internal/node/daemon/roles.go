@@ -57,15 +57,16 @@ func (d *daemon) createGateway() error {
 	core := gateway.New(d.environment, gateway.Config{Network: d.network, Index: d.id.Index, Key: d.key, MaxSessions: getMaxSessions(), Loops: loops})
 	d.core, d.drain = core, core.Drain
 	mux := http.NewServeMux()
-	mux.Handle(kiwarav1.Path, server.NewHandler(core, dispatchers, d.partition.WaitUntilHealed))
+	api := server.NewHandler(core, dispatchers, d.partition.WaitUntilHealed)
+	mux.Handle(kiwarav1.Path, api)
 	mux.Handle("/", web.NewHandler())
 	mux.HandleFunc("GET /network.json", func(writer http.ResponseWriter, _ *http.Request) {
 		admin.WriteJSON(writer, d.network.NetworkFile)
 	})
-	if err := d.serveClients(mux); err != nil {
+	if err := d.serveClients(mux, api); err != nil {
 		return err
 	}
-	return d.serveBrowsers(mux)
+	return d.serveBrowsers(mux, api)
 }
 
 // createGatewayLoops gives queries and replays a quarter of the cores.
@@ -98,7 +99,7 @@ func getMaxSessions() int {
 	return int(min(getFileLimit()/8*7, gateway.DefaultMaxSessions))
 }
 
-func (d *daemon) serveClients(handler http.Handler) error {
+func (d *daemon) serveClients(handler http.Handler, api *server.Handler) error {
 	tlsConfig, err := pinnedtls.NewServerConfig(d.key)
 	if err != nil {
 		return err
@@ -107,11 +108,11 @@ func (d *daemon) serveClients(handler http.Handler) error {
 	if err != nil {
 		return err
 	}
-	d.addHTTPService(tls.NewListener(wspool.WrapListener(listener), tlsConfig), handler)
+	d.addHTTPService(tls.NewListener(wspool.WrapListener(listener), tlsConfig), handler, api.TrackConnection)
 	return nil
 }
 
-func (d *daemon) serveBrowsers(handler http.Handler) error {
+func (d *daemon) serveBrowsers(handler http.Handler, api *server.Handler) error {
 	if d.configuration.BrowserListen == "" {
 		return nil
 	}
@@ -127,6 +128,6 @@ func (d *daemon) serveBrowsers(handler http.Handler) error {
 		}
 		listener = tls.NewListener(listener, &tls.Config{MinVersion: tls.VersionTLS13, Certificates: []tls.Certificate{certificate}})
 	}
-	d.addHTTPService(listener, handler)
+	d.addHTTPService(listener, handler, api.TrackConnection)
 	return nil
 }

@@ -143,7 +143,7 @@ func (c *Connection) runTurn(buffers *workerBuffers) (needsTurn bool) {
 	events := c.events.Swap(eventScheduled)
 	c.stream.beginTurn(events, buffers.ciphertext[:0])
 	c.input.isPaused = c.input.isPaused && events&eventResume == 0
-	hasOutput, err := false, c.readInput(buffers)
+	hasOutput, err := false, cmp.Or(c.readInput(buffers), c.checkOverhead())
 	if err == nil {
 		c.events.And(^eventOutput)
 		hasOutput, err = c.writeOutput(buffers)

@@ -151,6 +151,17 @@ func TestPingAndCloseAreAnswered(t *testing.T) {
 	})
 }
 
+func TestFloodOfControlFramesEndsTheConnection(t *testing.T) {
+	runOnEachServer(t, Config{MaxMessageBytes: 1024}, func(t *testing.T, server *testServer) {
+		peer, accepted := server.connectRaw()
+		receiver, flood := startReceiver(accepted, false), bytes.Repeat(encodeClientFrames(ws.NewPongFrame(nil)), 10_000)
+		for err := error(nil); err == nil; {
+			_, err = peer.Write(flood)
+		}
+		require.ErrorContains(t, receiveValue(server, receiver.closed), "bytes outside messages")
+	})
+}
+
 func TestUnfinishedMessageTimesOut(t *testing.T) {
 	runOnEachServer(t, Config{MessageTimeout: 200 * time.Millisecond}, func(t *testing.T, server *testServer) {
 		peer, accepted := server.connectRaw()

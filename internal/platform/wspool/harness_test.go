@@ -2,6 +2,7 @@ package wspool
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/tls"
 	"math/rand/v2"
@@ -68,7 +69,7 @@ type testServer struct {
 func startServer(t testing.TB, kind serverKind, config Config) *testServer {
 	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 	t.Cleanup(cancel)
-	config.MaxMessageBytes = testMaxMessageBytes
+	config.MaxMessageBytes = cmp.Or(config.MaxMessageBytes, testMaxMessageBytes)
 	s := &testServer{t: t, ctx: ctx, pool: New(config), accepted: make(chan *Connection, 1)}
 	listener := httptest.NewUnstartedServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if connection, err := s.pool.Upgrade(writer, request); err == nil {

@@ -3,6 +3,14 @@ package wspool
 import (
 	"bytes"
 	"errors"
+	"fmt"
+	"time"
+)
+
+const (
+	// messageOverheadBytes allows for a message's WebSocket and TLS headers.
+	messageOverheadBytes = 256
+	overheadPeriod       = time.Minute
 )
 
 // input is the reading half of a connection.
@@ -14,6 +22,9 @@ type input struct {
 	// isDrained is set if neither undecoded nor crypto/tls holds anything that could be delivered.
 	isDrained bool
 	timeout   messageTimeout
+	// overheadBytes counts the bytes read since overheadSince that delivered messages do not explain.
+	overheadBytes int
+	overheadSince time.Time
 }
 
 // readInput delivers messages until the stream would block or the receiver pauses.
@@ -45,6 +56,19 @@ func (c *Connection) readInput(buffers *workerBuffers) error {
 	return nil
 }
 
+// checkOverhead ends a flood of pings, empty fragments or TLS control records, which no Receiver sees or can limit.
+func (c *Connection) checkOverhead() error {
+	input := &c.input
+	if input.overheadBytes = max(0, input.overheadBytes+c.stream.turnReadBytes); input.overheadBytes <= 2*(c.pool.config.MaxMessageBytes+maxTurnReadBytes) {
+		return nil
+	}
+	if time.Since(input.overheadSince) < overheadPeriod {
+		return fmt.Errorf("the peer has sent %d bytes outside messages within %s", input.overheadBytes, overheadPeriod)
+	}
+	input.overheadBytes, input.overheadSince = 0, time.Now()
+	return nil
+}
+
 func (c *Connection) deliverMessages(plaintext []byte, headers *headerCodec) error {
 	input := &c.input
 	for len(plaintext) > 0 && !input.isPaused {
@@ -55,6 +79,7 @@ func (c *Connection) deliverMessages(plaintext []byte, headers *headerCodec) err
 		switch plaintext = rest; decoded.kind {
 		case itemMessage:
 			input.timeout.stopTimer()
+			input.overheadBytes -= 2*len(decoded.payload) + messageOverheadBytes
 			input.isPaused = c.receiver.HandleMessage(decoded.payload)
 		case itemPing:
 			// RFC 6455 allows answering only the latest ping, which bounds the memory.
