@@ -134,7 +134,7 @@ func TestGatewayDiesDuringABroadcast(t *testing.T) {
 // Matchers 3 and 4 are slow to sign, so only 0, 1 and 2 can complete a cut
 // certificate early. Withheld envelopes keep the batches open for the whole window.
 func TestSelectiveCutSignaturesDoNotShortenTheRevealWindow(t *testing.T) {
-	runScript(t, nil, func(s *simulation) {
+	runScriptInModes(t, traderOnly, nil, func(s *simulation) {
 		s.conditions.shouldDrop = func(from, to node.ID, message node.Message) bool {
 			isAttestation := message.Kind == peers.KindAttestation || message.Kind == peers.KindAttestationRetry
 			return from.Role == node.RoleMatcher && from.Index >= firstFaultyMatcher && (to.Role == node.RoleGateway || isAttestation && to.Index > 2)
@@ -291,7 +291,7 @@ func TestMatcherThatStartsLateCompletesTheQuorum(t *testing.T) {
 }
 
 func TestRevealWindowIsLongerAfterAnOutage(t *testing.T) {
-	runScript(t, nil, func(s *simulation) {
+	runScriptInModes(t, traderOnly, nil, func(s *simulation) {
 		for _, m := range s.machines[:3] {
 			m.pause()
 		}

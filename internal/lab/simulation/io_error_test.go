@@ -64,6 +64,7 @@ func TestIOErrorSeeds(t *testing.T) {
 		t.Run(fmt.Sprint(*firstSeed+index), func(t *testing.T) {
 			t.Parallel()
 			require.NoError(t, runScenario(*firstSeed+index, getTraceWriter(), traderVariant.runIOFaults).Err)
+			require.NoError(t, runScenario(*firstSeed+index, getTraceWriter(), escrowVariant.runIOFaults).Err)
 		})
 	}
 }

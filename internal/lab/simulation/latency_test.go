@@ -17,23 +17,27 @@ import (
 // two consecutive leaders fail. It shows what timeouts cost, free of CPU noise.
 func BenchmarkProtocolLatency(b *testing.B) {
 	measure := func(name string, inject func(*machine)) {
-		b.Run(name, func(b *testing.B) { measureLatency(b, inject) })
+		for _, mode := range bothModes {
+			b.Run(name+"/"+mode.String(), func(b *testing.B) { measureLatency(b, mode, inject) })
+		}
 	}
 	measure("healthy", func(*machine) {})
 	measure("killed", (*machine).kill)
 	measure("paused", (*machine).pause)
 	measure("slow", func(m *machine) { m.sendDelay = 150 * time.Millisecond })
-	for _, behavior := range byzantine.ListBehaviors(protocol.RevealTrader) {
+	for _, behavior := range byzantine.ListBehaviors(protocol.RevealEscrow) {
 		measure(behavior, func(m *machine) { m.setBehavior(behavior) })
 	}
 }
 
-func measureLatency(b *testing.B, inject func(*machine)) {
+func measureLatency(b *testing.B, mode protocol.RevealMode, inject func(*machine)) {
 	var latencies []time.Duration
 	var maxGap time.Duration
 	for seed := uint64(1); b.Loop(); seed++ {
 		result := runScenario(seed, getTraceWriter(), func(s *simulation) {
-			s.startScriptedNetwork(protocoltest.NewGenesis())
+			genesis := protocoltest.NewGenesis()
+			genesis.Parameters.RevealMode = mode
+			s.startScriptedNetwork(genesis)
 			s.misbehaviorRate = 0.3 // Nearly every batch then waits for its whole reveal window.
 			s.startLoad(30 * time.Millisecond)
 			s.runFor(s.drawDuration(time.Second))

@@ -24,7 +24,7 @@ const (
 // Run simulates the network, the load and the faults that seed selects. If log
 // is not nil, it receives the faults, the decisions and the nodes' logs.
 func Run(seed uint64, log io.Writer) Result {
-	return runScenario(seed, log, traderVariant.runRandomFaults)
+	return runScenario(seed, log, variants[seed%uint64(len(variants))].runRandomFaults)
 }
 
 // variant is the rules and the reveal mode with which a run starts.

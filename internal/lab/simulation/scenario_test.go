@@ -18,19 +18,32 @@ import (
 // firstFaultyMatcher and the one after it are faulty in every scripted scenario.
 const firstFaultyMatcher = 5
 
-// runScript runs script on a started network, and then requires a recovery and a valid history.
+var (
+	traderOnly = []protocol.RevealMode{protocol.RevealTrader}
+	escrowOnly = []protocol.RevealMode{protocol.RevealEscrow}
+	bothModes = []protocol.RevealMode{protocol.RevealTrader, protocol.RevealEscrow}
+)
+
 func runScript(t *testing.T, configure func(*protocol.Parameters), script func(*simulation)) {
+	runScriptInModes(t, bothModes, configure, script)
+}
+
+// runScriptInModes runs script on a started network of each mode, and then requires a recovery and a valid history.
+func runScriptInModes(t *testing.T, modes []protocol.RevealMode, configure func(*protocol.Parameters), script func(*simulation)) {
 	t.Parallel()
-	result := runScenario(*firstSeed, getTraceWriter(), func(s *simulation) {
-		genesis := protocoltest.NewGenesis()
-		if configure != nil {
-			configure(&genesis.Parameters)
-		}
-		s.startScriptedNetwork(genesis)
-		script(s)
-		s.finishRun()
-	})
-	require.NoError(t, result.Err)
+	for _, mode := range modes {
+		t.Log("reveal mode:", mode)
+		result := runScenario(*firstSeed, getTraceWriter(), func(s *simulation) {
+			genesis := protocoltest.NewGenesis()
+			if genesis.Parameters.RevealMode = mode; configure != nil {
+				configure(&genesis.Parameters)
+			}
+			s.startScriptedNetwork(genesis)
+			script(s)
+			s.finishRun()
+		})
+		require.NoError(t, result.Err)
+	}
 }
 
 func (s *simulation) startScriptedNetwork(genesis *protocol.Genesis) {
