@@ -121,6 +121,7 @@ var mutations = []struct {
 	{"P1 unexpected outcome", repeatStream},
 	{"P1 outcome", editApplied(func(e *client.Envelope) { e.Batch++ })},
 	{"P1 result", editApplied(func(e *client.Envelope) { e.Results = []client.ResultCode{client.ResultInvalidPrice} })},
+	{"P1 escrowed envelope lost", editEnvelope(client.StatusUnrevealed, func(e *client.Envelope) { e.Epoch = 1 })},
 	{"P2 fill", editSettled(client.RecordFill, func(r *protocol.Record) { r.Fill.Quantity++ })},
 	{"P2 price", editSettled(client.RecordFill, func(r *protocol.Record) { r.Fill.Price++ })},
 	{"P2 limit", editSettled(client.RecordFill, func(r *protocol.Record) { r.Fill.Price = minPrice - 1 })},
@@ -144,6 +145,9 @@ var mutations = []struct {
 	{"P6 leak", func(r *Record) { r.leakPaths = []string{"node.log"} }},
 	{"P6 early reveal", editApplied(func(e *client.Envelope) { e.RevealedAt = e.SealedAt })},
 	{"P6 applied without reveal", editApplied(func(e *client.Envelope) { e.RevealedAt = time.Time{} })},
+	{"P6 mixed batch", editAllEnvelopes(func(e *client.Envelope) { e.Epoch = uint32(e.Trader % 2) })},
+	{"P6 escrowed envelope revealed", editApplied(func(e *client.Envelope) { e.Epoch = 1 })},
+	{"P6 reveal mode", func(r *Record) { r.usesEscrow = true }},
 	{"P6 late member", editApplied(func(e *client.Envelope) { e.SealedAt = e.AcknowledgedAt.Add(1) })},
 	{"P7 early close", editEnvelope(client.StatusUnrevealed, func(e *client.Envelope) { e.DoneAt = e.SealedAt.Add(time.Millisecond) })},
 	{"P7 early cut", func(r *Record) { r.parameters.BatchIntervalMS *= 100 }},
@@ -158,7 +162,7 @@ var mutations = []struct {
 
 func TestEachCheckFailsOnAMutatedRecord(t *testing.T) {
 	options := Options{Seed: 1, Rate: 1000, Duration: 8 * time.Second, TraderCount: 64}
-	existing := clustertest.Start(t, cluster.Options{Genesis: BuildGenesis(options.TraderCount), LedgerCount: 3})
+	existing := clustertest.Start(t, cluster.Options{Genesis: BuildGenesis(options), LedgerCount: 3})
 	options.NetworkPath = existing.NetworkPath()
 	record, err := Run(t.Context(), options)
 	require.NoError(t, err)

@@ -6,12 +6,14 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"time"
 
 	"kiwara.example/kiwara/internal/localnet/cluster"
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/node/admin"
+	"kiwara.example/kiwara/internal/protocol"
 )
 
 const (
@@ -69,7 +71,17 @@ func (f fault) drawTargets(random *rand.Rand, local *cluster.Cluster) (targets [
 // injectFaults injects each fault of the scenario once, and repeats them until options.Duration has elapsed.
 func (r *runner) injectFaults(ctx context.Context) (intervals []faultInterval, err error) {
 	faults := scenarios[r.options.Scenario]
-	for start := time.Now(); len(intervals) < len(faults) || time.Since(start) < r.options.Duration; {
+	if r.options.Scenario == "lying" && r.options.RevealMode == protocol.RevealEscrow {
+		faults = append(slices.Clip(faults), fault{"wrong-shares", 2, 0, 0})
+	}
+	minCount := len(faults)
+	if r.options.Amend {
+		minCount = max(minCount, len(amendments)+1)
+	}
+	for start := time.Now(); len(intervals) < minCount || time.Since(start) < r.options.Duration; {
+		if err := r.submitAmendment(ctx, len(intervals)); err != nil {
+			return nil, fmt.Errorf("amend the network: %w", err)
+		}
 		next, randomStream := faults[len(intervals)%len(faults)], uint64(len(intervals))
 		if next.kind == "wipe" || next.kind == "rollback" {
 			// The same nodes lose their disks every time, which keeps a run within the fault bound.

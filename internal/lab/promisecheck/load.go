@@ -44,12 +44,16 @@ func deriveKey(purpose string, index int) *client.PrivateKey {
 }
 
 // BuildGenesis returns the genesis, without members, that Run needs. Its traders' keys are public.
-func BuildGenesis(traderCount int) *protocol.Genesis {
+func BuildGenesis(options Options) *protocol.Genesis {
+	traderCount := options.TraderCount
 	genesis := &protocol.Genesis{
 		Version: protocol.GenesisVersion, FeeAccount: feeAccount, Assets: []protocol.Asset{{Symbol: "USD"}},
 		Topology: protocol.Topology{Name: "promise-check", Parameters: protocol.DefaultParameters()},
 	}
 	genesis.Parameters.TestNetwork, genesis.Parameters.ShardCount, genesis.Parameters.SnapshotIntervalBatches = true, 8, 20
+	if genesis.Parameters.RevealMode = options.RevealMode; options.Amend {
+		genesis.Parameters.RulesVersion = protocol.Rules1
+	}
 	for id := range client.InstrumentID(instrumentCount) {
 		symbol := fmt.Sprintf("BASE%d", id)
 		genesis.Assets = append(genesis.Assets, protocol.Asset{Symbol: symbol})

@@ -20,6 +20,8 @@ import (
 type Record struct {
 	parameters  protocol.Parameters
 	traderCount int
+	// usesEscrow is set if some batches must have had reveal mode escrow.
+	usesEscrow bool
 	// lastBatch is the batch up to which every stream and every replay is complete.
 	lastBatch uint64
 	sessions  []*sessionRecord
@@ -77,10 +79,11 @@ func describeEnvelope(envelope *client.Envelope) string {
 
 // Report is the result of Check.
 type Report struct {
-	BatchCount uint64 `json:"batch_count"`
-	FaultCount int    `json:"fault_count"`
-	FillCount  int    `json:"fill_count"`
-	ReadCount  int    `json:"read_count"`
+	BatchCount            uint64 `json:"batch_count"`
+	FaultCount            int    `json:"fault_count"`
+	FillCount             int    `json:"fill_count"`
+	ReadCount             int    `json:"read_count"`
+	EscrowedEnvelopeCount int    `json:"escrowed_envelope_count"`
 	// OperationCounts has the operations of honest traders by envelope status and refusal code.
 	OperationCounts map[string]int `json:"operation_counts"`
 	// Violations is keyed by the name of a check, which starts with its promise.
@@ -112,7 +115,8 @@ func Check(record *Record, withTimeLimits bool) *Report {
 	checkBatches(record, report)
 	checkCuts(record, report)
 	checkFaults(record, report, withTimeLimits)
-	checkTraderReveals(record, report, withTimeLimits)
+	checkTraderReveals(record, report)
+	checkEscrow(record, report)
 	if withTimeLimits {
 		checkTimeLimits(record, report)
 	}

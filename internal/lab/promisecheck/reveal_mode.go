@@ -22,8 +22,13 @@ var (
 
 func isHonest(trader client.TraderID) bool { return trader%32 != 31 }
 
-func chooseRevealFault(key traderfault.EnvelopeKey) (fault traderfault.Fault) {
-	if !isHonest(key.Trader) {
+// chooseRevealFault keeps withheldMarker sealed. With escrow, only an envelope that is never admitted stays so.
+func (s *session) chooseRevealFault(key traderfault.EnvelopeKey) (fault traderfault.Fault) {
+	switch {
+	case isHonest(key.Trader):
+	case s.usesEscrow:
+		fault.Behavior = history.BehaviorBadSignature
+	default:
 		fault.Behavior = history.BehaviorWithheld
 	}
 	return fault
@@ -50,7 +55,7 @@ func findLeaks(directory string) (leakPaths []string, err error) {
 }
 
 // checkTraderReveals checks the promises of a network whose traders reveal their own bodies.
-func checkTraderReveals(record *Record, report *Report, withTimeLimits bool) {
+func checkTraderReveals(record *Record, report *Report) {
 	for _, path := range record.leakPaths {
 		report.addViolation("P6 leak", "%s contains a withheld body", path)
 	}
@@ -60,7 +65,7 @@ func checkTraderReveals(record *Record, report *Report, withTimeLimits bool) {
 		if isRevealed && (!isAcknowledged(envelope) || envelope.RevealedAt.Before(envelope.AcknowledgedAt)) {
 			report.addViolation("P6 early reveal", "%s was revealed before its acknowledgment", describeEnvelope(envelope))
 		}
-		if !isRevealed && envelope.Status == client.StatusApplied {
+		if !isRevealed && envelope.Epoch == 0 && envelope.Status == client.StatusApplied {
 			report.addViolation("P6 applied without reveal", "%s was never revealed", describeEnvelope(envelope))
 		}
 		if envelope.Status != client.StatusUnrevealed {
@@ -72,12 +77,38 @@ func checkTraderReveals(record *Record, report *Report, withTimeLimits bool) {
 	}
 	for batch, sections := range groupByBatch(record) {
 		for _, section := range sections {
-			checkCharges(batch, section, report, withTimeLimits)
+			checkCharges(batch, section, report)
 		}
 	}
 }
 
-func checkCharges(batch int, section client.TraderRecords, report *Report, withTimeLimits bool) {
+// checkEscrow checks that the matchers open every admitted envelope of an escrow batch, and its trader none.
+func checkEscrow(record *Record, report *Report) {
+	isEscrowBatch := map[uint64]bool{}
+	for envelope := range record.iterateEnvelopes() {
+		isEscrowed := envelope.Epoch != 0
+		if isAdmitted(envelope) {
+			if expected, exists := isEscrowBatch[envelope.Batch]; exists && isEscrowed != expected {
+				report.addViolation("P6 mixed batch", "%s has epoch %d, unlike another envelope of its batch", describeEnvelope(envelope), envelope.Epoch)
+			}
+			isEscrowBatch[envelope.Batch] = isEscrowed
+		}
+		if !isEscrowed {
+			continue
+		}
+		if report.EscrowedEnvelopeCount++; isAdmitted(envelope) && envelope.Status != client.StatusApplied {
+			report.addViolation("P1 escrowed envelope lost", "%s did not reach clearing", describeEnvelope(envelope))
+		}
+		if !envelope.RevealedAt.IsZero() {
+			report.addViolation("P6 escrowed envelope revealed", "%s was also revealed by its trader", describeEnvelope(envelope))
+		}
+	}
+	if record.usesEscrow != (report.EscrowedEnvelopeCount > 0) {
+		report.addViolation("P6 reveal mode", "%d envelopes were escrowed, which contradicts --reveal-mode and --amend", report.EscrowedEnvelopeCount)
+	}
+}
+
+func checkCharges(batch int, section client.TraderRecords, report *Report) {
 	isCharged, hasUnrevealed := false, false
 	for entry := range section.All() {
 		isCharged = isCharged || entry.Kind == client.RecordWithholdingCharge
@@ -86,7 +117,7 @@ func checkCharges(batch int, section client.TraderRecords, report *Report, withT
 	switch {
 	case isCharged && !hasUnrevealed:
 		report.addViolation("P9 charge without cause", "trader %d was charged in batch %d with no unrevealed envelope", section.Trader, batch)
-	case isCharged && withTimeLimits && isHonest(section.Trader):
+	case isCharged && isHonest(section.Trader):
 		report.addViolation("P9 honest trader charged", "trader %d withheld nothing and was charged in batch %d", section.Trader, batch)
 	}
 }

@@ -23,14 +23,16 @@ const (
 
 // Options describes one run. The tags define the command's flags.
 type Options struct {
-	Scenario    string        `default:"mixed" help:"The faults of a local cluster: none, tolerable, lying, gateways, no-quorum or mixed."`
-	Seed        uint64        `default:"1" help:"Determines the operations and the faulty nodes."`
-	Rate        int           `default:"2000" help:"Operations per second."`
-	Duration    time.Duration `default:"20s" help:"The minimum duration of the load. Each fault of the scenario occurs at least once."`
-	TraderCount int           `name:"traders" default:"256" help:"The number of traders."`
-	Executable  string        `default:"kiwara" help:"The binary that the nodes of a local cluster run."`
-	Directory   string        `help:"Keep the local cluster's logs and data in this empty directory."`
-	NetworkPath string        `name:"network" placeholder:"FILE" help:"Use the running, so far unused network with this network file, and inject no fault."`
+	Scenario    string              `default:"mixed" help:"The faults of a local cluster: none, tolerable, lying, gateways, no-quorum or mixed."`
+	RevealMode  protocol.RevealMode `default:"trader" help:"Who opens a commitment: trader or escrow."`
+	Amend       bool                `help:"Start under rules 1, and amend during the faults: to rules 2, to escrow, to a new epoch and back to trader reveals."`
+	Seed        uint64              `default:"1" help:"Determines the operations and the faulty nodes."`
+	Rate        int                 `default:"2000" help:"Operations per second."`
+	Duration    time.Duration       `default:"20s" help:"The minimum duration of the load. Each fault of the scenario occurs at least once."`
+	TraderCount int                 `name:"traders" default:"256" help:"The number of traders."`
+	Executable  string              `default:"kiwara" help:"The binary that the nodes of a local cluster run."`
+	Directory   string              `help:"Keep the local cluster's logs and data in this empty directory."`
+	NetworkPath string              `name:"network" placeholder:"FILE" help:"Use the running, so far unused network with this network file, and inject no fault."`
 }
 
 // Validate checks the range of each option.
@@ -38,12 +40,17 @@ func (o Options) Validate() error {
 	if _, exists := scenarios[o.Scenario]; !exists {
 		return fmt.Errorf("--scenario is %q, expected one of %q", o.Scenario, slices.Sorted(maps.Keys(scenarios)))
 	}
+	if o.Amend && (o.RevealMode != protocol.RevealTrader || o.NetworkPath != "" || len(scenarios[o.Scenario]) == 0) {
+		return errors.New("--amend requires --reveal-mode trader, a --scenario with faults and no --network")
+	}
 	return errors.Join(
 		protocol.CheckRange("--rate", o.Rate, 100, 10_000_000),
 		protocol.CheckRange("--duration", o.Duration, time.Second, 24*time.Hour),
 		protocol.CheckRange("--traders", o.TraderCount, 32, 500_000),
 	)
 }
+
+func (o Options) usesEscrow() bool { return o.Amend || o.RevealMode == protocol.RevealEscrow }
 
 type runner struct {
 	options Options
@@ -58,7 +65,7 @@ func Run(ctx context.Context, options Options) (record *Record, err error) {
 	r := &runner{options: options}
 	if options.NetworkPath == "" {
 		r.local, err = cluster.Start(ctx, cluster.Options{
-			Genesis: BuildGenesis(options.TraderCount), Executable: options.Executable, Directory: options.Directory,
+			Genesis: BuildGenesis(options), Executable: options.Executable, Directory: options.Directory,
 			MatcherCount: localMatcherCount, LedgerCount: localLedgerCount, GatewayCount: localGatewayCount,
 		})
 		if err != nil {
@@ -72,7 +79,7 @@ func Run(ctx context.Context, options Options) (record *Record, err error) {
 	if err != nil {
 		return nil, err
 	}
-	r.record.parameters, r.record.traderCount = network.Parameters, options.TraderCount
+	r.record.parameters, r.record.traderCount, r.record.usesEscrow = network.Parameters, options.TraderCount, options.usesEscrow()
 	for index := range sessionCount {
 		defer r.addSession(network, index).closeClients()
 	}
@@ -88,7 +95,7 @@ func Run(ctx context.Context, options Options) (record *Record, err error) {
 }
 
 func (r *runner) addSession(network *client.Network, index int) *session {
-	s := &session{network: network}
+	s := &session{network: network, usesEscrow: r.options.usesEscrow()}
 	s.histories = map[client.TraderID][]*client.Settlement{}
 	for id := index * r.options.TraderCount / sessionCount; id < (index+1)*r.options.TraderCount/sessionCount; id++ {
 		s.traders = append(s.traders, client.Trader{ID: client.TraderID(id), Key: deriveKey("trader", id)})

@@ -28,6 +28,7 @@ const (
 type session struct {
 	sessionRecord
 	network    *client.Network
+	usesEscrow bool
 	traders    []client.Trader
 	sender     *client.Client
 	duplicator *traderfault.Forwarder
@@ -49,7 +50,7 @@ func (s *session) dialClients(ctx context.Context) (err error) {
 		return err
 	}
 	injector := &traderfault.Injector{
-		ChooseFault: chooseRevealFault,
+		ChooseFault: s.chooseRevealFault,
 		OnSubmit:    func(envelope *protocol.Envelope, _ traderfault.Fault) { s.sentCopies.Store(envelope.Nonce, *envelope) },
 	}
 	s.sender, err = client.Dial(clientconn.WithInterceptor(ctx, injector.Intercept), client.Config{

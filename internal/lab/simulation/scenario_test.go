@@ -21,7 +21,7 @@ const firstFaultyMatcher = 5
 var (
 	traderOnly = []protocol.RevealMode{protocol.RevealTrader}
 	escrowOnly = []protocol.RevealMode{protocol.RevealEscrow}
-	bothModes = []protocol.RevealMode{protocol.RevealTrader, protocol.RevealEscrow}
+	bothModes  = []protocol.RevealMode{protocol.RevealTrader, protocol.RevealEscrow}
 )
 
 func runScript(t *testing.T, configure func(*protocol.Parameters), script func(*simulation)) {

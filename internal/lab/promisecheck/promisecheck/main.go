@@ -23,7 +23,7 @@ type commandLine struct {
 
 func (c *commandLine) Run() error {
 	if c.WriteGenesis != "" {
-		return jsonfile.Write(c.WriteGenesis, promisecheck.BuildGenesis(c.TraderCount))
+		return jsonfile.Write(c.WriteGenesis, promisecheck.BuildGenesis(c.Options))
 	}
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()

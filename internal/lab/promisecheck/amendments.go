@@ -1,0 +1,29 @@
+package promisecheck
+
+import (
+	"context"
+	"log/slog"
+
+	"kiwara.example/kiwara/internal/protocol"
+)
+
+// amendmentMarginBatches makes an amendment take effect near the end of the fault that follows it.
+const amendmentMarginBatches = 8
+
+// amendments are applied in order to a network of rules 1.
+var amendments = []protocol.Change{
+	protocol.SetParameters("rules_version", "2"),
+	protocol.SetParameters("reveal_mode", "escrow"),
+	{Kind: protocol.ChangeEscrowEpoch},
+	protocol.SetParameters("reveal_mode", "trader"),
+}
+
+// submitAmendment submits the amendment that precedes the fault at faultIndex, if there is one.
+func (r *runner) submitAmendment(ctx context.Context, faultIndex int) error {
+	if !r.options.Amend || faultIndex >= len(amendments) {
+		return nil
+	}
+	effectiveBatch, err := r.local.Amend(ctx, amendments[faultIndex], amendmentMarginBatches)
+	slog.Info("submit amendment", "change", amendments[faultIndex].String(), "effective_batch", effectiveBatch)
+	return err
+}
