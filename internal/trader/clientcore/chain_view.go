@@ -95,10 +95,10 @@ func (v *chainView) needsHeader(now time.Time) bool {
 // isEpochUsable reports whether a recent certified header shows that the matchers admit epoch.
 func (v *chainView) isEpochUsable(epoch uint32, now time.Time) bool {
 	if epoch == v.header.Epoch {
-		return computeHeaderAge(&v.header, now).Abs() < maxHeaderAge
+		return computeHeaderAge(&v.header, now) < maxHeaderAge
 	}
 	previous := &v.previousHeader
-	return epoch == previous.Epoch && v.cutBatch < previous.Batch+previousEpochBatches && computeHeaderAge(previous, now).Abs() < maxHeaderAge
+	return epoch == previous.Epoch && v.cutBatch < previous.Batch+previousEpochBatches && computeHeaderAge(previous, now) < maxHeaderAge
 }
 
 // retireEpoch stops the use of epoch as the previous one, after the matchers have rejected it.

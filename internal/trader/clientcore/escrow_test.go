@@ -197,3 +197,21 @@ func TestHandleOfAnUnsealedEnvelope(t *testing.T) {
 	require.Equal(t, StatusRefused, held.Status)
 	require.Len(t, collectSent(h, (*kiwarav1.ClientMessage).GetSubmit), 2)
 }
+
+// The batch time never decreases, so it stays ahead long after three matchers' clocks were.
+func TestHeaderFromTheFutureStopsNoOrder(t *testing.T) {
+	h := newEscrowHarness(t)
+	header := h.newHeader(101, 1)
+	header.TimeMS += time.Hour.Milliseconds()
+	h.deliverCertificate(certifyHeader(header))
+	requireOpens(t, 1, h.submitOperations(1, newPlaceOrder(1)))
+}
+
+// An over-quota envelope uses its nonce, so no other version can take effect.
+func TestResealedEnvelopeEndsOverQuota(t *testing.T) {
+	h := newEscrowHarness(t)
+	envelope := h.submitOperations(1, newPlaceOrder(1))
+	h.deliverMessages(newVerdicts(101, protocol.VerdictWrongEpoch, envelope))
+	h.deliverMessages(newVerdicts(102, protocol.VerdictOverQuota, envelope), newOutcomes(102, protocol.OutcomeOverQuota, envelope))
+	require.Equal(t, StatusOverQuota, envelope.Status)
+}

@@ -114,7 +114,7 @@ func (o *outbox) applySettlement(message *kiwarav1.SettledBatch) (settlement *Se
 
 // isDecisive reports whether the outcome of one of an envelope's versionCount versions is that of the envelope.
 func isDecisive(outcome *protocol.Outcome, versionCount int) bool {
-	return versionCount == 1 || outcome.Status != protocol.OutcomeNonceReused && outcome.Status != protocol.OutcomeOverQuota
+	return versionCount == 1 || outcome.Status != protocol.OutcomeNonceReused
 }
 
 func (o *outbox) applyOutcome(envelope *Envelope, batch uint64, records TraderRecords, outcome *protocol.Outcome) {
