@@ -38,15 +38,19 @@ type Bridge struct {
 	compID    string
 }
 
+// NewBridge chooses the address and the CompID of a bridge, and starts no process.
+func NewBridge(t testing.TB, trader int) *Bridge {
+	return &Bridge{t: t, compID: fmt.Sprint("BROKER", trader), Address: netip.MustParseAddrPort(clustertest.FindFreeAddress(t))}
+}
+
 // StartBridge starts a bridge with additional flags. It is killed when t ends.
 func StartBridge(t testing.TB, executable, networkPath string, trader int, flags ...string) *Bridge {
-	address := clustertest.FindFreeAddress(t)
 	keyPath := filepath.Join(t.TempDir(), "trader.key")
 	require.NoError(t, client.WriteKey(keyPath, protocoltest.DeriveKey("trader", trader)))
-	b := &Bridge{t: t, compID: fmt.Sprint("BROKER", trader), Address: netip.MustParseAddrPort(address)}
+	b := NewBridge(t, trader)
 	b.arguments = []string{
 		executable, "fix", "--network", networkPath, "--trader", fmt.Sprint(trader), "--key", keyPath, "--directory", t.TempDir(),
-		"--listen", address, "--target-comp-id", b.compID, "--password", password,
+		"--listen", b.Address.String(), "--target-comp-id", b.compID, "--password", password,
 	}
 	b.arguments = append(b.arguments, flags...)
 	b.Start()

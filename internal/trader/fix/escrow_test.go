@@ -1,0 +1,86 @@
+package fix_test
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"kiwara.example/kiwara/client"
+	"kiwara.example/kiwara/internal/lab/fault/traderfault"
+	"kiwara.example/kiwara/internal/localnet/cluster"
+	"kiwara.example/kiwara/internal/localnet/cluster/clustertest"
+	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/protocol/codec"
+	"kiwara.example/kiwara/internal/protocol/protocoltest"
+	"kiwara.example/kiwara/internal/trader/clientconn"
+	"kiwara.example/kiwara/internal/trader/clientcore"
+	"kiwara.example/kiwara/internal/trader/fix"
+	"kiwara.example/kiwara/internal/trader/fix/fixtest"
+	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
+)
+
+// stallEnvelopes drops every frame that submits an envelope, and sends the first envelope to stalled.
+func stallEnvelopes(stalled chan<- protocol.Envelope) clientconn.Interceptor {
+	var once sync.Once
+	return func(_ int, send, deliver func([]byte)) (onSend, onReceive func([]byte)) {
+		return func(encoded []byte) {
+			var frame kiwarav1.ClientFrame
+			_ = frame.UnmarshalVT(encoded) // The SDK encoded it.
+			for _, message := range frame.Messages {
+				if submit := message.GetSubmit(); submit != nil {
+					once.Do(func() { stalled <- protocol.ReadEnvelope(codec.NewDecoder(submit.Envelopes)) })
+					return
+				}
+			}
+			send(encoded)
+		}, deliver
+	}
+}
+
+func runBridge(ctx context.Context, t *testing.T, options fix.Options) (stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	result := make(chan error)
+	go func() { result <- fix.Run(ctx, options) }()
+	stop = sync.OnceFunc(func() {
+		cancel()
+		require.NoError(t, <-result)
+	})
+	t.Cleanup(stop)
+	return stop
+}
+
+func TestEscrowedOrderThatArrivesAfterARestartIsReportedOnce(t *testing.T) {
+	genesis := protocoltest.NewGenesis()
+	genesis.Parameters.RevealMode, genesis.Parameters.BatchIntervalMS = protocol.RevealEscrow, 100
+	// These lengthen the expiry, so that a slow restart does not outlast it.
+	genesis.Parameters.MaxUnsettledBatches, genesis.Parameters.MaxExpiryBatches = 100, 1000
+	started := clustertest.Start(t, cluster.Options{Genesis: genesis, LedgerCount: 3})
+	bridge, trader := fixtest.NewBridge(t, 7), clientcore.Trader{ID: 7, Key: protocoltest.DeriveKey("trader", 7)}
+	options := fix.Options{
+		Network: started.Network(), Trader: client.Trader(trader), Directory: t.TempDir(), ListenAddress: bridge.Address.String(),
+		SenderCompID: "KIWARA", TargetCompID: "BROKER7", Logger: slog.New(slog.NewTextHandler(t.Output(), nil)),
+	}
+	forwarder, err := traderfault.DialForwarder(t.Context(), clientcore.Config{Network: started.Network(), Traders: []clientcore.Trader{trader}}, nil)
+	require.NoError(t, err)
+	t.Cleanup(forwarder.Close)
+
+	stalled := make(chan protocol.Envelope, 1)
+	stop := runBridge(clientconn.WithInterceptor(t.Context(), stallEnvelopes(stalled)), t, options)
+	initiator := bridge.Connect()
+	expectReplies(t, initiator, "35=D 11=late 55=BBB-USD 54=1 40=2 38=10 44=0.01 59=1")
+	envelope := <-stalled
+	stop()
+	runBridge(t.Context(), t, options)
+	status, err := started.Admin(node.Gateway(0)).GetStatus(t.Context())
+	require.NoError(t, err)
+	require.NoError(t, started.WaitForBatch(t.Context(), status.Batch+20))
+
+	forwarder.Forward(&envelope)
+	expectReplies(t, initiator, "", "11=late 150=0")
+	forwarder.Forward(&envelope)
+	expectReplies(t, initiator, "35=F 11=cancel 41=late 55=BBB-USD 54=1", "11=cancel 150=4")
+}
