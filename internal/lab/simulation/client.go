@@ -111,6 +111,8 @@ func (c *client) recordEnvelope(envelope *clientcore.Envelope) {
 			s.counters["replaced_seals"]++
 		}
 	}
+	s.logger.Debug("finished an envelope", "trader", record.Trader, "nonce", record.Nonce, "id", record.ID, "epoch", envelope.Epoch,
+		"behavior", record.Behavior, "status", envelope.Status, "batch", envelope.Batch, "error", envelope.Err)
 	s.counters["envelopes_"+envelope.Status.String()]++
 }
 

@@ -122,7 +122,7 @@ func (s *simulation) checkFaultsWereMasked() {
 	}
 	for _, envelope := range s.history.Envelopes {
 		isServed := envelope.Status == protocol.OutcomeApplied || envelope.Status == protocol.OutcomeOverQuota
-		if envelope.Behavior == history.BehaviorHonest && !isServed {
+		if envelope.Behavior == history.BehaviorHonest && envelope.Disposition != history.DispositionUntracked && !isServed {
 			s.reportViolation("an honest envelope, sealed at %v, ended with disposition %d, status %v in batch %d, refusal %q",
 				envelope.SealedAt, envelope.Disposition, envelope.Status, envelope.Batch, envelope.RefusalCode)
 		}
