@@ -202,7 +202,7 @@ func (c *client) checkReplay() {
 	expected := slices.DeleteFunc(slices.Clone(s.history.Settlements), func(settlement history.Settlement) bool {
 		return settlement.Connection != c.index || len(settlement.Sections) == 0
 	})
-	request := &kiwarav1.Subscribe{AfterBatch: new(uint64), Canonical: true}
+	request := &kiwarav1.Subscribe{AfterBatch: new(uint64), Canonical: true, LastRecordKind: uint32(protocol.GetLastRecordKind())}
 	for _, trader := range c.traders {
 		request.Traders = append(request.Traders, uint32(trader.ID))
 	}

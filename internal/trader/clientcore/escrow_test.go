@@ -201,6 +201,7 @@ func TestHandleOfAnUnsealedEnvelope(t *testing.T) {
 // The batch time never decreases, so it stays ahead long after three matchers' clocks were.
 func TestHeaderFromTheFutureStopsNoOrder(t *testing.T) {
 	h := newEscrowHarness(t)
+	h.advanceTime(maxHeaderAge)
 	header := h.newHeader(101, 1)
 	header.TimeMS += time.Hour.Milliseconds()
 	h.deliverCertificate(certifyHeader(header))

@@ -122,6 +122,9 @@ func (o *outbox) applyOutcome(envelope *Envelope, batch uint64, records TraderRe
 		o.finisher.finishEnvelope(envelope, StatusUnknown, 0, fmt.Errorf("the outcome in batch %d has %d results, expected %d", batch, len(outcome.Results), len(envelope.Tags)))
 		return
 	}
+	if envelope.Verdict.Code == protocol.VerdictNonceReused && len(envelope.otherVersions) > 0 {
+		envelope.Verdict = protocol.Verdict{} // It is that of another version.
+	}
 	envelope.Results, envelope.Creations, envelope.Settled = slices.Clone(outcome.Results), slices.Clone(outcome.Creations), records
 	o.finisher.finishEnvelope(envelope, Status(outcome.Status), batch, nil)
 }
