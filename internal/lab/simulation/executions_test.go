@@ -54,9 +54,13 @@ func TestBackpressureDoesNotStrandNotarizedCuts(t *testing.T) {
 				s.monitor.chain.finalizedCut < watermark+s.network.Parameters.MaxUnsettledBatches)
 		}
 		envelope := s.submitOrder(2, protocol.SideBuy, 1)
+		s.waitUntil("ten cuts have five finalize votes", recoveryTimeout, func() bool { return s.monitor.chain.finalizedCut == watermark+10 })
+		require.Equal(t, watermark, s.monitor.watermark)
 		s.waitUntil("the order is acknowledged", recoveryTimeout, func() bool { return envelope.Verdict.Code != 0 })
 		require.Equal(t, watermark+10, s.machines[0].getStatus().Details.(matcher.Details).CutBatch)
-		require.Equal(t, watermark, s.monitor.watermark)
+		if !envelope.IsEscrowed() { // An escrow batch settles within pollInterval of its acknowledgment.
+			require.Equal(t, watermark, s.monitor.watermark)
+		}
 	})
 }
 
