@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"kiwara.example/kiwara/internal/ledger/assembly"
 	"kiwara.example/kiwara/internal/ledger/ledgertest"
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/node/nodetest"
@@ -80,7 +81,7 @@ func TestTwoMatchersThatOfferAndSendNoSlicesAreReplaced(t *testing.T) {
 		return len(packet.Payload) < pushedSliceBytes || (packet.From != node.Matcher(0) && packet.From != node.Matcher(1))
 	}
 	h.publishBatch(h.generateLargeBatch(pushedSliceBytes))
-	require.True(t, h.RunUntil(2*matcherFetchTimeout+promptTimeout, h.isSettled))
+	require.True(t, h.RunUntil(2*assembly.MatcherFetchTimeout+promptTimeout, h.isSettled))
 }
 
 func TestSmallSlicesNeedNoFetchWithTwoSilentMatchers(t *testing.T) {

@@ -2,6 +2,8 @@ package ledger
 
 import (
 	"bytes"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -50,11 +52,17 @@ type readerCore struct{ *ledgerclient.Reader }
 
 func (readerCore) Status() node.Status { return node.Status{} }
 
-func newHarness(t *testing.T) *harness {
+func newHarness(t *testing.T) *harness { return newHarnessWithGenesis(t, newHarnessGenesis()) }
+
+func newHarnessGenesis() *protocol.Genesis {
 	genesis := protocoltest.NewGenesis()
 	genesis.Parameters.SnapshotIntervalBatches = 20
 	genesis.Ledgers = append(genesis.Ledgers, genesis.Ledgers[0])
 	genesis.Ledgers[3].Name, genesis.Ledgers[3].Key = "ledger-3", protocoltest.DeriveKey("ledger", 3).PublicKey()
+	return genesis
+}
+
+func newHarnessWithGenesis(t *testing.T, genesis *protocol.Genesis) *harness {
 	h := &harness{Cluster: nodetest.NewCluster(t), Generator: ledgertest.NewGenerator(t, genesis, 1), t: t}
 	for index := range genesis.Matchers {
 		h.StartNode(node.Matcher(index), func(environment *nodetest.Environment) node.Core {
@@ -136,6 +144,7 @@ func (h *harness) settleBatches(count int, timeout time.Duration) {
 		publishedAt := h.Now()
 		h.publishBatch(h.GenerateBatch())
 		require.True(h.t, h.RunUntil(timeout, h.isSettled), "batch %d did not settle within %s", len(h.Entries), timeout)
+		h.publishStateIfDue()
 		h.RunFor(max(0, publishedAt+batchInterval-h.Now()))
 	}
 }
@@ -144,7 +153,7 @@ func (h *harness) settleBatches(count int, timeout time.Duration) {
 func (h *harness) waitUntilCurrent(index int) {
 	h.t.Helper()
 	isCurrent := func() bool {
-		return h.nodes[index].Status().Ready && h.nodes[index].countMissingBatches() == 0 && h.nodes[index].appliedBatch == uint64(len(h.Entries))
+		return h.nodes[index].Status().Ready && h.nodes[index].collectDetails().MissingCount == 0 && h.getAppliedBatch(index) == uint64(len(h.Entries))
 	}
 	require.True(h.t, h.RunUntil(recoveryTimeout, isCurrent), "status of node %d: %+v", index, h.nodes[index].Status())
 }
@@ -153,9 +162,11 @@ func (h *harness) waitUntilCurrent(index int) {
 func (h *harness) requireHistory(index int) {
 	h.t.Helper()
 	for _, expected := range h.Entries {
-		actual, err := h.nodes[index].store.history.Read(expected.Batch())
-		require.NoError(h.t, err)
-		require.Equal(h.t, expected.SelectShards(h.nodes[index].shards), actual)
+		for _, g := range h.nodes[index].groups {
+			actual, err := g.history.Read(expected.Batch())
+			require.NoError(h.t, err)
+			require.Equal(h.t, expected.SelectShards(g.getShards()), actual.SelectShards(g.getShards()))
+		}
 	}
 }
 
@@ -169,4 +180,34 @@ func awaitRead[T any](h *harness, read func(done func(T, error))) (result T, err
 	})
 	require.True(h.t, h.RunUntil(recoveryTimeout, func() bool { return callCount > 0 }))
 	return result, err
+}
+
+func (h *harness) publishStateIfDue() {
+	if uint64(len(h.Entries))%h.Network.Parameters.SnapshotIntervalBatches == 0 {
+		certificate := h.CertifyState()
+		for _, matcherFeed := range h.feeds {
+			matcherFeed.AddStateCertificate(certificate)
+		}
+	}
+}
+
+func (h *harness) getAppliedBatch(index int) uint64 {
+	return h.nodes[index].groups[0].pipeline.AppliedBatch()
+}
+
+func (h *harness) encodeState(index int) []byte {
+	return h.nodes[index].groups[0].state.AppendSnapshot(nil)
+}
+
+func listSnapshots(t *testing.T, disk *memoryfs.Disk) []string {
+	names, err := disk.Root().List()
+	require.NoError(t, err)
+	return slices.DeleteFunc(names, func(name string) bool { return !strings.HasSuffix(name, ".snapshot") })
+}
+
+func removeSnapshots(t *testing.T, disk *memoryfs.Disk) {
+	for _, name := range listSnapshots(t, disk) {
+		require.NoError(t, disk.Root().Remove(name))
+	}
+	require.NoError(t, disk.Root().Sync())
 }

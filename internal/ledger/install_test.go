@@ -33,11 +33,11 @@ func TestWipedNodeServesBeforeItHasTheHistory(t *testing.T) {
 	h := newSlowReplayHarness(t, 600)
 	query := ledgerclient.HistoryQuery{Traders: []protocol.TraderID{2, 4}, LastBatch: 600}
 	expectedHistory, _ := h.readAllHistory(query)
-	expectedState := h.nodes[0].store.state.AppendSnapshot(nil)
+	expectedState := h.encodeState(0)
 
 	h.startLedger(0, memoryfs.New())
-	require.True(t, h.RunUntil(3*batchInterval, func() bool { return h.nodes[0].appliedBatch == 600 }))
-	require.Equal(t, expectedState, h.nodes[0].store.state.AppendSnapshot(nil))
+	require.True(t, h.RunUntil(3*batchInterval, func() bool { return h.getAppliedBatch(0) == 600 }))
+	require.Equal(t, expectedState, h.encodeState(0))
 	h.StopNode(node.Ledger(1))
 	h.settleBatches(2, promptTimeout)
 	h.startLedger(0, h.disks[0])
@@ -66,7 +66,7 @@ func (h *harness) requireScan(disk *memoryfs.Disk) {
 
 func TestInstallationSurvivesPowerLossAndSnapshotLossAtEveryWrite(t *testing.T) {
 	h, random := newSlowReplayHarness(t, 150), rand.New(rand.NewPCG(7, 8))
-	expectedState := h.nodes[0].store.state.AppendSnapshot(nil)
+	expectedState := h.encodeState(0)
 	var crashedDisks []*memoryfs.Disk
 	disk := memoryfs.New()
 	disk.SetHook(func(memoryfs.Operation, string) error {
@@ -78,14 +78,14 @@ func TestInstallationSurvivesPowerLossAndSnapshotLossAtEveryWrite(t *testing.T) 
 	require.EqualValues(t, 1, h.GetEnvironment(node.Ledger(0)).Counters["ledger_installed_states"])
 	for i, crashed := range crashedDisks {
 		if i%3 == 0 {
-			require.NoError(t, removeFile(crashed.Root(), snapshotName))
+			removeSnapshots(t, crashed)
 		}
 		for range 2 {
 			h.startLedger(0, crashed)
 			h.waitUntilCurrent(0)
 		}
 		h.requireHistory(0)
-		require.Equal(t, expectedState, h.nodes[0].store.state.AppendSnapshot(nil))
+		require.Equal(t, expectedState, h.encodeState(0))
 	}
 }
 

@@ -11,7 +11,7 @@ func TestUnreadablePageIsRepaired(t *testing.T) {
 	h := newHarness(t)
 	h.settleBatches(longHistoryBatches, promptTimeout)
 	h.stopMatchers()
-	intactDisk, expectedState := h.disks[0].Clone(), h.nodes[0].store.state.AppendSnapshot(nil)
+	intactDisk, expectedState := h.disks[0].Clone(), h.encodeState(0)
 	for seed := range uint64(6) {
 		disk := intactDisk.Clone()
 		disk.MakePageUnreadable(rand.New(rand.NewPCG(seed, 0)))
@@ -20,6 +20,6 @@ func TestUnreadablePageIsRepaired(t *testing.T) {
 		h.waitUntilCurrent(0)
 		h.requireHistory(0)
 		h.requireScan(disk)
-		require.Equal(t, expectedState, h.nodes[0].store.state.AppendSnapshot(nil), "seed %d", seed)
+		require.Equal(t, expectedState, h.encodeState(0), "seed %d", seed)
 	}
 }

@@ -10,6 +10,7 @@ import (
 
 	"kiwara.example/kiwara/internal/gateway/ledgerclient"
 	"kiwara.example/kiwara/internal/ledger/ledgertest"
+	"kiwara.example/kiwara/internal/ledger/query"
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/node/nodetest"
 	"kiwara.example/kiwara/internal/protocol"
@@ -130,34 +131,36 @@ func TestHistoryHoldsExactlyTheRequestedSections(t *testing.T) {
 }
 
 func TestQueryFloodIsRefusedAndDelaysNoBatch(t *testing.T) {
-	h, refusalCount := newHarness(t), 0
+	h, refusalCount, answerCount := newHarness(t), 0, 0
 	h.Intercept = func(packet *nodetest.Packet) bool {
 		if reply, err := ledgerrpc.DecodeReply(packet.Payload); packet.Kind == ledgerrpc.KindReply && err == nil && reply.Status == ledgerrpc.StatusUnavailable {
 			refusalCount++
+		} else if packet.Kind == ledgerrpc.KindReply {
+			answerCount++
 		}
 		return true
 	}
-	for id := range uint64(maxScanReads + 5) {
+	for id := range uint64(1 + query.QueueCapacity + 5) {
 		h.SendMessage(node.Gateway(1), node.Ledger(0), (&ledgerrpc.Query{ID: id, Kind: ledgerrpc.QueryOpenOrders, Trader: 4, Limit: 10}).Message())
 	}
 	h.publishBatch(h.GenerateBatch())
 	h.RunFor(promptTimeout)
 	require.Equal(t, 5, refusalCount)
-	require.EqualValues(t, 1, h.nodes[0].appliedBatch)
-	require.Greater(t, len(h.nodes[0].orderReads.reads), maxScanReads/2, "the batch did not overtake the reads")
+	require.EqualValues(t, 1, h.getAppliedBatch(0))
+	require.Less(t, answerCount, query.QueueCapacity/2, "the batch did not overtake the reads")
 }
 
 func TestReadsOutlastTheFullQueueOfTheOnlyReplica(t *testing.T) {
 	h, doneCount := newHarness(t), 0
 	h.StopNode(node.Ledger(1))
 	h.StopNode(node.Ledger(2))
-	for range 2 * maxScanReads {
+	for range 2 * query.QueueCapacity {
 		h.reader.ReadOpenOrders(0, 4, 0, 10, func(_ []ledgerrpc.OpenOrder, err error) {
 			require.NoError(t, err)
 			doneCount++
 		})
 	}
-	require.True(t, h.RunUntil(recoveryTimeout, func() bool { return doneCount == 2*maxScanReads }))
+	require.True(t, h.RunUntil(recoveryTimeout, func() bool { return doneCount == 2*query.QueueCapacity }))
 }
 
 func TestOrderSearchFindsTheLatestEnd(t *testing.T) {

@@ -8,6 +8,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"kiwara.example/kiwara/internal/ledger/assembly"
+	"kiwara.example/kiwara/internal/ledger/recovery"
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/node/nodetest"
 	"kiwara.example/kiwara/internal/platform/storage"
@@ -55,13 +57,13 @@ func TestNodeRecoversFromPowerLossAtEveryWrite(t *testing.T) {
 		return nil
 	})
 	h.settleBatches(6, promptTimeout)
-	require.EqualValues(t, 20, h.nodes[0].snapshotBatch)
-	expectedState := h.nodes[0].store.state.AppendSnapshot(nil)
+	require.EqualValues(t, 20, h.nodes[0].collectDetails().SnapshotBatch)
+	expectedState := h.encodeState(0)
 	for _, disk := range crashedDisks {
 		h.startLedger(0, disk)
 		h.waitUntilCurrent(0)
 		h.requireHistory(0)
-		require.Equal(t, expectedState, h.nodes[0].store.state.AppendSnapshot(nil))
+		require.Equal(t, expectedState, h.encodeState(0))
 	}
 }
 
@@ -70,7 +72,7 @@ func TestNodeRebuildsFromSiblings(t *testing.T) {
 	h.settleBatches(25, promptTimeout)
 	oldDisk := h.disks[0].Clone()
 	h.settleBatches(75, promptTimeout)
-	expectedState := h.nodes[0].store.state.AppendSnapshot(nil)
+	expectedState := h.encodeState(0)
 	h.stopMatchers()
 	h.Intercept = func(packet *nodetest.Packet) bool { return packet.To != node.Ledger(1) }
 	for _, disk := range []*memoryfs.Disk{memoryfs.New(), oldDisk} {
@@ -79,7 +81,7 @@ func TestNodeRebuildsFromSiblings(t *testing.T) {
 		require.Contains(t, h.nodes[0].Status().Reason, "catching up")
 		h.waitUntilCurrent(0)
 		h.requireHistory(0)
-		require.Equal(t, expectedState, h.nodes[0].store.state.AppendSnapshot(nil))
+		require.Equal(t, expectedState, h.encodeState(0))
 	}
 }
 
@@ -118,7 +120,7 @@ func TestFlippedBitIsRepaired(t *testing.T) {
 	h := newHarness(t)
 	h.settleBatches(longHistoryBatches, promptTimeout)
 	h.stopMatchers()
-	intactDisk, expectedState := h.disks[0].Clone(), h.nodes[0].store.state.AppendSnapshot(nil)
+	intactDisk, expectedState := h.disks[0].Clone(), h.encodeState(0)
 	for _, damage := range []struct {
 		fileName        string
 		offsetPermille  int64
@@ -129,7 +131,7 @@ func TestFlippedBitIsRepaired(t *testing.T) {
 		{logName, 930, 1},
 		{logName, 990, 1},
 		{"000000000000.index", 500, 0},
-		{snapshotName, 500, 0},
+		{"000000000280.snapshot", 500, 0},
 	} {
 		disk := intactDisk.Clone()
 		flipBit(t, disk, damage.fileName, damage.offsetPermille)
@@ -137,8 +139,8 @@ func TestFlippedBitIsRepaired(t *testing.T) {
 		h.RunFor(recoveryTimeout)
 		h.waitUntilCurrent(0)
 		h.requireHistory(0)
-		require.Equal(t, expectedState, h.nodes[0].store.state.AppendSnapshot(nil), "%+v", damage)
-		require.Equal(t, damage.expectedRepairs, h.nodes[0].repairedCount, "%+v", damage)
+		require.Equal(t, expectedState, h.encodeState(0), "%+v", damage)
+		require.Equal(t, damage.expectedRepairs, h.nodes[0].collectDetails().RepairedCount, "%+v", damage)
 	}
 }
 
@@ -160,16 +162,16 @@ func TestDamagedIndexIsRebuiltWithoutPeers(t *testing.T) {
 
 func TestReplicasDamagedInDifferentRecordsRepairEachOther(t *testing.T) {
 	h := newHarness(t)
-	h.settleBatches(startReplayBatches+100, promptTimeout)
+	h.settleBatches(recovery.StartReplayBatches+100, promptTimeout)
 	h.stopMatchers()
-	expectedState := h.nodes[0].store.state.AppendSnapshot(nil)
+	expectedState := h.encodeState(0)
 	// Each round adds damage to the records that earlier rounds left damaged.
 	for round := range 3 {
 		for index, disk := range h.disks {
 			h.StopNode(node.Ledger(index))
 			flipBit(t, disk, logName, int64(990-400*round-5*index))
 			if round > 0 {
-				require.NoError(t, removeFile(disk.Root(), snapshotName))
+				removeSnapshots(t, disk)
 			}
 		}
 		for index, disk := range h.disks {
@@ -179,10 +181,10 @@ func TestReplicasDamagedInDifferentRecordsRepairEachOther(t *testing.T) {
 		for index, disk := range h.disks {
 			h.waitUntilCurrent(index)
 			h.requireHistory(index)
-			require.EqualValues(t, 1, h.nodes[index].repairedCount)
+			require.EqualValues(t, 1, h.nodes[index].collectDetails().RepairedCount)
 			h.requireScan(disk)
 		}
-		require.Equal(t, expectedState, h.nodes[0].store.state.AppendSnapshot(nil))
+		require.Equal(t, expectedState, h.encodeState(0))
 	}
 }
 
@@ -210,10 +212,12 @@ func TestFullDiskStopsAnnouncementsUntilSpaceReturns(t *testing.T) {
 	h := newHarness(t)
 	h.settleBatches(3, promptTimeout)
 	h.disks[0].SetCapacity(h.disks[0].UsedBytes())
-	h.settleBatches(2*windowBatches, promptTimeout)
+	h.settleBatches(2*assembly.WindowBatches, promptTimeout)
 	require.EqualValues(t, 3, h.nodes[0].Status().Batch)
 	require.Contains(t, h.nodes[0].Status().Reason, "no space left")
-	require.LessOrEqual(t, len(h.nodes[0].uncommitted)+len(h.nodes[0].assemblies), windowBatches)
+	require.NoError(t, h.nodes[0].groups[0].assembler.HandleEntry(node.Matcher(0), h.Entries[3+assembly.WindowBatches]))
+	next, _ := h.nodes[0].groups[0].assembler.TakeNext()
+	require.Nil(t, next, "a batch beyond the window is kept")
 
 	h.disks[0].SetCapacity(1 << 30)
 	h.waitUntilCurrent(0)

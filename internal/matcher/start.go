@@ -4,16 +4,15 @@ import (
 	"errors"
 	"fmt"
 
-	"kiwara.example/kiwara/internal/matcher/capacity"
-	"kiwara.example/kiwara/internal/matcher/opening"
-	"kiwara.example/kiwara/internal/matcher/opening/escrow"
-
 	"golang.org/x/sync/errgroup"
 
+	"kiwara.example/kiwara/internal/matcher/capacity"
 	"kiwara.example/kiwara/internal/matcher/certify"
 	"kiwara.example/kiwara/internal/matcher/chunks"
 	"kiwara.example/kiwara/internal/matcher/epoch"
 	"kiwara.example/kiwara/internal/matcher/feed"
+	"kiwara.example/kiwara/internal/matcher/opening"
+	"kiwara.example/kiwara/internal/matcher/opening/escrow"
 	"kiwara.example/kiwara/internal/matcher/opening/reveal"
 	"kiwara.example/kiwara/internal/matcher/ordering"
 	"kiwara.example/kiwara/internal/matcher/pipeline"
@@ -132,7 +131,10 @@ func (m *Matcher) createOrdering() {
 
 func (m *Matcher) createSnapshotting(stored *snapshot.StoredState) {
 	network := m.config.Network
-	m.snapshots = snapshot.NewManager(m.environment, network, m.peers, m.store.Snapshots, m.fileQueue, m.certifiers[certify.SubjectSnapshot], stored, m.pruneLogs)
+	shardStates := &snapshot.ShardStateSigner{
+		Environment: m.environment, Network: network, Certifier: m.certifiers[certify.SubjectShardState], OnCertified: m.feed.AddStateCertificate,
+	}
+	m.snapshots = snapshot.NewManager(m.environment, network, m.peers, m.store.Snapshots, m.fileQueue, m.certifiers[certify.SubjectSnapshot], shardStates, stored, m.pruneLogs)
 	m.checkpoints = snapshot.NewCheckpointer(m.environment, network, m.config.Index, m.config.Checkpoints, m.store, m.fileQueue, m.certifiers[certify.SubjectResult], m.guard)
 	m.downloader = snapshot.NewDownloader(m.environment, m.config.Genesis, network, m.peers, m.snapshots, m.getClearingProgress, m.handleRestored)
 }

@@ -4,10 +4,9 @@ import (
 	"slices"
 	"time"
 
-	"kiwara.example/kiwara/internal/crypto/escrow"
-
 	"github.com/stretchr/testify/require"
 
+	"kiwara.example/kiwara/internal/crypto/escrow"
 	"kiwara.example/kiwara/internal/crypto/signature"
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/protocol"
@@ -49,6 +48,9 @@ func (l *stubLedger) HandleMessage(from node.ID, message node.Message) {
 	c := l.cluster
 	if message.Kind == ledgerrpc.KindFetch {
 		l.environment.Send(from, c.certificates[c.settledBatch].Message())
+		return
+	}
+	if message.Kind == ledgerrpc.KindStateCertificate {
 		return
 	}
 	bundle, err := ledgerrpc.DecodeBundle(message.Payload)

@@ -33,6 +33,7 @@ const (
 	DomainEscrowRequest
 	DomainEscrowResponse
 	DomainEscrowKeyVector
+	DomainShardState
 	domainCount
 )
 
@@ -46,6 +47,7 @@ var domainNames = [domainCount]string{
 	DomainCut:             "cut",
 	DomainInput:           "input",
 	DomainState:           "state",
+	DomainShardState:      "shard-state",
 	DomainSlice:           "slice",
 	DomainResult:          "result",
 	DomainSnapshot:        "snapshot",

@@ -3,6 +3,7 @@
 package ledgertest
 
 import (
+	"math"
 	"math/rand/v2"
 	"testing"
 
@@ -12,6 +13,7 @@ import (
 	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
 	"kiwara.example/kiwara/internal/protocol/protocoltest"
+	"kiwara.example/kiwara/internal/protocol/shardstate"
 )
 
 // Generator clears random operations with the production exchange.
@@ -51,6 +53,14 @@ func (g *Generator) GenerateBatch() *ledgerrpc.Entry {
 	return g.Entries[len(g.Entries)-1]
 }
 
+// CertifyState returns the certificate of the shards' state after the last batch.
+func (g *Generator) CertifyState() *shardstate.Certificate {
+	snapshot := g.exchange.Snapshot()
+	certificate := shardstate.NewCertificate(g.Network, snapshot.Header(), protocol.Hash{1}, snapshot.ScanShardState)
+	certificate.Signatures = protocoltest.SignQuorum(g.Network, certificate.Header.Batch, certificate.Header.Digest(g.Network))
+	return certificate
+}
+
 // generateOperation draws from few client order IDs, so that they are reused.
 func (g *Generator) generateOperation(trader protocol.TraderID) protocol.Operation {
 	random := g.random
@@ -68,6 +78,11 @@ func (g *Generator) generateOperation(trader protocol.TraderID) protocol.Operati
 		Key:           g.Genesis.Matchers[random.IntN(3)].Key,
 		NewAsset:      &protocol.Asset{Symbol: symbol, IssuerAccount: account},
 		NewInstrument: &protocol.Instrument{Symbol: symbol, Base: 1, Quote: 2, LotUnits: 1, TickUnits: 1},
+	}
+	if order := &operation.Order; order.Quantity%4 == 0 {
+		order.TimeInForce, order.ExpiryMS = protocol.GoodTillTime, 200*(int64(len(g.Entries))+order.Quantity)
+	} else if order.Quantity == 1 {
+		order.TimeInForce, order.ExpiryMS = protocol.GoodTillTime, math.MaxInt64
 	}
 	if trader == g.Genesis.Administrator || random.IntN(2) == 0 {
 		operation.Kind += protocol.OperationKind(random.IntN(int(protocol.OperationSetHalt)))

@@ -15,7 +15,7 @@ func (s *State) Apply(entry *ledgerrpc.Entry) error {
 	if entry.Batch() != s.batch+1 {
 		return fmt.Errorf("batch is %d, expected %d", entry.Batch(), s.batch+1)
 	}
-	if !slices.EqualFunc(entry.Slices, s.shards, func(slice ledgerrpc.Slice, shard int) bool { return slice.Shard == shard }) {
+	if entry = entry.SelectShards(s.shards); len(entry.Slices) != len(s.shards) {
 		return fmt.Errorf("batch %d holds other shards than the expected %v", entry.Batch(), s.shards)
 	}
 	s.batch++
@@ -73,17 +73,9 @@ func (s *State) applyRegistration(undo *undoLog, shard int, id protocol.TraderID
 	case protocol.RecordKeyRevoked:
 		trader.Keys = slices.DeleteFunc(trader.Keys, func(key protocol.TraderKey) bool { return key.Key == record.Key.Key })
 	default:
-		trader.Accounts = appendAccount(trader.Accounts, record.Account)
+		trader.AddAccount(record.Account)
 	}
 	s.traders[id] = trader
-}
-
-func appendAccount(ranges []ledgerrpc.AccountRange, id protocol.AccountID) []ledgerrpc.AccountRange {
-	if last := len(ranges) - 1; last >= 0 && ranges[last].First+protocol.AccountID(ranges[last].Count) == id {
-		ranges[last].Count++
-		return ranges
-	}
-	return append(ranges, ledgerrpc.AccountRange{First: id, Count: 1})
 }
 
 // replaceListing stores and returns a copy of a listing, for the caller to change.

@@ -54,8 +54,6 @@ func (r *read) buildReply() ledgerrpc.Reply {
 		return r.readOpenOrder()
 	case ledgerrpc.QueryListings:
 		return r.readListings()
-	case ledgerrpc.QuerySnapshot:
-		return ledgerrpc.Reply{Snapshot: r.state.extractShard(r.Shard, r.Batch).AppendSnapshot(nil)}
 	default:
 		return ledgerrpc.Reply{Status: ledgerrpc.StatusUnavailable}
 	}
@@ -125,7 +123,7 @@ func (s *State) IterateBalances() iter.Seq[ledgerrpc.Balance] {
 			for index, account := range accounts {
 				id := protocol.AccountID(shard + index*len(s.accounts))
 				for _, held := range account.holdings {
-					if !yield(ledgerrpc.Balance{Account: id, Asset: held.asset, Amount: held.amount}) {
+					if !yield(ledgerrpc.Balance{Account: id, Asset: held.Asset, Amount: held.Amount}) {
 						return
 					}
 				}

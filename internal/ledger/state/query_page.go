@@ -34,7 +34,7 @@ func (r *read) listLatestBalances(maxCount int) (balances []ledgerrpc.Balance) {
 			start, _ = account.findHolding(r.FirstAsset)
 		}
 		for _, held := range account.holdings[start:min(len(account.holdings), start+maxCount-len(balances))] {
-			balances = append(balances, ledgerrpc.Balance{Account: id, Asset: held.asset, Amount: held.amount})
+			balances = append(balances, ledgerrpc.Balance{Account: id, Asset: held.Asset, Amount: held.Amount})
 		}
 	}
 	return balances

@@ -13,7 +13,7 @@ import (
 
 func TestPagesOfOneBatchAgreeWithTheModelWhileBatchesAreApplied(t *testing.T) {
 	generator := ledgertest.NewGenerator(t, protocoltest.NewGenesis(), 3)
-	state := New(generator.Genesis, allShards)
+	state := New(Config{Genesis: generator.Genesis, Shards: allShards})
 	// A read outlasts the versions that are kept without one.
 	readPage := func(query *ledgerrpc.Query) ledgerrpc.Reply {
 		for range settledVersionCount - 5 {
@@ -50,7 +50,7 @@ func TestPagesOfOneBatchAgreeWithTheModelWhileBatchesAreApplied(t *testing.T) {
 
 func TestReadsKeepABoundedNumberOfVersions(t *testing.T) {
 	generator := ledgertest.NewGenerator(t, protocoltest.NewGenesis(), 4)
-	state := New(generator.Genesis, allShards)
+	state := New(Config{Genesis: generator.Genesis, Shards: allShards})
 	for batch := 1; batch <= maxLeasedVersionCount+1; batch++ {
 		require.NoError(t, state.Apply(generator.GenerateBatch()))
 		require.Equal(t, batch <= maxLeasedVersionCount, state.AnswerQuery(&ledgerrpc.Query{Kind: ledgerrpc.QueryTrader}).Status == ledgerrpc.StatusOK)

@@ -8,12 +8,22 @@ package state
 
 import (
 	"cmp"
-	"math/rand/v2"
+	"maps"
 	"slices"
 
 	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
+	"kiwara.example/kiwara/internal/protocol/shardstate"
 )
+
+// Config selects the shards of a State.
+type Config struct {
+	Genesis *protocol.Genesis
+	// Shards is increasing.
+	Shards []int
+	// HashSeed keeps traders from choosing client order IDs that collide. It reaches no output.
+	HashSeed uint64
+}
 
 // State is the state of a set of shards after one batch.
 type State struct {
@@ -42,10 +52,7 @@ type account struct {
 	owner        protocol.TraderID
 }
 
-type holding struct {
-	asset  protocol.AssetID
-	amount int64
-}
+type holding = shardstate.Holding
 
 // listing is immutable. Its market data stays encoded until it is read.
 type listing struct {
@@ -59,10 +66,11 @@ type encodedMarket struct {
 	data  []byte
 }
 
-func newEmptyState(parameters *protocol.Parameters, shards []int) *State {
+func newEmptyState(config Config) *State {
+	parameters, shards := &config.Genesis.Parameters, config.Shards
 	state := &State{
 		shards:          shards,
-		hashSeed:        rand.Uint64(),
+		hashSeed:        config.HashSeed,
 		minVersionCount: int(parameters.MaxUnsettledBatches) + settledVersionCount,
 		accounts:        make([][]account, parameters.ShardCount),
 		traders:         map[protocol.TraderID]ledgerrpc.Trader{},
@@ -75,9 +83,9 @@ func newEmptyState(parameters *protocol.Parameters, shards []int) *State {
 	return state
 }
 
-// New returns the state of shards at batch 0.
-func New(genesis *protocol.Genesis, shards []int) *State {
-	state := newEmptyState(&genesis.Parameters, shards)
+// New returns the state at batch 0.
+func New(config Config) *State {
+	state, genesis := newEmptyState(config), config.Genesis
 	state.assets = slices.Clone(genesis.Assets)
 	for id, instrument := range genesis.Instruments {
 		if state.isHosted(uint64(id)) {
@@ -100,7 +108,10 @@ func New(genesis *protocol.Genesis, shards []int) *State {
 	}
 	for posting := range genesis.Postings() {
 		if account := state.findAccount(posting.Account); account != nil {
-			account.getHolding(posting.Asset).amount += posting.Amount
+			held := account.getHolding(posting.Asset)
+			if held.Amount += posting.Amount; held.Amount == 0 {
+				account.removeHolding(posting.Asset)
+			}
 		}
 	}
 	return state
@@ -108,6 +119,14 @@ func New(genesis *protocol.Genesis, shards []int) *State {
 
 // Batch returns the last applied batch.
 func (s *State) Batch() uint64 { return s.batch }
+
+// RemoveShard frees a shard that the node no longer hosts.
+func (s *State) RemoveShard(shard int) {
+	s.shards, s.accounts[shard] = slices.DeleteFunc(slices.Clone(s.shards), func(other int) bool { return other == shard }), nil
+	maps.DeleteFunc(s.traders, func(id protocol.TraderID, _ ledgerrpc.Trader) bool { return !s.isHosted(uint64(id)) })
+	maps.DeleteFunc(s.orders, func(id protocol.TraderID, _ *orderSet) bool { return !s.isHosted(uint64(id)) })
+	maps.DeleteFunc(s.listings, func(id protocol.InstrumentID, _ *listing) bool { return !s.isHosted(uint64(id)) })
+}
 
 func (s *State) getShard(id uint64) int {
 	return protocol.ShardOf(protocol.AccountID(id), len(s.accounts))
@@ -134,7 +153,7 @@ func (s *State) createAccount(id protocol.AccountID, owner protocol.TraderID) {
 
 func (a *account) findHolding(asset protocol.AssetID) (index int, found bool) {
 	return slices.BinarySearchFunc(a.holdings, asset, func(held holding, asset protocol.AssetID) int {
-		return cmp.Compare(held.asset, asset)
+		return cmp.Compare(held.Asset, asset)
 	})
 }
 
@@ -150,7 +169,7 @@ func (a *account) removeHolding(asset protocol.AssetID) {
 func (a *account) getHolding(asset protocol.AssetID) *holding {
 	index, found := a.findHolding(asset)
 	if !found {
-		a.holdings = slices.Insert(a.holdings, index, holding{asset: asset})
+		a.holdings = slices.Insert(a.holdings, index, holding{Asset: asset})
 	}
 	return &a.holdings[index]
 }

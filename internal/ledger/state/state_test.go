@@ -35,7 +35,6 @@ func answerAllQueries(state *State, batch uint64) (replies [][]byte) {
 	}
 	for _, shard := range allShards {
 		answer(ledgerrpc.Query{Kind: ledgerrpc.QueryListings, Shard: shard})
-		answer(ledgerrpc.Query{Kind: ledgerrpc.QuerySnapshot, Shard: shard})
 	}
 	return replies
 }
@@ -44,7 +43,7 @@ func TestLaterBatchesDoNotChangeAVersion(t *testing.T) {
 	recordKinds := map[protocol.RecordKind]bool{}
 	for seed := range uint64(4) {
 		generator := ledgertest.NewGenerator(t, protocoltest.NewGenesis(), seed)
-		state := New(generator.Genesis, allShards)
+		state := New(Config{Genesis: generator.Genesis, Shards: allShards})
 		validator, expected := state.NewValidator(), [][][]byte{answerAllQueries(state, 0)}
 		for batch := uint64(1); batch <= 80; batch++ {
 			_, err := validator.Validate(generator.GenerateBatch())
@@ -65,7 +64,7 @@ func TestLaterBatchesDoNotChangeAVersion(t *testing.T) {
 
 func TestLatestVersionReflectsEachRegistration(t *testing.T) {
 	generator := ledgertest.NewGenerator(t, protocoltest.NewGenesis(), 9)
-	state := New(generator.Genesis, allShards)
+	state := New(Config{Genesis: generator.Genesis, Shards: allShards})
 	for range 200 {
 		require.NoError(t, state.Apply(generator.GenerateBatch()))
 	}
@@ -105,12 +104,12 @@ func TestLatestVersionReflectsEachRegistration(t *testing.T) {
 
 func TestRestoredStateContinuesIdentically(t *testing.T) {
 	generator := ledgertest.NewGenerator(t, protocoltest.NewGenesis(), 5)
-	original, restored := New(generator.Genesis, allShards), New(generator.Genesis, allShards)
+	original, restored := New(Config{Genesis: generator.Genesis, Shards: allShards}), New(Config{Genesis: generator.Genesis, Shards: allShards})
 	for batch := uint64(1); batch <= 60; batch++ {
 		require.NoError(t, original.Apply(generator.GenerateBatch()))
 		require.NoError(t, restored.Apply(generator.Entries[batch-1]))
 		var err error
-		restored, err = Restore(&generator.Genesis.Parameters, allShards, restored.AppendSnapshot(nil))
+		restored, err = Restore(Config{Genesis: generator.Genesis, Shards: allShards, HashSeed: batch}, restored.TakeSnapshot(nil))
 		require.NoError(t, err)
 		require.Equal(t, answerAllQueries(original, batch), answerAllQueries(restored, batch))
 		require.Equal(t, ledgerrpc.StatusUnavailable, restored.AnswerQuery(&ledgerrpc.Query{Kind: ledgerrpc.QueryTrader, Batch: batch - 1}).Status)
@@ -118,7 +117,7 @@ func TestRestoredStateContinuesIdentically(t *testing.T) {
 }
 
 func TestZeroBalanceIsFreedAndItsVersionsStayReadable(t *testing.T) {
-	state := New(protocoltest.NewGenesis(), []int{0})
+	state := New(Config{Genesis: protocoltest.NewGenesis(), Shards: []int{0}})
 	holdingCount, amounts := len(state.findAccount(4).holdings), []int64{protocoltest.InitialBalance, 0, 7, 0}
 	for batch := 1; batch < len(amounts); batch++ {
 		record := protocol.Record{Kind: protocol.RecordPosting, Posting: protocol.Posting{Account: 4, Delta: amounts[batch] - amounts[batch-1], Balance: amounts[batch]}}
@@ -138,7 +137,7 @@ func TestZeroBalanceIsFreedAndItsVersionsStayReadable(t *testing.T) {
 }
 
 func newFixtureSnapshot() []byte {
-	state := New(protocoltest.NewGenesis(), []int{1})
+	state := New(Config{Genesis: protocoltest.NewGenesis(), Shards: []int{1}})
 	state.batch = 7
 	state.getOrders(5).putOrder(&ledgerrpc.OpenOrder{Order: protocol.Order{ClientOrderID: 3, Account: 10, Price: 100, Quantity: 9}, Batch: 6, Remaining: 4})
 	market := protocol.MarketData{Price: 100, Volume: 5, Bids: []protocol.Level{{Price: 100, Quantity: 4}}}
@@ -149,11 +148,11 @@ func newFixtureSnapshot() []byte {
 func TestSnapshotFixture(t *testing.T) { fixture.CheckBytes(t, "snapshot", newFixtureSnapshot()) }
 
 func FuzzRestore(f *testing.F) {
-	parameters := protocoltest.NewGenesis().Parameters
+	config := Config{Genesis: protocoltest.NewGenesis(), Shards: []int{1}}
 	f.Add(newFixtureSnapshot())
 	f.Fuzz(func(t *testing.T, snapshot []byte) {
-		if state, err := Restore(&parameters, []int{1}, snapshot); err == nil {
-			again, err := Restore(&parameters, []int{1}, state.AppendSnapshot(nil))
+		if state, err := Restore(config, Snapshot{config.Shards, snapshot}); err == nil {
+			again, err := Restore(config, state.TakeSnapshot(nil))
 			require.NoError(t, err)
 			require.Equal(t, state.AppendSnapshot(nil), again.AppendSnapshot(nil))
 		}
@@ -163,7 +162,7 @@ func FuzzRestore(f *testing.F) {
 func BenchmarkReadOpenOrders(b *testing.B) {
 	for _, orderCount := range []uint64{100, 10_000, 1_000_000} {
 		b.Run(fmt.Sprintf("page of 100 in %d", orderCount), func(b *testing.B) {
-			state := New(protocoltest.NewGenesis(), allShards)
+			state := New(Config{Genesis: protocoltest.NewGenesis(), Shards: allShards})
 			for id := range orderCount {
 				state.getOrders(1).putOrder(&ledgerrpc.OpenOrder{Order: protocol.Order{ClientOrderID: id}, Remaining: 1})
 			}

@@ -136,11 +136,11 @@ func (a *sliceApplier) applyPosting(queued *update) error {
 		return fmt.Errorf("asset is %d, expected less than %d", posting.Asset, len(a.assets))
 	}
 	held := queued.account.getHolding(posting.Asset)
-	if held.amount+posting.Delta != posting.Balance {
-		return fmt.Errorf("%+v: previous balance is %d, expected %d", *posting, held.amount, posting.Balance-posting.Delta)
+	if held.Amount+posting.Delta != posting.Balance {
+		return fmt.Errorf("%+v: previous balance is %d, expected %d", *posting, held.Amount, posting.Balance-posting.Delta)
 	}
-	a.undo.balances.add(queued.trader, &ledgerrpc.Balance{Account: posting.Account, Asset: posting.Asset, Amount: held.amount})
-	if held.amount = posting.Balance; held.amount == 0 {
+	a.undo.balances.add(queued.trader, &ledgerrpc.Balance{Account: posting.Account, Asset: posting.Asset, Amount: held.Amount})
+	if held.Amount = posting.Balance; held.Amount == 0 {
 		queued.account.removeHolding(posting.Asset)
 	}
 	return nil

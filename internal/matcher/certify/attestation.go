@@ -35,10 +35,12 @@ const (
 	SubjectResult
 	// SubjectSnapshot is the manifest of a snapshot.
 	SubjectSnapshot
+	// SubjectShardState is a shardstate.Header.
+	SubjectShardState
 	SubjectCount
 )
 
-var subjectDomains = [SubjectCount]protocol.Domain{protocol.DomainCut, protocol.DomainResult, protocol.DomainSnapshot}
+var subjectDomains = [SubjectCount]protocol.Domain{protocol.DomainCut, protocol.DomainResult, protocol.DomainSnapshot, protocol.DomainShardState}
 
 func (s Subject) String() string { return subjectDomains[s].String() }
 

@@ -35,7 +35,7 @@ func NewCertifier(environment node.Environment, network *protocol.Network, group
 		environment: environment, network: network, peers: group, guard: guard, subject: subject, evidence: evidence,
 		rounds: map[uint64]*signingRound{}, windowBatches: 2 * network.Parameters.MaxUnsettledBatches,
 	}
-	if subject == SubjectSnapshot {
+	if subject == SubjectSnapshot || subject == SubjectShardState {
 		c.windowBatches += network.Parameters.SnapshotIntervalBatches
 	}
 	return c

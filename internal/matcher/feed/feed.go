@@ -19,6 +19,7 @@ import (
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
+	"kiwara.example/kiwara/internal/protocol/shardstate"
 )
 
 // maxAttachedBytes is the size up to which f + 1 copies of slices cost less than a push.
@@ -38,6 +39,8 @@ type Feed struct {
 	certificates map[uint64]*ledgerrpc.Entry
 	// certifiedBatch is the highest key of certificates.
 	certifiedBatch uint64
+	// stateCertificate is the latest shardstate.Certificate, if there is one.
+	stateCertificate node.Message
 }
 
 // New returns the Feed of the matcher at index matcher.
@@ -116,6 +119,20 @@ func (f *Feed) sendCertificates(batch uint64) {
 	}
 }
 
+// AddStateCertificate sends a verified certificate, and retains it for ledger nodes that start later.
+func (f *Feed) AddStateCertificate(certificate *shardstate.Certificate) {
+	f.stateCertificate = certificate.Message()
+	for ledger := range f.progress {
+		f.sendStateCertificate(ledger)
+	}
+}
+
+func (f *Feed) sendStateCertificate(ledger int) {
+	if f.stateCertificate.Payload != nil && f.isCertificateSender(ledger) {
+		f.environment.Send(node.Ledger(ledger), f.stateCertificate)
+	}
+}
+
 // isCertificateSender selects, for each ledger node, the matcher it subscribes to
 // and f + 1 fixed ones. Any f + 1 include a correct matcher and a member of the
 // fastest quorum.
@@ -129,7 +146,7 @@ func (f *Feed) isCertificateSender(ledger int) bool {
 func (f *Feed) retainEntry(entries map[uint64]*ledgerrpc.Entry, entry *ledgerrpc.Entry) {
 	entries[entry.Batch()] = entry
 	maps.DeleteFunc(entries, func(batch uint64, _ *ledgerrpc.Entry) bool {
-		return batch+f.network.Parameters.MaxUnsettledBatches < entry.Batch()
+		return batch < f.network.ComputeProvenSettledBatch(entry.Batch())
 	})
 }
 
@@ -145,9 +162,7 @@ func (f *Feed) HandleMessage(from node.ID, message node.Message) {
 	switch message.Kind {
 	case ledgerrpc.KindProgress:
 		if progress, err := ledgerrpc.DecodeProgress(message.Payload); err == nil {
-			f.progress[from.Index] = progress
-			f.watermark.Update(from.Index, progress)
-			f.survey.handleProgress(from.Index, progress)
+			f.handleProgress(from.Index, progress)
 			return
 		}
 	case ledgerrpc.KindFetch:
@@ -161,6 +176,15 @@ func (f *Feed) HandleMessage(from node.ID, message node.Message) {
 		}
 	}
 	f.environment.Metrics().AddCounter("invalid_messages", 1)
+}
+
+func (f *Feed) handleProgress(ledger int, progress ledgerrpc.Progress) {
+	hasRestarted := progress.Incarnation != f.progress[ledger].Incarnation
+	if f.progress[ledger] = progress; hasRestarted {
+		f.sendStateCertificate(ledger)
+	}
+	f.watermark.Update(ledger, progress)
+	f.survey.handleProgress(ledger, progress)
 }
 
 // Survey returns what the ledger nodes have told this matcher about certified results.

@@ -34,8 +34,9 @@ type Manager struct {
 	peers       *peers.Group
 	files       *store.Snapshots
 	// fileQueue serializes the writes to files.
-	fileQueue node.Queue
-	certifier *certify.Certifier
+	fileQueue   node.Queue
+	certifier   *certify.Certifier
+	shardStates *ShardStateSigner
 	// pruneLogs discards what a restart from base does not need.
 	pruneLogs func(base ordering.Position)
 
@@ -52,10 +53,10 @@ type Manager struct {
 
 // NewManager returns a Manager that continues from the stable snapshot of stored.
 func NewManager(environment node.Environment, network *protocol.Network, group *peers.Group, files *store.Snapshots, fileQueue node.Queue,
-	certifier *certify.Certifier, stored *StoredState, pruneLogs func(base ordering.Position),
+	certifier *certify.Certifier, shardStates *ShardStateSigner, stored *StoredState, pruneLogs func(base ordering.Position),
 ) *Manager {
 	return &Manager{
-		environment: environment, network: network, peers: group, files: files, fileQueue: fileQueue, certifier: certifier,
+		environment: environment, network: network, peers: group, files: files, fileQueue: fileQueue, certifier: certifier, shardStates: shardStates,
 		pruneLogs: pruneLogs, stable: stored.stable, readCounts: make([]int, len(network.Matchers)),
 	}
 }
@@ -106,6 +107,7 @@ func (s *Manager) writeSnapshot(state *Capture) {
 			return
 		}
 		node.ObserveSince(s.environment, "write_snapshot", startedAt)
+		s.shardStates.SignRoots(state.Exchange, written.encode())
 		s.certifier.SignHeader(written.encode(), func(certificate *certify.Attestation) {
 			s.unsettled = append(s.unsettled, certifiedSnapshot{written, certificate.Append(nil), position})
 		})
@@ -150,6 +152,7 @@ func (s *Manager) removeFiles(isObsolete func(batch uint64) bool) {
 // AnnounceSnapshots must be called after every OfferInterval.
 func (s *Manager) AnnounceSnapshots() {
 	s.certifier.RetransmitSignatures()
+	s.shardStates.Certifier.RetransmitSignatures()
 	if s.stable.certificate != nil {
 		s.peers.Broadcast(peers.KindSnapshotOffer, s.stable.certificate)
 	}

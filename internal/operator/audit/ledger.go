@@ -6,6 +6,7 @@ import (
 	"io"
 	"iter"
 	"maps"
+	"math/rand/v2"
 	"slices"
 
 	"kiwara.example/kiwara/internal/ledger/history"
@@ -44,7 +45,7 @@ func newLedgerAudit(genesis *protocol.Genesis, network *protocol.Network, source
 	}
 	slices.Sort(report.Shards)
 	report.Shards = slices.Compact(report.Shards)
-	audit.state = state.New(genesis, report.Shards)
+	audit.state = state.New(state.Config{Genesis: genesis, Shards: report.Shards, HashSeed: rand.Uint64()})
 	audit.validator = audit.state.NewValidator()
 	return audit
 }

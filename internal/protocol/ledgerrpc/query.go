@@ -47,8 +47,6 @@ const (
 	// QueryHistory returns, as Entries, the sections of Traders and Instruments
 	// in some of the batches from FirstBatch to Batch.
 	QueryHistory
-	// QuerySnapshot returns the Snapshot of the whole shard, to a sibling.
-	QuerySnapshot
 	// QueryOpenOrder returns Trader's order FirstOrderID in Orders, if it is open.
 	QueryOpenOrder
 	// QueryOrderEnd is QueryHistory up to the first batch that ends an order FirstOrderID
@@ -208,7 +206,6 @@ type Reply struct {
 	// have a requested section. Their slices are filtered and have no path.
 	Entries      []Entry
 	ScannedCount uint64
-	Snapshot     []byte
 	// HasMore is set if the page ends before the last balance or order. The next page of balances starts at NextBalance.
 	HasMore     bool
 	NextBalance BalanceKey
@@ -227,7 +224,7 @@ func (r *Reply) Message() node.Message {
 	payload = codec.AppendList(payload, r.Assets, (*protocol.Asset).Append)
 	payload = codec.AppendList(payload, r.Listings, (*Listing).Append)
 	payload = codec.AppendList(payload, r.Entries, (*Entry).Append)
-	payload = codec.AppendBytes(binary.AppendUvarint(payload, r.ScannedCount), r.Snapshot)
+	payload = binary.AppendUvarint(payload, r.ScannedCount)
 	payload = appendUvarints(codec.AppendBool(payload, r.HasMore), uint64(r.NextBalance.Account), uint64(r.NextBalance.Asset))
 	return node.Message{Kind: KindReply, Payload: appendUvarints(codec.AppendBool(payload, r.HasParts), uint64(r.Cost))}
 }
@@ -246,7 +243,6 @@ func DecodeReply(payload []byte) (*Reply, error) {
 		Listings:     codec.ReadList(decoder, ReadListing),
 		Entries:      codec.ReadList(decoder, readEntry),
 		ScannedCount: decoder.Uvarint(),
-		Snapshot:     decoder.Bytes(math.MaxInt),
 		HasMore:      decoder.Bool(),
 		NextBalance:  BalanceKey{protocol.AccountID(decoder.Uvarint()), protocol.AssetID(decoder.Uvarint32())},
 		HasParts:     decoder.Bool(),

@@ -21,6 +21,15 @@ type Trader struct {
 	Accounts []AccountRange
 }
 
+// AddAccount appends id, which must be above t's other accounts.
+func (t *Trader) AddAccount(id protocol.AccountID) {
+	if last := len(t.Accounts) - 1; last >= 0 && t.Accounts[last].First+protocol.AccountID(t.Accounts[last].Count) == id {
+		t.Accounts[last].Count++
+	} else {
+		t.Accounts = append(t.Accounts, AccountRange{First: id, Count: 1})
+	}
+}
+
 // HasKey reports whether key is one of t's unrevoked keys.
 func (t *Trader) HasKey(key protocol.PublicKey) bool {
 	return slices.ContainsFunc(t.Keys, func(traderKey protocol.TraderKey) bool { return traderKey.Key == key })

@@ -5,7 +5,8 @@
 //	ledger  -> matcher, ledger   Fetch, answered by an Entry
 //	matcher -> ledger            Entries: a header, then its slices, then its signatures
 //	matcher -> ledger            Fetch of the latest certificate, answered by an Entry
-//	ledger  -> ledger            Query for a snapshot, answered by a Reply
+//	ledger  -> ledger            SnapshotRequest, answered by a SnapshotOffer or a snapshot
+//	matcher -> ledger            the state certificate of each snapshot batch
 //	gateway -> ledger            Subscription, Query
 //	ledger  -> gateway           Excerpt, Reply
 //
@@ -35,6 +36,12 @@ const (
 	kindFragment
 	KindExcerpt
 	kindTransferOffer
+	// KindStateCertificate carries a shardstate.Certificate.
+	KindStateCertificate
+	KindSnapshotRequest
+	KindSnapshotOffer
+	// KindSnapshot carries a snapshot and its certificate.
+	KindSnapshot
 )
 
 // NewRandomID returns an identifier that an earlier start of the node has not used.

@@ -23,19 +23,21 @@ func newExamples() map[string]encodable {
 	}
 	market := MarketState{7, protocol.MarketData{Price: 100, Volume: 5, Asks: []protocol.Level{{Price: 101, Quantity: 2}}}}
 	return map[string]encodable{
-		"entry":          &entry,
-		"progress":       Progress{Incarnation: 0x0102030405060708, DurableBatch: 300, CertifiedBatch: 301, Subscribed: true},
-		"transfer_offer": transferOffer{id: 1, kind: KindEntry, totalBytes: 300},
-		"fetch":          Fetch{Batch: 300, Shards: []int{0, 31}},
-		"subscription":   &Subscription{Batch: 3, Shards: []int{4, 5, 6}, FilterVersion: 7, Filter: Filter{IDSet{8, 9}, IDSet{10}, true}},
-		"excerpt":        &Excerpt{entry.Certificate, 1, []SummarizedSlice{{2, Summary{3, 4, true, []Revocation{{5, protocol.PublicKey{6}}}}, []byte{7}}}},
+		"entry":            &entry,
+		"progress":         Progress{Incarnation: 0x0102030405060708, DurableBatch: 300, CertifiedBatch: 301, Subscribed: true},
+		"transfer_offer":   transferOffer{id: 1, kind: KindEntry, totalBytes: 300},
+		"snapshot_request": SnapshotRequest{Batch: 300, Shard: 2},
+		"snapshot_offer":   SnapshotOffer{Shard: 2, Batches: []uint64{150, 300}},
+		"fetch":            Fetch{Batch: 300, Shards: []int{0, 31}},
+		"subscription":     &Subscription{Batch: 3, Shards: []int{4, 5, 6}, FilterVersion: 7, Filter: Filter{IDSet{8, 9}, IDSet{10}, true}},
+		"excerpt":          &Excerpt{entry.Certificate, 1, []SummarizedSlice{{2, Summary{3, 4, true, []Revocation{{5, protocol.PublicKey{6}}}}, []byte{7}}}},
 		"query": &Query{
 			ID: 1, Kind: QueryHistory, Shard: 2, Batch: 300, Trader: 4, Traders: []protocol.TraderID{5, 6}, Accounts: []protocol.AccountID{7},
 			Instruments: []protocol.InstrumentID{8}, FirstOrderID: 9, Limit: 10, FirstBatch: 11, NewestFirst: true, ExtraShards: []int{12},
 			AllInstruments: true, Client: 13, FirstAsset: 14, MaxBytes: 15,
 		},
 		"reply": &Reply{
-			ID: 1, Status: StatusNotOwner, Entries: []Entry{entry}, ScannedCount: 12, Snapshot: []byte{13},
+			ID: 1, Status: StatusNotOwner, Entries: []Entry{entry}, ScannedCount: 12,
 			HasMore: true, NextBalance: BalanceKey{14, 15}, HasParts: true, Cost: 16,
 			Trader:   Trader{Keys: []protocol.TraderKey{{TradeOnly: true}}, Accounts: []AccountRange{{First: 4, Count: 2}}},
 			Balances: []Balance{{Account: 4, Asset: 1, Amount: -3}},
@@ -60,6 +62,10 @@ func decodeMessage(message node.Message) (encodable, error) {
 		return DecodeExcerpt(message.Payload)
 	case kindTransferOffer:
 		return decodeTransferOffer(message.Payload)
+	case KindSnapshotRequest:
+		return DecodeSnapshotRequest(message.Payload)
+	case KindSnapshotOffer:
+		return DecodeSnapshotOffer(message.Payload)
 	case KindQuery:
 		return DecodeQuery(message.Payload)
 	default:

@@ -47,7 +47,7 @@ var smallLimitPatches = []patch{
 	overrideConstant("internal/ledger/history", "cachedBlockCount", 1),
 	overrideConstant("internal/ledger/history", "maxPageBytes", 512),
 	overrideConstant("internal/protocol/ledgerrpc", "RecentHistoryBatches", 2),
-	overrideConstant("internal/ledger", "maxInlineValidationBytes", 64),
+	overrideConstant("internal/ledger/commit", "maxInlineValidationBytes", 64),
 	overrideConstant("internal/matcher/feed", "maxAttachedBytes", 64),
 }
 
@@ -99,9 +99,9 @@ var bugs = []bug{
 		{"internal/matcher/ordering", "o.store.Chunks.IsDurable(chunk)", "o.store.Chunks.Contains(chunk)"},
 	}},
 	{"announcing a batch before fsync", "after it had announced", []patch{
-		{"internal/ledger", "n.uncommitted, n.committing = nil, true", `n.uncommitted, n.committing = nil, true
-			n.durableBatch = n.acceptedBatch
-			n.announceProgress()`},
+		{"internal/ledger/commit", "p.uncommitted, p.isCommitting = nil, true", `p.uncommitted, p.isCommitting = nil, true
+			p.durableBatch = p.acceptedBatch
+			p.config.OnDurable()`},
 	}},
 	{"releasing shares on notarization", "released shares .* before 5 matchers had voted", []patch{
 		{"internal/matcher/opening/escrow", "s.prepared.startOwnShares()", `s.prepared.startOwnShares()

@@ -1,0 +1,166 @@
+// Package commit stores verified entries in batch order, and applies them to the state.
+//
+//  1. Accept (event loop): check the hash chain.
+//  2. Commit (commit queue, pool): append and sync one record. Meanwhile validate
+//     the postings, and push each subscribed gateway its excerpt.
+//  3. Announce (event loop): call OnDurable.
+//  4. Apply (state queue): update the versioned state and the history index.
+package commit
+
+import (
+	"fmt"
+	"time"
+
+	"kiwara.example/kiwara/internal/ledger/history"
+	"kiwara.example/kiwara/internal/ledger/state"
+	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
+)
+
+// DiskRetryInterval is the delay before a failed sync or open is repeated.
+const DiskRetryInterval = 250 * time.Millisecond
+
+// Config holds what a Pipeline writes to and reports to.
+type Config struct {
+	Network *protocol.Network
+	History *history.Store
+	// State is used only in StateQueue.
+	State      *state.State
+	StateQueue node.Queue
+	// ListSubscriptions returns an immutable map, by gateway, of who receives the excerpt of batch.
+	ListSubscriptions func(batch uint64) map[int]*ledgerrpc.Subscription
+	// OnDurable is called when DurableBatch has risen, and OnApplied when AppliedBatch has.
+	OnDurable, OnApplied func()
+	// OnApplyQueued may queue work that sees the state after exactly batch.
+	OnApplyQueued func(batch uint64)
+}
+
+// Position is a point from which a Pipeline can continue.
+type Position struct {
+	// Batch is stored and applied.
+	Batch uint64
+	// Digest is that of the header of Batch, or zero if that is damaged.
+	Digest    protocol.Hash
+	Validator *state.Validator
+}
+
+// Pipeline is the commit path of one set of shards. Call its methods on the event loop.
+type Pipeline struct {
+	environment node.Environment
+	config      Config
+	commitQueue node.Queue
+	// validator belongs to the running commit.
+	validator *state.Validator
+
+	// appliedBatch <= durableBatch <= acceptedBatch.
+	appliedBatch, durableBatch, acceptedBatch uint64
+	acceptedDigest                            protocol.Hash
+	// uncommitted holds the accepted batches that wait for the running commit. The certificate of the last arrived at certifiedAt.
+	uncommitted  []*ledgerrpc.Entry
+	certifiedAt  time.Duration
+	isCommitting bool
+	diskErr      error
+}
+
+// NewPipeline returns a Pipeline that needs SetPosition before Accept.
+func NewPipeline(environment node.Environment, config Config) *Pipeline {
+	return &Pipeline{environment: environment, config: config, commitQueue: environment.NewQueue()}
+}
+
+// SetPosition requires IsIdle.
+func (p *Pipeline) SetPosition(position Position) {
+	p.appliedBatch, p.durableBatch, p.acceptedBatch = position.Batch, position.Batch, position.Batch
+	p.acceptedDigest, p.validator = position.Digest, position.Validator
+}
+
+// IsIdle reports whether every accepted batch is applied.
+func (p *Pipeline) IsIdle() bool { return p.appliedBatch == p.acceptedBatch }
+
+// DurableBatch returns the last batch that is synced and validated. Later work in StateQueue sees it applied.
+func (p *Pipeline) DurableBatch() uint64 { return p.durableBatch }
+
+// AppliedBatch returns the last batch that is applied.
+func (p *Pipeline) AppliedBatch() uint64 { return p.appliedBatch }
+
+// DiskErr returns the error of the sync that is being retried, or nil.
+func (p *Pipeline) DiskErr() error { return p.diskErr }
+
+// Accept takes the verified entry of the next batch, whose certificate arrived at certifiedAt, until StartCommit.
+func (p *Pipeline) Accept(entry *ledgerrpc.Entry, certifiedAt time.Duration) error {
+	header := &entry.Certificate.Header
+	if p.acceptedDigest != (protocol.Hash{}) && header.Previous != p.acceptedDigest {
+		return fmt.Errorf("certified batch %d follows header %s, expected %s: the network has forked or the data directory is from another run",
+			header.Batch, header.Previous, p.acceptedDigest)
+	}
+	p.acceptedBatch, p.acceptedDigest = header.Batch, header.Digest(p.config.Network)
+	p.uncommitted, p.certifiedAt = append(p.uncommitted, entry), certifiedAt
+	return nil
+}
+
+// StartCommit appends every accepted batch and syncs them together. The validation
+// runs meanwhile; a stored batch that fails it is never announced, also after a restart.
+func (p *Pipeline) StartCommit() {
+	if p.isCommitting || len(p.uncommitted) == 0 {
+		return
+	}
+	entries, certifiedAt, startedAt, runningCount := p.uncommitted, p.certifiedAt, p.environment.Now(), 2
+	p.uncommitted, p.isCommitting = nil, true
+	finishStep := func() {
+		if runningCount--; runningCount == 0 {
+			node.ObserveSince(p.environment, "ledger_commit", startedAt)
+			node.ObserveSince(p.environment, "ledger_durable", certifiedAt)
+			p.finishCommit(entries)
+		}
+	}
+	p.writeEntries(entries, finishStep)
+	p.validateAndPush(entries, finishStep)
+}
+
+// writeEntries appends entries, and calls done once a sync has succeeded.
+func (p *Pipeline) writeEntries(entries []*ledgerrpc.Entry, done func()) {
+	var err error
+	p.commitQueue.Run(func() {
+		for _, entry := range entries {
+			p.config.History.Append(entry)
+		}
+		err = p.config.History.Sync()
+	}, func() {
+		if err != nil && p.diskErr == nil {
+			p.environment.Logger().Error("cannot write the log; retrying", "error", err)
+		}
+		if p.diskErr = err; err != nil {
+			p.environment.After(DiskRetryInterval, func() { p.writeEntries(nil, done) })
+			return
+		}
+		done()
+	})
+}
+
+func (p *Pipeline) finishCommit(entries []*ledgerrpc.Entry) {
+	p.durableBatch, p.isCommitting = entries[len(entries)-1].Batch(), false
+	p.config.OnDurable()
+	for _, entry := range entries {
+		p.applyEntry(entry)
+		p.config.OnApplyQueued(entry.Batch())
+	}
+	p.StartCommit()
+}
+
+func (p *Pipeline) applyEntry(entry *ledgerrpc.Entry) {
+	var err error
+	startedAt := p.environment.Now()
+	p.config.StateQueue.Run(func() {
+		p.config.History.IndexEntry(entry)
+		err = p.config.State.Apply(entry)
+	}, func() {
+		if err != nil {
+			p.environment.Fail(fmt.Errorf("certified result contradicts the ledger's state: %w", err))
+			return
+		}
+		p.appliedBatch = entry.Batch()
+		node.ObserveSince(p.environment, "ledger_apply", startedAt)
+		p.environment.Metrics().AddCounter("ledger_slice_bytes", uint64(entry.DataBytes()))
+		p.config.OnApplied()
+	})
+}

@@ -1,0 +1,62 @@
+package commit
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
+)
+
+// maxInlineValidationBytes is the size up to which validating a batch costs less than waking a thread.
+const maxInlineValidationBytes = 32 << 10
+
+// push is an encoded excerpt and its destination.
+type push struct {
+	gateway node.ID
+	message node.Message
+}
+
+// validateAndPush validates entries, sends their excerpts to the subscribed gateways, and calls done.
+func (p *Pipeline) validateAndPush(entries []*ledgerrpc.Entry, done func()) {
+	var subscriptions []map[int]*ledgerrpc.Subscription
+	for _, entry := range entries {
+		subscriptions = append(subscriptions, p.config.ListSubscriptions(entry.Batch()))
+	}
+	var pushes []push
+	var err error
+	work := func() {
+		for i := 0; i < len(entries) && err == nil; i++ {
+			var excerpt *ledgerrpc.Excerpt
+			if excerpt, err = p.validator.Validate(entries[i]); err == nil {
+				pushes = appendPushes(pushes, excerpt, subscriptions[i])
+			}
+		}
+	}
+	finish := func() {
+		if err != nil {
+			p.environment.Fail(fmt.Errorf("certified result is invalid: %w", err))
+			return
+		}
+		for _, push := range pushes {
+			p.environment.Send(push.gateway, push.message)
+		}
+		done()
+	}
+	if len(entries) > 1 || entries[0].DataBytes() > maxInlineValidationBytes {
+		p.environment.Run(work, finish)
+		return
+	}
+	work()
+	finish()
+}
+
+func appendPushes(pushes []push, excerpt *ledgerrpc.Excerpt, subscriptions map[int]*ledgerrpc.Subscription) []push {
+	for _, gateway := range slices.Sorted(maps.Keys(subscriptions)) {
+		if selected := excerpt.Select(subscriptions[gateway]); len(selected.Slices) > 0 {
+			pushes = append(pushes, push{node.Gateway(gateway), selected.Message()})
+		}
+	}
+	return pushes
+}

@@ -1,0 +1,187 @@
+package ledger
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+
+	"kiwara.example/kiwara/internal/ledger/assembly"
+	"kiwara.example/kiwara/internal/ledger/commit"
+	"kiwara.example/kiwara/internal/ledger/history"
+	"kiwara.example/kiwara/internal/ledger/peers"
+	"kiwara.example/kiwara/internal/ledger/query"
+	"kiwara.example/kiwara/internal/ledger/recovery"
+	"kiwara.example/kiwara/internal/ledger/snapshot"
+	"kiwara.example/kiwara/internal/ledger/state"
+	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/platform/storage"
+	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
+)
+
+// maxReadyLagBatches is how far a ready node may be behind the certificates.
+const maxReadyLagBatches = 3
+
+// indexWriteIntervalBatches is the period at which complete index blocks move from memory to files.
+const indexWriteIntervalBatches = 16
+
+// groupConfig holds what a group shares with its node.
+type groupConfig struct {
+	environment *ledgerrpc.Fragmenter
+	network     *protocol.Network
+	peers       *peers.Set
+	directory   storage.FS
+	stateConfig state.Config
+	// listSubscriptions is commit.Config.ListSubscriptions.
+	listSubscriptions                    func(batch uint64) map[int]*ledgerrpc.Subscription
+	onDurable, onApplied, onPushDeclined func()
+}
+
+// group connects the components of replicas that share one log and advance together.
+type group struct {
+	groupConfig
+	history *history.Store
+	// state is used only in stateQueue.
+	state      *state.State
+	stateQueue node.Queue
+	// fileQueue does every write but the appends to the log.
+	fileQueue node.Queue
+
+	assembler  *assembly.Assembler
+	pipeline   *commit.Pipeline
+	queries    *query.Server
+	snapshots  *snapshot.Manager
+	recovery   *recovery.Machine
+	downloader *recovery.Downloader
+	backfiller *recovery.Backfiller
+	repairer   *recovery.Repairer
+}
+
+// openGroup loads the newest snapshot and replays the log after it.
+func openGroup(config groupConfig) (*group, error) {
+	store, err := history.Open(config.directory, config.environment.FillRandom)
+	if err != nil {
+		return nil, err
+	}
+	g := &group{groupConfig: config, history: store, stateQueue: config.environment.NewQueue(), fileQueue: config.environment.NewQueue()}
+	if err := g.createComponents(); err != nil {
+		return nil, errors.Join(err, store.Close())
+	}
+	g.peers.AddStoredBatch(store.LastBatch())
+	g.assembler.AdvanceWindow(g.pipeline.AppliedBatch())
+	g.environment.Logger().Info("opened the ledger", "shards", g.getShards(), "applied_batch", g.pipeline.AppliedBatch(), "stored_batch", store.LastBatch())
+	return g, nil
+}
+
+func (g *group) createComponents() (err error) {
+	files := snapshot.Files{Directory: g.directory, Network: g.network}
+	if g.state, err = files.Restore(g.stateConfig, ledgerrpc.ListHostedShards(g.network, g.peers.Index()), g.history.LastBatch(), g.environment.Logger()); err != nil {
+		return err
+	}
+	if g.snapshots, err = snapshot.NewManager(g.environment, g.peers, files, g.fileQueue); err != nil {
+		return err
+	}
+	g.assembler = assembly.New(g.environment, g.network, g.peers, g.getShards(), g.history.LastBatch())
+	g.pipeline = commit.NewPipeline(g.environment, commit.Config{
+		Network: g.network, History: g.history, State: g.state, StateQueue: g.stateQueue,
+		ListSubscriptions: g.listSubscriptions, OnDurable: g.onDurable, OnApplied: g.handleApplied,
+		OnApplyQueued: g.handleApplyQueued,
+	})
+	g.queries = query.NewServer(g.environment, query.Config{History: g.history, State: g.state, StateQueue: g.stateQueue, OnReadError: g.handleReadError})
+	g.backfiller = recovery.NewBackfiller(g.environment, g.history, g.fileQueue, g.assembler.FetchOld)
+	g.repairer = recovery.NewRepairer(g.environment, g.history, g.fileQueue, g.assembler.FetchOld)
+	g.downloader = recovery.NewDownloader(g.environment, g.network, g.peers, func() { g.recovery.Advance() })
+	g.recovery = recovery.NewMachine(g.environment, recovery.Config{
+		Network: g.network, History: g.history, State: g.state, StateQueue: g.stateQueue, GetStateConfig: func() state.Config { return g.stateConfig },
+		Assembler: g.assembler, Pipeline: g.pipeline, Snapshots: g.snapshots, Downloader: g.downloader,
+		OnReadError: g.handleReadError, OnProgress: g.advancePipeline,
+	})
+	return g.recovery.Start()
+}
+
+func (g *group) getShards() []int { return g.stateConfig.Shards }
+
+func (g *group) hostsShard(shard int) bool { return slices.Contains(g.getShards(), shard) }
+
+func (g *group) handleEntry(from node.ID, entry *ledgerrpc.Entry) error {
+	defer g.advancePipeline()
+	return g.assembler.HandleEntry(from, entry)
+}
+
+// advancePipeline commits the complete batches in order, and fetches the incomplete ones.
+func (g *group) advancePipeline() {
+	if g.recovery.Phase() != recovery.Following {
+		return
+	}
+	for entry, certifiedAt := g.assembler.TakeNext(); entry != nil; entry, certifiedAt = g.assembler.TakeNext() {
+		if err := g.pipeline.Accept(entry, certifiedAt); err != nil {
+			g.environment.Fail(err)
+			return
+		}
+	}
+	g.pipeline.StartCommit()
+	if g.assembler.AdvanceWindow(g.pipeline.AppliedBatch()); g.assembler.TakeDeclinedPush() {
+		g.onPushDeclined()
+	}
+}
+
+func (g *group) handleApplyQueued(batch uint64) {
+	if g.snapshots.CaptureIfDue(batch, g.state, g.stateQueue); batch%indexWriteIntervalBatches != 0 {
+		return
+	}
+	g.fileQueue.Run(func() {
+		if err := g.history.WriteIndexes(); err != nil {
+			g.environment.Logger().Warn("cannot store the history index; retrying later", "error", err)
+		}
+	}, nil)
+}
+
+func (g *group) handleApplied() {
+	if g.recovery.Phase() == recovery.Draining {
+		g.recovery.Advance()
+	}
+	g.advancePipeline()
+	g.onApplied()
+}
+
+func (g *group) handleReadError(err error) {
+	g.repairer.HandleReadError(err, g.pipeline.AppliedBatch()+1)
+}
+
+// runMaintenance must be called once per batch interval.
+func (g *group) runMaintenance() {
+	g.downloader.Poll(g.getShards(), g.pipeline.AppliedBatch())
+	g.recovery.Advance()
+	g.backfiller.Advance()
+	g.repairer.AdvanceScrub()
+}
+
+// countMissingBatches returns the number of certified batches of which the group has no intact
+// copy. It is at least 1 while the node does not know how far the network is.
+func (g *group) countMissingBatches() uint64 {
+	certifiedBatch := g.peers.CertifiedBatch()
+	count := certifiedBatch - min(certifiedBatch, g.history.LastBatch()) + uint64(g.repairer.DamagedCount())
+	for _, gap := range g.history.ListGaps() {
+		count += gap.Count
+	}
+	if !g.peers.IsCurrent(g.getShards()) {
+		return max(count, 1)
+	}
+	return count
+}
+
+func (g *group) findUnreadyReason() string {
+	durableBatch, certifiedBatch := g.pipeline.DurableBatch(), g.peers.CertifiedBatch()
+	switch diskErr, stall := cmp.Or(g.pipeline.DiskErr(), g.recovery.DiskErr()), g.assembler.DescribeStall(); {
+	case diskErr != nil:
+		return fmt.Sprintf("cannot write the log: %v", diskErr)
+	case !g.peers.IsCurrent(g.getShards()):
+		return "waiting for a result certificate"
+	case stall != "":
+		return fmt.Sprintf("stalled at batch %d of %d: %s", durableBatch, certifiedBatch, stall)
+	case durableBatch+maxReadyLagBatches < certifiedBatch:
+		return fmt.Sprintf("catching up: batch %d of %d", durableBatch, certifiedBatch)
+	}
+	return ""
+}

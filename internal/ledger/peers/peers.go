@@ -1,0 +1,155 @@
+// Package peers tracks a ledger node's connections, and what its peers have shown of the network's progress.
+package peers
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
+)
+
+// minContactTimeout is the time without any certificate after which a node counts as isolated.
+const minContactTimeout = 5 * time.Second
+
+// Set is one ledger node's view of the other nodes. Call its methods on the event loop.
+type Set struct {
+	environment node.Environment
+	network     *protocol.Network
+	index       int
+	connected   map[node.ID]bool
+	pushMatcher node.ID
+	pollCount   int
+
+	// latest is the verified certificate of the highest batch.
+	latest protocol.ResultCertificate
+	// certificateSenders holds the peers that have sent a certificate, the last at contactedAt.
+	certificateSenders map[node.ID]bool
+	contactedAt        time.Duration
+}
+
+// NewSet returns the Set of the ledger node at index, with every peer disconnected.
+func NewSet(environment node.Environment, network *protocol.Network, index int) *Set {
+	return &Set{
+		environment: environment, network: network, index: index, pushMatcher: node.Matcher(0),
+		connected: map[node.ID]bool{}, certificateSenders: map[node.ID]bool{},
+	}
+}
+
+// Index returns the index of this ledger node.
+func (s *Set) Index() int { return s.index }
+
+// SetConnected records the state of a link, and reports whether PushMatcher has changed.
+func (s *Set) SetConnected(peer node.ID, connected bool) bool {
+	previous := s.pushMatcher
+	s.connected[peer] = connected
+	s.pushMatcher = s.FindConnectedMatcher(s.index)
+	return s.pushMatcher != previous
+}
+
+// IsConnected reports whether the link to peer is up.
+func (s *Set) IsConnected(peer node.ID) bool { return s.connected[peer] }
+
+// PushMatcher returns the matcher that this node subscribes to.
+func (s *Set) PushMatcher() node.ID { return s.pushMatcher }
+
+// FindConnectedMatcher returns the first connected matcher in cyclic order from
+// firstIndex, or the one at firstIndex if none is connected.
+func (s *Set) FindConnectedMatcher(firstIndex int) node.ID {
+	matcherCount := len(s.network.Matchers)
+	for offset := range matcherCount {
+		if matcher := node.Matcher((firstIndex + offset) % matcherCount); s.connected[matcher] {
+			return matcher
+		}
+	}
+	return node.Matcher(firstIndex % matcherCount)
+}
+
+// ListSiblings returns the connected nodes that may host another replica of shard.
+func (s *Set) ListSiblings(shard int) (siblings []node.ID) {
+	for _, host := range s.listHosts(shard) {
+		if host != s.index && s.connected[node.Ledger(host)] {
+			siblings = append(siblings, node.Ledger(host))
+		}
+	}
+	return siblings
+}
+
+func (s *Set) listHosts(shard int) (hosts []int) {
+	for replica := range s.network.Parameters.ReplicaCount {
+		hosts = append(hosts, s.network.ReplicaHost(shard, replica))
+	}
+	return hosts
+}
+
+// CertifiedBatch returns the highest batch that is known to have a certificate.
+func (s *Set) CertifiedBatch() uint64 { return s.latest.Header.Batch }
+
+// SettledBatch returns the batch that CertifiedBatch proves to be settled.
+func (s *Set) SettledBatch() uint64 { return s.network.ComputeProvenSettledBatch(s.CertifiedBatch()) }
+
+// BatchInterval returns the batch interval as of CertifiedBatch.
+func (s *Set) BatchInterval() time.Duration {
+	return s.network.ParametersAt(s.CertifiedBatch()).BatchInterval()
+}
+
+// AddStoredBatch records that this node has verified the certificate of batch before its start.
+func (s *Set) AddStoredBatch(batch uint64) {
+	if batch > s.CertifiedBatch() {
+		s.latest = protocol.ResultCertificate{Header: protocol.ResultHeader{Batch: batch}}
+	}
+}
+
+// AddCertificate takes a certificate with signatures. It verifies it if isNeeded is set or its batch is the highest so far.
+func (s *Set) AddCertificate(from node.ID, certificate *protocol.ResultCertificate, isNeeded bool) error {
+	isHighest := certificate.Header.Batch > s.CertifiedBatch()
+	isLatest := certificate.Header == s.latest.Header && slices.Equal(certificate.Signatures, s.latest.Signatures)
+	if isHighest || (isNeeded && !isLatest) {
+		if err := certificate.Verify(s.network); err != nil {
+			return fmt.Errorf("certificate of batch %d: %w", certificate.Header.Batch, err)
+		}
+	}
+	if s.certificateSenders[from], s.contactedAt = true, s.environment.Now(); isHighest {
+		s.latest = *certificate
+	}
+	return nil
+}
+
+// IsCurrent reports whether CertifiedBatch can be taken for the network's: f + 1 matchers, or
+// a sibling for each of shards, have sent a certificate, and some peer did so recently.
+func (s *Set) IsCurrent(shards []int) bool {
+	matcherCount := 0
+	for index := range s.network.Matchers {
+		if s.certificateSenders[node.Matcher(index)] {
+			matcherCount++
+		}
+	}
+	isUnconfirmed := func(shard int) bool {
+		return !slices.ContainsFunc(s.listHosts(shard), func(host int) bool { return s.certificateSenders[node.Ledger(host)] })
+	}
+	isRecent := s.environment.Now()-s.contactedAt < minContactTimeout+4*s.BatchInterval()
+	return isRecent && (matcherCount > s.network.MaxFaulty() || !slices.ContainsFunc(shards, isUnconfirmed))
+}
+
+// RequestCertificate asks peer for its latest certificate.
+func (s *Set) RequestCertificate(peer node.ID) {
+	s.environment.Send(peer, ledgerrpc.Fetch{Batch: s.CertifiedBatch()}.Message())
+}
+
+// PollCertificates asks enough matchers to include a correct one, and one sibling for each
+// of shards, for their latest certificate. Each call chooses other peers.
+func (s *Set) PollCertificates(shards []int) {
+	s.pollCount++
+	matcher := node.Matcher(s.pollCount * (s.network.MaxFaulty() + 1))
+	for range s.network.MaxFaulty() + 1 {
+		matcher = s.FindConnectedMatcher(matcher.Index + 1)
+		s.RequestCertificate(matcher)
+	}
+	for _, shard := range shards {
+		if siblings := s.ListSiblings(shard); len(siblings) > 0 {
+			s.RequestCertificate(siblings[s.pollCount%len(siblings)])
+		}
+	}
+}

@@ -1,0 +1,74 @@
+package query
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
+)
+
+// manualQueue runs one item of work per call of runOne.
+type manualQueue struct{ items []func() }
+
+func (q *manualQueue) Run(work, done func()) { q.items = append(q.items, func() { work(); done() }) }
+
+func (q *manualQueue) runOne() {
+	item := q.items[0]
+	q.items = q.items[1:]
+	item()
+}
+
+type queueScript struct {
+	manualQueue
+	queue         *fairQueue
+	usedTimes     map[ledgerrpc.ClientID]time.Duration
+	refusalCounts map[ledgerrpc.ClientID]int
+}
+
+func newQueueScript() *queueScript {
+	s := &queueScript{usedTimes: map[ledgerrpc.ClientID]time.Duration{}, refusalCounts: map[ledgerrpc.ClientID]int{}}
+	s.queue = newFairQueue(&s.manualQueue)
+	return s
+}
+
+func (s *queueScript) addReads(id ledgerrpc.ClientID, count int, cost time.Duration) {
+	for range count {
+		s.queue.add(id, read{func() time.Duration { return cost }, func() { s.usedTimes[id] += cost }, func() { s.refusalCounts[id]++ }})
+	}
+}
+
+func TestFloodsRefuseOnlyTheirOwnReadsAndDelayAnotherByOne(t *testing.T) {
+	s := newQueueScript()
+	s.addReads(1, QueueCapacity, time.Millisecond)
+	s.addReads(2, QueueCapacity, 1100*time.Microsecond)
+	for range 5 {
+		s.runOne()
+	}
+	s.addReads(1, 10, time.Millisecond)
+	s.addReads(3, 1, time.Microsecond)
+	s.runOne()
+	s.runOne()
+	require.Equal(t, time.Microsecond, s.usedTimes[3])
+	require.Zero(t, s.refusalCounts[3])
+	require.InDelta(t, s.refusalCounts[1], s.refusalCounts[2], 12)
+	require.Len(t, s.items, 1, "more than one read is in the executor")
+}
+
+func TestClientsGetEqualTimeWhateverTheirReadsCost(t *testing.T) {
+	s := newQueueScript()
+	s.addReads(1, 1000, 20*time.Microsecond)
+	// Client 2 sends each read only after the previous one is done.
+	for sentTime := time.Duration(0); s.usedTimes[1] < 20*time.Millisecond; s.runOne() {
+		if s.usedTimes[2] == sentTime {
+			s.addReads(2, 1, time.Millisecond)
+			sentTime += time.Millisecond
+		}
+	}
+	require.InDelta(t, s.usedTimes[1], s.usedTimes[2], float64(time.Millisecond))
+	for len(s.items) > 0 {
+		s.runOne()
+	}
+	require.Empty(t, s.queue.clients)
+}

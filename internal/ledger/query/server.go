@@ -1,0 +1,159 @@
+// Package query answers gateways' queries and peers' fetches, off the event loop. Each read
+// has a bounded cost, clients share the time fairly, and the commit path waits for none of them.
+package query
+
+import (
+	"time"
+
+	"kiwara.example/kiwara/internal/ledger/history"
+	"kiwara.example/kiwara/internal/ledger/state"
+	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
+)
+
+// maxRepeatedFetches keeps a batch that takes long to read from filling the queue.
+const maxRepeatedFetches = 3
+
+// Config holds what a Server reads.
+type Config struct {
+	History *history.Store
+	// State is used only in StateQueue.
+	State      *state.State
+	StateQueue node.Queue
+	// OnReadError receives the errors of History.
+	OnReadError func(error)
+}
+
+// Server serves the reads of one set of shards. Call its methods on the event loop.
+type Server struct {
+	environment *ledgerrpc.Fragmenter
+	config      Config
+	// Each kind of read has its own executor, so a lookup never waits for the disk.
+	stateReads, recentReads, historyReads, fetches *fairQueue
+	// These keep the repetitions of a slow request from adding to the load.
+	queuedQueries map[requestKey]bool
+	queuedFetches map[requestKey]int
+}
+
+// requestKey holds the ID of a query or the batch of a fetch.
+type requestKey struct {
+	peer node.ID
+	id   uint64
+}
+
+// NewServer returns an idle Server.
+func NewServer(environment *ledgerrpc.Fragmenter, config Config) *Server {
+	return &Server{
+		environment: environment, config: config, stateReads: newFairQueue(config.StateQueue),
+		recentReads: newFairQueue(environment.NewQueue()), historyReads: newFairQueue(environment.NewQueue()), fetches: newFairQueue(environment.NewQueue()),
+		queuedQueries: map[requestKey]bool{}, queuedFetches: map[requestKey]int{},
+	}
+}
+
+// HandleQuery answers a query whose shards are hosted and whose batch is durable.
+func (s *Server) HandleQuery(from node.ID, query *ledgerrpc.Query) {
+	key := requestKey{from, query.ID}
+	if s.queuedQueries[key] {
+		return
+	}
+	s.queuedQueries[key], query.FirstBatch = true, max(query.FirstBatch, 1)
+	var message node.Message
+	var readErr error
+	s.selectQueue(query).add(query.Client, read{
+		work: func() time.Duration {
+			reply, err := s.answerQuery(query)
+			reply.ID = query.ID
+			message, readErr = reply.Message(), err
+			return reply.Cost
+		},
+		done: func() {
+			if delete(s.queuedQueries, key); readErr != nil {
+				s.config.OnReadError(readErr)
+			}
+			s.environment.Send(from, message)
+		},
+		refuse: func() {
+			delete(s.queuedQueries, key)
+			s.environment.Metrics().AddCounter("ledger_refused_queries", 1)
+			Refuse(s.environment, from, query)
+		},
+	})
+}
+
+// Refuse tells a gateway to ask another replica.
+func Refuse(environment node.Environment, gateway node.ID, query *ledgerrpc.Query) {
+	environment.Send(gateway, (&ledgerrpc.Reply{ID: query.ID, Status: ledgerrpc.StatusUnavailable}).Message())
+}
+
+func (s *Server) selectQueue(query *ledgerrpc.Query) *fairQueue {
+	switch {
+	case !query.Kind.IsHistory():
+		return s.stateReads
+	case query.BatchCount() <= ledgerrpc.RecentHistoryBatches:
+		return s.recentReads
+	default:
+		return s.historyReads
+	}
+}
+
+// answerQuery returns a reply to send, also with an error.
+func (s *Server) answerQuery(query *ledgerrpc.Query) (ledgerrpc.Reply, error) {
+	if query.Kind.IsHistory() {
+		return s.config.History.ScanHistory(query)
+	}
+	return s.config.State.AnswerQuery(query), nil
+}
+
+// HandleFetch sends a matcher or a sibling a stored certificate and slices.
+func (s *Server) HandleFetch(from node.ID, fetch ledgerrpc.Fetch) {
+	if len(fetch.Shards) == 0 {
+		fetch.Batch = max(fetch.Batch, s.config.History.LastBatch())
+	}
+	s.serveBatch(from, fetch.Batch, func(entry *ledgerrpc.Entry) (node.Message, error) {
+		return entry.SelectShards(fetch.Shards).Message(), nil
+	})
+}
+
+// HandleExcerptRequest sends a gateway its excerpt of subscription.Batch.
+func (s *Server) HandleExcerptRequest(from node.ID, subscription *ledgerrpc.Subscription) {
+	s.serveBatch(from, subscription.Batch, func(entry *ledgerrpc.Entry) (node.Message, error) {
+		excerpt, err := ledgerrpc.NewExcerpt(entry.SelectShards(subscription.Shards), nil)
+		if err != nil {
+			return node.Message{}, err
+		}
+		return excerpt.Select(subscription).Message(), nil
+	})
+}
+
+// serveBatch sends peer what encode makes of a stored batch, applied or not. The peer repeats a request that is dropped.
+func (s *Server) serveBatch(peer node.ID, batch uint64, encode func(*ledgerrpc.Entry) (node.Message, error)) {
+	key := requestKey{peer, batch}
+	if batch == 0 || batch > s.config.History.LastBatch() || s.queuedFetches[key] == maxRepeatedFetches || s.environment.IsSendingTo(peer) {
+		return
+	}
+	s.queuedFetches[key]++
+	releaseKey := func() {
+		if s.queuedFetches[key]--; s.queuedFetches[key] == 0 {
+			delete(s.queuedFetches, key)
+		}
+	}
+	var message node.Message
+	var err error
+	s.fetches.add(ledgerrpc.ClientID(peer.Index)<<8|ledgerrpc.ClientID(peer.Role), read{
+		work: func() time.Duration {
+			var entry *ledgerrpc.Entry
+			if entry, err = s.config.History.Read(batch); err == nil {
+				message, err = encode(entry)
+			}
+			return time.Millisecond // Each fetch reads one record, so the peers alternate.
+		},
+		done: func() {
+			if releaseKey(); err != nil {
+				s.config.OnReadError(err)
+				return
+			}
+			s.environment.Send(peer, message)
+		},
+		refuse: releaseKey,
+	})
+}

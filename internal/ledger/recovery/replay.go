@@ -1,0 +1,77 @@
+package recovery
+
+import (
+	"errors"
+	"fmt"
+
+	"kiwara.example/kiwara/internal/ledger/commit"
+	"kiwara.example/kiwara/internal/ledger/history"
+	"kiwara.example/kiwara/internal/ledger/state"
+	"kiwara.example/kiwara/internal/protocol"
+)
+
+// replayStep is the outcome of replayLog.
+type replayStep struct {
+	position commit.Position
+	// readErr is set if the next batch must first be repaired or backfilled.
+	readErr, fatalErr error
+}
+
+// replayLog applies up to batchCount stored batches. It runs in StateQueue.
+func (m *Machine) replayLog(batchCount uint64) (step replayStep) {
+	current, validator := m.config.State, m.config.State.NewValidator()
+	for lastBatch := min(current.Batch()+batchCount, m.config.History.LastBatch()); current.Batch() < lastBatch; {
+		err := m.replayNext(validator)
+		if _, isDamage := errors.AsType[*history.DamageError](err); isDamage || errors.Is(err, history.ErrMissing) {
+			step.readErr = err
+			break
+		} else if err != nil {
+			return replayStep{fatalErr: err}
+		}
+	}
+	step.position = commit.Position{Batch: current.Batch(), Digest: m.readDigest(current.Batch()), Validator: validator}
+	return step
+}
+
+func (m *Machine) replayNext(validator *state.Validator) error {
+	entry, err := m.config.History.Read(m.config.State.Batch() + 1)
+	if err != nil {
+		return err
+	}
+	if header := &entry.Certificate.Header; header.Batch == 1 && header.Previous != m.config.Network.ID {
+		return fmt.Errorf("log is of network %s, expected %s", header.Previous, m.config.Network.ID)
+	}
+	if _, err := validator.Validate(entry); err != nil {
+		return err
+	}
+	return m.config.State.Apply(entry)
+}
+
+// readDigest returns the digest that the batch after batch must name, or zero if batch is unreadable.
+func (m *Machine) readDigest(batch uint64) (digest protocol.Hash) {
+	if batch == 0 {
+		return m.config.Network.ID
+	}
+	if entry, err := m.config.History.Read(batch); err == nil {
+		digest = entry.Certificate.Header.Digest(m.config.Network)
+	}
+	return digest
+}
+
+func (m *Machine) startReplayStep() {
+	m.isStepRunning = true
+	var step replayStep
+	m.config.StateQueue.Run(func() { step = m.replayLog(replayStepBatches) }, func() {
+		if step.fatalErr != nil {
+			m.environment.Fail(fmt.Errorf("replay the ledger's log: %w", step.fatalErr))
+			return
+		}
+		m.isStepRunning = false
+		if m.resume(step.position); step.readErr != nil {
+			m.config.OnReadError(step.readErr) // The next Advance continues.
+		} else {
+			m.Advance()
+		}
+		m.config.OnProgress()
+	})
+}

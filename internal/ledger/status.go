@@ -1,0 +1,63 @@
+package ledger
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"kiwara.example/kiwara/internal/ledger/recovery"
+	"kiwara.example/kiwara/internal/node"
+)
+
+// Details is the node.Status.Details of a ledger node.
+type Details struct {
+	Shards []int `json:"shards"`
+	// CertifiedBatch is the highest batch that the node knows to exist.
+	CertifiedBatch uint64 `json:"certified_batch"`
+	SnapshotBatch  uint64 `json:"snapshot_batch"`
+	// VerifiedBatch is the last batch at which the state has matched the matchers' certified roots.
+	VerifiedBatch uint64 `json:"verified_batch"`
+	// RepairedCount is the number of damaged batches replaced since the start.
+	RepairedCount uint64 `json:"repaired_count"`
+	// MissingCount is the number of certified batches that the node lacks, and at least 1 while that is unknown.
+	MissingCount uint64         `json:"missing_count"`
+	Phase        recovery.Phase `json:"phase,omitempty"`
+}
+
+// Status implements node.Core.
+func (n *Node) Status() node.Status {
+	if !n.isOpen {
+		return node.Status{Reason: fmt.Sprintf("cannot write the log: %v", n.openErr), Details: Details{MissingCount: 1}}
+	}
+	status := node.Status{Batch: n.getProgress().DurableBatch, Details: n.collectDetails()}
+	for _, g := range n.groups {
+		status.Reason = cmp.Or(status.Reason, g.findUnreadyReason())
+	}
+	status.Ready = status.Reason == ""
+	return status
+}
+
+// collectDetails gives each batch number of the group that is furthest behind.
+func (n *Node) collectDetails() Details {
+	details := Details{Shards: []int{}, CertifiedBatch: n.peers.CertifiedBatch(), Phase: recovery.Following}
+	for i, g := range n.groups {
+		if snapshotBatch, verifiedBatch := g.snapshots.LatestBatches(); i == 0 || verifiedBatch < details.VerifiedBatch {
+			details.SnapshotBatch, details.VerifiedBatch = snapshotBatch, verifiedBatch
+		}
+		if g.recovery.Phase() != recovery.Following {
+			details.Phase = g.recovery.Phase()
+		}
+		details.Shards = append(details.Shards, g.getShards()...)
+		details.RepairedCount += g.repairer.RepairedCount()
+		details.MissingCount = max(details.MissingCount, g.countMissingBatches())
+	}
+	slices.Sort(details.Shards)
+	return details
+}
+
+func (n *Node) updateGauges(details *Details) {
+	metrics := n.environment.Metrics()
+	metrics.SetGauge("ledger_lag_batches", float64(details.CertifiedBatch-min(details.CertifiedBatch, n.getProgress().DurableBatch)))
+	metrics.SetGauge("ledger_missing_batches", float64(details.MissingCount))
+	metrics.SetGauge("ledger_verified_batch", float64(details.VerifiedBatch))
+}

@@ -1,0 +1,86 @@
+package shardstate
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"kiwara.example/kiwara/internal/lab/fixture"
+	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
+	"kiwara.example/kiwara/internal/protocol/protocoltest"
+)
+
+const exampleAccountCount = 4 * (2*subtreeLeafCount + 5)
+
+func scanExample(visitor Visitor) {
+	for id := range protocol.AccountID(exampleAccountCount) {
+		visitor.VisitAccount(&Account{id, protocol.TraderID(id / 2), []Holding{{1, 100 + int64(id)}}})
+	}
+	visitor.VisitAssets([]protocol.Asset{{Symbol: "USD", Decimals: 2}})
+	visitor.VisitListing(&ledgerrpc.Listing{ID: 1, Instrument: protocol.Instrument{Symbol: "A-USD"}})
+	visitor.VisitTrader(2, &ledgerrpc.Trader{Accounts: []ledgerrpc.AccountRange{{First: 4, Count: 2}}})
+	visitor.VisitOrder(2, &ledgerrpc.OpenOrder{Order: protocol.Order{ClientOrderID: 3, Quantity: 9}, Batch: 6, Remaining: 4})
+}
+
+func scanExampleWithoutError(visitor Visitor) error {
+	scanExample(visitor)
+	return nil
+}
+
+func newExample(network *protocol.Network) *Certificate {
+	certificate := NewCertificate(network, protocol.ResultHeader{Batch: 150}, protocol.Hash{1}, scanExample)
+	certificate.Signatures = protocoltest.SignQuorum(network, 150, certificate.Header.Digest(network))
+	return certificate
+}
+
+func FuzzCertificateFormat(f *testing.F) {
+	encode := func(certificate *Certificate) []byte { return certificate.Append(nil) }
+	fixture.FuzzCanonicalFormat(f, "certificate", newExample(protocoltest.NewFixtureNetwork()), DecodeCertificate, encode)
+}
+
+func TestEveryFieldOfACertificateIsSigned(t *testing.T) {
+	network := protocoltest.NewFixtureNetwork()
+	require.NoError(t, newExample(network).Verify(network))
+	for name, change := range map[string]func(*Certificate){
+		"salt key":             func(c *Certificate) { c.SaltKey[0]++ },
+		"shard root":           func(c *Certificate) { c.ShardRoots[3][0]++ },
+		"shard count":          func(c *Certificate) { c.ShardRoots = []protocol.Hash{c.Header.Root} },
+		"first detailed batch": func(c *Certificate) { c.Header.FirstDetailedBatch++ },
+		"quorum":               func(c *Certificate) { c.Signatures = c.Signatures[1:] },
+	} {
+		certificate := newExample(network)
+		change(certificate)
+		require.Error(t, certificate.Verify(network), name)
+	}
+}
+
+func TestExtraRowFailsOnlyItsShard(t *testing.T) {
+	certificate := newExample(protocoltest.NewFixtureNetwork())
+	scan := func(visitor Visitor) error {
+		scanExample(visitor)
+		visitor.VisitOrder(2, &ledgerrpc.OpenOrder{Remaining: 1})
+		return nil
+	}
+	require.NoError(t, certificate.CheckShards([]int{0, 1, 3}, scan))
+	require.ErrorIs(t, certificate.CheckShards([]int{2}, scan), ErrMismatch)
+}
+
+func TestAccountProofShowsOneBalanceAndNoOther(t *testing.T) {
+	network := protocoltest.NewFixtureNetwork()
+	certificate := newExample(network)
+	for _, id := range []protocol.AccountID{0, 4*subtreeLeafCount - 1, 4 * subtreeLeafCount, exampleAccountCount - 2} {
+		proof, err := certificate.ProveAccount(id, scanExampleWithoutError)
+		require.NoError(t, err)
+		require.Equal(t, []Holding{{1, 100 + int64(id)}}, proof.Account.Holdings)
+		require.NoError(t, proof.Verify(network, &certificate.Header, certificate.Signatures))
+		proof.Account.Holdings[0].Amount++
+		require.Error(t, proof.Verify(network, &certificate.Header, certificate.Signatures))
+
+		other, err := NewCertificate(network, protocol.ResultHeader{Batch: 150}, protocol.Hash{2}, scanExample).ProveAccount(id, scanExampleWithoutError)
+		require.NoError(t, err)
+		require.NotEqual(t, proof.Path[0], other.Path[0], "the neighbor's leaf does not depend on the salt key")
+	}
+	_, err := certificate.ProveAccount(exampleAccountCount, scanExampleWithoutError)
+	require.ErrorContains(t, err, "does not exist")
+}
