@@ -29,7 +29,7 @@ type testCluster struct {
 	gateways []*stubGateway
 	// results holds every certified header that a ledger node received.
 	results      map[uint64]protocol.ResultHeader
-	certificates map[uint64]*ledgerrpc.Bundle
+	certificates map[uint64]*ledgerrpc.Entry
 	// settledBatch is the end of the gapless prefix of results.
 	settledBatch uint64
 	// placedOrderIDs holds the client order IDs in the slices that were received.
@@ -46,7 +46,7 @@ func startCluster(t testing.TB, genesis *protocol.Genesis) *testCluster {
 	c := &testCluster{
 		Cluster: nodetest.NewCluster(t), t: t, genesis: genesis, network: protocoltest.NewNetwork(genesis),
 		matchers: make([]*Matcher, len(genesis.Matchers)), disks: make([]*memoryfs.Disk, len(genesis.Matchers)),
-		results: map[uint64]protocol.ResultHeader{}, certificates: map[uint64]*ledgerrpc.Bundle{}, placedOrderIDs: map[uint64]bool{},
+		results: map[uint64]protocol.ResultHeader{}, certificates: map[uint64]*ledgerrpc.Entry{}, placedOrderIDs: map[uint64]bool{},
 		outcomes: map[uint64]protocol.OutcomeStatus{},
 	}
 	for index := range c.matchers {

@@ -53,9 +53,9 @@ func (l *stubLedger) HandleMessage(from node.ID, message node.Message) {
 	if message.Kind == ledgerrpc.KindStateCertificate {
 		return
 	}
-	bundle, err := ledgerrpc.DecodeBundle(message.Payload)
+	entry, err := ledgerrpc.DecodeEntry(message.Payload)
 	require.NoError(c.t, err)
-	for _, slice := range bundle.Slices {
+	for _, slice := range entry.Slices {
 		require.NoError(c.t, protocol.VisitRecords(slice.Data, func(_ *protocol.Section, record *protocol.Record) {
 			if record.Kind == protocol.RecordOutcome {
 				c.outcomes[record.Outcome.Nonce] = record.Outcome.Status
@@ -65,15 +65,15 @@ func (l *stubLedger) HandleMessage(from node.ID, message node.Message) {
 			}
 		}))
 	}
-	if !bundle.HasSignatures() {
+	if !entry.HasSignatures() {
 		return
 	}
-	if header, exists := c.results[bundle.Batch()]; exists {
-		require.Equal(c.t, header, bundle.Certificate.Header, "a certified result changed")
+	if header, exists := c.results[entry.Batch()]; exists {
+		require.Equal(c.t, header, entry.Certificate.Header, "a certified result changed")
 		return
 	}
-	require.NoError(c.t, bundle.Certificate.Verify(c.network))
-	c.results[bundle.Batch()], c.certificates[bundle.Batch()] = bundle.Certificate.Header, bundle.SelectShards(nil)
+	require.NoError(c.t, entry.Certificate.Verify(c.network))
+	c.results[entry.Batch()], c.certificates[entry.Batch()] = entry.Certificate.Header, entry.SelectShards(nil)
 	for c.results[c.settledBatch+1].Batch != 0 {
 		c.settledBatch++
 	}

@@ -36,7 +36,7 @@ type Replay struct {
 	// Evidence holds the verified evidence that the matcher has stored.
 	Evidence []certify.Evidence
 	// DivergedResult is the last result on which the matcher was outvoted, or nil.
-	DivergedResult *ledgerrpc.Bundle
+	DivergedResult *ledgerrpc.Entry
 
 	environment offlineEnvironment
 	escrow      *escrow.Stage
@@ -116,12 +116,12 @@ type noCheckpoints struct{}
 func (noCheckpoints) IsScheduled(uint64) bool                   { return false }
 func (noCheckpoints) DecideCapture(*exchange.Result, bool) bool { return false }
 
-func readDivergedResult(files *store.Snapshots) (*ledgerrpc.Bundle, error) {
+func readDivergedResult(files *store.Snapshots) (*ledgerrpc.Entry, error) {
 	content, err := files.ReadDivergedResult()
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	} else if err != nil {
 		return nil, err
 	}
-	return ledgerrpc.DecodeBundle(content)
+	return ledgerrpc.DecodeEntry(content)
 }

@@ -74,18 +74,18 @@ func TestDivergedMatcherIsTracedToARecord(t *testing.T) {
 
 // rewriteLedger replaces the log of ledger node 0 by that of node 1 up to batch
 // 25, with that batch rewritten. The checksums are valid.
-func rewriteLedger(t *testing.T, cluster *matchertest.Cluster, rewriteBundle func(*ledgerrpc.Bundle)) {
+func rewriteLedger(t *testing.T, cluster *matchertest.Cluster, rewriteEntry func(*ledgerrpc.Entry)) {
 	directory := memoryfs.New().Root()
 	cluster.Directories[node.Ledger(0)] = directory
 	rewritten, err := history.Open(directory, func([]byte) {})
 	require.NoError(t, err)
-	for bundle, err := range history.ScanEntries(cluster.Directories[node.Ledger(1)]) {
-		if require.NoError(t, err); bundle.Batch() == 25 {
-			rewriteBundle(bundle)
-		} else if bundle.Batch() > 25 {
+	for entry, err := range history.ScanEntries(cluster.Directories[node.Ledger(1)]) {
+		if require.NoError(t, err); entry.Batch() == 25 {
+			rewriteEntry(entry)
+		} else if entry.Batch() > 25 {
 			break
 		}
-		rewritten.Append(bundle)
+		rewritten.Append(entry)
 		require.NoError(t, rewritten.Sync())
 	}
 }
@@ -93,24 +93,24 @@ func rewriteLedger(t *testing.T, cluster *matchertest.Cluster, rewriteBundle fun
 func TestEachKindOfTamperingIsFound(t *testing.T) {
 	cluster := runCluster(t, newHonestMatcher)
 	// recertify acts as a quorum of faulty matchers that certifies a result with only records.
-	recertify := func(bundle *ledgerrpc.Bundle, records ...[]byte) {
+	recertify := func(entry *ledgerrpc.Entry, records ...[]byte) {
 		empty := protocol.AppendSliceHeader(nil)
 		first := protocol.AppendSection(protocol.AppendSliceHeader(nil), protocol.SectionTrader, 2, records...)
-		*bundle = *ledgertest.CertifyResult(cluster.Network, bundle.Certificate.Header, [][]byte{first, empty, empty, empty})
+		*entry = *ledgertest.CertifyResult(cluster.Network, entry.Certificate.Header, [][]byte{first, empty, empty, empty})
 	}
 	credit := protocol.Record{Kind: protocol.RecordPosting, Posting: protocol.Posting{Account: 4, Asset: 2, Delta: 7, Balance: protocoltest.InitialBalance + 7}}
-	for expectedFinding, rewriteBundle := range map[string]func(*ledgerrpc.Bundle){
-		"ledger:0: certificate of batch 25":      func(b *ledgerrpc.Bundle) { b.Certificate.Signatures[0].Signature[0] ^= 1 },
-		"ledger:0: slice of shard 1 in batch 25": func(b *ledgerrpc.Bundle) { b.Slices[1].Data = protocol.AppendSliceHeader(nil) },
-		"ledger:0: batch 25 follows header": func(b *ledgerrpc.Bundle) {
+	for expectedFinding, rewriteEntry := range map[string]func(*ledgerrpc.Entry){
+		"ledger:0: certificate of batch 25":      func(b *ledgerrpc.Entry) { b.Certificate.Signatures[0].Signature[0] ^= 1 },
+		"ledger:0: slice of shard 1 in batch 25": func(b *ledgerrpc.Entry) { b.Slices[1].Data = protocol.AppendSliceHeader(nil) },
+		"ledger:0: batch 25 follows header": func(b *ledgerrpc.Entry) {
 			b.Certificate.Header.Previous[0] ^= 1
 			recertify(b)
 		},
-		"the postings of asset 2 in batch 25 sum to 7":                                  func(b *ledgerrpc.Bundle) { recertify(b, credit.Append(nil)) },
-		"ledger:1: batch 25 has two certified headers":                                  func(b *ledgerrpc.Bundle) { recertify(b) },
-		"the inputs of matcher:0 give another result for batch 25: record 0 of shard 0": func(b *ledgerrpc.Bundle) { recertify(b) },
+		"the postings of asset 2 in batch 25 sum to 7":                                  func(b *ledgerrpc.Entry) { recertify(b, credit.Append(nil)) },
+		"ledger:1: batch 25 has two certified headers":                                  func(b *ledgerrpc.Entry) { recertify(b) },
+		"the inputs of matcher:0 give another result for batch 25: record 0 of shard 0": func(b *ledgerrpc.Entry) { recertify(b) },
 	} {
-		rewriteLedger(t, cluster, rewriteBundle)
+		rewriteLedger(t, cluster, rewriteEntry)
 		require.Contains(t, auditNodes(t, cluster, node.Matcher(0), node.Ledger(0), node.Ledger(1)).String(), "FINDING: "+expectedFinding)
 	}
 }

@@ -32,7 +32,7 @@ type ledgerAudit struct {
 
 type ledgerLog struct {
 	node     node.ID
-	readNext func() (*ledgerrpc.Bundle, error, bool)
+	readNext func() (*ledgerrpc.Entry, error, bool)
 	stopScan func()
 }
 
@@ -59,12 +59,12 @@ func (a *ledgerAudit) closeLogs() {
 func (a *ledgerAudit) hasEveryShard() bool { return len(a.report.Shards) == a.report.ShardCount }
 
 // checkNextBatch returns the next batch, or io.EOF once no log has it for some shard.
-func (a *ledgerAudit) checkNextBatch() (*ledgerrpc.Bundle, error) {
-	merged := &ledgerrpc.Bundle{}
+func (a *ledgerAudit) checkNextBatch() (*ledgerrpc.Entry, error) {
+	merged := &ledgerrpc.Entry{}
 	a.logs = slices.DeleteFunc(a.logs, func(log ledgerLog) bool {
-		bundle, err, hasNext := log.readNext()
+		entry, err, hasNext := log.readNext()
 		if hasNext && err == nil {
-			if err = a.mergeBundle(merged, bundle); err == nil {
+			if err = a.mergeEntry(merged, entry); err == nil {
 				return false
 			}
 		}
@@ -83,14 +83,14 @@ func (a *ledgerAudit) checkNextBatch() (*ledgerrpc.Bundle, error) {
 	return merged, cmp.Or(validationErr, a.state.Apply(merged), a.checkZeroSum(merged))
 }
 
-// mergeBundle verifies one node's record and adds its slices to merged.
-func (a *ledgerAudit) mergeBundle(merged, bundle *ledgerrpc.Bundle) error {
-	header := &bundle.Certificate.Header
-	if *header != a.verified.Header || !slices.Equal(bundle.Certificate.Signatures, a.verified.Signatures) {
-		if err := bundle.Certificate.Verify(a.network); err != nil {
+// mergeEntry verifies one node's record and adds its slices to merged.
+func (a *ledgerAudit) mergeEntry(merged, entry *ledgerrpc.Entry) error {
+	header := &entry.Certificate.Header
+	if *header != a.verified.Header || !slices.Equal(entry.Certificate.Signatures, a.verified.Signatures) {
+		if err := entry.Certificate.Verify(a.network); err != nil {
 			return fmt.Errorf("certificate of batch %d: %w", header.Batch, err)
 		}
-		a.verified = bundle.Certificate
+		a.verified = entry.Certificate
 	}
 	if header.Previous != a.previousDigest {
 		return fmt.Errorf("batch %d follows header %s, expected %s", header.Batch, header.Previous, a.previousDigest)
@@ -98,21 +98,21 @@ func (a *ledgerAudit) mergeBundle(merged, bundle *ledgerrpc.Bundle) error {
 	if merged.HasSignatures() && merged.Certificate.Header != *header {
 		return fmt.Errorf("batch %d has two certified headers: %+v and %+v", header.Batch, merged.Certificate.Header, *header)
 	}
-	for _, slice := range bundle.Slices {
+	for _, slice := range entry.Slices {
 		if err := slice.Verify(a.network, header); err != nil {
 			return err
 		}
 	}
-	merged.Certificate, merged.Slices = bundle.Certificate, append(merged.Slices, bundle.Slices...)
+	merged.Certificate, merged.Slices = entry.Certificate, append(merged.Slices, entry.Slices...)
 	return nil
 }
 
-func (a *ledgerAudit) checkZeroSum(bundle *ledgerrpc.Bundle) error {
+func (a *ledgerAudit) checkZeroSum(entry *ledgerrpc.Entry) error {
 	if !a.hasEveryShard() {
 		return nil
 	}
 	sums := map[protocol.AssetID]int64{}
-	for _, slice := range bundle.Slices {
+	for _, slice := range entry.Slices {
 		if err := protocol.VisitRecords(slice.Data, func(_ *protocol.Section, record *protocol.Record) {
 			if record.Kind == protocol.RecordPosting {
 				sums[record.Posting.Asset] += record.Posting.Delta
@@ -123,7 +123,7 @@ func (a *ledgerAudit) checkZeroSum(bundle *ledgerrpc.Bundle) error {
 	}
 	for _, asset := range slices.Sorted(maps.Keys(sums)) {
 		if sums[asset] != 0 {
-			return fmt.Errorf("the postings of asset %d in batch %d sum to %d, expected 0", asset, bundle.Batch(), sums[asset])
+			return fmt.Errorf("the postings of asset %d in batch %d sum to %d, expected 0", asset, entry.Batch(), sums[asset])
 		}
 	}
 	return nil

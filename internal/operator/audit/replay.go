@@ -20,7 +20,7 @@ type replayAudit struct {
 	// replay is nil once it has ended.
 	replay *replay.Replay
 	// diverged is the result on which the matcher was outvoted, until it is compared.
-	diverged *ledgerrpc.Bundle
+	diverged *ledgerrpc.Entry
 }
 
 func newReplayAudit(genesis *protocol.Genesis, network *protocol.Network, source Source, report *Report) *replayAudit {
@@ -42,7 +42,7 @@ func newReplayAudit(genesis *protocol.Genesis, network *protocol.Network, source
 }
 
 // compareBatch must be called for consecutive batches from 1.
-func (a *replayAudit) compareBatch(certified *ledgerrpc.Bundle) {
+func (a *replayAudit) compareBatch(certified *ledgerrpc.Entry) {
 	if a.diverged != nil && a.diverged.Batch() == certified.Batch() {
 		a.report.addFinding("%s was outvoted at batch %d: %s", a.summary.Node, certified.Batch(), describeDifference(a.diverged, certified))
 		a.diverged = nil
@@ -57,7 +57,7 @@ func (a *replayAudit) compareBatch(certified *ledgerrpc.Bundle) {
 	case err != nil:
 		a.report.addFinding("%s: %v", a.summary.Node, err)
 	case result.Header != certified.Certificate.Header:
-		difference := describeDifference(ledgerrpc.NewBundle(result.Header, result.Slices, result.SliceTree), certified)
+		difference := describeDifference(ledgerrpc.NewEntry(result.Header, result.Slices, result.SliceTree), certified)
 		a.report.addFinding("the inputs of %s give another result for batch %d: %s", a.summary.Node, certified.Batch(), difference)
 	default:
 		a.summary.MatchedCount++
@@ -75,7 +75,7 @@ func (a *replayAudit) finishReport() {
 
 // describeDifference names the first record in which computed, which has every
 // shard, differs from certified, or else both headers.
-func describeDifference(computed, certified *ledgerrpc.Bundle) string {
+func describeDifference(computed, certified *ledgerrpc.Entry) string {
 	for _, certifiedSlice := range certified.Slices {
 		for _, computedSlice := range computed.SelectShards([]int{certifiedSlice.Shard}).Slices {
 			actual, expected := formatRecords(computedSlice.Data), formatRecords(certifiedSlice.Data)

@@ -24,8 +24,8 @@ func (m *Matcher) decodeMessage(message node.Message) any {
 		return mustDecode(certify.DecodeAttestation(message.Payload))
 	case node.KindCutNotice:
 		return mustDecode(protocol.DecodeCutNotice(message.Payload))
-	case ledgerrpc.KindBundle:
-		return mustDecode(ledgerrpc.DecodeBundle(message.Payload))
+	case ledgerrpc.KindEntry:
+		return mustDecode(ledgerrpc.DecodeEntry(message.Payload))
 	}
 	return nil
 }

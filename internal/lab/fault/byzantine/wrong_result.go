@@ -23,9 +23,9 @@ func (m *Matcher) sendWrongResult(to node.ID, message node.Message) {
 			message.Payload = m.signAttestation(decoded.Subject, forged.Certificate.Header.Append(nil))
 			m.pushForgedResult(forged)
 		}
-	case *ledgerrpc.Bundle:
-		m.countLie("wrong_bundles")
-		message = m.forgeBundle(decoded).Message()
+	case *ledgerrpc.Entry:
+		m.countLie("wrong_entries")
+		message = m.forgeEntry(decoded).Message()
 	case *protocol.CutNotice:
 		if len(decoded.Verdicts) > 0 {
 			m.countLie("wrong_verdicts")
@@ -46,20 +46,20 @@ func (m *Matcher) sendWrongResult(to node.ID, message node.Message) {
 }
 
 // pushForgedResult sends forged once to every ledger node, subscribed or not.
-func (m *Matcher) pushForgedResult(forged *ledgerrpc.Bundle) {
+func (m *Matcher) pushForgedResult(forged *ledgerrpc.Entry) {
 	if forged.Batch() <= m.pushedBatch {
 		return
 	}
 	m.pushedBatch = forged.Batch()
 	for ledger := range m.network.Ledgers {
-		m.countLie("wrong_bundles")
+		m.countLie("wrong_entries")
 		m.environment.Send(node.Ledger(ledger), forged.SelectShards(ledgerrpc.ListHostedShards(m.network, ledger)).Message())
 	}
 }
 
 // forgeResult returns a result in which each shard only credits one account.
 // It depends on nothing but header, so lying matchers agree without talking.
-func (m *Matcher) forgeResult(header protocol.ResultHeader) *ledgerrpc.Bundle {
+func (m *Matcher) forgeResult(header protocol.ResultHeader) *ledgerrpc.Entry {
 	shardSlices := make([][]byte, m.network.Parameters.ShardCount)
 	for shard := range shardSlices {
 		credit := protocol.Record{
@@ -68,19 +68,19 @@ func (m *Matcher) forgeResult(header protocol.ResultHeader) *ledgerrpc.Bundle {
 		}
 		shardSlices[shard] = protocol.AppendSection(protocol.AppendSliceHeader(nil), protocol.SectionTrader, 0, credit.Append(nil))
 	}
-	return ledgerrpc.NewBundle(header, shardSlices, ledgerrpc.NewSliceTree(m.network, shardSlices))
+	return ledgerrpc.NewEntry(header, shardSlices, ledgerrpc.NewSliceTree(m.network, shardSlices))
 }
 
-// forgeBundle returns the same shards of the forged result. It presents the true
+// forgeEntry returns the same shards of the forged result. It presents the true
 // signatures under the true header in even batches, and under the forged one in odd ones.
-func (m *Matcher) forgeBundle(bundle *ledgerrpc.Bundle) *ledgerrpc.Bundle {
-	forged := m.forgeResult(bundle.Certificate.Header)
+func (m *Matcher) forgeEntry(entry *ledgerrpc.Entry) *ledgerrpc.Entry {
+	forged := m.forgeResult(entry.Certificate.Header)
 	forged.Slices = slices.DeleteFunc(forged.Slices, func(candidate ledgerrpc.Slice) bool {
-		return !slices.ContainsFunc(bundle.Slices, func(slice ledgerrpc.Slice) bool { return slice.Shard == candidate.Shard })
+		return !slices.ContainsFunc(entry.Slices, func(slice ledgerrpc.Slice) bool { return slice.Shard == candidate.Shard })
 	})
-	forged.Certificate.Signatures = bundle.Certificate.Signatures
-	if bundle.HasSignatures() && bundle.Batch()%2 == 0 {
-		forged.Certificate = bundle.Certificate
+	forged.Certificate.Signatures = entry.Certificate.Signatures
+	if entry.HasSignatures() && entry.Batch()%2 == 0 {
+		forged.Certificate = entry.Certificate
 	}
 	return forged
 }
