@@ -17,9 +17,9 @@ type CheckpointPolicy struct {
 	MinOperationCount int
 }
 
-// defaultCheckpointPolicy bounds a restart's replay to about 10 s of traffic, or
-// at low rates to about a million operations (journal/matcher-recovery.md).
-var defaultCheckpointPolicy = CheckpointPolicy{IntervalBatches: 50, MinOperationCount: 1_000_000}
+// defaultCheckpointPolicy bounds a restart's replay to about 4 s of traffic, or
+// at low rates to under a million operations (journal/matcher-recovery.md).
+var defaultCheckpointPolicy = CheckpointPolicy{IntervalBatches: 21, MinOperationCount: 750_000}
 
 // Checkpointer writes this matcher's state between the snapshots, to shorten the
 // replay after a restart. A checkpoint is neither signed nor served, so each matcher
