@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"math"
+	"math/rand/v2"
 	"strings"
 	"testing"
 	"time"
@@ -163,4 +164,34 @@ func TestDataDirectoryHoldsEnvelopeKeysButNoShare(t *testing.T) {
 	c.matchers[0].epochs.GetKeyring(1).ComputeShares(c.network, []protocol.Envelope{order.envelope}, share[:])
 	require.True(t, bytes.Contains(content, key[:]))
 	require.False(t, bytes.Contains(content, share[:]))
+}
+
+func TestPausedLeaderDelaysABatchByOneViewTimeout(t *testing.T) {
+	t.Parallel()
+	c := newEscrowCluster(t, 7)
+	c.settleBatches(1)
+	leader, parameters := c.matchers[0].collectDetails().Leader, &c.network.Parameters
+	c.dropPackets(func(packet *nodetest.Packet) bool {
+		return isMatcherIn(packet.From, leader) || isMatcherIn(packet.To, leader)
+	})
+	startedAt, batchCount := c.Now(), 3*len(c.matchers)
+	var totalDelay time.Duration
+	for batch := range batchCount {
+		c.requireTrading()
+		totalDelay += c.Now() - startedAt - time.Duration(batch+1)*parameters.BatchInterval() - 5*nodetest.WorkDuration
+	}
+	require.Less(t, totalDelay, 3*parameters.ViewTimeout()/2)
+}
+
+func TestFlippedBitInEveryKeyLogLosesNothing(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(4) {
+		c := newEscrowCluster(t, 7)
+		c.requireTrading()
+		for _, disk := range c.disks {
+			require.NotEmpty(t, disk.FlipBitIn(rand.New(rand.NewPCG(seed, 0)), "keys"))
+		}
+		c.restartMatchers(0, 1, 2, 3, 4, 5, 6)
+		c.requireInService(0)
+	}
 }

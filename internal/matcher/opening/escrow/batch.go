@@ -51,7 +51,7 @@ type batchOpener struct {
 
 // newBatchOpener starts to list the admitted envelopes of cut.
 func newBatchOpener(environment node.Environment, config *Config, cut *verdict.Cut) *batchOpener {
-	b := &batchOpener{environment: environment, config: config, number: cut.Header.Batch, cutDigest: cut.Header.Digest(config.Network), cut: cut}
+	b := &batchOpener{environment: environment, config: config, number: cut.Header.Batch, cutDigest: cut.Header.Digest(config.Network), cut: cut, phase: phaseListing}
 	var admitted *admittedEnvelopes
 	environment.Run(func() { admitted = listAdmitted(cut) }, func() {
 		count := len(admitted.envelopes)
