@@ -51,7 +51,7 @@ func (e *chunkEntry) markDurable(position storage.Position) { e.position, e.enco
 func openChunks(environment node.Environment, root storage.FS, verifier Verifier, segmentBytes int64) (chunks *Chunks, err error) {
 	chunks = &Chunks{environment: environment, index: map[protocol.Hash]*chunkEntry{}}
 	// A chunk that follows a damaged record may be the last copy of a finalized input.
-	options := storage.LogOptions{SegmentBytes: segmentBytes, SkipDamage: true, AcceptCorrection: verifier.isValidChunkRecord}
+	options := storage.LogOptions{SegmentBytes: segmentBytes, SkipDamage: true, ReuseRecords: true, AcceptCorrection: verifier.isValidChunkRecord}
 	chunks.writer, err = openWriter(environment, root, chunkDirectory, options, chunks.indexRecord)
 	return chunks, err
 }
@@ -64,7 +64,7 @@ func (c *Chunks) indexRecord(position storage.Position, record []byte) error {
 	}
 	decoder := codec.NewDecoder(record[len(checkRecordPrefix):])
 	if entry := c.index[decoder.Hash()]; entry != nil {
-		entry.check = decoder.Raw(decoder.Remaining())
+		entry.check = slices.Clone(decoder.Raw(decoder.Remaining()))
 	}
 	return decoder.Err()
 }

@@ -42,6 +42,8 @@ type LogOptions struct {
 	// OnGap, if set instead of SkipDamage, keeps the syncs that follow a damaged one.
 	// It is called, in order with the visitor, wherever synced records may be missing.
 	OnGap func()
+	// ReuseRecords lets the scan overwrite each record once the visitor has returned.
+	ReuseRecords bool
 	// RefuseDamage makes OpenLog fail, and discard nothing, if synced records were lost.
 	RefuseDamage bool
 	// AcceptCorrection, if set, enables the correction of one flipped bit per header
@@ -164,7 +166,7 @@ func (l *Log) Read(position Position) ([]byte, error) {
 		return nil, err
 	}
 	defer file.Close()
-	record, _, err := l.readCorrectedRecord(file, &header, position.Offset)
+	record, _, err := l.readCorrectedRecord(file, &header, position.Offset, nil)
 	return record, err
 }
 

@@ -8,7 +8,7 @@ import (
 	"strings"
 )
 
-// Visitor receives one recovered record, which it may retain.
+// Visitor receives one recovered record, which it may retain unless LogOptions.ReuseRecords is set.
 type Visitor func(position Position, record []byte) error
 
 // OpenLog opens or creates the log in directory and passes its records from
@@ -115,8 +115,12 @@ func (l *Log) scanSegment(number uint64, end *Position, visit Visitor) error {
 }
 
 func (l *Log) scanRecords(file File, header *segmentHeader, end *Position, visit Visitor) error {
+	var buffer []byte
 	for hasNext := true; hasNext; {
-		record, storedBytes, err := l.readCorrectedRecord(file, header, end.Offset)
+		record, storedBytes, err := l.readCorrectedRecord(file, header, end.Offset, buffer)
+		if l.options.ReuseRecords {
+			buffer = record
+		}
 		if isUnreadable(err) {
 			l.reportGap(err) // Unlike a failed checksum, EIO at the end is no sign of a torn write.
 		}

@@ -75,12 +75,12 @@ func (l *Log) mayCorrect(err error) bool {
 }
 
 // readCorrectedRecord is segmentHeader.readRecord with the correction that the options permit.
-func (l *Log) readCorrectedRecord(file io.ReaderAt, header *segmentHeader, offset int64) (record []byte, storedBytes int64, err error) {
-	if record, storedBytes, err = header.readRecord(file, offset); !l.mayCorrect(err) {
+func (l *Log) readCorrectedRecord(file io.ReaderAt, header *segmentHeader, offset int64, buffer []byte) (record []byte, storedBytes int64, err error) {
+	if record, storedBytes, err = header.readRecord(file, offset, buffer); !l.mayCorrect(err) {
 		return record, storedBytes, err
 	}
 	if bitIndex, found := header.findFlippedBlockBit(file, offset); found {
-		corrected, storedBytes, err := header.readRecord(correctedFile{file, 8*offset + bitIndex}, offset)
+		corrected, storedBytes, err := header.readRecord(correctedFile{file, 8*offset + bitIndex}, offset, buffer)
 		if err == nil && l.options.AcceptCorrection(corrected) {
 			return corrected, storedBytes, nil
 		}

@@ -19,7 +19,7 @@ func (l *Log) salvageRecords(file File, header *segmentHeader, end *Position, vi
 			return nil
 		}
 		index += distance
-		record, storedBytes, err := header.readRecord(bytes.NewReader(tail), int64(index))
+		record, storedBytes, err := header.readRecord(bytes.NewReader(tail), int64(index), nil)
 		if err != nil {
 			continue
 		}

@@ -135,9 +135,10 @@ func (h *segmentHeader) parseBlockHeader(data []byte) (blockHeader, bool) {
 	return header, header.length <= maxBlockBytes
 }
 
-// readRecord returns the payload of the record at offset in a new buffer, and the
-// length of its blocks.
-func (h *segmentHeader) readRecord(file io.ReaderAt, offset int64) (record []byte, storedBytes int64, err error) {
+// readRecord returns the payload of the record at offset and the length of its
+// blocks. It uses the capacity of reused, which may be nil.
+func (h *segmentHeader) readRecord(file io.ReaderAt, offset int64, reused []byte) (record []byte, storedBytes int64, err error) {
+	record = reused[:0]
 	buffer := make([]byte, blockHeaderBytes)
 	for {
 		if err := readExactly(file, buffer, offset+storedBytes); err != nil {
