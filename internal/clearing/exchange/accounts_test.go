@@ -122,6 +122,25 @@ func TestKeyCountIsBounded(t *testing.T) {
 	newHarness(t).expectResults(strings.Repeat("ok ", protocol.MaxKeysPerTrader-1)+"limit_exceeded", 1, additions...)
 }
 
+func TestExcusedMissCostsNoFeeAndNoFreeIncident(t *testing.T) {
+	h := newHarness(t, func(genesis *protocol.Genesis) {
+		genesis.Parameters.RulesVersion, genesis.Parameters.MaxUnsettledBatches, genesis.Parameters.FreeWithholdingIncidents = protocol.Rules2, 2, 1
+	})
+	missReveals := func(isWithholding bool) []string {
+		excused := h.submit(1, cancelOrder(1))
+		excused.Revealed, excused.Excused, excused.Gateway, excused.SizeClass = false, true, 1, 3
+		expected := fmt.Sprintf("excused_miss {Nonce:%d Gateway:1}", excused.Nonce)
+		h.submit(1, cancelOrder(1)).Revealed = !isWithholding
+		h.clearBatch()
+		require.Equal(t, []string{expected}, h.observer.records[protocol.RecordExcusedMiss])
+		return h.observer.records[protocol.RecordWithholdingCharge]
+	}
+	for _, isWithholding := range []bool{false, false, false, false, true, true} {
+		require.Empty(t, missReveals(isWithholding))
+	}
+	require.Equal(t, []string{"withholding_charge {Due:1 Paid:1 QuotaSlots:262144}"}, missReveals(true))
+}
+
 func TestWithholdingRule(t *testing.T) {
 	h := newHarness(t, func(genesis *protocol.Genesis) {
 		parameters := &genesis.Parameters

@@ -48,8 +48,8 @@ type runningBatch struct {
 // batchScratch holds the buffers that batches reuse. Nothing in it carries state from one batch to the next.
 type batchScratch struct {
 	summaries []envelopeSummary
-	// isRevealed is the Revealed field of each envelope when step 1 last ran for its trader.
-	isRevealed   []bool
+	// revealStates holds the state of each envelope when step 1 last ran for its trader.
+	revealStates []revealState
 	traderRanges []idRange
 	// taskStarts has the first trader of each task.
 	taskStarts []int

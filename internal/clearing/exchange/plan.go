@@ -46,7 +46,7 @@ func (e *Exchange) startBatch(input *protocol.BatchInput) error {
 	e.planTraderTasks()
 
 	scratch := &e.scratch
-	scratch.isRevealed = resizeZeroed(scratch.isRevealed, len(input.Envelopes))
+	scratch.revealStates = resizeZeroed(scratch.revealStates, len(input.Envelopes))
 	scratch.instrumentRecords = resizeZeroed(scratch.instrumentRecords, len(e.instruments))
 	scratch.auctions = resizeZeroed(scratch.auctions, len(e.instruments))
 	for _, task := range scratch.bookTasks {

@@ -9,8 +9,9 @@ import (
 // SpeculateTraders runs step 1 in advance for the traders that isSelected accepts, with the reveals that input has so
 // far. isSelected may be called concurrently.
 //
-// All speculation for a batch, and its ComputeResult, must pass the same input, in which only Revealed and Body may
-// change between calls; a revealed envelope always has the same Body. Speculation has no effect on a result or a later
+// All speculation for a batch, and its ComputeResult, must pass the same input, in which only Revealed, Body, Excused and
+// Gateway may change between calls. A revealed envelope always has the same Body, and an excused one the same Gateway.
+// Speculation has no effect on a result or a later
 // snapshot. Errors are those of ComputeResult.
 func (e *Exchange) SpeculateTraders(input *protocol.BatchInput, isSelected func(protocol.TraderID) bool) error {
 	if err := e.startBatch(input); err != nil {
@@ -37,12 +38,14 @@ func (e *Exchange) SpeculateResult(input *protocol.BatchInput) error {
 	return e.buildResult(effects, nil)
 }
 
+type revealState struct{ isRevealed, isExcused bool }
+
 // observeReveals reports whether the reveals of p differ from those at the last call.
 func (t *traderTask) observeReveals(p *participant) (hasChanged bool) {
-	envelopes, isRevealed := t.exchange.batch.input.Envelopes, t.exchange.scratch.isRevealed
+	envelopes, observed := t.exchange.batch.input.Envelopes, t.exchange.scratch.revealStates
 	for index := p.envelopes.start; index < p.envelopes.end; index++ {
-		if envelopes[index].Revealed != isRevealed[index] {
-			isRevealed[index], hasChanged = envelopes[index].Revealed, true
+		if state := (revealState{envelopes[index].Revealed, envelopes[index].Excused}); state != observed[index] {
+			observed[index], hasChanged = state, true
 		}
 	}
 	return hasChanged

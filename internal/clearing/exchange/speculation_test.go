@@ -19,6 +19,7 @@ func speculateRandomly(t *testing.T, e *Exchange, input *protocol.BatchInput, ra
 		for i := range input.Envelopes {
 			isWrong := wrongTraders>>final[i].Trader&1 == 1 && random.Float64() < wrongShare
 			input.Envelopes[i].Revealed = final[i].Revealed != isWrong
+			input.Envelopes[i].Excused = final[i].Excused && wrongShare == 0
 		}
 		for range 1 + random.IntN(2) {
 			if selectedTraders := random.Uint32(); random.IntN(3) > 0 {
@@ -45,6 +46,9 @@ func TestSpeculationChangesNoResultOrSnapshot(t *testing.T) {
 				h.submitRandomBatch(random)
 				h.submitRules2Operations(random)
 				input := h.takeInput()
+				for i := range input.Envelopes {
+					input.Envelopes[i].Excused = !input.Envelopes[i].Revealed && i%2 == 0
+				}
 				expected, err := h.exchange.ApplyBatch(input)
 				require.NoError(t, err)
 

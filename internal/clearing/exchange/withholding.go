@@ -17,7 +17,11 @@ func (t *traderTask) applyWithholdingRule(envelopes []protocol.BatchEnvelope) {
 	hasWithheld := false
 	for i := range envelopes {
 		// No body is decoded yet, so malformed envelopes still have the status OutcomeApplied.
-		if status := t.outcomes[i].Status; status == protocol.OutcomeUnrevealed || status == protocol.OutcomeApplied {
+		switch status := t.outcomes[i].Status; {
+		case status == protocol.OutcomeUnrevealed && envelopes[i].Excused && parameters.RulesVersion >= protocol.Rules2:
+			miss := protocol.ExcusedMiss{Nonce: envelopes[i].Nonce, Gateway: envelopes[i].Gateway}
+			t.records.data = miss.Append(t.records.startRecord(protocol.RecordExcusedMiss))
+		case status == protocol.OutcomeUnrevealed || status == protocol.OutcomeApplied:
 			slotCount += 1 << envelopes[i].SizeClass
 			hasWithheld = hasWithheld || status == protocol.OutcomeUnrevealed
 		}

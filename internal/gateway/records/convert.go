@@ -46,6 +46,8 @@ func convertRecord(record *protocol.Record) *kiwarav1.Record {
 		message.Record = &kiwarav1.Record_WithholdingCharge{WithholdingCharge: &kiwarav1.WithholdingCharge{
 			Due: record.Charge.Due, Paid: record.Charge.Paid, QuotaSlots: record.Charge.QuotaSlots,
 		}}
+	case protocol.RecordExcusedMiss:
+		message.Record = &kiwarav1.Record_ExcusedMiss{ExcusedMiss: &kiwarav1.ExcusedMiss{Nonce: record.Miss.Nonce, Gateway: uint32(record.Miss.Gateway)}}
 	case protocol.RecordKeyAdded:
 		message.Record = &kiwarav1.Record_KeyAdded{KeyAdded: ConvertKey(&record.Key)}
 	case protocol.RecordKeyRevoked:

@@ -174,6 +174,7 @@ func (c *Checker) buildInput(batch *observedBatch) *protocol.BatchInput {
 			Nonce: envelope.Nonce, ID: envelope.ID, Key: envelope.Key, Body: body,
 		}
 	}
+	markExcused(input, batch)
 	return input
 }
 

@@ -163,6 +163,7 @@ func (r *recorder) recordBatch(envelopes []history.Envelope) {
 		input.Envelopes = append(input.Envelopes, protocol.BatchEnvelope{
 			Trader: e.Trader, Nonce: e.Nonce, ID: e.ID, Key: e.Key, Verdict: e.Verdict.Code,
 			SizeClass: e.SizeClass, CancelOnly: e.CancelOnly, Revealed: e.RevealedAt != 0, Body: e.Body,
+			Excused: e.Status == protocol.OutcomeUnrevealed && e.Nonce%2 == 0, Gateway: 1,
 		})
 	}
 	result, err := r.exchange.ApplyBatch(input)

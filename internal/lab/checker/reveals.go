@@ -60,3 +60,28 @@ func (c *Checker) countLostReveal(envelope *history.Envelope) {
 			len(c.lossBatches), lossWindowBatches)
 	}
 }
+
+// markExcused takes the gateways' attestations from the records, because no client can observe them.
+func markExcused(input *protocol.BatchInput, batch *observedBatch) {
+	missed := map[protocol.TraderID]map[uint64]*protocol.BatchEnvelope{}
+	for i := range input.Envelopes {
+		if envelope := &input.Envelopes[i]; !envelope.Revealed {
+			if missed[envelope.Trader] == nil {
+				missed[envelope.Trader] = map[uint64]*protocol.BatchEnvelope{}
+			}
+			missed[envelope.Trader][envelope.Nonce] = envelope
+		}
+	}
+	var reader protocol.RecordReader
+	for _, settlement := range batch.settlements {
+		for _, section := range settlement.Sections {
+			byNonce := missed[protocol.TraderID(section.ID)]
+			for reader.Reset(&section); byNonce != nil && reader.Next(); {
+				if reader.Kind == protocol.RecordExcusedMiss && byNonce[reader.Miss.Nonce] != nil {
+					envelope := byNonce[reader.Miss.Nonce]
+					envelope.Excused, envelope.Gateway = true, reader.Miss.Gateway
+				}
+			}
+		}
+	}
+}

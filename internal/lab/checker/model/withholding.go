@@ -66,6 +66,10 @@ func (m *Model) applyWithholdingRule(t *trader) {
 	withheld, slots := false, int64(0)
 	for index := range t.outcomes {
 		status := t.outcomes[index].Status
+		if envelope := &t.envelopes[index]; status == protocol.OutcomeUnrevealed && envelope.Excused && parameters.RulesVersion >= protocol.Rules2 {
+			t.records = (&protocol.ExcusedMiss{Nonce: envelope.Nonce, Gateway: envelope.Gateway}).Append(t.beginRecord(protocol.RecordExcusedMiss))
+			continue
+		}
 		withheld = withheld || status == protocol.OutcomeUnrevealed
 		if status == protocol.OutcomeUnrevealed || status == protocol.OutcomeMalformed || status == protocol.OutcomeApplied {
 			slots += 1 << t.envelopes[index].SizeClass
