@@ -102,6 +102,7 @@ const (
 	RecordKind_RECORD_KIND_POSTING            RecordKind = 10
 	RecordKind_RECORD_KIND_MOVEMENT           RecordKind = 15
 	RecordKind_RECORD_KIND_LIMIT_CHANGED      RecordKind = 16
+	RecordKind_RECORD_KIND_EXCUSED_MISS       RecordKind = 17
 )
 
 // Enum value maps for RecordKind.
@@ -120,6 +121,7 @@ var (
 		10: "RECORD_KIND_POSTING",
 		15: "RECORD_KIND_MOVEMENT",
 		16: "RECORD_KIND_LIMIT_CHANGED",
+		17: "RECORD_KIND_EXCUSED_MISS",
 	}
 	RecordKind_value = map[string]int32{
 		"RECORD_KIND_UNSPECIFIED":        0,
@@ -135,6 +137,7 @@ var (
 		"RECORD_KIND_POSTING":            10,
 		"RECORD_KIND_MOVEMENT":           15,
 		"RECORD_KIND_LIMIT_CHANGED":      16,
+		"RECORD_KIND_EXCUSED_MISS":       17,
 	}
 )
 
@@ -2074,7 +2077,7 @@ const file_kiwara_v1_queries_proto_rawDesc = "" +
 	"\x10ORDER_STATE_OPEN\x10\x01\x12\x16\n" +
 	"\x12ORDER_STATE_FILLED\x10\x02\x12\x16\n" +
 	"\x12ORDER_STATE_CLOSED\x10\x03\x12\x18\n" +
-	"\x14ORDER_STATE_REJECTED\x10\x04*\x83\x03\n" +
+	"\x14ORDER_STATE_REJECTED\x10\x04*\xa1\x03\n" +
 	"\n" +
 	"RecordKind\x12\x1b\n" +
 	"\x17RECORD_KIND_UNSPECIFIED\x10\x00\x12\x17\n" +
@@ -2090,7 +2093,8 @@ const file_kiwara_v1_queries_proto_rawDesc = "" +
 	"\x13RECORD_KIND_POSTING\x10\n" +
 	"\x12\x18\n" +
 	"\x14RECORD_KIND_MOVEMENT\x10\x0f\x12\x1d\n" +
-	"\x19RECORD_KIND_LIMIT_CHANGED\x10\x10B0Z.kiwara.example/kiwara/proto/kiwara/v1;kiwarav1b\x06proto3"
+	"\x19RECORD_KIND_LIMIT_CHANGED\x10\x10\x12\x1c\n" +
+	"\x18RECORD_KIND_EXCUSED_MISS\x10\x11B0Z.kiwara.example/kiwara/proto/kiwara/v1;kiwarav1b\x06proto3"
 
 var (
 	file_kiwara_v1_queries_proto_rawDescOnce sync.Once
