@@ -13,7 +13,6 @@ const (
 	// stallsPerWindow divides the reveal window to give the shortest pause that is a disruption.
 	stallsPerWindow = 8
 	minStall        = 10 * time.Millisecond
-	// outageIntervals is the number of batch intervals without a cut that is a disruption.
 	outageIntervals = 4
 )
 
@@ -32,7 +31,7 @@ func (m *disruptionMonitor) recordDisruption() { m.disruptedAt = m.environment.N
 func (m *disruptionMonitor) scheduleCall(delay time.Duration, callback func()) {
 	dueAt := m.environment.Now() + delay
 	m.environment.After(delay, func() {
-		if now := m.environment.Now(); now-dueAt > m.getMinStall() || now-m.lastCutAt > outageIntervals*m.getParameters().BatchInterval() {
+		if now := m.environment.Now(); now-dueAt > m.getMinStall() || now-m.lastCutAt > m.getMaxCutGap() {
 			m.recordDisruption()
 		}
 		callback()
@@ -43,6 +42,12 @@ func (m *disruptionMonitor) scheduleProbe() { m.scheduleCall(m.getMinStall(), m.
 
 func (m *disruptionMonitor) getMinStall() time.Duration {
 	return max(minStall, m.getParameters().RevealWindow()/stallsPerWindow)
+}
+
+// getMaxCutGap includes the window, because an open batch can hold back cuts at the backlog bound.
+func (m *disruptionMonitor) getMaxCutGap() time.Duration {
+	parameters := m.getParameters()
+	return parameters.RevealWindow() + outageIntervals*parameters.BatchInterval()
 }
 
 // scheduleAttestation is called once every acknowledgment of batch is sent. An attestation takes

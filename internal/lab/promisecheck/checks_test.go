@@ -1,6 +1,7 @@
 package promisecheck
 
 import (
+	"bytes"
 	"maps"
 	"os"
 	"path/filepath"
@@ -156,6 +157,11 @@ var mutations = []struct {
 	{"P7 gap", func(r *Record) { r.loadStart = r.loadStart.Add(-maxSettlementGap) }},
 	{"P8 backlog", addFault(fault{ledgerCount: 2}, time.Hour)},
 	{"P9 charge without cause", addSettled(chargeRecord)},
+	{"P9 withholding excused", func(r *Record) {
+		excused := bytes.Repeat((&protocol.Record{Kind: protocol.RecordExcusedMiss}).Append(nil), 10_000)
+		settlement := r.sessions[0].stream[0]
+		settlement.Traders = append(settlement.Traders, client.TraderRecords{Trader: 31, Encoded: excused})
+	}},
 	{"P9 honest trader charged", addSettled(unrevealedRecord, chargeRecord)},
 	{"coverage", func(r *Record) { r.sessions = nil }},
 }

@@ -86,6 +86,9 @@ type Report struct {
 	EscrowedEnvelopeCount int    `json:"escrowed_envelope_count"`
 	// OperationCounts has the operations of honest traders by envelope status and refusal code.
 	OperationCounts map[string]int `json:"operation_counts"`
+	// HonestMisses and WithheldMisses count the unrevealed envelopes of honest and of withholding traders.
+	HonestMisses   MissCounts `json:"honest_misses"`
+	WithheldMisses MissCounts `json:"withheld_misses"`
 	// Violations is keyed by the name of a check, which starts with its promise.
 	Violations map[string]*Violation `json:"violations"`
 }
@@ -119,6 +122,7 @@ func Check(record *Record, withTimeLimits bool) *Report {
 	checkEscrow(record, report)
 	if withTimeLimits {
 		checkTimeLimits(record, report)
+		checkExcusedShare(report)
 	}
 	if report.FillCount == 0 || report.ReadCount == 0 {
 		report.addViolation("coverage", "the record has %d fills and %d reads, expected at least 1 of each", report.FillCount, report.ReadCount)

@@ -54,6 +54,12 @@ func findLeaks(directory string) (leakPaths []string, err error) {
 	return leakPaths, err
 }
 
+// MissCounts divides unrevealed envelopes by whom they count against.
+type MissCounts struct {
+	Unrevealed int `json:"unrevealed"`
+	Excused    int `json:"excused"`
+}
+
 // checkTraderReveals checks the promises of a network whose traders reveal their own bodies.
 func checkTraderReveals(record *Record, report *Report) {
 	for _, path := range record.leakPaths {
@@ -109,15 +115,27 @@ func checkEscrow(record *Record, report *Report) {
 }
 
 func checkCharges(batch int, section client.TraderRecords, report *Report) {
-	isCharged, hasUnrevealed := false, false
+	counts, total := map[client.RecordKind]int{}, &report.WithheldMisses
 	for entry := range section.All() {
-		isCharged = isCharged || entry.Kind == client.RecordWithholdingCharge
-		hasUnrevealed = hasUnrevealed || entry.Kind == client.RecordOutcome && client.Status(entry.Outcome.Status) == client.StatusUnrevealed
+		if entry.Kind != client.RecordOutcome || client.Status(entry.Outcome.Status) == client.StatusUnrevealed {
+			counts[entry.Kind]++
+		}
 	}
-	switch {
-	case isCharged && !hasUnrevealed:
-		report.addViolation("P9 charge without cause", "trader %d was charged in batch %d with no unrevealed envelope", section.Trader, batch)
+	if isHonest(section.Trader) {
+		total = &report.HonestMisses
+	}
+	total.Unrevealed += counts[client.RecordOutcome]
+	total.Excused += counts[client.RecordExcusedMiss]
+	switch isCharged := counts[client.RecordWithholdingCharge] > 0; {
+	case isCharged && counts[client.RecordOutcome] <= counts[client.RecordExcusedMiss]:
+		report.addViolation("P9 charge without cause", "trader %d was charged in batch %d with no unexcused miss", section.Trader, batch)
 	case isCharged && isHonest(section.Trader):
 		report.addViolation("P9 honest trader charged", "trader %d withheld nothing and was charged in batch %d", section.Trader, batch)
+	}
+}
+
+func checkExcusedShare(report *Report) {
+	if withheld := report.WithheldMisses; 2*withheld.Excused > withheld.Unrevealed {
+		report.addViolation("P9 withholding excused", "%d of %d withheld envelopes were excused, expected at most half", withheld.Excused, withheld.Unrevealed)
 	}
 }
