@@ -68,6 +68,8 @@ type batchScratch struct {
 	instrumentRecords [][]byte
 	// isBookStale marks the instruments whose changes differ from those of their last auction.
 	isBookStale []bool
+	// instrumentSections is indexed by shard.
+	instrumentSections [][]byte
 }
 
 // ApplyBatch is ComputeResult followed by Commit. It does not retain input.

@@ -217,7 +217,7 @@ func BenchmarkSpeculation(b *testing.B) {
 // Generating a batch evicts the state from the caches, as the other work of a matcher does.
 func (g *batchGenerator) measureBatches(operationCount int, prepare func(*protocol.BatchInput)) {
 	runtime.GC()
-	b, durations, fillCount := g.b, map[string][]time.Duration{}, 0
+	b, durations, fillCount, shardSkew := g.b, map[string][]time.Duration{}, 0, 0.0
 	for b.Loop() {
 		b.StopTimer()
 		input := g.generateInput(operationCount)
@@ -232,7 +232,7 @@ func (g *batchGenerator) measureBatches(operationCount int, prepare func(*protoc
 		durations["total"] = append(durations["total"], time.Since(start))
 		b.StopTimer()
 		g.reportResult(result)
-		fillCount += result.FillCount
+		fillCount, shardSkew = fillCount+result.FillCount, shardSkew+computeShardSkew(result)
 		b.StartTimer()
 	}
 	for name, values := range durations {
@@ -241,19 +241,87 @@ func (g *batchGenerator) measureBatches(operationCount int, prepare func(*protoc
 		b.ReportMetric(slices.Max(values).Seconds()*1000, name+"-max-ms")
 	}
 	b.ReportMetric(float64(fillCount/b.N), "fills/op")
+	b.ReportMetric(shardSkew/float64(b.N), "max/median-slice")
+}
+
+func computeShardSkew(result *Result) float64 {
+	sorted := slices.SortedFunc(slices.Values(result.Slices), func(a, b []byte) int { return len(a) - len(b) })
+	return float64(len(sorted[len(sorted)-1])) / float64(len(sorted[len(sorted)/2]))
+}
+
+func (g *batchGenerator) measureBatch(input *protocol.BatchInput) (result *Result, durationMS float64) {
+	start := time.Now()
+	return g.applyBatch(input), time.Since(start).Seconds() * 1000
+}
+
+// BenchmarkMassClose closes one trader's million orders, which have random IDs and prices on all instruments.
+func BenchmarkMassClose(b *testing.B) {
+	const trader, batchCount, batchOrders = 1, 20, 50_000
+	for _, name := range []string{"cancel_all", "expiry"} {
+		b.Run(name, func(b *testing.B) {
+			g := newBatchGenerator(b, 1000, nil)
+			account, _ := g.population.AccountRange(trader)
+			for b.Loop() {
+				expiryMS := g.exchange.Header().TimeMS + (batchCount+1)*batchIntervalMS
+				for range batchCount {
+					operations := make([]protocol.Operation, batchOrders)
+					for i := range operations {
+						instrument := protocol.InstrumentID(g.random.IntN(g.workload.Instruments))
+						if operations[i] = setInstrument(instrument, placeOrder(g.random.Uint64(), account, buy, 1, 1+g.random.Int64N(5000))); name == "expiry" {
+							operations[i] = setExpiry(expiryMS, operations[i])
+						}
+					}
+					g.applyBatch(g.encodeInput([][]protocol.Operation{trader: operations}, 0))
+				}
+				_, firstMS := g.measureBatch(g.encodeInput([][]protocol.Operation{trader: {{Kind: protocol.OperationCancelAll}}}, 0))
+				var laterMS []float64
+				for g.exchange.traders[trader].orders.countOrders() > 0 {
+					_, durationMS := g.measureBatch(g.encodeInput(nil, 0))
+					laterMS = append(laterMS, durationMS)
+				}
+				b.ReportMetric(firstMS, "first-batch-ms")
+				b.ReportMetric(slices.Max(laterMS), "later-max-ms")
+			}
+		})
+	}
+}
+
+// BenchmarkSnapshotPause has ten times the population. The first batch after a snapshot runs beside its encoding, and
+// copies the traders that it changes before the encoder has reached them.
+func BenchmarkSnapshotPause(b *testing.B) {
+	g := newBatchGenerator(b, peakBatchOperations, func(w *workload.Workload) { w.Traders, w.Accounts = 10*w.Traders, 10*w.Accounts })
+	samples := map[string][]float64{}
+	measureBatch := func(name string, input *protocol.BatchInput) {
+		result, durationMS := g.measureBatch(input)
+		samples[name] = append(samples[name], durationMS)
+		g.reportResult(result)
+	}
+	for b.Loop() {
+		runtime.GC()
+		measureBatch("batch-before-ms", g.generateInput(peakBatchOperations))
+		input, start := g.generateInput(peakBatchOperations), time.Now()
+		snapshot := g.exchange.Snapshot()
+		samples["pause-ms"] = append(samples["pause-ms"], time.Since(start).Seconds()*1000)
+		var encoder sync.WaitGroup
+		encoder.Go(func() { snapshot.Encode(func([]byte) {}) })
+		measureBatch("batch-after-ms", input)
+		encoder.Wait()
+	}
+	for name, values := range samples {
+		slices.Sort(values)
+		b.ReportMetric(values[len(values)/2], name)
+	}
 }
 
 func BenchmarkState(b *testing.B) {
 	g := newBatchGenerator(b, peakBatchOperations, nil)
-	snapshot := g.exchange.Snapshot()
-	encoded := snapshot.Append(nil)
+	encoded := g.exchange.Snapshot().Append(nil)
 	for _, step := range []struct {
 		name string
 		run  func()
 	}{
 		{"genesis", func() { New(g.genesis, g.exchange.network, 1) }},
-		{"copy", func() { g.exchange.Snapshot() }},
-		{"encode", func() { snapshot.Append(nil) }},
+		{"encode", func() { g.exchange.Snapshot().Append(nil) }},
 		{"restore", func() {
 			_, err := Restore(g.genesis, g.exchange.network, encoded, 2)
 			require.NoError(b, err)

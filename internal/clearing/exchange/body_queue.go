@@ -44,11 +44,16 @@ func (q *bodyQueue) addEnvelopes(envelopes span, summaries []envelopeSummary) {
 // prepareAll prepares every group, on all workers.
 func (q *bodyQueue) prepareAll(e *Exchange) {
 	q.groups, q.isPrepared = append(q.groups, make([]bodyGroup, max(0, len(q.groupSpans)-len(q.groups)))...), true
-	parallel.Run(len(q.groupSpans), countWorkers(), func(i int) {
-		// Adjacent elements share cache lines, so the work is done on a copy.
-		group := q.groups[i]
-		group.prepare(e, getSpan(q.envelopeIndexes, q.groupSpans[i]))
-		q.groups[i] = group
+	const rangeGroups = 8
+	parallel.Run((len(q.groupSpans)+rangeGroups-1)/rangeGroups, countWorkers(), func(index int) {
+		group := bodyGroup{placements: make([]placement, 0, 2*groupWeight)}
+		for i := index * rangeGroups; i < min((index+1)*rangeGroups, len(q.groupSpans)); i++ {
+			// The range shares one list of placements, which only preparation reads.
+			stored := &q.groups[i]
+			group.bodies, group.operations, group.targets = stored.bodies, stored.operations, stored.targets
+			group.prepare(e, getSpan(q.envelopeIndexes, q.groupSpans[i]))
+			stored.bodies, stored.operations, stored.targets = group.bodies, group.operations, group.targets
+		}
 	})
 }
 

@@ -36,9 +36,10 @@ type bookChange struct {
 }
 
 // setInsertion writes in place, because copying a struct right after storing its narrow fields stalls the processor.
-func (c *bookChange) setInsertion(trader protocol.TraderID, o *order) {
-	c.rank, c.remaining, c.clientOrderID, c.trader, c.account = toRank(o.side, o.price), o.remaining, o.clientOrderID, trader, o.account
-	if c.side, c.kind = o.side, changeInsertResting; o.isOneBatch {
+func (c *bookChange) setInsertion(trader protocol.TraderID, request *protocol.Order) {
+	c.rank, c.remaining, c.clientOrderID = toRank(request.Side, request.Price), request.Quantity, request.ClientOrderID
+	c.trader, c.account, c.side, c.kind = trader, uint32(request.Account), request.Side, changeInsertResting
+	if request.TimeInForce == protocol.OneBatch {
 		c.kind = changeInsertOneBatch
 	}
 }
@@ -60,6 +61,8 @@ type bookEntry struct {
 type level struct {
 	rank, quantity int64
 	head, tail     uint32
+	// createdBatch is the batch in which findLevel added the level.
+	createdBatch uint64
 }
 
 // bookSide keeps its best price last, where changes move the fewest levels.
@@ -114,17 +117,28 @@ func (s *bookSide) searchLevel(rank int64) int {
 }
 
 // levelCache remembers level indexes by the low bits of their ranks. It checks each one, so it is never invalidated.
-type levelCache [1024]uint32
+type levelCache struct {
+	indexes [1024]uint32
+	batch   uint64
+}
 
-// findLevel returns the level of s at rank, or nil.
+// findLevel returns the level of s at rank. If there is none, it adds one, or returns nil if that would move many levels.
 func (c *levelCache) findLevel(s *bookSide, rank int64) *level {
-	cached := &c[uint64(rank<<1-rank>>63)%uint64(len(c))]
-	if int(*cached) >= len(s.levels) || s.levels[*cached].rank != rank {
-		if *cached = uint32(s.searchLevel(rank)); int(*cached) == len(s.levels) || s.levels[*cached].rank != rank {
+	const maxMovedLevels = 128
+	cached := &c.indexes[uint64(rank<<1-rank>>63)%uint64(len(c.indexes))]
+	if int(*cached) < len(s.levels) && s.levels[*cached].rank == rank {
+		return &s.levels[*cached]
+	}
+	index := s.searchLevel(rank)
+	if *cached = uint32(index); index == len(s.levels) || s.levels[index].rank != rank {
+		if len(s.levels)-index > maxMovedLevels {
 			return nil
 		}
+		s.levels = append(s.levels, level{})
+		copy(s.levels[index+1:], s.levels[index:])
+		s.levels[index] = level{rank: rank, createdBatch: c.batch}
 	}
-	return &s.levels[*cached]
+	return &s.levels[index]
 }
 
 // addLevels merges in one empty level for each distinct rank, none of which may exist. It reorders ranks.

@@ -34,7 +34,9 @@ type bookTask struct {
 	// These lists serve one book at a time.
 	missingRanks    [2][]int64
 	deferredChanges []*bookChange
-	oneBatchEntries []uint32
+	// oneBatchOrders has those whose level is older than the batch, and then the others. The order reaches the records.
+	// The index of each is set to its entry.
+	oneBatchOrders  [2][]*bookChange
 	claims          []auction.Claim
 	claimedEntries  []uint32
 	executedEntries []executedEntry
@@ -59,7 +61,7 @@ func (t *bookTask) reset() {
 // clearBooks runs step 2 for the stale books among ids, after a rollback of any earlier run.
 func (t *bookTask) clearBooks(ids idRange) {
 	e := t.exchange
-	t.isSpeculative = !e.batch.isFinal
+	t.isSpeculative, t.levels.batch = !e.batch.isFinal, e.batch.header.Batch
 	for id := ids.start - 1; id < ids.end; id++ {
 		if id+1 < ids.end {
 			e.prefetchBook(id + 1)
@@ -127,30 +129,42 @@ func (t *bookTask) encodeMarketData(b *book, clearing auction.Clearing) []byte {
 }
 
 func (t *bookTask) removeOneBatchOrders(b *book) {
-	for _, index := range t.oneBatchEntries {
-		entry := &b.entries[index]
-		if !entry.hasTraded {
-			t.executedEntries = append(t.executedEntries, executedEntry{0, entry.remaining, index})
+	for i, changes := range t.oneBatchOrders {
+		for _, change := range changes {
+			entry := &b.entries[change.index]
+			if !entry.hasTraded {
+				t.executedEntries = append(t.executedEntries, executedEntry{0, entry.remaining, change.index})
+			}
+			if entry.remaining > 0 {
+				t.removeEntry(b, change.index)
+			}
 		}
-		if entry.remaining > 0 {
-			t.removeEntry(b, index)
-		}
+		t.oneBatchOrders[i] = changes[:0]
 	}
 }
 
-// applyChanges defers the orders whose level does not exist, so that all new levels cost one merge. Orders at one
+// applyChanges defers the orders that need a new level deep in the book, so that those levels cost one merge. Orders at one
 // price are all deferred or all inserted at once, which keeps their order.
 func (t *bookTask) applyChanges(b *book, changes []bookChange) {
-	t.oneBatchEntries, t.deferredChanges = t.oneBatchEntries[:0], t.deferredChanges[:0]
+	t.deferredChanges = t.deferredChanges[:0]
 	for i := range changes {
 		if i%prefetchGroupSize == 0 {
 			b.prefetchRemovedEntries(changes[i:min(i+prefetchGroupSize, len(changes))])
 		}
-		if change := &changes[i]; change.kind == changeRemove {
+		change := &changes[i]
+		if change.kind == changeRemove {
 			t.removeEntry(b, change.index)
-		} else if !t.insertOrder(b, change) {
+			continue
+		}
+		l, listIndex := t.levels.findLevel(&b.sides[change.side], change.rank), 1
+		if l == nil {
 			t.missingRanks[change.side] = append(t.missingRanks[change.side], change.rank)
 			t.deferredChanges = append(t.deferredChanges, change)
+		} else if t.insertOrder(b, l, change); l.createdBatch != t.levels.batch {
+			listIndex = 0
+		}
+		if change.kind == changeInsertOneBatch {
+			t.oneBatchOrders[listIndex] = append(t.oneBatchOrders[listIndex], change)
 		}
 	}
 	for side, ranks := range t.missingRanks {
@@ -158,7 +172,7 @@ func (t *bookTask) applyChanges(b *book, changes []bookChange) {
 		t.missingRanks[side] = ranks[:0]
 	}
 	for _, change := range t.deferredChanges {
-		t.insertOrder(b, change)
+		t.insertOrder(b, t.levels.findLevel(&b.sides[change.side], change.rank), change)
 	}
 }
 
@@ -168,20 +182,14 @@ func (t *bookTask) removeEntry(b *book, index uint32) {
 	b.reduceEntry(t.levels.findLevel(&b.sides[entry.side], entry.rank), index, entry.remaining)
 }
 
-// insertOrder reports false, and changes nothing, if the order's level does not exist.
-func (t *bookTask) insertOrder(b *book, change *bookChange) bool {
-	l := t.levels.findLevel(&b.sides[change.side], change.rank)
-	if l == nil {
-		return false
-	}
-	entry := b.insertEntry(l, change, t.exchange.batch.header.Batch)
+func (t *bookTask) insertOrder(b *book, l *level, change *bookChange) {
+	entry := b.insertEntry(l, change, t.levels.batch)
 	t.saveEntry(entry, &bookEntry{})
 	if change.kind == changeInsertOneBatch {
-		t.oneBatchEntries = append(t.oneBatchEntries, entry)
+		change.index = entry
 	} else {
 		t.insertedOrders = append(t.insertedOrders, insertedOrder{change, entry})
 	}
-	return true
 }
 
 // findPrice leaves the crossed levels in t.marketData.Demand and Supply.

@@ -8,6 +8,8 @@ import (
 	"kiwara.example/kiwara/internal/protocol/codec"
 )
 
+const commitGroupSize = 2 * prefetchGroupSize
+
 type sponsorshipChange struct {
 	sponsor sponsorID
 	delta   int
@@ -16,7 +18,7 @@ type sponsorshipChange struct {
 // commit applies the new orders, the executions and the postings of the final result to the task's traders.
 func (t *traderTask) commit() {
 	t.insertOrders(t.restingOrders)
-	for keys := range slices.Chunk(t.executions.keys, 2*prefetchGroupSize) {
+	for keys := range slices.Chunk(t.executions.keys, commitGroupSize) {
 		t.commitExecutions(keys)
 	}
 	t.commitPostings()
@@ -45,16 +47,19 @@ func (t *traderTask) insertOrders(orders []ownedOrder) {
 
 // commitExecutions applies the fills of the lasting executions under keys.
 func (t *traderTask) commitExecutions(keys []uint64) {
-	e, fills, targets := t.exchange, make([]protocol.Fill, 0, 2*prefetchGroupSize), make([]orderTarget, 0, 2*prefetchGroupSize)
+	e := t.exchange
+	var fills [commitGroupSize]protocol.Fill
+	var owners [commitGroupSize]*trader
+	targets := make([]orderTarget, 0, commitGroupSize)
 	for _, key := range keys {
-		if x := t.executions.getMessage(key); x.isLasting {
-			fills = append(fills, protocol.ReadFill(codec.NewDecoder(e.getExecutionRecords(x)[1:])))
-			targets = append(targets, orderTarget{owner: &e.traders[x.trader], clientOrderID: fills[len(fills)-1].ClientOrderID})
+		if x, i := t.executions.getMessage(key), len(targets); x.isLasting {
+			fills[i], owners[i] = protocol.ReadFill(codec.NewDecoder(e.getExecutionRecords(x)[1:])), &e.traders[x.trader]
+			targets = append(targets, orderTarget{owner: owners[i], clientOrderID: fills[i].ClientOrderID})
 		}
 	}
 	e.prefetchTargets(targets)
-	for i := range fills {
-		targets[i].owner.commitFill(&fills[i], &e.instruments[fills[i].Instrument])
+	for i := range targets {
+		owners[i].commitFill(&fills[i], &e.instruments[fills[i].Instrument])
 	}
 }
 

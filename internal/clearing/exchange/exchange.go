@@ -106,6 +106,7 @@ func newEmptyExchange(genesis *protocol.Genesis, network *protocol.Network, hash
 		withholdingFeeAsset: genesis.WithholdingFeeAsset,
 		assetSymbols:        map[string]bool{},
 		instrumentSymbols:   map[string]bool{},
+		scratch:             batchScratch{instrumentSections: make([][]byte, network.Parameters.ShardCount)},
 		hashSeed:            uint32(hashSeed ^ hashSeed>>32),
 		thresholds:          thresholds{maxMassCloseOrders, protocol.MaxUnsplitEventBytes, 2 * minTaskWeight},
 

@@ -44,11 +44,15 @@ func (b *bucket) matchTag(tag uint64) uint64 {
 
 func getFirstMatch(matches uint64) int { return bits.TrailingZeros64(matches) / 8 }
 
+func hashKey(key uint64, seed uint32) uint64 {
+	const multiplier = 0x9e3779b97f4a7c15
+	high, low := bits.Mul64(key^uint64(seed)*multiplier, multiplier)
+	return (high ^ low) * multiplier
+}
+
 // locate returns the first bucket and the tag of key. Keys that differ only in their lowest bit share a bucket.
 func (t *indexTable) locate(key uint64) (position int, tag uint64) {
-	const multiplier = 0x9e3779b97f4a7c15
-	high, low := bits.Mul64(key>>1^uint64(t.seed)*multiplier, multiplier)
-	hash := (high ^ low) * multiplier
+	hash := hashKey(key>>1, t.seed)
 	return int(hash>>24) & (len(t.buckets) - 1), max(1, hash>>56^key&1)
 }
 

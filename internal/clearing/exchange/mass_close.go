@@ -34,7 +34,7 @@ func (t *traderTask) closeMatchingOrders(filter orderFilter, reason protocol.Clo
 		return
 	}
 	orders := &t.trader.orders
-	if t.closeManyOrders(orders.listMatchingSlots(filter), t.newOrders.listMatchingSlots(filter), reason) && orders.byFilter != nil {
+	if t.closeManyOrders(orders.listMatchingSlots(filter), t.useNewOrderSet().listMatchingSlots(filter), reason) && orders.byFilter != nil {
 		// Only withdrawn orders remain in the list.
 		delete(orders.byFilter.slots, filter)
 	}
@@ -87,17 +87,18 @@ func (t *traderTask) withdrawOrders(slots []uint32, reason protocol.CloseReason)
 
 func (t *traderTask) closeWithdrawnOrders() {
 	orders := &t.trader.orders
-	targets := make([]orderTarget, max(0, min(len(orders.withdrawn), t.exchange.thresholds.massCloseOrders-t.usage.massCloseCount)))
-	t.usage.massCloseCount += len(targets)
-	for i := range targets {
-		targets[i] = orderTarget{owner: t.trader, clientOrderID: orders.withdrawn.pop().key}
-	}
-	for group := range slices.Chunk(targets, prefetchGroupSize) {
-		t.exchange.prefetchTargets(group)
-		for _, target := range group {
-			slot := orders.find(target.clientOrderID)
+	var slots [prefetchGroupSize]uint32
+	for limit := t.exchange.thresholds.massCloseOrders; len(orders.withdrawn) > 0 && t.usage.massCloseCount < limit; {
+		targets := make([]orderTarget, min(prefetchGroupSize, len(orders.withdrawn), limit-t.usage.massCloseCount), prefetchGroupSize)
+		for i := range targets {
+			first := orders.withdrawn.pop()
+			targets[i], slots[i] = orderTarget{owner: t.trader, clientOrderID: first.key}, first.slot
+		}
+		t.exchange.prefetchTargets(targets)
+		for _, slot := range slots[:len(targets)] {
 			t.closeOrder(orderLocation{slot: slot}, orders.slots[slot].withdrawalReason)
 		}
+		t.usage.massCloseCount += len(targets)
 		t.records.markBoundary()
 	}
 	if len(orders.withdrawn) == 0 {

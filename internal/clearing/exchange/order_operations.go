@@ -11,7 +11,7 @@ type orderLocation struct {
 
 func (t *traderTask) getOrder(location orderLocation) *order {
 	if location.isNew {
-		return &t.newOrders.slots[location.slot]
+		return &t.newOrders.set.slots[location.slot]
 	}
 	return &t.trader.orders.slots[location.slot]
 }
@@ -21,7 +21,7 @@ func (t *traderTask) findTarget(clientOrderID uint64) orderLocation {
 	if slot := t.trader.orders.find(clientOrderID); slot != 0 && t.trader.orders.slots[slot].withdrawalReason == 0 {
 		return orderLocation{slot, false}
 	}
-	return orderLocation{t.newOrders.find(clientOrderID), true}
+	return orderLocation{t.findNewOrder(clientOrderID), true}
 }
 
 // countOrderResult must be called with the result of each order operation, and returns it.
@@ -53,30 +53,17 @@ func (t *traderTask) checkOrder(operation *preparedOperation, replaced *order) p
 		available += replaced.computeReservation(&t.exchange.instruments[replaced.instrument])
 	}
 	switch id := request.ClientOrderID; {
-	case (replaced == nil || replaced.clientOrderID != id) && ((operation.hasConflict && orders.find(id) != 0) || t.newOrders.find(id) != 0):
+	case (replaced == nil || replaced.clientOrderID != id) && ((operation.hasConflict && orders.find(id) != 0) || t.findNewOrder(id) != 0):
 		return protocol.ResultDuplicateOrderID
-	case replaced == nil && orders.countOrders()+t.newOrders.countOrders() >= t.exchange.getLimit(t.id, protocol.LimitOpenOrders),
+	case replaced == nil && orders.countOrders()+t.newOrders.count >= t.exchange.getLimit(t.id, protocol.LimitOpenOrders),
 		operation.isOverBalanceLimit:
 		return protocol.ResultLimitExceeded
-	case (operation.hasConflict && orders.crossesOwnOrder(request)) || t.newOrders.crossesOwnOrder(request):
+	case (operation.hasConflict && orders.crossesOwnOrder(request)) || t.crossesNewOrder(request):
 		return protocol.ResultSelfTrade
 	case available < operation.reservation:
 		return protocol.ResultInsufficientFunds
 	}
 	return protocol.ResultOK
-}
-
-func (t *traderTask) openOrder(operation *preparedOperation) {
-	slot := t.newOrders.appendSlot()
-	request, o := &operation.order, &t.newOrders.slots[slot]
-	o.price, o.account, o.instrument, o.side = request.Price, uint32(request.Account), request.Instrument, request.Side
-	o.isOneBatch = request.TimeInForce == protocol.OneBatch
-	o.clientOrderID, o.remaining, o.holding, o.expiryMS = request.ClientOrderID, request.Quantity, operation.holding, noDeadlineMS
-	if request.TimeInForce == protocol.GoodTillTime {
-		o.expiryMS = request.ExpiryMS
-	}
-	t.newOrders.indexOrder(slot)
-	t.reserveFunds(operation.holding, operation.reservation)
 }
 
 func (t *traderTask) placeOrder(operation *preparedOperation, body []byte) protocol.ResultCode {
@@ -117,35 +104,12 @@ func (t *traderTask) replaceOrder(operation *preparedOperation) protocol.ResultC
 	return code
 }
 
-// submitNewOrders sends the trader's new orders that are still open to their books.
-func (t *traderTask) submitNewOrders() {
-	batch := &t.exchange.batch
-	for slot := 1; slot < len(t.newOrders.slots); slot++ {
-		o := &t.newOrders.slots[slot]
-		if o.remaining == 0 {
-			continue
-		}
-		change := t.bookChanges.allocate(uint32(o.instrument))
-		if change.setInsertion(t.id, o); o.isOneBatch {
-			continue
-		}
-		change.taskIndex, change.index = uint16(t.ids.index), uint32(len(t.restingOrders))
-		t.restingOrders = append(t.restingOrders, ownedOrder{order: *o})
-		resting := &t.restingOrders[change.index]
-		if resting.trader, resting.batch, resting.sequence = t.id, batch.header.Batch, uint32(slot); batch.rules >= protocol.Rules2 {
-			resting.quantity = o.remaining
-		}
-	}
-}
-
 func (t *traderTask) closeOrder(location orderLocation, reason protocol.CloseReason) {
 	o, start := t.getOrder(location), len(t.records.data)
-	instrument := &t.exchange.instruments[o.instrument]
 	closure := protocol.OrderClosure{ClientOrderID: o.clientOrderID, Reason: reason, Remaining: o.remaining}
 	t.records.data = closure.Append(t.records.startRecord(protocol.RecordOrderClosed))
 	if location.isNew {
-		t.reserveFunds(o.holding, -o.computeReservation(instrument))
-		t.newOrders.remove(location.slot)
+		t.removeNewOrder(location.slot)
 		return
 	}
 	t.closureRecords = append(t.closureRecords, newSpan(start, len(t.records.data)))
@@ -155,7 +119,7 @@ func (t *traderTask) closeOrder(location orderLocation, reason protocol.CloseRea
 	if !t.exchange.batch.isFinal {
 		t.closedOrders = append(t.closedOrders, ownedOrder{*o, t.id})
 	}
-	t.trader.removeOrder(location.slot, instrument)
+	t.trader.removeOrder(location.slot, &t.exchange.instruments[o.instrument])
 }
 
 func (t *traderTask) setDeadManSwitch(timeoutMS int64) protocol.ResultCode {

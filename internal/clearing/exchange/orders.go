@@ -12,7 +12,6 @@ type order struct {
 	account    uint32
 	instrument protocol.InstrumentID
 	side       protocol.Side
-	isOneBatch bool
 	// withdrawalReason is 0 unless a mass close has taken the order out of its book.
 	withdrawalReason protocol.CloseReason
 
@@ -58,6 +57,8 @@ type orderSet struct {
 	byClientOrderID indexTable
 	// heapRoots holds the best-priced order of each (account, instrument, side).
 	heapRoots indexTable
+	// maxOrderID is at least every client order ID in the set. Most traders' IDs increase, so it saves a lookup.
+	maxOrderID uint64
 	// byFilter is nil unless the set is large or a cancel-all has used it recently.
 	byFilter *filterIndex
 }
@@ -79,6 +80,9 @@ func (s *orderSet) readClientOrderID(slot uint32) uint64 { return s.slots[slot].
 
 // find returns the slot of an open order, or 0.
 func (s *orderSet) find(clientOrderID uint64) uint32 {
+	if clientOrderID > s.maxOrderID {
+		return 0
+	}
 	return s.byClientOrderID.get(clientOrderID, s.readClientOrderID)
 }
 
@@ -100,6 +104,7 @@ func (s *orderSet) appendSlot() uint32 {
 // indexOrder adds the order at slot, which has no heap links, to the indexes.
 func (s *orderSet) indexOrder(slot uint32) {
 	s.byClientOrderID.insert(s.slots[slot].clientOrderID, slot, s.readClientOrderID)
+	s.maxOrderID = max(s.maxOrderID, s.slots[slot].clientOrderID)
 	s.pushHeap(slot)
 	if s.byFilter != nil {
 		s.byFilter.addOrder(slot, &s.slots[slot])

@@ -40,7 +40,7 @@ func (t *traderTask) encodeOrderChanges(id protocol.TraderID, p *participant) {
 	}
 }
 
-// getRequest returns o, which is not a one-batch order, as it was placed.
+// getRequest returns o as it was placed.
 func (o *order) getRequest() protocol.Order {
 	request := protocol.Order{
 		ClientOrderID: o.clientOrderID, Account: protocol.AccountID(o.account), Instrument: o.instrument, Side: o.side,

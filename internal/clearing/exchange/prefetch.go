@@ -54,6 +54,7 @@ type orderTarget struct {
 	slot          uint32
 }
 
+// prefetchTargets overwrites targets.
 func (e *Exchange) prefetchTargets(targets []orderTarget) {
 	for i := range targets {
 		targets[i].owner.orders.byClientOrderID.prefetch(targets[i].clientOrderID)
@@ -65,11 +66,31 @@ func (e *Exchange) prefetchTargets(targets []orderTarget) {
 	}
 	for i := range targets {
 		target := &targets[i]
-		target.owner.prefetchRemoval(target.slot)
-		if target.slot != 0 {
-			memory.Prefetch(&e.instruments[target.owner.orders.slots[target.slot].instrument])
+		if o := &target.owner.orders.slots[target.slot]; target.slot != 0 {
+			target.owner.prefetchRemoval(target.slot)
+			memory.Prefetch(&e.instruments[o.instrument])
+			target.slot = o.child
 		}
 	}
+	// A removal from a heap visits every child, so each pass follows the remaining lists by one link.
+	const maxPassCount = 12
+	for pass := 0; pass < maxPassCount && len(targets) > 1; pass++ {
+		targets = prefetchNextSiblings(targets)
+	}
+}
+
+// prefetchNextSiblings advances targets, and returns those that have not reached the end of their list. It overwrites targets.
+func prefetchNextSiblings(targets []orderTarget) []orderTarget {
+	count := 0
+	for i := range targets {
+		slots := targets[i].owner.orders.slots
+		if next := slots[targets[i].slot].sibling; next != 0 {
+			memory.Prefetch(&slots[next].heapLinks)
+			targets[count].owner, targets[count].slot = targets[i].owner, next
+			count++
+		}
+	}
+	return targets[:count]
 }
 
 // prefetchPlacements prefetches what preparedOperation.readState reads.
@@ -77,7 +98,9 @@ func prefetchPlacements(placements []placement) {
 	for i := range placements {
 		p := &placements[i]
 		p.sender.balances.byKey.prefetch(uint64(p.holdingKey))
-		p.sender.orders.byClientOrderID.prefetch(p.clientOrderID)
+		if p.clientOrderID <= p.sender.orders.maxOrderID {
+			p.sender.orders.byClientOrderID.prefetch(p.clientOrderID)
+		}
 		p.sender.orders.heapRoots.prefetch(p.oppositeHeapKey)
 	}
 	for i := range placements {

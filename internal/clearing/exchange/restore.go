@@ -246,8 +246,9 @@ func (t *bookTask) rebuildBook(b *book, references []orderReference) {
 	})
 	traders, changes := t.exchange.traders, make([]bookChange, len(references))
 	for i, reference := range references {
-		changes[i].setInsertion(reference.trader, &traders[reference.trader].orders.slots[reference.slot])
-		changes[i].index = reference.slot
+		o := &traders[reference.trader].orders.slots[reference.slot]
+		changes[i].setInsertion(reference.trader, new(o.getRequest()))
+		changes[i].remaining, changes[i].index = o.remaining, reference.slot
 	}
 	t.insertedOrders = t.insertedOrders[:0]
 	t.applyChanges(b, changes)

@@ -130,8 +130,9 @@ func (e *Exchange) assembleSlices(result *Result) {
 }
 
 func (e *Exchange) assembleSlice(shard int) []byte {
-	tasks := e.getTraderTasks()
-	pieces := append(make([][]byte, 0, 4+3*len(tasks)), protocol.AppendSliceHeader(nil), e.batch.assetSections, e.encodeInstrumentSections(shard))
+	tasks, instrumentSections := e.getTraderTasks(), &e.scratch.instrumentSections[shard]
+	*instrumentSections = e.appendInstrumentSections((*instrumentSections)[:0], shard)
+	pieces := append(make([][]byte, 0, 4+3*len(tasks)), protocol.AppendSliceHeader(nil), e.batch.assetSections, *instrumentSections)
 	for kind := range 3 {
 		for _, task := range tasks {
 			pieces = append(pieces, [...][][]byte{task.encoder.sections, task.encoder.parts, task.encoder.orderChanges}[kind][shard])
@@ -147,7 +148,7 @@ func (e *Exchange) assembleSlice(shard int) []byte {
 	return bytes.Join(pieces, nil)
 }
 
-func (e *Exchange) encodeInstrumentSections(shard int) (sections []byte) {
+func (e *Exchange) appendInstrumentSections(sections []byte, shard int) []byte {
 	auctions, registryRecords := e.scratch.auctions, e.scratch.instrumentRecords
 	for id := shard; id < len(registryRecords); id += e.network.Parameters.ShardCount {
 		if id < len(auctions) && auctions[id].marketData != nil {

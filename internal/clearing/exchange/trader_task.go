@@ -36,8 +36,7 @@ type traderTask struct {
 	id          protocol.TraderID
 	trader      *trader
 	participant *participant
-	// newOrders holds the orders that the trader has opened in the batch, in that order.
-	newOrders orderSet
+	newOrders   newOrders
 	// reservations lists what the trader's new orders and debits reserve until its last operation has run.
 	reservations []reservation
 	usage        batchUsage
@@ -67,7 +66,8 @@ type traderTask struct {
 }
 
 func newTraderTask(e *Exchange) *traderTask {
-	return &traderTask{exchange: e, newOrders: newOrderSet(e.hashSeed), encoder: newSectionEncoder(e.network.Parameters.ShardCount)}
+	orders := newOrders{set: newOrderSet(e.hashSeed), bestRanks: rankTable{seed: e.hashSeed}}
+	return &traderTask{exchange: e, newOrders: orders, encoder: newSectionEncoder(e.network.Parameters.ShardCount)}
 }
 
 func (t *traderTask) reset(ids idRange) {
@@ -113,7 +113,7 @@ func (t *traderTask) applyTrader(p *participant) {
 	e := t.exchange
 	t.selectTrader(p.id)
 	t.participant, t.outcomes, t.results, t.usage = p, t.outcomes[:0], t.results[:0], batchUsage{}
-	t.newOrders.reset(int(p.weight))
+	t.resetNewOrders()
 	firstRecord, firstChange, firstResting := len(t.records.data), len(t.bookChanges.messages), len(t.restingOrders)
 	firstClosed, firstClosure := len(t.closedOrders), len(t.closureRecords)
 
@@ -146,7 +146,6 @@ func (t *traderTask) applyEnvelopes(envelopes []protocol.BatchEnvelope) {
 		}
 	}
 	t.applyHistoryRule()
-	t.submitNewOrders()
 	t.releaseReservations()
 }
 

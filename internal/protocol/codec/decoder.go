@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math"
+	"math/bits"
 )
 
 // Decoder reads canonical values from untrusted bytes. The first error is
@@ -127,9 +128,14 @@ func (d *Decoder) Bool() bool {
 
 // Uvarint reads an unsigned varint in its shortest form.
 func (d *Decoder) Uvarint() uint64 {
-	if d.offset < len(d.data) && d.data[d.offset] < 0x80 {
-		d.offset++
-		return uint64(d.data[d.offset-1])
+	// Most values take at most four bytes, which are decoded without a branch on their length.
+	if rest := d.data[d.offset:]; len(rest) >= 4 {
+		word := binary.LittleEndian.Uint32(rest)
+		bitCount := bits.TrailingZeros32(^word&0x80808080) + 1
+		if word &= 1<<bitCount - 1; bitCount <= 32 && (word|1)>>(bitCount-8) != 0 {
+			d.offset += bitCount / 8
+			return uint64(word&0x7f | word>>1&(0x7f<<7) | word>>2&(0x7f<<14) | word>>3&(0x7f<<21))
+		}
 	}
 	value, length := binary.Uvarint(d.data[d.offset:])
 	if length <= 0 || (length > 1 && d.data[d.offset+length-1] == 0) {

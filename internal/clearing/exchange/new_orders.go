@@ -1,0 +1,150 @@
+package exchange
+
+import (
+	"math"
+	"math/bits"
+
+	"kiwara.example/kiwara/internal/protocol"
+)
+
+// newOrders follows the orders that the current trader has opened in the running batch. Few of them are ever looked up,
+// so it keeps only bounds on their IDs and prices, and builds the set when those cannot answer a query.
+type newOrders struct {
+	count int
+	// firstChange is the index in traderTask.bookChanges from which the insertions are the trader's.
+	firstChange            int
+	minOrderID, maxOrderID uint64
+	bestRanks              rankTable
+	// set is valid if isIndexed is set. The bookEntry of each of its orders is the index of the order's book change.
+	set       orderSet
+	isIndexed bool
+}
+
+func (t *traderTask) resetNewOrders() {
+	n := &t.newOrders
+	n.count, n.firstChange, n.minOrderID, n.maxOrderID, n.isIndexed = 0, len(t.bookChanges.messages), math.MaxUint64, 0, false
+	n.bestRanks.reset(int(t.participant.weight))
+}
+
+// useNewOrderSet returns the current trader's new orders that are open.
+func (t *traderTask) useNewOrderSet() *orderSet {
+	n := &t.newOrders
+	if !n.isIndexed {
+		n.isIndexed = true
+		n.set.reset(int(t.participant.weight))
+		for index := n.firstChange; index < len(t.bookChanges.messages); index++ {
+			if t.bookChanges.messages[index].kind != changeRemove {
+				t.indexNewOrder(index)
+			}
+		}
+	}
+	return &n.set
+}
+
+func (t *traderTask) indexNewOrder(changeIndex int) {
+	set, change := &t.newOrders.set, &t.bookChanges.messages[changeIndex]
+	slot := set.appendSlot()
+	o := &set.slots[slot]
+	o.price, o.account, o.side = toRank(change.side, change.rank), change.account, change.side
+	o.instrument = protocol.InstrumentID(t.bookChanges.destinations[changeIndex])
+	o.clientOrderID, o.remaining, o.bookEntry = change.clientOrderID, change.remaining, uint32(changeIndex)
+	set.indexOrder(slot)
+}
+
+// findNewOrder returns a slot of t.newOrders.set, or 0.
+func (t *traderTask) findNewOrder(clientOrderID uint64) uint32 {
+	if clientOrderID > t.newOrders.maxOrderID || clientOrderID < t.newOrders.minOrderID {
+		return 0
+	}
+	return t.useNewOrderSet().find(clientOrderID)
+}
+
+// crossesNewOrder reports whether request would cross a new order of its account. It may assume that request is opened.
+func (t *traderTask) crossesNewOrder(request *protocol.Order) bool {
+	return (t.newOrders.isIndexed || t.newOrders.bestRanks.addOrder(request)) && t.useNewOrderSet().crossesOwnOrder(request)
+}
+
+// openOrder sends an order that has passed checkOrder to its book.
+func (t *traderTask) openOrder(operation *preparedOperation) {
+	request, n := &operation.order, &t.newOrders
+	change := t.bookChanges.allocate(uint32(request.Instrument))
+	if change.setInsertion(t.id, request); change.kind == changeInsertResting {
+		change.taskIndex, change.index = uint16(t.ids.index), uint32(len(t.restingOrders))
+		t.addRestingOrder(request, operation.holding)
+	}
+	n.count, n.minOrderID, n.maxOrderID = n.count+1, min(n.minOrderID, request.ClientOrderID), max(n.maxOrderID, request.ClientOrderID)
+	if n.isIndexed {
+		t.indexNewOrder(len(t.bookChanges.messages) - 1)
+	}
+	t.reserveFunds(operation.holding, operation.reservation)
+}
+
+func (t *traderTask) addRestingOrder(request *protocol.Order, holding uint32) {
+	t.restingOrders = append(t.restingOrders, ownedOrder{})
+	o, batch := &t.restingOrders[len(t.restingOrders)-1], &t.exchange.batch
+	o.price, o.account, o.instrument, o.side = request.Price, uint32(request.Account), request.Instrument, request.Side
+	o.clientOrderID, o.remaining, o.holding, o.expiryMS = request.ClientOrderID, request.Quantity, holding, noDeadlineMS
+	o.trader, o.batch, o.sequence = t.id, batch.header.Batch, uint32(len(t.restingOrders))
+	if request.TimeInForce == protocol.GoodTillTime {
+		o.expiryMS = request.ExpiryMS
+	}
+	if batch.rules >= protocol.Rules2 {
+		o.quantity = request.Quantity
+	}
+}
+
+// removeNewOrder reverts openOrder. A resting order that never reaches its book is not committed.
+func (t *traderTask) removeNewOrder(slot uint32) {
+	o := &t.newOrders.set.slots[slot]
+	instrument := &t.exchange.instruments[o.instrument]
+	t.reserveFunds(t.trader.balances.find(protocol.AccountID(o.account), instrument.reservedAsset(o.side)), -o.computeReservation(instrument))
+	t.bookChanges.destinations[o.bookEntry] = noDestination
+	t.newOrders.set.remove(slot)
+	t.newOrders.count--
+}
+
+// rankTable holds the best rank of each (account, instrument, side), with linear probing. It has no removal.
+type rankTable struct {
+	// entries has a power-of-two length, and is at most half full.
+	entries []rankEntry
+	count   int
+	seed    uint32
+}
+
+// rankEntry is unused if key is 0.
+type rankEntry struct {
+	key   uint64
+	ranks [2]int64
+}
+
+func (t *rankTable) reset(orderCount int) {
+	const maxInitialEntries = 1 << 12
+	t.entries, t.count = resizeZeroed(t.entries, min(maxInitialEntries, 2<<bits.Len(uint(orderCount)))), 0
+}
+
+func (t *rankTable) findEntry(key uint64) *rankEntry {
+	for position := hashKey(key, t.seed) >> 24; ; position++ {
+		if entry := &t.entries[position&uint64(len(t.entries)-1)]; entry.key == key || entry.key == 0 {
+			return entry
+		}
+	}
+}
+
+// addOrder reports whether request crosses an order that was added earlier.
+func (t *rankTable) addOrder(request *protocol.Order) bool {
+	if 2*t.count >= len(t.entries) {
+		previous := t.entries
+		t.entries = make([]rankEntry, 4*len(previous))
+		for _, entry := range previous {
+			*t.findEntry(entry.key) = entry
+		}
+	}
+	key := newHeapKey(uint32(request.Account), request.Instrument, protocol.SideSell)
+	entry, rank := t.findEntry(key), toRank(request.Side, request.Price)
+	if entry.key == 0 {
+		*entry = rankEntry{key, [2]int64{math.MinInt64, math.MinInt64}}
+		t.count++
+	}
+	entry.ranks[request.Side] = max(entry.ranks[request.Side], rank)
+	return entry.ranks[request.Side.Opposite()] >= -rank
+}
