@@ -15,11 +15,12 @@ import (
 )
 
 type amendmentCommand struct {
-	Propose amendmentProposeCommand `cmd:"" help:"Write an unsigned amendment that changes parameters, the rules version, the reveal mode or a node."`
-	Sign    amendmentSignCommand    `cmd:"" help:"Add a matcher operator's signature to an amendment."`
-	Submit  amendmentSubmitCommand  `cmd:"" help:"Hand a signed live amendment to the running network."`
-	List    amendmentListCommand    `cmd:"" help:"Show a running network's rules version, reveal mode and live amendments."`
-	Apply   amendmentApplyCommand   `cmd:"" help:"Verify the quorum of an amendment that changes a node, and update the network file that clients load."`
+	Propose   amendmentProposeCommand   `cmd:"" help:"Write an unsigned amendment that changes parameters, the rules version, the reveal mode or a node."`
+	Rebalance amendmentRebalanceCommand `cmd:"" help:"Write an unsigned live amendment that adds or removes ledger nodes and spreads the shards evenly."`
+	Sign      amendmentSignCommand      `cmd:"" help:"Add a matcher operator's signature to an amendment."`
+	Submit    amendmentSubmitCommand    `cmd:"" help:"Hand a signed live amendment to the running network."`
+	List      amendmentListCommand      `cmd:"" help:"Show a running network's rules version, reveal mode and live amendments."`
+	Apply     amendmentApplyCommand     `cmd:"" help:"Verify the quorum of an amendment that changes a node, and update the network file that clients load."`
 }
 
 type amendmentFlags struct {

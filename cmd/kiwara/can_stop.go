@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"time"
@@ -27,6 +28,9 @@ type canStopCommand struct {
 func (c *canStopCommand) Run(ctx context.Context) error {
 	network, err := config.ReadNetwork(c.Network)
 	if err != nil {
+		return err
+	}
+	if err := c.adoptLiveAmendments(ctx, network); err != nil {
 		return err
 	}
 	if network.GetMember(c.Node) == (protocol.Member{}) {
@@ -58,4 +62,16 @@ func (c *canStopCommand) fetchStatuses(ctx context.Context) (statuses []admin.St
 		}
 	}
 	return statuses, err
+}
+
+// adoptLiveAmendments takes them from every target, because they decide which nodes host a shard.
+func (c *canStopCommand) adoptLiveAmendments(ctx context.Context, network *protocol.Network) error {
+	reports, err := fetchStatusReports(ctx, c.Targets, c.Timeout)
+	for _, report := range reports {
+		if report.Status != nil && report.Network == network.ID && err == nil {
+			state, fetchErr := fetchGovernance(ctx, report.Address)
+			err = cmp.Or(fetchErr, adoptAmendments(network, state.Amendments))
+		}
+	}
+	return err
 }

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"slices"
 	"time"
 
 	"kiwara.example/kiwara/internal/ledger/peers"
@@ -19,8 +20,8 @@ type announcer struct {
 
 	incarnation uint64
 	announcedAt time.Duration
-	// committedBatch is the durable batch at the last announceCommit.
-	committedBatch uint64
+	// committed is the progress at the last announceCommit.
+	committed ledgerrpc.Progress
 }
 
 func (a *announcer) announceToAll() {
@@ -32,15 +33,17 @@ func (a *announcer) announceToAll() {
 // within MaxUnsettledBatches of it, so they are told once per half of the
 // batches that the reveal window and the settlement leave of that limit.
 func (a *announcer) announceCommit() {
-	previousBatch := a.committedBatch
-	if a.committedBatch = a.getProgress().DurableBatch; a.committedBatch == previousBatch {
+	previous := a.committed
+	a.committed = a.getProgress()
+	hasNewShards := a.committed.IsReassigned != previous.IsReassigned || !slices.Equal(a.committed.Shards, previous.Shards)
+	if a.committed.DurableBatch == previous.DurableBatch && !hasNewShards {
 		return
 	}
-	parameters := a.network.ParametersAt(a.committedBatch)
+	parameters := a.network.ParametersAt(a.committed.DurableBatch)
 	usualBacklog := 2 + parameters.RevealWindowMS/parameters.BatchIntervalMS
 	interval := uint64(max(1, (int(parameters.MaxUnsettledBatches)-usualBacklog)/2))
 	a.announceTo(node.RoleGateway, len(a.network.Gateways))
-	if a.committedBatch/interval > previousBatch/interval {
+	if hasNewShards || a.committed.DurableBatch/interval > previous.DurableBatch/interval {
 		a.announceTo(node.RoleMatcher, len(a.network.Matchers))
 	}
 }

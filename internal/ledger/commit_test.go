@@ -50,7 +50,7 @@ func BenchmarkCommit(b *testing.B) {
 				message := entry.Message()
 				header.Previous = entry.Certificate.Header.Digest(network)
 				applied := make(chan struct{})
-				loop.Post(func() { core.groups[0].stateQueue.Run(func() { close(applied) }, nil) })
+				loop.Post(func() { core.replicas.groups[0].stateQueue.Run(func() { close(applied) }, nil) })
 				<-applied
 				b.StartTimer()
 				loop.Post(func() { core.HandleMessage(node.Matcher(0), message) })

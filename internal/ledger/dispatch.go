@@ -53,6 +53,8 @@ func (n *Node) dispatchMessage(from node.ID, message node.Message) error {
 		return decodeAndHandle(from, message, ledgerrpc.DecodeSnapshotOffer, n.handleSnapshotOffer)
 	case route{node.RoleLedger, ledgerrpc.KindSnapshot}:
 		return decodeAndHandle(from, message, snapshot.DecodeCertified, n.handleSnapshot)
+	case route{node.RoleLedger, ledgerrpc.KindHandover}:
+		return decodeAndHandle(from, message, ledgerrpc.DecodeHandover, n.replicas.handleHandover)
 	}
 	return fmt.Errorf("message kind %d is not expected from a %s", message.Kind, from.Role)
 }
@@ -65,30 +67,20 @@ func decodeAndHandle[T any](from node.ID, message node.Message, decode func([]by
 	return handle(from, decoded)
 }
 
-// listGroups returns the groups that host one of shards.
-func (n *Node) listGroups(shards ...int) (groups []*group) {
-	for _, g := range n.groups {
-		if slices.ContainsFunc(shards, g.hostsShard) {
-			groups = append(groups, g)
-		}
-	}
-	return groups
-}
-
 func (n *Node) handleEntry(from node.ID, entry *ledgerrpc.Entry) (err error) {
 	if entry.HasSignatures() {
 		err = n.peers.AddCertificate(from, &entry.Certificate, false)
 	}
-	for i := 0; i < len(n.groups) && err == nil; i++ {
-		err = n.groups[i].handleEntry(from, entry)
+	for i := 0; i < len(n.replicas.groups) && err == nil; i++ {
+		err = n.replicas.groups[i].handleEntry(from, entry)
 	}
 	return err
 }
 
 func (n *Node) handleFetch(from node.ID, fetch ledgerrpc.Fetch) error {
-	groups := n.listGroups(fetch.Shards...)
-	if len(fetch.Shards) == 0 && len(n.groups) > 0 {
-		groups = append(groups, slices.MaxFunc(n.groups, func(a, b *group) int { return cmp.Compare(a.history.LastBatch(), b.history.LastBatch()) }))
+	groups := n.replicas.listGroups(fetch.Shards...)
+	if len(fetch.Shards) == 0 && len(n.replicas.groups) > 0 {
+		groups = append(groups, slices.MaxFunc(n.replicas.groups, func(a, b *group) int { return cmp.Compare(a.history.LastBatch(), b.history.LastBatch()) }))
 	}
 	for _, g := range groups {
 		g.queries.HandleFetch(from, fetch)
@@ -97,7 +89,7 @@ func (n *Node) handleFetch(from node.ID, fetch ledgerrpc.Fetch) error {
 }
 
 func (n *Node) handleQuery(from node.ID, request *ledgerrpc.Query) error {
-	for _, g := range n.listGroups(request.Shard) {
+	for _, g := range n.replicas.listGroups(request.Shard) {
 		isElsewhere := func(shard int) bool { return !g.hostsShard(shard) }
 		if request.Batch <= g.pipeline.DurableBatch() && !slices.ContainsFunc(request.ExtraShards, isElsewhere) {
 			g.queries.HandleQuery(from, request)
@@ -110,7 +102,7 @@ func (n *Node) handleQuery(from node.ID, request *ledgerrpc.Query) error {
 
 func (n *Node) handleSubscription(gateway node.ID, subscription *ledgerrpc.Subscription) error {
 	if subscription.Batch != 0 {
-		for _, g := range n.listGroups(subscription.Shards...) {
+		for _, g := range n.replicas.listGroups(subscription.Shards...) {
 			g.queries.HandleExcerptRequest(gateway, subscription)
 		}
 		return nil
@@ -122,28 +114,28 @@ func (n *Node) handleSubscription(gateway node.ID, subscription *ledgerrpc.Subsc
 }
 
 func (n *Node) handleStateCertificate(_ node.ID, certificate *shardstate.Certificate) (err error) {
-	for i := 0; i < len(n.groups) && err == nil; i++ {
-		err = n.groups[i].snapshots.HandleCertificate(certificate)
+	for i := 0; i < len(n.replicas.groups) && err == nil; i++ {
+		err = n.replicas.groups[i].snapshots.HandleCertificate(certificate)
 	}
 	return err
 }
 
 func (n *Node) handleSnapshotRequest(from node.ID, request ledgerrpc.SnapshotRequest) error {
-	if groups := n.listGroups(request.Shard); len(groups) > 0 {
+	if groups := n.replicas.listGroups(request.Shard); len(groups) > 0 {
 		groups[0].snapshots.HandleRequest(from, request)
 	}
 	return nil
 }
 
 func (n *Node) handleSnapshotOffer(from node.ID, offer ledgerrpc.SnapshotOffer) error {
-	for _, g := range n.listGroups(offer.Shard) {
+	for _, g := range n.replicas.listGroups(offer.Shard) {
 		g.downloader.HandleOffer(from, offer)
 	}
 	return nil
 }
 
 func (n *Node) handleSnapshot(from node.ID, certified snapshot.Certified) error {
-	for _, g := range n.groups {
+	for _, g := range n.replicas.groups {
 		g.downloader.HandleSnapshot(from, certified)
 	}
 	return nil

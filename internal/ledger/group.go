@@ -26,12 +26,18 @@ const maxReadyLagBatches = 3
 // indexWriteIntervalBatches is the period at which complete index blocks move from memory to files.
 const indexWriteIntervalBatches = 16
 
+// handedOverName is an empty file in the directory of a group that has handed over its last shard.
+const handedOverName = "handed-over"
+
+var errHandedOver = errors.New("the group has handed over its shards")
+
 // groupConfig holds what a group shares with its node.
 type groupConfig struct {
 	environment *ledgerrpc.Fragmenter
 	network     *protocol.Network
 	peers       *peers.Set
 	directory   storage.FS
+	assignment  ledgerrpc.Assignment
 	stateConfig state.Config
 	// listSubscriptions is commit.Config.ListSubscriptions.
 	listSubscriptions                    func(batch uint64) map[int]*ledgerrpc.Subscription
@@ -56,10 +62,16 @@ type group struct {
 	downloader *recovery.Downloader
 	backfiller *recovery.Backfiller
 	repairer   *recovery.Repairer
+
+	// isAnnounced is set once the group has caught up with what its node announces.
+	isAnnounced bool
 }
 
 // openGroup loads the newest snapshot and replays the log after it.
 func openGroup(config groupConfig) (*group, error) {
+	if _, err := storage.ReadFile(config.directory, handedOverName); err == nil {
+		return nil, errHandedOver
+	}
 	store, err := history.Open(config.directory, config.environment.FillRandom)
 	if err != nil {
 		return nil, err
@@ -76,13 +88,13 @@ func openGroup(config groupConfig) (*group, error) {
 
 func (g *group) createComponents() (err error) {
 	files := snapshot.Files{Directory: g.directory, Network: g.network}
-	if g.state, err = files.Restore(g.stateConfig, ledgerrpc.ListHostedShards(g.network, g.peers.Index()), g.history.LastBatch(), g.environment.Logger()); err != nil {
+	if g.state, err = files.Restore(g.stateConfig, g.history.LastBatch(), g.environment.Logger()); err != nil {
 		return err
 	}
 	if g.snapshots, err = snapshot.NewManager(g.environment, g.peers, files, g.fileQueue); err != nil {
 		return err
 	}
-	g.assembler = assembly.New(g.environment, g.network, g.peers, g.getShards(), g.history.LastBatch())
+	g.assembler = assembly.New(g.environment, g.network, g.peers, g.stateConfig.Shards, g.history.LastBatch())
 	g.pipeline = commit.NewPipeline(g.environment, commit.Config{
 		Network: g.network, History: g.history, State: g.state, StateQueue: g.stateQueue,
 		ListSubscriptions: g.listSubscriptions, OnDurable: g.onDurable, OnApplied: g.handleApplied,
@@ -93,16 +105,23 @@ func (g *group) createComponents() (err error) {
 	g.repairer = recovery.NewRepairer(g.environment, g.history, g.fileQueue, g.assembler.FetchOld)
 	g.downloader = recovery.NewDownloader(g.environment, g.network, g.peers, func() { g.recovery.Advance() })
 	g.recovery = recovery.NewMachine(g.environment, recovery.Config{
-		Network: g.network, History: g.history, State: g.state, StateQueue: g.stateQueue, GetStateConfig: func() state.Config { return g.stateConfig },
+		Network: g.network, History: g.history, State: g.state, StateQueue: g.stateQueue, StateConfig: g.stateConfig,
 		Assembler: g.assembler, Pipeline: g.pipeline, Snapshots: g.snapshots, Downloader: g.downloader,
 		OnReadError: g.handleReadError, OnProgress: g.advancePipeline,
 	})
 	return g.recovery.Start()
 }
 
-func (g *group) getShards() []int { return g.stateConfig.Shards }
+func (g *group) getShards() []int { return g.recovery.Shards() }
 
 func (g *group) hostsShard(shard int) bool { return slices.Contains(g.getShards(), shard) }
+
+func (g *group) removeShard(shard int) {
+	if g.recovery.RemoveShard(shard); len(g.getShards()) == 0 {
+		// Without the file, the next start opens the group and hands its shards over again.
+		g.fileQueue.Run(func() { _ = storage.WriteFile(g.directory, handedOverName) }, nil)
+	}
+}
 
 func (g *group) handleEntry(from node.ID, entry *ledgerrpc.Entry) error {
 	defer g.advancePipeline()
@@ -169,6 +188,11 @@ func (g *group) countMissingBatches() uint64 {
 		return max(count, 1)
 	}
 	return count
+}
+
+// isComplete reports whether the group is current and has every earlier batch.
+func (g *group) isComplete() bool {
+	return g.findUnreadyReason() == "" && len(g.history.ListGaps()) == 0 && g.repairer.DamagedCount() == 0
 }
 
 func (g *group) findUnreadyReason() string {

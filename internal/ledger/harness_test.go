@@ -162,7 +162,7 @@ func (h *harness) waitUntilCurrent(index int) {
 func (h *harness) requireHistory(index int) {
 	h.t.Helper()
 	for _, expected := range h.Entries {
-		for _, g := range h.nodes[index].groups {
+		for _, g := range h.nodes[index].replicas.groups {
 			actual, err := g.history.Read(expected.Batch())
 			require.NoError(h.t, err)
 			require.Equal(h.t, expected.SelectShards(g.getShards()), actual.SelectShards(g.getShards()))
@@ -192,11 +192,11 @@ func (h *harness) publishStateIfDue() {
 }
 
 func (h *harness) getAppliedBatch(index int) uint64 {
-	return h.nodes[index].groups[0].pipeline.AppliedBatch()
+	return h.nodes[index].replicas.groups[0].pipeline.AppliedBatch()
 }
 
 func (h *harness) encodeState(index int) []byte {
-	return h.nodes[index].groups[0].state.AppendSnapshot(nil)
+	return h.nodes[index].replicas.groups[0].state.AppendSnapshot(nil)
 }
 
 func listSnapshots(t *testing.T, disk *memoryfs.Disk) []string {

@@ -47,8 +47,8 @@ type Node struct {
 	config      Config
 	peers       *peers.Set
 	announcer   *announcer
-	groups      []*group
-	// isOpen is set once the disk has been read. openErr is set while that fails.
+	replicas    *replicaSet
+	// isOpen is set once the disk has been read. openErr is set while opening a group fails.
 	isOpen  bool
 	openErr error
 
@@ -64,13 +64,14 @@ type Node struct {
 func New(environment node.Environment, config Config) *Node {
 	n := &Node{environment: ledgerrpc.NewFragmenter(environment, config.Network.MaxFaulty()), config: config, ignored: map[node.ID]bool{}}
 	n.peers = peers.NewSet(environment, config.Network, config.Index)
-	n.announcer = &announcer{environment: environment, network: config.Network, peers: n.peers, getProgress: n.getProgress}
+	n.replicas = &replicaSet{environment: environment, network: config.Network, peers: n.peers, openGroup: n.openGroup, handovers: map[int]handover{}}
+	n.announcer = &announcer{environment: environment, network: config.Network, peers: n.peers, getProgress: n.replicas.getProgress}
 	return n
 }
 
 // Start implements node.Core.
 func (n *Node) Start() {
-	switch n.openErr = n.openGroups(); {
+	switch n.openErr = n.replicas.openNewGroups(); {
 	case errors.Is(n.openErr, syscall.ENOSPC):
 		n.environment.After(commit.DiskRetryInterval, n.Start)
 	case n.openErr != nil:
@@ -82,25 +83,17 @@ func (n *Node) Start() {
 	}
 }
 
-func (n *Node) openGroups() error {
-	opened, err := openGroup(n.newGroupConfig(n.config.FS, ledgerrpc.ListHostedShards(n.config.Network, n.config.Index)))
-	if err == nil {
-		n.groups = append(n.groups, opened)
+func (n *Node) openGroup(assignment ledgerrpc.Assignment) (*group, error) {
+	directory, err := OpenGroupDirectory(n.config.FS, assignment)
+	if err != nil {
+		return nil, err
 	}
-	return err
-}
-
-func (n *Node) getProgress() ledgerrpc.Progress {
-	return ledgerrpc.Progress{DurableBatch: n.groups[0].pipeline.DurableBatch()}
-}
-
-func (n *Node) newGroupConfig(directory storage.FS, shards []int) groupConfig {
-	return groupConfig{
-		environment: n.environment, network: n.config.Network, peers: n.peers, directory: directory,
-		stateConfig:       state.Config{Genesis: n.config.Genesis, Shards: shards, HashSeed: ledgerrpc.NewRandomID(n.environment)},
+	return openGroup(groupConfig{
+		environment: n.environment, network: n.config.Network, peers: n.peers, directory: directory, assignment: assignment,
+		stateConfig:       state.Config{Genesis: n.config.Genesis, Shards: assignment.Shards, HashSeed: ledgerrpc.NewRandomID(n.environment)},
 		listSubscriptions: n.listSubscriptions, onDurable: n.announcer.announceCommit, onApplied: n.runTickIfDue,
 		onPushDeclined: func() { n.announcer.sendProgress(n.peers.PushMatcher()) },
-	}
+	})
 }
 
 // listSubscriptions returns none for a batch that has settled without this node.
@@ -136,7 +129,10 @@ func (n *Node) runTick(timeout time.Duration) {
 		n.announcer.announceToAll()
 		n.peers.PollCertificates(details.Shards)
 	}
-	for _, g := range n.groups {
+	n.openErr = n.replicas.openNewGroups()
+	n.replicas.releaseShards()
+	n.announcer.announceCommit()
+	for _, g := range n.replicas.groups {
 		g.runMaintenance()
 	}
 	n.updateGauges(&details)

@@ -215,8 +215,8 @@ func TestFullDiskStopsAnnouncementsUntilSpaceReturns(t *testing.T) {
 	h.settleBatches(2*assembly.WindowBatches, promptTimeout)
 	require.EqualValues(t, 3, h.nodes[0].Status().Batch)
 	require.Contains(t, h.nodes[0].Status().Reason, "no space left")
-	require.NoError(t, h.nodes[0].groups[0].assembler.HandleEntry(node.Matcher(0), h.Entries[3+assembly.WindowBatches]))
-	next, _ := h.nodes[0].groups[0].assembler.TakeNext()
+	require.NoError(t, h.nodes[0].replicas.groups[0].assembler.HandleEntry(node.Matcher(0), h.Entries[3+assembly.WindowBatches]))
+	next, _ := h.nodes[0].replicas.groups[0].assembler.TakeNext()
 	require.Nil(t, next, "a batch beyond the window is kept")
 
 	h.disks[0].SetCapacity(1 << 30)

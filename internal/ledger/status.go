@@ -26,11 +26,14 @@ type Details struct {
 
 // Status implements node.Core.
 func (n *Node) Status() node.Status {
-	if !n.isOpen {
+	if !n.isOpen || n.openErr != nil {
 		return node.Status{Reason: fmt.Sprintf("cannot write the log: %v", n.openErr), Details: Details{MissingCount: 1}}
 	}
-	status := node.Status{Batch: n.getProgress().DurableBatch, Details: n.collectDetails()}
-	for _, g := range n.groups {
+	status := node.Status{Batch: n.replicas.getProgress().DurableBatch, Details: n.collectDetails()}
+	if len(n.replicas.groups) == 0 {
+		status.Batch = n.peers.CertifiedBatch()
+	}
+	for _, g := range n.replicas.groups {
 		status.Reason = cmp.Or(status.Reason, g.findUnreadyReason())
 	}
 	status.Ready = status.Reason == ""
@@ -40,7 +43,7 @@ func (n *Node) Status() node.Status {
 // collectDetails gives each batch number of the group that is furthest behind.
 func (n *Node) collectDetails() Details {
 	details := Details{Shards: []int{}, CertifiedBatch: n.peers.CertifiedBatch(), Phase: recovery.Following}
-	for i, g := range n.groups {
+	for i, g := range n.replicas.groups {
 		if snapshotBatch, verifiedBatch := g.snapshots.LatestBatches(); i == 0 || verifiedBatch < details.VerifiedBatch {
 			details.SnapshotBatch, details.VerifiedBatch = snapshotBatch, verifiedBatch
 		}
@@ -57,7 +60,7 @@ func (n *Node) collectDetails() Details {
 
 func (n *Node) updateGauges(details *Details) {
 	metrics := n.environment.Metrics()
-	metrics.SetGauge("ledger_lag_batches", float64(details.CertifiedBatch-min(details.CertifiedBatch, n.getProgress().DurableBatch)))
+	metrics.SetGauge("ledger_lag_batches", float64(details.CertifiedBatch-min(details.CertifiedBatch, n.replicas.getProgress().DurableBatch)))
 	metrics.SetGauge("ledger_missing_batches", float64(details.MissingCount))
 	metrics.SetGauge("ledger_verified_batch", float64(details.VerifiedBatch))
 }

@@ -31,6 +31,8 @@ const (
 	ChangeParameters ChangeKind = "parameters"
 	// ChangeEscrowEpoch starts the setup of a new escrow epoch. It has no arguments.
 	ChangeEscrowEpoch ChangeKind = "escrow-epoch"
+	// ChangePlacement adds and revokes ledger nodes, and moves replicas between them.
+	ChangePlacement ChangeKind = "placement"
 )
 
 // changeAppliers has one function per kind, which validates the arguments and edits next, a
@@ -38,6 +40,7 @@ const (
 var changeAppliers = map[ChangeKind]func(topology *Topology, next *Period, arguments map[string]string) error{
 	ChangeParameters:  applyParameters,
 	ChangeEscrowEpoch: applyEscrowEpoch,
+	ChangePlacement:   applyPlacement,
 }
 
 // SetParameters returns the change that sets parameters, given as alternating JSON names and values.

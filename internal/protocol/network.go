@@ -144,10 +144,6 @@ func (n *Network) Quorum() int { return len(n.Matchers) - n.MaxFaulty() }
 // ReplicaQuorum returns the number of durable replicas at which a shard has a batch.
 func (n *Network) ReplicaQuorum() int { return n.Parameters.ReplicaCount/2 + 1 }
 
-// ReplicaHost returns the index of the ledger node that hosts a replica of
-// shard. A shard's replicas are on distinct nodes.
-func (n *Network) ReplicaHost(shard, replica int) int { return (shard + replica) % len(n.Ledgers) }
-
 // ShardOf returns the shard that stores the records of id.
 func ShardOf[ID TraderID | AccountID | AssetID | InstrumentID](id ID, shardCount int) int {
 	return int(uint64(id) % uint64(shardCount))

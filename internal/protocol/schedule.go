@@ -13,6 +13,8 @@ type Period struct {
 	Parameters Parameters
 
 	startsEpochSetup bool
+	// placement is nil until an amendment changes that of the genesis.
+	placement *Placement
 }
 
 // schedule is a network's live amendments and the periods that they define. It is immutable.

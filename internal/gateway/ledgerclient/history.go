@@ -94,11 +94,12 @@ func (r *Reader) readEvents(query ledgerrpc.Query, done func(HistoryPage, error)
 	})
 }
 
-// splitHistoryQuery gives the shards with the same hosts one query, because they share each record.
+// splitHistoryQuery gives the shards that have always had the same hosts one query, because they share each record.
 func (r *Reader) splitHistoryQuery(query ledgerrpc.Query, shards []int) (queries []ledgerrpc.Query) {
+	placements := r.network.ListPlacements()
 	for _, shard := range shards {
 		index := slices.IndexFunc(queries, func(other ledgerrpc.Query) bool {
-			return r.network.ReplicaHost(other.Shard, 0) == r.network.ReplicaHost(shard, 0)
+			return !slices.ContainsFunc(placements, func(p *protocol.Placement) bool { return !slices.Equal(p.Hosts[other.Shard], p.Hosts[shard]) })
 		})
 		if index >= 0 {
 			queries[index].ExtraShards = append(queries[index].ExtraShards, shard)

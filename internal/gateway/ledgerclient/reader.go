@@ -16,7 +16,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"slices"
 	"time"
 
 	"kiwara.example/kiwara/internal/node"
@@ -31,9 +30,9 @@ type Reader struct {
 	gateway     int
 	onProgress  func()
 	watermark   *ledgerrpc.Watermark
-	// connected and announcedAt are indexed by ledger node.
-	connected   []bool
-	announcedAt []time.Duration
+	// connected and announcedAt are keyed by ledger node.
+	connected   map[int]bool
+	announcedAt map[int]time.Duration
 	// settledBound is at least every batch that had settled when the Reader started.
 	settledBound uint64
 
@@ -60,8 +59,8 @@ func New(environment node.Environment, network *protocol.Network, gateway int, o
 		gateway:       gateway,
 		onProgress:    onProgress,
 		watermark:     ledgerrpc.NewWatermark(network),
-		connected:     make([]bool, len(network.Ledgers)),
-		announcedAt:   make([]time.Duration, len(network.Ledgers)),
+		connected:     map[int]bool{},
+		announcedAt:   map[int]time.Duration{},
 		settledBound:  math.MaxUint64,
 		pending:       map[uint64]*pendingBatch{},
 		requests:      map[uint64]*request{},
@@ -111,9 +110,8 @@ func (r *Reader) HandleConnection(peer node.ID, connected bool) {
 	if peer.Role != node.RoleLedger {
 		return
 	}
-	previous := r.assignSubscriptions()
 	r.connected[peer.Index] = connected
-	r.sendSubscriptions(func(host int, shards []int) bool { return !slices.Equal(shards, previous[host]) })
+	r.updateSubscriptions()
 }
 
 // IsReady reports whether the Reader has learned the watermark. It stays true.
@@ -130,8 +128,8 @@ func (r *Reader) FindUnreachableShard() int {
 	silentSince := r.environment.Now() - max(2*time.Second, maxSilentIntervals*r.network.ParametersAt(r.takenBatch).BatchInterval())
 	for shard := range r.getShardCount() {
 		respondingCount := 0
-		for replica := range r.network.Parameters.ReplicaCount {
-			if host := r.network.ReplicaHost(shard, replica); r.connected[host] && r.announcedAt[host] > silentSince {
+		for _, host := range r.watermark.Hosts(shard) {
+			if r.connected[host] && r.announcedAt[host] > silentSince {
 				respondingCount++
 			}
 		}
@@ -152,18 +150,17 @@ func (r *Reader) TakenBatch() uint64 { return r.takenBatch }
 // ShardBatches returns a copy of the last batch that each shard has.
 func (r *Reader) ShardBatches() []uint64 { return r.watermark.ShardBatches() }
 
-// findReplica returns the first replica of shard, in cyclic order from
-// firstReplica, whose host is connected and has announced batch. Batch 0 needs
-// no announcement.
-func (r *Reader) findReplica(shard, firstReplica int, batch uint64) (replica int, found bool) {
-	replicaCount := r.network.Parameters.ReplicaCount
-	for offset := range replicaCount {
-		replica = (firstReplica + offset) % replicaCount
-		if host := r.network.ReplicaHost(shard, replica); r.connected[host] && (batch == 0 || r.watermark.HasBatch(host, batch)) {
-			return replica, true
+// findReplica returns the first replica of shard, in cyclic order from firstReplica, whose host
+// is connected and has announced batch. Batch 0 needs no announcement. host is -1 if there is none.
+func (r *Reader) findReplica(shard, firstReplica int, batch uint64) (replica, host int) {
+	hosts := r.watermark.Hosts(shard)
+	for offset := range hosts {
+		replica = (firstReplica + offset) % len(hosts)
+		if host = hosts[replica]; r.connected[host] && (batch == 0 || r.watermark.HasBatch(host, batch)) {
+			return replica, host
 		}
 	}
-	return firstReplica % replicaCount, false
+	return firstReplica, -1
 }
 
 // getHomeReplica spreads the gateways over the replicas, and gives consecutive

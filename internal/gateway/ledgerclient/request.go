@@ -2,6 +2,7 @@ package ledgerclient
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"kiwara.example/kiwara/internal/node"
@@ -53,8 +54,8 @@ func (r *Reader) attemptRequest(request *request) {
 		r.finishRequest(request, &ledgerrpc.Reply{Status: ledgerrpc.StatusUnavailable})
 		return
 	}
-	if replica, found := r.findReplica(query.Shard, request.nextReplica, query.Batch); found {
-		r.environment.Send(node.Ledger(r.network.ReplicaHost(query.Shard, replica)), query.Message())
+	if replica, host := r.findReplica(query.Shard, request.nextReplica, query.Batch); host >= 0 {
+		r.environment.Send(node.Ledger(host), query.Message())
 		request.nextReplica = replica + 1
 	}
 	request.cancelTimer = r.environment.After(firstRequestTimeout<<request.attemptCount, func() { r.attemptRequest(request) })
@@ -94,11 +95,7 @@ func (r *Reader) acceptReply(ledger int, request *request, reply *ledgerrpc.Repl
 		return
 	}
 	request.cancelTimer()
-	for replica := range r.network.Parameters.ReplicaCount {
-		if r.network.ReplicaHost(request.query.Shard, replica) == ledger {
-			r.queryReplicas[request.query.Shard] = replica
-		}
-	}
+	r.queryReplicas[request.query.Shard] = max(0, slices.Index(r.watermark.Hosts(request.query.Shard), ledger))
 	r.finishRequest(request, reply)
 }
 

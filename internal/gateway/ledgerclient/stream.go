@@ -1,6 +1,7 @@
 package ledgerclient
 
 import (
+	"maps"
 	"math"
 	"slices"
 	"time"
@@ -93,7 +94,11 @@ func (r *Reader) handleProgress(ledger int, payload []byte) error {
 	if err != nil {
 		return err
 	}
+	previousShards := r.watermark.HostedShards(ledger)
 	advanced := r.watermark.Update(ledger, progress)
+	if !slices.Equal(previousShards, r.watermark.HostedShards(ledger)) {
+		r.updateSubscriptions()
+	}
 	if r.announcedAt[ledger] = r.environment.Now(); r.settledBound == math.MaxUint64 {
 		r.settledBound = r.watermark.GetUpperBound()
 	}
@@ -147,21 +152,19 @@ func (r *Reader) fetchMissing(batch uint64, attempt int, timeout time.Duration) 
 	if pending.isComplete() {
 		return
 	}
-	shardsByHost := make([][]int, len(r.network.Ledgers))
+	shardsByHost := map[int][]int{}
 	for shard, data := range pending.Slices {
 		source, _ := r.findReplica(shard, r.getHomeReplica(shard), 0)
-		replica, found := r.findReplica(shard, source+attempt, batch)
+		replica, host := r.findReplica(shard, source+attempt, batch)
 		// A source pushes a slice before announcing it, so the latest one is in transit.
 		inTransit := attempt == 0 && replica == source && batch == r.watermark.Batch()
-		if host := r.network.ReplicaHost(shard, replica); data == nil && found && !inTransit {
+		if data == nil && host >= 0 && !inTransit {
 			shardsByHost[host] = append(shardsByHost[host], shard)
 		}
 	}
-	for host, shards := range shardsByHost {
-		if len(shards) > 0 {
-			r.sendSubscription(host, batch, shards)
-			r.environment.Metrics().AddCounter("ledger_fetches", 1)
-		}
+	for _, host := range slices.Sorted(maps.Keys(shardsByHost)) {
+		r.sendSubscription(host, batch, shardsByHost[host])
+		r.environment.Metrics().AddCounter("ledger_fetches", 1)
 	}
 	pending.cancelFetch = r.environment.After(timeout, func() { r.fetchMissing(batch, attempt+1, min(2*timeout, maxFetchTimeout)) })
 }

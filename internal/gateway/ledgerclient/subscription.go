@@ -1,6 +1,8 @@
 package ledgerclient
 
 import (
+	"maps"
+	"slices"
 	"time"
 
 	"kiwara.example/kiwara/internal/node"
@@ -22,6 +24,8 @@ type subscriber struct {
 	firstFilterVersion, filterVersion uint64
 	// isFilterPaused is set for minFilterInterval after a change was sent.
 	isFilterPaused bool
+	// subscribedShards holds the shards that each ledger node is to push.
+	subscribedShards map[int][]int
 }
 
 func (s *subscriber) isOwnFilterVersion(version uint64) bool {
@@ -52,22 +56,22 @@ func (r *Reader) sendFilter() {
 	})
 }
 
-// assignSubscriptions returns the shards that each ledger node is to push.
-func (r *Reader) assignSubscriptions() [][]int {
-	shardsByHost := make([][]int, len(r.network.Ledgers))
+// updateSubscriptions chooses each shard's source again, and sends the subscriptions that change.
+func (r *Reader) updateSubscriptions() {
+	previous := r.subscribedShards
+	r.subscribedShards = map[int][]int{}
 	for shard := range r.network.Parameters.ShardCount {
-		if replica, found := r.findReplica(shard, r.getHomeReplica(shard), 0); found {
-			host := r.network.ReplicaHost(shard, replica)
-			shardsByHost[host] = append(shardsByHost[host], shard)
+		if _, host := r.findReplica(shard, r.getHomeReplica(shard), 0); host >= 0 {
+			r.subscribedShards[host] = append(r.subscribedShards[host], shard)
 		}
 	}
-	return shardsByHost
+	r.sendSubscriptions(func(host int, shards []int) bool { return !slices.Equal(shards, previous[host]) })
 }
 
 // sendSubscriptions sends the subscriptions for which isDue holds.
 func (r *Reader) sendSubscriptions(isDue func(host int, shards []int) bool) {
-	for host, shards := range r.assignSubscriptions() {
-		if r.connected[host] && isDue(host, shards) {
+	for _, host := range slices.Sorted(maps.Keys(r.connected)) {
+		if shards := r.subscribedShards[host]; r.connected[host] && isDue(host, shards) {
 			r.sendSubscription(host, 0, shards)
 		}
 	}

@@ -138,7 +138,7 @@ func (j *injector) listCandidates(fault workload.Fault) []node.ID {
 		network := j.cluster.Network()
 		var hosts []node.ID
 		for replica := range network.Parameters.ReplicaCount {
-			hosts = append(hosts, node.Ledger(network.ReplicaHost(index, replica)))
+			hosts = append(hosts, node.Ledger(network.LatestPlacement().Hosts[index][replica]))
 		}
 		if fault.Kind == workload.FaultWipe || fault.Kind == workload.FaultRollback {
 			return hosts[:1]

@@ -41,6 +41,7 @@ func (s *simulation) finishRun() {
 	s.waitUntil("every envelope has a final status", recoveryTimeout, func() bool {
 		return !slices.ContainsFunc(s.clients, func(c *client) bool { return len(c.pending) > 0 })
 	})
+	s.waitUntil("every moved shard is handed over", recoveryTimeout, s.areShardsHandedOver)
 	s.waitUntil("every node that does not lie is ready", recoveryTimeout, s.areNodesReady)
 	s.waitForTrading()
 	s.checkHistory()

@@ -38,7 +38,7 @@ type monitor struct {
 	released map[uint64]releasedVector
 
 	// durableBatches holds the highest batch that each ledger node has announced.
-	durableBatches []uint64
+	durableBatches map[replicaKey]uint64
 	// watermark is the true last settled batch, since settledAt.
 	watermark uint64
 	settledAt time.Duration
@@ -55,7 +55,7 @@ type headerKey struct {
 func newMonitor(s *simulation) *monitor {
 	return &monitor{
 		simulation: s, chain: newChainMonitor(s), headers: map[headerKey][]byte{}, released: map[uint64]releasedVector{},
-		verdicts: map[protocol.Hash][]protocol.Verdict{}, durableBatches: make([]uint64, len(s.network.Ledgers)),
+		verdicts: map[protocol.Hash][]protocol.Verdict{}, durableBatches: map[replicaKey]uint64{},
 	}
 }
 
@@ -111,14 +111,9 @@ func (m *monitor) observeProgress(from *machine, payload []byte) {
 	s := m.simulation
 	progress, err := ledgerrpc.DecodeProgress(payload)
 	s.requireNoError(err)
-	announced := m.durableBatches[from.id.Index]
-	if progress.DurableBatch < announced && !from.faulty {
-		s.reportViolation("%v holds batch %d after it had announced batch %d as durable", from.id, progress.DurableBatch, announced)
-	}
-	if progress.DurableBatch <= announced {
+	if !m.recordDurableBatch(from, progress) {
 		return
 	}
-	m.durableBatches[from.id.Index] = progress.DurableBatch
 	if m.headers[headerKey{certify.SubjectResult, progress.DurableBatch}] == nil {
 		s.reportViolation("%v stored batch %d, which no correct matcher has signed", from.id, progress.DurableBatch)
 	}
@@ -147,8 +142,8 @@ func (m *monitor) isSettled(batch uint64) bool {
 	network := m.simulation.network
 	for shard := range network.Parameters.ShardCount {
 		holderCount := 0
-		for replica := range network.Parameters.ReplicaCount {
-			if m.durableBatches[network.ReplicaHost(shard, replica)] >= batch {
+		for _, id := range m.simulation.nodeIDs {
+			if m.durableBatches[replicaKey{id, shard}] >= batch {
 				holderCount++
 			}
 		}

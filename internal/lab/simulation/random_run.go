@@ -57,6 +57,9 @@ func (v variant) runRandomFaults(s *simulation) {
 	s.startLoad(150 * time.Millisecond)
 	if v.isAmended {
 		s.amendNetwork(drawChanges(s)...)
+		if s.drawChance(0.5) {
+			s.amendNetwork(s.planPlacements(s.random.IntN(len(s.network.Ledgers)))...)
+		}
 	}
 
 	// Each run uses a random subset of the faults, which makes their rare
@@ -89,6 +92,8 @@ func (v variant) runRandomFaults(s *simulation) {
 	if isMasked {
 		s.checkFaultsWereMasked()
 	}
+	lastBatch := s.monitor.watermark
+	s.waitUntil("every ledger node has verified its state", recoveryTimeout, func() bool { return s.areStatesVerified(lastBatch) })
 }
 
 // drawGenesis shortens the intervals, so that a short run reaches snapshots,

@@ -4,6 +4,7 @@ package assembly
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -204,6 +205,18 @@ func (a *Assembler) finishRequest(assembly *assembly) {
 		assembly.stopFetch()
 		delete(a.requested, assembly.Batch())
 		assembly.onComplete(&assembly.Entry)
+	}
+}
+
+// SetShards continues with some of the previous shards.
+func (a *Assembler) SetShards(shards []int) {
+	a.shards = shards
+	for _, assemblies := range []map[uint64]*assembly{a.upcoming, a.requested} {
+		for _, batch := range slices.Sorted(maps.Keys(assemblies)) {
+			assembly := assemblies[batch]
+			assembly.Slices = assembly.SelectShards(shards).Slices
+			a.finishRequest(assembly)
+		}
 	}
 }
 

@@ -22,6 +22,9 @@ type Set struct {
 	connected   map[node.ID]bool
 	pushMatcher node.ID
 	pollCount   int
+	// possibleHosts is that of the first amendmentCount live amendments.
+	possibleHosts  [][]int
+	amendmentCount int
 
 	// latest is the verified certificate of the highest batch.
 	latest protocol.ResultCertificate
@@ -77,11 +80,11 @@ func (s *Set) ListSiblings(shard int) (siblings []node.ID) {
 	return siblings
 }
 
-func (s *Set) listHosts(shard int) (hosts []int) {
-	for replica := range s.network.Parameters.ReplicaCount {
-		hosts = append(hosts, s.network.ReplicaHost(shard, replica))
+func (s *Set) listHosts(shard int) []int {
+	if count := len(s.network.LiveAmendments()); s.possibleHosts == nil || count != s.amendmentCount {
+		s.possibleHosts, s.amendmentCount = ledgerrpc.ListPossibleHosts(s.network), count
 	}
-	return hosts
+	return s.possibleHosts[shard]
 }
 
 // CertifiedBatch returns the highest batch that is known to have a certificate.

@@ -6,6 +6,8 @@
 package recovery
 
 import (
+	"slices"
+
 	"kiwara.example/kiwara/internal/ledger/assembly"
 	"kiwara.example/kiwara/internal/ledger/commit"
 	"kiwara.example/kiwara/internal/ledger/history"
@@ -54,13 +56,13 @@ type Config struct {
 	// State is used only in StateQueue.
 	State      *state.State
 	StateQueue node.Queue
-	// GetStateConfig describes the shards that are hosted now.
-	GetStateConfig func() state.Config
-	Assembler      *assembly.Assembler
-	Pipeline       *commit.Pipeline
-	Snapshots      *snapshot.Manager
-	Downloader     *Downloader
-	OnReadError    func(error)
+	// StateConfig has every shard that the directory may hold.
+	StateConfig state.Config
+	Assembler   *assembly.Assembler
+	Pipeline    *commit.Pipeline
+	Snapshots   *snapshot.Manager
+	Downloader  *Downloader
+	OnReadError func(error)
 	// OnProgress is called when the position of Pipeline or the phase has changed.
 	OnProgress func()
 }
@@ -70,6 +72,8 @@ type Machine struct {
 	environment node.Environment
 	config      Config
 	phase       Phase
+	// shards is what State holds once the work in StateQueue is done.
+	shards []int
 	// isStepRunning is set while a replay step is in StateQueue.
 	isStepRunning bool
 	diskErr       error
@@ -89,8 +93,24 @@ func (m *Machine) DiskErr() error { return m.diskErr }
 // Start replays up to StartReplayBatches before it returns. StateQueue must be empty.
 func (m *Machine) Start() error {
 	step := m.replayLog(StartReplayBatches)
+	m.setShards(step.shards)
 	m.resume(step.position)
 	return step.fatalErr
+}
+
+// Shards returns the hosted shards, which are read-only.
+func (m *Machine) Shards() []int { return m.shards }
+
+func (m *Machine) setShards(shards []int) {
+	m.shards = shards
+	m.config.Assembler.SetShards(shards)
+}
+
+// RemoveShard stops hosting shard. The phase must be Following.
+func (m *Machine) RemoveShard(shard int) {
+	shards := slices.DeleteFunc(slices.Clone(m.shards), func(other int) bool { return other == shard })
+	m.setShards(shards)
+	m.config.StateQueue.Run(func() { m.config.State.KeepShards(shards) }, m.config.OnProgress)
 }
 
 func (m *Machine) resume(position commit.Position) {
@@ -127,7 +147,8 @@ func (m *Machine) Advance() {
 // install stores the snapshot, which commits the installation, and then replaces the state.
 func (m *Machine) install(downloaded []snapshot.Certified) {
 	m.phase = Installing
-	certificate, stateConfig := downloaded[0].Certificate, m.config.GetStateConfig()
+	certificate, stateConfig := downloaded[0].Certificate, m.config.StateConfig
+	stateConfig.Shards = m.shards
 	position := commit.Position{Batch: certificate.Header.Batch, Digest: certificate.Header.ResultDigest}
 	var parts []state.Snapshot
 	for _, certified := range downloaded {

@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 
@@ -13,6 +14,7 @@ import (
 // replayStep is the outcome of replayLog.
 type replayStep struct {
 	position commit.Position
+	shards   []int
 	// readErr is set if the next batch must first be repaired or backfilled.
 	readErr, fatalErr error
 }
@@ -29,6 +31,7 @@ func (m *Machine) replayLog(batchCount uint64) (step replayStep) {
 			return replayStep{fatalErr: err}
 		}
 	}
+	step.shards = current.Shards()
 	step.position = commit.Position{Batch: current.Batch(), Digest: m.readDigest(current.Batch()), Validator: validator}
 	return step
 }
@@ -44,7 +47,13 @@ func (m *Machine) replayNext(validator *state.Validator) error {
 	if _, err := validator.Validate(entry); err != nil {
 		return err
 	}
-	return m.config.State.Apply(entry)
+	// An entry lacks the shards that the node had handed over when it stored it.
+	var shards []int
+	for _, slice := range entry.Slices {
+		shards = append(shards, slice.Shard)
+	}
+	m.config.State.KeepShards(shards)
+	return cmp.Or(m.config.StateConfig.CheckStoredShards(shards), m.config.State.Apply(entry))
 }
 
 // readDigest returns the digest that the batch after batch must name, or zero if batch is unreadable.
@@ -67,6 +76,7 @@ func (m *Machine) startReplayStep() {
 			return
 		}
 		m.isStepRunning = false
+		m.setShards(step.shards)
 		if m.resume(step.position); step.readErr != nil {
 			m.config.OnReadError(step.readErr) // The next Advance continues.
 		} else {

@@ -148,8 +148,8 @@ func (f Files) remove(files []fileInfo) error {
 }
 
 // Restore returns the state of the newest intact snapshot up to storedBatch, or else that of the genesis.
-// genesisShards holds the shards that the genesis assigns to this directory.
-func (f Files) Restore(config state.Config, genesisShards []int, storedBatch uint64, logger *slog.Logger) (*state.State, error) {
+// It lacks the shards that the node had handed over by then.
+func (f Files) Restore(config state.Config, storedBatch uint64, logger *slog.Logger) (*state.State, error) {
 	names, err := f.Directory.List()
 	if err != nil {
 		return nil, err
@@ -159,7 +159,7 @@ func (f Files) Restore(config state.Config, genesisShards []int, storedBatch uin
 		candidates = append(candidates, legacyName)
 	}
 	for _, name := range candidates {
-		switch snapshot, err := f.read(name, genesisShards); {
+		switch snapshot, err := f.read(name, config.Shards); {
 		case errors.Is(err, storage.ErrCorrupt):
 			logger.Error("skipping a damaged snapshot", "file", name, "error", err)
 		case err != nil:
@@ -167,6 +167,10 @@ func (f Files) Restore(config state.Config, genesisShards []int, storedBatch uin
 		case snapshot.Batch() > storedBatch:
 			logger.Error("skipping a snapshot after the end of the log", "file", name, "stored_batch", storedBatch)
 		default:
+			if err := config.CheckStoredShards(snapshot.Shards); err != nil {
+				return nil, err
+			}
+			config.Shards = snapshot.Shards
 			return state.Restore(config, snapshot)
 		}
 	}

@@ -65,6 +65,14 @@ func (m *Manager) LatestBatches() (storedBatch, certifiedBatch uint64) {
 	return storedBatch, certifiedBatch
 }
 
+// OldestBatch returns the batch of the oldest certified snapshot, after which a restart may have to replay, or 0.
+func (m *Manager) OldestBatch() uint64 {
+	if index := slices.IndexFunc(m.stored, func(file fileInfo) bool { return file.isCertified }); index >= 0 {
+		return m.stored[index].batch
+	}
+	return 0
+}
+
 // CaptureIfDue must directly follow the work in stateQueue that applies batch to current.
 // Each node writes after another delay, so that the disks of siblings are not busy together.
 func (m *Manager) CaptureIfDue(batch uint64, current *state.State, stateQueue node.Queue) {

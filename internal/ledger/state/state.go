@@ -8,6 +8,7 @@ package state
 
 import (
 	"cmp"
+	"fmt"
 	"maps"
 	"slices"
 
@@ -23,6 +24,14 @@ type Config struct {
 	Shards []int
 	// HashSeed keeps traders from choosing client order IDs that collide. It reaches no output.
 	HashSeed uint64
+}
+
+// CheckStoredShards returns an error unless shards, which a file holds, are among c.Shards.
+func (c Config) CheckStoredShards(shards []int) error {
+	if slices.ContainsFunc(shards, func(shard int) bool { return !slices.Contains(c.Shards, shard) }) {
+		return fmt.Errorf("stored shards are %v, expected only %v", shards, c.Shards)
+	}
+	return nil
 }
 
 // State is the state of a set of shards after one batch.
@@ -120,8 +129,19 @@ func New(config Config) *State {
 // Batch returns the last applied batch.
 func (s *State) Batch() uint64 { return s.batch }
 
-// RemoveShard frees a shard that the node no longer hosts.
-func (s *State) RemoveShard(shard int) {
+// Shards returns the hosted shards, which are read-only.
+func (s *State) Shards() []int { return s.shards }
+
+// KeepShards frees the shards that are not among shards.
+func (s *State) KeepShards(shards []int) {
+	for _, shard := range s.shards {
+		if !slices.Contains(shards, shard) {
+			s.removeShard(shard)
+		}
+	}
+}
+
+func (s *State) removeShard(shard int) {
 	s.shards, s.accounts[shard] = slices.DeleteFunc(slices.Clone(s.shards), func(other int) bool { return other == shard }), nil
 	maps.DeleteFunc(s.traders, func(id protocol.TraderID, _ ledgerrpc.Trader) bool { return !s.isHosted(uint64(id)) })
 	maps.DeleteFunc(s.orders, func(id protocol.TraderID, _ *orderSet) bool { return !s.isHosted(uint64(id)) })

@@ -50,7 +50,7 @@ func New(environment node.Environment, network *protocol.Network, matcher int) *
 		network:      network,
 		matcher:      matcher,
 		watermark:    ledgerrpc.NewWatermark(network),
-		survey:       &Survey{environment: environment, network: network, answers: make([]answer, len(network.Ledgers))},
+		survey:       &Survey{environment: environment, network: network, answers: map[int]answer{}},
 		progress:     make([]ledgerrpc.Progress, len(network.Ledgers)),
 		results:      map[uint64]*ledgerrpc.Entry{},
 		certificates: map[uint64]*ledgerrpc.Entry{},
@@ -137,6 +137,9 @@ func (f *Feed) sendStateCertificate(ledger int) {
 // and f + 1 fixed ones. Any f + 1 include a correct matcher and a member of the
 // fastest quorum.
 func (f *Feed) isCertificateSender(ledger int) bool {
+	if f.progress[ledger].Incarnation == 0 && len(f.watermark.HostedShards(ledger)) == 0 {
+		return false
+	}
 	matcherCount := len(f.network.Matchers)
 	return f.progress[ledger].Subscribed || (f.matcher+matcherCount-ledger%matcherCount)%matcherCount <= f.network.MaxFaulty()
 }
@@ -179,6 +182,7 @@ func (f *Feed) HandleMessage(from node.ID, message node.Message) {
 }
 
 func (f *Feed) handleProgress(ledger int, progress ledgerrpc.Progress) {
+	f.progress = append(f.progress, make([]ledgerrpc.Progress, max(0, ledger+1-len(f.progress)))...)
 	hasRestarted := progress.Incarnation != f.progress[ledger].Incarnation
 	if f.progress[ledger] = progress; hasRestarted {
 		f.sendStateCertificate(ledger)

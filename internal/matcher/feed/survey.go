@@ -2,6 +2,7 @@ package feed
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"kiwara.example/kiwara/internal/node"
@@ -18,8 +19,8 @@ const surveyTimeout = 2 * time.Second
 type Survey struct {
 	environment node.Environment
 	network     *protocol.Network
-	// answers is indexed by ledger node.
-	answers        []answer
+	// answers is keyed by ledger node.
+	answers        map[int]answer
 	certifiedBatch uint64
 	latestHeader   protocol.ResultHeader
 	// hasMajority is set once a majority of every shard's replicas has answered.
@@ -44,13 +45,9 @@ func (s *Survey) CertifiedBatch() uint64 { return max(s.certifiedBatch, s.latest
 func (s *Survey) LatestHeader() protocol.ResultHeader { return s.latestHeader }
 
 // ListAwaitedLedgers returns the indexes of the ledger nodes that have not answered.
-func (s *Survey) ListAwaitedLedgers() (ledgers []int) {
-	for ledger, answer := range s.answers {
-		if !answer.isReceived {
-			ledgers = append(ledgers, ledger)
-		}
-	}
-	return ledgers
+func (s *Survey) ListAwaitedLedgers() []int {
+	ledgers := slices.Compact(slices.Sorted(slices.Values(slices.Concat(s.network.LatestPlacement().Hosts...))))
+	return slices.DeleteFunc(ledgers, func(ledger int) bool { return s.answers[ledger].isReceived })
 }
 
 // handleProgress requests the certificate at every announcement until it arrives.
@@ -84,7 +81,7 @@ func (s *Survey) handleEntry(ledger int, payload []byte) error {
 }
 
 func (s *Survey) recordAnswer(ledger int) {
-	s.answers[ledger].isReceived = true
+	s.answers[ledger] = answer{s.answers[ledger].incarnation, true}
 	if len(s.ListAwaitedLedgers()) == 0 {
 		s.isComplete = true
 	} else if !s.hasMajority && s.hasMajorityOfEveryShard() {
@@ -94,10 +91,10 @@ func (s *Survey) recordAnswer(ledger int) {
 }
 
 func (s *Survey) hasMajorityOfEveryShard() bool {
-	for shard := range s.network.Parameters.ShardCount {
+	for _, hosts := range s.network.LatestPlacement().Hosts {
 		answerCount := 0
-		for replica := range s.network.Parameters.ReplicaCount {
-			if s.answers[s.network.ReplicaHost(shard, replica)].isReceived {
+		for _, host := range hosts {
+			if s.answers[host].isReceived {
 				answerCount++
 			}
 		}

@@ -52,7 +52,7 @@ func (d *daemon) getStatus(ctx context.Context) (admin.Status, error) {
 		Node: d.id, Name: d.member.Name, Network: d.network.ID, AmendmentCount: len(d.network.Amendments),
 		Version: buildinfo.Version(), UptimeSeconds: d.loop.Now().Seconds(), ProtocolVersion: d.transport.GetLowestVersion(),
 		Ready: state.Ready, Reason: state.Reason, Batch: state.Batch,
-		PeerCount: len(d.peers), DisconnectedPeers: map[node.ID]string{}, Faults: state.faults,
+		PeerCount: len(listPeers(d.network, d.id)), DisconnectedPeers: map[node.ID]string{}, Faults: state.faults,
 	}
 	if err := d.network.CheckSupported(math.MaxUint64); err != nil {
 		status.UpgradeRequired = err.Error()
@@ -97,7 +97,8 @@ func (d *daemon) monitorStatus(ctx context.Context) error {
 		}
 		d.exportStatus(status)
 		d.highestBatch.Store(max(d.highestBatch.Load(), status.Batch))
-		if err := d.retireKeys(status.Batch); err != nil {
+		d.updateLinks(status.Batch)
+		if err := d.checkOwnKey(status.Batch); err != nil {
 			return err
 		}
 		select {

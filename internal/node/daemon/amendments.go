@@ -12,6 +12,7 @@ import (
 	"kiwara.example/kiwara/internal/node/eventloop"
 	"kiwara.example/kiwara/internal/node/governance"
 	"kiwara.example/kiwara/internal/platform/storage"
+	"kiwara.example/kiwara/internal/platform/transport"
 	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/protocol/codec"
 )
@@ -75,16 +76,26 @@ func (d *daemon) recordProgress(ctx context.Context) error {
 	return nil
 }
 
-// retireKeys stops accepting the peer keys that were replaced by batch, and fails if this node's
-// own key was.
-func (d *daemon) retireKeys(batch uint64) error {
+// updateLinks follows the placement, and stops accepting the peer keys that were replaced by batch or revoked.
+func (d *daemon) updateLinks(batch uint64) {
+	current := listPeers(d.network, d.id)
+	for _, peer := range current {
+		d.transport.SetPeer(transport.Peer{ID: peer, Dial: isDialer(d.id, peer), Identities: d.network.ListMembersSince(peer, batch)})
+	}
+	for _, peer := range d.linkedPeers {
+		if !slices.Contains(current, peer) {
+			d.transport.SetIdentities(peer, nil)
+		}
+	}
+	d.linkedPeers = current
+}
+
+// checkOwnKey fails if this node's key was replaced by batch.
+func (d *daemon) checkOwnKey(batch uint64) error {
 	for _, amendment := range d.network.Amendments {
 		members := d.network.ListMembersSince(amendment.Node, batch)
 		if amendment.Node == d.id && !slices.Contains(members, d.member) {
 			return fmt.Errorf("key_file %s: an amendment has replaced the key of %s as of batch %d", d.configuration.KeyFile, d.id, batch)
-		}
-		if slices.Contains(d.peers, amendment.Node) {
-			d.transport.SetIdentities(amendment.Node, members)
 		}
 	}
 	return nil

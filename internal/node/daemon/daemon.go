@@ -33,14 +33,13 @@ import (
 
 const drainTimeout = 3 * time.Second
 
-// daemon is the wiring of one node. Only faults and highestBatch change after the services have started.
+// daemon is the wiring of one node. Only faults, linkedPeers and highestBatch change after the services have started.
 type daemon struct {
 	*identity
 	configuration *config.Node
 	logger        *slog.Logger
 	metrics       *metrics.Registry
 	fileSystem    storage.FS
-	peers         []node.ID
 	transport     *transport.Transport
 	loop          *eventloop.Loop
 	core          node.Core
@@ -56,6 +55,8 @@ type daemon struct {
 	drain func(done func())
 	// faults belongs to the event loop.
 	faults admin.Faults
+	// linkedPeers belongs to updateLinks.
+	linkedPeers []node.ID
 	// highestBatch is the highest batch of any status so far, also of earlier runs.
 	highestBatch atomic.Uint64
 
@@ -103,16 +104,11 @@ func (d *daemon) openStorage() error {
 }
 
 func (d *daemon) createEnvironment() (err error) {
-	d.peers = listPeers(d.network, d.id)
 	settings := transport.Config{
 		NetworkID: d.network.ID, Key: d.key, Dial: rawsocket.Dial, Logger: d.logger, Metrics: d.metrics,
 	}
 	if d.network.Parameters.TestNetwork {
 		settings.Dial = d.partition.Dial
-	}
-	for _, peer := range d.peers {
-		settings.Peers = append(settings.Peers,
-			transport.Peer{ID: peer, Dial: isDialer(d.id, peer), Identities: d.network.ListMembersSince(peer, 0)})
 	}
 	if d.id.Role != node.RoleGateway {
 		if settings.Listener, err = d.openPublishedListener("listen", d.configuration.Listen, d.member.Address); err != nil {
@@ -122,8 +118,9 @@ func (d *daemon) createEnvironment() (err error) {
 	if d.transport, err = transport.New(settings); err != nil {
 		return err
 	}
+	d.updateLinks(0)
 	d.loop = eventloop.New(eventloop.Config{
-		Peers: d.peers, Send: d.transport.Send, Flush: d.transport.Flush, Logger: d.logger, Metrics: d.metrics,
+		Send: d.transport.Send, Flush: d.transport.Flush, Logger: d.logger, Metrics: d.metrics,
 	})
 	d.environment = &netfault.DelayedEnvironment{Environment: d.loop}
 	return nil

@@ -73,6 +73,6 @@ func TestNodeStopsWhenItsKeyIsReplaced(t *testing.T) {
 	network, err := original.Amend(protocoltest.SignAmendment(original, id, replacement, 100))
 	require.NoError(t, err)
 	d := &daemon{identity: &identity{network: network, id: id, member: original.GetMember(id)}, configuration: &config.Node{}}
-	require.NoError(t, d.retireKeys(99))
-	require.ErrorContains(t, d.retireKeys(100), "replaced the key of matcher:2 as of batch 100")
+	require.NoError(t, d.checkOwnKey(99))
+	require.ErrorContains(t, d.checkOwnKey(100), "replaced the key of matcher:2 as of batch 100")
 }

@@ -10,6 +10,7 @@ import (
 	"kiwara.example/kiwara/internal/node/config"
 	"kiwara.example/kiwara/internal/platform/keyfile"
 	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
 )
 
 // identity is a node's network and its position in it.
@@ -62,26 +63,20 @@ func findMember(network *protocol.Network, key protocol.PublicKey) (node.ID, pro
 // listPeers returns the nodes that self exchanges messages with: every other node, except that
 // gateways do not link to each other, and ledger nodes only if they share a shard.
 func listPeers(network *protocol.Network, self node.ID) []node.ID {
+	possibleHosts := ledgerrpc.ListPossibleHosts(network)
 	return slices.DeleteFunc(network.ListNodes(), func(peer node.ID) bool {
 		if peer.Role != self.Role {
 			return false
 		}
 		return peer == self || self.Role == node.RoleGateway ||
-			self.Role == node.RoleLedger && !hasCommonShard(network, self.Index, peer.Index)
+			self.Role == node.RoleLedger && !hasCommonShard(possibleHosts, self.Index, peer.Index)
 	})
 }
 
-func hasCommonShard(network *protocol.Network, firstLedger, secondLedger int) bool {
-	hosts := make([]int, network.Parameters.ReplicaCount)
-	for shard := range network.Parameters.ShardCount {
-		for replica := range hosts {
-			hosts[replica] = network.ReplicaHost(shard, replica)
-		}
-		if slices.Contains(hosts, firstLedger) && slices.Contains(hosts, secondLedger) {
-			return true
-		}
-	}
-	return false
+func hasCommonShard(possibleHosts [][]int, firstLedger, secondLedger int) bool {
+	return slices.ContainsFunc(possibleHosts, func(hosts []int) bool {
+		return slices.Contains(hosts, firstLedger) && slices.Contains(hosts, secondLedger)
+	})
 }
 
 // isDialer reports whether self dials peer. Gateways dial every peer, so they need no peer listener.

@@ -43,6 +43,14 @@ func newPeerBudget(peer node.ID) *peerBudget {
 	}
 }
 
+func (l *Loop) getPeerBudget(peer node.ID) *peerBudget {
+	budget, found := l.peerBudgets.Load(peer)
+	if !found {
+		budget, _ = l.peerBudgets.LoadOrStore(peer, newPeerBudget(peer))
+	}
+	return budget.(*peerBudget)
+}
+
 func (b *peerBudget) getCostBytes(message node.Message) int64 {
 	minCostBytes := peerBudgetBytes / maxUnhandledMessages
 	if b.isMatcher {
@@ -53,7 +61,7 @@ func (b *peerBudget) getCostBytes(message node.Message) int64 {
 
 // chargeMessage accounts for a message from or to the peer, and for the time spent on it.
 func (b *peerBudget) chargeMessage(now time.Duration, message node.Message, handlerTime time.Duration) {
-	if b == nil || !b.isMatcher {
+	if !b.isMatcher {
 		return
 	}
 	charge := min(handlerTime+time.Duration(len(message.Payload)/chargedBytesPerNanosecond), maxChargedTime)
@@ -62,7 +70,7 @@ func (b *peerBudget) chargeMessage(now time.Duration, message node.Message, hand
 
 // DeliverMessage dispatches a call of HandleMessage. It blocks while from has exhausted its budget.
 func (l *Loop) DeliverMessage(ctx context.Context, from node.ID, message node.Message) error {
-	budget := l.peerBudgets[from]
+	budget := l.getPeerBudget(from)
 	if delay := budget.timeShare.GetDelay(l.Now()); delay > 0 {
 		l.config.Metrics.ObserveStage("peer_throttle", delay)
 		select {

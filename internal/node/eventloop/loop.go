@@ -33,9 +33,7 @@ const (
 
 // Config connects a Loop to the rest of the process.
 type Config struct {
-	// Peers lists every node that DeliverMessage may name.
-	Peers []node.ID
-	Send  func(to node.ID, message node.Message)
+	Send func(to node.ID, message node.Message)
 	// Flush, if not nil, is called after each event that called Send.
 	Flush   func()
 	Logger  *slog.Logger
@@ -49,7 +47,7 @@ type Loop struct {
 	pool      executor
 	// waitStage and busyCounter name the loop's metrics.
 	waitStage, busyCounter string
-	peerBudgets            map[node.ID]*peerBudget // read-only after New
+	peerBudgets            sync.Map // from node.ID to *peerBudget
 
 	// Only the owner uses these fields.
 	core         node.Core
@@ -70,13 +68,10 @@ type Loop struct {
 
 // New returns a loop that queues events until Serve is called.
 func New(config Config) *Loop {
-	l := &Loop{config: config, startTime: time.Now(), handover: make(chan struct{}, 1), peerBudgets: map[node.ID]*peerBudget{}}
+	l := &Loop{config: config, startTime: time.Now(), handover: make(chan struct{}, 1)}
 	l.waitStage, l.busyCounter = "event_loop_wait", "event_loop_busy_nanoseconds"
 	// One thread is left for the event loop and the network: Go preempts a worker only after 10 ms.
 	l.pool = executor{loop: l, maxWorkers: max(parallel.CountWorkers()-1, minPoolWorkers)}
-	for _, peer := range config.Peers {
-		l.peerBudgets[peer] = newPeerBudget(peer)
-	}
 	return l
 }
 
@@ -229,7 +224,7 @@ func (l *Loop) Send(to node.ID, message node.Message) {
 	if l.failure == nil {
 		l.config.Send(to, message)
 		l.hasUnflushed = true
-		l.peerBudgets[to].chargeMessage(l.Now(), message, 0)
+		l.getPeerBudget(to).chargeMessage(l.Now(), message, 0)
 	}
 }
 

@@ -41,8 +41,8 @@ func runScript(t *testing.T, script func(*testing.T, *Loop, *scriptedCore)) (eve
 	synctest.Test(t, func(t *testing.T) {
 		core := &scriptedCore{}
 		loop := New(Config{
-			Peers: []node.ID{node.Matcher(0), node.Matcher(1)}, Metrics: metrics.NewRegistry(),
-			Send: func(to node.ID, _ node.Message) { core.recordEvent("sent to %s", to) },
+			Metrics: metrics.NewRegistry(),
+			Send:    func(to node.ID, _ node.Message) { core.recordEvent("sent to %s", to) },
 		})
 		core.start = func() { script(t, loop, core) }
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
@@ -190,7 +190,7 @@ func TestFloodingMatcherGetsOnlyItsShareOfTime(t *testing.T) {
 			ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
 			defer cancel()
 			handledCount := 0
-			loop := New(Config{Peers: []node.ID{test.peer}, Metrics: metrics.NewRegistry(), Send: func(node.ID, node.Message) {
+			loop := New(Config{Metrics: metrics.NewRegistry(), Send: func(node.ID, node.Message) {
 				if ctx.Err() == nil {
 					handledCount++
 				}

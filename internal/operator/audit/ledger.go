@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"slices"
 
+	"kiwara.example/kiwara/internal/ledger"
 	"kiwara.example/kiwara/internal/ledger/history"
 	"kiwara.example/kiwara/internal/ledger/state"
 	"kiwara.example/kiwara/internal/node"
@@ -39,9 +40,15 @@ type ledgerLog struct {
 func newLedgerAudit(genesis *protocol.Genesis, network *protocol.Network, sources []Source, report *Report) *ledgerAudit {
 	audit := &ledgerAudit{network: network, report: report, previousDigest: network.ID}
 	for _, source := range sources {
-		readNext, stopScan := iter.Pull2(history.ScanEntries(source.FS))
-		audit.logs = append(audit.logs, ledgerLog{source.Node, readNext, stopScan})
-		report.Shards = append(report.Shards, ledgerrpc.ListHostedShards(network, source.Node.Index)...)
+		for _, assignment := range ledgerrpc.ListAssignments(network, source.Node.Index) {
+			directory, err := ledger.OpenGroupDirectory(source.FS, assignment)
+			if err != nil {
+				report.addFinding("%s: %v", source.Node, err)
+				continue
+			}
+			readNext, stopScan := iter.Pull2(history.ScanEntries(directory))
+			audit.logs, report.Shards = append(audit.logs, ledgerLog{source.Node, readNext, stopScan}), append(report.Shards, assignment.Shards...)
+		}
 	}
 	slices.Sort(report.Shards)
 	report.Shards = slices.Compact(report.Shards)

@@ -52,10 +52,17 @@ func (c check) listRoleNodes() []node.ID {
 }
 
 func (c check) checkShards() error {
-	for _, shard := range ledgerrpc.ListHostedShards(c.network, c.Node.Index) {
+	// A node that is handing shards over reports more than the placement gives it.
+	var details ledger.Details
+	_ = json.Unmarshal(c.statuses[c.Node].Details, &details) // A node that is down has none.
+	possibleHosts := ledgerrpc.ListPossibleHosts(c.network)
+	for _, shard := range append(ledgerrpc.ListHostedShards(c.network, c.Node.Index), details.Shards...) {
+		if c.Wipe && !slices.Contains(c.network.LatestPlacement().Hosts[shard], c.Node.Index) {
+			return fmt.Errorf("it is still handing over shard %d", shard)
+		}
 		var hosts []node.ID
-		for replica := range c.network.Parameters.ReplicaCount {
-			hosts = append(hosts, node.Ledger(c.network.ReplicaHost(shard, replica)))
+		for _, host := range possibleHosts[shard] {
+			hosts = append(hosts, node.Ledger(host))
 		}
 		checkReplica := func(status admin.Status) error { return c.checkReplica(shard, status) }
 		if err := c.requireOthers(fmt.Sprint("replicas of shard ", shard), hosts, c.network.ReplicaQuorum(), checkReplica); err != nil {

@@ -42,6 +42,9 @@ func (t *Transport) redialLane(ctx context.Context, peerLink *link, selected lan
 // dialLane connects to one of the peer's identities, and serves the connection until it ends.
 func (t *Transport) dialLane(ctx context.Context, peerLink *link, selected lane, attempt int) error {
 	identities := peerLink.getIdentities()
+	if len(identities) == 0 {
+		return errKeyRetired
+	}
 	identity := identities[attempt%len(identities)]
 	dialContext, cancel := context.WithTimeout(ctx, dialTimeout)
 	socket, err := t.config.Dial(dialContext, "tcp", identity.Address)
@@ -100,7 +103,7 @@ func (t *Transport) findLink(state tls.ConnectionState) (*link, error) {
 	if err != nil {
 		return nil, err
 	}
-	for _, peerLink := range t.links {
+	for _, peerLink := range t.getLinks() {
 		if !peerLink.dials && hasKey(peerLink.getIdentities(), key) {
 			return peerLink, nil
 		}

@@ -18,9 +18,11 @@ import (
 	"context"
 	"crypto/tls"
 	"log/slog"
+	"maps"
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/time/rate"
 
@@ -65,8 +67,11 @@ type Config struct {
 type Transport struct {
 	config    Config
 	serverTLS *tls.Config
-	links     map[node.ID]*link // read-only after New
-	receiver  Receiver          // set before Run starts a goroutine
+	// links points to an immutable map.
+	links atomic.Pointer[map[node.ID]*link]
+	// undialed passes Run the links whose dialers are to be started.
+	undialed chan *link
+	receiver Receiver // set before Run starts a goroutine
 	// unflushed holds the connections that Send has used since the last Flush.
 	unflushed []*connection
 	// handshakeLog limits the log lines that unauthenticated connections can cause.
@@ -79,7 +84,8 @@ func New(config Config) (*Transport, error) {
 	if err != nil {
 		return nil, err
 	}
-	t := &Transport{config: config, serverTLS: serverTLS, links: map[node.ID]*link{}}
+	t := &Transport{config: config, serverTLS: serverTLS, undialed: make(chan *link, protocol.MaxMatchers+protocol.MaxLedgers)}
+	t.links.Store(&map[node.ID]*link{})
 	t.handshakeLog.Interval = handshakeLogInterval
 	serverTLS.ClientAuth = tls.RequireAnyClientCert
 	serverTLS.VerifyConnection = func(state tls.ConnectionState) error {
@@ -87,7 +93,7 @@ func New(config Config) (*Transport, error) {
 		return err
 	}
 	for _, peer := range config.Peers {
-		t.links[peer.ID] = &link{transport: t, id: peer.ID, dials: peer.Dial, identities: peer.Identities}
+		t.SetPeer(peer)
 	}
 	return t, nil
 }
@@ -99,8 +105,10 @@ func (t *Transport) Run(ctx context.Context, receiver Receiver) {
 	if t.config.Listener != nil {
 		group.Go(func() { t.acceptConnections(ctx, &group) })
 	}
-	for _, peerLink := range t.links {
-		if peerLink.dials {
+	for ctx.Err() == nil {
+		select {
+		case <-ctx.Done():
+		case peerLink := <-t.undialed:
 			group.Go(func() { t.redialLane(ctx, peerLink, controlLane) })
 			group.Go(func() { t.redialLane(ctx, peerLink, bulkLane) })
 		}
@@ -110,7 +118,7 @@ func (t *Transport) Run(ctx context.Context, receiver Receiver) {
 
 // Send queues message for a peer until the next Flush, or drops it. It never blocks.
 func (t *Transport) Send(to node.ID, message node.Message) {
-	peerLink := t.links[to]
+	peerLink := t.getLinks()[to]
 	if peerLink == nil || message.Kind == heartbeatKind || len(message.Payload) > node.MaxPayloadBytes {
 		t.config.Logger.Error("dropped a message with an invalid peer, kind or size",
 			"peer", to.String(), "kind", message.Kind, "payload_bytes", len(message.Payload))
@@ -133,16 +141,32 @@ func (t *Transport) Flush() {
 	t.unflushed = slices.Delete(t.unflushed, 0, len(t.unflushed))
 }
 
+func (t *Transport) getLinks() map[node.ID]*link { return *t.links.Load() }
+
+// SetPeer adds peer, or calls SetIdentities if it has a link. Calls must not overlap each other.
+func (t *Transport) SetPeer(peer Peer) {
+	if t.getLinks()[peer.ID] != nil {
+		t.SetIdentities(peer.ID, peer.Identities)
+		return
+	}
+	links := maps.Clone(t.getLinks())
+	links[peer.ID] = &link{transport: t, id: peer.ID, dials: peer.Dial, identities: peer.Identities}
+	if t.links.Store(&links); peer.Dial {
+		t.undialed <- links[peer.ID]
+	}
+}
+
 // SetIdentities replaces a peer's identities, and closes its connections under any other key.
+// A peer without identities is revoked for good.
 func (t *Transport) SetIdentities(peer node.ID, identities []protocol.Member) {
-	t.links[peer].setIdentities(identities)
+	t.getLinks()[peer].setIdentities(identities)
 }
 
 // ListDisconnected returns the peers that are not connected, each with the latest reason.
 func (t *Transport) ListDisconnected() map[node.ID]error {
 	reasons := map[node.ID]error{}
-	for id, peerLink := range t.links {
-		if err := peerLink.getDisconnectReason(); err != nil {
+	for id, peerLink := range t.getLinks() {
+		if err := peerLink.getDisconnectReason(); err != nil && len(peerLink.getIdentities()) > 0 {
 			reasons[id] = err
 		}
 	}
@@ -152,7 +176,7 @@ func (t *Transport) ListDisconnected() map[node.ID]error {
 // GetLowestVersion returns the lowest protocol version that a connected peer has negotiated.
 func (t *Transport) GetLowestVersion() uint8 {
 	version := supportedVersions.highest
-	for _, peerLink := range t.links {
+	for _, peerLink := range t.getLinks() {
 		if c := peerLink.selectConnection(0); c != nil {
 			version = min(version, c.version)
 		}

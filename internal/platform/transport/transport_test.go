@@ -185,7 +185,7 @@ func TestFlushDoesNotWaitForAFullSocket(t *testing.T) {
 
 func TestDialerReconnects(t *testing.T) {
 	acceptor, dialer := startConnectedPair(t)
-	acceptor.links[dialerID].selectConnection(0).socket.Close()
+	acceptor.getLinks()[dialerID].selectConnection(0).socket.Close()
 	for _, side := range []*endpoint{acceptor, dialer} {
 		require.False(t, <-side.connections)
 		require.True(t, <-side.connections)
@@ -231,12 +231,12 @@ func TestOversizedFrameClosesTheConnection(t *testing.T) {
 func TestDialErrorsNameTheMismatch(t *testing.T) {
 	acceptor := startAcceptor(t)
 	wrongKey := newDialer(t, acceptor, unknownKey)
-	require.ErrorContains(t, wrongKey.dialLane(t.Context(), wrongKey.links[acceptorID], controlLane, 0),
+	require.ErrorContains(t, wrongKey.dialLane(t.Context(), wrongKey.getLinks()[acceptorID], controlLane, 0),
 		"server key is "+acceptorKey.PublicKey().String())
 
 	wrongNetwork := newDialer(t, acceptor, acceptorKey)
 	wrongNetwork.config.NetworkID = protocol.Hash{2}
-	require.ErrorContains(t, wrongNetwork.dialLane(t.Context(), wrongNetwork.links[acceptorID], controlLane, 0),
+	require.ErrorContains(t, wrongNetwork.dialLane(t.Context(), wrongNetwork.getLinks()[acceptorID], controlLane, 0),
 		"peer is on network "+testNetworkID.String())
 }
 

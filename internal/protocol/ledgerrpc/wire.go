@@ -7,6 +7,7 @@
 //	matcher -> ledger            Fetch of the latest certificate, answered by an Entry
 //	ledger  -> ledger            SnapshotRequest, answered by a SnapshotOffer or a snapshot
 //	matcher -> ledger            the state certificate of each snapshot batch
+//	ledger  -> ledger            Handover
 //	gateway -> ledger            Subscription, Query
 //	ledger  -> gateway           Excerpt, Reply
 //
@@ -42,6 +43,7 @@ const (
 	KindSnapshotOffer
 	// KindSnapshot carries a snapshot and its certificate.
 	KindSnapshot
+	KindHandover
 )
 
 // NewRandomID returns an identifier that an earlier start of the node has not used.
@@ -65,19 +67,30 @@ type Progress struct {
 	CertifiedBatch uint64
 	// Subscribed asks the receiving matcher to push slices after each clear.
 	Subscribed bool
+	// IsReassigned is set if DurableBatch covers Shards instead of the node's shards of the genesis.
+	// The receiver therefore needs no amendment to interpret it.
+	IsReassigned bool
+	Shards       []int
 }
 
 // Message returns p as a message.
 func (p Progress) Message() node.Message {
 	payload := binary.BigEndian.AppendUint64([]byte{FormatVersion}, p.Incarnation)
 	payload = appendUvarints(payload, p.DurableBatch, p.CertifiedBatch)
-	return node.Message{Kind: KindProgress, Payload: codec.AppendBool(payload, p.Subscribed)}
+	if payload = codec.AppendBool(payload, p.Subscribed); p.IsReassigned {
+		payload = appendIDs(payload, p.Shards)
+	}
+	return node.Message{Kind: KindProgress, Payload: payload}
 }
 
 // DecodeProgress decodes the payload of a KindProgress message.
 func DecodeProgress(payload []byte) (Progress, error) {
 	decoder := newDecoder(payload)
-	return Progress{decoder.Uint64(), decoder.Uvarint(), decoder.Uvarint(), decoder.Bool()}, decoder.Finish()
+	progress := Progress{Incarnation: decoder.Uint64(), DurableBatch: decoder.Uvarint(), CertifiedBatch: decoder.Uvarint(), Subscribed: decoder.Bool()}
+	if progress.IsReassigned = decoder.Remaining() > 0; progress.IsReassigned {
+		progress.Shards = readIDs[int](decoder, math.MaxUint16)
+	}
+	return progress, decoder.Finish()
 }
 
 // Fetch asks for the certificate of Batch and the slices of Shards. Without

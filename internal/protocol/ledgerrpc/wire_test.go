@@ -28,6 +28,7 @@ func newExamples() map[string]encodable {
 		"transfer_offer":   transferOffer{id: 1, kind: KindEntry, totalBytes: 300},
 		"snapshot_request": SnapshotRequest{Batch: 300, Shard: 2},
 		"snapshot_offer":   SnapshotOffer{Shard: 2, Batches: []uint64{150, 300}},
+		"handover":         Handover{PlacementBatch: 300, CompleteShards: []int{2}},
 		"fetch":            Fetch{Batch: 300, Shards: []int{0, 31}},
 		"subscription":     &Subscription{Batch: 3, Shards: []int{4, 5, 6}, FilterVersion: 7, Filter: Filter{IDSet{8, 9}, IDSet{10}, true}},
 		"excerpt":          &Excerpt{entry.Certificate, 1, []SummarizedSlice{{2, Summary{3, 4, true, []Revocation{{5, protocol.PublicKey{6}}}}, []byte{7}}}},
@@ -66,6 +67,8 @@ func decodeMessage(message node.Message) (encodable, error) {
 		return DecodeSnapshotRequest(message.Payload)
 	case KindSnapshotOffer:
 		return DecodeSnapshotOffer(message.Payload)
+	case KindHandover:
+		return DecodeHandover(message.Payload)
 	case KindQuery:
 		return DecodeQuery(message.Payload)
 	default:
@@ -117,4 +120,15 @@ func TestWatermarkNeedsAMajorityOfCurrentReplicas(t *testing.T) {
 		require.Equal(t, step.expectedBatch > previousBatch, watermark.Update(step.ledger, step.progress), step.description)
 		require.Equal(t, step.expectedBatch, watermark.Batch(), step.description)
 	}
+}
+
+func TestProgressOfAReassignedNodeListsItsShards(t *testing.T) {
+	progress := Progress{Incarnation: 1, DurableBatch: 300, IsReassigned: true, Shards: []int{1, 3}}
+	fixture.CheckBytes(t, "reassigned_progress", progress.Message().Payload)
+	decoded, err := DecodeProgress(progress.Message().Payload)
+	require.NoError(t, err)
+	watermark := NewWatermark(protocoltest.NewFixtureNetwork())
+	watermark.Update(0, Progress{DurableBatch: 300})
+	watermark.Update(7, decoded)
+	require.Equal(t, []uint64{0, 300, 0, 300}, watermark.ShardBatches())
 }

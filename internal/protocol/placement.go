@@ -1,0 +1,212 @@
+package protocol
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"strconv"
+	"strings"
+
+	"kiwara.example/kiwara/internal/node"
+)
+
+// The arguments of a ChangePlacement are named by one of these and an index, as in "shard-7".
+const (
+	// addArgument has the value "KEY ADDRESS NAME", and the next unused ledger index.
+	addArgument = "add"
+	// shardArgument lists the hosts of a shard, as in "0,4,2".
+	shardArgument = "shard"
+	// revokeArgument, with the value "key", makes every node refuse a ledger node that has had no shard since an earlier amendment.
+	revokeArgument = "revoke"
+)
+
+// Placement assigns the replicas of each shard to ledger nodes. It is read-only.
+type Placement struct {
+	// FirstBatch is the batch from which earlier hosts may hand their replicas over, or 0 for the genesis.
+	FirstBatch uint64
+	// Hosts holds, for each shard, the indexes of replica_count distinct ledger nodes.
+	Hosts [][]int
+	// AddedLedgers follows Topology.Ledgers. An index is never reused.
+	AddedLedgers   []Member
+	RevokedLedgers []int
+}
+
+// ListShards returns the increasing shards of the ledger node at index ledger.
+func (p *Placement) ListShards(ledger int) (shards []int) {
+	for shard, hosts := range p.Hosts {
+		if slices.Contains(hosts, ledger) {
+			shards = append(shards, shard)
+		}
+	}
+	return shards
+}
+
+// GenesisPlacement puts replica r of shard s on the ledger node (s + r) mod len(t.Ledgers).
+func (t *Topology) GenesisPlacement() *Placement {
+	placement := &Placement{Hosts: make([][]int, t.Parameters.ShardCount)}
+	for shard := range placement.Hosts {
+		for replica := range t.Parameters.ReplicaCount {
+			placement.Hosts[shard] = append(placement.Hosts[shard], (shard+replica)%len(t.Ledgers))
+		}
+	}
+	return placement
+}
+
+// ListPlacements returns the placement of the genesis, and that of each adopted ChangePlacement.
+func (n *Network) ListPlacements() []*Placement {
+	placements := []*Placement{n.GenesisPlacement()}
+	for _, period := range n.schedule.Load().periods {
+		if period.placement != nil {
+			placements = append(placements, period.placement)
+		}
+	}
+	return slices.Compact(placements)
+}
+
+// LatestPlacement returns the last of ListPlacements.
+func (n *Network) LatestPlacement() *Placement {
+	return n.PeriodAt(math.MaxUint64).getPlacement(&n.Topology)
+}
+
+func (p *Period) getPlacement(topology *Topology) *Placement {
+	if p.placement == nil {
+		return topology.GenesisPlacement()
+	}
+	return p.placement
+}
+
+// GetMember is Topology.GetMember with the ledger nodes that live amendments have added.
+func (n *Network) GetMember(id node.ID) Member {
+	if index := id.Index - len(n.Ledgers); id.Role == node.RoleLedger && index >= 0 && index < len(n.LatestPlacement().AddedLedgers) {
+		return n.LatestPlacement().AddedLedgers[index]
+	}
+	return n.Topology.GetMember(id)
+}
+
+// ListNodes is Topology.ListNodes followed by the added ledger nodes, without the revoked ones.
+func (n *Network) ListNodes() []node.ID {
+	ids, placement := n.Topology.ListNodes(), n.LatestPlacement()
+	for index := range placement.AddedLedgers {
+		ids = append(ids, node.Ledger(len(n.Ledgers)+index))
+	}
+	return slices.DeleteFunc(ids, func(id node.ID) bool {
+		return id.Role == node.RoleLedger && slices.Contains(placement.RevokedLedgers, id.Index)
+	})
+}
+
+// NewPlacementChange returns the change from n's latest placement to one with the given hosts, added nodes and revoked indexes.
+func (n *Network) NewPlacementChange(hosts [][]int, added []Member, revoked []int) Change {
+	change, latest := Change{Kind: ChangePlacement, Arguments: map[string]string{}}, n.LatestPlacement()
+	for i, member := range added {
+		change.Arguments[formatArgument(addArgument, len(n.Ledgers)+len(latest.AddedLedgers)+i)] = fmt.Sprint(member.Key, " ", member.Address, " ", member.Name)
+	}
+	for shard := range hosts {
+		if !slices.Equal(hosts[shard], latest.Hosts[shard]) {
+			change.Arguments[formatArgument(shardArgument, shard)] = strings.ReplaceAll(strings.Trim(fmt.Sprint(hosts[shard]), "[]"), " ", ",")
+		}
+	}
+	for _, ledger := range revoked {
+		change.Arguments[formatArgument(revokeArgument, ledger)] = "key"
+	}
+	return change
+}
+
+func formatArgument(prefix string, index int) string { return fmt.Sprintf("%s-%d", prefix, index) }
+
+// placementEditor applies the arguments of a ChangePlacement.
+type placementEditor struct {
+	topology       *Topology
+	previous, next *Placement
+	// unused holds the arguments that are not yet applied.
+	unused map[string]string
+}
+
+func applyPlacement(topology *Topology, next *Period, arguments map[string]string) error {
+	if len(arguments) == 0 {
+		return errors.New("arguments is empty, so the placement would not change")
+	}
+	previous := next.getPlacement(topology)
+	next.placement = &Placement{next.FirstBatch, slices.Clone(previous.Hosts), slices.Clip(previous.AddedLedgers), slices.Clip(previous.RevokedLedgers)}
+	e := placementEditor{topology, previous, next.placement, maps.Clone(arguments)}
+	err := cmp.Or(
+		e.applyEach(addArgument, MaxLedgers, e.addLedger),
+		e.applyEach(revokeArgument, MaxLedgers, e.revokeLedger),
+		e.applyEach(shardArgument, len(previous.Hosts), e.setHosts),
+	)
+	if err == nil && len(e.unused) > 0 {
+		return fmt.Errorf("argument %.80q is %w, expected add-N, revoke-N or shard-N below shard_count", slices.Sorted(maps.Keys(e.unused))[0], ErrUnsupported)
+	}
+	return err
+}
+
+func (e placementEditor) applyEach(prefix string, indexCount int, apply func(index int, value string) error) error {
+	for index := range indexCount {
+		name := formatArgument(prefix, index)
+		if value, found := e.unused[name]; found {
+			if err := apply(index, value); err != nil {
+				return fmt.Errorf("%s is %.200q: %w", name, value, err)
+			}
+			delete(e.unused, name)
+		}
+	}
+	return nil
+}
+
+func (e placementEditor) countLedgers() int {
+	return len(e.topology.Ledgers) + len(e.next.AddedLedgers)
+}
+
+func (e placementEditor) addLedger(index int, value string) error {
+	fields := strings.SplitN(value, " ", 3)
+	if len(fields) != 3 || index != e.countLedgers() {
+		return fmt.Errorf("expected KEY ADDRESS NAME under the index %d", e.countLedgers())
+	}
+	member := Member{Address: fields[1], Name: fields[2]}
+	if err := member.Key.UnmarshalText([]byte(fields[0])); err != nil {
+		return err
+	}
+	others := slices.Concat(e.topology.Matchers, e.topology.Ledgers, e.topology.Gateways, e.next.AddedLedgers)
+	if slices.ContainsFunc(others, func(other Member) bool { return other.Key == member.Key }) {
+		return errors.New("the key belongs to another node")
+	}
+	e.next.AddedLedgers = append(e.next.AddedLedgers, member)
+	return cmp.Or(member.Key.Validate(), member.ValidateEndpoint(node.RoleLedger))
+}
+
+func (e placementEditor) checkLedger(index int) error {
+	if slices.Contains(e.next.RevokedLedgers, index) {
+		return fmt.Errorf("ledger:%d is revoked", index)
+	}
+	return CheckRange("ledger index", index, 0, e.countLedgers()-1)
+}
+
+func (e placementEditor) revokeLedger(index int, value string) error {
+	if shards := e.previous.ListShards(index); len(shards) > 0 {
+		return fmt.Errorf("ledger:%d still hosts the shards %v", index, shards)
+	}
+	if value != "key" {
+		return errors.New(`expected "key"`)
+	}
+	err := e.checkLedger(index)
+	e.next.RevokedLedgers = append(e.next.RevokedLedgers, index)
+	return err
+}
+
+func (e placementEditor) setHosts(shard int, value string) error {
+	var hosts []int
+	for text := range strings.SplitSeq(value, ",") {
+		host, err := strconv.Atoi(text)
+		if err != nil || slices.Contains(hosts, host) {
+			return errors.New("expected distinct ledger indexes that commas separate")
+		}
+		if err := e.checkLedger(host); err != nil {
+			return err
+		}
+		hosts = append(hosts, host)
+	}
+	e.next.Hosts[shard] = hosts
+	return CheckRange("the number of hosts", len(hosts), e.topology.Parameters.ReplicaCount, e.topology.Parameters.ReplicaCount)
+}
