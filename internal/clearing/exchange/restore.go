@@ -39,14 +39,11 @@ func Restore(genesis *protocol.Genesis, network *protocol.Network, data []byte, 
 	}
 	r.readOwners()
 	r.checkReferences()
-	for id := protocol.TraderID(0); int(id) < len(r.traders) && r.decoder.Err() == nil; id++ {
-		r.readBalances(id)
-		r.readOrders(id)
-	}
-	if err := r.decoder.Finish(); err != nil {
+	orders, err := r.readPortfolios(data)
+	if err != nil {
 		return nil, fmt.Errorf("decode exchange snapshot: %w", err)
 	}
-	r.rebuildBooks()
+	r.rebuildBooks(orders)
 	r.balanceCount = r.countBalances()
 	return r.Exchange, nil
 }
@@ -57,6 +54,8 @@ type restorer struct {
 	hasRules2State bool
 	// orders is addressed to instruments, in (trader, age) order.
 	orders outbox[orderReference]
+	// sponsors holds the sponsor of each sponsored balance.
+	sponsors []int
 }
 
 type orderReference struct {
@@ -152,6 +151,51 @@ func (r *restorer) checkReferences() {
 	}
 }
 
+// readPortfolios reads the balances and orders of every trader, which end data, in parallel.
+func (r *restorer) readPortfolios(data []byte) (orders []outbox[orderReference], err error) {
+	offsets, weights := []int{r.decoder.Offset()}, make([]int32, len(r.traders))
+	for id := range r.traders {
+		weights[id] = int32(1 + r.skipPortfolio())
+		offsets = append(offsets, r.decoder.Offset())
+	}
+	if err := r.decoder.Finish(); err != nil {
+		return nil, err
+	}
+	ranges := partitionIDs(weights)
+	tasks := make([]restorer, len(ranges))
+	parallel.Run(len(ranges), countWorkers(), func(i int) {
+		decoder := codec.NewDecoder(data[offsets[ranges[i].start]:offsets[ranges[i].end]])
+		task := restorer{Exchange: r.Exchange, decoder: decoder, hasRules2State: r.hasRules2State}
+		for id := ranges[i].start; id < ranges[i].end && decoder.Err() == nil; id++ {
+			task.readBalances(protocol.TraderID(id))
+			task.readOrders(protocol.TraderID(id))
+		}
+		tasks[i] = task
+	})
+	for _, task := range tasks {
+		for _, sponsor := range task.sponsors {
+			r.traders[sponsor].sponsoringCount++
+		}
+		orders, err = append(orders, task.orders), cmp.Or(err, task.decoder.Finish())
+	}
+	return orders, err
+}
+
+// skipPortfolio skips what readBalances and readOrders read, and returns the number of list elements.
+func (r *restorer) skipPortfolio() (elementCount int) {
+	// Each list's elements consist of this many varints: balances, under rules 2 sponsors, and orders.
+	varintCounts := []int{3, 9}
+	if r.hasRules2State {
+		varintCounts = []int{3, 2, 11}
+	}
+	for _, varintCount := range varintCounts {
+		count := r.decoder.Count(varintCount)
+		r.decoder.SkipVarints(count * varintCount)
+		elementCount += count
+	}
+	return elementCount
+}
+
 func (r *restorer) readBalances(id protocol.TraderID) {
 	decoder, balances := r.decoder, &r.traders[id].balances
 	count := decoder.Count(minBalanceBytes)
@@ -181,7 +225,7 @@ func (r *restorer) readSponsors(balances *balanceStore) {
 		}
 		h.sponsor = sponsorID(sponsor + 1)
 		balances.sponsoredCount++
-		r.traders[sponsor].sponsoringCount++
+		r.sponsors = append(r.sponsors, sponsor)
 	}
 }
 
@@ -227,9 +271,9 @@ func (r *restorer) findFunds(trader *trader, o *order) bool {
 	return trader.balances.holdings[o.holding].available() >= o.computeReservation(instrument)
 }
 
-func (r *restorer) rebuildBooks() {
+func (r *restorer) rebuildBooks(outboxes []outbox[orderReference]) {
 	var orders router[orderReference]
-	orders.route(len(r.instruments), []outbox[orderReference]{r.orders}, nil)
+	orders.route(len(r.instruments), outboxes, nil)
 	ranges := partitionIDs(orders.counts)
 	parallel.Run(len(ranges), countWorkers(), func(i int) {
 		task := bookTask{exchange: r.Exchange}

@@ -189,3 +189,14 @@ func (d *Decoder) Hashes() []Hash {
 	}
 	return hashes
 }
+
+// SkipVarints skips count varints without checking that they are canonical.
+func (d *Decoder) SkipVarints(count int) {
+	const continuationBits = 0x8080808080808080
+	for count >= 8 && d.Remaining() >= 8 && d.err == nil {
+		count -= bits.OnesCount64(^d.Uint64() & continuationBits)
+	}
+	for count > 0 && d.err == nil {
+		count -= int(^d.Uint8() >> 7)
+	}
+}
