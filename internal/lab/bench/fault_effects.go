@@ -16,6 +16,7 @@ import (
 	"kiwara.example/kiwara/internal/lab/workload"
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/node/admin"
+	"kiwara.example/kiwara/internal/protocol"
 )
 
 const (
@@ -26,9 +27,9 @@ const (
 )
 
 // counterPrefixByKind starts the names of the counters that a node
-// increments when it blocks, delays or falsifies a message on request.
+// increments under each fault.
 var counterPrefixByKind = map[workload.FaultKind]string{
-	workload.FaultPartition: "fault_blocked_", workload.FaultSlow: "fault_delayed_",
+	workload.FaultNewEpoch: "fetched_master_keys", workload.FaultPartition: "fault_blocked_", workload.FaultSlow: "fault_delayed_",
 	"equivocate": "fault_conflicting_", "wrong-result": "fault_wrong_", "withhold": "fault_withheld_",
 	"censor": "fault_censored_", "slow-leader": "fault_late_", "flood": "fault_flood_", "wrong-shares": "fault_shares_",
 	"wrong-keys": "fault_forged_",
@@ -51,6 +52,8 @@ func (j *injector) getEffect(kind workload.FaultKind, id node.ID) effect {
 		return &crashEffect{injector: j, id: id, stopNode: j.cluster.Rollback}
 	case workload.FaultPause:
 		return &pauseEffect{injector: j, id: id}
+	case workload.FaultNewEpoch:
+		return &epochEffect{messageEffect{injector: j, id: id, kind: kind}}
 	default:
 		return &messageEffect{injector: j, id: id, kind: kind}
 	}
@@ -197,3 +200,15 @@ func (e *messageEffect) trySendFaults(ctx context.Context) error {
 	defer cancel()
 	return e.cluster.Admin(e.id).SetFaults(ctx, faults)
 }
+
+// epochEffect starts a new escrow epoch, and takes its evidence from one matcher.
+type epochEffect struct{ messageEffect }
+
+func (e *epochEffect) apply(ctx context.Context) error {
+	const marginBatches = 10
+	e.countersBefore = fetchMetrics(ctx, e.cluster.Admin(e.id), adminTimeout).Counters
+	_, err := e.cluster.Amend(ctx, protocol.Change{Kind: protocol.ChangeEscrowEpoch}, marginBatches)
+	return err
+}
+
+func (*epochEffect) remove(context.Context) error { return nil }

@@ -133,6 +133,9 @@ func (j *injector) listCandidates(fault workload.Fault) []node.ID {
 	case workload.TargetGateway:
 		return []node.ID{node.Gateway(index)}
 	case workload.TargetAll:
+		if fault.Kind == workload.FaultNewEpoch {
+			return []node.ID{node.Matcher(0)}
+		}
 		return j.cluster.Network().ListNodes()
 	case workload.TargetShard:
 		network := j.cluster.Network()

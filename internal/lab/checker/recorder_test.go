@@ -27,6 +27,8 @@ type recorder struct {
 	source      protocoltest.OperationSource
 	drawsRules2 bool
 	nonce       uint64
+	// timeOffset is added to the time of the following batches.
+	timeOffset time.Duration
 	// segments has one entry per batch.
 	segments []*history.Segment
 	updates  [][]protocol.AdmissionUpdate
@@ -83,7 +85,7 @@ func recordUpgradedHistory(t testing.TB, seed uint64) *recorder {
 }
 
 func (r *recorder) nextBatchTime() time.Duration {
-	return time.Duration(len(r.segments)+1) * batchInterval
+	return r.timeOffset + time.Duration(len(r.segments)+1)*batchInterval
 }
 
 func (r *recorder) sealEnvelope(trader protocol.TraderID, operations []protocol.Operation) history.Envelope {

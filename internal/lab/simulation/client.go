@@ -157,8 +157,11 @@ func (c *client) generateLoad() {
 		return
 	}
 	operations := make([]protocol.Operation, 1+s.random.IntN(4))
+	source, hasRules2 := protocoltest.OperationSource{Random: s.random}, s.network.RulesAt(c.settledBatch) >= protocol.Rules2
 	for index := range operations {
-		operations[index] = protocoltest.OperationSource{Random: s.random}.DrawOperation(trader, c.Now().UnixMilli())
+		if operations[index] = source.DrawOperation(trader, c.Now().UnixMilli()); hasRules2 && s.drawChance(0.2) {
+			operations[index] = source.DrawRules2Operation(trader)
+		}
 	}
 	c.submit(trader, operations...)
 }

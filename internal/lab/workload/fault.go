@@ -24,8 +24,11 @@ const (
 	FaultSlow      FaultKind = "slow"
 )
 
+// FaultNewEpoch amends an escrow network to a new epoch, for which every trader fetches subkeys. Its target is TargetAll.
+const FaultNewEpoch FaultKind = "new-epoch"
+
 var (
-	nodeFaultKinds = []FaultKind{FaultKill, FaultWipe, FaultRollback, FaultPause, FaultPartition, FaultSlow}
+	nodeFaultKinds = []FaultKind{FaultKill, FaultWipe, FaultRollback, FaultPause, FaultPartition, FaultSlow, FaultNewEpoch}
 	// byzantineKinds are the names of a matcher's lying behaviors.
 	byzantineKinds = []FaultKind{"equivocate", "wrong-result", "withhold", "censor", "slow-leader", "flood", "wrong-shares", "wrong-keys"}
 )
@@ -104,6 +107,8 @@ func (f Fault) validate(runSeconds float64) error {
 		if !slices.Contains(clientFaultKinds, f.Kind) {
 			return fmt.Errorf("kind is %.64q, expected one of %v for target client", f.Kind, clientFaultKinds)
 		}
+	case f.Kind == FaultNewEpoch && f.Target.Kind != TargetAll:
+		return fmt.Errorf("target is %s, expected all for kind %s", f.Target, f.Kind)
 	case !f.Kind.IsByzantine() && !slices.Contains(nodeFaultKinds, f.Kind):
 		return fmt.Errorf("kind is %.64q, expected one of %v", f.Kind, slices.Concat(nodeFaultKinds, byzantineKinds))
 	case f.Kind.IsByzantine() && f.Target.Kind != TargetMatcher && f.Target.Kind != TargetLeader:

@@ -10,8 +10,11 @@ import (
 	"os"
 	"os/exec"
 	"regexp"
+	"runtime"
 
 	"github.com/alecthomas/kong"
+
+	"kiwara.example/kiwara/internal/platform/parallel"
 )
 
 type commandLine struct {
@@ -49,10 +52,8 @@ type bugsCommand struct {
 }
 
 func (c *bugsCommand) Run() error {
-	var failures []error
-	for _, b := range bugs {
-		failures = append(failures, c.findBug(b))
-	}
+	failures := make([]error, len(bugs))
+	parallel.Run(len(bugs), (runtime.GOMAXPROCS(0)+3)/4, func(index int) { failures[index] = c.findBug(bugs[index]) })
 	return errors.Join(failures...)
 }
 

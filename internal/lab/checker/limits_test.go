@@ -1,0 +1,53 @@
+package checker
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"kiwara.example/kiwara/internal/lab/history"
+	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/protocol/protocoltest"
+)
+
+// The tests of this file compare the model with the exchange on the rules that random histories do not reach.
+
+func (r *recorder) applyOperations(trader protocol.TraderID, operations ...protocol.Operation) []protocol.ResultCode {
+	envelopes := []history.Envelope{r.sealEnvelope(trader, operations)}
+	r.recordBatch(envelopes)
+	return envelopes[0].Results
+}
+
+func TestHistoryRateLimitsAndThrottlesATrader(t *testing.T) {
+	r := newRecorder(t, protocoltest.NewGenesis(), 0)
+	r.applyOperations(0, protocol.Operation{Kind: protocol.OperationSetLimit, Trader: 1, Limit: protocol.Limit{Kind: protocol.LimitHistoryRate, Value: 1}})
+	applyRepeatedly := func(kind protocol.OperationKind, count int) []protocol.ResultCode {
+		return r.applyOperations(1, slices.Repeat([]protocol.Operation{{Kind: kind}}, count)...)
+	}
+	require.Equal(t, []protocol.ResultCode{protocol.ResultUnknownKey, protocol.ResultLimitExceeded}, applyRepeatedly(protocol.OperationRevokeKey, 65)[63:])
+	require.Equal(t, []protocol.ResultCode{protocol.ResultOK, protocol.ResultLimitExceeded}, applyRepeatedly(protocol.OperationCreateAccount, 17)[15:])
+	applyRepeatedly(protocol.OperationCancelOrder, 1024-64-16+1)
+	require.Empty(t, r.updates[len(r.updates)-1], "a debt of 1,024 does not throttle")
+	applyRepeatedly(protocol.OperationCancelOrder, 2)
+	require.EqualValues(t, 1, r.updates[len(r.updates)-1][0].QuotaSlots)
+	for range r.network.Parameters.MaxUnsettledBatches - 1 {
+		r.recordBatch(nil)
+	}
+	overQuota := r.sealEnvelope(1, slices.Repeat([]protocol.Operation{{Kind: protocol.OperationCancelAll}}, 2))
+	overQuota.Status = protocol.OutcomeOverQuota
+	r.recordBatch([]history.Envelope{overQuota})
+	require.Equal(t, r.network.Parameters.TraderQuotaSlots, r.updates[len(r.updates)-1][0].QuotaSlots)
+	require.Empty(t, r.check().Violations)
+}
+
+func TestMovementIDIsFreeAfterExactlyOneDay(t *testing.T) {
+	r := newRecorder(t, protocoltest.NewGenesis(), 0)
+	transfer := protocol.Operation{Kind: protocol.OperationTransfer, Account: 2, Destination: 4, Amount: 1, MovementID: 7}
+	results := r.applyOperations(1, transfer)
+	r.timeOffset = 24*time.Hour - 2*batchInterval
+	results = slices.Concat(results, r.applyOperations(1, transfer), r.applyOperations(1, transfer))
+	require.Equal(t, []protocol.ResultCode{protocol.ResultOK, protocol.ResultAlreadyApplied, protocol.ResultOK}, results)
+	require.Empty(t, r.check().Violations)
+}
