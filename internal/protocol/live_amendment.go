@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"time"
 
 	"kiwara.example/kiwara/internal/crypto/signature"
 	"kiwara.example/kiwara/internal/protocol/codec"
@@ -115,6 +116,9 @@ func (a *LiveAmendment) Validate(network *Network, previous []LiveAmendment, cut
 	if minBatch := network.GetMinEffectiveBatch(cutBatch); a.EffectiveBatch < minBatch {
 		return fmt.Errorf("effective_batch is %d, expected at least %d because the network has reached batch %d", a.EffectiveBatch, minBatch, cutBatch)
 	}
+	if maxBatch := cutBatch + uint64(maxLeadDays*24*time.Hour/replayed.findPeriod(cutBatch).Parameters.BatchInterval()); a.EffectiveBatch > maxBatch {
+		return fmt.Errorf("effective_batch is %d, expected at most %d, which is in %d days", a.EffectiveBatch, maxBatch, maxLeadDays)
+	}
 	return replayed.extend(&network.Topology, a).unsupported
 }
 
@@ -125,6 +129,9 @@ func (a *LiveAmendment) VerifyApproval(network *Network, cutBatch uint64) error 
 	}
 	return network.VerifyQuorum(cutBatch, a.Digest(network), a.Signatures)
 }
+
+// maxLeadDays bounds the time for which a mistyped effective batch delays every later amendment.
+const maxLeadDays = 30
 
 // maxEffectiveBatch is the largest integer that every JSON parser reads exactly.
 const maxEffectiveBatch = math.MaxUint64 >> 11

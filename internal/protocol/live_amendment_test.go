@@ -74,6 +74,13 @@ func TestInvalidChangesAreRefusedByName(t *testing.T) {
 	}
 }
 
+func TestEffectiveBatchIsAtMostThirtyDaysAhead(t *testing.T) {
+	network := protocoltest.NewFixtureNetwork()
+	amendment := protocoltest.SignLiveAmendment(network, 30*432_000+1, protocol.SetParameters("rules_version", "2"))
+	require.ErrorContains(t, amendment.Validate(network, nil, 0), "expected at most 12960000")
+	require.NoError(t, amendment.Validate(network, nil, 1))
+}
+
 func TestAdoptRequiresSignaturesConfirmationsAndOrder(t *testing.T) {
 	network := protocoltest.NewFixtureNetwork()
 	amendment := protocoltest.SignLiveAmendment(network, 100, protocol.SetParameters("rules_version", "99"))

@@ -108,8 +108,10 @@ func (n *Network) CheckSupported(batch uint64) error {
 }
 
 // PeriodAt returns the period that contains batch. It neither locks nor allocates.
-func (n *Network) PeriodAt(batch uint64) *Period {
-	periods := n.schedule.Load().periods
+func (n *Network) PeriodAt(batch uint64) *Period { return n.schedule.Load().findPeriod(batch) }
+
+func (s *schedule) findPeriod(batch uint64) *Period {
+	periods := s.periods
 	index := len(periods) - 1
 	for periods[index].FirstBatch > batch {
 		index--
