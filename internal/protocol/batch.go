@@ -5,7 +5,7 @@ type BatchEnvelope struct {
 	Trader     TraderID
 	SizeClass  uint8
 	CancelOnly bool
-	// Verdict is a final code. Only VerdictAdmitted makes the envelope a member;
+	// Verdict is a final code. Only VerdictAdmitted puts the envelope in the batch;
 	// the others are recorded as outcomes and have no effect.
 	Verdict VerdictCode
 	// Revealed is set if the close marker holds an opening of Commitment.

@@ -11,9 +11,6 @@ import (
 	"kiwara.example/kiwara/internal/protocol/codec"
 )
 
-// FormatVersion is the version of the formats of other packages that declare none of their own.
-const FormatVersion = 1
-
 // Hash is a SHA-256 digest.
 type Hash = codec.Hash
 

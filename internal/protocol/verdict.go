@@ -12,7 +12,7 @@ type VerdictCode uint8
 
 // The verdict codes. The first three are final.
 const (
-	// VerdictAdmitted makes the envelope a member of Verdict.Batch.
+	// VerdictAdmitted puts the envelope in Verdict.Batch.
 	VerdictAdmitted VerdictCode = iota + 1
 	// VerdictOverQuota: the trader's slots in Verdict.Batch were used up.
 	VerdictOverQuota

@@ -83,7 +83,7 @@ func TestRandomBatchesFixture(t *testing.T) {
 
 // newFixtureNetwork has the parameters of genesis and a constant ID.
 func newFixtureNetwork(t *testing.T, genesis *protocol.Genesis) *protocol.Network {
-	network, err := protocol.NewNetwork(protocol.NetworkFile{Version: protocol.FormatVersion, ID: protocol.Hash{1}, Topology: genesis.Topology})
+	network, err := protocol.NewNetwork(protocol.NetworkFile{Version: protocol.GenesisVersion, ID: protocol.Hash{1}, Topology: genesis.Topology})
 	require.NoError(t, err)
 	return network
 }

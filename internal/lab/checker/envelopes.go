@@ -110,7 +110,7 @@ func (c *Checker) checkUnanswered(envelope *history.Envelope) {
 	}
 }
 
-// checkMembershipWasFinal reports a member that was sealed after its connection
+// checkMembershipWasFinal reports an envelope that was sealed after its connection
 // had received an acknowledgment for the same batch.
 func (c *Checker) checkMembershipWasFinal(batch *observedBatch) {
 	finalAt := map[uint32]time.Duration{}

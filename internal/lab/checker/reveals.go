@@ -22,7 +22,7 @@ func isOpened(envelope *history.Envelope) bool {
 // checkUnrevealed compares each unrevealed outcome with what its client sent. batch.envelopes must be sorted.
 func (c *Checker) checkUnrevealed(batch *observedBatch) {
 	window := c.network.ParametersAt(batch.number).RevealWindow()
-	// The window starts after the cut, and the cut follows the sealing of every member.
+	// The window starts after the cut, and the cut follows the sealing of every envelope.
 	lastSealedAt := map[uint32]time.Duration{}
 	for _, envelope := range batch.envelopes {
 		lastSealedAt[envelope.Connection] = max(lastSealedAt[envelope.Connection], envelope.SealedAt)

@@ -128,7 +128,7 @@ func checkCuts(record *Record, report *Report) {
 			continue
 		}
 		if cut.lastSealedAt.After(cut.firstAcknowledgedAt) {
-			report.addViolation("P6 late member", "batch %d has an envelope that was sealed after its first acknowledgment", batch)
+			report.addViolation("P6 late envelope", "batch %d has an envelope that was sealed after its first acknowledgment", batch)
 		}
 		earlier, exists := cuts[batch-spanBatches]
 		if elapsed := cut.firstAcknowledgedAt.Sub(earlier.lastSealedAt); exists && elapsed < (spanBatches-slackBatches)*record.parameters.BatchInterval() {

@@ -149,7 +149,7 @@ var mutations = []struct {
 	{"P6 mixed batch", editAllEnvelopes(func(e *client.Envelope) { e.Epoch = uint32(e.Trader % 2) })},
 	{"P6 escrowed envelope revealed", editApplied(func(e *client.Envelope) { e.Epoch = 1 })},
 	{"P6 reveal mode", func(r *Record) { r.usesEscrow = true }},
-	{"P6 late member", editApplied(func(e *client.Envelope) { e.SealedAt = e.AcknowledgedAt.Add(1) })},
+	{"P6 late envelope", editApplied(func(e *client.Envelope) { e.SealedAt = e.AcknowledgedAt.Add(1) })},
 	{"P7 early close", editEnvelope(client.StatusUnrevealed, func(e *client.Envelope) { e.DoneAt = e.SealedAt.Add(time.Millisecond) })},
 	{"P7 early cut", func(r *Record) { r.parameters.BatchIntervalMS *= 100 }},
 	{"P7 progress", addFault(fault{matcherCount: 2}, 0)},

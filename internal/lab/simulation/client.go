@@ -128,8 +128,8 @@ func (c *client) recordSettlement(settlement *clientcore.Settlement) {
 func (c *client) checkSealing(message *kiwarav1.ClientMessage) {
 	s := c.simulation
 	for _, envelope := range c.pending {
-		isMember := envelope.Verdict.Code == protocol.VerdictAdmitted && envelope.Verdict.Batch <= s.monitor.chain.finalizedCut
-		if (!isMember || envelope.IsEscrowed()) && disclosesBody(message, envelope) {
+		isAdmitted := envelope.Verdict.Code == protocol.VerdictAdmitted && envelope.Verdict.Batch <= s.monitor.chain.finalizedCut
+		if (!isAdmitted || envelope.IsEscrowed()) && disclosesBody(message, envelope) {
 			s.reportViolation("trader %d sent the body of nonce %d although it is escrowed or its cut is not finalized", envelope.Trader, envelope.Nonce)
 		}
 	}

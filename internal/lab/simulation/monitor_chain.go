@@ -37,9 +37,9 @@ type chainMonitor struct {
 }
 
 type voteKey struct {
-	member int
-	view   uint64
-	kind   consensus.VoteKind
+	voter int
+	view  uint64
+	kind  consensus.VoteKind
 }
 
 func newChainMonitor(s *simulation) chainMonitor {
@@ -71,8 +71,8 @@ func (c *chainMonitor) checkCorrectVote(from *machine, vote *consensus.Vote) {
 	key := voteKey{vote.Voter, vote.Subject.View, vote.Kind}
 	earlier, isRepeated := c.votes[key]
 	c.votes[key] = vote.Subject
-	_, nullified := c.votes[voteKey{key.member, key.view, consensus.Nullify}]
-	_, finalized := c.votes[voteKey{key.member, key.view, consensus.Finalize}]
+	_, nullified := c.votes[voteKey{key.voter, key.view, consensus.Nullify}]
+	_, finalized := c.votes[voteKey{key.voter, key.view, consensus.Finalize}]
 	if isRepeated && earlier != vote.Subject || nullified && finalized {
 		c.simulation.reportViolation("%v sent conflicting votes in view %d", from.id, key.view)
 	}
@@ -132,12 +132,12 @@ func (c *chainMonitor) decodeMarkers(id consensus.BlockID) []sequencer.Marker {
 	return markers
 }
 
-func (c *chainMonitor) countVote(kind consensus.VoteKind, subject consensus.BlockID, member int) {
+func (c *chainMonitor) countVote(kind consensus.VoteKind, subject consensus.BlockID, voter int) {
 	if kind != consensus.Finalize {
 		return
 	}
-	if voters := c.finalizers[subject]; voters&(1<<member) == 0 {
-		c.finalizers[subject] = voters | 1<<member
+	if voters := c.finalizers[subject]; voters&(1<<voter) == 0 {
+		c.finalizers[subject] = voters | 1<<voter
 		if bits.OnesCount(voters)+1 == matcherQuorum {
 			c.finalizeBlock(subject)
 		}

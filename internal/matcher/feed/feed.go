@@ -134,7 +134,7 @@ func (f *Feed) sendStateCertificate(ledger int) {
 }
 
 // isCertificateSender selects, for each ledger node, the matcher it subscribes to
-// and f + 1 fixed ones. Any f + 1 include a correct matcher and a member of the
+// and f + 1 fixed ones. Any f + 1 include a correct matcher and a signer of the
 // fastest quorum.
 func (f *Feed) isCertificateSender(ledger int) bool {
 	if f.progress[ledger].Incarnation == 0 && len(f.watermark.HostedShards(ledger)) == 0 {

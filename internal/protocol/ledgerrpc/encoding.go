@@ -42,21 +42,3 @@ func appendUvarints(buffer []byte, values ...uint64) []byte {
 	}
 	return buffer
 }
-
-// AppendList appends the length of list and then each element.
-func AppendList[T any](buffer []byte, list []T, appendElement func(*T, []byte) []byte) []byte {
-	buffer = codec.AppendCount(buffer, len(list))
-	for i := range list {
-		buffer = appendElement(&list[i], buffer)
-	}
-	return buffer
-}
-
-// ReadList reads what AppendList wrote.
-func ReadList[T any](decoder *codec.Decoder, readElement func(*codec.Decoder) T) []T {
-	var list []T
-	for count := decoder.Count(1); len(list) < count && decoder.Err() == nil; {
-		list = append(list, readElement(decoder))
-	}
-	return list
-}

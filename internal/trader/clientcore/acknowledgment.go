@@ -10,7 +10,7 @@ import (
 
 const acknowledgmentVersion = 1
 
-// Acknowledgment proves that an envelope is a member of a batch. It can be stored as JSON, and
+// Acknowledgment proves that an envelope was admitted to a batch. It can be stored as JSON, and
 // anyone who has the network file can verify it offline.
 type Acknowledgment struct {
 	Version    int           `json:"version"`
