@@ -56,9 +56,7 @@ func (e *Exchange) Snapshot() *Snapshot {
 		panic(fmt.Sprintf("snapshot requested before batch %d is committed", e.batch.header.Batch))
 	}
 	if e.releaseCopiedSnapshot(); e.pendingSnapshot != nil {
-		for id := range e.pendingSnapshot.liveTraders {
-			e.pendingSnapshot.getTrader(protocol.TraderID(id))
-		}
+		e.pendingSnapshot.CopyTraders()
 	}
 	s := &Snapshot{
 		version: getSnapshotVersion(e.network.RulesAt(e.header.Batch)), header: e.header, assets: e.assets, owners: e.owners,
@@ -72,6 +70,13 @@ func (e *Exchange) Snapshot() *Snapshot {
 	s.uncopiedCount.Store(int64(len(e.traders)))
 	e.pendingSnapshot = s
 	return s
+}
+
+// CopyTraders completes the copy, so that neither later batches nor the next snapshot have to.
+func (s *Snapshot) CopyTraders() {
+	for id := range s.liveTraders {
+		s.getTrader(protocol.TraderID(id))
+	}
 }
 
 func (e *Exchange) releaseCopiedSnapshot() {
