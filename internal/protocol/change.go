@@ -144,7 +144,7 @@ func (p *Parameters) set(name, text string) error {
 		if !slices.Contains(amendable, name) {
 			return fmt.Errorf("parameter %s is fixed by the genesis; an amendment can change %s", name, strings.Join(amendable, ", "))
 		}
-		if enum, isEnum := value.Addr().Interface().(encoding.TextUnmarshaler); isEnum {
+		if enum, isEnum := reflect.TypeAssert[encoding.TextUnmarshaler](value.Addr()); isEnum {
 			return enum.UnmarshalText([]byte(text))
 		}
 		if err := json.Unmarshal([]byte(text), value.Addr().Interface()); err != nil || fmt.Sprint(value) != text {

@@ -86,7 +86,7 @@ func (c *batchChecker) checkOutcomes(section client.TraderRecords) {
 			c.report.addViolation("P1 unexpected outcome", "batch %d has %+v, which was refused, expired, settled before or never sent", c.batch, key)
 			continue
 		}
-		if envelope.Batch != c.batch || envelope.Status != client.Status(entry.Outcome.Status) || !slices.Equal(envelope.Results, entry.Outcome.Results) {
+		if envelope.Batch != c.batch || envelope.Status != entry.Outcome.Status || !slices.Equal(envelope.Results, entry.Outcome.Results) {
 			c.report.addViolation("P1 outcome", "%s differs from its outcome in batch %d: %+v", describeEnvelope(envelope), c.batch, entry.Outcome)
 		}
 		delete(c.unsettled, key)

@@ -117,7 +117,7 @@ func checkEscrow(record *Record, report *Report) {
 func checkCharges(batch int, section client.TraderRecords, report *Report) {
 	counts, total := map[client.RecordKind]int{}, &report.WithheldMisses
 	for entry := range section.All() {
-		if entry.Kind != client.RecordOutcome || client.Status(entry.Outcome.Status) == client.StatusUnrevealed {
+		if entry.Kind != client.RecordOutcome || entry.Outcome.Status == client.StatusUnrevealed {
 			counts[entry.Kind]++
 		}
 	}
