@@ -23,9 +23,6 @@ import (
 // maxReadyLagBatches is how far a ready node may be behind the certificates.
 const maxReadyLagBatches = 3
 
-// indexWriteIntervalBatches is the period at which complete index blocks move from memory to files.
-const indexWriteIntervalBatches = 16
-
 // handedOverName is an empty file in the directory of a group that has handed over its last shard.
 const handedOverName = "handed-over"
 
@@ -98,7 +95,7 @@ func (g *group) createComponents() (err error) {
 	g.pipeline = commit.NewPipeline(g.environment, commit.Config{
 		Network: g.network, History: g.history, State: g.state, StateQueue: g.stateQueue,
 		ListSubscriptions: g.listSubscriptions, OnDurable: g.onDurable, OnApplied: g.handleApplied,
-		OnApplyQueued: g.handleApplyQueued,
+		OnApplyQueued: func(batch uint64) { g.snapshots.CaptureIfDue(batch, g.state, g.stateQueue) },
 	})
 	g.queries = query.NewServer(g.environment, query.Config{History: g.history, State: g.state, StateQueue: g.stateQueue, OnReadError: g.handleReadError})
 	g.backfiller = recovery.NewBackfiller(g.environment, g.history, g.fileQueue, g.assembler.FetchOld)
@@ -145,17 +142,6 @@ func (g *group) advancePipeline() {
 	}
 }
 
-func (g *group) handleApplyQueued(batch uint64) {
-	if g.snapshots.CaptureIfDue(batch, g.state, g.stateQueue); batch%indexWriteIntervalBatches != 0 {
-		return
-	}
-	g.fileQueue.Run(func() {
-		if err := g.history.WriteIndexes(); err != nil {
-			g.environment.Logger().Warn("cannot store the history index; retrying later", "error", err)
-		}
-	}, nil)
-}
-
 func (g *group) handleApplied() {
 	if g.recovery.Phase() == recovery.Draining {
 		g.recovery.Advance()
@@ -173,6 +159,7 @@ func (g *group) runMaintenance() {
 	g.downloader.Poll(g.getShards(), g.pipeline.AppliedBatch())
 	g.recovery.Advance()
 	g.backfiller.Advance()
+	g.repairer.AdvanceIndex(g.pipeline.AppliedBatch())
 	g.repairer.AdvanceScrub()
 }
 

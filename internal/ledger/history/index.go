@@ -51,10 +51,26 @@ func (x *index) addPosition(batch uint64, position storage.Position) {
 	x.openBlocks[len(x.openBlocks)-1].positions[offset] = position
 }
 
-// addTraders must be called in batch order, after addPosition.
+func (x *index) getIndexedBatch() uint64 {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	return x.indexedBatch
+}
+
+func (x *index) hasCompleteBlock() bool {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	firstIncomplete, _ := x.splitBatch(x.indexedBatch + 1)
+	return firstIncomplete > x.firstOpenBlock
+}
+
+// addTraders must follow addPosition. It ignores any batch but the next one.
 func (x *index) addTraders(entry *ledgerrpc.Entry) {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
+	if entry.Batch() != x.indexedBatch+1 {
+		return
+	}
 	number, offset := x.splitBatch(entry.Batch())
 	x.openBlocks[number-x.firstOpenBlock].addTraders(entry, offset)
 	x.indexedBatch = entry.Batch()
@@ -70,9 +86,7 @@ func (x *index) getPosition(batch uint64) (position storage.Position, err error)
 // query: all of them where the index is damaged or not yet built, or was built
 // while the record was damaged. hasParts is that of their rows.
 func (x *index) findBatches(number uint64, query *ledgerrpc.Query) (batches batchSet, hasParts bool) {
-	x.mutex.Lock()
-	indexedBatch := x.indexedBatch
-	x.mutex.Unlock()
+	indexedBatch := x.getIndexedBatch()
 	err := x.visitBlock(number, func(block indexBlock) {
 		for _, trader := range query.Traders {
 			row := block.getRow(trader)

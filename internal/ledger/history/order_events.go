@@ -9,6 +9,8 @@ import (
 func visitOrderEvents(reader *protocol.RecordReader, section *protocol.Section, visit func(clientOrderID uint64, record *protocol.Record)) {
 	for reader.Reset(section); reader.Next(); {
 		switch record := &reader.Record; record.Kind {
+		case protocol.RecordPosting: // Only postings follow.
+			return
 		case protocol.RecordOrderOpened:
 			visit(record.Order.ClientOrderID, record)
 		case protocol.RecordFill:

@@ -15,7 +15,7 @@
 //   - *.repair: a copy, fetched from siblings, of a batch that became unreadable.
 //
 // Three sequences of calls may run concurrently: Append and Sync; IndexEntry;
-// and WriteIndexes, RebuildIndex, Repair and Backfill. StartVolume must overlap
+// and UpdateIndex, WriteIndexes, RebuildIndex, Repair and Backfill. StartVolume must overlap
 // none of them. The other methods are always safe.
 package history
 
@@ -142,6 +142,19 @@ func (s *Store) Sync() error {
 // ScanHistory reads that batch for every trader.
 func (s *Store) IndexEntry(entry *ledgerrpc.Entry) {
 	s.findVolume(entry.Batch()).index.addTraders(entry)
+}
+
+// NeedsIndexUpdate reports whether the index lacks a batch up to lastBatch, or has a block to write.
+func (s *Store) NeedsIndexUpdate(lastBatch uint64) bool {
+	return slices.ContainsFunc(s.getVolumes(), func(volume *volume) bool {
+		return volume.index.getIndexedBatch() < min(lastBatch, volume.syncedBatch.Load()) || volume.index.hasCompleteBlock()
+	})
+}
+
+// UpdateIndex indexes some of the batches that Open has left unindexed for a quick start, and calls WriteIndexes.
+func (s *Store) UpdateIndex() error {
+	const stepBatches = 32
+	return errors.Join(s.visitVolumes(func(volume *volume) error { return volume.indexBacklog(stepBatches) }), s.WriteIndexes())
 }
 
 // WriteIndexes moves the complete index blocks from memory to files.

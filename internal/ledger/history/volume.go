@@ -10,7 +10,8 @@ import (
 	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
 )
 
-const segmentBytes = 64 << 20
+// segmentBytes is small because a start reads the last segment from the disk, not from the page cache.
+const segmentBytes = 8 << 20
 
 // volume stores consecutive batches from firstBatch.
 type volume struct {
@@ -69,7 +70,7 @@ func (v *volume) openAtBlock(fillRandom func([]byte), block uint64) (isOpen bool
 	return true, nil
 }
 
-// indexRecord indexes a recovered record. The damaged batches before it get the
+// indexRecord adds the position of a recovered record. The damaged batches before it get the
 // zero position, at which no record can be read.
 func (v *volume) indexRecord(position storage.Position, record []byte) error {
 	entry, err := ledgerrpc.DecodeEntry(record)
@@ -82,8 +83,20 @@ func (v *volume) indexRecord(position storage.Position, record []byte) error {
 		v.index.addPosition(v.appendedBatch, storage.Position{})
 	}
 	v.index.addPosition(v.appendedBatch, position)
-	v.index.addTraders(entry)
-	return v.index.writeCompleteBlocks()
+	return nil
+}
+
+// indexBacklog adds the traders of up to maxCount synced batches that the index lacks.
+func (v *volume) indexBacklog(maxCount uint64) error {
+	firstBatch := v.index.getIndexedBatch() + 1
+	for batch := firstBatch; batch < firstBatch+maxCount && batch <= v.syncedBatch.Load(); batch++ {
+		entry, err := v.readEntry(batch)
+		if err != nil {
+			return err
+		}
+		v.index.addTraders(entry)
+	}
+	return nil
 }
 
 // removeStaleIndexes removes the index files that describe discarded records.

@@ -2,6 +2,7 @@ package recovery
 
 import (
 	"errors"
+	"syscall"
 	"time"
 
 	"kiwara.example/kiwara/internal/ledger/history"
@@ -24,9 +25,9 @@ type Repairer struct {
 	fileQueue   node.Queue
 	fetch       FetchFunc
 
-	damagedCount      int
-	repairedCount     uint64
-	isRebuildingIndex bool
+	damagedCount                       int
+	repairedCount                      uint64
+	isRebuildingIndex, isUpdatingIndex bool
 
 	// The scrub continues at scrubAt, with the batches from nextScrubBatch to lastScrubBatch.
 	nextScrubBatch, lastScrubBatch uint64
@@ -83,6 +84,21 @@ func (r *Repairer) storeRepair(entry *ledgerrpc.Entry) {
 		}
 		r.repairedCount++
 		r.environment.Metrics().AddCounter("ledger_repaired_batches", 1)
+	})
+}
+
+// AdvanceIndex extends the index towards appliedBatch. It must be called once per batch interval.
+func (r *Repairer) AdvanceIndex(appliedBatch uint64) {
+	if r.isUpdatingIndex || !r.history.NeedsIndexUpdate(appliedBatch) {
+		return
+	}
+	r.isUpdatingIndex = true
+	var err error
+	r.fileQueue.Run(func() { err = r.history.UpdateIndex() }, func() {
+		// A full disk is reported by the commit path.
+		if r.isUpdatingIndex = false; err != nil && !errors.Is(err, syscall.ENOSPC) {
+			r.HandleReadError(err, 0)
+		}
 	})
 }
 

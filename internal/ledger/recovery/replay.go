@@ -7,7 +7,6 @@ import (
 
 	"kiwara.example/kiwara/internal/ledger/commit"
 	"kiwara.example/kiwara/internal/ledger/history"
-	"kiwara.example/kiwara/internal/ledger/state"
 	"kiwara.example/kiwara/internal/protocol"
 )
 
@@ -21,9 +20,9 @@ type replayStep struct {
 
 // replayLog applies up to batchCount stored batches. It runs in StateQueue.
 func (m *Machine) replayLog(batchCount uint64) (step replayStep) {
-	current, validator := m.config.State, m.config.State.NewValidator()
+	current := m.config.State
 	for lastBatch := min(current.Batch()+batchCount, m.config.History.LastBatch()); current.Batch() < lastBatch; {
-		err := m.replayNext(validator)
+		err := m.replayNext()
 		if _, isDamage := errors.AsType[*history.DamageError](err); isDamage || errors.Is(err, history.ErrMissing) {
 			step.readErr = err
 			break
@@ -32,20 +31,17 @@ func (m *Machine) replayLog(batchCount uint64) (step replayStep) {
 		}
 	}
 	step.shards = current.Shards()
-	step.position = commit.Position{Batch: current.Batch(), Digest: m.readDigest(current.Batch()), Validator: validator}
+	step.position = commit.Position{Batch: current.Batch(), Digest: m.readDigest(current.Batch()), Validator: current.NewValidator()}
 	return step
 }
 
-func (m *Machine) replayNext(validator *state.Validator) error {
+func (m *Machine) replayNext() error {
 	entry, err := m.config.History.Read(m.config.State.Batch() + 1)
 	if err != nil {
 		return err
 	}
 	if header := &entry.Certificate.Header; header.Batch == 1 && header.Previous != m.config.Network.ID {
 		return fmt.Errorf("log is of network %s, expected %s", header.Previous, m.config.Network.ID)
-	}
-	if _, err := validator.Validate(entry); err != nil {
-		return err
 	}
 	// An entry lacks the shards that the node had handed over when it stored it.
 	var shards []int

@@ -135,6 +135,9 @@ func (a *sliceApplier) applyPosting(queued *update) error {
 	if int(posting.Asset) >= len(a.assets) {
 		return fmt.Errorf("asset is %d, expected less than %d", posting.Asset, len(a.assets))
 	}
+	if posting.Balance < 0 && a.assets[posting.Asset].IssuerAccount != posting.Account {
+		return newOverdraftError(posting)
+	}
 	held := queued.account.getHolding(posting.Asset)
 	if held.Amount+posting.Delta != posting.Balance {
 		return fmt.Errorf("%+v: previous balance is %d, expected %d", *posting, held.Amount, posting.Balance-posting.Delta)

@@ -31,7 +31,7 @@ func (v *Validator) Validate(entry *ledgerrpc.Entry) (*ledgerrpc.Excerpt, error)
 
 func (v *Validator) validateRecord(section *protocol.Section, record *protocol.Record) error {
 	if record.Kind == protocol.RecordPosting && record.Posting.Balance < 0 && !v.isIssuerPosting(&record.Posting) {
-		return fmt.Errorf("posting %+v: balance is negative, and the account is not the asset's issuer", record.Posting)
+		return newOverdraftError(&record.Posting)
 	}
 	if record.Kind == protocol.RecordAssetRegistered && int(section.ID) == len(v.issuerAccounts) {
 		v.issuerAccounts = append(v.issuerAccounts, record.Asset.IssuerAccount)
@@ -41,4 +41,8 @@ func (v *Validator) validateRecord(section *protocol.Section, record *protocol.R
 
 func (v *Validator) isIssuerPosting(posting *protocol.Posting) bool {
 	return int(posting.Asset) < len(v.issuerAccounts) && v.issuerAccounts[posting.Asset] == posting.Account
+}
+
+func newOverdraftError(posting *protocol.Posting) error {
+	return fmt.Errorf("posting %+v: balance is negative, and the account is not the asset's issuer", *posting)
 }
