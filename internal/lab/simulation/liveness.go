@@ -129,3 +129,23 @@ func (s *simulation) checkFaultsWereMasked() {
 		}
 	}
 }
+
+// checkCharges requires that each charged trader withheld, delayed or corrupted a reveal in that batch.
+func (s *simulation) checkCharges() {
+	for _, settlement := range s.history.Settlements {
+		if s.network.RulesAt(settlement.Batch) == protocol.Rules1 {
+			continue // Those rules charge without evidence.
+		}
+		for _, section := range settlement.Sections {
+			isCause := func(envelope history.Envelope) bool {
+				return envelope.Batch == settlement.Batch && uint32(envelope.Trader) == section.ID && envelope.Behavior.AffectsReveal()
+			}
+			var reader protocol.RecordReader
+			for reader.Reset(&section); reader.Next(); {
+				if reader.Kind == protocol.RecordWithholdingCharge && !slices.ContainsFunc(s.history.Envelopes, isCause) {
+					s.reportViolation("the honest trader %d was charged in batch %d", section.ID, settlement.Batch)
+				}
+			}
+		}
+	}
+}
