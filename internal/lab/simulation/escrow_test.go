@@ -82,3 +82,16 @@ func TestAmendmentsFailNoEnvelope(t *testing.T) {
 		s.checkFaultsWereMasked()
 	})
 }
+
+// Random seeds found that the matchers took the escrow batches for an outage, and lengthened the next windows.
+func TestRevealWindowIsNormalAfterEscrow(t *testing.T) {
+	runScriptInModes(t, escrowOnly, nil, func(s *simulation) {
+		s.misbehaviorRate = 0.5
+		s.startLoad(20 * time.Millisecond)
+		s.amendNetwork(protocol.SetParameters("reveal_mode", "trader"))
+		s.waitUntil("the amendment is in force", recoveryTimeout, s.areChangesInForce)
+		s.runFor(2 * time.Second)
+		require.NotZero(t, s.counters["envelopes_unrevealed"])
+		require.Less(t, s.monitor.maxSettlementGap, 2*s.network.Parameters.BatchInterval())
+	})
+}

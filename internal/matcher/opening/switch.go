@@ -39,7 +39,8 @@ func (s Switch) OpenBatch(cut *verdict.Cut) { s.selectStage(&cut.Header).OpenBat
 
 // HandleAcknowledged implements Stage.
 func (s Switch) HandleAcknowledged(header *protocol.CutHeader) {
-	s.selectStage(header).HandleAcknowledged(header)
+	s.Trader.HandleAcknowledged(header)
+	s.Escrow.HandleAcknowledged(header)
 }
 
 // Advance implements Stage.

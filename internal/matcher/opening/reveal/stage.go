@@ -112,9 +112,11 @@ func (s *Stage) OpenBatch(cut *verdict.Cut) {
 	s.observeReveals(number, s.chunks.LoadReveals(number)...)
 }
 
-// HandleAcknowledged implements opening.Stage. It starts the reveal window.
+// HandleAcknowledged implements opening.Stage. It starts the reveal window. An escrow cut has none, but shows that there is no outage.
 func (s *Stage) HandleAcknowledged(header *protocol.CutHeader) {
-	s.reporter.ScheduleReport(sequencer.CloseOf(header.Batch), s.windows.openWindow(header, s.finalizedTimeMS, s.environment.Now()))
+	if endsAt := s.windows.openWindow(header, s.finalizedTimeMS, s.environment.Now()); header.Epoch == 0 {
+		s.reporter.ScheduleReport(sequencer.CloseOf(header.Batch), endsAt)
+	}
 }
 
 // observeReveals matches reveals with an open batch, and closes it early if they complete it.
