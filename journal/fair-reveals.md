@@ -1,0 +1,48 @@
+# Who pays for a missed reveal
+
+## Problem
+
+Under rules 1 every unrevealed envelope counts against its trader. A gateway that pauses for 250 ms misses the window for all its traders, and
+after three such incidents they pay. Twelve pauses at 250,000 operations/s cost honest traders 55,860 units on 6e720e5.
+
+## Options
+
+These were compared on paper. Only the last was built.
+
+| Option | Defect |
+|---|---|
+| Excuse a batch in which many of a gateway's envelopes miss | A market maker that sends most of a gateway's traffic excuses itself |
+| The gateway sends excuses | A dead gateway sends none |
+| Excuse a trader that has disconnected | Disconnecting becomes a free way to withhold |
+| One "I was healthy" flag per batch | It must also prove that all the gateway's earlier chunks reached the close |
+| Attest in a later batch | Clearing would carry undecided misses in its state, and the trader could move the fee out of reach |
+| The gateway names each miss within the window | The trader is sure of three quarters of the window, not all of it. Later reveals still count |
+
+An attestation is a reveal with an empty body: 29 bytes, and no new chunk format. It travels like a reveal, so the gateway needs no knowledge
+of the matchers' clocks or of the delay to them. If a timely reveal would have been late, so is the attestation.
+
+## Results
+
+One 32-core machine that was busy with other work (load average 15 to 70). "Before" is 580c718, whose clearing ignores the attestations.
+Each row is one run per seed. `peak_gateway_stalls` ran at `--rate-scale 0.08`, which is 20,000 operations/s; its full rate was not measured here.
+
+| Run | Before | After |
+|---|---|---|
+| `peak_gateway_stalls`, honest fees | 2,192 (seed 1) | 0, 0, 0 (seeds 1 to 3) |
+| The same with 5% withheld: honest fees; all fees | 4,236; 323,366 | 0; 301,279 |
+| The same with kills instead of pauses, honest fees | 0 | 0 |
+| `promisecheck --scenario gateways --duration 90s`, honest charges | 315 (seed 1) | 0, 0 (seeds 1 and 2) |
+
+In those two promise checks, all 3,351 misses of honest traders were excused, so none used a free incident. So were 225 of 7,642 withheld envelopes, or 2.9%.
+
+## What was wrong at first
+
+- A gap of four batch intervals between cuts counted as a disruption. With a window of 2 s and a backlog bound of 1 s, a withheld envelope
+  causes that gap itself, so withholding was free. An existing end-to-end test caught it. The limit now includes the window.
+- The gateway indexed unopened envelopes by trader and commitment. A second envelope with the same commitment hid the first, which was then
+  excused and counted against a healthy gateway. The key now includes the nonce.
+
+## Limits
+
+A gateway cannot tell a trader that withholds from one whose network or process is slow. Its stall detector sees the process and its main
+event loop, not a backlog on one session loop. A gateway that attests falsely can make its own traders pay, as it could before by dropping their reveals.
