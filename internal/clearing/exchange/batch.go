@@ -58,6 +58,7 @@ type batchScratch struct {
 	traderTasks []*traderTask
 	bookTasks   []*bookTask
 	changes     router[bookChange]
+	withdrawals router[uint32]
 	// executions and movements are addressed to trader tasks.
 	executions        router[execution]
 	movements         router[movement]
@@ -183,14 +184,21 @@ func (e *Exchange) runAuctions() {
 	scratch := &e.scratch
 	scratch.isBookStale = resizeZeroed(scratch.isBookStale, len(e.instruments))
 	var outboxes []outbox[bookChange]
+	var withdrawals []outbox[uint32]
 	for _, task := range e.getTraderTasks() {
 		task.markStaleBooks(scratch.isBookStale)
+		withdrawals = append(withdrawals, task.withdrawals)
 		for start, count := 0, len(task.bookChanges.messages); start < count; start += outboxMessages {
 			outboxes = append(outboxes, task.bookChanges.getSpan(newSpan(start, min(start+outboxMessages, count))))
 		}
 	}
+	scratch.withdrawals.route(len(e.instruments), withdrawals, nil)
 	scratch.changes.route(len(e.instruments), outboxes, scratch.isBookStale)
-	ranges := partitionIDs(scratch.changes.counts)
+	weights := slices.Clone(scratch.changes.counts)
+	for id, count := range scratch.withdrawals.counts {
+		weights[id] += count
+	}
+	ranges := partitionIDs(weights)
 	for len(scratch.bookTasks) < len(ranges) {
 		scratch.bookTasks = append(scratch.bookTasks, &bookTask{exchange: e, index: uint16(len(scratch.bookTasks))})
 	}

@@ -286,7 +286,7 @@ func BenchmarkMassClose(b *testing.B) {
 	}
 }
 
-// BenchmarkSnapshotPause has ten times the population. The first batch after a snapshot runs beside its encoding, and
+// BenchmarkSnapshotPause has ten times the population. The next batch, one interval later, runs beside the encoding and
 // copies the traders that it changes before the encoder has reached them.
 func BenchmarkSnapshotPause(b *testing.B) {
 	g := newBatchGenerator(b, peakBatchOperations, func(w *workload.Workload) { w.Traders, w.Accounts = 10*w.Traders, 10*w.Accounts })
@@ -304,6 +304,7 @@ func BenchmarkSnapshotPause(b *testing.B) {
 		samples["pause-ms"] = append(samples["pause-ms"], time.Since(start).Seconds()*1000)
 		var encoder sync.WaitGroup
 		encoder.Go(func() { snapshot.Encode(func([]byte) {}) })
+		time.Sleep(batchIntervalMS*time.Millisecond - time.Duration(slices.Max(samples["batch-before-ms"]))*time.Millisecond)
 		measureBatch("batch-after-ms", input)
 		encoder.Wait()
 	}

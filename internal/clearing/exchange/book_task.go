@@ -70,7 +70,7 @@ func (t *bookTask) clearBooks(ids idRange) {
 			continue
 		}
 		t.rollBackBook(protocol.InstrumentID(id))
-		if changes := e.scratch.changes.getMessages(id); len(changes) > 0 {
+		if changes := e.scratch.changes.getMessages(id); len(changes)+int(e.scratch.withdrawals.counts[id]) > 0 {
 			t.clearBook(protocol.InstrumentID(id), changes)
 		}
 	}
@@ -100,6 +100,7 @@ func (t *bookTask) clearBook(id protocol.InstrumentID, changes []bookChange) {
 	output.previousPrice = b.referencePrice
 	b.sides[protocol.SideBuy].removeEmptyLevels()
 	b.sides[protocol.SideSell].removeEmptyLevels()
+	t.removeEntries(b, t.exchange.scratch.withdrawals.getMessages(int(id)))
 	t.applyChanges(b, changes)
 
 	clearing := t.findPrice(b)
@@ -173,6 +174,15 @@ func (t *bookTask) applyChanges(b *book, changes []bookChange) {
 	}
 	for _, change := range t.deferredChanges {
 		t.insertOrder(b, t.levels.findLevel(&b.sides[change.side], change.rank), change)
+	}
+}
+
+func (t *bookTask) removeEntries(b *book, indexes []uint32) {
+	if len(indexes)*maxElementsPerAccess >= len(b.entries) {
+		b.prefetchAll()
+	}
+	for _, index := range indexes {
+		t.removeEntry(b, index)
 	}
 }
 

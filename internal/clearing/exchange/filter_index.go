@@ -29,39 +29,72 @@ func listMatchingFilters(o *order) [filtersPerOrder]orderFilter {
 // batch cost its quota times its open orders. A small trader's index is built on demand and dropped when it is unused,
 // so those that never use cancel-all do not pay for it.
 type filterIndex struct {
-	// slots lists each filter's matching orders. It may lack withdrawn ones.
-	slots map[orderFilter][]uint32
-	// positions is indexed by slot, and holds the order's index in the list of each of its filters.
-	positions [][filtersPerOrder]uint32
+	lists map[orderFilter]*filterList
+	// memberships is indexed by slot. listsByID makes it free of pointers.
+	memberships [][filtersPerOrder]membership
+	listsByID   []*filterList
+	freeIDs     []uint32
 	// addedCount counts the orders that were added since the last use.
 	addedCount int
 }
 
+// filterList holds the orders that match one filter, of which there is at least one.
+type filterList struct {
+	// slots has 0 for a closed order. slots[:withdrawnLength] has only closed and withdrawn orders.
+	slots                      []uint32
+	openCount, withdrawnLength int32
+	id                         uint32
+}
+
+// membership locates an order in one of its lists.
+type membership struct{ listID, position uint32 }
+
 func (x *filterIndex) addOrder(slot uint32, o *order) {
 	x.addedCount++
-	x.positions = append(x.positions, make([][filtersPerOrder]uint32, max(0, int(slot)+1-len(x.positions)))...)
+	x.memberships = append(x.memberships, make([][filtersPerOrder]membership, max(0, int(slot)+1-len(x.memberships)))...)
 	for i, filter := range listMatchingFilters(o) {
-		slots := x.slots[filter]
-		x.slots[filter], x.positions[slot][i] = append(slots, slot), uint32(len(slots))
+		list := x.useList(filter)
+		x.memberships[slot][i] = membership{list.id, uint32(len(list.slots))}
+		list.slots, list.openCount = append(list.slots, slot), list.openCount+1
 	}
 }
 
+func (x *filterIndex) useList(filter orderFilter) *filterList {
+	if list := x.lists[filter]; list != nil {
+		return list
+	}
+	if len(x.freeIDs) == 0 {
+		x.freeIDs, x.listsByID = append(x.freeIDs, uint32(len(x.listsByID))), append(x.listsByID, nil)
+	}
+	list := &filterList{id: x.freeIDs[len(x.freeIDs)-1]}
+	x.lists[filter], x.listsByID[list.id], x.freeIDs = list, list, x.freeIDs[:len(x.freeIDs)-1]
+	return list
+}
+
 func (x *filterIndex) removeOrder(slot uint32, o *order) {
-	for i, filter := range listMatchingFilters(o) {
-		switch slots, position := x.slots[filter], x.positions[slot][i]; {
-		case int(position) >= len(slots) || slots[position] != slot:
-		case len(slots) == 1:
-			delete(x.slots, filter)
-		default:
-			last := slots[len(slots)-1]
-			slots[position], x.positions[last][i], x.slots[filter] = last, position, slots[:len(slots)-1]
+	for i, member := range x.memberships[slot] {
+		list := x.listsByID[member.listID]
+		list.slots[member.position] = 0
+		if list.openCount--; list.openCount == 0 {
+			delete(x.lists, listMatchingFilters(o)[i])
+			x.listsByID[list.id], x.freeIDs = nil, append(x.freeIDs, list.id)
+		} else if int(list.openCount) < len(list.slots)/4 {
+			x.compactList(list, i)
 		}
+	}
+}
+
+// compactList takes the index of the list's filter in listMatchingFilters.
+func (x *filterIndex) compactList(list *filterList, filterIndex int) {
+	list.slots, list.withdrawnLength = slices.Clone(slices.DeleteFunc(list.slots, func(slot uint32) bool { return slot == 0 })), 0
+	for position, slot := range list.slots {
+		x.memberships[slot][filterIndex].position = uint32(position)
 	}
 }
 
 func (s *orderSet) useFilterIndex() *filterIndex {
 	if s.byFilter == nil {
-		s.byFilter = &filterIndex{slots: map[orderFilter][]uint32{}}
+		s.byFilter = &filterIndex{lists: map[orderFilter]*filterList{}}
 		for _, slot := range s.listOpenSlots() {
 			s.byFilter.addOrder(slot, &s.slots[slot])
 		}
@@ -70,11 +103,20 @@ func (s *orderSet) useFilterIndex() *filterIndex {
 	return s.byFilter
 }
 
-// listMatchingSlots returns, in ascending order, the slots of the orders that match filter and are not withdrawn.
-func (s *orderSet) listMatchingSlots(filter orderFilter) []uint32 {
+// findFilterList returns nil if no order matches filter.
+func (s *orderSet) findFilterList(filter orderFilter) *filterList {
 	if s.countOrders() == 0 {
 		return nil
 	}
-	slots := sortDistinctSlots(slices.Clone(s.useFilterIndex().slots[filter]), len(s.slots))
-	return slices.DeleteFunc(slots, func(slot uint32) bool { return s.slots[slot].withdrawalReason != 0 })
+	return s.useFilterIndex().lists[filter]
+}
+
+// listMatchingSlots returns, in ascending order, the slots of the orders that match filter and are not withdrawn.
+func (s *orderSet) listMatchingSlots(filter orderFilter) []uint32 {
+	list := s.findFilterList(filter)
+	if list == nil {
+		return nil
+	}
+	slots := sortDistinctSlots(slices.Clone(list.slots[list.withdrawnLength:]), len(s.slots))
+	return slices.DeleteFunc(slots, func(slot uint32) bool { return slot == 0 || s.slots[slot].withdrawalReason != 0 })
 }

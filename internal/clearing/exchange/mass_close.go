@@ -34,9 +34,11 @@ func (t *traderTask) closeMatchingOrders(filter orderFilter, reason protocol.Clo
 		return
 	}
 	orders := &t.trader.orders
-	if t.closeManyOrders(orders.listMatchingSlots(filter), t.useNewOrderSet().listMatchingSlots(filter), reason) && orders.byFilter != nil {
-		// Only withdrawn orders remain in the list.
-		delete(orders.byFilter.slots, filter)
+	if !t.closeManyOrders(orders.listMatchingSlots(filter), t.useNewOrderSet().listMatchingSlots(filter), reason) {
+		return
+	}
+	if list := orders.findFilterList(filter); list != nil {
+		list.withdrawnLength = int32(len(list.slots))
 	}
 }
 
@@ -75,12 +77,12 @@ func (t *traderTask) closeManyOrders(earlierSlots, newSlots []uint32, reason pro
 // withdrawOrders takes orders of earlier batches out of their books, and queues them for closeWithdrawnOrders.
 func (t *traderTask) withdrawOrders(slots []uint32, reason protocol.CloseReason) {
 	orders := &t.trader.orders
-	t.bookChanges.reserveCapacity(len(slots))
+	t.withdrawals.reserveCapacity(len(slots))
 	orders.withdrawn = slices.Grow(orders.withdrawn, len(slots))
 	for _, slot := range slots {
 		o := &orders.slots[slot]
 		o.withdrawalReason = reason
-		t.bookChanges.allocate(uint32(o.instrument)).index = o.bookEntry
+		t.withdrawals.send(uint32(o.instrument), o.bookEntry)
 		orders.withdrawn.push(queuedSlot{o.clientOrderID, slot})
 	}
 }

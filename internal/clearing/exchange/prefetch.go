@@ -37,6 +37,9 @@ func (t *indexTable) guess(key uint64) uint32 {
 func (t *trader) prefetchRemoval(slot uint32) {
 	o := &t.orders.slots[slot]
 	memory.Prefetch(&t.balances.holdings[o.holding])
+	if t.orders.byFilter != nil {
+		memory.Prefetch(&t.orders.byFilter.memberships[slot])
+	}
 	if o.previous == 0 {
 		t.orders.heapRoots.prefetch(o.heapKey())
 	}
@@ -139,6 +142,13 @@ func (e *Exchange) prefetchBook(id int) {
 			levels := b.sides[side].levels
 			memory.PrefetchSlice(levels[max(0, len(levels)-changeCount*maxElementsPerAccess):])
 		}
+	}
+}
+
+func (b *book) prefetchAll() {
+	memory.PrefetchSlice(b.entries)
+	for side := range b.sides {
+		memory.PrefetchSlice(b.sides[side].levels)
 	}
 }
 

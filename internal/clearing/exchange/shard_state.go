@@ -12,6 +12,7 @@ import (
 
 // ScanShardState passes visitor the rows that the ledger's shards must hold after the batch of s.
 func (s *Snapshot) ScanShardState(visitor shardstate.Visitor) {
+	s.CopyTraders()
 	traders := s.scanAccounts(visitor)
 	visitor.VisitAssets(s.assets)
 	for id := range s.instruments {
@@ -93,13 +94,7 @@ func scanOrders(visitor shardstate.Visitor, trader protocol.TraderID, orders []o
 	var row ledgerrpc.OpenOrder
 	for _, key := range keys {
 		o := &orders[key.index]
-		row = ledgerrpc.OpenOrder{Batch: o.batch, Remaining: o.remaining, Order: protocol.Order{
-			ClientOrderID: o.clientOrderID, Account: protocol.AccountID(o.account), Instrument: o.instrument,
-			Side: o.side, TimeInForce: protocol.GoodTillCancelled, Price: o.price, Quantity: o.quantity,
-		}}
-		if o.expiryMS != noDeadlineMS {
-			row.TimeInForce, row.ExpiryMS = protocol.GoodTillTime, o.expiryMS
-		}
+		row = ledgerrpc.OpenOrder{Batch: o.batch, Remaining: o.remaining, Order: o.getRequest()}
 		visitor.VisitOrder(trader, &row)
 	}
 }

@@ -10,14 +10,17 @@ type queuedSlot struct {
 	slot uint32
 }
 
-// slotQueue is a binary heap with the lowest key first. container/heap would allocate for each element.
+// heapArity puts the children of a node in about one cache line.
+const heapArity = 4
+
+// slotQueue is a heap with the lowest key first. container/heap would allocate for each element.
 type slotQueue []queuedSlot
 
 func (q *slotQueue) push(entry queuedSlot) {
 	*q = append(*q, entry)
 	heap := *q
-	for i := len(heap) - 1; i > 0 && heap[(i-1)/2].key > entry.key; i = (i - 1) / 2 {
-		heap[i], heap[(i-1)/2] = heap[(i-1)/2], entry
+	for i := len(heap) - 1; i > 0 && heap[(i-1)/heapArity].key > entry.key; i = (i - 1) / heapArity {
+		heap[i], heap[(i-1)/heapArity] = heap[(i-1)/heapArity], entry
 	}
 }
 
@@ -29,28 +32,40 @@ func (q *slotQueue) pop() queuedSlot {
 	return first
 }
 
+// getChildren returns the range of the indexes of the children of i.
+func (q *slotQueue) getChildren(i int) (start, end int) {
+	return min(heapArity*i+1, len(*q)), min(heapArity*(i+1)+1, len(*q))
+}
+
 func (q *slotQueue) siftDown(i int) {
-	for heap, child := *q, 2*i+1; child < len(heap); i, child = child, 2*child+1 {
-		if child+1 < len(heap) && heap[child+1].key < heap[child].key {
-			child++
+	for heap := *q; ; {
+		lowest := i
+		for child, end := q.getChildren(i); child < end; child++ {
+			if heap[child].key < heap[lowest].key {
+				lowest = child
+			}
 		}
-		if heap[i].key <= heap[child].key {
+		if lowest == i {
 			return
 		}
-		heap[i], heap[child] = heap[child], heap[i]
+		heap[i], heap[lowest], i = heap[lowest], heap[i], lowest
 	}
 }
 
 func (q *slotQueue) heapify() {
-	for i := len(*q)/2 - 1; i >= 0; i-- {
+	for i := len(*q) / heapArity; i >= 0; i-- {
 		q.siftDown(i)
 	}
 }
 
 // appendSlotsUpTo appends the slots whose key is at most maxKey, from the subtree at index root.
 func (q *slotQueue) appendSlotsUpTo(slots []uint32, maxKey uint64, root int) []uint32 {
-	for ; root < len(*q) && (*q)[root].key <= maxKey; root = 2*root + 2 {
-		slots = q.appendSlotsUpTo(append(slots, (*q)[root].slot), maxKey, 2*root+1)
+	if root >= len(*q) || (*q)[root].key > maxKey {
+		return slots
+	}
+	slots = append(slots, (*q)[root].slot)
+	for child, end := q.getChildren(root); child < end; child++ {
+		slots = q.appendSlotsUpTo(slots, maxKey, child)
 	}
 	return slots
 }

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"kiwara.example/kiwara/internal/platform/parallel"
 	"kiwara.example/kiwara/internal/protocol"
 )
 
@@ -50,7 +51,7 @@ type traderSnapshot struct {
 }
 
 // Snapshot takes a time that does not depend on the number of accounts or orders, unless the previous snapshot has not
-// been read completely. It panics while a batch is running, whose changes may be speculative.
+// copied every trader. It panics while a batch is running, whose changes may be speculative.
 func (e *Exchange) Snapshot() *Snapshot {
 	if e.batch.input != nil {
 		panic(fmt.Sprintf("snapshot requested before batch %d is committed", e.batch.header.Batch))
@@ -72,17 +73,20 @@ func (e *Exchange) Snapshot() *Snapshot {
 	return s
 }
 
-// CopyTraders completes the copy, so that neither later batches nor the next snapshot have to.
-func (s *Snapshot) CopyTraders() {
-	for id := range s.liveTraders {
-		s.getTrader(protocol.TraderID(id))
-	}
-}
-
 func (e *Exchange) releaseCopiedSnapshot() {
 	if e.pendingSnapshot != nil && e.pendingSnapshot.uncopiedCount.Load() == 0 {
 		e.pendingSnapshot = nil
 	}
+}
+
+// CopyTraders copies the remaining traders, on half of the workers. The sooner it is called, the fewer are left for
+// later batches to copy.
+func (s *Snapshot) CopyTraders() {
+	parallel.Run(len(s.pages), countWorkers()/2, func(page int) {
+		for id := page * snapshotPageTraders; id < min((page+1)*snapshotPageTraders, len(s.liveTraders)); id++ {
+			s.getTrader(protocol.TraderID(id))
+		}
+	})
 }
 
 // getWritableTrader must precede a batch's first change of a trader.

@@ -56,10 +56,7 @@ func (s *Snapshot) Append(buffer []byte) []byte {
 // Encode passes the canonical bytes of s to write, in pieces that are valid only during the call.
 func (s *Snapshot) Encode(write func(piece []byte)) {
 	traderCount := protocol.TraderID(len(s.liveTraders))
-	// Copying every trader first leaves fewer for later batches to copy.
-	for id := range traderCount {
-		s.getTrader(id)
-	}
+	s.CopyTraders()
 	buffer := codec.AppendCount(s.appendMarkets([]byte{s.version}), len(s.liveTraders))
 	write(buffer)
 	for id := range traderCount {

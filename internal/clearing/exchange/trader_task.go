@@ -46,6 +46,8 @@ type traderTask struct {
 	// These buffers grow during a batch, and back the traders' outputs.
 	records     recordBuffer
 	bookChanges outbox[bookChange]
+	// withdrawals has the book entries of withdrawn orders, in a tenth of the space of book changes.
+	withdrawals outbox[uint32]
 	// restingOrders holds the new orders that may outlast the batch. Step 2 sets the bookEntry of those that do.
 	restingOrders []ownedOrder
 	// closureRecords locates the closures of earlier batches' orders. closedOrders has those that speculation closed.
@@ -76,6 +78,7 @@ func (t *traderTask) reset(ids idRange) {
 	t.effects, t.createdHoldingOwners = nil, t.createdHoldingOwners[:0]
 	t.records.reset()
 	t.bookChanges.reset()
+	t.withdrawals.reset()
 	t.operationCount, t.routedCount, t.hasDeferredParticipant = 0, 0, false
 }
 
@@ -151,7 +154,7 @@ func (t *traderTask) applyEnvelopes(envelopes []protocol.BatchEnvelope) {
 
 // markStaleBooks sets isStale for each instrument whose changes from this task differ from those at the last call.
 func (t *traderTask) markStaleBooks(isStale []bool) {
-	for _, instruments := range [][]uint32{t.staleInstruments, t.bookChanges.destinations[t.routedCount:]} {
+	for _, instruments := range [][]uint32{t.staleInstruments, t.bookChanges.destinations[t.routedCount:], t.withdrawals.destinations} {
 		for _, id := range instruments {
 			if id != noDestination {
 				isStale[id] = true

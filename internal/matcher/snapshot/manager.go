@@ -70,8 +70,6 @@ func (s *Manager) IsWriting() bool { return s.isWriting }
 // ScheduleSnapshot writes state after a delay that differs between the matchers,
 // so that a quorum of them is never slowed down at the same time.
 func (s *Manager) ScheduleSnapshot(state *Capture) {
-	// Otherwise a checkpoint during the delay would complete the copy on the clearing queue.
-	s.environment.Run(state.Exchange.CopyTraders, nil)
 	if s.scheduled == nil {
 		parameters := s.network.ParametersAt(state.Position.State.CutBatch)
 		spread := time.Duration(parameters.SnapshotIntervalBatches) * parameters.BatchInterval() / snapshotSpreadDivisor
