@@ -112,3 +112,13 @@ func TestFaultyMatchersCannotSetTheBudget(t *testing.T) {
 		require.InDelta(t, 50_002, estimator.UpdateBudget(0, Pipeline{BatchInterval: modelInterval}), 2)
 	}
 }
+
+// A trader proves a high rate with cheap operations, and then sends ones that cost five times as much.
+func TestExpensiveOperationsAtAProvenRateEndInAShortQueue(t *testing.T) {
+	m := newModel(500, newSenderGroup(1, 8, 400), newSenderGroup(1000, 0, 10))
+	m.run(3*time.Second, 1)
+	m.capacity /= 5
+	t.Log(m.run(20*time.Second, 1))
+	require.Equal(t, m.groups[1].offeredCount, m.groups[1].acceptedCount)
+	require.Less(t, m.run(5*time.Second, 1).maxDelay, 700*time.Millisecond)
+}

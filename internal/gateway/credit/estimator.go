@@ -16,8 +16,9 @@ const (
 	correctionIntervals = 4.0
 	// An overload ends after exitIntervals in which no trader was limited.
 	exitIntervals = 3
-	// A delay of standingQueueIntervals above the baseline is an overload at any demand,
-	// once maxSamples batches have been late for more than standingQueueAgeIntervals.
+	// A queue disproves the proven rate if it grows by growthIntervals after a late batch, or if it
+	// exceeds standingQueueIntervals after maxSamples batches and standingQueueAgeIntervals of lateness.
+	growthIntervals           = 1
 	standingQueueIntervals    = 5
 	standingQueueAgeIntervals = 10
 	advertisementIntervals    = 10
@@ -34,7 +35,7 @@ const (
 	// provenSampleCount consecutive timely batches prove a rate, which then decays by
 	// provenDecay per batch. A demand above surgeFactor times that rate is a surge.
 	provenSampleCount = 4
-	provenDecay       = 0.999
+	provenDecay       = 0.9
 	surgeFactor       = 1.25
 )
 
@@ -165,9 +166,10 @@ func (e *Estimator) IsOverloaded(now time.Duration) bool { return now < e.overlo
 func (e *Estimator) UpdateBudget(now time.Duration, pipeline Pipeline) float64 {
 	delay := e.measureDelay(now, pipeline)
 	excessIntervals := e.getExcessIntervals(delay, pipeline)
-	hasStandingQueue := excessIntervals > standingQueueIntervals-queueIntervals && e.lateCount >= maxSamples &&
-		now-e.lateSince > standingQueueAgeIntervals*pipeline.BatchInterval
-	if hasStandingQueue || excessIntervals > entryIntervals && e.isSurging(delay, pipeline) || e.IsOverloaded(now) && pipeline.IsLimiting {
+	if e.hasStandingQueue(now, excessIntervals, pipeline) {
+		e.provenUnits = 0
+	}
+	if excessIntervals > entryIntervals && e.isSurging(delay, pipeline) || e.IsOverloaded(now) && pipeline.IsLimiting {
 		e.overloadedUntil = now + exitIntervals*pipeline.BatchInterval
 	}
 	if !e.IsOverloaded(now) {
@@ -180,6 +182,17 @@ func (e *Estimator) UpdateBudget(now time.Duration, pipeline Pipeline) float64 {
 		throughput = max(throughput, float64(e.unsettled[0].units)/(2*(queueIntervals+excessIntervals)))
 	}
 	return max(correction*throughput, e.getMinBudget())
+}
+
+// hasStandingQueue tells a lack of capacity from a stall, which delays one batch and then less and
+// less, and from a slow network, which delays all equally.
+func (e *Estimator) hasStandingQueue(now time.Duration, excessIntervals float64, pipeline Pipeline) bool {
+	if e.lateCount == 0 {
+		return false
+	}
+	isGrowing := excessIntervals > e.getExcessIntervals(e.settled[len(e.settled)-1].getDelay(), pipeline)+growthIntervals
+	isOld := e.lateCount >= maxSamples && now-e.lateSince > standingQueueAgeIntervals*pipeline.BatchInterval
+	return isGrowing || isOld && queueIntervals+excessIntervals > standingQueueIntervals
 }
 
 // measureDelay includes the work in progress, since an overload adds to the queue until that settles.
