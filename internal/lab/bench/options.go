@@ -17,8 +17,8 @@ import (
 )
 
 const (
-	// connectionsPerProcess leaves room for a failover under a limit of 20,000 open files.
-	connectionsPerProcess = 10_000
+	// connectionsPerProcess leaves room for each standby socket and a failover, under a limit of 20,000 open files.
+	connectionsPerProcess = 5_000
 	// singleProcessRate is the highest rate for one generator. The count grows
 	// with the square root of the rate, since a busier process wakes up less per operation.
 	singleProcessRate          = 60_000
