@@ -83,7 +83,7 @@ async function placeOrder(client: Client, request: OrderRequest, reportStep: (st
   reportStep("Sealed and signed in this browser");
   const { batch, gateway_proof } = await submission.acknowledged;
   reportStep(`Acknowledged in batch ${batch} by ${gateway_proof.certificate.signatures.length} matchers`);
-  reportStep("Revealed");
+  reportStep(gateway_proof.certificate.header.epoch ? "Revealed by the matchers from escrow" : "Revealed");
   const fill = (await submission.settled).orders[0]?.fill;
   const { price, quantity } = client.catalog.getInstrument(request.instrument);
   const execution = fill ? `filled ${quantity.format(fill.quantity)} at ${price.format(fill.price)}` : "no fill";

@@ -4,9 +4,24 @@ import { type Acknowledgments, Verdict } from "./generated/kiwara/v1/gateway_pb.
 import { verifyMultiproof } from "./merkle.js";
 import type { MatcherSignature, Network } from "./network.js";
 
+const ESCROW_CUT_VERSION = 2;
+
+export interface CutHeader {
+  batch: number;
+  time_ms: number;
+  root: string;
+  /** The batch's escrow epoch. Absent if its traders reveal. */
+  epoch?: number;
+}
+
+export interface CutCertificate {
+  header: CutHeader;
+  signatures: MatcherSignature[];
+}
+
 /** A cut certificate, and one gateway's Merkle root under it. */
 export interface GatewayProof {
-  certificate: { header: { batch: number; time_ms: number; root: string }; signatures: MatcherSignature[] };
+  certificate: CutCertificate;
   cut: {
     gateway: number;
     head: { incarnation: string; next_sequence: number };
@@ -81,7 +96,7 @@ function computeLeafHash(network: Network, envelopeId: string, verdict: Verdict,
 
 async function verifyGatewayProof(network: Network, proof: GatewayProof): Promise<void> {
   const { cut } = proof;
-  const { header, signatures } = proof.certificate;
+  const { header } = proof.certificate;
   const cutPreimage = new Writer()
     .writeUint("gateway", cut.gateway, 2)
     .writeUint("incarnation", BigInt(cut.head.incarnation), 8)
@@ -92,22 +107,42 @@ async function verifyGatewayProof(network: Network, proof: GatewayProof): Promis
   const leaf = { index: cut.gateway, hash: bytesToHex(network.computeDigest("cut-gateway", cutPreimage)) };
   checkRange("gateway_count", proof.gateway_count, 1, 0xffff);
   verifyMultiproof(header.root, proof.gateway_count, [leaf], proof.path);
-  const headerPreimage = new Writer()
-    .writeVersion()
-    .writeUint("batch", header.batch, 8)
-    .writeUint("time_ms", header.time_ms, 8)
-    .writeHex("root", header.root, HASH_BYTES);
-  await network.verifyQuorum(header.batch, network.computeDigest("cut", headerPreimage), signatures);
+  await verifyCutCertificate(network, proof.certificate);
+}
+
+export async function verifyCutCertificate(network: Network, { header, signatures }: CutCertificate): Promise<void> {
+  await network.verifyQuorum(header.batch, network.computeDigest("cut", encodeCutHeader(header)), signatures);
+}
+
+export function encodeCutHeader({ batch, time_ms, root, epoch }: CutHeader): Writer {
+  const writer = new Writer()
+    .writeRaw([epoch ? ESCROW_CUT_VERSION : FORMAT_VERSION])
+    .writeUint("batch", batch, 8)
+    .writeUint("time_ms", time_ms, 8)
+    .writeHex("root", root, HASH_BYTES);
+  return epoch ? writer.writeUint("epoch", epoch, 4) : writer;
+}
+
+export function readCutCertificate(reader: Reader): CutCertificate {
+  const version = Number(checkRange("version", reader.readUint(1), 1, ESCROW_CUT_VERSION));
+  const header: CutHeader = {
+    batch: reader.readUint(8),
+    time_ms: reader.readUint(8),
+    root: reader.readHex(HASH_BYTES),
+  };
+  if (version === ESCROW_CUT_VERSION) {
+    header.epoch = Number(checkRange("epoch", reader.readUint(4), 1, 0xffffffff));
+  }
+  return {
+    header,
+    signatures: reader.readList(() => ({ signer: reader.readUint(1), signature: reader.readHex(SIGNATURE_BYTES) })),
+  };
 }
 
 function decodeGatewayProof(bytes: Uint8Array): GatewayProof {
   const reader = new Reader(bytes);
-  checkRange("version", reader.readUint(1), 1, FORMAT_VERSION);
   const proof = {
-    certificate: {
-      header: { batch: reader.readUint(8), time_ms: reader.readUint(8), root: reader.readHex(HASH_BYTES) },
-      signatures: reader.readList(() => ({ signer: reader.readUint(1), signature: reader.readHex(SIGNATURE_BYTES) })),
-    },
+    certificate: readCutCertificate(reader),
     cut: {
       gateway: reader.readUint(2),
       head: { incarnation: reader.readBigUint(8).toString(), next_sequence: reader.readUint(8) },

@@ -119,6 +119,16 @@ export class Reader {
     return Array.from({ length: Number(checkRange("a count", this.readUint(1), 0, 0x7f)) }, readElement);
   }
 
+  /** Reads bytes after their varint length, which has at most two bytes in every format that a client reads. */
+  readBytes(): Uint8Array {
+    const first = this.readUint(1);
+    return hexToBytes(this.readHex(first < 0x80 ? first : (first & 0x7f) | (this.readUint(1) << 7)));
+  }
+
+  get isAtEnd(): boolean {
+    return this.#remaining.length === 0;
+  }
+
   checkEnd(): void {
     checkRange("the number of trailing bytes", this.#remaining.length, 0, 0);
   }

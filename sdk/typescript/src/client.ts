@@ -1,17 +1,21 @@
 import { checkNoExtraArguments, checkProperties } from "./arguments.js";
-import { checkUint, type Integer } from "./bytes.js";
+import { checkRange, checkUint, type Integer } from "./bytes.js";
 import { Catalog } from "./catalog.js";
 import {
   type Balances,
+  type Catalog as CatalogPage,
   type Market,
   type NetworkStatus,
   type OpenOrders,
   OrderState,
   type OrderStatus,
+  RecordKind,
   type Trader,
 } from "./generated/kiwara/v1/queries_pb.js";
 import { type SettledBatch, TimeInForce } from "./generated/kiwara/v1/records_pb.js";
+import { findResolution, parseHandle, type Resolution } from "./handle.js";
 import { createOrderIdGenerator } from "./identifiers.js";
+import type { Network } from "./network.js";
 import { type LimitOrder, type Operation, ORDER_PROPERTIES } from "./operations.js";
 import {
   type ClientOptions,
@@ -23,21 +27,25 @@ import {
   type OrderRequest,
 } from "./options.js";
 import { Outbox } from "./outbox.js";
-import { openStream, runQuery, type Stream } from "./requests.js";
+import { joinFragment, openStream, PAGE_LIMIT, readPages, runQuery, type Stream } from "./requests.js";
 import { Session } from "./session.js";
 import type { OrderResult, Result, Submission } from "./submission.js";
 
 const DEFAULT_CONNECT_TIMEOUT_MS = 10_000;
+/** Covers the 10 batches that an idle stream may skip, and one failover. */
+const EXPIRY_MARGIN_BATCHES = 15;
 
 /**
- * One trader's connection to the exchange. It seals each order, verifies the matchers' acknowledgment, reveals the
- * order, fails over between gateways without repeating its effect, and reports the settled outcome.
+ * One trader's connection to the exchange. It seals each order for the network's reveal mode, verifies the matchers'
+ * acknowledgment, fails over between gateways without repeating its effect, and reports the settled outcome.
  *
  * Each query reflects one settled batch, which it names and which is not older than `settledBatch`.
  */
 export class Client {
   /** The assets and instruments as of the connection or the last `refreshCatalog`. */
   catalog!: Catalog;
+  readonly #network: Network;
+  readonly #expiryBatches: bigint;
   readonly #session: Session;
   readonly #settlements: Stream;
   readonly #trading?: { trader: number; outbox: Outbox };
@@ -45,6 +53,10 @@ export class Client {
 
   private constructor(options: ClientOptions) {
     const { network, trader, afterBatch, onSettlement } = options;
+    const { max_unsettled_batches, max_expiry_batches } = network.file.parameters;
+    const { expiryBatches = Math.min(max_unsettled_batches + EXPIRY_MARGIN_BATCHES, max_expiry_batches) } = options;
+    this.#expiryBatches = checkRange("expiryBatches", expiryBatches, 1, max_expiry_batches);
+    this.#network = network;
     this.#session = new Session(options);
     this.#session.settledBatch = afterBatch ?? 0n;
     this.#settlements = openStream(this.#session, { afterBatch, traders: trader ? [trader.id] : [] }, (batch) => {
@@ -53,7 +65,7 @@ export class Client {
     });
     this.#settlements.closed.catch((error) => this.#session.stop(error));
     if (trader) {
-      this.#trading = { trader: trader.id, outbox: new Outbox(this.#session, network, trader) };
+      this.#trading = { trader: trader.id, outbox: new Outbox(this.#session, network, trader, this.#expiryBatches) };
       this.#session.channels.set(0n, this.#trading.outbox);
     }
     this.#session.connect();
@@ -117,6 +129,44 @@ export class Client {
     return this.#getTrading().outbox.submitOperations(operations);
   }
 
+  /**
+   * Waits until the submission that `handle` names has an outcome or has expired. The handle is that of an
+   * EnvelopeError with the status "unknown", from any client of this trader.
+   */
+  async resolve(handle: string, ...extraArguments: never[]): Promise<Resolution> {
+    checkNoExtraArguments("resolve", extraArguments);
+    const parsed = parseHandle(this.#network, handle);
+    const { trader } = this.#getTrading();
+    if (parsed.trader !== trader) {
+      throw new RangeError(`the handle belongs to trader ${parsed.trader}, expected ${trader}`);
+    }
+    for (let { firstBatch } = parsed; firstBatch <= parsed.expiryBatch;) {
+      await this.#waitUntilSettled(firstBatch);
+      const lastBatch = this.settledBatch < parsed.expiryBatch ? this.settledBatch : parsed.expiryBatch;
+      for await (const batch of this.readHistory({ firstBatch, lastBatch, kinds: [RecordKind.OUTCOME] })) {
+        const resolution = findResolution(parsed, batch);
+        if (resolution) {
+          return resolution;
+        }
+      }
+      firstBatch = lastBatch + 1n;
+    }
+    return { state: "expired", status: "expired", batch: parsed.expiryBatch, codes: [], creations: [] };
+  }
+
+  /**
+   * Waits until every envelope that was sent before the call, with no greater `expiryBatches`, has settled or expired.
+   * After a crash, call it before concluding from a query that an operation did not take effect.
+   */
+  async waitForEarlierEnvelopes(...extraArguments: never[]): Promise<void> {
+    checkNoExtraArguments("waitForEarlierEnvelopes", extraArguments);
+    const { cutBatch } = await runQuery(this.#session, { case: "getProgress", value: {} }, "progress");
+    // The earlier client may have heard of a cut that this gateway has not.
+    await this.#waitUntilSettled(
+      cutBatch + BigInt(this.#session.parameters.max_unsettled_batches) + this.#expiryBatches,
+    );
+  }
+
   /** Converts `request` to ticks and lots, or throws a RangeError that names the tick or lot size. */
   buildOrder(request: OrderRequest, ...extraArguments: never[]): LimitOrder {
     checkNoExtraArguments("buildOrder", extraArguments);
@@ -136,36 +186,67 @@ export class Client {
 
   async refreshCatalog(...extraArguments: never[]): Promise<Catalog> {
     checkNoExtraArguments("refreshCatalog", extraArguments);
-    this.catalog = new Catalog(await runQuery(this.#session, { case: "getCatalog", value: {} }, "catalog"));
+    const { pages, lastPage } = await readPages<CatalogPage>(
+      (previous) => {
+        const value = { firstId: previous?.nextId, limit: PAGE_LIMIT, batch: previous?.batch };
+        return runQuery(this.#session, { case: "getCatalog", value }, "catalog");
+      },
+      (page) => page.nextId,
+    );
+    this.catalog = new Catalog({
+      ...lastPage,
+      assets: pages.flatMap((page) => page.assets),
+      instruments: pages.flatMap((page) => page.instruments),
+    });
     return this.catalog;
   }
 
   /** Returns the non-zero balances of 1 to 4,096 of the trader's accounts. */
   async getBalances(...accounts: Integer[]): Promise<Balances> {
-    const value = {
-      trader: this.#getTrading().trader,
-      accounts: accounts.map((account) => checkUint("account", account, 64)),
-    };
-    return runQuery(this.#session, { case: "getBalances", value }, "balances");
+    const { trader } = this.#getTrading();
+    const accountIds = accounts.map((account) => checkUint("account", account, 64));
+    const { pages, lastPage } = await readPages<Balances>(
+      (previous) => {
+        const value = {
+          trader,
+          accounts: accountIds,
+          first: previous?.next,
+          limit: PAGE_LIMIT,
+          batch: previous?.batch,
+        };
+        return runQuery(this.#session, { case: "getBalances", value }, "balances");
+      },
+      (page) => page.next,
+    );
+    return { ...lastPage, balances: pages.flatMap((page) => page.balances) };
   }
 
   /** Returns the trader's keys and accounts. */
   async getTrader(...extraArguments: never[]): Promise<Trader> {
     checkNoExtraArguments("getTrader", extraArguments);
-    return runQuery(this.#session, { case: "getTrader", value: { trader: this.#getTrading().trader } }, "trader");
+    const { trader } = this.#getTrading();
+    const { pages, lastPage } = await readPages<Trader>(
+      (previous) => {
+        const value = { trader, firstAccount: previous?.nextAccount, limit: PAGE_LIMIT, batch: previous?.batch };
+        return runQuery(this.#session, { case: "getTrader", value }, "trader");
+      },
+      (page) => page.nextAccount,
+    );
+    return { ...lastPage, accounts: pages.flatMap((page) => page.accounts) };
   }
 
   /** Returns all open orders at one batch, by increasing client order ID. */
   async getOpenOrders(...extraArguments: never[]): Promise<OpenOrders> {
     checkNoExtraArguments("getOpenOrders", extraArguments);
     const { trader } = this.#getTrading();
-    let merged: OpenOrders | undefined;
-    do {
-      const value = { trader, firstOrderId: merged?.nextOrderId, batch: merged?.batch };
-      const page: OpenOrders = await runQuery(this.#session, { case: "getOpenOrders", value }, "openOrders");
-      merged = { ...page, orders: [...(merged?.orders ?? []), ...page.orders] };
-    } while (merged.nextOrderId !== undefined);
-    return merged;
+    const { pages, lastPage } = await readPages<OpenOrders>(
+      (previous) => {
+        const value = { trader, firstOrderId: previous?.nextOrderId, limit: PAGE_LIMIT, batch: previous?.batch };
+        return runQuery(this.#session, { case: "getOpenOrders", value }, "openOrders");
+      },
+      (page) => page.nextOrderId,
+    );
+    return { ...lastPage, orders: pages.flatMap((page) => page.orders) };
   }
 
   /** Finds the latest order with `clientOrderId` in the whole settled history. */
@@ -185,10 +266,18 @@ export class Client {
   async *readHistory(query: HistoryQuery = {}, ...extraArguments: never[]): AsyncGenerator<SettledBatch> {
     checkNoExtraArguments("readHistory", extraArguments);
     checkHistoryQuery(query);
-    const value = { ...query, trader: this.#getTrading().trader };
+    const value = { ...query, trader: this.#getTrading().trader, fragments: true, offset: 0n };
+    let partial: SettledBatch | undefined;
     for (let hasMore = true; hasMore;) {
       const page = await runQuery(this.#session, { case: "getHistory", value }, "history");
-      yield* page.batches;
+      for (const fragment of page.batches) {
+        partial = joinFragment(partial, fragment);
+        if (!partial.hasMore) {
+          yield partial;
+          partial = undefined;
+        }
+      }
+      value.offset = page.nextOffset;
       value.lastBatch ||= page.batch;
       value[query.newestFirst ? "lastBatch" : "firstBatch"] = page.nextBatch;
       hasMore = page.nextBatch !== 0n;
@@ -214,6 +303,18 @@ export class Client {
     checkMarketQuery(query);
     // A microtask keeps an exception in `onBatch` from failing the connection.
     return openStream(this.#session, query, (batch) => queueMicrotask(() => onBatch(batch)));
+  }
+
+  /** Polls, because the settlement stream skips batches. */
+  async #waitUntilSettled(batch: bigint): Promise<void> {
+    for (;;) {
+      const progress = await runQuery(this.#session, { case: "getProgress", value: {} }, "progress");
+      this.#session.observeSettled(progress.settledBatch);
+      if (this.settledBatch >= batch) {
+        return;
+      }
+      await new Promise((resolve) => setTimeout(resolve, this.#session.parameters.batch_interval_ms));
+    }
   }
 
   #getTrading() {

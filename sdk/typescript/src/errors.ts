@@ -20,6 +20,10 @@ export class GatewayError extends Error {
   }
 }
 
+export function createUnavailableError(message: string): GatewayError {
+  return new GatewayError({ code: ErrorCode.UNAVAILABLE, message });
+}
+
 export type FailureStatus =
   "unrevealed" | "malformed" | "key_revoked" | "over_quota" | "nonce_reused" | "refused" | "expired" | "unknown";
 
@@ -32,8 +36,11 @@ export class EnvelopeError extends Error {
     /** The batch that decided `status`, and undefined for "refused" and "unknown". */
     readonly batch?: bigint,
     cause?: Error,
+    /** Set for "unknown". `Client.resolve` turns it into a definite outcome. */
+    readonly handle?: string,
   ) {
-    super(`envelope status is ${status}${batch ? ` in batch ${batch}` : ""}${cause ? `: ${cause.message}` : ""}`, {
+    const detail = (batch ? ` in batch ${batch}` : "") + (handle ? ` (handle ${handle})` : "");
+    super(`envelope status is ${status}${detail}${cause ? `: ${cause.message}` : ""}`, {
       cause,
     });
   }

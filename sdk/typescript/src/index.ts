@@ -30,6 +30,7 @@ export type {
   Ticker,
 } from "./generated/kiwara/v1/records_pb.js";
 export { CloseReason, ResultCode, Side, TimeInForce } from "./generated/kiwara/v1/records_pb.js";
+export type { Resolution } from "./handle.js";
 export { PrivateKey } from "./key.js";
 export { Network, type NetworkFile } from "./network.js";
 export type { LimitOrder, Operation } from "./operations.js";

@@ -14,8 +14,16 @@ const MAX_FRAME_BYTES = 1 << 20;
 // Silence is counted in ticks, so that a suspended page or process is not taken for a stalled gateway.
 const TICK_MS = 500;
 const PROBE_TICKS = 2;
-const TIMEOUT_TICKS = 4;
+const STANDBY_PROBE_TICKS = 40;
+const PROBE_TIMEOUT_TICKS = 2;
 const HANDSHAKE_TIMEOUT_TICKS = 10;
+
+/** Marks the request ID of a probe, whose other bits are its time in microseconds. */
+export const PROBE_ID_FLAG = 1n << 63n;
+/** This many consecutive round trips that cannot meet the reveal window show that a link is too slow. */
+const SLOW_SAMPLE_COUNT = 3;
+/** The nodes need the rest of the reveal window. */
+const USABLE_WINDOW_SHARE = 0.75;
 
 export type Request = MessageInitShape<typeof ClientMessageSchema>;
 
@@ -36,15 +44,28 @@ export function encodeFrame(message: Request): Uint8Array<ArrayBuffer> {
 export class Link {
   /** Set by the owner once the session is established, which starts the probes. */
   isReady = false;
+  hasHello = false;
+  isStandby = false;
+  /** Set if the gateway answered probes, but cuts passed without its envelopes. */
+  hasDroppedEnvelopes = false;
+  /** The last cut that a probe's reply named. */
+  cutBatch = 0n;
+  shortestRoundTripMs = 0;
+  latestRoundTripMs = 0;
+  slowSampleCount = 0;
+  #probedAtMs?: number;
   readonly #socket: WebSocket;
   readonly #handler: LinkHandler;
   readonly #ticker: ReturnType<typeof setInterval>;
   #isClosed = false;
   #silentTicks = 0;
 
-  constructor({ url, pinnedKey }: Endpoint, handler: LinkHandler) {
+  constructor(
+    readonly endpoint: Endpoint,
+    handler: LinkHandler,
+  ) {
     this.#handler = handler;
-    this.#socket = openSocket(url, pinnedKey);
+    this.#socket = openSocket(endpoint.url, endpoint.pinnedKey);
     this.#socket.binaryType = "arraybuffer";
     let queue = Promise.resolve();
     const enqueueEvent = (handleEvent: () => Promise<void>) => {
@@ -57,8 +78,50 @@ export class Link {
     this.#ticker = setInterval(() => this.#countTick(), TICK_MS);
   }
 
+  get isClosed(): boolean {
+    return this.#isClosed;
+  }
+
+  get isTooSlow(): boolean {
+    return this.slowSampleCount >= SLOW_SAMPLE_COUNT;
+  }
+
+  /** The age of the unanswered probe, and 0 if there is none. */
+  get probeWaitMs(): number {
+    return this.#probedAtMs === undefined ? 0 : performance.now() - this.#probedAtMs;
+  }
+
+  /** Asks for the gateway's progress, unless a probe of the last tick is unanswered. */
+  sendProbe(): void {
+    if (this.hasHello && (this.#probedAtMs === undefined || this.probeWaitMs >= TICK_MS)) {
+      this.#probedAtMs ??= performance.now();
+      const requestId = PROBE_ID_FLAG | BigInt(Math.floor(performance.now() * 1000));
+      this.sendFrame(encodeFrame({ requestId, body: { case: "getProgress", value: { certificate: true } } }));
+      if (this.isStandby && this.isReady) {
+        this.#silentTicks = Math.max(this.#silentTicks, STANDBY_PROBE_TICKS);
+      }
+    }
+  }
+
+  /** Measures the round trip, again if it may be too long. A `revealWindowMs` of 0 means that none applies. */
+  observeProbeReply(requestId: bigint, revealWindowMs: number): void {
+    this.#probedAtMs = undefined;
+    this.latestRoundTripMs = Math.max(0, performance.now() - Number(requestId ^ PROBE_ID_FLAG) / 1000);
+    this.shortestRoundTripMs = Math.min(this.shortestRoundTripMs || Infinity, this.latestRoundTripMs);
+    const isSlow = revealWindowMs > 0 && this.latestRoundTripMs >= revealWindowMs * USABLE_WINDOW_SHARE;
+    this.slowSampleCount = isSlow ? this.slowSampleCount + 1 : 0;
+    if (isSlow && !this.isTooSlow) {
+      this.sendProbe();
+    }
+  }
+
   sendFrame(frame: Uint8Array<ArrayBuffer>): void {
     this.#socket.send(frame);
+  }
+
+  promote(): void {
+    this.isStandby = false;
+    this.#silentTicks = 0;
   }
 
   close(): void {
@@ -78,10 +141,11 @@ export class Link {
 
   #countTick(): void {
     this.#silentTicks++;
-    if (this.#silentTicks >= (this.isReady ? TIMEOUT_TICKS : HANDSHAKE_TIMEOUT_TICKS)) {
+    const probeTicks = this.isStandby ? STANDBY_PROBE_TICKS : PROBE_TICKS;
+    if (this.#silentTicks >= (this.isReady ? probeTicks + PROBE_TIMEOUT_TICKS : HANDSHAKE_TIMEOUT_TICKS)) {
       this.#fail(new Error(`gateway sent nothing for ${(this.#silentTicks - 1) * TICK_MS} ms`));
-    } else if (this.isReady && this.#silentTicks === PROBE_TICKS) {
-      this.sendFrame(encodeFrame({ body: { case: "getProgress", value: {} } }));
+    } else if (this.isReady && this.#silentTicks === probeTicks) {
+      this.sendProbe();
     }
   }
 

@@ -42,7 +42,16 @@ export interface MatcherSignature {
 }
 
 export type Domain =
-  "envelope" | "commitment" | "cut-leaf" | "cut-gateway" | "cut" | "authentication" | "amendment" | "live-amendment";
+  | "envelope"
+  | "commitment"
+  | "cut-leaf"
+  | "cut-gateway"
+  | "cut"
+  | "authentication"
+  | "amendment"
+  | "live-amendment"
+  | "escrow-request"
+  | "escrow-response";
 
 /** Hashes and verifies under the identity of one network. Its file is everything that a client trusts. */
 export class Network {
@@ -101,10 +110,11 @@ export class Network {
 
   /** Rejects unless a quorum of distinct matchers, with their keys as of `batch`, signed `digest`. */
   async verifyQuorum(batch: number, digest: Uint8Array, signatures: MatcherSignature[]): Promise<void> {
-    await this.#verifySignatures(batch, digest, signatures, this.quorum);
+    await this.verifySignatures(batch, digest, signatures, this.quorum);
   }
 
-  async #verifySignatures(
+  /** Rejects unless `minCount` distinct matchers, with their keys as of `batch`, signed `digest`. */
+  async verifySignatures(
     batch: number,
     digest: Uint8Array,
     signatures: MatcherSignature[],
@@ -159,7 +169,7 @@ export class Network {
     const computeDigest = (isConfirmation: boolean) =>
       this.computeDigest("live-amendment", encodeLiveAmendment(amendment, isConfirmation));
     await this.verifyQuorum(key_batch, computeDigest(false), signatures);
-    await this.#verifySignatures(
+    await this.verifySignatures(
       key_batch,
       computeDigest(true),
       confirmations,

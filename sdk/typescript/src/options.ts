@@ -11,6 +11,8 @@ export interface ClientOptions extends SessionOptions {
   onSettlement?(batch: SettledBatch): void;
   /** Resumes `onSettlement` after this batch. The default is the latest settled batch. */
   afterBatch?: bigint;
+  /** Bounds how many batches after the last known cut a sent operation can take effect. The default is 25. */
+  expiryBatches?: number;
   /** How long `Client.connect` keeps trying the gateways. The default is 10 s. */
   connectTimeoutMs?: number;
 }
@@ -56,7 +58,10 @@ export function checkClientOptions(options: ClientOptions): void {
     onSettlement: true,
     afterBatch: true,
     connectTimeoutMs: true,
+    expiryBatches: true,
+    disableStandby: true,
   });
+  checkBoolean("disableStandby", options.disableStandby ?? false);
   checkUint("afterBatch", options.afterBatch ?? 0, 64);
   checkUint("connectTimeoutMs", options.connectTimeoutMs ?? 0, 31);
   if (options.trader) {

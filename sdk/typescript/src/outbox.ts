@@ -1,93 +1,94 @@
-import { bytesToHex, randomBytes } from "@noble/hashes/utils.js";
-import { type Acknowledgment, type ProvenVerdict, verifyVerdicts } from "./acknowledgment.js";
+import { randomBytes } from "@noble/hashes/utils.js";
+import { type ProvenVerdict, verifyVerdicts } from "./acknowledgment.js";
+import { type Bundle, Bundler, type Failure } from "./bundler.js";
 import { splitHashes } from "./bytes.js";
-import { CutMonitor } from "./cut-monitor.js";
 import { Deferred } from "./deferred.js";
 import { SALT_BYTES, type SealedEnvelope, type Signer, sealEnvelope } from "./envelope.js";
 import { EnvelopeError, type FailureStatus, GatewayError } from "./errors.js";
 import { ErrorCode, type Refusal, type ServerMessage, Verdict } from "./generated/kiwara/v1/gateway_pb.js";
-import { OutcomeStatus, type SettledBatch } from "./generated/kiwara/v1/records_pb.js";
+import type { SettledBatch } from "./generated/kiwara/v1/records_pb.js";
+import { type EnvelopeLocation, formatHandle, formatStatus, ID_PREFIX_BYTES, matchesOutcome } from "./handle.js";
 import { createNonceGenerator } from "./identifiers.js";
+import type { Link } from "./link.js";
 import type { Network } from "./network.js";
-import { encodeBody, MAX_BODY_OPERATIONS, type Operation } from "./operations.js";
+import { encodeBody, type Operation } from "./operations.js";
+import { OverdueMonitor, type Wait } from "./overdue-monitor.js";
 import { RevealHealth } from "./reveal-health.js";
+import { createDeliveryError, isUndeliverable, SealGate } from "./seal-gate.js";
 import type { Channel, Session } from "./session.js";
-import { type AppliedEnvelope, extractResult, type Result, type Submission } from "./submission.js";
+import { SubkeyFetcher } from "./subkey-fetcher.js";
+import { type AppliedEnvelope, extractResult, type Submission } from "./submission.js";
 
-/** Covers the 10 batches that an idle stream may skip, and one failover. */
-const EXPIRY_MARGIN_BATCHES = 15;
-/** Bounds the wait for a gateway, so that an order is not placed long after an outage began. */
-const DELIVERY_TIMEOUT_MS = 5000;
 const RETRY_INTERVAL_MS = 250;
 const MAX_PENDING_ENVELOPES = 1 << 16;
-/** An outcome names its envelope by this many hexadecimal digits of the ID. */
-const ID_PREFIX_DIGITS = 32;
+const MAX_SEALS = 4;
 
-interface Bundle {
-  operations: Operation[];
-  submittedAtMs: number;
-  acknowledged: Deferred<Acknowledgment>;
-  applied: Deferred<AppliedEnvelope>;
-}
-
-interface PendingEnvelope extends Bundle, SealedEnvelope {
-  expiryBatch: bigint;
+interface PendingEnvelope extends EnvelopeLocation, Wait {
+  bundle: Bundle;
+  /** One for each reveal mode or epoch that was tried, the current one first. All have one nonce, which takes effect once. */
+  seals: [SealedEnvelope, ...SealedEnvelope[]];
   sealedAtMs: number;
-  /** The copies that were sent and not refused. */
+  /** The sent copies that may take effect. */
   copyCount: number;
+  /** The gateway of the last copy. */
+  gateway?: number;
   /** When to send another copy. */
   retryAtMs: number;
-  /** Set by a verified acknowledgment. */
-  admittedBatch?: bigint;
+  hasWrongEpoch?: boolean;
+  lastRefusal?: Error;
 }
 
-/** Bundles and seals one trader's operations, and follows each envelope until its status is final. */
+/** Seals one trader's operations, and follows each envelope until its status is final. */
 export class Outbox implements Channel {
-  /** By ID prefix, in nonce order. */
-  readonly #pending = new Map<string, PendingEnvelope>();
+  /** By nonce, in increasing order. */
+  readonly #pending = new Map<bigint, PendingEnvelope>();
+  /** By the ID of each seal. */
+  readonly #pendingById = new Map<string, PendingEnvelope>();
   readonly #generateNonce = createNonceGenerator();
   readonly #retryTimer = setInterval(() => this.#retryEnvelopes(), RETRY_INTERVAL_MS);
   readonly #revealHealth = new RevealHealth();
-  readonly #cutMonitor: CutMonitor;
-  #openBundle?: Bundle;
-  /** The closed bundles that wait for a recent cut to base their expiry on, oldest first. */
-  readonly #heldBundles = new Set<Bundle>();
-  #isRefreshingCut = false;
+  readonly #bundler: Bundler;
+  readonly #gate: SealGate;
+  readonly #subkeyFetcher: SubkeyFetcher;
+  readonly #overdueMonitor: OverdueMonitor;
 
   constructor(
     private readonly session: Session,
     private readonly network: Network,
     private readonly trader: Signer,
+    private readonly expiryBatches: bigint,
   ) {
-    this.#cutMonitor = new CutMonitor(session, network);
+    this.#subkeyFetcher = new SubkeyFetcher(session, network, trader);
+    this.#gate = new SealGate(session, network, this.#subkeyFetcher, (bundle) => this.#sealBundle(bundle));
+    this.#bundler = new Bundler(session.parameters.batch_interval_ms, (bundles) => this.#gate.addBundles(bundles));
+    this.#overdueMonitor = new OverdueMonitor(session, this.#pending);
   }
 
-  /** Adds `submitted` to the bundle that is sealed at the end of the current task. */
   submitOperations(submitted: Operation[]): Submission {
     this.session.throwIfStopped();
-    const pendingCount = this.#pending.size + this.#heldBundles.size;
+    const pendingCount = this.#pending.size + this.#gate.held.size;
     if (pendingCount >= MAX_PENDING_ENVELOPES) {
       throw new GatewayError({ code: ErrorCode.OVERLOADED, message: `${pendingCount} envelopes are pending` });
     }
     const operations = structuredClone(submitted);
     encodeBody(operations); // An invalid operation must fail its own submission, not the bundle.
-    if ((this.#openBundle?.operations.length ?? 0) + operations.length > MAX_BODY_OPERATIONS) {
-      this.#closeOpenBundle();
-    }
-    if (!this.#openBundle) {
-      this.#openBundle = {
-        operations: [],
-        submittedAtMs: Date.now(),
-        acknowledged: new Deferred(),
-        applied: new Deferred(),
-      };
-      queueMicrotask(() => this.#closeOpenBundle());
-    }
-    const bundle = this.#openBundle;
-    const firstIndex = bundle.operations.push(...operations) - operations.length;
-    const settled = new Deferred<Result>();
-    settled.resolve(bundle.applied.promise.then((applied) => extractResult(applied, firstIndex, operations)));
-    return { acknowledged: bundle.acknowledged.promise, settled: settled.promise };
+    const bundle = this.#bundler.addOperations(operations);
+    const endIndex = bundle.operations.length;
+    const firstIndex = endIndex - operations.length;
+    const throwFailure = ({ status, batch, cause, location }: Failure): never => {
+      const handle = location && formatHandle(this.network, { ...location, firstIndex, endIndex });
+      throw new EnvelopeError(status, batch, cause, handle);
+    };
+    return {
+      acknowledged: allowIgnoring(
+        bundle.acknowledged.promise.then((value) => ("status" in value ? throwFailure(value) : value)),
+      ),
+      settled: allowIgnoring(
+        bundle.applied.promise.then((value) =>
+          "status" in value ? throwFailure(value) : extractResult(value, firstIndex, operations),
+        ),
+      ),
+    };
   }
 
   resend(): void {
@@ -95,16 +96,26 @@ export class Outbox implements Channel {
     for (const envelope of this.#pending.values()) {
       this.#sendNextStep(envelope);
     }
+    this.#subkeyFetcher.expireRequest();
+    this.#releaseEnvelopes();
   }
 
-  async handleMessage(body: ServerMessage["body"]): Promise<void> {
+  async handleMessage(body: ServerMessage["body"], source: Link): Promise<void> {
     if (body.case === "refusal") {
       this.#handleRefusal(body.value);
     } else if (body.case === "acknowledgments") {
       for (const proven of await verifyVerdicts(this.network, body.value)) {
         this.#handleVerdict(proven);
       }
+    } else if (body.case === "subkeyResponses") {
+      await this.#subkeyFetcher.addResponses(body.value.responses);
     }
+    if (source === this.session.primary) {
+      this.#observeCredit(body, source);
+    } else if (body.case === "progress") {
+      this.#overdueMonitor.compareLinks(source);
+    }
+    this.#releaseEnvelopes();
   }
 
   /** Ends the envelopes that have an outcome in the batch, or would have had one by then. Throws to fail over. */
@@ -120,129 +131,168 @@ export class Outbox implements Channel {
         const cause = new Error(`the gateway omitted the outcome from batch ${envelope.admittedBatch}`);
         this.#failEnvelope(envelope, "unknown", undefined, cause);
       } else if (envelope.expiryBatch <= batch) {
-        this.#failEnvelope(envelope, "expired", envelope.expiryBatch);
+        this.#failEnvelope(envelope, "expired", envelope.expiryBatch, envelope.lastRefusal);
       }
     }
     this.#revealHealth.throwIfUnhealthy();
   }
 
   abort(error: Error): void {
-    this.#closeOpenBundle();
-    this.#refuseHeldBundles(error);
-    this.#cutMonitor.stop();
+    this.#bundler.flushBundles();
+    this.#gate.abort(error);
+    this.#overdueMonitor.stop();
     clearInterval(this.#retryTimer);
     for (const envelope of this.#pending.values()) {
       this.#failEnvelope(envelope, envelope.copyCount === 0 ? "refused" : "unknown", undefined, error);
     }
   }
 
-  #closeOpenBundle(): void {
-    const bundle = this.#openBundle;
-    if (!bundle) {
-      return;
-    }
-    this.#openBundle = undefined;
-    if (this.#isRefreshingCut) {
-      this.#heldBundles.add(bundle);
-    } else if (this.#cutMonitor.isStale) {
-      this.#heldBundles.add(bundle);
-      void this.#sealAfterRefresh();
-    } else {
-      this.#sealBundle(bundle);
+  #observeCredit(body: ServerMessage["body"], source: Link): void {
+    if (body.case === "refusal" || body.case === "acknowledgments" || body.case === "progress") {
+      this.#bundler.credit.setCredit(body.value.credit, this.session.parameters.batch_interval_ms);
+      this.#bundler.observeNextCut(
+        body.case === "refusal" ? undefined : body.value.nextCut,
+        source.shortestRoundTripMs,
+      );
     }
   }
 
-  async #sealAfterRefresh(): Promise<void> {
-    this.#isRefreshingCut = true;
-    await this.#cutMonitor.refreshCut().catch((error) => this.#refuseHeldBundles(error));
-    this.#isRefreshingCut = false;
-    this.#refuseOverdue();
-    for (const bundle of this.#heldBundles) {
-      this.#sealBundle(bundle);
-    }
-    this.#heldBundles.clear();
-  }
-
-  #refuseHeldBundles(cause: Error, bundles: Iterable<Bundle> = this.#heldBundles): void {
-    for (const bundle of bundles) {
-      this.#heldBundles.delete(bundle);
-      rejectBundle(bundle, new EnvelopeError("refused", undefined, cause));
-    }
+  #createSeal({ operations }: Bundle, nonce: bigint, expiryBatch: bigint): SealedEnvelope {
+    const parameters = { nonce, expiryBatch, salt: randomBytes(SALT_BYTES), subkeys: this.#subkeyFetcher.subkeys };
+    return sealEnvelope(this.network, this.trader, operations, parameters);
   }
 
   #sealBundle(bundle: Bundle): void {
-    const { parameters } = this.network.file;
-    const distance = Math.min(parameters.max_unsettled_batches + EXPIRY_MARGIN_BATCHES, parameters.max_expiry_batches);
-    const expiryBatch = this.session.cutBatch + BigInt(distance);
     const nonce = this.#generateNonce();
-    const salt = randomBytes(SALT_BYTES);
-    const sealed = sealEnvelope(this.network, this.trader, bundle.operations, { nonce, expiryBatch, salt });
-    const envelope = { ...bundle, ...sealed, expiryBatch, sealedAtMs: Date.now(), copyCount: 0, retryAtMs: Infinity };
-    this.#pending.set(envelope.id.slice(0, ID_PREFIX_DIGITS), envelope);
+    const expiryBatch = this.session.cutBatch + this.expiryBatches;
+    const envelope: PendingEnvelope = {
+      bundle,
+      trader: this.trader.id,
+      nonce,
+      firstBatch: this.session.cutBatch + 1n,
+      expiryBatch,
+      idPrefixes: [],
+      seals: [this.#createSeal(bundle, nonce, expiryBatch)],
+      sealedAtMs: Date.now(),
+      copyCount: 0,
+      retryAtMs: Infinity,
+      waitStartMs: Infinity,
+    };
+    this.#pending.set(nonce, envelope);
+    this.#sendNewSeal(envelope);
+    this.#overdueMonitor.start();
+  }
+
+  #sendNewSeal(envelope: PendingEnvelope): void {
+    const { id } = envelope.seals[0];
+    envelope.idPrefixes.unshift(id.slice(0, 2 * ID_PREFIX_BYTES));
+    this.#pendingById.set(id, envelope);
     this.#sendNextStep(envelope);
   }
 
   /** Sends the reveal if the envelope is acknowledged, and otherwise the envelope. No other method sends a reveal. */
   #sendNextStep(pending: PendingEnvelope): void {
-    const { admittedBatch, envelope, reveal } = pending;
+    const { envelope, reveal } = pending.seals[0];
     pending.retryAtMs = Infinity;
-    if (admittedBatch !== undefined) {
-      this.session.sendMessage({ body: { case: "reveal", value: { batch: admittedBatch, reveals: reveal } } });
-    } else if (this.session.sendMessage({ body: { case: "submit", value: { envelopes: envelope } } })) {
-      pending.copyCount++;
+    if (pending.admittedBatch === undefined) {
+      const gateway = this.session.primary?.endpoint.index;
+      const previousGateway = pending.gateway === gateway ? undefined : pending.gateway;
+      if (this.session.sendMessage({ body: { case: "submit", value: { envelopes: envelope, previousGateway } } })) {
+        pending.copyCount++;
+        pending.gateway = gateway;
+        pending.waitStartMs = performance.now();
+      }
+    } else if (reveal) {
+      this.session.sendMessage({ body: { case: "reveal", value: { batch: pending.admittedBatch, reveals: reveal } } });
     }
   }
 
-  /** Refuses the operations that no gateway has taken within DELIVERY_TIMEOUT_MS. */
-  #refuseOverdue(): void {
-    const isOverdue = (bundle: Bundle) => Date.now() - bundle.submittedAtMs >= DELIVERY_TIMEOUT_MS;
-    const message = `no gateway was reached for ${DELIVERY_TIMEOUT_MS} ms`;
-    const cause = new GatewayError({ code: ErrorCode.UNAVAILABLE, message });
-    this.#refuseHeldBundles(cause, [...this.#heldBundles].filter(isOverdue));
+  /** Sends what waited for an epoch, subkeys or a recent cut, oldest first. */
+  #releaseEnvelopes(): void {
+    this.#subkeyFetcher.sendRequest();
+    if (!this.#subkeyFetcher.obstacle) {
+      this.#resealEnvelopes(this.#subkeyFetcher.subkeys?.epoch ?? 0);
+    }
+    this.#gate.releaseBundles();
+  }
+
+  /** Includes the envelopes that follow a rejected one, since new envelopes would otherwise overtake them. */
+  #resealEnvelopes(epoch: number): void {
+    let followsRejection = false;
     for (const envelope of this.#pending.values()) {
-      if (envelope.copyCount === 0 && isOverdue(envelope)) {
-        this.#failEnvelope(envelope, "refused", undefined, cause);
+      const { bundle, nonce, expiryBatch, seals, admittedBatch, hasWrongEpoch = false } = envelope;
+      followsRejection ||= hasWrongEpoch;
+      if (followsRejection && admittedBatch === undefined && seals[0].epoch !== epoch && seals.length < MAX_SEALS) {
+        envelope.hasWrongEpoch = false;
+        seals.unshift(this.#createSeal(bundle, nonce, expiryBatch));
+        this.#sendNewSeal(envelope);
       }
     }
   }
 
   #retryEnvelopes(): void {
-    this.#refuseOverdue();
+    this.session.refreshMeasurements();
+    this.#releaseEnvelopes();
     for (const envelope of this.#pending.values()) {
-      if (envelope.retryAtMs <= Date.now()) {
+      if (envelope.copyCount === 0 && isUndeliverable(envelope.bundle)) {
+        this.#failEnvelope(envelope, "refused", undefined, createDeliveryError());
+      } else if (envelope.retryAtMs <= Date.now()) {
         this.#sendNextStep(envelope);
       }
     }
   }
 
   #handleVerdict({ verdict, proof }: ProvenVerdict): void {
-    this.session.observeCut(BigInt(proof.gateway_proof.certificate.header.batch));
+    this.session.observeHeader(proof.gateway_proof.certificate.header);
     const envelope = this.#findUnacknowledged(proof.envelope_id);
-    if (!envelope) {
+    if (!envelope || (verdict !== Verdict.ADMITTED && envelope.seals[0].id !== proof.envelope_id)) {
       return;
     }
+    const { seals } = envelope;
+    envelope.waitStartMs = Infinity;
     if (verdict === Verdict.ADMITTED) {
+      seals.unshift(
+        ...seals.splice(
+          seals.findIndex(({ id }) => id === proof.envelope_id),
+          1,
+        ),
+      );
       envelope.admittedBatch = BigInt(proof.batch);
+      envelope.waitStartMs = performance.now() + this.session.revealWindowMs;
       this.#sendNextStep(envelope);
-      envelope.acknowledged.resolve(proof);
-    } else if (verdict === Verdict.OVER_QUOTA || verdict === Verdict.NONCE_REUSED) {
+      envelope.bundle.acknowledged.resolve(proof);
+    } else if ((verdict === Verdict.OVER_QUOTA || verdict === Verdict.NONCE_REUSED) && seals.length === 1) {
       this.#failEnvelope(envelope, verdict === Verdict.OVER_QUOTA ? "over_quota" : "nonce_reused", BigInt(proof.batch));
     } else if (verdict === Verdict.UNKNOWN_KEY) {
       // Verdicts use the keys of max_unsettled_batches ago, so a new key becomes known soon.
       envelope.retryAtMs = Date.now();
+    } else if (verdict === Verdict.WRONG_EPOCH) {
+      // A new network admits nothing before its first epoch, of which the retry's verdict tells.
+      envelope.retryAtMs = Date.now();
+      envelope.hasWrongEpoch = true;
+      this.#subkeyFetcher.retireEpoch(seals[0].epoch);
     }
   }
 
-  /** Makes a refusal final only if no other copy can still be admitted. */
+  /**
+   * Makes a refusal final only if no copy can still take effect. That is never so for an escrowed envelope, which
+   * needs no reveal: the gateway may forward it whatever it says.
+   */
   #handleRefusal(refusal: Refusal): void {
     const error = new GatewayError(refusal.error);
     const needsFailover = error.code === ErrorCode.UNAVAILABLE;
     if (error.code === ErrorCode.OVERLOADED) {
       this.#revealHealth.pauseRating();
     }
-    for (const envelope of splitHashes(refusal.envelopeIds).flatMap((id) => this.#findUnacknowledged(id) ?? [])) {
+    for (const id of splitHashes(refusal.envelopeIds)) {
+      const envelope = this.#findUnacknowledged(id);
+      if (envelope?.seals[0].id !== id) {
+        continue;
+      }
       envelope.retryAtMs = Date.now() + error.retryAfterMs;
-      if (--envelope.copyCount === 0 && !needsFailover) {
+      envelope.waitStartMs = Infinity;
+      envelope.lastRefusal = error;
+      if (envelope.seals[0].epoch === 0 && --envelope.copyCount === 0 && !needsFailover) {
         this.#failEnvelope(envelope, "refused", undefined, error);
       }
     }
@@ -252,33 +302,48 @@ export class Outbox implements Channel {
   }
 
   #handleOutcome(applied: AppliedEnvelope): void {
-    const { envelopeIdPrefix, status } = applied.outcome;
-    const envelope = this.#pending.get(bytesToHex(envelopeIdPrefix));
-    if (!envelope) {
+    const envelope = this.#pending.get(applied.outcome.nonce);
+    if (!envelope || !matchesOutcome(envelope, applied.outcome)) {
       return;
     }
-    const isRevealed = status !== OutcomeStatus.UNREVEALED;
-    this.#revealHealth.observeOutcome(applied.batch, envelope.sealedAtMs, envelope.operations.length, isRevealed);
-    if (status === OutcomeStatus.APPLIED) {
-      this.#pending.delete(bytesToHex(envelopeIdPrefix));
-      envelope.applied.resolve(applied);
+    const { bundle, sealedAtMs } = envelope;
+    const status = formatStatus(applied.outcome.status);
+    this.#revealHealth.observeOutcome(applied.batch, sealedAtMs, bundle.operations.length, status !== "unrevealed");
+    if (status === "unrevealed") {
+      this.session.primary?.sendProbe();
+    }
+    if (status === "applied") {
+      bundle.applied.resolve(applied);
+      // After a failover the outcome can overtake the acknowledgment, whose promise must not stay pending.
+      this.#failEnvelope(
+        envelope,
+        "unknown",
+        undefined,
+        new Error("the envelope was applied, but its acknowledgment was lost"),
+      );
     } else {
-      this.#failEnvelope(envelope, (OutcomeStatus[status]?.toLowerCase() ?? "unknown") as FailureStatus, applied.batch);
+      this.#failEnvelope(envelope, status, applied.batch);
     }
   }
 
   #findUnacknowledged(id: string): PendingEnvelope | undefined {
-    const envelope = this.#pending.get(id.slice(0, ID_PREFIX_DIGITS));
-    return envelope?.id === id && envelope.admittedBatch === undefined ? envelope : undefined;
+    const envelope = this.#pendingById.get(id);
+    return envelope?.admittedBatch === undefined ? envelope : undefined;
   }
 
+  /** Forgets `envelope`, and fails those of its promises that are pending. */
   #failEnvelope(envelope: PendingEnvelope, status: FailureStatus, batch?: bigint, cause?: Error): void {
-    this.#pending.delete(envelope.id.slice(0, ID_PREFIX_DIGITS));
-    rejectBundle(envelope, new EnvelopeError(status, batch, cause));
+    this.#pending.delete(envelope.nonce);
+    for (const { id } of envelope.seals) {
+      this.#pendingById.delete(id);
+    }
+    envelope.bundle.fail({ status, batch, cause, location: status === "unknown" ? envelope : undefined });
   }
 }
 
-function rejectBundle(bundle: Bundle, error: EnvelopeError): void {
-  bundle.acknowledged.reject(error);
-  bundle.applied.reject(error);
+/** Returns `promise` in a form whose rejection need not be handled. */
+function allowIgnoring<Value>(promise: Promise<Value>): Promise<Value> {
+  const deferred = new Deferred<Value>();
+  deferred.resolve(promise);
+  return deferred.promise;
 }

@@ -3,7 +3,7 @@
 import type { MessageInitShape } from "@bufbuild/protobuf";
 import { Deferred } from "./deferred.js";
 import { GatewayError } from "./errors.js";
-import type { ServerMessage, SubscribeSchema } from "./generated/kiwara/v1/gateway_pb.js";
+import { ErrorCode, type ServerMessage, type SubscribeSchema } from "./generated/kiwara/v1/gateway_pb.js";
 import type { SettledBatch } from "./generated/kiwara/v1/records_pb.js";
 import type { Request } from "./link.js";
 import type { Session } from "./session.js";
@@ -39,6 +39,49 @@ export function runQuery<Case extends keyof Replies>(
   });
 }
 
+export const PAGE_LIMIT = 10_000;
+/** Bounds how often a paged read starts, if its batch is no longer kept. */
+const MAX_READ_ATTEMPTS = 3;
+
+/** Returns all pages of a query, which reflect one batch. `readPage` takes the previous page. */
+export async function readPages<Page>(
+  readPage: (previous?: Page) => Promise<Page>,
+  getCursor: (page: Page) => unknown,
+): Promise<{ pages: Page[]; lastPage: Page }> {
+  for (let attemptCount = 1; ; attemptCount++) {
+    let lastPage = await readPage();
+    const pages = [lastPage];
+    try {
+      while (getCursor(lastPage) !== undefined) {
+        lastPage = await readPage(lastPage);
+        pages.push(lastPage);
+      }
+      return { pages, lastPage };
+    } catch (error) {
+      if (attemptCount === MAX_READ_ATTEMPTS || (error as GatewayError).code !== ErrorCode.UNAVAILABLE) {
+        throw error;
+      }
+    }
+  }
+}
+
+/** Appends `fragment` to the earlier fragments of its batch, which hold at most one trader's records. */
+export function joinFragment(partial: SettledBatch | undefined, fragment: SettledBatch): SettledBatch {
+  if (!partial) {
+    return fragment;
+  }
+  if (fragment.batch !== partial.batch) {
+    throw new Error(`gateway sent batch ${fragment.batch} before the last fragment of batch ${partial.batch}`);
+  }
+  const parts = [...partial.traders, ...fragment.traders];
+  return {
+    ...fragment,
+    traders: parts.slice(0, 1).map((first) => ({ ...first, records: parts.flatMap(({ records }) => records) })),
+    markets: [...partial.markets, ...fragment.markets],
+    tickers: [...partial.tickers, ...fragment.tickers],
+  };
+}
+
 /** A stream of settled batches in strictly increasing order. */
 export interface Stream {
   /** Resolves when a gateway has first accepted the stream. */
@@ -55,13 +98,32 @@ export function openStream(
   deliverBatch: (batch: SettledBatch) => void,
 ): Stream {
   const [opened, closed] = [new Deferred<void>(), new Deferred<void>()];
-  const request = { ...selection };
+  const request = { ...selection, fragments: true };
+  let isSubscribed = false;
+  let partial: SettledBatch | undefined;
+  const handleFragment = (fragment: SettledBatch) => {
+    if (fragment.batch <= (request.afterBatch ?? 0n)) {
+      throw new Error(`gateway sent batch ${fragment.batch} after batch ${request.afterBatch}`);
+    }
+    const batch = joinFragment(partial, fragment);
+    partial = batch.hasMore ? batch : undefined;
+    if (!batch.hasMore) {
+      request.afterBatch = batch.batch;
+      session.observeSettled(batch.batch);
+      deliverBatch(batch);
+    }
+  };
+  const unsubscribe = () => session.sendMessage({ requestId: streamId, body: { case: "unsubscribe", value: {} } });
   const abort = (error: Error) => {
     opened.reject(error);
     closed.reject(error);
   };
-  const streamId = session.openChannel((requestId) => ({
-    resend: () => session.sendMessage({ requestId, body: { case: "subscribe", value: request } }),
+  const streamId: bigint = session.openChannel((requestId) => ({
+    resend() {
+      [isSubscribed, partial] = [false, undefined];
+      session.sendMessage({ requestId, body: { case: "subscribe", value: request } });
+    },
+    withdraw: unsubscribe,
     abort,
     handleMessage(body) {
       if (body.case === "subscribed") {
@@ -69,15 +131,11 @@ export function openStream(
           request.afterBatch = body.value.afterBatch;
           session.observeSettled(request.afterBatch);
         }
+        isSubscribed = true;
         session.markReady();
         opened.resolve();
-      } else if (body.case === "settledBatch") {
-        if (body.value.batch <= (request.afterBatch ?? 0n)) {
-          throw new Error(`gateway sent batch ${body.value.batch} after batch ${request.afterBatch}`);
-        }
-        request.afterBatch = body.value.batch;
-        session.observeSettled(body.value.batch);
-        deliverBatch(body.value);
+      } else if (body.case === "settledBatch" && isSubscribed) {
+        handleFragment(body.value);
       } else if (body.case === "error") {
         const error = new GatewayError(body.value);
         if (error.isTransient) {
@@ -90,7 +148,7 @@ export function openStream(
   }));
   const close = () => {
     session.channels.delete(streamId);
-    session.sendMessage({ requestId: streamId, body: { case: "unsubscribe", value: {} } });
+    unsubscribe();
     opened.reject(new Error("the stream is closed"));
     closed.resolve();
   };

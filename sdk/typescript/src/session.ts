@@ -1,15 +1,23 @@
 import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
-import { checkRange } from "./bytes.js";
+import { type CutHeader, readCutCertificate, verifyCutCertificate } from "./acknowledgment.js";
+import { checkRange, Reader } from "./bytes.js";
 import { type Endpoint, type GatewayOption, listEndpoints } from "./endpoints.js";
 import type { Signer } from "./envelope.js";
-import { GatewayError } from "./errors.js";
+import { createUnavailableError, GatewayError } from "./errors.js";
 import { FailoverOrder } from "./failover-order.js";
 import type { Hello, ServerMessage } from "./generated/kiwara/v1/gateway_pb.js";
-import { encodeFrame, Link, type Request } from "./link.js";
-import type { Network } from "./network.js";
+import type { Progress } from "./generated/kiwara/v1/queries_pb.js";
+import { encodeFrame, Link, PROBE_ID_FLAG, type Request } from "./link.js";
+import type { Network, NetworkParameters } from "./network.js";
 
 const MIN_RECONNECT_MS = 25;
 const MAX_RECONNECT_MS = 400;
+/** A standby connects after a random delay, which spreads the handshakes that follow the loss of a gateway. */
+const MIN_STANDBY_DELAY_MS = 500;
+const FIRST_STANDBY_SPREAD_MS = 1000;
+const REPLACEMENT_STANDBY_SPREAD_MS = 10_000;
+/** Bounds how long a gateway can keep a client sealing for an epoch that has ended. */
+export const MAX_HEADER_AGE_MS = 60_000;
 
 export interface SessionOptions {
   network: Network;
@@ -20,6 +28,8 @@ export interface SessionOptions {
    * A client that loses another gateway tries the first one again.
    */
   gateways?: GatewayOption[];
+  /** Keeps no idle connection to a second gateway. A silent gateway then delays operations by 2 s. */
+  disableStandby?: boolean;
   /** Reports that a connection is ready, or why one failed. */
   onConnection?(error?: Error): void;
 }
@@ -29,11 +39,16 @@ export interface Channel {
   /** Sends on a new connection whatever the previous one may have lost. */
   resend(): void;
   /** An exception makes the session fail over. */
-  handleMessage(body: ServerMessage["body"]): void | Promise<void>;
+  handleMessage(body: ServerMessage["body"], source: Link): void | Promise<void>;
+  /** Ends the request on a connection that becomes the standby. */
+  withdraw?(): void;
   abort(error: Error): void;
 }
 
-/** An authenticated connection that fails over between gateways, and routes messages to channels by request ID. */
+/**
+ * Routes the messages of a primary connection to channels by request ID. With a trader it also keeps an idle,
+ * authenticated standby at another gateway, so that changing gateways needs no handshake.
+ */
 export class Session {
   /** By request ID. Acknowledgments and refusals have the ID 0. */
   readonly channels = new Map<bigint, Channel>();
@@ -41,12 +56,18 @@ export class Session {
   cutBatch = 0n;
   /** The highest settled batch that any stream or reply has shown. */
   settledBatch = 0n;
+  /** The latest certified cut header, and the latest of the epoch before it. */
+  header?: CutHeader;
+  previousHeader?: CutHeader;
 
   readonly #options: SessionOptions;
   readonly #endpoints: Endpoint[];
   readonly #failover = new FailoverOrder();
   #link?: Link;
-  #hasHello = false;
+  #standby?: Link;
+  #standbyFailureCount = 0;
+  #standbyTimer?: ReturnType<typeof setTimeout>;
+  #isReadyReported = false;
   #failureCount = 0;
   #lastRequestId = 0n;
   #lastFailure?: Error;
@@ -59,7 +80,29 @@ export class Session {
   }
 
   get isConnected(): boolean {
-    return this.#hasHello;
+    return Boolean(this.primary);
+  }
+
+  /** The connection that carries the traffic, if it can send. */
+  get primary(): Link | undefined {
+    return this.#link?.hasHello ? this.#link : undefined;
+  }
+
+  get standby(): Link | undefined {
+    return this.#standby;
+  }
+
+  get usesStandby(): boolean {
+    return Boolean(this.#options.trader) && !this.#options.disableStandby && this.#endpoints.length > 1;
+  }
+
+  get parameters(): NetworkParameters {
+    return this.#options.network.getParameters(this.cutBatch + 1n);
+  }
+
+  /** 0 under escrow. */
+  get revealWindowMs(): number {
+    return this.header?.epoch ? 0 : this.parameters.reveal_window_ms;
   }
 
   /** The error of the latest connection that failed. */
@@ -67,23 +110,67 @@ export class Session {
     return this.#lastFailure;
   }
 
+  /** Promotes the standby, or else connects to the next gateway. */
   connect(): void {
-    try {
-      this.#link = new Link(this.#endpoints[this.#failover.index] as Endpoint, {
-        handleMessage: (message) => this.#handleMessage(message),
-        handleFailure: (error) => this.#failOver(error),
-      });
-    } catch (error) {
-      this.stop(error as Error);
+    this.#isReadyReported = false;
+    if (this.#standby) {
+      this.#promoteStandby();
+    } else {
+      this.#link = this.#openLink(this.#endpoints[this.#failover.index] as Endpoint);
     }
+  }
+
+  isFirstChoice(link: Link): boolean {
+    return link.endpoint === this.#endpoints[0];
+  }
+
+  /** Exchanges the roles of the two connections. The previous primary still delivers its acknowledgments. */
+  swapLinks(cause?: Error): void {
+    for (const channel of this.channels.values()) {
+      channel.withdraw?.();
+    }
+    this.#isReadyReported = false;
+    this.#promoteStandby();
+    this.probeStandby();
+    if (cause) {
+      this.#reportFailure(cause);
+    }
+  }
+
+  /** Connects a standby if there is none. One that does not answer is replaced. */
+  probeStandby(): void {
+    this.#connectStandby();
+    this.#standby?.sendProbe();
+  }
+
+  /** Asks for a newer header if the known one is aging, and measures a round trip that was too long again. */
+  refreshMeasurements(): void {
+    if (this.#needsHeader || this.primary?.isTooSlow) {
+      this.primary?.sendProbe();
+    }
+    if (this.primary?.isTooSlow) {
+      this.probeStandby();
+    }
+  }
+
+  /** Returns an error if the latest round trip was too long for a reveal. */
+  checkRoundTrip(): Error | undefined {
+    const { primary, revealWindowMs } = this;
+    if (!primary?.slowSampleCount || revealWindowMs === 0) {
+      return undefined;
+    }
+    return createUnavailableError(
+      `the round trip to gateway ${primary.endpoint.index} takes ${Math.round(primary.latestRoundTripMs)} ms, so a reveal would miss the reveal window of ${revealWindowMs} ms; nothing was sent`,
+    );
   }
 
   /** Closes the connection for good, and aborts every channel with `reason`. */
   stop(reason: Error): void {
     this.#stopReason ??= reason;
-    this.#hasHello = false;
     this.#link?.close();
-    this.#link = undefined;
+    this.#standby?.close();
+    this.#link = this.#standby = undefined;
+    clearTimeout(this.#standbyTimer);
     clearTimeout(this.#reconnectTimer);
     for (const channel of this.channels.values()) {
       channel.abort(reason);
@@ -111,16 +198,24 @@ export class Session {
   sendMessage(message: Request): boolean {
     // Encoding comes first, so that an invalid request fails in its caller and not during a later handshake.
     const frame = encodeFrame(message);
-    if (this.#hasHello) {
-      this.#link?.sendFrame(frame);
-    }
-    return this.#hasHello;
+    this.primary?.sendFrame(frame);
+    return this.isConnected;
   }
 
   markReady(): void {
-    if (this.#link && !this.#link.isReady) {
-      this.#link.isReady = true;
+    if (this.#link && !this.#isReadyReported) {
+      this.#link.isReady = this.#isReadyReported = true;
+      this.#scheduleStandby();
       queueMicrotask(() => this.#options.onConnection?.());
+    }
+  }
+
+  /** Takes a verified header. */
+  observeHeader(header: CutHeader): void {
+    if (header.batch > (this.header?.batch ?? 0)) {
+      this.previousHeader = header.epoch === this.header?.epoch ? this.previousHeader : this.header;
+      this.header = header;
+      this.observeCut(BigInt(header.batch));
     }
   }
 
@@ -136,41 +231,125 @@ export class Session {
     }
   }
 
+  get #needsHeader(): boolean {
+    return Boolean(this.header?.epoch && Date.now() - this.header.time_ms > MAX_HEADER_AGE_MS / 2);
+  }
+
+  /** Verifies the certificate only if it has another epoch or the known header is aging. */
+  async #observeProgress(progress?: Progress): Promise<void> {
+    this.observeCut(progress?.cutBatch ?? 0n);
+    if (progress?.cutCertificate.length) {
+      const certificate = readCutCertificate(new Reader(progress.cutCertificate));
+      if (certificate.header.epoch !== this.header?.epoch || this.#needsHeader) {
+        await verifyCutCertificate(this.#options.network, certificate);
+        this.observeHeader(certificate.header);
+      }
+    }
+  }
+
+  #openLink(endpoint: Endpoint): Link | undefined {
+    try {
+      const link: Link = new Link(endpoint, {
+        handleMessage: (message) => this.#handleMessage(link, message),
+        handleFailure: (error) => (link === this.#link ? this.#failOver(error) : this.#replaceStandby()),
+      });
+      return link;
+    } catch (error) {
+      this.stop(error as Error);
+      return undefined;
+    }
+  }
+
+  #promoteStandby(): void {
+    const promoted = this.#standby as Link;
+    [this.#link, this.#standby] = [promoted, this.#link];
+    if (this.#standby) {
+      this.#standby.isStandby = true;
+    }
+    promoted.promote();
+    this.#failover.index = this.#endpoints.indexOf(promoted.endpoint);
+    if (promoted.hasHello) {
+      this.#resendChannels();
+    }
+  }
+
+  #connectStandby(): void {
+    if (this.usesStandby && this.primary && !this.#standby) {
+      const others = this.#endpoints.filter((endpoint) => endpoint !== this.primary?.endpoint);
+      this.#standby = this.#openLink(others[this.#standbyFailureCount % others.length] as Endpoint);
+      if (this.#standby) {
+        this.#standby.isStandby = true;
+      }
+    }
+  }
+
+  #scheduleStandby(): void {
+    if (this.usesStandby && !this.#standby) {
+      const spreadMs =
+        this.#lastFailure || this.#standbyFailureCount ? REPLACEMENT_STANDBY_SPREAD_MS : FIRST_STANDBY_SPREAD_MS;
+      clearTimeout(this.#standbyTimer);
+      this.#standbyTimer = setTimeout(() => this.#connectStandby(), MIN_STANDBY_DELAY_MS + Math.random() * spreadMs);
+    }
+  }
+
+  #replaceStandby(): void {
+    this.#standby = undefined;
+    this.#standbyFailureCount++;
+    this.#scheduleStandby();
+  }
+
+  #reportFailure(error: Error): void {
+    this.#lastFailure = error;
+    queueMicrotask(() => this.#options.onConnection?.(error));
+  }
+
   /** Tries the next gateway: at once until each has failed, and then with a randomized exponential backoff. */
   #failOver(error: Error): void {
-    this.#hasHello = false;
     this.#link = undefined;
-    this.#lastFailure = error;
+    this.#standbyFailureCount = 0;
     this.#failover.advance(this.#endpoints.length, this.#failureCount === 0);
     const roundCount = Math.floor(++this.#failureCount / this.#endpoints.length);
     const delayMs = Math.min(MIN_RECONNECT_MS * (2 ** roundCount - 1), MAX_RECONNECT_MS);
     this.#reconnectTimer = setTimeout(() => this.connect(), delayMs * (0.5 + Math.random()));
-    queueMicrotask(() => this.#options.onConnection?.(error));
+    this.#reportFailure(error);
   }
 
-  async #handleMessage({ requestId, body }: ServerMessage): Promise<void> {
-    if (requestId !== 0n || body.case === "acknowledgments" || body.case === "refusal") {
-      await this.channels.get(requestId)?.handleMessage(body);
+  async #handleMessage(link: Link, { requestId, body }: ServerMessage): Promise<void> {
+    if (requestId >= PROBE_ID_FLAG) {
+      link.observeProbeReply(requestId, this.#options.trader ? this.revealWindowMs : 0);
+      await this.#handleProbeReply(link, body);
+    } else if (requestId !== 0n) {
+      await (link === this.#link ? this.channels.get(requestId)?.handleMessage(body, link) : undefined);
+    } else if (body.case === "acknowledgments" || body.case === "refusal" || body.case === "subkeyResponses") {
+      await this.channels.get(0n)?.handleMessage(body, link);
     } else if (body.case === "hello") {
-      await this.#handleHello(body.value);
+      await this.#handleHello(link, body.value);
     } else if (body.case === "liveAmendments") {
       await this.#applyLiveAmendments(body.value.amendments);
     } else if (body.case === "progress") {
-      this.observeCut(body.value.cutBatch);
+      await this.#observeProgress(body.value);
     } else if (body.case === "error") {
       throw new GatewayError(body.value);
     } else if (body.case === "authenticated" && body.value.failures[0]) {
       const error = new GatewayError(body.value.failures[0].error);
-      if (error.isTransient) {
+      if (error.isTransient || link !== this.#link) {
         throw error;
       }
       this.stop(error);
     }
   }
 
-  async #handleHello(hello: Hello): Promise<void> {
+  async #handleProbeReply(link: Link, body: ServerMessage["body"]): Promise<void> {
+    if (body.case === "progress") {
+      link.cutBatch = body.value.cutBatch;
+      link.isReady ||= link.isStandby;
+      await this.#observeProgress(body.value);
+      await this.channels.get(0n)?.handleMessage(body, link);
+    }
+  }
+
+  async #handleHello(link: Link, hello: Hello): Promise<void> {
     const { network } = this.#options;
-    const link = this.#link;
     if (bytesToHex(hello.networkId) !== network.file.id) {
       throw new Error(`gateway serves network ${bytesToHex(hello.networkId)}, expected ${network.file.id}`);
     }
@@ -181,8 +360,12 @@ export class Session {
       }
     }
     await this.#applyLiveAmendments(hello.liveAmendments);
+    await this.#observeProgress(hello.progress);
+    if (!link.isClosed) {
+      this.#authenticate(link, hello);
+    }
     if (link === this.#link) {
-      this.#resumeChannels(hello);
+      this.#resendChannels();
     }
   }
 
@@ -192,25 +375,30 @@ export class Session {
     }
   }
 
-  #resumeChannels(hello: Hello): void {
+  #authenticate(link: Link, hello: Hello): void {
     const { network, trader } = this.#options;
     // An endpoint that relays another gateway's hello could use the credential there.
-    const { index } = this.#endpoints[this.#failover.index] as Endpoint;
+    const { index } = link.endpoint;
     if (index !== undefined && hello.gateway !== index) {
       throw new Error(`hello names gateway ${hello.gateway}, expected ${index}`);
     }
-    this.observeCut(hello.progress?.cutBatch ?? 0n);
     // A stream that starts in the future would skip the outcomes of new envelopes.
     checkRange("afterBatch", this.settledBatch, 0, this.cutBatch);
-    this.#hasHello = true;
+    link.hasHello = true;
+    link.sendProbe();
     if (trader) {
       const { id, key } = trader;
       const signature = key.signDigest(
         network.computeAuthenticationDigest(hello.gateway, hello.challenge, id, key.publicKey),
       );
       const credentials = [{ trader: id, key: hexToBytes(key.publicKey), signature }];
-      this.sendMessage({ minBatch: this.settledBatch, body: { case: "authenticate", value: { credentials } } });
+      link.sendFrame(
+        encodeFrame({ minBatch: this.settledBatch, body: { case: "authenticate", value: { credentials } } }),
+      );
     }
+  }
+
+  #resendChannels(): void {
     for (const channel of this.channels.values()) {
       channel.resend();
     }

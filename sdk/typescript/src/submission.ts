@@ -5,7 +5,7 @@ import type { Operation } from "./operations.js";
 
 /** Follows the operations of one `Client.submit` call. Either promise may be ignored. */
 export interface Submission {
-  /** The verified acknowledgment, upon which the client reveals. Rejects with an EnvelopeError. */
+  /** The verified acknowledgment. Rejects with an EnvelopeError. */
   acknowledged: Promise<Acknowledgment>;
   /** Rejects with an EnvelopeError or an OperationError. */
   settled: Promise<Result>;
@@ -38,18 +38,32 @@ export interface AppliedEnvelope {
   records: Record[];
 }
 
+/** Whether the operation has taken effect, now or under the same movement ID before. */
+export function isSuccess(code: ResultCode): boolean {
+  return code === ResultCode.OK || code === ResultCode.ALREADY_APPLIED;
+}
+
+/** Returns the results of the operations from `firstIndex` to before `endIndex`, with relative indexes. */
+export function selectResults(
+  outcome: Outcome,
+  firstIndex: number,
+  endIndex: number,
+): Pick<Result, "codes" | "creations"> {
+  const creations = outcome.creations
+    .filter(({ index }) => index >= firstIndex && index < endIndex)
+    .map((creation) => ({ ...creation, index: creation.index - firstIndex }));
+  return { codes: outcome.results.slice(firstIndex, endIndex), creations };
+}
+
 /** Extracts the result of the `operations` at `firstIndex` of an envelope, and throws if one was rejected. */
 export function extractResult(applied: AppliedEnvelope, firstIndex: number, operations: Operation[]): Result {
-  const codes = applied.outcome.results.slice(firstIndex, firstIndex + operations.length);
-  const creations = applied.outcome.creations
-    .map((creation) => ({ ...creation, index: creation.index - firstIndex }))
-    .filter(({ index }) => index >= 0 && index < operations.length);
+  const { codes, creations } = selectResults(applied.outcome, firstIndex, firstIndex + operations.length);
   const openedIds = operations.flatMap((operation, index) =>
     "order" in operation && codes[index] === ResultCode.OK ? [BigInt(operation.order.clientOrderId)] : [],
   );
   const result = { batch: applied.batch, codes, creations, orders: collectOrderResults(applied, openedIds) };
   for (const [index, code] of codes.entries()) {
-    if (code !== ResultCode.OK) {
+    if (!isSuccess(code)) {
       throw new OperationError(index, code, result);
     }
   }

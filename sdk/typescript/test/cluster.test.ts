@@ -18,7 +18,8 @@ import { runCommand, startDemo } from "./demo.js";
 import { type ProxyFault, startFaultyProxy } from "./proxy.js";
 
 // The long window lets a client fail over between its acknowledgment and its reveal on a slow machine.
-const demo = await startDemo("--reveal-window", "2s");
+// escrow.test.ts injects the same faults at the default settings.
+const demo = await startDemo("--reveal-mode", "trader", "--reveal-window", "2s");
 const network = Network.fromJson(await demo.readText("network.json"));
 const networkPath = join(demo.directory, "network.json");
 const trader = { id: 1, key: PrivateKey.fromPem(await demo.readText("trader.key")) };

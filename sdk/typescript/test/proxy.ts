@@ -3,17 +3,21 @@ import type { AddressInfo } from "node:net";
 import type { TestContext } from "node:test";
 import { fromBinary } from "@bufbuild/protobuf";
 import WebSocket, { WebSocketServer } from "ws";
-import { ClientFrameSchema } from "../src/generated/kiwara/v1/gateway_pb.js";
+import { ClientFrameSchema, ServerFrameSchema } from "../src/generated/kiwara/v1/gateway_pb.js";
 
 export interface ProxyFault {
-  /** The first client message of this kind triggers the fault. */
-  trigger: "submit" | "reveal";
-  /** Whether that message still reaches the gateway. */
-  isDelivered: boolean;
+  /** The first message of this kind triggers the fault. */
+  trigger?: "submit" | "reveal" | "requestSubkeys" | "acknowledgments";
+  /** Whether that message still reaches its recipient, after `delayMs`. */
+  isDelivered?: boolean;
+  delayMs?: number;
   /** Whether the proxy then stays connected and silent, instead of disconnecting. */
-  isSilent: boolean;
+  isSilent?: boolean;
   /** Whether the proxy goes on forwarding the other messages, and ignores `isSilent`. */
   keepsForwarding?: boolean;
+  onTrigger?(): void;
+  /** Delays every other message to the gateway. */
+  roundTripMs?: number;
 }
 
 /** Starts a proxy to the gateway at `gatewayUrl` that fails as `fault` says, and returns its URL. */
@@ -23,20 +27,26 @@ export async function startFaultyProxy(context: TestContext, gatewayUrl: string,
   server.on("connection", (client, request) => {
     const gateway = new WebSocket(new URL(request.url ?? "", gatewayUrl));
     context.after(() => gateway.terminate());
-    gateway.on("message", (frame) => client.send(frame));
-    client.on("message", (frame: Buffer) => {
-      const isTrigger = fromBinary(ClientFrameSchema, frame).messages.some(({ body }) => body.case === fault.trigger);
-      if (!isTrigger || fault.isDelivered) {
-        gateway.send(frame);
+    const relayFrame = (frame: Buffer, recipient: WebSocket, baseDelayMs?: number) => {
+      const { messages } = fromBinary(recipient === gateway ? ClientFrameSchema : ServerFrameSchema, frame);
+      const isTrigger = messages.some(({ body }) => body.case === fault.trigger);
+      const delayMs = isTrigger ? fault.delayMs : baseDelayMs;
+      if (delayMs) {
+        setTimeout(() => recipient.send(frame), delayMs);
+      } else if (!isTrigger || fault.isDelivered) {
+        recipient.send(frame);
       }
       if (isTrigger && !fault.keepsForwarding) {
         gateway.removeAllListeners("message");
         client.removeAllListeners("message");
+        fault.onTrigger?.();
         if (!fault.isSilent) {
           client.terminate();
         }
       }
-    });
+    };
+    gateway.on("message", (frame: Buffer) => relayFrame(frame, client));
+    client.on("message", (frame: Buffer) => relayFrame(frame, gateway, fault.roundTripMs));
   });
   await once(server, "listening");
   return `ws://127.0.0.1:${(server.address() as AddressInfo).port}`;

@@ -10,7 +10,7 @@ import { type ProxyFault, startFaultyProxy } from "./proxy.js";
 
 // cluster.test.ts injects these faults with a long reveal window. Here the window is the default
 // one, and a transfer may fail only for a cause that the test has measured.
-const demo = await startDemo();
+const demo = await startDemo("--reveal-mode", "trader");
 const network = Network.fromJson(await demo.readText("network.json"));
 const trader = { id: 1, key: PrivateKey.fromPem(await demo.readText("trader.key")) };
 const transfer = { kind: "transfer", source: 2n, destination: 1n, asset: 0, amount: 5000 } as const;

@@ -7,6 +7,7 @@ import { verifyVerdicts } from "../src/acknowledgment.js";
 import { encodeAmendment } from "../src/amendment.js";
 import { sealEnvelope } from "../src/envelope.js";
 import { ServerFrameSchema } from "../src/generated/kiwara/v1/gateway_pb.js";
+import { formatHandle, parseHandle } from "../src/handle.js";
 import {
   type Acknowledgment,
   Network,
@@ -89,7 +90,10 @@ test("envelopes match the vectors", () => {
     assert.equal(bytesToHex(encodeBody(operations)), vector.body);
     assert.equal(sealed.id, vector.id);
     assert.equal(bytesToHex(sealed.envelope), vector.envelope);
-    assert.equal(bytesToHex(sealed.reveal), vector.reveal);
+    assert.equal(sealed.reveal && bytesToHex(sealed.reveal), vector.reveal);
+    const handle = parseHandle(network, vector.handle);
+    assert.deepEqual([handle.nonce, handle.endIndex, handle.idPrefixes], [parameters.nonce, operations.length, [vector.id.slice(0, 32)]]);
+    assert.equal(formatHandle(network, handle), vector.handle);
   }
 });
 

@@ -1,0 +1,77 @@
+import type { Bundle } from "./bundler.js";
+import { CutMonitor } from "./cut-monitor.js";
+import { createUnavailableError } from "./errors.js";
+import type { Network } from "./network.js";
+import type { Session } from "./session.js";
+import type { SubkeyFetcher } from "./subkey-fetcher.js";
+
+/** Bounds the wait for a gateway, so that an order is not placed long after an outage began. */
+const DELIVERY_TIMEOUT_MS = 5000;
+
+export function isUndeliverable(bundle: Bundle): boolean {
+  return Date.now() - bundle.submittedAtMs >= DELIVERY_TIMEOUT_MS;
+}
+
+export function createDeliveryError(): Error {
+  return createUnavailableError(`no gateway was reached for ${DELIVERY_TIMEOUT_MS} ms`);
+}
+
+/** Holds bundles, in order, until they can be sealed with a chance of taking effect. */
+export class SealGate {
+  readonly held = new Set<Bundle>();
+  readonly #cutMonitor: CutMonitor;
+  #isRefreshingCut = false;
+
+  constructor(
+    private readonly session: Session,
+    network: Network,
+    private readonly subkeyFetcher: SubkeyFetcher,
+    private readonly sealBundle: (bundle: Bundle) => void,
+  ) {
+    this.#cutMonitor = new CutMonitor(session, network);
+  }
+
+  addBundles(bundles: Bundle[]): void {
+    for (const bundle of bundles) {
+      this.held.add(bundle);
+    }
+    if (this.held.size > 0 && this.#cutMonitor.isStale && !this.#isRefreshingCut) {
+      void this.#refreshCut();
+    }
+    this.releaseBundles();
+  }
+
+  releaseBundles(): void {
+    for (const bundle of this.held) {
+      const roundTripError = this.session.checkRoundTrip();
+      const obstacle = this.#isRefreshingCut ? createDeliveryError() : (roundTripError ?? this.subkeyFetcher.obstacle);
+      if (isUndeliverable(bundle) || (roundTripError && this.session.primary?.isTooSlow)) {
+        bundle.fail({ status: "refused", cause: roundTripError ?? obstacle ?? createDeliveryError() });
+      } else if (obstacle) {
+        return;
+      } else {
+        this.sealBundle(bundle);
+      }
+      this.held.delete(bundle);
+    }
+  }
+
+  abort(cause: Error): void {
+    this.#cutMonitor.stop();
+    this.#refuseBundles(cause);
+  }
+
+  async #refreshCut(): Promise<void> {
+    this.#isRefreshingCut = true;
+    await this.#cutMonitor.refreshCut().catch((error) => this.#refuseBundles(error));
+    this.#isRefreshingCut = false;
+    this.releaseBundles();
+  }
+
+  #refuseBundles(cause: Error): void {
+    for (const bundle of this.held) {
+      bundle.fail({ status: "refused", cause });
+    }
+    this.held.clear();
+  }
+}

@@ -1,0 +1,46 @@
+import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
+import { test } from "node:test";
+import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
+import { encodeCutHeader } from "../src/acknowledgment.js";
+import { sealBody } from "../src/envelope.js";
+import { decodeSubkeyResponses, SubkeyCollector, type SubkeyResponse } from "../src/escrow.js";
+import { Network, type NetworkFile, PrivateKey } from "../src/index.js";
+
+const vectors = JSON.parse(readFileSync(new URL("../../../internal/crypto/escrow/testdata/vectors.json", import.meta.url), "utf8"));
+const matchers = vectors.matcher_keys.map((key: string) => ({ key }));
+const network = new Network({ version: 1, id: vectors.network_id, matchers, gateways: matchers } as NetworkFile);
+const trader = { id: vectors.trader, key: new PrivateKey(vectors.trader_seed) };
+const subkeys = { epoch: vectors.epoch, keys: vectors.subkeys.map(hexToBytes) };
+
+function createCollector(): SubkeyCollector {
+  return new SubkeyCollector(network, trader, vectors.epoch, hexToBytes(vectors.recipient_secret));
+}
+
+function decodeResponse(text: string): SubkeyResponse {
+  return decodeSubkeyResponses(hexToBytes(text)).next().value;
+}
+
+test("escrowed envelopes and the cut header match the vectors", () => {
+  for (const vector of vectors.envelopes) {
+    const body = { bytes: hexToBytes(vector.body), operationCount: 1, isCancelOnly: false };
+    const parameters = { nonce: BigInt(vector.nonce), expiryBatch: BigInt(vector.expiry_batch), salt: hexToBytes(vector.salt), subkeys };
+    const { id, envelope, reveal } = sealBody(network, trader, body, parameters);
+    assert.deepEqual([id, bytesToHex(envelope), reveal], [vector.id, vector.envelope, undefined]);
+  }
+  assert.equal(bytesToHex(encodeCutHeader(vectors.cut_header.fields).toBytes()), vectors.cut_header.bytes);
+});
+
+test("subkeys need the responses of five distinct matchers", async () => {
+  const collector = createCollector();
+  assert.equal(bytesToHex(collector.request), vectors.request);
+  for (const matcher of [6, 6, 6, 4, 4, 2, 0]) {
+    assert.equal(await collector.addResponse(1, decodeResponse(vectors.responses[matcher])), undefined);
+  }
+  assert.deepEqual(await collector.addResponse(1, decodeResponse(vectors.responses[1])), subkeys);
+});
+
+test("a refusal, or a response under another matcher's name, does not count", async () => {
+  await assert.rejects(createCollector().addResponse(1, decodeResponse(vectors.refusal)), /matcher 2 .* unknown_key/);
+  await assert.rejects(createCollector().addResponse(1, { ...decodeResponse(vectors.responses[0]), matcher: 1 }), /signature of matcher 1/);
+});

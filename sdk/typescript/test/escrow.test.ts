@@ -1,0 +1,90 @@
+import assert from "node:assert/strict";
+import { join } from "node:path";
+import { type TestContext, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import { Client, type ClientOptions, EnvelopeError, Network, PrivateKey, ResultCode, verifyAcknowledgment } from "../src/index.js";
+import { runCommand, startDemo } from "./demo.js";
+import { type ProxyFault, startFaultyProxy } from "./proxy.js";
+
+const demo = await startDemo("--reveal-mode", "escrow");
+const network = Network.fromJson(await demo.readText("network.json"));
+const trader = { id: 1, key: PrivateKey.fromPem(await demo.readText("trader.key")) };
+const transfer = { kind: "transfer", source: 2n, destination: 1n, asset: 0, amount: 5n } as const;
+
+async function connectClient(context: TestContext, options: Partial<ClientOptions> = {}): Promise<Client> {
+  const client = await Client.connect({ network, trader, ...options });
+  context.after(() => client.close());
+  return client;
+}
+
+async function startProxyGateway(context: TestContext, fault: ProxyFault) {
+  return { url: await startFaultyProxy(context, demo.consoleUrl, fault), index: 0 };
+}
+
+async function getSourceBalance(client: Client): Promise<bigint> {
+  const { balances } = await client.getBalances(transfer.source);
+  return balances.find(({ asset }) => asset === transfer.asset)?.amount ?? 0n;
+}
+
+/** Submits the transfer through a proxy with `fault`, closes the client, and returns the handle of the error. */
+async function abandonTransfer(context: TestContext, fault: Partial<ProxyFault>, expiryBatches: number): Promise<string> {
+  const gateway = await startProxyGateway(context, {
+    trigger: "submit", isDelivered: false, isSilent: true, onTrigger: () => client.close(), ...fault,
+  });
+  const client: Client = await connectClient(context, { gateways: [gateway], expiryBatches });
+  const error: unknown = await client.execute(transfer).catch((reason: unknown) => reason);
+  assert(error instanceof EnvelopeError && error.status === "unknown" && error.handle);
+  return error.handle;
+}
+
+for (const fault of [
+  { trigger: "submit", isDelivered: false, isSilent: false },
+  { trigger: "submit", isDelivered: true, isSilent: false },
+  { trigger: "submit", isDelivered: false, isSilent: true },
+  { trigger: "submit", isDelivered: true, isSilent: true },
+  { trigger: "submit", isDelivered: false, isSilent: false, keepsForwarding: true },
+  { trigger: "acknowledgments", isDelivered: true, isSilent: false },
+  { trigger: "acknowledgments", isDelivered: true, isSilent: true },
+  { trigger: "requestSubkeys", isDelivered: true, isSilent: false },
+] satisfies ProxyFault[]) {
+  test(`a transfer takes effect exactly once after the gateway fault ${JSON.stringify(fault)}`, async (context) => {
+    const initialBalance = await getSourceBalance(await connectClient(context));
+    const failures: Error[] = [];
+    const gateways = [await startProxyGateway(context, fault), 1];
+    const client = await connectClient(context, { gateways, onConnection: (error) => error && failures.push(error) });
+    await client.execute(transfer);
+    assert.equal(await getSourceBalance(client), initialBalance - transfer.amount);
+    assert.equal(failures.length, 1);
+  });
+}
+
+test("a round trip beyond the reveal window costs only time", async (context) => {
+  const gateways = [await startProxyGateway(context, { roundTripMs: 170 })];
+  const submission = (await connectClient(context, { gateways })).submit(transfer);
+  const acknowledgment = await submission.acknowledged;
+  assert.equal(acknowledgment.gateway_proof.certificate.header.epoch, 1);
+  await verifyAcknowledgment(network, JSON.parse(JSON.stringify(acknowledgment)));
+  assert.deepEqual((await submission.settled).codes, [ResultCode.OK]);
+});
+
+test("an envelope that arrives 20 batches after its client has exited is applied and resolved", async (context) => {
+  const client = await connectClient(context);
+  const initialBalance = await getSourceBalance(client);
+  const handle = await abandonTransfer(context, { isDelivered: true, delayMs: 4000 }, 50);
+  await sleep(1000);
+  assert.equal(await getSourceBalance(client), initialBalance);
+  const { state, codes, batch } = await client.resolve(handle);
+  assert.deepEqual([state, codes], ["applied", [ResultCode.OK]]);
+  assert.equal(await getSourceBalance(client), initialBalance - transfer.amount);
+
+  const flags = ["--network", join(demo.directory, "network.json"), "--key", join(demo.directory, "trader.key"), "--trader", "1", "--json"];
+  const { stdout } = await runCommand(demo.executable, ["resolve", handle, ...flags]);
+  assert.deepEqual(JSON.parse(stdout), { state: "applied", result: "ok", batch: Number(batch) });
+});
+
+test("an envelope that never arrives resolves to expired", async (context) => {
+  const handle = await abandonTransfer(context, {}, 5);
+  const client = await connectClient(context);
+  assert.equal((await client.resolve(handle)).state, "expired");
+  await assert.rejects(client.resolve(handle.slice(1)), /is mistyped/);
+});
