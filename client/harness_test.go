@@ -29,8 +29,9 @@ func TestEndToEnd(t *testing.T) {
 	executable := clustertest.BuildExecutable(t)
 	runInParallel(t, func(t *testing.T) *testCluster { return startCluster(t, executable) }, map[string]clusterTest{
 		"trading": testTrading, "recovery": testRecovery, "nodes learn a body only from its reveal": testBodySecrecy,
-		"a large batch arrives in order":            testLargeBatch,
-		"another client resolves an unknown status": testResolution,
+		"a large batch arrives in order":                    testLargeBatch,
+		"another client resolves an unknown status":         testResolution,
+		"no operation fails across mode and epoch switches": testModeSwitches,
 	})
 	t.Run("a killed gateway costs no order and no fee", func(t *testing.T) {
 		testGatewayLoss(t, startCluster(t, executable, func(parameters *protocol.Parameters) { parameters.FreeWithholdingIncidents = 0 }))

@@ -18,6 +18,8 @@ type HistoryQuery struct {
 	NewestFirst           bool
 	// Kinds is empty for every kind. RecordFill selects fills, and RecordPosting balance changes.
 	Kinds []RecordKind
+	// ClientOrderID, if set, selects only the records of the orders with that ID.
+	ClientOrderID *uint64
 }
 
 // HistoryPage is a run of whole batches that have a selected record. Any page may be empty.
@@ -63,7 +65,7 @@ func (c *Client) readWholeBatches(ctx context.Context, query HistoryQuery) (*kiw
 		body := &kiwarav1.ClientMessage_GetHistory{GetHistory: &kiwarav1.GetHistory{
 			Trader: uint32(query.Trader), FirstBatch: query.FirstBatch, LastBatch: query.LastBatch, NewestFirst: query.NewestFirst,
 			Kinds: convertAll[kiwarav1.RecordKind](query.Kinds), Canonical: true, Fragments: true, Offset: whole.NextOffset,
-			LastRecordKind: uint32(protocol.GetLastRecordKind()),
+			LastRecordKind: uint32(protocol.GetLastRecordKind()), ClientOrderId: query.ClientOrderID,
 		}}
 		page, err := clientconn.RunQuery(ctx, c.connection, &kiwarav1.ClientMessage{Body: body}, (*kiwarav1.ServerMessage).GetHistory)
 		if err != nil {

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -9,6 +10,7 @@ import (
 	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/trader/clientconn"
 	"kiwara.example/kiwara/internal/trader/clientcore"
+	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
 )
 
 // Submission follows the operations of one Submit call. It is safe for concurrent use.
@@ -89,10 +91,11 @@ func (c *Client) Execute(ctx context.Context, trader TraderID, operations ...Ope
 
 // Submit sends 1 to 1,024 operations in one envelope, so that they are applied in order in one
 // batch. Each succeeds or fails by itself. Submit does not block; after an error nothing was sent.
+// Under overload, that error is an *EnvelopeError with StatusRefused.
 func (c *Client) Submit(trader TraderID, operations ...Operation) (*Submission, error) {
 	sent, err := c.connection.Submit(trader, appendConverted(make([]protocol.Operation, 0, 1), operations)...)
 	if err != nil {
-		return nil, err
+		return nil, wrapOverload(err)
 	}
 	return &Submission{c.connection, sent.Envelope, sent.Signals, clientcore.OperationRange{FirstIndex: sent.FirstIndex, EndIndex: sent.FirstIndex + len(operations)}}, nil
 }
@@ -100,7 +103,15 @@ func (c *Client) Submit(trader TraderID, operations ...Operation) (*Submission, 
 // Enqueue is Submit without a Submission. Config.OnEnvelope reports the outcome, with tag in
 // Envelope.Tags once for each operation.
 func (c *Client) Enqueue(trader TraderID, tag int64, operations ...Operation) error {
-	return c.connection.Enqueue(trader, tag, appendConverted(make([]protocol.Operation, 0, 1), operations)...)
+	return wrapOverload(c.connection.Enqueue(trader, tag, appendConverted(make([]protocol.Operation, 0, 1), operations)...))
+}
+
+// wrapOverload gives a local refusal for lack of credit the form of a gateway's.
+func wrapOverload(err error) error {
+	if refusal, _ := errors.AsType[*Error](err); refusal.GetCode() == kiwarav1.ErrorCode_ERROR_CODE_OVERLOADED {
+		return &EnvelopeError{Status: StatusRefused, Cause: err}
+	}
+	return err
 }
 
 // WaitAcknowledged returns the verified acknowledgment. The error is an *EnvelopeError.

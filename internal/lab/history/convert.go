@@ -43,6 +43,14 @@ func ConvertUntracked(connection uint32, network *protocol.Network, source *prot
 	}
 }
 
+// ConvertRefusal returns the record of operations that the SDK refused with err, before it put them in an envelope.
+func ConvertRefusal(connection uint32, trader protocol.TraderID, err error, refusedAt time.Duration, operations ...protocol.Operation) Envelope {
+	return Envelope{
+		Connection: connection, Trader: trader, Body: protocol.AppendBody(nil, operations...),
+		Disposition: DispositionRefused, RefusalCode: FormatRefusalCode(err), FinishedAt: refusedAt,
+	}
+}
+
 // ConvertSettlement returns the record of a settlement that arrived at receivedAt.
 func ConvertSettlement(connection uint32, source *clientcore.Settlement, receivedAt time.Duration) Settlement {
 	sections := make([]protocol.Section, len(source.Traders))

@@ -89,11 +89,8 @@ func (c *connection) handleLocalRefusal(arrival workload.Arrival, operation prot
 	c.mutex.Lock()
 	g.traders[arrival.Trader].model.HandleFailure(&operation)
 	c.mutex.Unlock()
-	record := history.Envelope{
-		Connection: c.index, Trader: arrival.Trader, Body: protocol.AppendBody(nil, operation),
-		Disposition: history.DispositionRefused, RefusalCode: history.FormatRefusalCode(err),
-		IntendedAt: []time.Duration{arrival.At}, FinishedAt: g.getClock().Elapsed(),
-	}
+	record := history.ConvertRefusal(c.index, arrival.Trader, err, g.getClock().Elapsed(), operation)
+	record.IntendedAt = []time.Duration{arrival.At}
 	g.recorder.addRecord(record.Append)
 	g.pendingCount.Add(-1)
 }

@@ -2,6 +2,7 @@ package promisecheck
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"sync"
@@ -87,10 +88,14 @@ func (s *session) recordEnvelope(envelope *client.Envelope) {
 
 // sendOperations sends rate operations per second until ctx ends, without waiting for replies.
 func (s *session) sendOperations(ctx context.Context, random *rand.Rand, rate float64, traderCount int) error {
+	refusedCount := 0
 	for start := time.Now(); waitForDuration(ctx, sendInterval); {
-		for dueCount := int(time.Since(start).Seconds() * rate); s.sentOperationCount < dueCount; s.sentOperationCount++ {
+		for dueCount := int(time.Since(start).Seconds() * rate); s.sentOperationCount+refusedCount < dueCount; {
 			trader := drawSender(random, s.traders)
-			if err := s.sender.Enqueue(trader, 0, drawOperation(random, trader, traderCount)); err != nil {
+			err := s.sender.Enqueue(trader, 0, drawOperation(random, trader, traderCount))
+			if _, lacksCredit := errors.AsType[*client.EnvelopeError](err); lacksCredit {
+				refusedCount++
+			} else if s.sentOperationCount++; err != nil {
 				return fmt.Errorf("enqueue an operation of trader %d: %w", trader, err)
 			}
 		}

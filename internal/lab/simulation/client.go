@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"bytes"
+	"errors"
 	"reflect"
 	"slices"
 	"time"
@@ -172,6 +173,10 @@ func (c *client) submit(trader protocol.TraderID, operations ...protocol.Operati
 	if err == nil && firstIndex == 0 {
 		c.pending = append(c.pending, envelope)
 		c.checkSealing(c.lastMessage) // Submit may have sent the envelope at once.
+	}
+	if refusal, _ := errors.AsType[*kiwarav1.Error](err); refusal.GetCode() == kiwarav1.ErrorCode_ERROR_CODE_OVERLOADED {
+		s := c.simulation
+		s.history.Envelopes = append(s.history.Envelopes, history.ConvertRefusal(c.index, trader, err, s.now, operations...))
 	}
 	c.simulation.requireNoError(c.core.Err())
 	return envelope

@@ -72,7 +72,7 @@ func (e *execution) addBatch(records []client.Record) {
 
 func (s *session) readExecution(ctx context.Context, id uint64, status *kiwarav1.OrderStatus) (result execution, err error) {
 	query := client.HistoryQuery{
-		Trader: s.trader, LastBatch: status.StateBatch, NewestFirst: true,
+		Trader: s.trader, LastBatch: status.StateBatch, NewestFirst: true, ClientOrderID: &id,
 		Kinds: []client.RecordKind{client.RecordOrderOpened, client.RecordOrderClosed, client.RecordFill},
 	}
 	if status.Order != nil {
@@ -82,24 +82,20 @@ func (s *session) readExecution(ctx context.Context, id uint64, status *kiwarav1
 		if err != nil {
 			return result, err
 		}
-		if result.addBatch(selectOrderRecords(settlement, id)); result.isComplete {
+		if result.addBatch(listRecords(settlement)); result.isComplete {
 			break
 		}
 	}
 	return result, nil
 }
 
-func selectOrderRecords(settlement *client.Settlement, id uint64) (selected []client.Record) {
+func listRecords(settlement *client.Settlement) (listed []client.Record) {
 	for _, records := range settlement.Traders {
 		for record := range records.All() {
-			if record.Kind == client.RecordOrderOpened && record.Order.ClientOrderID == id ||
-				record.Kind == client.RecordOrderClosed && record.Closure.ClientOrderID == id ||
-				record.Kind == client.RecordFill && record.Fill.ClientOrderID == id {
-				selected = append(selected, *record)
-			}
+			listed = append(listed, *record)
 		}
 	}
-	return selected
+	return listed
 }
 
 func describeState(status *kiwarav1.OrderStatus) string {

@@ -1,28 +1,19 @@
 package clientcore
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
 	"kiwara.example/kiwara/internal/platform/memory"
 	"kiwara.example/kiwara/internal/protocol"
+	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
 )
-
-// cancelSeparationPeriod is how long cancels get their own envelopes after an overloaded refusal.
-const cancelSeparationPeriod = 2 * time.Second
 
 // maxUnsealedEnvelopes is the count at which a message's cost is negligible beside its signatures.
 const maxUnsealedEnvelopes = 64
 
-// openEnvelopes are one trader's envelopes that accept further operations until the next flush.
-type openEnvelopes struct {
-	mixed, cancels *Envelope
-	// orderIDs lists the orders that the trader's unsealed operations outside cancels name.
-	// It is maintained only while cancels are separated.
-	orderIDs []uint64
-}
-
-// bundler collects operations in envelopes, and decides when to emit them.
+// bundler collects operations in envelopes, within their traders' credit, and decides when to emit them.
 type bundler struct {
 	clock         *clock
 	view          *chainView
@@ -31,49 +22,64 @@ type bundler struct {
 	// emit takes ownership of the envelopes of one flush.
 	emit func(envelopes []*Envelope, now time.Time)
 
-	// unsealedCancels is emitted before unsealed.
-	unsealed, unsealedCancels []*Envelope
-	isFlushScheduled          bool
-	flushCount                uint64
-	cutPhase                  cutPhase
-	flushedAt, overloadedAt   time.Time
-	// separatesCancels changes only while no envelope is open.
-	separatesCancels bool
+	unsealed         []*Envelope
+	isFlushScheduled bool
+	flushCount       uint64
+	flushedAt        time.Time
+	schedule         cutSchedule
+	credit           creditLimiter
+	// overloadLead is the client's random time before each deadline at which it flushes under overload.
+	overloadLead time.Duration
 }
 
-func (b *bundler) addOperations(trader *traderState, tag int64, operations []protocol.Operation) (envelope *Envelope, firstIndex int) {
-	envelope = b.selectEnvelope(trader, operations)
-	firstIndex = len(envelope.Tags)
+func (b *bundler) addOperations(trader *traderState, tag int64, operations []protocol.Operation) (envelope *Envelope, firstIndex int, err error) {
+	class, now, isLimited := classOrders, time.Time{}, false
+	if !b.credit.expiresAt.IsZero() {
+		now = b.clock.Now()
+		isLimited = b.credit.isLimited(now)
+	}
+	if isLimited {
+		if class, err = b.selectClass(trader, operations, now); err != nil {
+			return nil, 0, err
+		}
+	}
+	if !b.canJoin(trader.open, class, len(operations)) {
+		trader.open = newEnvelope(trader)
+		trader.open.class, b.unsealed = class, append(b.unsealed, trader.open)
+	}
+	envelope, firstIndex = trader.open, len(trader.open.Tags)
 	for i := range operations {
 		envelope.Body, envelope.Tags = operations[i].Append(envelope.Body), append(envelope.Tags, tag)
 		envelope.CancelOnly = envelope.CancelOnly && operations[i].Kind.IsCancel()
 	}
+	if isLimited {
+		b.credit.chargeOperations(&trader.credit, class, firstIndex, len(envelope.Tags), now)
+	}
 	b.scheduleFlush()
-	return envelope, firstIndex
+	return envelope, firstIndex, nil
 }
 
-// selectEnvelope returns an open envelope of trader with room for operations. An overloaded gateway
-// refuses cancel-only envelopes last, so under overload a cancel overtakes the unsealed operations
-// that do not name its order.
-func (b *bundler) selectEnvelope(trader *traderState, operations []protocol.Operation) *Envelope {
-	open, unsealed := &trader.open.mixed, &b.unsealed
-	if b.separatesCancels {
-		isOrdered := func(operation protocol.Operation) bool {
-			return operation.Kind != protocol.OperationCancelOrder || slices.Contains(trader.open.orderIDs, operation.TargetOrderID)
-		}
-		if slices.ContainsFunc(operations, isOrdered) {
-			for i := range operations {
-				trader.open.orderIDs = append(trader.open.orderIDs, operations[i].Order.ClientOrderID, operations[i].TargetOrderID)
-			}
-		} else {
-			open, unsealed = &trader.open.cancels, &b.unsealedCancels
-		}
+func (b *bundler) canJoin(open *Envelope, class creditClass, operationCount int) bool {
+	return open != nil && open.class == class && len(open.Tags)+operationCount <= b.maxOperations
+}
+
+// selectClass returns the bucket that pays for operations. Orders do not follow reserve cancels in
+// one flush, since each alternation would cost an envelope.
+func (b *bundler) selectClass(trader *traderState, operations []protocol.Operation, now time.Time) (creditClass, error) {
+	open := trader.open
+	canPay := func(class creditClass) bool {
+		isPaid := b.canJoin(open, class, len(operations)) && computeCreditUnits(len(open.Tags)) == computeCreditUnits(len(open.Tags)+len(operations))
+		return isPaid || b.credit.hasCredit(&trader.credit, class, now)
 	}
-	if *open == nil || len((*open).Tags)+len(operations) > b.maxOperations {
-		*open = newEnvelope(trader)
-		*unsealed = append(*unsealed, *open)
+	switch {
+	case (open == nil || open.class == classOrders) && canPay(classOrders):
+		return classOrders, nil
+	case slices.ContainsFunc(operations, func(operation protocol.Operation) bool { return !operation.Kind.IsCancel() }):
+		return 0, b.credit.buildRefusal(&trader.credit, classOrders, now)
+	case canPay(classCancels):
+		return classCancels, nil
 	}
-	return *open
+	return 0, b.credit.buildRefusal(&trader.credit, classCancels, now)
 }
 
 // newEnvelope makes one allocation that also holds the body and the tag of a typical single order.
@@ -90,7 +96,8 @@ func newEnvelope(trader *traderState) *Envelope {
 }
 
 // scheduleFlush waits for BundleInterval since the last flush, or for a random part of the slack
-// before the next cut, which spreads the clients' messages over the batch.
+// before the next cut, which spreads the clients' messages over the batch. Under overload it
+// flushes once per batch, since an envelope costs more credit than an operation.
 func (b *bundler) scheduleFlush() {
 	if len(b.unsealed) >= maxUnsealedEnvelopes {
 		b.flush()
@@ -101,7 +108,9 @@ func (b *bundler) scheduleFlush() {
 	}
 	now := b.clock.Now()
 	delay := min(b.interval-now.Sub(b.flushedAt), b.interval)
-	if slack := b.cutPhase.computeSlack(now); slack > 0 && b.interval > 0 {
+	if wait, isKnown := b.schedule.computeWait(now, b.overloadLead); isKnown && b.interval > 0 && b.credit.isLimited(now) {
+		delay = cmp.Or(wait, b.schedule.interval)
+	} else if slack := b.schedule.computeSlack(now); slack > 0 && b.interval > 0 {
 		delay = max(delay, b.clock.drawDuration(slack/2, slack))
 	}
 	if delay <= 0 {
@@ -119,27 +128,21 @@ func (b *bundler) scheduleFlush() {
 
 // flush emits every open envelope.
 func (b *bundler) flush() {
-	now, flushed := b.clock.Now(), b.listEnvelopes()
-	b.unsealedCancels = slices.Delete(b.unsealedCancels, 0, len(b.unsealedCancels))
+	now, flushed := b.clock.Now(), slices.Clone(b.unsealed)
 	b.unsealed = slices.Delete(b.unsealed, 0, len(b.unsealed))
 	for _, envelope := range flushed {
 		memory.PrefetchValue(envelope)
-		trader := envelope.sender
-		memory.PrefetchValue(trader.Key)
-		trader.open = openEnvelopes{orderIDs: trader.open.orderIDs[:0]}
+		memory.PrefetchValue(envelope.sender.Key)
+		envelope.sender.open = nil
 	}
 	b.isFlushScheduled, b.flushedAt, b.flushCount = false, now, b.flushCount+1
-	b.separatesCancels = now.Sub(b.overloadedAt) < cancelSeparationPeriod
 	b.emit(flushed, now)
 }
 
-func (b *bundler) listEnvelopes() []*Envelope { return slices.Concat(b.unsealedCancels, b.unsealed) }
-
-// observeAdmissions takes the envelopes of one acknowledgment, in the order in which they were sent.
-func (b *bundler) observeAdmissions(admitted []*Envelope) {
-	if interval := b.view.getBatchInterval(); b.cutPhase.interval != interval {
-		b.cutPhase = cutPhase{interval: interval}
+func (b *bundler) observeCredit(credit *kiwarav1.Credit, now time.Time) {
+	interval := b.view.getBatchInterval()
+	if credit != nil && !b.credit.isLimited(now) {
+		b.overloadLead = b.clock.drawDuration(interval/cutMarginDivisor, interval/2)
 	}
-	first, last := admitted[0], admitted[len(admitted)-1]
-	b.cutPhase.addSample(last.Verdict.Batch, first.SealedAt, last.SealedAt)
+	b.credit.setCredit(credit, interval, now)
 }

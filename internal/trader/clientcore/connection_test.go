@@ -67,6 +67,21 @@ func TestRepeatedBatchIsNotDelivered(t *testing.T) {
 	require.Equal(t, []int{0, 1}, h.dialed)
 }
 
+func TestFragmentedBatchIsDeliveredWholeAfterAFailover(t *testing.T) {
+	h := newHarness(t, Config{BundleInterval: -1})
+	first, second, third := h.submitOperations(1, newPlaceOrder(1)), h.submitOperations(1, newPlaceOrder(2)), h.submitOperations(2, newPlaceOrder(3))
+	fragment := newSettledBatch(101, first)
+	fragment.GetSettledBatch().HasMore = true
+	h.deliverMessages(fragment)
+	h.HandleDisconnect(io.EOF)
+	h.acceptConnection()
+	require.Empty(t, h.finished)
+	require.EqualValues(t, startBatch, collectSent(h, (*kiwarav1.ClientMessage).GetSubscribe)[0].GetAfterBatch())
+	h.deliverMessages(fragment, newSettledBatch(101, second, third))
+	require.Equal(t, []*Envelope{first, second, third}, h.finished)
+	require.Equal(t, newSettledBatch(101, first, second).GetSettledBatch().Traders[0].CanonicalRecords, first.Settled.Encoded)
+}
+
 func TestSilentGatewayIsReplaced(t *testing.T) {
 	h := newHarness(t, Config{})
 	h.submitOperations(1, newPlaceOrder(1))
@@ -97,7 +112,46 @@ func TestWorkAfterSilenceIsProbedOnlyIfUnanswered(t *testing.T) {
 func (h *harness) settleEnvelope(batch uint64, operationCount int, status protocol.OutcomeStatus) {
 	envelope := h.submitOperations(1, slices.Repeat([]protocol.Operation{newPlaceOrder(batch)}, operationCount)...)
 	h.deliverMessages(newVerdicts(batch, protocol.VerdictAdmitted, envelope), newOutcomes(batch, status, envelope))
+	h.advanceTime(0)
 	require.Equal(h.t, Status(status), envelope.Status)
+}
+
+func TestLightClientLeavesOnlyAGatewayThatStaysSlow(t *testing.T) {
+	h := newHarness(t, Config{BundleInterval: -1, StallTimeout: time.Hour})
+	h.advanceTime(minRatedConnectionAge)
+	for offset := range uint64(minLightLateSpanBatches + 1) {
+		require.Equal(t, []int{0}, h.dialed)
+		h.settleEnvelope(startBatch+1+offset, 1, protocol.OutcomeUnrevealed)
+	}
+	require.Equal(t, []int{0, 1}, h.dialed)
+
+	h.acceptConnection()
+	h.advanceTime(minRatedConnectionAge)
+	for count := range uint64(lightLateBatches) {
+		require.Len(t, h.dialed, 2)
+		h.settleEnvelope(startBatch+20+count*8, 1, protocol.OutcomeUnrevealed)
+	}
+	require.Len(t, h.dialed, 3)
+}
+
+func TestGatewayThatMakesRevealsLateIsReplaced(t *testing.T) {
+	h, batch := newHarness(t, Config{BundleInterval: -1}), uint64(startBatch)
+	settleOrders := func(statuses ...protocol.OutcomeStatus) {
+		for _, status := range statuses {
+			batch++
+			h.settleEnvelope(batch, minBusyLateOperations/busyLateBatches, status)
+		}
+	}
+	settleOrders(protocol.OutcomeUnrevealed, protocol.OutcomeUnrevealed)
+	h.advanceTime(minRatedConnectionAge / 2)
+	settleOrders(protocol.OutcomeUnrevealed)
+	h.advanceTime(minRatedConnectionAge / 2)
+	settleOrders(protocol.OutcomeUnrevealed, protocol.OutcomeApplied, protocol.OutcomeUnrevealed)
+	require.Equal(t, []int{0}, h.dialed)
+	settleOrders(protocol.OutcomeUnrevealed)
+	require.Equal(t, []int{0, 1}, h.dialed)
+	h.acceptConnection()
+	require.Equal(t, batch, collectSent(h, (*kiwarav1.ClientMessage).GetSubscribe)[0].GetAfterBatch())
 }
 
 func TestOutageRefusesUnsentEnvelopes(t *testing.T) {

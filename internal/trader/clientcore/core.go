@@ -3,7 +3,7 @@
 //
 // An operation passes through these components:
 //
-//	bundler   joins it to its trader's open envelope, and decides when to flush
+//	bundler   joins it to its trader's open envelope if there is credit, and decides when to flush
 //	sealGate  holds the envelope until a recent cut and, with escrow, the trader's subkeys are known
 //	sealer    assigns the nonce and the expiry, commits to the body, and encrypts it for escrow
 //	signer    signs in nonce order
@@ -53,7 +53,6 @@ type Core struct {
 	subkeys  subkeyFetcher
 	sealer   sealer
 	signer   signer
-	shedder  shedder
 	outbox   outbox
 	finisher finisher
 }
@@ -146,9 +145,10 @@ func (c *Core) Submit(traderID protocol.TraderID, tag int64, operations ...proto
 	if err := c.checkSubmission(trader, operations); err != nil {
 		return nil, 0, err
 	}
-	c.finisher.pendingOperationCount += len(operations)
-	envelope, firstIndex = c.bundler.addOperations(trader, tag, operations)
-	return envelope, firstIndex, nil
+	if envelope, firstIndex, err = c.bundler.addOperations(trader, tag, operations); err == nil {
+		c.finisher.pendingOperationCount += len(operations)
+	}
+	return envelope, firstIndex, err
 }
 
 func (c *Core) checkSubmission(trader *traderState, operations []protocol.Operation) error {
@@ -205,14 +205,9 @@ func (c *Core) Subscribe(request *kiwarav1.Subscribe, deliver func(*kiwarav1.Set
 }
 
 func (c *Core) sealAndSign(envelopes []*Envelope, now time.Time) {
-	envelopes = slices.DeleteFunc(envelopes, func(envelope *Envelope) bool {
+	for _, envelope := range envelopes {
 		c.sealer.sealEnvelope(envelope, now)
-		err := c.shedder.checkEnvelope(envelope, now)
-		if err != nil {
-			c.finisher.refuseLater(envelope, err)
-		}
-		return err != nil
-	})
+	}
 	c.signer.signEnvelopes(envelopes)
 }
 
@@ -242,7 +237,7 @@ func (c *Core) scheduleHeartbeat() {
 
 // abandonEnvelopes stops following the envelopes that isSelected accepts, sealed or not.
 func (c *Core) abandonEnvelopes(err error, isSelected func(*Envelope) bool) {
-	envelopes := slices.Concat(c.finisher.refused, c.outbox.selectPending(isSelected), c.signer.listEnvelopes(), c.gate.held, c.bundler.listEnvelopes())
+	envelopes := slices.Concat(c.finisher.refused, c.outbox.selectPending(isSelected), c.signer.listEnvelopes(), c.gate.held, c.bundler.unsealed)
 	for _, envelope := range envelopes {
 		if !envelope.isFinal() && isSelected(envelope) {
 			c.finisher.abandonEnvelope(envelope, err)

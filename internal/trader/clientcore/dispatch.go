@@ -25,7 +25,8 @@ func (c *Core) handleMessage(source *link, message *kiwarav1.ServerMessage) erro
 	case *kiwarav1.ServerMessage_Acknowledgments:
 		return c.handleAcknowledgments(source, body.Acknowledgments)
 	case *kiwarav1.ServerMessage_Refusal:
-		return c.handleRefusal(body.Refusal)
+		c.observeCredit(source, body.Refusal.Credit)
+		return c.outbox.applyRefusal(body.Refusal)
 	case *kiwarav1.ServerMessage_SubkeyResponses:
 		return c.handleSubkeyResponses(body.SubkeyResponses)
 	case *kiwarav1.ServerMessage_LiveAmendments:
@@ -60,6 +61,7 @@ func (c *Core) handleHello(source *link, hello *kiwarav1.Hello) error {
 	if afterBatch := c.settlements.request.GetAfterBatch(); afterBatch > c.view.cutBatch {
 		return fmt.Errorf("Config.AfterBatch is %d, but the gateway's last cut is %d", afterBatch, c.view.cutBatch)
 	}
+	c.observeCredit(source, hello.Progress.GetCredit())
 	source.phase = phaseAuthenticating
 	source.sendProbe()
 	c.roster.authenticate(source, &c.view, protocol.Challenge(hello.Challenge))
@@ -72,7 +74,7 @@ func (c *Core) handleHello(source *link, hello *kiwarav1.Hello) error {
 // resumeOnPrimary repeats what the previous primary may have lost.
 func (c *Core) resumeOnPrimary() {
 	c.settlements.request.Traders = c.roster.listAcceptedIDs()
-	c.outbox.resendEnvelopes()
+	c.outbox.resendEnvelopes(c.failover.primary.gateway)
 	c.requests.resendAll()
 	c.subkeys.expireRequests()
 	c.releaseEnvelopes()
@@ -104,6 +106,7 @@ func (c *Core) handleProbeReply(source *link, reply *kiwarav1.ServerMessage) err
 		return err
 	}
 	c.view.markCurrent(sentAt)
+	c.observeCredit(source, progress.Credit)
 	source.cutBatch = progress.CutBatch
 	if source.roundTrip.addSample(now.Sub(sentAt), c.view.getRevealWindow()); source.roundTrip.needsSample() {
 		source.sendProbe()
@@ -139,23 +142,19 @@ func (c *Core) handleAcknowledgments(source *link, message *kiwarav1.Acknowledgm
 	if err != nil {
 		return fmt.Errorf("verify acknowledgments: %w", err)
 	}
-	admitted := c.outbox.applyVerdicts(proof)
-	if len(admitted) > 0 {
-		c.bundler.observeAdmissions(admitted)
+	c.outbox.sendReveals(source, c.outbox.applyVerdicts(proof))
+	if now := c.clock.Now(); source == c.failover.primary {
+		c.bundler.schedule = newCutSchedule(message.NextCut, now, source.roundTrip.shortest)
 	}
-	c.outbox.sendReveals(source, admitted)
+	c.observeCredit(source, message.Credit)
 	c.releaseEnvelopes()
 	return nil
 }
 
-func (c *Core) handleRefusal(refusal *kiwarav1.Refusal) error {
-	return c.outbox.applyRefusal(refusal, func(envelope *Envelope) {
-		if refusal.Error.GetCode() == kiwarav1.ErrorCode_ERROR_CODE_OVERLOADED {
-			now := c.clock.Now()
-			c.bundler.overloadedAt = now
-			c.shedder.addRefusal(envelope, refusal.Error, now)
-		}
-	})
+func (c *Core) observeCredit(source *link, credit *kiwarav1.Credit) {
+	if source == c.failover.primary {
+		c.bundler.observeCredit(credit, c.clock.Now())
+	}
 }
 
 func (c *Core) handleSubkeyResponses(message *kiwarav1.SubkeyResponses) error {
@@ -167,16 +166,17 @@ func (c *Core) handleSubkeyResponses(message *kiwarav1.SubkeyResponses) error {
 }
 
 func (c *Core) handleSettlement(message *kiwarav1.SettledBatch) error {
-	settlement, reveals, err := c.outbox.applySettlement(message)
+	settlement, err := c.outbox.applySettlement(message)
 	if err != nil {
 		return err
 	}
 	c.failover.failureCount = 0
-	if primary := c.failover.primary; primary.canSend() && primary.roundTrip.observeReveals(reveals) {
-		primary.sendProbe()
-	}
 	if c.config.OnSettlement != nil {
 		c.config.OnSettlement(settlement)
+	}
+	if reveals := &c.outbox.reveals; reveals.lateBatchCount > 0 && reveals.ratedBatch == message.Batch {
+		// The stream records this batch first.
+		c.clock.schedule(0, c.overdue.checkReveals)
 	}
 	return nil
 }

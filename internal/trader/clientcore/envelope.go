@@ -77,6 +77,7 @@ type Envelope struct {
 
 	sender *traderState
 	salt   protocol.Salt
+	class  creditClass
 	// otherVersions are the envelope's other seals, for other reveal modes or epochs.
 	otherVersions []envelopeVersion
 	// firstBatch is the first batch that can admit the envelope.

@@ -114,33 +114,6 @@ func TestBundlingKeepsTradersApart(t *testing.T) {
 	require.True(t, otherTrader.CancelOnly)
 }
 
-func TestOverloadSeparatesIndependentCancels(t *testing.T) {
-	h := newHarness(t, Config{})
-	h.deliverMessages(newRefusal(overloaded, h.submitOperations(1, newPlaceOrder(1))))
-	h.submitOperations(1, newPlaceOrder(2))
-	h.advanceTime(defaultBundleInterval)
-
-	mixed := h.submitOperations(1, newPlaceOrder(3))
-	cancels := h.submitOperations(1, newCancelOrder(2))
-	require.Same(t, mixed, h.submitOperations(1, newCancelOrder(3)), "a cancel must not overtake its order")
-	h.advanceTime(defaultBundleInterval)
-	require.True(t, cancels.CancelOnly)
-	require.Less(t, cancels.Nonce, mixed.Nonce)
-}
-
-func TestOverloadRefusesLocallyUntilTheRetryTime(t *testing.T) {
-	h := newHarness(t, Config{BundleInterval: -1})
-	h.deliverMessages(newRefusal(overloaded, h.submitOperations(1, newPlaceOrder(1))))
-	order, cancel, other := h.submitOperations(1, newPlaceOrder(2)), h.submitOperations(1, newCancelOrder(9)), h.submitOperations(2, newPlaceOrder(1))
-	h.advanceTime(time.Millisecond)
-	require.Equal(t, []int{0, 1, 1}, []int{h.countCopies(order), h.countCopies(cancel), h.countCopies(other)})
-	require.Equal(t, StatusRefused, order.Status)
-	require.Equal(t, newRefusal(overloaded, order).GetRefusal().Error, order.Err)
-
-	h.advanceTime(200 * time.Millisecond)
-	require.Equal(t, 1, h.countCopies(h.submitOperations(1, newPlaceOrder(3))))
-}
-
 func TestSubmitRejectsInvalidInput(t *testing.T) {
 	h := newHarness(t, Config{MaxPendingOperations: 2})
 	for expected, operations := range map[string][]protocol.Operation{

@@ -51,6 +51,7 @@ func TestOverdueEnvelopeIsResentWithoutAHandshake(t *testing.T) {
 	require.Zero(t, h.selectConnection(1).countCopies(envelope))
 	h.runGateways(70*time.Millisecond, map[int]uint64{1: startBatch})
 	require.Equal(t, 1, h.countCopies(envelope))
+	require.Equal(t, new(uint32(0)), collectSent(h, (*kiwarav1.ClientMessage).GetSubmit)[0].PreviousGateway)
 	require.True(t, h.hasSubscribed())
 	require.Equal(t, []int{0, 1}, h.dialed)
 
@@ -121,7 +122,8 @@ func TestFailedGatewaysAreTriedLast(t *testing.T) {
 
 // makeRoundTripSlow settles late reveals until the client measures its round trip, which takes 170 ms.
 func (h *harness) makeRoundTripSlow() (held *Envelope) {
-	for offset := range uint64(lateRevealBatches) {
+	h.runGateways(minRatedConnectionAge, map[int]uint64{0: startBatch})
+	for offset := range uint64(busyLateBatches) {
 		h.settleEnvelope(startBatch+1+offset, 1, protocol.OutcomeUnrevealed)
 	}
 	for sampleIndex := range slowSampleCount {
@@ -139,16 +141,16 @@ func TestRoundTripBeyondTheRevealWindowRefusesBeforeCommitting(t *testing.T) {
 	held := h.makeRoundTripSlow()
 	require.Equal(t, StatusRefused, held.Status)
 	require.ErrorContains(t, held.Err, "the round trip to gateway 0 takes 170ms, so a reveal would miss the reveal window of 150ms")
-	require.Len(t, collectSent(h, (*kiwarav1.ClientMessage).GetSubmit), lateRevealBatches)
+	require.Len(t, collectSent(h, (*kiwarav1.ClientMessage).GetSubmit), busyLateBatches)
 
 	h.runGateways(maxHeartbeatInterval, map[int]uint64{0: startBatch + 3})
 	require.Equal(t, 1, h.countCopies(h.submitOperations(1, newPlaceOrder(2))))
 }
 
-func TestGatewayThatMakesRevealsLateIsReplaced(t *testing.T) {
+func TestDistantGatewayIsReplacedByANearStandby(t *testing.T) {
 	h := newStandbyHarness(t)
 	h.makeRoundTripSlow()
 	h.runGateways(maxHeartbeatInterval, map[int]uint64{1: startBatch + 3})
-	require.EqualValues(t, startBatch+lateRevealBatches, collectSent(h.selectConnection(1), (*kiwarav1.ClientMessage).GetSubscribe)[0].GetAfterBatch())
+	require.EqualValues(t, startBatch+busyLateBatches, collectSent(h.selectConnection(1), (*kiwarav1.ClientMessage).GetSubscribe)[0].GetAfterBatch())
 	require.Equal(t, 1, h.countCopies(h.submitOperations(1, newPlaceOrder(2))))
 }

@@ -58,7 +58,7 @@ type link struct {
 	roundTrip roundTrip
 	// cutBatch is the last cut that a probe's reply named.
 	cutBatch uint64
-	// hasDroppedEnvelopes is set if the gateway answered probes, but cuts passed without its envelopes.
+	// hasDroppedEnvelopes is set if the gateway answered probes, but lost envelopes or reveals.
 	hasDroppedEnvelopes bool
 }
 

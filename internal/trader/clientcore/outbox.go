@@ -29,6 +29,9 @@ type outbox struct {
 	onAcknowledged func(*Envelope)
 
 	pending pendingList
+	// gateway carries the envelopes. It is nil before the first connection.
+	gateway *uint32
+	reveals revealHealth
 	// resealed maps the ID of each of Envelope.otherVersions to its pending envelope.
 	resealed map[protocol.Hash]*Envelope
 	// hasWrongEpoch is set while an envelope may need to be sealed again.
@@ -42,7 +45,9 @@ func (o *outbox) addEnvelopes(envelopes []*Envelope) {
 	o.sendEnvelopes(envelopes)
 }
 
-func (o *outbox) sendEnvelopes(envelopes []*Envelope) {
+func (o *outbox) sendEnvelopes(envelopes []*Envelope) { o.sendCopies(envelopes, nil) }
+
+func (o *outbox) sendCopies(envelopes []*Envelope, previousGateway *uint32) {
 	if len(envelopes) == 0 || !o.sender.canSend() {
 		return
 	}
@@ -52,7 +57,7 @@ func (o *outbox) sendEnvelopes(envelopes []*Envelope) {
 	for i, envelope := range envelopes {
 		envelope.copyCount, envelope.sentAt, envelope.retryAt = envelope.copyCount+1, now, time.Time{}
 		if encoded = envelope.Append(encoded); i+1 == len(envelopes) || len(encoded) >= messagePayloadBytes {
-			o.sender.sendMessage(&kiwarav1.ClientMessage{Body: &kiwarav1.ClientMessage_Submit{Submit: &kiwarav1.Submit{Envelopes: encoded}}})
+			o.sender.sendMessage(&kiwarav1.ClientMessage{Body: &kiwarav1.ClientMessage_Submit{Submit: &kiwarav1.Submit{Envelopes: encoded, PreviousGateway: previousGateway}}})
 			encoded, *buffer = encoded[:0], encoded
 		}
 	}
@@ -84,9 +89,11 @@ func (o *outbox) sendReveals(target sender, envelopes []*Envelope) {
 }
 
 // resendEnvelopes repeats on a new primary what the previous one may have lost.
-func (o *outbox) resendEnvelopes() {
+func (o *outbox) resendEnvelopes(gateway int) {
+	previousGateway := o.gateway
+	o.gateway, o.reveals = new(uint32(gateway)), revealHealth{connectedAt: o.clock.Now()}
 	o.sendReveals(o.sender, o.selectPending((*Envelope).isAcknowledged))
-	o.sendEnvelopes(o.selectPending(o.needsVerdict))
+	o.sendCopies(o.selectPending(o.needsVerdict), previousGateway)
 }
 
 func (o *outbox) needsVerdict(envelope *Envelope) bool {

@@ -53,11 +53,11 @@ func (o *outbox) applyVerdict(envelope *Envelope, proof *verdictProof, index int
 	}
 }
 
-// applyRefusal calls visit with each refused envelope, and returns an error if the gateway should be left.
+// applyRefusal returns an error if the gateway should be left.
 //
 // A refusal is final only if no copy can still take effect. That is never so for an escrowed
 // envelope, which needs no reveal: the gateway may forward it whatever it says.
-func (o *outbox) applyRefusal(refusal *kiwarav1.Refusal, visit func(*Envelope)) error {
+func (o *outbox) applyRefusal(refusal *kiwarav1.Refusal) error {
 	ids, err := splitHashes("envelope_ids", refusal.EnvelopeIds)
 	if err != nil {
 		return err
@@ -75,7 +75,7 @@ func (o *outbox) applyRefusal(refusal *kiwarav1.Refusal, visit func(*Envelope)) 
 		if envelope.sentAt, envelope.Err = (time.Time{}), refusal.Error; needsFailover || isTransient(refusal.Error) {
 			envelope.retryAt = retryAt
 		}
-		if visit(envelope); !envelope.IsEscrowed() {
+		if !envelope.IsEscrowed() {
 			envelope.copyCount--
 		}
 		if envelope.copyCount == 0 && !needsFailover {
@@ -89,7 +89,7 @@ func (o *outbox) applyRefusal(refusal *kiwarav1.Refusal, visit func(*Envelope)) 
 }
 
 // applySettlement ends the envelopes that have an outcome in message, or can have none after it.
-func (o *outbox) applySettlement(message *kiwarav1.SettledBatch) (settlement *Settlement, counts revealCounts, err error) {
+func (o *outbox) applySettlement(message *kiwarav1.SettledBatch) (settlement *Settlement, err error) {
 	finder := pendingFinder{list: o.pending}
 	settlement, err = DecodeSettlement(message, func(records TraderRecords, record *protocol.Record) {
 		if record.Kind != protocol.RecordOutcome {
@@ -100,16 +100,13 @@ func (o *outbox) applySettlement(message *kiwarav1.SettledBatch) (settlement *Se
 		if envelope == nil || envelope.Trader != records.Trader || !isDecisive(outcome, 1+len(envelope.otherVersions)) || !envelope.selectVersion(outcome.IDPrefix) {
 			return
 		}
-		if o.applyOutcome(envelope, message.Batch, records, outcome); outcome.Status == protocol.OutcomeUnrevealed {
-			counts.unrevealed++
-		} else {
-			counts.opened++
-		}
+		o.applyOutcome(envelope, message.Batch, records, outcome)
+		o.reveals.observeOutcome(envelope)
 	})
 	if err == nil {
 		o.expireEnvelopes(message.Batch)
 	}
-	return settlement, counts, err
+	return settlement, err
 }
 
 // isDecisive reports whether the outcome of one of an envelope's versionCount versions is that of the envelope.

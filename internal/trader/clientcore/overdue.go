@@ -1,6 +1,9 @@
 package clientcore
 
-import "time"
+import (
+	"fmt"
+	"time"
+)
 
 const (
 	// answerMargin is the time that a healthy gateway may take beyond the batch interval and the round trip.
@@ -81,6 +84,22 @@ func (m *overdueMonitor) isPrimarySilent(now time.Time) bool {
 	return !probedAt.IsZero() && now.Sub(probedAt) >= m.getProbeTimeout()
 }
 
+// checkReveals follows a batch in which every reveal was late. It measures the round trip if that has
+// happened before, and leaves a gateway at which it keeps happening.
+func (m *overdueMonitor) checkReveals() {
+	primary, reveals := m.failover.primary, &m.outbox.reveals
+	if !primary.canSend() || reveals.lateBatchCount < busyLateBatches {
+		return
+	}
+	switch primary.sendProbe(); {
+	case !reveals.isGatewaySlow():
+	case m.failover.needsStandby():
+		m.failover.probeStandby()
+	case len(m.failover.gateways.configured) > 1:
+		primary.HandleDisconnect(fmt.Errorf("reveals through gateway %d were late in %d consecutive batches", primary.gateway, reveals.lateBatchCount))
+	}
+}
+
 // compareLinks is called when the standby has answered a probe.
 func (m *overdueMonitor) compareLinks(now time.Time) {
 	primary, standby := m.failover.primary, m.failover.standby
@@ -93,7 +112,8 @@ func (m *overdueMonitor) compareLinks(now time.Time) {
 		return
 	case m.unacknowledged != nil && m.unacknowledged.awaitsVerdict() && standby.cutBatch >= m.overdueBatch+droppedCutCount:
 		primary.hasDroppedEnvelopes = true
-	case primary.roundTrip.isTooSlow():
+	case primary.roundTrip.isTooSlow(), m.outbox.reveals.isGatewaySlow():
+		primary.hasDroppedEnvelopes = !primary.roundTrip.isTooSlow()
 	case standby.gateway == m.failover.gateways.configured[0] && !standby.hasDroppedEnvelopes:
 		// Clients return to their first choice, which keeps the gateways' loads balanced.
 	default:

@@ -13,9 +13,10 @@ import (
 type traderState struct {
 	Trader
 	// err is set once a gateway has rejected the trader's key.
-	err     error
-	open    openEnvelopes
-	backoff backoff
+	err error
+	// open accepts further operations until the next flush.
+	open   *Envelope
+	credit creditAccount
 	// heldCount counts the trader's envelopes in the sealGate.
 	heldCount int
 	// subkeys are the latest that the subkeyFetcher obtained, and fetch is its pending request. Both may be nil.

@@ -40,7 +40,7 @@ func (b *bridge) submitRequests(ids []uint64) {
 			continue
 		}
 		if err := b.client.Enqueue(b.Trader.ID, int64(id), operations...); err != nil && !errors.Is(err, client.ErrClosed) {
-			b.failRequests(err, id)
+			b.handleFailure(err, []int64{int64(id)})
 		}
 	}
 }
@@ -57,17 +57,18 @@ func (b *bridge) handleEnvelope(envelope *client.Envelope) {
 			}
 		}
 	default:
-		b.handleFailedEnvelope(envelope)
+		b.handleFailure(&client.EnvelopeError{Status: envelope.Status, Batch: envelope.Batch, Cause: envelope.Err}, envelope.Tags)
 	}
 }
 
-// handleFailedEnvelope may submit a request a second time, because a refused envelope is final and had no effect.
-func (b *bridge) handleFailedEnvelope(envelope *client.Envelope) {
-	refusal, _ := errors.AsType[*client.Error](envelope.Err)
-	isOverloaded := envelope.Status == client.StatusRefused && refusal.GetCode() == kiwarav1.ErrorCode_ERROR_CODE_OVERLOADED
+// handleFailure may submit a request a second time, because a refused envelope is final and had no effect.
+func (b *bridge) handleFailure(err error, tags []int64) {
+	failure, _ := errors.AsType[*client.EnvelopeError](err)
+	refusal, _ := errors.AsType[*client.Error](err)
+	isOverloaded := failure != nil && failure.Status == client.StatusRefused && refusal.GetCode() == kiwarav1.ErrorCode_ERROR_CODE_OVERLOADED
 	retryTime := time.Now().Add(max(retryInterval, time.Duration(refusal.GetRetryAfterMs())*time.Millisecond))
 	var retriedIDs, failedIDs []uint64
-	for _, operationTag := range slices.Compact(slices.Clone(envelope.Tags)) {
+	for _, operationTag := range slices.Compact(slices.Clone(tags)) {
 		if id := uint64(operationTag); isOverloaded && readState(b.journal, func(s *state) bool { return s.canRetry(id, retryTime) }) {
 			retriedIDs = append(retriedIDs, id)
 		} else {
@@ -78,7 +79,7 @@ func (b *bridge) handleFailedEnvelope(envelope *client.Envelope) {
 		time.AfterFunc(time.Until(retryTime), func() { b.submitRequests(retriedIDs) })
 	}
 	if failedIDs != nil {
-		b.failRequests(&client.EnvelopeError{Status: envelope.Status, Batch: envelope.Batch, Cause: envelope.Err}, failedIDs...)
+		b.failRequests(err, failedIDs...)
 	}
 }
 

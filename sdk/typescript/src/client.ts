@@ -27,7 +27,7 @@ import {
   type OrderRequest,
 } from "./options.js";
 import { Outbox } from "./outbox.js";
-import { joinFragment, openStream, PAGE_LIMIT, readPages, runQuery, type Stream } from "./requests.js";
+import { joinFragment, openStream, PAGE_LIMIT, RECORD_FEATURES, readPages, runQuery, type Stream } from "./requests.js";
 import { Session } from "./session.js";
 import type { OrderResult, Result, Submission } from "./submission.js";
 
@@ -266,7 +266,7 @@ export class Client {
   async *readHistory(query: HistoryQuery = {}, ...extraArguments: never[]): AsyncGenerator<SettledBatch> {
     checkNoExtraArguments("readHistory", extraArguments);
     checkHistoryQuery(query);
-    const value = { ...query, trader: this.#getTrading().trader, fragments: true, offset: 0n };
+    const value = { ...query, trader: this.#getTrading().trader, ...RECORD_FEATURES, offset: 0n };
     let partial: SettledBatch | undefined;
     for (let hasMore = true; hasMore;) {
       const page = await runQuery(this.#session, { case: "getHistory", value }, "history");

@@ -4,9 +4,16 @@ import type { MessageInitShape } from "@bufbuild/protobuf";
 import { Deferred } from "./deferred.js";
 import { GatewayError } from "./errors.js";
 import { ErrorCode, type ServerMessage, type SubscribeSchema } from "./generated/kiwara/v1/gateway_pb.js";
+import { RecordKindSchema } from "./generated/kiwara/v1/queries_pb.js";
 import type { SettledBatch } from "./generated/kiwara/v1/records_pb.js";
 import type { Request } from "./link.js";
 import type { Session } from "./session.js";
+
+/** Asks for every kind of record that this SDK knows, and for a large batch in fragments. */
+export const RECORD_FEATURES = {
+  fragments: true,
+  lastRecordKind: Math.max(...RecordKindSchema.values.map(({ number }) => number)),
+};
 
 type Replies = { [Body in ServerMessage["body"] as Body["case"] & string]: Body["value"] };
 
@@ -98,7 +105,7 @@ export function openStream(
   deliverBatch: (batch: SettledBatch) => void,
 ): Stream {
   const [opened, closed] = [new Deferred<void>(), new Deferred<void>()];
-  const request = { ...selection, fragments: true };
+  const request = { ...selection, ...RECORD_FEATURES };
   let isSubscribed = false;
   let partial: SettledBatch | undefined;
   const handleFragment = (fragment: SettledBatch) => {

@@ -7,7 +7,9 @@ import { sealBody } from "../src/envelope.js";
 import { decodeSubkeyResponses, SubkeyCollector, type SubkeyResponse } from "../src/escrow.js";
 import { Network, type NetworkFile, PrivateKey } from "../src/index.js";
 
-const vectors = JSON.parse(readFileSync(new URL("../../../internal/crypto/escrow/testdata/vectors.json", import.meta.url), "utf8"));
+const vectors = JSON.parse(
+  readFileSync(new URL("../../../internal/crypto/escrow/testdata/vectors.json", import.meta.url), "utf8"),
+);
 const matchers = vectors.matcher_keys.map((key: string) => ({ key }));
 const network = new Network({ version: 1, id: vectors.network_id, matchers, gateways: matchers } as NetworkFile);
 const trader = { id: vectors.trader, key: new PrivateKey(vectors.trader_seed) };
@@ -24,7 +26,12 @@ function decodeResponse(text: string): SubkeyResponse {
 test("escrowed envelopes and the cut header match the vectors", () => {
   for (const vector of vectors.envelopes) {
     const body = { bytes: hexToBytes(vector.body), operationCount: 1, isCancelOnly: false };
-    const parameters = { nonce: BigInt(vector.nonce), expiryBatch: BigInt(vector.expiry_batch), salt: hexToBytes(vector.salt), subkeys };
+    const parameters = {
+      nonce: BigInt(vector.nonce),
+      expiryBatch: BigInt(vector.expiry_batch),
+      salt: hexToBytes(vector.salt),
+      subkeys,
+    };
     const { id, envelope, reveal } = sealBody(network, trader, body, parameters);
     assert.deepEqual([id, bytesToHex(envelope), reveal], [vector.id, vector.envelope, undefined]);
   }
@@ -42,5 +49,8 @@ test("subkeys need the responses of five distinct matchers", async () => {
 
 test("a refusal, or a response under another matcher's name, does not count", async () => {
   await assert.rejects(createCollector().addResponse(1, decodeResponse(vectors.refusal)), /matcher 2 .* unknown_key/);
-  await assert.rejects(createCollector().addResponse(1, { ...decodeResponse(vectors.responses[0]), matcher: 1 }), /signature of matcher 1/);
+  await assert.rejects(
+    createCollector().addResponse(1, { ...decodeResponse(vectors.responses[0]), matcher: 1 }),
+    /signature of matcher 1/,
+  );
 });

@@ -2,7 +2,15 @@ import assert from "node:assert/strict";
 import { join } from "node:path";
 import { type TestContext, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
-import { Client, type ClientOptions, EnvelopeError, Network, PrivateKey, ResultCode, verifyAcknowledgment } from "../src/index.js";
+import {
+  Client,
+  type ClientOptions,
+  EnvelopeError,
+  Network,
+  PrivateKey,
+  ResultCode,
+  verifyAcknowledgment,
+} from "../src/index.js";
 import { runCommand, startDemo } from "./demo.js";
 import { type ProxyFault, startFaultyProxy } from "./proxy.js";
 
@@ -27,9 +35,17 @@ async function getSourceBalance(client: Client): Promise<bigint> {
 }
 
 /** Submits the transfer through a proxy with `fault`, closes the client, and returns the handle of the error. */
-async function abandonTransfer(context: TestContext, fault: Partial<ProxyFault>, expiryBatches: number): Promise<string> {
+async function abandonTransfer(
+  context: TestContext,
+  fault: Partial<ProxyFault>,
+  expiryBatches: number,
+): Promise<string> {
   const gateway = await startProxyGateway(context, {
-    trigger: "submit", isDelivered: false, isSilent: true, onTrigger: () => client.close(), ...fault,
+    trigger: "submit",
+    isDelivered: false,
+    isSilent: true,
+    onTrigger: () => client.close(),
+    ...fault,
   });
   const client: Client = await connectClient(context, { gateways: [gateway], expiryBatches });
   const error: unknown = await client.execute(transfer).catch((reason: unknown) => reason);
@@ -77,7 +93,15 @@ test("an envelope that arrives 20 batches after its client has exited is applied
   assert.deepEqual([state, codes], ["applied", [ResultCode.OK]]);
   assert.equal(await getSourceBalance(client), initialBalance - transfer.amount);
 
-  const flags = ["--network", join(demo.directory, "network.json"), "--key", join(demo.directory, "trader.key"), "--trader", "1", "--json"];
+  const flags = [
+    "--network",
+    join(demo.directory, "network.json"),
+    "--key",
+    join(demo.directory, "trader.key"),
+    "--trader",
+    "1",
+    "--json",
+  ];
   const { stdout } = await runCommand(demo.executable, ["resolve", handle, ...flags]);
   assert.deepEqual(JSON.parse(stdout), { state: "applied", result: "ok", batch: Number(batch) });
 });

@@ -25,10 +25,13 @@ async function getSourceBalance(client: Client): Promise<bigint> {
 async function connectObservedClient(context: TestContext, fault: ProxyFault) {
   const reconnectDelaysMs: unknown[] = [];
   const revealTimesMs: number[] = [];
+  let hasResent = false;
   const timers = context.mock.method(globalThis, "setTimeout");
   const sendFrame = Reflect.get(Link.prototype, "sendFrame");
   context.mock.method(Link.prototype, "sendFrame", function (this: Link, frame: Parameters<Link["sendFrame"]>[0]) {
-    if (fromBinary(ClientFrameSchema, frame).messages.some(({ body }) => body.case === "reveal")) {
+    const cases = fromBinary(ClientFrameSchema, frame).messages.map(({ body }) => body.case);
+    hasResent ||= cases.includes("submit") && this.endpoint.index === 1;
+    if (cases.includes("reveal")) {
       revealTimesMs.push(Date.now());
     }
     sendFrame.call(this, frame);
@@ -37,7 +40,8 @@ async function connectObservedClient(context: TestContext, fault: ProxyFault) {
     network,
     trader,
     gateways: [{ url: await startFaultyProxy(context, demo.consoleUrl, fault), index: 0 }, 1],
-    onConnection: (error) => error && reconnectDelaysMs.push(timers.mock.calls.at(-1)?.arguments[1]),
+    // A standby takes over before the failure is reported, without a timer.
+    onConnection: (error) => error && reconnectDelaysMs.push(hasResent ? 0 : timers.mock.calls.at(-1)?.arguments[1]),
   });
   context.after(() => client.close());
   return { client, reconnectDelaysMs, revealTimesMs };

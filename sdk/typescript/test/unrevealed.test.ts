@@ -10,7 +10,11 @@ const demo = await startDemo("--reveal-mode", "trader");
 const order = { account: 2n, instrument: "ACME-USD", side: Side.BUY, quantity: "1", price: "1.00" };
 const unrevealed = { name: EnvelopeError.name, status: "unrevealed" };
 
-async function connectThroughProxy(context: TestContext, fault: ProxyFault, options: Partial<ClientOptions> = {}): Promise<Client> {
+async function connectThroughProxy(
+  context: TestContext,
+  fault: ProxyFault,
+  options: Partial<ClientOptions> = {},
+): Promise<Client> {
   const client = await Client.connect({
     network: Network.fromJson(await demo.readText("network.json")),
     trader: { id: 1, key: PrivateKey.fromPem(await demo.readText("trader.key")) },
@@ -22,7 +26,11 @@ async function connectThroughProxy(context: TestContext, fault: ProxyFault, opti
 }
 
 test("an envelope whose acknowledgment is lost settles as unrevealed", async (context) => {
-  const client = await connectThroughProxy(context, { trigger: "submit", isDelivered: true, isSilent: true }, { disableStandby: true });
+  const client = await connectThroughProxy(
+    context,
+    { trigger: "submit", isDelivered: true, isSilent: true },
+    { disableStandby: true },
+  );
   await assert.rejects(client.placeOrder(order), unrevealed);
 });
 
@@ -39,7 +47,10 @@ test("a gateway that loses the reveals of two batches is replaced", async (conte
 test("a client whose round trip exceeds the reveal window commits nothing", async (context) => {
   const fault = { roundTripMs: 170, trigger: "submit", onTrigger: context.mock.fn() } as const;
   const client = await connectThroughProxy(context, fault, { disableStandby: true });
-  await assert.rejects(client.placeOrder(order), { status: "refused", message: /round trip to gateway 0 takes \d+ ms/ });
+  await assert.rejects(client.placeOrder(order), {
+    status: "refused",
+    message: /round trip to gateway 0 takes \d+ ms/,
+  });
   assert.equal(fault.onTrigger.mock.callCount(), 0);
 });
 

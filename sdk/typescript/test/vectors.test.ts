@@ -92,7 +92,10 @@ test("envelopes match the vectors", () => {
     assert.equal(bytesToHex(sealed.envelope), vector.envelope);
     assert.equal(sealed.reveal && bytesToHex(sealed.reveal), vector.reveal);
     const handle = parseHandle(network, vector.handle);
-    assert.deepEqual([handle.nonce, handle.endIndex, handle.idPrefixes], [parameters.nonce, operations.length, [vector.id.slice(0, 32)]]);
+    assert.deepEqual(
+      [handle.nonce, handle.endIndex, handle.idPrefixes],
+      [parameters.nonce, operations.length, [vector.id.slice(0, 32)]],
+    );
     assert.equal(formatHandle(network, handle), vector.handle);
   }
 });

@@ -1,0 +1,83 @@
+package clientcore
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"kiwara.example/kiwara/internal/protocol"
+	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
+)
+
+// announceCut acknowledges a new envelope of trader 2, with credit and a deadline in 180 ms.
+func (h *harness) announceCut(credit *kiwarav1.Credit) {
+	message := newVerdicts(101, protocol.VerdictAdmitted, h.submitOperations(2, newPlaceOrder(1)))
+	body := message.GetAcknowledgments()
+	body.Credit, body.NextCut = credit, &kiwarav1.NextCut{Batch: 102, DeadlineUs: 180_000, IntervalUs: 200_000}
+	h.deliverMessages(message)
+}
+
+func TestOperationsAreHeldOnlyWhileThatKeepsTheirBatch(t *testing.T) {
+	for offset := 5 * time.Millisecond; offset < 1500*time.Millisecond; offset += 7 * time.Millisecond {
+		h := newHarness(t, Config{})
+		h.announceCut(nil)
+		firstDeadline := h.now.Add(180 * time.Millisecond)
+		h.advanceTime(offset)
+		submittedAt, envelope := h.now, h.submitOperations(1, newPlaceOrder(1))
+		h.advanceTime(200 * time.Millisecond)
+		untilDeadline := (firstDeadline.Sub(submittedAt) + time.Hour) % (200 * time.Millisecond)
+		holdTime := envelope.SealedAt.Sub(submittedAt)
+		if offset > 1180*time.Millisecond || untilDeadline <= 20*time.Millisecond || untilDeadline > 190*time.Millisecond {
+			require.Zero(t, holdTime, "offset %s", offset)
+		} else {
+			require.Positive(t, holdTime, "offset %s", offset)
+			require.LessOrEqual(t, holdTime, untilDeadline-20*time.Millisecond, "offset %s", offset)
+		}
+	}
+}
+
+func TestCreditRefusesOrdersBeforeCancels(t *testing.T) {
+	h := newHarness(t, Config{})
+	h.announceCut(&kiwarav1.Credit{OrderUnits: 5, CancelUnits: 4, ValidMs: 1000})
+	requireRefusal := func(operation protocol.Operation, expected string) {
+		_, _, err := h.core.Submit(1, 0, operation)
+		require.ErrorContains(t, err, "overloaded: the trader has used its credit for "+expected)
+	}
+	orders := h.submitOperations(1, newPlaceOrder(1))
+	require.Same(t, orders, h.submitOperations(1, newCancelOrder(9)))
+	requireRefusal(newPlaceOrder(2), "orders")
+	cancels := h.submitOperations(1, newCancelOrder(1))
+	requireRefusal(newCancelOrder(8), "cancels")
+	h.submitOperations(2, newPlaceOrder(2))
+	require.Equal(t, 5, h.core.CountPendingOperations())
+
+	h.advanceTime(160 * time.Millisecond)
+	require.True(t, cancels.CancelOnly)
+	require.Less(t, orders.Nonce, cancels.Nonce, "a cancel must not overtake its order")
+	h.announceCut(nil)
+	for id := range uint64(20) {
+		h.submitOperations(1, newPlaceOrder(id))
+	}
+}
+
+func TestCreditAllowsOneEnvelopePerBatchAtItsRate(t *testing.T) {
+	const batchCount, orderUnits = 50, 19
+	h := newHarness(t, Config{StallTimeout: time.Hour})
+	envelopes := map[*Envelope]bool{}
+	for range batchCount {
+		h.announceCut(&kiwarav1.Credit{OrderUnits: orderUnits, ValidMs: 1000})
+		for range 200 {
+			if envelope, _, err := h.core.Submit(1, 0, newPlaceOrder(1)); err == nil {
+				envelopes[envelope] = true
+			}
+			h.advanceTime(time.Millisecond)
+		}
+	}
+	unitCount := 0
+	for envelope := range envelopes {
+		unitCount += envelope.CreditUnits()
+	}
+	require.LessOrEqual(t, len(envelopes), batchCount+1)
+	require.InEpsilon(t, batchCount*orderUnits, unitCount, 0.05)
+}
