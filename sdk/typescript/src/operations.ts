@@ -1,9 +1,12 @@
 import { checkBoolean, checkProperties, type PropertySet } from "./arguments.js";
 import { checkRange, checkUint, type Integer, KEY_BYTES, Writer } from "./bytes.js";
-import { Side, TimeInForce } from "./generated/kiwara/v1/records_pb.js";
+import { LimitKind, Side, TimeInForce } from "./generated/kiwara/v1/records_pb.js";
 
 export const MAX_BODY_OPERATIONS = 1024;
 const MAX_SYMBOL_BYTES = 24;
+const MAX_REFERENCE_BYTES = 48;
+/** Added to the kind of a movement that is followed by its ID and reference. */
+const ANNOTATED_KIND_FLAG = 0x80;
 
 /** A limit order in ticks and lots. `Client.buildOrder` converts decimal strings to it. */
 export interface LimitOrder {
@@ -19,6 +22,14 @@ export interface LimitOrder {
   expiryMs?: Integer;
 }
 
+/** The optional properties of a transfer, an issuance or a redemption. */
+export interface MovementAnnotations {
+  /** Not 0. The movement takes effect at most once within 24 hours; a repetition succeeds with ALREADY_APPLIED. */
+  id?: Integer;
+  /** Up to 48 bytes of text for the statements of both parties. */
+  reference?: string;
+}
+
 /** An order, a cancel or an account action. Amounts are in units and keys are hexadecimal. */
 export type Operation =
   | { kind: "placeOrder"; order: LimitOrder }
@@ -28,9 +39,9 @@ export type Operation =
   | { kind: "cancelAll"; account?: Integer; instrument?: number }
   /** A `timeoutMs` of 0 disarms the switch. */
   | { kind: "setDeadManSwitch"; timeoutMs: Integer }
-  | { kind: "transfer"; source: Integer; destination: Integer; asset: number; amount: Integer }
-  | { kind: "issue"; destination: Integer; asset: number; amount: Integer }
-  | { kind: "redeem"; source: Integer; asset: number; amount: Integer }
+  | ({ kind: "transfer"; source: Integer; destination: Integer; asset: number; amount: Integer } & MovementAnnotations)
+  | ({ kind: "issue"; destination: Integer; asset: number; amount: Integer } & MovementAnnotations)
+  | ({ kind: "redeem"; source: Integer; asset: number; amount: Integer } & MovementAnnotations)
   | { kind: "createAccount" }
   | { kind: "addKey"; key: string; tradeOnly: boolean }
   | { kind: "revokeKey" | "registerTrader"; key: string }
@@ -44,7 +55,9 @@ export type Operation =
       tickUnits: Integer;
       feeRatePpm: number;
     }
-  | { kind: "setHalt"; instrument: number; halted: boolean };
+  | { kind: "setHalt"; instrument: number; halted: boolean }
+  /** A `value` of 0 restores the default. */
+  | { kind: "setLimit"; trader: number; limit: LimitKind; value: number };
 
 const KIND_CODES: Record<Operation["kind"], number> = {
   placeOrder: 1,
@@ -62,6 +75,7 @@ const KIND_CODES: Record<Operation["kind"], number> = {
   registerAsset: 13,
   listInstrument: 14,
   setHalt: 15,
+  setLimit: 16,
 };
 
 export const ORDER_PROPERTIES: PropertySet<LimitOrder> = {
@@ -81,9 +95,9 @@ const KIND_PROPERTIES: { [Variant in Operation as Variant["kind"]]: PropertySet<
   replaceOrder: { kind: true, clientOrderId: true, openQuantity: true, order: true },
   cancelAll: { kind: true, account: true, instrument: true },
   setDeadManSwitch: { kind: true, timeoutMs: true },
-  transfer: { kind: true, source: true, destination: true, asset: true, amount: true },
-  issue: { kind: true, destination: true, asset: true, amount: true },
-  redeem: { kind: true, source: true, asset: true, amount: true },
+  transfer: { kind: true, source: true, destination: true, asset: true, amount: true, id: true, reference: true },
+  issue: { kind: true, destination: true, asset: true, amount: true, id: true, reference: true },
+  redeem: { kind: true, source: true, asset: true, amount: true, id: true, reference: true },
   createAccount: { kind: true },
   addKey: { kind: true, key: true, tradeOnly: true },
   revokeKey: { kind: true, key: true },
@@ -99,11 +113,34 @@ const KIND_PROPERTIES: { [Variant in Operation as Variant["kind"]]: PropertySet<
     feeRatePpm: true,
   },
   setHalt: { kind: true, instrument: true, halted: true },
+  setLimit: { kind: true, trader: true, limit: true, value: true },
 };
 
 /** Reports whether a cancel-only envelope may hold the operation. */
 export function isCancel({ kind }: Operation): boolean {
   return kind === "cancelOrder" || kind === "cancelAll" || kind === "setDeadManSwitch";
+}
+
+function getAnnotations(operation: Operation): MovementAnnotations | undefined {
+  const { id, reference } = operation as MovementAnnotations;
+  return id !== undefined || (reference ?? "") !== "" ? (operation as MovementAnnotations) : undefined;
+}
+
+/** Throws a RangeError if one of `operations` would make its whole envelope malformed under `rulesVersion`. */
+export function checkRules(operations: Operation[], rulesVersion = 1): void {
+  if (rulesVersion < 2 && operations.some((operation) => operation.kind === "setLimit" || getAnnotations(operation))) {
+    throw new RangeError(`id, reference and setLimit need rules version 2, but the network has ${rulesVersion}`);
+  }
+}
+
+function writeAnnotations(writer: Writer, { id, reference = "" }: MovementAnnotations): void {
+  if (id !== undefined && !checkUint("id", id, 64)) {
+    throw new RangeError("id is 0, expected a positive integer");
+  }
+  if (typeof reference !== "string" || /[\p{Cc}\p{Cs}]/u.test(reference)) {
+    throw new RangeError(`reference is ${JSON.stringify(reference)}, expected text without control characters`);
+  }
+  writer.writeUvarints({ id: id ?? 0 }).writeText("reference", reference, MAX_REFERENCE_BYTES);
 }
 
 /** Returns the canonical body of `operations`, or throws a RangeError that names the invalid field. */
@@ -115,7 +152,11 @@ export function encodeBody(operations: Operation[]): Uint8Array {
       throw new RangeError(`kind is ${operation.kind}, expected one of ${Object.keys(KIND_CODES).join(", ")}`);
     }
     checkProperties<object>(operation.kind, operation, KIND_PROPERTIES[operation.kind]);
-    writeFields(writer.writeRaw([KIND_CODES[operation.kind]]), operation);
+    const annotations = getAnnotations(operation);
+    writeFields(writer.writeRaw([KIND_CODES[operation.kind] + (annotations ? ANNOTATED_KIND_FLAG : 0)]), operation);
+    if (annotations) {
+      writeAnnotations(writer, annotations);
+    }
   }
   return writer.toBytes();
 }
@@ -169,6 +210,9 @@ function writeFields(writer: Writer, operation: Operation): Writer {
       return writer
         .writeUvarints({ instrument: operation.instrument }, 32)
         .writeBool(checkBoolean("halted", operation.halted));
+    case "setLimit":
+      checkRange("limit", operation.limit, LimitKind.QUOTA_SLOTS, LimitKind.HISTORY_RATE);
+      return writer.writeUvarints({ trader: operation.trader, limit: operation.limit, value: operation.value }, 32);
   }
 }
 
