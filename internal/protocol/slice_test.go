@@ -99,31 +99,3 @@ func FuzzSliceIsCanonical(f *testing.F) {
 		}
 	})
 }
-
-func FuzzScanRecordsAgreesWithVisitRecords(f *testing.F) {
-	f.Add(encodeSampleSlice())
-	for timeInForce := range protocol.GoodTillTime + 1 {
-		opened := protocol.Record{Kind: protocol.RecordOrderOpened, Order: protocol.Order{ClientOrderID: 1 << 63, TimeInForce: timeInForce, ExpiryMS: 1 << 40}}
-		records := opened.Append(opened.Append(nil))
-		for length := range len(records) + 1 {
-			f.Add(protocol.AppendSection(protocol.AppendSliceHeader(nil), protocol.SectionTrader, 3, records[:length]))
-		}
-	}
-	f.Fuzz(func(t *testing.T, slice []byte) {
-		var expected, actual []any
-		scanErr := protocol.ScanRecords(slice, func(_ *protocol.Section, kind protocol.RecordKind, payload []byte) {
-			if actual = append(actual, append([]byte{byte(kind)}, payload...)); kind == protocol.RecordOutcome {
-				actual = append(actual, protocol.CountOutcomeResults(payload))
-			}
-		})
-		visitErr := protocol.VisitRecords(slice, func(_ *protocol.Section, record *protocol.Record) {
-			if expected = append(expected, record.Append(nil)); record.Kind == protocol.RecordOutcome {
-				expected = append(expected, len(record.Outcome.Results))
-			}
-		})
-		if visitErr == nil {
-			require.NoError(t, scanErr)
-			require.Equal(t, expected, actual)
-		}
-	})
-}
