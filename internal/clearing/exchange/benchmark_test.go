@@ -286,6 +286,44 @@ func BenchmarkMassClose(b *testing.B) {
 	}
 }
 
+// BenchmarkFullQuota has one trader fill its default quota with one kind of operation in each of four batches.
+func BenchmarkFullQuota(b *testing.B) {
+	const trader, account, batchCount = 1, 4, 4
+	for name, draw := range map[string]func(*batchGenerator) protocol.Operation{
+		"dust": func(g *batchGenerator) protocol.Operation {
+			return protocol.Operation{
+				Kind: protocol.OperationTransfer, Account: account, Amount: 1,
+				Destination: protocol.AccountID(g.random.IntN(g.workload.Accounts)), Asset: protocol.AssetID(g.random.IntN(g.workload.Instruments)),
+			}
+		},
+		"key_changes": func(g *batchGenerator) protocol.Operation {
+			return protocol.Operation{Kind: protocol.OperationAddKey + protocol.OperationKind(g.random.IntN(2)), Key: g.genesis.Traders[0].Key}
+		},
+		"unfunded_orders": func(g *batchGenerator) protocol.Operation {
+			return placeOrder(g.random.Uint64(), account, sell, workload.UnfundedLots, 1<<20)
+		},
+		"resting_orders": func(g *batchGenerator) protocol.Operation {
+			return setInstrument(protocol.InstrumentID(g.random.IntN(g.workload.Instruments)), placeOrder(g.random.Uint64(), account, buy, 1, 1))
+		},
+	} {
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				g, slowestMS := newBatchGenerator(b, 1000, nil), 0.0
+				g.workload.MaxOperationsPerEnvelope = protocol.MaxBodyOperations
+				for range batchCount {
+					operations := make([]protocol.Operation, g.genesis.Parameters.TraderQuotaSlots)
+					for i := range operations {
+						operations[i] = draw(g)
+					}
+					_, durationMS := g.measureBatch(g.encodeInput([][]protocol.Operation{trader: operations}, 0))
+					slowestMS = max(slowestMS, durationMS)
+				}
+				b.ReportMetric(slowestMS, "slowest-batch-ms")
+			}
+		})
+	}
+}
+
 // BenchmarkSnapshotPause has ten times the population. The next batch, one interval later, runs beside the encoding and
 // copies the traders that it changes before the encoder has reached them.
 func BenchmarkSnapshotPause(b *testing.B) {

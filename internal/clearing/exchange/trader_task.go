@@ -195,8 +195,10 @@ func (t *traderTask) applyBody(operations []preparedOperation, envelope *protoco
 		case protocol.OperationReplaceOrder:
 			code = t.recordOrderResult(operation.kind, operation.order.ClientOrderID, t.replaceOrder(operation))
 		default:
-			decoded := protocol.ReadOperation(codec.NewDecoder(getSpan(envelope.Body, operation.encoded)))
-			code = t.applyOtherOperation(&decoded, envelope.Key, outcome, index)
+			if code = t.checkOtherOperation(operation.kind, envelope.Key); code == protocol.ResultOK {
+				decoded := protocol.ReadOperation(codec.NewDecoder(getSpan(envelope.Body, operation.encoded)))
+				code = t.applyOtherOperation(&decoded, outcome, index)
+			}
 		}
 		t.results = append(t.results, code)
 	}
@@ -204,17 +206,25 @@ func (t *traderTask) applyBody(operations []preparedOperation, envelope *protoco
 	t.records.markBoundary()
 }
 
+// checkOtherOperation makes the checks that need only the kind, so that a flood is refused cheaply.
+func (t *traderTask) checkOtherOperation(kind protocol.OperationKind, key protocol.PublicKey) protocol.ResultCode {
+	switch {
+	case kind.IsTrading():
+	case t.trader.keys[t.trader.findKey(key)].TradeOnly:
+		return protocol.ResultNotAuthorized
+	case !t.admitNonOrderOperation(kind):
+		return protocol.ResultLimitExceeded
+	}
+	return protocol.ResultOK
+}
+
 // applyOtherOperation applies an operation that names no single order.
-func (t *traderTask) applyOtherOperation(operation *protocol.Operation, key protocol.PublicKey, outcome *protocol.Outcome, index int) protocol.ResultCode {
+func (t *traderTask) applyOtherOperation(operation *protocol.Operation, outcome *protocol.Outcome, index int) protocol.ResultCode {
 	switch kind := operation.Kind; {
 	case kind == protocol.OperationCancelAll:
 		return t.countOrderResult(t.cancelAllOrders(operation))
 	case kind == protocol.OperationSetDeadManSwitch:
 		return t.countOrderResult(t.setDeadManSwitch(operation.TimeoutMS))
-	case t.trader.keys[t.trader.findKey(key)].TradeOnly:
-		return protocol.ResultNotAuthorized
-	case !t.admitNonOrderOperation(kind):
-		return protocol.ResultLimitExceeded
 	case kind <= protocol.OperationRedeem:
 		return t.moveAsset(operation)
 	}
