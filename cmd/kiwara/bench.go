@@ -25,9 +25,10 @@ type benchCommand struct {
 	RevealMode protocol.RevealMode `default:"trader" placeholder:"trader|escrow" help:"Who opens the commitments. An existing cluster keeps its own mode."`
 	Profiles   string              `placeholder:"DIRECTORY" help:"Save a CPU profile of each role, from the end of the last phase."`
 
-	Gateways  int    `group:"Local cluster:" placeholder:"N" help:"Gateway processes. The default follows the rate and the connections."`
-	Ledgers   int    `group:"Local cluster:" placeholder:"N" help:"Ledger processes. The default is one per shard, or per CPU if there are fewer."`
-	Directory string `group:"Local cluster:" placeholder:"DIRECTORY" help:"Keep the nodes' logs and data in this empty directory."`
+	Gateways     int    `group:"Local cluster:" placeholder:"N" help:"Gateway processes. The default follows the rate and the connections."`
+	Ledgers      int    `group:"Local cluster:" placeholder:"N" help:"Ledger processes. The default is one per shard, or per CPU if there are fewer."`
+	Directory    string `group:"Local cluster:" placeholder:"DIRECTORY" help:"Keep the nodes' logs and data in this empty directory."`
+	archiveFlags `group:"Local cluster:"`
 
 	WriteGenesis string   `group:"Existing cluster:" placeholder:"FILE" help:"Write a genesis template with the workload's population, and exit."`
 	Genesis      string   `group:"Existing cluster:" placeholder:"FILE" help:"Use the running, so far unused cluster with this genesis."`
@@ -53,7 +54,7 @@ func (c *benchCommand) Run(ctx context.Context) error {
 	memory.ReserveHeap(bench.ComputeCoordinatorHeapBytes(load))
 	report, err := bench.Run(ctx, bench.Options{
 		Workload: load, Logger: slog.Default(), ProfileDirectory: c.Profiles, MayLowerPriority: true,
-		Cluster:     cluster.Options{Directory: c.Directory, GatewayCount: c.Gateways, LedgerCount: c.Ledgers},
+		Cluster:     cluster.Options{Directory: c.Directory, GatewayCount: c.Gateways, LedgerCount: c.Ledgers, Archive: c.buildArchiveConfig()},
 		GenesisPath: c.Genesis, AdminAddresses: c.Admin, GeneratorCount: c.Generators, ListenAddress: c.Listen,
 	})
 	if err != nil {

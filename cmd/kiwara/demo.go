@@ -20,6 +20,7 @@ type demoCommand struct {
 	Directory    string              `type:"path" placeholder:"DIRECTORY" help:"Keep the keys, logs and data in this new directory. Default: a temporary one."`
 	RevealMode   protocol.RevealMode `placeholder:"trader|escrow" help:"Who opens sealed orders: their traders, or the matchers from an escrow. Default: trader."`
 	RevealWindow time.Duration       `placeholder:"DURATION" help:"How long a batch waits for reveals after its cut. Default: 150ms."`
+	archiveFlags
 }
 
 func (c *demoCommand) Run(ctx context.Context) error {
@@ -32,7 +33,7 @@ func (c *demoCommand) Run(ctx context.Context) error {
 	}
 	fmt.Fprintln(os.Stderr, "Starting a local cluster...")
 	started, err := demo.Start(ctx, demo.Options{
-		Cluster: cluster.Options{Executable: executable, Directory: c.Directory}, ConsolePort: c.Port,
+		Cluster: cluster.Options{Executable: executable, Directory: c.Directory, Archive: c.buildArchiveConfig()}, ConsolePort: c.Port,
 		RevealMode: c.RevealMode, RevealWindow: c.RevealWindow,
 	})
 	if errors.Is(err, context.Canceled) {

@@ -37,7 +37,7 @@ func BenchmarkCommit(b *testing.B) {
 					}
 				},
 			})
-			core := New(loop, Config{genesis, network, 0, directory})
+			core := New(loop, Config{Genesis: genesis, Network: network, Index: 0, FS: directory})
 			ctx, cancel := context.WithCancel(b.Context())
 			defer cancel()
 			go func() {

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"slices"
 
+	"kiwara.example/kiwara/internal/crypto/signature"
+	"kiwara.example/kiwara/internal/ledger/archive"
 	"kiwara.example/kiwara/internal/ledger/assembly"
 	"kiwara.example/kiwara/internal/ledger/commit"
 	"kiwara.example/kiwara/internal/ledger/history"
@@ -15,6 +17,7 @@ import (
 	"kiwara.example/kiwara/internal/ledger/snapshot"
 	"kiwara.example/kiwara/internal/ledger/state"
 	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/platform/objectstore"
 	"kiwara.example/kiwara/internal/platform/storage"
 	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
@@ -30,12 +33,14 @@ var errHandedOver = errors.New("the group has handed over its shards")
 
 // groupConfig holds what a group shares with its node.
 type groupConfig struct {
-	environment *ledgerrpc.Fragmenter
-	network     *protocol.Network
-	peers       *peers.Set
-	directory   storage.FS
-	assignment  ledgerrpc.Assignment
-	stateConfig state.Config
+	environment   *ledgerrpc.Fragmenter
+	network       *protocol.Network
+	peers         *peers.Set
+	directory     storage.FS
+	assignment    ledgerrpc.Assignment
+	stateConfig   state.Config
+	key           *signature.PrivateKey
+	archivePolicy archive.Policy
 	// listSubscriptions is commit.Config.ListSubscriptions.
 	listSubscriptions                    func(batch uint64) map[int]*ledgerrpc.Subscription
 	onDurable, onApplied, onPushDeclined func()
@@ -59,6 +64,7 @@ type group struct {
 	downloader *recovery.Downloader
 	backfiller *recovery.Backfiller
 	repairer   *recovery.Repairer
+	archiver   *archive.Archiver
 
 	// isAnnounced is set once the group has caught up with what its node announces.
 	isAnnounced bool
@@ -69,7 +75,7 @@ func openGroup(config groupConfig) (*group, error) {
 	if _, err := storage.ReadFile(config.directory, handedOverName); err == nil {
 		return nil, errHandedOver
 	}
-	store, err := history.Open(config.directory, config.environment.FillRandom)
+	store, err := config.openHistory()
 	if err != nil {
 		return nil, err
 	}
@@ -83,7 +89,18 @@ func openGroup(config groupConfig) (*group, error) {
 	return g, nil
 }
 
+func (c *groupConfig) openHistory() (*history.Store, error) {
+	options := history.Options{FillRandom: c.environment.FillRandom, SegmentBytes: c.archivePolicy.LogSegmentBytes}
+	if stores := c.archivePolicy.Stores; len(stores) > 0 {
+		options.Archive = archive.NewReader(c.network, stores, objectstore.NewFaultReporter(c.environment))
+	}
+	return history.Open(c.directory, options)
+}
+
 func (g *group) createComponents() (err error) {
+	g.archiver = archive.New(archive.Config{
+		Policy: g.archivePolicy, Environment: g.environment, Network: g.network, Index: g.peers.Index(), Key: g.key, History: g.history, FileQueue: g.fileQueue,
+	})
 	files := snapshot.Files{Directory: g.directory, Network: g.network}
 	if g.state, err = files.Restore(g.stateConfig, g.history.LastBatch(), g.environment.Logger()); err != nil {
 		return err
@@ -161,6 +178,9 @@ func (g *group) runMaintenance() {
 	g.backfiller.Advance()
 	g.repairer.AdvanceIndex(g.pipeline.AppliedBatch())
 	g.repairer.AdvanceScrub()
+	g.archiver.Advance(archive.Progress{
+		Shards: g.getShards(), SettledBatch: min(g.peers.SettledBatch(), g.history.LastBatch()), SnapshotBatch: g.snapshots.OldestBatch(),
+	})
 }
 
 // countMissingBatches returns the number of certified batches of which the group has no intact

@@ -80,7 +80,7 @@ func newHarnessWithGenesis(t *testing.T, genesis *protocol.Genesis) *harness {
 
 func (h *harness) startLedger(index int, disk *memoryfs.Disk) {
 	h.StartNode(node.Ledger(index), func(environment *nodetest.Environment) node.Core {
-		h.nodes[index], h.disks[index] = New(environment, Config{h.Genesis, h.Network, index, disk.Root()}), disk
+		h.nodes[index], h.disks[index] = New(environment, Config{Genesis: h.Genesis, Network: h.Network, Index: index, FS: disk.Root()}), disk
 		return h.nodes[index]
 	})
 }

@@ -12,6 +12,7 @@
 //	query      answers gateways and peers, with bounded cost and fairly between clients
 //	snapshot   stores the state and checks it against the matchers' certified roots
 //	recovery   replays the log, installs a certified snapshot, backfills and repairs
+//	archive    copies the history to object stores, prunes it, and reads it back
 //
 // A node announces only what is synced and answers only as of a named batch that it
 // holds, so it can start with an old or empty disk.
@@ -23,6 +24,8 @@ import (
 	"syscall"
 	"time"
 
+	"kiwara.example/kiwara/internal/crypto/signature"
+	"kiwara.example/kiwara/internal/ledger/archive"
 	"kiwara.example/kiwara/internal/ledger/commit"
 	"kiwara.example/kiwara/internal/ledger/peers"
 	"kiwara.example/kiwara/internal/ledger/state"
@@ -39,6 +42,9 @@ type Config struct {
 	// Index is the node's index among the ledger nodes.
 	Index int
 	FS    storage.FS
+	// Key seals the archived segments.
+	Key     *signature.PrivateKey
+	Archive archive.Policy
 }
 
 // Node implements node.Core.
@@ -90,7 +96,8 @@ func (n *Node) openGroup(assignment ledgerrpc.Assignment) (*group, error) {
 	}
 	return openGroup(groupConfig{
 		environment: n.environment, network: n.config.Network, peers: n.peers, directory: directory, assignment: assignment,
-		stateConfig:       state.Config{Genesis: n.config.Genesis, Shards: assignment.Shards, HashSeed: ledgerrpc.NewRandomID(n.environment)},
+		stateConfig: state.Config{Genesis: n.config.Genesis, Shards: assignment.Shards, HashSeed: ledgerrpc.NewRandomID(n.environment)},
+		key:         n.config.Key, archivePolicy: n.config.Archive,
 		listSubscriptions: n.listSubscriptions, onDurable: n.announcer.announceCommit, onApplied: n.runTickIfDue,
 		onPushDeclined: func() { n.announcer.sendProgress(n.peers.PushMatcher()) },
 	})

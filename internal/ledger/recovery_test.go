@@ -247,7 +247,7 @@ func TestDataOfAnotherNodeOrNetworkIsRefused(t *testing.T) {
 	// The first round has only a log, and the second a snapshot too.
 	for _, batchCount := range []int{2, 20} {
 		h.settleBatches(batchCount, promptTimeout)
-		requireFailure(Config{h.Genesis, h.Network, 1, h.disks[0].Clone().Root()}, "shard")
-		requireFailure(Config{h.Genesis, protocoltest.NewFixtureNetwork(), 0, h.disks[0].Clone().Root()}, h.Network.ID.String())
+		requireFailure(Config{Genesis: h.Genesis, Network: h.Network, Index: 1, FS: h.disks[0].Clone().Root()}, "shard")
+		requireFailure(Config{Genesis: h.Genesis, Network: protocoltest.NewFixtureNetwork(), Index: 0, FS: h.disks[0].Clone().Root()}, h.Network.ID.String())
 	}
 }

@@ -7,6 +7,7 @@ import (
 
 	"kiwara.example/kiwara/internal/ledger/recovery"
 	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/platform/objectstore"
 )
 
 // Details is the node.Status.Details of a ledger node.
@@ -22,6 +23,9 @@ type Details struct {
 	// MissingCount is the number of certified batches that the node lacks, and at least 1 while that is unknown.
 	MissingCount uint64         `json:"missing_count"`
 	Phase        recovery.Phase `json:"phase,omitempty"`
+	// PrunedBatch is the last batch that only the archive has.
+	PrunedBatch uint64              `json:"pruned_batch,omitempty"`
+	Archive     *objectstore.Status `json:"archive,omitempty"`
 }
 
 // Status implements node.Core.
@@ -50,6 +54,10 @@ func (n *Node) collectDetails() Details {
 		if g.recovery.Phase() != recovery.Following {
 			details.Phase = g.recovery.Phase()
 		}
+		if status := g.archiver.Status(); details.Archive == nil || status.ArchivedBatch < details.Archive.ArchivedBatch {
+			details.Archive = status
+		}
+		details.PrunedBatch = max(details.PrunedBatch, g.history.FirstBatch()-1)
 		details.Shards = append(details.Shards, g.getShards()...)
 		details.RepairedCount += g.repairer.RepairedCount()
 		details.MissingCount = max(details.MissingCount, g.countMissingBatches())
@@ -63,4 +71,8 @@ func (n *Node) updateGauges(details *Details) {
 	metrics.SetGauge("ledger_lag_batches", float64(details.CertifiedBatch-min(details.CertifiedBatch, n.replicas.getProgress().DurableBatch)))
 	metrics.SetGauge("ledger_missing_batches", float64(details.MissingCount))
 	metrics.SetGauge("ledger_verified_batch", float64(details.VerifiedBatch))
+	if details.Archive != nil {
+		metrics.SetGauge("archive_lag_batches", float64(details.CertifiedBatch-min(details.CertifiedBatch, details.Archive.ArchivedBatch)))
+		metrics.SetGauge("ledger_pruned_batch", float64(details.PrunedBatch))
+	}
 }

@@ -24,7 +24,7 @@ import (
 )
 
 func (c *testCluster) readLoggedKeys(index int, batch uint64) *store.BatchKeys {
-	archive, err := store.OpenArchive(c.disks[index].Root(), ordering.NewStoreVerifier(c.network))
+	archive, err := store.OpenReader(c.disks[index].Root(), ordering.NewStoreVerifier(c.network))
 	require.NoError(c.t, err)
 	keys, err := archive.ReadKeys(batch)
 	require.NoError(c.t, err)
@@ -114,7 +114,7 @@ func TestLaggingMatcherAcceptsOnlyTheKeyVectorOfThreePeers(t *testing.T) {
 }
 
 func (c *testCluster) replayBatch(index int, batch uint64) protocol.ResultHeader {
-	opened, err := replay.Open(c.genesis, c.network, c.disks[index].Root())
+	opened, err := replay.OpenDirectory(c.genesis, c.network, c.disks[index].Root())
 	require.NoError(c.t, err)
 	for {
 		result, err := opened.ClearNextBatch()

@@ -11,6 +11,7 @@
 //	certify    collects a quorum's signatures on each cut, result and snapshot
 //	feed       sends results to the ledger and tracks the watermark
 //	snapshot   bounds the logs, and replaces a state that is too old to replay from
+//	archive    copies the inputs and some snapshots to object stores
 //
 // A restart is not a separate path: it restores a snapshot or a checkpoint, and
 // consensus finalizes the later blocks again.
@@ -23,6 +24,7 @@ import (
 	"errors"
 	"time"
 
+	"kiwara.example/kiwara/internal/matcher/archive"
 	"kiwara.example/kiwara/internal/matcher/capacity"
 	"kiwara.example/kiwara/internal/matcher/opening/escrow"
 
@@ -60,6 +62,7 @@ type Config struct {
 	TrustVoteLog bool
 	// Checkpoints is the default policy when it is the zero value.
 	Checkpoints snapshot.CheckpointPolicy
+	Archive     archive.Policy
 }
 
 // Matcher implements node.Core.
@@ -93,6 +96,7 @@ type Matcher struct {
 	snapshots   *snapshot.Manager
 	checkpoints *snapshot.Checkpointer
 	downloader  *snapshot.Downloader
+	archiver    *archive.Archiver
 }
 
 // New returns a matcher that has not yet read its disk.
@@ -110,7 +114,7 @@ func (m *Matcher) advance() {
 	m.epochs.Advance(m.orderer.Finalized().CutBatch, m.orderer.Finalized().Epochs)
 	m.verifier.VerifyOverdue()
 	m.pipeline.Advance(m.orderer.Proposal())
-	m.snapshots.StabilizeSettled(m.getSettledBatch())
+	m.snapshots.StabilizeSettled(min(m.getSettledBatch(), m.archiver.SafeBatch()))
 	m.checkpoints.WriteIfSettled(m.getSettledBatch())
 }
 
@@ -151,11 +155,13 @@ func (m *Matcher) runMaintenance() {
 	m.certifiers[certify.SubjectCut].RetransmitSignatures()
 	m.certifiers[certify.SubjectResult].RetransmitSignatures()
 	m.downloader.HandleTimeouts()
+	m.archiver.Advance(min(m.getSettledBatch(), m.pipeline.ClearedBatch()), m.snapshots.StablePosition().State.CutBatch)
 	m.updateGauges()
 }
 
 func (m *Matcher) handleFinalized(block *ordering.Block) {
 	m.pipeline.AddBlock(block)
+	m.archiver.AddBlock(block)
 	m.chunks.EvictObsolete(block.State)
 }
 
@@ -208,6 +214,7 @@ func (m *Matcher) handleCaptured(state *snapshot.Capture) {
 
 func (m *Matcher) handleRestored(state *snapshot.State) {
 	m.orderer.Install(state.Position)
+	m.archiver.SkipTo(state.Position)
 	m.chunks.EvictAll()
 	m.pipeline = m.pipeline.ReplaceState(state)
 }

@@ -151,7 +151,7 @@ func TestOutvotedMatcherStopsAndItsPeersKeepEvidence(t *testing.T) {
 	c.requireTrading()
 	c.settleBatches(1)
 	require.ErrorContains(t, failure, "diverged at the result of batch")
-	opened, err := replay.Open(c.genesis, c.network, c.disks[6].Root())
+	opened, err := replay.OpenDirectory(c.genesis, c.network, c.disks[6].Root())
 	require.NoError(t, err)
 	require.NotEqual(t, c.results[opened.DivergedResult.Batch()], opened.DivergedResult.Certificate.Header)
 

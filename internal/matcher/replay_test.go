@@ -18,7 +18,7 @@ func TestReplayRecomputesTheCertifiedResultsWithoutWriting(t *testing.T) {
 	c.tradeForBatches(2 * testSnapshotInterval)
 	c.waitUntilStable(2 * testSnapshotInterval)
 	c.disks[0].SetHook(func(memoryfs.Operation, string) error { return errors.New("the disk is read-only") })
-	opened, err := replay.Open(c.genesis, c.network, c.disks[0].Root())
+	opened, err := replay.OpenDirectory(c.genesis, c.network, c.disks[0].Root())
 	require.NoError(t, err)
 	require.Equal(t, c.results[testSnapshotInterval], opened.Start)
 	for batch := opened.Start.Batch + 1; batch < c.settledBatch; batch++ {
@@ -36,6 +36,6 @@ func TestReplayRejectsAnAlteredSnapshot(t *testing.T) {
 	c := newTestCluster(t)
 	c.waitUntilStable(testSnapshotInterval)
 	require.NoError(t, c.matchers[0].store.Snapshots.WriteContent(testSnapshotInterval, slices.Values([][]byte{[]byte("altered")})))
-	_, err := replay.Open(c.genesis, c.network, c.disks[0].Root())
+	_, err := replay.OpenDirectory(c.genesis, c.network, c.disks[0].Root())
 	require.ErrorContains(t, err, "does not match its certificate")
 }

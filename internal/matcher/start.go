@@ -6,6 +6,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"kiwara.example/kiwara/internal/matcher/archive"
 	"kiwara.example/kiwara/internal/matcher/capacity"
 	"kiwara.example/kiwara/internal/matcher/certify"
 	"kiwara.example/kiwara/internal/matcher/chunks"
@@ -86,6 +87,9 @@ func (m *Matcher) createComponents(stored *snapshot.StoredState) error {
 	m.createOrdering()
 	m.createSnapshotting(stored)
 	m.createPipeline(stored.State)
+	if err := m.createArchiver(); err != nil {
+		return err
+	}
 	// Consensus starts below a checkpoint, because peers may need every block after the stable snapshot.
 	return m.orderer.Start(m.config.Key, m.snapshots.StablePosition(), m.config.TrustVoteLog)
 }
@@ -149,4 +153,11 @@ func (m *Matcher) createPipeline(state *snapshot.State) {
 		Network: network, Chunks: m.chunks, Opening: m.opening, Checkpoints: m.checkpoints,
 		OnAdmitted: m.handleAdmitted, OnCleared: m.handleCleared, OnCaptured: m.handleCaptured,
 	}, state)
+}
+
+func (m *Matcher) createArchiver() (err error) {
+	m.archiver, err = archive.Open(archive.Config{
+		Policy: m.config.Archive, Environment: m.environment, Network: m.config.Network, Index: m.config.Index, FS: m.config.FS, Logs: m.store,
+	}, m.snapshots.StablePosition())
+	return err
 }

@@ -6,6 +6,7 @@ import (
 	"kiwara.example/kiwara/internal/matcher/certify"
 	"kiwara.example/kiwara/internal/matcher/opening/reveal"
 	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/platform/objectstore"
 )
 
 // Details is the role-specific part of a matcher's node.Status.
@@ -28,7 +29,8 @@ type Details struct {
 	PendingChunkCount int                `json:"pending_chunk_count"`
 	Evidence          []certify.Evidence `json:"evidence,omitempty"`
 	// ExcusedMisses covers the batches that this process has cleared.
-	ExcusedMisses reveal.MissCounts `json:"excused_misses,omitempty"`
+	ExcusedMisses reveal.MissCounts   `json:"excused_misses,omitempty"`
+	Archive       *objectstore.Status `json:"archive,omitempty"`
 }
 
 // Status implements node.Core.
@@ -65,6 +67,7 @@ func (m *Matcher) collectDetails() Details {
 		ClearedBatch: m.pipeline.ClearedBatch(), Watermark: m.feed.Watermark(), SnapshotBatch: m.snapshots.StablePosition().State.CutBatch,
 		EscrowEpoch: m.orderer.Finalized().Epochs.GetCurrent(), MissingEscrowKeyCount: m.epochs.CountMissingKeys(),
 		PendingChunkCount: m.pool.Len(), Evidence: m.evidence.List(), ExcusedMisses: m.reveals.CountExcused(),
+		Archive: m.archiver.Status(),
 	}
 }
 

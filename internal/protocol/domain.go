@@ -34,6 +34,7 @@ const (
 	DomainEscrowResponse
 	DomainEscrowKeyVector
 	DomainShardState
+	DomainArchiveSegment
 	domainCount
 )
 
@@ -48,6 +49,7 @@ var domainNames = [domainCount]string{
 	DomainInput:           "input",
 	DomainState:           "state",
 	DomainShardState:      "shard-state",
+	DomainArchiveSegment:  "archive-segment",
 	DomainSlice:           "slice",
 	DomainResult:          "result",
 	DomainSnapshot:        "snapshot",

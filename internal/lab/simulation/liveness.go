@@ -27,6 +27,7 @@ const (
 func (s *simulation) heal() {
 	s.logger.Info("healing")
 	s.conditions = conditions{}
+	s.archive.heal()
 	for _, m := range s.machines {
 		m.repair()
 	}

@@ -84,11 +84,11 @@ func (m *machine) newCore(p *process, network *protocol.Network) node.Core {
 	s := m.simulation
 	switch m.id.Role {
 	case node.RoleLedger:
-		return ledger.New(p, ledger.Config{Genesis: s.genesis, Network: network, Index: m.id.Index, FS: m.disk.Root()})
+		return ledger.New(p, ledger.Config{Genesis: s.genesis, Network: network, Index: m.id.Index, FS: m.disk.Root(), Key: m.key, Archive: s.archive.ledgerPolicy})
 	case node.RoleGateway:
 		return gateway.New(p, gateway.Config{Network: network, Index: m.id.Index, Key: m.key})
 	}
-	config := matcher.Config{Genesis: s.genesis, Network: network, Index: m.id.Index, Key: m.key, FS: m.disk.Root()}
+	config := matcher.Config{Genesis: s.genesis, Network: network, Index: m.id.Index, Key: m.key, FS: m.disk.Root(), Archive: s.archive.matcherPolicy}
 	config.Checkpoints = snapshot.CheckpointPolicy{IntervalBatches: checkpointIntervalBatches}
 	if m.faulty {
 		return byzantine.New(p, config)

@@ -103,9 +103,16 @@ type queue struct {
 func (q *queue) Run(work, done func()) {
 	s := q.process.simulation
 	q.workEndsAt = max(q.workEndsAt, s.now) + s.drawDuration(q.process.machine.maxWorkDuration)
-	q.process.post(q.workEndsAt-s.now, work)
+	var completion *event
+	q.process.post(q.workEndsAt-s.now, func() {
+		work()
+		// A queue that accesses a store holds one item at a time, so the delay reorders no callbacks.
+		if delay := s.archive.takeDelay(); delay > 0 && completion != nil {
+			completion.action = func() { q.process.post(delay, done) }
+		}
+	})
 	if done != nil {
 		q.doneAt = max(q.doneAt, q.workEndsAt+s.drawDuration(normalWorkDuration/4))
-		q.process.post(q.doneAt-s.now, done)
+		completion = q.process.post(q.doneAt-s.now, done)
 	}
 }

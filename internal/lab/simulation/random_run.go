@@ -27,6 +27,15 @@ func Run(seed uint64, log io.Writer) Result {
 	return runScenario(seed, log, variants[seed%uint64(len(variants))].runRandomFaults)
 }
 
+// RunWithArchive is Run on a network that archives to two faulty stores and prunes its ledger.
+func RunWithArchive(seed uint64, log io.Writer) Result {
+	return runScenario(seed, log, func(s *simulation) {
+		s.enableArchive()
+		variants[seed%uint64(len(variants))].runRandomFaults(s)
+		s.checkArchive()
+	})
+}
+
 // variant is the rules and the reveal mode with which a run starts.
 type variant struct {
 	rules protocol.RulesVersion
@@ -60,6 +69,11 @@ func (v variant) runRandomFaults(s *simulation) {
 		if s.drawChance(0.5) {
 			s.amendNetwork(s.planPlacements(s.random.IntN(len(s.network.Ledgers)))...)
 		}
+	}
+	if s.archive.stores != nil {
+		// The other faults then meet a history that is partly pruned.
+		s.injectStoreFaults()
+		s.runFor(s.drawDuration(maxArchiveWarmup))
 	}
 
 	// Each run uses a random subset of the faults, which makes their rare

@@ -36,13 +36,17 @@ func getTraceWriter() io.Writer {
 	return nil
 }
 
-func TestSeeds(t *testing.T) {
+func TestSeeds(t *testing.T) { runSeeds(t, Run) }
+
+func TestSeedsWithArchive(t *testing.T) { runSeeds(t, RunWithArchive) }
+
+func runSeeds(t *testing.T, runSeed func(uint64, io.Writer) Result) {
 	var mutex sync.Mutex
 	totals := map[string]uint64{}
 	parallel.Run(*seedCount, runtime.GOMAXPROCS(0), func(index int) {
 		seed := *firstSeed + uint64(index)
-		result := Run(seed, getTraceWriter())
-		if seed%repeatInterval == 0 && Run(seed, nil).TraceChecksum != result.TraceChecksum {
+		result := runSeed(seed, getTraceWriter())
+		if seed%repeatInterval == 0 && runSeed(seed, nil).TraceChecksum != result.TraceChecksum {
 			t.Errorf("seed %d: a second run sent different messages", seed)
 		}
 		mutex.Lock()

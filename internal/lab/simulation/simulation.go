@@ -60,6 +60,7 @@ type simulation struct {
 	machinesByID    map[node.ID][]*machine
 	conditions      conditions
 	sampledMessages []sampledMessage
+	archive         archiveStores
 
 	clients []*client
 	proofs  clientcore.ProofCache

@@ -19,7 +19,7 @@ import (
 func TestBatchesAreAnnouncedTogetherOnlyAfterTheirSyncAndThenApplied(t *testing.T) {
 	generator, disk := ledgertest.NewGenerator(t, protocoltest.NewGenesis(), 1), memoryfs.New()
 	cluster, environment := ledgertest.NewEnvironment(t)
-	store, err := history.Open(disk.Root(), environment.FillRandom)
+	store, err := history.Open(disk.Root(), history.Options{FillRandom: environment.FillRandom})
 	require.NoError(t, err)
 	current := state.New(state.Config{Genesis: generator.Genesis, Shards: []int{0, 1, 2, 3}})
 	var pipeline *Pipeline

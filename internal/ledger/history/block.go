@@ -86,12 +86,17 @@ func (b *openBlock) addTraders(entry *ledgerrpc.Entry, offset int) {
 	}
 }
 
-func (b *openBlock) addSection(section *protocol.Section, offset int) {
-	row := b.traders[protocol.TraderID(section.ID)]
+func (b *openBlock) getRowBuilder(trader protocol.TraderID) *rowBuilder {
+	row := b.traders[trader]
 	if row == nil {
 		row = &rowBuilder{traderRow: traderRow{all: emptyOrderRange}, rangeBits: minOrderRangeBits}
-		b.traders[protocol.TraderID(section.ID)] = row
+		b.traders[trader] = row
 	}
+	return row
+}
+
+func (b *openBlock) addSection(section *protocol.Section, offset int) {
+	row := b.getRowBuilder(protocol.TraderID(section.ID))
 	row.all.batches.add(offset)
 	row.hasParts = row.hasParts || section.Kind == protocol.SectionTraderPart
 	visitOrderEvents(&b.reader, section, func(clientOrderID uint64, _ *protocol.Record) { row.addOrderEvent(clientOrderID, offset) })
@@ -124,8 +129,10 @@ type storedBlock []byte
 
 func readStoredBlock(directory storage.FS, name string) (storedBlock, error) {
 	content, err := storage.ReadFile(directory, name)
-	if err == nil && (len(content) < traderRowsOffset || content[0] < 1 || content[0] > blockVersion) {
-		err = fmt.Errorf("%s is not an index block of version 1 to %d", name, blockVersion)
+	if err == nil {
+		if _, err = DecodeIndex(content); err != nil {
+			err = fmt.Errorf("%s: %w", name, err)
+		}
 	}
 	return content, err
 }

@@ -10,6 +10,7 @@ import (
 )
 
 const (
+	floorSuffix  = ".floor"
 	indexSuffix  = ".index"
 	repairSuffix = ".repair"
 	volumeSuffix = ".volume"
@@ -41,8 +42,9 @@ func openVolumeDirectory(root storage.FS, firstBatch uint64) (storage.FS, error)
 	return root.Sub(formatName(firstBatch, ""))
 }
 
-func registerVolume(root storage.FS, firstBatch uint64) error {
-	file, err := root.Create(formatName(firstBatch, volumeSuffix))
+// createMarker durably creates an empty file.
+func createMarker(root storage.FS, name string) error {
+	file, err := root.Create(name)
 	if err != nil {
 		return err
 	}

@@ -84,31 +84,23 @@ func (x *index) getPosition(batch uint64) (position storage.Position, err error)
 
 // findBatches returns the batches of a block that may have a record for the traders of
 // query: all of them where the index is damaged or not yet built, or was built
-// while the record was damaged. hasParts is that of their rows.
-func (x *index) findBatches(number uint64, query *ledgerrpc.Query) (batches batchSet, hasParts bool) {
-	indexedBatch := x.getIndexedBatch()
+// while the record was damaged.
+func (x *index) findBatches(number uint64, query *ledgerrpc.Query) Candidates {
+	candidates, indexedBatch := Candidates{FirstBatch: x.firstBatch + number*blockBatches, BatchCount: blockBatches}, x.getIndexedBatch()
 	err := x.visitBlock(number, func(block indexBlock) {
-		for _, trader := range query.Traders {
-			row := block.getRow(trader)
-			hasParts = hasParts || row.hasParts
-			if query.Kind == ledgerrpc.QueryOrderEnd || (query.Kind == ledgerrpc.QueryOrderEvents && block.indexesOpenings()) {
-				batches.addAll(row.findOrderBatches(query.FirstOrderID))
-			} else {
-				batches.addAll(row.all.batches)
-			}
-		}
+		candidates.addRows(block, query)
 		for offset := range blockBatches {
 			if block.getPosition(offset) == (storage.Position{}) {
-				batches.add(offset)
+				candidates.offsets.add(offset)
 			}
 		}
 	})
 	for offset := range blockBatches {
-		if err != nil || x.firstBatch+number*blockBatches+uint64(offset) > indexedBatch {
-			batches.add(offset)
+		if err != nil || candidates.FirstBatch+uint64(offset) > indexedBatch {
+			candidates.offsets.add(offset)
 		}
 	}
-	return batches, hasParts
+	return candidates
 }
 
 // visitBlock calls visit with a block that has at least one position.

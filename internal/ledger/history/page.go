@@ -18,6 +18,8 @@ const (
 	// maxNewestReadBytes ends a page that is read newest first and is not empty,
 	// because its reader rarely needs more.
 	maxNewestReadBytes = 1 << 20
+	// maxArchivedPageCost ends a page of pruned batches, whose reads cost far more.
+	maxArchivedPageCost = 60 * time.Millisecond
 )
 
 // The estimated times of a page, of each index block and record that it reads, and of each byte of those records.
@@ -34,31 +36,46 @@ type pageScan struct {
 	query                           *ledgerrpc.Query
 	reply                           ledgerrpc.Reply
 	readCount, readBytes, pageBytes int
-	// candidates belongs to the block that starts at blockFirstBatch.
-	candidates      batchSet
-	blockFirstBatch uint64
+	candidates                      Candidates
+	// isArchived says on which side of the store's first batch the whole page lies.
+	isArchived bool
 }
 
 // ScanHistory answers a query for which IsHistory holds, over synced batches.
 // It scans at least one batch unless the range is empty.
 func (s *Store) ScanHistory(query *ledgerrpc.Query) (ledgerrpc.Reply, error) {
-	scan := pageScan{store: s, query: query, reply: ledgerrpc.Reply{Cost: pageCost}}
+	scan := pageScan{store: s, query: query, reply: ledgerrpc.Reply{Cost: pageCost}, isArchived: s.IsPruned(query.GetScanBatch(0))}
 	for reply := &scan.reply; reply.ScannedCount < min(query.BatchCount(), maxPageBatches); reply.ScannedCount++ {
 		if query.Kind == ledgerrpc.QueryOrderEnd && len(reply.Entries) > 0 {
 			break
 		}
 		batch := query.GetScanBatch(reply.ScannedCount)
-		if !scan.isCandidate(batch) {
-			continue
-		}
-		if scan.isFull() {
+		if reply.ScannedCount > 0 && scan.isAtArchiveBound(batch) {
 			break
 		}
-		if err := scan.readBatch(batch); err != nil {
+		isCandidate, err := scan.isCandidate(batch)
+		if isCandidate {
+			if scan.isFull() {
+				break
+			}
+			err = scan.readBatch(batch)
+		}
+		if err != nil {
 			return ledgerrpc.Reply{Status: ledgerrpc.StatusUnavailable, Cost: reply.Cost}, err
 		}
 	}
 	return scan.reply, nil
+}
+
+func (p *pageScan) isAtArchiveBound(batch uint64) bool {
+	return p.isArchived != p.store.IsPruned(batch) || (p.isArchived && p.reply.Cost >= maxArchivedPageCost)
+}
+
+func (p *pageScan) readEntry(batch uint64, shards []int) (*ledgerrpc.Entry, error) {
+	if p.isArchived {
+		return p.store.options.Archive.ReadEntry(batch, shards, &p.reply.Cost)
+	}
+	return p.store.Read(batch)
 }
 
 func (p *pageScan) isFull() bool {
@@ -67,14 +84,15 @@ func (p *pageScan) isFull() bool {
 }
 
 func (p *pageScan) readBatch(batch uint64) error {
-	entry, err := p.store.Read(batch)
+	shards := append([]int{p.query.Shard}, p.query.ExtraShards...)
+	entry, err := p.readEntry(batch, shards)
 	if err != nil {
 		return err
 	}
 	p.readCount, p.readBytes = p.readCount+1, p.readBytes+entry.DataBytes()
 	p.reply.Cost += recordCost + time.Duration(entry.DataBytes())*byteCost
 	selected := ledgerrpc.Entry{Certificate: entry.Certificate}
-	for _, slice := range entry.SelectShards(append([]int{p.query.Shard}, p.query.ExtraShards...)).Slices {
+	for _, slice := range entry.SelectShards(shards).Slices {
 		if data := p.selectRecords(slice.Data); data != nil {
 			selected.Slices = append(selected.Slices, ledgerrpc.Slice{Shard: slice.Shard, Data: data})
 		}
@@ -87,18 +105,23 @@ func (p *pageScan) readBatch(batch uint64) error {
 
 // isCandidate reports whether batch may have a section of the query. Instruments
 // are not indexed, because an active one has a section in most batches.
-func (p *pageScan) isCandidate(batch uint64) bool {
-	volume := p.store.findVolume(batch)
-	if len(p.query.Instruments) > 0 || p.query.AllInstruments || batch > volume.syncedBatch.Load() {
-		return true
+func (p *pageScan) isCandidate(batch uint64) (bool, error) {
+	if len(p.query.Instruments) > 0 || p.query.AllInstruments {
+		return true, nil
 	}
-	block, offset := volume.index.splitBatch(batch)
-	if firstBatch := batch - uint64(offset); firstBatch != p.blockFirstBatch {
-		candidates, hasParts := volume.index.findBatches(block, p.query)
-		p.candidates, p.blockFirstBatch = candidates, firstBatch
-		p.reply.HasParts, p.reply.Cost = p.reply.HasParts || hasParts, p.reply.Cost+blockCost
+	var err error
+	switch volume := p.store.findVolume(batch); {
+	case !p.isArchived && !volume.hasBatch(batch):
+		return true, nil
+	case batch-p.candidates.FirstBatch < p.candidates.BatchCount && (p.isArchived || p.candidates.FirstBatch >= volume.firstBatch):
+	case p.isArchived:
+		p.candidates, err = p.store.options.Archive.FindCandidates(batch, p.query, &p.reply.Cost)
+	default:
+		block, _ := volume.index.splitBatch(batch)
+		p.candidates, p.reply.Cost = volume.index.findBatches(block, p.query), p.reply.Cost+blockCost
 	}
-	return p.candidates.contains(offset)
+	p.reply.HasParts = p.reply.HasParts || p.candidates.hasParts
+	return err == nil && p.candidates.offsets.contains(int(batch-p.candidates.FirstBatch)), err
 }
 
 // selectRecords returns nil if slice has nothing that the query asks for.

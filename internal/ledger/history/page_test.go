@@ -18,7 +18,7 @@ func BenchmarkScanHistory(b *testing.B) {
 	const ordersPerBatch = 300
 	directory, err := storage.OpenDirectory(b.TempDir())
 	require.NoError(b, err)
-	store, err := Open(directory, func([]byte) {})
+	store, err := Open(directory, Options{FillRandom: func([]byte) {}})
 	require.NoError(b, err)
 	defer store.Close()
 	for _, batchCount := range []uint64{150, 3000, 54_000} {

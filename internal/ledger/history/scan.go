@@ -10,15 +10,14 @@ import (
 
 var errScanStopped = errors.New("the consumer stopped the scan")
 
-// ScanEntries yields the batches in root from batch 1 to the first gap or error.
+// ScanEntries yields the batches in root, from the first that is not pruned to the first gap or error.
 // It changes no file, so a running node may be using the directory.
 func ScanEntries(root storage.FS) iter.Seq2[*ledgerrpc.Entry, error] {
 	return func(yield func(*ledgerrpc.Entry, error) bool) {
-		firstBatches, err := listVolumes(root)
-		nextBatch := uint64(1)
+		firstBatches, nextBatch, err := listRetainedVolumes(root)
 		for _, firstBatch := range firstBatches {
-			if err == nil && firstBatch == nextBatch {
-				nextBatch, err = scanVolume(root, firstBatch, yield)
+			if err == nil && firstBatch <= nextBatch {
+				nextBatch, err = scanVolume(root, firstBatch, nextBatch, yield)
 			}
 		}
 		if err != nil && !errors.Is(err, errScanStopped) {
@@ -27,12 +26,11 @@ func ScanEntries(root storage.FS) iter.Seq2[*ledgerrpc.Entry, error] {
 	}
 }
 
-func scanVolume(root storage.FS, firstBatch uint64, yield func(*ledgerrpc.Entry, error) bool) (nextBatch uint64, err error) {
+func scanVolume(root storage.FS, firstBatch, nextBatch uint64, yield func(*ledgerrpc.Entry, error) bool) (uint64, error) {
 	directory, err := openVolumeDirectory(root, firstBatch)
 	if err != nil {
 		return 0, err
 	}
-	nextBatch = firstBatch
 	_, err = storage.ScanLog(directory, storage.LogOptions{SkipDamage: true}, func(_ storage.Position, record []byte) error {
 		logged, err := ledgerrpc.DecodeEntry(record)
 		for ; err == nil && nextBatch <= logged.Batch(); nextBatch++ {
@@ -51,10 +49,14 @@ func scanVolume(root storage.FS, firstBatch uint64, yield func(*ledgerrpc.Entry,
 
 // RebuildIndex rewrites, from the log, the index file that covers batch.
 func (s *Store) RebuildIndex(batch uint64) error {
+	if batch < s.FirstBatch() {
+		return nil
+	}
 	volume := s.findVolume(batch)
+	firstBlock, _ := volume.index.splitBatch(max(s.FirstBatch(), volume.firstBatch))
 	number, _ := volume.index.splitBatch(batch)
 	options := storage.LogOptions{SkipDamage: true}
-	for earlier := number; earlier > 0 && options.Start == (storage.Position{}); earlier-- {
+	for earlier := number; earlier > firstBlock && options.Start == (storage.Position{}); earlier-- {
 		// An unreadable earlier block leaves the zero position.
 		options.Start, _ = volume.index.getPosition(volume.firstBatch + earlier*blockBatches - 1)
 	}

@@ -1,4 +1,4 @@
-// Package history stores a ledger node's batches forever and finds them again.
+// Package history stores a ledger node's batches and finds them again.
 //
 // A store is a sequence of volumes, each of consecutive batches. The first
 // starts at batch 1 and is in the store's own directory. A node that skips
@@ -14,12 +14,15 @@
 //     trader, its batches and the range of its client order IDs. It is derived from the log.
 //   - *.repair: a copy, fetched from siblings, of a batch that became unreadable.
 //
+// The empty file N.floor says that the batches before N are pruned. An Archive serves those.
+//
 // Three sequences of calls may run concurrently: Append and Sync; IndexEntry;
-// and UpdateIndex, WriteIndexes, RebuildIndex, Repair and Backfill. StartVolume must overlap
+// and UpdateIndex, WriteIndexes, RebuildIndex, Repair, Backfill and Prune. StartVolume must overlap
 // none of them. The other methods are always safe.
 package history
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -29,8 +32,8 @@ import (
 	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
 )
 
-// ErrMissing is wrapped by the error for a batch that is not yet backfilled.
-var ErrMissing = errors.New("the batch has not been backfilled")
+// ErrMissing is wrapped by the error for a batch that is not yet backfilled, or is pruned.
+var ErrMissing = errors.New("the batch is not stored locally")
 
 // DamageError reports a stored batch that cannot be read until it is repaired.
 type DamageError struct {
@@ -46,23 +49,37 @@ func (e *DamageError) Error() string {
 
 func (e *DamageError) Unwrap() error { return e.Cause }
 
+// Options configures a Store.
+type Options struct {
+	FillRandom func([]byte)
+	// Archive may be nil if the store is never pruned.
+	Archive Archive
+	// SegmentBytes, if not 0, replaces the size of a log file, which is the unit of deletion.
+	SegmentBytes int64
+}
+
 // Store is the stored history of one ledger node.
 type Store struct {
 	directory  storage.FS
-	fillRandom func([]byte)
+	options    Options
+	firstBatch atomic.Uint64
 	// volumes points to an immutable list in batch order.
 	volumes atomic.Pointer[[]*volume]
 }
 
 // Open opens or creates the store in directory. It keeps every intact record:
 // one that follows a damaged record may be the last copy of its batch.
-func Open(directory storage.FS, fillRandom func([]byte)) (*Store, error) {
-	store := &Store{directory: directory, fillRandom: fillRandom}
+func Open(directory storage.FS, options Options) (*Store, error) {
+	store := &Store{directory: directory, options: options}
 	store.volumes.Store(&[]*volume{})
-	firstBatches, err := listVolumes(directory)
+	firstBatches, firstRetainedBatch, err := listRetainedVolumes(directory)
 	if err != nil {
 		return nil, err
 	}
+	if firstRetainedBatch > 1 && options.Archive == nil {
+		return nil, fmt.Errorf("the batches before %d are pruned, so archive.stores must name the stores that hold them", firstRetainedBatch)
+	}
+	store.firstBatch.Store(firstRetainedBatch)
 	for _, firstBatch := range firstBatches {
 		if err := store.addVolume(firstBatch); err != nil {
 			return nil, errors.Join(err, store.Close())
@@ -76,11 +93,21 @@ func (s *Store) addVolume(firstBatch uint64) error {
 	if err != nil {
 		return err
 	}
-	opened := &volume{directory: directory, firstBatch: firstBatch}
-	if err = opened.open(s.fillRandom); err == nil {
-		s.volumes.Store(new(append(slices.Clone(s.getVolumes()), opened)))
+	options := storage.LogOptions{SegmentBytes: cmp.Or(s.options.SegmentBytes, segmentBytes), FillRandom: s.options.FillRandom, SkipDamage: true}
+	opened := &volume{directory: directory, firstBatch: firstBatch, options: options}
+	if err = opened.open(s.FirstBatch()); err == nil {
+		volumes := append(slices.Clone(s.getVolumes()), opened)
+		slices.SortFunc(volumes, func(a, b *volume) int { return cmp.Compare(a.firstBatch, b.firstBatch) })
+		s.volumes.Store(&volumes)
 	}
 	return err
+}
+
+func (s *Store) createVolume(firstBatch uint64) error {
+	if err := createMarker(s.directory, formatName(firstBatch, volumeSuffix)); err != nil {
+		return err
+	}
+	return s.addVolume(firstBatch)
 }
 
 // StartVolume makes firstBatch the next batch to Append, unless the store has
@@ -89,10 +116,7 @@ func (s *Store) StartVolume(firstBatch uint64) error {
 	if firstBatch <= s.LastBatch()+1 {
 		return nil
 	}
-	if err := registerVolume(s.directory, firstBatch); err != nil {
-		return err
-	}
-	return s.addVolume(firstBatch)
+	return s.createVolume(firstBatch)
 }
 
 func (s *Store) getVolumes() []*volume { return *s.volumes.Load() }
@@ -119,8 +143,9 @@ type Gap struct{ FirstBatch, Count uint64 }
 
 // ListGaps returns the batches that are missing between volumes, in order.
 func (s *Store) ListGaps() (gaps []Gap) {
-	nextBatch := uint64(1)
-	for _, volume := range s.getVolumes() {
+	volumes := s.getVolumes()
+	nextBatch := volumes[0].firstBatch
+	for _, volume := range volumes {
 		if nextBatch < volume.firstBatch {
 			gaps = append(gaps, Gap{nextBatch, volume.firstBatch - nextBatch})
 		}
@@ -154,7 +179,7 @@ func (s *Store) NeedsIndexUpdate(lastBatch uint64) bool {
 // UpdateIndex indexes some of the batches that Open has left unindexed for a quick start, and calls WriteIndexes.
 func (s *Store) UpdateIndex() error {
 	const stepBatches = 32
-	return errors.Join(s.visitVolumes(func(volume *volume) error { return volume.indexBacklog(stepBatches) }), s.WriteIndexes())
+	return errors.Join(s.visitVolumes(func(volume *volume) error { return volume.indexBacklog(s.FirstBatch(), stepBatches) }), s.WriteIndexes())
 }
 
 // WriteIndexes moves the complete index blocks from memory to files.
@@ -165,7 +190,15 @@ func (s *Store) WriteIndexes() error {
 // Backfill durably stores and indexes the first batches of a gap. After an error,
 // the next call must start with the same batches.
 func (s *Store) Backfill(entries []*ledgerrpc.Entry) error {
+	// The gap may have been pruned since the entries were fetched.
+	for len(entries) > 0 && entries[0].Batch() < s.getVolumes()[0].firstBatch {
+		entries = entries[1:]
+	}
+	if len(entries) == 0 {
+		return nil
+	}
 	volume := s.findVolume(entries[0].Batch())
+	entries = slices.DeleteFunc(slices.Clone(entries), func(entry *ledgerrpc.Entry) bool { return s.findVolume(entry.Batch()) != volume })
 	if err := volume.index.writeCompleteBlocks(); err != nil {
 		return err
 	}
@@ -183,13 +216,22 @@ func (s *Store) Backfill(entries []*ledgerrpc.Entry) error {
 	return nil
 }
 
-// Read returns a batch from 1 to LastBatch. The error may be a *DamageError.
+// Read returns a batch from FirstBatch to LastBatch. The error may be a *DamageError.
 func (s *Store) Read(batch uint64) (*ledgerrpc.Entry, error) {
-	return s.findVolume(batch).readEntry(batch)
+	if batch >= s.FirstBatch() {
+		// A read that overlaps Prune has found no damage.
+		if entry, err := s.findVolume(batch).readEntry(batch); err == nil || batch >= s.FirstBatch() {
+			return entry, err
+		}
+	}
+	return nil, fmt.Errorf("batch %d: %w", batch, ErrMissing)
 }
 
 // Repair durably stores a verified copy of a damaged batch.
 func (s *Store) Repair(entry *ledgerrpc.Entry) error {
+	if entry.Batch() < s.FirstBatch() {
+		return nil
+	}
 	return storage.WriteFile(s.findVolume(entry.Batch()).directory, formatName(entry.Batch(), repairSuffix), entry.Append(nil))
 }
 

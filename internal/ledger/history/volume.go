@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 
 	"kiwara.example/kiwara/internal/platform/storage"
+	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
 )
 
@@ -17,6 +18,7 @@ const segmentBytes = 8 << 20
 type volume struct {
 	directory  storage.FS
 	firstBatch uint64
+	options    storage.LogOptions
 	log        *storage.Log
 	index      *index
 	// appendedBatch and syncedBatch are firstBatch - 1 in an empty volume.
@@ -25,20 +27,21 @@ type volume struct {
 }
 
 // open reads the log from the last of the consecutive index files. It goes further
-// back if that file is damaged or if the log ends before its block.
-func (v *volume) open(fillRandom func([]byte)) error {
+// back if that file is damaged or if the log ends before its block. The batches before firstRetainedBatch may be pruned.
+func (v *volume) open(firstRetainedBatch uint64) error {
 	storedBlocks, err := listNumbers(v.directory, indexSuffix)
 	if err != nil {
 		return err
 	}
-	var startBlock uint64
-	for i, block := range storedBlocks {
-		if block == uint64(i) {
-			startBlock = block
+	firstBlock := (max(firstRetainedBatch-1, v.firstBatch) - v.firstBatch) / blockBatches
+	startBlock, nextBlock := firstBlock, firstBlock
+	for _, block := range storedBlocks {
+		if block == nextBlock {
+			startBlock, nextBlock = block, block+1
 		}
 	}
-	for distance := uint64(1); ; startBlock, distance = startBlock-min(startBlock, distance), 2*distance {
-		isOpen, err := v.openAtBlock(fillRandom, startBlock)
+	for distance := uint64(1); ; startBlock, distance = startBlock-min(startBlock-firstBlock, distance), 2*distance {
+		isOpen, err := v.openAtBlock(startBlock, startBlock == firstBlock)
 		if err != nil {
 			return err
 		} else if isOpen {
@@ -47,11 +50,11 @@ func (v *volume) open(fillRandom func([]byte)) error {
 	}
 }
 
-func (v *volume) openAtBlock(fillRandom func([]byte), block uint64) (isOpen bool, err error) {
+func (v *volume) openAtBlock(block uint64, isFirstBlock bool) (isOpen bool, err error) {
 	startBatch := v.firstBatch + block*blockBatches
 	v.index, v.appendedBatch = newIndex(v.directory, v.firstBatch, block), startBatch-1
-	options := storage.LogOptions{SegmentBytes: segmentBytes, FillRandom: fillRandom, SkipDamage: true}
-	if block > 0 {
+	options := v.options
+	if !isFirstBlock {
 		stored, err := readStoredBlock(v.directory, formatName(block, indexSuffix))
 		if errors.Is(err, storage.ErrCorrupt) {
 			return false, nil
@@ -63,7 +66,7 @@ func (v *volume) openAtBlock(fillRandom func([]byte), block uint64) (isOpen bool
 	if v.log, err = storage.OpenLog(v.directory, options, v.indexRecord); err != nil {
 		return false, err
 	}
-	if block > 0 && v.appendedBatch < startBatch {
+	if !isFirstBlock && v.appendedBatch < startBatch {
 		return false, v.log.Close()
 	}
 	v.syncedBatch.Store(v.appendedBatch)
@@ -87,9 +90,13 @@ func (v *volume) indexRecord(position storage.Position, record []byte) error {
 }
 
 // indexBacklog adds the traders of up to maxCount synced batches that the index lacks.
-func (v *volume) indexBacklog(maxCount uint64) error {
+func (v *volume) indexBacklog(firstRetainedBatch, maxCount uint64) error {
 	firstBatch := v.index.getIndexedBatch() + 1
 	for batch := firstBatch; batch < firstBatch+maxCount && batch <= v.syncedBatch.Load(); batch++ {
+		if batch < firstRetainedBatch {
+			v.index.addTraders(&ledgerrpc.Entry{Certificate: protocol.ResultCertificate{Header: protocol.ResultHeader{Batch: batch}}})
+			continue
+		}
 		entry, err := v.readEntry(batch)
 		if err != nil {
 			return err
@@ -135,8 +142,12 @@ func (v *volume) syncLog() error {
 	return err
 }
 
+func (v *volume) hasBatch(batch uint64) bool {
+	return batch >= v.firstBatch && batch <= v.syncedBatch.Load()
+}
+
 func (v *volume) readEntry(batch uint64) (*ledgerrpc.Entry, error) {
-	if batch > v.syncedBatch.Load() {
+	if !v.hasBatch(batch) {
 		return nil, fmt.Errorf("batch %d: %w", batch, ErrMissing)
 	}
 	position, err := v.index.getPosition(batch)

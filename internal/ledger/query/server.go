@@ -29,7 +29,7 @@ type Server struct {
 	environment *ledgerrpc.Fragmenter
 	config      Config
 	// Each kind of read has its own executor, so a lookup never waits for the disk.
-	stateReads, recentReads, historyReads, fetches *fairQueue
+	stateReads, recentReads, historyReads, archivedReads, fetches *fairQueue
 	// These keep the repetitions of a slow request from adding to the load.
 	queuedQueries map[requestKey]bool
 	queuedFetches map[requestKey]int
@@ -46,6 +46,7 @@ func NewServer(environment *ledgerrpc.Fragmenter, config Config) *Server {
 	return &Server{
 		environment: environment, config: config, stateReads: newFairQueue(config.StateQueue),
 		recentReads: newFairQueue(environment.NewQueue()), historyReads: newFairQueue(environment.NewQueue()), fetches: newFairQueue(environment.NewQueue()),
+		archivedReads: newFairQueue(environment.NewQueue()),
 		queuedQueries: map[requestKey]bool{}, queuedFetches: map[requestKey]int{},
 	}
 }
@@ -89,6 +90,8 @@ func (s *Server) selectQueue(query *ledgerrpc.Query) *fairQueue {
 	switch {
 	case !query.Kind.IsHistory():
 		return s.stateReads
+	case s.config.History.IsPruned(query.GetScanBatch(0)):
+		return s.archivedReads
 	case query.BatchCount() <= ledgerrpc.RecentHistoryBatches:
 		return s.recentReads
 	default:
@@ -109,15 +112,15 @@ func (s *Server) HandleFetch(from node.ID, fetch ledgerrpc.Fetch) {
 	if len(fetch.Shards) == 0 {
 		fetch.Batch = max(fetch.Batch, s.config.History.LastBatch())
 	}
-	s.serveBatch(from, fetch.Batch, func(entry *ledgerrpc.Entry) (node.Message, error) {
-		return entry.SelectShards(fetch.Shards).Message(), nil
+	s.serveBatch(from, fetch.Batch, fetch.Shards, func(entry *ledgerrpc.Entry) (node.Message, error) {
+		return entry.Message(), nil
 	})
 }
 
 // HandleExcerptRequest sends a gateway its excerpt of subscription.Batch.
 func (s *Server) HandleExcerptRequest(from node.ID, subscription *ledgerrpc.Subscription) {
-	s.serveBatch(from, subscription.Batch, func(entry *ledgerrpc.Entry) (node.Message, error) {
-		excerpt, err := ledgerrpc.NewExcerpt(entry.SelectShards(subscription.Shards), nil)
+	s.serveBatch(from, subscription.Batch, subscription.Shards, func(entry *ledgerrpc.Entry) (node.Message, error) {
+		excerpt, err := ledgerrpc.NewExcerpt(entry, nil)
 		if err != nil {
 			return node.Message{}, err
 		}
@@ -126,7 +129,7 @@ func (s *Server) HandleExcerptRequest(from node.ID, subscription *ledgerrpc.Subs
 }
 
 // serveBatch sends peer what encode makes of a stored batch, applied or not. The peer repeats a request that is dropped.
-func (s *Server) serveBatch(peer node.ID, batch uint64, encode func(*ledgerrpc.Entry) (node.Message, error)) {
+func (s *Server) serveBatch(peer node.ID, batch uint64, shards []int, encode func(*ledgerrpc.Entry) (node.Message, error)) {
 	key := requestKey{peer, batch}
 	if batch == 0 || batch > s.config.History.LastBatch() || s.queuedFetches[key] == maxRepeatedFetches || s.environment.IsSendingTo(peer) {
 		return
@@ -139,10 +142,14 @@ func (s *Server) serveBatch(peer node.ID, batch uint64, encode func(*ledgerrpc.E
 	}
 	var message node.Message
 	var err error
-	s.fetches.add(ledgerrpc.ClientID(peer.Index)<<8|ledgerrpc.ClientID(peer.Role), read{
+	queue := s.fetches
+	if s.config.History.IsPruned(batch) {
+		queue = s.archivedReads
+	}
+	queue.add(ledgerrpc.ClientID(peer.Index)<<8|ledgerrpc.ClientID(peer.Role), read{
 		work: func() time.Duration {
 			var entry *ledgerrpc.Entry
-			if entry, err = s.config.History.Read(batch); err == nil {
+			if entry, err = s.config.History.ReadShards(batch, shards); err == nil {
 				message, err = encode(entry)
 			}
 			return time.Millisecond // Each fetch reads one record, so the peers alternate.

@@ -1,6 +1,8 @@
 package recovery
 
 import (
+	"maps"
+
 	"kiwara.example/kiwara/internal/ledger/history"
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
@@ -32,6 +34,7 @@ func NewBackfiller(environment node.Environment, store *history.Store, fileQueue
 // Advance stores the fetched batches at the start of the first gap, and fetches those
 // that follow. It must be called once per batch interval.
 func (b *Backfiller) Advance() {
+	maps.DeleteFunc(b.entries, func(batch uint64, _ *ledgerrpc.Entry) bool { return b.history.IsPruned(batch) })
 	gaps := b.history.ListGaps()
 	if b.isWriting || len(gaps) == 0 {
 		return

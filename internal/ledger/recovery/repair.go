@@ -108,7 +108,7 @@ func (r *Repairer) AdvanceScrub() {
 		return
 	}
 	if r.nextScrubBatch == 0 {
-		r.nextScrubBatch, r.lastScrubBatch = 1, r.history.LastBatch()
+		r.nextScrubBatch, r.lastScrubBatch = r.history.FirstBatch(), r.history.LastBatch()
 	}
 	if r.nextScrubBatch > r.lastScrubBatch {
 		r.nextScrubBatch, r.scrubAt = 0, r.environment.Now()+scrubPause

@@ -47,6 +47,9 @@ type Options struct {
 	Profiling bool
 	// Environment holds NAME=value entries for each role's processes, which override the defaults.
 	Environment map[node.Role][]string
+	// Archive, if not nil, is given to every ledger node and to f + 1 matchers. Without
+	// stores of its own, it gets those of Cluster.ListArchiveDirectories.
+	Archive *config.Archive
 	// Configure, if set, edits each node's configuration before it is written.
 	Configure func(id node.ID, configuration *config.Node)
 }

@@ -56,6 +56,9 @@ func (c *Cluster) createNode(id node.ID) error {
 	if err := c.ports.assignAddresses(addresses); err != nil {
 		return err
 	}
+	if err := c.configureArchive(id, &options.Config.Archive); err != nil {
+		return err
+	}
 	if c.options.Configure != nil {
 		c.options.Configure(id, &options.Config)
 	}
@@ -76,4 +79,22 @@ func (c *Cluster) createNode(id node.ID) error {
 func (c *Cluster) buildEnvironment(role node.Role) []string {
 	threadLimit := fmt.Sprintf("GOMAXPROCS=%d", min(runtime.GOMAXPROCS(0), maxThreadsByRole[role]))
 	return slices.Concat(os.Environ(), []string{threadLimit}, c.options.Environment[role])
+}
+
+// ListArchiveDirectories returns the default stores of Options.Archive.
+func (c *Cluster) ListArchiveDirectories() []string {
+	return []string{filepath.Join(c.options.Directory, "archive-0"), filepath.Join(c.options.Directory, "archive-1")}
+}
+
+func (c *Cluster) configureArchive(id node.ID, archive *config.Archive) (err error) {
+	maxFaulty := (c.options.MatcherCount - 1) / 3
+	if c.options.Archive == nil || id.Role == node.RoleGateway || (id.Role == node.RoleMatcher && id.Index > maxFaulty) {
+		return nil
+	}
+	if *archive = *c.options.Archive; len(archive.Stores) == 0 {
+		for _, directory := range c.ListArchiveDirectories() {
+			archive.Stores, err = append(archive.Stores, filepath.Join("..", filepath.Base(directory))), errors.Join(err, os.MkdirAll(directory, 0o700))
+		}
+	}
+	return err
 }

@@ -19,6 +19,7 @@ type Position struct {
 // Block is the outcome of applying a block's markers to its parent's state.
 type Block struct {
 	Position
+	Payload   []byte
 	markers   []sequencer.Marker
 	Decisions []sequencer.Decision
 	// err is not nil if the block is invalid.
@@ -26,7 +27,7 @@ type Block struct {
 }
 
 func evaluateBlock(network *protocol.Network, parent sequencer.State, block *consensus.Block) *Block {
-	evaluated := &Block{Position: Position{BlockID: block.BlockID}}
+	evaluated := &Block{Position: Position{BlockID: block.BlockID}, Payload: block.Payload}
 	var payload []byte
 	if parent, payload, evaluated.err = parent.ApplyAmendment(network, block.Payload); evaluated.err != nil {
 		return evaluated
@@ -35,6 +36,15 @@ func evaluateBlock(network *protocol.Network, parent sequencer.State, block *con
 		evaluated.State, evaluated.Decisions, evaluated.err = parent.Apply(network, evaluated.markers)
 	}
 	return evaluated
+}
+
+// VerifyBlock applies block to the state after its parent, and verifies every report.
+func VerifyBlock(network *protocol.Network, parent sequencer.State, block *consensus.Block) (*Block, error) {
+	evaluated := evaluateBlock(network, parent, block)
+	if err := errors.Join(evaluated.err, sequencer.NewReportSet(network).VerifyMarkers(evaluated.markers)); err != nil {
+		return nil, fmt.Errorf("block %s: %w", block.BlockID, err)
+	}
+	return evaluated, nil
 }
 
 // ReadFinalizedBlocks returns the blocks after base in the records of a vote log. It
@@ -46,9 +56,8 @@ func ReadFinalizedBlocks(network *protocol.Network, base Position, voteRecords [
 	}
 	blocks, state := make([]*Block, len(finalized)), base.State
 	for i, block := range finalized {
-		blocks[i] = evaluateBlock(network, state, block)
-		if err := errors.Join(blocks[i].err, sequencer.NewReportSet(network).VerifyMarkers(blocks[i].markers)); err != nil {
-			return nil, fmt.Errorf("block %s: %w", block.BlockID, err)
+		if blocks[i], err = VerifyBlock(network, state, block); err != nil {
+			return nil, err
 		}
 		state = blocks[i].State
 	}

@@ -158,12 +158,10 @@ func (c *Chunks) Read(digest protocol.Hash, process func(encoded []byte), done f
 		return
 	}
 	var err error
-	encoded, position := entry.encoded, entry.position
+	read := c.Locate(digest)
 	c.environment.Run(func() {
-		if encoded == nil {
-			encoded, err = readChunk(c.writer.log, position)
-		}
-		if err == nil {
+		var encoded []byte
+		if encoded, err = read(); err == nil {
 			process(encoded)
 		}
 	}, func() {

@@ -69,9 +69,14 @@ func (s *Snapshots) ListStable() ([]uint64, error) {
 	return batches, err
 }
 
+// ReadCertificate returns the certificate of the stable snapshot of batch.
+func (s *Snapshots) ReadCertificate(batch uint64) ([]byte, error) {
+	return storage.ReadFile(s.directory, formatSnapshotName(batch, certificateExtension))
+}
+
 // ReadStable returns the stable snapshot of batch.
 func (s *Snapshots) ReadStable(batch uint64) (content, certificate []byte, err error) {
-	if certificate, err = storage.ReadFile(s.directory, formatSnapshotName(batch, certificateExtension)); err != nil {
+	if certificate, err = s.ReadCertificate(batch); err != nil {
 		return nil, nil, err
 	}
 	content, err = storage.ReadFile(s.directory, formatSnapshotName(batch, contentExtension))

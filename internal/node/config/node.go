@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"net"
 	"path/filepath"
+	"strings"
 
 	"kiwara.example/kiwara/internal/protocol"
 )
@@ -47,6 +48,9 @@ type Node struct {
 	// latency spikes of heap growth. It is off by default because the memory stays resident; turn it
 	// on for a dedicated machine, at the node's peak RSS or more (journal/separate-machines.md).
 	ReservedHeapMiB int64 `json:"reserved_heap_mib,omitempty"`
+	// Archive is off by default, because it needs storage outside the network. Turn it on for every ledger node
+	// and at least f + 1 matchers to bound the disks and to audit any batch (journal/archive.md).
+	Archive Archive `json:"archive,omitzero"`
 
 	// ClientListen is where a gateway serves the client API under its own key. It defaults to the
 	// port of the gateway's client address on loopback.
@@ -71,6 +75,11 @@ func ReadNode(path string) (*Node, error) {
 	for i := range node.AmendmentFiles {
 		fields = append(fields, &node.AmendmentFiles[i])
 	}
+	for i, store := range node.Archive.Stores {
+		if isURL := strings.Contains(store, "://"); !isURL {
+			fields = append(fields, &node.Archive.Stores[i])
+		}
+	}
 	for _, field := range fields {
 		if *field != "" && !filepath.IsAbs(*field) {
 			*field = filepath.Join(filepath.Dir(path), *field)
@@ -86,6 +95,7 @@ func (n *Node) validate() error {
 		requireField("key_file", n.KeyFile),
 		requireField("data_directory", n.DataDirectory),
 		n.validateBrowserListener(),
+		n.Archive.Validate(),
 		protocol.CheckRange("reserved_heap_mib", n.ReservedHeapMiB, 0, maxReservedHeapMiB),
 	)
 }

@@ -9,10 +9,13 @@ import (
 	"kiwara.example/kiwara/internal/gateway/server"
 	"kiwara.example/kiwara/internal/lab/fault/byzantine"
 	"kiwara.example/kiwara/internal/ledger"
+	resultarchive "kiwara.example/kiwara/internal/ledger/archive"
 	"kiwara.example/kiwara/internal/matcher"
+	inputarchive "kiwara.example/kiwara/internal/matcher/archive"
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/node/admin"
 	"kiwara.example/kiwara/internal/node/eventloop"
+	"kiwara.example/kiwara/internal/platform/objectstore"
 	"kiwara.example/kiwara/internal/platform/parallel"
 	"kiwara.example/kiwara/internal/platform/pinnedtls"
 	"kiwara.example/kiwara/internal/platform/wspool"
@@ -31,19 +34,37 @@ func (d *daemon) createCore() error {
 	for _, name := range alertCounters[d.id.Role] {
 		d.environment.Metrics().AddCounter(name, 0)
 	}
+	stores, err := d.openArchiveStores()
+	if err != nil {
+		return err
+	}
 	switch d.id.Role {
 	case node.RoleMatcher:
-		d.createMatcher()
+		d.createMatcher(stores)
 	case node.RoleLedger:
-		d.core = ledger.New(d.environment, ledger.Config{Genesis: d.genesis, Network: d.network, Index: d.id.Index, FS: d.fileSystem})
+		d.core = ledger.New(d.environment, ledger.Config{
+			Genesis: d.genesis, Network: d.network, Index: d.id.Index, FS: d.fileSystem, Key: d.key,
+			Archive: resultarchive.Policy{Stores: stores, RetainedBatches: d.configuration.Archive.RetainedBatches},
+		})
 	case node.RoleGateway:
 		return d.createGateway()
 	}
 	return nil
 }
 
-func (d *daemon) createMatcher() {
+func (d *daemon) openArchiveStores() ([]objectstore.Store, error) {
+	stores, err := objectstore.Open(d.network.ID.String(), d.configuration.Archive.Stores...)
+	if len(stores) > 0 {
+		for _, name := range []string{"archive_errors", "archive_unusable_copies", "archive_dropped_objects"} {
+			d.environment.Metrics().AddCounter(name, 0)
+		}
+	}
+	return stores, err
+}
+
+func (d *daemon) createMatcher(stores []objectstore.Store) {
 	config := matcher.Config{Genesis: d.genesis, Network: d.network, Index: d.id.Index, Key: d.key, FS: d.fileSystem, TrustVoteLog: d.configuration.TrustVoteLog}
+	config.Archive = inputarchive.Policy{Stores: stores, SnapshotStride: d.configuration.Archive.SnapshotStride, MaxSpoolBytes: d.configuration.Archive.MaxSpoolMiB << 20}
 	if !d.network.Parameters.TestNetwork {
 		d.core = matcher.New(config, d.environment)
 		return

@@ -6,6 +6,8 @@
 // checks that each asset sums to zero over all shards. For each matcher it
 // recomputes the retained batches from the certified snapshot, with every
 // signature verified, and compares the results with the certified ones.
+//
+// Archive does the same for any range of batches from the archive alone, and exports them.
 package audit
 
 import (
@@ -28,11 +30,13 @@ type Source struct {
 
 // Report is the result of an audit.
 type Report struct {
+	// PrunedBatch is the last batch that some ledger node has pruned. The audit starts after it.
+	PrunedBatch uint64 `json:"pruned_batch,omitempty"`
 	// LastBatch is the last batch that was verified on every one of Shards.
 	LastBatch  uint64 `json:"last_batch"`
 	Shards     []int  `json:"shards"`
 	ShardCount int    `json:"shard_count"`
-	// Assets is as of LastBatch. It is empty unless Shards holds every shard.
+	// Assets is as of LastBatch. It is empty unless Shards holds every shard and PrunedBatch is 0.
 	Assets  []AssetTotal    `json:"assets,omitempty"`
 	Replays []ReplaySummary `json:"replays,omitempty"`
 	// Evidence proves that matchers lied. The network tolerates that, so it is not a finding.

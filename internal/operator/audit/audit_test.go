@@ -77,7 +77,7 @@ func TestDivergedMatcherIsTracedToARecord(t *testing.T) {
 func rewriteLedger(t *testing.T, cluster *matchertest.Cluster, rewriteEntry func(*ledgerrpc.Entry)) {
 	directory := memoryfs.New().Root()
 	cluster.Directories[node.Ledger(0)] = directory
-	rewritten, err := history.Open(directory, func([]byte) {})
+	rewritten, err := history.Open(directory, history.Options{FillRandom: func([]byte) {}})
 	require.NoError(t, err)
 	for entry, err := range history.ScanEntries(cluster.Directories[node.Ledger(1)]) {
 		if require.NoError(t, err); entry.Batch() == 25 {

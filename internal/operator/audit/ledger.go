@@ -23,11 +23,13 @@ type ledgerAudit struct {
 	network *protocol.Network
 	report  *Report
 	// logs holds the logs that have neither ended nor failed a check.
-	logs      []ledgerLog
+	logs []ledgerLog
+	// state is nil if a log is pruned.
 	state     *state.State
 	validator *state.Validator
 	// verified is the last certificate whose signatures were checked.
-	verified       protocol.ResultCertificate
+	verified protocol.ResultCertificate
+	// previousDigest is zero before the first batch of pruned logs.
 	previousDigest protocol.Hash
 }
 
@@ -38,10 +40,15 @@ type ledgerLog struct {
 }
 
 func newLedgerAudit(genesis *protocol.Genesis, network *protocol.Network, sources []Source, report *Report) *ledgerAudit {
-	audit := &ledgerAudit{network: network, report: report, previousDigest: network.ID}
+	audit := &ledgerAudit{network: network, report: report}
 	for _, source := range sources {
 		for _, assignment := range ledgerrpc.ListAssignments(network, source.Node.Index) {
 			directory, err := ledger.OpenGroupDirectory(source.FS, assignment)
+			if err == nil {
+				var firstBatch uint64
+				firstBatch, err = history.ReadFirstBatch(directory)
+				report.PrunedBatch = max(report.PrunedBatch, firstBatch-1)
+			}
 			if err != nil {
 				report.addFinding("%s: %v", source.Node, err)
 				continue
@@ -52,6 +59,10 @@ func newLedgerAudit(genesis *protocol.Genesis, network *protocol.Network, source
 	}
 	slices.Sort(report.Shards)
 	report.Shards = slices.Compact(report.Shards)
+	if report.PrunedBatch > 0 {
+		return audit
+	}
+	audit.previousDigest = network.ID
 	audit.state = state.New(state.Config{Genesis: genesis, Shards: report.Shards, HashSeed: rand.Uint64()})
 	audit.validator = audit.state.NewValidator()
 	return audit
@@ -70,6 +81,9 @@ func (a *ledgerAudit) checkNextBatch() (*ledgerrpc.Entry, error) {
 	merged := &ledgerrpc.Entry{}
 	a.logs = slices.DeleteFunc(a.logs, func(log ledgerLog) bool {
 		entry, err, hasNext := log.readNext()
+		for hasNext && err == nil && entry.Batch() <= a.report.PrunedBatch {
+			entry, err, hasNext = log.readNext()
+		}
 		if hasNext && err == nil {
 			if err = a.mergeEntry(merged, entry); err == nil {
 				return false
@@ -86,8 +100,15 @@ func (a *ledgerAudit) checkNextBatch() (*ledgerrpc.Entry, error) {
 		return nil, io.EOF
 	}
 	a.previousDigest = merged.Certificate.Header.Digest(a.network)
-	_, validationErr := a.validator.Validate(merged)
-	return merged, cmp.Or(validationErr, a.state.Apply(merged), a.checkZeroSum(merged))
+	var err error
+	if a.state != nil {
+		_, err = a.validator.Validate(merged)
+		err = cmp.Or(err, a.state.Apply(merged))
+	}
+	if a.hasEveryShard() {
+		err = cmp.Or(err, checkZeroSum(merged))
+	}
+	return merged, err
 }
 
 // mergeEntry verifies one node's record and adds its slices to merged.
@@ -99,8 +120,8 @@ func (a *ledgerAudit) mergeEntry(merged, entry *ledgerrpc.Entry) error {
 		}
 		a.verified = entry.Certificate
 	}
-	if header.Previous != a.previousDigest {
-		return fmt.Errorf("batch %d follows header %s, expected %s", header.Batch, header.Previous, a.previousDigest)
+	if err := checkPrevious(header, cmp.Or(a.previousDigest, header.Previous)); err != nil {
+		return err
 	}
 	if merged.HasSignatures() && merged.Certificate.Header != *header {
 		return fmt.Errorf("batch %d has two certified headers: %+v and %+v", header.Batch, merged.Certificate.Header, *header)
@@ -114,10 +135,15 @@ func (a *ledgerAudit) mergeEntry(merged, entry *ledgerrpc.Entry) error {
 	return nil
 }
 
-func (a *ledgerAudit) checkZeroSum(entry *ledgerrpc.Entry) error {
-	if !a.hasEveryShard() {
-		return nil
+func checkPrevious(header *protocol.ResultHeader, previousDigest protocol.Hash) error {
+	if header.Previous != previousDigest {
+		return fmt.Errorf("batch %d follows header %s, expected %s", header.Batch, header.Previous, previousDigest)
 	}
+	return nil
+}
+
+// checkZeroSum requires an entry with every shard.
+func checkZeroSum(entry *ledgerrpc.Entry) error {
 	sums := map[protocol.AssetID]int64{}
 	for _, slice := range entry.Slices {
 		if err := protocol.VisitRecords(slice.Data, func(_ *protocol.Section, record *protocol.Record) {
@@ -138,7 +164,7 @@ func (a *ledgerAudit) checkZeroSum(entry *ledgerrpc.Entry) error {
 
 // sumAssets adds up the final balances.
 func (a *ledgerAudit) sumAssets() {
-	if !a.hasEveryShard() {
+	if !a.hasEveryShard() || a.state == nil {
 		return
 	}
 	for _, asset := range a.state.AnswerQuery(&ledgerrpc.Query{Kind: ledgerrpc.QueryListings, Batch: a.state.Batch()}).Assets {

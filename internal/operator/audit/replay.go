@@ -25,12 +25,12 @@ type replayAudit struct {
 
 func newReplayAudit(genesis *protocol.Genesis, network *protocol.Network, source Source, report *Report) *replayAudit {
 	audit := &replayAudit{report: report, summary: ReplaySummary{Node: source.Node}}
-	opened, err := replay.Open(genesis, network, source.FS)
+	opened, err := replay.OpenDirectory(genesis, network, source.FS)
 	if err != nil {
 		report.addFinding("%s: %v", source.Node, err)
 		return audit
 	}
-	audit.replay, audit.diverged, audit.summary.SnapshotBatch = opened, opened.DivergedResult, opened.Start.Batch
+	audit.replay, audit.diverged, audit.summary.SnapshotBatch = opened.Replay, opened.DivergedResult, opened.Start.Batch
 	for _, evidence := range opened.Evidence {
 		if !slices.ContainsFunc(report.Evidence, func(known certify.Evidence) bool {
 			return known.Matcher == evidence.Matcher && known.Description == evidence.Description
@@ -41,7 +41,7 @@ func newReplayAudit(genesis *protocol.Genesis, network *protocol.Network, source
 	return audit
 }
 
-// compareBatch must be called for consecutive batches from 1.
+// compareBatch must be called for consecutive batches.
 func (a *replayAudit) compareBatch(certified *ledgerrpc.Entry) {
 	if a.diverged != nil && a.diverged.Batch() == certified.Batch() {
 		a.report.addFinding("%s was outvoted at batch %d: %s", a.summary.Node, certified.Batch(), describeDifference(a.diverged, certified))
@@ -50,7 +50,11 @@ func (a *replayAudit) compareBatch(certified *ledgerrpc.Entry) {
 	if a.replay == nil || certified.Batch() <= a.summary.SnapshotBatch {
 		return
 	}
-	switch result, err := a.replay.ClearNextBatch(); {
+	result, err := a.replay.ClearNextBatch()
+	for err == nil && result.Header.Batch < certified.Batch() {
+		result, err = a.replay.ClearNextBatch()
+	}
+	switch {
 	case errors.Is(err, io.EOF):
 	case errors.Is(err, fs.ErrNotExist):
 		a.summary.StopReason = err.Error()

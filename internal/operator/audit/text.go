@@ -8,7 +8,10 @@ import (
 // String returns one line for each check, item of evidence and finding.
 func (r *Report) String() string {
 	var text strings.Builder
-	fmt.Fprintf(&text, "ledger: verified %d batches on %d of %d shards\n", r.LastBatch, len(r.Shards), r.ShardCount)
+	fmt.Fprintf(&text, "ledger: verified %d batches on %d of %d shards\n", max(r.LastBatch, r.PrunedBatch)-r.PrunedBatch, len(r.Shards), r.ShardCount)
+	if r.PrunedBatch > 0 {
+		fmt.Fprintf(&text, "ledger: the batches up to %d are pruned, so no state was replayed; audit the archive for that\n", r.PrunedBatch)
+	}
 	if len(r.Assets) > 0 {
 		fmt.Fprintf(&text, "assets: summed each of %d assets over all shards after every batch\n", len(r.Assets))
 	} else if len(r.Shards) < r.ShardCount {
@@ -23,8 +26,13 @@ func (r *Report) String() string {
 	for _, evidence := range r.Evidence {
 		fmt.Fprintf(&text, "evidence: matcher:%d %s\n", evidence.Matcher, evidence.Description)
 	}
-	for _, finding := range r.Findings {
-		fmt.Fprintf(&text, "FINDING: %s\n", finding)
+	return text.String() + formatFindings(r.Findings)
+}
+
+func formatFindings(findings []string) string {
+	var text strings.Builder
+	for _, finding := range findings {
+		fmt.Fprintf(&text, "FINDING: %s\n", strings.ReplaceAll(finding, "\n", "; "))
 	}
 	return text.String()
 }

@@ -32,11 +32,15 @@ type seedsCommand struct {
 	Count       int      `default:"1" help:"Number of seeds."`
 	Trace       bool     `help:"Print the faults, the decisions and the nodes' logs."`
 	SmallLimits bool     `default:"true" negatable:"" help:"Shrink segment, page and cache sizes, so that short runs exceed them."`
+	Archive     bool     `help:"Archive to two faulty stores, prune the ledger, and audit the archive."`
 	TestFlags   []string `arg:"" optional:"" help:"Further flags for go test, after --."`
 }
 
 func (c *seedsCommand) Run() error {
 	flags := []string{"-v", fmt.Sprint("-first-seed=", c.First), fmt.Sprint("-seeds=", c.Count), fmt.Sprint("-log=", c.Trace)}
+	if c.Archive {
+		flags = append([]string{"-run=^TestSeedsWithArchive$"}, flags...)
+	}
 	var patches []patch
 	if c.SmallLimits {
 		patches = smallLimitPatches

@@ -85,7 +85,9 @@ func (b *batchOpener) startOwnShares() {
 func (b *batchOpener) release(requestDelay time.Duration) {
 	b.releasedAt, b.requestAt = b.environment.Now(), b.environment.Now()+requestDelay
 	if len(b.admitted.envelopes) == 0 {
-		b.phase, b.isDurable = phaseOpened, true
+		// The empty record tells the archiver that no keys have been lost.
+		b.phase = phaseOpened
+		b.config.KeyLog.Put(&store.BatchKeys{Batch: b.number, Cut: b.cutDigest}, func() { b.isDurable = true })
 		return
 	}
 	b.phase = phaseReadingLog

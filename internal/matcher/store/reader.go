@@ -9,9 +9,9 @@ import (
 	"kiwara.example/kiwara/internal/protocol"
 )
 
-// Archive reads a data directory, which a running matcher may be using, without
+// Reader reads a data directory, which a running matcher may be using, without
 // modifying any file. Its methods block.
-type Archive struct {
+type Reader struct {
 	Snapshots *Snapshots
 	// VoteRecords holds the consensus records, oldest first.
 	VoteRecords [][]byte
@@ -23,24 +23,24 @@ type Archive struct {
 	keyIndex keyIndex
 }
 
-// OpenArchive reads the votes and indexes the chunks in root.
-func OpenArchive(root storage.FS, verifier Verifier) (*Archive, error) {
+// OpenReader reads the votes and indexes the chunks in root.
+func OpenReader(root storage.FS, verifier Verifier) (*Reader, error) {
 	snapshots, err := OpenSnapshots(root)
 	if err != nil {
 		return nil, err
 	}
-	archive := &Archive{Snapshots: snapshots, keyIndex: keyIndex{}, chunks: &Chunks{index: map[protocol.Hash]*chunkEntry{}}}
+	reader := &Reader{Snapshots: snapshots, keyIndex: keyIndex{}, chunks: &Chunks{index: map[protocol.Hash]*chunkEntry{}}}
 	if _, err = scanLog(root, voteDirectory, verifier.IsValidVoteRecord, func(_ storage.Position, record []byte) error {
-		archive.VoteRecords = append(archive.VoteRecords, record)
+		reader.VoteRecords = append(reader.VoteRecords, record)
 		return nil
 	}); err != nil {
 		return nil, err
 	}
-	if archive.keyLog, err = scanLog(root, keyDirectory, isValidKeyRecord, archive.keyIndex.addRecord); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if reader.keyLog, err = scanLog(root, keyDirectory, isValidKeyRecord, reader.keyIndex.addRecord); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
-	archive.chunkLog, err = scanLog(root, chunkDirectory, verifier.isValidChunkRecord, archive.chunks.indexRecord)
-	return archive, err
+	reader.chunkLog, err = scanLog(root, chunkDirectory, verifier.isValidChunkRecord, reader.chunks.indexRecord)
+	return reader, err
 }
 
 func scanLog(root storage.FS, name string, acceptCorrection func([]byte) bool, visit storage.Visitor) (*storage.Log, error) {
@@ -53,19 +53,19 @@ func scanLog(root storage.FS, name string, acceptCorrection func([]byte) bool, v
 
 // ReadChunk returns an encoded chunk. The error wraps fs.ErrNotExist if the chunk
 // is not stored. It is safe for concurrent use.
-func (a *Archive) ReadChunk(digest protocol.Hash) ([]byte, error) {
-	entry, exists := a.chunks.index[digest]
+func (r *Reader) ReadChunk(digest protocol.Hash) ([]byte, error) {
+	entry, exists := r.chunks.index[digest]
 	if !exists {
 		return nil, fmt.Errorf("chunk %s: %w", digest, fs.ErrNotExist)
 	}
-	return readChunk(a.chunkLog, entry.position)
+	return readChunk(r.chunkLog, entry.position)
 }
 
 // ReadKeys returns the envelope keys of batch. The error wraps fs.ErrNotExist if they are not stored.
-func (a *Archive) ReadKeys(batch uint64) (*BatchKeys, error) {
-	position, exists := a.keyIndex[batch]
+func (r *Reader) ReadKeys(batch uint64) (*BatchKeys, error) {
+	position, exists := r.keyIndex[batch]
 	if !exists {
 		return nil, fmt.Errorf("envelope keys of batch %d: %w", batch, fs.ErrNotExist)
 	}
-	return readKeys(a.keyLog, position)
+	return readKeys(r.keyLog, position)
 }

@@ -1,0 +1,106 @@
+package simulation
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"kiwara.example/kiwara/internal/ledger"
+	resultarchive "kiwara.example/kiwara/internal/ledger/archive"
+	inputarchive "kiwara.example/kiwara/internal/matcher/archive"
+	"kiwara.example/kiwara/internal/operator/audit"
+	"kiwara.example/kiwara/internal/platform/objectstore"
+	"kiwara.example/kiwara/internal/platform/objectstore/memorystore"
+)
+
+const (
+	maxStoreFaultGap = time.Second
+	maxArchiveWarmup = 8 * time.Second
+	maxStoreDelay    = 2 * time.Second
+	// simulatedLogSegmentBytes makes a short run delete log files.
+	simulatedLogSegmentBytes = 8 << 10
+	// pruningTimeout covers a segment, its upload delay and two snapshots.
+	pruningTimeout = 2 * recoveryTimeout
+)
+
+// archiveStores is the two stores of a run. The zero value switches archiving off.
+// Both fail, lose and corrupt writes, and answer slowly, but only the first damages stored objects.
+type archiveStores struct {
+	stores        []*memorystore.Store
+	ledgerPolicy  resultarchive.Policy
+	matcherPolicy inputarchive.Policy
+	// readDelays is indexed by store. accruedDelay sums them over the work that is running.
+	readDelays   [2]time.Duration
+	accruedDelay time.Duration
+	isFaulty     bool
+}
+
+// enableArchive must precede the start of any node.
+func (s *simulation) enableArchive() {
+	a := &s.archive
+	var stores []objectstore.Store
+	for index := range a.readDelays {
+		a.stores = append(a.stores, &memorystore.Store{OnRead: func(string) { a.accruedDelay += a.readDelays[index] }})
+		stores = append(stores, a.stores[index])
+	}
+	a.ledgerPolicy = resultarchive.Policy{Stores: stores, RetainedBatches: 1 + s.random.Uint64N(10), LogSegmentBytes: simulatedLogSegmentBytes}
+	a.matcherPolicy = inputarchive.Policy{Stores: stores, SnapshotStride: 1 + s.random.Uint64N(3)}
+}
+
+// takeDelay returns the time for which the stores have blocked the work that just ran.
+func (a *archiveStores) takeDelay() (delay time.Duration) {
+	delay, a.accruedDelay = min(a.accruedDelay, maxStoreDelay), 0
+	return delay
+}
+
+// injectStoreFaults changes a store's faults at random times, until heal.
+func (s *simulation) injectStoreFaults() {
+	a := &s.archive
+	a.isFaulty = true
+	s.schedule(s.drawDuration(maxStoreFaultGap), func() {
+		if !a.isFaulty {
+			return
+		}
+		index, fault, delay := s.random.IntN(len(a.stores)), memorystore.NoFault, time.Duration(0)
+		if s.drawChance(0.3) {
+			fault, delay = memorystore.Fault(s.random.IntN(int(memorystore.FaultCount))), s.drawDuration(maxStoreDelay)>>s.random.IntN(8)
+			s.counters["injected_store_fault"]++
+		}
+		s.logger.Info("changed a store", "store", index, "fault", fault, "delay", delay)
+		a.readDelays[index] = delay
+		a.stores[index].SetFault(fault)
+		if names := a.stores[0].ListAll(); len(names) > 0 {
+			a.stores[0].Corrupt(drawElement(s, names), s.random.Int())
+			a.stores[0].Remove(drawElement(s, names))
+		}
+		s.injectStoreFaults()
+	})
+}
+
+func (a *archiveStores) heal() {
+	a.isFaulty, a.readDelays = false, [2]time.Duration{}
+	for _, store := range a.stores {
+		store.SetFault(memorystore.NoFault)
+	}
+}
+
+// checkArchive requires that every batch so far gets pruned, and that a client and an auditor can still read each.
+func (s *simulation) checkArchive() {
+	lastBatch := s.monitor.watermark
+	s.waitUntil("every ledger node has pruned the run's batches", pruningTimeout, func() bool {
+		return !slices.ContainsFunc(s.machines, func(m *machine) bool {
+			details, isLedger := m.getStatus().Details.(ledger.Details)
+			return isLedger && len(details.Shards) > 0 && details.PrunedBatch < lastBatch
+		})
+	})
+	drawElement(s, s.clients).checkReplay()
+	for _, store := range s.archive.stores {
+		store.OnRead = nil // The audit reads on several goroutines.
+	}
+	auditor := audit.Archive{Genesis: s.genesis, Network: s.genesisNetwork, Stores: s.archive.ledgerPolicy.Stores}
+	report, err := auditor.AuditRange(context.Background(), audit.Range{FirstBatch: 1, LastBatch: lastBatch}, 1)
+	if s.requireNoError(err); len(report.Findings) > 0 || report.RecomputedCount != lastBatch {
+		s.reportViolation("the audit of the archive failed:\n%s", report)
+	}
+	s.counters["audited_batches"] = report.RecomputedCount
+}

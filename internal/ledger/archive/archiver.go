@@ -1,0 +1,74 @@
+package archive
+
+import (
+	"errors"
+	"time"
+
+	"kiwara.example/kiwara/internal/platform/objectstore"
+)
+
+// Progress is what an Archiver needs to know about its node.
+type Progress struct {
+	Shards []int
+	// SettledBatch is the last settled batch in the history.
+	SettledBatch uint64
+	// SnapshotBatch is that of the oldest snapshot from which a restart may replay the history.
+	SnapshotBatch uint64
+}
+
+// Archiver uploads and prunes one history. Call its methods on the event loop.
+// Each store has its own queue, so a slow one delays only its own uploads, and pruning.
+type Archiver struct {
+	uploaders []*uploader
+	pruner    *pruner
+}
+
+// New returns an Archiver, which does nothing if config has no stores.
+func New(config Config) *Archiver {
+	archiver, objects := &Archiver{}, map[int]*objectstore.Object{}
+	for _, store := range config.Stores {
+		archiver.uploaders = append(archiver.uploaders, &uploader{
+			Config: &config, worker: config.newWorker(), store: store, objects: objects, archivedBatches: map[int]uint64{},
+		})
+	}
+	if config.RetainedBatches > 0 && len(config.Stores) >= MinPruningStoreCount {
+		archiver.pruner = &pruner{Config: &config, worker: config.newWorker()}
+	}
+	return archiver
+}
+
+// newWorker retries several times per segment.
+func (c *Config) newWorker() *objectstore.Worker {
+	return objectstore.NewWorker(c.Environment, time.Duration(CountSegmentBatches(c.Network))*c.Network.Parameters.BatchInterval()/16)
+}
+
+// Advance starts the work that is due. It must be called once per batch interval.
+func (a *Archiver) Advance(progress Progress) {
+	for _, uploader := range a.uploaders {
+		uploader.progress = progress
+		uploader.startUpload()
+	}
+	if a.pruner != nil {
+		a.pruner.progress, a.pruner.archivedBatch = progress, a.Status().ArchivedBatch
+		a.pruner.startCheck()
+	}
+}
+
+// Status returns nil if there are no stores.
+func (a *Archiver) Status() *objectstore.Status {
+	if len(a.uploaders) == 0 {
+		return nil
+	}
+	var err error
+	if a.pruner != nil {
+		err = a.pruner.worker.Err()
+	}
+	archivedBatch := a.uploaders[0].progress.SettledBatch
+	for _, uploader := range a.uploaders {
+		err = errors.Join(err, uploader.worker.Err())
+		for _, shard := range uploader.progress.Shards {
+			archivedBatch = min(archivedBatch, uploader.archivedBatches[shard])
+		}
+	}
+	return objectstore.NewStatus(archivedBatch, err)
+}

@@ -1,0 +1,220 @@
+package archive
+
+import (
+	"cmp"
+	"errors"
+	"math"
+	"slices"
+	"time"
+
+	"kiwara.example/kiwara/internal/matcher/ordering"
+	"kiwara.example/kiwara/internal/matcher/store"
+	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/platform/objectstore"
+	"kiwara.example/kiwara/internal/platform/storage"
+	"kiwara.example/kiwara/internal/protocol"
+)
+
+// The defaults of a Policy.
+const (
+	DefaultSnapshotStride = 10
+	DefaultMaxSpoolBytes  = 16 << 30
+)
+
+// Policy says what a matcher archives. Without Stores it archives nothing.
+type Policy struct {
+	Stores []objectstore.Store
+	// SnapshotStride selects every nth snapshot.
+	SnapshotStride uint64
+	// MaxSpoolBytes bounds the objects that wait on the matcher's disk for a store.
+	MaxSpoolBytes int64
+}
+
+// Config describes a matcher to its Archiver.
+type Config struct {
+	Policy
+	Environment node.Environment
+	Network     *protocol.Network
+	Index       int
+	FS          storage.FS
+	Logs        *store.Store
+}
+
+// upload is an object that some store lacks.
+type upload struct {
+	object *objectstore.Object
+	// inputs is zero unless the object is a segment.
+	inputs Range
+	// isStored is indexed by store.
+	isStored []bool
+	// pinnedBatch is the first batch whose snapshot must not become stable while the object is read from the logs.
+	pinnedBatch uint64
+	createdAt   time.Duration
+	// byteCount is the length of the object in the spool.
+	byteCount int64
+}
+
+func (u *upload) isComplete() bool { return !slices.Contains(u.isStored, false) }
+
+// Archiver uploads each settled segment straight from the matcher's logs. What is not in every store after
+// a third of the snapshot interval moves to the spool, so that no store delays the pruning of the logs.
+// Call its methods on the event loop.
+type Archiver struct {
+	config    Config
+	collector *collector
+	// workers is indexed by store.
+	workers []*objectstore.Worker
+	// pending holds the uploads that read from the logs, oldest first.
+	pending                     []*upload
+	spool                       *spool
+	settledBatch, snapshotBatch uint64
+}
+
+// Open returns an Archiver that continues after the stable snapshot at base. It blocks while it lists the spool.
+func Open(config Config, base ordering.Position) (*Archiver, error) {
+	config.SnapshotStride, config.MaxSpoolBytes = cmp.Or(config.SnapshotStride, DefaultSnapshotStride), cmp.Or(config.MaxSpoolBytes, DefaultMaxSpoolBytes)
+	a := &Archiver{config: config, collector: newCollector(config.Network, base)}
+	if len(config.Stores) == 0 {
+		return a, nil
+	}
+	for range config.Stores {
+		a.workers = append(a.workers, objectstore.NewWorker(config.Environment, a.getSpoolDelay()/8))
+	}
+	var err error
+	a.spool, err = openSpool(&a.config)
+	return a, err
+}
+
+func (a *Archiver) getSpoolDelay() time.Duration {
+	const maxDelay = 10 * time.Second
+	parameters := &a.config.Network.Parameters
+	return min(time.Duration(parameters.SnapshotIntervalBatches)*parameters.BatchInterval()/3, maxDelay)
+}
+
+// AddBlock takes each finalized block.
+func (a *Archiver) AddBlock(block *ordering.Block) {
+	if a.spool != nil {
+		a.collector.addBlock(block)
+	}
+}
+
+// SkipTo takes the position of a downloaded snapshot.
+func (a *Archiver) SkipTo(base ordering.Position) { a.collector.skipTo(base) }
+
+// SafeBatch returns the last batch whose snapshot may become stable: a restart from it loses nothing that is still to be archived.
+func (a *Archiver) SafeBatch() uint64 {
+	batch := uint64(math.MaxUint64)
+	if segments := a.collector.complete; len(segments) > 0 {
+		batch = segments[0].FirstBatch - 1
+	}
+	for _, pending := range a.pending {
+		batch = min(batch, pending.pinnedBatch-1)
+	}
+	return batch
+}
+
+// Advance must be called periodically, with the last batch that is both cleared and settled, and that of the stable snapshot.
+func (a *Archiver) Advance(settledBatch, snapshotBatch uint64) {
+	if a.spool == nil {
+		return
+	}
+	for a.settledBatch = settledBatch; len(a.collector.complete) > 0 && a.collector.complete[0].LastBatch <= settledBatch; {
+		a.addSegment(a.collector.complete[0])
+		a.collector.complete = slices.Delete(a.collector.complete, 0, 1)
+	}
+	// A skipped snapshot is replaced by the next one.
+	period := a.config.SnapshotStride * a.config.Network.Parameters.SnapshotIntervalBatches
+	if snapshotBatch/period > a.snapshotBatch/period && (a.snapshotBatch > 0 || snapshotBatch%period == 0) {
+		a.addSnapshot(snapshotBatch)
+	}
+	a.snapshotBatch = snapshotBatch
+	a.startUploads()
+	a.spoolOverdue()
+	a.config.Environment.Metrics().SetGauge("archive_spool_bytes", float64(a.spool.byteCount))
+	a.config.Environment.Metrics().SetGauge("archive_lag_batches", float64(settledBatch-a.Status().ArchivedBatch))
+}
+
+func (a *Archiver) addSegment(segment blockSegment) {
+	source := locateSegment(a.config.Logs, segment)
+	object := &objectstore.Object{Name: formatName(inputDirectory, segment.FirstBatch), Build: source.buildSegment, Verify: source.verifySegment}
+	a.addUpload(&upload{object: object, inputs: segment.Range, pinnedBatch: segment.FirstBatch})
+}
+
+func (a *Archiver) addSnapshot(batch uint64) {
+	a.addUpload(&upload{pinnedBatch: batch + 1, object: &objectstore.Object{
+		Name:  formatName(snapshotDirectory, batch),
+		Build: func() ([]byte, error) { return buildSnapshot(a.config.Network, a.config.Logs.Snapshots, batch) },
+		Verify: func(frames []byte) error {
+			_, err := verifySnapshot(a.config.Network, batch, frames, func([]byte) {})
+			return err
+		},
+	}})
+}
+
+func (a *Archiver) addUpload(added *upload) {
+	added.object.OnCorrupt = func(err error) {
+		if !errors.Is(err, errUnreadableLog) {
+			objectstore.NewFaultReporter(a.config.Environment)(err)
+		}
+	}
+	added.isStored, added.createdAt = make([]bool, len(a.workers)), a.config.Environment.Now()
+	a.pending = append(a.pending, added)
+}
+
+// startUploads delays each matcher by its index, so that all but the first usually only verify an object.
+func (a *Archiver) startUploads() {
+	createdBy := a.config.Environment.Now() - a.getSpoolDelay()/2*time.Duration(a.config.Index)/time.Duration(len(a.config.Network.Matchers))
+	for store, worker := range a.workers {
+		if !worker.IsAvailable() {
+			continue
+		}
+		if index := slices.IndexFunc(a.pending, func(u *upload) bool { return !u.isStored[store] && u.createdAt <= createdBy }); index >= 0 {
+			a.startUpload(a.pending[index], store)
+		} else if spooled := a.spool.findUpload(store); spooled != nil {
+			a.startUpload(spooled, store)
+		}
+	}
+}
+
+func (a *Archiver) startUpload(started *upload, store int) {
+	object := started.object
+	a.workers[store].Run(func() error { return object.Replicate(a.config.Stores[store]) }, func(err error) {
+		if started.isStored[store] = err == nil; started.isComplete() {
+			a.config.Environment.Metrics().AddCounter("archived_objects", 1)
+		}
+		a.pending = slices.DeleteFunc(a.pending, (*upload).isComplete)
+		if object == started.object {
+			a.spool.handleResult(started, err)
+		}
+		a.startUploads()
+	})
+}
+
+func (a *Archiver) spoolOverdue() {
+	if len(a.pending) == 0 || a.spool.isWriting || a.config.Environment.Now() < a.pending[0].createdAt+a.getSpoolDelay() {
+		return
+	}
+	overdue := a.pending[0]
+	a.spool.addUpload(overdue, func() {
+		a.pending = slices.DeleteFunc(a.pending, func(other *upload) bool { return other == overdue })
+		a.spoolOverdue()
+	})
+}
+
+// Status returns nil if there are no stores.
+func (a *Archiver) Status() *objectstore.Status {
+	if a.spool == nil {
+		return nil
+	}
+	archivedBatch := FindSegment(a.config.Network, a.settledBatch+1).FirstBatch - 1
+	for _, uploads := range [][]*upload{a.pending, a.spool.uploads} {
+		if index := slices.IndexFunc(uploads, func(u *upload) bool { return u.inputs.FirstBatch > 0 }); index >= 0 {
+			archivedBatch = min(archivedBatch, uploads[index].inputs.FirstBatch-1)
+		}
+	}
+	var err error
+	for _, worker := range a.workers {
+		err = errors.Join(err, worker.Err())
+	}
+	return objectstore.NewStatus(archivedBatch, err)
+}

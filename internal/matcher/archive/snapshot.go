@@ -1,0 +1,57 @@
+package archive
+
+import (
+	"errors"
+	"slices"
+
+	"kiwara.example/kiwara/internal/matcher/snapshot"
+	"kiwara.example/kiwara/internal/matcher/store"
+	"kiwara.example/kiwara/internal/platform/objectstore"
+	"kiwara.example/kiwara/internal/protocol"
+)
+
+// An archived snapshot is frame(certificate) frame(part)*, so that it is never in memory uncompressed.
+
+func buildSnapshot(network *protocol.Network, files *store.Snapshots, batch uint64) ([]byte, error) {
+	encoded, err := files.ReadCertificate(batch)
+	if err != nil {
+		return nil, err
+	}
+	certificate, err := snapshot.VerifyCertificate(network, encoded)
+	if err != nil {
+		return nil, err
+	}
+	var part []byte
+	frames := objectstore.AppendFrame(nil, encoded)
+	for offset, length := range certificate.ListParts() {
+		part = slices.Grow(part[:0], length)[:length]
+		if err := files.ReadRange(batch, offset, part); err != nil {
+			return nil, err
+		}
+		frames = objectstore.AppendFrame(frames, part)
+	}
+	return frames, nil
+}
+
+// verifySnapshot passes each verified part to visit, which must not retain it, and returns the encoded certificate.
+func verifySnapshot(network *protocol.Network, batch uint64, frames []byte, visit func(part []byte)) ([]byte, error) {
+	encoded, err := objectstore.ReadFrame(&frames, nil)
+	if err != nil {
+		return nil, err
+	}
+	certificate, err := snapshot.VerifyCertificate(network, encoded)
+	if err != nil {
+		return nil, err
+	}
+	var part []byte
+	for offset := range certificate.ListParts() {
+		if part, err = objectstore.ReadFrame(&frames, part); err == nil {
+			err = certificate.CheckPart(offset, part)
+		}
+		if err != nil {
+			return nil, err
+		}
+		visit(part)
+	}
+	return encoded, errors.Join(protocol.CheckRange("snapshot batch", certificate.Batch(), batch, batch), protocol.CheckRange("trailing byte count", len(frames), 0, 0))
+}

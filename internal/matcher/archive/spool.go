@@ -1,0 +1,176 @@
+package archive
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"path"
+	"slices"
+	"strconv"
+	"strings"
+
+	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/platform/objectstore"
+	"kiwara.example/kiwara/internal/platform/storage"
+)
+
+const (
+	spoolDirectory = "spool"
+	// nameSeparator replaces the slash of an object's name in its file's name.
+	nameSeparator = "_"
+)
+
+// spool keeps compressed objects on the matcher's disk until every store has them. Above its limit it
+// drops the oldest, and keeps a Gap instead of each segment that no store has.
+type spool struct {
+	config    *Config
+	directory storage.FS
+	// queue serializes the changes to directory.
+	queue node.Queue
+	// uploads is in batch order. byteCount sums their lengths, which are 0 for gap records.
+	uploads   []*upload
+	byteCount int64
+	isWriting bool
+	// lastGap is extended if the next dropped segment follows it.
+	lastGap Gap
+}
+
+func openSpool(config *Config) (*spool, error) {
+	directory, err := config.FS.Sub(spoolDirectory)
+	if err != nil {
+		return nil, err
+	}
+	s := &spool{config: config, directory: directory, queue: config.Environment.NewQueue()}
+	fileNames, err := directory.List()
+	for _, fileName := range fileNames {
+		if kind, base, isObject := strings.Cut(fileName, nameSeparator); isObject {
+			s.restoreUpload(kind, base)
+		}
+	}
+	slices.SortStableFunc(s.uploads, func(a, b *upload) int { return cmp.Compare(path.Base(a.object.Name), path.Base(b.object.Name)) })
+	return s, err
+}
+
+// restoreUpload counts an unreadable file as empty. Its upload fails, and then it is dropped.
+func (s *spool) restoreUpload(kind, base string) {
+	restored := &upload{object: s.newObject(kind+"/"+base, nil), isStored: make([]bool, len(s.config.Stores))}
+	if batch, _ := strconv.ParseUint(base, 10, 64); kind == inputDirectory && batch > 0 {
+		restored.inputs = FindSegment(s.config.Network, batch)
+	}
+	if file, err := s.directory.Open(formatFileName(restored.object.Name)); err == nil {
+		defer file.Close()
+		if kind != gapDirectory {
+			restored.byteCount, _ = file.Size()
+		}
+	}
+	s.uploads, s.byteCount = append(s.uploads, restored), s.byteCount+restored.byteCount
+}
+
+func formatFileName(objectName string) string {
+	return strings.Replace(objectName, "/", nameSeparator, 1)
+}
+
+// newObject reads its file unless content is given. It replaces any copy with other bytes, which need not be corrupt.
+func (s *spool) newObject(name string, content []byte) *objectstore.Object {
+	read := func() ([]byte, error) {
+		if content != nil {
+			return content, nil
+		}
+		return storage.ReadFile(s.directory, formatFileName(name))
+	}
+	return &objectstore.Object{Name: name, Build: read, OnCorrupt: func(error) {}, Verify: func(stored []byte) error {
+		expected, err := read()
+		if err == nil && !bytes.Equal(stored, expected) {
+			return errors.New("the copy differs from the spooled file")
+		}
+		return err
+	}}
+}
+
+// addUpload moves an upload from the logs to a file, or drops it if that fails, and then calls done.
+func (s *spool) addUpload(added *upload, done func()) {
+	var content []byte
+	var err error
+	object := added.object
+	s.isWriting = true
+	s.queue.Run(func() {
+		if content, err = object.GetVerifiedContent(); err == nil {
+			err = storage.WriteFile(s.directory, formatFileName(object.Name), content)
+		}
+	}, func() {
+		added.object, added.byteCount = s.newObject(object.Name, nil), int64(len(content))
+		s.uploads, s.byteCount, s.isWriting = append(s.uploads, added), s.byteCount+added.byteCount, false
+		if err != nil || added.isComplete() {
+			s.removeUpload(added, fmt.Sprintf("spooling failed: %v", err))
+		}
+		for s.byteCount > s.config.MaxSpoolBytes {
+			s.removeUpload(s.selectEviction(), fmt.Sprintf("the spool exceeded its limit of %d bytes", s.config.MaxSpoolBytes))
+		}
+		done()
+	})
+}
+
+// selectEviction returns the oldest upload that some store has, or else the oldest one.
+func (s *spool) selectEviction() *upload {
+	index := slices.IndexFunc(s.uploads, func(u *upload) bool { return u.byteCount > 0 && slices.Contains(u.isStored, true) })
+	if index < 0 {
+		index = slices.IndexFunc(s.uploads, func(u *upload) bool { return u.byteCount > 0 })
+	}
+	return s.uploads[index]
+}
+
+func (s *spool) findUpload(store int) *upload {
+	if index := slices.IndexFunc(s.uploads, func(u *upload) bool { return !u.isStored[store] }); index >= 0 {
+		return s.uploads[index]
+	}
+	return nil
+}
+
+// handleResult takes the result of an attempt to upload, and ignores it if the upload is not in the spool.
+func (s *spool) handleResult(attempted *upload, err error) {
+	switch {
+	case !slices.Contains(s.uploads, attempted):
+	case attempted.isComplete() || errors.Is(err, objectstore.ErrNoSource):
+		s.removeUpload(attempted, fmt.Sprintf("the spooled file is unreadable: %v", err))
+	default:
+		attempted.object.ReleaseContent()
+	}
+}
+
+// removeUpload records a gap for reason if the upload is a segment that no store has.
+func (s *spool) removeUpload(removed *upload, reason string) {
+	s.uploads = slices.DeleteFunc(s.uploads, func(other *upload) bool { return other == removed })
+	if s.byteCount -= removed.byteCount; !removed.isComplete() {
+		s.config.Environment.Logger().Error("dropped an object that a store lacks", "object", removed.object.Name, "is_stored", removed.isStored, "reason", reason)
+		s.config.Environment.Metrics().AddCounter("archive_dropped_objects", 1)
+	}
+	if removed.inputs.FirstBatch > 0 && !slices.Contains(removed.isStored, true) {
+		s.recordGap(Gap{removed.inputs, s.config.Index, reason})
+	}
+	fileName := formatFileName(removed.object.Name)
+	s.changeFile(func() error { return s.directory.Remove(fileName) })
+}
+
+// recordGap keeps the record in memory too, so that it reaches the stores although the disk is full.
+func (s *spool) recordGap(gap Gap) {
+	if s.lastGap.LastBatch+1 == gap.FirstBatch && s.lastGap.Reason == gap.Reason {
+		gap.FirstBatch = s.lastGap.FirstBatch
+	}
+	s.lastGap = gap
+	name := gap.formatName()
+	content, _ := json.Marshal(gap) // A Gap is always encodable.
+	s.uploads = slices.DeleteFunc(s.uploads, func(other *upload) bool { return other.object.Name == name })
+	s.uploads = slices.Insert(s.uploads, 0, &upload{object: s.newObject(name, content), isStored: make([]bool, len(s.config.Stores))})
+	s.changeFile(func() error { return storage.WriteFile(s.directory, formatFileName(name), content) })
+}
+
+func (s *spool) changeFile(change func() error) {
+	s.queue.Run(func() {
+		if err := change(); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			s.config.Environment.Logger().Warn("cannot change a file in the spool", "error", err)
+		}
+	}, nil)
+}

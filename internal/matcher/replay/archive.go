@@ -1,0 +1,149 @@
+package replay
+
+import (
+	"fmt"
+	"io"
+	"io/fs"
+	"maps"
+	"runtime"
+	"slices"
+	"sync"
+
+	"kiwara.example/kiwara/internal/consensus"
+	"kiwara.example/kiwara/internal/matcher/archive"
+	"kiwara.example/kiwara/internal/matcher/ordering"
+	"kiwara.example/kiwara/internal/matcher/sequencer"
+	"kiwara.example/kiwara/internal/matcher/snapshot"
+	"kiwara.example/kiwara/internal/matcher/store"
+	"kiwara.example/kiwara/internal/matcher/verdict"
+	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/platform/parallel"
+	"kiwara.example/kiwara/internal/protocol"
+)
+
+// OpenArchive replays the archived batches after the snapshot of snapshotBatch, or after the genesis
+// if that is 0, to at least lastBatch. reader.Network adopts the live amendments that the replay meets.
+func OpenArchive(genesis *protocol.Genesis, reader archive.Reader, snapshotBatch, lastBatch uint64) (*Replay, error) {
+	inputs := &archiveSource{network: reader.Network}
+	inputs.setCurrent(&checkedSegment{Inputs: &archive.Inputs{}, loadNext: newLoader(reader, snapshotBatch+1, lastBatch)})
+	state, err := restoreArchived(genesis, reader, snapshotBatch)
+	if err != nil {
+		return nil, err
+	}
+	inputs.position = state.Position
+	return newReplay(reader.Network, state, inputs), nil
+}
+
+func restoreArchived(genesis *protocol.Genesis, reader archive.Reader, batch uint64) (*snapshot.State, error) {
+	hashSeed := node.DrawUint64(&offlineEnvironment{})
+	if batch == 0 {
+		return snapshot.NewGenesisState(genesis, reader.Network, hashSeed), nil
+	}
+	content, _, err := reader.ReadSnapshot(batch)
+	if err != nil {
+		return nil, err
+	}
+	return snapshot.Restore(genesis, reader.Network, content, hashSeed)
+}
+
+// checkedSegment is a segment whose chunks are decoded and whose envelope signatures are checked.
+type checkedSegment struct {
+	*archive.Inputs
+	// checked is keyed by computed digest. A quorum's reports name it, so a gateway's signature adds nothing.
+	checked map[protocol.Hash]*verdict.CheckedChunk
+	// loadNext returns the next segment, which it reads once, or io.EOF.
+	loadNext func() (*checkedSegment, error)
+}
+
+func newLoader(reader archive.Reader, firstBatch, lastBatch uint64) func() (*checkedSegment, error) {
+	return sync.OnceValues(func() (*checkedSegment, error) {
+		if firstBatch > lastBatch {
+			return nil, io.EOF
+		}
+		inputs, err := reader.ReadInputs(firstBatch)
+		if err != nil {
+			return nil, err
+		}
+		checked := checkChunks(reader.Network, slices.Collect(maps.Values(inputs.Chunks)))
+		return &checkedSegment{inputs, checked, newLoader(reader, inputs.LastBatch+1, lastBatch)}, nil
+	})
+}
+
+// checkChunks omits a chunk that does not decode.
+func checkChunks(network *protocol.Network, encoded [][]byte) map[protocol.Hash]*verdict.CheckedChunk {
+	list := make([]*verdict.CheckedChunk, len(encoded))
+	parallel.Run(len(encoded), runtime.GOMAXPROCS(0), func(i int) {
+		if chunk, err := protocol.DecodeChunk(network, encoded[i]); err == nil {
+			list[i] = verdict.CheckChunk(network, chunk)
+		}
+	})
+	checked := map[protocol.Hash]*verdict.CheckedChunk{}
+	for _, chunk := range list {
+		if chunk != nil {
+			checked[chunk.Digest] = chunk
+		}
+	}
+	return checked
+}
+
+// archiveSource reads and checks each segment while the previous one is cleared.
+type archiveSource struct {
+	network  *protocol.Network
+	position ordering.Position
+	// current loses each block that is read. Its last blocks may hold cuts of later segments.
+	current *checkedSegment
+}
+
+func (s *archiveSource) setCurrent(segment *checkedSegment) {
+	s.current = segment
+	go segment.loadNext() //nolint:errcheck // A later call returns the same error.
+}
+
+func (s *archiveSource) readNextBlock() (*ordering.Block, error) {
+	for len(s.current.Blocks) == 0 || s.current.Blocks[0].Height <= s.position.BlockID.Height {
+		if len(s.current.Blocks) > 0 {
+			s.current.Blocks = s.current.Blocks[1:]
+		} else if next, err := s.current.loadNext(); err != nil {
+			return nil, err
+		} else {
+			s.setCurrent(next)
+		}
+	}
+	stored := s.current.Blocks[0]
+	block := consensus.NewBlock(s.network.ID, stored.View, s.position.BlockID, stored.Payload)
+	if block.BlockID != stored.BlockID {
+		return nil, fmt.Errorf("archived block %s does not follow block %s", stored.BlockID, s.position.BlockID)
+	}
+	verified, err := ordering.VerifyBlock(s.network, s.position.State, block)
+	if err == nil {
+		s.position = verified.Position
+	}
+	return verified, err
+}
+
+// findSegment searches the current segment and the later ones whose batches may be cut before its last close.
+func (s *archiveSource) findSegment(hasInput func(*checkedSegment) bool) (segment *checkedSegment, err error) {
+	limit := s.current.LastBatch + s.network.Parameters.MaxUnsettledBatches
+	for segment = s.current; err == nil && !hasInput(segment); segment, err = segment.loadNext() {
+		if segment.LastBatch > limit {
+			return nil, fmt.Errorf("an input is not in its segment: %w", fs.ErrNotExist)
+		}
+	}
+	return segment, err
+}
+
+func (s *archiveSource) readChunk(reference sequencer.Reference) (*verdict.CheckedChunk, error) {
+	segment, err := s.findSegment(func(segment *checkedSegment) bool { return segment.checked[reference.Digest] != nil })
+	if err != nil {
+		return nil, fmt.Errorf("chunk %s: %w", reference.Digest, err)
+	}
+	return segment.checked[reference.Digest], nil
+}
+
+func (s *archiveSource) readKeys(batch uint64) (*store.BatchKeys, error) {
+	segment, err := s.findSegment(func(segment *checkedSegment) bool { return segment.Keys[batch] != nil })
+	if err != nil {
+		return nil, fmt.Errorf("envelope keys of batch %d: %w", batch, err)
+	}
+	return segment.Keys[batch], nil
+}

@@ -1,0 +1,173 @@
+package audit
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+	"strings"
+
+	"kiwara.example/kiwara/internal/clearing/exchange"
+	inputarchive "kiwara.example/kiwara/internal/matcher/archive"
+	"kiwara.example/kiwara/internal/matcher/replay"
+	"kiwara.example/kiwara/internal/platform/parallel"
+	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
+
+	resultarchive "kiwara.example/kiwara/internal/ledger/archive"
+)
+
+// RangeReport is the result of an audit of archived batches.
+type RangeReport struct {
+	Range
+	// VerifiedCount counts the batches whose archived results passed on every shard, and
+	// RecomputedCount those whose archived inputs gave the certified result.
+	VerifiedCount   uint64 `json:"verified_count"`
+	RecomputedCount uint64 `json:"recomputed_count"`
+	// OperationCount covers the recomputed batches.
+	OperationCount uint64 `json:"operation_count"`
+	// Findings describes the failed checks. The audit passed if it is empty.
+	Findings []string `json:"findings"`
+}
+
+// String returns one line for each check and finding.
+func (r *RangeReport) String() string {
+	var text strings.Builder
+	batchCount := r.LastBatch - r.FirstBatch + 1
+	fmt.Fprintf(&text, "range: batches %d to %d\n", r.FirstBatch, r.LastBatch)
+	fmt.Fprintf(&text, "results: verified %d of %d batches on every shard\n", r.VerifiedCount, batchCount)
+	fmt.Fprintf(&text, "inputs: recomputed %d of %d certified results, with %d operations\n", r.RecomputedCount, batchCount, r.OperationCount)
+	return text.String() + formatFindings(r.Findings)
+}
+
+// span is the part of a range that is replayed from the snapshot of snapshotBatch, or from the genesis if that is 0.
+type span struct {
+	Range
+	snapshotBatch uint64
+}
+
+// splitRange divides batches at the archived snapshots.
+func (a *Archive) splitRange(batches Range) ([]span, error) {
+	snapshotBatches, err := a.newInputReader().ListSnapshots()
+	spans := []span{{Range: batches}}
+	for _, batch := range snapshotBatches {
+		if last := &spans[len(spans)-1]; batch < batches.FirstBatch {
+			last.snapshotBatch = batch
+		} else if batch < batches.LastBatch {
+			last.LastBatch = batch
+			spans = append(spans, span{Range{FirstBatch: batch + 1, LastBatch: batches.LastBatch}, batch})
+		}
+	}
+	return spans, err
+}
+
+// AuditRange verifies the archived results of batches, and recomputes them from the archived inputs. It
+// runs up to jobCount replays at a time. A failed check is a finding in the report, not an error.
+func (a *Archive) AuditRange(ctx context.Context, batches Range, jobCount int) (*RangeReport, error) {
+	spans, err := a.splitRange(batches)
+	if err != nil {
+		return nil, err
+	}
+	parts := make([][2]RangeReport, len(spans))
+	parallel.Run(len(spans), jobCount, func(index int) {
+		checks := [...]func(context.Context, span) RangeReport{a.verifyResults, a.recomputeResults}
+		parallel.Run(len(checks), len(checks), func(check int) { parts[index][check] = checks[check](ctx, spans[index]) })
+	})
+	report := &RangeReport{Range: batches, Findings: []string{}}
+	for _, part := range parts {
+		report.VerifiedCount += part[0].VerifiedCount
+		report.RecomputedCount, report.OperationCount = report.RecomputedCount+part[1].RecomputedCount, report.OperationCount+part[1].OperationCount
+		report.Findings = append(append(report.Findings, part[0].Findings...), part[1].Findings...)
+	}
+	return report, ctx.Err()
+}
+
+// verifyResults checks each certificate, Merkle path and sum of postings, and the hash chain. It skips the rest of an unreadable segment.
+func (a *Archive) verifyResults(ctx context.Context, batches span) (report RangeReport) {
+	results, segmentBatches := a.newResultReader(), resultarchive.CountSegmentBatches(a.Network)
+	var previousDigest *protocol.Hash
+	for batch := batches.FirstBatch; batch <= batches.LastBatch && ctx.Err() == nil; batch++ {
+		entry, err := results.ReadBatch(batch)
+		if err != nil {
+			lastBatch := min((batch+segmentBatches-1)/segmentBatches*segmentBatches, batches.LastBatch)
+			report.Findings = append(report.Findings, fmt.Sprintf("the results of batches %d to %d were not verified: %v", batch, lastBatch, err))
+			batch, previousDigest = lastBatch, nil
+			continue
+		}
+		header := &entry.Certificate.Header
+		if previousDigest != nil {
+			err = checkPrevious(header, *previousDigest)
+		}
+		if previousDigest, err = new(header.Digest(a.Network)), errors.Join(err, checkZeroSum(entry)); err != nil {
+			report.Findings = append(report.Findings, err.Error())
+		} else {
+			report.VerifiedCount++
+		}
+	}
+	return report
+}
+
+// replaySpan calls visit for each recomputed batch of batches, until an error.
+func (a *Archive) replaySpan(ctx context.Context, batches span, onInput func(*protocol.BatchInput), visit func(*exchange.Result) error) error {
+	if ctx.Err() != nil {
+		return ctx.Err()
+	}
+	inputs, err := replay.OpenArchive(a.Genesis, a.newInputReader(), batches.snapshotBatch, batches.LastBatch)
+	if err != nil {
+		return err
+	}
+	inputs.OnInput = onInput
+	for batch := batches.snapshotBatch + 1; batch <= batches.LastBatch && ctx.Err() == nil; batch++ {
+		result, err := inputs.ClearNextBatch()
+		if err == nil && batches.Contains(batch) {
+			err = visit(result)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return ctx.Err()
+}
+
+// recomputeResults compares headers, which cover the previous header, the input, the state and every slice.
+func (a *Archive) recomputeResults(ctx context.Context, batches span) (report RangeReport) {
+	results := a.newResultReader()
+	err := a.replaySpan(ctx, batches, nil, func(result *exchange.Result) error {
+		if header, err := results.ReadHeader(result.Header.Batch); err != nil {
+			return err
+		} else if header != result.Header {
+			return explainMismatch(results, result, header)
+		}
+		report.RecomputedCount, report.OperationCount = report.RecomputedCount+1, report.OperationCount+uint64(result.OperationCount)
+		a.reportBatch()
+		return nil
+	})
+	if errors.Is(err, fs.ErrNotExist) {
+		err = errors.Join(err, a.describeGaps(Range{FirstBatch: batches.snapshotBatch + 1, LastBatch: batches.FirstBatch + report.RecomputedCount}))
+	}
+	if err != nil {
+		report.Findings = []string{fmt.Sprintf("batches %d to %d were not recomputed: %v", batches.FirstBatch+report.RecomputedCount, batches.LastBatch, err)}
+	}
+	return report
+}
+
+func explainMismatch(results *resultarchive.Reader, result *exchange.Result, certifiedHeader protocol.ResultHeader) error {
+	certified, err := results.ReadBatch(result.Header.Batch)
+	if err != nil {
+		certified = &ledgerrpc.Entry{Certificate: protocol.ResultCertificate{Header: certifiedHeader}}
+	}
+	difference := describeDifference(ledgerrpc.NewEntry(result.Header, result.Slices, result.SliceTree), certified)
+	return fmt.Errorf("the inputs give another result for batch %d: %s", result.Header.Batch, difference)
+}
+
+// describeGaps returns an error for each recorded gap that overlaps batches.
+func (a *Archive) describeGaps(batches Range) error {
+	gaps, err := a.newInputReader().ListGaps()
+	for _, gap := range slices.DeleteFunc(gaps, func(gap inputarchive.Gap) bool {
+		return gap.LastBatch < batches.FirstBatch || gap.FirstBatch > batches.LastBatch
+	}) {
+		err = errors.Join(err, fmt.Errorf("matcher:%d recorded a gap from batch %d to %d: %.200q", gap.Matcher, gap.FirstBatch, gap.LastBatch, gap.Reason))
+	}
+	return err
+}

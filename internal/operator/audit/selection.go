@@ -1,0 +1,100 @@
+package audit
+
+import (
+	"cmp"
+	"fmt"
+	"sort"
+	"strconv"
+	"time"
+
+	resultarchive "kiwara.example/kiwara/internal/ledger/archive"
+	inputarchive "kiwara.example/kiwara/internal/matcher/archive"
+	"kiwara.example/kiwara/internal/platform/objectstore"
+	"kiwara.example/kiwara/internal/protocol"
+)
+
+// Range is consecutive batches, both ends included.
+type Range = inputarchive.Range
+
+// Archive is all that a third party has. Only Genesis and Network are trusted.
+type Archive struct {
+	Genesis *protocol.Genesis
+	Network *protocol.Network
+	Stores  []objectstore.Store
+	// OnBatch, if not nil, is called for each finished batch, on any goroutine.
+	OnBatch func()
+}
+
+func (a *Archive) reportBatch() {
+	if a.OnBatch != nil {
+		a.OnBatch()
+	}
+}
+
+// newResultReader uses another store's copy without a finding. An audit of one store finds its faults.
+func (a *Archive) newResultReader() *resultarchive.Reader {
+	return resultarchive.NewReader(a.Network, a.Stores, func(error) {})
+}
+
+// newInputReader has its own network, which a replay amends.
+func (a *Archive) newInputReader() inputarchive.Reader {
+	return inputarchive.Reader{Network: a.Network.Clone(), Stores: a.Stores}
+}
+
+// Bound is one end of a range, which includes it. The zero Bound is the end of the archive.
+type Bound struct {
+	Batch uint64
+	// firstMS and lastMS are the ends of a day, or both one instant. They apply if text is set.
+	firstMS, lastMS int64
+	text            string
+}
+
+// UnmarshalText accepts a batch number, a day in UTC, or an RFC 3339 time.
+func (b *Bound) UnmarshalText(encoded []byte) error {
+	text := string(encoded)
+	if batch, err := strconv.ParseUint(text, 10, 64); err == nil && batch > 0 {
+		*b = Bound{Batch: batch}
+	} else if day, err := time.Parse(time.DateOnly, text); err == nil {
+		*b = Bound{firstMS: day.UnixMilli(), lastMS: day.AddDate(0, 0, 1).UnixMilli() - 1, text: text}
+	} else if instant, err := time.Parse(time.RFC3339, text); err == nil {
+		*b = Bound{firstMS: instant.UnixMilli(), lastMS: instant.UnixMilli(), text: text}
+	} else {
+		return fmt.Errorf("got %.64q, expected a batch number from 1, a date such as 2030-01-31, or a time such as 2030-01-31T09:30:00Z", text)
+	}
+	return nil
+}
+
+// SelectRange returns the archived batches from from to to.
+func (a *Archive) SelectRange(from, to Bound) (Range, error) {
+	results := a.newResultReader()
+	lastBatch, err := results.FindLastBatch()
+	if err != nil || lastBatch == 0 {
+		return Range{}, cmp.Or(err, fmt.Errorf("the archive has no batch of network %s yet", a.Network.ID))
+	}
+	// countBatchesBefore relies on batch times that never decrease.
+	countBatchesBefore := func(timeMS int64) uint64 {
+		return uint64(sort.Search(int(lastBatch), func(index int) bool {
+			header, readErr := results.ReadHeader(uint64(index) + 1)
+			err = cmp.Or(err, readErr)
+			return header.TimeMS >= timeMS
+		}))
+	}
+	selected := Range{FirstBatch: cmp.Or(from.Batch, 1), LastBatch: cmp.Or(to.Batch, lastBatch)}
+	if from.text != "" {
+		selected.FirstBatch = countBatchesBefore(from.firstMS) + 1
+	}
+	if to.text != "" {
+		selected.LastBatch = countBatchesBefore(to.lastMS + 1)
+	}
+	if err != nil || (selected.FirstBatch <= selected.LastBatch && selected.LastBatch <= lastBatch) {
+		return selected, err
+	}
+	first, firstErr := results.ReadHeader(1)
+	last, lastErr := results.ReadHeader(lastBatch)
+	return selected, cmp.Or(firstErr, lastErr, fmt.Errorf("the range from %s to %s is empty or exceeds the archive, which has batches 1 (%s) to %d (%s)",
+		cmp.Or(from.text, fmt.Sprint(selected.FirstBatch)), cmp.Or(to.text, fmt.Sprint(selected.LastBatch)), formatTime(first.TimeMS), lastBatch, formatTime(last.TimeMS)))
+}
+
+func formatTime(timeMS int64) string {
+	return time.UnixMilli(timeMS).UTC().Format("2006-01-02T15:04:05.000Z")
+}

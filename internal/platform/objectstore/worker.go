@@ -1,0 +1,76 @@
+package objectstore
+
+import (
+	"time"
+
+	"kiwara.example/kiwara/internal/node"
+)
+
+// Worker accesses stores off the event loop, one task at a time, and pauses after a failure.
+// Call its methods on the event loop.
+type Worker struct {
+	environment node.Environment
+	queue       node.Queue
+	retryDelay  time.Duration
+
+	isBusy  bool
+	retryAt time.Duration
+	err     error
+}
+
+// NewWorker returns an idle Worker.
+func NewWorker(environment node.Environment, retryDelay time.Duration) *Worker {
+	return &Worker{environment: environment, queue: environment.NewQueue(), retryDelay: retryDelay}
+}
+
+// IsAvailable reports whether Run may be called.
+func (w *Worker) IsAvailable() bool { return !w.isBusy && w.environment.Now() >= w.retryAt }
+
+// Err returns the result of the last task.
+func (w *Worker) Err() error { return w.err }
+
+// Run calls task off the event loop, and then done with its result.
+func (w *Worker) Run(task func() error, done func(error)) {
+	var err error
+	w.isBusy = true
+	w.queue.Run(func() { err = task() }, func() {
+		w.isBusy = false
+		w.RecordResult(err)
+		done(err)
+	})
+}
+
+// RecordResult treats err as the result of a task. It logs only the first of consecutive failures.
+func (w *Worker) RecordResult(err error) {
+	if err != nil {
+		if w.retryAt = w.environment.Now() + w.retryDelay; w.err == nil {
+			w.environment.Logger().Warn("archiving failed; retrying", "error", err)
+		}
+		w.environment.Metrics().AddCounter("archive_errors", 1)
+	}
+	w.err = err
+}
+
+// NewFaultReporter returns a function that logs and counts an unusable copy of an object, on any goroutine.
+func NewFaultReporter(environment node.Environment) func(error) {
+	return func(err error) {
+		environment.Logger().Error("a copy of an archived object is unusable", "error", err)
+		environment.Metrics().AddCounter("archive_unusable_copies", 1)
+	}
+}
+
+// Status describes a node's archiving to operators.
+type Status struct {
+	// ArchivedBatch is the batch up to which the node has nothing left to upload to any store.
+	ArchivedBatch uint64 `json:"archived_batch"`
+	// Error is that of the work that is being retried.
+	Error string `json:"error,omitempty"`
+}
+
+// NewStatus returns a Status. err may be nil.
+func NewStatus(archivedBatch uint64, err error) *Status {
+	if err != nil {
+		return &Status{archivedBatch, err.Error()}
+	}
+	return &Status{ArchivedBatch: archivedBatch}
+}
