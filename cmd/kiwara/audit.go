@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 
@@ -14,16 +15,33 @@ import (
 const auditProgressBatches = 1000
 
 type auditCommand struct {
-	Directories []string `arg:"" name:"data-directory" type:"existingdir" help:"Data directories of ledger nodes (at least one) and matchers. The nodes may be running."`
-	Genesis     string   `required:"" placeholder:"FILE" help:"The network's genesis, which is the only input that the audit trusts."`
-	Amendments  []string `name:"amendment" placeholder:"FILE" help:"The network's amendments, in order."`
-	JSON        bool     `help:"Print JSON, with each asset's supply and sum."`
+	Directories       []string `arg:"" optional:"" name:"data-directory" type:"existingdir" help:"Data directories of ledger nodes (at least one) and matchers. The nodes may be running."`
+	Genesis           string   `required:"" placeholder:"FILE" help:"The network's genesis, which is the only input that the audit trusts."`
+	Amendments        []string `name:"amendment" placeholder:"FILE" help:"The network's amendments, in order."`
+	JSON              bool     `help:"Print JSON, with each asset's supply and sum."`
+	archiveAuditFlags `group:"Archive:"`
+}
+
+// Validate is called by the parser.
+func (c *auditCommand) Validate() error {
+	switch hasArchive := len(c.Archive) > 0; {
+	case hasArchive == (len(c.Directories) > 0):
+		return errors.New("expected either data directories or --archive")
+	case !hasArchive && (c.From != audit.Bound{} || c.To != audit.Bound{} || c.Export != "" || c.Jobs != 0):
+		return errors.New("--from, --to, --export and --jobs require --archive")
+	case c.JSON && c.Export != "":
+		return errors.New("--export prints CSV, so it excludes --json")
+	}
+	return nil
 }
 
 func (c *auditCommand) Run(ctx context.Context) error {
 	genesis, network, err := config.ReadGenesis(c.Genesis, c.Amendments...)
 	if err != nil {
 		return err
+	}
+	if len(c.Archive) > 0 {
+		return c.auditArchive(ctx, genesis, network)
 	}
 	sources := make([]audit.Source, len(c.Directories))
 	for i, directory := range c.Directories {
@@ -43,13 +61,17 @@ func (c *auditCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	return c.printReport(report, report.Findings)
+}
+
+func (c *auditCommand) printReport(report fmt.Stringer, findings []string) (err error) {
 	if c.JSON {
 		err = printJSON(report)
 	} else {
 		_, err = fmt.Print(report)
 	}
-	if err == nil && len(report.Findings) > 0 {
-		return fmt.Errorf("the audit has %d findings", len(report.Findings))
+	if err == nil && len(findings) > 0 {
+		return fmt.Errorf("the audit has %d findings", len(findings))
 	}
 	return err
 }

@@ -26,7 +26,7 @@ import (
 func OpenArchive(genesis *protocol.Genesis, reader archive.Reader, snapshotBatch, lastBatch uint64) (*Replay, error) {
 	inputs := &archiveSource{network: reader.Network}
 	inputs.setCurrent(&checkedSegment{Inputs: &archive.Inputs{}, loadNext: newLoader(reader, snapshotBatch+1, lastBatch)})
-	state, err := restoreArchived(genesis, reader, snapshotBatch)
+	state, err := RestoreArchived(genesis, reader, snapshotBatch)
 	if err != nil {
 		return nil, err
 	}
@@ -34,7 +34,8 @@ func OpenArchive(genesis *protocol.Genesis, reader archive.Reader, snapshotBatch
 	return newReplay(reader.Network, state, inputs), nil
 }
 
-func restoreArchived(genesis *protocol.Genesis, reader archive.Reader, batch uint64) (*snapshot.State, error) {
+// RestoreArchived returns the state in the archived snapshot of batch, or that of the genesis if batch is 0.
+func RestoreArchived(genesis *protocol.Genesis, reader archive.Reader, batch uint64) (*snapshot.State, error) {
 	hashSeed := node.DrawUint64(&offlineEnvironment{})
 	if batch == 0 {
 		return snapshot.NewGenesisState(genesis, reader.Network, hashSeed), nil

@@ -9,13 +9,12 @@ import (
 	"strings"
 
 	"kiwara.example/kiwara/internal/clearing/exchange"
+	resultarchive "kiwara.example/kiwara/internal/ledger/archive"
 	inputarchive "kiwara.example/kiwara/internal/matcher/archive"
 	"kiwara.example/kiwara/internal/matcher/replay"
 	"kiwara.example/kiwara/internal/platform/parallel"
 	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
-
-	resultarchive "kiwara.example/kiwara/internal/ledger/archive"
 )
 
 // RangeReport is the result of an audit of archived batches.
@@ -109,7 +108,7 @@ func (a *Archive) verifyResults(ctx context.Context, batches span) (report Range
 }
 
 // replaySpan calls visit for each recomputed batch of batches, until an error.
-func (a *Archive) replaySpan(ctx context.Context, batches span, onInput func(*protocol.BatchInput), visit func(*exchange.Result) error) error {
+func (a *Archive) replaySpan(ctx context.Context, batches span, visit func(*exchange.Result) error) error {
 	if ctx.Err() != nil {
 		return ctx.Err()
 	}
@@ -117,7 +116,6 @@ func (a *Archive) replaySpan(ctx context.Context, batches span, onInput func(*pr
 	if err != nil {
 		return err
 	}
-	inputs.OnInput = onInput
 	for batch := batches.snapshotBatch + 1; batch <= batches.LastBatch && ctx.Err() == nil; batch++ {
 		result, err := inputs.ClearNextBatch()
 		if err == nil && batches.Contains(batch) {
@@ -133,7 +131,7 @@ func (a *Archive) replaySpan(ctx context.Context, batches span, onInput func(*pr
 // recomputeResults compares headers, which cover the previous header, the input, the state and every slice.
 func (a *Archive) recomputeResults(ctx context.Context, batches span) (report RangeReport) {
 	results := a.newResultReader()
-	err := a.replaySpan(ctx, batches, nil, func(result *exchange.Result) error {
+	err := a.replaySpan(ctx, batches, func(result *exchange.Result) error {
 		if header, err := results.ReadHeader(result.Header.Batch); err != nil {
 			return err
 		} else if header != result.Header {

@@ -9,9 +9,9 @@ import (
 	"os"
 	"slices"
 	"strconv"
-	"strings"
 
 	"kiwara.example/kiwara/client"
+	"kiwara.example/kiwara/internal/platform/csvtext"
 	"kiwara.example/kiwara/internal/protocol"
 )
 
@@ -96,14 +96,6 @@ func (s *session) formatStatementRow(settlement *client.Settlement, record *clie
 	return row
 }
 
-// escapeFormula adds an apostrophe to text that a spreadsheet would evaluate, or that starts with one.
-func escapeFormula(text string) string {
-	if strings.IndexAny(strings.TrimSpace(text), "=+-@'") == 0 {
-		return "'" + text
-	}
-	return text
-}
-
 // StatementCommand is `kiwara statement`.
 type StatementCommand struct {
 	FirstBatch uint64 `placeholder:"N" help:"Default: the first batch."`
@@ -129,7 +121,7 @@ func (c *StatementCommand) Run(ctx context.Context) error {
 				writeErr = c.printRow(statementColumns, row...)
 			} else {
 				cells := formatCells(row, "")
-				cells[len(cells)-1] = escapeFormula(cells[len(cells)-1])
+				cells[len(cells)-1] = csvtext.EscapeFormula(cells[len(cells)-1])
 				writeErr = writer.Write(cells)
 			}
 			return writeErr == nil

@@ -2,14 +2,16 @@ package columns
 
 import (
 	"encoding/binary"
-	"fmt"
 
 	"kiwara.example/kiwara/internal/protocol"
 )
 
 const idPrefixBytes = len(protocol.EnvelopeIDPrefix{})
 
-type encoder struct{ *model }
+type encoder struct {
+	*model
+	records protocol.RecordReader
+}
 
 func (e *encoder) writeSlice(slice []byte) error {
 	sections, offset := protocol.NewSliceReader(slice), min(len(slice), 1)
@@ -18,7 +20,7 @@ func (e *encoder) writeSlice(slice []byte) error {
 		id := uint64(sections.ID)
 		e.writeValue(columnStructure, uint64(sections.Kind))
 		e.codeSectionID(&id)
-		if err := e.writeRecords(sections.Records); err != nil {
+		if err := e.writeRecords(&sections.Section); err != nil {
 			return err
 		}
 		offset += len(sections.Encoded)
@@ -28,17 +30,13 @@ func (e *encoder) writeSlice(slice []byte) error {
 	return sections.Err()
 }
 
-func (e *encoder) writeRecords(records []byte) error {
-	for len(records) > 0 {
-		kind, length := protocol.RecordKind(records[0]), protocol.MeasureRecord(records)
-		if length == 0 {
-			return fmt.Errorf("a record of kind %s is malformed", kind)
-		}
-		e.writeRecord(kind, records[1:length])
-		records = records[length:]
+func (e *encoder) writeRecords(section *protocol.Section) error {
+	e.records.Reset(section)
+	for start := 0; e.records.Next(); start = e.records.Offset() {
+		e.writeRecord(e.records.Kind, section.Records[start+1:e.records.Offset()])
 	}
 	e.writeRaw(columnRecordKind, listEnd)
-	return nil
+	return e.records.Err()
 }
 
 func (e *encoder) writeRecord(kind protocol.RecordKind, payload []byte) {

@@ -1,0 +1,69 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"os"
+	"runtime"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"kiwara.example/kiwara/internal/operator/audit"
+	"kiwara.example/kiwara/internal/platform/objectstore"
+	"kiwara.example/kiwara/internal/protocol"
+)
+
+const (
+	coresPerAuditJob = 6
+	maxAuditJobs     = 1024
+	progressInterval = 2 * time.Second
+)
+
+// archiveAuditFlags selects an audit of the archive.
+type archiveAuditFlags struct {
+	Archive []string    `sep:"none" placeholder:"STORE" help:"A directory or a bucket's URL. Repeat it to fall back on another copy."`
+	From    audit.Bound `placeholder:"BATCH|DATE|TIME" help:"The first batch, such as 1500, 2030-01-31 (UTC) or 2030-01-31T09:30:00Z. Default: 1."`
+	To      audit.Bound `placeholder:"BATCH|DATE|TIME" help:"The last batch. A date includes that whole day. Default: the last archived batch."`
+	Export  audit.Table `enum:",trades,transfers" default:"" placeholder:"trades|transfers" help:"Print the range's certified trades or transfers as CSV, instead of recomputing it."`
+	Jobs    int         `placeholder:"N" help:"Parallel replays, each of which needs a matcher's memory. Default: one per 6 cores."`
+}
+
+func (c *auditCommand) auditArchive(ctx context.Context, genesis *protocol.Genesis, network *protocol.Network) error {
+	stores, err := objectstore.Open(network.ID.String(), c.Archive...)
+	if err = cmp.Or(err, protocol.CheckRange("--jobs", c.Jobs, 0, maxAuditJobs)); err != nil {
+		return err
+	}
+	archive := audit.Archive{Genesis: genesis, Network: network, Stores: stores}
+	batches, err := archive.SelectRange(c.From, c.To)
+	if err != nil {
+		return err
+	}
+	if archive.OnBatch = startProgress(batches); c.Export != "" {
+		return archive.Export(ctx, c.Export, batches, os.Stdout)
+	}
+	report, err := archive.AuditRange(ctx, batches, cmp.Or(c.Jobs, runtime.GOMAXPROCS(0)/coresPerAuditJob, 1))
+	if err != nil {
+		return err
+	}
+	return c.printReport(report, report.Findings)
+}
+
+// startProgress returns the function that counts a finished batch and prints the progress to stderr.
+func startProgress(batches audit.Range) func() {
+	var finishedCount atomic.Uint64
+	startedAt, totalCount, throttle := time.Now(), batches.LastBatch-batches.FirstBatch+1, &rate.Sometimes{Interval: progressInterval}
+	throttle.Do(func() {
+		fmt.Fprintf(os.Stderr, "reading batches %d to %d, starting at the preceding snapshot\n", batches.FirstBatch, batches.LastBatch)
+	})
+	return func() {
+		count := finishedCount.Add(1)
+		throttle.Do(func() {
+			batchTime := time.Since(startedAt) / time.Duration(count)
+			fmt.Fprintf(os.Stderr, "%d of %d batches (%d%%), %.0f per second, %s left\n",
+				count, totalCount, 100*count/totalCount, 1/batchTime.Seconds(), (batchTime * time.Duration(totalCount-count)).Round(time.Second))
+		})
+	}
+}

@@ -1,0 +1,134 @@
+package audit
+
+import (
+	"bytes"
+	"context"
+	"encoding/csv"
+	"errors"
+	"io"
+	"strconv"
+	"strings"
+
+	"kiwara.example/kiwara/client"
+	"kiwara.example/kiwara/internal/matcher/replay"
+	"kiwara.example/kiwara/internal/platform/csvtext"
+	"kiwara.example/kiwara/internal/platform/parallel"
+	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
+)
+
+// Table is what an export lists.
+type Table string
+
+// The tables.
+const (
+	// Trades has one row per fill.
+	Trades Table = "trades"
+	// Transfers has one row per transfer, issuance and redemption, and from rules 2 on per paid penalty.
+	Transfers Table = "transfers"
+)
+
+var tableColumns = map[Table][]string{
+	Trades:    {"time", "batch", "fill_id", "trader", "account", "instrument", "side", "quantity", "price", "fee"},
+	Transfers: {"time", "batch", "type", "trader", "from_account", "to_account", "asset", "amount", "id", "reference"},
+}
+
+// Export writes table as CSV, from the certified results of batches, in batch order.
+func (a *Archive) Export(ctx context.Context, table Table, batches Range, output io.Writer) error {
+	spans, err := a.splitRange(batches)
+	if err != nil {
+		return err
+	}
+	exporter := &exporter{table: table, batches: batches, output: output, catalog: newCatalogBuilder(a.Genesis)}
+	exporter.rules1 = rules1Movements{archive: a, batches: span{batches, spans[0].snapshotBatch}}
+	if batch := spans[0].snapshotBatch; batch > 0 {
+		state, err := replay.RestoreArchived(a.Genesis, a.newInputReader(), batch)
+		if err != nil {
+			return err
+		}
+		state.Exchange.Snapshot().ScanShardState(exporter.catalog)
+	}
+	_, err = io.WriteString(output, strings.Join(tableColumns[table], ",")+"\n")
+	results := a.newResultReader()
+	for batch := spans[0].snapshotBatch + 1; batch <= batches.LastBatch && err == nil; batch++ {
+		var entry *ledgerrpc.Entry
+		if entry, err = results.ReadBatch(batch); err == nil {
+			err = errors.Join(exporter.addBatch(entry), ctx.Err())
+		}
+		if batches.Contains(batch) {
+			a.reportBatch()
+		}
+	}
+	return err
+}
+
+type exporter struct {
+	table   Table
+	batches Range
+	output  io.Writer
+	catalog *catalogBuilder
+	rules1  rules1Movements
+}
+
+// addBatch only updates the catalog for a batch before the range.
+func (e *exporter) addBatch(entry *ledgerrpc.Entry) error {
+	catalog, err := e.catalog.addBatch(entry)
+	if err != nil || !e.batches.Contains(entry.Batch()) {
+		return err
+	}
+	if isRules1 := entry.Slices[0].Data[0] != protocol.ProvableSliceVersion; isRules1 && e.table == Transfers {
+		if entry, err = e.rules1.deriveMovements(entry, catalog); err != nil {
+			return err
+		}
+	}
+	formatter := rowFormatter{e.table, catalog, entry.Batch(), formatTime(entry.Certificate.Header.TimeMS)}
+	texts, failures := make([][]byte, len(entry.Slices)), make([]error, len(entry.Slices))
+	parallel.Run(len(texts), len(texts), func(i int) { texts[i], failures[i] = formatter.formatSlice(entry.Slices[i].Data) })
+	_, err = e.output.Write(bytes.Join(texts, nil))
+	return errors.Join(append(failures, err)...)
+}
+
+// rowFormatter formats the records of one batch.
+type rowFormatter struct {
+	table   Table
+	catalog *client.Catalog
+	batch   uint64
+	time    string
+}
+
+func (f *rowFormatter) formatSlice(slice []byte) ([]byte, error) {
+	var text bytes.Buffer
+	var rows [][]string
+	err := protocol.VisitRecords(slice, func(section *protocol.Section, record *protocol.Record) {
+		switch trader := protocol.TraderID(section.ID); {
+		case f.table == Trades && record.Kind == protocol.RecordFill:
+			rows = append(rows, f.formatFill(trader, &record.Fill))
+		case f.table == Transfers && record.Kind == protocol.RecordMovement && record.Movement.Amount < 0:
+			rows = append(rows, f.formatDebit(trader, &record.Movement))
+		}
+	})
+	err = errors.Join(err, csv.NewWriter(&text).WriteAll(rows))
+	return text.Bytes(), err
+}
+
+func formatNumber[T ~uint32 | ~uint64](value T) string { return strconv.FormatUint(uint64(value), 10) }
+
+func (f *rowFormatter) formatFill(trader protocol.TraderID, fill *protocol.Fill) []string {
+	instrument := f.catalog.Instruments[fill.Instrument]
+	return []string{
+		f.time, formatNumber(f.batch), protocol.FormatFillID(f.batch, trader, fill.ClientOrderID), formatNumber(trader), formatNumber(fill.Account),
+		instrument.Symbol, fill.Side.String(), instrument.FormatQuantity(fill.Quantity), instrument.FormatPrice(fill.Price),
+		f.catalog.Assets[instrument.Quote].FormatAmount(fill.Fee),
+	}
+}
+
+func (f *rowFormatter) formatDebit(trader protocol.TraderID, debit *protocol.Movement) []string {
+	asset, id := f.catalog.Assets[debit.Asset], ""
+	if debit.ID != 0 {
+		id = formatNumber(debit.ID)
+	}
+	return []string{
+		f.time, formatNumber(f.batch), debit.Kind.String(), formatNumber(trader), formatNumber(debit.Account), formatNumber(debit.Counterparty),
+		asset.Symbol, asset.FormatAmount(-debit.Amount), id, csvtext.EscapeFormula(debit.Reference),
+	}
+}
