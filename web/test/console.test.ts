@@ -6,7 +6,7 @@ import { after, test } from "node:test";
 import { chromium } from "playwright-core";
 import { runCommand, startDemo } from "../../sdk/typescript/test/demo.js";
 
-const demo = await startDemo();
+const demo = await startDemo("--reveal-mode", "escrow");
 const executablePath = process.env.CHROMIUM ?? (await runCommand("which", ["chromium"])).stdout.trim();
 const browser = await chromium.launch({ executablePath });
 after(() => browser.close());

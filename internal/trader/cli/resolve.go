@@ -26,7 +26,7 @@ func (c *ResolveCommand) Run(ctx context.Context) error {
 		}
 		result := resolution.Status.String()
 		if resolution.Status == client.StatusApplied {
-			result = strings.Trim(fmt.Sprint(resolution.Codes), "[]")
+			result = strings.Trim(fmt.Sprintf("%v", resolution.Codes), "[]")
 		}
 		columns, values := appendCreations([]string{"state", "result", "batch"}, []any{resolution.State, result, resolution.Batch}, resolution.Creations)
 		return c.printRow(columns, values...)

@@ -37,6 +37,16 @@ func TestOperationsAreHeldOnlyWhileThatKeepsTheirBatch(t *testing.T) {
 	}
 }
 
+func TestDelayedAnnouncementHoldsNothingPastEitherDeadline(t *testing.T) {
+	var schedule cutSchedule
+	for index, receivedAtMS := range []int64{0, 250} {
+		schedule.observeAnnouncement(&kiwarav1.NextCut{Batch: uint64(1 + index), DeadlineUs: 180_000, IntervalUs: 200_000}, time.UnixMilli(receivedAtMS), 0)
+	}
+	for nowMS, expectedSlackMS := range map[int64]int64{300: 64, 370: 0, 425: 0, 450: 114} {
+		require.Equal(t, expectedSlackMS, schedule.computeSlack(time.UnixMilli(nowMS)).Milliseconds(), nowMS)
+	}
+}
+
 func TestCreditRefusesOrdersBeforeCancels(t *testing.T) {
 	h := newHarness(t, Config{})
 	h.announceCut(&kiwarav1.Credit{OrderUnits: 5, CancelUnits: 4, ValidMs: 1000})

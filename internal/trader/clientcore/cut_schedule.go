@@ -11,6 +11,8 @@ const (
 	cutMarginDivisor = 10
 	// lateCutDivisor gives the part after a deadline in which nothing is held, since the cut may be late.
 	lateCutDivisor = 20
+	// cutDriftDivisor gives the part by which the deadline may be postponed per batch.
+	cutDriftDivisor = 50
 	// maxScheduleAgeBatches is how long an announcement is used.
 	maxScheduleAgeBatches = 5
 )
@@ -19,16 +21,26 @@ const (
 // time of arrival within a batch has no effect on the result, so a busy client holds operations during
 // the early part of a batch, and then needs fewer messages and signatures.
 type cutSchedule struct {
-	// deadline is the last time to send an envelope for the announced cut.
-	deadline time.Time
+	// The last time to send an envelope for the cut of batch is between deadline and uncertainty after it.
+	batch       uint64
+	deadline    time.Time
+	uncertainty time.Duration
 	// interval is 0 without an announcement.
 	interval time.Duration
 }
 
-func newCutSchedule(announced *kiwarav1.NextCut, receivedAt time.Time, roundTrip time.Duration) cutSchedule {
-	return cutSchedule{
+// observeAnnouncement postpones the deadline only gradually, because a message that waited in a
+// buffer makes it appear later than it is.
+func (s *cutSchedule) observeAnnouncement(announced *kiwarav1.NextCut, receivedAt time.Time, roundTrip time.Duration) {
+	previous := *s
+	*s = cutSchedule{
+		batch: announced.GetBatch(), interval: time.Duration(announced.GetIntervalUs()) * time.Microsecond,
 		deadline: receivedAt.Add(time.Duration(announced.GetDeadlineUs())*time.Microsecond - roundTrip),
-		interval: time.Duration(announced.GetIntervalUs()) * time.Microsecond,
+	}
+	if age := s.batch - previous.batch; s.interval == previous.interval && age <= maxScheduleAgeBatches {
+		expected := previous.deadline.Add(time.Duration(age) * (s.interval + s.interval/cutDriftDivisor))
+		s.uncertainty = min(max(s.deadline.Sub(expected), 0), s.interval/2)
+		s.deadline = s.deadline.Add(-s.uncertainty)
 	}
 }
 
@@ -44,7 +56,7 @@ func (s *cutSchedule) computeWait(now time.Time, lead time.Duration) (wait time.
 // computeSlack returns how long an operation can be held at now without changing its batch.
 func (s *cutSchedule) computeSlack(now time.Time) time.Duration {
 	wait, isKnown := s.computeWait(now, 0)
-	if !isKnown || wait > s.interval-s.interval/lateCutDivisor {
+	if !isKnown || wait > s.interval-s.uncertainty-s.interval/lateCutDivisor {
 		return 0
 	}
 	return max(wait-s.interval/cutMarginDivisor, 0)

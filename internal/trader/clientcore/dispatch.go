@@ -144,7 +144,7 @@ func (c *Core) handleAcknowledgments(source *link, message *kiwarav1.Acknowledgm
 	}
 	c.outbox.sendReveals(source, c.outbox.applyVerdicts(proof))
 	if now := c.clock.Now(); source == c.failover.primary {
-		c.bundler.schedule = newCutSchedule(message.NextCut, now, source.roundTrip.shortest)
+		c.bundler.schedule.observeAnnouncement(message.NextCut, now, source.roundTrip.shortest)
 	}
 	c.observeCredit(source, message.Credit)
 	c.releaseEnvelopes()

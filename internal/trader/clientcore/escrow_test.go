@@ -154,6 +154,8 @@ func TestSwitchToTraderRevealsReseals(t *testing.T) {
 	h.deliverMessages(newVerdicts(101, protocol.VerdictWrongEpoch, envelope))
 	require.False(t, envelope.IsEscrowed())
 	require.Equal(t, 1, h.countCopies(envelope))
+	h.deliverMessages(newRefusal(overloaded, envelope), newRefusal(overloaded, envelope))
+	require.Empty(t, h.finished, "the escrowed version can take effect if escrow returns")
 	h.deliverMessages(newVerdicts(102, protocol.VerdictAdmitted, envelope))
 	require.True(t, h.hasSentPlaintext(envelope))
 }

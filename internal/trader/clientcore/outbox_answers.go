@@ -75,7 +75,7 @@ func (o *outbox) applyRefusal(refusal *kiwarav1.Refusal) error {
 		if envelope.sentAt, envelope.Err = (time.Time{}), refusal.Error; needsFailover || isTransient(refusal.Error) {
 			envelope.retryAt = retryAt
 		}
-		if !envelope.IsEscrowed() {
+		if !envelope.IsEscrowed() && len(envelope.otherVersions) == 0 {
 			envelope.copyCount--
 		}
 		if envelope.copyCount == 0 && !needsFailover {

@@ -22,14 +22,23 @@ export { OrderState, RecordKind } from "./generated/kiwara/v1/queries_pb.js";
 export type {
   Fill,
   Level,
+  Limit,
   MarketData,
+  Movement,
   Order,
   Posting,
   Record as TraderRecord,
   SettledBatch,
   Ticker,
 } from "./generated/kiwara/v1/records_pb.js";
-export { CloseReason, ResultCode, Side, TimeInForce } from "./generated/kiwara/v1/records_pb.js";
+export {
+  CloseReason,
+  LimitKind,
+  MovementKind,
+  ResultCode,
+  Side,
+  TimeInForce,
+} from "./generated/kiwara/v1/records_pb.js";
 export type { Resolution } from "./handle.js";
 export { PrivateKey } from "./key.js";
 export { Network, type NetworkFile } from "./network.js";

@@ -11,7 +11,7 @@ import { type EnvelopeLocation, formatHandle, formatStatus, ID_PREFIX_BYTES, mat
 import { createNonceGenerator } from "./identifiers.js";
 import type { Link } from "./link.js";
 import type { Network } from "./network.js";
-import { encodeBody, type Operation } from "./operations.js";
+import { checkRules, encodeBody, type Operation } from "./operations.js";
 import { OverdueMonitor, type Wait } from "./overdue-monitor.js";
 import { RevealHealth } from "./reveal-health.js";
 import { createDeliveryError, isUndeliverable, SealGate } from "./seal-gate.js";
@@ -72,6 +72,7 @@ export class Outbox implements Channel {
     }
     const operations = structuredClone(submitted);
     encodeBody(operations); // An invalid operation must fail its own submission, not the bundle.
+    checkRules(operations, this.session.parameters.rules_version);
     const bundle = this.#bundler.addOperations(operations);
     const endIndex = bundle.operations.length;
     const firstIndex = endIndex - operations.length;
@@ -292,7 +293,7 @@ export class Outbox implements Channel {
       envelope.retryAtMs = Date.now() + error.retryAfterMs;
       envelope.waitStartMs = Infinity;
       envelope.lastRefusal = error;
-      if (envelope.seals[0].epoch === 0 && --envelope.copyCount === 0 && !needsFailover) {
+      if (envelope.seals.every(({ epoch }) => epoch === 0) && --envelope.copyCount === 0 && !needsFailover) {
         this.#failEnvelope(envelope, "refused", undefined, error);
       }
     }
