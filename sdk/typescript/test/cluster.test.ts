@@ -6,6 +6,8 @@ import {
   Client,
   type ClientOptions,
   ErrorCode,
+  LimitKind,
+  MovementKind,
   Network,
   OrderState,
   PrivateKey,
@@ -111,6 +113,36 @@ for (const fault of [
     assert.equal(failures.length, 1);
   });
 }
+
+test("a transfer with an ID takes effect once across clients, and is recorded", async (context) => {
+  const [first, second] = [await connectClient(context), await connectClient(context)];
+  const destination = (await first.execute({ kind: "createAccount" })).creations[0]?.account;
+  assert(destination);
+  const [id, reference] = [2n ** 63n, "Rechnung 7ä"];
+  const transfer = { kind: "transfer", source: account, destination, asset: 0, amount: 5, id, reference } as const;
+  const { batch } = await first.execute(transfer);
+  assert.deepEqual((await second.execute(transfer)).codes, [ResultCode.ALREADY_APPLIED]);
+  await assert.rejects(second.execute({ ...transfer, amount: 6 }), { code: ResultCode.MOVEMENT_ID_CONFLICT });
+  assert.equal(await getQuoteBalance(second, destination), 5n);
+
+  const movements = [];
+  for await (const { traders } of second.readHistory({ firstBatch: batch, kinds: [RecordKind.MOVEMENT] })) {
+    for (const { record } of traders[0]?.records ?? []) {
+      assert.equal(record.case, "movement");
+      const { kind, counterparty, amount } = record.value;
+      movements.push([kind, counterparty, amount, record.value.id, record.value.reference]);
+    }
+  }
+  assert.deepEqual(movements, [
+    [MovementKind.TRANSFER, destination, -5n, id, reference],
+    [MovementKind.TRANSFER, account, 5n, id, reference],
+  ]);
+
+  assert.throws(() => first.submit({ ...transfer, id: 0 }), /id is 0/);
+  assert.throws(() => first.submit({ ...transfer, reference: "a\nb" }), /control characters/);
+  const setLimit = { kind: "setLimit", trader: 1, limit: LimitKind.ACCOUNTS, value: 9 } as const;
+  await assert.rejects(first.execute(setLimit), { code: ResultCode.NOT_AUTHORIZED });
+});
 
 test("a wrong key, account or gateway key is refused", async (context) => {
   await assert.rejects(Client.connect({ network, trader: { id: 1, key: PrivateKey.generate() } }), {
