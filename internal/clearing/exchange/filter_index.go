@@ -51,7 +51,9 @@ type membership struct{ listID, position uint32 }
 
 func (x *filterIndex) addOrder(slot uint32, o *order) {
 	x.addedCount++
-	x.memberships = append(x.memberships, make([][filtersPerOrder]membership, max(0, int(slot)+1-len(x.memberships)))...)
+	for int(slot) >= len(x.memberships) {
+		appendZero(&x.memberships)
+	}
 	for i, filter := range listMatchingFilters(o) {
 		list := x.useList(filter)
 		x.memberships[slot][i] = membership{list.id, uint32(len(list.slots))}

@@ -11,8 +11,8 @@ const (
 	maxKeyChangesPerBatch = 64
 	// A trader may send burstRateMultiple times its history rate of other non-order operations in one batch. It is
 	// throttled while its debt exceeds debtRateMultiple times that rate.
-	burstRateMultiple = 16
-	debtRateMultiple  = 1024
+	burstRateMultiple = 4
+	debtRateMultiple  = 64
 
 	// Rules 1 limit the balances of all traders together. Only at that limit does a trader have one of its own.
 	rules1BaseBalanceLimit       = 1 << 25

@@ -80,8 +80,7 @@ func (t *traderTask) openOrder(operation *preparedOperation) {
 }
 
 func (t *traderTask) addRestingOrder(request *protocol.Order, holding uint32) {
-	t.restingOrders = append(t.restingOrders, ownedOrder{})
-	o, batch := &t.restingOrders[len(t.restingOrders)-1], &t.exchange.batch
+	o, batch := appendZero(&t.restingOrders), &t.exchange.batch
 	o.price, o.account, o.instrument, o.side = request.Price, uint32(request.Account), request.Instrument, request.Side
 	o.clientOrderID, o.remaining, o.holding, o.expiryMS = request.ClientOrderID, request.Quantity, holding, noDeadlineMS
 	o.trader, o.batch, o.sequence = t.id, batch.header.Batch, uint32(len(t.restingOrders))

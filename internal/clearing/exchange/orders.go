@@ -97,11 +97,7 @@ func (s *orderSet) listOpenSlots() (slots []uint32) {
 
 // appendSlot returns a new, zero slot. It may reallocate s.slots.
 func (s *orderSet) appendSlot() uint32 {
-	if len(s.slots) == cap(s.slots) {
-		// append would grow a large list by a quarter, and so copy each order five times.
-		s.slots = append(make([]order, 0, 2*len(s.slots)), s.slots...)
-	}
-	s.slots = append(s.slots, order{})
+	appendZero(&s.slots)
 	return uint32(len(s.slots) - 1)
 }
 

@@ -1,6 +1,8 @@
 package exchange
 
 import (
+	"slices"
+
 	"kiwara.example/kiwara/internal/platform/memory"
 	"kiwara.example/kiwara/internal/protocol"
 )
@@ -73,14 +75,14 @@ func (g *bodyGroup) prepare(e *Exchange, envelopeIndexes []uint32) {
 // decodeBody appends the operations of envelope, and reports whether it is well formed.
 func (g *bodyGroup) decodeBody(e *Exchange, envelope *protocol.BatchEnvelope, reader *protocol.BodyReader) bool {
 	sender, maxLength := &e.traders[envelope.Trader], len(g.operations)+1<<envelope.SizeClass
+	g.operations = slices.Grow(g.operations, min(len(envelope.Body), 1<<envelope.SizeClass))
 	reader.Reset(envelope.Body)
 	for start := reader.Offset(); reader.Next(); start = reader.Offset() {
 		kind := reader.Kind
 		if len(g.operations) == maxLength || (envelope.CancelOnly && !kind.IsCancel()) || reader.GetMinRules() > e.batch.rules {
 			return false
 		}
-		g.operations = append(g.operations, preparedOperation{})
-		operation := &g.operations[len(g.operations)-1]
+		operation := appendZero(&g.operations)
 		operation.kind, operation.encoded = kind, newSpan(start, reader.Offset())
 		if kind == protocol.OperationCancelOrder || kind == protocol.OperationReplaceOrder {
 			operation.targetOrderID, operation.targetQuantity = reader.TargetOrderID, reader.TargetQuantity
@@ -102,8 +104,7 @@ func (g *bodyGroup) addPlacement(e *Exchange, sender protocol.TraderID, request 
 	case !e.hasAccount(request.Account):
 		return protocol.ResultUnknownAccount
 	}
-	g.placements = append(g.placements, placement{})
-	p := &g.placements[len(g.placements)-1]
+	p := appendZero(&g.placements)
 	p.sender, p.senderID, p.index, p.clientOrderID = &e.traders[sender], sender, uint32(len(g.operations)-1), request.ClientOrderID
 	memory.Prefetch(&e.instruments[request.Instrument])
 	p.oppositeHeapKey = newHeapKey(uint32(request.Account), request.Instrument, request.Side.Opposite())

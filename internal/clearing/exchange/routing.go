@@ -101,9 +101,8 @@ func (o *outbox[T]) send(destination uint32, message T) {
 
 // allocate sends a zero message, and returns it for the caller to fill.
 func (o *outbox[T]) allocate(destination uint32) *T {
-	var zero T
-	o.destinations, o.messages = append(o.destinations, destination), append(o.messages, zero)
-	return &o.messages[len(o.messages)-1]
+	o.destinations = append(o.destinations, destination)
+	return appendZero(&o.messages)
 }
 
 func (o *outbox[T]) reserveCapacity(count int) {
@@ -200,4 +199,17 @@ func (r *router[T]) getMessages(destination int) []T {
 // resizeZeroed returns length zero values, in the array of buffer if it is large enough.
 func resizeZeroed[T any](buffer []T, length int) []T {
 	return append(buffer[:0], make([]T, length)...)
+}
+
+// appendZero appends a zero element and returns it. It doubles a full list: append would grow a large one by a quarter,
+// and so touch five times its size in new memory.
+func appendZero[T any](list *[]T) *T {
+	length := len(*list)
+	if length == cap(*list) {
+		*list = append(make([]T, 0, max(1, 2*length)), *list...)
+	}
+	var zero T
+	*list = (*list)[:length+1]
+	(*list)[length] = zero
+	return &(*list)[length]
 }

@@ -26,10 +26,12 @@ func TestHistoryRateLimitsAndThrottlesATrader(t *testing.T) {
 	applyRepeatedly := func(kind protocol.OperationKind, count int) []protocol.ResultCode {
 		return r.applyOperations(1, slices.Repeat([]protocol.Operation{{Kind: kind}}, count)...)
 	}
+	require.Equal(t, []protocol.ResultCode{protocol.ResultOK, protocol.ResultLimitExceeded}, applyRepeatedly(protocol.OperationCreateAccount, 5)[3:])
+	for range 4 {
+		r.recordBatch(nil)
+	}
 	require.Equal(t, []protocol.ResultCode{protocol.ResultUnknownKey, protocol.ResultLimitExceeded}, applyRepeatedly(protocol.OperationRevokeKey, 65)[63:])
-	require.Equal(t, []protocol.ResultCode{protocol.ResultOK, protocol.ResultLimitExceeded}, applyRepeatedly(protocol.OperationCreateAccount, 17)[15:])
-	applyRepeatedly(protocol.OperationCancelOrder, 1024-64-16+1)
-	require.Empty(t, r.updates[len(r.updates)-1], "a debt of 1,024 does not throttle")
+	require.Empty(t, r.updates[len(r.updates)-1], "a debt of 64 does not throttle")
 	applyRepeatedly(protocol.OperationCancelOrder, 2)
 	require.EqualValues(t, 1, r.updates[len(r.updates)-1][0].QuotaSlots)
 	for range r.network.Parameters.MaxUnsettledBatches - 1 {

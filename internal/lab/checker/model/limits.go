@@ -60,7 +60,7 @@ func (m *Model) exceedsBatchLimit(t *trader, kind protocol.OperationKind) bool {
 		return t.keyChangeCount > 64
 	}
 	t.nonOrderCount++
-	return t.nonOrderCount > 16*m.getLimit(t, protocol.LimitHistoryRate)
+	return t.nonOrderCount > 4*m.getLimit(t, protocol.LimitHistoryRate)
 }
 
 // applyHistoryRule takes the number of t's successful order operations in this batch.
@@ -77,7 +77,7 @@ func (m *Model) applyHistoryRule(t *trader, orderSuccessCount int) {
 	}
 	l, rate := &t.limits, m.getLimit(t, protocol.LimitHistoryRate)
 	l.debt = max(0, max(0, l.debt-rate*int(m.batch-l.lastEnvelopeBatch-1))+max(0, chargedCount-orderSuccessCount)-rate)
-	if l.lastEnvelopeBatch = m.batch; l.isThrottled != (l.debt > 1024*rate) {
+	if l.lastEnvelopeBatch = m.batch; l.isThrottled != (l.debt > 64*rate) {
 		l.isThrottled = !l.isThrottled
 		m.updateQuota(t)
 	}
