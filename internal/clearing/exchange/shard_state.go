@@ -33,23 +33,29 @@ func (s *Snapshot) Header() protocol.ResultHeader { return s.header }
 
 // scanAccounts returns each trader's account ranges.
 func (s *Snapshot) scanAccounts(visitor shardstate.Visitor) []ledgerrpc.Trader {
-	// unvisited holds the balances of each trader's later accounts, from its first account on.
-	traders, unvisited := make([]ledgerrpc.Trader, len(s.liveTraders)), make([][]keyedBalance, len(s.liveTraders))
+	traders := make([]ledgerrpc.Trader, len(s.liveTraders))
+	// deferred holds the balances of the later accounts of traders whose accounts are not consecutive.
+	deferred := map[protocol.TraderID][]keyedBalance{}
+	var decoder balanceDecoder
 	var row shardstate.Account
-	for id, owner := range s.owners {
-		balances := unvisited[owner]
-		if traders[owner].Accounts == nil {
-			balances = decodeBalances(s.getTrader(owner).balances)
+	for start, end := 0, 0; start < len(s.owners); start = end {
+		row.Owner = s.owners[start]
+		trader, balances := &traders[row.Owner], deferred[row.Owner]
+		if trader.Accounts == nil {
+			balances = decoder.decodeBalances(s.getTrader(row.Owner).balances)
 		}
-		row.ID, row.Owner, row.Holdings = protocol.AccountID(id), owner, row.Holdings[:0]
-		for ; len(balances) > 0 && balances[0].key.account() == row.ID; balances = balances[1:] {
-			row.Holdings = append(row.Holdings, shardstate.Holding{Asset: balances[0].key.asset(), Amount: balances[0].amount})
+		for ; end < len(s.owners) && s.owners[end] == row.Owner; end++ {
+			for row.ID, row.Holdings = protocol.AccountID(end), row.Holdings[:0]; len(balances) > 0 && balances[0].key.account() == row.ID; balances = balances[1:] {
+				row.Holdings = append(row.Holdings, shardstate.Holding{Asset: balances[0].key.asset(), Amount: balances[0].amount})
+			}
+			visitor.VisitAccount(&row)
 		}
-		if unvisited[owner] = balances; len(balances) == 0 {
-			unvisited[owner] = nil
+		if trader.Accounts != nil {
+			deferred[row.Owner] = balances
+		} else if len(balances) > 0 {
+			deferred[row.Owner] = slices.Clone(balances)
 		}
-		traders[owner].AddAccount(row.ID)
-		visitor.VisitAccount(&row)
+		trader.Accounts = append(trader.Accounts, ledgerrpc.AccountRange{First: protocol.AccountID(start), Count: uint32(end - start)})
 	}
 	return traders
 }
@@ -59,19 +65,35 @@ type keyedBalance struct {
 	amount int64
 }
 
-// decodeBalances returns the non-zero balances of a traderSnapshot, in key order.
-func decodeBalances(encoded []byte) []keyedBalance {
-	decoder := codec.NewDecoder(encoded)
-	count := decoder.Count(3)
-	balances, account := make([]keyedBalance, 0, count), protocol.AccountID(0)
-	for range count {
+// balanceDecoder reuses its lists.
+type balanceDecoder struct{ sorted, unsorted []keyedBalance }
+
+// decodeBalances returns the non-zero balances of a traderSnapshot in key order, until the next call.
+// They are stored in creation order, in which most are sorted already, so it sorts only the others.
+func (d *balanceDecoder) decodeBalances(encoded []byte) []keyedBalance {
+	sorted, unsorted, decoder, account := d.sorted[:0], d.unsorted[:0], codec.NewDecoder(encoded), protocol.AccountID(0)
+	for range decoder.Count(3) {
 		account += protocol.AccountID(decoder.Varint())
-		if balance := (keyedBalance{newHoldingKey(account, protocol.AssetID(decoder.Uvarint32())), decoder.Varint()}); balance.amount != 0 {
-			balances = append(balances, balance)
+		switch balance := (keyedBalance{newHoldingKey(account, protocol.AssetID(decoder.Uvarint())), decoder.Varint()}); {
+		case balance.amount == 0:
+		case len(sorted) == 0 || sorted[len(sorted)-1].key < balance.key:
+			sorted = append(sorted, balance)
+		default:
+			unsorted = append(unsorted, balance)
 		}
 	}
-	slices.SortFunc(balances, func(a, b keyedBalance) int { return cmp.Compare(a.key, b.key) })
-	return balances
+	slices.SortFunc(unsorted, func(a, b keyedBalance) int { return cmp.Compare(a.key, b.key) })
+	d.sorted, d.unsorted = append(sorted, unsorted...), unsorted
+	for i, j := len(sorted)-1, len(unsorted)-1; j >= 0; {
+		if i >= 0 && d.sorted[i].key > unsorted[j].key {
+			d.sorted[i+j+1] = d.sorted[i]
+			i--
+		} else {
+			d.sorted[i+j+1] = unsorted[j]
+			j--
+		}
+	}
+	return d.sorted
 }
 
 func (r marketRecord) decode() ledgerrpc.MarketState {

@@ -5,6 +5,7 @@ package ledgertest
 import (
 	"math"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -36,16 +37,25 @@ func NewGenerator(t testing.TB, genesis *protocol.Genesis, seed uint64) *Generat
 
 // GenerateBatch clears and certifies the next batch.
 func (g *Generator) GenerateBatch() *ledgerrpc.Entry {
+	operations := map[protocol.TraderID][]protocol.Operation{}
+	for trader := range protocol.TraderID(protocoltest.TraderCount) {
+		if g.random.IntN(2) != 0 {
+			operations[trader] = []protocol.Operation{g.generateOperation(trader), g.generateOperation(trader), g.generateOperation(trader)}
+		}
+	}
+	return g.ClearOperations(operations)
+}
+
+// ClearOperations clears and certifies the next batch, with the operations of each trader of the genesis.
+func (g *Generator) ClearOperations(operations map[protocol.TraderID][]protocol.Operation) *ledgerrpc.Entry {
 	input := protocol.BatchInput{Batch: uint64(len(g.Entries) + 1), TimeMS: int64(200 * len(g.Entries))}
 	for trader := range protocol.TraderID(protocoltest.TraderCount) {
-		if g.random.IntN(2) == 0 {
-			continue
+		for i, body := range slices.Collect(slices.Chunk(operations[trader], protocol.MaxBodyOperations)) {
+			input.Envelopes = append(input.Envelopes, protocol.BatchEnvelope{
+				Trader: trader, SizeClass: protocol.SizeClassFor(len(body)), Verdict: protocol.VerdictAdmitted, Revealed: true,
+				Nonce: input.Batch + uint64(i)<<32, Key: g.Genesis.Traders[trader].Key, Body: protocol.AppendBody(nil, body...),
+			})
 		}
-		input.Envelopes = append(input.Envelopes, protocol.BatchEnvelope{
-			Trader: trader, SizeClass: 2, Verdict: protocol.VerdictAdmitted, Revealed: true, Nonce: input.Batch,
-			Key:  g.Genesis.Traders[trader].Key,
-			Body: protocol.AppendBody(nil, g.generateOperation(trader), g.generateOperation(trader), g.generateOperation(trader)),
-		})
 	}
 	result, err := g.exchange.ApplyBatch(&input)
 	require.NoError(g.t, err)

@@ -6,8 +6,8 @@ import (
 
 	"kiwara.example/kiwara/internal/matcher/peers"
 	"kiwara.example/kiwara/internal/node"
-	"kiwara.example/kiwara/internal/platform/bulk"
 	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/protocol/bulk"
 )
 
 // partTimeout is the time after which a source is not asked until its next offer.

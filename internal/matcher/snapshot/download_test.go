@@ -10,7 +10,7 @@ import (
 	"kiwara.example/kiwara/internal/matcher/certify"
 	"kiwara.example/kiwara/internal/matcher/peers"
 	"kiwara.example/kiwara/internal/node"
-	"kiwara.example/kiwara/internal/platform/bulk"
+	"kiwara.example/kiwara/internal/protocol/bulk"
 	"kiwara.example/kiwara/internal/protocol/protocoltest"
 )
 

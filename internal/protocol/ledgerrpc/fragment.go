@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"kiwara.example/kiwara/internal/node"
-	"kiwara.example/kiwara/internal/platform/bulk"
+	"kiwara.example/kiwara/internal/protocol/bulk"
 	"kiwara.example/kiwara/internal/protocol/codec"
 )
 

@@ -3,6 +3,7 @@ package shardstate
 import (
 	"cmp"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -10,10 +11,11 @@ import (
 	"kiwara.example/kiwara/internal/protocol"
 )
 
-// AccountProof shows an account's owner and balances under Header.Root. Of the other rows, it
-// discloses only their number.
+// AccountProof shows the balances of some accounts of one owner under Header.Root. Of other traders, it
+// discloses only their number of leaves.
 type AccountProof struct {
-	Account              Account
+	// Accounts holds consecutive accounts of one shard.
+	Accounts             []Account
 	Salt                 [protocol.SaltBytes]byte
 	LeafIndex, LeafCount int
 	// Path leads to ShardRoot, and ShardPath from there to Header.Root.
@@ -26,20 +28,27 @@ type prover struct {
 	*hasher
 	accountID protocol.AccountID
 	tree      *shardTree
+	// leaf holds the accounts of the last leaf of tree.
+	leaf *AccountProof
 }
 
-func (p prover) VisitAccount(account *Account) {
-	if account.ID == p.accountID {
-		p.tree.proof = &AccountProof{Account: Account{account.ID, account.Owner, slices.Clone(account.Holdings)}, LeafIndex: p.tree.leafCount}
+func (p *prover) VisitAccount(account *Account) {
+	if p.hasher.VisitAccount(account); &p.trees[protocol.ShardOf(account.ID, len(p.trees))] != p.tree {
+		return
 	}
-	p.hasher.VisitAccount(account)
+	if p.tree.accountCount == 1 {
+		p.leaf = &AccountProof{LeafIndex: p.tree.leafCount - 1}
+	}
+	if p.leaf.Accounts = append(p.leaf.Accounts, Account{account.ID, account.Owner, slices.Clone(account.Holdings)}); account.ID == p.accountID {
+		p.tree.proof = p.leaf
+	}
 }
 
-// ProveAccount returns the proof of the account id. scan must pass every row of its shard.
+// ProveAccount returns the proof that includes the account id. scan must pass every row of its shard.
 func (c *Certificate) ProveAccount(id protocol.AccountID, scan func(Visitor) error) (*AccountProof, error) {
 	hasher, shard := newHasher(c, len(c.ShardRoots)), protocol.ShardOf(id, len(c.ShardRoots))
 	tree := &hasher.trees[shard]
-	if err := scan(prover{hasher, id, tree}); err != nil {
+	if err := scan(&prover{hasher: hasher, accountID: id, tree: tree}); err != nil {
 		return nil, err
 	}
 	upper, proof := tree.finishTree(), tree.proof
@@ -54,8 +63,18 @@ func (c *Certificate) ProveAccount(id protocol.AccountID, scan func(Visitor) err
 // Verify checks p against a header that signatures certify.
 func (p *AccountProof) Verify(network *protocol.Network, header *Header, signatures protocol.Signatures) error {
 	shardCount := network.Parameters.ShardCount
-	leaf := merkle.Leaf{Index: p.LeafIndex, Hash: sha256.Sum256(appendLeaf(nil, p.Salt, p.Account.appendRow(nil)))}
-	shardLeaf := merkle.Leaf{Index: protocol.ShardOf(p.Account.ID, shardCount), Hash: p.ShardRoot}
+	if len(p.Accounts) == 0 {
+		return errors.New("the proof has no account")
+	}
+	row := p.Accounts[0].appendRowPrefix(nil)
+	for i, account := range p.Accounts {
+		if expectedID := p.Accounts[0].ID + protocol.AccountID(i*shardCount); account.ID != expectedID {
+			return fmt.Errorf("accounts[%d] is %d, expected %d", i, account.ID, expectedID)
+		}
+		row = account.AppendContent(row)
+	}
+	leaf := merkle.Leaf{Index: p.LeafIndex, Hash: sha256.Sum256(appendLeaf(nil, p.Salt, row))}
+	shardLeaf := merkle.Leaf{Index: protocol.ShardOf(p.Accounts[0].ID, shardCount), Hash: p.ShardRoot}
 	return cmp.Or(
 		merkle.Verify(p.ShardRoot, p.LeafCount, []merkle.Leaf{leaf}, p.Path),
 		merkle.Verify(header.Root, shardCount, []merkle.Leaf{shardLeaf}, p.ShardPath),

@@ -53,8 +53,9 @@ func (a *Account) AppendContent(buffer []byte) []byte {
 	return buffer
 }
 
-func (a *Account) appendRow(buffer []byte) []byte {
-	return a.AppendContent(binary.AppendUvarint(append(buffer, rowAccount), uint64(a.ID)))
+// appendRowPrefix starts the row whose first account is a. The content of each of its accounts follows.
+func (a *Account) appendRowPrefix(buffer []byte) []byte {
+	return binary.AppendUvarint(append(buffer, rowAccount), uint64(a.ID))
 }
 
 // hasher is the Visitor that builds the tree of each shard.
@@ -75,11 +76,13 @@ func newHasher(certificate *Certificate, shardCount int) *hasher {
 
 func (h *hasher) addRow(id uint64, row []byte) {
 	h.row = row[:0]
-	h.trees[id%uint64(len(h.trees))].addRow(row)
+	tree := &h.trees[id%uint64(len(h.trees))]
+	tree.startLeaf()
+	tree.rows = append(tree.rows, row...)
 }
 
 func (h *hasher) VisitAccount(account *Account) {
-	h.addRow(uint64(account.ID), account.appendRow(h.row))
+	h.trees[protocol.ShardOf(account.ID, len(h.trees))].addAccount(account)
 }
 
 // VisitAssets adds one row to every shard, with the digest of the list.

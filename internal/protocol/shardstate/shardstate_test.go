@@ -11,11 +11,11 @@ import (
 	"kiwara.example/kiwara/internal/protocol/protocoltest"
 )
 
-const exampleAccountCount = 4 * (2*subtreeLeafCount + 5)
+const exampleAccountCount = 4 * maxLeafAccounts * (2*subtreeLeafCount + 5)
 
 func scanExample(visitor Visitor) {
 	for id := range protocol.AccountID(exampleAccountCount) {
-		visitor.VisitAccount(&Account{id, protocol.TraderID(id / 2), []Holding{{1, 100 + int64(id)}}})
+		visitor.VisitAccount(&Account{id, protocol.TraderID(id / 100), []Holding{{1, 100 + int64(id)}}})
 	}
 	visitor.VisitAssets([]protocol.Asset{{Symbol: "USD", Decimals: 2}})
 	visitor.VisitListing(&ledgerrpc.Listing{ID: 1, Instrument: protocol.Instrument{Symbol: "A-USD"}})
@@ -69,12 +69,15 @@ func TestExtraRowFailsOnlyItsShard(t *testing.T) {
 func TestAccountProofShowsOneBalanceAndNoOther(t *testing.T) {
 	network := protocoltest.NewFixtureNetwork()
 	certificate := newExample(network)
-	for _, id := range []protocol.AccountID{0, 4*subtreeLeafCount - 1, 4 * subtreeLeafCount, exampleAccountCount - 2} {
+	for _, id := range []protocol.AccountID{0, 50*subtreeLeafCount - 1, 50*subtreeLeafCount + 9, exampleAccountCount - 2} {
 		proof, err := certificate.ProveAccount(id, scanExampleWithoutError)
 		require.NoError(t, err)
-		require.Equal(t, []Holding{{1, 100 + int64(id)}}, proof.Account.Holdings)
+		require.Contains(t, proof.Accounts, Account{id, protocol.TraderID(id / 100), []Holding{{1, 100 + int64(id)}}})
+		for _, account := range proof.Accounts {
+			require.EqualValues(t, id/100, account.Owner)
+		}
 		require.NoError(t, proof.Verify(network, &certificate.Header, certificate.Signatures))
-		proof.Account.Holdings[0].Amount++
+		proof.Accounts[0].Holdings[0].Amount++
 		require.Error(t, proof.Verify(network, &certificate.Header, certificate.Signatures))
 
 		other, err := NewCertificate(network, protocol.ResultHeader{Batch: 150}, protocol.Hash{2}, scanExample).ProveAccount(id, scanExampleWithoutError)

@@ -11,41 +11,55 @@ import (
 // subtreeLeafCount is a power of two, so the tree over the subtrees' roots is the tree over all leaves.
 const subtreeLeafCount = 256
 
+// maxLeafAccounts bounds the consecutive accounts of one owner that share a leaf.
+const maxLeafAccounts = 16
+
 // shardTree hashes one shard's rows, and keeps only the roots of their subtrees.
 type shardTree struct {
 	saltStream cipher.Stream
-	// rows holds the rows of the incomplete subtree, which end at rowEnds.
+	// rows holds the rows of the incomplete subtree, which start at rowStarts.
 	rows         []byte
-	rowEnds      []int
+	rowStarts    []int
 	subtreeRoots []protocol.Hash
 	leafCount    int
 	salts        []byte
 	leaves       []protocol.Hash
+	// The last leaf has accountCount accounts of owner.
+	accountCount int
+	owner        protocol.TraderID
 	// proof, if set, receives the salt and the path in its subtree of the leaf at proof.LeafIndex.
 	proof *AccountProof
 }
 
-func (t *shardTree) addRow(row []byte) {
-	t.rows = append(t.rows, row...)
-	if t.rowEnds, t.leafCount = append(t.rowEnds, len(t.rows)), t.leafCount+1; len(t.rowEnds) == subtreeLeafCount {
+// startLeaf makes the next bytes of rows belong to a new leaf.
+func (t *shardTree) startLeaf() {
+	if len(t.rowStarts) == subtreeLeafCount {
 		t.finishSubtree()
 	}
+	t.rowStarts, t.leafCount, t.accountCount = append(t.rowStarts, len(t.rows)), t.leafCount+1, 0
+}
+
+func (t *shardTree) addAccount(account *Account) {
+	if t.accountCount%maxLeafAccounts == 0 || account.Owner != t.owner {
+		t.startLeaf()
+		t.rows, t.owner = account.appendRowPrefix(t.rows), account.Owner
+	}
+	t.rows, t.accountCount = account.AppendContent(t.rows), t.accountCount+1
 }
 
 func (t *shardTree) finishSubtree() {
-	t.salts = append(t.salts[:0], make([]byte, len(t.rowEnds)*protocol.SaltBytes)...)
-	t.leaves = append(t.leaves[:0], make([]protocol.Hash, len(t.rowEnds))...)
+	t.salts = append(t.salts[:0], make([]byte, len(t.rowStarts)*protocol.SaltBytes)...)
+	t.leaves = append(t.leaves[:0], make([]protocol.Hash, len(t.rowStarts))...)
 	t.saltStream.XORKeyStream(t.salts, t.salts)
-	start := 0
+	boundaries := append(t.rowStarts, len(t.rows))
 	batchhash.Sum(t.leaves, func(buffer []byte, i int) []byte {
-		buffer, start = appendLeaf(buffer, t.getSalt(i), t.rows[start:t.rowEnds[i]]), t.rowEnds[i]
-		return buffer
+		return appendLeaf(buffer, t.getSalt(i), t.rows[boundaries[i]:boundaries[i+1]])
 	})
 	subtree := merkle.NewTree(t.leaves)
 	if proof := t.proof; proof != nil && proof.LeafIndex/subtreeLeafCount == len(t.subtreeRoots) {
 		proof.Salt, proof.Path = t.getSalt(proof.LeafIndex%subtreeLeafCount), subtree.Prove(proof.LeafIndex%subtreeLeafCount)
 	}
-	t.subtreeRoots, t.rows, t.rowEnds = append(t.subtreeRoots, subtree.Root()), t.rows[:0], t.rowEnds[:0]
+	t.subtreeRoots, t.rows, t.rowStarts = append(t.subtreeRoots, subtree.Root()), t.rows[:0], t.rowStarts[:0]
 }
 
 func (t *shardTree) getSalt(index int) [protocol.SaltBytes]byte {
@@ -54,7 +68,7 @@ func (t *shardTree) getSalt(index int) [protocol.SaltBytes]byte {
 
 // finishTree returns the tree over the subtrees' roots.
 func (t *shardTree) finishTree() *merkle.Tree {
-	if len(t.rowEnds) > 0 {
+	if len(t.rowStarts) > 0 {
 		t.finishSubtree()
 	}
 	return merkle.NewTree(t.subtreeRoots)

@@ -1,0 +1,19 @@
+package exchange
+
+import (
+	"testing"
+
+	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/protocol/shardstate"
+)
+
+// BenchmarkHashShardState computes the roots of the reference population.
+func BenchmarkHashShardState(b *testing.B) {
+	exchange := newBatchGenerator(b, peakBatchOperations, nil).exchange
+	snapshot := exchange.Snapshot()
+	snapshot.Encode(func([]byte) {})
+	b.ReportAllocs()
+	for b.Loop() {
+		shardstate.NewCertificate(exchange.network, snapshot.Header(), protocol.Hash{}, snapshot.ScanShardState)
+	}
+}
