@@ -193,7 +193,7 @@ func TestLongOutageRefusesLoadAndCausesNoBurst(t *testing.T) {
 	}
 	for name, startOutage := range outages {
 		t.Run(name, func(t *testing.T) {
-			runScriptInModes(t, traderOnly, nil, func(s *simulation) {
+			runScript(t, nil, func(s *simulation) {
 				s.waitForNextSettlement()
 				watermark := s.monitor.watermark
 				s.startLoad(50 * time.Millisecond)

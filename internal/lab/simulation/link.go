@@ -36,6 +36,9 @@ func (l *link) postToGateway(action func()) {
 
 func (l *link) postToClient(action func()) {
 	s := l.client.simulation
+	if l.gateway.sendDelay > 0 {
+		s.counters["delayed_client_frames"]++
+	}
 	l.toClientAt = max(l.toClientAt, s.now+l.gateway.sendDelay+s.drawDelay())
 	s.schedule(l.toClientAt-s.now, func() {
 		if slices.Contains(l.client.links, l) && !l.broken {

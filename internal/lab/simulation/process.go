@@ -93,26 +93,35 @@ func (p *process) ObserveStage(string, time.Duration) {}
 
 func (p *process) SetGauge(string, float64) {}
 
-// queue gives each item a random duration. Other events, a crash included, can
-// come between an item's work and its done callback.
+// queue gives each item a random duration when it starts, so a repaired machine works off its backlog
+// at normal speed. Other events, a crash included, can come between an item's work and its done callback.
 type queue struct {
-	process            *process
-	workEndsAt, doneAt time.Duration
+	process *process
+	// The first of items is running.
+	items  []workItem
+	doneAt time.Duration
 }
 
+type workItem struct{ work, done func() }
+
 func (q *queue) Run(work, done func()) {
-	s := q.process.simulation
-	q.workEndsAt = max(q.workEndsAt, s.now) + s.drawDuration(q.process.machine.maxWorkDuration)
-	var completion *event
-	q.process.post(q.workEndsAt-s.now, func() {
-		work()
-		// A queue that accesses a store holds one item at a time, so the delay reorders no callbacks.
-		if delay := s.archive.takeDelay(); delay > 0 && completion != nil {
-			completion.action = func() { q.process.post(delay, done) }
-		}
-	})
-	if done != nil {
-		q.doneAt = max(q.doneAt, q.workEndsAt+s.drawDuration(normalWorkDuration/4))
-		completion = q.process.post(q.doneAt-s.now, done)
+	if q.items = append(q.items, workItem{work, done}); len(q.items) == 1 {
+		q.startItem()
+	}
+}
+
+func (q *queue) startItem() {
+	q.process.post(q.process.simulation.drawDuration(q.process.machine.maxWorkDuration), q.finishItem)
+}
+
+func (q *queue) finishItem() {
+	s, item := q.process.simulation, q.items[0]
+	item.work()
+	if storeDelay := s.archive.takeDelay(); item.done != nil {
+		q.doneAt = max(q.doneAt, s.now+storeDelay+s.drawDuration(normalWorkDuration/4))
+		q.process.post(q.doneAt-s.now, item.done)
+	}
+	if q.items = q.items[1:]; len(q.items) > 0 {
+		q.startItem()
 	}
 }

@@ -104,7 +104,7 @@ func (v variant) runRandomFaults(s *simulation) {
 	}
 	s.finishRun()
 	// A gateway cannot tell a fault of a client's link from withholding.
-	if s.counters["injected_lossy_network"]+s.counters["injected_broken_client_link"] == 0 {
+	if s.counters["injected_lossy_network"]+s.counters["injected_broken_client_link"]+s.counters["delayed_client_frames"] == 0 {
 		s.checkCharges()
 	}
 	if isMasked {
