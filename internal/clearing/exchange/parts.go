@@ -6,11 +6,14 @@ import "kiwara.example/kiwara/internal/protocol"
 const minPartBytes = protocol.MaxUnsplitEventBytes / 8
 
 // encodeParts moves all of events to sections of kind SectionTraderPart, of nearly equal length.
+// Part 0 is never empty, because readers look for it.
 func (c *sectionEncoder) encodeParts(id protocol.TraderID, events []recordSpan) {
 	totalBytes, pieces := countBytes(events), make([][]byte, len(events))
 	partCount := min(len(c.parts), max(2, totalBytes/minPartBytes))
+	// The trader's own shard also has its order changes, so among many parts its own has only one record.
+	fullPartCount := partCount - min(1, partCount/8)
 	for index := range partCount {
-		previousBytes, laterBytes := countBytes(events), totalBytes*(partCount-1-index)/partCount
+		previousBytes, laterBytes := countBytes(events), min(totalBytes-1, totalBytes*(partCount-1-index)/fullPartCount)
 		for i := range events {
 			pieces[i] = events[i].takePrefix(countBytes(events) - laterBytes)
 		}

@@ -13,7 +13,7 @@ const (
 	minTaskWeight = 1000
 	// maxTaskWeight keeps a trader that overstates its size classes from merging the other traders' tasks.
 	maxTaskWeight  = 16_000
-	tasksPerWorker = 4
+	tasksPerWorker = 8
 	maxWorkers     = 8
 )
 
