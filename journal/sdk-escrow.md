@@ -16,7 +16,7 @@ An envelope that is under way when the mode changes gets the non-final verdict `
 |---|---|
 | Wait for its expiry, and report that | Safe, but every client loses its first order after a switch, 5 s later. An idle client does not learn of the switch any other way |
 | Seal it again with a new nonce | Both versions can be admitted if the mode or epoch returns before the expiry |
-| Seal it again with the same nonce and expiry (chosen) | One effect at most. The client must follow every ID, and `nonce_reused` or `over_quota` for one of them is not the outcome |
+| Seal it again with the same nonce and expiry (chosen) | One effect at most. The client must follow every ID, and `nonce_reused` for one of them is not the outcome |
 
 Sealing again only on an envelope's own verdict reorders a trader's operations: an envelope sent just after the cut gets its verdict one batch later, when newer
 envelopes have already been admitted. So one verdict reseals all later envelopes of that epoch. A test sends a transfer every 10 ms across a switch to escrow, a new epoch

@@ -86,9 +86,9 @@ export function parseHandle(network: Network, text: string): Handle {
   };
 }
 
-/** Whether `outcome` is the final answer to the envelope. A rejection of one of several seals is not. */
+/** Whether `outcome` is the final answer to the envelope. NONCE_REUSED for one of several seals is not. */
 export function matchesOutcome({ idPrefixes }: EnvelopeLocation, { envelopeIdPrefix, status }: Outcome): boolean {
-  const concernsOneSeal = status === OutcomeStatus.NONCE_REUSED || status === OutcomeStatus.OVER_QUOTA;
+  const concernsOneSeal = status === OutcomeStatus.NONCE_REUSED;
   return idPrefixes.includes(bytesToHex(envelopeIdPrefix)) && (idPrefixes.length === 1 || !concernsOneSeal);
 }
 

@@ -10,7 +10,7 @@ const RETRY_INTERVAL_MS = 500;
 const PREVIOUS_EPOCH_BATCHES = 150;
 
 function isRecent(header: CutHeader): boolean {
-  return Math.abs(Date.now() - header.time_ms) < MAX_HEADER_AGE_MS;
+  return Date.now() - header.time_ms < MAX_HEADER_AGE_MS;
 }
 
 /** Obtains a trader's escrow subkeys for the epoch of the session's latest certified header. */

@@ -1,11 +1,16 @@
 import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { test } from "node:test";
+import { create } from "@bufbuild/protobuf";
 import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
 import { encodeCutHeader } from "../src/acknowledgment.js";
 import { sealBody } from "../src/envelope.js";
 import { decodeSubkeyResponses, SubkeyCollector, type SubkeyResponse } from "../src/escrow.js";
+import { OutcomeSchema, OutcomeStatus } from "../src/generated/kiwara/v1/records_pb.js";
+import { type EnvelopeLocation, matchesOutcome } from "../src/handle.js";
 import { Network, type NetworkFile, PrivateKey } from "../src/index.js";
+import type { Session } from "../src/session.js";
+import { SubkeyFetcher } from "../src/subkey-fetcher.js";
 
 const vectors = JSON.parse(
   readFileSync(new URL("../../../internal/crypto/escrow/testdata/vectors.json", import.meta.url), "utf8"),
@@ -53,4 +58,22 @@ test("a refusal, or a response under another matcher's name, does not count", as
     createCollector().addResponse(1, { ...decodeResponse(vectors.responses[0]), matcher: 1 }),
     /signature of matcher 1/,
   );
+});
+
+test("an old header prevents sealing, and one from the future does not", () => {
+  const getObstacle = (ageMs: number) => {
+    const session = { header: { batch: 1, epoch: 1, time_ms: Date.now() - ageMs } } as Session;
+    return String(new SubkeyFetcher(session, network, trader).obstacle);
+  };
+  assert.match(getObstacle(60_000), /the clock is wrong/);
+  assert.match(getObstacle(-3_600_000), /too few matchers/);
+});
+
+test("over_quota ends an envelope with two seals, and nonce_reused does not", () => {
+  const isFinal = (status: OutcomeStatus) =>
+    matchesOutcome(
+      { idPrefixes: ["01", "02"] } as EnvelopeLocation,
+      create(OutcomeSchema, { envelopeIdPrefix: Uint8Array.of(2), status }),
+    );
+  assert.deepEqual([OutcomeStatus.OVER_QUOTA, OutcomeStatus.NONCE_REUSED].map(isFinal), [true, false]);
 });

@@ -112,3 +112,51 @@ test("an envelope that never arrives resolves to expired", async (context) => {
   assert.equal((await client.resolve(handle)).state, "expired");
   await assert.rejects(client.resolve(handle.slice(1)), /is mistyped/);
 });
+
+/** Proposes, signs and submits the amendment that the flags in `change` describe. */
+async function amendNetwork(effectiveBatch: bigint, change: readonly string[]): Promise<void> {
+  const path = `amendment-${effectiveBatch}.json`;
+  const runAmendment = (command: string, ...flags: string[]) =>
+    runCommand(demo.executable, ["amendment", command, path, ...flags], { cwd: demo.directory });
+  await runAmendment(
+    "propose",
+    "--network",
+    "network.json",
+    "--check-with",
+    "matcher-0",
+    "--effective-batch",
+    String(effectiveBatch),
+    ...change,
+  );
+  for (const matcher of [0, 1, 2, 3, 4]) {
+    await runAmendment("sign", "--network", "network.json", "--key", `matcher-${matcher}/node.key`);
+  }
+  await runAmendment("submit", "matcher-0");
+}
+
+test("transfers take effect once across a new epoch and switches of the reveal mode", async (context) => {
+  const client = await connectClient(context);
+  const initialBalance = await getSourceBalance(client);
+  const settled: Promise<unknown>[] = [];
+  let epoch: number | undefined = 1;
+  // The reveal window must not fail a transfer on a slow machine.
+  const windowBatch = client.settledBatch + 40n;
+  await amendNetwork(windowBatch, ["--set", "reveal_window_ms=2000"]);
+  for (const [change, expectedEpoch] of [
+    [["--escrow-epoch"], 2],
+    [["--set", "reveal_mode=trader"], undefined],
+    [["--set", "reveal_mode=escrow"], 3],
+  ] as const) {
+    await amendNetwork(client.settledBatch + 41n, change);
+    while (epoch !== expectedEpoch) {
+      const submission = client.submit(transfer);
+      const observed = submission.acknowledged.then(({ gateway_proof }) => {
+        epoch = gateway_proof.certificate.header.epoch;
+      });
+      settled.push(Promise.all([observed, submission.settled]));
+      await sleep(40);
+    }
+  }
+  await Promise.all(settled);
+  assert.equal(await getSourceBalance(client), initialBalance - BigInt(settled.length) * transfer.amount);
+});
