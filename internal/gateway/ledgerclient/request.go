@@ -15,7 +15,11 @@ const (
 	// After firstRequestTimeout a query is also sent to the next replica. The
 	// timeout then doubles, so that a query fails after about three seconds.
 	firstRequestTimeout = 50 * time.Millisecond
-	maxRequestAttempts  = 6
+	// A page that starts oldHistoryBatches back may come from the archive, and a shorter
+	// timeout than minOldHistoryTimeout would make every replica decode it.
+	oldHistoryBatches    = 256
+	minOldHistoryTimeout = 400 * time.Millisecond
+	maxRequestAttempts   = 6
 	// Replies above maxInlineReplyBytes are decoded, and those above maxInlineMergeCost are merged, off the event loop.
 	maxInlineReplyBytes = 16 << 10
 	maxInlineMergeCost  = 500 * time.Microsecond
@@ -58,7 +62,11 @@ func (r *Reader) attemptRequest(request *request) {
 		r.environment.Send(node.Ledger(host), query.Message())
 		request.nextReplica = replica + 1
 	}
-	request.cancelTimer = r.environment.After(firstRequestTimeout<<request.attemptCount, func() { r.attemptRequest(request) })
+	timeout := firstRequestTimeout << request.attemptCount
+	if query.Kind.IsHistory() && query.GetScanBatch(0)+oldHistoryBatches < r.watermark.Batch() {
+		timeout = max(timeout, minOldHistoryTimeout)
+	}
+	request.cancelTimer = r.environment.After(timeout, func() { r.attemptRequest(request) })
 	request.attemptCount++
 }
 

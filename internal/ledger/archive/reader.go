@@ -16,9 +16,9 @@ import (
 	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
 )
 
-// The estimated times of a request to a store, of decoding one byte of a slice, and of verifying an entry and each of its bytes.
+// The estimated CPU times of a request to a store, of decoding one byte of a slice, and of verifying an entry and each of its bytes.
 const (
-	requestCost      = 4 * time.Millisecond
+	requestCost      = 300 * time.Microsecond
 	decodedByteCost  = 8 * time.Nanosecond
 	verificationCost = 200 * time.Microsecond
 	verifiedByteCost = 3 * time.Nanosecond
@@ -38,6 +38,7 @@ type Reader struct {
 type shardCaches struct {
 	headers cache[copyID, *segmentHeader]
 	blocks  cache[copyID, []*ledgerrpc.Entry]
+	extents cache[*byteRange, []byte]
 	// summaries holds nil for one that is not readable.
 	summaries cache[string, history.Index]
 }
@@ -89,29 +90,42 @@ func (r *Reader) tryStores(id segmentID, read func(store int) error) error {
 	return failures
 }
 
-func (r *Reader) getHeader(store int, id segmentID, cost *time.Duration) (*segmentHeader, error) {
+func (r *Reader) getHeader(store int, id segmentID, cost *history.ReadCost) (*segmentHeader, error) {
 	return r.shards[id.shard].headers.getOrLoad(copyID{store, id.firstBatch}, func() (*segmentHeader, error) {
-		*cost += requestCost
+		addRequest(cost)
 		return readHeader(r.stores[store], id)
 	})
 }
 
-func (r *Reader) getBlock(store int, id segmentID, location blockLocation, cost *time.Duration) ([]*ledgerrpc.Entry, error) {
+func addRequest(cost *history.ReadCost) {
+	cost.Time, cost.RequestCount = cost.Time+requestCost, cost.RequestCount+1
+}
+
+// readFrames returns a compressed block, or less if the object is truncated.
+func (r *Reader) readFrames(store int, id segmentID, location blockLocation, cost *history.ReadCost) ([]byte, error) {
+	extent := location.extent
+	content, err := r.shards[id.shard].extents.getOrLoad(extent, func() ([]byte, error) {
+		addRequest(cost)
+		return r.stores[store].GetRange(id.formatName(), extent.offset, extent.byteCount)
+	})
+	return byteRange{location.offset - extent.offset, location.byteCount}.selectBytes(content), err
+}
+
+func (r *Reader) getBlock(store int, id segmentID, location blockLocation, cost *history.ReadCost) ([]*ledgerrpc.Entry, error) {
 	return r.shards[id.shard].blocks.getOrLoad(copyID{store, location.firstBatch}, func() ([]*ledgerrpc.Entry, error) {
-		*cost += requestCost
-		frames, err := r.stores[store].GetRange(id.formatName(), location.offset, location.byteCount)
+		frames, err := r.readFrames(store, id, location, cost)
 		if err != nil {
 			return nil, err
 		}
 		entries, err := decodeBlock(id.shard, location, frames)
 		for _, entry := range entries {
-			*cost += time.Duration(entry.DataBytes()) * decodedByteCost
+			cost.Time += time.Duration(entry.DataBytes()) * decodedByteCost
 		}
 		return entries, err
 	})
 }
 
-func (r *Reader) readSlice(batch uint64, shard int, cost *time.Duration) (entry *ledgerrpc.Entry, err error) {
+func (r *Reader) readSlice(batch uint64, shard int, cost *history.ReadCost) (entry *ledgerrpc.Entry, err error) {
 	if err := protocol.CheckRange("shard", shard, 0, len(r.shards)-1); err != nil {
 		return nil, err
 	}
@@ -127,14 +141,14 @@ func (r *Reader) readSlice(batch uint64, shard int, cost *time.Duration) (entry 
 			return err
 		}
 		entry = entries[batch-location.firstBatch]
-		*cost += verificationCost + time.Duration(entry.DataBytes())*verifiedByteCost
+		cost.Time += verificationCost + time.Duration(entry.DataBytes())*verifiedByteCost
 		return verifyEntry(r.network, entry)
 	})
 	return entry, err
 }
 
 // ReadEntry implements history.Archive. Without shards, it returns the certificate alone.
-func (r *Reader) ReadEntry(batch uint64, shards []int, cost *time.Duration) (*ledgerrpc.Entry, error) {
+func (r *Reader) ReadEntry(batch uint64, shards []int, cost *history.ReadCost) (*ledgerrpc.Entry, error) {
 	if len(shards) == 0 {
 		entry, err := r.readSlice(batch, 0, cost)
 		if err != nil {
@@ -153,7 +167,7 @@ func (r *Reader) ReadEntry(batch uint64, shards []int, cost *time.Duration) (*le
 func (r *Reader) ReadBatch(batch uint64) (*ledgerrpc.Entry, error) {
 	parts, failures := make([]*ledgerrpc.Entry, len(r.shards)), make([]error, len(r.shards))
 	parallel.Run(len(r.shards), len(r.shards), func(shard int) {
-		parts[shard], failures[shard] = r.readSlice(batch, shard, new(time.Duration))
+		parts[shard], failures[shard] = r.readSlice(batch, shard, &history.ReadCost{})
 	})
 	return mergeParts(parts, failures)
 }
@@ -161,7 +175,7 @@ func (r *Reader) ReadBatch(batch uint64) (*ledgerrpc.Entry, error) {
 // ReadHeader returns the verified header of batch, from any shard that has it.
 func (r *Reader) ReadHeader(batch uint64) (header protocol.ResultHeader, firstErr error) {
 	for shard := range r.shards {
-		entry, err := r.readSlice(batch, shard, new(time.Duration))
+		entry, err := r.readSlice(batch, shard, &history.ReadCost{})
 		if err == nil {
 			return entry.Certificate.Header, nil
 		}
@@ -185,7 +199,7 @@ func mergeParts(parts []*ledgerrpc.Entry, failures []error) (*ledgerrpc.Entry, e
 }
 
 // FindCandidates implements history.Archive. Its range is one segment.
-func (r *Reader) FindCandidates(batch uint64, query *ledgerrpc.Query, cost *time.Duration) (history.Candidates, error) {
+func (r *Reader) FindCandidates(batch uint64, query *ledgerrpc.Query, cost *history.ReadCost) (history.Candidates, error) {
 	id := findSegment(r.network, query.Shard, batch)
 	candidates := history.Candidates{FirstBatch: id.firstBatch, BatchCount: id.batchCount}
 	for _, id.shard = range append([]int{query.Shard}, query.ExtraShards...) {
@@ -206,9 +220,9 @@ func (r *Reader) FindCandidates(batch uint64, query *ledgerrpc.Query, cost *time
 }
 
 // getSummary returns nil if there is no intact summary, which only makes the search slower.
-func (r *Reader) getSummary(id segmentID, cost *time.Duration) history.Index {
+func (r *Reader) getSummary(id segmentID, cost *history.ReadCost) history.Index {
 	summary, _ := r.shards[id.shard].summaries.getOrLoad(id.formatSummaryName(), func() (history.Index, error) {
-		*cost += requestCost
+		addRequest(cost)
 		summary, _ := readSummary(r.stores[r.preferredStore.Load()], id)
 		return summary, nil
 	})

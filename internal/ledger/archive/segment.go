@@ -22,12 +22,24 @@ const (
 	segmentVersion = 1
 	// targetBlockBytes of slices end a block. Larger blocks save little space, and slow a sparse read.
 	targetBlockBytes = 512 << 10
+	// targetExtentBytes of compressed blocks are read with one request.
+	targetExtentBytes = 1 << 20
 )
+
+type byteRange struct{ offset, byteCount int64 }
+
+// selectBytes returns the part of r that content has.
+func (r byteRange) selectBytes(content []byte) []byte {
+	length := int64(len(content))
+	return content[min(r.offset, length):min(r.offset+r.byteCount, length)]
+}
 
 // blockLocation describes the block of batchCount batches from firstBatch.
 type blockLocation struct {
 	firstBatch, batchCount uint64
-	offset, byteCount      int64
+	byteRange
+	// extent contains this block and its neighbors.
+	extent *byteRange
 }
 
 // segmentHeader is the first frame of one copy of a segment.
@@ -75,7 +87,7 @@ func appendBlock(buffer []byte, entries []*ledgerrpc.Entry) ([]byte, error) {
 
 // decodeHeader decodes the start of a segment.
 func decodeHeader(id segmentID, prefix []byte) (*segmentHeader, error) {
-	next := blockLocation{firstBatch: id.firstBatch, offset: objectstore.MeasureFrame(prefix)}
+	next := blockLocation{firstBatch: id.firstBatch, byteRange: byteRange{offset: objectstore.MeasureFrame(prefix)}}
 	content, err := objectstore.ReadFrame(&prefix, nil)
 	if err != nil {
 		return nil, err
@@ -84,6 +96,10 @@ func decodeHeader(id segmentID, prefix []byte) (*segmentHeader, error) {
 	decoder.Version(segmentVersion)
 	for range decoder.Int(int(id.batchCount)) {
 		next.batchCount, next.byteCount = uint64(decoder.Int(int(id.batchCount))), int64(decoder.Int(math.MaxInt32))
+		if next.extent == nil || next.extent.byteCount >= targetExtentBytes {
+			next.extent = &byteRange{offset: next.offset}
+		}
+		next.extent.byteCount += next.byteCount
 		header.blocks = append(header.blocks, next)
 		next.firstBatch, next.offset = next.firstBatch+next.batchCount, next.offset+next.byteCount
 	}
@@ -125,9 +141,9 @@ func verifySegment(network *protocol.Network, id segmentID, content []byte) erro
 	if err != nil {
 		return err
 	}
-	index, length := history.NewIndexBuilder(), int64(len(content))
+	index := history.NewIndexBuilder()
 	for _, location := range header.blocks {
-		entries, err := decodeBlock(id.shard, location, content[min(location.offset, length):min(location.offset+location.byteCount, length)])
+		entries, err := decodeBlock(id.shard, location, location.selectBytes(content))
 		if err != nil {
 			return err
 		}

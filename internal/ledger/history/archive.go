@@ -13,13 +13,19 @@ import (
 // MaxIndexOffsets is the number of batches, or of other indexes, that one Index covers.
 const MaxIndexOffsets = blockBatches
 
+// ReadCost is the estimated CPU time of reads from an Archive, and their requests to a store.
+type ReadCost struct {
+	Time         time.Duration
+	RequestCount int
+}
+
 // Archive serves the batches that a Store has pruned. It is safe for concurrent use.
-// Each method adds its estimated time to cost.
+// Each method adds to cost.
 type Archive interface {
 	// ReadEntry returns the verified certificate of batch and the slices of shards.
-	ReadEntry(batch uint64, shards []int, cost *time.Duration) (*ledgerrpc.Entry, error)
+	ReadEntry(batch uint64, shards []int, cost *ReadCost) (*ledgerrpc.Entry, error)
 	// FindCandidates searches a range that contains batch.
-	FindCandidates(batch uint64, query *ledgerrpc.Query, cost *time.Duration) (Candidates, error)
+	FindCandidates(batch uint64, query *ledgerrpc.Query, cost *ReadCost) (Candidates, error)
 }
 
 // Candidates says which batches of a range may have a record for the traders of a query.
@@ -91,7 +97,7 @@ func (b IndexBuilder) Build() Index { return Index(b.block.encode()) }
 // ReadShards is Read for some of the shards, and also reads a pruned batch.
 func (s *Store) ReadShards(batch uint64, shards []int) (*ledgerrpc.Entry, error) {
 	if s.IsPruned(batch) {
-		return s.options.Archive.ReadEntry(batch, shards, new(time.Duration))
+		return s.options.Archive.ReadEntry(batch, shards, &ReadCost{})
 	}
 	entry, err := s.Read(batch)
 	if err != nil {

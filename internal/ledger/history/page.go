@@ -18,8 +18,9 @@ const (
 	// maxNewestReadBytes ends a page that is read newest first and is not empty,
 	// because its reader rarely needs more.
 	maxNewestReadBytes = 1 << 20
-	// maxArchivedPageCost ends a page of pruned batches, whose reads cost far more.
-	maxArchivedPageCost = 60 * time.Millisecond
+	// These end a page of pruned batches, whose reads take far longer.
+	maxArchivedPageTime     = 200 * time.Millisecond
+	maxArchivedPageRequests = 12
 )
 
 // The estimated times of a page, of each index block and record that it reads, and of each byte of those records.
@@ -38,7 +39,8 @@ type pageScan struct {
 	readCount, readBytes, pageBytes int
 	candidates                      Candidates
 	// isArchived says on which side of the store's first batch the whole page lies.
-	isArchived bool
+	isArchived  bool
+	archiveCost ReadCost
 }
 
 // ScanHistory answers a query for which IsHistory holds, over synced batches.
@@ -64,16 +66,23 @@ func (s *Store) ScanHistory(query *ledgerrpc.Query) (ledgerrpc.Reply, error) {
 			return ledgerrpc.Reply{Status: ledgerrpc.StatusUnavailable, Cost: reply.Cost}, err
 		}
 	}
+	scan.reply.Cost += scan.archiveCost.Time
 	return scan.reply, nil
 }
 
+// isAtArchiveBound ends a page that has read a pruned record at a batch that is the same on every
+// shard, because a gateway discards what one shard has scanned beyond another.
 func (p *pageScan) isAtArchiveBound(batch uint64) bool {
-	return p.isArchived != p.store.IsPruned(batch) || (p.isArchived && p.reply.Cost >= maxArchivedPageCost)
+	if isPruned := p.store.IsPruned(batch); !isPruned || !p.isArchived {
+		return isPruned != p.isArchived
+	}
+	startsBlock := min(batch, p.query.GetScanBatch(p.reply.ScannedCount-1))%blockBatches == 0
+	return (startsBlock && p.readCount > 0) || p.archiveCost.Time >= maxArchivedPageTime || p.archiveCost.RequestCount >= maxArchivedPageRequests
 }
 
 func (p *pageScan) readEntry(batch uint64, shards []int) (*ledgerrpc.Entry, error) {
 	if p.isArchived {
-		return p.store.options.Archive.ReadEntry(batch, shards, &p.reply.Cost)
+		return p.store.options.Archive.ReadEntry(batch, shards, &p.archiveCost)
 	}
 	return p.store.Read(batch)
 }
@@ -115,7 +124,7 @@ func (p *pageScan) isCandidate(batch uint64) (bool, error) {
 		return true, nil
 	case batch-p.candidates.FirstBatch < p.candidates.BatchCount && (p.isArchived || p.candidates.FirstBatch >= volume.firstBatch):
 	case p.isArchived:
-		p.candidates, err = p.store.options.Archive.FindCandidates(batch, p.query, &p.reply.Cost)
+		p.candidates, err = p.store.options.Archive.FindCandidates(batch, p.query, &p.archiveCost)
 	default:
 		block, _ := volume.index.splitBatch(batch)
 		p.candidates, p.reply.Cost = volume.index.findBatches(block, p.query), p.reply.Cost+blockCost
