@@ -1,13 +1,25 @@
 // Package buildinfo reports the version of the running binary.
 package buildinfo
 
-import "runtime/debug"
+import (
+	"fmt"
+	"runtime/debug"
+)
 
-// Version returns the module version that the Go toolchain stamped into the binary: a tag, a
-// pseudo-version that names the commit, or "(devel)".
+// Release is the newest version in CHANGELOG.md.
+const Release = "0.3.0"
+
+// Version returns Release and the commit that the Go toolchain stamped into the binary.
 func Version() string {
-	if info, ok := debug.ReadBuildInfo(); ok && info.Main.Version != "" {
-		return info.Main.Version
+	commit, suffix := "unknown", ""
+	if info, ok := debug.ReadBuildInfo(); ok {
+		for _, setting := range info.Settings {
+			if setting.Key == "vcs.revision" {
+				commit = setting.Value
+			} else if setting.Key == "vcs.modified" && setting.Value == "true" {
+				suffix = ", modified"
+			}
+		}
 	}
-	return "(devel)"
+	return fmt.Sprintf("%s (commit %.12s%s)", Release, commit, suffix)
 }

@@ -1,0 +1,66 @@
+# Alert rules for Prometheus. Scrape each node's admin_listen in a job named kiwara.
+groups:
+  - name: kiwara
+    rules:
+      - alert: KiwaraSettlementStopped
+        expr: max by (job) (changes(kiwara_watermark[1m])) == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: No batch is settling. Look for three matchers down, or two replicas of one shard.
+      - alert: KiwaraNodeDown
+        expr: up{job="kiwara"} == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: The node does not answer, which uses up fault tolerance.
+      - alert: KiwaraNodeNotReady
+        expr: kiwara_node_ready == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: The node is out of service. /readyz gives the reason.
+      - alert: KiwaraPeerDisconnected
+        expr: kiwara_transport_disconnected_peers > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: A node or link is down. kiwara status --json names the peer and the error.
+      - alert: KiwaraBacklog
+        expr: kiwara_unsettled_batches > 5
+        for: 30s
+        labels: {severity: warning}
+        annotations:
+          summary: Clearing or a shard is behind by half of the default max_unsettled_batches.
+      - alert: KiwaraOrdersRefused
+        expr: rate(kiwara_refused_envelopes_total[1m]) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: The exchange is overloaded, or a trader sends invalid envelopes.
+      - alert: KiwaraMatcherLied
+        expr: kiwara_evidence_entries > 0 or increase(kiwara_ledger_wrong_results_total[10m]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: A matcher signed conflicting messages or a wrong result. Run kiwara audit.
+      - alert: KiwaraLedgerStateWrong
+        expr: increase(kiwara_ledger_wrong_states_total[10m]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: A ledger node's state contradicted the certified one. Run kiwara audit.
+      - alert: KiwaraDiskDamaged
+        expr: increase(kiwara_ledger_repaired_batches_total[1h]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: A disk returned corrupt data or read errors. Replace it.
+      - alert: KiwaraUpgradeRequired
+        expr: kiwara_upgrade_required > 0
+        labels: {severity: critical}
+        annotations:
+          summary: An amendment needs a later release. The node stops before its effective batch.
+      - alert: KiwaraEventLoopBusy
+        expr: rate(kiwara_event_loop_busy_seconds_total[1m]) > 0.7
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: The node's event loop is near its limit.
