@@ -19,6 +19,8 @@ type fixCommand struct {
 	Password       string          `env:"KIWARA_FIX_PASSWORD" placeholder:"TEXT" help:"Require this Password (554) at logon."`
 	TLSCertificate string          `and:"tls" placeholder:"FILE" help:"A PEM certificate chain."`
 	TLSKey         string          `and:"tls" placeholder:"FILE" help:"The certificate's PEM private key."`
+
+	CancelOnDisconnect bool `help:"Cancel the session's orders when its connection ends."`
 }
 
 func (c *fixCommand) Run(ctx context.Context) error {
@@ -33,6 +35,6 @@ func (c *fixCommand) Run(ctx context.Context) error {
 	return fix.Run(ctx, fix.Options{
 		Network: network, Trader: client.Trader{ID: c.Trader, Key: key}, Directory: c.Directory, ListenAddress: c.Listen,
 		SenderCompID: c.SenderCompID, TargetCompID: c.TargetCompID, Password: c.Password,
-		TLSCertificatePath: c.TLSCertificate, TLSKeyPath: c.TLSKey, Logger: slog.Default(),
+		TLSCertificatePath: c.TLSCertificate, TLSKeyPath: c.TLSKey, CancelOnDisconnect: c.CancelOnDisconnect, Logger: slog.Default(),
 	})
 }

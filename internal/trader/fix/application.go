@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/quickfixgo/enum"
 	"github.com/quickfixgo/quickfix"
 	"github.com/quickfixgo/tag"
 )
@@ -25,7 +26,7 @@ func (a application) PeekReport() *quickfix.Message {
 }
 
 func (a application) HandleRequest(message *quickfix.Message) (rejection quickfix.MessageRejectError, err error) {
-	a.refreshCatalogIfUnknown(message)
+	a.refreshCatalogIfNeeded(message)
 	t := translator{catalog: a.catalog.Load(), defaultAccount: a.defaultAccount, message: message, nextID: a.client.NewOrderID()}
 	err = a.journal.update(func(s *state) *entry {
 		t.state, t.nextID = s, max(t.nextID, s.LastID+1)
@@ -43,10 +44,10 @@ func (a application) HandleRequest(message *quickfix.Message) (rejection quickfi
 	return nil, nil
 }
 
-// refreshCatalogIfUnknown finds instruments that were listed since the bridge started.
-func (a application) refreshCatalogIfUnknown(message *quickfix.Message) {
+// refreshCatalogIfNeeded finds instruments that were listed since the bridge started, and keeps a SecurityList current.
+func (a application) refreshCatalogIfNeeded(message *quickfix.Message) {
 	symbol, _ := message.Body.GetString(tag.Symbol)
-	if _, err := a.catalog.Load().FindInstrument(symbol); err == nil || symbol == "" {
+	if _, err := a.catalog.Load().FindInstrument(symbol); (err == nil || symbol == "") && !message.IsMsgTypeOf(string(enum.MsgType_SECURITY_LIST_REQUEST)) {
 		return
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), queryTimeout)

@@ -51,6 +51,8 @@ type Options struct {
 	ListenAddress string
 	// SenderCompID names the bridge, and TargetCompID the initiator.
 	SenderCompID, TargetCompID string
+	// CancelOnDisconnect cancels the session's orders when its connection ends, and when the bridge starts.
+	CancelOnDisconnect bool
 	// Password, if set, must be in the Password (554) field of each logon.
 	Password                       string
 	TLSCertificatePath, TLSKeyPath string
@@ -69,6 +71,8 @@ type bridge struct {
 	catalog        atomic.Pointer[client.Catalog]
 	// appliedCancelIDs awaits the next settlement. Only the client's callbacks use it.
 	appliedCancelIDs []uint64
+	// lastAbandonedID is the last request ID of a connection that has ended under CancelOnDisconnect.
+	lastAbandonedID atomic.Uint64
 	// outboxChanged wakes the FIX session.
 	outboxChanged chan struct{}
 }
@@ -141,6 +145,10 @@ func (b *bridge) serve(ctx context.Context, tlsConfig *tls.Config) error {
 
 	ctx, cancel := context.WithCancel(ctx)
 	var workers sync.WaitGroup
+	if b.CancelOnDisconnect {
+		b.lastAbandonedID.Store(barrierID)
+		workers.Go(func() { b.retryCancels(ctx) })
+	}
 	workers.Go(func() {
 		fixsession.Serve(ctx, listener, fixsession.Config{
 			SenderCompID: b.SenderCompID, TargetCompID: b.TargetCompID, Password: b.Password, Logger: b.Logger,

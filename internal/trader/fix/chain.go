@@ -1,6 +1,7 @@
 package fix
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -24,6 +25,17 @@ func (s *state) findChain(clOrdID string) *order {
 		return s.getCurrentVersion(s.Orders[id])
 	}
 	return s.currentVersions[s.Receipts[clOrdID].OrderID]
+}
+
+// listActiveOrders returns the current versions of the open and pending chains in scope, oldest first.
+func (s *state) listActiveOrders(scope orderScope) (orders []*order) {
+	for _, o := range s.currentVersions {
+		if o.isActive() && scope.matchesOrder(o) {
+			orders = append(orders, o)
+		}
+	}
+	slices.SortFunc(orders, func(a, b *order) int { return cmp.Compare(a.OrderID, b.OrderID) })
+	return orders
 }
 
 // groupPendingReplacements maps each OrderID to the client order IDs of its pending replacements, oldest first.

@@ -67,7 +67,6 @@ func (t *translator) getOriginalTimeMS() (timeMS int64) {
 // checkResend fails unless the request is not resent, or is recent and provably was not received before. If its
 // receipt may have been pruned, the error is a quickfix.MessageRejectError, because no order status is known.
 func (t *translator) checkResend(receiptKey string) error {
-	const businessReasonOther = 0
 	earlier, isReceived := t.state.Receipts[receiptKey]
 	switch originalMS := t.getOriginalTimeMS(); {
 	case !t.isResent():

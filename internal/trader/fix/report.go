@@ -18,6 +18,8 @@ import (
 const (
 	// noOrderID is the OrderID that FIX prescribes for an unknown order.
 	noOrderID = "NONE"
+	// businessReasonOther is a BusinessRejectReason.
+	businessReasonOther = 0
 	// averagePriceExtraDigits is the precision of AvgPx beyond that of a tick.
 	averagePriceExtraDigits = 6
 )
@@ -32,6 +34,8 @@ type report struct {
 	Order  *order       `json:",omitempty"`
 	Fill   *client.Fill `json:",omitempty"`
 	Fields fields
+	// Securities are the instruments of a SecurityList.
+	Securities []fields `json:",omitempty"`
 	// IsResend is set if the report was already sent before a sequence reset.
 	IsResend bool `json:",omitempty"`
 }
@@ -45,7 +49,7 @@ func getMessageType(message []byte) enum.MsgType {
 
 func isReport(message []byte) bool {
 	return slices.Contains([]enum.MsgType{
-		enum.MsgType_EXECUTION_REPORT, enum.MsgType_ORDER_CANCEL_REJECT, enum.MsgType_ORDER_MASS_CANCEL_REPORT,
+		enum.MsgType_EXECUTION_REPORT, enum.MsgType_ORDER_CANCEL_REJECT, enum.MsgType_ORDER_MASS_CANCEL_REPORT, enum.MsgType_SECURITY_LIST,
 	}, getMessageType(message))
 }
 
@@ -88,7 +92,11 @@ func (r *report) buildMessage(catalog *client.Catalog) *quickfix.Message {
 	message := quickfix.NewMessage()
 	message.Header.SetString(tag.MsgType, string(r.Type))
 	body := &message.Body
-	body.SetField(tag.TransactTime, quickfix.FIXUTCTimestamp{Time: time.UnixMilli(r.TimeMS)})
+	if r.Type != enum.MsgType_SECURITY_LIST {
+		body.SetField(tag.TransactTime, quickfix.FIXUTCTimestamp{Time: time.UnixMilli(r.TimeMS)})
+	} else if len(r.Securities) > 0 {
+		body.SetGroup(buildGroup(tag.NoRelatedSym, []quickfix.Tag{tag.Symbol, tag.Currency, tag.RoundLot, tag.Text}, r.Securities...))
+	}
 	if r.Order != nil {
 		formatOrder(r.Order, catalog).copyTo(&body.FieldMap)
 	}
@@ -110,14 +118,23 @@ func (f fields) copyTo(destination *quickfix.FieldMap) {
 	}
 }
 
-func buildFeeGroup(quote *client.Asset, fee int64) *quickfix.RepeatingGroup {
-	group := quickfix.NewRepeatingGroup(tag.NoMiscFees, quickfix.GroupTemplate{
-		quickfix.GroupElement(tag.MiscFeeAmt), quickfix.GroupElement(tag.MiscFeeCurr), quickfix.GroupElement(tag.MiscFeeType),
-	})
-	fields{
-		tag.MiscFeeAmt: quote.FormatAmount(fee), tag.MiscFeeCurr: quote.Symbol, tag.MiscFeeType: string(enum.MiscFeeType_EXCHANGE_FEES),
-	}.copyTo(&group.Add().FieldMap)
+// buildGroup writes the fields of each instance in the order of members.
+func buildGroup(countTag quickfix.Tag, members []quickfix.Tag, instances ...fields) *quickfix.RepeatingGroup {
+	var template quickfix.GroupTemplate
+	for _, member := range members {
+		template = append(template, quickfix.GroupElement(member))
+	}
+	group := quickfix.NewRepeatingGroup(countTag, template)
+	for _, instance := range instances {
+		instance.copyTo(&group.Add().FieldMap)
+	}
 	return group
+}
+
+func buildFeeGroup(quote *client.Asset, fee int64) *quickfix.RepeatingGroup {
+	return buildGroup(tag.NoMiscFees, []quickfix.Tag{tag.MiscFeeAmt, tag.MiscFeeCurr, tag.MiscFeeType}, fields{
+		tag.MiscFeeAmt: quote.FormatAmount(fee), tag.MiscFeeCurr: quote.Symbol, tag.MiscFeeType: string(enum.MiscFeeType_EXCHANGE_FEES),
+	})
 }
 
 func formatOrder(o *order, catalog *client.Catalog) fields {

@@ -1,6 +1,7 @@
 package fix
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -73,15 +74,17 @@ func (t *translator) addRequests(messageType enum.MsgType) error {
 		return t.addOrder(nil)
 	case enum.MsgType_ORDER_MASS_CANCEL_REQUEST:
 		return t.addMassCancel()
-	default:
+	case enum.MsgType_ORDER_CANCEL_REQUEST, enum.MsgType_ORDER_CANCEL_REPLACE_REQUEST:
 		return t.addAmendment(messageType == enum.MsgType_ORDER_CANCEL_REPLACE_REQUEST)
+	default:
+		return t.answerQuery(messageType)
 	}
 }
 
 func (t *translator) checkUniqueness(messageType enum.MsgType) error {
 	clOrdID := t.getField(tag.ClOrdID)
 	switch _, isUsed := t.state.ClOrdIDs[clOrdID]; {
-	case messageType == enum.MsgType_ORDER_CANCEL_REQUEST: // A cancel is idempotent.
+	case slices.Contains(idempotentTypes, messageType):
 		return nil
 	case messageType == enum.MsgType_ORDER_MASS_CANCEL_REQUEST:
 		return t.checkResend(massCancelKeyPrefix + clOrdID)
@@ -91,8 +94,8 @@ func (t *translator) checkUniqueness(messageType enum.MsgType) error {
 	return t.checkResend(clOrdID)
 }
 
-func (t *translator) addRequest(r *request) {
-	r.ID, r.ClOrdID, r.TimeMS = t.nextID, t.getField(tag.ClOrdID), t.entry.TimeMS
+func (t *translator) addRequest(clOrdID string, r *request) {
+	r.ID, r.ClOrdID, r.TimeMS = t.nextID, clOrdID, t.entry.TimeMS
 	t.entry.Requests = append(t.entry.Requests, r)
 	t.nextID++
 }
@@ -113,14 +116,14 @@ func (t *translator) addOrder(target *order) error {
 		FilledValue: new(big.Int), Status: enum.OrdStatus_PENDING_NEW,
 	}
 	if target == nil {
-		t.addRequest(&request{Order: o})
+		t.addRequest(t.getField(tag.ClOrdID), &request{Order: o})
 		return nil
 	}
 	o.OrderID, o.FilledLots, o.FilledValue = target.OrderID, target.FilledLots, target.FilledValue
 	if o.Quantity -= target.FilledLots; o.Quantity <= 0 {
 		return fmt.Errorf("OrderQty (38) is %s, expected more than the filled quantity", t.getField(tag.OrderQty))
 	}
-	t.addRequest(&request{Order: o, TargetID: target.ClientOrderID})
+	t.addRequest(t.getField(tag.ClOrdID), &request{Order: o, TargetID: target.ClientOrderID})
 	return nil
 }
 
@@ -137,7 +140,7 @@ func (t *translator) addAmendment(isReplace bool) error {
 	replacementIDs := t.state.groupPendingReplacements()[current.OrderID]
 	switch target := t.state.Orders[t.state.ClOrdIDs[origClOrdID]]; {
 	case !isReplace:
-		t.addRequest(&request{TargetID: current.ClientOrderID, ReplacementIDs: replacementIDs})
+		t.addRequest(t.getField(tag.ClOrdID), &request{TargetID: current.ClientOrderID, ReplacementIDs: replacementIDs})
 		return nil
 	case target == nil || !target.isActive():
 		return fmt.Errorf("OrigClOrdID (41) %.64q was replaced or rejected, expected %.64q", origClOrdID, current.ClOrdID)
@@ -164,27 +167,33 @@ func (t *translator) checkTarget(target *order) error {
 // addMassCancel cancels the session's orders one by one, because a cancel-all would also close the orders that the
 // trader placed through other clients.
 func (t *translator) addMassCancel() error {
-	requestType, expectedType := t.getField(tag.MassCancelRequestType), enum.MassCancelRequestType_CANCEL_ALL_ORDERS
-	if t.message.Body.Has(tag.Symbol) {
-		expectedType = enum.MassCancelRequestType_CANCEL_ORDERS_FOR_A_SECURITY
-	}
-	if requestType != string(expectedType) {
-		return fmt.Errorf("MassCancelRequestType (530) is %s, expected 1 with Symbol (55) or 7 without it", requestType)
+	if err := t.checkMassRequestType("MassCancelRequestType", tag.MassCancelRequestType); err != nil {
+		return err
 	}
 	scope, err := t.parseScope()
 	if err != nil {
 		return err
 	}
 	replacementIDs := t.state.groupPendingReplacements()
-	for _, orderID := range slices.Sorted(maps.Keys(t.state.currentVersions)) {
-		if o := t.state.currentVersions[orderID]; o.isActive() && scope.matchesOrder(o) {
-			t.addRequest(&request{TargetID: o.ClientOrderID, ReplacementIDs: replacementIDs[orderID]})
-		}
+	for _, o := range t.state.listActiveOrders(scope) {
+		t.addRequest(t.getField(tag.ClOrdID), &request{TargetID: o.ClientOrderID, ReplacementIDs: replacementIDs[o.OrderID]})
 	}
 	t.entry.Receipts = map[string]receipt{massCancelKeyPrefix + t.getField(tag.ClOrdID): {TimeMS: t.entry.TimeMS}}
 	t.entry.Reports = append(t.entry.Reports, t.buildMassCancelReport(fields{
-		tag.MassCancelResponse: requestType, tag.TotalAffectedOrders: fmt.Sprint(len(t.entry.Requests)),
+		tag.MassCancelResponse: t.getField(tag.MassCancelRequestType), tag.TotalAffectedOrders: fmt.Sprint(len(t.entry.Requests)),
 	}))
+	return nil
+}
+
+// checkMassRequestType checks the type of a mass cancel or a mass status request, which use the same values.
+func (t *translator) checkMassRequestType(name string, field quickfix.Tag) error {
+	expectedType := enum.MassCancelRequestType_CANCEL_ALL_ORDERS
+	if t.message.Body.Has(tag.Symbol) {
+		expectedType = enum.MassCancelRequestType_CANCEL_ORDERS_FOR_A_SECURITY
+	}
+	if t.getField(field) != string(expectedType) {
+		return fmt.Errorf("%s (%d) is %.32s, expected 1 with Symbol (55) or 7 without it", name, field, t.getField(field))
+	}
 	return nil
 }
 
@@ -232,9 +241,15 @@ func (t *translator) buildOrderRejection(cause error) report {
 		return r
 	}
 	r := newOrderRejection(nil, execID, cause.Error(), t.entry.TimeMS)
-	maps.Copy(r.Fields, fields{
-		tag.OrderID: noOrderID, tag.ClOrdID: clOrdID, tag.OrdStatus: string(enum.OrdStatus_REJECTED),
-		tag.Symbol: t.getField(tag.Symbol), tag.Side: t.getField(tag.Side), tag.LeavesQty: "0", tag.CumQty: "0", tag.AvgPx: "0",
-	})
+	maps.Copy(r.Fields, t.describeUnknownOrder())
 	return r
+}
+
+// describeUnknownOrder returns the fields that an ExecutionReport requires, for a request that matches no order.
+func (t *translator) describeUnknownOrder() fields {
+	return fields{
+		tag.OrderID: noOrderID, tag.ClOrdID: t.getField(tag.ClOrdID), tag.OrdStatus: string(enum.OrdStatus_REJECTED),
+		tag.Symbol: cmp.Or(t.getField(tag.Symbol), "[N/A]"), tag.Side: cmp.Or(t.getField(tag.Side), string(enum.Side_UNDISCLOSED)),
+		tag.LeavesQty: "0", tag.CumQty: "0", tag.AvgPx: "0",
+	}
 }

@@ -32,6 +32,16 @@ var (
 			[]quickfix.Tag{tag.ClOrdID, tag.OrigClOrdID}, append([]quickfix.Tag{tag.OrderID}, orderTags...),
 		},
 		enum.MsgType_ORDER_MASS_CANCEL_REQUEST: {[]quickfix.Tag{tag.ClOrdID, tag.MassCancelRequestType}, commonTags},
+		enum.MsgType_ORDER_STATUS_REQUEST:      {[]quickfix.Tag{tag.ClOrdID}, append([]quickfix.Tag{tag.OrderID, tag.OrdStatusReqID}, commonTags...)},
+		enum.MsgType_ORDER_MASS_STATUS_REQUEST: {[]quickfix.Tag{tag.MassStatusReqID, tag.MassStatusReqType}, commonTags},
+		enum.MsgType_SECURITY_LIST_REQUEST: {
+			[]quickfix.Tag{tag.SecurityReqID, tag.SecurityListRequestType}, []quickfix.Tag{tag.Symbol, tag.SubscriptionRequestType, tag.Text},
+		},
+	}
+
+	// idempotentTypes need no duplicate detection.
+	idempotentTypes = []enum.MsgType{
+		enum.MsgType_ORDER_CANCEL_REQUEST, enum.MsgType_ORDER_STATUS_REQUEST, enum.MsgType_ORDER_MASS_STATUS_REQUEST, enum.MsgType_SECURITY_LIST_REQUEST,
 	}
 
 	// unsupportedHeaderTags route a message to another firm, or carry a body that the bridge does not read.

@@ -50,6 +50,8 @@ type Application interface {
 	PeekReport() *quickfix.Message
 	// HandleRequest consumes the incoming sequence number, unless it returns a rejection or an error.
 	HandleRequest(request *quickfix.Message) (quickfix.MessageRejectError, error)
+	// HandleDisconnect reports that an authenticated connection has ended, with or without a logout.
+	HandleDisconnect()
 }
 
 // Config describes the session.
@@ -145,6 +147,7 @@ func (a *acceptor) serveSocket(ctx context.Context, pending pendingLogon, s sock
 	current := newSession(&a.Config, c.outgoing)
 	current.handleLogon(logon)
 	runSession(ctx, current, c)
+	a.Application.HandleDisconnect()
 	<-a.logonSemaphore
 	if c.close() == nil && current.isLogoutComplete && !current.hasGapAtLogout {
 		return cmp.Or(a.Application.ConfirmMessages(current.logoutSequence), errLoggedOut)

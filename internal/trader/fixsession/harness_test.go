@@ -139,3 +139,5 @@ func (h *harness) closeInitiator(initiator *fixtest.RawInitiator) {
 	time.Sleep(logoutTimeout)
 	synctest.Wait()
 }
+
+func (a *echoApplication) HandleDisconnect() {}
