@@ -1,7 +1,7 @@
 // Package metrics implements node.Metrics on Prometheus, and reads an exposition back.
 //
 // The counter NAME is exported as kiwara_NAME_total, the gauge NAME as kiwara_NAME, and the stage
-// NAME as the histogram kiwara_stage_duration_seconds{stage="NAME"}.
+// NAME as the histogram kiwara_stage_duration_seconds{stage="NAME"}. A counter of nanoseconds is exported in seconds.
 package metrics
 
 import (
@@ -17,9 +17,10 @@ import (
 )
 
 const (
-	namePrefix    = "kiwara_"
-	counterSuffix = "_total"
-	stageFamily   = namePrefix + "stage_duration_seconds"
+	namePrefix        = "kiwara_"
+	counterSuffix     = "_total"
+	nanosecondsSuffix = "_nanoseconds"
+	stageFamily       = namePrefix + "stage_duration_seconds"
 )
 
 // Registry holds one process's metrics. It is safe for concurrent use.
@@ -42,10 +43,11 @@ func NewRegistry() *Registry {
 	}, []string{"stage"})
 	r.stages.create = func(name string) prometheus.Observer { return stages.WithLabelValues(name) }
 	r.counters.create = func(name string) prometheus.Counter {
-		return factory.NewCounter(prometheus.CounterOpts{Name: namePrefix + strings.TrimSuffix(name, counterSuffix) + counterSuffix})
+		exported := strings.Replace(strings.TrimSuffix(name, counterSuffix), nanosecondsSuffix, "_seconds", 1)
+		return factory.NewCounter(prometheus.CounterOpts{Name: namePrefix + exported + counterSuffix, Help: getHelp(name)})
 	}
 	r.gauges.create = func(name string) prometheus.Gauge {
-		return factory.NewGauge(prometheus.GaugeOpts{Name: namePrefix + name})
+		return factory.NewGauge(prometheus.GaugeOpts{Name: namePrefix + name, Help: getHelp(name)})
 	}
 	return r
 }
@@ -56,7 +58,13 @@ func (r *Registry) ObserveStage(stage string, duration time.Duration) {
 }
 
 // AddCounter implements node.Metrics.
-func (r *Registry) AddCounter(name string, delta uint64) { r.counters.get(name).Add(float64(delta)) }
+func (r *Registry) AddCounter(name string, delta uint64) {
+	value := float64(delta)
+	if strings.HasSuffix(name, nanosecondsSuffix) {
+		value = time.Duration(delta).Seconds()
+	}
+	r.counters.get(name).Add(value)
+}
 
 // SetGauge implements node.Metrics.
 func (r *Registry) SetGauge(name string, value float64) { r.gauges.get(name).Set(value) }

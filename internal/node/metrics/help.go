@@ -1,0 +1,92 @@
+package metrics
+
+import "strings"
+
+// getHelp returns the help text of a counter or gauge, or "" if name is unknown.
+func getHelp(name string) string {
+	if loop, isBusyTime := strings.CutSuffix(name, "_busy"+nanosecondsSuffix); isBusyTime {
+		return "Time in which the " + strings.ReplaceAll(loop, "_", " ") + " was busy."
+	}
+	if effect, isFault := strings.CutPrefix(name, "fault_"); isFault {
+		return "Effects of a fault on a test network: " + strings.ReplaceAll(effect, "_", " ") + "."
+	}
+	return helpByName[name]
+}
+
+var helpByName = map[string]string{
+	"abandoned_chunks":             "Commit chunks that the gateway gave up because no cut included them.",
+	"adopted_signatures":           "Envelope signatures whose check was adopted from f + 1 other matchers.",
+	"archive_dropped_objects":      "Inputs or snapshots that were dropped unarchived at the spool's byte limit.",
+	"archive_errors":               "Failed operations on an archive store.",
+	"archive_lag_batches":          "Batches that are not yet archived.",
+	"archive_spool_bytes":          "Bytes that wait to be archived.",
+	"archive_unusable_copies":      "Archived objects that were missing or failed verification in one store.",
+	"archived_objects":             "Inputs and snapshots that were archived.",
+	"archived_segments":            "Segments of results that were archived.",
+	"attested_misses":              "Missed reveals for which the gateway attested that the trader had its chance.",
+	"budget_waits":                 "Times that a query or stream waited for its trader's budget.",
+	"cleared_batch":                "The last batch that this matcher has cleared.",
+	"cleared_operations":           "Operations that were cleared.",
+	"client_connections":           "Open client connections.",
+	"conflicting_signatures":       "Pairs of conflicting signatures that were stored as evidence.",
+	"credit_level_units":           "The max-min fair level of credit per trader.",
+	"cut_batch":                    "The last batch whose cut is finalized.",
+	"deferred_stream_batches":      "Batches whose delivery to a stream was deferred.",
+	"dropped_chunks":               "Chunks that were dropped at a queue's limit.",
+	"dropped_reveals":              "Reveals that the gateway did not forward.",
+	"escrow_epoch":                 "The current escrow epoch, or 0 before the first.",
+	"evidence_entries":             "Stored proofs that a matcher misbehaved.",
+	"excused_misses":               "Missed reveals that counted against a gateway instead of a trader.",
+	"failed_sessions":              "Client connections that the gateway closed with an error.",
+	"fetched_master_keys":          "Escrow master keys that were fetched from other matchers.",
+	"fills":                        "Order executions.",
+	"forwarded_envelopes":          "Envelopes that were sent to the matchers.",
+	"inconsistent_vectors":         "Vectors of escrow shares that contradicted the accepted keys.",
+	"installed_snapshots":          "Snapshots that were downloaded and installed.",
+	"invalid_messages":             "Messages from other nodes that no correct node sends.",
+	"late_reveals":                 "Reveals that arrived after their window.",
+	"ledger_fetches":               "Requests for a batch that was not pushed in time.",
+	"ledger_installed_states":      "Certified shard states that were downloaded and installed.",
+	"ledger_lag_batches":           "Certified batches that are not yet durable on this node.",
+	"ledger_matcher_fetches":       "Requests to a matcher for a batch's slices.",
+	"ledger_missing_batches":       "Certified batches that this node should hold and does not.",
+	"ledger_pruned_batch":          "The last batch that was pruned from the local disk.",
+	"ledger_prunings":              "Times that archived history was pruned.",
+	"ledger_refused_queries":       "Queries that were refused at a queue's limit.",
+	"ledger_repaired_batches":      "Damaged batches that were replaced.",
+	"ledger_slice_bytes":           "Bytes of slices that were committed.",
+	"ledger_verified_batch":        "The last batch at which the state matched its certified root.",
+	"ledger_wrong_results":         "Pushed results that the certificate contradicted.",
+	"ledger_wrong_states":          "Shard states that the certified root contradicted.",
+	"missing_escrow_keys":          "Escrow master keys that this matcher should hold and does not.",
+	"node_batch":                   "The highest batch that the node has cleared, stored or published.",
+	"node_ready":                   "1 while the node is in service, otherwise 0.",
+	"pending_chunks":               "Commit chunks that no finalized cut includes.",
+	"pending_envelopes":            "Accepted envelopes that no cut has included.",
+	"refused_envelopes":            "Envelopes that the gateway refused.",
+	"refused_master_key_requests":  "Requests for an escrow master key that were refused.",
+	"refused_subkey_requests":      "Traders' requests for escrow subkeys that were refused.",
+	"rejected_amendment_updates":   "Amendments from other nodes that failed verification.",
+	"requested_chunks":             "Chunks that were requested from other matchers.",
+	"resent_chunks":                "Chunks that were sent to a matcher again.",
+	"restored_checkpoints":         "Starts from a checkpoint.",
+	"screened_envelopes":           "Envelopes whose signature the gateway checked itself.",
+	"served_subkey_requests":       "Traders' requests for escrow subkeys that were answered.",
+	"snapshot_batch":               "The batch of the newest stable snapshot.",
+	"snapshot_bytes":               "The size of the newest snapshot.",
+	"throttled_sessions":           "Times that a connection's input was delayed at its rate limit.",
+	"transport_disconnected_drops": "Messages that were dropped because their peer was disconnected.",
+	"transport_disconnected_peers": "Peers without a connection.",
+	"transport_disconnects":        "Connections to peers that ended.",
+	"transport_handshake_failures": "Handshakes with peers that failed.",
+	"transport_queue_full_drops":   "Messages that were dropped because their peer's queue was full.",
+	"transport_received_bytes":     "Payload bytes received from other nodes.",
+	"transport_sent_bytes":         "Payload bytes sent to other nodes.",
+	"transport_sent_messages":      "Messages sent to other nodes.",
+	"unsettled_batches":            "Batches that are cut and not yet published as settled.",
+	"upgrade_required":             "1 if an amendment needs a later release, otherwise 0.",
+	"verified_signatures":          "Envelope signatures that this matcher verified itself.",
+	"view":                         "The current consensus view.",
+	"view_timeouts":                "Consensus views that timed out since the start.",
+	"watermark":                    "The last settled batch.",
+}
