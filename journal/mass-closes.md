@@ -1,0 +1,27 @@
+# Closing a million orders
+
+One `cancel_all`, expiry or dead-man switch on 1,048,576 orders stopped settlement for 4 to 7 s. Every role did work for each order in that batch.
+
+| Option | Decision |
+|---|---|
+| Lower the open-order limit | It avoids the problem, and breaks traders who use today's limit. |
+| One compact record with the filter | The ledger, both SDKs, the FIX bridge, the console and the checker would each evaluate filters. Older clients would need the expansion anyway, and no record would say what became of one order. |
+| Drop orders from the books lazily, when they reach the top | In a thin book they are all at the top, so the worst case stays. |
+| Take the orders out of the books at once, and close 16,384 in each batch | Chosen. Only clearing changes. |
+
+The cost falls on the trader who caused it: its IDs and funds stay in use for up to 13 s. Traders with at most 16,384 orders see no change.
+
+Leaving the books is still linear in the orders. `BenchmarkMassClose`, with random IDs and prices, one run each on eight cores of a busy Zen 5 machine:
+
+| Version | First batch, ms | Slowest later batch, ms |
+|---|---|---|
+| Withdrawals as 40-byte book changes; a binary heap; a map lookup and a swap for each index list | 304 | 46 to 52 |
+| 4-byte withdrawals; a 4-ary heap; stored list positions with tombstones | 65 | 27 to 39 |
+
+The guess was that the random accesses to the books would dominate. The profile instead showed page faults on new buffers, which is why the smaller message mattered.
+
+The index behind `cancel_all` used to be built on demand and rebuilt when stale, each time in one batch. A trader with more than 65,536 orders now always has it, and it is never rebuilt.
+
+A withdrawal has no rollback. If speculation needs one, that trader and the auctions wait for the close.
+
+One operation can still cause a million *fills*, by sweeping a million one-lot orders. Bounding that would leave books crossed, and it was not attempted.

@@ -1,0 +1,41 @@
+# Trader limits and movement IDs
+
+The [global balance limit](balance-limit.md) let one trader stop everyone's transfers in 163 s, and unfunded orders at a full quota wrote 420 GB a day for free.
+
+## Balances
+
+| Option | Decision |
+|---|---|
+| A rate limit on new balances | It bounds no state. |
+| A lifetime allowance for each sender | An honest payer runs out, although its recipients have long spent the money. |
+| The recipient adopts a balance when it uses it | Two traders could pass balances back and forth without any bound. |
+| The sender sponsors the balance until it is zero again | Chosen. It takes 4 bytes of a holding, which stays at 32. |
+
+An issuer with more than 65,536 customers needs a higher limit from the administrator.
+
+## History
+
+Rejecting an operation does not save its record, so the limit has to act before admission, through the quota. An order-to-trade ratio would also cover orders that are placed and
+cancelled, but no ratio suits both a quoting and a taking workload. So only failed and non-order operations count, less the successful order operations, which pay for
+the cancels that lose to a fill.
+
+A quota change takes `max_unsettled_batches` to reach the cut, so each batch also needs its own bound. The first values, 16,384 non-order operations in a batch and a burst of a million, were too high:
+under the disruptive clients the throttle came after the damage. `BenchmarkFullQuota` gives the slowest of four batches in which one trader fills 262,144 slots, in ms on eight cores of a busy Zen 5 machine:
+
+| Operations | 16,384 in a batch; lists grow by a quarter | 4,096; lists double |
+|---|---|---|
+| One-unit transfers | 154 | 25 |
+| Key changes | 30 | 13 |
+| Unfunded orders | 63 | 31 |
+| Resting orders | 1,144 | 401 |
+
+Most of the first column was page faults. Resting orders remain expensive. A bound on a trader's new resting orders in one batch would reject valid orders after their acknowledgment, and
+was not added; the administrator can lower `quota_slots`.
+
+## Movement IDs
+
+A high-water mark would need one number for each trader, but callers' keys are not ordered and several processes share a trader. So the exchange keeps each ID for 24 hours, with a fingerprint that tells a retry from a
+different payment under the same ID, and refuses new IDs when the log is full. Each new ID removes two expired ones, so no batch pays for a whole day.
+
+A repeated registration is recognized by the key that the trader was *registered* with. Matching any current key would be unsafe: anyone can add another person's public key to its own trader, and the administrator
+would then fund the wrong account. Snapshots of rules 1 lack that key, so only traders registered under rules 2 are recognized.
