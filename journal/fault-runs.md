@@ -47,3 +47,20 @@ A silent gateway is still left after 1.5 to 2 s. On a busy machine, reads throug
 To save time, the fault workloads at `f4264d3` first ran two at a time, on a host that was also contended. There was no violation, but the times say
 little: the phase with two slow matchers had p99 752 ms against a limit of 750, and phases without a fault reached 518. Alone and on the same seed, that phase had 635 ms,
 and 646 ms on release 0.1.0, while the host took 3 and 8 vCPUs.
+
+## Review of the tests that changed after a failure
+
+A model that wrote none of these changes compared each with the test before it.
+
+| Change | Verdict |
+|---|---|
+| Duplicates are sent together with their originals again (f2b7536, and its port to `traderfault`) | As strict as before 94aa749. The generator passes the second gateway's acknowledgment to the client, which verifies it. The SDK does the same on its standby connection; a separate process that forwards copies cannot |
+| `reveal-window.test.ts`, for the 2 s windows of d92a8cd | Weaker. It excused any reveal sent 75 ms after the cut, so a client that slept before revealing would pass both files. The 2 s tests now suspend every timer from the failure to the settlement |
+| The FIX kill test | Equal to that before 6e720e5, but without that commit's check that some order was accepted. It is back |
+| `TestAccessControl`, now two tests | Weaker: a logon without a password was no longer tested. It is again |
+| `TestUnsettledBatchIsNotCheckpointed` waits for readiness | As strict. Matchers now need a ledger's answer before they sign, and both assertions are unchanged |
+| `requireSameColumns` | Weaker: it ignored spacing, and extra cells in any row. It now compares bytes, but for columns that the header appends |
+| `TestRevealWindowIsLongerAfterAnOutage` delays its last reveal directly | Weaker: its first half could pass through the standby gateway without a longer window. Both halves now delay the reveal |
+| The promise check waits for recovery between faults | As strict for the 5 s bound, which still counts from the end of the fault. Overlapping faults are left to the simulator |
+| `--no-time-limits` skipped the check of honest fees | It hid a real defect. The check is unconditional now that a charge needs evidence. The flag still skips the gap, recovery time and failed share, which the simulator checks in virtual time |
+| Race-built nodes ran only on 8 cores | It hid a stall under saturation. With retry backoff (ed49984) the same scenario passed on 4 cores and twice on 2, so the condition is gone |

@@ -55,3 +55,18 @@ Neither did the next 46,500, on d67101e.
 
 That does not cover everything. Two checkpoint bugs (`matcher-recovery.md`) were found by reading the code, and the simulator
 injects no memory corruption, which one of them needs.
+
+## Escrow and amendments
+
+The seed selects the mode by its remainder, not by a draw, so the regression seeds keep their genesis and faulty nodes. HPKE takes its ephemeral key
+from the operating system, so the trace checksum omits the bytes of key responses. A seed costs 0.26 s of CPU over all variants. X25519 is 5% of that
+and the rest of the profile is flat, so only signatures are substituted.
+
+| The first 7,000 seeds found | Cause |
+|---|---|
+| An envelope ended `expired` although it had settled `over_quota` | The SDK waited for a resealed envelope's other version, but `over_quota` uses the nonce |
+| A settled envelope had the verdict `nonce_reused` | That was the verdict of its other version |
+| The SDK refused every escrowed order, for a header 32 minutes ahead | The matchers' clocks had jumped forward. Batch time never decreases, so that would have outlasted their repair |
+| A gap of 1.1 s after a switch to trader reveals | The escrow batches had opened no window, which looked like an outage |
+| A gateway never caught up | The simulator: it drew a task's duration on enqueueing, so a repaired machine had 40 s of slow work left |
+| An honest trader was charged | The new check was too wide: a gateway's slow network delays its client links, which no gateway can tell from withholding |
