@@ -96,6 +96,20 @@ test("the command line verifies a saved acknowledgment", async (context) => {
   assert.equal(BigInt(JSON.parse(stdout).batch), (await submission.settled).batch);
 });
 
+/** Makes each new timer with a positive delay skip its callback while `isSuspended` returns true. */
+function suspendTimers(context: TestContext, isSuspended: () => boolean): void {
+  for (const name of ["setTimeout", "setInterval"] as const) {
+    const schedule: (callback: () => void, delayMs: number) => unknown = globalThis[name];
+    context.mock.method(globalThis, name, (callback: () => void, delayMs: number) =>
+      schedule(() => {
+        if (!(delayMs > 0 && isSuspended())) {
+          callback();
+        }
+      }, delayMs),
+    );
+  }
+}
+
 for (const fault of [
   { trigger: "submit", isDelivered: false, isSilent: false },
   { trigger: "submit", isDelivered: true, isSilent: false },
@@ -107,8 +121,12 @@ for (const fault of [
     assert(destination);
     const failures: Error[] = [];
     const gateways = [{ url: await startFaultyProxy(context, demo.consoleUrl, fault), index: 0 }, 1];
+    // The long reveal window allows for a busy machine, but not for a client that waits for a timer.
+    let isSettled = false;
+    suspendTimers(context, () => failures.length > 0 && !isSettled);
     const client = await connectClient(context, { gateways, onConnection: (error) => error && failures.push(error) });
     await client.execute({ kind: "transfer", source: account, destination, asset: 0, amount: 5 });
+    isSettled = true;
     assert.equal(await getQuoteBalance(client, destination), 5n);
     assert.equal(failures.length, 1);
   });
