@@ -73,7 +73,7 @@ func uploadSummary(store objectstore.Store, last segmentID) error {
 
 // readFirstFrame returns a prefix of an object that has its first frame, unless the object is truncated.
 func readFirstFrame(store objectstore.Store, name string) ([]byte, error) {
-	const typicalFrameBytes = 96 << 10
+	const typicalFrameBytes = 256 << 10
 	prefix, err := store.GetRange(name, 0, typicalFrameBytes)
 	if length := objectstore.MeasureFrame(prefix); err == nil && length > typicalFrameBytes {
 		return store.GetRange(name, 0, length)

@@ -9,6 +9,7 @@ import (
 	"kiwara.example/kiwara/internal/matcher"
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/node/nodetest"
+	"kiwara.example/kiwara/internal/platform/objectstore"
 	"kiwara.example/kiwara/internal/platform/storage"
 	"kiwara.example/kiwara/internal/platform/storage/memoryfs"
 	"kiwara.example/kiwara/internal/protocol"
@@ -25,8 +26,8 @@ type Cluster struct {
 	Gateways    []*Gateway
 }
 
-// NewCluster starts every node, and the matchers through newMatcher.
-func NewCluster(t testing.TB, newMatcher func(*nodetest.Environment, matcher.Config) node.Core) *Cluster {
+// NewCluster starts every node, and the matchers through newMatcher. The ledger nodes archive to stores.
+func NewCluster(t testing.TB, newMatcher func(*nodetest.Environment, matcher.Config) node.Core, stores ...objectstore.Store) *Cluster {
 	genesis := protocoltest.NewGenesis()
 	genesis.Parameters.SnapshotIntervalBatches = 20
 	network := protocoltest.NewNetwork(genesis)
@@ -38,7 +39,8 @@ func NewCluster(t testing.TB, newMatcher func(*nodetest.Environment, matcher.Con
 		c.StartNode(node.Matcher(index), func(environment *nodetest.Environment) node.Core { return newMatcher(environment, config) })
 	}
 	for index := range network.Ledgers {
-		config := ledger.Config{Genesis: genesis, Network: network, Index: index, FS: c.addDirectory(node.Ledger(index))}
+		config := ledger.Config{Genesis: genesis, Network: network, Index: index, FS: c.addDirectory(node.Ledger(index)), Key: protocoltest.DeriveKey("ledger", index)}
+		config.Archive.Stores = stores
 		c.StartNode(node.Ledger(index), func(environment *nodetest.Environment) node.Core {
 			c.Ledgers = append(c.Ledgers, ledger.New(environment, config))
 			return c.Ledgers[index]

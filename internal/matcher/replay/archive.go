@@ -3,7 +3,6 @@ package replay
 import (
 	"fmt"
 	"io"
-	"io/fs"
 	"maps"
 	"runtime"
 	"slices"
@@ -123,11 +122,12 @@ func (s *archiveSource) readNextBlock() (*ordering.Block, error) {
 }
 
 // findSegment searches the current segment and the later ones whose batches may be cut before its last close.
+// It returns io.EOF if none has the input.
 func (s *archiveSource) findSegment(hasInput func(*checkedSegment) bool) (segment *checkedSegment, err error) {
 	limit := s.current.LastBatch + s.network.Parameters.MaxUnsettledBatches
 	for segment = s.current; err == nil && !hasInput(segment); segment, err = segment.loadNext() {
 		if segment.LastBatch > limit {
-			return nil, fmt.Errorf("an input is not in its segment: %w", fs.ErrNotExist)
+			return nil, io.EOF
 		}
 	}
 	return segment, err

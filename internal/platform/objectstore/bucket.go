@@ -65,7 +65,15 @@ func (s *bucketStore) Put(name string, content []byte) error {
 	ctx, cancel := context.WithTimeout(context.Background(), transferTimeout)
 	defer cancel()
 	_, err := s.client.Client.PutObject(ctx, s.bucket, path.Join(s.prefix, name), bytes.NewReader(content), int64(len(content)), minio.PutObjectOptions{})
-	return err
+	return flattenError(err)
+}
+
+// flattenError keeps a missing credentials file from passing as a missing object.
+func flattenError(err error) error {
+	if err == nil {
+		return nil
+	}
+	return errors.New(err.Error())
 }
 
 func (s *bucketStore) Get(name string) ([]byte, error) {
@@ -90,7 +98,7 @@ func (s *bucketStore) download(name string, options minio.GetObjectOptions, time
 	case code == minio.InvalidRange:
 		return nil, nil
 	case err != nil:
-		return nil, err
+		return nil, flattenError(err)
 	}
 	content := bytes.NewBuffer(make([]byte, 0, min(max(info.Size, 0), maxPreallocatedBytes)+bytes.MinRead))
 	_, err = content.ReadFrom(body)
@@ -102,7 +110,7 @@ func (s *bucketStore) List(directory string) (names []string, err error) {
 	defer cancel()
 	for object := range s.client.ListObjectsIter(ctx, s.bucket, minio.ListObjectsOptions{Prefix: path.Join(s.prefix, directory) + "/"}) {
 		if object.Err != nil {
-			return nil, object.Err
+			return nil, flattenError(object.Err)
 		}
 		if !strings.HasSuffix(object.Key, "/") {
 			names = append(names, path.Base(object.Key))
