@@ -64,3 +64,14 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: The node's event loop is near its limit.
+      - alert: KiwaraArchiveBehind
+        expr: kiwara_archive_lag_batches > 1500
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: An archive store is slow, full or unreachable, so the node's disk grows.
+      - alert: KiwaraArchiveDamaged
+        expr: increase(kiwara_archive_unusable_copies_total[1h]) > 0 or increase(kiwara_archive_dropped_objects_total[1h]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: An archive store lacks an intact copy of an object. The node's log names both.
