@@ -131,7 +131,7 @@ average of up to 107, and 16% to 89% of the operations failed on both sides.
 ## The status of an order
 
 The gateway read every section of the trader, newest first, so an unknown ID cost the whole history.
-`go test ./internal/ledger/archive -run '^$' -bench .` times the ledger's part for 300 orders per batch, in ms:
+`go test ./internal/ledger/history -run '^$' -bench .` times the ledger's part for 300 orders per batch, in ms:
 
 | Batches | Every section, as before | With order ID ranges in the index |
 |---|---|---|
@@ -141,3 +141,27 @@ The gateway read every section of the trader, newest first, so an unknown ID cos
 
 What remains is one index file per 256 batches. Random IDs gain only the saved transfer. A Bloom filter would cover
 them, but the hot node ends 4 million orders per block, so each lookup would read megabytes per block.
+
+## The hot shard, with parts
+
+Rules 2 spread a busy trader's events over the shards. Bytes per batch of the `peak` mix on one of 32 nodes, and the median
+milliseconds of each step on one thread, at a load average of about 45:
+
+| Operations/s | Node | KB | Hash | Validate | Sync | Index | Apply |
+|---|---|---|---|---|---|---|---|
+| 250,000 | Shards 0 to 2, with the hot trader | 175 | 0.7 | 1.0 | 1.1 | 1.7 | 2.8 |
+| | Shards 20 to 22 | 126 | 0.6 | 0.8 | 0.9 | 1.6 | 1.8 |
+| 2,000,000 | Shards 0 to 2 | 1,031 | 1.9 | 4.5 | 1.6 | 6.8 | 10.5 |
+| | Shards 20 to 22 | 853 | 1.8 | 4.8 | 1.5 | 8.2 | 7.7 |
+
+Only the first three precede the announcement. In one cluster run with escrow at 250,000 operations/s, on an otherwise idle
+32-core VM (c3f29e9), the median `ledger_durable` was 8.4 ms over all nodes and 9.9 ms on the slowest. So we did not build
+the alternative, which was to commit a large slice in pieces.
+
+## Opening the log
+
+After every node was killed at the peak, the hot node needed 2.4 s to open and the others 1.1 s. The first proposal was to
+write extra local snapshots. But a start decoded each record three times (index, validation, apply), and reread a segment of
+up to 64 MiB from the disk, on 32 nodes at once. With the index built in the background, the overdraft check inside apply
+and segments of 8 MiB, the times were 0.73 and 0.61 s (893c940, one run each). We did not time the three changes apart;
+offline, the index took 0.3 s of 210 batches and the validation 0.2 s.

@@ -24,6 +24,8 @@ verifies every batch, and the replay continues during the download in case that 
 
 ## Verifying a downloaded state
 
+[Certified shard state](certified-state.md) has since replaced this.
+
 "Does not lie" is not "is never wrong": damage that passes a CRC, or a flipped bit in memory, would have spread to the
 new node, and stayed wherever no later posting touched it. The options:
 

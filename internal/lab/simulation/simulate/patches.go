@@ -48,6 +48,7 @@ var smallLimitPatches = []patch{
 	overrideConstant("internal/ledger/history", "maxPageBytes", 512),
 	overrideConstant("internal/protocol/ledgerrpc", "RecentHistoryBatches", 2),
 	overrideConstant("internal/ledger/commit", "maxInlineValidationBytes", 64),
+	overrideConstant("internal/ledger/recovery", "maxReplayIntervals", 0),
 	overrideConstant("internal/matcher/feed", "maxAttachedBytes", 64),
 }
 

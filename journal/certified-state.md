@@ -1,0 +1,43 @@
+# Certified shard state
+
+A wiped ledger node answered from its siblings' word, and checked that by replaying the whole history: 108 s at 64,000
+batches, and days after a year.
+
+## Where the roots come from
+
+| Option | Outcome |
+|---|---|
+| A root in every result header | Rejected. It puts hashing into clearing, and changes the result bytes of rules 1 |
+| Each matcher keeps a ledger state of every shard | Not built. We estimated 0.6 cores over seven matchers at the peak, and a second copy in their snapshots |
+| Ledger nodes sign their own roots | Rejected. That is still the siblings' word |
+| Matchers hash their snapshot, in the ledger's row format | Kept |
+
+The two states were not equal. The ledger stores an order's original quantity and each instrument's last market data, and the
+exchange did not. It does under rules 2. A snapshot of 0.2.0 cannot supply them, so the header names the first batch of rules 2,
+and both sides leave out earlier details. An order that expires at the largest time is stored by the exchange as one without
+an expiry; the hash treats both alike, since one such order would otherwise have stopped every ledger node.
+
+That is the risk of the design: a node that finds a mismatch exits, so any difference that a trader can cause is an outage.
+We kept the check of a node's own snapshots because it finds damaged memory within 30 s, and because it makes every cluster test and
+simulator seed compare the two implementations. `TestRandomOperationsGiveTheRootsOfTheExchange` does so after each batch.
+
+## Leaves
+
+A Merkle path discloses a neighbor's leaf, and a balance is easy to guess, so leaves are salted. The key is a hash of the
+matcher snapshot's manifest, which all matchers share and no client sees.
+
+`BenchmarkHashShardState`, 2 million accounts, one run each at a load average of about 100:
+
+| Version | Time | Allocated |
+|---|---|---|
+| One leaf per account; sort each trader's balances | 789 ms | 196 MB |
+| Up to 16 accounts of one owner per leaf; sort only the balances that are out of order | 504 ms | 112 MB |
+
+By the profile, the sorting gave about 150 ms and the leaves 130 ms. We had expected a factor of ten from the leaves, but most
+traders have about 50 accounts, which is one or two per shard. Seven matchers do this every 30 s, so it costs about 0.1 cores.
+
+## Transfer
+
+A sibling sends its whole snapshot file, also the shards that the receiver does not host. With 32 nodes that can double or triple the bytes
+(4 MB per file), but no second encoding exists, and serving reads no live state. All nodes now capture the same batch, which
+pauses their state reads for 15 to 30 ms; only the writes are still spread.
