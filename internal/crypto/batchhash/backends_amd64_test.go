@@ -8,3 +8,9 @@ func TestWithoutAVX512(t *testing.T) {
 	TestSumAgreesWithTheStandardLibraryForEveryPairOfLengths(t)
 	TestLaneBlockAgreesWithTheStandardLibrary(t)
 }
+
+func TestWithoutAssembly(t *testing.T) {
+	defer func(supported bool) { hasSHAExtensions = supported }(hasSHAExtensions)
+	hasSHAExtensions = false
+	TestWithoutAVX512(t)
+}

@@ -1,9 +1,8 @@
 package batchhash
 
 import (
+	"crypto/sha256"
 	"encoding/binary"
-
-	"kiwara.example/kiwara/internal/protocol/codec"
 )
 
 // LaneCount is the number of messages that a LaneBlock holds.
@@ -57,15 +56,11 @@ func (b *LaneBlock) Sum(digests *LaneDigests) {
 	if sumLaneBlock(digests, b) {
 		return
 	}
-	var sums [LaneCount]codec.Hash
+	var message [sha256.BlockSize]byte
 	words := b[:b[len(b)-1][0]/32]
-	Sum(sums[:], func(buffer []byte, lane int) []byte {
-		for i := range words {
-			buffer = binary.BigEndian.AppendUint32(buffer, words[i][lane])
-		}
-		return buffer
-	})
-	for lane := range sums {
-		WriteLane(digests[:], lane, sums[lane][:])
+	for lane := range LaneCount {
+		ReadLane(words, lane, message[:])
+		sum := sha256.Sum256(message[:4*len(words)])
+		WriteLane(digests[:], lane, sum[:])
 	}
 }

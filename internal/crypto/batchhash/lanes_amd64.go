@@ -5,7 +5,7 @@ import (
 	"math/bits"
 	"sync"
 
-	"github.com/klauspost/cpuid/v2"
+	"golang.org/x/sys/cpu"
 
 	"kiwara.example/kiwara/internal/protocol/codec"
 )
@@ -13,7 +13,8 @@ import (
 // minActiveLanes is the number of messages below which hashing them one by one is faster.
 const minActiveLanes = 5
 
-var hasAVX512 = cpuid.CPU.Supports(cpuid.AVX512F, cpuid.AVX512BW)
+// hasAVX512 is false with GODEBUG=cpu.avx512f=off.
+var hasAVX512 = cpu.X86.HasAVX512F && cpu.X86.HasAVX512BW
 
 var initialLanes = func() (state LaneDigests) {
 	for i, word := range [...]uint32{0x6a09e667, 0xbb67ae85, 0x3c6ef372, 0xa54ff53a, 0x510e527f, 0x9b05688c, 0x1f83d9ab, 0x5be0cd19} {
@@ -36,8 +37,10 @@ func transposeBlocks(block *LaneBlock, sources *[LaneCount]*[sha256.BlockSize]by
 func sumLaneBlock(digests *LaneDigests, block *LaneBlock) bool {
 	if hasAVX512 {
 		compressLanes(digests, &initialLanes, block)
+	} else if hasSHAExtensions {
+		hashLanePairs(digests, block)
 	}
-	return hasAVX512
+	return hasAVX512 || hasSHAExtensions
 }
 
 // laneHasher hashes messages of any lengths. A lane takes the next message as soon as its own ends.

@@ -18,6 +18,11 @@ var hasSHAExtensions = cpuid.CPU.Supports(cpuid.SHA, cpuid.SSSE3)
 //go:noescape
 func hashPair(digests *[2]codec.Hash, first, second *byte, blockCount int)
 
+// hashLanePairs is LaneBlock.Sum, two lanes at a time.
+//
+//go:noescape
+func hashLanePairs(digests *LaneDigests, block *LaneBlock)
+
 // sumPairs is Sum for an even number of the first digests, which it returns.
 func sumPairs(digests []codec.Hash, appendMessage AppendMessage) (count int) {
 	if !hasSHAExtensions || len(digests) < 2 {

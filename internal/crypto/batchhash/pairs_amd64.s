@@ -92,3 +92,40 @@ block:
 	STORE_DIGEST(0, X1, X2)
 	STORE_DIGEST(32, X7, X8)
 	RET
+
+// LOAD_LANE_WORDS transposes four Words of the two lanes at SI.
+#define LOAD_LANE_WORDS(row, first, second) \
+	MOVQ (256*row)(SI), first; MOVQ (256*row+64)(SI), X0; PUNPCKLLQ X0, first; \
+	MOVQ (256*row+128)(SI), X13; MOVQ (256*row+192)(SI), X0; PUNPCKLLQ X0, X13; \
+	MOVO first, second; PUNPCKLQDQ X13, first; PUNPCKHQDQ X13, second
+
+// STORE_LANE_WORDS adds half of the initial state, and stores the Words w0 to w3 of the two lanes at AX.
+#define STORE_LANE_WORDS(offset, first, second, w0, w1, w2, w3) \
+	MOVOU initialState<>+offset(SB), X13; PADDL X13, first; PADDL X13, second; \
+	MOVO first, X13; PUNPCKLLQ second, first; PUNPCKHLQ second, X13; \
+	MOVQ first, (64*w0)(AX); MOVHPS first, (64*w1)(AX); MOVQ X13, (64*w2)(AX); MOVHPS X13, (64*w3)(AX)
+
+// func hashLanePairs(digests *LaneDigests, block *LaneBlock)
+TEXT ·hashLanePairs(SB), NOSPLIT, $0-16
+	MOVQ digests+0(FP), AX
+	MOVQ block+8(FP), SI
+	MOVQ $8, CX
+
+pair:
+	MOVOU initialState<>(SB), X1; MOVO X1, X7
+	MOVOU initialState<>+16(SB), X2; MOVO X2, X8
+	LEAQ ·roundConstants(SB), BX
+	LOAD_LANE_WORDS(0, X3, X9); ROUNDS(0, X3, X9)
+	LOAD_LANE_WORDS(1, X4, X10); ROUNDS(1, X4, X10)
+	LOAD_LANE_WORDS(2, X5, X11); ROUNDS(2, X5, X11)
+	LOAD_LANE_WORDS(3, X6, X12); ROUNDS(3, X6, X12)
+	SIXTEEN_EXTENDED_ROUNDS
+	SIXTEEN_EXTENDED_ROUNDS
+	SIXTEEN_EXTENDED_ROUNDS
+	STORE_LANE_WORDS(0, X1, X7, 5, 4, 1, 0)
+	STORE_LANE_WORDS(16, X2, X8, 7, 6, 3, 2)
+	ADDQ $8, SI
+	ADDQ $8, AX
+	DECQ CX
+	JNZ pair
+	RET
