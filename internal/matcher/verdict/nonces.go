@@ -19,7 +19,10 @@ type nonceEntry struct {
 }
 
 func (e *nonceEntry) compare(trader protocol.TraderID, nonce uint64) int {
-	return cmp.Or(cmp.Compare(e.trader, trader), cmp.Compare(e.nonce, nonce))
+	if e.trader != trader {
+		return cmp.Compare(e.trader, trader)
+	}
+	return cmp.Compare(e.nonce, nonce)
 }
 
 // nonceRun holds the first verdicts of one batch, in (trader, nonce, ID) order.
@@ -29,6 +32,8 @@ type nonceRun struct {
 	batch       uint64
 	maxLifetime uint16
 	entries     []nonceEntry
+	// earlierHighestNonces has, for each of entries, at least every nonce of its trader in earlier runs.
+	earlierHighestNonces []uint64
 }
 
 // nonceTable holds the runs that have an unexpired entry. Traders normally use
@@ -45,26 +50,34 @@ func (t *nonceTable) find(trader protocol.TraderID, nonce uint64, id *protocol.H
 	if int(trader) >= len(t.highestNonces) || nonce > t.highestNonces[trader] {
 		return verdict, false
 	}
-	for _, run := range t.runs {
-		entries := run.findNonce(trader, nonce)
-		if len(entries) == 0 || run.batch+uint64(entries[0].lifetime) < batch {
+	for index, mayBeEarlier := len(t.runs)-1, true; index >= 0 && mayBeEarlier; index-- {
+		run := &t.runs[index]
+		var entries []nonceEntry
+		if entries, mayBeEarlier = run.findNonce(trader, nonce); len(entries) == 0 || run.batch+uint64(entries[0].lifetime) < batch {
 			continue
 		}
 		used = true
 		if index, found := sort.Find(len(entries), func(i int) int { return id.Compare(entries[i].id) }); found {
-			return protocol.Verdict{Code: entries[index].code, Batch: run.batch}, true
+			verdict = protocol.Verdict{Code: entries[index].code, Batch: run.batch}
 		}
 	}
 	return verdict, used
 }
 
-func (r *nonceRun) findNonce(trader protocol.TraderID, nonce uint64) []nonceEntry {
+// findNonce returns the entries with trader and nonce, and whether an earlier run may have any.
+func (r *nonceRun) findNonce(trader protocol.TraderID, nonce uint64) (entries []nonceEntry, mayBeEarlier bool) {
 	start, found := sort.Find(len(r.entries), func(i int) int { return -r.entries[i].compare(trader, nonce) })
-	if !found {
-		return nil
+	mayBeEarlier = true
+	for i := max(start-1, 0); i < min(start+1, len(r.entries)); i++ {
+		if r.entries[i].trader == trader {
+			mayBeEarlier = nonce <= r.earlierHighestNonces[i]
+		}
 	}
-	entries := r.entries[start:]
-	return entries[:sort.Search(len(entries), func(i int) bool { return entries[i].compare(trader, nonce) > 0 })]
+	if !found {
+		return nil, mayBeEarlier
+	}
+	entries = r.entries[start:]
+	return entries[:sort.Search(len(entries), func(i int) bool { return entries[i].compare(trader, nonce) > 0 })], mayBeEarlier
 }
 
 // add takes ownership of the sorted entries of batch, and drops expired runs.
@@ -76,7 +89,10 @@ func (t *nonceTable) add(batch uint64, entries []nonceEntry) {
 	if missing := int(entries[len(entries)-1].trader) + 1 - len(t.highestNonces); missing > 0 {
 		t.highestNonces = append(t.highestNonces, make([]uint64, missing)...)
 	}
-	run := nonceRun{batch: batch, entries: entries}
+	run := nonceRun{batch: batch, entries: entries, earlierHighestNonces: make([]uint64, len(entries))}
+	for i := range entries {
+		run.earlierHighestNonces[i] = t.highestNonces[entries[i].trader]
+	}
 	for len(entries) > 0 {
 		first, count := &entries[0], 1
 		for ; count < len(entries) && entries[count].compare(first.trader, first.nonce) == 0; count++ {
