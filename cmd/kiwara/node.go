@@ -9,8 +9,8 @@ import (
 
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/node/daemon"
+	"kiwara.example/kiwara/internal/node/sizing"
 	"kiwara.example/kiwara/internal/platform/memory"
-	"kiwara.example/kiwara/internal/platform/parallel"
 )
 
 // nodeCommand is the commands matcher, ledger and gateway, each named after the role that it runs.
@@ -20,6 +20,7 @@ type nodeCommand struct {
 }
 
 func (c *nodeCommand) Run(ctx context.Context, parsed *kong.Context) error {
+	sizing.RaiseTimerSlack()
 	var role node.Role
 	if err := role.UnmarshalText([]byte(parsed.Selected().Name)); err != nil {
 		return err
@@ -33,8 +34,5 @@ func (c *nodeCommand) Run(ctx context.Context, parsed *kong.Context) error {
 		}()
 	}
 	memory.EnableHugePages()
-	if role == node.RoleMatcher {
-		parallel.AddSpareThreads()
-	}
-	return daemon.Run(ctx, role, c.Config, os.Stderr)
+	return daemon.RunProcess(ctx, role, c.Config, os.Stderr)
 }

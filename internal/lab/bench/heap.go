@@ -4,10 +4,9 @@ import (
 	"github.com/prometheus/procfs"
 
 	"kiwara.example/kiwara/internal/lab/workload"
-	"kiwara.example/kiwara/internal/node"
 )
 
-// heapModel estimates the heap, in bytes, that all processes of one role reach.
+// heapModel estimates the heap, in bytes, of the checker or of all generators.
 // Reserving it before the run keeps page faults out of the first seconds of load.
 // An estimate that is too low only brings some of them back.
 type heapModel struct {
@@ -15,11 +14,6 @@ type heapModel struct {
 }
 
 var (
-	heapModelByRole = map[node.Role]heapModel{
-		node.RoleMatcher: {perAccount: matcherCount * 350, perOperationPerSecond: matcherCount * 1400},
-		node.RoleLedger:  {perAccount: 700, perOperationPerSecond: 5000},
-		node.RoleGateway: {perConnection: 50_000, perOperationPerSecond: 3000},
-	}
 	generatorHeapModel = heapModel{perConnection: 250_000, perOperationPerSecond: 5000}
 	checkerHeapModel   = heapModel{perAccount: 300, perOperationPerSecond: 4000}
 )

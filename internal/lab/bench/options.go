@@ -11,8 +11,6 @@ import (
 
 	"kiwara.example/kiwara/internal/lab/workload"
 	"kiwara.example/kiwara/internal/localnet/cluster"
-	"kiwara.example/kiwara/internal/node"
-	"kiwara.example/kiwara/internal/node/config"
 	"kiwara.example/kiwara/internal/protocol"
 )
 
@@ -86,13 +84,6 @@ func (o *Options) buildClusterOptions() cluster.Options {
 	ledgerCount := max(runtime.GOMAXPROCS(0), countTargets(load, workload.TargetLedger), parameters.ReplicaCount)
 	options.LedgerCount = cmp.Or(options.LedgerCount, min(ledgerCount, parameters.ShardCount))
 	options.MatcherCount = matcherCount
-	reservedMiB := map[node.Role]int64{}
-	for role, count := range map[node.Role]int{
-		node.RoleMatcher: options.MatcherCount, node.RoleLedger: options.LedgerCount, node.RoleGateway: options.GatewayCount,
-	} {
-		reservedMiB[role] = heapModelByRole[role].computeReservedBytes(load, count) >> 20
-	}
-	options.Configure = func(id node.ID, configuration *config.Node) { configuration.ReservedHeapMiB = reservedMiB[id.Role] }
 	return options
 }
 

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"runtime"
 	"slices"
 
 	"kiwara.example/kiwara/internal/node"
@@ -17,10 +16,6 @@ const (
 	logFileName        = "node.log"
 	savedDirectoryName = "saved-data"
 )
-
-// maxThreadsByRole caps GOMAXPROCS. Dozens of processes share the machine, and each would
-// otherwise run a garbage collection worker and an idle scheduler thread on every CPU.
-var maxThreadsByRole = map[node.Role]int{node.RoleMatcher: 6, node.RoleLedger: 2, node.RoleGateway: 7}
 
 func (c *Cluster) createFiles() (err error) {
 	c.genesis.Matchers, c.genesis.Ledgers, c.genesis.Gateways = nil, nil, nil
@@ -71,14 +66,9 @@ func (c *Cluster) createNode(id node.ID) error {
 	c.nodeIDs = append(c.nodeIDs, id)
 	c.nodes[id] = &localNode{
 		id: id, executable: c.options.Executable, directory: directory,
-		environment: c.buildEnvironment(id.Role), configuration: options.Config,
+		environment: slices.Concat(os.Environ(), c.options.Environment[id.Role]), configuration: options.Config,
 	}
 	return nil
-}
-
-func (c *Cluster) buildEnvironment(role node.Role) []string {
-	threadLimit := fmt.Sprintf("GOMAXPROCS=%d", min(runtime.GOMAXPROCS(0), maxThreadsByRole[role]))
-	return slices.Concat(os.Environ(), []string{threadLimit}, c.options.Environment[role])
 }
 
 // ListArchiveDirectories returns the default stores of Options.Archive.

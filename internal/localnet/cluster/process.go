@@ -64,7 +64,7 @@ func (n *localNode) startProcess() error {
 	if _, err := command.StdinPipe(); err != nil {
 		return err
 	}
-	if err := startWithTimerSlack(command); err != nil {
+	if err := command.Start(); err != nil {
 		return err
 	}
 	n.process = &process{command: command, exited: make(chan struct{})}

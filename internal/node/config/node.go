@@ -44,9 +44,7 @@ type Node struct {
 	// AcceptLateAmendments lets the node load an amendment whose effective batch it has passed.
 	// That is safe only if the matchers loaded it in time (journal/governance.md).
 	AcceptLateAmendments bool `json:"accept_late_amendments,omitempty"`
-	// ReservedHeapMiB, if not 0, sets the heap's minimum size and faults it in at start, which removes the
-	// latency spikes of heap growth. It is off by default because the memory stays resident; turn it
-	// on for a dedicated machine, at the node's peak RSS or more (journal/separate-machines.md).
+	// ReservedHeapMiB, if not 0, replaces the minimum heap size that package sizing chooses.
 	ReservedHeapMiB int64 `json:"reserved_heap_mib,omitempty"`
 	// Archive is off by default, because it needs storage outside the network. Turn it on for every ledger node
 	// and at least f + 1 matchers to bound the disks and to audit any batch (journal/archive.md).

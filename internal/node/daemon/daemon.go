@@ -7,6 +7,7 @@
 package daemon
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -24,8 +25,8 @@ import (
 	"kiwara.example/kiwara/internal/node/eventloop"
 	"kiwara.example/kiwara/internal/node/governance"
 	"kiwara.example/kiwara/internal/node/metrics"
+	"kiwara.example/kiwara/internal/node/sizing"
 	"kiwara.example/kiwara/internal/platform/buildinfo"
-	"kiwara.example/kiwara/internal/platform/memory"
 	"kiwara.example/kiwara/internal/platform/rawsocket"
 	"kiwara.example/kiwara/internal/platform/storage"
 	"kiwara.example/kiwara/internal/platform/transport"
@@ -69,18 +70,30 @@ type daemon struct {
 // Run runs the node that the file at configPath configures, which must have the given role, until
 // ctx ends or the node fails. It writes JSON log lines to logOutput.
 func Run(ctx context.Context, role node.Role, configPath string, logOutput io.Writer) error {
+	return runNode(ctx, role, configPath, logOutput, func(*daemon) {})
+}
+
+// RunProcess is Run for the only node of a process, whose threads and heap it also sizes.
+func RunProcess(ctx context.Context, role node.Role, configPath string, logOutput io.Writer) error {
+	return runNode(ctx, role, configPath, logOutput, func(d *daemon) {
+		plan := sizing.ComputePlan(sizing.ReadMachine(), d.network, d.id, len(d.genesis.Traders))
+		plan.HeapBytes = cmp.Or(d.configuration.ReservedHeapMiB<<20, plan.HeapBytes)
+		d.logger.Info("sizing the process", "workers", plan.WorkerCount, "reserved_heap_mib", plan.HeapBytes>>20)
+		plan.Apply()
+	})
+}
+
+func runNode(ctx context.Context, role node.Role, configPath string, logOutput io.Writer, prepareProcess func(*daemon)) error {
 	configuration, err := config.ReadNode(configPath)
 	if err != nil {
 		return err
-	}
-	if configuration.ReservedHeapMiB > 0 {
-		memory.ReserveHeap(configuration.ReservedHeapMiB << 20)
 	}
 	d := &daemon{configuration: configuration, metrics: metrics.NewRegistry()}
 	if d.identity, err = loadIdentity(configuration, role); err != nil {
 		return err
 	}
 	d.logger = slog.New(slog.NewJSONHandler(logOutput, &slog.HandlerOptions{Level: configuration.LogLevel})).With("node", d.id)
+	prepareProcess(d)
 	d.partition = netfault.NewPartition(d.metrics)
 	defer d.close()
 	for _, step := range []func() error{d.openStorage, d.checkAmendments, d.createEnvironment, d.createCore, d.createRelay, d.createAdminServer} {

@@ -1,0 +1,96 @@
+// Package sizing chooses the thread count, heap size and timer slack of a node's process from its
+// machine, its role and the other nodes on its host. journal/node-sizing.md has the measurements.
+package sizing
+
+import (
+	"cmp"
+	"net"
+	"slices"
+
+	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/node/config"
+	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
+)
+
+const (
+	// cpuOversubscription is the number of a host's workers per CPU. The roles work at different times in a batch.
+	cpuOversubscription = 4
+	minWorkerCount      = 2
+	// reservedMemoryDivisor gives the part of a host's memory that its nodes reserve at most.
+	reservedMemoryDivisor = 3
+)
+
+var (
+	// weightByRole divides a host's CPUs and memory among its nodes.
+	weightByRole = map[node.Role]int{node.RoleMatcher: 4, node.RoleGateway: 4, node.RoleLedger: 1}
+	// heapBytesPerTraderByRole suffices for about 15 operations/s per trader.
+	// The figure for a ledger node is that of one which hosts every shard.
+	heapBytesPerTraderByRole = map[node.Role]int64{node.RoleMatcher: 40 << 10, node.RoleGateway: 12 << 10, node.RoleLedger: 36 << 10}
+)
+
+// Machine is what a process may use.
+type Machine struct {
+	CPUCount    int
+	MemoryBytes int64
+	// HasFixedThreads and HasFixedHeap say that the operator has configured the Go runtime.
+	HasFixedThreads, HasFixedHeap bool
+}
+
+// Plan holds the settings of one process.
+type Plan struct {
+	// WorkerCount is the value of parallel.CountWorkers.
+	WorkerCount int
+	// HasSpareThreads selects parallel.AddSpareThreads.
+	HasSpareThreads bool
+	// HeapBytes is the argument of memory.ReserveHeap, or 0.
+	HeapBytes int64
+}
+
+// ComputePlan returns the settings of the node self in a network whose genesis has traderCount traders.
+func ComputePlan(machine Machine, network *protocol.Network, self node.ID, traderCount int) Plan {
+	weight, hostWeight := weightByRole[self.Role], sumHostWeights(network, self)
+	plan := Plan{WorkerCount: machine.CPUCount, HasSpareThreads: self.Role == node.RoleMatcher}
+	if !machine.HasFixedThreads {
+		plan.WorkerCount = min(max(cpuOversubscription*machine.CPUCount*weight/hostWeight, minWorkerCount), machine.CPUCount)
+	}
+	if !machine.HasFixedHeap {
+		maxBytes := machine.MemoryBytes / reservedMemoryDivisor / int64(hostWeight) * int64(weight)
+		plan.HeapBytes = min(estimateHeapBytes(network, self, traderCount), maxBytes)
+	}
+	return plan
+}
+
+func estimateHeapBytes(network *protocol.Network, self node.ID, traderCount int) int64 {
+	heapBytes := heapBytesPerTraderByRole[self.Role] * int64(traderCount)
+	if self.Role != node.RoleLedger {
+		return heapBytes
+	}
+	var hostedCount int64
+	for _, hosts := range ledgerrpc.ListPossibleHosts(network) {
+		if slices.Contains(hosts, self.Index) {
+			hostedCount++
+		}
+	}
+	return heapBytes * hostedCount / int64(network.Parameters.ShardCount)
+}
+
+// sumHostWeights covers self and the nodes that publish the same host.
+func sumHostWeights(network *protocol.Network, self node.ID) (sum int) {
+	host := getHost(network.GetMember(self))
+	for _, id := range network.ListNodes() {
+		if getHost(network.GetMember(id)) == host {
+			sum += weightByRole[id.Role]
+		}
+	}
+	return sum
+}
+
+func getHost(member protocol.Member) string {
+	address := cmp.Or(member.Address, member.ClientAddress)
+	if config.IsLoopback(address) {
+		return "localhost"
+	}
+	host, _, _ := net.SplitHostPort(address) // The network's addresses are valid.
+	return host
+}

@@ -1,0 +1,58 @@
+package sizing
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/protocol/protocoltest"
+)
+
+func newNetwork(t *testing.T, getHost func(index int) string) *protocol.Network {
+	genesis, index := protocoltest.NewGenesis(), 0
+	for _, members := range [][]protocol.Member{genesis.Matchers, genesis.Ledgers, genesis.Gateways} {
+		for i := range members {
+			members[i].Address = fmt.Sprintf("%s:%d", getHost(index), 7000+index)
+			index++
+		}
+	}
+	network, err := genesis.NewNetwork()
+	require.NoError(t, err)
+	return network
+}
+
+func TestNodeOnItsOwnHostUsesEveryCPU(t *testing.T) {
+	network := newNetwork(t, func(index int) string { return fmt.Sprintf("node%d.example", index) })
+	for _, id := range network.ListNodes() {
+		plan := ComputePlan(Machine{CPUCount: 8, MemoryBytes: 32 << 30}, network, id, 40_000)
+		require.Equal(t, 8, plan.WorkerCount, id)
+		require.Greater(t, plan.HeapBytes, int64(256<<20), id)
+		require.Less(t, ComputePlan(Machine{CPUCount: 8, MemoryBytes: 32 << 30}, network, id, 100).HeapBytes, int64(minReservedBytes), id)
+	}
+}
+
+func TestNodesOfOneHostDivideIt(t *testing.T) {
+	network := newNetwork(t, func(index int) string { return []string{"localhost", "127.0.0.1", "[::1]"}[index%3] })
+	for _, cpuCount := range []int{1, 2, 64} {
+		machine := Machine{CPUCount: cpuCount, MemoryBytes: 3 << 30}
+		var heapBytes int64
+		var workerCount int
+		for _, id := range network.ListNodes() {
+			plan := ComputePlan(machine, network, id, 400_000)
+			require.GreaterOrEqual(t, plan.WorkerCount, min(cpuCount, minWorkerCount))
+			require.LessOrEqual(t, plan.WorkerCount, cpuCount)
+			heapBytes, workerCount = heapBytes+plan.HeapBytes, workerCount+plan.WorkerCount
+		}
+		require.LessOrEqual(t, heapBytes, int64(1<<30))
+		require.LessOrEqual(t, workerCount, 64*cpuOversubscription)
+	}
+}
+
+func TestRuntimeSettingsOfTheOperatorAreKept(t *testing.T) {
+	network := newNetwork(t, func(int) string { return "localhost" })
+	machine := Machine{CPUCount: 12, MemoryBytes: 64 << 30, HasFixedThreads: true, HasFixedHeap: true}
+	require.Equal(t, Plan{WorkerCount: 12}, ComputePlan(machine, network, node.ID{Role: node.RoleLedger}, 40_000))
+}

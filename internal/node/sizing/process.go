@@ -1,0 +1,35 @@
+package sizing
+
+import (
+	"os"
+	"runtime"
+
+	"github.com/KimMachineGun/automemlimit/memlimit"
+
+	"kiwara.example/kiwara/internal/platform/memory"
+	"kiwara.example/kiwara/internal/platform/parallel"
+)
+
+// minReservedBytes is the heap size below which a reservation gains nothing.
+const minReservedBytes = 16 << 20
+
+// ReadMachine returns the limits of this process's container, or else of its machine.
+func ReadMachine() Machine {
+	// An unknown size is 0, which reserves nothing.
+	memoryBytes, _ := memlimit.ApplyFallback(memlimit.FromCgroup, memlimit.FromSystem)()
+	return Machine{
+		CPUCount: runtime.GOMAXPROCS(0), MemoryBytes: int64(memoryBytes),
+		HasFixedThreads: os.Getenv("GOMAXPROCS") != "", HasFixedHeap: os.Getenv("GOGC") != "" || os.Getenv("GOMEMLIMIT") != "",
+	}
+}
+
+// Apply configures this process. Call it at most once.
+func (p Plan) Apply() {
+	runtime.GOMAXPROCS(p.WorkerCount)
+	if p.HasSpareThreads {
+		parallel.AddSpareThreads()
+	}
+	if p.HeapBytes >= minReservedBytes {
+		memory.ReserveHeap(p.HeapBytes)
+	}
+}

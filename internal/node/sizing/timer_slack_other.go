@@ -1,0 +1,6 @@
+//go:build !linux
+
+package sizing
+
+// RaiseTimerSlack does nothing on this platform.
+func RaiseTimerSlack() {}
