@@ -77,6 +77,42 @@ Three mistakes:
 I expected snapshots to set the p99 of a long run. They do not: in the six runs above, the slowest operation within two seconds of the
 snapshot batch took 428 to 447 ms, against about 415 ms in a typical second, and it is one batch in 150. The capture was left as it is.
 
+## Restarting every node
+
+`workloads/peak_full_restart.json` kills all 42 processes for 0.5 s. The goal is settlement within 2 s of their start. Each column is one run on a host
+with other tenants, the first with trader reveals and the others with escrow. Times are in seconds, from status polls and stage metrics.
+
+| | At first | Genesis cache, checkpoint every 21 batches | Also one scan buffer, parallel restore, faster ledger start |
+|---|---|---|---|
+| Kill to a matcher's first log line | 1.7-2.0 | 1.2-1.4 | 1.0-1.2 |
+| Reading the logs | 0.43-0.55 | 0.41-0.52 | 0.34-0.54 |
+| Restoring the state, at the same time | 0.71-0.75 | 0.93-0.96 | 0.43-0.55 |
+| Batches replayed | 31, 46 | 8, 62 | 9, 15, 21 |
+| Kill to a ready gateway | 3.7 | 3.2 | 2.8 |
+
+In the last run the first new batch was published 2.9 s after the kill: 2.4 s after the restart was due, and 1.8 s after the matchers' first log lines.
+
+- **Genesis.** Every process parsed 7 MB of JSON (110-150 ms), and checked 40,000 keys and the network ID (210-320 ms). Together that is 17 CPU seconds.
+  A node now keeps the outcome in `genesis.cache`, under a digest of the genesis file and of the Go type.
+- **Restore.** A pass that only counts varints finds each trader's bytes, so no format changed. On six threads of a busy machine, alternating: 264, 278 and 423 ms before; 150, 111 and 147 ms after.
+- **Scan buffer.** It avoids allocating the whole chunk log again. Its gain is within the noise of these runs.
+- **Checkpoints.** A write takes 140 ms, so the shorter interval costs seven matchers about 0.14 cores more. Its effect on latency was not measured by itself.
+  The matcher that replayed 62 batches was killed at its checkpoint batch, and fell back to the snapshot. The schedule lets that happen to only one at a time.
+  With this interval a checkpoint often finds a snapshot whose write is still delayed, so that snapshot's copy is now completed in the background at once.
+
+What remains is the replay: a batch takes 63 to 80 ms while every client reconnects and resends its backlog, against 20 ms in steady state.
+
+## Failed leaders and wiped disks
+
+Neither needed a change for escrow. One run each, with no failed operation:
+
+| Workload | Settlement p50 / p99 / p99.9, ms | Time that the vCPUs waited for the host |
+|---|---|---|
+| `peak_leader_faults`: two kills, two pauses, snapshots | 185 / 332 / 439 | 4 s |
+| `peak_wiped_matcher`, which was back after 4.8 s | 231 / 494 / 627 | 435 s |
+
+The second run misses the goal of 500 ms at p99.9. How much of that was the starved host is not known.
+
 ## The first batches after an outage
 
 The scripted 30 s pause of three matchers passed even without a batch size limit, because its load was too low. The new test uses the lowest
