@@ -122,3 +122,13 @@ func TestExpensiveOperationsAtAProvenRateEndInAShortQueue(t *testing.T) {
 	require.Equal(t, m.groups[1].offeredCount, m.groups[1].acceptedCount)
 	require.Less(t, m.run(5*time.Second, 1).maxDelay, 700*time.Millisecond)
 }
+
+func TestBudgetFollowsARecoveryWithinTwoSeconds(t *testing.T) {
+	m := newReferenceModel()
+	m.capacity /= 15
+	m.run(5*time.Second, 0.1)
+	m.capacity *= 15
+	m.run(2*time.Second, 0.5)
+	m.run(2*time.Second, 0.5)
+	requireNoRefusal(t, m)
+}

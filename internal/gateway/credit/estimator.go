@@ -175,13 +175,27 @@ func (e *Estimator) UpdateBudget(now time.Duration, pipeline Pipeline) float64 {
 	if !e.IsOverloaded(now) {
 		return max(e.getAdvertisedUnits(now, pipeline.BatchInterval), 2*e.provenUnits, minBudgetUnits)
 	}
+	return max(e.correctThroughput(excessIntervals, pipeline), e.scaleLastBatch(excessIntervals), e.getMinBudget())
+}
+
+// scaleLastBatch returns the size at which the last batch would have taken one interval. It ends
+// an underestimate quickly, which the throughput of limited batches would only confirm.
+func (e *Estimator) scaleLastBatch(excessIntervals float64) float64 {
+	const maxGrowth = 3.0
+	if len(e.settled) == 0 {
+		return 0
+	}
+	return float64(e.settled[len(e.settled)-1].units) / max(queueIntervals+excessIntervals, 1/maxGrowth)
+}
+
+func (e *Estimator) correctThroughput(excessIntervals float64, pipeline Pipeline) float64 {
 	correction := min(max(1-excessIntervals/correctionIntervals, 0.5), 1.5)
 	throughput := e.computeThroughput(pipeline.BatchInterval)
 	if len(e.unsettled) > 0 && excessIntervals > 0 {
 		// Until the first batch of a surge has settled, assume that it is half done.
 		throughput = max(throughput, float64(e.unsettled[0].units)/(2*(queueIntervals+excessIntervals)))
 	}
-	return max(correction*throughput, e.getMinBudget())
+	return correction * throughput
 }
 
 // hasStandingQueue tells a lack of capacity from a stall, which delays one batch and then less and
