@@ -41,3 +41,6 @@ traders have about 50 accounts, which is one or two per shard. Seven matchers do
 A sibling sends its whole snapshot file, also the shards that the receiver does not host. With 32 nodes that can double or triple the bytes
 (4 MB per file), but no second encoding exists, and serving reads no live state. All nodes now capture the same batch, which
 pauses their state reads for 15 to 30 ms; only the writes are still spread.
+
+In one run of `hot_ledger_wiped` with escrow at 15,000 operations/s, on a machine with a load average of about 50, two nodes that were
+wiped after 150 s were each back in service, verified, after 1.2 s.

@@ -32,8 +32,11 @@ func TestLedgerNodesAreAddedAndRemovedWithoutARestart(t *testing.T) {
 		return status.Batch
 	}
 	amend := func(file, flags string) {
+		firstBatch := getBatch()
 		s.RequireSuccess("order buy %s 1 50 %s --trader 1 --key 1.key", genesis.Instruments[0].Symbol, network)
-		s.RequireSuccess("amendment rebalance %s %s --check-with %s --effective-batch %d %s", file, network, gateway, getBatch()+40, flags)
+		// The order shows how many batches a command takes on this machine. Seven more follow.
+		effectiveBatch := firstBatch + 30 + 8*(getBatch()-firstBatch)
+		s.RequireSuccess("amendment rebalance %s %s --check-with %s --effective-batch %d %s", file, network, gateway, effectiveBatch, flags)
 		for signer := range 5 {
 			s.RequireSuccess("amendment sign %s %s --key %s/node.key", file, network, filepath.Dir(running.ConfigPath(node.Matcher(signer))))
 		}
