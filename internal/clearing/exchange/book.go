@@ -81,6 +81,8 @@ type book struct {
 	// freeEntries is a stack. Unlike a linked list, it shows which entries to prefetch.
 	freeEntries    []uint32
 	referencePrice int64
+	// The padding to two cache lines keeps the auctions of adjacent hot instruments from sharing one.
+	_ [8]byte
 }
 
 // marketRecords holds an instrument's last market data since rules 2, and the last with a volume. No rule reads them;

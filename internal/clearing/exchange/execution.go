@@ -45,6 +45,7 @@ func (t *bookTask) encodeExecutions(id protocol.InstrumentID) outbox[execution] 
 	e, first := t.exchange, len(t.executions.messages)
 	b, instrument := &e.books[id], &e.instruments[id]
 	var x *execution
+	fillCount := 0
 	for _, executed := range slices.Backward(t.executedEntries) {
 		entry := &b.entries[executed.index]
 		isLasting := !entry.isOneBatch && (executed.remaining > 0 || entry.batch != e.batch.header.Batch)
@@ -58,7 +59,7 @@ func (t *bookTask) encodeExecutions(id protocol.InstrumentID) outbox[execution] 
 				ClientOrderID: entry.clientOrderID, Account: protocol.AccountID(entry.account), Instrument: id, Side: entry.side,
 				Price: b.referencePrice, Quantity: executed.quantity, Remaining: executed.remaining,
 			}
-			e.scratch.auctions[id].fillCount++
+			fillCount++
 			fill.Fee = x.addFill(instrument, entry, b.referencePrice, executed.quantity)
 			t.records = fill.Append(append(t.records, byte(protocol.RecordFill)))
 		}
@@ -68,7 +69,7 @@ func (t *bookTask) encodeExecutions(id protocol.InstrumentID) outbox[execution] 
 		}
 		x.records.end = uint32(len(t.records))
 	}
-	t.executedEntries = t.executedEntries[:0]
+	t.executedEntries, e.scratch.auctions[id].fillCount = t.executedEntries[:0], fillCount
 	return t.executions.getSpan(newSpan(first, len(t.executions.messages)))
 }
 
