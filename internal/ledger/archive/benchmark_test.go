@@ -17,6 +17,7 @@ import (
 	"kiwara.example/kiwara/internal/platform/storage/memoryfs"
 	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
+	"kiwara.example/kiwara/internal/protocol/protocoltest"
 )
 
 var benchmarkDirectory = flag.String("archive-directory", "", "existing directory that keeps the benchmarks' archives between runs")
@@ -116,11 +117,15 @@ func (a largeArchive) benchmarkTrader(b *testing.B, name string, trader protocol
 	a.benchmarkQuery(b, name+"/one_order", query, false)
 }
 
-func BenchmarkHistoryAtPeak(b *testing.B) {
+func buildPeakArchive(b *testing.B) largeArchive {
 	load, err := workload.Read("../../../workloads/peak.json")
 	require.NoError(b, err)
 	load.Phases = []workload.Phase{{DurationSeconds: 210, Rate: load.MaxRate()}}
-	built := buildLargeArchive(b, load, 1024)
+	return buildLargeArchive(b, load, 1024)
+}
+
+func BenchmarkHistoryAtPeak(b *testing.B) {
+	built := buildPeakArchive(b)
 	built.benchmarkTrader(b, "market_maker", 1)
 	built.benchmarkTrader(b, "broker", 20_001)
 	built.benchmarkQuery(b, "market", ledgerrpc.Query{Kind: ledgerrpc.QueryHistory, Shard: 5, Instruments: []protocol.InstrumentID{5}}, false)
@@ -130,4 +135,23 @@ func BenchmarkHistoryOfManyBatches(b *testing.B) {
 	load := workload.New("long", workload.Phase{DurationSeconds: 13_200, Rate: 20})
 	load.Traders, load.Accounts = 40_000, 80_000
 	buildLargeArchive(b, load, 65_536).benchmarkTrader(b, "rare_trader", 20_001)
+}
+
+// BenchmarkSealSegmentAtPeak takes one shard's 51 s of results.
+func BenchmarkSealSegmentAtPeak(b *testing.B) {
+	built := buildPeakArchive(b)
+	local, err := history.Open(memoryfs.New().Root(), history.Options{FillRandom: func([]byte) {}})
+	require.NoError(b, err)
+	reader, id := NewReader(built.network, []objectstore.Store{built.store}, nil), findSegment(built.network, 3, 1)
+	for batch := range id.batchCount {
+		entry, err := reader.ReadEntry(batch+1, []int{1, 2, 3}, &history.ReadCost{})
+		require.NoError(b, err)
+		local.Append(entry)
+		require.NoError(b, local.Sync())
+	}
+	config := Config{Network: built.network, Key: protocoltest.DeriveKey("ledger", 0), History: local}
+	for b.Loop() {
+		_, err := config.newSegmentObject(id).GetVerifiedContent()
+		require.NoError(b, err)
+	}
 }

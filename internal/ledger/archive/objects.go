@@ -45,9 +45,7 @@ func (c *Config) newSegmentObject(id segmentID) *objectstore.Object {
 	object.Build = func() ([]byte, error) {
 		content, buildErr := buildSegment(id, c.History.Read)
 		if buildErr == nil {
-			if buildErr = verifySegment(c.Network, id, content); buildErr == nil {
-				return c.appendSeal(id, content), nil
-			}
+			return c.appendSeal(id, content), nil
 		}
 		content, err := objectstore.ReadValid(c.Stores, object.Name, func(content []byte) ([]byte, error) { return content, object.Verify(content) })
 		if err != nil {

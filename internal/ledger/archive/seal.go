@@ -7,8 +7,8 @@ import (
 	"kiwara.example/kiwara/internal/protocol"
 )
 
-// A seal ends a segment. It is the index and the signature of the ledger node that has run verifySegment
-// on those bytes, which saves the other replicas from decoding them.
+// A seal ends a segment. It is the index and the signature of the ledger node that has decoded those bytes
+// to its verified history, which saves the other replicas from decoding them.
 const sealBytes = 2 + len(signature.Signature{})
 
 func digestSegment(network *protocol.Network, id segmentID, unsealed []byte) protocol.Hash {

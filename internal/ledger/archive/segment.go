@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"math"
@@ -48,7 +49,7 @@ type segmentHeader struct {
 	index  history.Index
 }
 
-// buildSegment returns a segment without its seal.
+// buildSegment returns a segment without its seal. It checks that each block decodes to the entries from read.
 func buildSegment(id segmentID, read func(batch uint64) (*ledgerrpc.Entry, error)) ([]byte, error) {
 	var table, blocks []byte
 	var pending []*ledgerrpc.Entry
@@ -69,6 +70,9 @@ func buildSegment(id segmentID, read func(batch uint64) (*ledgerrpc.Entry, error
 		if blocks, err = appendBlock(blocks, pending); err != nil {
 			return nil, err
 		}
+		if err := checkBlock(blocks[start:], pending); err != nil {
+			return nil, err
+		}
 		table = codec.AppendCount(codec.AppendCount(table, len(pending)), len(blocks)-start)
 		pending, pendingBytes, blockCount = nil, 0, blockCount+1
 	}
@@ -83,6 +87,17 @@ func appendBlock(buffer []byte, entries []*ledgerrpc.Entry) ([]byte, error) {
 		proofs, shardSlices = codec.AppendHashes(entry.Certificate.Append(proofs), entry.Slices[0].Path), append(shardSlices, entry.Slices[0].Data)
 	}
 	return columns.Append(objectstore.AppendFrame(buffer, proofs), shardSlices)
+}
+
+func checkBlock(frames []byte, expected []*ledgerrpc.Entry) error {
+	location := blockLocation{firstBatch: expected[0].Batch(), batchCount: uint64(len(expected))}
+	actual, err := decodeBlock(expected[0].Slices[0].Shard, location, frames)
+	if err == nil && !slices.EqualFunc(actual, expected, func(a, b *ledgerrpc.Entry) bool {
+		return slices.EqualFunc(a.EncodeParts(), b.EncodeParts(), bytes.Equal)
+	}) {
+		return fmt.Errorf("the block from batch %d does not decode to its entries", location.firstBatch)
+	}
+	return err
 }
 
 // decodeHeader decodes the start of a segment.

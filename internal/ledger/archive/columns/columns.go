@@ -149,6 +149,9 @@ func Append(buffer []byte, slices [][]byte) ([]byte, error) {
 		byteCount += len(slice)
 	}
 	e := encoder{model: newModel(coder{}, uint64(byteCount))}
+	for index := range e.columns {
+		e.columns[index] = make([]byte, 0, byteCount/int(columnCount))
+	}
 	e.writeValue(columnStructure, uint64(byteCount))
 	for _, slice := range slices {
 		if err := e.writeSlice(slice); err != nil {

@@ -20,7 +20,7 @@ func (e *encoder) writeSlice(slice []byte) error {
 		id := uint64(sections.ID)
 		e.writeValue(columnStructure, uint64(sections.Kind))
 		e.codeSectionID(&id)
-		if err := e.writeRecords(&sections.Section); err != nil {
+		if err := e.writeRecords(sections.Section); err != nil {
 			return err
 		}
 		offset += len(sections.Encoded)
@@ -30,43 +30,63 @@ func (e *encoder) writeSlice(slice []byte) error {
 	return sections.Err()
 }
 
-func (e *encoder) writeRecords(section *protocol.Section) error {
-	e.records.Reset(section)
-	for start := 0; e.records.Next(); start = e.records.Offset() {
-		e.writeRecord(e.records.Kind, section.Records[start+1:e.records.Offset()])
+func (e *encoder) writeRecords(section protocol.Section) error {
+	for len(section.Records) > 0 {
+		kind, rest := protocol.RecordKind(section.Records[0]), section.Records[1:]
+		length := e.writeFixedRecord(kind, rest)
+		if length == 0 {
+			if e.records.Reset(&section); !e.records.Next() {
+				return e.records.Err()
+			}
+			length = e.records.Offset() - 1
+			e.writeOtherRecord(kind, rest[:length])
+		}
+		section.Records = rest[length:]
 	}
 	e.writeRaw(columnRecordKind, listEnd)
-	return e.records.Err()
+	return nil
 }
 
-func (e *encoder) writeRecord(kind protocol.RecordKind, payload []byte) {
-	switch {
-	case kind == protocol.RecordOutcome:
+// writeFixedRecord returns the length of the payload at the start of data, or 0 unless it consists of fieldCounts[kind] varints.
+func (e *encoder) writeFixedRecord(kind protocol.RecordKind, data []byte) int {
+	const timeInForceIndex = 4
+	length := e.splitFields(data, int(fieldCounts[kind]))
+	if length == 0 || len(e.fields) < int(fieldCounts[kind]) || (kind == protocol.RecordOrderOpened && e.fields[timeInForceIndex] == uint64(protocol.GoodTillTime)) {
+		return 0
+	}
+	e.writeRaw(columnRecordKind, byte(kind))
+	e.codeFields(kind)
+	return length
+}
+
+func (e *encoder) writeOtherRecord(kind protocol.RecordKind, payload []byte) {
+	switch kind {
+	case protocol.RecordOutcome:
 		nonce, length := binary.Uvarint(payload)
 		e.writeRaw(columnRecordKind, byte(kind))
 		e.codeNonce(&nonce)
 		e.writeRaw(columnRandom, payload[length:][:idPrefixBytes]...)
 		e.writeBytes(columnOutcome, payload[length+idPrefixBytes:])
-	case kind == protocol.RecordMarketData && e.splitFields(payload):
+	case protocol.RecordMarketData:
+		e.splitFields(payload, len(payload))
 		e.writeRaw(columnRecordKind, byte(kind))
 		e.codeMarketData()
-	case fieldCounts[kind] > 0 && e.splitFields(payload) && len(e.fields) == int(fieldCounts[kind]):
-		e.writeRaw(columnRecordKind, byte(kind))
-		e.codeFields(kind)
 	default:
 		e.writeRaw(columnRecordKind, byte(kind)|rawKindFlag)
 		e.writeBytes(columnRaw, payload)
 	}
 }
 
-// splitFields reports whether payload consists of varints, which become the fields.
-func (e *encoder) splitFields(payload []byte) bool {
-	for e.fields = e.fields[:0]; len(payload) > 0; {
-		field, length := binary.Uvarint(payload)
+// splitFields makes the first maxCount varints of data, or all that it has, the fields. It returns their length.
+func (e *encoder) splitFields(data []byte, maxCount int) (offset int) {
+	fields := e.fields[:0]
+	for len(fields) < maxCount {
+		field, length := binary.Uvarint(data[offset:])
 		if length <= 0 {
-			return false
+			break
 		}
-		e.fields, payload = append(e.fields, field), payload[length:]
+		fields, offset = append(fields, field), offset+length
 	}
-	return true
+	e.fields = fields
+	return offset
 }
