@@ -1,24 +1,27 @@
 import { type Balance, type Client, type Fill, type Order, RecordKind, Side } from "@kiwara/sdk";
-import { useState } from "preact/hooks";
+import { useRef, useState } from "preact/hooks";
 import { useClickGuard } from "./click-guard.js";
 import { usePolling } from "./polling.js";
 import { ErrorMessage, Panel, Table } from "./widgets.js";
 
 const POLL_INTERVAL_MS = 400;
-const VISIBLE_FILLS = 6;
+const FILLS_PER_PAGE = 6;
 
 interface AccountView {
   batch: bigint;
   balances: Balance[];
   /** `quantity` is the part that is still open. */
   openOrders: Order[];
-  /** Newest first. */
+  /** Whole batches, newest first. */
   fills: (Fill & { batch: bigint })[];
+  /** The highest batch that was not searched for fills, or 0. */
+  unreadBatch: bigint;
 }
 
 export function AccountPanel({ client, account }: { client: Client; account: number }) {
+  const fillCount = useRef(FILLS_PER_PAGE);
   const { value: view, error } = usePolling<AccountView>(
-    (previous) => loadAccount(client, account, previous),
+    (previous) => loadAccount(client, account, fillCount.current, previous),
     POLL_INTERVAL_MS,
   );
   const [cancelError, setCancelError] = useState<Error>();
@@ -62,18 +65,42 @@ export function AccountPanel({ client, account }: { client: Client; account: num
       />
       <Table
         label="Fills"
-        rows={view?.fills ?? []}
-        columns={{ Fill: renderSide, ...sizeColumns, Batch: (fill) => fill.batch }}
+        rows={view?.fills.slice(0, fillCount.current) ?? []}
+        columns={{
+          Fill: renderSide,
+          ...sizeColumns,
+          Fee: ({ instrument, fee }) => catalog.getAsset(catalog.getInstrument(instrument).quote).amount.format(fee),
+          Batch: (fill) => fill.batch,
+        }}
       />
+      {view && view.fills.length > fillCount.current && (
+        <button
+          type="button"
+          class="compact"
+          onClick={() => {
+            fillCount.current += FILLS_PER_PAGE;
+          }}
+        >
+          Show older fills
+        </button>
+      )}
     </Panel>
   );
 }
 
-async function loadAccount(client: Client, account: number, previous?: AccountView): Promise<AccountView> {
+async function loadAccount(
+  client: Client,
+  account: number,
+  fillCount: number,
+  previous?: AccountView,
+): Promise<AccountView> {
   const [{ batch, balances }, { orders }] = await Promise.all([client.getBalances(account), client.getOpenOrders()]);
   const openOrders = orders.flatMap(({ order, remaining }) => (order ? [{ ...order, quantity: remaining }] : []));
-  const newFills = await loadFills(client, (previous?.batch ?? 0n) + 1n, batch);
-  const fills = [...newFills, ...(previous?.fills ?? [])].slice(0, VISIBLE_FILLS);
+  const newer = await loadFills(client, (previous?.batch ?? batch) + 1n, batch, Infinity);
+  const known = [...newer.fills, ...(previous?.fills ?? [])];
+  // One more fill than is visible shows whether there are older ones.
+  const older = await loadFills(client, 1n, previous?.unreadBatch ?? batch, fillCount + 1 - known.length);
+  const fills = [...known, ...older.fills];
   const { assets, instruments } = client.catalog;
   if (
     balances.some(({ asset }) => !assets[asset]) ||
@@ -81,19 +108,26 @@ async function loadAccount(client: Client, account: number, previous?: AccountVi
   ) {
     await client.refreshCatalog();
   }
-  return { batch, balances, openOrders, fills };
+  return { batch, balances, openOrders, fills, unreadBatch: older.unreadBatch };
 }
 
-/** Returns the newest fills of the inclusive range, and stops reading once it has VISIBLE_FILLS. */
-async function loadFills(client: Client, firstBatch: bigint, lastBatch: bigint): Promise<AccountView["fills"]> {
+/** Returns the newest fills of the inclusive range, and stops reading once it has `count`. */
+async function loadFills(client: Client, firstBatch: bigint, lastBatch: bigint, count: number) {
   const fills: AccountView["fills"] = [];
-  const query = { firstBatch, lastBatch, newestFirst: true, kinds: [RecordKind.FILL] };
-  for await (const { batch, traders } of firstBatch <= lastBatch ? client.readHistory(query) : []) {
+  if (count <= 0 || firstBatch > lastBatch) {
+    return { fills, unreadBatch: lastBatch };
+  }
+  for await (const { batch, traders } of client.readHistory({
+    firstBatch,
+    lastBatch,
+    newestFirst: true,
+    kinds: [RecordKind.FILL],
+  })) {
     const records = traders[0]?.records ?? [];
     fills.push(...records.flatMap(({ record }) => (record.case === "fill" ? [{ ...record.value, batch }] : [])));
-    if (fills.length >= VISIBLE_FILLS) {
-      break;
+    if (fills.length >= count) {
+      return { fills, unreadBatch: batch - 1n };
     }
   }
-  return fills;
+  return { fills, unreadBatch: firstBatch - 1n };
 }

@@ -6,15 +6,14 @@ import type { DemoState } from "./demo.js";
 import { MarketPanels } from "./market.js";
 import { NodesPanel } from "./nodes.js";
 import { usePolling } from "./polling.js";
+import { useSettlement } from "./settlement.js";
 import { TicketPanel } from "./ticket.js";
-import { ErrorMessage, Statistics } from "./widgets.js";
+import { Statistics } from "./widgets.js";
 
-// Not a divisor of the usual batch interval, so that the samples fall on every stage of a batch.
-const STATUS_INTERVAL_MS = 130;
 const CATALOG_INTERVAL_MS = 10_000;
 
 export function App({ client, network, demo }: { client: Client; network: Network; demo?: DemoState }) {
-  const { value: status, error } = usePolling(() => client.getNetworkStatus(), STATUS_INTERVAL_MS);
+  const { status, intervalMs, stopReason } = useSettlement(client, network);
   const { value: catalog = client.catalog } = usePolling(() => client.refreshCatalog(), CATALOG_INTERVAL_MS);
   const [instrumentId, setInstrumentId] = useState(0);
   const instrument = catalog.instruments[instrumentId];
@@ -25,24 +24,40 @@ export function App({ client, network, demo }: { client: Client; network: Networ
         <div>
           <h1>Kiwara</h1>
           <p class="muted">
-            Network {network.file.name}: one sealed auction every{" "}
-            {network.getParameters(status?.progress?.cutBatch ?? 0).batch_interval_ms} ms
+            Network {network.file.name}: one sealed auction every {intervalMs} ms
           </p>
         </div>
-        <ErrorMessage error={error} />
         <Statistics values={summarizeStatus(status)} />
       </header>
+      {stopReason && (
+        <p class="banner negative" role="alert">
+          {stopReason}
+        </p>
+      )}
       <main>
         <div class="public">
           {instrument && (
             <MarketPanels client={client} catalog={catalog} instrument={instrument} onSelect={setInstrumentId} />
           )}
           {status && <BatchesPanel network={network} status={status} />}
-          {status && <NodesPanel network={network} status={status} initialStates={demo?.matchers} />}
+          {status && (
+            <NodesPanel
+              network={network}
+              status={status}
+              isStopped={stopReason !== undefined}
+              isDemo={demo !== undefined}
+            />
+          )}
         </div>
         {demo && instrument && (
           <aside>
-            <TicketPanel key={instrument.id} client={client} account={demo.trader.account} instrument={instrument} />
+            <TicketPanel
+              client={client}
+              networkId={network.file.id}
+              stopReason={stopReason}
+              account={demo.trader.account}
+              instrument={instrument}
+            />
             <AccountPanel client={client} account={demo.trader.account} />
           </aside>
         )}

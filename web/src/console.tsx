@@ -2,17 +2,26 @@ import { Client, Network, PrivateKey } from "@kiwara/sdk";
 import { render } from "preact";
 import { App } from "./app.js";
 import { fetchDemoState } from "./demo.js";
+import { RETRY_INTERVAL_MS } from "./polling.js";
 
-async function startConsole(): Promise<void> {
+/** Shows the console until its client stops. */
+async function runConsole(): Promise<void> {
   const [networkResponse, demo] = await Promise.all([fetch("/network.json"), fetchDemoState()]);
   const network = Network.fromJson(await networkResponse.text());
   const trader = demo && { id: demo.trader.id, key: new PrivateKey(demo.trader.seed) };
   const gateway = demo ? { url: location.origin, index: demo.gateway } : location.origin;
   const client = await Client.connect({ network, trader, gateways: [gateway] });
-  document.body.replaceChildren();
   render(<App client={client} network={network} demo={demo} />, document.body);
+  await client.closed;
 }
 
-startConsole().catch((error) => {
-  document.getElementById("startup")?.replaceChildren(`The console could not start: ${error.message}`);
-});
+function startConsole(): void {
+  runConsole().catch((error) => {
+    render(<p role="alert">The console cannot connect, and keeps trying: {error.message}</p>, document.body);
+    setTimeout(startConsole, RETRY_INTERVAL_MS);
+  });
+}
+
+document.body.replaceChildren();
+render(<p class="muted">Connecting to the gateway…</p>, document.body);
+startConsole();

@@ -1,6 +1,7 @@
 import type { Catalog, Client, Instrument, Level, MarketData } from "@kiwara/sdk";
 import { useEffect, useMemo, useState } from "preact/hooks";
 import { Chart, type Point } from "./chart.js";
+import { RETRY_INTERVAL_MS } from "./polling.js";
 import { ErrorMessage, Panel, Statistics } from "./widgets.js";
 
 /** Both the number of batches that are replayed at first and the number of prices that are kept. */
@@ -25,9 +26,9 @@ export function MarketPanels({ client, catalog, instrument, onSelect }: MarketPr
   const { prices, book, auction, error } = useMarket(client, instrument.id);
   const options = useMemo(
     () =>
-      catalog.instruments.map(({ id, symbol }) => (
+      catalog.instruments.map(({ id, symbol, halted }) => (
         <option key={id} value={id}>
-          {symbol}
+          {halted ? `${symbol} (halted)` : symbol}
         </option>
       )),
     [catalog],
@@ -115,6 +116,7 @@ function buildStepCurve(levels: Level[], endPrice: number): Point[] {
 
 function useMarket(client: Client, instrumentId: number): MarketView {
   const [view, setView] = useState<MarketView>({ prices: [] });
+  const [attempt, setAttempt] = useState(0);
   useEffect(() => {
     let isSelected = true;
     const updateView = (update: (previous: MarketView) => MarketView) => isSelected && setView(update);
@@ -127,12 +129,15 @@ function useMarket(client: Client, instrumentId: number): MarketView {
     const loaded = client
       .getMarket(instrumentId)
       .then(({ data }) => updateView((previous) => ({ book: data, ...previous })));
-    Promise.all([loaded, stream.closed]).catch((error) => updateView((previous) => ({ ...previous, error })));
+    Promise.all([loaded, stream.closed]).catch((error) => {
+      updateView((previous) => ({ ...previous, error }));
+      setTimeout(() => isSelected && setAttempt(attempt + 1), RETRY_INTERVAL_MS);
+    });
     return () => {
       isSelected = false;
       stream.close();
     };
-  }, [client, instrumentId]);
+  }, [client, instrumentId, attempt]);
   return view;
 }
 

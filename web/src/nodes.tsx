@@ -1,28 +1,24 @@
 import type { Network, NetworkStatus } from "@kiwara/sdk";
 import { useState } from "preact/hooks";
-import { MATCHER_STATES, type MatcherState, putMatcherState } from "./demo.js";
+import { fetchDemoState, MATCHER_STATES, type MatcherState, putMatcherState } from "./demo.js";
+import { usePolling } from "./polling.js";
 import { ErrorMessage, Panel, Table } from "./widgets.js";
 
 interface NodesProps {
   network: Network;
   status: NetworkStatus;
-  /** Given in a demo, where the user can kill and corrupt matchers. */
-  initialStates?: MatcherState[];
+  isStopped: boolean;
+  /** In a demo, the user can kill and corrupt matchers. */
+  isDemo: boolean;
 }
 
-export function NodesPanel({ network, status, initialStates }: NodesProps) {
-  const [states, setStates] = useState(initialStates);
+const DEMO_INTERVAL_MS = 500;
+
+export function NodesPanel({ network, status, isStopped, isDemo }: NodesProps) {
+  const states = usePolling(async () => (isDemo ? fetchDemoState() : undefined), DEMO_INTERVAL_MS).value?.matchers;
   const [error, setError] = useState<Error>();
-  const changeState = async (matcher: number, state: MatcherState) => {
-    setStates(states?.with(matcher, state));
-    setError(undefined);
-    try {
-      setStates((await putMatcherState(matcher, state)).matchers);
-    } catch (failure) {
-      setStates(states);
-      setError(failure as Error);
-    }
-  };
+  const changeState = (matcher: number, state: MatcherState) =>
+    putMatcherState(matcher, state).then(() => setError(undefined), setError);
   const { matchers } = network.file;
   const maxFaulty = matchers.length - network.quorum;
   const faultyCount = states?.filter((state) => state !== "running").length ?? 0;
@@ -37,7 +33,9 @@ export function NodesPanel({ network, status, initialStates }: NodesProps) {
             status.matchersConnected[matcher] ? <span class="positive">up</span> : <span class="negative">down</span>,
           "In recent results": (matcher) => <SignerShare status={status} matcher={matcher} />,
           ...(states && {
-            Behaviour: (matcher) => <StateSelect matcher={matcher} state={states[matcher]} onChange={changeState} />,
+            Behaviour: (matcher) => (
+              <StateSelect key={states[matcher]} matcher={matcher} state={states[matcher]} onChange={changeState} />
+            ),
           }),
         }}
       />
@@ -48,7 +46,7 @@ export function NodesPanel({ network, status, initialStates }: NodesProps) {
         </p>
       )}
       <h3>Lag of each ledger shard behind the last cut, in batches</h3>
-      <ShardGrid status={status} />
+      <ShardGrid status={status} isStopped={isStopped} />
     </Panel>
   );
 }
@@ -66,29 +64,42 @@ function StateSelect(props: {
   state?: MatcherState;
   onChange(matcher: number, state: MatcherState): void;
 }) {
+  // An arrow key changes a select's value, so a choice takes effect only through the button.
+  const [choice, setChoice] = useState(props.state);
   return (
-    <select
-      class="compact"
-      aria-label={`Behaviour of matcher ${props.matcher}`}
-      value={props.state}
-      onChange={(event) => props.onChange(props.matcher, event.currentTarget.value as MatcherState)}
-    >
-      {Object.entries(MATCHER_STATES).map(([state, label]) => (
-        <option key={state} value={state} disabled={props.state === "killed" && state !== "running"}>
-          {label}
-        </option>
-      ))}
-    </select>
+    <>
+      {choice && choice !== props.state && (
+        <button type="button" class="compact" onClick={() => props.onChange(props.matcher, choice)}>
+          Apply
+        </button>
+      )}{" "}
+      <select
+        class="compact"
+        aria-label={`Behaviour of matcher ${props.matcher}`}
+        value={choice}
+        onChange={(event) => setChoice(event.currentTarget.value as MatcherState)}
+      >
+        {Object.entries(MATCHER_STATES).map(([state, label]) => (
+          <option key={state} value={state} disabled={props.state === "killed" && state !== "running"}>
+            {label}
+          </option>
+        ))}
+      </select>
+    </>
   );
 }
 
-function ShardGrid({ status }: { status: NetworkStatus }) {
+function ShardGrid({ status, isStopped }: { status: NetworkStatus; isStopped: boolean }) {
   return (
     <ol class="shards" aria-label="Shard lag">
       {status.shardBatches.map((batch, shard) => {
         const lag = Math.max(Number((status.progress?.cutBatch ?? 0n) - batch), 0);
         return (
-          <li key={shard} class={lag > 2 ? "negative" : "positive"} title={`Shard ${shard} has batch ${batch}`}>
+          <li
+            key={shard}
+            class={lag > 2 ? "negative" : isStopped ? "muted" : "positive"}
+            title={`Shard ${shard} has batch ${batch}`}
+          >
             {lag}
           </li>
         );

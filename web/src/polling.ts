@@ -8,6 +8,7 @@ interface Polled<Value> {
 }
 
 const OVERDUE_MS = 2000;
+export const RETRY_INTERVAL_MS = 1000;
 
 /** Calls the `load` of the first render repeatedly, with its previous value, pausing `intervalMs` between calls. */
 export function usePolling<Value>(load: (previous?: Value) => Promise<Value>, intervalMs: number): Polled<Value> {

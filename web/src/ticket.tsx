@@ -1,91 +1,105 @@
-import { type Client, type Instrument, type OrderRequest, Side, TimeInForce } from "@kiwara/sdk";
+import { type Client, type Instrument, Side, TimeInForce } from "@kiwara/sdk";
 import { useEffect, useState } from "preact/hooks";
 import { useClickGuard } from "./click-guard.js";
+import { useOrderProgress } from "./order-progress.js";
 import { ErrorMessage, Panel } from "./widgets.js";
 
-export function TicketPanel({
-  client,
-  account,
-  instrument,
-}: {
+interface FormProps {
   client: Client;
   account: number;
   instrument: Instrument;
-}) {
-  const [quantity, setQuantity] = useState(instrument.quantity.format(10));
-  const [price, setPrice] = useState("");
-  const [timeInForce, setTimeInForce] = useState(TimeInForce.GOOD_TILL_CANCELLED);
-  const [steps, setSteps] = useState<string[]>([]);
-  const [error, setError] = useState<Error>();
-  const [isPending, setPending] = useState(false);
-  const guardClick = useClickGuard(isPending);
-  useEffect(() => {
-    client.getMarket(instrument.id).then(({ data }) => {
-      setPrice((typed) => (typed || !data?.price ? typed : instrument.price.format(data.price)));
-    }, setError);
-  }, [client, instrument.id]);
+}
 
-  const submitTicket = async (side: Side) => {
-    setSteps([]);
-    setError(undefined);
-    setPending(true);
-    const request = {
-      account,
-      instrument: instrument.id,
-      side,
-      quantity: quantity.trim(),
-      price: price.trim(),
-      timeInForce,
-    };
-    await placeOrder(client, request, (step) => setSteps((previous) => [...previous, step])).catch(setError);
-    setPending(false);
-  };
+export function TicketPanel({
+  networkId,
+  stopReason,
+  ...props
+}: FormProps & { networkId: string; stopReason?: string }) {
+  const progress = useOrderProgress(props.client, `pending-order-${networkId}`);
+  const { id, symbol, halted } = props.instrument;
   return (
-    <Panel title="Order ticket" detail={instrument.symbol}>
-      <form onSubmit={(event) => event.preventDefault()}>
-        <label>
-          Quantity
-          <input inputMode="decimal" value={quantity} onInput={(event) => setQuantity(event.currentTarget.value)} />
-        </label>
-        <label>
-          Limit price
-          <input inputMode="decimal" value={price} onInput={(event) => setPrice(event.currentTarget.value)} />
-        </label>
-        <label class="wide">
-          Time in force
-          <select value={timeInForce} onChange={(event) => setTimeInForce(Number(event.currentTarget.value))}>
-            <option value={TimeInForce.GOOD_TILL_CANCELLED}>Good till cancelled</option>
-            <option value={TimeInForce.ONE_BATCH}>One batch</option>
-          </select>
-        </label>
-        <button type="button" class="submit positive" {...guardClick(() => submitTicket(Side.BUY))}>
-          Buy
-        </button>
-        <button type="button" class="submit negative" {...guardClick(() => submitTicket(Side.SELL))}>
-          Sell
-        </button>
-      </form>
+    <Panel title="Order ticket" detail={halted ? <span class="warning">{symbol} is halted</span> : symbol}>
+      <TicketForm key={id} {...props} progress={progress} />
       <div class="progress" role="status">
         <ol>
-          {steps.map((step) => (
+          {progress.steps.map((step) => (
             <li key={step}>{step}</li>
           ))}
         </ol>
-        <ErrorMessage error={error} />
+        {progress.isPending && stopReason && (
+          <p class="warning">The order waits, and can still execute. {stopReason}</p>
+        )}
+        <ErrorMessage error={progress.error} />
       </div>
     </Panel>
   );
 }
 
-async function placeOrder(client: Client, request: OrderRequest, reportStep: (step: string) => void): Promise<void> {
-  const startMs = performance.now();
-  const submission = client.submit({ kind: "placeOrder", order: client.buildOrder(request) });
-  reportStep("Sealed and signed in this browser");
-  const { batch, gateway_proof } = await submission.acknowledged;
-  reportStep(`Acknowledged in batch ${batch} by ${gateway_proof.certificate.signatures.length} matchers`);
-  reportStep(gateway_proof.certificate.header.epoch ? "Revealed by the matchers from escrow" : "Revealed");
-  const fill = (await submission.settled).orders[0]?.fill;
-  const { price, quantity } = client.catalog.getInstrument(request.instrument);
-  const execution = fill ? `filled ${quantity.format(fill.quantity)} at ${price.format(fill.price)}` : "no fill";
-  reportStep(`Settled after ${Math.round(performance.now() - startMs)} ms: ${execution}`);
+function TicketForm({
+  client,
+  account,
+  instrument,
+  progress,
+}: FormProps & { progress: ReturnType<typeof useOrderProgress> }) {
+  const [quantity, setQuantity] = useState(instrument.quantity.format(10));
+  const [price, setPrice] = useState("");
+  const [timeInForce, setTimeInForce] = useState(TimeInForce.GOOD_TILL_CANCELLED);
+  const [enterSide, setEnterSide] = useState(Side.BUY);
+  const guardClick = useClickGuard(progress.isPending);
+  useEffect(() => {
+    client.getMarket(instrument.id).then(
+      ({ data }) => setPrice((typed) => (typed || !data?.price ? typed : instrument.price.format(data.price))),
+      () => {}, // The market panel reports the same failure.
+    );
+  }, [client, instrument.id]);
+  // Enter clicks the form's submit button, unless it is disabled.
+  const getButtonProperties = (side: Side) => ({
+    type: side === enterSide ? ("submit" as const) : ("button" as const),
+    ...guardClick(() => {
+      setEnterSide(side);
+      progress.placeOrder({
+        account,
+        instrument: instrument.id,
+        side,
+        quantity: quantity.trim(),
+        price: price.trim(),
+        timeInForce,
+      });
+    }),
+  });
+  return (
+    <form
+      onSubmit={(event) => event.preventDefault()}
+      onKeyDown={(event) => event.key === "Enter" && event.repeat && event.preventDefault()}
+    >
+      <label>
+        Quantity
+        <input inputMode="decimal" value={quantity} onInput={(event) => setQuantity(event.currentTarget.value)} />
+      </label>
+      <label>
+        Limit price
+        <input inputMode="decimal" value={price} onInput={(event) => setPrice(event.currentTarget.value)} />
+      </label>
+      <label>
+        Time in force
+        <select value={timeInForce} onChange={(event) => setTimeInForce(Number(event.currentTarget.value))}>
+          <option value={TimeInForce.GOOD_TILL_CANCELLED}>Good till cancelled</option>
+          <option value={TimeInForce.ONE_BATCH}>One batch</option>
+        </select>
+      </label>
+      <label>
+        Enter sends
+        <select value={enterSide} onChange={(event) => setEnterSide(Number(event.currentTarget.value))}>
+          <option value={Side.BUY}>Buy</option>
+          <option value={Side.SELL}>Sell</option>
+        </select>
+      </label>
+      <button class="submit positive" {...getButtonProperties(Side.BUY)}>
+        Buy
+      </button>
+      <button class="submit negative" {...getButtonProperties(Side.SELL)}>
+        Sell
+      </button>
+    </form>
+  );
 }

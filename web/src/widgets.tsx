@@ -1,4 +1,5 @@
 import type { ComponentChildren } from "preact";
+import { explainError } from "./explanations.js";
 
 export function Panel(props: { title: string; detail?: ComponentChildren; children: ComponentChildren }) {
   return (
@@ -60,7 +61,7 @@ export function Table<Row>({ label, rows, getKey, columns }: TableProps<Row>) {
 export function ErrorMessage({ error }: { error?: Error }) {
   return error ? (
     <p class="negative" role="alert">
-      {error.message}
+      {explainError(error)}
     </p>
   ) : null;
 }

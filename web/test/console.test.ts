@@ -27,6 +27,13 @@ async function placeOrder(side: "Buy" | "Sell", quantity: string, price: string)
   return page.getByRole("status").innerText();
 }
 
+async function setBehaviour(matcher: number, state: string): Promise<void> {
+  const applied = page.waitForResponse(`**/demo/matchers/${matcher}`);
+  await page.getByLabel(`Behaviour of matcher ${matcher}`).selectOption(state);
+  await findRows("Matchers").nth(matcher).getByRole("button", { name: "Apply" }).click();
+  assert((await applied).ok());
+}
+
 test("batches, shards and charts show live data", async () => {
   const settledRow = findRows("Recent batches").filter({ hasText: "settled" }).nth(3);
   await settledRow.waitFor();
@@ -96,11 +103,9 @@ test("a double click places one order and cancels one order", async () => {
 
 test("orders settle while one matcher is dead and another lies", async () => {
   const linkState = findRows("Matchers").nth(2).getByRole("cell").nth(1);
-  await page.getByLabel("Behaviour of matcher 2").selectOption("killed");
+  await setBehaviour(2, "killed");
   await linkState.getByText("down").waitFor();
-  const applied = page.waitForResponse("**/demo/matchers/5");
-  await page.getByLabel("Behaviour of matcher 5").selectOption("wrong-result");
-  assert((await applied).ok());
+  await setBehaviour(5, "wrong-result");
 
   assert.match(await placeOrder("Buy", "40", "80.00"), /Settled/);
   assert.match(await placeOrder("Sell", "25", "90.00"), /filled 25 at/);
@@ -110,13 +115,101 @@ test("orders settle while one matcher is dead and another lies", async () => {
     await page.waitForTimeout(30_000); // Fills the price chart.
     await page.screenshot({ path: process.env.SCREENSHOT, fullPage: true });
   }
-  await page.getByLabel("Behaviour of matcher 2").selectOption("running");
+  await setBehaviour(2, "running");
   await linkState.getByText("up").waitFor();
+});
+
+test("Enter submits the ticket, and the outcome says what became of the order", async () => {
+  await page.getByLabel("Enter sends").selectOption("Buy");
+  await page.getByLabel("Time in force").selectOption("One batch");
+  await page.getByLabel("Quantity").fill("3");
+  await page.getByLabel("Limit price").fill("2.00");
+  await page.getByLabel("Limit price").press("Enter");
+  await page.getByRole("status").getByText("no fill, 3 expired").waitFor();
+  await page.getByLabel("Time in force").selectOption("Good till cancelled");
+  assert.match(await placeOrder("Sell", "1", "1.03"), /one of your own open orders. Cancel that order/);
+});
+
+test("older fills are shown on request", async () => {
+  for (let count = 2; count < 7; count++) {
+    assert.match(await placeOrder("Buy", "1", "105.00"), /filled 1 at/);
+  }
+  await page.reload();
+  await page.getByRole("button", { name: "Show older fills" }).click();
+  assert.match(await findRows("Fills").nth(6).innerText(), /Buy ACME-USD\s+10\s+[\d.]+\s+\d+\.\d\d\s+\d+/);
+});
+
+test("an arrow key does not kill a matcher", async () => {
+  await page.getByLabel("Behaviour of matcher 0").press("ArrowDown");
+  await page.getByRole("button", { name: "Apply" }).waitFor();
+  const state = await (await page.request.get(new URL("/demo/state", demo.consoleUrl).href)).json();
+  assert.equal(state.matchers[0], "running");
+  await page.getByLabel("Behaviour of matcher 0").press("ArrowUp");
+});
+
+test("a stop is explained, and a pending order survives a change of instrument and a reload", async () => {
+  const secondTab = await browser.newPage();
+  await secondTab.goto(demo.consoleUrl);
+  await secondTab.getByLabel("Behaviour of matcher 0").waitFor();
+  await setBehaviour(5, "running");
+  for (const matcher of [0, 1, 2]) {
+    await setBehaviour(matcher, "killed");
+  }
+  await secondTab.getByText("3 matchers are faulty").waitFor();
+  await secondTab.close();
+  await page.getByRole("alert").getByText("Settlement has stopped: 4 of 7 matchers").waitFor();
+  assert.equal(await page.getByLabel("Shard lag").locator(".positive").count(), 0);
+
+  await page.getByLabel("Limit price").fill("3.00");
+  await page.getByRole("button", { name: "Buy" }).click();
+  await page.getByLabel("Instrument").selectOption("BOLT-USD");
+  assert.match(await page.getByRole("status").innerText(), /Buy 10 ACME-USD at 3.00.*The order waits/s);
+  await page.reload();
+  for (const matcher of [0, 1, 2]) {
+    await setBehaviour(matcher, "running");
+  }
+  await page.getByRole("button", { name: "Buy", disabled: false }).waitFor();
+  const outcome = await page.getByRole("status").innerText();
+  assert.match(outcome, /sent before the reload.*(10 still open|had no effect)/s);
+  await placeOrder("Buy", "1", "3.01");
+  await findRows("Open orders").filter({ hasText: "3.01" }).waitFor();
+  assert.equal(
+    await findRows("Open orders").filter({ hasText: "3.00" }).count(),
+    outcome.includes("still open") ? 1 : 0,
+  );
+});
+
+test("a halted market is marked", async () => {
+  const flags = ["--network", "network.json", "--trader", "0", "--key", "administrator.key"];
+  await runCommand(demo.executable, ["market", "halt", "BOLT-USD", ...flags], { cwd: demo.directory });
+  await page.getByLabel("Instrument").selectOption("BOLT-USD (halted)");
+  await page.getByText("BOLT-USD is halted").waitFor();
+});
+
+test("the console starts and recovers by itself when the gateway returns", async () => {
+  const tab = await browser.newPage();
+  let isReachable = false;
+  const sockets: { close(): Promise<void> }[] = [];
+  await tab.routeWebSocket(/./, (socket) =>
+    isReachable ? sockets.push(socket, socket.connectToServer()) : socket.close(),
+  );
+  await tab.goto(demo.consoleUrl);
+  await tab.getByText("cannot connect, and keeps trying").waitFor();
+  isReachable = true;
+  await tab.getByLabel("Shard lag").waitFor();
+  isReachable = false;
+  await Promise.all(sockets.map((socket) => socket.close()));
+  await tab.getByText("The console reconnects by itself").waitFor();
+  isReachable = true;
+  await tab.getByRole("alert").first().waitFor({ state: "detached" });
+  await tab.close();
 });
 
 test("the layout fits a phone, and the page has logged no error", async () => {
   await page.setViewportSize({ width: 390, height: 800 });
   assert.equal(await page.evaluate("document.documentElement.scrollWidth"), 390);
+  const getTop = async (label: string) => (await page.getByLabel(label).boundingBox())?.y ?? NaN;
+  assert((await getTop("Order ticket")) - (await getTop("Instrument")) < 400);
   assert.deepEqual(pageErrors, []);
 });
 

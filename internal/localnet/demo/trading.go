@@ -2,6 +2,7 @@ package demo
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 	"time"
 
@@ -82,7 +83,10 @@ func (d *Demo) simulateTrading(ctx context.Context) error {
 				return ctx.Err()
 			case pendingEnvelopes <- struct{}{}:
 			}
-			if _, err := connection.Submit(trader, operations...); err != nil {
+			_, err := connection.Submit(trader, operations...)
+			if failure, isFailure := errors.AsType[*client.EnvelopeError](err); isFailure && failure.Status == client.StatusRefused {
+				<-pendingEnvelopes // There is no credit while settlement has stopped.
+			} else if err != nil {
 				return err
 			}
 		}
