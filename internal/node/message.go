@@ -28,7 +28,8 @@ const (
 	// KindSubkeyResponses answers them with concatenated escrow.SubkeyResponse values.
 	KindSubkeyResponses
 	// KindCapacity carries a big-endian uint64 from a matcher to a gateway: the credit
-	// units per batch interval that the matcher can sustain from that gateway.
+	// units per batch interval that the matcher can sustain from that gateway. One more byte is 1
+	// while the matcher is busy, so that clients should send fewer envelopes.
 	KindCapacity
 	// KindCutLeavesRequest carries an encoded protocol.CutLeavesKey of a recent cut to a matcher.
 	KindCutLeavesRequest

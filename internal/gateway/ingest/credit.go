@@ -19,6 +19,7 @@ type creditControl struct {
 	network        *protocol.Network
 	allocator      *credit.Allocator
 	estimator      *credit.Estimator
+	load           *credit.LoadSignal
 	publishedBatch uint64
 }
 
@@ -28,7 +29,7 @@ func newCreditControl(environment node.Environment, network *protocol.Network) *
 	// An envelope counts as at least 2 slots, and matchers hold two batches of a gateway's envelopes.
 	maxPendingSlots := min(reservedRevealBytes/protocol.MaxBodyBytesPerSlot, 2*2*parameters.GatewayBatchEnvelopes)
 	return &creditControl{
-		environment: environment, network: network,
+		environment: environment, network: network, load: credit.NewLoadSignal(len(network.Matchers), network.MaxFaulty()),
 		allocator: credit.NewAllocator(maxPendingSlots, parameters.BatchInterval()), estimator: credit.NewEstimator(len(network.Matchers), network.Quorum()),
 	}
 }
@@ -83,15 +84,15 @@ func (c *creditControl) updateStall(latest *Cut, chain *chain, pipeline credit.P
 	}
 }
 
-// describeGrant returns nil if grant limits nobody.
-func describeGrant(grant *credit.Grant) *kiwarav1.Credit {
+// describeGrant returns nil if grant limits nobody, unless isBusy: a client with a Credit flushes once per batch.
+func describeGrant(grant *credit.Grant, isBusy bool) *kiwarav1.Credit {
 	level, intervalMS := uint32(math.Ceil(grant.Level)), uint32(grant.Interval.Milliseconds())
 	switch {
 	case grant.Stall == credit.StallCancels:
 		return &kiwarav1.Credit{ValidMs: intervalMS}
 	case grant.Stall == credit.StallOrders:
 		return &kiwarav1.Credit{CancelUnits: level, ValidMs: intervalMS}
-	case grant.IsLimiting:
+	case grant.IsLimiting || isBusy:
 		return &kiwarav1.Credit{OrderUnits: level, CancelUnits: level, ValidMs: creditValidIntervals * intervalMS}
 	}
 	return nil

@@ -104,7 +104,9 @@ func (i *Ingest) CountPendingEnvelopes() int {
 func (i *Ingest) GetGrant() *credit.Grant { return i.control.allocator.GetGrant() }
 
 // DescribeCredit returns the API form of GetGrant. It is safe for concurrent use.
-func (i *Ingest) DescribeCredit() *kiwarav1.Credit { return describeGrant(i.GetGrant()) }
+func (i *Ingest) DescribeCredit() *kiwarav1.Credit {
+	return describeGrant(i.GetGrant(), i.control.load.IsBusy())
+}
 
 // DescribeNextCut returns nil while cuts are overdue. It is safe for concurrent use.
 func (i *Ingest) DescribeNextCut(now time.Duration) *kiwarav1.NextCut {
@@ -130,8 +132,9 @@ func (i *Ingest) HandleMessage(matcher int, message node.Message) {
 		i.notices.addNotice(matcher, message.Payload)
 	case message.Kind == node.KindCutLeaves:
 		i.resends.handleLeaves(matcher, message.Payload)
-	case message.Kind == node.KindCapacity && len(message.Payload) == 8:
+	case message.Kind == node.KindCapacity && len(message.Payload) == 9:
 		i.control.estimator.RecordCapacity(i.loop.Now(), matcher, binary.BigEndian.Uint64(message.Payload))
+		i.control.load.RecordLoad(i.loop.Now(), matcher, message.Payload[8] == 1, i.getParameters().BatchInterval())
 	default:
 		i.loop.Metrics().AddCounter("invalid_messages", 1)
 	}

@@ -44,3 +44,25 @@ func TestEstimateFollowsTheFastestRecentLargeBatch(t *testing.T) {
 func TestUnusedSharesGoToTheOtherGateways(t *testing.T) {
 	require.EqualValues(t, 45, computeFairShare(100, []uint64{500, 10, 0, 20}, 3))
 }
+
+type loadEnvironment struct {
+	node.Environment
+	isBusy bool
+}
+
+func (e *loadEnvironment) Send(_ node.ID, message node.Message) { e.isBusy = message.Payload[8] == 1 }
+
+func TestLargeEscrowCutsMakeTheMatcherBusy(t *testing.T) {
+	environment := &loadEnvironment{}
+	advertiser := NewAdvertiser(environment, protocoltest.NewFixtureNetwork())
+	for batch, step := range []struct {
+		units  int
+		epoch  uint32
+		isBusy bool
+	}{{100_000, 1, false}, {180_000, 1, false}, {250_000, 1, true}, {180_000, 1, true}, {100_000, 1, false}, {900_000, 0, false}} {
+		header := protocol.CutHeader{Batch: uint64(batch), Epoch: step.epoch}
+		advertiser.RecordCut(&verdict.Cut{Header: header, Chunks: []*verdict.CheckedChunk{{Chunk: &protocol.Chunk{}, CreditUnits: step.units}}})
+		require.Equal(t, step.isBusy, environment.isBusy, "batch %d", batch)
+		advertiser.RecordResult(header.Batch, time.Duration(step.units)*200*time.Nanosecond)
+	}
+}

@@ -10,8 +10,12 @@ import (
 	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
 )
 
-// maxUnsealedEnvelopes is the count at which a message's cost is negligible beside its signatures.
-const maxUnsealedEnvelopes = 64
+const (
+	// maxUnsealedEnvelopes is the count at which a message's cost is negligible beside its signatures.
+	maxUnsealedEnvelopes = 64
+	// largeEnvelopeOperations is the count at which an envelope's cost is small beside its operations.
+	largeEnvelopeOperations = 32
+)
 
 // bundler collects operations in envelopes, within their traders' credit, and decides when to emit them.
 type bundler struct {
@@ -30,6 +34,9 @@ type bundler struct {
 	credit           creditLimiter
 	// overloadLead is the client's random time before each deadline at which it flushes under overload.
 	overloadLead time.Duration
+	// hadLargeEnvelope says that the last flush had one, of a trader with spare credit. Holding such
+	// a client's operations past a cut would save little.
+	hadLargeEnvelope bool
 }
 
 func (b *bundler) addOperations(trader *traderState, tag int64, operations []protocol.Operation) (envelope *Envelope, firstIndex int, err error) {
@@ -108,7 +115,7 @@ func (b *bundler) scheduleFlush() {
 	}
 	now := b.clock.Now()
 	delay := min(b.interval-now.Sub(b.flushedAt), b.interval)
-	if wait, isKnown := b.schedule.computeWait(now, b.overloadLead); isKnown && b.interval > 0 && b.credit.isLimited(now) {
+	if wait, isKnown := b.schedule.computeWait(now, b.overloadLead); isKnown && b.interval > 0 && b.credit.isLimited(now) && !b.hadLargeEnvelope {
 		delay = cmp.Or(wait, b.schedule.interval)
 	} else if slack := b.schedule.computeSlack(now); slack > 0 && b.interval > 0 {
 		delay = max(delay, b.clock.drawDuration(slack/2, slack))
@@ -136,6 +143,9 @@ func (b *bundler) flush() {
 		envelope.sender.open = nil
 	}
 	b.isFlushScheduled, b.flushedAt, b.flushCount = false, now, b.flushCount+1
+	b.hadLargeEnvelope = slices.ContainsFunc(flushed, func(envelope *Envelope) bool {
+		return len(envelope.Tags) >= largeEnvelopeOperations && b.credit.hasSpareCredit(&envelope.sender.credit, now)
+	})
 	b.emit(flushed, now)
 }
 

@@ -69,6 +69,15 @@ func (l *creditLimiter) hasCredit(account *creditAccount, class creditClass, now
 	return bucket.GetBalance(age) > 0
 }
 
+// hasSpareCredit reports whether more than half of the credit for orders is unused.
+func (l *creditLimiter) hasSpareCredit(account *creditAccount, now time.Time) bool {
+	if !l.isLimited(now) {
+		return true
+	}
+	bucket, age := l.getBucket(account, classOrders, now)
+	return bucket.GetBalance(age) > float64(l.units[classOrders])/2
+}
+
 // chargeOperations charges for an envelope's growth from oldCount to newCount operations.
 func (l *creditLimiter) chargeOperations(account *creditAccount, class creditClass, oldCount, newCount int, now time.Time) {
 	bucket, age := l.getBucket(account, class, now)

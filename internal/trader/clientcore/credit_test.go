@@ -91,3 +91,17 @@ func TestCreditAllowsOneEnvelopePerBatchAtItsRate(t *testing.T) {
 	require.LessOrEqual(t, len(envelopes), batchCount+1)
 	require.InEpsilon(t, batchCount*orderUnits, unitCount, 0.05)
 }
+
+func TestLargeEnvelopesWithSpareCreditAreNotHeldForAWholeBatch(t *testing.T) {
+	const batchCount = 20
+	h := newHarness(t, Config{StallTimeout: time.Hour})
+	envelopes := map[*Envelope]bool{}
+	for range batchCount {
+		h.announceCut(&kiwarav1.Credit{OrderUnits: 100_000, ValidMs: 1000})
+		for range 200 {
+			envelopes[h.submitOperations(1, newPlaceOrder(1), newPlaceOrder(2))] = true
+			h.advanceTime(time.Millisecond)
+		}
+	}
+	require.Greater(t, len(envelopes), batchCount*3/2)
+}
