@@ -115,8 +115,10 @@ func (b *bundler) scheduleFlush() {
 	}
 	now := b.clock.Now()
 	delay := min(b.interval-now.Sub(b.flushedAt), b.interval)
-	if wait, isKnown := b.schedule.computeWait(now, b.overloadLead); isKnown && b.interval > 0 && b.credit.isLimited(now) && !b.hadLargeEnvelope {
-		delay = cmp.Or(wait, b.schedule.interval)
+	if b.interval > 0 && b.credit.isLimited(now) && !b.hadLargeEnvelope {
+		// The wait is unknown while cuts are overdue, when more envelopes would do the most harm.
+		wait, _ := b.schedule.computeWait(now, b.overloadLead)
+		delay = cmp.Or(wait, b.credit.interval)
 	} else if slack := b.schedule.computeSlack(now); slack > 0 && b.interval > 0 {
 		delay = max(delay, b.clock.drawDuration(slack/2, slack))
 	}

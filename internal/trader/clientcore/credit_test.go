@@ -105,3 +105,16 @@ func TestLargeEnvelopesWithSpareCreditAreNotHeldForAWholeBatch(t *testing.T) {
 	}
 	require.Greater(t, len(envelopes), batchCount*3/2)
 }
+
+func TestLimitedClientFlushesOncePerBatchWhileCutsAreOverdue(t *testing.T) {
+	h := newHarness(t, Config{StallTimeout: time.Hour})
+	message := newVerdicts(101, protocol.VerdictAdmitted, h.submitOperations(2, newPlaceOrder(1)))
+	message.GetAcknowledgments().Credit = &kiwarav1.Credit{OrderUnits: 100, ValidMs: 2000}
+	h.deliverMessages(message)
+	envelopes := map[*Envelope]bool{}
+	for range 100 {
+		envelopes[h.submitOperations(1, newPlaceOrder(1))] = true
+		h.advanceTime(10 * time.Millisecond)
+	}
+	require.Len(t, envelopes, 5)
+}
