@@ -6,7 +6,7 @@ import "kiwara.example/kiwara/internal/node/config"
 type archiveFlags struct {
 	Archive               bool   `help:"Archive to the directories archive-0 and archive-1 in the cluster's directory, and prune the ledger."`
 	ArchiveRetention      uint64 `default:"300" placeholder:"BATCHES" help:"With --archive, the batches that the ledger keeps (${default}). 0 keeps all."`
-	ArchiveSnapshotStride uint64 `default:"10" placeholder:"N" help:"With --archive, archive every Nth snapshot (${default})."`
+	ArchiveSnapshotStride uint64 `default:"2" placeholder:"N" help:"With --archive, archive every Nth snapshot (${default})."`
 }
 
 func (f archiveFlags) buildArchiveConfig() *config.Archive {

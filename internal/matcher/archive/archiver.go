@@ -17,7 +17,7 @@ import (
 
 // The defaults of a Policy.
 const (
-	DefaultSnapshotStride = 10
+	DefaultSnapshotStride = 2
 	DefaultMaxSpoolBytes  = 16 << 30
 )
 

@@ -21,7 +21,7 @@ type Archive struct {
 	Stores []string `json:"stores"`
 	// RetainedBatches, if not 0, makes a ledger node prune the older batches that it has read back from every store.
 	RetainedBatches uint64 `json:"retained_batches,omitempty"`
-	// SnapshotStride makes a matcher archive every nth snapshot. It defaults to 10.
+	// SnapshotStride makes a matcher archive every nth snapshot. It defaults to 2.
 	SnapshotStride uint64 `json:"snapshot_stride,omitempty"`
 	// MaxSpoolMiB bounds the inputs that a matcher keeps for a store that is down. It defaults to 16,384.
 	MaxSpoolMiB int64 `json:"max_spool_mib,omitempty"`
