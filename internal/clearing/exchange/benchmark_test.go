@@ -189,6 +189,7 @@ func BenchmarkSpeculation(b *testing.B) {
 			g := newBatchGenerator(b, peakBatchOperations, nil)
 			var policy speculation.Policy
 			g.measureBatches(peakBatchOperations, func(input *protocol.BatchInput) {
+				policy.FinishBatch()
 				var rounds [afterLastRound + 1][]*protocol.BatchEnvelope
 				for i := range input.Envelopes {
 					envelope := &input.Envelopes[i]

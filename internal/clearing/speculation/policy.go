@@ -87,13 +87,22 @@ func (p *Policy) isSelected(id protocol.TraderID) bool {
 	return int(id) >= len(p.traders) || p.traders[id].isSelected
 }
 
-func (p *Policy) startBatch(input *protocol.BatchInput) {
+// FinishBatch learns from the final reveals, which the input of the last round must have by now. Those that arrived
+// after that round show which traders were run in vain. It does nothing if the batch had no round.
+func (p *Policy) FinishBatch() {
 	for _, s := range p.senders {
+		if !s.isComplete {
+			p.observeReveals(&s)
+		}
 		t := &p.traders[s.id]
 		if t.isSelected = true; s.burstCount > 0 {
 			t.burstAverage += ((s.burstCount-1)*burstAverageScale - t.burstAverage) / burstAverageBatches
 		}
 	}
+	p.input, p.senders = nil, p.senders[:0]
+}
+
+func (p *Policy) startBatch(input *protocol.BatchInput) {
 	p.input, p.senders, p.isRevealed, p.hasSpeculatedResult = input, p.senders[:0], make([]bool, len(input.Envelopes)), false
 	for i := range input.Envelopes {
 		envelope := &input.Envelopes[i]

@@ -43,6 +43,7 @@ func TestPolicyWaitsForATraderThatHabituallyRevealsLate(t *testing.T) {
 			input.Envelopes[0].Revealed, input.Envelopes[1].Revealed = true, round >= 3
 			require.NoError(t, policy.Speculate(exchange, input, round == 5))
 		}
+		policy.FinishBatch()
 		require.Equal(t, 1, exchange.resultCount)
 		return exchange.runCounts[1]
 	}
@@ -51,6 +52,21 @@ func TestPolicyWaitsForATraderThatHabituallyRevealsLate(t *testing.T) {
 		countRuns()
 	}
 	require.Equal(t, 1, countRuns())
+}
+
+func TestPolicyStopsSpeculatingResultsThatTheCloseInvalidates(t *testing.T) {
+	var policy Policy
+	exchange := &countingExchange{}
+	for range 3 * burstAverageBatches {
+		input := newUnrevealedInput(2)
+		input.Envelopes[0].Revealed = true
+		for round := range 3 {
+			require.NoError(t, policy.Speculate(exchange, input, round == 2))
+		}
+		input.Envelopes[1].Revealed = true
+		policy.FinishBatch()
+	}
+	require.Less(t, exchange.resultCount, burstAverageBatches)
 }
 
 func TestManyLateRevealsRepeatOnlyTheirTraderAFewTimes(t *testing.T) {

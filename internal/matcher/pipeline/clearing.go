@@ -32,6 +32,7 @@ func (p *Pipeline) advanceClearing() {
 	var result *exchange.Result
 	p.runClearingStage("clear", batch, func() (err error) {
 		result, err = p.exchange.ComputeResult(input.Build())
+		p.speculation.FinishBatch()
 		return err
 	}, func() { p.computed = result })
 }
