@@ -54,8 +54,7 @@ A trader's operations are serial, because each can change what the next may spen
 the free list of order slots. A sweeping cursor (3631ef2) took its first phase from 29 to 21 ms in one run each, and the four-core peak from
 18.2, 16.0, 17.1 to 16.2, 15.9, 16.7 ms. It costs up to a third more slots.
 
-That trader remains the limit, so cores beyond four gain little. The next step would be to apply its orders speculatively per
-instrument, with a serial fallback when funds run short or IDs collide. It was not built.
+That trader remained the limit until [a later redesign](parallel-clearing.md).
 
 ## Second pass
 

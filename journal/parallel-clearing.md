@@ -1,0 +1,66 @@
+# Clearing with a hot trader
+
+With escrow no window hides clearing. The target is 20 ms for 200,000 operations on eight cores, with one account in 70% of the fills, and five times the speed of one core. **Both are still missed.**
+Figures are medians over batches of `GOMAXPROCS=8 go test ./internal/clearing/exchange -run '^$' -bench ApplyBatch/four -benchtime 15x` on a 32-core Zen 5 VM that also ran other jobs.
+
+## Roofline
+
+One core takes about 110 ms, so eight would need 14 ms. But the same tasks take 143 to 152 ms of CPU time on eight cores, presumably because each phase reads what other cores wrote. That gives 18 to 19 ms, plus
+1.2 ms of serial planning and counting. So this design reaches 20 ms only if no core ever waits.
+
+## Options
+
+| Option | Decision |
+|---|---|
+| Apply a hot trader's operations per instrument when funds suffice and no ID spans instruments, and serially otherwise | Not built. It is two implementations of one rule, and one cancel-all or scarce balance loses the gain. |
+| Keep one serial order, and move nearly all work out of it | Chosen. |
+
+- Decoding, validation and lookups in the state of earlier batches only read, so all cores do them for a heavy trader. Step 1 only closes such orders, so "no conflict" stays true.
+- A new order goes straight to its book, and joins its trader's tables at the commit only if it is still open. Most of the hot trader's orders never do.
+- The auctions encode the fills, and merge consecutive ones of one account into one message.
+- Routing copies in parallel, and no serial pass visits every trader.
+
+## Attempts
+
+| Step | Hot trader's step 1, ms | Batch, ms |
+|---|---|---|
+| Before | about 15 (estimated) | 39 |
+| The four changes above, with a full ID table and self-trade heaps for the new orders | 13.6 | 33 |
+| Bounds on the new orders' IDs and prices, with those structures built only on demand; new price levels inserted at once | 5.2 | 24 |
+
+The first redesign was *slower* on one core (175 against 143 ms), and on an idle Zen 3 machine it gained little on eight (49 to 53 against 52 to 57 ms). The wrong guess was that
+scratch tables stay in the cache: the hot trader's were 6 MB. The bounds rely on increasing client order IDs, as both SDKs generate them. Other IDs take the path of the second row.
+
+Inserting levels at once changed the order of one-batch orders' closure records, which had depended on whether their level existed. A fixture caught it, and the old order is now kept explicitly.
+Afterwards the old and the new code gave identical headers and snapshots under rules 1, for 400 random seeds and for the reference workload with 200 and 5,000 price levels.
+
+| Tried | Before, ms | After, ms | Kept |
+|---|---|---|---|
+| A branch-free varint decoder, and prefetching heap children | 23.8 | 24.8 | Yes: the stalls on heap children fell from 0.39 to 0.24 s in a profile, but no gain is established |
+| Prefetching the sequential output buffers | 25.3 | 25.7 | No |
+| Preparing the hot trader's operations on its own core | 25.7 | 28.5, 29.6 | No |
+
+## Result
+
+Three alternating runs, in ms. The new code also builds the [section trees](slices.md) of rules 2.
+
+| Case | b994c0d | 9574b34 |
+|---|---|---|
+| 200,000 operations, eight cores | 37.9, 35.2, 36.8 | 29.4, 26.5, 24.1 |
+| The same, until the result | 33.7, 31.2, 32.4 | 24.4, 24.1, 21.7 |
+| One core | 155, 106, 150 | 114, 110, 120 |
+| 50,000 operations, four cores | 22.7, 14.8, 14.0 | 26.4, 14.9, 16.1 |
+
+So the speedup over one core is 3.9 to 5.0, and on four cores, where the hot trader was not the limit, the new code is up to 16% slower. Of a 24 ms batch, step 1 takes 9.8, routing 1.7, the auctions 4.7,
+posting 2.2, the slices 2.3 and the commit 2.3. No line of the profile exceeds 3%. The hottest instrument's auction takes 3.8 ms, and is the next serial limit.
+
+## Snapshots
+
+Copying every trader paused clearing for 38 ms at the reference size. A snapshot now copies a trader when a background task or a later batch first needs it. With 400,000 traders and
+20 million accounts (`BenchmarkSnapshotPause`, three runs), the call takes 0.09 ms, and the next batch 11.5, 12.4 and 11.6 ms against 11.1, 11.8 and 11.4 before it. The copy has to start at once: a batch that
+follows without a pause does much of the copying itself, and took 16 ms longer.
+
+## Speculation's policy
+
+Moving the policy out of `Exchange` hid the final reveals from it, so it no longer learned that a trader reveals at the close. `BenchmarkSpeculation/late_at_close` rose from 26 to 45 ms, and no test noticed.
+`Policy.FinishBatch` restored that (22.6 against 25.9 ms).
