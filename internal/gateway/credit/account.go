@@ -58,10 +58,13 @@ func (a *Account) adoptGrant(now time.Duration, grant *Grant) {
 func (a *Account) sumRecentUnits() int { return a.periodUnits[0] + a.periodUnits[1] }
 
 // endPeriod returns the units of the last batch interval, and whether the trader is in debt.
-func (a *Account) endPeriod(now time.Duration) (recentUnits int, isInDebt, isTracked bool) {
+func (a *Account) endPeriod(now time.Duration, grant *Grant) (recentUnits int, isInDebt, isTracked bool) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	recentUnits, isInDebt = a.sumRecentUnits(), a.orders.GetBalance(now) <= 0
+	if isInDebt {
+		a.adoptGrant(now, grant)
+	}
 	a.isTracked = isInDebt || a.periodUnits[0] > 0
 	a.periodUnits = [...]int{0, a.periodUnits[0]}
 	return recentUnits, isInDebt, a.isTracked

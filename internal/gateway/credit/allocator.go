@@ -7,14 +7,13 @@ import (
 	"time"
 
 	"kiwara.example/kiwara/internal/platform/mailbox"
+	"kiwara.example/kiwara/internal/platform/tokenbucket"
 	"kiwara.example/kiwara/internal/protocol"
 )
 
 const (
 	// periodsPerInterval is the number of calls of DivideBudget per batch interval.
 	periodsPerInterval = 2
-	// minLevel lets every trader repay a one-slot envelope within 16 batches.
-	minLevel = 0.25
 	// gainExponent is the part of a prediction's error that one period corrects.
 	gainExponent     = 0.25
 	minGain, maxGain = 0.75, 2.0
@@ -48,6 +47,7 @@ type Allocator struct {
 	pendingEnvelopes, pendingUnits atomic.Int64
 	// reserveUnits is what the cancel buckets were charged in the current period.
 	reserveUnits atomic.Int64
+	shared       sharedLimit
 	activated    mailbox.Mailbox[*Account]
 
 	// The remaining fields belong to DivideBudget.
@@ -63,7 +63,7 @@ type Allocator struct {
 // NewAllocator returns an Allocator that keeps the envelopes that await a cut, each counted
 // as its slots plus one, within maxPendingSlots.
 func NewAllocator(maxPendingSlots int, batchInterval time.Duration) *Allocator {
-	a := &Allocator{maxPendingSlots: maxPendingSlots, gain: 1}
+	a := &Allocator{maxPendingSlots: maxPendingSlots, gain: 1, shared: sharedLimit{total: tokenbucket.New(0, 0, maxBudgetUnits), light: tokenbucket.New(0, 0, maxBudgetUnits)}}
 	a.grant.Store(&Grant{Level: float64(maxPendingSlots), Interval: batchInterval})
 	return a
 }
@@ -85,6 +85,10 @@ func (a *Allocator) TryCharge(now time.Duration, account *Account, envelope *pro
 	hasOrderCredit := grant.Stall == NoStall && account.orders.GetBalance(now) > 0
 	hasCredit := hasOrderCredit || envelope.CancelOnly && grant.Stall != StallCancels && account.cancels.GetBalance(now) > 0
 	if !hasCredit || !a.tryAddPending(units, a.getPendingLimit(account.sumRecentUnits(), envelope.CancelOnly)) {
+		return false
+	}
+	if !a.shared.tryCharge(now, units, account.sumRecentUnits()+units <= lightUnits, envelope.CancelOnly) {
+		a.ReleasePending(1, units)
 		return false
 	}
 	if !hasOrderCredit {
@@ -136,14 +140,15 @@ func (a *Allocator) SetStall(stall Stall) {
 
 // DivideBudget sets the level at which the traders are expected to send budgetUnits per
 // batch interval. Call it twice per interval.
-func (a *Allocator) DivideBudget(now, batchInterval time.Duration, budgetUnits float64) {
+func (a *Allocator) DivideBudget(now, batchInterval time.Duration, budgetUnits float64, isOverloaded bool) {
+	hasRefused := a.shared.endPeriod(now, batchInterval, budgetUnits, isOverloaded)
 	previous, reserveUnits := a.GetGrant(), a.reserveUnits.Swap(0)
 	scale := float64(batchInterval) / float64(max(batchInterval, now-a.periodStarts[1]))
-	usedUnits, saturatedCount := a.measureDemands(now, scale, previous.Level)
+	usedUnits, saturatedCount := a.measureDemands(now, scale, previous)
 	budgetUnits -= min(scale*float64(reserveUnits+a.previousReserveUnits), budgetUnits/2)
 	a.updateGain(previous, usedUnits, budgetUnits)
 	level, isLimiting := computeLevel(a.gain*budgetUnits, a.demands, saturatedCount)
-	a.grant.Store(&Grant{max(level, minLevel), batchInterval, isLimiting, previous.Stall})
+	a.grant.Store(&Grant{max(level, lightUnits), batchInterval, isLimiting || hasRefused, previous.Stall})
 	a.periodStarts, a.previousReserveUnits = [...]time.Duration{now, a.periodStarts[0]}, reserveUnits
 }
 
@@ -160,13 +165,13 @@ func (a *Allocator) updateGain(previous *Grant, usedUnits, budgetUnits float64) 
 }
 
 // measureDemands sets a.demands to the rates of the traders that level does not limit, and counts the others.
-func (a *Allocator) measureDemands(now time.Duration, scale, level float64) (usedUnits float64, saturatedCount int) {
+func (a *Allocator) measureDemands(now time.Duration, scale float64, grant *Grant) (usedUnits float64, saturatedCount int) {
 	a.activated.HandleItems(func(account *Account) { a.accounts = append(a.accounts, account) })
 	a.demands = a.demands[:0]
 	a.accounts = slices.DeleteFunc(a.accounts, func(account *Account) bool {
-		recentUnits, isInDebt, isTracked := account.endPeriod(now)
+		recentUnits, isInDebt, isTracked := account.endPeriod(now, grant)
 		demand := scale * float64(recentUnits)
-		if usedUnits += demand; isInDebt || demand >= saturatedShare*level {
+		if usedUnits += demand; isInDebt || demand >= saturatedShare*grant.Level {
 			saturatedCount++
 		} else {
 			a.demands = append(a.demands, demand)

@@ -95,7 +95,7 @@ func TestFloodTakesNothingFromOtherLargeTraders(t *testing.T) {
 
 func TestTraderWithoutOrderCreditCanCancel(t *testing.T) {
 	allocator, account := NewAllocator(1<<18, modelInterval), NewAccount()
-	allocator.DivideBudget(0, modelInterval, 1)
+	allocator.DivideBudget(0, modelInterval, 1, false)
 	order, cancel := &protocol.Envelope{SizeClass: protocol.MaxSizeClass}, &protocol.Envelope{SizeClass: protocol.MaxSizeClass, CancelOnly: true}
 	require.True(t, allocator.TryCharge(0, account, order), "an idle trader may send an envelope of any size")
 	require.False(t, allocator.TryCharge(0, account, order))
@@ -131,4 +131,20 @@ func TestBudgetFollowsARecoveryWithinTwoSeconds(t *testing.T) {
 	m.run(2*time.Second, 0.5)
 	m.run(2*time.Second, 0.5)
 	requireNoRefusal(t, m)
+}
+
+// Each small trader sends less than one envelope per batch, so no level can limit them.
+func TestManySmallTradersLeaveCapacityForBundles(t *testing.T) {
+	makers, small, cancels := newSenderGroup(10, 6, 20), newSenderGroup(13_000, 0, 17), newSenderGroup(13_000, 0, 3)
+	cancels.envelope.CancelOnly = true
+	m := newModel(40, makers, small, cancels)
+	m.run(5*time.Second, 0.9)
+	sustainedSlots := 64*makers.acceptedCount + small.acceptedCount + cancels.acceptedCount
+	m.run(8*time.Second, 4)
+	measured := m.run(5*time.Second, 4)
+	share := float64(64*makers.acceptedCount+small.acceptedCount+cancels.acceptedCount) / float64(sustainedSlots)
+	t.Log(measured, share, small.getAcceptedShare())
+	require.Less(t, measured.maxDelay, 700*time.Millisecond)
+	require.Greater(t, share, 0.8)
+	require.Equal(t, cancels.offeredCount, cancels.acceptedCount)
 }

@@ -110,6 +110,7 @@ func (m *model) updateCredit() {
 	}
 	if m.now%(modelInterval/periodsPerInterval) == 30*time.Millisecond {
 		m.estimator.RecordCapacity(m.now, 0, uint64(m.advertisedShare*m.capacity*float64(modelInterval.Milliseconds())))
-		m.allocator.DivideBudget(m.now, modelInterval, m.estimator.UpdateBudget(m.now, pipeline))
+		budgetUnits := m.estimator.UpdateBudget(m.now, pipeline)
+		m.allocator.DivideBudget(m.now, modelInterval, budgetUnits, m.estimator.IsOverloaded(m.now))
 	}
 }

@@ -53,7 +53,8 @@ func (c *creditControl) recordSettlement(settledBatch uint64, latest *Cut, chain
 
 func (c *creditControl) updateGrant(latest *Cut, chain *chain) {
 	now, pipeline := c.environment.Now(), c.describePipeline(latest, chain)
-	c.allocator.DivideBudget(now, pipeline.BatchInterval, c.estimator.UpdateBudget(now, pipeline))
+	budgetUnits := c.estimator.UpdateBudget(now, pipeline)
+	c.allocator.DivideBudget(now, pipeline.BatchInterval, budgetUnits, c.estimator.IsOverloaded(now))
 	c.updateStall(latest, chain, pipeline)
 	c.environment.Metrics().SetGauge("credit_level_units", c.allocator.GetGrant().Level)
 }
