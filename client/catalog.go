@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/big"
 	"slices"
+	"time"
 
 	"kiwara.example/kiwara/internal/protocol"
 	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
@@ -29,7 +30,16 @@ type Asset struct {
 type Instrument struct {
 	ID InstrumentID
 	InstrumentDefinition
-	Halted    bool
+	Halted, Delisted bool
+	// FeeFirstBatch is the first batch whose new orders pay FeeRatePPM.
+	FeeFirstBatch uint64
+	// PriceStep is the number of ticks that a limit must be a multiple of.
+	PriceStep int64
+	// MaxOrderValue is in units of Quote. It and BandPPM are 0 for no limit.
+	MaxOrderValue int64
+	BandPPM       uint32
+	// Pause is the time from a move beyond the band to the reopening auction.
+	Pause     time.Duration
 	tick, lot step
 }
 
@@ -56,7 +66,9 @@ func NewCatalog(message *kiwarav1.Catalog) (*Catalog, error) {
 		lotSize := catalog.Assets[definition.Base].unit.multiply(definition.LotUnits)
 		tickValue := catalog.Assets[definition.Quote].unit.multiply(definition.TickUnits)
 		catalog.Instruments = append(catalog.Instruments, &Instrument{
-			ID: InstrumentID(id), InstrumentDefinition: definition, Halted: instrument.Halted,
+			ID: InstrumentID(id), InstrumentDefinition: definition, Halted: instrument.Halted, Delisted: instrument.Delisted,
+			FeeFirstBatch: instrument.FeeFirstBatch, PriceStep: max(1, instrument.PriceStep), MaxOrderValue: instrument.MaxOrderValue,
+			BandPPM: instrument.BandPpm, Pause: time.Duration(instrument.PauseMs) * time.Millisecond,
 			tick: step{"price", "tick size of " + definition.Symbol, new(big.Rat).Quo(tickValue, lotSize)},
 			lot:  step{"quantity", "lot size of " + definition.Symbol, lotSize},
 		})

@@ -55,10 +55,12 @@ type Operation struct {
 	Kind OperationKind
 	// FilterByAccount and FilterByInstrument restrict a cancel-all to Account and Instrument.
 	FilterByAccount, FilterByInstrument bool
-	// TradeOnly restricts an added Key to placing and cancelling orders.
-	TradeOnly bool
-	// Halted is the new state of Instrument.
-	Halted bool
+	// TradeOnly restricts an added Key to placing and cancelling orders, and ReadOnly to queries.
+	TradeOnly, ReadOnly bool
+	// Halted is the new state of Instrument, and Suspended that of Trader.
+	Halted, Suspended bool
+	// Setting of Instrument becomes Amount.
+	Setting SettingKind
 
 	// Order is the order to open.
 	Order Order
@@ -92,6 +94,7 @@ type Operation struct {
 func (o *Operation) convert() protocol.Operation {
 	return protocol.Operation{
 		Kind: o.Kind, FilterByAccount: o.FilterByAccount, FilterByInstrument: o.FilterByInstrument, TradeOnly: o.TradeOnly, Halted: o.Halted,
+		ReadOnly: o.ReadOnly, Suspended: o.Suspended, Setting: o.Setting,
 		Order: protocol.Order(o.Order), TargetOrderID: o.TargetOrderID, TargetQuantity: o.TargetQuantity, TimeoutMS: o.TimeoutMS,
 		Instrument: o.Instrument, Asset: o.Asset, Account: o.Account, Destination: o.Destination, Amount: o.Amount,
 		MovementID: o.MovementID, Reference: o.Reference, Trader: o.Trader, Limit: protocol.Limit(o.Limit),
@@ -102,6 +105,7 @@ func (o *Operation) convert() protocol.Operation {
 func newOperation(o protocol.Operation) Operation {
 	return Operation{
 		Kind: o.Kind, FilterByAccount: o.FilterByAccount, FilterByInstrument: o.FilterByInstrument, TradeOnly: o.TradeOnly, Halted: o.Halted,
+		ReadOnly: o.ReadOnly, Suspended: o.Suspended, Setting: o.Setting,
 		Order: Order(o.Order), TargetOrderID: o.TargetOrderID, TargetQuantity: o.TargetQuantity, TimeoutMS: o.TimeoutMS,
 		Instrument: o.Instrument, Asset: o.Asset, Account: o.Account, Destination: o.Destination, Amount: o.Amount,
 		MovementID: o.MovementID, Reference: o.Reference, Trader: o.Trader, Limit: Limit(o.Limit),

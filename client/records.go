@@ -50,6 +50,17 @@ type Record struct {
 	Movement Movement
 	// Limit is set for RecordLimitChanged.
 	Limit Limit
+	// Status is set for RecordStatusChanged.
+	Status TraderStatus
+}
+
+// TraderStatus holds what the administrator and the operators have imposed on a trader.
+type TraderStatus struct {
+	Suspended bool
+	// ReplacementKey replaces all of the trader's keys at the Unix time ReplacementTimeMS, unless that is 0 or the
+	// trader sends NewCancelKeyReplacement.
+	ReplacementKey    PublicKey
+	ReplacementTimeMS int64
 }
 
 // Outcome is the final answer to one envelope.
@@ -127,8 +138,8 @@ type ExcusedMiss struct {
 // TraderKey is a key that signs a trader's envelopes.
 type TraderKey struct {
 	Key PublicKey
-	// TradeOnly restricts the key to placing and cancelling orders.
-	TradeOnly bool
+	// TradeOnly restricts the key to placing and cancelling orders, and ReadOnly to queries.
+	TradeOnly, ReadOnly bool
 }
 
 // Posting is the net change of one balance in one batch.
@@ -172,6 +183,7 @@ func newRecord(source *protocol.Record) Record {
 		Kind: source.Kind, Order: Order(source.Order), Rejection: OrderRejection(source.Rejection), Closure: OrderClosure(source.Closure),
 		Fill: Fill(source.Fill), Charge: WithholdingCharge(source.Charge), Key: TraderKey(source.Key), Account: source.Account,
 		Posting: Posting(source.Posting), Movement: Movement(source.Movement), Limit: Limit(source.Limit), Miss: ExcusedMiss(source.Miss),
+		Status: TraderStatus(source.Status),
 	}
 	if outcome := &source.Outcome; source.Kind == RecordOutcome {
 		record.Outcome = Outcome{outcome.Nonce, outcome.IDPrefix, Status(outcome.Status), outcome.Results, convertCreations(outcome.Creations)}

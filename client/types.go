@@ -59,6 +59,8 @@ const (
 	CloseReplaced      = protocol.CloseReplaced
 	CloseExpired       = protocol.CloseExpired
 	CloseDeadManSwitch = protocol.CloseDeadManSwitch
+	CloseDelisted      = protocol.CloseDelisted
+	CloseSuspended     = protocol.CloseSuspended
 )
 
 // The sides and times in force of an Order.
@@ -99,6 +101,7 @@ const (
 	RecordMovement          = protocol.RecordMovement
 	RecordLimitChanged      = protocol.RecordLimitChanged
 	RecordExcusedMiss       = protocol.RecordExcusedMiss
+	RecordStatusChanged     = protocol.RecordStatusChanged
 )
 
 // The result codes. An operation with any code but ResultOK has no effect.
@@ -129,4 +132,7 @@ const (
 	ResultAlreadyApplied     = protocol.ResultAlreadyApplied
 	ResultMovementIDConflict = protocol.ResultMovementIDConflict
 	ResultUnknownTrader      = protocol.ResultUnknownTrader
+	ResultPriceOutsideBand   = protocol.ResultPriceOutsideBand
+	ResultInstrumentDelisted = protocol.ResultInstrumentDelisted
+	ResultTraderSuspended    = protocol.ResultTraderSuspended
 )

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/node/admin"
@@ -15,7 +16,7 @@ import (
 )
 
 type amendmentCommand struct {
-	Propose   amendmentProposeCommand   `cmd:"" help:"Write an unsigned amendment that changes parameters, the rules version, the reveal mode or a node."`
+	Propose   amendmentProposeCommand   `cmd:"" help:"Write an unsigned amendment that changes parameters, the rules version, the reveal mode, a trader's key or a node."`
 	Rebalance amendmentRebalanceCommand `cmd:"" help:"Write an unsigned live amendment that adds or removes ledger nodes and spreads the shards evenly."`
 	Sign      amendmentSignCommand      `cmd:"" help:"Add a matcher operator's signature to an amendment."`
 	Submit    amendmentSubmitCommand    `cmd:"" help:"Hand a signed live amendment to the running network."`
@@ -87,6 +88,7 @@ type amendmentProposeCommand struct {
 
 	Set         map[string]string `required:"" xor:"change" placeholder:"NAME=VALUE" help:"Set a parameter, such as rules_version=2 or reveal_mode=escrow. May be repeated. Needs --check-with."`
 	EscrowEpoch bool              `required:"" xor:"change" help:"Replace the escrow keys. Needs --check-with."`
+	TraderKey   string            `required:"" xor:"change" placeholder:"ID=PUBLIC_KEY" help:"Replace all keys of the administrator, or of a trader that does not object in time. Needs --check-with."`
 
 	Node       node.ID `placeholder:"ROLE:INDEX" help:"The node to change. The next unused gateway index adds a gateway."`
 	Descriptor string  `required:"" xor:"change" placeholder:"FILE" help:"The descriptor of the new or replacement --node."`
@@ -104,6 +106,9 @@ func (c *amendmentProposeCommand) Run(ctx context.Context) error {
 		err = errors.New("pass --node together with --descriptor or --address, and only with those")
 	case changesNode:
 		file.Node, err = c.proposeNodeChange(ctx, network)
+	case c.TraderKey != "":
+		trader, key, _ := strings.Cut(c.TraderKey, "=")
+		file.Live, err = c.proposeLiveChange(ctx, network, protocol.ReplaceTraderKey(trader, key))
 	case c.EscrowEpoch:
 		file.Live, err = c.proposeLiveChange(ctx, network, protocol.Change{Kind: protocol.ChangeEscrowEpoch})
 	default:

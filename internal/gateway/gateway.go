@@ -34,6 +34,8 @@ const anonymousIdleTimeout = time.Minute
 // Config identifies a gateway.
 type Config struct {
 	Network *protocol.Network
+	// Administrator is that of the genesis.
+	Administrator protocol.TraderID
 	// Index is the gateway's index in Network.Gateways.
 	Index int
 	Key   *signature.PrivateKey

@@ -33,6 +33,8 @@ const (
 	ChangeEscrowEpoch ChangeKind = "escrow-epoch"
 	// ChangePlacement adds and revokes ledger nodes, and moves replicas between them.
 	ChangePlacement ChangeKind = "placement"
+	// ChangeTraderKey starts a KeyReplacement. Its arguments are trader and key.
+	ChangeTraderKey ChangeKind = "trader-key"
 )
 
 // changeAppliers has one function per kind, which validates the arguments and edits next, a
@@ -41,6 +43,7 @@ var changeAppliers = map[ChangeKind]func(topology *Topology, next *Period, argum
 	ChangeParameters:  applyParameters,
 	ChangeEscrowEpoch: applyEscrowEpoch,
 	ChangePlacement:   applyPlacement,
+	ChangeTraderKey:   applyTraderKey,
 }
 
 // SetParameters returns the change that sets parameters, given as alternating JSON names and values.

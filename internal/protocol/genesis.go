@@ -20,8 +20,10 @@ type Genesis struct {
 	FeeAccount          AccountID `json:"fee_account"`
 	WithholdingFeeAsset AssetID   `json:"withholding_fee_asset"`
 
-	Assets      []Asset         `json:"assets,omitempty"`
-	Instruments []Instrument    `json:"instruments,omitempty"`
+	Assets      []Asset      `json:"assets,omitempty"`
+	Instruments []Instrument `json:"instruments,omitempty"`
+	// BandPPM is the initial price band of Instruments if the genesis has rules 2, or 0 for none.
+	BandPPM     int64           `json:"band_ppm,omitzero"`
 	Traders     []GenesisTrader `json:"traders,omitempty"`
 	Allocations []Allocation    `json:"allocations,omitempty"`
 }

@@ -23,6 +23,7 @@ func (g *Genesis) validateState() error {
 	supplies := make([]int64, len(g.Assets))
 	return errors.Join(
 		CheckRange("the sum of account_count", accountCount, 1, MaxAccounts),
+		SettingBandPPM.CheckValue(g.BandPPM),
 		CheckRange("administrator", int(g.Administrator), 0, len(g.Traders)-1),
 		CheckRange("fee_account", g.FeeAccount, 0, accountCount-1),
 		CheckRange("withholding_fee_asset", int(g.WithholdingFeeAsset), 0, len(g.Assets)-1),

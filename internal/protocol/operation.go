@@ -37,7 +37,7 @@ const (
 	OperationRedeem
 	// OperationCreateAccount gives the sender another account.
 	OperationCreateAccount
-	// OperationAddKey registers Key, restricted to trading if TradeOnly is set.
+	// OperationAddKey registers Key, restricted to trading if TradeOnly is set, and to reading if ReadOnly is.
 	OperationAddKey
 	// OperationRevokeKey revokes Key.
 	OperationRevokeKey
@@ -50,8 +50,16 @@ const (
 	OperationListInstrument
 	// OperationSetHalt halts Instrument if Halted is set, and resumes it otherwise.
 	OperationSetHalt
-	// OperationSetLimit sets Limit for Trader. It exists from rules 2 on.
+	// OperationSetLimit sets Limit for Trader. This kind and the following ones exist from rules 2 on.
 	OperationSetLimit
+	// OperationSetMarket sets Setting of Instrument to Amount.
+	OperationSetMarket
+	// OperationSetHaltAll halts every instrument if Halted is set, and otherwise resumes those that it halted.
+	OperationSetHaltAll
+	// OperationSetSuspension suspends Trader if Suspended is set, and reinstates it otherwise.
+	OperationSetSuspension
+	// OperationCancelKeyReplacement objects to the sender's pending KeyReplacement. Any trader may send it.
+	OperationCancelKeyReplacement
 )
 
 var operationKindNames = []string{
@@ -71,6 +79,11 @@ var operationKindNames = []string{
 	OperationListInstrument:   "list_instrument",
 	OperationSetHalt:          "set_halt",
 	OperationSetLimit:         "set_limit",
+	OperationSetMarket:        "set_market",
+	OperationSetHaltAll:       "set_halt_all",
+	OperationSetSuspension:    "set_suspension",
+
+	OperationCancelKeyReplacement: "cancel_key_replacement",
 }
 
 func (k OperationKind) String() string { return formatEnum(k, operationKindNames) }
@@ -91,7 +104,10 @@ type Operation struct {
 	FilterByAccount    bool
 	FilterByInstrument bool
 	TradeOnly          bool
+	ReadOnly           bool
 	Halted             bool
+	Suspended          bool
+	Setting            SettingKind
 
 	Order Order
 	// TargetOrderID is the client order ID of the order to cancel or replace.
@@ -103,7 +119,7 @@ type Operation struct {
 	Asset       AssetID
 	Account     AccountID
 	Destination AccountID
-	// Amount is in units of Asset.
+	// Amount is in units of Asset, or is the value of Setting.
 	Amount int64
 	// MovementID, unless it is 0, makes a transfer, an issuance or a redemption take effect at most once. Reference is
 	// text for the statements of both parties. Both exist from rules 2 on.
@@ -120,8 +136,11 @@ type Operation struct {
 
 // GetMinRules returns the first rules version under which a body with o is well formed.
 func (o *Operation) GetMinRules() RulesVersion {
-	if o.Kind > OperationSetHalt || o.isAnnotated() {
+	if o.Kind > OperationSetHalt || o.isAnnotated() || o.ReadOnly {
 		return Rules2
 	}
 	return Rules1
 }
+
+// GetTraderKey returns the key that an OperationAddKey registers.
+func (o *Operation) GetTraderKey() TraderKey { return TraderKey{o.Key, o.TradeOnly, o.ReadOnly} }

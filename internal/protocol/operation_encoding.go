@@ -96,7 +96,7 @@ func (o *Operation) Append(buffer []byte) []byte {
 	case OperationTransfer, OperationIssue, OperationRedeem:
 		return o.appendMovement(buffer)
 	case OperationAddKey:
-		return codec.AppendBool(append(buffer, o.Key[:]...), o.TradeOnly)
+		return new(o.GetTraderKey()).Append(buffer)
 	case OperationRevokeKey, OperationRegisterTrader:
 		return append(buffer, o.Key[:]...)
 	case OperationRegisterAsset:
@@ -107,6 +107,12 @@ func (o *Operation) Append(buffer []byte) []byte {
 		return codec.AppendBool(appendUvarint(buffer, o.Instrument), o.Halted)
 	case OperationSetLimit:
 		return o.Limit.Append(appendUvarint(buffer, o.Trader))
+	case OperationSetMarket:
+		return appendUvarint(append(appendUvarint(buffer, o.Instrument), byte(o.Setting)), o.Amount)
+	case OperationSetHaltAll:
+		return codec.AppendBool(buffer, o.Halted)
+	case OperationSetSuspension:
+		return codec.AppendBool(appendUvarint(buffer, o.Trader), o.Suspended)
 	}
 	return buffer
 }
@@ -147,10 +153,10 @@ func (o *Operation) read(decoder *codec.Decoder) {
 		if o.MovementID, o.Reference = decoder.Uvarint(), readReference(decoder); !o.isAnnotated() {
 			decoder.Failf("annotated %s has neither an ID nor a reference", o.Kind)
 		}
-	case OperationCreateAccount:
+	case OperationCreateAccount, OperationCancelKeyReplacement:
 	case OperationAddKey:
-		decoder.Fill(o.Key[:])
-		o.TradeOnly = decoder.Bool()
+		key := ReadTraderKey(decoder)
+		o.Key, o.TradeOnly, o.ReadOnly = key.Key, key.TradeOnly, key.ReadOnly
 	case OperationRevokeKey, OperationRegisterTrader:
 		decoder.Fill(o.Key[:])
 	case OperationRegisterAsset:
@@ -161,6 +167,12 @@ func (o *Operation) read(decoder *codec.Decoder) {
 		o.Instrument, o.Halted = InstrumentID(decoder.Uvarint32()), decoder.Bool()
 	case OperationSetLimit:
 		o.Trader, o.Limit = TraderID(decoder.Uvarint32()), readLimit(decoder)
+	case OperationSetMarket:
+		o.Instrument, o.Setting, o.Amount = InstrumentID(decoder.Uvarint32()), readEnum[SettingKind](decoder, "setting", settingKindNames), int64(decoder.Uvarint())
+	case OperationSetHaltAll:
+		o.Halted = decoder.Bool()
+	case OperationSetSuspension:
+		o.Trader, o.Suspended = TraderID(decoder.Uvarint32()), decoder.Bool()
 	default:
 		decoder.Failf("operation kind %d is undefined", uint8(o.Kind))
 	}

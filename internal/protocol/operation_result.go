@@ -35,13 +35,16 @@ const (
 	ResultInsufficientFunds
 	// ResultReplaceMismatch: the target has another account, instrument, side or open quantity.
 	ResultReplaceMismatch
-	// ResultLastKey: the key is the trader's only one that is not trade-only.
+	// ResultLastKey: the key is the trader's only full key.
 	ResultLastKey
 	// ResultAlreadyApplied: an identical movement with that ID has taken effect.
 	ResultAlreadyApplied
 	// ResultMovementIDConflict: a different movement with that ID has taken effect.
 	ResultMovementIDConflict
 	ResultUnknownTrader
+	ResultPriceOutsideBand
+	ResultInstrumentDelisted
+	ResultTraderSuspended
 )
 
 var resultCodeNames = []string{
@@ -71,6 +74,9 @@ var resultCodeNames = []string{
 	ResultAlreadyApplied:     "already_applied",
 	ResultMovementIDConflict: "movement_id_conflict",
 	ResultUnknownTrader:      "unknown_trader",
+	ResultPriceOutsideBand:   "price_outside_band",
+	ResultInstrumentDelisted: "instrument_delisted",
+	ResultTraderSuspended:    "trader_suspended",
 }
 
 func (c ResultCode) String() string { return formatEnum(c, resultCodeNames) }

@@ -52,6 +52,8 @@ type Parameters struct {
 	// RulesVersion is 0, which means Rules1, in a genesis of release 0.2.0.
 	RulesVersion RulesVersion `json:"rules_version,omitzero" amendable:"true"`
 	RevealMode   RevealMode   `json:"reveal_mode,omitzero" amendable:"true"`
+	// KeyReplacementDelayMS is 0 for seven days. It protects traders from the operators, so it is not amendable.
+	KeyReplacementDelayMS int64 `json:"key_replacement_delay_ms,omitzero"`
 }
 
 // DefaultParameters returns the parameters for a network within one site.
@@ -113,6 +115,7 @@ func (p *Parameters) Validate() error {
 		CheckRange("free_withholding_incidents", p.FreeWithholdingIncidents, 0, 8),
 		CheckRange("withholding_window_batches", p.WithholdingWindowBatches, 1, 1<<32),
 		CheckRange("withholding_fee_per_slot", p.WithholdingFeePerSlot, 0, 1<<32),
+		CheckRange("key_replacement_delay_ms", p.KeyReplacementDelayMS, 0, 365*24*60*60*1000),
 		p.validateRules(),
 	)
 }

@@ -11,6 +11,8 @@ type Period struct {
 	// FirstBatch is the effective batch of the amendment that starts the period, or 0 for the genesis.
 	FirstBatch uint64
 	Parameters Parameters
+	// KeyReplacement is the latest one up to FirstBatch, or zero.
+	KeyReplacement KeyReplacement
 
 	startsEpochSetup bool
 	// placement is nil until an amendment changes that of the genesis.

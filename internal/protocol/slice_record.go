@@ -44,12 +44,18 @@ const (
 	RecordHaltChanged
 	// RecordMarketData has MarketData.
 	RecordMarketData
-	// RecordMovement has Movement. This kind and the following ones are a trader's, and exist from rules 2 on.
+	// RecordMovement has Movement. This kind and the following ones exist from rules 2 on.
 	RecordMovement
 	// RecordLimitChanged has Limit.
 	RecordLimitChanged
 	// RecordExcusedMiss has Miss. It precedes any withholding charge.
 	RecordExcusedMiss
+	// RecordSettingsChanged has Settings. This kind and the next are an instrument's.
+	RecordSettingsChanged
+	// RecordBandChanged has Band.
+	RecordBandChanged
+	// RecordStatusChanged has Status.
+	RecordStatusChanged
 )
 
 var recordKindNames = []string{
@@ -70,6 +76,9 @@ var recordKindNames = []string{
 	RecordMovement:          "movement",
 	RecordLimitChanged:      "limit_changed",
 	RecordExcusedMiss:       "excused_miss",
+	RecordSettingsChanged:   "settings_changed",
+	RecordBandChanged:       "band_changed",
+	RecordStatusChanged:     "status_changed",
 }
 
 // GetLastRecordKind returns the highest kind that a RecordReader decodes.
@@ -84,6 +93,8 @@ func (k RecordKind) IsTraderRecord() bool {
 
 func (k RecordKind) sectionKind() SectionKind {
 	switch {
+	case k == RecordSettingsChanged || k == RecordBandChanged:
+		return SectionInstrument
 	case k < RecordAssetRegistered || k > RecordMarketData:
 		return SectionTrader
 	case k == RecordAssetRegistered:
@@ -112,6 +123,9 @@ type Record struct {
 	Movement   Movement
 	Limit      Limit
 	Miss       ExcusedMiss
+	Settings   MarketSettings
+	Band       BandState
+	Status     TraderStatus
 }
 
 // recordPayload is a pointer to one field of a Record.
@@ -148,6 +162,12 @@ func (r *Record) payload() recordPayload {
 		return &r.Limit
 	case RecordExcusedMiss:
 		return &r.Miss
+	case RecordSettingsChanged:
+		return &r.Settings
+	case RecordBandChanged:
+		return &r.Band
+	case RecordStatusChanged:
+		return &r.Status
 	default:
 		return nil
 	}
@@ -234,6 +254,12 @@ func (r *RecordReader) Next() bool {
 		r.Limit = readLimit(decoder)
 	case RecordExcusedMiss:
 		r.Miss = readExcusedMiss(decoder)
+	case RecordSettingsChanged:
+		r.Settings = ReadMarketSettings(decoder)
+	case RecordBandChanged:
+		r.Band = ReadBandState(decoder)
+	case RecordStatusChanged:
+		r.Status = ReadTraderStatus(decoder)
 	}
 	return decoder.Err() == nil
 }

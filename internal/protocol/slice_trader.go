@@ -43,10 +43,14 @@ const (
 	// CloseExpired: a one-batch order after its auction, or a good-till-time order.
 	CloseExpired
 	CloseDeadManSwitch
+	// CloseDelisted and CloseSuspended exist from rules 2 on.
+	CloseDelisted
+	CloseSuspended
 )
 
 var closeReasonNames = []string{
 	CloseCancelled: "cancelled", CloseReplaced: "replaced", CloseExpired: "expired", CloseDeadManSwitch: "dead_man_switch",
+	CloseDelisted: "delisted", CloseSuspended: "suspended",
 }
 
 func (r CloseReason) String() string { return formatEnum(r, closeReasonNames) }
@@ -174,16 +178,25 @@ type TraderKey struct {
 	Key PublicKey
 	// TradeOnly restricts the key to operations for which OperationKind.IsTrading holds.
 	TradeOnly bool
+	// ReadOnly, which overrides TradeOnly, lets the key authenticate at a gateway and sign no envelope.
+	ReadOnly bool
 }
+
+// readOnlyKeyByte takes the position of the bool TradeOnly.
+const readOnlyKeyByte = 2
 
 // Append appends the canonical bytes of k.
 func (k *TraderKey) Append(buffer []byte) []byte {
+	if k.ReadOnly {
+		return append(append(buffer, k.Key[:]...), readOnlyKeyByte)
+	}
 	return codec.AppendBool(append(buffer, k.Key[:]...), k.TradeOnly)
 }
 
 // ReadTraderKey reads what TraderKey.Append wrote.
 func ReadTraderKey(decoder *codec.Decoder) (key TraderKey) {
 	decoder.Fill(key.Key[:])
-	key.TradeOnly = decoder.Bool()
+	restriction := decoder.Int(readOnlyKeyByte)
+	key.TradeOnly, key.ReadOnly = restriction == 1, restriction == readOnlyKeyByte
 	return key
 }

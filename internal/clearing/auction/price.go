@@ -95,3 +95,26 @@ func (c *candidates) choosePrice(referencePrice int64) Clearing {
 	}
 	return Clearing{Price: price, Volume: c.volume, Imbalance: -c.surplus}
 }
+
+// ClearAtPrice returns what trades at a given price. The sides are as for FindPrice.
+func ClearAtPrice(bids, asks []protocol.Level, price int64) Clearing {
+	var demand, supply int64
+	for ; len(bids) > 0 && bids[0].Price >= price; bids = bids[1:] {
+		demand += bids[0].Quantity
+	}
+	for ; len(asks) > 0 && asks[0].Price <= price; asks = asks[1:] {
+		supply += asks[0].Quantity
+	}
+	if min(demand, supply) == 0 {
+		return Clearing{}
+	}
+	return Clearing{Price: price, Volume: min(demand, supply), Imbalance: demand - supply}
+}
+
+// FindMarginalPrice returns the worst price among the best volume lots of levels, which must have that many.
+func FindMarginalPrice(levels []protocol.Level, volume int64) int64 {
+	for ; volume > levels[0].Quantity; levels = levels[1:] {
+		volume -= levels[0].Quantity
+	}
+	return levels[0].Price
+}

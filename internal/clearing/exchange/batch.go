@@ -36,6 +36,8 @@ type runningBatch struct {
 	result *Result
 	// isFinal is set by ComputeResult, after which nothing is rolled back.
 	isFinal bool
+	// delistings has, for each trader, the delisted instruments in whose books it still has orders.
+	delistings map[protocol.TraderID][]protocol.InstrumentID
 
 	// assetSections is copied to every slice. Step 4 sets it and the following fields.
 	assetSections []byte
@@ -183,6 +185,9 @@ func (e *Exchange) runAuctions() {
 	const outboxMessages = 1024
 	scratch := &e.scratch
 	scratch.isBookStale = resizeZeroed(scratch.isBookStale, len(e.instruments))
+	for id := range scratch.isBookStale {
+		scratch.isBookStale[id] = e.isReopening(id)
+	}
 	var outboxes []outbox[bookChange]
 	var withdrawals []outbox[uint32]
 	for _, task := range e.getTraderTasks() {

@@ -20,6 +20,8 @@ type auctionOutput struct {
 	// marketData is an encoded protocol.MarketData.
 	marketData []byte
 	fillCount  int
+	// band is the state after the batch. Step 4 may change it too.
+	band protocol.BandState
 	// These fields revert a speculative auction.
 	savedEntries  []savedEntry
 	previousPrice int64
@@ -40,6 +42,7 @@ type bookTask struct {
 	claims          []auction.Claim
 	claimedEntries  []uint32
 	executedEntries []executedEntry
+	trades          []tradedLots
 	marketData      protocol.MarketData
 
 	levels         levelCache
@@ -70,7 +73,7 @@ func (t *bookTask) clearBooks(ids idRange) {
 			continue
 		}
 		t.rollBackBook(protocol.InstrumentID(id))
-		if changes := e.scratch.changes.getMessages(id); len(changes)+int(e.scratch.withdrawals.counts[id]) > 0 {
+		if changes := e.scratch.changes.getMessages(id); len(changes)+int(e.scratch.withdrawals.counts[id]) > 0 || e.isReopening(id) {
 			t.clearBook(protocol.InstrumentID(id), changes)
 		}
 	}
@@ -97,17 +100,18 @@ func (t *bookTask) linkRestingOrders() {
 func (t *bookTask) clearBook(id protocol.InstrumentID, changes []bookChange) {
 	b, output := &t.exchange.books[id], &t.exchange.scratch.auctions[id]
 	firstSaved, firstInserted := len(t.savedEntries), len(t.insertedOrders)
-	output.previousPrice = b.referencePrice
+	output.previousPrice, output.band = b.referencePrice, t.exchange.bands[id]
 	b.sides[protocol.SideBuy].removeEmptyLevels()
 	b.sides[protocol.SideSell].removeEmptyLevels()
 	t.removeEntries(b, t.exchange.scratch.withdrawals.getMessages(int(id)))
 	t.applyChanges(b, changes)
 
-	clearing := t.findPrice(b)
+	clearing := t.restrictToBand(id, t.findPrice(b))
 	if clearing.Volume > 0 {
 		b.referencePrice = clearing.Price
 		t.allocateSide(id, protocol.SideBuy, clearing.Volume)
 		t.allocateSide(id, protocol.SideSell, clearing.Volume)
+		t.updateReference(id, clearing.Price)
 	}
 	t.removeOneBatchOrders(b)
 	for i := firstInserted; i < len(t.insertedOrders); i++ {

@@ -71,7 +71,7 @@ func (t *trader) commitFill(fill *protocol.Fill, instrument *instrument) {
 	}
 	o := &t.orders.slots[slot]
 	previousReservation := o.computeReservation(instrument)
-	_, o.feeCredit = computeFee(fill.Quantity*fill.Price*instrument.TickUnits, instrument.FeeRatePPM, o.feeCredit)
+	_, o.feeCredit = computeFee(fill.Quantity*fill.Price*instrument.TickUnits, instrument.getFeeRate(o.batch), o.feeCredit)
 	o.remaining = fill.Remaining
 	t.balances.holdings[o.holding].reserved += o.computeReservation(instrument) - previousReservation
 }
@@ -116,7 +116,7 @@ func (e *Exchange) commitMarketData() {
 	}
 	for id := range e.scratch.auctions {
 		output, records := &e.scratch.auctions[id], &e.marketData[id]
-		if output.marketData != nil {
+		if e.bands[id] = output.band; output.marketData != nil {
 			records.latest = marketRecord{e.batch.header.Batch, slices.Clone(output.marketData)}
 		}
 		if output.fillCount > 0 {

@@ -44,9 +44,10 @@ type Exchange struct {
 	instruments       []instrument
 	assetSymbols      map[string]bool
 	instrumentSymbols map[string]bool
-	// books and marketData are indexed by instrument.
+	// books, marketData and bands are indexed by instrument.
 	books      []book
 	marketData []marketRecords
+	bands      []protocol.BandState
 	traders    []trader
 	// dueTimesMS holds, for each trader, a time before which none of its orders expires. It is separate from traders
 	// so that a batch scans it cheaply.
@@ -57,6 +58,8 @@ type Exchange struct {
 	balanceCount int
 	// tradersByRegistrationKey has the traders that were registered under rules 2 or later.
 	tradersByRegistrationKey map[protocol.PublicKey]protocol.TraderID
+	// keyReplacementTimesMS has the traders with a pending key replacement.
+	keyReplacementTimesMS map[protocol.TraderID]int64
 	// pendingSnapshot is the latest snapshot, until it has copied every trader.
 	pendingSnapshot *Snapshot
 
@@ -69,11 +72,12 @@ type thresholds struct {
 	massCloseOrders, unsplitEventBytes, sharedPreparationWeight int
 }
 
-// instrument is padded to one cache line.
+// instrument fills one cache line.
 type instrument struct {
 	protocol.Instrument
+	// settings is never nil. It is replaced and not modified, so snapshots share it.
+	settings *protocol.MarketSettings
 	isHalted bool
-	_        [15]byte
 }
 
 // New returns the state at batch 0. network must be the result of genesis.NewNetwork, which validates genesis.
@@ -83,8 +87,10 @@ func New(genesis *protocol.Genesis, network *protocol.Network, hashSeed uint64) 
 	for _, asset := range genesis.Assets {
 		e.addAsset(asset)
 	}
-	for _, definition := range genesis.Instruments {
+	settings := genesis.GetMarketSettings()
+	for id, definition := range genesis.Instruments {
 		e.addInstrument(definition)
+		e.instruments[id].settings = settings
 	}
 	e.traders = make([]trader, 0, len(genesis.Traders))
 	for _, entry := range genesis.Traders {
@@ -111,6 +117,7 @@ func newEmptyExchange(genesis *protocol.Genesis, network *protocol.Network, hash
 		thresholds:          thresholds{maxMassCloseOrders, protocol.MaxUnsplitEventBytes, 2 * minTaskWeight},
 
 		tradersByRegistrationKey: map[protocol.PublicKey]protocol.TraderID{},
+		keyReplacementTimesMS:    map[protocol.TraderID]int64{},
 	}
 }
 
@@ -139,7 +146,7 @@ func (e *Exchange) addAsset(asset protocol.Asset) protocol.AssetID {
 }
 
 func (e *Exchange) addInstrument(definition protocol.Instrument) protocol.InstrumentID {
-	e.instruments = append(e.instruments, instrument{Instrument: definition})
+	e.instruments, e.bands = append(e.instruments, instrument{Instrument: definition, settings: &emptySettings}), append(e.bands, protocol.BandState{})
 	e.books, e.marketData = append(e.books, newBook()), append(e.marketData, marketRecords{})
 	e.instrumentSymbols[definition.Symbol] = true
 	return protocol.InstrumentID(len(e.instruments) - 1)

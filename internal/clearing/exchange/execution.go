@@ -80,7 +80,7 @@ func (x *execution) canMerge(account uint32, paidAsset protocol.AssetID) bool {
 // addFill returns the fill's fee. Nothing overflows: an auction's notional is at most what its buyers have reserved.
 func (x *execution) addFill(instrument *instrument, entry *bookEntry, price, quantity int64) (fee int64) {
 	notional, baseUnits := quantity*price*instrument.TickUnits, quantity*instrument.LotUnits
-	fee, entry.feeCredit = computeFee(notional, instrument.FeeRatePPM, entry.feeCredit)
+	fee, entry.feeCredit = computeFee(notional, instrument.getFeeRate(entry.batch), entry.feeCredit)
 	if x.fee += fee; entry.side == protocol.SideBuy {
 		x.paid, x.received = x.paid+notional+fee, x.received+baseUnits
 	} else {

@@ -68,7 +68,7 @@ func (t *traderTask) expireOrders() {
 func (e *Exchange) updateDueTime(id protocol.TraderID) {
 	trader := &e.traders[id]
 	switch {
-	case len(trader.orders.withdrawn) > 0:
+	case len(trader.orders.withdrawn) > 0 || (trader.status.Suspended && trader.orders.countOrders() > 0):
 		e.dueTimesMS[id] = 0
 	case len(trader.orders.expiries) > 0:
 		e.dueTimesMS[id] = min(trader.deadManDeadlineMS, int64(trader.orders.expiries[0].key))

@@ -23,13 +23,14 @@ const (
 // limitValues is indexed by protocol.LimitKind.
 type limitValues [protocol.LastLimitKind + 1]uint32
 
-// limitState holds a trader's limits and the state of the history rule. Nearly all traders share defaultLimitState.
+// limitState holds a trader's limits, its status and the state of the history rule. Nearly all traders share defaultLimitState.
 type limitState struct {
 	// limits has 0 for a default.
 	limits limitValues
 	// historyDebt is the debt after historyBatch. Both are 0 if there is none.
 	historyDebt, historyBatch uint64
 	isThrottled               bool
+	status                    protocol.TraderStatus
 }
 
 // defaultLimitState is never modified.

@@ -51,6 +51,9 @@ func (t *traderTask) moveAsset(operation *protocol.Operation) protocol.ResultCod
 	if code := t.checkMovementID(operation); code != protocol.ResultOK {
 		return code
 	}
+	if t.trader.status.Suspended {
+		return protocol.ResultTraderSuspended
+	}
 	if uint64(operation.Asset) >= uint64(len(e.assets)) {
 		return protocol.ResultUnknownAsset
 	}

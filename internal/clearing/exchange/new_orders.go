@@ -46,7 +46,7 @@ func (t *traderTask) indexNewOrder(changeIndex int) {
 	slot := set.appendSlot()
 	o := &set.slots[slot]
 	o.price, o.account, o.side = toRank(change.side, change.rank), change.account, change.side
-	o.instrument = protocol.InstrumentID(t.bookChanges.destinations[changeIndex])
+	o.instrument, o.batch = protocol.InstrumentID(t.bookChanges.destinations[changeIndex]), t.exchange.batch.header.Batch
 	o.clientOrderID, o.remaining, o.bookEntry = change.clientOrderID, change.remaining, uint32(changeIndex)
 	set.indexOrder(slot)
 }

@@ -38,6 +38,8 @@ type observer struct {
 	// shardOrders holds the open orders according to the sections other than parts.
 	shardOrders map[orderKey]protocol.Order
 	markets     map[protocol.InstrumentID]protocol.MarketData
+	// hasHadBand marks the instruments whose auctions only the model checks.
+	hasHadBand map[protocol.InstrumentID]bool
 	// outcomes is keyed by nonce, and records holds the last batch's formatted records.
 	outcomes map[uint64]protocol.Outcome
 	records  map[protocol.RecordKind][]string
@@ -46,7 +48,7 @@ type observer struct {
 func newObserver(t testing.TB, genesis *protocol.Genesis) *observer {
 	o := &observer{
 		t: t, balances: map[holdingKey]int64{}, orders: map[orderKey]*observedOrder{}, shardOrders: map[orderKey]protocol.Order{},
-		markets: map[protocol.InstrumentID]protocol.MarketData{}, outcomes: map[uint64]protocol.Outcome{},
+		markets: map[protocol.InstrumentID]protocol.MarketData{}, outcomes: map[uint64]protocol.Outcome{}, hasHadBand: map[protocol.InstrumentID]bool{},
 	}
 	for posting := range genesis.Postings() {
 		o.balances[newHoldingKey(posting.Account, posting.Asset)] += posting.Amount
@@ -165,6 +167,8 @@ func (o *observer) observeRecord(batch uint64, id uint32, record *protocol.Recor
 		key := newHoldingKey(record.Posting.Account, record.Posting.Asset)
 		o.balances[key] += record.Posting.Delta
 		require.Equal(o.t, o.balances[key], record.Posting.Balance)
+	case protocol.RecordBandChanged:
+		o.hasHadBand[protocol.InstrumentID(id)] = true
 	case protocol.RecordMarketData:
 		market := o.markets[protocol.InstrumentID(id)]
 		market.Bids, market.Asks = slices.Concat(record.MarketData.Bids), slices.Concat(record.MarketData.Asks)
@@ -197,6 +201,9 @@ func (o *observer) checkAuction(inputDigest protocol.Hash, instrument protocol.I
 	market.Price = cmp.Or(clearing.Price, market.Price)
 	o.markets[instrument] = market
 	for i, order := range orders {
+		if o.hasHadBand[instrument] {
+			filled[i], clearing.Price = order.fill.Quantity, order.fill.Price
+		}
 		if filled[i] > 0 || order.fill.Quantity > 0 {
 			require.Equal(o.t, filled[i], order.fill.Quantity, "order %v", order.key)
 			require.Equal(o.t, clearing.Price, order.fill.Price)

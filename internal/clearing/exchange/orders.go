@@ -33,12 +33,12 @@ type order struct {
 
 // computeReservation returns the units that o reserves of the asset that it pays with.
 func (o *order) computeReservation(instrument *instrument) int64 {
-	return instrument.computeReservation(o.side, o.price, o.remaining, o.feeCredit)
+	return instrument.computeReservation(o.side, o.price, o.remaining, o.feeCredit, o.batch)
 }
 
-func (i *instrument) computeReservation(side protocol.Side, price, quantity int64, credit feeCredit) int64 {
+func (i *instrument) computeReservation(side protocol.Side, price, quantity int64, credit feeCredit, batch uint64) int64 {
 	notional := quantity * price * i.TickUnits
-	fee, _ := computeFee(notional, i.FeeRatePPM, credit)
+	fee, _ := computeFee(notional, i.getFeeRate(batch), credit)
 	return [...]int64{protocol.SideBuy: notional + fee, protocol.SideSell: quantity * i.LotUnits}[side]
 }
 

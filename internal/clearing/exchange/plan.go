@@ -49,6 +49,7 @@ func (e *Exchange) startBatch(input *protocol.BatchInput) error {
 	scratch.revealStates = resizeZeroed(scratch.revealStates, len(input.Envelopes))
 	scratch.instrumentRecords = resizeZeroed(scratch.instrumentRecords, len(e.instruments))
 	scratch.auctions = resizeZeroed(scratch.auctions, len(e.instruments))
+	e.planMarkets()
 	for _, task := range scratch.bookTasks {
 		task.reset()
 	}

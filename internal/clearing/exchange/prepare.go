@@ -99,6 +99,8 @@ func (g *bodyGroup) decodeBody(e *Exchange, envelope *protocol.BatchEnvelope, re
 // addPlacement lists request, which belongs to the last operation, unless it names something that does not exist.
 func (g *bodyGroup) addPlacement(e *Exchange, sender protocol.TraderID, request *protocol.Order) protocol.ResultCode {
 	switch {
+	case e.traders[sender].status.Suspended:
+		return protocol.ResultTraderSuspended
 	case !e.hasInstrument(request.Instrument):
 		return protocol.ResultUnknownInstrument
 	case !e.hasAccount(request.Account):
@@ -121,22 +123,31 @@ func (o *preparedOperation) readState(e *Exchange, p *placement) {
 		o.code = protocol.ResultUnknownAccount
 		return
 	}
-	if o.code = instrument.validateOrder(request, e.batch.header.TimeMS); o.code != protocol.ResultOK {
+	if o.code = e.validateOrder(request, instrument); o.code != protocol.ResultOK {
 		return
 	}
-	o.reservation = instrument.computeReservation(request.Side, request.Price, request.Quantity, 0)
+	o.reservation = instrument.computeReservation(request.Side, request.Price, request.Quantity, 0, e.batch.header.Batch)
 	o.hasConflict = orders.find(request.ClientOrderID) != 0 || orders.crossesOwnOrder(request)
 	o.isOverBalanceLimit = e.isAtBalanceLimit(p.senderID) && balances.getBalance(request.Account, instrument.reservedAsset(request.Side.Opposite())) == 0
 }
 
 // validateOrder makes the checks that do not depend on the trader.
-func (i *instrument) validateOrder(request *protocol.Order, timeMS int64) protocol.ResultCode {
-	if i.isHalted {
+func (e *Exchange) validateOrder(request *protocol.Order, i *instrument) protocol.ResultCode {
+	switch settings, code := i.settings, i.CheckOrderSize(request.Price, request.Quantity); {
+	case settings.Delisted:
+		return protocol.ResultInstrumentDelisted
+	case i.isHalted:
 		return protocol.ResultInstrumentHalted
-	}
-	code := i.CheckOrderSize(request.Price, request.Quantity)
-	if code == protocol.ResultOK && request.TimeInForce == protocol.GoodTillTime && request.ExpiryMS <= timeMS {
+	case code != protocol.ResultOK:
+		return code
+	case settings.PriceStep > 1 && request.Price%settings.PriceStep != 0:
+		return protocol.ResultInvalidPrice
+	case settings.MaxOrderValue != 0 && request.Quantity*request.Price*i.TickUnits > settings.MaxOrderValue:
+		return protocol.ResultNotionalTooLarge
+	case settings.BandPPM != 0 && e.isOutsideBand(request):
+		return protocol.ResultPriceOutsideBand
+	case request.TimeInForce == protocol.GoodTillTime && request.ExpiryMS <= e.batch.header.TimeMS:
 		return protocol.ResultInvalidTime
 	}
-	return code
+	return protocol.ResultOK
 }

@@ -40,12 +40,18 @@ func (h *harness) submitRandomBatch(random *rand.Rand) {
 	}
 }
 
-// submitRules2Operations submits movements whose IDs collide, and low limits.
+// submitRules2Operations submits movements whose IDs collide, low limits and controls.
 func (h *harness) submitRules2Operations(random *rand.Rand) {
 	source := protocoltest.OperationSource{Random: random}
 	for range []int{0, 0, 5, 30}[random.IntN(4)] {
 		trader := protocol.TraderID(random.IntN(protocoltest.TraderCount))
 		h.submit(trader, source.DrawRules2Operation(trader))
+	}
+	if random.IntN(3) == 0 {
+		h.submit(h.genesis.Administrator, source.DrawControl(), source.DrawControl(), setMarket(protocol.SettingPauseMS, 500))
+	} else if random.IntN(2) == 0 {
+		h.submit(h.genesis.Administrator, setMarket(protocol.SettingDelisted, 0), setMarket(protocol.SettingMaxOrderValue, 0),
+			protocol.Operation{Kind: protocol.OperationSetHalt})
 	}
 }
 

@@ -29,17 +29,21 @@ type traderRegistrations struct {
 type registry struct {
 	*Exchange
 	admissionUpdates []protocol.AdmissionUpdate
+	hasNewSettings   map[protocol.InstrumentID]bool
+	haltAllCount     int
 }
 
 // applyRegistryOperations runs step 4, and returns its changes of keys.
 func (e *Exchange) applyRegistryOperations(effects []*traderEffects) []protocol.AdmissionUpdate {
-	r, tasks := registry{Exchange: e}, e.getTraderTasks()
+	r, tasks := registry{Exchange: e, hasNewSettings: map[protocol.InstrumentID]bool{}}, e.getTraderTasks()
 	for _, effect := range effects {
 		for i := range effect.registryOperations {
 			operation := &effect.registryOperations[i]
 			operation.outcome.Results[operation.index] = r.applyOperation(operation)
 		}
 	}
+	r.applyKeyReplacements()
+	r.recordSettings()
 	// The last task encodes the sections of new traders.
 	tasks[len(tasks)-1].ids.end = len(e.traders)
 	e.batch.registeredTraders = slices.Sorted(maps.Keys(e.batch.registrations))
@@ -51,9 +55,11 @@ func (r *registry) applyOperation(operation *registryOperation) protocol.ResultC
 	case kind == protocol.OperationCreateAccount:
 		return r.createAccount(operation)
 	case kind == protocol.OperationAddKey:
-		return r.addKey(operation.sender, protocol.TraderKey{Key: operation.Key, TradeOnly: operation.TradeOnly})
+		return r.addKey(operation.sender, operation.GetTraderKey())
 	case kind == protocol.OperationRevokeKey:
 		return r.revokeKey(operation.sender, operation.Key)
+	case kind == protocol.OperationCancelKeyReplacement:
+		return r.cancelKeyReplacement(operation.sender)
 	case operation.sender != r.administrator:
 		return protocol.ResultNotAuthorized
 	case kind == protocol.OperationRegisterTrader:
@@ -64,6 +70,12 @@ func (r *registry) applyOperation(operation *registryOperation) protocol.ResultC
 		return r.listInstrument(operation)
 	case kind == protocol.OperationSetLimit:
 		return r.setLimit(operation.Trader, operation.Limit)
+	case kind == protocol.OperationSetMarket:
+		return r.setMarket(operation.Instrument, operation.Setting, operation.Amount)
+	case kind == protocol.OperationSetHaltAll:
+		return r.setHaltAll(operation.Halted)
+	case kind == protocol.OperationSetSuspension:
+		return r.setSuspension(operation.Trader, operation.Suspended)
 	default:
 		return r.setHalt(operation.Instrument, operation.Halted)
 	}
@@ -82,7 +94,10 @@ func (r *registry) getRegistrations(id protocol.TraderID) *traderRegistrations {
 func (r *registry) recordKeyChange(id protocol.TraderID, key protocol.TraderKey, kind protocol.RecordKind, update protocol.AdmissionUpdateKind) {
 	registrations := r.getRegistrations(id)
 	registrations.records = (&protocol.Record{Kind: kind, Key: key}).Append(registrations.records)
-	r.admissionUpdates = append(r.admissionUpdates, protocol.AdmissionUpdate{Kind: update, Trader: id, Key: key.Key})
+	// Admission does not know a read-only key, whose envelopes therefore use no nonce or quota and cause no fee.
+	if !key.ReadOnly {
+		r.admissionUpdates = append(r.admissionUpdates, protocol.AdmissionUpdate{Kind: update, Trader: id, Key: key.Key})
+	}
 }
 
 func (r *registry) openAccount(owner protocol.TraderID) protocol.AccountID {
@@ -122,7 +137,7 @@ func (r *registry) revokeKey(id protocol.TraderID, key protocol.PublicKey) proto
 		return protocol.ResultUnknownKey
 	}
 	remaining := slices.Concat(trader.keys[:index], trader.keys[index+1:])
-	if !slices.ContainsFunc(remaining, func(other protocol.TraderKey) bool { return !other.TradeOnly }) {
+	if !slices.ContainsFunc(remaining, func(other protocol.TraderKey) bool { return !other.TradeOnly && !other.ReadOnly }) {
 		return protocol.ResultLastKey
 	}
 	r.recordKeyChange(id, trader.keys[index], protocol.RecordKeyRevoked, protocol.AdmissionRevokeKey)
@@ -158,7 +173,7 @@ func (e *Exchange) setRegistrationKey(id protocol.TraderID, key protocol.PublicK
 
 func (r *registry) setLimit(id protocol.TraderID, limit protocol.Limit) protocol.ResultCode {
 	switch {
-	case uint64(id) >= uint64(len(r.traders)):
+	case !r.hasTrader(id):
 		return protocol.ResultUnknownTrader
 	case limit.Value > protocol.MaxLimitValue:
 		return protocol.ResultInvalidAmount
@@ -194,6 +209,9 @@ func (r *registry) listInstrument(operation *registryOperation) protocol.ResultC
 	id := r.addInstrument(*operation.NewInstrument)
 	record := protocol.Record{Kind: protocol.RecordInstrumentListed, Instrument: *operation.NewInstrument}
 	r.scratch.instrumentRecords = append(r.scratch.instrumentRecords, record.Append(nil))
+	if r.scratch.auctions = append(r.scratch.auctions, auctionOutput{}); r.batch.rules >= protocol.Rules2 {
+		r.useSettings(id).BandPPM = protocol.DefaultBandPPM
+	}
 	operation.reportCreation(uint64(id), 0)
 	return protocol.ResultOK
 }
@@ -202,7 +220,9 @@ func (r *registry) setHalt(id protocol.InstrumentID, isHalted bool) protocol.Res
 	if !r.hasInstrument(id) {
 		return protocol.ResultUnknownInstrument
 	}
-	r.instruments[id].isHalted = isHalted
+	if r.instruments[id].isHalted = isHalted; r.instruments[id].settings.HaltedByAll {
+		r.useSettings(id).HaltedByAll = false
+	}
 	record := protocol.Record{Kind: protocol.RecordHaltChanged, Halted: isHalted}
 	r.scratch.instrumentRecords[id] = record.Append(r.scratch.instrumentRecords[id])
 	return protocol.ResultOK

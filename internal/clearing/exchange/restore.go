@@ -74,6 +74,7 @@ func (r *restorer) readMarkets() {
 		id := r.addInstrument(protocol.ReadInstrument(decoder))
 		r.instruments[id].isHalted, r.books[id].referencePrice = decoder.Bool(), decoder.Varint()
 		if r.hasRules2State {
+			r.instruments[id].settings, r.bands[id] = new(protocol.ReadMarketSettings(decoder)), protocol.ReadBandState(decoder)
 			r.marketData[id] = marketRecords{r.readMarketRecord(), r.readMarketRecord()}
 		}
 	}
@@ -113,6 +114,9 @@ func (r *restorer) readRules2State(id protocol.TraderID) {
 	}
 	if state.historyDebt, state.historyBatch, state.isThrottled = decoder.Uvarint(), decoder.Uvarint(), decoder.Bool(); state != defaultLimitState {
 		*trader.replaceLimitState() = state
+	}
+	if status := protocol.ReadTraderStatus(decoder); status != (protocol.TraderStatus{}) {
+		r.setStatus(id, status)
 	}
 	if decoder.Bool() {
 		r.setRegistrationKey(id, protocol.PublicKey(decoder.Hash()))
@@ -248,7 +252,7 @@ func (r *restorer) readOrders(id protocol.TraderID) {
 			sequence:      sequence,
 		}
 		if r.hasRules2State {
-			o.quantity, o.withdrawalReason = int64(decoder.Uvarint()), protocol.CloseReason(decoder.Int(int(protocol.CloseDeadManSwitch)))
+			o.quantity, o.withdrawalReason = int64(decoder.Uvarint()), protocol.CloseReason(decoder.Int(int(protocol.CloseSuspended)))
 		}
 		if !r.findFunds(trader, &o) || trader.orders.find(o.clientOrderID) != 0 {
 			decoder.Failf("order %d of trader %d is invalid, unfunded or repeated", o.clientOrderID, id)

@@ -48,7 +48,7 @@ func (t *bookTask) rollBackBook(id protocol.InstrumentID) {
 	for i := len(output.savedEntries) - 1; i >= 0; i-- {
 		t.restoreEntry(b, &output.savedEntries[i])
 	}
-	b.referencePrice, *output = output.previousPrice, auctionOutput{}
+	b.referencePrice, *output = output.previousPrice, auctionOutput{band: t.exchange.bands[id]}
 }
 
 // restoreEntry reverts the last change of b. So a freed entry is the next to be allocated, and its former neighbors are

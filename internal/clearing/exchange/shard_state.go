@@ -18,11 +18,11 @@ func (s *Snapshot) ScanShardState(visitor shardstate.Visitor) {
 	for id := range s.instruments {
 		visitor.VisitListing(&ledgerrpc.Listing{
 			ID: protocol.InstrumentID(id), Instrument: s.instruments[id].Instrument, Halted: s.instruments[id].isHalted,
-			Latest: s.marketData[id].latest.decode(), Auction: s.marketData[id].auction.decode(),
+			Latest: s.marketData[id].latest.decode(), Auction: s.marketData[id].auction.decode(), Settings: *s.instruments[id].settings, Band: s.bands[id],
 		})
 	}
 	for id := range protocol.TraderID(len(traders)) {
-		traders[id].Keys = s.getTrader(id).settings.keys
+		traders[id].Keys, traders[id].Status = s.getTrader(id).settings.keys, s.getTrader(id).settings.status
 		visitor.VisitTrader(id, &traders[id])
 		scanOrders(visitor, id, s.getTrader(id).orders)
 	}

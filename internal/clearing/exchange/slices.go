@@ -150,12 +150,13 @@ func (e *Exchange) assembleSlice(shard int) []byte {
 
 func (e *Exchange) appendInstrumentSections(sections []byte, shard int) []byte {
 	auctions, registryRecords := e.scratch.auctions, e.scratch.instrumentRecords
+	var band []byte
 	for id := shard; id < len(registryRecords); id += e.network.Parameters.ShardCount {
-		if id < len(auctions) && auctions[id].marketData != nil {
+		if band = e.appendBandRecord(band[:0], id); auctions[id].marketData != nil {
 			kind := []byte{byte(protocol.RecordMarketData)}
-			sections = protocol.AppendSection(sections, protocol.SectionInstrument, uint32(id), kind, auctions[id].marketData, registryRecords[id])
-		} else if len(registryRecords[id]) > 0 {
-			sections = protocol.AppendSection(sections, protocol.SectionInstrument, uint32(id), registryRecords[id])
+			sections = protocol.AppendSection(sections, protocol.SectionInstrument, uint32(id), kind, auctions[id].marketData, registryRecords[id], band)
+		} else if len(registryRecords[id])+len(band) > 0 {
+			sections = protocol.AppendSection(sections, protocol.SectionInstrument, uint32(id), registryRecords[id], band)
 		}
 	}
 	return sections

@@ -23,9 +23,10 @@ type Snapshot struct {
 	header      protocol.ResultHeader
 	assets      []protocol.Asset
 	instruments []instrument
-	// referencePrices and marketData are indexed by instrument.
+	// referencePrices, marketData and bands are indexed by instrument.
 	referencePrices   []int64
 	marketData        []marketRecords
+	bands             []protocol.BandState
 	owners            []protocol.TraderID
 	defaultQuotaSlots uint32
 
@@ -62,8 +63,8 @@ func (e *Exchange) Snapshot() *Snapshot {
 	s := &Snapshot{
 		version: getSnapshotVersion(e.network.RulesAt(e.header.Batch)), header: e.header, assets: e.assets, owners: e.owners,
 		instruments: slices.Clone(e.instruments), referencePrices: make([]int64, len(e.books)), marketData: slices.Clone(e.marketData),
-		defaultQuotaSlots: e.network.Parameters.TraderQuotaSlots,
-		liveTraders:       e.traders, pages: make([]atomic.Pointer[snapshotPage], len(e.traders)/snapshotPageTraders+1),
+		defaultQuotaSlots: e.network.Parameters.TraderQuotaSlots, bands: slices.Clone(e.bands),
+		liveTraders: e.traders, pages: make([]atomic.Pointer[snapshotPage], len(e.traders)/snapshotPageTraders+1),
 	}
 	for id := range e.books {
 		s.referencePrices[id] = e.books[id].referencePrice

@@ -40,6 +40,7 @@ func (s *Snapshot) appendMarkets(buffer []byte) []byte {
 		if buffer = binary.AppendVarint(buffer, s.referencePrices[id]); s.version == rules1SnapshotVersion {
 			continue
 		}
+		buffer = s.bands[id].Append(s.instruments[id].settings.Append(buffer))
 		for _, record := range [...]marketRecord{s.marketData[id].latest, s.marketData[id].auction} {
 			buffer = codec.AppendBytes(appendUvarints(buffer, record.batch), record.payload)
 		}
@@ -94,6 +95,7 @@ func (t *traderSnapshot) appendRules2State(buffer []byte) []byte {
 		buffer = appendUvarints(buffer, uint64(limit))
 	}
 	buffer = codec.AppendBool(appendUvarints(buffer, t.settings.historyDebt, t.settings.historyBatch), t.settings.isThrottled)
+	buffer = t.settings.status.Append(buffer)
 	if buffer = codec.AppendBool(buffer, t.registrationKey != nil); t.registrationKey != nil {
 		buffer = append(buffer, t.registrationKey[:]...)
 	}

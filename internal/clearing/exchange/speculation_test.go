@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/protocol/protocoltest"
 )
 
 // speculateRandomly speculates with reveals that are added and withdrawn, and then restores those of input.
@@ -38,6 +39,8 @@ func TestSpeculationChangesNoResultOrSnapshot(t *testing.T) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			random, h := rand.New(rand.NewPCG(seed, 2)), newScarceHarness(t, seed)
 			h.upgradeRulesAt(1 + seed%3*10)
+			h.exchange.network.ParametersAt(30).KeyReplacementDelayMS = 2 * batchIntervalMS
+			protocoltest.Amend(h.exchange.network, 22, protocol.ReplaceTraderKey("1", protocoltest.DeriveKey("spare", 0).PublicKey().String()))
 			replica := h.restoreReplica(seed)
 			if seed%4 == 0 {
 				h.exchange.balanceCount, replica.balanceCount = 2*rules1BaseBalanceLimit, 2*rules1BaseBalanceLimit

@@ -121,6 +121,7 @@ func (t *traderTask) applyTrader(p *participant) {
 	firstClosed, firstClosure := len(t.closedOrders), len(t.closureRecords)
 
 	t.expireOrders()
+	t.closeBarredOrders()
 	if envelopes := getSpan(e.batch.input.Envelopes, p.envelopes); len(envelopes) > 0 {
 		t.applyEnvelopes(envelopes)
 	}
@@ -166,12 +167,12 @@ func (t *traderTask) markStaleBooks(isStale []bool) {
 
 // classifyEnvelope returns the status of envelope, assuming that its body is well formed.
 func (t *traderTask) classifyEnvelope(envelope *protocol.BatchEnvelope) protocol.OutcomeStatus {
-	switch {
+	switch keyIndex := t.trader.findKey(envelope.Key); {
 	case envelope.Verdict == protocol.VerdictOverQuota:
 		return protocol.OutcomeOverQuota
 	case envelope.Verdict == protocol.VerdictNonceReused:
 		return protocol.OutcomeNonceReused
-	case t.trader.findKey(envelope.Key) < 0:
+	case keyIndex < 0 || t.trader.keys[keyIndex].ReadOnly:
 		return protocol.OutcomeKeyRevoked
 	case !envelope.Revealed:
 		return protocol.OutcomeUnrevealed

@@ -2,6 +2,7 @@ package auth
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"kiwara.example/kiwara/internal/gateway/ledgerclient"
@@ -77,7 +78,7 @@ func (a *attempt) lookUpKey(credential *kiwarav1.Credential, done func(isAdded b
 		case err != nil && !errors.Is(err, ledgerclient.ErrNotFound):
 			done(false, records.ConvertError(err))
 		case err == nil && record.HasKey(key):
-			done(a.authenticator.addLogin(a.session, trader, key, batch))
+			done(a.authenticator.addLogin(a.session, trader, key, slices.Contains(record.Keys, protocol.TraderKey{Key: key, ReadOnly: true}), batch))
 		case batch < a.minBatch:
 			a.repeatLookupAtMinBatch(credential, done)
 		default:

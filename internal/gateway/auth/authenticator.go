@@ -42,8 +42,8 @@ type Authenticator struct {
 }
 
 type traderLogins struct {
-	// shared is nil before the first login.
-	shared *session.Trader
+	// shared and readOnly are nil before the first login with their kind of key.
+	shared, readOnly *session.Trader
 	// logins may hold closed sessions.
 	logins []login
 	// lastRevocationBatch is the last published batch that revoked one of the trader's keys.
@@ -84,8 +84,20 @@ func (a *Authenticator) getTrader(id protocol.TraderID) *traderLogins {
 	return a.traders[id]
 }
 
+func (t *traderLogins) useShared(id protocol.TraderID, isReadOnly bool) *session.Trader {
+	shared := &t.shared
+	if isReadOnly {
+		shared = &t.readOnly
+	}
+	if *shared == nil {
+		*shared = session.NewTrader(id)
+		(*shared).IsReadOnly = isReadOnly
+	}
+	return *shared
+}
+
 // addLogin adds the trader id to client, given that key was registered as of batch.
-func (a *Authenticator) addLogin(client *session.Session, id protocol.TraderID, key protocol.PublicKey, batch uint64) (isAdded bool, failure *kiwarav1.Error) {
+func (a *Authenticator) addLogin(client *session.Session, id protocol.TraderID, key protocol.PublicKey, isReadOnly bool, batch uint64) (isAdded bool, failure *kiwarav1.Error) {
 	trader := a.getTrader(id)
 	trader.logins = slices.DeleteFunc(trader.logins, func(old login) bool { return old.session.IsClosed() })
 	switch {
@@ -93,12 +105,10 @@ func (a *Authenticator) addLogin(client *session.Session, id protocol.TraderID, 
 		return false, nil
 	case trader.lastRevocationBatch > batch:
 		return false, session.NewError(kiwarav1.ErrorCode_ERROR_CODE_UNAVAILABLE, "batch %d changed the keys of trader %d", trader.lastRevocationBatch, id)
-	case len(trader.logins) >= maxTraderLogins:
+	case len(trader.logins) >= maxTraderLogins || (isReadOnly && len(trader.logins) >= maxTraderLogins/2):
 		return false, session.NewOverloadedError(session.RetryDelay, "trader %d has %d connections", id, len(trader.logins))
-	case trader.shared == nil:
-		trader.shared = session.NewTrader(id)
 	}
-	if failure = client.AddTrader(trader.shared); failure != nil {
+	if failure = client.AddTrader(trader.useShared(id, isReadOnly)); failure != nil {
 		return false, failure
 	}
 	trader.logins = append(trader.logins, login{client, key})

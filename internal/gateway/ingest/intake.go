@@ -86,13 +86,15 @@ func (i *Ingest) SubmitEnvelopes(now time.Duration, client *session.Session, sub
 	if i.intake.isDraining.Load() {
 		return len(submissions)
 	}
-	var unauthenticatedIDs, overloadedIDs []byte
+	var unauthenticatedIDs, readOnlyIDs, overloadedIDs []byte
 	accepted := submissions[:0]
 	for _, current := range submissions {
 		current.session = client
 		switch trader := client.FindTrader(current.envelope.Trader); {
 		case trader == nil:
 			unauthenticatedIDs = append(unauthenticatedIDs, current.id[:]...)
+		case trader.IsReadOnly:
+			readOnlyIDs = append(readOnlyIDs, current.id[:]...)
 		case !i.control.allocator.TryCharge(now, trader.Credit, &current.envelope):
 			overloadedIDs = append(overloadedIDs, current.id[:]...)
 		default:
@@ -108,6 +110,9 @@ func (i *Ingest) SubmitEnvelopes(now time.Duration, client *session.Session, sub
 	}
 	if len(accepted) > 0 && i.intake.submissions.AddItem(accepted) {
 		i.loop.Post(i.scheduleCommits)
+	}
+	if readOnlyIDs != nil {
+		i.refuseEnvelopes(client, readOnlyIDs, session.NewError(kiwarav1.ErrorCode_ERROR_CODE_PERMISSION_DENIED, "the trader has authenticated with a read-only key"))
 	}
 	if unauthenticatedIDs != nil {
 		i.refuseEnvelopes(client, unauthenticatedIDs,

@@ -42,7 +42,8 @@ func getNextBatch(page *ledgerclient.HistoryPage, newestFirst bool) uint64 {
 func (q *query) planHistory(request *kiwarav1.GetHistory) plan {
 	trader := protocol.TraderID(request.Trader)
 	excludedKinds, failure := getExcludedKinds(request.Kinds, request.LastRecordKind)
-	selected := records.Selection{Traders: []protocol.TraderID{trader}, ExcludedKinds: excludedKinds, Canonical: request.Canonical, Fragments: request.Fragments}
+	selected := records.Selection{Traders: []protocol.TraderID{trader}, KnowsOnlyRules1: request.LastRecordKind == 0,
+		ExcludedKinds: excludedKinds, Canonical: request.Canonical, Fragments: request.Fragments}
 	failure = cmp.Or(q.session.CheckTrader(request.Trader), failure, session.CheckArgument("offset", request.Offset, 0, math.MaxUint32))
 	return plan{failure, historyEstimate, func() {
 		history := ledgerclient.HistoryQuery{

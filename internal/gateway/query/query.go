@@ -13,6 +13,7 @@ import (
 	"kiwara.example/kiwara/internal/gateway/records"
 	"kiwara.example/kiwara/internal/gateway/session"
 	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
 	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
 )
@@ -39,6 +40,9 @@ const (
 
 // Service answers the queries of all sessions. One event loop must make all calls.
 type Service struct {
+	// Administrator may list the traders.
+	Administrator protocol.TraderID
+
 	environment node.Environment
 	ledger      *ledgerclient.Reader
 	scheduler   *budget.Scheduler
@@ -142,6 +146,8 @@ func (q *query) makePlan() plan {
 	switch body := q.request.Body.(type) {
 	case *kiwarav1.ClientMessage_GetTrader:
 		return q.planTrader(body.GetTrader)
+	case *kiwarav1.ClientMessage_ListTraders:
+		return q.planTraderList(body.ListTraders)
 	case *kiwarav1.ClientMessage_GetBalances:
 		return q.planBalances(body.GetBalances)
 	case *kiwarav1.ClientMessage_GetOpenOrders:

@@ -26,7 +26,7 @@ func checkPageLimit(limit uint32) *kiwarav1.Error {
 func (q *query) planTrader(request *kiwarav1.GetTrader) plan {
 	buildPage := func(trader ledgerrpc.Trader) *kiwarav1.ServerMessage {
 		q.cost += rowCost * time.Duration(len(trader.Keys)+len(trader.Accounts))
-		page := &kiwarav1.Trader{Batch: q.batch, Keys: records.ConvertEach(trader.Keys, records.ConvertKey)}
+		page := &kiwarav1.Trader{Batch: q.batch, Keys: records.ConvertEach(trader.Keys, records.ConvertKey), Status: records.ConvertStatus(&trader.Status)}
 		ranges := trader.Accounts[sort.Search(len(trader.Accounts), func(i int) bool { return uint64(trader.Accounts[i].First) >= request.FirstAccount }):]
 		if limit := int(request.Limit); limit > 0 && len(ranges) > limit {
 			ranges, page.NextAccount = ranges[:limit], new(uint64(ranges[limit].First))
@@ -91,7 +91,7 @@ func (q *query) readMarket(request *kiwarav1.GetMarket) {
 	q.service.ledger.ReadMarket(q.batch, protocol.InstrumentID(request.Instrument), replyOnRead(q, func(listing ledgerrpc.Listing) *kiwarav1.ServerMessage {
 		return &kiwarav1.ServerMessage{Body: &kiwarav1.ServerMessage_Market{Market: &kiwarav1.Market{
 			Batch: q.batch, Instrument: request.Instrument, Data: records.ConvertMarketData(&listing.Latest.MarketData),
-			LastAuction: records.ConvertMarketData(&listing.Auction.MarketData), LastAuctionBatch: listing.Auction.Batch,
+			LastAuction: records.ConvertMarketData(&listing.Auction.MarketData), LastAuctionBatch: listing.Auction.Batch, Band: records.ConvertBand(&listing.Band),
 		}}}
 	}))
 }

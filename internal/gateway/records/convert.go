@@ -2,6 +2,7 @@ package records
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 
 	"kiwara.example/kiwara/internal/gateway/ledgerclient"
@@ -67,6 +68,8 @@ func convertRecord(record *protocol.Record) *kiwarav1.Record {
 		}}
 	case protocol.RecordLimitChanged:
 		message.Record = &kiwarav1.Record_LimitChanged{LimitChanged: &kiwarav1.Limit{Kind: kiwarav1.LimitKind(record.Limit.Kind), Value: record.Limit.Value}}
+	case protocol.RecordStatusChanged:
+		message.Record = &kiwarav1.Record_StatusChanged{StatusChanged: ConvertStatus(&record.Status)}
 	default:
 	}
 	return message
@@ -105,7 +108,21 @@ func convertFill(fill *protocol.Fill) *kiwarav1.Fill {
 
 // ConvertKey returns the API form of key.
 func ConvertKey(key *protocol.TraderKey) *kiwarav1.TraderKey {
-	return &kiwarav1.TraderKey{Key: bytes.Clone(key.Key[:]), TradeOnly: key.TradeOnly}
+	return &kiwarav1.TraderKey{Key: bytes.Clone(key.Key[:]), TradeOnly: key.TradeOnly, ReadOnly: key.ReadOnly}
+}
+
+// ConvertStatus returns the API form of status.
+func ConvertStatus(status *protocol.TraderStatus) *kiwarav1.TraderStatus {
+	message := &kiwarav1.TraderStatus{Suspended: status.Suspended, ReplacementTimeMs: status.ReplacementTimeMS}
+	if status.ReplacementTimeMS != 0 {
+		message.ReplacementKey = bytes.Clone(status.ReplacementKey[:])
+	}
+	return message
+}
+
+// ConvertBand returns the API form of band.
+func ConvertBand(band *protocol.BandState) *kiwarav1.Band {
+	return &kiwarav1.Band{Reference: band.Reference, ReopeningTimeMs: band.ReopeningTimeMS}
 }
 
 // ConvertAccountRange returns the API form of accounts.
@@ -143,10 +160,17 @@ func ConvertCatalog(batch uint64, catalog ledgerclient.Catalog) *kiwarav1.Catalo
 }
 
 func convertListing(listing *ledgerrpc.Listing) *kiwarav1.Instrument {
-	return &kiwarav1.Instrument{
+	settings := &listing.Settings
+	message := &kiwarav1.Instrument{
 		Id: uint32(listing.ID), Symbol: listing.Symbol, Base: uint32(listing.Base), Quote: uint32(listing.Quote),
 		LotUnits: listing.LotUnits, TickUnits: listing.TickUnits, FeeRatePpm: listing.FeeRatePPM, Halted: listing.Halted,
+		PriceStep: max(1, settings.PriceStep), MaxOrderValue: settings.MaxOrderValue, BandPpm: uint32(settings.BandPPM),
+		PauseMs: uint32(cmp.Or(settings.PauseMS, protocol.DefaultPauseMS)), Delisted: settings.Delisted,
 	}
+	for _, change := range settings.FeeChanges {
+		message.FeeRatePpm, message.FeeFirstBatch = change.RatePPM, change.FirstBatch
+	}
+	return message
 }
 
 // ConvertError returns the API form of the error of a ledger read or an Encoder.

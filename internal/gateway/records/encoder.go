@@ -133,9 +133,12 @@ func (e *Encoder) appendRecords(section *traderSection, sectionStart int) {
 	for offset := 0; e.err == nil && e.fragment.NextOffset == 0 && reader.Next(); offset = reader.Offset() {
 		byteCost := filteredByteCost
 		if e.includesItem(sectionStart+offset) && e.isSelected(reader.Kind, section) {
-			if e.selected.Canonical {
+			switch isDowngraded := e.selected.KnowsOnlyRules1 && downgradeRecord(&reader.Record); {
+			case e.selected.Canonical && isDowngraded:
+				e.traderRecords = reader.Append(e.traderRecords)
+			case e.selected.Canonical:
 				e.traderRecords = append(e.traderRecords, section.records[offset:reader.Offset()]...)
-			} else {
+			default:
 				message := convertRecord(&reader.Record)
 				if fill := message.GetFill(); fill != nil {
 					fill.Id = protocol.FormatFillID(e.view.header.Batch, section.trader, fill.ClientOrderId)

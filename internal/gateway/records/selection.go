@@ -48,6 +48,8 @@ type Selection struct {
 	// ExcludedKinds has bit k set if the traders' records of kind k are omitted.
 	ExcludedKinds                 uint32
 	Tickers, Canonical, Fragments bool
+	// KnowsOnlyRules1 is set for a request without last_record_kind, which also excludes some kinds.
+	KnowsOnlyRules1 bool
 }
 
 // SortIDs returns a strictly increasing copy of ids.

@@ -122,11 +122,16 @@ func (m *market) encodeUpdate(instrument protocol.InstrumentID) ([]byte, error) 
 	m.once.Do(func() {
 		update := &kiwarav1.MarketUpdate{Instrument: uint32(instrument)}
 		m.err = m.visitRecords(func(record *protocol.Record) {
-			if record.Kind == protocol.RecordMarketData {
+			switch record.Kind {
+			case protocol.RecordMarketData:
 				update.Data = ConvertMarketData(&record.MarketData)
-			}
-			if record.Kind == protocol.RecordHaltChanged {
+			case protocol.RecordHaltChanged:
 				update.Halted = new(record.Halted)
+			case protocol.RecordBandChanged:
+				update.Band = ConvertBand(&record.Band)
+			case protocol.RecordSettingsChanged:
+				update.SettingsChanged = true
+			default:
 			}
 		})
 		m.field = appendMessage(nil, marketsField, update)

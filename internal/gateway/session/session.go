@@ -48,15 +48,18 @@ func newOwner() *Owner {
 	return &Owner{InputTime: tokenbucket.NewTimeShare(inputTimeShare, inputTimeBurst, maxInputTimeDebt)}
 }
 
-// Trader is what the sessions of one trader share.
+// Trader is what the sessions of one trader share. Those with a read-only key share another, with its own budgets.
 type Trader struct {
-	ID     protocol.TraderID
-	Credit *credit.Account
-	owner  *Owner
+	ID         protocol.TraderID
+	Credit     *credit.Account
+	IsReadOnly bool
+	owner      *Owner
 }
 
 // NewTrader returns a Trader that has used nothing.
-func NewTrader(id protocol.TraderID) *Trader { return &Trader{id, credit.NewAccount(), newOwner()} }
+func NewTrader(id protocol.TraderID) *Trader {
+	return &Trader{ID: id, Credit: credit.NewAccount(), owner: newOwner()}
+}
 
 // Session is one client connection.
 type Session struct {

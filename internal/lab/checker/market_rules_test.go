@@ -16,12 +16,12 @@ import (
 
 const (
 	orderFailures    = "invalid_quantity invalid_price notional_too_large invalid_time duplicate_order_id self_trade insufficient_funds"
-	movementFailures = "unknown_asset unknown_account invalid_amount already_applied movement_id_conflict"
+	movementFailures = "unknown_asset unknown_account invalid_amount already_applied movement_id_conflict trader_suspended"
 )
 
 // failuresByOperation lists the failures of docs/market-rules.md.
 var failuresByOperation = map[protocol.OperationKind]string{
-	protocol.OperationPlaceOrder:       orderFailures + " unknown_instrument unknown_account instrument_halted limit_exceeded",
+	protocol.OperationPlaceOrder:       orderFailures + " unknown_instrument unknown_account instrument_halted limit_exceeded price_outside_band instrument_delisted trader_suspended",
 	protocol.OperationCancelOrder:      "unknown_order",
 	protocol.OperationReplaceOrder:     "unknown_order replace_mismatch duplicate_order_id",
 	protocol.OperationCancelAll:        "unknown_instrument unknown_account",
@@ -37,6 +37,11 @@ var failuresByOperation = map[protocol.OperationKind]string{
 	protocol.OperationListInstrument:   "not_authorized invalid_definition duplicate_symbol",
 	protocol.OperationSetHalt:          "not_authorized unknown_instrument",
 	protocol.OperationSetLimit:         "not_authorized unknown_trader invalid_amount",
+	protocol.OperationSetMarket:        "not_authorized unknown_instrument invalid_amount",
+	protocol.OperationSetHaltAll:       "not_authorized",
+	protocol.OperationSetSuspension:    "not_authorized unknown_trader",
+
+	protocol.OperationCancelKeyReplacement: "not_authorized unknown_key",
 }
 
 // recordRareFailures causes the failures that random histories do not reach.
@@ -67,6 +72,7 @@ func TestEachResultOfEachOperationIsChecked(t *testing.T) {
 	for seed := uint64(0); seed < 100 && len(unchecked) > 0; seed++ {
 		falsifyResults(t, recordRandomHistory(t, seed, 100), unchecked)
 		falsifyResults(t, recordUpgradedHistory(t, seed), unchecked)
+		falsifyResults(t, recordControlledHistory(t, seed), unchecked)
 	}
 	require.Empty(t, unchecked)
 }

@@ -80,6 +80,9 @@ func (c *Checker) checkInstrumentSection(batch uint64, section *protocol.Section
 	expected := c.model.MarketData(protocol.InstrumentID(section.ID))
 	var reader protocol.RecordReader
 	for reader.Reset(section); reader.Next(); {
+		if band := c.model.GetBand(protocol.InstrumentID(section.ID)); reader.Kind == protocol.RecordBandChanged && reader.Band != band {
+			c.addViolation(PromiseClearingRule, batch, "instrument %d has %v, expected %+v", section.ID, &reader.Record, band)
+		}
 		if reader.Kind != protocol.RecordMarketData {
 			continue
 		}

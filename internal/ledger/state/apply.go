@@ -31,7 +31,7 @@ func (s *State) Apply(entry *ledgerrpc.Entry) error {
 // applyRegistryRecord may overtake queued updates, because it changes no balance or order.
 func (s *State) applyRegistryRecord(undo *undoLog, shard int, id uint32, record *protocol.Record) {
 	switch record.Kind {
-	case protocol.RecordAccountCreated, protocol.RecordKeyAdded, protocol.RecordKeyRevoked:
+	case protocol.RecordAccountCreated, protocol.RecordKeyAdded, protocol.RecordKeyRevoked, protocol.RecordStatusChanged:
 		s.applyRegistration(undo, shard, protocol.TraderID(id), record)
 	case protocol.RecordAssetRegistered:
 		// Every shard's slice repeats the record.
@@ -42,6 +42,10 @@ func (s *State) applyRegistryRecord(undo *undoLog, shard int, id uint32, record 
 		s.replaceListing(undo, protocol.InstrumentID(id)).instrument = record.Instrument
 	case protocol.RecordHaltChanged:
 		s.replaceListing(undo, protocol.InstrumentID(id)).halted = record.Halted
+	case protocol.RecordSettingsChanged:
+		s.replaceListing(undo, protocol.InstrumentID(id)).settings = new(record.Settings)
+	case protocol.RecordBandChanged:
+		s.replaceListing(undo, protocol.InstrumentID(id)).band = record.Band
 	}
 }
 
@@ -65,13 +69,15 @@ func (s *State) applyRegistration(undo *undoLog, shard int, id protocol.TraderID
 	// Only the first change of a trader in a batch needs to copy its lists.
 	if !undo.traders.endsWith(id) {
 		undo.traders.add(id, &trader)
-		trader = ledgerrpc.Trader{Keys: slices.Clone(trader.Keys), Accounts: slices.Clone(trader.Accounts)}
+		trader.Keys, trader.Accounts = slices.Clone(trader.Keys), slices.Clone(trader.Accounts)
 	}
 	switch record.Kind {
 	case protocol.RecordKeyAdded:
 		trader.Keys = append(trader.Keys, record.Key)
 	case protocol.RecordKeyRevoked:
 		trader.Keys = slices.DeleteFunc(trader.Keys, func(key protocol.TraderKey) bool { return key.Key == record.Key.Key })
+	case protocol.RecordStatusChanged:
+		trader.Status = record.Status
 	default:
 		trader.AddAccount(record.Account)
 	}
@@ -83,6 +89,8 @@ func (s *State) replaceListing(undo *undoLog, id protocol.InstrumentID) *listing
 	current, updated := s.listings[id], &listing{}
 	if current != nil {
 		*updated = *current
+	} else {
+		updated.settings = &protocol.MarketSettings{}
 	}
 	undo.listings.add(id, &current)
 	s.listings[id] = updated

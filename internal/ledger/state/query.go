@@ -106,7 +106,7 @@ func (s *State) readAssets(batch uint64) []protocol.Asset {
 }
 
 func (l *listing) decode(id protocol.InstrumentID) ledgerrpc.Listing {
-	return ledgerrpc.Listing{ID: id, Instrument: l.instrument, Halted: l.halted, Latest: l.latest.decode(), Auction: l.auction.decode()}
+	return ledgerrpc.Listing{ID: id, Instrument: l.instrument, Halted: l.halted, Latest: l.latest.decode(), Auction: l.auction.decode(), Settings: *l.settings, Band: l.band}
 }
 
 func (m encodedMarket) decode() ledgerrpc.MarketState {

@@ -152,7 +152,7 @@ func (r restorer) VisitListing(row *ledgerrpc.Listing) {
 		return encodedMarket{market.Batch, market.Append(nil)}
 	}
 	if r.isSelected[r.getShard(uint64(row.ID))] {
-		r.listings[row.ID] = &listing{row.Instrument, row.Halted, encode(&row.Latest), encode(&row.Auction)}
+		r.listings[row.ID] = &listing{row.Instrument, row.Halted, encode(&row.Latest), encode(&row.Auction), new(row.Settings), row.Band}
 	}
 }
 

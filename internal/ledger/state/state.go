@@ -68,6 +68,8 @@ type listing struct {
 	instrument      protocol.Instrument
 	halted          bool
 	latest, auction encodedMarket
+	settings        *protocol.MarketSettings
+	band            protocol.BandState
 }
 
 type encodedMarket struct {
@@ -98,7 +100,7 @@ func New(config Config) *State {
 	state.assets = slices.Clone(genesis.Assets)
 	for id, instrument := range genesis.Instruments {
 		if state.isHosted(uint64(id)) {
-			state.listings[protocol.InstrumentID(id)] = &listing{instrument: instrument}
+			state.listings[protocol.InstrumentID(id)] = &listing{instrument: instrument, settings: genesis.GetMarketSettings()}
 		}
 	}
 	firstAccounts := genesis.FirstAccounts()

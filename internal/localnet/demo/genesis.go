@@ -41,6 +41,7 @@ func generateGenesis() (*protocol.Genesis, []client.Trader) {
 	genesis := &protocol.Genesis{
 		Version:    protocol.GenesisVersion,
 		Topology:   protocol.Topology{Name: "demo", Parameters: protocol.DefaultParameters()},
+		BandPPM:    protocol.DefaultBandPPM,
 		FeeAccount: getAccount(AdministratorID),
 		Assets:     []protocol.Asset{quoteAsset: {Symbol: "USD", Decimals: 2}},
 	}

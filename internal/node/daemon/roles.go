@@ -75,7 +75,7 @@ func (d *daemon) createMatcher(stores []objectstore.Store) {
 
 func (d *daemon) createGateway() error {
 	loops, dispatchers := d.createGatewayLoops()
-	core := gateway.New(d.environment, gateway.Config{Network: d.network, Index: d.id.Index, Key: d.key, MaxSessions: getMaxSessions(), Loops: loops})
+	core := gateway.New(d.environment, gateway.Config{Network: d.network, Administrator: d.genesis.Administrator, Index: d.id.Index, Key: d.key, MaxSessions: getMaxSessions(), Loops: loops})
 	d.core, d.drain = core, core.Drain
 	mux := http.NewServeMux()
 	api := server.NewHandler(core, dispatchers, d.partition.WaitUntilHealed)

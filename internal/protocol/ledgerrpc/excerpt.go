@@ -14,7 +14,7 @@ import (
 // Summary is what every gateway needs to know about a slice, whichever traders it serves.
 type Summary struct {
 	OperationCount, FillCount uint32
-	// ChangesCatalog is set if an asset or an instrument was added, halted or resumed.
+	// ChangesCatalog is set if an asset or an instrument was added, changed, halted or resumed.
 	ChangesCatalog bool
 	Revocations    []Revocation
 }
@@ -41,7 +41,7 @@ func (s *Summary) addRecord(section *protocol.Section, record *protocol.Record) 
 		s.FillCount++
 	case protocol.RecordKeyRevoked:
 		s.Revocations = append(s.Revocations, Revocation{protocol.TraderID(section.ID), record.Key.Key})
-	case protocol.RecordAssetRegistered, protocol.RecordInstrumentListed, protocol.RecordHaltChanged:
+	case protocol.RecordAssetRegistered, protocol.RecordInstrumentListed, protocol.RecordHaltChanged, protocol.RecordSettingsChanged:
 		s.ChangesCatalog = true
 	}
 }

@@ -19,7 +19,16 @@ type AccountRange struct {
 type Trader struct {
 	Keys     []protocol.TraderKey
 	Accounts []AccountRange
+	Status   protocol.TraderStatus
 }
+
+// These flags mark the parts of a row that rules 2 added. A row without them has the bytes of rules 1.
+const (
+	// traderStatusFlag is added to the number of keys.
+	traderStatusFlag = 64
+	// listingControlsFlag is added to the bool Halted.
+	listingControlsFlag = 2
+)
 
 // AddAccount appends id, which must be above t's other accounts.
 func (t *Trader) AddAccount(id protocol.AccountID) {
@@ -37,18 +46,32 @@ func (t *Trader) HasKey(key protocol.PublicKey) bool {
 
 // Append appends the canonical bytes of t.
 func (t *Trader) Append(buffer []byte) []byte {
-	buffer = codec.AppendList(buffer, t.Keys, (*protocol.TraderKey).Append)
+	countIndex := len(buffer)
+	if buffer = codec.AppendList(buffer, t.Keys, (*protocol.TraderKey).Append); t.Status != (protocol.TraderStatus{}) {
+		buffer[countIndex] += traderStatusFlag
+		buffer = t.Status.Append(buffer)
+	}
 	return codec.AppendList(buffer, t.Accounts, func(accounts *AccountRange, buffer []byte) []byte {
 		return appendUvarints(buffer, uint64(accounts.First), uint64(accounts.Count))
 	})
 }
 
 // ReadTrader reads what Trader.Append wrote.
-func ReadTrader(decoder *codec.Decoder) Trader {
+func ReadTrader(decoder *codec.Decoder) (trader Trader) {
 	readRange := func(decoder *codec.Decoder) AccountRange {
 		return AccountRange{protocol.AccountID(decoder.Uvarint()), decoder.Uvarint32()}
 	}
-	return Trader{codec.ReadList(decoder, protocol.ReadTraderKey), codec.ReadList(decoder, readRange)}
+	flaggedCount := decoder.Int(traderStatusFlag + protocol.MaxKeysPerTrader)
+	for range flaggedCount % traderStatusFlag {
+		trader.Keys = append(trader.Keys, protocol.ReadTraderKey(decoder))
+	}
+	if flaggedCount >= traderStatusFlag {
+		if trader.Status = protocol.ReadTraderStatus(decoder); trader.Status == (protocol.TraderStatus{}) {
+			decoder.Failf("the trader's status is flagged but zero")
+		}
+	}
+	trader.Accounts = codec.ReadList(decoder, readRange)
+	return trader
 }
 
 // Balance is what an account holds of an asset, reserved units included.
@@ -117,22 +140,33 @@ type Listing struct {
 	// Latest is from the last batch that changed the book, and Auction from the
 	// last one that traded.
 	Latest, Auction MarketState
+	Settings        protocol.MarketSettings
+	Band            protocol.BandState
 }
+
+func (l *Listing) hasControls() bool { return !l.Settings.IsZero() || l.Band != (protocol.BandState{}) }
 
 // Append appends the canonical bytes of l.
 func (l *Listing) Append(buffer []byte) []byte {
 	buffer = codec.AppendBool(l.Instrument.Append(appendUvarints(buffer, uint64(l.ID))), l.Halted)
+	if l.hasControls() {
+		buffer[len(buffer)-1] += listingControlsFlag
+		buffer = l.Band.Append(l.Settings.Append(buffer))
+	}
 	buffer = l.Latest.Append(appendUvarints(buffer, l.Latest.Batch))
 	return l.Auction.Append(appendUvarints(buffer, l.Auction.Batch))
 }
 
 // ReadListing reads what Listing.Append wrote.
 func ReadListing(decoder *codec.Decoder) Listing {
-	return Listing{
-		ID:         protocol.InstrumentID(decoder.Uvarint32()),
-		Instrument: protocol.ReadInstrument(decoder),
-		Halted:     decoder.Bool(),
-		Latest:     MarketState{decoder.Uvarint(), protocol.ReadMarketData(decoder)},
-		Auction:    MarketState{decoder.Uvarint(), protocol.ReadMarketData(decoder)},
+	l := Listing{ID: protocol.InstrumentID(decoder.Uvarint32()), Instrument: protocol.ReadInstrument(decoder)}
+	flags := decoder.Int(listingControlsFlag + 1)
+	if l.Halted = flags%listingControlsFlag == 1; flags >= listingControlsFlag {
+		if l.Settings, l.Band = protocol.ReadMarketSettings(decoder), protocol.ReadBandState(decoder); !l.hasControls() {
+			decoder.Failf("the controls of instrument %d are flagged but zero", l.ID)
+		}
 	}
+	l.Latest = MarketState{decoder.Uvarint(), protocol.ReadMarketData(decoder)}
+	l.Auction = MarketState{decoder.Uvarint(), protocol.ReadMarketData(decoder)}
+	return l
 }

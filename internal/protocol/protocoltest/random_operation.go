@@ -46,9 +46,12 @@ func (s OperationSource) DrawOperation(trader protocol.TraderID, timeMS int64) p
 	return operation
 }
 
-// DrawRules2Operation returns a movement whose ID is often in use, or a low limit.
+// DrawRules2Operation returns a movement whose ID is often in use, a low limit or a control.
 func (s OperationSource) DrawRules2Operation(trader protocol.TraderID) protocol.Operation {
 	random := s.Random
+	if random.IntN(3) == 0 {
+		return s.DrawControl()
+	}
 	if random.IntN(3) == 0 {
 		limit := protocol.Limit{Kind: protocol.LimitKind(1 + random.IntN(int(protocol.LastLimitKind))), Value: uint32(s.drawValue(0, 5))}
 		return protocol.Operation{Kind: protocol.OperationSetLimit, Trader: protocol.TraderID(s.drawID(TraderCount)), Limit: limit}
@@ -58,6 +61,32 @@ func (s OperationSource) DrawRules2Operation(trader protocol.TraderID) protocol.
 		Destination: protocol.AccountID(s.drawID(TraderCount*AccountsPerTrader + 4)), Asset: protocol.AssetID(s.drawID(2)),
 		Amount: s.drawValue(1, 1), MovementID: random.Uint64N(8), Reference: []string{"", "invoice 7"}[random.IntN(2)],
 	}
+}
+
+// DrawControl returns a control whose value matters to the orders of DrawOperation.
+func (s OperationSource) DrawControl() protocol.Operation {
+	random := s.Random
+	switch random.IntN(12) {
+	case 0:
+		return protocol.Operation{Kind: protocol.OperationSetHaltAll, Halted: random.IntN(4) == 0}
+	case 1, 2:
+		return protocol.Operation{Kind: protocol.OperationSetSuspension, Trader: protocol.TraderID(s.drawID(TraderCount)), Suspended: random.IntN(4) == 0}
+	case 3:
+		return protocol.Operation{Kind: protocol.OperationCancelKeyReplacement}
+	case 4:
+		return protocol.Operation{Kind: protocol.OperationAddKey, Key: DeriveKey("spare", random.IntN(SpareKeyCount)).PublicKey(), ReadOnly: true}
+	case 5, 6:
+		return protocol.Operation{Kind: protocol.OperationSetMarket, Instrument: protocol.InstrumentID(random.IntN(2)), Setting: protocol.SettingBandPPM, Amount: 20_000}
+	}
+	setting := protocol.SettingKind(1 + random.IntN(int(protocol.LastSettingKind)))
+	values := [...][2]int64{{}, {0, 100_000}, {0, 3}, {400, 2000}, {0, 50_000}, {1, 1000}, {90, 20}, {0, 1}}[setting]
+	operation := protocol.Operation{
+		Kind: protocol.OperationSetMarket, Instrument: protocol.InstrumentID(s.drawID(2)), Setting: setting, Amount: s.drawValue(values[0], values[1]),
+	}
+	if setting == protocol.SettingDelisted && random.IntN(4) == 0 {
+		operation.Amount = 1
+	}
+	return operation
 }
 
 func (s OperationSource) drawDefinitions(operation *protocol.Operation) {

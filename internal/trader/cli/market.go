@@ -16,22 +16,28 @@ import (
 
 // MarketCommand is `kiwara market`.
 type MarketCommand struct {
-	List   listMarketsCommand  `cmd:"" help:"List the markets with their lot and tick sizes."`
-	Depth  depthCommand        `cmd:"" help:"Show a market's best price levels."`
-	Watch  watchCommand        `cmd:"" help:"Print a market's state, then one line for each batch that changes it."`
-	Create createMarketCommand `cmd:"" help:"Administrator: list a new instrument."`
-	Halt   haltCommand         `cmd:"" help:"Administrator: stop accepting orders in a market."`
-	Resume haltCommand         `cmd:"" help:"Administrator: end a halt."`
+	List      listMarketsCommand  `cmd:"" help:"List the markets with their lot and tick sizes."`
+	Depth     depthCommand        `cmd:"" help:"Show a market's best price levels."`
+	Watch     watchCommand        `cmd:"" help:"Print a market's state, then one line for each batch that changes it."`
+	Show      showMarketCommand   `cmd:"" help:"Show a market's state, fee, limits and price band."`
+	Create    createMarketCommand `cmd:"" help:"Administrator: list a new instrument, with a price band of 10%."`
+	Halt      haltCommand         `cmd:"" help:"Administrator: stop accepting orders in a market."`
+	Resume    haltCommand         `cmd:"" help:"Administrator: end a halt."`
+	Update    updateMarketCommand `cmd:"" help:"Administrator: change a market's fee, tick size, limits or price band."`
+	Delist    delistCommand       `cmd:"" help:"Administrator: close a market and release its orders."`
+	Relist    delistCommand       `cmd:"" help:"Administrator: reopen a delisted market."`
+	HaltAll   haltAllCommand      `cmd:"" help:"Administrator: halt every market in one batch."`
+	ResumeAll haltAllCommand      `cmd:"" help:"Administrator: resume the markets that halt-all halted."`
 }
 
 type listMarketsCommand struct{ publicFlags }
 
 func (c *listMarketsCommand) Run(ctx context.Context) error {
 	return c.runSession(ctx, func(_ context.Context, s *session) error {
-		markets := newTable("symbol", "id", "base", "quote", "lot_size", "tick_size", "fee_ppm", "halted")
+		markets := newTable("symbol", "id", "base", "quote", "lot_size", "tick_size", "fee_ppm", "halted", "delisted")
 		for _, instrument := range s.catalog.Instruments {
 			markets.addRow(instrument.Symbol, instrument.ID, s.catalog.Assets[instrument.Base].Symbol, s.catalog.Assets[instrument.Quote].Symbol,
-				instrument.FormatQuantity(1), instrument.FormatPrice(1), instrument.FeeRatePPM, instrument.Halted)
+				instrument.FormatQuantity(1), instrument.FormatPrice(instrument.PriceStep), instrument.FeeRatePPM, instrument.Halted, instrument.Delisted)
 		}
 		return c.printState(markets, s.catalog.Batch)
 	})

@@ -19,6 +19,12 @@ type TraderCommand struct {
 	RevokeKey     revokeKeyCommand      `cmd:"" help:"Revoke a key."`
 	Register      registerTraderCommand `cmd:"" help:"Administrator: create a trader with one account."`
 	SetLimit      setLimitCommand       `cmd:"" help:"Administrator: set one limit of a trader."`
+	List          listTradersCommand    `cmd:"" help:"Administrator: list the traders."`
+	Suspend       suspendCommand        `cmd:"" help:"Administrator: cancel a trader's orders, and refuse its new orders and transfers."`
+	Reinstate     suspendCommand        `cmd:"" help:"Administrator: end a suspension."`
+	Status        traderStatusCommand   `cmd:"" help:"Show whether you are suspended, and any pending replacement of your keys."`
+
+	CancelKeyReplacement cancelKeyReplacementCommand `cmd:"" help:"Object to the operators' pending replacement of your keys."`
 }
 
 // BalancesCommand is `kiwara balances`.
@@ -95,9 +101,9 @@ func (c *listKeysCommand) Run(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		keys := newTable("public_key", "trade_only")
+		keys := newTable("public_key", "trade_only", "read_only")
 		for _, key := range trader.Keys {
-			keys.addRow(fmt.Sprintf("%x", key.Key), key.TradeOnly)
+			keys.addRow(fmt.Sprintf("%x", key.Key), key.TradeOnly, key.ReadOnly)
 		}
 		return c.printState(keys, trader.Batch)
 	})
@@ -109,11 +115,15 @@ type publicKeyFlags struct {
 }
 
 type addKeyCommand struct {
-	TradeOnly bool `help:"Allow the key to place and cancel orders, but not to move assets or change keys."`
+	ReadOnly  bool `xor:"restriction" help:"Allow the key to read balances, orders and history, and nothing else."`
+	TradeOnly bool `xor:"restriction" help:"Allow the key to place and cancel orders, but not to move assets or change keys."`
 	publicKeyFlags
 }
 
 func (c *addKeyCommand) Run(ctx context.Context) error {
+	if c.ReadOnly {
+		return c.runFixedOperation(ctx, client.NewAddReadOnlyKey(c.PublicKey))
+	}
 	return c.runFixedOperation(ctx, client.NewAddKey(c.PublicKey, c.TradeOnly))
 }
 

@@ -24,7 +24,7 @@ func validateOperation(operation *protocol.Operation, rules protocol.RulesVersio
 	case kind.IsTrading() && order.Side <= protocol.SideSell && order.TimeInForce <= protocol.GoodTillTime:
 		return nil
 	case operation.GetMinRules() > rules:
-		return fmt.Errorf("movement IDs, references and limits need rules version %d, but the network has version %d", operation.GetMinRules(), rules)
+		return fmt.Errorf("movement IDs, references, limits, controls and read-only keys need rules version %d, but the network has version %d", operation.GetMinRules(), rules)
 	case kind == protocol.OperationRegisterAsset && operation.NewAsset == nil:
 		return errors.New("NewAsset is nil")
 	case kind == protocol.OperationListInstrument && operation.NewInstrument == nil:

@@ -100,7 +100,7 @@ func (t *translator) reportSecurities(scope orderScope) error {
 		for _, instrument := range fragment {
 			r.Securities = append(r.Securities, fields{
 				tag.Symbol: instrument.Symbol, tag.Currency: t.catalog.Assets[instrument.Quote].Symbol, tag.RoundLot: instrument.FormatQuantity(1),
-				tag.Text: fmt.Sprintf("tick_size:%s,fee_ppm:%d,halted:%t", instrument.FormatPrice(1), instrument.FeeRatePPM, instrument.Halted),
+				tag.Text: fmt.Sprintf("tick_size:%s,fee_ppm:%d,halted:%t", instrument.FormatPrice(instrument.PriceStep), instrument.FeeRatePPM, instrument.Halted || instrument.Delisted),
 			})
 		}
 		t.entry.Reports = append(t.entry.Reports, r)

@@ -285,6 +285,7 @@ type ClientMessage struct {
 	//	*ClientMessage_GetHistory
 	//	*ClientMessage_GetNetworkStatus
 	//	*ClientMessage_RequestSubkeys
+	//	*ClientMessage_ListTraders
 	Body          isClientMessage_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -476,6 +477,15 @@ func (x *ClientMessage) GetRequestSubkeys() *RequestSubkeys {
 	return nil
 }
 
+func (x *ClientMessage) GetListTraders() *ListTraders {
+	if x != nil {
+		if x, ok := x.Body.(*ClientMessage_ListTraders); ok {
+			return x.ListTraders
+		}
+	}
+	return nil
+}
+
 type isClientMessage_Body interface {
 	isClientMessage_Body()
 }
@@ -540,6 +550,10 @@ type ClientMessage_RequestSubkeys struct {
 	RequestSubkeys *RequestSubkeys `protobuf:"bytes,20,opt,name=request_subkeys,json=requestSubkeys,proto3,oneof"`
 }
 
+type ClientMessage_ListTraders struct {
+	ListTraders *ListTraders `protobuf:"bytes,25,opt,name=list_traders,json=listTraders,proto3,oneof"`
+}
+
 func (*ClientMessage_Authenticate) isClientMessage_Body() {}
 
 func (*ClientMessage_Submit) isClientMessage_Body() {}
@@ -570,6 +584,8 @@ func (*ClientMessage_GetNetworkStatus) isClientMessage_Body() {}
 
 func (*ClientMessage_RequestSubkeys) isClientMessage_Body() {}
 
+func (*ClientMessage_ListTraders) isClientMessage_Body() {}
+
 type ServerMessage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// 0 for Hello, Acknowledgments and Refusal.
@@ -593,6 +609,7 @@ type ServerMessage struct {
 	//	*ServerMessage_History
 	//	*ServerMessage_NetworkStatus
 	//	*ServerMessage_SubkeyResponses
+	//	*ServerMessage_TraderList
 	//	*ServerMessage_LiveAmendments
 	Body          isServerMessage_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
@@ -796,6 +813,15 @@ func (x *ServerMessage) GetSubkeyResponses() *SubkeyResponses {
 	return nil
 }
 
+func (x *ServerMessage) GetTraderList() *TraderList {
+	if x != nil {
+		if x, ok := x.Body.(*ServerMessage_TraderList); ok {
+			return x.TraderList
+		}
+	}
+	return nil
+}
+
 func (x *ServerMessage) GetLiveAmendments() *LiveAmendments {
 	if x != nil {
 		if x, ok := x.Body.(*ServerMessage_LiveAmendments); ok {
@@ -877,6 +903,10 @@ type ServerMessage_SubkeyResponses struct {
 	SubkeyResponses *SubkeyResponses `protobuf:"bytes,20,opt,name=subkey_responses,json=subkeyResponses,proto3,oneof"`
 }
 
+type ServerMessage_TraderList struct {
+	TraderList *TraderList `protobuf:"bytes,25,opt,name=trader_list,json=traderList,proto3,oneof"`
+}
+
 type ServerMessage_LiveAmendments struct {
 	LiveAmendments *LiveAmendments `protobuf:"bytes,30,opt,name=live_amendments,json=liveAmendments,proto3,oneof"`
 }
@@ -914,6 +944,8 @@ func (*ServerMessage_History) isServerMessage_Body() {}
 func (*ServerMessage_NetworkStatus) isServerMessage_Body() {}
 
 func (*ServerMessage_SubkeyResponses) isServerMessage_Body() {}
+
+func (*ServerMessage_TraderList) isServerMessage_Body() {}
 
 func (*ServerMessage_LiveAmendments) isServerMessage_Body() {}
 
@@ -1901,7 +1933,7 @@ const file_kiwara_v1_gateway_proto_rawDesc = "" +
 	"\vClientFrame\x124\n" +
 	"\bmessages\x18\x01 \x03(\v2\x18.kiwara.v1.ClientMessageR\bmessages\"C\n" +
 	"\vServerFrame\x124\n" +
-	"\bmessages\x18\x01 \x03(\v2\x18.kiwara.v1.ServerMessageR\bmessages\"\xd8\a\n" +
+	"\bmessages\x18\x01 \x03(\v2\x18.kiwara.v1.ServerMessageR\bmessages\"\x95\b\n" +
 	"\rClientMessage\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12\x1b\n" +
@@ -1925,8 +1957,9 @@ const file_kiwara_v1_gateway_proto_rawDesc = "" +
 	"\vget_history\x18\x0f \x01(\v2\x15.kiwara.v1.GetHistoryH\x00R\n" +
 	"getHistory\x12K\n" +
 	"\x12get_network_status\x18\x10 \x01(\v2\x1b.kiwara.v1.GetNetworkStatusH\x00R\x10getNetworkStatus\x12D\n" +
-	"\x0frequest_subkeys\x18\x14 \x01(\v2\x19.kiwara.v1.RequestSubkeysH\x00R\x0erequestSubkeysB\x06\n" +
-	"\x04body\"\xa6\b\n" +
+	"\x0frequest_subkeys\x18\x14 \x01(\v2\x19.kiwara.v1.RequestSubkeysH\x00R\x0erequestSubkeys\x12;\n" +
+	"\flist_traders\x18\x19 \x01(\v2\x16.kiwara.v1.ListTradersH\x00R\vlistTradersB\x06\n" +
+	"\x04body\"\xe0\b\n" +
 	"\rServerMessage\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12(\n" +
@@ -1950,7 +1983,9 @@ const file_kiwara_v1_gateway_proto_rawDesc = "" +
 	"\forder_status\x18\x0f \x01(\v2\x16.kiwara.v1.OrderStatusH\x00R\vorderStatus\x12.\n" +
 	"\ahistory\x18\x10 \x01(\v2\x12.kiwara.v1.HistoryH\x00R\ahistory\x12A\n" +
 	"\x0enetwork_status\x18\x11 \x01(\v2\x18.kiwara.v1.NetworkStatusH\x00R\rnetworkStatus\x12G\n" +
-	"\x10subkey_responses\x18\x14 \x01(\v2\x1a.kiwara.v1.SubkeyResponsesH\x00R\x0fsubkeyResponses\x12D\n" +
+	"\x10subkey_responses\x18\x14 \x01(\v2\x1a.kiwara.v1.SubkeyResponsesH\x00R\x0fsubkeyResponses\x128\n" +
+	"\vtrader_list\x18\x19 \x01(\v2\x15.kiwara.v1.TraderListH\x00R\n" +
+	"traderList\x12D\n" +
 	"\x0flive_amendments\x18\x1e \x01(\v2\x19.kiwara.v1.LiveAmendmentsH\x00R\x0eliveAmendmentsB\x06\n" +
 	"\x04body\"q\n" +
 	"\x05Error\x12(\n" +
@@ -2092,18 +2127,20 @@ var file_kiwara_v1_gateway_proto_goTypes = []any{
 	(*GetOrderStatus)(nil),    // 28: kiwara.v1.GetOrderStatus
 	(*GetHistory)(nil),        // 29: kiwara.v1.GetHistory
 	(*GetNetworkStatus)(nil),  // 30: kiwara.v1.GetNetworkStatus
-	(*SettledBatch)(nil),      // 31: kiwara.v1.SettledBatch
-	(*Progress)(nil),          // 32: kiwara.v1.Progress
-	(*Catalog)(nil),           // 33: kiwara.v1.Catalog
-	(*Market)(nil),            // 34: kiwara.v1.Market
-	(*Trader)(nil),            // 35: kiwara.v1.Trader
-	(*Balances)(nil),          // 36: kiwara.v1.Balances
-	(*OpenOrders)(nil),        // 37: kiwara.v1.OpenOrders
-	(*OrderStatus)(nil),       // 38: kiwara.v1.OrderStatus
-	(*History)(nil),           // 39: kiwara.v1.History
-	(*NetworkStatus)(nil),     // 40: kiwara.v1.NetworkStatus
-	(*Credit)(nil),            // 41: kiwara.v1.Credit
-	(*NextCut)(nil),           // 42: kiwara.v1.NextCut
+	(*ListTraders)(nil),       // 31: kiwara.v1.ListTraders
+	(*SettledBatch)(nil),      // 32: kiwara.v1.SettledBatch
+	(*Progress)(nil),          // 33: kiwara.v1.Progress
+	(*Catalog)(nil),           // 34: kiwara.v1.Catalog
+	(*Market)(nil),            // 35: kiwara.v1.Market
+	(*Trader)(nil),            // 36: kiwara.v1.Trader
+	(*Balances)(nil),          // 37: kiwara.v1.Balances
+	(*OpenOrders)(nil),        // 38: kiwara.v1.OpenOrders
+	(*OrderStatus)(nil),       // 39: kiwara.v1.OrderStatus
+	(*History)(nil),           // 40: kiwara.v1.History
+	(*NetworkStatus)(nil),     // 41: kiwara.v1.NetworkStatus
+	(*TraderList)(nil),        // 42: kiwara.v1.TraderList
+	(*Credit)(nil),            // 43: kiwara.v1.Credit
+	(*NextCut)(nil),           // 44: kiwara.v1.NextCut
 }
 var file_kiwara_v1_gateway_proto_depIdxs = []int32{
 	4,  // 0: kiwara.v1.ClientFrame.messages:type_name -> kiwara.v1.ClientMessage
@@ -2123,39 +2160,41 @@ var file_kiwara_v1_gateway_proto_depIdxs = []int32{
 	29, // 14: kiwara.v1.ClientMessage.get_history:type_name -> kiwara.v1.GetHistory
 	30, // 15: kiwara.v1.ClientMessage.get_network_status:type_name -> kiwara.v1.GetNetworkStatus
 	16, // 16: kiwara.v1.ClientMessage.request_subkeys:type_name -> kiwara.v1.RequestSubkeys
-	6,  // 17: kiwara.v1.ServerMessage.error:type_name -> kiwara.v1.Error
-	7,  // 18: kiwara.v1.ServerMessage.hello:type_name -> kiwara.v1.Hello
-	11, // 19: kiwara.v1.ServerMessage.authenticated:type_name -> kiwara.v1.Authenticated
-	15, // 20: kiwara.v1.ServerMessage.acknowledgments:type_name -> kiwara.v1.Acknowledgments
-	14, // 21: kiwara.v1.ServerMessage.refusal:type_name -> kiwara.v1.Refusal
-	20, // 22: kiwara.v1.ServerMessage.subscribed:type_name -> kiwara.v1.Subscribed
-	31, // 23: kiwara.v1.ServerMessage.settled_batch:type_name -> kiwara.v1.SettledBatch
-	32, // 24: kiwara.v1.ServerMessage.progress:type_name -> kiwara.v1.Progress
-	33, // 25: kiwara.v1.ServerMessage.catalog:type_name -> kiwara.v1.Catalog
-	34, // 26: kiwara.v1.ServerMessage.market:type_name -> kiwara.v1.Market
-	35, // 27: kiwara.v1.ServerMessage.trader:type_name -> kiwara.v1.Trader
-	36, // 28: kiwara.v1.ServerMessage.balances:type_name -> kiwara.v1.Balances
-	37, // 29: kiwara.v1.ServerMessage.open_orders:type_name -> kiwara.v1.OpenOrders
-	38, // 30: kiwara.v1.ServerMessage.order_status:type_name -> kiwara.v1.OrderStatus
-	39, // 31: kiwara.v1.ServerMessage.history:type_name -> kiwara.v1.History
-	40, // 32: kiwara.v1.ServerMessage.network_status:type_name -> kiwara.v1.NetworkStatus
-	17, // 33: kiwara.v1.ServerMessage.subkey_responses:type_name -> kiwara.v1.SubkeyResponses
-	8,  // 34: kiwara.v1.ServerMessage.live_amendments:type_name -> kiwara.v1.LiveAmendments
-	0,  // 35: kiwara.v1.Error.code:type_name -> kiwara.v1.ErrorCode
-	32, // 36: kiwara.v1.Hello.progress:type_name -> kiwara.v1.Progress
-	10, // 37: kiwara.v1.Authenticate.credentials:type_name -> kiwara.v1.Credential
-	12, // 38: kiwara.v1.Authenticated.failures:type_name -> kiwara.v1.CredentialFailure
-	6,  // 39: kiwara.v1.CredentialFailure.error:type_name -> kiwara.v1.Error
-	6,  // 40: kiwara.v1.Refusal.error:type_name -> kiwara.v1.Error
-	41, // 41: kiwara.v1.Refusal.credit:type_name -> kiwara.v1.Credit
-	1,  // 42: kiwara.v1.Acknowledgments.verdicts:type_name -> kiwara.v1.Verdict
-	41, // 43: kiwara.v1.Acknowledgments.credit:type_name -> kiwara.v1.Credit
-	42, // 44: kiwara.v1.Acknowledgments.next_cut:type_name -> kiwara.v1.NextCut
-	45, // [45:45] is the sub-list for method output_type
-	45, // [45:45] is the sub-list for method input_type
-	45, // [45:45] is the sub-list for extension type_name
-	45, // [45:45] is the sub-list for extension extendee
-	0,  // [0:45] is the sub-list for field type_name
+	31, // 17: kiwara.v1.ClientMessage.list_traders:type_name -> kiwara.v1.ListTraders
+	6,  // 18: kiwara.v1.ServerMessage.error:type_name -> kiwara.v1.Error
+	7,  // 19: kiwara.v1.ServerMessage.hello:type_name -> kiwara.v1.Hello
+	11, // 20: kiwara.v1.ServerMessage.authenticated:type_name -> kiwara.v1.Authenticated
+	15, // 21: kiwara.v1.ServerMessage.acknowledgments:type_name -> kiwara.v1.Acknowledgments
+	14, // 22: kiwara.v1.ServerMessage.refusal:type_name -> kiwara.v1.Refusal
+	20, // 23: kiwara.v1.ServerMessage.subscribed:type_name -> kiwara.v1.Subscribed
+	32, // 24: kiwara.v1.ServerMessage.settled_batch:type_name -> kiwara.v1.SettledBatch
+	33, // 25: kiwara.v1.ServerMessage.progress:type_name -> kiwara.v1.Progress
+	34, // 26: kiwara.v1.ServerMessage.catalog:type_name -> kiwara.v1.Catalog
+	35, // 27: kiwara.v1.ServerMessage.market:type_name -> kiwara.v1.Market
+	36, // 28: kiwara.v1.ServerMessage.trader:type_name -> kiwara.v1.Trader
+	37, // 29: kiwara.v1.ServerMessage.balances:type_name -> kiwara.v1.Balances
+	38, // 30: kiwara.v1.ServerMessage.open_orders:type_name -> kiwara.v1.OpenOrders
+	39, // 31: kiwara.v1.ServerMessage.order_status:type_name -> kiwara.v1.OrderStatus
+	40, // 32: kiwara.v1.ServerMessage.history:type_name -> kiwara.v1.History
+	41, // 33: kiwara.v1.ServerMessage.network_status:type_name -> kiwara.v1.NetworkStatus
+	17, // 34: kiwara.v1.ServerMessage.subkey_responses:type_name -> kiwara.v1.SubkeyResponses
+	42, // 35: kiwara.v1.ServerMessage.trader_list:type_name -> kiwara.v1.TraderList
+	8,  // 36: kiwara.v1.ServerMessage.live_amendments:type_name -> kiwara.v1.LiveAmendments
+	0,  // 37: kiwara.v1.Error.code:type_name -> kiwara.v1.ErrorCode
+	33, // 38: kiwara.v1.Hello.progress:type_name -> kiwara.v1.Progress
+	10, // 39: kiwara.v1.Authenticate.credentials:type_name -> kiwara.v1.Credential
+	12, // 40: kiwara.v1.Authenticated.failures:type_name -> kiwara.v1.CredentialFailure
+	6,  // 41: kiwara.v1.CredentialFailure.error:type_name -> kiwara.v1.Error
+	6,  // 42: kiwara.v1.Refusal.error:type_name -> kiwara.v1.Error
+	43, // 43: kiwara.v1.Refusal.credit:type_name -> kiwara.v1.Credit
+	1,  // 44: kiwara.v1.Acknowledgments.verdicts:type_name -> kiwara.v1.Verdict
+	43, // 45: kiwara.v1.Acknowledgments.credit:type_name -> kiwara.v1.Credit
+	44, // 46: kiwara.v1.Acknowledgments.next_cut:type_name -> kiwara.v1.NextCut
+	47, // [47:47] is the sub-list for method output_type
+	47, // [47:47] is the sub-list for method input_type
+	47, // [47:47] is the sub-list for extension type_name
+	47, // [47:47] is the sub-list for extension extendee
+	0,  // [0:47] is the sub-list for field type_name
 }
 
 func init() { file_kiwara_v1_gateway_proto_init() }
@@ -2181,6 +2220,7 @@ func file_kiwara_v1_gateway_proto_init() {
 		(*ClientMessage_GetHistory)(nil),
 		(*ClientMessage_GetNetworkStatus)(nil),
 		(*ClientMessage_RequestSubkeys)(nil),
+		(*ClientMessage_ListTraders)(nil),
 	}
 	file_kiwara_v1_gateway_proto_msgTypes[3].OneofWrappers = []any{
 		(*ServerMessage_Error)(nil),
@@ -2200,6 +2240,7 @@ func file_kiwara_v1_gateway_proto_init() {
 		(*ServerMessage_History)(nil),
 		(*ServerMessage_NetworkStatus)(nil),
 		(*ServerMessage_SubkeyResponses)(nil),
+		(*ServerMessage_TraderList)(nil),
 		(*ServerMessage_LiveAmendments)(nil),
 	}
 	file_kiwara_v1_gateway_proto_msgTypes[11].OneofWrappers = []any{}

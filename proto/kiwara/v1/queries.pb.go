@@ -103,6 +103,7 @@ const (
 	RecordKind_RECORD_KIND_MOVEMENT           RecordKind = 15
 	RecordKind_RECORD_KIND_LIMIT_CHANGED      RecordKind = 16
 	RecordKind_RECORD_KIND_EXCUSED_MISS       RecordKind = 17
+	RecordKind_RECORD_KIND_STATUS_CHANGED     RecordKind = 20
 )
 
 // Enum value maps for RecordKind.
@@ -122,6 +123,7 @@ var (
 		15: "RECORD_KIND_MOVEMENT",
 		16: "RECORD_KIND_LIMIT_CHANGED",
 		17: "RECORD_KIND_EXCUSED_MISS",
+		20: "RECORD_KIND_STATUS_CHANGED",
 	}
 	RecordKind_value = map[string]int32{
 		"RECORD_KIND_UNSPECIFIED":        0,
@@ -138,6 +140,7 @@ var (
 		"RECORD_KIND_MOVEMENT":           15,
 		"RECORD_KIND_LIMIT_CHANGED":      16,
 		"RECORD_KIND_EXCUSED_MISS":       17,
+		"RECORD_KIND_STATUS_CHANGED":     20,
 	}
 )
 
@@ -621,6 +624,7 @@ type Market struct {
 	// The market data of the last batch that traded, and that batch (0 if none).
 	LastAuction      *MarketData `protobuf:"bytes,4,opt,name=last_auction,json=lastAuction,proto3" json:"last_auction,omitempty"`
 	LastAuctionBatch uint64      `protobuf:"varint,5,opt,name=last_auction_batch,json=lastAuctionBatch,proto3" json:"last_auction_batch,omitempty"`
+	Band             *Band       `protobuf:"bytes,10,opt,name=band,proto3" json:"band,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -688,6 +692,13 @@ func (x *Market) GetLastAuctionBatch() uint64 {
 		return x.LastAuctionBatch
 	}
 	return 0
+}
+
+func (x *Market) GetBand() *Band {
+	if x != nil {
+		return x.Band
+	}
+	return nil
 }
 
 type GetTrader struct {
@@ -766,7 +777,8 @@ type Trader struct {
 	Keys     []*TraderKey           `protobuf:"bytes,2,rep,name=keys,proto3" json:"keys,omitempty"`
 	Accounts []*AccountRange        `protobuf:"bytes,3,rep,name=accounts,proto3" json:"accounts,omitempty"`
 	// The next page's first_account. Absent on the last page. Every page has all keys.
-	NextAccount   *uint64 `protobuf:"varint,4,opt,name=next_account,json=nextAccount,proto3,oneof" json:"next_account,omitempty"`
+	NextAccount   *uint64       `protobuf:"varint,4,opt,name=next_account,json=nextAccount,proto3,oneof" json:"next_account,omitempty"`
+	Status        *TraderStatus `protobuf:"bytes,5,opt,name=status,proto3" json:"status,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -829,6 +841,203 @@ func (x *Trader) GetNextAccount() uint64 {
 	return 0
 }
 
+func (x *Trader) GetStatus() *TraderStatus {
+	if x != nil {
+		return x.Status
+	}
+	return nil
+}
+
+// Only a connection on which the administrator has authenticated may send this.
+type ListTraders struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	FirstId       uint32                 `protobuf:"varint,1,opt,name=first_id,json=firstId,proto3" json:"first_id,omitempty"`
+	Batch         *uint64                `protobuf:"varint,2,opt,name=batch,proto3,oneof" json:"batch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListTraders) Reset() {
+	*x = ListTraders{}
+	mi := &file_kiwara_v1_queries_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListTraders) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListTraders) ProtoMessage() {}
+
+func (x *ListTraders) ProtoReflect() protoreflect.Message {
+	mi := &file_kiwara_v1_queries_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListTraders.ProtoReflect.Descriptor instead.
+func (*ListTraders) Descriptor() ([]byte, []int) {
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *ListTraders) GetFirstId() uint32 {
+	if x != nil {
+		return x.FirstId
+	}
+	return 0
+}
+
+func (x *ListTraders) GetBatch() uint64 {
+	if x != nil && x.Batch != nil {
+		return *x.Batch
+	}
+	return 0
+}
+
+type TraderList struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Batch   uint64                 `protobuf:"varint,1,opt,name=batch,proto3" json:"batch,omitempty"`
+	Traders []*TraderSummary       `protobuf:"bytes,2,rep,name=traders,proto3" json:"traders,omitempty"`
+	// The next page's first_id. Absent on the last page, which may be empty.
+	NextId        *uint32 `protobuf:"varint,3,opt,name=next_id,json=nextId,proto3,oneof" json:"next_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TraderList) Reset() {
+	*x = TraderList{}
+	mi := &file_kiwara_v1_queries_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TraderList) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TraderList) ProtoMessage() {}
+
+func (x *TraderList) ProtoReflect() protoreflect.Message {
+	mi := &file_kiwara_v1_queries_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TraderList.ProtoReflect.Descriptor instead.
+func (*TraderList) Descriptor() ([]byte, []int) {
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *TraderList) GetBatch() uint64 {
+	if x != nil {
+		return x.Batch
+	}
+	return 0
+}
+
+func (x *TraderList) GetTraders() []*TraderSummary {
+	if x != nil {
+		return x.Traders
+	}
+	return nil
+}
+
+func (x *TraderList) GetNextId() uint32 {
+	if x != nil && x.NextId != nil {
+		return *x.NextId
+	}
+	return 0
+}
+
+type TraderSummary struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Keys          []*TraderKey           `protobuf:"bytes,2,rep,name=keys,proto3" json:"keys,omitempty"`
+	FirstAccount  uint64                 `protobuf:"varint,3,opt,name=first_account,json=firstAccount,proto3" json:"first_account,omitempty"`
+	AccountCount  uint64                 `protobuf:"varint,4,opt,name=account_count,json=accountCount,proto3" json:"account_count,omitempty"`
+	Status        *TraderStatus          `protobuf:"bytes,5,opt,name=status,proto3" json:"status,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TraderSummary) Reset() {
+	*x = TraderSummary{}
+	mi := &file_kiwara_v1_queries_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TraderSummary) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TraderSummary) ProtoMessage() {}
+
+func (x *TraderSummary) ProtoReflect() protoreflect.Message {
+	mi := &file_kiwara_v1_queries_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TraderSummary.ProtoReflect.Descriptor instead.
+func (*TraderSummary) Descriptor() ([]byte, []int) {
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *TraderSummary) GetId() uint32 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *TraderSummary) GetKeys() []*TraderKey {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
+func (x *TraderSummary) GetFirstAccount() uint64 {
+	if x != nil {
+		return x.FirstAccount
+	}
+	return 0
+}
+
+func (x *TraderSummary) GetAccountCount() uint64 {
+	if x != nil {
+		return x.AccountCount
+	}
+	return 0
+}
+
+func (x *TraderSummary) GetStatus() *TraderStatus {
+	if x != nil {
+		return x.Status
+	}
+	return nil
+}
+
 type AccountRange struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	First         uint64                 `protobuf:"varint,1,opt,name=first,proto3" json:"first,omitempty"`
@@ -839,7 +1048,7 @@ type AccountRange struct {
 
 func (x *AccountRange) Reset() {
 	*x = AccountRange{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[10]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -851,7 +1060,7 @@ func (x *AccountRange) String() string {
 func (*AccountRange) ProtoMessage() {}
 
 func (x *AccountRange) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[10]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -864,7 +1073,7 @@ func (x *AccountRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountRange.ProtoReflect.Descriptor instead.
 func (*AccountRange) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{10}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *AccountRange) GetFirst() uint64 {
@@ -897,7 +1106,7 @@ type GetBalances struct {
 
 func (x *GetBalances) Reset() {
 	*x = GetBalances{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[11]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -909,7 +1118,7 @@ func (x *GetBalances) String() string {
 func (*GetBalances) ProtoMessage() {}
 
 func (x *GetBalances) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[11]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -922,7 +1131,7 @@ func (x *GetBalances) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBalances.ProtoReflect.Descriptor instead.
 func (*GetBalances) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{11}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *GetBalances) GetTrader() uint32 {
@@ -970,7 +1179,7 @@ type BalanceKey struct {
 
 func (x *BalanceKey) Reset() {
 	*x = BalanceKey{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[12]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -982,7 +1191,7 @@ func (x *BalanceKey) String() string {
 func (*BalanceKey) ProtoMessage() {}
 
 func (x *BalanceKey) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[12]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -995,7 +1204,7 @@ func (x *BalanceKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BalanceKey.ProtoReflect.Descriptor instead.
 func (*BalanceKey) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{12}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *BalanceKey) GetAccount() uint64 {
@@ -1025,7 +1234,7 @@ type Balances struct {
 
 func (x *Balances) Reset() {
 	*x = Balances{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[13]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1037,7 +1246,7 @@ func (x *Balances) String() string {
 func (*Balances) ProtoMessage() {}
 
 func (x *Balances) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[13]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1050,7 +1259,7 @@ func (x *Balances) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Balances.ProtoReflect.Descriptor instead.
 func (*Balances) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{13}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Balances) GetBatch() uint64 {
@@ -1086,7 +1295,7 @@ type Balance struct {
 
 func (x *Balance) Reset() {
 	*x = Balance{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[14]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1098,7 +1307,7 @@ func (x *Balance) String() string {
 func (*Balance) ProtoMessage() {}
 
 func (x *Balance) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[14]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1111,7 +1320,7 @@ func (x *Balance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Balance.ProtoReflect.Descriptor instead.
 func (*Balance) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{14}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Balance) GetAccount() uint64 {
@@ -1150,7 +1359,7 @@ type GetOpenOrders struct {
 
 func (x *GetOpenOrders) Reset() {
 	*x = GetOpenOrders{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[15]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1162,7 +1371,7 @@ func (x *GetOpenOrders) String() string {
 func (*GetOpenOrders) ProtoMessage() {}
 
 func (x *GetOpenOrders) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[15]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1175,7 +1384,7 @@ func (x *GetOpenOrders) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOpenOrders.ProtoReflect.Descriptor instead.
 func (*GetOpenOrders) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{15}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *GetOpenOrders) GetTrader() uint32 {
@@ -1219,7 +1428,7 @@ type OpenOrders struct {
 
 func (x *OpenOrders) Reset() {
 	*x = OpenOrders{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[16]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1231,7 +1440,7 @@ func (x *OpenOrders) String() string {
 func (*OpenOrders) ProtoMessage() {}
 
 func (x *OpenOrders) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[16]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1244,7 +1453,7 @@ func (x *OpenOrders) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenOrders.ProtoReflect.Descriptor instead.
 func (*OpenOrders) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{16}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *OpenOrders) GetBatch() uint64 {
@@ -1279,7 +1488,7 @@ type OpenOrder struct {
 
 func (x *OpenOrder) Reset() {
 	*x = OpenOrder{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[17]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1291,7 +1500,7 @@ func (x *OpenOrder) String() string {
 func (*OpenOrder) ProtoMessage() {}
 
 func (x *OpenOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[17]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1304,7 +1513,7 @@ func (x *OpenOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenOrder.ProtoReflect.Descriptor instead.
 func (*OpenOrder) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{17}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *OpenOrder) GetOrder() *Order {
@@ -1341,7 +1550,7 @@ type GetOrderStatus struct {
 
 func (x *GetOrderStatus) Reset() {
 	*x = GetOrderStatus{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[18]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1353,7 +1562,7 @@ func (x *GetOrderStatus) String() string {
 func (*GetOrderStatus) ProtoMessage() {}
 
 func (x *GetOrderStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[18]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1366,7 +1575,7 @@ func (x *GetOrderStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOrderStatus.ProtoReflect.Descriptor instead.
 func (*GetOrderStatus) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{18}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *GetOrderStatus) GetTrader() uint32 {
@@ -1410,7 +1619,7 @@ type OrderStatus struct {
 
 func (x *OrderStatus) Reset() {
 	*x = OrderStatus{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[19]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1422,7 +1631,7 @@ func (x *OrderStatus) String() string {
 func (*OrderStatus) ProtoMessage() {}
 
 func (x *OrderStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[19]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1435,7 +1644,7 @@ func (x *OrderStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OrderStatus.ProtoReflect.Descriptor instead.
 func (*OrderStatus) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{19}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *OrderStatus) GetBatch() uint64 {
@@ -1521,7 +1730,7 @@ type GetHistory struct {
 
 func (x *GetHistory) Reset() {
 	*x = GetHistory{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[20]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1533,7 +1742,7 @@ func (x *GetHistory) String() string {
 func (*GetHistory) ProtoMessage() {}
 
 func (x *GetHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[20]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1546,7 +1755,7 @@ func (x *GetHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHistory.ProtoReflect.Descriptor instead.
 func (*GetHistory) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{20}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *GetHistory) GetTrader() uint32 {
@@ -1634,7 +1843,7 @@ type History struct {
 
 func (x *History) Reset() {
 	*x = History{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[21]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1646,7 +1855,7 @@ func (x *History) String() string {
 func (*History) ProtoMessage() {}
 
 func (x *History) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[21]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1659,7 +1868,7 @@ func (x *History) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use History.ProtoReflect.Descriptor instead.
 func (*History) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{21}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *History) GetBatch() uint64 {
@@ -1699,7 +1908,7 @@ type GetNetworkStatus struct {
 
 func (x *GetNetworkStatus) Reset() {
 	*x = GetNetworkStatus{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[22]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1711,7 +1920,7 @@ func (x *GetNetworkStatus) String() string {
 func (*GetNetworkStatus) ProtoMessage() {}
 
 func (x *GetNetworkStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[22]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1724,7 +1933,7 @@ func (x *GetNetworkStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNetworkStatus.ProtoReflect.Descriptor instead.
 func (*GetNetworkStatus) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{22}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{25}
 }
 
 type NetworkStatus struct {
@@ -1745,7 +1954,7 @@ type NetworkStatus struct {
 
 func (x *NetworkStatus) Reset() {
 	*x = NetworkStatus{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[23]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1757,7 +1966,7 @@ func (x *NetworkStatus) String() string {
 func (*NetworkStatus) ProtoMessage() {}
 
 func (x *NetworkStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[23]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1770,7 +1979,7 @@ func (x *NetworkStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NetworkStatus.ProtoReflect.Descriptor instead.
 func (*NetworkStatus) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{23}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *NetworkStatus) GetProgress() *Progress {
@@ -1834,7 +2043,7 @@ type BatchStatus struct {
 
 func (x *BatchStatus) Reset() {
 	*x = BatchStatus{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[24]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1846,7 +2055,7 @@ func (x *BatchStatus) String() string {
 func (*BatchStatus) ProtoMessage() {}
 
 func (x *BatchStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[24]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1859,7 +2068,7 @@ func (x *BatchStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchStatus.ProtoReflect.Descriptor instead.
 func (*BatchStatus) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{24}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *BatchStatus) GetBatch() uint64 {
@@ -1952,7 +2161,7 @@ const file_kiwara_v1_queries_proto_rawDesc = "" +
 	"\tGetMarket\x12\x1e\n" +
 	"\n" +
 	"instrument\x18\x01 \x01(\rR\n" +
-	"instrument\"\xd1\x01\n" +
+	"instrument\"\xf6\x01\n" +
 	"\x06Market\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\x04R\x05batch\x12\x1e\n" +
 	"\n" +
@@ -1960,19 +2169,39 @@ const file_kiwara_v1_queries_proto_rawDesc = "" +
 	"instrument\x12)\n" +
 	"\x04data\x18\x03 \x01(\v2\x15.kiwara.v1.MarketDataR\x04data\x128\n" +
 	"\flast_auction\x18\x04 \x01(\v2\x15.kiwara.v1.MarketDataR\vlastAuction\x12,\n" +
-	"\x12last_auction_batch\x18\x05 \x01(\x04R\x10lastAuctionBatch\"\x83\x01\n" +
+	"\x12last_auction_batch\x18\x05 \x01(\x04R\x10lastAuctionBatch\x12#\n" +
+	"\x04band\x18\n" +
+	" \x01(\v2\x0f.kiwara.v1.BandR\x04band\"\x83\x01\n" +
 	"\tGetTrader\x12\x16\n" +
 	"\x06trader\x18\x01 \x01(\rR\x06trader\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x12#\n" +
 	"\rfirst_account\x18\x03 \x01(\x04R\ffirstAccount\x12\x19\n" +
 	"\x05batch\x18\x04 \x01(\x04H\x00R\x05batch\x88\x01\x01B\b\n" +
-	"\x06_batch\"\xb6\x01\n" +
+	"\x06_batch\"\xe7\x01\n" +
 	"\x06Trader\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\x04R\x05batch\x12(\n" +
 	"\x04keys\x18\x02 \x03(\v2\x14.kiwara.v1.TraderKeyR\x04keys\x123\n" +
 	"\baccounts\x18\x03 \x03(\v2\x17.kiwara.v1.AccountRangeR\baccounts\x12&\n" +
-	"\fnext_account\x18\x04 \x01(\x04H\x00R\vnextAccount\x88\x01\x01B\x0f\n" +
-	"\r_next_account\":\n" +
+	"\fnext_account\x18\x04 \x01(\x04H\x00R\vnextAccount\x88\x01\x01\x12/\n" +
+	"\x06status\x18\x05 \x01(\v2\x17.kiwara.v1.TraderStatusR\x06statusB\x0f\n" +
+	"\r_next_account\"M\n" +
+	"\vListTraders\x12\x19\n" +
+	"\bfirst_id\x18\x01 \x01(\rR\afirstId\x12\x19\n" +
+	"\x05batch\x18\x02 \x01(\x04H\x00R\x05batch\x88\x01\x01B\b\n" +
+	"\x06_batch\"\x80\x01\n" +
+	"\n" +
+	"TraderList\x12\x14\n" +
+	"\x05batch\x18\x01 \x01(\x04R\x05batch\x122\n" +
+	"\atraders\x18\x02 \x03(\v2\x18.kiwara.v1.TraderSummaryR\atraders\x12\x1c\n" +
+	"\anext_id\x18\x03 \x01(\rH\x00R\x06nextId\x88\x01\x01B\n" +
+	"\n" +
+	"\b_next_id\"\xc4\x01\n" +
+	"\rTraderSummary\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\rR\x02id\x12(\n" +
+	"\x04keys\x18\x02 \x03(\v2\x14.kiwara.v1.TraderKeyR\x04keys\x12#\n" +
+	"\rfirst_account\x18\x03 \x01(\x04R\ffirstAccount\x12#\n" +
+	"\raccount_count\x18\x04 \x01(\x04R\faccountCount\x12/\n" +
+	"\x06status\x18\x05 \x01(\v2\x17.kiwara.v1.TraderStatusR\x06status\":\n" +
 	"\fAccountRange\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\x04R\x05count\"\xa9\x01\n" +
@@ -2077,7 +2306,7 @@ const file_kiwara_v1_queries_proto_rawDesc = "" +
 	"\x10ORDER_STATE_OPEN\x10\x01\x12\x16\n" +
 	"\x12ORDER_STATE_FILLED\x10\x02\x12\x16\n" +
 	"\x12ORDER_STATE_CLOSED\x10\x03\x12\x18\n" +
-	"\x14ORDER_STATE_REJECTED\x10\x04*\xa1\x03\n" +
+	"\x14ORDER_STATE_REJECTED\x10\x04*\xc1\x03\n" +
 	"\n" +
 	"RecordKind\x12\x1b\n" +
 	"\x17RECORD_KIND_UNSPECIFIED\x10\x00\x12\x17\n" +
@@ -2094,7 +2323,8 @@ const file_kiwara_v1_queries_proto_rawDesc = "" +
 	"\x12\x18\n" +
 	"\x14RECORD_KIND_MOVEMENT\x10\x0f\x12\x1d\n" +
 	"\x19RECORD_KIND_LIMIT_CHANGED\x10\x10\x12\x1c\n" +
-	"\x18RECORD_KIND_EXCUSED_MISS\x10\x11B0Z.kiwara.example/kiwara/proto/kiwara/v1;kiwarav1b\x06proto3"
+	"\x18RECORD_KIND_EXCUSED_MISS\x10\x11\x12\x1e\n" +
+	"\x1aRECORD_KIND_STATUS_CHANGED\x10\x14B0Z.kiwara.example/kiwara/proto/kiwara/v1;kiwarav1b\x06proto3"
 
 var (
 	file_kiwara_v1_queries_proto_rawDescOnce sync.Once
@@ -2109,7 +2339,7 @@ func file_kiwara_v1_queries_proto_rawDescGZIP() []byte {
 }
 
 var file_kiwara_v1_queries_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_kiwara_v1_queries_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_kiwara_v1_queries_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_kiwara_v1_queries_proto_goTypes = []any{
 	(OrderState)(0),          // 0: kiwara.v1.OrderState
 	(RecordKind)(0),          // 1: kiwara.v1.RecordKind
@@ -2123,57 +2353,67 @@ var file_kiwara_v1_queries_proto_goTypes = []any{
 	(*Market)(nil),           // 9: kiwara.v1.Market
 	(*GetTrader)(nil),        // 10: kiwara.v1.GetTrader
 	(*Trader)(nil),           // 11: kiwara.v1.Trader
-	(*AccountRange)(nil),     // 12: kiwara.v1.AccountRange
-	(*GetBalances)(nil),      // 13: kiwara.v1.GetBalances
-	(*BalanceKey)(nil),       // 14: kiwara.v1.BalanceKey
-	(*Balances)(nil),         // 15: kiwara.v1.Balances
-	(*Balance)(nil),          // 16: kiwara.v1.Balance
-	(*GetOpenOrders)(nil),    // 17: kiwara.v1.GetOpenOrders
-	(*OpenOrders)(nil),       // 18: kiwara.v1.OpenOrders
-	(*OpenOrder)(nil),        // 19: kiwara.v1.OpenOrder
-	(*GetOrderStatus)(nil),   // 20: kiwara.v1.GetOrderStatus
-	(*OrderStatus)(nil),      // 21: kiwara.v1.OrderStatus
-	(*GetHistory)(nil),       // 22: kiwara.v1.GetHistory
-	(*History)(nil),          // 23: kiwara.v1.History
-	(*GetNetworkStatus)(nil), // 24: kiwara.v1.GetNetworkStatus
-	(*NetworkStatus)(nil),    // 25: kiwara.v1.NetworkStatus
-	(*BatchStatus)(nil),      // 26: kiwara.v1.BatchStatus
-	(*Asset)(nil),            // 27: kiwara.v1.Asset
-	(*Instrument)(nil),       // 28: kiwara.v1.Instrument
-	(*MarketData)(nil),       // 29: kiwara.v1.MarketData
-	(*TraderKey)(nil),        // 30: kiwara.v1.TraderKey
-	(*Order)(nil),            // 31: kiwara.v1.Order
-	(CloseReason)(0),         // 32: kiwara.v1.CloseReason
-	(ResultCode)(0),          // 33: kiwara.v1.ResultCode
-	(*SettledBatch)(nil),     // 34: kiwara.v1.SettledBatch
+	(*ListTraders)(nil),      // 12: kiwara.v1.ListTraders
+	(*TraderList)(nil),       // 13: kiwara.v1.TraderList
+	(*TraderSummary)(nil),    // 14: kiwara.v1.TraderSummary
+	(*AccountRange)(nil),     // 15: kiwara.v1.AccountRange
+	(*GetBalances)(nil),      // 16: kiwara.v1.GetBalances
+	(*BalanceKey)(nil),       // 17: kiwara.v1.BalanceKey
+	(*Balances)(nil),         // 18: kiwara.v1.Balances
+	(*Balance)(nil),          // 19: kiwara.v1.Balance
+	(*GetOpenOrders)(nil),    // 20: kiwara.v1.GetOpenOrders
+	(*OpenOrders)(nil),       // 21: kiwara.v1.OpenOrders
+	(*OpenOrder)(nil),        // 22: kiwara.v1.OpenOrder
+	(*GetOrderStatus)(nil),   // 23: kiwara.v1.GetOrderStatus
+	(*OrderStatus)(nil),      // 24: kiwara.v1.OrderStatus
+	(*GetHistory)(nil),       // 25: kiwara.v1.GetHistory
+	(*History)(nil),          // 26: kiwara.v1.History
+	(*GetNetworkStatus)(nil), // 27: kiwara.v1.GetNetworkStatus
+	(*NetworkStatus)(nil),    // 28: kiwara.v1.NetworkStatus
+	(*BatchStatus)(nil),      // 29: kiwara.v1.BatchStatus
+	(*Asset)(nil),            // 30: kiwara.v1.Asset
+	(*Instrument)(nil),       // 31: kiwara.v1.Instrument
+	(*MarketData)(nil),       // 32: kiwara.v1.MarketData
+	(*Band)(nil),             // 33: kiwara.v1.Band
+	(*TraderKey)(nil),        // 34: kiwara.v1.TraderKey
+	(*TraderStatus)(nil),     // 35: kiwara.v1.TraderStatus
+	(*Order)(nil),            // 36: kiwara.v1.Order
+	(CloseReason)(0),         // 37: kiwara.v1.CloseReason
+	(ResultCode)(0),          // 38: kiwara.v1.ResultCode
+	(*SettledBatch)(nil),     // 39: kiwara.v1.SettledBatch
 }
 var file_kiwara_v1_queries_proto_depIdxs = []int32{
 	4,  // 0: kiwara.v1.Progress.credit:type_name -> kiwara.v1.Credit
 	5,  // 1: kiwara.v1.Progress.next_cut:type_name -> kiwara.v1.NextCut
-	27, // 2: kiwara.v1.Catalog.assets:type_name -> kiwara.v1.Asset
-	28, // 3: kiwara.v1.Catalog.instruments:type_name -> kiwara.v1.Instrument
-	29, // 4: kiwara.v1.Market.data:type_name -> kiwara.v1.MarketData
-	29, // 5: kiwara.v1.Market.last_auction:type_name -> kiwara.v1.MarketData
-	30, // 6: kiwara.v1.Trader.keys:type_name -> kiwara.v1.TraderKey
-	12, // 7: kiwara.v1.Trader.accounts:type_name -> kiwara.v1.AccountRange
-	14, // 8: kiwara.v1.GetBalances.first:type_name -> kiwara.v1.BalanceKey
-	16, // 9: kiwara.v1.Balances.balances:type_name -> kiwara.v1.Balance
-	14, // 10: kiwara.v1.Balances.next:type_name -> kiwara.v1.BalanceKey
-	19, // 11: kiwara.v1.OpenOrders.orders:type_name -> kiwara.v1.OpenOrder
-	31, // 12: kiwara.v1.OpenOrder.order:type_name -> kiwara.v1.Order
-	0,  // 13: kiwara.v1.OrderStatus.state:type_name -> kiwara.v1.OrderState
-	31, // 14: kiwara.v1.OrderStatus.order:type_name -> kiwara.v1.Order
-	32, // 15: kiwara.v1.OrderStatus.close_reason:type_name -> kiwara.v1.CloseReason
-	33, // 16: kiwara.v1.OrderStatus.reject_code:type_name -> kiwara.v1.ResultCode
-	1,  // 17: kiwara.v1.GetHistory.kinds:type_name -> kiwara.v1.RecordKind
-	34, // 18: kiwara.v1.History.batches:type_name -> kiwara.v1.SettledBatch
-	3,  // 19: kiwara.v1.NetworkStatus.progress:type_name -> kiwara.v1.Progress
-	26, // 20: kiwara.v1.NetworkStatus.batches:type_name -> kiwara.v1.BatchStatus
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	30, // 2: kiwara.v1.Catalog.assets:type_name -> kiwara.v1.Asset
+	31, // 3: kiwara.v1.Catalog.instruments:type_name -> kiwara.v1.Instrument
+	32, // 4: kiwara.v1.Market.data:type_name -> kiwara.v1.MarketData
+	32, // 5: kiwara.v1.Market.last_auction:type_name -> kiwara.v1.MarketData
+	33, // 6: kiwara.v1.Market.band:type_name -> kiwara.v1.Band
+	34, // 7: kiwara.v1.Trader.keys:type_name -> kiwara.v1.TraderKey
+	15, // 8: kiwara.v1.Trader.accounts:type_name -> kiwara.v1.AccountRange
+	35, // 9: kiwara.v1.Trader.status:type_name -> kiwara.v1.TraderStatus
+	14, // 10: kiwara.v1.TraderList.traders:type_name -> kiwara.v1.TraderSummary
+	34, // 11: kiwara.v1.TraderSummary.keys:type_name -> kiwara.v1.TraderKey
+	35, // 12: kiwara.v1.TraderSummary.status:type_name -> kiwara.v1.TraderStatus
+	17, // 13: kiwara.v1.GetBalances.first:type_name -> kiwara.v1.BalanceKey
+	19, // 14: kiwara.v1.Balances.balances:type_name -> kiwara.v1.Balance
+	17, // 15: kiwara.v1.Balances.next:type_name -> kiwara.v1.BalanceKey
+	22, // 16: kiwara.v1.OpenOrders.orders:type_name -> kiwara.v1.OpenOrder
+	36, // 17: kiwara.v1.OpenOrder.order:type_name -> kiwara.v1.Order
+	0,  // 18: kiwara.v1.OrderStatus.state:type_name -> kiwara.v1.OrderState
+	36, // 19: kiwara.v1.OrderStatus.order:type_name -> kiwara.v1.Order
+	37, // 20: kiwara.v1.OrderStatus.close_reason:type_name -> kiwara.v1.CloseReason
+	38, // 21: kiwara.v1.OrderStatus.reject_code:type_name -> kiwara.v1.ResultCode
+	1,  // 22: kiwara.v1.GetHistory.kinds:type_name -> kiwara.v1.RecordKind
+	39, // 23: kiwara.v1.History.batches:type_name -> kiwara.v1.SettledBatch
+	3,  // 24: kiwara.v1.NetworkStatus.progress:type_name -> kiwara.v1.Progress
+	29, // 25: kiwara.v1.NetworkStatus.batches:type_name -> kiwara.v1.BatchStatus
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_kiwara_v1_queries_proto_init() }
@@ -2186,18 +2426,20 @@ func file_kiwara_v1_queries_proto_init() {
 	file_kiwara_v1_queries_proto_msgTypes[5].OneofWrappers = []any{}
 	file_kiwara_v1_queries_proto_msgTypes[8].OneofWrappers = []any{}
 	file_kiwara_v1_queries_proto_msgTypes[9].OneofWrappers = []any{}
+	file_kiwara_v1_queries_proto_msgTypes[10].OneofWrappers = []any{}
 	file_kiwara_v1_queries_proto_msgTypes[11].OneofWrappers = []any{}
-	file_kiwara_v1_queries_proto_msgTypes[15].OneofWrappers = []any{}
-	file_kiwara_v1_queries_proto_msgTypes[16].OneofWrappers = []any{}
-	file_kiwara_v1_queries_proto_msgTypes[20].OneofWrappers = []any{}
-	file_kiwara_v1_queries_proto_msgTypes[24].OneofWrappers = []any{}
+	file_kiwara_v1_queries_proto_msgTypes[14].OneofWrappers = []any{}
+	file_kiwara_v1_queries_proto_msgTypes[18].OneofWrappers = []any{}
+	file_kiwara_v1_queries_proto_msgTypes[19].OneofWrappers = []any{}
+	file_kiwara_v1_queries_proto_msgTypes[23].OneofWrappers = []any{}
+	file_kiwara_v1_queries_proto_msgTypes[27].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_kiwara_v1_queries_proto_rawDesc), len(file_kiwara_v1_queries_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   25,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

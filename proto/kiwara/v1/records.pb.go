@@ -114,6 +114,10 @@ const (
 	ResultCode_RESULT_CODE_ALREADY_APPLIED      ResultCode = 23
 	ResultCode_RESULT_CODE_MOVEMENT_ID_CONFLICT ResultCode = 24
 	ResultCode_RESULT_CODE_UNKNOWN_TRADER       ResultCode = 25
+	// A request without last_record_kind gets INVALID_PRICE, INSTRUMENT_HALTED and NOT_AUTHORIZED for these.
+	ResultCode_RESULT_CODE_PRICE_OUTSIDE_BAND  ResultCode = 26
+	ResultCode_RESULT_CODE_INSTRUMENT_DELISTED ResultCode = 27
+	ResultCode_RESULT_CODE_TRADER_SUSPENDED    ResultCode = 28
 )
 
 // Enum value maps for ResultCode.
@@ -145,6 +149,9 @@ var (
 		23: "RESULT_CODE_ALREADY_APPLIED",
 		24: "RESULT_CODE_MOVEMENT_ID_CONFLICT",
 		25: "RESULT_CODE_UNKNOWN_TRADER",
+		26: "RESULT_CODE_PRICE_OUTSIDE_BAND",
+		27: "RESULT_CODE_INSTRUMENT_DELISTED",
+		28: "RESULT_CODE_TRADER_SUSPENDED",
 	}
 	ResultCode_value = map[string]int32{
 		"RESULT_CODE_OK":                   0,
@@ -173,6 +180,9 @@ var (
 		"RESULT_CODE_ALREADY_APPLIED":      23,
 		"RESULT_CODE_MOVEMENT_ID_CONFLICT": 24,
 		"RESULT_CODE_UNKNOWN_TRADER":       25,
+		"RESULT_CODE_PRICE_OUTSIDE_BAND":   26,
+		"RESULT_CODE_INSTRUMENT_DELISTED":  27,
+		"RESULT_CODE_TRADER_SUSPENDED":     28,
 	}
 )
 
@@ -358,6 +368,9 @@ const (
 	CloseReason_CLOSE_REASON_REPLACED        CloseReason = 2
 	CloseReason_CLOSE_REASON_EXPIRED         CloseReason = 3
 	CloseReason_CLOSE_REASON_DEAD_MAN_SWITCH CloseReason = 4
+	// A request without last_record_kind gets CANCELLED for these.
+	CloseReason_CLOSE_REASON_DELISTED  CloseReason = 5
+	CloseReason_CLOSE_REASON_SUSPENDED CloseReason = 6
 )
 
 // Enum value maps for CloseReason.
@@ -368,6 +381,8 @@ var (
 		2: "CLOSE_REASON_REPLACED",
 		3: "CLOSE_REASON_EXPIRED",
 		4: "CLOSE_REASON_DEAD_MAN_SWITCH",
+		5: "CLOSE_REASON_DELISTED",
+		6: "CLOSE_REASON_SUSPENDED",
 	}
 	CloseReason_value = map[string]int32{
 		"CLOSE_REASON_UNSPECIFIED":     0,
@@ -375,6 +390,8 @@ var (
 		"CLOSE_REASON_REPLACED":        2,
 		"CLOSE_REASON_EXPIRED":         3,
 		"CLOSE_REASON_DEAD_MAN_SWITCH": 4,
+		"CLOSE_REASON_DELISTED":        5,
+		"CLOSE_REASON_SUSPENDED":       6,
 	}
 )
 
@@ -522,6 +539,70 @@ func (x LimitKind) Number() protoreflect.EnumNumber {
 // Deprecated: Use LimitKind.Descriptor instead.
 func (LimitKind) EnumDescriptor() ([]byte, []int) {
 	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{7}
+}
+
+type SettingKind int32
+
+const (
+	SettingKind_SETTING_KIND_UNSPECIFIED     SettingKind = 0
+	SettingKind_SETTING_KIND_FEE_RATE_PPM    SettingKind = 1
+	SettingKind_SETTING_KIND_PRICE_STEP      SettingKind = 2
+	SettingKind_SETTING_KIND_MAX_ORDER_VALUE SettingKind = 3
+	SettingKind_SETTING_KIND_BAND_PPM        SettingKind = 4
+	SettingKind_SETTING_KIND_PAUSE_MS        SettingKind = 5
+	SettingKind_SETTING_KIND_BAND_REFERENCE  SettingKind = 6
+	SettingKind_SETTING_KIND_DELISTED        SettingKind = 7
+)
+
+// Enum value maps for SettingKind.
+var (
+	SettingKind_name = map[int32]string{
+		0: "SETTING_KIND_UNSPECIFIED",
+		1: "SETTING_KIND_FEE_RATE_PPM",
+		2: "SETTING_KIND_PRICE_STEP",
+		3: "SETTING_KIND_MAX_ORDER_VALUE",
+		4: "SETTING_KIND_BAND_PPM",
+		5: "SETTING_KIND_PAUSE_MS",
+		6: "SETTING_KIND_BAND_REFERENCE",
+		7: "SETTING_KIND_DELISTED",
+	}
+	SettingKind_value = map[string]int32{
+		"SETTING_KIND_UNSPECIFIED":     0,
+		"SETTING_KIND_FEE_RATE_PPM":    1,
+		"SETTING_KIND_PRICE_STEP":      2,
+		"SETTING_KIND_MAX_ORDER_VALUE": 3,
+		"SETTING_KIND_BAND_PPM":        4,
+		"SETTING_KIND_PAUSE_MS":        5,
+		"SETTING_KIND_BAND_REFERENCE":  6,
+		"SETTING_KIND_DELISTED":        7,
+	}
+)
+
+func (x SettingKind) Enum() *SettingKind {
+	p := new(SettingKind)
+	*p = x
+	return p
+}
+
+func (x SettingKind) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (SettingKind) Descriptor() protoreflect.EnumDescriptor {
+	return file_kiwara_v1_records_proto_enumTypes[8].Descriptor()
+}
+
+func (SettingKind) Type() protoreflect.EnumType {
+	return &file_kiwara_v1_records_proto_enumTypes[8]
+}
+
+func (x SettingKind) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use SettingKind.Descriptor instead.
+func (SettingKind) EnumDescriptor() ([]byte, []int) {
+	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{8}
 }
 
 // The requested part of one settled batch.
@@ -698,6 +779,7 @@ type Record struct {
 	//	*Record_Movement
 	//	*Record_LimitChanged
 	//	*Record_ExcusedMiss
+	//	*Record_StatusChanged
 	Record        isRecord_Record `protobuf_oneof:"record"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -857,6 +939,15 @@ func (x *Record) GetExcusedMiss() *ExcusedMiss {
 	return nil
 }
 
+func (x *Record) GetStatusChanged() *TraderStatus {
+	if x != nil {
+		if x, ok := x.Record.(*Record_StatusChanged); ok {
+			return x.StatusChanged
+		}
+	}
+	return nil
+}
+
 type isRecord_Record interface {
 	isRecord_Record()
 }
@@ -914,6 +1005,10 @@ type Record_ExcusedMiss struct {
 	ExcusedMiss *ExcusedMiss `protobuf:"bytes,17,opt,name=excused_miss,json=excusedMiss,proto3,oneof"`
 }
 
+type Record_StatusChanged struct {
+	StatusChanged *TraderStatus `protobuf:"bytes,20,opt,name=status_changed,json=statusChanged,proto3,oneof"`
+}
+
 func (*Record_Outcome) isRecord_Record() {}
 
 func (*Record_OrderOpened) isRecord_Record() {}
@@ -939,6 +1034,8 @@ func (*Record_Movement) isRecord_Record() {}
 func (*Record_LimitChanged) isRecord_Record() {}
 
 func (*Record_ExcusedMiss) isRecord_Record() {}
+
+func (*Record_StatusChanged) isRecord_Record() {}
 
 // The final answer to one envelope.
 type Outcome struct {
@@ -1706,6 +1803,7 @@ type TraderKey struct {
 	// An Ed25519 public key.
 	Key           []byte `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
 	TradeOnly     bool   `protobuf:"varint,2,opt,name=trade_only,json=tradeOnly,proto3" json:"trade_only,omitempty"`
+	ReadOnly      bool   `protobuf:"varint,3,opt,name=read_only,json=readOnly,proto3" json:"read_only,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1754,6 +1852,74 @@ func (x *TraderKey) GetTradeOnly() bool {
 	return false
 }
 
+func (x *TraderKey) GetReadOnly() bool {
+	if x != nil {
+		return x.ReadOnly
+	}
+	return false
+}
+
+type TraderStatus struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Suspended bool                   `protobuf:"varint,1,opt,name=suspended,proto3" json:"suspended,omitempty"`
+	// If set, this key replaces all of the trader's keys at that Unix time, unless the trader objects.
+	ReplacementKey    []byte `protobuf:"bytes,2,opt,name=replacement_key,json=replacementKey,proto3" json:"replacement_key,omitempty"`
+	ReplacementTimeMs int64  `protobuf:"varint,3,opt,name=replacement_time_ms,json=replacementTimeMs,proto3" json:"replacement_time_ms,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *TraderStatus) Reset() {
+	*x = TraderStatus{}
+	mi := &file_kiwara_v1_records_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TraderStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TraderStatus) ProtoMessage() {}
+
+func (x *TraderStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_kiwara_v1_records_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TraderStatus.ProtoReflect.Descriptor instead.
+func (*TraderStatus) Descriptor() ([]byte, []int) {
+	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *TraderStatus) GetSuspended() bool {
+	if x != nil {
+		return x.Suspended
+	}
+	return false
+}
+
+func (x *TraderStatus) GetReplacementKey() []byte {
+	if x != nil {
+		return x.ReplacementKey
+	}
+	return nil
+}
+
+func (x *TraderStatus) GetReplacementTimeMs() int64 {
+	if x != nil {
+		return x.ReplacementTimeMs
+	}
+	return 0
+}
+
 type Asset struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Id     uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -1767,7 +1933,7 @@ type Asset struct {
 
 func (x *Asset) Reset() {
 	*x = Asset{}
-	mi := &file_kiwara_v1_records_proto_msgTypes[14]
+	mi := &file_kiwara_v1_records_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1779,7 +1945,7 @@ func (x *Asset) String() string {
 func (*Asset) ProtoMessage() {}
 
 func (x *Asset) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_records_proto_msgTypes[14]
+	mi := &file_kiwara_v1_records_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1792,7 +1958,7 @@ func (x *Asset) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Asset.ProtoReflect.Descriptor instead.
 func (*Asset) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{14}
+	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Asset) GetId() uint32 {
@@ -1826,22 +1992,32 @@ func (x *Asset) GetIssuerAccount() uint64 {
 // A fill of q lots at p ticks moves q * lot_units of `base` and
 // q * p * tick_units of `quote`.
 type Instrument struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	Symbol        string                 `protobuf:"bytes,2,opt,name=symbol,proto3" json:"symbol,omitempty"`
-	Base          uint32                 `protobuf:"varint,3,opt,name=base,proto3" json:"base,omitempty"`
-	Quote         uint32                 `protobuf:"varint,4,opt,name=quote,proto3" json:"quote,omitempty"`
-	LotUnits      int64                  `protobuf:"varint,5,opt,name=lot_units,json=lotUnits,proto3" json:"lot_units,omitempty"`
-	TickUnits     int64                  `protobuf:"varint,6,opt,name=tick_units,json=tickUnits,proto3" json:"tick_units,omitempty"`
-	FeeRatePpm    uint32                 `protobuf:"varint,7,opt,name=fee_rate_ppm,json=feeRatePpm,proto3" json:"fee_rate_ppm,omitempty"`
-	Halted        bool                   `protobuf:"varint,8,opt,name=halted,proto3" json:"halted,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Id        uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Symbol    string                 `protobuf:"bytes,2,opt,name=symbol,proto3" json:"symbol,omitempty"`
+	Base      uint32                 `protobuf:"varint,3,opt,name=base,proto3" json:"base,omitempty"`
+	Quote     uint32                 `protobuf:"varint,4,opt,name=quote,proto3" json:"quote,omitempty"`
+	LotUnits  int64                  `protobuf:"varint,5,opt,name=lot_units,json=lotUnits,proto3" json:"lot_units,omitempty"`
+	TickUnits int64                  `protobuf:"varint,6,opt,name=tick_units,json=tickUnits,proto3" json:"tick_units,omitempty"`
+	// The latest rate. Orders opened before fee_first_batch pay the rate of their own batch.
+	FeeRatePpm    uint32 `protobuf:"varint,7,opt,name=fee_rate_ppm,json=feeRatePpm,proto3" json:"fee_rate_ppm,omitempty"`
+	Halted        bool   `protobuf:"varint,8,opt,name=halted,proto3" json:"halted,omitempty"`
+	FeeFirstBatch uint64 `protobuf:"varint,9,opt,name=fee_first_batch,json=feeFirstBatch,proto3" json:"fee_first_batch,omitempty"`
+	// A limit must be a multiple of this many ticks.
+	PriceStep int64 `protobuf:"varint,10,opt,name=price_step,json=priceStep,proto3" json:"price_step,omitempty"`
+	// In units of `quote`. 0 for no limit.
+	MaxOrderValue int64 `protobuf:"varint,11,opt,name=max_order_value,json=maxOrderValue,proto3" json:"max_order_value,omitempty"`
+	// 0 for no price band.
+	BandPpm       uint32 `protobuf:"varint,12,opt,name=band_ppm,json=bandPpm,proto3" json:"band_ppm,omitempty"`
+	PauseMs       uint32 `protobuf:"varint,13,opt,name=pause_ms,json=pauseMs,proto3" json:"pause_ms,omitempty"`
+	Delisted      bool   `protobuf:"varint,14,opt,name=delisted,proto3" json:"delisted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Instrument) Reset() {
 	*x = Instrument{}
-	mi := &file_kiwara_v1_records_proto_msgTypes[15]
+	mi := &file_kiwara_v1_records_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1853,7 +2029,7 @@ func (x *Instrument) String() string {
 func (*Instrument) ProtoMessage() {}
 
 func (x *Instrument) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_records_proto_msgTypes[15]
+	mi := &file_kiwara_v1_records_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1866,7 +2042,7 @@ func (x *Instrument) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Instrument.ProtoReflect.Descriptor instead.
 func (*Instrument) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{15}
+	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Instrument) GetId() uint32 {
@@ -1925,19 +2101,119 @@ func (x *Instrument) GetHalted() bool {
 	return false
 }
 
+func (x *Instrument) GetFeeFirstBatch() uint64 {
+	if x != nil {
+		return x.FeeFirstBatch
+	}
+	return 0
+}
+
+func (x *Instrument) GetPriceStep() int64 {
+	if x != nil {
+		return x.PriceStep
+	}
+	return 0
+}
+
+func (x *Instrument) GetMaxOrderValue() int64 {
+	if x != nil {
+		return x.MaxOrderValue
+	}
+	return 0
+}
+
+func (x *Instrument) GetBandPpm() uint32 {
+	if x != nil {
+		return x.BandPpm
+	}
+	return 0
+}
+
+func (x *Instrument) GetPauseMs() uint32 {
+	if x != nil {
+		return x.PauseMs
+	}
+	return 0
+}
+
+func (x *Instrument) GetDelisted() bool {
+	if x != nil {
+		return x.Delisted
+	}
+	return false
+}
+
+// The state of an instrument's price band.
+type Band struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The band's center, or 0 if there is none yet.
+	Reference int64 `protobuf:"varint,1,opt,name=reference,proto3" json:"reference,omitempty"`
+	// Unix milliseconds. 0 unless the instrument is paused.
+	ReopeningTimeMs int64 `protobuf:"varint,2,opt,name=reopening_time_ms,json=reopeningTimeMs,proto3" json:"reopening_time_ms,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *Band) Reset() {
+	*x = Band{}
+	mi := &file_kiwara_v1_records_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Band) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Band) ProtoMessage() {}
+
+func (x *Band) ProtoReflect() protoreflect.Message {
+	mi := &file_kiwara_v1_records_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Band.ProtoReflect.Descriptor instead.
+func (*Band) Descriptor() ([]byte, []int) {
+	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *Band) GetReference() int64 {
+	if x != nil {
+		return x.Reference
+	}
+	return 0
+}
+
+func (x *Band) GetReopeningTimeMs() int64 {
+	if x != nil {
+		return x.ReopeningTimeMs
+	}
+	return 0
+}
+
 // The changes of one instrument in one batch. An absent field did not change.
 type MarketUpdate struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Instrument    uint32                 `protobuf:"varint,1,opt,name=instrument,proto3" json:"instrument,omitempty"`
-	Data          *MarketData            `protobuf:"bytes,2,opt,name=data,proto3" json:"data,omitempty"`
-	Halted        *bool                  `protobuf:"varint,3,opt,name=halted,proto3,oneof" json:"halted,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Instrument uint32                 `protobuf:"varint,1,opt,name=instrument,proto3" json:"instrument,omitempty"`
+	Data       *MarketData            `protobuf:"bytes,2,opt,name=data,proto3" json:"data,omitempty"`
+	Halted     *bool                  `protobuf:"varint,3,opt,name=halted,proto3,oneof" json:"halted,omitempty"`
+	Band       *Band                  `protobuf:"bytes,4,opt,name=band,proto3" json:"band,omitempty"`
+	// The instrument's entry in the catalog has changed.
+	SettingsChanged bool `protobuf:"varint,5,opt,name=settings_changed,json=settingsChanged,proto3" json:"settings_changed,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *MarketUpdate) Reset() {
 	*x = MarketUpdate{}
-	mi := &file_kiwara_v1_records_proto_msgTypes[16]
+	mi := &file_kiwara_v1_records_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1949,7 +2225,7 @@ func (x *MarketUpdate) String() string {
 func (*MarketUpdate) ProtoMessage() {}
 
 func (x *MarketUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_records_proto_msgTypes[16]
+	mi := &file_kiwara_v1_records_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1962,7 +2238,7 @@ func (x *MarketUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarketUpdate.ProtoReflect.Descriptor instead.
 func (*MarketUpdate) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{16}
+	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *MarketUpdate) GetInstrument() uint32 {
@@ -1982,6 +2258,20 @@ func (x *MarketUpdate) GetData() *MarketData {
 func (x *MarketUpdate) GetHalted() bool {
 	if x != nil && x.Halted != nil {
 		return *x.Halted
+	}
+	return false
+}
+
+func (x *MarketUpdate) GetBand() *Band {
+	if x != nil {
+		return x.Band
+	}
+	return nil
+}
+
+func (x *MarketUpdate) GetSettingsChanged() bool {
+	if x != nil {
+		return x.SettingsChanged
 	}
 	return false
 }
@@ -2006,7 +2296,7 @@ type MarketData struct {
 
 func (x *MarketData) Reset() {
 	*x = MarketData{}
-	mi := &file_kiwara_v1_records_proto_msgTypes[17]
+	mi := &file_kiwara_v1_records_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2018,7 +2308,7 @@ func (x *MarketData) String() string {
 func (*MarketData) ProtoMessage() {}
 
 func (x *MarketData) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_records_proto_msgTypes[17]
+	mi := &file_kiwara_v1_records_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2031,7 +2321,7 @@ func (x *MarketData) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarketData.ProtoReflect.Descriptor instead.
 func (*MarketData) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{17}
+	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *MarketData) GetPrice() int64 {
@@ -2093,7 +2383,7 @@ type Level struct {
 
 func (x *Level) Reset() {
 	*x = Level{}
-	mi := &file_kiwara_v1_records_proto_msgTypes[18]
+	mi := &file_kiwara_v1_records_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2105,7 +2395,7 @@ func (x *Level) String() string {
 func (*Level) ProtoMessage() {}
 
 func (x *Level) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_records_proto_msgTypes[18]
+	mi := &file_kiwara_v1_records_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2118,7 +2408,7 @@ func (x *Level) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Level.ProtoReflect.Descriptor instead.
 func (*Level) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{18}
+	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Level) GetPrice() int64 {
@@ -2147,7 +2437,7 @@ type Ticker struct {
 
 func (x *Ticker) Reset() {
 	*x = Ticker{}
-	mi := &file_kiwara_v1_records_proto_msgTypes[19]
+	mi := &file_kiwara_v1_records_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2159,7 +2449,7 @@ func (x *Ticker) String() string {
 func (*Ticker) ProtoMessage() {}
 
 func (x *Ticker) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_records_proto_msgTypes[19]
+	mi := &file_kiwara_v1_records_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2172,7 +2462,7 @@ func (x *Ticker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ticker.ProtoReflect.Descriptor instead.
 func (*Ticker) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{19}
+	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Ticker) GetInstrument() uint32 {
@@ -2215,7 +2505,7 @@ type ExcusedMiss struct {
 
 func (x *ExcusedMiss) Reset() {
 	*x = ExcusedMiss{}
-	mi := &file_kiwara_v1_records_proto_msgTypes[20]
+	mi := &file_kiwara_v1_records_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2227,7 +2517,7 @@ func (x *ExcusedMiss) String() string {
 func (*ExcusedMiss) ProtoMessage() {}
 
 func (x *ExcusedMiss) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_records_proto_msgTypes[20]
+	mi := &file_kiwara_v1_records_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2240,7 +2530,7 @@ func (x *ExcusedMiss) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExcusedMiss.ProtoReflect.Descriptor instead.
 func (*ExcusedMiss) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{20}
+	return file_kiwara_v1_records_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ExcusedMiss) GetNonce() uint64 {
@@ -2272,7 +2562,7 @@ const file_kiwara_v1_records_proto_rawDesc = "" +
 	"\rTraderRecords\x12\x16\n" +
 	"\x06trader\x18\x01 \x01(\rR\x06trader\x12+\n" +
 	"\arecords\x18\x02 \x03(\v2\x11.kiwara.v1.RecordR\arecords\x12+\n" +
-	"\x11canonical_records\x18\x03 \x01(\fR\x10canonicalRecords\"\xe3\x05\n" +
+	"\x11canonical_records\x18\x03 \x01(\fR\x10canonicalRecords\"\xa5\x06\n" +
 	"\x06Record\x12.\n" +
 	"\aoutcome\x18\x01 \x01(\v2\x12.kiwara.v1.OutcomeH\x00R\aoutcome\x125\n" +
 	"\forder_opened\x18\x02 \x01(\v2\x10.kiwara.v1.OrderH\x00R\vorderOpened\x12B\n" +
@@ -2288,7 +2578,8 @@ const file_kiwara_v1_records_proto_rawDesc = "" +
 	" \x01(\v2\x12.kiwara.v1.PostingH\x00R\aposting\x121\n" +
 	"\bmovement\x18\x0f \x01(\v2\x13.kiwara.v1.MovementH\x00R\bmovement\x127\n" +
 	"\rlimit_changed\x18\x10 \x01(\v2\x10.kiwara.v1.LimitH\x00R\flimitChanged\x12;\n" +
-	"\fexcused_miss\x18\x11 \x01(\v2\x16.kiwara.v1.ExcusedMissH\x00R\vexcusedMissB\b\n" +
+	"\fexcused_miss\x18\x11 \x01(\v2\x16.kiwara.v1.ExcusedMissH\x00R\vexcusedMiss\x12@\n" +
+	"\x0estatus_changed\x18\x14 \x01(\v2\x17.kiwara.v1.TraderStatusH\x00R\rstatusChangedB\b\n" +
 	"\x06record\"\xe3\x01\n" +
 	"\aOutcome\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x04R\x05nonce\x12,\n" +
@@ -2351,16 +2642,21 @@ const file_kiwara_v1_records_proto_rawDesc = "" +
 	"\x03due\x18\x01 \x01(\x03R\x03due\x12\x12\n" +
 	"\x04paid\x18\x02 \x01(\x03R\x04paid\x12\x1f\n" +
 	"\vquota_slots\x18\x03 \x01(\rR\n" +
-	"quotaSlots\"<\n" +
+	"quotaSlots\"Y\n" +
 	"\tTraderKey\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x1d\n" +
 	"\n" +
-	"trade_only\x18\x02 \x01(\bR\ttradeOnly\"r\n" +
+	"trade_only\x18\x02 \x01(\bR\ttradeOnly\x12\x1b\n" +
+	"\tread_only\x18\x03 \x01(\bR\breadOnly\"\x85\x01\n" +
+	"\fTraderStatus\x12\x1c\n" +
+	"\tsuspended\x18\x01 \x01(\bR\tsuspended\x12'\n" +
+	"\x0freplacement_key\x18\x02 \x01(\fR\x0ereplacementKey\x12.\n" +
+	"\x13replacement_time_ms\x18\x03 \x01(\x03R\x11replacementTimeMs\"r\n" +
 	"\x05Asset\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x16\n" +
 	"\x06symbol\x18\x02 \x01(\tR\x06symbol\x12\x1a\n" +
 	"\bdecimals\x18\x03 \x01(\rR\bdecimals\x12%\n" +
-	"\x0eissuer_account\x18\x04 \x01(\x04R\rissuerAccount\"\xd4\x01\n" +
+	"\x0eissuer_account\x18\x04 \x01(\x04R\rissuerAccount\"\x95\x03\n" +
 	"\n" +
 	"Instrument\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x16\n" +
@@ -2372,13 +2668,26 @@ const file_kiwara_v1_records_proto_rawDesc = "" +
 	"tick_units\x18\x06 \x01(\x03R\ttickUnits\x12 \n" +
 	"\ffee_rate_ppm\x18\a \x01(\rR\n" +
 	"feeRatePpm\x12\x16\n" +
-	"\x06halted\x18\b \x01(\bR\x06halted\"\x81\x01\n" +
+	"\x06halted\x18\b \x01(\bR\x06halted\x12&\n" +
+	"\x0ffee_first_batch\x18\t \x01(\x04R\rfeeFirstBatch\x12\x1d\n" +
+	"\n" +
+	"price_step\x18\n" +
+	" \x01(\x03R\tpriceStep\x12&\n" +
+	"\x0fmax_order_value\x18\v \x01(\x03R\rmaxOrderValue\x12\x19\n" +
+	"\bband_ppm\x18\f \x01(\rR\abandPpm\x12\x19\n" +
+	"\bpause_ms\x18\r \x01(\rR\apauseMs\x12\x1a\n" +
+	"\bdelisted\x18\x0e \x01(\bR\bdelisted\"P\n" +
+	"\x04Band\x12\x1c\n" +
+	"\treference\x18\x01 \x01(\x03R\treference\x12*\n" +
+	"\x11reopening_time_ms\x18\x02 \x01(\x03R\x0freopeningTimeMs\"\xd1\x01\n" +
 	"\fMarketUpdate\x12\x1e\n" +
 	"\n" +
 	"instrument\x18\x01 \x01(\rR\n" +
 	"instrument\x12)\n" +
 	"\x04data\x18\x02 \x01(\v2\x15.kiwara.v1.MarketDataR\x04data\x12\x1b\n" +
-	"\x06halted\x18\x03 \x01(\bH\x00R\x06halted\x88\x01\x01B\t\n" +
+	"\x06halted\x18\x03 \x01(\bH\x00R\x06halted\x88\x01\x01\x12#\n" +
+	"\x04band\x18\x04 \x01(\v2\x0f.kiwara.v1.BandR\x04band\x12)\n" +
+	"\x10settings_changed\x18\x05 \x01(\bR\x0fsettingsChangedB\t\n" +
 	"\a_halted\"\xf8\x01\n" +
 	"\n" +
 	"MarketData\x12\x14\n" +
@@ -2409,7 +2718,7 @@ const file_kiwara_v1_records_proto_rawDesc = "" +
 	"\x18OUTCOME_STATUS_MALFORMED\x10\x03\x12\x1e\n" +
 	"\x1aOUTCOME_STATUS_KEY_REVOKED\x10\x04\x12\x1d\n" +
 	"\x19OUTCOME_STATUS_OVER_QUOTA\x10\x05\x12\x1f\n" +
-	"\x1bOUTCOME_STATUS_NONCE_REUSED\x10\x06*\xcf\x06\n" +
+	"\x1bOUTCOME_STATUS_NONCE_REUSED\x10\x06*\xba\a\n" +
 	"\n" +
 	"ResultCode\x12\x12\n" +
 	"\x0eRESULT_CODE_OK\x10\x00\x12\x1e\n" +
@@ -2438,7 +2747,10 @@ const file_kiwara_v1_records_proto_rawDesc = "" +
 	"\x14RESULT_CODE_LAST_KEY\x10\x16\x12\x1f\n" +
 	"\x1bRESULT_CODE_ALREADY_APPLIED\x10\x17\x12$\n" +
 	" RESULT_CODE_MOVEMENT_ID_CONFLICT\x10\x18\x12\x1e\n" +
-	"\x1aRESULT_CODE_UNKNOWN_TRADER\x10\x19*#\n" +
+	"\x1aRESULT_CODE_UNKNOWN_TRADER\x10\x19\x12\"\n" +
+	"\x1eRESULT_CODE_PRICE_OUTSIDE_BAND\x10\x1a\x12#\n" +
+	"\x1fRESULT_CODE_INSTRUMENT_DELISTED\x10\x1b\x12 \n" +
+	"\x1cRESULT_CODE_TRADER_SUSPENDED\x10\x1c*#\n" +
 	"\x04Side\x12\f\n" +
 	"\bSIDE_BUY\x10\x00\x12\r\n" +
 	"\tSIDE_SELL\x10\x01*s\n" +
@@ -2450,13 +2762,15 @@ const file_kiwara_v1_records_proto_rawDesc = "" +
 	"\x1bORDER_OPERATION_UNSPECIFIED\x10\x00\x12\x19\n" +
 	"\x15ORDER_OPERATION_PLACE\x10\x01\x12\x1a\n" +
 	"\x16ORDER_OPERATION_CANCEL\x10\x02\x12\x1b\n" +
-	"\x17ORDER_OPERATION_REPLACE\x10\x03*\x9e\x01\n" +
+	"\x17ORDER_OPERATION_REPLACE\x10\x03*\xd5\x01\n" +
 	"\vCloseReason\x12\x1c\n" +
 	"\x18CLOSE_REASON_UNSPECIFIED\x10\x00\x12\x1a\n" +
 	"\x16CLOSE_REASON_CANCELLED\x10\x01\x12\x19\n" +
 	"\x15CLOSE_REASON_REPLACED\x10\x02\x12\x18\n" +
 	"\x14CLOSE_REASON_EXPIRED\x10\x03\x12 \n" +
-	"\x1cCLOSE_REASON_DEAD_MAN_SWITCH\x10\x04*\x9e\x01\n" +
+	"\x1cCLOSE_REASON_DEAD_MAN_SWITCH\x10\x04\x12\x19\n" +
+	"\x15CLOSE_REASON_DELISTED\x10\x05\x12\x1a\n" +
+	"\x16CLOSE_REASON_SUSPENDED\x10\x06*\x9e\x01\n" +
 	"\fMovementKind\x12\x1d\n" +
 	"\x19MOVEMENT_KIND_UNSPECIFIED\x10\x00\x12\x1a\n" +
 	"\x16MOVEMENT_KIND_TRANSFER\x10\x01\x12\x1a\n" +
@@ -2471,7 +2785,16 @@ const file_kiwara_v1_records_proto_rawDesc = "" +
 	"\x13LIMIT_KIND_BALANCES\x10\x04\x12!\n" +
 	"\x1dLIMIT_KIND_SPONSORED_BALANCES\x10\x05\x12\x1b\n" +
 	"\x17LIMIT_KIND_MOVEMENT_IDS\x10\x06\x12\x1b\n" +
-	"\x17LIMIT_KIND_HISTORY_RATE\x10\aB0Z.kiwara.example/kiwara/proto/kiwara/v1;kiwarav1b\x06proto3"
+	"\x17LIMIT_KIND_HISTORY_RATE\x10\a*\xfb\x01\n" +
+	"\vSettingKind\x12\x1c\n" +
+	"\x18SETTING_KIND_UNSPECIFIED\x10\x00\x12\x1d\n" +
+	"\x19SETTING_KIND_FEE_RATE_PPM\x10\x01\x12\x1b\n" +
+	"\x17SETTING_KIND_PRICE_STEP\x10\x02\x12 \n" +
+	"\x1cSETTING_KIND_MAX_ORDER_VALUE\x10\x03\x12\x19\n" +
+	"\x15SETTING_KIND_BAND_PPM\x10\x04\x12\x19\n" +
+	"\x15SETTING_KIND_PAUSE_MS\x10\x05\x12\x1f\n" +
+	"\x1bSETTING_KIND_BAND_REFERENCE\x10\x06\x12\x19\n" +
+	"\x15SETTING_KIND_DELISTED\x10\aB0Z.kiwara.example/kiwara/proto/kiwara/v1;kiwarav1b\x06proto3"
 
 var (
 	file_kiwara_v1_records_proto_rawDescOnce sync.Once
@@ -2485,8 +2808,8 @@ func file_kiwara_v1_records_proto_rawDescGZIP() []byte {
 	return file_kiwara_v1_records_proto_rawDescData
 }
 
-var file_kiwara_v1_records_proto_enumTypes = make([]protoimpl.EnumInfo, 8)
-var file_kiwara_v1_records_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_kiwara_v1_records_proto_enumTypes = make([]protoimpl.EnumInfo, 9)
+var file_kiwara_v1_records_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_kiwara_v1_records_proto_goTypes = []any{
 	(OutcomeStatus)(0),        // 0: kiwara.v1.OutcomeStatus
 	(ResultCode)(0),           // 1: kiwara.v1.ResultCode
@@ -2496,66 +2819,71 @@ var file_kiwara_v1_records_proto_goTypes = []any{
 	(CloseReason)(0),          // 5: kiwara.v1.CloseReason
 	(MovementKind)(0),         // 6: kiwara.v1.MovementKind
 	(LimitKind)(0),            // 7: kiwara.v1.LimitKind
-	(*SettledBatch)(nil),      // 8: kiwara.v1.SettledBatch
-	(*TraderRecords)(nil),     // 9: kiwara.v1.TraderRecords
-	(*Record)(nil),            // 10: kiwara.v1.Record
-	(*Outcome)(nil),           // 11: kiwara.v1.Outcome
-	(*Creation)(nil),          // 12: kiwara.v1.Creation
-	(*Order)(nil),             // 13: kiwara.v1.Order
-	(*OrderRejection)(nil),    // 14: kiwara.v1.OrderRejection
-	(*OrderClosure)(nil),      // 15: kiwara.v1.OrderClosure
-	(*Fill)(nil),              // 16: kiwara.v1.Fill
-	(*Movement)(nil),          // 17: kiwara.v1.Movement
-	(*Limit)(nil),             // 18: kiwara.v1.Limit
-	(*Posting)(nil),           // 19: kiwara.v1.Posting
-	(*WithholdingCharge)(nil), // 20: kiwara.v1.WithholdingCharge
-	(*TraderKey)(nil),         // 21: kiwara.v1.TraderKey
-	(*Asset)(nil),             // 22: kiwara.v1.Asset
-	(*Instrument)(nil),        // 23: kiwara.v1.Instrument
-	(*MarketUpdate)(nil),      // 24: kiwara.v1.MarketUpdate
-	(*MarketData)(nil),        // 25: kiwara.v1.MarketData
-	(*Level)(nil),             // 26: kiwara.v1.Level
-	(*Ticker)(nil),            // 27: kiwara.v1.Ticker
-	(*ExcusedMiss)(nil),       // 28: kiwara.v1.ExcusedMiss
+	(SettingKind)(0),          // 8: kiwara.v1.SettingKind
+	(*SettledBatch)(nil),      // 9: kiwara.v1.SettledBatch
+	(*TraderRecords)(nil),     // 10: kiwara.v1.TraderRecords
+	(*Record)(nil),            // 11: kiwara.v1.Record
+	(*Outcome)(nil),           // 12: kiwara.v1.Outcome
+	(*Creation)(nil),          // 13: kiwara.v1.Creation
+	(*Order)(nil),             // 14: kiwara.v1.Order
+	(*OrderRejection)(nil),    // 15: kiwara.v1.OrderRejection
+	(*OrderClosure)(nil),      // 16: kiwara.v1.OrderClosure
+	(*Fill)(nil),              // 17: kiwara.v1.Fill
+	(*Movement)(nil),          // 18: kiwara.v1.Movement
+	(*Limit)(nil),             // 19: kiwara.v1.Limit
+	(*Posting)(nil),           // 20: kiwara.v1.Posting
+	(*WithholdingCharge)(nil), // 21: kiwara.v1.WithholdingCharge
+	(*TraderKey)(nil),         // 22: kiwara.v1.TraderKey
+	(*TraderStatus)(nil),      // 23: kiwara.v1.TraderStatus
+	(*Asset)(nil),             // 24: kiwara.v1.Asset
+	(*Instrument)(nil),        // 25: kiwara.v1.Instrument
+	(*Band)(nil),              // 26: kiwara.v1.Band
+	(*MarketUpdate)(nil),      // 27: kiwara.v1.MarketUpdate
+	(*MarketData)(nil),        // 28: kiwara.v1.MarketData
+	(*Level)(nil),             // 29: kiwara.v1.Level
+	(*Ticker)(nil),            // 30: kiwara.v1.Ticker
+	(*ExcusedMiss)(nil),       // 31: kiwara.v1.ExcusedMiss
 }
 var file_kiwara_v1_records_proto_depIdxs = []int32{
-	9,  // 0: kiwara.v1.SettledBatch.traders:type_name -> kiwara.v1.TraderRecords
-	24, // 1: kiwara.v1.SettledBatch.markets:type_name -> kiwara.v1.MarketUpdate
-	27, // 2: kiwara.v1.SettledBatch.tickers:type_name -> kiwara.v1.Ticker
-	10, // 3: kiwara.v1.TraderRecords.records:type_name -> kiwara.v1.Record
-	11, // 4: kiwara.v1.Record.outcome:type_name -> kiwara.v1.Outcome
-	13, // 5: kiwara.v1.Record.order_opened:type_name -> kiwara.v1.Order
-	14, // 6: kiwara.v1.Record.order_rejected:type_name -> kiwara.v1.OrderRejection
-	15, // 7: kiwara.v1.Record.order_closed:type_name -> kiwara.v1.OrderClosure
-	16, // 8: kiwara.v1.Record.fill:type_name -> kiwara.v1.Fill
-	20, // 9: kiwara.v1.Record.withholding_charge:type_name -> kiwara.v1.WithholdingCharge
-	21, // 10: kiwara.v1.Record.key_added:type_name -> kiwara.v1.TraderKey
-	21, // 11: kiwara.v1.Record.key_revoked:type_name -> kiwara.v1.TraderKey
-	19, // 12: kiwara.v1.Record.posting:type_name -> kiwara.v1.Posting
-	17, // 13: kiwara.v1.Record.movement:type_name -> kiwara.v1.Movement
-	18, // 14: kiwara.v1.Record.limit_changed:type_name -> kiwara.v1.Limit
-	28, // 15: kiwara.v1.Record.excused_miss:type_name -> kiwara.v1.ExcusedMiss
-	0,  // 16: kiwara.v1.Outcome.status:type_name -> kiwara.v1.OutcomeStatus
-	1,  // 17: kiwara.v1.Outcome.results:type_name -> kiwara.v1.ResultCode
-	12, // 18: kiwara.v1.Outcome.creations:type_name -> kiwara.v1.Creation
-	2,  // 19: kiwara.v1.Order.side:type_name -> kiwara.v1.Side
-	3,  // 20: kiwara.v1.Order.time_in_force:type_name -> kiwara.v1.TimeInForce
-	4,  // 21: kiwara.v1.OrderRejection.operation:type_name -> kiwara.v1.OrderOperation
-	1,  // 22: kiwara.v1.OrderRejection.code:type_name -> kiwara.v1.ResultCode
-	5,  // 23: kiwara.v1.OrderClosure.reason:type_name -> kiwara.v1.CloseReason
-	2,  // 24: kiwara.v1.Fill.side:type_name -> kiwara.v1.Side
-	6,  // 25: kiwara.v1.Movement.kind:type_name -> kiwara.v1.MovementKind
-	7,  // 26: kiwara.v1.Limit.kind:type_name -> kiwara.v1.LimitKind
-	25, // 27: kiwara.v1.MarketUpdate.data:type_name -> kiwara.v1.MarketData
-	26, // 28: kiwara.v1.MarketData.bids:type_name -> kiwara.v1.Level
-	26, // 29: kiwara.v1.MarketData.asks:type_name -> kiwara.v1.Level
-	26, // 30: kiwara.v1.MarketData.demand:type_name -> kiwara.v1.Level
-	26, // 31: kiwara.v1.MarketData.supply:type_name -> kiwara.v1.Level
-	32, // [32:32] is the sub-list for method output_type
-	32, // [32:32] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	10, // 0: kiwara.v1.SettledBatch.traders:type_name -> kiwara.v1.TraderRecords
+	27, // 1: kiwara.v1.SettledBatch.markets:type_name -> kiwara.v1.MarketUpdate
+	30, // 2: kiwara.v1.SettledBatch.tickers:type_name -> kiwara.v1.Ticker
+	11, // 3: kiwara.v1.TraderRecords.records:type_name -> kiwara.v1.Record
+	12, // 4: kiwara.v1.Record.outcome:type_name -> kiwara.v1.Outcome
+	14, // 5: kiwara.v1.Record.order_opened:type_name -> kiwara.v1.Order
+	15, // 6: kiwara.v1.Record.order_rejected:type_name -> kiwara.v1.OrderRejection
+	16, // 7: kiwara.v1.Record.order_closed:type_name -> kiwara.v1.OrderClosure
+	17, // 8: kiwara.v1.Record.fill:type_name -> kiwara.v1.Fill
+	21, // 9: kiwara.v1.Record.withholding_charge:type_name -> kiwara.v1.WithholdingCharge
+	22, // 10: kiwara.v1.Record.key_added:type_name -> kiwara.v1.TraderKey
+	22, // 11: kiwara.v1.Record.key_revoked:type_name -> kiwara.v1.TraderKey
+	20, // 12: kiwara.v1.Record.posting:type_name -> kiwara.v1.Posting
+	18, // 13: kiwara.v1.Record.movement:type_name -> kiwara.v1.Movement
+	19, // 14: kiwara.v1.Record.limit_changed:type_name -> kiwara.v1.Limit
+	31, // 15: kiwara.v1.Record.excused_miss:type_name -> kiwara.v1.ExcusedMiss
+	23, // 16: kiwara.v1.Record.status_changed:type_name -> kiwara.v1.TraderStatus
+	0,  // 17: kiwara.v1.Outcome.status:type_name -> kiwara.v1.OutcomeStatus
+	1,  // 18: kiwara.v1.Outcome.results:type_name -> kiwara.v1.ResultCode
+	13, // 19: kiwara.v1.Outcome.creations:type_name -> kiwara.v1.Creation
+	2,  // 20: kiwara.v1.Order.side:type_name -> kiwara.v1.Side
+	3,  // 21: kiwara.v1.Order.time_in_force:type_name -> kiwara.v1.TimeInForce
+	4,  // 22: kiwara.v1.OrderRejection.operation:type_name -> kiwara.v1.OrderOperation
+	1,  // 23: kiwara.v1.OrderRejection.code:type_name -> kiwara.v1.ResultCode
+	5,  // 24: kiwara.v1.OrderClosure.reason:type_name -> kiwara.v1.CloseReason
+	2,  // 25: kiwara.v1.Fill.side:type_name -> kiwara.v1.Side
+	6,  // 26: kiwara.v1.Movement.kind:type_name -> kiwara.v1.MovementKind
+	7,  // 27: kiwara.v1.Limit.kind:type_name -> kiwara.v1.LimitKind
+	28, // 28: kiwara.v1.MarketUpdate.data:type_name -> kiwara.v1.MarketData
+	26, // 29: kiwara.v1.MarketUpdate.band:type_name -> kiwara.v1.Band
+	29, // 30: kiwara.v1.MarketData.bids:type_name -> kiwara.v1.Level
+	29, // 31: kiwara.v1.MarketData.asks:type_name -> kiwara.v1.Level
+	29, // 32: kiwara.v1.MarketData.demand:type_name -> kiwara.v1.Level
+	29, // 33: kiwara.v1.MarketData.supply:type_name -> kiwara.v1.Level
+	34, // [34:34] is the sub-list for method output_type
+	34, // [34:34] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_kiwara_v1_records_proto_init() }
@@ -2577,15 +2905,16 @@ func file_kiwara_v1_records_proto_init() {
 		(*Record_Movement)(nil),
 		(*Record_LimitChanged)(nil),
 		(*Record_ExcusedMiss)(nil),
+		(*Record_StatusChanged)(nil),
 	}
-	file_kiwara_v1_records_proto_msgTypes[16].OneofWrappers = []any{}
+	file_kiwara_v1_records_proto_msgTypes[18].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_kiwara_v1_records_proto_rawDesc), len(file_kiwara_v1_records_proto_rawDesc)),
-			NumEnums:      8,
-			NumMessages:   21,
+			NumEnums:      9,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

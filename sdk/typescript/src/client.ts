@@ -11,6 +11,7 @@ import {
   type OrderStatus,
   RecordKind,
   type Trader,
+  type TraderList,
 } from "./generated/kiwara/v1/queries_pb.js";
 import { type SettledBatch, TimeInForce } from "./generated/kiwara/v1/records_pb.js";
 import { findResolution, parseHandle, type Resolution } from "./handle.js";
@@ -233,6 +234,19 @@ export class Client {
       (page) => page.nextAccount,
     );
     return { ...lastPage, accounts: pages.flatMap((page) => page.accounts) };
+  }
+
+  /** Returns every trader at one batch. Only the administrator may call it. */
+  async listTraders(...extraArguments: never[]): Promise<TraderList> {
+    checkNoExtraArguments("listTraders", extraArguments);
+    const { pages, lastPage } = await readPages<TraderList>(
+      (previous) => {
+        const value = { firstId: previous?.nextId, batch: previous?.batch };
+        return runQuery(this.#session, { case: "listTraders", value }, "traderList");
+      },
+      (page) => page.nextId,
+    );
+    return { ...lastPage, traders: pages.flatMap((page) => page.traders) };
   }
 
   /** Returns all open orders at one batch, by increasing client order ID. */

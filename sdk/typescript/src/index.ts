@@ -17,6 +17,7 @@ export type {
   OpenOrders,
   OrderStatus,
   Trader,
+  TraderList,
 } from "./generated/kiwara/v1/queries_pb.js";
 export { OrderState, RecordKind } from "./generated/kiwara/v1/queries_pb.js";
 export type {
@@ -36,6 +37,7 @@ export {
   LimitKind,
   MovementKind,
   ResultCode,
+  SettingKind,
   Side,
   TimeInForce,
 } from "./generated/kiwara/v1/records_pb.js";

@@ -1,12 +1,13 @@
 import { checkBoolean, checkProperties, type PropertySet } from "./arguments.js";
 import { checkRange, checkUint, type Integer, KEY_BYTES, Writer } from "./bytes.js";
-import { LimitKind, Side, TimeInForce } from "./generated/kiwara/v1/records_pb.js";
+import { LimitKind, SettingKind, Side, TimeInForce } from "./generated/kiwara/v1/records_pb.js";
 
 export const MAX_BODY_OPERATIONS = 1024;
 const MAX_SYMBOL_BYTES = 24;
 const MAX_REFERENCE_BYTES = 48;
 /** Added to the kind of a movement that is followed by its ID and reference. */
 const ANNOTATED_KIND_FLAG = 0x80;
+const READ_ONLY_KEY_BYTE = 2;
 
 /** A limit order in ticks and lots. `Client.buildOrder` converts decimal strings to it. */
 export interface LimitOrder {
@@ -44,6 +45,7 @@ export type Operation =
   | ({ kind: "redeem"; source: Integer; asset: number; amount: Integer } & MovementAnnotations)
   | { kind: "createAccount" }
   | { kind: "addKey"; key: string; tradeOnly: boolean }
+  | { kind: "addReadOnlyKey"; key: string }
   | { kind: "revokeKey" | "registerTrader"; key: string }
   | { kind: "registerAsset"; symbol: string; decimals: number; issuerAccount: Integer }
   | {
@@ -57,7 +59,13 @@ export type Operation =
     }
   | { kind: "setHalt"; instrument: number; halted: boolean }
   /** A `value` of 0 restores the default. */
-  | { kind: "setLimit"; trader: number; limit: LimitKind; value: number };
+  | { kind: "setLimit"; trader: number; limit: LimitKind; value: number }
+  | { kind: "setMarket"; instrument: number; setting: SettingKind; value: Integer }
+  /** `halted: false` resumes only the instruments that this operation halted. */
+  | { kind: "setHaltAll"; halted: boolean }
+  | { kind: "setSuspension"; trader: number; suspended: boolean }
+  /** Objects to the operators' pending replacement of the trader's keys. */
+  | { kind: "cancelKeyReplacement" };
 
 const KIND_CODES: Record<Operation["kind"], number> = {
   placeOrder: 1,
@@ -70,12 +78,17 @@ const KIND_CODES: Record<Operation["kind"], number> = {
   redeem: 8,
   createAccount: 9,
   addKey: 10,
+  addReadOnlyKey: 10,
   revokeKey: 11,
   registerTrader: 12,
   registerAsset: 13,
   listInstrument: 14,
   setHalt: 15,
   setLimit: 16,
+  setMarket: 17,
+  setHaltAll: 18,
+  setSuspension: 19,
+  cancelKeyReplacement: 20,
 };
 
 export const ORDER_PROPERTIES: PropertySet<LimitOrder> = {
@@ -100,6 +113,7 @@ const KIND_PROPERTIES: { [Variant in Operation as Variant["kind"]]: PropertySet<
   redeem: { kind: true, source: true, asset: true, amount: true, id: true, reference: true },
   createAccount: { kind: true },
   addKey: { kind: true, key: true, tradeOnly: true },
+  addReadOnlyKey: { kind: true, key: true },
   revokeKey: { kind: true, key: true },
   registerTrader: { kind: true, key: true },
   registerAsset: { kind: true, symbol: true, decimals: true, issuerAccount: true },
@@ -114,6 +128,10 @@ const KIND_PROPERTIES: { [Variant in Operation as Variant["kind"]]: PropertySet<
   },
   setHalt: { kind: true, instrument: true, halted: true },
   setLimit: { kind: true, trader: true, limit: true, value: true },
+  setMarket: { kind: true, instrument: true, setting: true, value: true },
+  setHaltAll: { kind: true, halted: true },
+  setSuspension: { kind: true, trader: true, suspended: true },
+  cancelKeyReplacement: { kind: true },
 };
 
 /** Reports whether a cancel-only envelope may hold the operation. */
@@ -128,8 +146,11 @@ function getAnnotations(operation: Operation): MovementAnnotations | undefined {
 
 /** Throws a RangeError if one of `operations` would make its whole envelope malformed under `rulesVersion`. */
 export function checkRules(operations: Operation[], rulesVersion = 1): void {
-  if (rulesVersion < 2 && operations.some((operation) => operation.kind === "setLimit" || getAnnotations(operation))) {
-    throw new RangeError(`id, reference and setLimit need rules version 2, but the network has ${rulesVersion}`);
+  for (const operation of rulesVersion < 2 ? operations : []) {
+    const { kind } = operation;
+    if (KIND_CODES[kind] >= KIND_CODES.setLimit || kind === "addReadOnlyKey" || getAnnotations(operation)) {
+      throw new RangeError(`the fields of ${kind} need rules version 2, but the network has ${rulesVersion}`);
+    }
   }
 }
 
@@ -189,9 +210,12 @@ function writeFields(writer: Writer, operation: Operation): Writer {
         .writeUvarints({ asset: operation.asset }, 32)
         .writeUvarints({ amount: operation.amount });
     case "createAccount":
+    case "cancelKeyReplacement":
       return writer;
     case "addKey":
       return writer.writeHex("key", operation.key, KEY_BYTES).writeBool(checkBoolean("tradeOnly", operation.tradeOnly));
+    case "addReadOnlyKey":
+      return writer.writeHex("key", operation.key, KEY_BYTES).writeRaw([READ_ONLY_KEY_BYTE]);
     case "revokeKey":
     case "registerTrader":
       return writer.writeHex("key", operation.key, KEY_BYTES);
@@ -213,6 +237,17 @@ function writeFields(writer: Writer, operation: Operation): Writer {
     case "setLimit":
       checkRange("limit", operation.limit, LimitKind.QUOTA_SLOTS, LimitKind.HISTORY_RATE);
       return writer.writeUvarints({ trader: operation.trader, limit: operation.limit, value: operation.value }, 32);
+    case "setMarket":
+      checkRange("setting", operation.setting, SettingKind.FEE_RATE_PPM, SettingKind.DELISTED);
+      return writer
+        .writeUvarints({ instrument: operation.instrument, setting: operation.setting }, 32)
+        .writeUvarints({ value: operation.value });
+    case "setHaltAll":
+      return writer.writeBool(checkBoolean("halted", operation.halted));
+    case "setSuspension":
+      return writer
+        .writeUvarints({ trader: operation.trader }, 32)
+        .writeBool(checkBoolean("suspended", operation.suspended));
   }
 }
 

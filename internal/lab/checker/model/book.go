@@ -14,6 +14,7 @@ type book struct {
 	protocol.Instrument
 	id     protocol.InstrumentID
 	halted bool
+	controls
 	// sides holds the levels of each side, best last.
 	sides     [2][]level
 	lastPrice int64
@@ -40,10 +41,11 @@ type fill struct {
 	quantity int64
 }
 
-func (b *book) runAuction(inputDigest protocol.Hash) {
+func (b *book) runAuction(m *Model) {
+	inputDigest, reopens := m.inputDigest, m.isDue(b.band.ReopeningTimeMS) && !b.halted
 	b.fills, b.volume, b.imbalance = b.fills[:0], 0, 0
-	b.hasMarketData, b.curves = false, [2][]protocol.Level{b.curves[0][:0], b.curves[1][:0]}
-	if len(b.changedOrders) == 0 {
+	b.hasMarketData, b.curves = reopens, [2][]protocol.Level{b.curves[0][:0], b.curves[1][:0]}
+	if len(b.changedOrders) == 0 && !reopens {
 		return
 	}
 	for index, o := range b.changedOrders {
@@ -51,12 +53,15 @@ func (b *book) runAuction(inputDigest protocol.Hash) {
 		b.hasMarketData = b.hasMarketData || o.getTradableQuantity() != o.bookedQuantity
 		b.setBookedQuantity(o, o.getTradableQuantity())
 	}
-	if b.findClearingPrice(); b.volume > 0 {
+	if b.findBandedPrice(m.timeMS, reopens); b.volume > 0 {
 		for side := range protocol.Side(2) {
 			b.recordCurve(side)
 			seed := sha256.Sum256(append(binary.BigEndian.AppendUint32(inputDigest[:], uint32(b.id)), byte(side)))
 			b.allocateSide(side, binary.BigEndian.Uint64(seed[:]))
 		}
+	}
+	if b.volume > 0 && b.hasBand() {
+		b.updateReference(reopens, m.owners)
 	}
 	for _, f := range b.fills {
 		b.setBookedQuantity(f.order, f.order.bookedQuantity-f.quantity)
@@ -66,7 +71,9 @@ func (b *book) runAuction(inputDigest protocol.Hash) {
 			b.setBookedQuantity(o, 0)
 		}
 	}
-	b.changedOrders = b.changedOrders[:0]
+	if b.changedOrders = b.changedOrders[:0]; b.hasMarketData && m.hasRules2() {
+		b.recordBestLimits()
+	}
 }
 
 // setBookedQuantity adds, updates or removes the order's entry in its level.

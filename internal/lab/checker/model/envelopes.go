@@ -31,6 +31,7 @@ func (m *Model) applyEnvelopes(t *trader) {
 		return
 	}
 	m.expireOrders(t)
+	m.closeBarredOrders(t)
 	m.applyWithholdingRule(t)
 
 	operations, orderSuccessCount := *buffer, 0
@@ -77,7 +78,7 @@ func (t *trader) openEnvelope(envelope *protocol.BatchEnvelope, buffer *[]protoc
 		return protocol.OutcomeOverQuota
 	case envelope.Verdict == protocol.VerdictNonceReused:
 		return protocol.OutcomeNonceReused
-	case t.findKey(envelope.Key) < 0:
+	case t.findKey(envelope.Key) < 0 || t.keys[t.findKey(envelope.Key)].ReadOnly:
 		return protocol.OutcomeKeyRevoked
 	case !envelope.Revealed:
 		return protocol.OutcomeUnrevealed
@@ -88,7 +89,7 @@ func (t *trader) openEnvelope(envelope *protocol.BatchEnvelope, buffer *[]protoc
 	}
 	for index := len(*buffer); index < len(extended); index++ {
 		operation := &extended[index]
-		needsRules2 := operation.Kind == protocol.OperationSetLimit || operation.MovementID != 0 || operation.Reference != ""
+		needsRules2 := operation.Kind >= protocol.OperationSetLimit || operation.ReadOnly || operation.MovementID != 0 || operation.Reference != ""
 		if (envelope.CancelOnly && !operation.Kind.IsCancel()) || (needsRules2 && !hasRules2) {
 			return protocol.OutcomeMalformed
 		}

@@ -27,6 +27,8 @@ type Model struct {
 	owners []protocol.TraderID
 	assets []asset
 	books  []*book
+	// hasDelisted is set once any instrument has been delisted.
+	hasDelisted bool
 	// balanceCount is the number of non-zero balances. It changes only at the end of a batch.
 	balanceCount int
 }
@@ -37,6 +39,7 @@ type trader struct {
 	firstAccount protocol.AccountID
 	accountCount int
 	keys         []protocol.TraderKey
+	status       protocol.TraderStatus
 
 	orders    map[uint64]*order
 	positions map[positionKey]*position
@@ -72,7 +75,7 @@ type traderBatch struct {
 	// isSerial is set if the trader sends a movement, which reads the balances of another trader.
 	isSerial bool
 
-	massCloseCount, keyChangeCount, nonOrderCount, sponsoringCreditCount int
+	massCloseCount, keyChangeCount, nonOrderCount, sponsoringCreditCount, haltAllCount int
 }
 
 // New returns the state at batch 0.
@@ -88,7 +91,7 @@ func New(genesis *protocol.Genesis, network *protocol.Network) *Model {
 		}
 	}
 	for _, instrument := range genesis.Instruments {
-		m.addBook(instrument)
+		m.addBook(instrument, genesis.BandPPM)
 	}
 	for _, definition := range genesis.Traders {
 		m.addTrader(definition.Key, int(definition.AccountCount))
@@ -97,8 +100,11 @@ func New(genesis *protocol.Genesis, network *protocol.Network) *Model {
 	return m
 }
 
-func (m *Model) addBook(instrument protocol.Instrument) {
+func (m *Model) addBook(instrument protocol.Instrument, bandPPM int64) {
 	m.books = append(m.books, &book{id: protocol.InstrumentID(len(m.books)), Instrument: instrument})
+	if m.hasRules2() {
+		m.books[len(m.books)-1].settings[protocol.SettingBandPPM] = bandPPM
+	}
 }
 
 func (m *Model) addTrader(key protocol.PublicKey, accountCount int) *trader {
@@ -147,7 +153,7 @@ func (m *Model) ApplyBatch(input *protocol.BatchInput) error {
 			b.changedOrders = append(b.changedOrders, o)
 		}
 	}
-	parallel.ForEach(len(m.books), func(index int) { m.books[index].runAuction(m.inputDigest) })
+	parallel.ForEach(len(m.books), func(index int) { m.books[index].runAuction(m) })
 
 	for _, b := range m.books {
 		for _, f := range b.fills {
@@ -164,6 +170,7 @@ func (m *Model) ApplyBatch(input *protocol.BatchInput) error {
 	for _, t := range senders {
 		m.applyRegistrations(t)
 	}
+	m.applyKeyReplacements()
 	affected := m.listActiveTraders()
 	forEachTrader(affected, (*trader).emitOutcomesAndPostings)
 	m.countChangedBalances(affected)
@@ -179,7 +186,7 @@ func (m *Model) beginBatch(input *protocol.BatchInput) {
 				credits: t.credits[:0], changedBalances: t.changedBalances[:0], outcomes: t.outcomes[:0],
 			}
 		}
-		t.active = m.isDue(t.nextExpiryMS) || m.isDue(t.deadManDeadlineMS) || len(t.withdrawnOrders) > 0
+		t.active = m.isDue(t.nextExpiryMS) || m.isDue(t.deadManDeadlineMS) || len(t.withdrawnOrders) > 0 || t.status.Suspended || m.hasDelisted
 	}
 	tag := m.network.Tag(protocol.DomainInput)
 	hasher := sha256.New()

@@ -42,6 +42,9 @@ func (m *Model) moveAssets(t *trader, operation *protocol.Operation) protocol.Re
 	if code := t.movementIDs.checkID(operation, m.timeMS); code != protocol.ResultOK {
 		return code
 	}
+	if t.status.Suspended {
+		return protocol.ResultTraderSuspended
+	}
 	if int(operation.Asset) >= len(m.assets) {
 		return protocol.ResultUnknownAsset
 	}

@@ -1,6 +1,7 @@
 package model
 
 import (
+	"cmp"
 	"math/bits"
 	"slices"
 
@@ -11,6 +12,7 @@ import (
 type order struct {
 	protocol.Order
 	batch    uint64
+	feeRate  int64
 	position *position
 	// filledNotional is the sum of the notionals of its fills.
 	filledNotional int64
@@ -54,18 +56,17 @@ func multiplyAddDivide(a, b, c, divisor int64) int64 {
 }
 
 // computeFee returns the fee for notional on top of filledNotional.
-func (b *book) computeFee(filledNotional, notional int64) int64 {
+func computeFee(rate, filledNotional, notional int64) int64 {
 	const million = 1_000_000
-	rate := int64(b.FeeRatePPM)
 	return multiplyAddDivide(filledNotional+notional, rate, million-1, million) - multiplyAddDivide(filledNotional, rate, million-1, million)
 }
 
-func (b *book) computeReservation(o *protocol.Order, filledNotional int64) int64 {
+func (b *book) computeReservation(o *protocol.Order, feeRate, filledNotional int64) int64 {
 	if o.Side == protocol.SideSell {
 		return o.Quantity * b.LotUnits
 	}
 	notional := o.Quantity * o.Price * b.TickUnits
-	return notional + b.computeFee(filledNotional, notional)
+	return notional + computeFee(feeRate, filledNotional, notional)
 }
 
 func (o *order) setReservation(reserved int64) {
@@ -75,12 +76,17 @@ func (o *order) setReservation(reserved int64) {
 
 func (m *Model) checkOrderFields(t *trader, request *protocol.Order) protocol.ResultCode {
 	const maxLots, maxUnits = 1 << 32, 1 << 62
+	if t.status.Suspended {
+		return protocol.ResultTraderSuspended
+	}
 	if int(request.Instrument) >= len(m.books) {
 		return protocol.ResultUnknownInstrument
 	}
 	switch b := m.books[request.Instrument]; {
 	case !m.ownsAccount(t, request.Account):
 		return protocol.ResultUnknownAccount
+	case b.isDelisted():
+		return protocol.ResultInstrumentDelisted
 	case b.halted:
 		return protocol.ResultInstrumentHalted
 	case request.Quantity < 1 || request.Quantity > min(maxLots, maxUnits/b.LotUnits):
@@ -89,6 +95,12 @@ func (m *Model) checkOrderFields(t *trader, request *protocol.Order) protocol.Re
 		return protocol.ResultInvalidPrice
 	case request.Price > maxUnits/b.TickUnits/request.Quantity:
 		return protocol.ResultNotionalTooLarge
+	case request.Price%max(1, b.settings[protocol.SettingPriceStep]) != 0:
+		return protocol.ResultInvalidPrice
+	case request.Price*request.Quantity*b.TickUnits > cmp.Or(b.settings[protocol.SettingMaxOrderValue], maxUnits):
+		return protocol.ResultNotionalTooLarge
+	case !b.allowsLimit(request.Side, request.Price):
+		return protocol.ResultPriceOutsideBand
 	case request.TimeInForce == protocol.GoodTillTime && request.ExpiryMS <= m.timeMS:
 		return protocol.ResultInvalidTime
 	}
@@ -105,7 +117,7 @@ func (m *Model) placeOrder(t *trader, request *protocol.Order, replaced *order) 
 	if !exists {
 		p = &position{funding: [2]*balance{m.loadBalance(t, request.Account, b.Quote), m.loadBalance(t, request.Account, b.Base)}}
 	}
-	available, reservation := p.funding[request.Side].available(), b.computeReservation(request, 0)
+	available, reservation := p.funding[request.Side].available(), b.computeReservation(request, b.getFeeRate(m.batch), 0)
 	if replaced != nil {
 		available += replaced.reserved
 	}
@@ -130,7 +142,7 @@ func (m *Model) placeOrder(t *trader, request *protocol.Order, replaced *order) 
 	if replaced != nil {
 		t.closeOrder(replaced, protocol.CloseReplaced)
 	}
-	o := &order{Order: *request, batch: m.batch, position: p}
+	o := &order{Order: *request, batch: m.batch, feeRate: b.getFeeRate(m.batch), position: p}
 	o.setReservation(reservation)
 	t.orders[o.ClientOrderID] = o
 	t.scheduleExpiry(o)
@@ -234,9 +246,9 @@ func (m *Model) postFills(t *trader) {
 		prefetchFills(t.fills, index)
 		o, b := f.order, m.books[f.order.Instrument]
 		notional, baseUnits := f.quantity*b.lastPrice*b.TickUnits, f.quantity*b.LotUnits
-		fee := b.computeFee(o.filledNotional, notional)
+		fee := computeFee(o.feeRate, o.filledNotional, notional)
 		o.Quantity, o.filledNotional = o.Quantity-f.quantity, o.filledNotional+notional
-		o.setReservation(b.computeReservation(&o.Order, o.filledNotional))
+		o.setReservation(b.computeReservation(&o.Order, o.feeRate, o.filledNotional))
 
 		direction := rankPrice(o.Side, 1)
 		m.changeBalance(t, o.position.funding[protocol.SideBuy], -direction*notional-fee)

@@ -31,9 +31,11 @@ func (m *Model) applyRegistration(t *trader, r *registration) protocol.ResultCod
 	case r.Kind == protocol.OperationCreateAccount:
 		return m.createAccount(t, r)
 	case r.Kind == protocol.OperationAddKey:
-		return t.addKey(protocol.TraderKey{Key: r.Key, TradeOnly: r.TradeOnly})
+		return t.addKey(protocol.TraderKey{Key: r.Key, TradeOnly: r.TradeOnly, ReadOnly: r.ReadOnly})
 	case r.Kind == protocol.OperationRevokeKey:
 		return t.revokeKey(r.Key)
+	case r.Kind == protocol.OperationCancelKeyReplacement:
+		return t.cancelKeyReplacement()
 	case t.id != m.genesis.Administrator:
 		return protocol.ResultNotAuthorized
 	case r.Kind == protocol.OperationRegisterTrader:
@@ -44,10 +46,16 @@ func (m *Model) applyRegistration(t *trader, r *registration) protocol.ResultCod
 		return m.listInstrument(r)
 	case r.Kind == protocol.OperationSetLimit:
 		return m.setLimit(r)
+	case r.Kind == protocol.OperationSetHaltAll:
+		return m.setHaltAll(t, r.Halted)
+	case r.Kind == protocol.OperationSetSuspension:
+		return m.setSuspension(r)
 	case int(r.Instrument) >= len(m.books):
 		return protocol.ResultUnknownInstrument
+	case r.Kind == protocol.OperationSetMarket:
+		return m.setMarket(m.books[r.Instrument], r.Setting, r.Amount)
 	}
-	m.books[r.Instrument].halted = r.Halted
+	m.books[r.Instrument].halted, m.books[r.Instrument].haltedByAll = r.Halted, false
 	return protocol.ResultOK
 }
 
@@ -81,7 +89,7 @@ func (t *trader) revokeKey(key protocol.PublicKey) protocol.ResultCode {
 	if index < 0 {
 		return protocol.ResultUnknownKey
 	}
-	if !slices.ContainsFunc(t.keys, func(other protocol.TraderKey) bool { return other.Key != key && !other.TradeOnly }) {
+	if !slices.ContainsFunc(t.keys, func(other protocol.TraderKey) bool { return other.Key != key && !other.TradeOnly && !other.ReadOnly }) {
 		return protocol.ResultLastKey
 	}
 	t.records = t.keys[index].Append(t.beginRecord(protocol.RecordKeyRevoked))
@@ -132,6 +140,6 @@ func (m *Model) listInstrument(r *registration) protocol.ResultCode {
 		return protocol.ResultDuplicateSymbol
 	}
 	r.addCreation(len(m.books), 0)
-	m.addBook(*r.NewInstrument)
+	m.addBook(*r.NewInstrument, 100_000)
 	return protocol.ResultOK
 }

@@ -11,7 +11,7 @@
 
 import type { GenEnum, GenFile, GenMessage } from "@bufbuild/protobuf/codegenv2";
 import { enumDesc, fileDesc, messageDesc } from "@bufbuild/protobuf/codegenv2";
-import type { Asset, CloseReason, Instrument, MarketData, Order, ResultCode, SettledBatch, TraderKey } from "./records_pb.js";
+import type { Asset, Band, CloseReason, Instrument, MarketData, Order, ResultCode, SettledBatch, TraderKey, TraderStatus } from "./records_pb.js";
 import { file_kiwara_v1_records } from "./records_pb.js";
 import type { Message } from "@bufbuild/protobuf";
 
@@ -19,7 +19,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file kiwara/v1/queries.proto.
  */
 export const file_kiwara_v1_queries: GenFile = /*@__PURE__*/
-  fileDesc("ChdraXdhcmEvdjEvcXVlcmllcy5wcm90bxIJa2l3YXJhLnYxIiIKC0dldFByb2dyZXNzEhMKC2NlcnRpZmljYXRlGAEgASgIIqUBCghQcm9ncmVzcxIRCgljdXRfYmF0Y2gYASABKAQSFQoNc2V0dGxlZF9iYXRjaBgCIAEoBBIhCgZjcmVkaXQYAyABKAsyES5raXdhcmEudjEuQ3JlZGl0EiQKCG5leHRfY3V0GAQgASgLMhIua2l3YXJhLnYxLk5leHRDdXQSDQoFZXBvY2gYBSABKA0SFwoPY3V0X2NlcnRpZmljYXRlGAYgASgMIkUKBkNyZWRpdBITCgtvcmRlcl91bml0cxgBIAEoDRIUCgxjYW5jZWxfdW5pdHMYAiABKA0SEAoIdmFsaWRfbXMYAyABKA0iQgoHTmV4dEN1dBINCgViYXRjaBgBIAEoBBITCgtkZWFkbGluZV91cxgCIAEoDRITCgtpbnRlcnZhbF91cxgDIAEoDSJLCgpHZXRDYXRhbG9nEg0KBWxpbWl0GAEgASgNEhAKCGZpcnN0X2lkGAIgASgNEhIKBWJhdGNoGAMgASgESACIAQFCCAoGX2JhdGNoIogBCgdDYXRhbG9nEg0KBWJhdGNoGAEgASgEEiAKBmFzc2V0cxgCIAMoCzIQLmtpd2FyYS52MS5Bc3NldBIqCgtpbnN0cnVtZW50cxgDIAMoCzIVLmtpd2FyYS52MS5JbnN0cnVtZW50EhQKB25leHRfaWQYBCABKA1IAIgBAUIKCghfbmV4dF9pZCIfCglHZXRNYXJrZXQSEgoKaW5zdHJ1bWVudBgBIAEoDSKZAQoGTWFya2V0Eg0KBWJhdGNoGAEgASgEEhIKCmluc3RydW1lbnQYAiABKA0SIwoEZGF0YRgDIAEoCzIVLmtpd2FyYS52MS5NYXJrZXREYXRhEisKDGxhc3RfYXVjdGlvbhgEIAEoCzIVLmtpd2FyYS52MS5NYXJrZXREYXRhEhoKEmxhc3RfYXVjdGlvbl9iYXRjaBgFIAEoBCJfCglHZXRUcmFkZXISDgoGdHJhZGVyGAEgASgNEg0KBWxpbWl0GAIgASgNEhUKDWZpcnN0X2FjY291bnQYAyABKAQSEgoFYmF0Y2gYBCABKARIAIgBAUIICgZfYmF0Y2gikgEKBlRyYWRlchINCgViYXRjaBgBIAEoBBIiCgRrZXlzGAIgAygLMhQua2l3YXJhLnYxLlRyYWRlcktleRIpCghhY2NvdW50cxgDIAMoCzIXLmtpd2FyYS52MS5BY2NvdW50UmFuZ2USGQoMbmV4dF9hY2NvdW50GAQgASgESACIAQFCDwoNX25leHRfYWNjb3VudCIsCgxBY2NvdW50UmFuZ2USDQoFZmlyc3QYASABKAQSDQoFY291bnQYAiABKAQiggEKC0dldEJhbGFuY2VzEg4KBnRyYWRlchgBIAEoDRIQCghhY2NvdW50cxgCIAMoBBINCgVsaW1pdBgDIAEoDRIkCgVmaXJzdBgEIAEoCzIVLmtpd2FyYS52MS5CYWxhbmNlS2V5EhIKBWJhdGNoGAUgASgESACIAQFCCAoGX2JhdGNoIiwKCkJhbGFuY2VLZXkSDwoHYWNjb3VudBgBIAEoBBINCgVhc3NldBgCIAEoDSJkCghCYWxhbmNlcxINCgViYXRjaBgBIAEoBBIkCghiYWxhbmNlcxgCIAMoCzISLmtpd2FyYS52MS5CYWxhbmNlEiMKBG5leHQYAyABKAsyFS5raXdhcmEudjEuQmFsYW5jZUtleSI5CgdCYWxhbmNlEg8KB2FjY291bnQYASABKAQSDQoFYXNzZXQYAiABKA0SDgoGYW1vdW50GAMgASgSImQKDUdldE9wZW5PcmRlcnMSDgoGdHJhZGVyGAEgASgNEhYKDmZpcnN0X29yZGVyX2lkGAIgASgEEg0KBWxpbWl0GAMgASgNEhIKBWJhdGNoGAQgASgESACIAQFCCAoGX2JhdGNoIm8KCk9wZW5PcmRlcnMSDQoFYmF0Y2gYASABKAQSJAoGb3JkZXJzGAIgAygLMhQua2l3YXJhLnYxLk9wZW5PcmRlchIaCg1uZXh0X29yZGVyX2lkGAMgASgESACIAQFCEAoOX25leHRfb3JkZXJfaWQiVQoJT3Blbk9yZGVyEh8KBW9yZGVyGAEgASgLMhAua2l3YXJhLnYxLk9yZGVyEhEKCXJlbWFpbmluZxgCIAEoAxIUCgxvcGVuZWRfYmF0Y2gYAyABKAQiTQoOR2V0T3JkZXJTdGF0dXMSDgoGdHJhZGVyGAEgASgNEhcKD2NsaWVudF9vcmRlcl9pZBgCIAEoBBISCgpsYXN0X2JhdGNoGAMgASgEIvkBCgtPcmRlclN0YXR1cxINCgViYXRjaBgBIAEoBBIkCgVzdGF0ZRgCIAEoDjIVLmtpd2FyYS52MS5PcmRlclN0YXRlEhMKC3N0YXRlX2JhdGNoGAMgASgEEh8KBW9yZGVyGAQgASgLMhAua2l3YXJhLnYxLk9yZGVyEhEKCXJlbWFpbmluZxgFIAEoAxIsCgxjbG9zZV9yZWFzb24YBiABKA4yFi5raXdhcmEudjEuQ2xvc2VSZWFzb24SKgoLcmVqZWN0X2NvZGUYByABKA4yFS5raXdhcmEudjEuUmVzdWx0Q29kZRISCgpuZXh0X2JhdGNoGAggASgEIoMCCgpHZXRIaXN0b3J5Eg4KBnRyYWRlchgBIAEoDRITCgtmaXJzdF9iYXRjaBgCIAEoBBISCgpsYXN0X2JhdGNoGAMgASgEEhQKDG5ld2VzdF9maXJzdBgEIAEoCBIkCgVraW5kcxgFIAMoDjIVLmtpd2FyYS52MS5SZWNvcmRLaW5kEhEKCWNhbm9uaWNhbBgGIAEoCBIRCglmcmFnbWVudHMYByABKAgSDgoGb2Zmc2V0GAggASgEEhwKD2NsaWVudF9vcmRlcl9pZBgJIAEoBEgAiAEBEhgKEGxhc3RfcmVjb3JkX2tpbmQYCiABKA1CEgoQX2NsaWVudF9vcmRlcl9pZCJrCgdIaXN0b3J5Eg0KBWJhdGNoGAEgASgEEigKB2JhdGNoZXMYAiADKAsyFy5raXdhcmEudjEuU2V0dGxlZEJhdGNoEhIKCm5leHRfYmF0Y2gYAyABKAQSEwoLbmV4dF9vZmZzZXQYBCABKAQiEgoQR2V0TmV0d29ya1N0YXR1cyLHAQoNTmV0d29ya1N0YXR1cxIlCghwcm9ncmVzcxgBIAEoCzITLmtpd2FyYS52MS5Qcm9ncmVzcxInCgdiYXRjaGVzGAIgAygLMhYua2l3YXJhLnYxLkJhdGNoU3RhdHVzEhUKDXNoYXJkX2JhdGNoZXMYAyADKAQSGgoSbWF0Y2hlcnNfY29ubmVjdGVkGAQgAygIEhkKEXBlbmRpbmdfZW52ZWxvcGVzGAUgASgNEhgKEGNvbm5lY3Rpb25fY291bnQYBiABKA0ixwEKC0JhdGNoU3RhdHVzEg0KBWJhdGNoGAEgASgEEg8KB3RpbWVfbXMYAiABKAMSEwoLY3V0X3NpZ25lcnMYAyADKA0SFgoOcmVzdWx0X3NpZ25lcnMYBCADKA0SEQoJc2V0dGxlX21zGAUgASgNEhwKD29wZXJhdGlvbl9jb3VudBgGIAEoDUgAiAEBEhcKCmZpbGxfY291bnQYByABKA1IAYgBAUISChBfb3BlcmF0aW9uX2NvdW50Qg0KC19maWxsX2NvdW50KoUBCgpPcmRlclN0YXRlEhcKE09SREVSX1NUQVRFX1VOS05PV04QABIUChBPUkRFUl9TVEFURV9PUEVOEAESFgoST1JERVJfU1RBVEVfRklMTEVEEAISFgoST1JERVJfU1RBVEVfQ0xPU0VEEAMSGAoUT1JERVJfU1RBVEVfUkVKRUNURUQQBCqhAwoKUmVjb3JkS2luZBIbChdSRUNPUkRfS0lORF9VTlNQRUNJRklFRBAAEhcKE1JFQ09SRF9LSU5EX09VVENPTUUQARIcChhSRUNPUkRfS0lORF9PUkRFUl9PUEVORUQQAhIeChpSRUNPUkRfS0lORF9PUkRFUl9SRUpFQ1RFRBADEhwKGFJFQ09SRF9LSU5EX09SREVSX0NMT1NFRBAEEhQKEFJFQ09SRF9LSU5EX0ZJTEwQBRIiCh5SRUNPUkRfS0lORF9XSVRISE9MRElOR19DSEFSR0UQBhIZChVSRUNPUkRfS0lORF9LRVlfQURERUQQBxIbChdSRUNPUkRfS0lORF9LRVlfUkVWT0tFRBAIEh8KG1JFQ09SRF9LSU5EX0FDQ09VTlRfQ1JFQVRFRBAJEhcKE1JFQ09SRF9LSU5EX1BPU1RJTkcQChIYChRSRUNPUkRfS0lORF9NT1ZFTUVOVBAPEh0KGVJFQ09SRF9LSU5EX0xJTUlUX0NIQU5HRUQQEBIcChhSRUNPUkRfS0lORF9FWENVU0VEX01JU1MQEUIwWi5raXdhcmEuZXhhbXBsZS9raXdhcmEvcHJvdG8va2l3YXJhL3YxO2tpd2FyYXYxYgZwcm90bzM", [file_kiwara_v1_records]);
+  fileDesc("ChdraXdhcmEvdjEvcXVlcmllcy5wcm90bxIJa2l3YXJhLnYxIiIKC0dldFByb2dyZXNzEhMKC2NlcnRpZmljYXRlGAEgASgIIqUBCghQcm9ncmVzcxIRCgljdXRfYmF0Y2gYASABKAQSFQoNc2V0dGxlZF9iYXRjaBgCIAEoBBIhCgZjcmVkaXQYAyABKAsyES5raXdhcmEudjEuQ3JlZGl0EiQKCG5leHRfY3V0GAQgASgLMhIua2l3YXJhLnYxLk5leHRDdXQSDQoFZXBvY2gYBSABKA0SFwoPY3V0X2NlcnRpZmljYXRlGAYgASgMIkUKBkNyZWRpdBITCgtvcmRlcl91bml0cxgBIAEoDRIUCgxjYW5jZWxfdW5pdHMYAiABKA0SEAoIdmFsaWRfbXMYAyABKA0iQgoHTmV4dEN1dBINCgViYXRjaBgBIAEoBBITCgtkZWFkbGluZV91cxgCIAEoDRITCgtpbnRlcnZhbF91cxgDIAEoDSJLCgpHZXRDYXRhbG9nEg0KBWxpbWl0GAEgASgNEhAKCGZpcnN0X2lkGAIgASgNEhIKBWJhdGNoGAMgASgESACIAQFCCAoGX2JhdGNoIogBCgdDYXRhbG9nEg0KBWJhdGNoGAEgASgEEiAKBmFzc2V0cxgCIAMoCzIQLmtpd2FyYS52MS5Bc3NldBIqCgtpbnN0cnVtZW50cxgDIAMoCzIVLmtpd2FyYS52MS5JbnN0cnVtZW50EhQKB25leHRfaWQYBCABKA1IAIgBAUIKCghfbmV4dF9pZCIfCglHZXRNYXJrZXQSEgoKaW5zdHJ1bWVudBgBIAEoDSK4AQoGTWFya2V0Eg0KBWJhdGNoGAEgASgEEhIKCmluc3RydW1lbnQYAiABKA0SIwoEZGF0YRgDIAEoCzIVLmtpd2FyYS52MS5NYXJrZXREYXRhEisKDGxhc3RfYXVjdGlvbhgEIAEoCzIVLmtpd2FyYS52MS5NYXJrZXREYXRhEhoKEmxhc3RfYXVjdGlvbl9iYXRjaBgFIAEoBBIdCgRiYW5kGAogASgLMg8ua2l3YXJhLnYxLkJhbmQiXwoJR2V0VHJhZGVyEg4KBnRyYWRlchgBIAEoDRINCgVsaW1pdBgCIAEoDRIVCg1maXJzdF9hY2NvdW50GAMgASgEEhIKBWJhdGNoGAQgASgESACIAQFCCAoGX2JhdGNoIrsBCgZUcmFkZXISDQoFYmF0Y2gYASABKAQSIgoEa2V5cxgCIAMoCzIULmtpd2FyYS52MS5UcmFkZXJLZXkSKQoIYWNjb3VudHMYAyADKAsyFy5raXdhcmEudjEuQWNjb3VudFJhbmdlEhkKDG5leHRfYWNjb3VudBgEIAEoBEgAiAEBEicKBnN0YXR1cxgFIAEoCzIXLmtpd2FyYS52MS5UcmFkZXJTdGF0dXNCDwoNX25leHRfYWNjb3VudCI9CgtMaXN0VHJhZGVycxIQCghmaXJzdF9pZBgBIAEoDRISCgViYXRjaBgCIAEoBEgAiAEBQggKBl9iYXRjaCJoCgpUcmFkZXJMaXN0Eg0KBWJhdGNoGAEgASgEEikKB3RyYWRlcnMYAiADKAsyGC5raXdhcmEudjEuVHJhZGVyU3VtbWFyeRIUCgduZXh0X2lkGAMgASgNSACIAQFCCgoIX25leHRfaWQilgEKDVRyYWRlclN1bW1hcnkSCgoCaWQYASABKA0SIgoEa2V5cxgCIAMoCzIULmtpd2FyYS52MS5UcmFkZXJLZXkSFQoNZmlyc3RfYWNjb3VudBgDIAEoBBIVCg1hY2NvdW50X2NvdW50GAQgASgEEicKBnN0YXR1cxgFIAEoCzIXLmtpd2FyYS52MS5UcmFkZXJTdGF0dXMiLAoMQWNjb3VudFJhbmdlEg0KBWZpcnN0GAEgASgEEg0KBWNvdW50GAIgASgEIoIBCgtHZXRCYWxhbmNlcxIOCgZ0cmFkZXIYASABKA0SEAoIYWNjb3VudHMYAiADKAQSDQoFbGltaXQYAyABKA0SJAoFZmlyc3QYBCABKAsyFS5raXdhcmEudjEuQmFsYW5jZUtleRISCgViYXRjaBgFIAEoBEgAiAEBQggKBl9iYXRjaCIsCgpCYWxhbmNlS2V5Eg8KB2FjY291bnQYASABKAQSDQoFYXNzZXQYAiABKA0iZAoIQmFsYW5jZXMSDQoFYmF0Y2gYASABKAQSJAoIYmFsYW5jZXMYAiADKAsyEi5raXdhcmEudjEuQmFsYW5jZRIjCgRuZXh0GAMgASgLMhUua2l3YXJhLnYxLkJhbGFuY2VLZXkiOQoHQmFsYW5jZRIPCgdhY2NvdW50GAEgASgEEg0KBWFzc2V0GAIgASgNEg4KBmFtb3VudBgDIAEoEiJkCg1HZXRPcGVuT3JkZXJzEg4KBnRyYWRlchgBIAEoDRIWCg5maXJzdF9vcmRlcl9pZBgCIAEoBBINCgVsaW1pdBgDIAEoDRISCgViYXRjaBgEIAEoBEgAiAEBQggKBl9iYXRjaCJvCgpPcGVuT3JkZXJzEg0KBWJhdGNoGAEgASgEEiQKBm9yZGVycxgCIAMoCzIULmtpd2FyYS52MS5PcGVuT3JkZXISGgoNbmV4dF9vcmRlcl9pZBgDIAEoBEgAiAEBQhAKDl9uZXh0X29yZGVyX2lkIlUKCU9wZW5PcmRlchIfCgVvcmRlchgBIAEoCzIQLmtpd2FyYS52MS5PcmRlchIRCglyZW1haW5pbmcYAiABKAMSFAoMb3BlbmVkX2JhdGNoGAMgASgEIk0KDkdldE9yZGVyU3RhdHVzEg4KBnRyYWRlchgBIAEoDRIXCg9jbGllbnRfb3JkZXJfaWQYAiABKAQSEgoKbGFzdF9iYXRjaBgDIAEoBCL5AQoLT3JkZXJTdGF0dXMSDQoFYmF0Y2gYASABKAQSJAoFc3RhdGUYAiABKA4yFS5raXdhcmEudjEuT3JkZXJTdGF0ZRITCgtzdGF0ZV9iYXRjaBgDIAEoBBIfCgVvcmRlchgEIAEoCzIQLmtpd2FyYS52MS5PcmRlchIRCglyZW1haW5pbmcYBSABKAMSLAoMY2xvc2VfcmVhc29uGAYgASgOMhYua2l3YXJhLnYxLkNsb3NlUmVhc29uEioKC3JlamVjdF9jb2RlGAcgASgOMhUua2l3YXJhLnYxLlJlc3VsdENvZGUSEgoKbmV4dF9iYXRjaBgIIAEoBCKDAgoKR2V0SGlzdG9yeRIOCgZ0cmFkZXIYASABKA0SEwoLZmlyc3RfYmF0Y2gYAiABKAQSEgoKbGFzdF9iYXRjaBgDIAEoBBIUCgxuZXdlc3RfZmlyc3QYBCABKAgSJAoFa2luZHMYBSADKA4yFS5raXdhcmEudjEuUmVjb3JkS2luZBIRCgljYW5vbmljYWwYBiABKAgSEQoJZnJhZ21lbnRzGAcgASgIEg4KBm9mZnNldBgIIAEoBBIcCg9jbGllbnRfb3JkZXJfaWQYCSABKARIAIgBARIYChBsYXN0X3JlY29yZF9raW5kGAogASgNQhIKEF9jbGllbnRfb3JkZXJfaWQiawoHSGlzdG9yeRINCgViYXRjaBgBIAEoBBIoCgdiYXRjaGVzGAIgAygLMhcua2l3YXJhLnYxLlNldHRsZWRCYXRjaBISCgpuZXh0X2JhdGNoGAMgASgEEhMKC25leHRfb2Zmc2V0GAQgASgEIhIKEEdldE5ldHdvcmtTdGF0dXMixwEKDU5ldHdvcmtTdGF0dXMSJQoIcHJvZ3Jlc3MYASABKAsyEy5raXdhcmEudjEuUHJvZ3Jlc3MSJwoHYmF0Y2hlcxgCIAMoCzIWLmtpd2FyYS52MS5CYXRjaFN0YXR1cxIVCg1zaGFyZF9iYXRjaGVzGAMgAygEEhoKEm1hdGNoZXJzX2Nvbm5lY3RlZBgEIAMoCBIZChFwZW5kaW5nX2VudmVsb3BlcxgFIAEoDRIYChBjb25uZWN0aW9uX2NvdW50GAYgASgNIscBCgtCYXRjaFN0YXR1cxINCgViYXRjaBgBIAEoBBIPCgd0aW1lX21zGAIgASgDEhMKC2N1dF9zaWduZXJzGAMgAygNEhYKDnJlc3VsdF9zaWduZXJzGAQgAygNEhEKCXNldHRsZV9tcxgFIAEoDRIcCg9vcGVyYXRpb25fY291bnQYBiABKA1IAIgBARIXCgpmaWxsX2NvdW50GAcgASgNSAGIAQFCEgoQX29wZXJhdGlvbl9jb3VudEINCgtfZmlsbF9jb3VudCqFAQoKT3JkZXJTdGF0ZRIXChNPUkRFUl9TVEFURV9VTktOT1dOEAASFAoQT1JERVJfU1RBVEVfT1BFThABEhYKEk9SREVSX1NUQVRFX0ZJTExFRBACEhYKEk9SREVSX1NUQVRFX0NMT1NFRBADEhgKFE9SREVSX1NUQVRFX1JFSkVDVEVEEAQqwQMKClJlY29yZEtpbmQSGwoXUkVDT1JEX0tJTkRfVU5TUEVDSUZJRUQQABIXChNSRUNPUkRfS0lORF9PVVRDT01FEAESHAoYUkVDT1JEX0tJTkRfT1JERVJfT1BFTkVEEAISHgoaUkVDT1JEX0tJTkRfT1JERVJfUkVKRUNURUQQAxIcChhSRUNPUkRfS0lORF9PUkRFUl9DTE9TRUQQBBIUChBSRUNPUkRfS0lORF9GSUxMEAUSIgoeUkVDT1JEX0tJTkRfV0lUSEhPTERJTkdfQ0hBUkdFEAYSGQoVUkVDT1JEX0tJTkRfS0VZX0FEREVEEAcSGwoXUkVDT1JEX0tJTkRfS0VZX1JFVk9LRUQQCBIfChtSRUNPUkRfS0lORF9BQ0NPVU5UX0NSRUFURUQQCRIXChNSRUNPUkRfS0lORF9QT1NUSU5HEAoSGAoUUkVDT1JEX0tJTkRfTU9WRU1FTlQQDxIdChlSRUNPUkRfS0lORF9MSU1JVF9DSEFOR0VEEBASHAoYUkVDT1JEX0tJTkRfRVhDVVNFRF9NSVNTEBESHgoaUkVDT1JEX0tJTkRfU1RBVFVTX0NIQU5HRUQQFEIwWi5raXdhcmEuZXhhbXBsZS9raXdhcmEvcHJvdG8va2l3YXJhL3YxO2tpd2FyYXYxYgZwcm90bzM", [file_kiwara_v1_records]);
 
 /**
  * Answered at once, so it also serves as a heartbeat.
@@ -283,6 +283,11 @@ export type Market = Message<"kiwara.v1.Market"> & {
    * @generated from field: uint64 last_auction_batch = 5;
    */
   lastAuctionBatch: bigint;
+
+  /**
+   * @generated from field: kiwara.v1.Band band = 10;
+   */
+  band?: Band | undefined;
 };
 
 /**
@@ -353,6 +358,11 @@ export type Trader = Message<"kiwara.v1.Trader"> & {
    * @generated from field: optional uint64 next_account = 4;
    */
   nextAccount?: bigint | undefined;
+
+  /**
+   * @generated from field: kiwara.v1.TraderStatus status = 5;
+   */
+  status?: TraderStatus | undefined;
 };
 
 /**
@@ -361,6 +371,96 @@ export type Trader = Message<"kiwara.v1.Trader"> & {
  */
 export const TraderSchema: GenMessage<Trader> = /*@__PURE__*/
   messageDesc(file_kiwara_v1_queries, 9);
+
+/**
+ * Only a connection on which the administrator has authenticated may send this.
+ *
+ * @generated from message kiwara.v1.ListTraders
+ */
+export type ListTraders = Message<"kiwara.v1.ListTraders"> & {
+  /**
+   * @generated from field: uint32 first_id = 1;
+   */
+  firstId: number;
+
+  /**
+   * @generated from field: optional uint64 batch = 2;
+   */
+  batch?: bigint | undefined;
+};
+
+/**
+ * Describes the message kiwara.v1.ListTraders.
+ * Use `create(ListTradersSchema)` to create a new message.
+ */
+export const ListTradersSchema: GenMessage<ListTraders> = /*@__PURE__*/
+  messageDesc(file_kiwara_v1_queries, 10);
+
+/**
+ * @generated from message kiwara.v1.TraderList
+ */
+export type TraderList = Message<"kiwara.v1.TraderList"> & {
+  /**
+   * @generated from field: uint64 batch = 1;
+   */
+  batch: bigint;
+
+  /**
+   * @generated from field: repeated kiwara.v1.TraderSummary traders = 2;
+   */
+  traders: TraderSummary[];
+
+  /**
+   * The next page's first_id. Absent on the last page, which may be empty.
+   *
+   * @generated from field: optional uint32 next_id = 3;
+   */
+  nextId?: number | undefined;
+};
+
+/**
+ * Describes the message kiwara.v1.TraderList.
+ * Use `create(TraderListSchema)` to create a new message.
+ */
+export const TraderListSchema: GenMessage<TraderList> = /*@__PURE__*/
+  messageDesc(file_kiwara_v1_queries, 11);
+
+/**
+ * @generated from message kiwara.v1.TraderSummary
+ */
+export type TraderSummary = Message<"kiwara.v1.TraderSummary"> & {
+  /**
+   * @generated from field: uint32 id = 1;
+   */
+  id: number;
+
+  /**
+   * @generated from field: repeated kiwara.v1.TraderKey keys = 2;
+   */
+  keys: TraderKey[];
+
+  /**
+   * @generated from field: uint64 first_account = 3;
+   */
+  firstAccount: bigint;
+
+  /**
+   * @generated from field: uint64 account_count = 4;
+   */
+  accountCount: bigint;
+
+  /**
+   * @generated from field: kiwara.v1.TraderStatus status = 5;
+   */
+  status?: TraderStatus | undefined;
+};
+
+/**
+ * Describes the message kiwara.v1.TraderSummary.
+ * Use `create(TraderSummarySchema)` to create a new message.
+ */
+export const TraderSummarySchema: GenMessage<TraderSummary> = /*@__PURE__*/
+  messageDesc(file_kiwara_v1_queries, 12);
 
 /**
  * @generated from message kiwara.v1.AccountRange
@@ -382,7 +482,7 @@ export type AccountRange = Message<"kiwara.v1.AccountRange"> & {
  * Use `create(AccountRangeSchema)` to create a new message.
  */
 export const AccountRangeSchema: GenMessage<AccountRange> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 10);
+  messageDesc(file_kiwara_v1_queries, 13);
 
 /**
  * @generated from message kiwara.v1.GetBalances
@@ -425,7 +525,7 @@ export type GetBalances = Message<"kiwara.v1.GetBalances"> & {
  * Use `create(GetBalancesSchema)` to create a new message.
  */
 export const GetBalancesSchema: GenMessage<GetBalances> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 11);
+  messageDesc(file_kiwara_v1_queries, 14);
 
 /**
  * @generated from message kiwara.v1.BalanceKey
@@ -447,7 +547,7 @@ export type BalanceKey = Message<"kiwara.v1.BalanceKey"> & {
  * Use `create(BalanceKeySchema)` to create a new message.
  */
 export const BalanceKeySchema: GenMessage<BalanceKey> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 12);
+  messageDesc(file_kiwara_v1_queries, 15);
 
 /**
  * @generated from message kiwara.v1.Balances
@@ -478,7 +578,7 @@ export type Balances = Message<"kiwara.v1.Balances"> & {
  * Use `create(BalancesSchema)` to create a new message.
  */
 export const BalancesSchema: GenMessage<Balances> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 13);
+  messageDesc(file_kiwara_v1_queries, 16);
 
 /**
  * @generated from message kiwara.v1.Balance
@@ -507,7 +607,7 @@ export type Balance = Message<"kiwara.v1.Balance"> & {
  * Use `create(BalanceSchema)` to create a new message.
  */
 export const BalanceSchema: GenMessage<Balance> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 14);
+  messageDesc(file_kiwara_v1_queries, 17);
 
 /**
  * @generated from message kiwara.v1.GetOpenOrders
@@ -545,7 +645,7 @@ export type GetOpenOrders = Message<"kiwara.v1.GetOpenOrders"> & {
  * Use `create(GetOpenOrdersSchema)` to create a new message.
  */
 export const GetOpenOrdersSchema: GenMessage<GetOpenOrders> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 15);
+  messageDesc(file_kiwara_v1_queries, 18);
 
 /**
  * @generated from message kiwara.v1.OpenOrders
@@ -576,7 +676,7 @@ export type OpenOrders = Message<"kiwara.v1.OpenOrders"> & {
  * Use `create(OpenOrdersSchema)` to create a new message.
  */
 export const OpenOrdersSchema: GenMessage<OpenOrders> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 16);
+  messageDesc(file_kiwara_v1_queries, 19);
 
 /**
  * @generated from message kiwara.v1.OpenOrder
@@ -603,7 +703,7 @@ export type OpenOrder = Message<"kiwara.v1.OpenOrder"> & {
  * Use `create(OpenOrderSchema)` to create a new message.
  */
 export const OpenOrderSchema: GenMessage<OpenOrder> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 17);
+  messageDesc(file_kiwara_v1_queries, 20);
 
 /**
  * Finds the latest order with a client order ID.
@@ -634,7 +734,7 @@ export type GetOrderStatus = Message<"kiwara.v1.GetOrderStatus"> & {
  * Use `create(GetOrderStatusSchema)` to create a new message.
  */
 export const GetOrderStatusSchema: GenMessage<GetOrderStatus> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 18);
+  messageDesc(file_kiwara_v1_queries, 21);
 
 /**
  * @generated from message kiwara.v1.OrderStatus
@@ -694,7 +794,7 @@ export type OrderStatus = Message<"kiwara.v1.OrderStatus"> & {
  * Use `create(OrderStatusSchema)` to create a new message.
  */
 export const OrderStatusSchema: GenMessage<OrderStatus> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 19);
+  messageDesc(file_kiwara_v1_queries, 22);
 
 /**
  * Reads a page of a trader's fills, balance changes, outcomes or other records.
@@ -773,7 +873,7 @@ export type GetHistory = Message<"kiwara.v1.GetHistory"> & {
  * Use `create(GetHistorySchema)` to create a new message.
  */
 export const GetHistorySchema: GenMessage<GetHistory> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 20);
+  messageDesc(file_kiwara_v1_queries, 23);
 
 /**
  * @generated from message kiwara.v1.History
@@ -811,7 +911,7 @@ export type History = Message<"kiwara.v1.History"> & {
  * Use `create(HistorySchema)` to create a new message.
  */
 export const HistorySchema: GenMessage<History> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 21);
+  messageDesc(file_kiwara_v1_queries, 24);
 
 /**
  * Describes the pipeline as this gateway sees it. Needs no authentication.
@@ -826,7 +926,7 @@ export type GetNetworkStatus = Message<"kiwara.v1.GetNetworkStatus"> & {
  * Use `create(GetNetworkStatusSchema)` to create a new message.
  */
 export const GetNetworkStatusSchema: GenMessage<GetNetworkStatus> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 22);
+  messageDesc(file_kiwara_v1_queries, 25);
 
 /**
  * @generated from message kiwara.v1.NetworkStatus
@@ -876,7 +976,7 @@ export type NetworkStatus = Message<"kiwara.v1.NetworkStatus"> & {
  * Use `create(NetworkStatusSchema)` to create a new message.
  */
 export const NetworkStatusSchema: GenMessage<NetworkStatus> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 23);
+  messageDesc(file_kiwara_v1_queries, 26);
 
 /**
  * @generated from message kiwara.v1.BatchStatus
@@ -930,7 +1030,7 @@ export type BatchStatus = Message<"kiwara.v1.BatchStatus"> & {
  * Use `create(BatchStatusSchema)` to create a new message.
  */
 export const BatchStatusSchema: GenMessage<BatchStatus> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 24);
+  messageDesc(file_kiwara_v1_queries, 27);
 
 /**
  * @generated from enum kiwara.v1.OrderState
@@ -1047,6 +1147,11 @@ export enum RecordKind {
    * @generated from enum value: RECORD_KIND_EXCUSED_MISS = 17;
    */
   EXCUSED_MISS = 17,
+
+  /**
+   * @generated from enum value: RECORD_KIND_STATUS_CHANGED = 20;
+   */
+  STATUS_CHANGED = 20,
 }
 
 /**

@@ -13,7 +13,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file kiwara/v1/records.proto.
  */
 export const file_kiwara_v1_records: GenFile = /*@__PURE__*/
-  fileDesc("ChdraXdhcmEvdjEvcmVjb3Jkcy5wcm90bxIJa2l3YXJhLnYxIrkBCgxTZXR0bGVkQmF0Y2gSDQoFYmF0Y2gYASABKAQSDwoHdGltZV9tcxgCIAEoAxIpCgd0cmFkZXJzGAMgAygLMhgua2l3YXJhLnYxLlRyYWRlclJlY29yZHMSKAoHbWFya2V0cxgEIAMoCzIXLmtpd2FyYS52MS5NYXJrZXRVcGRhdGUSIgoHdGlja2VycxgFIAMoCzIRLmtpd2FyYS52MS5UaWNrZXISEAoIaGFzX21vcmUYBiABKAgiXgoNVHJhZGVyUmVjb3JkcxIOCgZ0cmFkZXIYASABKA0SIgoHcmVjb3JkcxgCIAMoCzIRLmtpd2FyYS52MS5SZWNvcmQSGQoRY2Fub25pY2FsX3JlY29yZHMYAyABKAwixAQKBlJlY29yZBIlCgdvdXRjb21lGAEgASgLMhIua2l3YXJhLnYxLk91dGNvbWVIABIoCgxvcmRlcl9vcGVuZWQYAiABKAsyEC5raXdhcmEudjEuT3JkZXJIABIzCg5vcmRlcl9yZWplY3RlZBgDIAEoCzIZLmtpd2FyYS52MS5PcmRlclJlamVjdGlvbkgAEi8KDG9yZGVyX2Nsb3NlZBgEIAEoCzIXLmtpd2FyYS52MS5PcmRlckNsb3N1cmVIABIfCgRmaWxsGAUgASgLMg8ua2l3YXJhLnYxLkZpbGxIABI6ChJ3aXRoaG9sZGluZ19jaGFyZ2UYBiABKAsyHC5raXdhcmEudjEuV2l0aGhvbGRpbmdDaGFyZ2VIABIpCglrZXlfYWRkZWQYByABKAsyFC5raXdhcmEudjEuVHJhZGVyS2V5SAASKwoLa2V5X3Jldm9rZWQYCCABKAsyFC5raXdhcmEudjEuVHJhZGVyS2V5SAASGQoPYWNjb3VudF9jcmVhdGVkGAkgASgESAASJQoHcG9zdGluZxgKIAEoCzISLmtpd2FyYS52MS5Qb3N0aW5nSAASJwoIbW92ZW1lbnQYDyABKAsyEy5raXdhcmEudjEuTW92ZW1lbnRIABIpCg1saW1pdF9jaGFuZ2VkGBAgASgLMhAua2l3YXJhLnYxLkxpbWl0SAASLgoMZXhjdXNlZF9taXNzGBEgASgLMhYua2l3YXJhLnYxLkV4Y3VzZWRNaXNzSABCCAoGcmVjb3JkIq4BCgdPdXRjb21lEg0KBW5vbmNlGAEgASgEEhoKEmVudmVsb3BlX2lkX3ByZWZpeBgCIAEoDBIoCgZzdGF0dXMYAyABKA4yGC5raXdhcmEudjEuT3V0Y29tZVN0YXR1cxImCgdyZXN1bHRzGAQgAygOMhUua2l3YXJhLnYxLlJlc3VsdENvZGUSJgoJY3JlYXRpb25zGAUgAygLMhMua2l3YXJhLnYxLkNyZWF0aW9uIjYKCENyZWF0aW9uEg0KBWluZGV4GAEgASgNEgoKAmlkGAIgASgEEg8KB2FjY291bnQYAyABKAQixwEKBU9yZGVyEhcKD2NsaWVudF9vcmRlcl9pZBgBIAEoBBIPCgdhY2NvdW50GAIgASgEEhIKCmluc3RydW1lbnQYAyABKA0SHQoEc2lkZRgEIAEoDjIPLmtpd2FyYS52MS5TaWRlEi0KDXRpbWVfaW5fZm9yY2UYBSABKA4yFi5raXdhcmEudjEuVGltZUluRm9yY2USDQoFcHJpY2UYBiABKAMSEAoIcXVhbnRpdHkYByABKAMSEQoJZXhwaXJ5X21zGAggASgDInwKDk9yZGVyUmVqZWN0aW9uEhcKD2NsaWVudF9vcmRlcl9pZBgBIAEoBBIsCglvcGVyYXRpb24YAiABKA4yGS5raXdhcmEudjEuT3JkZXJPcGVyYXRpb24SIwoEY29kZRgDIAEoDjIVLmtpd2FyYS52MS5SZXN1bHRDb2RlImIKDE9yZGVyQ2xvc3VyZRIXCg9jbGllbnRfb3JkZXJfaWQYASABKAQSJgoGcmVhc29uGAIgASgOMhYua2l3YXJhLnYxLkNsb3NlUmVhc29uEhEKCXJlbWFpbmluZxgDIAEoAyKwAQoERmlsbBIXCg9jbGllbnRfb3JkZXJfaWQYASABKAQSDwoHYWNjb3VudBgCIAEoBBISCgppbnN0cnVtZW50GAMgASgNEh0KBHNpZGUYBCABKA4yDy5raXdhcmEudjEuU2lkZRINCgVwcmljZRgFIAEoAxIQCghxdWFudGl0eRgGIAEoAxIRCglyZW1haW5pbmcYByABKAMSCwoDZmVlGAggASgDEgoKAmlkGAkgASgJIpYBCghNb3ZlbWVudBIlCgRraW5kGAEgASgOMhcua2l3YXJhLnYxLk1vdmVtZW50S2luZBIPCgdhY2NvdW50GAIgASgEEhQKDGNvdW50ZXJwYXJ0eRgDIAEoBBINCgVhc3NldBgEIAEoDRIOCgZhbW91bnQYBSABKBISCgoCaWQYBiABKAQSEQoJcmVmZXJlbmNlGAcgASgJIjoKBUxpbWl0EiIKBGtpbmQYASABKA4yFC5raXdhcmEudjEuTGltaXRLaW5kEg0KBXZhbHVlGAIgASgNIkkKB1Bvc3RpbmcSDwoHYWNjb3VudBgBIAEoBBINCgVhc3NldBgCIAEoDRINCgVkZWx0YRgDIAEoEhIPCgdiYWxhbmNlGAQgASgSIkMKEVdpdGhob2xkaW5nQ2hhcmdlEgsKA2R1ZRgBIAEoAxIMCgRwYWlkGAIgASgDEhMKC3F1b3RhX3Nsb3RzGAMgASgNIiwKCVRyYWRlcktleRILCgNrZXkYASABKAwSEgoKdHJhZGVfb25seRgCIAEoCCJNCgVBc3NldBIKCgJpZBgBIAEoDRIOCgZzeW1ib2wYAiABKAkSEAoIZGVjaW1hbHMYAyABKA0SFgoOaXNzdWVyX2FjY291bnQYBCABKAQikgEKCkluc3RydW1lbnQSCgoCaWQYASABKA0SDgoGc3ltYm9sGAIgASgJEgwKBGJhc2UYAyABKA0SDQoFcXVvdGUYBCABKA0SEQoJbG90X3VuaXRzGAUgASgDEhIKCnRpY2tfdW5pdHMYBiABKAMSFAoMZmVlX3JhdGVfcHBtGAcgASgNEg4KBmhhbHRlZBgIIAEoCCJnCgxNYXJrZXRVcGRhdGUSEgoKaW5zdHJ1bWVudBgBIAEoDRIjCgRkYXRhGAIgASgLMhUua2l3YXJhLnYxLk1hcmtldERhdGESEwoGaGFsdGVkGAMgASgISACIAQFCCQoHX2hhbHRlZCLCAQoKTWFya2V0RGF0YRINCgVwcmljZRgBIAEoAxIOCgZ2b2x1bWUYAiABKAMSEQoJaW1iYWxhbmNlGAMgASgSEh4KBGJpZHMYBCADKAsyEC5raXdhcmEudjEuTGV2ZWwSHgoEYXNrcxgFIAMoCzIQLmtpd2FyYS52MS5MZXZlbBIgCgZkZW1hbmQYBiADKAsyEC5raXdhcmEudjEuTGV2ZWwSIAoGc3VwcGx5GAcgAygLMhAua2l3YXJhLnYxLkxldmVsIigKBUxldmVsEg0KBXByaWNlGAEgASgDEhAKCHF1YW50aXR5GAIgASgDIk4KBlRpY2tlchISCgppbnN0cnVtZW50GAEgASgNEg0KBXByaWNlGAIgASgDEg4KBnZvbHVtZRgDIAEoAxIRCglpbWJhbGFuY2UYBCABKBIiLQoLRXhjdXNlZE1pc3MSDQoFbm9uY2UYASABKAQSDwoHZ2F0ZXdheRgCIAEoDSroAQoNT3V0Y29tZVN0YXR1cxIeChpPVVRDT01FX1NUQVRVU19VTlNQRUNJRklFRBAAEhoKFk9VVENPTUVfU1RBVFVTX0FQUExJRUQQARIdChlPVVRDT01FX1NUQVRVU19VTlJFVkVBTEVEEAISHAoYT1VUQ09NRV9TVEFUVVNfTUFMRk9STUVEEAMSHgoaT1VUQ09NRV9TVEFUVVNfS0VZX1JFVk9LRUQQBBIdChlPVVRDT01FX1NUQVRVU19PVkVSX1FVT1RBEAUSHwobT1VUQ09NRV9TVEFUVVNfTk9OQ0VfUkVVU0VEEAYqzwYKClJlc3VsdENvZGUSEgoOUkVTVUxUX0NPREVfT0sQABIeChpSRVNVTFRfQ09ERV9OT1RfQVVUSE9SSVpFRBABEh8KG1JFU1VMVF9DT0RFX1VOS05PV05fQUNDT1VOVBACEh0KGVJFU1VMVF9DT0RFX1VOS05PV05fQVNTRVQQAxIiCh5SRVNVTFRfQ09ERV9VTktOT1dOX0lOU1RSVU1FTlQQBBIdChlSRVNVTFRfQ09ERV9VTktOT1dOX09SREVSEAUSGwoXUkVTVUxUX0NPREVfVU5LTk9XTl9LRVkQBhIhCh1SRVNVTFRfQ09ERV9JTlNUUlVNRU5UX0hBTFRFRBAHEiAKHFJFU1VMVF9DT0RFX0lOVkFMSURfUVVBTlRJVFkQCBIdChlSRVNVTFRfQ09ERV9JTlZBTElEX1BSSUNFEAkSIgoeUkVTVUxUX0NPREVfTk9USU9OQUxfVE9PX0xBUkdFEAoSHAoYUkVTVUxUX0NPREVfSU5WQUxJRF9USU1FEAsSHgoaUkVTVUxUX0NPREVfSU5WQUxJRF9BTU9VTlQQDBIbChdSRVNVTFRfQ09ERV9JTlZBTElEX0tFWRANEiIKHlJFU1VMVF9DT0RFX0lOVkFMSURfREVGSU5JVElPThAOEiIKHlJFU1VMVF9DT0RFX0RVUExJQ0FURV9PUkRFUl9JRBAPEh0KGVJFU1VMVF9DT0RFX0RVUExJQ0FURV9LRVkQEBIgChxSRVNVTFRfQ09ERV9EVVBMSUNBVEVfU1lNQk9MEBESHgoaUkVTVUxUX0NPREVfTElNSVRfRVhDRUVERUQQEhIaChZSRVNVTFRfQ09ERV9TRUxGX1RSQURFEBMSIgoeUkVTVUxUX0NPREVfSU5TVUZGSUNJRU5UX0ZVTkRTEBQSIAocUkVTVUxUX0NPREVfUkVQTEFDRV9NSVNNQVRDSBAVEhgKFFJFU1VMVF9DT0RFX0xBU1RfS0VZEBYSHwobUkVTVUxUX0NPREVfQUxSRUFEWV9BUFBMSUVEEBcSJAogUkVTVUxUX0NPREVfTU9WRU1FTlRfSURfQ09ORkxJQ1QQGBIeChpSRVNVTFRfQ09ERV9VTktOT1dOX1RSQURFUhAZKiMKBFNpZGUSDAoIU0lERV9CVVkQABINCglTSURFX1NFTEwQASpzCgtUaW1lSW5Gb3JjZRIbChdUSU1FX0lOX0ZPUkNFX09ORV9CQVRDSBAAEiUKIVRJTUVfSU5fRk9SQ0VfR09PRF9USUxMX0NBTkNFTExFRBABEiAKHFRJTUVfSU5fRk9SQ0VfR09PRF9USUxMX1RJTUUQAiqFAQoOT3JkZXJPcGVyYXRpb24SHwobT1JERVJfT1BFUkFUSU9OX1VOU1BFQ0lGSUVEEAASGQoVT1JERVJfT1BFUkFUSU9OX1BMQUNFEAESGgoWT1JERVJfT1BFUkFUSU9OX0NBTkNFTBACEhsKF09SREVSX09QRVJBVElPTl9SRVBMQUNFEAMqngEKC0Nsb3NlUmVhc29uEhwKGENMT1NFX1JFQVNPTl9VTlNQRUNJRklFRBAAEhoKFkNMT1NFX1JFQVNPTl9DQU5DRUxMRUQQARIZChVDTE9TRV9SRUFTT05fUkVQTEFDRUQQAhIYChRDTE9TRV9SRUFTT05fRVhQSVJFRBADEiAKHENMT1NFX1JFQVNPTl9ERUFEX01BTl9TV0lUQ0gQBCqeAQoMTW92ZW1lbnRLaW5kEh0KGU1PVkVNRU5UX0tJTkRfVU5TUEVDSUZJRUQQABIaChZNT1ZFTUVOVF9LSU5EX1RSQU5TRkVSEAESGgoWTU9WRU1FTlRfS0lORF9JU1NVQU5DRRACEhwKGE1PVkVNRU5UX0tJTkRfUkVERU1QVElPThADEhkKFU1PVkVNRU5UX0tJTkRfUEVOQUxUWRAEKu4BCglMaW1pdEtpbmQSGgoWTElNSVRfS0lORF9VTlNQRUNJRklFRBAAEhoKFkxJTUlUX0tJTkRfUVVPVEFfU0xPVFMQARIaChZMSU1JVF9LSU5EX09QRU5fT1JERVJTEAISFwoTTElNSVRfS0lORF9BQ0NPVU5UUxADEhcKE0xJTUlUX0tJTkRfQkFMQU5DRVMQBBIhCh1MSU1JVF9LSU5EX1NQT05TT1JFRF9CQUxBTkNFUxAFEhsKF0xJTUlUX0tJTkRfTU9WRU1FTlRfSURTEAYSGwoXTElNSVRfS0lORF9ISVNUT1JZX1JBVEUQB0IwWi5raXdhcmEuZXhhbXBsZS9raXdhcmEvcHJvdG8va2l3YXJhL3YxO2tpd2FyYXYxYgZwcm90bzM");
+  fileDesc("ChdraXdhcmEvdjEvcmVjb3Jkcy5wcm90bxIJa2l3YXJhLnYxIrkBCgxTZXR0bGVkQmF0Y2gSDQoFYmF0Y2gYASABKAQSDwoHdGltZV9tcxgCIAEoAxIpCgd0cmFkZXJzGAMgAygLMhgua2l3YXJhLnYxLlRyYWRlclJlY29yZHMSKAoHbWFya2V0cxgEIAMoCzIXLmtpd2FyYS52MS5NYXJrZXRVcGRhdGUSIgoHdGlja2VycxgFIAMoCzIRLmtpd2FyYS52MS5UaWNrZXISEAoIaGFzX21vcmUYBiABKAgiXgoNVHJhZGVyUmVjb3JkcxIOCgZ0cmFkZXIYASABKA0SIgoHcmVjb3JkcxgCIAMoCzIRLmtpd2FyYS52MS5SZWNvcmQSGQoRY2Fub25pY2FsX3JlY29yZHMYAyABKAwi9wQKBlJlY29yZBIlCgdvdXRjb21lGAEgASgLMhIua2l3YXJhLnYxLk91dGNvbWVIABIoCgxvcmRlcl9vcGVuZWQYAiABKAsyEC5raXdhcmEudjEuT3JkZXJIABIzCg5vcmRlcl9yZWplY3RlZBgDIAEoCzIZLmtpd2FyYS52MS5PcmRlclJlamVjdGlvbkgAEi8KDG9yZGVyX2Nsb3NlZBgEIAEoCzIXLmtpd2FyYS52MS5PcmRlckNsb3N1cmVIABIfCgRmaWxsGAUgASgLMg8ua2l3YXJhLnYxLkZpbGxIABI6ChJ3aXRoaG9sZGluZ19jaGFyZ2UYBiABKAsyHC5raXdhcmEudjEuV2l0aGhvbGRpbmdDaGFyZ2VIABIpCglrZXlfYWRkZWQYByABKAsyFC5raXdhcmEudjEuVHJhZGVyS2V5SAASKwoLa2V5X3Jldm9rZWQYCCABKAsyFC5raXdhcmEudjEuVHJhZGVyS2V5SAASGQoPYWNjb3VudF9jcmVhdGVkGAkgASgESAASJQoHcG9zdGluZxgKIAEoCzISLmtpd2FyYS52MS5Qb3N0aW5nSAASJwoIbW92ZW1lbnQYDyABKAsyEy5raXdhcmEudjEuTW92ZW1lbnRIABIpCg1saW1pdF9jaGFuZ2VkGBAgASgLMhAua2l3YXJhLnYxLkxpbWl0SAASLgoMZXhjdXNlZF9taXNzGBEgASgLMhYua2l3YXJhLnYxLkV4Y3VzZWRNaXNzSAASMQoOc3RhdHVzX2NoYW5nZWQYFCABKAsyFy5raXdhcmEudjEuVHJhZGVyU3RhdHVzSABCCAoGcmVjb3JkIq4BCgdPdXRjb21lEg0KBW5vbmNlGAEgASgEEhoKEmVudmVsb3BlX2lkX3ByZWZpeBgCIAEoDBIoCgZzdGF0dXMYAyABKA4yGC5raXdhcmEudjEuT3V0Y29tZVN0YXR1cxImCgdyZXN1bHRzGAQgAygOMhUua2l3YXJhLnYxLlJlc3VsdENvZGUSJgoJY3JlYXRpb25zGAUgAygLMhMua2l3YXJhLnYxLkNyZWF0aW9uIjYKCENyZWF0aW9uEg0KBWluZGV4GAEgASgNEgoKAmlkGAIgASgEEg8KB2FjY291bnQYAyABKAQixwEKBU9yZGVyEhcKD2NsaWVudF9vcmRlcl9pZBgBIAEoBBIPCgdhY2NvdW50GAIgASgEEhIKCmluc3RydW1lbnQYAyABKA0SHQoEc2lkZRgEIAEoDjIPLmtpd2FyYS52MS5TaWRlEi0KDXRpbWVfaW5fZm9yY2UYBSABKA4yFi5raXdhcmEudjEuVGltZUluRm9yY2USDQoFcHJpY2UYBiABKAMSEAoIcXVhbnRpdHkYByABKAMSEQoJZXhwaXJ5X21zGAggASgDInwKDk9yZGVyUmVqZWN0aW9uEhcKD2NsaWVudF9vcmRlcl9pZBgBIAEoBBIsCglvcGVyYXRpb24YAiABKA4yGS5raXdhcmEudjEuT3JkZXJPcGVyYXRpb24SIwoEY29kZRgDIAEoDjIVLmtpd2FyYS52MS5SZXN1bHRDb2RlImIKDE9yZGVyQ2xvc3VyZRIXCg9jbGllbnRfb3JkZXJfaWQYASABKAQSJgoGcmVhc29uGAIgASgOMhYua2l3YXJhLnYxLkNsb3NlUmVhc29uEhEKCXJlbWFpbmluZxgDIAEoAyKwAQoERmlsbBIXCg9jbGllbnRfb3JkZXJfaWQYASABKAQSDwoHYWNjb3VudBgCIAEoBBISCgppbnN0cnVtZW50GAMgASgNEh0KBHNpZGUYBCABKA4yDy5raXdhcmEudjEuU2lkZRINCgVwcmljZRgFIAEoAxIQCghxdWFudGl0eRgGIAEoAxIRCglyZW1haW5pbmcYByABKAMSCwoDZmVlGAggASgDEgoKAmlkGAkgASgJIpYBCghNb3ZlbWVudBIlCgRraW5kGAEgASgOMhcua2l3YXJhLnYxLk1vdmVtZW50S2luZBIPCgdhY2NvdW50GAIgASgEEhQKDGNvdW50ZXJwYXJ0eRgDIAEoBBINCgVhc3NldBgEIAEoDRIOCgZhbW91bnQYBSABKBISCgoCaWQYBiABKAQSEQoJcmVmZXJlbmNlGAcgASgJIjoKBUxpbWl0EiIKBGtpbmQYASABKA4yFC5raXdhcmEudjEuTGltaXRLaW5kEg0KBXZhbHVlGAIgASgNIkkKB1Bvc3RpbmcSDwoHYWNjb3VudBgBIAEoBBINCgVhc3NldBgCIAEoDRINCgVkZWx0YRgDIAEoEhIPCgdiYWxhbmNlGAQgASgSIkMKEVdpdGhob2xkaW5nQ2hhcmdlEgsKA2R1ZRgBIAEoAxIMCgRwYWlkGAIgASgDEhMKC3F1b3RhX3Nsb3RzGAMgASgNIj8KCVRyYWRlcktleRILCgNrZXkYASABKAwSEgoKdHJhZGVfb25seRgCIAEoCBIRCglyZWFkX29ubHkYAyABKAgiVwoMVHJhZGVyU3RhdHVzEhEKCXN1c3BlbmRlZBgBIAEoCBIXCg9yZXBsYWNlbWVudF9rZXkYAiABKAwSGwoTcmVwbGFjZW1lbnRfdGltZV9tcxgDIAEoAyJNCgVBc3NldBIKCgJpZBgBIAEoDRIOCgZzeW1ib2wYAiABKAkSEAoIZGVjaW1hbHMYAyABKA0SFgoOaXNzdWVyX2FjY291bnQYBCABKAQijgIKCkluc3RydW1lbnQSCgoCaWQYASABKA0SDgoGc3ltYm9sGAIgASgJEgwKBGJhc2UYAyABKA0SDQoFcXVvdGUYBCABKA0SEQoJbG90X3VuaXRzGAUgASgDEhIKCnRpY2tfdW5pdHMYBiABKAMSFAoMZmVlX3JhdGVfcHBtGAcgASgNEg4KBmhhbHRlZBgIIAEoCBIXCg9mZWVfZmlyc3RfYmF0Y2gYCSABKAQSEgoKcHJpY2Vfc3RlcBgKIAEoAxIXCg9tYXhfb3JkZXJfdmFsdWUYCyABKAMSEAoIYmFuZF9wcG0YDCABKA0SEAoIcGF1c2VfbXMYDSABKA0SEAoIZGVsaXN0ZWQYDiABKAgiNAoEQmFuZBIRCglyZWZlcmVuY2UYASABKAMSGQoRcmVvcGVuaW5nX3RpbWVfbXMYAiABKAMioAEKDE1hcmtldFVwZGF0ZRISCgppbnN0cnVtZW50GAEgASgNEiMKBGRhdGEYAiABKAsyFS5raXdhcmEudjEuTWFya2V0RGF0YRITCgZoYWx0ZWQYAyABKAhIAIgBARIdCgRiYW5kGAQgASgLMg8ua2l3YXJhLnYxLkJhbmQSGAoQc2V0dGluZ3NfY2hhbmdlZBgFIAEoCEIJCgdfaGFsdGVkIsIBCgpNYXJrZXREYXRhEg0KBXByaWNlGAEgASgDEg4KBnZvbHVtZRgCIAEoAxIRCglpbWJhbGFuY2UYAyABKBISHgoEYmlkcxgEIAMoCzIQLmtpd2FyYS52MS5MZXZlbBIeCgRhc2tzGAUgAygLMhAua2l3YXJhLnYxLkxldmVsEiAKBmRlbWFuZBgGIAMoCzIQLmtpd2FyYS52MS5MZXZlbBIgCgZzdXBwbHkYByADKAsyEC5raXdhcmEudjEuTGV2ZWwiKAoFTGV2ZWwSDQoFcHJpY2UYASABKAMSEAoIcXVhbnRpdHkYAiABKAMiTgoGVGlja2VyEhIKCmluc3RydW1lbnQYASABKA0SDQoFcHJpY2UYAiABKAMSDgoGdm9sdW1lGAMgASgDEhEKCWltYmFsYW5jZRgEIAEoEiItCgtFeGN1c2VkTWlzcxINCgVub25jZRgBIAEoBBIPCgdnYXRld2F5GAIgASgNKugBCg1PdXRjb21lU3RhdHVzEh4KGk9VVENPTUVfU1RBVFVTX1VOU1BFQ0lGSUVEEAASGgoWT1VUQ09NRV9TVEFUVVNfQVBQTElFRBABEh0KGU9VVENPTUVfU1RBVFVTX1VOUkVWRUFMRUQQAhIcChhPVVRDT01FX1NUQVRVU19NQUxGT1JNRUQQAxIeChpPVVRDT01FX1NUQVRVU19LRVlfUkVWT0tFRBAEEh0KGU9VVENPTUVfU1RBVFVTX09WRVJfUVVPVEEQBRIfChtPVVRDT01FX1NUQVRVU19OT05DRV9SRVVTRUQQBiq6BwoKUmVzdWx0Q29kZRISCg5SRVNVTFRfQ09ERV9PSxAAEh4KGlJFU1VMVF9DT0RFX05PVF9BVVRIT1JJWkVEEAESHwobUkVTVUxUX0NPREVfVU5LTk9XTl9BQ0NPVU5UEAISHQoZUkVTVUxUX0NPREVfVU5LTk9XTl9BU1NFVBADEiIKHlJFU1VMVF9DT0RFX1VOS05PV05fSU5TVFJVTUVOVBAEEh0KGVJFU1VMVF9DT0RFX1VOS05PV05fT1JERVIQBRIbChdSRVNVTFRfQ09ERV9VTktOT1dOX0tFWRAGEiEKHVJFU1VMVF9DT0RFX0lOU1RSVU1FTlRfSEFMVEVEEAcSIAocUkVTVUxUX0NPREVfSU5WQUxJRF9RVUFOVElUWRAIEh0KGVJFU1VMVF9DT0RFX0lOVkFMSURfUFJJQ0UQCRIiCh5SRVNVTFRfQ09ERV9OT1RJT05BTF9UT09fTEFSR0UQChIcChhSRVNVTFRfQ09ERV9JTlZBTElEX1RJTUUQCxIeChpSRVNVTFRfQ09ERV9JTlZBTElEX0FNT1VOVBAMEhsKF1JFU1VMVF9DT0RFX0lOVkFMSURfS0VZEA0SIgoeUkVTVUxUX0NPREVfSU5WQUxJRF9ERUZJTklUSU9OEA4SIgoeUkVTVUxUX0NPREVfRFVQTElDQVRFX09SREVSX0lEEA8SHQoZUkVTVUxUX0NPREVfRFVQTElDQVRFX0tFWRAQEiAKHFJFU1VMVF9DT0RFX0RVUExJQ0FURV9TWU1CT0wQERIeChpSRVNVTFRfQ09ERV9MSU1JVF9FWENFRURFRBASEhoKFlJFU1VMVF9DT0RFX1NFTEZfVFJBREUQExIiCh5SRVNVTFRfQ09ERV9JTlNVRkZJQ0lFTlRfRlVORFMQFBIgChxSRVNVTFRfQ09ERV9SRVBMQUNFX01JU01BVENIEBUSGAoUUkVTVUxUX0NPREVfTEFTVF9LRVkQFhIfChtSRVNVTFRfQ09ERV9BTFJFQURZX0FQUExJRUQQFxIkCiBSRVNVTFRfQ09ERV9NT1ZFTUVOVF9JRF9DT05GTElDVBAYEh4KGlJFU1VMVF9DT0RFX1VOS05PV05fVFJBREVSEBkSIgoeUkVTVUxUX0NPREVfUFJJQ0VfT1VUU0lERV9CQU5EEBoSIwofUkVTVUxUX0NPREVfSU5TVFJVTUVOVF9ERUxJU1RFRBAbEiAKHFJFU1VMVF9DT0RFX1RSQURFUl9TVVNQRU5ERUQQHCojCgRTaWRlEgwKCFNJREVfQlVZEAASDQoJU0lERV9TRUxMEAEqcwoLVGltZUluRm9yY2USGwoXVElNRV9JTl9GT1JDRV9PTkVfQkFUQ0gQABIlCiFUSU1FX0lOX0ZPUkNFX0dPT0RfVElMTF9DQU5DRUxMRUQQARIgChxUSU1FX0lOX0ZPUkNFX0dPT0RfVElMTF9USU1FEAIqhQEKDk9yZGVyT3BlcmF0aW9uEh8KG09SREVSX09QRVJBVElPTl9VTlNQRUNJRklFRBAAEhkKFU9SREVSX09QRVJBVElPTl9QTEFDRRABEhoKFk9SREVSX09QRVJBVElPTl9DQU5DRUwQAhIbChdPUkRFUl9PUEVSQVRJT05fUkVQTEFDRRADKtUBCgtDbG9zZVJlYXNvbhIcChhDTE9TRV9SRUFTT05fVU5TUEVDSUZJRUQQABIaChZDTE9TRV9SRUFTT05fQ0FOQ0VMTEVEEAESGQoVQ0xPU0VfUkVBU09OX1JFUExBQ0VEEAISGAoUQ0xPU0VfUkVBU09OX0VYUElSRUQQAxIgChxDTE9TRV9SRUFTT05fREVBRF9NQU5fU1dJVENIEAQSGQoVQ0xPU0VfUkVBU09OX0RFTElTVEVEEAUSGgoWQ0xPU0VfUkVBU09OX1NVU1BFTkRFRBAGKp4BCgxNb3ZlbWVudEtpbmQSHQoZTU9WRU1FTlRfS0lORF9VTlNQRUNJRklFRBAAEhoKFk1PVkVNRU5UX0tJTkRfVFJBTlNGRVIQARIaChZNT1ZFTUVOVF9LSU5EX0lTU1VBTkNFEAISHAoYTU9WRU1FTlRfS0lORF9SRURFTVBUSU9OEAMSGQoVTU9WRU1FTlRfS0lORF9QRU5BTFRZEAQq7gEKCUxpbWl0S2luZBIaChZMSU1JVF9LSU5EX1VOU1BFQ0lGSUVEEAASGgoWTElNSVRfS0lORF9RVU9UQV9TTE9UUxABEhoKFkxJTUlUX0tJTkRfT1BFTl9PUkRFUlMQAhIXChNMSU1JVF9LSU5EX0FDQ09VTlRTEAMSFwoTTElNSVRfS0lORF9CQUxBTkNFUxAEEiEKHUxJTUlUX0tJTkRfU1BPTlNPUkVEX0JBTEFOQ0VTEAUSGwoXTElNSVRfS0lORF9NT1ZFTUVOVF9JRFMQBhIbChdMSU1JVF9LSU5EX0hJU1RPUllfUkFURRAHKvsBCgtTZXR0aW5nS2luZBIcChhTRVRUSU5HX0tJTkRfVU5TUEVDSUZJRUQQABIdChlTRVRUSU5HX0tJTkRfRkVFX1JBVEVfUFBNEAESGwoXU0VUVElOR19LSU5EX1BSSUNFX1NURVAQAhIgChxTRVRUSU5HX0tJTkRfTUFYX09SREVSX1ZBTFVFEAMSGQoVU0VUVElOR19LSU5EX0JBTkRfUFBNEAQSGQoVU0VUVElOR19LSU5EX1BBVVNFX01TEAUSHwobU0VUVElOR19LSU5EX0JBTkRfUkVGRVJFTkNFEAYSGQoVU0VUVElOR19LSU5EX0RFTElTVEVEEAdCMFoua2l3YXJhLmV4YW1wbGUva2l3YXJhL3Byb3RvL2tpd2FyYS92MTtraXdhcmF2MWIGcHJvdG8z");
 
 /**
  * The requested part of one settled batch.
@@ -193,6 +193,12 @@ export type Record = Message<"kiwara.v1.Record"> & {
      */
     value: ExcusedMiss;
     case: "excusedMiss";
+  } | {
+    /**
+     * @generated from field: kiwara.v1.TraderStatus status_changed = 20;
+     */
+    value: TraderStatus;
+    case: "statusChanged";
   } | { case: undefined; value?: undefined };
 };
 
@@ -623,6 +629,11 @@ export type TraderKey = Message<"kiwara.v1.TraderKey"> & {
    * @generated from field: bool trade_only = 2;
    */
   tradeOnly: boolean;
+
+  /**
+   * @generated from field: bool read_only = 3;
+   */
+  readOnly: boolean;
 };
 
 /**
@@ -631,6 +642,35 @@ export type TraderKey = Message<"kiwara.v1.TraderKey"> & {
  */
 export const TraderKeySchema: GenMessage<TraderKey> = /*@__PURE__*/
   messageDesc(file_kiwara_v1_records, 13);
+
+/**
+ * @generated from message kiwara.v1.TraderStatus
+ */
+export type TraderStatus = Message<"kiwara.v1.TraderStatus"> & {
+  /**
+   * @generated from field: bool suspended = 1;
+   */
+  suspended: boolean;
+
+  /**
+   * If set, this key replaces all of the trader's keys at that Unix time, unless the trader objects.
+   *
+   * @generated from field: bytes replacement_key = 2;
+   */
+  replacementKey: Uint8Array;
+
+  /**
+   * @generated from field: int64 replacement_time_ms = 3;
+   */
+  replacementTimeMs: bigint;
+};
+
+/**
+ * Describes the message kiwara.v1.TraderStatus.
+ * Use `create(TraderStatusSchema)` to create a new message.
+ */
+export const TraderStatusSchema: GenMessage<TraderStatus> = /*@__PURE__*/
+  messageDesc(file_kiwara_v1_records, 14);
 
 /**
  * @generated from message kiwara.v1.Asset
@@ -664,7 +704,7 @@ export type Asset = Message<"kiwara.v1.Asset"> & {
  * Use `create(AssetSchema)` to create a new message.
  */
 export const AssetSchema: GenMessage<Asset> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_records, 14);
+  messageDesc(file_kiwara_v1_records, 15);
 
 /**
  * A fill of q lots at p ticks moves q * lot_units of `base` and
@@ -704,6 +744,8 @@ export type Instrument = Message<"kiwara.v1.Instrument"> & {
   tickUnits: bigint;
 
   /**
+   * The latest rate. Orders opened before fee_first_batch pay the rate of their own batch.
+   *
    * @generated from field: uint32 fee_rate_ppm = 7;
    */
   feeRatePpm: number;
@@ -712,6 +754,42 @@ export type Instrument = Message<"kiwara.v1.Instrument"> & {
    * @generated from field: bool halted = 8;
    */
   halted: boolean;
+
+  /**
+   * @generated from field: uint64 fee_first_batch = 9;
+   */
+  feeFirstBatch: bigint;
+
+  /**
+   * A limit must be a multiple of this many ticks.
+   *
+   * @generated from field: int64 price_step = 10;
+   */
+  priceStep: bigint;
+
+  /**
+   * In units of `quote`. 0 for no limit.
+   *
+   * @generated from field: int64 max_order_value = 11;
+   */
+  maxOrderValue: bigint;
+
+  /**
+   * 0 for no price band.
+   *
+   * @generated from field: uint32 band_ppm = 12;
+   */
+  bandPpm: number;
+
+  /**
+   * @generated from field: uint32 pause_ms = 13;
+   */
+  pauseMs: number;
+
+  /**
+   * @generated from field: bool delisted = 14;
+   */
+  delisted: boolean;
 };
 
 /**
@@ -719,7 +797,35 @@ export type Instrument = Message<"kiwara.v1.Instrument"> & {
  * Use `create(InstrumentSchema)` to create a new message.
  */
 export const InstrumentSchema: GenMessage<Instrument> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_records, 15);
+  messageDesc(file_kiwara_v1_records, 16);
+
+/**
+ * The state of an instrument's price band.
+ *
+ * @generated from message kiwara.v1.Band
+ */
+export type Band = Message<"kiwara.v1.Band"> & {
+  /**
+   * The band's center, or 0 if there is none yet.
+   *
+   * @generated from field: int64 reference = 1;
+   */
+  reference: bigint;
+
+  /**
+   * Unix milliseconds. 0 unless the instrument is paused.
+   *
+   * @generated from field: int64 reopening_time_ms = 2;
+   */
+  reopeningTimeMs: bigint;
+};
+
+/**
+ * Describes the message kiwara.v1.Band.
+ * Use `create(BandSchema)` to create a new message.
+ */
+export const BandSchema: GenMessage<Band> = /*@__PURE__*/
+  messageDesc(file_kiwara_v1_records, 17);
 
 /**
  * The changes of one instrument in one batch. An absent field did not change.
@@ -741,6 +847,18 @@ export type MarketUpdate = Message<"kiwara.v1.MarketUpdate"> & {
    * @generated from field: optional bool halted = 3;
    */
   halted?: boolean | undefined;
+
+  /**
+   * @generated from field: kiwara.v1.Band band = 4;
+   */
+  band?: Band | undefined;
+
+  /**
+   * The instrument's entry in the catalog has changed.
+   *
+   * @generated from field: bool settings_changed = 5;
+   */
+  settingsChanged: boolean;
 };
 
 /**
@@ -748,7 +866,7 @@ export type MarketUpdate = Message<"kiwara.v1.MarketUpdate"> & {
  * Use `create(MarketUpdateSchema)` to create a new message.
  */
 export const MarketUpdateSchema: GenMessage<MarketUpdate> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_records, 16);
+  messageDesc(file_kiwara_v1_records, 18);
 
 /**
  * An instrument after a batch that changed its book. It replaces the previous depth.
@@ -805,7 +923,7 @@ export type MarketData = Message<"kiwara.v1.MarketData"> & {
  * Use `create(MarketDataSchema)` to create a new message.
  */
 export const MarketDataSchema: GenMessage<MarketData> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_records, 17);
+  messageDesc(file_kiwara_v1_records, 19);
 
 /**
  * @generated from message kiwara.v1.Level
@@ -827,7 +945,7 @@ export type Level = Message<"kiwara.v1.Level"> & {
  * Use `create(LevelSchema)` to create a new message.
  */
 export const LevelSchema: GenMessage<Level> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_records, 18);
+  messageDesc(file_kiwara_v1_records, 20);
 
 /**
  * @generated from message kiwara.v1.Ticker
@@ -859,7 +977,7 @@ export type Ticker = Message<"kiwara.v1.Ticker"> & {
  * Use `create(TickerSchema)` to create a new message.
  */
 export const TickerSchema: GenMessage<Ticker> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_records, 19);
+  messageDesc(file_kiwara_v1_records, 21);
 
 /**
  * The unrevealed envelope with this nonce costs its trader nothing, because the gateway
@@ -884,7 +1002,7 @@ export type ExcusedMiss = Message<"kiwara.v1.ExcusedMiss"> & {
  * Use `create(ExcusedMissSchema)` to create a new message.
  */
 export const ExcusedMissSchema: GenMessage<ExcusedMiss> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_records, 20);
+  messageDesc(file_kiwara_v1_records, 22);
 
 /**
  * @generated from enum kiwara.v1.OutcomeStatus
@@ -1065,6 +1183,23 @@ export enum ResultCode {
    * @generated from enum value: RESULT_CODE_UNKNOWN_TRADER = 25;
    */
   UNKNOWN_TRADER = 25,
+
+  /**
+   * A request without last_record_kind gets INVALID_PRICE, INSTRUMENT_HALTED and NOT_AUTHORIZED for these.
+   *
+   * @generated from enum value: RESULT_CODE_PRICE_OUTSIDE_BAND = 26;
+   */
+  PRICE_OUTSIDE_BAND = 26,
+
+  /**
+   * @generated from enum value: RESULT_CODE_INSTRUMENT_DELISTED = 27;
+   */
+  INSTRUMENT_DELISTED = 27,
+
+  /**
+   * @generated from enum value: RESULT_CODE_TRADER_SUSPENDED = 28;
+   */
+  TRADER_SUSPENDED = 28,
 }
 
 /**
@@ -1179,6 +1314,18 @@ export enum CloseReason {
    * @generated from enum value: CLOSE_REASON_DEAD_MAN_SWITCH = 4;
    */
   DEAD_MAN_SWITCH = 4,
+
+  /**
+   * A request without last_record_kind gets CANCELLED for these.
+   *
+   * @generated from enum value: CLOSE_REASON_DELISTED = 5;
+   */
+  DELISTED = 5,
+
+  /**
+   * @generated from enum value: CLOSE_REASON_SUSPENDED = 6;
+   */
+  SUSPENDED = 6,
 }
 
 /**
@@ -1273,4 +1420,55 @@ export enum LimitKind {
  */
 export const LimitKindSchema: GenEnum<LimitKind> = /*@__PURE__*/
   enumDesc(file_kiwara_v1_records, 7);
+
+/**
+ * @generated from enum kiwara.v1.SettingKind
+ */
+export enum SettingKind {
+  /**
+   * @generated from enum value: SETTING_KIND_UNSPECIFIED = 0;
+   */
+  UNSPECIFIED = 0,
+
+  /**
+   * @generated from enum value: SETTING_KIND_FEE_RATE_PPM = 1;
+   */
+  FEE_RATE_PPM = 1,
+
+  /**
+   * @generated from enum value: SETTING_KIND_PRICE_STEP = 2;
+   */
+  PRICE_STEP = 2,
+
+  /**
+   * @generated from enum value: SETTING_KIND_MAX_ORDER_VALUE = 3;
+   */
+  MAX_ORDER_VALUE = 3,
+
+  /**
+   * @generated from enum value: SETTING_KIND_BAND_PPM = 4;
+   */
+  BAND_PPM = 4,
+
+  /**
+   * @generated from enum value: SETTING_KIND_PAUSE_MS = 5;
+   */
+  PAUSE_MS = 5,
+
+  /**
+   * @generated from enum value: SETTING_KIND_BAND_REFERENCE = 6;
+   */
+  BAND_REFERENCE = 6,
+
+  /**
+   * @generated from enum value: SETTING_KIND_DELISTED = 7;
+   */
+  DELISTED = 7,
+}
+
+/**
+ * Describes the enum kiwara.v1.SettingKind.
+ */
+export const SettingKindSchema: GenEnum<SettingKind> = /*@__PURE__*/
+  enumDesc(file_kiwara_v1_records, 8);
 

@@ -1,0 +1,127 @@
+package exchange
+
+import (
+	"cmp"
+	"math/bits"
+	"slices"
+
+	"kiwara.example/kiwara/internal/clearing/auction"
+	"kiwara.example/kiwara/internal/protocol"
+)
+
+// These constants are part of the market rules.
+const (
+	// referenceDivisor and volumeDivisor are the lengths, in auctions, of the moving averages of a protocol.BandState.
+	referenceDivisor = 256
+	volumeDivisor    = 16
+	// emptySideBandCount is the number of band widths by which a limit may pass the reference if no order opposes it.
+	emptySideBandCount = 5
+)
+
+// isOutsideBand reports whether the limit of request is too far beyond both the reference and the best opposite limit.
+// It reads that limit from the committed market data, because speculation may have changed the book.
+func (e *Exchange) isOutsideBand(request *protocol.Order) bool {
+	settings, reference := e.instruments[request.Instrument].settings, e.bands[request.Instrument].Reference
+	isWithin := func(price, bandCount int64) bool {
+		return price != 0 && (toRank(request.Side, request.Price-price)+bandCount-1)/bandCount <= settings.ComputeBandWidth(price)
+	}
+	if isWithin(reference, 1) {
+		return false
+	}
+	market := e.marketData[request.Instrument].latest.decode()
+	if opposite := [...][]protocol.Level{market.Asks, market.Bids}[request.Side]; len(opposite) > 0 {
+		return !isWithin(opposite[0].Price, 1)
+	}
+	return reference != 0 && !isWithin(reference, emptySideBandCount)
+}
+
+// isReopening reports whether the running batch ends a pause of id. It must not be called after step 2.
+func (e *Exchange) isReopening(id int) bool {
+	timeMS := e.bands[id].ReopeningTimeMS
+	return timeMS != 0 && timeMS <= e.batch.header.TimeMS && !e.instruments[id].isHalted
+}
+
+// restrictToBand returns what the band of id allows of clearing, and starts or ends a pause in the auction's output.
+func (t *bookTask) restrictToBand(id protocol.InstrumentID, clearing auction.Clearing) auction.Clearing {
+	e, data := t.exchange, &t.marketData
+	settings, band := e.instruments[id].settings, &e.scratch.auctions[id].band
+	price := clearing.Price
+	if width := settings.ComputeBandWidth(band.Reference); settings.BandPPM != 0 && band.Reference != 0 && clearing.Volume > 0 {
+		price = min(max(price, band.Reference-width), band.Reference+width)
+	}
+	switch maxVolume := clearing.Volume; {
+	case e.isReopening(int(id)):
+		if band.ReopeningTimeMS = 0; price != clearing.Price {
+			price = min(max(price, auction.FindMarginalPrice(data.Supply, maxVolume)), auction.FindMarginalPrice(data.Demand, maxVolume))
+			clearing = auction.ClearAtPrice(data.Demand, data.Supply, price)
+		}
+	case band.ReopeningTimeMS != 0:
+		clearing = auction.Clearing{}
+	case price != clearing.Price:
+		if clearing = auction.ClearAtPrice(data.Demand, data.Supply, price); clearing.Volume < maxVolume {
+			band.ReopeningTimeMS = e.batch.header.TimeMS + cmp.Or(settings.PauseMS, protocol.DefaultPauseMS)
+		}
+	}
+	if clearing.Volume == 0 {
+		data.Demand, data.Supply = data.Demand[:0], data.Supply[:0]
+	}
+	return clearing
+}
+
+// updateReference follows the allocation of clearing, whose fills are t.executedEntries.
+func (t *bookTask) updateReference(id protocol.InstrumentID, price int64) {
+	e := t.exchange
+	settings, band := e.instruments[id].settings, &e.scratch.auctions[id].band
+	if settings.BandPPM == 0 {
+		return
+	}
+	lots := t.countLotsBetweenTraders(&e.books[id])
+	if lots == 0 {
+		return
+	}
+	typicalLots, isReopening := cmp.Or(band.TypicalLots, lots), e.isReopening(int(id))
+	band.TypicalLots = typicalLots + (min(lots, volumeDivisor*2*typicalLots)-typicalLots)/volumeDivisor
+	switch {
+	case band.Reference == 0 || (isReopening && 2*lots >= typicalLots):
+		band.Reference, band.Drift = price, 0
+	case isReopening:
+		band.TypicalLots = typicalLots / 2
+	default:
+		distance := price - band.Reference
+		high, low := bits.Mul64(uint64(max(distance, -distance)), uint64(min(lots, typicalLots)))
+		weightedDistance, _ := bits.Div64(high, low, uint64(typicalLots))
+		drift := band.Drift + int64(cmp.Compare(distance, 0))*int64(weightedDistance)
+		band.Reference, band.Drift = band.Reference+drift/referenceDivisor, drift%referenceDivisor
+	}
+}
+
+// tradedLots is positive for a purchase.
+type tradedLots struct {
+	trader protocol.TraderID
+	lots   int64
+}
+
+// countLotsBetweenTraders returns the sum of the traders' net purchases in t.executedEntries.
+func (t *bookTask) countLotsBetweenTraders(b *book) (total int64) {
+	t.trades = t.trades[:0]
+	for _, executed := range t.executedEntries {
+		entry := &b.entries[executed.index]
+		t.trades = append(t.trades, tradedLots{entry.trader, toRank(entry.side, executed.quantity)})
+	}
+	slices.SortFunc(t.trades, func(a, b tradedLots) int { return cmp.Compare(a.trader, b.trader) })
+	var netLots int64
+	for i, trade := range t.trades {
+		if netLots += trade.lots; i+1 == len(t.trades) || t.trades[i+1].trader != trade.trader {
+			total, netLots = total+max(0, netLots), 0
+		}
+	}
+	return total
+}
+
+// appendBandRecord appends a record if the running batch has changed the band of id.
+func (e *Exchange) appendBandRecord(buffer []byte, id int) []byte {
+	if band := &e.scratch.auctions[id].band; *band != e.bands[id] {
+		return band.Append(append(buffer, byte(protocol.RecordBandChanged)))
+	}
+	return buffer
+}

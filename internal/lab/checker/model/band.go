@@ -1,0 +1,105 @@
+package model
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"kiwara.example/kiwara/internal/protocol"
+)
+
+// GetBand returns the state of an instrument's price band.
+func (m *Model) GetBand(instrument protocol.InstrumentID) protocol.BandState {
+	if int(instrument) >= len(m.books) {
+		return protocol.BandState{}
+	}
+	return m.books[instrument].band
+}
+
+func (b *book) hasBand() bool { return b.settings[protocol.SettingBandPPM] > 0 }
+
+func (b *book) computeWidth(price int64) int64 {
+	return max(1, b.settings[protocol.SettingPriceStep], multiplyAddDivide(price, b.settings[protocol.SettingBandPPM], 0, 1_000_000))
+}
+
+func (b *book) allowsLimit(side protocol.Side, limit int64) bool {
+	reference, opposite := b.band.Reference, b.bestLimits[side.Opposite()]
+	switch {
+	case !b.hasBand() || (reference == 0 && opposite == 0):
+		return true
+	case opposite == 0:
+		return rankPrice(side, limit-reference) <= 5*min(b.computeWidth(reference), math.MaxInt64/5)
+	}
+	return rankPrice(side, limit-opposite) <= b.computeWidth(opposite) || (reference > 0 && rankPrice(side, limit-reference) <= b.computeWidth(reference))
+}
+
+// measureTick returns the demand and the supply at price.
+func (b *book) measureTick(price int64) candidate {
+	var totals [2]int64
+	for side, levels := range b.sides {
+		for index := len(levels) - 1; index >= 0 && levels[index].rank >= rankPrice(protocol.Side(side), price); index-- {
+			totals[side] += levels[index].quantity
+		}
+	}
+	return candidate{price, totals[protocol.SideBuy], totals[protocol.SideSell]}
+}
+
+// findBandedPrice is findClearingPrice under the band, and may start a pause.
+func (b *book) findBandedPrice(timeMS int64, reopens bool) {
+	if b.band.ReopeningTimeMS != 0 && !reopens {
+		return
+	}
+	previousPrice, reference := b.lastPrice, b.band.Reference
+	b.band.ReopeningTimeMS = 0
+	if b.findClearingPrice(); b.volume == 0 || !b.hasBand() || reference == 0 {
+		return
+	}
+	price := min(max(b.lastPrice, reference-b.computeWidth(reference)), reference+b.computeWidth(reference))
+	if reopens {
+		kept := slices.DeleteFunc(b.listCandidates(), func(c candidate) bool { return c.volume() < b.volume })
+		price = min(max(price, kept[0].price), kept[len(kept)-1].price)
+	}
+	tick := b.measureTick(price)
+	if tick.volume() < b.volume {
+		b.band.ReopeningTimeMS = timeMS + cmp.Or(b.settings[protocol.SettingPauseMS], 5000)
+	}
+	if b.lastPrice, b.volume, b.imbalance = price, tick.volume(), tick.surplus(); b.volume == 0 {
+		b.lastPrice, b.imbalance = previousPrice, 0
+	}
+}
+
+func (b *book) updateReference(reopens bool, owners []protocol.TraderID) {
+	totals, lots := map[protocol.TraderID][2]int64{}, b.volume
+	for _, f := range b.fills {
+		total := totals[owners[f.order.Account]]
+		total[f.order.Side] += f.quantity
+		totals[owners[f.order.Account]] = total
+	}
+	for _, total := range totals {
+		lots -= min(total[0], total[1])
+	}
+	if lots == 0 {
+		return
+	}
+	band, typical := &b.band, cmp.Or(b.band.TypicalLots, lots)
+	if band.TypicalLots = typical + (min(lots, 32*typical)-typical)/16; band.Reference == 0 || (reopens && 2*lots >= typical) {
+		band.Reference, band.Drift = b.lastPrice, 0
+		return
+	}
+	if reopens {
+		band.TypicalLots = typical / 2
+		return
+	}
+	band.Drift += multiplyAddDivide(max(0, b.lastPrice-band.Reference), min(lots, typical), 0, typical)
+	band.Drift -= multiplyAddDivide(max(0, band.Reference-b.lastPrice), min(lots, typical), 0, typical)
+	band.Reference += band.Drift / 256
+	band.Drift %= 256
+}
+
+func (b *book) recordBestLimits() {
+	for side, levels := range b.sides {
+		if b.bestLimits[side] = 0; len(levels) > 0 {
+			b.bestLimits[side] = rankPrice(protocol.Side(side), levels[len(levels)-1].rank)
+		}
+	}
+}

@@ -1,0 +1,98 @@
+package cli_test
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"kiwara.example/kiwara/internal/localnet/cluster"
+	"kiwara.example/kiwara/internal/localnet/cluster/clustertest"
+	"kiwara.example/kiwara/internal/protocol/protocoltest"
+)
+
+func TestControls(t *testing.T) {
+	genesis := protocoltest.NewGenesis()
+	genesis.Parameters.BatchIntervalMS, genesis.Parameters.RevealWindowMS = 50, 2000
+	for len(genesis.Traders) < 130 {
+		genesis.Traders = append(genesis.Traders, genesis.Traders[1])
+		genesis.Traders[len(genesis.Traders)-1].Key = protocoltest.DeriveKey("trader", len(genesis.Traders)-1).PublicKey()
+	}
+	root := shell{Shell: clustertest.NewShell(t, clustertest.BuildExecutable(t))}
+	root.networkPath = clustertest.Start(t, cluster.Options{Genesis: genesis, Executable: root.Executable, LedgerCount: 3}).NetworkPath()
+
+	t.Run("band", func(t *testing.T) {
+		checkBand(root.switchTrader(t, 0), root.switchTrader(t, 1), root.switchTrader(t, 2))
+	})
+	t.Run("settings", func(t *testing.T) {
+		checkSettings(root.switchTrader(t, 0), root.switchTrader(t, 3), root.switchTrader(t, 4))
+	})
+	t.Run("suspension", func(t *testing.T) { checkSuspension(root.switchTrader(t, 0), root.switchTrader(t, 5)) })
+	t.Run("read-only key", func(t *testing.T) { checkReadOnlyKey(root.switchTrader(t, 6)) })
+}
+
+func (s *shell) waitForOutput(line, text string) {
+	s.t.Helper()
+	for deadline := time.Now().Add(time.Minute); !strings.Contains(s.expectOutput(line, ""), text); time.Sleep(100 * time.Millisecond) {
+		require.True(s.t, time.Now().Before(deadline), "%s never printed %s", line, text)
+	}
+}
+
+func checkBand(administrator, buyer, seller *shell) {
+	administrator.expectOutput("market create NEW --base AAA --quote USD --lot-size 1 --tick-value 0.01", `ok`)
+	seller.expectOutput("order sell NEW 1005 100", `open`)
+	buyer.expectFailure("order buy NEW 1006 9000", "price_outside_band")
+	buyer.expectOutput("order buy NEW 1005 100", `filled`)
+	buyer.expectOutput("market show NEW", `open 0 0 0.01 - 100000 100.00 5s -$`)
+
+	seller.expectOutput("order sell NEW 800 200", `open`)
+	buyer.expectOutput("order buy NEW 800 200 --id 9", `9 open \d+ 0 `)
+	buyer.waitForOutput("order status 9", "filled")
+	buyer.expectOutput("market show NEW", `open .* 200.00 5s -$`)
+}
+
+func checkSettings(administrator, buyer, seller *shell) {
+	buyer.expectOutput("order buy AAA-USD 2 100.01 --id 1", `open`)
+	buyer.expectFailure("market update AAA-USD --fee-ppm 0", "not_authorized")
+	administrator.expectFailure("market update AAA-USD", "at least one of")
+	administrator.expectFailure("market update AAA-USD --fee-ppm 100001", "--fee-ppm: fee_rate_ppm is 100001")
+	administrator.expectFailure("market update AAA-USD --tick-size 0.001", "not a multiple of 0.01")
+	administrator.expectOutput("market update AAA-USD --fee-ppm 0 --tick-size 0.05 --max-order-value 500", `max_order_value ok \d+$`)
+	seller.expectFailure("order sell AAA-USD 1 100.01", "invalid_price")
+	seller.expectFailure("order sell AAA-USD 6 100", "notional_too_large")
+	seller.expectOutput("order sell AAA-USD 1 100", `filled \d+ 1 100.01 0.00 0$`)
+	buyer.expectOutput("fills", `buy 1 100.01 0.11 `)
+
+	administrator.expectOutput("market halt-all", `ok`)
+	seller.expectFailure("order sell BBB-USD 10 1", "instrument_halted")
+	administrator.expectOutput("market resume-all", `ok`)
+	administrator.expectOutput("market delist AAA-USD", `ok`)
+	seller.expectFailure("order sell AAA-USD 1 100", "instrument_delisted")
+	buyer.expectOutput("order status 1", `1 delisted`)
+	buyer.expectOutput("market list", `AAA-USD 0 AAA USD 1 0.05 0 false true BBB`)
+	administrator.expectOutput("market relist AAA-USD", `ok`)
+	seller.expectOutput("order sell AAA-USD 1 100", `open`)
+}
+
+func checkSuspension(administrator, trader *shell) {
+	trader.expectOutput("order buy BBB-USD 10 1", `open`)
+	administrator.expectOutput("trader suspend 5", `ok`)
+	trader.expectFailure("asset transfer USD 1 --to 2", "trader_suspended")
+	trader.expectFailure("order buy BBB-USD 10 1", "trader_suspended")
+	trader.expectOutput("order list --json", `\[\]$`)
+	trader.expectOutput("trader status", `true - -$`)
+	trader.expectFailure("trader list", "only the administrator")
+	administrator.expectOutput("trader list", ` 5 10 2 1 [0-9a-f]{64} true - .* 129 258 2 1 \S+ false -$`)
+	administrator.expectOutput("trader reinstate 5", `ok`)
+	trader.expectOutput("asset transfer USD 1 --to 2", `ok`)
+}
+
+func checkReadOnlyKey(s *shell) {
+	publicKey := s.expectOutput("key generate reader.key", `^[0-9a-f]{64}$`)
+	s.expectOutput("trader add-key --read-only "+publicKey, `ok`)
+	s.expectOutput("trader keys --key reader.key", strings.TrimSpace(publicKey)+" false true")
+	s.expectOutput("balances --key reader.key", `12 USD`)
+	s.expectFailure("order cancel-all --key reader.key", "read-only")
+	s.expectFailure("trader revoke-key "+protocoltest.DeriveKey("trader", 6).PublicKey().String(), "last_key")
+}
