@@ -69,36 +69,52 @@ const (
 
 var errTruncatedColumn = fmt.Errorf("%w: a column ends early", storage.ErrCorrupt)
 
-// coder appends values to its columns, or if isDecoding removes them, so that one model serves both directions.
+// coder appends values to its columns, or if isDecoding reads them, so that one model serves both directions.
 type coder struct {
 	isDecoding bool
 	columns    [columnCount][]byte
-	err        error
+	// offsets holds the length of each column that has been read.
+	offsets [columnCount]int
+	err     error
 }
 
-// codeValue writes or reads value. After an error it reads 0.
-func (c *coder) codeValue(index column, value *uint64) {
+func (c *coder) writeValue(index column, value uint64) {
+	if data := &c.columns[index]; value < 0x80 {
+		*data = append(*data, byte(value))
+	} else {
+		*data = binary.AppendUvarint(*data, value)
+	}
+}
+
+// readValue returns 0 at the end of the column.
+func (c *coder) readValue(index column) (value uint64) {
 	data := c.columns[index]
-	switch {
-	case !c.isDecoding:
-		c.columns[index] = binary.AppendUvarint(data, *value)
-	case len(data) > 0 && data[0] < 0x80:
-		*value, c.columns[index] = uint64(data[0]), data[1:]
-	default:
-		var length int
-		if *value, length = binary.Uvarint(data); length <= 0 {
-			c.err = errTruncatedColumn
-			return
+	for offset, shift := c.offsets[index], 0; offset < len(data); offset, shift = offset+1, shift+7 {
+		if value |= uint64(data[offset]&0x7F) << (shift & 63); data[offset] < 0x80 {
+			c.offsets[index] = offset + 1
+			return value
 		}
-		c.columns[index] = data[length:]
+	}
+	c.err = errTruncatedColumn
+	return 0
+}
+
+// codeValue writes or reads value.
+func (c *coder) codeValue(index column, value *uint64) {
+	if c.isDecoding {
+		*value = c.readValue(index)
+	} else {
+		c.writeValue(index, *value)
 	}
 }
 
 // codeDifference codes value relative to predicted.
 func (c *coder) codeDifference(index column, value *uint64, predicted uint64) {
-	difference := encodeZigzag(*value - predicted)
-	c.codeValue(index, &difference)
-	*value = predicted + decodeZigzag(difference)
+	if c.isDecoding {
+		*value = predicted + decodeZigzag(c.readValue(index))
+	} else {
+		c.writeValue(index, encodeZigzag(*value-predicted))
+	}
 }
 
 // codeFlag returns isSet, or the flag that it reads.
@@ -115,24 +131,17 @@ func encodeZigzag(value uint64) uint64 { return value<<1 ^ uint64(int64(value)>>
 
 func decodeZigzag(value uint64) uint64 { return value>>1 ^ -(value & 1) }
 
-func (c *coder) writeValue(index column, value uint64) { c.codeValue(index, &value) }
-
-func (c *coder) readValue(index column) (value uint64) {
-	c.codeValue(index, &value)
-	return value
-}
-
 func (c *coder) writeRaw(index column, data ...byte) {
 	c.columns[index] = append(c.columns[index], data...)
 }
 
 func (c *coder) readRaw(index column, length uint64) (data []byte) {
-	if length > uint64(len(c.columns[index])) {
+	if data = c.columns[index][c.offsets[index]:]; length > uint64(len(data)) {
 		c.err = errTruncatedColumn
 		return nil
 	}
-	data, c.columns[index] = c.columns[index][:length], c.columns[index][length:]
-	return data
+	c.offsets[index] += int(length)
+	return data[:length]
 }
 
 func (c *coder) writeBytes(index column, data []byte) {
@@ -148,10 +157,9 @@ func Append(buffer []byte, slices [][]byte) ([]byte, error) {
 	for _, slice := range slices {
 		byteCount += len(slice)
 	}
-	e := encoder{model: newModel(coder{}, uint64(byteCount))}
-	for index := range e.columns {
-		e.columns[index] = make([]byte, 0, byteCount/int(columnCount))
-	}
+	e := encoder{model: acquireModel(false)}
+	defer idleModels.Put(e.model)
+	e.resetPredictions(uint64(byteCount))
 	e.writeValue(columnStructure, uint64(byteCount))
 	for _, slice := range slices {
 		if err := e.writeSlice(slice); err != nil {
@@ -166,14 +174,16 @@ func Append(buffer []byte, slices [][]byte) ([]byte, error) {
 
 // Decode returns the sliceCount slices that Append wrote.
 func Decode(frames []byte, sliceCount int) (slices [][]byte, err error) {
-	source := coder{isDecoding: true}
-	for index := range source.columns {
-		if source.columns[index], err = objectstore.ReadFrame(&frames, nil); err != nil {
+	d := decoder{model: acquireModel(true)}
+	defer idleModels.Put(d.model)
+	for index, buffer := range d.columns {
+		if d.columns[index], err = objectstore.ReadFrame(&frames, buffer); err != nil {
 			return nil, err
 		}
 	}
-	byteCount := source.readValue(columnStructure)
-	d := decoder{model: newModel(source, byteCount), output: make([]byte, 0, min(byteCount, maxPreallocatedBytes))}
+	byteCount := d.readValue(columnStructure)
+	d.resetPredictions(byteCount)
+	d.output = make([]byte, 0, min(byteCount, maxPreallocatedBytes))
 	for range sliceCount {
 		slices = append(slices, d.readSlice())
 	}

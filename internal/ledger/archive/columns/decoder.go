@@ -44,7 +44,7 @@ func (d *decoder) appendPayload(buffer []byte, kind protocol.RecordKind, isRaw b
 		buffer = append(binary.AppendUvarint(buffer, nonce), d.readRaw(columnRandom, uint64(idPrefixBytes))...)
 		return append(buffer, d.readBytes(columnOutcome)...)
 	}
-	if d.fields = append(d.fields[:0], make([]uint64, fieldCounts[kind])...); kind == protocol.RecordMarketData {
+	if d.fields = slices.Grow(d.fields[:0], int(fieldCounts[kind]))[:fieldCounts[kind]]; kind == protocol.RecordMarketData {
 		d.codeMarketData()
 	} else {
 		d.codeFields(kind)

@@ -79,13 +79,11 @@ func (e *encoder) writeOtherRecord(kind protocol.RecordKind, payload []byte) {
 
 // splitFields makes the first maxCount varints of data, or all that it has, the fields. It returns their length.
 func (e *encoder) splitFields(data []byte, maxCount int) (offset int) {
-	fields := e.fields[:0]
-	for len(fields) < maxCount {
-		field, length := binary.Uvarint(data[offset:])
-		if length <= 0 {
-			break
+	fields, field, shift := e.fields[:0], uint64(0), 0
+	for ; len(fields) < maxCount && offset < len(data); offset++ {
+		if field, shift = field|uint64(data[offset]&0x7F)<<(shift&63), shift+7; data[offset] < 0x80 {
+			fields, field, shift = append(fields, field), 0, 0
 		}
-		fields, offset = append(fields, field), offset+length
 	}
 	e.fields = fields
 	return offset

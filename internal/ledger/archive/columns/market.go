@@ -1,6 +1,10 @@
 package columns
 
-import "slices"
+import (
+	"slices"
+
+	"kiwara.example/kiwara/internal/protocol"
+)
 
 const (
 	marketSummaryFields = 3
@@ -12,8 +16,9 @@ const (
 type bookHistory struct {
 	price uint64
 	// sides holds the bids and the asks, and spare a list to reuse.
-	sides [2][]level
-	spare []level
+	sides   [2][]level
+	spare   []level
+	storage [3][protocol.MaxDepthLevels]level
 }
 
 type level struct{ price, quantity uint64 }
@@ -37,6 +42,7 @@ func (m *model) codeMarketData() {
 	book, offset := m.books[m.sectionID], 0
 	if book == nil {
 		book = &bookHistory{}
+		book.sides, book.spare = [2][]level{book.storage[0][:0], book.storage[1][:0]}, book.storage[2][:0]
 		m.books[m.sectionID] = book
 	}
 	summary := m.takeFields(&offset, marketSummaryFields)

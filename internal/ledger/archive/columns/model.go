@@ -2,6 +2,8 @@ package columns
 
 import (
 	"math/bits"
+	"slices"
+	"sync"
 
 	"kiwara.example/kiwara/internal/protocol"
 )
@@ -42,13 +44,34 @@ type instrumentHistory struct{ price, fillQuantity, fillFee uint64 }
 
 type balanceHistory struct{ key, amount uint64 }
 
-func newModel(source coder, byteCount uint64) *model {
-	tableBits := countTableBits(byteCount)
-	return &model{
-		coder: source, traders: map[uint64]*traderHistory{}, trader: &traderHistory{}, tableBits: tableBits,
-		orders: make([]orderHistory, 1<<tableBits), instruments: make([]instrumentHistory, 1<<min(tableBits, 12)),
-		balances: make([]balanceHistory, 1<<tableBits), books: map[uint64]*bookHistory{},
+// idleModels holds *model, whose tables are several times larger than a block.
+var idleModels = sync.Pool{New: func() any { return &model{traders: map[uint64]*traderHistory{}, books: map[uint64]*bookHistory{}} }}
+
+// acquireModel returns a model with empty columns, which needs resetPredictions.
+func acquireModel(isDecoding bool) *model {
+	m := idleModels.Get().(*model)
+	m.coder = coder{isDecoding: isDecoding, columns: m.columns}
+	for index := range m.columns {
+		m.columns[index] = m.columns[index][:0]
 	}
+	return m
+}
+
+// resetPredictions starts a block of byteCount bytes.
+func (m *model) resetPredictions(byteCount uint64) {
+	tableBits := countTableBits(byteCount)
+	clear(m.traders)
+	clear(m.books)
+	*m = model{
+		coder: m.coder, fields: m.fields, traders: m.traders, books: m.books, trader: &traderHistory{}, tableBits: tableBits,
+		orders: resetTable(m.orders, tableBits), instruments: resetTable(m.instruments, min(tableBits, 12)), balances: resetTable(m.balances, tableBits),
+	}
+}
+
+func resetTable[T any](table []T, bitCount int) []T {
+	table = slices.Grow(table[:0], 1<<bitCount)[:1<<bitCount]
+	clear(table)
+	return table
 }
 
 func hashPair(a, b uint64) uint64 { return (a*0xD6E8FEB86659FD93 + b) * 0x9E3779B97F4A7C15 }
