@@ -115,6 +115,7 @@ func (c *Core) handleProbeReply(source *link, reply *kiwarav1.ServerMessage) err
 		source.phase = phaseReady
 		c.overdue.compareLinks(now)
 	}
+	c.overdue.observeRoundTrip(source, now)
 	c.releaseEnvelopes()
 	return nil
 }

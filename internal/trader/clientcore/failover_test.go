@@ -154,3 +154,18 @@ func TestDistantGatewayIsReplacedByANearStandby(t *testing.T) {
 	require.EqualValues(t, startBatch+busyLateBatches, collectSent(h.selectConnection(1), (*kiwarav1.ClientMessage).GetSubscribe)[0].GetAfterBatch())
 	require.Equal(t, 1, h.countCopies(h.submitOperations(1, newPlaceOrder(2))))
 }
+
+func TestBusyGatewayIsNotLeftForAFasterProbe(t *testing.T) {
+	h := newStandbyHarness(t)
+	envelope := h.submitOperations(1, newPlaceOrder(1))
+	for _, delay := range []time.Duration{30 * time.Millisecond, 100 * time.Millisecond} {
+		for h.core.failover.primary.probedAt.IsZero() {
+			h.advanceTime(time.Millisecond)
+		}
+		h.runGateways(delay, map[int]uint64{1: startBatch})
+		h.selectConnection(0).answerProgress(startBatch)
+	}
+	require.Zero(t, h.selectConnection(1).countCopies(envelope))
+	h.runGateways(900*time.Millisecond, map[int]uint64{1: startBatch})
+	require.Equal(t, 1, h.selectConnection(1).countCopies(envelope))
+}

@@ -12,6 +12,9 @@ const (
 	droppedCutCount = 2
 	// minSwapInterval bounds the rate of the swaps that are not caused by a silent primary.
 	minSwapInterval = 5 * time.Second
+	// queueingMemory is how long a probe's queueing delay extends the timeout, by at most maxQueueingMargin.
+	queueingMemory    = time.Second
+	maxQueueingMargin = 500 * time.Millisecond
 )
 
 // overdueMonitor decides when the standby replaces a primary that is still connected.
@@ -31,6 +34,24 @@ type overdueMonitor struct {
 	// primary's last cut when it was found.
 	unacknowledged *Envelope
 	overdueBatch   uint64
+	// queueingMargin applies until queueingUntil. Without it, clients would swap at random between
+	// gateways that are all busy, and their resends and replays would add to the load.
+	queueingMargin time.Duration
+	queueingUntil  time.Time
+}
+
+// observeRoundTrip takes a link that has just answered a probe.
+func (m *overdueMonitor) observeRoundTrip(source *link, now time.Time) {
+	if margin := min(4*(source.roundTrip.latest-source.roundTrip.shortest), maxQueueingMargin); margin >= m.getQueueingMargin(now) {
+		m.queueingMargin, m.queueingUntil = margin, now.Add(queueingMemory)
+	}
+}
+
+func (m *overdueMonitor) getQueueingMargin(now time.Time) time.Duration {
+	if now.Before(m.queueingUntil) {
+		return m.queueingMargin
+	}
+	return 0
 }
 
 func (m *overdueMonitor) getProbeTimeout() time.Duration {
@@ -81,7 +102,7 @@ func (m *overdueMonitor) checkProbe(overdue *Envelope) {
 
 func (m *overdueMonitor) isPrimarySilent(now time.Time) bool {
 	probedAt := m.failover.primary.probedAt
-	return !probedAt.IsZero() && now.Sub(probedAt) >= m.getProbeTimeout()
+	return !probedAt.IsZero() && now.Sub(probedAt) >= m.getProbeTimeout()+m.getQueueingMargin(now)
 }
 
 // checkReveals follows a batch in which every reveal was late. It measures the round trip if that has
