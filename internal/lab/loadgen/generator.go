@@ -33,6 +33,8 @@ const (
 	maxConcurrentDials = 32
 	setupPollInterval  = 10 * time.Millisecond
 	dialTimeout        = time.Minute
+	// setupTimePerTrader is four times what a matcher takes to answer a subkey request.
+	setupTimePerTrader = time.Millisecond
 )
 
 // Options selects one of Count parts of a workload.
@@ -105,7 +107,7 @@ func Connect(ctx context.Context, options Options) (*Generator, error) {
 
 // waitForSetup waits until every client has its standby connection and its subkeys, as a trader's does soon after it starts.
 func (g *Generator) waitForSetup(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+	ctx, cancel := context.WithTimeout(ctx, dialTimeout+time.Duration(g.options.Workload.Traders)*setupTimePerTrader)
 	defer cancel()
 	for _, connection := range g.connections {
 		for !connection.client.IsSetupComplete() {
