@@ -60,6 +60,8 @@ type Config struct {
 	// a network in which more than f logs were lost, and is off by default because
 	// the matcher may contradict a forgotten vote (journal/sequencing.md).
 	TrustVoteLog bool
+	// MeasureCPUUtilization, unless it is nil, returns the used part of the available CPU time since its last call.
+	MeasureCPUUtilization func() float64
 	// Checkpoints is the default policy when it is the zero value.
 	Checkpoints snapshot.CheckpointPolicy
 	Archive     archive.Policy

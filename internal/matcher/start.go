@@ -149,6 +149,7 @@ func (m *Matcher) createPipeline(state *snapshot.State) {
 	m.escrow = escrow.NewStage(m.environment, escrow.Config{Network: network, Peers: m.peers, KeyLog: m.store.Keys, GetKeyring: m.epochs.GetKeyring})
 	m.opening = opening.Switch{Trader: m.reveals, Escrow: m.escrow}
 	m.capacity = capacity.NewAdvertiser(m.environment, network)
+	m.capacity.MeasureCPUUtilization = m.config.MeasureCPUUtilization
 	m.pipeline = pipeline.New(m.environment, pipeline.Config{
 		Network: network, Chunks: m.chunks, Opening: m.opening, Checkpoints: m.checkpoints,
 		OnAdmitted: m.handleAdmitted, OnCleared: m.handleCleared, OnCaptured: m.handleCaptured,

@@ -18,9 +18,10 @@ const (
 	sampleCount = 10
 	// minSampleUnits excludes the batches whose time says little about their size.
 	minSampleUnits = 1 << 13
-	// An escrow matcher becomes busy when a cut exceeds the first share of its capacity, and stops
-	// being busy below the second. journal/throughput.md has the measurements.
-	busyEntryShare, busyExitShare = 0.2, 0.15
+	// An escrow matcher becomes busy when a cut exceeds minBusyShare of its capacity and the
+	// CPU utilization exceeds busyEntryUtilization. journal/throughput.md has the measurements.
+	minBusyShare                              = 0.15
+	busyEntryUtilization, busyExitUtilization = 0.85, 0.6
 )
 
 // Advertiser measures clearing in credit units per batch interval, and divides that
@@ -33,6 +34,8 @@ type Advertiser struct {
 	// unitsPerSecond holds the last samples.
 	unitsPerSecond []float64
 	isBusy         bool
+	// MeasureCPUUtilization is that of matcher.Config.
+	MeasureCPUUtilization func() float64
 }
 
 // NewAdvertiser returns an Advertiser without an estimate.
@@ -47,15 +50,20 @@ func (a *Advertiser) RecordCut(cut *verdict.Cut) {
 		usage[chunk.Gateway] += uint64(chunk.CreditUnits)
 	}
 	a.usage[cut.Header.Batch] = usage
-	if len(a.unitsPerSecond) == 0 {
-		return
-	}
-	share := float64(sumUnits(usage)) / float64(a.computeCapacity(cut.Header.Batch))
-	isLarge := sumUnits(usage) >= minSampleUnits && (share > busyEntryShare || a.isBusy && share > busyExitShare)
-	if isBusy := isLarge && cut.Header.Epoch != 0; isBusy != a.isBusy {
+	if isBusy := cut.Header.Epoch != 0 && a.decideBusy(cut.Header.Batch, sumUnits(usage)); isBusy != a.isBusy {
 		a.isBusy = isBusy
 		a.sendEstimate(cut.Header.Batch, usage)
 	}
+}
+
+// decideBusy requires a large cut, since fewer envelopes cannot relieve a machine that other work occupies.
+func (a *Advertiser) decideBusy(batch, units uint64) bool {
+	if a.MeasureCPUUtilization == nil || len(a.unitsPerSecond) == 0 || units < minSampleUnits {
+		return false
+	}
+	utilization := a.MeasureCPUUtilization()
+	isLarge := float64(units) > minBusyShare*float64(a.computeCapacity(batch))
+	return isLarge && (utilization > busyEntryUtilization || a.isBusy && utilization > busyExitUtilization)
 }
 
 func sumUnits(usage []uint64) (units uint64) {

@@ -52,14 +52,19 @@ type loadEnvironment struct {
 
 func (e *loadEnvironment) Send(_ node.ID, message node.Message) { e.isBusy = message.Payload[8] == 1 }
 
-func TestLargeEscrowCutsMakeTheMatcherBusy(t *testing.T) {
+func TestLargeEscrowCutsOnABusyMachineMakeTheMatcherBusy(t *testing.T) {
 	environment := &loadEnvironment{}
 	advertiser := NewAdvertiser(environment, protocoltest.NewFixtureNetwork())
 	for batch, step := range []struct {
-		units  int
-		epoch  uint32
-		isBusy bool
-	}{{100_000, 1, false}, {180_000, 1, false}, {250_000, 1, true}, {180_000, 1, true}, {100_000, 1, false}, {900_000, 0, false}} {
+		units       int
+		epoch       uint32
+		utilization float64
+		isBusy      bool
+	}{
+		{100_000, 1, 1, false}, {500_000, 1, 0.7, false}, {250_000, 1, 0.9, true}, {250_000, 1, 0.7, true}, {250_000, 1, 0.5, false},
+		{100_000, 1, 1, false}, {900_000, 0, 1, false},
+	} {
+		advertiser.MeasureCPUUtilization = func() float64 { return step.utilization }
 		header := protocol.CutHeader{Batch: uint64(batch), Epoch: step.epoch}
 		advertiser.RecordCut(&verdict.Cut{Header: header, Chunks: []*verdict.CheckedChunk{{Chunk: &protocol.Chunk{}, CreditUnits: step.units}}})
 		require.Equal(t, step.isBusy, environment.isBusy, "batch %d", batch)
