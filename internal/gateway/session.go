@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -168,7 +169,11 @@ func (s *Session) handleRequest(request *request) {
 
 // handleReadRequest runs on the read loop.
 func (s *Session) handleReadRequest(message *kiwarav1.ClientMessage) {
-	reads := s.gateway.reads
+	reads, network := s.gateway.reads, s.gateway.config.Network
+	if err := cmp.Or(network.CheckNotLost(message.MinBatch), network.CheckNotLost(message.GetSubscribe().GetAfterBatch())); err != nil && message.GetAuthenticate() == nil {
+		s.SendError(message.RequestId, session.NewError(kiwarav1.ErrorCode_ERROR_CODE_BATCH_LOST, "%v", err))
+		return
+	}
 	switch body := message.Body.(type) {
 	case *kiwarav1.ClientMessage_Authenticate:
 		reads.authenticator.AuthenticateSession(s.Session, message, s.gateway.ingest.GetLatestCut().Batch, func() { s.loop.Post(s.resumeInput) })

@@ -69,7 +69,7 @@ func (a *Amendment) Sign(network *Network, key *signature.PrivateKey) error {
 	if _, err := network.applyAmendment(a); err != nil {
 		return err
 	}
-	return a.Signatures.sign(network, key, a.EffectiveBatch-1, a.Digest(network))
+	return a.Signatures.Sign(network, key, a.EffectiveBatch-1, a.Digest(network))
 }
 
 // ProposeAmendment returns n's next amendment, unsigned, which makes member the node id.

@@ -58,8 +58,8 @@ func (s Signatures) With(signed MatcherSignature) Signatures {
 	return merged
 }
 
-// sign adds the signature of digest by the matcher that has key as of batch.
-func (s *Signatures) sign(network *Network, key *signature.PrivateKey, batch uint64, digest Hash) error {
+// Sign adds the signature of digest by the matcher that has key as of batch.
+func (s *Signatures) Sign(network *Network, key *signature.PrivateKey, batch uint64, digest Hash) error {
 	for signer := range network.Matchers {
 		if network.MatcherAt(signer, batch).Key == key.PublicKey() {
 			*s = s.With(network.SignAsMatcher(key, signer, batch, digest))

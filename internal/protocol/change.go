@@ -35,6 +35,9 @@ const (
 	ChangePlacement ChangeKind = "placement"
 	// ChangeTraderKey starts a KeyReplacement. Its arguments are trader and key.
 	ChangeTraderKey ChangeKind = "trader-key"
+	// ChangeRecovery restarts a stopped network. No block carries it: the operators also sign its confirmations.
+	// Earlier amendments that are still pending take effect with it.
+	ChangeRecovery ChangeKind = "recovery"
 )
 
 // changeAppliers has one function per kind, which validates the arguments and edits next, a
@@ -44,6 +47,7 @@ var changeAppliers = map[ChangeKind]func(topology *Topology, next *Period, argum
 	ChangeEscrowEpoch: applyEscrowEpoch,
 	ChangePlacement:   applyPlacement,
 	ChangeTraderKey:   applyTraderKey,
+	ChangeRecovery:    applyRecovery,
 }
 
 // SetParameters returns the change that sets parameters, given as alternating JSON names and values.

@@ -80,12 +80,12 @@ func (a *LiveAmendment) ConfirmationDigest(network *Network) Hash {
 
 // Sign adds the approval of the operator whose matcher has key.
 func (a *LiveAmendment) Sign(network *Network, key *signature.PrivateKey) error {
-	return a.Signatures.sign(network, key, a.KeyBatch, a.Digest(network))
+	return a.Signatures.Sign(network, key, a.KeyBatch, a.Digest(network))
 }
 
 // Confirm adds the confirmation of the matcher that has key.
 func (a *LiveAmendment) Confirm(network *Network, key *signature.PrivateKey) error {
-	return a.Confirmations.sign(network, key, a.KeyBatch, a.ConfirmationDigest(network))
+	return a.Confirmations.Sign(network, key, a.KeyBatch, a.ConfirmationDigest(network))
 }
 
 // VerifyConfirmations returns an error unless a's confirmations prove that it is finalized.
@@ -106,6 +106,9 @@ func (n *Network) GetMinEffectiveBatch(cutBatch uint64) uint64 {
 // Validate checks all but the signatures of a, as the successor of previous in a block that
 // follows the cut of cutBatch. The error wraps ErrUnsupported if a later release might accept a.
 func (a *LiveAmendment) Validate(network *Network, previous []LiveAmendment, cutBatch uint64) error {
+	if a.Change.Kind == ChangeRecovery {
+		return fmt.Errorf("kind %s applies only to a stopped network", ChangeRecovery)
+	}
 	replayed := newSchedule(network.Parameters)
 	for i := range previous {
 		replayed = replayed.extend(&network.Topology, &previous[i])

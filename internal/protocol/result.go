@@ -39,8 +39,12 @@ func ReadResultHeader(decoder *codec.Decoder) ResultHeader {
 	}
 }
 
-// Digest returns the digest that matchers sign and that the next header names.
+// Digest returns the digest that matchers sign and that the next header names. The hash chain
+// passes through the placeholders of a Recovery unchanged.
 func (h *ResultHeader) Digest(network *Network) Hash {
+	if h.InputDigest == (Hash{}) && network.FindRecovery(h.Batch) != nil {
+		return h.Previous
+	}
 	return network.Digest(DomainResult, h.Append(nil))
 }
 
@@ -61,7 +65,10 @@ func ReadResultCertificate(decoder *codec.Decoder) ResultCertificate {
 	return ResultCertificate{ReadResultHeader(decoder), ReadSignatures(decoder)}
 }
 
-// Verify checks that a quorum of network's matchers signed c.Header.
+// Verify checks that a quorum of network's matchers signed c.Header or, if a Recovery skips its batch, that it is the placeholder.
 func (c *ResultCertificate) Verify(network *Network) error {
+	if recovery := network.FindRecovery(c.Header.Batch); recovery != nil {
+		return recovery.verifyPlaceholder(network, c.Header)
+	}
 	return network.VerifyQuorum(c.Header.Batch, c.Header.Digest(network), c.Signatures)
 }

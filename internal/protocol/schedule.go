@@ -17,6 +17,8 @@ type Period struct {
 	startsEpochSetup bool
 	// placement is nil until an amendment changes that of the genesis.
 	placement *Placement
+	// recoveries holds those up to FirstBatch.
+	recoveries []Recovery
 }
 
 // schedule is a network's live amendments and the periods that they define. It is immutable.
@@ -43,6 +45,9 @@ func (s *schedule) checkOrder(a *LiveAmendment) error {
 	if a.Sequence != last.Sequence+1 {
 		return fmt.Errorf("sequence is %d, expected %d", a.Sequence, last.Sequence+1)
 	}
+	if a.Change.Kind == ChangeRecovery {
+		last.EffectiveBatch = 0
+	}
 	return errors.Join(
 		CheckRange("key_batch", a.KeyBatch, last.KeyBatch, maxEffectiveBatch),
 		CheckRange("effective_batch", a.EffectiveBatch, last.EffectiveBatch+1, maxEffectiveBatch),
@@ -58,7 +63,7 @@ func (s *schedule) extend(topology *Topology, a *LiveAmendment) *schedule {
 	next := *s.periods[len(s.periods)-1]
 	next.FirstBatch, next.startsEpochSetup = a.EffectiveBatch, false
 	if extended.unsupported = a.Change.apply(topology, &next); extended.unsupported == nil {
-		extended.periods = append(slices.Clip(s.periods), &next)
+		extended.periods = append(advancePeriods(s.periods, next.FirstBatch), &next)
 	}
 	return extended
 }
@@ -140,7 +145,7 @@ func (n *Network) EscrowSetupAt(batch uint64) (epoch uint32, setupBatch uint64) 
 		return 0, 0
 	}
 	started := slices.DeleteFunc(n.listEpochSetups(), func(start uint64) bool { return start > batch })
-	return uint32(len(started)), max(1, started[len(started)-1])
+	return uint32(len(started) + recoveryEpochStride*len(n.PeriodAt(batch).recoveries)), max(1, started[len(started)-1])
 }
 
 func (n *Network) listEpochSetups() (batches []uint64) {

@@ -89,7 +89,7 @@ func (t *traderTask) commitPostings() {
 		owner.balances.addBalance(posted.holding, posted.delta)
 		t.addedBalanceCount += owner.balances.countBalances() - previousCount
 		h := &owner.balances.holdings[posted.holding]
-		t.updateSponsor(&owner.balances, h, posted.sponsor)
+		t.sponsorshipChanges = owner.balances.updateSponsor(h, posted.sponsor, t.sponsorshipChanges)
 		if h.reserved < 0 || h.reserved > max(0, h.balance) {
 			t.violation = fmt.Errorf("account %d has balance %d and reservation %d of asset %d", h.key.account(), h.balance, h.reserved, h.key.asset())
 		}
@@ -99,15 +99,16 @@ func (t *traderTask) commitPostings() {
 	}
 }
 
-// updateSponsor starts or ends the sponsorship of h, whose balance has just changed.
-func (t *traderTask) updateSponsor(balances *balanceStore, h *holding, newSponsor sponsorID) {
+// updateSponsor starts or ends the sponsorship of h, whose balance has just changed, and appends that to changes.
+func (s *balanceStore) updateSponsor(h *holding, newSponsor sponsorID, changes []sponsorshipChange) []sponsorshipChange {
 	if newSponsor != 0 {
-		h.sponsor, t.sponsorshipChanges = newSponsor, append(t.sponsorshipChanges, sponsorshipChange{newSponsor, 1})
-		balances.sponsoredCount++
+		h.sponsor, changes = newSponsor, append(changes, sponsorshipChange{newSponsor, 1})
+		s.sponsoredCount++
 	} else if h.sponsor != 0 && h.balance == 0 {
-		h.sponsor, t.sponsorshipChanges = 0, append(t.sponsorshipChanges, sponsorshipChange{h.sponsor, -1})
-		balances.sponsoredCount--
+		h.sponsor, changes = 0, append(changes, sponsorshipChange{h.sponsor, -1})
+		s.sponsoredCount--
 	}
+	return changes
 }
 
 func (e *Exchange) commitMarketData() {

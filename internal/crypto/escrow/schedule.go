@@ -122,3 +122,12 @@ func ReadSchedule(decoder *codec.Decoder, cutBatch uint64) Schedule {
 	}
 	return s
 }
+
+// RestartSchedule returns the schedule as of cutBatch of a network that has lost its master keys.
+// Under escrow, it admits nothing until the next epoch starts.
+func RestartSchedule(network *protocol.Network, cutBatch uint64) Schedule {
+	if network.RevealModeAt(cutBatch+1) != protocol.RevealEscrow {
+		return Schedule{}
+	}
+	return Schedule{cutBatch: cutBatch, awaitsFirstEpoch: true}
+}

@@ -101,10 +101,14 @@ func (m *monitor) observeAttestation(from *machine, payload []byte) {
 	if key.batch > finalizedBatch {
 		s.reportViolation("%v signed the %v of batch %d before %d matchers had voted to finalize it", from.id, key.subject, key.batch, matcherQuorum)
 	}
-	if first, found := m.headers[key]; found && !bytes.Equal(first, attestation.Header) {
-		s.reportViolation("correct matchers signed different headers for the %v of batch %d", key.subject, key.batch)
+	m.recordHeader(key, attestation.Header)
+}
+
+func (m *monitor) recordHeader(key headerKey, header []byte) {
+	if first, found := m.headers[key]; found && !bytes.Equal(first, header) {
+		m.simulation.reportViolation("correct matchers signed different headers for the %v of batch %d", key.subject, key.batch)
 	}
-	m.headers[key] = attestation.Header
+	m.headers[key] = header
 }
 
 func (m *monitor) observeProgress(from *machine, payload []byte) {
@@ -114,7 +118,7 @@ func (m *monitor) observeProgress(from *machine, payload []byte) {
 	if !m.recordDurableBatch(from, progress) {
 		return
 	}
-	if m.headers[headerKey{certify.SubjectResult, progress.DurableBatch}] == nil {
+	if m.headers[headerKey{certify.SubjectResult, progress.DurableBatch}] == nil && s.network.FindRecovery(progress.DurableBatch) == nil {
 		s.reportViolation("%v stored batch %d, which no correct matcher has signed", from.id, progress.DurableBatch)
 	}
 	for m.isSettled(m.watermark + 1) {

@@ -29,7 +29,7 @@ type chainMonitor struct {
 	votes map[voteKey]consensus.BlockID
 	// chunkSignatures holds the signature of each chunk that a gateway sent, by digest.
 	chunkSignatures map[protocol.Hash][]byte
-	// finalized is indexed by height.
+	// finalized holds consecutive heights, from the genesis or the last disaster recovery.
 	finalized []consensus.BlockID
 	// finalizedClose also counts an escrow batch, which has no close marker.
 	finalizedCut, finalizedClose uint64
@@ -147,9 +147,9 @@ func (c *chainMonitor) countVote(kind consensus.VoteKind, subject consensus.Bloc
 // finalizeBlock extends the chain to id, which must not conflict with it.
 func (c *chainMonitor) finalizeBlock(id consensus.BlockID) {
 	s := c.simulation
-	if id.Height < uint64(len(c.finalized)) {
-		if c.finalized[id.Height] != id {
-			s.reportViolation("the conflicting blocks %v and %v are both finalized", id, c.finalized[id.Height])
+	if index := id.Height - c.finalized[0].Height; index < uint64(len(c.finalized)) {
+		if c.finalized[index] != id {
+			s.reportViolation("the conflicting blocks %v and %v are both finalized", id, c.finalized[index])
 		}
 		return
 	}

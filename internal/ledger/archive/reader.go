@@ -129,6 +129,10 @@ func (r *Reader) readSlice(batch uint64, shard int, cost *history.ReadCost) (ent
 	if err := protocol.CheckRange("shard", shard, 0, len(r.shards)-1); err != nil {
 		return nil, err
 	}
+	// A segment that was uploaded before a recovery may hold void results.
+	if placeholder := ledgerrpc.FindPlaceholder(r.network, batch); placeholder != nil {
+		return placeholder.SelectShards([]int{shard}), nil
+	}
 	id := findSegment(r.network, shard, batch)
 	err = r.tryStores(id, func(store int) error {
 		header, err := r.getHeader(store, id, cost)

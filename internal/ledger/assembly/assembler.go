@@ -227,5 +227,5 @@ func (a *Assembler) DescribeStall() string {
 		return ""
 	}
 	return fmt.Sprintf("no connected node supplies batch %d of the shards %v; matchers keep only the batches after %d, "+
-		"so start a ledger node of those shards that has newer data", a.takenBatch+1, next.listMissingShards(), a.peers.SettledBatch())
+		"so start a ledger node of those shards that has newer data, or use 'kiwara recover'", a.takenBatch+1, next.listMissingShards(), a.peers.SettledBatch())
 }

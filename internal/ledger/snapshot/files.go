@@ -176,3 +176,12 @@ func (f Files) Restore(config state.Config, storedBatch uint64, logger *slog.Log
 	}
 	return state.New(config), nil
 }
+
+// RemoveAfter removes the snapshots of the batches after lastBatch.
+func (f Files) RemoveAfter(lastBatch uint64) error {
+	files, err := f.list()
+	if files = slices.DeleteFunc(files, func(file fileInfo) bool { return file.batch <= lastBatch }); err != nil || len(files) == 0 {
+		return err
+	}
+	return f.remove(files)
+}

@@ -167,3 +167,14 @@ func (r restorer) VisitOrder(trader protocol.TraderID, order *ledgerrpc.OpenOrde
 		r.getOrders(trader).putOrder(order)
 	}
 }
+
+// Import returns the state at batch whose rows, those of every shard, scan passes to its visitor.
+func Import(config Config, batch uint64, scan func(shardstate.Visitor)) *State {
+	visitor := restorer{newEmptyState(config), make([]bool, config.Genesis.Parameters.ShardCount)}
+	for _, shard := range config.Shards {
+		visitor.isSelected[shard] = true
+	}
+	scan(visitor)
+	visitor.batch = batch
+	return visitor.State
+}

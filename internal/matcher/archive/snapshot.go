@@ -2,6 +2,7 @@ package archive
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 
 	"kiwara.example/kiwara/internal/matcher/snapshot"
@@ -54,4 +55,15 @@ func verifySnapshot(network *protocol.Network, batch uint64, frames []byte, visi
 		visit(part)
 	}
 	return encoded, errors.Join(protocol.CheckRange("snapshot batch", certificate.Batch(), batch, batch), protocol.CheckRange("trailing byte count", len(frames), 0, 0))
+}
+
+// UploadSnapshot copies the stable snapshot of batch to every one of stores. It blocks.
+func UploadSnapshot(network *protocol.Network, files *store.Snapshots, batch uint64, stores []objectstore.Store) error {
+	frames, err := buildSnapshot(network, files, batch)
+	for i := 0; i < len(stores) && err == nil; i++ {
+		if err = stores[i].Put(formatName(snapshotDirectory, batch), frames); err != nil {
+			err = fmt.Errorf("upload the snapshot to %s: %w", stores[i], err)
+		}
+	}
+	return err
 }

@@ -87,7 +87,7 @@ func (g *Guard) PermitsSigning() bool {
 func (g *Guard) DescribeWait() string {
 	switch {
 	case g.closedBatch < g.survey.CertifiedBatch():
-		return fmt.Sprintf("not signing: the ledger has certified batch %d, but this matcher's log ends at batch %d; waiting for a matcher with the later batches",
+		return fmt.Sprintf("not signing: the ledger has certified batch %d, but this matcher's log ends at batch %d; waiting for a matcher with the later batches, or for 'kiwara recover'",
 			g.survey.CertifiedBatch(), g.closedBatch)
 	case !g.survey.IsComplete():
 		return fmt.Sprintf("not signing: waiting for the latest certificate of the ledger nodes %v", g.survey.ListAwaitedLedgers())

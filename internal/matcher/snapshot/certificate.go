@@ -1,6 +1,7 @@
 package snapshot
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"fmt"
 	"iter"
@@ -42,4 +43,18 @@ func (c Certificate) CheckPart(offset int, part []byte) error {
 // Restore returns the state in a snapshot's verified content. network adopts its live amendments.
 func Restore(genesis *protocol.Genesis, network *protocol.Network, content []byte, hashSeed uint64) (*State, error) {
 	return restoreContent(genesis, network, content, hashSeed)
+}
+
+// CheckContent verifies the whole content.
+func (c Certificate) CheckContent(content []byte) error {
+	if !bytes.Equal(c.manifest.encode(), newManifest(c.manifest.batch, content).encode()) {
+		return fmt.Errorf("the snapshot of batch %d does not match its certificate", c.manifest.batch)
+	}
+	return nil
+}
+
+// EncodeWithManifest returns the content of s, and the header that its certificate signs.
+func (s *Capture) EncodeWithManifest() (content, header []byte) {
+	s.encode(func(piece []byte) { content = append(content, piece...) })
+	return content, newManifest(s.getBatch(), content).encode()
 }

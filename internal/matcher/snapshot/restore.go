@@ -1,7 +1,6 @@
 package snapshot
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -96,8 +95,8 @@ func RestoreOldest(genesis *protocol.Genesis, network *protocol.Network, files *
 	if err != nil {
 		return nil, err
 	}
-	if !bytes.Equal(snapshot.encode(), newManifest(snapshot.batch, content).encode()) {
-		return nil, fmt.Errorf("the snapshot of batch %d does not match its certificate", snapshot.batch)
+	if err := (Certificate{snapshot.manifest}).CheckContent(content); err != nil {
+		return nil, err
 	}
 	return restoreContent(genesis, network, content, hashSeed)
 }

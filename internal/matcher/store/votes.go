@@ -17,7 +17,7 @@ type Votes struct {
 }
 
 // CreateVoteLog writes the vote log of a key that has never voted to the empty
-// directory root. It blocks. Only the code that generates the key may call it.
+// directory root. It blocks. Only the code that generates the key or restarts consensus may call it.
 func CreateVoteLog(root storage.FS, fillRandom func([]byte)) error {
 	directory, err := root.Sub(voteDirectory)
 	if err != nil {
@@ -74,4 +74,14 @@ func (v *Votes) Replace(compacted [][]byte) {
 	v.writer.appendRecord(func(position storage.Position) { start = position }, compacted[0])
 	v.Append(compacted[1:])
 	v.Sync(func() { v.writer.prune(start) })
+}
+
+// HasVoteLog reports whether root holds a vote log. It blocks.
+func HasVoteLog(root storage.FS) (bool, error) {
+	directory, err := root.Sub(voteDirectory)
+	if err != nil {
+		return false, err
+	}
+	names, err := directory.List()
+	return len(names) > 0, err
 }

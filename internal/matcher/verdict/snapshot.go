@@ -119,3 +119,12 @@ func readEntries(decoder *codec.Decoder, traderCount int) []nonceEntry {
 	}
 	return entries
 }
+
+// NewSnapshot returns a state at batch without unexpired envelopes, in which updates, which create every trader, apply already.
+func NewSnapshot(network *protocol.Network, batch uint64, updates []protocol.AdmissionUpdate) *Snapshot {
+	state := &State{network: network}
+	for _, update := range updates {
+		state.applyUpdate(update)
+	}
+	return &Snapshot{batch: batch, traders: state.traders, updates: make([][]protocol.AdmissionUpdate, min(batch, network.Parameters.MaxUnsettledBatches))}
+}

@@ -41,14 +41,22 @@ func decodeProgress(data []byte) (progress, error) {
 	return decoded, decoder.Finish()
 }
 
+// readProgress returns zero if there is no readable record.
+func readProgress(files storage.FS) progress {
+	content, _ := storage.ReadFile(files, progressFileName)
+	if stored, err := decodeProgress(content); err == nil {
+		return stored
+	}
+	return progress{}
+}
+
+// ReadReachedBatch returns the last batch that the node with files has recorded as reached, or 0.
+func ReadReachedBatch(files storage.FS) uint64 { return readProgress(files).batch }
+
 // checkAmendments refuses a new amendment that would change the certificates of
 // batches that this node has already passed. Without a readable record it refuses nothing.
 func (d *daemon) checkAmendments() error {
-	content, _ := storage.ReadFile(d.fileSystem, progressFileName)
-	stored, err := decodeProgress(content)
-	if err != nil {
-		stored = progress{}
-	}
+	stored := readProgress(d.fileSystem)
 	d.highestBatch.Store(stored.batch)
 	for index, amendment := range d.network.Amendments {
 		if amendment.Sequence <= stored.amendmentCount || !amendment.AffectsCertificates() || d.configuration.AcceptLateAmendments {

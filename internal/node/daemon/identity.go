@@ -24,7 +24,24 @@ type identity struct {
 	writeGenesisCache func() error
 }
 
+// Identify returns the network of a configuration, and the node that has its key.
+func Identify(configuration *config.Node) (*protocol.Genesis, *protocol.Network, node.ID, error) {
+	found, err := readIdentity(configuration)
+	if err != nil {
+		return nil, nil, node.ID{}, err
+	}
+	return found.genesis, found.network, found.id, nil
+}
+
 func loadIdentity(configuration *config.Node, role node.Role) (*identity, error) {
+	found, err := readIdentity(configuration)
+	if err == nil && found.id.Role != role {
+		return nil, fmt.Errorf("key_file %s belongs to %s, expected the key of a %s", configuration.KeyFile, found.id, role)
+	}
+	return found, err
+}
+
+func readIdentity(configuration *config.Node) (*identity, error) {
 	key, err := keyfile.Read(configuration.KeyFile)
 	if err != nil {
 		return nil, err
@@ -41,9 +58,6 @@ func loadIdentity(configuration *config.Node, role node.Role) (*identity, error)
 	if !found {
 		return nil, fmt.Errorf("key_file %s: public key %s is not a member of network %q (%s)",
 			configuration.KeyFile, key.PublicKey(), network.Name, network.ID)
-	}
-	if id.Role != role {
-		return nil, fmt.Errorf("key_file %s belongs to %s, expected the key of a %s", configuration.KeyFile, id, role)
 	}
 	return &identity{cached.Genesis, network, key, id, member, cached.WriteCache}, nil
 }

@@ -1,6 +1,8 @@
 package governance
 
 import (
+	"errors"
+	"io/fs"
 	"time"
 
 	"kiwara.example/kiwara/internal/node"
@@ -58,4 +60,21 @@ func (s *store) writeFile(content []byte) error {
 		return err
 	}
 	return storage.WriteFile(directory, fileName, content)
+}
+
+// AdoptStored makes network adopt the amendments in a stopped node's files. It skips a corrupt file, as the node would.
+func AdoptStored(network *protocol.Network, root storage.FS) error {
+	amendments, err := (&store{root: root}).read()
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, storage.ErrCorrupt) {
+		return nil
+	}
+	for i := 0; i < len(amendments) && err == nil; i++ {
+		err = network.Adopt(&amendments[i])
+	}
+	return err
+}
+
+// WriteStored replaces the amendments in a stopped node's files.
+func WriteStored(root storage.FS, confirmed []protocol.LiveAmendment) error {
+	return (&store{root: root}).writeFile(update{len(confirmed), confirmed}.encode())
 }

@@ -52,7 +52,9 @@ func (a *Archive) Export(ctx context.Context, table Table, batches Range, output
 	results := a.newResultReader()
 	for batch := spans[0].snapshotBatch + 1; batch <= batches.LastBatch && err == nil; batch++ {
 		var entry *ledgerrpc.Entry
-		if entry, err = results.ReadBatch(batch); err == nil {
+		if a.Network.FindRecovery(batch) != nil {
+			exporter.rules1 = rules1Movements{archive: a, batches: span{batches, batch}}
+		} else if entry, err = results.ReadBatch(batch); err == nil {
 			err = errors.Join(exporter.addBatch(entry), ctx.Err())
 		}
 		if batches.Contains(batch) {

@@ -24,6 +24,8 @@ type RangeReport struct {
 	// RecomputedCount those whose archived inputs gave the certified result.
 	VerifiedCount   uint64 `json:"verified_count"`
 	RecomputedCount uint64 `json:"recomputed_count"`
+	// SkippedCount counts the batches that have no result because of a disaster recovery.
+	SkippedCount uint64 `json:"skipped_count,omitempty"`
 	// OperationCount covers the recomputed batches.
 	OperationCount uint64 `json:"operation_count"`
 	// Findings describes the failed checks. The audit passed if it is empty.
@@ -33,8 +35,11 @@ type RangeReport struct {
 // String returns one line for each check and finding.
 func (r *RangeReport) String() string {
 	var text strings.Builder
-	batchCount := r.LastBatch - r.FirstBatch + 1
+	batchCount := r.LastBatch - r.FirstBatch + 1 - r.SkippedCount
 	fmt.Fprintf(&text, "range: batches %d to %d\n", r.FirstBatch, r.LastBatch)
+	if r.SkippedCount > 0 {
+		fmt.Fprintf(&text, "skipped: %d batches, by disaster recoveries\n", r.SkippedCount)
+	}
 	fmt.Fprintf(&text, "results: verified %d of %d batches on every shard\n", r.VerifiedCount, batchCount)
 	fmt.Fprintf(&text, "inputs: recomputed %d of %d certified results, with %d operations\n", r.RecomputedCount, batchCount, r.OperationCount)
 	return text.String() + formatFindings(r.Findings)
@@ -50,7 +55,11 @@ type span struct {
 func (a *Archive) splitRange(batches Range) ([]span, error) {
 	snapshotBatches, err := a.newInputReader().ListSnapshots()
 	spans := []span{{Range: batches}}
-	for _, batch := range snapshotBatches {
+	for _, recovery := range a.Network.ListRecoveries() {
+		snapshotBatches = append(snapshotBatches, recovery.ResumeBatch-1)
+	}
+	slices.Sort(snapshotBatches)
+	for _, batch := range slices.Compact(snapshotBatches) {
 		if last := &spans[len(spans)-1]; batch < batches.FirstBatch {
 			last.snapshotBatch = batch
 		} else if batch < batches.LastBatch {
@@ -61,6 +70,16 @@ func (a *Archive) splitRange(batches Range) ([]span, error) {
 	return spans, err
 }
 
+// removeSkippedBatches requires that only the end of a span is skipped by a disaster recovery.
+func (a *Archive) removeSkippedBatches(spans []span) []span {
+	for i := range spans {
+		if recovery := a.Network.FindRecovery(spans[i].LastBatch); recovery != nil {
+			spans[i].LastBatch = recovery.LastBatch
+		}
+	}
+	return slices.DeleteFunc(spans, func(s span) bool { return s.LastBatch < s.FirstBatch })
+}
+
 // AuditRange verifies the archived results of batches, and recomputes them from the archived inputs. It
 // runs up to jobCount replays at a time. A failed check is a finding in the report, not an error.
 func (a *Archive) AuditRange(ctx context.Context, batches Range, jobCount int) (*RangeReport, error) {
@@ -68,13 +87,15 @@ func (a *Archive) AuditRange(ctx context.Context, batches Range, jobCount int) (
 	if err != nil {
 		return nil, err
 	}
+	spans = a.removeSkippedBatches(spans)
 	parts := make([][2]RangeReport, len(spans))
 	parallel.Run(len(spans), jobCount, func(index int) {
 		checks := [...]func(context.Context, span) RangeReport{a.verifyResults, a.recomputeResults}
 		parallel.Run(len(checks), len(checks), func(check int) { parts[index][check] = checks[check](ctx, spans[index]) })
 	})
-	report := &RangeReport{Range: batches, Findings: []string{}}
-	for _, part := range parts {
+	report := &RangeReport{Range: batches, Findings: []string{}, SkippedCount: batches.LastBatch - batches.FirstBatch + 1}
+	for index, part := range parts {
+		report.SkippedCount -= spans[index].LastBatch - spans[index].FirstBatch + 1
 		report.VerifiedCount += part[0].VerifiedCount
 		report.RecomputedCount, report.OperationCount = report.RecomputedCount+part[1].RecomputedCount, report.OperationCount+part[1].OperationCount
 		report.Findings = append(append(report.Findings, part[0].Findings...), part[1].Findings...)

@@ -73,7 +73,7 @@ func (c *archivingCluster) alterFrame(name string, distanceFromEnd int) {
 func TestEachDamagedObjectIsAFindingForItsBatchesOnly(t *testing.T) {
 	c := startArchivingCluster(t, 0)
 	c.runUntilBatch(110)
-	require.Equal(t, &RangeReport{Range{FirstBatch: 15, LastBatch: 67}, 53, 53, 106, []string{}}, c.auditRange(15, 67))
+	require.Equal(t, &RangeReport{Range{FirstBatch: 15, LastBatch: 67}, 53, 53, 0, 106, []string{}}, c.auditRange(15, 67))
 
 	c.alterFrame("inputs/000000000001", 70)
 	c.store.Remove("inputs/000000000031")

@@ -127,3 +127,13 @@ func readEntry(decoder *codec.Decoder) Entry {
 	}
 	return entry
 }
+
+// FindPlaceholder returns the entry of a batch that a protocol.Recovery skips, and nil for any other.
+func FindPlaceholder(network *protocol.Network, batch uint64) *Entry {
+	recovery := network.FindRecovery(batch)
+	if recovery == nil {
+		return nil
+	}
+	certificate, shardSlices, tree := recovery.BuildPlaceholder(network, batch)
+	return &Entry{certificate, NewEntry(certificate.Header, shardSlices, tree).Slices}
+}

@@ -98,8 +98,12 @@ func (w *Watermark) updateShard(shard int) {
 func (w *Watermark) Batch() uint64 { return slices.Min(w.shardBatches) }
 
 // IsCurrent reports whether Batch rests on up-to-date replicas: a majority of
-// every shard has announced, and no node is further ahead than cuts may be.
+// every shard has announced, and no node is further ahead than cuts may be. It has also passed
+// the batches that a disaster recovery skips, which no client may see again.
 func (w *Watermark) IsCurrent() bool {
+	if slices.ContainsFunc(w.network.ListRecoveries(), func(recovery protocol.Recovery) bool { return w.Batch()+1 < recovery.ResumeBatch }) {
+		return false
+	}
 	return !slices.Contains(w.shardReported, false) && w.network.ComputeProvenSettledBatch(w.getHighestBatch()) <= w.Batch()
 }
 

@@ -114,7 +114,7 @@ func (c *Core) Stop(err error) {
 	c.requests.abortAll(err)
 }
 
-// Err returns the reason why c stopped, or nil. A Core stops itself if its credentials are rejected.
+// Err returns the reason why c stopped, or nil. A Core stops itself if its credentials are rejected, or a batch that it has seen is lost.
 func (c *Core) Err() error { return c.err }
 
 // Network returns Config.Network with the amendments that c has verified since.

@@ -52,6 +52,10 @@ func (c *Core) handleHello(source *link, hello *kiwarav1.Hello) error {
 	if err := c.view.adoptLiveAmendments(hello.LiveAmendments); err != nil {
 		return err
 	}
+	if err := c.view.network.CheckNotLost(c.view.settledBatch); err != nil {
+		c.Stop(newError(kiwarav1.ErrorCode_ERROR_CODE_BATCH_LOST, "%v", err))
+		return c.err
+	}
 	c.failover.gateways.extendTo(len(c.view.network.Gateways))
 	if err := c.view.observeProgress(hello.Progress, c.clock.Now()); err != nil {
 		return err

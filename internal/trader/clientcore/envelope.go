@@ -26,7 +26,7 @@ const (
 	StatusPending Status = 0
 	// StatusRefused: the envelope never left the process, or it needs a reveal and no gateway forwarded it.
 	StatusRefused Status = iota + 128
-	// StatusExpired: the expiry batch settled, and no batch admitted the envelope.
+	// StatusExpired: the expiry batch settled, and no batch admitted the envelope, or only one that was lost.
 	StatusExpired
 	// StatusUnknown: the client stopped following the envelope after it may have been admitted.
 	StatusUnknown

@@ -130,6 +130,9 @@ func (o *outbox) applyOutcome(envelope *Envelope, batch uint64, records TraderRe
 func (o *outbox) expireEnvelopes(settledBatch uint64) {
 	o.pending.visitEnvelopes(func(envelope *Envelope) {
 		switch {
+		case envelope.isAcknowledged() && o.view.network.FindRecovery(envelope.Verdict.Batch) != nil:
+			cause := newError(kiwarav1.ErrorCode_ERROR_CODE_BATCH_LOST, "batch %d, which admitted the envelope, was lost in a disaster", envelope.Verdict.Batch)
+			o.finisher.finishEnvelope(envelope, StatusExpired, envelope.ExpiryBatch, cause)
 		case envelope.isAcknowledged() && envelope.Verdict.Batch <= settledBatch:
 			o.finisher.finishEnvelope(envelope, StatusUnknown, 0, fmt.Errorf("the gateway omitted the envelope's outcome from batch %d", envelope.Verdict.Batch))
 		case envelope.ExpiryBatch <= settledBatch:

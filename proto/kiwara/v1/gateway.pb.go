@@ -43,21 +43,25 @@ const (
 	ErrorCode_ERROR_CODE_INTERNAL      ErrorCode = 8
 	// The complete reply exceeds a limit. Ask for pages or fragments.
 	ErrorCode_ERROR_CODE_TOO_LARGE ErrorCode = 9
+	// min_batch or after_batch was lost in a disaster. Discard what you know of the
+	// batches that the message names, and read your state again.
+	ErrorCode_ERROR_CODE_BATCH_LOST ErrorCode = 10
 )
 
 // Enum value maps for ErrorCode.
 var (
 	ErrorCode_name = map[int32]string{
-		0: "ERROR_CODE_UNSPECIFIED",
-		1: "ERROR_CODE_INVALID_ARGUMENT",
-		2: "ERROR_CODE_UNAUTHENTICATED",
-		3: "ERROR_CODE_PERMISSION_DENIED",
-		4: "ERROR_CODE_NOT_FOUND",
-		5: "ERROR_CODE_OVERLOADED",
-		6: "ERROR_CODE_UNAVAILABLE",
-		7: "ERROR_CODE_BAD_SIGNATURE",
-		8: "ERROR_CODE_INTERNAL",
-		9: "ERROR_CODE_TOO_LARGE",
+		0:  "ERROR_CODE_UNSPECIFIED",
+		1:  "ERROR_CODE_INVALID_ARGUMENT",
+		2:  "ERROR_CODE_UNAUTHENTICATED",
+		3:  "ERROR_CODE_PERMISSION_DENIED",
+		4:  "ERROR_CODE_NOT_FOUND",
+		5:  "ERROR_CODE_OVERLOADED",
+		6:  "ERROR_CODE_UNAVAILABLE",
+		7:  "ERROR_CODE_BAD_SIGNATURE",
+		8:  "ERROR_CODE_INTERNAL",
+		9:  "ERROR_CODE_TOO_LARGE",
+		10: "ERROR_CODE_BATCH_LOST",
 	}
 	ErrorCode_value = map[string]int32{
 		"ERROR_CODE_UNSPECIFIED":       0,
@@ -70,6 +74,7 @@ var (
 		"ERROR_CODE_BAD_SIGNATURE":     7,
 		"ERROR_CODE_INTERNAL":          8,
 		"ERROR_CODE_TOO_LARGE":         9,
+		"ERROR_CODE_BATCH_LOST":        10,
 	}
 )
 
@@ -2058,7 +2063,7 @@ const file_kiwara_v1_gateway_proto_rawDesc = "" +
 	"Subscribed\x12\x1f\n" +
 	"\vafter_batch\x18\x01 \x01(\x04R\n" +
 	"afterBatch\"\r\n" +
-	"\vUnsubscribe*\xac\x02\n" +
+	"\vUnsubscribe*\xc7\x02\n" +
 	"\tErrorCode\x12\x1a\n" +
 	"\x16ERROR_CODE_UNSPECIFIED\x10\x00\x12\x1f\n" +
 	"\x1bERROR_CODE_INVALID_ARGUMENT\x10\x01\x12\x1e\n" +
@@ -2069,7 +2074,9 @@ const file_kiwara_v1_gateway_proto_rawDesc = "" +
 	"\x16ERROR_CODE_UNAVAILABLE\x10\x06\x12\x1c\n" +
 	"\x18ERROR_CODE_BAD_SIGNATURE\x10\a\x12\x17\n" +
 	"\x13ERROR_CODE_INTERNAL\x10\b\x12\x18\n" +
-	"\x14ERROR_CODE_TOO_LARGE\x10\t*\xe8\x01\n" +
+	"\x14ERROR_CODE_TOO_LARGE\x10\t\x12\x19\n" +
+	"\x15ERROR_CODE_BATCH_LOST\x10\n" +
+	"*\xe8\x01\n" +
 	"\aVerdict\x12\x17\n" +
 	"\x13VERDICT_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10VERDICT_ADMITTED\x10\x01\x12\x16\n" +

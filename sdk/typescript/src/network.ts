@@ -53,12 +53,18 @@ export type Domain =
   | "escrow-request"
   | "escrow-response";
 
+/** A restart after a disaster. The batches between these two have no result, and any that they had is void. */
+export interface Recovery {
+  lastBatch: bigint;
+  resumeBatch: bigint;
+}
+
 /** Hashes and verifies under the identity of one network. Its file is everything that a client trusts. */
 export class Network {
   readonly #tagPrefix: Uint8Array;
   #file: NetworkFile;
   /** The parameters after each live amendment. */
-  readonly #periods: { firstBatch: number; parameters: NetworkParameters }[] = [];
+  readonly #periods: { firstBatch: number; parameters: NetworkParameters; recovery?: Recovery }[] = [];
 
   constructor(file: NetworkFile) {
     this.#file = file;
@@ -177,10 +183,19 @@ export class Network {
     );
     const entries = Object.entries((change.kind === "parameters" && change.arguments) || {});
     const changed = Object.fromEntries(entries.map(([name, text]) => [name, /^\d+$/.test(text) ? Number(text) : text]));
+    const lastBatch = change.kind === "recovery" ? change.arguments?.last_batch : undefined;
     this.#periods[knownCount] = {
       firstBatch: effective_batch,
-      parameters: { ...this.getParameters(effective_batch), ...changed },
+      parameters: { ...(this.#periods[knownCount - 1]?.parameters ?? this.getParameters(0n)), ...changed },
+      recovery: lastBatch ? { lastBatch: BigInt(lastBatch), resumeBatch: BigInt(effective_batch) } : undefined,
     };
+  }
+
+  /** Returns the latest recovery that skips `batch`, among those that a gateway has sent. */
+  findRecovery(batch: bigint): Recovery | undefined {
+    return this.#periods.findLast(
+      ({ recovery }) => recovery && recovery.lastBatch < batch && batch < recovery.resumeBatch,
+    )?.recovery;
   }
 
   #getMatcher(index: number, batch: number): Member {

@@ -128,7 +128,11 @@ export class Outbox implements Channel {
       }
     }
     for (const envelope of this.#pending.values()) {
-      if (envelope.admittedBatch !== undefined && envelope.admittedBatch <= batch) {
+      if (envelope.admittedBatch !== undefined && this.network.findRecovery(envelope.admittedBatch)) {
+        const message = `batch ${envelope.admittedBatch}, which admitted the envelope, was lost in a disaster`;
+        const cause = new GatewayError({ code: ErrorCode.BATCH_LOST, message });
+        this.#failEnvelope(envelope, "expired", envelope.expiryBatch, cause);
+      } else if (envelope.admittedBatch !== undefined && envelope.admittedBatch <= batch) {
         const cause = new Error(`the gateway omitted the outcome from batch ${envelope.admittedBatch}`);
         this.#failEnvelope(envelope, "unknown", undefined, cause);
       } else if (envelope.expiryBatch <= batch) {

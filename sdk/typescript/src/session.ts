@@ -5,7 +5,7 @@ import { type Endpoint, type GatewayOption, listEndpoints } from "./endpoints.js
 import type { Signer } from "./envelope.js";
 import { createUnavailableError, GatewayError } from "./errors.js";
 import { FailoverOrder } from "./failover-order.js";
-import type { Hello, ServerMessage } from "./generated/kiwara/v1/gateway_pb.js";
+import { ErrorCode, type Hello, type ServerMessage } from "./generated/kiwara/v1/gateway_pb.js";
 import type { Progress } from "./generated/kiwara/v1/queries_pb.js";
 import { encodeFrame, Link, PROBE_ID_FLAG, type Request } from "./link.js";
 import type { Network, NetworkParameters } from "./network.js";
@@ -360,6 +360,13 @@ export class Session {
       }
     }
     await this.#applyLiveAmendments(hello.liveAmendments);
+    // The last skipped batch names the recovered state until the next one settles.
+    const recovery = network.findRecovery(this.settledBatch);
+    if (recovery && this.settledBatch + 1n < recovery.resumeBatch) {
+      const message = `batch ${this.settledBatch} was lost: a disaster recovery restored batch ${recovery.lastBatch} and resumed at batch ${recovery.resumeBatch}`;
+      this.stop(new GatewayError({ code: ErrorCode.BATCH_LOST, message }));
+      return;
+    }
     await this.#observeProgress(hello.progress);
     if (!link.isClosed) {
       this.#authenticate(link, hello);

@@ -1,0 +1,218 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/node/config"
+	"kiwara.example/kiwara/internal/node/daemon"
+	"kiwara.example/kiwara/internal/node/datadir"
+	disaster "kiwara.example/kiwara/internal/operator/recover"
+	"kiwara.example/kiwara/internal/platform/jsonfile"
+	"kiwara.example/kiwara/internal/platform/keyfile"
+	"kiwara.example/kiwara/internal/platform/objectstore"
+	"kiwara.example/kiwara/internal/platform/storage"
+	"kiwara.example/kiwara/internal/protocol"
+)
+
+const (
+	planFileName          = "plan.json"
+	recoveryAmendmentName = "amendment.json"
+	maxPlanBytes          = 1 << 30
+)
+
+type recoverCommand struct {
+	Plan    recoverPlanCommand    `cmd:"" help:"Collect what survives of a stopped network, and write an unsigned recovery plan."`
+	Sign    recoverSignCommand    `cmd:"" help:"Add a matcher operator's signatures to a plan."`
+	Install recoverInstallCommand `cmd:"" help:"Write a signed plan to one stopped node's data directory."`
+}
+
+type recoverPlanCommand struct {
+	Output      string        `arg:"" name:"plan-directory" help:"The directory to create."`
+	Directories []string      `arg:"" optional:"" name:"data-directory" type:"existingdir" help:"The surviving data directories of any stopped nodes, or copies of them."`
+	Lost        disaster.Loss `required:"" enum:"matchers,ledger,everything" placeholder:"matchers|ledger|everything" help:"Whose disks are lost. Only 'everything' may lose settled batches."`
+	Genesis     string        `required:"" placeholder:"FILE" help:"The network's genesis."`
+	Amendments  []string      `name:"amendment" sep:"none" placeholder:"FILE" help:"The network's amendments, in order."`
+	Archive     []string      `sep:"none" placeholder:"STORE" help:"A directory or a bucket's URL. Repeat it for every store."`
+	StoppedAt   time.Time     `placeholder:"TIME" help:"A time since which no matcher has run, such as 2030-01-31T09:30:00Z. Default: now."`
+}
+
+func (c *recoverPlanCommand) Run(ctx context.Context) (err error) {
+	request := disaster.Request{Loss: c.Lost, StoppedAt: c.StoppedAt, OnBatch: newBatchProgress("read")}
+	if c.StoppedAt.IsZero() {
+		request.StoppedAt = time.Now().Truncate(time.Second).Add(time.Second)
+	} else if time.Until(c.StoppedAt) > 24*time.Hour {
+		return fmt.Errorf("--stopped-at is %s, which is more than a day from now", c.StoppedAt.Format(time.RFC3339))
+	}
+	if request.Genesis, request.Network, err = config.ReadGenesis(c.Genesis, c.Amendments...); err != nil {
+		return err
+	}
+	if request.Stores, err = objectstore.Open(request.Network.ID.String(), c.Archive...); err != nil {
+		return err
+	}
+	for _, directory := range c.Directories {
+		id, _, err := datadir.Find(directory, request.Network.ID)
+		if err != nil {
+			return err
+		}
+		source, lock, err := lockDataDirectory(directory, request.Genesis, request.Network, id)
+		if err != nil {
+			return err
+		}
+		defer lock.Close()
+		request.Sources, request.ReachedBatch = append(request.Sources, source), max(request.ReachedBatch, daemon.ReadReachedBatch(source.FS))
+	}
+	if err := os.Mkdir(c.Output, 0o700); err != nil {
+		return err
+	}
+	report, err := c.writePlan(ctx, request)
+	if err != nil {
+		return errors.Join(err, os.RemoveAll(c.Output))
+	}
+	printRecoveryReport(request, report)
+	return nil
+}
+
+func (c *recoverPlanCommand) writePlan(ctx context.Context, request disaster.Request) (*disaster.Report, error) {
+	output, err := storage.OpenDirectory(c.Output)
+	if err != nil {
+		return nil, err
+	}
+	report, err := disaster.BuildPlan(ctx, request, output)
+	if err != nil {
+		return nil, err
+	}
+	return report, jsonfile.Write(filepath.Join(c.Output, planFileName), report.Plan)
+}
+
+// lockDataDirectory fails while the node runs.
+func lockDataDirectory(path string, genesis *protocol.Genesis, network *protocol.Network, id node.ID) (disaster.Source, io.Closer, error) {
+	files, lock, err := datadir.Open(path, network.ID, id, genesis.GetMember(id).Key)
+	return disaster.Source{Node: id, FS: files}, lock, err
+}
+
+func newBatchProgress(verb string) func(batch uint64) {
+	throttle := &rate.Sometimes{Interval: progressInterval}
+	return func(batch uint64) {
+		throttle.Do(func() { fmt.Fprintf(os.Stderr, "%s batch %d\n", verb, batch) })
+	}
+}
+
+func printRecoveryReport(request disaster.Request, report *disaster.Report) {
+	plan, lastTime, stoppedAt := report.Plan, time.UnixMilli(report.LastHeader.TimeMS).UTC(), request.StoppedAt.UTC().Format(time.RFC3339Nano)
+	fmt.Printf("The last result is that of batch %d, at %s. The next is unavailable:\n", plan.LastBatch, lastTime.Format(time.RFC3339Nano))
+	for line := range strings.Lines(report.EndReason.Error()) {
+		fmt.Println("  " + escapeText(strings.TrimSpace(line)))
+	}
+	if request.Loss != disaster.LostEverything {
+		fmt.Println("No settled batch is missing, unless the directories are backups.")
+	} else {
+		fmt.Printf("MISSING: batch %d and every later one, with all orders, fills, transfers and key changes after %s and until the stop, at %s at the latest.\n",
+			plan.LastBatch+1, lastTime.Format(time.RFC3339Nano), stoppedAt)
+		if report.HighestSeenBatch > plan.LastBatch {
+			fmt.Printf("The sources show that the network reached at least batch %d.\n", report.HighestSeenBatch)
+		}
+	}
+	printPlan(request.Network, plan)
+	fmt.Printf("The same sources and --stopped-at %s give the same digest.\n", stoppedAt)
+}
+
+func printPlan(network *protocol.Network, plan *disaster.Plan) {
+	fmt.Printf("The plan restores batch %d, and certifies %d recomputed results.\n", plan.LastBatch, len(plan.Results))
+	if plan.Snapshot != nil {
+		fmt.Printf("It skips batches %d to %d and closes every open order.\n", plan.LastBatch+1, plan.GetResumeBatch()-1)
+	}
+	for i := range plan.Amendments {
+		fmt.Println(describeLiveAmendment(&plan.Amendments[i]))
+		switch batch, replacesKey := plan.Amendments[i].EffectiveBatch, plan.Amendments[i].Change.Kind == protocol.ChangeTraderKey; {
+		case replacesKey && batch > plan.LastBatch && batch < plan.GetResumeBatch():
+			fmt.Println("  Its batch is skipped, so it must be proposed again.")
+		case !replacesKey && plan.Snapshot != nil && batch > plan.GetResumeBatch():
+			fmt.Printf("  It takes effect early, in batch %d.\n", plan.GetResumeBatch())
+		}
+	}
+	fmt.Printf("Plan digest: %s\nMissing signatures: %d\n", plan.ComputeDigest(network), plan.CountMissingSignatures(network))
+}
+
+func readPlan(directory string, network *protocol.Network) (*disaster.Plan, error) {
+	plan, path := &disaster.Plan{}, filepath.Join(directory, planFileName)
+	if err := jsonfile.Read(path, maxPlanBytes, plan); err != nil {
+		return nil, err
+	}
+	if err := plan.Validate(network); err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return plan, nil
+}
+
+type recoverSignCommand struct {
+	Directory string        `arg:"" name:"plan-directory" type:"existingdir" help:"A directory with plan.json."`
+	Network   string        `required:"" placeholder:"FILE" help:"The network file."`
+	Key       string        `required:"" placeholder:"FILE" help:"Your matcher's node.key."`
+	Digest    protocol.Hash `required:"" placeholder:"HEX" help:"The plan digest that your own run of 'kiwara recover plan' printed."`
+}
+
+func (c *recoverSignCommand) Run() error {
+	network, networkErr := config.ReadNetwork(c.Network)
+	key, keyErr := keyfile.Read(c.Key)
+	if err := errors.Join(networkErr, keyErr); err != nil {
+		return err
+	}
+	plan, err := readPlan(c.Directory, network)
+	if err != nil {
+		return err
+	}
+	if digest := plan.ComputeDigest(network); digest != c.Digest {
+		return fmt.Errorf("the plan digest is %s, but --digest is %s; nothing was signed", digest, c.Digest)
+	}
+	if err := plan.Sign(network, key); err != nil {
+		return err
+	}
+	if printPlan(network, plan); plan.Snapshot != nil && plan.CountMissingSignatures(network) == 0 {
+		err = jsonfile.Write(filepath.Join(c.Directory, recoveryAmendmentName), &plan.Amendments[len(plan.Amendments)-1])
+	}
+	return errors.Join(err, jsonfile.Write(filepath.Join(c.Directory, planFileName), plan))
+}
+
+type recoverInstallCommand struct {
+	Directory string `arg:"" name:"plan-directory" type:"existingdir" help:"The signed plan and its files."`
+	Config    string `required:"" placeholder:"FILE" help:"The node's configuration."`
+}
+
+func (c *recoverInstallCommand) Run(ctx context.Context) error {
+	configuration, err := config.ReadNode(c.Config)
+	if err != nil {
+		return err
+	}
+	genesis, network, id, err := daemon.Identify(configuration)
+	if err != nil {
+		return err
+	}
+	installation := disaster.Installation{Genesis: genesis, Network: network, IsPruning: configuration.Archive.RetainedBatches > 0, OnBatch: newBatchProgress("stored")}
+	var planErr, filesErr, storesErr error
+	installation.Plan, planErr = readPlan(c.Directory, network)
+	installation.Files, filesErr = storage.OpenDirectory(c.Directory)
+	installation.Stores, storesErr = objectstore.Open(network.ID.String(), configuration.Archive.Stores...)
+	if err := errors.Join(planErr, filesErr, storesErr); err != nil {
+		return err
+	}
+	var lock io.Closer
+	if installation.Target, lock, err = lockDataDirectory(configuration.DataDirectory, genesis, network, id); err != nil {
+		return err
+	}
+	defer lock.Close()
+	if err := installation.Install(ctx); err != nil {
+		return fmt.Errorf("install on %s: %w", id, err)
+	}
+	_, err = fmt.Printf("Installed on %s, which can be started.\n", id)
+	return err
+}

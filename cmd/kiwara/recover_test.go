@@ -1,0 +1,193 @@
+package main
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"kiwara.example/kiwara/internal/ledger"
+	"kiwara.example/kiwara/internal/localnet/cluster"
+	"kiwara.example/kiwara/internal/localnet/cluster/clustertest"
+	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/node/config"
+	disaster "kiwara.example/kiwara/internal/operator/recover"
+	"kiwara.example/kiwara/internal/platform/keyfile"
+	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/protocol/protocoltest"
+)
+
+// recoveryDrill follows docs/recovery.md on a cluster of processes.
+type recoveryDrill struct {
+	*clustertest.Shell
+	t       *testing.T
+	cluster *cluster.Cluster
+	stores  []string
+}
+
+func startRecoveryDrill(t *testing.T, executable string, mode protocol.RevealMode, hasArchive bool) *recoveryDrill {
+	genesis, d := protocoltest.NewGenesis(), &recoveryDrill{Shell: clustertest.NewShell(t, executable), t: t}
+	genesis.Parameters.SnapshotIntervalBatches, genesis.Parameters.RevealMode = 8, mode
+	options := cluster.Options{Executable: executable, Genesis: genesis, LedgerCount: 3}
+	if hasArchive {
+		d.stores = []string{t.TempDir(), t.TempDir()}
+		options.Archive = &config.Archive{Stores: d.stores, RetainedBatches: 1, SnapshotStride: 2}
+	}
+	d.cluster = clustertest.Start(t, options)
+	for trader := range 3 {
+		require.NoError(t, keyfile.Write(filepath.Join(d.Directory, fmt.Sprint(trader, ".key")), protocoltest.DeriveKey("trader", trader)))
+	}
+	d.runAs(0, "asset register NEW --decimals 1 --issuer-account 0")
+	d.runAs(0, "market create NEW-USD --base NEW --quote USD --lot-size 0.5 --tick-value 0.05")
+	d.runAs(0, "asset issue NEW 10 --to 2")
+	d.controlNodes(d.cluster.SaveDisk, node.RoleLedger)
+	if hasArchive {
+		d.waitForLedgers(func(details ledger.Details) bool { return details.PrunedBatch > 0 })
+	}
+	d.runAs(1, "order sell NEW-USD 2.5 7.30 --id 8")
+	d.runAs(2, "order buy NEW-USD 1.5 7.30 --id 9")
+	d.runAs(1, "asset transfer NEW 2.5 --to 4 --id 5")
+	return d
+}
+
+func (d *recoveryDrill) runAs(trader int, command string) string {
+	return d.RequireSuccess("%s --network %s --trader %d --key %[3]d.key", command, d.cluster.NetworkPath(), trader)
+}
+
+func (d *recoveryDrill) waitForLedgers(condition func(ledger.Details) bool) {
+	for _, id := range d.cluster.NodeIDs(node.RoleLedger) {
+		require.Eventually(d.t, func() bool {
+			status, err := d.cluster.Admin(id).GetStatus(d.t.Context())
+			var details ledger.Details
+			return err == nil && json.Unmarshal(status.Details, &details) == nil && condition(details)
+		}, 2*time.Minute, 100*time.Millisecond)
+	}
+}
+
+func (d *recoveryDrill) controlNodes(action func(node.ID) error, roles ...node.Role) {
+	for _, id := range d.cluster.NodeIDs(roles...) {
+		require.NoError(d.t, action(id))
+	}
+}
+
+// formatSources returns the arguments of 'recover plan' that name the stores and the directories of roles.
+func (d *recoveryDrill) formatSources(roles ...node.Role) string {
+	arguments := []string{"--genesis", d.cluster.GenesisPath()}
+	for _, store := range d.stores {
+		arguments = append(arguments, "--archive", store)
+	}
+	for _, id := range d.cluster.NodeIDs(append(roles, node.RoleGateway)...) {
+		arguments = append(arguments, d.cluster.DataDirectory(id))
+	}
+	return strings.Join(arguments, " ")
+}
+
+// recoverNetwork plans, signs, installs and starts. It returns the planner's report and the first new batch.
+func (d *recoveryDrill) recoverNetwork(loss disaster.Loss, sources string) (report string, resumeBatch uint64) {
+	report = d.RequireSuccess("recover plan %s --lost %[1]s %s", loss, sources)
+	digest, stopFlag := regexp.MustCompile(`Plan digest: (\w+)`).FindStringSubmatch(report)[1], regexp.MustCompile(`--stopped-at \S+`).FindString(report)
+	require.Equal(d.t, report, d.RequireSuccess("recover plan %s-check --lost %[1]s %s %s", loss, stopFlag, sources))
+	sign := fmt.Sprintf("recover sign %s --network %s", loss, d.cluster.NetworkPath())
+	d.RequireFailure("nothing was signed", "%s --key 0.key --digest %s", sign, protocol.Hash{})
+	d.RequireFailure("belongs to no matcher", "%s --key 0.key --digest %s", sign, digest)
+	for signer := range 5 {
+		d.RequireFailure("signatures", "recover install %s --config %s", loss, d.cluster.ConfigPath(node.Ledger(0)))
+		d.RequireSuccess("%s --key %s/node.key --digest %s", sign, filepath.Dir(d.cluster.ConfigPath(node.Matcher(2+signer))), digest)
+	}
+	for _, id := range append(d.cluster.NodeIDs(), node.Ledger(0)) {
+		d.RequireSuccess("recover install %s --config %s", loss, d.cluster.ConfigPath(id))
+	}
+	plan, err := readPlan(filepath.Join(d.Directory, string(loss)), d.cluster.Network())
+	require.NoError(d.t, err)
+	d.controlNodes(d.cluster.Restart)
+	// The ledger compares its state with the matchers' at the next snapshot.
+	d.waitForLedgers(func(details ledger.Details) bool { return details.VerifiedBatch >= plan.GetResumeBatch() })
+	require.NoError(d.t, d.cluster.WaitUntilReady(d.t.Context()))
+	return report, plan.GetResumeBatch()
+}
+
+// checkTrading requires that the earlier transfer is not repeated, and that orders fill.
+func (d *recoveryDrill) checkTrading(expectedStatement string) {
+	d.runAs(1, "asset transfer NEW 2.5 --to 4 --id 5")
+	require.Equal(d.t, expectedStatement, d.runAs(2, "statement"))
+	d.runAs(1, "order sell NEW-USD 0.5 7.10")
+	d.runAs(2, "order buy NEW-USD 0.5 7.10")
+	require.Contains(d.t, d.runAs(2, "fills"), "7.1")
+}
+
+func runInBothModes(t *testing.T, hasArchive bool, drill func(*recoveryDrill)) {
+	executable := clustertest.BuildExecutable(t)
+	for _, mode := range []protocol.RevealMode{protocol.RevealTrader, protocol.RevealEscrow} {
+		t.Run(mode.String(), func(t *testing.T) { drill(startRecoveryDrill(t, executable, mode, hasArchive)) })
+	}
+}
+
+func TestRecoverMatchersFromTheLedgerAlone(t *testing.T) {
+	runInBothModes(t, false, func(d *recoveryDrill) {
+		statement := d.runAs(2, "statement")
+		d.RequireFailure("another process is using it", "recover plan early --lost matchers %s", d.formatSources(node.RoleLedger))
+		d.controlNodes(d.cluster.Wipe, node.RoleMatcher)
+		d.controlNodes(d.cluster.Kill)
+		d.RequireFailure("may have settled", "recover plan matchers --lost matchers %s %s", d.formatSources(), d.cluster.DataDirectory(node.Ledger(0)))
+		report, _ := d.recoverNetwork(disaster.LostMatchers, d.formatSources(node.RoleLedger))
+		require.Contains(d.t, report, "No settled batch is missing")
+		require.NotContains(d.t, d.runAs(1, "order list"), "NEW-USD")
+		d.checkTrading(statement)
+	})
+}
+
+func TestRecoverTheLedgerFromTheMatchersAndTheArchive(t *testing.T) {
+	runInBothModes(t, true, func(d *recoveryDrill) {
+		statement := d.runAs(2, "statement")
+		d.controlNodes(d.cluster.Rollback, node.RoleLedger)
+		d.controlNodes(d.cluster.Restart, node.RoleLedger)
+		require.Eventually(d.t, func() bool {
+			status, err := d.cluster.Admin(node.Ledger(0)).GetStatus(d.t.Context())
+			return err == nil && strings.Contains(status.Reason, "kiwara recover")
+		}, time.Minute, 100*time.Millisecond)
+		d.controlNodes(d.cluster.Terminate)
+		d.RequireFailure("has settled", "recover plan backups --lost matchers --genesis %s %s %s %s", d.cluster.GenesisPath(),
+			d.cluster.DataDirectory(node.Ledger(0)), d.cluster.DataDirectory(node.Ledger(1)), d.cluster.DataDirectory(node.Gateway(0)))
+		require.NoError(d.t, errors.Join(d.cluster.Wipe(node.Ledger(1)), d.cluster.Wipe(node.Ledger(2))))
+		d.RequireFailure("expected the directory of a matcher", "recover plan ledger --lost ledger %s", d.formatSources())
+		report, _ := d.recoverNetwork(disaster.LostLedger, d.formatSources(node.RoleMatcher))
+		require.Contains(d.t, report, "No settled batch is missing")
+		require.Contains(d.t, d.runAs(1, "order list"), "NEW-USD")
+		d.checkTrading(statement)
+	})
+}
+
+func TestRecoverEverythingFromTheArchive(t *testing.T) {
+	runInBothModes(t, true, func(d *recoveryDrill) {
+		statement, backup := d.runAs(2, "statement"), d.t.TempDir()
+		status, err := d.cluster.Admin(node.Matcher(0)).GetStatus(d.t.Context())
+		require.NoError(d.t, err)
+		d.waitForLedgers(func(details ledger.Details) bool { return details.PrunedBatch > status.Batch })
+		d.controlNodes(d.cluster.Pause)
+		require.NoError(d.t, os.CopyFS(backup, os.DirFS(d.stores[0])))
+		d.controlNodes(d.cluster.Resume)
+		d.runAs(1, "asset transfer NEW 1 --to 4")
+		require.NotEqual(d.t, statement, d.runAs(2, "statement"))
+		d.controlNodes(d.cluster.Wipe)
+		for _, store := range d.stores {
+			require.NoError(d.t, os.RemoveAll(store))
+			require.NoError(d.t, os.CopyFS(store, os.DirFS(backup)))
+		}
+
+		sources := fmt.Sprintf("--genesis %s --archive %s", d.cluster.GenesisPath(), d.stores[0])
+		d.RequireFailure("--lost everything", "recover plan everything --lost matchers %s", sources)
+		report, resumeBatch := d.recoverNetwork(disaster.LostEverything, sources)
+		d.t.Log(report)
+		require.Contains(d.t, report, "MISSING: batch")
+		d.checkTrading(statement)
+		d.waitForLedgers(func(details ledger.Details) bool { return details.PrunedBatch > resumeBatch })
+		require.Contains(d.t, d.RequireSuccess("audit %s --amendment everything/amendment.json --to %d", sources, resumeBatch), "by disaster recoveries")
+	})
+}

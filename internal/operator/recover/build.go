@@ -1,0 +1,185 @@
+package recover
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"kiwara.example/kiwara/internal/clearing/exchange"
+	resultarchive "kiwara.example/kiwara/internal/ledger/archive"
+	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/node/governance"
+	"kiwara.example/kiwara/internal/platform/objectstore"
+	"kiwara.example/kiwara/internal/platform/storage"
+	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
+)
+
+// Source is the files of one stopped node.
+type Source struct {
+	Node node.ID
+	FS   storage.FS
+}
+
+// Request is what remains of a network.
+type Request struct {
+	Loss    Loss
+	Genesis *protocol.Genesis
+	// Network adopts the live amendments that the sources hold, and that of the recovery.
+	Network *protocol.Network
+	Stores  []objectstore.Store
+	Sources []Source
+	// ReachedBatch is a batch that the network is known to have cleared.
+	ReachedBatch uint64
+	// StoppedAt is a time since which no matcher has run.
+	StoppedAt time.Time
+	// OnBatch is called for each batch that was read.
+	OnBatch func(batch uint64)
+}
+
+// Report explains a Plan to its author.
+type Report struct {
+	Plan *Plan
+	// LastHeader is that of Plan.LastBatch.
+	LastHeader protocol.ResultHeader
+	// EndReason says why each source lacks the next batch.
+	EndReason error
+	// HighestSeenBatch is the highest batch that is known to have been cleared.
+	HighestSeenBatch uint64
+}
+
+// BuildPlan returns an unsigned plan, and writes the files that accompany it to output. Equal requests give equal plans.
+func BuildPlan(ctx context.Context, request Request, output storage.FS) (*Report, error) {
+	results := &resultReader{network: request.Network}
+	defer func() { _ = closeLogs(results.logs) }()
+	if err := request.openSources(results); err != nil {
+		return nil, err
+	}
+	builder := planBuilder{Request: request, results: results, output: output}
+	builder.Plan = &Plan{Version: planVersion, NetworkID: request.Network.ID}
+	if err := builder.collectResults(ctx); err != nil {
+		return nil, err
+	}
+	if err := builder.checkLoss(); err != nil {
+		return nil, fmt.Errorf("the sources end at batch %d, but %w. Add sources, or accept the loss with --lost everything. The next batch is unavailable: %w",
+			builder.Plan.LastBatch, err, builder.EndReason)
+	}
+	if request.Loss != LostLedger {
+		if err := builder.planRestart(); err != nil {
+			return nil, err
+		}
+	}
+	builder.Plan.Amendments = slices.Clone(request.Network.LiveAmendments())
+	return &builder.Report, request.Network.CheckSupported(math.MaxUint64)
+}
+
+func (r *Request) openSources(results *resultReader) (err error) {
+	for _, source := range r.Sources {
+		if err := governance.AdoptStored(r.Network, source.FS); err != nil {
+			return fmt.Errorf("%s: %w", source.Node, err)
+		}
+	}
+	results.replays = &replaySet{}
+	if results.archive, results.archivedBatch, err = openResultArchive(r.Network, r.Stores); err == nil {
+		results.replays.archivedSnapshots, err = listArchivedSnapshots(r.Genesis, r.Network, r.Stores)
+	}
+	if err == nil {
+		results.replays.restoreNewest(math.MaxUint64) // The network adopts its amendments, an earlier recovery included.
+	}
+	for i := 0; i < len(r.Sources) && err == nil; i++ {
+		switch source := r.Sources[i]; source.Node.Role {
+		case node.RoleMatcher:
+			results.replays.addDirectory(source)
+		case node.RoleLedger:
+			var logs []*ledgerLog
+			logs, err = openLogs(r.Network, source, results.archive)
+			results.logs = append(results.logs, logs...)
+		default:
+		}
+	}
+	return err
+}
+
+// openResultArchive returns a nil reader if there are no stores.
+func openResultArchive(network *protocol.Network, stores []objectstore.Store) (reader *resultarchive.Reader, lastBatch uint64, err error) {
+	if len(stores) > 0 {
+		reader = resultarchive.NewReader(network, stores, func(error) {})
+		lastBatch, err = reader.FindLastBatch()
+	}
+	return reader, lastBatch, err
+}
+
+type planBuilder struct {
+	Request
+	Report
+	results   *resultReader
+	output    storage.FS
+	rebuilder *exchange.Rebuilder
+}
+
+func (b *planBuilder) getLastDigest() protocol.Hash {
+	if b.LastHeader.Batch == 0 {
+		return b.Network.ID
+	}
+	return b.LastHeader.Digest(b.Network)
+}
+
+func (b *planBuilder) collectResults(ctx context.Context) error {
+	base := b.results.replays.restoreNewest(b.results.archivedBatch)
+	for b.LastHeader, b.rebuilder = base.Header(), exchange.NewRebuilder(base); ctx.Err() == nil; b.OnBatch(b.LastHeader.Batch) {
+		entry, err := b.results.readResult(b.LastHeader.Batch + 1)
+		if err != nil {
+			b.Plan.LastBatch, b.EndReason, b.HighestSeenBatch = b.LastHeader.Batch, err, b.findHighestSeenBatch()
+			break
+		}
+		if err := b.addResult(entry); err != nil {
+			return err
+		}
+	}
+	return ctx.Err()
+}
+
+func (b *planBuilder) addResult(entry *ledgerrpc.Entry) error {
+	header := entry.Certificate.Header
+	if expected := b.getLastDigest(); header.Previous != expected {
+		return fmt.Errorf("batch %d follows header %s, expected %s", header.Batch, header.Previous, expected)
+	}
+	if !entry.HasSignatures() {
+		b.Plan.Results = append(b.Plan.Results, entry.Certificate)
+		if err := storage.WriteFile(b.output, formatResultName(header.Batch), entry.EncodeParts()...); err != nil {
+			return err
+		}
+	}
+	shardSlices := make([][]byte, len(entry.Slices))
+	for _, slice := range entry.Slices {
+		shardSlices[slice.Shard] = slice.Data
+	}
+	b.LastHeader = header
+	return b.rebuilder.ApplyResult(header, shardSlices)
+}
+
+func (b *planBuilder) findHighestSeenBatch() uint64 {
+	batch := max(b.LastHeader.Batch, b.ReachedBatch, b.results.archivedBatch, slices.Max(b.results.replays.snapshotBatches))
+	for _, log := range b.results.logs {
+		batch = max(batch, log.LastBatch())
+	}
+	for _, cursor := range b.results.replays.directories {
+		batch = max(batch, cursor.clearedBatch)
+	}
+	return batch
+}
+
+// checkLoss returns an error if the plan could lose a settled batch although the request does not accept that.
+func (b *planBuilder) checkLoss() error {
+	switch settledBatch := max(b.Network.ComputeProvenSettledBatch(b.HighestSeenBatch), b.results.archivedBatch); {
+	case b.Loss == LostEverything:
+		return nil
+	case settledBatch > b.Plan.LastBatch:
+		return fmt.Errorf("they show that batch %d has settled", settledBatch)
+	case b.Loss == LostLedger:
+		return b.results.replays.checkDirectoriesEndAt(b.Plan.LastBatch)
+	}
+	return b.results.checkLogsEndAt(b.Plan.LastBatch)
+}

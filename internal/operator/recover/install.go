@@ -1,0 +1,107 @@
+package recover
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"slices"
+
+	inputarchive "kiwara.example/kiwara/internal/matcher/archive"
+	"kiwara.example/kiwara/internal/matcher/snapshot"
+	"kiwara.example/kiwara/internal/matcher/store"
+	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/node/governance"
+	"kiwara.example/kiwara/internal/platform/objectstore"
+	"kiwara.example/kiwara/internal/platform/storage"
+	"kiwara.example/kiwara/internal/protocol"
+)
+
+// Installation applies a signed Plan to one stopped node.
+type Installation struct {
+	Genesis *protocol.Genesis
+	// Network adopts the plan's amendments.
+	Network *protocol.Network
+	Plan    *Plan
+	// Files is the output of BuildPlan.
+	Files storage.FS
+	// Stores are those of the node's configuration.
+	Stores []objectstore.Store
+	// IsPruning lets a ledger node leave old batches in Stores.
+	IsPruning bool
+	Target    Source
+	// OnBatch is called for each batch that is added to a ledger node.
+	OnBatch func(batch uint64)
+}
+
+// Install verifies the plan, and writes the node's part of it. It may be repeated after an error.
+func (i *Installation) Install(ctx context.Context) error {
+	err := i.Plan.Validate(i.Network)
+	if err == nil {
+		err = i.Plan.verifySignatures(i.Network)
+	}
+	if err == nil {
+		err = i.adoptAmendments()
+	}
+	switch {
+	case err != nil:
+	case i.Target.Node.Role == node.RoleLedger:
+		err = i.installLedger(ctx)
+	case i.Target.Node.Role == node.RoleMatcher && i.Plan.Snapshot != nil:
+		err = i.installMatcher()
+	}
+	return err
+}
+
+// adoptAmendments refuses a plan that lacks an amendment of the node.
+func (i *Installation) adoptAmendments() error {
+	for index := range i.Plan.Amendments {
+		if err := i.Network.Adopt(&i.Plan.Amendments[index]); err != nil {
+			return err
+		}
+	}
+	err := governance.AdoptStored(i.Network, i.Target.FS)
+	if err = errors.Join(err, protocol.CheckRange("its count of live amendments", len(i.Network.LiveAmendments()), 0, len(i.Plan.Amendments))); err != nil {
+		return fmt.Errorf("%s has an amendment that the plan lacks; build the plan again with its directory: %w", i.Target.Node, err)
+	}
+	return governance.WriteStored(i.Target.FS, i.Plan.Amendments)
+}
+
+func (i *Installation) installMatcher() error {
+	if isUsed, err := store.HasVoteLog(i.Target.FS); err != nil || isUsed {
+		return errors.Join(err, errors.New("the data directory has a vote log; unless this plan is already installed in it, move it away and repeat this command"))
+	}
+	content, err := i.readSnapshot()
+	if err != nil {
+		return fmt.Errorf("%s: %w", snapshotName, err)
+	}
+	batch := i.Plan.GetResumeBatch() - 1
+	files, err := store.OpenSnapshots(i.Target.FS)
+	if err == nil {
+		err = files.WriteContent(batch, slices.Values([][]byte{content}))
+	}
+	if err == nil {
+		err = files.WriteCertificate(batch, i.Plan.Snapshot.encodeCertificate())
+	}
+	if err == nil {
+		// No replay can cross the skipped batches, so later audits and recoveries start from this snapshot.
+		err = inputarchive.UploadSnapshot(i.Network, files, batch, i.Stores)
+	}
+	if err != nil {
+		return err
+	}
+	// The key has voted in none of the new views.
+	return store.CreateVoteLog(i.Target.FS, func(buffer []byte) { rand.Read(buffer) })
+}
+
+func (i *Installation) readSnapshot() ([]byte, error) {
+	certificate, err := snapshot.VerifyCertificate(i.Network, i.Plan.Snapshot.encodeCertificate())
+	if err != nil {
+		return nil, err
+	}
+	content, err := storage.ReadFile(i.Files, snapshotName)
+	if err != nil {
+		return nil, err
+	}
+	return content, certificate.CheckContent(content)
+}

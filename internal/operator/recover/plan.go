@@ -1,0 +1,154 @@
+// Package recover restarts a stopped network that has lost the disks of all its matchers, of all its
+// ledger nodes, or of both. docs/recovery.md has the procedure.
+//
+// BuildPlan collects every result that survives or can be recomputed. The operators sign the Plan, which
+// replaces the lost certificates and, without matchers, the consensus that a live amendment needs. Install
+// then writes each node's part to its data directory, from which the node starts as usual.
+package recover
+
+import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+
+	"kiwara.example/kiwara/internal/crypto/signature"
+	"kiwara.example/kiwara/internal/matcher/certify"
+	"kiwara.example/kiwara/internal/protocol"
+)
+
+const (
+	planVersion  = 1
+	snapshotName = "snapshot"
+)
+
+func formatResultName(batch uint64) string { return fmt.Sprintf("%012d.result", batch) }
+
+// Loss says whose disks are lost.
+type Loss string
+
+// The kinds of loss. Only LostEverything can lose a settled batch.
+const (
+	LostMatchers   Loss = "matchers"
+	LostLedger     Loss = "ledger"
+	LostEverything Loss = "everything"
+)
+
+// Plan is the part of a recovery that the operators sign. It authenticates the files that accompany it.
+type Plan struct {
+	Version   int           `json:"version"`
+	NetworkID protocol.Hash `json:"network_id"`
+	// LastBatch is the last batch that has a result.
+	LastBatch uint64 `json:"last_batch"`
+	// Amendments holds every live amendment. If the matchers are lost, the last is the protocol.Recovery.
+	Amendments []protocol.LiveAmendment `json:"amendments"`
+	// Results holds the recomputed batches, in increasing order.
+	Results []protocol.ResultCertificate `json:"results"`
+	// Snapshot is nil if the matchers keep their disks.
+	Snapshot *SignedManifest `json:"snapshot,omitempty"`
+}
+
+// SignedManifest describes the snapshot from which the matchers resume.
+type SignedManifest struct {
+	Manifest   []byte              `json:"manifest"`
+	Signatures protocol.Signatures `json:"signatures"`
+}
+
+func (m *SignedManifest) encodeCertificate() []byte {
+	return (&certify.Attestation{Subject: certify.SubjectSnapshot, Header: m.Manifest, Signatures: m.Signatures}).Append(nil)
+}
+
+// statement is one digest of a Plan that needs signatures.
+type statement struct {
+	description string
+	// keyBatch selects the matchers' keys.
+	keyBatch      uint64
+	digest        protocol.Hash
+	signatures    *protocol.Signatures
+	requiredCount int
+}
+
+func (p *Plan) listStatements(network *protocol.Network) (statements []statement) {
+	for i := range p.Amendments {
+		a, description := &p.Amendments[i], fmt.Sprint("live amendment ", p.Amendments[i].Sequence)
+		statements = append(statements,
+			statement{description, a.KeyBatch, a.Digest(network), &a.Signatures, network.Quorum()},
+			statement{"the confirmation of " + description, a.KeyBatch, a.ConfirmationDigest(network), &a.Confirmations, network.MaxFaulty() + 1})
+	}
+	if p.Snapshot != nil {
+		digest := network.Digest(protocol.DomainSnapshot, p.Snapshot.Manifest)
+		statements = append(statements, statement{"the snapshot", p.GetResumeBatch() - 1, digest, &p.Snapshot.Signatures, network.Quorum()})
+	}
+	for i := range p.Results {
+		header := &p.Results[i].Header
+		statements = append(statements, statement{fmt.Sprint("the result of batch ", header.Batch), header.Batch, header.Digest(network), &p.Results[i].Signatures, network.Quorum()})
+	}
+	return statements
+}
+
+// GetResumeBatch returns the batch that follows LastBatch and those that p skips.
+func (p *Plan) GetResumeBatch() uint64 {
+	if p.Snapshot == nil {
+		return p.LastBatch + 1
+	}
+	return p.Amendments[len(p.Amendments)-1].EffectiveBatch
+}
+
+// Validate checks all but the signatures. The other methods require that it has succeeded.
+func (p *Plan) Validate(network *protocol.Network) error {
+	if p.NetworkID != network.ID {
+		return fmt.Errorf("network_id is %s, expected %s", p.NetworkID, network.ID)
+	}
+	amended := network.Clone()
+	for i := range p.Amendments {
+		if err := amended.AdoptFinalized(&p.Amendments[i]); err != nil {
+			return err
+		}
+	}
+	if recovery := amended.FindRecovery(p.LastBatch + 1); p.Snapshot != nil && (recovery == nil || recovery.LastBatch != p.LastBatch || recovery.ResumeBatch != p.GetResumeBatch()) {
+		return fmt.Errorf("the last of the amendments is not a recovery of last_batch %d", p.LastBatch)
+	}
+	return protocol.CheckRange("version", p.Version, 1, planVersion)
+}
+
+// ComputeDigest identifies all that an operator signs.
+func (p *Plan) ComputeDigest(network *protocol.Network) protocol.Hash {
+	encoded := fmt.Append(nil, p.NetworkID, p.LastBatch)
+	for _, statement := range p.listStatements(network) {
+		encoded = append(encoded, statement.digest[:]...)
+	}
+	return sha256.Sum256(encoded)
+}
+
+// Sign adds the signatures of the matcher that has key. It skips the batches in which that matcher had another key.
+func (p *Plan) Sign(network *protocol.Network, key *signature.PrivateKey) error {
+	statements, signedCount := p.listStatements(network), 0
+	for _, statement := range statements {
+		if statement.signatures.Sign(network, key, statement.keyBatch, statement.digest) == nil {
+			signedCount++
+		}
+	}
+	if signedCount == 0 && len(statements) > 0 {
+		return fmt.Errorf("key %s belongs to no matcher of network %s", key.PublicKey(), network.ID)
+	}
+	return nil
+}
+
+// CountMissingSignatures returns the least number of operators that must still sign.
+func (p *Plan) CountMissingSignatures(network *protocol.Network) (count int) {
+	for _, statement := range p.listStatements(network) {
+		count = max(count, statement.requiredCount-len(*statement.signatures))
+	}
+	return count
+}
+
+func (p *Plan) verifySignatures(network *protocol.Network) error {
+	for _, s := range p.listStatements(network) {
+		if err := errors.Join(
+			protocol.CheckRange("the count of operators' signatures", len(*s.signatures), s.requiredCount, len(network.Matchers)),
+			network.VerifySignatures(s.keyBatch, s.digest, *s.signatures...),
+		); err != nil {
+			return fmt.Errorf("%s: %w", s.description, err)
+		}
+	}
+	return nil
+}

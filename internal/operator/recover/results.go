@@ -1,0 +1,107 @@
+package recover
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	resultarchive "kiwara.example/kiwara/internal/ledger/archive"
+	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
+)
+
+// resultReader finds each batch's result in the first source that has it.
+type resultReader struct {
+	network *protocol.Network
+	logs    []*ledgerLog
+	// archive is nil if there are no stores.
+	archive       *resultarchive.Reader
+	archivedBatch uint64
+	replays       *replaySet
+}
+
+// readResult returns every shard's slice, without signatures if the batch was recomputed. The error
+// says why each source lacks the batch. Calls must be in increasing batch order.
+func (r *resultReader) readResult(batch uint64) (*ledgerrpc.Entry, error) {
+	if placeholder := ledgerrpc.FindPlaceholder(r.network, batch); placeholder != nil {
+		return placeholder, nil
+	}
+	var failures error
+	for _, read := range []func(uint64) (*ledgerrpc.Entry, error){r.readLogs, r.readArchive, r.replays.recomputeBatch} {
+		entry, err := read(batch)
+		if entry != nil {
+			return entry, nil
+		}
+		failures = errors.Join(failures, err)
+	}
+	return nil, failures
+}
+
+func (r *resultReader) readArchive(batch uint64) (*ledgerrpc.Entry, error) {
+	if batch > r.archivedBatch {
+		return nil, fmt.Errorf("the archive's results end at batch %d", r.archivedBatch)
+	}
+	return r.archive.ReadBatch(batch)
+}
+
+func (r *resultReader) readLogs(batch uint64) (*ledgerrpc.Entry, error) {
+	merged := &ledgerrpc.Entry{Slices: make([]ledgerrpc.Slice, r.network.Parameters.ShardCount)}
+	isMissing := func(shard int) bool { return merged.Slices[shard].Data == nil }
+	var failures error
+	for _, log := range r.logs {
+		if batch > log.LastBatch() || !slices.ContainsFunc(log.shards, isMissing) {
+			continue
+		}
+		if err := r.mergeRecord(merged, log, batch); err != nil {
+			failures = errors.Join(failures, fmt.Errorf("%s: %w", log.node, err))
+		}
+	}
+	for shard := range merged.Slices {
+		if isMissing(shard) {
+			return nil, errors.Join(fmt.Errorf("no ledger node's directory has its slice of shard %d", shard), failures)
+		}
+	}
+	return merged, nil
+}
+
+func (r *resultReader) mergeRecord(merged *ledgerrpc.Entry, log *ledgerLog, batch uint64) error {
+	entry, err := log.Read(batch)
+	if err != nil {
+		return err
+	}
+	if !merged.HasSignatures() {
+		if err := entry.Certificate.Verify(r.network); err != nil {
+			return err
+		}
+		merged.Certificate = entry.Certificate
+	}
+	for _, slice := range entry.Slices {
+		if err := slice.Verify(r.network, &merged.Certificate.Header); err != nil {
+			return err
+		}
+		merged.Slices[slice.Shard] = slice
+	}
+	return nil
+}
+
+// checkLogsEndAt returns an error unless the logs show that no batch after lastBatch has settled.
+func (r *resultReader) checkLogsEndAt(lastBatch uint64) error {
+	hosts := r.network.LatestPlacement().Hosts
+	lackingCounts := make([]int, len(hosts))
+	for _, log := range r.logs {
+		if settledBatch := r.network.ComputeProvenSettledBatch(log.LastBatch()); settledBatch > lastBatch {
+			return fmt.Errorf("%s shows that batch %d has settled", log.node, settledBatch)
+		}
+		// A log that ends much earlier is stale, so what it lacks proves nothing.
+		isCurrent := log.LastBatch() >= r.network.ComputeProvenSettledBatch(lastBatch)
+		for _, shard := range log.shards {
+			if isCurrent && log.LastBatch() <= lastBatch && slices.Contains(hosts[shard], log.node.Index) {
+				lackingCounts[shard]++
+			}
+		}
+	}
+	if required := r.network.Parameters.ReplicaCount - r.network.ReplicaQuorum() + 1; slices.Max(lackingCounts) < required {
+		return fmt.Errorf("batch %d may have settled; expected the current directories of %d replicas of every shard", lastBatch+1, required)
+	}
+	return nil
+}

@@ -1,0 +1,45 @@
+package recover
+
+import (
+	"slices"
+
+	"kiwara.example/kiwara/internal/clearing/exchange"
+	inputarchive "kiwara.example/kiwara/internal/matcher/archive"
+	"kiwara.example/kiwara/internal/matcher/replay"
+	"kiwara.example/kiwara/internal/platform/objectstore"
+	"kiwara.example/kiwara/internal/protocol"
+)
+
+// archivedSnapshots is the states from which a recovery can start.
+type archivedSnapshots struct {
+	genesis *protocol.Genesis
+	archive inputarchive.Reader
+	// snapshotBatches holds 0, for the genesis, and then the batches of the archived snapshots.
+	snapshotBatches []uint64
+}
+
+func listArchivedSnapshots(genesis *protocol.Genesis, network *protocol.Network, stores []objectstore.Store) (archivedSnapshots, error) {
+	archive := inputarchive.Reader{Network: network, Stores: stores}
+	batches, err := archive.ListSnapshots()
+	return archivedSnapshots{genesis, archive, append([]uint64{0}, batches...)}, err
+}
+
+// listSnapshotsUpTo omits the snapshots of lost batches.
+func (s *archivedSnapshots) listSnapshotsUpTo(lastBatch uint64) (batches []uint64) {
+	for _, batch := range s.snapshotBatches {
+		if batch <= lastBatch && s.archive.Network.CheckNotLost(batch) == nil {
+			batches = append(batches, batch)
+		}
+	}
+	return batches
+}
+
+// restoreNewest returns the newest readable state up to lastBatch, which is at least that of the genesis.
+func (s *archivedSnapshots) restoreNewest(lastBatch uint64) *exchange.Exchange {
+	for _, batch := range slices.Backward(s.listSnapshotsUpTo(lastBatch)) {
+		if state, err := replay.RestoreArchived(s.genesis, s.archive, batch); err == nil {
+			return state.Exchange
+		}
+	}
+	panic("the genesis is unreadable")
+}

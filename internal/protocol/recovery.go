@@ -1,0 +1,99 @@
+package protocol
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strconv"
+
+	"kiwara.example/kiwara/internal/crypto/merkle"
+)
+
+// recoveryEpochStride is added to the escrow epoch by each recovery. Master keys are derived from
+// the epoch number, so it must exceed those that lost amendments may have started.
+const recoveryEpochStride = 1000
+
+// Recovery is the content of a ChangeRecovery amendment: the result of ResumeBatch follows that of LastBatch.
+// The batches between them are skipped. They have no result, and any that they had is void.
+type Recovery struct {
+	LastBatch, ResumeBatch uint64
+	// ResultDigest and TimeMS are those of the header of LastBatch. At batch 0 they are the network ID and 0.
+	ResultDigest Hash
+	TimeMS       int64
+}
+
+// Change returns the change of the amendment whose effective batch is r.ResumeBatch.
+func (r Recovery) Change() Change {
+	return Change{ChangeRecovery, map[string]string{
+		"last_batch": fmt.Sprint(r.LastBatch), "result_digest": r.ResultDigest.String(), "time_ms": fmt.Sprint(r.TimeMS),
+	}}
+}
+
+func applyRecovery(_ *Topology, next *Period, arguments map[string]string) error {
+	lastBatch, batchErr := strconv.ParseUint(arguments["last_batch"], 10, 64)
+	timeMS, timeErr := strconv.ParseInt(arguments["time_ms"], 10, 64)
+	recovery := Recovery{LastBatch: lastBatch, ResumeBatch: next.FirstBatch, TimeMS: timeMS}
+	digestErr := recovery.ResultDigest.UnmarshalText([]byte(arguments["result_digest"]))
+	if errors.Join(batchErr, timeErr, digestErr) != nil || !maps.Equal(arguments, recovery.Change().Arguments) {
+		return fmt.Errorf("arguments are %.80q, expected last_batch, result_digest and time_ms", arguments)
+	}
+	next.recoveries = append(slices.Clip(next.recoveries), recovery)
+	next.startsEpochSetup = next.Parameters.RevealMode == RevealEscrow
+	return CheckRange("last_batch", lastBatch, 0, next.FirstBatch-1)
+}
+
+// advancePeriods returns periods in which none starts after batch.
+func advancePeriods(periods []*Period, batch uint64) (advanced []*Period) {
+	for _, period := range periods {
+		moved := *period
+		moved.FirstBatch = min(moved.FirstBatch, batch)
+		advanced = append(advanced, &moved)
+	}
+	return advanced
+}
+
+// ListRecoveries returns the adopted recoveries, oldest first, which are read-only.
+func (n *Network) ListRecoveries() []Recovery {
+	periods := n.schedule.Load().periods
+	return periods[len(periods)-1].recoveries
+}
+
+// FindRecovery returns the latest recovery that skips batch, or nil.
+func (n *Network) FindRecovery(batch uint64) *Recovery {
+	recoveries := n.ListRecoveries()
+	for i := range slices.Backward(recoveries) {
+		if recoveries[i].LastBatch < batch && batch < recoveries[i].ResumeBatch {
+			return &recoveries[i]
+		}
+	}
+	return nil
+}
+
+// CheckNotLost returns an error if a client that has seen batch settle has seen a void result. The last
+// skipped batch was never reached before the recovery, and names the recovered state until the next one settles.
+func (n *Network) CheckNotLost(batch uint64) error {
+	if r := n.FindRecovery(batch); r != nil && batch+1 < r.ResumeBatch {
+		return fmt.Errorf("batch %d was lost: a disaster recovery restored batch %d and resumed at batch %d", batch, r.LastBatch, r.ResumeBatch)
+	}
+	return nil
+}
+
+// BuildPlaceholder returns what the ledger stores for a batch that r skips, which keeps its batches
+// consecutive: empty slices, and a certificate that the amendment authenticates instead of its signature.
+func (r Recovery) BuildPlaceholder(network *Network, batch uint64) (certificate ResultCertificate, shardSlices [][]byte, tree *merkle.Tree) {
+	shardSlices = slices.Repeat([][]byte{AppendSliceHeader(nil)}, network.Parameters.ShardCount)
+	leaves := make([]Hash, len(shardSlices))
+	for shard, slice := range shardSlices {
+		leaves[shard] = SliceLeaf(network, shard, slice)
+	}
+	tree = merkle.NewTree(leaves)
+	return ResultCertificate{ResultHeader{Batch: batch, TimeMS: r.TimeMS, Previous: r.ResultDigest, SliceRoot: tree.Root()}, Signatures{{}}}, shardSlices, tree
+}
+
+func (r Recovery) verifyPlaceholder(network *Network, header ResultHeader) error {
+	if expected, _, _ := r.BuildPlaceholder(network, header.Batch); header != expected.Header {
+		return fmt.Errorf("the result of batch %d is void, because a disaster recovery restored batch %d", header.Batch, r.LastBatch)
+	}
+	return nil
+}
