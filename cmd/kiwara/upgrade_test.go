@@ -46,7 +46,9 @@ func TestNetworkOfAnEarlierRelease(t *testing.T) {
 
 func checkUpgrade(t *testing.T, f releaseFixture) {
 	auditCommand := "audit --json --genesis genesis.json " + strings.Join(f.listPaths("[lm]*/data"), " ")
+	storedPaths := f.listPaths("[lm]*/data/*")
 	require.JSONEq(t, f.readText("audit.json"), f.RequireSuccess("%s", auditCommand), "the stored batches are recomputed to the same results")
+	require.Equal(t, storedPaths, f.listPaths("[lm]*/data/*"), "the audit creates nothing")
 
 	adminAddress := f.enableAdminListener("gateway0")
 	f.startNodes()

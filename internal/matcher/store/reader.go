@@ -44,7 +44,7 @@ func OpenReader(root storage.FS, verifier Verifier) (*Reader, error) {
 }
 
 func scanLog(root storage.FS, name string, acceptCorrection func([]byte) bool, visit storage.Visitor) (*storage.Log, error) {
-	directory, err := root.Sub(name)
+	directory, err := root.OpenSub(name)
 	if err != nil {
 		return nil, err
 	}

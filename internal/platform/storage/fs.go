@@ -33,6 +33,8 @@ type FS interface {
 	Sync() error
 	// Sub returns the subdirectory name, which it creates durably if necessary.
 	Sub(name string) (FS, error)
+	// OpenSub returns an existing subdirectory, or an error that wraps fs.ErrNotExist.
+	OpenSub(name string) (FS, error)
 }
 
 // File is an open file. It is safe for concurrent use, and stays usable after

@@ -42,6 +42,13 @@ func (d osFS) Rename(oldName, newName string) error {
 
 func (d osFS) Sub(name string) (FS, error) { return OpenDirectory(d.join(name)) }
 
+func (d osFS) OpenSub(name string) (FS, error) {
+	if _, err := os.Stat(d.join(name)); err != nil {
+		return nil, err
+	}
+	return osFS(d.join(name)), nil
+}
+
 func (d osFS) List() ([]string, error) {
 	entries, err := os.ReadDir(string(d))
 	var names []string

@@ -79,6 +79,15 @@ func (d *directory) Sync() error {
 	return nil
 }
 
+func (d *directory) OpenSub(name string) (storage.FS, error) {
+	d.disk.mutex.Lock()
+	defer d.disk.mutex.Unlock()
+	if existing := d.disk.directories[d.path+name+"/"]; existing != nil {
+		return existing, nil
+	}
+	return nil, &fs.PathError{Op: "open", Path: d.path + name, Err: fs.ErrNotExist}
+}
+
 func (d *directory) Sub(name string) (storage.FS, error) {
 	return d.disk.openDirectory(d.path + name + "/"), nil
 }
