@@ -141,13 +141,13 @@ func TestReplayDecryptsWithTheLoggedKeysAndDetectsAChangedOne(t *testing.T) {
 	require.NotEqual(t, c.results[batch], c.replayBatch(0, batch))
 }
 
-func TestDataDirectoryHoldsEnvelopeKeysButNoShare(t *testing.T) {
+func TestDataDirectoryHoldsEnvelopeKeysButNoShareOrMasterKey(t *testing.T) {
 	t.Parallel()
 	c := newEscrowCluster(t, 7)
 	order := c.gateways[0].placeOrder()
 	c.waitUntilSettled(order)
 	var content []byte
-	for _, name := range []string{"chunks", "votes", "keys", "snapshots"} {
+	for _, name := range []string{"chunks", "votes", "keys", "snapshots", "escrow"} {
 		directory, err := c.disks[0].Root().Sub(name)
 		require.NoError(t, err)
 		fileNames, err := directory.List()
@@ -164,6 +164,13 @@ func TestDataDirectoryHoldsEnvelopeKeysButNoShare(t *testing.T) {
 	c.matchers[0].epochs.GetKeyring(1).ComputeShares(c.network, []protocol.Envelope{order.envelope}, share[:])
 	require.True(t, bytes.Contains(content, key[:]))
 	require.False(t, bytes.Contains(content, share[:]))
+	references := c.matchers[0].orderer.Finalized().Epochs.FindEpoch(1).Keys
+	require.Len(t, references, 21)
+	for i, reference := range references {
+		masterKey := reference.DeriveKey(c.network, c.matchers[reference.Dealer].config.Key)
+		require.Equal(t, reference.Hash, reference.HashKey(c.network, masterKey))
+		require.False(t, bytes.Contains(content, masterKey[:]) || bytes.Contains(content, c.gateways[0].subkeys.Keys[i][:]))
+	}
 }
 
 func TestPausedLeaderDelaysABatchByOneViewTimeout(t *testing.T) {

@@ -230,6 +230,43 @@ func TestReplacedProposalReleasesOnlyTheSharesOfTheFinalCut(t *testing.T) {
 	require.Equal(t, map[uint64]int{first.verdict.Batch: 2}, shareCounts)
 }
 
+// Only one matcher learns of the notarization, and its peers receive nothing from it but its votes.
+func TestCutWithOneFinalizeVoteIsReplacedWithoutAShare(t *testing.T) {
+	t.Parallel()
+	c := newEscrowCluster(t, 7)
+	details := c.matchers[0].collectDetails()
+	shareCounts, finalizer, voters := c.countShares(), details.Leader, map[consensus.VoteKind]map[int]bool{}
+	c.alsoDropPackets(func(packet *nodetest.Packet) bool {
+		if packet.Kind != peers.KindConsensus {
+			return false
+		}
+		message, err := consensus.DecodeMessage(c.network.ID, packet.Payload)
+		require.NoError(t, err)
+		switch message := message.(type) {
+		case *consensus.Certificate:
+			return message.Kind == consensus.Notarize && message.Subject.View == details.View
+		case *consensus.Vote:
+			if message.Subject.View != details.View {
+				return false
+			}
+			if voters[message.Kind] == nil {
+				voters[message.Kind] = map[int]bool{}
+			}
+			voters[message.Kind][message.Voter] = true
+			return message.Kind == consensus.Notarize && !isMatcherIn(packet.To, finalizer)
+		}
+		return false
+	})
+	first := c.gateways[0].placeOrder()
+	c.waitUntil("a finalize vote", func() bool { return len(voters[consensus.Finalize]) > 0 })
+	second := c.gateways[1].placeOrder()
+	c.waitUntil("a nullification", func() bool { return len(voters[consensus.Nullify]) >= c.network.Quorum() })
+	require.Empty(t, shareCounts)
+	require.True(t, c.waitUntilSettled(first) && c.waitUntilSettled(second))
+	require.Equal(t, map[int]bool{finalizer: true}, voters[consensus.Finalize])
+	require.Equal(t, map[uint64]int{first.verdict.Batch: 2}, shareCounts, "the notarized cut had one envelope")
+}
+
 func TestAlteredCopyGetsNoShareAndTheOriginalIsApplied(t *testing.T) {
 	t.Parallel()
 	c := newEscrowCluster(t, 7)

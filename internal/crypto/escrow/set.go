@@ -7,7 +7,7 @@ import (
 )
 
 // MaxMatchers bounds a network that uses escrow, whose cost grows with the number of sets.
-const MaxMatchers = 10
+const MaxMatchers = protocol.MaxEscrowMatchers
 
 // Set is a bit mask of f matcher indexes. Its holders are the other matchers.
 type Set uint16

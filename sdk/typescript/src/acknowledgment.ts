@@ -33,7 +33,7 @@ export interface GatewayProof {
   path: string[];
 }
 
-/** Proves that an envelope is a member of `batch`. Its JSON is the format of the Go SDK and the command line. */
+/** Proves that an envelope was admitted to `batch`. Its JSON is the format of the Go SDK and the command line. */
 export interface Acknowledgment {
   version: number;
   network_id: string;
