@@ -215,9 +215,10 @@ func TestFullDiskStopsAnnouncementsUntilSpaceReturns(t *testing.T) {
 	h.settleBatches(2*assembly.WindowBatches, promptTimeout)
 	require.EqualValues(t, 3, h.nodes[0].Status().Batch)
 	require.Contains(t, h.nodes[0].Status().Reason, "no space left")
-	require.NoError(t, h.nodes[0].replicas.groups[0].assembler.HandleEntry(node.Matcher(0), h.Entries[3+assembly.WindowBatches]))
-	next, _ := h.nodes[0].replicas.groups[0].assembler.TakeNext()
-	require.Nil(t, next, "a batch beyond the window is kept")
+	assembler, beyondWindow := h.nodes[0].replicas.groups[0].assembler, h.Entries[3+assembly.WindowBatches]
+	require.NoError(t, assembler.HandleEntry(node.Matcher(0), beyondWindow))
+	assembler.TakeNext()
+	require.False(t, assembler.FetchOld(beyondWindow.Batch(), nil), "a batch beyond the window was taken")
 
 	h.disks[0].SetCapacity(1 << 30)
 	h.waitUntilCurrent(0)

@@ -167,7 +167,11 @@ func checkFaults(record *Record, report *Report, withTimeLimits bool) {
 
 func checkTimeLimits(record *Record, report *Report) {
 	var applied []*client.Envelope
-	honestCount, failedCount := 0, 0
+	failedCount := 0
+	for _, session := range record.sessions {
+		failedCount += session.creditRefusalCount
+	}
+	honestCount := failedCount
 	for envelope := range record.iterateEnvelopes() {
 		if !isHonest(envelope.Trader) {
 			continue

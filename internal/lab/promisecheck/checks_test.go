@@ -154,6 +154,7 @@ var mutations = []struct {
 	{"P7 early cut", func(r *Record) { r.parameters.BatchIntervalMS *= 100 }},
 	{"P7 progress", addFault(fault{matcherCount: 2}, 0)},
 	{"P7 failed share", editAllEnvelopes(func(e *client.Envelope) { e.Status = client.StatusExpired })},
+	{"P7 failed share", func(r *Record) { r.sessions[0].creditRefusalCount = r.sessions[0].sentOperationCount }},
 	{"P7 gap", func(r *Record) { r.loadStart = r.loadStart.Add(-maxSettlementGap) }},
 	{"P8 backlog", addFault(fault{ledgerCount: 2}, time.Hour)},
 	{"P9 charge without cause", addSettled(chargeRecord)},

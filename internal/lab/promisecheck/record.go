@@ -37,6 +37,8 @@ type Record struct {
 // sessionRecord is the record of one client. Each trader belongs to one session.
 type sessionRecord struct {
 	sentOperationCount int
+	// creditRefusalCount is the number of honest operations that the SDK refused without an envelope.
+	creditRefusalCount int
 	envelopes          []*client.Envelope
 	reads              []readRecord
 	// stream arrived during the run. replay and histories were read after the final restart.

@@ -94,7 +94,9 @@ func (s *session) sendOperations(ctx context.Context, random *rand.Rand, rate fl
 			trader := drawSender(random, s.traders)
 			err := s.sender.Enqueue(trader, 0, drawOperation(random, trader, traderCount))
 			if _, lacksCredit := errors.AsType[*client.EnvelopeError](err); lacksCredit {
-				refusedCount++
+				if refusedCount++; isHonest(trader) {
+					s.creditRefusalCount++
+				}
 			} else if s.sentOperationCount++; err != nil {
 				return fmt.Errorf("enqueue an operation of trader %d: %w", trader, err)
 			}

@@ -29,8 +29,10 @@ type client struct {
 	traders    []clientcore.Trader
 	core       *clientcore.Core
 	// links holds the open links. link is the one that carries the settlement stream, or nil.
-	links       []*link
-	link        *link
+	links []*link
+	link  *link
+	// linkFaults holds the send and arrival time of each frame that a fault delayed or lost.
+	linkFaults  [][2]time.Duration
 	lastMessage *kiwarav1.ClientMessage
 	injector    traderfault.Injector
 	faults      map[traderfault.EnvelopeKey]traderfault.Fault

@@ -28,6 +28,10 @@ func TestEscrowedEnvelopeThatArrivesTwentyBatchesLateIsAppliedOnce(t *testing.T)
 		verdict := s.forwardCopy(envelope.Envelope)
 		require.Equal(t, clientcore.StatusApplied, s.waitForStatus(envelope))
 		require.Equal(t, envelope.Verdict, verdict)
+		require.Greater(t, envelope.Batch, cut+20)
+		s.waitUntil("the client has every batch that may hold a copy", recoveryTimeout, func() bool {
+			return s.clients[envelope.Trader/tradersPerClient].settledBatch >= envelope.ExpiryBatch
+		})
 		require.Len(t, s.listRecords(protocol.RecordOrderOpened), 1)
 	})
 }

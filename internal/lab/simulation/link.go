@@ -32,16 +32,26 @@ func (l *link) postToGateway(action func()) {
 		l.toGatewayAt = max(l.toGatewayAt, s.now+s.drawDelay())
 		l.process.post(l.toGatewayAt-s.now, action)
 	}
+	if l.broken || s.conditions.extraJitter > 0 {
+		l.recordFault(l.toGatewayAt)
+	}
+}
+
+func (l *link) recordFault(arrivesAt time.Duration) {
+	now := l.client.simulation.now
+	l.client.linkFaults = append(l.client.linkFaults, [2]time.Duration{now, max(now, arrivesAt)})
 }
 
 func (l *link) postToClient(action func()) {
 	s := l.client.simulation
-	if l.gateway.sendDelay > 0 {
-		s.counters["delayed_client_frames"]++
-	}
 	l.toClientAt = max(l.toClientAt, s.now+l.gateway.sendDelay+s.drawDelay())
+	if l.gateway.sendDelay+s.conditions.extraJitter > 0 {
+		l.recordFault(l.toClientAt)
+	}
 	s.schedule(l.toClientAt-s.now, func() {
-		if slices.Contains(l.client.links, l) && !l.broken {
+		if l.broken {
+			l.recordFault(s.now)
+		} else if slices.Contains(l.client.links, l) {
 			action()
 		}
 	})

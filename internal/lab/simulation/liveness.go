@@ -131,6 +131,13 @@ func (s *simulation) checkFaultsWereMasked() {
 	}
 }
 
+// overlapsLinkFault reports whether a link of envelope's client failed while it was pending. A gateway cannot tell that from withholding.
+func (s *simulation) overlapsLinkFault(envelope *history.Envelope) bool {
+	return slices.ContainsFunc(s.clients[envelope.Connection].linkFaults, func(times [2]time.Duration) bool {
+		return times[0] <= envelope.FinishedAt && envelope.SealedAt <= times[1]
+	})
+}
+
 // checkCharges requires that each charged trader withheld, delayed or corrupted a reveal in that batch.
 func (s *simulation) checkCharges() {
 	for _, settlement := range s.history.Settlements {
@@ -139,7 +146,7 @@ func (s *simulation) checkCharges() {
 		}
 		for _, section := range settlement.Sections {
 			isCause := func(envelope history.Envelope) bool {
-				return envelope.Batch == settlement.Batch && uint32(envelope.Trader) == section.ID && envelope.Behavior.AffectsReveal()
+				return envelope.Batch == settlement.Batch && uint32(envelope.Trader) == section.ID && (envelope.Behavior.AffectsReveal() || s.overlapsLinkFault(&envelope))
 			}
 			var reader protocol.RecordReader
 			for reader.Reset(&section); reader.Next(); {

@@ -103,10 +103,7 @@ func (v variant) runRandomFaults(s *simulation) {
 		s.waitUntil("every amendment is in force under load", recoveryTimeout, s.areChangesInForce)
 	}
 	s.finishRun()
-	// A gateway cannot tell a fault of a client's link from withholding.
-	if s.counters["injected_lossy_network"]+s.counters["injected_broken_client_link"]+s.counters["delayed_client_frames"] == 0 {
-		s.checkCharges()
-	}
+	s.checkCharges()
 	if isMasked {
 		s.checkFaultsWereMasked()
 	}
