@@ -48,6 +48,10 @@ type Config struct {
 	// DisableStandby keeps no idle connection to a second gateway. A silent gateway then delays
 	// operations by StallTimeout instead of about one batch.
 	DisableStandby bool
+	// VerifySettlements checks every settlement and outcome against the matchers' signatures, and leaves a gateway
+	// that forges one. It needs rules version 2. Set it if you do not trust the gateways and ledger nodes. It is
+	// off by default because of its cost to the servers; see journal/trader-proofs.md.
+	VerifySettlements bool
 }
 
 func (c *Config) convert() clientcore.Config {
@@ -55,7 +59,7 @@ func (c *Config) convert() clientcore.Config {
 		Network: c.Network, Gateways: c.Gateways, AfterBatch: c.AfterBatch, OnConnection: c.OnConnection,
 		Traders:        mapSlice(c.Traders, func(trader Trader) clientcore.Trader { return clientcore.Trader(trader) }),
 		BundleInterval: c.BundleInterval, MaxOperationsPerEnvelope: c.MaxOperationsPerEnvelope, MaxPendingOperations: c.MaxPendingOperations,
-		ExpiryBatches: c.ExpiryBatches, StallTimeout: c.StallTimeout, DisableStandby: c.DisableStandby,
+		ExpiryBatches: c.ExpiryBatches, StallTimeout: c.StallTimeout, DisableStandby: c.DisableStandby, VerifySettlements: c.VerifySettlements,
 	}
 	if c.OnEnvelope != nil {
 		converted.OnEnvelope = func(envelope *clientcore.Envelope) { c.OnEnvelope(newEnvelope(c.Network, envelope)) }

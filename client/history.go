@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"iter"
+	"time"
 
 	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/trader/clientconn"
@@ -20,6 +21,8 @@ type HistoryQuery struct {
 	Kinds []RecordKind
 	// ClientOrderID, if set, selects only the records of the orders with that ID.
 	ClientOrderID *uint64
+	// Account, if set, selects only the openings, fills, movements and postings of that account.
+	Account *AccountID
 }
 
 // HistoryPage is a run of whole batches that have a selected record. Any page may be empty.
@@ -31,7 +34,7 @@ type HistoryPage struct {
 
 // GetHistory returns the first page of query.
 func (c *Client) GetHistory(ctx context.Context, query HistoryQuery) (*HistoryPage, error) {
-	reply, err := c.readWholeBatches(ctx, query)
+	reply, err := c.readWholeBatches(ctx, query, false)
 	if err != nil {
 		return nil, err
 	}
@@ -58,14 +61,14 @@ func (c *Client) GetHistory(ctx context.Context, query HistoryQuery) (*HistoryPa
 }
 
 // readWholeBatches reads the gateway's pages until it has a whole batch, or a page has no fragment.
-func (c *Client) readWholeBatches(ctx context.Context, query HistoryQuery) (*kiwarav1.History, error) {
+func (c *Client) readWholeBatches(ctx context.Context, query HistoryQuery, needsProofs bool) (*kiwarav1.History, error) {
 	whole := &kiwarav1.History{}
 	var partial *kiwarav1.SettledBatch
 	for {
 		body := &kiwarav1.ClientMessage_GetHistory{GetHistory: &kiwarav1.GetHistory{
 			Trader: uint32(query.Trader), FirstBatch: query.FirstBatch, LastBatch: query.LastBatch, NewestFirst: query.NewestFirst,
 			Kinds: convertAll[kiwarav1.RecordKind](query.Kinds), Canonical: true, Fragments: true, Offset: whole.NextOffset,
-			LastRecordKind: uint32(protocol.GetLastRecordKind()), ClientOrderId: query.ClientOrderID,
+			LastRecordKind: uint32(protocol.GetLastRecordKind()), ClientOrderId: query.ClientOrderID, Account: (*uint64)(query.Account), Proofs: needsProofs,
 		}}
 		page, err := clientconn.RunQuery(ctx, c.connection, &kiwarav1.ClientMessage{Body: body}, (*kiwarav1.ServerMessage).GetHistory)
 		if err != nil {
@@ -109,4 +112,12 @@ func (c *Client) ReadHistory(ctx context.Context, query HistoryQuery) iter.Seq2[
 			next = page.Next
 		}
 	}
+}
+
+// FindBatch returns the first batch whose time is not before instant, or the next batch to settle if there is none.
+// The history of a period is that from FindBatch(start) to FindBatch(end) - 1.
+func (c *Client) FindBatch(ctx context.Context, instant time.Time) (uint64, error) {
+	body := &kiwarav1.ClientMessage_FindBatch{FindBatch: &kiwarav1.FindBatch{TimeMs: uint64(max(instant.UnixMilli(), 0))}}
+	found, err := clientconn.RunQuery(ctx, c.connection, &kiwarav1.ClientMessage{Body: body}, (*kiwarav1.ServerMessage).GetFoundBatch)
+	return found.GetFirstBatch(), err
 }

@@ -25,12 +25,13 @@ type commandLine struct {
 
 	// Trading.
 	Order          cli.OrderCommand          `cmd:"" group:"trading" help:"Place, replace, cancel and list orders."`
-	Balances       cli.BalancesCommand       `cmd:"" group:"trading" help:"Show your balances, reserved funds included."`
+	Balances       cli.BalancesCommand       `cmd:"" group:"trading" help:"Show your balances, with their reserved and available parts."`
 	Fills          cli.FillsCommand          `cmd:"" group:"trading" help:"Show your latest fills."`
 	Statement      cli.StatementCommand      `cmd:"" group:"trading" help:"Export your fills and balance changes as CSV."`
 	Market         cli.MarketCommand         `cmd:"" group:"trading" help:"List, watch and administer markets."`
 	Asset          cli.AssetCommand          `cmd:"" group:"trading" help:"List, transfer, issue and register assets."`
 	Trader         cli.TraderCommand         `cmd:"" group:"trading" help:"Manage accounts and keys, and register traders."`
+	Proof          cli.ProofCommand          `cmd:"" group:"trading" help:"Save the proof of a fill, a transfer or a balance, and verify one offline."`
 	Resolve        cli.ResolveCommand        `cmd:"" group:"trading" help:"Find out whether a command with an unknown status was applied, rejected or expired."`
 	Acknowledgment cli.AcknowledgmentCommand `cmd:"" group:"trading" help:"Verify a saved acknowledgment offline."`
 	Fix            fixCommand                `cmd:"" group:"trading" help:"Run a FIX 4.4 bridge beside your key."`

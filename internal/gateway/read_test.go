@@ -119,7 +119,7 @@ func TestQueriesReflectSettledState(t *testing.T) {
 	balances := client.callGateway(&kiwarav1.GetBalances{Trader: 1, Accounts: []uint64{3, 2}}).GetBalances()
 	require.GreaterOrEqual(t, balances.Batch, batch)
 	require.Len(t, balances.Balances, 6)
-	requireEqualMessages(t, &kiwarav1.Balance{Account: 2, Asset: 1, Amount: protocoltest.InitialBalance + 10}, balances.Balances[1])
+	requireEqualMessages(t, &kiwarav1.Balance{Account: 2, Asset: 1, Amount: protocoltest.InitialBalance + 10, Available: protocoltest.InitialBalance + 10}, balances.Balances[1])
 	requireEqualMessages(t, &kiwarav1.AccountRange{First: 2, Count: 2}, client.callGateway(&kiwarav1.GetTrader{Trader: 1}).GetTrader().Accounts[0])
 
 	market := client.callGateway(&kiwarav1.GetMarket{}).GetMarket()

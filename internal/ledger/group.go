@@ -114,7 +114,9 @@ func (g *group) createComponents() (err error) {
 		ListSubscriptions: g.listSubscriptions, OnDurable: g.onDurable, OnApplied: g.handleApplied,
 		OnApplyQueued: func(batch uint64) { g.snapshots.CaptureIfDue(batch, g.state, g.stateQueue) },
 	})
-	g.queries = query.NewServer(g.environment, query.Config{History: g.history, State: g.state, StateQueue: g.stateQueue, OnReadError: g.handleReadError})
+	g.queries = query.NewServer(g.environment, query.Config{
+		History: g.history, State: g.state, StateQueue: g.stateQueue, ProveBalances: files.ProveBalances, OnReadError: g.handleReadError,
+	})
 	g.backfiller = recovery.NewBackfiller(g.environment, g.history, g.fileQueue, g.assembler.FetchOld)
 	g.repairer = recovery.NewRepairer(g.environment, g.history, g.fileQueue, g.assembler.FetchOld)
 	g.downloader = recovery.NewDownloader(g.environment, g.network, g.peers, func() { g.recovery.Advance() })

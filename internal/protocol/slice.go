@@ -66,6 +66,17 @@ type Section struct {
 	Encoded []byte
 }
 
+// GetRank orders the sections of one trader, given the shard of s: its parts, then its own shard, then the other shards.
+func (s *Section) GetRank(shard, shardCount int) int {
+	switch trader := TraderID(s.ID); {
+	case s.Kind == SectionTraderPart:
+		return GetPartIndex(trader, shard, shardCount)
+	case ShardOf(trader, shardCount) == shard:
+		return shardCount
+	}
+	return 2*shardCount - shard
+}
+
 // AppendSliceHeader appends the bytes that precede the sections. On their own they are the empty slice.
 func AppendSliceHeader(buffer []byte) []byte { return append(buffer, SliceVersion) }
 

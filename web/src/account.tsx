@@ -47,6 +47,8 @@ export function AccountPanel({ client, account }: { client: Client; account: num
         columns={{
           Asset: ({ asset }) => catalog.getAsset(asset).symbol,
           Balance: ({ asset, amount }) => catalog.getAsset(asset).amount.format(amount),
+          Reserved: ({ asset, reserved }) => catalog.getAsset(asset).amount.format(reserved),
+          Available: ({ asset, available }) => catalog.getAsset(asset).amount.format(available),
         }}
       />
       <Table

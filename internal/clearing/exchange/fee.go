@@ -8,8 +8,6 @@ type feeCredit uint32
 
 // computeFee returns the fee for a further notional, and the order's credit after paying it.
 func computeFee(notional int64, ratePPM uint32, credit feeCredit) (int64, feeCredit) {
-	const denominator = protocol.FeeRateDenominator
-	millions, remainder := uint64(notional)/denominator, uint64(notional)%denominator
-	roundedUp := remainder*uint64(ratePPM) + denominator - 1 - uint64(credit)
-	return int64(millions*uint64(ratePPM) + roundedUp/denominator), feeCredit(denominator - 1 - roundedUp%denominator)
+	fee, next := protocol.ComputeFee(notional, ratePPM, uint32(credit))
+	return fee, feeCredit(next)
 }

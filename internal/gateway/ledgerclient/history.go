@@ -33,6 +33,8 @@ type HistoryQuery struct {
 	EndedOrderID *uint64
 	// OrderID, if set, selects only the records of that client order ID. It implies EventsOnly.
 	OrderID *uint64
+	// Proofs replaces the records of each section with its proof.Section.Proven.
+	Proofs bool
 }
 
 // HistoryPage answers a HistoryQuery for the batches FirstBatch to LastBatch: a
@@ -55,6 +57,9 @@ func (r *Reader) ReadHistory(history HistoryQuery, done func(HistoryPage, error)
 		Kind: ledgerrpc.QueryHistory, Traders: sortDistinct(history.Traders), Instruments: sortDistinct(history.Instruments),
 		FirstBatch: max(history.FirstBatch, 1), Batch: history.LastBatch, NewestFirst: history.NewestFirst, AllInstruments: history.AllInstruments,
 	}
+	if history.Proofs {
+		query.Kind = ledgerrpc.QueryProvenHistory
+	}
 	if history.EndedOrderID != nil {
 		query.Kind, query.FirstOrderID = ledgerrpc.QueryOrderEnd, *history.EndedOrderID
 	}
@@ -68,7 +73,7 @@ func (r *Reader) ReadHistory(history HistoryQuery, done func(HistoryPage, error)
 	switch {
 	case query.BatchCount() == 0:
 		done(merge(nil), nil)
-	case len(query.Traders) == 1 && (history.EventsOnly || query.Kind != ledgerrpc.QueryHistory):
+	case len(query.Traders) == 1 && (history.EventsOnly || history.EndedOrderID != nil || history.OrderID != nil):
 		r.readEvents(query, done, merge)
 	default:
 		gatherReplies(r, r.splitHistoryQuery(query, r.listHistoryShards(&history)), done, merge)

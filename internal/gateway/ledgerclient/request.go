@@ -16,7 +16,7 @@ const (
 	// timeout then doubles, so that a query fails after about three seconds.
 	firstRequestTimeout = 50 * time.Millisecond
 	// A page that starts oldHistoryBatches back may come from the archive, and a shorter
-	// timeout than minOldHistoryTimeout would make every replica decode it.
+	// timeout than minOldHistoryTimeout would make every replica decode it. A snapshot takes as long.
 	oldHistoryBatches    = 256
 	minOldHistoryTimeout = 400 * time.Millisecond
 	maxRequestAttempts   = 6
@@ -63,7 +63,7 @@ func (r *Reader) attemptRequest(request *request) {
 		request.nextReplica = replica + 1
 	}
 	timeout := firstRequestTimeout << request.attemptCount
-	if query.Kind.IsHistory() && query.GetScanBatch(0)+oldHistoryBatches < r.watermark.Batch() {
+	if query.Kind == ledgerrpc.QueryBalanceProof || query.Kind.IsHistory() && query.GetScanBatch(0)+oldHistoryBatches < r.watermark.Batch() {
 		timeout = max(timeout, minOldHistoryTimeout)
 	}
 	request.cancelTimer = r.environment.After(timeout, func() { r.attemptRequest(request) })

@@ -5,6 +5,7 @@ import (
 
 	"kiwara.example/kiwara/internal/gateway/ledgerclient"
 	"kiwara.example/kiwara/internal/gateway/records"
+	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
 	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
 )
 
@@ -17,30 +18,40 @@ const (
 // catalogCache keeps the catalog, which every client loads and which takes a read
 // of every shard, until a batch changes it.
 type catalogCache struct {
-	// message is immutable. It is current if its batch is at least changedBatch.
-	message *kiwarav1.Catalog
+	// message and listings are immutable. They are current if their batch is at least changedBatch.
+	message  *kiwarav1.Catalog
+	listings []ledgerrpc.Listing
 	// changedBatch is the last batch that may have changed the catalog.
 	changedBatch uint64
 	// waiters is not empty while a read is in progress.
-	waiters []*query
+	waiters []func(ledgerclient.Catalog, error)
 }
 
 func (c *catalogCache) readCatalog(q *query) {
 	ledger, request := q.service.ledger, q.request.GetGetCatalog()
 	q.batch = q.service.publishedBatch
-	switch q.selectBatch(request.Batch); {
-	case q.batch < c.changedBatch || q.batch > q.service.publishedBatch:
+	if q.selectBatch(request.Batch); q.batch < c.changedBatch || q.batch > q.service.publishedBatch {
 		ledger.ReadCatalog(q.batch, replyOnRead(q, func(catalog ledgerclient.Catalog) *kiwarav1.ServerMessage {
 			q.cost += 2*catalogEstimate + rowCost*time.Duration(len(catalog.Assets)+len(catalog.Listings))
 			return q.buildCatalogPage(records.ConvertCatalog(q.batch, catalog), request)
 		}))
-	case c.message != nil && c.message.Batch >= c.changedBatch:
-		cached := c.message
+	} else if cached := c.message; c.isCurrent() {
 		q.replyOffLoop(func() *kiwarav1.ServerMessage { return q.buildCatalogPage(cached, request) })
-	default:
-		if c.waiters = append(c.waiters, q); len(c.waiters) == 1 {
-			c.fillCache(ledger, q.service.publishedBatch)
-		}
+	} else {
+		c.waitUntilCurrent(q, func() { c.readCatalog(q) })
+	}
+}
+
+func (c *catalogCache) isCurrent() bool { return c.message != nil && c.message.Batch >= c.changedBatch }
+
+// waitUntilCurrent calls done once the cache is current, or fails q.
+func (c *catalogCache) waitUntilCurrent(q *query, done func()) {
+	if c.isCurrent() {
+		done()
+		return
+	}
+	if c.waiters = append(c.waiters, onRead(q, func(ledgerclient.Catalog) { c.waitUntilCurrent(q, done) })); len(c.waiters) == 1 {
+		c.fillCache(q.service.ledger, q.service.publishedBatch)
 	}
 }
 
@@ -48,14 +59,10 @@ func (c *catalogCache) fillCache(ledger *ledgerclient.Reader, batch uint64) {
 	ledger.ReadCatalog(batch, func(catalog ledgerclient.Catalog, err error) {
 		waiters := c.waiters
 		if c.waiters = nil; err == nil {
-			c.message = records.ConvertCatalog(batch, catalog)
+			c.message, c.listings = records.ConvertCatalog(batch, catalog), catalog.Listings
 		}
-		for _, waiter := range waiters {
-			if err != nil {
-				waiter.fail(records.ConvertError(err))
-			} else {
-				c.readCatalog(waiter)
-			}
+		for _, resume := range waiters {
+			resume(catalog, err)
 		}
 	})
 }

@@ -42,13 +42,18 @@ func getNextBatch(page *ledgerclient.HistoryPage, newestFirst bool) uint64 {
 func (q *query) planHistory(request *kiwarav1.GetHistory) plan {
 	trader := protocol.TraderID(request.Trader)
 	excludedKinds, failure := getExcludedKinds(request.Kinds, request.LastRecordKind)
-	selected := records.Selection{Traders: []protocol.TraderID{trader}, KnowsOnlyRules1: request.LastRecordKind == 0,
-		ExcludedKinds: excludedKinds, Canonical: request.Canonical, Fragments: request.Fragments}
+	selected := records.Selection{
+		Traders: []protocol.TraderID{trader}, ExcludedKinds: excludedKinds, Canonical: request.Canonical, Fragments: request.Fragments,
+		Proofs: request.Proofs, Account: (*protocol.AccountID)(request.Account), KnowsOnlyRules1: request.LastRecordKind == 0,
+	}
+	if request.Proofs && (len(request.Kinds) > 0 || request.ClientOrderId != nil || request.Account != nil) {
+		failure = session.NewError(kiwarav1.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "proofs excludes kinds, client_order_id and account")
+	}
 	failure = cmp.Or(q.session.CheckTrader(request.Trader), failure, session.CheckArgument("offset", request.Offset, 0, math.MaxUint32))
 	return plan{failure, historyEstimate, func() {
 		history := ledgerclient.HistoryQuery{
 			Traders: selected.Traders, FirstBatch: request.FirstBatch, LastBatch: min(cmp.Or(request.LastBatch, q.batch), q.batch),
-			NewestFirst: request.NewestFirst, EventsOnly: excludedKinds>>protocol.RecordPosting&1 == 1, OrderID: request.ClientOrderId,
+			NewestFirst: request.NewestFirst, EventsOnly: excludedKinds>>protocol.RecordPosting&1 == 1, OrderID: request.ClientOrderId, Proofs: request.Proofs,
 		}
 		q.service.ledger.ReadHistory(history, onRead(q, func(page ledgerclient.HistoryPage) {
 			var frame []byte
@@ -101,6 +106,23 @@ func getExcludedKinds(kinds []kiwarav1.RecordKind, lastKind uint32) (excluded ui
 		excluded &^= 1 << kind
 	}
 	return excluded, nil
+}
+
+// searchBatch answers a FindBatch whose result is from lowBatch to highBatch. Batch times never decrease.
+func (q *query) searchBatch(timeMS, lowBatch, highBatch uint64) {
+	if lowBatch == highBatch {
+		q.reply(&kiwarav1.ServerMessage{Body: &kiwarav1.ServerMessage_FoundBatch{FoundBatch: &kiwarav1.FoundBatch{Batch: q.batch, FirstBatch: lowBatch}}})
+		return
+	}
+	// The distance from the latest batch at most doubles, so that a recent time needs no archived batch.
+	probe := highBatch - min((highBatch-lowBatch+1)/2, max(q.batch+1-highBatch, ledgerrpc.RecentHistoryBatches))
+	q.service.ledger.ReadBatchTime(probe, q.getClient(), onRead(q, func(reply *ledgerrpc.Reply) {
+		if q.cost += shardCost + reply.Cost; uint64(reply.TimeMS) >= timeMS {
+			q.searchBatch(timeMS, lowBatch, probe)
+		} else {
+			q.searchBatch(timeMS, probe+1, highBatch)
+		}
+	}))
 }
 
 func (q *query) planOrderStatus(request *kiwarav1.GetOrderStatus) plan {

@@ -36,6 +36,10 @@ const (
 	shardCost     = 30 * time.Microsecond
 	rowCost       = time.Microsecond
 	replyByteCost = 2 * time.Nanosecond
+	// jsonByteCost is for converting one byte of a reply to JSON.
+	jsonByteCost      = 150 * time.Nanosecond
+	scannedOrderCost  = 100 * time.Nanosecond
+	typicalShardCount = 32
 )
 
 // Service answers the queries of all sessions. One event loop must make all calls.
@@ -156,6 +160,14 @@ func (q *query) makePlan() plan {
 		return q.planOrderStatus(body.GetOrderStatus)
 	case *kiwarav1.ClientMessage_GetHistory:
 		return q.planHistory(body.GetHistory)
+	case *kiwarav1.ClientMessage_FindBatch:
+		return plan{estimate: historyEstimate, run: func() { q.searchBatch(body.FindBatch.GetTimeMs(), 1, q.batch+1) }}
+	case *kiwarav1.ClientMessage_GetBalanceProof:
+		return q.planBalanceProof(body.GetBalanceProof)
+	case *kiwarav1.ClientMessage_GetDepth:
+		return q.planDepth(body.GetDepth)
+	case *kiwarav1.ClientMessage_GetTrades:
+		return q.planTrades(body.GetTrades)
 	case *kiwarav1.ClientMessage_GetMarket:
 		return plan{run: func() { q.readMarket(body.GetMarket) }}
 	case *kiwarav1.ClientMessage_GetCatalog:
@@ -175,7 +187,18 @@ func (q *query) selectBatch(pageBatch *uint64) {
 	}
 }
 
+// getClient returns the party that the ledger charges for q's reads of public data.
+func (q *query) getClient() ledgerrpc.ClientID {
+	if trader := q.session.GetFirstTrader(); trader != nil {
+		return ledgerrpc.GetTraderClient(trader.ID)
+	}
+	return ledgerrpc.AnonymousClient
+}
+
 func (q *query) finish(frame []byte) {
+	if q.session.ConvertsToJSON {
+		q.cost += jsonByteCost * time.Duration(len(frame))
+	}
 	decrementCount(q.service.sessionCounts, q.session)
 	decrementCount(q.service.ownerCounts, q.owner)
 	if q.session.SendFrame(frame); q.finishJob != nil {

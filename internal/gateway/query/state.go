@@ -49,25 +49,28 @@ func (q *query) planBalances(request *kiwarav1.GetBalances) plan {
 }
 
 func (q *query) readBalances(request *kiwarav1.GetBalances) {
-	const typicalShardCount = 32
 	trader, accounts := protocol.TraderID(request.Trader), records.SortIDs[protocol.AccountID](request.Accounts)
 	q.cost += shardCost*time.Duration(min(len(accounts), typicalShardCount)-1) + rowCost*time.Duration(len(accounts))
-	buildPage := func(page ledgerclient.BalancePage) *kiwarav1.ServerMessage {
+	replyWithPage := func(page ledgerclient.BalancePage) {
 		q.cost += rowCost * time.Duration(len(page.Balances))
-		balances := &kiwarav1.Balances{Batch: q.batch, Balances: records.ConvertEach(page.Balances, records.ConvertBalance)}
-		if page.Next != nil {
-			balances.Next = &kiwarav1.BalanceKey{Account: uint64(page.Next.Account), Asset: uint32(page.Next.Asset)}
-		}
-		return &kiwarav1.ServerMessage{Body: &kiwarav1.ServerMessage_Balances{Balances: balances}}
+		q.readReservations(trader, page.Balances, func(reserved reservations) {
+			q.replyOffLoop(func() *kiwarav1.ServerMessage {
+				balances := &kiwarav1.Balances{Batch: q.batch, Balances: records.ConvertEach(page.Balances, reserved.convertBalance)}
+				if page.Next != nil {
+					balances.Next = &kiwarav1.BalanceKey{Account: uint64(page.Next.Account), Asset: uint32(page.Next.Asset)}
+				}
+				return &kiwarav1.ServerMessage{Body: &kiwarav1.ServerMessage_Balances{Balances: balances}}
+			})
+		})
 	}
 	if q.selectBatch(request.Batch); request.Limit == 0 && request.First == nil {
-		q.service.ledger.ReadBalances(q.batch, trader, accounts, replyOnRead(q, func(balances []ledgerrpc.Balance) *kiwarav1.ServerMessage {
-			return buildPage(ledgerclient.BalancePage{Balances: balances})
+		q.service.ledger.ReadBalances(q.batch, trader, accounts, onRead(q, func(balances []ledgerrpc.Balance) {
+			replyWithPage(ledgerclient.BalancePage{Balances: balances})
 		}))
 		return
 	}
 	first := ledgerrpc.BalanceKey{Account: protocol.AccountID(request.First.GetAccount()), Asset: protocol.AssetID(request.First.GetAsset())}
-	q.service.ledger.ReadBalancePage(q.batch, trader, accounts, first, int(cmp.Or(request.Limit, kiwarav1.MaxPageLimit)), replyOnRead(q, buildPage))
+	q.service.ledger.ReadBalancePage(q.batch, trader, accounts, first, int(cmp.Or(request.Limit, kiwarav1.MaxPageLimit)), onRead(q, replyWithPage))
 }
 
 func (q *query) planOpenOrders(request *kiwarav1.GetOpenOrders) plan {

@@ -130,11 +130,6 @@ func ConvertAccountRange(accounts *ledgerrpc.AccountRange) *kiwarav1.AccountRang
 	return &kiwarav1.AccountRange{First: uint64(accounts.First), Count: uint64(accounts.Count)}
 }
 
-// ConvertBalance returns the API form of balance.
-func ConvertBalance(balance *ledgerrpc.Balance) *kiwarav1.Balance {
-	return &kiwarav1.Balance{Account: uint64(balance.Account), Asset: uint32(balance.Asset), Amount: balance.Amount}
-}
-
 // ConvertMarketData returns the API form of data.
 func ConvertMarketData(data *protocol.MarketData) *kiwarav1.MarketData {
 	return &kiwarav1.MarketData{
@@ -179,7 +174,7 @@ func ConvertError(err error) *kiwarav1.Error {
 	switch {
 	case errors.Is(err, ledgerclient.ErrUnavailable):
 		code = kiwarav1.ErrorCode_ERROR_CODE_UNAVAILABLE
-	case errors.Is(err, ledgerclient.ErrNotFound):
+	case errors.Is(err, ledgerclient.ErrNotFound), errors.Is(err, ledgerrpc.ErrUnprovable):
 		code = kiwarav1.ErrorCode_ERROR_CODE_NOT_FOUND
 	case errors.Is(err, ledgerclient.ErrNotOwner):
 		code = kiwarav1.ErrorCode_ERROR_CODE_PERMISSION_DENIED

@@ -22,6 +22,7 @@ const (
 	marketsField
 	tickersField
 	hasMoreField
+	certificateField
 )
 
 // The field numbers of TraderRecords.
@@ -29,6 +30,7 @@ const (
 	traderField protowire.Number = iota + 1
 	recordsField
 	canonicalRecordsField
+	provenSectionsField
 )
 
 const (
@@ -71,6 +73,9 @@ func (e *Encoder) EncodeFragment(view *View, selected *Selection, offset int) (F
 		e.end = offset + fragmentBytes
 	}
 	header := appendVarint(appendVarint(e.fragment.Body[:0], batchField, view.header.Batch), timeField, uint64(view.header.TimeMS))
+	if selected.Proofs {
+		header = protowire.AppendBytes(protowire.AppendTag(header, certificateField, protowire.BytesType), view.certificate.Append(nil))
+	}
 	e.fragment = Fragment{Body: header, Cost: selected.GetLookupCost()}
 	for _, trader := range selected.Traders {
 		e.appendTrader(trader)
@@ -106,7 +111,9 @@ func (e *Encoder) appendTrader(trader protocol.TraderID) {
 		return
 	}
 	header := appendVarint(make([]byte, 0, 16), traderField, uint64(trader))
-	if e.selected.Canonical {
+	if e.selected.Proofs {
+		header = appendLength(header, provenSectionsField, len(e.traderRecords))
+	} else if e.selected.Canonical {
 		header = appendLength(header, canonicalRecordsField, len(e.traderRecords))
 	}
 	body := appendLength(e.fragment.Body, tradersField, len(header)+len(e.traderRecords))
@@ -118,7 +125,7 @@ func (e *Encoder) appendSection(section *traderSection) {
 	e.offset += len(section.records)
 	switch {
 	case e.err != nil || e.offset <= e.start || !e.includesItem(max(sectionStart, e.start)):
-	case e.selected.copiesSections() && sectionStart >= e.start && e.offset <= e.end:
+	case e.selected.Proofs || e.selected.copiesSections() && sectionStart >= e.start && e.offset <= e.end:
 		e.traderRecords = append(e.traderRecords, section.records...)
 		e.fragment.Cost += copiedByteCost * time.Duration(len(section.records))
 	default:
@@ -132,7 +139,7 @@ func (e *Encoder) appendRecords(section *traderSection, sectionStart int) {
 	reader.Reset(&protocol.Section{Kind: protocol.SectionTrader, Records: section.records})
 	for offset := 0; e.err == nil && e.fragment.NextOffset == 0 && reader.Next(); offset = reader.Offset() {
 		byteCost := filteredByteCost
-		if e.includesItem(sectionStart+offset) && e.isSelected(reader.Kind, section) {
+		if e.includesItem(sectionStart+offset) && e.isSelected(reader.Kind, section) && e.selected.selectsAccount(&reader.Record) {
 			switch isDowngraded := e.selected.KnowsOnlyRules1 && downgradeRecord(&reader.Record); {
 			case e.selected.Canonical && isDowngraded:
 				e.traderRecords = reader.Append(e.traderRecords)

@@ -50,6 +50,10 @@ type Selection struct {
 	Tickers, Canonical, Fragments bool
 	// KnowsOnlyRules1 is set for a request without last_record_kind, which also excludes some kinds.
 	KnowsOnlyRules1 bool
+	// Proofs needs batches that were read with ledgerclient.HistoryQuery.Proofs, unless they have none of Traders.
+	Proofs bool
+	// Account, if set, omits the records that do not name it.
+	Account *protocol.AccountID
 }
 
 // SortIDs returns a strictly increasing copy of ids.
@@ -79,7 +83,23 @@ func (s *Selection) AddToFilter(filter *ledgerrpc.Filter) (isChanged bool) {
 	return isChanged
 }
 
-func (s *Selection) copiesSections() bool { return s.Canonical && s.ExcludedKinds == 0 }
+func (s *Selection) copiesSections() bool {
+	return s.Canonical && s.ExcludedKinds == 0 && s.Account == nil
+}
+
+func (s *Selection) selectsAccount(record *protocol.Record) bool {
+	switch {
+	case s.Account == nil:
+		return true
+	case record.Kind == protocol.RecordOrderOpened:
+		return record.Order.Account == *s.Account
+	case record.Kind == protocol.RecordFill:
+		return record.Fill.Account == *s.Account
+	case record.Kind == protocol.RecordMovement:
+		return record.Movement.Account == *s.Account
+	}
+	return record.Kind == protocol.RecordPosting && record.Posting.Account == *s.Account
+}
 
 func (s *Selection) getRecordByteCost() time.Duration {
 	switch {

@@ -17,7 +17,8 @@ import (
 // View locates the sections of one settled batch, and encodes its market data once for
 // all subscribers. It is safe for concurrent use.
 type View struct {
-	header protocol.ResultHeader
+	header      protocol.ResultHeader
+	certificate *protocol.ResultCertificate
 	// buckets is a hash table of lists in sections, each in the order of traderSection.rank. Trader
 	// IDs are dense and sorted within a slice, so their low bits give few collisions.
 	buckets []int32
@@ -29,10 +30,9 @@ type View struct {
 }
 
 type traderSection struct {
-	records []byte
-	trader  protocol.TraderID
-	next    int32
-	// rank orders a trader's sections: its parts, then its own shard, then the other shards.
+	records     []byte
+	trader      protocol.TraderID
+	next        int32
 	rank        int32
 	onHomeShard bool
 }
@@ -51,7 +51,7 @@ func NewView(batch *ledgerclient.Batch) (*View, error) {
 	const typicalSectionBytes, maxInitialSections = 48, 1 << 17
 	capacity := 1 + min(CountSliceBytes(batch)/typicalSectionBytes, maxInitialSections)
 	view := &View{
-		header: batch.Certificate.Header, markets: map[protocol.InstrumentID]*market{},
+		header: batch.Certificate.Header, certificate: &batch.Certificate, markets: map[protocol.InstrumentID]*market{},
 		buckets: make([]int32, 1<<bits.Len(uint(capacity))), sections: make([]traderSection, 1, capacity),
 	}
 	view.encodeTickers = sync.OnceValues(view.buildTickers)
@@ -83,12 +83,7 @@ func CountSliceBytes(batches ...*ledgerclient.Batch) (byteCount int) {
 
 func (v *View) addTraderSection(section *protocol.Section, shard, shardCount int) {
 	trader := protocol.TraderID(section.ID)
-	added := traderSection{records: section.Records, trader: trader, rank: int32(shardCount), onHomeShard: protocol.ShardOf(trader, shardCount) == shard}
-	if section.Kind == protocol.SectionTraderPart {
-		added.rank = int32(protocol.GetPartIndex(trader, shard, shardCount))
-	} else if !added.onHomeShard {
-		added.rank = int32(2*shardCount - shard)
-	}
+	added := traderSection{records: section.Records, trader: trader, rank: int32(section.GetRank(shard, shardCount)), onHomeShard: protocol.ShardOf(trader, shardCount) == shard}
 	v.sections = append(v.sections, added)
 	link, index := v.getBucket(trader), int32(len(v.sections)-1)
 	for *link != 0 && v.sections[*link].rank < added.rank {

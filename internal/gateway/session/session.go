@@ -65,6 +65,8 @@ func NewTrader(id protocol.TraderID) *Trader {
 type Session struct {
 	// Challenge is immutable.
 	Challenge protocol.Challenge
+	// ConvertsToJSON makes each reply cost more. It is set before the first request.
+	ConvertsToJSON bool
 
 	registry   *Registry
 	connection Connection

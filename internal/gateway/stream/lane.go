@@ -130,11 +130,13 @@ func admitDeliveries(meter *records.Meter, deliveries []delivery) {
 			continue
 		}
 		ownCost, extraCost := meter.MeasureSelection(&current.stream.selection)
+		// Pushed excerpts have no proofs, so such a stream replays each batch that has its records.
+		needsProofs := current.stream.selection.Proofs && ownCost+extraCost > 0
 		if current.needsFrame = current.isDue || ownCost+extraCost > 0; ownCost == 0 && extraCost > 0 {
 			extraCost += frameCost
 		}
 		current.cost = fixedCost + extraCost
-		current.isAdmitted = used.own+ownCost <= maxOwnCost && extraCost <= room && (!current.needsFrame || current.stream.session.IsWritable())
+		current.isAdmitted = !needsProofs && used.own+ownCost <= maxOwnCost && extraCost <= room && (!current.needsFrame || current.stream.session.IsWritable())
 		if !current.isAdmitted {
 			ownCost, extraCost = 0, 0
 		}

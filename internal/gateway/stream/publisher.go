@@ -70,7 +70,11 @@ func NewPublisher(environment node.Environment, ledger Ledger, scheduler *budget
 // OpenStream answers a Subscribe.
 func (p *Publisher) OpenStream(client *session.Session, requestID uint64, request *kiwarav1.Subscribe) {
 	p.CloseStream(client, requestID)
-	if failure := p.registry.checkSubscription(client, request); failure != nil {
+	failure := p.registry.checkSubscription(client, request)
+	if request.Proofs && (request.Tickers || len(request.Instruments) > 0) {
+		failure = session.NewError(kiwarav1.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "proofs excludes instruments and tickers")
+	}
+	if failure != nil {
 		client.SendError(requestID, failure)
 		return
 	}
@@ -78,7 +82,7 @@ func (p *Publisher) OpenStream(client *session.Session, requestID uint64, reques
 		selection: records.Selection{
 			Traders: records.SortIDs[protocol.TraderID](request.Traders), Instruments: records.SortIDs[protocol.InstrumentID](request.Instruments),
 			ExcludedKinds: records.GetUnknownKinds(request.LastRecordKind), KnowsOnlyRules1: request.LastRecordKind == 0,
-			Tickers: request.Tickers, Canonical: request.Canonical, Fragments: request.Fragments,
+			Tickers: request.Tickers, Canonical: request.Canonical, Fragments: request.Fragments, Proofs: request.Proofs,
 		},
 		requestID: requestID, session: client, owner: client.GetOwner(), everyBatch: request.EveryBatch, lane: &p.settlements,
 		openedBatch: p.ledger.Watermark(), position: p.ledger.Watermark(), liveCost: maxOwnerExtraCost / 64,

@@ -1,6 +1,7 @@
 package stream
 
 import (
+	"errors"
 	"math"
 	"slices"
 	"time"
@@ -116,7 +117,7 @@ func (q *replayQueue) takeGroup() (group []*replay) {
 		totalIDCount := idCount + candidate.stream.selection.CountIDs()
 		distance := max(first.position, candidate.position) - min(first.position, candidate.position)
 		canShare := first.sharesPages() && candidate.stream.sharesPages() && distance <= maxReplayGroupDistance && totalIDCount <= ledgerrpc.MaxQueryIDs
-		if len(group) > 0 && !canShare {
+		if len(group) > 0 && (!canShare || candidate.stream.selection.Proofs != first.selection.Proofs) {
 			return false
 		}
 		group, idCount = append(group, candidate), totalIDCount
@@ -127,7 +128,7 @@ func (q *replayQueue) takeGroup() (group []*replay) {
 
 // readPage encodes the next page of history for group, if it can be read, and calls done after returning.
 func (r *replayer) readPage(group []*replay, done func()) {
-	query := ledgerclient.HistoryQuery{FirstBatch: math.MaxUint64}
+	query := ledgerclient.HistoryQuery{FirstBatch: math.MaxUint64, Proofs: group[0].stream.selection.Proofs}
 	for _, current := range group {
 		selected := &current.stream.selection
 		current.lastBatch = current.stream.lane.publishedBatch
@@ -143,6 +144,11 @@ func (r *replayer) readPage(group []*replay, done func()) {
 	}
 	r.ledger.ReadHistory(query, func(page ledgerclient.HistoryPage, err error) {
 		if err != nil {
+			for _, current := range group {
+				if errors.Is(err, ledgerrpc.ErrUnprovable) && current.position+1 == query.FirstBatch {
+					current.err = err
+				}
+			}
 			r.environment.After(replayRetryDelay, done)
 			return
 		}

@@ -6,6 +6,7 @@ import (
 
 	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
+	"kiwara.example/kiwara/internal/protocol/proof"
 )
 
 // A page of history ends at the first of these bounds, which keeps a scan to a
@@ -29,6 +30,8 @@ const (
 	blockCost  = 50 * time.Microsecond
 	recordCost = 10 * time.Microsecond
 	byteCost   = time.Nanosecond
+	// provenByteCost is for hashing a slice and encoding its proofs.
+	provenByteCost = 5 * time.Nanosecond
 )
 
 // pageScan is one history query in progress.
@@ -100,9 +103,12 @@ func (p *pageScan) readBatch(batch uint64) error {
 	}
 	p.readCount, p.readBytes = p.readCount+1, p.readBytes+entry.DataBytes()
 	p.reply.Cost += recordCost + time.Duration(entry.DataBytes())*byteCost
+	if p.query.Kind == ledgerrpc.QueryBatchTime {
+		p.reply.TimeMS = entry.Certificate.Header.TimeMS
+	}
 	selected := ledgerrpc.Entry{Certificate: entry.Certificate}
 	for _, slice := range entry.SelectShards(shards).Slices {
-		if data := p.selectRecords(slice.Data); data != nil {
+		if data := p.selectRecords(&slice); data != nil {
 			selected.Slices = append(selected.Slices, ledgerrpc.Slice{Shard: slice.Shard, Data: data})
 		}
 	}
@@ -115,7 +121,7 @@ func (p *pageScan) readBatch(batch uint64) error {
 // isCandidate reports whether batch may have a section of the query. Instruments
 // are not indexed, because an active one has a section in most batches.
 func (p *pageScan) isCandidate(batch uint64) (bool, error) {
-	if len(p.query.Instruments) > 0 || p.query.AllInstruments {
+	if len(p.query.Instruments) > 0 || p.query.AllInstruments || p.query.Kind == ledgerrpc.QueryBatchTime {
 		return true, nil
 	}
 	var err error
@@ -134,8 +140,8 @@ func (p *pageScan) isCandidate(batch uint64) (bool, error) {
 }
 
 // selectRecords returns nil if slice has nothing that the query asks for.
-func (p *pageScan) selectRecords(slice []byte) []byte {
-	selected, sectionCount := ledgerrpc.SelectSections(slice, func(section *protocol.Section) bool {
+func (p *pageScan) selectRecords(slice *ledgerrpc.Slice) []byte {
+	selected, sectionCount := ledgerrpc.SelectSections(slice.Data, func(section *protocol.Section) bool {
 		isSelected := p.query.SelectsSection(section)
 		p.reply.HasParts = p.reply.HasParts || (isSelected && section.Kind == protocol.SectionTraderPart)
 		return isSelected
@@ -145,6 +151,12 @@ func (p *pageScan) selectRecords(slice []byte) []byte {
 		return nil
 	case p.query.Kind == ledgerrpc.QueryHistory:
 		return selected
+	case p.query.Kind == ledgerrpc.QueryProvenHistory:
+		proven, err := proof.ProveSections(slice, p.query.SelectsSection)
+		if p.reply.Cost += time.Duration(len(slice.Data)+len(proven)) * provenByteCost; err != nil {
+			p.reply.Status = ledgerrpc.StatusUnprovable
+		}
+		return proven
 	default:
 		return selectOrderEvents(selected, p.query)
 	}

@@ -20,6 +20,8 @@ type Config struct {
 	// State is used only in StateQueue.
 	State      *state.State
 	StateQueue node.Queue
+	// ProveBalances answers a ledgerrpc.QueryBalanceProof. It may block.
+	ProveBalances func(*ledgerrpc.Query) ledgerrpc.Reply
 	// OnReadError receives the errors of History.
 	OnReadError func(error)
 }
@@ -29,7 +31,7 @@ type Server struct {
 	environment *ledgerrpc.Fragmenter
 	config      Config
 	// Each kind of read has its own executor, so a lookup never waits for the disk.
-	stateReads, recentReads, historyReads, archivedReads, fetches *fairQueue
+	stateReads, recentReads, historyReads, archivedReads, snapshotReads, fetches *fairQueue
 	// These keep the repetitions of a slow request from adding to the load.
 	queuedQueries map[requestKey]bool
 	queuedFetches map[requestKey]int
@@ -46,7 +48,7 @@ func NewServer(environment *ledgerrpc.Fragmenter, config Config) *Server {
 	return &Server{
 		environment: environment, config: config, stateReads: newFairQueue(config.StateQueue),
 		recentReads: newFairQueue(environment.NewQueue()), historyReads: newFairQueue(environment.NewQueue()), fetches: newFairQueue(environment.NewQueue()),
-		archivedReads: newFairQueue(environment.NewQueue()),
+		archivedReads: newFairQueue(environment.NewQueue()), snapshotReads: newFairQueue(environment.NewQueue()),
 		queuedQueries: map[requestKey]bool{}, queuedFetches: map[requestKey]int{},
 	}
 }
@@ -88,6 +90,8 @@ func Refuse(environment node.Environment, gateway node.ID, query *ledgerrpc.Quer
 
 func (s *Server) selectQueue(query *ledgerrpc.Query) *fairQueue {
 	switch {
+	case query.Kind == ledgerrpc.QueryBalanceProof:
+		return s.snapshotReads
 	case !query.Kind.IsHistory():
 		return s.stateReads
 	case s.config.History.IsPruned(query.GetScanBatch(0)):
@@ -101,6 +105,9 @@ func (s *Server) selectQueue(query *ledgerrpc.Query) *fairQueue {
 
 // answerQuery returns a reply to send, also with an error.
 func (s *Server) answerQuery(query *ledgerrpc.Query) (ledgerrpc.Reply, error) {
+	if query.Kind == ledgerrpc.QueryBalanceProof {
+		return s.config.ProveBalances(query), nil
+	}
 	if query.Kind.IsHistory() {
 		return s.config.History.ScanHistory(query)
 	}

@@ -52,6 +52,8 @@ func (r *read) buildReply() ledgerrpc.Reply {
 		return r.readOpenOrders()
 	case ledgerrpc.QueryOpenOrder:
 		return r.readOpenOrder()
+	case ledgerrpc.QueryAccountOrders, ledgerrpc.QueryInstrumentOrders:
+		return r.scanOrders()
 	case ledgerrpc.QueryListings:
 		return r.readListings()
 	default:

@@ -4,11 +4,11 @@ import (
 	"cmp"
 	"fmt"
 	"sort"
-	"strconv"
 	"time"
 
 	resultarchive "kiwara.example/kiwara/internal/ledger/archive"
 	inputarchive "kiwara.example/kiwara/internal/matcher/archive"
+	"kiwara.example/kiwara/internal/platform/batchrange"
 	"kiwara.example/kiwara/internal/platform/objectstore"
 	"kiwara.example/kiwara/internal/protocol"
 )
@@ -42,27 +42,7 @@ func (a *Archive) newInputReader() inputarchive.Reader {
 }
 
 // Bound is one end of a range, which includes it. The zero Bound is the end of the archive.
-type Bound struct {
-	Batch uint64
-	// firstMS and lastMS are the ends of a day, or both one instant. They apply if text is set.
-	firstMS, lastMS int64
-	text            string
-}
-
-// UnmarshalText accepts a batch number, a day in UTC, or an RFC 3339 time.
-func (b *Bound) UnmarshalText(encoded []byte) error {
-	text := string(encoded)
-	if batch, err := strconv.ParseUint(text, 10, 64); err == nil && batch > 0 {
-		*b = Bound{Batch: batch}
-	} else if day, err := time.Parse(time.DateOnly, text); err == nil {
-		*b = Bound{firstMS: day.UnixMilli(), lastMS: day.AddDate(0, 0, 1).UnixMilli() - 1, text: text}
-	} else if instant, err := time.Parse(time.RFC3339, text); err == nil {
-		*b = Bound{firstMS: instant.UnixMilli(), lastMS: instant.UnixMilli(), text: text}
-	} else {
-		return fmt.Errorf("got %.64q, expected a batch number from 1, a date such as 2030-01-31, or a time such as 2030-01-31T09:30:00Z", text)
-	}
-	return nil
-}
+type Bound = batchrange.Bound
 
 // SelectRange returns the archived batches from from to to.
 func (a *Archive) SelectRange(from, to Bound) (Range, error) {
@@ -71,28 +51,22 @@ func (a *Archive) SelectRange(from, to Bound) (Range, error) {
 	if err != nil || lastBatch == 0 {
 		return Range{}, cmp.Or(err, fmt.Errorf("the archive has no batch of network %s yet", a.Network.ID))
 	}
-	// countBatchesBefore relies on batch times that never decrease.
-	countBatchesBefore := func(timeMS int64) uint64 {
-		return uint64(sort.Search(int(lastBatch), func(index int) bool {
+	// The search relies on batch times that never decrease.
+	var selected Range
+	selected.FirstBatch, selected.LastBatch = batchrange.ResolveBounds(from, to, lastBatch, func(timeMS int64) uint64 {
+		return 1 + uint64(sort.Search(int(lastBatch), func(index int) bool {
 			header, readErr := results.ReadHeader(uint64(index) + 1)
 			err = cmp.Or(err, readErr)
 			return header.TimeMS >= timeMS
 		}))
-	}
-	selected := Range{FirstBatch: cmp.Or(from.Batch, 1), LastBatch: cmp.Or(to.Batch, lastBatch)}
-	if from.text != "" {
-		selected.FirstBatch = countBatchesBefore(from.firstMS) + 1
-	}
-	if to.text != "" {
-		selected.LastBatch = countBatchesBefore(to.lastMS + 1)
-	}
+	})
 	if err != nil || (selected.FirstBatch <= selected.LastBatch && selected.LastBatch <= lastBatch) {
 		return selected, err
 	}
 	first, firstErr := results.ReadHeader(1)
 	last, lastErr := results.ReadHeader(lastBatch)
 	return selected, cmp.Or(firstErr, lastErr, fmt.Errorf("the range from %s to %s is empty or exceeds the archive, which has batches 1 (%s) to %d (%s)",
-		cmp.Or(from.text, fmt.Sprint(selected.FirstBatch)), cmp.Or(to.text, fmt.Sprint(selected.LastBatch)), formatTime(first.TimeMS), lastBatch, formatTime(last.TimeMS)))
+		cmp.Or(from.Text, fmt.Sprint(selected.FirstBatch)), cmp.Or(to.Text, fmt.Sprint(selected.LastBatch)), formatTime(first.TimeMS), lastBatch, formatTime(last.TimeMS)))
 }
 
 func formatTime(timeMS int64) string {

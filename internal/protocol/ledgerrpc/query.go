@@ -54,11 +54,22 @@ const (
 	QueryOrderEnd
 	// QueryOrderEvents is QueryHistory with only the openings, fills, closures and rejections of FirstOrderID.
 	QueryOrderEvents
+	// QueryProvenHistory is QueryHistory whose slices are those of proof.ProveSections.
+	QueryProvenHistory
+	// QueryBatchTime returns the TimeMS of Batch.
+	QueryBatchTime
+	// QueryBalanceProof returns the Proof of Accounts[0], which Trader must own, at a certified
+	// snapshot from FirstBatch to Batch. It is empty if there is none.
+	QueryBalanceProof
+	// QueryAccountOrders returns, unsorted, about Limit of Trader's Orders in Accounts, from FirstOrderID.
+	QueryAccountOrders
+	// QueryInstrumentOrders is QueryAccountOrders for Instruments, and continues with the shard's later traders.
+	QueryInstrumentOrders
 )
 
 // IsHistory reports whether k reads the history rather than the state.
 func (k QueryKind) IsHistory() bool {
-	return k == QueryHistory || k == QueryOrderEnd || k == QueryOrderEvents
+	return k == QueryHistory || k == QueryOrderEnd || k == QueryOrderEvents || k == QueryProvenHistory || k == QueryBatchTime
 }
 
 // ClientID names the party that a read is charged to. A ledger node shares its time equally between them.
@@ -128,6 +139,12 @@ func (q *Query) SelectsSection(section *protocol.Section) (found bool) {
 	return found
 }
 
+// SelectsOrder reports whether order is in one of Accounts or of Instruments.
+func (q *Query) SelectsOrder(order *protocol.Order) bool {
+	_, hasAccount := slices.BinarySearch(q.Accounts, order.Account)
+	return hasAccount || slices.Contains(q.Instruments, order.Instrument)
+}
+
 // Message returns q as a message.
 func (q *Query) Message() node.Message {
 	payload := append(binary.BigEndian.AppendUint64([]byte{queryVersion}, q.ID), byte(q.Kind))
@@ -174,6 +191,7 @@ const (
 	StatusNotFound
 	StatusNotOwner
 	StatusTooLarge
+	StatusUnprovable
 )
 
 // The errors of a Query.
@@ -182,11 +200,12 @@ var (
 	ErrUnavailable = errors.New("no ledger replica can answer at this batch")
 	ErrNotFound    = errors.New("the trader or instrument does not exist")
 	// ErrNotOwner does not disclose whether the account exists.
-	ErrNotOwner = errors.New("an account does not belong to the trader")
-	ErrTooLarge = errors.New("the query or its result exceeds the size limit")
+	ErrNotOwner   = errors.New("an account does not belong to the trader")
+	ErrTooLarge   = errors.New("the query or its result exceeds the size limit")
+	ErrUnprovable = errors.New("a batch of rules version 1 has no proofs")
 )
 
-var statusErrors = [...]error{nil, ErrUnavailable, ErrNotFound, ErrNotOwner, ErrTooLarge}
+var statusErrors = [...]error{nil, ErrUnavailable, ErrNotFound, ErrNotOwner, ErrTooLarge, ErrUnprovable}
 
 // Err returns the error that s stands for, or nil.
 func (s Status) Err() error { return statusErrors[s] }
@@ -213,6 +232,11 @@ type Reply struct {
 	HasParts bool
 	// Cost estimates the time that the query took. It is computed from the rows and bytes read.
 	Cost time.Duration
+	// NextTrader and NextOrderID are the Trader and the FirstOrderID of the next page of an order scan.
+	NextTrader  protocol.TraderID
+	NextOrderID uint64
+	TimeMS      int64
+	Proof       []byte
 }
 
 // Message returns r as a message.
@@ -226,7 +250,8 @@ func (r *Reply) Message() node.Message {
 	payload = codec.AppendList(payload, r.Entries, (*Entry).Append)
 	payload = binary.AppendUvarint(payload, r.ScannedCount)
 	payload = appendUvarints(codec.AppendBool(payload, r.HasMore), uint64(r.NextBalance.Account), uint64(r.NextBalance.Asset))
-	return node.Message{Kind: KindReply, Payload: appendUvarints(codec.AppendBool(payload, r.HasParts), uint64(r.Cost))}
+	payload = appendUvarints(codec.AppendBool(payload, r.HasParts), uint64(r.Cost), uint64(r.NextTrader), r.NextOrderID, uint64(r.TimeMS))
+	return node.Message{Kind: KindReply, Payload: codec.AppendBytes(payload, r.Proof)}
 }
 
 // DecodeReply decodes the payload of a KindReply message.
@@ -247,5 +272,9 @@ func DecodeReply(payload []byte) (*Reply, error) {
 		NextBalance:  BalanceKey{protocol.AccountID(decoder.Uvarint()), protocol.AssetID(decoder.Uvarint32())},
 		HasParts:     decoder.Bool(),
 		Cost:         time.Duration(decoder.Int(math.MaxInt)),
+		NextTrader:   protocol.TraderID(decoder.Uvarint32()),
+		NextOrderID:  decoder.Uvarint(),
+		TimeMS:       int64(decoder.Uvarint()),
+		Proof:        append([]byte(nil), decoder.Bytes(math.MaxInt)...),
 	}, decoder.Finish()
 }

@@ -42,6 +42,12 @@ func (h *Header) Append(buffer []byte) []byte {
 	return append(append(binary.BigEndian.AppendUint64(buffer, h.FirstDetailedBatch), h.SaltKeyDigest[:]...), h.Root[:]...)
 }
 
+// ReadHeader reads what Header.Append wrote.
+func ReadHeader(decoder *codec.Decoder) Header {
+	decoder.Version(headerVersion)
+	return Header{decoder.Uint64(), decoder.Hash(), decoder.Uint64(), decoder.Hash(), decoder.Hash()}
+}
+
 // Digest returns the digest that matchers sign.
 func (h *Header) Digest(network *protocol.Network) protocol.Hash {
 	return network.Digest(protocol.DomainShardState, h.Append(nil))
@@ -110,7 +116,5 @@ func (c *Certificate) Message() node.Message {
 // DecodeCertificate decodes what Certificate.Append wrote.
 func DecodeCertificate(data []byte) (*Certificate, error) {
 	decoder := codec.NewDecoder(data)
-	decoder.Version(headerVersion)
-	header := Header{decoder.Uint64(), decoder.Hash(), decoder.Uint64(), decoder.Hash(), decoder.Hash()}
-	return &Certificate{header, protocol.ReadSignatures(decoder), decoder.Hash(), decoder.Hashes()}, decoder.Finish()
+	return &Certificate{ReadHeader(decoder), protocol.ReadSignatures(decoder), decoder.Hash(), decoder.Hashes()}, decoder.Finish()
 }

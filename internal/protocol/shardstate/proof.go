@@ -9,6 +9,7 @@ import (
 
 	"kiwara.example/kiwara/internal/crypto/merkle"
 	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/protocol/codec"
 )
 
 // AccountProof shows the balances of some accounts of one owner under Header.Root. Of other traders, it
@@ -60,20 +61,37 @@ func (c *Certificate) ProveAccount(id protocol.AccountID, scan func(Visitor) err
 	return proof, nil
 }
 
+// AppendRow appends the row of p.Accounts, which must not be empty.
+func (p *AccountProof) AppendRow(buffer []byte) []byte {
+	buffer = p.Accounts[0].appendRowPrefix(buffer)
+	for _, account := range p.Accounts {
+		buffer = account.AppendContent(buffer)
+	}
+	return buffer
+}
+
+// ReadRow sets p.Accounts from what AppendRow wrote at the end of the decoder's input.
+func (p *AccountProof) ReadRow(decoder *codec.Decoder, shardCount int) {
+	decoder.Version(rowAccount)
+	for id := protocol.AccountID(decoder.Uvarint()); decoder.Remaining() > 0 && len(p.Accounts) < maxLeafAccounts; id += protocol.AccountID(shardCount) {
+		p.Accounts = append(p.Accounts, Account{id, protocol.TraderID(decoder.Uvarint32()), codec.ReadList(decoder, func(decoder *codec.Decoder) Holding {
+			return Holding{protocol.AssetID(decoder.Uvarint32()), decoder.Varint()}
+		})})
+	}
+}
+
 // Verify checks p against a header that signatures certify.
 func (p *AccountProof) Verify(network *protocol.Network, header *Header, signatures protocol.Signatures) error {
 	shardCount := network.Parameters.ShardCount
 	if len(p.Accounts) == 0 {
 		return errors.New("the proof has no account")
 	}
-	row := p.Accounts[0].appendRowPrefix(nil)
 	for i, account := range p.Accounts {
 		if expectedID := p.Accounts[0].ID + protocol.AccountID(i*shardCount); account.ID != expectedID {
 			return fmt.Errorf("accounts[%d] is %d, expected %d", i, account.ID, expectedID)
 		}
-		row = account.AppendContent(row)
 	}
-	leaf := merkle.Leaf{Index: p.LeafIndex, Hash: sha256.Sum256(appendLeaf(nil, p.Salt, row))}
+	leaf := merkle.Leaf{Index: p.LeafIndex, Hash: sha256.Sum256(appendLeaf(nil, p.Salt, p.AppendRow(nil)))}
 	shardLeaf := merkle.Leaf{Index: protocol.ShardOf(p.Accounts[0].ID, shardCount), Hash: p.ShardRoot}
 	return cmp.Or(
 		merkle.Verify(p.ShardRoot, p.LeafCount, []merkle.Leaf{leaf}, p.Path),

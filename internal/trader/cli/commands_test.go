@@ -108,7 +108,7 @@ func checkTrade(t *testing.T, buyer, seller *shell) {
 	seller.expectOutput("order sell AAA-USD 4 99 --one-batch --json", `"fee":"0.41","filled":"4","open":"0","order":"\d+","price":"101.50","state":"filled"}$`)
 	buyer.expectOutput("order list", `EXPIRES 7 2 AAA-USD buy 101.50 10 6 \d+ \S+Z$`)
 	buyer.expectOutput("fills", `FEE ID \S+Z \d+ 2 7 AAA-USD buy 4 101.50 0.41 \d+-1-7$`)
-	buyer.expectOutput("balances", `2 USD 9999593.59 \d+ 2 AAA 1000000004 .* 3 USD 10000000.00`)
+	buyer.expectOutput("balances", `2 USD 9999593.59 \d+ 609.61 9998983.98 2 AAA 1000000004 .* 3 USD 10000000.00`)
 	rows, err := csv.NewReader(strings.NewReader(buyer.expectOutput("statement", `,posting,USD,-406.41,9999593.59`))).ReadAll()
 	require.NoError(t, err)
 	require.Len(t, rows, 4, "the header, one fill and two postings")
@@ -199,7 +199,7 @@ func checkKeysAndAccounts(s *shell) {
 	s.expectOutput("trader create-account", `create_account ok`)
 	s.expectOutput("trader accounts", `^as of batch \d+ ACCOUNT 8 9 \d+$`)
 	s.expectOutput("asset transfer USD 0.25 --to 9", `transfer ok`)
-	s.expectOutput("balances --account 09 --json", `"account":9,"asset":"USD","balance":"10000000.25"`)
+	s.expectOutput("balances --account 09 --json", `"account":9,"asset":"USD","available":"10000000.25","balance":"10000000.25"`)
 
 	publicKey := s.expectOutput("key generate second.key", `^[0-9a-f]{64}$`)
 	s.expectOutput("trader add-key --trade-only "+publicKey, `add_key ok`)

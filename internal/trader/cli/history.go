@@ -5,12 +5,15 @@ import (
 	"context"
 	"encoding/csv"
 	"errors"
+	"fmt"
 	"math"
 	"os"
 	"slices"
 	"strconv"
+	"time"
 
 	"kiwara.example/kiwara/client"
+	"kiwara.example/kiwara/internal/platform/batchrange"
 	"kiwara.example/kiwara/internal/platform/csvtext"
 	"kiwara.example/kiwara/internal/protocol"
 )
@@ -98,9 +101,31 @@ func (s *session) formatStatementRow(settlement *client.Settlement, record *clie
 
 // StatementCommand is `kiwara statement`.
 type StatementCommand struct {
-	FirstBatch uint64 `placeholder:"N" help:"Default: the first batch."`
-	LastBatch  uint64 `placeholder:"N" help:"Default: the latest settled batch."`
+	From       batchrange.Bound  `xor:"first" placeholder:"BATCH|DATE|TIME" help:"Such as 1500, 2030-01-31 (UTC) or 2030-01-31T09:30:00+01:00. Default: the first batch."`
+	To         batchrange.Bound  `xor:"last" placeholder:"BATCH|DATE|TIME" help:"A date includes that whole day. Default: the latest settled batch."`
+	FirstBatch uint64            `xor:"first" placeholder:"N" help:"Like --from N."`
+	LastBatch  uint64            `xor:"last" placeholder:"N" help:"Like --to N."`
+	Account    *client.AccountID `placeholder:"ID" help:"Default: all of your accounts."`
 	traderFlags
+}
+
+func (c *StatementCommand) buildQuery(ctx context.Context, s *session) (query client.HistoryQuery, err error) {
+	if c.Account != nil {
+		if _, err := s.GetBalances(ctx, s.trader, *c.Account); err != nil {
+			return query, fmt.Errorf("--account is %d: %w", *c.Account, err)
+		}
+	}
+	c.From.Batch, c.To.Batch = cmp.Or(c.From.Batch, c.FirstBatch), cmp.Or(c.To.Batch, c.LastBatch)
+	query = client.HistoryQuery{Kinds: []client.RecordKind{client.RecordFill, client.RecordMovement, client.RecordPosting}, Account: c.Account}
+	query.FirstBatch, query.LastBatch = batchrange.ResolveBounds(c.From, c.To, s.catalog.Batch, func(timeMS int64) uint64 {
+		batch, findErr := s.FindBatch(ctx, time.UnixMilli(timeMS))
+		err = cmp.Or(err, findErr)
+		return batch
+	})
+	if query.LastBatch == 0 { // The range is empty, but 0 would select the latest batch.
+		query.FirstBatch = math.MaxUint64
+	}
+	return query, err
 }
 
 // Run streams the fills, movements and balance changes as CSV, or as one JSON object per line.
@@ -108,15 +133,20 @@ func (c *StatementCommand) Run(ctx context.Context) error {
 	if err := protocol.CheckRange("--first-batch", c.FirstBatch, 0, cmp.Or(c.LastBatch, math.MaxUint64)); err != nil {
 		return err
 	}
-	return c.runTraderSession(ctx, func(_ context.Context, s *session) error {
+	if c.From.IsAfter(c.To) {
+		return errors.New("--from is after --to")
+	}
+	return c.runTraderSession(ctx, func(queryContext context.Context, s *session) error {
+		query, err := c.buildQuery(queryContext, s)
+		if err != nil {
+			return err
+		}
 		writer := csv.NewWriter(os.Stdout)
 		var writeErr error
 		if !c.JSON {
 			writeErr = writer.Write(statementColumns)
 		}
-		kinds := []client.RecordKind{client.RecordFill, client.RecordMovement, client.RecordPosting}
-		query := client.HistoryQuery{FirstBatch: c.FirstBatch, LastBatch: c.LastBatch, Kinds: kinds}
-		err := s.visitHistory(ctx, query, func(settlement *client.Settlement, record *client.Record) bool {
+		err = s.visitHistory(ctx, query, func(settlement *client.Settlement, record *client.Record) bool {
 			if row := s.formatStatementRow(settlement, record); c.JSON {
 				writeErr = c.printRow(statementColumns, row...)
 			} else {

@@ -18,6 +18,7 @@ import (
 type MarketCommand struct {
 	List      listMarketsCommand  `cmd:"" help:"List the markets with their lot and tick sizes."`
 	Depth     depthCommand        `cmd:"" help:"Show a market's best price levels."`
+	Trades    tradesCommand       `cmd:"" help:"Show a market's latest auctions that traded."`
 	Watch     watchCommand        `cmd:"" help:"Print a market's state, then one line for each batch that changes it."`
 	Show      showMarketCommand   `cmd:"" help:"Show a market's state, fee, limits and price band."`
 	Create    createMarketCommand `cmd:"" help:"Administrator: list a new instrument, with a price band of 10%."`
@@ -63,18 +64,29 @@ func (f *marketFlags) readMarket(ctx context.Context, run func(*session, *client
 	})
 }
 
-type depthCommand struct{ marketFlags }
+type depthCommand struct {
+	Full bool `help:"Show every level, instead of the best ten of each side."`
+	marketFlags
+}
 
 func (c *depthCommand) Run(ctx context.Context) error {
-	return c.readMarket(ctx, func(_ *session, instrument *client.Instrument, market *kiwarav1.Market) error {
+	return c.readMarket(ctx, func(s *session, instrument *client.Instrument, market *kiwarav1.Market) (err error) {
+		depth := &kiwarav1.Depth{Batch: market.Batch, Bids: market.Data.GetBids(), Asks: market.Data.GetAsks()}
+		if c.Full {
+			ctx, cancel := context.WithTimeout(ctx, c.Timeout)
+			defer cancel()
+			if depth, err = s.GetDepth(ctx, instrument.ID); err != nil {
+				return err
+			}
+		}
 		levels := newTable("side", "price", "quantity")
-		for _, level := range slices.Backward(market.Data.GetAsks()) {
+		for _, level := range slices.Backward(depth.Asks) {
 			levels.addRow(client.Sell, instrument.FormatPrice(level.Price), instrument.FormatQuantity(level.Quantity))
 		}
-		for _, level := range market.Data.GetBids() {
+		for _, level := range depth.Bids {
 			levels.addRow(client.Buy, instrument.FormatPrice(level.Price), instrument.FormatQuantity(level.Quantity))
 		}
-		return c.printState(levels, market.Batch)
+		return c.printState(levels, depth.Batch)
 	})
 }
 

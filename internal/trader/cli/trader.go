@@ -33,7 +33,7 @@ type BalancesCommand struct {
 	traderFlags
 }
 
-// Run prints the non-zero balances, reserved funds included. Each read names its batch.
+// Run prints the non-zero balances. Each read names its batch.
 func (c *BalancesCommand) Run(ctx context.Context) error {
 	return c.runTraderSession(ctx, func(ctx context.Context, s *session) (err error) {
 		accounts := c.Account
@@ -42,7 +42,7 @@ func (c *BalancesCommand) Run(ctx context.Context) error {
 				return err
 			}
 		}
-		balances := newTable("account", "asset", "balance", "batch")
+		balances := newTable("account", "asset", "balance", "batch", "reserved", "available")
 		for page := range slices.Chunk(accounts, kiwarav1.MaxBalanceAccounts) {
 			reply, err := s.GetBalances(ctx, s.trader, page...)
 			if err != nil {
@@ -54,7 +54,7 @@ func (c *BalancesCommand) Run(ctx context.Context) error {
 			reportBatch(reply.Batch)
 			for _, balance := range reply.Balances {
 				asset := s.catalog.Assets[balance.Asset]
-				balances.addRow(balance.Account, asset.Symbol, asset.FormatAmount(balance.Amount), reply.Batch)
+				balances.addRow(balance.Account, asset.Symbol, asset.FormatAmount(balance.Amount), reply.Batch, asset.FormatAmount(balance.Reserved), asset.FormatAmount(balance.Available))
 			}
 		}
 		return c.printTable(balances)

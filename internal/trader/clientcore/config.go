@@ -59,6 +59,8 @@ type Config struct {
 	StallTimeout time.Duration
 	// DisableStandby keeps no second connection. A silent gateway then costs StallTimeout.
 	DisableStandby bool
+	// VerifySettlements accepts a settlement only with its proof.
+	VerifySettlements bool
 
 	// OnAcknowledged is called once an envelope's Acknowledgment is available.
 	OnAcknowledged func(*Envelope)

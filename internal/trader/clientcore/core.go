@@ -76,6 +76,7 @@ func New(environment Environment, config Config, proofs *ProofCache) (*Core, err
 	c.overdue = overdueMonitor{clock: &c.clock, view: &c.view, failover: &c.failover, outbox: &c.outbox}
 	c.requests = newRequestTable(&c.view, &c.failover)
 	subscription := &kiwarav1.Subscribe{AfterBatch: config.AfterBatch, Canonical: true, LastRecordKind: uint32(protocol.GetLastRecordKind())}
+	subscription.Proofs = config.VerifySettlements
 	c.settlements = c.requests.addStream(subscription, c.handleSettlement, c.Stop)
 	c.settlements.onOpen = c.markReady
 	c.view.settledBatch = c.settlements.request.GetAfterBatch()

@@ -144,7 +144,7 @@ func (t *requestTable) handleReply(query *query, reply *kiwarav1.ServerMessage) 
 	t.view.observeSettled(max(
 		reply.GetProgress().GetSettledBatch(), reply.GetCatalog().GetBatch(), reply.GetMarket().GetBatch(),
 		reply.GetTrader().GetBatch(), reply.GetBalances().GetBatch(), reply.GetOpenOrders().GetBatch(),
-		reply.GetOrderStatus().GetBatch(), reply.GetHistory().GetBatch(),
+		reply.GetOrderStatus().GetBatch(), reply.GetHistory().GetBatch(), reply.GetDepth().GetBatch(), reply.GetTrades().GetBatch(), reply.GetFoundBatch().GetBatch(),
 	))
 	query.done(reply, nil)
 }
@@ -181,7 +181,11 @@ func (t *requestTable) handleFragment(stream *stream, fragment *kiwarav1.Settled
 	if stream.partial = batch; err != nil || batch.HasMore {
 		return err
 	}
-	stream.partial = nil
+	if stream.partial = nil; stream.request.Proofs {
+		if _, err := VerifySettlement(t.view.network, batch); err != nil {
+			return fmt.Errorf("verify the settlement of batch %d: %w", batch.Batch, err)
+		}
+	}
 	t.view.observeSettled(batch.Batch)
 	afterBatch := batch.Batch
 	if err := stream.deliver(batch); err != nil {

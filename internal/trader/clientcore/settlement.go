@@ -1,10 +1,13 @@
 package clientcore
 
 import (
+	"cmp"
 	"fmt"
 	"iter"
 
 	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/protocol/codec"
+	"kiwara.example/kiwara/internal/protocol/proof"
 	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
 )
 
@@ -69,9 +72,38 @@ func JoinFragment(partial, fragment *kiwarav1.SettledBatch) (*kiwarav1.SettledBa
 	if count := len(partial.Traders); count > 0 && len(traders) > 0 && traders[0].Trader == partial.Traders[count-1].Trader {
 		last := partial.Traders[count-1]
 		last.Records, last.CanonicalRecords = append(last.Records, traders[0].Records...), append(last.CanonicalRecords, traders[0].CanonicalRecords...)
+		last.ProvenSections = append(last.ProvenSections, traders[0].ProvenSections...)
 		traders = traders[1:]
 	}
 	partial.Traders, partial.HasMore = append(partial.Traders, traders...), fragment.HasMore
 	partial.Markets, partial.Tickers = append(partial.Markets, fragment.Markets...), append(partial.Tickers, fragment.Tickers...)
 	return partial, nil
+}
+
+// VerifySettlement checks a SettledBatch that was requested with proofs, replaces each trader's
+// CanonicalRecords with the proven ones, and returns their sections.
+func VerifySettlement(network *protocol.Network, message *kiwarav1.SettledBatch) (verified []proof.Section, err error) {
+	decoder := codec.NewDecoder(message.Certificate)
+	certificate := protocol.ReadResultCertificate(decoder)
+	if err := cmp.Or(decoder.Finish(), certificate.Verify(network)); err != nil {
+		return nil, err
+	}
+	header := &certificate.Header
+	if message.Batch != header.Batch || message.TimeMs != header.TimeMS {
+		return nil, fmt.Errorf("batch is %d at time_ms %d, expected the certified %d at %d", message.Batch, message.TimeMs, header.Batch, header.TimeMS)
+	}
+	for i, trader := range message.Traders {
+		sections, err := proof.VerifySections(network, header, trader.ProvenSections)
+		if err != nil {
+			return nil, err
+		}
+		if len(sections) == 0 || sections[0].ID != trader.Trader || i > 0 && trader.Trader <= message.Traders[i-1].Trader {
+			return nil, fmt.Errorf("trader %d is out of order or has no proven section", trader.Trader)
+		}
+		trader.CanonicalRecords, verified = nil, append(verified, sections...)
+		for _, section := range sections {
+			trader.CanonicalRecords = append(trader.CanonicalRecords, section.Records...)
+		}
+	}
+	return verified, nil
 }

@@ -281,6 +281,10 @@ type ClientMessage struct {
 	//	*ClientMessage_Subscribe
 	//	*ClientMessage_Unsubscribe
 	//	*ClientMessage_GetProgress
+	//	*ClientMessage_GetDepth
+	//	*ClientMessage_GetTrades
+	//	*ClientMessage_FindBatch
+	//	*ClientMessage_GetBalanceProof
 	//	*ClientMessage_GetCatalog
 	//	*ClientMessage_GetMarket
 	//	*ClientMessage_GetTrader
@@ -396,6 +400,42 @@ func (x *ClientMessage) GetGetProgress() *GetProgress {
 	if x != nil {
 		if x, ok := x.Body.(*ClientMessage_GetProgress); ok {
 			return x.GetProgress
+		}
+	}
+	return nil
+}
+
+func (x *ClientMessage) GetGetDepth() *GetDepth {
+	if x != nil {
+		if x, ok := x.Body.(*ClientMessage_GetDepth); ok {
+			return x.GetDepth
+		}
+	}
+	return nil
+}
+
+func (x *ClientMessage) GetGetTrades() *GetTrades {
+	if x != nil {
+		if x, ok := x.Body.(*ClientMessage_GetTrades); ok {
+			return x.GetTrades
+		}
+	}
+	return nil
+}
+
+func (x *ClientMessage) GetFindBatch() *FindBatch {
+	if x != nil {
+		if x, ok := x.Body.(*ClientMessage_FindBatch); ok {
+			return x.FindBatch
+		}
+	}
+	return nil
+}
+
+func (x *ClientMessage) GetGetBalanceProof() *GetBalanceProof {
+	if x != nil {
+		if x, ok := x.Body.(*ClientMessage_GetBalanceProof); ok {
+			return x.GetBalanceProof
 		}
 	}
 	return nil
@@ -519,6 +559,22 @@ type ClientMessage_GetProgress struct {
 	GetProgress *GetProgress `protobuf:"bytes,8,opt,name=get_progress,json=getProgress,proto3,oneof"`
 }
 
+type ClientMessage_GetDepth struct {
+	GetDepth *GetDepth `protobuf:"bytes,40,opt,name=get_depth,json=getDepth,proto3,oneof"`
+}
+
+type ClientMessage_GetTrades struct {
+	GetTrades *GetTrades `protobuf:"bytes,41,opt,name=get_trades,json=getTrades,proto3,oneof"`
+}
+
+type ClientMessage_FindBatch struct {
+	FindBatch *FindBatch `protobuf:"bytes,42,opt,name=find_batch,json=findBatch,proto3,oneof"`
+}
+
+type ClientMessage_GetBalanceProof struct {
+	GetBalanceProof *GetBalanceProof `protobuf:"bytes,43,opt,name=get_balance_proof,json=getBalanceProof,proto3,oneof"`
+}
+
 type ClientMessage_GetCatalog struct {
 	GetCatalog *GetCatalog `protobuf:"bytes,9,opt,name=get_catalog,json=getCatalog,proto3,oneof"`
 }
@@ -571,6 +627,14 @@ func (*ClientMessage_Unsubscribe) isClientMessage_Body() {}
 
 func (*ClientMessage_GetProgress) isClientMessage_Body() {}
 
+func (*ClientMessage_GetDepth) isClientMessage_Body() {}
+
+func (*ClientMessage_GetTrades) isClientMessage_Body() {}
+
+func (*ClientMessage_FindBatch) isClientMessage_Body() {}
+
+func (*ClientMessage_GetBalanceProof) isClientMessage_Body() {}
+
 func (*ClientMessage_GetCatalog) isClientMessage_Body() {}
 
 func (*ClientMessage_GetMarket) isClientMessage_Body() {}
@@ -605,6 +669,10 @@ type ServerMessage struct {
 	//	*ServerMessage_Subscribed
 	//	*ServerMessage_SettledBatch
 	//	*ServerMessage_Progress
+	//	*ServerMessage_Depth
+	//	*ServerMessage_Trades
+	//	*ServerMessage_FoundBatch
+	//	*ServerMessage_BalanceProof
 	//	*ServerMessage_Catalog
 	//	*ServerMessage_Market
 	//	*ServerMessage_Trader
@@ -732,6 +800,42 @@ func (x *ServerMessage) GetProgress() *Progress {
 	if x != nil {
 		if x, ok := x.Body.(*ServerMessage_Progress); ok {
 			return x.Progress
+		}
+	}
+	return nil
+}
+
+func (x *ServerMessage) GetDepth() *Depth {
+	if x != nil {
+		if x, ok := x.Body.(*ServerMessage_Depth); ok {
+			return x.Depth
+		}
+	}
+	return nil
+}
+
+func (x *ServerMessage) GetTrades() *Trades {
+	if x != nil {
+		if x, ok := x.Body.(*ServerMessage_Trades); ok {
+			return x.Trades
+		}
+	}
+	return nil
+}
+
+func (x *ServerMessage) GetFoundBatch() *FoundBatch {
+	if x != nil {
+		if x, ok := x.Body.(*ServerMessage_FoundBatch); ok {
+			return x.FoundBatch
+		}
+	}
+	return nil
+}
+
+func (x *ServerMessage) GetBalanceProof() *BalanceProof {
+	if x != nil {
+		if x, ok := x.Body.(*ServerMessage_BalanceProof); ok {
+			return x.BalanceProof
 		}
 	}
 	return nil
@@ -872,6 +976,22 @@ type ServerMessage_Progress struct {
 	Progress *Progress `protobuf:"bytes,9,opt,name=progress,proto3,oneof"`
 }
 
+type ServerMessage_Depth struct {
+	Depth *Depth `protobuf:"bytes,40,opt,name=depth,proto3,oneof"`
+}
+
+type ServerMessage_Trades struct {
+	Trades *Trades `protobuf:"bytes,41,opt,name=trades,proto3,oneof"`
+}
+
+type ServerMessage_FoundBatch struct {
+	FoundBatch *FoundBatch `protobuf:"bytes,42,opt,name=found_batch,json=foundBatch,proto3,oneof"`
+}
+
+type ServerMessage_BalanceProof struct {
+	BalanceProof *BalanceProof `protobuf:"bytes,43,opt,name=balance_proof,json=balanceProof,proto3,oneof"`
+}
+
 type ServerMessage_Catalog struct {
 	Catalog *Catalog `protobuf:"bytes,10,opt,name=catalog,proto3,oneof"`
 }
@@ -931,6 +1051,14 @@ func (*ServerMessage_Subscribed) isServerMessage_Body() {}
 func (*ServerMessage_SettledBatch) isServerMessage_Body() {}
 
 func (*ServerMessage_Progress) isServerMessage_Body() {}
+
+func (*ServerMessage_Depth) isServerMessage_Body() {}
+
+func (*ServerMessage_Trades) isServerMessage_Body() {}
+
+func (*ServerMessage_FoundBatch) isServerMessage_Body() {}
+
+func (*ServerMessage_BalanceProof) isServerMessage_Body() {}
 
 func (*ServerMessage_Catalog) isServerMessage_Body() {}
 
@@ -1757,8 +1885,10 @@ type Subscribe struct {
 	Fragments bool `protobuf:"varint,7,opt,name=fragments,proto3" json:"fragments,omitempty"`
 	// The highest RecordKind that the client knows. Higher ones are omitted. 0 means POSTING.
 	LastRecordKind uint32 `protobuf:"varint,8,opt,name=last_record_kind,json=lastRecordKind,proto3" json:"last_record_kind,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Selects TraderRecords.proven_sections, which are charged like a replay. It excludes market data.
+	Proofs        bool `protobuf:"varint,12,opt,name=proofs,proto3" json:"proofs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Subscribe) Reset() {
@@ -1845,6 +1975,13 @@ func (x *Subscribe) GetLastRecordKind() uint32 {
 		return x.LastRecordKind
 	}
 	return 0
+}
+
+func (x *Subscribe) GetProofs() bool {
+	if x != nil {
+		return x.Proofs
+	}
+	return false
 }
 
 // A SettledBatch with the same request_id that precedes this message belongs to
@@ -1938,7 +2075,8 @@ const file_kiwara_v1_gateway_proto_rawDesc = "" +
 	"\vClientFrame\x124\n" +
 	"\bmessages\x18\x01 \x03(\v2\x18.kiwara.v1.ClientMessageR\bmessages\"C\n" +
 	"\vServerFrame\x124\n" +
-	"\bmessages\x18\x01 \x03(\v2\x18.kiwara.v1.ServerMessageR\bmessages\"\x95\b\n" +
+	"\bmessages\x18\x01 \x03(\v2\x18.kiwara.v1.ServerMessageR\bmessages\"\x81\n" +
+	"\n" +
 	"\rClientMessage\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12\x1b\n" +
@@ -1948,7 +2086,13 @@ const file_kiwara_v1_gateway_proto_rawDesc = "" +
 	"\x06reveal\x18\x05 \x01(\v2\x11.kiwara.v1.RevealH\x00R\x06reveal\x124\n" +
 	"\tsubscribe\x18\x06 \x01(\v2\x14.kiwara.v1.SubscribeH\x00R\tsubscribe\x12:\n" +
 	"\vunsubscribe\x18\a \x01(\v2\x16.kiwara.v1.UnsubscribeH\x00R\vunsubscribe\x12;\n" +
-	"\fget_progress\x18\b \x01(\v2\x16.kiwara.v1.GetProgressH\x00R\vgetProgress\x128\n" +
+	"\fget_progress\x18\b \x01(\v2\x16.kiwara.v1.GetProgressH\x00R\vgetProgress\x122\n" +
+	"\tget_depth\x18( \x01(\v2\x13.kiwara.v1.GetDepthH\x00R\bgetDepth\x125\n" +
+	"\n" +
+	"get_trades\x18) \x01(\v2\x14.kiwara.v1.GetTradesH\x00R\tgetTrades\x125\n" +
+	"\n" +
+	"find_batch\x18* \x01(\v2\x14.kiwara.v1.FindBatchH\x00R\tfindBatch\x12H\n" +
+	"\x11get_balance_proof\x18+ \x01(\v2\x1a.kiwara.v1.GetBalanceProofH\x00R\x0fgetBalanceProof\x128\n" +
 	"\vget_catalog\x18\t \x01(\v2\x15.kiwara.v1.GetCatalogH\x00R\n" +
 	"getCatalog\x125\n" +
 	"\n" +
@@ -1964,7 +2108,8 @@ const file_kiwara_v1_gateway_proto_rawDesc = "" +
 	"\x12get_network_status\x18\x10 \x01(\v2\x1b.kiwara.v1.GetNetworkStatusH\x00R\x10getNetworkStatus\x12D\n" +
 	"\x0frequest_subkeys\x18\x14 \x01(\v2\x19.kiwara.v1.RequestSubkeysH\x00R\x0erequestSubkeys\x12;\n" +
 	"\flist_traders\x18\x19 \x01(\v2\x16.kiwara.v1.ListTradersH\x00R\vlistTradersB\x06\n" +
-	"\x04body\"\xe0\b\n" +
+	"\x04body\"\xb1\n" +
+	"\n" +
 	"\rServerMessage\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12(\n" +
@@ -1977,7 +2122,12 @@ const file_kiwara_v1_gateway_proto_rawDesc = "" +
 	"subscribed\x18\a \x01(\v2\x15.kiwara.v1.SubscribedH\x00R\n" +
 	"subscribed\x12>\n" +
 	"\rsettled_batch\x18\b \x01(\v2\x17.kiwara.v1.SettledBatchH\x00R\fsettledBatch\x121\n" +
-	"\bprogress\x18\t \x01(\v2\x13.kiwara.v1.ProgressH\x00R\bprogress\x12.\n" +
+	"\bprogress\x18\t \x01(\v2\x13.kiwara.v1.ProgressH\x00R\bprogress\x12(\n" +
+	"\x05depth\x18( \x01(\v2\x10.kiwara.v1.DepthH\x00R\x05depth\x12+\n" +
+	"\x06trades\x18) \x01(\v2\x11.kiwara.v1.TradesH\x00R\x06trades\x128\n" +
+	"\vfound_batch\x18* \x01(\v2\x15.kiwara.v1.FoundBatchH\x00R\n" +
+	"foundBatch\x12>\n" +
+	"\rbalance_proof\x18+ \x01(\v2\x17.kiwara.v1.BalanceProofH\x00R\fbalanceProof\x12.\n" +
 	"\acatalog\x18\n" +
 	" \x01(\v2\x12.kiwara.v1.CatalogH\x00R\acatalog\x12+\n" +
 	"\x06market\x18\v \x01(\v2\x11.kiwara.v1.MarketH\x00R\x06market\x12+\n" +
@@ -2046,7 +2196,7 @@ const file_kiwara_v1_gateway_proto_rawDesc = "" +
 	"\tresponses\x18\x01 \x01(\fR\tresponses\"8\n" +
 	"\x06Reveal\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\x04R\x05batch\x12\x18\n" +
-	"\areveals\x18\x02 \x01(\fR\areveals\"\x9e\x02\n" +
+	"\areveals\x18\x02 \x01(\fR\areveals\"\xb6\x02\n" +
 	"\tSubscribe\x12$\n" +
 	"\vafter_batch\x18\x01 \x01(\x04H\x00R\n" +
 	"afterBatch\x88\x01\x01\x12\x18\n" +
@@ -2057,7 +2207,8 @@ const file_kiwara_v1_gateway_proto_rawDesc = "" +
 	"\vevery_batch\x18\x06 \x01(\bR\n" +
 	"everyBatch\x12\x1c\n" +
 	"\tfragments\x18\a \x01(\bR\tfragments\x12(\n" +
-	"\x10last_record_kind\x18\b \x01(\rR\x0elastRecordKindB\x0e\n" +
+	"\x10last_record_kind\x18\b \x01(\rR\x0elastRecordKind\x12\x16\n" +
+	"\x06proofs\x18\f \x01(\bR\x06proofsB\x0e\n" +
 	"\f_after_batch\"-\n" +
 	"\n" +
 	"Subscribed\x12\x1f\n" +
@@ -2126,28 +2277,36 @@ var file_kiwara_v1_gateway_proto_goTypes = []any{
 	(*Subscribed)(nil),        // 20: kiwara.v1.Subscribed
 	(*Unsubscribe)(nil),       // 21: kiwara.v1.Unsubscribe
 	(*GetProgress)(nil),       // 22: kiwara.v1.GetProgress
-	(*GetCatalog)(nil),        // 23: kiwara.v1.GetCatalog
-	(*GetMarket)(nil),         // 24: kiwara.v1.GetMarket
-	(*GetTrader)(nil),         // 25: kiwara.v1.GetTrader
-	(*GetBalances)(nil),       // 26: kiwara.v1.GetBalances
-	(*GetOpenOrders)(nil),     // 27: kiwara.v1.GetOpenOrders
-	(*GetOrderStatus)(nil),    // 28: kiwara.v1.GetOrderStatus
-	(*GetHistory)(nil),        // 29: kiwara.v1.GetHistory
-	(*GetNetworkStatus)(nil),  // 30: kiwara.v1.GetNetworkStatus
-	(*ListTraders)(nil),       // 31: kiwara.v1.ListTraders
-	(*SettledBatch)(nil),      // 32: kiwara.v1.SettledBatch
-	(*Progress)(nil),          // 33: kiwara.v1.Progress
-	(*Catalog)(nil),           // 34: kiwara.v1.Catalog
-	(*Market)(nil),            // 35: kiwara.v1.Market
-	(*Trader)(nil),            // 36: kiwara.v1.Trader
-	(*Balances)(nil),          // 37: kiwara.v1.Balances
-	(*OpenOrders)(nil),        // 38: kiwara.v1.OpenOrders
-	(*OrderStatus)(nil),       // 39: kiwara.v1.OrderStatus
-	(*History)(nil),           // 40: kiwara.v1.History
-	(*NetworkStatus)(nil),     // 41: kiwara.v1.NetworkStatus
-	(*TraderList)(nil),        // 42: kiwara.v1.TraderList
-	(*Credit)(nil),            // 43: kiwara.v1.Credit
-	(*NextCut)(nil),           // 44: kiwara.v1.NextCut
+	(*GetDepth)(nil),          // 23: kiwara.v1.GetDepth
+	(*GetTrades)(nil),         // 24: kiwara.v1.GetTrades
+	(*FindBatch)(nil),         // 25: kiwara.v1.FindBatch
+	(*GetBalanceProof)(nil),   // 26: kiwara.v1.GetBalanceProof
+	(*GetCatalog)(nil),        // 27: kiwara.v1.GetCatalog
+	(*GetMarket)(nil),         // 28: kiwara.v1.GetMarket
+	(*GetTrader)(nil),         // 29: kiwara.v1.GetTrader
+	(*GetBalances)(nil),       // 30: kiwara.v1.GetBalances
+	(*GetOpenOrders)(nil),     // 31: kiwara.v1.GetOpenOrders
+	(*GetOrderStatus)(nil),    // 32: kiwara.v1.GetOrderStatus
+	(*GetHistory)(nil),        // 33: kiwara.v1.GetHistory
+	(*GetNetworkStatus)(nil),  // 34: kiwara.v1.GetNetworkStatus
+	(*ListTraders)(nil),       // 35: kiwara.v1.ListTraders
+	(*SettledBatch)(nil),      // 36: kiwara.v1.SettledBatch
+	(*Progress)(nil),          // 37: kiwara.v1.Progress
+	(*Depth)(nil),             // 38: kiwara.v1.Depth
+	(*Trades)(nil),            // 39: kiwara.v1.Trades
+	(*FoundBatch)(nil),        // 40: kiwara.v1.FoundBatch
+	(*BalanceProof)(nil),      // 41: kiwara.v1.BalanceProof
+	(*Catalog)(nil),           // 42: kiwara.v1.Catalog
+	(*Market)(nil),            // 43: kiwara.v1.Market
+	(*Trader)(nil),            // 44: kiwara.v1.Trader
+	(*Balances)(nil),          // 45: kiwara.v1.Balances
+	(*OpenOrders)(nil),        // 46: kiwara.v1.OpenOrders
+	(*OrderStatus)(nil),       // 47: kiwara.v1.OrderStatus
+	(*History)(nil),           // 48: kiwara.v1.History
+	(*NetworkStatus)(nil),     // 49: kiwara.v1.NetworkStatus
+	(*TraderList)(nil),        // 50: kiwara.v1.TraderList
+	(*Credit)(nil),            // 51: kiwara.v1.Credit
+	(*NextCut)(nil),           // 52: kiwara.v1.NextCut
 }
 var file_kiwara_v1_gateway_proto_depIdxs = []int32{
 	4,  // 0: kiwara.v1.ClientFrame.messages:type_name -> kiwara.v1.ClientMessage
@@ -2158,50 +2317,58 @@ var file_kiwara_v1_gateway_proto_depIdxs = []int32{
 	19, // 5: kiwara.v1.ClientMessage.subscribe:type_name -> kiwara.v1.Subscribe
 	21, // 6: kiwara.v1.ClientMessage.unsubscribe:type_name -> kiwara.v1.Unsubscribe
 	22, // 7: kiwara.v1.ClientMessage.get_progress:type_name -> kiwara.v1.GetProgress
-	23, // 8: kiwara.v1.ClientMessage.get_catalog:type_name -> kiwara.v1.GetCatalog
-	24, // 9: kiwara.v1.ClientMessage.get_market:type_name -> kiwara.v1.GetMarket
-	25, // 10: kiwara.v1.ClientMessage.get_trader:type_name -> kiwara.v1.GetTrader
-	26, // 11: kiwara.v1.ClientMessage.get_balances:type_name -> kiwara.v1.GetBalances
-	27, // 12: kiwara.v1.ClientMessage.get_open_orders:type_name -> kiwara.v1.GetOpenOrders
-	28, // 13: kiwara.v1.ClientMessage.get_order_status:type_name -> kiwara.v1.GetOrderStatus
-	29, // 14: kiwara.v1.ClientMessage.get_history:type_name -> kiwara.v1.GetHistory
-	30, // 15: kiwara.v1.ClientMessage.get_network_status:type_name -> kiwara.v1.GetNetworkStatus
-	16, // 16: kiwara.v1.ClientMessage.request_subkeys:type_name -> kiwara.v1.RequestSubkeys
-	31, // 17: kiwara.v1.ClientMessage.list_traders:type_name -> kiwara.v1.ListTraders
-	6,  // 18: kiwara.v1.ServerMessage.error:type_name -> kiwara.v1.Error
-	7,  // 19: kiwara.v1.ServerMessage.hello:type_name -> kiwara.v1.Hello
-	11, // 20: kiwara.v1.ServerMessage.authenticated:type_name -> kiwara.v1.Authenticated
-	15, // 21: kiwara.v1.ServerMessage.acknowledgments:type_name -> kiwara.v1.Acknowledgments
-	14, // 22: kiwara.v1.ServerMessage.refusal:type_name -> kiwara.v1.Refusal
-	20, // 23: kiwara.v1.ServerMessage.subscribed:type_name -> kiwara.v1.Subscribed
-	32, // 24: kiwara.v1.ServerMessage.settled_batch:type_name -> kiwara.v1.SettledBatch
-	33, // 25: kiwara.v1.ServerMessage.progress:type_name -> kiwara.v1.Progress
-	34, // 26: kiwara.v1.ServerMessage.catalog:type_name -> kiwara.v1.Catalog
-	35, // 27: kiwara.v1.ServerMessage.market:type_name -> kiwara.v1.Market
-	36, // 28: kiwara.v1.ServerMessage.trader:type_name -> kiwara.v1.Trader
-	37, // 29: kiwara.v1.ServerMessage.balances:type_name -> kiwara.v1.Balances
-	38, // 30: kiwara.v1.ServerMessage.open_orders:type_name -> kiwara.v1.OpenOrders
-	39, // 31: kiwara.v1.ServerMessage.order_status:type_name -> kiwara.v1.OrderStatus
-	40, // 32: kiwara.v1.ServerMessage.history:type_name -> kiwara.v1.History
-	41, // 33: kiwara.v1.ServerMessage.network_status:type_name -> kiwara.v1.NetworkStatus
-	17, // 34: kiwara.v1.ServerMessage.subkey_responses:type_name -> kiwara.v1.SubkeyResponses
-	42, // 35: kiwara.v1.ServerMessage.trader_list:type_name -> kiwara.v1.TraderList
-	8,  // 36: kiwara.v1.ServerMessage.live_amendments:type_name -> kiwara.v1.LiveAmendments
-	0,  // 37: kiwara.v1.Error.code:type_name -> kiwara.v1.ErrorCode
-	33, // 38: kiwara.v1.Hello.progress:type_name -> kiwara.v1.Progress
-	10, // 39: kiwara.v1.Authenticate.credentials:type_name -> kiwara.v1.Credential
-	12, // 40: kiwara.v1.Authenticated.failures:type_name -> kiwara.v1.CredentialFailure
-	6,  // 41: kiwara.v1.CredentialFailure.error:type_name -> kiwara.v1.Error
-	6,  // 42: kiwara.v1.Refusal.error:type_name -> kiwara.v1.Error
-	43, // 43: kiwara.v1.Refusal.credit:type_name -> kiwara.v1.Credit
-	1,  // 44: kiwara.v1.Acknowledgments.verdicts:type_name -> kiwara.v1.Verdict
-	43, // 45: kiwara.v1.Acknowledgments.credit:type_name -> kiwara.v1.Credit
-	44, // 46: kiwara.v1.Acknowledgments.next_cut:type_name -> kiwara.v1.NextCut
-	47, // [47:47] is the sub-list for method output_type
-	47, // [47:47] is the sub-list for method input_type
-	47, // [47:47] is the sub-list for extension type_name
-	47, // [47:47] is the sub-list for extension extendee
-	0,  // [0:47] is the sub-list for field type_name
+	23, // 8: kiwara.v1.ClientMessage.get_depth:type_name -> kiwara.v1.GetDepth
+	24, // 9: kiwara.v1.ClientMessage.get_trades:type_name -> kiwara.v1.GetTrades
+	25, // 10: kiwara.v1.ClientMessage.find_batch:type_name -> kiwara.v1.FindBatch
+	26, // 11: kiwara.v1.ClientMessage.get_balance_proof:type_name -> kiwara.v1.GetBalanceProof
+	27, // 12: kiwara.v1.ClientMessage.get_catalog:type_name -> kiwara.v1.GetCatalog
+	28, // 13: kiwara.v1.ClientMessage.get_market:type_name -> kiwara.v1.GetMarket
+	29, // 14: kiwara.v1.ClientMessage.get_trader:type_name -> kiwara.v1.GetTrader
+	30, // 15: kiwara.v1.ClientMessage.get_balances:type_name -> kiwara.v1.GetBalances
+	31, // 16: kiwara.v1.ClientMessage.get_open_orders:type_name -> kiwara.v1.GetOpenOrders
+	32, // 17: kiwara.v1.ClientMessage.get_order_status:type_name -> kiwara.v1.GetOrderStatus
+	33, // 18: kiwara.v1.ClientMessage.get_history:type_name -> kiwara.v1.GetHistory
+	34, // 19: kiwara.v1.ClientMessage.get_network_status:type_name -> kiwara.v1.GetNetworkStatus
+	16, // 20: kiwara.v1.ClientMessage.request_subkeys:type_name -> kiwara.v1.RequestSubkeys
+	35, // 21: kiwara.v1.ClientMessage.list_traders:type_name -> kiwara.v1.ListTraders
+	6,  // 22: kiwara.v1.ServerMessage.error:type_name -> kiwara.v1.Error
+	7,  // 23: kiwara.v1.ServerMessage.hello:type_name -> kiwara.v1.Hello
+	11, // 24: kiwara.v1.ServerMessage.authenticated:type_name -> kiwara.v1.Authenticated
+	15, // 25: kiwara.v1.ServerMessage.acknowledgments:type_name -> kiwara.v1.Acknowledgments
+	14, // 26: kiwara.v1.ServerMessage.refusal:type_name -> kiwara.v1.Refusal
+	20, // 27: kiwara.v1.ServerMessage.subscribed:type_name -> kiwara.v1.Subscribed
+	36, // 28: kiwara.v1.ServerMessage.settled_batch:type_name -> kiwara.v1.SettledBatch
+	37, // 29: kiwara.v1.ServerMessage.progress:type_name -> kiwara.v1.Progress
+	38, // 30: kiwara.v1.ServerMessage.depth:type_name -> kiwara.v1.Depth
+	39, // 31: kiwara.v1.ServerMessage.trades:type_name -> kiwara.v1.Trades
+	40, // 32: kiwara.v1.ServerMessage.found_batch:type_name -> kiwara.v1.FoundBatch
+	41, // 33: kiwara.v1.ServerMessage.balance_proof:type_name -> kiwara.v1.BalanceProof
+	42, // 34: kiwara.v1.ServerMessage.catalog:type_name -> kiwara.v1.Catalog
+	43, // 35: kiwara.v1.ServerMessage.market:type_name -> kiwara.v1.Market
+	44, // 36: kiwara.v1.ServerMessage.trader:type_name -> kiwara.v1.Trader
+	45, // 37: kiwara.v1.ServerMessage.balances:type_name -> kiwara.v1.Balances
+	46, // 38: kiwara.v1.ServerMessage.open_orders:type_name -> kiwara.v1.OpenOrders
+	47, // 39: kiwara.v1.ServerMessage.order_status:type_name -> kiwara.v1.OrderStatus
+	48, // 40: kiwara.v1.ServerMessage.history:type_name -> kiwara.v1.History
+	49, // 41: kiwara.v1.ServerMessage.network_status:type_name -> kiwara.v1.NetworkStatus
+	17, // 42: kiwara.v1.ServerMessage.subkey_responses:type_name -> kiwara.v1.SubkeyResponses
+	50, // 43: kiwara.v1.ServerMessage.trader_list:type_name -> kiwara.v1.TraderList
+	8,  // 44: kiwara.v1.ServerMessage.live_amendments:type_name -> kiwara.v1.LiveAmendments
+	0,  // 45: kiwara.v1.Error.code:type_name -> kiwara.v1.ErrorCode
+	37, // 46: kiwara.v1.Hello.progress:type_name -> kiwara.v1.Progress
+	10, // 47: kiwara.v1.Authenticate.credentials:type_name -> kiwara.v1.Credential
+	12, // 48: kiwara.v1.Authenticated.failures:type_name -> kiwara.v1.CredentialFailure
+	6,  // 49: kiwara.v1.CredentialFailure.error:type_name -> kiwara.v1.Error
+	6,  // 50: kiwara.v1.Refusal.error:type_name -> kiwara.v1.Error
+	51, // 51: kiwara.v1.Refusal.credit:type_name -> kiwara.v1.Credit
+	1,  // 52: kiwara.v1.Acknowledgments.verdicts:type_name -> kiwara.v1.Verdict
+	51, // 53: kiwara.v1.Acknowledgments.credit:type_name -> kiwara.v1.Credit
+	52, // 54: kiwara.v1.Acknowledgments.next_cut:type_name -> kiwara.v1.NextCut
+	55, // [55:55] is the sub-list for method output_type
+	55, // [55:55] is the sub-list for method input_type
+	55, // [55:55] is the sub-list for extension type_name
+	55, // [55:55] is the sub-list for extension extendee
+	0,  // [0:55] is the sub-list for field type_name
 }
 
 func init() { file_kiwara_v1_gateway_proto_init() }
@@ -2218,6 +2385,10 @@ func file_kiwara_v1_gateway_proto_init() {
 		(*ClientMessage_Subscribe)(nil),
 		(*ClientMessage_Unsubscribe)(nil),
 		(*ClientMessage_GetProgress)(nil),
+		(*ClientMessage_GetDepth)(nil),
+		(*ClientMessage_GetTrades)(nil),
+		(*ClientMessage_FindBatch)(nil),
+		(*ClientMessage_GetBalanceProof)(nil),
 		(*ClientMessage_GetCatalog)(nil),
 		(*ClientMessage_GetMarket)(nil),
 		(*ClientMessage_GetTrader)(nil),
@@ -2238,6 +2409,10 @@ func file_kiwara_v1_gateway_proto_init() {
 		(*ServerMessage_Subscribed)(nil),
 		(*ServerMessage_SettledBatch)(nil),
 		(*ServerMessage_Progress)(nil),
+		(*ServerMessage_Depth)(nil),
+		(*ServerMessage_Trades)(nil),
+		(*ServerMessage_FoundBatch)(nil),
+		(*ServerMessage_BalanceProof)(nil),
 		(*ServerMessage_Catalog)(nil),
 		(*ServerMessage_Market)(nil),
 		(*ServerMessage_Trader)(nil),

@@ -1288,7 +1288,11 @@ type Balance struct {
 	Account uint64                 `protobuf:"varint,1,opt,name=account,proto3" json:"account,omitempty"`
 	Asset   uint32                 `protobuf:"varint,2,opt,name=asset,proto3" json:"asset,omitempty"`
 	// Reserved units included.
-	Amount        int64 `protobuf:"zigzag64,3,opt,name=amount,proto3" json:"amount,omitempty"`
+	Amount int64 `protobuf:"zigzag64,3,opt,name=amount,proto3" json:"amount,omitempty"`
+	// What open orders hold, fees included. It may be one unit high for each partly filled buy.
+	Reserved int64 `protobuf:"zigzag64,4,opt,name=reserved,proto3" json:"reserved,omitempty"`
+	// `amount` minus `reserved`: what new orders and transfers can use.
+	Available     int64 `protobuf:"zigzag64,5,opt,name=available,proto3" json:"available,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1340,6 +1344,20 @@ func (x *Balance) GetAsset() uint32 {
 func (x *Balance) GetAmount() int64 {
 	if x != nil {
 		return x.Amount
+	}
+	return 0
+}
+
+func (x *Balance) GetReserved() int64 {
+	if x != nil {
+		return x.Reserved
+	}
+	return 0
+}
+
+func (x *Balance) GetAvailable() int64 {
+	if x != nil {
+		return x.Available
 	}
 	return 0
 }
@@ -1724,8 +1742,12 @@ type GetHistory struct {
 	// The highest RecordKind that the client knows. Higher ones are omitted, unless `kinds`
 	// lists them. 0 means POSTING.
 	LastRecordKind uint32 `protobuf:"varint,10,opt,name=last_record_kind,json=lastRecordKind,proto3" json:"last_record_kind,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Selects only the records that name this account: openings, fills, movements and postings.
+	Account *uint64 `protobuf:"varint,12,opt,name=account,proto3,oneof" json:"account,omitempty"`
+	// Selects TraderRecords.proven_sections. It excludes kinds, client_order_id and account.
+	Proofs        bool `protobuf:"varint,13,opt,name=proofs,proto3" json:"proofs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetHistory) Reset() {
@@ -1826,6 +1848,20 @@ func (x *GetHistory) GetLastRecordKind() uint32 {
 		return x.LastRecordKind
 	}
 	return 0
+}
+
+func (x *GetHistory) GetAccount() uint64 {
+	if x != nil && x.Account != nil {
+		return *x.Account
+	}
+	return 0
+}
+
+func (x *GetHistory) GetProofs() bool {
+	if x != nil {
+		return x.Proofs
+	}
+	return false
 }
 
 type History struct {
@@ -2120,6 +2156,547 @@ func (x *BatchStatus) GetFillCount() uint32 {
 	return 0
 }
 
+// Reads every price level of a book. Needs no authentication. It costs far more than GetMarket.
+type GetDepth struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Instrument uint32                 `protobuf:"varint,1,opt,name=instrument,proto3" json:"instrument,omitempty"`
+	// The most levels of each side, at most 10,000; 0 means 1,000.
+	Limit uint32 `protobuf:"varint,2,opt,name=limit,proto3" json:"limit,omitempty"`
+	// The number of best levels to skip on each side.
+	Offset        uint32  `protobuf:"varint,3,opt,name=offset,proto3" json:"offset,omitempty"`
+	Batch         *uint64 `protobuf:"varint,4,opt,name=batch,proto3,oneof" json:"batch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetDepth) Reset() {
+	*x = GetDepth{}
+	mi := &file_kiwara_v1_queries_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetDepth) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetDepth) ProtoMessage() {}
+
+func (x *GetDepth) ProtoReflect() protoreflect.Message {
+	mi := &file_kiwara_v1_queries_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetDepth.ProtoReflect.Descriptor instead.
+func (*GetDepth) Descriptor() ([]byte, []int) {
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{28}
+}
+
+func (x *GetDepth) GetInstrument() uint32 {
+	if x != nil {
+		return x.Instrument
+	}
+	return 0
+}
+
+func (x *GetDepth) GetLimit() uint32 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
+func (x *GetDepth) GetOffset() uint32 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
+func (x *GetDepth) GetBatch() uint64 {
+	if x != nil && x.Batch != nil {
+		return *x.Batch
+	}
+	return 0
+}
+
+type Depth struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Batch uint64                 `protobuf:"varint,1,opt,name=batch,proto3" json:"batch,omitempty"`
+	// Best price first.
+	Bids []*Level `protobuf:"bytes,2,rep,name=bids,proto3" json:"bids,omitempty"`
+	Asks []*Level `protobuf:"bytes,3,rep,name=asks,proto3" json:"asks,omitempty"`
+	// The next page's offset. Absent on the last page.
+	NextOffset    *uint32 `protobuf:"varint,4,opt,name=next_offset,json=nextOffset,proto3,oneof" json:"next_offset,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Depth) Reset() {
+	*x = Depth{}
+	mi := &file_kiwara_v1_queries_proto_msgTypes[29]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Depth) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Depth) ProtoMessage() {}
+
+func (x *Depth) ProtoReflect() protoreflect.Message {
+	mi := &file_kiwara_v1_queries_proto_msgTypes[29]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Depth.ProtoReflect.Descriptor instead.
+func (*Depth) Descriptor() ([]byte, []int) {
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{29}
+}
+
+func (x *Depth) GetBatch() uint64 {
+	if x != nil {
+		return x.Batch
+	}
+	return 0
+}
+
+func (x *Depth) GetBids() []*Level {
+	if x != nil {
+		return x.Bids
+	}
+	return nil
+}
+
+func (x *Depth) GetAsks() []*Level {
+	if x != nil {
+		return x.Asks
+	}
+	return nil
+}
+
+func (x *Depth) GetNextOffset() uint32 {
+	if x != nil && x.NextOffset != nil {
+		return *x.NextOffset
+	}
+	return 0
+}
+
+// Reads the auctions of an instrument that traded, newest first. Needs no authentication.
+type GetTrades struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Instrument uint32                 `protobuf:"varint,1,opt,name=instrument,proto3" json:"instrument,omitempty"`
+	// At most 10,000; 0 means 100.
+	Limit uint32 `protobuf:"varint,2,opt,name=limit,proto3" json:"limit,omitempty"`
+	// The highest batch to return. 0 means the latest settled batch.
+	LastBatch     uint64 `protobuf:"varint,3,opt,name=last_batch,json=lastBatch,proto3" json:"last_batch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetTrades) Reset() {
+	*x = GetTrades{}
+	mi := &file_kiwara_v1_queries_proto_msgTypes[30]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetTrades) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetTrades) ProtoMessage() {}
+
+func (x *GetTrades) ProtoReflect() protoreflect.Message {
+	mi := &file_kiwara_v1_queries_proto_msgTypes[30]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetTrades.ProtoReflect.Descriptor instead.
+func (*GetTrades) Descriptor() ([]byte, []int) {
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{30}
+}
+
+func (x *GetTrades) GetInstrument() uint32 {
+	if x != nil {
+		return x.Instrument
+	}
+	return 0
+}
+
+func (x *GetTrades) GetLimit() uint32 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
+func (x *GetTrades) GetLastBatch() uint64 {
+	if x != nil {
+		return x.LastBatch
+	}
+	return 0
+}
+
+type Trades struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Batch uint64                 `protobuf:"varint,1,opt,name=batch,proto3" json:"batch,omitempty"`
+	// Any page may be shorter than `limit`, or empty.
+	Trades []*Trade `protobuf:"bytes,2,rep,name=trades,proto3" json:"trades,omitempty"`
+	// The next page's last_batch, or 0 after the first trade.
+	NextBatch     uint64 `protobuf:"varint,3,opt,name=next_batch,json=nextBatch,proto3" json:"next_batch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Trades) Reset() {
+	*x = Trades{}
+	mi := &file_kiwara_v1_queries_proto_msgTypes[31]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Trades) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Trades) ProtoMessage() {}
+
+func (x *Trades) ProtoReflect() protoreflect.Message {
+	mi := &file_kiwara_v1_queries_proto_msgTypes[31]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Trades.ProtoReflect.Descriptor instead.
+func (*Trades) Descriptor() ([]byte, []int) {
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{31}
+}
+
+func (x *Trades) GetBatch() uint64 {
+	if x != nil {
+		return x.Batch
+	}
+	return 0
+}
+
+func (x *Trades) GetTrades() []*Trade {
+	if x != nil {
+		return x.Trades
+	}
+	return nil
+}
+
+func (x *Trades) GetNextBatch() uint64 {
+	if x != nil {
+		return x.NextBatch
+	}
+	return 0
+}
+
+// All fills of one instrument in one batch.
+type Trade struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Batch         uint64                 `protobuf:"varint,1,opt,name=batch,proto3" json:"batch,omitempty"`
+	TimeMs        int64                  `protobuf:"varint,2,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	Price         int64                  `protobuf:"varint,3,opt,name=price,proto3" json:"price,omitempty"`
+	Volume        int64                  `protobuf:"varint,4,opt,name=volume,proto3" json:"volume,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Trade) Reset() {
+	*x = Trade{}
+	mi := &file_kiwara_v1_queries_proto_msgTypes[32]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Trade) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Trade) ProtoMessage() {}
+
+func (x *Trade) ProtoReflect() protoreflect.Message {
+	mi := &file_kiwara_v1_queries_proto_msgTypes[32]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Trade.ProtoReflect.Descriptor instead.
+func (*Trade) Descriptor() ([]byte, []int) {
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{32}
+}
+
+func (x *Trade) GetBatch() uint64 {
+	if x != nil {
+		return x.Batch
+	}
+	return 0
+}
+
+func (x *Trade) GetTimeMs() int64 {
+	if x != nil {
+		return x.TimeMs
+	}
+	return 0
+}
+
+func (x *Trade) GetPrice() int64 {
+	if x != nil {
+		return x.Price
+	}
+	return 0
+}
+
+func (x *Trade) GetVolume() int64 {
+	if x != nil {
+		return x.Volume
+	}
+	return 0
+}
+
+// Converts a time to a batch number. Needs no authentication.
+type FindBatch struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Unix milliseconds.
+	TimeMs        uint64 `protobuf:"varint,1,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FindBatch) Reset() {
+	*x = FindBatch{}
+	mi := &file_kiwara_v1_queries_proto_msgTypes[33]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FindBatch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FindBatch) ProtoMessage() {}
+
+func (x *FindBatch) ProtoReflect() protoreflect.Message {
+	mi := &file_kiwara_v1_queries_proto_msgTypes[33]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FindBatch.ProtoReflect.Descriptor instead.
+func (*FindBatch) Descriptor() ([]byte, []int) {
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{33}
+}
+
+func (x *FindBatch) GetTimeMs() uint64 {
+	if x != nil {
+		return x.TimeMs
+	}
+	return 0
+}
+
+type FoundBatch struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Batch uint64                 `protobuf:"varint,1,opt,name=batch,proto3" json:"batch,omitempty"`
+	// The first batch whose time is at least time_ms, or `batch` + 1 if none has settled.
+	FirstBatch    uint64 `protobuf:"varint,2,opt,name=first_batch,json=firstBatch,proto3" json:"first_batch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FoundBatch) Reset() {
+	*x = FoundBatch{}
+	mi := &file_kiwara_v1_queries_proto_msgTypes[34]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FoundBatch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FoundBatch) ProtoMessage() {}
+
+func (x *FoundBatch) ProtoReflect() protoreflect.Message {
+	mi := &file_kiwara_v1_queries_proto_msgTypes[34]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FoundBatch.ProtoReflect.Descriptor instead.
+func (*FoundBatch) Descriptor() ([]byte, []int) {
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{34}
+}
+
+func (x *FoundBatch) GetBatch() uint64 {
+	if x != nil {
+		return x.Batch
+	}
+	return 0
+}
+
+func (x *FoundBatch) GetFirstBatch() uint64 {
+	if x != nil {
+		return x.FirstBatch
+	}
+	return 0
+}
+
+// Proves the balances of an account after the latest settled snapshot batch that is certified.
+type GetBalanceProof struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Trader  uint32                 `protobuf:"varint,1,opt,name=trader,proto3" json:"trader,omitempty"`
+	Account uint64                 `protobuf:"varint,2,opt,name=account,proto3" json:"account,omitempty"`
+	// The lowest acceptable snapshot batch.
+	FirstBatch    uint64 `protobuf:"varint,3,opt,name=first_batch,json=firstBatch,proto3" json:"first_batch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetBalanceProof) Reset() {
+	*x = GetBalanceProof{}
+	mi := &file_kiwara_v1_queries_proto_msgTypes[35]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetBalanceProof) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetBalanceProof) ProtoMessage() {}
+
+func (x *GetBalanceProof) ProtoReflect() protoreflect.Message {
+	mi := &file_kiwara_v1_queries_proto_msgTypes[35]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetBalanceProof.ProtoReflect.Descriptor instead.
+func (*GetBalanceProof) Descriptor() ([]byte, []int) {
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{35}
+}
+
+func (x *GetBalanceProof) GetTrader() uint32 {
+	if x != nil {
+		return x.Trader
+	}
+	return 0
+}
+
+func (x *GetBalanceProof) GetAccount() uint64 {
+	if x != nil {
+		return x.Account
+	}
+	return 0
+}
+
+func (x *GetBalanceProof) GetFirstBatch() uint64 {
+	if x != nil {
+		return x.FirstBatch
+	}
+	return 0
+}
+
+type BalanceProof struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A canonical proof. Empty until an acceptable snapshot holds the account.
+	Proof         []byte `protobuf:"bytes,1,opt,name=proof,proto3" json:"proof,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BalanceProof) Reset() {
+	*x = BalanceProof{}
+	mi := &file_kiwara_v1_queries_proto_msgTypes[36]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BalanceProof) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BalanceProof) ProtoMessage() {}
+
+func (x *BalanceProof) ProtoReflect() protoreflect.Message {
+	mi := &file_kiwara_v1_queries_proto_msgTypes[36]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BalanceProof.ProtoReflect.Descriptor instead.
+func (*BalanceProof) Descriptor() ([]byte, []int) {
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{36}
+}
+
+func (x *BalanceProof) GetProof() []byte {
+	if x != nil {
+		return x.Proof
+	}
+	return nil
+}
+
 var File_kiwara_v1_queries_proto protoreflect.FileDescriptor
 
 const file_kiwara_v1_queries_proto_rawDesc = "" +
@@ -2219,11 +2796,13 @@ const file_kiwara_v1_queries_proto_rawDesc = "" +
 	"\bBalances\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\x04R\x05batch\x12.\n" +
 	"\bbalances\x18\x02 \x03(\v2\x12.kiwara.v1.BalanceR\bbalances\x12)\n" +
-	"\x04next\x18\x03 \x01(\v2\x15.kiwara.v1.BalanceKeyR\x04next\"Q\n" +
+	"\x04next\x18\x03 \x01(\v2\x15.kiwara.v1.BalanceKeyR\x04next\"\x8b\x01\n" +
 	"\aBalance\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\x04R\aaccount\x12\x14\n" +
 	"\x05asset\x18\x02 \x01(\rR\x05asset\x12\x16\n" +
-	"\x06amount\x18\x03 \x01(\x12R\x06amount\"\x88\x01\n" +
+	"\x06amount\x18\x03 \x01(\x12R\x06amount\x12\x1a\n" +
+	"\breserved\x18\x04 \x01(\x12R\breserved\x12\x1c\n" +
+	"\tavailable\x18\x05 \x01(\x12R\tavailable\"\x88\x01\n" +
 	"\rGetOpenOrders\x12\x16\n" +
 	"\x06trader\x18\x01 \x01(\rR\x06trader\x12$\n" +
 	"\x0efirst_order_id\x18\x02 \x01(\x04R\ffirstOrderId\x12\x14\n" +
@@ -2256,7 +2835,7 @@ const file_kiwara_v1_queries_proto_rawDesc = "" +
 	"\vreject_code\x18\a \x01(\x0e2\x15.kiwara.v1.ResultCodeR\n" +
 	"rejectCode\x12\x1d\n" +
 	"\n" +
-	"next_batch\x18\b \x01(\x04R\tnextBatch\"\xf3\x02\n" +
+	"next_batch\x18\b \x01(\x04R\tnextBatch\"\xb6\x03\n" +
 	"\n" +
 	"GetHistory\x12\x16\n" +
 	"\x06trader\x18\x01 \x01(\rR\x06trader\x12\x1f\n" +
@@ -2271,8 +2850,12 @@ const file_kiwara_v1_queries_proto_rawDesc = "" +
 	"\x06offset\x18\b \x01(\x04R\x06offset\x12+\n" +
 	"\x0fclient_order_id\x18\t \x01(\x04H\x00R\rclientOrderId\x88\x01\x01\x12(\n" +
 	"\x10last_record_kind\x18\n" +
-	" \x01(\rR\x0elastRecordKindB\x12\n" +
-	"\x10_client_order_id\"\x92\x01\n" +
+	" \x01(\rR\x0elastRecordKind\x12\x1d\n" +
+	"\aaccount\x18\f \x01(\x04H\x01R\aaccount\x88\x01\x01\x12\x16\n" +
+	"\x06proofs\x18\r \x01(\bR\x06proofsB\x12\n" +
+	"\x10_client_order_idB\n" +
+	"\n" +
+	"\b_account\"\x92\x01\n" +
 	"\aHistory\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\x04R\x05batch\x121\n" +
 	"\abatches\x18\x02 \x03(\v2\x17.kiwara.v1.SettledBatchR\abatches\x12\x1d\n" +
@@ -2299,7 +2882,53 @@ const file_kiwara_v1_queries_proto_rawDesc = "" +
 	"\n" +
 	"fill_count\x18\a \x01(\rH\x01R\tfillCount\x88\x01\x01B\x12\n" +
 	"\x10_operation_countB\r\n" +
-	"\v_fill_count*\x85\x01\n" +
+	"\v_fill_count\"}\n" +
+	"\bGetDepth\x12\x1e\n" +
+	"\n" +
+	"instrument\x18\x01 \x01(\rR\n" +
+	"instrument\x12\x14\n" +
+	"\x05limit\x18\x02 \x01(\rR\x05limit\x12\x16\n" +
+	"\x06offset\x18\x03 \x01(\rR\x06offset\x12\x19\n" +
+	"\x05batch\x18\x04 \x01(\x04H\x00R\x05batch\x88\x01\x01B\b\n" +
+	"\x06_batch\"\x9f\x01\n" +
+	"\x05Depth\x12\x14\n" +
+	"\x05batch\x18\x01 \x01(\x04R\x05batch\x12$\n" +
+	"\x04bids\x18\x02 \x03(\v2\x10.kiwara.v1.LevelR\x04bids\x12$\n" +
+	"\x04asks\x18\x03 \x03(\v2\x10.kiwara.v1.LevelR\x04asks\x12$\n" +
+	"\vnext_offset\x18\x04 \x01(\rH\x00R\n" +
+	"nextOffset\x88\x01\x01B\x0e\n" +
+	"\f_next_offset\"`\n" +
+	"\tGetTrades\x12\x1e\n" +
+	"\n" +
+	"instrument\x18\x01 \x01(\rR\n" +
+	"instrument\x12\x14\n" +
+	"\x05limit\x18\x02 \x01(\rR\x05limit\x12\x1d\n" +
+	"\n" +
+	"last_batch\x18\x03 \x01(\x04R\tlastBatch\"g\n" +
+	"\x06Trades\x12\x14\n" +
+	"\x05batch\x18\x01 \x01(\x04R\x05batch\x12(\n" +
+	"\x06trades\x18\x02 \x03(\v2\x10.kiwara.v1.TradeR\x06trades\x12\x1d\n" +
+	"\n" +
+	"next_batch\x18\x03 \x01(\x04R\tnextBatch\"d\n" +
+	"\x05Trade\x12\x14\n" +
+	"\x05batch\x18\x01 \x01(\x04R\x05batch\x12\x17\n" +
+	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x12\x14\n" +
+	"\x05price\x18\x03 \x01(\x03R\x05price\x12\x16\n" +
+	"\x06volume\x18\x04 \x01(\x03R\x06volume\"$\n" +
+	"\tFindBatch\x12\x17\n" +
+	"\atime_ms\x18\x01 \x01(\x04R\x06timeMs\"C\n" +
+	"\n" +
+	"FoundBatch\x12\x14\n" +
+	"\x05batch\x18\x01 \x01(\x04R\x05batch\x12\x1f\n" +
+	"\vfirst_batch\x18\x02 \x01(\x04R\n" +
+	"firstBatch\"d\n" +
+	"\x0fGetBalanceProof\x12\x16\n" +
+	"\x06trader\x18\x01 \x01(\rR\x06trader\x12\x18\n" +
+	"\aaccount\x18\x02 \x01(\x04R\aaccount\x12\x1f\n" +
+	"\vfirst_batch\x18\x03 \x01(\x04R\n" +
+	"firstBatch\"$\n" +
+	"\fBalanceProof\x12\x14\n" +
+	"\x05proof\x18\x01 \x01(\fR\x05proof*\x85\x01\n" +
 	"\n" +
 	"OrderState\x12\x17\n" +
 	"\x13ORDER_STATE_UNKNOWN\x10\x00\x12\x14\n" +
@@ -2339,7 +2968,7 @@ func file_kiwara_v1_queries_proto_rawDescGZIP() []byte {
 }
 
 var file_kiwara_v1_queries_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_kiwara_v1_queries_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_kiwara_v1_queries_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
 var file_kiwara_v1_queries_proto_goTypes = []any{
 	(OrderState)(0),          // 0: kiwara.v1.OrderState
 	(RecordKind)(0),          // 1: kiwara.v1.RecordKind
@@ -2371,49 +3000,62 @@ var file_kiwara_v1_queries_proto_goTypes = []any{
 	(*GetNetworkStatus)(nil), // 27: kiwara.v1.GetNetworkStatus
 	(*NetworkStatus)(nil),    // 28: kiwara.v1.NetworkStatus
 	(*BatchStatus)(nil),      // 29: kiwara.v1.BatchStatus
-	(*Asset)(nil),            // 30: kiwara.v1.Asset
-	(*Instrument)(nil),       // 31: kiwara.v1.Instrument
-	(*MarketData)(nil),       // 32: kiwara.v1.MarketData
-	(*Band)(nil),             // 33: kiwara.v1.Band
-	(*TraderKey)(nil),        // 34: kiwara.v1.TraderKey
-	(*TraderStatus)(nil),     // 35: kiwara.v1.TraderStatus
-	(*Order)(nil),            // 36: kiwara.v1.Order
-	(CloseReason)(0),         // 37: kiwara.v1.CloseReason
-	(ResultCode)(0),          // 38: kiwara.v1.ResultCode
-	(*SettledBatch)(nil),     // 39: kiwara.v1.SettledBatch
+	(*GetDepth)(nil),         // 30: kiwara.v1.GetDepth
+	(*Depth)(nil),            // 31: kiwara.v1.Depth
+	(*GetTrades)(nil),        // 32: kiwara.v1.GetTrades
+	(*Trades)(nil),           // 33: kiwara.v1.Trades
+	(*Trade)(nil),            // 34: kiwara.v1.Trade
+	(*FindBatch)(nil),        // 35: kiwara.v1.FindBatch
+	(*FoundBatch)(nil),       // 36: kiwara.v1.FoundBatch
+	(*GetBalanceProof)(nil),  // 37: kiwara.v1.GetBalanceProof
+	(*BalanceProof)(nil),     // 38: kiwara.v1.BalanceProof
+	(*Asset)(nil),            // 39: kiwara.v1.Asset
+	(*Instrument)(nil),       // 40: kiwara.v1.Instrument
+	(*MarketData)(nil),       // 41: kiwara.v1.MarketData
+	(*Band)(nil),             // 42: kiwara.v1.Band
+	(*TraderKey)(nil),        // 43: kiwara.v1.TraderKey
+	(*TraderStatus)(nil),     // 44: kiwara.v1.TraderStatus
+	(*Order)(nil),            // 45: kiwara.v1.Order
+	(CloseReason)(0),         // 46: kiwara.v1.CloseReason
+	(ResultCode)(0),          // 47: kiwara.v1.ResultCode
+	(*SettledBatch)(nil),     // 48: kiwara.v1.SettledBatch
+	(*Level)(nil),            // 49: kiwara.v1.Level
 }
 var file_kiwara_v1_queries_proto_depIdxs = []int32{
 	4,  // 0: kiwara.v1.Progress.credit:type_name -> kiwara.v1.Credit
 	5,  // 1: kiwara.v1.Progress.next_cut:type_name -> kiwara.v1.NextCut
-	30, // 2: kiwara.v1.Catalog.assets:type_name -> kiwara.v1.Asset
-	31, // 3: kiwara.v1.Catalog.instruments:type_name -> kiwara.v1.Instrument
-	32, // 4: kiwara.v1.Market.data:type_name -> kiwara.v1.MarketData
-	32, // 5: kiwara.v1.Market.last_auction:type_name -> kiwara.v1.MarketData
-	33, // 6: kiwara.v1.Market.band:type_name -> kiwara.v1.Band
-	34, // 7: kiwara.v1.Trader.keys:type_name -> kiwara.v1.TraderKey
+	39, // 2: kiwara.v1.Catalog.assets:type_name -> kiwara.v1.Asset
+	40, // 3: kiwara.v1.Catalog.instruments:type_name -> kiwara.v1.Instrument
+	41, // 4: kiwara.v1.Market.data:type_name -> kiwara.v1.MarketData
+	41, // 5: kiwara.v1.Market.last_auction:type_name -> kiwara.v1.MarketData
+	42, // 6: kiwara.v1.Market.band:type_name -> kiwara.v1.Band
+	43, // 7: kiwara.v1.Trader.keys:type_name -> kiwara.v1.TraderKey
 	15, // 8: kiwara.v1.Trader.accounts:type_name -> kiwara.v1.AccountRange
-	35, // 9: kiwara.v1.Trader.status:type_name -> kiwara.v1.TraderStatus
+	44, // 9: kiwara.v1.Trader.status:type_name -> kiwara.v1.TraderStatus
 	14, // 10: kiwara.v1.TraderList.traders:type_name -> kiwara.v1.TraderSummary
-	34, // 11: kiwara.v1.TraderSummary.keys:type_name -> kiwara.v1.TraderKey
-	35, // 12: kiwara.v1.TraderSummary.status:type_name -> kiwara.v1.TraderStatus
+	43, // 11: kiwara.v1.TraderSummary.keys:type_name -> kiwara.v1.TraderKey
+	44, // 12: kiwara.v1.TraderSummary.status:type_name -> kiwara.v1.TraderStatus
 	17, // 13: kiwara.v1.GetBalances.first:type_name -> kiwara.v1.BalanceKey
 	19, // 14: kiwara.v1.Balances.balances:type_name -> kiwara.v1.Balance
 	17, // 15: kiwara.v1.Balances.next:type_name -> kiwara.v1.BalanceKey
 	22, // 16: kiwara.v1.OpenOrders.orders:type_name -> kiwara.v1.OpenOrder
-	36, // 17: kiwara.v1.OpenOrder.order:type_name -> kiwara.v1.Order
+	45, // 17: kiwara.v1.OpenOrder.order:type_name -> kiwara.v1.Order
 	0,  // 18: kiwara.v1.OrderStatus.state:type_name -> kiwara.v1.OrderState
-	36, // 19: kiwara.v1.OrderStatus.order:type_name -> kiwara.v1.Order
-	37, // 20: kiwara.v1.OrderStatus.close_reason:type_name -> kiwara.v1.CloseReason
-	38, // 21: kiwara.v1.OrderStatus.reject_code:type_name -> kiwara.v1.ResultCode
+	45, // 19: kiwara.v1.OrderStatus.order:type_name -> kiwara.v1.Order
+	46, // 20: kiwara.v1.OrderStatus.close_reason:type_name -> kiwara.v1.CloseReason
+	47, // 21: kiwara.v1.OrderStatus.reject_code:type_name -> kiwara.v1.ResultCode
 	1,  // 22: kiwara.v1.GetHistory.kinds:type_name -> kiwara.v1.RecordKind
-	39, // 23: kiwara.v1.History.batches:type_name -> kiwara.v1.SettledBatch
+	48, // 23: kiwara.v1.History.batches:type_name -> kiwara.v1.SettledBatch
 	3,  // 24: kiwara.v1.NetworkStatus.progress:type_name -> kiwara.v1.Progress
 	29, // 25: kiwara.v1.NetworkStatus.batches:type_name -> kiwara.v1.BatchStatus
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	49, // 26: kiwara.v1.Depth.bids:type_name -> kiwara.v1.Level
+	49, // 27: kiwara.v1.Depth.asks:type_name -> kiwara.v1.Level
+	34, // 28: kiwara.v1.Trades.trades:type_name -> kiwara.v1.Trade
+	29, // [29:29] is the sub-list for method output_type
+	29, // [29:29] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_kiwara_v1_queries_proto_init() }
@@ -2433,13 +3075,15 @@ func file_kiwara_v1_queries_proto_init() {
 	file_kiwara_v1_queries_proto_msgTypes[19].OneofWrappers = []any{}
 	file_kiwara_v1_queries_proto_msgTypes[23].OneofWrappers = []any{}
 	file_kiwara_v1_queries_proto_msgTypes[27].OneofWrappers = []any{}
+	file_kiwara_v1_queries_proto_msgTypes[28].OneofWrappers = []any{}
+	file_kiwara_v1_queries_proto_msgTypes[29].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_kiwara_v1_queries_proto_rawDesc), len(file_kiwara_v1_queries_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   28,
+			NumMessages:   37,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -620,7 +620,9 @@ type SettledBatch struct {
 	// Set only if the request set `fragments`: the next SettledBatch of the stream or the history
 	// continues this batch. Concatenate the lists, and the records of a trader that is in both. A
 	// record is never split. The batch counts as received only after its last fragment.
-	HasMore       bool `protobuf:"varint,6,opt,name=has_more,json=hasMore,proto3" json:"has_more,omitempty"`
+	HasMore bool `protobuf:"varint,6,opt,name=has_more,json=hasMore,proto3" json:"has_more,omitempty"`
+	// The batch's canonical result certificate, if the request set `proofs`.
+	Certificate   []byte `protobuf:"bytes,7,opt,name=certificate,proto3" json:"certificate,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -697,6 +699,13 @@ func (x *SettledBatch) GetHasMore() bool {
 	return false
 }
 
+func (x *SettledBatch) GetCertificate() []byte {
+	if x != nil {
+		return x.Certificate
+	}
+	return nil
+}
+
 // A trader's outcomes, then its order events in the order in which they
 // happened, then its movements, its key, limit and account changes and its postings.
 type TraderRecords struct {
@@ -707,8 +716,11 @@ type TraderRecords struct {
 	// The same records in the canonical encoding, if the request set `canonical`.
 	// Here an account's creation may appear twice.
 	CanonicalRecords []byte `protobuf:"bytes,3,opt,name=canonical_records,json=canonicalRecords,proto3" json:"canonical_records,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Replaces both if the request set `proofs`: the trader's sections with their Merkle
+	// paths, concatenated. A section is never split between fragments.
+	ProvenSections []byte `protobuf:"bytes,4,opt,name=proven_sections,json=provenSections,proto3" json:"proven_sections,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *TraderRecords) Reset() {
@@ -758,6 +770,13 @@ func (x *TraderRecords) GetRecords() []*Record {
 func (x *TraderRecords) GetCanonicalRecords() []byte {
 	if x != nil {
 		return x.CanonicalRecords
+	}
+	return nil
+}
+
+func (x *TraderRecords) GetProvenSections() []byte {
+	if x != nil {
+		return x.ProvenSections
 	}
 	return nil
 }
@@ -2551,18 +2570,20 @@ var File_kiwara_v1_records_proto protoreflect.FileDescriptor
 
 const file_kiwara_v1_records_proto_rawDesc = "" +
 	"\n" +
-	"\x17kiwara/v1/records.proto\x12\tkiwara.v1\"\xec\x01\n" +
+	"\x17kiwara/v1/records.proto\x12\tkiwara.v1\"\x8e\x02\n" +
 	"\fSettledBatch\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\x04R\x05batch\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x122\n" +
 	"\atraders\x18\x03 \x03(\v2\x18.kiwara.v1.TraderRecordsR\atraders\x121\n" +
 	"\amarkets\x18\x04 \x03(\v2\x17.kiwara.v1.MarketUpdateR\amarkets\x12+\n" +
 	"\atickers\x18\x05 \x03(\v2\x11.kiwara.v1.TickerR\atickers\x12\x19\n" +
-	"\bhas_more\x18\x06 \x01(\bR\ahasMore\"\x81\x01\n" +
+	"\bhas_more\x18\x06 \x01(\bR\ahasMore\x12 \n" +
+	"\vcertificate\x18\a \x01(\fR\vcertificate\"\xaa\x01\n" +
 	"\rTraderRecords\x12\x16\n" +
 	"\x06trader\x18\x01 \x01(\rR\x06trader\x12+\n" +
 	"\arecords\x18\x02 \x03(\v2\x11.kiwara.v1.RecordR\arecords\x12+\n" +
-	"\x11canonical_records\x18\x03 \x01(\fR\x10canonicalRecords\"\xa5\x06\n" +
+	"\x11canonical_records\x18\x03 \x01(\fR\x10canonicalRecords\x12'\n" +
+	"\x0fproven_sections\x18\x04 \x01(\fR\x0eprovenSections\"\xa5\x06\n" +
 	"\x06Record\x12.\n" +
 	"\aoutcome\x18\x01 \x01(\v2\x12.kiwara.v1.OutcomeH\x00R\aoutcome\x125\n" +
 	"\forder_opened\x18\x02 \x01(\v2\x10.kiwara.v1.OrderH\x00R\vorderOpened\x12B\n" +

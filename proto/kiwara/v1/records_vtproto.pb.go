@@ -48,6 +48,13 @@ func (m *SettledBatch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Certificate) > 0 {
+		i -= len(m.Certificate)
+		copy(dAtA[i:], m.Certificate)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Certificate)))
+		i--
+		dAtA[i] = 0x3a
+	}
 	if m.HasMore {
 		i--
 		if m.HasMore {
@@ -136,6 +143,13 @@ func (m *TraderRecords) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.ProvenSections) > 0 {
+		i -= len(m.ProvenSections)
+		copy(dAtA[i:], m.ProvenSections)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ProvenSections)))
+		i--
+		dAtA[i] = 0x22
 	}
 	if len(m.CanonicalRecords) > 0 {
 		i -= len(m.CanonicalRecords)
@@ -1739,6 +1753,10 @@ func (m *SettledBatch) SizeVT() (n int) {
 	if m.HasMore {
 		n += 2
 	}
+	l = len(m.Certificate)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1759,6 +1777,10 @@ func (m *TraderRecords) SizeVT() (n int) {
 		}
 	}
 	l = len(m.CanonicalRecords)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.ProvenSections)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
@@ -2640,6 +2662,40 @@ func (m *SettledBatch) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasMore = bool(v != 0)
+		case 7:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Certificate", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Certificate = append(m.Certificate[:0], dAtA[iNdEx:postIndex]...)
+			if m.Certificate == nil {
+				m.Certificate = []byte{}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2776,6 +2832,40 @@ func (m *TraderRecords) UnmarshalVT(dAtA []byte) error {
 			m.CanonicalRecords = append(m.CanonicalRecords[:0], dAtA[iNdEx:postIndex]...)
 			if m.CanonicalRecords == nil {
 				m.CanonicalRecords = []byte{}
+			}
+			iNdEx = postIndex
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ProvenSections", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ProvenSections = append(m.ProvenSections[:0], dAtA[iNdEx:postIndex]...)
+			if m.ProvenSections == nil {
+				m.ProvenSections = []byte{}
 			}
 			iNdEx = postIndex
 		default:

@@ -93,17 +93,53 @@ export class Writer {
 
 /** Reads untrusted bytes, and throws a RangeError at the first that is missing or invalid. */
 export class Reader {
-  #remaining: Uint8Array;
+  readonly #bytes: Uint8Array;
+  #offset = 0;
 
   constructor(bytes: Uint8Array) {
-    this.#remaining = bytes;
+    // A Node.js Buffer becomes a plain array.
+    this.#bytes = new Uint8Array(bytes.buffer, bytes.byteOffset, bytes.length);
+  }
+
+  get offset(): number {
+    return this.#offset;
+  }
+
+  get remainingLength(): number {
+    return this.#bytes.length - this.#offset;
+  }
+
+  getBytesSince(offset: number): Uint8Array {
+    return this.#bytes.slice(offset, this.#offset);
+  }
+
+  readRaw(byteCount: Integer): Uint8Array {
+    const start = this.#offset;
+    this.#offset += Number(checkRange("the length of a field", byteCount, 0, this.remainingLength));
+    return this.getBytesSince(start);
   }
 
   readHex(byteCount: number): string {
-    checkRange("the length of a field", byteCount, 0, this.#remaining.length);
-    const text = bytesToHex(this.#remaining.subarray(0, byteCount));
-    this.#remaining = this.#remaining.subarray(byteCount);
-    return text;
+    return bytesToHex(this.readRaw(byteCount));
+  }
+
+  readUvarint(): bigint {
+    for (let [value, shift] = [0n, 0n]; ; shift += 7n) {
+      const byte = this.#bytes[this.#offset++];
+      if (byte === undefined || shift >= 64n || (byte === 0 && shift > 0n)) {
+        throw new RangeError(`the varint before offset ${this.#offset} is truncated or too long`);
+      }
+      value |= BigInt(byte & 0x7f) << shift;
+      if (byte < 0x80) {
+        return value;
+      }
+    }
+  }
+
+  /** Reads a zigzag varint. */
+  readVarint(): bigint {
+    const value = this.readUvarint();
+    return (value >> 1n) ^ -(value & 1n);
   }
 
   readBigUint(byteCount: number): bigint {
@@ -114,23 +150,23 @@ export class Reader {
     return Number(checkRange("an integer", this.readBigUint(byteCount), 0, Number.MAX_SAFE_INTEGER));
   }
 
-  /** Reads a list whose varint count is one byte. No list that a client reads is longer. */
+  /** Reads a varint count, and then that many elements of at least one byte. */
   readList<Element>(readElement: () => Element): Element[] {
-    return Array.from({ length: Number(checkRange("a count", this.readUint(1), 0, 0x7f)) }, readElement);
+    const length = Number(checkRange("a count", this.readUvarint(), 0, this.remainingLength));
+    return Array.from({ length }, readElement);
   }
 
-  /** Reads bytes after their varint length, which has at most two bytes in every format that a client reads. */
+  /** Reads bytes after their varint length. */
   readBytes(): Uint8Array {
-    const first = this.readUint(1);
-    return hexToBytes(this.readHex(first < 0x80 ? first : (first & 0x7f) | (this.readUint(1) << 7)));
+    return this.readRaw(this.readUvarint());
   }
 
   get isAtEnd(): boolean {
-    return this.#remaining.length === 0;
+    return this.remainingLength === 0;
   }
 
   checkEnd(): void {
-    checkRange("the number of trailing bytes", this.#remaining.length, 0, 0);
+    checkRange("the number of trailing bytes", this.remainingLength, 0, 0);
   }
 }
 

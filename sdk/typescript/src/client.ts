@@ -1,9 +1,12 @@
 import { checkNoExtraArguments, checkProperties } from "./arguments.js";
 import { checkRange, checkUint, type Integer } from "./bytes.js";
 import { Catalog } from "./catalog.js";
+import { GatewayError } from "./errors.js";
+import { ErrorCode } from "./generated/kiwara/v1/gateway_pb.js";
 import {
   type Balances,
   type Catalog as CatalogPage,
+  type Depth,
   type Market,
   type NetworkStatus,
   type OpenOrders,
@@ -11,9 +14,10 @@ import {
   type OrderStatus,
   RecordKind,
   type Trader,
+  type Trades,
   type TraderList,
 } from "./generated/kiwara/v1/queries_pb.js";
-import { type SettledBatch, TimeInForce } from "./generated/kiwara/v1/records_pb.js";
+import { type SettledBatch, TimeInForce, type Record as TraderRecord } from "./generated/kiwara/v1/records_pb.js";
 import { findResolution, parseHandle, type Resolution } from "./handle.js";
 import { createOrderIdGenerator } from "./identifiers.js";
 import type { Network } from "./network.js";
@@ -28,11 +32,13 @@ import {
   type OrderRequest,
 } from "./options.js";
 import { Outbox } from "./outbox.js";
+import { extractProof, type Proof, verifyProof, verifySettlement } from "./proof.js";
 import { joinFragment, openStream, PAGE_LIMIT, RECORD_FEATURES, readPages, runQuery, type Stream } from "./requests.js";
 import { Session } from "./session.js";
 import type { OrderResult, Result, Submission } from "./submission.js";
 
 const DEFAULT_CONNECT_TIMEOUT_MS = 10_000;
+const SNAPSHOT_POLL_INTERVAL_MS = 500;
 /** Covers the 10 batches that an idle stream may skip, and one failover. */
 const EXPIRY_MARGIN_BATCHES = 15;
 
@@ -60,10 +66,15 @@ export class Client {
     this.#network = network;
     this.#session = new Session(options);
     this.#session.settledBatch = afterBatch ?? 0n;
-    this.#settlements = openStream(this.#session, { afterBatch, traders: trader ? [trader.id] : [] }, (batch) => {
-      queueMicrotask(() => onSettlement?.(batch));
-      this.#trading?.outbox.handleSettlement(batch);
-    });
+    this.#settlements = openStream(
+      this.#session,
+      { afterBatch, traders: trader ? [trader.id] : [] },
+      (batch) => {
+        queueMicrotask(() => onSettlement?.(batch));
+        this.#trading?.outbox.handleSettlement(batch);
+      },
+      options.verifySettlements ? (batch) => verifySettlement(network, trader?.id, batch) : undefined,
+    );
     this.#settlements.closed.catch((error) => this.#session.stop(error));
     if (trader) {
       this.#trading = { trader: trader.id, outbox: new Outbox(this.#session, network, trader, this.#expiryBatches) };
@@ -280,6 +291,10 @@ export class Client {
   async *readHistory(query: HistoryQuery = {}, ...extraArguments: never[]): AsyncGenerator<SettledBatch> {
     checkNoExtraArguments("readHistory", extraArguments);
     checkHistoryQuery(query);
+    yield* this.#readBatches(query);
+  }
+
+  async *#readBatches(query: HistoryQuery & { proofs?: boolean }): AsyncGenerator<SettledBatch> {
     const value = { ...query, trader: this.#getTrading().trader, ...RECORD_FEATURES, offset: 0n };
     let partial: SettledBatch | undefined;
     for (let hasMore = true; hasMore;) {
@@ -296,6 +311,85 @@ export class Client {
       value[query.newestFirst ? "lastBatch" : "firstBatch"] = page.nextBatch;
       hasMore = page.nextBatch !== 0n;
     }
+  }
+
+  /** Returns the first batch whose time is at least `timeMs`, or the next batch to settle if there is none. */
+  async findBatch(timeMs: Integer, ...extraArguments: never[]): Promise<bigint> {
+    checkNoExtraArguments("findBatch", extraArguments);
+    const value = { timeMs: checkUint("timeMs", timeMs, 64) };
+    return (await runQuery(this.#session, { case: "findBatch", value }, "foundBatch")).firstBatch;
+  }
+
+  /**
+   * Returns the proof of the trader's records in `batch` that `isSelected` accepts, such as a fill or a movement.
+   * It also discloses the trader's other records that the batch stored in the same sections.
+   */
+  async proveRecords(
+    batch: bigint,
+    isSelected: (record: TraderRecord) => boolean,
+    ...extraArguments: never[]
+  ): Promise<Proof> {
+    checkNoExtraArguments("proveRecords", extraArguments);
+    const firstBatch = checkRange("batch", batch, 1, Number.MAX_SAFE_INTEGER);
+    for await (const settled of this.#readBatches({ firstBatch, lastBatch: firstBatch, proofs: true })) {
+      const proof = await extractProof(this.#network, this.#getTrading().trader, settled, isSelected);
+      if (proof?.batch === firstBatch) {
+        return proof;
+      }
+    }
+    throw new GatewayError({ code: ErrorCode.NOT_FOUND, message: `the trader has no such record in batch ${batch}` });
+  }
+
+  /**
+   * Returns the proof of every balance of `account` at the latest certified snapshot. It waits for one that holds the
+   * account and is not before `firstBatch`. The proof also discloses up to 15 other accounts of the trader.
+   */
+  async proveBalances(account: Integer, firstBatch: Integer = 0, ...extraArguments: never[]): Promise<Proof> {
+    checkNoExtraArguments("proveBalances", extraArguments);
+    const value = {
+      trader: this.#getTrading().trader,
+      account: checkUint("account", account, 64),
+      firstBatch: checkUint("firstBatch", firstBatch, 64),
+    };
+    for (;;) {
+      const reply = await runQuery(this.#session, { case: "getBalanceProof", value }, "balanceProof");
+      if (reply.proof.length > 0) {
+        const proof = await verifyProof(this.#network, reply.proof);
+        if (proof.batch < firstBatch || !proof.accounts.some(({ id }) => id === value.account)) {
+          throw new Error(`the gateway's proof of batch ${proof.batch} is too old or lacks account ${account}`);
+        }
+        return proof;
+      }
+      await new Promise((resolve) => setTimeout(resolve, SNAPSHOT_POLL_INTERVAL_MS));
+    }
+  }
+
+  /** Returns every price level of an instrument at one batch. `getMarket` has the best ten, at a far lower cost. */
+  async getDepth(instrument: number, ...extraArguments: never[]): Promise<Depth> {
+    checkNoExtraArguments("getDepth", extraArguments);
+    checkUint("instrument", instrument, 32);
+    const { pages, lastPage } = await readPages<Depth>(
+      (previous) => {
+        const value = { instrument, offset: previous?.nextOffset, limit: PAGE_LIMIT, batch: previous?.batch };
+        return runQuery(this.#session, { case: "getDepth", value }, "depth");
+      },
+      (page) => page.nextOffset,
+    );
+    return { ...lastPage, bids: pages.flatMap((page) => page.bids), asks: pages.flatMap((page) => page.asks) };
+  }
+
+  /** Returns a page of the auctions that traded, newest first. Its `nextBatch`, unless 0, is the next `lastBatch`. */
+  async getTrades(
+    instrument: number,
+    query: { lastBatch?: bigint; limit?: number } = {},
+    ...extraArguments: never[]
+  ): Promise<Trades> {
+    checkNoExtraArguments("getTrades", extraArguments);
+    checkProperties("query", query, { lastBatch: true, limit: true });
+    checkUint("instrument", instrument, 32);
+    checkUint("lastBatch", query.lastBatch ?? 0, 64);
+    checkRange("limit", query.limit ?? 0, 0, PAGE_LIMIT);
+    return runQuery(this.#session, { case: "getTrades", value: { instrument, ...query } }, "trades");
   }
 
   /** Returns the last auction and the depth of the instrument with this ID. */

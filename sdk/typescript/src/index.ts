@@ -11,12 +11,14 @@ export type {
   Balance,
   Balances,
   BatchStatus,
+  Depth,
   Market,
   NetworkStatus,
   OpenOrder,
   OpenOrders,
   OrderStatus,
   Trader,
+  Trades,
   TraderList,
 } from "./generated/kiwara/v1/queries_pb.js";
 export { OrderState, RecordKind } from "./generated/kiwara/v1/queries_pb.js";
@@ -46,5 +48,6 @@ export { PrivateKey } from "./key.js";
 export { Network, type NetworkFile, type Recovery } from "./network.js";
 export type { LimitOrder, Operation } from "./operations.js";
 export type { ClientOptions, HistoryQuery, MarketQuery, OrderRequest } from "./options.js";
+export { type Proof, verifyProof } from "./proof.js";
 export type { Stream } from "./requests.js";
 export type { OrderResult, Result, Submission } from "./submission.js";

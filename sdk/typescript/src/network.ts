@@ -14,6 +14,7 @@ export interface Member {
 
 /** The parameters that a client uses. */
 export interface NetworkParameters {
+  shard_count: number;
   batch_interval_ms: number;
   reveal_window_ms: number;
   max_unsettled_batches: number;
@@ -47,6 +48,9 @@ export type Domain =
   | "cut-leaf"
   | "cut-gateway"
   | "cut"
+  | "result"
+  | "slice"
+  | "shard-state"
   | "authentication"
   | "amendment"
   | "live-amendment"

@@ -15,6 +15,12 @@ export interface ClientOptions extends SessionOptions {
   expiryBatches?: number;
   /** How long `Client.connect` keeps trying the gateways. The default is 10 s. */
   connectTimeoutMs?: number;
+  /**
+   * Checks every settlement and outcome against the matchers' signatures, and leaves a gateway that forges one. It
+   * needs rules version 2. Set it if you do not trust the gateways and ledger nodes. It is off by default because of
+   * its cost to the servers; see journal/trader-proofs.md.
+   */
+  verifySettlements?: boolean;
 }
 
 /** A limit order with a decimal price and quantity. */
@@ -39,6 +45,8 @@ export interface HistoryQuery {
   newestFirst?: boolean;
   /** The default is every kind. FILL selects fills, and POSTING balance changes. */
   kinds?: RecordKind[];
+  /** Selects only the openings, fills, movements and postings of this account. */
+  account?: bigint;
 }
 
 export interface MarketQuery {
@@ -60,7 +68,9 @@ export function checkClientOptions(options: ClientOptions): void {
     connectTimeoutMs: true,
     expiryBatches: true,
     disableStandby: true,
+    verifySettlements: true,
   });
+  checkBoolean("verifySettlements", options.verifySettlements ?? false);
   checkBoolean("disableStandby", options.disableStandby ?? false);
   checkUint("afterBatch", options.afterBatch ?? 0, 64);
   checkUint("connectTimeoutMs", options.connectTimeoutMs ?? 0, 31);
@@ -71,7 +81,8 @@ export function checkClientOptions(options: ClientOptions): void {
 }
 
 export function checkHistoryQuery(query: HistoryQuery): void {
-  checkProperties("query", query, { firstBatch: true, lastBatch: true, newestFirst: true, kinds: true });
+  checkProperties("query", query, { firstBatch: true, lastBatch: true, newestFirst: true, kinds: true, account: true });
+  checkUint("account", query.account ?? 0, 64);
   checkUint("firstBatch", query.firstBatch ?? 0, 64);
   checkUint("lastBatch", query.lastBatch ?? 0, 64);
   checkBoolean("newestFirst", query.newestFirst ?? false);

@@ -103,9 +103,10 @@ export function openStream(
   session: Session,
   selection: MessageInitShape<typeof SubscribeSchema>,
   deliverBatch: (batch: SettledBatch) => void,
+  verifyBatch?: (batch: SettledBatch) => Promise<SettledBatch>,
 ): Stream {
   const [opened, closed] = [new Deferred<void>(), new Deferred<void>()];
-  const request = { ...selection, ...RECORD_FEATURES };
+  const request = { ...selection, ...RECORD_FEATURES, proofs: verifyBatch !== undefined };
   let isSubscribed = false;
   let partial: SettledBatch | undefined;
   const handleFragment = (fragment: SettledBatch) => {
@@ -115,6 +116,12 @@ export function openStream(
     const batch = joinFragment(partial, fragment);
     partial = batch.hasMore ? batch : undefined;
     if (!batch.hasMore) {
+      return verifyBatch ? verifyBatch(batch).then(acceptBatch) : acceptBatch(batch);
+    }
+  };
+  const acceptBatch = (batch: SettledBatch) => {
+    // A failover during the verification repeats the batch.
+    if (batch.batch > (request.afterBatch ?? 0n)) {
       request.afterBatch = batch.batch;
       session.observeSettled(batch.batch);
       deliverBatch(batch);
@@ -142,7 +149,7 @@ export function openStream(
         session.markReady();
         opened.resolve();
       } else if (body.case === "settledBatch" && isSubscribed) {
-        handleFragment(body.value);
+        return handleFragment(body.value);
       } else if (body.case === "error") {
         const error = new GatewayError(body.value);
         if (error.isTransient) {

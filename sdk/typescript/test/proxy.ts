@@ -1,9 +1,9 @@
 import { once } from "node:events";
 import type { AddressInfo } from "node:net";
 import type { TestContext } from "node:test";
-import { fromBinary } from "@bufbuild/protobuf";
+import { create, fromBinary, toBinary } from "@bufbuild/protobuf";
 import WebSocket, { WebSocketServer } from "ws";
-import { ClientFrameSchema, ServerFrameSchema } from "../src/generated/kiwara/v1/gateway_pb.js";
+import { ClientFrameSchema, ServerFrameSchema, type ServerMessage } from "../src/generated/kiwara/v1/gateway_pb.js";
 
 export interface ProxyFault {
   /** The first message of this kind triggers the fault. */
@@ -18,6 +18,8 @@ export interface ProxyFault {
   onTrigger?(): void;
   /** Delays every other message to the gateway. */
   roundTripMs?: number;
+  /** May modify each message of the gateway. */
+  editReply?(message: ServerMessage): void;
 }
 
 /** Starts a proxy to the gateway at `gatewayUrl` that fails as `fault` says, and returns its URL. */
@@ -45,7 +47,11 @@ export async function startFaultyProxy(context: TestContext, gatewayUrl: string,
         }
       }
     };
-    gateway.on("message", (frame: Buffer) => relayFrame(frame, client));
+    gateway.on("message", (frame: Buffer) => {
+      const { messages } = fromBinary(ServerFrameSchema, frame);
+      for (const message of messages) fault.editReply?.(message);
+      relayFrame(Buffer.from(toBinary(ServerFrameSchema, create(ServerFrameSchema, { messages }))), client);
+    });
     client.on("message", (frame: Buffer) => relayFrame(frame, gateway, fault.roundTripMs));
   });
   await once(server, "listening");

@@ -11,7 +11,7 @@
 
 import type { GenEnum, GenFile, GenMessage } from "@bufbuild/protobuf/codegenv2";
 import { enumDesc, fileDesc, messageDesc } from "@bufbuild/protobuf/codegenv2";
-import type { Asset, Band, CloseReason, Instrument, MarketData, Order, ResultCode, SettledBatch, TraderKey, TraderStatus } from "./records_pb.js";
+import type { Asset, Band, CloseReason, Instrument, Level, MarketData, Order, ResultCode, SettledBatch, TraderKey, TraderStatus } from "./records_pb.js";
 import { file_kiwara_v1_records } from "./records_pb.js";
 import type { Message } from "@bufbuild/protobuf";
 
@@ -19,7 +19,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file kiwara/v1/queries.proto.
  */
 export const file_kiwara_v1_queries: GenFile = /*@__PURE__*/
-  fileDesc("ChdraXdhcmEvdjEvcXVlcmllcy5wcm90bxIJa2l3YXJhLnYxIiIKC0dldFByb2dyZXNzEhMKC2NlcnRpZmljYXRlGAEgASgIIqUBCghQcm9ncmVzcxIRCgljdXRfYmF0Y2gYASABKAQSFQoNc2V0dGxlZF9iYXRjaBgCIAEoBBIhCgZjcmVkaXQYAyABKAsyES5raXdhcmEudjEuQ3JlZGl0EiQKCG5leHRfY3V0GAQgASgLMhIua2l3YXJhLnYxLk5leHRDdXQSDQoFZXBvY2gYBSABKA0SFwoPY3V0X2NlcnRpZmljYXRlGAYgASgMIkUKBkNyZWRpdBITCgtvcmRlcl91bml0cxgBIAEoDRIUCgxjYW5jZWxfdW5pdHMYAiABKA0SEAoIdmFsaWRfbXMYAyABKA0iQgoHTmV4dEN1dBINCgViYXRjaBgBIAEoBBITCgtkZWFkbGluZV91cxgCIAEoDRITCgtpbnRlcnZhbF91cxgDIAEoDSJLCgpHZXRDYXRhbG9nEg0KBWxpbWl0GAEgASgNEhAKCGZpcnN0X2lkGAIgASgNEhIKBWJhdGNoGAMgASgESACIAQFCCAoGX2JhdGNoIogBCgdDYXRhbG9nEg0KBWJhdGNoGAEgASgEEiAKBmFzc2V0cxgCIAMoCzIQLmtpd2FyYS52MS5Bc3NldBIqCgtpbnN0cnVtZW50cxgDIAMoCzIVLmtpd2FyYS52MS5JbnN0cnVtZW50EhQKB25leHRfaWQYBCABKA1IAIgBAUIKCghfbmV4dF9pZCIfCglHZXRNYXJrZXQSEgoKaW5zdHJ1bWVudBgBIAEoDSK4AQoGTWFya2V0Eg0KBWJhdGNoGAEgASgEEhIKCmluc3RydW1lbnQYAiABKA0SIwoEZGF0YRgDIAEoCzIVLmtpd2FyYS52MS5NYXJrZXREYXRhEisKDGxhc3RfYXVjdGlvbhgEIAEoCzIVLmtpd2FyYS52MS5NYXJrZXREYXRhEhoKEmxhc3RfYXVjdGlvbl9iYXRjaBgFIAEoBBIdCgRiYW5kGAogASgLMg8ua2l3YXJhLnYxLkJhbmQiXwoJR2V0VHJhZGVyEg4KBnRyYWRlchgBIAEoDRINCgVsaW1pdBgCIAEoDRIVCg1maXJzdF9hY2NvdW50GAMgASgEEhIKBWJhdGNoGAQgASgESACIAQFCCAoGX2JhdGNoIrsBCgZUcmFkZXISDQoFYmF0Y2gYASABKAQSIgoEa2V5cxgCIAMoCzIULmtpd2FyYS52MS5UcmFkZXJLZXkSKQoIYWNjb3VudHMYAyADKAsyFy5raXdhcmEudjEuQWNjb3VudFJhbmdlEhkKDG5leHRfYWNjb3VudBgEIAEoBEgAiAEBEicKBnN0YXR1cxgFIAEoCzIXLmtpd2FyYS52MS5UcmFkZXJTdGF0dXNCDwoNX25leHRfYWNjb3VudCI9CgtMaXN0VHJhZGVycxIQCghmaXJzdF9pZBgBIAEoDRISCgViYXRjaBgCIAEoBEgAiAEBQggKBl9iYXRjaCJoCgpUcmFkZXJMaXN0Eg0KBWJhdGNoGAEgASgEEikKB3RyYWRlcnMYAiADKAsyGC5raXdhcmEudjEuVHJhZGVyU3VtbWFyeRIUCgduZXh0X2lkGAMgASgNSACIAQFCCgoIX25leHRfaWQilgEKDVRyYWRlclN1bW1hcnkSCgoCaWQYASABKA0SIgoEa2V5cxgCIAMoCzIULmtpd2FyYS52MS5UcmFkZXJLZXkSFQoNZmlyc3RfYWNjb3VudBgDIAEoBBIVCg1hY2NvdW50X2NvdW50GAQgASgEEicKBnN0YXR1cxgFIAEoCzIXLmtpd2FyYS52MS5UcmFkZXJTdGF0dXMiLAoMQWNjb3VudFJhbmdlEg0KBWZpcnN0GAEgASgEEg0KBWNvdW50GAIgASgEIoIBCgtHZXRCYWxhbmNlcxIOCgZ0cmFkZXIYASABKA0SEAoIYWNjb3VudHMYAiADKAQSDQoFbGltaXQYAyABKA0SJAoFZmlyc3QYBCABKAsyFS5raXdhcmEudjEuQmFsYW5jZUtleRISCgViYXRjaBgFIAEoBEgAiAEBQggKBl9iYXRjaCIsCgpCYWxhbmNlS2V5Eg8KB2FjY291bnQYASABKAQSDQoFYXNzZXQYAiABKA0iZAoIQmFsYW5jZXMSDQoFYmF0Y2gYASABKAQSJAoIYmFsYW5jZXMYAiADKAsyEi5raXdhcmEudjEuQmFsYW5jZRIjCgRuZXh0GAMgASgLMhUua2l3YXJhLnYxLkJhbGFuY2VLZXkiOQoHQmFsYW5jZRIPCgdhY2NvdW50GAEgASgEEg0KBWFzc2V0GAIgASgNEg4KBmFtb3VudBgDIAEoEiJkCg1HZXRPcGVuT3JkZXJzEg4KBnRyYWRlchgBIAEoDRIWCg5maXJzdF9vcmRlcl9pZBgCIAEoBBINCgVsaW1pdBgDIAEoDRISCgViYXRjaBgEIAEoBEgAiAEBQggKBl9iYXRjaCJvCgpPcGVuT3JkZXJzEg0KBWJhdGNoGAEgASgEEiQKBm9yZGVycxgCIAMoCzIULmtpd2FyYS52MS5PcGVuT3JkZXISGgoNbmV4dF9vcmRlcl9pZBgDIAEoBEgAiAEBQhAKDl9uZXh0X29yZGVyX2lkIlUKCU9wZW5PcmRlchIfCgVvcmRlchgBIAEoCzIQLmtpd2FyYS52MS5PcmRlchIRCglyZW1haW5pbmcYAiABKAMSFAoMb3BlbmVkX2JhdGNoGAMgASgEIk0KDkdldE9yZGVyU3RhdHVzEg4KBnRyYWRlchgBIAEoDRIXCg9jbGllbnRfb3JkZXJfaWQYAiABKAQSEgoKbGFzdF9iYXRjaBgDIAEoBCL5AQoLT3JkZXJTdGF0dXMSDQoFYmF0Y2gYASABKAQSJAoFc3RhdGUYAiABKA4yFS5raXdhcmEudjEuT3JkZXJTdGF0ZRITCgtzdGF0ZV9iYXRjaBgDIAEoBBIfCgVvcmRlchgEIAEoCzIQLmtpd2FyYS52MS5PcmRlchIRCglyZW1haW5pbmcYBSABKAMSLAoMY2xvc2VfcmVhc29uGAYgASgOMhYua2l3YXJhLnYxLkNsb3NlUmVhc29uEioKC3JlamVjdF9jb2RlGAcgASgOMhUua2l3YXJhLnYxLlJlc3VsdENvZGUSEgoKbmV4dF9iYXRjaBgIIAEoBCKDAgoKR2V0SGlzdG9yeRIOCgZ0cmFkZXIYASABKA0SEwoLZmlyc3RfYmF0Y2gYAiABKAQSEgoKbGFzdF9iYXRjaBgDIAEoBBIUCgxuZXdlc3RfZmlyc3QYBCABKAgSJAoFa2luZHMYBSADKA4yFS5raXdhcmEudjEuUmVjb3JkS2luZBIRCgljYW5vbmljYWwYBiABKAgSEQoJZnJhZ21lbnRzGAcgASgIEg4KBm9mZnNldBgIIAEoBBIcCg9jbGllbnRfb3JkZXJfaWQYCSABKARIAIgBARIYChBsYXN0X3JlY29yZF9raW5kGAogASgNQhIKEF9jbGllbnRfb3JkZXJfaWQiawoHSGlzdG9yeRINCgViYXRjaBgBIAEoBBIoCgdiYXRjaGVzGAIgAygLMhcua2l3YXJhLnYxLlNldHRsZWRCYXRjaBISCgpuZXh0X2JhdGNoGAMgASgEEhMKC25leHRfb2Zmc2V0GAQgASgEIhIKEEdldE5ldHdvcmtTdGF0dXMixwEKDU5ldHdvcmtTdGF0dXMSJQoIcHJvZ3Jlc3MYASABKAsyEy5raXdhcmEudjEuUHJvZ3Jlc3MSJwoHYmF0Y2hlcxgCIAMoCzIWLmtpd2FyYS52MS5CYXRjaFN0YXR1cxIVCg1zaGFyZF9iYXRjaGVzGAMgAygEEhoKEm1hdGNoZXJzX2Nvbm5lY3RlZBgEIAMoCBIZChFwZW5kaW5nX2VudmVsb3BlcxgFIAEoDRIYChBjb25uZWN0aW9uX2NvdW50GAYgASgNIscBCgtCYXRjaFN0YXR1cxINCgViYXRjaBgBIAEoBBIPCgd0aW1lX21zGAIgASgDEhMKC2N1dF9zaWduZXJzGAMgAygNEhYKDnJlc3VsdF9zaWduZXJzGAQgAygNEhEKCXNldHRsZV9tcxgFIAEoDRIcCg9vcGVyYXRpb25fY291bnQYBiABKA1IAIgBARIXCgpmaWxsX2NvdW50GAcgASgNSAGIAQFCEgoQX29wZXJhdGlvbl9jb3VudEINCgtfZmlsbF9jb3VudCqFAQoKT3JkZXJTdGF0ZRIXChNPUkRFUl9TVEFURV9VTktOT1dOEAASFAoQT1JERVJfU1RBVEVfT1BFThABEhYKEk9SREVSX1NUQVRFX0ZJTExFRBACEhYKEk9SREVSX1NUQVRFX0NMT1NFRBADEhgKFE9SREVSX1NUQVRFX1JFSkVDVEVEEAQqwQMKClJlY29yZEtpbmQSGwoXUkVDT1JEX0tJTkRfVU5TUEVDSUZJRUQQABIXChNSRUNPUkRfS0lORF9PVVRDT01FEAESHAoYUkVDT1JEX0tJTkRfT1JERVJfT1BFTkVEEAISHgoaUkVDT1JEX0tJTkRfT1JERVJfUkVKRUNURUQQAxIcChhSRUNPUkRfS0lORF9PUkRFUl9DTE9TRUQQBBIUChBSRUNPUkRfS0lORF9GSUxMEAUSIgoeUkVDT1JEX0tJTkRfV0lUSEhPTERJTkdfQ0hBUkdFEAYSGQoVUkVDT1JEX0tJTkRfS0VZX0FEREVEEAcSGwoXUkVDT1JEX0tJTkRfS0VZX1JFVk9LRUQQCBIfChtSRUNPUkRfS0lORF9BQ0NPVU5UX0NSRUFURUQQCRIXChNSRUNPUkRfS0lORF9QT1NUSU5HEAoSGAoUUkVDT1JEX0tJTkRfTU9WRU1FTlQQDxIdChlSRUNPUkRfS0lORF9MSU1JVF9DSEFOR0VEEBASHAoYUkVDT1JEX0tJTkRfRVhDVVNFRF9NSVNTEBESHgoaUkVDT1JEX0tJTkRfU1RBVFVTX0NIQU5HRUQQFEIwWi5raXdhcmEuZXhhbXBsZS9raXdhcmEvcHJvdG8va2l3YXJhL3YxO2tpd2FyYXYxYgZwcm90bzM", [file_kiwara_v1_records]);
+  fileDesc("ChdraXdhcmEvdjEvcXVlcmllcy5wcm90bxIJa2l3YXJhLnYxIiIKC0dldFByb2dyZXNzEhMKC2NlcnRpZmljYXRlGAEgASgIIqUBCghQcm9ncmVzcxIRCgljdXRfYmF0Y2gYASABKAQSFQoNc2V0dGxlZF9iYXRjaBgCIAEoBBIhCgZjcmVkaXQYAyABKAsyES5raXdhcmEudjEuQ3JlZGl0EiQKCG5leHRfY3V0GAQgASgLMhIua2l3YXJhLnYxLk5leHRDdXQSDQoFZXBvY2gYBSABKA0SFwoPY3V0X2NlcnRpZmljYXRlGAYgASgMIkUKBkNyZWRpdBITCgtvcmRlcl91bml0cxgBIAEoDRIUCgxjYW5jZWxfdW5pdHMYAiABKA0SEAoIdmFsaWRfbXMYAyABKA0iQgoHTmV4dEN1dBINCgViYXRjaBgBIAEoBBITCgtkZWFkbGluZV91cxgCIAEoDRITCgtpbnRlcnZhbF91cxgDIAEoDSJLCgpHZXRDYXRhbG9nEg0KBWxpbWl0GAEgASgNEhAKCGZpcnN0X2lkGAIgASgNEhIKBWJhdGNoGAMgASgESACIAQFCCAoGX2JhdGNoIogBCgdDYXRhbG9nEg0KBWJhdGNoGAEgASgEEiAKBmFzc2V0cxgCIAMoCzIQLmtpd2FyYS52MS5Bc3NldBIqCgtpbnN0cnVtZW50cxgDIAMoCzIVLmtpd2FyYS52MS5JbnN0cnVtZW50EhQKB25leHRfaWQYBCABKA1IAIgBAUIKCghfbmV4dF9pZCIfCglHZXRNYXJrZXQSEgoKaW5zdHJ1bWVudBgBIAEoDSK4AQoGTWFya2V0Eg0KBWJhdGNoGAEgASgEEhIKCmluc3RydW1lbnQYAiABKA0SIwoEZGF0YRgDIAEoCzIVLmtpd2FyYS52MS5NYXJrZXREYXRhEisKDGxhc3RfYXVjdGlvbhgEIAEoCzIVLmtpd2FyYS52MS5NYXJrZXREYXRhEhoKEmxhc3RfYXVjdGlvbl9iYXRjaBgFIAEoBBIdCgRiYW5kGAogASgLMg8ua2l3YXJhLnYxLkJhbmQiXwoJR2V0VHJhZGVyEg4KBnRyYWRlchgBIAEoDRINCgVsaW1pdBgCIAEoDRIVCg1maXJzdF9hY2NvdW50GAMgASgEEhIKBWJhdGNoGAQgASgESACIAQFCCAoGX2JhdGNoIrsBCgZUcmFkZXISDQoFYmF0Y2gYASABKAQSIgoEa2V5cxgCIAMoCzIULmtpd2FyYS52MS5UcmFkZXJLZXkSKQoIYWNjb3VudHMYAyADKAsyFy5raXdhcmEudjEuQWNjb3VudFJhbmdlEhkKDG5leHRfYWNjb3VudBgEIAEoBEgAiAEBEicKBnN0YXR1cxgFIAEoCzIXLmtpd2FyYS52MS5UcmFkZXJTdGF0dXNCDwoNX25leHRfYWNjb3VudCI9CgtMaXN0VHJhZGVycxIQCghmaXJzdF9pZBgBIAEoDRISCgViYXRjaBgCIAEoBEgAiAEBQggKBl9iYXRjaCJoCgpUcmFkZXJMaXN0Eg0KBWJhdGNoGAEgASgEEikKB3RyYWRlcnMYAiADKAsyGC5raXdhcmEudjEuVHJhZGVyU3VtbWFyeRIUCgduZXh0X2lkGAMgASgNSACIAQFCCgoIX25leHRfaWQilgEKDVRyYWRlclN1bW1hcnkSCgoCaWQYASABKA0SIgoEa2V5cxgCIAMoCzIULmtpd2FyYS52MS5UcmFkZXJLZXkSFQoNZmlyc3RfYWNjb3VudBgDIAEoBBIVCg1hY2NvdW50X2NvdW50GAQgASgEEicKBnN0YXR1cxgFIAEoCzIXLmtpd2FyYS52MS5UcmFkZXJTdGF0dXMiLAoMQWNjb3VudFJhbmdlEg0KBWZpcnN0GAEgASgEEg0KBWNvdW50GAIgASgEIoIBCgtHZXRCYWxhbmNlcxIOCgZ0cmFkZXIYASABKA0SEAoIYWNjb3VudHMYAiADKAQSDQoFbGltaXQYAyABKA0SJAoFZmlyc3QYBCABKAsyFS5raXdhcmEudjEuQmFsYW5jZUtleRISCgViYXRjaBgFIAEoBEgAiAEBQggKBl9iYXRjaCIsCgpCYWxhbmNlS2V5Eg8KB2FjY291bnQYASABKAQSDQoFYXNzZXQYAiABKA0iZAoIQmFsYW5jZXMSDQoFYmF0Y2gYASABKAQSJAoIYmFsYW5jZXMYAiADKAsyEi5raXdhcmEudjEuQmFsYW5jZRIjCgRuZXh0GAMgASgLMhUua2l3YXJhLnYxLkJhbGFuY2VLZXkiXgoHQmFsYW5jZRIPCgdhY2NvdW50GAEgASgEEg0KBWFzc2V0GAIgASgNEg4KBmFtb3VudBgDIAEoEhIQCghyZXNlcnZlZBgEIAEoEhIRCglhdmFpbGFibGUYBSABKBIiZAoNR2V0T3Blbk9yZGVycxIOCgZ0cmFkZXIYASABKA0SFgoOZmlyc3Rfb3JkZXJfaWQYAiABKAQSDQoFbGltaXQYAyABKA0SEgoFYmF0Y2gYBCABKARIAIgBAUIICgZfYmF0Y2gibwoKT3Blbk9yZGVycxINCgViYXRjaBgBIAEoBBIkCgZvcmRlcnMYAiADKAsyFC5raXdhcmEudjEuT3Blbk9yZGVyEhoKDW5leHRfb3JkZXJfaWQYAyABKARIAIgBAUIQCg5fbmV4dF9vcmRlcl9pZCJVCglPcGVuT3JkZXISHwoFb3JkZXIYASABKAsyEC5raXdhcmEudjEuT3JkZXISEQoJcmVtYWluaW5nGAIgASgDEhQKDG9wZW5lZF9iYXRjaBgDIAEoBCJNCg5HZXRPcmRlclN0YXR1cxIOCgZ0cmFkZXIYASABKA0SFwoPY2xpZW50X29yZGVyX2lkGAIgASgEEhIKCmxhc3RfYmF0Y2gYAyABKAQi+QEKC09yZGVyU3RhdHVzEg0KBWJhdGNoGAEgASgEEiQKBXN0YXRlGAIgASgOMhUua2l3YXJhLnYxLk9yZGVyU3RhdGUSEwoLc3RhdGVfYmF0Y2gYAyABKAQSHwoFb3JkZXIYBCABKAsyEC5raXdhcmEudjEuT3JkZXISEQoJcmVtYWluaW5nGAUgASgDEiwKDGNsb3NlX3JlYXNvbhgGIAEoDjIWLmtpd2FyYS52MS5DbG9zZVJlYXNvbhIqCgtyZWplY3RfY29kZRgHIAEoDjIVLmtpd2FyYS52MS5SZXN1bHRDb2RlEhIKCm5leHRfYmF0Y2gYCCABKAQitQIKCkdldEhpc3RvcnkSDgoGdHJhZGVyGAEgASgNEhMKC2ZpcnN0X2JhdGNoGAIgASgEEhIKCmxhc3RfYmF0Y2gYAyABKAQSFAoMbmV3ZXN0X2ZpcnN0GAQgASgIEiQKBWtpbmRzGAUgAygOMhUua2l3YXJhLnYxLlJlY29yZEtpbmQSEQoJY2Fub25pY2FsGAYgASgIEhEKCWZyYWdtZW50cxgHIAEoCBIOCgZvZmZzZXQYCCABKAQSHAoPY2xpZW50X29yZGVyX2lkGAkgASgESACIAQESGAoQbGFzdF9yZWNvcmRfa2luZBgKIAEoDRIUCgdhY2NvdW50GAwgASgESAGIAQESDgoGcHJvb2ZzGA0gASgIQhIKEF9jbGllbnRfb3JkZXJfaWRCCgoIX2FjY291bnQiawoHSGlzdG9yeRINCgViYXRjaBgBIAEoBBIoCgdiYXRjaGVzGAIgAygLMhcua2l3YXJhLnYxLlNldHRsZWRCYXRjaBISCgpuZXh0X2JhdGNoGAMgASgEEhMKC25leHRfb2Zmc2V0GAQgASgEIhIKEEdldE5ldHdvcmtTdGF0dXMixwEKDU5ldHdvcmtTdGF0dXMSJQoIcHJvZ3Jlc3MYASABKAsyEy5raXdhcmEudjEuUHJvZ3Jlc3MSJwoHYmF0Y2hlcxgCIAMoCzIWLmtpd2FyYS52MS5CYXRjaFN0YXR1cxIVCg1zaGFyZF9iYXRjaGVzGAMgAygEEhoKEm1hdGNoZXJzX2Nvbm5lY3RlZBgEIAMoCBIZChFwZW5kaW5nX2VudmVsb3BlcxgFIAEoDRIYChBjb25uZWN0aW9uX2NvdW50GAYgASgNIscBCgtCYXRjaFN0YXR1cxINCgViYXRjaBgBIAEoBBIPCgd0aW1lX21zGAIgASgDEhMKC2N1dF9zaWduZXJzGAMgAygNEhYKDnJlc3VsdF9zaWduZXJzGAQgAygNEhEKCXNldHRsZV9tcxgFIAEoDRIcCg9vcGVyYXRpb25fY291bnQYBiABKA1IAIgBARIXCgpmaWxsX2NvdW50GAcgASgNSAGIAQFCEgoQX29wZXJhdGlvbl9jb3VudEINCgtfZmlsbF9jb3VudCJbCghHZXREZXB0aBISCgppbnN0cnVtZW50GAEgASgNEg0KBWxpbWl0GAIgASgNEg4KBm9mZnNldBgDIAEoDRISCgViYXRjaBgEIAEoBEgAiAEBQggKBl9iYXRjaCKAAQoFRGVwdGgSDQoFYmF0Y2gYASABKAQSHgoEYmlkcxgCIAMoCzIQLmtpd2FyYS52MS5MZXZlbBIeCgRhc2tzGAMgAygLMhAua2l3YXJhLnYxLkxldmVsEhgKC25leHRfb2Zmc2V0GAQgASgNSACIAQFCDgoMX25leHRfb2Zmc2V0IkIKCUdldFRyYWRlcxISCgppbnN0cnVtZW50GAEgASgNEg0KBWxpbWl0GAIgASgNEhIKCmxhc3RfYmF0Y2gYAyABKAQiTQoGVHJhZGVzEg0KBWJhdGNoGAEgASgEEiAKBnRyYWRlcxgCIAMoCzIQLmtpd2FyYS52MS5UcmFkZRISCgpuZXh0X2JhdGNoGAMgASgEIkYKBVRyYWRlEg0KBWJhdGNoGAEgASgEEg8KB3RpbWVfbXMYAiABKAMSDQoFcHJpY2UYAyABKAMSDgoGdm9sdW1lGAQgASgDIhwKCUZpbmRCYXRjaBIPCgd0aW1lX21zGAEgASgEIjAKCkZvdW5kQmF0Y2gSDQoFYmF0Y2gYASABKAQSEwoLZmlyc3RfYmF0Y2gYAiABKAQiRwoPR2V0QmFsYW5jZVByb29mEg4KBnRyYWRlchgBIAEoDRIPCgdhY2NvdW50GAIgASgEEhMKC2ZpcnN0X2JhdGNoGAMgASgEIh0KDEJhbGFuY2VQcm9vZhINCgVwcm9vZhgBIAEoDCqFAQoKT3JkZXJTdGF0ZRIXChNPUkRFUl9TVEFURV9VTktOT1dOEAASFAoQT1JERVJfU1RBVEVfT1BFThABEhYKEk9SREVSX1NUQVRFX0ZJTExFRBACEhYKEk9SREVSX1NUQVRFX0NMT1NFRBADEhgKFE9SREVSX1NUQVRFX1JFSkVDVEVEEAQqwQMKClJlY29yZEtpbmQSGwoXUkVDT1JEX0tJTkRfVU5TUEVDSUZJRUQQABIXChNSRUNPUkRfS0lORF9PVVRDT01FEAESHAoYUkVDT1JEX0tJTkRfT1JERVJfT1BFTkVEEAISHgoaUkVDT1JEX0tJTkRfT1JERVJfUkVKRUNURUQQAxIcChhSRUNPUkRfS0lORF9PUkRFUl9DTE9TRUQQBBIUChBSRUNPUkRfS0lORF9GSUxMEAUSIgoeUkVDT1JEX0tJTkRfV0lUSEhPTERJTkdfQ0hBUkdFEAYSGQoVUkVDT1JEX0tJTkRfS0VZX0FEREVEEAcSGwoXUkVDT1JEX0tJTkRfS0VZX1JFVk9LRUQQCBIfChtSRUNPUkRfS0lORF9BQ0NPVU5UX0NSRUFURUQQCRIXChNSRUNPUkRfS0lORF9QT1NUSU5HEAoSGAoUUkVDT1JEX0tJTkRfTU9WRU1FTlQQDxIdChlSRUNPUkRfS0lORF9MSU1JVF9DSEFOR0VEEBASHAoYUkVDT1JEX0tJTkRfRVhDVVNFRF9NSVNTEBESHgoaUkVDT1JEX0tJTkRfU1RBVFVTX0NIQU5HRUQQFEIwWi5raXdhcmEuZXhhbXBsZS9raXdhcmEvcHJvdG8va2l3YXJhL3YxO2tpd2FyYXYxYgZwcm90bzM", [file_kiwara_v1_records]);
 
 /**
  * Answered at once, so it also serves as a heartbeat.
@@ -600,6 +600,20 @@ export type Balance = Message<"kiwara.v1.Balance"> & {
    * @generated from field: sint64 amount = 3;
    */
   amount: bigint;
+
+  /**
+   * What open orders hold, fees included. It may be one unit high for each partly filled buy.
+   *
+   * @generated from field: sint64 reserved = 4;
+   */
+  reserved: bigint;
+
+  /**
+   * `amount` minus `reserved`: what new orders and transfers can use.
+   *
+   * @generated from field: sint64 available = 5;
+   */
+  available: bigint;
 };
 
 /**
@@ -866,6 +880,20 @@ export type GetHistory = Message<"kiwara.v1.GetHistory"> & {
    * @generated from field: uint32 last_record_kind = 10;
    */
   lastRecordKind: number;
+
+  /**
+   * Selects only the records that name this account: openings, fills, movements and postings.
+   *
+   * @generated from field: optional uint64 account = 12;
+   */
+  account?: bigint | undefined;
+
+  /**
+   * Selects TraderRecords.proven_sections. It excludes kinds, client_order_id and account.
+   *
+   * @generated from field: bool proofs = 13;
+   */
+  proofs: boolean;
 };
 
 /**
@@ -1031,6 +1059,273 @@ export type BatchStatus = Message<"kiwara.v1.BatchStatus"> & {
  */
 export const BatchStatusSchema: GenMessage<BatchStatus> = /*@__PURE__*/
   messageDesc(file_kiwara_v1_queries, 27);
+
+/**
+ * Reads every price level of a book. Needs no authentication. It costs far more than GetMarket.
+ *
+ * @generated from message kiwara.v1.GetDepth
+ */
+export type GetDepth = Message<"kiwara.v1.GetDepth"> & {
+  /**
+   * @generated from field: uint32 instrument = 1;
+   */
+  instrument: number;
+
+  /**
+   * The most levels of each side, at most 10,000; 0 means 1,000.
+   *
+   * @generated from field: uint32 limit = 2;
+   */
+  limit: number;
+
+  /**
+   * The number of best levels to skip on each side.
+   *
+   * @generated from field: uint32 offset = 3;
+   */
+  offset: number;
+
+  /**
+   * @generated from field: optional uint64 batch = 4;
+   */
+  batch?: bigint | undefined;
+};
+
+/**
+ * Describes the message kiwara.v1.GetDepth.
+ * Use `create(GetDepthSchema)` to create a new message.
+ */
+export const GetDepthSchema: GenMessage<GetDepth> = /*@__PURE__*/
+  messageDesc(file_kiwara_v1_queries, 28);
+
+/**
+ * @generated from message kiwara.v1.Depth
+ */
+export type Depth = Message<"kiwara.v1.Depth"> & {
+  /**
+   * @generated from field: uint64 batch = 1;
+   */
+  batch: bigint;
+
+  /**
+   * Best price first.
+   *
+   * @generated from field: repeated kiwara.v1.Level bids = 2;
+   */
+  bids: Level[];
+
+  /**
+   * @generated from field: repeated kiwara.v1.Level asks = 3;
+   */
+  asks: Level[];
+
+  /**
+   * The next page's offset. Absent on the last page.
+   *
+   * @generated from field: optional uint32 next_offset = 4;
+   */
+  nextOffset?: number | undefined;
+};
+
+/**
+ * Describes the message kiwara.v1.Depth.
+ * Use `create(DepthSchema)` to create a new message.
+ */
+export const DepthSchema: GenMessage<Depth> = /*@__PURE__*/
+  messageDesc(file_kiwara_v1_queries, 29);
+
+/**
+ * Reads the auctions of an instrument that traded, newest first. Needs no authentication.
+ *
+ * @generated from message kiwara.v1.GetTrades
+ */
+export type GetTrades = Message<"kiwara.v1.GetTrades"> & {
+  /**
+   * @generated from field: uint32 instrument = 1;
+   */
+  instrument: number;
+
+  /**
+   * At most 10,000; 0 means 100.
+   *
+   * @generated from field: uint32 limit = 2;
+   */
+  limit: number;
+
+  /**
+   * The highest batch to return. 0 means the latest settled batch.
+   *
+   * @generated from field: uint64 last_batch = 3;
+   */
+  lastBatch: bigint;
+};
+
+/**
+ * Describes the message kiwara.v1.GetTrades.
+ * Use `create(GetTradesSchema)` to create a new message.
+ */
+export const GetTradesSchema: GenMessage<GetTrades> = /*@__PURE__*/
+  messageDesc(file_kiwara_v1_queries, 30);
+
+/**
+ * @generated from message kiwara.v1.Trades
+ */
+export type Trades = Message<"kiwara.v1.Trades"> & {
+  /**
+   * @generated from field: uint64 batch = 1;
+   */
+  batch: bigint;
+
+  /**
+   * Any page may be shorter than `limit`, or empty.
+   *
+   * @generated from field: repeated kiwara.v1.Trade trades = 2;
+   */
+  trades: Trade[];
+
+  /**
+   * The next page's last_batch, or 0 after the first trade.
+   *
+   * @generated from field: uint64 next_batch = 3;
+   */
+  nextBatch: bigint;
+};
+
+/**
+ * Describes the message kiwara.v1.Trades.
+ * Use `create(TradesSchema)` to create a new message.
+ */
+export const TradesSchema: GenMessage<Trades> = /*@__PURE__*/
+  messageDesc(file_kiwara_v1_queries, 31);
+
+/**
+ * All fills of one instrument in one batch.
+ *
+ * @generated from message kiwara.v1.Trade
+ */
+export type Trade = Message<"kiwara.v1.Trade"> & {
+  /**
+   * @generated from field: uint64 batch = 1;
+   */
+  batch: bigint;
+
+  /**
+   * @generated from field: int64 time_ms = 2;
+   */
+  timeMs: bigint;
+
+  /**
+   * @generated from field: int64 price = 3;
+   */
+  price: bigint;
+
+  /**
+   * @generated from field: int64 volume = 4;
+   */
+  volume: bigint;
+};
+
+/**
+ * Describes the message kiwara.v1.Trade.
+ * Use `create(TradeSchema)` to create a new message.
+ */
+export const TradeSchema: GenMessage<Trade> = /*@__PURE__*/
+  messageDesc(file_kiwara_v1_queries, 32);
+
+/**
+ * Converts a time to a batch number. Needs no authentication.
+ *
+ * @generated from message kiwara.v1.FindBatch
+ */
+export type FindBatch = Message<"kiwara.v1.FindBatch"> & {
+  /**
+   * Unix milliseconds.
+   *
+   * @generated from field: uint64 time_ms = 1;
+   */
+  timeMs: bigint;
+};
+
+/**
+ * Describes the message kiwara.v1.FindBatch.
+ * Use `create(FindBatchSchema)` to create a new message.
+ */
+export const FindBatchSchema: GenMessage<FindBatch> = /*@__PURE__*/
+  messageDesc(file_kiwara_v1_queries, 33);
+
+/**
+ * @generated from message kiwara.v1.FoundBatch
+ */
+export type FoundBatch = Message<"kiwara.v1.FoundBatch"> & {
+  /**
+   * @generated from field: uint64 batch = 1;
+   */
+  batch: bigint;
+
+  /**
+   * The first batch whose time is at least time_ms, or `batch` + 1 if none has settled.
+   *
+   * @generated from field: uint64 first_batch = 2;
+   */
+  firstBatch: bigint;
+};
+
+/**
+ * Describes the message kiwara.v1.FoundBatch.
+ * Use `create(FoundBatchSchema)` to create a new message.
+ */
+export const FoundBatchSchema: GenMessage<FoundBatch> = /*@__PURE__*/
+  messageDesc(file_kiwara_v1_queries, 34);
+
+/**
+ * Proves the balances of an account after the latest settled snapshot batch that is certified.
+ *
+ * @generated from message kiwara.v1.GetBalanceProof
+ */
+export type GetBalanceProof = Message<"kiwara.v1.GetBalanceProof"> & {
+  /**
+   * @generated from field: uint32 trader = 1;
+   */
+  trader: number;
+
+  /**
+   * @generated from field: uint64 account = 2;
+   */
+  account: bigint;
+
+  /**
+   * The lowest acceptable snapshot batch.
+   *
+   * @generated from field: uint64 first_batch = 3;
+   */
+  firstBatch: bigint;
+};
+
+/**
+ * Describes the message kiwara.v1.GetBalanceProof.
+ * Use `create(GetBalanceProofSchema)` to create a new message.
+ */
+export const GetBalanceProofSchema: GenMessage<GetBalanceProof> = /*@__PURE__*/
+  messageDesc(file_kiwara_v1_queries, 35);
+
+/**
+ * @generated from message kiwara.v1.BalanceProof
+ */
+export type BalanceProof = Message<"kiwara.v1.BalanceProof"> & {
+  /**
+   * A canonical proof. Empty until an acceptable snapshot holds the account.
+   *
+   * @generated from field: bytes proof = 1;
+   */
+  proof: Uint8Array;
+};
+
+/**
+ * Describes the message kiwara.v1.BalanceProof.
+ * Use `create(BalanceProofSchema)` to create a new message.
+ */
+export const BalanceProofSchema: GenMessage<BalanceProof> = /*@__PURE__*/
+  messageDesc(file_kiwara_v1_queries, 36);
 
 /**
  * @generated from enum kiwara.v1.OrderState

@@ -1,0 +1,66 @@
+package query
+
+import (
+	"slices"
+	"time"
+
+	"kiwara.example/kiwara/internal/gateway/ledgerclient"
+	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
+	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
+)
+
+// reservations holds the units that open orders reserve.
+type reservations map[ledgerrpc.BalanceKey]int64
+
+// readReservations passes done the reservations of the accounts of balances, or fails q.
+func (q *query) readReservations(trader protocol.TraderID, balances []ledgerrpc.Balance, done func(reservations)) {
+	var accounts []protocol.AccountID
+	for _, balance := range balances {
+		accounts = append(accounts, balance.Account)
+	}
+	q.service.catalog.waitUntilCurrent(q, func() {
+		listings, reserved := q.service.catalog.listings, reservations{}
+		q.service.ledger.ScanAccountOrders(q.batch, trader, slices.Compact(accounts), func(order *ledgerrpc.OpenOrder) {
+			if q.cost += scannedOrderCost; int(order.Instrument) < len(listings) {
+				reserved.addOrder(order, &listings[order.Instrument])
+			}
+		}, onRead(q, func(ledgerCost time.Duration) {
+			q.cost += shardCost + ledgerCost
+			done(reserved)
+		}))
+	})
+}
+
+// addOrder may count one unit too many for a partly filled buy: the ledger does not keep what rounding
+// has added to the fees of its earlier fills.
+func (r reservations) addOrder(order *ledgerrpc.OpenOrder, listing *ledgerrpc.Listing) {
+	if order.Side == protocol.SideSell {
+		r[ledgerrpc.BalanceKey{Account: order.Account, Asset: listing.Base}] += order.Remaining * listing.LotUnits
+		return
+	}
+	notional := order.Remaining * order.Price * listing.TickUnits
+	fee, _ := protocol.ComputeFee(notional, listing.Settings.GetFeeRate(listing.FeeRatePPM, order.Batch), 0)
+	r[ledgerrpc.BalanceKey{Account: order.Account, Asset: listing.Quote}] += notional + fee
+}
+
+func (r reservations) convertBalance(balance *ledgerrpc.Balance) *kiwarav1.Balance {
+	reserved := min(r[balance.Key()], max(balance.Amount, 0))
+	return &kiwarav1.Balance{
+		Account: uint64(balance.Account), Asset: uint32(balance.Asset), Amount: balance.Amount, Reserved: reserved, Available: balance.Amount - reserved,
+	}
+}
+
+func (q *query) planBalanceProof(request *kiwarav1.GetBalanceProof) plan {
+	ledger, trader, account := q.service.ledger, protocol.TraderID(request.Trader), protocol.AccountID(request.Account)
+	buildReply := func(reply *ledgerrpc.Reply) *kiwarav1.ServerMessage {
+		q.cost += shardCost + reply.Cost
+		return &kiwarav1.ServerMessage{Body: &kiwarav1.ServerMessage_BalanceProof{BalanceProof: &kiwarav1.BalanceProof{Proof: reply.Proof}}}
+	}
+	return plan{q.session.CheckTrader(request.Trader), scanEstimate, func() {
+		// The first read checks the account's owner.
+		ledger.ReadBalancePage(q.batch, trader, []protocol.AccountID{account}, ledgerrpc.BalanceKey{}, 1, onRead(q, func(ledgerclient.BalancePage) {
+			ledger.ReadBalanceProof(request.FirstBatch, q.batch, trader, account, replyOnRead(q, buildReply))
+		}))
+	}}
+}

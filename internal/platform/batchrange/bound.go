@@ -1,0 +1,49 @@
+// Package batchrange converts the ends of a range, as users write them, to batch numbers.
+package batchrange
+
+import (
+	"cmp"
+	"fmt"
+	"strconv"
+	"time"
+)
+
+// Bound is one end of a range, which includes it. The zero Bound leaves that end open.
+type Bound struct {
+	Batch uint64
+	// Text is the day or the instant as written. firstMS and lastMS, its ends, apply if it is set.
+	Text            string
+	firstMS, lastMS int64
+}
+
+// UnmarshalText accepts a batch number, a day in UTC, or an RFC 3339 time.
+func (b *Bound) UnmarshalText(encoded []byte) error {
+	text := string(encoded)
+	if batch, err := strconv.ParseUint(text, 10, 64); err == nil && batch > 0 {
+		*b = Bound{Batch: batch}
+	} else if day, err := time.Parse(time.DateOnly, text); err == nil {
+		*b = Bound{firstMS: day.UnixMilli(), lastMS: day.AddDate(0, 0, 1).UnixMilli() - 1, Text: text}
+	} else if instant, err := time.Parse(time.RFC3339, text); err == nil {
+		*b = Bound{firstMS: instant.UnixMilli(), lastMS: instant.UnixMilli(), Text: text}
+	} else {
+		return fmt.Errorf("got %.64q, expected a batch number from 1, a date such as 2030-01-31, or a time such as 2030-01-31T09:30:00Z", text)
+	}
+	return nil
+}
+
+// ResolveBounds returns the ends of the range, which may be empty. findBatch returns the first batch whose
+// time is at least timeMS.
+func ResolveBounds(from, to Bound, latestBatch uint64, findBatch func(timeMS int64) uint64) (firstBatch, lastBatch uint64) {
+	if firstBatch = cmp.Or(from.Batch, 1); from.Text != "" {
+		firstBatch = findBatch(from.firstMS)
+	}
+	if lastBatch = cmp.Or(to.Batch, latestBatch); to.Text != "" {
+		lastBatch = findBatch(to.lastMS+1) - 1
+	}
+	return firstBatch, lastBatch
+}
+
+// IsAfter reports whether b starts after last ends, if both are batch numbers or both are times.
+func (b Bound) IsAfter(last Bound) bool {
+	return last.Batch != 0 && b.Batch > last.Batch || b.Text != "" && last.Text != "" && b.firstMS > last.lastMS
+}

@@ -1,0 +1,199 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"strconv"
+	"time"
+
+	"kiwara.example/kiwara/client"
+	"kiwara.example/kiwara/internal/protocol"
+	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
+)
+
+// ProofCommand is `kiwara proof`.
+type ProofCommand struct {
+	Fill     proveFillCommand     `cmd:"" help:"Save the proof of a fill."`
+	Transfer proveTransferCommand `cmd:"" help:"Save the proof of your transfers and other movements in one batch."`
+	Balance  proveBalanceCommand  `cmd:"" help:"Save the proof of an account's balances at the latest certified snapshot."`
+	Verify   verifyProofCommand   `cmd:"" help:"Check a saved proof against the matchers' keys, without a connection."`
+}
+
+// proofFlags serve the commands that save a proof.
+type proofFlags struct {
+	Output string `required:"" placeholder:"FILE" help:"Write the proof to this file, which must not exist."`
+	traderFlags
+}
+
+func (f *proofFlags) saveProof(ctx context.Context, getProof func(context.Context, *session) (*client.Proof, error)) error {
+	release, err := reserveFile(f.Output)
+	if err != nil {
+		return fmt.Errorf("--output: %w", err)
+	}
+	defer release()
+	return f.runTraderSession(ctx, func(ctx context.Context, s *session) error {
+		proof, err := getProof(ctx, s)
+		if err != nil {
+			return err
+		}
+		if err := os.WriteFile(f.Output, proof.Encoded, 0o600); err != nil {
+			return err
+		}
+		return f.printProof(proof)
+	})
+}
+
+func (f *proofFlags) saveRecords(ctx context.Context, batch uint64, isSelected func(*client.Record) bool) error {
+	return f.saveProof(ctx, func(ctx context.Context, s *session) (*client.Proof, error) {
+		return s.ProveRecords(ctx, s.trader, batch, isSelected)
+	})
+}
+
+type proveFillCommand struct {
+	ID string `arg:"" name:"fill-id" help:"As printed by 'kiwara fills'."`
+	proofFlags
+}
+
+func (c *proveFillCommand) Run(ctx context.Context) error {
+	var batch, trader, order uint64
+	if _, err := fmt.Sscanf(c.ID, "%d-%d-%d", &batch, &trader, &order); err != nil || protocol.FormatFillID(batch, c.Trader, order) != c.ID {
+		return fmt.Errorf("fill-id is %.64q, expected BATCH-%d-ORDER", c.ID, c.Trader)
+	}
+	return c.saveRecords(ctx, batch, func(record *client.Record) bool {
+		return record.Kind == client.RecordFill && record.Fill.ClientOrderID == order
+	})
+}
+
+type proveTransferCommand struct {
+	Batch uint64 `arg:"" help:"The batch in which you sent or received it, as printed by 'kiwara statement'."`
+	proofFlags
+}
+
+func (c *proveTransferCommand) Run(ctx context.Context) error {
+	return c.saveRecords(ctx, c.Batch, func(record *client.Record) bool { return record.Kind == client.RecordMovement })
+}
+
+type proveBalanceCommand struct {
+	Account    *client.AccountID `placeholder:"ID" help:"Default: your first account."`
+	FirstBatch uint64            `placeholder:"N" help:"Wait, up to --timeout, for a snapshot that includes this batch."`
+	proofFlags
+}
+
+func (c *proveBalanceCommand) Run(ctx context.Context) error {
+	return c.saveProof(ctx, func(ctx context.Context, s *session) (*client.Proof, error) {
+		account, err := s.resolveAccount(ctx, c.Account)
+		if err != nil {
+			return nil, err
+		}
+		proof, err := s.ProveBalances(ctx, s.trader, account, c.FirstBatch)
+		if parameters := s.Network().ParametersAt(s.SettledBatch()); errors.Is(err, context.DeadlineExceeded) {
+			err = fmt.Errorf("%w; a snapshot is taken every %s, so repeat the command", err, time.Duration(parameters.SnapshotIntervalBatches)*parameters.BatchInterval())
+		}
+		return proof, err
+	})
+}
+
+type verifyProofCommand struct {
+	File string `arg:"" help:"The proof file."`
+	networkFlags
+}
+
+func (c *verifyProofCommand) Run() error {
+	network, err := client.ReadNetwork(c.Network)
+	if err != nil {
+		return err
+	}
+	file, err := os.Open(c.File)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	encoded, err := io.ReadAll(io.LimitReader(file, kiwarav1.MaxServerFrameBytes+1))
+	if err := errors.Join(err, protocol.CheckRange("the length of "+c.File, len(encoded), 1, kiwarav1.MaxServerFrameBytes)); err != nil {
+		return err
+	}
+	proof, err := client.VerifyProof(network, encoded)
+	if err != nil {
+		return fmt.Errorf("%s: %w", c.File, err)
+	}
+	return c.printProof(proof)
+}
+
+// printProof prints all that proof discloses. The network file has no catalog, so it uses IDs, ticks, lots and units.
+func (f *outputFlags) printProof(proof *client.Proof) error {
+	var batchTime any
+	if proof.TimeMS != 0 {
+		batchTime = formatTime(proof.TimeMS)
+	}
+	rows := newTable("batch", "time", "trader", "type", "details")
+	addRow := func(kind any, details proofDetails) {
+		var cell any = details
+		if f.JSON {
+			cell = newTable(details.names...).convertToObject(details.values)
+		}
+		rows.addRow(proof.Batch, batchTime, proof.Records.Trader, kind, cell)
+	}
+	for record := range proof.Records.All() {
+		addRow(describeRecord(record))
+	}
+	for _, account := range proof.Accounts {
+		addRow("account", proofDetails{[]string{"account"}, []any{account}})
+	}
+	for _, balance := range proof.Balances {
+		addRow("balance", proofDetails{[]string{"account", "asset", "units"}, []any{balance.Account, balance.Asset, exactInteger(balance.Amount)}})
+	}
+	fmt.Fprintln(os.Stderr, "the proof is valid")
+	return f.printTable(rows)
+}
+
+func describeRecord(record *client.Record) (kind any, details proofDetails) {
+	switch fill, moved, posting, order := &record.Fill, &record.Movement, &record.Posting, &record.Order; record.Kind {
+	case client.RecordFill:
+		return record.Kind, proofDetails{
+			[]string{"order", "account", "instrument", "side", "lots", "ticks", "fee_units"},
+			[]any{orderID(fill.ClientOrderID), fill.Account, fill.Instrument, fill.Side, exactInteger(fill.Quantity), exactInteger(fill.Price), exactInteger(fill.Fee)},
+		}
+	case client.RecordOrderOpened:
+		return record.Kind, proofDetails{
+			[]string{"order", "account", "instrument", "side", "lots", "ticks"},
+			[]any{orderID(order.ClientOrderID), order.Account, order.Instrument, order.Side, exactInteger(order.Quantity), exactInteger(order.Price)},
+		}
+	case client.RecordMovement:
+		return moved.Kind, proofDetails{
+			[]string{"account", "counterparty", "asset", "units", "id", "reference"},
+			[]any{moved.Account, moved.Counterparty, moved.Asset, exactInteger(moved.Amount), orderID(moved.ID), moved.Reference},
+		}
+	case client.RecordPosting:
+		return record.Kind, proofDetails{
+			[]string{"account", "asset", "change_units", "balance_units"},
+			[]any{posting.Account, posting.Asset, exactInteger(posting.Delta), exactInteger(posting.Balance)},
+		}
+	default:
+		return record.Kind, proofDetails{}
+	}
+}
+
+// proofDetails holds the fields of one proven record or balance.
+type proofDetails struct {
+	names  []string
+	values []any
+}
+
+// String quotes text, so that a reference cannot imitate a field.
+func (d proofDetails) String() (text string) {
+	for i, value := range d.values {
+		if reference, isText := value.(string); isText {
+			value = strconv.Quote(reference)
+		}
+		text += fmt.Sprintf("%s=%v ", d.names[i], value)
+	}
+	return text
+}
+
+// exactInteger is a string in JSON, like orderID.
+type exactInteger int64
+
+func (i exactInteger) String() string { return strconv.FormatInt(int64(i), 10) }

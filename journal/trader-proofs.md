@@ -1,0 +1,43 @@
+# Proofs, and reads that need no new index
+
+## Problem
+
+A client believed whatever its gateway reported about a settlement, and could show a third party nothing but an acknowledgment. Balances did not say what open orders had
+reserved, and depth ended at ten levels. The matchers already signed salted trees over each slice's sections and each shard's rows, but no path reached a client.
+
+## Carrying the proofs
+
+A ledger node answers a history read with a slice whose sections hold their proven form in place of their records. The gateway's paging, fragments, shared replays and budgets
+then apply unchanged, and so does the archive. A saved proof is such a read of one batch. A verifying stream gets empty batches live, with their certificate, and replays each batch that has its records.
+
+A proof file is opaque bytes. JSON with readable claims would invite a reader to believe fields that nothing had checked.
+Merkle paths alone let a gateway repeat a section, and so a fill. The sections must therefore be in strictly increasing order.
+
+## Why verification is off by default
+
+The limit was 5% of the servers' CPU. These are alternating 10-second runs of `peak` at 20,000 operations/s, with 2,000 connections, 2 gateways and 8 ledger processes, in `trader` mode.
+They shared a busy 32-core machine with other work. "On" means every client.
+
+| Seed | Verification | Gateway cores | Ledger | Matchers | Generator | Settlement p99, ms | Failed |
+|---|---|---|---|---|---|---|---|
+| 1 | Off | 1.03 | 0.40 | 1.94 | 1.17 | 378 | 0 |
+| 1 | On | 1.13 | 0.56 | 2.02 | 1.53 | 404 | 0 |
+| 2 | Off | 0.82 | 0.36 | 1.68 | 0.91 | 513 | 0 |
+| 2 | On | 0.83 | 0.48 | 1.51 | 1.17 | 1,102 | 6.1% |
+| 3 | Off | 0.87 | 0.37 | 1.76 | 0.96 | 586 | 0 |
+| 3 | On | 0.95 | 0.48 | 1.65 | 1.34 | 411 | 0 |
+
+Gateways and ledger nodes added 7.7%, 4.5% and 6.3% of all servers' CPU. The matchers' work is the same in both, so their changes of up to 10% show the noise. The failures of seed 2
+were not diagnosed; test suites were running beside it. The checker found no violation in any run. Nothing was measured at the full peak.
+
+Each read hashes its slices again: 0.4 ms for 1,250 sections. Keeping the trees from the slice's verification and pushing the paths with the excerpts would avoid that and the replay,
+and might meet the limit. It was not built: it adds about 500 bytes per section to the commit path, for every trader of a subscribed gateway.
+
+## Depth and reservations
+
+The ledger keeps open orders by trader. A book per instrument and a sum per balance would each add a cache miss to every order event, whether or not anybody reads them. Both are therefore summed at the
+gateway from scans in pages of 32,768 slots. Scanning a million orders takes 35 ms in 76 pages of 0.5 ms, and is charged 56 ms. So all anonymous clients of a gateway together get about four full
+depths a second from an exchange of that size, and each page of 10,000 levels scans again.
+
+A buy's exact reservation depends on the rounding of its earlier fees, which only matchers keep. Adding that to the certified rows would have grown an open order beyond its cache line.
+The gateway rounds up instead, so `available` can always be spent and is at most one unit low per partly filled buy.

@@ -1,0 +1,90 @@
+/** Decodes a trader's canonical records, which docs/formats.md specifies. Properties are in the order of the bytes. */
+
+import { create, type MessageInitShape } from "@bufbuild/protobuf";
+import { KEY_BYTES, Reader } from "./bytes.js";
+import { RecordKind } from "./generated/kiwara/v1/queries_pb.js";
+import { RecordSchema, TimeInForce, type Record as TraderRecord } from "./generated/kiwara/v1/records_pb.js";
+
+const ID_PREFIX_BYTES = 16;
+
+export function decodeRecords(batch: bigint, trader: number, encoded: Uint8Array): TraderRecord[] {
+  const records: TraderRecord[] = [];
+  for (const reader = new Reader(encoded); !reader.isAtEnd;) {
+    records.push(create(RecordSchema, { record: readRecord(reader, `${batch}-${trader}`) }));
+  }
+  return records;
+}
+
+function readRecord(reader: Reader, fillIdPrefix: string): MessageInitShape<typeof RecordSchema>["record"] {
+  const readBig = () => reader.readUvarint();
+  const readNumber = () => Number(reader.readUvarint());
+  const readOrderHead = () => ({
+    clientOrderId: readBig(),
+    account: readBig(),
+    instrument: readNumber(),
+    side: readNumber(),
+  });
+  const kind: RecordKind = readNumber();
+  switch (kind) {
+    case RecordKind.OUTCOME: {
+      const head = { nonce: readBig(), envelopeIdPrefix: reader.readRaw(ID_PREFIX_BYTES), status: readNumber() };
+      const results = reader.readList(readNumber);
+      const creations = reader.readList(() => ({ index: readNumber(), id: readBig(), account: readBig() }));
+      return { case: "outcome", value: { ...head, results, creations } };
+    }
+    case RecordKind.ORDER_OPENED: {
+      const head = readOrderHead();
+      const timeInForce: TimeInForce = readNumber();
+      const order = { ...head, timeInForce, price: readBig(), quantity: readBig() };
+      return {
+        case: "orderOpened",
+        value: { ...order, expiryMs: timeInForce === TimeInForce.GOOD_TILL_TIME ? readBig() : 0n },
+      };
+    }
+    case RecordKind.ORDER_REJECTED:
+      return {
+        case: "orderRejected",
+        value: { clientOrderId: readBig(), operation: readNumber(), code: readNumber() },
+      };
+    case RecordKind.ORDER_CLOSED:
+      return { case: "orderClosed", value: { clientOrderId: readBig(), reason: readNumber(), remaining: readBig() } };
+    case RecordKind.FILL: {
+      const fill = { ...readOrderHead(), price: readBig(), quantity: readBig(), remaining: readBig(), fee: readBig() };
+      return { case: "fill", value: { ...fill, id: `${fillIdPrefix}-${fill.clientOrderId}` } };
+    }
+    case RecordKind.WITHHOLDING_CHARGE:
+      return { case: "withholdingCharge", value: { due: readBig(), paid: readBig(), quotaSlots: readNumber() } };
+    case RecordKind.KEY_ADDED:
+    case RecordKind.KEY_REVOKED: {
+      const [key, restriction] = [reader.readRaw(KEY_BYTES), readNumber()];
+      const value = { key, tradeOnly: restriction === 1, readOnly: restriction === 2 };
+      return { case: kind === RecordKind.KEY_ADDED ? "keyAdded" : "keyRevoked", value };
+    }
+    case RecordKind.ACCOUNT_CREATED:
+      return { case: "accountCreated", value: readBig() };
+    case RecordKind.POSTING:
+      return {
+        case: "posting",
+        value: { account: readBig(), asset: readNumber(), delta: reader.readVarint(), balance: reader.readVarint() },
+      };
+    case RecordKind.MOVEMENT: {
+      const head = { kind: readNumber(), account: readBig(), counterparty: readBig(), asset: readNumber() };
+      const [amount, id] = [reader.readVarint(), readBig()];
+      const reference = new TextDecoder("utf-8", { ignoreBOM: true }).decode(reader.readBytes());
+      return { case: "movement", value: { ...head, amount, id, reference } };
+    }
+    case RecordKind.LIMIT_CHANGED:
+      return { case: "limitChanged", value: { kind: readNumber(), value: readNumber() } };
+    case RecordKind.EXCUSED_MISS:
+      return { case: "excusedMiss", value: { nonce: readBig(), gateway: readNumber() } };
+    case RecordKind.STATUS_CHANGED: {
+      const status = { suspended: readNumber() === 1, replacementTimeMs: readBig() };
+      return {
+        case: "statusChanged",
+        value: { ...status, replacementKey: reader.readRaw(status.replacementTimeMs ? KEY_BYTES : 0) },
+      };
+    }
+    default:
+      throw new RangeError(`record kind is ${kind}, expected one that this release knows`);
+  }
+}
