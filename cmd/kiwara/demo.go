@@ -18,7 +18,7 @@ type demoCommand struct {
 	Duration     time.Duration       `placeholder:"DURATION" help:"Stop after trading for this long, such as 30s. Default: run until Ctrl-C."`
 	Port         uint16              `placeholder:"PORT" help:"The console's port on loopback. Default: any free port."`
 	Directory    string              `type:"path" placeholder:"DIRECTORY" help:"Keep the keys, logs and data in this new directory. Default: a temporary one."`
-	RevealMode   protocol.RevealMode `placeholder:"trader|escrow" help:"Who opens sealed orders: their traders, or the matchers from an escrow. Default: trader."`
+	RevealMode   protocol.RevealMode `default:"escrow" placeholder:"trader|escrow" help:"Who opens sealed orders: their traders, or the matchers from an escrow. Default: escrow."`
 	RevealWindow time.Duration       `placeholder:"DURATION" help:"How long a batch waits for reveals after its cut. Default: 150ms."`
 	archiveFlags
 }

@@ -21,7 +21,7 @@ type genesisCreateCommand struct {
 	Descriptors      []string             `arg:"" help:"The descriptor file of every node, in any order."`
 	Name             string               `required:"" help:"The network's name."`
 	Preset           string               `default:"single-site" help:"Timing parameters: single-site or multi-site."`
-	RevealMode       *protocol.RevealMode `placeholder:"trader|escrow" help:"Who opens sealed orders: their traders, or the matchers from an escrow. Default: that of the template, or trader."`
+	RevealMode       *protocol.RevealMode `placeholder:"trader|escrow" help:"Who opens sealed orders: their traders, or the matchers from an escrow. Default: that of the template, or escrow."`
 	Template         string               `placeholder:"FILE" help:"A partial genesis with the initial assets, instruments, traders and balances. Its parameters override the preset's."`
 	Administrator    *protocol.PublicKey  `placeholder:"PUBLIC_KEY" help:"Add a trader with this key who administers the network and receives its fees."`
 	FeeAsset         string               `and:"fee-asset" placeholder:"SYMBOL" help:"Add an asset that the administrator issues and that withholding fees are paid in."`

@@ -22,6 +22,7 @@ const (
 // NewGenesis returns a genesis that has only the parameters of preset and the default price band.
 func NewGenesis(preset string) (*protocol.Genesis, error) {
 	parameters := protocol.DefaultParameters()
+	parameters.RevealMode = protocol.RevealEscrow
 	switch preset {
 	case PresetSingleSite:
 	case PresetMultiSite:
