@@ -1,5 +1,7 @@
 # Backpressure at the gateway
 
+[Credit](credit.md) has replaced this design.
+
 ## Problem
 
 At twice the capacity, accepted orders must settle within 2 s, 80% of the capacity must still settle, and small traders must not starve.

@@ -31,3 +31,5 @@ A probe's request ID is its send time. The same reply therefore gives the round 
 
 One run of `peak_silent_gateway` with escrow at 20,000 operations/s, 2,000 connections and 0.4 of its duration, on a 32-core machine that other work had overloaded:
 no failed operation, p99 534 ms, and 1,034 ms for the slowest operation. It shows that the mechanism works, not what it achieves at the full rate.
+
+One run at the full 250,000 operations/s, with the same duration, on a quiet 32-vCPU AMD EPYC (commit 07fbce8): no failed operation, p99 308 ms, 663 ms for the slowest, and 1.1% held past a cut.

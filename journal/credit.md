@@ -1,0 +1,46 @@
+# Credit
+
+## Problem
+
+The [limiter](backpressure.md) combined a window, a burst limit, a ceiling and a saturation detector. The last two reacted only to late reveals, which escrow
+does not have. Clients learned of an overload only by being refused, after signing. In its model, small traders that asked for 62% of the capacity got 83% of their orders through.
+
+## Design
+
+One budget per gateway is divided max-min fairly, and the resulting level is sent to clients inside messages that they get anyway. In the model the small
+traders now get 99.5%. That model charges each envelope its true cost, whereas a real envelope's 3 units are an estimate from the rates with and without bundling.
+
+Matchers advertise only what clearing can take, which misses signatures, disks and a shared machine's cores. So the advertisement only caps a surge, and the
+delay until settlement decides whether there is an overload. The ledger needs no message: its watermark is part of that delay.
+
+The ceiling, the saturation detector, the burst limit and the SDK's backoff are deleted. The gateway's code did not shrink: it grew from about 340 to about 690 lines.
+
+## Comparison
+
+The `overload` mix with trader reveals, on a 32-vCPU AMD EPYC without AVX-512. The seven matchers shared four vCPUs (`taskset`), so that the generators were not starved.
+They then just fail to sustain 80,000 operations/s at p99 500 ms. Each figure covers the last 5 s of an 8 s overload. The first two rows alternated. The third ran ten minutes
+later, and its first run had a heavily contended host. The later commits also have other changes to clearing and the SDK.
+
+| Design | 340,000/s offered: settled, thousands/s | p99, s | Small traders refused | 680,000/s: settled | p99, s |
+|---|---|---|---|---|---|
+| The limiter (`8046976`) | 78, 105, 106 | 2.2, 2.1, 1.9 | 56%, 46%, 50% | 76, 95, 97 | 1.7, 1.8, 1.9 |
+| A level alone (`2f89901`) | 54, 49, 49 | 3.4, 3.0, 2.5 | 62%, 48%, 44% | 37, 35, 47 | 2.6, 3.3, 3.6 |
+| **A level and a shared limit** (`07fbce8`) | 36, 101, 123 | 1.4, 1.1, 0.9 | 80%, 41%, 29% | 49, 52, 126 | 0.9, 2.3, 1.5 |
+
+Credit was kept for its latency at the lower rate and its fairness in the model. These runs show no gain in throughput.
+
+## Wrong guesses
+
+- **A level alone.** I expected clients to bundle under a low level. But 40,000 traders outnumber the envelopes that the budget allows, so each sent a single operation whenever it was
+  idle. No level limited them, the market makers got nothing, and each signature carried one operation. The limiter had failed in the same way. Light traders now share two thirds of
+  the budget, and beyond that are refused although they are below the level.
+- **A proven rate is safe.** Delay without a surge counts as a fault, so that a gap refuses nothing. A trader could therefore prove a rate with cheap operations and keep it with expensive
+  ones: in the model the queue grew without bound. A growing queue now disproves the rate.
+- **Throughput estimates the capacity.** While batches are limited, it only confirms the limit. The budget now also scales the last batch by its delay.
+- **The level predicts the traffic.** Saturated traders use less than it, and the model ran at 79% of its capacity. With a gain that corrects the prediction, and a slightly longer target queue, it runs at 99%.
+
+## What remains
+
+- The first batches of a surge are cut before any delay shows. In the first 3 s of the runs above, p99 was 1.1 to 4.6 s, and the limiter's 1.8 to 3.3 s. No run met the target of 700 ms.
+- A ramp per trader would stop one flooder's first batches. It was not built, because the hot trader also rises fivefold between phases, and from nothing at a failover.
+- With escrow, an SDK must resend a refused envelope until it expires. One run, with eight vCPUs for the matchers on a contended host, had p99 of 6 to 7 s and was still overloaded 2 s after the load fell.
