@@ -46,7 +46,7 @@ func testTradesAndDates(t *testing.T, c *testCluster) {
 
 // testDepthAndReservations takes the matchers as the reference: they allow a transfer of exactly the available funds.
 func testDepthAndReservations(t *testing.T, c *testCluster) {
-	const levelCount = kiwarav1.MaxPageLimit + 100
+	const levelCount = 4 * kiwarav1.MaxPageLimit
 	sdk, account := c.dialTraders(t, 3, 4), getFirstAccount(3)
 	c.placeBids(t, sdk, 3, levelCount)
 	c.placeBids(t, sdk, 4, 5)
@@ -66,4 +66,9 @@ func testDepthAndReservations(t *testing.T, c *testCluster) {
 		require.ErrorContains(t, err, "insufficient_funds")
 		c.mustExecute(t, sdk, 3, client.NewTransfer(source, getFirstAccount(4), asset, balance.Available))
 	}
+	c.mustExecute(t, sdk, 3, client.NewCancelAll(client.OrderFilter{}))
+	depth, err = sdk.GetDepth(c.ctx, 0)
+	require.NoError(t, err)
+	require.Equal(t, int64(5), depth.Bids[0].Price, "orders that a mass close has withdrawn are not in the book")
+	require.Len(t, depth.Bids, 5)
 }

@@ -28,7 +28,8 @@ They shared a busy 32-core machine with other work. "On" means every client.
 | 3 | On | 0.95 | 0.48 | 1.65 | 1.34 | 411 | 0 |
 
 Gateways and ledger nodes added 7.7%, 4.5% and 6.3% of all servers' CPU. The matchers' work is the same in both, so their changes of up to 10% show the noise. The failures of seed 2
-were not diagnosed; test suites were running beside it. The checker found no violation in any run. Nothing was measured at the full peak.
+were missed reveals and refusals, while test suites ran beside it. Whether verification in the one generator process contributed was not established.
+The checker found no violation in any run. Nothing was measured at the full peak.
 
 Each read hashes its slices again: 0.4 ms for 1,250 sections. Keeping the trees from the slice's verification and pushing the paths with the excerpts would avoid that and the replay,
 and might meet the limit. It was not built: it adds about 500 bytes per section to the commit path, for every trader of a subscribed gateway.
@@ -41,3 +42,20 @@ depths a second from an exchange of that size, and each page of 10,000 levels sc
 
 A buy's exact reservation depends on the rounding of its earlier fees, which only matchers keep. Adding that to the certified rows would have grown an open order beyond its cache line.
 The gateway rounds up instead, so `available` can always be spent and is at most one unit low per partly filled buy.
+
+The ledger lists the orders that a mass close has withdrawn as open, so their sum alone could show a crossed book. The matchers' best ten levels therefore replace the top of each side.
+
+## Times
+
+Medians of three calls of the Go SDK on a local cluster with 4 shards, on the same busy machine. The large case has 200,000 accounts, one trader with 90,000 open orders at distinct
+prices, and a batch with 10,000 of its fills.
+
+| Read | Small, ms | Large, ms |
+|---|---|---|
+| Balances with reservations | 2.3 | 64 |
+| Full depth | 2.7 | 2,005 for nine pages |
+| 1,000 levels over HTTP | 3.0 | 126 |
+| Trades | 2.7 | 8.4 |
+| Batch of a time, in fewer than 400 batches | 4.5 | 3.6 |
+| Proof of a fill | 2.3 (642 bytes) | 7.3 (48 kB) |
+| Proof of balances | 2.8 (675 bytes) | 56 (965 bytes) |

@@ -83,6 +83,10 @@ func checkArchive(t *testing.T, executable string, rules protocol.RulesVersion, 
 		}, time.Minute, 100*time.Millisecond)
 	}
 	require.Equal(t, statement, runAs(2, "statement"))
+	require.Equal(t, statement, runAs(2, "statement --from "+strings.Fields(parseRows(t, statement, 0)[0])[0]))
+	if rules > protocol.Rules1 {
+		require.Contains(t, runAs(2, fmt.Sprint("proof transfer --output pruned.proof ", lastBatch)), "redemption")
+	}
 	require.Contains(t, s.RequireSuccess("audit --genesis %s %s/ledger-0/data", running.GenesisPath(), running.Directory()), "are pruned")
 
 	command := fmt.Sprintf("audit --genesis %s --archive %s --to %d", running.GenesisPath(), store, lastBatch)

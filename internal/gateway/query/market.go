@@ -30,8 +30,13 @@ func (q *query) planDepth(request *kiwarav1.GetDepth) plan {
 		quantities[order.Side][order.Price] += min(order.Remaining, math.MaxInt64-quantities[order.Side][order.Price])
 		q.cost += scannedOrderCost
 	}
+	var certified ledgerrpc.MarketState
 	buildPage := func(ledgerCost time.Duration) *kiwarav1.ServerMessage {
 		bids, asks := quantities[protocol.SideBuy], quantities[protocol.SideSell]
+		if certified.Batch != 0 {
+			replaceBestLevels(bids, -1, certified.Bids)
+			replaceBestLevels(asks, 1, certified.Asks)
+		}
 		start, end := int(request.Offset), int(request.Offset)+int(cmp.Or(request.Limit, defaultDepthLimit))
 		page := &kiwarav1.Depth{Batch: q.batch, Bids: listLevels(bids, -1, start, end), Asks: listLevels(asks, 1, start, end)}
 		if end < max(len(bids), len(asks)) {
@@ -42,10 +47,22 @@ func (q *query) planDepth(request *kiwarav1.GetDepth) plan {
 	}
 	return plan{checkPageLimit(request.Limit), scanEstimate, func() {
 		q.selectBatch(request.Batch)
-		q.service.ledger.ReadMarket(q.batch, instrument, onRead(q, func(ledgerrpc.Listing) {
+		q.service.ledger.ReadMarket(q.batch, instrument, onRead(q, func(listing ledgerrpc.Listing) {
+			certified = listing.Latest
 			q.service.ledger.ScanInstrumentOrders(q.batch, q.getClient(), instrument, addOrder, replyOnRead(q, buildPage))
 		}))
 	}}
+}
+
+// replaceBestLevels makes one side start with the matchers' best levels, which omit the orders that a mass close has
+// withdrawn. The ledger lists those as open until their closures are recorded.
+func replaceBestLevels(quantities map[int64]int64, direction int, best []protocol.Level) {
+	maps.DeleteFunc(quantities, func(price, _ int64) bool {
+		return len(best) < protocol.MaxDepthLevels || direction*cmp.Compare(price, best[len(best)-1].Price) < 0
+	})
+	for _, level := range best {
+		quantities[level.Price] = level.Quantity
+	}
 }
 
 // listLevels returns the levels from index start to end, in increasing order of direction times price.
