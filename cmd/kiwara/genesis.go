@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math"
 	"strconv"
 
 	"kiwara.example/kiwara/internal/node/config"
@@ -53,7 +54,7 @@ func (c *genesisCreateCommand) Run() error {
 func (c *genesisCreateCommand) buildInitialState() (*protocol.Genesis, error) {
 	genesis, err := setup.NewGenesis(c.Preset)
 	if err == nil && c.Template != "" {
-		err = jsonfile.Read(c.Template, protocol.MaxGenesisBytes, genesis)
+		err = readTemplate(c.Template, genesis)
 	}
 	if err != nil {
 		return nil, err
@@ -74,6 +75,20 @@ func (c *genesisCreateCommand) buildInitialState() (*protocol.Genesis, error) {
 		return nil, errors.New("a network needs an administrator: pass --administrator, or a --template that lists traders")
 	}
 	return genesis, c.addFeeAsset(genesis)
+}
+
+// readTemplate gives the template's instruments the default price band, unless it sets band_ppm or is that of a
+// workload, which must clear as it does on a local cluster.
+func readTemplate(path string, genesis *protocol.Genesis) error {
+	const unset = math.MinInt64
+	genesis.BandPPM = unset
+	err := jsonfile.Read(path, protocol.MaxGenesisBytes, genesis)
+	if genesis.BandPPM == unset && genesis.Parameters.TestNetwork {
+		genesis.BandPPM = 0
+	} else if genesis.BandPPM == unset {
+		genesis.BandPPM = protocol.DefaultBandPPM
+	}
+	return err
 }
 
 func (c *genesisCreateCommand) addFeeAsset(genesis *protocol.Genesis) error {

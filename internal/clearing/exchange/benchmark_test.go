@@ -171,6 +171,16 @@ func BenchmarkApplyBatch(b *testing.B) {
 	}
 }
 
+// BenchmarkPriceBands is the peak scenario with the default band on every instrument.
+func BenchmarkPriceBands(b *testing.B) {
+	g := newBatchGenerator(b, peakBatchOperations, nil)
+	for id := range g.exchange.instruments {
+		g.exchange.instruments[id].settings = &protocol.MarketSettings{BandPPM: protocol.DefaultBandPPM}
+		g.exchange.bands[id].Reference = g.exchange.books[id].referencePrice
+	}
+	g.measureBatches(peakBatchOperations, func(*protocol.BatchInput) {})
+}
+
 // BenchmarkSpeculation reveals each trader's envelopes in one of the first rounds, except for a late share. Its
 // result-ms is the time from the close to the result.
 func BenchmarkSpeculation(b *testing.B) {

@@ -19,7 +19,7 @@ const (
 	PresetMultiSite = "multi-site"
 )
 
-// NewGenesis returns a genesis that has only the parameters of preset and the default price band.
+// NewGenesis returns a genesis that has only the parameters of preset.
 func NewGenesis(preset string) (*protocol.Genesis, error) {
 	parameters := protocol.DefaultParameters()
 	parameters.RevealMode = protocol.RevealEscrow
@@ -30,7 +30,7 @@ func NewGenesis(preset string) (*protocol.Genesis, error) {
 	default:
 		return nil, fmt.Errorf("preset is %q, expected %s or %s", preset, PresetSingleSite, PresetMultiSite)
 	}
-	return &protocol.Genesis{Version: protocol.GenesisVersion, Topology: protocol.Topology{Parameters: parameters}, BandPPM: protocol.DefaultBandPPM}, nil
+	return &protocol.Genesis{Version: protocol.GenesisVersion, Topology: protocol.Topology{Parameters: parameters}}, nil
 }
 
 // SetMembers replaces genesis's members with descriptors. Each role's nodes are numbered in the
