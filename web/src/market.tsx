@@ -26,9 +26,9 @@ export function MarketPanels({ client, catalog, instrument, onSelect }: MarketPr
   const { prices, book, auction, error } = useMarket(client, instrument.id);
   const options = useMemo(
     () =>
-      catalog.instruments.map(({ id, symbol, halted }) => (
+      catalog.instruments.map(({ id, symbol, halted, delisted }) => (
         <option key={id} value={id}>
-          {halted ? `${symbol} (halted)` : symbol}
+          {halted || delisted ? `${symbol} (${delisted ? "delisted" : "halted"})` : symbol}
         </option>
       )),
     [catalog],

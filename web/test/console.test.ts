@@ -44,7 +44,7 @@ test("batches, shards and charts show live data", async () => {
 });
 
 test("an order fills and changes the balance", async () => {
-  assert.match(await placeOrder("Buy", "10", "120.00"), /Acknowledged in batch \d+.*Revealed.*Settled.*filled 10 at/s);
+  assert.match(await placeOrder("Buy", "10", "105.00"), /Acknowledged in batch \d+.*Revealed.*Settled.*filled 10 at/s);
   await findRows("Balances").filter({ hasText: "ACME" }).getByText("10010").waitFor();
   await findRows("Fills").filter({ hasText: "Buy ACME-USD" }).waitFor();
 });
@@ -107,8 +107,8 @@ test("orders settle while one matcher is dead and another lies", async () => {
   await linkState.getByText("down").waitFor();
   await setBehaviour(5, "wrong-result");
 
-  assert.match(await placeOrder("Buy", "40", "80.00"), /Settled/);
-  assert.match(await placeOrder("Sell", "25", "90.00"), /filled 25 at/);
+  assert.match(await placeOrder("Buy", "40", "94.00"), /Settled/);
+  assert.match(await placeOrder("Sell", "25", "95.00"), /filled 25 at/);
   const oldestRow = findRows("Recent batches").last();
   await oldestRow.getByRole("cell").nth(3).getByRole("img", { name: "matchers 0, 1, 3, 4, 6" }).waitFor();
   if (process.env.SCREENSHOT) {
@@ -127,7 +127,7 @@ test("Enter submits the ticket, and the outcome says what became of the order", 
   await page.getByLabel("Limit price").press("Enter");
   await page.getByRole("status").getByText("no fill, 3 expired").waitFor();
   await page.getByLabel("Time in force").selectOption("Good till cancelled");
-  assert.match(await placeOrder("Sell", "1", "1.03"), /one of your own open orders. Cancel that order/);
+  assert.match(await placeOrder("Sell", "1", "94.00"), /one of your own open orders. Cancel that order/);
 });
 
 test("older fills are shown on request", async () => {

@@ -44,7 +44,7 @@ test("an order fills, and appears in balances, history and market data", async (
   await new Promise<void>((resolve) => {
     client.watchMarkets({ instruments: [0] }, ({ markets }) => markets[0]?.data?.asks.length && resolve());
   });
-  const { batch, fill, clientOrderId, openQuantity } = await client.placeOrder({ ...restingOrder, price: "200.00" });
+  const { batch, fill, clientOrderId, openQuantity } = await client.placeOrder({ ...restingOrder, price: "105.00" });
   assert(fill);
   assert.equal(openQuantity, 0n);
   assert.equal(await getQuoteBalance(client, account), initialBalance - fill.price - fill.fee);
