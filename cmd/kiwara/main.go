@@ -35,6 +35,7 @@ type commandLine struct {
 	Resolve        cli.ResolveCommand        `cmd:"" group:"trading" help:"Find out whether a command with an unknown status was applied, rejected or expired."`
 	Acknowledgment cli.AcknowledgmentCommand `cmd:"" group:"trading" help:"Verify a saved acknowledgment offline."`
 	Fix            fixCommand                `cmd:"" group:"trading" help:"Run a FIX 4.4 bridge beside your key."`
+	Rest           restCommand               `cmd:"" group:"trading" help:"Run an HTTP and JSON bridge beside your key."`
 	Clear          clearCommand              `cmd:"" group:"trading" help:"Run one auction offline with the production code."`
 
 	// Nodes.
@@ -61,7 +62,7 @@ func main() {
 	if len(os.Args) == 1 {
 		os.Args = append(os.Args, "--help")
 	}
-	command := kong.Parse(&commandLine{}, append(newDecimalOptions(),
+	command := kong.Parse(&commandLine{}, append(cli.NewDecimalOptions(),
 		kong.Name("kiwara"),
 		kong.Description("A sealed batch-auction exchange that tolerates Byzantine matchers."),
 		kong.Vars{"version": "kiwara " + buildinfo.Version()},

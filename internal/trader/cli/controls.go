@@ -35,7 +35,7 @@ func (c *showMarketCommand) Run(ctx context.Context) error {
 		case reopeningTimeMS != 0:
 			state = "paused"
 		}
-		reportBatch(market.Batch)
+		s.reportBatch(market.Batch)
 		return c.printRow([]string{"state", "fee_ppm", "fee_from_batch", "tick_size", "max_order_value", "band_ppm", "band_reference", "pause", "reopens"},
 			state, instrument.FeeRatePPM, instrument.FeeFirstBatch, instrument.FormatPrice(instrument.PriceStep),
 			formatUnlessZero(instrument.MaxOrderValue, s.catalog.Assets[instrument.Quote].FormatAmount), instrument.BandPPM,
@@ -159,7 +159,7 @@ func (c *traderStatusCommand) Run(ctx context.Context) error {
 		if encoded := trader.Status.GetReplacementKey(); len(encoded) > 0 {
 			key = fmt.Sprintf("%x", encoded)
 		}
-		reportBatch(trader.Batch)
+		s.reportBatch(trader.Batch)
 		return c.printRow([]string{"suspended", "replacement_key", "replacement_time"},
 			trader.Status.GetSuspended(), key, formatUnlessZero(trader.Status.GetReplacementTimeMs(), formatTime))
 	})

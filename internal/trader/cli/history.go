@@ -21,7 +21,7 @@ import (
 // visitHistory calls visit for each selected record up to the batch of the catalog, until it returns false.
 func (s *session) visitHistory(ctx context.Context, query client.HistoryQuery, visit func(*client.Settlement, *client.Record) bool) error {
 	query.Trader, query.LastBatch = s.trader, min(cmp.Or(query.LastBatch, math.MaxUint64), s.catalog.Batch)
-	if reportBatch(query.LastBatch); query.LastBatch < max(query.FirstBatch, 1) {
+	if s.reportBatch(query.LastBatch); query.LastBatch < max(query.FirstBatch, 1) {
 		return nil
 	}
 	for settlement, err := range s.ReadHistory(ctx, query) {

@@ -36,7 +36,7 @@ func (c *ResolveCommand) Run(ctx context.Context) error {
 // explainUnknownStatus adds the command that resolves err, if it has a handle.
 func explainUnknownStatus(err error) error {
 	if failure, isFailure := errors.AsType[*client.EnvelopeError](err); isFailure && failure.Handle != "" {
-		return fmt.Errorf("envelope status is unknown: %w; it may still take effect, so before a retry run: kiwara resolve %s", failure.Cause, failure.Handle)
+		return fmt.Errorf("%w; it may still take effect, so before a retry run: kiwara resolve %s", err, failure.Handle)
 	}
 	return err
 }

@@ -7,7 +7,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"os"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -26,6 +26,9 @@ type networkFlags struct {
 type publicFlags struct {
 	networkFlags
 	Timeout time.Duration `default:"30s" help:"Limit on connecting, and on waiting for a reply or for settlement."`
+	// connection, if set, is used instead of a new one. Its catalog may be up to catalogAge old.
+	connection *Connection
+	catalogAge time.Duration
 }
 
 // traderFlags serve commands that read a trader's data.
@@ -44,8 +47,10 @@ type submitFlags struct {
 // session is one command's connection.
 type session struct {
 	*client.Client
-	catalog *client.Catalog
-	trader  client.TraderID
+	outputFlags
+	catalog      *client.Catalog
+	trader       client.TraderID
+	firstAccount *atomic.Pointer[client.AccountID]
 }
 
 // sessionFunc is the body of a command. ctx ends at --timeout; a command that streams uses its own context instead.
@@ -56,36 +61,48 @@ func (f *publicFlags) runSession(ctx context.Context, run sessionFunc) error {
 }
 
 // runSessionAs runs queries while it reads the catalog, which they must not use, and then calls run.
-func (f *publicFlags) runSessionAs(ctx context.Context, traders []client.Trader, run sessionFunc, queries ...sessionFunc) error {
+func (f *publicFlags) runSessionAs(ctx context.Context, traders []client.Trader, run sessionFunc, queries ...sessionFunc) (err error) {
 	if f.Timeout <= 0 {
 		return fmt.Errorf("--timeout is %s, expected a positive duration", f.Timeout)
 	}
-	network, err := client.ReadNetwork(f.Network)
-	if err != nil {
-		return err
-	}
 	ctx, cancel := context.WithTimeout(ctx, f.Timeout)
 	defer cancel()
-	s := &session{}
-	if s.Client, err = client.Dial(ctx, client.Config{Network: network, Traders: traders}); err != nil {
-		return err
+	connection := f.connection
+	if connection == nil {
+		if connection, err = f.dialGateway(ctx, traders); err != nil {
+			return err
+		}
+		defer connection.Client.Close()
 	}
-	defer s.Close()
-	if len(traders) > 0 {
-		s.trader = traders[0].ID
-	}
+	s := &session{Client: connection.Client, outputFlags: f.outputFlags, trader: connection.Trader, firstAccount: &connection.firstAccount}
 	var concurrent errgroup.Group
 	for _, query := range queries {
 		concurrent.Go(func() error { return query(ctx, s) })
 	}
-	s.catalog, err = s.GetCatalog(ctx)
+	s.catalog, err = connection.getCatalog(ctx, f.catalogAge)
 	if err := cmp.Or(err, concurrent.Wait()); err != nil {
 		return err
 	}
 	return run(ctx, s)
 }
 
+func (f *publicFlags) dialGateway(ctx context.Context, traders []client.Trader) (*Connection, error) {
+	network, err := client.ReadNetwork(f.Network)
+	if err != nil {
+		return nil, err
+	}
+	connection := &Connection{}
+	if len(traders) > 0 {
+		connection.Trader = traders[0].ID
+	}
+	connection.Client, err = client.Dial(ctx, client.Config{Network: network, Traders: traders})
+	return connection, err
+}
+
 func (f *traderFlags) runTraderSession(ctx context.Context, run sessionFunc, queries ...sessionFunc) error {
+	if f.connection != nil {
+		return f.runSessionAs(ctx, nil, run, queries...)
+	}
 	key, err := client.ReadKey(f.Key)
 	if err != nil {
 		return err
@@ -109,9 +126,9 @@ func (f *submitFlags) executeOperations(ctx context.Context, s *session, operati
 	// Without an acknowledgment, WaitSettled reports the reason.
 	var saveErr error
 	if acknowledgment, err := submission.WaitAcknowledged(ctx); err == nil {
-		fmt.Fprintf(os.Stderr, "acknowledged in batch %d\n", acknowledgment.Batch)
+		f.reportProgress("acknowledged in batch %d", acknowledgment.Batch)
 		if acknowledgment.GatewayProof.Certificate.Header.Epoch == 0 {
-			fmt.Fprintln(os.Stderr, "revealed")
+			f.reportProgress("revealed")
 		}
 		if f.SaveAcknowledgment != "" {
 			saveErr = jsonfile.Write(f.SaveAcknowledgment, acknowledgment)
@@ -121,7 +138,7 @@ func (f *submitFlags) executeOperations(ctx context.Context, s *session, operati
 	if err != nil {
 		return result, explainUnknownStatus(err)
 	}
-	fmt.Fprintf(os.Stderr, "settled in batch %d\n", result.Batch)
+	f.reportProgress("settled in batch %d", result.Batch)
 	if saveErr != nil {
 		return nil, fmt.Errorf("the operation took effect, but --save-acknowledgment failed: %w", saveErr)
 	}
@@ -161,7 +178,7 @@ func (f *submitFlags) runFixedOperation(ctx context.Context, operation client.Op
 
 // resolveAccount returns *account, or the trader's first account if account is nil.
 func (s *session) resolveAccount(ctx context.Context, account *client.AccountID) (client.AccountID, error) {
-	if account != nil {
+	if account = cmp.Or(account, s.firstAccount.Load()); account != nil {
 		return *account, nil
 	}
 	trader, err := s.GetTrader(ctx, s.trader)
@@ -171,7 +188,9 @@ func (s *session) resolveAccount(ctx context.Context, account *client.AccountID)
 	if len(trader.Accounts) == 0 {
 		return 0, fmt.Errorf("trader %d has no account as of batch %d", s.trader, trader.Batch)
 	}
-	return client.AccountID(trader.Accounts[0].First), nil
+	first := client.AccountID(trader.Accounts[0].First)
+	s.firstAccount.Store(&first)
+	return first, nil
 }
 
 // refreshCatalog makes the catalog cover every asset and instrument that a reply of batch can name.

@@ -3,6 +3,7 @@ package cli
 import (
 	"encoding/json"
 	"fmt"
+	"io"
 	"os"
 	"strconv"
 	"strings"
@@ -52,6 +53,21 @@ func (t *table) convertToObject(values []any) map[string]any {
 
 type outputFlags struct {
 	JSON bool `help:"Print JSON."`
+	// output, if set, replaces stdout and stderr.
+	output Output
+}
+
+func (f *outputFlags) getStdout() io.Writer {
+	if f.output != nil {
+		return f.output
+	}
+	return os.Stdout
+}
+
+func (f *outputFlags) reportProgress(format string, arguments ...any) {
+	if f.output == nil {
+		fmt.Fprintf(os.Stderr, format+"\n", arguments...)
+	}
 }
 
 // printTable prints aligned columns, or a JSON array with one object per row.
@@ -61,9 +77,9 @@ func (f *outputFlags) printTable(t *table) error {
 		for i, row := range t.rows {
 			objects[i] = t.convertToObject(row)
 		}
-		return json.NewEncoder(os.Stdout).Encode(objects)
+		return json.NewEncoder(f.getStdout()).Encode(objects)
 	}
-	writer := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
+	writer := tabwriter.NewWriter(f.getStdout(), 0, 0, 2, ' ', 0)
 	fmt.Fprintln(writer, strings.Join(t.formatHeadings(), "\t"))
 	for _, row := range t.rows {
 		fmt.Fprintln(writer, strings.Join(formatCells(row, "-"), "\t"))
@@ -73,7 +89,7 @@ func (f *outputFlags) printTable(t *table) error {
 
 // printState prints the result of a read. Each JSON object also names the batch.
 func (f *outputFlags) printState(t *table, batch uint64) error {
-	if reportBatch(batch); f.JSON {
+	if f.reportBatch(batch); f.JSON {
 		t.columns = append(t.columns, "batch")
 		for i := range t.rows {
 			t.rows[i] = append(t.rows[i], batch)
@@ -83,13 +99,17 @@ func (f *outputFlags) printState(t *table, batch uint64) error {
 }
 
 // reportBatch names the batch of a read, which may have no row to carry it.
-func reportBatch(batch uint64) { fmt.Fprintf(os.Stderr, "as of batch %d\n", batch) }
+func (f *outputFlags) reportBatch(batch uint64) {
+	if f.reportProgress("as of batch %d", batch); f.output != nil {
+		f.output.ReportBatch(batch)
+	}
+}
 
 // printRow prints a table of one row, or one JSON object on one line.
 func (f *outputFlags) printRow(columns []string, values ...any) error {
 	t := &table{columns, [][]any{values}}
 	if f.JSON {
-		return json.NewEncoder(os.Stdout).Encode(t.convertToObject(values))
+		return json.NewEncoder(f.getStdout()).Encode(t.convertToObject(values))
 	}
 	return f.printTable(t)
 }

@@ -51,7 +51,7 @@ func (c *BalancesCommand) Run(ctx context.Context) error {
 			if err := s.refreshCatalog(ctx, reply.Batch); err != nil {
 				return err
 			}
-			reportBatch(reply.Batch)
+			s.reportBatch(reply.Batch)
 			for _, balance := range reply.Balances {
 				asset := s.catalog.Assets[balance.Asset]
 				balances.addRow(balance.Account, asset.Symbol, asset.FormatAmount(balance.Amount), reply.Batch, asset.FormatAmount(balance.Reserved), asset.FormatAmount(balance.Available))

@@ -39,7 +39,7 @@ func (c *tradesCommand) Run(ctx context.Context) error {
 				break
 			}
 		}
-		if reportBatch(page.Batch); page.NextBatch != 0 {
+		if s.reportBatch(page.Batch); page.NextBatch != 0 {
 			fmt.Fprintf(os.Stderr, "for older trades, add --last-batch %d\n", page.NextBatch)
 		}
 		return c.printTable(trades)

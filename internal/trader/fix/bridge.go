@@ -14,7 +14,6 @@ package fix
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -31,6 +30,7 @@ import (
 	"kiwara.example/kiwara/client"
 	"kiwara.example/kiwara/internal/platform/storage"
 	"kiwara.example/kiwara/internal/trader/fixsession"
+	"kiwara.example/kiwara/internal/trader/listener"
 )
 
 const (
@@ -79,7 +79,7 @@ type bridge struct {
 
 // Run serves the session until ctx ends, which is not an error, or until the journal or the key fails.
 func Run(ctx context.Context, options Options) error {
-	tlsConfig, err := options.buildTLSConfig()
+	endpoint, err := listener.NewEndpoint(options.ListenAddress, options.Password, options.TLSCertificatePath, options.TLSKeyPath)
 	if err != nil {
 		return err
 	}
@@ -97,10 +97,10 @@ func Run(ctx context.Context, options Options) error {
 		return fmt.Errorf("state directory %s: %w", options.Directory, err)
 	}
 	b := &bridge{Options: options, journal: opened, outboxChanged: make(chan struct{}, 1)}
-	return errors.Join(b.connectAndServe(ctx, tlsConfig), opened.close())
+	return errors.Join(b.connectAndServe(ctx, endpoint), opened.close())
 }
 
-func (b *bridge) connectAndServe(ctx context.Context, tlsConfig *tls.Config) (err error) {
+func (b *bridge) connectAndServe(ctx context.Context, endpoint *listener.Endpoint) (err error) {
 	connectContext, cancel := context.WithTimeout(ctx, connectTimeout)
 	defer cancel()
 	if b.client, err = client.Dial(connectContext, client.Config{
@@ -120,7 +120,7 @@ func (b *bridge) connectAndServe(ctx context.Context, tlsConfig *tls.Config) (er
 	if err := b.recordStart(trader.Batch); err != nil {
 		return err
 	}
-	return b.serve(ctx, tlsConfig)
+	return b.serve(ctx, endpoint)
 }
 
 // recordStart stores a new barrier and, on the first start, the batch after which a restart must resume.
@@ -135,8 +135,8 @@ func (b *bridge) recordStart(settledBatch uint64) error {
 	})
 }
 
-func (b *bridge) serve(ctx context.Context, tlsConfig *tls.Config) error {
-	listener, err := openListener(b.ListenAddress, tlsConfig)
+func (b *bridge) serve(ctx context.Context, endpoint *listener.Endpoint) error {
+	socket, err := endpoint.Listen()
 	if err != nil {
 		return err
 	}
@@ -150,7 +150,7 @@ func (b *bridge) serve(ctx context.Context, tlsConfig *tls.Config) error {
 		workers.Go(func() { b.retryCancels(ctx) })
 	}
 	workers.Go(func() {
-		fixsession.Serve(ctx, listener, fixsession.Config{
+		fixsession.Serve(ctx, socket, fixsession.Config{
 			SenderCompID: b.SenderCompID, TargetCompID: b.TargetCompID, Password: b.Password, Logger: b.Logger,
 			Application: application{b}, RequestTypes: slices.Collect(maps.Keys(schemas)), ReportQueued: b.outboxChanged,
 		})

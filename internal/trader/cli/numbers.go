@@ -1,4 +1,4 @@
-package main
+package cli
 
 import (
 	"fmt"
@@ -11,8 +11,8 @@ import (
 
 var decimalPattern = regexp.MustCompile(`^-?(\d+\.?\d*|\.\d+)$`)
 
-// newDecimalOptions replaces kong's number parsers, which read 0x10, 010 and 1_0 as Go literals.
-func newDecimalOptions() (options []kong.Option) {
+// NewDecimalOptions replaces kong's number parsers, which read 0x10, 010 and 1_0 as Go literals.
+func NewDecimalOptions() (options []kong.Option) {
 	for kind := reflect.Int; kind <= reflect.Float64; kind++ {
 		options = append(options, kong.KindMapper(kind, kong.MapperFunc(decodeDecimal)))
 	}

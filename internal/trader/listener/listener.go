@@ -1,0 +1,42 @@
+// Package listener opens the socket of a bridge, which carries orders in plain text.
+package listener
+
+import (
+	"crypto/tls"
+	"fmt"
+	"net"
+)
+
+// Endpoint is an address that is either on loopback or protected by a password and TLS.
+type Endpoint struct {
+	address string
+	// tlsConfig is nil for plain TCP.
+	tlsConfig *tls.Config
+}
+
+// NewEndpoint checks that address is protected. An empty keyPath selects plain TCP.
+func NewEndpoint(address, password, certificatePath, keyPath string) (*Endpoint, error) {
+	host, port, err := net.SplitHostPort(address)
+	if err != nil || port == "0" {
+		return nil, fmt.Errorf("the listen address is %q, expected host:port with a fixed port", address)
+	}
+	if isLoopback := host == "localhost" || net.ParseIP(host).IsLoopback(); !isLoopback && (password == "" || keyPath == "") {
+		return nil, fmt.Errorf("the listen address %s is not on loopback, which requires a password and TLS", address)
+	}
+	if keyPath == "" {
+		return &Endpoint{address: address}, nil
+	}
+	certificate, err := tls.LoadX509KeyPair(certificatePath, keyPath)
+	if err != nil {
+		return nil, fmt.Errorf("load the TLS certificate %s and key %s: %w", certificatePath, keyPath, err)
+	}
+	return &Endpoint{address, &tls.Config{Certificates: []tls.Certificate{certificate}}}, nil
+}
+
+// Listen opens the endpoint.
+func (e *Endpoint) Listen() (net.Listener, error) {
+	if e.tlsConfig == nil {
+		return net.Listen("tcp", e.address)
+	}
+	return tls.Listen("tcp", e.address, e.tlsConfig)
+}
