@@ -31,13 +31,14 @@ func (t *traderTask) commit() {
 	}
 }
 
-// insertOrders adds those of orders that have a book entry to their traders, which step 1 has made writable.
+// insertOrders adds those of orders that are open to their traders, which step 1 has made writable. A withdrawn order
+// has no book entry after a restore.
 func (t *traderTask) insertOrders(orders []ownedOrder) {
 	e := t.exchange
 	for group := range slices.Chunk(orders, prefetchGroupSize) {
 		e.prefetchInsertions(group)
 		for i := range group {
-			if o := &group[i]; o.bookEntry != 0 {
+			if o := &group[i]; o.bookEntry != 0 || o.withdrawalReason != 0 {
 				e.traders[o.trader].insertOrder(&o.order, &e.instruments[o.instrument])
 				e.dueTimesMS[o.trader] = min(e.dueTimesMS[o.trader], o.expiryMS)
 			}

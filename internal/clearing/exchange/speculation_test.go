@@ -46,6 +46,9 @@ func TestSpeculationChangesNoResultOrSnapshot(t *testing.T) {
 				h.exchange.balanceCount, replica.balanceCount = 2*rules1BaseBalanceLimit, 2*rules1BaseBalanceLimit
 			}
 			for range 25 {
+				if seed%2 == 1 {
+					replica = h.restoreReplica(seed)
+				}
 				h.submitRandomBatch(random)
 				h.submitRules2Operations(random)
 				input := h.takeInput()
@@ -74,6 +77,23 @@ func TestSpeculationChangesNoResultOrSnapshot(t *testing.T) {
 		})
 	}
 	require.Greater(t, min(reusedCount, rebuiltCount), 50)
+}
+
+func TestRollbackKeepsRestoredWithdrawnOrders(t *testing.T) {
+	h := newHarness(t)
+	h.exchange.thresholds.massCloseOrders = 1
+	h.expectResults("ok ok", 1, placeOrder(1, 2, buy, 1, 100), placeOrder(2, 2, buy, 1, 100))
+	h.expectResults("ok", 1, protocol.Operation{Kind: protocol.OperationCancelAll})
+	replica := h.restoreReplica(2)
+	h.submit(1, cancelOrder(3))
+	input := h.clearBatch()
+
+	input.Envelopes[0].Revealed = false
+	require.NoError(t, replica.SpeculateResult(input))
+	input.Envelopes[0].Revealed = true
+	result, err := replica.ApplyBatch(input)
+	require.NoError(t, err)
+	require.Equal(t, h.result.Header, result.Header)
 }
 
 func TestLateRevealRepeatsOnlyItsTrader(t *testing.T) {
