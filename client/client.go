@@ -3,7 +3,7 @@
 // One call places an order. The client seals it, verifies the matchers' acknowledgment, fails over
 // between gateways without repeating its effect, and reports the settled outcome. It follows the
 // network's reveal mode by itself: it either encrypts the order for the matchers' escrow, or reveals
-// it once its batch's membership is final.
+// it once its batch's cut is final.
 //
 // Operations are sent at one of three levels:
 //

@@ -20,6 +20,8 @@ const (
 	headerRefreshAge = maxHeaderAge / 2
 	// previousEpochBatches is half of the time for which the matchers still admit the previous epoch.
 	previousEpochBatches = 150
+	// maxStandbyLeadBatches is how far a cut usually is ahead of the settlement stream.
+	maxStandbyLeadBatches = 2
 )
 
 // chainView is what a client knows of the network's progress.
@@ -65,14 +67,18 @@ func (v *chainView) observeHeader(header *protocol.CutHeader) {
 	v.header, v.cutBatch = *header, max(v.cutBatch, header.Batch)
 }
 
-// observeProgress verifies the certificate only if it has another epoch or the known header is aging.
-func (v *chainView) observeProgress(progress *kiwarav1.Progress, now time.Time) error {
-	v.cutBatch = max(v.cutBatch, progress.GetCutBatch())
+// observeProgress accepts an uncertified cut from the primary only. It verifies the certificate only
+// if it has another epoch, is ahead of cutBatch, or the known header is aging.
+func (v *chainView) observeProgress(progress *kiwarav1.Progress, isPrimary bool, now time.Time) error {
+	if isPrimary {
+		v.cutBatch = max(v.cutBatch, progress.GetCutBatch())
+	}
 	encoded := progress.GetCutCertificate()
 	if len(encoded) == 0 {
 		return nil
 	}
-	if claimed := protocol.ReadCutHeader(codec.NewDecoder(encoded)); claimed.Epoch == v.header.Epoch && !v.needsHeader(now) {
+	claimed := protocol.ReadCutHeader(codec.NewDecoder(encoded))
+	if claimed.Epoch == v.header.Epoch && claimed.Batch <= v.cutBatch+maxStandbyLeadBatches && !v.needsHeader(now) {
 		return nil
 	}
 	header, err := v.proofs.verifyCertificate(v.network, encoded)
@@ -83,22 +89,26 @@ func (v *chainView) observeProgress(progress *kiwarav1.Progress, now time.Time) 
 	return nil
 }
 
-func computeHeaderAge(header *protocol.CutHeader, now time.Time) time.Duration {
-	return time.Duration(now.UnixMilli()-header.TimeMS) * time.Millisecond
+// computeHeaderAge returns the greater of header's ages by the clock and by cutBatch. The latter
+// bounds how far a gateway can postpone an escrowed envelope's expiry.
+func (v *chainView) computeHeaderAge(header *protocol.CutHeader, now time.Time) time.Duration {
+	const maxBatchCount = 1 << 20 // Prevents an overflow.
+	batchCount := min(v.cutBatch-header.Batch, maxBatchCount)
+	return max(time.Duration(now.UnixMilli()-header.TimeMS)*time.Millisecond, time.Duration(batchCount)*v.getBatchInterval())
 }
 
 // needsHeader reports whether the client should ask for a newer certified header.
 func (v *chainView) needsHeader(now time.Time) bool {
-	return v.header.Epoch != 0 && computeHeaderAge(&v.header, now) > headerRefreshAge
+	return v.header.Epoch != 0 && v.computeHeaderAge(&v.header, now) > headerRefreshAge
 }
 
 // isEpochUsable reports whether a recent certified header shows that the matchers admit epoch.
 func (v *chainView) isEpochUsable(epoch uint32, now time.Time) bool {
 	if epoch == v.header.Epoch {
-		return computeHeaderAge(&v.header, now) < maxHeaderAge
+		return v.computeHeaderAge(&v.header, now) < maxHeaderAge
 	}
 	previous := &v.previousHeader
-	return epoch == previous.Epoch && v.cutBatch < previous.Batch+previousEpochBatches && computeHeaderAge(previous, now) < maxHeaderAge
+	return epoch == previous.Epoch && v.cutBatch < previous.Batch+previousEpochBatches && v.computeHeaderAge(previous, now) < maxHeaderAge
 }
 
 // retireEpoch stops the use of epoch as the previous one, after the matchers have rejected it.

@@ -15,6 +15,9 @@ func (c *Core) handleMessage(source *link, message *kiwarav1.ServerMessage) erro
 		return c.handleProbeReply(source, message)
 	}
 	if message.RequestId != 0 {
+		if source != c.failover.primary {
+			return nil
+		}
 		return c.requests.handleMessage(message)
 	}
 	switch body := message.Body.(type) {
@@ -32,7 +35,7 @@ func (c *Core) handleMessage(source *link, message *kiwarav1.ServerMessage) erro
 	case *kiwarav1.ServerMessage_LiveAmendments:
 		return c.view.adoptLiveAmendments(body.LiveAmendments.GetAmendments())
 	case *kiwarav1.ServerMessage_Progress:
-		return c.view.observeProgress(body.Progress, c.clock.Now())
+		return c.view.observeProgress(body.Progress, source == c.failover.primary, c.clock.Now())
 	case *kiwarav1.ServerMessage_Error:
 		return body.Error
 	}
@@ -57,7 +60,7 @@ func (c *Core) handleHello(source *link, hello *kiwarav1.Hello) error {
 		return c.err
 	}
 	c.failover.gateways.extendTo(len(c.view.network.Gateways))
-	if err := c.view.observeProgress(hello.Progress, c.clock.Now()); err != nil {
+	if err := c.view.observeProgress(hello.Progress, source == c.failover.primary, c.clock.Now()); err != nil {
 		return err
 	}
 	c.view.markCurrent(source.openedAt)
@@ -106,7 +109,7 @@ func (c *Core) handleProbeReply(source *link, reply *kiwarav1.ServerMessage) err
 	if progress == nil {
 		return nil
 	}
-	if err := c.view.observeProgress(progress, now); err != nil {
+	if err := c.view.observeProgress(progress, source == c.failover.primary, now); err != nil {
 		return err
 	}
 	c.view.markCurrent(sentAt)

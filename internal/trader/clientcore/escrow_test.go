@@ -218,3 +218,15 @@ func TestResealedEnvelopeEndsOverQuota(t *testing.T) {
 	h.deliverMessages(newVerdicts(102, protocol.VerdictOverQuota, envelope), newOutcomes(102, protocol.OutcomeOverQuota, envelope))
 	require.Equal(t, StatusOverQuota, envelope.Status)
 }
+
+// The gateway could otherwise store the envelope, and have it executed a day later.
+func TestUncertifiedDistantCutSealsNothing(t *testing.T) {
+	for _, cutBatch := range []uint64{startBatch + 432_000, 1 << 63} {
+		h := newEscrowHarness(t)
+		h.deliverMessages(newProgress(0, &kiwarav1.Progress{CutBatch: cutBatch}))
+		envelope := h.submitOperations(1, newPlaceOrder(1))
+		h.advanceTime(deliveryTimeout + time.Second)
+		require.Equal(t, StatusRefused, envelope.Status)
+		require.Empty(t, collectSent(h, (*kiwarav1.ClientMessage).GetSubmit))
+	}
+}

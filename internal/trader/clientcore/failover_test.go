@@ -169,3 +169,20 @@ func TestBusyGatewayIsNotLeftForAFasterProbe(t *testing.T) {
 	h.runGateways(900*time.Millisecond, map[int]uint64{1: startBatch})
 	require.Equal(t, 1, h.selectConnection(1).countCopies(envelope))
 }
+
+func TestStandbyCannotSettleABatch(t *testing.T) {
+	h := newStandbyHarness(t)
+	envelope := h.submitOperations(1, newPlaceOrder(1))
+	h.selectConnection(1).deliverMessages(newSettledBatch(envelope.ExpiryBatch))
+	h.selectConnection(0).deliverMessages(newSettledBatch(startBatch+1, envelope))
+	require.Equal(t, StatusApplied, envelope.Status)
+}
+
+func TestStandbyAdvancesTheExpiryOnlyWithACertificate(t *testing.T) {
+	h := newStandbyHarness(t)
+	expiryBatch := h.submitOperations(1, newPlaceOrder(1)).ExpiryBatch
+	h.selectConnection(1).deliverMessages(newProgress(0, &kiwarav1.Progress{CutBatch: 1 << 40}), newProgress(probeIDFlag, &kiwarav1.Progress{CutBatch: 1 << 41}))
+	require.Equal(t, expiryBatch, h.submitOperations(1, newPlaceOrder(2)).ExpiryBatch)
+	h.deliverCertificate(certifyHeader(h.newHeader(startBatch+10, 0)))
+	require.Equal(t, expiryBatch+10, h.submitOperations(1, newPlaceOrder(3)).ExpiryBatch)
+}

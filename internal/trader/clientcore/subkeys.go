@@ -57,8 +57,8 @@ func (f *subkeyFetcher) checkTrader(trader *traderState, now time.Time) error {
 	}
 	if !f.view.isEpochUsable(header.Epoch, now) {
 		return newError(kiwarav1.ErrorCode_ERROR_CODE_UNAVAILABLE,
-			"the latest certified cut, batch %d, is %s old by this machine's clock, expected less than %s: the clock is wrong or the network is stalled",
-			header.Batch, computeHeaderAge(header, now).Round(time.Second), maxHeaderAge)
+			"the latest certified cut, batch %d, is %s old by this machine's clock or the gateway's last cut, expected less than %s: the clock is wrong or the network is stalled",
+			header.Batch, f.view.computeHeaderAge(header, now).Round(time.Second), maxHeaderAge)
 	}
 	f.followEpoch(now)
 	f.startFetch(trader)

@@ -18,6 +18,8 @@ const FIRST_STANDBY_SPREAD_MS = 1000;
 const REPLACEMENT_STANDBY_SPREAD_MS = 10_000;
 /** Bounds how long a gateway can keep a client sealing for an epoch that has ended. */
 export const MAX_HEADER_AGE_MS = 60_000;
+/** How far a cut usually is ahead of the settlement stream. */
+const MAX_STANDBY_LEAD_BATCHES = 2n;
 
 export interface SessionOptions {
   network: Network;
@@ -231,16 +233,27 @@ export class Session {
     }
   }
 
-  get #needsHeader(): boolean {
-    return Boolean(this.header?.epoch && Date.now() - this.header.time_ms > MAX_HEADER_AGE_MS / 2);
+  /** The greater of the ages by the clock and by `cutBatch`, which bounds how far a gateway can postpone an expiry. */
+  computeHeaderAgeMs({ batch, time_ms }: CutHeader): number {
+    return Math.max(Date.now() - time_ms, (Number(this.cutBatch) - batch) * this.parameters.batch_interval_ms);
   }
 
-  /** Verifies the certificate only if it has another epoch or the known header is aging. */
-  async #observeProgress(progress?: Progress): Promise<void> {
-    this.observeCut(progress?.cutBatch ?? 0n);
+  get #needsHeader(): boolean {
+    return Boolean(this.header?.epoch && this.computeHeaderAgeMs(this.header) > MAX_HEADER_AGE_MS / 2);
+  }
+
+  /**
+   * Accepts an uncertified cut from the primary only. Verifies the certificate only if it has another epoch, is ahead
+   * of `cutBatch`, or the known header is aging.
+   */
+  async #observeProgress(link: Link, progress?: Progress): Promise<void> {
+    if (link === this.#link) {
+      this.observeCut(progress?.cutBatch ?? 0n);
+    }
     if (progress?.cutCertificate.length) {
       const certificate = readCutCertificate(new Reader(progress.cutCertificate));
-      if (certificate.header.epoch !== this.header?.epoch || this.#needsHeader) {
+      const isAhead = certificate.header.batch > this.cutBatch + MAX_STANDBY_LEAD_BATCHES;
+      if (certificate.header.epoch !== this.header?.epoch || isAhead || this.#needsHeader) {
         await verifyCutCertificate(this.#options.network, certificate);
         this.observeHeader(certificate.header);
       }
@@ -327,7 +340,7 @@ export class Session {
     } else if (body.case === "liveAmendments") {
       await this.#applyLiveAmendments(body.value.amendments);
     } else if (body.case === "progress") {
-      await this.#observeProgress(body.value);
+      await this.#observeProgress(link, body.value);
     } else if (body.case === "error") {
       throw new GatewayError(body.value);
     } else if (body.case === "authenticated" && body.value.failures[0]) {
@@ -343,7 +356,7 @@ export class Session {
     if (body.case === "progress") {
       link.cutBatch = body.value.cutBatch;
       link.isReady ||= link.isStandby;
-      await this.#observeProgress(body.value);
+      await this.#observeProgress(link, body.value);
       await this.channels.get(0n)?.handleMessage(body, link);
     }
   }
@@ -367,7 +380,7 @@ export class Session {
       this.stop(new GatewayError({ code: ErrorCode.BATCH_LOST, message }));
       return;
     }
-    await this.#observeProgress(hello.progress);
+    await this.#observeProgress(link, hello.progress);
     if (!link.isClosed) {
       this.#authenticate(link, hello);
     }

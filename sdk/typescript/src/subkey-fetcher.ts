@@ -9,10 +9,6 @@ const RETRY_INTERVAL_MS = 500;
 /** Half of the time for which the matchers still admit the previous epoch. */
 const PREVIOUS_EPOCH_BATCHES = 150;
 
-function isRecent(header: CutHeader): boolean {
-  return Date.now() - header.time_ms < MAX_HEADER_AGE_MS;
-}
-
 /** Obtains a trader's escrow subkeys for the epoch of the session's latest certified header. */
 export class SubkeyFetcher {
   #subkeys?: Subkeys;
@@ -31,19 +27,23 @@ export class SubkeyFetcher {
     return this.session.header?.epoch ? this.#subkeys : undefined;
   }
 
+  #isRecent(header: CutHeader): boolean {
+    return this.session.computeHeaderAgeMs(header) < MAX_HEADER_AGE_MS;
+  }
+
   /** The reason why the trader cannot seal now. */
   get obstacle(): GatewayError | undefined {
     const { header, previousHeader, cutBatch } = this.session;
     if (!header?.epoch) {
       return undefined;
     }
-    if (!isRecent(header)) {
+    if (!this.#isRecent(header)) {
       return createUnavailableError(
-        `the latest certified cut, batch ${header.batch}, is ${Date.now() - header.time_ms} ms old by this machine's clock, expected less than ${MAX_HEADER_AGE_MS}: the clock is wrong or the network is stalled`,
+        `the latest certified cut, batch ${header.batch}, is ${this.session.computeHeaderAgeMs(header)} ms old by this machine's clock or the gateway's last cut, expected less than ${MAX_HEADER_AGE_MS}: the clock is wrong or the network is stalled`,
       );
     }
     const isPreviousUsable =
-      previousHeader && isRecent(previousHeader) && cutBatch < previousHeader.batch + PREVIOUS_EPOCH_BATCHES;
+      previousHeader && this.#isRecent(previousHeader) && cutBatch < previousHeader.batch + PREVIOUS_EPOCH_BATCHES;
     if (this.#subkeys && [header.epoch, isPreviousUsable && previousHeader.epoch].includes(this.#subkeys.epoch)) {
       return undefined;
     }
