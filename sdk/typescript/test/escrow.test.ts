@@ -2,6 +2,7 @@ import assert from "node:assert/strict";
 import { join } from "node:path";
 import { type TestContext, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
+import { Deferred } from "../src/deferred.js";
 import {
   Client,
   type ClientOptions,
@@ -104,6 +105,34 @@ test("an envelope that arrives 20 batches after its client has exited is applied
   ];
   const { stdout } = await runCommand(demo.executable, ["resolve", handle, ...flags]);
   assert.deepEqual(JSON.parse(stdout), { state: "applied", result: "ok", batch: Number(batch) });
+});
+
+/** Starts a gateway that claims a cut of the next day. `claimed` resolves with its first such reply to a probe. */
+async function startLyingGateway(context: TestContext) {
+  const claimed = new Deferred<void>();
+  const gateway = await startProxyGateway(context, {
+    editReply({ body }) {
+      if (body.case === "hello" && body.value.progress) {
+        body.value.progress.cutBatch += 432_000n;
+      } else if (body.case === "progress") {
+        body.value.cutBatch += 432_000n;
+        claimed.resolve();
+      }
+    },
+  });
+  return { gateway, claimed: claimed.promise };
+}
+
+test("a standby's uncertified cut affects no envelope", async (context) => {
+  const { gateway, claimed } = await startLyingGateway(context);
+  const client = await connectClient(context, { gateways: [1, gateway] });
+  await claimed;
+  assert.deepEqual((await client.submit(transfer).settled).codes, [ResultCode.OK]);
+});
+
+test("nothing is sealed for the primary's uncertified distant cut", async (context) => {
+  const client = await connectClient(context, { gateways: [(await startLyingGateway(context)).gateway] });
+  await assert.rejects(client.execute(transfer), { status: "refused", message: /the gateway's last cut/ });
 });
 
 test("an envelope that never arrives resolves to expired", async (context) => {

@@ -20,7 +20,7 @@ import (
 
 var expectedCounters = map[string][]string{
 	Equivocate:  {"conflicting_proposals", "conflicting_votes", "conflicting_reports", "conflicting_cut_signatures", "early_reports"},
-	WrongResult: {"wrong_result_signatures", "wrong_bundles", "wrong_verdicts"},
+	WrongResult: {"wrong_result_signatures", "wrong_entries", "wrong_verdicts"},
 	Withhold:    {"withheld_messages"},
 	Censor:      {"censored_reports", "censored_proposals", "censored_messages"},
 	SlowLeader:  {"late_proposals"},
