@@ -64,3 +64,37 @@ A model that wrote none of these changes compared each with the test before it.
 | The promise check waits for recovery between faults | As strict for the 5 s bound, which still counts from the end of the fault. Overlapping faults are left to the simulator |
 | `--no-time-limits` skipped the check of honest fees | It hid a real defect. The check is unconditional now that a charge needs evidence. The flag still skips the gap, recovery time and failed share, which the simulator checks in virtual time |
 | Race-built nodes ran only on 8 cores | It hid a stall under saturation. With retry backoff (ed49984) the same scenario passed on 4 cores and twice on 2, so the condition is gone |
+
+A second review, by another model that wrote none of them, covered the later changes.
+
+| Change | Verdict |
+|---|---|
+| The transport's hello fixture | As strict. The bytes changed with the protocol version, and a hello of version 2 must be refused. The fuzzer no longer re-encodes the hello, since several version ranges are valid |
+| `TestWrongOpeningEndsTheWaitOnlyFromTheOnlyGateway` has a wrong body instead of a wrong salt | As strict: the assertions are the same |
+| A simulated task's duration is drawn when it starts | The limits and the distribution are the same. It no longer produces slow work after a repair, which modelled no real machine |
+| The simulator's check of honest fees skips rules 1 and faults of client links | Rules 1 charge without evidence, so that part is right. The rest was weaker: one such fault excused every fee of the run. Now it excuses only the envelopes that were pending on that client meanwhile. Seeds 7,100,001 to 7,101,650 pass. A delay in the gateway's own outbound network still counts as such a fault, which is a gap in P9 |
+| The backpressure test's last assertion applies to trader reveals only | As strict: both modes now assert the same watermark when the tenth cut is finalized |
+| The test of an envelope that is 20 batches late forwards its copy before the expiry | Needed, but it counted executions before later batches had settled. It now waits for the expiry batch, and checks that the envelope was late |
+| The promise check skips the SDK's credit refusals | Weaker: they left the failed share. They count as failures again, and a mutation checks that |
+| `loadgen.Connect` waits for standbys and subkeys | No check changed, and it fails after 60 s. The figures exclude a client's start, so only `peak_new_epoch` fetches subkeys under load |
+| The ledger's `verification_test.go` | Stricter: a wrong snapshot must never be installed. The limit with a silent sibling has one more batch interval, but now includes the verification, which had 200 batches |
+| The read-flood tests use the new queue's capacity | As strict: exactly five refusals, and the batch overtakes half of the reads |
+| The full-disk test checks the window through the assembler | It could not fail: it passed with the window removed. Its replacement fails then |
+| The query, reply, fragment and index fixtures | As strict. Queries and replies have version 2, and `transfer_offer` and `snapshot_part` cover what replaced fragments. None is stored. The index fixture of 0.2.0 is unchanged, and a test reads it |
+| The growth test's effective batch scales with the machine's speed | As strict: it is a lead time, not a limit |
+| The checker's `limits_test.go`, after two constants were lowered | As strict: each limit is still tested on both sides |
+
+## Review of the escrow code
+
+The same model read the opening stage, the epochs, the amendments and both SDKs. It found no execution in which two matchers disclose an order early
+or make correct ones diverge. It found three in the clients, and each has a test that failed in Go before the fix.
+
+| Execution | Effect | Fix |
+|---|---|---|
+| The standby gateway sends a settled batch under the stream's request ID (Go only) | A pending order was reported as expired, and then executed | Only the primary's replies count |
+| The standby claims a distant cut | Every later envelope had an expiry that no batch admits, also through a correct primary | A standby's cut needs a certificate |
+| The primary claims a cut of the next day | It obtained an escrowed envelope that executes on that day. With trader reveals, the client would have had to take part | A header's age is also measured in batches |
+
+Two limits remain, neither reproduced. A primary's false cut outlasts a failover, so that client's orders fail until it is restarted.
+And shares and key vectors are authenticated only by their link. A restarted or wiped matcher accepts the links of replaced keys until its status shows
+their effective batch, so a replaced operator counts as a fault during that time.
