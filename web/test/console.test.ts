@@ -45,7 +45,8 @@ test("batches, shards and charts show live data", async () => {
 
 test("an order fills and changes the balance", async () => {
   assert.match(await placeOrder("Buy", "10", "105.00"), /Acknowledged in batch \d+.*Revealed.*Settled.*filled 10 at/s);
-  await findRows("Balances").filter({ hasText: "ACME" }).getByText("10010").waitFor();
+  await findRows("Balances").filter({ hasText: "10010" }).waitFor();
+  assert.match(await findRows("Balances").filter({ hasText: "ACME" }).innerText(), /ACME\s+10010\s+0\s+10010/);
   await findRows("Fills").filter({ hasText: "Buy ACME-USD" }).waitFor();
 });
 
