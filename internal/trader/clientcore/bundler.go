@@ -15,6 +15,9 @@ const (
 	maxUnsealedEnvelopes = 64
 	// largeEnvelopeOperations is the count at which an envelope's cost is small beside its operations.
 	largeEnvelopeOperations = 32
+	// maxHeldOperations ends the holding of an envelope, so that a heavy sender's bytes do not all
+	// reach the matchers just before a cut. It fills a size class, so the envelope has no padding.
+	maxHeldOperations = 128
 )
 
 // bundler collects operations in envelopes, within their traders' credit, and decides when to emit them.
@@ -62,7 +65,11 @@ func (b *bundler) addOperations(trader *traderState, tag int64, operations []pro
 	if isLimited {
 		b.credit.chargeOperations(&trader.credit, class, firstIndex, len(envelope.Tags), now)
 	}
-	b.scheduleFlush()
+	if len(b.unsealed) >= maxUnsealedEnvelopes || len(envelope.Tags) >= maxHeldOperations {
+		b.flush()
+	} else {
+		b.scheduleFlush()
+	}
 	return envelope, firstIndex, nil
 }
 
@@ -106,10 +113,6 @@ func newEnvelope(trader *traderState) *Envelope {
 // before the next cut, which spreads the clients' messages over the batch. Under overload it
 // flushes once per batch, since an envelope costs more credit than an operation.
 func (b *bundler) scheduleFlush() {
-	if len(b.unsealed) >= maxUnsealedEnvelopes {
-		b.flush()
-		return
-	}
 	if b.isFlushScheduled {
 		return
 	}
