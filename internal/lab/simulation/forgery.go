@@ -33,7 +33,8 @@ func reuseCutSignatures(s *simulation, header protocol.ResultHeader, _ protocol.
 }
 
 func reuseOtherBatch(s *simulation, header protocol.ResultHeader, _ protocol.Signatures) protocol.Signatures {
-	header.Batch++
+	// The batches differ in several bytes, so that a corrupted replay cannot make the certificate valid.
+	header.Batch += 0x01010101
 	return protocoltest.SignQuorum(s.network, header.Batch, header.Digest(s.network))
 }
 

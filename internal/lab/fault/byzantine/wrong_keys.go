@@ -37,8 +37,12 @@ func (m *Matcher) sendWrongDealings(to node.ID, message node.Message) {
 func (m *Matcher) answerKeyRequest(from node.ID, message node.Message) bool {
 	switch {
 	case message.Kind == node.KindSubkeyRequests:
+		requests, err := escrow.DecodeSubkeyRequests(message.Payload)
+		if err != nil {
+			return false // Another liar sent it.
+		}
 		var responses []byte
-		for _, request := range mustDecode(escrow.DecodeSubkeyRequests(message.Payload)) {
+		for _, request := range requests {
 			zeroKeys := make([]escrow.Key, len(escrow.ListHeldSetIndexes(m.network, m.config.Index)))
 			response := escrow.NewKeyring(m.network, request.Epoch, m.config.Index, zeroKeys).GrantSubkeys(m.network, m.config.Key, m.Status().Batch, &request)
 			responses = response.Append(responses)
@@ -46,7 +50,10 @@ func (m *Matcher) answerKeyRequest(from node.ID, message node.Message) bool {
 		}
 		m.environment.Send(from, node.Message{Kind: node.KindSubkeyResponses, Payload: responses})
 	case message.Kind == peers.KindMasterKeyRequest && m.getPeerDistance(from) == 3:
-		request := mustDecode(epoch.DecodeKeyRequest(m.network, message.Payload))
+		request, err := epoch.DecodeKeyRequest(m.network, message.Payload)
+		if err != nil {
+			return false
+		}
 		response := epoch.KeyResponse{Hashes: request.Hashes, RequestDigest: request.Digest(m.network)}
 		response.EncryptedKeys = mustDecode(escrow.EncryptKeys(request.Recipient, response.RequestDigest, make([]escrow.Key, len(request.Hashes))))
 		m.environment.Send(from, node.Message{Kind: peers.KindMasterKeys, Payload: response.Append(nil)})
