@@ -132,8 +132,12 @@ func (n *Node) runTick(timeout time.Duration) {
 	interval, details := n.peers.BatchInterval(), n.collectDetails()
 	n.tickedAt = n.environment.Now()
 	clear(n.ignored)
-	if n.tickedAt-n.announcer.announcedAt >= interval*3/2 {
+	isIdle := n.tickedAt-n.announcer.announcedAt >= interval*3/2
+	if isIdle {
 		n.announcer.announceToAll()
+	}
+	// Batches can keep arriving from too few matchers to prove that they are the latest.
+	if isIdle || !n.peers.IsCurrent(details.Shards) {
 		n.peers.PollCertificates(details.Shards)
 	}
 	n.openErr = n.replicas.openNewGroups()
