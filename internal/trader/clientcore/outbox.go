@@ -1,6 +1,7 @@
 package clientcore
 
 import (
+	"errors"
 	"fmt"
 	"sync"
 	"time"
@@ -15,6 +16,9 @@ const (
 	// deliveryTimeout bounds the wait for a gateway that forwards an envelope, so that an order is
 	// not placed long after an outage began.
 	deliveryTimeout = 5 * time.Second
+	// maxOverloadedCopies bounds the copies of an escrowed envelope that is refused for lack of credit.
+	// Retries until its expiry would use up the credit, and keep an overload going.
+	maxOverloadedCopies = 2
 )
 
 // payloadBuffers hold a message's payload until it is copied into a frame.
@@ -108,8 +112,14 @@ func (o *outbox) retryEnvelopes() {
 			o.finisher.abandonEnvelope(envelope, errNoGateway)
 			return false
 		}
-		return !envelope.retryAt.IsZero() && !now.Before(envelope.retryAt) && o.needsVerdict(envelope)
+		return !envelope.retryAt.IsZero() && !now.Before(envelope.retryAt) && o.needsVerdict(envelope) && !hasUsedOverloadRetries(envelope)
 	}))
+}
+
+func hasUsedOverloadRetries(envelope *Envelope) bool {
+	refusal, _ := errors.AsType[*kiwarav1.Error](envelope.Err)
+	isOverloaded := refusal.GetCode() == kiwarav1.ErrorCode_ERROR_CODE_OVERLOADED && envelope.Verdict == protocol.Verdict{}
+	return isOverloaded && envelope.copyCount >= maxOverloadedCopies
 }
 
 // resealEnvelopes passes reseal the envelopes of a mode or epoch that the matchers have rejected, and

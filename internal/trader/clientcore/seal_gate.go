@@ -114,11 +114,11 @@ func (g *sealGate) observeHeartbeat(now time.Time) {
 	if !primary.canSend() {
 		return
 	}
-	isCutStale := g.view.isCutStale(now)
-	if !isCutStale {
+	if !g.view.isCutStale(now) {
 		g.view.markCurrent(now)
 	}
-	if isCutStale && len(g.held) > 0 || g.view.needsHeader(now) || primary.roundTrip.isTooSlow() {
+	// A held envelope may await the subkeys of an epoch that has ended.
+	if len(g.held) > 0 || g.view.needsHeader(now) || primary.roundTrip.isTooSlow() {
 		primary.sendProbe()
 	}
 	if primary.roundTrip.isTooSlow() {
