@@ -218,15 +218,9 @@ func (i *Ingest) applyCut(cut *acknowledgedCut, chunks []*pendingChunk, received
 func (i *Ingest) sendAcknowledgments(cut *acknowledgedCut, receivedAt time.Duration) {
 	const minSessionsPerTask, maxTasks = 32, 16
 	template := &kiwarav1.Acknowledgments{GatewayProof: cut.notice.GatewayProof.Append(nil), Credit: i.DescribeCredit(), NextCut: i.DescribeNextCut(i.loop.Now())}
-	remainingCount, acknowledge := len(cut.sessions), (*verdictTree).sendAcknowledgments
-	if cut.shouldDefer() {
-		acknowledge = i.deferAcknowledgments
-	}
+	remainingCount := len(cut.sessions)
 	for part := range slices.Chunk(cut.sessions, max(minSessionsPerTask, len(cut.sessions)/maxTasks)) {
-		i.loop.Run(func() { acknowledge(&cut.verdictTree, part, template) }, func() {
-			if cut.shouldDefer() {
-				i.scheduleDeferredFlush(part)
-			}
+		i.loop.Run(func() { cut.sendAcknowledgments(part, template) }, func() {
 			if remainingCount -= len(part); remainingCount == 0 {
 				node.ObserveSince(i.loop, "acknowledge", receivedAt)
 				i.scheduleAttestation(cut.notice.Certificate.Header.Batch)

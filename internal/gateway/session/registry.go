@@ -28,7 +28,7 @@ func NewRegistry(metrics node.Metrics, maxSessions int) *Registry {
 // OpenSession adds an anonymous session. Beyond the limit it closes the oldest anonymous
 // one, possibly the new one, so that anonymous clients cannot keep a trader out.
 func (r *Registry) OpenSession(connection Connection, challenge protocol.Challenge) *Session {
-	opened := &Session{Challenge: challenge, registry: r, connection: &deferringConnection{Connection: connection}}
+	opened := &Session{Challenge: challenge, registry: r, connection: connection}
 	opened.MarkActive()
 	r.mutex.Lock()
 	opened.element = r.anonymous.PushBack(opened)
