@@ -61,8 +61,10 @@ type Node struct {
 	// subscriptions is keyed by gateway. It is replaced and never modified.
 	subscriptions map[int]*ledgerrpc.Subscription
 	// ignored holds the peers that sent invalid data since the last tick.
-	ignored    map[node.ID]bool
-	tickedAt   time.Duration
+	ignored  map[node.ID]bool
+	tickedAt time.Duration
+	// currentAt is the last tick at which the node knew the latest certificate.
+	currentAt  time.Duration
 	cancelTick func()
 }
 
@@ -137,7 +139,10 @@ func (n *Node) runTick(timeout time.Duration) {
 		n.announcer.announceToAll()
 	}
 	// Batches can keep arriving from too few matchers to prove that they are the latest.
-	if isIdle || !n.peers.IsCurrent(details.Shards) {
+	if n.peers.IsCurrent(details.Shards) {
+		n.currentAt = n.tickedAt
+	}
+	if isIdle || n.tickedAt-n.currentAt >= 5*interval {
 		n.peers.PollCertificates(details.Shards)
 	}
 	n.openErr = n.replicas.openNewGroups()
