@@ -132,7 +132,7 @@ func (d *daemon) serveClients(handler http.Handler, api *server.Handler) error {
 	if err != nil {
 		return err
 	}
-	d.addHTTPService(tls.NewListener(wspool.WrapListener(listener), tlsConfig), handler, api.TrackConnection)
+	d.addHTTPService(tls.NewListener(wspool.WrapListener(listener), server.LimitHandshakeRate(tlsConfig, parallel.CountWorkers())), handler, api.TrackConnection)
 	return nil
 }
 
@@ -150,7 +150,8 @@ func (d *daemon) serveBrowsers(handler http.Handler, api *server.Handler) error 
 		if err != nil {
 			return fmt.Errorf("browser_certificate_file %s: %w", path, err)
 		}
-		listener = tls.NewListener(listener, &tls.Config{MinVersion: tls.VersionTLS13, Certificates: []tls.Certificate{certificate}})
+		tlsConfig := &tls.Config{MinVersion: tls.VersionTLS13, Certificates: []tls.Certificate{certificate}}
+		listener = tls.NewListener(listener, server.LimitHandshakeRate(tlsConfig, parallel.CountWorkers()))
 	}
 	d.addHTTPService(listener, handler, api.TrackConnection)
 	return nil

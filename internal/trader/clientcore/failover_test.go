@@ -186,3 +186,14 @@ func TestStandbyAdvancesTheExpiryOnlyWithACertificate(t *testing.T) {
 	h.deliverCertificate(certifyHeader(h.newHeader(startBatch+10, 0)))
 	require.Equal(t, expiryBatch+10, h.submitOperations(1, newPlaceOrder(3)).ExpiryBatch)
 }
+
+func TestEveryGatewayThatAcknowledgesGetsTheReveal(t *testing.T) {
+	h := newStandbyHarness(t)
+	envelope := h.submitOperations(1, newPlaceOrder(1))
+	h.runGateways(400*time.Millisecond, map[int]uint64{1: startBatch})
+	for _, index := range []int{1, 0} {
+		require.False(t, h.selectConnection(index).hasSentPlaintext(envelope))
+		h.deliverMessages(newVerdicts(101, protocol.VerdictAdmitted, envelope))
+		require.True(t, h.hasSentPlaintext(envelope), "connection %d", index)
+	}
+}

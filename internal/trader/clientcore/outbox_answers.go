@@ -10,7 +10,8 @@ import (
 	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
 )
 
-// applyVerdicts returns the envelopes that proof acknowledges for the first time.
+// applyVerdicts returns the envelopes that proof acknowledges, even if another gateway already has:
+// each gateway that carried an envelope attests a miss unless it gets the reveal.
 func (o *outbox) applyVerdicts(proof *verdictProof) []*Envelope {
 	admitted, finder, now := make([]*Envelope, 0, len(proof.ids)), pendingFinder{list: o.pending}, o.clock.Now()
 	for i := range proof.ids {
@@ -18,10 +19,13 @@ func (o *outbox) applyVerdicts(proof *verdictProof) []*Envelope {
 		if envelope == nil && proof.verdicts[i].Code == protocol.VerdictAdmitted {
 			envelope = o.resealed[proof.ids[i]]
 		}
-		if envelope == nil || envelope.isFinal() || envelope.isAcknowledged() {
+		if envelope == nil || envelope.isFinal() {
 			continue
 		}
-		if o.applyVerdict(envelope, proof, i, now); envelope.isAcknowledged() {
+		if !envelope.isAcknowledged() {
+			o.applyVerdict(envelope, proof, i, now)
+		}
+		if envelope.isAcknowledged() {
 			admitted = append(admitted, envelope)
 		}
 	}

@@ -9,7 +9,7 @@ import { ErrorCode, type Refusal, type ServerMessage, Verdict } from "./generate
 import type { SettledBatch } from "./generated/kiwara/v1/records_pb.js";
 import { type EnvelopeLocation, formatHandle, formatStatus, ID_PREFIX_BYTES, matchesOutcome } from "./handle.js";
 import { createNonceGenerator } from "./identifiers.js";
-import type { Link } from "./link.js";
+import { encodeFrame, type Link } from "./link.js";
 import type { Network } from "./network.js";
 import { checkRules, encodeBody, type Operation } from "./operations.js";
 import { OverdueMonitor, type Wait } from "./overdue-monitor.js";
@@ -107,6 +107,7 @@ export class Outbox implements Channel {
     } else if (body.case === "acknowledgments") {
       for (const proven of await verifyVerdicts(this.network, body.value)) {
         this.#handleVerdict(proven);
+        this.#sendReveal(this.#pendingById.get(proven.proof.envelope_id), source);
       }
     } else if (body.case === "subkeyResponses") {
       await this.#subkeyFetcher.addResponses(body.value.responses);
@@ -195,9 +196,9 @@ export class Outbox implements Channel {
     this.#sendNextStep(envelope);
   }
 
-  /** Sends the reveal if the envelope is acknowledged, and otherwise the envelope. No other method sends a reveal. */
+  /** Sends the reveal if the envelope is acknowledged, and otherwise the envelope. */
   #sendNextStep(pending: PendingEnvelope): void {
-    const { envelope, reveal } = pending.seals[0];
+    const { envelope } = pending.seals[0];
     pending.retryAtMs = Infinity;
     if (pending.admittedBatch === undefined) {
       const gateway = this.session.primary?.endpoint.index;
@@ -207,8 +208,16 @@ export class Outbox implements Channel {
         pending.gateway = gateway;
         pending.waitStartMs = performance.now();
       }
-    } else if (reveal) {
-      this.session.sendMessage({ body: { case: "reveal", value: { batch: pending.admittedBatch, reveals: reveal } } });
+    } else {
+      this.#sendReveal(pending, this.session.primary);
+    }
+  }
+
+  /** No other method sends a reveal. Each gateway that carried an envelope attests a miss unless it gets one. */
+  #sendReveal(pending: PendingEnvelope | undefined, target: Link | undefined): void {
+    const reveals = pending?.seals[0].reveal;
+    if (reveals && pending.admittedBatch !== undefined) {
+      target?.sendFrame(encodeFrame({ body: { case: "reveal", value: { batch: pending.admittedBatch, reveals } } }));
     }
   }
 
@@ -237,6 +246,10 @@ export class Outbox implements Channel {
 
   #retryEnvelopes(): void {
     this.session.refreshMeasurements();
+    if (this.#subkeyFetcher.obstacle) {
+      // The epoch whose subkeys are awaited may have ended.
+      this.session.primary?.sendProbe();
+    }
     this.#releaseEnvelopes();
     for (const envelope of this.#pending.values()) {
       if (envelope.copyCount === 0 && isUndeliverable(envelope.bundle)) {
@@ -264,7 +277,6 @@ export class Outbox implements Channel {
       );
       envelope.admittedBatch = BigInt(proof.batch);
       envelope.waitStartMs = performance.now() + this.session.revealWindowMs;
-      this.#sendNextStep(envelope);
       envelope.bundle.acknowledged.resolve(proof);
     } else if ((verdict === Verdict.OVER_QUOTA || verdict === Verdict.NONCE_REUSED) && seals.length === 1) {
       this.#failEnvelope(envelope, verdict === Verdict.OVER_QUOTA ? "over_quota" : "nonce_reused", BigInt(proof.batch));
@@ -294,7 +306,9 @@ export class Outbox implements Channel {
       if (envelope?.seals[0].id !== id) {
         continue;
       }
-      envelope.retryAtMs = Date.now() + error.retryAfterMs;
+      // Retries until the expiry would use up the credit, and keep an overload going.
+      const hasRetried = error.code === ErrorCode.OVERLOADED && envelope.lastRefusal !== undefined;
+      envelope.retryAtMs = hasRetried ? Infinity : Date.now() + error.retryAfterMs;
       envelope.waitStartMs = Infinity;
       envelope.lastRefusal = error;
       if (envelope.seals.every(({ epoch }) => epoch === 0) && --envelope.copyCount === 0 && !needsFailover) {
