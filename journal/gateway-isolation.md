@@ -35,5 +35,9 @@ traders' operations, with a gateway of 3 GB. After the changes below it failed n
 
 ## What remains
 
+A flood of valid orders still delays others, because its first batches of about 130,000 operations are cut before [credit](credit.md) sees any delay. At 5,000 operations/s with escrow and two
+gateways, on an overloaded host, `peak_disruptive_clients` gave the others p99 1.7 and 2.8 s in two runs, and 1.3% and 6.8% of their operations were refused. Clearing
+took up to 0.8 s per batch, and no read failed. The one run at the full rate was stopped before it had a report. A lower `trader_quota_slots`, raised only for large traders, should bound those batches; it was not tried.
+
 Anonymous clients share the budget for frames above 16 KiB, so they can make a first `Authenticate` of over 150 credentials fail. Sixteen traders together can use up
 the bytes for reveals of envelopes that another gateway carried. TLS handshakes and console downloads are not budgeted.

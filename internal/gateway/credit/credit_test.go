@@ -60,6 +60,9 @@ func TestTwiceTheCapacityRefusesOnlyTheHeaviestSenders(t *testing.T) {
 }
 
 func TestOverloadKeepsTheThroughputAndAShortQueue(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow under the race detector")
+	}
 	for advertisedShare, maxOnsetDelay := range map[float64]time.Duration{0: 3 * time.Second, 1.5: 2 * time.Second} {
 		for _, loadFactor := range []float64{1.3, 2, 4} {
 			m := newReferenceModel()

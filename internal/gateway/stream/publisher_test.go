@@ -142,6 +142,9 @@ func TestExpensiveAnonymousStreamsDelayNoCheapOne(t *testing.T) {
 }
 
 func TestBatchAboveTheFrameLimitIsFragmentedOrAnError(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow under the race detector")
+	}
 	h, trader := newHarness(t), session.NewTrader(0)
 	fragmented := h.subscribe(1, &kiwarav1.Subscribe{Traders: []uint32{0}, Instruments: []uint32{0}, Canonical: true, Fragments: true}, trader)
 	whole := h.subscribe(1, &kiwarav1.Subscribe{Traders: []uint32{0}, Canonical: true}, trader)
