@@ -55,13 +55,17 @@ func (c check) checkShards() error {
 	// A node that is handing shards over reports more than the placement gives it.
 	var details ledger.Details
 	_ = json.Unmarshal(c.statuses[c.Node].Details, &details) // A node that is down has none.
-	possibleHosts := ledgerrpc.ListPossibleHosts(c.network)
-	for _, shard := range append(ledgerrpc.ListHostedShards(c.network, c.Node.Index), details.Shards...) {
-		if c.Wipe && !slices.Contains(c.network.LatestPlacement().Hosts[shard], c.Node.Index) {
+	for shard, possibleHosts := range ledgerrpc.ListPossibleHosts(c.network) {
+		isAssigned, isReported := slices.Contains(c.network.LatestPlacement().Hosts[shard], c.Node.Index), slices.Contains(details.Shards, shard)
+		// A node keeps the files of a shard that it has handed over, so a wipe checks that shard too.
+		switch isHandedOver := !isAssigned && !isReported && details.Shards != nil; {
+		case !slices.Contains(possibleHosts, c.Node.Index) || (isHandedOver && !c.Wipe):
+			continue
+		case c.Wipe && isReported && !isAssigned:
 			return fmt.Errorf("it is still handing over shard %d", shard)
 		}
 		var hosts []node.ID
-		for _, host := range possibleHosts[shard] {
+		for _, host := range possibleHosts {
 			hosts = append(hosts, node.Ledger(host))
 		}
 		checkReplica := func(status admin.Status) error { return c.checkReplica(shard, status) }

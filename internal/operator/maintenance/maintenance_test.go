@@ -1,12 +1,14 @@
 package maintenance
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/node/admin"
+	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/protocol/protocoltest"
 )
 
@@ -50,4 +52,27 @@ func TestActionNeedsAQuorumOfOtherNodes(t *testing.T) {
 			require.ErrorContains(t, err, test.expectedError)
 		}
 	}
+}
+
+func TestRemovedLedgerNodeWithoutAStatusNeedsCompleteSuccessors(t *testing.T) {
+	network := protocoltest.NewNetwork(protocoltest.NewGenesis())
+	added := protocol.Member{Name: "new", Address: "127.0.0.1:1", Key: protocoltest.DeriveKey("ledger", 99).PublicKey()}
+	hosts := []int{1, 2, len(network.Ledgers)}
+	protocoltest.Amend(network, 90, network.NewPlacementChange(slices.Repeat([][]int{hosts}, network.Parameters.ShardCount), []protocol.Member{added}, nil))
+	var statuses []admin.Status
+	for _, host := range hosts {
+		statuses = append(statuses, admin.Status{Node: node.Ledger(host), Network: network.ID, Ready: true, Details: []byte(`{"shards": [0, 1, 2, 3]}`)})
+	}
+	stop, wipe := Action{node.Ledger(0), false}, Action{node.Ledger(0), true}
+	require.NoError(t, wipe.Check(network, statuses))
+	require.ErrorContains(t, stop.Check(network, statuses[:1]), "ledger:2 is unreachable")
+
+	statuses[1].Details = []byte(`{"shards": [0, 1, 2, 3], "missing_count": 7}`)
+	statuses[2].Details = statuses[1].Details
+	require.ErrorContains(t, wipe.Check(network, statuses), "lacks 7 batches")
+
+	// A node keeps the files of the shards that it has handed over, which may be their last copy.
+	handedOver := admin.Status{Node: node.Ledger(0), Network: network.ID, Ready: true, Details: []byte(`{"shards": []}`)}
+	require.NoError(t, stop.Check(network, []admin.Status{handedOver}))
+	require.ErrorContains(t, wipe.Check(network, append(statuses, handedOver)), "lacks 7 batches")
 }
