@@ -31,6 +31,12 @@ const handedOverName = "handed-over"
 
 var errHandedOver = errors.New("the group has handed over its shards")
 
+// IsHandedOver reports whether the group in directory has handed over its last shard.
+func IsHandedOver(directory storage.FS) bool {
+	_, err := storage.ReadFile(directory, handedOverName)
+	return err == nil
+}
+
 // groupConfig holds what a group shares with its node.
 type groupConfig struct {
 	environment   *ledgerrpc.Fragmenter
@@ -72,7 +78,7 @@ type group struct {
 
 // openGroup loads the newest snapshot and replays the log after it.
 func openGroup(config groupConfig) (*group, error) {
-	if _, err := storage.ReadFile(config.directory, handedOverName); err == nil {
+	if IsHandedOver(config.directory) {
 		return nil, errHandedOver
 	}
 	store, err := config.openHistory()

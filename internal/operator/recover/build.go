@@ -81,6 +81,12 @@ func (r *Request) openSources(results *resultReader) (err error) {
 			return fmt.Errorf("%s: %w", source.Node, err)
 		}
 	}
+	// The readers skip a store that does not answer, which may be the only one with the last batches.
+	for _, store := range r.Stores {
+		if _, _, err := openResultArchive(r.Network, []objectstore.Store{store}); err != nil {
+			return fmt.Errorf("repair the store, or omit it if it is lost: %w", err)
+		}
+	}
 	results.replays = &replaySet{}
 	if results.archive, results.archivedBatch, err = openResultArchive(r.Network, r.Stores); err == nil {
 		results.replays.archivedSnapshots, err = listArchivedSnapshots(r.Genesis, r.Network, r.Stores)

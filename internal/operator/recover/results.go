@@ -5,7 +5,9 @@ import (
 	"fmt"
 	"slices"
 
+	"kiwara.example/kiwara/internal/ledger"
 	resultarchive "kiwara.example/kiwara/internal/ledger/archive"
+	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
 )
@@ -86,22 +88,42 @@ func (r *resultReader) mergeRecord(merged *ledgerrpc.Entry, log *ledgerLog, batc
 
 // checkLogsEndAt returns an error unless the logs show that no batch after lastBatch has settled.
 func (r *resultReader) checkLogsEndAt(lastBatch uint64) error {
-	hosts := r.network.LatestPlacement().Hosts
-	lackingCounts := make([]int, len(hosts))
 	for _, log := range r.logs {
 		if settledBatch := r.network.ComputeProvenSettledBatch(log.LastBatch()); settledBatch > lastBatch {
 			return fmt.Errorf("%s shows that batch %d has settled", log.node, settledBatch)
 		}
-		// A log that ends much earlier is stale, so what it lacks proves nothing.
-		isCurrent := log.LastBatch() >= r.network.ComputeProvenSettledBatch(lastBatch)
-		for _, shard := range log.shards {
-			if isCurrent && log.LastBatch() <= lastBatch && slices.Contains(hosts[shard], log.node.Index) {
-				lackingCounts[shard]++
+	}
+	// The host of an earlier placement counts towards the watermark until it has handed the shard over or is revoked.
+	unrevoked := r.network.ListNodes()
+	var possibleHolders []node.ID
+	for shard, hosts := range ledgerrpc.ListPossibleHosts(r.network) {
+		possibleHolders = nil
+		for _, host := range hosts {
+			if id := node.Ledger(host); slices.Contains(unrevoked, id) && !r.isReplicaEndingAt(id, shard, lastBatch) {
+				possibleHolders = append(possibleHolders, id)
 			}
 		}
+		if len(possibleHolders) < r.network.ReplicaQuorum() {
+			return nil
+		}
 	}
-	if required := r.network.Parameters.ReplicaCount - r.network.ReplicaQuorum() + 1; slices.Max(lackingCounts) < required {
-		return fmt.Errorf("batch %d may have settled; expected the current directories of %d replicas of every shard", lastBatch+1, required)
+	return fmt.Errorf("batch %d may have settled; expected the current directories of %v", lastBatch+1, possibleHolders)
+}
+
+// isReplicaEndingAt reports whether the logs show that host has stored no batch of shard after lastBatch.
+func (r *resultReader) isReplicaEndingAt(host node.ID, shard int, lastBatch uint64) (isEnding bool) {
+	// A later log of one directory has replaced an earlier one.
+	for _, log := range r.logs {
+		if log.node != host || !slices.Contains(log.shards, shard) {
+			continue
+		}
+		if log.LastBatch() > lastBatch {
+			if next, err := log.Read(lastBatch + 1); err != nil || len(next.SelectShards([]int{shard}).Slices) > 0 {
+				return false
+			}
+		}
+		// A log that ends much earlier is stale, so what it lacks proves nothing.
+		isEnding = log.LastBatch() >= r.network.ComputeProvenSettledBatch(lastBatch) || ledger.IsHandedOver(log.directory)
 	}
-	return nil
+	return isEnding
 }

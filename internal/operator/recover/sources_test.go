@@ -1,0 +1,90 @@
+package recover
+
+import (
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"kiwara.example/kiwara/internal/clearing/exchange"
+	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/platform/objectstore"
+	"kiwara.example/kiwara/internal/platform/storage/memoryfs"
+	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
+	"kiwara.example/kiwara/internal/protocol/protocoltest"
+)
+
+// newRequest describes a network whose three ledger nodes host every shard.
+func newRequest() *Request {
+	genesis := protocoltest.NewGenesis()
+	genesis.Ledgers = genesis.Ledgers[:3]
+	return &Request{Loss: LostMatchers, Genesis: genesis, Network: protocoltest.NewNetwork(genesis), StoppedAt: time.UnixMilli(9000), OnBatch: func(uint64) {}}
+}
+
+// addLedgerSource adds a directory that holds the batches up to lastBatch.
+func addLedgerSource(t *testing.T, request *Request, index int, lastBatch uint64) {
+	source, network := Source{node.Ledger(index), memoryfs.New().Root()}, request.Network
+	logs, err := openLogs(network, source, nil)
+	require.NoError(t, err)
+	cleared := exchange.New(request.Genesis, network, 1)
+	for batch := range lastBatch {
+		result, err := cleared.ApplyBatch(&protocol.BatchInput{Batch: batch + 1, TimeMS: 1000})
+		require.NoError(t, err)
+		entry := ledgerrpc.NewEntry(result.Header, result.Slices, result.SliceTree)
+		for signer := range network.Quorum() {
+			require.NoError(t, entry.Certificate.Signatures.Sign(network, protocoltest.DeriveKey("matcher", signer), batch+1, result.Header.Digest(network)))
+		}
+		logs[0].Append(entry.SelectShards(logs[0].shards))
+		require.NoError(t, logs[0].Sync())
+	}
+	require.NoError(t, closeLogs(logs))
+	request.Sources = append(request.Sources, source)
+}
+
+func tryBuildPlan(t *testing.T, request *Request) error {
+	attempt := *request
+	attempt.Network = request.Network.Clone()
+	_, err := BuildPlan(t.Context(), attempt, memoryfs.New().Root())
+	return err
+}
+
+func TestTwoCopiesOfOneDirectoryAreOneReplica(t *testing.T) {
+	request := newRequest()
+	addLedgerSource(t, request, 0, 1)
+	addLedgerSource(t, request, 0, 1)
+	require.ErrorContains(t, tryBuildPlan(t, request), "batch 2 may have settled")
+	addLedgerSource(t, request, 1, 1)
+	require.NoError(t, tryBuildPlan(t, request))
+}
+
+func TestRemovedHostCanSettleABatchUntilItIsRevoked(t *testing.T) {
+	request := newRequest()
+	network, hosts := request.Network, slices.Repeat([][]int{{1, 2, 3}}, request.Network.Parameters.ShardCount)
+	added := protocol.Member{Name: "new", Address: "127.0.0.1:1", Key: protocoltest.DeriveKey("ledger", 99).PublicKey()}
+	protocoltest.Amend(network, 90, network.NewPlacementChange(hosts, []protocol.Member{added}, nil))
+	addLedgerSource(t, request, 2, 100)
+	addLedgerSource(t, request, 3, 100)
+	require.ErrorContains(t, tryBuildPlan(t, request), "batch 101 may have settled")
+
+	revoked := *request
+	revoked.Network = network.Clone()
+	protocoltest.Amend(revoked.Network, 95, network.NewPlacementChange(hosts, nil, []int{0}))
+	require.NoError(t, tryBuildPlan(t, &revoked))
+
+	addLedgerSource(t, request, 0, 100)
+	require.NoError(t, tryBuildPlan(t, request))
+}
+
+func TestPlanNeedsAnAnswerFromEveryStore(t *testing.T) {
+	request, unmounted := newRequest(), filepath.Join(t.TempDir(), "unmounted")
+	addLedgerSource(t, request, 0, 1)
+	stores, err := objectstore.Open("network", t.TempDir(), unmounted)
+	require.NoError(t, err)
+	request.Loss, request.Stores = LostEverything, stores
+	require.ErrorContains(t, tryBuildPlan(t, request), unmounted)
+	request.Stores = stores[:1]
+	require.NoError(t, tryBuildPlan(t, request))
+}
