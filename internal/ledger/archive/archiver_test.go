@@ -266,3 +266,15 @@ func TestPruningChangesNoQueryResult(t *testing.T) {
 	scanAllPages(t, h.history, ledgerrpc.Query{Kind: ledgerrpc.QueryHistory, Traders: []protocol.TraderID{9999}, FirstBatch: 1, Batch: batchCount - 60})
 	require.Equal(t, 1, requestCount, "the summary rules out every segment")
 }
+
+// A node prunes its histories concurrently. With a shared probe, one's writes can make a store pass the other's check as two.
+func TestEachHistoryOfANodeHasItsOwnProbe(t *testing.T) {
+	h := newHarness(t, 100)
+	h.settleBatches(20)
+	for _, shard := range testShards {
+		require.NoError(t, h.archiver.pruner.readBack([]int{shard}, 1))
+	}
+	probes, err := h.stores[0].List("probes")
+	require.NoError(t, err)
+	require.Len(t, probes, len(testShards))
+}

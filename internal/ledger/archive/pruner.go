@@ -52,7 +52,7 @@ func (p *pruner) readBack(shards []int, batch uint64) error {
 			}
 		}
 	}
-	return objectstore.CheckIndependence(p.Stores, fmt.Sprintf("probes/ledger-%d", p.Index))
+	return objectstore.CheckIndependence(p.Stores, fmt.Sprintf("probes/ledger-%d-%d", p.Index, shards[0]))
 }
 
 func (p *pruner) deleteBefore(batch uint64) {

@@ -2,8 +2,10 @@ package archive
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"kiwara.example/kiwara/internal/crypto/signature"
+	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/protocol"
 )
 
@@ -20,12 +22,13 @@ func (c *Config) appendSeal(id segmentID, unsealed []byte) []byte {
 	return append(binary.BigEndian.AppendUint16(unsealed, uint16(c.Index)), signed[:]...)
 }
 
-// hasValidSeal is false also if the signer's key has been replaced.
+// hasValidSeal is false also if the signer's key has been replaced or revoked.
 func hasValidSeal(network *protocol.Network, id segmentID, content []byte) bool {
 	length := len(content) - sealBytes
 	if length < 0 {
 		return false
 	}
-	signer, ledgers := int(binary.BigEndian.Uint16(content[length:])), network.Ledgers
-	return signer < len(ledgers) && signature.Verify(ledgers[signer].Key, digestSegment(network, id, content[:length]), signature.Signature(content[length+2:]))
+	signer := node.Ledger(int(binary.BigEndian.Uint16(content[length:])))
+	return slices.Contains(network.ListNodes(), signer) &&
+		signature.Verify(network.GetMember(signer).Key, digestSegment(network, id, content[:length]), signature.Signature(content[length+2:]))
 }

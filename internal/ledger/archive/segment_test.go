@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -76,4 +77,17 @@ func TestPeakResultsTakeAtMost15BytesPerOperation(t *testing.T) {
 		byteCount += len(content) + sealBytes
 	}
 	require.LessOrEqual(t, float64(byteCount)/float64(operationCount), 15.0)
+}
+
+func TestSealIsValidOnlyFromACurrentLedgerNode(t *testing.T) {
+	network := protocoltest.NewNetwork(protocoltest.NewGenesis())
+	id, addedIndex := findSegment(network, 0, 1), len(network.Ledgers)
+	added := protocol.Member{Name: "new", Address: "127.0.0.1:1", Key: protocoltest.DeriveKey("ledger", addedIndex).PublicKey()}
+	hosts := slices.Repeat([][]int{{1, 2, addedIndex}}, network.Parameters.ShardCount)
+	protocoltest.Amend(network, 90, network.NewPlacementChange(hosts, []protocol.Member{added}, nil))
+	protocoltest.Amend(network, 95, network.NewPlacementChange(hosts, nil, []int{0}))
+	for index, expected := range map[int]bool{0: false, 1: true, addedIndex: true, addedIndex + 1: false} {
+		config := Config{Network: network, Index: index, Key: protocoltest.DeriveKey("ledger", index)}
+		require.Equal(t, expected, hasValidSeal(network, id, config.appendSeal(id, []byte("content"))), "ledger:%d", index)
+	}
 }
