@@ -70,7 +70,7 @@ func (s *MarketSettings) IsZero() bool {
 
 // GetFeeRate returns the rate of an order that was opened in batch, given the rate of the instrument's definition.
 func (s *MarketSettings) GetFeeRate(listedRatePPM uint32, batch uint64) uint32 {
-	for i := len(s.FeeChanges) - 1; i >= 0; i-- {
+	for i := len(s.FeeChanges) - 1; i >= 0; i-- { //nolint:modernize // A plain loop is certain to inline, and this runs for every order.
 		if s.FeeChanges[i].FirstBatch <= batch {
 			return s.FeeChanges[i].RatePPM
 		}

@@ -1,0 +1,50 @@
+# Venue controls
+
+With 1,005 lots offered at 100.00 to 100.50, a buy of 1,006 at 9000.00 filled all of them at 9000.00: under excess demand, the price rule takes the highest tick.
+The options below were compared by counterexample. Only the chosen ones were built.
+
+## Price bands
+
+| Option | Counterexample |
+|---|---|
+| Refuse limits outside the band | After a real move nothing crosses, so the reference never follows. |
+| Accept every limit, and pause if the price leaves the band | The mistyped order fills at 9000.00 five seconds later. |
+| Refuse a limit that is beyond both the reference and the best opposite limit; clamp the price; pause on what remains crossed | Chosen. A mistyped limit can still fill, after a pause, if the best opposite order is as far away. |
+
+The auction trades at the band's edge before it pauses. Otherwise two accounts could pause a market for free, by crossing outside the band and cancelling.
+Now that costs the whole opposite side within the band. It remains free while that side is empty.
+
+A mean of recent prices lets one lot at 9000.00 move a reference of 1,000 lots at 100.00 by 9%. A volume-weighted median resists that, but needs several pauses to follow
+a real move. So the reference drifts slowly within the band, and jumps only in a reopening with half of the typical volume. Two colluding traders can still move it in an
+otherwise empty book: with one lot against a typical 1,000, that takes ten pauses.
+
+Workloads have no band, so their figures stay comparable with older releases. An upgraded network has none, because its programs may rely on far limits as market orders.
+The demo has one, and several of its tests had used such limits.
+
+## Fees and ticks
+
+Reservations are derived from the fee rate, and a higher rate on resting orders would let the administrator take up to 10% of them. Closing the orders does not help: a withdrawn order keeps
+its reservation, and sealed ones are still in flight. Orders and book entries already hold their batch, so a short list of (first batch, rate) gives each order its own rate with no new field.
+
+Changing `tick_units` would reinterpret every sealed price, and every price of a client with an old catalog. A step in ticks changes no meaning. It cannot go below the listed tick.
+
+## Keys
+
+A read-only key is unknown to admission. If its envelopes were admitted and then refused, its holder could use up the trader's nonces and quota, and cause withholding fees.
+
+The administrator cannot object to a replacement, because its key may be stolen. A trader can, so a stolen trader key cannot be replaced; the administrator can suspend that trader.
+The delay is in batch time, because operators can shorten the batch interval. It also elapses during an outage.
+
+## Cost
+
+`BenchmarkApplyBatch/peak` on a heavily loaded 32-core AMD EPYC. Alternating single-core runs varied from 35 to 55 ms, which hid any difference. So each pair ran at the same time
+on one core, 80 batches each, which doubles the times:
+
+| Before, ms | After, ms |
+|---|---|
+| 69.3 | 71.9 |
+| 74.6 | 78.1 |
+| 79.0 | 79.1 |
+| 83.8 | 84.6 |
+
+With a band on all 3,000 instruments (`BenchmarkPriceBands`), alternating runs took 53.3, 43.0 and 38.5 ms, against 51.9, 45.5 and 38.8 ms without.
