@@ -180,7 +180,9 @@ func (f Files) Restore(config state.Config, storedBatch uint64, logger *slog.Log
 // RemoveAfter removes the snapshots of the batches after lastBatch.
 func (f Files) RemoveAfter(lastBatch uint64) error {
 	files, err := f.list()
-	if files = slices.DeleteFunc(files, func(file fileInfo) bool { return file.batch <= lastBatch }); err != nil || len(files) == 0 {
+	files = slices.DeleteFunc(files, func(file fileInfo) bool { return file.batch <= lastBatch })
+	legacy, legacyErr := f.read(legacyName, nil)
+	if isLegacyLater := legacyErr == nil && legacy.Batch() > lastBatch; err != nil || (len(files) == 0 && !isLegacyLater) {
 		return err
 	}
 	return f.remove(files)
