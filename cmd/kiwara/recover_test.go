@@ -189,5 +189,6 @@ func TestRecoverEverythingFromTheArchive(t *testing.T) {
 		d.checkTrading(statement)
 		d.waitForLedgers(func(details ledger.Details) bool { return details.PrunedBatch > resumeBatch })
 		require.Contains(d.t, d.RequireSuccess("audit %s --amendment everything/amendment.json --to %d", sources, resumeBatch), "by disaster recoveries")
+		require.Contains(d.t, d.RequireSuccess("audit %s --to %d", sources, resumeBatch), "by disaster recoveries")
 	})
 }

@@ -231,7 +231,7 @@ func (s *simulation) auditRecoveredArchive() {
 		return
 	}
 	lastBatch := s.monitor.watermark
-	auditor := audit.Archive{Genesis: s.genesis, Network: s.network, Stores: s.archive.ledgerPolicy.Stores}
+	auditor := audit.Archive{Genesis: s.genesis, Network: s.genesisNetwork.Clone(), Stores: s.archive.ledgerPolicy.Stores}
 	s.waitUntil("the run's batches are archived", pruningTimeout, func() bool {
 		batches, err := auditor.SelectRange(audit.Bound{}, audit.Bound{})
 		return err == nil && batches.LastBatch >= lastBatch

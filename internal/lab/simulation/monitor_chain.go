@@ -147,6 +147,9 @@ func (c *chainMonitor) countVote(kind consensus.VoteKind, subject consensus.Bloc
 // finalizeBlock extends the chain to id, which must not conflict with it.
 func (c *chainMonitor) finalizeBlock(id consensus.BlockID) {
 	s := c.simulation
+	if id.Height < c.finalized[0].Height {
+		s.reportViolation("block %v was finalized below block %v of a disaster recovery", id, c.finalized[0])
+	}
 	if index := id.Height - c.finalized[0].Height; index < uint64(len(c.finalized)) {
 		if c.finalized[index] != id {
 			s.reportViolation("the conflicting blocks %v and %v are both finalized", id, c.finalized[index])

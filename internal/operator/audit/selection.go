@@ -3,11 +3,13 @@ package audit
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"sort"
 	"time"
 
 	resultarchive "kiwara.example/kiwara/internal/ledger/archive"
 	inputarchive "kiwara.example/kiwara/internal/matcher/archive"
+	"kiwara.example/kiwara/internal/matcher/replay"
 	"kiwara.example/kiwara/internal/platform/batchrange"
 	"kiwara.example/kiwara/internal/platform/objectstore"
 	"kiwara.example/kiwara/internal/protocol"
@@ -44,8 +46,22 @@ func (a *Archive) newInputReader() inputarchive.Reader {
 // Bound is one end of a range, which includes it. The zero Bound is the end of the archive.
 type Bound = batchrange.Bound
 
-// SelectRange returns the archived batches from from to to.
+// adoptArchivedAmendments takes the live amendments from the newest intact snapshot, because no block holds a
+// disaster recovery. If that fails, the batches that a recovery has skipped are findings.
+func (a *Archive) adoptArchivedAmendments() {
+	const maxAttempts = 3
+	reader := inputarchive.Reader{Network: a.Network, Stores: a.Stores}
+	batches, _ := reader.ListSnapshots()
+	for _, batch := range slices.Backward(batches[max(0, len(batches)-maxAttempts):]) {
+		if _, err := replay.RestoreArchived(a.Genesis, reader, batch); err == nil {
+			return
+		}
+	}
+}
+
+// SelectRange returns the archived batches from from to to. Network adopts the archived live amendments.
 func (a *Archive) SelectRange(from, to Bound) (Range, error) {
+	a.adoptArchivedAmendments()
 	results := a.newResultReader()
 	lastBatch, err := results.FindLastBatch()
 	if err != nil || lastBatch == 0 {
