@@ -213,6 +213,9 @@ func (c *recoverInstallCommand) Run(ctx context.Context) error {
 	if err := installation.Install(ctx); err != nil {
 		return fmt.Errorf("install on %s: %w", id, err)
 	}
+	if installation.MissingBatch != 0 {
+		fmt.Printf("%s must fetch batch %d from another ledger node. Start those with the directories that the plan was built from.\n", id, installation.MissingBatch)
+	}
 	_, err = fmt.Printf("Installed on %s, which can be started.\n", id)
 	return err
 }

@@ -32,6 +32,8 @@ type Installation struct {
 	Target    Source
 	// OnBatch is called for each batch that is added to a ledger node.
 	OnBatch func(batch uint64)
+	// MissingBatch is set by Install to a batch that a ledger node can get only from another one, or to 0.
+	MissingBatch uint64
 }
 
 // Install verifies the plan, and writes the node's part of it. It may be repeated after an error.

@@ -120,6 +120,7 @@ func (i *ledgerInstaller) extendLog(ctx context.Context, log *ledgerLog) error {
 	for batch := log.LastBatch() + 1; batch < i.Plan.GetResumeBatch() && ctx.Err() == nil; batch++ {
 		entry, err := i.readEntry(batch, log.shards)
 		if entry == nil || err != nil {
+			i.MissingBatch = batch
 			return errors.Join(err, log.Sync())
 		}
 		if log.Append(entry); batch%syncIntervalBatches == 0 {

@@ -76,3 +76,12 @@ func TestInstallRefusesAnAlteredPlan(t *testing.T) {
 		require.ErrorContains(t, installation.Install(t.Context()), expected)
 	}
 }
+
+func TestInstallNamesABatchThatOnlyOtherLedgerNodesHave(t *testing.T) {
+	complete, incomplete := newInstallation(t, node.Ledger(0)), newInstallation(t, node.Ledger(0))
+	incomplete.Plan.Results = nil
+	for expected, installation := range []*Installation{complete, incomplete} {
+		require.NoError(t, installation.Install(t.Context()))
+		require.EqualValues(t, expected, installation.MissingBatch)
+	}
+}
