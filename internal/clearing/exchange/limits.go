@@ -2,6 +2,7 @@ package exchange
 
 import (
 	"cmp"
+	"math"
 
 	"kiwara.example/kiwara/internal/protocol"
 )
@@ -13,6 +14,9 @@ const (
 	// throttled while its debt exceeds debtRateMultiple times that rate.
 	burstRateMultiple = 4
 	debtRateMultiple  = 64
+	// It may open restingRateMultiple times that rate of resting orders in one batch. Each is serial work for the
+	// commit and for one ledger shard.
+	restingRateMultiple = 64
 
 	// Rules 1 limit the balances of all traders together. Only at that limit does a trader have one of its own.
 	rules1BaseBalanceLimit       = 1 << 25
@@ -46,6 +50,8 @@ func (s *traderSettings) replaceLimitState() *limitState {
 type batchUsage struct {
 	orderSuccessCount, massCloseCount int
 	keyChangeCount, otherCount        int
+	// restingAllowance is the number of resting orders that it may still open.
+	restingAllowance int64
 	// movements is nil before the first one.
 	movements *movementUsage
 }
@@ -98,6 +104,13 @@ func (e *Exchange) isAtBalanceLimit(id protocol.TraderID) bool {
 		return e.isAtRules1BalanceLimit() && balances.countBalances() >= rules1TraderBalanceLimit
 	}
 	return balances.countBalances()-int(balances.sponsoredCount) >= e.getLimit(id, protocol.LimitBalances)
+}
+
+func (e *Exchange) getRestingAllowance(id protocol.TraderID) int64 {
+	if e.batch.rules == protocol.Rules1 {
+		return math.MaxInt64
+	}
+	return restingRateMultiple * int64(e.getLimit(id, protocol.LimitHistoryRate))
 }
 
 // admitNonOrderOperation counts an operation of the current trader, and reports whether it is within the batch's limits.

@@ -71,6 +71,7 @@ func (t *traderTask) openOrder(operation *preparedOperation) {
 	if change.setInsertion(t.id, request); change.kind == changeInsertResting {
 		change.taskIndex, change.index = uint16(t.ids.index), uint32(len(t.restingOrders))
 		t.addRestingOrder(request, operation.holding)
+		t.usage.restingAllowance--
 	}
 	n.count, n.minOrderID, n.maxOrderID = n.count+1, min(n.minOrderID, request.ClientOrderID), max(n.maxOrderID, request.ClientOrderID)
 	if n.isIndexed {

@@ -56,6 +56,7 @@ func (t *traderTask) checkOrder(operation *preparedOperation, replaced *order) p
 	case (replaced == nil || replaced.clientOrderID != id) && ((operation.hasConflict && orders.find(id) != 0) || t.findNewOrder(id) != 0):
 		return protocol.ResultDuplicateOrderID
 	case replaced == nil && orders.countOrders()+t.newOrders.count >= t.exchange.getLimit(t.id, protocol.LimitOpenOrders),
+		t.usage.restingAllowance == 0 && request.TimeInForce != protocol.OneBatch,
 		operation.isOverBalanceLimit:
 		return protocol.ResultLimitExceeded
 	case (operation.hasConflict && orders.crossesOwnOrder(request)) || t.crossesNewOrder(request):

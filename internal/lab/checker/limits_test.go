@@ -44,6 +44,21 @@ func TestHistoryRateLimitsAndThrottlesATrader(t *testing.T) {
 	require.Empty(t, r.check().Violations)
 }
 
+func TestRestingOrdersAreLimitedInEachBatch(t *testing.T) {
+	r := newRecorder(t, protocoltest.NewGenesis(), 0)
+	r.applyOperations(0, protocol.Operation{Kind: protocol.OperationSetLimit, Trader: 1, Limit: protocol.Limit{Kind: protocol.LimitHistoryRate, Value: 1}})
+	operations := make([]protocol.Operation, 67)
+	for i := range operations {
+		order := protocol.Order{ClientOrderID: uint64(i), Account: 2, TimeInForce: protocol.GoodTillCancelled, Price: 1, Quantity: 1}
+		operations[i] = protocol.Operation{Kind: protocol.OperationPlaceOrder, Order: order}
+	}
+	operations[65].Kind, operations[66].Order.TimeInForce = protocol.OperationReplaceOrder, protocol.OneBatch
+	const ok, exceeded = protocol.ResultOK, protocol.ResultLimitExceeded
+	require.Equal(t, []protocol.ResultCode{ok, exceeded, exceeded, ok}, r.applyOperations(1, operations...)[63:])
+	require.Equal(t, []protocol.ResultCode{ok, ok}, r.applyOperations(1, operations[64:66]...))
+	require.Empty(t, r.check().Violations)
+}
+
 func TestMovementIDIsFreeAfterExactlyOneDay(t *testing.T) {
 	r := newRecorder(t, protocoltest.NewGenesis(), 0)
 	transfer := protocol.Operation{Kind: protocol.OperationTransfer, Account: 2, Destination: 4, Amount: 1, MovementID: 7}

@@ -126,6 +126,7 @@ func (m *Model) placeOrder(t *trader, request *protocol.Order, replaced *order) 
 	case sameID != nil && sameID != replaced:
 		return protocol.ResultDuplicateOrderID
 	case replaced == nil && len(t.orders) >= m.getLimit(t, protocol.LimitOpenOrders),
+		request.TimeInForce != protocol.OneBatch && t.restingCount/64 >= m.getLimit(t, protocol.LimitHistoryRate) && m.hasRules2(),
 		m.startedAtZero(p.funding[request.Side.Opposite()]) && m.isAtOwnBalanceLimit(t):
 		return protocol.ResultLimitExceeded
 	case len(opposite) > 0 && rank+opposite[len(opposite)-1] >= 0:
@@ -143,7 +144,9 @@ func (m *Model) placeOrder(t *trader, request *protocol.Order, replaced *order) 
 		t.closeOrder(replaced, protocol.CloseReplaced)
 	}
 	o := &order{Order: *request, batch: m.batch, feeRate: b.getFeeRate(m.batch), position: p}
-	o.setReservation(reservation)
+	if o.setReservation(reservation); o.TimeInForce != protocol.OneBatch {
+		t.restingCount++
+	}
 	t.orders[o.ClientOrderID] = o
 	t.scheduleExpiry(o)
 	t.changedOrders = append(t.changedOrders, o)

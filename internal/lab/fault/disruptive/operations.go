@@ -8,9 +8,13 @@ import (
 	"kiwara.example/kiwara/internal/lab/workload"
 )
 
-// sendOperations sends count operations as fast as the SDK accepts them, with up to a batch's quota pending.
-func (c *Client) sendOperations(ctx context.Context, count int, build func(index int) client.Operation) {
-	quota := int64(c.Network.Parameters.TraderQuotaSlots)
+// maxRestingOrdersPerBatch is the default limit of the market rules. Orders beyond it would fail, and the trader would
+// never reach its maximum of open orders.
+const maxRestingOrdersPerBatch = 1 << 16
+
+// sendOperations sends count operations as fast as the SDK accepts them, with up to maxPending or a batch's quota pending.
+func (c *Client) sendOperations(ctx context.Context, count, maxPending int, build func(index int) client.Operation) {
+	quota := int64(min(maxPending, int(c.Network.Parameters.TraderQuotaSlots)))
 	for index := 0; index < count && ctx.Err() == nil; index++ {
 		operation := build(index)
 		waitUntil(ctx, func() bool {
@@ -40,7 +44,7 @@ func (c *Client) buildUnfundedOrder(index int) client.Operation {
 }
 
 func (c *Client) restOrders(ctx context.Context) {
-	c.sendOperations(ctx, c.Network.Parameters.MaxOpenOrdersPerTrader, func(index int) client.Operation {
+	c.sendOperations(ctx, c.Network.Parameters.MaxOpenOrdersPerTrader, maxRestingOrdersPerBatch, func(index int) client.Operation {
 		return client.NewPlaceOrder(c.buildOrder(index))
 	})
 }
@@ -49,7 +53,7 @@ func (c *Client) restOrders(ctx context.Context) {
 func (c *Client) cancelOrders(ctx context.Context) {
 	waitUntil(ctx, c.IsDrained)
 	for countBefore := c.settledCount.Load(); ctx.Err() == nil && c.settledCount.Load() == countBefore; {
-		c.sendOperations(ctx, 1, func(int) client.Operation { return client.NewCancelAll(client.OrderFilter{}) })
+		c.sendOperations(ctx, 1, 1, func(int) client.Operation { return client.NewCancelAll(client.OrderFilter{}) })
 		waitUntil(ctx, c.IsDrained)
 	}
 }
@@ -57,7 +61,7 @@ func (c *Client) cancelOrders(ctx context.Context) {
 // sendDust alternates between the trader's own accounts and everyone else's.
 func (c *Client) sendDust(ctx context.Context) {
 	source, accountCount := c.Population.AccountRange(c.Trader)
-	c.sendOperations(ctx, math.MaxInt, func(index int) client.Operation {
+	c.sendOperations(ctx, math.MaxInt, math.MaxInt, func(index int) client.Operation {
 		asset, round := workload.BaseAsset(client.InstrumentID(index/2%c.Workload.Instruments)), index/2/c.Workload.Instruments
 		destination := source + client.AccountID(1+round%(accountCount-1))
 		if index%2 == 1 {
@@ -69,7 +73,7 @@ func (c *Client) sendDust(ctx context.Context) {
 
 func (c *Client) floodRejections(ctx context.Context) {
 	key := client.GenerateKey().PublicKey()
-	c.sendOperations(ctx, math.MaxInt, func(index int) client.Operation {
+	c.sendOperations(ctx, math.MaxInt, math.MaxInt, func(index int) client.Operation {
 		switch index % 16 {
 		case 0:
 			return client.NewAddKey(key, true)

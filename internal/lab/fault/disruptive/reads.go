@@ -61,7 +61,7 @@ func (c *Client) floodStreams(ctx context.Context) {
 	dialing, cancel := context.WithTimeout(ctx, streamFloodDialTimeout)
 	defer cancel()
 	waitUntil(dialing, func() bool { return c.dialCount.Load() >= maxTraderConnections-1 })
-	c.sendOperations(ctx, streamFloodOrderCount, c.buildUnfundedOrder)
+	c.sendOperations(ctx, streamFloodOrderCount, streamFloodOrderCount, c.buildUnfundedOrder)
 }
 
 func (c *Client) floodMarketData(ctx context.Context) {
