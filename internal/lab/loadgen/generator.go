@@ -60,6 +60,9 @@ type Generator struct {
 	// sealers maps the ID of each pending duplicated envelope to its *connection.
 	sealers sync.Map
 
+	// watchedBatch is the last batch that watchBatches has recorded, or math.MaxUint64 without its subscription.
+	watchedBatch atomic.Uint64
+
 	// clock is nil before Start.
 	clock atomic.Pointer[Clock]
 	// pendingCount counts the running senders and the unanswered operations.
@@ -76,6 +79,7 @@ func newGenerator(options Options) *Generator {
 	}
 	g.lifetime, g.stop = context.WithCancel(context.Background())
 	g.assignTraders()
+	g.watchedBatch.Store(math.MaxUint64)
 	g.pendingCount.Store(int64(len(g.schedules)))
 	return g
 }
@@ -189,12 +193,16 @@ func (g *Generator) watchBatches(clock Clock) {
 	for rank := 1; rank <= g.options.Workload.Instruments; rank *= 4 {
 		instruments, request.Instruments = append(instruments, protocol.InstrumentID(rank-1)), append(request.Instruments, uint32(rank-1))
 	}
+	g.watchedBatch.Store(operator.seenBatch.Load())
+	endWatch := func(error) { g.watchedBatch.Store(math.MaxUint64) }
+	defer endWatch(nil)
 	cancel, err := operator.client.Subscribe(request, func(batch *kiwarav1.SettledBatch) bool {
 		record := history.ConvertMarkets(operator.index+1, watched, batch, clock.Elapsed())
 		g.recorder.addRecord(record.Append)
+		g.watchedBatch.Store(batch.Batch)
 		watched = instruments
 		return true
-	}, func(error) {})
+	}, endWatch)
 	if err == nil {
 		<-g.lifetime.Done()
 		cancel()
@@ -207,7 +215,7 @@ func (g *Generator) IsDrained() bool { return g.pendingCount.Load() == 0 }
 // TakeHistory returns the encoded history.Segment since the previous call. It is
 // valid until the next call.
 func (g *Generator) TakeHistory() ([]byte, error) {
-	seenBatch := uint64(math.MaxUint64)
+	seenBatch := g.watchedBatch.Load()
 	for _, connection := range g.connections {
 		seenBatch = min(seenBatch, connection.seenBatch.Load())
 	}

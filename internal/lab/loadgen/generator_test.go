@@ -75,3 +75,16 @@ func TestOpenReadKeepsTheHistoryIncomplete(t *testing.T) {
 	require.Equal(t, &history.Segment{Reads: []history.Read{*read}, CompleteThrough: 19}, takeSegment())
 	require.Empty(t, takeSegment().Reads)
 }
+
+func TestDelayedWatcherKeepsTheHistoryIncomplete(t *testing.T) {
+	generator := newGenerator(Options{Workload: workload.New("test"), Count: 1, RecordHistory: true})
+	for _, connection := range generator.connections {
+		connection.seenBatch.Store(20)
+	}
+	generator.watchedBatch.Store(12)
+	encoded, err := generator.TakeHistory()
+	require.NoError(t, err)
+	segment, err := history.DecodeSegment(encoded)
+	require.NoError(t, err)
+	require.EqualValues(t, 11, segment.CompleteThrough)
+}
