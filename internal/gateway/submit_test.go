@@ -242,6 +242,19 @@ func TestFloodOfRevealsDisplacesNoValidReveal(t *testing.T) {
 	local.requireApplied(remoteEnvelope)
 }
 
+func TestTraderOverItsQuotaIsRefusedAtTheGateway(t *testing.T) {
+	cluster := gatewaytest.StartCluster(t, func(parameters *protocol.Parameters) { parameters.TraderQuotaSlots = 4 })
+	client, orders := connectClient(t, cluster, 0, 1, 2), slices.Repeat([]protocol.Operation{newOrder(1, 1, protocol.SideBuy)}, 128)
+	last := client.submitEnvelope(client.sealOperations(1, orders...))
+	require.Equal(t, protocol.VerdictOverQuota, client.waitForVerdict(last).Code)
+	for range 12 {
+		last = client.submitEnvelope(client.sealOperations(1, orders...))
+	}
+	client.settleOperations(2, newOrder(2, 1, protocol.SideBuy))
+	require.Equal(t, kiwarav1.ErrorCode_ERROR_CODE_OVERLOADED, client.refusals[last.id].GetCode())
+	client.settleOperations(1, orders[0])
+}
+
 func TestSenderOfBadSignaturesIsScreened(t *testing.T) {
 	cluster := gatewaytest.StartCluster(t)
 	client := connectClient(t, cluster, 0, 1, 2)

@@ -32,6 +32,8 @@ type Account struct {
 	mutex sync.Mutex
 	// cancels is used only while orders is empty.
 	orders, cancels tokenbucket.Bucket
+	// orderQuota and cancelQuota are used in the same way.
+	orderQuota, cancelQuota quotaLimit
 	// grant is the one that the buckets are configured for.
 	grant *Grant
 	// periodUnits holds what orders was charged in the current and the previous period.

@@ -81,6 +81,9 @@ func (a *Allocator) TryCharge(now time.Duration, account *Account, envelope *pro
 	grant, units := a.GetGrant(), envelope.CreditUnits()
 	account.mutex.Lock()
 	defer account.mutex.Unlock()
+	if !account.tryChargeQuota(now, units, envelope.CancelOnly) {
+		return false
+	}
 	account.adoptGrant(now, grant)
 	hasOrderCredit := grant.Stall == NoStall && account.orders.GetBalance(now) > 0
 	hasCredit := hasOrderCredit || envelope.CancelOnly && grant.Stall != StallCancels && account.cancels.GetBalance(now) > 0

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"kiwara.example/kiwara/internal/crypto/merkle"
+	"kiwara.example/kiwara/internal/gateway/credit"
 	"kiwara.example/kiwara/internal/gateway/session"
 	"kiwara.example/kiwara/internal/platform/parallel"
 	"kiwara.example/kiwara/internal/protocol"
@@ -21,6 +22,8 @@ type acknowledgedCut struct {
 	sessions    []sessionLeaves
 	commitments commitments
 	badSigners  []protocol.TraderID
+	// overQuotaUnits has the admitted units of each trader that exceeded its quota.
+	overQuotaUnits map[*credit.Account]int
 }
 
 // verdictTree proves the verdicts of one gateway's envelopes in one cut.
@@ -62,7 +65,9 @@ func verifyCut(config Config, payload []byte, chunks []*pendingChunk) (*acknowle
 		func() {
 			cut.sessions, cut.badSigners = groupLeaves(submissions), listBadSigners(notice.Verdicts, submissions)
 		},
-		func() { cut.commitments = listCommitments(notice, submissions) },
+		func() {
+			cut.commitments, cut.overQuotaUnits = listCommitments(notice, submissions), sumOverQuotaUnits(notice.Verdicts, submissions)
+		},
 	}
 	parallel.Run(len(steps), len(steps), func(step int) { steps[step]() })
 	return cut, err

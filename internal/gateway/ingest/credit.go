@@ -45,6 +45,25 @@ func (c *creditControl) recordCut(batch uint64, chunks []*pendingChunk, closedAt
 	c.estimator.RecordCut(batch, units, closedAt)
 }
 
+// sumOverQuotaUnits returns the admitted units of each trader with an over_quota verdict.
+func sumOverQuotaUnits(verdicts []protocol.Verdict, submissions []*Submission) map[*credit.Account]int {
+	accounts, units := map[protocol.TraderID]*credit.Account{}, map[*credit.Account]int{}
+	for i, verdict := range verdicts {
+		if verdict.Code == protocol.VerdictOverQuota {
+			trader := submissions[i].session.FindTrader(submissions[i].envelope.Trader)
+			if trader != nil {
+				accounts[trader.ID], units[trader.Credit] = trader.Credit, 0
+			}
+		}
+	}
+	for i := 0; i < len(submissions) && len(accounts) > 0; i++ {
+		if account := accounts[submissions[i].envelope.Trader]; account != nil && verdicts[i].Code == protocol.VerdictAdmitted {
+			units[account] += submissions[i].envelope.CreditUnits()
+		}
+	}
+	return units
+}
+
 func (c *creditControl) recordSettlement(settledBatch uint64, latest *Cut, chain *chain) {
 	pipeline := c.describePipeline(latest, chain)
 	c.estimator.RecordSettlement(c.environment.Now(), settledBatch, pipeline)

@@ -200,6 +200,9 @@ func (i *Ingest) applyCut(cut *acknowledgedCut, chunks []*pendingChunk, received
 	i.sendAcknowledgments(cut, receivedAt)
 
 	i.screening.recordCut(batch, cut.badSigners)
+	for account, units := range cut.overQuotaUnits {
+		account.RecordQuotaExcess(i.loop.Now(), i.getParameters().BatchInterval(), units)
+	}
 	if excluded != nil {
 		deadline = min(deadline, excluded.sentAt)
 	}
