@@ -41,8 +41,12 @@ In those two promise checks, all 3,351 misses of honest traders were excused, so
   causes that gap itself, so withholding was free. An existing end-to-end test caught it. The limit now includes the window.
 - The gateway indexed unopened envelopes by trader and commitment. A second envelope with the same commitment hid the first, which was then
   excused and counted against a healthy gateway. The key now includes the nonce.
+- The stall detector saw only the main loop, so a reveal that waited on a stalled session loop was attested as missing. The attestation now
+  passes through every session loop, which needs no threshold. A reveal also waited behind its connection's `Authenticate`, and so for the ledger.
+- A delay of the acknowledgments after they are queued is invisible. An unwritten frame proves nothing, since a trader can stop reading. The gateway now attests
+  nothing if most of its connections are silent. Counting each trader's connections once avoids the defect of the first option above.
 
 ## Limits
 
-A gateway cannot tell a trader that withholds from one whose network or process is slow. Its stall detector sees the process and its main
-event loop, not a backlog on one session loop. A gateway that attests falsely can make its own traders pay, as it could before by dropping their reveals.
+A gateway cannot tell a trader that withholds from one whose network or process is slow. Nor does it notice a delay on a minority of its sockets.
+Three or more traders that are most of a gateway's active connections can withhold together free of charge, which the excused counts show. A gateway that attests falsely can make its own traders pay, as it could before by dropping their reveals.

@@ -25,10 +25,21 @@ func (p *pausedTimers) After(delay time.Duration, callback func()) (cancel func(
 	return p.Environment.After(delay, func() { p.Environment.After(p.resumeAt-p.Now(), callback) })
 }
 
+// stalledLoop defers the events that are posted before resumeAt.
+type stalledLoop struct {
+	node.Loop
+	resumeAt time.Duration
+}
+
+func (l *stalledLoop) Post(event func()) {
+	l.After(l.resumeAt-l.Now(), func() { l.Loop.Post(event) })
+}
+
 // missScenario has a trader that submits through gateway 0, and an observer of it at gateway 1.
 type missScenario struct {
 	*gatewaytest.Cluster
 	timers           *pausedTimers
+	sessionLoop      *stalledLoop
 	trader, observer *testClient
 }
 
@@ -36,7 +47,9 @@ func startMissScenario(t *testing.T) *missScenario {
 	s := &missScenario{Cluster: gatewaytest.StartCluster(t, func(parameters *protocol.Parameters) { parameters.FreeWithholdingIncidents = 0 })}
 	s.StartNode(node.Gateway(0), func(environment *nodetest.Environment) node.Core {
 		s.timers = &pausedTimers{Environment: environment}
-		s.Gateways[0] = gateway.New(s.timers, gateway.Config{Network: s.Network, Key: protocoltest.DeriveKey("gateway", 0)})
+		s.sessionLoop = &stalledLoop{Loop: node.NewSharedLoop(environment)}
+		loops := &gateway.Loops{Main: node.NewSharedLoop(s.timers), Read: node.NewSharedLoop(s.timers), Sessions: []node.Loop{s.sessionLoop}}
+		s.Gateways[0] = gateway.New(s.timers, gateway.Config{Network: s.Network, Key: protocoltest.DeriveKey("gateway", 0), Loops: loops})
 		return s.Gateways[0]
 	})
 	s.RunFor(3 * time.Second)
@@ -88,6 +101,52 @@ func TestOnlyAnAttestedMissCountsAgainstItsTrader(t *testing.T) {
 			require.Equal(t, kiwarav1.OutcomeStatus_OUTCOME_STATUS_UNREVEALED, s.observer.waitForOutcome(sealed).Status)
 			require.Equal(t, testCase.isExcused, s.GetEnvironment(node.Matcher(0)).Counters["excused_misses"] == 1)
 		})
+	}
+}
+
+func TestStalledSessionLoopCausesNoAttestation(t *testing.T) {
+	s := startMissScenario(t)
+	sealed := s.trader.submitEnvelope(s.trader.sealBuy(1))
+	batch := s.trader.waitForVerdict(sealed).Batch
+	s.sessionLoop.resumeAt = s.Now() + 300*time.Millisecond
+	s.sessionLoop.Post(func() { s.trader.revealEnvelope(sealed, batch) })
+	require.Equal(t, kiwarav1.OutcomeStatus_OUTCOME_STATUS_UNREVEALED, s.observer.waitForOutcome(sealed).Status)
+	require.EqualValues(t, 1, s.GetEnvironment(node.Matcher(0)).Counters["excused_misses"])
+}
+
+func TestRevealDoesNotWaitForAnotherTradersAuthentication(t *testing.T) {
+	s := startMissScenario(t)
+	sealed := s.trader.submitEnvelope(s.trader.sealBuy(1))
+	batch := s.trader.waitForVerdict(sealed).Batch
+	s.Intercept = func(packet *nodetest.Packet) bool {
+		if packet.From == node.Gateway(0) && packet.To.Role == node.RoleLedger {
+			packet.Delay = 300 * time.Millisecond
+		}
+		return true
+	}
+	s.trader.sendMessages(s.NewAuthenticate(s.trader.hello, 2, gatewaytest.DeriveTraderKey(2)))
+	s.trader.revealEnvelope(sealed, batch)
+	s.observer.requireApplied(sealed)
+}
+
+// The gateway cannot see a delay of its acknowledgments after they are queued.
+func TestSilenceOfMostClientsIsExcused(t *testing.T) {
+	for silentCount, expectedCount := range map[int]int{2: 0, 3: 3, 4: 4} {
+		s := startMissScenario(t)
+		var clients []*testClient
+		var envelopes []*sealedEnvelope
+		for trader := range uint32(4) {
+			client := connectClient(t, s.Cluster, 0, trader+1)
+			clients, envelopes = append(clients, client), append(envelopes, client.sealBuy(protocol.TraderID(trader+1)))
+		}
+		for i, client := range clients {
+			client.submitEnvelope(envelopes[i])
+		}
+		for i := silentCount; i < len(clients); i++ {
+			clients[i].revealEnvelope(envelopes[i], clients[i].waitForVerdict(envelopes[i]).Batch)
+		}
+		clients[0].waitForOutcome(envelopes[0])
+		require.EqualValues(t, expectedCount, s.GetEnvironment(node.Matcher(0)).Counters["excused_misses"])
 	}
 }
 

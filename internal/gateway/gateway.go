@@ -73,7 +73,7 @@ func New(environment node.Environment, config Config) *Gateway {
 	}
 	config.MaxSessions = cmp.Or(config.MaxSessions, DefaultMaxSessions)
 	g := &Gateway{config: config, loops: *config.Loops, sessions: session.NewRegistry(environment.Metrics(), config.MaxSessions)}
-	g.ingest = ingest.New(g.loops.Main, ingest.Config{Network: config.Network, Index: config.Index, Key: config.Key}, g.handleCut)
+	g.ingest = ingest.New(g.loops.Main, ingest.Config{Network: config.Network, Index: config.Index, Key: config.Key, SessionLoops: g.loops.Sessions}, g.handleCut)
 	g.subkeys = subkeys.NewRelay(g.loops.Main, config.Network)
 	g.reads = newReadPath(g.loops.Read, config, g.describeNetwork, func(batch uint64) {
 		g.loops.Main.Post(func() { g.ingest.HandleSettlement(batch) })

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"kiwara.example/kiwara/internal/crypto/escrow"
+	"kiwara.example/kiwara/internal/gateway/ingest"
 	"kiwara.example/kiwara/internal/gateway/session"
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/protocol"
@@ -84,7 +85,20 @@ func (g *Gateway) OpenSessionOnLoop(loopIndex int, connection session.Connection
 func (s *Session) HandleFrame(frame Frame, done func()) {
 	s.MarkActive()
 	s.frames = append(s.frames, queuedFrame{frame, done})
-	s.handleQueuedFrames()
+	if s.handleQueuedFrames(); len(s.frames) > 0 {
+		s.forwardReveals(s.frames[len(s.frames)-1].requests)
+	}
+}
+
+// forwardReveals takes the reveals out of requests that must wait, because a suspension can outlast
+// the reveal window. Their time is still charged in order.
+func (s *Session) forwardReveals(requests []request) {
+	for i := range requests {
+		if waiting := &requests[i]; len(waiting.openings) > 0 && ingest.CanReveal(s.Session, waiting.openings...) {
+			s.gateway.ingest.SubmitReveals(s.Session, waiting.GetReveal().GetBatch(), waiting.openings)
+			waiting.openings = nil
+		}
+	}
 }
 
 func (s *Session) resumeInput() {

@@ -37,6 +37,8 @@ type verdictTree struct {
 type sessionLeaves struct {
 	session *session.Session
 	indexes []int
+	// admittedCount counts the envelopes that this cut admitted.
+	admittedCount int
 }
 
 // verifyCut verifies an encoded notice against the chunks that it includes. Without
@@ -63,7 +65,7 @@ func verifyCut(config Config, payload []byte, chunks []*pendingChunk) (*acknowle
 	steps := []func(){
 		func() { err = cut.buildTree(config.Network, listEnvelopeIDs(submissions)) },
 		func() {
-			cut.sessions, cut.badSigners = groupLeaves(submissions), listBadSigners(notice.Verdicts, submissions)
+			cut.sessions, cut.badSigners = groupLeaves(notice, submissions), listBadSigners(notice.Verdicts, submissions)
 		},
 		func() {
 			cut.commitments, cut.overQuotaUnits = listCommitments(notice, submissions), sumOverQuotaUnits(notice.Verdicts, submissions)
@@ -97,7 +99,7 @@ func (t *verdictTree) buildTree(network *protocol.Network, envelopeIDs []protoco
 	return nil
 }
 
-func groupLeaves(submissions []*Submission) (groups []sessionLeaves) {
+func groupLeaves(notice *protocol.CutNotice, submissions []*Submission) (groups []sessionLeaves) {
 	groupIndexes := map[*session.Session]int{}
 	for leafIndex, included := range submissions {
 		index, found := groupIndexes[included.session]
@@ -106,8 +108,15 @@ func groupLeaves(submissions []*Submission) (groups []sessionLeaves) {
 			groupIndexes[included.session], groups = index, append(groups, sessionLeaves{session: included.session})
 		}
 		groups[index].indexes = append(groups[index].indexes, leafIndex)
+		if isAdmittedByCut(notice, leafIndex) {
+			groups[index].admittedCount++
+		}
 	}
 	return groups
+}
+
+func isAdmittedByCut(notice *protocol.CutNotice, leafIndex int) bool {
+	return notice.Verdicts[leafIndex] == protocol.Verdict{Code: protocol.VerdictAdmitted, Batch: notice.Certificate.Header.Batch}
 }
 
 // sendAcknowledgments sends each session template with its leaves. It runs off the event loop.

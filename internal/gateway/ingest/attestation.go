@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"kiwara.example/kiwara/internal/gateway/session"
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/protocol"
 )
@@ -14,6 +15,7 @@ const (
 	stallsPerWindow = 8
 	minStall        = 10 * time.Millisecond
 	outageIntervals = 4
+	minSilentOwners = 3
 )
 
 // disruptionMonitor tracks when the gateway last failed its clients: it was paused, starved of CPU
@@ -50,22 +52,67 @@ func (m *disruptionMonitor) getMaxCutGap() time.Duration {
 	return parameters.RevealWindow() + outageIntervals*parameters.BatchInterval()
 }
 
-// scheduleAttestation is called once every acknowledgment of batch is sent. An attestation takes
-// the path of a reveal, so it reaches the close only if a reveal at the deadline would have.
-func (i *Ingest) scheduleAttestation(batch uint64) {
+// scheduleAttestation is called once every acknowledgment of batch is sent to sessions. An attestation takes
+// the path of a reveal, from the session loops on, so it reaches the close only if a reveal at the deadline would have.
+func (i *Ingest) scheduleAttestation(batch uint64, sessions []sessionLeaves) {
 	parameters, acknowledgedAt := i.config.Network.ParametersAt(batch), i.loop.Now()
 	if parameters.RulesVersion < protocol.Rules2 {
 		return
 	}
-	i.disruptions.scheduleCall(parameters.RevealDeadline(), func() {
-		i.takeReveals()
+	attestMisses := func() {
+		if i.takeReveals(); areMostSessionsSilent(sessions, i.reveals.getUnopened(batch)) {
+			return
+		}
 		healthyTime := acknowledgedAt - i.disruptions.disruptedAt
 		// Clients may still be leaving because of a disruption until its batches have settled.
 		coversClosedSessions := healthyTime > time.Duration(parameters.MaxUnsettledBatches)*parameters.BatchInterval()
 		i.reveals.attestMisses(batch, func(missed *Submission) bool {
 			return healthyTime > 0 && (coversClosedSessions || !missed.session.IsClosed())
 		})
+	}
+	i.disruptions.scheduleCall(parameters.RevealDeadline(), func() {
+		if len(i.reveals.getUnopened(batch)) > 0 {
+			i.waitForSessionLoops(attestMisses)
+		}
 	})
+}
+
+// waitForSessionLoops calls done once each session loop has handled the input that it has now.
+func (i *Ingest) waitForSessionLoops(done func()) {
+	remainingCount := len(i.config.SessionLoops)
+	countLoop := func() {
+		if remainingCount--; remainingCount == 0 {
+			done()
+		}
+	}
+	for _, loop := range i.config.SessionLoops {
+		loop.Post(func() { i.loop.Post(countLoop) })
+	}
+}
+
+// areMostSessionsSilent reports whether most of sessions have revealed nothing. That is the only sign of a
+// delay in the gateway's sockets or network. Sessions of one owner count once, so no trader can excuse itself.
+func areMostSessionsSilent(sessions []sessionLeaves, unopened commitments) bool {
+	if 2*len(unopened) <= len(sessions) {
+		return false
+	}
+	missCounts, silentOwners := map[*session.Session]int{}, map[*session.Owner]bool{}
+	for _, missed := range unopened {
+		missCounts[missed.session]++
+	}
+	for _, leaves := range sessions {
+		if missCounts[leaves.session] == leaves.admittedCount && leaves.admittedCount > 0 {
+			silentOwners[leaves.session.GetOwner()] = true
+		}
+	}
+	return len(silentOwners) >= minSilentOwners && 2*len(silentOwners) > len(sessions)
+}
+
+func (p *revealPacker) getUnopened(batch uint64) commitments {
+	if reveals := p.batches[batch]; reveals != nil {
+		return reveals.unopened
+	}
+	return nil
 }
 
 // RecordDisruption is called when the gateway closes sessions through no fault of their clients.

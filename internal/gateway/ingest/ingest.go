@@ -31,6 +31,8 @@ type Config struct {
 	// Index is the gateway's index in Network.Gateways.
 	Index int
 	Key   *signature.PrivateKey
+	// SessionLoops call SubmitReveals.
+	SessionLoops []node.Loop
 }
 
 // Cut describes the latest cut. It is immutable.
@@ -226,7 +228,7 @@ func (i *Ingest) sendAcknowledgments(cut *acknowledgedCut, receivedAt time.Durat
 		i.loop.Run(func() { cut.sendAcknowledgments(part, template) }, func() {
 			if remainingCount -= len(part); remainingCount == 0 {
 				node.ObserveSince(i.loop, "acknowledge", receivedAt)
-				i.scheduleAttestation(cut.notice.Certificate.Header.Batch)
+				i.scheduleAttestation(cut.notice.Certificate.Header.Batch, cut.sessions)
 			}
 		})
 	}

@@ -195,10 +195,18 @@ func (i *Ingest) abandonSubmissions(chunk *pendingChunk) {
 	}
 }
 
+// CanReveal reports whether client may send each of openings.
+func CanReveal(client *session.Session, openings ...Opening) bool {
+	return !slices.ContainsFunc(openings, func(candidate Opening) bool {
+		trader := client.FindTrader(candidate.reveal.Trader)
+		return trader == nil || trader.IsReadOnly
+	})
+}
+
 // SubmitReveals forwards openings, and retains the slice. It is safe for concurrent use.
 func (i *Ingest) SubmitReveals(client *session.Session, batch uint64, openings []Opening) {
 	receivedCount := len(openings)
-	openings = slices.DeleteFunc(openings, func(candidate Opening) bool { return client.FindTrader(candidate.reveal.Trader) == nil })
+	openings = slices.DeleteFunc(openings, func(candidate Opening) bool { return !CanReveal(client, candidate) })
 	if len(openings) < receivedCount {
 		i.loop.Metrics().AddCounter("dropped_reveals", uint64(receivedCount-len(openings)))
 		cloneBodies(openings)

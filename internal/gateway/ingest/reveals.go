@@ -48,10 +48,9 @@ func listCommitments(notice *protocol.CutNotice, submissions []*Submission) comm
 	if notice.Certificate.Header.Epoch != 0 {
 		return nil
 	}
-	admitted := protocol.Verdict{Code: protocol.VerdictAdmitted, Batch: notice.Certificate.Header.Batch}
 	listed := make(commitments, len(submissions))
 	for i, included := range submissions {
-		if notice.Verdicts[i] == admitted {
+		if isAdmittedByCut(notice, i) {
 			listed[commitment{included.envelope.Trader, included.envelope.Nonce, included.envelope.Commitment}] = included
 		}
 	}
