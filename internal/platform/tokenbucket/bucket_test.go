@@ -25,3 +25,14 @@ func TestConfigureAppliesFromItsTime(t *testing.T) {
 	bucket.Configure(time.Hour, 1, 5)
 	require.InDelta(t, 5, bucket.GetBalance(time.Hour), 0)
 }
+
+// Concurrent callers read the clock before they charge, so their times alternate.
+func TestDecreasingTimesEarnNothing(t *testing.T) {
+	bucket := New(10, 1000, 0)
+	bucket.Charge(2*time.Second, 900)
+	for range 50 {
+		bucket.Charge(time.Second, 1)
+		bucket.Charge(2*time.Second, 1)
+	}
+	require.InDelta(t, 0, bucket.GetBalance(2*time.Second), 0)
+}
