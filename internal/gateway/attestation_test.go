@@ -8,6 +8,7 @@ import (
 
 	"kiwara.example/kiwara/internal/gateway"
 	"kiwara.example/kiwara/internal/gateway/gatewaytest"
+	"kiwara.example/kiwara/internal/gateway/session"
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/node/nodetest"
 	"kiwara.example/kiwara/internal/protocol"
@@ -167,4 +168,15 @@ func TestEnvelopesWithOneCommitmentAreAttestedSeparately(t *testing.T) {
 	second.id = second.Sign(s.Network, gatewaytest.DeriveTraderKey(1))
 	s.observer.waitForOutcome(s.trader.submitEnvelope(second))
 	require.EqualValues(t, 2, getCounter(s.Cluster, "attested_misses"))
+}
+
+func TestReadOnlyKeyCannotReveal(t *testing.T) {
+	s := startMissScenario(t)
+	sealed := s.trader.submitEnvelope(s.trader.sealBuy(1))
+	reader := connectClient(t, s.Cluster, 0)
+	readOnly := session.NewTrader(1)
+	readOnly.IsReadOnly = true
+	require.Nil(t, reader.session.AddTrader(readOnly))
+	reader.revealEnvelope(sealed, s.trader.waitForVerdict(sealed).Batch)
+	require.EqualValues(t, 1, getCounter(s.Cluster, "dropped_reveals"))
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 
+	"kiwara.example/kiwara/internal/gateway"
 	"kiwara.example/kiwara/internal/gateway/gatewaytest"
 	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/protocol/protocoltest"
@@ -227,3 +228,32 @@ func TestInvalidRequestGetsAnErrorThatNamesTheField(t *testing.T) {
 	}
 	require.ErrorContains(t, client.callGateway(&kiwarav1.Subscribe{}).GetError(), "stream count is 65")
 }
+
+func TestQueriesOfClosedConnectionsAreBounded(t *testing.T) {
+	cluster := gatewaytest.StartCluster(t)
+	query := wrapBody(&kiwarav1.GetDepth{})
+	query.MinBatch = 1 << 40
+	frame := cluster.EncodeFrame(query, query, query, query)
+	for range 1 << 14 {
+		closed := cluster.Gateways[0].OpenSession(discardingConnection{})
+		closed.HandleFrame(gateway.DecodeFrame(cluster.Network, frame), nil)
+		closed.Close()
+	}
+	require.Equal(t, kiwarav1.ErrorCode_ERROR_CODE_OVERLOADED, connectClient(t, cluster, 0).callGateway(&kiwarav1.GetDepth{}).GetError().GetCode())
+}
+
+func TestHTTPQueriesAreChargedForSessionLoopTime(t *testing.T) {
+	cluster := gatewaytest.StartCluster(t)
+	for range 1000 {
+		client := connectClient(t, cluster, 0)
+		client.session.ConvertsToJSON = true
+		client.sendRequest(&kiwarav1.GetDepth{Limit: kiwarav1.MaxPageLimit + 1})
+	}
+	require.NotZero(t, getCounter(cluster, "throttled_sessions"))
+}
+
+type discardingConnection struct{}
+
+func (discardingConnection) Send([]byte)      {}
+func (discardingConnection) IsWritable() bool { return true }
+func (discardingConnection) Close()           {}

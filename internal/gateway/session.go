@@ -31,7 +31,7 @@ const (
 	// minSuspension is the delay below which a session is not worth a timer.
 	minSuspension = 5 * time.Millisecond
 	// freeRequestCount requests of a new session are not charged, so that anonymous clients
-	// cannot keep traders from connecting.
+	// cannot keep traders from connecting. An HTTP query has none, since each is a new session.
 	freeRequestCount = 4
 )
 
@@ -132,7 +132,7 @@ func (s *Session) handleQueuedFrames() {
 // therefore resume in the order of their charges.
 func (s *Session) chargeRequest(next *request) {
 	now, bucket, charge := s.loop.Now(), s.GetOwner().InputTime, next.unpaidTime
-	if s.requestCount, next.unpaidTime = s.requestCount+1, 0; s.requestCount <= freeRequestCount {
+	if s.requestCount, next.unpaidTime = s.requestCount+1, 0; s.requestCount <= freeRequestCount && !s.ConvertsToJSON {
 		return
 	}
 	bucket.Charge(now, int(charge))

@@ -23,6 +23,8 @@ const (
 	// sessions guaranteedQueries, because anonymous clients share an owner.
 	maxOwnerQueries   = 1024
 	guaranteedQueries = 4
+	// maxTotalOwnerQueries ends that guarantee, since the queries of closed sessions also wait.
+	maxTotalOwnerQueries = 1 << 16
 	// maxRequestBytes bounds a waiting query, apart from its accounts.
 	maxRequestBytes = 1 << 10
 	// minBatchTimeout bounds the wait for a query's min_batch.
@@ -94,7 +96,11 @@ func NewService(environment node.Environment, ledger *ledgerclient.Reader, sched
 // gateway has shown to anyone.
 func (s *Service) StartQuery(client *session.Session, request *kiwarav1.ClientMessage) {
 	owner, sessionCount := client.GetOwner(), s.sessionCounts[client]
-	if sessionCount >= kiwarav1.MaxConnectionQueries || sessionCount >= guaranteedQueries && s.ownerCounts[owner] >= maxOwnerQueries {
+	ownerLimit := maxOwnerQueries
+	if sessionCount < guaranteedQueries {
+		ownerLimit = maxTotalOwnerQueries
+	}
+	if sessionCount >= kiwarav1.MaxConnectionQueries || s.ownerCounts[owner] >= ownerLimit {
 		client.SendError(request.RequestId, session.NewOverloadedError(session.RetryDelay,
 			"the client has %d queries in progress, %d of them on this connection", s.ownerCounts[owner], sessionCount))
 		return
