@@ -67,7 +67,8 @@ func (i *Ingest) scheduleAttestation(batch uint64, sessions []sessionLeaves) {
 		// Clients may still be leaving because of a disruption until its batches have settled.
 		coversClosedSessions := healthyTime > time.Duration(parameters.MaxUnsettledBatches)*parameters.BatchInterval()
 		i.reveals.attestMisses(batch, func(missed *Submission) bool {
-			return healthyTime > 0 && (coversClosedSessions || !missed.session.IsClosed())
+			// A resent chunk can be cut long after the disruption that closed its sessions.
+			return healthyTime > 0 && (coversClosedSessions && missed.acceptedAt > i.disruptions.disruptedAt || !missed.session.IsClosed())
 		})
 	}
 	i.disruptions.scheduleCall(parameters.RevealDeadline(), func() {

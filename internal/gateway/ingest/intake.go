@@ -27,8 +27,9 @@ const (
 type Submission struct {
 	envelope protocol.Envelope
 	id       protocol.Hash
-	// session is set on acceptance.
-	session *session.Session
+	// session and acceptedAt are set on acceptance.
+	session    *session.Session
+	acceptedAt time.Duration
 }
 
 // Opening is a reveal with the commitment that it opens.
@@ -89,7 +90,7 @@ func (i *Ingest) SubmitEnvelopes(now time.Duration, client *session.Session, sub
 	var unauthenticatedIDs, readOnlyIDs, overloadedIDs []byte
 	accepted := submissions[:0]
 	for _, current := range submissions {
-		current.session = client
+		current.session, current.acceptedAt = client, now
 		switch trader := client.FindTrader(current.envelope.Trader); {
 		case trader == nil:
 			unauthenticatedIDs = append(unauthenticatedIDs, current.id[:]...)
