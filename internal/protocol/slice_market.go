@@ -52,6 +52,22 @@ func ReadMarketData(decoder *codec.Decoder) (data MarketData) {
 	return data
 }
 
+// ReadBestPrice returns the best price of side in what MarketData.Append wrote, or 0 if it has none or encoded is empty.
+func ReadBestPrice(encoded []byte, side Side) int64 {
+	if len(encoded) == 0 {
+		return 0
+	}
+	decoder := codec.NewDecoder(encoded)
+	price := int64(decoder.Uvarint())
+	if decoder.SkipVarints(2); side == SideSell {
+		decoder.SkipVarints(2 * decoder.Int(MaxDepthLevels))
+	}
+	if decoder.Int(MaxDepthLevels) == 0 {
+		return 0
+	}
+	return price + decoder.Varint()
+}
+
 // read reuses the lists of m.
 func (m *MarketData) read(decoder *codec.Decoder) {
 	m.Price, m.Volume, m.Imbalance = int64(decoder.Uvarint()), int64(decoder.Uvarint()), decoder.Varint()

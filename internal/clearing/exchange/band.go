@@ -28,9 +28,8 @@ func (e *Exchange) isOutsideBand(request *protocol.Order) bool {
 	if isWithin(reference, 1) {
 		return false
 	}
-	market := e.marketData[request.Instrument].latest.decode()
-	if opposite := [...][]protocol.Level{market.Asks, market.Bids}[request.Side]; len(opposite) > 0 {
-		return !isWithin(opposite[0].Price, 1)
+	if opposite := protocol.ReadBestPrice(e.marketData[request.Instrument].latest.payload, request.Side.Opposite()); opposite != 0 {
+		return !isWithin(opposite, 1)
 	}
 	return reference != 0 && !isWithin(reference, emptySideBandCount)
 }
@@ -106,7 +105,11 @@ func (t *bookTask) countLotsBetweenTraders(b *book) (total int64) {
 	t.trades = t.trades[:0]
 	for _, executed := range t.executedEntries {
 		entry := &b.entries[executed.index]
-		t.trades = append(t.trades, tradedLots{entry.trader, toRank(entry.side, executed.quantity)})
+		// Merging a trader's consecutive fills shortens the sort.
+		if len(t.trades) == 0 || t.trades[len(t.trades)-1].trader != entry.trader {
+			t.trades = append(t.trades, tradedLots{trader: entry.trader})
+		}
+		t.trades[len(t.trades)-1].lots += toRank(entry.side, executed.quantity)
 	}
 	slices.SortFunc(t.trades, func(a, b tradedLots) int { return cmp.Compare(a.trader, b.trader) })
 	var netLots int64

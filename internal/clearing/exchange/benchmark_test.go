@@ -55,6 +55,7 @@ func newBatchGenerator(b *testing.B, operationCount int, adjust func(*workload.W
 	}
 	g := &batchGenerator{b: b, workload: load, population: workload.NewPopulation(load), random: rand.New(rand.NewPCG(1, 0))}
 	g.genesis = g.population.BuildGenesis()
+	g.genesis.BandPPM = protocol.DefaultBandPPM
 	members := protocoltest.NewGenesis()
 	g.genesis.Matchers, g.genesis.Ledgers, g.genesis.Gateways = members.Matchers, members.Ledgers, members.Gateways
 	g.exchange = New(g.genesis, protocoltest.NewNetwork(g.genesis), 1)
@@ -312,6 +313,9 @@ func BenchmarkFullQuota(b *testing.B) {
 		},
 		"unfunded_orders": func(g *batchGenerator) protocol.Operation {
 			return placeOrder(g.random.Uint64(), account, sell, workload.UnfundedLots, 1<<20)
+		},
+		"outside_band": func(g *batchGenerator) protocol.Operation {
+			return placeOrder(g.random.Uint64(), account, buy, 1, 1<<30)
 		},
 		"resting_orders": func(g *batchGenerator) protocol.Operation {
 			return setInstrument(protocol.InstrumentID(g.random.IntN(g.workload.Instruments)), placeOrder(g.random.Uint64(), account, buy, 1, 1))

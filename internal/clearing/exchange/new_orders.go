@@ -82,15 +82,8 @@ func (t *traderTask) openOrder(operation *preparedOperation) {
 
 func (t *traderTask) addRestingOrder(request *protocol.Order, holding uint32) {
 	o, batch := appendZero(&t.restingOrders), &t.exchange.batch
-	o.price, o.account, o.instrument, o.side = request.Price, uint32(request.Account), request.Instrument, request.Side
-	o.clientOrderID, o.remaining, o.holding, o.expiryMS = request.ClientOrderID, request.Quantity, holding, noDeadlineMS
-	o.trader, o.batch, o.sequence = t.id, batch.header.Batch, uint32(len(t.restingOrders))
-	if request.TimeInForce == protocol.GoodTillTime {
-		o.expiryMS = request.ExpiryMS
-	}
-	if batch.rules >= protocol.Rules2 {
-		o.quantity = request.Quantity
-	}
+	o.setRequest(request, batch.header.Batch, batch.rules)
+	o.trader, o.holding, o.sequence = t.id, holding, uint32(len(t.restingOrders))
 }
 
 // removeNewOrder reverts openOrder. A resting order that never reaches its book is not committed.

@@ -31,6 +31,18 @@ type order struct {
 	quantity int64
 }
 
+// setRequest sets the fields of a zero order that request determines.
+func (o *order) setRequest(request *protocol.Order, batch uint64, rules protocol.RulesVersion) {
+	o.price, o.account, o.instrument, o.side = request.Price, uint32(request.Account), request.Instrument, request.Side
+	o.clientOrderID, o.remaining, o.batch, o.expiryMS = request.ClientOrderID, request.Quantity, batch, noDeadlineMS
+	if request.TimeInForce == protocol.GoodTillTime {
+		o.expiryMS = request.ExpiryMS
+	}
+	if rules >= protocol.Rules2 {
+		o.quantity = request.Quantity
+	}
+}
+
 // computeReservation returns the units that o reserves of the asset that it pays with.
 func (o *order) computeReservation(instrument *instrument) int64 {
 	return instrument.computeReservation(o.side, o.price, o.remaining, o.feeCredit, o.batch)

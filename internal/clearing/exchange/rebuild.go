@@ -158,17 +158,9 @@ func (r *Rebuilder) applyMarketData(id uint32, data *protocol.MarketData) {
 
 func (r *Rebuilder) openOrder(owner *trader, request *protocol.Order) {
 	instrument := &r.exchange.instruments[request.Instrument]
-	opened := order{
-		clientOrderID: request.ClientOrderID, account: uint32(request.Account), instrument: request.Instrument, side: request.Side,
-		price: request.Price, remaining: request.Quantity, expiryMS: noDeadlineMS, batch: r.exchange.header.Batch, sequence: r.sequence,
-		holding: owner.balances.find(request.Account, instrument.reservedAsset(request.Side)),
-	}
-	if r.sequence++; request.TimeInForce == protocol.GoodTillTime {
-		opened.expiryMS = request.ExpiryMS
-	}
-	if r.hasRules2() {
-		opened.quantity = request.Quantity
-	}
+	opened := order{sequence: r.sequence, holding: owner.balances.find(request.Account, instrument.reservedAsset(request.Side))}
+	opened.setRequest(request, r.exchange.header.Batch, r.exchange.network.RulesAt(r.exchange.header.Batch))
+	r.sequence++
 	owner.insertOrder(&opened, instrument)
 }
 
