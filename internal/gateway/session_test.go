@@ -44,6 +44,21 @@ func TestMessagesAfterAuthenticateWaitForIt(t *testing.T) {
 	require.Equal(t, protocol.VerdictAdmitted, client.waitForVerdict(nextFrame).Code)
 }
 
+func TestSimultaneousAuthenticationsFitTheLedgerQueue(t *testing.T) {
+	cluster := gatewaytest.StartCluster(t)
+	clients := make([]*testClient, 128)
+	for i := range clients {
+		clients[i] = connectClient(t, cluster, 0)
+		request := cluster.NewAuthenticate(clients[i].hello, 1, gatewaytest.DeriveTraderKey(1)).GetAuthenticate()
+		request.Credentials = slices.Repeat(request.Credentials, 64)
+		clients[i].sendRequest(request)
+	}
+	for _, client := range clients {
+		cluster.WaitUntil("the credentials are answered", func() bool { return client.replies[client.lastRequestID] != nil })
+		require.Empty(t, client.replies[client.lastRequestID][0].GetAuthenticated().Failures)
+	}
+}
+
 func TestInvalidCredentialAffectsOnlyItsSessionOfAGroup(t *testing.T) {
 	cluster := gatewaytest.StartCluster(t)
 	clients := make([]*testClient, 300)

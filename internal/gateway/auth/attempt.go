@@ -71,10 +71,21 @@ func (a *attempt) lookUpKeys(group []*kiwarav1.Credential, finishJob func(cost t
 }
 
 func (a *attempt) lookUpKey(credential *kiwarav1.Credential, done func(isAdded bool, failure *kiwarav1.Error)) {
+	a.authenticator.lookups.addLookup(func(finishLookup func()) {
+		if a.session.IsClosed() {
+			finishLookup()
+			done(false, nil)
+			return
+		}
+		a.readKey(credential, finishLookup, done)
+	})
+}
+
+func (a *attempt) readKey(credential *kiwarav1.Credential, finishLookup func(), done func(isAdded bool, failure *kiwarav1.Error)) {
 	ledger, trader, key := a.authenticator.ledger, protocol.TraderID(credential.Trader), protocol.PublicKey(credential.Key)
 	batch := ledger.Watermark()
 	ledger.ReadTrader(batch, trader, func(record ledgerrpc.Trader, err error) {
-		switch {
+		switch finishLookup(); {
 		case err != nil && !errors.Is(err, ledgerclient.ErrNotFound):
 			done(false, records.ConvertError(err))
 		case err == nil && record.HasKey(key):

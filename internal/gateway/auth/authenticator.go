@@ -38,6 +38,7 @@ type Authenticator struct {
 	ledger      Ledger
 	scheduler   *budget.Scheduler
 	verifier    *verifier
+	lookups     lookupQueue
 	traders     map[protocol.TraderID]*traderLogins
 }
 
@@ -57,7 +58,7 @@ type login struct {
 
 // New returns the Authenticator of the gateway that has gatewayKey.
 func New(environment node.Environment, network *protocol.Network, gatewayKey protocol.PublicKey, ledger Ledger, scheduler *budget.Scheduler) *Authenticator {
-	return &Authenticator{environment, network, ledger, scheduler, newVerifier(environment, network, gatewayKey), map[protocol.TraderID]*traderLogins{}}
+	return &Authenticator{environment, network, ledger, scheduler, newVerifier(environment, network, gatewayKey), lookupQueue{}, map[protocol.TraderID]*traderLogins{}}
 }
 
 // AuthenticateSession answers an Authenticate, and then calls done. cutBatch is the latest

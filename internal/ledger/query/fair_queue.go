@@ -32,6 +32,8 @@ type fairQueue struct {
 	isRunning    bool
 	virtualTime  time.Duration
 	arrivalCount uint64
+	// maxClientReads is an upper bound on any client's queued reads, which lets a refusal take constant time.
+	maxClientReads int
 }
 
 type client struct {
@@ -57,11 +59,15 @@ func (q *fairQueue) add(id ledgerrpc.ClientID, added read) {
 		q.clients[id] = owner
 		q.enqueueClient(owner)
 	}
+	q.maxClientReads = max(q.maxClientReads, len(owner.reads))
 	q.runNext()
 }
 
 // evictRead refuses a read of the client with the most, if it has at least minCount.
 func (q *fairQueue) evictRead(minCount int) bool {
+	if q.maxClientReads < minCount {
+		return false
+	}
 	largest := &client{}
 	for _, other := range q.clients {
 		if cmp.Or(cmp.Compare(len(other.reads), len(largest.reads)), cmp.Compare(other.id, largest.id)) > 0 {
@@ -69,7 +75,7 @@ func (q *fairQueue) evictRead(minCount int) bool {
 		}
 	}
 	count := len(largest.reads)
-	if count < minCount {
+	if q.maxClientReads = count; count < minCount {
 		return false
 	}
 	largest.reads[count-1].refuse()
