@@ -7,6 +7,9 @@ import (
 	"kiwara.example/kiwara/internal/protocol"
 )
 
+// The default limits on one trader's operations in one batch.
+const maxKeyChanges, maxTransfers = 64, 4 * 1024
+
 // model implements docs/market-rules.md for the genesis and the operations of load.go.
 type model struct {
 	// traders is indexed by trader ID, which is also the ID of the trader's only account.
@@ -28,6 +31,8 @@ type traderModel struct {
 	orders                        map[uint64]*openOrder
 	books                         [instrumentCount]book
 	hasMarkerKey, hasReducedQuota bool
+	// These counts are for the current batch.
+	keyChangeCount, transferCount int
 }
 
 // openOrder is an order whose Quantity is its open quantity.
@@ -112,11 +117,17 @@ func (m *model) applyOperation(id client.TraderID, operation *client.Operation) 
 			}
 		}
 	case protocol.OperationTransfer:
+		if trader.transferCount++; trader.transferCount > maxTransfers {
+			return client.ResultLimitExceeded
+		}
 		if trader.balances[operation.Asset]-trader.reserved[operation.Asset] < operation.Amount {
 			return client.ResultInsufficientFunds
 		}
 		m.moveUnits(operation.Account, operation.Destination, operation.Asset, operation.Amount)
 	case protocol.OperationAddKey:
+		if trader.keyChangeCount++; trader.keyChangeCount > maxKeyChanges {
+			return client.ResultLimitExceeded
+		}
 		if trader.hasMarkerKey {
 			return client.ResultDuplicateKey
 		}
@@ -195,6 +206,9 @@ func (m *model) finishBatch() {
 	}
 	m.oneBatchOrders = nil
 	clear(m.credits)
+	for i := range m.traders {
+		m.traders[i].keyChangeCount, m.traders[i].transferCount = 0, 0
+	}
 }
 
 // takeDeltas returns the non-zero balance changes since the previous call.
