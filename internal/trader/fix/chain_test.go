@@ -206,3 +206,22 @@ func TestOverloadRetryEndsAtTheTimeoutOrACancel(t *testing.T) {
 	require.False(t, h.journal.state.canRetry(1, testTime))
 	require.True(t, h.journal.state.canRetry(2, testTime))
 }
+
+func TestAnotherClientReplacesTheOrderDuringAReplace(t *testing.T) {
+	replaced := newClosure(1, protocol.CloseReplaced)
+	startReplaces := func() *harness {
+		h := newHarness(t)
+		h.receiveMessage(newOrderA)
+		h.settleRecords(newOpening(1))
+		h.receiveMessage(newOrderA + "35=G 11=B 41=A 38=8")
+		h.settleRecords(replaced, newOpening(1), newFill(1, 20, 10))
+		return h
+	}
+	h := startReplaces()
+	h.settleRecords(newRejection(2, protocol.OperationReplaceOrder, client.ResultReplaceMismatch))
+	h.expectReports("150=0", "11=A 150=4 39=4 14=0 58=replaced", "35=9 11=B 41=A 39=4")
+
+	h = startReplaces()
+	h.settleRecords(replaced, newOpening(2))
+	h.expectReports("150=0", "11=B 41=A 150=5 39=0 14=0")
+}

@@ -66,6 +66,11 @@ func (e orderEvent) applyOpening(id uint64) {
 		return
 	}
 	o, r := e.Orders[id], e.takeRequest(id)
+	if target := e.Orders[r.TargetID]; target != nil {
+		target.IsReplaced = false // The chain stays open for the reports of these cancels.
+		e.failPendingCancels(target)
+		target.Status = enum.OrdStatus_CANCELED
+	}
 	e.currentVersions[o.OrderID] = o
 	if o.Status = enum.OrdStatus_NEW; o.FilledLots > 0 {
 		o.Status = enum.OrdStatus_PARTIALLY_FILLED
@@ -79,7 +84,7 @@ func (e orderEvent) applyOpening(id uint64) {
 
 func (e orderEvent) applyFill(fill client.Fill) {
 	o := e.Orders[fill.ClientOrderID]
-	if o == nil || !o.isActive() {
+	if o == nil || !o.isActive() || o.IsReplaced {
 		return
 	}
 	o.FilledLots += fill.Quantity
@@ -96,9 +101,7 @@ func (e orderEvent) applyClosure(closure client.OrderClosure) {
 		return
 	}
 	if closure.Reason == protocol.CloseReplaced && e.hasPendingReplacement(o) {
-		// The chain stays open. The opening of the replacement, which is the next record, reports it.
-		e.failPendingCancels(o)
-		o.Status = enum.OrdStatus_CANCELED
+		o.IsReplaced = true
 		return
 	}
 	switch o.Status = enum.OrdStatus_CANCELED; {

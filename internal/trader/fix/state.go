@@ -26,6 +26,9 @@ type order struct {
 	Status      enum.OrdStatus
 	// PendingCancels lists the IDs of the cancel requests that have no outcome yet, oldest first.
 	PendingCancels []uint64 `json:",omitempty"`
+	// IsReplaced is set if the exchange replaced this version while a replace request was pending. Another client may
+	// have done that, so the chain continues only if such a request succeeds.
+	IsReplaced bool `json:",omitempty"`
 }
 
 func (o *order) isActive() bool {
@@ -217,6 +220,10 @@ func (s *state) failRequest(id uint64, reason string, timeMS int64) {
 		s.Outbox = append(s.Outbox, newOrderRejection(s.Orders[id], fmt.Sprint("R", id), reason, timeMS))
 	} else {
 		target := s.getCurrentVersion(s.Orders[r.TargetID])
+		if target.IsReplaced {
+			closure := client.OrderClosure{ClientOrderID: target.ClientOrderID, Reason: client.CloseReplaced}
+			orderEvent{state: s, execID: fmt.Sprint("C", id), timeMS: timeMS}.applyClosure(closure)
+		}
 		s.Outbox = append(s.Outbox, newCancelRejection(r.ClOrdID, target.ClOrdID, target, r.Order != nil, reason, timeMS))
 	}
 }
