@@ -30,6 +30,8 @@ func TestEndToEnd(t *testing.T) {
 	runInParallel(t, func(t *testing.T) *testCluster { return startCluster(t, executable) }, map[string]clusterTest{
 		"trading": testTrading, "recovery": testRecovery, "nodes learn a body only from its reveal": testBodySecrecy,
 		"a large batch arrives in order":                    testLargeBatch,
+		"balances of many accounts reflect one batch":       testBalancesOfManyAccounts,
+		"a result names the orders that its batch closed":   testClosures,
 		"another client resolves an unknown status":         testResolution,
 		"no operation fails across mode and epoch switches": testModeSwitches,
 	})

@@ -7,7 +7,7 @@ import (
 	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
 )
 
-// GetBalances returns the non-zero balances of 1 to 4,096 accounts of trader. Like every query, it
+// GetBalances returns the non-zero balances of one or more accounts of trader. Like every query, it
 // reflects one settled batch, which it names and which is not older than SettledBatch.
 func (c *Client) GetBalances(ctx context.Context, trader TraderID, accounts ...AccountID) (*kiwarav1.Balances, error) {
 	return c.connection.GetBalances(ctx, trader, accounts...)

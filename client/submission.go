@@ -30,6 +30,8 @@ type Result struct {
 	Creations []Creation
 	// Fills lists the executions, in Batch, of the orders that the submission opened.
 	Fills []Fill
+	// Closures holds those of the same orders that Batch cancelled or expired, by client order ID.
+	Closures map[uint64]OrderClosure
 
 	// openQuantities maps the same orders to their open lots after Batch.
 	openQuantities map[uint64]int64
@@ -194,7 +196,7 @@ func selectResults(operations clientcore.OperationRange, allCodes []ResultCode, 
 
 // collectOrderEvents finds what happened in the batch to the orders that operations opened.
 func (r *Result) collectOrderEvents(operations []protocol.Operation, records clientcore.TraderRecords) {
-	r.openQuantities = map[uint64]int64{}
+	r.openQuantities, r.Closures = map[uint64]int64{}, map[uint64]OrderClosure{}
 	for i, operation := range operations {
 		opensOrder := operation.Kind == protocol.OperationPlaceOrder || operation.Kind == protocol.OperationReplaceOrder
 		if opensOrder && r.Codes[i] == ResultOK {
@@ -211,8 +213,11 @@ func (r *Result) collectOrderEvents(operations []protocol.Operation, records cli
 		switch record.Kind {
 		case RecordOrderOpened:
 			setOpenQuantity(record.Order.ClientOrderID, record.Order.Quantity)
+			delete(r.Closures, record.Order.ClientOrderID) // An earlier order had the ID.
 		case RecordOrderClosed:
-			setOpenQuantity(record.Closure.ClientOrderID, 0)
+			if setOpenQuantity(record.Closure.ClientOrderID, 0) {
+				r.Closures[record.Closure.ClientOrderID] = OrderClosure(record.Closure)
+			}
 		case RecordFill:
 			if setOpenQuantity(record.Fill.ClientOrderID, record.Fill.Remaining) {
 				r.Fills = append(r.Fills, Fill(record.Fill))

@@ -210,3 +210,12 @@ func testSlowMarketConsumer(t *testing.T, c *testCluster) {
 	}
 	require.Equal(t, []int64{1, 2, 3, 4}, bestBids)
 }
+
+func testClosures(t *testing.T, c *testCluster) {
+	sdk, order := c.dialTraders(t, 1), newOrder(1, 7, client.Buy, 3, 1)
+	require.Empty(t, c.mustExecute(t, sdk, 1, client.NewPlaceOrder(order), client.NewReplaceOrder(7, order)).Closures)
+	result := c.mustExecute(t, sdk, 1, client.NewReplaceOrder(7, order), client.NewCancelAll(client.OrderFilter{}))
+	require.Equal(t, map[uint64]client.OrderClosure{7: {ClientOrderID: 7, Reason: client.CloseCancelled, Remaining: 3}}, result.Closures)
+	order.TimeInForce = client.OneBatch
+	require.Equal(t, client.CloseExpired, c.mustExecute(t, sdk, 1, client.NewPlaceOrder(order)).Closures[7].Reason)
+}

@@ -87,8 +87,8 @@ func (f *submitFlags) executeOrder(ctx context.Context, s *session, operation cl
 	state, openLots := "open", order.Quantity-fill.Quantity
 	if openLots == 0 {
 		state = "filled"
-	} else if order.TimeInForce == client.OneBatch {
-		state, openLots = protocol.CloseExpired.String(), 0
+	} else if closure, isClosed := result.Closures[order.ClientOrderID]; isClosed {
+		state, openLots = closure.Reason.String(), 0
 	}
 	return f.printRow([]string{"order", "state", "batch", "filled", "price", "fee", "open"},
 		orderID(order.ClientOrderID), state, result.Batch, instrument.FormatQuantity(fill.Quantity), fillPrice,

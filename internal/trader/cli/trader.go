@@ -3,11 +3,9 @@ package cli
 import (
 	"context"
 	"fmt"
-	"slices"
 
 	"kiwara.example/kiwara/client"
 	"kiwara.example/kiwara/internal/protocol"
-	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
 )
 
 // TraderCommand is `kiwara trader`.
@@ -33,7 +31,7 @@ type BalancesCommand struct {
 	traderFlags
 }
 
-// Run prints the non-zero balances. Each read names its batch.
+// Run prints the non-zero balances at one batch.
 func (c *BalancesCommand) Run(ctx context.Context) error {
 	return c.runTraderSession(ctx, func(ctx context.Context, s *session) (err error) {
 		accounts := c.Account
@@ -42,22 +40,19 @@ func (c *BalancesCommand) Run(ctx context.Context) error {
 				return err
 			}
 		}
-		balances := newTable("account", "asset", "balance", "batch", "reserved", "available")
-		for page := range slices.Chunk(accounts, kiwarav1.MaxBalanceAccounts) {
-			reply, err := s.GetBalances(ctx, s.trader, page...)
-			if err != nil {
-				return err
-			}
-			if err := s.refreshCatalog(ctx, reply.Batch); err != nil {
-				return err
-			}
-			s.reportBatch(reply.Batch)
-			for _, balance := range reply.Balances {
-				asset := s.catalog.Assets[balance.Asset]
-				balances.addRow(balance.Account, asset.Symbol, asset.FormatAmount(balance.Amount), reply.Batch, asset.FormatAmount(balance.Reserved), asset.FormatAmount(balance.Available))
-			}
+		reply, err := s.GetBalances(ctx, s.trader, accounts...)
+		if err != nil {
+			return err
 		}
-		return c.printTable(balances)
+		if err := s.refreshCatalog(ctx, reply.Batch); err != nil {
+			return err
+		}
+		balances := newTable("account", "asset", "balance", "batch", "reserved", "available")
+		for _, balance := range reply.Balances {
+			asset := s.catalog.Assets[balance.Asset]
+			balances.addRow(balance.Account, asset.Symbol, asset.FormatAmount(balance.Amount), reply.Batch, asset.FormatAmount(balance.Reserved), asset.FormatAmount(balance.Available))
+		}
+		return c.printState(balances, reply.Batch)
 	})
 }
 

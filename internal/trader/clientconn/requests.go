@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"kiwara.example/kiwara/internal/protocol"
 	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
@@ -85,14 +86,22 @@ func (c *Client) GetBalances(ctx context.Context, trader protocol.TraderID, acco
 	for i, account := range accounts {
 		accountIDs[i] = uint64(account)
 	}
+	slices.Sort(accountIDs)
+	accountIDs = slices.Compact(accountIDs)
+	var endIndex int // The latest request has the accounts before it.
 	return Pager[kiwarav1.Balances]{
 		BuildRequest: func(previous *kiwarav1.Balances, batch *uint64) *kiwarav1.ClientMessage {
-			request := &kiwarav1.GetBalances{Trader: uint32(trader), Accounts: accountIDs, Limit: PageLimit, First: previous.GetNext(), Batch: batch}
+			firstIndex, _ := slices.BinarySearch(accountIDs, previous.GetNext().GetAccount())
+			endIndex = min(firstIndex+kiwarav1.MaxBalanceAccounts, len(accountIDs))
+			request := &kiwarav1.GetBalances{Trader: uint32(trader), Accounts: accountIDs[firstIndex:endIndex], Limit: PageLimit, First: previous.GetNext(), Batch: batch}
 			return &kiwarav1.ClientMessage{Body: &kiwarav1.ClientMessage_GetBalances{GetBalances: request}}
 		},
 		GetPage: (*kiwarav1.ServerMessage).GetBalances,
 		AppendPage: func(whole, page *kiwarav1.Balances) (uint64, bool) {
 			whole.Batch, whole.Balances = page.Batch, append(whole.Balances, page.Balances...)
+			if page.Next == nil && endIndex < len(accountIDs) {
+				page.Next = &kiwarav1.BalanceKey{Account: accountIDs[endIndex]}
+			}
 			return page.Batch, page.Next != nil
 		},
 	}.ReadAll(ctx, c)
