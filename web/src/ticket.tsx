@@ -2,7 +2,10 @@ import { type Client, type Instrument, Side, TimeInForce } from "@kiwara/sdk";
 import { useEffect, useState } from "preact/hooks";
 import { useClickGuard } from "./click-guard.js";
 import { useOrderProgress } from "./order-progress.js";
+import { usePolling } from "./polling.js";
 import { ErrorMessage, Panel } from "./widgets.js";
+
+const PAUSE_POLL_INTERVAL_MS = 1000;
 
 interface FormProps {
   client: Client;
@@ -16,9 +19,9 @@ export function TicketPanel({
   ...props
 }: FormProps & { networkId: string; stopReason?: string }) {
   const progress = useOrderProgress(props.client, `pending-order-${networkId}`);
-  const { id, symbol, halted } = props.instrument;
+  const { id } = props.instrument;
   return (
-    <Panel title="Order ticket" detail={halted ? <span class="warning">{symbol} is halted</span> : symbol}>
+    <Panel title="Order ticket" detail={<MarketState key={id} {...props} />}>
       <TicketForm key={id} {...props} progress={progress} />
       <div class="progress" role="status">
         <ol>
@@ -33,6 +36,13 @@ export function TicketPanel({
       </div>
     </Panel>
   );
+}
+
+function MarketState({ client, instrument: { id, symbol, halted, delisted } }: FormProps) {
+  const reopeningTimeMs = usePolling(() => client.getMarket(id), PAUSE_POLL_INTERVAL_MS).value?.band?.reopeningTimeMs;
+  const pause = reopeningTimeMs ? `paused until ${new Date(Number(reopeningTimeMs)).toLocaleTimeString()}` : "";
+  const state = (delisted && "delisted") || (halted && "halted") || pause;
+  return <span class={state && "warning"}>{state ? `${symbol} is ${state}` : symbol}</span>;
 }
 
 function TicketForm({

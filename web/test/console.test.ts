@@ -180,11 +180,18 @@ test("a stop is explained, and a pending order survives a change of instrument a
   );
 });
 
-test("a halted market is marked", async () => {
+test("a paused, halted or delisted market is marked", async () => {
   const flags = ["--network", "network.json", "--trader", "0", "--key", "administrator.key"];
-  await runCommand(demo.executable, ["market", "halt", "BOLT-USD", ...flags], { cwd: demo.directory });
+  const changeMarket = (...command: string[]) =>
+    runCommand(demo.executable, ["market", ...command, "BOLT-USD", ...flags], { cwd: demo.directory });
+  await page.getByLabel("Instrument").selectOption("BOLT-USD");
+  await changeMarket("update", "--band-reference=1.00", "--pause=5m");
+  await page.getByText("BOLT-USD is paused until").waitFor();
+  await changeMarket("halt");
   await page.getByLabel("Instrument").selectOption("BOLT-USD (halted)");
   await page.getByText("BOLT-USD is halted").waitFor();
+  await changeMarket("delist");
+  await page.getByText("BOLT-USD is delisted").waitFor();
 });
 
 test("the console starts and recovers by itself when the gateway returns", async () => {

@@ -28,7 +28,7 @@ const (
 type chainView struct {
 	network *protocol.Network
 	proofs  *ProofCache
-	// cutBatch is a lower bound on the network's last cut.
+	// cutBatch is a lower bound on the network's last cut, unless the primary lies.
 	cutBatch uint64
 	// currentAt is the last time at which cutBatch was known to follow the network. A received frame
 	// does not prove that, since it may have waited in a buffer while the process was paused.
@@ -54,6 +54,18 @@ func (v *chainView) getRevealWindow() time.Duration {
 
 func (v *chainView) observeSettled(batch uint64) {
 	v.settledBatch, v.cutBatch = max(v.settledBatch, batch), max(v.cutBatch, batch)
+}
+
+// getConfirmedBatch is cutBatch without the primary's uncertified claim.
+func (v *chainView) getConfirmedBatch() uint64 { return max(v.header.Batch, v.settledBatch) }
+
+// resetCut replaces the claims of the previous primary with the claimedBatch of the new one. If they
+// differ much, either may be wrong, so the next seal waits for a probe.
+func (v *chainView) resetCut(claimedBatch uint64) {
+	previousBatch := v.cutBatch
+	if v.cutBatch = max(v.getConfirmedBatch(), claimedBatch); previousBatch > v.cutBatch+maxGapBatches {
+		v.currentAt = time.Time{}
+	}
 }
 
 // observeHeader takes a verified header.

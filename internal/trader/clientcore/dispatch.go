@@ -69,7 +69,7 @@ func (c *Core) handleHello(source *link, hello *kiwarav1.Hello) error {
 		return fmt.Errorf("Config.AfterBatch is %d, but the gateway's last cut is %d", afterBatch, c.view.cutBatch)
 	}
 	c.observeCredit(source, hello.Progress.GetCredit())
-	source.phase = phaseAuthenticating
+	source.phase, source.cutBatch = phaseAuthenticating, hello.Progress.GetCutBatch()
 	source.sendProbe()
 	c.roster.authenticate(source, &c.view, protocol.Challenge(hello.Challenge))
 	if source == c.failover.primary {
@@ -80,6 +80,7 @@ func (c *Core) handleHello(source *link, hello *kiwarav1.Hello) error {
 
 // resumeOnPrimary repeats what the previous primary may have lost.
 func (c *Core) resumeOnPrimary() {
+	c.view.resetCut(c.failover.primary.cutBatch)
 	c.settlements.request.Traders = c.roster.listAcceptedIDs()
 	c.outbox.resendEnvelopes(c.failover.primary.gateway)
 	c.requests.resendAll()

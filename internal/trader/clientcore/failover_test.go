@@ -197,3 +197,27 @@ func TestEveryGatewayThatAcknowledgesGetsTheReveal(t *testing.T) {
 		require.True(t, h.hasSentPlaintext(envelope), "connection %d", index)
 	}
 }
+
+func TestFalseCutEndsWithItsGateway(t *testing.T) {
+	for _, h := range []*harness{newStandbyHarness(t), newHarness(t, Config{BundleInterval: -1})} {
+		pending := h.submitOperations(1, newPlaceOrder(1))
+		h.deliverMessages(newProgress(0, &kiwarav1.Progress{CutBatch: 1 << 40}))
+		h.HandleDisconnect(io.EOF)
+		if h.selectConnection(1); h.core.config.DisableStandby {
+			h.cutBatch = startBatch + 8
+			h.acceptConnection()
+		}
+		envelope := h.submitOperations(1, newPlaceOrder(2))
+		h.runGateways(time.Millisecond, map[int]uint64{1: startBatch + 8})
+		require.Equal(t, startBatch+8+h.core.ExpiryBatches(), envelope.ExpiryBatch)
+		require.Equal(t, 1, h.countCopies(pending))
+	}
+}
+
+func TestFalseCutCannotHideAnOutcomeFromAHandle(t *testing.T) {
+	h := newHarness(t, Config{BundleInterval: -1})
+	h.deliverMessages(newProgress(0, &kiwarav1.Progress{CutBatch: startBatch + 3}))
+	handle, err := ParseHandle(testNetwork, h.core.ExportHandle(h.submitOperations(1, newPlaceOrder(1)), OperationRange{EndIndex: 1}, io.EOF))
+	require.NoError(t, err)
+	require.EqualValues(t, startBatch+1, handle.FirstBatch)
+}

@@ -56,7 +56,7 @@ type link struct {
 	// probedAt is the time of the unanswered probe, and zero if there is none.
 	probedAt  time.Time
 	roundTrip roundTrip
-	// cutBatch is the last cut that a probe's reply named.
+	// cutBatch is the last cut that Hello or a probe's reply named.
 	cutBatch uint64
 	// hasDroppedEnvelopes is set if the gateway answered probes, but lost envelopes or reveals.
 	hasDroppedEnvelopes bool

@@ -1,9 +1,7 @@
 import type { Network } from "./network.js";
 import { runQuery } from "./requests.js";
-import type { Session } from "./session.js";
+import { MAX_GAP_BATCHES, type Session } from "./session.js";
 
-/** The part of an envelope's expiry margin that a pause or a disconnection may use up. */
-const MAX_GAP_BATCHES = 5;
 const HEARTBEAT_BATCHES = 2;
 
 /**
@@ -13,8 +11,6 @@ const HEARTBEAT_BATCHES = 2;
 export class CutMonitor {
   #heartbeat?: ReturnType<typeof setTimeout>;
   #batchIntervalMs = 0;
-  /** The last time at which the client was following the network. Unlike a monotonic clock, Date counts suspensions. */
-  #currentAtMs = Date.now();
 
   constructor(
     private readonly session: Session,
@@ -27,14 +23,14 @@ export class CutMonitor {
     this.#batchIntervalMs = this.network.getParameters(this.session.cutBatch).batch_interval_ms;
     this.#heartbeat = setTimeout(() => {
       if (this.session.isConnected && !this.isStale) {
-        this.#currentAtMs = Date.now();
+        this.session.cutCurrentAtMs = Date.now();
       }
       this.#scheduleHeartbeat();
     }, HEARTBEAT_BATCHES * this.#batchIntervalMs);
   }
 
   get isStale(): boolean {
-    return Date.now() - this.#currentAtMs > MAX_GAP_BATCHES * this.#batchIntervalMs;
+    return Date.now() - this.session.cutCurrentAtMs > MAX_GAP_BATCHES * this.#batchIntervalMs;
   }
 
   /** Resolves once a gateway has reported its last cut. */
@@ -42,7 +38,7 @@ export class CutMonitor {
     const requestedAtMs = Date.now();
     const { cutBatch } = await runQuery(this.session, { case: "getProgress", value: {} }, "progress");
     this.session.observeCut(cutBatch);
-    this.#currentAtMs = requestedAtMs;
+    this.session.cutCurrentAtMs = requestedAtMs;
   }
 
   stop(): void {

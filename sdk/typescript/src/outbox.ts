@@ -175,7 +175,7 @@ export class Outbox implements Channel {
       bundle,
       trader: this.trader.id,
       nonce,
-      firstBatch: this.session.cutBatch + 1n,
+      firstBatch: this.session.confirmedBatch + 1n,
       expiryBatch,
       idPrefixes: [],
       seals: [this.#createSeal(bundle, nonce, expiryBatch)],

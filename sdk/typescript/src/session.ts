@@ -20,6 +20,8 @@ const REPLACEMENT_STANDBY_SPREAD_MS = 10_000;
 export const MAX_HEADER_AGE_MS = 60_000;
 /** How far a cut usually is ahead of the settlement stream. */
 const MAX_STANDBY_LEAD_BATCHES = 2n;
+/** The part of an envelope's expiry margin that a pause or a disconnection may use up. */
+export const MAX_GAP_BATCHES = 5;
 
 export interface SessionOptions {
   network: Network;
@@ -54,8 +56,10 @@ export interface Channel {
 export class Session {
   /** By request ID. Acknowledgments and refusals have the ID 0. */
   readonly channels = new Map<bigint, Channel>();
-  /** A lower bound on the network's last cut. */
+  /** A lower bound on the network's last cut, unless the primary lies. */
   cutBatch = 0n;
+  /** The last time at which `cutBatch` was following the network. Unlike a monotonic clock, Date counts suspensions. */
+  cutCurrentAtMs = Date.now();
   /** The highest settled batch that any stream or reply has shown. */
   settledBatch = 0n;
   /** The latest certified cut header, and the latest of the epoch before it. */
@@ -96,6 +100,12 @@ export class Session {
 
   get usesStandby(): boolean {
     return Boolean(this.#options.trader) && !this.#options.disableStandby && this.#endpoints.length > 1;
+  }
+
+  /** `cutBatch` without the primary's uncertified claim. */
+  get confirmedBatch(): bigint {
+    const certifiedBatch = BigInt(this.header?.batch ?? 0);
+    return certifiedBatch > this.settledBatch ? certifiedBatch : this.settledBatch;
   }
 
   get parameters(): NetworkParameters {
@@ -282,7 +292,7 @@ export class Session {
     promoted.promote();
     this.#failover.index = this.#endpoints.indexOf(promoted.endpoint);
     if (promoted.hasHello) {
-      this.#resendChannels();
+      this.#resumeOn(promoted);
     }
   }
 
@@ -380,12 +390,13 @@ export class Session {
       this.stop(new GatewayError({ code: ErrorCode.BATCH_LOST, message }));
       return;
     }
+    link.cutBatch = hello.progress?.cutBatch ?? 0n;
     await this.#observeProgress(link, hello.progress);
     if (!link.isClosed) {
       this.#authenticate(link, hello);
     }
     if (link === this.#link) {
-      this.#resendChannels();
+      this.#resumeOn(link);
     }
   }
 
@@ -418,7 +429,14 @@ export class Session {
     }
   }
 
-  #resendChannels(): void {
+  /** Drops the previous primary's claim of the last cut. If the new one differs much, the next seal asks again. */
+  #resumeOn(primary: Link): void {
+    const previousBatch = this.cutBatch;
+    this.cutBatch = this.confirmedBatch;
+    this.observeCut(primary.cutBatch);
+    if (previousBatch - this.cutBatch > MAX_GAP_BATCHES) {
+      this.cutCurrentAtMs = 0;
+    }
     for (const channel of this.channels.values()) {
       channel.resend();
     }

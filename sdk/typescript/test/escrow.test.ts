@@ -108,9 +108,10 @@ test("an envelope that arrives 20 batches after its client has exited is applied
 });
 
 /** Starts a gateway that claims a cut of the next day. `claimed` resolves with its first such reply to a probe. */
-async function startLyingGateway(context: TestContext) {
+async function startLyingGateway(context: TestContext, fault: ProxyFault = {}) {
   const claimed = new Deferred<void>();
   const gateway = await startProxyGateway(context, {
+    ...fault,
     editReply({ body }) {
       if (body.case === "hello" && body.value.progress) {
         body.value.progress.cutBatch += 432_000n;
@@ -133,6 +134,15 @@ test("a standby's uncertified cut affects no envelope", async (context) => {
 test("nothing is sealed for the primary's uncertified distant cut", async (context) => {
   const client = await connectClient(context, { gateways: [(await startLyingGateway(context)).gateway] });
   await assert.rejects(client.execute(transfer), { status: "refused", message: /the gateway's last cut/ });
+});
+
+test("a primary's uncertified cut does not outlast a failover", async (context) => {
+  const failed = new Deferred<void>();
+  const { gateway } = await startLyingGateway(context, { trigger: "requestSubkeys" });
+  const onConnection = (error?: Error) => error && failed.resolve();
+  const client = await connectClient(context, { gateways: [gateway, 1], disableStandby: true, onConnection });
+  await failed.promise;
+  assert.deepEqual((await client.submit(transfer).settled).codes, [ResultCode.OK]);
 });
 
 test("an envelope that never arrives resolves to expired", async (context) => {
