@@ -298,6 +298,36 @@ func BenchmarkMassClose(b *testing.B) {
 	}
 }
 
+// BenchmarkLargeTrader opens the maximum of orders at the maximum rate, each with its own account and instrument, and cancels them.
+func BenchmarkLargeTrader(b *testing.B) {
+	const trader, batchCount, batchOrders = 100, 16, 1 << 16
+	for b.Loop() {
+		g := newBatchGenerator(b, 1000, func(w *workload.Workload) { w.Traders = 500 })
+		firstAccount, accountCount := g.population.AccountRange(trader)
+		samples := map[string][]float64{}
+		measureBatch := func(name string, operations ...protocol.Operation) {
+			_, durationMS := g.measureBatch(g.encodeInput([][]protocol.Operation{trader: operations}, 0))
+			samples[name] = append(samples[name], durationMS)
+		}
+		for batch := range uint64(batchCount) {
+			operations := make([]protocol.Operation, batchOrders)
+			for i := range operations {
+				order := placeOrder((batch+1)<<40+uint64(i), firstAccount+protocol.AccountID(g.random.IntN(accountCount)), buy, 1, 1+g.random.Int64N(100))
+				operations[i] = setInstrument(protocol.InstrumentID(g.random.IntN(g.workload.Instruments)), order)
+			}
+			measureBatch("open", operations...)
+		}
+		for measureBatch("cancel", protocol.Operation{Kind: protocol.OperationCancelAll}); g.exchange.traders[trader].orders.countOrders() > 0; {
+			measureBatch("close")
+		}
+		for name, values := range samples {
+			slices.Sort(values)
+			b.ReportMetric(values[len(values)/2], name+"-ms")
+			b.ReportMetric(values[len(values)-1], name+"-max-ms")
+		}
+	}
+}
+
 // BenchmarkFullQuota has one trader fill its default quota with one kind of operation in each of four batches.
 func BenchmarkFullQuota(b *testing.B) {
 	const trader, account, batchCount = 1, 4, 4

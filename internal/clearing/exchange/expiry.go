@@ -61,7 +61,7 @@ func (t *traderTask) expireOrders() {
 	if t.trader.deadManDeadlineMS <= timeMS {
 		t.useEffects()
 		t.trader.deadManDeadlineMS = noDeadlineMS
-		t.closeMatchingOrders(orderFilter{matchAny, matchAny}, protocol.CloseDeadManSwitch)
+		t.closeMatchingOrders(anyOrder, protocol.CloseDeadManSwitch)
 	}
 }
 

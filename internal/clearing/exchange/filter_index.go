@@ -7,118 +7,137 @@ import (
 	"kiwara.example/kiwara/internal/protocol"
 )
 
+// maxUnindexedOrders bounds the cost of building a filterIndex: a trader with more orders always has one.
+const maxUnindexedOrders = 1 << 16
+
+// orderFilter selects orders by account, in its upper half, and by instrument. A half of all ones matches any.
+type orderFilter uint64
+
 const (
-	// matchAny is neither an account nor an instrument.
-	matchAny = math.MaxUint32
-	// maxUnindexedOrders bounds the cost of building a filterIndex: a trader with more orders always has one.
-	maxUnindexedOrders = 1 << 16
-	filtersPerOrder    = 4
+	anyInstrument orderFilter = math.MaxUint32
+	anyAccount                = anyInstrument << 32
+	anyOrder                  = anyAccount | anyInstrument
 )
 
-// orderFilter selects orders by account and instrument, either of which may be matchAny.
-type orderFilter struct {
-	account    uint32
-	instrument protocol.InstrumentID
+// filterWildcards is indexed by a filter's kind.
+var filterWildcards = [...]orderFilter{anyOrder, anyAccount, anyInstrument, 0}
+
+func newOrderFilter(account uint32, instrument protocol.InstrumentID) orderFilter {
+	return orderFilter(account)<<32 | orderFilter(instrument)
 }
 
-func listMatchingFilters(o *order) [filtersPerOrder]orderFilter {
-	return [...]orderFilter{{o.account, o.instrument}, {o.account, matchAny}, {matchAny, o.instrument}, {matchAny, matchAny}}
+func (f orderFilter) getKind() int {
+	return slices.IndexFunc(filterWildcards[:], func(wildcard orderFilter) bool { return f&wildcard == wildcard })
+}
+
+// getFilterKey returns the filter of kind that matches o.
+func (o *order) getFilterKey(kind int) uint64 {
+	return uint64(newOrderFilter(o.account, o.instrument) | filterWildcards[kind])
 }
 
 // filterIndex makes the cost of a cancel-all follow the orders that it closes. With a scan, one trader could make a
 // batch cost its quota times its open orders. A small trader's index is built on demand and dropped when it is unused,
 // so those that never use cancel-all do not pay for it.
+//
+// The orders of each filter form a doubly linked list.
 type filterIndex struct {
-	lists map[orderFilter]*filterList
-	// memberships is indexed by slot. listsByID makes it free of pointers.
-	memberships [][filtersPerOrder]membership
-	listsByID   []*filterList
-	freeIDs     []uint32
+	// heads is indexed by kind, and keyed by filter.
+	heads [len(filterWildcards)]indexTable
+	// links is indexed by slot and kind.
+	links [][len(filterWildcards)]filterLinks
 	// addedCount counts the orders that were added since the last use.
 	addedCount int
 }
 
-// filterList holds the orders that match one filter, of which there is at least one.
-type filterList struct {
-	// slots has 0 for a closed order. slots[:withdrawnLength] has only closed and withdrawn orders.
-	slots                      []uint32
-	openCount, withdrawnLength int32
-	id                         uint32
+// filterLinks has a previous of 0 at a head, and of detachedHead at the first order of a detached list.
+type filterLinks struct{ previous, next uint32 }
+
+const detachedHead = math.MaxUint32
+
+func (s *orderSet) findFilterHead(kind int, key uint64) uint32 {
+	return s.byFilter.heads[kind].get(key, func(slot uint32) uint64 { return s.slots[slot].getFilterKey(kind) })
 }
 
-// membership locates an order in one of its lists.
-type membership struct{ listID, position uint32 }
-
-func (x *filterIndex) addOrder(slot uint32, o *order) {
-	x.addedCount++
-	for int(slot) >= len(x.memberships) {
-		appendZero(&x.memberships)
+func (s *orderSet) addToFilterLists(slot uint32) {
+	x := s.byFilter
+	for x.addedCount++; int(slot) >= len(x.links); {
+		appendZero(&x.links)
 	}
-	for i, filter := range listMatchingFilters(o) {
-		list := x.useList(filter)
-		x.memberships[slot][i] = membership{list.id, uint32(len(list.slots))}
-		list.slots, list.openCount = append(list.slots, slot), list.openCount+1
-	}
-}
-
-func (x *filterIndex) useList(filter orderFilter) *filterList {
-	if list := x.lists[filter]; list != nil {
-		return list
-	}
-	if len(x.freeIDs) == 0 {
-		x.freeIDs, x.listsByID = append(x.freeIDs, uint32(len(x.listsByID))), append(x.listsByID, nil)
-	}
-	list := &filterList{id: x.freeIDs[len(x.freeIDs)-1]}
-	x.lists[filter], x.listsByID[list.id], x.freeIDs = list, list, x.freeIDs[:len(x.freeIDs)-1]
-	return list
-}
-
-func (x *filterIndex) removeOrder(slot uint32, o *order) {
-	for i, member := range x.memberships[slot] {
-		list := x.listsByID[member.listID]
-		list.slots[member.position] = 0
-		if list.openCount--; list.openCount == 0 {
-			delete(x.lists, listMatchingFilters(o)[i])
-			x.listsByID[list.id], x.freeIDs = nil, append(x.freeIDs, list.id)
-		} else if int(list.openCount) < len(list.slots)/4 {
-			x.compactList(list, i)
+	for kind := range x.heads {
+		key := s.slots[slot].getFilterKey(kind)
+		if head := s.findFilterHead(kind, key); head == 0 {
+			x.links[slot][kind] = filterLinks{}
+			x.heads[kind].insert(key, slot, func(slot uint32) uint64 { return s.slots[slot].getFilterKey(kind) })
+		} else {
+			next := x.links[head][kind].next
+			x.links[slot][kind], x.links[head][kind].next, x.links[next][kind].previous = filterLinks{head, next}, slot, slot
 		}
 	}
 }
 
-// compactList takes the index of the list's filter in listMatchingFilters.
-func (x *filterIndex) compactList(list *filterList, filterIndex int) {
-	list.slots, list.withdrawnLength = slices.Clone(slices.DeleteFunc(list.slots, func(slot uint32) bool { return slot == 0 })), 0
-	for position, slot := range list.slots {
-		x.memberships[slot][filterIndex].position = uint32(position)
+func (s *orderSet) removeFromFilterLists(slot uint32) {
+	x := s.byFilter
+	for kind, links := range x.links[slot] {
+		switch x.links[links.next][kind].previous = links.previous; {
+		case links.previous == detachedHead:
+		case links.previous != 0:
+			x.links[links.previous][kind].next = links.next
+		case links.next != 0:
+			x.heads[kind].replace(s.slots[slot].getFilterKey(kind), slot, links.next)
+		default:
+			x.heads[kind].remove(s.slots[slot].getFilterKey(kind), slot)
+		}
 	}
 }
 
-func (s *orderSet) useFilterIndex() *filterIndex {
+func (s *orderSet) useFilterIndex() {
 	if s.byFilter == nil {
-		s.byFilter = &filterIndex{lists: map[orderFilter]*filterList{}}
+		s.byFilter = &filterIndex{}
+		for kind := range s.byFilter.heads {
+			s.byFilter.heads[kind].seed = s.heapRoots.seed
+		}
 		for _, slot := range s.listOpenSlots() {
-			s.byFilter.addOrder(slot, &s.slots[slot])
+			s.addToFilterLists(slot)
 		}
 	}
 	s.byFilter.addedCount = 0
-	return s.byFilter
 }
 
-// findFilterList returns nil if no order matches filter.
-func (s *orderSet) findFilterList(filter orderFilter) *filterList {
+// detachFilterList keeps later lookups of filter from visiting its orders, all of which must be withdrawn.
+func (s *orderSet) detachFilterList(filter orderFilter) {
+	if s.byFilter == nil {
+		return
+	}
+	kind := filter.getKind()
+	if head := s.findFilterHead(kind, uint64(filter)); head != 0 {
+		s.byFilter.heads[kind].remove(uint64(filter), head)
+		s.byFilter.links[head][kind].previous = detachedHead
+	}
+}
+
+// listMatchingSlots returns the slots of the orders that match filter and are not withdrawn.
+func (s *orderSet) listMatchingSlots(filter orderFilter) (slots []uint32) {
 	if s.countOrders() == 0 {
 		return nil
 	}
-	return s.useFilterIndex().lists[filter]
+	s.useFilterIndex()
+	kind := filter.getKind()
+	head := s.findFilterHead(kind, uint64(filter))
+	if head != 0 && filter == anyOrder && s.countOrders()*maxElementsPerAccess >= len(s.slots) {
+		return s.listUnwithdrawnSlots()
+	}
+	for slot := head; slot != 0; slot = s.byFilter.links[slot][kind].next {
+		slots = append(slots, slot)
+	}
+	return slices.DeleteFunc(slots, func(slot uint32) bool { return s.slots[slot].withdrawalReason != 0 })
 }
 
-// listMatchingSlots returns, in ascending order, the slots of the orders that match filter and are not withdrawn.
-func (s *orderSet) listMatchingSlots(filter orderFilter) []uint32 {
-	list := s.findFilterList(filter)
-	if list == nil {
-		return nil
+func (s *orderSet) listUnwithdrawnSlots() []uint32 {
+	slots := make([]uint32, 0, s.countOrders())
+	for slot := range s.slots {
+		if o := &s.slots[slot]; o.remaining > 0 && o.withdrawalReason == 0 {
+			slots = append(slots, uint32(slot))
+		}
 	}
-	slots := sortDistinctSlots(slices.Clone(list.slots[list.withdrawnLength:]), len(s.slots))
-	return slices.DeleteFunc(slots, func(slot uint32) bool { return slot == 0 || s.slots[slot].withdrawalReason != 0 })
+	return slots
 }

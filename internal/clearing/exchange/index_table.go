@@ -1,6 +1,9 @@
 package exchange
 
-import "math/bits"
+import (
+	"math/bits"
+	"slices"
+)
 
 const (
 	bucketCapacity = 6
@@ -137,10 +140,20 @@ func (t *indexTable) resize(keyCount int, readKey keyReader) {
 	previous := t.buckets
 	t.buckets = nil
 	t.reset(keyCount)
-	for i := range previous {
-		for _, index := range previous[i].indexes {
-			if index != 0 {
-				t.insert(readKey(index), index, readKey)
+	// Reading a group's keys before inserting any lets their cache misses overlap. Record 0 exists, which saves a branch.
+	const groupBuckets = 16
+	var keys [groupBuckets][bucketCapacity]uint64
+	for group := range slices.Chunk(previous, groupBuckets) {
+		for i := range group {
+			for element, index := range group[i].indexes {
+				keys[i][element] = readKey(index)
+			}
+		}
+		for i := range group {
+			for element, index := range group[i].indexes {
+				if index != 0 {
+					t.insert(keys[i][element], index, readKey)
+				}
 			}
 		}
 	}

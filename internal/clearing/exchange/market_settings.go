@@ -43,10 +43,10 @@ func (e *Exchange) planDelisting(id protocol.InstrumentID) {
 // closeBarredOrders closes the orders that a suspension or a delisting has ended.
 func (t *traderTask) closeBarredOrders() {
 	if t.trader.status.Suspended {
-		t.closeMatchingOrders(orderFilter{matchAny, matchAny}, protocol.CloseSuspended)
+		t.closeMatchingOrders(anyOrder, protocol.CloseSuspended)
 	}
 	for _, id := range t.exchange.batch.delistings[t.id] {
-		t.closeMatchingOrders(orderFilter{matchAny, id}, protocol.CloseDelisted)
+		t.closeMatchingOrders(anyAccount|newOrderFilter(0, id), protocol.CloseDelisted)
 	}
 }
 

@@ -12,18 +12,18 @@ import (
 const maxMassCloseOrders = 1 << 14
 
 func (t *traderTask) cancelAllOrders(operation *protocol.Operation) protocol.ResultCode {
-	filter := orderFilter{matchAny, matchAny}
+	filter := anyOrder
 	if operation.FilterByInstrument {
 		if !t.exchange.hasInstrument(operation.Instrument) {
 			return protocol.ResultUnknownInstrument
 		}
-		filter.instrument = operation.Instrument
+		filter &= anyAccount | newOrderFilter(0, operation.Instrument)
 	}
 	if operation.FilterByAccount {
 		if !t.exchange.isOwner(t.id, operation.Account) {
 			return protocol.ResultUnknownAccount
 		}
-		filter.account = uint32(operation.Account)
+		filter &= anyInstrument | newOrderFilter(uint32(operation.Account), 0)
 	}
 	t.closeMatchingOrders(filter, protocol.CloseCancelled)
 	return protocol.ResultOK
@@ -34,11 +34,8 @@ func (t *traderTask) closeMatchingOrders(filter orderFilter, reason protocol.Clo
 		return
 	}
 	orders := &t.trader.orders
-	if !t.closeManyOrders(orders.listMatchingSlots(filter), t.useNewOrderSet().listMatchingSlots(filter), reason) {
-		return
-	}
-	if list := orders.findFilterList(filter); list != nil {
-		list.withdrawnLength = int32(len(list.slots))
+	if t.closeManyOrders(orders.listMatchingSlots(filter), t.useNewOrderSet().listMatchingSlots(filter), reason) {
+		orders.detachFilterList(filter)
 	}
 }
 

@@ -119,7 +119,7 @@ func (s *orderSet) indexOrder(slot uint32) {
 	s.maxOrderID = max(s.maxOrderID, s.slots[slot].clientOrderID)
 	s.pushHeap(slot)
 	if s.byFilter != nil {
-		s.byFilter.addOrder(slot, &s.slots[slot])
+		s.addToFilterLists(slot)
 	}
 }
 
@@ -128,7 +128,7 @@ func (s *orderSet) remove(slot uint32) {
 	s.byClientOrderID.remove(o.clientOrderID, slot)
 	s.removeFromHeap(slot)
 	if s.byFilter != nil {
-		s.byFilter.removeOrder(slot, o)
+		s.removeFromFilterLists(slot)
 	}
 	o.remaining = 0
 }

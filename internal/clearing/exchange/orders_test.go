@@ -128,7 +128,7 @@ func TestStaleIndexEntriesAreBoundedAndCloseNothing(t *testing.T) {
 	}
 	h.expectResults("ok ok ok", 1, cancelOrder(2), placeOrder(3, 2, buy, 1, 1), cancelAccount)
 	require.Less(t, len(h.exchange.traders[1].orders.expiries), 10)
-	require.Less(t, len(h.exchange.traders[1].orders.byFilter.lists[orderFilter{matchAny, matchAny}].slots), 10)
+	require.Less(t, len(h.exchange.traders[1].orders.byFilter.links), 10)
 	h.clearBatch()
 	require.Equal(t, []uint64{3}, h.listOpenOrderIDs())
 }

@@ -38,7 +38,8 @@ func (t *trader) prefetchRemoval(slot uint32) {
 	o := &t.orders.slots[slot]
 	memory.Prefetch(&t.balances.holdings[o.holding])
 	if t.orders.byFilter != nil {
-		memory.Prefetch(&t.orders.byFilter.memberships[slot])
+		memory.Prefetch(&t.orders.byFilter.links[slot])
+		t.orders.byFilter.prefetchHead(o)
 	}
 	if o.previous == 0 {
 		t.orders.heapRoots.prefetch(o.heapKey())
@@ -48,6 +49,12 @@ func (t *trader) prefetchRemoval(slot uint32) {
 			memory.Prefetch(&t.orders.slots[neighbor].heapLinks)
 		}
 	}
+}
+
+// prefetchHead covers the only table that can be as large as the number of orders.
+func (x *filterIndex) prefetchHead(o *order) {
+	const kind = len(filterWildcards) - 1
+	x.heads[kind].prefetch(o.getFilterKey(kind))
 }
 
 // orderTarget is an order that is about to be filled or closed.
@@ -210,7 +217,9 @@ func (e *Exchange) prefetchInsertions(group []ownedOrder) {
 			memory.Prefetch(&owner.balances.holdings[o.holding])
 			memory.Prefetch(&e.instruments[o.instrument])
 			owner.orders.byClientOrderID.prefetch(o.clientOrderID)
-			owner.orders.heapRoots.prefetch(o.heapKey())
+			if owner.orders.heapRoots.prefetch(o.heapKey()); owner.orders.byFilter != nil {
+				owner.orders.byFilter.prefetchHead(&o.order)
+			}
 			if i == 0 || o.trader != group[i-1].trader {
 				owner.orders.prefetchFreeSlots()
 			}
