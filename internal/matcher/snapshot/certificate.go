@@ -40,11 +40,6 @@ func (c Certificate) CheckPart(offset int, part []byte) error {
 	return nil
 }
 
-// Restore returns the state in a snapshot's verified content. network adopts its live amendments.
-func Restore(genesis *protocol.Genesis, network *protocol.Network, content []byte, hashSeed uint64) (*State, error) {
-	return restoreContent(genesis, network, content, hashSeed)
-}
-
 // CheckContent verifies the whole content.
 func (c Certificate) CheckContent(content []byte) error {
 	if !bytes.Equal(c.manifest.encode(), newManifest(c.manifest.batch, content).encode()) {

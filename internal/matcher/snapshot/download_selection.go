@@ -64,6 +64,10 @@ func (d *Downloader) isUseful(batch uint64) bool {
 	if batch > progress.SettledBatch {
 		return false
 	}
+	// A snapshot from before a disaster recovery leads to a void chain, and may hold lost amendments.
+	if recoveries := d.network.ListRecoveries(); len(recoveries) > 0 && batch+1 < recoveries[len(recoveries)-1].ResumeBatch {
+		return false
+	}
 	isFarBehind := batch > progress.ClearedBatch+d.network.Parameters.SnapshotIntervalBatches/2+d.network.Parameters.MaxUnsettledBatches
 	return isFarBehind || (batch > progress.ClearedBatch && d.environment.Now()-progress.ClearedAt >= stallTimeout)
 }

@@ -10,6 +10,7 @@ import (
 	"kiwara.example/kiwara/internal/matcher/certify"
 	"kiwara.example/kiwara/internal/matcher/peers"
 	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/protocol/bulk"
 	"kiwara.example/kiwara/internal/protocol/protocoltest"
 )
@@ -101,6 +102,15 @@ func TestSlowLiarsGetOneAttemptEach(t *testing.T) {
 	require.Equal(t, 2*minAttemptDuration, s.serveSlowly(6, time.Minute))
 	require.EqualValues(t, 150, s.downloader.active.batch)
 	require.Equal(t, 4*minAttemptDuration, s.serveSlowly(1, time.Minute))
+}
+
+func TestSnapshotFromBeforeARecoveryIsNotDownloaded(t *testing.T) {
+	s := newDownloadScript(t)
+	protocoltest.Amend(s.downloader.network, 301, protocol.Recovery{LastBatch: 140}.Change())
+	s.offerSnapshot(150, 1)
+	require.Zero(t, s.downloader.ActiveBatch())
+	s.offerSnapshot(300, 2)
+	require.EqualValues(t, 300, s.downloader.ActiveBatch())
 }
 
 func TestSourceOfWrongPartsIsIgnored(t *testing.T) {

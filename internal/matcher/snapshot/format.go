@@ -26,12 +26,9 @@ import (
 const (
 	contentVersion  = 1
 	manifestVersion = 1
-	partVersion     = 1
 )
 
-const (
-	snapshotPartBytes = 1 << 20
-)
+const snapshotPartBytes = 1 << 20
 
 // Capture is an immutable copy of the state after one batch. position is
 // that of the batch's cut, so the blocks after it hold every later cut.
@@ -91,7 +88,8 @@ func readPosition(decoder *codec.Decoder) ordering.Position {
 	return ordering.Position{BlockID: consensus.ReadBlockID(decoder), State: sequencer.ReadState(decoder)}
 }
 
-func restoreContent(genesis *protocol.Genesis, network *protocol.Network, content []byte, hashSeed uint64) (*State, error) {
+// Restore returns the state in a snapshot's verified content. network adopts its live amendments.
+func Restore(genesis *protocol.Genesis, network *protocol.Network, content []byte, hashSeed uint64) (*State, error) {
 	decoder := codec.NewDecoder(content)
 	state := &State{Position: readPosition(decoder)}
 	admissionContent := decoder.Raw(int(decoder.Uint64()))

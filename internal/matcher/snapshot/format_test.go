@@ -48,13 +48,13 @@ func FuzzRestoreContent(f *testing.F) {
 	// Packages verdict and exchange have the fixtures of the rest.
 	const lengthBytes = 8
 	fixture.CheckBytes(f, "snapshot_prefix", content[:len(content)-len(captured.Exchange.Append(captured.Verdicts.Append(nil)))-lengthBytes])
-	restored, err := restoreContent(genesis, fixtureNetwork, content, 0)
+	restored, err := Restore(genesis, fixtureNetwork, content, 0)
 	require.NoError(f, err)
 	require.Equal(f, captured.Position, restored.Position)
 	f.Add(content)
 	f.Fuzz(func(t *testing.T, data []byte) {
-		if _, err := restoreContent(genesis, fixtureNetwork, data, 0); err == nil {
-			_, err = restoreContent(genesis, fixtureNetwork, data[:len(data)-1], 0)
+		if _, err := Restore(genesis, fixtureNetwork, data, 0); err == nil {
+			_, err = Restore(genesis, fixtureNetwork, data[:len(data)-1], 0)
 			require.Error(t, err, "a truncated snapshot was accepted")
 		}
 	})

@@ -190,7 +190,7 @@ func (s *Manager) importSnapshot(genesis *protocol.Genesis, snapshot certifiedSn
 	var err error
 	hashSeed := node.DrawUint64(s.environment)
 	s.fileQueue.Run(func() {
-		if state, err = restoreContent(genesis, s.network, content, hashSeed); err == nil {
+		if state, err = Restore(genesis, s.network, content, hashSeed); err == nil {
 			err = s.files.WriteContent(snapshot.batch, slices.Chunk(content, snapshotPartBytes))
 		}
 		if err == nil {

@@ -33,7 +33,7 @@ func ReadStoredState(genesis *protocol.Genesis, network *protocol.Network, files
 	if checkpoint, err := files.ReadCheckpoint(); err != nil && !isUnreadable(err) {
 		return nil, err
 	} else if err == nil && readPosition(codec.NewDecoder(checkpoint)).State.CutBatch > stored.stable.batch {
-		if stored.State, err = restoreContent(genesis, network, checkpoint, hashSeed); err == nil {
+		if stored.State, err = Restore(genesis, network, checkpoint, hashSeed); err == nil {
 			stored.IsCheckpoint = true
 			return stored, nil
 		}
@@ -43,7 +43,7 @@ func ReadStoredState(genesis *protocol.Genesis, network *protocol.Network, files
 		stored.State = NewGenesisState(genesis, network, hashSeed)
 		return stored, nil
 	}
-	stored.State, err = restoreContent(genesis, network, content, hashSeed)
+	stored.State, err = Restore(genesis, network, content, hashSeed)
 	return stored, err
 }
 
@@ -98,5 +98,5 @@ func RestoreOldest(genesis *protocol.Genesis, network *protocol.Network, files *
 	if err := (Certificate{snapshot.manifest}).CheckContent(content); err != nil {
 		return nil, err
 	}
-	return restoreContent(genesis, network, content, hashSeed)
+	return Restore(genesis, network, content, hashSeed)
 }
