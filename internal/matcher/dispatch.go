@@ -2,6 +2,7 @@ package matcher
 
 import (
 	"fmt"
+	"math"
 
 	"kiwara.example/kiwara/internal/matcher/certify"
 	"kiwara.example/kiwara/internal/matcher/peers"
@@ -19,6 +20,8 @@ func (m *Matcher) HandleMessage(from node.ID, message node.Message) {
 		m.feed.HandleMessage(from, message)
 	case m.store.Err() != nil && (message.Kind == node.KindChunk || message.Kind == peers.KindConsensus || message.Kind == peers.KindSnapshotOffer):
 		return
+	case from.Role == node.RoleMatcher && m.isKeyRetired(from.Index, message.KeyEpoch):
+		return
 	case from.Role == node.RoleGateway:
 		err = m.handleGatewayMessage(from, message)
 	default:
@@ -28,6 +31,17 @@ func (m *Matcher) HandleMessage(from node.ID, message node.Message) {
 		peers.RejectMessage(m.environment, from, err)
 	}
 	m.advance()
+}
+
+// isKeyRetired reports whether the key of keyEpoch may have been replaced. Only the link authenticates shares, key
+// vectors and signature checks. The ledger supplies the current batch, because this matcher's disk may be old.
+func (m *Matcher) isKeyRetired(matcher int, keyEpoch uint32) bool {
+	network, batch := m.config.Network, uint64(math.MaxUint64)
+	if survey := m.feed.Survey(); survey.IsComplete() {
+		// The lag lets the replaced process clear the effective batch, at which it exits.
+		batch = network.ComputeProvenSettledBatch(survey.CertifiedBatch())
+	}
+	return keyEpoch < network.MatcherAt(matcher, batch).Epoch
 }
 
 func (m *Matcher) handleGatewayMessage(from node.ID, message node.Message) error {

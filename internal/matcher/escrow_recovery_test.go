@@ -18,9 +18,11 @@ import (
 	"kiwara.example/kiwara/internal/matcher/peers"
 	"kiwara.example/kiwara/internal/matcher/replay"
 	"kiwara.example/kiwara/internal/matcher/store"
+	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/node/nodetest"
 	"kiwara.example/kiwara/internal/platform/storage/memoryfs"
 	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/protocol/protocoltest"
 )
 
 func (c *testCluster) readLoggedKeys(index int, batch uint64) *store.BatchKeys {
@@ -111,6 +113,37 @@ func TestLaggingMatcherAcceptsOnlyTheKeyVectorOfThreePeers(t *testing.T) {
 	require.Equal(t, c.readLoggedKeys(5, missedBatch), c.readLoggedKeys(6, missedBatch))
 	c.Intercept = nil
 	c.requireInService(6)
+}
+
+func TestLaggingMatcherIgnoresAReplacedKey(t *testing.T) {
+	t.Parallel()
+	c := newEscrowCluster(t, 7)
+	member := c.network.Matchers[2]
+	member.Key = protocoltest.DeriveKey("replacement", 2).PublicKey()
+	amended, err := c.network.Amend(protocoltest.SignAmendment(c.network, node.Matcher(2), member, c.settledBatch+3))
+	require.NoError(t, err)
+	c.network.NetworkFile = amended.NetworkFile
+	c.tradeForBatches(3 * testSnapshotInterval)
+	c.stopMatchers(6)
+	c.tradeForBatches(2)
+	c.interceptVectors(peers.KindEnvelopeKeys, func(packet *nodetest.Packet, part *escrow.VectorPart) bool {
+		if !isMatcherIn(packet.From, 0, 1) {
+			packet.Delay *= 10
+			return !isMatcherIn(packet.From, 2)
+		}
+		part.Data[0]++
+		if receiver, forged := c.matchers[packet.To.Index], part.Encode(); isMatcherIn(packet.To, 6) {
+			receiver.environment.After(0, func() { receiver.HandleMessage(node.Matcher(2), node.Message{Kind: packet.Kind, Payload: forged}) })
+		}
+		return true
+	})
+	missedBatch := c.settledBatch
+	c.alsoDropPackets(func(packet *nodetest.Packet) bool {
+		return packet.Kind == peers.KindShares || packet.Kind == peers.KindSnapshotOffer
+	})
+	c.restartMatchers(6)
+	c.waitUntil("a replay", func() bool { return c.matchers[6].Status().Batch >= missedBatch })
+	require.Equal(t, c.readLoggedKeys(5, missedBatch), c.readLoggedKeys(6, missedBatch))
 }
 
 func (c *testCluster) replayBatch(index int, batch uint64) protocol.ResultHeader {

@@ -5,8 +5,10 @@ const MaxPayloadBytes = 32 << 20
 
 // Message is one unit of traffic between nodes.
 type Message struct {
-	Kind    Kind
-	Payload []byte
+	Kind Kind
+	// KeyEpoch is set on receipt, to the protocol.Member.Epoch of the key that authenticated the sender.
+	KeyEpoch uint32
+	Payload  []byte
 }
 
 // Kind selects the format of Message.Payload.

@@ -97,7 +97,7 @@ func (d *daemon) monitorStatus(ctx context.Context) error {
 		}
 		d.exportStatus(status)
 		d.highestBatch.Store(max(d.highestBatch.Load(), status.Batch))
-		d.updateLinks(status.Batch)
+		d.updateLinks()
 		if err := d.checkOwnKey(status.Batch); err != nil {
 			return err
 		}

@@ -84,9 +84,9 @@ func (d *daemon) recordProgress(ctx context.Context) error {
 	return nil
 }
 
-// updateLinks follows the placement, and stops accepting the peer keys that were replaced by batch or revoked.
-func (d *daemon) updateLinks(batch uint64) {
-	current := listPeers(d.network, d.id)
+// updateLinks follows the placement, and stops accepting the peer keys that were replaced by highestBatch or revoked.
+func (d *daemon) updateLinks() {
+	current, batch := listPeers(d.network, d.id), d.highestBatch.Load()
 	for _, peer := range current {
 		d.transport.SetPeer(transport.Peer{ID: peer, Dial: isDialer(d.id, peer), Identities: d.network.ListMembersSince(peer, batch)})
 	}

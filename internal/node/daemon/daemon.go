@@ -131,7 +131,7 @@ func (d *daemon) createEnvironment() (err error) {
 	if d.transport, err = transport.New(settings); err != nil {
 		return err
 	}
-	d.updateLinks(0)
+	d.updateLinks()
 	d.loop = eventloop.New(eventloop.Config{
 		Send: d.transport.Send, Flush: d.transport.Flush, Logger: d.logger, Metrics: d.metrics,
 	})

@@ -31,6 +31,8 @@ type connection struct {
 	version uint8
 	peerKey protocol.PublicKey
 	queue   sendQueue
+	// peerKeyEpoch is set when the connection is attached to a link.
+	peerKeyEpoch uint32
 	// cancel ends exchangeFrames. It is set before the connection is attached to a link.
 	cancel context.CancelCauseFunc
 	// writerWake has an element if writeFrames may have something to write.
@@ -70,6 +72,7 @@ func (t *Transport) readFrames(ctx context.Context, peer node.ID, c *connection)
 		if message.Kind == heartbeatKind {
 			continue
 		}
+		message.KeyEpoch = c.peerKeyEpoch
 		t.config.Metrics.AddCounter("transport_received_bytes", uint64(len(message.Payload)))
 		if err := t.receiver.DeliverMessage(ctx, peer, message); err != nil {
 			return err

@@ -48,6 +48,11 @@ func (l *link) attachConnection(c *connection) bool {
 	if !hasKey(l.identities, c.peerKey) {
 		return false
 	}
+	for _, member := range l.identities {
+		if member.Key == c.peerKey {
+			c.peerKeyEpoch = member.Epoch
+		}
+	}
 	l.detachConnection(l.connections[c.lane], errReplaced)
 	l.connections[c.lane] = c
 	if c.lane == controlLane {

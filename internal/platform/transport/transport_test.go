@@ -250,6 +250,15 @@ func TestKeyReplacement(t *testing.T) {
 	require.ErrorIs(t, acceptor.ListDisconnected()[dialerID], errKeyRetired)
 }
 
+func TestMessageNamesTheEpochOfItsSendersKey(t *testing.T) {
+	acceptor := startAcceptor(t)
+	acceptor.SetIdentities(dialerID, []protocol.Member{{Key: dialerKey.PublicKey(), Epoch: 1}, {Key: unknownKey.PublicKey(), Epoch: 2}})
+	dialer := startEndpoint(t, newDialer(t, acceptor, acceptorKey))
+	require.True(t, <-dialer.connections)
+	dialer.Send(acceptorID, node.Message{Kind: 1, KeyEpoch: 2})
+	require.EqualValues(t, 1, (<-acceptor.messages).KeyEpoch)
+}
+
 func BenchmarkSend64KiB(b *testing.B) {
 	acceptor, dialer := startConnectedPair(b)
 	message := node.Message{Kind: 1, Payload: make([]byte, 64<<10)}
