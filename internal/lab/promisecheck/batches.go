@@ -179,31 +179,3 @@ func (c *batchChecker) checkPostings(sections []client.TraderRecords) {
 		c.report.addViolation("P3 postings", "the %d postings of batch %d differ from the %d that its fills and transfers imply", len(deltas), c.batch, len(expected))
 	}
 }
-
-func (c *batchChecker) checkRead(read readRecord) {
-	c.report.ReadCount++
-	if read.batch < read.seenBatch {
-		c.report.addViolation("P4 stale read", "trader %d read batch %d after batch %d", read.trader, read.batch, read.seenBatch)
-	}
-	trader := &c.traders[read.trader]
-	// The maps hold amounts by asset, or open lots by client order ID.
-	actual, expected := map[uint64]int64{}, map[uint64]int64{}
-	if read.balances != nil {
-		for asset, amount := range trader.balances {
-			actual[uint64(asset)], expected[uint64(asset)] = 0, amount
-		}
-		for _, balance := range read.balances.Balances {
-			actual[uint64(balance.Asset)] += balance.Amount
-		}
-	} else {
-		for id, order := range trader.orders {
-			expected[id] = order.Quantity
-		}
-		for _, order := range read.orders.Orders {
-			actual[order.Order.GetClientOrderId()] += order.Remaining
-		}
-	}
-	if !maps.Equal(actual, expected) {
-		c.report.addViolation("P4 read", "trader %d read %v at batch %d, expected %v", read.trader, actual, read.batch, expected)
-	}
-}

@@ -196,6 +196,11 @@ func checkTimeLimits(record *Record, report *Report) {
 	if float64(failedCount) > maxFailedShare*float64(honestCount) {
 		report.addViolation("P7 failed share", "%d of %d honest operations failed", failedCount, honestCount)
 	}
+	for index, session := range record.sessions {
+		if session.failedReadCount > 0 {
+			report.addViolation("P7 failed read", "%d reads of session %d failed", session.failedReadCount, index)
+		}
+	}
 	slices.SortFunc(applied, func(left, right *client.Envelope) int { return left.DoneAt.Compare(right.DoneAt) })
 	previousTime := record.loadStart
 	for _, envelope := range applied {

@@ -134,9 +134,16 @@ var mutations = []struct {
 	{"P3 postings", editSettled(client.RecordPosting, func(r *protocol.Record) { r.Kind = client.RecordAccountCreated })},
 	{"P4 order", repeatStream},
 	{"P4 stale read", func(r *Record) { r.sessions[0].reads[0].seenBatch = r.sessions[0].reads[0].batch + 1 }},
-	{"P4 read", func(r *Record) { r.sessions[0].reads[0] = readRecord{balances: &kiwarav1.Balances{}} }},
+	{"P4 read", func(r *Record) { r.sessions[0].reads[0] = readRecord{reply: &kiwarav1.Balances{}} }},
+	{"P4 read", func(r *Record) { r.sessions[0].reads[0] = readRecord{reply: &client.Proof{}} }},
 	{"P4 read", func(r *Record) {
-		r.sessions[0].reads[0] = readRecord{orders: &kiwarav1.OpenOrders{Orders: []*kiwarav1.OpenOrder{{Remaining: 1}}}}
+		r.sessions[0].reads[0] = readRecord{reply: &kiwarav1.Depth{Asks: []*kiwarav1.Level{{Price: minPrice, Quantity: 1}}}}
+	}},
+	{"P4 reserved", func(r *Record) {
+		r.sessions[0].reads[0] = readRecord{reply: &kiwarav1.Balances{Balances: []*kiwarav1.Balance{{Amount: 1, Reserved: 1}}}}
+	}},
+	{"P4 read", func(r *Record) {
+		r.sessions[0].reads[0] = readRecord{reply: &kiwarav1.OpenOrders{Orders: []*kiwarav1.OpenOrder{{Remaining: 1}}}}
 	}},
 	{"P5 replay", func(r *Record) { r.sessions[0].replay = nil }},
 	{"P5 replay", editSettled(client.RecordFill, func(r *protocol.Record) { r.Fill.Fee++ })},
@@ -155,6 +162,7 @@ var mutations = []struct {
 	{"P7 progress", addFault(fault{matcherCount: 2}, 0)},
 	{"P7 failed share", editAllEnvelopes(func(e *client.Envelope) { e.Status = client.StatusExpired })},
 	{"P7 failed share", func(r *Record) { r.sessions[0].creditRefusalCount = r.sessions[0].sentOperationCount }},
+	{"P7 failed read", func(r *Record) { r.sessions[0].failedReadCount++ }},
 	{"P7 gap", func(r *Record) { r.loadStart = r.loadStart.Add(-maxSettlementGap) }},
 	{"P8 backlog", addFault(fault{ledgerCount: 2}, time.Hour)},
 	{"P9 charge without cause", addSettled(chargeRecord)},

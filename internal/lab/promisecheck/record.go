@@ -12,7 +12,6 @@ import (
 
 	"kiwara.example/kiwara/client"
 	"kiwara.example/kiwara/internal/protocol"
-	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
 )
 
 // Record is what the clients of one run sent and received. Bodies and settlements stay encoded, so
@@ -39,20 +38,13 @@ type sessionRecord struct {
 	sentOperationCount int
 	// creditRefusalCount is the number of honest operations that the SDK refused without an envelope.
 	creditRefusalCount int
-	envelopes          []*client.Envelope
-	reads              []readRecord
+	// failedReadCount is the number of queries that failed during the load.
+	failedReadCount int
+	envelopes       []*client.Envelope
+	reads           []readRecord
 	// stream arrived during the run. replay and histories were read after the final restart.
 	stream, replay []*client.Settlement
 	histories      map[client.TraderID][]*client.Settlement
-}
-
-// readRecord has either balances or orders.
-type readRecord struct {
-	trader client.TraderID
-	// seenBatch is the highest batch that the client had received before the request.
-	seenBatch, batch uint64
-	balances         *kiwarav1.Balances
-	orders           *kiwarav1.OpenOrders
 }
 
 // faultInterval is a time throughout which fault was in effect.

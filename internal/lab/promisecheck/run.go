@@ -12,6 +12,7 @@ import (
 
 	"kiwara.example/kiwara/client"
 	"kiwara.example/kiwara/internal/localnet/cluster"
+	"kiwara.example/kiwara/internal/node/config"
 	"kiwara.example/kiwara/internal/protocol"
 )
 
@@ -26,6 +27,7 @@ type Options struct {
 	Scenario    string              `default:"mixed" help:"The faults of a local cluster: none, tolerable, lying, gateways, no-quorum or mixed."`
 	RevealMode  protocol.RevealMode `default:"trader" help:"Who opens a commitment: trader or escrow."`
 	Amend       bool                `help:"Start under rules 1, and amend during the faults: to rules 2, to escrow, to a new epoch and back to trader reveals."`
+	Archive     bool                `help:"Archive to two directories. The final reads follow the pruning of the ledger, and the audit covers every batch."`
 	Seed        uint64              `default:"1" help:"Determines the operations and the faulty nodes."`
 	Rate        int                 `default:"2000" help:"Operations per second."`
 	Duration    time.Duration       `default:"20s" help:"The minimum duration of the load. Each fault of the scenario occurs at least once."`
@@ -42,6 +44,9 @@ func (o Options) Validate() error {
 	}
 	if o.Amend && (o.RevealMode != protocol.RevealTrader || o.NetworkPath != "" || len(scenarios[o.Scenario]) == 0) {
 		return errors.New("--amend requires --reveal-mode trader, a --scenario with faults and no --network")
+	}
+	if o.Archive && o.NetworkPath != "" {
+		return errors.New("--archive requires a local cluster, so it excludes --network")
 	}
 	return errors.Join(
 		protocol.CheckRange("--rate", o.Rate, 100, 10_000_000),
@@ -64,8 +69,12 @@ type runner struct {
 func Run(ctx context.Context, options Options) (record *Record, err error) {
 	r := &runner{options: options}
 	if options.NetworkPath == "" {
+		var archive *config.Archive
+		if options.Archive {
+			archive = &config.Archive{RetainedBatches: 1}
+		}
 		r.local, err = cluster.Start(ctx, cluster.Options{
-			Genesis: BuildGenesis(options), Executable: options.Executable, Directory: options.Directory,
+			Genesis: BuildGenesis(options), Executable: options.Executable, Directory: options.Directory, Archive: archive,
 			MatcherCount: localMatcherCount, LedgerCount: localLedgerCount, GatewayCount: localGatewayCount,
 		})
 		if err != nil {
@@ -83,7 +92,7 @@ func Run(ctx context.Context, options Options) (record *Record, err error) {
 	for index := range sessionCount {
 		defer r.addSession(network, index).closeClients()
 	}
-	for _, step := range []func(context.Context) error{r.dialSessions, r.runLoad, r.drainSessions, r.restartCluster, r.rereadLedger} {
+	for _, step := range []func(context.Context) error{r.dialSessions, r.runLoad, r.drainSessions, r.waitUntilPruned, r.restartCluster, r.rereadLedger, r.auditCluster} {
 		stepContext, cancel := context.WithTimeout(ctx, options.Duration+phaseTimeout)
 		err := step(stepContext)
 		cancel()
@@ -95,7 +104,7 @@ func Run(ctx context.Context, options Options) (record *Record, err error) {
 }
 
 func (r *runner) addSession(network *client.Network, index int) *session {
-	s := &session{network: network, usesEscrow: r.options.usesEscrow()}
+	s := &session{network: network, usesEscrow: r.options.usesEscrow(), verifiesReplay: index%2 == 0 && network.Parameters.RulesVersion >= protocol.Rules2}
 	s.histories = map[client.TraderID][]*client.Settlement{}
 	for id := index * r.options.TraderCount / sessionCount; id < (index+1)*r.options.TraderCount/sessionCount; id++ {
 		s.traders = append(s.traders, client.Trader{ID: client.TraderID(id), Key: deriveKey("trader", id)})
@@ -121,7 +130,9 @@ func (r *runner) runLoad(ctx context.Context) (err error) {
 		})
 		group.Go(func() {
 			for i := 0; waitForDuration(ctx, readInterval); i++ {
-				_ = s.readState(ctx, s.traders[i%len(s.traders)].ID) // A read may fail during a fault.
+				if err := s.readState(ctx, s.traders[i%len(s.traders)].ID); err != nil && ctx.Err() == nil {
+					s.failedReadCount++
+				}
 			}
 		})
 	}
@@ -159,7 +170,9 @@ func (r *runner) restartCluster(ctx context.Context) (err error) {
 // rereadLedger extends the record past every read and every expiry, and then reads it all again.
 func (r *runner) rereadLedger(ctx context.Context) error {
 	if err := runConcurrently(r.sessions, func(s *session) error {
-		return s.rereadTraders(ctx, func(trader client.TraderID) error { return s.readState(ctx, trader) })
+		return s.rereadTraders(ctx, func(trader client.TraderID) error {
+			return errors.Join(s.readState(ctx, trader), s.proveBalances(ctx, trader))
+		})
 	}); err != nil {
 		return err
 	}

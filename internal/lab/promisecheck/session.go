@@ -30,9 +30,11 @@ type session struct {
 	sessionRecord
 	network    *client.Network
 	usesEscrow bool
-	traders    []client.Trader
-	sender     *client.Client
-	duplicator *traderfault.Forwarder
+	// verifiesReplay makes the replay check a proof of every record.
+	verifiesReplay bool
+	traders        []client.Trader
+	sender         *client.Client
+	duplicator     *traderfault.Forwarder
 	// sentCopies maps the nonce of each pending envelope to its protocol.Envelope.
 	sentCopies  sync.Map
 	streamBatch atomic.Uint64
@@ -105,23 +107,6 @@ func (s *session) sendOperations(ctx context.Context, random *rand.Rand, rate fl
 	return nil
 }
 
-func (s *session) readState(ctx context.Context, trader client.TraderID) (err error) {
-	for _, isBalanceRead := range []bool{true, false} {
-		read := readRecord{trader: trader, seenBatch: max(s.streamBatch.Load(), s.readBatch)}
-		if isBalanceRead {
-			read.balances, err = s.sender.GetBalances(ctx, trader, client.AccountID(trader))
-		} else {
-			read.orders, err = s.sender.GetOpenOrders(ctx, trader)
-		}
-		if err != nil {
-			return fmt.Errorf("read the state of trader %d: %w", trader, err)
-		}
-		read.batch = max(read.balances.GetBatch(), read.orders.GetBatch())
-		s.reads, s.readBatch = append(s.reads, read), max(s.readBatch, read.batch)
-	}
-	return nil
-}
-
 func (s *session) readHistory(ctx context.Context, trader client.TraderID, lastBatch uint64) error {
 	s.histories[trader] = nil
 	for settlement, err := range s.sender.ReadHistory(ctx, client.HistoryQuery{Trader: trader, FirstBatch: 1, LastBatch: lastBatch}) {
@@ -147,7 +132,7 @@ func (s *session) rereadTraders(ctx context.Context, readTrader func(client.Trad
 func (s *session) replayStream(ctx context.Context, lastBatch uint64) error {
 	var replayBatch atomic.Uint64
 	replayer, err := client.Dial(ctx, client.Config{
-		Network: s.network, Traders: s.traders, AfterBatch: new(uint64),
+		Network: s.network, Traders: s.traders, AfterBatch: new(uint64), VerifySettlements: s.verifiesReplay,
 		OnSettlement: func(settlement *client.Settlement) {
 			s.replay = append(s.replay, settlement)
 			replayBatch.Store(settlement.Batch)

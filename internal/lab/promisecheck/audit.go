@@ -1,0 +1,72 @@
+package promisecheck
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"fmt"
+	"log/slog"
+	"os/exec"
+
+	"kiwara.example/kiwara/internal/node"
+)
+
+// auditCluster has 'kiwara audit' recompute the certified results offline, without speculation. With an
+// archive it covers every batch of the record from each store, and otherwise what one matcher retains.
+func (r *runner) auditCluster(ctx context.Context) error {
+	if r.local == nil {
+		return nil
+	}
+	if r.options.Archive {
+		if err := r.waitUntilArchived(ctx, func(status archiveStatus) bool { return status.ArchivedBatch >= r.record.lastBatch }, node.RoleLedger, node.RoleMatcher); err != nil {
+			return err
+		}
+		return runConcurrently(r.local.ListArchiveDirectories(), func(store string) error {
+			return r.runAudit(ctx, "--archive", store, "--to", fmt.Sprint(r.record.lastBatch))
+		})
+	}
+	if err := runConcurrently(r.local.NodeIDs(), r.local.Kill); err != nil {
+		return err
+	}
+	directories := []string{r.local.DataDirectory(node.Matcher(0))}
+	for _, id := range r.local.NodeIDs(node.RoleLedger) {
+		directories = append(directories, r.local.DataDirectory(id))
+	}
+	return r.runAudit(ctx, directories...)
+}
+
+func (r *runner) runAudit(ctx context.Context, arguments ...string) error {
+	output, err := exec.CommandContext(ctx, r.options.Executable, append([]string{"audit", "--genesis", r.local.GenesisPath()}, arguments...)...).CombinedOutput()
+	if err != nil {
+		return fmt.Errorf("kiwara audit: %w\n%s", err, output)
+	}
+	slog.Info("audit", "output", string(output))
+	return nil
+}
+
+type archiveStatus struct {
+	ArchivedBatch uint64 `json:"archived_batch"`
+	PrunedBatch   uint64 `json:"pruned_batch"`
+}
+
+// waitUntilPruned makes the final reads of the first batches come from the archive.
+func (r *runner) waitUntilPruned(ctx context.Context) error {
+	if !r.options.Archive {
+		return nil
+	}
+	return r.waitUntilArchived(ctx, func(status archiveStatus) bool { return status.PrunedBatch > 0 }, node.RoleLedger)
+}
+
+// waitUntilArchived waits until isReached holds for every node of roles that archives.
+func (r *runner) waitUntilArchived(ctx context.Context, isReached func(archiveStatus) bool, roles ...node.Role) error {
+	return runConcurrently(r.local.NodeIDs(roles...), func(id node.ID) error {
+		return retryCall(ctx, func() error {
+			var details struct{ Archive *archiveStatus }
+			status, err := r.local.Admin(id).GetStatus(ctx)
+			if err = cmp.Or(err, json.Unmarshal(status.Details, &details)); err == nil && details.Archive != nil && !isReached(*details.Archive) {
+				return fmt.Errorf("the archive of %s stays at %+v", id, *details.Archive)
+			}
+			return err
+		})
+	})
+}
