@@ -1,6 +1,7 @@
 package matcher
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -8,6 +9,8 @@ import (
 	"kiwara.example/kiwara/internal/matcher/certify"
 	"kiwara.example/kiwara/internal/matcher/feed"
 	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/protocol/protocoltest"
 )
 
 func TestGuardPermitsSigningOnlyAfterTheCertifiedResultIsReproduced(t *testing.T) {
@@ -41,4 +44,15 @@ func TestGuardPermitsSigningOnlyAfterTheCertifiedResultIsReproduced(t *testing.T
 	guard.RecordProgress(batch, batch)
 	require.NoError(t, divergence)
 	require.True(t, guard.PermitsSigning())
+}
+
+func TestMatchersRestartBeforeTheNodesOfANewPlacementRun(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t)
+	hosts, first := slices.Clone(c.network.LatestPlacement().Hosts), len(c.network.Ledgers)
+	hosts[0] = []int{0, first, first + 1}
+	added := []protocol.Member{protocoltest.NewLedgerMember(first), protocoltest.NewLedgerMember(first + 1)}
+	protocoltest.Amend(c.network, 1000, c.network.NewPlacementChange(hosts, added, nil))
+	c.restartMatchers(0, 1, 2)
+	c.requireTrading()
 }

@@ -45,12 +45,13 @@ type Feed struct {
 
 // New returns the Feed of the matcher at index matcher.
 func New(environment node.Environment, network *protocol.Network, matcher int) *Feed {
+	watermark := ledgerrpc.NewWatermark(network)
 	return &Feed{
 		environment:  ledgerrpc.NewFragmenter(environment, network.MaxFaulty()),
 		network:      network,
 		matcher:      matcher,
-		watermark:    ledgerrpc.NewWatermark(network),
-		survey:       &Survey{environment: environment, network: network, answers: map[int]answer{}},
+		watermark:    watermark,
+		survey:       &Survey{environment: environment, network: network, watermark: watermark, answers: map[int]answer{}},
 		progress:     make([]ledgerrpc.Progress, len(network.Ledgers)),
 		results:      map[uint64]*ledgerrpc.Entry{},
 		certificates: map[uint64]*ledgerrpc.Entry{},

@@ -19,6 +19,7 @@ const surveyTimeout = 2 * time.Second
 type Survey struct {
 	environment node.Environment
 	network     *protocol.Network
+	watermark   *ledgerrpc.Watermark
 	// answers is keyed by ledger node.
 	answers        map[int]answer
 	certifiedBatch uint64
@@ -44,10 +45,11 @@ func (s *Survey) CertifiedBatch() uint64 { return max(s.certifiedBatch, s.latest
 // It changes at most once per start of a ledger node.
 func (s *Survey) LatestHeader() protocol.ResultHeader { return s.latestHeader }
 
-// ListAwaitedLedgers returns the indexes of the ledger nodes that have not answered.
+// ListAwaitedLedgers returns the indexes of the ledger nodes that have not answered. A removed one counts until it is revoked.
 func (s *Survey) ListAwaitedLedgers() []int {
-	ledgers := slices.Compact(slices.Sorted(slices.Values(slices.Concat(s.network.LatestPlacement().Hosts...))))
-	return slices.DeleteFunc(ledgers, func(ledger int) bool { return s.answers[ledger].isReceived })
+	ledgers := slices.Compact(slices.Sorted(slices.Values(slices.Concat(ledgerrpc.ListPossibleHosts(s.network)...))))
+	revoked := s.network.LatestPlacement().RevokedLedgers
+	return slices.DeleteFunc(ledgers, func(ledger int) bool { return s.answers[ledger].isReceived || slices.Contains(revoked, ledger) })
 }
 
 // handleProgress requests the certificate at every announcement until it arrives.
@@ -90,17 +92,21 @@ func (s *Survey) recordAnswer(ledger int) {
 	}
 }
 
+// hasMajorityOfEveryShard accepts the hosts that serve a shard as well as the assigned ones, which may not run yet.
 func (s *Survey) hasMajorityOfEveryShard() bool {
-	for _, hosts := range s.network.LatestPlacement().Hosts {
-		answerCount := 0
-		for _, host := range hosts {
-			if s.answers[host].isReceived {
-				answerCount++
-			}
-		}
-		if answerCount < s.network.ReplicaQuorum() {
+	for shard, assignedHosts := range s.network.LatestPlacement().Hosts {
+		if max(s.countAnswers(assignedHosts), s.countAnswers(s.watermark.Hosts(shard))) < s.network.ReplicaQuorum() {
 			return false
 		}
 	}
 	return true
+}
+
+func (s *Survey) countAnswers(ledgers []int) (count int) {
+	for _, ledger := range ledgers {
+		if s.answers[ledger].isReceived {
+			count++
+		}
+	}
+	return count
 }
