@@ -32,37 +32,35 @@ const (
 	DomainEscrowSubkey
 	DomainEscrowRequest
 	DomainEscrowResponse
-	DomainEscrowKeyVector
 	DomainShardState
 	DomainArchiveSegment
 	domainCount
 )
 
 var domainNames = [domainCount]string{
-	DomainEnvelope:        "envelope",
-	DomainCommitment:      "commitment",
-	DomainChunk:           "chunk",
-	DomainReport:          "report",
-	DomainCutLeaf:         "cut-leaf",
-	DomainCutGateway:      "cut-gateway",
-	DomainCut:             "cut",
-	DomainInput:           "input",
-	DomainState:           "state",
-	DomainShardState:      "shard-state",
-	DomainArchiveSegment:  "archive-segment",
-	DomainSlice:           "slice",
-	DomainResult:          "result",
-	DomainSnapshot:        "snapshot",
-	DomainAuthentication:  "authentication",
-	DomainAmendment:       "amendment",
-	DomainEscrowKey:       "escrow-key",
-	DomainEscrowDealing:   "escrow-dealing",
-	DomainEscrowFetch:     "escrow-fetch",
-	DomainEscrowSubkey:    "escrow-subkey",
-	DomainEscrowRequest:   "escrow-request",
-	DomainEscrowResponse:  "escrow-response",
-	DomainEscrowKeyVector: "escrow-key-vector",
-	DomainLiveAmendment:   "live-amendment",
+	DomainEnvelope:       "envelope",
+	DomainCommitment:     "commitment",
+	DomainChunk:          "chunk",
+	DomainReport:         "report",
+	DomainCutLeaf:        "cut-leaf",
+	DomainCutGateway:     "cut-gateway",
+	DomainCut:            "cut",
+	DomainInput:          "input",
+	DomainState:          "state",
+	DomainShardState:     "shard-state",
+	DomainArchiveSegment: "archive-segment",
+	DomainSlice:          "slice",
+	DomainResult:         "result",
+	DomainSnapshot:       "snapshot",
+	DomainAuthentication: "authentication",
+	DomainAmendment:      "amendment",
+	DomainEscrowKey:      "escrow-key",
+	DomainEscrowDealing:  "escrow-dealing",
+	DomainEscrowFetch:    "escrow-fetch",
+	DomainEscrowSubkey:   "escrow-subkey",
+	DomainEscrowRequest:  "escrow-request",
+	DomainEscrowResponse: "escrow-response",
+	DomainLiveAmendment:  "live-amendment",
 }
 
 func (d Domain) String() string { return domainNames[d] }

@@ -86,11 +86,6 @@ func GetLastRecordKind() RecordKind { return RecordKind(len(recordKindNames) - 1
 
 func (k RecordKind) String() string { return formatEnum(k, recordKindNames) }
 
-// IsTraderRecord reports whether k is defined and belongs in a trader's sections.
-func (k RecordKind) IsTraderRecord() bool {
-	return k > 0 && int(k) < len(recordKindNames) && k.sectionKind() == SectionTrader
-}
-
 func (k RecordKind) sectionKind() SectionKind {
 	switch {
 	case k == RecordSettingsChanged || k == RecordBandChanged:
