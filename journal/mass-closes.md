@@ -22,6 +22,17 @@ The guess was that the random accesses to the books would dominate. The profile 
 
 The index behind `cancel_all` used to be built on demand and rebuilt when stale, each time in one batch. A trader with more than 65,536 orders now always has it, and it is never rebuilt.
 
-A withdrawal has no rollback. If speculation needs one, that trader and the auctions wait for the close.
+That index was first a map of slices. The benchmark used one account, and so missed that a trader with 4,096 has a map entry and two allocations for nearly every order. It now consists of
+linked lists in one array. `BenchmarkLargeTrader` gives the median batch, in three alternating runs on four cores of a heavily loaded machine:
+
+| Index | Opening 65,536 orders, ms | Closing 16,384, ms |
+|---|---|---|
+| A map of slices | 235, 206, 167 | 13.6, 14.3, 15.7 |
+| Linked lists; hash tables read a group of keys at a time when they grow | 72, 73, 147 | 8.4, 8.8, 9.1 |
+
+The slowest batch, in which the trader's tables double, still took 139 to 596 ms there.
+
+A withdrawal has no rollback. If speculation needs one, that trader and the auctions wait for the close. Closing a withdrawn order does have one, and it had a bug: after a restore such an order has
+no book entry, and the rollback dropped it. The speculation test missed that, because it restored its replica only at the genesis.
 
 One operation can still cause a million *fills*, by sweeping a million one-lot orders. Bounding that would leave books crossed, and it was not attempted.

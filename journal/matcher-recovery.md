@@ -102,6 +102,10 @@ In the last run the first new batch was published 2.9 s after the kill: 2.4 s af
 
 What remains is the replay: a batch takes 63 to 80 ms while every client reconnects and resends its backlog, against 20 ms in steady state.
 
+With four ledger nodes and 40,000 operations/s, one run never recovered: 16 s after the kill, half of the operations went unanswered and every read failed. The guess had been a slow credit ramp.
+But 40,000 key lookups had filled each ledger node's queue of 1,024, every refusal scanned that queue on the event loop, and the failed clients tried again. A gateway now runs 512 lookups at a time
+and skips those of closed sessions, and a refusal takes constant time. With both changes, the same run had no failed operation, and p99 316 ms from 6 to 11 s after the kill.
+
 ## Failed leaders and wiped disks
 
 Neither needed a change for escrow. One run each, with no failed operation:

@@ -53,6 +53,7 @@ Three alternating runs, in ms. The new code also builds the [section trees](slic
 
 So the speedup over one core is 3.9 to 5.0, and on four cores, where the hot trader was not the limit, the new code is up to 16% slower. Of a 24 ms batch, step 1 takes 9.8, routing 1.7, the auctions 4.7,
 posting 2.2, the slices 2.3 and the commit 2.3. No line of the profile exceeds 3%. The hottest instrument's auction takes 3.8 ms, and is the next serial limit.
+At 50,000 operations the section trees take 9% of the CPU time, which may be much of that slowdown.
 
 ## Snapshots
 

@@ -29,8 +29,30 @@ under the disruptive clients the throttle came after the damage. `BenchmarkFullQ
 | Unfunded orders | 63 | 31 |
 | Resting orders | 1,144 | 401 |
 
-Most of the first column was page faults. Resting orders remain expensive. A bound on a trader's new resting orders in one batch would reject valid orders after their acknowledgment, and
-was not added; the administrator can lower `quota_slots`.
+Most of the first column was page faults.
+
+## Order floods
+
+At 2,000,000 operations/s the reference hot trader sends 90,000 operations in a batch, of which 15,600 are resting orders. Before a flood has results, it looks the same, so no default can refuse it.
+
+| Option | Decision |
+|---|---|
+| A low quota that fills raise | A change takes ten batches to reach the cut, and the reference load rises fivefold at once. |
+| 16,384 new resting orders in a batch for a trader that already has many | Built and discarded. The guess was that the hot trader has few open orders, but it had 25,000 after 40 batches, and rising. |
+| A burst allowance on top of that | A flood can time its bursts, so the worst batch is the same as with the next row. |
+| 65,536 new resting orders in a batch | Chosen. A full quota of the hot trader's mix has 45,000. |
+
+Two more floods were found. An order outside the price band decoded the instrument's whole market data; it now reads one price. And a throttled trader could still send its whole credit, since
+only the matchers know the quota; a gateway now limits a trader after an `over_quota` verdict.
+
+`BenchmarkFullQuota`, three alternating runs on four cores of a heavily loaded Zen 5 machine, in ms:
+
+| Operations | Before | After |
+|---|---|---|
+| Resting orders, with the new [cancel-all index](mass-closes.md) too | 1,388, 467, 725 | 146, 133, 152 |
+| Orders outside the band | 198, 526, 196 | 42, 30, 38 |
+
+Successful orders are still not throttled. A free allowance that is safe for a large market maker, such as 32,768 unfilled orders in a batch, would still permit hundreds of GB a day. That needs a fee for orders.
 
 ## Movement IDs
 

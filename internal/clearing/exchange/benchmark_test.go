@@ -55,7 +55,6 @@ func newBatchGenerator(b *testing.B, operationCount int, adjust func(*workload.W
 	}
 	g := &batchGenerator{b: b, workload: load, population: workload.NewPopulation(load), random: rand.New(rand.NewPCG(1, 0))}
 	g.genesis = g.population.BuildGenesis()
-	g.genesis.BandPPM = protocol.DefaultBandPPM
 	members := protocoltest.NewGenesis()
 	g.genesis.Matchers, g.genesis.Ledgers, g.genesis.Gateways = members.Matchers, members.Ledgers, members.Gateways
 	g.exchange = New(g.genesis, protocoltest.NewNetwork(g.genesis), 1)
@@ -139,6 +138,13 @@ func (g *batchGenerator) addRestingOrders(count int) {
 	}
 }
 
+func (g *batchGenerator) enableBands() {
+	for id := range g.exchange.instruments {
+		g.exchange.instruments[id].settings = &protocol.MarketSettings{BandPPM: protocol.DefaultBandPPM}
+		g.exchange.bands[id].Reference = g.exchange.books[id].referencePrice
+	}
+}
+
 func (g *batchGenerator) reportStateSize() {
 	orderCount := 0
 	for id := range g.exchange.traders {
@@ -175,10 +181,7 @@ func BenchmarkApplyBatch(b *testing.B) {
 // BenchmarkPriceBands is the peak scenario with the default band on every instrument.
 func BenchmarkPriceBands(b *testing.B) {
 	g := newBatchGenerator(b, peakBatchOperations, nil)
-	for id := range g.exchange.instruments {
-		g.exchange.instruments[id].settings = &protocol.MarketSettings{BandPPM: protocol.DefaultBandPPM}
-		g.exchange.bands[id].Reference = g.exchange.books[id].referencePrice
-	}
+	g.enableBands()
 	g.measureBatches(peakBatchOperations, func(*protocol.BatchInput) {})
 }
 
@@ -355,6 +358,7 @@ func BenchmarkFullQuota(b *testing.B) {
 			for b.Loop() {
 				g, slowestMS := newBatchGenerator(b, 1000, nil), 0.0
 				g.workload.MaxOperationsPerEnvelope = protocol.MaxBodyOperations
+				g.enableBands()
 				for range batchCount {
 					operations := make([]protocol.Operation, g.genesis.Parameters.TraderQuotaSlots)
 					for i := range operations {
