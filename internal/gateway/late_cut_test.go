@@ -9,6 +9,7 @@ import (
 	"kiwara.example/kiwara/internal/gateway/gatewaytest"
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/node/nodetest"
+	"kiwara.example/kiwara/internal/protocol"
 	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
 )
 
@@ -26,4 +27,11 @@ func TestMissIsExcusedIfItsChunkIsCutLongAfterADisruption(t *testing.T) {
 	s.Intercept = nil
 	require.Equal(t, kiwarav1.OutcomeStatus_OUTCOME_STATUS_UNREVEALED, s.observer.waitForOutcome(sealed).Status)
 	require.Zero(t, getCounter(s.Cluster, "attested_misses"))
+}
+
+func TestMultiSiteNetworkAnnouncesNoDeadline(t *testing.T) {
+	for viewTimeoutMS, isAnnounced := range map[int]bool{100: true, 400: false} {
+		cluster := gatewaytest.StartCluster(t, func(parameters *protocol.Parameters) { parameters.ViewTimeoutMS = viewTimeoutMS })
+		require.Equal(t, isAnnounced, connectClient(t, cluster, 0, 1).hello.Progress.NextCut != nil)
+	}
 }

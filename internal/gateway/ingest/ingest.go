@@ -110,14 +110,15 @@ func (i *Ingest) DescribeCredit() *kiwarav1.Credit {
 	return describeGrant(i.GetGrant(), i.control.load.IsBusy())
 }
 
-// DescribeNextCut returns nil while cuts are overdue. It is safe for concurrent use.
+// DescribeNextCut returns nil while cuts are overdue, and on a network whose view timeout says that
+// its delays vary too much for a deadline (journal/separate-machines.md). It is safe for concurrent use.
 func (i *Ingest) DescribeNextCut(now time.Duration) *kiwarav1.NextCut {
 	latest, interval := i.GetLatestCut(), i.getParameters().BatchInterval()
 	batch, remaining := latest.Batch+1, latest.nextDeadline-now
 	if remaining < 0 {
 		batch, remaining = batch+1, remaining+interval
 	}
-	if latest.Batch == 0 || remaining < 0 {
+	if latest.Batch == 0 || remaining < 0 || i.config.Network.Parameters.ViewTimeout() > interval {
 		return nil
 	}
 	return &kiwarav1.NextCut{Batch: batch, DeadlineUs: uint32(remaining.Microseconds()), IntervalUs: uint32(interval.Microseconds())}
