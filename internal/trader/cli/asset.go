@@ -52,14 +52,22 @@ type movementFlags struct {
 	submitFlags
 }
 
+// parseOptionalID returns 0 if --id is absent.
+func parseOptionalID(id *uint64) (uint64, error) {
+	if id == nil {
+		return 0, nil
+	} else if *id == 0 {
+		return 0, errors.New("--id is 0, expected a positive integer")
+	}
+	return *id, nil
+}
+
 type movementBuilder func(ctx context.Context, s *session, asset client.AssetID, units int64) (client.Operation, error)
 
 func (f *movementFlags) runMovement(ctx context.Context, build movementBuilder) error {
-	var id uint64
-	if f.ID != nil {
-		if id = *f.ID; id == 0 {
-			return errors.New("--id is 0, expected a positive integer")
-		}
+	id, err := parseOptionalID(f.ID)
+	if err != nil {
+		return err
 	}
 	if err := protocol.ValidateReference(f.Reference); err != nil {
 		return fmt.Errorf("--%w", err)

@@ -35,7 +35,7 @@ type placeCommand struct {
 	Symbol string `arg:"" help:"The market, such as ACME-USD."`
 	limitArguments
 	Account   *client.AccountID `placeholder:"ID" help:"Default: your first account."`
-	ID        uint64            `placeholder:"ID" help:"The client order ID. Default: a random ID."`
+	ID        *uint64           `placeholder:"ID" help:"The client order ID. Default: a random ID."`
 	OneBatch  bool              `xor:"expiry" help:"Take part in one auction only. Default: good till cancelled."`
 	ExpiresIn *time.Duration    `xor:"expiry" placeholder:"DURATION" help:"Expire after this long, such as 90s."`
 	submitFlags
@@ -48,6 +48,10 @@ func (c *placeCommand) Run(ctx context.Context, parsed *kong.Context) error {
 	}
 	if c.ExpiresIn != nil && *c.ExpiresIn <= 0 {
 		return fmt.Errorf("--expires-in is %s, expected a positive duration", c.ExpiresIn)
+	}
+	id, err := parseOptionalID(c.ID)
+	if err != nil {
+		return err
 	}
 	var account client.AccountID
 	queryAccount := func(ctx context.Context, s *session) (err error) {
@@ -63,7 +67,7 @@ func (c *placeCommand) Run(ctx context.Context, parsed *kong.Context) error {
 		if err != nil {
 			return err
 		}
-		if order.ClientOrderID = cmp.Or(c.ID, s.NewOrderID()); c.OneBatch {
+		if order.ClientOrderID = cmp.Or(id, s.NewOrderID()); c.OneBatch {
 			order.TimeInForce = client.OneBatch
 		} else if c.ExpiresIn != nil {
 			order.TimeInForce, order.ExpiryMS = client.GoodTillTime, time.Now().Add(*c.ExpiresIn).UnixMilli()

@@ -221,3 +221,13 @@ func TestFalseCutCannotHideAnOutcomeFromAHandle(t *testing.T) {
 	require.NoError(t, err)
 	require.EqualValues(t, startBatch+1, handle.FirstBatch)
 }
+
+func TestEnvelopeThatWasSealedForAFalseCutIsNeverRevealed(t *testing.T) {
+	h := newHarness(t, Config{BundleInterval: -1})
+	h.deliverMessages(newProgress(0, &kiwarav1.Progress{CutBatch: startBatch + 432_000}))
+	envelope := h.submitOperations(1, newPlaceOrder(1))
+	h.deliverMessages(newVerdicts(startBatch+1, protocol.VerdictExpiryTooFar, envelope))
+	require.Equal(t, StatusRefused, envelope.Status)
+	h.deliverMessages(newVerdicts(envelope.ExpiryBatch, protocol.VerdictAdmitted, envelope))
+	require.False(t, h.hasSentPlaintext(envelope))
+}

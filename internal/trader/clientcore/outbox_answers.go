@@ -47,6 +47,10 @@ func (o *outbox) applyVerdict(envelope *Envelope, proof *verdictProof, index int
 		o.finisher.finishEnvelope(envelope, StatusOverQuota, envelope.Verdict.Batch, nil)
 	case code == protocol.VerdictNonceReused && hasOneVersion:
 		o.finisher.finishEnvelope(envelope, StatusNonceReused, envelope.Verdict.Batch, nil)
+	case code == protocol.VerdictExpiryTooFar && hasOneVersion && !envelope.IsEscrowed():
+		// A later copy may be admitted, but has no effect without its reveal.
+		o.finisher.finishEnvelope(envelope, StatusRefused, 0, newError(kiwarav1.ErrorCode_ERROR_CODE_UNAVAILABLE,
+			"a gateway named a false last cut: the expiry batch %d is too far after batch %d", envelope.ExpiryBatch, envelope.Verdict.Batch))
 	case code == protocol.VerdictUnknownKey:
 		// Verdicts use the keys of max_unsettled_batches ago, so a new key becomes known soon.
 		envelope.retryAt = now

@@ -61,7 +61,9 @@ func (s *eventSource) ServeHTTP(response http.ResponseWriter, request *http.Requ
 }
 
 func (s *eventSource) streamEvents(ctx context.Context, response http.ResponseWriter, afterBatch uint64) error {
+	heartbeat := time.NewTimer(heartbeatInterval)
 	writeBatch := func(batch uint64, events []map[string]any) error {
+		heartbeat.Reset(heartbeatInterval)
 		return writeEvent(response, fmt.Sprint("id: ", batch), events)
 	}
 	err := writeBatch(afterBatch, []map[string]any{})
@@ -73,7 +75,7 @@ func (s *eventSource) streamEvents(ctx context.Context, response http.ResponseWr
 		}
 		select {
 		case <-settled:
-		case <-time.After(heartbeatInterval):
+		case <-heartbeat.C:
 			err = writeBatch(afterBatch, []map[string]any{})
 		case <-ctx.Done():
 			err = ctx.Err()

@@ -90,6 +90,7 @@ func TestEveryRouteRepliesWithItsDocumentedColumns(t *testing.T) {
 	b := startBridge(t)
 	events := bufio.NewScanner(b.sendRequest("GET /v1/events").Body)
 	b.expectReply(`POST /v1/orders {"side":"sell","symbol":"AAA-USD","quantity":4,"price":100,"account":3}`, 200, `"open"`)
+	b.expectReply(`POST /v1/orders {"side":"buy","symbol":"BBB-USD","quantity":10,"price":1,"id":0}`, 400, `id is 0`)
 	b.expectReply(`POST /v1/orders {"side":"buy","symbol":"BBB-USD","quantity":10,"price":1}`, 200, `"open"`)
 	for _, ledger := range []node.ID{node.Ledger(0), node.Ledger(1)} {
 		require.NoError(t, b.cluster.Pause(ledger))

@@ -4,7 +4,7 @@ import { type Bundle, Bundler, type Failure } from "./bundler.js";
 import { splitHashes } from "./bytes.js";
 import { Deferred } from "./deferred.js";
 import { SALT_BYTES, type SealedEnvelope, type Signer, sealEnvelope } from "./envelope.js";
-import { EnvelopeError, type FailureStatus, GatewayError } from "./errors.js";
+import { createUnavailableError, EnvelopeError, type FailureStatus, GatewayError } from "./errors.js";
 import { ErrorCode, type Refusal, type ServerMessage, Verdict } from "./generated/kiwara/v1/gateway_pb.js";
 import type { SettledBatch } from "./generated/kiwara/v1/records_pb.js";
 import { type EnvelopeLocation, formatHandle, formatStatus, ID_PREFIX_BYTES, matchesOutcome } from "./handle.js";
@@ -280,6 +280,10 @@ export class Outbox implements Channel {
       envelope.bundle.acknowledged.resolve(proof);
     } else if ((verdict === Verdict.OVER_QUOTA || verdict === Verdict.NONCE_REUSED) && seals.length === 1) {
       this.#failEnvelope(envelope, verdict === Verdict.OVER_QUOTA ? "over_quota" : "nonce_reused", BigInt(proof.batch));
+    } else if (verdict === Verdict.EXPIRY_TOO_FAR && seals.every(({ epoch }) => epoch === 0)) {
+      // A later copy may be admitted, but has no effect without its reveal.
+      const message = `a gateway named a false last cut: the expiry batch ${envelope.expiryBatch} is too far after batch ${proof.batch}`;
+      this.#failEnvelope(envelope, "refused", undefined, createUnavailableError(message));
     } else if (verdict === Verdict.UNKNOWN_KEY) {
       // Verdicts use the keys of max_unsettled_batches ago, so a new key becomes known soon.
       envelope.retryAtMs = Date.now();

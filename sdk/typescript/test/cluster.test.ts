@@ -38,6 +38,18 @@ async function getQuoteBalance(client: Client, owned: bigint): Promise<bigint> {
   return (await client.getBalances(owned)).balances.find(({ asset }) => asset === 0)?.amount ?? 0n;
 }
 
+test("an order that was sealed for a false cut is refused, instead of pending until that cut", async (context) => {
+  const url = await startFaultyProxy(context, demo.consoleUrl, {
+    editReply({ body }) {
+      if (body.case === "hello" && body.value.progress) {
+        body.value.progress.cutBatch += 432_000n;
+      }
+    },
+  });
+  const client = await connectClient(context, { gateways: [{ url, index: 0 }] });
+  await assert.rejects(client.placeOrder(restingOrder), { status: "refused", message: /false last cut/ });
+});
+
 test("an order fills, and appears in balances, history and market data", async (context) => {
   const client = await connectClient(context);
   const initialBalance = await getQuoteBalance(client, account);
