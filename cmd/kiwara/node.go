@@ -9,7 +9,6 @@ import (
 
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/node/daemon"
-	"kiwara.example/kiwara/internal/node/sizing"
 	"kiwara.example/kiwara/internal/platform/memory"
 )
 
@@ -20,7 +19,6 @@ type nodeCommand struct {
 }
 
 func (c *nodeCommand) Run(ctx context.Context, parsed *kong.Context) error {
-	sizing.RaiseTimerSlack()
 	var role node.Role
 	if err := role.UnmarshalText([]byte(parsed.Selected().Name)); err != nil {
 		return err

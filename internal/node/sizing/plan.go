@@ -1,4 +1,4 @@
-// Package sizing chooses the thread count, heap size and timer slack of a node's process from its
+// Package sizing chooses the thread count and heap size of a node's process from its
 // machine, its role and the other nodes on its host. journal/node-sizing.md has the measurements.
 package sizing
 

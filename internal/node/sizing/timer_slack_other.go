@@ -1,6 +1,0 @@
-//go:build !linux
-
-package sizing
-
-// RaiseTimerSlack does nothing on this platform.
-func RaiseTimerSlack() {}
