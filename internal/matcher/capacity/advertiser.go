@@ -20,7 +20,7 @@ const (
 	minSampleUnits = 1 << 13
 	// An escrow matcher becomes busy when a cut exceeds minBusyShare of its capacity and the
 	// CPU utilization exceeds busyEntryUtilization. journal/throughput.md has the measurements.
-	minBusyShare                              = 0.15
+	minBusyShare                              = 0.2
 	busyEntryUtilization, busyExitUtilization = 0.85, 0.6
 )
 

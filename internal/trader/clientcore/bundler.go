@@ -118,7 +118,7 @@ func (b *bundler) scheduleFlush() {
 	}
 	now := b.clock.Now()
 	delay := min(b.interval-now.Sub(b.flushedAt), b.interval)
-	if b.interval > 0 && b.credit.isLimited(now) && !b.hadLargeEnvelope {
+	if b.interval > 0 && b.credit.isLimited(now) && !b.hadLargeEnvelope && b.maxOperations > 1 {
 		// The wait is unknown while cuts are overdue, when more envelopes would do the most harm.
 		wait, _ := b.schedule.computeWait(now, b.overloadLead)
 		delay = cmp.Or(wait, b.credit.interval)
