@@ -6,7 +6,7 @@ Once signatures were cheap, no function stood out. A profile of all processes at
 | Change | Measurement | Before | After | Kept |
 |---|---|---|---|---|
 | Reserve each heap before the load | Zen 3, 350,000/s, p99 ms | 938 (40% failed), 501, 502 | 537, 493, 508 | Yes |
-| Timer slack of 250 us instead of 50 | The same runs, with the reserved heap | 537, 493, 508 | 495, 496, 488 | Yes |
+| Timer slack of 250 us instead of 50 | The same runs, with the reserved heap | 537, 493, 508 | 495, 496, 488 | Until 0.3.0 ([node-sizing.md](node-sizing.md)) |
 | That slack, 6 threads instead of 8, and 3 gateways and generators instead of 5 | Zen 3, `quote_heavy`, cores | 21.4, 20.3, 20.7 | 17.9, 18.0, 17.5 | Yes |
 | The slack and the threads | Zen 3, `peak`, p99 ms | 487, 459, 456 | 457, 452, 455 | Yes |
 | Sign large flushes outside the connection's lock | Busy Zen 5, one signature each, p99 ms, one run | 3,043 | 733 | Yes |
