@@ -37,7 +37,10 @@ traders' operations, with a gateway of 3 GB. After the changes below it failed n
 
 A flood of valid orders still delays others, because its first batches of about 130,000 operations are cut before [credit](credit.md) sees any delay. At 5,000 operations/s with escrow and two
 gateways, on an overloaded host, `peak_disruptive_clients` gave the others p99 1.7 and 2.8 s in two runs, and 1.3% and 6.8% of their operations were refused. Clearing
-took up to 0.8 s per batch, and no read failed. The one run at the full rate was stopped before it had a report. A lower `trader_quota_slots`, raised only for large traders, should bound those batches; it was not tried.
+took up to 0.8 s per batch, and no read failed. A lower `trader_quota_slots`, raised only for large traders, should bound those batches; it was not tried.
+
+With the [bounds on floods](trader-limits.md#order-floods), two runs of only `mass-cancel` and `reject-flood` at 250,000/s on a shared host had p99 1.3 and 1.6 s, and 4.7% and 2.8% failed. Each matcher grew by 360 to
+430 MiB beyond its reserved heap, so page faults and the checkpoints' copies of a million orders are the next suspects.
 
 Anonymous clients share the budget for frames above 16 KiB, so they can make a first `Authenticate` of over 150 credentials fail. Sixteen traders together can use up
 the bytes for reveals of envelopes that another gateway carried. TLS handshakes and console downloads are not budgeted.

@@ -106,6 +106,11 @@ With four ledger nodes and 40,000 operations/s, one run never recovered: 16 s af
 But 40,000 key lookups had filled each ledger node's queue of 1,024, every refusal scanned that queue on the event loop, and the failed clients tried again. A gateway now runs 512 lookups at a time
 and skips those of closed sessions, and a refusal takes constant time. With both changes, the same run had no failed operation, and p99 316 ms from 6 to 11 s after the kill.
 
+At 250,000/s and with 32 ledger nodes, one of two runs on a shared host had no failure in that period, at p99 318 ms. The other was short of CPU time and failed 57%.
+
+A node used to fault in its reserved heap before it started, and now does so in the background. In three alternating runs at 20,000/s on a heavily loaded host, the longest gap was 4.0, 6.5 and 3.2 s
+before, and 3.8, 3.2 and 2.5 s after, the 0.5 s outage included.
+
 ## Failed leaders and wiped disks
 
 Neither needed a change for escrow. One run each, with no failed operation:

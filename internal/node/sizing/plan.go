@@ -43,7 +43,7 @@ type Plan struct {
 	WorkerCount int
 	// HasSpareThreads selects parallel.AddSpareThreads.
 	HasSpareThreads bool
-	// HeapBytes is the argument of memory.ReserveHeap, or 0.
+	// HeapBytes is the argument of memory.ReserveHeapInBackground, or 0.
 	HeapBytes int64
 }
 

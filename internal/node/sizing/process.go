@@ -30,6 +30,6 @@ func (p Plan) Apply() {
 		parallel.AddSpareThreads()
 	}
 	if p.HeapBytes >= minReservedBytes {
-		memory.ReserveHeap(p.HeapBytes)
+		memory.ReserveHeapInBackground(p.HeapBytes)
 	}
 }

@@ -23,21 +23,22 @@ func EnableHugePages() {
 	if unix.Sysinfo(&system) != nil {
 		return
 	}
-	adviseHeap(int64(min(maxHugePageHeapBytes, float64(system.Totalram)*float64(system.Unit)/2)), unix.MADV_HUGEPAGE, 1)
+	adviseBlocks(listHeapBlocks(int64(min(maxHugePageHeapBytes, float64(system.Totalram)*float64(system.Unit)/2))), unix.MADV_HUGEPAGE, 1)
 }
 
-// populateHeap faults in the next sizeBytes of the heap. The runtime believes that it has released
+// preparePopulation returns a function that faults in the next sizeBytes of the heap. The runtime believes that it has released
 // those pages, so it leaves them resident. In a virtual machine whose host must supply the pages,
 // one thread takes several seconds per GiB.
-func populateHeap(sizeBytes int64) {
-	adviseHeap(sizeBytes, unix.MADV_POPULATE_WRITE, parallel.CountWorkers())
+func preparePopulation(sizeBytes int64) (populate func(workerCount int)) {
+	addresses := listHeapBlocks(sizeBytes)
+	return func(workerCount int) { adviseBlocks(addresses, unix.MADV_POPULATE_WRITE, workerCount) }
 }
 
-// adviseHeap gives advice, which must not change any content, for the next sizeBytes of the heap.
+// listHeapBlocks returns the addresses of the blocks that form the next sizeBytes of the heap.
 //
 // The runtime never unmaps heap addresses and allocates from the lowest free ones. So this function grows the heap
-// without touching it, frees those addresses again and then marks them.
-func adviseHeap(sizeBytes int64, advice uintptr, workerCount int) {
+// without touching it, and frees those addresses again.
+func listHeapBlocks(sizeBytes int64) []uintptr {
 	blocks, addresses := make([][]byte, sizeBytes/blockBytes), make([]uintptr, sizeBytes/blockBytes)
 	for i := range blocks {
 		blocks[i] = make([]byte, blockBytes)
@@ -45,6 +46,11 @@ func adviseHeap(sizeBytes int64, advice uintptr, workerCount int) {
 	}
 	runtime.KeepAlive(blocks)
 	debug.FreeOSMemory()
+	return addresses
+}
+
+// adviseBlocks gives advice, which must not change any content.
+func adviseBlocks(addresses []uintptr, advice uintptr, workerCount int) {
 	parallel.Run(len(addresses), workerCount, func(i int) {
 		_, _, _ = unix.Syscall(unix.SYS_MADVISE, addresses[i], blockBytes, advice) // An older kernel may refuse it.
 	})

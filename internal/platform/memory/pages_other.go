@@ -5,4 +5,4 @@ package memory
 // EnableHugePages does nothing on this platform.
 func EnableHugePages() {}
 
-func populateHeap(int64) {}
+func preparePopulation(int64) (populate func(workerCount int)) { return func(int) {} }

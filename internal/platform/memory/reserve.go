@@ -5,6 +5,8 @@ import (
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
+
+	"kiwara.example/kiwara/internal/platform/parallel"
 )
 
 const (
@@ -17,10 +19,19 @@ const (
 // ReserveHeap gives the process a heap of at least sizeBytes: on Linux it faults the pages in now,
 // and it collects garbage only when they are used up. A later rise in load then causes no page fault.
 // Once the live heap exceeds half of sizeBytes, the heap grows as usual. Call it at most once.
-func ReserveHeap(sizeBytes int64) {
+func ReserveHeap(sizeBytes int64) { prepareHeap(sizeBytes)(parallel.CountWorkers()) }
+
+// ReserveHeapInBackground is ReserveHeap, but returns before the pages are faulted in, and uses few threads for that.
+func ReserveHeapInBackground(sizeBytes int64) {
+	populate := prepareHeap(sizeBytes)
+	go populate(1 + parallel.CountWorkers()/16)
+}
+
+func prepareHeap(sizeBytes int64) (populate func(workerCount int)) {
 	// Fragmentation spreads a full heap over about a tenth more pages.
-	populateHeap(sizeBytes + sizeBytes/10)
+	populate = preparePopulation(sizeBytes + sizeBytes/10)
 	keepHeapGoal(sizeBytes)
+	return populate
 }
 
 // keepHeapGoal sets the next collection's goal to at least sizeBytes, now and after every collection.
