@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -120,7 +121,23 @@ func (r *runner) runFault(ctx context.Context, f fault, targets []node.ID) (inte
 	if err = errors.Join(err, runConcurrently(targets, reverse)); err != nil {
 		return interval, err
 	}
-	return interval, errors.Join(r.local.WaitUntilReady(ctx), r.waitForSettlement(ctx, interval.end))
+	if f.kind == "flood" {
+		err = runConcurrently(r.local.NodeIDs(node.RoleMatcher), func(id node.ID) error { return waitUntilUnthrottled(ctx, r.local.Admin(id)) })
+		slog.Info("the queued flood has drained", "elapsed", time.Since(interval.end))
+	}
+	return interval, errors.Join(err, r.local.WaitUntilReady(ctx), r.waitForSettlement(ctx, interval.end))
+}
+
+// waitUntilUnthrottled waits until matcher throttles no peer. A flood lasts until its sender's queues are empty.
+func waitUntilUnthrottled(ctx context.Context, matcher *admin.Client) error {
+	previousCount := uint64(math.MaxUint64)
+	return retryCall(ctx, func() error {
+		snapshot, err := matcher.GetMetrics(ctx)
+		if count := snapshot.Stages["peer_throttle"].Count(); err == nil && count != previousCount {
+			previousCount, err = count, errors.New("a peer is still throttled")
+		}
+		return err
+	})
 }
 
 // waitForSettlement waits until every session has an applied envelope that it sealed after sealedAfter.
