@@ -3,13 +3,13 @@ import { readFileSync } from "node:fs";
 import { test } from "node:test";
 import { create } from "@bufbuild/protobuf";
 import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
-import { encodeCutHeader } from "../src/acknowledgment.js";
+import { type CutHeader, encodeCutHeader } from "../src/acknowledgment.js";
 import { sealBody } from "../src/envelope.js";
 import { decodeSubkeyResponses, SubkeyCollector, type SubkeyResponse } from "../src/escrow.js";
 import { OutcomeSchema, OutcomeStatus } from "../src/generated/kiwara/v1/records_pb.js";
 import { type EnvelopeLocation, matchesOutcome } from "../src/handle.js";
 import { Network, type NetworkFile, PrivateKey } from "../src/index.js";
-import type { Session } from "../src/session.js";
+import { Session } from "../src/session.js";
 import { SubkeyFetcher } from "../src/subkey-fetcher.js";
 
 const vectors = JSON.parse(
@@ -60,9 +60,11 @@ test("a refusal, or a response under another matcher's name, does not count", as
   );
 });
 
-test("an old header prevents sealing, and one from the future does not", () => {
+test("an old header prevents sealing, and one from the future does not", (context) => {
+  context.mock.method(network, "getParameters", () => ({ batch_interval_ms: 200 }));
   const getObstacle = (ageMs: number) => {
-    const session = { header: { batch: 1, epoch: 1, time_ms: Date.now() - ageMs } } as Session;
+    const session = new Session({ network });
+    session.observeHeader({ batch: 1, epoch: 1, time_ms: Date.now() - ageMs } as CutHeader);
     return String(new SubkeyFetcher(session, network, trader).obstacle);
   };
   assert.match(getObstacle(60_000), /the clock is wrong/);
