@@ -19,6 +19,8 @@ const (
 	minWorkerCount      = 2
 	// reservedMemoryDivisor gives the part of a host's memory that its nodes reserve at most.
 	reservedMemoryDivisor = 3
+	// dedicatedMatcherBytesPerTrader suffices for the higher rate that a matcher reaches on a host of its own.
+	dedicatedMatcherBytesPerTrader = 100 << 10
 )
 
 var (
@@ -62,6 +64,9 @@ func ComputePlan(machine Machine, network *protocol.Network, self node.ID, trade
 }
 
 func estimateHeapBytes(network *protocol.Network, self node.ID, traderCount int) int64 {
+	if self.Role == node.RoleMatcher && sumHostWeights(network, self) == weightByRole[self.Role] {
+		return dedicatedMatcherBytesPerTrader * int64(traderCount)
+	}
 	heapBytes := heapBytesPerTraderByRole[self.Role] * int64(traderCount)
 	if self.Role != node.RoleLedger {
 		return heapBytes

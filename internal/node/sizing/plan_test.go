@@ -56,3 +56,9 @@ func TestRuntimeSettingsOfTheOperatorAreKept(t *testing.T) {
 	machine := Machine{CPUCount: 12, MemoryBytes: 64 << 30, HasFixedThreads: true, HasFixedHeap: true}
 	require.Equal(t, Plan{WorkerCount: 12}, ComputePlan(machine, network, node.ID{Role: node.RoleLedger}, 40_000))
 }
+
+func TestMatcherOnItsOwnHostReservesMore(t *testing.T) {
+	network := newNetwork(t, func(index int) string { return fmt.Sprintf("host%d.example", min(index, 1)) })
+	machine := Machine{CPUCount: 8, MemoryBytes: 1 << 40}
+	require.Greater(t, ComputePlan(machine, network, node.Matcher(0), 40_000).HeapBytes, 2*ComputePlan(machine, network, node.Matcher(1), 40_000).HeapBytes)
+}
