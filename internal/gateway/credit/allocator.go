@@ -1,7 +1,6 @@
 package credit
 
 import (
-	"math"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -11,13 +10,8 @@ import (
 	"kiwara.example/kiwara/internal/protocol"
 )
 
-const (
-	// periodsPerInterval is the number of calls of DivideBudget per batch interval.
-	periodsPerInterval = 2
-	// gainExponent is the part of a prediction's error that one period corrects.
-	gainExponent     = 0.25
-	minGain, maxGain = 0.75, 2.0
-)
+// periodsPerInterval is the number of calls of DivideBudget per batch interval.
+const periodsPerInterval = 2
 
 // Stall says what a gateway refuses because batches do not settle.
 type Stall uint8
@@ -54,8 +48,6 @@ type Allocator struct {
 	accounts             []*Account
 	periodStarts         [periodsPerInterval]time.Duration
 	previousReserveUnits int64
-	// gain corrects the budget for the error of the last periods' predictions.
-	gain, previousBudget float64
 	// demands is scratch space.
 	demands []float64
 }
@@ -63,7 +55,7 @@ type Allocator struct {
 // NewAllocator returns an Allocator that keeps the envelopes that await a cut, each counted
 // as its slots plus one, within maxPendingSlots.
 func NewAllocator(maxPendingSlots int, batchInterval time.Duration) *Allocator {
-	a := &Allocator{maxPendingSlots: maxPendingSlots, gain: 1, shared: sharedLimit{total: tokenbucket.New(0, 0, maxBudgetUnits), light: tokenbucket.New(0, 0, maxBudgetUnits)}}
+	a := &Allocator{maxPendingSlots: maxPendingSlots, shared: sharedLimit{total: tokenbucket.New(0, 0, maxBudgetUnits), light: tokenbucket.New(0, 0, maxBudgetUnits)}}
 	a.grant.Store(&Grant{Level: float64(maxPendingSlots), Interval: batchInterval})
 	return a
 }
@@ -144,44 +136,35 @@ func (a *Allocator) SetStall(stall Stall) {
 // DivideBudget sets the level at which the traders are expected to send budgetUnits per
 // batch interval. Call it twice per interval.
 func (a *Allocator) DivideBudget(now, batchInterval time.Duration, budgetUnits float64, isOverloaded bool) {
-	hasRefused := a.shared.endPeriod(now, batchInterval, budgetUnits, isOverloaded)
 	previous, reserveUnits := a.GetGrant(), a.reserveUnits.Swap(0)
 	scale := float64(batchInterval) / float64(max(batchInterval, now-a.periodStarts[1]))
-	usedUnits, saturatedCount := a.measureDemands(now, scale, previous)
+	heavyUnits, saturatedCount := a.measureDemands(now, scale, previous, maxTraderShare*budgetUnits)
+	hasRefused := a.shared.endPeriod(now, batchInterval, budgetUnits, heavyUnits, isOverloaded)
 	budgetUnits -= min(scale*float64(reserveUnits+a.previousReserveUnits), budgetUnits/2)
-	a.updateGain(previous, usedUnits, budgetUnits)
-	level, isLimiting := computeLevel(a.gain*budgetUnits, a.demands, saturatedCount)
+	level, isLimiting := computeLevel(budgetUnits, a.demands, saturatedCount)
 	a.grant.Store(&Grant{max(level, lightUnits), batchInterval, isLimiting || hasRefused, previous.Stall})
 	a.periodStarts, a.previousReserveUnits = [...]time.Duration{now, a.periodStarts[0]}, reserveUnits
 }
 
-// updateGain allows for saturated traders that use less than the level, and for new ones.
-func (a *Allocator) updateGain(previous *Grant, usedUnits, budgetUnits float64) {
-	// usedUnits covers two periods, so it says nothing right after a large change.
-	isSteady := a.previousBudget < maxGain*budgetUnits && usedUnits < maxGain*budgetUnits && previous.Stall == NoStall
-	if !previous.IsLimiting {
-		a.gain = 1
-	} else if isSteady {
-		a.gain = min(max(a.gain*math.Pow(a.previousBudget/usedUnits, gainExponent), minGain), maxGain)
-	}
-	a.previousBudget = budgetUnits
-}
-
 // measureDemands sets a.demands to the rates of the traders that level does not limit, and counts the others.
-func (a *Allocator) measureDemands(now time.Duration, scale float64, grant *Grant) (usedUnits float64, saturatedCount int) {
+// In heavyUnits, each trader that is not light claims twice its rate, up to maxClaimUnits.
+func (a *Allocator) measureDemands(now time.Duration, scale float64, grant *Grant, maxClaimUnits float64) (heavyUnits float64, saturatedCount int) {
 	a.activated.HandleItems(func(account *Account) { a.accounts = append(a.accounts, account) })
 	a.demands = a.demands[:0]
 	a.accounts = slices.DeleteFunc(a.accounts, func(account *Account) bool {
 		recentUnits, isInDebt, isTracked := account.endPeriod(now, grant)
 		demand := scale * float64(recentUnits)
-		if usedUnits += demand; isInDebt || demand >= saturatedShare*grant.Level {
+		if recentUnits > lightUnits {
+			heavyUnits += min(2*demand, maxClaimUnits)
+		}
+		if isInDebt || demand >= saturatedShare*grant.Level {
 			saturatedCount++
 		} else {
 			a.demands = append(a.demands, demand)
 		}
 		return !isTracked
 	})
-	return usedUnits, saturatedCount
+	return heavyUnits, saturatedCount
 }
 
 // computeLevel returns the max-min fair level for demands and saturatedCount unlimited

@@ -80,6 +80,22 @@ func TestOverloadKeepsTheThroughputAndAShortQueue(t *testing.T) {
 	}
 }
 
+// Work before the cut adds no delay until it saturates, so a short delay implies no spare capacity.
+func TestOverloadBySignaturesDoesNotOscillate(t *testing.T) {
+	for _, verifyShare := range []float64{0.5, 0.9} {
+		for _, loadFactor := range []float64{2, 4} {
+			m := newModel(100, newSenderGroup(10, 6, 70), newSenderGroup(10_000, 0, 30))
+			m.verifyShare = verifyShare
+			m.run(3*time.Second, 0.5)
+			m.run(4*time.Second, loadFactor)
+			measured := m.run(6*time.Second, loadFactor)
+			t.Log(verifyShare, loadFactor, measured, m.groups[1].getAcceptedShare())
+			assert.Less(t, measured.maxDelay, 700*time.Millisecond)
+			assert.Greater(t, measured.utilization, 0.9)
+		}
+	}
+}
+
 func TestLossOfCapacityEndsInAShortQueue(t *testing.T) {
 	m := newReferenceModel()
 	m.run(3*time.Second, 0.8)
@@ -94,6 +110,15 @@ func TestFloodTakesNothingFromOtherLargeTraders(t *testing.T) {
 	flooder, makers := newSenderGroup(1, 6, 195), newSenderGroup(10, 4, 34)
 	require.Greater(t, newModel(100, flooder, makers).run(30*time.Second, 1).utilization, 0.9)
 	require.Equal(t, makers.offeredCount, makers.acceptedCount)
+}
+
+// The small traders ask for 80% of the capacity.
+func TestOneFloodDoesNotDisplaceSmallTraders(t *testing.T) {
+	flooder, small := newSenderGroup(1, 6, 120), newSenderGroup(20_000, 0, 80)
+	m := newModel(100, flooder, small)
+	m.run(5*time.Second, 1)
+	require.Greater(t, m.run(5*time.Second, 1).utilization, 0.9)
+	require.Equal(t, small.offeredCount, small.acceptedCount)
 }
 
 func TestTraderWithoutOrderCreditCanCancel(t *testing.T) {

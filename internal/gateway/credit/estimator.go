@@ -13,7 +13,10 @@ const (
 	// A batch is late if it takes entryIntervals more than that.
 	entryIntervals = 0.5
 	// correctionIntervals is the time over which it removes a deviation from that.
-	correctionIntervals = 4.0
+	correctionIntervals          = 3.0
+	minCorrection, maxCorrection = 0.5, 1.5
+	// A batch that met no queue implies a capacity of probeFactor times its size.
+	probeFactor = 1.25
 	// An overload ends after exitIntervals in which no trader was limited.
 	exitIntervals = 3
 	// A queue disproves the proven rate if it grows by growthIntervals after a late batch, or if it
@@ -175,27 +178,34 @@ func (e *Estimator) UpdateBudget(now time.Duration, pipeline Pipeline) float64 {
 	if !e.IsOverloaded(now) {
 		return max(e.getAdvertisedUnits(now, pipeline.BatchInterval), 2*e.provenUnits, minBudgetUnits)
 	}
-	return max(e.correctThroughput(excessIntervals, pipeline), e.scaleLastBatch(excessIntervals), e.getMinBudget())
+	return max(e.correctThroughput(now, excessIntervals, pipeline), e.getMinBudget())
 }
 
-// scaleLastBatch returns the size at which the last batch would have taken one interval. It ends
-// an underestimate quickly, which the throughput of limited batches would only confirm.
-func (e *Estimator) scaleLastBatch(excessIntervals float64) float64 {
-	const maxGrowth = 3.0
+// correctThroughput predicts the delay of the next envelope from the backlog. A measured delay shows
+// the effect of a budget only several batches later, so a budget that follows it oscillates.
+func (e *Estimator) correctThroughput(now time.Duration, excessIntervals float64, pipeline Pipeline) float64 {
 	if len(e.settled) == 0 {
 		return 0
 	}
-	return float64(e.settled[len(e.settled)-1].units) / max(queueIntervals+excessIntervals, 1/maxGrowth)
-}
-
-func (e *Estimator) correctThroughput(excessIntervals float64, pipeline Pipeline) float64 {
-	correction := min(max(1-excessIntervals/correctionIntervals, 0.5), 1.5)
-	throughput := e.computeThroughput(pipeline.BatchInterval)
-	if len(e.unsettled) > 0 && excessIntervals > 0 {
+	last, interval := e.settled[len(e.settled)-1], pipeline.BatchInterval
+	throughput := max(e.computeThroughput(interval), 1)
+	if excessIntervals < -entryIntervals {
+		// Without a queue, the mean only confirms the earlier budgets.
+		throughput = max(throughput, probeFactor*float64(last.units))
+	} else if excessIntervals > 0 && len(e.unsettled) > 0 {
 		// Until the first batch of a surge has settled, assume that it is half done.
 		throughput = max(throughput, float64(e.unsettled[0].units)/(2*(queueIntervals+excessIntervals)))
 	}
-	return correction * throughput
+	delay := time.Duration(float64(e.sumBacklogUnits(pipeline))/throughput*float64(interval)) - min(now-last.settledAt, interval)
+	return throughput * min(max(1-e.getExcessIntervals(delay, pipeline)/correctionIntervals, minCorrection), maxCorrection)
+}
+
+func (e *Estimator) sumBacklogUnits(pipeline Pipeline) int {
+	units := pipeline.PendingUnits
+	for _, cut := range e.unsettled {
+		units += cut.units
+	}
+	return units
 }
 
 // hasStandingQueue tells a lack of capacity from a stall, which delays one batch and then less and
@@ -223,11 +233,7 @@ func (e *Estimator) measureDelay(now time.Duration, pipeline Pipeline) time.Dura
 
 // isSurging reports whether more is unsettled than delay explains at the proven rate.
 func (e *Estimator) isSurging(delay time.Duration, pipeline Pipeline) bool {
-	units := pipeline.PendingUnits
-	for _, cut := range e.unsettled {
-		units += cut.units
-	}
-	return float64(units) > (surgeFactor*e.provenUnits+minBudgetUnits)*(1+float64(delay)/float64(pipeline.BatchInterval))
+	return float64(e.sumBacklogUnits(pipeline)) > (surgeFactor*e.provenUnits+minBudgetUnits)*(1+float64(delay)/float64(pipeline.BatchInterval))
 }
 
 // computeThroughput weights each batch by its size, because a small one says little about the capacity.

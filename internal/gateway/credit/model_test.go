@@ -40,6 +40,8 @@ type model struct {
 	// capacity is in units per millisecond. The matcher advertises advertisedShare of it, or nothing.
 	capacity, advertisedShare float64
 	extraLatency              time.Duration
+	// verifyShare is the part of an envelope's work that starts on its arrival, before the cut.
+	verifyShare float64
 
 	random    *rand.Rand
 	allocator *Allocator
@@ -88,18 +90,26 @@ func (m *model) offerEnvelopes(group *senderGroup, loadFactor float64) {
 	for group.dueUnits += loadFactor * group.unitsPerMS; group.dueUnits > 0; group.dueUnits -= float64(group.envelope.CreditUnits()) {
 		if group.offeredCount++; m.allocator.TryCharge(m.now, group.accounts[m.random.IntN(len(group.accounts))], &group.envelope) {
 			group.acceptedCount++
+			m.addWork(m.verifyShare * m.getWorkTime(group.envelope.CreditUnits()))
 		}
 	}
 }
 
-func (m *model) cutBatch() (clearTime time.Duration) {
+func (m *model) getWorkTime(units int) (nanoseconds float64) {
+	return float64(units) / m.capacity * float64(time.Millisecond)
+}
+
+func (m *model) addWork(nanoseconds float64) {
+	m.idleAt = max(m.idleAt, m.now) + time.Duration(nanoseconds)
+}
+
+func (m *model) cutBatch() (workTime time.Duration) {
 	envelopeCount, units := m.allocator.GetPending()
 	m.allocator.ReleasePending(envelopeCount, units)
-	clearTime = time.Duration(float64(units) / m.capacity * float64(time.Millisecond))
-	m.idleAt = max(m.idleAt, m.now) + clearTime
+	m.addWork((1 - m.verifyShare) * m.getWorkTime(units))
 	m.settlementTimes = append(m.settlementTimes, m.idleAt+modelLatency+m.extraLatency)
 	m.estimator.RecordCut(m.settledBatch+uint64(len(m.settlementTimes)), units, m.now)
-	return clearTime
+	return time.Duration(m.getWorkTime(units))
 }
 
 func (m *model) updateCredit() {

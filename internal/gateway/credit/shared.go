@@ -13,6 +13,8 @@ const (
 	// heavyShare of the budget is kept for the other traders. Light ones alone would fill
 	// the capacity with one signature per operation, and half as many operations would settle.
 	heavyShare = 1.0 / 3
+	// maxTraderShare is one trader's part of that, so that a single flood displaces few light traders.
+	maxTraderShare = 1.0 / 16
 	// totalTolerance lets the level, which is fair, be the limit that heavy traders reach first.
 	totalTolerance = 1.25
 )
@@ -23,11 +25,8 @@ type sharedLimit struct {
 	total, light tokenbucket.Bucket
 	// cancelUnits is the debt that cancels may cause. It is 0 outside an overload.
 	cancelUnits atomic.Int64
-	// heavyUnits and hasRefused cover the current period.
-	heavyUnits atomic.Int64
+	// hasRefused covers the current period.
 	hasRefused atomic.Bool
-	// previousHeavyUnits belongs to endPeriod.
-	previousHeavyUnits int64
 }
 
 func (l *sharedLimit) tryCharge(now time.Duration, units int, isLight, isCancel bool) bool {
@@ -45,18 +44,13 @@ func (l *sharedLimit) tryCharge(now time.Duration, units int, isLight, isCancel 
 	}
 	if l.total.Charge(now, units); isLight {
 		l.light.Charge(now, units)
-	} else {
-		l.heavyUnits.Add(int64(units))
 	}
 	return true
 }
 
-// endPeriod adopts a budget, and reports whether the last one refused anything.
-func (l *sharedLimit) endPeriod(now, batchInterval time.Duration, budgetUnits float64, isOverloaded bool) (hasRefused bool) {
-	heavyUnits := l.heavyUnits.Swap(0)
-	// Light traders may take what the heavy ones would not use even at twice their rate.
-	lightBudget := budgetUnits - min(heavyShare*budgetUnits, 2*float64(heavyUnits+l.previousHeavyUnits))
-	l.previousHeavyUnits = heavyUnits
+// endPeriod adopts a budget of which the heavy traders claim heavyUnits, and reports whether the last one refused anything.
+func (l *sharedLimit) endPeriod(now, batchInterval time.Duration, budgetUnits, heavyUnits float64, isOverloaded bool) (hasRefused bool) {
+	lightBudget := budgetUnits - min(heavyShare*budgetUnits, heavyUnits)
 	l.total.Configure(now, totalTolerance*budgetUnits/batchInterval.Seconds(), int(totalTolerance*budgetUnits))
 	l.light.Configure(now, lightBudget/batchInterval.Seconds(), int(lightBudget))
 	if isOverloaded {
