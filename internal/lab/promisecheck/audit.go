@@ -9,6 +9,7 @@ import (
 	"os/exec"
 
 	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/platform/objectstore"
 )
 
 // auditCluster has 'kiwara audit' recompute the certified results offline, without speculation. With an
@@ -18,7 +19,7 @@ func (r *runner) auditCluster(ctx context.Context) error {
 		return nil
 	}
 	if r.options.Archive {
-		if err := r.waitUntilArchived(ctx, func(status archiveStatus) bool { return status.ArchivedBatch >= r.record.lastBatch }, node.RoleLedger, node.RoleMatcher); err != nil {
+		if err := r.waitUntilArchived(ctx, func(status archiveStatus) bool { return status.Archive.ArchivedBatch >= r.record.lastBatch }, node.RoleLedger, node.RoleMatcher); err != nil {
 			return err
 		}
 		return runConcurrently(r.local.ListArchiveDirectories(), func(store string) error {
@@ -45,8 +46,8 @@ func (r *runner) runAudit(ctx context.Context, arguments ...string) error {
 }
 
 type archiveStatus struct {
-	ArchivedBatch uint64 `json:"archived_batch"`
-	PrunedBatch   uint64 `json:"pruned_batch"`
+	Archive     *objectstore.Status `json:"archive"`
+	PrunedBatch uint64              `json:"pruned_batch"`
 }
 
 // waitUntilPruned makes the final reads of the first batches come from the archive.
@@ -61,10 +62,10 @@ func (r *runner) waitUntilPruned(ctx context.Context) error {
 func (r *runner) waitUntilArchived(ctx context.Context, isReached func(archiveStatus) bool, roles ...node.Role) error {
 	return runConcurrently(r.local.NodeIDs(roles...), func(id node.ID) error {
 		return retryCall(ctx, func() error {
-			var details struct{ Archive *archiveStatus }
+			var details archiveStatus
 			status, err := r.local.Admin(id).GetStatus(ctx)
-			if err = cmp.Or(err, json.Unmarshal(status.Details, &details)); err == nil && details.Archive != nil && !isReached(*details.Archive) {
-				return fmt.Errorf("the archive of %s stays at %+v", id, *details.Archive)
+			if err = cmp.Or(err, json.Unmarshal(status.Details, &details)); err == nil && details.Archive != nil && !isReached(details) {
+				return fmt.Errorf("the archive of %s stays at %+v with pruned_batch %d", id, *details.Archive, details.PrunedBatch)
 			}
 			return err
 		})
