@@ -36,11 +36,35 @@ Credit was kept for its latency at the lower rate and its fairness in the model.
   the budget, and beyond that are refused although they are below the level.
 - **A proven rate is safe.** Delay without a surge counts as a fault, so that a gap refuses nothing. A trader could therefore prove a rate with cheap operations and keep it with expensive
   ones: in the model the queue grew without bound. A growing queue now disproves the rate.
-- **Throughput estimates the capacity.** While batches are limited, it only confirms the limit. The budget now also scales the last batch by its delay.
-- **The level predicts the traffic.** Saturated traders use less than it, and the model ran at 79% of its capacity. With a gain that corrects the prediction, and a slightly longer target queue, it runs at 99%.
+- **Throughput estimates the capacity.** While batches are limited, it only confirms the limit. Scaling the last batch by its delay ended that, and caused the oscillation below.
+- **The level predicts the traffic.** Saturated traders use less than it, and the model ran at 79% of its capacity. With a gain that corrects the prediction, and a slightly longer target queue, it ran at 99%.
+  The gain was later deleted: with the backlog correction, the model stays above 99% without it.
+
+## Oscillation
+
+A trace of the budget showed a cycle of 3 s between 4,000 and 20,000 units, at a capacity of about 8,000. Signatures are checked as chunks arrive, so they add no delay until
+they saturate. A short delay therefore tripled the budget, and the queue showed three batches later. The budget now follows the delay that the unsettled units predict, which
+responds within half a batch, and a batch without a queue raises the estimate by only a quarter.
+
+Seven matchers shared one vCPU of a busy host (load average up to 85), so the capacity itself varied about threefold. One gateway was offered 20,000 operations/s with one signature
+each, about 2.5 times the capacity. Old and new alternated, and the figures cover the last 7 s of 10. The first new run still had the gain.
+
+| Correction | Escrow: settled, thousands/s | p99, s | Trader reveals: settled | p99, s | Model: longest delay from 4 s after the onset |
+|---|---|---|---|---|---|
+| By the measured delay | 5.4, 6.4, 8.1 | 1.5, 2.0, 1.5 | 8.2 | 1.7 | 969 ms |
+| **By the backlog** | 7.4, 7.5, 7.3 | 1.7, 1.5, 1.4 | 11.9 | 1.2 | Under 700 ms |
+
+The differences between the real runs are within their noise, so the choice rests on the model. Three other changes did not help there. A level that grows by at most half per period
+refused large traders below their share. So did a correction over two intervals instead of three. A target queue of 200 ms lowered the utilization to 87% when costs varied by half.
+
+Two more defects were found by reading. One flooder could take the whole third that is kept for heavy traders, so small traders that asked for 80% of the capacity lost 16% of their orders.
+Each heavy trader now claims at most a sixteenth, and they lose none. And a token bucket that several session loops charged earned the differences between their clock readings again and again.
 
 ## What remains
 
+- Fairness and throughput conflict. At twice the reference rate, the small traders' signatures alone cost about the whole capacity. Strict max-min fairness would halve the settled operations.
+- Cancels do not strictly go last, since a trader's reserve is only one more level. With escrow above, 8 to 22% of cancels failed, and 62 to 63% of all operations.
+- A rate just above the capacity can count as proven. Its queue then looks like a fault until it reaches about 1 s: p99 was 2.0 s in one such run.
 - The first batches of a surge are cut before any delay shows. In the first 3 s of the runs above, p99 was 1.1 to 4.6 s, and the limiter's 1.8 to 3.3 s. No run met the target of 700 ms.
 - A ramp per trader would stop one flooder's first batches. It was not built, because the hot trader also rises fivefold between phases, and from nothing at a failover.
-- With escrow, an SDK must resend a refused envelope until it expires. One run, with eight vCPUs for the matchers on a contended host, had p99 of 6 to 7 s and was still overloaded 2 s after the load fell.
+- With escrow, resending refused envelopes until their expiry gave p99 of 6 to 7 s in one run. The SDK now resends once, and reports an envelope that is refused twice as expired.

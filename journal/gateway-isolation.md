@@ -31,6 +31,8 @@ traders' operations, with a gateway of 3 GB. After the changes below it failed n
 | Flood pings, empty fragments or empty frames, which no limit saw | Bytes outside messages are limited, and each frame is charged |
 | Hold file descriptors with HTTP connections that never upgrade | The oldest is closed |
 | Subscribe to 65,536 instruments that do not exist, on many connections | Lookups are charged, and an owner's identifiers are limited |
+| Leave four more waiting queries with each connection that it closes | An owner's total is limited |
+| Use the session loops free of charge, since each HTTP query is a new session | HTTP queries get no free request |
 | Pad waiting queries to 1 MiB with unknown fields | A query's length is limited |
 
 ## What remains
