@@ -21,7 +21,7 @@ const (
 	// An escrow matcher becomes busy when a cut exceeds minBusyShare of its capacity and the
 	// CPU utilization exceeds busyEntryUtilization. journal/throughput.md has the measurements.
 	minBusyShare                              = 0.2
-	busyEntryUtilization, busyExitUtilization = 0.85, 0.6
+	busyEntryUtilization, busyExitUtilization = 0.7, 0.5
 )
 
 // Advertiser measures clearing in credit units per batch interval, and divides that

@@ -61,7 +61,7 @@ func TestLargeEscrowCutsOnABusyMachineMakeTheMatcherBusy(t *testing.T) {
 		utilization float64
 		isBusy      bool
 	}{
-		{100_000, 1, 1, false}, {500_000, 1, 0.7, false}, {250_000, 1, 0.9, true}, {250_000, 1, 0.7, true}, {250_000, 1, 0.5, false},
+		{100_000, 1, 1, false}, {500_000, 1, 0.6, false}, {250_000, 1, 0.8, true}, {250_000, 1, 0.6, true}, {250_000, 1, 0.4, false},
 		{100_000, 1, 1, false}, {900_000, 0, 1, false},
 	} {
 		advertiser.MeasureCPUUtilization = func() float64 { return step.utilization }
