@@ -186,3 +186,88 @@ gateway, and some had neither. Above about 1,250,000/s, ordering also has a slow
 |---|---|---|
 | Random partitions, power losses and slow disks, then power loss on every node | b13e3a6 | Gap of 12.5 s, 4 of them without power. A slow disk during another ledger machine's restart stalled settlement for under 2 s |
 | Two matcher machines destroyed, a third run | f4264d3 | Ready after 9.0 and 7.5 s under load. A generator machine was lost too, so the run has no report and was not checked to its end |
+
+## Release 0.3.0
+
+The layouts resemble those of 0.2.0, with default settings and escrow unless stated. Each figure is one run of 12 to 25 s, so differences
+of 20 ms are noise. No run had a violation. The final runs are at the end.
+
+### 1,000,000 operations per second
+
+| Change | p50, p99, ms | Held past a cut | Ordering a cut, ms |
+|---|---|---|---|
+| None (ad266ef). The default limits refused 0.23%, so they were doubled | 319, 698 | 13% | 57 |
+| Larger limits, reserved heaps, and light clients flush once per batch | 312, 592 | 16% | 48 |
+| An envelope leaves at 128 operations (cc090e4) | 264, 421 | 4.8% | 26 |
+| The single flush up to 160 ms before the deadline instead of 100; at 200 ms | 276, 464; 300, 526 | 12%; 25% | 22 |
+| No single flush while the matchers have idle CPU | 260, 389 | 0.7% | 28 |
+| Holding for 5 to 100% of the slack instead of 50 to 100%; dropped | 263, 387 against 261, 396 | 1.0% | 26 |
+| Larger heaps on every role | 270, 400 | 1.3% | |
+
+A market maker held its whole batch until just before the deadline. Its gateway then had to send 20 MB at once, and the votes waited for those chunks.
+I first suspected fetches between the matchers, but there were only 62 in a run.
+
+The target of 325 ms leaves 125 ms after the wait for the cut. The medians already add up to more: ordering 28, exchanging shares 18, decrypting 6, clearing 30,
+certifying 6, the slowest ledger node 23, publishing 4, and about 25 between the client and the cut and back. The matcher's profile is flat, with clearing at 29% and no function above 9%.
+
+### 1,500,000 and 2,000,000
+
+| Change | 1,500,000: p99 | 2,000,000: settled, p99, failed |
+|---|---|---|
+| None, with larger limits | | 1,257,000, 3,813 ms, 33% |
+| Reserved heaps, single flush | | 1,588,000, 2,724 ms, 15% |
+| Flush at 128 operations, no single flush | | 1,114,000, 2,396 ms, 41% |
+| Single flush from 85% of a matcher's CPU; one retry of a refused envelope instead of 25 (e7cfa76) | 557 ms | 1,394,000, 3,682 ms, 21% |
+| Single flush always | | 1,741,000, 1,315 ms, 8.5% |
+| From 85%, with a matcher heap of 3.9 GiB instead of 1.6 (7427796) | 578 ms | 1,827,000, 696 ms, 7.2% |
+| From 70%, with larger heaps on every role | 481 ms | 1,924,000, 692 ms, 2.4% |
+
+Credit also changed between these rows. Light traders send 28% of the operations and nearly all envelopes, so refusing the heavy ones frees little CPU.
+With trader reveals, 1,500,000/s had a p99 of 607 ms, 580 with the wider holding range, and 549 with larger heaps.
+
+### 40,000 connections
+
+These machines allow 20,000 open files per process. Three gateways cannot hold 80,000 sockets: standby connections took the last ones, and other traders
+could not connect at all. The rows with three gateways therefore have no standby.
+
+| Gateways | Change | p99, ms | Failed |
+|---|---|---|---|
+| 3 of 4 cores | None. Half of a gateway's profile was TLS handshakes | 30,081 | 81% |
+| 6 processes on those 3 machines | With standby | 49,938 | 83% |
+| 3 on 4 of 8 cores, which leaves 4 to the tunnel | | 17,498 | 65% |
+| | An acknowledgment waits up to 40 ms for its settlement (755a247) | 8,815 | 42% |
+| | Also at most 50,000 socket writes per second | 545 | 0 |
+| | Neither, with limits on handshakes and retries (a871644) | 8,962 | 33% |
+| 3 of 4 cores | The same | 473 | 0 |
+| 6, half of them of 8 cores | None; waiting acknowledgments; those and paced writes | 300; 342; 328 | 0 |
+| | No shared certificate cache, which costs the generators 4 more cores | 316 | 0 |
+
+I expected CPU to be the limit, and more cores changed nothing. Each cut makes a gateway write 3,800 packets within 11 ms, the interface queue of about
+1,000 dropped 8% of them, and retransmissions, probes and reconnections then kept it full. Pacing proves that cause. It was not kept, because its rate
+belongs to this network and would delay every other. Waiting acknowledgments mostly timed out before their settlement, so they saved few packets, and were reverted.
+
+### Distance
+
+Traders 80 ms away with 0.5% loss needed no change: 452 ms. At three sites the time by which a chunk must leave depends on the leader, and held operations missed it.
+
+| Clients hold operations until | p99, ms | Held past a cut | Failed, all at the step in rate |
+|---|---|---|---|
+| 20 ms before the announced deadline | 662 | 5.5% | 0.05% |
+| 50 ms before it | 618 | 2.0% | 0.6% |
+| They hold none, for 19% more envelopes (6686f89) | 597 | 0.02% | 0 |
+
+### Simulator seeds and power loss
+
+About 89,000 seeds on ad266ef and a871644 had four failures, and two more were known. Each passed on its own commit with its fix alone.
+
+| Seed | Cause |
+|---|---|
+| 5118042 | After a failover, only the gateway that acknowledged first got the reveal. The other attested a miss, and an honest trader paid |
+| 6280087 | A gateway closed its sessions, its resent chunk was cut much later, and it attested those traders' misses |
+| 5070894 | An idle client asked for the subkeys of an ended epoch until its order was refused |
+| 5070219 | With two lying matchers, a restarted ledger node heard from too few to become ready, and polled only while idle |
+| 20288 | The simulator's own: a corrupted replay flipped a forgery's batch number into the one that it had signed with a quorum's keys |
+| 21010 | The simulator's own: a liar panicked on the other's corrupted request |
+
+The first power-loss run lost the nodes' configuration files, which its script had not synced. The second reported 525 wrong results, because the check's model lacked the
+documented limit of 64 key changes per batch, which a backlog reaches. With 4,096 traders the check's one process could not sign fast enough, so later runs have 256.
