@@ -1,6 +1,6 @@
 # Throughput with escrow on one machine
 
-"Zen 3" is a quiet VM with 32 vCPUs and no AVX-512. "Zen 5" was shared with other work. All runs are short (4 to 12 s per rate), and single unless stated.
+"Zen 3" is a VM with 32 vCPUs and no AVX-512, whose host was sometimes busy. "Zen 5" was shared with other work. All runs are short (4 to 12 s per rate), and single unless stated.
 
 The first runs on Zen 3 (ae5456c) settled 250,000 operations/s at p99 274 ms. Offered 1,000,000/s, they settled 276,000/s.
 
@@ -52,3 +52,21 @@ Trader reveals became slower. Three alternating runs against 6e720e5, the new si
 | 81c8d86 | 478, 451, 448 | 7.2, 2.0, 1.5 | 604, 543, 546 |
 
 The acknowledgment comes 22 ms later. The likely cause, not confirmed: the close, the commit and the ledger's heavier work now overlap the next cut, which delays the next close in turn.
+
+Holding no operation in the last 50 ms before a cut, instead of 20, gave 444 instead of 477 ms at 250,000/s for one more core. 100 ms gave 465, and 8% failed at 500,000/s.
+The host was busy during these single runs, so the margin stayed.
+
+Escrow at 250,000/s, one run each, with the busy signal from 85% CPU. None had a failure or a violation.
+
+| Workload | Seconds | p50, p99 ms |
+|---|---|---|
+| `peak`; the nodes used 13.4 cores | 60 | 186, 300 |
+| `peak` at 500,000/s | 8 | 248, 448 |
+| `peak_gateway_stalls` | 35 | 188, 412 |
+| `peak_two_lying` | 12 | 190, 343 |
+| `peak_two_wrong_shares` | 12 | 168, 270 |
+| `peak_distant_traders` | 12 | 341, 442 |
+| `peak_two_dead`, on a busy host | 12 | 200, 590 |
+| `peak_40000_connections`; the nodes used 15.6 cores | 12 | 232, 405 |
+
+On a busy host the last workload collapsed: 31% failed, and p99 was 14 s.
