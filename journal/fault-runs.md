@@ -97,4 +97,4 @@ or make correct ones diverge. It found three in the clients, and each has a test
 
 Two limits remain, neither reproduced. A primary's false cut outlasts a failover, so that client's orders fail until it is restarted.
 And shares and key vectors are authenticated only by their link. A restarted or wiped matcher accepts the links of replaced keys until its status shows
-their effective batch, so a replaced operator counts as a fault during that time.
+their effective batch, so a replaced operator counts as a fault during that time. That one was later [reproduced and fixed](promise-check.md#release-030).

@@ -200,3 +200,45 @@ previous recovery, which gave three violations that could not be attributed. A f
 Its first runs found two defects. In `gateways`, with seed 1 on 6e720e5, honest traders were charged the withholding fee 78 times.
 In `mixed`, with nodes built with `-race` that got about 0.27 cores each, nothing settled for over 90 s after two wiped matchers restarted:
 each other matcher had a saturated event loop and sent about 1,050 messages per second. CI runs that build only on 8 or more cores.
+
+## Release 0.3.0
+
+A model that wrote neither the system nor the check compared the check with the manuals. It also read the snapshot, certification, feed, replay,
+consensus and transport code, and most of the protocol and node packages.
+
+| Promise that was not checked | Now |
+|---|---|
+| Reserved and available funds; depth | Compared with the model at the read's batch, during the faults |
+| Proofs | Half of the final replays verify every record, and proofs of balances are compared with the model |
+| Anyone can recompute the results | `kiwara audit` ends every local run |
+| Pruned batches read the same, and each store holds every input | `--archive` |
+| Tolerable faults fail no read | Failed reads were ignored. They are now a violation |
+| Bounded memory, fairness, and that no client makes another's orders fail | Still only measured by `kiwara bench`; see [gateway-isolation.md](gateway-isolation.md) |
+| Venue controls, key replacements, moving shards, disaster recovery | Still only in their own tests |
+
+### Defects
+
+All three came from reading, and each has a test that failed first.
+
+| Defect | Fix |
+|---|---|
+| Two faulty matchers and one replaced key could make a lagging matcher log wrong envelope keys. Signature checks rely on the link in the same way | Each message carries the epoch of its link's key, and the ledger's batch decides whether that key counts. Signing the vectors would have added work to every batch, and covered only them |
+| After an amendment moved two replicas of a shard to nodes that did not run yet, a restarted matcher never signed. Three restarts halted the network | A majority of the nodes that serve the shard also ends the wait |
+| A faulty matcher could make a wiped one download the snapshot of a batch that a disaster recovery had voided | Such offers are ignored |
+
+One failure was an error of the check. In `lying` with escrow and seed 4101, nothing settled for 1.8 s and, in a second run, 2.6 s. The two flooding matchers'
+queues took 7 s to drain, so their shares were still delayed when two others began to send wrong ones. The next fault now waits until no peer is throttled.
+The limits are unchanged, and cover that wait.
+
+### Fault workloads
+
+All nine of `workloads/faults/` ran once in each mode with `--rate-scale 0.1`, on 568e7df (`one_gateway_down` with trader reveals just before the three fixes), at load averages
+of 30 to 197 on 32 cores. None had a violation or charged an honest trader.
+
+| Workload | Failed operations: `trader`, `escrow` |
+|---|---|
+| `one_gateway_down` | 0.010%, 0.003% |
+| `three_matchers_down`, `shard_stalled` | Only as overloaded or expired, while settlement was stopped or resuming |
+| The other six | None |
+
+A first run of `hot_ledger_wiped` with `--ledgers 10` stopped settlement for 4.7 s. With ten nodes, its two targets are a majority of some shards.
