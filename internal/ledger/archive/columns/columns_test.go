@@ -89,3 +89,21 @@ func TestMalformedColumnsWithValidChecksumsDoNotPanic(t *testing.T) {
 	}
 	require.Positive(t, errorCount)
 }
+
+func TestDecodingStopsAtATruncatedColumn(t *testing.T) {
+	const recordCount = 1000
+	var block coder
+	block.writeRaw(columnStructure, 0, 0, byte(protocol.SectionInstrument), listEnd)
+	block.writeRaw(columnSectionID, 0)
+	block.writeRaw(columnRecordKind, slices.Repeat([]byte{byte(protocol.RecordMarketData)}, recordCount)...)
+	for range 4 * recordCount {
+		block.writeValue(columnLevelCount, maxLevelCount)
+	}
+	var frames []byte
+	for _, content := range block.columns {
+		frames = objectstore.AppendFrame(frames, content)
+	}
+	decoded, err := Decode(frames, 1)
+	require.ErrorIs(t, err, errTruncatedColumn)
+	require.Less(t, len(decoded[0]), 16*maxLevelCount, "output of %d bytes of frames", len(frames))
+}

@@ -28,7 +28,7 @@ func (d *decoder) readSlice() []byte {
 
 func (d *decoder) readRecords() {
 	d.records = d.records[:0]
-	for tag := d.readRaw(columnRecordKind, 1); tag != nil && tag[0] != listEnd; tag = d.readRaw(columnRecordKind, 1) {
+	for tag := d.readRaw(columnRecordKind, 1); d.err == nil && tag[0] != listEnd; tag = d.readRaw(columnRecordKind, 1) {
 		kind := protocol.RecordKind(tag[0] &^ rawKindFlag)
 		d.records = d.appendPayload(append(d.records, byte(kind)), kind, tag[0]&rawKindFlag != 0)
 	}
