@@ -128,3 +128,9 @@ func TestDamagedReplicaIsReportedAndAnotherIsUsed(t *testing.T) {
 	_, err = Run(t.Context(), cluster.Genesis, cluster.Network, nil, nil)
 	require.ErrorContains(t, err, "none of a ledger node")
 }
+
+func TestRecordWithoutAHostedShardDoesNotEndTheAuditSilently(t *testing.T) {
+	cluster := runCluster(t, newHonestMatcher)
+	rewriteLedger(t, cluster, func(entry *ledgerrpc.Entry) { entry.Slices = entry.Slices[1:] })
+	require.Contains(t, auditNodes(t, cluster, node.Ledger(0)).String(), "FINDING: ledger:0: batch 25 has no slice of shard 0")
+}

@@ -37,6 +37,7 @@ type ledgerLog struct {
 	node     node.ID
 	readNext func() (*ledgerrpc.Entry, error, bool)
 	stopScan func()
+	shards   []int
 }
 
 func newLedgerAudit(genesis *protocol.Genesis, network *protocol.Network, sources []Source, report *Report) *ledgerAudit {
@@ -54,7 +55,7 @@ func newLedgerAudit(genesis *protocol.Genesis, network *protocol.Network, source
 				continue
 			}
 			readNext, stopScan := iter.Pull2(history.ScanEntries(directory))
-			audit.logs, report.Shards = append(audit.logs, ledgerLog{source.Node, readNext, stopScan}), append(report.Shards, assignment.Shards...)
+			audit.logs, report.Shards = append(audit.logs, ledgerLog{source.Node, readNext, stopScan, assignment.Shards}), append(report.Shards, assignment.Shards...)
 		}
 	}
 	slices.Sort(report.Shards)
@@ -97,7 +98,7 @@ func (a *ledgerAudit) checkNextBatch() (*ledgerrpc.Entry, error) {
 	slices.SortFunc(merged.Slices, func(a, b ledgerrpc.Slice) int { return a.Shard - b.Shard })
 	merged.Slices = slices.CompactFunc(merged.Slices, func(a, b ledgerrpc.Slice) bool { return a.Shard == b.Shard })
 	if len(a.logs) == 0 || len(merged.Slices) < len(a.report.Shards) {
-		return nil, io.EOF
+		return nil, cmp.Or(a.checkHostedShards(merged), io.EOF)
 	}
 	a.previousDigest = merged.Certificate.Header.Digest(a.network)
 	var err error
@@ -109,6 +110,18 @@ func (a *ledgerAudit) checkNextBatch() (*ledgerrpc.Entry, error) {
 		err = cmp.Or(err, checkZeroSum(merged))
 	}
 	return merged, err
+}
+
+// checkHostedShards returns an error if merged lacks a shard whose current host has a record of the batch.
+func (a *ledgerAudit) checkHostedShards(merged *ledgerrpc.Entry) error {
+	for _, log := range a.logs {
+		for _, shard := range ledgerrpc.ListHostedShards(a.network, log.node.Index) {
+			if slices.Contains(log.shards, shard) && len(merged.SelectShards([]int{shard}).Slices) == 0 {
+				return fmt.Errorf("%s: batch %d has no slice of shard %d; if the shard has moved, pass the amendments with --amendment", log.node, merged.Batch(), shard)
+			}
+		}
+	}
+	return nil
 }
 
 // mergeEntry verifies one node's record and adds its slices to merged.
