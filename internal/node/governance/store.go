@@ -25,7 +25,7 @@ type store struct {
 }
 
 func (s *store) read() ([]protocol.LiveAmendment, error) {
-	directory, err := s.root.Sub(directoryName)
+	directory, err := s.root.OpenSub(directoryName)
 	if err != nil {
 		return nil, err
 	}

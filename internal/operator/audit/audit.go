@@ -18,6 +18,7 @@ import (
 
 	"kiwara.example/kiwara/internal/matcher/certify"
 	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/node/governance"
 	"kiwara.example/kiwara/internal/platform/storage"
 	"kiwara.example/kiwara/internal/protocol"
 )
@@ -78,6 +79,11 @@ func Run(ctx context.Context, genesis *protocol.Genesis, network *protocol.Netwo
 		return nil, fmt.Errorf("got %d data directories and none of a ledger node, expected at least one for the certified results", len(sources))
 	}
 	report := &Report{ShardCount: network.Parameters.ShardCount, Findings: []string{}}
+	for _, source := range sources {
+		if err := governance.AdoptStored(network, source.FS); err != nil {
+			report.addFinding("%s: %v", source.Node, err)
+		}
+	}
 	ledger := newLedgerAudit(genesis, network, sourcesByRole[node.RoleLedger], report)
 	defer ledger.closeLogs()
 	var replays []*replayAudit

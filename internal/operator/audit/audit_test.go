@@ -12,6 +12,7 @@ import (
 	"kiwara.example/kiwara/internal/matcher"
 	"kiwara.example/kiwara/internal/matcher/matchertest"
 	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/node/governance"
 	"kiwara.example/kiwara/internal/node/nodetest"
 	"kiwara.example/kiwara/internal/platform/storage/memoryfs"
 	"kiwara.example/kiwara/internal/protocol"
@@ -133,4 +134,18 @@ func TestRecordWithoutAHostedShardDoesNotEndTheAuditSilently(t *testing.T) {
 	cluster := runCluster(t, newHonestMatcher)
 	rewriteLedger(t, cluster, func(entry *ledgerrpc.Entry) { entry.Slices = entry.Slices[1:] })
 	require.Contains(t, auditNodes(t, cluster, node.Ledger(0)).String(), "FINDING: ledger:0: batch 25 has no slice of shard 0")
+}
+
+func TestStoredRecoveryIsAdoptedFromALedgerDirectory(t *testing.T) {
+	cluster := runCluster(t, newHonestMatcher)
+	recovered := cluster.Network.Clone()
+	rewriteLedger(t, cluster, func(entry *ledgerrpc.Entry) {
+		recovery := protocol.Recovery{LastBatch: 24, ResultDigest: entry.Certificate.Header.Previous, TimeMS: entry.Certificate.Header.TimeMS}
+		protocoltest.Amend(recovered, 100, recovery.Change())
+		*entry = *ledgerrpc.FindPlaceholder(recovered, 25)
+	})
+	require.NoError(t, governance.WriteStored(cluster.Directories[node.Ledger(0)], recovered.LiveAmendments()))
+	report := auditNodes(t, cluster, node.Ledger(0))
+	require.Empty(t, report.Findings)
+	require.EqualValues(t, 25, report.LastBatch)
 }

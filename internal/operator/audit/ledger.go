@@ -117,7 +117,7 @@ func (a *ledgerAudit) checkHostedShards(merged *ledgerrpc.Entry) error {
 	for _, log := range a.logs {
 		for _, shard := range ledgerrpc.ListHostedShards(a.network, log.node.Index) {
 			if slices.Contains(log.shards, shard) && len(merged.SelectShards([]int{shard}).Slices) == 0 {
-				return fmt.Errorf("%s: batch %d has no slice of shard %d; if the shard has moved, pass the amendments with --amendment", log.node, merged.Batch(), shard)
+				return fmt.Errorf("%s: batch %d has no slice of shard %d, which the node hosts", log.node, merged.Batch(), shard)
 			}
 		}
 	}
