@@ -98,3 +98,17 @@ or make correct ones diverge. It found three in the clients, and each has a test
 Two limits remain, neither reproduced. A primary's false cut outlasts a failover, so that client's orders fail until it is restarted.
 And shares and key vectors are authenticated only by their link. A restarted or wiped matcher accepts the links of replaced keys until its status shows
 their effective batch, so a replaced operator counts as a fault during that time. That one was later [reproduced and fixed](promise-check.md#release-030).
+
+## Third review of changed tests
+
+By a model that wrote none of these changes.
+
+| Change | Verdict |
+|---|---|
+| The forged header differs from the real one in four bytes, not one | As strict. With one, a simulated bit flip turned the forgery back into the valid certificate |
+| The `wrong-keys` liar passes on a request that it cannot decode | No check changed. It panicked before |
+| The promise check models the limits on key changes and transfers | Stricter: it now requires `limit_exceeded` at exactly those counts |
+| The promise check lets a flood drain before the next fault | As strict: the limits cover the wait. Without it four matchers were faulty at once |
+| The history is incomplete until the generator's watcher has recorded the batch | As strict. The P4 violations that it removes came from the recorder |
+| The monitor starts at a recovery's base height | As strict, with the new violation for a finalization below it |
+| The disruptive client keeps 65,536 resting orders pending, the new limit per batch | Somewhat weaker: an order is pending for more than one batch, so it sends below the allowed rate |
