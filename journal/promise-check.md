@@ -242,3 +242,12 @@ of 30 to 197 on 32 cores. None had a violation or charged an honest trader.
 | The other six | None |
 
 A first run of `hot_ledger_wiped` with `--ledgers 10` stopped settlement for 4.7 s. With ten nodes, its two targets are a majority of some shards.
+
+### Result
+
+On b92df82 with seed 5303, at 2,000 operations/s and with the time limits, twelve runs had no violation: the five scenarios with faults in each mode (`mixed` with `--archive`),
+`mixed --amend`, and `none` with escrow. They covered 63 faults, 1,973 batches, 670,765 operations and 83,318 reads, at load averages of 50 to 73.
+Every honest envelope was applied in `tolerable` and `lying`. In `gateways` and `no-quorum`, 276 honest envelopes were unrevealed, and all were excused.
+
+Three later commits changed the audit and the archive's decoder. On the last, 1b504ac, `mixed` passed again with seed 6007: with `--archive` in each mode, with `--amend`, and with escrow.
+On 82122ef, three runs of 15 faults each at 10,000 operations/s had also passed.
