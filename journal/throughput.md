@@ -70,3 +70,19 @@ Escrow at 250,000/s, one run each, with the busy signal from 85% CPU. None had a
 | `peak_40000_connections`; the nodes used 15.6 cores | 12 | 232, 405 |
 
 On a busy host the last workload collapsed: 31% failed, and p99 was 14 s.
+
+## Trader reveals against 6e720e5
+
+`peak` at 250,000/s for 7 to 12 s on the shared Zen 5, at b92df82. The load average was 29 to 89, and affected the latency more than any change did.
+
+In the quietest pair, p50 and p99 were 286 and 386 ms at 6e720e5, and 289 and 389 ms now. Matchers (5.3 cores) and gateways (2.0) were equal, and the ledger used 1.3 cores instead of 1.0.
+So the regression needs a shortage of CPU. In a busier pair, p99 was 417 against 601 ms, and 3% of the operations were held past their cut instead of under 0.5%.
+The time from acknowledgment to publication rose from 174.5 to 180.5 ms, mostly in the commit and the ledger, which moves the settlement towards the next cut.
+No function dominates the difference between the profiles. Capturing a checkpoint fell from 37 to 4.5 ms.
+
+| Guess | Measurement | Change, and its gain by itself | Kept |
+|---|---|---|---|
+| A client's only round-trip sample is from its handshake, so its deadline is early | Wrong: the median is 3 ms, from 5 samples | Three more probes: 2.6% held past a cut instead of 2.4% | No |
+| The announcement queues with the acknowledgments, so the deadline is late | It is 6 ms late at the median and 13 ms at p95, of a margin of 20 ms | Hold nothing from 40 ms before the deadline to 5 ms after, instead of 20 and 10: p99 714, 529, 792, 435, 405 ms against 695, 639, 507, 389. With escrow 1255, 1194 against 365, 551 | No |
+
+The wider margin also cost 3% of the operations per signature. 6e720e5 gave 455, 810 and 386 ms between those runs, so they prove neither a gain nor a loss.
