@@ -271,3 +271,28 @@ About 89,000 seeds on ad266ef and a871644 had four failures, and two more were k
 
 The first power-loss run lost the nodes' configuration files, which its script had not synced. The second reported 525 wrong results, because the check's model lacked the
 documented limit of 64 key changes per batch, which a backlog reaches. With 4,096 traders the check's one process could not sign fast enough, so later runs have 256.
+
+### Final runs on e114bd6
+
+Rows ran side by side on disjoint machines. Each entry is the p99 in ms and the failed share of one run of 60 s.
+
+| Row | Machines | Runs |
+|---|---|---|
+| 1,000,000/s | A | 426, 0; 399, 0; 427, 0 |
+| 2,000,000/s | A | 1,036, 4.1%; 916, 0; 1,432, 5.1% |
+| 1,500,000/s | B | 1,649, 0.32%; 838, 0.12%; 802, 0.76% |
+| 1,500,000/s, trader reveals | B | 1,722, 2.0%; 764, 1.1%; 714, 0.75%. Honest fees: 3,991, 2,547, 7,448 |
+| The same, added after B's first run | A | 555, 0.045%; 537, 0.021%. Honest fees: 32, 0 |
+| 40,000 connections, 8 gateways | C | 321, 0; 315, 0; 313, 0. Without the cache 316, 0 |
+| 40,000 connections, 3 gateways | C | 58,917, 82%; 66,322, 86%; 65,733, 80% |
+| Distant traders | D | 455, 0; 461, 0; 450, 0 |
+| Three sites | D | 631, 0.36%; 603, 0; 596, 0 |
+
+The short runs were too favourable: three gateways that had passed once collapsed every time. Above 700,000/s the checker also falls behind, and the generators
+then buffer their history, which may add stalls of their own. Why B was worse than A was not established, nor why the first run at three sites refused orders for 30 s.
+
+B's second run with trader reveals had 645 reports of P7, of which those listed are in one batch and on the hot trader's connection. Seed 10321853 gives the same report.
+There, two reveals left together for one gateway and did not count, and the other gateway then acknowledged only the later envelope, whose second reveal counted. The checker knows
+only the first time of sending, so since a871644 that rule is wrong after a failover. It is not corrected yet, and the real run was not traced. The second collapsed run reported P8 once, because clients saw a settlement 11 s late.
+
+The power-loss runs applied 13.4 million operations with escrow and 13.2 million with trader reveals. In the latter, 5,617 honest envelopes were unrevealed and only 2,629 of them excused, though nobody was charged.
