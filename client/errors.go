@@ -1,6 +1,7 @@
 package client
 
 import (
+	"errors"
 	"fmt"
 
 	"kiwara.example/kiwara/internal/trader/clientconn"
@@ -40,6 +41,13 @@ func (e *EnvelopeError) Error() string {
 }
 
 func (e *EnvelopeError) Unwrap() error { return e.Cause }
+
+// IsOverloaded reports whether err is a refusal because of overload. It had no effect, and a later attempt may succeed.
+func IsOverloaded(err error) bool {
+	failure, _ := errors.AsType[*EnvelopeError](err)
+	refusal, _ := errors.AsType[*Error](err)
+	return failure != nil && failure.Status == StatusRefused && refusal.GetCode() == kiwarav1.ErrorCode_ERROR_CODE_OVERLOADED
+}
 
 // OperationError reports the first operation of a submission that clearing rejected.
 type OperationError struct {

@@ -112,3 +112,11 @@ By a model that wrote none of these changes.
 | The history is incomplete until the generator's watcher has recorded the batch | As strict. The P4 violations that it removes came from the recorder |
 | The monitor starts at a recovery's base height | As strict, with the new violation for a finalization below it |
 | The disruptive client keeps 65,536 resting orders pending, the new limit per batch | Somewhat weaker: an order is pending for more than one batch, so it sends below the allowed rate |
+
+## A false report of P7
+
+Seed 10321853 reported a reveal as overtaken by the one behind it. Both had left together through a failing gateway, and the SDK repeated only the second
+through another. The rule assumed one path, so it now skips a pair whose later reveal was repeated. The seed failed before that change and passes after it.
+One run at 1,500,000/s had 645 reports that look the same, and were not traced.
+
+On two shared cores, the CLI's retried transfer was refused directly after three matchers resumed. The test is unchanged: the CLI now submits again for 5 s, as the FIX bridge does.

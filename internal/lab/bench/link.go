@@ -11,7 +11,7 @@ import (
 )
 
 // linkVersion changes with the messages below and with the history encoding.
-const linkVersion = 2
+const linkVersion = 3
 
 // link is the TCP connection between the coordinator and one generator. The
 // coordinator sends an assignment, commandStart and commandStop, in that order.

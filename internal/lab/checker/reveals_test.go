@@ -26,7 +26,10 @@ func TestUnrevealedIsComparedWithWhatTheClientSent(t *testing.T) {
 		"timely and rarely lost": {maxLossBatches, revealAfter(time.Millisecond), ""},
 		"timely and often lost":  {maxLossBatches + 1, revealAfter(time.Millisecond), "first half of the window"},
 		"overtaken":              {1, func(rejected, applied *history.Envelope) { rejected.RevealedAt = applied.RevealedAt }, "right behind"},
-		"closed early":           {1, func(rejected, _ *history.Envelope) { rejected.FinishedAt -= 20 * time.Millisecond }, "within the reveal window"},
+		"overtaken by a repetition": {1, func(rejected, applied *history.Envelope) {
+			rejected.RevealedAt, applied.IsRevealRepeated = applied.RevealedAt, true
+		}, ""},
+		"closed early": {1, func(rejected, _ *history.Envelope) { rejected.FinishedAt -= 20 * time.Millisecond }, "within the reveal window"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := newRecorder(t, protocoltest.NewGenesis(), 0)

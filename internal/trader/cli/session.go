@@ -119,7 +119,7 @@ func (f *submitFlags) executeOperations(ctx context.Context, s *session, operati
 		}
 		defer release()
 	}
-	submission, err := s.Submit(s.trader, operations...)
+	submission, err := s.submitWithRetries(ctx, operations)
 	if err != nil {
 		return nil, err
 	}
@@ -143,6 +143,26 @@ func (f *submitFlags) executeOperations(ctx context.Context, s *session, operati
 		return nil, fmt.Errorf("the operation took effect, but --save-acknowledgment failed: %w", saveErr)
 	}
 	return result, nil
+}
+
+// submitWithRetries submits operations again while they are refused as overloaded, for up to overloadRetryTimeout.
+func (s *session) submitWithRetries(ctx context.Context, operations []client.Operation) (*client.Submission, error) {
+	const overloadRetryTimeout, retryInterval = 5 * time.Second, 100 * time.Millisecond
+	for deadline := time.Now().Add(overloadRetryTimeout); ; {
+		submission, err := s.Submit(s.trader, operations...)
+		failure := err
+		if err == nil {
+			_, failure = submission.WaitAcknowledged(ctx)
+		}
+		if !client.IsOverloaded(failure) || time.Now().After(deadline) {
+			return submission, err
+		}
+		select {
+		case <-time.After(retryInterval):
+		case <-ctx.Done():
+			return nil, failure
+		}
+	}
 }
 
 // runOperation executes the operation that build returns, and prints its batch and the IDs that it assigned.

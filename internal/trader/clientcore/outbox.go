@@ -78,7 +78,7 @@ func (o *outbox) sendReveals(target sender, envelopes []*Envelope) {
 			panic(fmt.Sprintf("reveal of envelope %s precedes its acknowledgment", envelope.ID))
 		}
 		if !envelope.IsEscrowed() {
-			if envelope.RevealedAt.IsZero() {
+			if envelope.IsRevealRepeated = !envelope.RevealedAt.IsZero(); !envelope.IsRevealRepeated {
 				envelope.RevealedAt = now
 			}
 			reveal := envelope.buildReveal()

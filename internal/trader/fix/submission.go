@@ -7,7 +7,6 @@ import (
 
 	"kiwara.example/kiwara/client"
 	"kiwara.example/kiwara/internal/protocol"
-	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
 )
 
 // overloadRetryTimeout is how long after its arrival a request that a gateway refused as overloaded is submitted
@@ -63,9 +62,8 @@ func (b *bridge) handleEnvelope(envelope *client.Envelope) {
 
 // handleFailure may submit a request a second time, because a refused envelope is final and had no effect.
 func (b *bridge) handleFailure(err error, tags []int64) {
-	failure, _ := errors.AsType[*client.EnvelopeError](err)
 	refusal, _ := errors.AsType[*client.Error](err)
-	isOverloaded := failure != nil && failure.Status == client.StatusRefused && refusal.GetCode() == kiwarav1.ErrorCode_ERROR_CODE_OVERLOADED
+	isOverloaded := client.IsOverloaded(err)
 	retryTime := time.Now().Add(max(retryInterval, time.Duration(refusal.GetRetryAfterMs())*time.Millisecond))
 	var retriedIDs, failedIDs []uint64
 	for _, operationTag := range slices.Compact(slices.Clone(tags)) {
