@@ -35,6 +35,7 @@ func TestEndToEnd(t *testing.T) {
 		"no operation fails across mode and epoch switches": testModeSwitches,
 	})
 	t.Run("a large batch arrives in order", func(t *testing.T) {
+		t.Parallel()
 		// On a slow machine, the backlog behind the first orders would otherwise make the gateway refuse the last.
 		testLargeBatch(t, startCluster(t, executable, func(parameters *protocol.Parameters) {
 			parameters.MaxUnsettledBatches, parameters.MaxExpiryBatches = 100, 200

@@ -116,7 +116,8 @@ By a model that wrote none of these changes.
 ## A false report of P7
 
 Seed 10321853 reported a reveal as overtaken by the one behind it. Both had left together through a failing gateway, and the SDK repeated only the second
-through another. The rule assumed one path, so it now skips a pair whose later reveal was repeated. The seed failed before that change and passes after it.
+through another. The rule assumed one path, so it now skips a pair whose later reveal was repeated without the earlier one. A second reader found that the first
+correction, which skipped every repeated reveal, was weaker than necessary. The seed failed before that change and passes after it.
 One run at 1,500,000/s had 645 reports that look the same, and were not traced.
 
 On two shared cores, the CLI's retried transfer was refused directly after three matchers resumed. The test is unchanged: the CLI now submits again for 5 s, as the FIX bridge does.

@@ -42,7 +42,7 @@ func (c *Checker) checkUnrevealed(batch *observedBatch) {
 				envelope.FinishedAt-earliestStart, window)
 		case envelope.RevealedAt == 0:
 		case nextOpened != nil && nextOpened.Trader == envelope.Trader && nextOpened.RevealedAt == envelope.RevealedAt &&
-			!envelope.Behavior.AffectsReveal() && !nextOpened.IsRevealRepeated:
+			!envelope.Behavior.AffectsReveal() && nextOpened.RevealRepeatedAt <= envelope.RevealRepeatedAt:
 			c.addEnvelopeViolation(PromiseTimelyReveals, envelope, "is unrevealed, but the reveal of nonce %d, which was sent right behind its own, counted", nextOpened.Nonce)
 		case envelope.RevealedAt-earliestStart < window/2:
 			timely = envelope

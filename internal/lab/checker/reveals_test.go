@@ -27,8 +27,11 @@ func TestUnrevealedIsComparedWithWhatTheClientSent(t *testing.T) {
 		"timely and often lost":  {maxLossBatches + 1, revealAfter(time.Millisecond), "first half of the window"},
 		"overtaken":              {1, func(rejected, applied *history.Envelope) { rejected.RevealedAt = applied.RevealedAt }, "right behind"},
 		"overtaken by a repetition": {1, func(rejected, applied *history.Envelope) {
-			rejected.RevealedAt, applied.IsRevealRepeated = applied.RevealedAt, true
+			rejected.RevealedAt, applied.RevealRepeatedAt = applied.RevealedAt, applied.RevealedAt+1
 		}, ""},
+		"overtaken although both were repeated": {1, func(rejected, applied *history.Envelope) {
+			rejected.RevealedAt, rejected.RevealRepeatedAt, applied.RevealRepeatedAt = applied.RevealedAt, applied.RevealedAt+1, applied.RevealedAt+1
+		}, "right behind"},
 		"closed early": {1, func(rejected, _ *history.Envelope) { rejected.FinishedAt -= 20 * time.Millisecond }, "within the reveal window"},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -21,7 +21,7 @@ const repeatInterval = 50
 
 // regressionSeeds once failed under the simulate command. Their genesis, faulty nodes
 // and first faults stay the same when the code changes, but their timing does not.
-var regressionSeeds = []uint64{1006692, 1017290, 1018746, 1035649, 1037637, 1063746, 1072125}
+var regressionSeeds = []uint64{10321853, 1006692, 1017290, 1018746, 1035649, 1037637, 1063746, 1072125}
 
 var (
 	firstSeed = flag.Uint64("first-seed", 1, "first seed of TestSeeds")

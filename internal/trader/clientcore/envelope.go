@@ -74,8 +74,8 @@ type Envelope struct {
 
 	// The time of a step that did not happen is zero.
 	SealedAt, AcknowledgedAt, RevealedAt, DoneAt time.Time
-	// IsRevealRepeated is set if the reveal was sent again after RevealedAt.
-	IsRevealRepeated bool
+	// RevealRepeatedAt is the last time at which the reveal was sent again.
+	RevealRepeatedAt time.Time
 
 	sender *traderState
 	salt   protocol.Salt

@@ -78,8 +78,10 @@ func (o *outbox) sendReveals(target sender, envelopes []*Envelope) {
 			panic(fmt.Sprintf("reveal of envelope %s precedes its acknowledgment", envelope.ID))
 		}
 		if !envelope.IsEscrowed() {
-			if envelope.IsRevealRepeated = !envelope.RevealedAt.IsZero(); !envelope.IsRevealRepeated {
+			if envelope.RevealedAt.IsZero() {
 				envelope.RevealedAt = now
+			} else {
+				envelope.RevealRepeatedAt = now
 			}
 			reveal := envelope.buildReveal()
 			encoded = reveal.Append(encoded)
