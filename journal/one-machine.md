@@ -44,3 +44,45 @@ Each miss had its own cause. Zen 3, settlement p99 in ms; each step also include
 | Paired SHA-256, later copying in admission, more threads, spread flushes | | 470, 451, 450 | 508 (0.8% failed), 441, 453 | 436, 435, 425 |
 
 Zen 5's host took 7 of its 32 vCPUs on some days, and runs beside builds at the lowest priority failed 30% to 50%. It served only for profiles.
+
+## Runs for release 0.3.0
+
+Zen 3. Both modes on the same traffic: `peak --time-scale 0.2` at b92df82, alternating with 6e720e5, in run order.
+
+| Run | Seeds | p50, ms | p99, ms | Nodes' cores | Failed, % |
+|---|---|---|---|---|---|
+| Escrow, 250,000/s | 29875, 13213, 15901 | 187, 184, 174 | 293, 289, 279 | 12.4, 12.3, 11.5 | 0 |
+| Trader, 250,000/s | 22149, 1221, 12622 | 387, 366, 337 | 553, 502, 466 | 12.8, 12.4, 10.9 | 0 |
+| 6e720e5, 250,000/s | 16510, 21373, 6901 | 315, 306, 300 | 422, 409, 404 | 11.4, 10.5, 10.0 | 0 |
+| Trader, 800,000/s | 2919, 27880, 5694 | 862, 679, 614 | 1573, 1053, 897 | 19.4, 20.2, 21.5 | 53, 39, 19 |
+| 6e720e5, 600,000/s | 470, 19212, 276 | 511, 629, 377 | 803, 1035, 544 | 20.1, 18.6, 17.9 | 2.8, 3.3, 0 |
+
+Escrow lowers the median p99 by 213 ms at equal CPU, and settles the withheld 5% too. Bytes were not measured. With four gateway pauses, trader reveals
+lost 23,462 acknowledged operations and escrow none. The p99 of trader reveals is 1.23 times that of 6e720e5. Seed 27880 charged 1,312 units of honest fees.
+
+The other runs have 3 s of warm-up, and the lengths in [benchmarks.md](../docs/benchmarks.md#one-machine). The host was overloaded at 25935fd.
+
+| Commit | Run and its faults | Seed | p50, p99, p99.9, max, ms | Notes |
+|---|---|---|---|---|
+| b417383 | Disruptive clients, 5 s each | 16217 | | Timeout of 85 s; settlement slowed to 32 batches in 10 s |
+| | Overload: 600,000/s for 3 s | 3924 | 501, 1057, 1354, 4967 | 16% failed |
+| | Then 1,200,000/s | | 977, 4948, 5628, 6660 | p99 5.3 s in the next 3 s at 300,000/s |
+| | Then 2,400,000/s | | 5521, 11616, 11682, 11746 | p99 11 s in the next 3 s |
+| | Full restart | 32400 | 1444, 5300, 6447, 7403 | Nodes caught up in 2.1 to 2.5 s, one in 6.7; then p99 373 |
+| | Wiped, 7 s apart | 1648 | 179, 310, 380, 539 | Matcher caught up in 2.5 s, replica in 1.1 |
+| | Four gateway stalls | 5984 | 176, 412, 490, 657 | |
+| | The same, trader | 29235 | 198, 406, 510, 687 | |
+| | Two dead for 8 s | 13299 | 187, 371, 454, 596 | Caught up in 2.7 s |
+| | Two lying, `--time-scale 0.25` | 2877 | 194, 353, 394, 533 | |
+| | Wrong shares for 10 s | 28901 | 173, 276, 292, 444 | |
+| | Distant traders | 21874 | 343, 445, 464, 620 | |
+| c28830b | 40,000 connections | 24507 | 560, 15548, 15942, 16838 | First run on a new VM |
+| | Single signature | 26767 | 530, 2875, 5939, 6210 | Matchers used 16.8 cores |
+| | 500,000/s | 16414 | 268, 688, 841, 1261 | 0.87% failed |
+| | | 15302 | 279, 1006, 1303, 1620 | 0.78% |
+| | | 16982 | 278, 765, 1073, 1322 | 0.45% |
+| | Disruptive clients, 5 s each | 866 | | p99 in the file's order: 541, 317, 296, 1122, 523, 1190; gap 716 ms; gateway RSS 623 MiB |
+| 25935fd | New epoch | 18182 | | Timeout of 55 s, after the load had ended |
+| | Silent gateway | 26098 | 705, 2650, 5251, 6513 | |
+| | Killed gateway | 31574 | 217, 627, 746, 938 | |
+| | Leader killed once, paused once | 19510 | 305, 737, 913, 1077 | Gap 613 ms |
