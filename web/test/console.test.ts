@@ -37,7 +37,7 @@ async function setBehaviour(matcher: number, state: string): Promise<void> {
 test("batches, shards and charts show live data", async () => {
   const settledRow = findRows("Recent batches").filter({ hasText: "settled" }).nth(3);
   await settledRow.waitFor();
-  assert((await settledRow.locator(".signed").count()) >= 10);
+  await settledRow.locator(".signed").nth(9).waitFor();
   assert.equal(await page.getByLabel("Shard lag").getByRole("listitem").count(), 32);
   await page.getByRole("img", { name: "Clearing price by batch" }).waitFor();
   await page.getByRole("img", { name: "Supply and demand curves" }).waitFor();
