@@ -116,18 +116,27 @@ func wrapOverload(err error) error {
 	return err
 }
 
-// WaitAcknowledged returns the verified acknowledgment. The error is an *EnvelopeError.
+// WaitAcknowledged returns the verified acknowledgment. The error is an *EnvelopeError. If a failing
+// gateway loses the acknowledgment of an applied envelope, it has StatusUnknown, and WaitSettled succeeds.
 func (s *Submission) WaitAcknowledged(ctx context.Context) (*Acknowledgment, error) {
 	select {
 	case <-s.signals.Acknowledged:
-	case <-s.signals.Done:
 	case <-ctx.Done():
 		if err := s.stopWaiting(ctx.Err()); err != nil {
 			return nil, err
 		}
 	}
-	if acknowledgment := s.envelope.BuildAcknowledgment(s.connection.Network()); acknowledgment != nil {
-		return (*Acknowledgment)(acknowledgment), nil
+	network := s.connection.Network()
+	select {
+	case <-s.signals.Acknowledged:
+		if acknowledgment := s.envelope.BuildAcknowledgment(network); acknowledgment != nil {
+			return (*Acknowledgment)(acknowledgment), nil
+		}
+	default:
+	}
+	if s.envelope.Status == StatusApplied {
+		cause := errors.Join(errors.New("the envelope was applied, but its acknowledgment was lost"), ctx.Err())
+		return nil, &EnvelopeError{Status: StatusUnknown, Cause: cause, Handle: Handle(s.envelope.FormatHandle(network, s.operations))}
 	}
 	return nil, s.buildError()
 }

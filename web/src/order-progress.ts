@@ -53,10 +53,14 @@ async function submitOrder(client: Client, order: LimitOrder, description: strin
   const startMs = performance.now();
   const submission = client.submit({ kind: "placeOrder", order });
   reportStep(`${description}: sealed in this browser`);
-  const { batch, gateway_proof } = await submission.acknowledged;
-  reportStep(`Acknowledged in batch ${batch} by ${gateway_proof.certificate.signatures.length} matchers`);
+  // A failing gateway can lose the acknowledgment of an order that settles. Any other failure also rejects `settled`.
+  const acknowledgment = await submission.acknowledged.catch(() => undefined);
+  const certificate = acknowledgment?.gateway_proof.certificate;
+  if (certificate) {
+    reportStep(`Acknowledged in batch ${acknowledgment.batch} by ${certificate.signatures.length} matchers`);
+  }
   const { fill, openQuantity } = (await submission.settled).orders[0] ?? {};
-  reportStep(gateway_proof.certificate.header.epoch ? "Revealed by the matchers from escrow" : "Revealed");
+  reportStep(certificate?.header.epoch ? "Revealed by the matchers from escrow" : "Revealed");
   const { price, quantity } = client.catalog.getInstrument(order.instrument);
   const execution = fill ? `filled ${quantity.format(fill.quantity)} at ${price.format(fill.price)}` : "no fill";
   const unfilledLots = BigInt(order.quantity) - (fill?.quantity ?? 0n);

@@ -5,9 +5,10 @@ import (
 	"kiwara.example/kiwara/internal/trader/clientcore"
 )
 
-// Signals are closed as an envelope progresses.
+// Signals are closed as an envelope progresses, in either order. Acknowledged is also closed if it gets no acknowledgment.
 type Signals struct {
 	Acknowledged, Done chan struct{}
+	closedCount        int
 }
 
 // Submission locates the operations of one Submit call.
@@ -28,7 +29,7 @@ func (c *Client) Submit(trader protocol.TraderID, operations ...protocol.Operati
 		return Submission{}, err
 	}
 	if c.signals[envelope] == nil {
-		c.signals[envelope] = &Signals{make(chan struct{}), make(chan struct{})}
+		c.signals[envelope] = &Signals{Acknowledged: make(chan struct{}), Done: make(chan struct{})}
 	}
 	return Submission{envelope, firstIndex, c.signals[envelope]}, nil
 }
@@ -49,13 +50,19 @@ func (c *Client) ExportHandle(envelope *clientcore.Envelope, operations clientco
 
 func (c *Client) signalAcknowledged(envelope *clientcore.Envelope) {
 	if signals := c.signals[envelope]; signals != nil {
-		close(signals.Acknowledged)
+		c.closeSignal(envelope, signals, signals.Acknowledged)
 	}
 }
 
 func (c *Client) signalDone(envelope *clientcore.Envelope) {
 	if signals := c.signals[envelope]; signals != nil {
-		close(signals.Done)
+		c.closeSignal(envelope, signals, signals.Done)
+	}
+}
+
+func (c *Client) closeSignal(envelope *clientcore.Envelope, signals *Signals, signal chan struct{}) {
+	close(signal)
+	if signals.closedCount++; signals.closedCount == 2 {
 		delete(c.signals, envelope)
 	}
 }

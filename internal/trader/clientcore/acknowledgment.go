@@ -45,14 +45,14 @@ func (e *Envelope) BuildAcknowledgment(network *protocol.Network) *Acknowledgmen
 	if !e.isAcknowledged() {
 		return nil
 	}
-	gateway := *e.proof.gateway
+	gateway, leafIndex := *e.proof.gateway, e.proof.leaves[e.proofIndex].Index
 	gateway.Path, gateway.Certificate.Signatures = slices.Clone(gateway.Path), slices.Clone(gateway.Certificate.Signatures)
-	path, err := merkle.ExtractPath(int(gateway.Cut.EnvelopeCount), e.proof.leaves, e.proof.multiproof, e.leafIndex)
+	path, err := merkle.ExtractPath(int(gateway.Cut.EnvelopeCount), e.proof.leaves, e.proof.multiproof, leafIndex)
 	if err != nil {
 		panic(err) // The multiproof has been verified.
 	}
 	return &Acknowledgment{
-		Version: acknowledgmentVersion, NetworkID: network.ID, EnvelopeID: e.ID, Batch: e.Verdict.Batch,
-		LeafIndex: e.leafIndex, Path: append([]protocol.Hash{}, path...), GatewayProof: gateway,
+		Version: acknowledgmentVersion, NetworkID: network.ID, EnvelopeID: e.ID, Batch: e.proof.verdicts[e.proofIndex].Batch,
+		LeafIndex: leafIndex, Path: append([]protocol.Hash{}, path...), GatewayProof: gateway,
 	}
 }

@@ -62,7 +62,8 @@ type Config struct {
 	// VerifySettlements accepts a settlement only with its proof.
 	VerifySettlements bool
 
-	// OnAcknowledged is called once an envelope's Acknowledgment is available.
+	// OnAcknowledged is called once for each envelope, when it has its Acknowledgment or will get none.
+	// That may be after OnEnvelope.
 	OnAcknowledged func(*Envelope)
 	// Offload calls work on another thread, and then done serialized with the Core's methods. It lets
 	// one connection sign on several cores.

@@ -86,7 +86,7 @@ func New(environment Environment, config Config, proofs *ProofCache) (*Core, err
 
 func (c *Core) wireOrderPath() {
 	config := &c.config
-	c.finisher = finisher{clock: &c.clock, onEnvelope: config.OnEnvelope}
+	c.finisher = finisher{clock: &c.clock, onEnvelope: config.OnEnvelope, onAcknowledged: config.OnAcknowledged, unacknowledged: map[protocol.Hash]*Envelope{}}
 	c.bundler = bundler{
 		clock: &c.clock, view: &c.view, interval: config.BundleInterval, maxOperations: config.MaxOperationsPerEnvelope, emit: c.gate.addEnvelopes,
 	}
@@ -94,7 +94,7 @@ func (c *Core) wireOrderPath() {
 	c.subkeys = subkeyFetcher{clock: &c.clock, view: &c.view, roster: &c.roster, sender: &c.failover}
 	c.sealer = sealer{clock: &c.clock, view: &c.view, expiryBatches: config.ExpiryBatches, nonceSuffix: uint64(c.clock.drawUint16()) % (1 << nonceSuffixBits)}
 	c.signer = signer{offload: config.Offload, emit: c.sendSigned}
-	c.outbox = outbox{clock: &c.clock, view: &c.view, sender: &c.failover, finisher: &c.finisher, onAcknowledged: config.OnAcknowledged}
+	c.outbox = outbox{clock: &c.clock, view: &c.view, sender: &c.failover, finisher: &c.finisher}
 }
 
 // Start connects to the first gateway.
@@ -112,6 +112,7 @@ func (c *Core) Stop(err error) {
 	c.err, c.clock.isStopped = err, true
 	c.failover.closeLinks()
 	c.abandonEnvelopes(err, func(*Envelope) bool { return true })
+	c.finisher.expireAcknowledgments(0)
 	c.requests.abortAll(err)
 }
 
@@ -233,6 +234,7 @@ func (c *Core) scheduleHeartbeat() {
 		c.gate.observeHeartbeat(c.clock.Now())
 		c.releaseEnvelopes()
 		c.outbox.retryEnvelopes()
+		c.finisher.expireAcknowledgments(lateAcknowledgmentTimeout)
 	})
 }
 

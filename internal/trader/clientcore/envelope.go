@@ -48,7 +48,7 @@ func (s Status) String() string {
 }
 
 // Envelope is one trader's bundle of operations and its history. The Core modifies it until Status
-// is final, and never afterwards.
+// is final. Only the result of BuildAcknowledgment can change afterwards.
 type Envelope struct {
 	protocol.Envelope
 	// ID is zero if the envelope was refused before it was sealed.
@@ -93,9 +93,9 @@ type Envelope struct {
 	sentAt time.Time
 	// retryAt is when to send another copy, and zero if none is due.
 	retryAt time.Time
-	// proof and leafIndex are set once, by the acknowledgment.
-	proof     *verdictProof
-	leafIndex int
+	// proof and proofIndex are set once, by the acknowledgment.
+	proof      *verdictProof
+	proofIndex int
 }
 
 // envelopeVersion is one seal of an Envelope. All versions have one nonce and one expiry.

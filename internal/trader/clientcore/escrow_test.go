@@ -81,6 +81,29 @@ func TestEscrowedEnvelopeWaitsForSubkeysAndIsNeverRevealed(t *testing.T) {
 	require.Empty(t, collectSent(h, (*kiwarav1.ClientMessage).GetReveal))
 }
 
+func TestAcknowledgmentMayFollowTheOutcome(t *testing.T) {
+	h := newEscrowHarness(t)
+	var reported []*Envelope
+	h.core.finisher.onAcknowledged = func(envelope *Envelope) { reported = append(reported, envelope) }
+	late, lost := h.submitOperations(1, newPlaceOrder(1)), h.submitOperations(1, newPlaceOrder(2))
+	h.deliverMessages(newSettledBatch(101, late, lost))
+	require.Equal(t, StatusApplied, late.Status)
+	require.Empty(t, reported)
+
+	h.deliverMessages(newVerdictsUnder(h.newHeader(101, 1), protocol.VerdictAdmitted, late))
+	require.Equal(t, []*Envelope{late}, reported)
+	require.NoError(t, late.BuildAcknowledgment(testNetwork).Verify(testNetwork))
+
+	stopped := h.submitOperations(1, newPlaceOrder(3))
+	h.advanceTime(lateAcknowledgmentTimeout + maxHeartbeatInterval)
+	h.deliverMessages(newSettledBatch(102, stopped))
+	require.Equal(t, []*Envelope{late, lost}, reported)
+	require.Nil(t, lost.BuildAcknowledgment(testNetwork))
+
+	h.core.Stop(io.EOF)
+	require.Equal(t, []*Envelope{late, lost, stopped}, reported)
+}
+
 func TestMissingSubkeysRefuse(t *testing.T) {
 	h := newHarness(t, Config{StallTimeout: time.Hour})
 	h.deliverCertificate(certifyHeader(h.newHeader(startBatch, 1)))

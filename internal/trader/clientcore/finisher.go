@@ -1,12 +1,24 @@
 package clientcore
 
+import (
+	"time"
+
+	"kiwara.example/kiwara/internal/protocol"
+)
+
+// lateAcknowledgmentTimeout bounds the wait for the acknowledgment of an envelope that has been applied.
+const lateAcknowledgmentTimeout = 5 * time.Second
+
 // finisher gives envelopes their final status, and counts the operations without one.
 type finisher struct {
-	clock                 *clock
-	onEnvelope            func(*Envelope)
-	pendingOperationCount int
+	clock                      *clock
+	onEnvelope, onAcknowledged func(*Envelope)
+	pendingOperationCount      int
 	// refused awaits its final status, which must not be reported from within Submit.
 	refused []*Envelope
+	// unacknowledged holds the applied envelopes that await their acknowledgments, by ID. With escrow,
+	// settlement does not wait for an acknowledgment, and can overtake it.
+	unacknowledged map[protocol.Hash]*Envelope
 }
 
 func (f *finisher) finishEnvelope(envelope *Envelope, status Status, batch uint64, cause error) {
@@ -14,6 +26,30 @@ func (f *finisher) finishEnvelope(envelope *Envelope, status Status, batch uint6
 	f.pendingOperationCount -= len(envelope.Tags)
 	if f.onEnvelope != nil {
 		f.onEnvelope(envelope)
+	}
+	switch {
+	case envelope.isAcknowledged():
+	case status == StatusApplied:
+		f.unacknowledged[envelope.ID] = envelope
+	default:
+		f.setAcknowledgment(envelope, nil, 0)
+	}
+}
+
+// setAcknowledgment is called once for each envelope. proof is nil if the envelope gets no acknowledgment.
+func (f *finisher) setAcknowledgment(envelope *Envelope, proof *verdictProof, proofIndex int) {
+	delete(f.unacknowledged, envelope.ID)
+	if envelope.proof, envelope.proofIndex = proof, proofIndex; f.onAcknowledged != nil {
+		f.onAcknowledged(envelope)
+	}
+}
+
+// expireAcknowledgments stops waiting for the acknowledgments of the envelopes that were applied at least timeout ago.
+func (f *finisher) expireAcknowledgments(timeout time.Duration) {
+	for _, envelope := range f.unacknowledged {
+		if f.clock.Now().Sub(envelope.DoneAt) >= timeout {
+			f.setAcknowledgment(envelope, nil, 0)
+		}
 	}
 }
 

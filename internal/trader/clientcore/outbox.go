@@ -26,11 +26,10 @@ var payloadBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
 // outbox sends signed envelopes and their reveals, and follows them to a final status.
 type outbox struct {
-	clock          *clock
-	view           *chainView
-	sender         sender
-	finisher       *finisher
-	onAcknowledged func(*Envelope)
+	clock    *clock
+	view     *chainView
+	sender   sender
+	finisher *finisher
 
 	pending pendingList
 	// gateway carries the envelopes. It is nil before the first connection.

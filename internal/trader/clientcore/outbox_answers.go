@@ -18,6 +18,9 @@ func (o *outbox) applyVerdicts(proof *verdictProof) []*Envelope {
 		envelope := finder.findByID(&proof.ids[i])
 		if envelope == nil && proof.verdicts[i].Code == protocol.VerdictAdmitted {
 			envelope = o.resealed[proof.ids[i]]
+			if applied := o.finisher.unacknowledged[proof.ids[i]]; applied != nil {
+				o.finisher.setAcknowledgment(applied, proof, i)
+			}
 		}
 		if envelope == nil || envelope.isFinal() {
 			continue
@@ -39,10 +42,8 @@ func (o *outbox) applyVerdict(envelope *Envelope, proof *verdictProof, index int
 	switch code, hasOneVersion := envelope.Verdict.Code, len(envelope.otherVersions) == 0; {
 	case code == protocol.VerdictAdmitted:
 		envelope.selectVersion(protocol.EnvelopeIDPrefix(proof.ids[index][:]))
-		envelope.proof, envelope.leafIndex, envelope.AcknowledgedAt = proof, proof.leaves[index].Index, now
-		if o.onAcknowledged != nil {
-			o.onAcknowledged(envelope)
-		}
+		envelope.AcknowledgedAt = now
+		o.finisher.setAcknowledgment(envelope, proof, index)
 	case code == protocol.VerdictOverQuota && hasOneVersion:
 		o.finisher.finishEnvelope(envelope, StatusOverQuota, envelope.Verdict.Batch, nil)
 	case code == protocol.VerdictNonceReused && hasOneVersion:

@@ -22,6 +22,7 @@ import { type AppliedEnvelope, extractResult, type Submission } from "./submissi
 const RETRY_INTERVAL_MS = 250;
 const MAX_PENDING_ENVELOPES = 1 << 16;
 const MAX_SEALS = 4;
+const LATE_ACKNOWLEDGMENT_TIMEOUT_MS = 5000;
 
 interface PendingEnvelope extends EnvelopeLocation, Wait {
   bundle: Bundle;
@@ -44,6 +45,8 @@ export class Outbox implements Channel {
   readonly #pending = new Map<bigint, PendingEnvelope>();
   /** By the ID of each seal. */
   readonly #pendingById = new Map<string, PendingEnvelope>();
+  /** The applied envelopes whose outcomes have overtaken their acknowledgments, with the deadline of each. */
+  readonly #unacknowledged = new Map<PendingEnvelope, number>();
   readonly #generateNonce = createNonceGenerator();
   readonly #retryTimer = setInterval(() => this.#retryEnvelopes(), RETRY_INTERVAL_MS);
   readonly #revealHealth = new RevealHealth();
@@ -148,6 +151,7 @@ export class Outbox implements Channel {
     this.#gate.abort(error);
     this.#overdueMonitor.stop();
     clearInterval(this.#retryTimer);
+    this.#expireAcknowledgments(Infinity);
     for (const envelope of this.#pending.values()) {
       this.#failEnvelope(envelope, envelope.copyCount === 0 ? "refused" : "unknown", undefined, error);
     }
@@ -245,6 +249,7 @@ export class Outbox implements Channel {
   }
 
   #retryEnvelopes(): void {
+    this.#expireAcknowledgments(performance.now());
     this.session.refreshMeasurements();
     if (this.#subkeyFetcher.obstacle) {
       // The epoch whose subkeys are awaited may have ended.
@@ -256,6 +261,15 @@ export class Outbox implements Channel {
         this.#failEnvelope(envelope, "refused", undefined, createDeliveryError());
       } else if (envelope.retryAtMs <= Date.now()) {
         this.#sendNextStep(envelope);
+      }
+    }
+  }
+
+  #expireAcknowledgments(nowMs: number): void {
+    for (const [envelope, deadlineMs] of this.#unacknowledged) {
+      if (deadlineMs <= nowMs) {
+        const cause = new Error("the envelope was applied, but its acknowledgment was lost");
+        this.#failEnvelope(envelope, "unknown", undefined, cause);
       }
     }
   }
@@ -278,6 +292,9 @@ export class Outbox implements Channel {
       envelope.admittedBatch = BigInt(proof.batch);
       envelope.waitStartMs = performance.now() + this.session.revealWindowMs;
       envelope.bundle.acknowledged.resolve(proof);
+      if (this.#unacknowledged.has(envelope)) {
+        this.#forgetEnvelope(envelope);
+      }
     } else if ((verdict === Verdict.OVER_QUOTA || verdict === Verdict.NONCE_REUSED) && seals.length === 1) {
       this.#failEnvelope(envelope, verdict === Verdict.OVER_QUOTA ? "over_quota" : "nonce_reused", BigInt(proof.batch));
     } else if (verdict === Verdict.EXPIRY_TOO_FAR && seals.every(({ epoch }) => epoch === 0)) {
@@ -335,17 +352,16 @@ export class Outbox implements Channel {
     if (status === "unrevealed") {
       this.session.primary?.sendProbe();
     }
-    if (status === "applied") {
-      bundle.applied.resolve(applied);
-      // After a failover the outcome can overtake the acknowledgment, whose promise must not stay pending.
-      this.#failEnvelope(
-        envelope,
-        "unknown",
-        undefined,
-        new Error("the envelope was applied, but its acknowledgment was lost"),
-      );
-    } else {
+    if (status !== "applied") {
       this.#failEnvelope(envelope, status, applied.batch);
+      return;
+    }
+    bundle.applied.resolve(applied);
+    if (envelope.admittedBatch === undefined) {
+      this.#pending.delete(envelope.nonce);
+      this.#unacknowledged.set(envelope, performance.now() + LATE_ACKNOWLEDGMENT_TIMEOUT_MS);
+    } else {
+      this.#forgetEnvelope(envelope);
     }
   }
 
@@ -356,11 +372,16 @@ export class Outbox implements Channel {
 
   /** Forgets `envelope`, and fails those of its promises that are pending. */
   #failEnvelope(envelope: PendingEnvelope, status: FailureStatus, batch?: bigint, cause?: Error): void {
+    this.#forgetEnvelope(envelope);
+    envelope.bundle.fail({ status, batch, cause, location: status === "unknown" ? envelope : undefined });
+  }
+
+  #forgetEnvelope(envelope: PendingEnvelope): void {
     this.#pending.delete(envelope.nonce);
+    this.#unacknowledged.delete(envelope);
     for (const { id } of envelope.seals) {
       this.#pendingById.delete(id);
     }
-    envelope.bundle.fail({ status, batch, cause, location: status === "unknown" ? envelope : undefined });
   }
 }
 

@@ -84,6 +84,19 @@ test("a round trip beyond the reveal window costs only time", async (context) =>
   assert.deepEqual((await submission.settled).codes, [ResultCode.OK]);
 });
 
+test("an acknowledgment may follow the outcome, and a lost one does not affect it", async (context) => {
+  for (const delayMs of [1000, undefined]) {
+    const gateways = [await startProxyGateway(context, { trigger: "acknowledgments", delayMs, keepsForwarding: true })];
+    const { acknowledged, settled } = (await connectClient(context, { gateways })).submit(transfer);
+    const { batch } = await settled;
+    if (delayMs) {
+      assert.equal(BigInt((await acknowledged).batch), batch);
+    } else {
+      await assert.rejects(acknowledged, /its acknowledgment was lost/);
+    }
+  }
+});
+
 test("an envelope that arrives 20 batches after its client has exited is applied and resolved", async (context) => {
   const client = await connectClient(context);
   const initialBalance = await getSourceBalance(client);
