@@ -34,6 +34,7 @@ type holding struct {
 // sponsorID is one more than the ID of the trader whose limit a balance counts against, or 0 for its owner.
 type sponsorID uint32
 
+// available is negative for an issuer account, and may be after the partial fill of a buy.
 func (h *holding) available() int64 { return h.balance - h.reserved }
 
 // balanceStore holds the balances of one trader's accounts.

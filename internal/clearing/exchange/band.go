@@ -74,24 +74,29 @@ func (t *bookTask) updateReference(id protocol.InstrumentID, price int64) {
 	if settings.BandPPM == 0 {
 		return
 	}
-	lots := t.countLotsBetweenTraders(&e.books[id])
+	lots, traderCount := t.countLotsBetweenTraders(&e.books[id])
 	if lots == 0 {
 		return
 	}
-	typicalLots, isReopening := cmp.Or(band.TypicalLots, lots), e.isReopening(int(id))
-	band.TypicalLots = typicalLots + (min(lots, volumeDivisor*2*typicalLots)-typicalLots)/volumeDivisor
-	switch {
-	case band.Reference == 0 || (isReopening && 2*lots >= typicalLots):
-		band.Reference, band.Drift = price, 0
+	typicalLots, distance := cmp.Or(band.TypicalLots, lots), max(price-band.Reference, band.Reference-price)
+	sign, addedLots := int64(cmp.Compare(price, band.Reference)), (min(lots, volumeDivisor*2*typicalLots)-typicalLots)/volumeDivisor
+	switch isReopening := e.isReopening(int(id)); {
+	case band.Reference == 0:
+		band.Reference = price
+	case isReopening && 2*lots >= typicalLots:
+		if width := settings.ComputeBandWidth(band.Reference); distance/width >= traderCount-1 {
+			distance = (traderCount - 1) * width
+		}
+		band.Reference, band.Drift = band.Reference+sign*distance, 0
 	case isReopening:
-		band.TypicalLots = typicalLots / 2
+		addedLots = min(addedLots, -1)
 	default:
-		distance := price - band.Reference
-		high, low := bits.Mul64(uint64(max(distance, -distance)), uint64(min(lots, typicalLots)))
+		high, low := bits.Mul64(uint64(distance), uint64(min(lots, typicalLots)))
 		weightedDistance, _ := bits.Div64(high, low, uint64(typicalLots))
-		drift := band.Drift + int64(cmp.Compare(distance, 0))*int64(weightedDistance)
-		band.Reference, band.Drift = band.Reference+drift/referenceDivisor, drift%referenceDivisor
+		drift := band.Drift + sign*int64(weightedDistance)
+		band.Reference, band.Drift, addedLots = band.Reference+drift/referenceDivisor, drift%referenceDivisor, max(addedLots, -lots)
 	}
+	band.TypicalLots = typicalLots + addedLots
 }
 
 // tradedLots is positive for a purchase.
@@ -100,8 +105,9 @@ type tradedLots struct {
 	lots   int64
 }
 
-// countLotsBetweenTraders returns the sum of the traders' net purchases in t.executedEntries.
-func (t *bookTask) countLotsBetweenTraders(b *book) (total int64) {
+// countLotsBetweenTraders returns the sum of the traders' net purchases in t.executedEntries, and the number of traders
+// with a net purchase or sale.
+func (t *bookTask) countLotsBetweenTraders(b *book) (total, traderCount int64) {
 	t.trades = t.trades[:0]
 	for _, executed := range t.executedEntries {
 		entry := &b.entries[executed.index]
@@ -114,11 +120,11 @@ func (t *bookTask) countLotsBetweenTraders(b *book) (total int64) {
 	slices.SortFunc(t.trades, func(a, b tradedLots) int { return cmp.Compare(a.trader, b.trader) })
 	var netLots int64
 	for i, trade := range t.trades {
-		if netLots += trade.lots; i+1 == len(t.trades) || t.trades[i+1].trader != trade.trader {
-			total, netLots = total+max(0, netLots), 0
+		if netLots += trade.lots; netLots != 0 && (i+1 == len(t.trades) || t.trades[i+1].trader != trade.trader) {
+			total, traderCount, netLots = total+max(0, netLots), traderCount+1, 0
 		}
 	}
-	return total
+	return total, traderCount
 }
 
 // appendBandRecord appends a record if the running batch has changed the band of id.

@@ -91,7 +91,8 @@ func (t *traderTask) commitPostings() {
 		t.addedBalanceCount += owner.balances.countBalances() - previousCount
 		h := &owner.balances.holdings[posted.holding]
 		t.sponsorshipChanges = owner.balances.updateSponsor(h, posted.sponsor, t.sponsorshipChanges)
-		if h.reserved < 0 || h.reserved > max(0, h.balance) {
+		// A partly filled buy may reserve one unit more than it can still cost.
+		if h.reserved < 0 || h.reserved-max(0, h.balance) > int64(owner.orders.countOrders()) {
 			t.violation = fmt.Errorf("account %d has balance %d and reservation %d of asset %d", h.key.account(), h.balance, h.reserved, h.key.asset())
 		}
 		if i+1 == len(t.postings) || t.postings[i+1].trader != posted.trader {

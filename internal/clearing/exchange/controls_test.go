@@ -49,9 +49,22 @@ func TestMistypedLimitIsRefusedOrTradesWithinTheBand(t *testing.T) {
 
 func TestRealMovePausesAndReopensAtANewReference(t *testing.T) {
 	h := newBandedHarness(t)
-	h.crossOrders(4, 600, 13_000)
+	h.submit(3, placeOrder(1, 6, buy, 100, 13_000))
+	h.submit(4, placeOrder(1, 8, sell, 100, 13_000))
+	h.crossOrders(4, 500, 13_000)
 	h.clearUntilReopening()
 	require.Equal(t, protocol.BandState{Reference: 13_000, TypicalLots: 975}, h.exchange.bands[0])
+	h.crossOrders(4, 1, 13_100)
+	require.Equal(t, 2, h.result.FillCount)
+}
+
+func TestMoveBetweenTwoTradersTakesOnePauseForEachBandWidth(t *testing.T) {
+	h := newBandedHarness(t)
+	for _, expected := range []int64{11_000, 12_100} {
+		h.crossOrders(4, 600, 13_000)
+		h.clearUntilReopening()
+		require.Equal(t, expected, h.exchange.bands[0].Reference)
+	}
 	h.crossOrders(4, 1, 13_100)
 	require.Equal(t, 2, h.result.FillCount)
 }
@@ -135,4 +148,36 @@ func TestKeyReplacementWaitsForAnObjection(t *testing.T) {
 	require.Len(t, h.result.AdmissionUpdates, 2)
 	h.clearBatch()
 	require.Equal(t, []protocol.TraderKey{{Key: h.genesis.Traders[2].Key}}, h.exchange.traders[2].keys)
+}
+
+func TestTwoTradersCannotDragTheReferenceOfAnEmptyBook(t *testing.T) {
+	for name, scenario := range map[string]struct {
+		maxReference int64
+		trade        func(*harness)
+	}{
+		"repeated small reopenings": {10_100, func(h *harness) {
+			for range 20 {
+				h.crossOrders(4, 1, 15_000)
+				h.clearUntilReopening()
+			}
+		}},
+		"small trades before a small reopening": {10_100, func(h *harness) {
+			for range 100 {
+				h.crossOrders(4, 1, 10_000)
+			}
+			h.crossOrders(4, 10, 15_000)
+			h.clearUntilReopening()
+		}},
+		"a typical trade at a distant ask": {11_000, func(h *harness) {
+			h.expectResults("ok", 2, placeOrder(1, 4, sell, 1000, 900_000))
+			h.expectResults("ok", 1, placeOrder(1, 2, buy, 1000, 900_000))
+			h.clearUntilReopening()
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newBandedHarness(t)
+			scenario.trade(h)
+			require.LessOrEqual(t, h.exchange.bands[0].Reference, scenario.maxReference)
+		})
+	}
 }

@@ -60,6 +60,8 @@ type Exchange struct {
 	tradersByRegistrationKey map[protocol.PublicKey]protocol.TraderID
 	// keyReplacementTimesMS has the traders with a pending key replacement.
 	keyReplacementTimesMS map[protocol.TraderID]int64
+	// reservesFullFee is set if reservations ignore the orders' fee credits, as rules 2 require.
+	reservesFullFee bool
 	// pendingSnapshot is the latest snapshot, until it has copied every trader.
 	pendingSnapshot *Snapshot
 
@@ -78,6 +80,8 @@ type instrument struct {
 	// settings is never nil. It is replaced and not modified, so snapshots share it.
 	settings *protocol.MarketSettings
 	isHalted bool
+	// reservesFullFee is a copy of Exchange.reservesFullFee.
+	reservesFullFee bool
 }
 
 // New returns the state at batch 0. network must be the result of genesis.NewNetwork, which validates genesis.
@@ -146,8 +150,8 @@ func (e *Exchange) addAsset(asset protocol.Asset) protocol.AssetID {
 }
 
 func (e *Exchange) addInstrument(definition protocol.Instrument) protocol.InstrumentID {
-	e.instruments, e.bands = append(e.instruments, instrument{Instrument: definition, settings: &emptySettings}), append(e.bands, protocol.BandState{})
-	e.books, e.marketData = append(e.books, newBook()), append(e.marketData, marketRecords{})
+	e.instruments = append(e.instruments, instrument{Instrument: definition, settings: &emptySettings, reservesFullFee: e.reservesFullFee})
+	e.books, e.marketData, e.bands = append(e.books, newBook()), append(e.marketData, marketRecords{}), append(e.bands, protocol.BandState{})
 	e.instrumentSymbols[definition.Symbol] = true
 	return protocol.InstrumentID(len(e.instruments) - 1)
 }

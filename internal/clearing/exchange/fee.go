@@ -11,3 +11,21 @@ func computeFee(notional int64, ratePPM uint32, credit feeCredit) (int64, feeCre
 	fee, next := protocol.ComputeFee(notional, ratePPM, uint32(credit))
 	return fee, feeCredit(next)
 }
+
+// reserveFullFees switches to the reservations of rules 2, which a reader of the ledger can compute from an order's
+// remainder. It runs once, in the first batch of those rules after New or Restore.
+func (e *Exchange) reserveFullFees() {
+	for id := range e.traders {
+		owner := &e.traders[id]
+		for slot := range owner.orders.slots {
+			if o := &owner.orders.slots[slot]; o.remaining > 0 && o.feeCredit != 0 {
+				i := &e.instruments[o.instrument]
+				owner.balances.holdings[o.holding].reserved += i.computeReservation(o.side, o.price, o.remaining, 0, o.batch) - o.computeReservation(i)
+			}
+		}
+	}
+	for id := range e.instruments {
+		e.instruments[id].reservesFullFee = true
+	}
+	e.reservesFullFee = true
+}

@@ -45,7 +45,11 @@ func (o *order) setRequest(request *protocol.Order, batch uint64, rules protocol
 
 // computeReservation returns the units that o reserves of the asset that it pays with.
 func (o *order) computeReservation(instrument *instrument) int64 {
-	return instrument.computeReservation(o.side, o.price, o.remaining, o.feeCredit, o.batch)
+	credit := o.feeCredit
+	if instrument.reservesFullFee {
+		credit = 0
+	}
+	return instrument.computeReservation(o.side, o.price, o.remaining, credit, o.batch)
 }
 
 func (i *instrument) computeReservation(side protocol.Side, price, quantity int64, credit feeCredit, batch uint64) int64 {

@@ -176,3 +176,25 @@ func TestLongCurvesKeepBothEnds(t *testing.T) {
 	require.Len(t, curve, protocol.MaxCurvePoints)
 	require.Equal(t, []int64{1, 100}, []int64{curve[0].Quantity, curve[len(curve)-1].Quantity})
 }
+
+// After the fill, the fee of 1 unit covers the remaining lot too. A gateway cannot know that, and reports 101 units as reserved.
+func TestReservationDependsOnlyOnTheRemainder(t *testing.T) {
+	for _, upgradeBatch := range []uint64{1, 3} {
+		for _, balance := range []int64{201, 210} {
+			h := newHarness(t, useRules1)
+			h.upgradeRulesAt(upgradeBatch)
+			h.expectResults("ok ok", 1, reduceUSDBalance(2, balance), placeOrder(1, 2, buy, 2, 100))
+			h.expectResults("ok", 2, placeOrder(1, 4, sell, 1, 100))
+			available := max(0, h.getBalance(2, assetUSD)-101)
+			for range 2 {
+				h.expectResults("insufficient_funds", 1, moveUSD(protocol.OperationTransfer, 2, 3, available+1))
+				h.exchange = h.restoreReplica(1)
+			}
+			if available > 0 {
+				h.expectResults("ok", 1, moveUSD(protocol.OperationTransfer, 2, 3, available))
+			}
+			h.expectResults("ok", 2, placeOrder(1, 4, sell, 1, 100))
+			require.Equal(t, min(1, available), h.getBalance(2, assetUSD))
+		}
+	}
+}

@@ -42,6 +42,9 @@ func (e *Exchange) startBatch(input *protocol.BatchInput) error {
 	if e.header.Batch > 0 {
 		e.batch.header.Previous = e.header.Digest(e.network)
 	}
+	if e.batch.rules >= protocol.Rules2 && !e.reservesFullFee {
+		e.reserveFullFees()
+	}
 	e.releaseCopiedSnapshot()
 	e.planTraderTasks()
 

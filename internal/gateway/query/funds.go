@@ -32,8 +32,8 @@ func (q *query) readReservations(trader protocol.TraderID, balances []ledgerrpc.
 	})
 }
 
-// addOrder may count one unit too many for a partly filled buy: the ledger does not keep what rounding
-// has added to the fees of its earlier fills.
+// addOrder is exact under rules 2. Under rules 1 it may count one unit too many for a partly filled buy: the ledger does
+// not keep what rounding has added to the fees of its earlier fills.
 func (r reservations) addOrder(order *ledgerrpc.OpenOrder, listing *ledgerrpc.Listing) {
 	if order.Side == protocol.SideSell {
 		r[ledgerrpc.BalanceKey{Account: order.Account, Asset: listing.Base}] += order.Remaining * listing.LotUnits

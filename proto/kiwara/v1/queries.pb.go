@@ -1289,7 +1289,7 @@ type Balance struct {
 	Asset   uint32                 `protobuf:"varint,2,opt,name=asset,proto3" json:"asset,omitempty"`
 	// Reserved units included.
 	Amount int64 `protobuf:"zigzag64,3,opt,name=amount,proto3" json:"amount,omitempty"`
-	// What open orders hold, fees included. It may be one unit high for each partly filled buy.
+	// What open orders hold, fees included. Under rules 1 it may be one unit high for each partly filled buy.
 	Reserved int64 `protobuf:"zigzag64,4,opt,name=reserved,proto3" json:"reserved,omitempty"`
 	// `amount` minus `reserved`: what new orders and transfers can use.
 	Available     int64 `protobuf:"zigzag64,5,opt,name=available,proto3" json:"available,omitempty"`

@@ -19,7 +19,8 @@ type balanceKey struct {
 
 type balance struct {
 	balanceKey
-	amount, reserved int64
+	// maxCost is the most that the open orders can cost.
+	amount, reserved, maxCost int64
 	// previousAmount is the amount before changedInBatch.
 	previousAmount int64
 	changedInBatch uint64
@@ -124,8 +125,8 @@ func (m *Model) checkAccounting(traders []*trader) error {
 	sums := make([]int64, len(m.assets))
 	for _, t := range traders {
 		for _, b := range t.changedBalances {
-			if b.available() < 0 && b.account != m.assets[b.asset].IssuerAccount {
-				return fmt.Errorf("account %d holds %d of asset %d with %d reserved", b.account, b.amount, b.asset, b.reserved)
+			if b.amount < b.maxCost && b.account != m.assets[b.asset].IssuerAccount {
+				return fmt.Errorf("account %d holds %d of asset %d and its orders can cost %d", b.account, b.amount, b.asset, b.maxCost)
 			}
 			sums[b.asset] += b.amount - b.previousAmount
 		}

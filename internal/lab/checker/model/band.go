@@ -75,23 +75,30 @@ func (b *book) updateReference(reopens bool, owners []protocol.TraderID) {
 		total[f.order.Side] += f.quantity
 		totals[owners[f.order.Account]] = total
 	}
+	widthCount := int64(-1)
 	for _, total := range totals {
-		lots -= min(total[0], total[1])
+		if lots -= min(total[0], total[1]); total[0] != total[1] {
+			widthCount++
+		}
 	}
 	if lots == 0 {
 		return
 	}
 	band, typical := &b.band, cmp.Or(b.band.TypicalLots, lots)
-	if band.TypicalLots = typical + (min(lots, 32*typical)-typical)/16; band.Reference == 0 || (reopens && 2*lots >= typical) {
-		band.Reference, band.Drift = b.lastPrice, 0
-		return
+	distance, direction := max(b.lastPrice-band.Reference, band.Reference-b.lastPrice), int64(cmp.Compare(b.lastPrice, band.Reference))
+	switch band.TypicalLots = typical + (min(lots, 32*typical)-typical)/16; {
+	case band.Reference == 0:
+		band.Reference = b.lastPrice
+	case reopens && 2*lots < typical:
+		band.TypicalLots = min(band.TypicalLots, typical-1)
+	case reopens:
+		for width := b.computeWidth(band.Reference); widthCount > 0; widthCount-- {
+			band.Reference, band.Drift = min(max(b.lastPrice, band.Reference-width), band.Reference+width), 0
+		}
+	default:
+		band.TypicalLots = max(band.TypicalLots, typical-lots)
+		band.Drift += direction * multiplyAddDivide(distance, min(lots, typical), 0, typical)
 	}
-	if reopens {
-		band.TypicalLots = typical / 2
-		return
-	}
-	band.Drift += multiplyAddDivide(max(0, b.lastPrice-band.Reference), min(lots, typical), 0, typical)
-	band.Drift -= multiplyAddDivide(max(0, band.Reference-b.lastPrice), min(lots, typical), 0, typical)
 	band.Reference += band.Drift / 256
 	band.Drift %= 256
 }

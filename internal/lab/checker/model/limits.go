@@ -17,7 +17,7 @@ type limits struct {
 	isThrottled                     bool
 }
 
-func (m *Model) hasRules2() bool { return m.network.RulesAt(m.batch) >= protocol.Rules2 }
+func (m *Model) hasRules2() bool { return m.rules >= protocol.Rules2 }
 
 func (m *Model) getLimit(t *trader, kind protocol.LimitKind) int {
 	parameters := m.network.ParametersAt(m.batch)

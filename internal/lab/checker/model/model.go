@@ -18,6 +18,7 @@ type Model struct {
 
 	batch       uint64
 	timeMS      int64
+	rules       protocol.RulesVersion
 	inputDigest protocol.Hash
 
 	traders []*trader
@@ -80,7 +81,7 @@ type traderBatch struct {
 
 // New returns the state at batch 0.
 func New(genesis *protocol.Genesis, network *protocol.Network) *Model {
-	m := &Model{genesis: genesis, network: network, registeredTraders: map[protocol.PublicKey]*trader{}}
+	m := &Model{genesis: genesis, network: network, rules: network.RulesAt(0), registeredTraders: map[protocol.PublicKey]*trader{}}
 	for _, definition := range genesis.Assets {
 		m.assets = append(m.assets, asset{Asset: definition})
 	}
@@ -178,8 +179,14 @@ func (m *Model) ApplyBatch(input *protocol.BatchInput) error {
 }
 
 func (m *Model) beginBatch(input *protocol.BatchInput) {
-	m.batch, m.timeMS = input.Batch, input.TimeMS
+	previousRules := m.rules
+	m.batch, m.timeMS, m.rules = input.Batch, input.TimeMS, m.network.RulesAt(input.Batch)
 	for _, t := range m.traders {
+		if m.rules != previousRules {
+			for _, o := range t.orders {
+				m.updateReservation(o)
+			}
+		}
 		if t.active {
 			t.traderBatch = traderBatch{
 				records: t.records[:0], changedOrders: t.changedOrders[:0], fills: t.fills[:0],

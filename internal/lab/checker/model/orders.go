@@ -15,8 +15,8 @@ type order struct {
 	feeRate  int64
 	position *position
 	// filledNotional is the sum of the notionals of its fills.
-	filledNotional int64
-	reserved       int64
+	filledNotional    int64
+	reserved, maxCost int64
 	// bookedQuantity is what the order adds to its price level. Only the book's
 	// goroutine uses it.
 	bookedQuantity int64
@@ -69,9 +69,20 @@ func (b *book) computeReservation(o *protocol.Order, feeRate, filledNotional int
 	return notional + computeFee(feeRate, filledNotional, notional)
 }
 
-func (o *order) setReservation(reserved int64) {
-	o.position.funding[o.Side].reserved += reserved - o.reserved
-	o.reserved = reserved
+// setReservation also takes the most that the remainder can cost.
+func (o *order) setReservation(reserved, maxCost int64) {
+	funding := o.position.funding[o.Side]
+	funding.reserved, funding.maxCost = funding.reserved+reserved-o.reserved, funding.maxCost+maxCost-o.maxCost
+	o.reserved, o.maxCost = reserved, maxCost
+}
+
+func (m *Model) updateReservation(o *order) {
+	b := m.books[o.Instrument]
+	if maxCost := b.computeReservation(&o.Order, o.feeRate, o.filledNotional); m.hasRules2() {
+		o.setReservation(b.computeReservation(&o.Order, o.feeRate, 0), maxCost)
+	} else {
+		o.setReservation(maxCost, maxCost)
+	}
 }
 
 func (m *Model) checkOrderFields(t *trader, request *protocol.Order) protocol.ResultCode {
@@ -144,7 +155,7 @@ func (m *Model) placeOrder(t *trader, request *protocol.Order, replaced *order) 
 		t.closeOrder(replaced, protocol.CloseReplaced)
 	}
 	o := &order{Order: *request, batch: m.batch, feeRate: b.getFeeRate(m.batch), position: p}
-	if o.setReservation(reservation); o.TimeInForce != protocol.OneBatch {
+	if o.setReservation(reservation, reservation); o.TimeInForce != protocol.OneBatch {
 		t.restingCount++
 	}
 	t.orders[o.ClientOrderID] = o
@@ -233,7 +244,7 @@ func (t *trader) closeOrder(o *order, reason protocol.CloseReason) {
 
 func (t *trader) removeOrder(o *order) {
 	o.Quantity = 0
-	o.setReservation(0)
+	o.setReservation(0, 0)
 	delete(t.orders, o.ClientOrderID)
 	ranks := &o.position.ranks
 	end, _ := slices.BinarySearch(ranks[o.Side], rankPrice(o.Side, o.Price)+1)
@@ -251,7 +262,7 @@ func (m *Model) postFills(t *trader) {
 		notional, baseUnits := f.quantity*b.lastPrice*b.TickUnits, f.quantity*b.LotUnits
 		fee := computeFee(o.feeRate, o.filledNotional, notional)
 		o.Quantity, o.filledNotional = o.Quantity-f.quantity, o.filledNotional+notional
-		o.setReservation(b.computeReservation(&o.Order, o.feeRate, o.filledNotional))
+		m.updateReservation(o)
 
 		direction := rankPrice(o.Side, 1)
 		m.changeBalance(t, o.position.funding[protocol.SideBuy], -direction*notional-fee)

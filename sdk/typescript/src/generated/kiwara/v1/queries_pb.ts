@@ -602,7 +602,7 @@ export type Balance = Message<"kiwara.v1.Balance"> & {
   amount: bigint;
 
   /**
-   * What open orders hold, fees included. It may be one unit high for each partly filled buy.
+   * What open orders hold, fees included. Under rules 1 it may be one unit high for each partly filled buy.
    *
    * @generated from field: sint64 reserved = 4;
    */
