@@ -6,7 +6,6 @@ func TestWithoutAVX512(t *testing.T) {
 	defer func(supported bool) { hasAVX512 = supported }(hasAVX512)
 	hasAVX512 = false
 	TestSumAgreesWithTheStandardLibraryForEveryPairOfLengths(t)
-	TestLaneBlockAgreesWithTheStandardLibrary(t)
 }
 
 func TestWithoutAssembly(t *testing.T) {

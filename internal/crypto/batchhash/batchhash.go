@@ -21,11 +21,11 @@ type AppendMessage func(buffer []byte, index int) []byte
 // Sum sets each of digests to the SHA-256 of the message at its index. It reads each message once, in
 // order, and writes a digest only after it has read that message.
 func Sum(digests []codec.Hash, appendMessage AppendMessage) {
-	if sumLanes(digests, appendMessage) {
+	if sumLanes(digests, appendMessage) || sumPairs(digests, appendMessage) {
 		return
 	}
 	var message []byte
-	for i := sumPairs(digests, appendMessage); i < len(digests); i++ {
+	for i := range digests {
 		message = appendMessage(slices.Grow(message[:0], typicalMessageBytes), i)
 		digests[i] = sha256.Sum256(message)
 	}

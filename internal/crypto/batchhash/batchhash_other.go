@@ -4,8 +4,6 @@ package batchhash
 
 import "kiwara.example/kiwara/internal/protocol/codec"
 
-func sumPairs([]codec.Hash, AppendMessage) (count int) { return 0 }
+func sumPairs([]codec.Hash, AppendMessage) bool { return false }
 
 func sumLanes([]codec.Hash, AppendMessage) bool { return false }
-
-func sumLaneBlock(*LaneDigests, *LaneBlock) bool { return false }

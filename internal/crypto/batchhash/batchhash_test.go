@@ -43,34 +43,6 @@ func TestSumAgreesWithTheStandardLibraryForEveryCount(t *testing.T) {
 	}
 }
 
-func TestLaneBlockAgreesWithTheStandardLibrary(t *testing.T) {
-	data := make([]byte, 100)
-	_, _ = rand.NewChaCha8([32]byte{}).Read(data)
-	for wordCount := range 14 {
-		var block LaneBlock
-		var digests LaneDigests
-		block.Pad(wordCount)
-		for lane := range LaneCount {
-			WriteLane(block[:wordCount], lane, data[lane:])
-		}
-		block.Sum(&digests)
-		for lane := range LaneCount {
-			var actual [sha256.Size]byte
-			ReadLane(digests[:], lane, actual[:])
-			require.Equal(t, sha256.Sum256(data[lane:][:4*wordCount]), actual)
-		}
-	}
-}
-
-func BenchmarkLaneBlock(b *testing.B) {
-	var block LaneBlock
-	var digests LaneDigests
-	block.Pad(12)
-	for b.Loop() {
-		block.Sum(&digests)
-	}
-}
-
 func BenchmarkThousandTreeNodes(b *testing.B) {
 	digests, message := make([]codec.Hash, 1000), make([]byte, 65)
 	b.Run("batchhash", func(b *testing.B) {

@@ -2,6 +2,7 @@ package batchhash
 
 import (
 	"crypto/sha256"
+	"encoding/binary"
 	"math/bits"
 	"sync"
 
@@ -10,15 +11,26 @@ import (
 	"kiwara.example/kiwara/internal/protocol/codec"
 )
 
-// minActiveLanes is the number of messages below which hashing them one by one is faster.
-const minActiveLanes = 5
+const (
+	laneCount = 16
+	// minActiveLanes is the number of messages below which hashing them one by one is faster.
+	minActiveLanes = 5
+)
+
+// The elements of both types are the same 32-bit word of laneCount blocks or digests.
+type (
+	laneBlock   [16][laneCount]uint32
+	laneDigests [8][laneCount]uint32
+)
 
 // hasAVX512 is false with GODEBUG=cpu.avx512f=off.
 var hasAVX512 = cpu.X86.HasAVX512F && cpu.X86.HasAVX512BW
 
-var initialLanes = func() (state LaneDigests) {
+var initialLanes = func() (state laneDigests) {
 	for i, word := range [...]uint32{0x6a09e667, 0xbb67ae85, 0x3c6ef372, 0xa54ff53a, 0x510e527f, 0x9b05688c, 0x1f83d9ab, 0x5be0cd19} {
-		state[i] = repeatWord(word)
+		for lane := range laneCount {
+			state[i][lane] = word
+		}
 	}
 	return state
 }()
@@ -26,29 +38,19 @@ var initialLanes = func() (state LaneDigests) {
 // compressLanes applies the SHA-256 compression function in each lane. next may equal previous.
 //
 //go:noescape
-func compressLanes(next, previous *LaneDigests, block *LaneBlock)
+func compressLanes(next, previous *laneDigests, block *laneBlock)
 
 // transposeBlocks sets each lane of block to the source at its index.
 //
 //go:noescape
-func transposeBlocks(block *LaneBlock, sources *[LaneCount]*[sha256.BlockSize]byte)
-
-// sumLaneBlock is LaneBlock.Sum, and reports whether the processor supports it.
-func sumLaneBlock(digests *LaneDigests, block *LaneBlock) bool {
-	if hasAVX512 {
-		compressLanes(digests, &initialLanes, block)
-	} else if hasSHAExtensions {
-		hashLanePairs(digests, block)
-	}
-	return hasAVX512 || hasSHAExtensions
-}
+func transposeBlocks(block *laneBlock, sources *[laneCount]*[sha256.BlockSize]byte)
 
 // laneHasher hashes messages of any lengths. A lane takes the next message as soon as its own ends.
 type laneHasher struct {
-	state   LaneDigests
-	block   LaneBlock
-	sources [LaneCount]*[sha256.BlockSize]byte
-	lanes   [LaneCount]laneMessage
+	state   laneDigests
+	block   laneBlock
+	sources [laneCount]*[sha256.BlockSize]byte
+	lanes   [laneCount]laneMessage
 }
 
 type laneMessage struct {
@@ -82,7 +84,7 @@ func sumLanes(digests []codec.Hash, appendMessage AppendMessage) bool {
 		endedMask := h.hashNextBlocks(activeMask)
 		for activeMask &^= endedMask; endedMask != 0; endedMask &= endedMask - 1 {
 			lane := bits.TrailingZeros16(endedMask)
-			ReadLane(h.state[:], lane, digests[h.lanes[lane].index][:])
+			h.state.readLane(lane, &digests[h.lanes[lane].index])
 		}
 	}
 	for ; activeMask != 0; activeMask &= activeMask - 1 {
@@ -93,9 +95,7 @@ func sumLanes(digests []codec.Hash, appendMessage AppendMessage) bool {
 }
 
 func (h *laneHasher) startMessage(lane, index int, appendMessage AppendMessage) {
-	message := &h.lanes[lane]
-	data := appendMessage(message.padded[:0], index)
-	message.padded, message.index, message.length, message.offset = padMessage(data), index, len(data), 0
+	h.lanes[lane].loadMessage(index, appendMessage)
 	for i := range h.state {
 		h.state[i][lane] = initialLanes[i][0]
 	}
@@ -114,4 +114,10 @@ func (h *laneHasher) hashNextBlocks(activeMask uint16) (endedMask uint16) {
 	transposeBlocks(&h.block, &h.sources)
 	compressLanes(&h.state, &h.state, &h.block)
 	return endedMask
+}
+
+func (d *laneDigests) readLane(lane int, digest *codec.Hash) {
+	for i := range d {
+		binary.BigEndian.PutUint32(digest[4*i:], d[i][lane])
+	}
 }

@@ -3,6 +3,7 @@ package batchhash
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"sync"
 
 	"github.com/klauspost/cpuid/v2"
 
@@ -13,32 +14,69 @@ const lengthFieldBytes = 8
 
 var hasSHAExtensions = cpuid.CPU.Supports(cpuid.SHA, cpuid.SSSE3)
 
-// hashPair computes the digests of two padded messages of blockCount blocks each.
+// pairState is a state in the order of SHA256RNDS2: f, e, b, a, h, g, d, c.
+type pairState [8]uint32
+
+var initialPairState = pairState{0x9b05688c, 0x510e527f, 0xbb67ae85, 0x6a09e667, 0x5be0cd19, 0x1f83d9ab, 0xa54ff53a, 0x3c6ef372}
+
+// compressPair hashes a positive blockCount of blocks into each of states, and also stores the states as digests.
 //
 //go:noescape
-func hashPair(digests *[2]codec.Hash, first, second *byte, blockCount int)
+func compressPair(digests *[2]codec.Hash, states *[2]pairState, first, second *byte, blockCount int)
 
-// hashLanePairs is LaneBlock.Sum, two lanes at a time.
-//
-//go:noescape
-func hashLanePairs(digests *LaneDigests, block *LaneBlock)
+// pairHasher hashes messages of any lengths. Each of its two lanes takes the next message as soon as its own ends.
+type pairHasher struct {
+	states  [2]pairState
+	digests [2]codec.Hash
+	lanes   [2]laneMessage
+}
 
-// sumPairs is Sum for an even number of the first digests, which it returns.
-func sumPairs(digests []codec.Hash, appendMessage AppendMessage) (count int) {
-	if !hasSHAExtensions || len(digests) < 2 {
-		return 0
+var pairHashers = sync.Pool{New: func() any { return new(pairHasher) }}
+
+// sumPairs is Sum, and reports whether the processor permits it.
+func sumPairs(digests []codec.Hash, appendMessage AppendMessage) bool {
+	if !hasSHAExtensions {
+		return false
 	}
-	first, second := make([]byte, 0, typicalMessageBytes), make([]byte, 0, typicalMessageBytes)
-	for ; count+2 <= len(digests); count += 2 {
-		first, second = appendMessage(first[:0], count), appendMessage(second[:0], count+1)
-		if blockCount := countBlocks(first); blockCount == countBlocks(second) {
-			first, second = padMessage(first), padMessage(second)
-			hashPair((*[2]codec.Hash)(digests[count:]), &first[0], &second[0], blockCount)
-		} else {
-			digests[count], digests[count+1] = sha256.Sum256(first), sha256.Sum256(second)
+	h := pairHashers.Get().(*pairHasher)
+	for nextIndex := 0; nextIndex < len(digests) || !h.lanes[0].hasEnded() || !h.lanes[1].hasEnded(); {
+		for lane := range h.lanes {
+			if h.lanes[lane].hasEnded() && nextIndex < len(digests) {
+				h.lanes[lane].loadMessage(nextIndex, appendMessage)
+				h.states[lane] = initialPairState
+				nextIndex++
+			}
+		}
+		h.hashShorterMessage(digests)
+	}
+	pairHashers.Put(h)
+	return true
+}
+
+// hashShorterMessage advances both lanes until a message ends. A lane without a message repeats the other's blocks.
+func (h *pairHasher) hashShorterMessage(digests []codec.Hash) {
+	first, second := h.lanes[0].padded[h.lanes[0].offset:], h.lanes[1].padded[h.lanes[1].offset:]
+	if len(first) == 0 {
+		first = second
+	} else if len(second) == 0 {
+		second = first
+	}
+	byteCount := min(len(first), len(second))
+	compressPair(&h.digests, &h.states, &first[0], &second[0], byteCount/sha256.BlockSize)
+	for lane := range h.lanes {
+		if message := &h.lanes[lane]; !message.hasEnded() {
+			if message.offset += byteCount; message.hasEnded() {
+				digests[message.index] = h.digests[lane]
+			}
 		}
 	}
-	return count
+}
+
+func (m *laneMessage) hasEnded() bool { return m.offset == len(m.padded) }
+
+func (m *laneMessage) loadMessage(index int, appendMessage AppendMessage) {
+	data := appendMessage(m.padded[:0], index)
+	m.padded, m.index, m.length, m.offset = padMessage(data), index, len(data), 0
 }
 
 func countBlocks(message []byte) int { return (len(message)+lengthFieldBytes)/sha256.BlockSize + 1 }

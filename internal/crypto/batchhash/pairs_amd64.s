@@ -22,11 +22,6 @@ WORDS(·roundConstants, 14, 0x748f82ee, 0x78a5636f, 0x84c87814, 0x8cc70208)
 WORDS(·roundConstants, 15, 0x90befffa, 0xa4506ceb, 0xbef9a3f7, 0xc67178f2)
 GLOBL ·roundConstants(SB), RODATA|NOPTR, $256
 
-// SHA256RNDS2 takes the state as (f, e, b, a) and (h, g, d, c).
-WORDS(initialState<>, 0, 0x9b05688c, 0x510e527f, 0xbb67ae85, 0x6a09e667)
-WORDS(initialState<>, 1, 0x5be0cd19, 0x1f83d9ab, 0xa54ff53a, 0x3c6ef372)
-GLOBL initialState<>(SB), RODATA|NOPTR, $32
-
 // PSHUFB masks that reverse the bytes of each word, and of the whole register.
 WORDS(byteOrders<>, 0, 0x00010203, 0x04050607, 0x08090a0b, 0x0c0d0e0f)
 WORDS(byteOrders<>, 1, 0x0c0d0e0f, 0x08090a0b, 0x04050607, 0x00010203)
@@ -62,14 +57,14 @@ GLOBL byteOrders<>(SB), RODATA|NOPTR, $32
 	MOVO cdgh, X13; PUNPCKHQDQ abef, X13; PSHUFB X14, X13; MOVOU X13, offset(AX); \
 	PUNPCKLQDQ abef, cdgh; PSHUFB X14, cdgh; MOVOU cdgh, (offset+16)(AX)
 
-// func hashPair(digests *[2]codec.Hash, first, second *byte, blockCount int)
-TEXT ·hashPair(SB), NOSPLIT, $64-32
+// func compressPair(digests *[2]codec.Hash, states *[2]pairState, first, second *byte, blockCount int)
+TEXT ·compressPair(SB), NOSPLIT, $64-40
 	MOVQ digests+0(FP), AX
-	MOVQ first+8(FP), SI
-	MOVQ second+16(FP), DI
-	MOVQ blockCount+24(FP), CX
-	MOVOU initialState<>(SB), X1; MOVO X1, X7
-	MOVOU initialState<>+16(SB), X2; MOVO X2, X8
+	MOVQ states+8(FP), DX
+	MOVQ first+16(FP), SI
+	MOVQ second+24(FP), DI
+	MOVQ blockCount+32(FP), CX
+	MOVOU 0(DX), X1; MOVOU 16(DX), X2; MOVOU 32(DX), X7; MOVOU 48(DX), X8
 	MOVOU byteOrders<>(SB), X14
 
 block:
@@ -88,44 +83,8 @@ block:
 	DECQ CX
 	JNZ block
 
+	MOVOU X1, 0(DX); MOVOU X2, 16(DX); MOVOU X7, 32(DX); MOVOU X8, 48(DX)
 	MOVOU byteOrders<>+16(SB), X14
 	STORE_DIGEST(0, X1, X2)
 	STORE_DIGEST(32, X7, X8)
-	RET
-
-// LOAD_LANE_WORDS transposes four Words of the two lanes at SI.
-#define LOAD_LANE_WORDS(row, first, second) \
-	MOVQ (256*row)(SI), first; MOVQ (256*row+64)(SI), X0; PUNPCKLLQ X0, first; \
-	MOVQ (256*row+128)(SI), X13; MOVQ (256*row+192)(SI), X0; PUNPCKLLQ X0, X13; \
-	MOVO first, second; PUNPCKLQDQ X13, first; PUNPCKHQDQ X13, second
-
-// STORE_LANE_WORDS adds half of the initial state, and stores the Words w0 to w3 of the two lanes at AX.
-#define STORE_LANE_WORDS(offset, first, second, w0, w1, w2, w3) \
-	MOVOU initialState<>+offset(SB), X13; PADDL X13, first; PADDL X13, second; \
-	MOVO first, X13; PUNPCKLLQ second, first; PUNPCKHLQ second, X13; \
-	MOVQ first, (64*w0)(AX); MOVHPS first, (64*w1)(AX); MOVQ X13, (64*w2)(AX); MOVHPS X13, (64*w3)(AX)
-
-// func hashLanePairs(digests *LaneDigests, block *LaneBlock)
-TEXT ·hashLanePairs(SB), NOSPLIT, $0-16
-	MOVQ digests+0(FP), AX
-	MOVQ block+8(FP), SI
-	MOVQ $8, CX
-
-pair:
-	MOVOU initialState<>(SB), X1; MOVO X1, X7
-	MOVOU initialState<>+16(SB), X2; MOVO X2, X8
-	LEAQ ·roundConstants(SB), BX
-	LOAD_LANE_WORDS(0, X3, X9); ROUNDS(0, X3, X9)
-	LOAD_LANE_WORDS(1, X4, X10); ROUNDS(1, X4, X10)
-	LOAD_LANE_WORDS(2, X5, X11); ROUNDS(2, X5, X11)
-	LOAD_LANE_WORDS(3, X6, X12); ROUNDS(3, X6, X12)
-	SIXTEEN_EXTENDED_ROUNDS
-	SIXTEEN_EXTENDED_ROUNDS
-	SIXTEEN_EXTENDED_ROUNDS
-	STORE_LANE_WORDS(0, X1, X7, 5, 4, 1, 0)
-	STORE_LANE_WORDS(16, X2, X8, 7, 6, 3, 2)
-	ADDQ $8, SI
-	ADDQ $8, AX
-	DECQ CX
-	JNZ pair
 	RET

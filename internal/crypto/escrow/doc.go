@@ -2,7 +2,7 @@
 // matchers can derive and no f can. It performs no I/O and reads no clock.
 //
 // An epoch has one master key for each Set of f matchers, which every matcher
-// outside that set holds. With PRF(key, input) = SHA-256(key, input)[:16]:
+// outside that set holds. With PRF(key, input) = AES-128(key, input[:16]):
 //
 //	subkey(T)    = PRF(master(T), digest("escrow-subkey", epoch, trader, trader key))
 //	term(T)      = PRF(subkey(T), commitment)

@@ -2,27 +2,27 @@ package escrow
 
 import (
 	"slices"
-	"unsafe"
 
-	"kiwara.example/kiwara/internal/crypto/batchhash"
+	"kiwara.example/kiwara/internal/crypto/batchaes"
 	"kiwara.example/kiwara/internal/protocol"
 )
+
+// shareGroupEnvelopes is the number of envelopes that share the expansion of a master key.
+const shareGroupEnvelopes = 64
 
 // Keyring is one matcher's master keys of one epoch. It is immutable.
 type Keyring struct {
 	epoch   uint32
 	matcher int
-	// The lists have one entry per held set. masterLanes repeats each master key in every lane.
+	// The lists have one entry per held set.
 	masterKeys   []Key
-	masterLanes  []laneKeys
 	coefficients []multiplier
 }
 
 // NewKeyring retains masterKeys, which are in the order of ListHeldSetIndexes.
 func NewKeyring(network *protocol.Network, epoch uint32, matcher int, masterKeys []Key) *Keyring {
-	keyring := &Keyring{epoch: epoch, matcher: matcher, masterKeys: masterKeys, masterLanes: make([]laneKeys, len(masterKeys))}
-	for held, setIndex := range ListHeldSetIndexes(network, matcher) {
-		batchhash.WriteAllLanes(keyring.masterLanes[held][:], masterKeys[held][:])
+	keyring := &Keyring{epoch: epoch, matcher: matcher, masterKeys: masterKeys}
+	for _, setIndex := range ListHeldSetIndexes(network, matcher) {
 		keyring.coefficients = append(keyring.coefficients, newMultiplier(evaluateBasis(ListSets(network)[setIndex], 0, getPoint(matcher))))
 	}
 	return keyring
@@ -37,29 +37,28 @@ func (k *Keyring) ComputeShares(network *protocol.Network, envelopes []protocol.
 			indexes = append(indexes, i)
 		}
 	}
-	var subkeyPRF, termPRF lanePRF
-	subkeyPRF.initialize()
-	termPRF.initialize()
-	for group := range slices.Chunk(indexes, batchhash.LaneCount) {
-		var inputs [batchhash.LaneCount]protocol.Hash
-		network.DigestEach(protocol.DomainEscrowSubkey, inputs[:len(group)], func(buffer []byte, lane int) []byte {
-			return appendSubkeyInput(buffer, k.epoch, envelopes[group[lane]].Trader, &envelopes[group[lane]].Key)
+	for group := range slices.Chunk(indexes, shareGroupEnvelopes) {
+		var digests [shareGroupEnvelopes]protocol.Hash
+		network.DigestEach(protocol.DomainEscrowSubkey, digests[:len(group)], func(buffer []byte, i int) []byte {
+			return appendSubkeyInput(buffer, k.epoch, envelopes[group[i]].Trader, &envelopes[group[i]].Key)
 		})
-		for lane, index := range group {
-			batchhash.WriteLane(subkeyPRF.inputs(), lane, inputs[lane][:])
-			batchhash.WriteLane(termPRF.inputs(), lane, envelopes[index].Commitment[:])
+		var subkeyInputs, commitments, sums [shareGroupEnvelopes]batchaes.Block
+		for i, index := range group {
+			subkeyInputs[i], commitments[i] = batchaes.Block(digests[i][:]), batchaes.Block(envelopes[index].Commitment[:])
 		}
-		var sums laneKeys
-		for held := range k.masterLanes {
-			*subkeyPRF.keys() = k.masterLanes[held]
-			*termPRF.keys() = *subkeyPRF.computeOutputs()
-			k.coefficients[held].addProduct(sums.bytes(), termPRF.computeOutputs().bytes())
-		}
-		for lane, index := range group {
-			batchhash.ReadLane(sums[:], lane, shares[index*KeyBytes:])
+		k.addTerms(sums[:len(group)], subkeyInputs[:], commitments[:])
+		for i, index := range group {
+			*(*Key)(shares[index*KeyBytes:]) = sums[i]
 		}
 	}
 }
 
-// bytes returns the memory of k. Field arithmetic is bytewise, so it does not depend on the layout.
-func (k *laneKeys) bytes() []byte { return unsafe.Slice((*byte)(unsafe.Pointer(k)), unsafe.Sizeof(*k)) }
+// addTerms adds the weighted term of each held set to each of sums.
+func (k *Keyring) addTerms(sums, subkeyInputs, commitments []batchaes.Block) {
+	terms := make([]Key, len(sums), shareGroupEnvelopes)
+	for held := range k.masterKeys {
+		batchaes.EncryptBlocks(terms, &k.masterKeys[held], subkeyInputs)
+		batchaes.EncryptEach(terms, terms, commitments)
+		k.coefficients[held].addProduct(viewBytes(sums), viewBytes(terms))
+	}
+}

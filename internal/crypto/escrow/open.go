@@ -5,10 +5,9 @@ import (
 	"encoding/binary"
 	"math/bits"
 
-	"kiwara.example/kiwara/internal/crypto/batchhash"
+	"kiwara.example/kiwara/internal/crypto/batchaes"
 	"kiwara.example/kiwara/internal/platform/memory"
 	"kiwara.example/kiwara/internal/protocol"
-	"kiwara.example/kiwara/internal/protocol/codec"
 )
 
 // openGroupEnvelopes is the number of envelopes whose plaintexts are checked while they are in the cache.
@@ -30,7 +29,7 @@ func openGroup(network *protocol.Network, envelopes []*protocol.Envelope, keys V
 	network.DigestEach(protocol.DomainCommitment, commitments[:len(envelopes)], func(buffer []byte, i int) []byte {
 		envelope := envelopes[i]
 		plaintext := keystreams[:subtle.XORBytes(keystreams, keystreams, envelope.Ciphertext)]
-		keystreams, bodies[i] = keystreams[countKeystreamBlocks(envelope)*codec.HashBytes:], extractBody(envelope, plaintext)
+		keystreams, bodies[i] = keystreams[countBlocks(envelope.Ciphertext)*KeyBytes:], extractBody(envelope, plaintext)
 		reveal := protocol.Reveal{Trader: envelope.Trader, Nonce: envelope.Nonce, Salt: protocol.Salt(plaintext), Body: bodies[i]}
 		return reveal.AppendPreimage(buffer)
 	})
@@ -41,38 +40,24 @@ func openGroup(network *protocol.Network, envelopes []*protocol.Envelope, keys V
 	}
 }
 
-func countKeystreamBlocks(envelope *protocol.Envelope) int {
-	return (len(envelope.Ciphertext) + codec.HashBytes - 1) / codec.HashBytes
-}
-
 // expandKeys returns the concatenated whole blocks that ApplyKeystream uses for each of envelopes.
 func expandKeys(envelopes []*protocol.Envelope, keys Vector) []byte {
-	blockCount := 0
 	for _, envelope := range envelopes {
 		memory.PrefetchValue(envelope)
-		blockCount += countKeystreamBlocks(envelope)
 	}
-	var preimages batchhash.LaneBlock
-	var blocks batchhash.LaneDigests
-	preimages.Pad(keyWords + 1)
-	keystreams, laneCount := make([]byte, blockCount*codec.HashBytes), 0
+	blockCount := 0
+	for _, envelope := range envelopes {
+		blockCount += countBlocks(envelope.Ciphertext)
+	}
+	keystreams := make([]batchaes.Block, blockCount)
 	unwritten := keystreams
 	for i, envelope := range envelopes {
 		memory.PrefetchSlice(envelope.Ciphertext)
-		for counter := range countKeystreamBlocks(envelope) {
-			batchhash.WriteLane(preimages[:keyWords], laneCount, keys[i*KeyBytes:][:KeyBytes])
-			preimages[keyWords][laneCount] = uint32(counter + 1)
-			if laneCount++; laneCount < batchhash.LaneCount && laneCount*codec.HashBytes < len(unwritten) {
-				continue
-			}
-			preimages.Sum(&blocks)
-			for lane := range laneCount {
-				batchhash.ReadLane(blocks[:], lane, unwritten[lane*codec.HashBytes:][:codec.HashBytes])
-			}
-			unwritten, laneCount = unwritten[laneCount*codec.HashBytes:], 0
-		}
+		count := countBlocks(envelope.Ciphertext)
+		fillKeystream(unwritten[:count], (*Key)(keys[i*KeyBytes:]), 0)
+		unwritten = unwritten[count:]
 	}
-	return keystreams
+	return viewBytes(keystreams)
 }
 
 // extractBody returns the bytes between the salt and the padding, or nil if either length is invalid.

@@ -1,16 +1,19 @@
 package escrow
 
 import (
-	"crypto/sha256"
 	"crypto/subtle"
 	"encoding/binary"
 	"slices"
 
-	"kiwara.example/kiwara/internal/crypto/batchhash"
+	"kiwara.example/kiwara/internal/crypto/batchaes"
 	"kiwara.example/kiwara/internal/protocol"
 )
 
-const paddingMarker = 0x80
+const (
+	paddingMarker = 0x80
+	// stackBlocks is the number of blocks that sealing encrypts at once.
+	stackBlocks = 32
+)
 
 // Subkeys lets one key of one trader seal envelopes in one epoch. It is immutable.
 type Subkeys struct {
@@ -39,23 +42,33 @@ func (s *Subkeys) Seal(envelope *protocol.Envelope, salt protocol.Salt, body []b
 
 // DeriveEnvelopeKey returns the key of the envelope with commitment.
 func (s *Subkeys) DeriveEnvelopeKey(commitment protocol.Hash) (key Key) {
-	var terms [2 * batchhash.LaneCount]Key
+	var terms [stackBlocks]Key
 	for subkeys := range slices.Chunk(s.Keys, len(terms)) {
-		applyPRF(terms[:], subkeys, commitment)
+		applyPRF(terms[:len(subkeys)], subkeys, commitment)
 		for i := range subkeys {
-			subtle.XORBytes(key[:], key[:], terms[i][:])
+			for offset := 0; offset < KeyBytes; offset += 8 {
+				binary.LittleEndian.PutUint64(key[offset:], binary.LittleEndian.Uint64(key[offset:])^binary.LittleEndian.Uint64(terms[i][offset:]))
+			}
 		}
 	}
 	return key
 }
 
-// ApplyKeystream encrypts or decrypts text in place, with the ANSI X9.63 expansion of key.
+// ApplyKeystream encrypts or decrypts text in place with AES-128 in counter mode, from the counter 0.
 func ApplyKeystream(key Key, text []byte) {
-	var preimage [KeyBytes + 4]byte
-	copy(preimage[:], key[:])
-	for counter := uint32(1); len(text) > 0; counter++ {
-		binary.BigEndian.PutUint32(preimage[KeyBytes:], counter)
-		block := sha256.Sum256(preimage[:])
-		text = text[subtle.XORBytes(text, text, block[:]):]
+	for counter := 0; len(text) > 0; counter += stackBlocks {
+		keystream := make([]batchaes.Block, min(countBlocks(text), stackBlocks), stackBlocks)
+		fillKeystream(keystream, &key, counter)
+		text = text[subtle.XORBytes(text, text, viewBytes(keystream)):]
 	}
+}
+
+func countBlocks(text []byte) int { return (len(text) + KeyBytes - 1) / KeyBytes }
+
+// fillKeystream requires that blocks are zero.
+func fillKeystream(blocks []batchaes.Block, key *Key, firstCounter int) {
+	for i := range blocks {
+		binary.BigEndian.PutUint32(blocks[i][KeyBytes-4:], uint32(firstCounter+i))
+	}
+	batchaes.EncryptBlocks(blocks, key, blocks)
 }

@@ -2,8 +2,8 @@
 
 import { Aes128Gcm, CipherSuite, HkdfSha256 } from "@hpke/core";
 import { DhkemX25519HkdfSha256 } from "@hpke/dhkem-x25519";
+import { ctr } from "@noble/ciphers/aes.js";
 import { x25519 } from "@noble/curves/ed25519.js";
-import { sha256 } from "@noble/hashes/sha2.js";
 import { bytesToHex, concatBytes, hexToBytes, randomBytes } from "@noble/hashes/utils.js";
 import { checkRange, FORMAT_VERSION, HASH_BYTES, KEY_BYTES, Reader, SIGNATURE_BYTES, Writer } from "./bytes.js";
 import type { Signer } from "./envelope.js";
@@ -27,22 +27,14 @@ export interface SubkeyResponse {
   grant?: { encryptedKeys: Uint8Array; signature: string };
 }
 
-function xorInto(target: Uint8Array, mask: Uint8Array): void {
-  for (const [index, byte] of target.entries()) {
-    target[index] = byte ^ (mask[index] as number);
-  }
-}
-
-/** Encrypts `text` in place with the ANSI X9.63 expansion of the key of the envelope with `commitment`. */
+/** Encrypts `text` in place with AES-128-CTR under the key of the envelope with `commitment`. */
 export function applyKeystream(subkeys: Subkeys, commitment: Uint8Array, text: Uint8Array): void {
-  const preimage = new Uint8Array(SUBKEY_BYTES + 4);
+  let key: Uint8Array = new Uint8Array(SUBKEY_BYTES);
   for (const subkey of subkeys.keys) {
-    xorInto(preimage.subarray(0, SUBKEY_BYTES), sha256(concatBytes(subkey, commitment)));
+    // One block of counter mode XORs the encryption of its counter into the key.
+    key = ctr(subkey, commitment.subarray(0, SUBKEY_BYTES)).encrypt(key);
   }
-  for (let offset = 0; offset < text.length; offset += HASH_BYTES) {
-    new DataView(preimage.buffer).setUint32(SUBKEY_BYTES, 1 + offset / HASH_BYTES);
-    xorInto(text.subarray(offset, offset + HASH_BYTES), sha256(preimage));
-  }
+  text.set(ctr(key, new Uint8Array(SUBKEY_BYTES)).encrypt(text));
 }
 
 export function* decodeSubkeyResponses(encoded: Uint8Array): Generator<SubkeyResponse> {

@@ -1,0 +1,9 @@
+//go:build !amd64
+
+package batchaes
+
+var hasInstructions = false
+
+func encryptWithKey(_, _, _ *Block, _ int) { panic("encryptWithKey requires amd64") }
+
+func encryptWithKeys(_, _, _ *Block, _ int) { panic("encryptWithKeys requires amd64") }
