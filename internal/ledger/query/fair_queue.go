@@ -22,13 +22,16 @@ type read struct {
 // fairQueue submits reads to a node.Queue one at a time, so other work in that queue waits for at
 // most one. It is a start-time fair queue: the client that has used the least time goes next, and a
 // client that was idle starts level with the one being served. So a client with one read at a time
-// waits for the running read and for other such clients, however much any client has queued.
+// waits for the running read and for other such clients, however much any client has queued. The first read
+// of such a client also advances virtualTime by its fair share, so a stream of them starves no other client.
 type fairQueue struct {
 	executor node.Queue
 	clients  map[ledgerrpc.ClientID]*client
 	// waiting holds every client except the one whose read is running.
-	waiting      clientHeap
-	queuedCount  int
+	waiting     clientHeap
+	queuedCount int
+	// busyCount counts the clients that have a queued read.
+	busyCount    int
 	isRunning    bool
 	virtualTime  time.Duration
 	arrivalCount uint64
@@ -42,6 +45,7 @@ type client struct {
 	// startTime is the virtual time of the first of reads. arrival orders equal times.
 	startTime time.Duration
 	arrival   uint64
+	wasServed bool
 }
 
 func newFairQueue(executor node.Queue) *fairQueue {
@@ -54,6 +58,9 @@ func (q *fairQueue) add(id ledgerrpc.ClientID, added read) {
 	if q.queuedCount == QueueCapacity && !q.evictRead(len(owner.reads)+2) {
 		added.refuse()
 		return
+	}
+	if len(owner.reads) == 0 {
+		q.busyCount++
 	}
 	if owner.reads, q.queuedCount = append(owner.reads, added), q.queuedCount+1; q.clients[id] == nil {
 		q.clients[id] = owner
@@ -92,7 +99,7 @@ func (q *fairQueue) enqueueClient(c *client) {
 func (q *fairQueue) runNext() {
 	for !q.isRunning && len(q.waiting) > 0 {
 		next := heap.Pop(&q.waiting).(*client)
-		if q.virtualTime = next.startTime; len(next.reads) > 0 {
+		if q.virtualTime = max(q.virtualTime, next.startTime); len(next.reads) > 0 {
 			q.runRead(next)
 		} else {
 			delete(q.clients, next.id)
@@ -105,9 +112,15 @@ func (q *fairQueue) runRead(c *client) {
 	running := c.reads[0]
 	c.reads[0] = read{}
 	c.reads, q.queuedCount, q.isRunning = c.reads[1:], q.queuedCount-1, true
+	if len(c.reads) == 0 {
+		q.busyCount--
+	}
 	var cost time.Duration
 	q.executor.Run(func() { cost = running.work() }, func() {
-		c.startTime, q.isRunning = c.startTime+cost, false
+		if !c.wasServed {
+			q.virtualTime += cost / time.Duration(q.busyCount+1)
+		}
+		c.startTime, c.wasServed, q.isRunning = c.startTime+cost, true, false
 		q.enqueueClient(c)
 		q.runNext()
 		running.done()

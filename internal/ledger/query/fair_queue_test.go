@@ -72,3 +72,17 @@ func TestClientsGetEqualTimeWhateverTheirReadsCost(t *testing.T) {
 	}
 	require.Empty(t, s.queue.clients)
 }
+
+func TestArrivingClientsDoNotStarveAKnownOne(t *testing.T) {
+	const arrivalCount = 1000
+	s := newQueueScript()
+	s.addReads(1, 500, time.Millisecond)
+	// Two new clients are always waiting.
+	for next := ledgerrpc.ClientID(2); next < arrivalCount; s.runOne() {
+		for ; next < 5 || s.usedTimes[next-3] > 0; next++ {
+			s.addReads(next, 1, time.Millisecond)
+		}
+	}
+	require.Greater(t, s.usedTimes[1], arrivalCount/5*time.Millisecond)
+	require.Less(t, len(s.queue.clients), 20, "served clients are not released")
+}
