@@ -19,12 +19,19 @@ func (r *runner) auditCluster(ctx context.Context) error {
 		return nil
 	}
 	if r.options.Archive {
-		if err := r.waitUntilArchived(ctx, func(status archiveStatus) bool { return status.Archive.ArchivedBatch >= r.record.lastBatch }, node.RoleLedger, node.RoleMatcher); err != nil {
+		isArchived := func(status storageStatus) bool {
+			return status.Archive == nil || status.Archive.ArchivedBatch >= r.record.lastBatch
+		}
+		if err := r.waitForStatus(ctx, isArchived, node.RoleLedger, node.RoleMatcher); err != nil {
 			return err
 		}
 		return runConcurrently(r.local.ListArchiveDirectories(), func(store string) error {
 			return r.runAudit(ctx, "--archive", store, "--to", fmt.Sprint(r.record.lastBatch))
 		})
+	}
+	// A gap that a ledger node is still backfilling would be a finding.
+	if err := r.waitForStatus(ctx, func(status storageStatus) bool { return status.MissingCount == 0 }, node.RoleLedger); err != nil {
+		return err
 	}
 	if err := runConcurrently(r.local.NodeIDs(), r.local.Kill); err != nil {
 		return err
@@ -45,9 +52,10 @@ func (r *runner) runAudit(ctx context.Context, arguments ...string) error {
 	return nil
 }
 
-type archiveStatus struct {
-	Archive     *objectstore.Status `json:"archive"`
-	PrunedBatch uint64              `json:"pruned_batch"`
+type storageStatus struct {
+	MissingCount uint64              `json:"missing_count"`
+	Archive      *objectstore.Status `json:"archive"`
+	PrunedBatch  uint64              `json:"pruned_batch"`
 }
 
 // waitUntilPruned makes the final reads of the first batches come from the archive.
@@ -55,17 +63,17 @@ func (r *runner) waitUntilPruned(ctx context.Context) error {
 	if !r.options.Archive {
 		return nil
 	}
-	return r.waitUntilArchived(ctx, func(status archiveStatus) bool { return status.PrunedBatch > 0 }, node.RoleLedger)
+	return r.waitForStatus(ctx, func(status storageStatus) bool { return status.PrunedBatch > 0 }, node.RoleLedger)
 }
 
-// waitUntilArchived waits until isReached holds for every node of roles that archives.
-func (r *runner) waitUntilArchived(ctx context.Context, isReached func(archiveStatus) bool, roles ...node.Role) error {
+// waitForStatus waits until isReached holds for every node of roles.
+func (r *runner) waitForStatus(ctx context.Context, isReached func(storageStatus) bool, roles ...node.Role) error {
 	return runConcurrently(r.local.NodeIDs(roles...), func(id node.ID) error {
 		return retryCall(ctx, func() error {
-			var details archiveStatus
+			var details storageStatus
 			status, err := r.local.Admin(id).GetStatus(ctx)
-			if err = cmp.Or(err, json.Unmarshal(status.Details, &details)); err == nil && details.Archive != nil && !isReached(details) {
-				return fmt.Errorf("the archive of %s stays at %+v with pruned_batch %d", id, *details.Archive, details.PrunedBatch)
+			if err = cmp.Or(err, json.Unmarshal(status.Details, &details)); err == nil && !isReached(details) {
+				return fmt.Errorf("the status of %s stays at %s", id, status.Details)
 			}
 			return err
 		})

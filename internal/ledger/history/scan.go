@@ -2,6 +2,7 @@ package history
 
 import (
 	"errors"
+	"fmt"
 	"iter"
 
 	"kiwara.example/kiwara/internal/platform/storage"
@@ -10,13 +11,15 @@ import (
 
 var errScanStopped = errors.New("the consumer stopped the scan")
 
-// ScanEntries yields the batches in root, from the first that is not pruned to the first gap or error.
+// ScanEntries yields the batches in root, from the first that is not pruned to the first error. A gap is an error.
 // It changes no file, so a running node may be using the directory.
 func ScanEntries(root storage.FS) iter.Seq2[*ledgerrpc.Entry, error] {
 	return func(yield func(*ledgerrpc.Entry, error) bool) {
 		firstBatches, nextBatch, err := listRetainedVolumes(root)
 		for _, firstBatch := range firstBatches {
-			if err == nil && firstBatch <= nextBatch {
+			if err == nil && firstBatch > nextBatch {
+				err = fmt.Errorf("batches %d to %d are missing until the node has backfilled them, so the later ones were not read", nextBatch, firstBatch-1)
+			} else if err == nil {
 				nextBatch, err = scanVolume(root, firstBatch, nextBatch, yield)
 			}
 		}

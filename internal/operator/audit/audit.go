@@ -42,6 +42,8 @@ type Report struct {
 	Replays []ReplaySummary `json:"replays,omitempty"`
 	// Evidence proves that matchers lied. The network tolerates that, so it is not a finding.
 	Evidence []certify.Evidence `json:"evidence,omitempty"`
+	// Unchecked describes the logs that end before or after LastBatch, as those of running nodes do.
+	Unchecked []string `json:"unchecked,omitempty"`
 	// Findings describes the failed checks. The audit passed if it is empty.
 	Findings []string `json:"findings"`
 }
@@ -66,6 +68,10 @@ type ReplaySummary struct {
 
 func (r *Report) addFinding(format string, arguments ...any) {
 	r.Findings = append(r.Findings, fmt.Sprintf(format, arguments...))
+}
+
+func (r *Report) addUnchecked(format string, arguments ...any) {
+	r.Unchecked = append(r.Unchecked, fmt.Sprintf(format, arguments...))
 }
 
 // Run audits sources, which must include a ledger node, and calls onBatch after
@@ -104,6 +110,9 @@ func Run(ctx context.Context, genesis *protocol.Genesis, network *protocol.Netwo
 		}
 		report.LastBatch = certified.Batch()
 		onBatch(report.LastBatch)
+	}
+	if report.LastBatch == 0 {
+		report.addFinding("no batch was verified; expected batch %d of each of the shards %v", report.PrunedBatch+1, report.Shards)
 	}
 	for _, replay := range replays {
 		replay.finishReport()

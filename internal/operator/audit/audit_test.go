@@ -134,6 +134,20 @@ func TestRecordWithoutAHostedShardDoesNotEndTheAuditSilently(t *testing.T) {
 	cluster := runCluster(t, newHonestMatcher)
 	rewriteLedger(t, cluster, func(entry *ledgerrpc.Entry) { entry.Slices = entry.Slices[1:] })
 	require.Contains(t, auditNodes(t, cluster, node.Ledger(0)).String(), "FINDING: ledger:0: batch 25 has no slice of shard 0")
+	require.Contains(t, auditNodes(t, cluster, node.Ledger(0), node.Ledger(1)).String(), "FINDING: ledger:0: batch 25 has no slice of shard 0")
+}
+
+func TestIncompleteLogsAreReported(t *testing.T) {
+	cluster := runCluster(t, newHonestMatcher)
+	rewriteLedger(t, cluster, func(*ledgerrpc.Entry) {})
+	require.Contains(t, auditNodes(t, cluster, node.Ledger(0), node.Ledger(1)).String(), "not checked: ledger:0 has no batch after 25")
+
+	_, err := cluster.Directories[node.Ledger(0)].Create("000000000029.volume")
+	require.NoError(t, err)
+	require.Contains(t, auditNodes(t, cluster, node.Ledger(0)).String(), "FINDING: ledger:0: batches 26 to 28 are missing")
+
+	cluster.Directories[node.Ledger(0)] = memoryfs.New().Root()
+	require.Contains(t, auditNodes(t, cluster, node.Ledger(0)).String(), "FINDING: no batch was verified")
 }
 
 func TestStoredRecoveryIsAdoptedFromALedgerDirectory(t *testing.T) {

@@ -37,7 +37,8 @@ type ledgerLog struct {
 	node     node.ID
 	readNext func() (*ledgerrpc.Entry, error, bool)
 	stopScan func()
-	shards   []int
+	// hostedShards are those of its shards that the node has kept in every later placement. Each record must have them.
+	hostedShards []int
 }
 
 func newLedgerAudit(genesis *protocol.Genesis, network *protocol.Network, sources []Source, report *Report) *ledgerAudit {
@@ -55,7 +56,8 @@ func newLedgerAudit(genesis *protocol.Genesis, network *protocol.Network, source
 				continue
 			}
 			readNext, stopScan := iter.Pull2(history.ScanEntries(directory))
-			audit.logs, report.Shards = append(audit.logs, ledgerLog{source.Node, readNext, stopScan, assignment.Shards}), append(report.Shards, assignment.Shards...)
+			audit.logs = append(audit.logs, ledgerLog{source.Node, readNext, stopScan, listKeptShards(network, source.Node.Index, assignment)})
+			report.Shards = append(report.Shards, assignment.Shards...)
 		}
 	}
 	slices.Sort(report.Shards)
@@ -69,6 +71,14 @@ func newLedgerAudit(genesis *protocol.Genesis, network *protocol.Network, source
 	return audit
 }
 
+func listKeptShards(network *protocol.Network, ledgerIndex int, assignment ledgerrpc.Assignment) []int {
+	kept := slices.Clone(assignment.Shards)
+	for _, placement := range network.ListPlacements()[assignment.PlacementIndex:] {
+		kept = slices.DeleteFunc(kept, func(shard int) bool { return !slices.Contains(placement.Hosts[shard], ledgerIndex) })
+	}
+	return kept
+}
+
 func (a *ledgerAudit) closeLogs() {
 	for _, log := range a.logs {
 		log.stopScan()
@@ -80,25 +90,35 @@ func (a *ledgerAudit) hasEveryShard() bool { return len(a.report.Shards) == a.re
 // checkNextBatch returns the next batch, or io.EOF once no log has it for some shard.
 func (a *ledgerAudit) checkNextBatch() (*ledgerrpc.Entry, error) {
 	merged := &ledgerrpc.Entry{}
+	var endedNodes []node.ID
 	a.logs = slices.DeleteFunc(a.logs, func(log ledgerLog) bool {
 		entry, err, hasNext := log.readNext()
 		for hasNext && err == nil && entry.Batch() <= a.report.PrunedBatch {
 			entry, err, hasNext = log.readNext()
 		}
 		if hasNext && err == nil {
-			if err = a.mergeEntry(merged, entry); err == nil {
+			if err = a.mergeEntry(merged, entry, log.hostedShards); err == nil {
 				return false
 			}
 		}
 		if log.stopScan(); err != nil {
 			a.report.addFinding("%s: %v", log.node, err)
+		} else if len(log.hostedShards) > 0 {
+			endedNodes = append(endedNodes, log.node)
 		}
 		return true
 	})
 	slices.SortFunc(merged.Slices, func(a, b ledgerrpc.Slice) int { return a.Shard - b.Shard })
 	merged.Slices = slices.CompactFunc(merged.Slices, func(a, b ledgerrpc.Slice) bool { return a.Shard == b.Shard })
-	if len(a.logs) == 0 || len(merged.Slices) < len(a.report.Shards) {
-		return nil, cmp.Or(a.checkHostedShards(merged), io.EOF)
+	if len(a.logs) == 0 {
+		return nil, io.EOF
+	}
+	if len(merged.Slices) < len(a.report.Shards) {
+		a.report.addUnchecked("the batches after %d, which the ledger nodes have for only %d of their %d shards", a.report.LastBatch, len(merged.Slices), len(a.report.Shards))
+		return nil, io.EOF
+	}
+	for _, id := range slices.Compact(endedNodes) {
+		a.report.addUnchecked("%s has no batch after %d, so other replicas supplied the later ones", id, merged.Batch()-1)
 	}
 	a.previousDigest = merged.Certificate.Header.Digest(a.network)
 	var err error
@@ -112,21 +132,14 @@ func (a *ledgerAudit) checkNextBatch() (*ledgerrpc.Entry, error) {
 	return merged, err
 }
 
-// checkHostedShards returns an error if merged lacks a shard whose current host has a record of the batch.
-func (a *ledgerAudit) checkHostedShards(merged *ledgerrpc.Entry) error {
-	for _, log := range a.logs {
-		for _, shard := range ledgerrpc.ListHostedShards(a.network, log.node.Index) {
-			if slices.Contains(log.shards, shard) && len(merged.SelectShards([]int{shard}).Slices) == 0 {
-				return fmt.Errorf("%s: batch %d has no slice of shard %d, which the node hosts", log.node, merged.Batch(), shard)
-			}
+// mergeEntry verifies one node's record and adds its slices to merged.
+func (a *ledgerAudit) mergeEntry(merged, entry *ledgerrpc.Entry, hostedShards []int) error {
+	header := &entry.Certificate.Header
+	for _, shard := range hostedShards {
+		if !slices.ContainsFunc(entry.Slices, func(slice ledgerrpc.Slice) bool { return slice.Shard == shard }) {
+			return fmt.Errorf("batch %d has no slice of shard %d, which the node hosts", header.Batch, shard)
 		}
 	}
-	return nil
-}
-
-// mergeEntry verifies one node's record and adds its slices to merged.
-func (a *ledgerAudit) mergeEntry(merged, entry *ledgerrpc.Entry) error {
-	header := &entry.Certificate.Header
 	if *header != a.verified.Header || !slices.Equal(entry.Certificate.Signatures, a.verified.Signatures) {
 		if err := entry.Certificate.Verify(a.network); err != nil {
 			return fmt.Errorf("certificate of batch %d: %w", header.Batch, err)

@@ -23,6 +23,9 @@ func (r *Report) String() string {
 			fmt.Fprintf(&text, "%s: stopped early: %s\n", replay.Node, replay.StopReason)
 		}
 	}
+	for _, unchecked := range r.Unchecked {
+		fmt.Fprintf(&text, "not checked: %s\n", unchecked)
+	}
 	for _, evidence := range r.Evidence {
 		fmt.Fprintf(&text, "evidence: matcher:%d %s\n", evidence.Matcher, evidence.Description)
 	}
