@@ -54,7 +54,7 @@ func (t *bookTask) restrictToBand(id protocol.InstrumentID, clearing auction.Cle
 			price = min(max(price, auction.FindMarginalPrice(data.Supply, maxVolume)), auction.FindMarginalPrice(data.Demand, maxVolume))
 			clearing = auction.ClearAtPrice(data.Demand, data.Supply, price)
 		}
-	case band.ReopeningTimeMS != 0:
+	case band.ReopeningTimeMS != 0 || e.instruments[id].isHalted:
 		clearing = auction.Clearing{}
 	case price != clearing.Price:
 		if clearing = auction.ClearAtPrice(data.Demand, data.Supply, price); clearing.Volume < maxVolume {

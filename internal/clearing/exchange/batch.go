@@ -186,7 +186,8 @@ func (e *Exchange) runAuctions() {
 	scratch := &e.scratch
 	scratch.isBookStale = resizeZeroed(scratch.isBookStale, len(e.instruments))
 	for id := range scratch.isBookStale {
-		scratch.isBookStale[id] = e.isReopening(id)
+		// A sweep depends on the other books.
+		scratch.isBookStale[id] = e.isAuctionDue(id) || scratch.auctions[id].isSweep
 	}
 	var outboxes []outbox[bookChange]
 	var withdrawals []outbox[uint32]
@@ -208,6 +209,7 @@ func (e *Exchange) runAuctions() {
 		scratch.bookTasks = append(scratch.bookTasks, &bookTask{exchange: e, index: uint16(len(scratch.bookTasks))})
 	}
 	parallel.Run(len(ranges), countWorkersFor(ranges), func(i int) { scratch.bookTasks[ranges[i].index].clearBooks(ranges[i]) })
+	e.finishSweeps(scratch.bookTasks[:len(ranges)])
 }
 
 // buildResult computes step 3 and sets e.batch.result. admissionUpdates holds step 4's changes of keys.

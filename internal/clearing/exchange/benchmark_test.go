@@ -331,6 +331,37 @@ func BenchmarkLargeTrader(b *testing.B) {
 	}
 }
 
+// BenchmarkSweep rests one trader's million one-lot sells, and then has another trader buy with one order for each instrument.
+func BenchmarkSweep(b *testing.B) {
+	const seller, buyer, batchCount, batchOrders = 1, 2, 16, 1 << 16
+	for name, scenario := range map[string]struct {
+		instrumentCount, levelCount int
+		lots                        int64
+	}{"one_book": {1, 1, 1 << 20}, "million_levels": {1, 1 << 20, 1 << 20}, "every_book": {3000, 1, 1 << 10}, "pro_rata": {3000, 1, 1}} {
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				g := newBatchGenerator(b, 1, nil)
+				sellerAccount, _ := g.population.AccountRange(seller)
+				buyerAccount, _ := g.population.AccountRange(buyer)
+				var sells, buys []protocol.Operation
+				for i := range batchCount * batchOrders {
+					instrument := protocol.InstrumentID(i * scenario.instrumentCount / (batchCount * batchOrders))
+					sells = append(sells, setInstrument(instrument, placeOrder(1<<40+uint64(i), sellerAccount, sell, 1, int64(1+i%scenario.levelCount))))
+				}
+				for operations := range slices.Chunk(sells, batchOrders) {
+					g.applyBatch(g.encodeInput([][]protocol.Operation{seller: operations}, 0))
+				}
+				for id := range protocol.InstrumentID(scenario.instrumentCount) {
+					buys = append(buys, setInstrument(id, placeOrder(1<<40+uint64(id), buyerAccount, buy, scenario.lots, int64(scenario.levelCount))))
+				}
+				result, durationMS := g.measureBatch(g.encodeInput([][]protocol.Operation{buyer: buys}, 0))
+				b.ReportMetric(durationMS, "batch-ms")
+				b.ReportMetric(float64(result.FillCount), "fills")
+			}
+		})
+	}
+}
+
 // BenchmarkFullQuota has one trader fill its default quota with one kind of operation in each of four batches.
 func BenchmarkFullQuota(b *testing.B) {
 	const trader, account, batchCount = 1, 4, 4

@@ -73,8 +73,8 @@ type bookSide struct {
 	lowestEmptyRank int64
 }
 
-// book holds one instrument's open orders. Unless it is paused, it is not crossed between batches, because an auction
-// that maximizes the volume leaves no buy at or above a sell. So only a book that changed or reopens needs an auction.
+// book holds one instrument's open orders. An auction that trades the whole volume leaves no buy at or above a sell. So
+// only a book that changed, reopens or continues a sweep needs an auction.
 type book struct {
 	sides   [2]bookSide
 	entries []bookEntry

@@ -20,6 +20,7 @@ type auctionOutput struct {
 	// marketData is an encoded protocol.MarketData.
 	marketData []byte
 	fillCount  int
+	isSweep    bool
 	// band is the state after the batch. Step 4 may change it too.
 	band protocol.BandState
 	// These fields revert a speculative auction.
@@ -47,6 +48,7 @@ type bookTask struct {
 
 	levels         levelCache
 	insertedOrders []insertedOrder
+	sweeps         []pendingAuction
 	// isSpeculative makes the task save each entry before it changes.
 	isSpeculative bool
 
@@ -73,7 +75,7 @@ func (t *bookTask) clearBooks(ids idRange) {
 			continue
 		}
 		t.rollBackBook(protocol.InstrumentID(id))
-		if changes := e.scratch.changes.getMessages(id); len(changes)+int(e.scratch.withdrawals.counts[id]) > 0 || e.isReopening(id) {
+		if changes := e.scratch.changes.getMessages(id); len(changes)+int(e.scratch.withdrawals.counts[id]) > 0 || e.isAuctionDue(id) {
 			t.clearBook(protocol.InstrumentID(id), changes)
 		}
 	}
@@ -96,30 +98,48 @@ func (t *bookTask) linkRestingOrders() {
 	t.insertedOrders = t.insertedOrders[:0]
 }
 
-// clearBook runs step 2 for one instrument.
+// clearBook runs step 2 for one instrument, or defers it if it is a sweep.
 func (t *bookTask) clearBook(id protocol.InstrumentID, changes []bookChange) {
-	b, output := &t.exchange.books[id], &t.exchange.scratch.auctions[id]
+	e := t.exchange
+	b, output := &e.books[id], &e.scratch.auctions[id]
 	firstSaved, firstInserted := len(t.savedEntries), len(t.insertedOrders)
-	output.previousPrice, output.band = b.referencePrice, t.exchange.bands[id]
 	b.sides[protocol.SideBuy].removeEmptyLevels()
 	b.sides[protocol.SideSell].removeEmptyLevels()
-	t.removeEntries(b, t.exchange.scratch.withdrawals.getMessages(int(id)))
+	t.removeEntries(b, e.scratch.withdrawals.getMessages(int(id)))
 	t.applyChanges(b, changes)
 
-	clearing := t.restrictToBand(id, t.findPrice(b))
-	if clearing.Volume > 0 {
-		b.referencePrice = clearing.Price
-		t.allocateSide(id, protocol.SideBuy, clearing.Volume)
-		t.allocateSide(id, protocol.SideSell, clearing.Volume)
-		t.updateReference(id, clearing.Price)
+	pending := pendingAuction{id, t.oneBatchOrders, t.insertedOrders[firstInserted:], newSpan(firstSaved, len(t.savedEntries))}
+	clearing := t.findClearing(id)
+	output.isSweep = e.batch.rules >= protocol.Rules2 && b.limitVolume(clearing.Volume, pending.computeFillLimit()) < clearing.Volume
+	if output.isSweep {
+		t.deferSweep(pending)
+	} else {
+		t.finishAuction(&pending, clearing)
 	}
-	t.removeOneBatchOrders(b)
-	for i := firstInserted; i < len(t.insertedOrders); i++ {
-		if inserted := &t.insertedOrders[i]; b.entries[inserted.entry].remaining == 0 {
+}
+
+// findClearing also sets t.marketData and the band of the auction's output. It may be repeated.
+func (t *bookTask) findClearing(id protocol.InstrumentID) auction.Clearing {
+	t.exchange.scratch.auctions[id].band = t.exchange.bands[id]
+	return t.restrictToBand(id, t.findPrice(&t.exchange.books[id]))
+}
+
+// finishAuction must directly follow the findClearing of a.
+func (t *bookTask) finishAuction(a *pendingAuction, clearing auction.Clearing) {
+	b, output := &t.exchange.books[a.id], &t.exchange.scratch.auctions[a.id]
+	if output.previousPrice = b.referencePrice; clearing.Volume > 0 {
+		b.referencePrice = clearing.Price
+		t.allocateSide(a.id, protocol.SideBuy, clearing.Volume)
+		t.allocateSide(a.id, protocol.SideSell, clearing.Volume)
+		t.updateReference(a.id, clearing.Price)
+	}
+	t.removeOneBatchOrders(b, &a.oneBatchOrders)
+	for i := range a.insertedOrders {
+		if inserted := &a.insertedOrders[i]; b.entries[inserted.entry].remaining == 0 {
 			inserted.entry = 0
 		}
 	}
-	output.savedEntries, output.executions, output.marketData = t.savedEntries[firstSaved:], t.encodeExecutions(id), t.encodeMarketData(b, clearing)
+	output.savedEntries, output.executions, output.marketData = t.savedEntries[a.savedEntries.start:], t.encodeExecutions(a.id), t.encodeMarketData(b, clearing)
 }
 
 func (t *bookTask) encodeMarketData(b *book, clearing auction.Clearing) []byte {
@@ -133,8 +153,8 @@ func (t *bookTask) encodeMarketData(b *book, clearing auction.Clearing) []byte {
 	return slices.Clip(t.records[start:])
 }
 
-func (t *bookTask) removeOneBatchOrders(b *book) {
-	for i, changes := range t.oneBatchOrders {
+func (t *bookTask) removeOneBatchOrders(b *book, orders *[2][]*bookChange) {
+	for _, changes := range orders {
 		for _, change := range changes {
 			entry := &b.entries[change.index]
 			if !entry.hasTraded {
@@ -144,14 +164,13 @@ func (t *bookTask) removeOneBatchOrders(b *book) {
 				t.removeEntry(b, change.index)
 			}
 		}
-		t.oneBatchOrders[i] = changes[:0]
 	}
 }
 
 // applyChanges defers the orders that need a new level deep in the book, so that those levels cost one merge. Orders at one
 // price are all deferred or all inserted at once, which keeps their order.
 func (t *bookTask) applyChanges(b *book, changes []bookChange) {
-	t.deferredChanges = t.deferredChanges[:0]
+	t.deferredChanges, t.oneBatchOrders[0], t.oneBatchOrders[1] = t.deferredChanges[:0], t.oneBatchOrders[0][:0], t.oneBatchOrders[1][:0]
 	for i := range changes {
 		if i%prefetchGroupSize == 0 {
 			b.prefetchRemovedEntries(changes[i:min(i+prefetchGroupSize, len(changes))])

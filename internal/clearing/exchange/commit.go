@@ -121,6 +121,9 @@ func (e *Exchange) commitMarketData() {
 		output, records := &e.scratch.auctions[id], &e.marketData[id]
 		if e.bands[id] = output.band; output.marketData != nil {
 			records.latest = marketRecord{e.batch.header.Batch, slices.Clone(output.marketData)}
+			if output.isSweep || e.instruments[id].isCrossed {
+				e.instruments[id].isCrossed = records.latest.isCrossed()
+			}
 		}
 		if output.fillCount > 0 {
 			records.auction = records.latest

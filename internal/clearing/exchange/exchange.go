@@ -71,7 +71,7 @@ type Exchange struct {
 
 // thresholds holds constants that only tests lower, so that small batches reach every path.
 type thresholds struct {
-	massCloseOrders, unsplitEventBytes, sharedPreparationWeight int
+	massCloseOrders, sharedFillLimit, unsplitEventBytes, sharedPreparationWeight int
 }
 
 // instrument fills one cache line.
@@ -80,6 +80,8 @@ type instrument struct {
 	// settings is never nil. It is replaced and not modified, so snapshots share it.
 	settings *protocol.MarketSettings
 	isHalted bool
+	// isCrossed is set if a sweep has left the book crossed. It has no meaning during a pause.
+	isCrossed bool
 	// reservesFullFee is a copy of Exchange.reservesFullFee.
 	reservesFullFee bool
 }
@@ -118,7 +120,7 @@ func newEmptyExchange(genesis *protocol.Genesis, network *protocol.Network, hash
 		instrumentSymbols:   map[string]bool{},
 		scratch:             batchScratch{instrumentSections: make([][]byte, network.Parameters.ShardCount)},
 		hashSeed:            uint32(hashSeed ^ hashSeed>>32),
-		thresholds:          thresholds{maxMassCloseOrders, protocol.MaxUnsplitEventBytes, 2 * minTaskWeight},
+		thresholds:          thresholds{maxMassCloseOrders, sharedFillLimit, protocol.MaxUnsplitEventBytes, 2 * minTaskWeight},
 
 		tradersByRegistrationKey: map[protocol.PublicKey]protocol.TraderID{},
 		keyReplacementTimesMS:    map[protocol.TraderID]int64{},

@@ -50,7 +50,7 @@ func useRules1(genesis *protocol.Genesis) { genesis.Parameters.RulesVersion = pr
 // upgradeRulesAt schedules rules 2, with thresholds that small batches exceed.
 func (h *harness) upgradeRulesAt(batch uint64) {
 	protocoltest.Amend(h.exchange.network, batch, protocol.SetParameters("rules_version", "2"))
-	h.exchange.thresholds = thresholds{massCloseOrders: 3, unsplitEventBytes: 200}
+	h.exchange.thresholds = thresholds{massCloseOrders: 3, sharedFillLimit: 3, unsplitEventBytes: 200}
 }
 
 // restoreReplica returns a copy of the exchange.
@@ -98,6 +98,9 @@ func (h *harness) clearBatch() *protocol.BatchInput {
 	var err error
 	h.result, err = h.exchange.ApplyBatch(input)
 	require.NoError(h.t, err)
+	for id, output := range h.exchange.scratch.auctions {
+		h.observer.isSweep[protocol.InstrumentID(id)] = output.isSweep
+	}
 	h.observer.observeResult(h.result, h.isWithdrawn)
 	return input
 }

@@ -38,8 +38,8 @@ type observer struct {
 	// shardOrders holds the open orders according to the sections other than parts.
 	shardOrders map[orderKey]protocol.Order
 	markets     map[protocol.InstrumentID]protocol.MarketData
-	// hasHadBand marks the instruments whose auctions only the model checks.
-	hasHadBand map[protocol.InstrumentID]bool
+	// hasHadBand and isSweep mark the instruments whose auctions only the model checks.
+	hasHadBand, isSweep map[protocol.InstrumentID]bool
 	// outcomes is keyed by nonce, and records holds the last batch's formatted records.
 	outcomes map[uint64]protocol.Outcome
 	records  map[protocol.RecordKind][]string
@@ -48,7 +48,8 @@ type observer struct {
 func newObserver(t testing.TB, genesis *protocol.Genesis) *observer {
 	o := &observer{
 		t: t, balances: map[holdingKey]int64{}, orders: map[orderKey]*observedOrder{}, shardOrders: map[orderKey]protocol.Order{},
-		markets: map[protocol.InstrumentID]protocol.MarketData{}, outcomes: map[uint64]protocol.Outcome{}, hasHadBand: map[protocol.InstrumentID]bool{},
+		markets: map[protocol.InstrumentID]protocol.MarketData{}, outcomes: map[uint64]protocol.Outcome{},
+		hasHadBand: map[protocol.InstrumentID]bool{}, isSweep: map[protocol.InstrumentID]bool{},
 	}
 	for posting := range genesis.Postings() {
 		o.balances[newHoldingKey(posting.Account, posting.Asset)] += posting.Amount
@@ -201,7 +202,7 @@ func (o *observer) checkAuction(inputDigest protocol.Hash, instrument protocol.I
 	market.Price = cmp.Or(clearing.Price, market.Price)
 	o.markets[instrument] = market
 	for i, order := range orders {
-		if o.hasHadBand[instrument] {
+		if o.hasHadBand[instrument] || o.isSweep[instrument] {
 			filled[i], clearing.Price = order.fill.Quantity, order.fill.Price
 		}
 		if filled[i] > 0 || order.fill.Quantity > 0 {

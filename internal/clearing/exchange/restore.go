@@ -76,6 +76,7 @@ func (r *restorer) readMarkets() {
 		if r.hasRules2State {
 			r.instruments[id].settings, r.bands[id] = new(protocol.ReadMarketSettings(decoder)), protocol.ReadBandState(decoder)
 			r.marketData[id] = marketRecords{r.readMarketRecord(), r.readMarketRecord()}
+			r.instruments[id].isCrossed = r.marketData[id].latest.isCrossed()
 		}
 	}
 }

@@ -79,6 +79,41 @@ func TestSpeculationChangesNoResultOrSnapshot(t *testing.T) {
 	require.Greater(t, min(reusedCount, rebuiltCount), 50)
 }
 
+func TestSweepsAreIndependentOfSpeculationAndRestores(t *testing.T) {
+	crossedCount := 0
+	for seed := range uint64(10) {
+		random, h := rand.New(rand.NewPCG(seed, 4)), newHarness(t)
+		h.exchange.thresholds.sharedFillLimit = 6
+		for batch := range 40 {
+			side := protocol.Side(batch / 8 % 2)
+			count, quantity := 60, int64(2)
+			if batch%8 > 0 {
+				side, count, quantity = side.Opposite(), random.IntN(3), 25
+			}
+			for range count {
+				trader := 1 + 3*protocol.TraderID(side) + protocol.TraderID(random.IntN(3))
+				order := placeOrder(h.lastNonce, protocol.AccountID(2*trader), side, 1+random.Int64N(quantity), 100+random.Int64N(3))
+				if random.IntN(4) == 0 {
+					order.Order.TimeInForce = protocol.OneBatch
+				}
+				h.submit(trader, setInstrument(protocol.InstrumentID(random.IntN(2)), order))
+			}
+			replica := h.restoreReplica(seed)
+			input := h.clearBatch()
+			speculateRandomly(t, replica, input, random)
+			result, err := replica.ApplyBatch(input)
+			require.NoError(t, err)
+			require.Equal(t, h.result, result)
+			require.Equal(t, h.exchange.Snapshot().Append(nil), replica.Snapshot().Append(nil))
+			require.LessOrEqual(t, result.FillCount, 2*(6+2*baseFillLimit+fillLimitPerNewOrder*count))
+			if h.exchange.instruments[0].isCrossed {
+				crossedCount++
+			}
+		}
+	}
+	require.Greater(t, crossedCount, 10)
+}
+
 func TestRollbackKeepsRestoredWithdrawnOrders(t *testing.T) {
 	h := newHarness(t)
 	h.exchange.thresholds.massCloseOrders = 1

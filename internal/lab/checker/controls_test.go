@@ -35,8 +35,13 @@ func TestControlsAreChecked(t *testing.T) {
 		require.Empty(t, recordControlledHistory(t, seed).check().Violations, "seed %d", seed)
 	}
 	for kind, edits := range map[protocol.RecordKind][]recordEdit{
-		protocol.RecordOrderClosed: {falsifyClosure(protocol.CloseDelisted), falsifyClosure(protocol.CloseSuspended)},
-		protocol.RecordBandChanged: {func(r *protocol.Record) bool { return incrementIf(r.Band.ReopeningTimeMS > 0, &r.Band.ReopeningTimeMS) }},
+		protocol.RecordOrderClosed:     {falsifyClosure(protocol.CloseDelisted), falsifyClosure(protocol.CloseSuspended)},
+		protocol.RecordBandChanged:     {func(r *protocol.Record) bool { return incrementIf(r.Band.ReopeningTimeMS > 0, &r.Band.ReopeningTimeMS) }},
+		protocol.RecordSettingsChanged: {func(r *protocol.Record) bool { return incrementIf(true, &r.Settings.PriceStep) }},
+		protocol.RecordHaltChanged: {func(r *protocol.Record) bool {
+			r.Halted = !r.Halted
+			return true
+		}},
 		protocol.RecordStatusChanged: {func(r *protocol.Record) bool {
 			return incrementIf(r.Status.ReplacementTimeMS > 0, &r.Status.ReplacementTimeMS)
 		}},

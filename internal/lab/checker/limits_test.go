@@ -68,3 +68,35 @@ func TestMovementIDIsFreeAfterExactlyOneDay(t *testing.T) {
 	require.Equal(t, []protocol.ResultCode{protocol.ResultOK, protocol.ResultAlreadyApplied, protocol.ResultOK}, results)
 	require.Empty(t, r.check().Violations)
 }
+
+// Trader 1 rests 20,000 sells in each of two books, and trader 2 buys them all.
+func TestSweepsShareTheFillsOfABatch(t *testing.T) {
+	r := newRecorder(t, protocoltest.NewGenesis(), 0)
+	newOrder := func(id, account int, side protocol.Side, quantity, price int) protocol.Operation {
+		return protocol.Operation{Kind: protocol.OperationPlaceOrder, Order: protocol.Order{
+			ClientOrderID: uint64(id), Account: protocol.AccountID(account), Instrument: protocol.InstrumentID(id % 2), Side: side,
+			TimeInForce: protocol.GoodTillCancelled, Price: int64(price), Quantity: int64(quantity),
+		}}
+	}
+	var sells []protocol.Operation
+	for id := range 40_000 {
+		sells = append(sells, newOrder(id, 2+id/2%2, protocol.SideSell, 1+id%7/6, 1+id/2%97))
+	}
+	var envelopes []history.Envelope
+	for body := range slices.Chunk(sells, protocol.MaxBodyOperations) {
+		envelopes = append(envelopes, r.sealEnvelope(1, body))
+	}
+	r.recordBatch(envelopes)
+	r.applyOperations(2, newOrder(0, 4, protocol.SideBuy, 30_000, 100), newOrder(1, 4, protocol.SideBuy, 30_000, 100))
+	require.InDelta(t, 16_384, r.fillCount, 100, "two auctions share the limit")
+	r.applyOperations(0, protocol.Operation{Kind: protocol.OperationSetHaltAll, Halted: true})
+	require.InDelta(t, 16_384, r.fillCount, 100, "they continue without a new order")
+	require.Equal(t, []protocol.ResultCode{protocol.ResultOK}, r.applyOperations(1, protocol.Operation{Kind: protocol.OperationCancelOrder, TargetOrderID: 2 * 96}))
+	require.Zero(t, r.fillCount, "a halted book stays crossed")
+	r.applyOperations(0, protocol.Operation{Kind: protocol.OperationSetHaltAll})
+	r.recordBatch(nil)
+	require.InDelta(t, 40_000-2*16_384, r.fillCount, 200)
+	r.recordBatch(nil)
+	require.Zero(t, r.fillCount)
+	require.Empty(t, r.check().Violations)
+}

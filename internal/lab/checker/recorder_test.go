@@ -33,6 +33,8 @@ type recorder struct {
 	segments []*history.Segment
 	updates  [][]protocol.AdmissionUpdate
 	quotas   map[protocol.TraderID]int
+	// fillCount is that of the last batch.
+	fillCount int
 	// balances holds those of readAccount.
 	balances map[protocol.AssetID]int64
 }
@@ -170,6 +172,7 @@ func (r *recorder) recordBatch(envelopes []history.Envelope) {
 	}
 	result, err := r.exchange.ApplyBatch(input)
 	require.NoError(r.t, err)
+	r.fillCount = result.FillCount
 
 	settlement := history.Settlement{Batch: batch, TimeMS: input.TimeMS, ReceivedAt: cutAt + 3}
 	for _, slice := range result.Slices {

@@ -78,10 +78,11 @@ func (c *Checker) checkMarketData(batch *observedBatch) {
 
 func (c *Checker) checkInstrumentSection(batch uint64, section *protocol.Section) {
 	expected := c.model.MarketData(protocol.InstrumentID(section.ID))
+	var lastControls [len(controlRecordKinds)][]byte
 	var reader protocol.RecordReader
 	for reader.Reset(section); reader.Next(); {
-		if band := c.model.GetBand(protocol.InstrumentID(section.ID)); reader.Kind == protocol.RecordBandChanged && reader.Band != band {
-			c.addViolation(PromiseClearingRule, batch, "instrument %d has %v, expected %+v", section.ID, &reader.Record, band)
+		if index := slices.Index(controlRecordKinds[:], reader.Kind); index >= 0 {
+			lastControls[index] = reader.Append(nil)
 		}
 		if reader.Kind != protocol.RecordMarketData {
 			continue
@@ -91,10 +92,24 @@ func (c *Checker) checkInstrumentSection(batch uint64, section *protocol.Section
 		}
 		expected = nil
 	}
+	for _, encoded := range lastControls {
+		if encoded != nil {
+			c.checkControlRecord(batch, protocol.InstrumentID(section.ID), encoded)
+		}
+	}
 	if err := reader.Err(); err != nil {
 		c.addViolation(PromiseClearingRule, batch, "instrument %d has a malformed record: %v", section.ID, err)
 	} else if expected != nil {
 		c.addViolation(PromiseClearingRule, batch, "instrument %d has no market data, expected %+v", section.ID, expected)
+	}
+}
+
+// The last record of each of these kinds in a section states the result of the batch.
+var controlRecordKinds = [...]protocol.RecordKind{protocol.RecordBandChanged, protocol.RecordSettingsChanged, protocol.RecordHaltChanged}
+
+func (c *Checker) checkControlRecord(batch uint64, instrument protocol.InstrumentID, encoded []byte) {
+	if expected := c.model.GetControlRecord(instrument, protocol.RecordKind(encoded[0])); !slices.Equal(encoded, expected.Append(nil)) {
+		c.addViolation(PromiseClearingRule, batch, "instrument %d has the record %x, expected %v", instrument, encoded, expected)
 	}
 }
 

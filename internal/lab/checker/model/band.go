@@ -8,14 +8,6 @@ import (
 	"kiwara.example/kiwara/internal/protocol"
 )
 
-// GetBand returns the state of an instrument's price band.
-func (m *Model) GetBand(instrument protocol.InstrumentID) protocol.BandState {
-	if int(instrument) >= len(m.books) {
-		return protocol.BandState{}
-	}
-	return m.books[instrument].band
-}
-
 func (b *book) hasBand() bool { return b.settings[protocol.SettingBandPPM] > 0 }
 
 func (b *book) computeWidth(price int64) int64 {

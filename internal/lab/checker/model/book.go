@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
+	"iter"
 	"slices"
 
 	"kiwara.example/kiwara/internal/protocol"
@@ -23,7 +24,9 @@ type book struct {
 	changedOrders     []*order
 	fills             []fill
 	volume, imbalance int64
+	fillLimit         int
 	hasMarketData     bool
+	reopens, isSweep  bool
 	// curves is indexed by side.
 	curves [2][]protocol.Level
 }
@@ -41,19 +44,50 @@ type fill struct {
 	quantity int64
 }
 
-func (b *book) runAuction(m *Model) {
-	inputDigest, reopens := m.inputDigest, m.isDue(b.band.ReopeningTimeMS) && !b.halted
-	b.fills, b.volume, b.imbalance = b.fills[:0], 0, 0
-	b.hasMarketData, b.curves = reopens, [2][]protocol.Level{b.curves[0][:0], b.curves[1][:0]}
-	if len(b.changedOrders) == 0 && !reopens {
+// startAuction finds the price and the whole volume.
+func (b *book) startAuction(m *Model) {
+	b.reopens, b.isSweep, b.fillLimit = m.isDue(b.band.ReopeningTimeMS) && !b.halted, false, 4
+	b.fills, b.volume, b.imbalance, b.curves = b.fills[:0], 0, 0, [2][]protocol.Level{b.curves[0][:0], b.curves[1][:0]}
+	isCrossed := b.bestLimits[protocol.SideSell] != 0 && b.bestLimits[protocol.SideBuy] >= b.bestLimits[protocol.SideSell]
+	if b.hasMarketData = b.reopens || (isCrossed && b.band.ReopeningTimeMS == 0 && !b.halted); len(b.changedOrders) == 0 && !b.hasMarketData {
 		return
 	}
 	for index, o := range b.changedOrders {
 		prefetchUpcoming(b.changedOrders, index)
 		b.hasMarketData = b.hasMarketData || o.getTradableQuantity() != o.bookedQuantity
+		if o.bookedQuantity == 0 && o.getTradableQuantity() > 0 {
+			b.fillLimit += 2
+		}
 		b.setBookedQuantity(o, o.getTradableQuantity())
 	}
-	if b.findBandedPrice(m.timeMS, reopens); b.volume > 0 {
+	if !b.halted {
+		b.findBandedPrice(m.timeMS, b.reopens)
+	}
+	b.isSweep = m.hasRules2() && b.volume > int64(b.fillLimit) && b.limitVolume(b.fillLimit) < b.volume
+}
+
+// limitVolume returns what the fill limit allows of the volume.
+func (b *book) limitVolume(fillLimit int) int64 {
+	volume := b.volume
+	for side := range protocol.Side(2) {
+		lots, remainingFills := int64(0), fillLimit
+		for group, total := range b.listGroups(side) {
+			if lots >= volume || len(group) > remainingFills {
+				break
+			}
+			lots, remainingFills = lots+total, remainingFills-len(group)
+		}
+		volume = min(volume, lots+int64(remainingFills))
+	}
+	return volume
+}
+
+func (b *book) finishAuction(m *Model, sweepCount int) {
+	inputDigest := m.inputDigest
+	if b.isSweep {
+		b.volume = b.limitVolume(b.fillLimit + 16_384/sweepCount)
+	}
+	if b.volume > 0 {
 		for side := range protocol.Side(2) {
 			b.recordCurve(side)
 			seed := sha256.Sum256(append(binary.BigEndian.AppendUint32(inputDigest[:], uint32(b.id)), byte(side)))
@@ -61,7 +95,7 @@ func (b *book) runAuction(m *Model) {
 		}
 	}
 	if b.volume > 0 && b.hasBand() {
-		b.updateReference(reopens, m.owners)
+		b.updateReference(b.reopens, m.owners)
 	}
 	for _, f := range b.fills {
 		b.setBookedQuantity(f.order, f.order.bookedQuantity-f.quantity)
@@ -105,20 +139,34 @@ func (l *level) removeClosedOrders() {
 	l.orders, l.closedCount = slices.DeleteFunc(l.orders, func(o *order) bool { return o.bookedQuantity == 0 }), 0
 }
 
-// allocateSide fills the volume one (limit, batch) group at a time.
+// listGroups yields the (limit, batch) groups of side in order of priority, each with its quantity.
+func (b *book) listGroups(side protocol.Side) iter.Seq2[[]*order, int64] {
+	return func(yield func([]*order, int64) bool) {
+		for index := range slices.Backward(b.sides[side]) {
+			l := &b.sides[side][index]
+			if l.closedCount > 0 {
+				l.removeClosedOrders()
+			}
+			for orders := l.orders; len(orders) > 0; {
+				size, total := 0, int64(0)
+				for ; size < len(orders) && orders[size].batch == orders[0].batch; size++ {
+					total += orders[size].bookedQuantity
+				}
+				if !yield(orders[:size], total) {
+					return
+				}
+				orders = orders[size:]
+			}
+		}
+	}
+}
+
 func (b *book) allocateSide(side protocol.Side, seed uint64) {
 	remaining := b.volume
-	for index := len(b.sides[side]) - 1; remaining > 0; index-- {
-		l := &b.sides[side][index]
-		l.removeClosedOrders()
-		for orders := l.orders; len(orders) > 0 && remaining > 0; {
-			size, total := 0, int64(0)
-			for ; size < len(orders) && orders[size].batch == orders[0].batch; size++ {
-				total += orders[size].bookedQuantity
-			}
-			lots := min(remaining, total)
-			b.allocateGroup(orders[:size], lots, total, int64(seed%uint64(total)))
-			orders, remaining = orders[size:], remaining-lots
+	for group, total := range b.listGroups(side) {
+		b.allocateGroup(group, min(remaining, total), total, int64(seed%uint64(total)))
+		if remaining -= total; remaining <= 0 {
+			return
 		}
 	}
 }

@@ -18,6 +18,18 @@ type controls struct {
 	bestLimits [2]int64
 }
 
+// GetControlRecord returns the record of kind that states an instrument's band, settings or halt after the latest batch.
+func (m *Model) GetControlRecord(instrument protocol.InstrumentID, kind protocol.RecordKind) *protocol.Record {
+	if int(instrument) >= len(m.books) {
+		return &protocol.Record{Kind: kind}
+	}
+	b := m.books[instrument]
+	return &protocol.Record{Kind: kind, Band: b.band, Halted: b.halted, Settings: protocol.MarketSettings{
+		FeeChanges: b.feeChanges, PriceStep: b.settings[protocol.SettingPriceStep], MaxOrderValue: b.settings[protocol.SettingMaxOrderValue],
+		BandPPM: b.settings[protocol.SettingBandPPM], PauseMS: b.settings[protocol.SettingPauseMS], Delisted: b.isDelisted(), HaltedByAll: b.haltedByAll,
+	}}
+}
+
 func (b *book) isDelisted() bool { return b.settings[protocol.SettingDelisted] == 1 }
 
 func (b *book) getFeeRate(batch uint64) int64 {

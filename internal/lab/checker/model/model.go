@@ -154,7 +154,7 @@ func (m *Model) ApplyBatch(input *protocol.BatchInput) error {
 			b.changedOrders = append(b.changedOrders, o)
 		}
 	}
-	parallel.ForEach(len(m.books), func(index int) { m.books[index].runAuction(m) })
+	m.runAuctions()
 
 	for _, b := range m.books {
 		for _, f := range b.fills {
@@ -176,6 +176,17 @@ func (m *Model) ApplyBatch(input *protocol.BatchInput) error {
 	forEachTrader(affected, (*trader).emitOutcomesAndPostings)
 	m.countChangedBalances(affected)
 	return m.checkAccounting(affected)
+}
+
+func (m *Model) runAuctions() {
+	parallel.ForEach(len(m.books), func(index int) { m.books[index].startAuction(m) })
+	sweepCount := 0
+	for _, b := range m.books {
+		if b.isSweep {
+			sweepCount++
+		}
+	}
+	parallel.ForEach(len(m.books), func(index int) { m.books[index].finishAuction(m, sweepCount) })
 }
 
 func (m *Model) beginBatch(input *protocol.BatchInput) {
