@@ -69,6 +69,7 @@ func (c *connection) dial(ctx context.Context) (err error) {
 		Network: c.generator.options.Network, Traders: c.credentials, Gateways: c.listGateways(),
 		OnEnvelope: c.handleEnvelope, OnSettlement: c.handleSettlement,
 		MaxOperationsPerEnvelope: c.generator.options.Workload.MaxOperationsPerEnvelope,
+		VerifySettlements:        c.generator.options.Workload.VerifySettlements,
 	})
 	return err
 }

@@ -63,6 +63,7 @@ type Workload struct {
 	Connections              int     `json:"connections"`
 	ClientRoundTripMS        float64 `json:"client_round_trip_ms"`
 	ReadsPerSecond           float64 `json:"reads_per_s"`
+	VerifySettlements        bool    `json:"verify_settlements"`
 
 	Phases []Phase `json:"phases"`
 	Faults []Fault `json:"faults"`
