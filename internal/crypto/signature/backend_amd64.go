@@ -12,13 +12,8 @@ func selectBackend() *backend {
 	if !simd.Supported {
 		return portableBackend
 	}
-	maxPortableItemsByLaneCount := map[int]int{4: 8, 8: 2}
 	return &backend{
-		multiplyBase:     simd.MultiplyBase,
-		sumTerms:         simd.Sum,
-		checkTriples:     simd.CheckTriples,
-		newTable:         func(key *edwards25519.Point) keyTable { return simd.NewTable(key) },
-		maxPortableItems: maxPortableItemsByLaneCount[simd.LaneCount],
-		maxExactItems:    simd.LaneCount, maxCombinedItems: (simd.MaxTerms - 1) / 2,
+		multiplyBase: simd.MultiplyBase, sumTerms: simd.Sum, decodePoints: simd.DecodePoints,
+		newTable: func(key *edwards25519.Point) keyTable { return simd.NewTable(key) },
 	}
 }

@@ -21,11 +21,11 @@ func runPerSignature(b *testing.B, name string, count int, run func(*backend)) {
 
 func BenchmarkVerifyBatch(b *testing.B) {
 	for _, test := range []struct{ count, keyCount, invalidCount int }{
-		{1, 1, 0}, {3, 3, 0}, {5, 5, 0}, {8, 8, 0}, {16, 16, 0}, {64, 64, 0}, {256, 256, 0}, {256, 256, 1}, {256, 256, 2}, {256, 10, 0}, {1024, 1024, 0},
+		{1, 1, 0}, {2, 2, 0}, {5, 5, 0}, {8, 8, 0}, {16, 16, 0}, {64, 64, 0}, {256, 256, 0}, {256, 256, 1}, {256, 256, 2}, {256, 256, 256}, {256, 10, 0}, {1024, 1024, 0},
 	} {
 		items := newItems(test.count, test.keyCount)
 		for i := range test.invalidCount {
-			items[i].Digest[0] ^= 1
+			items[i*test.count/test.invalidCount].Digest[31] ^= 1
 		}
 		name := fmt.Sprintf("count=%d/keys=%d/invalid=%d", test.count, test.keyCount, test.invalidCount)
 		runPerSignature(b, name, test.count, func(backend *backend) { backend.verifyBatch(items) })

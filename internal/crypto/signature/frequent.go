@@ -5,6 +5,8 @@ import (
 	"sync/atomic"
 
 	"filippo.io/edwards25519"
+
+	"kiwara.example/kiwara/internal/crypto/signature/simd"
 )
 
 const (
@@ -22,7 +24,7 @@ type frequentKey struct {
 
 // keyTable is implemented by simd.Table.
 type keyTable interface {
-	AddBaseProduct(scalar, baseScalar *[32]byte) [32]byte
+	AddBaseProduct(scalar, baseScalar *simd.Scalar) [32]byte
 }
 
 var frequentKeys = struct {
@@ -47,11 +49,11 @@ func (k PublicKey) MarkFrequent() {
 // encoding of sB - kA. That implies validity, and holds for the signatures of a correct signer.
 func (e *equation) isValidByTable() bool {
 	frequentKeys.RLock()
-	key := frequentKeys.byKey[e.key.Encoding]
+	key := frequentKeys.byKey[e.item.Key]
 	frequentKeys.RUnlock()
 	if key == nil || key.useCount.Add(1) <= tableCostVerifications {
 		return false
 	}
-	challenge, s := [32]byte(e.challenge.Bytes()), [32]byte(edwards25519.NewScalar().Negate(&e.negatedS).Bytes())
-	return key.getTable().AddBaseProduct(&challenge, &s) == e.commitment.Encoding
+	s, _ := subtractScalars(&groupOrder, &e.negatedS)
+	return key.getTable().AddBaseProduct(&e.challenge, &s) == *e.item.getCommitment()
 }

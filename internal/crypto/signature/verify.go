@@ -2,18 +2,26 @@ package signature
 
 import (
 	"crypto/rand"
+	"crypto/sha512"
+	"encoding/binary"
 	"slices"
+	"sync"
 
 	"filippo.io/edwards25519"
 
+	"kiwara.example/kiwara/internal/crypto/signature/simd"
 	"kiwara.example/kiwara/internal/protocol/codec"
 )
 
 const (
-	// factorBytes is the length of the random factors of a combined check.
-	factorBytes = 16
+	// factorBits is the length of the random factors of a combined check. An invalid signature is in at most
+	// ten sums, so it passes with a probability below 2^-58. The factors are secret and never reused, so each
+	// attempt at that needs one call, which no offline work replaces.
+	factorBits = 62
+	// maxCombinedItems bounds a combined check. A larger one gains little, and more often has an invalid signature.
+	maxCombinedItems = 512
 	// maxTableItems is the count above which a combined check costs less than tables.
-	maxTableItems = 16
+	maxTableItems = 2
 )
 
 var baseEncoding = [32]byte(edwards25519.NewGeneratorPoint().Bytes())
@@ -37,159 +45,136 @@ func VerifyBatch(items []Item) []bool { return nativeBackend.verifyBatch(items) 
 // equation says that the signature (R, s) with a canonical s is valid under the
 // key A: kA - sB + R has small order, where k is challenge and B the base point.
 type equation struct {
-	key, commitment     point
-	challenge, negatedS edwards25519.Scalar
+	item                *Item
 	verdict             *bool
+	challenge, negatedS simd.Scalar
+	// A combinedCheck sets the remaining fields. The indexes refer to its points.
+	factor                    uint64
+	keyIndex, commitmentIndex uint16
 }
 
 func (b *backend) verifyBatch(items []Item) []bool {
-	verdicts, equations := make([]bool, len(items)), make([]equation, 0, len(items))
-	for i := range items {
-		item := &items[i]
-		if s, err := edwards25519.NewScalar().SetCanonicalBytes(item.Signature[32:]); err == nil {
-			key, commitment := point{Encoding: item.Key, IsKey: true}, point{Encoding: [32]byte(item.Signature[:])}
-			challenge := hashToScalar(commitment.Encoding, item.Key, item.Digest)
-			equations = append(equations, equation{key, commitment, challenge, *s.Negate(s), &verdicts[i]})
+	verdicts := make([]bool, len(items))
+	check := combinedChecks.Get().(*combinedCheck)
+	defer combinedChecks.Put(check)
+	// Equal parts avoid a small last one, which would cost more per signature.
+	partCount := (len(items) + maxCombinedItems - 1) / maxCombinedItems
+	for part := range partCount {
+		start, end := part*len(items)/partCount, (part+1)*len(items)/partCount
+		check.equations = appendEquations(check.equations[:0], items[start:end], verdicts[start:end])
+		if len(check.equations) == 1 {
+			*check.equations[0].verdict = check.equations[0].isValid()
+		} else if len(check.equations) > 1 {
+			check.setVerdicts(b)
 		}
-	}
-	if len(equations) <= maxTableItems {
-		equations = slices.DeleteFunc(equations, func(candidate equation) bool {
-			*candidate.verdict = candidate.isValidByTable()
-			return *candidate.verdict
-		})
-	}
-	if len(equations) <= b.maxPortableItems {
-		portableBackend.checkEquations(equations)
-	} else {
-		b.checkEquations(equations)
 	}
 	return verdicts
 }
 
-func (b *backend) checkEquations(equations []equation) {
-	// Equal parts avoid a small last one, which would pay for all the doublings.
-	partCount := len(equations)/b.maxCombinedItems + 1
-	for part := range slices.Chunk(equations, len(equations)/partCount+1) {
-		if len(part) <= b.maxExactItems || !b.checkCombined(part) {
-			b.checkEach(part)
+// appendEquations appends the equation of each of items whose verdict it cannot set at once.
+func appendEquations(equations []equation, items []Item, verdicts []bool) []equation {
+	for i := range items {
+		negatedS, isCanonical := negateCanonical((*[32]byte)(items[i].Signature[32:]))
+		if !isCanonical {
+			continue
+		}
+		added := equation{item: &items[i], verdict: &verdicts[i], challenge: items[i].computeChallenge(), negatedS: negatedS}
+		if verdicts[i] = len(items) <= maxTableItems && added.isValidByTable(); !verdicts[i] {
+			equations = append(equations, added)
 		}
 	}
+	return equations
 }
 
-// checkEach sets the verdict of each of equations by an exact check.
-func (b *backend) checkEach(equations []equation) {
-	triples, base := make([][3]term, len(equations)), newBasePoint()
-	for i := range equations {
-		triples[i] = equations[i].getTriple(base)
+func (item *Item) getCommitment() *[32]byte { return (*[32]byte)(item.Signature[:]) }
+
+func (item *Item) computeChallenge() simd.Scalar {
+	var preimage [3 * 32]byte
+	*(*[32]byte)(preimage[:]), *(*PublicKey)(preimage[32:]), *(*codec.Hash)(preimage[64:]) = *item.getCommitment(), item.Key, item.Digest
+	digest := sha512.Sum512(preimage[:])
+	var challenge wideScalar
+	for i := range challenge {
+		challenge[i] = binary.LittleEndian.Uint64(digest[8*i:])
 	}
-	for i, valid := range b.checkTriples(triples) {
-		*equations[i].verdict = valid
-	}
+	return challenge.reduce()
 }
 
-func newBasePoint() *point { return &point{Encoding: baseEncoding, IsKey: true} }
-
-// getTriple returns the terms kA, -sB and 1R.
-func (e *equation) getTriple(base *point) [3]term {
-	return [3]term{newTerm(&e.challenge, &e.key), newTerm(&e.negatedS, base), {Scalar: [32]byte{1}, Point: &e.commitment}}
+// combinedCheck verifies equations by their sum, in which each has a random factor.
+type combinedCheck struct {
+	backend   *backend
+	equations []equation
+	// points holds the base point, the distinct keys and then the commitments.
+	points []point
+	// keyFactors is indexed like the keys in points, and is zero between sums.
+	keyFactors []wideScalar
+	terms      []term
 }
 
-func newTerm(factor *edwards25519.Scalar, multiplied *point) term {
-	return term{Scalar: [32]byte(factor.Bytes()), Point: multiplied}
-}
+var combinedChecks = sync.Pool{New: func() any { return new(combinedCheck) }}
 
-// checkCombined sets the verdicts of equations if at most one is invalid, and reports
-// whether it did. It is wrong with a probability below 2^-116.
-//
-// The sum S of the equations, each times a random factor, is the identity if all are
-// valid. Otherwise each factor is also multiplied by its equation's index. If that sum
-// is jS, the difference is a random combination of all equations but j, and it holds.
-func (b *backend) checkCombined(equations []equation) bool {
-	factors, invalidIndex := drawFactors(len(equations)), -1
-	sum := b.sumEquations(equations, factors)
-	if sum == nil {
-		return false
-	}
-	if sum.Equal(edwards25519.NewIdentityPoint()) == 0 {
-		for i := range factors {
-			index := convertShortScalar([]byte{byte(i), byte(i >> 8)})
-			factors[i].Multiply(&factors[i], &index)
-		}
-		if invalidIndex = findMultiple(b.sumEquations(equations, factors), sum, len(equations)); invalidIndex < 0 {
-			return false
-		}
-	}
-	for i := range equations {
-		*equations[i].verdict = i != invalidIndex
-	}
-	return true
-}
-
-// drawFactors returns random scalars of 126 bits, so that no signed digit carries beyond factorBytes.
-func drawFactors(count int) []edwards25519.Scalar {
-	factors, random := make([]edwards25519.Scalar, 0, count), make([]byte, count*factorBytes)
+func (c *combinedCheck) setVerdicts(b *backend) {
+	c.backend = b
+	c.listPoints()
+	b.decodePoints(c.points)
+	c.equations = slices.DeleteFunc(c.equations, func(e equation) bool { return !c.points[e.keyIndex].IsValid || !c.points[e.commitmentIndex].IsValid })
+	random := make([]byte, 8*len(c.equations))
 	rand.Read(random)
-	for encoded := range slices.Chunk(random, factorBytes) {
-		encoded[factorBytes-1] >>= 2
-		factors = append(factors, convertShortScalar(encoded))
+	for i := range c.equations {
+		c.equations[i].factor = binary.LittleEndian.Uint64(random[8*i:]) >> (64 - factorBits)
 	}
-	return factors
+	c.bisect(c.equations, c.sumEquations(c.equations))
 }
 
-func convertShortScalar(littleEndian []byte) (scalar edwards25519.Scalar) {
-	var padded [32]byte
-	copy(padded[:factorBytes], littleEndian)
-	_, _ = scalar.SetCanonicalBytes(padded[:]) // It is below the group order.
-	return scalar
-}
-
-// findMultiple returns the j below limit for which multiple is j times base, or -1.
-func findMultiple(multiple, base *edwards25519.Point, limit int) int {
-	candidate := edwards25519.NewIdentityPoint()
-	for j := range limit {
-		if candidate.Equal(multiple) == 1 {
-			return j
-		}
-		candidate.Add(candidate, base)
-	}
-	return -1
-}
-
-// sumEquations returns the cofactor times the sum of equations, each times its factor,
-// or nil if a point is invalid. Equations under one key share that key's term.
-func (b *backend) sumEquations(equations []equation, factors []edwards25519.Scalar) *edwards25519.Point {
-	keys, keyIndexes := indexKeys(equations)
-	keyFactors, baseFactor := make([]edwards25519.Scalar, len(keys)), edwards25519.NewScalar()
-	terms := make([]term, 0, len(equations)+len(keys)+1)
-	for i := range equations {
-		equation, factor, keyFactor := &equations[i], &factors[i], &keyFactors[keyIndexes[i]]
-		keyFactor.MultiplyAdd(factor, &equation.challenge, keyFactor)
-		baseFactor.MultiplyAdd(factor, &equation.negatedS, baseFactor)
-		terms = append(terms, newTerm(factor, &equation.commitment))
-	}
-	for i, key := range keys {
-		terms = append(terms, newTerm(&keyFactors[i], key))
-	}
-	sum := b.sumTerms(append(terms, newTerm(baseFactor, newBasePoint())))
-	if sum == nil {
-		return nil
-	}
-	return sum.MultByCofactor(sum)
-}
-
-// indexKeys returns the distinct keys and each equation's index in them.
-func indexKeys(equations []equation) (keys []*point, indexes []uint16) {
-	keys, indexes = make([]*point, 0, len(equations)), make([]uint16, len(equations))
+// listPoints gives the equations under one key the same point, so that they share its term.
+func (c *combinedCheck) listPoints() {
+	c.points = append(c.points[:0], point{Encoding: baseEncoding, IsKey: true})
 	// A key that loses its slot to another one merely gets a second term.
-	var slots [1024]uint16
-	for i := range equations {
-		key := &equations[i].key
-		slot := &slots[(int(key.Encoding[0])|int(key.Encoding[1])<<8)%len(slots)]
-		if *slot == 0 || keys[*slot-1].Encoding != key.Encoding {
-			keys = append(keys, key)
-			*slot = uint16(len(keys))
+	var slots [2 * maxCombinedItems]uint16
+	for i := range c.equations {
+		key := &c.equations[i].item.Key
+		slot := &slots[int(binary.LittleEndian.Uint16(key[:]))%len(slots)]
+		if *slot == 0 || c.points[*slot].Encoding != *key {
+			*slot, c.points = uint16(len(c.points)), append(c.points, point{Encoding: *key, IsKey: true})
 		}
-		indexes[i] = *slot - 1
+		c.equations[i].keyIndex = *slot
 	}
-	return keys, indexes
+	c.keyFactors = slices.Grow(c.keyFactors[:0], len(c.points))[:len(c.points)]
+	for i := range c.equations {
+		c.equations[i].commitmentIndex = uint16(len(c.points))
+		c.points = append(c.points, point{Encoding: *c.equations[i].item.getCommitment()})
+	}
+}
+
+// bisect sets the verdicts of the valid equations, given the sum of all.
+func (c *combinedCheck) bisect(equations []equation, sum *edwards25519.Point) {
+	if sum.Equal(edwards25519.NewIdentityPoint()) == 1 {
+		for i := range equations {
+			*equations[i].verdict = true
+		}
+	} else if middle := len(equations) / 2; middle > 0 {
+		firstSum := c.sumEquations(equations[:middle])
+		c.bisect(equations[:middle], firstSum)
+		c.bisect(equations[middle:], new(edwards25519.Point).Subtract(sum, firstSum))
+	}
+}
+
+// sumEquations returns the cofactor times the sum of equations, each times its factor.
+func (c *combinedCheck) sumEquations(equations []equation) *edwards25519.Point {
+	var baseFactor wideScalar
+	c.terms = c.terms[:0]
+	for i := range equations {
+		e := &equations[i]
+		c.keyFactors[e.keyIndex].addProduct(&e.challenge, e.factor)
+		baseFactor.addProduct(&e.negatedS, e.factor)
+		c.terms = append(c.terms, term{Scalar: simd.Scalar{e.factor}, Point: &c.points[e.commitmentIndex]})
+	}
+	for i := range equations {
+		if index := equations[i].keyIndex; c.keyFactors[index] != (wideScalar{}) {
+			c.terms = append(c.terms, term{Scalar: c.keyFactors[index].reduce(), Point: &c.points[index]})
+			c.keyFactors[index] = wideScalar{}
+		}
+	}
+	c.terms = append(c.terms, term{Scalar: baseFactor.reduce(), Point: &c.points[0]})
+	sum := c.backend.sumTerms(c.terms)
+	return sum.MultByCofactor(sum)
 }

@@ -4,10 +4,12 @@ import (
 	"bytes"
 	"crypto/ed25519"
 	"crypto/sha512"
+	"encoding/binary"
 	"math/rand/v2"
 	"slices"
 	"testing"
 
+	"filippo.io/edwards25519"
 	"github.com/oasisprotocol/curve25519-voi/curve"
 	"github.com/oasisprotocol/curve25519-voi/curve/scalar"
 	voi "github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
@@ -26,9 +28,7 @@ func verifyOnEveryPath(t *testing.T, items []Item) (validCount int) {
 			validCount++
 		}
 	}
-	vectorOnly := *nativeBackend
-	vectorOnly.maxPortableItems = 0
-	for _, backend := range []*backend{nativeBackend, &vectorOnly, portableBackend} {
+	for _, backend := range []*backend{nativeBackend, portableBackend} {
 		require.Equal(t, expected, backend.verifyBatch(items))
 	}
 	return validCount
@@ -52,26 +52,39 @@ func TestSignaturesMatchTheStandardLibrary(t *testing.T) {
 	require.Empty(t, SignBatch(nil))
 }
 
-// A combined check that always failed would give the right verdicts, slowly.
-func TestValidSignaturesPassTheCombinedCheck(t *testing.T) {
-	for _, backend := range []backend{*nativeBackend, *portableBackend} {
-		backend.checkTriples = func(triples [][3]term) []bool { return make([]bool, len(triples)) }
-		for _, keyCount := range []int{1, 11, 300} {
-			require.NotContains(t, backend.verifyBatch(newItems(300, keyCount)), false)
-			require.NotContains(t, backend.verifyBatch(newItems(9, keyCount)), false)
+func TestBisectionTakesOneSumPerLevel(t *testing.T) {
+	valid := newItems(256, 100)
+	for _, original := range []*backend{nativeBackend, portableBackend} {
+		counting, sumCount := *original, 0
+		counting.sumTerms = func(terms []term) *edwards25519.Point { sumCount++; return original.sumTerms(terms) }
+		require.NotContains(t, counting.verifyBatch(valid), false)
+		require.Equal(t, 1, sumCount)
+		for _, index := range []int{0, 1, 100, len(valid) - 1} {
+			items, expected := slices.Clone(valid), slices.Repeat([]bool{true}, len(valid))
+			items[index].Digest[31], expected[index], sumCount = 1, false, 0
+			require.Equal(t, expected, counting.verifyBatch(items))
+			require.Equal(t, 1+8, sumCount)
 		}
 	}
 }
 
-func TestOneInvalidSignatureIsFoundWithoutExactChecks(t *testing.T) {
-	valid := newItems(255, 100)
-	for _, backend := range []backend{*nativeBackend, *portableBackend} {
-		backend.checkTriples = func(triples [][3]term) []bool { return make([]bool, len(triples)) }
-		for _, index := range []int{0, 1, 100, len(valid) - 1} {
-			items, expected := slices.Clone(valid), slices.Repeat([]bool{true}, len(valid))
-			items[index].Digest[31], expected[index] = 1, false
-			require.Equal(t, expected, backend.verifyBatch(items))
+func TestReductionAgreesWithTheLibrary(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 0))
+	for range 5000 {
+		var wide wideScalar
+		var encoded []byte
+		for i := range wide {
+			wide[i] = []uint64{0, 1, 1<<64 - 1, 1<<64 - 1, groupOrder[i%4], random.Uint64()}[random.IntN(6)]
+			encoded = binary.LittleEndian.AppendUint64(encoded, wide[i])
 		}
+		expected, err := edwards25519.NewScalar().SetUniformBytes(encoded)
+		require.NoError(t, err)
+		reduced := wide.reduce()
+		require.Zero(t, reduced[3]>>62)
+		reducedBytes := reduced.Encode()
+		actual, err := edwards25519.NewScalar().SetUniformBytes(append(reducedBytes[:], make([]byte, 32)...))
+		require.NoError(t, err)
+		require.Equal(t, expected.Bytes(), actual.Bytes())
 	}
 }
 
@@ -97,9 +110,8 @@ func TestTablesOfFrequentKeysChangeNoVerdict(t *testing.T) {
 		flipped.Signature[bit/8] ^= 1 << (bit % 8)
 		require.Equal(t, 1, verifyOnEveryPath(t, []Item{flipped, items[1]}))
 	}
-	if tablesOnly := *nativeBackend; tablesOnly.newTable != nil {
-		tablesOnly.sumTerms, tablesOnly.checkTriples, tablesOnly.maxPortableItems = nil, nil, 0
-		require.NotContains(t, tablesOnly.verifyBatch(items[:8]), false)
+	if nativeBackend.newTable != nil {
+		require.Empty(t, appendEquations(nil, items[:maxTableItems], make([]bool, maxTableItems)))
 	}
 }
 
@@ -180,9 +192,9 @@ func TestMalleatedAndCancellingResponsesAreInvalid(t *testing.T) {
 }
 
 func TestFlippedBitsInvalidateExactlyTheirItems(t *testing.T) {
-	random, valid := rand.New(rand.NewPCG(1, 0)), newItems(300, 150)
-	for _, count := range []int{1, 2, 7, 8, 9, 15, 16, 17, 63, 127, 128, 129, 255, 256, 300} {
-		for _, invalidCount := range []int{0, 1, min(count, 2), count / 3} {
+	random, valid := rand.New(rand.NewPCG(1, 0)), newItems(600, 150)
+	for _, count := range []int{1, 2, 7, 8, 9, 15, 16, 17, 63, 127, 128, 129, 255, 256, 300, 600} {
+		for _, invalidCount := range []int{0, 1, min(count, 2), count / 3, min(count, 17)} {
 			var items []Item
 			for _, index := range random.Perm(len(valid))[:count] {
 				items = append(items, valid[index])

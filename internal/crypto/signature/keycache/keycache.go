@@ -3,17 +3,32 @@ package keycache
 
 import (
 	"hash/maphash"
+	"math/bits"
+	"sync"
 	"sync/atomic"
+
+	"kiwara.example/kiwara/internal/platform/memory"
 )
 
-const slotCount = 1 << 17
+const (
+	setCount = 1 << 15
+	// wayCount makes a set as large as a cache line.
+	wayCount = 7
+)
 
 var seed = maphash.MakeSeed()
 
-// Cache is a direct-mapped cache of at most 131,072 immutable values. The zero
+// Cache is a set-associative cache of at most 229,376 immutable values. The zero
 // value is empty, and it is safe for concurrent use.
 type Cache[Value any] struct {
-	slots [slotCount]atomic.Pointer[entry[Value]]
+	sets     [setCount]set[Value]
+	putMutex sync.Mutex
+}
+
+type set[Value any] struct {
+	// tags has a nonzero byte of the key's hash for each entry. Its last byte is the next way to replace.
+	tags    atomic.Uint64
+	entries [wayCount]atomic.Pointer[entry[Value]]
 }
 
 type entry[Value any] struct {
@@ -21,19 +36,47 @@ type entry[Value any] struct {
 	value Value
 }
 
-func (c *Cache[Value]) findSlot(key *[32]byte) *atomic.Pointer[entry[Value]] {
-	return &c.slots[maphash.Bytes(seed, key[:])%slotCount]
+func (c *Cache[Value]) findSet(key *[32]byte) (_ *set[Value], tag uint64) {
+	hash := maphash.Bytes(seed, key[:])
+	return &c.sets[hash%setCount], max(hash>>56, 1)
+}
+
+// matchTag returns the high bit of each way's byte that may equal tag.
+func (s *set[Value]) matchTag(tag uint64) uint64 {
+	const lowBits = 0x0001010101010101
+	difference := s.tags.Load() ^ tag*lowBits
+	return (difference - lowBits) &^ difference & (lowBits << 7)
+}
+
+// Prefetch starts to load the value of key into the processor's cache.
+func (c *Cache[Value]) Prefetch(key *[32]byte) {
+	set, tag := c.findSet(key)
+	if matches := set.matchTag(tag); matches != 0 {
+		memory.PrefetchValue(set.entries[bits.TrailingZeros64(matches)/8].Load())
+	}
 }
 
 // Get returns the value of key, which the caller must not modify, or nil.
 func (c *Cache[Value]) Get(key *[32]byte) *Value {
-	if found := c.findSlot(key).Load(); found != nil && found.key == *key {
-		return &found.value
+	set, tag := c.findSet(key)
+	for matches := set.matchTag(tag); matches != 0; matches &= matches - 1 {
+		if found := set.entries[bits.TrailingZeros64(matches)/8].Load(); found != nil && found.key == *key {
+			return &found.value
+		}
 	}
 	return nil
 }
 
-// Put stores value, and may evict another key.
-func (c *Cache[Value]) Put(key *[32]byte, value Value) {
-	c.findSlot(key).Store(&entry[Value]{*key, value})
+// Put stores value in place of the oldest entry of its set, and returns the stored copy.
+func (c *Cache[Value]) Put(key *[32]byte, value Value) *Value {
+	set, tag := c.findSet(key)
+	added := &entry[Value]{*key, value}
+	c.putMutex.Lock()
+	defer c.putMutex.Unlock()
+	const nextWayShift = 8 * wayCount
+	tags := set.tags.Load()
+	way := tags >> nextWayShift
+	set.entries[way].Store(added)
+	set.tags.Store(tags&^(0xff<<(8*way)|0xff<<nextWayShift) | tag<<(8*way) | (way+1)%wayCount<<nextWayShift)
+	return &added.value
 }

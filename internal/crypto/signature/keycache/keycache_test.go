@@ -6,16 +6,23 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestEvictedKeyDoesNotGetAnotherValue(t *testing.T) {
+func TestFullCacheKeepsItsNewestKeysAndConfusesNone(t *testing.T) {
+	const keyCount = setCount*wayCount + 1
 	var cache Cache[int]
 	newKey := func(index int) *[32]byte { return &[32]byte{byte(index), byte(index >> 8), byte(index >> 16)} }
-	for index := range slotCount + 1 {
+	for index := range keyCount {
+		cache.Prefetch(newKey(index))
 		cache.Put(newKey(index), index)
 	}
-	for index := range slotCount + 1 {
+	foundCount := 0
+	for index := range keyCount {
 		if value := cache.Get(newKey(index)); value != nil {
 			require.Equal(t, index, *value)
+			foundCount++
+		} else {
+			require.Less(t, index, keyCount-wayCount)
 		}
 	}
-	require.NotNil(t, cache.Get(newKey(slotCount)))
+	// A random hash keeps 85%, with a standard deviation of 0.1%.
+	require.Greater(t, foundCount, keyCount*8/10)
 }

@@ -41,6 +41,7 @@ func (b *tableBuilder) convertToAffine(multiples []row) []uint64 {
 	for digit := range maxDigit + 1 {
 		loadRows(&b.cached.yPlusX, multiples[digit*LaneCount:], 1)
 		b.powers[0][0] = b.cached.twiceZ
+		normalize(&b.powers[0][0])
 		scale := invert(b.powers[:1])
 		for index, scaled := range elements {
 			multiply(scaled, scaled, scale)
@@ -70,7 +71,8 @@ func MultiplyBase(scalars [][32]byte) {
 	defer baseMultiplierPool.Put(m)
 	for part := range slices.Chunk(scalars, maxSharedInversions) {
 		for i := range part {
-			m.multiplyLanes(&part[i])
+			scalar := DecodeScalar(&part[i])
+			m.multiplyLanes(&scalar)
 			storeRows(m.partialSums[i*LaneCount:], &m.sum.x)
 		}
 		m.encodeSums(part)
@@ -87,8 +89,8 @@ func (m *baseMultiplier) encodeSums(encodings [][32]byte) {
 }
 
 // multiplyLanes sets each lane of m.sum to the product for its digits of scalar.
-func (m *baseMultiplier) multiplyLanes(scalar *[32]byte) {
-	biased := addBias(scalar, &tableBias)
+func (m *baseMultiplier) multiplyLanes(scalar *Scalar) {
+	biased := addBias(scalar, tableBias)
 	m.sum.setIdentity()
 	for position, table := range getSigningTables() {
 		var magnitudes [maxLanes]uint64

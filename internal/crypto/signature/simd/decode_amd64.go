@@ -2,59 +2,103 @@ package simd
 
 import (
 	"slices"
+	"sync"
 
 	"kiwara.example/kiwara/internal/crypto/signature/keycache"
 )
 
-// keyCoordinates saves the square root in decoding a key. It holds x.
-var keyCoordinates keycache.Cache[laneWords]
+// keyCache saves a square root, 192 doublings and an inversion per key.
+var keyCache keycache.Cache[keyMultiples]
 
 // decoder is the working memory for decoding points.
 type decoder struct {
 	points [interleavedCount]point
 	powers [interleavedCount]powers
+	affine cachedPoint
+	rows   [maxLanes]row
 }
 
-func appendPoints(points []*Point, terms []Term) []*Point {
-	for i := range terms {
-		points = append(points, terms[i].Point)
-	}
-	return points
-}
+var decoderPool = sync.Pool{New: func() any { return newAligned[decoder]() }}
 
-// hasValidPoints requires that the points of terms are decoded.
-func hasValidPoints(terms []Term) bool {
-	return !slices.ContainsFunc(terms, func(term Term) bool { return !term.Point.isValid })
-}
-
-// decodePoints decodes those of points that are neither decoded nor cached, in full vectors.
-func (d *decoder) decodePoints(points []*Point) {
-	queued := make([]*Point, 0, interleavedCount*maxLanes)
-	for _, source := range points {
-		if source.isDecoded {
-			continue
-		}
-		if source.isDecoded = true; source.loadCached() {
-			continue
-		}
-		if queued = append(queued, source); len(queued) == interleavedCount*LaneCount {
-			d.computeRoots(queued)
-			queued = queued[:0]
+// DecodePoints sets IsValid of each of points, and prepares the valid ones for Sum.
+func DecodePoints(points []Point) {
+	d := decoderPool.Get().(*decoder)
+	defer decoderPool.Put(d)
+	selected := make([]*Point, 0, len(points))
+	for i := range points {
+		if points[i].IsKey {
+			keyCache.Prefetch(&points[i].Encoding)
+		} else {
+			selected = append(selected, &points[i])
 		}
 	}
-	d.computeRoots(queued)
-}
-
-func (p *Point) loadCached() (isFound bool) {
-	if p.IsKey {
-		if x := keyCoordinates.Get(&p.Encoding); x != nil {
-			p.x, p.isValid = *x, true
+	for group := range slices.Chunk(selected, interleavedCount*LaneCount) {
+		d.decodeGroup(group)
+	}
+	selected = selected[:0]
+	for i := range points {
+		if key := &points[i]; key.IsKey {
+			key.multiples = keyCache.Get(&key.Encoding)
+			if key.IsValid = key.multiples != nil; !key.IsValid {
+				selected = append(selected, key)
+			}
 		}
 	}
-	return p.isValid
+	for keys := range slices.Chunk(selected, LaneCount) {
+		d.expandKeys(keys)
+	}
 }
 
-// computeRoots decodes at most interleavedCount vectors of points.
+func (d *decoder) decodeGroup(points []*Point) {
+	d.computeRoots(points)
+	for start := 0; start < len(points); start += LaneCount {
+		d.storeAffine(&d.points[start/LaneCount], half)
+		for lane, decoded := range points[start:min(start+LaneCount, len(points))] {
+			decoded.affine = affineRow(d.rows[lane][:])
+		}
+	}
+}
+
+// storeAffine sets d.rows to the lanes of source, and takes scale = 1 / 2z.
+func (d *decoder) storeAffine(source *point, scale *element) {
+	source.toAffine(&d.affine.affinePoint, scale)
+	storeRows(d.rows[:], &d.affine.yPlusX)
+}
+
+// expandKeys decodes one vector of keys, and computes and caches their multiples.
+func (d *decoder) expandKeys(keys []*Point) {
+	d.computeRoots(keys)
+	// Montgomery's trick inverts every z at once. The temporary h holds the product of the earlier ones.
+	zProduct := &d.powers[0][0]
+	*zProduct = *one
+	for word := range scalarWords {
+		if word > 0 {
+			d.points[word] = d.points[word-1]
+			d.points[word].double(wordBits)
+		}
+		d.points[word].h = *zProduct
+		multiply(zProduct, zProduct, &d.points[word].z)
+	}
+	inverse := invert(d.powers[:1])
+	multiply(inverse, inverse, half)
+	var multiples [maxLanes]keyMultiples
+	for word := scalarWords - 1; word >= 0; word-- {
+		shifted := &d.points[word]
+		multiply(&shifted.h, &shifted.h, inverse)
+		multiply(inverse, inverse, &shifted.z)
+		d.storeAffine(shifted, &shifted.h)
+		for lane := range keys {
+			multiples[lane][word] = affineRow(d.rows[lane][:])
+		}
+	}
+	for lane, key := range keys {
+		if key.IsValid {
+			key.multiples = keyCache.Put(&key.Encoding, multiples[lane])
+		}
+	}
+}
+
+// computeRoots decodes at most interleavedCount vectors of points into d.points.
 func (d *decoder) computeRoots(points []*Point) {
 	vectors := slices.AppendSeq(make([][]*Point, 0, interleavedCount), slices.Chunk(points, LaneCount))
 	for i, vector := range vectors {
@@ -64,31 +108,23 @@ func (d *decoder) computeRoots(points []*Point) {
 	for i, vector := range vectors {
 		d.points[i].finishDecoding(vector, &d.powers[i][len(powerChain)])
 	}
-	for _, decoded := range points {
-		if decoded.IsKey && decoded.isValid {
-			keyCoordinates.Put(&decoded.Encoding, decoded.x)
-		}
-	}
-}
-
-func (p *point) loadY(points []*Point) {
-	for lane, source := range points {
-		p.y.setLane(lane, decodeLimbs(&source.Encoding))
-	}
 }
 
 // startDecoding loads the y coordinates of points. Since x^2 = u/v with
 // u = y^2 - 1 and v = d y^2 + 1, it leaves u in p.a, v in p.b and uv in out.
 func (p *point) startDecoding(points []*Point, out *element) {
-	p.loadY(points)
+	for lane, source := range points {
+		p.y.setLane(lane, decodeLimbs(&source.Encoding))
+	}
 	square(&p.a, &p.y)
 	multiply(&p.b, &p.a, curveD)
 	subtract(&p.a, &p.a, one)
 	add(&p.b, &p.b, one)
+	normalize(&p.a)
 	multiply(out, &p.a, &p.b)
 }
 
-// finishDecoding takes power = (uv)^((p-5)/8) and sets x and isValid of points.
+// finishDecoding takes power = (uv)^((p-5)/8) and sets IsValid of points and their lanes of p.
 // As ZIP-215 requires, it accepts y >= p, and x = 0 with the sign bit set.
 func (p *point) finishDecoding(points []*Point, power *element) {
 	u, v, difference, sum := &p.a, &p.b, &p.c, &p.d
@@ -105,21 +141,14 @@ func (p *point) finishDecoding(points []*Point, power *element) {
 	}
 	for lane, decoded := range points {
 		root, negatedRoot := &p.e, &p.f
-		if decoded.isValid = difference.isZero(lane); !decoded.isValid {
-			root, negatedRoot, decoded.isValid = &p.g, &p.h, sum.isZero(lane)
+		if decoded.IsValid = difference.isZero(lane); !decoded.IsValid {
+			root, negatedRoot, decoded.IsValid = &p.g, &p.h, sum.isZero(lane)
 		}
 		if root.getLane(lane)[0]&1 != uint64(decoded.Encoding[31]>>7) {
 			root = negatedRoot
 		}
-		decoded.x = root.getWords(lane)
-	}
-}
-
-// loadPoints sets the first lanes of p to the decoded points. The other lanes are undefined.
-func (p *point) loadPoints(points []*Point) {
-	p.loadY(points)
-	for lane, source := range points {
-		p.x.setWords(lane, &source.x)
+		words := root.getWords(lane)
+		p.x.setWords(lane, &words)
 	}
 	p.z = *one
 	multiply(&p.t, &p.x, &p.y)

@@ -1,5 +1,5 @@
 // Package simd implements the edwards25519 arithmetic of signing and batch
-// verification on vector lanes: eight with AVX-512 IFMA, or else four with AVX2.
+// verification on vector lanes: eight with AVX-512 IFMA, or else four with AVX2 and FMA.
 // Its functions exist on amd64 only, and require Supported.
 //
 // Only the field arithmetic and the moves between lanes and memory are assembly,
@@ -7,23 +7,35 @@
 // on a processor that has both.
 package simd
 
+import "github.com/oasisprotocol/curve25519-voi/curve"
+
 // Term is the product of a scalar and a point.
 type Term struct {
-	// Scalar is a little-endian integer below 2^254.
-	Scalar [32]byte
+	// Scalar is below 2^254, and below 2^62 unless Point.IsKey is set.
+	Scalar Scalar
 	Point  *Point
 }
 
-// Point is an encoding, which is decoded as ZIP-215 specifies. The first function
-// that uses a Point stores the result in it, so it is not safe for concurrent use.
+// Point is an encoding, which is decoded as ZIP-215 specifies.
 type Point struct {
 	Encoding [32]byte
-	// IsKey says that Encoding recurs, so that caching its decoding is worthwhile.
+	// IsKey says that Encoding recurs, so that it is worth caching.
 	IsKey bool
+	// IsValid is set by DecodePoints.
+	IsValid bool
+	// Portable belongs to the implementation for other processors.
+	Portable *curve.EdwardsPoint
 
-	isDecoded, isValid bool
-	x                  laneWords
+	// A key has multiples, and any other point has affine.
+	multiples *keyMultiples
+	affine    affineRow
 }
+
+// keyMultiples is a point times the weight of each word of a Scalar.
+type keyMultiples [scalarWords]affineRow
+
+// affineRow is one lane of an affinePoint.
+type affineRow [3]laneWords
 
 const limbCount = 5
 

@@ -2,6 +2,7 @@ package simd
 
 import (
 	"encoding/binary"
+	"math"
 
 	"filippo.io/edwards25519/field"
 )
@@ -9,8 +10,6 @@ import (
 const (
 	limbBits = 51
 	limbMask = 1<<limbBits - 1
-	// evenDigitBits is the part of a limb that AVX2 keeps in the low half of a word.
-	evenDigitBits = 26
 	// interleavedCount is the number of independent exponentiations that hide
 	// the latency of each other's squarings.
 	interleavedCount = 4
@@ -36,12 +35,12 @@ var (
 
 // In the following functions, out may alias any operand.
 
-// multiply requires magnitudes of at most 5 for a and 3 for b.
+// multiply requires magnitudes whose product is at most 3.
 //
 //go:noescape
 func multiply(out, a, b *element)
 
-// square requires a magnitude of at most 3.
+// square requires the magnitude 1.
 //
 //go:noescape
 func square(out, a *element)
@@ -51,7 +50,7 @@ func square(out, a *element)
 //go:noescape
 func add(out, a, b *element)
 
-// subtract requires the magnitude 1 for b, and adds 2 to that of a.
+// subtract also adds the magnitudes.
 //
 //go:noescape
 func subtract(out, a, b *element)
@@ -78,22 +77,33 @@ func (e *element) getWords(lane int) laneWords {
 }
 
 func (e *element) setLane(lane int, value limbs) {
-	for i, limb := range &value {
-		if !hasIFMA {
-			limb = limb%(1<<evenDigitBits) | limb>>evenDigitBits<<32
-		}
-		e[i][lane] = limb
+	words := value.pack()
+	e.setWords(lane, &words)
+}
+
+// pack requires limbs below 2^51.
+func (l limbs) pack() (words laneWords) {
+	if hasIFMA {
+		return laneWords(l)
 	}
+	carry := 19 * (l[limbCount-1] >> (limbBits - 1))
+	for i, limb := range &l {
+		const unusedBits = 64 - limbBits
+		words[i], carry = math.Float64bits(float64(int64(limb<<unusedBits)>>unusedBits+int64(carry))), limb>>(limbBits-1)
+	}
+	return words
 }
 
 // getLane returns the representative in [0, p) of a lane of magnitude 1.
 func (e *element) getLane(lane int) limbs { return e.getWords(lane).unpack().reduce() }
 
+// unpack returns an integer below 2p for words of magnitude 1.
 func (w laneWords) unpack() limbs {
 	if !hasIFMA {
 		for i, word := range &w {
-			w[i] = word%(1<<32) + word>>32<<evenDigitBits
+			w[i] = uint64(int64(math.Float64frombits(word)) + limbMask)
 		}
+		w[0] -= 18
 	}
 	return limbs(w)
 }

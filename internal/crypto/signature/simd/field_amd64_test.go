@@ -1,6 +1,7 @@
 package simd
 
 import (
+	"math"
 	"math/big"
 	"math/rand/v2"
 	"slices"
@@ -25,26 +26,46 @@ func convertToBig(value limbs) *big.Int {
 	return result
 }
 
-// getMaxWord returns the largest word of an element of magnitude.
-func getMaxWord(magnitude uint64) uint64 {
+// getLimbBounds returns the extreme limbs of an element of magnitude.
+func getLimbBounds(magnitude int64) (lowest, highest int64) {
 	if hasIFMA {
-		return 1<<limbBits + 1<<18 - 1
+		return 0, 1<<limbBits + 1<<18 - 1
 	}
-	return magnitude * (1<<evenDigitBits + 1<<8 + (1<<25+1<<18)<<32)
+	highest = magnitude * (1<<(limbBits-1) + 1<<13)
+	return -highest, highest
 }
 
-// generateElement favors the words at which a carry or an overflow is likely.
-func generateElement(random *rand.Rand, magnitude uint64) (e element) {
+// generateElement favors the limbs at which a carry, a rounding tie or an overflow is likely.
+func generateElement(random *rand.Rand, magnitude int64) (e element) {
+	lowest, highest := getLimbBounds(magnitude)
 	for lane := range LaneCount {
-		e.setLane(lane, limbs{0, 1, limbMask - 18, limbMask, random.Uint64N(limbMask)})
-		words := e.getWords(lane)
-		choices := append(words[:], getMaxWord(magnitude))
+		choices := []int64{0, 1, 1 << (limbBits - 1), min(highest, limbMask-18), min(highest, limbMask), lowest, highest, lowest + random.Int64N(highest-lowest)}
 		common := choices[random.IntN(len(choices))]
 		for i := range limbCount {
-			e[i][lane] = []uint64{common, choices[random.IntN(len(choices))]}[random.IntN(2)]
+			limb := []int64{common, choices[random.IntN(len(choices))]}[random.IntN(2)]
+			if e[i][lane] = uint64(limb); !hasIFMA {
+				e[i][lane] = math.Float64bits(float64(limb))
+			}
 		}
 	}
 	return e
+}
+
+// readLane returns a lane's integer, after checking that it has at most magnitude.
+func readLane(t *testing.T, e *element, lane int, magnitude int64) *big.Int {
+	lowest, highest := getLimbBounds(magnitude)
+	result := new(big.Int)
+	for i := limbCount - 1; i >= 0; i-- {
+		limb := int64(e[i][lane])
+		if !hasIFMA {
+			limb = int64(math.Float64frombits(e[i][lane]))
+		}
+		if limb < lowest || limb > highest {
+			t.Fatalf("limb is %d, expected %d to %d", limb, lowest, highest)
+		}
+		result.Add(result.Lsh(result, limbBits), big.NewInt(limb))
+	}
+	return result
 }
 
 func TestFieldArithmeticMatchesBigIntegersAtTheLimbBounds(t *testing.T) {
@@ -53,26 +74,24 @@ func TestFieldArithmeticMatchesBigIntegersAtTheLimbBounds(t *testing.T) {
 	for _, operation := range []struct {
 		actual                               func(out, a, b *element)
 		expected                             func(out, a, b *big.Int) *big.Int
-		aMagnitude, bMagnitude, outMagnitude uint64
+		aMagnitude, bMagnitude, outMagnitude int64
 	}{
 		{add, (*big.Int).Add, 2, 3, 5},
-		{subtract, (*big.Int).Sub, 3, 1, 5},
-		{multiply, (*big.Int).Mul, 5, 3, 1},
-		{func(out, a, _ *element) { square(out, a) }, func(out, a, _ *big.Int) *big.Int { return out.Mul(a, a) }, 3, 1, 1},
+		{subtract, (*big.Int).Sub, 3, 2, 5},
+		{multiply, (*big.Int).Mul, 3, 1, 1},
+		{multiply, (*big.Int).Mul, 1, 3, 1},
+		{func(out, a, _ *element) { square(out, a) }, func(out, a, _ *big.Int) *big.Int { return out.Mul(a, a) }, 1, 1, 1},
 		{func(out, a, _ *element) { *out = *a; normalize(out) }, func(out, a, _ *big.Int) *big.Int { return out.Set(a) }, 5, 1, 1},
 	} {
 		for range 1000 {
 			a, b, out := generateElement(random, operation.aMagnitude), generateElement(random, operation.bMagnitude), element{}
 			operation.actual(&out, &a, &b)
 			for lane := range LaneCount {
-				for _, word := range out.getWords(lane) {
-					maxWord := getMaxWord(operation.outMagnitude)
-					require.True(t, word <= maxWord && (hasIFMA || uint32(word) <= uint32(maxWord)), "word %#x exceeds %#x", word, maxWord)
-				}
+				readLane(t, &out, lane, operation.outMagnitude)
 			}
 			normalize(&out)
 			for lane := range LaneCount {
-				expected := operation.expected(new(big.Int), convertToBig(a.getWords(lane).unpack()), convertToBig(b.getWords(lane).unpack()))
+				expected := operation.expected(new(big.Int), readLane(t, &a, lane, operation.aMagnitude), readLane(t, &b, lane, operation.bMagnitude))
 				require.Equal(t, expected.Mod(expected, prime).String(), convertToBig(out.getLane(lane)).String())
 			}
 		}
@@ -81,10 +100,10 @@ func TestFieldArithmeticMatchesBigIntegersAtTheLimbBounds(t *testing.T) {
 
 func BenchmarkVectorOperation(b *testing.B) {
 	skipIfUnsupported(b)
-	c := newAligned[bucketSummer]()
+	c, d := newAligned[bucketSummer](), newAligned[decoder]()
 	for name, operation := range map[string]func(){
 		"multiply":     func() { multiply(&c.sum.a, &c.sum.x, &c.sum.y) },
-		"exponentiate": func() { exponentiate(c.powers[:]) },
+		"exponentiate": func() { exponentiate(d.powers[:]) },
 		"add_affine":   func() { c.sum.addAffine(&c.addend.affinePoint) },
 		"double":       func() { c.sum.double(1) },
 	} {

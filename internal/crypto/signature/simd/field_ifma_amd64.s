@@ -149,8 +149,8 @@ TEXT ·subtract(SB), NOSPLIT, $0-24
 	MOVQ         out+0(FP), DI
 	MOVQ         a+8(FP), SI
 	MOVQ         b+16(FP), DX
-	VPBROADCASTQ twicePrime<>+0(SB), Z26
-	VPBROADCASTQ twicePrime<>+8(SB), Z27
+	VPBROADCASTQ ·twicePrime+0(SB), Z26
+	VPBROADCASTQ ·twicePrime+8(SB), Z27
 	DIFFERENCE(0, Z26, Z16)
 	DIFFERENCE(64, Z27, Z17)
 	DIFFERENCE(128, Z27, Z18)
@@ -180,8 +180,8 @@ TEXT ·negateLanes(SB), NOSPLIT, $0-9
 	WITHOUT_IFMA_USE(negateLanesAVX2)
 	MOVQ         p+0(FP), DI
 	KMOVB        mask+8(FP), K1
-	VPBROADCASTQ twicePrime<>+0(SB), Z26
-	VPBROADCASTQ twicePrime<>+8(SB), Z27
+	VPBROADCASTQ ·twicePrime+0(SB), Z26
+	VPBROADCASTQ ·twicePrime+8(SB), Z27
 	NEGATE_LIMB(0, Z26)
 	NEGATE_LIMB(64, Z27)
 	NEGATE_LIMB(128, Z27)
@@ -196,6 +196,6 @@ DATA nineteen<>+0(SB)/8, $19
 GLOBL nineteen<>(SB), RODATA|NOPTR, $8
 
 // The lowest limb and the other limbs of 2 * (2^255 - 19).
-DATA twicePrime<>+0(SB)/8, $0xfffffffffffda
-DATA twicePrime<>+8(SB)/8, $0xffffffffffffe
-GLOBL twicePrime<>(SB), RODATA|NOPTR, $16
+DATA ·twicePrime+0(SB)/8, $0xfffffffffffda
+DATA ·twicePrime+8(SB)/8, $0xffffffffffffe
+GLOBL ·twicePrime(SB), RODATA|NOPTR, $16

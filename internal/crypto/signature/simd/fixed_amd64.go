@@ -33,8 +33,8 @@ func NewTable(source *edwards25519.Point) *Table {
 		}
 	}
 	b, table := newAligned[tableBuilder](), &Table{make([]row, laneDigits*(maxDigit+1)*LaneCount)}
-	b.decodePoints(points)
-	b.power.loadPoints(points)
+	b.computeRoots(points)
+	b.power = b.points[0]
 	for position := range laneDigits {
 		b.multiple = b.power
 		b.multiple.storeMultiples(table.getMultiples(position), &b.addend, &b.cached)
@@ -81,8 +81,8 @@ func (p *point) addSelection(selected *selection, temporary *cachedPoint) {
 }
 
 // AddBaseProduct returns, in variable time, the encoding of scalar times the table's point
-// plus baseScalar times the base point. Both are little-endian integers below 2^254.
-func (t *Table) AddBaseProduct(scalar, baseScalar *[32]byte) [32]byte {
+// plus baseScalar times the base point. Both are below 2^254.
+func (t *Table) AddBaseProduct(scalar, baseScalar *Scalar) [32]byte {
 	selections := t.appendSelections(make([]selection, 0, 2*scalarBits/digitBits/(maxLanes/2)), scalar)
 	selections = getBaseTable().appendSelections(selections, baseScalar)
 	m := baseMultiplierPool.Get().(*baseMultiplier)
@@ -97,8 +97,8 @@ func (t *Table) AddBaseProduct(scalar, baseScalar *[32]byte) [32]byte {
 	return encodings[0]
 }
 
-func (t *Table) appendSelections(selections []selection, scalar *[32]byte) []selection {
-	biased := addBias(scalar, &tableBias)
+func (t *Table) appendSelections(selections []selection, scalar *Scalar) []selection {
+	biased := addBias(scalar, tableBias)
 	for position := range laneDigits {
 		var selected selection
 		for lane := range LaneCount {

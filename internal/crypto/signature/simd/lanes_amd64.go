@@ -14,7 +14,7 @@ var (
 	// hasIFMA makes each assembly function run its IFMA version, and not jump to the AVX2 one.
 	hasIFMA = cpu.X86.HasAVX512IFMA && cpu.X86.HasAVX512DQ && cpu.X86.HasAVX512VL
 	// Supported reports whether this processor can run the package's functions.
-	Supported = hasIFMA || cpu.X86.HasAVX2
+	Supported = hasIFMA || cpu.X86.HasAVX2 && cpu.X86.HasFMA
 	// LaneCount is the number of points that one operation handles.
 	LaneCount = countLanes()
 )
@@ -39,11 +39,10 @@ func gatherLanes(first *element, rows *[maxLanes]*row)
 //go:noescape
 func scatterLanes(rows *[maxLanes]*row, first *element)
 
-// broadcastPoint sets every lane of out to one point, negated in the lanes whose bit is
-// set in mask. source holds the elements of an affinePoint, and then its negated twiceDT.
+// broadcastPoint sets every lane of out to one point, negated in the lanes whose bit is set in mask.
 //
 //go:noescape
-func broadcastPoint(out *affinePoint, source *row, mask uint8)
+func broadcastPoint(out *affinePoint, source *affineRow, mask uint8)
 
 // negateLanes negates the lanes of p whose bit is set in mask. Afterwards
 // p.twiceDT is valid only as an operand of multiply.

@@ -86,10 +86,12 @@ loop:
 	VPBROADCASTQ (negative)(SI), K1, Z16; \
 	VMOVDQU64    Z16, (destination)(DI)
 
-#define BROADCAST_LIMB(i) \
+#define BROADCAST_LIMB(i, bias) \
 	BROADCAST_WORD(8*i, 40+8*i, 64*i);               \
 	BROADCAST_WORD(40+8*i, 8*i, ELEMENT_BYTES+64*i); \
-	BROADCAST_WORD(80+8*i, 120+8*i, 2*ELEMENT_BYTES+64*i)
+	VPBROADCASTQ (80+8*i)(SI), Z16;                  \
+	VPSUBQ       Z16, bias, K1, Z16;                 \
+	VMOVDQU64    Z16, (2*ELEMENT_BYTES+64*i)(DI)
 
 // func broadcastPoint(out *affinePoint, source *row, mask uint8)
 TEXT ·broadcastPoint(SB), NOSPLIT, $0-17
@@ -97,11 +99,13 @@ TEXT ·broadcastPoint(SB), NOSPLIT, $0-17
 	MOVQ  out+0(FP), DI
 	MOVQ  source+8(FP), SI
 	KMOVB mask+16(FP), K1
-	BROADCAST_LIMB(0)
-	BROADCAST_LIMB(1)
-	BROADCAST_LIMB(2)
-	BROADCAST_LIMB(3)
-	BROADCAST_LIMB(4)
+	VPBROADCASTQ ·twicePrime+0(SB), Z26
+	VPBROADCASTQ ·twicePrime+8(SB), Z27
+	BROADCAST_LIMB(0, Z26)
+	BROADCAST_LIMB(1, Z27)
+	BROADCAST_LIMB(2, Z27)
+	BROADCAST_LIMB(3, Z27)
+	BROADCAST_LIMB(4, Z27)
 	RET
 
 // MATCH sets k to the lanes of Z16 that equal the counter Z17, after incrementing it.

@@ -18,15 +18,15 @@ type cachedPoint struct {
 	twiceZ element
 }
 
-// affinePoint is a cachedPoint whose twiceZ is 1, which saves a multiplication.
+// affinePoint is a cachedPoint whose twiceZ is 1, which saves a multiplication. Its elements have magnitude 1.
 type affinePoint struct {
 	yPlusX, yMinusX, twiceDT element
 }
 
 // The identity as a row of a point, and of a cachedPoint.
 var (
-	identityRow       = row{{}, {1}, {1}, {}}
-	cachedIdentityRow = row{{1}, {1}, {}, {2}}
+	identityRow       = row{{}, limbs{1}.pack(), limbs{1}.pack(), {}}
+	cachedIdentityRow = row{limbs{1}.pack(), limbs{1}.pack(), {}, limbs{2}.pack()}
 )
 
 func (p *point) setIdentity() { p.x, p.y, p.z, p.t = *zero, *one, *one, *zero }
@@ -36,15 +36,20 @@ func (p *point) toAffine(out *affinePoint, scale *element) {
 	multiply(&p.a, &p.x, scale)
 	multiply(&p.b, &p.y, scale)
 	multiply(&p.c, &p.t, scale)
-	add(&out.yPlusX, &p.b, &p.a)
-	subtract(&out.yMinusX, &p.b, &p.a)
+	out.setCoordinates(&p.a, &p.b)
 	multiply(&out.twiceDT, &p.c, twiceCurveD)
+}
+
+func (p *affinePoint) setCoordinates(x, y *element) {
+	add(&p.yPlusX, y, x)
+	subtract(&p.yMinusX, y, x)
+	normalize(&p.yPlusX)
+	normalize(&p.yMinusX)
 }
 
 func (p *point) toCached(out *cachedPoint) {
 	multiply(&out.twiceDT, &p.t, twiceCurveD)
-	add(&out.yPlusX, &p.y, &p.x)
-	subtract(&out.yMinusX, &p.y, &p.x)
+	out.setCoordinates(&p.x, &p.y)
 	add(&out.twiceZ, &p.z, &p.z)
 }
 
@@ -53,7 +58,16 @@ func (p *point) add(q *cachedPoint) {
 	p.addAffine(&q.affinePoint)
 }
 
+// addAffineAVX2 is addAffine with its sums in registers, and with p.e and p.g normalized.
+//
+//go:noescape
+func addAffineAVX2(p *point, q *affinePoint)
+
 func (p *point) addAffine(q *affinePoint) {
+	if !hasIFMA {
+		addAffineAVX2(p, q)
+		return
+	}
 	subtract(&p.a, &p.y, &p.x)
 	add(&p.b, &p.y, &p.x)
 	multiply(&p.c, &p.t, &q.twiceDT)
@@ -70,17 +84,17 @@ func (p *point) addAffine(q *affinePoint) {
 // double multiplies p by 2^count, for count >= 1.
 func (p *point) double(count int) {
 	for range count {
-		add(&p.d, &p.x, &p.y)
 		square(&p.a, &p.x)
 		square(&p.b, &p.y)
 		square(&p.c, &p.z)
-		square(&p.d, &p.d)
+		add(&p.d, &p.x, &p.x)
+		multiply(&p.e, &p.d, &p.y)
 		add(&p.h, &p.a, &p.b)
-		subtract(&p.g, &p.a, &p.b)
+		subtract(&p.g, &p.b, &p.a)
 		add(&p.c, &p.c, &p.c)
-		subtract(&p.e, &p.h, &p.d)
-		add(&p.f, &p.c, &p.g)
-		normalize(&p.e)
+		subtract(&p.f, &p.c, &p.g)
+		normalize(&p.g)
+		normalize(&p.f)
 		p.completeXYZ()
 	}
 	multiply(&p.t, &p.e, &p.h)
@@ -100,14 +114,4 @@ func (p *point) convertFirstLane() *edwards25519.Point {
 		panic(err) // The formulas are complete, so a sum of points is a point.
 	}
 	return converted
-}
-
-// hasSmallOrder reports per lane whether 8p is the identity, and overwrites p.
-func (p *point) hasSmallOrder() (small [maxLanes]bool) {
-	// Only the identity and the point of order 2 have x = 0.
-	p.double(2)
-	for lane := range LaneCount {
-		small[lane] = p.x.isZero(lane)
-	}
-	return small
 }

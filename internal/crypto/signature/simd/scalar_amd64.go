@@ -1,9 +1,6 @@
 package simd
 
-import (
-	"encoding/binary"
-	"math/bits"
-)
+import "math/bits"
 
 const (
 	scalarBits = 256
@@ -14,15 +11,16 @@ const (
 
 // biasedScalar is a scalar plus a bias that has the highest bit of each digit set.
 // A field of w bits then holds a signed digit, from -2^(w-1) to 2^(w-1) - 1, plus 2^(w-1).
-type biasedScalar [scalarBits / 64]uint64
+type biasedScalar Scalar
 
 // tableBias is the bias for digits of digitBits.
-var tableBias = biasedScalar{0x8888888888888888, 0x8888888888888888, 0x8888888888888888, 0x8888888888888888}
+const tableBias = 0x8888888888888888
 
-func addBias(scalar *[32]byte, bias *biasedScalar) (sum biasedScalar) {
+// addBias adds bias to each word.
+func addBias(scalar *Scalar, bias uint64) (sum biasedScalar) {
 	var carry uint64
 	for i := range sum {
-		sum[i], carry = bits.Add64(binary.LittleEndian.Uint64(scalar[8*i:]), bias[i], carry)
+		sum[i], carry = bits.Add64(scalar[i], bias, carry)
 	}
 	return sum
 }

@@ -7,82 +7,65 @@ import (
 	"filippo.io/edwards25519"
 )
 
-const (
-	// MaxTerms bounds one sum.
-	MaxTerms = 1024
+const maxWindowBits = 8
 
-	halfBits      = scalarBits / 2
-	maxWindowBits = 8
-)
+// laneBits is the share of a word that one lane handles.
+var laneBits = wordBits / LaneCount
 
-// laneBits is the share of half a scalar that one lane handles.
-var laneBits = halfBits / LaneCount
+// wordTerm is the product of one word of a biasedScalar and a point.
+type wordTerm struct {
+	word  uint64
+	point *affineRow
+}
 
-// bucketSummer computes a sum with Pippenger's bucket method. The lanes work on
+// bucketSummer computes a sum of wordTerms with Pippenger's bucket method. The lanes work on
 // different bits of the same term, so each has its own buckets and none conflict.
-// The halves of the scalars are summed separately, since many terms have no high half.
 // Its vector fields come first to keep their alignment.
 type bucketSummer struct {
-	decoder
 	sum, bucket, runningSum point
 	addend                  cachedPoint
 	// buckets[digit*LaneCount+lane] is the sum of the points with that digit. Digit 0 is never read.
 	buckets [(1<<(maxWindowBits-1) + 1) * maxLanes]row
-	// termRows has each term's point in the form that broadcastPoint reads.
-	termRows [MaxTerms]row
-	scalars  [MaxTerms]biasedScalar
 }
 
 var bucketSummerPool = sync.Pool{New: func() any { return newAligned[bucketSummer]() }}
 
-// Sum returns, in variable time, the sum of at most MaxTerms terms, or nil if one has
-// an invalid point. A scalar below 2^126 costs half as much as a full one.
+// Sum returns, in variable time, the sum of terms, whose points must be valid. A key costs four times as much as another point.
 func Sum(terms []Term) *edwards25519.Point {
+	wordCount := len(terms)
+	for i := range terms {
+		if terms[i].Point.IsKey {
+			wordCount += scalarWords - 1
+		}
+	}
+	widths := chooseWindows(wordCount)
+	words := appendWordTerms(make([]wordTerm, 0, wordCount), terms, computeBias(widths))
 	s := bucketSummerPool.Get().(*bucketSummer)
 	defer bucketSummerPool.Put(s)
-	points := appendPoints(make([]*Point, 0, len(terms)), terms)
-	if s.decodePoints(points); !hasValidPoints(terms) {
-		return nil
-	}
-	s.storeTermRows(points)
-
-	lowWidths, highWidths := chooseWindows(len(terms)), chooseWindows(countLongScalars(terms))
-	lowBias, highBias := computeBiasWord(lowWidths), computeBiasWord(highWidths)
-	for i := range terms {
-		s.scalars[i] = addBias(&terms[i].Scalar, &biasedScalar{lowBias, lowBias, highBias, highBias})
-	}
-	s.sum.setIdentity()
-	s.addHalf(len(terms), halfBits, highWidths)
-	s.sum.double(halfBits - laneBits)
-	s.addHalf(len(terms), 0, lowWidths)
+	s.sumLanes(words, widths)
 	s.combineLanes()
 	return s.sum.convertFirstLane()
 }
 
-// countLongScalars counts the scalars that have digits in most windows of the high half.
-func countLongScalars(terms []Term) (count int) {
+func appendWordTerms(words []wordTerm, terms []Term, bias uint64) []wordTerm {
 	for i := range terms {
-		if [8]byte(terms[i].Scalar[24:]) != [8]byte{} {
-			count++
+		biased, source := addBias(&terms[i].Scalar, bias), terms[i].Point
+		if !source.IsKey {
+			words = append(words, wordTerm{biased[0], &source.affine})
+			continue
+		}
+		for index, word := range biased {
+			words = append(words, wordTerm{word, &source.multiples[index]})
 		}
 	}
-	return count
-}
-
-func (s *bucketSummer) storeTermRows(points []*Point) {
-	for start := 0; start < len(points); start += LaneCount {
-		s.bucket.loadPoints(points[start:min(start+LaneCount, len(points))])
-		s.bucket.toAffine(&s.addend.affinePoint, half)
-		subtract(&s.addend.twiceZ, zero, &s.addend.twiceDT)
-		storeRows(s.termRows[start:], &s.addend.yPlusX)
-	}
+	return words
 }
 
 // chooseWindows divides laneBits into the digit widths that need the fewest
-// additions for termCount terms: one per term and window, and two per bucket.
+// additions for termCount terms: one per term and window, and two longer ones per bucket.
 func chooseWindows(termCount int) (widths []int) {
 	countAdditions := func(windowCount int) int {
-		return windowCount*termCount + (windowCount+laneBits%windowCount)<<(laneBits/windowCount)
+		return windowCount*termCount + (windowCount+laneBits%windowCount)<<(laneBits/windowCount)*4/3
 	}
 	windowCount := laneBits / maxWindowBits
 	for windowCount < laneBits/2 && countAdditions(windowCount+1) < countAdditions(windowCount) {
@@ -94,47 +77,46 @@ func chooseWindows(termCount int) (widths []int) {
 	return widths
 }
 
-func computeBiasWord(widths []int) (bias uint64) {
-	for i, bit := 0, 0; bit < 64; i++ {
+func computeBias(widths []int) (bias uint64) {
+	for i, bit := 0, 0; bit < wordBits; i++ {
 		bit += widths[i%len(widths)]
 		bias |= 1 << (bit - 1)
 	}
 	return bias
 }
 
-// addHalf multiplies s.sum by 2^laneBits. To lane i it then adds each of the first
-// termCount points times the laneBits of its scalar at firstBit + i * laneBits.
-func (s *bucketSummer) addHalf(termCount, firstBit int, widths []int) {
-	bit := firstBit + laneBits
+// sumLanes sets lane i of s.sum to the sum of each point times the laneBits of its word at i * laneBits.
+func (s *bucketSummer) sumLanes(terms []wordTerm, widths []int) {
+	s.sum.setIdentity()
+	bit := laneBits
 	for _, width := range slices.Backward(widths) {
 		bit -= width
 		buckets := s.buckets[:(1<<(width-1)+1)*LaneCount]
 		for i := range buckets {
 			buckets[i] = identityRow
 		}
-		for index := range termCount {
-			s.addToBuckets(index, uint(bit), uint(width))
-		}
+		s.addToBuckets(terms, uint(bit), uint(width))
 		s.sum.double(width)
 		s.addWeightedBuckets(buckets)
 	}
 }
 
-func (s *bucketSummer) addToBuckets(termIndex int, bit, width uint) {
+func (s *bucketSummer) addToBuckets(terms []wordTerm, bit, width uint) {
 	var rows [maxLanes]*row
-	var negativeMask, anyDigit uint64
-	for lane := range LaneCount {
-		magnitude, sign := s.scalars[termIndex].getDigit(bit+uint(lane*laneBits), width)
-		rows[lane] = &s.buckets[int(magnitude)*LaneCount+lane]
-		negativeMask, anyDigit = negativeMask|sign<<lane, anyDigit|magnitude
+	laneCount, laneShift, zeroField := LaneCount, uint(laneBits)%wordBits, 1<<(width-1)
+	for _, term := range terms {
+		negativeMask, fields := 0, term.word>>(bit%wordBits)
+		for lane := range rows[:laneCount] {
+			digit := int(fields)&(2*zeroField-1) - zeroField
+			sign := digit >> (wordBits - 1)
+			rows[lane] = &s.buckets[((digit^sign)-sign)*laneCount+lane]
+			negativeMask, fields = negativeMask|sign&(1<<lane), fields>>laneShift
+		}
+		broadcastPoint(&s.addend.affinePoint, term.point, uint8(negativeMask))
+		gatherLanes(&s.bucket.x, &rows)
+		s.bucket.addAffine(&s.addend.affinePoint)
+		scatterLanes(&rows, &s.bucket.x)
 	}
-	if anyDigit == 0 {
-		return
-	}
-	gatherLanes(&s.bucket.x, &rows)
-	broadcastPoint(&s.addend.affinePoint, &s.termRows[termIndex], uint8(negativeMask))
-	s.bucket.addAffine(&s.addend.affinePoint)
-	scatterLanes(&rows, &s.bucket.x)
 }
 
 // addWeightedBuckets adds each of buckets times its digit to s.sum.
@@ -155,7 +137,7 @@ func (s *bucketSummer) combineLanes() {
 		rows := s.buckets[:count]
 		storeRows(s.buckets[:], &s.sum.x)
 		loadRows(&s.sum.x, rows[1:], 2)
-		s.sum.double(halfBits / count)
+		s.sum.double(wordBits / count)
 		s.sum.toCached(&s.addend)
 		loadRows(&s.sum.x, rows, 2)
 		s.sum.add(&s.addend)

@@ -18,27 +18,32 @@ func newZeroSum(t *testing.T, random *rand.ChaCha8, longCount, shortCount int) [
 		require.NoError(t, err)
 		return drawn
 	}
-	terms, total := make([]Term, longCount+shortCount), edwards25519.NewScalar()
+	terms, points, total := make([]Term, longCount+shortCount), make([]Point, longCount+shortCount), edwards25519.NewScalar()
+	setTerm := func(index int, factor *edwards25519.Scalar, source *edwards25519.Point) {
+		points[index] = Point{Encoding: [32]byte(source.Bytes()), IsKey: index < longCount}
+		terms[index] = Term{DecodeScalar((*[32]byte)(factor.Bytes())), &points[index]}
+	}
 	for i := 1; i < len(terms); i++ {
 		factor, logarithm := drawScalar(64), drawScalar(64)
 		if i >= longCount {
-			factor = drawScalar(halfBits / 8)
+			factor = drawScalar(wordBits / 8)
 		}
 		total.MultiplyAdd(factor, logarithm, total)
-		terms[i] = Term{[32]byte(factor.Bytes()), &Point{Encoding: [32]byte(new(edwards25519.Point).ScalarBaseMult(logarithm).Bytes())}}
+		setTerm(i, factor, new(edwards25519.Point).ScalarBaseMult(logarithm))
 	}
-	terms[0] = Term{[32]byte(total.Negate(total).Bytes()), &Point{Encoding: [32]byte(edwards25519.NewGeneratorPoint().Bytes())}}
+	setTerm(0, total.Negate(total), edwards25519.NewGeneratorPoint())
+	DecodePoints(points)
 	return terms
 }
 
 func TestSumAtEveryWindowWidth(t *testing.T) {
 	skipIfUnsupported(t)
 	random := rand.NewChaCha8([32]byte{})
-	for termCount := MaxTerms; termCount > 1; termCount = termCount * 2 / 3 {
+	for termCount := 1024; termCount > 1; termCount = termCount * 2 / 3 {
 		for _, longCount := range []int{1, termCount / 2, termCount} {
 			terms := newZeroSum(t, random, longCount, termCount-longCount)
 			require.Equal(t, 1, Sum(terms).Equal(edwards25519.NewIdentityPoint()), "%d terms, %d long", termCount, longCount)
-			terms[termCount-1].Scalar[random.Uint64()%31] ^= 0x40
+			terms[termCount-1].Scalar[0] ^= 1 << (random.Uint64() % 62)
 			require.Zero(t, Sum(terms).Equal(edwards25519.NewIdentityPoint()), "%d terms, %d long", termCount, longCount)
 		}
 	}
