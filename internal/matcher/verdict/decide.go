@@ -145,6 +145,7 @@ func (s *State) decideCandidates(candidates []candidate) {
 // pointer of a candidate that is admitted with a new highest nonce.
 func (s *State) decideTraders(candidates []candidate) {
 	sortEachTrader(candidates)
+	search := s.nonces.newSearch()
 	var freeSlots, firstCopyIndex int
 	for i, candidate := range candidates {
 		sameTrader := i > 0 && candidates[i-1].trader == candidate.trader
@@ -160,7 +161,7 @@ func (s *State) decideTraders(candidates []candidate) {
 			continue
 		}
 		firstCopyIndex = i
-		earlier, nonceUsed := s.nonces.find(candidate.trader, candidate.nonce, candidate.id, s.batch)
+		earlier, nonceUsed := search.find(candidate.trader, candidate.nonce, candidate.id, s.batch)
 		switch slots := int(candidate.quotaSlots); {
 		case earlier.Code != 0:
 			*candidate.verdict = earlier

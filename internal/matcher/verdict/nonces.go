@@ -44,16 +44,28 @@ type nonceTable struct {
 	highestNonces []uint64
 }
 
+// nonceSearch looks up nonces in increasing (trader, nonce) order. Each search of a run continues from the
+// previous one, so a trader that resends thousands of envelopes costs a scan and not a binary search for each.
+type nonceSearch struct {
+	table *nonceTable
+	// offsets has, for each run, the count of entries that precede the last nonce searched in it.
+	offsets []int
+}
+
+func (t *nonceTable) newSearch() nonceSearch { return nonceSearch{t, make([]int, len(t.runs))} }
+
 // find returns the earlier verdict of the envelope with id, whose Code is 0 if
 // there is none, and whether an unexpired envelope holds its nonce at batch.
-func (t *nonceTable) find(trader protocol.TraderID, nonce uint64, id *protocol.Hash, batch uint64) (verdict protocol.Verdict, used bool) {
-	if int(trader) >= len(t.highestNonces) || nonce > t.highestNonces[trader] {
+func (s nonceSearch) find(trader protocol.TraderID, nonce uint64, id *protocol.Hash, batch uint64) (verdict protocol.Verdict, used bool) {
+	if int(trader) >= len(s.table.highestNonces) || nonce > s.table.highestNonces[trader] {
 		return verdict, false
 	}
-	for index, mayBeEarlier := len(t.runs)-1, true; index >= 0 && mayBeEarlier; index-- {
-		run := &t.runs[index]
-		var entries []nonceEntry
-		if entries, mayBeEarlier = run.findNonce(trader, nonce); len(entries) == 0 || run.batch+uint64(entries[0].lifetime) < batch {
+	for index, mayBeEarlier := len(s.offsets)-1, true; index >= 0 && mayBeEarlier; index-- {
+		run := &s.table.runs[index]
+		start := run.skipEntries(s.offsets[index], func(e *nonceEntry) bool { return e.compare(trader, nonce) < 0 })
+		s.offsets[index], mayBeEarlier = start, run.mayBeEarlier(start, trader, nonce)
+		entries := run.entries[start:run.skipEntries(start, func(e *nonceEntry) bool { return e.compare(trader, nonce) == 0 })]
+		if len(entries) == 0 || run.batch+uint64(entries[0].lifetime) < batch {
 			continue
 		}
 		used = true
@@ -64,20 +76,23 @@ func (t *nonceTable) find(trader protocol.TraderID, nonce uint64, id *protocol.H
 	return verdict, used
 }
 
-// findNonce returns the entries with trader and nonce, and whether an earlier run may have any.
-func (r *nonceRun) findNonce(trader protocol.TraderID, nonce uint64) (entries []nonceEntry, mayBeEarlier bool) {
-	start, found := sort.Find(len(r.entries), func(i int) int { return -r.entries[i].compare(trader, nonce) })
-	mayBeEarlier = true
-	for i := max(start-1, 0); i < min(start+1, len(r.entries)); i++ {
+// skipEntries returns the end of the entries from start that satisfy isSkipped, by an exponential search.
+func (r *nonceRun) skipEntries(start int, isSkipped func(*nonceEntry) bool) int {
+	step := 1
+	for ; start+step <= len(r.entries) && isSkipped(&r.entries[start+step-1]); step *= 2 {
+		start += step
+	}
+	return start + sort.Search(min(step-1, len(r.entries)-start), func(i int) bool { return !isSkipped(&r.entries[start+i]) })
+}
+
+// mayBeEarlier reports whether an earlier run may have the nonce, which sorts at index in r.
+func (r *nonceRun) mayBeEarlier(index int, trader protocol.TraderID, nonce uint64) bool {
+	for i := max(index-1, 0); i < min(index+1, len(r.entries)); i++ {
 		if r.entries[i].trader == trader {
-			mayBeEarlier = nonce <= r.earlierHighestNonces[i]
+			return nonce <= r.earlierHighestNonces[i]
 		}
 	}
-	if !found {
-		return nil, mayBeEarlier
-	}
-	entries = r.entries[start:]
-	return entries[:sort.Search(len(entries), func(i int) bool { return entries[i].compare(trader, nonce) > 0 })], mayBeEarlier
+	return true
 }
 
 // add takes ownership of the sorted entries of batch, and drops expired runs.
