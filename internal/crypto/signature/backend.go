@@ -54,7 +54,7 @@ func loadKey(encoding *[32]byte) *curve.EdwardsPoint {
 
 func decodePointsPortably(points []point) {
 	for i := range points {
-		if decoded := &points[i]; decoded.IsKey {
+		if decoded := &points[i]; decoded.IsRecurring {
 			decoded.Portable = loadKey(&decoded.Encoding)
 			decoded.IsValid = decoded.Portable != nil
 		} else {

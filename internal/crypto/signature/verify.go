@@ -31,11 +31,13 @@ type Item struct {
 	Key       PublicKey
 	Digest    codec.Hash
 	Signature Signature
+	// IsKeyRare keeps Key out of the cache. Caching a key costs as much as three verifications, and halves the later ones.
+	IsKeyRare bool
 }
 
 // Verify reports whether signature is key's signature of digest.
 func Verify(key PublicKey, digest codec.Hash, signature Signature) bool {
-	return VerifyBatch([]Item{{key, digest, signature}})[0]
+	return VerifyBatch([]Item{{Key: key, Digest: digest, Signature: signature}})[0]
 }
 
 // VerifyBatch returns the verdict of Verify for each of items, at a lower cost
@@ -127,14 +129,14 @@ func (c *combinedCheck) setVerdicts(b *backend) {
 
 // listPoints gives the equations under one key the same point, so that they share its term.
 func (c *combinedCheck) listPoints() {
-	c.points = append(c.points[:0], point{Encoding: baseEncoding, IsKey: true})
+	c.points = append(c.points[:0], point{Encoding: baseEncoding, IsRecurring: true})
 	// A key that loses its slot to another one merely gets a second term.
 	var slots [2 * maxCombinedItems]uint16
 	for i := range c.equations {
 		key := &c.equations[i].item.Key
 		slot := &slots[int(binary.LittleEndian.Uint16(key[:]))%len(slots)]
 		if *slot == 0 || c.points[*slot].Encoding != *key {
-			*slot, c.points = uint16(len(c.points)), append(c.points, point{Encoding: *key, IsKey: true})
+			*slot, c.points = uint16(len(c.points)), append(c.points, point{Encoding: *key, IsRecurring: !c.equations[i].item.IsKeyRare})
 		}
 		c.equations[i].keyIndex = *slot
 	}

@@ -31,6 +31,11 @@ func verifyOnEveryPath(t *testing.T, items []Item) (validCount int) {
 	for _, backend := range []*backend{nativeBackend, portableBackend} {
 		require.Equal(t, expected, backend.verifyBatch(items))
 	}
+	rare := slices.Clone(items)
+	for i := range rare {
+		rare[i].IsKeyRare = i%4 > 0
+	}
+	require.Equal(t, expected, VerifyBatch(rare))
 	return validCount
 }
 

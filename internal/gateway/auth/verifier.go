@@ -84,7 +84,7 @@ func (v *verifier) verifyGroup(group []*verification) {
 		for _, credential := range current.credentials {
 			key := protocol.PublicKey(credential.Key)
 			digest := protocol.AuthenticationDigest(v.network, v.gatewayKey, current.session.Challenge, protocol.TraderID(credential.Trader), key)
-			items = append(items, signature.Item{Key: key, Digest: digest, Signature: signature.Signature(credential.Signature)})
+			items = append(items, signature.Item{Key: key, Digest: digest, Signature: signature.Signature(credential.Signature), IsKeyRare: true})
 		}
 	}
 	verdicts := signature.VerifyBatch(items)

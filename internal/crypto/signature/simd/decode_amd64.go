@@ -26,7 +26,7 @@ func DecodePoints(points []Point) {
 	defer decoderPool.Put(d)
 	selected := make([]*Point, 0, len(points))
 	for i := range points {
-		if points[i].IsKey {
+		if points[i].IsRecurring {
 			keyCache.Prefetch(&points[i].Encoding)
 		} else {
 			selected = append(selected, &points[i])
@@ -37,7 +37,7 @@ func DecodePoints(points []Point) {
 	}
 	selected = selected[:0]
 	for i := range points {
-		if key := &points[i]; key.IsKey {
+		if key := &points[i]; key.IsRecurring {
 			key.multiples = keyCache.Get(&key.Encoding)
 			if key.IsValid = key.multiples != nil; !key.IsValid {
 				selected = append(selected, key)

@@ -11,7 +11,7 @@ import "github.com/oasisprotocol/curve25519-voi/curve"
 
 // Term is the product of a scalar and a point.
 type Term struct {
-	// Scalar is below 2^254, and below 2^62 unless Point.IsKey is set.
+	// Scalar is below 2^254.
 	Scalar Scalar
 	Point  *Point
 }
@@ -19,14 +19,14 @@ type Term struct {
 // Point is an encoding, which is decoded as ZIP-215 specifies.
 type Point struct {
 	Encoding [32]byte
-	// IsKey says that Encoding recurs, so that it is worth caching.
-	IsKey bool
+	// IsRecurring says that Encoding is a key that is worth caching.
+	IsRecurring bool
 	// IsValid is set by DecodePoints.
 	IsValid bool
 	// Portable belongs to the implementation for other processors.
 	Portable *curve.EdwardsPoint
 
-	// A key has multiples, and any other point has affine.
+	// A recurring point has multiples, and any other point has affine.
 	multiples *keyMultiples
 	affine    affineRow
 }

@@ -7,14 +7,17 @@ import (
 	"filippo.io/edwards25519"
 )
 
-const maxWindowBits = 8
+const (
+	maxWindowBits = 8
+	signBit       = 1 << (wordBits - 1)
+)
 
 // laneBits is the share of a word that one lane handles.
 var laneBits = wordBits / LaneCount
 
-// wordTerm is the product of one word of a biasedScalar and a point.
+// wordTerm is the product of one signed word of a scalar and a point.
 type wordTerm struct {
-	word  uint64
+	word  int64
 	point *affineRow
 }
 
@@ -30,35 +33,38 @@ type bucketSummer struct {
 
 var bucketSummerPool = sync.Pool{New: func() any { return newAligned[bucketSummer]() }}
 
-// Sum returns, in variable time, the sum of terms, whose points must be valid. A key costs four times as much as another point.
+// Sum returns, in variable time, the sum of terms, whose points must be valid. A scalar below 2^62 costs a quarter of a full one.
 func Sum(terms []Term) *edwards25519.Point {
-	wordCount := len(terms)
-	for i := range terms {
-		if terms[i].Point.IsKey {
-			wordCount += scalarWords - 1
-		}
-	}
-	widths := chooseWindows(wordCount)
-	words := appendWordTerms(make([]wordTerm, 0, wordCount), terms, computeBias(widths))
 	s := bucketSummerPool.Get().(*bucketSummer)
 	defer bucketSummerPool.Put(s)
-	s.sumLanes(words, widths)
+	s.sum.setIdentity()
+	groups := splitScalars(terms)
+	for word, group := range slices.Backward(groups) {
+		if s.addGroup(group); word > 0 {
+			s.sum.double(wordBits - laneBits)
+		}
+	}
 	s.combineLanes()
 	return s.sum.convertFirstLane()
 }
 
-func appendWordTerms(words []wordTerm, terms []Term, bias uint64) []wordTerm {
+// splitScalars returns the wordTerms by the index of their weight. All those of a recurring point have the weight 1.
+func splitScalars(terms []Term) [][]wordTerm {
+	groups := append(make([][]wordTerm, 0, scalarWords), make([]wordTerm, 0, len(terms)*(scalarWords+1)/2+scalarWords))
 	for i := range terms {
-		biased, source := addBias(&terms[i].Scalar, bias), terms[i].Point
-		if !source.IsKey {
-			words = append(words, wordTerm{biased[0], &source.affine})
-			continue
-		}
-		for index, word := range biased {
-			words = append(words, wordTerm{word, &source.multiples[index]})
+		source := terms[i].Point
+		for index, biased := range addBias(&terms[i].Scalar, signBit) {
+			switch word := int64(biased - signBit); {
+			case word == 0:
+			case source.IsRecurring:
+				groups[0] = append(groups[0], wordTerm{word, &source.multiples[index]})
+			default:
+				groups = groups[:max(len(groups), index+1)]
+				groups[index] = append(groups[index], wordTerm{word, &source.affine})
+			}
 		}
 	}
-	return words
+	return groups
 }
 
 // chooseWindows divides laneBits into the digit widths that need the fewest
@@ -85,32 +91,34 @@ func computeBias(widths []int) (bias uint64) {
 	return bias
 }
 
-// sumLanes sets lane i of s.sum to the sum of each point times the laneBits of its word at i * laneBits.
-func (s *bucketSummer) sumLanes(terms []wordTerm, widths []int) {
-	s.sum.setIdentity()
-	bit := laneBits
+// addGroup multiplies s.sum by 2^laneBits. To lane i it then adds each point times the laneBits of its word at i * laneBits.
+func (s *bucketSummer) addGroup(terms []wordTerm) {
+	widths := chooseWindows(len(terms))
+	bit, bias := laneBits, computeBias(widths)
 	for _, width := range slices.Backward(widths) {
 		bit -= width
 		buckets := s.buckets[:(1<<(width-1)+1)*LaneCount]
 		for i := range buckets {
 			buckets[i] = identityRow
 		}
-		s.addToBuckets(terms, uint(bit), uint(width))
+		s.addToBuckets(terms, bias, uint(bit), uint(width))
 		s.sum.double(width)
 		s.addWeightedBuckets(buckets)
 	}
 }
 
-func (s *bucketSummer) addToBuckets(terms []wordTerm, bit, width uint) {
+func (s *bucketSummer) addToBuckets(terms []wordTerm, bias uint64, bit, width uint) {
 	var rows [maxLanes]*row
 	laneCount, laneShift, zeroField := LaneCount, uint(laneBits)%wordBits, 1<<(width-1)
 	for _, term := range terms {
-		negativeMask, fields := 0, term.word>>(bit%wordBits)
+		// The digits reach below -2^63 but not up to 2^63, so a positive word is negated together with its point.
+		isPositive := ^term.word >> (wordBits - 1)
+		negativeMask, fields := int(isPositive), (uint64(term.word^isPositive-isPositive)+bias)>>(bit%wordBits)
 		for lane := range rows[:laneCount] {
 			digit := int(fields)&(2*zeroField-1) - zeroField
 			sign := digit >> (wordBits - 1)
 			rows[lane] = &s.buckets[((digit^sign)-sign)*laneCount+lane]
-			negativeMask, fields = negativeMask|sign&(1<<lane), fields>>laneShift
+			negativeMask, fields = negativeMask^sign&(1<<lane), fields>>laneShift
 		}
 		broadcastPoint(&s.addend.affinePoint, term.point, uint8(negativeMask))
 		gatherLanes(&s.bucket.x, &rows)

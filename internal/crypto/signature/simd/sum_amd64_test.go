@@ -20,11 +20,17 @@ func newZeroSum(t *testing.T, random *rand.ChaCha8, longCount, shortCount int) [
 	}
 	terms, points, total := make([]Term, longCount+shortCount), make([]Point, longCount+shortCount), edwards25519.NewScalar()
 	setTerm := func(index int, factor *edwards25519.Scalar, source *edwards25519.Point) {
-		points[index] = Point{Encoding: [32]byte(source.Bytes()), IsKey: index < longCount}
+		points[index] = Point{Encoding: [32]byte(source.Bytes()), IsRecurring: index < longCount && (index%3 > 0 || shortCount%2 == 0)}
 		terms[index] = Term{DecodeScalar((*[32]byte)(factor.Bytes())), &points[index]}
 	}
 	for i := 1; i < len(terms); i++ {
 		factor, logarithm := drawScalar(64), drawScalar(64)
+		if i%5 == 0 {
+			// The words at the limits of a signed one.
+			words := Scalar{signBit, signBit - 2, signBit - 1, 1}
+			encoded := words.Encode()
+			_, _ = factor.SetCanonicalBytes(encoded[:])
+		}
 		if i >= longCount {
 			factor = drawScalar(wordBits / 8)
 		}
