@@ -3,6 +3,7 @@ package protocol
 import (
 	"encoding/binary"
 	"fmt"
+	"math"
 	"math/bits"
 	"slices"
 
@@ -99,13 +100,15 @@ func ReadOrder(decoder *codec.Decoder) (order Order) {
 
 // read decodes in place, because copying a struct right after storing its narrow fields stalls the processor.
 func (o *Order) read(decoder *codec.Decoder) {
-	o.ClientOrderID = decoder.Uvarint()
-	o.Account = AccountID(decoder.Uvarint())
-	o.Instrument = InstrumentID(decoder.Uvarint32())
-	o.Side = readEnum[Side](decoder, "side", sideNames)
-	o.TimeInForce = readEnum[TimeInForce](decoder, "time_in_force", timeInForceNames)
-	o.Price = int64(decoder.Uvarint())
-	o.Quantity = int64(decoder.Uvarint())
+	var fields [7]uint64
+	decoder.Uvarints(fields[:])
+	o.ClientOrderID = fields[0]
+	o.Account = AccountID(fields[1])
+	o.Instrument = InstrumentID(decoder.CheckMaximum(fields[2], math.MaxUint32))
+	o.Side = checkEnum[Side](decoder, fields[3], "side", sideNames)
+	o.TimeInForce = checkEnum[TimeInForce](decoder, fields[4], "time_in_force", timeInForceNames)
+	o.Price = int64(fields[5])
+	o.Quantity = int64(fields[6])
 	if o.ExpiryMS = 0; o.TimeInForce == GoodTillTime {
 		o.ExpiryMS = int64(decoder.Uvarint())
 	}

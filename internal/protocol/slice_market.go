@@ -78,9 +78,15 @@ func (m *MarketData) read(decoder *codec.Decoder) {
 }
 
 func readLevels(decoder *codec.Decoder, levels []Level, price int64, maxCount int) []Level {
-	for range decoder.Int(maxCount) {
-		price += decoder.Varint()
-		levels = append(levels, Level{price, int64(decoder.Uvarint())})
+	for remainingCount := decoder.Int(maxCount); remainingCount > 0; {
+		var fields [10]uint64
+		count := min(remainingCount, len(fields)/2)
+		decoder.Uvarints(fields[:2*count])
+		for i := range count {
+			price += codec.DecodeZigzag(fields[2*i])
+			levels = append(levels, Level{price, int64(fields[2*i+1])})
+		}
+		remainingCount -= count
 	}
 	return levels
 }

@@ -83,8 +83,10 @@ func (o *Outcome) read(decoder *codec.Decoder) {
 	decoder.Fill(o.IDPrefix[:])
 	o.Status = readEnum[OutcomeStatus](decoder, "outcome status", outcomeStatusNames)
 	o.Results, o.Creations = o.Results[:0], o.Creations[:0]
-	for range decoder.Int(MaxBodyOperations) {
-		o.Results = append(o.Results, readEnum[ResultCode](decoder, "result code", resultCodeNames))
+	for _, code := range decoder.Bytes(MaxBodyOperations) {
+		if o.Results = append(o.Results, ResultOK); ResultCode(code) != ResultOK {
+			o.Results[len(o.Results)-1] = checkEnum[ResultCode](decoder, uint64(code), "result code", resultCodeNames)
+		}
 	}
 	for range decoder.Int(len(o.Results)) {
 		o.Creations = append(o.Creations, Creation{decoder.Int(len(o.Results) - 1), decoder.Uvarint(), AccountID(decoder.Uvarint())})

@@ -3,6 +3,7 @@ package protocol
 import (
 	"encoding/binary"
 	"fmt"
+	"math"
 
 	"kiwara.example/kiwara/internal/protocol/codec"
 )
@@ -70,11 +71,9 @@ func (c *OrderClosure) Append(buffer []byte) []byte {
 
 // ReadOrderClosure reads what OrderClosure.Append wrote.
 func ReadOrderClosure(decoder *codec.Decoder) OrderClosure {
-	return OrderClosure{
-		ClientOrderID: decoder.Uvarint(),
-		Reason:        readEnum[CloseReason](decoder, "close reason", closeReasonNames),
-		Remaining:     int64(decoder.Uvarint()),
-	}
+	var fields [3]uint64
+	decoder.Uvarints(fields[:])
+	return OrderClosure{fields[0], checkEnum[CloseReason](decoder, fields[1], "close reason", closeReasonNames), int64(fields[2])}
 }
 
 // Fill is one order's execution in one batch.
@@ -107,15 +106,17 @@ func FormatFillID(batch uint64, trader TraderID, clientOrderID uint64) string {
 
 // ReadFill reads what Fill.Append wrote.
 func ReadFill(decoder *codec.Decoder) Fill {
+	var fields [8]uint64
+	decoder.Uvarints(fields[:])
 	return Fill{
-		ClientOrderID: decoder.Uvarint(),
-		Account:       AccountID(decoder.Uvarint()),
-		Instrument:    InstrumentID(decoder.Uvarint32()),
-		Side:          readEnum[Side](decoder, "side", sideNames),
-		Price:         int64(decoder.Uvarint()),
-		Quantity:      int64(decoder.Uvarint()),
-		Remaining:     int64(decoder.Uvarint()),
-		Fee:           int64(decoder.Uvarint()),
+		ClientOrderID: fields[0],
+		Account:       AccountID(fields[1]),
+		Instrument:    InstrumentID(decoder.CheckMaximum(fields[2], math.MaxUint32)),
+		Side:          checkEnum[Side](decoder, fields[3], "side", sideNames),
+		Price:         int64(fields[4]),
+		Quantity:      int64(fields[5]),
+		Remaining:     int64(fields[6]),
+		Fee:           int64(fields[7]),
 	}
 }
 
@@ -137,7 +138,9 @@ func (p *Posting) Append(buffer []byte) []byte {
 
 // ReadPosting reads what Posting.Append wrote.
 func ReadPosting(decoder *codec.Decoder) Posting {
-	return Posting{AccountID(decoder.Uvarint()), AssetID(decoder.Uvarint32()), decoder.Varint(), decoder.Varint()}
+	var fields [4]uint64
+	decoder.Uvarints(fields[:])
+	return Posting{AccountID(fields[0]), AssetID(decoder.CheckMaximum(fields[1], math.MaxUint32)), codec.DecodeZigzag(fields[2]), codec.DecodeZigzag(fields[3])}
 }
 
 // WithholdingCharge is the fee for a batch with an unrevealed envelope, outside the trader's free incidents.

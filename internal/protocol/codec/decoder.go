@@ -146,25 +146,45 @@ func (d *Decoder) Uvarint() uint64 {
 	return value
 }
 
-// Uvarint32 reads an unsigned varint that must fit in a uint32.
-func (d *Decoder) Uvarint32() uint32 { return uint32(d.readBounded(math.MaxUint32)) }
-
-// Varint reads a zigzag-encoded signed varint in its shortest form.
-func (d *Decoder) Varint() int64 {
-	value := d.Uvarint()
-	return int64(value>>1) ^ -int64(value&1)
+// Uvarints is Uvarint for each of values. For the fields of one record it takes a fraction of the time.
+func (d *Decoder) Uvarints(values []uint64) {
+	if hasFastBitExtract && len(values) > 0 {
+		if byteCount := decodeShortVarints(values, d.data[d.offset:]); byteCount > 0 {
+			d.offset += byteCount
+			return
+		}
+	}
+	for i := range values {
+		values[i] = d.Uvarint()
+	}
 }
 
-// Int reads an unsigned varint that must be at most maximum.
-func (d *Decoder) Int(maximum int) int { return int(d.readBounded(uint64(maximum))) }
+// Uvarint32 reads an unsigned varint that must fit in a uint32.
+func (d *Decoder) Uvarint32() uint32 { return uint32(d.CheckMaximum(d.Uvarint(), math.MaxUint32)) }
 
-func (d *Decoder) readBounded(maximum uint64) uint64 {
-	value := d.Uvarint()
+// Varint reads a zigzag-encoded signed varint in its shortest form.
+func (d *Decoder) Varint() int64 { return DecodeZigzag(d.Uvarint()) }
+
+// DecodeZigzag returns the signed value of a varint that was read as unsigned.
+func DecodeZigzag(value uint64) int64 { return int64(value>>1) ^ -int64(value&1) }
+
+// Int reads an unsigned varint that must be at most maximum.
+func (d *Decoder) Int(maximum int) int { return int(d.CheckMaximum(d.Uvarint(), uint64(maximum))) }
+
+// CheckMaximum returns value, or fails and returns 0 if it exceeds maximum.
+func (d *Decoder) CheckMaximum(value, maximum uint64) uint64 {
 	if value > maximum {
-		d.Failf("value %d exceeds the maximum %d", value, maximum)
+		d.failMaximum(value, maximum)
 		return 0
 	}
 	return value
+}
+
+// failMaximum is separate so that CheckMaximum is inlined.
+//
+//go:noinline
+func (d *Decoder) failMaximum(value, maximum uint64) {
+	d.Failf("value %d exceeds the maximum %d", value, maximum)
 }
 
 // Count reads the length of a list whose elements take at least
