@@ -46,6 +46,8 @@ type Session struct {
 	frames       []queuedFrame
 	isSuspended  bool
 	requestCount int
+	// knowsEscrow is set once the client has asked for a certified epoch or for subkeys.
+	knowsEscrow bool
 }
 
 type queuedFrame struct {
@@ -165,19 +167,30 @@ func (s *Session) handleRequest(request *request) {
 	}
 	switch body := message.Body.(type) {
 	case *kiwarav1.ClientMessage_Submit:
-		if refusedCount := g.ingest.SubmitEnvelopes(s.loop.Now(), s.Session, request.submissions, body.Submit.PreviousGateway); refusedCount > 0 {
-			s.GetOwner().InputTime.Charge(s.loop.Now(), refusedCount*int(refusedEnvelopeTime))
-		}
+		s.submitEnvelopes(request.submissions, body.Submit.PreviousGateway)
 	case *kiwarav1.ClientMessage_Reveal:
 		g.ingest.SubmitReveals(s.Session, body.Reveal.GetBatch(), request.openings)
 	case *kiwarav1.ClientMessage_GetProgress:
+		s.knowsEscrow = s.knowsEscrow || body.GetProgress.GetCertificate()
 		progress := g.describeProgress(s.loop.Now(), body.GetProgress.GetCertificate())
 		s.SendMessage(message.RequestId, &kiwarav1.ServerMessage{Body: &kiwarav1.ServerMessage_Progress{Progress: progress}})
 	case *kiwarav1.ClientMessage_RequestSubkeys:
+		s.knowsEscrow = true
 		g.loops.Main.Post(func() { g.subkeys.ForwardRequests(s.Session, message.RequestId, body.RequestSubkeys.GetRequests()) })
 	default:
 		s.isSuspended = message.GetAuthenticate() != nil
 		g.loops.Read.Post(func() { s.handleReadRequest(message) })
+	}
+}
+
+func (s *Session) submitEnvelopes(submissions []ingest.Submission, previousGateway *uint32) {
+	now, receivedCount := s.loop.Now(), len(submissions)
+	if s.SetStandby(false); !s.knowsEscrow {
+		submissions = s.gateway.ingest.RequireEscrow(s.Session, submissions)
+	}
+	refusedCount := receivedCount - len(submissions) + s.gateway.ingest.SubmitEnvelopes(now, s.Session, submissions, previousGateway)
+	if refusedCount > 0 {
+		s.GetOwner().InputTime.Charge(now, refusedCount*int(refusedEnvelopeTime))
 	}
 }
 
@@ -188,6 +201,9 @@ func (s *Session) handleReadRequest(message *kiwarav1.ClientMessage) {
 		s.SendError(message.RequestId, session.NewError(kiwarav1.ErrorCode_ERROR_CODE_BATCH_LOST, "%v", err))
 		return
 	}
+	if message.GetAuthenticate() == nil {
+		s.SetStandby(false)
+	}
 	switch body := message.Body.(type) {
 	case *kiwarav1.ClientMessage_Authenticate:
 		reads.authenticator.AuthenticateSession(s.Session, message, s.gateway.ingest.GetLatestCut().Batch, func() { s.loop.Post(s.resumeInput) })
@@ -195,6 +211,7 @@ func (s *Session) handleReadRequest(message *kiwarav1.ClientMessage) {
 		reads.publisher.OpenStream(s.Session, message.RequestId, body.Subscribe)
 	case *kiwarav1.ClientMessage_Unsubscribe:
 		reads.publisher.CloseStream(s.Session, message.RequestId)
+		s.SetStandby(!reads.publisher.HasStreams(s.Session))
 	default:
 		reads.queries.StartQuery(s.Session, message)
 	}

@@ -39,6 +39,10 @@ type sessionLeaves struct {
 	indexes []int
 	// admittedCount counts the envelopes that this cut admitted.
 	admittedCount int
+	// slotCount bounds the operations of all the envelopes.
+	slotCount int
+	// isDeferred lets the acknowledgment wait for the session's next frame.
+	isDeferred bool
 }
 
 // verifyCut verifies an encoded notice against the chunks that it includes. Without
@@ -108,6 +112,7 @@ func groupLeaves(notice *protocol.CutNotice, submissions []*Submission) (groups 
 			groupIndexes[included.session], groups = index, append(groups, sessionLeaves{session: included.session})
 		}
 		groups[index].indexes = append(groups[index].indexes, leafIndex)
+		groups[index].slotCount += 1 << included.envelope.SizeClass
 		if isAdmittedByCut(notice, leafIndex) {
 			groups[index].admittedCount++
 		}
@@ -124,9 +129,40 @@ func (t *verdictTree) sendAcknowledgments(sessions []sessionLeaves, template *ki
 	message := &kiwarav1.Acknowledgments{GatewayProof: template.GatewayProof, Credit: template.Credit, NextCut: template.NextCut}
 	wrapper := &kiwarav1.ServerMessage{Body: &kiwarav1.ServerMessage_Acknowledgments{Acknowledgments: message}}
 	for _, leaves := range sessions {
-		t.setLeaves(message, leaves.indexes)
-		leaves.session.SendMessage(0, wrapper)
+		// The operations that have waited longest settle first. A busy client has held its first one for a while.
+		leaves.session.SetDeliveryRank(t.notice.Certificate.Header.Batch, uint32(leaves.indexes[0]/max(leaves.slotCount, 1)))
+		if t.setLeaves(message, leaves.indexes); leaves.isDeferred {
+			message.NextCut = nil // It is relative to the time of sending.
+			leaves.session.DeferFrame(session.EncodeFrame(0, wrapper))
+		} else {
+			message.NextCut = template.NextCut
+			leaves.session.SendMessage(0, wrapper)
+		}
 	}
+}
+
+// deferAcknowledgments lets the acknowledgments of a cut with many sessions share a packet with their outcomes, if
+// those follow within a batch interval. No trader has to act on the admission of an escrowed envelope.
+func (i *Ingest) deferAcknowledgments(cut *acknowledgedCut) {
+	// minDeferredSessions writes take about 10 ms of CPU time at each end (journal/many-connections.md).
+	const minDeferredSessions = 768
+	// A busier client needs NextCut to bundle its operations.
+	const maxDeferredSlots = 2
+	sessions := cut.sessions
+	if cut.notice.Certificate.Header.Epoch == 0 || len(sessions) < minDeferredSessions {
+		return
+	}
+	for index := range sessions {
+		leaves := &sessions[index]
+		leaves.isDeferred = leaves.admittedCount == len(leaves.indexes) && leaves.slotCount <= maxDeferredSlots
+	}
+	i.loop.After(i.getParameters().BatchInterval(), func() {
+		i.loop.Run(func() {
+			for _, leaves := range sessions {
+				leaves.session.FlushFrames()
+			}
+		}, nil)
+	})
 }
 
 func (t *verdictTree) setLeaves(message *kiwarav1.Acknowledgments, indexes []int) {

@@ -200,6 +200,7 @@ func (i *Ingest) applyCut(cut *acknowledgedCut, chunks []*pendingChunk, received
 	}
 	i.latestCut.Store(&latest)
 	i.reveals.expectReveals(batch, i.chain.next.Incarnation, cut.commitments, receivedAt)
+	i.deferAcknowledgments(cut)
 	i.sendAcknowledgments(cut, receivedAt)
 
 	i.screening.recordCut(batch, cut.badSigners)

@@ -125,6 +125,26 @@ func (i *Ingest) SubmitEnvelopes(now time.Duration, client *session.Session, sub
 	return refusedCount
 }
 
+// RequireEscrow refuses the submissions that need a reveal if the next batch admits none, and returns the others.
+// A client that does not know escrow would not understand their verdict. It is safe for concurrent use.
+func (i *Ingest) RequireEscrow(client *session.Session, submissions []Submission) []Submission {
+	if latest := i.GetLatestCut(); latest.Epoch == 0 || i.config.Network.RevealModeAt(latest.Batch+1) != protocol.RevealEscrow {
+		return submissions
+	}
+	var refusedIDs []byte
+	submissions = slices.DeleteFunc(submissions, func(current Submission) bool {
+		if !current.envelope.IsEscrowed() {
+			refusedIDs = append(refusedIDs, current.id[:]...)
+		}
+		return !current.envelope.IsEscrowed()
+	})
+	if refusedIDs != nil {
+		i.refuseEnvelopes(client, refusedIDs, session.NewError(kiwarav1.ErrorCode_ERROR_CODE_INVALID_ARGUMENT,
+			"the network's reveal_mode is escrow, but the envelope is not escrowed; upgrade the client to release 0.3.0 or later"))
+	}
+	return submissions
+}
+
 // trackResend ignores a gateway that this one does not know yet.
 func (i *Ingest) trackResend(client *session.Session, gateway uint32, accepted []Submission) {
 	tracked := resend{uint16(gateway), client, make([]protocol.Hash, len(accepted))}

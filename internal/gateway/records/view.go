@@ -96,6 +96,12 @@ func (v *View) getBucket(trader protocol.TraderID) *int32 {
 	return &v.buckets[int(trader)&(len(v.buckets)-1)]
 }
 
+// HasTrader reports whether the batch has a record of trader.
+func (v *View) HasTrader(trader protocol.TraderID) (isFound bool) {
+	v.visitSections(trader, func(int32) { isFound = true })
+	return isFound
+}
+
 // visitSections calls visit with the index of each section of trader, in the order of its records.
 func (v *View) visitSections(trader protocol.TraderID, visit func(index int32)) {
 	for index := *v.getBucket(trader); index != 0; index = v.sections[index].next {

@@ -60,6 +60,10 @@ func (o *output) Send(frame []byte) {
 
 // IsWritable implements session.Connection.
 func (o *output) IsWritable() bool {
+	// While all connections together are within the limits of one, its own state need not be loaded.
+	if limits := &o.handler.limits; o.handler.sockets.QueuedBytes() < min(int64(limits.connectionOutputBytes), limits.ownerOutputBytes, limits.outputBytes/2) {
+		return true
+	}
 	queuedBytes, isOpen := o.checkBacklog()
 	return isOpen && queuedBytes < o.handler.limits.connectionOutputBytes && !o.exceedsShare()
 }

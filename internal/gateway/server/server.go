@@ -39,7 +39,7 @@ type limits struct {
 }
 
 var defaultLimits = limits{
-	spareSocketCount:      32,
+	spareSocketCount:      256,
 	handshakeCount:        1 << 14,
 	connectionOutputBytes: 8 << 20,
 	ownerOutputBytes:      64 << 20,

@@ -3,11 +3,15 @@ package session
 import (
 	"container/list"
 	"sync"
+	"time"
 
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/protocol"
 	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
 )
+
+// standbyRetryDelay keeps the handshakes of evicted clients to a few percent of a core.
+const standbyRetryDelay = 5 * time.Minute
 
 // Registry holds the open sessions of one gateway.
 type Registry struct {
@@ -16,8 +20,8 @@ type Registry struct {
 	anonymousOwner *Owner
 
 	// mutex guards the lists, which are oldest first. It is taken after a Session's.
-	mutex                    sync.Mutex
-	anonymous, authenticated list.List
+	mutex                             sync.Mutex
+	anonymous, standby, authenticated list.List
 }
 
 // NewRegistry returns a Registry for at most maxSessions sessions.
@@ -25,32 +29,56 @@ func NewRegistry(metrics node.Metrics, maxSessions int) *Registry {
 	return &Registry{metrics: metrics, maxSessions: maxSessions, anonymousOwner: newOwner()}
 }
 
-// OpenSession adds an anonymous session. Beyond the limit it closes the oldest anonymous
-// one, possibly the new one, so that anonymous clients cannot keep a trader out.
+// OpenSession adds an anonymous session. Beyond the limit it closes the oldest standby or the oldest
+// anonymous session, possibly the new one, so that neither kind can keep a trader out.
 func (r *Registry) OpenSession(connection Connection, challenge protocol.Challenge) *Session {
 	opened := &Session{Challenge: challenge, registry: r, connection: connection}
+	opened.owner.Store(r.anonymousOwner)
 	opened.MarkActive()
 	r.mutex.Lock()
 	opened.element = r.anonymous.PushBack(opened)
-	oldest, isFull := r.anonymous.Front().Value.(*Session), r.anonymous.Len()+r.authenticated.Len() > r.maxSessions
+	evicted, failure := r.selectEviction()
 	r.mutex.Unlock()
-	if isFull {
-		oldest.Fail(NewError(kiwarav1.ErrorCode_ERROR_CODE_UNAVAILABLE, "the gateway has reached its limit of %d connections", r.maxSessions))
+	if evicted != nil {
+		evicted.Fail(failure)
 	}
 	return opened
 }
 
-func (r *Registry) markAuthenticated(element *list.Element) *list.Element {
+// selectEviction needs the mutex. It removes the result from its list, so that concurrent callers select different sessions.
+func (r *Registry) selectEviction() (*Session, *kiwarav1.Error) {
+	// Every session is anonymous at first, so those keep this part of the limit against standbys.
+	const anonymousDivisor = 16
+	const format = "the gateway has reached its limit of %d connections"
+	switch {
+	case r.anonymous.Len()+r.standby.Len()+r.authenticated.Len() <= r.maxSessions:
+		return nil, nil
+	case r.standby.Len() > 0 && r.anonymous.Len() <= 1+r.maxSessions/anonymousDivisor:
+		return r.standby.Remove(r.standby.Front()).(*Session), NewOverloadedError(standbyRetryDelay, format, r.maxSessions)
+	}
+	return r.anonymous.Remove(r.anonymous.Front()).(*Session), NewError(kiwarav1.ErrorCode_ERROR_CODE_UNAVAILABLE, format, r.maxSessions)
+}
+
+// moveSession takes the element of an authenticated session, and returns its new one.
+func (r *Registry) moveSession(element *list.Element, isStandby bool) *list.Element {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	return r.authenticated.PushBack(r.anonymous.Remove(element))
+	if r.removeElement(element); isStandby {
+		return r.standby.PushBack(element.Value)
+	}
+	return r.authenticated.PushBack(element.Value)
 }
 
 func (r *Registry) removeSession(element *list.Element) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	// A list ignores an element of the other one.
+	r.removeElement(element)
+}
+
+// removeElement needs the mutex. A list ignores an element of another one.
+func (r *Registry) removeElement(element *list.Element) {
 	r.anonymous.Remove(element)
+	r.standby.Remove(element)
 	r.authenticated.Remove(element)
 }
 
@@ -58,7 +86,7 @@ func (r *Registry) removeSession(element *list.Element) {
 func (r *Registry) CountSessions() int {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	return r.anonymous.Len() + r.authenticated.Len()
+	return r.anonymous.Len() + r.standby.Len() + r.authenticated.Len()
 }
 
 func (r *Registry) listSessions(lists ...*list.List) (sessions []*Session) {
@@ -75,12 +103,12 @@ func (r *Registry) listSessions(lists ...*list.List) (sessions []*Session) {
 // BroadcastMessage sends message to every session.
 func (r *Registry) BroadcastMessage(message *kiwarav1.ServerMessage) {
 	frame := EncodeFrame(0, message)
-	for _, open := range r.listSessions(&r.anonymous, &r.authenticated) {
+	for _, open := range r.listSessions(&r.anonymous, &r.standby, &r.authenticated) {
 		open.SendFrame(frame)
 	}
 }
 
-// FailSessions closes every session with failure.
+// FailSessions closes every session with failure, except the standbys, which wait for nothing.
 func (r *Registry) FailSessions(failure *kiwarav1.Error) {
 	for _, open := range r.listSessions(&r.anonymous, &r.authenticated) {
 		open.Fail(failure)

@@ -7,6 +7,7 @@ import (
 
 	"kiwara.example/kiwara/internal/gateway/session"
 	"kiwara.example/kiwara/internal/gateway/session/sessiontest"
+	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
 )
 
 func TestAnonymousSessionsCannotKeepATraderOut(t *testing.T) {
@@ -33,4 +34,20 @@ func TestOnlyIdleAnonymousSessionsExpire(t *testing.T) {
 	subscriber.SendFrame(nil)
 	h.Registry.CloseIdleSessions()
 	require.Equal(t, []bool{false, true, false}, []bool{trader.IsClosed, idle.IsClosed, active.IsClosed})
+}
+
+func TestFullGatewayClosesItsOldestStandby(t *testing.T) {
+	h := sessiontest.NewHarness(t, 3)
+	sessions, connections := make([]*session.Session, 3), make([]*sessiontest.Connection, 3)
+	for i := range sessions {
+		sessions[i], connections[i] = h.OpenSession(session.NewTrader(1))
+		sessions[i].SetStandby(true)
+	}
+	sessions[0].SetStandby(false)
+	_, added := h.OpenSession(session.NewTrader(2))
+	require.Equal(t, []bool{false, true, false, false}, []bool{connections[0].IsClosed, connections[1].IsClosed, connections[2].IsClosed, added.IsClosed})
+	var frame kiwarav1.ServerFrame
+	require.NoError(t, frame.UnmarshalVT(connections[1].Frame))
+	require.EqualValues(t, 300_000, frame.Messages[0].GetError().RetryAfterMs)
+	require.Equal(t, 3, h.Registry.CountSessions())
 }

@@ -5,6 +5,7 @@ package session
 
 import (
 	"container/list"
+	"math"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -72,23 +73,37 @@ type Session struct {
 	connection Connection
 	// firstTrader is nil while the session is anonymous.
 	firstTrader atomic.Pointer[Trader]
+	// owner repeats that of firstTrader, which saves a cache miss.
+	owner atomic.Pointer[Owner]
+	// deliveryRank has the low half of a batch number above that batch's rank.
+	deliveryRank atomic.Uint64
 	// isActive is set by a frame in either direction, and cleared by Registry.CloseIdleSessions.
 	isActive atomic.Bool
-	// isClosed is set under mutex.
-	isClosed atomic.Bool
+	// isClosed and isStandby are set under mutex.
+	isClosed, isStandby atomic.Bool
 
 	// mutex guards the remaining fields, and orders Send before Close.
 	mutex   sync.Mutex
 	traders map[protocol.TraderID]*Trader
 	element *list.Element
+	// deferred precedes the next frame.
+	deferred []byte
 }
 
 // GetOwner returns the Owner that s is charged to. It changes at the first AddTrader.
-func (s *Session) GetOwner() *Owner {
-	if trader := s.firstTrader.Load(); trader != nil {
-		return trader.owner
+func (s *Session) GetOwner() *Owner { return s.owner.Load() }
+
+// SetDeliveryRank sets the position of s in the order in which the sessions are sent batch.
+func (s *Session) SetDeliveryRank(batch uint64, rank uint32) {
+	s.deliveryRank.Store(batch<<32 | uint64(rank))
+}
+
+// GetDeliveryRank returns the highest rank unless the last SetDeliveryRank was for batch.
+func (s *Session) GetDeliveryRank(batch uint64) uint32 {
+	if packed := s.deliveryRank.Load(); uint32(packed>>32) == uint32(batch) {
+		return uint32(packed)
 	}
-	return s.registry.anonymousOwner
+	return math.MaxUint32
 }
 
 // GetFirstTrader returns the trader that authenticated first, or nil.
@@ -104,11 +119,26 @@ func (s *Session) AddTrader(trader *Trader) *kiwarav1.Error {
 	case len(s.traders) >= kiwarav1.MaxConnectionTraders:
 		return NewError(kiwarav1.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "the connection already has %d traders", len(s.traders))
 	case s.traders == nil:
-		s.traders, s.element = map[protocol.TraderID]*Trader{}, s.registry.markAuthenticated(s.element)
+		s.traders, s.element = map[protocol.TraderID]*Trader{}, s.registry.moveSession(s.element, true)
+		s.isStandby.Store(true)
+		s.owner.Store(trader.owner)
 		s.firstTrader.Store(trader)
 	}
 	s.traders[trader.ID] = trader
 	return nil
+}
+
+// SetStandby says whether an authenticated session is unused, as it is at first. A full gateway closes those.
+func (s *Session) SetStandby(isStandby bool) {
+	if s.isStandby.Load() == isStandby {
+		return
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.traders != nil {
+		s.isStandby.Store(isStandby)
+		s.element = s.registry.moveSession(s.element, isStandby)
+	}
 }
 
 // FindTrader returns the trader id if it has authenticated on s, and nil otherwise.
@@ -144,9 +174,34 @@ func (s *Session) SendFrame(frame []byte) {
 	s.MarkActive()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if !s.IsClosed() {
+	if s.sendDeferred(); !s.IsClosed() {
 		s.connection.Send(frame)
 	}
+}
+
+// DeferFrame takes ownership of frame, and sends it at the next SendFrame or FlushFrames.
+func (s *Session) DeferFrame(frame []byte) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.deferred != nil {
+		frame = append(s.deferred, frame...)
+	}
+	s.deferred = frame
+}
+
+// FlushFrames sends the deferred frames.
+func (s *Session) FlushFrames() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.sendDeferred()
+}
+
+// sendDeferred needs the mutex.
+func (s *Session) sendDeferred() {
+	if s.deferred != nil && !s.IsClosed() {
+		s.connection.Send(s.deferred)
+	}
+	s.deferred = nil
 }
 
 // MarkActive postpones the expiry of an anonymous session.

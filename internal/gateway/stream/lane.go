@@ -12,6 +12,7 @@ import (
 	"kiwara.example/kiwara/internal/gateway/session"
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/platform/parallel"
+	"kiwara.example/kiwara/internal/protocol"
 )
 
 // The nominal CPU time that the live frames of one batch may take. It also bounds their bytes,
@@ -47,6 +48,10 @@ type lane struct {
 // delivery is one live stream's part of a batch.
 type delivery struct {
 	stream *stream
+	// soleTrader repeats that of stream, which an idle trader's delivery then need not load.
+	soleTrader int64
+	// rank is session.Session.GetDeliveryRank.
+	rank uint32
 	// isDue makes a frame even of an empty batch.
 	isDue bool
 	// cost is at first the stream's liveCost.
@@ -65,7 +70,7 @@ func (l *lane) prepareBatch(batch *ledgerclient.Batch, done func()) {
 		if isLive && candidate.filterVersion <= batch.FilterVersion && candidate.preparedBatch < batch.Number() {
 			candidate.preparedBatch = batch.Number()
 			isDue := candidate.everyBatch || batch.Number() >= candidate.dueBatch
-			l.deliveries = append(l.deliveries, delivery{stream: candidate, isDue: isDue, cost: candidate.liveCost})
+			l.deliveries = append(l.deliveries, delivery{stream: candidate, soleTrader: candidate.soleTrader, isDue: isDue, cost: candidate.liveCost})
 		}
 	}
 	added := l.deliveries[preparedCount:]
@@ -85,18 +90,25 @@ func (l *lane) prepareBatch(batch *ledgerclient.Batch, done func()) {
 
 // deliverBatch sends the prepared frames.
 func (l *lane) deliverBatch(batch uint64) {
-	deferredCount := 0
+	deferredCount, frameCount := 0, 0
+	var paced []*session.Session
 	for _, current := range l.deliveries {
 		target := current.stream
 		if target.liveCost = current.cost; !current.isAdmitted {
 			deferredCount++
 			continue
 		}
-		if target.position = batch; current.frame != nil && !target.isClosed {
-			target.dueBatch = batch + progressIntervalBatches
+		if target.position = batch; current.frame == nil || target.isClosed {
+			continue
+		}
+		if target.dueBatch, frameCount = batch+progressIntervalBatches, frameCount+1; frameCount <= maxBurstFrames {
 			target.session.SendFrame(current.frame)
+		} else {
+			target.session.DeferFrame(current.frame)
+			paced = append(paced, target.session)
 		}
 	}
+	flushInSteps(l.environment, paced)
 	l.environment.Metrics().AddCounter("deferred_stream_batches", uint64(deferredCount))
 	clear(l.deliveries)
 	l.publishedBatch, l.deliveries = batch, l.deliveries[:0]
@@ -108,11 +120,29 @@ func encodeDeliveries(batch *ledgerclient.Batch, deliveries []delivery, workerCo
 	if err != nil {
 		return err
 	}
+	deliveries = skipIdleTraders(view, deliveries)
+	for i := range deliveries {
+		deliveries[i].rank = deliveries[i].stream.session.GetDeliveryRank(batch.Number())
+	}
 	admitDeliveries(records.NewMeter(view), deliveries)
+	slices.SortFunc(deliveries, func(a, b delivery) int { return cmp.Compare(a.rank, b.rank) })
 	parts := slices.Collect(slices.Chunk(deliveries, deliveriesPerTask))
 	errs := make([]error, len(parts))
 	parallel.Run(len(parts), workerCount, func(i int) { errs[i] = encodeFrames(view, parts[i]) })
 	return errors.Join(errs...)
+}
+
+// skipIdleTraders admits the deliveries that certainly need no frame, and returns the others, which it moves to the front.
+func skipIdleTraders(view *records.View, deliveries []delivery) []delivery {
+	activeCount := 0
+	for i := range deliveries {
+		current := &deliveries[i]
+		if current.isAdmitted = current.soleTrader >= 0 && !current.isDue && !view.HasTrader(protocol.TraderID(current.soleTrader)); !current.isAdmitted {
+			deliveries[activeCount], deliveries[i] = deliveries[i], deliveries[activeCount]
+			activeCount++
+		}
+	}
+	return deliveries[:activeCount]
 }
 
 // admitDeliveries applies the limits before any frame is built. Cheap streams go first, so that

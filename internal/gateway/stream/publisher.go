@@ -85,7 +85,10 @@ func (p *Publisher) OpenStream(client *session.Session, requestID uint64, reques
 			Tickers: request.Tickers, Canonical: request.Canonical, Fragments: request.Fragments, Proofs: request.Proofs,
 		},
 		requestID: requestID, session: client, owner: client.GetOwner(), everyBatch: request.EveryBatch, lane: &p.settlements,
-		openedBatch: p.ledger.Watermark(), position: p.ledger.Watermark(), liveCost: maxOwnerExtraCost / 64,
+		openedBatch: p.ledger.Watermark(), position: p.ledger.Watermark(), liveCost: maxOwnerExtraCost / 64, soleTrader: -1,
+	}
+	if len(request.Traders) == 1 && len(request.Instruments) == 0 && !request.Tickers {
+		opened.soleTrader = int64(request.Traders[0])
 	}
 	if len(request.Traders) == 0 {
 		opened.lane = &p.markets
@@ -107,6 +110,11 @@ func (p *Publisher) CloseStream(client *session.Session, requestID uint64) {
 	if closed := p.registry.findStream(client, requestID); closed != nil {
 		p.registry.closeStream(closed)
 	}
+}
+
+// HasStreams reports whether client has an open stream.
+func (p *Publisher) HasStreams(client *session.Session) bool {
+	return len(p.registry.sessionStreams[client]) > 0
 }
 
 // continueStream takes a stream that is new or has replayed a page, unless err ends it.

@@ -45,12 +45,13 @@ func NewHarness(t testing.TB, maxSessions int) *Harness {
 	return &Harness{cluster, environment, session.NewRegistry(environment, maxSessions)}
 }
 
-// OpenSession returns a session on which traders have authenticated.
+// OpenSession returns a session in use, on which traders have authenticated.
 func (h *Harness) OpenSession(traders ...*session.Trader) (*session.Session, *Connection) {
 	connection := &Connection{}
 	opened := h.Registry.OpenSession(connection, protocol.Challenge{})
 	for _, trader := range traders {
 		_ = opened.AddTrader(trader) // No test has that many traders.
 	}
+	opened.SetStandby(false)
 	return opened, connection
 }

@@ -1,0 +1,67 @@
+package gateway_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"kiwara.example/kiwara/internal/gateway/gatewaytest"
+	"kiwara.example/kiwara/internal/protocol"
+	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
+)
+
+func startEscrowCluster(t *testing.T) *gatewaytest.Cluster {
+	cluster := gatewaytest.StartCluster(t, func(parameters *protocol.Parameters) {
+		parameters.RulesVersion, parameters.RevealMode = protocol.Rules2, protocol.RevealEscrow
+	})
+	for client := connectClient(t, cluster, 0); client.callGateway(&kiwarav1.GetProgress{}).GetProgress().Epoch == 0; {
+		cluster.RunFor(cluster.Network.Parameters.BatchInterval())
+	}
+	return cluster
+}
+
+// sealWithEmptyCiphertext returns an escrowed envelope that is admitted, and whose outcome is malformed.
+func (c *testClient) sealWithEmptyCiphertext(trader protocol.TraderID, nonce uint64, sizeClass uint8) *sealedEnvelope {
+	sealed := c.sealBuy(trader)
+	sealed.Nonce, sealed.Epoch, sealed.SizeClass, sealed.SlotBytes = nonce, 1, sizeClass, protocol.MaxBodyBytesPerSlot
+	sealed.Ciphertext = make([]byte, sealed.CiphertextBytes())
+	sealed.id = sealed.Sign(c.cluster.Network, gatewaytest.DeriveTraderKey(trader))
+	return sealed
+}
+
+func TestClientWithoutEscrowIsToldToUpgrade(t *testing.T) {
+	client := connectClient(t, startEscrowCluster(t), 0, 1)
+	sealed := client.submitEnvelope(client.sealBuy(1))
+	require.Equal(t, kiwarav1.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, client.refusals[sealed.id].GetCode())
+	require.ErrorContains(t, client.refusals[sealed.id], "reveal_mode is escrow")
+
+	client.callGateway(&kiwarav1.GetProgress{Certificate: true})
+	require.Equal(t, protocol.VerdictWrongEpoch, client.waitForVerdict(client.submitEnvelope(sealed)).Code)
+}
+
+func TestAcknowledgmentsOfManySessionsAccompanyTheirOutcomes(t *testing.T) {
+	cluster := startEscrowCluster(t)
+	const sessionCount, traderCount = 800, 4
+	clients, envelopes := make([]*testClient, sessionCount), make([]*sealedEnvelope, sessionCount)
+	for i := range clients {
+		clients[i] = connectClient(t, cluster, 0, uint32(1+i%traderCount))
+	}
+	busy, unsubscribed := connectClient(t, cluster, 0, 1), clients[0]
+	unsubscribed.lastRequestID--
+	unsubscribed.sendRequest(&kiwarav1.Unsubscribe{})
+	for i, client := range clients {
+		envelopes[i] = client.submitEnvelope(client.sealWithEmptyCiphertext(protocol.TraderID(1+i%traderCount), uint64(i), 0))
+	}
+	large := busy.submitEnvelope(busy.sealWithEmptyCiphertext(1, sessionCount, 2))
+	verdict := busy.waitForVerdict(large)
+	require.Empty(t, busy.outcomes)
+	for _, client := range clients {
+		require.Empty(t, client.verdicts)
+	}
+	for i := 1; i < sessionCount; i++ {
+		clients[i].waitForOutcome(envelopes[i])
+		require.Equal(t, verdict, clients[i].verdicts[envelopes[i].id])
+	}
+	require.Empty(t, unsubscribed.verdicts)
+	require.Equal(t, verdict, unsubscribed.waitForVerdict(envelopes[0]))
+}
