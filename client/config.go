@@ -42,8 +42,8 @@ type Config struct {
 	// ExpiryBatches is the distance from the last known cut to an envelope's expiry, and so bounds how
 	// late a sent operation can take effect. The default is 15 more than the network's max_unsettled_batches.
 	ExpiryBatches uint64
-	// StallTimeout is how long a gateway may be silent, while work is pending, before its connection
-	// is closed. The default is 1.5 s.
+	// StallTimeout is how long a gateway may be silent, while work is pending, before a second
+	// connection is tried. The default is 1.5 s.
 	StallTimeout time.Duration
 	// DisableStandby keeps no idle connection to a second gateway. A silent gateway then delays
 	// operations by StallTimeout instead of about one batch.

@@ -3,6 +3,7 @@ package clientcore
 import (
 	"encoding/json"
 	"fmt"
+	"math"
 	"time"
 
 	"kiwara.example/kiwara/internal/protocol"
@@ -18,6 +19,8 @@ const (
 	// maxHeaderAge bounds how long a gateway can keep a client sealing for an epoch that has ended.
 	maxHeaderAge     = time.Minute
 	headerRefreshAge = maxHeaderAge / 2
+	// headerRetryInterval spaces the requests for a newer header during an outage.
+	headerRetryInterval = 5 * time.Second
 	// previousEpochBatches is half of the time for which the matchers still admit the previous epoch.
 	previousEpochBatches = 150
 	// maxStandbyLeadBatches is how far a cut usually is ahead of the settlement stream.
@@ -38,6 +41,10 @@ type chainView struct {
 	// header is the latest certified cut header, and previousHeader the latest of the epoch before it.
 	// An epoch of 0 means that traders reveal.
 	header, previousHeader protocol.CutHeader
+	// headerCutAt is the time of header, or that of its arrival if this machine's clock is behind.
+	headerCutAt time.Time
+	// progressAt is when a gateway last described its progress.
+	progressAt time.Time
 }
 
 func (v *chainView) getBatchInterval() time.Duration {
@@ -52,8 +59,22 @@ func (v *chainView) getRevealWindow() time.Duration {
 	return v.network.ParametersAt(v.cutBatch + 1).RevealWindow()
 }
 
-func (v *chainView) observeSettled(batch uint64) {
+// observeSettled rejects a batch that cannot exist yet. No other gateway could serve a client that had accepted it.
+func (v *chainView) observeSettled(batch uint64, clock *clock) error {
+	if batch > v.getConfirmedBatch() && v.header.Batch != 0 {
+		if maxBatch := v.estimateLastCut(clock.Now()) + v.network.Parameters.MaxUnsettledBatches; batch > maxBatch {
+			return fmt.Errorf("gateway names the settled batch %d, but the certified cut %d allows at most batch %d by now", batch, v.header.Batch, maxBatch)
+		}
+	}
 	v.settledBatch, v.cutBatch = max(v.settledBatch, batch), max(v.cutBatch, batch)
+	return nil
+}
+
+// estimateLastCut assumes that every cut since header was punctual, by clocks that are up to a sixteenth faster.
+func (v *chainView) estimateLastCut(now time.Time) uint64 {
+	interval := min(v.network.ParametersAt(v.header.Batch).BatchInterval(), v.getBatchInterval(), v.network.ParametersAt(math.MaxUint64).BatchInterval())
+	batchCount := uint64(max(now.Sub(v.headerCutAt), 0) / interval)
+	return v.header.Batch + 1 + batchCount + batchCount/16
 }
 
 // getConfirmedBatch is cutBatch without the primary's uncertified claim.
@@ -69,7 +90,7 @@ func (v *chainView) resetCut(claimedBatch uint64) {
 }
 
 // observeHeader takes a verified header.
-func (v *chainView) observeHeader(header *protocol.CutHeader) {
+func (v *chainView) observeHeader(header *protocol.CutHeader, now time.Time) {
 	if header.Batch <= v.header.Batch {
 		return
 	}
@@ -77,12 +98,13 @@ func (v *chainView) observeHeader(header *protocol.CutHeader) {
 		v.previousHeader = v.header
 	}
 	v.header, v.cutBatch = *header, max(v.cutBatch, header.Batch)
+	v.headerCutAt = time.UnixMilli(min(header.TimeMS, now.UnixMilli()))
 }
 
 // observeProgress accepts an uncertified cut from the primary only. It verifies the certificate only
-// if it has another epoch, is ahead of cutBatch, or the known header is aging.
+// if it has another epoch, is ahead of cutBatch or the clock, or the known header is aging.
 func (v *chainView) observeProgress(progress *kiwarav1.Progress, isPrimary bool, now time.Time) error {
-	if isPrimary {
+	if v.progressAt = now; isPrimary {
 		v.cutBatch = max(v.cutBatch, progress.GetCutBatch())
 	}
 	encoded := progress.GetCutCertificate()
@@ -90,14 +112,15 @@ func (v *chainView) observeProgress(progress *kiwarav1.Progress, isPrimary bool,
 		return nil
 	}
 	claimed := protocol.ReadCutHeader(codec.NewDecoder(encoded))
-	if claimed.Epoch == v.header.Epoch && claimed.Batch <= v.cutBatch+maxStandbyLeadBatches && !v.needsHeader(now) {
+	isAhead := claimed.Batch > min(v.cutBatch+maxStandbyLeadBatches, v.estimateLastCut(now))
+	if claimed.Epoch == v.header.Epoch && !isAhead && !v.isHeaderAging(now) {
 		return nil
 	}
 	header, err := v.proofs.verifyCertificate(v.network, encoded)
 	if err != nil {
 		return fmt.Errorf("verify cut_certificate: %w", err)
 	}
-	v.observeHeader(header)
+	v.observeHeader(header, now)
 	return nil
 }
 
@@ -111,7 +134,11 @@ func (v *chainView) computeHeaderAge(header *protocol.CutHeader, now time.Time) 
 
 // needsHeader reports whether the client should ask for a newer certified header.
 func (v *chainView) needsHeader(now time.Time) bool {
-	return v.header.Epoch != 0 && v.computeHeaderAge(&v.header, now) > headerRefreshAge
+	return v.header.Batch != 0 && now.Sub(v.progressAt) > headerRetryInterval && v.isHeaderAging(now)
+}
+
+func (v *chainView) isHeaderAging(now time.Time) bool {
+	return v.computeHeaderAge(&v.header, now) > headerRefreshAge
 }
 
 // isEpochUsable reports whether a recent certified header shows that the matchers admit epoch.

@@ -84,27 +84,44 @@ func TestFragmentedBatchIsDeliveredWholeAfterAFailover(t *testing.T) {
 
 func TestSilentGatewayIsReplaced(t *testing.T) {
 	h := newHarness(t, Config{})
-	h.submitOperations(1, newPlaceOrder(1))
-	for probeCount := 1; probeCount <= 10; probeCount++ {
-		h.advanceTime(time.Second)
-		require.Len(t, collectSent(h, (*kiwarav1.ClientMessage).GetGetProgress), probeCount)
-		h.deliverMessages(newProgress(0, &kiwarav1.Progress{}))
-	}
-	require.Equal(t, []int{0}, h.dialed, "a gateway that answers is kept while the network is stalled")
-	h.advanceTime(defaultStallTimeout + h.core.failover.tickInterval)
+	envelope := h.submitOperations(1, newPlaceOrder(1))
+	h.advanceTime(defaultStallTimeout + maxHeartbeatInterval)
 	require.Equal(t, []int{0, 1}, h.dialed)
+	require.False(t, h.connections[0].isClosed)
+	h.acceptConnection()
+	require.True(t, h.connections[0].isClosed)
+	require.Equal(t, 1, h.countCopies(envelope))
+}
+
+func TestSilentGatewayIsKeptIfItResumesBeforeAnotherAnswers(t *testing.T) {
+	var reports []error
+	h := newHarness(t, Config{OnConnection: func(_ int, err error) { reports = append(reports, err) }})
+	sent := h.submitOperations(1, newPlaceOrder(1))
+	h.advanceTime(3 * time.Second)
+	unsent := h.submitOperations(1, newPlaceOrder(2))
+	h.advanceTime(time.Minute)
+	require.Equal(t, []Status{StatusPending, StatusRefused}, []Status{sent.Status, unsent.Status})
+	require.LessOrEqual(t, len(h.dialed), 12)
+
+	h.runGateways(time.Second, map[int]uint64{0: startBatch})
+	for index, connection := range h.connections {
+		require.Equal(t, index > 0, connection.isClosed)
+	}
+	require.Equal(t, 1, h.selectConnection(0).countCopies(sent))
+	require.Len(t, reports, 3)
+	require.ErrorContains(t, reports[1], "gateway sent nothing for 1.6s")
+	require.NoError(t, reports[2])
 }
 
 func TestWorkAfterSilenceIsProbedOnlyIfUnanswered(t *testing.T) {
 	for isAnswered, expectedProbeCount := range map[bool]int{true: 0, false: 1} {
 		h := newHarness(t, Config{})
-		tick := h.core.failover.tickInterval
-		h.advanceTime(3*tick - time.Millisecond)
+		h.advanceTime(4*maxHeartbeatInterval - time.Millisecond)
 		envelope := h.submitOperations(1, newPlaceOrder(1))
-		if h.advanceTime(tick / 4); isAnswered {
+		if h.advanceTime(300 * time.Millisecond); isAnswered {
 			h.deliverMessages(newVerdicts(startBatch+1, protocol.VerdictAdmitted, envelope))
 		}
-		h.advanceTime(tick / 2)
+		h.advanceTime(200 * time.Millisecond)
 		require.Len(t, collectSent(h, (*kiwarav1.ClientMessage).GetGetProgress), expectedProbeCount)
 	}
 }

@@ -71,10 +71,10 @@ func New(environment Environment, config Config, proofs *ProofCache) (*Core, err
 	c.config = config
 	c.failover = failover{
 		clock: &c.clock, handler: c, gateways: newGatewayOrder(config.Gateways, usesAllGateways),
-		tickInterval: config.StallTimeout / ticksPerStallTimeout, usesStandby: len(config.Traders) > 0 && !config.DisableStandby,
+		stallTimeout: config.StallTimeout, usesStandby: len(config.Traders) > 0 && !config.DisableStandby,
 	}
 	c.overdue = overdueMonitor{clock: &c.clock, view: &c.view, failover: &c.failover, outbox: &c.outbox}
-	c.requests = newRequestTable(&c.view, &c.failover)
+	c.requests = newRequestTable(&c.clock, &c.view, &c.failover)
 	subscription := &kiwarav1.Subscribe{AfterBatch: config.AfterBatch, Canonical: true, LastRecordKind: uint32(protocol.GetLastRecordKind())}
 	subscription.Proofs = config.VerifySettlements
 	c.settlements = c.requests.addStream(subscription, c.handleSettlement, c.Stop)
@@ -229,9 +229,13 @@ func (c *Core) releaseEnvelopes() {
 }
 
 func (c *Core) scheduleHeartbeat() {
-	c.clock.schedule(min(heartbeatBatches*c.view.getBatchInterval(), maxHeartbeatInterval), func() {
+	interval := min(heartbeatBatches*c.view.getBatchInterval(), maxHeartbeatInterval, c.config.StallTimeout/2)
+	c.clock.schedule(interval, func() {
 		c.scheduleHeartbeat()
-		c.gate.observeHeartbeat(c.clock.Now())
+		// Without heartbeats the gate holds new envelopes, so that they can be refused if the stall lasts.
+		if c.failover.checkLinks(interval); !c.failover.isStalled() {
+			c.gate.observeHeartbeat(c.clock.Now())
+		}
 		c.releaseEnvelopes()
 		c.outbox.retryEnvelopes()
 		c.finisher.expireAcknowledgments(lateAcknowledgmentTimeout)

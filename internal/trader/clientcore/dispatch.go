@@ -2,6 +2,7 @@ package clientcore
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 
 	"kiwara.example/kiwara/internal/protocol"
@@ -59,6 +60,10 @@ func (c *Core) handleHello(source *link, hello *kiwarav1.Hello) error {
 		c.Stop(newError(kiwarav1.ErrorCode_ERROR_CODE_BATCH_LOST, "%v", err))
 		return c.err
 	}
+	// Only a gateway that predates rules version 2 may omit the certificate, which bounds its other claims.
+	if len(hello.Progress.GetCutCertificate()) == 0 && c.view.network.RulesAt(hello.Progress.GetCutBatch()) >= protocol.Rules2 {
+		return errors.New("hello has no cut_certificate")
+	}
 	c.failover.gateways.extendTo(len(c.view.network.Gateways))
 	if err := c.view.observeProgress(hello.Progress, source == c.failover.primary, c.clock.Now()); err != nil {
 		return err
@@ -105,7 +110,7 @@ func (c *Core) markReady() {
 }
 
 func (c *Core) handleProbeReply(source *link, reply *kiwarav1.ServerMessage) error {
-	now, progress := c.clock.Now(), reply.GetProgress()
+	now, progress, wasSuspected := c.clock.Now(), reply.GetProgress(), source.isSuspected
 	sentAt := source.observeProbeReply(reply.RequestId, now)
 	if progress == nil {
 		return nil
@@ -121,9 +126,8 @@ func (c *Core) handleProbeReply(source *link, reply *kiwarav1.ServerMessage) err
 	}
 	if source == c.failover.standby && source.canSend() {
 		source.phase = phaseReady
-		c.overdue.compareLinks(now)
 	}
-	c.overdue.observeRoundTrip(source, now)
+	c.overdue.observeProbeReply(source, wasSuspected, now)
 	c.releaseEnvelopes()
 	return nil
 }
@@ -147,12 +151,13 @@ func (c *Core) handleCredentialFailures(source *link, failures []*kiwarav1.Crede
 }
 
 func (c *Core) handleAcknowledgments(source *link, message *kiwarav1.Acknowledgments) error {
-	proof, err := c.view.verifyAcknowledgments(message)
+	now := c.clock.Now()
+	proof, err := c.view.verifyAcknowledgments(message, now)
 	if err != nil {
 		return fmt.Errorf("verify acknowledgments: %w", err)
 	}
 	c.outbox.sendReveals(source, c.outbox.applyVerdicts(proof))
-	if now := c.clock.Now(); source == c.failover.primary {
+	if source == c.failover.primary {
 		c.bundler.schedule.observeAnnouncement(message.NextCut, now, source.roundTrip.shortest)
 	}
 	c.observeCredit(source, message.Credit)

@@ -137,6 +137,7 @@ func TestRefusedEscrowedEnvelopeMayStillExecute(t *testing.T) {
 	require.Empty(t, h.finished)
 	require.Equal(t, 2, h.countCopies(applied))
 
+	h.deliverCertificate(certifyHeader(h.newHeader(expired.ExpiryBatch, 1)))
 	h.deliverMessages(newSettledBatch(startBatch+20, applied), newSettledBatch(expired.ExpiryBatch))
 	abandoned := h.submitOperations(1, newPlaceOrder(3))
 	h.deliverMessages(newRefusal(overloaded, abandoned))

@@ -1,20 +1,34 @@
 package clientcore
 
 import (
+	"errors"
 	"time"
 
 	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
 )
 
 const (
-	minReconnectDelay = 25 * time.Millisecond
-	maxReconnectShift = 4
+	minReconnectDelay       = 25 * time.Millisecond
+	maxReconnectShift       = 4
+	minStandbyProbeInterval = 15 * time.Second
+	maxStandbyProbeInterval = 45 * time.Second
 	// A standby connects after a random delay. A command that sends one order has ended by then, and
 	// the handshakes that follow the loss of a gateway are spread out.
 	minStandbyDelay            = 500 * time.Millisecond
 	maxFirstStandbyDelay       = 1500 * time.Millisecond
 	maxReplacementStandbyDelay = 10 * time.Second
-	noGateway                  = -1
+	// maxEvictionDelay bounds how long a gateway can keep a client without a standby.
+	maxEvictionDelay = 10 * time.Minute
+	noGateway        = -1
+)
+
+// These are multiples of Config.StallTimeout.
+const (
+	// An idle stream has a message every ten batches.
+	idleStallTimeouts      = 2
+	handshakeStallTimeouts = 3
+	// After maxStallTimeouts even a slow standby replaces a silent primary.
+	maxStallTimeouts = 10
 )
 
 // linkHandler takes the events of a failover's links.
@@ -31,27 +45,36 @@ type linkHandler interface {
 
 // failover keeps the primary link, which carries all traffic, and an idle, authenticated standby at
 // another gateway. Changing gateways therefore needs no handshake. It implements sender.
+//
+// An established primary is never closed for its silence until another link has answered. A handshake
+// costs as much as fifty messages, so clients that left slow gateways would keep them slow.
 type failover struct {
 	clock        *clock
 	handler      linkHandler
 	gateways     gatewayOrder
-	tickInterval time.Duration
+	stallTimeout time.Duration
 	usesStandby  bool
 
 	// Either link may be nil.
 	primary, standby               *link
 	isStandbyScheduled, hadStandby bool
+	// isStandbyEvicted is set while a full gateway's retry delay runs.
+	isStandbyEvicted bool
+	// standbyProbeInterval is random, so that clients return to a gateway gradually.
+	standbyProbeInterval time.Duration
+	backoff              timeoutBackoff
 	// failureCount counts the primaries that failed since the last settled batch.
 	failureCount int
 }
 
 func (f *failover) canSend() bool { return f.primary.canSend() }
 
+func (f *failover) isStalled() bool { return f.primary != nil && f.primary.isStalled }
+
 func (f *failover) sendMessage(message *kiwarav1.ClientMessage) { f.primary.sendMessage(message) }
 
 func (f *failover) start() {
 	f.connectPrimary()
-	f.scheduleTick()
 }
 
 func (f *failover) closeLinks() {
@@ -59,12 +82,63 @@ func (f *failover) closeLinks() {
 	f.standby.close()
 }
 
-func (f *failover) scheduleTick() {
-	f.clock.schedule(f.tickInterval, func() {
-		f.scheduleTick()
-		f.standby.countTick(false, standbyProbeTicks)
-		f.primary.countTick(f.handler.isBusy(), idleProbeTicks)
-	})
+// checkLinks applies the timeouts on silence. elapsed is the nominal time since the previous call.
+func (f *failover) checkLinks(elapsed time.Duration) {
+	extension := f.backoff.getExtension(f.clock.Now())
+	handshakeTimeout := handshakeStallTimeouts*f.stallTimeout + extension
+	if f.standby != nil {
+		f.standby.addSilence(elapsed, false)
+		f.checkStandby(handshakeTimeout)
+	}
+	if f.primary != nil {
+		f.primary.addSilence(elapsed, f.handler.isBusy())
+		f.checkPrimary(handshakeTimeout, extension)
+	}
+}
+
+func (f *failover) checkStandby(timeout time.Duration) {
+	switch standby := f.standby; {
+	case !f.needsStandby() && !f.isStalled():
+		standby.close()
+		f.standby = nil
+	case standby.probeSilence >= timeout, standby.phase != phaseReady && standby.silence >= timeout:
+		f.abandonSilentLink(standby)
+	case standby.silence >= f.standbyProbeInterval:
+		standby.sendProbe()
+	}
+}
+
+func (f *failover) checkPrimary(handshakeTimeout, extension time.Duration) {
+	// A stall takes this time twice: before the probe, and after it.
+	timeout := f.stallTimeout/2 + extension
+	switch primary := f.primary; {
+	case primary.phase != phaseReady:
+		if primary.silence >= handshakeTimeout {
+			f.abandonSilentLink(primary)
+		}
+	case primary.silence >= maxStallTimeouts*f.stallTimeout && primary.isStalled && f.standby.canSend():
+		f.abandonSilentLink(primary)
+	case primary.probeSilence >= timeout:
+		f.handleStall()
+	case primary.busySilence >= timeout, primary.silence >= idleStallTimeouts*f.stallTimeout+extension:
+		primary.probeAfterTimeout()
+	}
+}
+
+func (f *failover) abandonSilentLink(silent *link) {
+	f.backoff.raiseExtension(0, f.clock.Now())
+	silent.HandleDisconnect(silent.describeSilence())
+}
+
+// handleStall asks a second link, which it opens even if the client keeps no standby. That link's answer replaces the primary.
+func (f *failover) handleStall() {
+	if !f.primary.isStalled {
+		f.handler.reportConnection(f.primary.gateway, f.primary.describeSilence())
+	}
+	if f.primary.isStalled, f.primary.probeSilence = true, 0; f.standby == nil {
+		f.openStandby()
+	}
+	f.standby.sendProbe()
 }
 
 func (f *failover) openLink(excludedGateway int) *link {
@@ -76,7 +150,9 @@ func (f *failover) openLink(excludedGateway int) *link {
 
 func (f *failover) connectPrimary() { f.primary = f.openLink(noGateway) }
 
-func (f *failover) needsStandby() bool { return f.usesStandby && len(f.gateways.configured) > 1 }
+func (f *failover) needsStandby() bool {
+	return f.usesStandby && len(f.gateways.configured) > 1 && !f.isStandbyEvicted
+}
 
 func (f *failover) lacksStandby() bool {
 	return f.needsStandby() && (f.standby == nil || f.standby.phase != phaseReady)
@@ -84,8 +160,13 @@ func (f *failover) lacksStandby() bool {
 
 func (f *failover) connectStandby() {
 	if f.needsStandby() && f.standby == nil && f.primary.canSend() {
-		f.standby, f.hadStandby = f.openLink(f.primary.gateway), true
+		f.openStandby()
 	}
+}
+
+func (f *failover) openStandby() {
+	f.standby, f.hadStandby = f.openLink(f.primary.gateway), true
+	f.standbyProbeInterval = f.clock.drawDuration(minStandbyProbeInterval, maxStandbyProbeInterval)
 }
 
 func (f *failover) scheduleStandby() {
@@ -105,10 +186,22 @@ func (f *failover) scheduleStandby() {
 
 // probeStandby connects one if there is none. A standby that does not answer is replaced.
 func (f *failover) probeStandby() {
-	if f.connectStandby(); f.standby.canSend() {
-		f.standby.probeTicks = max(f.standby.probeTicks, 1)
-		f.standby.sendProbe()
+	f.connectStandby()
+	f.standby.sendProbe()
+}
+
+// replaceStandby waits for the retry delay of a gateway that needed the connection for another client.
+func (f *failover) replaceStandby(cause error) {
+	f.standby = nil
+	if refusal, _ := errors.AsType[*kiwarav1.Error](cause); refusal.GetRetryAfterMs() > 0 && !f.isStandbyEvicted {
+		delay := min(time.Duration(refusal.RetryAfterMs)*time.Millisecond, maxEvictionDelay)
+		f.isStandbyEvicted = true
+		f.clock.schedule(f.clock.drawDuration(delay, 2*delay), func() {
+			f.isStandbyEvicted = false
+			f.scheduleStandby()
+		})
 	}
+	f.scheduleStandby()
 }
 
 // replaceLink takes a link that has failed. Without a standby, the next gateway is tried at once
@@ -116,11 +209,12 @@ func (f *failover) probeStandby() {
 func (f *failover) replaceLink(failed *link, err error) {
 	f.gateways.recordFailure(failed.gateway, f.clock.Now())
 	if failed == f.standby {
-		f.standby = nil
-		f.scheduleStandby()
+		f.replaceStandby(err)
 		return
 	}
-	f.handler.reportConnection(failed.gateway, err)
+	if !failed.isStalled {
+		f.handler.reportConnection(failed.gateway, err)
+	}
 	f.primary, f.standby = f.standby, nil
 	f.failureCount++
 	switch roundCount := f.failureCount / len(f.gateways.configured); {
@@ -144,6 +238,6 @@ func (f *failover) swapLinks() {
 }
 
 func (f *failover) resumeOnPrimary() {
-	f.primary.silentTicks = 0
+	f.primary.silence = 0
 	f.handler.resumeOnPrimary()
 }

@@ -231,3 +231,70 @@ func TestEnvelopeThatWasSealedForAFalseCutIsNeverRevealed(t *testing.T) {
 	h.deliverMessages(newVerdicts(envelope.ExpiryBatch, protocol.VerdictAdmitted, envelope))
 	require.False(t, h.hasSentPlaintext(envelope))
 }
+
+func (h *harness) countProbes() (count int) {
+	for index := range h.connections {
+		count += len(collectSent(h.selectConnection(index), (*kiwarav1.ClientMessage).GetGetProgress))
+	}
+	return count
+}
+
+func TestSlowGatewaysGetFewProbesAndKeepTheirClients(t *testing.T) {
+	for _, delay := range []time.Duration{0, 60 * time.Millisecond, 400 * time.Millisecond, 3 * time.Second} {
+		h := newStandbyHarness(t)
+		envelope := h.submitOperations(1, newPlaceOrder(1))
+		for range time.Minute / time.Millisecond {
+			h.advanceTime(time.Millisecond)
+			// The standby is the faster one.
+			for index, answerDelay := range []time.Duration{delay, delay / 2} {
+				if probedAt := h.connections[index].Receiver.(*link).probedAt; !probedAt.IsZero() && h.now.Sub(probedAt) >= answerDelay {
+					h.selectConnection(index).answerProgress(startBatch)
+				}
+			}
+		}
+		require.LessOrEqual(t, h.countProbes(), 60, "delay %s", delay)
+		require.Zero(t, h.selectConnection(1).countCopies(envelope), "delay %s", delay)
+		require.Equal(t, []int{0, 1}, h.dialed, "delay %s", delay)
+	}
+}
+
+func TestPauseOfBothGatewaysCausesNoSwap(t *testing.T) {
+	for _, pause := range []time.Duration{500 * time.Millisecond, 3 * time.Second} {
+		h := newStandbyHarness(t)
+		envelope := h.submitOperations(1, newPlaceOrder(1))
+		h.advanceTime(pause)
+		h.runGateways(100*time.Millisecond, map[int]uint64{1: startBatch})
+		h.runGateways(time.Second, map[int]uint64{0: startBatch, 1: startBatch})
+		require.Zero(t, h.selectConnection(1).countCopies(envelope), "pause %s", pause)
+		require.Equal(t, []int{0, 1}, h.dialed, "pause %s", pause)
+	}
+}
+
+func TestEvictedStandbyWaitsForItsRetryDelay(t *testing.T) {
+	h := newStandbyHarness(t)
+	eviction := &kiwarav1.Error{Code: kiwarav1.ErrorCode_ERROR_CODE_OVERLOADED, RetryAfterMs: 60_000}
+	h.selectConnection(1).deliverMessages(&kiwarav1.ServerMessage{Body: &kiwarav1.ServerMessage_Error{Error: eviction}})
+	require.True(t, h.core.IsSetupComplete())
+	h.runGateways(time.Minute, map[int]uint64{0: startBatch})
+	require.Len(t, h.dialed, 2)
+	h.runGateways(time.Minute+maxReplacementStandbyDelay, map[int]uint64{0: startBatch})
+	require.Greater(t, len(h.dialed), 2)
+}
+
+func TestFalseSettledBatchEndsWithItsGateway(t *testing.T) {
+	const falseBatch = startBatch + 40
+	falseReply := &kiwarav1.ServerMessage{RequestId: 2, Body: &kiwarav1.ServerMessage_Catalog{Catalog: &kiwarav1.Catalog{Batch: falseBatch}}}
+	for _, message := range []*kiwarav1.ServerMessage{newSettledBatch(falseBatch), falseReply} {
+		h := newStandbyHarness(t)
+		h.deliverCertificate(certifyHeader(h.newHeader(startBatch, 0)))
+		envelope := h.submitOperations(1, newPlaceOrder(1))
+		_, err := h.core.Query(newCatalogQuery(), func(*kiwarav1.ServerMessage, error) { t.Error("the false reply was delivered") })
+		require.NoError(t, err)
+		h.deliverMessages(message)
+		require.True(t, h.isClosed)
+		require.EqualValues(t, startBatch, h.core.SettledBatch())
+		h.selectConnection(1).deliverMessages(newSettledBatch(startBatch+1, envelope))
+		require.Equal(t, StatusApplied, envelope.Status)
+		require.Len(t, collectSent(h, (*kiwarav1.ClientMessage).GetGetCatalog), 1)
+	}
+}

@@ -7,18 +7,6 @@ import (
 	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
 )
 
-// Silence is counted in ticks, so that a pause of the client's own process is not taken for a
-// stalled gateway.
-const (
-	ticksPerStallTimeout = 3
-	// busyProbeTicks is the lowest count that implies one whole tick of silence.
-	busyProbeTicks    = 2
-	idleProbeTicks    = 6
-	standbyProbeTicks = 40
-	// handshakeTimeoutTicks allows for the many handshakes that follow the loss of a gateway.
-	handshakeTimeoutTicks = 3 * ticksPerStallTimeout
-)
-
 // probeIDFlag marks the request ID of a probe, whose other bits are the link's age in microseconds.
 const probeIDFlag = 1 << 63
 
@@ -49,10 +37,13 @@ type link struct {
 	phase      phase
 	openedAt   time.Time
 
-	// silentTicks counts the ticks since the last frame, and probeTicks those since a probe became due.
-	silentTicks, probeTicks int
-	// wasBusy is whether work was pending at the last tick that could have probed.
-	wasBusy bool
+	// silence is the time since the last frame. busySilence and probeSilence are its latest parts with pending
+	// work and with an unanswered probe. They add up heartbeats, so a pause of the client's process does not count.
+	silence, busySilence, probeSilence time.Duration
+	// isSuspected is set while a probe that a timeout caused is unanswered.
+	isSuspected bool
+	// isStalled is set from a primary's stall timeout until its next frame.
+	isStalled bool
 	// probedAt is the time of the unanswered probe, and zero if there is none.
 	probedAt  time.Time
 	roundTrip roundTrip
@@ -83,7 +74,10 @@ func (l *link) close() {
 }
 
 func (l *link) HandleFrame(encoded []byte) {
-	l.silentTicks, l.probeTicks = 0, 0
+	if l.silence, l.busySilence, l.probeSilence = 0, 0, 0; l.isStalled && l.canSend() {
+		l.isStalled = false
+		l.owner.handler.reportConnection(l.gateway, nil)
+	}
 	var frame kiwarav1.ServerFrame
 	err := frame.UnmarshalVT(encoded)
 	for i := 0; err == nil && i < len(frame.Messages) && l.phase != phaseClosed; i++ {
@@ -101,64 +95,37 @@ func (l *link) HandleDisconnect(err error) {
 	}
 }
 
-// sendProbe asks for the gateway's progress, unless it has an unanswered probe of the last tick interval.
+// sendProbe asks for the gateway's progress, unless a probe is unanswered.
 func (l *link) sendProbe() {
-	if !l.canSend() {
+	if !l.canSend() || !l.probedAt.IsZero() {
 		return
 	}
-	now := l.owner.clock.Now()
-	if l.probedAt.IsZero() {
-		l.probedAt = now
-	} else if now.Sub(l.probedAt) < l.owner.tickInterval {
-		return
-	}
+	l.probedAt = l.owner.clock.Now()
 	l.sendMessage(&kiwarav1.ClientMessage{
-		RequestId: probeIDFlag | uint64(now.Sub(l.openedAt).Microseconds()),
+		RequestId: probeIDFlag | uint64(l.probedAt.Sub(l.openedAt).Microseconds()),
 		Body:      &kiwarav1.ClientMessage_GetProgress{GetProgress: &kiwarav1.GetProgress{Certificate: true}},
 	})
 }
 
+func (l *link) probeAfterTimeout() {
+	l.isSuspected = true
+	l.sendProbe()
+}
+
 func (l *link) observeProbeReply(requestID uint64, now time.Time) (sentAt time.Time) {
-	l.probedAt = time.Time{}
+	l.probedAt, l.isSuspected = time.Time{}, false
 	ageUS := now.Sub(l.openedAt).Microseconds()
 	// The result derives from now, whose wall clock includes any suspension of the machine since openedAt.
 	return now.Add(-time.Duration(max(ageUS-int64(requestID&^probeIDFlag), 0)) * time.Microsecond)
 }
 
-// countTick probes a gateway that has been silent for idleTicks, or less while isBusy, and fails
-// the link if it stays silent.
-func (l *link) countTick(isBusy bool, idleTicks int) {
-	if l == nil || l.phase == phaseClosed {
-		return
+func (l *link) addSilence(elapsed time.Duration, isBusy bool) {
+	if l.silence, l.busySilence = l.silence+elapsed, l.busySilence+elapsed; !isBusy {
+		l.busySilence = 0
 	}
-	isStalled := false
-	switch l.silentTicks++; {
-	case l.phase != phaseReady:
-		isStalled = l.silentTicks > handshakeTimeoutTicks
-	case l.probeTicks > 0:
-		l.probeTicks++
-		isStalled = l.probeTicks >= ticksPerStallTimeout
-	default:
-		l.probeIfSilent(isBusy, idleTicks)
-	}
-	if isStalled {
-		l.HandleDisconnect(fmt.Errorf("gateway sent nothing for %s", time.Duration(l.silentTicks-1)*l.owner.tickInterval))
+	if !l.probedAt.IsZero() {
+		l.probeSilence += elapsed
 	}
 }
 
-func (l *link) probeIfSilent(isBusy bool, idleTicks int) {
-	wasBusy := l.wasBusy
-	if l.wasBusy = isBusy; l.silentTicks < idleTicks && (!isBusy || l.silentTicks < busyProbeTicks) {
-		return
-	}
-	if l.probeTicks = 1; wasBusy || !isBusy {
-		l.sendProbe()
-		return
-	}
-	// The silence began before the work did, whose answer usually makes the probe unnecessary.
-	l.owner.clock.schedule(l.owner.tickInterval/2, func() {
-		if l.probeTicks > 0 {
-			l.sendProbe()
-		}
-	})
-}
+func (l *link) describeSilence() error { return fmt.Errorf("gateway sent nothing for %s", l.silence) }

@@ -8,13 +8,14 @@ import (
 const (
 	// answerMargin is the time that a healthy gateway may take beyond the batch interval and the round trip.
 	answerMargin = 40 * time.Millisecond
+	// escrowAnswerMargin replaces it where no reveal window is at stake. It allows for an acknowledgment that accompanies its outcome.
+	escrowAnswerMargin = 100 * time.Millisecond
 	// droppedCutCount cuts that pass an overdue envelope show that its gateway does not forward it.
 	droppedCutCount = 2
+	// standbySpeedRatio is how many times shorter a standby's queueing delay must be than the primary's silence.
+	standbySpeedRatio = 4
 	// minSwapInterval bounds the rate of the swaps that are not caused by a silent primary.
 	minSwapInterval = 5 * time.Second
-	// queueingMemory is how long a probe's queueing delay extends the timeout, by at most maxQueueingMargin.
-	queueingMemory    = time.Second
-	maxQueueingMargin = 500 * time.Millisecond
 )
 
 // overdueMonitor decides when the standby replaces a primary that is still connected.
@@ -30,53 +31,43 @@ type overdueMonitor struct {
 
 	isMonitoring bool
 	swappedAt    time.Time
+	// standbyLateAt is the time of the standby's last late reply, which explains the primary's silence until then.
+	standbyLateAt time.Time
 	// unacknowledged is the oldest overdue envelope without an answer, or nil. overdueBatch was the
 	// primary's last cut when it was found.
 	unacknowledged *Envelope
 	overdueBatch   uint64
-	// queueingMargin applies until queueingUntil. Without it, clients would swap at random between
-	// gateways that are all busy, and their resends and replays would add to the load.
-	queueingMargin time.Duration
-	queueingUntil  time.Time
 }
 
-// observeRoundTrip takes a link that has just answered a probe.
-func (m *overdueMonitor) observeRoundTrip(source *link, now time.Time) {
-	if margin := min(4*(source.roundTrip.latest-source.roundTrip.shortest), maxQueueingMargin); margin >= m.getQueueingMargin(now) {
-		m.queueingMargin, m.queueingUntil = margin, now.Add(queueingMemory)
+// getProbeTimeout takes a link that may be nil.
+func (m *overdueMonitor) getProbeTimeout(probed *link, now time.Time) time.Duration {
+	timeout := answerMargin
+	if m.view.header.Epoch != 0 {
+		timeout = escrowAnswerMargin
 	}
-}
-
-func (m *overdueMonitor) getQueueingMargin(now time.Time) time.Duration {
-	if now.Before(m.queueingUntil) {
-		return m.queueingMargin
+	if probed != nil {
+		timeout += probed.roundTrip.shortest
 	}
-	return 0
+	return timeout + m.failover.backoff.getExtension(now)
 }
 
-func (m *overdueMonitor) getProbeTimeout() time.Duration {
-	if primary := m.failover.primary; primary != nil {
-		return answerMargin + primary.roundTrip.shortest
-	}
-	return answerMargin
-}
-
-func (m *overdueMonitor) getAnswerTimeout() time.Duration {
-	return m.view.getBatchInterval() + m.getProbeTimeout()
+func (m *overdueMonitor) getAnswerTimeout(now time.Time) time.Duration {
+	return m.view.getBatchInterval() + m.getProbeTimeout(m.failover.primary, now)
 }
 
 // startMonitoring follows the pending envelopes until none is left.
 func (m *overdueMonitor) startMonitoring() {
 	if !m.isMonitoring && m.failover.needsStandby() {
 		m.isMonitoring = true
-		m.clock.schedule(m.getAnswerTimeout(), m.checkEnvelopes)
+		m.clock.schedule(m.getAnswerTimeout(m.clock.Now()), m.checkEnvelopes)
 	}
 }
 
 func (m *overdueMonitor) checkEnvelopes() {
-	timeout := m.getAnswerTimeout()
+	now := m.clock.Now()
+	timeout := m.getAnswerTimeout(now)
 	oldest, since := m.outbox.findLongestWait()
-	switch remaining := since.Add(timeout).Sub(m.clock.Now()); {
+	switch remaining := since.Add(timeout).Sub(now); {
 	case len(m.outbox.pending) == 0:
 		m.isMonitoring, m.unacknowledged = false, nil
 	case oldest == nil || !m.failover.canSend():
@@ -84,25 +75,35 @@ func (m *overdueMonitor) checkEnvelopes() {
 	case remaining > 0:
 		m.clock.schedule(remaining, m.checkEnvelopes)
 	default:
-		m.failover.primary.sendProbe()
-		m.clock.schedule(m.getProbeTimeout(), func() { m.checkProbe(oldest) })
+		if m.failover.primary.probeAfterTimeout(); oldest == m.unacknowledged && oldest.awaitsVerdict() {
+			m.failover.standby.sendProbe()
+		}
+		m.clock.schedule(m.getProbeTimeout(m.failover.primary, now), func() { m.checkProbe(oldest) })
 		m.clock.schedule(timeout, m.checkEnvelopes)
 	}
 }
 
 func (m *overdueMonitor) checkProbe(overdue *Envelope) {
+	now := m.clock.Now()
 	switch {
 	case !m.failover.canSend():
-	case m.isPrimarySilent(m.clock.Now()), overdue == m.unacknowledged && overdue.awaitsVerdict():
+	case m.isPrimarySilent(now):
 		m.failover.probeStandby()
-	case overdue.awaitsVerdict():
+	case overdue != m.unacknowledged && overdue.awaitsVerdict():
 		m.unacknowledged, m.overdueBatch = overdue, m.failover.primary.cutBatch
 	}
 }
 
+// measureSilence returns how long the primary alone has left a probe unanswered.
+func (m *overdueMonitor) measureSilence(now time.Time) time.Duration {
+	if probedAt := m.failover.primary.probedAt; !probedAt.IsZero() {
+		return min(now.Sub(probedAt), now.Sub(m.standbyLateAt))
+	}
+	return 0
+}
+
 func (m *overdueMonitor) isPrimarySilent(now time.Time) bool {
-	probedAt := m.failover.primary.probedAt
-	return !probedAt.IsZero() && now.Sub(probedAt) >= m.getProbeTimeout()+m.getQueueingMargin(now)
+	return m.measureSilence(now) >= m.getProbeTimeout(m.failover.primary, now)
 }
 
 // checkReveals follows a batch in which every reveal was late. It measures the round trip if that has
@@ -121,21 +122,36 @@ func (m *overdueMonitor) checkReveals() {
 	}
 }
 
-// compareLinks is called when the standby has answered a probe.
+// observeProbeReply follows the sample of source's round trip. A late reply does not speak for a standby:
+// after a pause of both gateways, or of the client, either link may answer first.
+func (m *overdueMonitor) observeProbeReply(source *link, wasSuspected bool, now time.Time) {
+	switch {
+	case wasSuspected, source.roundTrip.latest > m.getProbeTimeout(source, now):
+		if m.failover.backoff.raiseExtension(source.roundTrip.getQueueingDelay(), now); source == m.failover.standby {
+			m.standbyLateAt = now
+		}
+	case source == m.failover.standby && m.failover.canSend():
+		m.compareLinks(now)
+	}
+}
+
 func (m *overdueMonitor) compareLinks(now time.Time) {
 	primary, standby := m.failover.primary, m.failover.standby
-	if !primary.canSend() || standby.roundTrip.slowCount > 0 {
-		return
-	}
+	isSilent := m.isPrimarySilent(now) && standbySpeedRatio*standby.roundTrip.getQueueingDelay() < m.measureSilence(now)
 	switch {
-	case m.isPrimarySilent(now) && standby.roundTrip.latest < now.Sub(primary.probedAt):
+	case isSilent && primary.isStalled:
+		primary.HandleDisconnect(primary.describeSilence())
+		return
+	case standby.roundTrip.slowCount > 0, !m.failover.needsStandby():
+		return
+	case isSilent:
 	case now.Sub(m.swappedAt) < minSwapInterval:
 		return
 	case m.unacknowledged != nil && m.unacknowledged.awaitsVerdict() && standby.cutBatch >= m.overdueBatch+droppedCutCount:
 		primary.hasDroppedEnvelopes = true
 	case primary.roundTrip.isTooSlow(), m.outbox.reveals.isGatewaySlow():
 		primary.hasDroppedEnvelopes = !primary.roundTrip.isTooSlow()
-	case standby.gateway == m.failover.gateways.configured[0] && !standby.hasDroppedEnvelopes:
+	case standby.gateway == m.failover.gateways.configured[0] && !standby.hasDroppedEnvelopes && standby.cutBatch+1 >= m.view.cutBatch:
 		// Clients return to their first choice, which keeps the gateways' loads balanced.
 	default:
 		return

@@ -28,6 +28,7 @@ type stream struct {
 
 // requestTable holds the unanswered queries and the open streams, by request ID.
 type requestTable struct {
+	clock  *clock
 	view   *chainView
 	sender sender
 
@@ -36,8 +37,8 @@ type requestTable struct {
 	streams       map[uint64]*stream
 }
 
-func newRequestTable(view *chainView, sender sender) requestTable {
-	return requestTable{view: view, sender: sender, queries: map[uint64]*query{}, streams: map[uint64]*stream{}}
+func newRequestTable(clock *clock, view *chainView, sender sender) requestTable {
+	return requestTable{clock: clock, view: view, sender: sender, queries: map[uint64]*query{}, streams: map[uint64]*stream{}}
 }
 
 func (t *requestTable) startQuery(request *kiwarav1.ClientMessage, done func(*kiwarav1.ServerMessage, error)) (cancel func(), err error) {
@@ -130,31 +131,36 @@ func (t *requestTable) handleMessage(message *kiwarav1.ServerMessage) error {
 		return t.handleStreamMessage(stream, message)
 	}
 	if query := t.queries[message.RequestId]; query != nil {
-		t.handleReply(query, message)
+		return t.handleReply(query, message)
 	}
 	return nil
 }
 
-func (t *requestTable) handleReply(query *query, reply *kiwarav1.ServerMessage) {
-	delete(t.queries, reply.RequestId)
-	if err := reply.GetError(); err != nil {
-		query.done(nil, err)
-		return
-	}
-	t.view.observeSettled(max(
+func (t *requestTable) handleReply(query *query, reply *kiwarav1.ServerMessage) error {
+	batch := max(
 		reply.GetProgress().GetSettledBatch(), reply.GetCatalog().GetBatch(), reply.GetMarket().GetBatch(),
 		reply.GetTrader().GetBatch(), reply.GetBalances().GetBatch(), reply.GetOpenOrders().GetBatch(),
 		reply.GetOrderStatus().GetBatch(), reply.GetHistory().GetBatch(), reply.GetDepth().GetBatch(), reply.GetTrades().GetBatch(), reply.GetFoundBatch().GetBatch(),
-	))
-	query.done(reply, nil)
+	)
+	if err := t.view.observeSettled(batch, t.clock); err != nil {
+		return err
+	}
+	if delete(t.queries, reply.RequestId); reply.GetError() != nil {
+		query.done(nil, reply.GetError())
+	} else {
+		query.done(reply, nil)
+	}
+	return nil
 }
 
 func (t *requestTable) handleStreamMessage(stream *stream, message *kiwarav1.ServerMessage) error {
 	switch body := message.Body.(type) {
 	case *kiwarav1.ServerMessage_Subscribed:
 		if stream.request.AfterBatch == nil {
+			if err := t.view.observeSettled(body.Subscribed.AfterBatch, t.clock); err != nil {
+				return err
+			}
 			stream.request.AfterBatch = &body.Subscribed.AfterBatch
-			t.view.observeSettled(body.Subscribed.AfterBatch)
 		}
 		if stream.onOpen != nil {
 			stream.onOpen()
@@ -186,7 +192,9 @@ func (t *requestTable) handleFragment(stream *stream, fragment *kiwarav1.Settled
 			return fmt.Errorf("verify the settlement of batch %d: %w", batch.Batch, err)
 		}
 	}
-	t.view.observeSettled(batch.Batch)
+	if err := t.view.observeSettled(batch.Batch, t.clock); err != nil {
+		return err
+	}
 	afterBatch := batch.Batch
 	if err := stream.deliver(batch); err != nil {
 		return err

@@ -23,6 +23,8 @@ func (r *roundTrip) addSample(sample, revealWindow time.Duration) {
 	}
 }
 
+func (r *roundTrip) getQueueingDelay() time.Duration { return r.latest - r.shortest }
+
 // needsSample reports whether the link may be too slow, which the next samples decide.
 func (r *roundTrip) needsSample() bool { return r.slowCount > 0 && r.slowCount < slowSampleCount }
 

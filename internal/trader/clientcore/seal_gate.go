@@ -118,10 +118,11 @@ func (g *sealGate) observeHeartbeat(now time.Time) {
 		g.view.markCurrent(now)
 	}
 	// A held envelope may await the subkeys of an epoch that has ended.
-	if len(g.held) > 0 || g.view.needsHeader(now) || primary.roundTrip.isTooSlow() {
+	if len(g.held) > 0 || g.view.needsHeader(now) {
 		primary.sendProbe()
 	}
-	if primary.roundTrip.isTooSlow() {
+	if primary.roundTrip.isTooSlow() && now.Sub(g.view.progressAt) >= g.failover.backoff.getExtension(now)-maxHeartbeatInterval {
+		primary.sendProbe()
 		g.failover.probeStandby()
 	}
 }

@@ -2,6 +2,7 @@ package clientcore
 
 import (
 	"fmt"
+	"time"
 
 	"kiwara.example/kiwara/internal/crypto/merkle"
 	"kiwara.example/kiwara/internal/protocol"
@@ -19,7 +20,7 @@ type verdictProof struct {
 	multiproof []protocol.Hash
 }
 
-func (v *chainView) verifyAcknowledgments(message *kiwarav1.Acknowledgments) (proof *verdictProof, err error) {
+func (v *chainView) verifyAcknowledgments(message *kiwarav1.Acknowledgments, now time.Time) (proof *verdictProof, err error) {
 	count := len(message.LeafIndexes)
 	proof = &verdictProof{verdicts: make([]protocol.Verdict, count), leaves: make([]merkle.Leaf, count)}
 	if proof.ids, err = splitHashes("envelope_ids", message.EnvelopeIds); err != nil {
@@ -39,7 +40,7 @@ func (v *chainView) verifyAcknowledgments(message *kiwarav1.Acknowledgments) (pr
 		proof.verdicts[i] = protocol.Verdict{Code: protocol.VerdictCode(message.Verdicts[i]), Batch: message.VerdictBatches[i]}
 		proof.leaves[i] = merkle.Leaf{Index: int(message.LeafIndexes[i]), Hash: protocol.CutLeaf(v.network, id, proof.verdicts[i])}
 	}
-	v.observeHeader(&proof.gateway.Certificate.Header)
+	v.observeHeader(&proof.gateway.Certificate.Header, now)
 	return proof, merkle.Verify(proof.gateway.Cut.Root, int(proof.gateway.Cut.EnvelopeCount), proof.leaves, proof.multiproof)
 }
 

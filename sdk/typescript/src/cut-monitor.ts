@@ -22,7 +22,7 @@ export class CutMonitor {
   #scheduleHeartbeat(): void {
     this.#batchIntervalMs = this.network.getParameters(this.session.cutBatch).batch_interval_ms;
     this.#heartbeat = setTimeout(() => {
-      if (this.session.isConnected && !this.isStale) {
+      if (this.session.isConnected && !this.session.primary?.stallError && !this.isStale) {
         this.session.cutCurrentAtMs = Date.now();
       }
       this.#scheduleHeartbeat();

@@ -1,4 +1,5 @@
 import { create, fromBinary, type MessageInitShape, toBinary } from "@bufbuild/protobuf";
+import type { TimeoutBackoff } from "./backoff.js";
 import { checkRange } from "./bytes.js";
 import type { Endpoint } from "./endpoints.js";
 import {
@@ -14,7 +15,8 @@ const MAX_FRAME_BYTES = 1 << 20;
 // Silence is counted in ticks, so that a suspended page or process is not taken for a stalled gateway.
 const TICK_MS = 500;
 const PROBE_TICKS = 2;
-const STANDBY_PROBE_TICKS = 40;
+const MIN_STANDBY_PROBE_TICKS = 30;
+const STANDBY_PROBE_SPREAD_TICKS = 60;
 const PROBE_TIMEOUT_TICKS = 2;
 const HANDSHAKE_TIMEOUT_TICKS = 10;
 
@@ -32,6 +34,9 @@ export interface LinkHandler {
   handleMessage(message: ServerMessage): Promise<void>;
   /** Called at most once, and not after `Link.close`. */
   handleFailure(error: Error): void;
+  /** Called repeatedly while an established primary is silent. */
+  handleStall(error: Error, isFirst: boolean): void;
+  handleRecovery(): void;
 }
 
 export function encodeFrame(message: Request): Uint8Array<ArrayBuffer> {
@@ -40,7 +45,7 @@ export function encodeFrame(message: Request): Uint8Array<ArrayBuffer> {
   return frame;
 }
 
-/** One WebSocket to one gateway. It fails when the gateway stops answering probes. */
+/** One WebSocket to one gateway. Silence fails it, unless it is an established primary. */
 export class Link {
   /** Set by the owner once the session is established, which starts the probes. */
   isReady = false;
@@ -53,17 +58,31 @@ export class Link {
   shortestRoundTripMs = 0;
   latestRoundTripMs = 0;
   slowSampleCount = 0;
+  /** Set from a primary's stall timeout until its next frame. */
+  stallError?: Error;
+  /** Whether a timeout caused the probe that was answered last. */
+  wasSuspected = false;
+  /** Whether that answer came after the probe's timeout. */
+  isLate = false;
+  #isSuspected = false;
   #probedAtMs?: number;
+  readonly #backoff: TimeoutBackoff;
+  /** Random, so that clients return to a gateway gradually. */
+  readonly #standbyProbeTicks = MIN_STANDBY_PROBE_TICKS + Math.random() * STANDBY_PROBE_SPREAD_TICKS;
   readonly #socket: WebSocket;
   readonly #handler: LinkHandler;
   readonly #ticker: ReturnType<typeof setInterval>;
   #isClosed = false;
   #silentTicks = 0;
+  /** The silent ticks with an unanswered probe. */
+  #probeTicks = 0;
 
   constructor(
     readonly endpoint: Endpoint,
+    backoff: TimeoutBackoff,
     handler: LinkHandler,
   ) {
+    this.#backoff = backoff;
     this.#handler = handler;
     this.#socket = openSocket(endpoint.url, endpoint.pinnedKey);
     this.#socket.binaryType = "arraybuffer";
@@ -91,21 +110,27 @@ export class Link {
     return this.#probedAtMs === undefined ? 0 : performance.now() - this.#probedAtMs;
   }
 
-  /** Asks for the gateway's progress, unless a probe of the last tick is unanswered. */
+  get queueingDelayMs(): number {
+    return this.latestRoundTripMs - this.shortestRoundTripMs;
+  }
+
+  /** Asks for the gateway's progress, unless a probe is unanswered. */
   sendProbe(): void {
-    if (this.hasHello && (this.#probedAtMs === undefined || this.probeWaitMs >= TICK_MS)) {
-      this.#probedAtMs ??= performance.now();
-      const requestId = PROBE_ID_FLAG | BigInt(Math.floor(performance.now() * 1000));
+    if (this.hasHello && this.#probedAtMs === undefined) {
+      this.#probedAtMs = performance.now();
+      const requestId = PROBE_ID_FLAG | BigInt(Math.floor(this.#probedAtMs * 1000));
       this.sendFrame(encodeFrame({ requestId, body: { case: "getProgress", value: { certificate: true } } }));
-      if (this.isStandby && this.isReady) {
-        this.#silentTicks = Math.max(this.#silentTicks, STANDBY_PROBE_TICKS);
-      }
     }
+  }
+
+  probeAfterTimeout(): void {
+    this.#isSuspected = true;
+    this.sendProbe();
   }
 
   /** Measures the round trip, again if it may be too long. A `revealWindowMs` of 0 means that none applies. */
   observeProbeReply(requestId: bigint, revealWindowMs: number): void {
-    this.#probedAtMs = undefined;
+    [this.#probedAtMs, this.wasSuspected, this.#isSuspected] = [undefined, this.#isSuspected, false];
     this.latestRoundTripMs = Math.max(0, performance.now() - Number(requestId ^ PROBE_ID_FLAG) / 1000);
     this.shortestRoundTripMs = Math.min(this.shortestRoundTripMs || Infinity, this.latestRoundTripMs);
     const isSlow = revealWindowMs > 0 && this.latestRoundTripMs >= revealWindowMs * USABLE_WINDOW_SHARE;
@@ -131,7 +156,11 @@ export class Link {
   }
 
   async #handleFrame(frame: Uint8Array): Promise<void> {
-    this.#silentTicks = 0;
+    this.#silentTicks = this.#probeTicks = 0;
+    if (this.stallError && !this.#isClosed) {
+      this.stallError = undefined;
+      this.#handler.handleRecovery();
+    }
     for (const message of fromBinary(ServerFrameSchema, frame).messages) {
       if (!this.#isClosed) {
         await this.#handler.handleMessage(message);
@@ -140,19 +169,33 @@ export class Link {
   }
 
   #countTick(): void {
+    const extensionTicks = Math.floor(this.#backoff.extensionMs / TICK_MS);
+    const describeSilence = () => new Error(`gateway sent nothing for ${(this.#silentTicks - 1) * TICK_MS} ms`);
     this.#silentTicks++;
-    const probeTicks = this.isStandby ? STANDBY_PROBE_TICKS : PROBE_TICKS;
-    if (this.#silentTicks >= (this.isReady ? probeTicks + PROBE_TIMEOUT_TICKS : HANDSHAKE_TIMEOUT_TICKS)) {
-      this.#fail(new Error(`gateway sent nothing for ${(this.#silentTicks - 1) * TICK_MS} ms`));
-    } else if (this.isReady && this.#silentTicks === probeTicks) {
+    this.#probeTicks += Number(this.#probedAtMs !== undefined);
+    if (this.isReady && !this.isStandby && this.#probeTicks >= PROBE_TIMEOUT_TICKS + extensionTicks) {
+      const isFirst = !this.stallError;
+      [this.stallError, this.#probeTicks] = [this.#addUrl(describeSilence()), 0];
+      this.#handler.handleStall(this.stallError, isFirst);
+    } else if ((this.isReady ? this.#probeTicks : this.#silentTicks) >= HANDSHAKE_TIMEOUT_TICKS + extensionTicks) {
+      this.#backoff.raiseExtension();
+      this.#fail(describeSilence());
+    } else if (
+      this.isReady &&
+      this.#silentTicks >= (this.isStandby ? this.#standbyProbeTicks : PROBE_TICKS + extensionTicks)
+    ) {
       this.sendProbe();
     }
+  }
+
+  #addUrl(error: Error): Error {
+    return new Error(`${this.#socket.url}: ${error.message}`, { cause: error });
   }
 
   #fail(error: Error): void {
     if (!this.#isClosed) {
       this.close();
-      this.#handler.handleFailure(new Error(`${this.#socket.url}: ${error.message}`, { cause: error }));
+      this.#handler.handleFailure(this.#addUrl(error));
     }
   }
 }

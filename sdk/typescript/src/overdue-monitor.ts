@@ -1,8 +1,6 @@
 import type { Link } from "./link.js";
 import type { Session } from "./session.js";
 
-/** The time that a healthy gateway may take beyond the batch interval and the round trip. */
-const ANSWER_MARGIN_MS = 40;
 /** This many cuts that pass an overdue envelope show that its gateway does not forward it. */
 const DROPPED_CUT_COUNT = 2n;
 /** Bounds the rate of the swaps that are not caused by a silent primary. */
@@ -47,10 +45,16 @@ export class OverdueMonitor {
   /** Called when `standby` has answered a probe. */
   compareLinks(standby: Link): void {
     const { primary } = this.session;
-    if (!primary || standby !== this.session.standby || standby.slowSampleCount > 0) {
+    if (
+      !primary ||
+      standby !== this.session.standby ||
+      standby.slowSampleCount > 0 ||
+      standby.isLate ||
+      !this.session.usesStandby
+    ) {
       return;
     }
-    if (primary.probeWaitMs >= Math.max(this.#probeTimeoutMs, standby.latestRoundTripMs)) {
+    if (this.session.isPrimarySilent) {
       this.#swapLinks(new Error(`an answer is overdue, and gateway ${primary.endpoint.index} is silent`));
     } else if (performance.now() - this.#swappedAtMs < MIN_SWAP_INTERVAL_MS) {
       return;
@@ -59,13 +63,21 @@ export class OverdueMonitor {
       this.#swapLinks(
         new Error(`${DROPPED_CUT_COUNT} cuts passed an envelope sent to gateway ${primary.endpoint.index}`),
       );
-    } else if (primary.isTooSlow || (this.session.isFirstChoice(standby) && !standby.hasDroppedEnvelopes)) {
+    } else if (primary.isTooSlow || this.#canReturnTo(standby)) {
       this.#swapLinks(this.session.checkRoundTrip());
     }
   }
 
   get #probeTimeoutMs(): number {
-    return ANSWER_MARGIN_MS + (this.session.primary?.shortestRoundTripMs ?? 0);
+    return this.session.getProbeTimeoutMs(this.session.primary);
+  }
+
+  #canReturnTo(standby: Link): boolean {
+    return (
+      this.session.isFirstChoice(standby) &&
+      !standby.hasDroppedEnvelopes &&
+      standby.cutBatch + 1n >= this.session.cutBatch
+    );
   }
 
   #checkEnvelopes(): void {
@@ -80,15 +92,15 @@ export class OverdueMonitor {
     } else if (remainingMs > 0) {
       this.#timer = setTimeout(() => this.#checkEnvelopes(), remainingMs);
     } else {
-      this.session.primary?.sendProbe();
+      this.session.primary?.probeAfterTimeout();
       // A timer can fire a millisecond early.
       this.#timer = setTimeout(() => this.#checkProbe(oldest.nonce), this.#probeTimeoutMs + 2);
     }
   }
 
   #checkProbe(nonce: bigint): void {
-    const { primary, parameters } = this.session;
-    this.#timer = setTimeout(() => this.#checkEnvelopes(), parameters.batch_interval_ms);
+    const { primary } = this.session;
+    this.#timer = setTimeout(() => this.#checkEnvelopes(), this.session.parameters.batch_interval_ms);
     if (primary && (primary.probeWaitMs >= this.#probeTimeoutMs || this.#unacknowledged?.nonce === nonce)) {
       this.session.probeStandby();
     } else if (primary) {

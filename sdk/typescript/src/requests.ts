@@ -28,10 +28,10 @@ export function runQuery<Case extends keyof Replies>(
       resend: () => session.sendMessage({ requestId, minBatch: session.settledBatch, body }),
       abort: reject,
       handleMessage(reply) {
-        session.channels.delete(requestId);
         if (reply.value && "batch" in reply.value) {
           session.observeSettled(reply.value.batch);
         }
+        session.channels.delete(requestId);
         if (reply.case === replyCase) {
           resolve(reply.value as Replies[Case]);
         } else {

@@ -1,5 +1,6 @@
 import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
 import { type CutHeader, readCutCertificate, verifyCutCertificate } from "./acknowledgment.js";
+import { TimeoutBackoff } from "./backoff.js";
 import { checkRange, Reader } from "./bytes.js";
 import { type Endpoint, type GatewayOption, listEndpoints } from "./endpoints.js";
 import type { Signer } from "./envelope.js";
@@ -16,6 +17,17 @@ const MAX_RECONNECT_MS = 400;
 const MIN_STANDBY_DELAY_MS = 500;
 const FIRST_STANDBY_SPREAD_MS = 1000;
 const REPLACEMENT_STANDBY_SPREAD_MS = 10_000;
+/** Bounds how long a gateway can keep a client without a standby. */
+const MAX_EVICTION_DELAY_MS = 600_000;
+/** The time that a healthy gateway may take beyond the round trip. With escrow, an acknowledgment may accompany its outcome. */
+const ANSWER_MARGIN_MS = 40;
+const ESCROW_ANSWER_MARGIN_MS = 100;
+/** How many times shorter a standby's queueing delay must be than the primary's silence. */
+const STANDBY_SPEED_RATIO = 4;
+/** After this time even a slow standby replaces a silent primary. */
+const MAX_SILENCE_MS = 15_000;
+/** Spaces the requests for a newer header during an outage. */
+const HEADER_RETRY_MS = 5000;
 /** Bounds how long a gateway can keep a client sealing for an epoch that has ended. */
 export const MAX_HEADER_AGE_MS = 60_000;
 /** How far a cut usually is ahead of the settlement stream. */
@@ -51,7 +63,8 @@ export interface Channel {
 
 /**
  * Routes the messages of a primary connection to channels by request ID. With a trader it also keeps an idle,
- * authenticated standby at another gateway, so that changing gateways needs no handshake.
+ * authenticated standby at another gateway, so that changing gateways needs no handshake. An established primary is never
+ * closed for its silence until another link has answered, since the handshakes would keep slow gateways slow.
  */
 export class Session {
   /** By request ID. Acknowledgments and refusals have the ID 0. */
@@ -71,6 +84,14 @@ export class Session {
   readonly #failover = new FailoverOrder();
   #link?: Link;
   #standby?: Link;
+  readonly #backoff = new TimeoutBackoff();
+  /** The time of `header`, or that of its arrival if this machine's clock is behind. */
+  #headerCutAtMs = 0;
+  #progressAtMs = 0;
+  /** The time of the standby's last late reply, which explains the primary's silence until then. */
+  #standbyLateAtMs = -Infinity;
+  /** Set while a full gateway's retry delay runs. */
+  #isStandbyEvicted = false;
   #standbyFailureCount = 0;
   #standbyTimer?: ReturnType<typeof setTimeout>;
   #isReadyReported = false;
@@ -99,7 +120,15 @@ export class Session {
   }
 
   get usesStandby(): boolean {
-    return Boolean(this.#options.trader) && !this.#options.disableStandby && this.#endpoints.length > 1;
+    const { trader, disableStandby } = this.#options;
+    return Boolean(trader) && !disableStandby && this.#endpoints.length > 1 && !this.#isStandbyEvicted;
+  }
+
+  /** Whether the primary alone has left a probe unanswered, judged by the standby's latest reply. */
+  get isPrimarySilent(): boolean {
+    const silenceMs = Math.min(this.primary?.probeWaitMs ?? 0, performance.now() - this.#standbyLateAtMs);
+    const standbyDelayMs = this.#standby?.queueingDelayMs ?? 0;
+    return silenceMs >= Math.max(this.getProbeTimeoutMs(this.primary), STANDBY_SPEED_RATIO * standbyDelayMs);
   }
 
   /** `cutBatch` without the primary's uncertified claim. */
@@ -132,6 +161,11 @@ export class Session {
     }
   }
 
+  getProbeTimeoutMs(link?: Link): number {
+    const marginMs = this.header?.epoch ? ESCROW_ANSWER_MARGIN_MS : ANSWER_MARGIN_MS;
+    return marginMs + (link?.shortestRoundTripMs ?? 0) + this.#backoff.extensionMs;
+  }
+
   isFirstChoice(link: Link): boolean {
     return link.endpoint === this.#endpoints[0];
   }
@@ -157,10 +191,12 @@ export class Session {
 
   /** Asks for a newer header if the known one is aging, and measures a round trip that was too long again. */
   refreshMeasurements(): void {
-    if (this.#needsHeader || this.primary?.isTooSlow) {
+    const progressAgeMs = Date.now() - this.#progressAtMs;
+    if (this.#needsHeader && progressAgeMs > HEADER_RETRY_MS) {
       this.primary?.sendProbe();
     }
-    if (this.primary?.isTooSlow) {
+    if (this.primary?.isTooSlow && progressAgeMs >= this.#backoff.extensionMs) {
+      this.primary.sendProbe();
       this.probeStandby();
     }
   }
@@ -226,7 +262,7 @@ export class Session {
   observeHeader(header: CutHeader): void {
     if (header.batch > (this.header?.batch ?? 0)) {
       this.previousHeader = header.epoch === this.header?.epoch ? this.previousHeader : this.header;
-      this.header = header;
+      [this.header, this.#headerCutAtMs] = [header, Math.min(header.time_ms, Date.now())];
       this.observeCut(BigInt(header.batch));
     }
   }
@@ -235,7 +271,12 @@ export class Session {
     this.cutBatch = batch > this.cutBatch ? batch : this.cutBatch;
   }
 
+  /** Throws for a batch that cannot exist yet. No other gateway could serve a client that had accepted it. */
   observeSettled(batch: bigint): void {
+    if (this.header && batch > this.confirmedBatch) {
+      const maxBatch = this.#estimateLastCut(this.header) + this.parameters.max_unsettled_batches;
+      checkRange(`the settled batch after the certified cut ${this.header.batch}`, batch, 0, maxBatch);
+    }
     this.observeCut(batch);
     if (batch > this.settledBatch) {
       this.settledBatch = batch;
@@ -249,20 +290,30 @@ export class Session {
   }
 
   get #needsHeader(): boolean {
-    return Boolean(this.header?.epoch && this.computeHeaderAgeMs(this.header) > MAX_HEADER_AGE_MS / 2);
+    return Boolean(this.header && this.computeHeaderAgeMs(this.header) > MAX_HEADER_AGE_MS / 2);
+  }
+
+  /** Assumes that every cut since `header` was punctual, by clocks that are up to a sixteenth faster. */
+  #estimateLastCut({ batch }: CutHeader): number {
+    const getIntervalMs = (at: bigint) => this.#options.network.getParameters(at).batch_interval_ms;
+    const intervalMs = Math.min(...[BigInt(batch), this.cutBatch + 1n, 1n << 62n].map(getIntervalMs));
+    return batch + 1 + Math.floor(((Math.max(0, Date.now() - this.#headerCutAtMs) / intervalMs) * 17) / 16);
   }
 
   /**
    * Accepts an uncertified cut from the primary only. Verifies the certificate only if it has another epoch, is ahead
-   * of `cutBatch`, or the known header is aging.
+   * of `cutBatch` or the clock, or the known header is aging.
    */
   async #observeProgress(link: Link, progress?: Progress): Promise<void> {
+    this.#progressAtMs = Date.now();
     if (link === this.#link) {
       this.observeCut(progress?.cutBatch ?? 0n);
     }
     if (progress?.cutCertificate.length) {
       const certificate = readCutCertificate(new Reader(progress.cutCertificate));
-      const isAhead = certificate.header.batch > this.cutBatch + MAX_STANDBY_LEAD_BATCHES;
+      const { batch } = certificate.header;
+      const isAhead =
+        !this.header || batch > this.cutBatch + MAX_STANDBY_LEAD_BATCHES || batch > this.#estimateLastCut(this.header);
       if (certificate.header.epoch !== this.header?.epoch || isAhead || this.#needsHeader) {
         await verifyCutCertificate(this.#options.network, certificate);
         this.observeHeader(certificate.header);
@@ -272,9 +323,11 @@ export class Session {
 
   #openLink(endpoint: Endpoint): Link | undefined {
     try {
-      const link: Link = new Link(endpoint, {
+      const link: Link = new Link(endpoint, this.#backoff, {
         handleMessage: (message) => this.#handleMessage(link, message),
-        handleFailure: (error) => (link === this.#link ? this.#failOver(error) : this.#replaceStandby()),
+        handleFailure: (error) => (link === this.#link ? this.#failOver(error) : this.#replaceStandby(error.cause)),
+        handleStall: (error, isFirst) => this.#handleStall(error, isFirst),
+        handleRecovery: () => this.#handleRecovery(),
       });
       return link;
     } catch (error) {
@@ -296,10 +349,28 @@ export class Session {
     }
   }
 
+  /** Asks a second link, even if the client keeps no standby. That link's answer replaces the primary. */
+  #handleStall(error: Error, isFirst: boolean): void {
+    if (isFirst) {
+      this.#isReadyReported = false;
+      this.#reportFailure(error);
+    }
+    this.probeStandby();
+  }
+
+  #handleRecovery(): void {
+    if (!this.usesStandby) {
+      this.#standby?.close();
+      this.#standby = undefined;
+    }
+    this.markReady();
+  }
+
   #connectStandby(): void {
-    if (this.usesStandby && this.primary && !this.#standby) {
-      const others = this.#endpoints.filter((endpoint) => endpoint !== this.primary?.endpoint);
-      this.#standby = this.#openLink(others[this.#standbyFailureCount % others.length] as Endpoint);
+    const { primary } = this;
+    if (primary && (this.usesStandby || primary.stallError) && !this.#standby) {
+      const others = this.#endpoints.filter((endpoint) => endpoint !== primary.endpoint);
+      this.#standby = this.#openLink(others[this.#standbyFailureCount % others.length] ?? primary.endpoint);
       if (this.#standby) {
         this.#standby.isStandby = true;
       }
@@ -315,9 +386,19 @@ export class Session {
     }
   }
 
-  #replaceStandby(): void {
+  /** Waits for the retry delay of a gateway that needed the connection for another client. */
+  #replaceStandby(cause: unknown): void {
     this.#standby = undefined;
     this.#standbyFailureCount++;
+    if (cause instanceof GatewayError && cause.retryAfterMs > 0) {
+      const delayMs = Math.min(cause.retryAfterMs, MAX_EVICTION_DELAY_MS) * (1 + Math.random());
+      this.#isStandbyEvicted = true;
+      clearTimeout(this.#standbyTimer);
+      this.#standbyTimer = setTimeout(() => {
+        this.#isStandbyEvicted = false;
+        this.#connectStandby();
+      }, delayMs);
+    }
     this.#scheduleStandby();
   }
 
@@ -367,7 +448,26 @@ export class Session {
       link.cutBatch = body.value.cutBatch;
       link.isReady ||= link.isStandby;
       await this.#observeProgress(link, body.value);
+      this.#rateProbeReply(link);
       await this.channels.get(0n)?.handleMessage(body, link);
+    }
+  }
+
+  /** A late reply does not speak for a standby: after a pause of both gateways, or of the client, either may answer first. */
+  #rateProbeReply(link: Link): void {
+    link.isLate = link.latestRoundTripMs > this.getProbeTimeoutMs(link);
+    if (link.isLate || link.wasSuspected) {
+      this.#backoff.raiseExtension(link.queueingDelayMs);
+    }
+    if (link !== this.#standby) {
+      return;
+    }
+    this.#standbyLateAtMs = link.isLate ? performance.now() : this.#standbyLateAtMs;
+    const { primary } = this;
+    if (primary?.stallError && (this.isPrimarySilent || primary.probeWaitMs >= MAX_SILENCE_MS)) {
+      primary.close();
+      [this.#link, this.#standbyFailureCount] = [undefined, 0];
+      this.connect();
     }
   }
 
@@ -391,6 +491,10 @@ export class Session {
       return;
     }
     link.cutBatch = hello.progress?.cutBatch ?? 0n;
+    // Only a gateway that predates rules version 2 may omit the certificate, which bounds its other claims.
+    if (!hello.progress?.cutCertificate.length && (network.getParameters(link.cutBatch).rules_version ?? 1) >= 2) {
+      throw new Error("hello has no cut_certificate");
+    }
     await this.#observeProgress(link, hello.progress);
     if (!link.isClosed) {
       this.#authenticate(link, hello);

@@ -50,6 +50,19 @@ test("an order that was sealed for a false cut is refused, instead of pending un
   await assert.rejects(client.placeOrder(restingOrder), { status: "refused", message: /false last cut/ });
 });
 
+test("a false settled batch ends with its gateway", async (context) => {
+  const url = await startFaultyProxy(context, demo.consoleUrl, {
+    editReply({ body }) {
+      if (body.case === "balances") {
+        body.value.batch += 432_000n;
+      }
+    },
+  });
+  const gateways = [url, demo.consoleUrl].map((url) => ({ url, index: 0 }));
+  const client = await connectClient(context, { gateways });
+  assert((await client.getBalances(account)).batch < 432_000n);
+});
+
 test("an order fills, and appears in balances, history and market data", async (context) => {
   const client = await connectClient(context);
   const initialBalance = await getQuoteBalance(client, account);
