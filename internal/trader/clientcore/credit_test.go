@@ -42,7 +42,7 @@ func TestDelayedAnnouncementHoldsNothingPastEitherDeadline(t *testing.T) {
 	for index, receivedAtMS := range []int64{0, 250} {
 		schedule.observeAnnouncement(&kiwarav1.NextCut{Batch: uint64(1 + index), DeadlineUs: 180_000, IntervalUs: 200_000}, time.UnixMilli(receivedAtMS), 0)
 	}
-	for nowMS, expectedSlackMS := range map[int64]int64{300: 64, 370: 0, 425: 0, 450: 114} {
+	for nowMS, expectedSlackMS := range map[int64]int64{300: 32, 370: 0, 425: 0, 450: 67} {
 		require.Equal(t, expectedSlackMS, schedule.computeSlack(time.UnixMilli(nowMS)).Milliseconds(), nowMS)
 	}
 }

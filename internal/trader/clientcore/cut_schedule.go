@@ -9,6 +9,9 @@ import (
 const (
 	// cutMarginDivisor gives the part of the batch interval before a deadline in which nothing is held.
 	cutMarginDivisor = 10
+	// burstMarginDivisor gives the part before a deadline by which the operations of the first half of a batch are sent.
+	// Signing and verifying them later would delay the cut (journal/latency.md).
+	burstMarginDivisor = 3
 	// lateCutDivisor gives the part after a deadline in which nothing is held, since the cut may be late.
 	lateCutDivisor = 20
 	// cutDriftDivisor gives the part by which the deadline may be postponed per batch.
@@ -59,5 +62,5 @@ func (s *cutSchedule) computeSlack(now time.Time) time.Duration {
 	if !isKnown || wait > s.interval-s.uncertainty-s.interval/lateCutDivisor {
 		return 0
 	}
-	return max(wait-s.interval/cutMarginDivisor, 0)
+	return max(wait-s.interval/burstMarginDivisor, (wait-s.interval/cutMarginDivisor)/2, 0)
 }
