@@ -220,7 +220,7 @@ func BenchmarkSpeculation(b *testing.B) {
 						envelope.Revealed = true
 					}
 					if round <= resultRound {
-						require.NoError(b, policy.Speculate(g.exchange, input, round == resultRound))
+						require.NoError(b, policy.Speculate(g.exchange, input, min(round/resultRound, 1)))
 					}
 				}
 			})

@@ -27,10 +27,11 @@ type Policy struct {
 	traders []trader
 
 	// These fields describe the batch of the last round. isRevealed is indexed like input.Envelopes.
-	input               *protocol.BatchInput
-	senders             []sender
-	isRevealed          []bool
-	hasSpeculatedResult bool
+	input      *protocol.BatchInput
+	senders    []sender
+	isRevealed []bool
+	// resultLevel is the level of the last speculated result.
+	resultLevel int
 }
 
 type trader struct {
@@ -58,9 +59,9 @@ type sender struct {
 // Speculate runs one round. It is meant to be called at regular intervals while reveals arrive, with an input as
 // Exchange.SpeculateTraders requires.
 //
-// A round runs each trader whose reveals are complete or have paused. If isResultDue is set and few traders remain, it
-// also runs the rest of the batch; that happens at most once per batch, which bounds the work that a late reveal wastes.
-func (p *Policy) Speculate(exchange Exchange, input *protocol.BatchInput, isResultDue bool) error {
+// A round runs each trader whose reveals are complete or have paused. If few traders remain, it also runs the rest of
+// the batch; that happens at most once for each level above 0, which bounds the work that a late reveal wastes.
+func (p *Policy) Speculate(exchange Exchange, input *protocol.BatchInput, level int) error {
 	if p.input != input {
 		p.startBatch(input)
 	}
@@ -72,10 +73,10 @@ func (p *Policy) Speculate(exchange Exchange, input *protocol.BatchInput, isResu
 		}
 		totalWeight += s.weight
 	}
-	if !isResultDue || p.hasSpeculatedResult || staleWeightDivisor*staleWeight > totalWeight {
+	if level <= p.resultLevel || staleWeightDivisor*staleWeight > totalWeight {
 		return exchange.SpeculateTraders(input, p.isSelected)
 	}
-	p.hasSpeculatedResult = true
+	p.resultLevel = level
 	for i := range p.senders {
 		p.senders[i].recordRun()
 	}
@@ -103,7 +104,7 @@ func (p *Policy) FinishBatch() {
 }
 
 func (p *Policy) startBatch(input *protocol.BatchInput) {
-	p.input, p.senders, p.isRevealed, p.hasSpeculatedResult = input, p.senders[:0], make([]bool, len(input.Envelopes)), false
+	p.input, p.senders, p.isRevealed, p.resultLevel = input, p.senders[:0], make([]bool, len(input.Envelopes)), 0
 	for i := range input.Envelopes {
 		envelope := &input.Envelopes[i]
 		if i == 0 || envelope.Trader != input.Envelopes[i-1].Trader {

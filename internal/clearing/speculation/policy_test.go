@@ -41,7 +41,7 @@ func TestPolicyWaitsForATraderThatHabituallyRevealsLate(t *testing.T) {
 		input, exchange := newUnrevealedInput(3), &countingExchange{}
 		for round := range 6 {
 			input.Envelopes[0].Revealed, input.Envelopes[1].Revealed = true, round >= 3
-			require.NoError(t, policy.Speculate(exchange, input, round == 5))
+			require.NoError(t, policy.Speculate(exchange, input, getLevel(round == 5)))
 		}
 		policy.FinishBatch()
 		require.Equal(t, 1, exchange.resultCount)
@@ -61,7 +61,7 @@ func TestPolicyStopsSpeculatingResultsThatTheCloseInvalidates(t *testing.T) {
 		input := newUnrevealedInput(2)
 		input.Envelopes[0].Revealed = true
 		for round := range 3 {
-			require.NoError(t, policy.Speculate(exchange, input, round == 2))
+			require.NoError(t, policy.Speculate(exchange, input, getLevel(round == 2)))
 		}
 		input.Envelopes[1].Revealed = true
 		policy.FinishBatch()
@@ -76,7 +76,7 @@ func TestManyLateRevealsRepeatOnlyTheirTraderAFewTimes(t *testing.T) {
 	input.Envelopes = append(input.Envelopes, protocol.BatchEnvelope{Trader: 2, Verdict: protocol.VerdictAdmitted, SizeClass: 8, Revealed: true})
 	for round := range 2 * lateCount {
 		input.Envelopes[round/2].Revealed = true
-		require.NoError(t, policy.Speculate(exchange, input, round >= lateCount))
+		require.NoError(t, policy.Speculate(exchange, input, getLevel(round >= lateCount)))
 	}
 	require.Equal(t, []int{maxEarlyRuns, 1}, exchange.runCounts[1:])
 	require.Equal(t, 1, exchange.resultCount)
@@ -85,6 +85,13 @@ func TestManyLateRevealsRepeatOnlyTheirTraderAFewTimes(t *testing.T) {
 func TestResultWaitsForMostOfTheWeight(t *testing.T) {
 	var policy Policy
 	exchange := &countingExchange{}
-	require.NoError(t, policy.Speculate(exchange, newUnrevealedInput(1), true))
+	require.NoError(t, policy.Speculate(exchange, newUnrevealedInput(1), 1))
 	require.Equal(t, &countingExchange{runCounts: [3]int{1, 0, 1}}, exchange)
+}
+
+func getLevel(isResultDue bool) int {
+	if isResultDue {
+		return 1
+	}
+	return 0
 }

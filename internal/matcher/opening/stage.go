@@ -12,12 +12,16 @@ import (
 // Finality says what may be computed from an Input.
 type Finality uint8
 
-// The levels of Finality.
+// The levels of Finality. One result is worth speculating at each level between Partial and Final.
 const (
 	// Partial lacks bodies that are still expected.
 	Partial Finality = iota
-	// Probable is unlikely to change, so its result is worth speculating.
+	// Paused has had no new bodies for a while.
+	Paused
+	// Probable is unlikely to get further bodies.
 	Probable
+	// Corrected has other excused envelopes than were predicted.
+	Corrected
 	// Final is the same on every correct matcher.
 	Final
 )

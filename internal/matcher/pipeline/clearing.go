@@ -24,7 +24,7 @@ func (p *Pipeline) advanceClearing() {
 	p.isClearing = true
 	if input.Finality != opening.Final {
 		speculate := func() error {
-			return p.speculation.Speculate(p.exchange, input.Build(), input.Finality == opening.Probable)
+			return p.speculation.Speculate(p.exchange, input.Build(), int(input.Finality))
 		}
 		p.runClearingStage("speculate", batch, speculate, func() { p.isClearing = false })
 		return

@@ -35,12 +35,13 @@ func (b *batchOpenings) collectEvidence(chunk *verdict.CheckedChunk) {
 		}
 		if index := b.findCommitment(&chunk.Reveals[i], noCommitment); index != noCommitment {
 			named := &b.commitments[index]
-			named.hasEvidence = named.hasEvidence || uint16(b.cut.Sources[named.envelopeIndex].Gateway) == chunk.Gateway
+			named.hasEvidence = named.hasEvidence || b.getGateway(index) == chunk.Gateway
 		}
 	}
 }
 
 func (s *Stage) recordExcused(counts MissCounts) {
+	s.predictor.recordExcuses(counts)
 	var total uint64
 	for gateway, count := range counts {
 		s.excusedCounts[gateway] += count

@@ -36,3 +36,17 @@ func TestMissIsExcusedWithoutEvidenceFromItsGateway(t *testing.T) {
 		require.Equal(t, len(testCase.expected) > 0, input.Envelopes[0].Excused, name)
 	}
 }
+
+func TestProvisionalExcusesDoNotReachTheFinalInput(t *testing.T) {
+	cut := admitChunks(nil, []protocol.Envelope{sealEnvelope(protocol.Reveal{Trader: 1, Nonce: 1}), sealEnvelope(protocol.Reveal{Trader: 2, Nonce: 1})})
+	cut.observeReveals(newRevealChunk(1, protocol.Reveal{Trader: 2, Nonce: 1, Body: []byte("wrong")}))
+	input := cut.buildProvisionalInput()
+	cut.excuseProvisionally(gatewaySet{1: true})
+	require.Equal(t, []bool{true, false}, []bool{input.Envelopes[0].Excused, input.Envelopes[1].Excused})
+
+	closed := []*verdict.CheckedChunk{newRevealChunk(1, protocol.NewMissAttestation(1, 1))}
+	cut.buildInput(closed)
+	require.Equal(t, MissCounts{node.Gateway(1): 1}, cut.excuseMisses(closed))
+	require.Equal(t, []bool{false, true}, []bool{input.Envelopes[0].Excused, input.Envelopes[1].Excused})
+	require.Zero(t, input.Envelopes[0].Gateway)
+}

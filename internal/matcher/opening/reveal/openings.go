@@ -23,6 +23,8 @@ type batchOpenings struct {
 	openings      map[*verdict.CheckedChunk][]int32
 	answeredCount int
 	pending       pendingOpenings
+	// These fields belong to the goroutine that builds the input. They hold commitment indexes.
+	provisionalEvidence, provisionalExcuses []int32
 }
 
 // pendingOpenings passes the observed chunks to the goroutine that builds the input. Observing
@@ -35,6 +37,8 @@ type pendingOpenings struct {
 type openedChunk struct {
 	reveals           []protocol.Reveal
 	commitmentIndexes []int32
+	// evidenceIndexes lists the commitments of the chunk's gateway that it names without opening them.
+	evidenceIndexes []int32
 }
 
 func (p *pendingOpenings) addChunk(chunk openedChunk) {
@@ -110,6 +114,11 @@ func (b *batchOpenings) getEnvelope(commitmentIndex int32) *protocol.BatchEnvelo
 	return &b.cut.Input.Envelopes[b.commitments[commitmentIndex].envelopeIndex]
 }
 
+// getGateway returns the gateway that carried a commitment.
+func (b *batchOpenings) getGateway(commitmentIndex int32) uint16 {
+	return uint16(b.cut.Sources[b.commitments[commitmentIndex].envelopeIndex].Gateway)
+}
+
 // observeReveals finds the commitments that a reveal chunk opens. It does the work
 // of buildInput in advance, while the reveal window is open.
 func (b *batchOpenings) observeReveals(chunk *verdict.CheckedChunk) {
@@ -123,13 +132,16 @@ func (b *batchOpenings) observeReveals(chunk *verdict.CheckedChunk) {
 			memory.Prefetch(&b.getEnvelope(indexes[i]).Commitment)
 		}
 	}
+	var evidenceIndexes []int32
 	for i, index := range indexes {
 		if index != noCommitment && !b.tryOpen(index, chunk, i) {
-			indexes[i] = noCommitment
+			if indexes[i] = noCommitment; b.getGateway(index) == chunk.Gateway {
+				evidenceIndexes = append(evidenceIndexes, index)
+			}
 		}
 	}
 	b.openings[chunk] = indexes
-	b.pending.addChunk(openedChunk{chunk.Reveals, indexes})
+	b.pending.addChunk(openedChunk{chunk.Reveals, indexes, evidenceIndexes})
 }
 
 // tryOpen counts a reveal that names a commitment, and reports whether it opens it.
@@ -179,6 +191,7 @@ func (b *batchOpenings) isFullyRevealed() bool {
 // input. It may overlap observeReveals and isFullyRevealed.
 func (b *batchOpenings) buildProvisionalInput() *protocol.BatchInput {
 	for _, chunk := range b.pending.takeChunks() {
+		b.provisionalEvidence = append(b.provisionalEvidence, chunk.evidenceIndexes...)
 		for i, index := range chunk.commitmentIndexes {
 			if index != noCommitment {
 				envelope := b.getEnvelope(index)
@@ -199,6 +212,7 @@ func (b *batchOpenings) buildInput(chunks []*verdict.CheckedChunk) *protocol.Bat
 		b.observeReveals(chunk)
 	}
 	input := b.buildProvisionalInput()
+	b.excuseProvisionally(gatewaySet{})
 	for chunk := range b.openings {
 		if !isFinalized[chunk] {
 			b.retractReveals(chunk)

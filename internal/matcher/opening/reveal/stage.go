@@ -44,6 +44,8 @@ type Stage struct {
 	batches       map[uint64]*openBatch
 	closes        map[uint64]*finalizedClose
 	excusedCounts MissCounts
+	predictor     excusePredictor
+	earlyResults  earlyResultBudget
 }
 
 type openBatch struct {
@@ -52,6 +54,8 @@ type openBatch struct {
 	// observerCount is the number of queued observations, which the final input must not overlap.
 	observerCount int
 	speculation   speculationSchedule
+	excuses       excusePrediction
+	windowEndsAt  time.Duration
 	// excusedCounts is set with the final input.
 	excusedCounts MissCounts
 }
@@ -107,7 +111,8 @@ func (s *Stage) OpenBatch(cut *verdict.Cut) {
 	number := cut.Header.Batch
 	s.batches[number] = &openBatch{
 		openings: batchOpenings{cut: cut}, queue: s.environment.NewQueue(),
-		speculation: newSpeculationSchedule(s.environment.Now(), s.network.ParametersAt(number).RevealWindow()),
+		speculation: newSpeculationSchedule(s.environment.Now(), s.network.ParametersAt(number).RevealWindow(), s.earlyResults >= 0),
+		excuses:     s.predictor.predictExcuses(cut), windowEndsAt: never,
 	}
 	s.observeReveals(number, s.chunks.LoadReveals(number)...)
 }
@@ -116,6 +121,9 @@ func (s *Stage) OpenBatch(cut *verdict.Cut) {
 func (s *Stage) HandleAcknowledged(header *protocol.CutHeader) {
 	if endsAt := s.windows.openWindow(header, s.finalizedTimeMS, s.environment.Now()); header.Epoch == 0 {
 		s.reporter.ScheduleReport(sequencer.CloseOf(header.Batch), endsAt)
+		if batch := s.batches[header.Batch]; batch != nil && s.network.RulesAt(header.Batch) >= protocol.Rules2 {
+			batch.windowEndsAt = endsAt
+		}
 	}
 }
 
@@ -133,13 +141,26 @@ func (s *Stage) observeReveals(number uint64, reveals ...*verdict.CheckedChunk) 
 		}
 		isFullyRevealed = batch.openings.isFullyRevealed()
 	}, func() {
-		if len(reveals) > 0 {
-			batch.speculation.recordReveals(s.environment.Now(), isFullyRevealed)
+		for _, chunk := range reveals {
+			batch.recordChunk(s.environment.Now(), chunk, isFullyRevealed)
 		}
 		if batch.observerCount--; isFullyRevealed && s.reporter.ListsAllReveals(number) {
 			s.reporter.ScheduleReport(sequencer.CloseOf(number), s.environment.Now())
 		}
 	})
+}
+
+// recordChunk only steers speculation, so it may assume that a chunk's attestations follow its other reveals.
+func (b *openBatch) recordChunk(now time.Duration, chunk *verdict.CheckedChunk, isFullyRevealed bool) {
+	if len(chunk.Reveals) == 0 {
+		return
+	}
+	if len(chunk.Reveals[0].Body) > 0 {
+		b.speculation.recordReveals(now, isFullyRevealed)
+	}
+	if len(chunk.Reveals[len(chunk.Reveals)-1].Body) == 0 {
+		b.excuses.unattested[chunk.Gateway] = false
+	}
 }
 
 // Advance implements opening.Stage.
@@ -170,6 +191,9 @@ func (s *Stage) TakeInput(number uint64) *opening.Input {
 
 // takeProvisionalInput starts or schedules a round of speculation.
 func (s *Stage) takeProvisionalInput(batch *openBatch) *opening.Input {
+	if batch.speculation.reachedAt[opening.Corrected] = never; batch.excuses.unattested != batch.excuses.predicted {
+		batch.speculation.reachedAt[opening.Corrected] = batch.windowEndsAt
+	}
 	dueAt, exists := batch.speculation.getNextRound()
 	if !exists {
 		return nil
@@ -178,11 +202,15 @@ func (s *Stage) takeProvisionalInput(batch *openBatch) *opening.Input {
 		s.speculationTimer.Schedule(s.environment, dueAt)
 		return nil
 	}
-	input := &opening.Input{Finality: opening.Partial, Build: batch.openings.buildProvisionalInput}
-	if batch.speculation.startRound(s.environment.Now()) {
-		input.Finality = opening.Probable
+	finality, excusedGateways := batch.speculation.startRound(s.environment.Now()), batch.excuses.predicted
+	if finality == opening.Corrected {
+		excusedGateways = batch.excuses.unattested
 	}
-	return input
+	return &opening.Input{Finality: finality, Build: func() *protocol.BatchInput {
+		input := batch.openings.buildProvisionalInput()
+		batch.openings.excuseProvisionally(excusedGateways)
+		return input
+	}}
 }
 
 // IsDurable implements opening.Stage. A quorum has synced the chunks of a finalized close.
@@ -193,6 +221,7 @@ func (s *Stage) SetCleared(clearedBatch uint64) {
 	s.clearedBatch = clearedBatch
 	if batch := s.batches[clearedBatch]; batch != nil {
 		s.recordExcused(batch.excusedCounts)
+		s.earlyResults.recordBatch(batch.speculation.hasWastedResult)
 	}
 	delete(s.batches, clearedBatch)
 	delete(s.closes, clearedBatch)

@@ -1,0 +1,56 @@
+package reveal
+
+import (
+	"slices"
+
+	"kiwara.example/kiwara/internal/matcher/verdict"
+	"kiwara.example/kiwara/internal/protocol"
+)
+
+type gatewaySet [protocol.MaxGateways]bool
+
+// excusePrediction holds the gateways whose misses speculation takes as excused. An unexpected excuse
+// would repeat its trader's operations and the encoding after the close.
+type excusePrediction struct {
+	// predicted applies during the reveal window.
+	predicted gatewaySet
+	// unattested applies after it. It holds the gateways that carried envelopes and have attested no miss.
+	unattested gatewaySet
+}
+
+// excusePredictor expects excuses of the gateways that had some in both of the last two batches.
+type excusePredictor struct{ latest, previous gatewaySet }
+
+func (p *excusePredictor) recordExcuses(counts MissCounts) {
+	p.previous, p.latest = p.latest, gatewaySet{}
+	for gateway := range counts {
+		p.latest[gateway.Index] = true
+	}
+}
+
+func (p *excusePredictor) predictExcuses(cut *verdict.Cut) (prediction excusePrediction) {
+	for _, chunk := range cut.Chunks {
+		prediction.predicted[chunk.Gateway], prediction.unattested[chunk.Gateway] = p.latest[chunk.Gateway] && p.previous[chunk.Gateway], true
+	}
+	return prediction
+}
+
+// excuseProvisionally follows buildProvisionalInput. It excuses the misses of exactly gateways, except those with evidence so far.
+func (b *batchOpenings) excuseProvisionally(gateways gatewaySet) {
+	for _, index := range b.provisionalExcuses {
+		b.getEnvelope(index).Excused, b.getEnvelope(index).Gateway = false, 0
+	}
+	if b.provisionalExcuses = b.provisionalExcuses[:0]; gateways == (gatewaySet{}) {
+		return
+	}
+	slices.Sort(b.provisionalEvidence)
+	for index := range int32(len(b.commitments)) {
+		envelope, gateway := b.getEnvelope(index), b.getGateway(index)
+		if envelope.Revealed || !gateways[gateway] {
+			continue
+		}
+		if _, hasEvidence := slices.BinarySearch(b.provisionalEvidence, index); !hasEvidence {
+			envelope.Excused, envelope.Gateway, b.provisionalExcuses = true, gateway, append(b.provisionalExcuses, index)
+		}
+	}
+}
