@@ -65,7 +65,7 @@ type orderReference struct {
 }
 
 func (r *restorer) readMarkets() {
-	decoder := r.decoder
+	decoder, settings := r.decoder, &emptySettings
 	r.header = protocol.ReadResultHeader(decoder)
 	for range decoder.Count(minAssetBytes) {
 		r.addAsset(protocol.ReadAsset(decoder))
@@ -74,7 +74,11 @@ func (r *restorer) readMarkets() {
 		id := r.addInstrument(protocol.ReadInstrument(decoder))
 		r.instruments[id].isHalted, r.books[id].referencePrice = decoder.Bool(), decoder.Varint()
 		if r.hasRules2State {
-			r.instruments[id].settings, r.bands[id] = new(protocol.ReadMarketSettings(decoder)), protocol.ReadBandState(decoder)
+			// Every order reads its instrument's settings, so sharing equal ones saves a cache miss.
+			if next := protocol.ReadMarketSettings(decoder); !slices.Equal(next.Append(nil), settings.Append(nil)) {
+				settings = &next
+			}
+			r.instruments[id].settings, r.bands[id] = settings, protocol.ReadBandState(decoder)
 			r.marketData[id] = marketRecords{r.readMarketRecord(), r.readMarketRecord()}
 			r.instruments[id].isCrossed = r.marketData[id].latest.isCrossed()
 		}
