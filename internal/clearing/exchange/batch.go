@@ -21,6 +21,8 @@ type Result struct {
 	// OperationCount counts the operations of applied envelopes, failed ones included.
 	OperationCount int
 	FillCount      int
+	// AccountCount indicates the size of the state.
+	AccountCount int
 }
 
 // runningBatch is the batch between its first speculation or ComputeResult and its Commit. It is zero between batches.
@@ -220,7 +222,7 @@ func (e *Exchange) buildResult(effects []*traderEffects, admissionUpdates []prot
 	if err := e.joinViolations(e.checkAssetSums()); err != nil {
 		return err
 	}
-	result, header := &Result{AdmissionUpdates: admissionUpdates}, &e.batch.header
+	result, header := &Result{AdmissionUpdates: admissionUpdates, AccountCount: len(e.owners)}, &e.batch.header
 	e.assembleSlices(result)
 	header.SliceRoot = result.SliceTree.Root()
 	// The slices record every change of a balance or an order, so a chain over them commits to the state.

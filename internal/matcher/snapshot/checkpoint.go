@@ -13,9 +13,12 @@ import (
 // CheckpointPolicy says when a matcher writes its checkpoint.
 type CheckpointPolicy struct {
 	IntervalBatches uint64
-	// MinOperationCount is the least replay work that a checkpoint must save.
+	// MinOperationCount is the least replay work that a checkpoint must save for each checkpointAccountCount accounts.
 	MinOperationCount int
 }
+
+// checkpointAccountCount accounts take about 0.1 s of CPU time to write.
+const checkpointAccountCount = 2_000_000
 
 // defaultCheckpointPolicy bounds a restart's replay to about 4 s of traffic, or
 // at low rates to under a million operations (journal/matcher-recovery.md).
@@ -89,7 +92,8 @@ func (c *Checkpointer) DecideCapture(result *exchange.Result, isCatchingUp bool)
 		c.resumeBatch = 0
 		c.fileQueue.Run(func() { c.logRenameError(c.store.Snapshots.ResumeCheckpoint()) }, nil)
 	}
-	if c.operationCount < c.policy.MinOperationCount || isCatchingUp || c.isWriting || !c.IsScheduled(result.Header.Batch) {
+	minOperationCount := c.policy.MinOperationCount * max(1, result.AccountCount/checkpointAccountCount)
+	if c.operationCount < minOperationCount || isCatchingUp || c.isWriting || !c.IsScheduled(result.Header.Batch) {
 		return false
 	}
 	c.operationCount = 0
