@@ -135,9 +135,9 @@ func testTradeOnlyKey(t *testing.T, c *testCluster) {
 	owner, key := c.dialTraders(t, 6), client.GenerateKey()
 	added := c.mustExecute(t, owner, 6, client.NewAddKey(key.PublicKey(), true))
 	restricted := c.dialConfig(t, client.Config{Traders: []client.Trader{{ID: 6, Key: key}}, AfterBatch: &added.Batch})
-	result, _ := restricted.Execute(c.ctx, 6,
+	result, err := restricted.Execute(c.ctx, 6,
 		client.NewPlaceOrder(newOrder(6, 1, client.Buy, 1, 10)), client.NewTransfer(getFirstAccount(6), 0, 0, 1))
-	require.NotNil(t, result)
+	require.NotNil(t, result, err)
 	require.Equal(t, []client.ResultCode{client.ResultOK, client.ResultNotAuthorized}, result.Codes)
 
 	c.mustExecute(t, owner, 6, client.NewRevokeKey(key.PublicKey()))

@@ -21,6 +21,13 @@ type portAllocator struct {
 	nextPort, endPort int
 }
 
+// ReserveAddress returns a free loopback address that no cluster or outgoing connection takes before release is called.
+func ReserveAddress() (address string, release func(), err error) {
+	var ports portAllocator
+	err = ports.assignAddresses([]*string{&address})
+	return address, ports.release, err
+}
+
 func (a *portAllocator) assignAddresses(addresses []*string) error {
 	for len(addresses) > 0 {
 		if a.nextPort == a.endPort {

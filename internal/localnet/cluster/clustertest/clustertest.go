@@ -2,7 +2,6 @@
 package clustertest
 
 import (
-	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -53,13 +52,13 @@ func Start(t testing.TB, options cluster.Options) *cluster.Cluster {
 	return started
 }
 
-// FindFreeAddress returns a loopback address that no process listens on.
+// FindFreeAddress returns a loopback address that is reserved for t.
 func FindFreeAddress(t testing.TB) string {
 	t.Helper()
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	address, release, err := cluster.ReserveAddress()
 	require.NoError(t, err)
-	defer listener.Close()
-	return listener.Addr().String()
+	t.Cleanup(release)
+	return address
 }
 
 func printLogs(t testing.TB, started *cluster.Cluster) {
