@@ -114,7 +114,7 @@ func (m *Matcher) advance() {
 		m.advanceOrdering()
 	}
 	m.epochs.Advance(m.orderer.Finalized().CutBatch, m.orderer.Finalized().Epochs)
-	m.verifier.VerifyOverdue()
+	m.verifier.VerifyOverdue(m.orderer.ProposedCut())
 	m.pipeline.Advance(m.orderer.Proposal())
 	m.snapshots.StabilizeSettled(min(m.getSettledBatch(), m.archiver.SafeBatch()))
 	m.checkpoints.WriteIfSettled(m.getSettledBatch())

@@ -69,3 +69,16 @@ func TestTwoLyingOrSilentVerifiersChangeNoVerdict(t *testing.T) {
 		c.requireSignatureVerdicts()
 	}
 }
+
+func TestTheMatchersThatRemainShareTheSignatureChecks(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t)
+	c.stopMatchers(5, 6)
+	c.requireSignatureVerdicts()
+	var adoptedCount, verifiedCount uint64
+	for index := range 5 {
+		adoptedCount += c.getCounter(index, "adopted_signatures")
+		verifiedCount += c.getCounter(index, "verified_signatures")
+	}
+	require.InDelta(t, 2.0/3, float64(adoptedCount)/float64(verifiedCount), 0.001)
+}

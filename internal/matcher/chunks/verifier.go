@@ -1,6 +1,7 @@
 package chunks
 
 import (
+	"cmp"
 	"encoding/binary"
 	"slices"
 	"time"
@@ -25,6 +26,8 @@ const (
 	latencyDecaySamples = 32
 	// maxLoadAllowance bounds what the local load adds to the wait for checks.
 	maxLoadAllowance = time.Second
+	// proposedTimeoutDivisor divides the view timeout to give the least wait for the checks of a proposed chunk.
+	proposedTimeoutDivisor = 20
 )
 
 // SignatureCheck is a matcher's statement of which envelopes in a commit chunk
@@ -57,10 +60,10 @@ func DecodeSignatureCheck(data []byte) (SignatureCheck, error) {
 
 // Verifier divides the verification of envelope signatures among the matchers.
 //
-// A chunk's digest assigns it to f + 1 matchers, which verify it and broadcast a
+// A chunk's digest assigns it to f + 1 connected matchers, which verify it and broadcast a
 // SignatureCheck. The others adopt f + 1 identical checks, because one of them
 // is from a correct matcher. They verify the chunk themselves after a timeout,
-// or at once if an assigned matcher has stopped sending checks. So
+// or at once if checks disagree or an assigned matcher has stopped sending them. So
 // sharing changes the cost of a verdict and never the verdict.
 type Verifier struct {
 	environment node.Environment
@@ -74,6 +77,7 @@ type Verifier struct {
 	timer   node.DeadlineTimer
 	// localLatency is the decaying maximum of the time that a local verification took.
 	localLatency time.Duration
+	proposedCut  uint64
 }
 
 // NewVerifier returns a Verifier that stores its checks in log.
@@ -102,13 +106,15 @@ type waitingChunk struct {
 	chunk     *protocol.Chunk
 	onChecked checkCallback
 	arrivedAt time.Duration
+	// proposedAt is when the next cut after arrivedAt was proposed, or 0.
+	proposedAt time.Duration
 }
 
 // verifyShared calls onChecked for a chunk that every matcher is receiving
 // from its gateway.
 func (v *Verifier) verifyShared(chunk *protocol.Chunk, onChecked checkCallback) {
 	assigned := v.listAssigned(chunk.Digest)
-	isSilent := func(peer int) bool { return v.checks[peer].isSilent || !v.peers.IsConnected(peer) }
+	isSilent := func(peer int) bool { return v.checks[peer].isSilent }
 	switch {
 	case len(chunk.Envelopes) < MinSharedEnvelopes:
 		v.verifyLocally(chunk, onChecked, false)
@@ -116,15 +122,19 @@ func (v *Verifier) verifyShared(chunk *protocol.Chunk, onChecked checkCallback) 
 		v.verifyLocally(chunk, onChecked, true)
 	case slices.ContainsFunc(assigned, isSilent):
 		v.verifyLocally(chunk, onChecked, false)
-	case !v.adoptChecks(chunk, onChecked):
-		v.waiting = append(v.waiting, waitingChunk{chunk, onChecked, v.environment.Now()})
+	case !v.resolveChecks(chunk, onChecked):
+		v.waiting = append(v.waiting, waitingChunk{chunk: chunk, onChecked: onChecked, arrivedAt: v.environment.Now()})
 	}
 }
 
 func (v *Verifier) listAssigned(chunk protocol.Hash) []int {
-	assigned := make([]int, v.network.MaxFaulty()+1)
-	for i := range assigned {
-		assigned[i] = (int(binary.BigEndian.Uint16(chunk[:])) + i) % len(v.checks)
+	assigned := make([]int, 0, v.network.MaxFaulty()+1)
+	for i := 0; len(assigned) < cap(assigned); i++ {
+		matcher := (int(binary.BigEndian.Uint16(chunk[:])) + i) % len(v.checks)
+		// If fewer than f + 1 are connected, the list repeats some and includes this matcher.
+		if matcher == v.peers.Index() || v.peers.IsConnected(matcher) {
+			assigned = append(assigned, matcher)
+		}
 	}
 	return assigned
 }
@@ -144,15 +154,23 @@ func (v *Verifier) verifyLocally(chunk *protocol.Chunk, onChecked checkCallback,
 	})
 }
 
-// adoptChecks reports whether f + 1 peers agree on chunk, and if so calls onChecked.
-func (v *Verifier) adoptChecks(chunk *protocol.Chunk, onChecked checkCallback) bool {
+// resolveChecks reports whether f + 1 peers agree on chunk or any two disagree, and if so has onChecked called.
+func (v *Verifier) resolveChecks(chunk *protocol.Chunk, onChecked checkCallback) bool {
 	var agreed []uint16
-	for i, peer := range v.listAssigned(chunk.Digest) {
+	agreeingCount := 0
+	for _, peer := range v.listAssigned(chunk.Digest) {
 		invalidIndexes, exists := v.checks[peer].findCheck(chunk.Digest)
-		if !exists || (i > 0 && !slices.Equal(invalidIndexes, agreed)) {
-			return false
+		if !exists {
+			continue
 		}
-		agreed = invalidIndexes
+		if agreeingCount > 0 && !slices.Equal(invalidIndexes, agreed) {
+			v.verifyLocally(chunk, onChecked, false)
+			return true
+		}
+		agreed, agreeingCount = invalidIndexes, agreeingCount+1
+	}
+	if agreeingCount <= v.network.MaxFaulty() {
+		return false
 	}
 	v.environment.Metrics().AddCounter("adopted_signatures", uint64(len(chunk.Envelopes)))
 	v.store.PutCheck(chunk.Digest, SignatureCheck{chunk.Digest, agreed}.Encode())
@@ -186,27 +204,43 @@ func (v *Verifier) HandleCheck(from int, payload []byte) error {
 	}
 	peer.current[check.Chunk], peer.lastCheckAt, peer.isSilent = check.InvalidIndexes, v.environment.Now(), false
 	v.waiting = slices.DeleteFunc(v.waiting, func(waiting waitingChunk) bool {
-		return waiting.chunk.Digest == check.Chunk && v.adoptChecks(waiting.chunk, waiting.onChecked)
+		return waiting.chunk.Digest == check.Chunk && v.resolveChecks(waiting.chunk, waiting.onChecked)
 	})
 	return nil
 }
 
-// VerifyOverdue verifies the chunks whose checks are late or disagree. The timeout
-// follows the local load, because under overload the peers are late too, and
-// repeating their work would deepen it.
-func (v *Verifier) VerifyOverdue() {
-	timeout := v.network.Parameters.ViewTimeout()/2 + min(2*v.localLatency, maxLoadAllowance)
-	for len(v.waiting) > 0 && v.waiting[0].arrivedAt+timeout <= v.environment.Now() {
+// VerifyOverdue verifies the chunks whose checks are late. proposedCut is the highest cut that has been proposed.
+func (v *Verifier) VerifyOverdue(proposedCut uint64) {
+	now := v.environment.Now()
+	for i := 0; i < len(v.waiting) && proposedCut > v.proposedCut; i++ {
+		v.waiting[i].proposedAt = cmp.Or(v.waiting[i].proposedAt, now)
+	}
+	v.proposedCut = proposedCut
+	for len(v.waiting) > 0 && v.getDeadline(&v.waiting[0]) <= now {
 		overdue := v.waiting[0]
 		v.waiting = slices.Delete(v.waiting, 0, 1)
 		for _, peer := range v.listAssigned(overdue.chunk.Digest) {
-			if v.checks[peer].lastCheckAt < overdue.arrivedAt {
+			if v.checks[peer].lastCheckAt < now-v.getTimeout() && v.checks[peer].lastCheckAt < overdue.arrivedAt {
 				v.checks[peer].isSilent = true
 			}
 		}
 		v.verifyLocally(overdue.chunk, overdue.onChecked, false)
 	}
 	if len(v.waiting) > 0 {
-		v.timer.Schedule(v.environment, v.waiting[0].arrivedAt+timeout)
+		v.timer.Schedule(v.environment, v.getDeadline(&v.waiting[0]))
 	}
+}
+
+// getTimeout follows the local load, because under overload the peers are late too, and repeating their work would deepen it.
+func (v *Verifier) getTimeout() time.Duration {
+	return v.network.Parameters.ViewTimeout()/2 + min(2*v.localLatency, maxLoadAllowance)
+}
+
+func (v *Verifier) getDeadline(waiting *waitingChunk) time.Duration {
+	deadline := waiting.arrivedAt + v.getTimeout()
+	if waiting.proposedAt == 0 {
+		return deadline
+	}
+	expectedAt := max(waiting.proposedAt, waiting.arrivedAt+2*v.localLatency)
+	return min(deadline, expectedAt+v.network.Parameters.ViewTimeout()/proposedTimeoutDivisor)
 }
