@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"kiwara.example/kiwara/internal/crypto/signature"
 	"kiwara.example/kiwara/internal/ledger/archive"
@@ -25,6 +26,10 @@ import (
 
 // maxReadyLagBatches is how far a ready node may be behind the certificates.
 const maxReadyLagBatches = 3
+
+// maxBackgroundDelay bounds how long indexing and scrubbing wait for the first new batch. After a restart of every
+// node they would delay it.
+const maxBackgroundDelay = 2 * time.Second
 
 // handedOverName is an empty file in the directory of a group that has handed over its last shard.
 const handedOverName = "handed-over"
@@ -72,6 +77,9 @@ type group struct {
 	repairer   *recovery.Repairer
 	archiver   *archive.Archiver
 
+	// The log ended with initialBatch at openedAt.
+	initialBatch uint64
+	openedAt     time.Duration
 	// isAnnounced is set once the group has caught up with what its node announces.
 	isAnnounced bool
 }
@@ -89,6 +97,7 @@ func openGroup(config groupConfig) (*group, error) {
 	if err := g.createComponents(); err != nil {
 		return nil, errors.Join(err, store.Close())
 	}
+	g.initialBatch, g.openedAt = store.LastBatch(), g.environment.Now()
 	g.peers.AddStoredBatch(store.LastBatch())
 	g.assembler.AdvanceWindow(g.pipeline.AppliedBatch())
 	g.environment.Logger().Info("opened the ledger", "shards", g.getShards(), "applied_batch", g.pipeline.AppliedBatch(), "stored_batch", store.LastBatch())
@@ -184,8 +193,10 @@ func (g *group) runMaintenance() {
 	g.downloader.Poll(g.getShards(), g.pipeline.AppliedBatch())
 	g.recovery.Advance()
 	g.backfiller.Advance()
-	g.repairer.AdvanceIndex(g.pipeline.AppliedBatch())
-	g.repairer.AdvanceScrub()
+	if g.pipeline.DurableBatch() > g.initialBatch || g.environment.Now() >= g.openedAt+maxBackgroundDelay {
+		g.repairer.AdvanceIndex(g.pipeline.AppliedBatch())
+		g.repairer.AdvanceScrub()
+	}
 	g.archiver.Advance(archive.Progress{
 		Shards: g.getShards(), SettledBatch: min(g.peers.SettledBatch(), g.history.LastBatch()), SnapshotBatch: g.snapshots.OldestBatch(),
 	})

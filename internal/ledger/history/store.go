@@ -178,7 +178,7 @@ func (s *Store) NeedsIndexUpdate(lastBatch uint64) bool {
 
 // UpdateIndex indexes some of the batches that Open has left unindexed for a quick start, and calls WriteIndexes.
 func (s *Store) UpdateIndex() error {
-	const stepBatches = 32
+	const stepBatches = 8
 	return errors.Join(s.visitVolumes(func(volume *volume) error { return volume.indexBacklog(s.FirstBatch(), stepBatches) }), s.WriteIndexes())
 }
 

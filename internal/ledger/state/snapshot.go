@@ -141,7 +141,7 @@ type restorer struct {
 
 func (r restorer) VisitAccount(row *shardstate.Account) {
 	if shard := r.getShard(uint64(row.ID)); r.isSelected[shard] {
-		r.accounts[shard] = append(r.accounts[shard], account{owner: row.Owner, holdings: append([]holding(nil), row.Holdings...)})
+		r.accounts[shard] = append(r.accounts[shard], account{owner: row.Owner, holdings: append(r.allocateHoldings(len(row.Holdings)), row.Holdings...)})
 	}
 }
 

@@ -51,6 +51,8 @@ type State struct {
 	orders   map[protocol.TraderID]*orderSet
 	// undoLogs holds the logs of the last batches, oldest first.
 	undoLogs []*undoLog
+	// spareHoldings is the unused part of the last block of allocateHoldings.
+	spareHoldings []holding
 }
 
 type account struct {
@@ -96,6 +98,7 @@ func newEmptyState(config Config) *State {
 
 // New returns the state at batch 0.
 func New(config Config) *State {
+	const usualHoldingCount = 2
 	state, genesis := newEmptyState(config), config.Genesis
 	state.assets = slices.Clone(genesis.Assets)
 	for id, instrument := range genesis.Instruments {
@@ -119,6 +122,9 @@ func New(config Config) *State {
 	}
 	for posting := range genesis.Postings() {
 		if account := state.findAccount(posting.Account); account != nil {
+			if account.holdings == nil {
+				account.holdings = state.allocateHoldings(usualHoldingCount)
+			}
 			held := account.getHolding(posting.Asset)
 			if held.Amount += posting.Amount; held.Amount == 0 {
 				account.removeHolding(posting.Asset)
@@ -126,6 +132,16 @@ func New(config Config) *State {
 		}
 	}
 	return state
+}
+
+// allocateHoldings returns an empty list for an account that is being loaded. Many share one allocation, for a quick start.
+func (s *State) allocateHoldings(capacity int) (holdings []holding) {
+	const blockHoldingCount = 1024
+	if capacity > len(s.spareHoldings) {
+		s.spareHoldings = make([]holding, max(capacity, blockHoldingCount))
+	}
+	holdings, s.spareHoldings = s.spareHoldings[:0:capacity], s.spareHoldings[capacity:]
+	return holdings
 }
 
 // Batch returns the last applied batch.

@@ -11,6 +11,7 @@ import (
 	"iter"
 	"math"
 	"slices"
+	"sync"
 
 	"kiwara.example/kiwara/internal/clearing/exchange"
 	"kiwara.example/kiwara/internal/consensus"
@@ -100,8 +101,10 @@ func Restore(genesis *protocol.Genesis, network *protocol.Network, content []byt
 		return nil, err
 	}
 	var admissionErr, exchangeErr error
-	state.Verdicts, admissionErr = verdict.Restore(network, admissionContent)
+	var restoring sync.WaitGroup
+	restoring.Go(func() { state.Verdicts, admissionErr = verdict.Restore(network, admissionContent) })
 	state.Exchange, exchangeErr = exchange.Restore(genesis, network, content[decoder.Offset():], hashSeed)
+	restoring.Wait()
 	return state, errors.Join(admissionErr, exchangeErr)
 }
 

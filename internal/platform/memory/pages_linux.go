@@ -39,6 +39,7 @@ func preparePopulation(sizeBytes int64) (populate func(workerCount int)) {
 // The runtime never unmaps heap addresses and allocates from the lowest free ones. So this function grows the heap
 // without touching it, and frees those addresses again.
 func listHeapBlocks(sizeBytes int64) []uintptr {
+	defer debug.SetGCPercent(debug.SetGCPercent(-1))
 	blocks, addresses := make([][]byte, sizeBytes/blockBytes), make([]uintptr, sizeBytes/blockBytes)
 	for i := range blocks {
 		blocks[i] = make([]byte, blockBytes)
