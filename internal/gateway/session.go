@@ -30,6 +30,8 @@ const (
 const (
 	// minSuspension is the delay below which a session is not worth a timer.
 	minSuspension = 5 * time.Millisecond
+	// minCharge is the time that a session collects before it charges its owner, whose bucket is rarely cached.
+	minCharge = 50 * time.Microsecond
 	// freeRequestCount requests of a new session are not charged, so that anonymous clients
 	// cannot keep traders from connecting. An HTTP query has none, since each is a new session.
 	freeRequestCount = 4
@@ -46,6 +48,7 @@ type Session struct {
 	frames       []queuedFrame
 	isSuspended  bool
 	requestCount int
+	unpaidTime   time.Duration
 	// knowsEscrow is set once the client has asked for a certified epoch or for subkeys.
 	knowsEscrow bool
 }
@@ -133,10 +136,15 @@ func (s *Session) handleQueuedFrames() {
 // chargeRequest suspends s until its owner has earned the time for next. Sessions of one owner
 // therefore resume in the order of their charges.
 func (s *Session) chargeRequest(next *request) {
-	now, bucket, charge := s.loop.Now(), s.GetOwner().InputTime, next.unpaidTime
+	charge := s.unpaidTime + next.unpaidTime
 	if s.requestCount, next.unpaidTime = s.requestCount+1, 0; s.requestCount <= freeRequestCount && !s.ConvertsToJSON {
 		return
 	}
+	if s.unpaidTime = charge; charge < minCharge && !s.ConvertsToJSON {
+		return
+	}
+	now, bucket := s.loop.Now(), s.GetOwner().InputTime
+	s.unpaidTime = 0
 	bucket.Charge(now, int(charge))
 	if delay := bucket.GetDelay(now); delay > minSuspension {
 		bucket.Charge(now, int(suspensionTime))

@@ -58,8 +58,12 @@ func (t *Tree) LeafCount() int { return len(t.levels[0]) }
 // Prove returns the proof of the leaves at indexes, which must be strictly
 // increasing and below LeafCount.
 func (t *Tree) Prove(indexes ...int) []codec.Hash {
+	return t.AppendProof(make([]codec.Hash, 0, len(t.levels)-1), indexes...)
+}
+
+// AppendProof appends the result of Prove to proof.
+func (t *Tree) AppendProof(proof []codec.Hash, indexes ...int) []codec.Hash {
 	known := append(make([]int, 0, 16), indexes...)
-	proof := make([]codec.Hash, 0, len(t.levels)-1)
 	for _, level := range t.levels[:len(t.levels)-1] {
 		parents := known[:0]
 		for i := 0; i < len(known); i++ {

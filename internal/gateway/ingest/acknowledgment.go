@@ -104,7 +104,9 @@ func (t *verdictTree) buildTree(network *protocol.Network, envelopeIDs []protoco
 }
 
 func groupLeaves(notice *protocol.CutNotice, submissions []*Submission) (groups []sessionLeaves) {
-	groupIndexes := map[*session.Session]int{}
+	const maxInitialGroups = 2048
+	groups = make([]sessionLeaves, 0, min(len(submissions), maxInitialGroups))
+	groupIndexes := make(map[*session.Session]int, cap(groups))
 	for leafIndex, included := range submissions {
 		index, found := groupIndexes[included.session]
 		if !found {
@@ -173,7 +175,7 @@ func (t *verdictTree) setLeaves(message *kiwarav1.Acknowledgments, indexes []int
 		message.LeafIndexes, message.EnvelopeIds = append(message.LeafIndexes, uint32(index)), append(message.EnvelopeIds, t.envelopeIDs[index][:]...)
 		message.Verdicts, message.VerdictBatches = append(message.Verdicts, kiwarav1.Verdict(verdict.Code)), append(message.VerdictBatches, verdict.Batch)
 	}
-	for _, hash := range t.tree.Prove(indexes...) {
+	for _, hash := range t.tree.AppendProof(make([]protocol.Hash, 0, 128), indexes...) {
 		message.Proof = append(message.Proof, hash[:]...)
 	}
 }

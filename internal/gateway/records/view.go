@@ -48,7 +48,7 @@ type market struct {
 // NewView indexes batch. Slices are certified, so an error means a bug.
 func NewView(batch *ledgerclient.Batch) (*View, error) {
 	// typicalSectionBytes only sizes the first allocations.
-	const typicalSectionBytes, maxInitialSections = 48, 1 << 17
+	const typicalSectionBytes, maxInitialSections = 96, 1 << 17
 	capacity := 1 + min(CountSliceBytes(batch)/typicalSectionBytes, maxInitialSections)
 	view := &View{
 		header: batch.Certificate.Header, certificate: &batch.Certificate, markets: map[protocol.InstrumentID]*market{},

@@ -18,7 +18,7 @@ func TestHandshakesWaitForTheRateLimitOrFail(t *testing.T) {
 		var acceptedCount atomic.Int64
 		for range 4000 {
 			clients.Go(func() {
-				if _, err := config.GetConfigForClient(nil); err == nil {
+				if _, err := config.GetConfigForClient(&tls.ClientHelloInfo{}); err == nil {
 					acceptedCount.Add(1)
 				}
 			})

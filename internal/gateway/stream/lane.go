@@ -90,25 +90,18 @@ func (l *lane) prepareBatch(batch *ledgerclient.Batch, done func()) {
 
 // deliverBatch sends the prepared frames.
 func (l *lane) deliverBatch(batch uint64) {
-	deferredCount, frameCount := 0, 0
-	var paced []*session.Session
+	deferredCount := 0
 	for _, current := range l.deliveries {
 		target := current.stream
 		if target.liveCost = current.cost; !current.isAdmitted {
 			deferredCount++
 			continue
 		}
-		if target.position = batch; current.frame == nil || target.isClosed {
-			continue
-		}
-		if target.dueBatch, frameCount = batch+progressIntervalBatches, frameCount+1; frameCount <= maxBurstFrames {
+		if target.position = batch; current.frame != nil && !target.isClosed {
+			target.dueBatch = batch + progressIntervalBatches
 			target.session.SendFrame(current.frame)
-		} else {
-			target.session.DeferFrame(current.frame)
-			paced = append(paced, target.session)
 		}
 	}
-	flushInSteps(l.environment, paced)
 	l.environment.Metrics().AddCounter("deferred_stream_batches", uint64(deferredCount))
 	clear(l.deliveries)
 	l.publishedBatch, l.deliveries = batch, l.deliveries[:0]

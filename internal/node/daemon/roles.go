@@ -19,7 +19,6 @@ import (
 	"kiwara.example/kiwara/internal/platform/objectstore"
 	"kiwara.example/kiwara/internal/platform/parallel"
 	"kiwara.example/kiwara/internal/platform/pinnedtls"
-	"kiwara.example/kiwara/internal/platform/wspool"
 	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
 	"kiwara.example/kiwara/web"
 )
@@ -132,7 +131,7 @@ func (d *daemon) serveClients(handler http.Handler, api *server.Handler) error {
 	if err != nil {
 		return err
 	}
-	d.addHTTPService(tls.NewListener(wspool.WrapListener(listener), server.LimitHandshakeRate(tlsConfig, parallel.CountWorkers())), handler, api.TrackConnection)
+	d.addHTTPService(tls.NewListener(api.WrapListener(listener), server.LimitHandshakeRate(tlsConfig, parallel.CountWorkers())), handler, api.TrackConnection)
 	return nil
 }
 
@@ -144,7 +143,7 @@ func (d *daemon) serveBrowsers(handler http.Handler, api *server.Handler) error 
 	if err != nil {
 		return err
 	}
-	listener = wspool.WrapListener(listener)
+	listener = api.WrapListener(listener)
 	if path := d.configuration.BrowserCertificateFile; path != "" {
 		certificate, err := tls.LoadX509KeyPair(path, d.configuration.BrowserKeyFile)
 		if err != nil {

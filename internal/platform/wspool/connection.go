@@ -42,7 +42,8 @@ type Connection struct {
 	pool   *Pool
 	events atomic.Uint32
 	// next is guarded by the pool's mutex.
-	next *Connection
+	next    *Connection
+	isPaced bool
 
 	// mutex guards the fields of this group.
 	mutex sync.Mutex
@@ -77,12 +78,16 @@ func (c *Connection) Start(receiver Receiver) {
 // failure, Send does nothing.
 func (c *Connection) Send(message []byte) {
 	c.mutex.Lock()
+	// Whatever takes an earlier message from the queue takes this one too.
+	needsTurn := len(c.queue) == 0
 	if !c.isClosing {
 		c.queue = append(c.queue, message)
 		c.addQueuedBytes(len(message))
 	}
 	c.mutex.Unlock()
-	c.postEvents(eventOutput)
+	if needsTurn && c.pool.pacer.tryPass(c) {
+		c.postEvents(eventOutput)
+	}
 }
 
 // Backlog returns the length of the unwritten messages and, if that is positive, the time since

@@ -10,3 +10,6 @@ type poller struct{}
 func (*poller) openSocket(conn net.Conn, connection *Connection) (socket, error) {
 	return newPortableSocket(conn, connection.postEvents), nil
 }
+
+// HasPeerClosed reports whether the peer is known to have closed a connection.
+func HasPeerClosed(net.Conn) bool { return false }

@@ -15,6 +15,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/time/rate"
 )
 
 const (
@@ -31,6 +33,9 @@ type Config struct {
 	MaxMessageBytes int
 	// MessageTimeout, unless it is 0, bounds the time to read or write a message once it has begun.
 	MessageTimeout time.Duration
+	// WritesPerSecond, unless it is 0, limits the writes that Send starts, so that a message to each of
+	// thousands of connections does not overflow a packet queue.
+	WritesPerSecond int
 	// BeforeTurn, if not nil, precedes each turn. While it blocks, no socket is read, written or closed.
 	BeforeTurn func()
 	// AfterTurns, if not nil, follows each group of turns, so that receivers can pass on their
@@ -44,6 +49,7 @@ type Pool struct {
 	config                       Config
 	connectionCount, queuedBytes atomic.Int64
 	poller                       poller
+	pacer                        *pacer
 
 	// mutex guards the remaining fields.
 	mutex sync.Mutex
@@ -55,13 +61,26 @@ type Pool struct {
 }
 
 // New returns an empty Pool.
-func New(config Config) *Pool { return &Pool{config: config} }
+func New(config Config) *Pool {
+	pool := &Pool{config: config}
+	if config.WritesPerSecond > 0 {
+		pool.pacer = &pacer{limiter: rate.NewLimiter(rate.Limit(config.WritesPerSecond), maxBurstWrites)}
+	}
+	return pool
+}
 
 // ConnectionCount returns the number of connections whose sockets are open.
 func (p *Pool) ConnectionCount() int64 { return p.connectionCount.Load() }
 
 // QueuedBytes returns the length of all connections' unwritten messages.
 func (p *Pool) QueuedBytes() int64 { return p.queuedBytes.Load() }
+
+// CountWaitingTurns returns the number of connections that wait for a worker.
+func (p *Pool) CountWaitingTurns() int {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.queueLength
+}
 
 // scheduleTurn queues connection, whose eventScheduled the caller has just set.
 func (p *Pool) scheduleTurn(connection *Connection) {

@@ -2,6 +2,7 @@ package wspool
 
 import (
 	"cmp"
+	"errors"
 	"io"
 	"net"
 	"os"
@@ -35,6 +36,25 @@ func (p *poller) openSocket(conn net.Conn, connection *Connection) (socket, erro
 		return nil, err
 	}
 	return &polledSocket{p, descriptor}, nil
+}
+
+// HasPeerClosed reports whether the peer is known to have closed conn, which is from WrapListener.
+func HasPeerClosed(conn net.Conn) (hasClosed bool) {
+	if wrapper, isStream := conn.(*stream); isStream {
+		conn = wrapper.Conn
+	}
+	source, hasDescriptor := conn.(syscall.Conn)
+	if !hasDescriptor {
+		return false
+	}
+	raw, err := source.SyscallConn()
+	if err == nil {
+		err = raw.Control(func(descriptor uintptr) {
+			count, _ := unix.Poll([]unix.PollFd{{Fd: int32(descriptor), Events: unix.POLLRDHUP}}, 0) // An error gives -1.
+			hasClosed = count > 0
+		})
+	}
+	return hasClosed || errors.Is(err, net.ErrClosed)
 }
 
 func duplicateDescriptor(source syscall.Conn) (duplicate int, err error) {

@@ -98,9 +98,6 @@ func (f *failover) checkLinks(elapsed time.Duration) {
 
 func (f *failover) checkStandby(timeout time.Duration) {
 	switch standby := f.standby; {
-	case !f.needsStandby() && !f.isStalled():
-		standby.close()
-		f.standby = nil
 	case standby.probeSilence >= timeout, standby.phase != phaseReady && standby.silence >= timeout:
 		f.abandonSilentLink(standby)
 	case standby.silence >= f.standbyProbeInterval:
@@ -139,6 +136,14 @@ func (f *failover) handleStall() {
 		f.openStandby()
 	}
 	f.standby.sendProbe()
+}
+
+func (f *failover) endStall() {
+	if f.primary.isStalled = false; !f.needsStandby() {
+		f.standby.close()
+		f.standby = nil
+	}
+	f.handler.reportConnection(f.primary.gateway, nil)
 }
 
 func (f *failover) openLink(excludedGateway int) *link {

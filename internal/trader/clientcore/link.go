@@ -75,8 +75,7 @@ func (l *link) close() {
 
 func (l *link) HandleFrame(encoded []byte) {
 	if l.silence, l.busySilence, l.probeSilence = 0, 0, 0; l.isStalled && l.canSend() {
-		l.isStalled = false
-		l.owner.handler.reportConnection(l.gateway, nil)
+		l.owner.endStall()
 	}
 	var frame kiwarav1.ServerFrame
 	err := frame.UnmarshalVT(encoded)
