@@ -119,7 +119,7 @@ func DecodeChunk(network *Network, data []byte) (*Chunk, error) {
 		chunk.Previous = decoder.Hash()
 		chunk.Envelopes = make([]Envelope, decoder.Int(min(MaxChunkEnvelopes, len(data)/EnvelopeBytes)))
 		for i := range chunk.Envelopes {
-			chunk.Envelopes[i] = ReadEnvelope(decoder)
+			chunk.Envelopes[i].read(decoder)
 		}
 	case ChunkReveal:
 		chunk.Batch = decoder.Uint64()

@@ -83,7 +83,7 @@ func ReplaceWithCutLeaves(network *Network, envelopeIDs []Hash, verdicts []Verdi
 }
 
 func appendCutLeaf(buffer []byte, envelopeID *Hash, verdict Verdict) []byte {
-	return binary.BigEndian.AppendUint64(append(append(buffer, envelopeID[:]...), byte(verdict.Code)), verdict.Batch)
+	return binary.BigEndian.AppendUint64(append(envelopeID.Append(buffer), byte(verdict.Code)), verdict.Batch)
 }
 
 // ChainHead is the position of a gateway's chain after a cut: its chunks of

@@ -88,5 +88,5 @@ func (n *Network) Digest(domain Domain, parts ...[]byte) (digest Hash) {
 
 // DigestEach sets each of digests to the Digest of the message at its index, as batchhash.Sum does.
 func (n *Network) DigestEach(domain Domain, digests []Hash, appendMessage batchhash.AppendMessage) {
-	batchhash.Sum(digests, func(buffer []byte, i int) []byte { return appendMessage(append(buffer, n.tags[domain][:]...), i) })
+	batchhash.Sum(digests, func(buffer []byte, i int) []byte { return appendMessage(n.tags[domain].Append(buffer), i) })
 }

@@ -121,11 +121,11 @@ func (e *Envelope) appendUnsigned(buffer, ciphertextField []byte) []byte {
 
 func (e *Envelope) appendCommonFields(buffer []byte) []byte {
 	buffer = binary.BigEndian.AppendUint32(buffer, uint32(e.Trader))
-	buffer = append(buffer, e.Key[:]...)
+	buffer = Hash(e.Key).Append(buffer)
 	buffer = binary.BigEndian.AppendUint64(buffer, e.Nonce)
 	buffer = binary.BigEndian.AppendUint64(buffer, e.ExpiryBatch)
 	buffer = codec.AppendBool(append(buffer, e.SizeClass), e.CancelOnly)
-	return append(buffer, e.Commitment[:]...)
+	return e.Commitment.Append(buffer)
 }
 
 // Append appends the canonical bytes of e.
@@ -135,25 +135,29 @@ func (e *Envelope) Append(buffer []byte) []byte {
 
 // ReadEnvelope reads what Envelope.Append wrote. Ciphertext aliases the input.
 func ReadEnvelope(decoder *codec.Decoder) (envelope Envelope) {
-	version := decoder.VersionUpTo(escrowEnvelopeVersion)
-	envelope.Trader = TraderID(decoder.Uint32())
-	decoder.Fill(envelope.Key[:])
-	envelope.Nonce = decoder.Uint64()
-	envelope.ExpiryBatch = decoder.Uint64()
-	if envelope.SizeClass = decoder.Uint8(); envelope.SizeClass > MaxSizeClass {
-		decoder.Failf("size_class is %d, expected 0 to %d", envelope.SizeClass, MaxSizeClass)
-	}
-	envelope.CancelOnly = decoder.Bool()
-	envelope.Commitment = decoder.Hash()
-	if version == escrowEnvelopeVersion {
-		envelope.Epoch = ReadEpoch(decoder)
-		if envelope.SlotBytes = decoder.Uint8(); envelope.SlotBytes != ShortSlotBytes && envelope.SlotBytes != MaxBodyBytesPerSlot {
-			decoder.Failf("slot_bytes is %d, expected %d or %d", envelope.SlotBytes, ShortSlotBytes, MaxBodyBytesPerSlot)
-		}
-		envelope.Ciphertext = decoder.Raw(envelope.CiphertextBytes())
-	}
-	decoder.Fill(envelope.Signature[:])
+	envelope.read(decoder)
 	return envelope
+}
+
+func (e *Envelope) read(decoder *codec.Decoder) {
+	version := decoder.VersionUpTo(escrowEnvelopeVersion)
+	e.Trader = TraderID(decoder.Uint32())
+	decoder.Fill(e.Key[:])
+	e.Nonce = decoder.Uint64()
+	e.ExpiryBatch = decoder.Uint64()
+	if e.SizeClass = decoder.Uint8(); e.SizeClass > MaxSizeClass {
+		decoder.Failf("size_class is %d, expected 0 to %d", e.SizeClass, MaxSizeClass)
+	}
+	e.CancelOnly = decoder.Bool()
+	decoder.Fill(e.Commitment[:])
+	if version == escrowEnvelopeVersion {
+		e.Epoch = ReadEpoch(decoder)
+		if e.SlotBytes = decoder.Uint8(); e.SlotBytes != ShortSlotBytes && e.SlotBytes != MaxBodyBytesPerSlot {
+			decoder.Failf("slot_bytes is %d, expected %d or %d", e.SlotBytes, ShortSlotBytes, MaxBodyBytesPerSlot)
+		}
+		e.Ciphertext = decoder.Raw(e.CiphertextBytes())
+	}
+	decoder.Fill(e.Signature[:])
 }
 
 // ReadEpoch reads the number of an escrow epoch, a positive big-endian uint32.

@@ -1,19 +1,19 @@
 package protocol
 
 import (
-	"crypto/aes"
-	"crypto/cipher"
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
 	"slices"
+	"sync"
 
+	"kiwara.example/kiwara/internal/crypto/batchaes"
 	"kiwara.example/kiwara/internal/crypto/batchhash"
 	"kiwara.example/kiwara/internal/crypto/merkle"
 )
 
 // SaltBytes is the length of a slice's salt key and of each section's salt.
-const SaltBytes = aes.BlockSize
+const SaltBytes = len(batchaes.Block{})
 
 // SliceLeaf returns the leaf hash, at index shard, of an encoded slice. That of a slice of ProvableSliceVersion
 // covers each section separately, and is zero if the slice is malformed.
@@ -21,11 +21,12 @@ func SliceLeaf(network *Network, shard int, slice []byte) Hash {
 	if len(slice) == 0 || slice[0] != ProvableSliceVersion {
 		return network.Digest(DomainSlice, binary.BigEndian.AppendUint16(nil, uint16(shard)), slice)
 	}
-	tree, err := NewSectionTree(slice)
-	if err != nil {
+	sections := sectionHashers.Get().(*sectionHasher)
+	defer sectionHashers.Put(sections)
+	if sections.hashLeaves(slice) != nil {
 		return Hash{}
 	}
-	return digestSectionRoot(network, shard, tree.tree.LeafCount(), tree.tree.Root())
+	return digestSectionRoot(network, shard, len(sections.leaves), merkle.ReduceToRoot(sections.leaves))
 }
 
 func digestSectionRoot(network *Network, shard, sectionCount int, root Hash) Hash {
@@ -37,31 +38,48 @@ func digestSectionRoot(network *Network, shard, sectionCount int, root Hash) Has
 // neighbor's leaf, and a short section could be guessed.
 type SectionTree struct {
 	tree  *merkle.Tree
-	salts []byte
+	salts []batchaes.Block
 }
 
 // NewSectionTree hashes a whole slice of ProvableSliceVersion.
 func NewSectionTree(slice []byte) (*SectionTree, error) {
-	const typicalSectionBytes = 64
-	reader, encoded := NewSliceReader(slice), make([][]byte, 0, len(slice)/typicalSectionBytes)
-	for reader.Next() {
-		encoded = append(encoded, reader.Encoded)
-	}
-	if err := reader.Err(); err != nil {
+	var sections sectionHasher
+	if err := sections.hashLeaves(slice); err != nil {
 		return nil, err
 	}
+	return &SectionTree{merkle.NewTree(sections.leaves), sections.salts}, nil
+}
+
+// sectionHasher holds one entry per section of the last slice that it hashed.
+type sectionHasher struct {
+	lengths []int
+	salts   []batchaes.Block
+	leaves  []Hash
+}
+
+var sectionHashers = sync.Pool{New: func() any { return new(sectionHasher) }}
+
+func (h *sectionHasher) hashLeaves(slice []byte) error {
+	reader := NewSliceReader(slice)
+	for h.lengths, h.salts = h.lengths[:0], h.salts[:0]; reader.Next(); h.lengths = append(h.lengths, len(reader.Encoded)) {
+		h.salts = append(h.salts, batchaes.Block{})
+		binary.BigEndian.PutUint64(h.salts[len(h.lengths)][SaltBytes-8:], uint64(len(h.lengths)))
+	}
+	if err := reader.Err(); err != nil {
+		return err
+	}
 	if slice[0] != ProvableSliceVersion {
-		return nil, fmt.Errorf("slice version is %d, expected %d", slice[0], ProvableSliceVersion)
+		return fmt.Errorf("slice version is %d, expected %d", slice[0], ProvableSliceVersion)
 	}
-	salts, leaves := make([]byte, SaltBytes*len(encoded)), make([]Hash, len(encoded))
-	if len(encoded) > 0 {
-		block, _ := aes.NewCipher(slice[len(slice)-SaltBytes:]) // The key length is valid.
-		cipher.NewCTR(block, make([]byte, aes.BlockSize)).XORKeyStream(salts, salts)
+	if h.leaves = slices.Grow(h.leaves[:0], len(h.lengths))[:len(h.lengths)]; len(h.leaves) > 0 {
+		batchaes.EncryptBlocks(h.salts, (*batchaes.Block)(slice[len(slice)-SaltBytes:]), h.salts)
 	}
-	batchhash.Sum(leaves, func(buffer []byte, i int) []byte {
-		return appendSectionLeaf(buffer, salts[i*SaltBytes:][:SaltBytes], encoded[i])
+	end := 1
+	batchhash.Sum(h.leaves, func(buffer []byte, i int) []byte {
+		end += h.lengths[i]
+		return appendSectionLeaf(buffer, h.salts[i][:], slice[end-h.lengths[i]:end])
 	})
-	return &SectionTree{merkle.NewTree(leaves), salts}, nil
+	return nil
 }
 
 // appendSectionLeaf appends the preimage of a leaf. That of a parent starts with 1.
@@ -79,7 +97,7 @@ type SectionProof struct {
 
 // ProveSection returns the proof of the section at index, in the order of a SliceReader.
 func (t *SectionTree) ProveSection(index int) SectionProof {
-	return SectionProof{index, t.tree.LeafCount(), [SaltBytes]byte(t.salts[index*SaltBytes:]), slices.Clip(t.tree.Prove(index)), t.tree.Root()}
+	return SectionProof{index, t.tree.LeafCount(), t.salts[index], slices.Clip(t.tree.Prove(index)), t.tree.Root()}
 }
 
 // ComputeSliceLeaf checks p for a Section.Encoded, and returns the SliceLeaf that the caller must find under

@@ -23,7 +23,7 @@ func EncryptBlocks(outputs []Block, key *Block, inputs []Block) {
 // outputs may be keys or inputs.
 func EncryptEach(outputs, keys, inputs []Block) {
 	done := 0
-	if hasInstructions && len(outputs) >= interleavedKeys {
+	if hasInstructions && hasWideInstructions && len(outputs) >= interleavedKeys {
 		done = len(outputs) - len(outputs)%interleavedKeys
 		encryptWithKeys(&outputs[0], &keys[:done][0], &inputs[:done][0], done)
 	}
@@ -44,4 +44,4 @@ func encryptPortably(outputs []Block, key Block, inputs []Block) {
 }
 
 // interleavedKeys is the number of key expansions that hide each other's latency.
-const interleavedKeys = 4
+const interleavedKeys = 8

@@ -1,15 +1,18 @@
 package batchaes
 
-import "golang.org/x/sys/cpu"
+import "github.com/klauspost/cpuid/v2"
 
-var hasInstructions = cpu.X86.HasAES && cpu.X86.HasAVX
+var (
+	hasInstructions     = cpuid.CPU.Supports(cpuid.AESNI, cpuid.AVX)
+	hasWideInstructions = cpuid.CPU.Supports(cpuid.VAES, cpuid.AVX2)
+)
 
 // encryptWithKey requires a positive count.
 //
 //go:noescape
 func encryptWithKey(outputs, key, inputs *Block, count int)
 
-// encryptWithKeys requires a count that is a positive multiple of interleavedKeys.
+// encryptWithKeys requires hasWideInstructions, and a count that is a positive multiple of interleavedKeys.
 //
 //go:noescape
 func encryptWithKeys(outputs, keys, inputs *Block, count int)

@@ -1,6 +1,7 @@
 #include "textflag.h"
 
-#define CONSTANT(index, low, high) DATA constants<>+(16*index)(SB)/8, $low; DATA constants<>+(16*index+8)(SB)/8, $high
+#define HALF(offset, low, high) DATA constants<>+(offset)(SB)/8, $low; DATA constants<>+(offset+8)(SB)/8, $high
+#define CONSTANT(index, low, high) HALF(32*index, low, high); HALF(32*index+16, low, high)
 #define ROUND_CONSTANT(round, value) CONSTANT(round, (value<<32|value), (value<<32|value))
 
 // A VPSHUFB mask that sets every word to the rotated last one.
@@ -18,18 +19,20 @@ ROUND_CONSTANT(10, 0x36)
 
 // A VPSHUFB mask that clears the two low words and sets the others to the second one.
 CONSTANT(11, 0xffffffffffffffff, 0x0706050407060504)
-GLOBL constants<>(SB), RODATA|NOPTR, $192
+GLOBL constants<>(SB), RODATA|NOPTR, $384
 
-// EXPAND sets next to the key of round, from the previous one. It uses X0 and X1. With four equal
+// EXPAND sets next to the key of round, from the previous one. With four equal
 // columns ShiftRows has no effect, so VAESENCLAST substitutes the word and adds the round constant.
-#define EXPAND(round, previous, next) \
-	VPSHUFB     (BX), previous, X0;     \
-	VAESENCLAST (16*round)(BX), X0, X0; \
-	VPSLLQ      $32, previous, X1;      \
-	VPXOR       X1, previous, next;     \
-	VPSHUFB     (16*11)(BX), next, X1;  \
-	VPXOR       X1, next, next;         \
-	VPXOR       X0, next, next
+#define EXPAND_WITH(round, previous, next, word, sums) \
+	VPSHUFB     (BX), previous, word;       \
+	VAESENCLAST (32*round)(BX), word, word; \
+	VPSLLQ      $32, previous, sums;        \
+	VPXOR       sums, previous, next;       \
+	VPSHUFB     (32*11)(BX), next, sums;    \
+	VPXOR       sums, next, next;           \
+	VPXOR       word, next, next
+
+#define EXPAND(round, previous, next) EXPAND_WITH(round, previous, next, X0, X1)
 
 // func encryptWithKey(outputs, key, inputs *Block, count int)
 TEXT ·encryptWithKey(SB), NOSPLIT, $0-32
@@ -69,10 +72,10 @@ block:
 	JNZ         block
 	RET
 
-#define EACH_KEY(op, round) op(round, 0, X2, X3); op(round, 16, X4, X5); op(round, 32, X6, X7); op(round, 48, X8, X9)
+#define EACH_KEY(op, round) op(round, 0, Y2, Y3); op(round, 32, Y4, Y5); op(round, 64, Y6, Y7); op(round, 96, Y8, Y9)
 #define FIRST_ROUND(round, offset, key, state) VMOVDQU offset(DX), key; VPXOR offset(SI), key, state
-#define ROUND(round, offset, key, state) EXPAND(round, key, key); VAESENC key, state, state
-#define LAST_ROUND(round, offset, key, state) EXPAND(round, key, key); VAESENCLAST key, state, state; VMOVDQU state, offset(DI)
+#define ROUND(round, offset, key, state) EXPAND_WITH(round, key, key, Y0, Y1); VAESENC key, state, state
+#define LAST_ROUND(round, offset, key, state) EXPAND_WITH(round, key, key, Y0, Y1); VAESENCLAST key, state, state; VMOVDQU state, offset(DI)
 
 // func encryptWithKeys(outputs, keys, inputs *Block, count int)
 TEXT ·encryptWithKeys(SB), NOSPLIT, $0-32
@@ -94,9 +97,10 @@ group:
 	EACH_KEY(ROUND, 8)
 	EACH_KEY(ROUND, 9)
 	EACH_KEY(LAST_ROUND, 10)
-	ADDQ $64, DX
-	ADDQ $64, SI
-	ADDQ $64, DI
-	SUBQ $4, CX
+	ADDQ $128, DX
+	ADDQ $128, SI
+	ADDQ $128, DI
+	SUBQ $8, CX
 	JNZ  group
+	VZEROUPPER
 	RET

@@ -2,7 +2,7 @@
 
 package batchaes
 
-var hasInstructions = false
+var hasInstructions, hasWideInstructions bool
 
 func encryptWithKey(_, _, _ *Block, _ int) { panic("encryptWithKey requires amd64") }
 

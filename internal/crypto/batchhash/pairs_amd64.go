@@ -3,6 +3,7 @@ package batchhash
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"slices"
 	"sync"
 
 	"github.com/klauspost/cpuid/v2"
@@ -82,7 +83,11 @@ func (m *laneMessage) loadMessage(index int, appendMessage AppendMessage) {
 func countBlocks(message []byte) int { return (len(message)+lengthFieldBytes)/sha256.BlockSize + 1 }
 
 func padMessage(message []byte) []byte {
-	padded := append(message, 0x80) //nolint:gocritic // The length of message is needed below.
-	padded = append(padded, make([]byte, countBlocks(message)*sha256.BlockSize-lengthFieldBytes-len(padded))...)
-	return binary.BigEndian.AppendUint64(padded, 8*uint64(len(message)))
+	length, paddedLength := len(message), countBlocks(message)*sha256.BlockSize
+	message = slices.Grow(message, sha256.BlockSize+lengthFieldBytes)
+	padding := (*[sha256.BlockSize]byte)(message[length:cap(message)])
+	*padding = [sha256.BlockSize]byte{}
+	padding[0] = 0x80
+	binary.BigEndian.PutUint64(message[paddedLength-lengthFieldBytes:paddedLength], 8*uint64(length))
+	return message[:paddedLength]
 }

@@ -32,7 +32,7 @@ func applyPRF(outputs, keys []Key, input protocol.Hash) {
 
 // appendSubkeyInput appends the preimage of the digest from which a trader key's subkeys derive.
 func appendSubkeyInput(buffer []byte, epoch uint32, trader protocol.TraderID, key *protocol.PublicKey) []byte {
-	return append(binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(buffer, epoch), uint32(trader)), key[:]...)
+	return protocol.Hash(*key).Append(binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(buffer, epoch), uint32(trader)))
 }
 
 // DeriveSubkeys returns the subkey of trader and key under each of masterKeys.

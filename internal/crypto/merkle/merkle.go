@@ -36,12 +36,30 @@ func NewTree(leaves []codec.Hash) *Tree {
 	tree := &Tree{levels: [][]codec.Hash{leaves}}
 	for level := leaves; len(level) > 1; {
 		parents := make([]codec.Hash, (len(level)+1)/2)
-		parents[len(parents)-1] = level[len(level)-1]
-		batchhash.Sum(parents[:len(level)/2], func(buffer []byte, i int) []byte { return appendChildren(buffer, &level[2*i], &level[2*i+1]) })
+		hashLevel(parents, level)
 		tree.levels = append(tree.levels, parents)
 		level = parents
 	}
 	return tree
+}
+
+// ReduceToRoot returns the root of the tree over leaves, which it overwrites.
+func ReduceToRoot(leaves []codec.Hash) codec.Hash {
+	if len(leaves) == 0 {
+		return codec.Hash{}
+	}
+	for ; len(leaves) > 1; leaves = leaves[:(len(leaves)+1)/2] {
+		hashLevel(leaves, leaves)
+	}
+	return leaves[0]
+}
+
+// hashLevel writes the level above children to parents, which may be children.
+func hashLevel(parents, children []codec.Hash) {
+	batchhash.Sum(parents[:len(children)/2], func(buffer []byte, i int) []byte { return appendChildren(buffer, &children[2*i], &children[2*i+1]) })
+	if len(children)%2 == 1 {
+		parents[len(children)/2] = children[len(children)-1]
+	}
 }
 
 // Root returns the root hash.
@@ -157,5 +175,5 @@ func hashParent(left, right *codec.Hash) codec.Hash {
 }
 
 func appendChildren(buffer []byte, left, right *codec.Hash) []byte {
-	return append(append(append(buffer, 1), left[:]...), right[:]...)
+	return right.Append(left.Append(append(buffer, 1)))
 }

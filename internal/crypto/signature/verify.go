@@ -15,9 +15,9 @@ import (
 
 const (
 	// factorBits is the length of the random factors of a combined check. An invalid signature is in at most
-	// ten sums, so it passes with a probability below 2^-58. The factors are secret and never reused, so each
+	// ten sums, so it passes with a probability below 2^-59. The factors are secret and never reused, so each
 	// attempt at that needs one call, which no offline work replaces.
-	factorBits = 62
+	factorBits = 63
 	// maxCombinedItems bounds a combined check. A larger one gains little, and more often has an invalid signature.
 	maxCombinedItems = 512
 	// maxTableItems is the count above which a combined check costs less than tables.

@@ -21,6 +21,8 @@ type CheckedChunk struct {
 	validSignatures []bool
 	// CreditUnits is the sum over the envelopes.
 	CreditUnits int
+	// CommonEpoch is the Epoch of every envelope, or 0 if they differ.
+	CommonEpoch uint32
 	// OpeningCache belongs to the opening stage, which uses it on the event loop.
 	OpeningCache any
 }
@@ -46,6 +48,11 @@ func hashChunk(network *protocol.Network, chunk *protocol.Chunk) *CheckedChunk {
 	checked := &CheckedChunk{Chunk: chunk, Digests: chunk.HashEntries(network)}
 	for i := range chunk.Envelopes {
 		checked.CreditUnits += chunk.Envelopes[i].CreditUnits()
+		if epoch := chunk.Envelopes[i].Epoch; i == 0 {
+			checked.CommonEpoch = epoch
+		} else if epoch != checked.CommonEpoch {
+			checked.CommonEpoch = 0
+		}
 	}
 	return checked
 }

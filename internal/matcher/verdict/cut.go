@@ -35,7 +35,7 @@ func newCut(network *protocol.Network, input protocol.BatchInput, gateways []Gat
 	for i, subtreeRoots := range computeSubtreeRoots(network, gateways, verdicts) {
 		cut.gateways[i] = protocol.GatewayCut{
 			Gateway: uint16(i), Head: gateways[i].Head, ChunkCount: uint32(len(gateways[i].Chunks)),
-			EnvelopeCount: uint32(len(verdicts[i])), Root: merkle.NewTree(subtreeRoots).Root(),
+			EnvelopeCount: uint32(len(verdicts[i])), Root: merkle.ReduceToRoot(subtreeRoots),
 		}
 		cut.Chunks = append(cut.Chunks, gateways[i].Chunks...)
 		leaves[i] = cut.gateways[i].GatewayLeaf(network)
@@ -70,7 +70,7 @@ func computeSubtreeRoots(network *protocol.Network, gateways []GatewayChunks, ve
 // hashSubtree replaces ids with their leaves and returns the root over them.
 func hashSubtree(network *protocol.Network, ids []protocol.Hash, verdicts []protocol.Verdict) protocol.Hash {
 	protocol.ReplaceWithCutLeaves(network, ids, verdicts)
-	return merkle.NewTree(ids).Root()
+	return merkle.ReduceToRoot(ids)
 }
 
 // BuildNotice returns what gateway needs to acknowledge its envelopes.

@@ -15,6 +15,15 @@ type Hash [HashBytes]byte
 // Compare orders hashes lexicographically.
 func (h Hash) Compare(other Hash) int { return bytes.Compare(h[:], other[:]) }
 
+// Append appends h. Unlike the built-in append it calls no function, which costs as much as the copy.
+func (h Hash) Append(buffer []byte) []byte {
+	if cap(buffer)-len(buffer) < HashBytes {
+		return append(buffer, h[:]...)
+	}
+	*(*Hash)(buffer[len(buffer):cap(buffer)]) = h
+	return buffer[:len(buffer)+HashBytes]
+}
+
 func (h Hash) String() string { return hex.EncodeToString(h[:]) }
 
 // MarshalText implements encoding.TextMarshaler.

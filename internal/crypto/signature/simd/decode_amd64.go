@@ -144,7 +144,7 @@ func (p *point) finishDecoding(points []*Point, power *element) {
 		if decoded.IsValid = difference.isZero(lane); !decoded.IsValid {
 			root, negatedRoot, decoded.IsValid = &p.g, &p.h, sum.isZero(lane)
 		}
-		if root.getLane(lane)[0]&1 != uint64(decoded.Encoding[31]>>7) {
+		if root.isOdd(lane) != (decoded.Encoding[31]>>7 == 1) {
 			root = negatedRoot
 		}
 		words := root.getWords(lane)

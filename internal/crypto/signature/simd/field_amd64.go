@@ -3,6 +3,7 @@ package simd
 import (
 	"encoding/binary"
 	"math"
+	"unsafe"
 
 	"filippo.io/edwards25519/field"
 )
@@ -128,7 +129,21 @@ func (l limbs) reduce() limbs {
 	return l
 }
 
-func (e *element) isZero(lane int) bool { return e.getLane(lane) == limbs{} }
+// isZero and isOdd require the magnitude 1. Signed limbs then give an integer between -p and p,
+// which has the sign of its highest nonzero limb.
+func (e *element) isZero(lane int) bool {
+	if hasIFMA {
+		return e.getLane(lane) == limbs{}
+	}
+	return (e[0][lane]|e[1][lane]|e[2][lane]|e[3][lane]|e[4][lane])&^signBit == 0
+}
+
+func (e *element) isOdd(lane int) bool {
+	if hasIFMA || e[4][lane]&^signBit == 0 {
+		return e.getLane(lane)[0]&1 == 1
+	}
+	return uint64(int64(math.Float64frombits(e[0][lane])))&1 != e[4][lane]/signBit
+}
 
 func (w laneWords) toFieldElement() (converted field.Element) {
 	l := w.unpack().reduce()
@@ -162,15 +177,28 @@ type powers [len(powerChain) + 1]element
 // exponentiate evaluates powerChain on each of inputs in lockstep.
 func exponentiate(inputs []powers) {
 	for index, step := range powerChain {
-		source := step.base
-		for range step.squarings {
-			for i := range inputs {
-				square(&inputs[i][index+1], &inputs[i][source])
-			}
-			source = index + 1
+		for i := range inputs {
+			square(&inputs[i][index+1], &inputs[i][step.base])
 		}
+		squareEach(inputs, index+1, step.squarings-1)
 		for i := range inputs {
 			multiply(&inputs[i][index+1], &inputs[i][index+1], &inputs[i][step.factor])
 		}
 	}
 }
+
+// squareEach squares the power at index of each of inputs, repeatCount times.
+func squareEach(inputs []powers, index, repeatCount int) {
+	if !hasIFMA && repeatCount > 0 {
+		squareEachAVX2(&inputs[0][index], len(inputs), unsafe.Sizeof(inputs[0]), repeatCount)
+		return
+	}
+	for range repeatCount {
+		for i := range inputs {
+			square(&inputs[i][index], &inputs[i][index])
+		}
+	}
+}
+
+//go:noescape
+func squareEachAVX2(first *element, count int, strideBytes uintptr, repeatCount int)

@@ -93,6 +93,7 @@ func TestFieldArithmeticMatchesBigIntegersAtTheLimbBounds(t *testing.T) {
 			for lane := range LaneCount {
 				expected := operation.expected(new(big.Int), readLane(t, &a, lane, operation.aMagnitude), readLane(t, &b, lane, operation.bMagnitude))
 				require.Equal(t, expected.Mod(expected, prime).String(), convertToBig(out.getLane(lane)).String())
+				require.Equal(t, [2]bool{expected.Sign() == 0, expected.Bit(0) == 1}, [2]bool{out.isZero(lane), out.isOdd(lane)})
 			}
 		}
 	}

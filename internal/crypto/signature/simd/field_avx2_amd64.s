@@ -116,6 +116,31 @@ TEXT squareAVX2(SB), NOSPLIT, $0-16
 	MOVQ out+0(FP), DI
 	MOVQ a+8(FP), SI
 	LOAD(SI)
+	CALL squareLoaded<>(SB)
+	VZEROUPPER
+	RET
+
+// func squareEachAVX2(first *element, count int, strideBytes uintptr, repeatCount int)
+TEXT ·squareEachAVX2(SB), NOSPLIT, $0-32
+	MOVQ repeatCount+24(FP), BX
+
+repeat:
+	MOVQ first+0(FP), DI
+	MOVQ count+8(FP), CX
+
+next:
+	LOAD(DI)
+	CALL squareLoaded<>(SB)
+	ADDQ strideBytes+16(FP), DI
+	DECQ CX
+	JNZ  next
+	DECQ BX
+	JNZ  repeat
+	VZEROUPPER
+	RET
+
+// squareLoaded stores at DI the square of Y5..Y9.
+TEXT squareLoaded<>(SB), NOSPLIT|NOFRAME, $0
 	LOAD_OFFSETS
 	SPLIT(Y9, Y9, Y3, Y4); DOUBLE(Y9)
 	START(Y9, Y8, Y2, Y3)
@@ -128,7 +153,6 @@ TEXT squareAVX2(SB), NOSPLIT, $0-16
 	PRODUCT(Y6, Y5, Y1, Y2)
 	PRODUCT(Y5, Y5, Y0, Y1)
 	CARRY_AND_STORE
-	VZEROUPPER
 	RET
 
 #define SUM(i) VMOVUPD (64*i)(SI), Y0; VADDPD (64*i)(DX), Y0, Y0; VMOVUPD Y0, (64*i)(DI)

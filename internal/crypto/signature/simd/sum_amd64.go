@@ -5,11 +5,14 @@ import (
 	"sync"
 
 	"filippo.io/edwards25519"
+
+	"kiwara.example/kiwara/internal/platform/memory"
 )
 
 const (
-	maxWindowBits = 8
-	signBit       = 1 << (wordBits - 1)
+	maxWindowBits    = 8
+	prefetchDistance = 2
+	signBit          = 1 << (wordBits - 1)
 )
 
 // laneBits is the share of a word that one lane handles.
@@ -33,13 +36,14 @@ type bucketSummer struct {
 
 var bucketSummerPool = sync.Pool{New: func() any { return newAligned[bucketSummer]() }}
 
-// Sum returns, in variable time, the sum of terms, whose points must be valid. A scalar below 2^62 costs a quarter of a full one.
+// Sum returns, in variable time, the sum of terms, whose points must be valid. A scalar below 2^63 costs a quarter of a full one.
 func Sum(terms []Term) *edwards25519.Point {
 	s := bucketSummerPool.Get().(*bucketSummer)
 	defer bucketSummerPool.Put(s)
 	s.sum.setIdentity()
-	groups := splitScalars(terms)
-	for word, group := range slices.Backward(groups) {
+	groups := wordGroupPool.Get().(*wordGroups)
+	defer wordGroupPool.Put(groups)
+	for word, group := range slices.Backward(groups.splitScalars(terms)) {
 		if s.addGroup(group); word > 0 {
 			s.sum.double(wordBits - laneBits)
 		}
@@ -48,9 +52,17 @@ func Sum(terms []Term) *edwards25519.Point {
 	return s.sum.convertFirstLane()
 }
 
-// splitScalars returns the wordTerms by the index of their weight. All those of a recurring point have the weight 1.
-func splitScalars(terms []Term) [][]wordTerm {
-	groups := append(make([][]wordTerm, 0, scalarWords), make([]wordTerm, 0, len(terms)*(scalarWords+1)/2+scalarWords))
+// wordGroups holds wordTerms by the index of their weight. All those of a recurring point have the weight 1.
+type wordGroups [scalarWords][]wordTerm
+
+var wordGroupPool = sync.Pool{New: func() any { return new(wordGroups) }}
+
+// splitScalars replaces the content of g, and returns it without the empty groups at its end.
+func (g *wordGroups) splitScalars(terms []Term) [][]wordTerm {
+	for i := range g {
+		g[i] = g[i][:0]
+	}
+	groups := g[:1]
 	for i := range terms {
 		source := terms[i].Point
 		for index, biased := range addBias(&terms[i].Scalar, signBit) {
@@ -110,7 +122,8 @@ func (s *bucketSummer) addGroup(terms []wordTerm) {
 func (s *bucketSummer) addToBuckets(terms []wordTerm, bias uint64, bit, width uint) {
 	var rows [maxLanes]*row
 	laneCount, laneShift, zeroField := LaneCount, uint(laneBits)%wordBits, 1<<(width-1)
-	for _, term := range terms {
+	for i, term := range terms {
+		memory.PrefetchValue(terms[min(i+prefetchDistance, len(terms)-1)].point)
 		// The digits reach below -2^63 but not up to 2^63, so a positive word is negated together with its point.
 		isPositive := ^term.word >> (wordBits - 1)
 		negativeMask, fields := int(isPositive), (uint64(term.word^isPositive-isPositive)+bias)>>(bit%wordBits)

@@ -35,10 +35,15 @@ func listAdmitted(cut *verdict.Cut) *admittedEnvelopes {
 		if taskBytes >= taskCiphertextBytes {
 			a.taskOffsets, taskBytes = append(a.taskOffsets, len(a.envelopes)), 0
 		}
-		envelope := &cut.Chunks[source.ChunkIndex].Envelopes[source.EnvelopeIndex]
+		// Reading the envelope would miss the cache.
+		chunk := cut.Chunks[source.ChunkIndex]
+		envelope, epoch := &chunk.Envelopes[source.EnvelopeIndex], chunk.CommonEpoch
+		if epoch == 0 {
+			epoch = envelope.Epoch
+		}
 		a.envelopes, a.sources, a.inputs = append(a.envelopes, envelope), append(a.sources, source), append(a.inputs, &cut.Input.Envelopes[i])
-		if taskBytes += len(envelope.Ciphertext); !slices.Contains(a.epochs, envelope.Epoch) {
-			a.epochs = append(a.epochs, envelope.Epoch)
+		if taskBytes += protocol.CiphertextOverheadBytes + protocol.ShortSlotBytes<<cut.Input.Envelopes[i].SizeClass; !slices.Contains(a.epochs, epoch) {
+			a.epochs = append(a.epochs, epoch)
 		}
 	}
 	a.taskOffsets = append(a.taskOffsets, len(a.envelopes))
