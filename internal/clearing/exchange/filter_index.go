@@ -94,7 +94,7 @@ func (s *orderSet) useFilterIndex() {
 	if s.byFilter == nil {
 		s.byFilter = &filterIndex{}
 		for kind := range s.byFilter.heads {
-			s.byFilter.heads[kind].seed = s.heapRoots.seed
+			s.byFilter.heads[kind].seed = s.positions.seed
 		}
 		for _, slot := range s.listOpenSlots() {
 			s.addToFilterLists(slot)

@@ -2,7 +2,6 @@ package exchange
 
 import (
 	"math"
-	"math/bits"
 
 	"kiwara.example/kiwara/internal/protocol"
 )
@@ -14,7 +13,8 @@ type newOrders struct {
 	// firstChange is the index in traderTask.bookChanges from which the insertions are the trader's.
 	firstChange            int
 	minOrderID, maxOrderID uint64
-	bestRanks              rankTable
+	// positions has bounds only.
+	positions positionTable
 	// set is valid if isIndexed is set. The bookEntry of each of its orders is the index of the order's book change.
 	set       orderSet
 	isIndexed bool
@@ -23,7 +23,7 @@ type newOrders struct {
 func (t *traderTask) resetNewOrders() {
 	n := &t.newOrders
 	n.count, n.firstChange, n.minOrderID, n.maxOrderID, n.isIndexed = 0, len(t.bookChanges.messages), math.MaxUint64, 0, false
-	n.bestRanks.reset(int(t.participant.weight))
+	n.positions.reset(int(t.participant.weight))
 }
 
 // useNewOrderSet returns the current trader's new orders that are open.
@@ -61,7 +61,13 @@ func (t *traderTask) findNewOrder(clientOrderID uint64) uint32 {
 
 // crossesNewOrder reports whether request would cross a new order of its account. It may assume that request is opened.
 func (t *traderTask) crossesNewOrder(request *protocol.Order) bool {
-	return (t.newOrders.isIndexed || t.newOrders.bestRanks.addOrder(request)) && t.useNewOrderSet().crossesOwnOrder(request)
+	if !t.newOrders.isIndexed {
+		p := t.newOrders.positions.findOrCreate(newPositionKey(uint32(request.Account), request.Instrument))
+		if p.addPrice(request.Side, request.Price); !p.mayCross(request) {
+			return false
+		}
+	}
+	return t.useNewOrderSet().crossesOwnOrder(request)
 }
 
 // openOrder sends an order that has passed checkOrder to its book.
@@ -94,50 +100,4 @@ func (t *traderTask) removeNewOrder(slot uint32) {
 	t.bookChanges.destinations[o.bookEntry] = noDestination
 	t.newOrders.set.remove(slot)
 	t.newOrders.count--
-}
-
-// rankTable holds the best rank of each (account, instrument, side), with linear probing. It has no removal.
-type rankTable struct {
-	// entries has a power-of-two length, and is at most half full.
-	entries []rankEntry
-	count   int
-	seed    uint32
-}
-
-// rankEntry is unused if key is 0.
-type rankEntry struct {
-	key   uint64
-	ranks [2]int64
-}
-
-func (t *rankTable) reset(orderCount int) {
-	const maxInitialEntries = 1 << 12
-	t.entries, t.count = resizeZeroed(t.entries, min(maxInitialEntries, 2<<bits.Len(uint(orderCount)))), 0
-}
-
-func (t *rankTable) findEntry(key uint64) *rankEntry {
-	for position := hashKey(key, t.seed) >> 24; ; position++ {
-		if entry := &t.entries[position&uint64(len(t.entries)-1)]; entry.key == key || entry.key == 0 {
-			return entry
-		}
-	}
-}
-
-// addOrder reports whether request crosses an order that was added earlier.
-func (t *rankTable) addOrder(request *protocol.Order) bool {
-	if 2*t.count >= len(t.entries) {
-		previous := t.entries
-		t.entries = make([]rankEntry, 4*len(previous))
-		for _, entry := range previous {
-			*t.findEntry(entry.key) = entry
-		}
-	}
-	key := newHeapKey(uint32(request.Account), request.Instrument, protocol.SideSell)
-	entry, rank := t.findEntry(key), toRank(request.Side, request.Price)
-	if entry.key == 0 {
-		*entry = rankEntry{key, [2]int64{math.MinInt64, math.MinInt64}}
-		t.count++
-	}
-	entry.ranks[request.Side] = max(entry.ranks[request.Side], rank)
-	return entry.ranks[request.Side.Opposite()] >= -rank
 }

@@ -71,8 +71,7 @@ func toRank(side protocol.Side, price int64) int64 { return price * (1 - 2*int64
 type orderSet struct {
 	slots           []order
 	byClientOrderID indexTable
-	// heapRoots holds the best-priced order of each (account, instrument, side).
-	heapRoots indexTable
+	positions       positionTable
 	// maxOrderID is at least every client order ID in the set. Most traders' IDs increase, so it saves a lookup.
 	maxOrderID uint64
 	// byFilter is nil unless the set is large or a cancel-all has used it recently.
@@ -80,14 +79,14 @@ type orderSet struct {
 }
 
 func newOrderSet(hashSeed uint32) orderSet {
-	return orderSet{slots: make([]order, 1), byClientOrderID: indexTable{seed: hashSeed}, heapRoots: indexTable{seed: hashSeed}}
+	return orderSet{slots: make([]order, 1), byClientOrderID: indexTable{seed: hashSeed}, positions: newPositionTable(hashSeed)}
 }
 
 // reset empties s, and gives its tables the capacity for orderCount orders.
 func (s *orderSet) reset(orderCount int) {
 	s.slots, s.byFilter = s.slots[:1], nil
 	s.byClientOrderID.reset(orderCount)
-	s.heapRoots.reset(orderCount)
+	s.positions.reset(orderCount)
 }
 
 func (s *orderSet) countOrders() int { return int(s.byClientOrderID.count) }

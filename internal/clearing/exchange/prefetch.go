@@ -41,15 +41,14 @@ func (t *trader) prefetchRemoval(slot uint32) {
 		memory.Prefetch(&t.orders.byFilter.links[slot])
 		t.orders.byFilter.prefetchHead(o)
 	}
-	if o.previous == 0 {
-		t.orders.heapRoots.prefetch(o.heapKey())
-	}
-	for _, neighbor := range [...]uint32{o.previous, o.sibling, o.child} {
-		if neighbor != 0 {
-			memory.Prefetch(&t.orders.slots[neighbor].heapLinks)
-		}
+	t.orders.positions.prefetch(o.getPositionKey())
+	// Substituting slot for a missing neighbor saves an unpredictable branch.
+	for _, neighbor := range [...]uint32{o.previous, o.sibling} {
+		memory.Prefetch(&t.orders.slots[neighbor+slot&uint32((int64(neighbor)-1)>>63)].heapLinks)
 	}
 }
+
+func (t *positionTable) prefetch(key positionKey) { memory.Prefetch(&t.entries[t.locate(key)]) }
 
 // prefetchHead covers the only table that can be as large as the number of orders.
 func (x *filterIndex) prefetchHead(o *order) {
@@ -64,7 +63,7 @@ type orderTarget struct {
 	slot          uint32
 }
 
-// prefetchTargets overwrites targets.
+// prefetchTargets sets the slot of each target to a guess.
 func (e *Exchange) prefetchTargets(targets []orderTarget) {
 	for i := range targets {
 		targets[i].owner.orders.byClientOrderID.prefetch(targets[i].clientOrderID)
@@ -79,47 +78,26 @@ func (e *Exchange) prefetchTargets(targets []orderTarget) {
 		if o := &target.owner.orders.slots[target.slot]; target.slot != 0 {
 			target.owner.prefetchRemoval(target.slot)
 			memory.Prefetch(&e.instruments[o.instrument])
-			target.slot = o.child
 		}
-	}
-	// A removal from a heap visits every child, so each pass follows the remaining lists by one link.
-	const maxPassCount = 12
-	for pass := 0; pass < maxPassCount && len(targets) > 1; pass++ {
-		targets = prefetchNextSiblings(targets)
 	}
 }
 
-// prefetchNextSiblings advances targets, and returns those that have not reached the end of their list. It overwrites targets.
-func prefetchNextSiblings(targets []orderTarget) []orderTarget {
-	count := 0
-	for i := range targets {
-		slots := targets[i].owner.orders.slots
-		if next := slots[targets[i].slot].sibling; next != 0 {
-			memory.Prefetch(&slots[next].heapLinks)
-			targets[count].owner, targets[count].slot = targets[i].owner, next
-			count++
-		}
-	}
-	return targets[:count]
-}
-
-// prefetchPlacements prefetches what preparedOperation.readState reads.
+// prefetchPlacements prefetches what preparedOperation.readState reads, and sets the indexes at which it starts.
 func prefetchPlacements(placements []placement) {
 	for i := range placements {
 		p := &placements[i]
+		orders := &p.sender.orders
 		p.sender.balances.byKey.prefetch(uint64(p.holdingKey))
-		if p.clientOrderID <= p.sender.orders.maxOrderID {
-			p.sender.orders.byClientOrderID.prefetch(p.clientOrderID)
+		if p.clientOrderID <= orders.maxOrderID {
+			orders.byClientOrderID.prefetch(p.clientOrderID)
 		}
-		p.sender.orders.heapRoots.prefetch(p.oppositeHeapKey)
+		p.positionIndex = uint32(orders.positions.locate(p.positionKey))
+		memory.Prefetch(&orders.positions.entries[p.positionIndex])
 	}
 	for i := range placements {
 		p := &placements[i]
-		orders, balances := &p.sender.orders, &p.sender.balances
-		memory.Prefetch(&balances.holdings[balances.byKey.guess(uint64(p.holdingKey))])
-		if root := orders.heapRoots.guess(p.oppositeHeapKey); root != 0 {
-			memory.Prefetch(&orders.slots[root].heapLinks)
-		}
+		p.guessedHolding = p.sender.balances.byKey.guess(uint64(p.holdingKey))
+		memory.Prefetch(&p.sender.balances.holdings[p.guessedHolding])
 	}
 }
 
@@ -217,7 +195,7 @@ func (e *Exchange) prefetchInsertions(group []ownedOrder) {
 			memory.Prefetch(&owner.balances.holdings[o.holding])
 			memory.Prefetch(&e.instruments[o.instrument])
 			owner.orders.byClientOrderID.prefetch(o.clientOrderID)
-			if owner.orders.heapRoots.prefetch(o.heapKey()); owner.orders.byFilter != nil {
+			if owner.orders.positions.prefetch(o.getPositionKey()); owner.orders.byFilter != nil {
 				owner.orders.byFilter.prefetchHead(&o.order)
 			}
 			if i == 0 || o.trader != group[i-1].trader {
@@ -227,8 +205,8 @@ func (e *Exchange) prefetchInsertions(group []ownedOrder) {
 	}
 	for i := range group {
 		if o, orders := &group[i], &e.traders[group[i].trader].orders; o.bookEntry != 0 {
-			if root := orders.heapRoots.guess(o.heapKey()); root != 0 {
-				memory.Prefetch(&orders.slots[root].heapLinks)
+			if head := orders.positions.find(o.getPositionKey()).heads[o.side]; head != 0 {
+				memory.Prefetch(&orders.slots[head].heapLinks)
 			}
 		}
 	}

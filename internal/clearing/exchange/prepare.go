@@ -20,7 +20,7 @@ type preparedOperation struct {
 	reservation int64
 	holding     uint32
 	code        protocol.ResultCode
-	// hasConflict is set if an order that was open at the start of the batch has the same ID or would cross it.
+	// hasConflict is set if an order that was open at the start of the batch has the same ID or may cross it.
 	hasConflict, isOverBalanceLimit bool
 
 	kind protocol.OperationKind
@@ -28,11 +28,14 @@ type preparedOperation struct {
 
 // placement holds the keys under which the new order of the operation at index reads its trader's state.
 type placement struct {
-	sender                         *trader
-	holdingKey                     holdingKey
-	clientOrderID, oppositeHeapKey uint64
-	senderID                       protocol.TraderID
-	index                          uint32
+	sender        *trader
+	holdingKey    holdingKey
+	positionKey   positionKey
+	clientOrderID uint64
+	senderID      protocol.TraderID
+	index         uint32
+	// prefetchPlacements sets these.
+	guessedHolding, positionIndex uint32
 }
 
 // bodyGroup holds the operations of some envelopes. Preparing it only reads the exchange, so any worker may do it.
@@ -109,7 +112,7 @@ func (g *bodyGroup) addPlacement(e *Exchange, sender protocol.TraderID, request 
 	p := appendZero(&g.placements)
 	p.sender, p.senderID, p.index, p.clientOrderID = &e.traders[sender], sender, uint32(len(g.operations)-1), request.ClientOrderID
 	memory.Prefetch(&e.instruments[request.Instrument])
-	p.oppositeHeapKey = newHeapKey(uint32(request.Account), request.Instrument, request.Side.Opposite())
+	p.positionKey = newPositionKey(uint32(request.Account), request.Instrument)
 	return protocol.ResultOK
 }
 
@@ -117,7 +120,9 @@ func (g *bodyGroup) addPlacement(e *Exchange, sender protocol.TraderID, request 
 func (o *preparedOperation) readState(e *Exchange, p *placement) {
 	request, balances, orders := &o.order, &p.sender.balances, &p.sender.orders
 	instrument := &e.instruments[request.Instrument]
-	o.holding = balances.byKey.get(uint64(p.holdingKey), balances.readKey)
+	if o.holding = p.guessedHolding; o.holding == 0 || balances.holdings[o.holding].key != p.holdingKey {
+		o.holding = balances.byKey.get(uint64(p.holdingKey), balances.readKey)
+	}
 	// A holding shows that the account is the sender's, which saves a cache miss.
 	if o.holding == 0 && !e.isOwner(p.senderID, request.Account) {
 		o.code = protocol.ResultUnknownAccount
@@ -127,7 +132,7 @@ func (o *preparedOperation) readState(e *Exchange, p *placement) {
 		return
 	}
 	o.reservation = instrument.computeReservation(request.Side, request.Price, request.Quantity, 0, e.batch.header.Batch)
-	o.hasConflict = orders.find(request.ClientOrderID) != 0 || orders.crossesOwnOrder(request)
+	o.hasConflict = orders.find(request.ClientOrderID) != 0 || orders.positions.entries[orders.positions.probe(p.positionKey, int(p.positionIndex))].mayCross(request)
 	o.isOverBalanceLimit = e.isAtBalanceLimit(p.senderID) && balances.getBalance(request.Account, instrument.reservedAsset(request.Side.Opposite())) == 0
 }
 

@@ -2,52 +2,45 @@ package exchange
 
 import "kiwara.example/kiwara/internal/protocol"
 
-// heapLinks makes an order a node of the pairing heap of its (account, instrument, side), whose root has the best
-// price. The self-trade check reads one root, insertion takes constant time, and removal amortized logarithmic time.
+// heapLinks makes an order a node of a list of pairing heaps, which holds the orders of its (account, instrument, side).
+// A new order is a heap of its own. Only a request that crosses the position's bound joins the heaps to find the best
+// price, so most orders are never compared, and a removal takes amortized logarithmic time at worst.
 type heapLinks struct {
 	child, sibling uint32
-	// previous is the parent of a first child, the preceding sibling of any other child, and 0 at the root.
+	// previous is the parent of a first child, 0 at the head of the list, and otherwise the preceding sibling.
 	previous uint32
 }
 
-// newHeapKey has the side in its lowest bit.
-func newHeapKey(account uint32, instrument protocol.InstrumentID, side protocol.Side) uint64 {
-	return uint64(account)<<33 | uint64(instrument)<<1 | uint64(side)
-}
-
-func (o *order) heapKey() uint64 { return newHeapKey(o.account, o.instrument, o.side) }
-
-func (s *orderSet) readHeapKey(slot uint32) uint64 { return s.slots[slot].heapKey() }
-
-// crossesOwnOrder reports whether request would cross an order of the same account in s.
+// crossesOwnOrder reports whether request would cross an order of the same account in s. It may restructure the heaps.
 func (s *orderSet) crossesOwnOrder(request *protocol.Order) bool {
-	best := s.heapRoots.get(newHeapKey(uint32(request.Account), request.Instrument, request.Side.Opposite()), s.readHeapKey)
-	return best != 0 && toRank(request.Side, request.Price) >= toRank(request.Side, s.slots[best].price)
+	p, side := s.positions.find(newPositionKey(uint32(request.Account), request.Instrument)), request.Side.Opposite()
+	if p.mayCross(request) {
+		p.heads[side] = s.meldSiblings(p.heads[side])
+		p.rankBounds[side] = toRankBound(side, s.slots[p.heads[side]].price)
+	}
+	return p.mayCross(request)
 }
 
 func (s *orderSet) pushHeap(slot uint32) {
-	key := s.slots[slot].heapKey()
-	if root := s.heapRoots.get(key, s.readHeapKey); root == 0 {
-		s.heapRoots.insert(key, slot, s.readHeapKey)
-	} else if s.meldHeaps(root, slot) == slot {
-		s.heapRoots.replace(key, root, slot)
-	}
+	o := &s.slots[slot]
+	p := s.positions.findOrCreate(o.getPositionKey())
+	s.setLink(slot, &o.sibling, p.heads[o.side])
+	p.heads[o.side] = slot
+	p.addPrice(o.side, o.price)
 }
 
 func (s *orderSet) removeFromHeap(slot uint32) {
 	o := &s.slots[slot]
-	replacement := s.meldSiblings(o.child)
-	switch {
-	case o.previous == 0 && replacement == 0:
-		s.heapRoots.remove(o.heapKey(), slot)
-		return
-	case o.previous == 0:
-		s.heapRoots.replace(o.heapKey(), slot, replacement)
-		return
-	case replacement == 0:
-		replacement = o.sibling
-	default:
+	replacement := o.sibling
+	if o.child != 0 {
+		replacement = s.meldSiblings(o.child)
 		s.setLink(replacement, &s.slots[replacement].sibling, o.sibling)
+	}
+	if o.previous == 0 {
+		if s.positions.setHead(o.getPositionKey(), o.side, replacement); replacement != 0 {
+			s.slots[replacement].previous = 0
+		}
+		return
 	}
 	if previous := &s.slots[o.previous]; previous.child == slot {
 		s.setLink(o.previous, &previous.child, replacement)

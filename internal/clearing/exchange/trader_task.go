@@ -68,7 +68,7 @@ type traderTask struct {
 }
 
 func newTraderTask(e *Exchange) *traderTask {
-	orders := newOrders{set: newOrderSet(e.hashSeed), bestRanks: rankTable{seed: e.hashSeed}}
+	orders := newOrders{set: newOrderSet(e.hashSeed), positions: newPositionTable(e.hashSeed)}
 	return &traderTask{exchange: e, newOrders: orders, encoder: newSectionEncoder(e.network.Parameters.ShardCount)}
 }
 
