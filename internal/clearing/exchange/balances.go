@@ -84,7 +84,9 @@ func (s *balanceStore) findOrCreate(key holdingKey) (index uint32, isNew bool) {
 		return index, false
 	}
 	index = uint32(len(s.holdings))
-	s.holdings = append(s.holdings, holding{key: key})
+	s.holdings = slices.Grow(s.holdings, 1)[:index+1]
+	s.holdings[index] = holding{}
+	s.holdings[index].key = key
 	s.byKey.insert(uint64(key), index, s.readKey)
 	s.emptyCount++
 	return index, true

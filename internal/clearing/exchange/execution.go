@@ -45,20 +45,19 @@ func (t *bookTask) encodeExecutions(id protocol.InstrumentID) outbox[execution] 
 	e, first := t.exchange, len(t.executions.messages)
 	b, instrument := &e.books[id], &e.instruments[id]
 	var x *execution
-	fillCount := 0
+	fill, fillCount := protocol.Fill{Instrument: id, Price: b.referencePrice}, 0
 	for _, executed := range slices.Backward(t.executedEntries) {
 		entry := &b.entries[executed.index]
 		isLasting := !entry.isOneBatch && (executed.remaining > 0 || entry.batch != e.batch.header.Batch)
 		if paidAsset := instrument.reservedAsset(entry.side); x == nil || isLasting || !x.canMerge(entry.account, paidAsset) {
 			x = t.executions.allocate(e.findTaskIndex(entry.trader))
+			x.paid, x.received, x.fee = 0, 0, 0
 			x.paidAsset, x.receivedAsset, x.trader, x.account = paidAsset, instrument.reservedAsset(entry.side.Opposite()), entry.trader, entry.account
 			x.feeAsset, x.records.start, x.taskIndex, x.isLasting = instrument.Quote, uint32(len(t.records)), t.index, isLasting
 		}
 		if executed.quantity > 0 {
-			fill := protocol.Fill{
-				ClientOrderID: entry.clientOrderID, Account: protocol.AccountID(entry.account), Instrument: id, Side: entry.side,
-				Price: b.referencePrice, Quantity: executed.quantity, Remaining: executed.remaining,
-			}
+			fill.ClientOrderID, fill.Account, fill.Side = entry.clientOrderID, protocol.AccountID(entry.account), entry.side
+			fill.Quantity, fill.Remaining = executed.quantity, executed.remaining
 			fillCount++
 			fill.Fee = x.addFill(instrument, entry, b.referencePrice, executed.quantity)
 			t.records = fill.Append(append(t.records, byte(protocol.RecordFill)))

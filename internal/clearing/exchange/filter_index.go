@@ -61,7 +61,7 @@ func (s *orderSet) findFilterHead(kind int, key uint64) uint32 {
 func (s *orderSet) addToFilterLists(slot uint32) {
 	x := s.byFilter
 	for x.addedCount++; int(slot) >= len(x.links); {
-		appendZero(&x.links)
+		clear(appendStale(&x.links)[:])
 	}
 	for kind := range x.heads {
 		key := s.slots[slot].getFilterKey(kind)

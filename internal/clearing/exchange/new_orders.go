@@ -87,7 +87,8 @@ func (t *traderTask) openOrder(operation *preparedOperation) {
 }
 
 func (t *traderTask) addRestingOrder(request *protocol.Order, holding uint32) {
-	o, batch := appendZero(&t.restingOrders), &t.exchange.batch
+	o, batch := appendStale(&t.restingOrders), &t.exchange.batch
+	*o = ownedOrder{}
 	o.setRequest(request, batch.header.Batch, batch.rules)
 	o.trader, o.holding, o.sequence = t.id, holding, uint32(len(t.restingOrders))
 }

@@ -115,7 +115,8 @@ func (t *traderTask) closeOrder(location orderLocation, reason protocol.CloseRea
 	}
 	t.closureRecords = append(t.closureRecords, newSpan(start, len(t.records.data)))
 	if o.withdrawalReason == 0 {
-		t.bookChanges.allocate(uint32(o.instrument)).index = o.bookEntry
+		change := t.bookChanges.allocate(uint32(o.instrument))
+		change.kind, change.index = changeRemove, o.bookEntry
 	}
 	if !t.exchange.batch.isFinal {
 		t.closedOrders = append(t.closedOrders, ownedOrder{*o, t.id})

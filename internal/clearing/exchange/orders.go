@@ -112,7 +112,7 @@ func (s *orderSet) listOpenSlots() (slots []uint32) {
 
 // appendSlot returns a new, zero slot. It may reallocate s.slots.
 func (s *orderSet) appendSlot() uint32 {
-	appendZero(&s.slots)
+	*appendStale(&s.slots) = order{}
 	return uint32(len(s.slots) - 1)
 }
 

@@ -116,7 +116,9 @@ func (t *traderTask) listParticipants() {
 			weight += summaries[end].weight
 		}
 		if end > start || e.dueTimesMS[id] <= e.batch.header.TimeMS {
-			t.participants = append(t.participants, participant{id: id, envelopes: newSpan(start, end), weight: weight})
+			p := appendStale(&t.participants)
+			*p = participant{}
+			p.id, p.envelopes, p.weight = id, newSpan(start, end), weight
 		}
 	}
 }

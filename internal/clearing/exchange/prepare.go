@@ -8,7 +8,7 @@ import (
 )
 
 // preparedOperation is a decoded operation, with everything about it that does not depend on the trader's other
-// operations of the batch.
+// operations of the batch. The fields that its kind does not use are undefined.
 type preparedOperation struct {
 	order          protocol.Order
 	targetOrderID  uint64
@@ -85,18 +85,25 @@ func (g *bodyGroup) decodeBody(e *Exchange, envelope *protocol.BatchEnvelope, re
 		if len(g.operations) == maxLength || (envelope.CancelOnly && !kind.IsCancel()) || reader.GetMinRules() > e.batch.rules {
 			return false
 		}
-		operation := appendZero(&g.operations)
+		operation := appendStale(&g.operations)
 		operation.kind, operation.encoded = kind, newSpan(start, reader.Offset())
 		if kind == protocol.OperationCancelOrder || kind == protocol.OperationReplaceOrder {
 			operation.targetOrderID, operation.targetQuantity = reader.TargetOrderID, reader.TargetQuantity
-			g.targets = append(g.targets, orderTarget{owner: sender, clientOrderID: reader.TargetOrderID})
+			target := appendStale(&g.targets)
+			target.owner, target.clientOrderID = sender, reader.TargetOrderID
 		}
 		if kind == protocol.OperationPlaceOrder || kind == protocol.OperationReplaceOrder {
 			operation.code = g.addPlacement(e, envelope.Trader, &reader.Order)
-			operation.order = reader.Order
+			copyOrder(&operation.order, &reader.Order)
 		}
 	}
 	return reader.Finish() == nil
+}
+
+// copyOrder copies by field, because copying a struct right after storing its narrow fields stalls the processor.
+func copyOrder(target, source *protocol.Order) {
+	target.ClientOrderID, target.Account, target.Instrument, target.Side = source.ClientOrderID, source.Account, source.Instrument, source.Side
+	target.TimeInForce, target.Price, target.Quantity, target.ExpiryMS = source.TimeInForce, source.Price, source.Quantity, source.ExpiryMS
 }
 
 // addPlacement lists request, which belongs to the last operation, unless it names something that does not exist.
@@ -109,7 +116,7 @@ func (g *bodyGroup) addPlacement(e *Exchange, sender protocol.TraderID, request 
 	case !e.hasAccount(request.Account):
 		return protocol.ResultUnknownAccount
 	}
-	p := appendZero(&g.placements)
+	p := appendStale(&g.placements)
 	p.sender, p.senderID, p.index, p.clientOrderID = &e.traders[sender], sender, uint32(len(g.operations)-1), request.ClientOrderID
 	memory.Prefetch(&e.instruments[request.Instrument])
 	p.positionKey = newPositionKey(uint32(request.Account), request.Instrument)

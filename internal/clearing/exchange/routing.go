@@ -99,10 +99,10 @@ func (o *outbox[T]) send(destination uint32, message T) {
 	o.destinations, o.messages = append(o.destinations, destination), append(o.messages, message)
 }
 
-// allocate sends a zero message, and returns it for the caller to fill.
+// allocate sends a message, and returns it for the caller to overwrite.
 func (o *outbox[T]) allocate(destination uint32) *T {
 	o.destinations = append(o.destinations, destination)
-	return appendZero(&o.messages)
+	return appendStale(&o.messages)
 }
 
 func (o *outbox[T]) reserveCapacity(count int) {
@@ -201,15 +201,14 @@ func resizeZeroed[T any](buffer []T, length int) []T {
 	return append(buffer[:0], make([]T, length)...)
 }
 
-// appendZero appends a zero element and returns it. It doubles a full list: append would grow a large one by a quarter,
-// and so touch five times its size in new memory.
-func appendZero[T any](list *[]T) *T {
+// appendStale appends an element of any value and returns it. The caller must overwrite it, because generic code zeroes
+// through a temporary, whose overlapping stores stall the processor. appendStale doubles a full list: append would grow a
+// large one by a quarter, and so touch five times its size in new memory.
+func appendStale[T any](list *[]T) *T {
 	length := len(*list)
 	if length == cap(*list) {
 		*list = append(make([]T, 0, max(1, 2*length)), *list...)
 	}
-	var zero T
 	*list = (*list)[:length+1]
-	(*list)[length] = zero
 	return &(*list)[length]
 }

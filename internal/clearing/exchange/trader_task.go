@@ -115,7 +115,8 @@ func (t *traderTask) applyParticipants() {
 func (t *traderTask) applyTrader(p *participant) {
 	e := t.exchange
 	t.selectTrader(p.id)
-	t.participant, t.outcomes, t.results, t.usage = p, t.outcomes[:0], t.results[:0], batchUsage{restingAllowance: e.getRestingAllowance(p.id)}
+	t.usage = batchUsage{}
+	t.participant, t.outcomes, t.results, t.usage.restingAllowance = p, t.outcomes[:0], t.results[:0], e.getRestingAllowance(p.id)
 	t.resetNewOrders()
 	firstRecord, firstChange, firstResting := len(t.records.data), len(t.bookChanges.messages), len(t.restingOrders)
 	firstClosed, firstClosure := len(t.closedOrders), len(t.closureRecords)
