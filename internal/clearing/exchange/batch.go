@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 
 	"kiwara.example/kiwara/internal/crypto/merkle"
 	"kiwara.example/kiwara/internal/platform/parallel"
@@ -58,11 +59,14 @@ type batchScratch struct {
 	// taskStarts has the first trader of each task.
 	taskStarts []int
 
-	// Tasks are indexed by idRange.index.
-	traderTasks []*traderTask
-	bookTasks   []*bookTask
-	changes     router[bookChange]
-	withdrawals router[uint32]
+	// traderTasks is indexed by idRange.index. The other two lists have the heaviest task first, so that a large trader or
+	// book finds large buffers in each batch.
+	traderTasks, tasksByWeight []*traderTask
+	bookTasks                  []*bookTask
+	// workerScratches holds *workerScratch.
+	workerScratches sync.Pool
+	changes         router[bookChange]
+	withdrawals     router[uint32]
 	// executions and movements are addressed to trader tasks.
 	executions        router[execution]
 	movements         router[movement]
@@ -132,7 +136,7 @@ func (e *Exchange) Commit() error {
 
 // getTraderTasks returns the running batch's tasks in trader order.
 func (e *Exchange) getTraderTasks() []*traderTask {
-	return e.scratch.traderTasks[:len(e.scratch.traderRanges)]
+	return e.scratch.traderTasks
 }
 
 func (e *Exchange) runTraderTasks(run func(*traderTask)) {
@@ -210,7 +214,7 @@ func (e *Exchange) runAuctions() {
 	for len(scratch.bookTasks) < len(ranges) {
 		scratch.bookTasks = append(scratch.bookTasks, &bookTask{exchange: e, index: uint16(len(scratch.bookTasks))})
 	}
-	parallel.Run(len(ranges), countWorkersFor(ranges), func(i int) { scratch.bookTasks[ranges[i].index].clearBooks(ranges[i]) })
+	parallel.Run(len(ranges), countWorkersFor(ranges), func(i int) { scratch.bookTasks[i].clearBooks(ranges[i]) })
 	e.finishSweeps(scratch.bookTasks[:len(ranges)])
 }
 

@@ -14,19 +14,19 @@ type bodyQueue struct {
 	// groupSpans divides envelopeIndexes. lastWeight is the weight of its last element.
 	groupSpans []span
 	lastWeight int32
-	// groups matches groupSpans if isPrepared is set. Otherwise reusedGroup serves each in turn.
-	groups      []bodyGroup
-	reusedGroup bodyGroup
-	isPrepared  bool
+	// groups matches groupSpans if isPrepared is set.
+	groups     []bodyGroup
+	isPrepared bool
 
-	// current.bodies[nextBody:] and the groups from nextGroup on are not yet taken.
-	current             *bodyGroup
-	nextGroup, nextBody int
+	// bodies, which belong to current, and the groups from nextGroup on are not yet taken.
+	current   *bodyGroup
+	bodies    []span
+	nextGroup int
 }
 
 func (q *bodyQueue) reset() {
 	q.envelopeIndexes, q.groupSpans, q.lastWeight = q.envelopeIndexes[:0], q.groupSpans[:0], groupWeight
-	q.isPrepared, q.current, q.nextGroup, q.nextBody = false, &q.reusedGroup, 0, len(q.reusedGroup.bodies)
+	q.isPrepared, q.nextGroup = false, 0
 }
 
 // addEnvelopes queues envelopes of the running batch. Each must be taken before the next reset.
@@ -46,35 +46,38 @@ func (q *bodyQueue) prepareAll(e *Exchange) {
 	q.groups, q.isPrepared = append(q.groups, make([]bodyGroup, max(0, len(q.groupSpans)-len(q.groups)))...), true
 	const rangeGroups = 8
 	parallel.Run((len(q.groupSpans)+rangeGroups-1)/rangeGroups, countWorkers(), func(index int) {
-		group := bodyGroup{placements: make([]placement, 0, 2*groupWeight)}
+		scratch := e.takeWorkerScratch()
 		for i := index * rangeGroups; i < min((index+1)*rangeGroups, len(q.groupSpans)); i++ {
 			// The range shares one list of placements, which only preparation reads.
-			stored := &q.groups[i]
-			group.bodies, group.operations, group.targets = stored.bodies, stored.operations, stored.targets
+			group := &q.groups[i]
+			group.placements = scratch.group.placements
 			group.prepare(e, getSpan(q.envelopeIndexes, q.groupSpans[i]))
-			stored.bodies, stored.operations, stored.targets = group.bodies, group.operations, group.targets
+			scratch.group.placements, group.placements = group.placements, nil
 		}
+		e.scratch.workerScratches.Put(scratch)
 	})
 }
 
 // takeNext returns the operations of the next envelope, or none if it is unrevealed or malformed. They are valid until
-// the next call of a method.
-func (q *bodyQueue) takeNext(e *Exchange) []preparedOperation {
-	q.refillIfEmpty(e)
-	q.nextBody++
-	return getSpan(q.current.operations, q.current.bodies[q.nextBody-1])
+// the next call of a method. scratch receives each group that is not prepared.
+func (q *bodyQueue) takeNext(e *Exchange, scratch *bodyGroup) []preparedOperation {
+	q.refillIfEmpty(e, scratch)
+	body := q.bodies[0]
+	q.bodies = q.bodies[1:]
+	return getSpan(q.current.operations, body)
 }
 
-func (q *bodyQueue) refillIfEmpty(e *Exchange) {
-	if q.nextBody < len(q.current.bodies) || q.nextGroup == len(q.groupSpans) {
+func (q *bodyQueue) refillIfEmpty(e *Exchange, scratch *bodyGroup) {
+	if len(q.bodies) > 0 || q.nextGroup == len(q.groupSpans) {
 		return
 	}
 	if q.isPrepared {
 		q.current = &q.groups[q.nextGroup]
 		memory.PrefetchSlice(q.current.operations)
 	} else {
+		q.current = scratch
 		q.current.prepare(e, getSpan(q.envelopeIndexes, q.groupSpans[q.nextGroup]))
 	}
 	e.prefetchTargets(q.current.targets)
-	q.nextGroup, q.nextBody = q.nextGroup+1, 0
+	q.nextGroup, q.bodies = q.nextGroup+1, q.current.bodies
 }

@@ -136,12 +136,13 @@ func (e *Exchange) planTraderTasks() {
 	scratch := &e.scratch
 	scratch.traderRanges = e.partitionTraders()
 	scratch.taskStarts = resizeZeroed(scratch.taskStarts, len(scratch.traderRanges))
-	for len(scratch.traderTasks) < len(scratch.traderRanges) {
-		scratch.traderTasks = append(scratch.traderTasks, newTraderTask(e))
-	}
-	for _, ids := range scratch.traderRanges {
-		scratch.traderTasks[ids.index].reset(ids)
-		scratch.taskStarts[ids.index] = ids.start
+	scratch.traderTasks = resizeZeroed(scratch.traderTasks, len(scratch.traderRanges))
+	for rank, ids := range scratch.traderRanges {
+		if rank == len(scratch.tasksByWeight) {
+			scratch.tasksByWeight = append(scratch.tasksByWeight, &traderTask{exchange: e, encoder: newSectionEncoder(e.network.Parameters.ShardCount)})
+		}
+		scratch.tasksByWeight[rank].reset(ids)
+		scratch.traderTasks[ids.index], scratch.taskStarts[ids.index] = scratch.tasksByWeight[rank], ids.start
 	}
 }
 

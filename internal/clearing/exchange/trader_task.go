@@ -36,12 +36,8 @@ type traderTask struct {
 	id          protocol.TraderID
 	trader      *trader
 	participant *participant
-	newOrders   newOrders
-	// reservations lists what the trader's new orders and debits reserve until its last operation has run.
-	reservations []reservation
-	usage        batchUsage
-	outcomes     []protocol.Outcome
-	results      []protocol.ResultCode
+	usage       batchUsage
+	*workerScratch
 
 	// These buffers grow during a batch, and back the traders' outputs.
 	records     recordBuffer
@@ -67,9 +63,21 @@ type traderTask struct {
 	encoder sectionEncoder
 }
 
-func newTraderTask(e *Exchange) *traderTask {
-	orders := newOrders{set: newOrderSet(e.hashSeed), positions: newPositionTable(e.hashSeed)}
-	return &traderTask{exchange: e, newOrders: orders, encoder: newSectionEncoder(e.network.Parameters.ShardCount)}
+// workerScratch holds the buffers of step 1 that no output refers to. A worker's next task finds them in its cache.
+type workerScratch struct {
+	newOrders newOrders
+	// reservations lists what the trader's new orders and debits reserve until its last operation has run.
+	reservations []reservation
+	outcomes     []protocol.Outcome
+	results      []protocol.ResultCode
+	group        bodyGroup
+}
+
+func (e *Exchange) takeWorkerScratch() *workerScratch {
+	if scratch, isPooled := e.scratch.workerScratches.Get().(*workerScratch); isPooled {
+		return scratch
+	}
+	return &workerScratch{newOrders: newOrders{set: newOrderSet(e.hashSeed), positions: newPositionTable(e.hashSeed)}}
 }
 
 func (t *traderTask) reset(ids idRange) {
@@ -104,11 +112,14 @@ func (t *traderTask) selectParticipants(isSelected func(protocol.TraderID) bool)
 }
 
 func (t *traderTask) applyParticipants() {
+	t.workerScratch = t.exchange.takeWorkerScratch()
 	for _, p := range t.selected {
-		t.bodies.refillIfEmpty(t.exchange)
+		t.bodies.refillIfEmpty(t.exchange, &t.group)
 		t.applyTrader(p)
 		t.hasNewOutput = true
 	}
+	t.exchange.scratch.workerScratches.Put(t.workerScratch)
+	t.workerScratch = nil
 }
 
 // applyTrader runs step 1 for p, and sets its output.
@@ -146,7 +157,7 @@ func (t *traderTask) applyEnvelopes(envelopes []protocol.BatchEnvelope) {
 	}
 	t.applyWithholdingRule(envelopes)
 	for i := range envelopes {
-		if operations := t.bodies.takeNext(t.exchange); t.outcomes[i].Status == protocol.OutcomeApplied {
+		if operations := t.bodies.takeNext(t.exchange, &t.group); t.outcomes[i].Status == protocol.OutcomeApplied {
 			t.applyBody(operations, &envelopes[i], &t.outcomes[i])
 		}
 	}
