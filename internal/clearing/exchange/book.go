@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 
+	"kiwara.example/kiwara/internal/platform/memory"
 	"kiwara.example/kiwara/internal/protocol"
 )
 
@@ -186,7 +187,7 @@ func (b *book) allocateEntry() uint32 {
 		b.entries = append(b.entries, bookEntry{})
 		return uint32(len(b.entries) - 1)
 	}
-	prefetchElement(b.entries, b.freeEntries[max(0, last-prefetchDistance)])
+	memory.Prefetch(&b.entries[b.freeEntries[max(0, last-prefetchDistance)]].next)
 	index := b.freeEntries[last]
 	b.freeEntries = b.freeEntries[:last]
 	return index

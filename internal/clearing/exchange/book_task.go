@@ -172,8 +172,8 @@ func (t *bookTask) removeOneBatchOrders(b *book, orders *[2][]*bookChange) {
 func (t *bookTask) applyChanges(b *book, changes []bookChange) {
 	t.deferredChanges, t.oneBatchOrders[0], t.oneBatchOrders[1] = t.deferredChanges[:0], t.oneBatchOrders[0][:0], t.oneBatchOrders[1][:0]
 	for i := range changes {
-		if i%prefetchGroupSize == 0 {
-			b.prefetchRemovedEntries(changes[i:min(i+prefetchGroupSize, len(changes))])
+		if i%bookGroupSize == 0 && len(b.entries) >= prefetchGroupSize {
+			b.prefetchRemovedEntries(changes[i:min(i+bookGroupSize, len(changes))])
 		}
 		change := &changes[i]
 		if change.kind == changeRemove {

@@ -40,7 +40,9 @@ func (t *traderTask) insertOrders(orders []ownedOrder) {
 		for i := range group {
 			if o := &group[i]; o.bookEntry != 0 || o.withdrawalReason != 0 {
 				e.traders[o.trader].insertOrder(&o.order, &e.instruments[o.instrument])
-				e.dueTimesMS[o.trader] = min(e.dueTimesMS[o.trader], o.expiryMS)
+				if o.expiryMS != noDeadlineMS {
+					e.dueTimesMS[o.trader] = min(e.dueTimesMS[o.trader], o.expiryMS)
+				}
 			}
 		}
 	}

@@ -194,12 +194,13 @@ func (e *Exchange) hasInstrument(id protocol.InstrumentID) bool {
 
 // trader is the state that only its own operations, and the credits of a batch, change.
 type trader struct {
+	// balances fills the first cache line, which a nil check reads.
+	balances balanceStore
+	// orders holds the open orders of earlier batches.
+	orders orderStore
 	traderSettings
 	firstAccount protocol.AccountID
 	accountCount int
-	balances     balanceStore
-	// orders holds the open orders of earlier batches.
-	orders orderStore
 	// movementIDs is nil until the trader uses one.
 	movementIDs *movementLog
 	// sponsoringCount is the number of other traders' balances that it sponsors.

@@ -16,14 +16,37 @@ type inbox[T any] struct {
 	// keys has the trader and the index of each message, in ascending order. keys[takenCount:] is not yet taken.
 	keys       []uint64
 	takenCount int
+	spareKeys  []uint64
 }
 
-func (b *inbox[T]) reset(messages []T, getTrader func(*T) protocol.TraderID) {
+// reset takes messages to the traders of ids.
+func (b *inbox[T]) reset(messages []T, ids idRange, getTrader func(*T) protocol.TraderID) {
 	b.messages, b.keys, b.takenCount = messages, b.keys[:0], 0
 	for i := range messages {
 		b.keys = append(b.keys, uint64(getTrader(&messages[i]))<<32|uint64(i))
 	}
-	slices.Sort(b.keys)
+	for shift := 0; len(messages) > 1 && (ids.end-1-ids.start)>>shift > 0; shift += 8 {
+		b.keys, b.spareKeys = sortByByte(b.spareKeys, b.keys, uint64(ids.start)<<32, 32+shift), b.keys
+	}
+}
+
+// sortByByte is one pass of a radix sort of keys minus base. The result reuses buffer.
+func sortByByte(buffer, keys []uint64, base uint64, shift int) []uint64 {
+	var offsets [256]uint32
+	for _, key := range keys {
+		offsets[uint8((key-base)>>shift)]++
+	}
+	total := uint32(0)
+	for digit, count := range &offsets {
+		offsets[digit], total = total, total+count
+	}
+	sorted := slices.Grow(buffer[:0], len(keys))[:len(keys)]
+	for _, key := range keys {
+		offset := &offsets[uint8((key-base)>>shift)]
+		sorted[*offset] = key
+		*offset++
+	}
+	return sorted
 }
 
 func (b *inbox[T]) getMessage(key uint64) *T { return &b.messages[uint32(key)] }
@@ -96,8 +119,8 @@ func (t *traderTask) startPosting() {
 	t.removeCreatedHoldings()
 	firstRegistered, _ := slices.BinarySearch(e.batch.registeredTraders, protocol.TraderID(t.ids.start))
 	t.unencodedParticipants, t.registeredTraders = t.participants, e.batch.registeredTraders[firstRegistered:]
-	t.executions.reset(e.scratch.executions.getMessages(t.ids.index), func(x *execution) protocol.TraderID { return x.trader })
-	t.movements.reset(e.scratch.movements.getMessages(t.ids.index), func(m *movement) protocol.TraderID { return m.owner })
+	t.executions.reset(e.scratch.executions.getMessages(t.ids.index), t.ids, func(x *execution) protocol.TraderID { return x.trader })
+	t.movements.reset(e.scratch.movements.getMessages(t.ids.index), t.ids, func(m *movement) protocol.TraderID { return m.owner })
 	t.postings, t.fees = t.postings[:0], t.fees[:0]
 	t.assetSums = resizeZeroed(t.assetSums, len(e.assets))
 	t.encoder.reset()

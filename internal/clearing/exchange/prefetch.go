@@ -10,6 +10,8 @@ import (
 
 const (
 	prefetchGroupSize = 64
+	// bookGroupSize changes have about prefetchGroupSize removals.
+	bookGroupSize = 4 * prefetchGroupSize
 	// maxElementsPerAccess is the density at which streaming a whole list costs about as much as one miss per access.
 	maxElementsPerAccess = 12
 )
@@ -139,22 +141,20 @@ func (b *book) prefetchAll() {
 
 // prefetchRemovedEntries prefetches the entries that group removes, and their neighbors.
 func (b *book) prefetchRemovedEntries(group []bookChange) {
-	if len(b.entries) < prefetchGroupSize {
-		return
-	}
+	var removed [bookGroupSize]uint32
+	count := 0
 	for i := range group {
-		prefetchElement(b.entries, group[i].getRemovedEntry())
+		removed[count] = group[i].index
+		count -= (int(group[i].kind-changeRemove) - 1) >> 63 // The shift replaces an unpredictable branch.
 	}
-	for i := range group {
-		entry := &b.entries[group[i].getRemovedEntry()]
+	for _, index := range removed[:count] {
+		memory.Prefetch(&b.entries[index].next)
+	}
+	for _, index := range removed[:count] {
+		entry := &b.entries[index]
 		memory.Prefetch(&b.entries[entry.previous].next)
 		memory.Prefetch(&b.entries[entry.next].previous)
 	}
-}
-
-// getRemovedEntry returns 0 for an insertion.
-func (c *bookChange) getRemovedEntry() uint32 {
-	return [...]uint32{changeRemove: c.index, changeInsertOneBatch: 0}[c.kind]
 }
 
 // prefetchExecutions prefetches what posting the executions under keys touches.

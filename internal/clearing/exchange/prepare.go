@@ -54,6 +54,7 @@ func (g *bodyGroup) prepare(e *Exchange, envelopeIndexes []uint32) {
 		prefetchElement(envelopes, min(index+uint32(len(envelopeIndexes)), uint32(len(envelopes)-1)))
 		memory.PrefetchSlice(envelopes[index].Body)
 		prefetchElement(e.traders, uint32(envelopes[index].Trader))
+		memory.Prefetch(&e.dueTimesMS[envelopes[index].Trader])
 	}
 	g.bodies, g.operations, g.placements, g.targets = g.bodies[:0], g.operations[:0], g.placements[:0], g.targets[:0]
 	var reader protocol.BodyReader
