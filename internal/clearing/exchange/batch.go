@@ -38,7 +38,8 @@ type runningBatch struct {
 	// result is the last one built. It is out of date if a trader task has hasNewOutput set.
 	result *Result
 	// isFinal is set by ComputeResult, after which nothing is rolled back.
-	isFinal bool
+	isFinal        bool
+	hasRunAuctions bool
 	// delistings has, for each trader, the delisted instruments in whose books it still has orders.
 	delistings map[protocol.TraderID][]protocol.InstrumentID
 
@@ -160,30 +161,37 @@ func selectEveryTrader(protocol.TraderID) bool { return true }
 // applyEnvelopes runs step 1 for the selected participants, unless it has run for their current reveals. Every rollback
 // precedes every run, so a transfer may read the balances of another task.
 func (e *Exchange) applyEnvelopes(isSelected func(protocol.TraderID) bool) {
-	isFirstCall := e.batch.header.InputDigest == protocol.Hash{}
-	e.runTraderTasks(func(task *traderTask) {
-		if isFirstCall {
-			task.listParticipants()
+	if e.batch.header.InputDigest != (protocol.Hash{}) {
+		e.runTraderTasks(func(task *traderTask) { task.selectParticipants(isSelected) })
+		for _, task := range e.listHeavyTasks() {
+			task.bodies.prepareAll(e)
 		}
-		task.selectParticipants(isSelected)
-	})
-	e.prepareHeavyTasks()
-	if isFirstCall {
-		e.runTraderTasksWith(e.hashInput, (*traderTask).applyParticipants)
-	} else {
 		e.runTraderTasks((*traderTask).applyParticipants)
+		return
 	}
+	// The first call has no rollback, which saves a phase.
+	heavyTasks := e.listHeavyTasks()
+	for _, task := range heavyTasks {
+		task.listParticipants()
+		task.selectParticipants(isSelected)
+		task.bodies.prepareAll(e)
+	}
+	e.runTraderTasksWith(e.hashInput, func(task *traderTask) {
+		if !slices.Contains(heavyTasks, task) {
+			task.listParticipants()
+			task.selectParticipants(isSelected)
+		}
+		task.applyParticipants()
+	})
 }
 
-// prepareHeavyTasks makes all workers prepare the operations of each task that would otherwise finish last.
-func (e *Exchange) prepareHeavyTasks() {
-	ranges := e.scratch.traderRanges
-	for _, ids := range ranges {
-		if ids.weight <= max(e.thresholds.sharedPreparationWeight, sumWeights(ranges)/countWorkers()) {
-			return
-		}
-		e.scratch.traderTasks[ids.index].bodies.prepareAll(e)
+// listHeavyTasks returns the tasks that would finish last unless all workers prepared their operations.
+func (e *Exchange) listHeavyTasks() []*traderTask {
+	ranges, count := e.scratch.traderRanges, 0
+	for maxWeight := max(e.thresholds.sharedPreparationWeight, sumWeights(ranges)/countWorkers()); count < len(ranges) && ranges[count].weight > maxWeight; {
+		count++
 	}
+	return e.scratch.tasksByWeight[:count]
 }
 
 // runAuctions routes the book changes, and runs step 2 for each instrument whose changes are new.
@@ -193,7 +201,7 @@ func (e *Exchange) runAuctions() {
 	scratch.isBookStale = resizeZeroed(scratch.isBookStale, len(e.instruments))
 	for id := range scratch.isBookStale {
 		// A sweep depends on the other books.
-		scratch.isBookStale[id] = e.isAuctionDue(id) || scratch.auctions[id].isSweep
+		scratch.isBookStale[id] = !e.batch.hasRunAuctions || scratch.auctions[id].isSweep
 	}
 	var outboxes []outbox[bookChange]
 	var withdrawals []outbox[uint32]
@@ -204,6 +212,7 @@ func (e *Exchange) runAuctions() {
 			outboxes = append(outboxes, task.bookChanges.getSpan(newSpan(start, min(start+outboxMessages, count))))
 		}
 	}
+	e.batch.hasRunAuctions = true
 	scratch.withdrawals.route(len(e.instruments), withdrawals, nil)
 	scratch.changes.route(len(e.instruments), outboxes, scratch.isBookStale)
 	weights := slices.Clone(scratch.changes.counts)
@@ -268,10 +277,17 @@ func (e *Exchange) encodeSections() {
 
 // checkAssetSums returns an error unless each asset's postings sum to zero.
 func (e *Exchange) checkAssetSums() error {
+	checksum := int64(0)
+	for _, task := range e.getTraderTasks() {
+		checksum += task.postingChecksum
+	}
+	if checksum == 0 {
+		return nil
+	}
 	sums := make([]int64, len(e.assets))
 	for _, task := range e.getTraderTasks() {
-		for asset, sum := range task.assetSums {
-			sums[asset] += sum
+		for _, posted := range task.postings {
+			sums[e.traders[posted.trader].balances.holdings[posted.holding].key.asset()] += posted.delta
 		}
 	}
 	if asset := slices.IndexFunc(sums, func(sum int64) bool { return sum != 0 }); asset >= 0 {

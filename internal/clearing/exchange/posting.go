@@ -83,9 +83,9 @@ type postingState struct {
 	fees     []feeSum
 	// createdHoldingOwners has one element for each holding that the step created.
 	createdHoldingOwners []protocol.TraderID
-	// assetSums is the sum of the postings of each asset.
-	assetSums []int64
-	violation error
+	// postingChecksum sums each posting times an odd, pseudorandom factor of its asset.
+	postingChecksum int64
+	violation       error
 
 	// Commit sets these changes of the number of non-zero balances and of other tasks' sponsorships.
 	addedBalanceCount  int
@@ -121,8 +121,7 @@ func (t *traderTask) startPosting() {
 	t.unencodedParticipants, t.registeredTraders = t.participants, e.batch.registeredTraders[firstRegistered:]
 	t.executions.reset(e.scratch.executions.getMessages(t.ids.index), t.ids, func(x *execution) protocol.TraderID { return x.trader })
 	t.movements.reset(e.scratch.movements.getMessages(t.ids.index), t.ids, func(m *movement) protocol.TraderID { return m.owner })
-	t.postings, t.fees = t.postings[:0], t.fees[:0]
-	t.assetSums = resizeZeroed(t.assetSums, len(e.assets))
+	t.postings, t.fees, t.postingChecksum = t.postings[:0], t.fees[:0], 0
 	t.encoder.reset()
 	// The order of creation reaches the snapshot, in which an issuer's holdings precede those of the other postings.
 	for _, effects := range t.effects {

@@ -107,7 +107,7 @@ func (t *traderTask) encodePostings() {
 		}
 		posting := protocol.Posting{Account: h.key.account(), Asset: h.key.asset(), Delta: changed.delta, Balance: h.balance + changed.delta}
 		t.postings = append(t.postings, netPosting{changed.delta, t.id, changed.holding, changed.sponsor})
-		t.assetSums[posting.Asset] += posting.Delta
+		t.postingChecksum += posting.Delta * int64(hashKey(uint64(posting.Asset), t.exchange.hashSeed)|1)
 		if posting.Balance < 0 && t.exchange.assets[posting.Asset].IssuerAccount != posting.Account {
 			t.violation = fmt.Errorf("account %d has balance %d of asset %d", posting.Account, posting.Balance, posting.Asset)
 		}

@@ -167,6 +167,10 @@ func (t *traderTask) applyEnvelopes(envelopes []protocol.BatchEnvelope) {
 
 // markStaleBooks sets isStale for each instrument whose changes from this task differ from those at the last call.
 func (t *traderTask) markStaleBooks(isStale []bool) {
+	if !t.exchange.batch.hasRunAuctions {
+		// Every book is stale.
+		t.routedCount = len(t.bookChanges.destinations)
+	}
 	for _, instruments := range [][]uint32{t.staleInstruments, t.bookChanges.destinations[t.routedCount:], t.withdrawals.destinations} {
 		for _, id := range instruments {
 			if id != noDestination {
