@@ -60,9 +60,9 @@ func (t *traderTask) findNewOrder(clientOrderID uint64) uint32 {
 }
 
 // crossesNewOrder reports whether request would cross a new order of its account. It may assume that request is opened.
-func (t *traderTask) crossesNewOrder(request *protocol.Order) bool {
+func (t *traderTask) crossesNewOrder(request *protocol.Order, positionHash uint32) bool {
 	if !t.newOrders.isIndexed {
-		p := t.newOrders.positions.findOrCreate(newPositionKey(uint32(request.Account), request.Instrument))
+		p := t.newOrders.positions.findOrCreate(newPositionKey(uint32(request.Account), request.Instrument), positionHash)
 		if p.addPrice(request.Side, request.Price); !p.mayCross(request) {
 			return false
 		}

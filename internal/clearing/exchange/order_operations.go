@@ -59,7 +59,7 @@ func (t *traderTask) checkOrder(operation *preparedOperation, replaced *order) p
 		t.usage.restingAllowance == 0 && request.TimeInForce != protocol.OneBatch,
 		operation.isOverBalanceLimit:
 		return protocol.ResultLimitExceeded
-	case (operation.hasConflict && orders.crossesOwnOrder(request)) || t.crossesNewOrder(request):
+	case (operation.hasConflict && orders.crossesOwnOrder(request)) || t.crossesNewOrder(request, operation.positionHash):
 		return protocol.ResultSelfTrade
 	case available < operation.reservation:
 		return protocol.ResultInsufficientFunds

@@ -60,12 +60,16 @@ func (t *positionTable) reset(positionCount int) {
 	}
 }
 
-func (t *positionTable) locate(key positionKey) int {
-	return int(hashKey(uint64(key), t.seed)>>24) & (len(t.entries) - 1)
+// hash is the same in every table of an Exchange.
+func (t *positionTable) hash(key positionKey) uint32 {
+	return uint32(hashKey(uint64(key), t.seed) >> 32)
 }
 
-// probe returns the index of key or of an unused entry. index must be the result of locate.
-func (t *positionTable) probe(key positionKey, index int) int {
+func (t *positionTable) locate(hash uint32) int { return int(hash) & (len(t.entries) - 1) }
+
+// probe returns the index of key or of an unused entry.
+func (t *positionTable) probe(key positionKey, hash uint32) int {
+	index := t.locate(hash)
 	// One test for both conditions saves an unpredictable branch.
 	for min(t.entries[index].key^key, t.entries[index].key) != 0 {
 		index = (index + 1) & (len(t.entries) - 1)
@@ -75,14 +79,14 @@ func (t *positionTable) probe(key positionKey, index int) int {
 
 // find returns an unused position if key is absent.
 func (t *positionTable) find(key positionKey) *position {
-	return &t.entries[t.probe(key, t.locate(key))]
+	return &t.entries[t.probe(key, t.hash(key))]
 }
 
-func (t *positionTable) findOrCreate(key positionKey) *position {
+func (t *positionTable) findOrCreate(key positionKey, hash uint32) *position {
 	if 2*int(t.count+1) > len(t.entries) {
 		t.grow()
 	}
-	p := t.find(key)
+	p := &t.entries[t.probe(key, hash)]
 	t.count, p.key = t.count+1-int32(p.key>>63), key
 	return p
 }
@@ -99,7 +103,7 @@ func (t *positionTable) grow() {
 
 // setHead changes the first slot of a list. It removes a position whose lists are both empty.
 func (t *positionTable) setHead(key positionKey, side protocol.Side, head uint32) {
-	gap, mask := t.probe(key, t.locate(key)), len(t.entries)-1
+	gap, mask := t.probe(key, t.hash(key)), len(t.entries)-1
 	p := &t.entries[gap]
 	if p.heads[side] = head; head != 0 {
 		return
@@ -108,7 +112,7 @@ func (t *positionTable) setHead(key positionKey, side protocol.Side, head uint32
 		return
 	}
 	for next := (gap + 1) & mask; t.entries[next].key != 0; next = (next + 1) & mask {
-		if (next-t.locate(t.entries[next].key))&mask >= (next-gap)&mask {
+		if (next-t.locate(t.hash(t.entries[next].key)))&mask >= (next-gap)&mask {
 			t.entries[gap], gap = t.entries[next], next
 		}
 	}

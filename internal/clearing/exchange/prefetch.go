@@ -9,7 +9,8 @@ import (
 // indirection, so that the misses of a level overlap. They modify no state.
 
 const (
-	prefetchGroupSize = 64
+	prefetchGroupSize         = 64
+	operationPrefetchDistance = 6
 	// bookGroupSize changes have about prefetchGroupSize removals.
 	bookGroupSize = 4 * prefetchGroupSize
 	// maxElementsPerAccess is the density at which streaming a whole list costs about as much as one miss per access.
@@ -43,14 +44,18 @@ func (t *trader) prefetchRemoval(slot uint32) {
 		memory.Prefetch(&t.orders.byFilter.links[slot])
 		t.orders.byFilter.prefetchHead(o)
 	}
-	t.orders.positions.prefetch(o.getPositionKey())
+	t.orders.positions.prefetch(t.orders.positions.hash(o.getPositionKey()))
 	// Substituting slot for a missing neighbor saves an unpredictable branch.
 	for _, neighbor := range [...]uint32{o.previous, o.sibling} {
 		memory.Prefetch(&t.orders.slots[neighbor+slot&uint32((int64(neighbor)-1)>>63)].heapLinks)
 	}
 }
 
-func (t *positionTable) prefetch(key positionKey) { memory.Prefetch(&t.entries[t.locate(key)]) }
+// prefetch covers two entries, because a removal and many probes read the second.
+func (t *positionTable) prefetch(hash uint32) {
+	memory.Prefetch(&t.entries[t.locate(hash)])
+	memory.Prefetch(&t.entries[t.locate(hash+1)])
+}
 
 // prefetchHead covers the only table that can be as large as the number of orders.
 func (x *filterIndex) prefetchHead(o *order) {
@@ -93,13 +98,22 @@ func prefetchPlacements(placements []placement) {
 		if p.clientOrderID <= orders.maxOrderID {
 			orders.byClientOrderID.prefetch(p.clientOrderID)
 		}
-		p.positionIndex = uint32(orders.positions.locate(p.positionKey))
-		memory.Prefetch(&orders.positions.entries[p.positionIndex])
+		p.positionHash = orders.positions.hash(p.positionKey)
+		orders.positions.prefetch(p.positionHash)
 	}
 	for i := range placements {
 		p := &placements[i]
 		p.guessedHolding = p.sender.balances.byKey.guess(uint64(p.holdingKey))
 		memory.Prefetch(&p.sender.balances.holdings[p.guessedHolding])
+	}
+}
+
+// prefetchOrderCheck prefetches what checkOrder touches. The fields of operation may be undefined.
+func (t *traderTask) prefetchOrderCheck(operation *preparedOperation) {
+	positions, holdings := &t.newOrders.positions, t.trader.balances.holdings
+	memory.Prefetch(&positions.entries[positions.locate(operation.positionHash)])
+	if t.bodies.isPrepared {
+		memory.Prefetch(&holdings[min(int(operation.holding), len(holdings)-1)])
 	}
 }
 
@@ -195,7 +209,7 @@ func (e *Exchange) prefetchInsertions(group []ownedOrder) {
 			memory.Prefetch(&owner.balances.holdings[o.holding])
 			memory.Prefetch(&e.instruments[o.instrument])
 			owner.orders.byClientOrderID.prefetch(o.clientOrderID)
-			if owner.orders.positions.prefetch(o.getPositionKey()); owner.orders.byFilter != nil {
+			if owner.orders.positions.prefetch(owner.orders.positions.hash(o.getPositionKey())); owner.orders.byFilter != nil {
 				owner.orders.byFilter.prefetchHead(&o.order)
 			}
 			if i == 0 || o.trader != group[i-1].trader {

@@ -17,9 +17,9 @@ type preparedOperation struct {
 	encoded span
 
 	// The following fields describe order. The others are set only if code, its first failed check, is ResultOK.
-	reservation int64
-	holding     uint32
-	code        protocol.ResultCode
+	reservation           int64
+	holding, positionHash uint32
+	code                  protocol.ResultCode
 	// hasConflict is set if an order that was open at the start of the batch has the same ID or may cross it.
 	hasConflict, isOverBalanceLimit bool
 
@@ -35,7 +35,7 @@ type placement struct {
 	senderID      protocol.TraderID
 	index         uint32
 	// prefetchPlacements sets these.
-	guessedHolding, positionIndex uint32
+	guessedHolding, positionHash uint32
 }
 
 // bodyGroup holds the operations of some envelopes. Preparing it only reads the exchange, so any worker may do it.
@@ -140,7 +140,8 @@ func (o *preparedOperation) readState(e *Exchange, p *placement) {
 		return
 	}
 	o.reservation = instrument.computeReservation(request.Side, request.Price, request.Quantity, 0, e.batch.header.Batch)
-	o.hasConflict = orders.find(request.ClientOrderID) != 0 || orders.positions.entries[orders.positions.probe(p.positionKey, int(p.positionIndex))].mayCross(request)
+	o.positionHash = p.positionHash
+	o.hasConflict = orders.find(request.ClientOrderID) != 0 || orders.positions.entries[orders.positions.probe(p.positionKey, p.positionHash)].mayCross(request)
 	o.isOverBalanceLimit = e.isAtBalanceLimit(p.senderID) && balances.getBalance(request.Account, instrument.reservedAsset(request.Side.Opposite())) == 0
 }
 

@@ -23,7 +23,7 @@ func (s *orderSet) crossesOwnOrder(request *protocol.Order) bool {
 
 func (s *orderSet) pushHeap(slot uint32) {
 	o := &s.slots[slot]
-	p := s.positions.findOrCreate(o.getPositionKey())
+	p := s.positions.findOrCreate(o.getPositionKey(), s.positions.hash(o.getPositionKey()))
 	s.setLink(slot, &o.sibling, p.heads[o.side])
 	p.heads[o.side] = slot
 	p.addPrice(o.side, o.price)

@@ -203,6 +203,9 @@ func (t *traderTask) applyBody(operations []preparedOperation, envelope *protoco
 	}
 	firstResult := len(t.results)
 	for index := range operations {
+		if upcoming := index + operationPrefetchDistance; upcoming < cap(operations) && t.participant.weight > groupWeight {
+			t.prefetchOrderCheck(&operations[:upcoming+1][upcoming])
+		}
 		var code protocol.ResultCode
 		switch operation := &operations[index]; operation.kind {
 		case protocol.OperationPlaceOrder:
