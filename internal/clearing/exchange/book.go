@@ -158,13 +158,26 @@ func (s *bookSide) addLevels(ranks []int64) {
 	s.levels = merged
 }
 
-func (s *bookSide) removeEmptyLevels() {
+// removeEmptyLevels may instead make them new levels of batch, if its changes are many enough to refill them.
+func (s *bookSide) removeEmptyLevels(batch uint64, changeCount int) {
 	if s.lowestEmptyRank == math.MaxInt64 {
 		return
 	}
 	start := s.searchLevel(s.lowestEmptyRank)
-	kept := slices.DeleteFunc(s.levels[start:], func(l level) bool { return l.quantity == 0 })
-	s.levels, s.lowestEmptyRank = s.levels[:start+len(kept)], math.MaxInt64
+	if len(s.levels)-start < changeCount {
+		for i := start; i < len(s.levels); i++ {
+			if s.levels[i].quantity == 0 {
+				s.levels[i].createdBatch = batch
+			}
+		}
+		return
+	}
+	end := start
+	for i := start; i < len(s.levels); i++ {
+		s.levels[end] = s.levels[i]
+		end -= int(-s.levels[i].quantity >> 63) // The shift replaces an unpredictable branch.
+	}
+	s.levels, s.lowestEmptyRank = s.levels[:end], math.MaxInt64
 }
 
 // appendBestLevels appends, best first, at most maxCount levels whose rank is at least minRank.
@@ -181,13 +194,12 @@ func (b *book) appendBestLevels(levels []protocol.Level, side protocol.Side, min
 
 // allocateEntry returns the entry that was freed last, or a new one.
 func (b *book) allocateEntry() uint32 {
-	const prefetchDistance = 12
 	last := len(b.freeEntries) - 1
 	if last < 0 {
 		b.entries = append(b.entries, bookEntry{})
 		return uint32(len(b.entries) - 1)
 	}
-	memory.Prefetch(&b.entries[b.freeEntries[max(0, last-prefetchDistance)]].next)
+	memory.Prefetch(&b.entries[b.freeEntries[max(0, last-entryPrefetchDistance)]].next)
 	index := b.freeEntries[last]
 	b.freeEntries = b.freeEntries[:last]
 	return index

@@ -103,8 +103,8 @@ func (t *bookTask) clearBook(id protocol.InstrumentID, changes []bookChange) {
 	e := t.exchange
 	b, output := &e.books[id], &e.scratch.auctions[id]
 	firstSaved, firstInserted := len(t.savedEntries), len(t.insertedOrders)
-	b.sides[protocol.SideBuy].removeEmptyLevels()
-	b.sides[protocol.SideSell].removeEmptyLevels()
+	b.sides[protocol.SideBuy].removeEmptyLevels(t.levels.batch, len(changes))
+	b.sides[protocol.SideSell].removeEmptyLevels(t.levels.batch, len(changes))
 	t.removeEntries(b, e.scratch.withdrawals.getMessages(int(id)))
 	t.applyChanges(b, changes)
 

@@ -3,6 +3,7 @@ package exchange
 import (
 	"slices"
 
+	"kiwara.example/kiwara/internal/platform/memory"
 	"kiwara.example/kiwara/internal/protocol"
 )
 
@@ -46,7 +47,10 @@ func (t *bookTask) encodeExecutions(id protocol.InstrumentID) outbox[execution] 
 	b, instrument := &e.books[id], &e.instruments[id]
 	var x *execution
 	fill, fillCount := protocol.Fill{Instrument: id, Price: b.referencePrice}, 0
-	for _, executed := range slices.Backward(t.executedEntries) {
+	for i, executed := range slices.Backward(t.executedEntries) {
+		if i >= entryPrefetchDistance {
+			memory.Prefetch(&b.entries[t.executedEntries[i-entryPrefetchDistance].index].next)
+		}
 		entry := &b.entries[executed.index]
 		isLasting := !entry.isOneBatch && (executed.remaining > 0 || entry.batch != e.batch.header.Batch)
 		if paidAsset := instrument.reservedAsset(entry.side); x == nil || isLasting || !x.canMerge(entry.account, paidAsset) {

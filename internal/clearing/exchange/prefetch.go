@@ -11,6 +11,7 @@ import (
 const (
 	prefetchGroupSize         = 64
 	operationPrefetchDistance = 6
+	entryPrefetchDistance     = 12
 	// bookGroupSize changes have about prefetchGroupSize removals.
 	bookGroupSize = 4 * prefetchGroupSize
 	// maxElementsPerAccess is the density at which streaming a whole list costs about as much as one miss per access.
