@@ -37,6 +37,7 @@ func TestProofsVerifyExactlyTheirLeaves(t *testing.T) {
 		hashes := newHashes(count)
 		tree, root := merkle.NewTree(hashes), computeRecursiveRoot(hashes)
 		require.Equal(t, root, tree.Root())
+		require.Equal(t, root, merkle.ReduceToRoot(slices.Clone(hashes)))
 
 		indexes := slices.Sorted(slices.Values(random.Perm(count)[:1+random.IntN(count)]))
 		var leaves []merkle.Leaf

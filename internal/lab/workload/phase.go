@@ -47,10 +47,15 @@ func (p Phase) ApplyBurst(offset time.Duration) time.Duration {
 // the start of the run.
 func (w *Workload) DriftFactor(elapsed time.Duration) float64 {
 	var exponent float64
-	for _, phase := range w.Phases {
+	for i := range w.Phases {
+		phase := &w.Phases[i]
 		withinPhase := min(elapsed, phase.Duration())
-		exponent += math.Log1p(phase.PriceDriftBPS/10_000) * withinPhase.Seconds()
-		elapsed -= withinPhase
+		if elapsed -= withinPhase; phase.PriceDriftBPS != 0 {
+			exponent += math.Log1p(phase.PriceDriftBPS/10_000) * withinPhase.Seconds()
+		}
+	}
+	if exponent == 0 {
+		return 1
 	}
 	return min(math.Exp(exponent), maxDriftFactor)
 }

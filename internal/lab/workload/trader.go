@@ -40,7 +40,7 @@ type Trader struct {
 	orderCount   uint64
 
 	// openOrders has the orders that were seen to rest, and not yet to close.
-	openOrders map[uint64]bookSide
+	openOrders openOrders
 	// cancelQueue has the IDs of openOrders, oldest first, except those with a
 	// cancel in flight. It may also have the IDs of closed orders.
 	cancelQueue []uint64
@@ -50,8 +50,9 @@ type Trader struct {
 
 // NewTrader returns the trader with the given ID, without open orders.
 func (p *Population) NewTrader(id protocol.TraderID) *Trader {
-	t := &Trader{population: p, isMaker: p.IsMarketMaker(id), openOrders: map[uint64]bookSide{}}
+	t := &Trader{population: p, isMaker: p.IsMarketMaker(id)}
 	t.firstAccount, t.accountCount = p.AccountRange(id)
+	t.openOrders = newOpenOrders(t.accountCount)
 	t.source.Seed(p.workload.Seed, uint64(id))
 	t.random = *rand.New(&t.source)
 	return t
@@ -77,9 +78,9 @@ func (t *Trader) ChooseOperation(arrival Arrival) protocol.Operation {
 func (t *Trader) HandleResult(operation *protocol.Operation, result protocol.ResultCode) {
 	switch order := &operation.Order; {
 	case operation.Kind == protocol.OperationCancelOrder:
-		delete(t.openOrders, operation.TargetOrderID)
+		t.openOrders.removeOrder(operation.TargetOrderID)
 	case result == protocol.ResultOK && order.TimeInForce == protocol.GoodTillCancelled:
-		t.openOrders[order.ClientOrderID] = bookSide{order.Instrument, order.Side}
+		t.openOrders.addOrder(openOrder{order.ClientOrderID, bookSide{order.Instrument, order.Side}})
 		t.cancelQueue = append(t.cancelQueue, order.ClientOrderID)
 	}
 }
@@ -93,8 +94,8 @@ func (t *Trader) HandleFailure(operation *protocol.Operation) {
 
 // HandleFill reports one of t's fills.
 func (t *Trader) HandleFill(fill *protocol.Fill) {
-	if book, isOpen := t.openOrders[fill.ClientOrderID]; isOpen && fill.Remaining == 0 {
-		delete(t.openOrders, fill.ClientOrderID)
+	if book, isOpen := t.openOrders.findBook(fill.ClientOrderID); isOpen && fill.Remaining == 0 {
+		t.openOrders.removeOrder(fill.ClientOrderID)
 		t.requote, t.hasRequote = book, true
 	}
 }
@@ -102,7 +103,7 @@ func (t *Trader) HandleFill(fill *protocol.Fill) {
 func (t *Trader) takeCancelTarget() (orderID uint64, found bool) {
 	for len(t.cancelQueue) > 0 && !found {
 		orderID, t.cancelQueue = t.cancelQueue[0], t.cancelQueue[1:]
-		t.requote, found = t.openOrders[orderID]
+		t.requote, found = t.openOrders.findBook(orderID)
 	}
 	t.hasRequote = found
 	return orderID, found
@@ -164,7 +165,9 @@ func (p *Population) IsMarketable(order *protocol.Order, at time.Duration) bool 
 }
 
 func (t *Trader) chooseBook(chosen action) (account protocol.AccountID, book bookSide) {
-	book.instrument = protocol.InstrumentID(t.population.Instruments.Sample(&t.random))
+	if fraction := t.random.Float64(); t.isMaker || chosen == actionHotTake {
+		book.instrument = protocol.InstrumentID(t.population.Instruments.Quantile(fraction))
+	}
 	account = t.firstAccount + protocol.AccountID(t.random.IntN(t.accountCount))
 	hasDedicatedAccounts := t.accountCount >= maxAccountsPerMaker
 	switch {

@@ -90,7 +90,9 @@ func (r *marketRun) clearBatch(t *testing.T, operations []protocol.Operation) {
 	}
 	openOrderCount := 0
 	for _, trader := range r.traders {
-		openOrderCount += len(trader.openOrders)
+		for _, order := range trader.openOrders.slots {
+			openOrderCount += int(min(order.id, 1))
+		}
 	}
 	r.openOrderCounts, r.input = append(r.openOrderCounts, openOrderCount), protocol.BatchInput{Batch: r.input.Batch + 1}
 }
