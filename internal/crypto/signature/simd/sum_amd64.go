@@ -28,8 +28,8 @@ type wordTerm struct {
 // different bits of the same term, so each has its own buckets and none conflict.
 // Its vector fields come first to keep their alignment.
 type bucketSummer struct {
-	sum, bucket, runningSum point
-	addend                  cachedPoint
+	sum, bucket point
+	addend      cachedPoint
 	// buckets[digit*LaneCount+lane] is the sum of the points with that digit. Digit 0 is never read.
 	buckets [(1<<(maxWindowBits-1) + 1) * maxLanes]row
 }
@@ -142,12 +142,12 @@ func (s *bucketSummer) addToBuckets(terms []wordTerm, bias uint64, bit, width ui
 
 // addWeightedBuckets adds each of buckets times its digit to s.sum.
 func (s *bucketSummer) addWeightedBuckets(buckets []row) {
-	s.runningSum.setIdentity()
 	for start := len(buckets) - LaneCount; start > 0; start -= LaneCount {
-		loadRows(&s.bucket.x, buckets[start:], 1)
+		// s.addend is the sum of the higher buckets.
+		if loadRows(&s.bucket.x, buckets[start:], 1); start < len(buckets)-LaneCount {
+			s.bucket.add(&s.addend)
+		}
 		s.bucket.toCached(&s.addend)
-		s.runningSum.add(&s.addend)
-		s.runningSum.toCached(&s.addend)
 		s.sum.add(&s.addend)
 	}
 }
