@@ -48,8 +48,14 @@ func (s *set[Value]) matchTag(tag uint64) uint64 {
 	return (difference - lowBits) &^ difference & (lowBits << 7)
 }
 
-// Prefetch starts to load the value of key into the processor's cache.
-func (c *Cache[Value]) Prefetch(key *[32]byte) {
+// PrefetchSet starts to load what PrefetchValue reads into the processor's cache.
+func (c *Cache[Value]) PrefetchSet(key *[32]byte) {
+	set, _ := c.findSet(key)
+	memory.PrefetchValue(set)
+}
+
+// PrefetchValue starts to load the value of key.
+func (c *Cache[Value]) PrefetchValue(key *[32]byte) {
 	set, tag := c.findSet(key)
 	if matches := set.matchTag(tag); matches != 0 {
 		memory.PrefetchValue(set.entries[bits.TrailingZeros64(matches)/8].Load())

@@ -11,7 +11,7 @@ func TestFullCacheKeepsItsNewestKeysAndConfusesNone(t *testing.T) {
 	var cache Cache[int]
 	newKey := func(index int) *[32]byte { return &[32]byte{byte(index), byte(index >> 8), byte(index >> 16)} }
 	for index := range keyCount {
-		cache.Prefetch(newKey(index))
+		cache.PrefetchValue(newKey(index))
 		cache.Put(newKey(index), index)
 	}
 	foundCount := 0

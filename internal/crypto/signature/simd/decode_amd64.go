@@ -24,29 +24,33 @@ var decoderPool = sync.Pool{New: func() any { return newAligned[decoder]() }}
 func DecodePoints(points []Point) {
 	d := decoderPool.Get().(*decoder)
 	defer decoderPool.Put(d)
-	selected := make([]*Point, 0, len(points))
+	keys, others := make([]*Point, 0, len(points)), make([]*Point, 0, len(points))
 	for i := range points {
 		if points[i].IsRecurring {
-			keyCache.Prefetch(&points[i].Encoding)
+			keyCache.PrefetchSet(&points[i].Encoding)
+			keys = append(keys, &points[i])
 		} else {
-			selected = append(selected, &points[i])
+			others = append(others, &points[i])
 		}
 	}
-	for group := range slices.Chunk(selected, interleavedCount*LaneCount) {
+	// The keys' cache misses overlap the square roots.
+	unfetched := keys
+	for group := range slices.Chunk(others, interleavedCount*LaneCount) {
+		for range min(len(group)+1, len(unfetched)) {
+			keyCache.PrefetchValue(&unfetched[0].Encoding)
+			unfetched = unfetched[1:]
+		}
 		d.decodeGroup(group)
 	}
-	selected = selected[:0]
-	for i := range points {
-		if key := &points[i]; key.IsRecurring {
-			key.multiples = keyCache.Get(&key.Encoding)
-			if key.IsValid = key.multiples != nil; !key.IsValid {
-				selected = append(selected, key)
-			}
-		}
+	for missing := range slices.Chunk(slices.DeleteFunc(keys, (*Point).loadMultiples), LaneCount) {
+		d.expandKeys(missing)
 	}
-	for keys := range slices.Chunk(selected, LaneCount) {
-		d.expandKeys(keys)
-	}
+}
+
+func (p *Point) loadMultiples() (isCached bool) {
+	p.multiples = keyCache.Get(&p.Encoding)
+	p.IsValid = p.multiples != nil
+	return p.IsValid
 }
 
 func (d *decoder) decodeGroup(points []*Point) {
