@@ -2,6 +2,7 @@ package verdict
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"sort"
 
@@ -40,8 +41,16 @@ type nonceRun struct {
 // increasing nonces, which highestNonces shows to be new without a search.
 type nonceTable struct {
 	runs []nonceRun
-	// highestNonces is, per trader, at least every nonce in runs.
-	highestNonces []uint64
+	// highestNonces has each trader's highest nonce in the older and the newer generation of runs.
+	// So one nonce that is too high makes the trader's others need a search only until it expires.
+	highestNonces [][2]uint64
+	// newerBatch is the first batch of the newer generation.
+	newerBatch uint64
+}
+
+// getHighestNonce returns at least every nonce of trader in t.runs.
+func (t *nonceTable) getHighestNonce(trader protocol.TraderID) uint64 {
+	return max(t.highestNonces[trader][0], t.highestNonces[trader][1])
 }
 
 // nonceSearch looks up nonces in increasing (trader, nonce) order. Each search of a run continues from the
@@ -50,20 +59,29 @@ type nonceSearch struct {
 	table *nonceTable
 	// offsets has, for each run, the count of entries that precede the last nonce searched in it.
 	offsets []int
+	// No run has a nonce of trader from the last one searched up to, but not including, nextNonce.
+	trader    protocol.TraderID
+	nextNonce uint64
 }
 
-func (t *nonceTable) newSearch() nonceSearch { return nonceSearch{t, make([]int, len(t.runs))} }
+func (t *nonceTable) newSearch() nonceSearch {
+	return nonceSearch{table: t, offsets: make([]int, len(t.runs))}
+}
 
 // find returns the earlier verdict of the envelope with id, whose Code is 0 if
 // there is none, and whether an unexpired envelope holds its nonce at batch.
-func (s nonceSearch) find(trader protocol.TraderID, nonce uint64, id *protocol.Hash, batch uint64) (verdict protocol.Verdict, used bool) {
-	if int(trader) >= len(s.table.highestNonces) || nonce > s.table.highestNonces[trader] {
+func (s *nonceSearch) find(trader protocol.TraderID, nonce uint64, id *protocol.Hash, batch uint64) (verdict protocol.Verdict, used bool) {
+	if int(trader) >= len(s.table.highestNonces) || nonce > s.table.getHighestNonce(trader) || trader == s.trader && nonce < s.nextNonce {
 		return verdict, false
 	}
+	s.trader, s.nextNonce = trader, math.MaxUint64
 	for index, mayBeEarlier := len(s.offsets)-1, true; index >= 0 && mayBeEarlier; index-- {
 		run := &s.table.runs[index]
 		start := run.skipEntries(s.offsets[index], func(e *nonceEntry) bool { return e.compare(trader, nonce) < 0 })
 		s.offsets[index], mayBeEarlier = start, run.mayBeEarlier(start, trader, nonce)
+		if start < len(run.entries) && run.entries[start].trader == trader {
+			s.nextNonce = min(s.nextNonce, run.entries[start].nonce)
+		}
 		entries := run.entries[start:run.skipEntries(start, func(e *nonceEntry) bool { return e.compare(trader, nonce) == 0 })]
 		if len(entries) == 0 || run.batch+uint64(entries[0].lifetime) < batch {
 			continue
@@ -102,11 +120,17 @@ func (t *nonceTable) add(batch uint64, entries []nonceEntry) {
 		return
 	}
 	if missing := int(entries[len(entries)-1].trader) + 1 - len(t.highestNonces); missing > 0 {
-		t.highestNonces = append(t.highestNonces, make([]uint64, missing)...)
+		t.highestNonces = append(t.highestNonces, make([][2]uint64, missing)...)
+	}
+	if len(t.runs) == 0 || t.runs[0].batch >= t.newerBatch {
+		for trader, highest := range t.highestNonces {
+			t.highestNonces[trader] = [2]uint64{highest[1]}
+		}
+		t.newerBatch = batch
 	}
 	run := nonceRun{batch: batch, entries: entries, earlierHighestNonces: make([]uint64, len(entries))}
 	for i := range entries {
-		run.earlierHighestNonces[i] = t.highestNonces[entries[i].trader]
+		run.earlierHighestNonces[i] = t.getHighestNonce(entries[i].trader)
 	}
 	for len(entries) > 0 {
 		first, count := &entries[0], 1
@@ -117,7 +141,7 @@ func (t *nonceTable) add(batch uint64, entries []nonceEntry) {
 			entries[i].lifetime = first.lifetime
 		}
 		run.maxLifetime = max(run.maxLifetime, first.lifetime)
-		t.highestNonces[first.trader] = max(t.highestNonces[first.trader], first.nonce)
+		t.highestNonces[first.trader][1] = max(t.highestNonces[first.trader][1], first.nonce)
 		entries = entries[count:]
 	}
 	t.runs = append(t.runs, run)
