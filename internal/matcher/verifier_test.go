@@ -8,6 +8,7 @@ import (
 	"kiwara.example/kiwara/internal/matcher/certify"
 	"kiwara.example/kiwara/internal/matcher/chunks"
 	"kiwara.example/kiwara/internal/matcher/peers"
+	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/node/nodetest"
 	"kiwara.example/kiwara/internal/protocol"
 )
@@ -31,16 +32,29 @@ func (c *testCluster) requireSignatureVerdicts() {
 	}
 }
 
-func TestMatchersAdoptEachOthersSignatureChecks(t *testing.T) {
-	t.Parallel()
-	c := newTestCluster(t)
+func (c *testCluster) requireAdoptionRatio(matcherCount int, expected float64) {
 	c.requireSignatureVerdicts()
 	var adoptedCount, verifiedCount uint64
-	for index := range c.matchers {
+	for index := range matcherCount {
 		adoptedCount += c.getCounter(index, "adopted_signatures")
 		verifiedCount += c.getCounter(index, "verified_signatures")
 	}
-	require.InDelta(t, 4.0/3, float64(adoptedCount)/float64(verifiedCount), 0.001)
+	require.InDelta(c.t, expected, float64(adoptedCount)/float64(verifiedCount), 0.001)
+}
+
+func TestMatchersAdoptEachOthersSignatureChecks(t *testing.T) {
+	t.Parallel()
+	newTestCluster(t).requireAdoptionRatio(7, 4.0/3)
+}
+
+func TestAMatcherThatFetchesItsChunksAdoptsTheSignatureChecks(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t)
+	c.dropPackets(func(packet *nodetest.Packet) bool {
+		return packet.Kind == node.KindChunk && packet.From.Role == node.RoleGateway && isMatcherIn(packet.To, 3)
+	})
+	c.requireSignatureVerdicts()
+	require.NotZero(t, c.getCounter(3, "adopted_signatures"))
 }
 
 func TestRestartReusesTheStoredSignatureChecks(t *testing.T) {
@@ -74,11 +88,5 @@ func TestTheMatchersThatRemainShareTheSignatureChecks(t *testing.T) {
 	t.Parallel()
 	c := newTestCluster(t)
 	c.stopMatchers(5, 6)
-	c.requireSignatureVerdicts()
-	var adoptedCount, verifiedCount uint64
-	for index := range 5 {
-		adoptedCount += c.getCounter(index, "adopted_signatures")
-		verifiedCount += c.getCounter(index, "verified_signatures")
-	}
-	require.InDelta(t, 2.0/3, float64(adoptedCount)/float64(verifiedCount), 0.001)
+	c.requireAdoptionRatio(5, 2.0/3)
 }

@@ -47,7 +47,7 @@ func (k PublicKey) MarkFrequent() {
 
 // isValidByTable reports whether the key has a table, and the commitment is the canonical
 // encoding of sB - kA. That implies validity, and holds for the signatures of a correct signer.
-func (e *equation) isValidByTable() bool {
+func (e equation) isValidByTable() bool {
 	frequentKeys.RLock()
 	key := frequentKeys.byKey[e.item.Key]
 	frequentKeys.RUnlock()

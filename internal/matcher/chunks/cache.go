@@ -144,7 +144,7 @@ func (c *Cache) acceptChunk(chunk decodedChunk, supplier int) {
 		handle = c.addHandle(reference)
 	}
 	if handle != nil {
-		c.fillHandle(handle, chunk, supplier == sequencer.FromGateway)
+		c.fillHandle(handle, chunk, supplier == sequencer.FromGateway || !c.callbacks.IsCatchingUp())
 	}
 }
 
@@ -153,7 +153,7 @@ func (c *Cache) addHandle(reference sequencer.Reference) *Handle {
 	return c.handles[reference.Digest]
 }
 
-func (c *Cache) fillHandle(handle *Handle, chunk decodedChunk, isFromGateway bool) {
+func (c *Cache) fillHandle(handle *Handle, chunk decodedChunk, isRecent bool) {
 	if handle.isLoaded {
 		return
 	}
@@ -165,7 +165,7 @@ func (c *Cache) fillHandle(handle *Handle, chunk decodedChunk, isFromGateway boo
 	switch {
 	case chunk.checked != nil:
 		onChecked(chunk.checked)
-	case isFromGateway:
+	case isRecent:
 		c.verifier.verifyShared(chunk.Chunk, onChecked)
 	default:
 		c.verifier.verifyStored(chunk.Chunk, onChecked)

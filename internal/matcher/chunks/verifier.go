@@ -60,7 +60,7 @@ func DecodeSignatureCheck(data []byte) (SignatureCheck, error) {
 
 // Verifier divides the verification of envelope signatures among the matchers.
 //
-// A chunk's digest assigns it to f + 1 connected matchers, which verify it and broadcast a
+// A chunk's digest assigns it to f + 1 connected matchers, which verify it and send a
 // SignatureCheck. The others adopt f + 1 identical checks, because one of them
 // is from a correct matcher. They verify the chunk themselves after a timeout,
 // or at once if checks disagree or an assigned matcher has stopped sending them. So
@@ -110,8 +110,7 @@ type waitingChunk struct {
 	proposedAt time.Duration
 }
 
-// verifyShared calls onChecked for a chunk that every matcher is receiving
-// from its gateway.
+// verifyShared calls onChecked for a chunk that every matcher receives at about this time.
 func (v *Verifier) verifyShared(chunk *protocol.Chunk, onChecked checkCallback) {
 	assigned := v.listAssigned(chunk.Digest)
 	isSilent := func(peer int) bool { return v.checks[peer].isSilent }
@@ -140,7 +139,7 @@ func (v *Verifier) listAssigned(chunk protocol.Hash) []int {
 }
 
 // verifyLocally calls onChecked without waiting for any peer.
-func (v *Verifier) verifyLocally(chunk *protocol.Chunk, onChecked checkCallback, shouldBroadcast bool) {
+func (v *Verifier) verifyLocally(chunk *protocol.Chunk, onChecked checkCallback, shouldSend bool) {
 	v.environment.Metrics().AddCounter("verified_signatures", uint64(len(chunk.Envelopes)))
 	var checked *verdict.CheckedChunk
 	startedAt := v.environment.Now()
@@ -148,10 +147,20 @@ func (v *Verifier) verifyLocally(chunk *protocol.Chunk, onChecked checkCallback,
 		v.localLatency = max(v.environment.Now()-startedAt, v.localLatency-v.localLatency/latencyDecaySamples)
 		check := SignatureCheck{chunk.Digest, checked.ListInvalidSignatures()}.Encode()
 		v.store.PutCheck(chunk.Digest, check)
-		if onChecked(checked); shouldBroadcast {
-			v.peers.Broadcast(peers.KindSignatureCheck, check)
+		if onChecked(checked); shouldSend {
+			v.sendCheck(chunk.Digest, check)
 		}
 	})
+}
+
+// sendCheck omits the matchers that verify the chunk themselves.
+func (v *Verifier) sendCheck(chunk protocol.Hash, check []byte) {
+	assigned := v.listAssigned(chunk)
+	for peer := range v.checks {
+		if peer != v.peers.Index() && !slices.Contains(assigned, peer) {
+			v.peers.Send(peer, peers.KindSignatureCheck, check)
+		}
+	}
 }
 
 // resolveChecks reports whether f + 1 peers agree on chunk or any two disagree, and if so has onChecked called.
@@ -178,7 +187,7 @@ func (v *Verifier) resolveChecks(chunk *protocol.Chunk, onChecked checkCallback)
 	return true
 }
 
-// verifyStored calls onChecked for a chunk that was fetched or read from the disk.
+// verifyStored calls onChecked for a chunk that was read from the disk, or fetched to catch up.
 func (v *Verifier) verifyStored(chunk *protocol.Chunk, onChecked checkCallback) {
 	if check, err := DecodeSignatureCheck(v.store.GetCheck(chunk.Digest)); err == nil {
 		v.applyCheck(chunk, onChecked, check.InvalidIndexes)
