@@ -29,7 +29,7 @@ func TestControlOperationsFixture(t *testing.T) {
 // The rows hold the payloads of the controls' three records.
 func TestControlRowsFixture(t *testing.T) {
 	listing := ledgerrpc.Listing{
-		Instrument: sampleInstrument, Halted: true, Band: protocol.BandState{Reference: 1, Drift: -2, TypicalLots: 3, ReopeningTimeMS: 4},
+		Instrument: sampleInstrument, Halted: true, Band: protocol.BandState{Reference: 1, Drift: -2, TypicalLots: 3, ReopeningTimeMS: 4, ProvisionalReference: 11},
 		Settings: protocol.MarketSettings{
 			FeeChanges: []protocol.FeeChange{{FirstBatch: 5, RatePPM: 6}}, PriceStep: 7, MaxOrderValue: 8, BandPPM: 9, PauseMS: 10, Delisted: true,
 		},

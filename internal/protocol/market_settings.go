@@ -115,11 +115,13 @@ type BandState struct {
 	TypicalLots int64
 	// ReopeningTimeMS is 0 unless the instrument is paused.
 	ReopeningTimeMS int64
+	// ProvisionalReference is the center of a second band, or 0. It lets a market trade after a move that Reference has not followed yet.
+	ProvisionalReference int64
 }
 
 // Append appends the canonical bytes of b.
 func (b *BandState) Append(buffer []byte) []byte {
-	for _, value := range [...]int64{b.Reference, b.Drift, b.TypicalLots, b.ReopeningTimeMS} {
+	for _, value := range [...]int64{b.Reference, b.Drift, b.TypicalLots, b.ReopeningTimeMS, b.ProvisionalReference} {
 		buffer = binary.AppendVarint(buffer, value)
 	}
 	return buffer
@@ -127,7 +129,7 @@ func (b *BandState) Append(buffer []byte) []byte {
 
 // ReadBandState reads what BandState.Append wrote.
 func ReadBandState(decoder *codec.Decoder) BandState {
-	return BandState{decoder.Varint(), decoder.Varint(), decoder.Varint(), decoder.Varint()}
+	return BandState{decoder.Varint(), decoder.Varint(), decoder.Varint(), decoder.Varint(), decoder.Varint()}
 }
 
 // GetMarketSettings returns the initial settings of g's instruments.

@@ -25,13 +25,14 @@ func (e *Exchange) isOutsideBand(request *protocol.Order) bool {
 	isWithin := func(price, bandCount int64) bool {
 		return price != 0 && (toRank(request.Side, request.Price-price)+bandCount-1)/bandCount <= settings.ComputeBandWidth(price)
 	}
-	if isWithin(reference, 1) {
+	provisional := cmp.Or(e.bands[request.Instrument].ProvisionalReference, reference)
+	if isWithin(reference, 1) && (provisional == reference || isWithin(provisional, 1)) {
 		return false
 	}
 	if opposite := protocol.ReadBestPrice(e.marketData[request.Instrument].latest.payload, request.Side.Opposite()); opposite != 0 {
 		return !isWithin(opposite, 1)
 	}
-	return reference != 0 && !isWithin(reference, emptySideBandCount)
+	return reference != 0 && !isWithin(reference, emptySideBandCount) && !isWithin(provisional, emptySideBandCount)
 }
 
 // isReopening reports whether the running batch ends a pause of id. It must not be called after step 2.
@@ -45,8 +46,8 @@ func (t *bookTask) restrictToBand(id protocol.InstrumentID, clearing auction.Cle
 	e, data := t.exchange, &t.marketData
 	settings, band := e.instruments[id].settings, &e.scratch.auctions[id].band
 	price := clearing.Price
-	if width := settings.ComputeBandWidth(band.Reference); settings.BandPPM != 0 && band.Reference != 0 && clearing.Volume > 0 {
-		price = min(max(price, band.Reference-width), band.Reference+width)
+	if settings.BandPPM != 0 && band.Reference != 0 && clearing.Volume > 0 && clampToBand(settings, band.Reference, price) != price {
+		price = clampToBand(settings, cmp.Or(band.ProvisionalReference, band.Reference), price)
 	}
 	switch maxVolume := clearing.Volume; {
 	case e.isReopening(int(id)):
@@ -74,29 +75,35 @@ func (t *bookTask) updateReference(id protocol.InstrumentID, price int64) {
 	if settings.BandPPM == 0 {
 		return
 	}
-	lots, traderCount := t.countLotsBetweenTraders(&e.books[id])
+	lots := t.countLotsBetweenTraders(&e.books[id])
 	if lots == 0 {
 		return
 	}
-	typicalLots, distance := cmp.Or(band.TypicalLots, lots), max(price-band.Reference, band.Reference-price)
-	sign, addedLots := int64(cmp.Compare(price, band.Reference)), (min(lots, volumeDivisor*2*typicalLots)-typicalLots)/volumeDivisor
+	typicalLots := cmp.Or(band.TypicalLots, lots)
+	addedLots := (min(lots, volumeDivisor*2*typicalLots) - typicalLots) / volumeDivisor
 	switch isReopening := e.isReopening(int(id)); {
 	case band.Reference == 0:
 		band.Reference = price
 	case isReopening && 2*lots >= typicalLots:
-		if width := settings.ComputeBandWidth(band.Reference); distance/width >= traderCount-1 {
-			distance = (traderCount - 1) * width
-		}
-		band.Reference, band.Drift = band.Reference+sign*distance, 0
+		band.ProvisionalReference = price
 	case isReopening:
 		addedLots = min(addedLots, -1)
 	default:
-		high, low := bits.Mul64(uint64(distance), uint64(min(lots, typicalLots)))
+		distance := clampToBand(settings, band.Reference, price) - band.Reference
+		high, low := bits.Mul64(uint64(max(distance, -distance)), uint64(min(lots, typicalLots)))
 		weightedDistance, _ := bits.Div64(high, low, uint64(typicalLots))
-		drift := band.Drift + sign*int64(weightedDistance)
+		drift := band.Drift + int64(cmp.Compare(distance, 0))*int64(weightedDistance)
 		band.Reference, band.Drift, addedLots = band.Reference+drift/referenceDivisor, drift%referenceDivisor, max(addedLots, -lots)
 	}
 	band.TypicalLots = typicalLots + addedLots
+	if clampToBand(settings, band.Reference, price) == price && clampToBand(settings, band.ProvisionalReference, price) != price {
+		band.ProvisionalReference = 0
+	}
+}
+
+func clampToBand(settings *protocol.MarketSettings, center, price int64) int64 {
+	width := settings.ComputeBandWidth(center)
+	return min(max(price, center-width), center+width)
 }
 
 // tradedLots is positive for a purchase.
@@ -105,9 +112,8 @@ type tradedLots struct {
 	lots   int64
 }
 
-// countLotsBetweenTraders returns the sum of the traders' net purchases in t.executedEntries, and the number of traders
-// with a net purchase or sale.
-func (t *bookTask) countLotsBetweenTraders(b *book) (total, traderCount int64) {
+// countLotsBetweenTraders returns the sum of the traders' net purchases in t.executedEntries.
+func (t *bookTask) countLotsBetweenTraders(b *book) (total int64) {
 	t.trades = t.trades[:0]
 	for _, executed := range t.executedEntries {
 		entry := &b.entries[executed.index]
@@ -120,11 +126,11 @@ func (t *bookTask) countLotsBetweenTraders(b *book) (total, traderCount int64) {
 	slices.SortFunc(t.trades, func(a, b tradedLots) int { return cmp.Compare(a.trader, b.trader) })
 	var netLots int64
 	for i, trade := range t.trades {
-		if netLots += trade.lots; netLots != 0 && (i+1 == len(t.trades) || t.trades[i+1].trader != trade.trader) {
-			total, traderCount, netLots = total+max(0, netLots), traderCount+1, 0
+		if netLots += trade.lots; i+1 == len(t.trades) || t.trades[i+1].trader != trade.trader {
+			total, netLots = total+max(0, netLots), 0
 		}
 	}
-	return total, traderCount
+	return total
 }
 
 // appendBandRecord appends a record if the running batch has changed the band of id.

@@ -47,26 +47,19 @@ func TestMistypedLimitIsRefusedOrTradesWithinTheBand(t *testing.T) {
 	h.expectResults("price_outside_band price_outside_band", 1, placeOrder(1, 2, buy, 1006, 900_000), placeOrder(1, 2, buy, 1, 11_001))
 }
 
-func TestRealMovePausesAndReopensAtANewReference(t *testing.T) {
+func TestRealMovePausesOnceAndTheReferenceFollows(t *testing.T) {
 	h := newBandedHarness(t)
-	h.submit(3, placeOrder(1, 6, buy, 100, 13_000))
-	h.submit(4, placeOrder(1, 8, sell, 100, 13_000))
-	h.crossOrders(4, 500, 13_000)
+	h.crossOrders(4, 600, 13_000)
 	h.clearUntilReopening()
-	require.Equal(t, protocol.BandState{Reference: 13_000, TypicalLots: 975}, h.exchange.bands[0])
-	h.crossOrders(4, 1, 13_100)
-	require.Equal(t, 2, h.result.FillCount)
-}
-
-func TestMoveBetweenTwoTradersTakesOnePauseForEachBandWidth(t *testing.T) {
-	h := newBandedHarness(t)
-	for _, expected := range []int64{11_000, 12_100} {
-		h.crossOrders(4, 600, 13_000)
-		h.clearUntilReopening()
-		require.Equal(t, expected, h.exchange.bands[0].Reference)
+	require.Equal(t, protocol.BandState{Reference: 10_000, ProvisionalReference: 13_000, TypicalLots: 975}, h.exchange.bands[0])
+	h.expectResults("ok", 3, placeOrder(1, 6, buy, 1, 12_900))
+	h.expectResults("price_outside_band", 4, placeOrder(1, 8, sell, 2, 10_000))
+	for batch := range 1000 {
+		h.submit(2, placeOrder(1, 4, protocol.Side(batch%2), 1000, 13_100))
+		h.expectResults("ok", 1, placeOrder(1, 2, protocol.Side(1-batch%2), 1000, 13_100))
+		require.Equal(t, 2, h.result.FillCount)
 	}
-	h.crossOrders(4, 1, 13_100)
-	require.Equal(t, 2, h.result.FillCount)
+	require.InDelta(t, 13_000, h.exchange.bands[0].Reference, 100)
 }
 
 func TestReferenceCannotBeDragged(t *testing.T) {
@@ -151,33 +144,35 @@ func TestKeyReplacementWaitsForAnObjection(t *testing.T) {
 }
 
 func TestTwoTradersCannotDragTheReferenceOfAnEmptyBook(t *testing.T) {
-	for name, scenario := range map[string]struct {
-		maxReference int64
-		trade        func(*harness)
-	}{
-		"repeated small reopenings": {10_100, func(h *harness) {
+	for name, trade := range map[string]func(*harness){
+		"repeated small reopenings": func(h *harness) {
 			for range 20 {
 				h.crossOrders(4, 1, 15_000)
 				h.clearUntilReopening()
 			}
-		}},
-		"small trades before a small reopening": {10_100, func(h *harness) {
+		},
+		"small trades before a small reopening": func(h *harness) {
 			for range 100 {
 				h.crossOrders(4, 1, 10_000)
 			}
 			h.crossOrders(4, 10, 15_000)
 			h.clearUntilReopening()
-		}},
-		"a typical trade at a distant ask": {11_000, func(h *harness) {
+		},
+		"a typical trade at a distant ask": func(h *harness) {
 			h.expectResults("ok", 2, placeOrder(1, 4, sell, 1000, 900_000))
 			h.expectResults("ok", 1, placeOrder(1, 2, buy, 1000, 900_000))
 			h.clearUntilReopening()
-		}},
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			h := newBandedHarness(t)
-			scenario.trade(h)
-			require.LessOrEqual(t, h.exchange.bands[0].Reference, scenario.maxReference)
+			trade(h)
+			require.EqualValues(t, 10_000, h.exchange.bands[0].Reference)
+			h.expectResults("ok", 3, placeOrder(1, 6, sell, 5, 10_000))
+			h.expectResults("price_outside_band price_outside_band ok", 4,
+				placeOrder(1, 8, buy, 6, 900_000), placeOrder(1, 8, buy, 6, 15_000), placeOrder(1, 8, buy, 5, 10_000))
+			require.Equal(t, 2, h.result.FillCount, "other traders trade without a pause")
+			require.Zero(t, h.exchange.bands[0].ProvisionalReference)
 		})
 	}
 }

@@ -81,13 +81,13 @@ func (r *registry) setMarket(id protocol.InstrumentID, kind protocol.SettingKind
 		r.useSettings(id).MaxOrderValue = value
 	case protocol.SettingBandPPM:
 		if r.instruments[id].settings.BandPPM == 0 {
-			band.Reference, band.Drift = cmp.Or(r.books[id].referencePrice, band.Reference), 0
+			band.Reference, band.Drift, band.ProvisionalReference = cmp.Or(r.books[id].referencePrice, band.Reference), 0, 0
 		}
 		r.useSettings(id).BandPPM = value
 	case protocol.SettingPauseMS:
 		r.useSettings(id).PauseMS = value
 	case protocol.SettingBandReference:
-		band.Reference, band.Drift = value, 0
+		band.Reference, band.Drift, band.ProvisionalReference = value, 0, 0
 	case protocol.SettingDelisted:
 		r.useSettings(id).Delisted = value == 1
 	}

@@ -49,7 +49,9 @@ func checkBand(administrator, buyer, seller *shell) {
 	seller.expectOutput("order sell NEW 800 200", `open`)
 	buyer.expectOutput("order buy NEW 800 200 --id 9", `9 open \d+ 0 `)
 	buyer.waitForOutput("order status 9", "filled")
-	buyer.expectOutput("market show NEW", `open .* 200.00 5s -$`)
+	buyer.expectOutput("market show NEW", `open .* 100.00 5s -$`)
+	seller.expectOutput("order sell NEW 1 201", `open`)
+	buyer.expectOutput("order buy NEW 1 201", `filled`)
 }
 
 func checkSettings(administrator, buyer, seller *shell) {

@@ -14,15 +14,22 @@ func (b *book) computeWidth(price int64) int64 {
 	return max(1, b.settings[protocol.SettingPriceStep], multiplyAddDivide(price, b.settings[protocol.SettingBandPPM], 0, 1_000_000))
 }
 
+func (b *book) isInBand(center, price int64) bool {
+	return center != 0 && max(price-center, center-price) <= b.computeWidth(center)
+}
+
 func (b *book) allowsLimit(side protocol.Side, limit int64) bool {
-	reference, opposite := b.band.Reference, b.bestLimits[side.Opposite()]
+	reference, provisional, opposite := b.band.Reference, cmp.Or(b.band.ProvisionalReference, b.band.Reference), b.bestLimits[side.Opposite()]
+	isNear := func(price, widthCount int64) bool {
+		return price != 0 && rankPrice(side, limit-price) <= widthCount*min(b.computeWidth(price), math.MaxInt64/widthCount)
+	}
 	switch {
 	case !b.hasBand() || (reference == 0 && opposite == 0):
 		return true
 	case opposite == 0:
-		return rankPrice(side, limit-reference) <= 5*min(b.computeWidth(reference), math.MaxInt64/5)
+		return isNear(reference, 5) || isNear(provisional, 5)
 	}
-	return rankPrice(side, limit-opposite) <= b.computeWidth(opposite) || (reference > 0 && rankPrice(side, limit-reference) <= b.computeWidth(reference))
+	return isNear(opposite, 1) || (isNear(reference, 1) && isNear(provisional, 1))
 }
 
 // measureTick returns the demand and the supply at price.
@@ -46,6 +53,9 @@ func (b *book) findBandedPrice(timeMS int64, reopens bool) {
 	if b.findClearingPrice(); b.volume == 0 || !b.hasBand() || reference == 0 {
 		return
 	}
+	if !b.isInBand(reference, b.lastPrice) {
+		reference = cmp.Or(b.band.ProvisionalReference, reference)
+	}
 	price := min(max(b.lastPrice, reference-b.computeWidth(reference)), reference+b.computeWidth(reference))
 	if reopens {
 		kept := slices.DeleteFunc(b.listCandidates(), func(c candidate) bool { return c.volume() < b.volume })
@@ -67,32 +77,28 @@ func (b *book) updateReference(reopens bool, owners []protocol.TraderID) {
 		total[f.order.Side] += f.quantity
 		totals[owners[f.order.Account]] = total
 	}
-	widthCount := int64(-1)
 	for _, total := range totals {
-		if lots -= min(total[0], total[1]); total[0] != total[1] {
-			widthCount++
-		}
+		lots -= min(total[0], total[1])
 	}
 	if lots == 0 {
 		return
 	}
 	band, typical := &b.band, cmp.Or(b.band.TypicalLots, lots)
-	distance, direction := max(b.lastPrice-band.Reference, band.Reference-b.lastPrice), int64(cmp.Compare(b.lastPrice, band.Reference))
 	switch band.TypicalLots = typical + (min(lots, 32*typical)-typical)/16; {
 	case band.Reference == 0:
 		band.Reference = b.lastPrice
 	case reopens && 2*lots < typical:
 		band.TypicalLots = min(band.TypicalLots, typical-1)
 	case reopens:
-		for width := b.computeWidth(band.Reference); widthCount > 0; widthCount-- {
-			band.Reference, band.Drift = min(max(b.lastPrice, band.Reference-width), band.Reference+width), 0
-		}
+		band.ProvisionalReference = b.lastPrice
 	default:
-		band.TypicalLots = max(band.TypicalLots, typical-lots)
-		band.Drift += direction * multiplyAddDivide(distance, min(lots, typical), 0, typical)
+		distance := min(b.computeWidth(band.Reference), max(b.lastPrice-band.Reference, band.Reference-b.lastPrice))
+		band.Drift += int64(cmp.Compare(b.lastPrice, band.Reference)) * multiplyAddDivide(distance, min(lots, typical), 0, typical)
+		band.Reference, band.Drift, band.TypicalLots = band.Reference+band.Drift/256, band.Drift%256, max(band.TypicalLots, typical-lots)
 	}
-	band.Reference += band.Drift / 256
-	band.Drift %= 256
+	if b.isInBand(band.Reference, b.lastPrice) && !b.isInBand(band.ProvisionalReference, b.lastPrice) {
+		band.ProvisionalReference = 0
+	}
 }
 
 func (b *book) recordBestLimits() {
