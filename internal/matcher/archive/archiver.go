@@ -145,7 +145,7 @@ func (a *Archiver) addSnapshot(batch uint64) {
 		Name:  formatName(snapshotDirectory, batch),
 		Build: func() ([]byte, error) { return buildSnapshot(a.config.Network, a.config.Logs.Snapshots, batch) },
 		Verify: func(frames []byte) error {
-			_, err := verifySnapshot(a.config.Network, batch, frames, func([]byte) {})
+			_, err := verifySnapshot(a.config.Network, batch, frames, nil)
 			return err
 		},
 	}})

@@ -48,8 +48,7 @@ func (r Reader) ListSnapshots() (batches []uint64, err error) {
 // ReadSnapshot returns a snapshot's content, verified against its certificate, as store.Snapshots holds both.
 func (r Reader) ReadSnapshot(batch uint64) (content, certificate []byte, err error) {
 	certificate, err = objectstore.ReadValid(r.Stores, formatName(snapshotDirectory, batch), func(frames []byte) ([]byte, error) {
-		content = content[:0]
-		return verifySnapshot(r.Network, batch, frames, func(part []byte) { content = append(content, part...) })
+		return verifySnapshot(r.Network, batch, frames, &content)
 	})
 	return content, certificate, err
 }

@@ -34,8 +34,8 @@ func buildSnapshot(network *protocol.Network, files *store.Snapshots, batch uint
 	return frames, nil
 }
 
-// verifySnapshot passes each verified part to visit, which must not retain it, and returns the encoded certificate.
-func verifySnapshot(network *protocol.Network, batch uint64, frames []byte, visit func(part []byte)) ([]byte, error) {
+// verifySnapshot returns the encoded certificate. It stores the snapshot in content, unless that is nil.
+func verifySnapshot(network *protocol.Network, batch uint64, frames []byte, content *[]byte) ([]byte, error) {
 	encoded, err := objectstore.ReadFrame(&frames, nil)
 	if err != nil {
 		return nil, err
@@ -43,6 +43,12 @@ func verifySnapshot(network *protocol.Network, batch uint64, frames []byte, visi
 	certificate, err := snapshot.VerifyCertificate(network, encoded)
 	if err != nil {
 		return nil, err
+	}
+	if byteCount := 0; content != nil {
+		for offset, length := range certificate.ListParts() {
+			byteCount = offset + length
+		}
+		*content = make([]byte, 0, byteCount)
 	}
 	var part []byte
 	for offset := range certificate.ListParts() {
@@ -52,7 +58,9 @@ func verifySnapshot(network *protocol.Network, batch uint64, frames []byte, visi
 		if err != nil {
 			return nil, err
 		}
-		visit(part)
+		if content != nil {
+			*content = append(*content, part...)
+		}
 	}
 	return encoded, errors.Join(protocol.CheckRange("snapshot batch", certificate.Batch(), batch, batch), protocol.CheckRange("trailing byte count", len(frames), 0, 0))
 }

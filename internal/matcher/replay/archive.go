@@ -29,7 +29,7 @@ func OpenArchive(genesis *protocol.Genesis, reader archive.Reader, snapshotBatch
 	if err != nil {
 		return nil, err
 	}
-	inputs.position = state.Position
+	inputs.position, inputs.oldest = state.Position, inputs.current
 	return newReplay(reader.Network, state, inputs), nil
 }
 
@@ -92,6 +92,8 @@ type archiveSource struct {
 	position ordering.Position
 	// current loses each block that is read. Its last blocks may hold cuts of later segments.
 	current *checkedSegment
+	// oldest is the first segment that may have an input of an uncleared batch.
+	oldest *checkedSegment
 }
 
 func (s *archiveSource) setCurrent(segment *checkedSegment) {
@@ -99,7 +101,10 @@ func (s *archiveSource) setCurrent(segment *checkedSegment) {
 	go segment.loadNext() //nolint:errcheck // A later call returns the same error.
 }
 
-func (s *archiveSource) readNextBlock() (*ordering.Block, error) {
+func (s *archiveSource) readNextBlock(clearedBatch uint64) (*ordering.Block, error) {
+	for s.oldest != s.current && s.oldest.LastBatch <= clearedBatch {
+		s.oldest, _ = s.oldest.loadNext() // It has succeeded before.
+	}
 	for len(s.current.Blocks) == 0 || s.current.Blocks[0].Height <= s.position.BlockID.Height {
 		if len(s.current.Blocks) > 0 {
 			s.current.Blocks = s.current.Blocks[1:]
@@ -121,11 +126,11 @@ func (s *archiveSource) readNextBlock() (*ordering.Block, error) {
 	return verified, err
 }
 
-// findSegment searches the current segment and the later ones whose batches may be cut before its last close.
+// findSegment searches from oldest to the last segment whose batches may be cut before the last close of current.
 // It returns io.EOF if none has the input.
 func (s *archiveSource) findSegment(hasInput func(*checkedSegment) bool) (segment *checkedSegment, err error) {
 	limit := s.current.LastBatch + s.network.Parameters.MaxUnsettledBatches
-	for segment = s.current; err == nil && !hasInput(segment); segment, err = segment.loadNext() {
+	for segment = s.oldest; err == nil && !hasInput(segment); segment, err = segment.loadNext() {
 		if segment.LastBatch > limit {
 			return nil, io.EOF
 		}

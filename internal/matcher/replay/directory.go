@@ -65,7 +65,7 @@ type directorySource struct {
 	blocks  []*ordering.Block
 }
 
-func (s *directorySource) readNextBlock() (block *ordering.Block, err error) {
+func (s *directorySource) readNextBlock(uint64) (block *ordering.Block, err error) {
 	if len(s.blocks) == 0 {
 		return nil, io.EOF
 	}

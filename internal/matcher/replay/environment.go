@@ -4,37 +4,54 @@ import (
 	"cmp"
 	"crypto/rand"
 	"log/slog"
-	"slices"
 	"time"
 
 	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/platform/parallel"
 )
 
 // offlineEnvironment is a node.Environment without peers, in which time does not pass.
-// Its work runs in submission order on the goroutine that calls runNextTask.
+// Its work runs only within runRound.
 type offlineEnvironment struct {
-	tasks   []func()
-	failure error
+	// busyQueues holds the queues that have work, and callbacks the completions of that work in submission order.
+	busyQueues []*offlineQueue
+	callbacks  []func()
+	failure    error
 }
 
-// runNextTask reports whether there was a task.
-func (e *offlineEnvironment) runNextTask() bool {
-	if len(e.tasks) == 0 {
-		return false
+type offlineQueue struct {
+	environment *offlineEnvironment
+	work        []func()
+}
+
+func (q *offlineQueue) Run(work, done func()) {
+	e := q.environment
+	if q.work = append(q.work, work); len(q.work) == 1 {
+		e.busyQueues = append(e.busyQueues, q)
 	}
-	task := e.tasks[0]
-	e.tasks = slices.Delete(e.tasks, 0, 1)
-	task()
-	return true
-}
-
-func (e *offlineEnvironment) Run(work, done func()) {
-	if e.tasks = append(e.tasks, work); done != nil {
-		e.tasks = append(e.tasks, done)
+	if done != nil {
+		e.callbacks = append(e.callbacks, done)
 	}
 }
 
-func (e *offlineEnvironment) NewQueue() node.Queue                      { return e }
+// runRound runs the submitted work, with the queues in parallel, and then its callbacks. It reports whether there was any.
+func (e *offlineEnvironment) runRound() bool {
+	queues, callbacks := e.busyQueues, e.callbacks
+	e.busyQueues, e.callbacks = nil, nil
+	parallel.Run(len(queues), len(queues), func(i int) {
+		for _, work := range queues[i].work {
+			work()
+		}
+		queues[i].work = nil
+	})
+	for _, done := range callbacks {
+		done()
+	}
+	return len(queues) > 0
+}
+
+func (e *offlineEnvironment) Run(work, done func())                     { e.NewQueue().Run(work, done) }
+func (e *offlineEnvironment) NewQueue() node.Queue                      { return &offlineQueue{environment: e} }
 func (e *offlineEnvironment) Fail(err error)                            { e.failure = cmp.Or(e.failure, err) }
 func (e *offlineEnvironment) Metrics() node.Metrics                     { return e }
 func (*offlineEnvironment) Now() time.Duration                          { return 0 }

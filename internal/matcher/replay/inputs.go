@@ -15,8 +15,8 @@ import (
 
 // source supplies verified inputs. An error wraps fs.ErrNotExist if the input is not stored.
 type source interface {
-	// readNextBlock returns io.EOF after the last block.
-	readNextBlock() (*ordering.Block, error)
+	// readNextBlock returns io.EOF after the last block. The inputs up to clearedBatch are no longer needed.
+	readNextBlock(clearedBatch uint64) (*ordering.Block, error)
 	// readChunk is safe for concurrent use.
 	readChunk(reference sequencer.Reference) (*verdict.CheckedChunk, error)
 	readKeys(batch uint64) (*store.BatchKeys, error)

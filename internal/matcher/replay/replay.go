@@ -7,18 +7,20 @@ import (
 	"io"
 	"time"
 
-	crypto "kiwara.example/kiwara/internal/crypto/escrow"
-	"kiwara.example/kiwara/internal/matcher/opening/escrow"
-	"kiwara.example/kiwara/internal/matcher/peers"
-
 	"kiwara.example/kiwara/internal/clearing/exchange"
+	crypto "kiwara.example/kiwara/internal/crypto/escrow"
 	"kiwara.example/kiwara/internal/matcher/opening"
+	"kiwara.example/kiwara/internal/matcher/opening/escrow"
 	"kiwara.example/kiwara/internal/matcher/opening/reveal"
+	"kiwara.example/kiwara/internal/matcher/peers"
 	"kiwara.example/kiwara/internal/matcher/pipeline"
 	"kiwara.example/kiwara/internal/matcher/snapshot"
 	"kiwara.example/kiwara/internal/matcher/verdict"
 	"kiwara.example/kiwara/internal/protocol"
 )
+
+// lookaheadBatches gives each stage of the pipeline a batch to work on in every round.
+const lookaheadBatches = 5
 
 // Replay recomputes consecutive batches. It modifies no file and trusts none: it verifies the
 // snapshot's certificate and hashes, each chunk's digest, and every report and envelope signature.
@@ -36,6 +38,8 @@ type Replay struct {
 	results []*exchange.Result
 	// closedBatch is the last batch that the blocks so far have closed.
 	closedBatch uint64
+	// blockErr has ended the blocks.
+	blockErr error
 }
 
 func newReplay(network *protocol.Network, state *snapshot.State, inputs source) *Replay {
@@ -86,22 +90,27 @@ func (r *Replay) ClearNextBatch() (*exchange.Result, error) {
 		switch {
 		case r.environment.failure != nil:
 			return nil, r.environment.failure
-		case r.environment.runNextTask():
+		case r.blockErr == nil && r.closedBatch < r.pipeline.ClearedBatch()+lookaheadBatches:
+			r.addNextBlock()
+		case r.environment.runRound():
 		case r.closedBatch > r.pipeline.ClearedBatch():
 			return nil, r.explainStall()
 		default:
-			block, err := r.inputs.readNextBlock()
-			if err != nil {
-				return nil, err
-			}
-			r.pipeline.AddBlock(block)
-			r.closedBatch = block.State.ClosedBatch
+			return nil, r.blockErr
 		}
 		r.pipeline.Advance(nil)
 	}
 	result := r.results[0]
 	r.results = r.results[1:]
 	return result, nil
+}
+
+func (r *Replay) addNextBlock() {
+	block, err := r.inputs.readNextBlock(r.pipeline.ClearedBatch())
+	if r.blockErr = err; err == nil {
+		r.pipeline.AddBlock(block)
+		r.closedBatch = block.State.ClosedBatch
+	}
 }
 
 // explainStall returns the reason that a closed batch is not cleared.
