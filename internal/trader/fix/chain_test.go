@@ -205,6 +205,8 @@ func TestOverloadRetryEndsAtTheTimeoutOrACancel(t *testing.T) {
 	h.receiveMessage("35=F 11=B 41=A")
 	require.False(t, h.journal.state.canRetry(1, testTime))
 	require.True(t, h.journal.state.canRetry(2, testTime))
+	h.settleRecords(newRejection(1, protocol.OperationCancelOrder, client.ResultUnknownOrder))
+	require.False(t, h.journal.state.canRetry(1, testTime), "the cancel has overtaken the order")
 }
 
 func TestAnotherClientReplacesTheOrderDuringAReplace(t *testing.T) {

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io/fs"
 	"sync"
 	"time"
 
@@ -113,5 +114,7 @@ func (j *journal) resetSession() error {
 func (j *journal) close() error {
 	j.mutex.Lock()
 	defer j.mutex.Unlock()
-	return errors.Join(j.err, j.log.Close())
+	failure := j.err
+	j.err = fs.ErrClosed // A retry's timer may still commit.
+	return errors.Join(failure, j.log.Close())
 }

@@ -53,6 +53,8 @@ type request struct {
 	ReplacementIDs []uint64 `json:",omitempty"`
 	// TimeMS is when the request arrived.
 	TimeMS int64 `json:",omitempty"`
+	// isCancelTarget is set once a cancel has named Order.
+	isCancelTarget bool
 }
 
 func (r *request) listTargetIDs() []uint64 {
@@ -186,6 +188,9 @@ func (s *state) addRequest(r *request, timeMS int64) {
 	if r.Order == nil {
 		for _, id := range r.listTargetIDs() {
 			s.Orders[id].PendingCancels = append(s.Orders[id].PendingCancels, r.ID)
+			if target := s.Requests[id]; target != nil {
+				target.isCancelTarget = true
+			}
 		}
 		return
 	}

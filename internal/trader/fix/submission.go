@@ -63,26 +63,35 @@ func (b *bridge) handleEnvelope(envelope *client.Envelope) {
 // handleFailure may submit a request a second time, because a refused envelope is final and had no effect.
 func (b *bridge) handleFailure(err error, tags []int64) {
 	refusal, _ := errors.AsType[*client.Error](err)
-	isOverloaded := client.IsOverloaded(err)
 	retryTime := time.Now().Add(max(retryInterval, time.Duration(refusal.GetRetryAfterMs())*time.Millisecond))
-	var retriedIDs, failedIDs []uint64
+	var ids []uint64
 	for _, operationTag := range slices.Compact(slices.Clone(tags)) {
-		if id := uint64(operationTag); isOverloaded && readState(b.journal, func(s *state) bool { return s.canRetry(id, retryTime) }) {
+		ids = append(ids, uint64(operationTag))
+	}
+	if ids = b.failUnlessRetriable(err, ids, retryTime); ids != nil {
+		// A cancel may arrive during the delay.
+		time.AfterFunc(time.Until(retryTime), func() { b.submitRequests(b.failUnlessRetriable(err, ids, retryTime)) })
+	}
+}
+
+// failUnlessRetriable returns the requests that it has not failed.
+func (b *bridge) failUnlessRetriable(err error, ids []uint64, retryTime time.Time) (retriedIDs []uint64) {
+	var failedIDs []uint64
+	for _, id := range ids {
+		if client.IsOverloaded(err) && readState(b.journal, func(s *state) bool { return s.canRetry(id, retryTime) }) {
 			retriedIDs = append(retriedIDs, id)
 		} else {
 			failedIDs = append(failedIDs, id)
 		}
 	}
-	if retriedIDs != nil {
-		time.AfterFunc(time.Until(retryTime), func() { b.submitRequests(retriedIDs) })
-	}
 	if failedIDs != nil {
 		b.failRequests(err, failedIDs...)
 	}
+	return retriedIDs
 }
 
-// canRetry is false for an order with a pending cancel, because the cancel would overtake it.
+// canRetry is false for an order that a cancel has named, because the cancel would overtake it.
 func (s *state) canRetry(id uint64, retryTime time.Time) bool {
 	r := s.Requests[id]
-	return r != nil && retryTime.Sub(time.UnixMilli(r.TimeMS)) <= overloadRetryTimeout && (r.Order == nil || len(s.Orders[id].PendingCancels) == 0)
+	return r != nil && retryTime.Sub(time.UnixMilli(r.TimeMS)) <= overloadRetryTimeout && !r.isCancelTarget
 }
