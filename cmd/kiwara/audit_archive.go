@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"runtime"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -54,14 +55,17 @@ func (c *auditCommand) auditArchive(ctx context.Context, genesis *protocol.Genes
 // startProgress returns the function that counts a finished batch and prints the progress to stderr.
 func startProgress(batches audit.Range) func() {
 	var finishedCount atomic.Uint64
-	startedAt, totalCount, throttle := time.Now(), batches.LastBatch-batches.FirstBatch+1, &rate.Sometimes{Interval: progressInterval}
-	throttle.Do(func() {
-		fmt.Fprintf(os.Stderr, "reading batches %d to %d, starting at the preceding snapshot\n", batches.FirstBatch, batches.LastBatch)
-	})
+	// The rate excludes the time that the first snapshot takes to restore.
+	getStartTime := sync.OnceValue(time.Now)
+	totalCount, throttle := batches.LastBatch-batches.FirstBatch+1, &rate.Sometimes{Interval: progressInterval}
+	fmt.Fprintf(os.Stderr, "reading batches %d to %d, starting at the preceding snapshot\n", batches.FirstBatch, batches.LastBatch)
 	return func() {
-		count := finishedCount.Add(1)
+		count, elapsed := finishedCount.Add(1), time.Since(getStartTime())
+		if elapsed < progressInterval {
+			return
+		}
 		throttle.Do(func() {
-			batchTime := time.Since(startedAt) / time.Duration(count)
+			batchTime := elapsed / time.Duration(count)
 			fmt.Fprintf(os.Stderr, "%d of %d batches (%d%%), %.0f per second, %s left\n",
 				count, totalCount, 100*count/totalCount, 1/batchTime.Seconds(), (batchTime * time.Duration(totalCount-count)).Round(time.Second))
 		})

@@ -11,6 +11,7 @@ import (
 
 	"kiwara.example/kiwara/client"
 	"kiwara.example/kiwara/internal/matcher/replay"
+	"kiwara.example/kiwara/internal/platform/batchrange"
 	"kiwara.example/kiwara/internal/platform/csvtext"
 	"kiwara.example/kiwara/internal/platform/parallel"
 	"kiwara.example/kiwara/internal/protocol"
@@ -83,7 +84,7 @@ func (e *exporter) addBatch(entry *ledgerrpc.Entry) error {
 			return err
 		}
 	}
-	formatter := rowFormatter{e.table, catalog, entry.Batch(), formatTime(entry.Certificate.Header.TimeMS)}
+	formatter := rowFormatter{e.table, catalog, entry.Batch(), batchrange.FormatTime(entry.Certificate.Header.TimeMS)}
 	texts, failures := make([][]byte, len(entry.Slices)), make([]error, len(entry.Slices))
 	parallel.Run(len(texts), len(texts), func(i int) { texts[i], failures[i] = formatter.formatSlice(entry.Slices[i].Data) })
 	_, err = e.output.Write(bytes.Join(texts, nil))

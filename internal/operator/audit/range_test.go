@@ -12,6 +12,7 @@ import (
 	"kiwara.example/kiwara/internal/matcher/matchertest"
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/node/nodetest"
+	"kiwara.example/kiwara/internal/platform/batchrange"
 	"kiwara.example/kiwara/internal/platform/objectstore"
 	"kiwara.example/kiwara/internal/platform/objectstore/memorystore"
 )
@@ -109,14 +110,14 @@ func TestRangeIsSelectedByNumberDateOrTime(t *testing.T) {
 	header, err := c.archive.newResultReader().ReadHeader(17)
 	require.NoError(t, err)
 	for expected, texts := range map[[2]uint64][]string{
-		{1, 40}: {"2030-01-01", "2030-01-01"}, {7, 40}: {"7"}, {17, 17}: {formatTime(header.TimeMS), formatTime(header.TimeMS)},
-		{18, 30}: {formatTime(header.TimeMS + 1), "30"}, {1, 16}: {"2030-01-01T01:00:00+01:00", formatTime(header.TimeMS - 1)},
+		{1, 40}: {"2030-01-01"}, {7, 40}: {"7"}, {17, 17}: {batchrange.FormatTime(header.TimeMS), batchrange.FormatTime(header.TimeMS)},
+		{18, 30}: {batchrange.FormatTime(header.TimeMS + 1), "30"}, {1, 16}: {"2030-01-01T01:00:00+01:00", batchrange.FormatTime(header.TimeMS - 1)},
 	} {
 		selected, err := selectRange(texts...)
 		require.NoError(t, err)
 		require.Equal(t, expected, [2]uint64{selected.FirstBatch, selected.LastBatch})
 	}
-	for _, texts := range [][]string{{"2030-01-02"}, {"1", "2029-12-31"}, {"1", "41"}, {"9", "8"}} {
+	for _, texts := range [][]string{{"2030-01-02"}, {"1", "2029-12-31"}, {"1", "41"}, {"1", "2030-01-01"}, {"9", "8"}} {
 		_, err = selectRange(texts...)
 		require.ErrorContains(t, err, "is empty or exceeds the archive, which has batches 1 (2030-01-01T")
 	}

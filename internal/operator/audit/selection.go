@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"slices"
 	"sort"
-	"time"
 
 	resultarchive "kiwara.example/kiwara/internal/ledger/archive"
 	inputarchive "kiwara.example/kiwara/internal/matcher/archive"
@@ -76,15 +75,13 @@ func (a *Archive) SelectRange(from, to Bound) (Range, error) {
 			return header.TimeMS >= timeMS
 		}))
 	})
-	if err != nil || (selected.FirstBatch <= selected.LastBatch && selected.LastBatch <= lastBatch) {
+	// Only a later batch shows that the archive has every batch up to a time.
+	isArchived := selected.LastBatch < lastBatch || (selected.LastBatch == lastBatch && to.Text == "")
+	if err != nil || (selected.FirstBatch <= selected.LastBatch && isArchived) {
 		return selected, err
 	}
 	first, firstErr := results.ReadHeader(1)
 	last, lastErr := results.ReadHeader(lastBatch)
 	return selected, cmp.Or(firstErr, lastErr, fmt.Errorf("the range from %s to %s is empty or exceeds the archive, which has batches 1 (%s) to %d (%s)",
-		cmp.Or(from.Text, fmt.Sprint(selected.FirstBatch)), cmp.Or(to.Text, fmt.Sprint(selected.LastBatch)), formatTime(first.TimeMS), lastBatch, formatTime(last.TimeMS)))
-}
-
-func formatTime(timeMS int64) string {
-	return time.UnixMilli(timeMS).UTC().Format("2006-01-02T15:04:05.000Z")
+		cmp.Or(from.Text, fmt.Sprint(selected.FirstBatch)), cmp.Or(to.Text, fmt.Sprint(selected.LastBatch)), batchrange.FormatTime(first.TimeMS), lastBatch, batchrange.FormatTime(last.TimeMS)))
 }

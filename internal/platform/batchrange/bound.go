@@ -43,6 +43,11 @@ func ResolveBounds(from, to Bound, latestBatch uint64, findBatch func(timeMS int
 	return firstBatch, lastBatch
 }
 
+// FormatTime returns a batch time in UTC, with milliseconds, as UnmarshalText accepts it.
+func FormatTime(unixMS int64) string {
+	return time.UnixMilli(unixMS).UTC().Format("2006-01-02T15:04:05.000Z")
+}
+
 // IsAfter reports whether b starts after last ends, if both are batch numbers or both are times.
 func (b Bound) IsAfter(last Bound) bool {
 	return last.Batch != 0 && b.Batch > last.Batch || b.Text != "" && last.Text != "" && b.firstMS > last.lastMS

@@ -11,6 +11,7 @@ import (
 	"github.com/alecthomas/kong"
 
 	"kiwara.example/kiwara/client"
+	"kiwara.example/kiwara/internal/platform/batchrange"
 	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
 )
 
@@ -39,7 +40,7 @@ func (c *showMarketCommand) Run(ctx context.Context) error {
 		return c.printRow([]string{"state", "fee_ppm", "fee_from_batch", "tick_size", "max_order_value", "band_ppm", "band_reference", "pause", "reopens"},
 			state, instrument.FeeRatePPM, instrument.FeeFirstBatch, instrument.FormatPrice(instrument.PriceStep),
 			formatUnlessZero(instrument.MaxOrderValue, s.catalog.Assets[instrument.Quote].FormatAmount), instrument.BandPPM,
-			formatUnlessZero(market.Band.GetReference(), instrument.FormatPrice), instrument.Pause.String(), formatUnlessZero(reopeningTimeMS, formatTime))
+			formatUnlessZero(market.Band.GetReference(), instrument.FormatPrice), instrument.Pause.String(), formatUnlessZero(reopeningTimeMS, batchrange.FormatTime))
 	})
 }
 
@@ -161,7 +162,7 @@ func (c *traderStatusCommand) Run(ctx context.Context) error {
 		}
 		s.reportBatch(trader.Batch)
 		return c.printRow([]string{"suspended", "replacement_key", "replacement_time"},
-			trader.Status.GetSuspended(), key, formatUnlessZero(trader.Status.GetReplacementTimeMs(), formatTime))
+			trader.Status.GetSuspended(), key, formatUnlessZero(trader.Status.GetReplacementTimeMs(), batchrange.FormatTime))
 	})
 }
 
@@ -176,7 +177,7 @@ func (c *listTradersCommand) Run(ctx context.Context) error {
 		traders := newTable("trader", "first_account", "accounts", "keys", "first_key", "suspended", "replacement_time")
 		for _, trader := range list.Traders {
 			traders.addRow(trader.Id, trader.FirstAccount, trader.AccountCount, len(trader.Keys), fmt.Sprintf("%x", cmp.Or(trader.Keys...).GetKey()),
-				trader.Status.GetSuspended(), formatUnlessZero(trader.Status.GetReplacementTimeMs(), formatTime))
+				trader.Status.GetSuspended(), formatUnlessZero(trader.Status.GetReplacementTimeMs(), batchrange.FormatTime))
 		}
 		return c.printState(traders, list.Batch)
 	})

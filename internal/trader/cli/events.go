@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"kiwara.example/kiwara/client"
+	"kiwara.example/kiwara/internal/platform/batchrange"
 )
 
 var eventKinds = []client.RecordKind{
@@ -37,7 +38,7 @@ func (c *Connection) VisitEvents(ctx context.Context, firstBatch, lastBatch uint
 }
 
 func (s *session) formatEvent(settlement *client.Settlement, record *client.Record) map[string]any {
-	columns, row := []string{"time", "batch", "type", "order"}, []any{formatTime(settlement.TimeMS), settlement.Batch, record.Kind}
+	columns, row := []string{"time", "batch", "type", "order"}, []any{batchrange.FormatTime(settlement.TimeMS), settlement.Batch, record.Kind}
 	switch record.Kind {
 	case client.RecordOrderOpened:
 		order, instrument := &record.Order, s.catalog.Instruments[record.Order.Instrument]

@@ -44,7 +44,7 @@ var fillColumns = []string{"time", "batch", "account", "order", "symbol", "side"
 func (s *session) formatFill(settlement *client.Settlement, fill *client.Fill) []any {
 	instrument := s.catalog.Instruments[fill.Instrument]
 	return []any{
-		formatTime(settlement.TimeMS), settlement.Batch, fill.Account, orderID(fill.ClientOrderID), instrument.Symbol, fill.Side,
+		batchrange.FormatTime(settlement.TimeMS), settlement.Batch, fill.Account, orderID(fill.ClientOrderID), instrument.Symbol, fill.Side,
 		instrument.FormatQuantity(fill.Quantity), instrument.FormatPrice(fill.Price), s.catalog.Assets[instrument.Quote].FormatAmount(fill.Fee),
 	}
 }
@@ -89,11 +89,11 @@ func (s *session) formatStatementRow(settlement *client.Settlement, record *clie
 		if moved.ID != 0 {
 			id = strconv.FormatUint(moved.ID, 10)
 		}
-		copy(row, []any{formatTime(settlement.TimeMS), settlement.Batch, moved.Account})
+		copy(row, []any{batchrange.FormatTime(settlement.TimeMS), settlement.Batch, moved.Account})
 		copy(details, []any{moved.Kind, asset.Symbol, nil, nil, id, asset.FormatAmount(moved.Amount), moved.Counterparty, moved.Reference})
 	default:
 		posting, asset := &record.Posting, s.catalog.Assets[record.Posting.Asset]
-		copy(row, []any{formatTime(settlement.TimeMS), settlement.Batch, posting.Account})
+		copy(row, []any{batchrange.FormatTime(settlement.TimeMS), settlement.Batch, posting.Account})
 		copy(details, []any{record.Kind, asset.Symbol, asset.FormatAmount(posting.Delta), asset.FormatAmount(posting.Balance)})
 	}
 	return row

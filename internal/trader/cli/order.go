@@ -10,6 +10,7 @@ import (
 	"github.com/alecthomas/kong"
 
 	"kiwara.example/kiwara/client"
+	"kiwara.example/kiwara/internal/platform/batchrange"
 	"kiwara.example/kiwara/internal/protocol"
 )
 
@@ -198,7 +199,7 @@ func (c *listOrdersCommand) Run(ctx context.Context) error {
 			order, instrument := open.Order, s.catalog.Instruments[open.Order.Instrument]
 			var expiry any
 			if client.TimeInForce(order.TimeInForce) == client.GoodTillTime {
-				expiry = formatTime(order.ExpiryMs)
+				expiry = batchrange.FormatTime(order.ExpiryMs)
 			}
 			orders.addRow(orderID(order.ClientOrderId), order.Account, instrument.Symbol, client.Side(order.Side), instrument.FormatPrice(order.Price),
 				instrument.FormatQuantity(order.Quantity), instrument.FormatQuantity(open.Remaining), open.OpenedBatch, expiry)

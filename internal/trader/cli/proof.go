@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"kiwara.example/kiwara/client"
+	"kiwara.example/kiwara/internal/platform/batchrange"
 	"kiwara.example/kiwara/internal/protocol"
 	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
 )
@@ -126,7 +127,7 @@ func (c *verifyProofCommand) Run() error {
 func (f *outputFlags) printProof(proof *client.Proof) error {
 	var batchTime any
 	if proof.TimeMS != 0 {
-		batchTime = formatTime(proof.TimeMS)
+		batchTime = batchrange.FormatTime(proof.TimeMS)
 	}
 	rows := newTable("batch", "time", "trader", "type", "details")
 	addRow := func(kind any, details proofDetails) {

@@ -8,7 +8,6 @@ import (
 	"strconv"
 	"strings"
 	"text/tabwriter"
-	"time"
 )
 
 // table holds rows of strings, numbers, booleans, fmt.Stringers and nils. Column names are its JSON keys.
@@ -118,7 +117,3 @@ func (f *outputFlags) printRow(columns []string, values ...any) error {
 type orderID uint64
 
 func (id orderID) String() string { return strconv.FormatUint(uint64(id), 10) }
-
-func formatTime(unixMS int64) string {
-	return time.UnixMilli(unixMS).UTC().Format("2006-01-02T15:04:05.000Z")
-}

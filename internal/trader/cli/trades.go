@@ -2,9 +2,8 @@ package cli
 
 import (
 	"context"
-	"fmt"
-	"os"
 
+	"kiwara.example/kiwara/internal/platform/batchrange"
 	"kiwara.example/kiwara/internal/protocol"
 	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
 )
@@ -33,14 +32,14 @@ func (c *tradesCommand) Run(ctx context.Context) error {
 				return err
 			}
 			for _, trade := range page.Trades {
-				trades.addRow(formatTime(trade.TimeMs), trade.Batch, instrument.FormatPrice(trade.Price), instrument.FormatQuantity(trade.Volume))
+				trades.addRow(batchrange.FormatTime(trade.TimeMs), trade.Batch, instrument.FormatPrice(trade.Price), instrument.FormatQuantity(trade.Volume))
 			}
 			if page.NextBatch == 0 || len(trades.rows) >= c.Limit {
 				break
 			}
 		}
 		if s.reportBatch(page.Batch); page.NextBatch != 0 {
-			fmt.Fprintf(os.Stderr, "for older trades, add --last-batch %d\n", page.NextBatch)
+			s.reportProgress("for older trades, add --last-batch %d", page.NextBatch)
 		}
 		return c.printTable(trades)
 	})
