@@ -104,9 +104,13 @@ func (s *segmentSource) buildSegment() (frames []byte, err error) {
 			return nil, err
 		}
 		if index == 1 {
-			frames = append(make([]byte, 0, len(frames)+len(s.batches)*len(*content)), frames...)
+			frames = append(make([]byte, 0, len(frames)+(len(s.batches)+1)*len(*content)), frames...)
 		}
-		frames = objectstore.AppendFrame(frames, *content)
+		if index > 0 && s.batches[index-1].readKeys != nil {
+			frames = objectstore.AppendCiphertextFrame(frames, *content)
+		} else {
+			frames = objectstore.AppendFrame(frames, *content)
+		}
 	}
 	return frames, nil
 }

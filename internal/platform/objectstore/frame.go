@@ -18,21 +18,31 @@ const (
 
 // The options are valid, so neither constructor fails.
 var (
-	getEncoder = sync.OnceValue(func() *zstd.Encoder {
-		encoder, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithAllLitEntropyCompression(true),
-			zstd.WithEncoderConcurrency(1), zstd.WithWindowSize(1<<20), zstd.WithZeroFrames(false))
-		return encoder
-	})
-	getDecoder = sync.OnceValue(func() *zstd.Decoder {
+	getEncoder           = sync.OnceValue(func() *zstd.Encoder { return newEncoder(zstd.WithAllLitEntropyCompression(true)) })
+	getCiphertextEncoder = sync.OnceValue(func() *zstd.Encoder { return newEncoder(zstd.WithNoEntropyCompression(true)) })
+	getDecoder           = sync.OnceValue(func() *zstd.Decoder {
 		decoder, _ := zstd.NewReader(nil, zstd.WithDecoderConcurrency(0), zstd.WithDecoderMaxMemory(maxContentBytes))
 		return decoder
 	})
 )
 
+func newEncoder(entropyOption zstd.EOption) *zstd.Encoder {
+	encoder, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), entropyOption,
+		zstd.WithEncoderConcurrency(1), zstd.WithWindowSize(1<<20), zstd.WithZeroFrames(false))
+	return encoder
+}
+
 // AppendFrame appends content as one compressed frame.
-func AppendFrame(buffer, content []byte) []byte {
+func AppendFrame(buffer, content []byte) []byte { return appendEncoded(getEncoder(), buffer, content) }
+
+// AppendCiphertextFrame is AppendFrame without entropy coding, which gains nothing on mostly random content.
+func AppendCiphertextFrame(buffer, content []byte) []byte {
+	return appendEncoded(getCiphertextEncoder(), buffer, content)
+}
+
+func appendEncoded(encoder *zstd.Encoder, buffer, content []byte) []byte {
 	start := len(buffer) + frameLengthBytes
-	buffer = getEncoder().EncodeAll(content, binary.BigEndian.AppendUint32(buffer, 0))
+	buffer = encoder.EncodeAll(content, binary.BigEndian.AppendUint32(buffer, 0))
 	binary.BigEndian.PutUint32(buffer[start-frameLengthBytes:], uint32(len(buffer)-start))
 	return buffer
 }
