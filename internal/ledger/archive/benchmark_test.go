@@ -48,7 +48,7 @@ func buildLargeArchive(b *testing.B, load *workload.Workload, lastBatch uint64) 
 	stores, err := objectstore.Open(run.Network.ID.String(), directory)
 	require.NoError(b, err)
 	built := largeArchive{run.Network, &countingStore{Store: stores[0]}, lastBatch}
-	if _, err := readHeader(built.store, findSegment(run.Network, 0, lastBatch)); err == nil {
+	if _, err := readHeader(run.Network, built.store, findSegment(run.Network, 0, lastBatch)); err == nil {
 		return built
 	}
 	var entries []*ledgerrpc.Entry
@@ -72,9 +72,9 @@ func (a largeArchive) addSegments(b *testing.B, entries []*ledgerrpc.Entry) int6
 		id := findSegment(a.network, shard, entries[0].Batch())
 		content, err := buildSegment(id, func(batch uint64) (*ledgerrpc.Entry, error) { return entries[batch-id.firstBatch], nil })
 		assert.NoError(b, err)
-		assert.NoError(b, a.store.Put(id.formatName(), content))
-		if byteCount.Add(int64(len(content) + sealBytes)); id.getSummaryOffset() == summarySegmentCount-1 {
-			assert.NoError(b, uploadSummary(a.store, id))
+		assert.NoError(b, a.store.Put(id.formatName(), newSealer(a.network, 0).writeSeal(id, content)))
+		if byteCount.Add(int64(len(content))); id.getSummaryOffset() == summarySegmentCount-1 {
+			assert.NoError(b, uploadSummary(a.network, a.store, id))
 		}
 	})
 	return byteCount.Load()
@@ -127,6 +127,7 @@ func buildPeakArchive(b *testing.B) largeArchive {
 func BenchmarkHistoryAtPeak(b *testing.B) {
 	built := buildPeakArchive(b)
 	built.benchmarkTrader(b, "market_maker", 1)
+	built.benchmarkTrader(b, "busiest_broker", 40)
 	built.benchmarkTrader(b, "broker", 20_001)
 	built.benchmarkQuery(b, "market", ledgerrpc.Query{Kind: ledgerrpc.QueryHistory, Shard: 5, Instruments: []protocol.InstrumentID{5}}, false)
 }

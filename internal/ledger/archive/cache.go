@@ -5,12 +5,11 @@ import (
 	"sync"
 )
 
-const cacheEntryCount = 4
-
 // cache keeps the values that were loaded last. It is safe for concurrent use.
 type cache[K comparable, V any] struct {
-	mutex   sync.Mutex
-	entries []cacheEntry[K, V]
+	capacity int
+	mutex    sync.Mutex
+	entries  []cacheEntry[K, V]
 }
 
 type cacheEntry[K comparable, V any] struct {
@@ -32,7 +31,7 @@ func (c *cache[K, V]) getOrLoad(key K, load func() (V, error)) (V, error) {
 	if err == nil {
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
-		c.entries = slices.Insert(c.entries[:min(len(c.entries), cacheEntryCount-1)], 0, cacheEntry[K, V]{key, value})
+		c.entries = slices.Insert(c.entries[:min(len(c.entries), c.capacity-1)], 0, cacheEntry[K, V]{key, value})
 	}
 	return value, err
 }

@@ -36,16 +36,11 @@ type Config struct {
 // newSegmentObject takes a segment from the history or, if that lacks a batch, from another store.
 func (c *Config) newSegmentObject(id segmentID) *objectstore.Object {
 	object := &objectstore.Object{Name: id.formatName(), OnCorrupt: objectstore.NewFaultReporter(c.Environment)}
-	object.Verify = func(content []byte) error {
-		if hasValidSeal(c.Network, id, content) {
-			return nil
-		}
-		return verifySegment(c.Network, id, content)
-	}
+	object.Verify = func(content []byte) error { return verifySegment(c.Network, id, content) }
 	object.Build = func() ([]byte, error) {
 		content, buildErr := buildSegment(id, c.History.Read)
 		if buildErr == nil {
-			return c.appendSeal(id, content), nil
+			return c.writeSeal(id, content), nil
 		}
 		content, err := objectstore.ReadValid(c.Stores, object.Name, func(content []byte) ([]byte, error) { return content, object.Verify(content) })
 		if err != nil {
@@ -57,10 +52,10 @@ func (c *Config) newSegmentObject(id segmentID) *objectstore.Object {
 }
 
 // uploadSummary builds the summary that ends with the segment last from the segments in store.
-func uploadSummary(store objectstore.Store, last segmentID) error {
+func uploadSummary(network *protocol.Network, store objectstore.Store, last segmentID) error {
 	summary := history.NewIndexBuilder()
 	for offset := range summarySegmentCount {
-		header, err := readHeader(store, last.getSummarySegment(offset))
+		header, err := readHeader(network, store, last.getSummarySegment(offset))
 		if err != nil {
 			return err
 		}
@@ -69,26 +64,26 @@ func uploadSummary(store objectstore.Store, last segmentID) error {
 	return store.Put(last.formatSummaryName(), objectstore.AppendFrame(nil, summary.Build()))
 }
 
-// readFirstFrame returns a prefix of an object that has its first frame, unless the object is truncated.
-func readFirstFrame(store objectstore.Store, name string) ([]byte, error) {
+// readFirstFrame returns a prefix of an object that has the frame at offset, unless the object is truncated.
+func readFirstFrame(store objectstore.Store, name string, offset int) ([]byte, error) {
 	const typicalFrameBytes = 256 << 10
 	prefix, err := store.GetRange(name, 0, typicalFrameBytes)
-	if length := objectstore.MeasureFrame(prefix); err == nil && length > typicalFrameBytes {
+	if length := int64(offset) + objectstore.MeasureFrame(prefix[min(offset, len(prefix)):]); err == nil && length > typicalFrameBytes {
 		return store.GetRange(name, 0, length)
 	}
 	return prefix, err
 }
 
-func readHeader(store objectstore.Store, id segmentID) (*segmentHeader, error) {
-	prefix, err := readFirstFrame(store, id.formatName())
+func readHeader(network *protocol.Network, store objectstore.Store, id segmentID) (*segmentHeader, error) {
+	prefix, err := readFirstFrame(store, id.formatName(), sealBytes)
 	if err != nil {
 		return nil, err
 	}
-	return decodeHeader(id, prefix)
+	return decodeHeader(network, id, prefix)
 }
 
 func readSummary(store objectstore.Store, id segmentID) (history.Index, error) {
-	content, err := readFirstFrame(store, id.formatSummaryName())
+	content, err := readFirstFrame(store, id.formatSummaryName(), 0)
 	if err == nil {
 		content, err = objectstore.ReadFrame(&content, nil)
 	}

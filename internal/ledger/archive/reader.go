@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -24,6 +25,9 @@ const (
 	verifiedByteCost = 3 * time.Nanosecond
 )
 
+// The capacities of each shard's caches.
+const cachedIndexCount, cachedBlockCount = 4, 2
+
 // Reader reads verified results from the first store that has an intact copy. It implements
 // history.Archive, and is fastest for batches that are close to the previous ones.
 type Reader struct {
@@ -37,13 +41,18 @@ type Reader struct {
 
 type shardCaches struct {
 	headers cache[copyID, *segmentHeader]
-	blocks  cache[copyID, []*ledgerrpc.Entry]
-	extents cache[*byteRange, []byte]
+	blocks  cache[*blockDescriptor, *cachedBlock]
 	// summaries holds nil for one that is not readable.
 	summaries cache[string, history.Index]
 }
 
-// copyID names a segment or a block in one store. The copies of a segment may differ in their signatures, and so in their offsets.
+type cachedBlock struct {
+	// mutex guards block.decoded.
+	mutex sync.Mutex
+	*block
+}
+
+// copyID names a segment in one store. The copies of a segment may differ in their signatures, and so in their offsets.
 type copyID struct {
 	store      int
 	firstBatch uint64
@@ -51,7 +60,11 @@ type copyID struct {
 
 // NewReader returns a Reader that passes the error of each unusable copy to onFault, if another store has a good one.
 func NewReader(network *protocol.Network, stores []objectstore.Store, onFault func(error)) *Reader {
-	return &Reader{network: network, stores: stores, onFault: onFault, shards: make([]shardCaches, network.Parameters.ShardCount)}
+	shards := make([]shardCaches, network.Parameters.ShardCount)
+	for i := range shards {
+		shards[i].headers.capacity, shards[i].blocks.capacity, shards[i].summaries.capacity = cachedIndexCount, cachedBlockCount, cachedIndexCount
+	}
+	return &Reader{network: network, stores: stores, onFault: onFault, shards: shards}
 }
 
 // FindLastBatch returns the batch up to which every shard is archived in some store that answers.
@@ -93,7 +106,7 @@ func (r *Reader) tryStores(id segmentID, read func(store int) error) error {
 func (r *Reader) getHeader(store int, id segmentID, cost *history.ReadCost) (*segmentHeader, error) {
 	return r.shards[id.shard].headers.getOrLoad(copyID{store, id.firstBatch}, func() (*segmentHeader, error) {
 		addRequest(cost)
-		return readHeader(r.stores[store], id)
+		return readHeader(r.network, r.stores[store], id)
 	})
 }
 
@@ -101,31 +114,40 @@ func addRequest(cost *history.ReadCost) {
 	cost.Time, cost.RequestCount = cost.Time+requestCost, cost.RequestCount+1
 }
 
-// readFrames returns a compressed block, or less if the object is truncated.
-func (r *Reader) readFrames(store int, id segmentID, location blockLocation, cost *history.ReadCost) ([]byte, error) {
-	extent := location.extent
-	content, err := r.shards[id.shard].extents.getOrLoad(extent, func() ([]byte, error) {
+func (r *Reader) getBlock(store int, id segmentID, descriptor *blockDescriptor, cost *history.ReadCost) (*cachedBlock, error) {
+	return r.shards[id.shard].blocks.getOrLoad(descriptor, func() (*cachedBlock, error) {
 		addRequest(cost)
-		return r.stores[store].GetRange(id.formatName(), extent.offset, extent.byteCount)
-	})
-	return byteRange{location.offset - extent.offset, location.byteCount}.selectBytes(content), err
-}
-
-func (r *Reader) getBlock(store int, id segmentID, location blockLocation, cost *history.ReadCost) ([]*ledgerrpc.Entry, error) {
-	return r.shards[id.shard].blocks.getOrLoad(copyID{store, location.firstBatch}, func() ([]*ledgerrpc.Entry, error) {
-		frames, err := r.readFrames(store, id, location, cost)
+		content, err := r.stores[store].GetRange(id.formatName(), descriptor.proofs.offset, descriptor.proofs.byteCount)
 		if err != nil {
 			return nil, err
 		}
-		entries, err := decodeBlock(id.shard, location, frames)
-		for _, entry := range entries {
-			cost.Time += time.Duration(entry.DataBytes()) * decodedByteCost
-		}
-		return entries, err
+		decoded, err := decodeBlock(id.shard, descriptor, content, descriptor.proofs.offset)
+		return &cachedBlock{block: decoded}, err
 	})
 }
 
-func (r *Reader) readSlice(batch uint64, shard int, cost *history.ReadCost) (entry *ledgerrpc.Entry, err error) {
+// loadPartitions decodes those of indexes that b lacks, with one request.
+func (r *Reader) loadPartitions(store int, id segmentID, b *cachedBlock, indexes []int, cost *history.ReadCost) error {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	missing := slices.DeleteFunc(slices.Clone(indexes), func(index int) bool { return b.decoded[index] != nil })
+	if len(missing) == 0 {
+		return nil
+	}
+	addRequest(cost)
+	offset := b.partitions[missing[0]].offset
+	content, err := r.stores[store].GetRange(id.formatName(), offset, b.partitions[missing[len(missing)-1]].getEnd()-offset)
+	if err != nil {
+		return err
+	}
+	byteCount, err := b.decodePartitions(missing, content, offset)
+	cost.Time += time.Duration(byteCount) * decodedByteCost
+	return err
+}
+
+// readSlice returns a slice with at least the selected partitions. If it has all or none of them, the entry is verified
+// against the matchers' signatures, and otherwise against the seal.
+func (r *Reader) readSlice(batch uint64, shard int, isSelected func(keyRange) bool, cost *history.ReadCost) (entry *ledgerrpc.Entry, err error) {
 	if err := protocol.CheckRange("shard", shard, 0, len(r.shards)-1); err != nil {
 		return nil, err
 	}
@@ -134,35 +156,63 @@ func (r *Reader) readSlice(batch uint64, shard int, cost *history.ReadCost) (ent
 		return placeholder.SelectShards([]int{shard}), nil
 	}
 	id := findSegment(r.network, shard, batch)
-	err = r.tryStores(id, func(store int) error {
-		header, err := r.getHeader(store, id, cost)
-		if err != nil {
-			return err
-		}
-		location := header.findBlock(batch)
-		entries, err := r.getBlock(store, id, location, cost)
-		if err != nil {
-			return err
-		}
-		entry = entries[batch-location.firstBatch]
-		cost.Time += verificationCost + time.Duration(entry.DataBytes())*verifiedByteCost
-		return verifyEntry(r.network, entry)
+	err = r.tryStores(id, func(store int) (err error) {
+		entry, err = r.readCopy(store, id, batch, isSelected, cost)
+		return err
 	})
+	return entry, err
+}
+
+func (r *Reader) readCopy(store int, id segmentID, batch uint64, isSelected func(keyRange) bool, cost *history.ReadCost) (*ledgerrpc.Entry, error) {
+	header, err := r.getHeader(store, id, cost)
+	if err != nil {
+		return nil, err
+	}
+	b, err := r.getBlock(store, id, header.findBlock(batch), cost)
+	if err != nil {
+		return nil, err
+	}
+	indexes := b.selectPartitions(isSelected)
+	if len(indexes) > 0 && !header.isSealed {
+		indexes = b.selectPartitions(selectAll)
+	}
+	if err := r.loadPartitions(store, id, b, indexes, cost); err != nil {
+		return nil, err
+	}
+	entry := b.assembleEntry(batch, indexes)
+	switch len(indexes) {
+	case len(b.partitions):
+		err = verifyEntry(r.network, entry)
+	case 0:
+		err = entry.Certificate.Verify(r.network)
+	default:
+		return entry, nil
+	}
+	cost.Time += verificationCost + time.Duration(entry.DataBytes())*verifiedByteCost
 	return entry, err
 }
 
 // ReadEntry implements history.Archive. Without shards, it returns the certificate alone.
 func (r *Reader) ReadEntry(batch uint64, shards []int, cost *history.ReadCost) (*ledgerrpc.Entry, error) {
-	if len(shards) == 0 {
-		entry, err := r.readSlice(batch, 0, cost)
-		if err != nil {
-			return nil, err
-		}
-		return entry.SelectShards(nil), nil
+	if len(shards) > 0 {
+		return r.readShards(batch, shards, selectAll, cost)
 	}
+	entry, err := r.readSlice(batch, 0, selectNone, cost)
+	if err != nil {
+		return nil, err
+	}
+	return entry.SelectShards(nil), nil
+}
+
+// ReadSections implements history.Archive.
+func (r *Reader) ReadSections(batch uint64, shards []int, query *ledgerrpc.Query, cost *history.ReadCost) (*ledgerrpc.Entry, error) {
+	return r.readShards(batch, shards, func(keys keyRange) bool { return keys.overlapsQuery(query) }, cost)
+}
+
+func (r *Reader) readShards(batch uint64, shards []int, isSelected func(keyRange) bool, cost *history.ReadCost) (*ledgerrpc.Entry, error) {
 	parts, failures := make([]*ledgerrpc.Entry, len(shards)), make([]error, len(shards))
 	for i, shard := range slices.Sorted(slices.Values(shards)) {
-		parts[i], failures[i] = r.readSlice(batch, shard, cost)
+		parts[i], failures[i] = r.readSlice(batch, shard, isSelected, cost)
 	}
 	return mergeParts(parts, failures)
 }
@@ -171,7 +221,7 @@ func (r *Reader) ReadEntry(batch uint64, shards []int, cost *history.ReadCost) (
 func (r *Reader) ReadBatch(batch uint64) (*ledgerrpc.Entry, error) {
 	parts, failures := make([]*ledgerrpc.Entry, len(r.shards)), make([]error, len(r.shards))
 	parallel.Run(len(r.shards), len(r.shards), func(shard int) {
-		parts[shard], failures[shard] = r.readSlice(batch, shard, &history.ReadCost{})
+		parts[shard], failures[shard] = r.readSlice(batch, shard, selectAll, &history.ReadCost{})
 	})
 	return mergeParts(parts, failures)
 }
@@ -179,7 +229,7 @@ func (r *Reader) ReadBatch(batch uint64) (*ledgerrpc.Entry, error) {
 // ReadHeader returns the verified header of batch, from any shard that has it.
 func (r *Reader) ReadHeader(batch uint64) (header protocol.ResultHeader, firstErr error) {
 	for shard := range r.shards {
-		entry, err := r.readSlice(batch, shard, &history.ReadCost{})
+		entry, err := r.readSlice(batch, shard, selectNone, &history.ReadCost{})
 		if err == nil {
 			return entry.Certificate.Header, nil
 		}

@@ -17,8 +17,12 @@ import (
 	"kiwara.example/kiwara/internal/protocol/protocoltest"
 )
 
+func newSealer(network *protocol.Network, index int) *Config {
+	return &Config{Network: network, Index: index, Key: protocoltest.DeriveKey("ledger", index)}
+}
+
 func TestStoredSegmentStaysReadable(t *testing.T) {
-	config, id := Config{Network: protocoltest.NewFixtureNetwork(), Key: protocoltest.DeriveKey("ledger", 0)}, segmentID{firstBatch: 1, batchCount: 12}
+	config, id := newSealer(protocoltest.NewFixtureNetwork(), 0), segmentID{firstBatch: 1, batchCount: 12}
 	content := fixture.ReadBytes(t, "segment", func() []byte {
 		genesis := protocoltest.NewGenesis()
 		genesis.Parameters.RulesVersion = protocol.Rules1
@@ -28,10 +32,12 @@ func TestStoredSegmentStaysReadable(t *testing.T) {
 			return ledgertest.CertifyResult(config.Network, entry.Certificate.Header, ledgertest.ListSlices(entry)), nil
 		})
 		require.NoError(t, err)
-		return config.appendSeal(id, content)
+		return config.writeSeal(id, content)
 	})
 	require.NoError(t, verifySegment(config.Network, id, content))
 	require.True(t, hasValidSeal(config.Network, id, content))
+	content[sealBytes-1] ^= 1
+	require.NoError(t, verifySegment(config.Network, id, content), "the certificates suffice")
 }
 
 func TestCorruptSegmentNeverGivesAWrongEntry(t *testing.T) {
@@ -48,8 +54,8 @@ func TestCorruptSegmentNeverGivesAWrongEntry(t *testing.T) {
 			require.Equal(t, h.Entries[4].SelectShards([]int{0}), entry)
 		}
 		corrupt, _ := store.Get(id.formatName())
-		require.False(t, hasValidSeal(h.Network, id, corrupt))
-		require.Error(t, verifySegment(h.Network, id, content[:min(offset, len(content)-sealBytes-1)]))
+		require.Equal(t, offset < sealBytes, verifySegment(h.Network, id, corrupt) == nil, "offset %d", offset)
+		require.Error(t, verifySegment(h.Network, id, content[:offset]))
 	}
 }
 
@@ -74,7 +80,7 @@ func TestPeakResultsTakeAtMost15BytesPerOperation(t *testing.T) {
 		content, err := buildSegment(id, func(batch uint64) (*ledgerrpc.Entry, error) { return entries[batch], nil })
 		require.NoError(t, err)
 		require.NoError(t, verifySegment(run.Network, id, content))
-		byteCount += len(content) + sealBytes
+		byteCount += len(content)
 	}
 	require.LessOrEqual(t, float64(byteCount)/float64(operationCount), 15.0)
 }
@@ -87,7 +93,56 @@ func TestSealIsValidOnlyFromACurrentLedgerNode(t *testing.T) {
 	protocoltest.Amend(network, 90, network.NewPlacementChange(hosts, []protocol.Member{added}, nil))
 	protocoltest.Amend(network, 95, network.NewPlacementChange(hosts, nil, []int{0}))
 	for index, expected := range map[int]bool{0: false, 1: true, addedIndex: true, addedIndex + 1: false} {
-		config := Config{Network: network, Index: index, Key: protocoltest.DeriveKey("ledger", index)}
-		require.Equal(t, expected, hasValidSeal(network, id, config.appendSeal(id, []byte("content"))), "ledger:%d", index)
+		content := newSealer(network, index).writeSeal(id, objectstore.AppendFrame(make([]byte, sealBytes), []byte("header")))
+		require.Equal(t, expected, hasValidSeal(network, id, content), "ledger:%d", index)
 	}
+}
+
+// Results of 20,000 operations per batch give blocks of several partitions.
+func TestPartialReadsEqualWholeOnesAndRequireASeal(t *testing.T) {
+	run := ledgertest.NewWorkloadRun(t, workload.New("partitions", workload.Phase{DurationSeconds: 5, Rate: 100_000}))
+	id, entries := findSegment(run.Network, 1, 1), []*ledgerrpc.Entry(nil)
+	for result := range run.ClearBatches() {
+		entries = append(entries, ledgertest.CertifyResult(run.Network, result.Header, result.Slices).SelectShards([]int{id.shard}))
+	}
+	tradedCount, empty := len(entries), slices.Repeat([][]byte{protocol.AppendSliceHeader(nil)}, run.Network.Parameters.ShardCount)
+	for len(entries) < int(id.batchCount) {
+		entries = append(entries, ledgertest.CertifyResult(run.Network, protocol.ResultHeader{Batch: uint64(len(entries) + 1)}, empty))
+	}
+	store := &memorystore.Store{}
+	uploadSegment := func(isSealed bool) {
+		content, err := buildSegment(id, func(batch uint64) (*ledgerrpc.Entry, error) { return entries[batch-1], nil })
+		if require.NoError(t, err); isSealed {
+			newSealer(run.Network, 0).writeSeal(id, content)
+		}
+		require.NoError(t, store.Put(id.formatName(), content))
+	}
+	newReader := func() *Reader { return NewReader(run.Network, []objectstore.Store{store}, nil) }
+	queries := []ledgerrpc.Query{{Traders: []protocol.TraderID{1}}, {AllInstruments: true}, {Instruments: []protocol.InstrumentID{0, 1}, Traders: []protocol.TraderID{33, 193}}}
+	for trader := range protocol.TraderID(200) {
+		queries = append(queries, ledgerrpc.Query{Traders: []protocol.TraderID{trader}})
+	}
+	for _, isSealed := range []bool{true, false} {
+		uploadSegment(isSealed)
+		reader, hasPartialRead := newReader(), false
+		for _, expected := range entries[:tradedCount] {
+			for _, query := range queries {
+				actual, err := reader.ReadSections(expected.Batch(), []int{id.shard}, &query, &history.ReadCost{})
+				require.NoError(t, err)
+				expectedSections, _ := ledgerrpc.SelectSections(expected.Slices[0].Data, query.SelectsSection)
+				actualSections, _ := ledgerrpc.SelectSections(actual.Slices[0].Data, query.SelectsSection)
+				require.Equal(t, expectedSections, actualSections)
+				hasPartialRead = hasPartialRead || actual.DataBytes() < expected.DataBytes()/2 && len(actualSections) > 1
+			}
+		}
+		require.Equal(t, isSealed, hasPartialRead)
+	}
+
+	entries[4].Slices = entries[5].Slices
+	uploadSegment(false)
+	_, err := newReader().ReadSections(5, []int{id.shard}, &queries[0], &history.ReadCost{})
+	require.ErrorContains(t, err, "slice of shard 1 in batch 5", "a store cannot forge a section")
+	uploadSegment(true)
+	_, err = newReader().ReadEntry(5, []int{id.shard}, &history.ReadCost{})
+	require.ErrorContains(t, err, "slice of shard 1 in batch 5", "an audit does not trust the seal")
 }

@@ -24,6 +24,8 @@ type ReadCost struct {
 type Archive interface {
 	// ReadEntry returns the verified certificate of batch and the slices of shards.
 	ReadEntry(batch uint64, shards []int, cost *ReadCost) (*ledgerrpc.Entry, error)
+	// ReadSections is ReadEntry whose slices may lack the sections that query does not select.
+	ReadSections(batch uint64, shards []int, query *ledgerrpc.Query, cost *ReadCost) (*ledgerrpc.Entry, error)
 	// FindCandidates searches a range that contains batch.
 	FindCandidates(batch uint64, query *ledgerrpc.Query, cost *ReadCost) (Candidates, error)
 }

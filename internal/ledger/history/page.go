@@ -34,6 +34,9 @@ const (
 	provenByteCost = 5 * time.Nanosecond
 )
 
+// lookupsPerRecord is the number of traders whose lookups in the index take as long as reading a record.
+const lookupsPerRecord = 256
+
 // pageScan is one history query in progress.
 type pageScan struct {
 	store                           *Store
@@ -84,10 +87,14 @@ func (p *pageScan) isAtArchiveBound(batch uint64) bool {
 }
 
 func (p *pageScan) readEntry(batch uint64, shards []int) (*ledgerrpc.Entry, error) {
-	if p.isArchived {
+	switch {
+	case !p.isArchived:
+		return p.store.Read(batch)
+	case p.query.Kind == ledgerrpc.QueryProvenHistory:
 		return p.store.options.Archive.ReadEntry(batch, shards, &p.archiveCost)
+	default:
+		return p.store.options.Archive.ReadSections(batch, shards, p.query, &p.archiveCost)
 	}
-	return p.store.Read(batch)
 }
 
 func (p *pageScan) isFull() bool {
@@ -121,7 +128,8 @@ func (p *pageScan) readBatch(batch uint64) error {
 // isCandidate reports whether batch may have a section of the query. Instruments
 // are not indexed, because an active one has a section in most batches.
 func (p *pageScan) isCandidate(batch uint64) (bool, error) {
-	if len(p.query.Instruments) > 0 || p.query.AllInstruments || p.query.Kind == ledgerrpc.QueryBatchTime {
+	isScanCheaper := uint64(len(p.query.Traders)/lookupsPerRecord) >= p.query.BatchCount()
+	if len(p.query.Instruments) > 0 || p.query.AllInstruments || p.query.Kind == ledgerrpc.QueryBatchTime || isScanCheaper {
 		return true, nil
 	}
 	var err error
