@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"context"
+	"errors"
 	"testing"
 	"time"
 
@@ -23,6 +24,10 @@ func abandonOperation(t *testing.T, sdk *client.Client, trader client.TraderID, 
 	require.NoError(t, err)
 	_, err = submission.WaitSettled(ctx)
 	failure := requireErrorType[*client.EnvelopeError](t, err)
+	if failure.Status == client.StatusRefused && errors.Is(err, context.DeadlineExceeded) {
+		// The wait ended before the envelope was sealed. The caller's balance check shows that it had no effect.
+		return abandonOperation(t, sdk, trader, operation)
+	}
 	require.Equal(t, client.StatusUnknown, failure.Status, err)
 	require.ErrorContains(t, err, string(failure.Handle))
 	return failure.Handle
