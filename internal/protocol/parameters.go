@@ -70,7 +70,7 @@ func DefaultParameters() Parameters {
 		GatewayBatchEnvelopes:    1 << 17,
 		GatewayRevealBytes:       64 << 20,
 		TraderQuotaSlots:         1 << 18,
-		MaxOpenOrdersPerTrader:   1 << 18,
+		MaxOpenOrdersPerTrader:   1 << 20,
 		FreeWithholdingIncidents: 3,
 		WithholdingWindowBatches: 3000,
 		WithholdingFeePerSlot:    1,

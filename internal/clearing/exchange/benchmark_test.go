@@ -138,6 +138,11 @@ func (g *batchGenerator) addRestingOrders(count int) {
 	}
 }
 
+// liftRestingAllowance lets trader open a million orders in a few batches.
+func (g *batchGenerator) liftRestingAllowance(trader protocol.TraderID) {
+	g.exchange.traders[trader].replaceLimitState().limits[protocol.LimitHistoryRate] = protocol.MaxLimitValue
+}
+
 func (g *batchGenerator) enableBands() {
 	for id := range g.exchange.instruments {
 		g.exchange.instruments[id].settings = &protocol.MarketSettings{BandPPM: protocol.DefaultBandPPM}
@@ -275,6 +280,7 @@ func BenchmarkMassClose(b *testing.B) {
 	for _, name := range []string{"cancel_all", "expiry"} {
 		b.Run(name, func(b *testing.B) {
 			g := newBatchGenerator(b, 1000, nil)
+			g.liftRestingAllowance(trader)
 			account, _ := g.population.AccountRange(trader)
 			for b.Loop() {
 				expiryMS := g.exchange.Header().TimeMS + (batchCount+1)*batchIntervalMS
@@ -301,11 +307,12 @@ func BenchmarkMassClose(b *testing.B) {
 	}
 }
 
-// BenchmarkLargeTrader opens the maximum of orders at the maximum rate, each with its own account and instrument, and cancels them.
+// BenchmarkLargeTrader opens the maximum of orders, each with its own account and instrument, and cancels them.
 func BenchmarkLargeTrader(b *testing.B) {
 	const trader, batchCount, batchOrders = 100, 16, 1 << 16
 	for b.Loop() {
 		g := newBatchGenerator(b, 1000, func(w *workload.Workload) { w.Traders = 500 })
+		g.liftRestingAllowance(trader)
 		firstAccount, accountCount := g.population.AccountRange(trader)
 		samples := map[string][]float64{}
 		measureBatch := func(name string, operations ...protocol.Operation) {
@@ -341,6 +348,7 @@ func BenchmarkSweep(b *testing.B) {
 		b.Run(name, func(b *testing.B) {
 			for b.Loop() {
 				g := newBatchGenerator(b, 1, nil)
+				g.liftRestingAllowance(seller)
 				sellerAccount, _ := g.population.AccountRange(seller)
 				buyerAccount, _ := g.population.AccountRange(buyer)
 				var sells, buys []protocol.Operation

@@ -215,6 +215,8 @@ type traderSettings struct {
 	keys              []protocol.TraderKey
 	deadManDeadlineMS int64
 	*limitState
+	// orderBaseline is the number of open orders that did not reduce the resting allowance of baselineBatch.
+	orderBaseline, baselineBatch uint64
 	// reducedQuotaSlots is 0 unless the withholding rule has reduced the quota.
 	reducedQuotaSlots uint32
 	// isIncidentCharged says whether the last of incidentStarts is outside the free incidents.

@@ -17,6 +17,8 @@ const (
 	// It may open restingRateMultiple times that rate of resting orders in one batch. Each is serial work for the
 	// commit and for one ledger shard.
 	restingRateMultiple = 64
+	// Growth of its open orders beyond growthRateMultiple times that rate per batch reduces that allowance.
+	growthRateMultiple = 8
 
 	// Rules 1 limit the balances of all traders together. Only at that limit does a trader have one of its own.
 	rules1BaseBalanceLimit       = 1 << 25
@@ -106,11 +108,16 @@ func (e *Exchange) isAtBalanceLimit(id protocol.TraderID) bool {
 	return balances.countBalances()-int(balances.sponsoredCount) >= e.getLimit(id, protocol.LimitBalances)
 }
 
-func (e *Exchange) getRestingAllowance(id protocol.TraderID) int64 {
-	if e.batch.rules == protocol.Rules1 {
-		return math.MaxInt64
+// startRestingAllowance must precede any change of the current trader's orders. Repeating it in a batch changes nothing,
+// so it needs no rollback.
+func (t *traderTask) startRestingAllowance() {
+	e, trader := t.exchange, t.trader
+	if t.usage.restingAllowance = math.MaxInt64; e.batch.rules == protocol.Rules1 {
+		return
 	}
-	return restingRateMultiple * int64(e.getLimit(id, protocol.LimitHistoryRate))
+	batch, rate, count := e.batch.header.Batch, uint64(e.getLimit(t.id, protocol.LimitHistoryRate)), uint64(trader.orders.countOrders())
+	trader.orderBaseline, trader.baselineBatch = min(count, trader.orderBaseline+growthRateMultiple*rate*min(batch-trader.baselineBatch, count)), batch
+	t.usage.restingAllowance = max(0, int64(restingRateMultiple*rate)-int64(count-trader.orderBaseline))
 }
 
 // admitNonOrderOperation counts an operation of the current trader, and reports whether it is within the batch's limits.

@@ -217,7 +217,7 @@ func (r *Rebuilder) Finish(header protocol.ResultHeader) (state *Snapshot, admis
 	e.batch.defaultLimits = e.computeDefaultLimits()
 	for id := range protocol.TraderID(len(e.traders)) {
 		settings := &e.traders[id].traderSettings
-		settings.deadManDeadlineMS = max(1, header.TimeMS)
+		settings.deadManDeadlineMS, settings.orderBaseline, settings.baselineBatch = max(1, header.TimeMS), 0, 0
 		settings.reducedQuotaSlots, settings.isIncidentCharged, settings.quotaReducedBatch, settings.incidentStarts = 0, false, 0, nil
 		limits := settings.replaceLimitState()
 		limits.historyDebt, limits.historyBatch, limits.isThrottled = 0, 0, false

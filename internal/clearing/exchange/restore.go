@@ -120,6 +120,7 @@ func (r *restorer) readRules2State(id protocol.TraderID) {
 	if state.historyDebt, state.historyBatch, state.isThrottled = decoder.Uvarint(), decoder.Uvarint(), decoder.Bool(); state != defaultLimitState {
 		*trader.replaceLimitState() = state
 	}
+	trader.orderBaseline, trader.baselineBatch = decoder.Uvarint(), decoder.Uvarint()
 	if status := protocol.ReadTraderStatus(decoder); status != (protocol.TraderStatus{}) {
 		r.setStatus(id, status)
 	}

@@ -203,11 +203,11 @@ func resizeZeroed[T any](buffer []T, length int) []T {
 
 // appendStale appends an element of any value and returns it. The caller must overwrite it, because generic code zeroes
 // through a temporary, whose overlapping stores stall the processor. appendStale doubles a full list: append would grow a
-// large one by a quarter, and so touch five times its size in new memory.
+// large one by a quarter, and so touch five times its size in new memory. It avoids the powers of two, at which the hash tables grow.
 func appendStale[T any](list *[]T) *T {
 	length := len(*list)
 	if length == cap(*list) {
-		*list = append(make([]T, 0, max(1, 2*length)), *list...)
+		*list = append(make([]T, 0, max(1, 2*length+length/64)), *list...)
 	}
 	*list = (*list)[:length+1]
 	return &(*list)[length]

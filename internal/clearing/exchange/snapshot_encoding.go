@@ -95,7 +95,7 @@ func (t *traderSnapshot) appendRules2State(buffer []byte) []byte {
 		buffer = appendUvarints(buffer, uint64(limit))
 	}
 	buffer = codec.AppendBool(appendUvarints(buffer, t.settings.historyDebt, t.settings.historyBatch), t.settings.isThrottled)
-	buffer = t.settings.status.Append(buffer)
+	buffer = t.settings.status.Append(appendUvarints(buffer, t.settings.orderBaseline, t.settings.baselineBatch))
 	if buffer = codec.AppendBool(buffer, t.registrationKey != nil); t.registrationKey != nil {
 		buffer = append(buffer, t.registrationKey[:]...)
 	}

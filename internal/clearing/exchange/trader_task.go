@@ -127,14 +127,18 @@ func (t *traderTask) applyTrader(p *participant) {
 	e := t.exchange
 	t.selectTrader(p.id)
 	t.usage = batchUsage{}
-	t.participant, t.outcomes, t.results, t.usage.restingAllowance = p, t.outcomes[:0], t.results[:0], e.getRestingAllowance(p.id)
+	t.participant, t.outcomes, t.results = p, t.outcomes[:0], t.results[:0]
+	envelopes := getSpan(e.batch.input.Envelopes, p.envelopes)
+	if len(envelopes) > 0 {
+		t.startRestingAllowance()
+	}
 	t.resetNewOrders()
 	firstRecord, firstChange, firstResting := len(t.records.data), len(t.bookChanges.messages), len(t.restingOrders)
 	firstClosed, firstClosure := len(t.closedOrders), len(t.closureRecords)
 
 	t.expireOrders()
 	t.closeBarredOrders()
-	if envelopes := getSpan(e.batch.input.Envelopes, p.envelopes); len(envelopes) > 0 {
+	if len(envelopes) > 0 {
 		t.applyEnvelopes(envelopes)
 	}
 	e.updateDueTime(p.id)

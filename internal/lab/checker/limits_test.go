@@ -59,6 +59,23 @@ func TestRestingOrdersAreLimitedInEachBatch(t *testing.T) {
 	require.Empty(t, r.check().Violations)
 }
 
+func TestOpenOrdersGrowAtALimitedRate(t *testing.T) {
+	r := newRecorder(t, protocoltest.NewGenesis(), 0)
+	r.applyOperations(0, protocol.Operation{Kind: protocol.OperationSetLimit, Trader: 1, Limit: protocol.Limit{Kind: protocol.LimitHistoryRate, Value: 1}})
+	for _, step := range []struct{ idleBatchCount, expectedCount int }{{0, 64}, {0, 8}, {2, 24}, {20, 64}} {
+		for range step.idleBatchCount {
+			r.recordBatch(nil)
+		}
+		operations := make([]protocol.Operation, step.expectedCount+1)
+		for i := range operations {
+			order := protocol.Order{ClientOrderID: r.nonce<<8 + uint64(i), Account: 2, TimeInForce: protocol.GoodTillCancelled, Price: 1, Quantity: 1}
+			operations[i] = protocol.Operation{Kind: protocol.OperationPlaceOrder, Order: order}
+		}
+		require.Equal(t, step.expectedCount, slices.Index(r.applyOperations(1, operations...), protocol.ResultLimitExceeded))
+	}
+	require.Empty(t, r.check().Violations)
+}
+
 func TestMovementIDIsFreeAfterExactlyOneDay(t *testing.T) {
 	r := newRecorder(t, protocoltest.NewGenesis(), 0)
 	transfer := protocol.Operation{Kind: protocol.OperationTransfer, Account: 2, Destination: 4, Amount: 1, MovementID: 7}

@@ -30,6 +30,7 @@ func (m *Model) applyEnvelopes(t *trader) {
 		t.isSerial, t.outcomes = true, t.outcomes[:0]
 		return
 	}
+	m.startRestingAllowance(t)
 	m.expireOrders(t)
 	m.closeBarredOrders(t)
 	m.applyWithholdingRule(t)

@@ -12,6 +12,7 @@ type limits struct {
 	values [protocol.LastLimitKind + 1]int
 	// sponsoredCount counts its balances that have a sponsor, and sponsoringCount those that it sponsors.
 	sponsoredCount, sponsoringCount int
+	orderBaseline                   int
 	debt                            int
 	lastEnvelopeBatch               uint64
 	isThrottled                     bool
@@ -61,6 +62,14 @@ func (m *Model) exceedsBatchLimit(t *trader, kind protocol.OperationKind) bool {
 	}
 	t.nonOrderCount++
 	return t.nonOrderCount > 4*m.getLimit(t, protocol.LimitHistoryRate)
+}
+
+func (m *Model) startRestingAllowance(t *trader) {
+	if len(t.envelopes) > 0 && m.hasRules2() {
+		l, rate := &t.limits, m.getLimit(t, protocol.LimitHistoryRate)
+		l.orderBaseline = min(len(t.orders), l.orderBaseline+8*rate*int(m.batch-l.lastEnvelopeBatch))
+		t.restingAllowance = 64*rate - len(t.orders) + l.orderBaseline
+	}
 }
 
 // applyHistoryRule takes the number of t's successful order operations in this batch.

@@ -76,7 +76,7 @@ type traderBatch struct {
 	// isSerial is set if the trader sends a movement, which reads the balances of another trader.
 	isSerial bool
 
-	massCloseCount, keyChangeCount, nonOrderCount, restingCount, sponsoringCreditCount, haltAllCount int
+	massCloseCount, keyChangeCount, nonOrderCount, restingAllowance, sponsoringCreditCount, haltAllCount int
 }
 
 // New returns the state at batch 0.

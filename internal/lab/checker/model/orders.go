@@ -137,7 +137,7 @@ func (m *Model) placeOrder(t *trader, request *protocol.Order, replaced *order) 
 	case sameID != nil && sameID != replaced:
 		return protocol.ResultDuplicateOrderID
 	case replaced == nil && len(t.orders) >= m.getLimit(t, protocol.LimitOpenOrders),
-		request.TimeInForce != protocol.OneBatch && t.restingCount/64 >= m.getLimit(t, protocol.LimitHistoryRate) && m.hasRules2(),
+		request.TimeInForce != protocol.OneBatch && t.restingAllowance <= 0 && m.hasRules2(),
 		m.startedAtZero(p.funding[request.Side.Opposite()]) && m.isAtOwnBalanceLimit(t):
 		return protocol.ResultLimitExceeded
 	case len(opposite) > 0 && rank+opposite[len(opposite)-1] >= 0:
@@ -156,7 +156,7 @@ func (m *Model) placeOrder(t *trader, request *protocol.Order, replaced *order) 
 	}
 	o := &order{Order: *request, batch: m.batch, feeRate: b.getFeeRate(m.batch), position: p}
 	if o.setReservation(reservation, reservation); o.TimeInForce != protocol.OneBatch {
-		t.restingCount++
+		t.restingAllowance--
 	}
 	t.orders[o.ClientOrderID] = o
 	t.scheduleExpiry(o)

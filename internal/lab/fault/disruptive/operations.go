@@ -3,14 +3,18 @@ package disruptive
 import (
 	"context"
 	"math"
+	"time"
 
 	"kiwara.example/kiwara/client"
 	"kiwara.example/kiwara/internal/lab/workload"
 )
 
-// maxRestingOrdersPerBatch is the default limit of the market rules. Orders beyond it would fail, and the trader would
-// never reach its maximum of open orders.
-const maxRestingOrdersPerBatch = 1 << 16
+// These are the default limits of the market rules. Orders beyond them would fail, and the trader would be throttled
+// long before its maximum of open orders.
+const (
+	maxRestingOrdersPerBatch = 1 << 16
+	maxOrderGrowthPerBatch   = 1 << 13
+)
 
 // sendOperations sends count operations as fast as the SDK accepts them, with up to maxPending or a batch's quota pending.
 func (c *Client) sendOperations(ctx context.Context, count, maxPending int, build func(index int) client.Operation) {
@@ -44,7 +48,12 @@ func (c *Client) buildUnfundedOrder(index int) client.Operation {
 }
 
 func (c *Client) restOrders(ctx context.Context) {
+	start := time.Now()
 	c.sendOperations(ctx, c.Network.Parameters.MaxOpenOrdersPerTrader, maxRestingOrdersPerBatch, func(index int) client.Operation {
+		if excess := index - maxRestingOrdersPerBatch; excess >= 0 && excess%maxOrderGrowthPerBatch == 0 {
+			due := start.Add(time.Duration(1+excess/maxOrderGrowthPerBatch) * c.Network.Parameters.BatchInterval())
+			waitUntil(ctx, func() bool { return time.Now().After(due) })
+		}
 		return client.NewPlaceOrder(c.buildOrder(index))
 	})
 }
