@@ -121,3 +121,20 @@ correction, which skipped every repeated reveal, was weaker than necessary. The 
 One run at 1,500,000/s had 645 reports that look the same, and were not traced.
 
 On two shared cores, the CLI's retried transfer was refused directly after three matchers resumed. The test is unchanged: the CLI now submits again for 5 s, as the FIX bridge does.
+
+## Fourth review of changed tests
+
+By a model that wrote none of these changes.
+
+| Change | Verdict |
+|---|---|
+| The resolution test submits again if its 50 ms wait ended before the envelope was sent | As strict. Only a refusal caused by that deadline is repeated, and the final balance shows that it had no effect |
+| The SDKs wait 5 s for an acknowledgment that its outcome has overtaken | The product changed and no expectation did. New tests cover a late and a lost acknowledgment |
+| The model requires a balance to cover what its orders can cost, not what they reserve | As strict: it is the former bound. Clearing's own assertion is weaker, by one unit per open order |
+| The checker compares only the last band record of a section, and also settings and halts | Stricter, apart from a band record that a later one replaces in the same batch |
+| Clearing's observer skips the allocation of a sweep | The model checks it instead |
+| The band tests expect a provisional reference | The rule changed. They also require trades at the new price |
+| The promise check waits for backfills before its audit | Stricter: a gap ended the audit silently, and is now a finding |
+| A silent gateway is replaced only once another has answered | The behaviour changed. A new test bounds the probes and keeps the case of a stalled network |
+| A corrupt archive segment must fail unless only its seal is damaged | Stricter: every truncation now fails too |
+| The disruptive client opens 8,192 resting orders per batch after the first 65,536 | Easier per batch, but it is the most that the new rule allows. It needs 24 s to reach a million orders, and shorter runs do not |
