@@ -38,7 +38,7 @@ func decodePoint(encoding *[32]byte, out *curve.EdwardsPoint) (valid bool) {
 }
 
 // decodedKeys saves the square root in decoding a key.
-var decodedKeys keycache.Cache[curve.EdwardsPoint]
+var decodedKeys = keycache.New[curve.EdwardsPoint](1 << 17)
 
 // loadKey returns a read-only point, or nil if encoding is invalid.
 func loadKey(encoding *[32]byte) *curve.EdwardsPoint {

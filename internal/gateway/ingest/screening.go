@@ -101,7 +101,7 @@ func (s *screening) verifyWaitingSubmissions() time.Duration {
 	s.queue.Run(func() {
 		items := make([]signature.Item, len(submissions))
 		for i, screened := range submissions {
-			items[i] = signature.Item{Key: screened.envelope.Key, Digest: screened.id, Signature: screened.envelope.Signature}
+			items[i] = signature.Item{Key: screened.envelope.Key, Digest: screened.id, Signature: screened.envelope.Signature, IsKeyRare: true}
 		}
 		verdicts = signature.VerifyBatch(items)
 	}, func() { s.reportVerdicts(submissions, verdicts) })

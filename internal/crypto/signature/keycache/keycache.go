@@ -10,19 +10,20 @@ import (
 	"kiwara.example/kiwara/internal/platform/memory"
 )
 
-const (
-	setCount = 1 << 15
-	// wayCount makes a set as large as a cache line.
-	wayCount = 7
-)
+// wayCount makes a set as large as a cache line.
+const wayCount = 7
 
 var seed = maphash.MakeSeed()
 
-// Cache is a set-associative cache of at most 229,376 immutable values. The zero
-// value is empty, and it is safe for concurrent use.
+// Cache is a set-associative cache of immutable values. It is safe for concurrent use.
 type Cache[Value any] struct {
-	sets     [setCount]set[Value]
+	getSets  func() []set[Value]
 	putMutex sync.Mutex
+}
+
+// New returns a Cache of at most capacity values, which allocates nothing until its first use.
+func New[Value any](capacity int) *Cache[Value] {
+	return &Cache[Value]{getSets: sync.OnceValue(func() []set[Value] { return make([]set[Value], capacity/wayCount) })}
 }
 
 type set[Value any] struct {
@@ -37,8 +38,9 @@ type entry[Value any] struct {
 }
 
 func (c *Cache[Value]) findSet(key *[32]byte) (_ *set[Value], tag uint64) {
-	hash := maphash.Bytes(seed, key[:])
-	return &c.sets[hash%setCount], max(hash>>56, 1)
+	hash, sets := maphash.Bytes(seed, key[:]), c.getSets()
+	index, _ := bits.Mul64(hash, uint64(len(sets)))
+	return &sets[index], max(hash&0xff, 1)
 }
 
 // matchTag returns the high bit of each way's byte that may equal tag.

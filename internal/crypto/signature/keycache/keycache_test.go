@@ -7,8 +7,8 @@ import (
 )
 
 func TestFullCacheKeepsItsNewestKeysAndConfusesNone(t *testing.T) {
-	const keyCount = setCount*wayCount + 1
-	var cache Cache[int]
+	const keyCount = 200_000
+	cache := New[int](keyCount)
 	newKey := func(index int) *[32]byte { return &[32]byte{byte(index), byte(index >> 8), byte(index >> 16)} }
 	for index := range keyCount {
 		cache.PrefetchValue(newKey(index))

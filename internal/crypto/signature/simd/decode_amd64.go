@@ -7,8 +7,8 @@ import (
 	"kiwara.example/kiwara/internal/crypto/signature/keycache"
 )
 
-// keyCache saves a square root, 192 doublings and an inversion per key.
-var keyCache keycache.Cache[keyMultiples]
+// keyCache saves a square root, 192 doublings and an inversion per key, for 512 bytes.
+var keyCache = keycache.New[keyMultiples](450_000)
 
 // decoder is the working memory for decoding points.
 type decoder struct {
