@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
 
@@ -47,17 +48,25 @@ type Chunk struct {
 	ChunkHeader
 	Envelopes []Envelope
 	Reveals   []Reveal
-	// Digest covers every encoded byte but the trailing signature.
+	// Digest covers every encoded byte but the trailing signature. If the first envelope is escrowed, its
+	// preimage has the ID and the signature of each envelope instead, so that a ciphertext is hashed once.
 	Digest Hash
 	// Encoded is the canonical form, signature included.
 	Encoded []byte
+	// envelopeIDs may be nil.
+	envelopeIDs []Hash
 }
 
 // NewCommitChunk signs a chunk of at most MaxChunkEnvelopes that must encode to at most
 // MaxChunkBytes, and retains envelopes.
 func NewCommitChunk(network *Network, key *signature.PrivateKey, header ChunkHeader, envelopes []Envelope) *Chunk {
+	return NewCommitChunkWithIDs(network, key, header, envelopes, nil)
+}
+
+// NewCommitChunkWithIDs is NewCommitChunk for a caller that has the IDs of envelopes. It retains them.
+func NewCommitChunkWithIDs(network *Network, key *signature.PrivateKey, header ChunkHeader, envelopes []Envelope, ids []Hash) *Chunk {
 	header.Kind, header.Batch = ChunkCommit, 0
-	chunk := &Chunk{ChunkHeader: header, Envelopes: envelopes}
+	chunk := &Chunk{ChunkHeader: header, Envelopes: envelopes, envelopeIDs: ids}
 	capacity := ChunkOverheadBytes
 	for i := range envelopes {
 		capacity += envelopes[i].EncodedBytes()
@@ -97,11 +106,30 @@ func (h *ChunkHeader) append(buffer []byte) []byte {
 }
 
 func (c *Chunk) sign(network *Network, key *signature.PrivateKey, unsigned []byte) *Chunk {
-	c.Digest = network.Digest(DomainChunk, unsigned)
+	c.setDigest(network, unsigned)
 	signed := key.Sign(c.Digest)
 	c.Encoded = unsigned
 	c.Encoded = append(c.Encoded, signed[:]...)
 	return c
+}
+
+func (c *Chunk) setDigest(network *Network, unsigned []byte) {
+	if len(c.Envelopes) == 0 || !c.Envelopes[0].IsEscrowed() {
+		c.Digest = network.Digest(DomainChunk, unsigned)
+		return
+	}
+	const bufferBytes = 4096
+	hasher, buffer := sha256.New(), network.Tag(DomainChunk).Append(make([]byte, 0, bufferBytes))
+	c.envelopeIDs, buffer = c.HashEntries(network), codec.AppendCount(c.append(buffer), len(c.Envelopes))
+	for i, id := range c.envelopeIDs {
+		if len(buffer)+len(id)+len(signature.Signature{}) > bufferBytes {
+			hasher.Write(buffer)
+			buffer = buffer[:0]
+		}
+		buffer = append(id.Append(buffer), c.Envelopes[i].Signature[:]...)
+	}
+	hasher.Write(buffer)
+	hasher.Sum(c.Digest[:0])
 }
 
 // DecodeChunk decodes and hashes data, and retains it. It verifies no signature.
@@ -135,12 +163,15 @@ func DecodeChunk(network *Network, data []byte) (*Chunk, error) {
 	if err := finishDecoding("chunk", decoder); err != nil {
 		return nil, err
 	}
-	chunk.Digest = network.Digest(DomainChunk, unsigned)
+	chunk.setDigest(network, unsigned)
 	return chunk, nil
 }
 
-// HashEntries returns the ID of each envelope, or the commitment of each reveal.
+// HashEntries returns the ID of each envelope, or the commitment of each reveal. The result is read-only.
 func (c *Chunk) HashEntries(network *Network) []Hash {
+	if c.envelopeIDs != nil {
+		return c.envelopeIDs
+	}
 	digests := make([]Hash, len(c.Envelopes)+len(c.Reveals))
 	if len(c.Reveals) == 0 {
 		ComputeEnvelopeIDs(network, digests, func(i int) *Envelope { return &c.Envelopes[i] })

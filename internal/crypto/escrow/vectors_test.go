@@ -86,3 +86,20 @@ func TestVectors(t *testing.T) {
 	require.NoError(t, err)
 	fixture.CheckText(t, "vectors.json", string(text)+"\n")
 }
+
+func TestEscrowedChunkDigestCoversEveryUnsignedByte(t *testing.T) {
+	network, envelopes := protocoltest.NewFixtureNetwork(), make([]protocol.Envelope, 45)
+	envelopes[0], _ = sealBody(network, testEpoch, 1, 1, 0, []byte{1, 2, 3})
+	signChunk := func(count int) *protocol.Chunk {
+		return protocol.NewCommitChunk(network, protocoltest.DeriveKey("gateway", 0), protocol.ChunkHeader{Sequence: 1}, envelopes[:count])
+	}
+	fixture.CheckBytes(t, "chunk", signChunk(2).Encoded)
+	original := signChunk(len(envelopes))
+	for offset := range original.Encoded {
+		encoded := bytes.Clone(original.Encoded)
+		encoded[offset] ^= 1
+		if changed, err := protocol.DecodeChunk(network, encoded); err == nil {
+			require.Equal(t, offset >= len(encoded)-len(envelopes[0].Signature), changed.Digest == original.Digest, "offset %d", offset)
+		}
+	}
+}

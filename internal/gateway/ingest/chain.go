@@ -39,8 +39,9 @@ type chain struct {
 	// buffer holds the accepted envelopes that are in no chunk yet.
 	buffer      []*Submission
 	bufferBytes int
-	// envelopes is scratch space for sendChunk.
-	envelopes []protocol.Envelope
+	// envelopes and envelopeIDs are scratch space for sendChunk.
+	envelopes   []protocol.Envelope
+	envelopeIDs []protocol.Hash
 }
 
 // pendingChunk is a commit chunk whose envelopes are not acknowledged. Only its
@@ -80,15 +81,16 @@ func (c *chain) sendChunk() {
 	pending := &pendingChunk{sequence: c.next.Sequence, submissions: slices.Clone(c.buffer), sentAt: now, resentAt: now, firstBatch: c.cutBatch + 1}
 	for _, accepted := range c.buffer {
 		c.envelopes, pending.units = append(c.envelopes, accepted.envelope), pending.units+accepted.envelope.CreditUnits()
+		c.envelopeIDs = append(c.envelopeIDs, accepted.id)
 		accepted.envelope.Ciphertext = nil // It would keep the client's frame in memory.
 	}
-	chunk := protocol.NewCommitChunk(c.config.Network, c.config.Key, c.next, c.envelopes)
+	chunk := protocol.NewCommitChunkWithIDs(c.config.Network, c.config.Key, c.next, c.envelopes, c.envelopeIDs)
 	pending.encoded, c.chunks = chunk.Encoded, append(c.chunks, pending)
 	c.next.Sequence, c.next.Previous = chunk.Sequence+1, chunk.Digest
 	c.environment.Metrics().AddCounter("forwarded_envelopes", uint64(len(c.buffer)))
 	clear(c.buffer)
 	clear(c.envelopes)
-	c.buffer, c.bufferBytes, c.envelopes = c.buffer[:0], 0, c.envelopes[:0]
+	c.buffer, c.bufferBytes, c.envelopes, c.envelopeIDs = c.buffer[:0], 0, c.envelopes[:0], c.envelopeIDs[:0]
 	c.matchers.broadcastChunk(chunk.Encoded)
 }
 

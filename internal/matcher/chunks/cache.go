@@ -86,7 +86,7 @@ func (c *Cache) HandleChunk(from node.ID, payload []byte) {
 		return
 	}
 	intake.queuedBytes += byteCount
-	var decoded decodedChunk
+	var decoded *verdict.CheckedChunk
 	var err error
 	intake.queue.Run(func() {
 		if decoded, err = decodeChunk(c.network, payload); err == nil {
@@ -107,22 +107,16 @@ func (c *Cache) HandleChunk(from node.ID, payload []byte) {
 	})
 }
 
-// decodedChunk is a chunk after the cheap part of its checks.
-type decodedChunk struct {
-	*protocol.Chunk
-	// checked is set for a reveal chunk, whose check is only hashing.
-	checked *verdict.CheckedChunk
-}
-
-func decodeChunk(network *protocol.Network, encoded []byte) (decodedChunk, error) {
+// decodeChunk leaves the signatures unverified.
+func decodeChunk(network *protocol.Network, encoded []byte) (*verdict.CheckedChunk, error) {
 	chunk, err := protocol.DecodeChunk(network, encoded)
-	if err != nil || chunk.Kind == protocol.ChunkCommit {
-		return decodedChunk{Chunk: chunk}, err
+	if err != nil {
+		return nil, err
 	}
-	return decodedChunk{chunk, verdict.CheckChunk(network, chunk)}, nil
+	return verdict.HashChunk(network, chunk), nil
 }
 
-func (c *Cache) acceptChunk(chunk decodedChunk, supplier int) {
+func (c *Cache) acceptChunk(chunk *verdict.CheckedChunk, supplier int) {
 	reference := sequencer.NewReference(chunk.Chunk)
 	handle := c.handles[chunk.Digest]
 	isRequired := handle != nil || c.callbacks.IsRequired(reference)
@@ -153,22 +147,22 @@ func (c *Cache) addHandle(reference sequencer.Reference) *Handle {
 	return c.handles[reference.Digest]
 }
 
-func (c *Cache) fillHandle(handle *Handle, chunk decodedChunk, isRecent bool) {
+func (c *Cache) fillHandle(handle *Handle, chunk *verdict.CheckedChunk, isRecent bool) {
 	if handle.isLoaded {
 		return
 	}
 	handle.isLoaded = true
-	onChecked := func(checked *verdict.CheckedChunk) {
-		handle.checked = checked
-		c.callbacks.OnChecked(checked)
+	onChecked := func() {
+		handle.checked = chunk
+		c.callbacks.OnChecked(chunk)
 	}
 	switch {
-	case chunk.checked != nil:
-		onChecked(chunk.checked)
+	case chunk.Kind == protocol.ChunkReveal:
+		onChecked()
 	case isRecent:
-		c.verifier.verifyShared(chunk.Chunk, onChecked)
+		c.verifier.verifyShared(chunk, onChecked)
 	default:
-		c.verifier.verifyStored(chunk.Chunk, onChecked)
+		c.verifier.verifyStored(chunk, onChecked)
 	}
 }
 
@@ -215,14 +209,14 @@ func (c *Cache) FindHandles(references []sequencer.Reference) []*Handle {
 }
 
 func (c *Cache) loadChunk(handle *Handle) {
-	var decoded decodedChunk
+	var decoded *verdict.CheckedChunk
 	var err error
 	digest := handle.reference.Digest
 	c.store.Read(digest, func(encoded []byte) { decoded, err = decodeChunk(c.network, encoded) }, func() {
 		switch {
 		case err != nil:
 			c.environment.Fail(fmt.Errorf("stored chunk %s: %w", digest, err))
-		case decoded.Chunk != nil:
+		case decoded != nil:
 			c.fillHandle(handle, decoded, false)
 		}
 	})

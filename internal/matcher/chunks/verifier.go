@@ -85,8 +85,6 @@ func NewVerifier(environment node.Environment, network *protocol.Network, group 
 	return &Verifier{environment: environment, network: network, peers: group, store: log, checks: make([]peerChecks, len(network.Matchers))}
 }
 
-type checkCallback func(checked *verdict.CheckedChunk)
-
 // peerChecks holds one peer's recent checks by chunk digest.
 type peerChecks struct {
 	current, previous map[protocol.Hash][]uint16
@@ -103,15 +101,15 @@ func (p *peerChecks) findCheck(chunk protocol.Hash) (invalidIndexes []uint16, ex
 }
 
 type waitingChunk struct {
-	chunk     *protocol.Chunk
-	onChecked checkCallback
+	chunk     *verdict.CheckedChunk
+	onChecked func()
 	arrivedAt time.Duration
 	// proposedAt is when the next cut after arrivedAt was proposed, or 0.
 	proposedAt time.Duration
 }
 
 // verifyShared calls onChecked for a chunk that every matcher receives at about this time.
-func (v *Verifier) verifyShared(chunk *protocol.Chunk, onChecked checkCallback) {
+func (v *Verifier) verifyShared(chunk *verdict.CheckedChunk, onChecked func()) {
 	assigned := v.listAssigned(chunk.Digest)
 	isSilent := func(peer int) bool { return v.checks[peer].isSilent }
 	switch {
@@ -139,15 +137,14 @@ func (v *Verifier) listAssigned(chunk protocol.Hash) []int {
 }
 
 // verifyLocally calls onChecked without waiting for any peer.
-func (v *Verifier) verifyLocally(chunk *protocol.Chunk, onChecked checkCallback, shouldSend bool) {
+func (v *Verifier) verifyLocally(chunk *verdict.CheckedChunk, onChecked func(), shouldSend bool) {
 	v.environment.Metrics().AddCounter("verified_signatures", uint64(len(chunk.Envelopes)))
-	var checked *verdict.CheckedChunk
 	startedAt := v.environment.Now()
-	v.environment.Run(func() { checked = verdict.CheckChunk(v.network, chunk) }, func() {
+	v.environment.Run(chunk.VerifySignatures, func() {
 		v.localLatency = max(v.environment.Now()-startedAt, v.localLatency-v.localLatency/latencyDecaySamples)
-		check := SignatureCheck{chunk.Digest, checked.ListInvalidSignatures()}.Encode()
+		check := SignatureCheck{chunk.Digest, chunk.ListInvalidSignatures()}.Encode()
 		v.store.PutCheck(chunk.Digest, check)
-		if onChecked(checked); shouldSend {
+		if onChecked(); shouldSend {
 			v.sendCheck(chunk.Digest, check)
 		}
 	})
@@ -164,7 +161,7 @@ func (v *Verifier) sendCheck(chunk protocol.Hash, check []byte) {
 }
 
 // resolveChecks reports whether f + 1 peers agree on chunk or any two disagree, and if so has onChecked called.
-func (v *Verifier) resolveChecks(chunk *protocol.Chunk, onChecked checkCallback) bool {
+func (v *Verifier) resolveChecks(chunk *verdict.CheckedChunk, onChecked func()) bool {
 	var agreed []uint16
 	agreeingCount := 0
 	for _, peer := range v.listAssigned(chunk.Digest) {
@@ -183,22 +180,19 @@ func (v *Verifier) resolveChecks(chunk *protocol.Chunk, onChecked checkCallback)
 	}
 	v.environment.Metrics().AddCounter("adopted_signatures", uint64(len(chunk.Envelopes)))
 	v.store.PutCheck(chunk.Digest, SignatureCheck{chunk.Digest, agreed}.Encode())
-	v.applyCheck(chunk, onChecked, agreed)
+	chunk.AdoptSignatures(agreed)
+	onChecked()
 	return true
 }
 
 // verifyStored calls onChecked for a chunk that was read from the disk, or fetched to catch up.
-func (v *Verifier) verifyStored(chunk *protocol.Chunk, onChecked checkCallback) {
+func (v *Verifier) verifyStored(chunk *verdict.CheckedChunk, onChecked func()) {
 	if check, err := DecodeSignatureCheck(v.store.GetCheck(chunk.Digest)); err == nil {
-		v.applyCheck(chunk, onChecked, check.InvalidIndexes)
+		chunk.AdoptSignatures(check.InvalidIndexes)
+		onChecked()
 	} else {
 		v.verifyLocally(chunk, onChecked, false)
 	}
-}
-
-func (v *Verifier) applyCheck(chunk *protocol.Chunk, onChecked checkCallback, invalidIndexes []uint16) {
-	var checked *verdict.CheckedChunk
-	v.environment.Run(func() { checked = verdict.AdoptSignatures(v.network, chunk, invalidIndexes) }, func() { onChecked(checked) })
 }
 
 // HandleCheck takes a peer's encoded SignatureCheck.

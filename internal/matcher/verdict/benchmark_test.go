@@ -47,7 +47,9 @@ func (g *batchGenerator) generateChunk(batch uint64) *verdict.CheckedChunk {
 			Trader: trader, Key: g.key, Nonce: opening.Nonce, ExpiryBatch: batch + 25, Commitment: opening.Commitment(benchmarkNetwork),
 		})
 	}
-	return verdict.AdoptSignatures(benchmarkNetwork, commits, nil)
+	checked := verdict.HashChunk(benchmarkNetwork, commits)
+	checked.AdoptSignatures(nil)
+	return checked
 }
 
 func TestParallelDecisionOrdersEveryEnvelopeOnce(t *testing.T) {

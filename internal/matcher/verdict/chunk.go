@@ -13,7 +13,7 @@ import (
 const maxVerifiedPartEnvelopes = 511
 
 // CheckedChunk is a chunk with the results of the work that depends on the
-// chunk alone, so that this work can be done on arrival. Only OpeningCache changes.
+// chunk alone, so that this work can be done on arrival. Afterwards only OpeningCache changes.
 type CheckedChunk struct {
 	*protocol.Chunk
 	// Digests holds each envelope's ID, or each reveal's commitment.
@@ -31,20 +31,13 @@ type CheckedChunk struct {
 // reveals of a reveal chunk. It does not verify the gateway's signature.
 // It is safe for concurrent use.
 func CheckChunk(network *protocol.Network, chunk *protocol.Chunk) *CheckedChunk {
-	checked := hashChunk(network, chunk)
-	if chunk.Kind == protocol.ChunkReveal {
-		return checked
-	}
-	count := len(chunk.Envelopes)
-	checked.validSignatures = make([]bool, count)
-	partCount := count/maxVerifiedPartEnvelopes + 1
-	parallel.Run(partCount, parallel.CountWorkers(), func(part int) {
-		checked.verifyEnvelopes(part*count/partCount, (part+1)*count/partCount)
-	})
+	checked := HashChunk(network, chunk)
+	checked.VerifySignatures()
 	return checked
 }
 
-func hashChunk(network *protocol.Network, chunk *protocol.Chunk) *CheckedChunk {
+// HashChunk is the first step of CheckChunk. A commit chunk then needs VerifySignatures or AdoptSignatures.
+func HashChunk(network *protocol.Network, chunk *protocol.Chunk) *CheckedChunk {
 	checked := &CheckedChunk{Chunk: chunk, Digests: chunk.HashEntries(network)}
 	for i := range chunk.Envelopes {
 		checked.CreditUnits += chunk.Envelopes[i].CreditUnits()
@@ -57,6 +50,16 @@ func hashChunk(network *protocol.Network, chunk *protocol.Chunk) *CheckedChunk {
 	return checked
 }
 
+// VerifySignatures is the second step of CheckChunk.
+func (c *CheckedChunk) VerifySignatures() {
+	count := len(c.Envelopes)
+	c.validSignatures = make([]bool, count)
+	partCount := count/maxVerifiedPartEnvelopes + 1
+	parallel.Run(partCount, parallel.CountWorkers(), func(part int) {
+		c.verifyEnvelopes(part*count/partCount, (part+1)*count/partCount)
+	})
+}
+
 func (c *CheckedChunk) verifyEnvelopes(start, end int) {
 	items := make([]signature.Item, 0, end-start)
 	for i := start; i < end; i++ {
@@ -66,15 +69,12 @@ func (c *CheckedChunk) verifyEnvelopes(start, end int) {
 	copy(c.validSignatures[start:], signature.VerifyBatch(items))
 }
 
-// AdoptSignatures is CheckChunk for a commit chunk of which a trusted source has
-// already computed ListInvalidSignatures.
-func AdoptSignatures(network *protocol.Network, chunk *protocol.Chunk, invalidIndexes []uint16) *CheckedChunk {
-	checked := hashChunk(network, chunk)
-	checked.validSignatures = slices.Repeat([]bool{true}, len(chunk.Envelopes))
+// AdoptSignatures replaces VerifySignatures if a trusted source has computed ListInvalidSignatures.
+func (c *CheckedChunk) AdoptSignatures(invalidIndexes []uint16) {
+	c.validSignatures = slices.Repeat([]bool{true}, len(c.Envelopes))
 	for _, index := range invalidIndexes {
-		checked.validSignatures[index] = false
+		c.validSignatures[index] = false
 	}
-	return checked
 }
 
 // ListInvalidSignatures returns the indexes of the envelopes whose signature is invalid.

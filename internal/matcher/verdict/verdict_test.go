@@ -142,7 +142,8 @@ func TestGatewayRootSpansSeveralSubtrees(t *testing.T) {
 	envelope := newEnvelope(1, 0, 0)
 	leaf := protocol.CutLeaf(network, envelope.ID(network), protocol.Verdict{Code: protocol.VerdictAdmitted, Batch: 1})
 	for _, count := range []int{0, 1024, 1025, 2100, 5000} {
-		chunk := verdict.AdoptSignatures(network, &protocol.Chunk{Envelopes: slices.Repeat([]protocol.Envelope{envelope}, count)}, nil)
+		chunk := verdict.HashChunk(network, &protocol.Chunk{Envelopes: slices.Repeat([]protocol.Envelope{envelope}, count)})
+		chunk.AdoptSignatures(nil)
 		cut := newState().Decide(verdict.Terms{}, []verdict.GatewayChunks{{Chunks: []*verdict.CheckedChunk{chunk}}})
 		require.Equal(t, merkle.NewTree(slices.Repeat([]protocol.Hash{leaf}, count)).Root(), cut.BuildNotice(0, nil).Cut.Root, "%d envelopes", count)
 	}
