@@ -17,6 +17,8 @@ import (
 	"time"
 
 	"golang.org/x/time/rate"
+
+	"kiwara.example/kiwara/internal/platform/memory"
 )
 
 const (
@@ -148,6 +150,7 @@ func (p *Pool) takeConnection(unfinished *Connection) *Connection {
 }
 
 func (p *Pool) runWorker() {
+	memory.GrowStack()
 	buffers := workerBufferPool.Get().(*workerBuffers)
 	defer workerBufferPool.Put(buffers)
 	var unfinished *Connection
