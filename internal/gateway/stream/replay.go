@@ -19,7 +19,7 @@ const (
 	maxConcurrentReplays = 4
 	// maxReplayGroupDistance is how many batches apart two streams may be and still share a page.
 	maxReplayGroupDistance = progressIntervalBatches
-	// A stream whose last page cost more than maxSharedReplayCost reads alone.
+	// A stream whose last page took more than maxSharedReplayCost to encode reads alone.
 	maxSharedReplayCost = 2 * time.Millisecond
 	// replayRetryDelay follows a failed read.
 	replayRetryDelay = 20 * time.Millisecond
@@ -58,8 +58,9 @@ type replay struct {
 	offset              int
 	frames              [][]byte
 	frameBytes          int
-	cost                time.Duration
-	err                 error
+	// cost is that of the encoding, and readCost the stream's part of the read.
+	cost, readCost time.Duration
+	err            error
 }
 
 func (r *replayer) startIfBehind(current *stream) {
@@ -67,7 +68,7 @@ func (r *replayer) startIfBehind(current *stream) {
 		return
 	}
 	current.isReplaying = true
-	r.scheduler.SubmitJob(current.session, current.estimateReplayCost(), func(finishJob func(time.Duration)) {
+	r.scheduler.SubmitJob(current.session, current.estimateReplayCost()+current.readCost, func(finishJob func(time.Duration)) {
 		if !current.isOpen() {
 			current.isReplaying = false
 			finishJob(0)
@@ -91,6 +92,7 @@ func (s *stream) estimateReplayCost() time.Duration {
 	return max(s.replayCost, minReplayCost+min(instrumentCost*time.Duration(len(s.selection.Instruments)), maxStreamPageCost))
 }
 
+// sharesPages ignores the cost of the read, which sharing divides.
 func (s *stream) sharesPages() bool { return s.estimateReplayCost() <= maxSharedReplayCost }
 
 // needsTickers excludes a stream that is still replaying what preceded its opening.
@@ -168,7 +170,8 @@ func (r *replayer) finishReplay(finished *replay) {
 		current.session.SendFrame(finished.frames[i])
 	}
 	current.position, current.offset, current.replayCost, current.isReplaying = finished.position, finished.offset, minReplayCost+finished.cost, false
-	finished.finishJob(current.replayCost)
+	current.readCost = finished.readCost
+	finished.finishJob(current.replayCost + current.readCost)
 	r.onPage(current, finished.err)
 }
 
@@ -189,7 +192,7 @@ func encodePage(page *ledgerclient.HistoryPage, group []*replay) (err error) {
 	// The read is charged in proportion to what each stream got from it.
 	readShare := float64(records.GetPageCost(page)) / float64(encodingCost+minReplayCost*time.Duration(len(group)))
 	for _, current := range group {
-		current.cost += time.Duration(readShare * float64(current.cost+minReplayCost))
+		current.readCost = time.Duration(readShare * float64(current.cost+minReplayCost))
 	}
 	return nil
 }

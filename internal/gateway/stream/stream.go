@@ -54,9 +54,9 @@ type stream struct {
 	preparedBatch uint64
 	// dueBatch is the next batch that is sent even if it is empty.
 	dueBatch uint64
-	// liveCost and replayCost are what the last batch and the last page were charged.
-	liveCost, replayCost  time.Duration
-	isReplaying, isClosed bool
+	// The last batch was charged liveCost, and the last page replayCost for its encoding plus readCost.
+	liveCost, replayCost, readCost time.Duration
+	isReplaying, isClosed          bool
 }
 
 func (s *stream) isOpen() bool { return !s.isClosed && !s.session.IsClosed() }
