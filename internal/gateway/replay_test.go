@@ -81,6 +81,39 @@ func TestStreamsThatResumeTogetherShareTheirReads(t *testing.T) {
 	require.Less(t, queryCount, len(streamIDs)/2)
 }
 
+func TestStreamsOfALostGatewayReadEachBatchOnce(t *testing.T) {
+	cluster, queryCount := gatewaytest.StartCluster(t), 0
+	clients := []*testClient{connectClient(t, cluster, 0, 1, 2), connectClient(t, cluster, 0, 2), connectClient(t, cluster, 0, 2), connectClient(t, cluster, 0, 2)}
+	liveID := clients[0].sendRequest(&kiwarav1.Subscribe{Traders: []uint32{2}})
+	request := &kiwarav1.Subscribe{AfterBatch: &clients[0].waitForReply(liveID).GetSubscribed().AfterBatch, Traders: []uint32{2}}
+	fillBatch := clients[0].settleTrade(1)
+	cluster.Intercept = func(packet *nodetest.Packet) bool {
+		if query, err := ledgerrpc.DecodeQuery(packet.Payload); packet.Kind == ledgerrpc.KindQuery && err == nil && query.Shard == 0 && query.FirstBatch <= fillBatch && fillBatch <= query.Batch {
+			queryCount++
+		}
+		return true
+	}
+	for wave, arrivals := range [][]*testClient{clients[1:3], clients[3:]} {
+		queryCount = 0
+		for _, client := range arrivals {
+			for range 60 {
+				client.sendRequest(request)
+			}
+		}
+		cluster.RunFor(time.Second)
+		require.Equal(t, wave == 0, queryCount > 0)
+	}
+	expected := clients[0].listBatches(liveID)
+	require.NotEmpty(t, expected)
+	for _, client := range clients[1:] {
+		replayed := client.listBatches(client.lastRequestID)
+		require.Len(t, replayed, len(expected))
+		for i := range expected {
+			requireEqualMessages(t, expected[i], replayed[i])
+		}
+	}
+}
+
 func TestNewStreamGetsTheTickersOfABatchThatAnOlderFilterSelected(t *testing.T) {
 	cluster := gatewaytest.StartCluster(t)
 	trading, observer := connectClient(t, cluster, 0, 1, 2), connectClient(t, cluster, 1)

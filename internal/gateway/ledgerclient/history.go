@@ -19,6 +19,8 @@ type HistoryQuery struct {
 	Traders        []protocol.TraderID
 	Instruments    []protocol.InstrumentID
 	AllInstruments bool
+	// AllTraders requires AllInstruments.
+	AllTraders bool
 	// Shards restricts the query; empty means every shard. An account's postings are on the account's shard.
 	Shards []int
 	// EventsOnly replaces Shards, for one trader, with those that can hold its records other than postings.
@@ -55,7 +57,8 @@ type HistoryPage struct {
 func (r *Reader) ReadHistory(history HistoryQuery, done func(HistoryPage, error)) {
 	query := ledgerrpc.Query{
 		Kind: ledgerrpc.QueryHistory, Traders: sortDistinct(history.Traders), Instruments: sortDistinct(history.Instruments),
-		FirstBatch: max(history.FirstBatch, 1), Batch: history.LastBatch, NewestFirst: history.NewestFirst, AllInstruments: history.AllInstruments,
+		FirstBatch: max(history.FirstBatch, 1), Batch: history.LastBatch, NewestFirst: history.NewestFirst,
+		AllInstruments: history.AllInstruments, AllTraders: history.AllTraders,
 	}
 	if history.Proofs {
 		query.Kind = ledgerrpc.QueryProvenHistory

@@ -96,6 +96,9 @@ func (v *View) getBucket(trader protocol.TraderID) *int32 {
 	return &v.buckets[int(trader)&(len(v.buckets)-1)]
 }
 
+// GetBatch returns the batch number.
+func (v *View) GetBatch() uint64 { return v.header.Batch }
+
 // HasTrader reports whether the batch has a record of trader.
 func (v *View) HasTrader(trader protocol.TraderID) (isFound bool) {
 	v.visitSections(trader, func(int32) { isFound = true })

@@ -64,6 +64,7 @@ func NewPublisher(environment node.Environment, ledger Ledger, scheduler *budget
 		markets:     lane{environment: environment, queue: environment.NewQueue(), workerCount: 1},
 	}
 	p.replayer = &replayer{environment: environment, ledger: ledger, scheduler: scheduler, onPage: p.continueStream}
+	p.replayer.cache = batchCache{environment: environment, ledger: ledger, entries: map[uint64]*cachedBatch{}}
 	return p
 }
 
@@ -131,6 +132,7 @@ func (p *Publisher) continueStream(current *stream, err error) {
 func (p *Publisher) PublishBatches() {
 	if p.settlements.publishedBatch == 0 {
 		p.markets.publishedBatch = p.ledger.TakenBatch()
+		p.replayer.cache.advanceTo(p.ledger.TakenBatch())
 	}
 	for p.settlements.publishedBatch = p.ledger.TakenBatch(); ; {
 		if p.settledAt == 0 && p.ledger.Watermark() > p.settlements.publishedBatch {
@@ -159,6 +161,7 @@ func (p *Publisher) publishBatch(batch *ledgerclient.Batch) {
 	p.settledAt = 0
 	// This comes second, so that a session sees its own key's revocation.
 	p.onPublish(batch)
+	p.replayer.cache.advanceTo(batch.Number())
 	p.reviewStreams(&p.settlements)
 	if p.hasStaleFilter && batch.Number()%filterRebuildIntervalBatches == 0 {
 		p.ledger.UpdateFilter(p.rebuildFilter)

@@ -41,6 +41,7 @@ type replayer struct {
 	onPage func(*stream, error)
 	// recent has the cheap streams that are a few batches behind, such as those of a failed gateway.
 	recent, old replayQueue
+	cache       batchCache
 }
 
 // replayQueue lets streams at nearby positions share a read.
@@ -76,7 +77,9 @@ func (r *replayer) startIfBehind(current *stream) {
 		}
 		queue := &r.old
 		if current.lane.publishedBatch-current.position <= ledgerrpc.RecentHistoryBatches && current.sharesPages() {
-			queue = &r.recent
+			if queue = &r.recent; !current.selection.Proofs {
+				r.cache.countReplay()
+			}
 		}
 		queue.waiting = append(queue.waiting, &replay{stream: current, finishJob: finishJob, position: current.position, offset: current.offset})
 		if len(queue.waiting) == 1 {
@@ -144,6 +147,20 @@ func (r *replayer) readPage(group []*replay, done func()) {
 	if slices.ContainsFunc(group, func(other *replay) bool { return other.stream.owner != group[0].stream.owner }) {
 		query.Client = ledgerrpc.GatewayClient
 	}
+	if query.Proofs {
+		r.readFromLedger(query, group, done)
+		return
+	}
+	r.cache.findViews(query.FirstBatch, query.LastBatch, func(views []*records.View, isFound bool) {
+		if !isFound {
+			r.readFromLedger(query, group, done)
+			return
+		}
+		r.environment.Run(func() { encodeViews(views, query.LastBatch, 0, group) }, done)
+	})
+}
+
+func (r *replayer) readFromLedger(query ledgerclient.HistoryQuery, group []*replay, done func()) {
 	r.ledger.ReadHistory(query, func(page ledgerclient.HistoryPage, err error) {
 		if err != nil {
 			for _, current := range group {
@@ -183,30 +200,35 @@ func encodePage(page *ledgerclient.HistoryPage, group []*replay) (err error) {
 			return err
 		}
 	}
-	var encoder records.Encoder
-	pageBytes, encodingCost := 0, time.Duration(1)
-	for i := 0; i < len(group) && pageBytes < maxPageBytes; i++ {
-		group[i].encodeBatches(&encoder, page, views)
-		pageBytes, encodingCost = pageBytes+group[i].frameBytes, encodingCost+group[i].cost
-	}
-	// The read is charged in proportion to what each stream got from it.
-	readShare := float64(records.GetPageCost(page)) / float64(encodingCost+minReplayCost*time.Duration(len(group)))
-	for _, current := range group {
-		current.readCost = time.Duration(readShare * float64(current.cost+minReplayCost))
-	}
+	encodeViews(views, page.LastBatch, records.GetPageCost(page), group)
 	return nil
 }
 
-func (r *replay) encodeBatches(encoder *records.Encoder, page *ledgerclient.HistoryPage, views []*records.View) {
+// encodeViews takes the views that have a section, of the batches up to lastBatch.
+func encodeViews(views []*records.View, lastBatch uint64, readCost time.Duration, group []*replay) {
+	var encoder records.Encoder
+	pageBytes, encodingCost := 0, time.Duration(1)
+	for i := 0; i < len(group) && pageBytes < maxPageBytes; i++ {
+		group[i].encodeBatches(&encoder, views, lastBatch)
+		pageBytes, encodingCost = pageBytes+group[i].frameBytes, encodingCost+group[i].cost
+	}
+	// The read is charged in proportion to what each stream got from it.
+	readShare := float64(readCost) / float64(encodingCost+minReplayCost*time.Duration(len(group)))
+	for _, current := range group {
+		current.readCost = time.Duration(readShare * float64(current.cost+minReplayCost))
+	}
+}
+
+func (r *replay) encodeBatches(encoder *records.Encoder, views []*records.View, lastBatch uint64) {
 	selected := r.stream.selection
 	// The page has every instrument if needsTickers held when it was requested.
 	selected.Tickers = r.stream.needsTickers()
-	for i, batch := range page.Batches {
-		for r.position < batch.Number() && batch.Number() <= r.lastBatch {
-			if r.position = batch.Number() - 1; r.cost > maxStreamPageCost || r.frameBytes > maxStreamPageBytes {
+	for _, view := range views {
+		for r.position < view.GetBatch() && view.GetBatch() <= r.lastBatch {
+			if r.position = view.GetBatch() - 1; r.cost > maxStreamPageCost || r.frameBytes > maxStreamPageBytes {
 				return
 			}
-			fragment, err := encoder.EncodeFragment(views[i], &selected, r.offset)
+			fragment, err := encoder.EncodeFragment(view, &selected, r.offset)
 			if r.cost, r.err = r.cost+fragment.Cost, err; err != nil {
 				return
 			}
@@ -218,5 +240,5 @@ func (r *replay) encodeBatches(encoder *records.Encoder, page *ledgerclient.Hist
 			}
 		}
 	}
-	r.position = max(r.position, min(page.LastBatch, r.lastBatch))
+	r.position = max(r.position, min(lastBatch, r.lastBatch))
 }

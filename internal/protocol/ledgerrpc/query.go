@@ -107,8 +107,10 @@ type Query struct {
 	ExtraShards []int
 	// AllInstruments extends a history scan to every instrument.
 	AllInstruments bool
-	Client         ClientID
-	FirstAsset     protocol.AssetID
+	// AllTraders extends such a scan to every trader too.
+	AllTraders bool
+	Client     ClientID
+	FirstAsset protocol.AssetID
 	// MaxBytes, if not 0, lowers the length of the selected sections after which a page of history ends.
 	MaxBytes int
 }
@@ -132,6 +134,7 @@ func (q *Query) SelectsSection(section *protocol.Section) (found bool) {
 	switch section.Kind {
 	case protocol.SectionTrader, protocol.SectionTraderPart:
 		_, found = slices.BinarySearch(q.Traders, protocol.TraderID(section.ID))
+		found = found || q.AllTraders
 	case protocol.SectionInstrument:
 		_, found = slices.BinarySearch(q.Instruments, protocol.InstrumentID(section.ID))
 		found = found || q.AllInstruments
@@ -152,7 +155,7 @@ func (q *Query) Message() node.Message {
 	payload = appendIDs(appendIDs(appendIDs(payload, q.Traders), q.Accounts), q.Instruments)
 	payload = appendUvarints(payload, q.FirstOrderID, uint64(q.Limit), q.FirstBatch)
 	payload = appendIDs(codec.AppendBool(payload, q.NewestFirst), q.ExtraShards)
-	payload = appendUvarints(codec.AppendBool(payload, q.AllInstruments), uint64(q.Client), uint64(q.FirstAsset), uint64(q.MaxBytes))
+	payload = appendUvarints(codec.AppendBool(codec.AppendBool(payload, q.AllInstruments), q.AllTraders), uint64(q.Client), uint64(q.FirstAsset), uint64(q.MaxBytes))
 	return node.Message{Kind: KindQuery, Payload: payload}
 }
 
@@ -175,6 +178,7 @@ func DecodeQuery(payload []byte) (*Query, error) {
 		NewestFirst:    decoder.Bool(),
 		ExtraShards:    readIDs[int](decoder, math.MaxUint16),
 		AllInstruments: decoder.Bool(),
+		AllTraders:     decoder.Bool(),
 		Client:         ClientID(decoder.Uvarint()),
 		FirstAsset:     protocol.AssetID(decoder.Uvarint32()),
 		MaxBytes:       decoder.Int(math.MaxInt32),
