@@ -16,9 +16,7 @@ const (
 	handshakesPerCoreSecond = 600
 	// maxHandshakeWait is below the SDKs' handshake timeout, so that no key exchange is for a client that has left.
 	maxHandshakeWait = 3 * time.Second
-	// maxWaitingTurns is about 10 ms of work for the established connections.
-	maxWaitingTurns = 1024
-	// backlogAcceptDelay precedes each accept beyond maxWaitingTurns.
+	// backlogAcceptDelay precedes each accept during a backlog.
 	backlogAcceptDelay = 5 * time.Millisecond
 )
 
@@ -61,7 +59,7 @@ func (h *Handler) WrapListener(listener net.Listener) net.Listener {
 }
 
 func (l yieldingListener) Accept() (net.Conn, error) {
-	if l.sockets.CountWaitingTurns() > maxWaitingTurns {
+	if l.sockets.HasBacklog() {
 		time.Sleep(backlogAcceptDelay)
 	}
 	return l.Listener.Accept()

@@ -13,16 +13,9 @@ import (
 
 	"kiwara.example/kiwara/internal/gateway"
 	"kiwara.example/kiwara/internal/gateway/session"
-	"kiwara.example/kiwara/internal/platform/parallel"
 	"kiwara.example/kiwara/internal/platform/wspool"
 	"kiwara.example/kiwara/internal/protocol"
 	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
-)
-
-// A gateway's writes take about a third of its cores (journal/many-connections.md).
-const (
-	writesPerCoreSecond = 16_000
-	minPacedCores       = 4
 )
 
 // limits bounds the resources of a Handler.
@@ -87,7 +80,7 @@ func newLimitedHandler(core *gateway.Gateway, dispatchers []func(func()), waitFo
 	}
 	h.sockets = wspool.New(wspool.Config{
 		MaxMessageBytes: kiwarav1.MaxClientFrameBytes, MessageTimeout: limits.frameTimeout, BeforeTurn: waitForNetwork, AfterTurns: h.dispatchEvents,
-		WritesPerSecond: writesPerCoreSecond * max(parallel.CountWorkers(), minPacedCores),
+		WritesPerSecond: wspool.GetDefaultWriteRate(),
 	})
 	return h
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/tls"
 	"fmt"
+	"math/rand/v2"
 	"net"
 	"net/http"
 	"time"
@@ -16,6 +17,12 @@ import (
 
 // responseWriteTimeout bounds the write of the response to a handshake.
 const responseWriteTimeout = 10 * time.Second
+
+// A dial waits a few times while the established connections have a backlog.
+const (
+	maxDialDelay  = 500 * time.Millisecond
+	maxDialDelays = 4
+)
 
 type streamListener struct{ net.Listener }
 
@@ -46,6 +53,9 @@ func (p *Pool) Upgrade(writer http.ResponseWriter, request *http.Request) (*Conn
 
 // Dial connects to a ws or wss URL. ctx bounds only the handshakes. The caller must Start the connection.
 func (p *Pool) Dial(ctx context.Context, url string, tlsConfig *tls.Config) (*Connection, error) {
+	for delayCount := 0; delayCount < maxDialDelays && p.HasBacklog(); delayCount++ {
+		time.Sleep(rand.N(maxDialDelay))
+	}
 	dialer := ws.Dialer{TLSConfig: tlsConfig, NetDial: func(ctx context.Context, network, address string) (net.Conn, error) {
 		conn, err := rawsocket.Dial(ctx, network, address)
 		if err != nil {

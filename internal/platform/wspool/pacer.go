@@ -1,6 +1,7 @@
 package wspool
 
 import (
+	"runtime"
 	"sync"
 	"time"
 
@@ -12,6 +13,12 @@ const (
 	maxBurstWrites = 512
 	pacingInterval = 2 * time.Millisecond
 )
+
+// GetDefaultWriteRate returns a Config.WritesPerSecond that takes about a third of the cores (journal/many-connections.md).
+func GetDefaultWriteRate() int {
+	const writesPerCoreSecond, minCoreCount = 16_000, 4
+	return writesPerCoreSecond * max(runtime.GOMAXPROCS(0), minCoreCount)
+}
 
 // pacer delays the turns that Send causes, in order, to Config.WritesPerSecond. A connection waits
 // at most once, and then writes all of its messages together, so a backlog lowers the cost of a message.

@@ -77,11 +77,12 @@ func (p *Pool) ConnectionCount() int64 { return p.connectionCount.Load() }
 // QueuedBytes returns the length of all connections' unwritten messages.
 func (p *Pool) QueuedBytes() int64 { return p.queuedBytes.Load() }
 
-// CountWaitingTurns returns the number of connections that wait for a worker.
-func (p *Pool) CountWaitingTurns() int {
+// HasBacklog reports whether the workers are about 10 ms behind. Handshakes should then wait.
+func (p *Pool) HasBacklog() bool {
+	const minBacklogTurns = 1024
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	return p.queueLength
+	return p.queueLength >= minBacklogTurns
 }
 
 // scheduleTurn queues connection, whose eventScheduled the caller has just set.

@@ -132,7 +132,9 @@ func (f *failover) handleStall() {
 	if !f.primary.isStalled {
 		f.handler.reportConnection(f.primary.gateway, f.primary.describeSilence())
 	}
-	if f.primary.isStalled, f.primary.probeSilence = true, 0; f.standby == nil {
+	// A client whose standby was evicted is one of many, so only some of them dial at each timeout.
+	const evictedDialDivisor = 4
+	if f.primary.isStalled, f.primary.probeSilence = true, 0; f.standby == nil && (!f.isStandbyEvicted || f.clock.drawUint16()%evictedDialDivisor == 0) {
 		f.openStandby()
 	}
 	f.standby.sendProbe()
@@ -189,9 +191,12 @@ func (f *failover) scheduleStandby() {
 	})
 }
 
-// probeStandby connects one if there is none. A standby that does not answer is replaced.
+// probeStandby connects the first one if that has not happened yet. A lost one keeps its random delay,
+// because every client of a failed gateway is overdue at the same time.
 func (f *failover) probeStandby() {
-	f.connectStandby()
+	if !f.hadStandby {
+		f.connectStandby()
+	}
 	f.standby.sendProbe()
 }
 

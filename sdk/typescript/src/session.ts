@@ -19,6 +19,8 @@ const FIRST_STANDBY_SPREAD_MS = 1000;
 const REPLACEMENT_STANDBY_SPREAD_MS = 10_000;
 /** Bounds how long a gateway can keep a client without a standby. */
 const MAX_EVICTION_DELAY_MS = 600_000;
+/** A client whose standby was evicted is one of many, so only this share of them dials at each stall timeout. */
+const EVICTED_DIAL_SHARE = 0.25;
 /** The time that a healthy gateway may take beyond the round trip. With escrow, an acknowledgment may accompany its outcome. */
 const ANSWER_MARGIN_MS = 40;
 const ESCROW_ANSWER_MARGIN_MS = 100;
@@ -183,9 +185,11 @@ export class Session {
     }
   }
 
-  /** Connects a standby if there is none. One that does not answer is replaced. */
+  /** Connects the first standby if necessary. A lost one keeps its delay: all clients of a failed gateway are overdue together. */
   probeStandby(): void {
-    this.#connectStandby();
+    if (!this.#lastFailure && this.#standbyFailureCount === 0) {
+      this.#connectStandby();
+    }
     this.#standby?.sendProbe();
   }
 
@@ -355,7 +359,10 @@ export class Session {
       this.#isReadyReported = false;
       this.#reportFailure(error);
     }
-    this.probeStandby();
+    if (!this.#isStandbyEvicted || Math.random() < EVICTED_DIAL_SHARE) {
+      this.#connectStandby();
+    }
+    this.#standby?.sendProbe();
   }
 
   #handleRecovery(): void {
