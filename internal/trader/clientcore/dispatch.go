@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"slices"
 
 	"kiwara.example/kiwara/internal/protocol"
 	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
@@ -195,4 +196,9 @@ func (c *Core) handleSettlement(message *kiwarav1.SettledBatch) error {
 	return nil
 }
 
-func (c *Core) isBusy() bool { return c.CountPendingOperations()+len(c.requests.queries) > 0 }
+// isBusy excludes the envelopes that only wait for their expiry, since their gateway owes no answer.
+func (c *Core) isBusy() bool {
+	return len(c.requests.queries)+len(c.gate.held) > 0 || slices.ContainsFunc(c.outbox.pending, func(entry pendingEntry) bool {
+		return entry.envelope.awaitsVerdict() || entry.envelope.isAcknowledged() && !entry.envelope.isFinal()
+	})
+}

@@ -298,3 +298,12 @@ func TestFalseSettledBatchEndsWithItsGateway(t *testing.T) {
 		require.Len(t, collectSent(h, (*kiwarav1.ClientMessage).GetGetCatalog), 1)
 	}
 }
+
+func TestEnvelopeThatAwaitsItsExpiryDoesNotDelayAFailover(t *testing.T) {
+	h := newStandbyHarness(t)
+	h.deliverMessages(newVerdicts(startBatch+1, protocol.VerdictBadSignature, h.submitOperations(1, newPlaceOrder(1))))
+	h.runGateways(2500*time.Millisecond, map[int]uint64{0: startBatch + 1, 1: startBatch + 1})
+	envelope := h.submitOperations(1, newPlaceOrder(2))
+	h.runGateways(300*time.Millisecond, map[int]uint64{1: startBatch + 1})
+	require.Equal(t, 1, h.selectConnection(1).countCopies(envelope))
+}
