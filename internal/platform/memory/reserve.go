@@ -10,7 +10,9 @@ import (
 )
 
 const (
-	defaultGCPercent = 100
+	// A heap beyond its reservation grows by its share that has pointers, but at least by minGCPercent. Collecting
+	// lists without pointers costs much less than page faults.
+	minGCPercent = 25
 	// minScannedBytes is the heap size below which the runtime applies its own minimum goal.
 	minScannedBytes      = 4 << 20
 	runtimeOverheadBytes = 64 << 20
@@ -18,7 +20,7 @@ const (
 
 // ReserveHeap gives the process a heap of at least sizeBytes: on Linux it faults the pages in now,
 // and it collects garbage only when they are used up. A later rise in load then causes no page fault.
-// Once the live heap exceeds half of sizeBytes, the heap grows as usual. Call it at most once.
+// Once the live heap approaches sizeBytes, the heap grows with it. Call it at most once.
 func ReserveHeap(sizeBytes int64) { prepareHeap(sizeBytes)(parallel.CountWorkers()) }
 
 // ReserveHeapInBackground is ReserveHeap, but returns before the pages are faulted in, and uses few threads for that.
@@ -36,16 +38,17 @@ func prepareHeap(sizeBytes int64) (populate func(workerCount int)) {
 
 // keepHeapGoal sets the next collection's goal to at least sizeBytes, now and after every collection.
 func keepHeapGoal(sizeBytes int64) {
-	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/stack:bytes"}, {Name: "/gc/scan/globals:bytes"}}
+	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/stack:bytes"}, {Name: "/gc/scan/globals:bytes"}, {Name: "/gc/scan/total:bytes"}}
 	metrics.Read(samples)
 	liveBytes := int64(samples[0].Value.Uint64())
 	scannedBytes := max(liveBytes+int64(samples[1].Value.Uint64()+samples[2].Value.Uint64()), minScannedBytes)
 	percent, limitBytes := 100*(sizeBytes-liveBytes)/scannedBytes, int64(math.MaxInt64)
-	if percent > defaultGCPercent {
+	growthPercent := min(100, max(minGCPercent, 100*int64(samples[3].Value.Uint64())/scannedBytes))
+	if percent > growthPercent {
 		// If the live heap jumps, the percentage is too high until the next call.
 		limitBytes = sizeBytes + sizeBytes/4 + runtimeOverheadBytes
 	}
-	debug.SetGCPercent(int(max(percent, defaultGCPercent)))
+	debug.SetGCPercent(int(max(percent, growthPercent)))
 	debug.SetMemoryLimit(limitBytes)
 	// An unreachable object's cleanup runs after the next collection.
 	runtime.AddCleanup(new(*byte), keepHeapGoal, sizeBytes)
