@@ -129,6 +129,6 @@ func (t *trader) freeEmptyHoldings() {
 	}
 	t.balances.emptyCount = 0
 	for _, slot := range t.orders.listOpenSlots() {
-		t.orders.slots[slot].holding = newIndexes[t.orders.slots[slot].holding]
+		t.orders.slots.at(slot).holding = newIndexes[t.orders.slots.at(slot).holding]
 	}
 }

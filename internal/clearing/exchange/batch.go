@@ -22,8 +22,8 @@ type Result struct {
 	// OperationCount counts the operations of applied envelopes, failed ones included.
 	OperationCount int
 	FillCount      int
-	// AccountCount indicates the size of the state.
-	AccountCount int
+	// AccountCount and BookedOrderCount indicate the size of the state.
+	AccountCount, BookedOrderCount int
 }
 
 // runningBatch is the batch between its first speculation or ComputeResult and its Commit. It is zero between batches.
@@ -251,6 +251,7 @@ func (e *Exchange) buildResult(effects []*traderEffects, admissionUpdates []prot
 	}
 	for id := range e.scratch.auctions {
 		result.FillCount += e.scratch.auctions[id].fillCount
+		result.BookedOrderCount += e.books[id].countOrders()
 	}
 	e.batch.result = result
 	return nil

@@ -138,7 +138,7 @@ func TestCorruptedStateFailsTheBatch(t *testing.T) {
 		h := newHarness(t)
 		h.expectResults("ok", 1, placeOrder(1, 2, buy, 10, 100))
 		buyer := &h.exchange.traders[1]
-		corrupt(&h.exchange.books[0].entries[1], &buyer.balances.holdings[buyer.orders.slots[1].holding])
+		corrupt(&h.exchange.books[0].entries[1], &buyer.balances.holdings[buyer.orders.slots.at(1).holding])
 		h.submit(2, placeOrder(1, 4, sell, 10, 100))
 		_, err := h.exchange.ApplyBatch(h.takeInput())
 		require.ErrorContains(t, err, expected)

@@ -101,6 +101,8 @@ func newBook() book {
 	return book{sides: [2]bookSide{side, side}, entries: make([]bookEntry, 1)}
 }
 
+func (b *book) countOrders() int { return len(b.entries) - 1 - len(b.freeEntries) }
+
 // searchLevel returns the index of the first level whose rank is at least rank.
 func (s *bookSide) searchLevel(rank int64) int {
 	// Most changes are near the best price, so the search widens from there and leaves a deep book out of the cache.

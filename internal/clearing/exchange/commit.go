@@ -72,7 +72,7 @@ func (t *trader) commitFill(fill *protocol.Fill, instrument *instrument) {
 		t.removeOrder(slot, instrument)
 		return
 	}
-	o := &t.orders.slots[slot]
+	o := t.orders.slots.at(slot)
 	previousReservation := o.computeReservation(instrument)
 	_, o.feeCredit = computeFee(fill.Quantity*fill.Price*instrument.TickUnits, instrument.getFeeRate(o.batch), o.feeCredit)
 	o.remaining = fill.Remaining

@@ -9,12 +9,12 @@ import (
 // scheduleExpiry queues the open good-till-time order at slot. Closing an order leaves its entry in the queue.
 func (s *orderStore) scheduleExpiry(slot uint32) {
 	if !s.isMostlyStale(len(s.expiries)) {
-		s.expiries.push(queuedSlot{uint64(s.slots[slot].expiryMS), slot})
+		s.expiries.push(queuedSlot{uint64(s.slots.at(slot).expiryMS), slot})
 		return
 	}
 	s.expiries = s.expiries[:0]
 	for _, slot := range s.listOpenSlots() {
-		if timeMS := s.slots[slot].expiryMS; timeMS != noDeadlineMS {
+		if timeMS := s.slots.at(slot).expiryMS; timeMS != noDeadlineMS {
 			s.expiries = append(s.expiries, queuedSlot{uint64(timeMS), slot})
 		}
 	}
@@ -23,9 +23,9 @@ func (s *orderStore) scheduleExpiry(slot uint32) {
 
 // listExpiredSlots returns, in ascending order, the slots of the orders that are due at timeMS and not withdrawn.
 func (s *orderStore) listExpiredSlots(timeMS int64) []uint32 {
-	slots := sortDistinctSlots(s.expiries.appendSlotsUpTo(nil, uint64(timeMS), 0), len(s.slots))
+	slots := sortDistinctSlots(s.expiries.appendSlotsUpTo(nil, uint64(timeMS), 0), s.slots.getLength())
 	return slices.DeleteFunc(slots, func(slot uint32) bool {
-		o := &s.slots[slot]
+		o := s.slots.at(slot)
 		return o.remaining == 0 || o.withdrawalReason != 0 || o.expiryMS > timeMS
 	})
 }

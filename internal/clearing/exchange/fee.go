@@ -17,8 +17,8 @@ func computeFee(notional int64, ratePPM uint32, credit feeCredit) (int64, feeCre
 func (e *Exchange) reserveFullFees() {
 	for id := range e.traders {
 		owner := &e.traders[id]
-		for slot := range owner.orders.slots {
-			if o := &owner.orders.slots[slot]; o.remaining > 0 && o.feeCredit != 0 {
+		for slot := range uint32(owner.orders.slots.getLength()) {
+			if o := owner.orders.slots.at(slot); o.remaining > 0 && o.feeCredit != 0 {
 				i := &e.instruments[o.instrument]
 				owner.balances.holdings[o.holding].reserved += i.computeReservation(o.side, o.price, o.remaining, 0, o.batch) - o.computeReservation(i)
 			}

@@ -44,7 +44,7 @@ type filterIndex struct {
 	// heads is indexed by kind, and keyed by filter.
 	heads [len(filterWildcards)]indexTable
 	// links is indexed by slot and kind.
-	links [][len(filterWildcards)]filterLinks
+	links pagedList[[len(filterWildcards)]filterLinks]
 	// addedCount counts the orders that were added since the last use.
 	addedCount int
 }
@@ -55,37 +55,37 @@ type filterLinks struct{ previous, next uint32 }
 const detachedHead = math.MaxUint32
 
 func (s *orderSet) findFilterHead(kind int, key uint64) uint32 {
-	return s.byFilter.heads[kind].get(key, func(slot uint32) uint64 { return s.slots[slot].getFilterKey(kind) })
+	return s.byFilter.heads[kind].get(key, func(slot uint32) uint64 { return s.slots.at(slot).getFilterKey(kind) })
 }
 
 func (s *orderSet) addToFilterLists(slot uint32) {
 	x := s.byFilter
-	for x.addedCount++; int(slot) >= len(x.links); {
-		clear(appendStale(&x.links)[:])
+	for x.addedCount++; int(slot) >= x.links.getLength(); {
+		clear(x.links.appendStale()[:])
 	}
 	for kind := range x.heads {
-		key := s.slots[slot].getFilterKey(kind)
+		key := s.slots.at(slot).getFilterKey(kind)
 		if head := s.findFilterHead(kind, key); head == 0 {
-			x.links[slot][kind] = filterLinks{}
-			x.heads[kind].insert(key, slot, func(slot uint32) uint64 { return s.slots[slot].getFilterKey(kind) })
+			x.links.at(slot)[kind] = filterLinks{}
+			x.heads[kind].insert(key, slot, func(slot uint32) uint64 { return s.slots.at(slot).getFilterKey(kind) })
 		} else {
-			next := x.links[head][kind].next
-			x.links[slot][kind], x.links[head][kind].next, x.links[next][kind].previous = filterLinks{head, next}, slot, slot
+			next := x.links.at(head)[kind].next
+			x.links.at(slot)[kind], x.links.at(head)[kind].next, x.links.at(next)[kind].previous = filterLinks{head, next}, slot, slot
 		}
 	}
 }
 
 func (s *orderSet) removeFromFilterLists(slot uint32) {
 	x := s.byFilter
-	for kind, links := range x.links[slot] {
-		switch x.links[links.next][kind].previous = links.previous; {
+	for kind, links := range x.links.at(slot) {
+		switch x.links.at(links.next)[kind].previous = links.previous; {
 		case links.previous == detachedHead:
 		case links.previous != 0:
-			x.links[links.previous][kind].next = links.next
+			x.links.at(links.previous)[kind].next = links.next
 		case links.next != 0:
-			x.heads[kind].replace(s.slots[slot].getFilterKey(kind), slot, links.next)
+			x.heads[kind].replace(s.slots.at(slot).getFilterKey(kind), slot, links.next)
 		default:
-			x.heads[kind].remove(s.slots[slot].getFilterKey(kind), slot)
+			x.heads[kind].remove(s.slots.at(slot).getFilterKey(kind), slot)
 		}
 	}
 }
@@ -111,7 +111,7 @@ func (s *orderSet) detachFilterList(filter orderFilter) {
 	kind := filter.getKind()
 	if head := s.findFilterHead(kind, uint64(filter)); head != 0 {
 		s.byFilter.heads[kind].remove(uint64(filter), head)
-		s.byFilter.links[head][kind].previous = detachedHead
+		s.byFilter.links.at(head)[kind].previous = detachedHead
 	}
 }
 
@@ -123,20 +123,20 @@ func (s *orderSet) listMatchingSlots(filter orderFilter) (slots []uint32) {
 	s.useFilterIndex()
 	kind := filter.getKind()
 	head := s.findFilterHead(kind, uint64(filter))
-	if head != 0 && filter == anyOrder && s.countOrders()*maxElementsPerAccess >= len(s.slots) {
+	if head != 0 && filter == anyOrder && s.countOrders()*maxElementsPerAccess >= s.slots.getLength() {
 		return s.listUnwithdrawnSlots()
 	}
-	for slot := head; slot != 0; slot = s.byFilter.links[slot][kind].next {
+	for slot := head; slot != 0; slot = s.byFilter.links.at(slot)[kind].next {
 		slots = append(slots, slot)
 	}
-	return slices.DeleteFunc(slots, func(slot uint32) bool { return s.slots[slot].withdrawalReason != 0 })
+	return slices.DeleteFunc(slots, func(slot uint32) bool { return s.slots.at(slot).withdrawalReason != 0 })
 }
 
 func (s *orderSet) listUnwithdrawnSlots() []uint32 {
 	slots := make([]uint32, 0, s.countOrders())
-	for slot := range s.slots {
-		if o := &s.slots[slot]; o.remaining > 0 && o.withdrawalReason == 0 {
-			slots = append(slots, uint32(slot))
+	for slot := range uint32(s.slots.getLength()) {
+		if o := s.slots.at(slot); o.remaining > 0 && o.withdrawalReason == 0 {
+			slots = append(slots, slot)
 		}
 	}
 	return slots

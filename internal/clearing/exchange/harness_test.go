@@ -64,7 +64,7 @@ func (h *harness) restoreReplica(hashSeed uint64) *Exchange {
 // isWithdrawn reports whether an open order has left its book, which no record shows.
 func (h *harness) isWithdrawn(key orderKey) bool {
 	orders := &h.exchange.traders[key.trader].orders
-	return orders.slots[orders.find(key.clientOrderID)].withdrawalReason != 0
+	return orders.slots.at(orders.find(key.clientOrderID)).withdrawalReason != 0
 }
 
 // submit adds an admitted and revealed envelope to the next batch. The caller may modify it.

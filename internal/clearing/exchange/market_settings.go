@@ -22,7 +22,7 @@ func (i *instrument) getFeeRate(batch uint64) uint32 {
 func (e *Exchange) planMarkets() {
 	for id := range protocol.InstrumentID(len(e.instruments)) {
 		e.scratch.auctions[id].band = e.bands[id]
-		if b := &e.books[id]; e.instruments[id].settings.Delisted && len(b.freeEntries) < len(b.entries)-1 {
+		if e.instruments[id].settings.Delisted && e.books[id].countOrders() > 0 {
 			e.planDelisting(id)
 		}
 	}

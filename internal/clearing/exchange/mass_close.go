@@ -77,7 +77,7 @@ func (t *traderTask) withdrawOrders(slots []uint32, reason protocol.CloseReason)
 	t.withdrawals.reserveCapacity(len(slots))
 	orders.withdrawn = slices.Grow(orders.withdrawn, len(slots))
 	for _, slot := range slots {
-		o := &orders.slots[slot]
+		o := orders.slots.at(slot)
 		o.withdrawalReason = reason
 		t.withdrawals.send(uint32(o.instrument), o.bookEntry)
 		orders.withdrawn.push(queuedSlot{o.clientOrderID, slot})
@@ -95,7 +95,7 @@ func (t *traderTask) closeWithdrawnOrders() {
 		}
 		t.exchange.prefetchTargets(targets)
 		for _, slot := range slots[:len(targets)] {
-			t.closeOrder(orderLocation{slot: slot}, orders.slots[slot].withdrawalReason)
+			t.closeOrder(orderLocation{slot: slot}, orders.slots.at(slot).withdrawalReason)
 		}
 		t.usage.massCloseCount += len(targets)
 		t.records.markBoundary()

@@ -44,7 +44,7 @@ func (t *traderTask) useNewOrderSet() *orderSet {
 func (t *traderTask) indexNewOrder(changeIndex int) {
 	set, change := &t.newOrders.set, &t.bookChanges.messages[changeIndex]
 	slot := set.appendSlot()
-	o := &set.slots[slot]
+	o := set.slots.at(slot)
 	o.price, o.account, o.side = toRank(change.side, change.rank), change.account, change.side
 	o.instrument, o.batch = protocol.InstrumentID(t.bookChanges.destinations[changeIndex]), t.exchange.batch.header.Batch
 	o.clientOrderID, o.remaining, o.bookEntry = change.clientOrderID, change.remaining, uint32(changeIndex)
@@ -95,7 +95,7 @@ func (t *traderTask) addRestingOrder(request *protocol.Order, holding uint32) {
 
 // removeNewOrder reverts openOrder. A resting order that never reaches its book is not committed.
 func (t *traderTask) removeNewOrder(slot uint32) {
-	o := &t.newOrders.set.slots[slot]
+	o := t.newOrders.set.slots.at(slot)
 	instrument := &t.exchange.instruments[o.instrument]
 	t.reserveFunds(t.trader.balances.find(protocol.AccountID(o.account), instrument.reservedAsset(o.side)), -o.computeReservation(instrument))
 	t.bookChanges.destinations[o.bookEntry] = noDestination

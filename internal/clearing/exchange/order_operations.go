@@ -11,14 +11,14 @@ type orderLocation struct {
 
 func (t *traderTask) getOrder(location orderLocation) *order {
 	if location.isNew {
-		return &t.newOrders.set.slots[location.slot]
+		return t.newOrders.set.slots.at(location.slot)
 	}
-	return &t.trader.orders.slots[location.slot]
+	return t.trader.orders.slots.at(location.slot)
 }
 
 // findTarget returns the order that a cancel or a replacement names, unless it is withdrawn.
 func (t *traderTask) findTarget(clientOrderID uint64) orderLocation {
-	if slot := t.trader.orders.find(clientOrderID); slot != 0 && t.trader.orders.slots[slot].withdrawalReason == 0 {
+	if slot := t.trader.orders.find(clientOrderID); slot != 0 && t.trader.orders.slots.at(slot).withdrawalReason == 0 {
 		return orderLocation{slot, false}
 	}
 	return orderLocation{t.findNewOrder(clientOrderID), true}

@@ -69,7 +69,7 @@ func toRank(side protocol.Side, price int64) int64 { return price * (1 - 2*int64
 
 // orderSet holds some of one trader's open orders. Slot numbers reach no output, so a restored set may assign others.
 type orderSet struct {
-	slots           []order
+	slots           pagedList[order]
 	byClientOrderID indexTable
 	positions       positionTable
 	// maxOrderID is at least every client order ID in the set. Most traders' IDs increase, so it saves a lookup.
@@ -79,19 +79,19 @@ type orderSet struct {
 }
 
 func newOrderSet(hashSeed uint32) orderSet {
-	return orderSet{slots: make([]order, 1), byClientOrderID: indexTable{seed: hashSeed}, positions: newPositionTable(hashSeed)}
+	return orderSet{slots: pagedList[order]{first: make([]order, 1)}, byClientOrderID: indexTable{seed: hashSeed}, positions: newPositionTable(hashSeed)}
 }
 
 // reset empties s, and gives its tables the capacity for orderCount orders.
 func (s *orderSet) reset(orderCount int) {
-	s.slots, s.byFilter = s.slots[:1], nil
+	s.slots, s.byFilter = pagedList[order]{first: s.slots.first[:1]}, nil
 	s.byClientOrderID.reset(orderCount)
 	s.positions.reset(orderCount)
 }
 
 func (s *orderSet) countOrders() int { return int(s.byClientOrderID.count) }
 
-func (s *orderSet) readClientOrderID(slot uint32) uint64 { return s.slots[slot].clientOrderID }
+func (s *orderSet) readClientOrderID(slot uint32) uint64 { return s.slots.at(slot).clientOrderID }
 
 // find returns the slot of an open order, or 0.
 func (s *orderSet) find(clientOrderID uint64) uint32 {
@@ -102,9 +102,9 @@ func (s *orderSet) find(clientOrderID uint64) uint32 {
 }
 
 func (s *orderSet) listOpenSlots() (slots []uint32) {
-	for slot := range s.slots {
-		if s.slots[slot].remaining > 0 {
-			slots = append(slots, uint32(slot))
+	for slot := range uint32(s.slots.getLength()) {
+		if s.slots.at(slot).remaining > 0 {
+			slots = append(slots, slot)
 		}
 	}
 	return slots
@@ -112,14 +112,14 @@ func (s *orderSet) listOpenSlots() (slots []uint32) {
 
 // appendSlot returns a new, zero slot. It may reallocate s.slots.
 func (s *orderSet) appendSlot() uint32 {
-	*appendStale(&s.slots) = order{}
-	return uint32(len(s.slots) - 1)
+	*s.slots.appendStale() = order{}
+	return uint32(s.slots.getLength() - 1)
 }
 
 // indexOrder adds the order at slot, which has no heap links, to the indexes.
 func (s *orderSet) indexOrder(slot uint32) {
-	s.byClientOrderID.insert(s.slots[slot].clientOrderID, slot, s.readClientOrderID)
-	s.maxOrderID = max(s.maxOrderID, s.slots[slot].clientOrderID)
+	s.byClientOrderID.insert(s.slots.at(slot).clientOrderID, slot, s.readClientOrderID)
+	s.maxOrderID = max(s.maxOrderID, s.slots.at(slot).clientOrderID)
 	s.pushHeap(slot)
 	if s.byFilter != nil {
 		s.addToFilterLists(slot)
@@ -127,7 +127,7 @@ func (s *orderSet) indexOrder(slot uint32) {
 }
 
 func (s *orderSet) remove(slot uint32) {
-	o := &s.slots[slot]
+	o := s.slots.at(slot)
 	s.byClientOrderID.remove(o.clientOrderID, slot)
 	s.removeFromHeap(slot)
 	if s.byFilter != nil {
@@ -146,9 +146,11 @@ type orderStore struct {
 }
 
 // isMostlyStale reports whether an index has had enough additions to pay for a rebuild.
-func (s *orderStore) isMostlyStale(additionCount int) bool { return additionCount > 2*len(s.slots) }
+func (s *orderStore) isMostlyStale(additionCount int) bool {
+	return additionCount > 2*s.slots.getLength()
+}
 
-func (s *orderStore) needsNewSlot() bool { return 4*s.countOrders() >= 3*(len(s.slots)-1) }
+func (s *orderStore) needsNewSlot() bool { return 4*s.countOrders() >= 3*(s.slots.getLength()-1) }
 
 // allocateSlot sweeps the slots in a circle, so that consecutive orders are adjacent in memory; following a free list
 // costs a cache miss per order. It grows the list unless a quarter is free, so a search averages at most four steps.
@@ -157,10 +159,10 @@ func (s *orderStore) allocateSlot() uint32 {
 		return s.appendSlot()
 	}
 	for {
-		if s.cursor++; int(s.cursor) == len(s.slots) {
+		if s.cursor++; int(s.cursor) == s.slots.getLength() {
 			s.cursor = 1
 		}
-		if s.slots[s.cursor].remaining == 0 {
+		if s.slots.at(s.cursor).remaining == 0 {
 			return s.cursor
 		}
 	}
@@ -169,8 +171,8 @@ func (s *orderStore) allocateSlot() uint32 {
 // insert copies o to a free slot and returns that slot. It may reallocate s.slots.
 func (s *orderStore) insert(o *order) uint32 {
 	slot := s.allocateSlot()
-	s.slots[slot] = *o
-	s.slots[slot].heapLinks = heapLinks{}
+	*s.slots.at(slot) = *o
+	s.slots.at(slot).heapLinks = heapLinks{}
 	s.indexOrder(slot)
 	if o.withdrawalReason != 0 {
 		s.withdrawn.push(queuedSlot{o.clientOrderID, slot})
@@ -193,7 +195,7 @@ func (t *trader) insertOrder(o *order, instrument *instrument) uint32 {
 
 // removeOrder releases the reservation of the order at slot, and frees the slot.
 func (t *trader) removeOrder(slot uint32, instrument *instrument) {
-	o := &t.orders.slots[slot]
+	o := t.orders.slots.at(slot)
 	t.balances.holdings[o.holding].reserved -= o.computeReservation(instrument)
 	t.orders.remove(slot)
 }

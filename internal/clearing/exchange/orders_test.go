@@ -128,7 +128,7 @@ func TestStaleIndexEntriesAreBoundedAndCloseNothing(t *testing.T) {
 	}
 	h.expectResults("ok ok ok", 1, cancelOrder(2), placeOrder(3, 2, buy, 1, 1), cancelAccount)
 	require.Less(t, len(h.exchange.traders[1].orders.expiries), 10)
-	require.Less(t, len(h.exchange.traders[1].orders.byFilter.links), 10)
+	require.Less(t, len(h.exchange.traders[1].orders.byFilter.links.first), 10)
 	h.clearBatch()
 	require.Equal(t, []uint64{3}, h.listOpenOrderIDs())
 }
@@ -196,5 +196,39 @@ func TestReservationDependsOnlyOnTheRemainder(t *testing.T) {
 			h.expectResults("ok", 2, placeOrder(1, 4, sell, 1, 100))
 			require.Equal(t, min(1, available), h.getBalance(2, assetUSD))
 		}
+	}
+}
+
+func TestOrdersBeyondTheFirstPageFillAndClose(t *testing.T) {
+	const orderCount = firstPageLength + 2*laterPageLength
+	h := newHarness(t)
+	applyPending := func() *Result {
+		result, err := h.exchange.ApplyBatch(h.takeInput())
+		require.NoError(t, err)
+		return result
+	}
+	for id := uint64(0); id < orderCount; applyPending() {
+		operations := make([]protocol.Operation, protocol.MaxBodyOperations)
+		for i := range operations {
+			id++
+			operations[i] = placeOrder(id, 2, buy, 1, int64(1+id/laterPageLength))
+		}
+		h.submit(1, operations...)
+	}
+	encoded := h.exchange.Snapshot().Append(nil)
+	for _, h.exchange = range []*Exchange{h.exchange, h.restoreReplica(2)} {
+		require.Equal(t, encoded, h.exchange.Snapshot().Append(nil))
+		h.submit(1, cancelOrder(orderCount))
+		h.submit(2, placeOrder(1, 4, sell, laterPageLength, 1))
+		require.Equal(t, laterPageLength+1, applyPending().FillCount)
+		owner := &h.exchange.traders[1]
+		require.Equal(t, orderCount-1-laterPageLength, owner.orders.countOrders())
+		h.submit(1, protocol.Operation{Kind: protocol.OperationCancelAll, FilterByInstrument: true})
+		for range orderCount/maxMassCloseOrders + 1 {
+			applyPending()
+		}
+		require.Zero(t, owner.orders.countOrders())
+		require.Zero(t, owner.orders.positions.count)
+		require.Zero(t, owner.balances.holdings[owner.balances.find(2, assetUSD)].reserved)
 	}
 }

@@ -83,7 +83,9 @@ func (t *positionTable) find(key positionKey) *position {
 }
 
 func (t *positionTable) findOrCreate(key positionKey, hash uint32) *position {
-	if 2*int(t.count+1) > len(t.entries) {
+	// A large table trades longer probes for less memory.
+	const minDenseEntries = 1 << 16
+	if count, length := int(t.count)+1, len(t.entries); 2*count > length && (length < minDenseEntries || 4*count > 3*length) {
 		t.grow()
 	}
 	p := &t.entries[t.probe(key, hash)]

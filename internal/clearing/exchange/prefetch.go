@@ -39,16 +39,16 @@ func (t *indexTable) guess(key uint64) uint32 {
 
 // prefetchRemoval prefetches what filling or closing the order at slot touches.
 func (t *trader) prefetchRemoval(slot uint32) {
-	o := &t.orders.slots[slot]
+	o := t.orders.slots.at(slot)
 	memory.Prefetch(&t.balances.holdings[o.holding])
 	if t.orders.byFilter != nil {
-		memory.Prefetch(&t.orders.byFilter.links[slot])
+		memory.Prefetch(t.orders.byFilter.links.at(slot))
 		t.orders.byFilter.prefetchHead(o)
 	}
 	t.orders.positions.prefetch(t.orders.positions.hash(o.getPositionKey()))
 	// Substituting slot for a missing neighbor saves an unpredictable branch.
 	for _, neighbor := range [...]uint32{o.previous, o.sibling} {
-		memory.Prefetch(&t.orders.slots[neighbor+slot&uint32((int64(neighbor)-1)>>63)].heapLinks)
+		memory.Prefetch(&t.orders.slots.at(neighbor + slot&uint32((int64(neighbor)-1)>>63)).heapLinks)
 	}
 }
 
@@ -79,11 +79,11 @@ func (e *Exchange) prefetchTargets(targets []orderTarget) {
 	for i := range targets {
 		target := &targets[i]
 		target.slot = target.owner.orders.byClientOrderID.guess(target.clientOrderID)
-		prefetchElement(target.owner.orders.slots, target.slot)
+		memory.PrefetchValue(target.owner.orders.slots.at(target.slot))
 	}
 	for i := range targets {
 		target := &targets[i]
-		if o := &target.owner.orders.slots[target.slot]; target.slot != 0 {
+		if o := target.owner.orders.slots.at(target.slot); target.slot != 0 {
 			target.owner.prefetchRemoval(target.slot)
 			memory.Prefetch(&e.instruments[o.instrument])
 		}
@@ -120,13 +120,13 @@ func (t *traderTask) prefetchOrderCheck(operation *preparedOperation) {
 
 // prefetchFreeSlots prefetches the first slots that allocateSlot will try.
 func (s *orderStore) prefetchFreeSlots() {
-	start := int(s.cursor) + 1
+	start, first := int(s.cursor)+1, s.slots.first
 	if s.needsNewSlot() {
-		start = len(s.slots)
-	} else if start == len(s.slots) {
+		start = len(first)
+	} else if start >= len(first) {
 		start = 1
 	}
-	memory.PrefetchSlice(s.slots[start:min(start+2, cap(s.slots))])
+	memory.PrefetchSlice(first[start:min(start+2, cap(first))])
 }
 
 // prefetchBook prefetches the book of id, if it has changes, and the header of a later book.
@@ -221,7 +221,7 @@ func (e *Exchange) prefetchInsertions(group []ownedOrder) {
 	for i := range group {
 		if o, orders := &group[i], &e.traders[group[i].trader].orders; o.bookEntry != 0 {
 			if head := orders.positions.find(o.getPositionKey()).heads[o.side]; head != 0 {
-				memory.Prefetch(&orders.slots[head].heapLinks)
+				memory.Prefetch(&orders.slots.at(head).heapLinks)
 			}
 		}
 	}

@@ -171,7 +171,7 @@ func (r *Rebuilder) applyFill(id uint32, fill *protocol.Fill) error {
 	if slot == 0 {
 		return fmt.Errorf("trader %d has no open order %d", id, fill.ClientOrderID)
 	}
-	owner.commitFill(fill, &r.exchange.instruments[owner.orders.slots[slot].instrument])
+	owner.commitFill(fill, &r.exchange.instruments[owner.orders.slots.at(slot).instrument])
 	return nil
 }
 

@@ -14,7 +14,7 @@ import (
 // normalizeState removes the differences that no result shows: the order of holdings, empty holdings, and pending mass closes.
 func normalizeState(e *Exchange) []byte {
 	for id := range e.traders {
-		balances, orders := &e.traders[id].balances, e.traders[id].orders.slots
+		balances, orders := &e.traders[id].balances, e.traders[id].orders.slots.first
 		used := slices.DeleteFunc(balances.holdings[1:], func(h holding) bool { return h.balance == 0 })
 		slices.SortFunc(used, func(a, b holding) int { return cmp.Compare(a.key, b.key) })
 		balances.holdings = balances.holdings[:1+len(used)]

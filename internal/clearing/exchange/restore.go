@@ -242,7 +242,7 @@ func (r *restorer) readSponsors(balances *balanceStore) {
 func (r *restorer) readOrders(id protocol.TraderID) {
 	decoder, trader := r.decoder, &r.traders[id]
 	count := decoder.Count(minOrderBytes)
-	trader.orders.slots = slices.Grow(trader.orders.slots, count)
+	trader.orders.slots.first = slices.Grow(trader.orders.slots.first, min(count, firstPageLength))
 	trader.orders.byClientOrderID.reserveCapacity(count, trader.orders.readClientOrderID)
 	for sequence := range uint32(count) {
 		o := order{
@@ -300,14 +300,14 @@ func (t *bookTask) rebuildBook(b *book, references []orderReference) {
 	})
 	traders, changes := t.exchange.traders, make([]bookChange, len(references))
 	for i, reference := range references {
-		o := &traders[reference.trader].orders.slots[reference.slot]
+		o := traders[reference.trader].orders.slots.at(reference.slot)
 		changes[i].setInsertion(reference.trader, new(o.getRequest()))
 		changes[i].remaining, changes[i].index = o.remaining, reference.slot
 	}
 	t.insertedOrders = t.insertedOrders[:0]
 	t.applyChanges(b, changes)
 	for _, inserted := range t.insertedOrders {
-		o, entry := &traders[inserted.change.trader].orders.slots[inserted.change.index], &b.entries[inserted.entry]
+		o, entry := traders[inserted.change.trader].orders.slots.at(inserted.change.index), &b.entries[inserted.entry]
 		o.bookEntry, entry.batch, entry.feeCredit = inserted.entry, o.batch, o.feeCredit
 	}
 }

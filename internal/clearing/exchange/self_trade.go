@@ -16,13 +16,13 @@ func (s *orderSet) crossesOwnOrder(request *protocol.Order) bool {
 	p, side := s.positions.find(newPositionKey(uint32(request.Account), request.Instrument)), request.Side.Opposite()
 	if p.mayCross(request) {
 		p.heads[side] = s.meldSiblings(p.heads[side])
-		p.rankBounds[side] = toRankBound(side, s.slots[p.heads[side]].price)
+		p.rankBounds[side] = toRankBound(side, s.slots.at(p.heads[side]).price)
 	}
 	return p.mayCross(request)
 }
 
 func (s *orderSet) pushHeap(slot uint32) {
-	o := &s.slots[slot]
+	o := s.slots.at(slot)
 	p := s.positions.findOrCreate(o.getPositionKey(), s.positions.hash(o.getPositionKey()))
 	s.setLink(slot, &o.sibling, p.heads[o.side])
 	p.heads[o.side] = slot
@@ -30,19 +30,19 @@ func (s *orderSet) pushHeap(slot uint32) {
 }
 
 func (s *orderSet) removeFromHeap(slot uint32) {
-	o := &s.slots[slot]
+	o := s.slots.at(slot)
 	replacement := o.sibling
 	if o.child != 0 {
 		replacement = s.meldSiblings(o.child)
-		s.setLink(replacement, &s.slots[replacement].sibling, o.sibling)
+		s.setLink(replacement, &s.slots.at(replacement).sibling, o.sibling)
 	}
 	if o.previous == 0 {
 		if s.positions.setHead(o.getPositionKey(), o.side, replacement); replacement != 0 {
-			s.slots[replacement].previous = 0
+			s.slots.at(replacement).previous = 0
 		}
 		return
 	}
-	if previous := &s.slots[o.previous]; previous.child == slot {
+	if previous := s.slots.at(o.previous); previous.child == slot {
 		s.setLink(o.previous, &previous.child, replacement)
 	} else {
 		s.setLink(o.previous, &previous.sibling, replacement)
@@ -52,7 +52,7 @@ func (s *orderSet) removeFromHeap(slot uint32) {
 // setLink points link, which is the child or sibling field of source, at target, which may be 0.
 func (s *orderSet) setLink(source uint32, link *uint32, target uint32) {
 	if *link = target; target != 0 {
-		s.slots[target].previous = source
+		s.slots.at(target).previous = source
 	}
 }
 
@@ -61,11 +61,11 @@ func (s *orderSet) meldHeaps(first, second uint32) uint32 {
 	if first == 0 || second == 0 {
 		return first | second
 	}
-	if side := s.slots[first].side; toRank(side, s.slots[second].price) > toRank(side, s.slots[first].price) {
+	if side := s.slots.at(first).side; toRank(side, s.slots.at(second).price) > toRank(side, s.slots.at(first).price) {
 		first, second = second, first
 	}
-	s.setLink(second, &s.slots[second].sibling, s.slots[first].child)
-	s.setLink(first, &s.slots[first].child, second)
+	s.setLink(second, &s.slots.at(second).sibling, s.slots.at(first).child)
+	s.setLink(first, &s.slots.at(first).child, second)
 	return first
 }
 
@@ -77,7 +77,7 @@ func (s *orderSet) meldSiblings(list uint32) (root uint32) {
 		if list != 0 {
 			pair = s.meldHeaps(pair, s.popSibling(&list))
 		}
-		s.slots[pair].sibling, pairs = pairs, pair
+		s.slots.at(pair).sibling, pairs = pairs, pair
 	}
 	for pairs != 0 {
 		root = s.meldHeaps(root, s.popSibling(&pairs))
@@ -88,7 +88,7 @@ func (s *orderSet) meldSiblings(list uint32) (root uint32) {
 // popSibling detaches the first node of a non-empty list and returns it as a root.
 func (s *orderSet) popSibling(list *uint32) uint32 {
 	slot := *list
-	node := &s.slots[slot]
+	node := s.slots.at(slot)
 	*list, node.sibling, node.previous = node.sibling, 0, 0
 	return slot
 }

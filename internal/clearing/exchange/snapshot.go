@@ -117,8 +117,8 @@ func (s *Snapshot) copyTrader(live *trader) *traderSnapshot {
 		settings: live.traderSettings, registrationKey: live.registrationKey, movementIDs: live.movementIDs.getEntries(),
 		balances: s.encodeBalances(&live.balances), orders: make([]order, 0, live.orders.countOrders()),
 	}
-	for slot := range live.orders.slots {
-		if o := &live.orders.slots[slot]; o.remaining > 0 {
+	for slot := range uint32(live.orders.slots.getLength()) {
+		if o := live.orders.slots.at(slot); o.remaining > 0 {
 			copied.orders = append(copied.orders, *o)
 		}
 	}

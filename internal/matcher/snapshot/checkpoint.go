@@ -17,8 +17,8 @@ type CheckpointPolicy struct {
 	MinOperationCount int
 }
 
-// checkpointAccountCount accounts take about 0.1 s of CPU time to write.
-const checkpointAccountCount = 2_000_000
+// checkpointAccountCount accounts take about 0.1 s of CPU time to write, and an order as much as accountsPerOrder accounts.
+const checkpointAccountCount, accountsPerOrder = 2_000_000, 4
 
 // defaultCheckpointPolicy bounds a restart's replay to about 4 s of traffic, or
 // at low rates to under a million operations (journal/matcher-recovery.md).
@@ -92,7 +92,7 @@ func (c *Checkpointer) DecideCapture(result *exchange.Result, isCatchingUp bool)
 		c.resumeBatch = 0
 		c.fileQueue.Run(func() { c.logRenameError(c.store.Snapshots.ResumeCheckpoint()) }, nil)
 	}
-	minOperationCount := c.policy.MinOperationCount * max(1, result.AccountCount/checkpointAccountCount)
+	minOperationCount := c.policy.MinOperationCount * max(1, (result.AccountCount+accountsPerOrder*result.BookedOrderCount)/checkpointAccountCount)
 	if c.operationCount < minOperationCount || isCatchingUp || c.isWriting || !c.IsScheduled(result.Header.Batch) {
 		return false
 	}
