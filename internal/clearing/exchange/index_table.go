@@ -1,14 +1,13 @@
 package exchange
 
-import (
-	"math/bits"
-	"slices"
-)
+import "math/bits"
 
 const (
 	bucketCapacity = 6
 	// maxAverageLoad bounds the average number of entries in a bucket.
 	maxAverageLoad = 4
+	// A table of more than maxEagerBuckets moves one group of buckets in every 2 * groupBuckets insertions after it grows.
+	maxEagerBuckets, groupBuckets = 1 << 12, 16
 	// tagLowBits has the lowest bit of each tag of bucket.control, and overflowUnit that of its overflow count.
 	tagLowBits   = 0x0101_0101_0101
 	overflowUnit = 1 << (8 * bucketCapacity)
@@ -25,6 +24,15 @@ type indexTable struct {
 	count   int32
 	// seed keeps traders from choosing keys that collide. The layout of a table reaches no output.
 	seed uint32
+	// migration is nil unless a large table has grown recently.
+	migration *migration
+}
+
+// migration holds a table's previous buckets, of which the first movedCount are empty. Each insertion moves a few more,
+// so that none takes long.
+type migration struct {
+	previous                   indexTable
+	movedCount, insertionCount int
 }
 
 // keyReader returns the key of the record at index.
@@ -76,13 +84,24 @@ func (t *indexTable) get(key uint64, readKey keyReader) uint32 {
 		}
 		position = t.getNextPosition(position)
 	}
+	if t.migration != nil {
+		return t.migration.previous.get(key, readKey)
+	}
 	return 0
 }
 
 // insert adds key, which must be absent.
 func (t *indexTable) insert(key uint64, index uint32, readKey keyReader) {
 	t.reserveCapacity(int(t.count)+1, readKey)
-	t.count++
+	if t.count++; t.migration != nil {
+		if t.migration.insertionCount++; t.migration.insertionCount%(2*groupBuckets) == 0 {
+			t.moveGroup(readKey)
+		}
+	}
+	t.addEntry(key, index)
+}
+
+func (t *indexTable) addEntry(key uint64, index uint32) {
 	for position, tag := t.locate(key); ; position = t.getNextPosition(position) {
 		b := &t.buckets[position]
 		if unused := b.matchTag(0); unused != 0 {
@@ -96,37 +115,45 @@ func (t *indexTable) insert(key uint64, index uint32, readKey keyReader) {
 	}
 }
 
-// findEntry returns the bucket and the element that hold index, which must be present under key.
-func (t *indexTable) findEntry(key uint64, index uint32) (position, element int) {
-	for position, tag := t.locate(key); ; position = t.getNextPosition(position) {
+// findEntry returns the table, the bucket and the element that hold index, which must be present under key.
+func (t *indexTable) findEntry(key uint64, index uint32) (owner *indexTable, position, element int) {
+	position, tag := t.locate(key)
+	for range t.buckets {
 		b := &t.buckets[position]
 		for matches := b.matchTag(tag); matches != 0; matches &= matches - 1 {
 			if element := getFirstMatch(matches); b.indexes[element] == index {
-				return position, element
+				return t, position, element
 			}
 		}
 		if b.control < overflowUnit {
-			panic("index table has no entry for a record")
+			break
 		}
+		position = t.getNextPosition(position)
 	}
+	if t.migration == nil {
+		panic("index table has no entry for a record")
+	}
+	return t.migration.previous.findEntry(key, index)
 }
 
 // replace changes the index of key from previous to index.
 func (t *indexTable) replace(key uint64, previous, index uint32) {
-	position, element := t.findEntry(key, previous)
-	t.buckets[position].indexes[element] = index
+	owner, position, element := t.findEntry(key, previous)
+	owner.buckets[position].indexes[element] = index
 }
 
 // remove deletes key, whose index is given.
 func (t *indexTable) remove(key uint64, index uint32) {
-	last, element := t.findEntry(key, index)
-	t.buckets[last].control &^= 0xff << (8 * element)
-	t.buckets[last].indexes[element] = 0
-	t.count--
-	for position, _ := t.locate(key); position != last; position = t.getNextPosition(position) {
-		if b := &t.buckets[position]; b.control < saturatedControl {
+	owner, last, element := t.findEntry(key, index)
+	owner.buckets[last].control &^= 0xff << (8 * element)
+	owner.buckets[last].indexes[element] = 0
+	for position, _ := owner.locate(key); position != last; position = owner.getNextPosition(position) {
+		if b := &owner.buckets[position]; b.control < saturatedControl {
 			b.control -= overflowUnit
 		}
+	}
+	if t.count--; t.count == 0 {
+		t.migration = nil
 	}
 }
 
@@ -137,29 +164,48 @@ func (t *indexTable) reserveCapacity(keyCount int, readKey keyReader) {
 }
 
 func (t *indexTable) resize(keyCount int, readKey keyReader) {
-	previous := t.buckets
+	t.finishMigration(readKey)
+	previous := *t
 	t.buckets = nil
-	t.reset(keyCount)
+	if t.reset(keyCount); previous.count > 0 {
+		t.count, t.migration = previous.count, &migration{previous: previous}
+	}
+	if len(previous.buckets) <= maxEagerBuckets {
+		t.finishMigration(readKey)
+	}
+}
+
+func (t *indexTable) finishMigration(readKey keyReader) {
+	for t.migration != nil {
+		t.moveGroup(readKey)
+	}
+}
+
+// moveGroup leaves the overflow counts of the previous buckets, so their other entries are still found.
+func (t *indexTable) moveGroup(readKey keyReader) {
+	m := t.migration
+	group := m.previous.buckets[m.movedCount:min(m.movedCount+groupBuckets, len(m.previous.buckets))]
 	// Reading a group's keys before inserting any lets their cache misses overlap. Record 0 exists, which saves a branch.
-	const groupBuckets = 16
 	var keys [groupBuckets][bucketCapacity]uint64
-	for group := range slices.Chunk(previous, groupBuckets) {
-		for i := range group {
-			for element, index := range group[i].indexes {
-				keys[i][element] = readKey(index)
+	for i := range group {
+		for element, index := range group[i].indexes {
+			keys[i][element] = readKey(index)
+		}
+	}
+	for i := range group {
+		for element, index := range group[i].indexes {
+			if index != 0 {
+				t.addEntry(keys[i][element], index)
 			}
 		}
-		for i := range group {
-			for element, index := range group[i].indexes {
-				if index != 0 {
-					t.insert(keys[i][element], index, readKey)
-				}
-			}
-		}
+		group[i] = bucket{control: group[i].control &^ (overflowUnit - 1)}
+	}
+	if m.movedCount += len(group); m.movedCount == len(m.previous.buckets) {
+		t.migration = nil
 	}
 }
 
 // reset empties t, and gives it the capacity for keyCount keys.
 func (t *indexTable) reset(keyCount int) {
-	t.buckets, t.count = resizeZeroed(t.buckets, 1<<bits.Len(uint((keyCount-1)/maxAverageLoad))), 0
+	t.migration, t.buckets, t.count = nil, resizeZeroed(t.buckets, 1<<bits.Len(uint((keyCount-1)/maxAverageLoad))), 0
 }

@@ -103,19 +103,19 @@ func (r marketRecord) decode() ledgerrpc.MarketState {
 	return ledgerrpc.MarketState{Batch: r.batch, MarketData: protocol.ReadMarketData(codec.NewDecoder(r.payload))}
 }
 
-func scanOrders(visitor shardstate.Visitor, trader protocol.TraderID, orders []order) {
+func scanOrders(visitor shardstate.Visitor, trader protocol.TraderID, orders pagedList[order]) {
 	type sortKey struct {
 		clientOrderID uint64
-		index         int
+		index         uint32
 	}
-	keys := make([]sortKey, len(orders))
-	for i := range orders {
-		keys[i] = sortKey{orders[i].clientOrderID, i}
+	keys := make([]sortKey, orders.getLength())
+	for i := range uint32(len(keys)) {
+		keys[i] = sortKey{orders.at(i).clientOrderID, i}
 	}
 	slices.SortFunc(keys, func(a, b sortKey) int { return cmp.Compare(a.clientOrderID, b.clientOrderID) })
 	var row ledgerrpc.OpenOrder
 	for _, key := range keys {
-		o := &orders[key.index]
+		o := orders.at(key.index)
 		row = ledgerrpc.OpenOrder{Batch: o.batch, Remaining: o.remaining, Order: o.getRequest()}
 		visitor.VisitOrder(trader, &row)
 	}

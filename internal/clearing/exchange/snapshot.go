@@ -48,7 +48,7 @@ type traderSnapshot struct {
 	// balances is encoded, which is as fast as copying because it touches less new memory.
 	balances []byte
 	// orders holds the open orders, withdrawn ones included, in no particular order.
-	orders []order
+	orders pagedList[order]
 }
 
 // Snapshot takes a time that does not depend on the number of accounts or orders, unless the previous snapshot has not
@@ -115,11 +115,11 @@ func (s *Snapshot) getTrader(id protocol.TraderID) *traderSnapshot {
 func (s *Snapshot) copyTrader(live *trader) *traderSnapshot {
 	copied := &traderSnapshot{
 		settings: live.traderSettings, registrationKey: live.registrationKey, movementIDs: live.movementIDs.getEntries(),
-		balances: s.encodeBalances(&live.balances), orders: make([]order, 0, live.orders.countOrders()),
+		balances: s.encodeBalances(&live.balances), orders: pagedList[order]{first: make([]order, 0, min(firstPageLength, live.orders.countOrders()))},
 	}
 	for slot := range uint32(live.orders.slots.getLength()) {
 		if o := live.orders.slots.at(slot); o.remaining > 0 {
-			copied.orders = append(copied.orders, *o)
+			*copied.orders.appendStale() = *o
 		}
 	}
 	return copied

@@ -149,14 +149,14 @@ func (s *Snapshot) encodeBalances(balances *balanceStore) []byte {
 }
 
 // appendOrders writes orders oldest first.
-func (s *Snapshot) appendOrders(buffer []byte, orders []order) []byte {
+func (s *Snapshot) appendOrders(buffer []byte, orders pagedList[order]) []byte {
 	type sortKey struct {
 		batch           uint64
 		sequence, index uint32
 	}
-	keys := make([]sortKey, len(orders))
-	for i := range orders {
-		keys[i] = sortKey{orders[i].batch, orders[i].sequence, uint32(i)}
+	keys := make([]sortKey, orders.getLength())
+	for i := range uint32(len(keys)) {
+		keys[i] = sortKey{orders.at(i).batch, orders.at(i).sequence, i}
 	}
 	slices.SortFunc(keys, func(a, b sortKey) int {
 		if a.batch != b.batch {
@@ -166,7 +166,7 @@ func (s *Snapshot) appendOrders(buffer []byte, orders []order) []byte {
 	})
 	buffer = codec.AppendCount(buffer, len(keys))
 	for _, key := range keys {
-		o := &orders[key.index]
+		o := orders.at(key.index)
 		buffer = appendUvarints(buffer, o.clientOrderID, uint64(o.price), uint64(o.remaining), o.batch,
 			uint64(o.account), uint64(o.instrument), uint64(o.feeCredit), uint64(o.side))
 		if buffer = appendDeadline(buffer, o.expiryMS); s.version > rules1SnapshotVersion {
