@@ -17,6 +17,10 @@ sorted for clearing, so they are kept as an immutable run. A nonce above the tra
 which covers every envelope of the SDK except retries. Others take one binary search per run. Expiry drops whole runs,
 and a snapshot shares them without copying.
 
+"Except retries" was wrong. After one nonce that was far too high, every later envelope of that trader searched every run, for ever: 14% of a matcher
+with one signature per operation. Continuing each search from the previous one left 6%. Remembering the gap to the next entry, and letting the
+highest nonce expire with its run, left about 1%.
+
 ## Market data inside the slices
 
 The result header has one root instead of two. An instrument's market data is in the slice of its shard, so it gets the

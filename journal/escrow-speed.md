@@ -29,3 +29,19 @@ because copying, padding and extracting a message cost as much as its two blocks
 
 **Not tried.** A cache of subkeys would halve the blocks of a share, but adds 240 bytes per trader key, four cache misses and a transposition. AES as the PRF was faster than SHA-256 in a prototype
 with the SHA extensions (0.63 against 1.42 us per share), but three times slower in Node; the lanes reach that figure without it.
+
+## AES after all
+
+The lanes need AVX-512. Without it, shares and keystreams were 7% of a matcher at 600,000 operations/s and 10% with one signature per operation.
+The PRF and the keystream are now AES-128, with keys expanded in registers. In ns per envelope, the best of twelve alternating runs:
+
+| | Share | Decrypt and check | Seal |
+|---|---|---|---|
+| SHA-256 with the SHA extensions | 1,025 | 512 | 2,012 |
+| SHA-256 with AVX-512 | 581 | 397 | 1,638 |
+| AES, either processor | 195-231 | 245-310 | 453-689 |
+
+Two keys per register (VAES) account for 273 to 198 ns of a share. A subkey now costs one block, which is less than a cache miss, so there is no cache.
+The PRF reads 128 bits of its input. Taking another trader's subkeys needs a second preimage of those, and two commitments collide only among one key's own envelopes.
+
+The costs: processors without AES-NI call `crypto/aes` once per key, which was not measured, and the JavaScript library's AES uses tables, so its timing depends on the subkeys.

@@ -86,3 +86,28 @@ The quiet Zen 3 has AVX2 only. Medians of three alternating runs:
 
 So a few signatures under traders' keys had become slower. Up to eight now take the library's path when there are only four lanes.
 Point additions are 55% of the remaining time in a matcher, and square roots 20%.
+
+## Third pass: FMA, key multiples and bisection
+
+Verification was still a third of a matcher. Microseconds per signature on Zen 5, the best of twelve alternating runs:
+
+| | 5 | 16 | 64 | 256 | 256, 10 keys | 256, one invalid | Two invalid | All invalid |
+|---|---|---|---|---|---|---|---|---|
+| AVX2, 7c8cef5 | 28 | 24 | 11.5 | 8.4 | 5.2 | 18 | 48 | |
+| AVX2 | 12 | 9.2 | 6.4 | 4.6 | 2.5 | 7.5 | 11 | 52 |
+| IFMA, 7c8cef5 | 15 | 7.2 | 5.5 | 3.5 | 2.7 | 5.4 | 13 | |
+| IFMA | 10 | 5.1 | 3.9 | 2.2 | 1.7 | 4.2 | 5.1 | 31 |
+
+- **Products in double precision.** Two fused multiply-adds split a product of two signed 51-bit limbs exactly. A multiplication has 171 arithmetic
+  instructions instead of 264, and takes 18 ns instead of 28. With its sums in registers, a point addition takes 139 ns instead of 228.
+  Rounding at 2^52 would have allowed unreduced sums, but its offset is not representable without changing the rounding mode.
+- **Each key's multiples by 2^64, 2^128 and 2^192** are cached, so every term has 64 bits and all share one set of buckets. With 63-bit factors, 256 signatures
+  take 3,250 vector additions instead of 5,050; the shorter factors alone would give 4,540. A new key costs about three verifications and 512 bytes, so a gateway caches none.
+- **63-bit factors** let an invalid signature pass with a probability below 2^-59 per submitted chunk. They are secret and drawn after the chunk arrives, so work done offline does not help.
+- **Bisection** now wins, because a sum has 64 doublings instead of 256. It replaces both the weighted sum and the vectorized exact check.
+- Failed: SHA-512 on four AVX2 lanes took 6.5% of the time instead of 7.5%, and was removed.
+- Not built, by counts of field products: affine additions with shared inversions gain as much as the key multiples, but have exceptional cases.
+  Letting one matcher compute per-window sums that two others check with short random factors saves 30% and adds a round trip.
+- Not built: sending each commitment's x coordinate. It would save the square roots, which are 2% of the machine with `peak` and 4.5% with one signature per operation.
+  Inside the envelope, its 32 bytes on seven disks and links would cost a third of that.
+- Rejected: taking a successful opening as authentication. A trader and two matchers could then execute an order that has no valid signature.
