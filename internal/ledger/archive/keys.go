@@ -22,7 +22,7 @@ func selectNone(keyRange) bool { return false }
 // overlapsQuery reports whether r has the key of a section that query selects.
 func (r keyRange) overlapsQuery(query *ledgerrpc.Query) bool {
 	hasInstruments := r.firstKey <= computeKey[uint32](protocol.SectionInstrument, math.MaxUint32) && r.lastKey >= computeKey[uint32](protocol.SectionInstrument, 0)
-	return containsAny(r, protocol.SectionTrader, query.Traders) || containsAny(r, protocol.SectionTraderPart, query.Traders) ||
+	return query.AllTraders || containsAny(r, protocol.SectionTrader, query.Traders) || containsAny(r, protocol.SectionTraderPart, query.Traders) ||
 		containsAny(r, protocol.SectionInstrument, query.Instruments) || (query.AllInstruments && hasInstruments)
 }
 

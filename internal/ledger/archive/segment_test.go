@@ -118,7 +118,7 @@ func TestPartialReadsEqualWholeOnesAndRequireASeal(t *testing.T) {
 		require.NoError(t, store.Put(id.formatName(), content))
 	}
 	newReader := func() *Reader { return NewReader(run.Network, []objectstore.Store{store}, nil) }
-	queries := []ledgerrpc.Query{{Traders: []protocol.TraderID{1}}, {AllInstruments: true}, {Instruments: []protocol.InstrumentID{0, 1}, Traders: []protocol.TraderID{33, 193}}}
+	queries := []ledgerrpc.Query{{Traders: []protocol.TraderID{1}}, {AllInstruments: true}, {AllInstruments: true, AllTraders: true}, {Instruments: []protocol.InstrumentID{0, 1}, Traders: []protocol.TraderID{33, 193}}}
 	for trader := range protocol.TraderID(200) {
 		queries = append(queries, ledgerrpc.Query{Traders: []protocol.TraderID{trader}})
 	}
