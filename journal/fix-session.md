@@ -44,3 +44,14 @@ initiator that breaks the handshake behind a proxy or over a longer round trip.
 The FIX 4.4 session-level test cases run as scripts on a simulated clock, with the boundary values of sequence numbers, SendingTime, HeartBtInt and
 BodyLength. Encryption and third-party routing (cases 17 and 18) are rejected. QuickFIX C++ 1.15.1 trades with settings that the test reads from
 `docs/fix.md`. They have `ResetOnLogon=Y`, because the bridge has no schedule that would match the initiator's daily reset.
+
+## Sharing disk syncs
+
+Each request and each report had its own sync. The session now stages up to 64 events, and syncs once before it writes their messages or submits
+their requests. It flushes whenever it would wait, so a single order is not delayed. Syncing on the writer's goroutine was not built: the journal's lock would stop the
+session during each sync, leaving about one message to share it. One run each with 1,000 pipelined orders, on a busy machine:
+
+| | A sync per message | Shared |
+|---|---|---|
+| Until the last ExecutionReport New | 4.3 s | 0.8 s |
+| A mass cancel of them | 2.5 s | 0.4 s |

@@ -11,9 +11,13 @@ import (
 )
 
 // application implements fixsession.Application.
-type application struct{ *bridge }
+type application struct {
+	*bridge
+	// stagedIDs are the requests that the next Flush submits.
+	stagedIDs []uint64
+}
 
-func (a application) PeekReport() *quickfix.Message {
+func (a *application) PeekReport() *quickfix.Message {
 	next := readState(a.journal, func(s *state) []report { return slices.Clone(s.Outbox[:min(1, len(s.Outbox))]) })
 	if len(next) == 0 {
 		return nil
@@ -25,10 +29,10 @@ func (a application) PeekReport() *quickfix.Message {
 	return message
 }
 
-func (a application) HandleRequest(message *quickfix.Message) (rejection quickfix.MessageRejectError, err error) {
+func (a *application) HandleRequest(message *quickfix.Message) (rejection quickfix.MessageRejectError, err error) {
 	a.refreshCatalogIfNeeded(message)
 	t := translator{catalog: a.catalog.Load(), defaultAccount: a.defaultAccount, message: message, nextID: a.client.NewOrderID()}
-	err = a.journal.update(func(s *state) *entry {
+	err = a.journal.stageEntry(func(s *state) *entry {
 		t.state, t.nextID = s, max(t.nextID, s.LastID+1)
 		t.entry = entry{TimeMS: time.Now().UnixMilli(), NextTargetSequence: s.NextTargetSequence + 1}
 		if rejection = t.translate(); rejection != nil {
@@ -40,12 +44,21 @@ func (a application) HandleRequest(message *quickfix.Message) (rejection quickfi
 		// A failed journal consumes no sequence number, so the initiator resends the message after the restart.
 		return rejection, err
 	}
-	a.submitRequests(t.listRequestIDs())
+	a.stagedIDs = append(a.stagedIDs, t.listRequestIDs()...)
 	return nil, nil
 }
 
+func (a *application) Flush() error {
+	if err := a.journal.flush(); err != nil {
+		return err
+	}
+	a.submitRequests(a.stagedIDs)
+	a.stagedIDs = nil
+	return nil
+}
+
 // refreshCatalogIfNeeded finds instruments that were listed since the bridge started, and keeps a SecurityList current.
-func (a application) refreshCatalogIfNeeded(message *quickfix.Message) {
+func (a *application) refreshCatalogIfNeeded(message *quickfix.Message) {
 	symbol, _ := message.Body.GetString(tag.Symbol)
 	if _, err := a.catalog.Load().FindInstrument(symbol); (err == nil || symbol == "") && !message.IsMsgTypeOf(string(enum.MsgType_SECURITY_LIST_REQUEST)) {
 		return
@@ -57,34 +70,34 @@ func (a application) refreshCatalogIfNeeded(message *quickfix.Message) {
 	}
 }
 
-func (a application) GetNextSenderSequence() int {
+func (a *application) GetNextSenderSequence() int {
 	return readState(a.journal, func(s *state) int { return s.NextSenderSequence })
 }
 
-func (a application) GetNextTargetSequence() int {
+func (a *application) GetNextTargetSequence() int {
 	return readState(a.journal, func(s *state) int { return s.NextTargetSequence })
 }
 
-func (a application) SetNextTargetSequence(sequence int) error {
+func (a *application) SetNextTargetSequence(sequence int) error {
 	return a.journal.commit(&entry{NextTargetSequence: sequence})
 }
 
-func (a application) StoreMessage(sequence int, encoded []byte) error {
+func (a *application) StoreMessage(sequence int, encoded []byte) error {
 	e := newMessageEntry(sequence, encoded)
 	e.NextSenderSequence, e.NeedsConfirmation = sequence+1, isReport(encoded)
-	return a.journal.commit(e)
+	return a.journal.stageEntry(func(*state) *entry { return e })
 }
 
 func newMessageEntry(sequence int, encoded []byte) *entry {
 	return &entry{Message: encoded, MessageSequence: sequence}
 }
 
-func (a application) GetMessage(sequence int) []byte {
+func (a *application) GetMessage(sequence int) []byte {
 	return readState(a.journal, func(s *state) []byte { return s.sentMessages[sequence] })
 }
 
-func (a application) ConfirmMessages(lastSequence int) error {
+func (a *application) ConfirmMessages(lastSequence int) error {
 	return a.journal.commit(&entry{ConfirmedSequence: lastSequence})
 }
 
-func (a application) ResetSequences() error { return a.journal.resetSession() }
+func (a *application) ResetSequences() error { return a.journal.resetSession() }

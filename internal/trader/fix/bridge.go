@@ -13,6 +13,7 @@
 package fix
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -126,13 +127,14 @@ func (b *bridge) connectAndServe(ctx context.Context, endpoint *listener.Endpoin
 // recordStart stores a new barrier and, on the first start, the batch after which a restart must resume.
 func (b *bridge) recordStart(settledBatch uint64) error {
 	id := b.client.NewOrderID()
-	return b.journal.update(func(s *state) *entry {
+	err := b.journal.stageEntry(func(s *state) *entry {
 		e := &entry{BarrierID: max(id, s.LastID+1)}
 		if s.Batch == nil {
 			e.Batch = &settledBatch
 		}
 		return e
 	})
+	return cmp.Or(err, b.journal.flush())
 }
 
 func (b *bridge) serve(ctx context.Context, endpoint *listener.Endpoint) error {
@@ -152,7 +154,7 @@ func (b *bridge) serve(ctx context.Context, endpoint *listener.Endpoint) error {
 	workers.Go(func() {
 		fixsession.Serve(ctx, socket, fixsession.Config{
 			SenderCompID: b.SenderCompID, TargetCompID: b.TargetCompID, Password: b.Password, Logger: b.Logger,
-			Application: application{b}, RequestTypes: slices.Collect(maps.Keys(schemas)), ReportQueued: b.outboxChanged,
+			Application: &application{bridge: b}, RequestTypes: slices.Collect(maps.Keys(schemas)), ReportQueued: b.outboxChanged,
 		})
 	})
 	if hasEarlierRequests {

@@ -10,7 +10,7 @@ import (
 const cancelRetryInterval = time.Second
 
 // HandleDisconnect marks the orders so far for cancellation, if Options.CancelOnDisconnect is set.
-func (a application) HandleDisconnect() {
+func (a *application) HandleDisconnect() {
 	if a.CancelOnDisconnect {
 		a.lastAbandonedID.Store(readState(a.journal, func(s *state) uint64 { return s.LastID }))
 		a.cancelAbandonedOrders(true)
@@ -32,7 +32,7 @@ func (b *bridge) retryCancels(ctx context.Context) {
 // it leaves those that the exchange has not opened to a later call.
 func (b *bridge) cancelAbandonedOrders(includePending bool) {
 	t := translator{nextID: b.client.NewOrderID(), entry: entry{TimeMS: time.Now().UnixMilli()}}
-	if b.journal.update(func(s *state) *entry {
+	if b.journal.stageEntry(func(s *state) *entry {
 		t.state, t.nextID = s, max(t.nextID, s.LastID+1)
 		replacementIDs := s.groupPendingReplacements()
 		for _, o := range s.listActiveOrders(orderScope{}) {
@@ -44,7 +44,7 @@ func (b *bridge) cancelAbandonedOrders(includePending bool) {
 			return nil
 		}
 		return &t.entry
-	}) == nil {
+	}) == nil && b.journal.flush() == nil {
 		b.submitRequests(t.listRequestIDs())
 	}
 }

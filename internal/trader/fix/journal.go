@@ -19,7 +19,7 @@ const (
 
 // journal makes the state durable. It is safe for concurrent use.
 type journal struct {
-	// failed is closed once an entry could not be stored. Every later update then fails.
+	// failed is closed once an entry could not be stored. Every later change then fails.
 	failed chan struct{}
 
 	mutex sync.Mutex
@@ -70,33 +70,52 @@ func readState[T any](j *journal, read func(*state) T) T {
 	return read(j.state)
 }
 
-// update stores and applies the entry that build derives from the current state. build may return nil.
-func (j *journal) update(build func(*state) *entry) error {
+// stageEntry applies the entry that build derives from the current state. build may return nil. The entry is durable
+// only after the next flush or commit, so none of its effects may leave the process before that.
+func (j *journal) stageEntry(build func(*state) *entry) error {
 	j.mutex.Lock()
 	defer j.mutex.Unlock()
-	if e := build(j.state); e != nil && j.storeEntry(e) {
+	if e := build(j.state); e != nil && j.appendEntry(e) {
 		j.state.apply(e)
 	}
 	return j.err
 }
 
-func (j *journal) commit(e *entry) error { return j.update(func(*state) *entry { return e }) }
+// flush makes the staged entries durable.
+func (j *journal) flush() error {
+	j.mutex.Lock()
+	defer j.mutex.Unlock()
+	j.syncLog()
+	return j.err
+}
 
-// storeEntry reports whether e is durable. The caller holds the mutex.
-func (j *journal) storeEntry(e *entry) bool {
-	if j.err != nil {
-		return false
+// commit applies e once it is durable.
+func (j *journal) commit(e *entry) error {
+	j.mutex.Lock()
+	defer j.mutex.Unlock()
+	if j.appendEntry(e) && j.syncLog() {
+		j.state.apply(e)
 	}
+	return j.err
+}
+
+// appendEntry, syncLog and recordError report whether the journal is intact. Their caller holds the mutex.
+func (j *journal) appendEntry(e *entry) bool {
 	record, err := json.Marshal(e)
-	if err == nil {
+	if j.recordError(err) {
 		j.log.Append(record)
-		err = j.log.Sync()
 	}
-	if err != nil {
+	return j.err == nil
+}
+
+func (j *journal) syncLog() bool { return j.err == nil && j.recordError(j.log.Sync()) }
+
+func (j *journal) recordError(err error) bool {
+	if j.err == nil && err != nil {
 		j.err = fmt.Errorf("write the FIX journal: %w", err)
 		close(j.failed)
 	}
-	return err == nil
+	return j.err == nil
 }
 
 // resetSession also compacts the journal to one checkpoint.
@@ -104,7 +123,7 @@ func (j *journal) resetSession() error {
 	j.mutex.Lock()
 	defer j.mutex.Unlock()
 	j.state.resetSession(time.Now())
-	if start := j.log.End(); j.storeEntry(&entry{Checkpoint: j.state}) {
+	if start := j.log.End(); j.appendEntry(&entry{Checkpoint: j.state}) && j.syncLog() {
 		return j.log.Prune(start)
 	}
 	return j.err

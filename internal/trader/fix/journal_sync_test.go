@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"kiwara.example/kiwara/internal/platform/storage/memoryfs"
+	"kiwara.example/kiwara/internal/trader/fix/fixtest"
 )
 
 func TestRestartAfterAFailedSyncRecoversOnlyDurableEntries(t *testing.T) {
@@ -23,4 +24,14 @@ func TestRestartAfterAFailedSyncRecoversOnlyDurableEntries(t *testing.T) {
 	require.NoError(t, err)
 	h.crashAndRecover()
 	require.Equal(t, h.journal.state.NextTargetSequence, restarted.state.NextTargetSequence)
+}
+
+// The bridge has no client, so a submission would panic.
+func TestRequestIsNotSubmittedUnlessItIsDurable(t *testing.T) {
+	h := newHarness(t)
+	request := translator{state: h.journal.state, catalog: h.catalog, message: fixtest.ParseMessage(newOrderA), nextID: 1}
+	require.Nil(t, request.translate())
+	require.NoError(t, h.journal.stageEntry(func(*state) *entry { return &request.entry }))
+	h.disk.SetHook(func(memoryfs.Operation, string) error { return syscall.ENOSPC })
+	require.ErrorIs(t, (&application{&bridge{journal: h.journal}, request.listRequestIDs()}).Flush(), syscall.ENOSPC)
 }

@@ -141,6 +141,9 @@ func (t *translator) addAmendment(isReplace bool) error {
 	switch target := t.state.Orders[t.state.ClOrdIDs[origClOrdID]]; {
 	case !isReplace:
 		t.addRequest(t.getField(tag.ClOrdID), &request{TargetID: current.ClientOrderID, ReplacementIDs: replacementIDs})
+		if _, isUsed := t.state.ClOrdIDs[t.getField(tag.ClOrdID)]; !isUsed {
+			t.entry.Receipts = map[string]receipt{t.getField(tag.ClOrdID): {t.entry.TimeMS, current.OrderID}}
+		}
 		return nil
 	case target == nil || !target.isActive():
 		return fmt.Errorf("OrigClOrdID (41) %.64q was replaced or rejected, expected %.64q", origClOrdID, current.ClOrdID)

@@ -176,3 +176,14 @@ func TestCancelOfAMalformedReplacementClosesTheChain(t *testing.T) {
 	h.expectReports("35=9 11=B 41=A 39=A")
 	require.Equal(t, []client.Operation{client.NewCancelOrder(1)}, h.receiveMessage("35=F 11=C 41=B"))
 }
+
+func TestStatusRequestMayNameTheCancel(t *testing.T) {
+	h := newHarness(t)
+	h.receiveMessage(newOrderA)
+	h.settleRecords(newOpening(1), newFill(1, 4, 6))
+	h.receiveMessage("35=F 11=C 41=A")
+	h.settleRecords(newClosure(1, client.CloseCancelled))
+	h.takeReports()
+	h.receiveMessage("35=H 11=C")
+	h.expectReports("150=I 37=1 39=4 14=4")
+}

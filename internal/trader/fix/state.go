@@ -131,7 +131,7 @@ type entry struct {
 
 	TimeMS   int64      `json:",omitempty"`
 	Requests []*request `json:",omitempty"`
-	// Receipts are those that Requests does not imply: of a mass cancel, or of a replace that the bridge rejected.
+	// Receipts are those that Requests does not imply: of a cancel, of a mass cancel, or of a replace that the bridge rejected.
 	Receipts map[string]receipt `json:",omitempty"`
 	// Reports answer a FIX message without the exchange.
 	Reports []report `json:",omitempty"`

@@ -28,12 +28,14 @@ const (
 	// maxPendingLogons bounds the connections that have not logged on. One more closes the oldest.
 	maxPendingLogons    = 16
 	acceptRetryInterval = 100 * time.Millisecond
+	// maxEventsPerFlush bounds how long a burst delays its first message.
+	maxEventsPerFlush = 64
 	// reconnectTimeout is how long a logon waits for the previous connection to end.
 	reconnectTimeout = logoutTimeout + time.Second
 )
 
 // Application holds the session's durable state, and handles its requests. Its methods are not called concurrently.
-// A change is durable when its method returns. An error ends the connection.
+// An error ends the connection.
 type Application interface {
 	GetNextSenderSequence() int
 	GetNextTargetSequence() int
@@ -50,6 +52,8 @@ type Application interface {
 	PeekReport() *quickfix.Message
 	// HandleRequest consumes the incoming sequence number, unless it returns a rejection or an error.
 	HandleRequest(request *quickfix.Message) (quickfix.MessageRejectError, error)
+	// Flush makes all changes durable, and then acts on the requests. No message is written before it has returned.
+	Flush() error
 	// HandleDisconnect reports that an authenticated connection has ended, with or without a logout.
 	HandleDisconnect()
 }
@@ -155,13 +159,17 @@ func (a *acceptor) serveSocket(ctx context.Context, pending pendingLogon, s sock
 	return current.err
 }
 
-// runSession passes events to s until it ends.
+// runSession passes events to s until it ends. It flushes before it waits, so a burst shares one disk sync.
 func runSession(ctx context.Context, s *session, c *connection) {
 	ticker := time.NewTicker(timerResolution)
 	defer ticker.Stop()
-	for shutdown := ctx.Done(); s.err == nil; {
-		if c.hasReportCapacity() {
-			s.sendNextReport()
+	defer s.flushMessages()
+	for shutdown, eventCount := ctx.Done(), 1; s.err == nil; eventCount++ {
+		hasSentReport := c.hasReportCapacity() && s.sendNextReport()
+		if eventCount%maxEventsPerFlush == 0 || !hasSentReport && len(c.incoming) == 0 {
+			s.flushMessages()
+		} else if len(c.incoming) == 0 {
+			continue
 		}
 		select {
 		case m, isOpen := <-c.incoming:

@@ -9,7 +9,7 @@ import (
 
 const (
 	writeTimeout = 30 * time.Second
-	// writeQueueLength bounds the messages that wait for the socket. Reports use at most half of the queue, so an
+	// writeQueueLength bounds the flushes that wait for the socket. Reports use at most half of the queue, so an
 	// initiator that writes many requests before it reads does not block the session.
 	writeQueueLength = 64
 	// resetDelay is the time allowed for the TCP reset of a peer that closed before the last message reached it.
@@ -36,7 +36,7 @@ type connection struct {
 
 // startConnection takes over scanner, which reads from s. onGarbled is called once for each run of garbled input.
 func startConnection(s socket, scanner *bufio.Scanner, onGarbled func()) *connection {
-	c := &connection{socket: s, incoming: make(chan message), outgoing: make(chan []byte, writeQueueLength), written: make(chan struct{}, 1)}
+	c := &connection{socket: s, incoming: make(chan message, maxEventsPerFlush), outgoing: make(chan []byte, writeQueueLength), written: make(chan struct{}, 1)}
 	go c.readMessages(scanner, onGarbled)
 	go c.writeMessages()
 	return c

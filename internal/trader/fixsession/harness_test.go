@@ -25,6 +25,8 @@ type echoApplication struct {
 	nextTarget, confirmedSequence int
 	sent                          [][]byte
 	queuedIDs                     []string
+	flushCount                    int
+	flushErr                      error
 }
 
 func (a *echoApplication) GetNextSenderSequence() int     { return len(a.sent) + 1 }
@@ -141,3 +143,8 @@ func (h *harness) closeInitiator(initiator *fixtest.RawInitiator) {
 }
 
 func (a *echoApplication) HandleDisconnect() {}
+
+func (a *echoApplication) Flush() error {
+	a.flushCount++
+	return a.flushErr
+}

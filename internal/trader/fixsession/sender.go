@@ -10,11 +10,15 @@ import (
 	"github.com/quickfixgo/tag"
 )
 
+const maxUnflushedBytes = 16 << 10
+
 // sender numbers, stores and resends the outgoing messages of one connection.
 type sender struct {
 	*Config
 	outgoing     chan<- []byte
 	lastSendTime time.Time
+	// unflushed holds the encoded messages that may not be durable yet.
+	unflushed []byte
 	// err is the reason to end the connection. Once it is set, no message is numbered.
 	err error
 }
@@ -42,9 +46,20 @@ func (s *sender) encodeMessage(m *quickfix.Message, sequence int) []byte {
 
 func (s *sender) writeMessage(encoded []byte) {
 	if s.err == nil {
-		s.outgoing <- encoded
-		s.lastSendTime = time.Now()
+		s.unflushed, s.lastSendTime = append(s.unflushed, encoded...), time.Now()
 	}
+	if len(s.unflushed) >= maxUnflushedBytes {
+		s.flushMessages()
+	}
+}
+
+func (s *sender) flushMessages() {
+	if err := s.Application.Flush(); err != nil {
+		s.recordError(err)
+	} else if len(s.unflushed) > 0 {
+		s.outgoing <- s.unflushed
+	}
+	s.unflushed = nil
 }
 
 func (s *sender) sendRejection(m message, cause rejection) {

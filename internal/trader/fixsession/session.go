@@ -267,14 +267,17 @@ func (s *session) sendLogout(text string) {
 	}
 }
 
-func (s *session) sendNextReport() {
+// sendNextReport returns false if there is no report to send.
+func (s *session) sendNextReport() bool {
 	if s.logoutSequence != 0 {
-		return
+		return false
 	}
-	if report := s.Application.PeekReport(); report != nil {
+	report := s.Application.PeekReport()
+	if report != nil {
 		s.sendMessage(report)
 		s.scheduleConfirmation()
 	}
+	return report != nil
 }
 
 func (s *session) scheduleConfirmation() {
