@@ -8,7 +8,7 @@ import { NodesPanel } from "./nodes.js";
 import { usePolling } from "./polling.js";
 import { useSettlement } from "./settlement.js";
 import { TicketPanel } from "./ticket.js";
-import { Statistics } from "./widgets.js";
+import { Panel, Statistics } from "./widgets.js";
 
 const CATALOG_INTERVAL_MS = 10_000;
 
@@ -36,8 +36,10 @@ export function App({ client, network, demo }: { client: Client; network: Networ
       )}
       <main>
         <div class="public">
-          {instrument && (
+          {instrument ? (
             <MarketPanels client={client} catalog={catalog} instrument={instrument} onSelect={setInstrumentId} />
+          ) : (
+            <Panel title="Markets">None is listed yet. The administrator lists one with kiwara market create.</Panel>
           )}
           {status && <BatchesPanel network={network} status={status} />}
           {status && (

@@ -1,11 +1,12 @@
 import type { Catalog, Client, Instrument, Level, MarketData } from "@kiwara/sdk";
 import { useEffect, useMemo, useState } from "preact/hooks";
 import { Chart, type Point } from "./chart.js";
-import { RETRY_INTERVAL_MS } from "./polling.js";
+import { RETRY_INTERVAL_MS, usePolling } from "./polling.js";
 import { ErrorMessage, Panel, Statistics } from "./widgets.js";
 
 /** Both the number of batches that are replayed at first and the number of prices that are kept. */
 const HISTORY_LENGTH = 300;
+const PAUSE_POLL_INTERVAL_MS = 1000;
 
 interface MarketView {
   /** Batch and clearing price of the recent auctions that traded. */
@@ -50,6 +51,7 @@ export function MarketPanels({ client, catalog, instrument, onSelect }: MarketPr
             "Best ask": formatPrice(book?.asks[0]?.price),
           }}
         />
+        <MarketState key={instrument.id} client={client} instrument={instrument} />
         <ErrorMessage error={error} />
         {lastPrice && (
           <Chart
@@ -73,6 +75,18 @@ export function MarketPanels({ client, catalog, instrument, onSelect }: MarketPr
       </Panel>
     </>
   );
+}
+
+function MarketState({
+  client,
+  instrument: { id, symbol, halted, delisted },
+}: Pick<MarketProps, "client" | "instrument">) {
+  const reopeningTimeMs = usePolling(() => client.getMarket(id), PAUSE_POLL_INTERVAL_MS).value?.band?.reopeningTimeMs;
+  const pause = reopeningTimeMs
+    ? `paused until ${new Date(Number(reopeningTimeMs)).toLocaleTimeString()}, because its price left the band`
+    : "";
+  const state = (delisted && "delisted") || (halted && "halted") || pause;
+  return state ? <p class="warning">{`${symbol} is ${state}.`}</p> : null;
 }
 
 function Auction({ instrument, batch, data }: { instrument: Instrument; batch: bigint; data: MarketData }) {

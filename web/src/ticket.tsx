@@ -2,10 +2,7 @@ import { type Client, type Instrument, Side, TimeInForce } from "@kiwara/sdk";
 import { useEffect, useState } from "preact/hooks";
 import { useClickGuard } from "./click-guard.js";
 import { useOrderProgress } from "./order-progress.js";
-import { usePolling } from "./polling.js";
 import { ErrorMessage, Panel } from "./widgets.js";
-
-const PAUSE_POLL_INTERVAL_MS = 1000;
 
 interface FormProps {
   client: Client;
@@ -19,9 +16,9 @@ export function TicketPanel({
   ...props
 }: FormProps & { networkId: string; stopReason?: string }) {
   const progress = useOrderProgress(props.client, `pending-order-${networkId}`);
-  const { id } = props.instrument;
+  const { id, symbol } = props.instrument;
   return (
-    <Panel title="Order ticket" detail={<MarketState key={id} {...props} />}>
+    <Panel title="Order ticket" detail={symbol}>
       <TicketForm key={id} {...props} progress={progress} />
       <div class="progress" role="status">
         <ol>
@@ -36,13 +33,6 @@ export function TicketPanel({
       </div>
     </Panel>
   );
-}
-
-function MarketState({ client, instrument: { id, symbol, halted, delisted } }: FormProps) {
-  const reopeningTimeMs = usePolling(() => client.getMarket(id), PAUSE_POLL_INTERVAL_MS).value?.band?.reopeningTimeMs;
-  const pause = reopeningTimeMs ? `paused until ${new Date(Number(reopeningTimeMs)).toLocaleTimeString()}` : "";
-  const state = (delisted && "delisted") || (halted && "halted") || pause;
-  return <span class={state && "warning"}>{state ? `${symbol} is ${state}` : symbol}</span>;
 }
 
 function TicketForm({

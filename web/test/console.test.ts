@@ -226,4 +226,6 @@ test("an ordinary gateway serves the console without the demo's controls", async
   await findRows("Matchers").first().waitFor();
   assert.equal(await page.getByRole("button").count(), 0);
   assert.equal(await page.getByLabel("Behaviour of matcher").count(), 0);
+  await page.getByLabel("Instrument").selectOption("BOLT-USD (delisted)");
+  await page.getByText("BOLT-USD is delisted").waitFor();
 });
