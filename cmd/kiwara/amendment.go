@@ -35,9 +35,10 @@ func (f *amendmentFlags) readFiles() (*protocol.Network, config.AmendmentFile, e
 	return network, file, errors.Join(networkErr, amendmentErr)
 }
 
-func (f *amendmentFlags) writeAmendment(network *protocol.Network, file config.AmendmentFile) error {
+// writeAmendment takes jsonfile.Create for a new amendment, and jsonfile.Write to update one.
+func (f *amendmentFlags) writeAmendment(writeFile func(string, any) error, network *protocol.Network, file config.AmendmentFile) error {
 	write := func(amendment any, description string, signatures protocol.Signatures) error {
-		if err := jsonfile.Write(f.File, amendment); err != nil {
+		if err := writeFile(f.File, amendment); err != nil {
 			return err
 		}
 		_, err := fmt.Printf("%s\nSignatures: %d of the required %d.\n", description, len(signatures), network.Quorum())
@@ -117,7 +118,7 @@ func (c *amendmentProposeCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return c.writeAmendment(network, file)
+	return c.writeAmendment(jsonfile.Create, network, file)
 }
 
 func (c *amendmentProposeCommand) proposeLiveChange(ctx context.Context, network *protocol.Network, change protocol.Change) (*protocol.LiveAmendment, error) {
@@ -188,7 +189,7 @@ func (c *amendmentSignCommand) Run(ctx context.Context) error {
 	if err := c.checkPending(ctx, network, file); err != nil {
 		return err
 	}
-	return c.writeAmendment(network, file)
+	return c.writeAmendment(jsonfile.Write, network, file)
 }
 
 type amendmentApplyCommand struct {

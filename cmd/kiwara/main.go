@@ -3,9 +3,12 @@
 package main
 
 import (
+	"cmp"
 	"context"
+	"fmt"
 	"os"
 	"os/signal"
+	"strings"
 	"syscall"
 
 	"github.com/alecthomas/kong"
@@ -70,5 +73,35 @@ func main() {
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true}),
 		kong.BindTo(ctx, (*context.Context)(nil)),
 	)...)
+	command.FatalIfErrorf(cmp.Or(rejectEmptyArguments(os.Args), rejectRepeatedFlags(command)))
 	command.FatalIfErrorf(command.Run())
+}
+
+// rejectEmptyArguments keeps an unset shell variable from acting like an absent flag.
+func rejectEmptyArguments(arguments []string) error {
+	for i, argument := range arguments[1:] {
+		if name, value, hasValue := strings.Cut(argument, "="); argument == "" {
+			return fmt.Errorf("the argument after %s is empty, expected a value", arguments[i])
+		} else if strings.HasPrefix(name, "--") && hasValue && value == "" {
+			return fmt.Errorf("%s is empty, expected a value", name)
+		}
+	}
+	return nil
+}
+
+// rejectRepeatedFlags keeps a later value from silently replacing an earlier one. The local cluster commands allow
+// that, so that a script can override its own defaults.
+func rejectRepeatedFlags(command *kong.Context) error {
+	if group := command.Selected().Group; group != nil && group.Key == "local" {
+		return nil
+	}
+	counts := map[*kong.Flag]int{}
+	for _, element := range command.Path {
+		if flag := element.Flag; flag != nil {
+			if counts[flag]++; counts[flag] > 1 && !flag.IsCumulative() || flag.IsMap() && counts[flag] > flag.Target.Len() {
+				return fmt.Errorf("--%s is repeated, and one value would replace the other", flag.Name)
+			}
+		}
+	}
+	return nil
 }

@@ -82,6 +82,8 @@ func TestOperatorsFormAndAmendANetwork(t *testing.T) {
 	s.RequireFailure("has network ID "+network.ID.String(), "genesis verify genesis.json --network-id %064d", 0)
 	s.RequireFailure(`no node with the key of "new"`, "genesis verify genesis.json new/descriptor.json")
 
+	s.RequireFailure("exists", "amendment propose new/node.key --network network.json --node matcher:3 --effective-batch 500 --descriptor new/descriptor.json")
+	s.RequireFailure("--set is repeated", "amendment propose 1.json --network network.json --effective-batch 500 --set rules_version=2 --set rules_version=1")
 	s.RequireSuccess("amendment propose 1.json --network network.json --node matcher:3 --effective-batch 500 --descriptor new/descriptor.json")
 	s.RequireFailure("belongs to no matcher", "amendment sign 1.json --network network.json --key ledger0/node.key")
 	for count, signer := range []int{6, 0, 4, 2, 5} {

@@ -7,6 +7,7 @@ import (
 
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/node/config"
+	"kiwara.example/kiwara/internal/platform/jsonfile"
 	"kiwara.example/kiwara/internal/operator/rebalance"
 	"kiwara.example/kiwara/internal/protocol"
 )
@@ -40,7 +41,7 @@ func (c *amendmentRebalanceCommand) Run(ctx context.Context) error {
 	if err := amendment.Validate(network, state.Amendments, state.Batch); err != nil {
 		return err
 	}
-	return c.writeAmendment(network, config.AmendmentFile{Live: amendment})
+	return c.writeAmendment(jsonfile.Create, network, config.AmendmentFile{Live: amendment})
 }
 
 func adoptAmendments(network *protocol.Network, amendments []protocol.LiveAmendment) error {
