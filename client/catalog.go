@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/big"
 	"slices"
+	"strings"
 	"time"
 
 	"kiwara.example/kiwara/internal/protocol"
@@ -52,7 +53,7 @@ func NewCatalog(message *kiwarav1.Catalog) (*Catalog, error) {
 		}
 		definition := AssetDefinition{Symbol: asset.Symbol, Decimals: uint8(asset.Decimals), IssuerAccount: AccountID(asset.IssuerAccount)}
 		scale := new(big.Int).Exp(big.NewInt(10), big.NewInt(int64(asset.Decimals)), nil)
-		unit := step{"amount", "unit of " + asset.Symbol, new(big.Rat).SetFrac(big.NewInt(1), scale)}
+		unit := newStep("amount", "unit of "+asset.Symbol, new(big.Rat).SetFrac(big.NewInt(1), scale))
 		catalog.Assets = append(catalog.Assets, &Asset{AssetID(id), definition, unit})
 	}
 	for id, instrument := range message.Instruments {
@@ -69,8 +70,8 @@ func NewCatalog(message *kiwarav1.Catalog) (*Catalog, error) {
 			ID: InstrumentID(id), InstrumentDefinition: definition, Halted: instrument.Halted, Delisted: instrument.Delisted,
 			FeeFirstBatch: instrument.FeeFirstBatch, PriceStep: max(1, instrument.PriceStep), MaxOrderValue: instrument.MaxOrderValue,
 			BandPPM: instrument.BandPpm, Pause: time.Duration(instrument.PauseMs) * time.Millisecond,
-			tick: step{"price", "tick size of " + definition.Symbol, new(big.Rat).Quo(tickValue, lotSize)},
-			lot:  step{"quantity", "lot size of " + definition.Symbol, lotSize},
+			tick: newStep("price", "tick size of "+definition.Symbol, new(big.Rat).Quo(tickValue, lotSize)),
+			lot:  newStep("quantity", "lot size of "+definition.Symbol, lotSize),
 		})
 	}
 	return catalog, nil
@@ -81,7 +82,8 @@ func (c *Catalog) FindAsset(symbol string) (*Asset, error) {
 	if index := slices.IndexFunc(c.Assets, func(asset *Asset) bool { return asset.Symbol == symbol }); index >= 0 {
 		return c.Assets[index], nil
 	}
-	return nil, fmt.Errorf("asset %.64q is not registered as of batch %d", symbol, c.Batch)
+	return nil, fmt.Errorf("asset %.64q is not registered as of batch %d%s", symbol, c.Batch,
+		suggestSymbol(symbol, mapSlice(c.Assets, func(asset *Asset) string { return asset.Symbol })))
 }
 
 // FindInstrument returns the instrument with symbol.
@@ -89,7 +91,20 @@ func (c *Catalog) FindInstrument(symbol string) (*Instrument, error) {
 	if index := slices.IndexFunc(c.Instruments, func(instrument *Instrument) bool { return instrument.Symbol == symbol }); index >= 0 {
 		return c.Instruments[index], nil
 	}
-	return nil, fmt.Errorf("instrument %.64q is not listed as of batch %d", symbol, c.Batch)
+	return nil, fmt.Errorf("instrument %.64q is not listed as of batch %d%s", symbol, c.Batch,
+		suggestSymbol(symbol, mapSlice(c.Instruments, func(instrument *Instrument) string { return instrument.Symbol })))
+}
+
+// suggestSymbol names the first of symbols that differs from typed only in case and separators, or returns "".
+func suggestSymbol(typed string, symbols []string) string {
+	removeSeparators := strings.NewReplacer("-", "", "/", "", "_", "", ".", "", " ", "").Replace
+	typed = removeSeparators(typed)
+	for _, symbol := range symbols {
+		if strings.EqualFold(removeSeparators(symbol), typed) {
+			return fmt.Sprintf("; did you mean %q?", symbol)
+		}
+	}
+	return ""
 }
 
 // ParseAmount converts a positive decimal amount to units.

@@ -26,20 +26,24 @@ type step struct {
 	// field and name appear in errors, such as "price" and "tick size of AAA-USD".
 	field, name string
 	size        *big.Rat
+	// digitCount is the number of fractional digits that format writes.
+	digitCount int
+}
+
+// newStep gives a step as many fractional digits as size has. If size has no finite decimal form, such as a tick of
+// 1 unit for a lot of 3, values are rounded to within 10^-guardDigits steps.
+func newStep(field, name string, size *big.Rat) step {
+	const guardDigits = 5
+	digitCount, isExact := size.FloatPrec()
+	if !isExact {
+		digitCount = len(size.Denom().String()) + guardDigits
+	}
+	return step{field, name, size, digitCount}
 }
 
 func (s *step) multiply(count int64) *big.Rat { return new(big.Rat).Mul(big.NewRat(count, 1), s.size) }
 
-// format returns count steps with as many fractional digits as one step has. If a step has no finite decimal
-// form, such as a tick of 1 unit for a lot of 3, the result is rounded to within 10^-guardDigits steps.
-func (s *step) format(count int64) string {
-	const guardDigits = 5
-	digitCount, isExact := s.size.FloatPrec()
-	if !isExact {
-		digitCount = len(s.size.Denom().String()) + guardDigits
-	}
-	return s.multiply(count).FloatString(digitCount)
-}
+func (s *step) format(count int64) string { return s.multiply(count).FloatString(s.digitCount) }
 
 // parse accepts an exact multiple of the step, or the value that format gives for one.
 func (s *step) parse(text string) (int64, error) {

@@ -88,7 +88,7 @@ func newResolution(handle *clientcore.Handle, batch uint64, outcome *protocol.Ou
 // expired, provided that its client had no greater Config.ExpiryBatches. After a crash, call it before
 // concluding from a query that an operation did not take effect.
 func (c *Client) WaitForEarlierEnvelopes(ctx context.Context) error {
-	progress, err := c.getProgress(ctx)
+	progress, err := c.GetProgress(ctx)
 	if err != nil {
 		return err
 	}
@@ -96,7 +96,8 @@ func (c *Client) WaitForEarlierEnvelopes(ctx context.Context) error {
 	return c.waitUntilSettled(ctx, progress.CutBatch+c.Network().Parameters.MaxUnsettledBatches+c.connection.ExpiryBatches())
 }
 
-func (c *Client) getProgress(ctx context.Context) (*kiwarav1.Progress, error) {
+// GetProgress returns the gateway's latest cut and settled batch, and brings SettledBatch up to date.
+func (c *Client) GetProgress(ctx context.Context) (*kiwarav1.Progress, error) {
 	body := &kiwarav1.ClientMessage_GetProgress{GetProgress: &kiwarav1.GetProgress{}}
 	return clientconn.RunQuery(ctx, c.connection, &kiwarav1.ClientMessage{Body: body}, (*kiwarav1.ServerMessage).GetProgress)
 }
@@ -104,7 +105,7 @@ func (c *Client) getProgress(ctx context.Context) (*kiwarav1.Progress, error) {
 // waitUntilSettled polls, because the settlement stream skips batches.
 func (c *Client) waitUntilSettled(ctx context.Context, batch uint64) error {
 	for {
-		if _, err := c.getProgress(ctx); err != nil || c.SettledBatch() >= batch {
+		if _, err := c.GetProgress(ctx); err != nil || c.SettledBatch() >= batch {
 			return err
 		}
 		select {

@@ -11,18 +11,21 @@ import (
 	"kiwara.example/kiwara/client"
 	"kiwara.example/kiwara/internal/localnet/cluster"
 	"kiwara.example/kiwara/internal/localnet/cluster/clustertest"
+	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/protocol/protocoltest"
 )
 
 func TestQuotesFollowTradesAndAreWithdrawn(t *testing.T) {
-	started := clustertest.Start(t, cluster.Options{LedgerCount: 3})
+	genesis := protocoltest.NewGenesis()
+	genesis.Parameters.RevealMode = protocol.RevealEscrow
+	started := clustertest.Start(t, cluster.Options{Genesis: genesis, LedgerCount: 3})
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
 	taker, err := client.Dial(ctx, client.Config{Network: started.Network(), Traders: []client.Trader{{ID: 2, Key: protocoltest.DeriveKey("trader", 2)}}})
 	require.NoError(t, err)
 	defer taker.Close()
 	waitForQuotes := func(bid, ask int64) {
-		for batch, err := range taker.WatchMarkets(ctx, client.MarketQuery{Instruments: []client.InstrumentID{0}}) {
+		for batch, err := range taker.WatchMarkets(ctx, client.MarketQuery{Instruments: []client.InstrumentID{0}, AfterBatch: new(uint64)}) {
 			require.NoError(t, err)
 			if len(batch.Markets) > 0 && len(batch.Markets[0].Data.Bids) == 1 && batch.Markets[0].Data.Bids[0].Price == bid {
 				require.Equal(t, ask, batch.Markets[0].Data.Asks[0].Price)

@@ -21,7 +21,10 @@ type AssetCommand struct {
 type listAssetsCommand struct{ publicFlags }
 
 func (c *listAssetsCommand) Run(ctx context.Context) error {
-	return c.runSession(ctx, func(_ context.Context, s *session) error {
+	return c.runSession(ctx, func(ctx context.Context, s *session) error {
+		if err := s.loadCatalog(ctx); err != nil {
+			return err
+		}
 		assets := newTable("symbol", "id", "decimals", "issuer_account")
 		for _, asset := range s.catalog.Assets {
 			assets.addRow(asset.Symbol, asset.ID, asset.Decimals, asset.IssuerAccount)
@@ -35,8 +38,8 @@ type amountArguments struct {
 	Amount string `arg:"" help:"A decimal amount."`
 }
 
-func (a *amountArguments) parseAmount(s *session) (client.AssetID, int64, error) {
-	asset, err := s.catalog.FindAsset(a.Symbol)
+func (a *amountArguments) parseAmount(ctx context.Context, s *session) (client.AssetID, int64, error) {
+	asset, err := findEntry(ctx, s, (*client.Catalog).FindAsset, a.Symbol)
 	if err != nil {
 		return 0, 0, err
 	}
@@ -73,7 +76,7 @@ func (f *movementFlags) runMovement(ctx context.Context, build movementBuilder) 
 		return fmt.Errorf("--%w", err)
 	}
 	return f.runOperation(ctx, func(ctx context.Context, s *session) (client.Operation, error) {
-		asset, units, err := f.parseAmount(s)
+		asset, units, err := f.parseAmount(ctx, s)
 		if err != nil {
 			return client.Operation{}, err
 		}

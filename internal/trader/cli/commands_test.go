@@ -17,6 +17,7 @@ import (
 	"kiwara.example/kiwara/internal/localnet/cluster"
 	"kiwara.example/kiwara/internal/localnet/cluster/clustertest"
 	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/protocol/protocoltest"
 )
 
@@ -25,6 +26,13 @@ type shell struct {
 	*clustertest.Shell
 	t           *testing.T
 	networkPath string
+}
+
+// startCluster starts one gateway, because a new process may read an older batch from another than the last one saw.
+func (s *shell) startCluster(t *testing.T, genesis *protocol.Genesis) *cluster.Cluster {
+	started := clustertest.Start(t, cluster.Options{Genesis: genesis, Executable: s.Executable, LedgerCount: 3, GatewayCount: 1})
+	s.networkPath = started.NetworkPath()
+	return started
 }
 
 func (s *shell) switchTrader(t *testing.T, trader int) *shell {
@@ -51,8 +59,7 @@ func TestCommands(t *testing.T) {
 	genesis := protocoltest.NewGenesis()
 	genesis.Parameters.BatchIntervalMS, genesis.Parameters.RevealWindowMS = 50, 2000
 	root := shell{Shell: clustertest.NewShell(t, clustertest.BuildExecutable(t))}
-	started := clustertest.Start(t, cluster.Options{Genesis: genesis, Executable: root.Executable, LedgerCount: 3})
-	root.networkPath = started.NetworkPath()
+	started := root.startCluster(t, genesis)
 
 	t.Run("trade", func(t *testing.T) { checkTrade(t, root.switchTrader(t, 1), root.switchTrader(t, 2)) })
 	t.Run("market watch", func(t *testing.T) { checkMarketWatch(t, root.switchTrader(t, 5), root.switchTrader(t, 6)) })
@@ -170,26 +177,31 @@ func checkOutcomes(buyer, seller *shell) {
 
 func checkInvalidInput(s *shell) {
 	for line, message := range map[string]string{
-		"order buy AAA-USD 1 100.001":              "price 100.001 is not a multiple of 0.01, the tick size",
-		"order buy BBB-USD 15 1":                   "quantity 15 is not a multiple of 10, the lot size",
-		"order buy ZZZ 1 1":                        `instrument "ZZZ" is not listed`,
-		"order buy AAA-USD 1000000 1000":           "insufficient_funds",
-		"order buy AAA-USD 1 1 --account 2":        "unknown_account",
-		"order buy AAA-USD 1 1 --expires-in 0s":    "--expires-in is 0s",
-		"market watch ZZZ":                         `instrument "ZZZ" is not listed`,
-		"order replace 5 1 1":                      "order 5 is unknown",
-		"asset transfer USD 1 --to 0xC8":           `--to: got "0xC8", expected a non-negative decimal integer`,
-		"order cancel 1_0":                         `got "1_0"`,
-		"balances --account 0b110":                 `got "0b110"`,
-		"bench --workload none --rate-scale 0x1p4": `got "0x1p4", expected a decimal number`,
-		"order sell AAA-USD 20/2 1":                `quantity is "20/2", expected a positive decimal number`,
-		"order status 5":                           "has no order 5",
-		"balances --account 2":                     "permission_denied",
-		"balances --trader 1":                      "trader 1",
-		"asset issue USD 1 --to 6":                 "not_authorized",
-		"trader add-key 1234":                      "expected 64 hexadecimal digits",
-		"acknowledgment verify " + s.networkPath:   "unknown field",
-		"statement --first-batch 3 --last-batch 2": "--first-batch is 3",
+		"order buy AAA-USD 1 100.001":                  "price 100.001 is not a multiple of 0.01, the tick size",
+		"order buy BBB-USD 15 1":                       "quantity 15 is not a multiple of 10, the lot size",
+		"order buy ZZZ 1 1":                            `instrument "ZZZ" is not listed`,
+		"order buy aaa/usd 1 1":                        `did you mean "AAA-USD"?`,
+		"asset redeem usd 1":                           `did you mean "USD"?`,
+		"order buy AAA-USD 1000000 1000":               "insufficient_funds: the available balance",
+		"order buy AAA-USD 1 1 --save-acknowledgment=": "--save-acknowledgment is empty",
+		"market create X --base AAA --quote USD --lot-size 1 --tick-value 0.001": "--tick-value: amount 0.001",
+		"order buy AAA-USD 1 1 --account 2":                                      "unknown_account",
+		"order buy AAA-USD 1 1 --expires-in 0s":                                  "--expires-in is 0s",
+		"market watch ZZZ":                                                       `instrument "ZZZ" is not listed`,
+		"order replace 5 1 1":                                                    "order 5 is unknown",
+		"asset transfer USD 1 --to 0xC8":                                         `--to: got "0xC8", expected a non-negative decimal integer`,
+		"asset transfer USD 1 --to 2 --to 4":                                     "--to is repeated",
+		"order cancel 1_0":                                                       `got "1_0"`,
+		"balances --account 0b110":                                               `got "0b110"`,
+		"bench --workload none --rate-scale 0x1p4":                               `got "0x1p4", expected a decimal number`,
+		"order sell AAA-USD 20/2 1":                                              `quantity is "20/2", expected a positive decimal number`,
+		"order status 5":                                                         "has no order 5",
+		"balances --account 2":                                                   "permission_denied",
+		"balances --trader 1":                                                    "trader 1",
+		"asset issue USD 1 --to 6":                                               "not_authorized",
+		"trader add-key 1234":                                                    "expected 64 hexadecimal digits",
+		"acknowledgment verify " + s.networkPath:                                 "unknown field",
+		"statement --first-batch 3 --last-batch 2":                               "--first-batch is 3",
 	} {
 		s.expectFailure(line, message)
 	}

@@ -5,14 +5,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"strconv"
-	"time"
 
 	"github.com/alecthomas/kong"
 
 	"kiwara.example/kiwara/client"
 	"kiwara.example/kiwara/internal/platform/batchrange"
-	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
 )
 
 // formatUnlessZero returns nil, which is an empty cell, for 0.
@@ -26,7 +23,14 @@ func formatUnlessZero(value int64, format func(int64) string) any {
 type showMarketCommand struct{ marketFlags }
 
 func (c *showMarketCommand) Run(ctx context.Context) error {
-	return c.readMarket(ctx, func(s *session, instrument *client.Instrument, market *kiwarav1.Market) error {
+	return c.runSession(ctx, func(ctx context.Context, s *session) error {
+		if err := s.loadCatalog(ctx); err != nil {
+			return err
+		}
+		instrument, market, err := s.readMarket(ctx, c.Symbol)
+		if err != nil {
+			return err
+		}
 		state, reopeningTimeMS := "open", market.Band.GetReopeningTimeMs()
 		switch {
 		case instrument.Delisted:
@@ -57,19 +61,22 @@ type updateMarketCommand struct {
 
 func (c *updateMarketCommand) Run(ctx context.Context) error {
 	return c.runTraderSession(ctx, func(ctx context.Context, s *session) error {
+		if err := s.loadCatalog(ctx); err != nil {
+			return err
+		}
 		operations, err := c.buildOperations(s.catalog)
 		if err != nil {
 			return err
 		}
 		result, err := c.executeOperations(ctx, s, operations...)
-		if err != nil {
+		if result == nil {
 			return err
 		}
 		results := newTable("setting", "result", "batch")
 		for i := range operations {
 			results.addRow(operations[i].Setting.String(), result.Codes[i], result.Batch)
 		}
-		return c.printTable(results)
+		return errors.Join(c.printTable(results), err)
 	})
 }
 
@@ -77,11 +84,6 @@ func (c *updateMarketCommand) buildOperations(catalog *client.Catalog) (operatio
 	instrument, err := catalog.FindInstrument(c.Symbol)
 	if err != nil {
 		return nil, err
-	}
-	parseInteger := func(text string) (int64, error) { return strconv.ParseInt(text, 10, 64) }
-	parseMilliseconds := func(text string) (int64, error) {
-		duration, err := time.ParseDuration(text)
-		return (duration + time.Millisecond - 1).Milliseconds(), err
 	}
 	for _, flag := range []struct {
 		name, text string
@@ -98,7 +100,7 @@ func (c *updateMarketCommand) buildOperations(catalog *client.Catalog) (operatio
 		var value int64
 		if flag.text == "" {
 			continue
-		} else if flag.text != "0" {
+		} else if !zeroPattern.MatchString(flag.text) {
 			value, err = flag.parse(flag.text)
 		}
 		if err := errors.Join(err, flag.kind.CheckValue(value)); err != nil {
@@ -110,21 +112,6 @@ func (c *updateMarketCommand) buildOperations(catalog *client.Catalog) (operatio
 		return nil, errors.New("expected at least one of --fee-ppm, --tick-size, --max-order-value, --band-ppm, --pause and --band-reference")
 	}
 	return operations, nil
-}
-
-type delistCommand struct {
-	Symbol string `arg:"" help:"The market, such as ACME-USD."`
-	submitFlags
-}
-
-func (c *delistCommand) Run(ctx context.Context, parsed *kong.Context) error {
-	return c.runOperation(ctx, func(_ context.Context, s *session) (client.Operation, error) {
-		instrument, err := s.catalog.FindInstrument(c.Symbol)
-		if err != nil {
-			return client.Operation{}, err
-		}
-		return client.NewSetMarket(instrument.ID, client.SettingDelisted, map[string]int64{"delist": 1, "relist": 0}[parsed.Selected().Name]), nil
-	})
 }
 
 type haltAllCommand struct{ submitFlags }

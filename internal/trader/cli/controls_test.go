@@ -1,26 +1,32 @@
 package cli_test
 
 import (
+	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"kiwara.example/kiwara/internal/localnet/cluster"
+	"kiwara.example/kiwara/client"
 	"kiwara.example/kiwara/internal/localnet/cluster/clustertest"
+	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/protocol/protocoltest"
+	"kiwara.example/kiwara/internal/trader/cli"
+	"kiwara.example/kiwara/internal/trader/clientconn"
+	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
 )
 
 func TestControls(t *testing.T) {
 	genesis := protocoltest.NewGenesis()
-	genesis.Parameters.BatchIntervalMS, genesis.Parameters.RevealWindowMS = 50, 2000
+	genesis.Parameters.BatchIntervalMS, genesis.Parameters.RevealMode = 50, protocol.RevealEscrow
 	for len(genesis.Traders) < 130 {
 		genesis.Traders = append(genesis.Traders, genesis.Traders[1])
 		genesis.Traders[len(genesis.Traders)-1].Key = protocoltest.DeriveKey("trader", len(genesis.Traders)-1).PublicKey()
 	}
 	root := shell{Shell: clustertest.NewShell(t, clustertest.BuildExecutable(t))}
-	root.networkPath = clustertest.Start(t, cluster.Options{Genesis: genesis, Executable: root.Executable, LedgerCount: 3}).NetworkPath()
+	started := root.startCluster(t, genesis)
 
 	t.Run("band", func(t *testing.T) {
 		checkBand(root.switchTrader(t, 0), root.switchTrader(t, 1), root.switchTrader(t, 2))
@@ -30,6 +36,29 @@ func TestControls(t *testing.T) {
 	})
 	t.Run("suspension", func(t *testing.T) { checkSuspension(root.switchTrader(t, 0), root.switchTrader(t, 5)) })
 	t.Run("read-only key", func(t *testing.T) { checkReadOnlyKey(root.switchTrader(t, 6)) })
+	t.Run("lost acknowledgment", func(t *testing.T) { checkLostAcknowledgment(t, started.Network()) })
+}
+
+func dropAcknowledgments(_ int, send, deliver func([]byte)) (onSend, onReceive func([]byte)) {
+	return send, func(encoded []byte) {
+		var frame kiwarav1.ServerFrame
+		_ = frame.UnmarshalVT(encoded) // The gateway encoded it.
+		frame.Messages = slices.DeleteFunc(frame.Messages, func(message *kiwarav1.ServerMessage) bool { return message.GetAcknowledgments() != nil })
+		if encoded, _ = frame.MarshalVT(); len(frame.Messages) > 0 {
+			deliver(encoded)
+		}
+	}
+}
+
+func checkLostAcknowledgment(t *testing.T, network *client.Network) {
+	sdk, err := client.Dial(clientconn.WithInterceptor(t.Context(), dropAcknowledgments), client.Config{
+		Network: network, Traders: []client.Trader{{ID: 7, Key: protocoltest.DeriveKey("trader", 7)}},
+	})
+	require.NoError(t, err)
+	defer sdk.Close()
+	arguments := []string{"cancel-all", "--save-acknowledgment", filepath.Join(t.TempDir(), "saved.json")}
+	err = (&cli.Connection{Client: sdk, Trader: 7}).RunCommand(t.Context(), nil, &cli.OrderCommand{}, arguments)
+	require.ErrorContains(t, err, "took effect, but --save-acknowledgment failed")
 }
 
 func (s *shell) waitForOutput(line, text string) {
@@ -59,6 +88,10 @@ func checkSettings(administrator, buyer, seller *shell) {
 	buyer.expectFailure("market update AAA-USD --fee-ppm 0", "not_authorized")
 	administrator.expectFailure("market update AAA-USD", "at least one of")
 	administrator.expectFailure("market update AAA-USD --fee-ppm 100001", "--fee-ppm: fee_rate_ppm is 100001")
+	administrator.expectFailure("market update AAA-USD --fee-ppm= --pause 1s", "--fee-ppm is empty")
+	administrator.expectFailure("market update AAA-USD --band-ppm 10%", `--band-ppm: got "10%", expected a non-negative decimal integer`)
+	administrator.expectFailure("market update AAA-USD --pause=-1us", `--pause: got "-1us", expected whole milliseconds`)
+	administrator.expectOutput("market update AAA-USD --max-order-value 0.00", `max_order_value ok`)
 	administrator.expectFailure("market update AAA-USD --tick-size 0.001", "not a multiple of 0.01")
 	administrator.expectOutput("market update AAA-USD --fee-ppm 0 --tick-size 0.05 --max-order-value 500", `max_order_value ok \d+$`)
 	seller.expectFailure("order sell AAA-USD 1 100.01", "invalid_price")

@@ -12,21 +12,18 @@ var eventKinds = []client.RecordKind{
 }
 
 // VisitEvents calls visit for each settled batch of the inclusive range that has an order event or a statement row.
-func (c *Connection) VisitEvents(ctx context.Context, firstBatch, lastBatch uint64, visit func(batch uint64, events []map[string]any) error) (err error) {
-	s := &session{Client: c.Client, trader: c.Trader}
-	if s.catalog, err = c.getCatalog(ctx, maxCatalogAge); err != nil {
-		return err
-	}
+func (c *Connection) VisitEvents(ctx context.Context, firstBatch, lastBatch uint64, visit func(batch uint64, events []map[string]any) error) error {
+	s := newSession(c, outputFlags{})
 	for settlement, err := range s.ReadHistory(ctx, client.HistoryQuery{Trader: c.Trader, FirstBatch: firstBatch, LastBatch: lastBatch, Kinds: eventKinds}) {
-		if err == nil {
-			err = s.refreshCatalog(ctx, settlement.Batch)
-		}
 		if err != nil {
 			return err
 		}
 		var events []map[string]any
 		for _, records := range settlement.Traders {
 			for record := range records.All() {
+				if err := s.requireRecordEntries(ctx, record); err != nil {
+					return err
+				}
 				events = append(events, s.formatEvent(settlement, record))
 			}
 		}

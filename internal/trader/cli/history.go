@@ -18,9 +18,12 @@ import (
 	"kiwara.example/kiwara/internal/protocol"
 )
 
-// visitHistory calls visit for each selected record up to the batch of the catalog, until it returns false.
+// visitHistory calls visit for each selected record up to the latest settled batch, until it returns false.
 func (s *session) visitHistory(ctx context.Context, query client.HistoryQuery, visit func(*client.Settlement, *client.Record) bool) error {
-	query.Trader, query.LastBatch = s.trader, min(cmp.Or(query.LastBatch, math.MaxUint64), s.catalog.Batch)
+	if _, err := s.GetProgress(ctx); err != nil {
+		return err
+	}
+	query.Trader, query.LastBatch = s.trader, min(cmp.Or(query.LastBatch, math.MaxUint64), s.SettledBatch())
 	if s.reportBatch(query.LastBatch); query.LastBatch < max(query.FirstBatch, 1) {
 		return nil
 	}
@@ -30,8 +33,8 @@ func (s *session) visitHistory(ctx context.Context, query client.HistoryQuery, v
 		}
 		for _, records := range settlement.Traders {
 			for record := range records.All() {
-				if slices.Contains(query.Kinds, record.Kind) && !visit(settlement, record) {
-					return nil
+				if err := s.requireRecordEntries(ctx, record); err != nil || slices.Contains(query.Kinds, record.Kind) && !visit(settlement, record) {
+					return err
 				}
 			}
 		}
@@ -117,7 +120,8 @@ func (c *StatementCommand) buildQuery(ctx context.Context, s *session) (query cl
 	}
 	c.From.Batch, c.To.Batch = cmp.Or(c.From.Batch, c.FirstBatch), cmp.Or(c.To.Batch, c.LastBatch)
 	query = client.HistoryQuery{Kinds: []client.RecordKind{client.RecordFill, client.RecordMovement, client.RecordPosting}, Account: c.Account}
-	query.FirstBatch, query.LastBatch = batchrange.ResolveBounds(c.From, c.To, s.catalog.Batch, func(timeMS int64) uint64 {
+	_, err = s.GetProgress(ctx)
+	query.FirstBatch, query.LastBatch = batchrange.ResolveBounds(c.From, c.To, s.SettledBatch(), func(timeMS int64) uint64 {
 		batch, findErr := s.FindBatch(ctx, time.UnixMilli(timeMS))
 		err = cmp.Or(err, findErr)
 		return batch

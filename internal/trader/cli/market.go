@@ -2,7 +2,6 @@ package cli
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -22,11 +21,11 @@ type MarketCommand struct {
 	Watch     watchCommand        `cmd:"" help:"Print a market's state, then one line for each batch that changes it."`
 	Show      showMarketCommand   `cmd:"" help:"Show a market's state, fee, limits and price band."`
 	Create    createMarketCommand `cmd:"" help:"Administrator: list a new instrument, with a price band of 10%."`
-	Halt      haltCommand         `cmd:"" help:"Administrator: stop accepting orders in a market."`
-	Resume    haltCommand         `cmd:"" help:"Administrator: end a halt."`
+	Halt      marketStateCommand  `cmd:"" help:"Administrator: stop accepting orders in a market."`
+	Resume    marketStateCommand  `cmd:"" help:"Administrator: end a halt."`
 	Update    updateMarketCommand `cmd:"" help:"Administrator: change a market's fee, tick size, limits or price band."`
-	Delist    delistCommand       `cmd:"" help:"Administrator: close a market and release its orders."`
-	Relist    delistCommand       `cmd:"" help:"Administrator: reopen a delisted market."`
+	Delist    marketStateCommand  `cmd:"" help:"Administrator: close a market and release its orders."`
+	Relist    marketStateCommand  `cmd:"" help:"Administrator: reopen a delisted market."`
 	HaltAll   haltAllCommand      `cmd:"" help:"Administrator: halt every market in one batch."`
 	ResumeAll haltAllCommand      `cmd:"" help:"Administrator: resume the markets that halt-all halted."`
 }
@@ -34,7 +33,10 @@ type MarketCommand struct {
 type listMarketsCommand struct{ publicFlags }
 
 func (c *listMarketsCommand) Run(ctx context.Context) error {
-	return c.runSession(ctx, func(_ context.Context, s *session) error {
+	return c.runSession(ctx, func(ctx context.Context, s *session) error {
+		if err := s.loadCatalog(ctx); err != nil {
+			return err
+		}
 		markets := newTable("symbol", "id", "base", "quote", "lot_size", "tick_size", "fee_ppm", "halted", "delisted")
 		for _, instrument := range s.catalog.Instruments {
 			markets.addRow(instrument.Symbol, instrument.ID, s.catalog.Assets[instrument.Base].Symbol, s.catalog.Assets[instrument.Quote].Symbol,
@@ -50,18 +52,13 @@ type marketFlags struct {
 	publicFlags
 }
 
-func (f *marketFlags) readMarket(ctx context.Context, run func(*session, *client.Instrument, *kiwarav1.Market) error) error {
-	return f.runSession(ctx, func(ctx context.Context, s *session) error {
-		instrument, err := s.catalog.FindInstrument(f.Symbol)
-		if err != nil {
-			return err
-		}
-		market, err := s.GetMarket(ctx, instrument.ID)
-		if err != nil {
-			return err
-		}
-		return run(s, instrument, market)
-	})
+func (s *session) readMarket(ctx context.Context, symbol string) (*client.Instrument, *kiwarav1.Market, error) {
+	instrument, err := s.findInstrument(ctx, symbol)
+	if err != nil {
+		return nil, nil, err
+	}
+	market, err := s.GetMarket(ctx, instrument.ID)
+	return instrument, market, err
 }
 
 type depthCommand struct {
@@ -70,11 +67,13 @@ type depthCommand struct {
 }
 
 func (c *depthCommand) Run(ctx context.Context) error {
-	return c.readMarket(ctx, func(s *session, instrument *client.Instrument, market *kiwarav1.Market) (err error) {
+	return c.runSession(ctx, func(ctx context.Context, s *session) error {
+		instrument, market, err := s.readMarket(ctx, c.Symbol)
+		if err != nil {
+			return err
+		}
 		depth := &kiwarav1.Depth{Batch: market.Batch, Bids: market.Data.GetBids(), Asks: market.Data.GetAsks()}
 		if c.Full {
-			ctx, cancel := context.WithTimeout(ctx, c.Timeout)
-			defer cancel()
 			if depth, err = s.GetDepth(ctx, instrument.ID); err != nil {
 				return err
 			}
@@ -98,7 +97,11 @@ type watchCommand struct {
 }
 
 func (c *watchCommand) Run(ctx context.Context) error {
-	return c.readMarket(ctx, func(s *session, instrument *client.Instrument, market *kiwarav1.Market) error {
+	return c.runSession(ctx, func(queryContext context.Context, s *session) error {
+		instrument, market, err := s.readMarket(queryContext, c.Symbol)
+		if err != nil {
+			return err
+		}
 		if !c.JSON {
 			fmt.Println(alignCells(newTable(watchColumns...).formatHeadings()))
 		}
@@ -169,28 +172,36 @@ type createMarketCommand struct {
 }
 
 func (c *createMarketCommand) Run(ctx context.Context) error {
-	return c.runOperation(ctx, func(_ context.Context, s *session) (client.Operation, error) {
-		base, lotUnits, lotErr := (&amountArguments{c.Base, c.LotSize}).parseAmount(s)
-		quote, tickUnits, tickErr := (&amountArguments{c.Quote, c.TickValue}).parseAmount(s)
-		if err := errors.Join(lotErr, tickErr); err != nil {
-			return client.Operation{}, err
+	return c.runOperation(ctx, func(ctx context.Context, s *session) (client.Operation, error) {
+		base, lotUnits, err := (&amountArguments{c.Base, c.LotSize}).parseAmount(ctx, s)
+		if err != nil {
+			return client.Operation{}, fmt.Errorf("--base or --lot-size: %w", err)
+		}
+		quote, tickUnits, err := (&amountArguments{c.Quote, c.TickValue}).parseAmount(ctx, s)
+		if err != nil {
+			return client.Operation{}, fmt.Errorf("--quote or --tick-value: %w", err)
 		}
 		definition := client.InstrumentDefinition{Symbol: c.Symbol, Base: base, Quote: quote, LotUnits: lotUnits, TickUnits: tickUnits, FeeRatePPM: c.FeePPM}
 		return client.NewListInstrument(definition), (*protocol.Instrument)(&definition).Validate(len(s.catalog.Assets))
 	})
 }
 
-type haltCommand struct {
+type marketStateCommand struct {
 	Symbol string `arg:"" help:"The market, such as ACME-USD."`
 	submitFlags
 }
 
-func (c *haltCommand) Run(ctx context.Context, parsed *kong.Context) error {
-	return c.runOperation(ctx, func(_ context.Context, s *session) (client.Operation, error) {
-		instrument, err := s.catalog.FindInstrument(c.Symbol)
+func (c *marketStateCommand) Run(ctx context.Context, parsed *kong.Context) error {
+	return c.runOperation(ctx, func(ctx context.Context, s *session) (client.Operation, error) {
+		instrument, err := s.findInstrument(ctx, c.Symbol)
 		if err != nil {
 			return client.Operation{}, err
 		}
-		return client.NewSetHalt(instrument.ID, parsed.Selected().Name == "halt"), nil
+		return map[string]client.Operation{
+			"halt":   client.NewSetHalt(instrument.ID, true),
+			"resume": client.NewSetHalt(instrument.ID, false),
+			"delist": client.NewSetMarket(instrument.ID, client.SettingDelisted, 1),
+			"relist": client.NewSetMarket(instrument.ID, client.SettingDelisted, 0),
+		}[parsed.Selected().Name], nil
 	})
 }

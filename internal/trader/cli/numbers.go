@@ -5,11 +5,15 @@ import (
 	"reflect"
 	"regexp"
 	"strconv"
+	"time"
 
 	"github.com/alecthomas/kong"
 )
 
-var decimalPattern = regexp.MustCompile(`^-?(\d+\.?\d*|\.\d+)$`)
+var (
+	decimalPattern = regexp.MustCompile(`^-?(\d+\.?\d*|\.\d+)$`)
+	zeroPattern    = regexp.MustCompile(`^0+\.?0*$`)
+)
 
 // NewDecimalOptions replaces kong's number parsers, which read 0x10, 010 and 1_0 as Go literals.
 func NewDecimalOptions() (options []kong.Option) {
@@ -45,4 +49,20 @@ func decodeDecimal(ctx *kong.DecodeContext, target reflect.Value) error {
 		target.SetFloat(value)
 	}
 	return nil
+}
+
+func parseInteger(text string) (int64, error) {
+	value, err := strconv.ParseUint(text, 10, 63)
+	if err != nil {
+		return 0, fmt.Errorf("got %q, expected a non-negative decimal integer", text)
+	}
+	return int64(value), nil
+}
+
+func parseMilliseconds(text string) (int64, error) {
+	duration, err := time.ParseDuration(text)
+	if err != nil || duration%time.Millisecond != 0 {
+		return 0, fmt.Errorf("got %q, expected whole milliseconds with a unit, such as 30s", text)
+	}
+	return duration.Milliseconds(), nil
 }

@@ -54,13 +54,12 @@ func (c *placeCommand) Run(ctx context.Context, parsed *kong.Context) error {
 	if err != nil {
 		return err
 	}
-	var account client.AccountID
-	queryAccount := func(ctx context.Context, s *session) (err error) {
-		account, err = s.resolveAccount(ctx, c.Account)
-		return err
-	}
 	return c.runTraderSession(ctx, func(ctx context.Context, s *session) error {
-		instrument, err := s.catalog.FindInstrument(c.Symbol)
+		instrument, err := s.findInstrument(ctx, c.Symbol)
+		if err != nil {
+			return err
+		}
+		account, err := s.resolveAccount(ctx, c.Account)
 		if err != nil {
 			return err
 		}
@@ -74,7 +73,7 @@ func (c *placeCommand) Run(ctx context.Context, parsed *kong.Context) error {
 			order.TimeInForce, order.ExpiryMS = client.GoodTillTime, time.Now().Add(*c.ExpiresIn).UnixMilli()
 		}
 		return c.executeOrder(ctx, s, client.NewPlaceOrder(order))
-	}, queryAccount)
+	})
 }
 
 // executeOrder executes a place or replace operation, and prints the order's state after its first auction.
@@ -115,7 +114,7 @@ func (c *replaceCommand) Run(ctx context.Context) error {
 		if status.Order == nil {
 			return fmt.Errorf("order %d is %s as of batch %d, expected an open order", c.ID, describeState(status), status.Batch)
 		}
-		if err := s.refreshCatalog(ctx, status.Batch); err != nil {
+		if err := s.requireCatalogSize(ctx, 0, int(status.Order.Instrument)+1); err != nil {
 			return err
 		}
 		target := status.Order
@@ -158,10 +157,10 @@ type cancelAllCommand struct {
 }
 
 func (c *cancelAllCommand) Run(ctx context.Context) error {
-	return c.runOperation(ctx, func(_ context.Context, s *session) (client.Operation, error) {
+	return c.runOperation(ctx, func(ctx context.Context, s *session) (client.Operation, error) {
 		filter := client.OrderFilter{Account: c.Account}
 		if c.Symbol != nil {
-			instrument, err := s.catalog.FindInstrument(*c.Symbol)
+			instrument, err := s.findInstrument(ctx, *c.Symbol)
 			if err != nil {
 				return client.Operation{}, err
 			}
@@ -191,11 +190,11 @@ func (c *listOrdersCommand) Run(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		if err := s.refreshCatalog(ctx, reply.Batch); err != nil {
-			return err
-		}
 		orders := newTable("order", "account", "symbol", "side", "price", "quantity", "open", "opened_batch", "expires")
 		for _, open := range reply.Orders {
+			if err := s.requireCatalogSize(ctx, 0, int(open.Order.Instrument)+1); err != nil {
+				return err
+			}
 			order, instrument := open.Order, s.catalog.Instruments[open.Order.Instrument]
 			var expiry any
 			if client.TimeInForce(order.TimeInForce) == client.GoodTillTime {

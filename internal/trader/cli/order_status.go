@@ -23,10 +23,7 @@ func (c *orderStatusCommand) Run(ctx context.Context) error {
 			return err
 		}
 		if status.State == kiwarav1.OrderState_ORDER_STATE_UNKNOWN {
-			return fmt.Errorf("trader %d has no order %d as of batch %d", s.trader, c.ID, status.Batch)
-		}
-		if err := s.refreshCatalog(ctx, status.Batch); err != nil {
-			return err
+			return &client.Error{Code: kiwarav1.ErrorCode_ERROR_CODE_NOT_FOUND, Message: fmt.Sprintf("trader %d has no order %d as of batch %d", s.trader, c.ID, status.Batch)}
 		}
 		var reason, symbol, filled, unfilled any
 		if status.State == kiwarav1.OrderState_ORDER_STATE_REJECTED {
@@ -83,7 +80,7 @@ func (s *session) readExecution(ctx context.Context, id uint64, status *kiwarav1
 			return result, err
 		}
 		if result.addBatch(listRecords(settlement)); result.isComplete {
-			break
+			return result, s.requireCatalogSize(ctx, 0, int(result.instrument)+1)
 		}
 	}
 	return result, nil

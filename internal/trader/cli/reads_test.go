@@ -12,7 +12,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"kiwara.example/kiwara/internal/localnet/cluster"
 	"kiwara.example/kiwara/internal/localnet/cluster/clustertest"
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/protocol/protocoltest"
@@ -22,8 +21,7 @@ func TestReadsAndProofs(t *testing.T) {
 	genesis := protocoltest.NewGenesis()
 	genesis.Parameters.BatchIntervalMS, genesis.Parameters.RevealWindowMS, genesis.Parameters.SnapshotIntervalBatches = 50, 2000, 10
 	root := shell{Shell: clustertest.NewShell(t, clustertest.BuildExecutable(t))}
-	started := clustertest.Start(t, cluster.Options{Genesis: genesis, Executable: root.Executable, LedgerCount: 3})
-	root.networkPath = started.NetworkPath()
+	started := root.startCluster(t, genesis)
 	buyer, seller := root.switchTrader(t, 1), root.switchTrader(t, 2)
 	buyer.expectOutput("order buy AAA-USD 10 101.50 --id 7", `open`)
 	seller.expectOutput("order sell AAA-USD 4 101.50", `filled`)
@@ -61,6 +59,7 @@ func TestReadsAndProofs(t *testing.T) {
 	for _, gateway := range started.NodeIDs(node.RoleGateway) {
 		require.NoError(t, started.Kill(gateway))
 	}
+	buyer.expectFailure("balances --timeout 1s", "the timeout of 1s has passed")
 	buyer.expectOutput("proof verify fill.proof", fillPattern)
 	seller.expectOutput("proof verify transfer.proof", `2 transfer account=4 counterparty=3 asset=0 units=300 id=0 reference="a=1"$`)
 	seller.expectOutput("proof verify balance.proof --json", `"details":{"account":4,"asset":0,"units":"1000040859"},"time":null,"trader":2`)

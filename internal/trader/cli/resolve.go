@@ -20,7 +20,7 @@ func (c *ResolveCommand) Run(ctx context.Context) error {
 	return c.runTraderSession(ctx, func(ctx context.Context, s *session) error {
 		resolution, err := s.Resolve(ctx, c.Handle)
 		if errors.Is(err, context.DeadlineExceeded) {
-			return fmt.Errorf("the status is still unknown after --timeout %s: %w", c.Timeout, err)
+			return fmt.Errorf("the status is still unknown: %w", err)
 		} else if err != nil {
 			return err
 		}
@@ -31,12 +31,4 @@ func (c *ResolveCommand) Run(ctx context.Context) error {
 		columns, values := appendCreations([]string{"state", "result", "batch"}, []any{resolution.State, result, resolution.Batch}, resolution.Creations)
 		return c.printRow(columns, values...)
 	})
-}
-
-// explainUnknownStatus adds the command that resolves err, if it has a handle.
-func explainUnknownStatus(err error) error {
-	if failure, isFailure := errors.AsType[*client.EnvelopeError](err); isFailure && failure.Handle != "" {
-		return fmt.Errorf("%w; it may still take effect, so before a retry run: kiwara resolve %s", err, failure.Handle)
-	}
-	return err
 }

@@ -6,11 +6,11 @@ package cli
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
-	"sync/atomic"
+	"sync"
+	"syscall"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"kiwara.example/kiwara/client"
 	"kiwara.example/kiwara/internal/platform/jsonfile"
@@ -26,9 +26,8 @@ type networkFlags struct {
 type publicFlags struct {
 	networkFlags
 	Timeout time.Duration `default:"30s" help:"Limit on connecting, and on waiting for a reply or for settlement."`
-	// connection, if set, is used instead of a new one. Its catalog may be up to catalogAge old.
+	// connection, if set, is used instead of a new one.
 	connection *Connection
-	catalogAge time.Duration
 }
 
 // traderFlags serve commands that read a trader's data.
@@ -48,9 +47,14 @@ type submitFlags struct {
 type session struct {
 	*client.Client
 	outputFlags
-	catalog      *client.Catalog
-	trader       client.TraderID
-	firstAccount *atomic.Pointer[client.AccountID]
+	connection *Connection
+	trader     client.TraderID
+	// catalog may be old or empty.
+	catalog *client.Catalog
+}
+
+func newSession(connection *Connection, output outputFlags) *session {
+	return &session{connection.Client, output, connection, connection.Trader, cmp.Or(connection.catalog.Load(), &client.Catalog{})}
 }
 
 // sessionFunc is the body of a command. ctx ends at --timeout; a command that streams uses its own context instead.
@@ -60,13 +64,17 @@ func (f *publicFlags) runSession(ctx context.Context, run sessionFunc) error {
 	return f.runSessionAs(ctx, nil, run)
 }
 
-// runSessionAs runs queries while it reads the catalog, which they must not use, and then calls run.
-func (f *publicFlags) runSessionAs(ctx context.Context, traders []client.Trader, run sessionFunc, queries ...sessionFunc) (err error) {
+func (f *publicFlags) runSessionAs(ctx context.Context, traders []client.Trader, run sessionFunc) (err error) {
 	if f.Timeout <= 0 {
 		return fmt.Errorf("--timeout is %s, expected a positive duration", f.Timeout)
 	}
 	ctx, cancel := context.WithTimeout(ctx, f.Timeout)
 	defer cancel()
+	defer func() {
+		if errors.Is(err, context.DeadlineExceeded) {
+			err = fmt.Errorf("the timeout of %s has passed: %w", f.Timeout, err)
+		}
+	}()
 	connection := f.connection
 	if connection == nil {
 		if connection, err = f.dialGateway(ctx, traders); err != nil {
@@ -74,16 +82,7 @@ func (f *publicFlags) runSessionAs(ctx context.Context, traders []client.Trader,
 		}
 		defer connection.Client.Close()
 	}
-	s := &session{Client: connection.Client, outputFlags: f.outputFlags, trader: connection.Trader, firstAccount: &connection.firstAccount}
-	var concurrent errgroup.Group
-	for _, query := range queries {
-		concurrent.Go(func() error { return query(ctx, s) })
-	}
-	s.catalog, err = connection.getCatalog(ctx, f.catalogAge)
-	if err := cmp.Or(err, concurrent.Wait()); err != nil {
-		return err
-	}
-	return run(ctx, s)
+	return run(ctx, newSession(connection, f.outputFlags))
 }
 
 func (f *publicFlags) dialGateway(ctx context.Context, traders []client.Trader) (*Connection, error) {
@@ -95,19 +94,26 @@ func (f *publicFlags) dialGateway(ctx context.Context, traders []client.Trader) 
 	if len(traders) > 0 {
 		connection.Trader = traders[0].ID
 	}
-	connection.Client, err = client.Dial(ctx, client.Config{Network: network, Traders: traders})
+	var firstRefusal sync.Once
+	connection.Client, err = client.Dial(ctx, client.Config{Network: network, Traders: traders, OnConnection: func(gateway int, err error) {
+		if errors.Is(err, syscall.ECONNREFUSED) {
+			firstRefusal.Do(func() {
+				f.reportProgress("gateway %d refuses connections; trying every gateway for up to %s", gateway, f.Timeout)
+			})
+		}
+	}})
 	return connection, err
 }
 
-func (f *traderFlags) runTraderSession(ctx context.Context, run sessionFunc, queries ...sessionFunc) error {
+func (f *traderFlags) runTraderSession(ctx context.Context, run sessionFunc) error {
 	if f.connection != nil {
-		return f.runSessionAs(ctx, nil, run, queries...)
+		return f.runSessionAs(ctx, nil, run)
 	}
 	key, err := client.ReadKey(f.Key)
 	if err != nil {
 		return err
 	}
-	return f.runSessionAs(ctx, []client.Trader{{ID: f.Trader, Key: key}}, run, queries...)
+	return f.runSessionAs(ctx, []client.Trader{{ID: f.Trader, Key: key}}, run)
 }
 
 // executeOperations sends operations in one envelope, and prints its progress until it has settled.
@@ -124,8 +130,8 @@ func (f *submitFlags) executeOperations(ctx context.Context, s *session, operati
 		return nil, err
 	}
 	// Without an acknowledgment, WaitSettled reports the reason.
-	var saveErr error
-	if acknowledgment, err := submission.WaitAcknowledged(ctx); err == nil {
+	acknowledgment, saveErr := submission.WaitAcknowledged(ctx)
+	if saveErr == nil {
 		f.reportProgress("acknowledged in batch %d", acknowledgment.Batch)
 		if acknowledgment.GatewayProof.Certificate.Header.Epoch == 0 {
 			f.reportProgress("revealed")
@@ -136,10 +142,10 @@ func (f *submitFlags) executeOperations(ctx context.Context, s *session, operati
 	}
 	result, err := submission.WaitSettled(ctx)
 	if err != nil {
-		return result, explainUnknownStatus(err)
+		return result, explainFailure(err)
 	}
 	f.reportProgress("settled in batch %d", result.Batch)
-	if saveErr != nil {
+	if saveErr != nil && f.SaveAcknowledgment != "" {
 		return nil, fmt.Errorf("the operation took effect, but --save-acknowledgment failed: %w", saveErr)
 	}
 	return result, nil
@@ -198,7 +204,7 @@ func (f *submitFlags) runFixedOperation(ctx context.Context, operation client.Op
 
 // resolveAccount returns *account, or the trader's first account if account is nil.
 func (s *session) resolveAccount(ctx context.Context, account *client.AccountID) (client.AccountID, error) {
-	if account = cmp.Or(account, s.firstAccount.Load()); account != nil {
+	if account = cmp.Or(account, s.connection.firstAccount.Load()); account != nil {
 		return *account, nil
 	}
 	trader, err := s.GetTrader(ctx, s.trader)
@@ -209,15 +215,6 @@ func (s *session) resolveAccount(ctx context.Context, account *client.AccountID)
 		return 0, fmt.Errorf("trader %d has no account as of batch %d", s.trader, trader.Batch)
 	}
 	first := client.AccountID(trader.Accounts[0].First)
-	s.firstAccount.Store(&first)
+	s.connection.firstAccount.Store(&first)
 	return first, nil
-}
-
-// refreshCatalog makes the catalog cover every asset and instrument that a reply of batch can name.
-func (s *session) refreshCatalog(ctx context.Context, batch uint64) (err error) {
-	// A registration takes effect in the batch after its own.
-	if batch > s.catalog.Batch+1 {
-		s.catalog, err = s.GetCatalog(ctx)
-	}
-	return err
 }

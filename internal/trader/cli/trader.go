@@ -44,11 +44,11 @@ func (c *BalancesCommand) Run(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		if err := s.refreshCatalog(ctx, reply.Batch); err != nil {
-			return err
-		}
 		balances := newTable("account", "asset", "balance", "batch", "reserved", "available")
 		for _, balance := range reply.Balances {
+			if err := s.requireCatalogSize(ctx, int(balance.Asset)+1, 0); err != nil {
+				return err
+			}
 			asset := s.catalog.Assets[balance.Asset]
 			balances.addRow(balance.Account, asset.Symbol, asset.FormatAmount(balance.Amount), reply.Batch, asset.FormatAmount(balance.Reserved), asset.FormatAmount(balance.Available))
 		}

@@ -22,7 +22,7 @@ func (c *tradesCommand) Run(ctx context.Context) error {
 		return err
 	}
 	return c.runSession(ctx, func(ctx context.Context, s *session) error {
-		instrument, err := s.catalog.FindInstrument(c.Symbol)
+		instrument, err := s.findInstrument(ctx, c.Symbol)
 		if err != nil {
 			return err
 		}
@@ -39,7 +39,9 @@ func (c *tradesCommand) Run(ctx context.Context) error {
 			}
 		}
 		if s.reportBatch(page.Batch); page.NextBatch != 0 {
-			s.reportProgress("for older trades, add --last-batch %d", page.NextBatch)
+			if s.reportProgress("for older trades, add --last-batch %d", page.NextBatch); s.output != nil {
+				s.output.ReportNextBatch(page.NextBatch)
+			}
 		}
 		return c.printTable(trades)
 	})

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/http"
+	"net/url"
 	"strconv"
 	"sync/atomic"
 	"time"
@@ -41,13 +42,13 @@ func (s *eventSource) handleSettlement(settlement *client.Settlement) {
 }
 
 func (s *eventSource) ServeHTTP(response http.ResponseWriter, request *http.Request) {
-	query := request.URL.Query()
+	query, queryErr := url.ParseQuery(request.URL.RawQuery)
 	text := cmp.Or(request.Header.Get("Last-Event-ID"), query.Get("after_batch"), fmt.Sprint(s.connection.Client.SettledBatch()))
 	afterBatch, err := strconv.ParseUint(text, 10, 63)
 	if err != nil {
 		err = fmt.Errorf("after_batch or Last-Event-ID is %.64q, expected a batch number", text)
 	}
-	if err := cmp.Or(err, checkFields(query, []string{"after_batch"})); err != nil {
+	if err := cmp.Or(queryErr, err, checkFields(query, []string{"after_batch"})); err != nil {
 		describeError(err).writeTo(response)
 		return
 	}

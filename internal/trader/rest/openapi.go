@@ -9,7 +9,7 @@ type object = map[string]any
 
 // The fields that are not strings.
 var (
-	integerFields = strings.Fields("account counterparty issuer_account batch opened_batch since_batch last_batch after_batch limit decimals fee_ppm")
+	integerFields = strings.Fields("account counterparty issuer_account batch opened_batch since_batch last_batch after_batch limit decimals fee_ppm fee_from_batch band_ppm")
 	booleanFields = strings.Fields("one_batch halted delisted full")
 )
 

@@ -7,13 +7,16 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"regexp"
+	"strings"
 
 	"kiwara.example/kiwara/client"
 	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
 )
 
 const (
-	batchHeader = "Kiwara-Batch"
+	batchHeader     = "Kiwara-Batch"
+	nextBatchHeader = "Kiwara-Next-Batch"
 	// maxBufferedBytes is the output after which a reply starts, so that an error can no longer change its status.
 	maxBufferedBytes = 64 << 10
 )
@@ -34,6 +37,10 @@ type replyWriter struct {
 
 func (w *replyWriter) ReportBatch(batch uint64) {
 	w.response.Header().Set(batchHeader, fmt.Sprint(batch))
+}
+
+func (w *replyWriter) ReportNextBatch(batch uint64) {
+	w.response.Header().Set(nextBatchHeader, fmt.Sprint(batch))
 }
 
 func (w *replyWriter) Write(data []byte) (_ int, err error) {
@@ -83,7 +90,16 @@ func describeError(err error) errorReply {
 	case code == kiwarav1.ErrorCode_ERROR_CODE_OVERLOADED, code == kiwarav1.ErrorCode_ERROR_CODE_UNAVAILABLE, code == kiwarav1.ErrorCode_ERROR_CODE_INTERNAL,
 		errors.Is(err, context.DeadlineExceeded), errors.Is(err, client.ErrClosed):
 		return errorReply{http.StatusServiceUnavailable, "unavailable", err.Error(), ""}
+	case code == kiwarav1.ErrorCode_ERROR_CODE_NOT_FOUND:
+		return errorReply{http.StatusNotFound, "not_found", refusal.Message, ""}
 	default:
-		return errorReply{http.StatusBadRequest, "invalid_request", err.Error(), ""}
+		return errorReply{http.StatusBadRequest, "invalid_request", renameArguments(err.Error()), ""}
 	}
+}
+
+var argumentPattern = regexp.MustCompile(`(^| )(--[a-z-]+|<[a-z]+>)`)
+
+// renameArguments gives the flags and positional arguments in a command's error the names of their fields.
+func renameArguments(message string) string {
+	return argumentPattern.ReplaceAllStringFunc(message, strings.NewReplacer("--", "", "-", "_", "<", "", ">", "").Replace)
 }

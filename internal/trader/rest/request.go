@@ -18,7 +18,7 @@ func (r *route) listRequiredFields() []string {
 	if r.command == sideCommand {
 		return strings.Fields("side " + r.arguments)
 	}
-	return strings.Fields(r.arguments)
+	return strings.Fields(strings.ReplaceAll(r.arguments, "--", ""))
 }
 
 func (r *route) listFlags() []string { return strings.Fields(r.flags + " timeout") }
@@ -75,13 +75,17 @@ func (r *route) buildArguments(fields url.Values) ([]string, error) {
 		return nil, fmt.Errorf("side is %.64q, expected buy or sell", side)
 	}
 	for _, name := range r.listFlags() {
-		if fields.Has(name) {
+		if fields.Has(name) && (getFieldType(name) != "boolean" || fields.Get(name) != "false") {
 			arguments = append(arguments, "--"+strings.ReplaceAll(name, "_", "-")+"="+fields.Get(name))
 		}
 	}
-	arguments = append(arguments, "--")
-	for name := range strings.FieldsSeq(r.arguments) {
-		arguments = append(arguments, fields.Get(name))
+	positional := []string{"--"}
+	for argument := range strings.FieldsSeq(r.arguments) {
+		if name, isFlag := strings.CutPrefix(argument, "--"); isFlag {
+			arguments = append(arguments, argument+"="+fields.Get(name))
+		} else {
+			positional = append(positional, fields.Get(name))
+		}
 	}
-	return arguments, nil
+	return append(arguments, positional...), nil
 }

@@ -12,7 +12,7 @@ type route struct {
 	grammar               reflect.Type
 	// command selects a subcommand of grammar. sideCommand takes it from the field "side".
 	command string
-	// arguments are the required fields that become positional arguments. flags are the other fields.
+	// arguments are the required fields. Those without "--" become positional arguments. flags are the other fields.
 	arguments, flags string
 	// columns are the fields of a reply's objects.
 	columns string
@@ -47,7 +47,7 @@ var routes = []route{
 	{"DELETE", "/v1/orders/{id}", "Cancel an open order", orderGrammar, "cancel", "id", "", "order result batch", replyArray},
 	{"POST", "/v1/cancel-all", "Cancel all open orders, or those of one account or market", orderGrammar, "cancel-all", "", "account symbol", operationColumns, replyObject},
 	{"PUT", "/v1/dead-man-switch", "Cancel all open orders after a delay, such as 30s", orderGrammar, "dead-man-switch", "delay", "", operationColumns, replyObject},
-	{"POST", "/v1/transfers", "Move an amount to any account", assetGrammar, "transfer", "symbol amount", "to from id reference", operationColumns, replyObject},
+	{"POST", "/v1/transfers", "Move an amount to any account", assetGrammar, "transfer", "symbol amount --to", "from id reference", operationColumns, replyObject},
 	{"GET", "/v1/orders", "List the open orders", orderGrammar, "list", "", "", "order account symbol side price quantity open opened_batch expires", replyArray},
 	{"GET", "/v1/orders/{id}", "Show what became of an order", orderGrammar, "status", "id", "", "order state since_batch reason symbol filled unfilled batch", replyObject},
 	{"GET", "/v1/accounts", "List the accounts", reflect.TypeFor[cli.TraderCommand](), "accounts", "", "", "account", replyArray},
@@ -58,6 +58,8 @@ var routes = []route{
 	{"GET", "/v1/resolutions/{handle}", "Resolve a request whose outcome was unknown", reflect.TypeFor[cli.ResolveCommand](), "", "handle", "", "state result batch", replyObject},
 	{"GET", "/v1/assets", "List the assets", assetGrammar, "list", "", "", "symbol decimals issuer_account", replyArray},
 	{"GET", "/v1/markets", "List the markets", marketGrammar, "list", "", "", "symbol base quote lot_size tick_size fee_ppm halted delisted", replyArray},
+	{"GET", "/v1/markets/{symbol}", "Show a market's state, fee, limits and price band", marketGrammar, "show", "symbol", "",
+		"state fee_ppm fee_from_batch tick_size max_order_value band_ppm band_reference pause reopens", replyObject},
 	{"GET", "/v1/markets/{symbol}/depth", "List a market's price levels", marketGrammar, "depth", "symbol", "full", "side price quantity", replyArray},
 	{"GET", "/v1/markets/{symbol}/trades", "List a market's latest auctions", marketGrammar, "trades", "symbol", "limit last_batch", "time batch price volume", replyArray},
 }

@@ -11,6 +11,7 @@ import (
 	"log/slog"
 	"net/http"
 	"reflect"
+	"strings"
 	"time"
 
 	"kiwara.example/kiwara/client"
@@ -50,6 +51,9 @@ func Run(ctx context.Context, options Options) error {
 	}
 	defer sdk.Close()
 	events.connection = &cli.Connection{Client: sdk, Trader: options.Trader.ID}
+	if _, err := events.connection.LoadCatalog(connecting); err != nil {
+		return err
+	}
 	socket, err := options.Endpoint.Listen()
 	if err != nil {
 		return err
@@ -75,7 +79,8 @@ func Run(ctx context.Context, options Options) error {
 func guardHandler(token string, handler http.Handler) http.HandlerFunc {
 	slots := make(chan struct{}, maxConcurrentRequests)
 	return func(response http.ResponseWriter, request *http.Request) {
-		if subtle.ConstantTimeCompare([]byte(request.Header.Get("Authorization")), []byte("Bearer "+token)) != 1 {
+		scheme, credential, _ := strings.Cut(request.Header.Get("Authorization"), " ")
+		if !strings.EqualFold(scheme, "Bearer") || subtle.ConstantTimeCompare([]byte(credential), []byte(token)) != 1 {
 			response.Header().Set("WWW-Authenticate", "Bearer")
 			errorReply{http.StatusUnauthorized, "unauthenticated", "expected the header Authorization: Bearer TOKEN", ""}.writeTo(response)
 			return
@@ -103,6 +108,9 @@ func newRouter(events *eventSource) *http.ServeMux {
 	router.HandleFunc("GET /v1/openapi.json", func(response http.ResponseWriter, _ *http.Request) {
 		response.Header().Set("Content-Type", replyObject.getContentType())
 		_ = json.NewEncoder(response).Encode(buildOpenAPI()) // The caller may have left.
+	})
+	router.HandleFunc("/", func(response http.ResponseWriter, request *http.Request) {
+		errorReply{http.StatusNotFound, "not_found", fmt.Sprintf("%.16s %.128q is not in /v1/openapi.json", request.Method, request.URL.Path), ""}.writeTo(response)
 	})
 	return router
 }

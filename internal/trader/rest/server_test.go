@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"encoding/json"
 	"flag"
+	"fmt"
 	"io"
 	"net/http"
 	"os"
@@ -69,7 +70,7 @@ func (b *bridge) sendRequest(line string) *http.Response {
 	parts := append(strings.SplitN(line, " ", 3), "")
 	request, err := http.NewRequestWithContext(b.t.Context(), parts[0], b.url+parts[1], strings.NewReader(parts[2]))
 	require.NoError(b.t, err)
-	request.Header.Set("Authorization", "Bearer "+testToken)
+	request.Header.Set("Authorization", "bearer "+testToken)
 	response, err := http.DefaultClient.Do(request)
 	require.NoError(b.t, err)
 	return response
@@ -91,7 +92,7 @@ func TestEveryRouteRepliesWithItsDocumentedColumns(t *testing.T) {
 	events := bufio.NewScanner(b.sendRequest("GET /v1/events").Body)
 	b.expectReply(`POST /v1/orders {"side":"sell","symbol":"AAA-USD","quantity":4,"price":100,"account":3}`, 200, `"open"`)
 	b.expectReply(`POST /v1/orders {"side":"buy","symbol":"BBB-USD","quantity":10,"price":1,"id":0}`, 400, `id is 0`)
-	b.expectReply(`POST /v1/orders {"side":"buy","symbol":"BBB-USD","quantity":10,"price":1}`, 200, `"open"`)
+	b.expectReply(`POST /v1/orders {"side":"buy","symbol":"BBB-USD","quantity":10,"price":1,"one_batch":false,"expires_in":"1h"}`, 200, `"open"`)
 	for _, ledger := range []node.ID{node.Ledger(0), node.Ledger(1)} {
 		require.NoError(t, b.cluster.Pause(ledger))
 	}
@@ -142,13 +143,46 @@ func TestInvalidRequestsPlaceNothing(t *testing.T) {
 		order + `"side":"buy","price":1e2}`:                               `price is .*1e2`,
 		order + `"side":"buy","price":"--one-batch"}`:                     `price is .*--one-batch`,
 		order + strings.Repeat(" ", maxBodyBytes):                         `exceeds the limit`,
+		order + `"side":"buy","price":"1","expires_in":60}`:               `"expires_in: expected duration`,
+		`POST /v1/transfers {"symbol":"USD","amount":"1"}`:                `to.* is required`,
+		`GET /v1/orders/first`:                                            `"id: got`,
+		`GET /v1/events?after_batch=1;`:                                   `semicolon`,
 		`GET /v1/events?after_batch=-1`:                                   `after_batch`,
 	} {
 		b.expectReply(line, 400, pattern)
 	}
 	b.expectReply(order+`"side":"buy","price":"999999999"}`, 422, `"code":"insufficient_funds"`)
 	b.expectReply(`DELETE /v1/orders/7`, 422, `"code":"unknown_order"`)
+	b.expectReply(`GET /v1/orders/8`, 404, `"code":"not_found"`)
+	b.expectReply(`POST /v1/order`, 404, `"code":"not_found"`)
 	b.expectReply(`GET /v1/orders`, 200, `^\[\]`)
+}
+
+func TestListingsAfterTheStartAreServed(t *testing.T) {
+	b := startBridge(t)
+	sdk, err := client.Dial(t.Context(), client.Config{Network: b.cluster.Network(), Traders: []client.Trader{
+		{ID: 0, Key: protocoltest.DeriveKey("trader", 0)}, {ID: 1, Key: protocoltest.DeriveKey("trader", 1)},
+	}})
+	require.NoError(t, err)
+	t.Cleanup(sdk.Close)
+	executeOperation := func(trader client.TraderID, operation client.Operation) {
+		_, err := sdk.Execute(t.Context(), trader, operation)
+		for ; client.IsOverloaded(err); _, err = sdk.Execute(t.Context(), trader, operation) {
+			time.Sleep(100 * time.Millisecond)
+		}
+		require.NoError(t, err)
+		b.expectReply(`PUT /v1/dead-man-switch {"delay":"0"}`, 200, `"ok"`) // The bridge has now seen that batch.
+	}
+	for index, path := range []string{"orders", "orders/2", "markets/NEW2/depth"} {
+		executeOperation(0, client.NewListInstrument(client.InstrumentDefinition{Symbol: fmt.Sprint("NEW", index), Base: 1, LotUnits: 7, TickUnits: 7}))
+		executeOperation(1, client.NewPlaceOrder(client.Order{ClientOrderID: uint64(1 + index), Account: 2, Instrument: client.InstrumentID(2 + index), TimeInForce: client.GoodTillCancelled, Quantity: 1, Price: 1}))
+		b.expectReply("GET /v1/"+path, 200, `"7"`)
+	}
+	for index, path := range []string{"balances", "statement"} {
+		executeOperation(0, client.NewRegisterAsset(client.AssetDefinition{Symbol: fmt.Sprint("NEW", index)}))
+		executeOperation(0, client.NewIssue(2, client.AssetID(3+index), 1))
+		b.expectReply("GET /v1/"+path, 200, fmt.Sprint(`"asset":"NEW`, index))
+	}
 }
 
 func TestPythonExample(t *testing.T) {

@@ -1,0 +1,37 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+
+	"kiwara.example/kiwara/client"
+)
+
+// explanations has the result codes whose names do not say what to do.
+var explanations = map[client.ResultCode]string{
+	client.ResultNotAuthorized:      "it needs the administrator, the asset's issuer or a key that is not trade-only",
+	client.ResultUnknownAccount:     "an account does not exist, or the debited or trading account is not yours",
+	client.ResultUnknownOrder:       "no open order has that ID; it may have filled or closed",
+	client.ResultInvalidPrice:       "the price is not a multiple of the market's current tick size",
+	client.ResultNotionalTooLarge:   "quantity times price exceeds the market's maximum order value",
+	client.ResultInvalidTime:        "the order expired before its batch; choose a later expiry, and check your clock",
+	client.ResultInvalidDefinition:  "check that the issuer account or the assets exist",
+	client.ResultDuplicateOrderID:   "one of your open orders has that ID",
+	client.ResultLimitExceeded:      "you have reached a limit; the administrator can raise those of a trader",
+	client.ResultSelfTrade:          "it would trade with an open order of the same account; cancel that order or change the price",
+	client.ResultInsufficientFunds:  "the available balance, which excludes what open orders reserve, does not cover it and any fee",
+	client.ResultLastKey:            "add another full key first",
+	client.ResultMovementIDConflict: "a different transfer, issuance or redemption used that ID in the last 24 hours",
+	client.ResultPriceOutsideBand:   "the price is too far from the market's reference price and best quote; check it",
+}
+
+// explainFailure adds to a submission's error what the user can do next.
+func explainFailure(err error) error {
+	if failure, isFailure := errors.AsType[*client.EnvelopeError](err); isFailure && failure.Handle != "" {
+		return fmt.Errorf("%w; it may still take effect, so before a retry run: kiwara resolve %s", err, failure.Handle)
+	}
+	if rejection, isRejection := errors.AsType[*client.OperationError](err); isRejection && explanations[rejection.Code] != "" {
+		return fmt.Errorf("%w: %s", err, explanations[rejection.Code])
+	}
+	return err
+}
