@@ -24,7 +24,7 @@ export async function startDemo(...flags: string[]): Promise<Demo> {
   const directory = join(temporaryDirectory, "cluster");
   await runCommand("go", ["build", "-o", executable, "./cmd/kiwara"], { cwd: new URL("../../..", import.meta.url) });
   // The duration ends the demo even if the test process is killed.
-  const demo = spawn(executable, ["demo", "--directory", directory, "--duration", "5m", ...flags], {
+  const demo = spawn(executable, ["demo", "--directory", directory, "--duration", "30m", ...flags], {
     stdio: ["ignore", "pipe", "inherit"],
   });
   const exited = once(demo, "exit");
