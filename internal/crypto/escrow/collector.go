@@ -14,7 +14,11 @@ type RefusalError struct {
 }
 
 func (e *RefusalError) Error() string {
-	return fmt.Sprintf("matcher %d refused the subkey request: %s", e.Matcher, e.Status)
+	message := fmt.Sprintf("matcher %d refused the subkey request: %s", e.Matcher, e.Status)
+	if e.Status == SubkeysUnknownKey {
+		message += " (the key is read-only, revoked or too new)"
+	}
+	return message
 }
 
 // Collector assembles a trader key's subkeys from the responses to one request. It accepts

@@ -101,7 +101,8 @@ export class SubkeyCollector {
       return undefined;
     }
     if (!grant) {
-      throw new Error(`matcher ${matcher} refused the subkey request: ${STATUS_NAMES[status]}`);
+      const hint = STATUS_NAMES[status] === "unknown_key" ? " (the key is read-only, revoked or too new)" : "";
+      throw new Error(`matcher ${matcher} refused the subkey request: ${STATUS_NAMES[status]}${hint}`);
     }
     const preimage = new Writer().writeRaw(this.#requestDigest).writeRaw([matcher]).writeRaw(grant.encryptedKeys);
     const digest = this.network.computeDigest("escrow-response", preimage);
