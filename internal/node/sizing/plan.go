@@ -19,8 +19,6 @@ const (
 	minWorkerCount      = 2
 	// reservedMemoryDivisor gives the part of a host's memory that its nodes reserve at most.
 	reservedMemoryDivisor = 3
-	// dedicatedMatcherBytesPerTrader suffices for the higher rate that a matcher reaches on a host of its own.
-	dedicatedMatcherBytesPerTrader = 100 << 10
 )
 
 var (
@@ -29,6 +27,8 @@ var (
 	// heapBytesPerTraderByRole suffices for about 15 operations/s per trader.
 	// The figure for a ledger node is that of one which hosts every shard.
 	heapBytesPerTraderByRole = map[node.Role]int64{node.RoleMatcher: 40 << 10, node.RoleGateway: 12 << 10, node.RoleLedger: 36 << 10}
+	// dedicatedBytesPerTraderByRole suffices for the higher load that a node carries on a host of its own.
+	dedicatedBytesPerTraderByRole = map[node.Role]int64{node.RoleMatcher: 100 << 10, node.RoleGateway: 20 << 10}
 )
 
 // Machine is what a process may use.
@@ -64,8 +64,8 @@ func ComputePlan(machine Machine, network *protocol.Network, self node.ID, trade
 }
 
 func estimateHeapBytes(network *protocol.Network, self node.ID, traderCount int) int64 {
-	if self.Role == node.RoleMatcher && sumHostWeights(network, self) == weightByRole[self.Role] {
-		return dedicatedMatcherBytesPerTrader * int64(traderCount)
+	if bytesPerTrader := dedicatedBytesPerTraderByRole[self.Role]; bytesPerTrader > 0 && sumHostWeights(network, self) == weightByRole[self.Role] {
+		return bytesPerTrader * int64(traderCount)
 	}
 	heapBytes := heapBytesPerTraderByRole[self.Role] * int64(traderCount)
 	if self.Role != node.RoleLedger {
