@@ -158,15 +158,18 @@ func (o *outbox) resealEnvelopes(reseal func(*Envelope) bool) {
 // of that wait: its last copy, or the end of its reveal window.
 func (o *outbox) findLongestWait() (oldest *Envelope, since time.Time) {
 	revealWindow := o.view.getRevealWindow()
-	o.pending.visitEnvelopes(func(envelope *Envelope) {
-		start := envelope.sentAt
+	for _, entry := range o.pending {
+		envelope, start := entry.envelope, entry.envelope.sentAt
 		if envelope.isAcknowledged() {
 			start = envelope.AcknowledgedAt.Add(revealWindow)
 		}
-		if !start.IsZero() && (oldest == nil || start.Before(since)) {
+		if !envelope.isFinal() && !start.IsZero() && (oldest == nil || start.Before(since)) {
 			oldest, since = envelope, start
 		}
-	})
+		if envelope.awaitsVerdict() && envelope.copyCount == 1 {
+			break // The others were sent later.
+		}
+	}
 	return oldest, since
 }
 

@@ -68,7 +68,7 @@ func (m *overdueMonitor) checkEnvelopes() {
 	timeout := m.getAnswerTimeout(now)
 	oldest, since := m.outbox.findLongestWait()
 	switch remaining := since.Add(timeout).Sub(now); {
-	case len(m.outbox.pending) == 0:
+	case m.outbox.finisher.pendingOperationCount == 0:
 		m.isMonitoring, m.unacknowledged = false, nil
 	case oldest == nil || !m.failover.canSend():
 		m.clock.schedule(timeout, m.checkEnvelopes)
