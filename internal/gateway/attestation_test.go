@@ -180,3 +180,9 @@ func TestReadOnlyKeyCannotReveal(t *testing.T) {
 	reader.revealEnvelope(sealed, s.trader.waitForVerdict(sealed).Batch)
 	require.EqualValues(t, 1, getCounter(s.Cluster, "dropped_reveals"))
 }
+
+func TestAcknowledgmentThatStartsARevealWindowIsNotPaced(t *testing.T) {
+	client := connectClient(t, gatewaytest.StartCluster(t), 0, 1)
+	client.waitForVerdict(client.submitEnvelope(client.sealBuy(1)))
+	require.Equal(t, 1, client.flushedVerdictCount)
+}

@@ -35,6 +35,7 @@ type testClient struct {
 	outcomes map[protocol.EnvelopeIDPrefix]*kiwarav1.Outcome
 
 	lastRequestID, lastNonce uint64
+	flushedVerdictCount      int
 }
 
 // connectClient opens a session that is authenticated as, and subscribed to, traders.
@@ -58,6 +59,8 @@ func connectClient(t testing.TB, cluster *gatewaytest.Cluster, gatewayIndex int,
 }
 
 func (c *testClient) IsWritable() bool { return c.queuedBytes == 0 }
+
+func (c *testClient) Flush() { c.flushedVerdictCount = len(c.verdicts) }
 
 func (c *testClient) Close() { c.closed = true }
 

@@ -255,5 +255,6 @@ func TestHTTPQueriesAreChargedForSessionLoopTime(t *testing.T) {
 type discardingConnection struct{}
 
 func (discardingConnection) Send([]byte)      {}
+func (discardingConnection) Flush()           {}
 func (discardingConnection) IsWritable() bool { return true }
 func (discardingConnection) Close()           {}

@@ -133,11 +133,15 @@ func (t *verdictTree) sendAcknowledgments(sessions []sessionLeaves, template *ki
 	for _, leaves := range sessions {
 		// The operations that have waited longest settle first. A busy client has held its first one for a while.
 		leaves.session.SetDeliveryRank(t.notice.Certificate.Header.Batch, uint32(leaves.indexes[0]/max(leaves.slotCount, 1)))
-		if t.setLeaves(message, leaves.indexes); leaves.isDeferred {
+		t.setLeaves(message, leaves.indexes)
+		switch message.NextCut = template.NextCut; {
+		case leaves.isDeferred:
 			message.NextCut = nil // It is relative to the time of sending.
 			leaves.session.DeferFrame(session.EncodeFrame(0, wrapper))
-		} else {
-			message.NextCut = template.NextCut
+		case t.notice.Certificate.Header.Epoch == 0:
+			// The trader's time to reveal runs from now.
+			leaves.session.SendUrgentMessage(wrapper)
+		default:
 			leaves.session.SendMessage(0, wrapper)
 		}
 	}
@@ -161,7 +165,7 @@ func (i *Ingest) deferAcknowledgments(cut *acknowledgedCut) {
 	i.loop.After(i.getParameters().BatchInterval(), func() {
 		i.loop.Run(func() {
 			for _, leaves := range sessions {
-				leaves.session.FlushFrames()
+				leaves.session.SendDeferredFrames()
 			}
 		}, nil)
 	})

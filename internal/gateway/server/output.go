@@ -68,5 +68,8 @@ func (o *output) IsWritable() bool {
 	return isOpen && queuedBytes < o.handler.limits.connectionOutputBytes && !o.exceedsShare()
 }
 
+// Flush implements session.Connection.
+func (o *output) Flush() { o.socket.Flush() }
+
 // Close implements session.Connection.
 func (o *output) Close() { o.socket.Close() }

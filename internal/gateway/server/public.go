@@ -132,6 +132,8 @@ func (c *httpConnection) Send(frame []byte) {
 
 func (c *httpConnection) IsWritable() bool { return c.unreadBytes.Load() < maxUnreadJSONBytes }
 
+func (*httpConnection) Flush() {}
+
 func (*httpConnection) Close() {}
 
 func (c *httpConnection) writeReply(writer http.ResponseWriter, reply proto.Message, timeout time.Duration) {

@@ -29,6 +29,8 @@ type Connection interface {
 	// Send queues an encoded ServerFrame, which nobody modifies afterwards. If the
 	// client does not read, the Connection ends the link rather than drop a frame.
 	Send(frame []byte)
+	// Flush exempts the queued frames from the limit on the rate of writes.
+	Flush()
 	// IsWritable reports whether the limits on unread output allow building another
 	// batch or reply for this client.
 	IsWritable() bool
@@ -179,7 +181,13 @@ func (s *Session) SendFrame(frame []byte) {
 	}
 }
 
-// DeferFrame takes ownership of frame, and sends it at the next SendFrame or FlushFrames.
+// SendUrgentMessage is SendMessage with Connection.Flush.
+func (s *Session) SendUrgentMessage(message *kiwarav1.ServerMessage) {
+	s.SendMessage(0, message)
+	s.connection.Flush()
+}
+
+// DeferFrame takes ownership of frame, and sends it at the next SendFrame or SendDeferredFrames.
 func (s *Session) DeferFrame(frame []byte) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -189,8 +197,8 @@ func (s *Session) DeferFrame(frame []byte) {
 	s.deferred = frame
 }
 
-// FlushFrames sends the deferred frames.
-func (s *Session) FlushFrames() {
+// SendDeferredFrames sends the frames of DeferFrame.
+func (s *Session) SendDeferredFrames() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.sendDeferred()

@@ -72,6 +72,9 @@ func (l *link) Send(frame []byte) {
 
 func (l *link) IsWritable() bool { return true }
 
+// Flush implements session.Connection.
+func (*link) Flush() {}
+
 func (l *link) Close() { l.postToClient(func() { l.receiver.HandleDisconnect(io.EOF) }) }
 
 // clientEnd is the client's side of a link. It implements clientcore.Connection.

@@ -90,6 +90,9 @@ func (c *Connection) Send(message []byte) {
 	}
 }
 
+// Flush writes the queued messages regardless of Config.WritesPerSecond.
+func (c *Connection) Flush() { c.postEvents(eventOutput) }
+
 // Backlog returns the length of the unwritten messages and, if that is positive, the time since
 // which none has been finished.
 func (c *Connection) Backlog() (queuedBytes int, waitingSince time.Time) {

@@ -20,6 +20,8 @@ func TestWritesBeyondABurstArePacedInOrder(t *testing.T) {
 		}
 		isWaiting := func(connection *Connection) bool { return connection.events.Load()&eventOutput == 0 }
 		require.Equal(t, maxBurstWrites, slices.IndexFunc(connections, isWaiting))
+		connections[999].Flush()
+		require.False(t, isWaiting(connections[999]))
 		time.Sleep(21 * time.Millisecond)
 		require.InDelta(t, maxBurstWrites+200, slices.IndexFunc(connections, isWaiting), 1)
 		time.Sleep(30 * time.Millisecond)

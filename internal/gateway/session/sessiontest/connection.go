@@ -23,6 +23,9 @@ func (c *Connection) Send(frame []byte) { c.Frame = append(c.Frame, frame...) }
 // IsWritable implements session.Connection.
 func (c *Connection) IsWritable() bool { return !c.IsBlocked }
 
+// Flush implements session.Connection.
+func (*Connection) Flush() {}
+
 // Close implements session.Connection.
 func (c *Connection) Close() { c.IsClosed = true }
 
