@@ -110,11 +110,11 @@ func (t *bookTask) clearBook(id protocol.InstrumentID, changes []bookChange) {
 
 	pending := pendingAuction{id, t.oneBatchOrders, t.insertedOrders[firstInserted:], newSpan(firstSaved, len(t.savedEntries))}
 	clearing := t.findClearing(id)
-	output.isSweep = e.batch.rules >= protocol.Rules2 && b.limitVolume(clearing.Volume, pending.computeFillLimit()) < clearing.Volume
+	output.isSweep = e.batch.rules >= protocol.Rules2 && b.isSweep(clearing.Volume, pending.computeFillLimit())
 	if output.isSweep {
 		t.deferSweep(pending)
 	} else {
-		t.finishAuction(&pending, clearing)
+		t.finishAuction(&pending, clearing, math.MaxInt)
 	}
 }
 
@@ -125,12 +125,12 @@ func (t *bookTask) findClearing(id protocol.InstrumentID) auction.Clearing {
 }
 
 // finishAuction must directly follow the findClearing of a.
-func (t *bookTask) finishAuction(a *pendingAuction, clearing auction.Clearing) {
+func (t *bookTask) finishAuction(a *pendingAuction, clearing auction.Clearing, maxOrderCount int) {
 	b, output := &t.exchange.books[a.id], &t.exchange.scratch.auctions[a.id]
 	if output.previousPrice = b.referencePrice; clearing.Volume > 0 {
 		b.referencePrice = clearing.Price
-		t.allocateSide(a.id, protocol.SideBuy, clearing.Volume)
-		t.allocateSide(a.id, protocol.SideSell, clearing.Volume)
+		t.allocateSide(a.id, protocol.SideBuy, clearing.Volume, maxOrderCount)
+		t.allocateSide(a.id, protocol.SideSell, clearing.Volume, maxOrderCount)
 		t.updateReference(a.id, clearing.Price)
 	}
 	t.removeOneBatchOrders(b, &a.oneBatchOrders)
@@ -238,28 +238,28 @@ func (t *bookTask) findPrice(b *book) auction.Clearing {
 	return auction.FindPrice(bids, asks, b.referencePrice)
 }
 
-// allocateSide fills remainingLots at the book's reference price, by better price and older batch.
-func (t *bookTask) allocateSide(id protocol.InstrumentID, side protocol.Side, remainingLots int64) {
+// allocateSide fills remainingLots at the book's reference price, by better price and older batch, from its first maxOrderCount orders.
+func (t *bookTask) allocateSide(id protocol.InstrumentID, side protocol.Side, remainingLots int64, maxOrderCount int) {
 	b := &t.exchange.books[id]
 	for index := len(b.sides[side].levels) - 1; remainingLots > 0; index-- {
 		l := &b.sides[side].levels[index]
 		for l.quantity > 0 && remainingLots > 0 {
-			groupLots := t.collectOldestGroup(b, l)
+			groupLots := t.collectOldestGroup(b, l, maxOrderCount)
 			if groupLots > remainingLots && len(t.claims) == 1 {
 				t.claims[0].Quantity = remainingLots
 			} else if groupLots > remainingLots {
 				auction.AllocateProRata(t.claims, remainingLots, auction.DeriveSeed(t.exchange.batch.header.InputDigest, id, side))
 			}
 			t.executeClaims(b, l)
-			remainingLots -= groupLots
+			remainingLots, maxOrderCount = remainingLots-groupLots, maxOrderCount-len(t.claims)
 		}
 	}
 }
 
-// collectOldestGroup sets t.claims to the orders of l's oldest batch, and returns their total quantity.
-func (t *bookTask) collectOldestGroup(b *book, l *level) (groupLots int64) {
+// collectOldestGroup sets t.claims to at most maxOrderCount orders of l's oldest batch, and returns their total quantity.
+func (t *bookTask) collectOldestGroup(b *book, l *level, maxOrderCount int) (groupLots int64) {
 	t.claims, t.claimedEntries = t.claims[:0], t.claimedEntries[:0]
-	for index := l.head; index != 0 && b.entries[index].batch == b.entries[l.head].batch; index = b.entries[index].next {
+	for index := l.head; index != 0 && len(t.claims) < maxOrderCount && b.entries[index].batch == b.entries[l.head].batch; index = b.entries[index].next {
 		entry := &b.entries[index]
 		t.claims = append(t.claims, auction.Claim{Account: uint64(entry.account), Quantity: entry.remaining, Index: len(t.claims)})
 		t.claimedEntries = append(t.claimedEntries, index)

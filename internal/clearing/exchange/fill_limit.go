@@ -50,9 +50,11 @@ func (e *Exchange) finishSweeps(tasks []*bookTask) {
 			t.savedEntries = append(t.savedEntries, getSpan(t.savedEntries, sweep.savedEntries)...)
 			sweep.savedEntries = newSpan(start, len(t.savedEntries))
 
-			clearing := t.findClearing(sweep.id)
-			clearing.Volume = e.books[sweep.id].limitVolume(clearing.Volume, sweep.computeFillLimit()+e.thresholds.sharedFillLimit/sweepCount)
-			t.finishAuction(&sweep, clearing)
+			b, clearing, fillLimit := &e.books[sweep.id], t.findClearing(sweep.id), sweep.computeFillLimit()+e.thresholds.sharedFillLimit/sweepCount
+			for side := range b.sides {
+				clearing.Volume, _ = b.limitVolume(&b.sides[side], clearing.Volume, fillLimit)
+			}
+			t.finishAuction(&sweep, clearing, fillLimit)
 			t.insertedOrders = append(t.insertedOrders, sweep.insertedOrders...)
 		}
 		t.sweeps = nil
@@ -60,31 +62,28 @@ func (e *Exchange) finishSweeps(tasks []*bookTask) {
 	})
 }
 
-// limitVolume returns the part of volume that fills at most fillLimit orders of each side.
-func (b *book) limitVolume(volume int64, fillLimit int) int64 {
-	for side := range b.sides {
-		if volume > int64(fillLimit) {
-			volume = b.limitSideVolume(&b.sides[side], volume, fillLimit)
-		}
+// isSweep reports whether volume may fill more than fillLimit orders of a side.
+func (b *book) isSweep(volume int64, fillLimit int) (mayExceed bool) {
+	for side := 0; side < len(b.sides) && volume > int64(fillLimit) && !mayExceed; side++ {
+		_, mayExceed = b.limitVolume(&b.sides[side], volume, fillLimit)
 	}
-	return volume
+	return mayExceed
 }
 
-// limitSideVolume takes whole (limit, batch) groups. Of the first that has too many orders, it takes one lot for each
-// remaining fill, because a pro rata allocation may give each lot to another order.
-func (b *book) limitSideVolume(s *bookSide, volume int64, fillLimit int) (lots int64) {
+// limitVolume returns the part of volume that the first fillLimit orders of s can fill, and reports whether the
+// (limit, batch) groups that volume reaches have more orders than that.
+func (b *book) limitVolume(s *bookSide, volume int64, fillLimit int) (lots int64, hasMoreOrders bool) {
 	for i := len(s.levels) - 1; lots < volume; i-- {
 		for index := s.levels[i].head; index != 0 && lots < volume; {
-			partialLots := lots + int64(fillLimit)
 			for batch := b.entries[index].batch; index != 0 && b.entries[index].batch == batch; index = b.entries[index].next {
-				if fillLimit == 0 || partialLots >= volume {
-					return min(volume, partialLots)
+				if fillLimit == 0 {
+					return min(volume, lots), true
 				}
 				lots, fillLimit = lots+b.entries[index].remaining, fillLimit-1
 			}
 		}
 	}
-	return volume
+	return volume, false
 }
 
 // isAuctionDue reports whether id needs an auction even if its book has no change. It must not be called after step 2.

@@ -232,3 +232,19 @@ func TestOrdersBeyondTheFirstPageFillAndClose(t *testing.T) {
 		require.Zero(t, owner.balances.holdings[owner.balances.find(2, assetUSD)].reserved)
 	}
 }
+
+func TestLargeCrossedOrdersCannotProlongASweep(t *testing.T) {
+	h := newHarness(t)
+	h.exchange.thresholds.sharedFillLimit = 5
+	for id := range uint64(40) {
+		h.submit(1, placeOrder(id, 2, sell, 1000, 90))
+	}
+	h.clearBatch()
+	h.expectResults("ok", 1, placeOrder(40, 3, buy, 40_000, 110))
+	h.submit(2, placeOrder(41, 4, sell, 1, 100))
+	h.submit(3, placeOrder(42, 6, buy, 1, 100))
+	for range 3 {
+		h.clearBatch()
+	}
+	require.Empty(t, h.listOpenOrderIDs())
+}

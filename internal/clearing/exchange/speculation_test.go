@@ -81,7 +81,7 @@ func TestSpeculationChangesNoResultOrSnapshot(t *testing.T) {
 
 func TestSweepsAreIndependentOfSpeculationAndRestores(t *testing.T) {
 	crossedCount := 0
-	for seed := range uint64(10) {
+	for seed := range uint64(30) {
 		random, h := rand.New(rand.NewPCG(seed, 4)), newHarness(t)
 		h.exchange.thresholds.sharedFillLimit = 6
 		for batch := range 40 {

@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"iter"
+	"math"
 	"slices"
 
 	"kiwara.example/kiwara/internal/protocol"
@@ -63,35 +64,36 @@ func (b *book) startAuction(m *Model) {
 	if !b.halted {
 		b.findBandedPrice(m.timeMS, b.reopens)
 	}
-	b.isSweep = m.hasRules2() && b.volume > int64(b.fillLimit) && b.limitVolume(b.fillLimit) < b.volume
+	for side := protocol.Side(0); side < 2 && m.hasRules2() && b.volume > int64(b.fillLimit); side++ {
+		_, orderCount := b.measureReachedGroups(side, math.MaxInt)
+		b.isSweep = b.isSweep || orderCount > b.fillLimit
+	}
 }
 
-// limitVolume returns what the fill limit allows of the volume.
-func (b *book) limitVolume(fillLimit int) int64 {
-	volume := b.volume
-	for side := range protocol.Side(2) {
-		lots, remainingFills := int64(0), fillLimit
-		for group, total := range b.listGroups(side) {
-			if lots >= volume || len(group) > remainingFills {
-				break
-			}
-			lots, remainingFills = lots+total, remainingFills-len(group)
+// measureReachedGroups sums the groups that the volume fills wholly or in part.
+func (b *book) measureReachedGroups(side protocol.Side, maxOrderCount int) (lots int64, orderCount int) {
+	for group, total := range b.listGroups(side, maxOrderCount) {
+		if lots, orderCount = lots+total, orderCount+len(group); lots >= b.volume {
+			break
 		}
-		volume = min(volume, lots+int64(remainingFills))
 	}
-	return volume
+	return lots, orderCount
 }
 
 func (b *book) finishAuction(m *Model, sweepCount int) {
-	inputDigest := m.inputDigest
+	inputDigest, maxOrderCount := m.inputDigest, math.MaxInt
 	if b.isSweep {
-		b.volume = b.limitVolume(b.fillLimit + 16_384/sweepCount)
+		maxOrderCount = b.fillLimit + 16_384/sweepCount
+		for side := range protocol.Side(2) {
+			lots, _ := b.measureReachedGroups(side, maxOrderCount)
+			b.volume = min(b.volume, lots)
+		}
 	}
 	if b.volume > 0 {
 		for side := range protocol.Side(2) {
 			b.recordCurve(side)
 			seed := sha256.Sum256(append(binary.BigEndian.AppendUint32(inputDigest[:], uint32(b.id)), byte(side)))
-			b.allocateSide(side, binary.BigEndian.Uint64(seed[:]))
+			b.allocateSide(side, maxOrderCount, binary.BigEndian.Uint64(seed[:]))
 		}
 	}
 	if b.volume > 0 && b.hasBand() {
@@ -139,8 +141,8 @@ func (l *level) removeClosedOrders() {
 	l.orders, l.closedCount = slices.DeleteFunc(l.orders, func(o *order) bool { return o.bookedQuantity == 0 }), 0
 }
 
-// listGroups yields the (limit, batch) groups of side in order of priority, each with its quantity.
-func (b *book) listGroups(side protocol.Side) iter.Seq2[[]*order, int64] {
+// listGroups yields the (limit, batch) groups of the first maxOrderCount orders of side in order of priority, each with its quantity.
+func (b *book) listGroups(side protocol.Side, maxOrderCount int) iter.Seq2[[]*order, int64] {
 	return func(yield func([]*order, int64) bool) {
 		for index := range slices.Backward(b.sides[side]) {
 			l := &b.sides[side][index]
@@ -149,10 +151,10 @@ func (b *book) listGroups(side protocol.Side) iter.Seq2[[]*order, int64] {
 			}
 			for orders := l.orders; len(orders) > 0; {
 				size, total := 0, int64(0)
-				for ; size < len(orders) && orders[size].batch == orders[0].batch; size++ {
+				for ; size < min(len(orders), maxOrderCount) && orders[size].batch == orders[0].batch; size++ {
 					total += orders[size].bookedQuantity
 				}
-				if !yield(orders[:size], total) {
+				if maxOrderCount -= size; !yield(orders[:size], total) || maxOrderCount == 0 {
 					return
 				}
 				orders = orders[size:]
@@ -161,9 +163,9 @@ func (b *book) listGroups(side protocol.Side) iter.Seq2[[]*order, int64] {
 	}
 }
 
-func (b *book) allocateSide(side protocol.Side, seed uint64) {
+func (b *book) allocateSide(side protocol.Side, maxOrderCount int, seed uint64) {
 	remaining := b.volume
-	for group, total := range b.listGroups(side) {
+	for group, total := range b.listGroups(side, maxOrderCount) {
 		b.allocateGroup(group, min(remaining, total), total, int64(seed%uint64(total)))
 		if remaining -= total; remaining <= 0 {
 			return
@@ -171,10 +173,10 @@ func (b *book) allocateSide(side protocol.Side, seed uint64) {
 	}
 }
 
-// allocateGroup shares lots among orders whose quantities sum to total. It may
-// reorder group, except within an account.
+// allocateGroup shares lots among orders whose quantities sum to total.
 func (b *book) allocateGroup(group []*order, lots, total, offset int64) {
-	if lots < total {
+	if lots < total && len(group) > 1 {
+		group = slices.Clone(group)
 		slices.SortStableFunc(group, func(x, y *order) int { return cmp.Compare(x.Account, y.Account) })
 	}
 	var cumulative, allocated int64
