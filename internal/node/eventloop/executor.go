@@ -1,6 +1,10 @@
 package eventloop
 
-import "sync"
+import (
+	"sync"
+
+	"kiwara.example/kiwara/internal/platform/parallel"
+)
 
 type task struct{ work, done func() }
 
@@ -30,6 +34,7 @@ func (e *executor) Run(work, done func()) {
 // runWorker queues each callback before it takes the next task, which keeps them in order. It
 // runs the event loop only after its last task.
 func (e *executor) runWorker(current task) {
+	parallel.GrowStack()
 	for hasTask := true; hasTask; {
 		current.work()
 		isOwner := current.done != nil && e.loop.enqueue(current.done)

@@ -24,7 +24,10 @@ func Run(count, workerCount int, run func(index int)) {
 	}
 	var workers sync.WaitGroup
 	for range min(count, workerCount) - 1 {
-		workers.Go(work)
+		workers.Go(func() {
+			GrowStack()
+			work()
+		})
 	}
 	work()
 	workers.Wait()

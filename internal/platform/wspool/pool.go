@@ -18,7 +18,7 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"kiwara.example/kiwara/internal/platform/memory"
+	"kiwara.example/kiwara/internal/platform/parallel"
 )
 
 const (
@@ -151,7 +151,7 @@ func (p *Pool) takeConnection(unfinished *Connection) *Connection {
 }
 
 func (p *Pool) runWorker() {
-	memory.GrowStack()
+	parallel.GrowStack()
 	buffers := workerBufferPool.Get().(*workerBuffers)
 	defer workerBufferPool.Put(buffers)
 	var unfinished *Connection

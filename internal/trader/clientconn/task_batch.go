@@ -5,7 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"kiwara.example/kiwara/internal/platform/memory"
+	"kiwara.example/kiwara/internal/platform/parallel"
 )
 
 // A goroutine for each timer and callback costs more than most of them do: it wakes a thread and
@@ -19,7 +19,7 @@ const (
 // runBatch runs tasks in order. Those that have not started after maxTaskWait become two new batches,
 // so a task waits for at most log2(len(tasks)) blocked ones.
 func runBatch(tasks []func()) {
-	memory.GrowStack()
+	parallel.GrowStack()
 	var startedCount atomic.Int64
 	takeTasks := func(count int) []func() {
 		end := int(startedCount.Add(int64(count)))
