@@ -75,6 +75,15 @@ for (const fault of [
   });
 }
 
+test("a silent gateway is kept while no other one answers", async (context) => {
+  let subscriptionCount = 0;
+  const fault: ProxyFault = { editReply: ({ body }) => (subscriptionCount += Number(body.case === "subscribed")) };
+  const client = await connectClient(context, { gateways: [await startProxyGateway(context, fault)] });
+  fault.roundTripMs = 4000;
+  await getSourceBalance(client);
+  assert.equal(subscriptionCount, 1);
+});
+
 test("a round trip beyond the reveal window costs only time", async (context) => {
   const gateways = [await startProxyGateway(context, { roundTripMs: 170 })];
   const submission = (await connectClient(context, { gateways })).submit(transfer);
