@@ -132,6 +132,24 @@ func TestLostChunksAndNoticesAreRetransmitted(t *testing.T) {
 	}
 }
 
+func TestQueuedChunksAreNotResentWhileEarlierOnesAreCut(t *testing.T) {
+	cluster, queueingDelay := gatewaytest.StartCluster(t), time.Duration(0)
+	client := connectClient(t, cluster, 0, 1)
+	cluster.Intercept = func(packet *nodetest.Packet) bool {
+		if packet.Kind == node.KindChunk && packet.From == node.Gateway(0) {
+			packet.Delay += queueingDelay
+		}
+		return true
+	}
+	var last *sealedEnvelope
+	for ; queueingDelay < time.Second; queueingDelay += 20 * time.Millisecond {
+		last = client.submitEnvelope(client.sealBuy(1))
+		cluster.RunFor(50 * time.Millisecond)
+	}
+	client.waitForVerdict(last)
+	require.Zero(t, getCounter(cluster, "resent_chunks"))
+}
+
 func TestPermanentlyLostNoticeClosesOnlyItsSessions(t *testing.T) {
 	cluster := gatewaytest.StartCluster(t)
 	affected, other := connectClient(t, cluster, 0, 1), connectClient(t, cluster, 0, 2)

@@ -33,6 +33,8 @@ type chain struct {
 	next protocol.ChunkHeader
 	// includedSequence is the sequence number below which every chunk is known to be included.
 	includedSequence uint64
+	// advancedAt is when includedSequence last rose. Until that stops, a late chunk is only queued, and a copy would delay the others.
+	advancedAt time.Duration
 	// chunks holds the unacknowledged chunks by increasing sequence number.
 	chunks []*pendingChunk
 
@@ -147,8 +149,8 @@ func (c *chain) adoptHead(batch uint64, head protocol.ChainHead) (isOwn bool) {
 		c.next = protocol.ChunkHeader{Gateway: uint16(c.config.Index), Incarnation: incarnation}
 		c.chunks, c.includedSequence = nil, 0
 	}
-	if isOwn = head.Incarnation == c.next.Incarnation; isOwn {
-		c.includedSequence = max(c.includedSequence, head.NextSequence)
+	if isOwn = head.Incarnation == c.next.Incarnation; isOwn && head.NextSequence > c.includedSequence {
+		c.includedSequence, c.advancedAt = head.NextSequence, c.environment.Now()
 	}
 	return isOwn
 }
@@ -161,7 +163,7 @@ func (c *chain) retryChunks(batchInterval time.Duration) (needsNotice bool) {
 		case chunk.sequence < c.includedSequence:
 			chunk.noticeRequestCount++
 			needsNotice = true
-		case now >= chunk.resentAt+min(minResendIntervals*batchInterval<<min(chunk.resendCount, 8), maxResendIntervals*batchInterval):
+		case now >= max(chunk.resentAt, c.advancedAt)+min(minResendIntervals*batchInterval<<min(chunk.resendCount, 8), maxResendIntervals*batchInterval):
 			chunk.resendCount++
 			chunk.resentAt, needsNotice = now, true
 			c.environment.Metrics().AddCounter("resent_chunks", 1)
