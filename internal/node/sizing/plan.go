@@ -28,7 +28,7 @@ var (
 	// The figure for a ledger node is that of one which hosts every shard.
 	heapBytesPerTraderByRole = map[node.Role]int64{node.RoleMatcher: 40 << 10, node.RoleGateway: 12 << 10, node.RoleLedger: 36 << 10}
 	// dedicatedBytesPerTraderByRole suffices for the higher load that a node carries on a host of its own.
-	dedicatedBytesPerTraderByRole = map[node.Role]int64{node.RoleMatcher: 100 << 10, node.RoleGateway: 20 << 10}
+	dedicatedBytesPerTraderByRole = map[node.Role]int64{node.RoleMatcher: 100 << 10, node.RoleGateway: 16 << 10}
 )
 
 // Machine is what a process may use.

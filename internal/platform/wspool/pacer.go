@@ -14,9 +14,9 @@ const (
 	pacingInterval = 2 * time.Millisecond
 )
 
-// GetDefaultWriteRate returns a Config.WritesPerSecond that takes about a third of the cores (journal/many-connections.md).
+// GetDefaultWriteRate returns a Config.WritesPerSecond that takes about a quarter of the cores (journal/many-connections.md).
 func GetDefaultWriteRate() int {
-	const writesPerCoreSecond, minCoreCount = 16_000, 4
+	const writesPerCoreSecond, minCoreCount = 12_000, 4
 	return writesPerCoreSecond * max(runtime.GOMAXPROCS(0), minCoreCount)
 }
 

@@ -1,0 +1,61 @@
+# Congestion collapse with 40,000 connections
+
+## Problem
+
+At 7c8cef5, `peak_40000_connections` with escrow failed 54% of its operations on 22 cores, at p99 22 s, and 80% on three gateways of 4 cores. Neither recovered.
+TLS handshakes were a third of a gateway's profile and 43% of a generator's. Counters of every message and SDK decision, printed twice a second, showed the loops below.
+
+Unless stated, a figure is one run of 12 to 15 s at 250,000 operations/s, on separate Zen 5 VMs of 4 cores whose traffic crosses user-space tunnels.
+Their speed differed between sets of machines by about 25 ms of p99.
+
+## The floor
+
+| Per envelope of a light client, with escrow | Before | After |
+|---|---|---|
+| Writes, and as many reads | 3 | 2 |
+| Packets, with TCP's acknowledgments | 6 | 4 |
+| Timers in the client | 1 to 2 | 1 to 2 |
+
+An idle client had 4.5 timers per second and now has 2.5. It gets one frame every 2 s, and probes its standby every 30 s on average. Keep-alive packets were 4% of all packets, and now start after 60 s.
+The pollers wake once per millisecond, whatever the rate. With 66,000 envelopes per second and [19 us per message](client-sockets.md#the-floor) on loopback, the kernel's floor is 2.5 cores, half of it
+in the gateways. Three gateways measured 23,000 reads and as many writes per second each. On one machine, system calls are 21% of all CPU time, and no function exceeds 3%.
+
+## The loops
+
+| Slowness caused | Now |
+|---|---|
+| Four probes per second from each waiting client, three times the rate of envelopes | One probe is outstanding at a time, and all timeouts double when one expires needlessly |
+| A new handshake after 1.5 s of silence | The primary stays open until another link has answered |
+| A swap for half of the clients after a common pause, since either link answers first | A late reply counts for nothing, and restarts the primary's timeout |
+| After a failover, an immediate dial for a new standby by each overdue client | It keeps its random delay |
+| Key exchanges for clients that had left, ahead of the established connections | They are skipped, and accepts and dials yield to a backlog |
+| Lost packets, and 200 ms or more for each | Writes beyond a burst of 512 are paced, and a connection's waiting frames leave together |
+| A scan of the same recent batches for each group of resuming streams | The gateway reads each batch once |
+| A copy of every chunk older than 400 ms, to seven matchers, behind the originals | The timer restarts whenever a cut includes an earlier chunk. Not measured by itself |
+
+Standbys also filled the gateways. A full gateway now closes the oldest one, whose client waits 5 to 10 minutes. Opening standbys only on demand was rejected by argument: a pause of the host would start 40,000 handshakes.
+
+## What each step gained
+
+| Run | Change | p99, ms | Failed |
+|---|---|---|---|
+| One machine, 22 cores, nearly all busy | None | 21,955 | 54% |
+| | The first three rows above, and acknowledgments that accompany their outcomes | 581 | 0 |
+| Three gateways | The same, with eviction | 420, 417 | 0 |
+| | No `NextCut` in such acknowledgments; oldest orders first; idle streams skipped | 406 | 0 |
+| | Paced at 32,000, or 64,000 writes per second | 362, 343 | 0 |
+| | 2,000 connections, for comparison | 315 | 0 |
+| Other machines | Paced at 40,000, or 64,000. Only the latter lost packets, so 48,000 was chosen | 364, 370 | 0 |
+| One of six gateways killed | Before, and after the standby's delay, the SDK's pacing and the batch cache | 2,994, 439 | 0.005%, 0 |
+| Six gateways, trader reveals | 0.2.0, and this design | 517, 474 | 0.54%, 0.51% |
+
+Pacing costs little at p99, because the frames that wait belong to the orders that arrived last. It raises the median of reads from 13 to about 25 ms.
+
+## Wrong guesses
+
+- Waiting acknowledgments and pacing had both been tried and dropped. The first needed a longer wait than 40 ms, and the second needed the order of delivery.
+- A waiting acknowledgment carried a `NextCut` that was 80 ms old, so 7% of the operations were held past a cut.
+- Pacing only settlements was not enough: after a pause, probe replies and acknowledgments overflowed the queue as well. Pacing everything was too much, since
+  with trader reveals the wait counted against the trader's window. Those acknowledgments are exempt.
+- An envelope with a bad signature waits 5 s for its expiry. Counted as pending work, it raised its client's timeouts to 1.5 s, and the slowest operation of a failover to 3.7 s.
+- Prefetching the next connection and its TLS state gained nothing in the echo benchmark, and was removed.
