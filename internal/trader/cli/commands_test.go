@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -67,20 +68,38 @@ func TestCommands(t *testing.T) {
 	t.Run("invalid input", func(t *testing.T) { checkInvalidInput(root.switchTrader(t, 3)) })
 	t.Run("keys and accounts", func(t *testing.T) { checkKeysAndAccounts(root.switchTrader(t, 4)) })
 	t.Run("administration", func(t *testing.T) { checkAdministration(t, root.switchTrader(t, 0), root.switchTrader(t, 8)) })
-	t.Run("retried transfer", func(t *testing.T) { checkRetriedTransfer(t, started, root.switchTrader(t, 3), root.switchTrader(t, 4)) })
-	t.Run("unknown status", func(t *testing.T) { checkResolution(t, started, root.switchTrader(t, 7)) })
+	t.Run("retried transfer", func(t *testing.T) { checkRetriedTransfer(started, root.switchTrader(t, 3), root.switchTrader(t, 4)) })
+	t.Run("unknown status", func(t *testing.T) { checkResolution(started, root.switchTrader(t, 7)) })
 }
 
-func checkRetriedTransfer(t *testing.T, started *cluster.Cluster, sender, recipient *shell) {
-	const transfer = "asset transfer USD 3 --from 6 --to 8 --id 12 --reference =1+1"
+// abandonCommand lets a command time out while three matchers are paused, and returns the handle in its error.
+// On a busy machine the timeout can pass before anything is sent, so it then doubles.
+func (s *shell) abandonCommand(started *cluster.Cluster, line string) string {
 	matchers := started.NodeIDs(node.RoleMatcher)[:3]
-	for _, id := range matchers {
-		require.NoError(t, started.Pause(id))
+	for timeout := time.Second; ; timeout *= 2 {
+		for _, id := range matchers {
+			require.NoError(s.t, started.Pause(id))
+		}
+		command := exec.CommandContext(s.t.Context(), s.Executable, strings.Fields(fmt.Sprint(line, " --timeout ", timeout))...)
+		command.Dir, command.Env = s.Directory, s.Environment
+		output, err := command.CombinedOutput()
+		for _, id := range matchers {
+			require.NoError(s.t, started.Resume(id))
+		}
+		require.Error(s.t, err)
+		if _, handle, hasHandle := strings.Cut(strings.TrimSpace(string(output)), "kiwara resolve "); hasHandle {
+			require.Contains(s.t, string(output), "unknown")
+			return handle
+		}
+		require.NotContains(s.t, string(output), "unknown")
+		require.Less(s.t, timeout, 8*time.Second, "%s", output)
+		s.expectOutput("order dead-man-switch 0", `ok`) // Settlement has resumed.
 	}
-	sender.expectFailure(transfer+" --timeout 1s", "unknown")
-	for _, id := range matchers {
-		require.NoError(t, started.Resume(id))
-	}
+}
+
+func checkRetriedTransfer(started *cluster.Cluster, sender, recipient *shell) {
+	const transfer = "asset transfer USD 3 --from 6 --to 8 --id 12 --reference =1+1"
+	sender.abandonCommand(started, transfer)
 	sender.expectOutput(transfer, `transfer (ok|already_applied) \d+$`)
 	sender.expectOutput(transfer, `transfer already_applied \d+$`)
 	sender.expectFailure("asset redeem USD 3 --id 12", "movement_id_conflict")
@@ -90,20 +109,8 @@ func checkRetriedTransfer(t *testing.T, started *cluster.Cluster, sender, recipi
 	recipient.expectOutput("statement", `,transfer,USD,,,12,3.00,6,'=1\+1 `)
 }
 
-func checkResolution(t *testing.T, started *cluster.Cluster, sender *shell) {
-	matchers := started.NodeIDs(node.RoleMatcher)[:3]
-	for _, id := range matchers {
-		require.NoError(t, started.Pause(id))
-	}
-	command := exec.CommandContext(t.Context(), sender.Executable, strings.Fields("asset transfer USD 1 --to 2 --timeout 1s")...)
-	command.Dir, command.Env = sender.Directory, sender.Environment
-	output, err := command.CombinedOutput()
-	require.Error(t, err)
-	_, handle, hasHandle := strings.Cut(strings.TrimSpace(string(output)), "kiwara resolve ")
-	require.True(t, hasHandle, "%s", output)
-	for _, id := range matchers {
-		require.NoError(t, started.Resume(id))
-	}
+func checkResolution(started *cluster.Cluster, sender *shell) {
+	handle := sender.abandonCommand(started, "asset transfer USD 1 --to 2")
 	sender.expectOutput("resolve "+handle, `^STATE RESULT BATCH rejected unrevealed \d+$`)
 	sender.expectFailure("resolve "+handle[:40], "handle")
 }
