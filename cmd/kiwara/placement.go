@@ -7,8 +7,8 @@ import (
 
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/node/config"
-	"kiwara.example/kiwara/internal/platform/jsonfile"
 	"kiwara.example/kiwara/internal/operator/rebalance"
+	"kiwara.example/kiwara/internal/platform/jsonfile"
 	"kiwara.example/kiwara/internal/protocol"
 )
 
