@@ -20,7 +20,7 @@ const (
 	Paused
 	// Probable is unlikely to get further bodies.
 	Probable
-	// Corrected has other excused envelopes than were predicted.
+	// Corrected has the observed excuses in place of the predicted ones.
 	Corrected
 	// Final is the same on every correct matcher.
 	Final

@@ -1,6 +1,7 @@
 package reveal
 
 import (
+	"math/bits"
 	"slices"
 
 	"kiwara.example/kiwara/internal/matcher/verdict"
@@ -16,15 +17,28 @@ type excusePrediction struct {
 	predicted gatewaySet
 	// unattested applies after it. It holds the gateways that carried envelopes and have attested no miss.
 	unattested gatewaySet
+	// isUnreliable postpones the result until the excuses are known. They vary when the gateways lack CPU
+	// time, and a wasted result on the same machines would cause more of them.
+	isUnreliable bool
 }
 
 // excusePredictor expects excuses of the gateways that had some in both of the last two batches.
-type excusePredictor struct{ latest, previous gatewaySet }
+type excusePredictor struct {
+	latest, previous gatewaySet
+	// changes has a bit for each recent batch, which is set if its gateways differ from those of the one before.
+	changes uint16
+}
+
+// maxReliableChanges allows for one isolated batch with excuses.
+const maxReliableChanges = 2
 
 func (p *excusePredictor) recordExcuses(counts MissCounts) {
 	p.previous, p.latest = p.latest, gatewaySet{}
 	for gateway := range counts {
 		p.latest[gateway.Index] = true
+	}
+	if p.changes <<= 1; p.latest != p.previous {
+		p.changes |= 1
 	}
 }
 
@@ -32,6 +46,7 @@ func (p *excusePredictor) predictExcuses(cut *verdict.Cut) (prediction excusePre
 	for _, chunk := range cut.Chunks {
 		prediction.predicted[chunk.Gateway], prediction.unattested[chunk.Gateway] = p.latest[chunk.Gateway] && p.previous[chunk.Gateway], true
 	}
+	prediction.isUnreliable = bits.OnesCount16(p.changes) > maxReliableChanges
 	return prediction
 }
 

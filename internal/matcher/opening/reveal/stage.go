@@ -52,10 +52,10 @@ type openBatch struct {
 	openings batchOpenings
 	queue    node.Queue
 	// observerCount is the number of queued observations, which the final input must not overlap.
-	observerCount int
-	speculation   speculationSchedule
-	excuses       excusePrediction
-	windowEndsAt  time.Duration
+	observerCount  int
+	speculation    speculationSchedule
+	excuses        excusePrediction
+	excusesKnownAt time.Duration
 	// excusedCounts is set with the final input.
 	excusedCounts MissCounts
 }
@@ -109,10 +109,13 @@ func (*Stage) PrepareBatch(*verdict.Cut) {}
 // OpenBatch implements opening.Stage.
 func (s *Stage) OpenBatch(cut *verdict.Cut) {
 	number := cut.Header.Batch
-	s.batches[number] = &openBatch{
+	batch := &openBatch{
 		openings: batchOpenings{cut: cut}, queue: s.environment.NewQueue(),
 		speculation: newSpeculationSchedule(s.environment.Now(), s.network.ParametersAt(number).RevealWindow(), s.earlyResults >= 0),
-		excuses:     s.predictor.predictExcuses(cut), windowEndsAt: never,
+		excuses:     s.predictor.predictExcuses(cut), excusesKnownAt: never,
+	}
+	if s.batches[number] = batch; batch.excuses.isUnreliable {
+		batch.speculation.reachedAt[opening.Paused], batch.speculation.reachedAt[opening.Probable] = never, never
 	}
 	s.observeReveals(number, s.chunks.LoadReveals(number)...)
 }
@@ -122,7 +125,7 @@ func (s *Stage) HandleAcknowledged(header *protocol.CutHeader) {
 	if endsAt := s.windows.openWindow(header, s.finalizedTimeMS, s.environment.Now()); header.Epoch == 0 {
 		s.reporter.ScheduleReport(sequencer.CloseOf(header.Batch), endsAt)
 		if batch := s.batches[header.Batch]; batch != nil && s.network.RulesAt(header.Batch) >= protocol.Rules2 {
-			batch.windowEndsAt = endsAt
+			batch.excusesKnownAt = endsAt
 		}
 	}
 }
@@ -159,7 +162,9 @@ func (b *openBatch) recordChunk(now time.Duration, chunk *verdict.CheckedChunk, 
 		b.speculation.recordReveals(now, isFullyRevealed)
 	}
 	if len(chunk.Reveals[len(chunk.Reveals)-1].Body) == 0 {
-		b.excuses.unattested[chunk.Gateway] = false
+		if b.excuses.unattested[chunk.Gateway] = false; b.excuses.unattested == (gatewaySet{}) {
+			b.excusesKnownAt = min(b.excusesKnownAt, now)
+		}
 	}
 }
 
@@ -191,8 +196,8 @@ func (s *Stage) TakeInput(number uint64) *opening.Input {
 
 // takeProvisionalInput starts or schedules a round of speculation.
 func (s *Stage) takeProvisionalInput(batch *openBatch) *opening.Input {
-	if batch.speculation.reachedAt[opening.Corrected] = never; batch.excuses.unattested != batch.excuses.predicted {
-		batch.speculation.reachedAt[opening.Corrected] = batch.windowEndsAt
+	if batch.speculation.reachedAt[opening.Corrected] = never; batch.excuses.isUnreliable || batch.excuses.unattested != batch.excuses.predicted {
+		batch.speculation.reachedAt[opening.Corrected] = batch.excusesKnownAt
 	}
 	dueAt, exists := batch.speculation.getNextRound()
 	if !exists {
