@@ -63,7 +63,7 @@ type group struct {
 	history *history.Store
 	// state is used only in stateQueue.
 	state      *state.State
-	stateQueue node.Queue
+	stateQueue *commit.LazyQueue
 	// fileQueue does every write but the appends to the log.
 	fileQueue node.Queue
 
@@ -93,7 +93,7 @@ func openGroup(config groupConfig) (*group, error) {
 	if err != nil {
 		return nil, err
 	}
-	g := &group{groupConfig: config, history: store, stateQueue: config.environment.NewQueue(), fileQueue: config.environment.NewQueue()}
+	g := &group{groupConfig: config, history: store, stateQueue: commit.NewLazyQueue(config.environment), fileQueue: config.environment.NewQueue()}
 	if err := g.createComponents(); err != nil {
 		return nil, errors.Join(err, store.Close())
 	}
@@ -125,7 +125,7 @@ func (g *group) createComponents() (err error) {
 	}
 	g.assembler = assembly.New(g.environment, g.network, g.peers, g.stateConfig.Shards, g.history.LastBatch())
 	g.pipeline = commit.NewPipeline(g.environment, commit.Config{
-		Network: g.network, History: g.history, State: g.state, StateQueue: g.stateQueue,
+		Network: g.network, History: g.history, State: g.state, StateQueue: g.stateQueue, GetApplyDelay: g.getApplyDelay,
 		ListSubscriptions: g.listSubscriptions, OnDurable: g.onDurable, OnApplied: g.handleApplied,
 		OnApplyQueued: func(batch uint64) { g.snapshots.CaptureIfDue(batch, g.state, g.stateQueue) },
 	})
@@ -174,6 +174,16 @@ func (g *group) advancePipeline() {
 	if g.assembler.AdvanceWindow(g.pipeline.AppliedBatch()); g.assembler.TakeDeclinedPush() {
 		g.onPushDeclined()
 	}
+}
+
+// getApplyDelay spreads the nodes' work on the latest batch over the interval. On a shared host it would
+// otherwise compete with the slower nodes' commits and with the publication.
+func (g *group) getApplyDelay(batch uint64) time.Duration {
+	const stepCount, minSteps, maxSteps = 16, 2, 9
+	if batch < g.peers.CertifiedBatch() {
+		return 0
+	}
+	return g.peers.BatchInterval() * time.Duration(minSteps+g.peers.Index()%(maxSteps-minSteps+1)) / stepCount
 }
 
 func (g *group) handleApplied() {

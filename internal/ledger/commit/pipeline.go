@@ -4,7 +4,7 @@
 //  2. Commit (commit queue, pool): append and sync one record. Meanwhile validate
 //     the postings, and push each subscribed gateway its excerpt.
 //  3. Announce (event loop): call OnDurable.
-//  4. Apply (state queue): update the versioned state and the history index.
+//  4. Apply (state queue): at the next read or after a delay, update the versioned state and the history index.
 package commit
 
 import (
@@ -27,7 +27,9 @@ type Config struct {
 	History *history.Store
 	// State is used only in StateQueue.
 	State      *state.State
-	StateQueue node.Queue
+	StateQueue *LazyQueue
+	// GetApplyDelay returns how long batch may stay unapplied while nothing reads the state.
+	GetApplyDelay func(batch uint64) time.Duration
 	// ListSubscriptions returns an immutable map, by gateway, of who receives the excerpt of batch.
 	ListSubscriptions func(batch uint64) map[int]*ledgerrpc.Subscription
 	// OnDurable is called when DurableBatch has risen, and OnApplied when AppliedBatch has.
@@ -140,16 +142,18 @@ func (p *Pipeline) writeEntries(entries []*ledgerrpc.Entry, done func()) {
 func (p *Pipeline) finishCommit(entries []*ledgerrpc.Entry) {
 	p.durableBatch, p.isCommitting = entries[len(entries)-1].Batch(), false
 	p.config.OnDurable()
-	for _, entry := range entries {
-		p.applyEntry(entry)
-		p.config.OnApplyQueued(entry.Batch())
-	}
+	p.config.StateQueue.holdWork(p.config.GetApplyDelay(p.durableBatch), func() {
+		for _, entry := range entries {
+			p.applyEntry(entry)
+			p.config.OnApplyQueued(entry.Batch())
+		}
+	})
 	p.StartCommit()
 }
 
 func (p *Pipeline) applyEntry(entry *ledgerrpc.Entry) {
 	var err error
-	startedAt := p.environment.Now()
+	queuedAt := p.environment.Now()
 	p.config.StateQueue.Run(func() {
 		p.config.History.IndexEntry(entry)
 		err = p.config.State.Apply(entry)
@@ -159,7 +163,7 @@ func (p *Pipeline) applyEntry(entry *ledgerrpc.Entry) {
 			return
 		}
 		p.appliedBatch = entry.Batch()
-		node.ObserveSince(p.environment, "ledger_apply", startedAt)
+		node.ObserveSince(p.environment, "ledger_apply", max(queuedAt, p.config.StateQueue.releasedAt))
 		p.environment.Metrics().AddCounter("ledger_slice_bytes", uint64(entry.DataBytes()))
 		p.config.OnApplied()
 	})

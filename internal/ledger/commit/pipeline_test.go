@@ -25,7 +25,8 @@ func TestBatchesAreAnnouncedTogetherOnlyAfterTheirSyncAndThenApplied(t *testing.
 	var pipeline *Pipeline
 	var events []string
 	pipeline = NewPipeline(environment, Config{
-		Network: generator.Network, History: store, State: current, StateQueue: environment.NewQueue(),
+		Network: generator.Network, History: store, State: current, StateQueue: NewLazyQueue(environment),
+		GetApplyDelay:     func(uint64) time.Duration { return time.Millisecond },
 		ListSubscriptions: func(uint64) map[int]*ledgerrpc.Subscription { return nil }, OnApplyQueued: func(uint64) {},
 		OnDurable: func() { events = append(events, fmt.Sprint("durable ", pipeline.DurableBatch())) },
 		OnApplied: func() { events = append(events, fmt.Sprint("applied ", current.Batch())) },
@@ -43,4 +44,18 @@ func TestBatchesAreAnnouncedTogetherOnlyAfterTheirSyncAndThenApplied(t *testing.
 	disk.SetCapacity(1 << 30)
 	require.True(t, cluster.RunUntil(time.Second, pipeline.IsIdle))
 	require.Equal(t, []string{"durable 2", "applied 1", "applied 2"}, events)
+}
+
+func TestHeldWorkRunsBeforeLaterWorkOrAfterItsDelay(t *testing.T) {
+	cluster, environment := ledgertest.NewEnvironment(t)
+	queue, events := NewLazyQueue(environment), ""
+	queue.holdWork(time.Second, func() { queue.Run(func() { events += "a" }, nil) })
+	cluster.RunFor(time.Second / 2)
+	require.Empty(t, events)
+	queue.Run(func() { events += "b" }, nil)
+	queue.holdWork(time.Second, func() { queue.Run(func() { events += "c" }, nil) })
+	cluster.RunFor(time.Second * 3 / 4)
+	require.Equal(t, "ab", events)
+	cluster.RunFor(time.Second)
+	require.Equal(t, "abc", events)
 }
