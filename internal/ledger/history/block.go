@@ -3,11 +3,11 @@ package history
 import (
 	"encoding/binary"
 	"fmt"
-	"maps"
 	"math"
-	"slices"
 	"sort"
 
+	"kiwara.example/kiwara/internal/platform/idtable"
+	"kiwara.example/kiwara/internal/platform/memory"
 	"kiwara.example/kiwara/internal/platform/storage"
 	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
@@ -55,19 +55,20 @@ type indexBlock interface {
 
 // openBlock is an indexBlock that is not yet in a file.
 type openBlock struct {
-	positions [blockBatches]storage.Position
-	traders   map[protocol.TraderID]*rowBuilder
-	reader    protocol.RecordReader
+	positions   [blockBatches]storage.Position
+	traders     idtable.Table[protocol.TraderID, rowBuilder]
+	traderCount int
+	reader      protocol.RecordReader
 }
 
-func newOpenBlock() *openBlock { return &openBlock{traders: map[protocol.TraderID]*rowBuilder{}} }
+func newOpenBlock() *openBlock { return &openBlock{} }
 
 func (b *openBlock) getPosition(offset int) storage.Position { return b.positions[offset] }
 
 func (b *openBlock) indexesOpenings() bool { return true }
 
 func (b *openBlock) getRow(trader protocol.TraderID) (row traderRow) {
-	if builder := b.traders[trader]; builder != nil {
+	if builder := b.traders.Get(trader); builder != nil {
 		row = builder.traderRow
 	}
 	if len(row.ranges) == 1 {
@@ -77,20 +78,39 @@ func (b *openBlock) getRow(trader protocol.TraderID) (row traderRow) {
 }
 
 func (b *openBlock) addTraders(entry *ledgerrpc.Entry, offset int) {
+	// The cache misses of a group's rows overlap.
+	group := make([]protocol.Section, 0, 16)
+	addGroup := func() {
+		for i := range group {
+			if row := b.traders.Get(protocol.TraderID(group[i].ID)); len(row.ranges) > 0 {
+				memory.PrefetchValue(&row.ranges[len(row.ranges)-1])
+			}
+		}
+		for i := range group {
+			b.addSection(&group[i], offset)
+		}
+		group = group[:0]
+	}
 	for _, slice := range entry.Slices {
 		for sections := protocol.NewSliceReader(slice.Data); sections.Next(); {
-			if sections.Kind.IsTraderHistory() {
-				b.addSection(&sections.Section, offset)
+			if !sections.Kind.IsTraderHistory() {
+				continue
+			}
+			memory.PrefetchValue(b.getRowBuilder(protocol.TraderID(sections.ID)))
+			if group = append(group, sections.Section); len(group) == cap(group) {
+				addGroup()
 			}
 		}
 	}
+	addGroup()
 }
 
 func (b *openBlock) getRowBuilder(trader protocol.TraderID) *rowBuilder {
-	row := b.traders[trader]
+	row := b.traders.Get(trader)
 	if row == nil {
 		row = &rowBuilder{traderRow: traderRow{all: emptyOrderRange}, rangeBits: minOrderRangeBits}
-		b.traders[trader] = row
+		b.traders.Set(trader, row)
+		b.traderCount++
 	}
 	return row
 }
@@ -108,11 +128,11 @@ func (r *orderRange) appendRow(buffer []byte, trader protocol.TraderID) []byte {
 }
 
 func (b *openBlock) encode() storedBlock {
-	buffer := append(make([]byte, 0, traderRowsOffset+len(b.traders)*traderRowBytes[blockVersion]), blockVersion)
+	buffer := append(make([]byte, 0, traderRowsOffset+b.traderCount*traderRowBytes[blockVersion]), blockVersion)
 	for _, position := range b.positions {
 		buffer = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(buffer, position.Segment), uint64(position.Offset))
 	}
-	for _, trader := range slices.Sorted(maps.Keys(b.traders)) {
+	for trader := range b.traders.All() {
 		row := b.getRow(trader)
 		if buffer = row.all.appendRow(buffer, trader); row.hasParts {
 			buffer = emptyOrderRange.appendRow(buffer, trader)

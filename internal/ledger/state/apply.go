@@ -50,10 +50,10 @@ func (s *State) applyRegistryRecord(undo *undoLog, shard int, id uint32, record 
 }
 
 func (s *State) getOrders(trader protocol.TraderID) *orderSet {
-	orders := s.orders[trader]
+	orders := s.orders.Get(trader)
 	if orders == nil {
 		orders = newOrderSet(s.hashSeed)
-		s.orders[trader] = orders
+		s.orders.Set(trader, orders)
 	}
 	return orders
 }

@@ -12,6 +12,7 @@ import (
 	"maps"
 	"slices"
 
+	"kiwara.example/kiwara/internal/platform/idtable"
 	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
 	"kiwara.example/kiwara/internal/protocol/shardstate"
@@ -48,7 +49,7 @@ type State struct {
 	// A batch copies a Trader's lists before changing them: undo logs and replies share them.
 	traders  map[protocol.TraderID]ledgerrpc.Trader
 	listings map[protocol.InstrumentID]*listing
-	orders   map[protocol.TraderID]*orderSet
+	orders   idtable.Table[protocol.TraderID, orderSet]
 	// undoLogs holds the logs of the last batches, oldest first.
 	undoLogs []*undoLog
 	// spareHoldings is the unused part of the last block of allocateHoldings.
@@ -88,7 +89,6 @@ func newEmptyState(config Config) *State {
 		accounts:        make([][]account, parameters.ShardCount),
 		traders:         map[protocol.TraderID]ledgerrpc.Trader{},
 		listings:        map[protocol.InstrumentID]*listing{},
-		orders:          map[protocol.TraderID]*orderSet{},
 	}
 	for _, shard := range shards {
 		state.accounts[shard] = []account{}
@@ -162,7 +162,11 @@ func (s *State) KeepShards(shards []int) {
 func (s *State) removeShard(shard int) {
 	s.shards, s.accounts[shard] = slices.DeleteFunc(slices.Clone(s.shards), func(other int) bool { return other == shard }), nil
 	maps.DeleteFunc(s.traders, func(id protocol.TraderID, _ ledgerrpc.Trader) bool { return !s.isHosted(uint64(id)) })
-	maps.DeleteFunc(s.orders, func(id protocol.TraderID, _ *orderSet) bool { return !s.isHosted(uint64(id)) })
+	for id := range s.orders.All() {
+		if !s.isHosted(uint64(id)) {
+			s.orders.Set(id, nil)
+		}
+	}
 	maps.DeleteFunc(s.listings, func(id protocol.InstrumentID, _ *listing) bool { return !s.isHosted(uint64(id)) })
 }
 
