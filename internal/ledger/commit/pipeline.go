@@ -142,7 +142,12 @@ func (p *Pipeline) writeEntries(entries []*ledgerrpc.Entry, done func()) {
 func (p *Pipeline) finishCommit(entries []*ledgerrpc.Entry) {
 	p.durableBatch, p.isCommitting = entries[len(entries)-1].Batch(), false
 	p.config.OnDurable()
-	p.config.StateQueue.holdWork(p.config.GetApplyDelay(p.durableBatch), func() {
+	var applyDelay time.Duration
+	// Applying a small batch costs less than the timer's wake-up.
+	if entries[0].DataBytes() > maxInlineValidationBytes {
+		applyDelay = p.config.GetApplyDelay(p.durableBatch)
+	}
+	p.config.StateQueue.holdWork(applyDelay, func() {
 		for _, entry := range entries {
 			p.applyEntry(entry)
 			p.config.OnApplyQueued(entry.Batch())
