@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io/fs"
 	"slices"
+	"sync"
 
 	"kiwara.example/kiwara/internal/matcher/store"
 	"kiwara.example/kiwara/internal/platform/storage"
@@ -26,13 +27,17 @@ type StoredState struct {
 // snapshot, or else the genesis. It only reads files, and may run on any goroutine.
 func ReadStoredState(genesis *protocol.Genesis, network *protocol.Network, files *store.Snapshots, hashSeed uint64) (*StoredState, error) {
 	stored := &StoredState{}
+	var checkpoint []byte
+	var checkpointErr error
+	var reading sync.WaitGroup
+	reading.Go(func() { checkpoint, checkpointErr = files.ReadCheckpoint() })
 	content, err := stored.readNewestStable(network, files)
-	if err != nil {
+	if reading.Wait(); err != nil {
 		return nil, err
 	}
-	if checkpoint, err := files.ReadCheckpoint(); err != nil && !isUnreadable(err) {
-		return nil, err
-	} else if err == nil && readPosition(codec.NewDecoder(checkpoint)).State.CutBatch > stored.stable.batch {
+	if checkpointErr != nil && !isUnreadable(checkpointErr) {
+		return nil, checkpointErr
+	} else if checkpointErr == nil && readPosition(codec.NewDecoder(checkpoint)).State.CutBatch > stored.stable.batch {
 		if stored.State, err = Restore(genesis, network, checkpoint, hashSeed); err == nil {
 			stored.IsCheckpoint = true
 			return stored, nil
