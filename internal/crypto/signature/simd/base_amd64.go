@@ -91,7 +91,6 @@ func (m *baseMultiplier) encodeSums(encodings [][32]byte) {
 // multiplyLanes sets each lane of m.sum to the product for its digits of scalar.
 func (m *baseMultiplier) multiplyLanes(scalar *Scalar) {
 	biased := addBias(scalar, tableBias)
-	m.sum.setIdentity()
 	for position, table := range getSigningTables() {
 		var magnitudes [maxLanes]uint64
 		var negativeMask uint64
@@ -101,7 +100,11 @@ func (m *baseMultiplier) multiplyLanes(scalar *Scalar) {
 		}
 		selectLanes(&m.addend.affinePoint, &table[0], &magnitudes)
 		negateLanes(&m.addend.affinePoint, uint8(negativeMask))
-		m.sum.addAffine(&m.addend.affinePoint)
+		if position == 0 {
+			m.sum.setAffine(&m.addend.affinePoint)
+		} else {
+			m.sum.addAffine(&m.addend.affinePoint)
+		}
 	}
 }
 

@@ -31,6 +31,15 @@ var (
 
 func (p *point) setIdentity() { p.x, p.y, p.z, p.t = *zero, *one, *one, *zero }
 
+func (p *point) setAffine(q *affinePoint) {
+	subtract(&p.x, &q.yPlusX, &q.yMinusX)
+	add(&p.y, &q.yPlusX, &q.yMinusX)
+	normalize(&p.x)
+	normalize(&p.y)
+	p.z = *one
+	multiply(&p.t, &p.x, &p.y)
+}
+
 // toAffine takes scale = 1 / 2z.
 func (p *point) toAffine(out *affinePoint, scale *element) {
 	multiply(&p.a, &p.x, scale)
