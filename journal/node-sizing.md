@@ -28,5 +28,4 @@ On the shared Zen 5 with `GODEBUG=cpu.avx512f=off`, the matchers used 6.2 to 6.8
 - **The SHA-256 assembly and the reserved heap stay.**
 - **Signing in assembly stays.** It saves 0.7 to 1 core in the generators. An ordinary trader gains 3 us per order, but a market maker that signs 100,000 orders a second gains a core.
 - **The shared timers stay,** for 0.4 cores. They help only a process with many clients.
-- **Huge pages, the thread limits and the spare threads are not proved to pay.** Huge pages gained on one machine of two. The other two were added for reveal bursts
-  and for separate machines, and were not switched off there in a comparable run, so they were left.
+- **Huge pages, the thread limits and the spare threads** were not proved to pay by these runs. [latency.md](latency.md#threads-and-pages) has later ones, so they were left.

@@ -73,6 +73,8 @@ On a busy host the last workload collapsed: 31% failed, and p99 was 14 s.
 
 ## Trader reveals against 6e720e5
 
+[latency.md](latency.md) has the causes, which these runs did not find.
+
 `peak` at 250,000/s for 7 to 12 s on the shared Zen 5, at b92df82. The load average was 29 to 89, and affected the latency more than any change did.
 
 In the quietest pair, p50 and p99 were 286 and 386 ms at 6e720e5, and 289 and 389 ms now. Matchers (5.3 cores) and gateways (2.0) were equal, and the ledger used 1.3 cores instead of 1.0.
