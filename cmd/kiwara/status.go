@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"fmt"
 	"io/fs"
 	"os"
@@ -15,6 +16,7 @@ import (
 	"kiwara.example/kiwara/internal/node/admin"
 	"kiwara.example/kiwara/internal/node/config"
 	"kiwara.example/kiwara/internal/operator/setup"
+	"kiwara.example/kiwara/internal/platform/objectstore"
 )
 
 type statusCommand struct {
@@ -130,15 +132,25 @@ func (c *statusCommand) printReports(reports []*statusReport) error {
 			fmt.Fprintf(table, "-\t-\t-\t-\t-\t-\t%s is unreachable: %s\n", report.Target, report.Error)
 			continue
 		}
-		state := "ready"
-		if !report.Ready {
-			state = "not ready: " + report.Reason
-		}
-		if report.UpgradeRequired != "" {
-			state += "; " + escapeText(report.UpgradeRequired)
-		}
 		fmt.Fprintf(table, "%s\t%s\t%.8s\t%d\t%d/%d\t%s\t%s\n", report.Node, report.Name, report.Network, report.Batch,
-			report.PeerCount-len(report.DisconnectedPeers), report.PeerCount, time.Duration(report.UptimeSeconds)*time.Second, state)
+			report.PeerCount-len(report.DisconnectedPeers), report.PeerCount, time.Duration(report.UptimeSeconds)*time.Second, describeState(report.Status))
 	}
 	return table.Flush()
+}
+
+func describeState(status *admin.Status) string {
+	state := "ready"
+	if !status.Ready {
+		state = "not ready: " + status.Reason
+	}
+	if status.UpgradeRequired != "" {
+		state += "; " + escapeText(status.UpgradeRequired)
+	}
+	var details struct {
+		Archive objectstore.Status `json:"archive"`
+	}
+	if json.Unmarshal(status.Details, &details) == nil && details.Archive.Error != "" {
+		state += "; archiving fails: " + escapeText(details.Archive.Error)
+	}
+	return state
 }

@@ -64,7 +64,7 @@ func (a *Archive) SelectRange(from, to Bound) (Range, error) {
 	results := a.newResultReader()
 	lastBatch, err := results.FindLastBatch()
 	if err != nil || lastBatch == 0 {
-		return Range{}, cmp.Or(err, fmt.Errorf("the archive has no batch of network %s yet", a.Network.ID))
+		return Range{}, cmp.Or(err, fmt.Errorf("the archive has no batch yet; expected a store with the results of every shard under %s/results", a.Network.ID))
 	}
 	// The search relies on batch times that never decrease.
 	var selected Range

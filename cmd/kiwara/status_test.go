@@ -1,0 +1,23 @@
+package main
+
+import (
+	"encoding/json"
+	"errors"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"kiwara.example/kiwara/internal/ledger"
+	"kiwara.example/kiwara/internal/matcher"
+	"kiwara.example/kiwara/internal/node/admin"
+	"kiwara.example/kiwara/internal/platform/objectstore"
+)
+
+func TestStateOfAReadyNodeNamesItsFailingStore(t *testing.T) {
+	failing := objectstore.NewStatus(0, errors.New("connection refused"))
+	for _, details := range []any{ledger.Details{Archive: failing}, matcher.Details{Archive: failing}} {
+		encoded, err := json.Marshal(details)
+		require.NoError(t, err)
+		require.Equal(t, "ready; archiving fails: connection refused", describeState(&admin.Status{Ready: true, Details: encoded}))
+	}
+}
