@@ -55,6 +55,30 @@ So the speedup over one core is 3.9 to 5.0, and on four cores, where the hot tra
 posting 2.2, the slices 2.3 and the commit 2.3. No line of the profile exceeds 3%. The hottest instrument's auction takes 3.8 ms, and is the next serial limit.
 At 50,000 operations the section trees take 9% of the CPU time, which may be much of that slowdown.
 
+## Second pass
+
+Recorded batches of 200,000 operations were replayed with cold caches. The variants ran at the same time on one core, and CPU time was compared, which is repeatable to about 2%. All gave the same state digest.
+
+| Change | Before, ms | After, ms |
+|---|---|---|
+| Self-trade checks read a bound in a position table, and the heaps are joined only when an order crosses it | 125.3 | 113.9 |
+| Messages are written in place | 113.9 | 109.0 |
+| Buffers belong to workers and to weight ranks. Kept for floods, whose task changed between batches | 109.0 | 112.2 |
+| A radix sort of executions; only removed book entries are prefetched | 112.2 | 105.8 |
+| One phase fewer, and a checksum instead of sums per asset. These remove about 0.8 ms of serial time | 102.0 | 101.9 |
+| Positions are prefetched | 101.9 | 99.0 |
+| Busy books keep their empty levels, and executed entries are prefetched. With the rows above, the hottest auction went from 3.7 to 2.7 ms | 99.0 | 99.2 |
+
+Profiles by instruction found what those by line had hidden. Generic code zeroes a struct through a temporary, and that load failed store forwarding. A restored matcher had a separate copy of equal settings for each instrument, which cost 5%.
+
+| No gain | Before, ms | After, ms |
+|---|---|---|
+| `PREFETCHW` for state and output buffers, eight cores | 21.7, 21.2 | 23.1, 21.9 |
+| Less prefetching of whole books, more of streams, or groups twice as large; 50,000 operations on one busy core | 47.3 | 46.9 to 47.1 |
+| A branch-free varint encoder for a snapshot's balances | 63 | 83 |
+
+Eight cores still need 1.4 times the CPU time of one in every phase, although a hash benchmark scales 7.7 times on them. The guess that stores wait for other cores' copies was not confirmed.
+
 ## Snapshots
 
 Copying every trader paused clearing for 38 ms at the reference size. A snapshot now copies a trader when a background task or a later batch first needs it. With 400,000 traders and

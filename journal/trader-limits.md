@@ -54,6 +54,24 @@ only the matchers know the quota; a gateway now limits a trader after an `over_q
 
 Successful orders are still not throttled. A free allowance that is safe for a large market maker, such as 32,768 unfilled orders in a batch, would still permit hundreds of GB a day. That needs a fee for orders.
 
+## Growth of open orders
+
+Three `mass-cancel` clients still delayed everyone. The cause was new memory, which this VM faults in at about 200 MB/s. Each row is one run with escrow at 250,000/s on 22 cores of a shared Zen 5,
+where the phase before the fault had a p99 of 306 to 435 ms. The rows from the third on are cumulative.
+
+| Change | Orders per client | Others' p99, ms | p99 of clearing, commit | Matcher RSS, from 1,795 MiB |
+|---|---|---|---|---|
+| None; a fault of 8 s | 750,000 | 1,135; 2.5% failed | 523, 555 | 2,853 |
+| A default limit of 262,144 (48d65ec), with `query-flood`; reverted | 262,144 | 782 | 391, 276 | 2,065 |
+| Growth of 8,192 per batch after the first 65,536; 17 s, by mistake with trader reveals | 580,000 | 1,030; 1.0% failed | 433, 595 | 2,642 |
+| Paged order lists, denser large position tables, fewer checkpoints, and a heap that grows by a quarter | 580,000 | 569 | 372, 227 | 1,984 |
+| Hash tables that grow incrementally, and paged snapshot copies | 580,000 | 505 | 198, 114 | 1,914 |
+
+The guess that a lower limit or rate would suffice was wrong. The lower limit would also refuse the reference hot trader, whose orders never stop growing: 24,400 after 780 batches of `peak`, and 57,000 after 130 at 2,000,000/s.
+**The target of 350 ms is still missed.** The first 65,536 orders and the withdrawal are each one slow batch.
+
+The disruptive client now paces itself to the new rule, because its failed orders would otherwise get it throttled. `dust` gave 411 ms: each client has over a million operations refused before its throttle reaches the cut.
+
 ## Movement IDs
 
 A high-water mark would need one number for each trader, but callers' keys are not ordered and several processes share a trader. So the exchange keeps each ID for 24 hours, with a fingerprint that tells a retry from a

@@ -15,8 +15,18 @@ The auction trades at the band's edge before it pauses. Otherwise two accounts c
 Now that costs the whole opposite side within the band. It remains free while that side is empty.
 
 A mean of recent prices lets one lot at 9000.00 move a reference of 1,000 lots at 100.00 by 9%. A volume-weighted median resists that, but needs several pauses to follow
-a real move. So the reference drifts slowly within the band, and jumps only in a reopening with half of the typical volume. Two colluding traders can still move it in an
-otherwise empty book: with one lot against a typical 1,000, that takes ten pauses.
+a real move. So the reference drifts slowly.
+
+At first it also jumped in a reopening with half of the typical volume. With one side empty, two traders then moved it from 100.00 to 9000.00 in one trade, and 100 one-lot trades made ten lots typical.
+No volume tells such a trade from a real move, because it costs colluding traders only fees.
+
+| Option | Counterexample |
+|---|---|
+| Jump only if both sides have orders | The same traders can place those. |
+| Jump by one band width for each trader in the auction beyond the first (79c4254) | A real doubling between two traders paused seven times. |
+| Do not jump, and open a second band around the reopening price | Chosen. The market trades at once at either price, and a limit has to be near the best opposite one or pass both bands. |
+
+Ending the second band as soon as the first reached its center paused a market that traded one tick further out. The first trade of a listing still sets the reference, whatever its size.
 
 Workloads have no band, so their figures stay comparable with older releases. An upgraded network has none, because its programs may rely on far limits as market orders.
 The demo has one, and several of its tests had used such limits.
@@ -27,6 +37,13 @@ Reservations are derived from the fee rate, and a higher rate on resting orders 
 its reservation, and sealed ones are still in flight. Orders and book entries already hold their batch, so a short list of (first batch, rate) gives each order its own rate with no new field.
 
 Changing `tick_units` would reinterpret every sealed price, and every price of a client with an old catalog. A step in ticks changes no meaning. It cannot go below the listed tick.
+
+## Available funds
+
+A buy's reservation depended on the rounding of its earlier fees, which the ledger does not store, so `available` could be one unit low. Storing it would change the certified state, and 0.2.0's data lacks it.
+Under rules 2 a buy instead reserves the full fee of its remainder. That can exceed the balance by a unit, so the exchange's own check allows one unit for each order, and the checker's model checks the exact cost.
+
+A second reading of that model against the rules found no difference. It found that the checker ignored settings and halt records, which it now compares. It still does not notice a missing one.
 
 ## Keys
 
