@@ -25,14 +25,9 @@ func (m heapModel) computeTotalBytes(load *workload.Workload) float64 {
 	return m.perAccount*float64(load.Accounts) + m.perConnection*float64(load.Connections) + m.perOperationPerSecond*load.MaxRate()
 }
 
-// computeReservedBytes returns the heap of each of processCount processes, or 0
-// if this machine is short of memory.
+// computeReservedBytes returns the heap of each of processCount processes.
 func (m heapModel) computeReservedBytes(load *workload.Workload, processCount int) int64 {
-	totalBytes := m.computeTotalBytes(load)
-	if totalBytes > maxReservedMemoryShare*readAvailableBytes() {
-		return 0
-	}
-	return int64(totalBytes) / int64(processCount)
+	return m.computeDedicatedBytes(load) / int64(processCount)
 }
 
 // computeDedicatedBytes returns the heap of a process on a machine of its own. It does not

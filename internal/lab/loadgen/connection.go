@@ -74,26 +74,20 @@ func (c *connection) dial(ctx context.Context) (err error) {
 	return err
 }
 
-func (c *connection) sendOperation(arrival workload.Arrival) {
+func (c *connection) sendOperation(arrival workload.Arrival, refusals *refusalBuffer) {
 	g := c.generator
 	c.mutex.Lock()
 	operation := g.traders[arrival.Trader].model.ChooseOperation(arrival)
 	c.mutex.Unlock()
 	g.pendingCount.Add(1)
 	if err := c.client.Enqueue(arrival.Trader, int64(arrival.At), operation); err != nil {
-		c.handleLocalRefusal(arrival, operation, err)
+		if operation.Kind.IsCancel() {
+			c.mutex.Lock()
+			g.traders[arrival.Trader].model.HandleFailure(&operation)
+			c.mutex.Unlock()
+		}
+		refusals.addRefusal(arrival, operation, err)
 	}
-}
-
-func (c *connection) handleLocalRefusal(arrival workload.Arrival, operation protocol.Operation, err error) {
-	g := c.generator
-	c.mutex.Lock()
-	g.traders[arrival.Trader].model.HandleFailure(&operation)
-	c.mutex.Unlock()
-	record := history.ConvertRefusal(c.index, arrival.Trader, err, g.getClock().Elapsed(), operation)
-	record.IntendedAt = []time.Duration{arrival.At}
-	g.recorder.addRecord(record.Append)
-	g.pendingCount.Add(-1)
 }
 
 func (c *connection) handleEnvelope(envelope *clientcore.Envelope) {

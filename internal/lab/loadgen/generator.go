@@ -26,13 +26,14 @@ import (
 )
 
 const (
-	// sharedSenderCount goroutines share a generator's connections. The hot
-	// account's connection has its own, because it may block for milliseconds.
-	sharedSenderCount  = 2
-	minSenderSleep     = time.Millisecond
-	maxConcurrentDials = 32
-	setupPollInterval  = 10 * time.Millisecond
-	dialTimeout        = time.Minute
+	// A few goroutines share a generator's connections, one per senderRate operations per second, since
+	// each waits whenever one of its connections is locked. The hot account's connection has its own.
+	minSharedSenders, maxSharedSenders = 2, 16
+	senderRate                         = 30_000
+	minSenderSleep                     = time.Millisecond
+	maxConcurrentDials                 = 32
+	setupPollInterval                  = 10 * time.Millisecond
+	dialTimeout                        = time.Minute
 	// setupTimePerTrader is four times what a matcher takes to answer a subkey request.
 	setupTimePerTrader = time.Millisecond
 )
@@ -125,7 +126,8 @@ func (g *Generator) waitForSetup(ctx context.Context) error {
 
 func (g *Generator) assignTraders() {
 	load := g.options.Workload
-	var tradersBySender [sharedSenderCount + 1][]protocol.TraderID
+	sharedSenderCount := min(max(int(load.MaxRate())/g.options.Count/senderRate, minSharedSenders), maxSharedSenders)
+	tradersBySender := make([][]protocol.TraderID, sharedSenderCount+1)
 	for index := g.options.Index; index < load.Connections; index += g.options.Count {
 		var ids []protocol.TraderID
 		for id := index; id < load.Traders; id += load.Connections {
@@ -170,15 +172,18 @@ func (g *Generator) getClock() Clock {
 
 func (g *Generator) sendOperations(clock Clock, schedule *workload.Schedule) {
 	defer g.pendingCount.Add(-1)
+	refusals := &refusalBuffer{generator: g, indexes: map[protocol.TraderID]int{}}
+	defer refusals.recordRefusals()
 	var now time.Duration
 	for arrival := range schedule.Arrivals() {
 		if arrival.At > now {
+			refusals.recordRefusals()
 			if clock.SleepUntil(g.lifetime, max(arrival.At, now+minSenderSleep)) != nil {
 				return
 			}
 			now = clock.Elapsed()
 		}
-		g.traders[arrival.Trader].connection.sendOperation(arrival)
+		g.traders[arrival.Trader].connection.sendOperation(arrival, refusals)
 	}
 }
 

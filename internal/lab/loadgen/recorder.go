@@ -10,15 +10,22 @@ import (
 // maxSegmentBytes bounds the history that waits for a slow reader.
 const maxSegmentBytes = 1 << 30
 
+const blockBytes = 1 << 19
+
+var blockPool = sync.Pool{New: func() any { return new(make([]byte, 0, blockBytes+blockBytes/4)) }}
+
 // recorder collects an encoded history. It is safe for concurrent use.
 type recorder struct {
 	// limitBytes is the length at which records are dropped: 0 if recording is off.
 	limitBytes int
 
 	mutex sync.Mutex
-	// The buffers swap when a segment is taken.
-	segment, takenSegment []byte
-	openReads             map[*history.Read]struct{}
+	// A segment is fullBlocks and then block. One growing buffer would be copied while every client waits.
+	fullBlocks [][]byte
+	block      []byte
+	// takenSegment belongs to takeSegment.
+	takenSegment []byte
+	openReads    map[*history.Read]struct{}
 }
 
 func newRecorder(isEnabled bool) *recorder {
@@ -32,9 +39,16 @@ func newRecorder(isEnabled bool) *recorder {
 func (r *recorder) addRecord(appendRecord func([]byte) []byte) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if len(r.segment) < r.limitBytes {
-		r.segment = appendRecord(r.segment)
+	if len(r.fullBlocks)*blockBytes >= r.limitBytes {
+		return
 	}
+	if r.block = appendRecord(r.block); len(r.block) >= blockBytes {
+		r.endBlock()
+	}
+}
+
+func (r *recorder) endBlock() {
+	r.fullBlocks, r.block = append(r.fullBlocks, r.block), *blockPool.Get().(*[]byte)
 }
 
 // openRead keeps the history incomplete from read.MinBatch on, until closeRead.
@@ -54,13 +68,21 @@ func (r *recorder) closeRead(read *history.Read) {
 // is complete only below that batch, which a later read may still name.
 func (r *recorder) takeSegment(seenBatch uint64) ([]byte, error) {
 	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	if len(r.segment) >= maxSegmentBytes {
-		return nil, fmt.Errorf("the reader of the history fell behind by more than %d MiB", maxSegmentBytes>>20)
-	}
 	for read := range r.openReads {
 		seenBatch = min(seenBatch, read.MinBatch)
 	}
-	r.segment, r.takenSegment = r.takenSegment[:0], history.AppendCompleteThrough(r.segment, max(seenBatch, 1)-1)
+	r.endBlock()
+	blocks := r.fullBlocks
+	r.fullBlocks = nil
+	r.mutex.Unlock()
+	if len(blocks)*blockBytes > maxSegmentBytes {
+		return nil, fmt.Errorf("the reader of the history fell behind by more than %d MiB", maxSegmentBytes>>20)
+	}
+	r.takenSegment = r.takenSegment[:0]
+	for _, block := range blocks {
+		r.takenSegment = append(r.takenSegment, block...)
+		blockPool.Put(new(block[:0]))
+	}
+	r.takenSegment = history.AppendCompleteThrough(r.takenSegment, max(seenBatch, 1)-1)
 	return r.takenSegment, nil
 }
