@@ -17,7 +17,7 @@ type cpuSample struct {
 	idleSeconds, usedSeconds float64
 }
 
-// MeasureUtilization returns, for the time since its last call, the busy share of the machine or of
+// MeasureUtilization returns, for the time since its last call, the busy share of the CPUs that this process may use or of
 // this process's workers, whichever is higher. It returns 0 at first, and on a system without /proc.
 func (m *CPUMeter) MeasureUtilization() float64 {
 	current, err := readCPUSample()
@@ -42,7 +42,16 @@ func readCPUSample() (cpuSample, error) {
 	if err != nil {
 		return cpuSample{}, err
 	}
+	status, err := process.NewStatus()
+	if err != nil {
+		return cpuSample{}, err
+	}
+	idleSeconds, cpuCount := 0.0, 0.0
+	for _, index := range status.CpusAllowedList {
+		if cpu, isOnline := machine.CPU[int64(index)]; isOnline {
+			idleSeconds, cpuCount = idleSeconds+cpu.Idle+cpu.Iowait, cpuCount+1
+		}
+	}
 	usage, err := process.Stat()
-	idleSeconds := (machine.CPUTotal.Idle + machine.CPUTotal.Iowait) / float64(len(machine.CPU))
-	return cpuSample{time.Now(), idleSeconds, usage.CPUTime() / float64(parallel.CountWorkers())}, err
+	return cpuSample{time.Now(), idleSeconds / cpuCount, usage.CPUTime() / float64(parallel.CountWorkers())}, err
 }
