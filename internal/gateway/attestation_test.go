@@ -66,6 +66,12 @@ func (s *missScenario) pauseGateway() {
 
 func (s *missScenario) disconnectTrader() { s.trader.session.Close() }
 
+func (s *missScenario) advertiseBusyMatchers() {
+	for matcher := range s.Network.Matchers {
+		s.GetEnvironment(node.Matcher(matcher)).Send(node.Gateway(0), node.Message{Kind: node.KindCapacity, Payload: append(make([]byte, 16), 1)})
+	}
+}
+
 func (s *missScenario) delayChunks() {
 	s.Intercept = func(packet *nodetest.Packet) bool {
 		if packet.From == node.Gateway(0) {
@@ -87,6 +93,7 @@ func TestOnlyAnAttestedMissCountsAgainstItsTrader(t *testing.T) {
 		"withheld after a pause":           {(*missScenario).pauseGateway, skipStep, skipStep, false},
 		"disconnected right after a pause": {(*missScenario).pauseGateway, (*missScenario).disconnectTrader, skipStep, true},
 		"paused gateway":                   {skipStep, skipStep, (*missScenario).pauseGateway, true},
+		"busy matchers":                    {(*missScenario).advertiseBusyMatchers, skipStep, skipStep, true},
 		"slow gateway":                     {skipStep, skipStep, (*missScenario).delayChunks, true},
 		"killed gateway":                   {skipStep, skipStep, func(s *missScenario) { s.StopNode(node.Gateway(0)) }, true},
 	} {

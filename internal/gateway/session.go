@@ -79,7 +79,7 @@ func (g *Gateway) OpenSessionOnLoop(loopIndex int, connection session.Connection
 	}
 	network := g.config.Network
 	s.SendMessage(0, &kiwarav1.ServerMessage{Body: &kiwarav1.ServerMessage_Hello{Hello: &kiwarav1.Hello{
-		NetworkId: network.ID[:], Gateway: uint32(g.config.Index), Challenge: challenge[:], Progress: g.describeProgress(s.loop.Now(), true),
+		NetworkId: network.ID[:], Gateway: uint32(g.config.Index), Challenge: challenge[:], Progress: s.describeProgress(true),
 		Amendments: network.EncodeAmendments(), LiveAmendments: network.EncodeLiveAmendments(),
 	}}})
 	return s
@@ -180,7 +180,7 @@ func (s *Session) handleRequest(request *request) {
 		g.ingest.SubmitReveals(s.Session, body.Reveal.GetBatch(), request.openings)
 	case *kiwarav1.ClientMessage_GetProgress:
 		s.knowsEscrow = s.knowsEscrow || body.GetProgress.GetCertificate()
-		progress := g.describeProgress(s.loop.Now(), body.GetProgress.GetCertificate())
+		progress := s.describeProgress(body.GetProgress.GetCertificate())
 		s.SendMessage(message.RequestId, &kiwarav1.ServerMessage{Body: &kiwarav1.ServerMessage_Progress{Progress: progress}})
 	case *kiwarav1.ClientMessage_RequestSubkeys:
 		s.knowsEscrow = true

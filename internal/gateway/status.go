@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"kiwara.example/kiwara/internal/gateway/credit"
+	"kiwara.example/kiwara/internal/gateway/ingest"
 	"kiwara.example/kiwara/internal/node"
 	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
 )
@@ -17,7 +18,7 @@ type Details struct {
 	Watermark        uint64 `json:"watermark"`
 	ConnectionCount  int    `json:"connection_count"`
 	PendingEnvelopes int    `json:"pending_envelopes"`
-	// Congested is set while credit limits some trader.
+	// Congested is set while the exchange is at its capacity or stalled.
 	Congested bool `json:"congested"`
 }
 
@@ -29,7 +30,7 @@ func (g *Gateway) Status() node.Status {
 	}
 	return node.Status{Ready: reason == "", Reason: reason, Batch: ledger.publishedBatch, Details: Details{
 		CutBatch: g.ingest.GetLatestCut().Batch, Watermark: ledger.watermark, ConnectionCount: g.sessions.CountSessions(),
-		PendingEnvelopes: g.ingest.CountPendingEnvelopes(), Congested: g.ingest.DescribeCredit() != nil,
+		PendingEnvelopes: g.ingest.CountPendingEnvelopes(), Congested: g.ingest.GetGrant().IsCongested || g.ingest.GetGrant().Stall != credit.NoStall,
 	}}
 }
 
@@ -73,11 +74,18 @@ func (g *Gateway) getDegradedReason() string {
 func (g *Gateway) describeProgress(now time.Duration, hasCertificate bool) *kiwarav1.Progress {
 	watermark, cut := g.reads.getState().watermark, g.ingest.GetLatestCut()
 	progress := &kiwarav1.Progress{
-		CutBatch: max(cut.Batch, watermark), SettledBatch: watermark, Epoch: cut.Epoch, Credit: g.ingest.DescribeCredit(), NextCut: g.ingest.DescribeNextCut(now),
+		CutBatch: max(cut.Batch, watermark), SettledBatch: watermark, Epoch: cut.Epoch, NextCut: g.ingest.DescribeNextCut(now),
 	}
 	if hasCertificate {
 		progress.CutCertificate = cut.Certificate
 	}
+	return progress
+}
+
+// describeProgress adds the credit of the session's traders.
+func (s *Session) describeProgress(hasCertificate bool) *kiwarav1.Progress {
+	progress := s.gateway.describeProgress(s.loop.Now(), hasCertificate)
+	progress.Credit = ingest.DescribeGrant(s.gateway.ingest.GetGrant(), s.Session)
 	return progress
 }
 

@@ -29,9 +29,9 @@ const (
 	KindSubkeyRequests
 	// KindSubkeyResponses answers them with concatenated escrow.SubkeyResponse values.
 	KindSubkeyResponses
-	// KindCapacity carries a big-endian uint64 from a matcher to a gateway: the credit
-	// units per batch interval that the matcher can sustain from that gateway. One more byte is 1
-	// while the matcher is busy, so that clients should send fewer envelopes.
+	// KindCapacity carries two big-endian uint64 from a matcher to a gateway: the credit units that
+	// the matcher can clear per batch interval, or 0, and those of the latest cut. One more byte is its CPU
+	// utilization in percent while it is busy, so that clients should send fewer envelopes, and otherwise 0.
 	KindCapacity
 	// KindCutLeavesRequest carries an encoded protocol.CutLeavesKey of a recent cut to a matcher.
 	KindCutLeavesRequest

@@ -1,10 +1,13 @@
 package protocol
 
-// EnvelopeCreditUnits is what an envelope costs apart from its slots. Its signature and its
-// acknowledgment take about as much CPU time as three operations.
-const EnvelopeCreditUnits = 3
+const (
+	// EnvelopeCreditUnits is what an envelope costs apart from its slots. Its signature, its escrow
+	// and its messages take about as much CPU time as three operations.
+	EnvelopeCreditUnits = 3
+	// DefaultCreditUnits is a trader's credit per batch interval, and DefaultCancelUnits its
+	// reserve for cancels, unless its gateway announces others.
+	DefaultCreditUnits, DefaultCancelUnits = 12288, 2048
+)
 
 // CreditUnits returns what e costs in a gateway's credit. Long escrow slots count by their bytes.
-func (e *Envelope) CreditUnits() int {
-	return EnvelopeCreditUnits + max(1, int(e.SlotBytes)/ShortSlotBytes)<<e.SizeClass
-}
+func (e *Envelope) CreditUnits() int { return EnvelopeCreditUnits + e.QuotaSlots() }

@@ -1,262 +1,207 @@
 package credit
 
 import (
-	"cmp"
 	"slices"
 	"time"
 )
 
-// The Estimator's times, in batch intervals.
+// A batch's queue is its delay from the cut to the settlement, less the baseline, in batch intervals.
 const (
-	// queueIntervals is the delay above the baseline that an overloaded gateway aims for.
-	queueIntervals = 1.25
-	// A batch is late if it takes entryIntervals more than that.
-	entryIntervals = 0.5
-	// correctionIntervals is the time over which it removes a deviation from that.
-	correctionIntervals          = 3.0
-	minCorrection, maxCorrection = 0.5, 1.5
-	// A batch that met no queue implies a capacity of probeFactor times its size.
-	probeFactor = 1.25
-	// An overload ends after exitIntervals in which no trader was limited.
-	exitIntervals = 3
-	// A queue disproves the proven rate if it grows by growthIntervals after a late batch, or if it
-	// exceeds standingQueueIntervals after maxSamples batches and standingQueueAgeIntervals of lateness.
-	growthIntervals           = 1
-	standingQueueIntervals    = 5
-	standingQueueAgeIntervals = 10
-	advertisementIntervals    = 10
-)
-
-const (
+	// A batch is timely up to timelyQueue, and late from lateQueue.
+	timelyQueue, lateQueue = 1.5, 1.75
+	// A rate above surgeFactor times the proven one is a surge. The factor falls to 1 as the
+	// shortest queue of historyBatches grows to standingQueue.
+	surgeFactor    = 1.25
+	standingQueue  = 4
+	historyBatches = 4
+	// targetUtilization is the part of the time in which an overloaded exchange has a batch in progress.
+	// bundledUtilization applies while light traders bundle two batches, which adds to their latency.
+	targetUtilization, bundledUtilization = 1, 0.8
+	// dampingIntervals is added to each batch's time, since a short one overstates the spare capacity.
+	dampingIntervals = 0.5
+	// A backlog is removed over drainIntervals, with at least minBudgetShare of the service rate.
+	drainIntervals, minBudgetShare = 2.5, 0.4
+	// maxBacklogIntervals of unsettled work end the acceptance of envelopes during an overload.
+	maxBacklogIntervals = 5
+	// minCapacityShare of the clearing capacity is always granted outside an overload. Matchers that are
+	// short of CPU time sustain less than that, and at most busyCapacityShare.
+	minCapacityShare, busyCapacityShare = 0.45, 0.38
+	saturatedPercent                    = 95
+	// pauseCapacityShare may await a cut.
+	pauseCapacityShare = 0.45
+	// An overload ends after exitBatches timely batches in which the level limited nobody.
+	exitBatches = 2
 	// minBudgetUnits is a rate that is never refused while batches settle.
 	minBudgetUnits = 2048
-	maxBudgetUnits = 1 << 24
-	// maxSamples is the number of settled batches that give the throughput and the baseline.
-	maxSamples = 8
+	// smallBacklogUnits are too few to be the cause of a delay.
+	smallBacklogUnits = 4096
+	// maxServiceIntervals keeps one pause from erasing the estimate of the service rate.
+	maxServiceIntervals = 3
+	// decay is the weight of the earlier batches in a moving sum.
+	decay       = 0.75
+	provenDecay = 0.98
 	// baselineDrift bounds the rise of the baseline per batch.
 	baselineDrift = 250 * time.Microsecond
-	// provenSampleCount consecutive timely batches prove a rate, which then decays by
-	// provenDecay per batch. A demand above surgeFactor times that rate is a surge.
-	provenSampleCount = 4
-	provenDecay       = 0.9
-	surgeFactor       = 1.25
 )
 
-// Pipeline is the state that a budget depends on, apart from the recorded batches.
-type Pipeline struct {
-	BatchInterval time.Duration
-	// RevealWindow is 0 with escrow.
-	RevealWindow time.Duration
-	// PendingUnits await a cut, and the oldest of them was sent PendingAge ago.
-	PendingUnits int
-	PendingAge   time.Duration
-	// IsLimiting is that of the current Grant.
-	IsLimiting bool
+func (s *sample) getTargetUtilization() float64 {
+	if s.grant.BundleBatches > 1 {
+		return bundledUtilization
+	}
+	return targetUtilization
 }
 
-// sample is this gateway's part of one batch.
-type sample struct {
-	batch uint64
-	units int
-	// sentAt is when its newest envelopes were sent. Their delay is high under overload, and
-	// low right after a stall.
-	sentAt, settledAt time.Duration
+// getFairUnits adds part of what the gateway has less than the mean, so the gateways' budgets converge.
+func (s *sample) getFairUnits() float64 {
+	return max(s.units, (3*s.units+s.CutUnits/float64(s.GatewayCount))/4)
 }
 
-func (s sample) getDelay() time.Duration { return s.settledAt - s.sentAt }
+// movingRate is the ratio of two exponentially weighted sums.
+type movingRate struct{ units, intervals float64 }
 
-type advertisement struct {
-	units      float64
-	receivedAt time.Duration
+func (r *movingRate) addSample(units, intervals float64) {
+	r.units, r.intervals = decay*r.units+units, decay*r.intervals+intervals
 }
 
-// Estimator computes a gateway's budget. Normally that is what the matchers advertise,
-// which bounds the first batches of a surge. If batches settle late during a surge, some
-// stage is overloaded, and the budget becomes the measured throughput, corrected towards
-// a short queue. Lateness without a surge is a fault, which refusing orders would not end.
-type Estimator struct {
-	quorum int
-	// advertisements is indexed by matcher.
-	advertisements []advertisement
-	unsettled      []sample
-	// settled is oldest first.
-	settled []sample
+func (r *movingRate) getRate() float64 { return r.units / max(r.intervals, 0.01) }
 
-	// baseline is the delay without a queue, and provenUnits a rate at which batches were timely.
-	baseline    time.Duration
-	provenUnits float64
-	// timelyCount counts the consecutive timely batches, and lateCount the late ones, of
-	// which the first settled at lateSince.
-	timelyCount, lateCount int
-	lateSince              time.Duration
-	overloadedUntil        time.Duration
+// estimator computes a gateway's budget. Normally that keeps the unsettled units within what the matchers
+// can clear in one interval, which bounds the first batches of a surge. If batches are late during a
+// surge, some stage is overloaded, and the budget follows the rate at which they settle. Lateness
+// without a surge is a fault, which refusing orders would not end.
+type estimator struct {
+	// baseline is the delay without a queue.
+	baseline, lastSettledAt time.Duration
+	// queues has those of the last settled batches.
+	queues [historyBatches]float64
+	// offered and timely are the network's rates in all batches and in the timely ones. service is
+	// this gateway's rate over the time in which a batch was in progress.
+	offered, timely, service movingRate
+	// share is this gateway's part of the network's units.
+	share movingRate
+	// provenRate is the decaying maximum of timely.
+	provenRate float64
+	// overloadBatches counts down to the end of an overload.
+	overloadBatches int
+	// isExcessive is set if the last batch was a surge that busy matchers cannot sustain, or were slow to cut.
+	isExcessive bool
+	// smallBatchCount counts the consecutive batches that were too small to cause a queue.
+	smallBatchCount int
 }
 
-// NewEstimator returns an Estimator that has measured nothing.
-func NewEstimator(matcherCount, quorum int) *Estimator {
-	return &Estimator{quorum: quorum, advertisements: make([]advertisement, matcherCount)}
+// getBaseline includes the reveal window, which a batch that closes early does not show.
+func (e *estimator) getBaseline(batch *sample) time.Duration {
+	return max(e.baseline, batch.RevealWindow)
 }
 
-// RecordCapacity takes the units per batch interval that matcher can sustain from this gateway.
-func (e *Estimator) RecordCapacity(now time.Duration, matcher int, units uint64) {
-	e.advertisements[matcher] = advertisement{float64(min(units, maxBudgetUnits)), now}
+func (e *estimator) getLastQueue() float64 { return e.queues[historyBatches-1] }
+
+func (e *estimator) computeQueue(now time.Duration, batch *sample) float64 {
+	return float64(now-batch.ClosedAt-e.getBaseline(batch)) / float64(batch.Interval)
 }
 
-// RecordCut takes the units that batch included, the newest of which were sent at sentAt.
-func (e *Estimator) RecordCut(batch uint64, units int, sentAt time.Duration) {
-	e.unsettled = append(e.unsettled, sample{batch: batch, units: units, sentAt: sentAt})
+// computeServiceTime returns for how many intervals batch has been the oldest one in progress.
+func (e *estimator) computeServiceTime(now time.Duration, batch *sample) float64 {
+	return max(min(e.computeQueue(now, batch), float64(now-e.lastSettledAt)/float64(batch.Interval), maxServiceIntervals), 0)
 }
 
-// RecordSettlement takes the last settled batch.
-func (e *Estimator) RecordSettlement(now time.Duration, settledBatch uint64, pipeline Pipeline) {
-	e.unsettled = slices.DeleteFunc(e.unsettled, func(cut sample) bool {
-		if cut.batch <= settledBatch {
-			cut.settledAt = now
-			e.addSample(cut, pipeline)
-		}
-		return cut.batch <= settledBatch
-	})
-}
-
-func (e *Estimator) addSample(added sample, pipeline Pipeline) {
-	e.settled = append(slices.Delete(e.settled, 0, len(e.settled)/maxSamples), added)
-	if len(e.settled) > 1 && e.getExcessIntervals(added.getDelay(), pipeline) > entryIntervals {
-		if e.timelyCount, e.lateCount = 0, e.lateCount+1; e.lateCount == 1 {
-			e.lateSince = added.settledAt
-		}
+func (e *estimator) recordSettlement(now time.Duration, batch *sample) {
+	if e.smallBatchCount++; batch.units > surgeFactor*minBudgetUnits*batch.intervals {
+		e.smallBatchCount = 0
+	}
+	drift := baselineDrift
+	if e.smallBatchCount > 2*historyBatches {
+		drift = batch.Interval / 8
+	}
+	if delay := now - batch.ClosedAt; e.lastSettledAt == 0 || delay < e.baseline+drift {
+		e.baseline = delay
 	} else {
-		e.timelyCount, e.lateCount = e.timelyCount+1, 0
+		e.baseline += drift
 	}
-	e.updateBaseline(added, pipeline.BatchInterval)
-	if e.IsOverloaded(added.settledAt) {
-		e.timelyCount = 0
+	queue := e.computeQueue(now, batch)
+	if e.queues = [historyBatches]float64(append(e.queues[1:], queue)); queue <= timelyQueue && e.overloadBatches == 0 {
+		e.timely.addSample(batch.CutUnits, batch.intervals)
+		e.provenRate = max(e.timely.getRate(), provenDecay*e.provenRate)
 	}
-	if e.timelyCount >= provenSampleCount {
-		smallest := slices.MinFunc(e.settled[len(e.settled)-provenSampleCount:], func(a, b sample) int { return cmp.Compare(a.units, b.units) })
-		e.provenUnits = max(e.provenUnits*provenDecay, min(float64(smallest.units), e.computeThroughput(pipeline.BatchInterval)))
+	units := batch.getFairUnits()
+	if batch.grant.IsOverloaded && batch.grant.isLimiting && queue < batch.getTargetUtilization() {
+		// Traders leave credit unused, so a small batch that was fast is no reason to lower the budget.
+		units = max(units, e.service.getRate()*(batch.getTargetUtilization()+dampingIntervals))
+	}
+	e.service.addSample(units, e.computeServiceTime(now, batch)+dampingIntervals)
+	e.lastSettledAt = now
+}
+
+// recordCut takes the unsettled batches after a cut, and starts an overload if they show one.
+func (e *estimator) recordCut(now time.Duration, unsettled []*sample) {
+	batch, wasExcessive := unsettled[len(unsettled)-1], e.isExcessive
+	// The backlog of a fault is large too, but follows batches that were too small.
+	rate := batch.CutUnits / max(batch.intervals, 1)
+	isSurge := rate > surgeFactor*e.provenRate && e.offered.getRate() > 0.9*e.provenRate
+	e.isExcessive = isSurge && batch.isBusy() &&
+		(batch.BusyPercent >= saturatedPercent || rate > minCapacityShare*batch.CapacityUnits || now-batch.ClosedAt-e.baseline > batch.Interval/2)
+	e.offered.addSample(batch.CutUnits, batch.intervals)
+	e.share.addSample(batch.getFairUnits(), batch.CutUnits)
+	if wasExcessive && e.isExcessive || e.lastSettledAt > 0 && sumUnits(unsettled) > smallBacklogUnits && e.detectOverload(e.computeQueue(now, unsettled[0])) {
+		e.overloadBatches = exitBatches
 	}
 }
 
-// updateBaseline follows a longer delay slowly, unless it is steady and the batches are too small to have caused it.
-func (e *Estimator) updateBaseline(added sample, batchInterval time.Duration) {
-	shortest := slices.MinFunc(e.settled, func(a, b sample) int { return cmp.Compare(a.getDelay(), b.getDelay()) }).getDelay()
-	isSteady := (added.getDelay() - e.settled[0].getDelay()).Abs() < batchInterval/4
-	if len(e.settled) == 1 || isSteady && !slices.ContainsFunc(e.settled, e.isLarge) {
-		e.baseline = shortest
-	} else if !e.IsOverloaded(added.settledAt) {
-		e.baseline += baselineDrift
-	}
-	e.baseline = min(e.baseline, shortest)
-}
-
-func (e *Estimator) isLarge(settled sample) bool {
-	return float64(settled.units) > surgeFactor*e.getMinBudget()
-}
-
-// getMinBudget keeps a long delay that has another cause from reducing the budget to nothing.
-func (e *Estimator) getMinBudget() float64 { return max(e.provenUnits/2, minBudgetUnits) }
-
-// getExcessIntervals returns by how much delay exceeds the target.
-func (e *Estimator) getExcessIntervals(delay time.Duration, pipeline Pipeline) float64 {
-	// A batch may close early, so the baseline need not include the reveal window.
-	return float64(delay-max(e.baseline, pipeline.RevealWindow))/float64(pipeline.BatchInterval) - queueIntervals
-}
-
-// IsOverloaded reports whether the budget follows the measured throughput.
-func (e *Estimator) IsOverloaded(now time.Duration) bool { return now < e.overloadedUntil }
-
-// UpdateBudget returns the units per batch interval that the gateway may accept.
-func (e *Estimator) UpdateBudget(now time.Duration, pipeline Pipeline) float64 {
-	delay := e.measureDelay(now, pipeline)
-	excessIntervals := e.getExcessIntervals(delay, pipeline)
-	if e.hasStandingQueue(now, excessIntervals, pipeline) {
-		e.provenUnits = 0
-	}
-	if excessIntervals > entryIntervals && e.isSurging(delay, pipeline) || e.IsOverloaded(now) && pipeline.IsLimiting {
-		e.overloadedUntil = now + exitIntervals*pipeline.BatchInterval
-	}
-	if !e.IsOverloaded(now) {
-		return max(e.getAdvertisedUnits(now, pipeline.BatchInterval), 2*e.provenUnits, minBudgetUnits)
-	}
-	return max(e.correctThroughput(now, excessIntervals, pipeline), e.getMinBudget())
-}
-
-// correctThroughput predicts the delay of the next envelope from the backlog. A measured delay shows
-// the effect of a budget only several batches later, so a budget that follows it oscillates.
-func (e *Estimator) correctThroughput(now time.Duration, excessIntervals float64, pipeline Pipeline) float64 {
-	if len(e.settled) == 0 {
-		return 0
-	}
-	last, interval := e.settled[len(e.settled)-1], pipeline.BatchInterval
-	throughput := max(e.computeThroughput(interval), 1)
-	if excessIntervals < -entryIntervals {
-		// Without a queue, the mean only confirms the earlier budgets.
-		throughput = max(throughput, probeFactor*float64(last.units))
-	} else if excessIntervals > 0 && len(e.unsettled) > 0 {
-		// Until the first batch of a surge has settled, assume that it is half done.
-		throughput = max(throughput, float64(e.unsettled[0].units)/(2*(queueIntervals+excessIntervals)))
-	}
-	delay := time.Duration(float64(e.sumBacklogUnits(pipeline))/throughput*float64(interval)) - min(now-last.settledAt, interval)
-	return throughput * min(max(1-e.getExcessIntervals(delay, pipeline)/correctionIntervals, minCorrection), maxCorrection)
-}
-
-func (e *Estimator) sumBacklogUnits(pipeline Pipeline) int {
-	units := pipeline.PendingUnits
-	for _, cut := range e.unsettled {
-		units += cut.units
+func sumUnits(batches []*sample) (units float64) {
+	for _, batch := range batches {
+		units += batch.units
 	}
 	return units
 }
 
-// hasStandingQueue tells a lack of capacity from a stall, which delays one batch and then less and
-// less, and from a slow network, which delays all equally.
-func (e *Estimator) hasStandingQueue(now time.Duration, excessIntervals float64, pipeline Pipeline) bool {
-	if e.lateCount == 0 {
-		return false
+// computeBudget returns the rate that the gateway may accept, and sets the bounds of grant on unsettled units.
+func (e *estimator) computeBudget(now time.Duration, unsettled []*sample, grant *Grant) float64 {
+	oldest, batch := unsettled[0], unsettled[len(unsettled)-1]
+	share := max(batch.units/max(batch.CutUnits, 1), 1/float64(batch.GatewayCount))
+	grant.capacityUnits, grant.surgeRate = share*batch.CapacityUnits, share*surgeFactor*e.provenRate
+	if e.overloadBatches == 0 && e.isExcessive {
+		return max(busyCapacityShare*grant.capacityUnits-sumUnits(unsettled)/3, grant.surgeRate, minBudgetUnits)
 	}
-	isGrowing := excessIntervals > e.getExcessIntervals(e.settled[len(e.settled)-1].getDelay(), pipeline)+growthIntervals
-	isOld := e.lateCount >= maxSamples && now-e.lateSince > standingQueueAgeIntervals*pipeline.BatchInterval
-	return isGrowing || isOld && queueIntervals+excessIntervals > standingQueueIntervals
+	if e.overloadBatches == 0 {
+		return max(grant.capacityUnits-sumUnits(unsettled), minCapacityShare*grant.capacityUnits, grant.surgeRate, minBudgetUnits)
+	}
+	// A batch that has taken longer than expected lowers the estimate before it settles.
+	service, elapsed, utilization := e.service, e.computeServiceTime(now, oldest), batch.getTargetUtilization()
+	if elapsed > utilization && (elapsed+dampingIntervals)*service.getRate() > oldest.units {
+		service.addSample(oldest.units, elapsed+dampingIntervals)
+	}
+	rate := service.getRate() * (utilization + dampingIntervals)
+	if batch.isBusy() {
+		rate = min(rate, e.share.getRate()*max(busyCapacityShare*batch.CapacityUnits, e.provenRate))
+	}
+	grant.minPendingUnits = int(max(0.75*rate, share*e.provenRate, smallBacklogUnits))
+	grant.windowUnits = int(rate * (maxBacklogIntervals + float64(e.getBaseline(batch))/float64(batch.Interval)))
+	// The queue that the next batch will meet shows first in the backlog, but other gateways' only in the delay.
+	queue := max(sumUnits(unsettled)/max(rate, 1)-min(elapsed, 1), e.computeQueue(now, oldest))
+	budget := max(rate*min(1-(queue-1.25)/drainIntervals, 1), minBudgetShare*rate, minBudgetUnits)
+	if !batch.isGeneralRise || batch.lightSlots < minLightSlots {
+		// A few traders caused the backlog, so the others' usual traffic need not drain it.
+		budget = max(budget, min(1.1*batch.lightUnits, 0.9*rate), min(surgeFactor*grant.surgeRate, 0.6*rate))
+		grant.minPendingUnits = max(grant.minPendingUnits, int(2*budget))
+	}
+	return budget
 }
 
-// measureDelay includes the work in progress, since an overload adds to the queue until that settles.
-func (e *Estimator) measureDelay(now time.Duration, pipeline Pipeline) time.Duration {
-	delay := pipeline.PendingAge - pipeline.BatchInterval
-	if len(e.settled) > 0 {
-		delay = max(delay, e.settled[len(e.settled)-1].getDelay())
-	}
-	if len(e.unsettled) > 0 {
-		delay = max(delay, now-e.unsettled[0].sentAt)
-	}
-	return delay
+// detectOverload takes the queue of the oldest unsettled batch. After a stall queues shrink, and
+// on a slow network they are constant, so one that keeps growing shows a loss of capacity.
+func (e *estimator) detectOverload(queue float64) bool {
+	lastQueue := e.getLastQueue()
+	isSurging := e.offered.getRate() > minBudgetUnits+e.provenRate*(surgeFactor-(surgeFactor-1)*slices.Min(e.queues[:])/standingQueue)
+	isGrowing := lastQueue > lateQueue && queue > max(lastQueue+1, standingQueue)
+	return isSurging && max(lastQueue, queue) > lateQueue || isGrowing
 }
 
-// isSurging reports whether more is unsettled than delay explains at the proven rate.
-func (e *Estimator) isSurging(delay time.Duration, pipeline Pipeline) bool {
-	return float64(e.sumBacklogUnits(pipeline)) > (surgeFactor*e.provenUnits+minBudgetUnits)*(1+float64(delay)/float64(pipeline.BatchInterval))
-}
-
-// computeThroughput weights each batch by its size, because a small one says little about the capacity.
-func (e *Estimator) computeThroughput(batchInterval time.Duration) float64 {
-	var weightedUnits, weightedIntervals float64
-	for i := 1; i < len(e.settled); i++ {
-		current := e.settled[i]
-		duration := current.settledAt - max(e.settled[i-1].settledAt, current.sentAt-batchInterval)
-		weightedUnits += float64(current.units) * float64(current.units)
-		weightedIntervals += float64(current.units) * max(0.25, float64(duration)/float64(batchInterval))
+// recordLimiting takes whether the last budget limits a trader, and reports whether there is an overload.
+func (e *estimator) recordLimiting(isLimiting bool) (isOverloaded bool) {
+	if e.overloadBatches > 0 && (isLimiting || e.getLastQueue() > timelyQueue) {
+		e.overloadBatches = exitBatches
+	} else {
+		e.overloadBatches = max(e.overloadBatches-1, 0)
 	}
-	return weightedUnits / max(1, weightedIntervals)
-}
-
-// getAdvertisedUnits returns what a quorum can sustain, which faulty matchers can neither raise
-// nor lower beyond the correct ones' range. A silent matcher sets no limit.
-func (e *Estimator) getAdvertisedUnits(now, batchInterval time.Duration) float64 {
-	limits := make([]float64, len(e.advertisements))
-	for matcher, advertised := range e.advertisements {
-		if limits[matcher] = maxBudgetUnits; advertised.units > 0 && now-advertised.receivedAt < advertisementIntervals*batchInterval {
-			limits[matcher] = advertised.units
-		}
-	}
-	slices.Sort(limits)
-	return limits[len(limits)-e.quorum]
+	return e.overloadBatches > 0
 }

@@ -2,6 +2,7 @@ package credit
 
 import (
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"kiwara.example/kiwara/internal/protocol"
@@ -9,45 +10,61 @@ import (
 
 const (
 	modelInterval = 200 * time.Millisecond
+	modelStep     = 10 * time.Millisecond
 	// modelLatency is the part of a settlement's delay that does not depend on the load.
 	modelLatency = 50 * time.Millisecond
+	// maxModelOperations is the size of a full envelope.
+	maxModelOperations = 128
 )
+
+// sender is one trader's client.
+type sender struct {
+	account     *Account
+	balance     float64
+	refilledAt  time.Duration
+	queuedCount int
+}
 
 // senderGroup is a set of traders that share an offered load at random.
 type senderGroup struct {
-	accounts []*Account
-	envelope protocol.Envelope
-	// unitsPerMS is offered at a load factor of 1.
-	unitsPerMS, dueUnits        float64
-	offeredCount, acceptedCount int
+	senders, active []*sender
+	// requestOperations are submitted together. A load factor of 1 offers unitsPerMS, if each request is an envelope.
+	requestOperations    int
+	unitsPerMS, dueUnits float64
+	// costFactor multiplies the time that the group's units take.
+	costFactor float64
+	// isRemote sends the load through another gateway, which limits nothing.
+	isCancel, ignoresCredit, isRemote bool
+	offeredCount, refusedCount        int
 }
 
-func newSenderGroup(traderCount int, sizeClass uint8, unitsPerMS float64) *senderGroup {
-	group := &senderGroup{envelope: protocol.Envelope{SizeClass: sizeClass}, unitsPerMS: unitsPerMS}
-	for range traderCount {
-		group.accounts = append(group.accounts, NewAccount())
-	}
-	return group
+func newSenderGroup(traderCount, requestOperations int, unitsPerMS float64) *senderGroup {
+	return &senderGroup{senders: make([]*sender, traderCount), requestOperations: requestOperations, unitsPerMS: unitsPerMS, costFactor: 1}
 }
 
 func (g *senderGroup) getAcceptedShare() float64 {
-	return float64(g.acceptedCount) / float64(g.offeredCount)
+	return 1 - float64(g.refusedCount)/float64(g.offeredCount)
 }
 
-// model is a gateway in front of a pipeline that clears one batch at a time. Its senders ignore their credit.
+func (g *senderGroup) newEnvelope(operationCount int) *protocol.Envelope {
+	return &protocol.Envelope{SizeClass: protocol.SizeClassFor(operationCount), CancelOnly: g.isCancel}
+}
+
+// model is a gateway in front of a pipeline that clears one batch at a time. Its senders use credit as the SDKs do.
 type model struct {
 	groups []*senderGroup
-	// capacity is in units per millisecond. The matcher advertises advertisedShare of it, or nothing.
+	// capacity is in units per millisecond. The matcher advertises advertisedShare of it.
 	capacity, advertisedShare float64
 	extraLatency              time.Duration
 	// verifyShare is the part of an envelope's work that starts on its arrival, before the cut.
 	verifyShare float64
 
-	random    *rand.Rand
-	allocator *Allocator
-	estimator *Estimator
-	now       time.Duration
-	idleAt    time.Duration
+	random      *rand.Rand
+	controller  *Controller
+	now, idleAt time.Duration
+	// The next cut has cutUnits, of which localUnits came through this gateway, and takes cutTime.
+	cutUnits, localUnits int
+	cutTime              time.Duration
 	// settlementTimes has an entry for each batch after settledBatch.
 	settlementTimes []time.Duration
 	settledBatch    uint64
@@ -58,10 +75,18 @@ type result struct {
 	utilization float64
 	// maxDelay and lastDelay are those of a batch's oldest envelopes.
 	maxDelay, lastDelay time.Duration
+	operationCount      int
 }
 
 func newModel(capacity float64, groups ...*senderGroup) *model {
-	m := &model{groups: groups, capacity: capacity, random: rand.New(rand.NewPCG(1, 2)), allocator: NewAllocator(1<<18, modelInterval), estimator: NewEstimator(1, 1)}
+	m := &model{groups: groups, capacity: capacity, random: rand.New(rand.NewPCG(1, 2)), controller: NewController(1, 1, 1<<19, modelInterval)}
+	var trader protocol.TraderID
+	for _, group := range groups {
+		for i := range group.senders {
+			group.senders[i] = &sender{account: NewAccount(trader), refilledAt: -time.Hour}
+			trader++
+		}
+	}
 	m.run(time.Second, 0)
 	return m
 }
@@ -69,58 +94,100 @@ func newModel(capacity float64, groups ...*senderGroup) *model {
 // run offers loadFactor times the groups' load, and restarts their counts.
 func (m *model) run(duration time.Duration, loadFactor float64) (measured result) {
 	for _, group := range m.groups {
-		group.offeredCount, group.acceptedCount = 0, 0
+		group.offeredCount, group.refusedCount = 0, 0
 	}
 	for end := m.now + duration; m.now < end; {
-		m.now += time.Millisecond
+		m.now += modelStep
 		for _, group := range m.groups {
-			m.offerEnvelopes(group, loadFactor)
+			m.offerRequests(group, loadFactor)
+			m.flushSenders(group)
 		}
 		if m.now%modelInterval == 0 {
-			measured.utilization += float64(m.cutBatch()) / float64(duration)
-			measured.lastDelay = m.settlementTimes[len(m.settlementTimes)-1] - m.now + modelInterval
+			measured.utilization += float64(m.cutTime) / float64(duration)
+			measured.lastDelay = m.cutBatch() - m.now + modelInterval
 			measured.maxDelay = max(measured.maxDelay, measured.lastDelay)
 		}
-		m.updateCredit()
+		for len(m.settlementTimes) > 0 && m.settlementTimes[0] <= m.now {
+			m.settledBatch, m.settlementTimes = m.settledBatch+1, m.settlementTimes[1:]
+			m.controller.RecordSettlement(m.now, m.settledBatch)
+		}
+	}
+	for _, group := range m.groups {
+		measured.operationCount += group.offeredCount - group.refusedCount
 	}
 	return measured
 }
 
-func (m *model) offerEnvelopes(group *senderGroup, loadFactor float64) {
-	for group.dueUnits += loadFactor * group.unitsPerMS; group.dueUnits > 0; group.dueUnits -= float64(group.envelope.CreditUnits()) {
-		if group.offeredCount++; m.allocator.TryCharge(m.now, group.accounts[m.random.IntN(len(group.accounts))], &group.envelope) {
-			group.acceptedCount++
-			m.addWork(m.verifyShare * m.getWorkTime(group.envelope.CreditUnits()))
+// getBalance assumes that the reserve covers the few cancels.
+func (m *model) getBalance(group *senderGroup, s *sender) (balance, rate float64) {
+	rate = m.controller.GetGrant().getRate(s.account.trader)
+	s.balance, s.refilledAt = min(s.balance+rate*float64(m.now-s.refilledAt)/float64(modelInterval), rate+min(2*rate, 32)), m.now
+	if group.ignoresCredit || group.isRemote || group.isCancel {
+		return 1 << 30, rate
+	}
+	return s.balance, rate
+}
+
+func (m *model) offerRequests(group *senderGroup, loadFactor float64) {
+	requestUnits := float64(group.newEnvelope(group.requestOperations).CreditUnits())
+	for group.dueUnits += loadFactor * group.unitsPerMS * float64(modelStep.Milliseconds()); group.dueUnits > 0; group.dueUnits -= requestUnits {
+		s := group.senders[m.random.IntN(len(group.senders))]
+		balance, rate := m.getBalance(group, s)
+		if group.offeredCount += group.requestOperations; !m.controller.GetGrant().IsOverloaded {
+			balance += 4 * rate
+		}
+		switch {
+		case s.queuedCount == 0 && balance > 0:
+			s.queuedCount, group.active = group.requestOperations, append(group.active, s)
+		case balance > float64(protocol.EnvelopeCreditUnits+s.queuedCount):
+			s.queuedCount += group.requestOperations
+		default:
+			group.refusedCount += group.requestOperations
 		}
 	}
 }
 
-func (m *model) getWorkTime(units int) (nanoseconds float64) {
-	return float64(units) / m.capacity * float64(time.Millisecond)
-}
-
-func (m *model) addWork(nanoseconds float64) {
-	m.idleAt = max(m.idleAt, m.now) + time.Duration(nanoseconds)
-}
-
-func (m *model) cutBatch() (workTime time.Duration) {
-	envelopeCount, units := m.allocator.GetPending()
-	m.allocator.ReleasePending(envelopeCount, units)
-	m.addWork((1 - m.verifyShare) * m.getWorkTime(units))
-	m.settlementTimes = append(m.settlementTimes, m.idleAt+modelLatency+m.extraLatency)
-	m.estimator.RecordCut(m.settledBatch+uint64(len(m.settlementTimes)), units, m.now)
-	return time.Duration(m.getWorkTime(units))
-}
-
-func (m *model) updateCredit() {
-	pipeline := Pipeline{BatchInterval: modelInterval, PendingAge: m.now % modelInterval, IsLimiting: m.allocator.GetGrant().IsLimiting}
-	for _, pipeline.PendingUnits = m.allocator.GetPending(); len(m.settlementTimes) > 0 && m.settlementTimes[0] <= m.now; {
-		m.settledBatch, m.settlementTimes = m.settledBatch+1, m.settlementTimes[1:]
-		m.estimator.RecordSettlement(m.now, m.settledBatch, pipeline)
+func (m *model) flushSenders(group *senderGroup) {
+	bundleBatches := m.controller.GetGrant().BundleBatches
+	isBundling := bundleBatches > 0 && group.requestOperations == 1 && !group.ignoresCredit
+	if isBundling && m.now%modelInterval != 0 {
+		return
 	}
-	if m.now%(modelInterval/periodsPerInterval) == 30*time.Millisecond {
-		m.estimator.RecordCapacity(m.now, 0, uint64(m.advertisedShare*m.capacity*float64(modelInterval.Milliseconds())))
-		budgetUnits := m.estimator.UpdateBudget(m.now, pipeline)
-		m.allocator.DivideBudget(m.now, modelInterval, budgetUnits, m.estimator.IsOverloaded(m.now))
+	group.active = slices.DeleteFunc(group.active, func(s *sender) bool {
+		if isBundling && (int(s.account.trader)+int(m.now/modelInterval))%bundleBatches != 0 {
+			return false
+		}
+		for balance, _ := m.getBalance(group, s); balance > 0 && s.queuedCount > 0; balance, _ = m.getBalance(group, s) {
+			m.sendEnvelope(group, s, min(s.queuedCount, maxModelOperations))
+		}
+		return s.queuedCount == 0
+	})
+}
+
+func (m *model) sendEnvelope(group *senderGroup, s *sender, operationCount int) {
+	envelope := group.newEnvelope(operationCount)
+	units := envelope.CreditUnits()
+	if s.queuedCount -= operationCount; !group.isRemote {
+		if s.balance -= float64(units); !m.controller.TryCharge(m.now, s.account, envelope) {
+			group.refusedCount += operationCount
+			return
+		}
+		m.controller.RecordEnvelope(s.account, envelope, protocol.VerdictAdmitted)
+		m.localUnits += units
 	}
+	workTime := group.costFactor * float64(units) / m.capacity * float64(time.Millisecond)
+	m.cutUnits, m.cutTime, m.idleAt = m.cutUnits+units, m.cutTime+time.Duration(workTime), max(m.idleAt, m.now)+time.Duration(m.verifyShare*workTime)
+}
+
+func (m *model) cutBatch() (settlesAt time.Duration) {
+	m.idleAt = max(m.idleAt, m.now) + time.Duration((1-m.verifyShare)*float64(m.cutTime))
+	settlesAt = m.idleAt + modelLatency + m.extraLatency
+	m.settlementTimes = append(m.settlementTimes, settlesAt)
+	m.controller.ReleasePending(m.controller.CountPendingEnvelopes(), m.localUnits)
+	capacityUnits := m.advertisedShare * m.capacity * float64(modelInterval.Milliseconds())
+	m.controller.RecordAdvertisement(0, Advertisement{CapacityUnits: capacityUnits, CutUnits: float64(m.cutUnits), ReceivedAt: m.now})
+	batch := m.settledBatch + uint64(len(m.settlementTimes))
+	m.controller.RecordCut(m.now, Cut{Batch: batch, TimeMS: m.now.Milliseconds(), ClosedAt: m.now, Interval: modelInterval, GatewayCount: 1})
+	m.cutUnits, m.localUnits, m.cutTime = 0, 0, 0
+	return settlesAt
 }

@@ -22,8 +22,6 @@ type acknowledgedCut struct {
 	sessions    []sessionLeaves
 	commitments commitments
 	badSigners  []protocol.TraderID
-	// overQuotaUnits has the admitted units of each trader that exceeded its quota.
-	overQuotaUnits map[*credit.Account]int
 }
 
 // verdictTree proves the verdicts of one gateway's envelopes in one cut.
@@ -71,9 +69,7 @@ func verifyCut(config Config, payload []byte, chunks []*pendingChunk) (*acknowle
 		func() {
 			cut.sessions, cut.badSigners = groupLeaves(notice, submissions), listBadSigners(notice.Verdicts, submissions)
 		},
-		func() {
-			cut.commitments, cut.overQuotaUnits = listCommitments(notice, submissions), sumOverQuotaUnits(notice.Verdicts, submissions)
-		},
+		func() { cut.commitments = listCommitments(notice, submissions) },
 	}
 	parallel.Run(len(steps), len(steps), func(step int) { steps[step]() })
 	return cut, err
@@ -126,16 +122,17 @@ func isAdmittedByCut(notice *protocol.CutNotice, leafIndex int) bool {
 	return notice.Verdicts[leafIndex] == protocol.Verdict{Code: protocol.VerdictAdmitted, Batch: notice.Certificate.Header.Batch}
 }
 
-// sendAcknowledgments sends each session template with its leaves. It runs off the event loop.
-func (t *verdictTree) sendAcknowledgments(sessions []sessionLeaves, template *kiwarav1.Acknowledgments) {
-	message := &kiwarav1.Acknowledgments{GatewayProof: template.GatewayProof, Credit: template.Credit, NextCut: template.NextCut}
+// sendAcknowledgments sends each session template with its leaves and its credit. It runs off the event loop.
+func (t *verdictTree) sendAcknowledgments(sessions []sessionLeaves, template *kiwarav1.Acknowledgments, grant *credit.Grant) {
+	message := &kiwarav1.Acknowledgments{GatewayProof: template.GatewayProof, NextCut: template.NextCut}
 	wrapper := &kiwarav1.ServerMessage{Body: &kiwarav1.ServerMessage_Acknowledgments{Acknowledgments: message}}
 	for _, leaves := range sessions {
+		message.Credit = DescribeGrant(grant, leaves.session)
 		// The operations that have waited longest settle first. A busy client has held its first one for a while.
 		leaves.session.SetDeliveryRank(t.notice.Certificate.Header.Batch, uint32(leaves.indexes[0]/max(leaves.slotCount, 1)))
 		t.setLeaves(message, leaves.indexes)
 		switch message.NextCut = template.NextCut; {
-		case leaves.isDeferred:
+		case leaves.isDeferred && !grant.IsOverloaded:
 			message.NextCut = nil // It is relative to the time of sending.
 			leaves.session.DeferFrame(session.EncodeFrame(0, wrapper))
 		case t.notice.Certificate.Header.Epoch == 0:

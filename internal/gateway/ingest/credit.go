@@ -5,22 +5,25 @@ import (
 	"time"
 
 	"kiwara.example/kiwara/internal/gateway/credit"
+	"kiwara.example/kiwara/internal/gateway/session"
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/protocol"
 	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
 )
 
 // creditValidIntervals is how long a client keeps to a Credit that no other replaces.
-const creditValidIntervals = 3
+const creditValidIntervals = 5
+
+// maxPausedSessions bounds the messages of one pause. The busiest clients tend to come first.
+const maxPausedSessions = 1024
 
 // creditControl connects package credit to the progress of the gateway's chunks.
 type creditControl struct {
 	environment    node.Environment
 	network        *protocol.Network
-	allocator      *credit.Allocator
-	estimator      *credit.Estimator
-	load           *credit.LoadSignal
+	controller     *credit.Controller
 	publishedBatch uint64
+	publishedAt    time.Duration
 }
 
 func newCreditControl(environment node.Environment, network *protocol.Network) *creditControl {
@@ -29,91 +32,95 @@ func newCreditControl(environment node.Environment, network *protocol.Network) *
 	// An envelope counts as at least 2 slots, and matchers hold two batches of a gateway's envelopes.
 	maxPendingSlots := min(reservedRevealBytes/protocol.MaxBodyBytesPerSlot, 2*2*parameters.GatewayBatchEnvelopes)
 	return &creditControl{
-		environment: environment, network: network, load: credit.NewLoadSignal(len(network.Matchers), network.MaxFaulty()),
-		allocator: credit.NewAllocator(maxPendingSlots, parameters.BatchInterval()), estimator: credit.NewEstimator(len(network.Matchers), network.Quorum()),
+		environment: environment, network: network,
+		controller: credit.NewController(len(network.Matchers), network.Quorum(), maxPendingSlots, parameters.BatchInterval()),
 	}
 }
 
-// recordCut takes the chunks of a batch, which took those sent before closedAt. An empty batch
-// also counts, since it shows the delay without a queue.
-func (c *creditControl) recordCut(batch uint64, chunks []*pendingChunk, closedAt time.Duration) {
-	units := 0
+// recordCut takes the chunks that notice includes, which are those sent before closedAt.
+func (c *creditControl) recordCut(notice *protocol.CutNotice, chunks []*pendingChunk, closedAt time.Duration) {
+	header, verdicts := &notice.Certificate.Header, notice.Verdicts
 	for _, chunk := range chunks {
-		c.allocator.ReleasePending(len(chunk.submissions), chunk.units)
-		units, closedAt = units+chunk.units, max(closedAt, chunk.sentAt)
-	}
-	c.estimator.RecordCut(batch, units, closedAt)
-}
-
-// sumOverQuotaUnits returns the admitted units of each trader with an over_quota verdict.
-func sumOverQuotaUnits(verdicts []protocol.Verdict, submissions []*Submission) map[*credit.Account]int {
-	accounts, units := map[protocol.TraderID]*credit.Account{}, map[*credit.Account]int{}
-	for i, verdict := range verdicts {
-		if verdict.Code == protocol.VerdictOverQuota {
-			trader := submissions[i].session.FindTrader(submissions[i].envelope.Trader)
-			if trader != nil {
-				accounts[trader.ID], units[trader.Credit] = trader.Credit, 0
-			}
+		for i, included := range chunk.submissions {
+			c.controller.RecordEnvelope(included.account, &included.envelope, verdicts[i].Code)
 		}
+		c.controller.ReleasePending(len(chunk.submissions), chunk.units)
+		verdicts, closedAt = verdicts[len(chunk.submissions):], max(closedAt, chunk.sentAt)
 	}
-	for i := 0; i < len(submissions) && len(accounts) > 0; i++ {
-		if account := accounts[submissions[i].envelope.Trader]; account != nil && verdicts[i].Code == protocol.VerdictAdmitted {
-			units[account] += submissions[i].envelope.CreditUnits()
-		}
+	parameters := c.network.ParametersAt(header.Batch)
+	cut := credit.Cut{Batch: header.Batch, TimeMS: header.TimeMS, ClosedAt: closedAt, Interval: parameters.BatchInterval(), GatewayCount: c.network.GatewayCountAt(header.Batch)}
+	if header.Epoch == 0 {
+		cut.RevealWindow = parameters.RevealWindow()
 	}
-	return units
-}
-
-func (c *creditControl) recordSettlement(settledBatch uint64, latest *Cut, chain *chain) {
-	pipeline := c.describePipeline(latest, chain)
-	c.estimator.RecordSettlement(c.environment.Now(), settledBatch, pipeline)
-	c.updateStall(latest, chain, pipeline)
-}
-
-func (c *creditControl) updateGrant(latest *Cut, chain *chain) {
-	now, pipeline := c.environment.Now(), c.describePipeline(latest, chain)
-	budgetUnits := c.estimator.UpdateBudget(now, pipeline)
-	c.allocator.DivideBudget(now, pipeline.BatchInterval, budgetUnits, c.estimator.IsOverloaded(now))
-	c.updateStall(latest, chain, pipeline)
-	c.environment.Metrics().SetGauge("credit_level_units", c.allocator.GetGrant().Level)
-}
-
-func (c *creditControl) describePipeline(latest *Cut, chain *chain) credit.Pipeline {
-	parameters := c.network.ParametersAt(latest.Batch + 1)
-	pipeline := credit.Pipeline{BatchInterval: parameters.BatchInterval(), IsLimiting: c.allocator.GetGrant().IsLimiting}
-	if _, pipeline.PendingUnits = c.allocator.GetPending(); latest.Epoch == 0 {
-		pipeline.RevealWindow = parameters.RevealWindow()
-	}
-	if len(chain.chunks) > 0 {
-		pipeline.PendingAge = c.environment.Now() - chain.chunks[0].sentAt
-	}
-	return pipeline
+	c.controller.RecordCut(c.environment.Now(), cut)
+	c.environment.Metrics().SetGauge("credit_level_units", c.controller.GetGrant().GetDefaultRate())
 }
 
 // updateStall measures a stall of settlement by the unsettled batches, and one of cuts by
 // the age of the oldest chunk. The last fifth of the permitted backlog is left for cancels.
-func (c *creditControl) updateStall(latest *Cut, chain *chain, pipeline credit.Pipeline) {
-	backlog := max(latest.Batch-min(latest.Batch, c.publishedBatch), uint64(pipeline.PendingAge/pipeline.BatchInterval))
+func (c *creditControl) updateStall(latest *Cut, chain *chain) {
+	backlog := latest.Batch - min(latest.Batch, c.publishedBatch)
+	now, parameters := c.environment.Now(), c.network.ParametersAt(latest.Batch+1)
+	backlog = max(backlog, uint64(chain.getPendingAge()/parameters.BatchInterval()))
+	if c.controller.HasSmallBacklog() {
+		// Light traffic goes on while batches settle at all, even if each waits for a long reveal window.
+		backlog = min(backlog, uint64((now-c.publishedAt)/max(parameters.BatchInterval(), parameters.RevealWindow()/2)))
+	}
 	switch maxBacklog := c.network.Parameters.MaxUnsettledBatches; {
 	case backlog >= maxBacklog || len(chain.chunks) >= maxPendingChunks:
-		c.allocator.SetStall(credit.StallCancels)
+		c.controller.SetStall(credit.StallCancels)
 	case backlog >= maxBacklog-maxBacklog/5:
-		c.allocator.SetStall(credit.StallOrders)
+		c.controller.SetStall(credit.StallOrders)
 	default:
-		c.allocator.SetStall(credit.NoStall)
+		c.controller.SetStall(credit.NoStall)
 	}
 }
 
-// describeGrant returns nil if grant limits nobody, unless isBusy: a client with a Credit flushes once per batch.
-func describeGrant(grant *credit.Grant, isBusy bool) *kiwarav1.Credit {
-	level, intervalMS := uint32(math.Ceil(grant.Level)), uint32(grant.Interval.Milliseconds())
+func (c *chain) getPendingAge() time.Duration {
+	if len(c.chunks) == 0 {
+		return 0
+	}
+	return c.environment.Now() - c.chunks[0].sentAt
+}
+
+// pauseIfOverrun makes the clients of a surge hold their operations until the next cut shows whether it is an overload.
+func (i *Ingest) pauseIfOverrun() {
+	if !i.control.controller.TryPause(i.chain.getPendingAge()) {
+		return
+	}
+	failure, paused := i.describeOverload(), map[*session.Session]bool{}
+	for _, chunk := range i.chain.chunks {
+		for _, pending := range chunk.submissions {
+			if len(paused) < maxPausedSessions && !paused[pending.session] {
+				paused[pending.session] = true
+				i.refuseEnvelopes(pending.session, nil, failure)
+			}
+		}
+	}
+}
+
+// DescribeGrant returns what grant means for the traders of client, or nil if they have the default credit.
+func DescribeGrant(grant *credit.Grant, client *session.Session) *kiwarav1.Credit {
+	intervalMS, cancelUnits := uint32(grant.Interval.Milliseconds()), uint32(grant.CancelRate)
 	switch {
 	case grant.Stall == credit.StallCancels:
 		return &kiwarav1.Credit{ValidMs: intervalMS}
 	case grant.Stall == credit.StallOrders:
-		return &kiwarav1.Credit{CancelUnits: level, ValidMs: intervalMS}
-	case grant.IsLimiting || isBusy:
-		return &kiwarav1.Credit{OrderUnits: level, CancelUnits: level, ValidMs: creditValidIntervals * intervalMS}
+		return &kiwarav1.Credit{CancelUnits: cancelUnits, ValidMs: intervalMS}
+	case grant.IsPaused:
+		return &kiwarav1.Credit{OrderUnits: 1, CancelUnits: cancelUnits, ValidMs: 2 * intervalMS, BundleBatches: uint32(max(grant.BundleBatches, 1)), Overloaded: grant.IsOverloaded}
 	}
-	return nil
+	var traderCredits []*kiwarav1.TraderCredit
+	for trader, rate := range grant.ListRates() {
+		if client.FindTrader(trader) != nil {
+			traderCredits = append(traderCredits, &kiwarav1.TraderCredit{Trader: uint32(trader), OrderUnits: uint32(math.Round(rate))})
+		}
+	}
+	if traderCredits == nil && grant.BundleBatches == 0 && grant.GetDefaultRate() == protocol.DefaultCreditUnits {
+		return nil
+	}
+	return &kiwarav1.Credit{
+		OrderUnits: uint32(math.Round(grant.GetDefaultRate())), CancelUnits: cancelUnits, ValidMs: creditValidIntervals * intervalMS,
+		BundleBatches: uint32(grant.BundleBatches), Overloaded: grant.IsOverloaded, TraderCredits: traderCredits,
+	}
 }

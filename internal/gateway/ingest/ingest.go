@@ -80,7 +80,7 @@ func New(loop node.Loop, config Config, onCut func(*protocol.CutCertificate)) *I
 	i.notices = newNoticeVerifier(loop, config, i.chain, i.applyCut)
 	i.reveals = &revealPacker{environment: loop, config: config, matchers: i.matchers, batches: map[uint64]*batchReveals{}}
 	i.disruptions = disruptionMonitor{environment: loop, getParameters: i.getParameters, disruptedAt: loop.Now()}
-	i.resends = &resendTracker{environment: loop, network: config.Network, queue: loop.NewQueue(), lookups: make([]*cutLookup, len(config.Network.Gateways))}
+	i.resends = &resendTracker{environment: loop, network: config.Network, queue: loop.NewQueue(), gate: i.control.controller.Gate, lookups: make([]*cutLookup, len(config.Network.Gateways))}
 	return i
 }
 
@@ -97,18 +97,10 @@ func (i *Ingest) GetLatestCut() *Cut { return i.latestCut.Load() }
 func (i *Ingest) GetMatchersConnected() []bool { return *i.matchers.connected.Load() }
 
 // CountPendingEnvelopes counts the accepted envelopes that await a cut. It is safe for concurrent use.
-func (i *Ingest) CountPendingEnvelopes() int {
-	envelopeCount, _ := i.control.allocator.GetPending()
-	return envelopeCount
-}
+func (i *Ingest) CountPendingEnvelopes() int { return i.control.controller.CountPendingEnvelopes() }
 
 // GetGrant returns what each trader may send. It is safe for concurrent use.
-func (i *Ingest) GetGrant() *credit.Grant { return i.control.allocator.GetGrant() }
-
-// DescribeCredit returns the API form of GetGrant. It is safe for concurrent use.
-func (i *Ingest) DescribeCredit() *kiwarav1.Credit {
-	return describeGrant(i.GetGrant(), i.control.load.IsBusy())
-}
+func (i *Ingest) GetGrant() *credit.Grant { return i.control.controller.GetGrant() }
 
 // DescribeNextCut returns nil while cuts are overdue, and on a network whose view timeout says that
 // its delays vary too much for a deadline (journal/separate-machines.md). It is safe for concurrent use.
@@ -135,9 +127,11 @@ func (i *Ingest) HandleMessage(matcher int, message node.Message) {
 		i.notices.addNotice(matcher, message.Payload)
 	case message.Kind == node.KindCutLeaves:
 		i.resends.handleLeaves(matcher, message.Payload)
-	case message.Kind == node.KindCapacity && len(message.Payload) == 9:
-		i.control.estimator.RecordCapacity(i.loop.Now(), matcher, binary.BigEndian.Uint64(message.Payload))
-		i.control.load.RecordLoad(i.loop.Now(), matcher, message.Payload[8] == 1, i.getParameters().BatchInterval())
+	case message.Kind == node.KindCapacity && len(message.Payload) == 17:
+		i.control.controller.RecordAdvertisement(matcher, credit.Advertisement{
+			CapacityUnits: float64(binary.BigEndian.Uint64(message.Payload)), CutUnits: float64(binary.BigEndian.Uint64(message.Payload[8:])),
+			BusyPercent: float64(message.Payload[16]), ReceivedAt: i.loop.Now(),
+		})
 	default:
 		i.loop.Metrics().AddCounter("invalid_messages", 1)
 	}
@@ -154,6 +148,9 @@ func (i *Ingest) HandleConnection(matcher int, connected bool) {
 
 // HandleSettlement takes the last batch that the gateway has published.
 func (i *Ingest) HandleSettlement(batch uint64) {
+	if batch > i.control.publishedBatch {
+		i.control.publishedAt = i.loop.Now()
+	}
 	i.control.publishedBatch = batch
 	i.releaseSettledBatches()
 }
@@ -163,7 +160,8 @@ func (i *Ingest) HandleSettlement(batch uint64) {
 // ledger is unreachable.
 func (i *Ingest) releaseSettledBatches() {
 	settledBatch := max(i.control.publishedBatch, i.config.Network.ComputeProvenSettledBatch(i.GetLatestCut().Batch))
-	i.control.recordSettlement(settledBatch, i.GetLatestCut(), i.chain)
+	i.control.controller.RecordSettlement(i.loop.Now(), settledBatch)
+	i.control.updateStall(i.GetLatestCut(), i.chain)
 	i.reveals.discardBatches(settledBatch)
 }
 
@@ -180,7 +178,7 @@ func (i *Ingest) handleTick() {
 	if needsNotice := i.chain.retryChunks(interval); needsNotice || i.GetLatestCut().Batch == 0 {
 		i.notices.requestNoticesInRotation()
 	}
-	i.control.updateGrant(i.GetLatestCut(), i.chain)
+	i.control.updateStall(i.GetLatestCut(), i.chain)
 	i.loop.After(interval/2, i.handleTick)
 }
 
@@ -200,17 +198,15 @@ func (i *Ingest) applyCut(cut *acknowledgedCut, chunks []*pendingChunk, received
 	}
 	i.latestCut.Store(&latest)
 	i.reveals.expectReveals(batch, i.chain.next.Incarnation, cut.commitments, receivedAt)
-	i.deferAcknowledgments(cut)
-	i.sendAcknowledgments(cut, receivedAt)
-
-	i.screening.recordCut(batch, cut.badSigners)
-	for account, units := range cut.overQuotaUnits {
-		account.RecordQuotaExcess(i.loop.Now(), i.getParameters().BatchInterval(), units)
-	}
 	if excluded != nil {
 		deadline = min(deadline, excluded.sentAt)
 	}
-	if i.control.recordCut(batch, chunks, deadline); len(chunks) > 0 {
+	i.control.recordCut(cut.notice, chunks, deadline)
+	i.pauseIfOverrun()
+	i.deferAcknowledgments(cut)
+	i.sendAcknowledgments(cut, receivedAt)
+
+	if i.screening.recordCut(batch, cut.badSigners); len(chunks) > 0 {
 		node.ObserveSince(i.loop, "first_chunk_to_acknowledgment", chunks[0].sentAt)
 	}
 	i.releaseSettledBatches()
@@ -224,10 +220,10 @@ func (i *Ingest) applyCut(cut *acknowledgedCut, chunks []*pendingChunk, received
 // sendAcknowledgments encodes off the event loop, where each frame is sent as soon as it is built.
 func (i *Ingest) sendAcknowledgments(cut *acknowledgedCut, receivedAt time.Duration) {
 	const minSessionsPerTask, maxTasks = 32, 16
-	template := &kiwarav1.Acknowledgments{GatewayProof: cut.notice.GatewayProof.Append(nil), Credit: i.DescribeCredit(), NextCut: i.DescribeNextCut(i.loop.Now())}
-	remainingCount := len(cut.sessions)
+	template := &kiwarav1.Acknowledgments{GatewayProof: cut.notice.GatewayProof.Append(nil), NextCut: i.DescribeNextCut(i.loop.Now())}
+	grant, remainingCount := i.GetGrant(), len(cut.sessions)
 	for part := range slices.Chunk(cut.sessions, max(minSessionsPerTask, len(cut.sessions)/maxTasks)) {
-		i.loop.Run(func() { cut.sendAcknowledgments(part, template) }, func() {
+		i.loop.Run(func() { cut.sendAcknowledgments(part, template, grant) }, func() {
 			if remainingCount -= len(part); remainingCount == 0 {
 				node.ObserveSince(i.loop, "acknowledge", receivedAt)
 				i.scheduleAttestation(cut.notice.Certificate.Header.Batch, cut.sessions)

@@ -27,8 +27,9 @@ const (
 type Submission struct {
 	envelope protocol.Envelope
 	id       protocol.Hash
-	// session and acceptedAt are set on acceptance.
+	// session, account and acceptedAt are set on acceptance.
 	session    *session.Session
+	account    *credit.Account
 	acceptedAt time.Duration
 }
 
@@ -96,9 +97,10 @@ func (i *Ingest) SubmitEnvelopes(now time.Duration, client *session.Session, sub
 			unauthenticatedIDs = append(unauthenticatedIDs, current.id[:]...)
 		case trader.IsReadOnly:
 			readOnlyIDs = append(readOnlyIDs, current.id[:]...)
-		case !i.control.allocator.TryCharge(now, trader.Credit, &current.envelope):
+		case !i.control.controller.TryCharge(now, trader.Credit, &current.envelope):
 			overloadedIDs = append(overloadedIDs, current.id[:]...)
 		default:
+			current.account = trader.Credit
 			accepted = append(accepted, current)
 		}
 	}
@@ -166,7 +168,7 @@ func (i *Ingest) describeOverload() *kiwarav1.Error {
 
 func (i *Ingest) refuseEnvelopes(client *session.Session, envelopeIDs []byte, failure *kiwarav1.Error) {
 	i.loop.Metrics().AddCounter("refused_envelopes", uint64(len(envelopeIDs)/len(protocol.Hash{})))
-	refusal := &kiwarav1.Refusal{EnvelopeIds: envelopeIDs, Error: failure, Credit: i.DescribeCredit()}
+	refusal := &kiwarav1.Refusal{EnvelopeIds: envelopeIDs, Error: failure, Credit: DescribeGrant(i.GetGrant(), client)}
 	client.SendMessage(0, &kiwarav1.ServerMessage{Body: &kiwarav1.ServerMessage_Refusal{Refusal: refusal}})
 }
 
@@ -186,6 +188,7 @@ func (i *Ingest) flushCommits() time.Duration {
 		}
 	})
 	i.chain.flushBuffer()
+	i.pauseIfOverrun()
 	interval := i.getParameters().BatchInterval()
 	distance := (i.loop.Now() - i.GetLatestCut().nextDeadline).Abs() % interval
 	return min(max(min(distance, interval-distance)/2, interval/maxFlushesPerBatch), interval/minFlushesPerBatch)
@@ -201,7 +204,7 @@ func (i *Ingest) appendScreened(screened *Submission, isValid bool) {
 }
 
 func (i *Ingest) refuseAccepted(refused *Submission, failure *kiwarav1.Error) {
-	i.control.allocator.ReleasePending(1, refused.envelope.CreditUnits())
+	i.control.controller.ReleasePending(1, refused.envelope.CreditUnits())
 	i.refuseEnvelopes(refused.session, refused.id[:], failure)
 }
 
@@ -209,7 +212,7 @@ func (i *Ingest) refuseAccepted(refused *Submission, failure *kiwarav1.Error) {
 // clients resend the envelopes, and get the first verdicts if there were any.
 func (i *Ingest) abandonSubmissions(chunk *pendingChunk) {
 	i.loop.Metrics().AddCounter("abandoned_chunks", 1)
-	i.control.allocator.ReleasePending(len(chunk.submissions), chunk.units)
+	i.control.controller.ReleasePending(len(chunk.submissions), chunk.units)
 	failure := session.NewError(kiwarav1.ErrorCode_ERROR_CODE_UNAVAILABLE, "chunk %d cannot be acknowledged; reconnect and resend", chunk.sequence)
 	for _, abandoned := range chunk.submissions {
 		abandoned.session.Fail(failure)

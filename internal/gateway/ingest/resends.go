@@ -3,6 +3,7 @@ package ingest
 import (
 	"slices"
 
+	"kiwara.example/kiwara/internal/gateway/credit"
 	"kiwara.example/kiwara/internal/gateway/session"
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/protocol"
@@ -18,6 +19,7 @@ type resendTracker struct {
 	environment node.Environment
 	network     *protocol.Network
 	queue       node.Queue
+	gate        *credit.Gate
 
 	cutBatch uint64
 	// firstMatcher sent the notice of cutBatch, and so has its certificate.
@@ -119,12 +121,12 @@ func verifyLeaves(network *protocol.Network, payload []byte) (*indexedTree, erro
 func (t *resendTracker) acknowledgeWaiting(lookup *cutLookup) {
 	if tree, waiting := lookup.found, lookup.waiting; tree != nil && len(waiting) > 0 {
 		lookup.waiting = nil
-		t.environment.Run(func() { tree.acknowledgeResends(waiting) }, nil)
+		t.environment.Run(func() { tree.acknowledgeResends(waiting, t.gate.GetGrant()) }, nil)
 	}
 }
 
 // acknowledgeResends runs off the event loop.
-func (t *indexedTree) acknowledgeResends(resends []resend) {
+func (t *indexedTree) acknowledgeResends(resends []resend, grant *credit.Grant) {
 	var sessions []sessionLeaves
 	for _, current := range resends {
 		var indexes []int
@@ -137,5 +139,5 @@ func (t *indexedTree) acknowledgeResends(resends []resend) {
 			sessions = append(sessions, sessionLeaves{session: current.session, indexes: slices.Compact(indexes)})
 		}
 	}
-	t.sendAcknowledgments(sessions, &kiwarav1.Acknowledgments{GatewayProof: t.notice.GatewayProof.Append(nil)})
+	t.sendAcknowledgments(sessions, &kiwarav1.Acknowledgments{GatewayProof: t.notice.GatewayProof.Append(nil)}, grant)
 }

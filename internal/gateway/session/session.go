@@ -61,7 +61,7 @@ type Trader struct {
 
 // NewTrader returns a Trader that has used nothing.
 func NewTrader(id protocol.TraderID) *Trader {
-	return &Trader{ID: id, Credit: credit.NewAccount(), owner: newOwner()}
+	return &Trader{ID: id, Credit: credit.NewAccount(id), owner: newOwner()}
 }
 
 // Session is one client connection.

@@ -2,6 +2,7 @@ package capacity
 
 import (
 	"encoding/binary"
+	"slices"
 	"testing"
 	"time"
 
@@ -33,16 +34,12 @@ func TestEstimateFollowsTheFastestRecentLargeBatch(t *testing.T) {
 	clearBatch(100, time.Second)
 	require.Empty(t, environment.advertised)
 	clearBatch(250_000, time.Second/16)
-	for range sampleCount - 1 {
-		clearBatch(250_000, time.Second/2)
+	for range sampleCount {
+		clearBatch(250_000, time.Second/4)
 	}
-	require.Equal(t, map[int]uint64{0: 800_000, 1: 550_000}, environment.advertised)
-	clearBatch(250_000, time.Second/2)
-	require.Equal(t, map[int]uint64{0: 100_000, 1: 50_000}, environment.advertised)
-}
-
-func TestUnusedSharesGoToTheOtherGateways(t *testing.T) {
-	require.EqualValues(t, 45, computeFairShare(100, []uint64{500, 10, 0, 20}, 3))
+	require.Equal(t, map[int]uint64{0: 800_000, 1: 800_000}, environment.advertised)
+	clearBatch(250_000, time.Second/4)
+	require.Equal(t, map[int]uint64{0: 200_000, 1: 200_000}, environment.advertised)
 }
 
 type loadEnvironment struct {
@@ -50,11 +47,12 @@ type loadEnvironment struct {
 	isBusy bool
 }
 
-func (e *loadEnvironment) Send(_ node.ID, message node.Message) { e.isBusy = message.Payload[8] == 1 }
+func (e *loadEnvironment) Send(_ node.ID, message node.Message) { e.isBusy = message.Payload[16] > 0 }
 
-func TestLargeEscrowCutsOnABusyMachineMakeTheMatcherBusy(t *testing.T) {
+func TestLargeCutsOnABusyMachineMakeTheMatcherBusy(t *testing.T) {
 	environment := &loadEnvironment{}
 	advertiser := NewAdvertiser(environment, protocoltest.NewFixtureNetwork())
+	advertiser.unitsPerSecond = slices.Repeat([]float64{5e6}, sampleCount)
 	for batch, step := range []struct {
 		units       int
 		epoch       uint32
@@ -62,7 +60,7 @@ func TestLargeEscrowCutsOnABusyMachineMakeTheMatcherBusy(t *testing.T) {
 		isBusy      bool
 	}{
 		{100_000, 1, 1, false}, {500_000, 1, 0.6, false}, {250_000, 1, 0.8, true}, {250_000, 1, 0.6, true}, {250_000, 1, 0.4, false},
-		{100_000, 1, 1, false}, {900_000, 0, 1, false},
+		{100_000, 1, 1, false}, {900_000, 0, 1, true},
 	} {
 		advertiser.MeasureCPUUtilization = func() float64 { return step.utilization }
 		header := protocol.CutHeader{Batch: uint64(batch), Epoch: step.epoch}

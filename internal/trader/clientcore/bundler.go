@@ -1,7 +1,6 @@
 package clientcore
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -18,6 +17,8 @@ const (
 	// maxHeldOperations ends the holding of an envelope, so that a heavy sender's bytes do not all
 	// reach the matchers just before a cut. It fills a size class, so the envelope has no padding.
 	maxHeldOperations = 128
+	// maxBundleBatches bounds the delay that a gateway can ask for.
+	maxBundleBatches = 2
 )
 
 // bundler collects operations in envelopes, within their traders' credit, and decides when to emit them.
@@ -35,35 +36,22 @@ type bundler struct {
 	flushedAt        time.Time
 	schedule         cutSchedule
 	credit           creditLimiter
-	// overloadLead is the client's random time before each deadline at which it flushes under overload.
-	overloadLead time.Duration
-	// hadLargeEnvelope says that the last flush had one, of a trader with spare credit. Holding such
-	// a client's operations past a cut would save little.
+	// While the gateway asks for bundling, the client flushes bundleLead before the deadline of the batches
+	// that bundlePhase selects. Both are random, which spreads the clients' messages.
+	bundleLead  time.Duration
+	bundlePhase uint64
+	// hadLargeEnvelope says that the last flush had one. Holding such a client's operations past a cut would save little.
 	hadLargeEnvelope bool
 }
 
 func (b *bundler) addOperations(trader *traderState, tag int64, operations []protocol.Operation) (envelope *Envelope, firstIndex int, err error) {
-	class, now, isLimited := classOrders, time.Time{}, false
-	if !b.credit.expiresAt.IsZero() {
-		now = b.clock.Now()
-		isLimited = b.credit.isLimited(now)
-	}
-	if isLimited {
-		if class, err = b.selectClass(trader, operations, now); err != nil {
-			return nil, 0, err
-		}
-	}
-	if !b.canJoin(trader.open, class, len(operations)) {
-		trader.open = newEnvelope(trader)
-		trader.open.class, b.unsealed = class, append(b.unsealed, trader.open)
+	if err := b.openEnvelope(trader, operations); err != nil {
+		return nil, 0, err
 	}
 	envelope, firstIndex = trader.open, len(trader.open.Tags)
 	for i := range operations {
 		envelope.Body, envelope.Tags = operations[i].Append(envelope.Body), append(envelope.Tags, tag)
 		envelope.CancelOnly = envelope.CancelOnly && operations[i].Kind.IsCancel()
-	}
-	if isLimited {
-		b.credit.chargeOperations(&trader.credit, class, firstIndex, len(envelope.Tags), now)
 	}
 	if len(b.unsealed) >= maxUnsealedEnvelopes || len(envelope.Tags) >= maxHeldOperations {
 		b.flush()
@@ -73,27 +61,32 @@ func (b *bundler) addOperations(trader *traderState, tag int64, operations []pro
 	return envelope, firstIndex, nil
 }
 
-func (b *bundler) canJoin(open *Envelope, class creditClass, operationCount int) bool {
-	return open != nil && open.class == class && len(open.Tags)+operationCount <= b.maxOperations
-}
-
-// selectClass returns the bucket that pays for operations. Orders do not follow reserve cancels in
-// one flush, since each alternation would cost an envelope.
-func (b *bundler) selectClass(trader *traderState, operations []protocol.Operation, now time.Time) (creditClass, error) {
-	open := trader.open
-	canPay := func(class creditClass) bool {
-		isPaid := b.canJoin(open, class, len(operations)) && computeCreditUnits(len(open.Tags)) == computeCreditUnits(len(open.Tags)+len(operations))
-		return isPaid || b.credit.hasCredit(&trader.credit, class, now)
+// openEnvelope sets trader.open to an envelope that can take operations, and charges for them. Orders do not
+// follow reserve cancels in one flush, since each alternation would cost an envelope.
+func (b *bundler) openEnvelope(trader *traderState, operations []protocol.Operation) error {
+	open, account, joinedCount := trader.open, &trader.credit, 0
+	if open != nil && len(open.Tags)+len(operations) <= b.maxOperations {
+		if joinedCount = len(open.Tags); !open.usesReserve && computeCreditUnits(joinedCount+len(operations)) == computeCreditUnits(joinedCount) {
+			return nil
+		}
 	}
-	switch {
-	case (open == nil || open.class == classOrders) && canPay(classOrders):
-		return classOrders, nil
-	case slices.ContainsFunc(operations, func(operation protocol.Operation) bool { return !operation.Kind.IsCancel() }):
-		return 0, b.credit.buildRefusal(&trader.credit, classOrders, now)
-	case canPay(classCancels):
-		return classCancels, nil
+	_, refusal := b.credit.checkCredit(trader, account.unsealedUnits, b.clock.Now())
+	if refusal == nil && open != nil && open.usesReserve {
+		refusal = b.credit.getRefusal(noCreditMessage)
 	}
-	return 0, b.credit.buildRefusal(&trader.credit, classCancels, now)
+	usesReserve := refusal != nil
+	if usesReserve && (account.cancelReserve <= 0 || slices.ContainsFunc(operations, func(operation protocol.Operation) bool { return !operation.Kind.IsCancel() })) {
+		return refusal
+	}
+	if joinedCount == 0 || open.usesReserve != usesReserve {
+		trader.open, joinedCount = newEnvelope(trader), 0
+		trader.open.usesReserve, b.unsealed = usesReserve, append(b.unsealed, trader.open)
+	}
+	units := computeCreditUnits(joinedCount+len(operations)) - computeCreditUnits(joinedCount)
+	if account.unsealedUnits += units; usesReserve {
+		account.cancelReserve, account.balance = account.cancelReserve-float64(units), account.balance+float64(units)
+	}
+	return nil
 }
 
 // newEnvelope makes one allocation that also holds the body and the tag of a typical single order.
@@ -110,18 +103,16 @@ func newEnvelope(trader *traderState) *Envelope {
 }
 
 // scheduleFlush waits for BundleInterval since the last flush, or for a random part of the slack
-// before the next cut, which spreads the clients' messages over the batch. Under overload it
-// flushes once per batch, since an envelope costs more credit than an operation.
+// before the next cut, which spreads the clients' messages over the batch. If the gateway asks
+// for it, it flushes once in one or more batches, since an envelope costs more than an operation.
 func (b *bundler) scheduleFlush() {
 	if b.isFlushScheduled {
 		return
 	}
 	now := b.clock.Now()
 	delay := min(b.interval-now.Sub(b.flushedAt), b.interval)
-	if b.interval > 0 && b.credit.isLimited(now) && !b.hadLargeEnvelope && b.maxOperations > 1 {
-		// The wait is unknown while cuts are overdue, when more envelopes would do the most harm.
-		wait, _ := b.schedule.computeWait(now, b.overloadLead)
-		delay = cmp.Or(wait, b.credit.interval)
+	if batchCount := min(b.credit.getCredit(now).BundleBatches, maxBundleBatches); batchCount > 0 && b.interval > 0 && !b.hadLargeEnvelope && b.maxOperations > 1 {
+		delay = b.computeBundleDelay(now, uint64(batchCount))
 	} else if slack := b.schedule.computeSlack(now); slack > 0 && b.interval > 0 {
 		delay = max(delay, b.clock.drawDuration(slack/2, slack))
 	}
@@ -138,6 +129,17 @@ func (b *bundler) scheduleFlush() {
 	})
 }
 
+// computeBundleDelay returns the time until the client's flush in the next batchCount batches.
+func (b *bundler) computeBundleDelay(now time.Time, batchCount uint64) time.Duration {
+	wait, _ := b.schedule.computeWait(now, b.bundleLead)
+	if wait == 0 {
+		// The wait is unknown while cuts are overdue, when more envelopes would do the most harm.
+		return time.Duration(batchCount) * b.view.getBatchInterval()
+	}
+	batch := b.schedule.batch + uint64(now.Add(wait+b.bundleLead).Sub(b.schedule.deadline)/b.schedule.interval)
+	return wait + time.Duration((b.bundlePhase-batch)%batchCount)*b.schedule.interval
+}
+
 // flush emits every open envelope.
 func (b *bundler) flush() {
 	now, flushed := b.clock.Now(), slices.Clone(b.unsealed)
@@ -148,16 +150,14 @@ func (b *bundler) flush() {
 		envelope.sender.open = nil
 	}
 	b.isFlushScheduled, b.flushedAt, b.flushCount = false, now, b.flushCount+1
-	b.hadLargeEnvelope = slices.ContainsFunc(flushed, func(envelope *Envelope) bool {
-		return len(envelope.Tags) >= largeEnvelopeOperations && b.credit.hasSpareCredit(&envelope.sender.credit, now)
-	})
+	b.hadLargeEnvelope = slices.ContainsFunc(flushed, func(envelope *Envelope) bool { return len(envelope.Tags) >= largeEnvelopeOperations })
 	b.emit(flushed, now)
 }
 
 func (b *bundler) observeCredit(credit *kiwarav1.Credit, now time.Time) {
-	interval := b.view.getBatchInterval()
-	if credit != nil && !b.credit.isLimited(now) {
-		b.overloadLead = b.clock.drawDuration(interval/cutMarginDivisor, interval/2)
+	if credit.GetBundleBatches() > 0 && b.credit.getCredit(now).BundleBatches == 0 {
+		interval := b.view.getBatchInterval()
+		b.bundleLead, b.bundlePhase = b.clock.drawDuration(interval/cutMarginDivisor, interval/2), uint64(b.clock.drawUint16())
 	}
-	b.credit.setCredit(credit, interval, now)
+	b.credit.setCredit(credit, now)
 }

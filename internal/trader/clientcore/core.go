@@ -3,8 +3,8 @@
 //
 // An operation passes through these components:
 //
-//	bundler   joins it to its trader's open envelope if there is credit, and decides when to flush
-//	sealGate  holds the envelope until a recent cut and, with escrow, the trader's subkeys are known
+//	bundler   joins it to its trader's open envelope unless credit is exhausted, and decides when to flush
+//	sealGate  holds the envelope until there is credit, a recent cut and, with escrow, the trader's subkeys
 //	sealer    assigns the nonce and the expiry, commits to the body, and encrypts it for escrow
 //	signer    signs in nonce order
 //	outbox    sends, reveals after a verified admission, and follows the envelope to a final status
@@ -89,8 +89,9 @@ func (c *Core) wireOrderPath() {
 	c.finisher = finisher{clock: &c.clock, onEnvelope: config.OnEnvelope, onAcknowledged: config.OnAcknowledged, unacknowledged: map[protocol.Hash]*Envelope{}}
 	c.bundler = bundler{
 		clock: &c.clock, view: &c.view, interval: config.BundleInterval, maxOperations: config.MaxOperationsPerEnvelope, emit: c.gate.addEnvelopes,
+		credit: creditLimiter{view: &c.view},
 	}
-	c.gate = sealGate{clock: &c.clock, view: &c.view, failover: &c.failover, subkeys: &c.subkeys, finisher: &c.finisher, emit: c.sealAndSign}
+	c.gate = sealGate{clock: &c.clock, view: &c.view, failover: &c.failover, subkeys: &c.subkeys, finisher: &c.finisher, credit: &c.bundler.credit, emit: c.sealAndSign}
 	c.subkeys = subkeyFetcher{clock: &c.clock, view: &c.view, roster: &c.roster, sender: &c.failover}
 	c.sealer = sealer{clock: &c.clock, view: &c.view, expiryBatches: config.ExpiryBatches, nonceSuffix: uint64(c.clock.drawUint16()) % (1 << nonceSuffixBits)}
 	c.signer = signer{offload: config.Offload, emit: c.sendSigned}
@@ -209,6 +210,8 @@ func (c *Core) Subscribe(request *kiwarav1.Subscribe, deliver func(*kiwarav1.Set
 func (c *Core) sealAndSign(envelopes []*Envelope, now time.Time) {
 	for _, envelope := range envelopes {
 		c.sealer.sealEnvelope(envelope, now)
+		// The sealGate charged for short slots.
+		envelope.sender.credit.balance -= float64(envelope.QuotaSlots() - envelope.Slots())
 	}
 	c.signer.signEnvelopes(envelopes)
 }

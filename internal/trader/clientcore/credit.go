@@ -1,87 +1,95 @@
 package clientcore
 
 import (
-	"math"
 	"time"
 
-	"kiwara.example/kiwara/internal/platform/tokenbucket"
 	"kiwara.example/kiwara/internal/protocol"
 	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
 )
 
-// creditClass selects one of a trader's two token buckets.
-type creditClass uint8
-
 const (
-	classOrders creditClass = iota
-	// classCancels is the reserve from which cancel-only envelopes are sent once classOrders is empty.
-	classCancels
-	classCount
+	// maxExtraBurstUnits lets a light trader save for an envelope that covers two batches.
+	maxExtraBurstUnits = 32
+	// heldIntervals is the credit for which operations may wait outside an overload.
+	heldIntervals = 4
+
+	noCreditMessage = "the trader has used its credit"
+	stallMessage    = "the gateway reports that batches do not settle"
 )
 
-var creditMessages = [classCount]string{"the trader has used its credit for orders", "the trader has used its credit for cancels"}
+var defaultCredit = &kiwarav1.Credit{OrderUnits: protocol.DefaultCreditUnits, CancelUnits: protocol.DefaultCancelUnits}
 
-// creditAccount is one trader's buckets during one overload.
+// creditAccount is one trader's token buckets. The zero value is full.
 type creditAccount struct {
-	overloadStart time.Time
-	buckets       [classCount]tokenbucket.Bucket
+	balance, cancelReserve float64
+	refilledAt             time.Time
+	// unsealedUnits is the cost of the accepted operations that balance does not include yet.
+	unsealedUnits int
 }
 
-// creditLimiter applies the credit that an overloaded gateway grants to each trader.
+// creditLimiter applies the credit that the gateway grants to each trader.
 type creditLimiter struct {
-	// units is the credit per interval, until expiresAt.
-	units                    [classCount]uint32
-	interval                 time.Duration
-	overloadStart, expiresAt time.Time
+	// announced is nil or applies until expiresAt.
+	announced *kiwarav1.Credit
+	expiresAt time.Time
+	view      *chainView
+	// refusal is the last error, which is reused so that a refusal allocates nothing.
+	refusal *kiwarav1.Error
 }
 
-// setCredit lifts the limit if credit is nil.
-func (l *creditLimiter) setCredit(credit *kiwarav1.Credit, interval time.Duration, now time.Time) {
-	if credit == nil {
-		l.expiresAt = time.Time{}
-		return
-	}
-	if !l.isLimited(now) {
-		l.overloadStart = now
-	}
-	l.units, l.interval = [classCount]uint32{credit.OrderUnits, credit.CancelUnits}, interval
-	l.expiresAt = now.Add(time.Duration(credit.ValidMs) * time.Millisecond)
+func (l *creditLimiter) setCredit(credit *kiwarav1.Credit, now time.Time) {
+	l.announced, l.expiresAt = credit, now.Add(time.Duration(credit.GetValidMs())*time.Millisecond)
 }
 
-func (l *creditLimiter) isLimited(now time.Time) bool { return now.Before(l.expiresAt) }
+func (l *creditLimiter) getCredit(now time.Time) *kiwarav1.Credit {
+	if l.announced != nil && now.Before(l.expiresAt) {
+		return l.announced
+	}
+	return defaultCredit
+}
 
-// getBucket returns a bucket of account at the current rate. Each is full when an overload starts.
-func (l *creditLimiter) getBucket(account *creditAccount, class creditClass, now time.Time) (bucket tokenbucket.Bucket, age time.Duration) {
-	computeRate := func(units uint32) float64 { return float64(units) / l.interval.Seconds() }
-	if !account.overloadStart.Equal(l.overloadStart) {
-		account.overloadStart = l.overloadStart
-		for class, units := range l.units {
-			account.buckets[class] = tokenbucket.New(computeRate(units), int(units), math.MaxInt32)
+func getRate(credit *kiwarav1.Credit, trader protocol.TraderID) float64 {
+	for _, own := range credit.TraderCredits {
+		if own.Trader == uint32(trader) {
+			return float64(own.OrderUnits)
 		}
 	}
-	bucket, age = account.buckets[class], now.Sub(l.overloadStart)
-	bucket.Configure(age, computeRate(l.units[class]), int(l.units[class]))
-	return bucket, age
+	return float64(credit.OrderUnits)
 }
 
-func (l *creditLimiter) hasCredit(account *creditAccount, class creditClass, now time.Time) bool {
-	bucket, age := l.getBucket(account, class, now)
-	return bucket.GetBalance(age) > 0
+// refillAccount returns the credit that applies at now, and the trader's rate.
+func (l *creditLimiter) refillAccount(trader *traderState, now time.Time) (credit *kiwarav1.Credit, rate float64) {
+	credit, account := l.getCredit(now), &trader.credit
+	rate, intervals := getRate(credit, trader.ID), float64(max(now.Sub(account.refilledAt), 0))/float64(l.view.getBatchInterval())
+	// What was accepted before the rate fell keeps its credit.
+	account.balance = min(account.balance+rate*intervals, rate+min(2*rate, maxExtraBurstUnits)+float64(account.unsealedUnits))
+	account.cancelReserve, account.refilledAt = min(account.cancelReserve+float64(credit.CancelUnits)*intervals, float64(credit.CancelUnits)), now
+	return credit, rate
 }
 
-// hasSpareCredit reports whether more than half of the credit for orders is unused.
-func (l *creditLimiter) hasSpareCredit(account *creditAccount, now time.Time) bool {
-	if !l.isLimited(now) {
-		return true
+// checkCredit decides on an envelope that follows precedingUnits of its trader's unsealed ones. It
+// returns whether there is credit for it now, and an error if it may not wait for that either.
+func (l *creditLimiter) checkCredit(trader *traderState, precedingUnits int, now time.Time) (hasCredit bool, err error) {
+	credit, rate := l.refillAccount(trader, now)
+	heldUnits := heldIntervals * rate
+	if rate == float64(credit.OrderUnits) {
+		heldUnits = heldIntervals * protocol.DefaultCreditUnits // A common rate is low only briefly.
 	}
-	bucket, age := l.getBucket(account, classOrders, now)
-	return bucket.GetBalance(age) > float64(l.units[classOrders])/2
+	switch available := trader.credit.balance - float64(precedingUnits); {
+	case rate == 0:
+		return false, l.getRefusal(stallMessage)
+	case available > 0 || !credit.Overloaded && available+heldUnits > 0:
+		return available > 0, nil
+	}
+	return false, l.getRefusal(noCreditMessage)
 }
 
-// chargeOperations charges for an envelope's growth from oldCount to newCount operations.
-func (l *creditLimiter) chargeOperations(account *creditAccount, class creditClass, oldCount, newCount int, now time.Time) {
-	bucket, age := l.getBucket(account, class, now)
-	bucket.Charge(age, computeCreditUnits(newCount)-computeCreditUnits(oldCount))
+// getRefusal suggests a retry after one batch, since the credit changes that often.
+func (l *creditLimiter) getRefusal(message string) error {
+	if retryAfterMS := uint32(l.view.getBatchInterval().Milliseconds()); l.refusal.GetMessage() != message || l.refusal.RetryAfterMs != retryAfterMS {
+		l.refusal = &kiwarav1.Error{Code: kiwarav1.ErrorCode_ERROR_CODE_OVERLOADED, Message: message, RetryAfterMs: retryAfterMS}
+	}
+	return l.refusal
 }
 
 // computeCreditUnits assumes short slots, which orders and cancels fit.
@@ -89,13 +97,5 @@ func computeCreditUnits(operationCount int) int {
 	if operationCount == 0 {
 		return 0
 	}
-	return (&protocol.Envelope{SizeClass: protocol.SizeClassFor(operationCount)}).CreditUnits()
-}
-
-func (l *creditLimiter) buildRefusal(account *creditAccount, class creditClass, now time.Time) error {
-	delay := l.expiresAt.Sub(now)
-	if bucket, age := l.getBucket(account, class, now); l.units[class] > 0 {
-		delay = min(delay, bucket.GetDelay(age))
-	}
-	return &kiwarav1.Error{Code: kiwarav1.ErrorCode_ERROR_CODE_OVERLOADED, Message: creditMessages[class], RetryAfterMs: uint32(max(delay, 0).Milliseconds()) + 1}
+	return protocol.EnvelopeCreditUnits + 1<<protocol.SizeClassFor(operationCount)
 }

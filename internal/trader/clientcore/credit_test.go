@@ -1,6 +1,7 @@
 package clientcore
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -47,57 +48,92 @@ func TestDelayedAnnouncementHoldsNothingPastEitherDeadline(t *testing.T) {
 	}
 }
 
+func (h *harness) requireLocalRefusal(operation protocol.Operation, expected string) {
+	_, _, err := h.core.Submit(1, 0, operation)
+	require.ErrorContains(h.t, err, "overloaded: "+expected)
+}
+
 func TestCreditRefusesOrdersBeforeCancels(t *testing.T) {
 	h := newHarness(t, Config{})
-	h.announceCut(&kiwarav1.Credit{OrderUnits: 5, CancelUnits: 4, ValidMs: 1000})
-	requireRefusal := func(operation protocol.Operation, expected string) {
-		_, _, err := h.core.Submit(1, 0, operation)
-		require.ErrorContains(t, err, "overloaded: the trader has used its credit for "+expected)
-	}
-	orders := h.submitOperations(1, newPlaceOrder(1))
-	require.Same(t, orders, h.submitOperations(1, newCancelOrder(9)))
-	requireRefusal(newPlaceOrder(2), "orders")
+	h.announceCut(&kiwarav1.Credit{OrderUnits: 1, CancelUnits: 1, ValidMs: 1000, BundleBatches: 1, Overloaded: true})
+	envelope := h.submitOperations(1, newPlaceOrder(1))
+	h.requireLocalRefusal(newPlaceOrder(2), noCreditMessage)
 	cancels := h.submitOperations(1, newCancelOrder(1))
-	requireRefusal(newCancelOrder(8), "cancels")
-	h.submitOperations(2, newPlaceOrder(2))
-	require.Equal(t, 5, h.core.CountPendingOperations())
+	h.requireLocalRefusal(newCancelOrder(8), noCreditMessage)
+	require.Equal(t, 3, h.core.CountPendingOperations())
 
 	h.advanceTime(160 * time.Millisecond)
+	require.Equal(t, 1, h.countCopies(envelope))
 	require.True(t, cancels.CancelOnly)
-	require.Less(t, orders.Nonce, cancels.Nonce, "a cancel must not overtake its order")
+	require.Less(t, envelope.Nonce, cancels.Nonce, "a cancel must not overtake its order")
 	h.announceCut(nil)
 	for id := range uint64(20) {
 		h.submitOperations(1, newPlaceOrder(id))
 	}
 }
 
-func TestCreditAllowsOneEnvelopePerBatchAtItsRate(t *testing.T) {
-	const batchCount, orderUnits = 50, 19
-	h := newHarness(t, Config{StallTimeout: time.Hour})
-	envelopes := map[*Envelope]bool{}
-	for range batchCount {
-		h.announceCut(&kiwarav1.Credit{OrderUnits: orderUnits, ValidMs: 1000})
-		for range 200 {
-			if envelope, _, err := h.core.Submit(1, 0, newPlaceOrder(1)); err == nil {
-				envelopes[envelope] = true
-			}
-			h.advanceTime(time.Millisecond)
-		}
-	}
-	unitCount := 0
-	for envelope := range envelopes {
-		unitCount += envelope.CreditUnits()
-	}
-	require.LessOrEqual(t, len(envelopes), batchCount+1)
-	require.InEpsilon(t, batchCount*orderUnits, unitCount, 0.05)
+func TestStallIsNamedAndAllowsCancels(t *testing.T) {
+	h := newHarness(t, Config{})
+	h.announceCut(&kiwarav1.Credit{CancelUnits: 100, ValidMs: 200})
+	h.requireLocalRefusal(newPlaceOrder(1), stallMessage)
+	cancels := h.submitOperations(1, newCancelOrder(1), newCancelOrder(2), newCancelOrder(3))
+	h.requireLocalRefusal(newPlaceOrder(1), stallMessage)
+	h.advanceTime(200 * time.Millisecond)
+	require.Equal(t, 1, h.countCopies(cancels))
+	h.submitOperations(1, newPlaceOrder(1))
 }
 
-func TestLargeEnvelopesWithSpareCreditAreNotHeldForAWholeBatch(t *testing.T) {
+func TestOperationsWaitForCreditUntilAnOverload(t *testing.T) {
+	h, orders := newHarness(t, Config{StallTimeout: time.Hour}), slices.Repeat([]protocol.Operation{newPlaceOrder(1)}, maxHeldOperations)
+	credit := &kiwarav1.Credit{OrderUnits: 10_000, ValidMs: 1000, TraderCredits: []*kiwarav1.TraderCredit{{Trader: 1, OrderUnits: 131}}}
+	h.announceCut(credit)
+	var envelopes []*Envelope
+	for range 2 + heldIntervals {
+		envelopes = append(envelopes, h.submitOperations(1, orders...))
+	}
+	h.requireLocalRefusal(orders[0], noCreditMessage)
+	for _, expectedCount := range []int{2, 3} {
+		require.Equal(t, expectedCount, slices.IndexFunc(envelopes, func(envelope *Envelope) bool { return !envelope.isSealed() }))
+		h.advanceTime(200 * time.Millisecond)
+	}
+	credit.Overloaded = true
+	h.announceCut(credit)
+	h.advanceTime(time.Millisecond)
+	require.Equal(t, envelopes[4:], h.finished)
+	require.Equal(t, StatusRefused, envelopes[4].Status)
+	require.Zero(t, envelopes[0].sender.credit.unsealedUnits)
+}
+
+func TestCreditBundlesBatchesAtItsRate(t *testing.T) {
+	const batchCount, orderUnits = 100, 5
+	for _, bundleBatches := range []uint32{1, 2} {
+		h := newHarness(t, Config{StallTimeout: time.Hour})
+		envelopes, credit := map[*Envelope]bool{}, &kiwarav1.Credit{OrderUnits: orderUnits, ValidMs: 1000, BundleBatches: bundleBatches, Overloaded: true}
+		for batch := range uint64(batchCount) {
+			h.announceCut(credit)
+			h.core.bundler.schedule.batch += batch
+			for range 200 {
+				if envelope, _, err := h.core.Submit(1, 0, newPlaceOrder(1)); err == nil {
+					envelopes[envelope] = true
+				}
+				h.advanceTime(time.Millisecond)
+			}
+		}
+		unitCount := 0
+		for envelope := range envelopes {
+			unitCount += envelope.CreditUnits()
+		}
+		require.InDelta(t, batchCount/bundleBatches, len(envelopes), 2)
+		require.InEpsilon(t, batchCount*orderUnits, unitCount, 0.05)
+	}
+}
+
+func TestLargeEnvelopesAreNotHeldForAWholeBatch(t *testing.T) {
 	const batchCount = 20
 	h := newHarness(t, Config{StallTimeout: time.Hour})
 	envelopes := map[*Envelope]bool{}
 	for range batchCount {
-		h.announceCut(&kiwarav1.Credit{OrderUnits: 100_000, ValidMs: 1000})
+		h.announceCut(&kiwarav1.Credit{OrderUnits: 100_000, ValidMs: 1000, BundleBatches: 1})
 		for range 200 {
 			envelopes[h.submitOperations(1, newPlaceOrder(1), newPlaceOrder(2))] = true
 			h.advanceTime(time.Millisecond)
@@ -109,7 +145,7 @@ func TestLargeEnvelopesWithSpareCreditAreNotHeldForAWholeBatch(t *testing.T) {
 func TestLimitedClientFlushesOncePerBatchWhileCutsAreOverdue(t *testing.T) {
 	h := newHarness(t, Config{StallTimeout: time.Hour})
 	message := newVerdicts(101, protocol.VerdictAdmitted, h.submitOperations(2, newPlaceOrder(1)))
-	message.GetAcknowledgments().Credit = &kiwarav1.Credit{OrderUnits: 100, ValidMs: 2000}
+	message.GetAcknowledgments().Credit = &kiwarav1.Credit{OrderUnits: 100, ValidMs: 2000, BundleBatches: 1}
 	h.deliverMessages(message)
 	envelopes := map[*Envelope]bool{}
 	for range 100 {

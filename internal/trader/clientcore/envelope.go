@@ -79,12 +79,13 @@ type Envelope struct {
 
 	sender *traderState
 	salt   protocol.Salt
-	class  creditClass
 	// otherVersions are the envelope's other seals, for other reveal modes or epochs.
 	otherVersions []envelopeVersion
 	// firstBatch is the first batch that can admit the envelope.
 	firstBatch uint64
 	hasHandle  bool
+	// usesReserve is set if the trader's reserve for cancels pays for the envelope.
+	usesReserve bool
 	// heldSince is when the sealGate first held the envelope, or zero.
 	heldSince time.Time
 	// copyCount is the number of sent copies that may take effect.

@@ -17,8 +17,8 @@ type traderState struct {
 	// open accepts further operations until the next flush.
 	open   *Envelope
 	credit creditAccount
-	// heldCount counts the trader's envelopes in the sealGate.
-	heldCount int
+	// heldUnits is the cost of the trader's envelopes in the sealGate.
+	heldUnits int
 	// subkeys are the latest that the subkeyFetcher obtained, and fetch is its pending request. Both may be nil.
 	subkeys *escrow.Subkeys
 	fetch   *subkeyFetch

@@ -1,24 +1,27 @@
 package clientcore
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
 	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
 )
 
-// sealGate holds unsealed envelopes until they can be sealed with a chance of taking effect. It keeps
-// each trader's order, and refuses an envelope that has waited for deliveryTimeout.
+// sealGate holds unsealed envelopes until they can be sealed with a chance of taking effect, which
+// includes credit. It keeps each trader's order, and refuses an envelope that has waited for deliveryTimeout.
 type sealGate struct {
 	clock    *clock
 	view     *chainView
 	failover *failover
 	subkeys  *subkeyFetcher
 	finisher *finisher
+	credit   *creditLimiter
 	// emit takes ownership of the envelopes that pass.
 	emit func(envelopes []*Envelope, now time.Time)
 
-	held []*Envelope
+	held               []*Envelope
+	isReleaseScheduled bool
 }
 
 // addEnvelopes takes ownership of envelopes.
@@ -32,21 +35,27 @@ func (g *sealGate) addEnvelopes(envelopes []*Envelope, now time.Time) {
 func (g *sealGate) examineEnvelopes(envelopes []*Envelope, now time.Time) {
 	isCutStale, roundTripErr := g.view.isCutStale(now), g.checkRoundTrip()
 	passed := slices.DeleteFunc(envelopes, func(envelope *Envelope) bool {
-		if envelope.isFinal() {
-			return true
+		account, units := &envelope.sender.credit, computeCreditUnits(len(envelope.Tags))
+		hasCredit, refusal := g.credit.checkCredit(envelope.sender, envelope.sender.heldUnits, now)
+		if envelope.CancelOnly {
+			hasCredit, refusal = true, nil
 		}
-		err := roundTripErr
-		if err == nil {
-			err = g.checkEnvelope(envelope, isCutStale, now)
+		err := cmp.Or(refusal, roundTripErr)
+		if err == nil && !envelope.isFinal() {
+			err = g.checkEnvelope(envelope, isCutStale, hasCredit, now)
 		}
 		switch {
+		case envelope.isFinal():
 		case err == nil:
+			account.balance, account.unsealedUnits = account.balance-float64(units), account.unsealedUnits-units
 			return false
-		case roundTripErr != nil && g.failover.primary.roundTrip.isTooSlow(), isHeldTooLong(envelope, now):
+		case refusal != nil, roundTripErr != nil && g.failover.primary.roundTrip.isTooSlow(), isHeldTooLong(envelope, now):
 			g.finisher.refuseLater(envelope, err)
 		default:
 			g.holdEnvelope(envelope, now)
+			return true
 		}
+		account.unsealedUnits -= units
 		return true
 	})
 	if len(passed) > 0 {
@@ -62,7 +71,7 @@ func isHeldTooLong(envelope *Envelope, now time.Time) bool {
 }
 
 // checkEnvelope returns the reason why envelope cannot be sealed now.
-func (g *sealGate) checkEnvelope(envelope *Envelope, isCutStale bool, now time.Time) error {
+func (g *sealGate) checkEnvelope(envelope *Envelope, isCutStale, hasCredit bool, now time.Time) error {
 	// The reply to a probe that followed the envelope is as recent as the round trip allows.
 	if isCutStale && (envelope.heldSince.IsZero() || envelope.heldSince.Sub(g.view.currentAt) > time.Millisecond) {
 		return errNoGateway
@@ -70,7 +79,11 @@ func (g *sealGate) checkEnvelope(envelope *Envelope, isCutStale bool, now time.T
 	if err := g.subkeys.checkTrader(envelope.sender, now); err != nil {
 		return err
 	}
-	if envelope.sender.heldCount > 0 || isHeldTooLong(envelope, now) {
+	if !hasCredit {
+		g.scheduleRelease()
+		return g.credit.getRefusal(noCreditMessage)
+	}
+	if envelope.sender.heldUnits > 0 || isHeldTooLong(envelope, now) {
 		return errNoGateway
 	}
 	return nil
@@ -91,8 +104,20 @@ func (g *sealGate) holdEnvelope(envelope *Envelope, now time.Time) {
 	if envelope.heldSince.IsZero() {
 		envelope.heldSince = now
 	}
-	envelope.sender.heldCount++
+	envelope.sender.heldUnits += computeCreditUnits(len(envelope.Tags))
 	g.held = append(g.held, envelope)
+}
+
+// scheduleRelease examines the held envelopes once they have earned some more credit.
+func (g *sealGate) scheduleRelease() {
+	const releasesPerBatch = 8
+	if !g.isReleaseScheduled {
+		g.isReleaseScheduled = true
+		g.clock.schedule(g.view.getBatchInterval()/releasesPerBatch, func() {
+			g.isReleaseScheduled = false
+			g.releaseEnvelopes(g.clock.Now())
+		})
+	}
 }
 
 // releaseEnvelopes examines the held envelopes again.
@@ -102,7 +127,7 @@ func (g *sealGate) releaseEnvelopes(now time.Time) {
 		return
 	}
 	for _, envelope := range held {
-		envelope.sender.heldCount = 0
+		envelope.sender.heldUnits = 0
 	}
 	g.held = nil
 	g.examineEnvelopes(held, now)

@@ -304,21 +304,27 @@ func (x *Progress) GetCutCertificate() []byte {
 	return nil
 }
 
-// What each trader may submit through this gateway. Progress, Acknowledgments and Refusal
-// carry it only while the gateway is overloaded, so one without it lifts the limit.
+// What each trader may submit through this gateway. If Progress, Acknowledgments or Refusal
+// lacks it, order_units is 12,288 and cancel_units 2,048.
 //
-// A trader has two token buckets, each of which holds at most one batch interval of its rate.
-// It may send an envelope while the order bucket is positive, and the envelope's cost is then
-// subtracted, possibly below 0. Otherwise it may send a cancel-only envelope from the cancel
-// bucket in the same way. An envelope costs 3 units plus its slots, which count three times if
-// its slot_bytes is 96.
+// A trader has a token bucket that earns its rate per batch interval, and holds that much plus
+// at most 32 units. It may send an envelope while the balance is positive, and the envelope's
+// cost is then subtracted, possibly below 0. An envelope costs 3 units plus its slots, which
+// count three times if its slot_bytes is 96.
 type Credit struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Units per batch interval.
-	OrderUnits  uint32 `protobuf:"varint,1,opt,name=order_units,json=orderUnits,proto3" json:"order_units,omitempty"`
+	// The rate of each trader that is not in trader_credits. It is 0 while batches do not settle.
+	OrderUnits uint32 `protobuf:"varint,1,opt,name=order_units,json=orderUnits,proto3" json:"order_units,omitempty"`
+	// The rate of a second bucket, which pays for cancel-only envelopes while the first is empty.
 	CancelUnits uint32 `protobuf:"varint,2,opt,name=cancel_units,json=cancelUnits,proto3" json:"cancel_units,omitempty"`
-	// The limit ends after this time, unless another Credit replaces it.
-	ValidMs       uint32 `protobuf:"varint,3,opt,name=valid_ms,json=validMs,proto3" json:"valid_ms,omitempty"`
+	// The defaults apply again after this time, unless another Credit replaces this one.
+	ValidMs uint32 `protobuf:"varint,3,opt,name=valid_ms,json=validMs,proto3" json:"valid_ms,omitempty"`
+	// If not 0, a trader with few operations should send one envelope per this many batches.
+	BundleBatches uint32 `protobuf:"varint,4,opt,name=bundle_batches,json=bundleBatches,proto3" json:"bundle_batches,omitempty"`
+	// Rates will not rise soon, so a client should refuse what it has no credit for, not hold it.
+	Overloaded bool `protobuf:"varint,5,opt,name=overloaded,proto3" json:"overloaded,omitempty"`
+	// The connection's traders that have another rate than order_units.
+	TraderCredits []*TraderCredit `protobuf:"bytes,6,rep,name=trader_credits,json=traderCredits,proto3" json:"trader_credits,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -374,6 +380,79 @@ func (x *Credit) GetValidMs() uint32 {
 	return 0
 }
 
+func (x *Credit) GetBundleBatches() uint32 {
+	if x != nil {
+		return x.BundleBatches
+	}
+	return 0
+}
+
+func (x *Credit) GetOverloaded() bool {
+	if x != nil {
+		return x.Overloaded
+	}
+	return false
+}
+
+func (x *Credit) GetTraderCredits() []*TraderCredit {
+	if x != nil {
+		return x.TraderCredits
+	}
+	return nil
+}
+
+type TraderCredit struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Trader        uint32                 `protobuf:"varint,1,opt,name=trader,proto3" json:"trader,omitempty"`
+	OrderUnits    uint32                 `protobuf:"varint,2,opt,name=order_units,json=orderUnits,proto3" json:"order_units,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TraderCredit) Reset() {
+	*x = TraderCredit{}
+	mi := &file_kiwara_v1_queries_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TraderCredit) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TraderCredit) ProtoMessage() {}
+
+func (x *TraderCredit) ProtoReflect() protoreflect.Message {
+	mi := &file_kiwara_v1_queries_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TraderCredit.ProtoReflect.Descriptor instead.
+func (*TraderCredit) Descriptor() ([]byte, []int) {
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *TraderCredit) GetTrader() uint32 {
+	if x != nil {
+		return x.Trader
+	}
+	return 0
+}
+
+func (x *TraderCredit) GetOrderUnits() uint32 {
+	if x != nil {
+		return x.OrderUnits
+	}
+	return 0
+}
+
 // The gateway's estimate of the next cut. It is absent while cuts are overdue.
 type NextCut struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -388,7 +467,7 @@ type NextCut struct {
 
 func (x *NextCut) Reset() {
 	*x = NextCut{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[3]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -400,7 +479,7 @@ func (x *NextCut) String() string {
 func (*NextCut) ProtoMessage() {}
 
 func (x *NextCut) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[3]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -413,7 +492,7 @@ func (x *NextCut) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NextCut.ProtoReflect.Descriptor instead.
 func (*NextCut) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{3}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *NextCut) GetBatch() uint64 {
@@ -451,7 +530,7 @@ type GetCatalog struct {
 
 func (x *GetCatalog) Reset() {
 	*x = GetCatalog{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[4]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -463,7 +542,7 @@ func (x *GetCatalog) String() string {
 func (*GetCatalog) ProtoMessage() {}
 
 func (x *GetCatalog) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[4]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -476,7 +555,7 @@ func (x *GetCatalog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCatalog.ProtoReflect.Descriptor instead.
 func (*GetCatalog) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{4}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *GetCatalog) GetLimit() uint32 {
@@ -514,7 +593,7 @@ type Catalog struct {
 
 func (x *Catalog) Reset() {
 	*x = Catalog{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[5]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -526,7 +605,7 @@ func (x *Catalog) String() string {
 func (*Catalog) ProtoMessage() {}
 
 func (x *Catalog) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[5]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -539,7 +618,7 @@ func (x *Catalog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Catalog.ProtoReflect.Descriptor instead.
 func (*Catalog) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{5}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Catalog) GetBatch() uint64 {
@@ -580,7 +659,7 @@ type GetMarket struct {
 
 func (x *GetMarket) Reset() {
 	*x = GetMarket{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[6]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -592,7 +671,7 @@ func (x *GetMarket) String() string {
 func (*GetMarket) ProtoMessage() {}
 
 func (x *GetMarket) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[6]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -605,7 +684,7 @@ func (x *GetMarket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetMarket.ProtoReflect.Descriptor instead.
 func (*GetMarket) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{6}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *GetMarket) GetInstrument() uint32 {
@@ -631,7 +710,7 @@ type Market struct {
 
 func (x *Market) Reset() {
 	*x = Market{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[7]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -643,7 +722,7 @@ func (x *Market) String() string {
 func (*Market) ProtoMessage() {}
 
 func (x *Market) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[7]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -656,7 +735,7 @@ func (x *Market) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Market.ProtoReflect.Descriptor instead.
 func (*Market) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{7}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Market) GetBatch() uint64 {
@@ -715,7 +794,7 @@ type GetTrader struct {
 
 func (x *GetTrader) Reset() {
 	*x = GetTrader{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[8]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -727,7 +806,7 @@ func (x *GetTrader) String() string {
 func (*GetTrader) ProtoMessage() {}
 
 func (x *GetTrader) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[8]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -740,7 +819,7 @@ func (x *GetTrader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTrader.ProtoReflect.Descriptor instead.
 func (*GetTrader) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{8}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *GetTrader) GetTrader() uint32 {
@@ -785,7 +864,7 @@ type Trader struct {
 
 func (x *Trader) Reset() {
 	*x = Trader{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[9]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -797,7 +876,7 @@ func (x *Trader) String() string {
 func (*Trader) ProtoMessage() {}
 
 func (x *Trader) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[9]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -810,7 +889,7 @@ func (x *Trader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trader.ProtoReflect.Descriptor instead.
 func (*Trader) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{9}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Trader) GetBatch() uint64 {
@@ -859,7 +938,7 @@ type ListTraders struct {
 
 func (x *ListTraders) Reset() {
 	*x = ListTraders{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[10]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -871,7 +950,7 @@ func (x *ListTraders) String() string {
 func (*ListTraders) ProtoMessage() {}
 
 func (x *ListTraders) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[10]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -884,7 +963,7 @@ func (x *ListTraders) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTraders.ProtoReflect.Descriptor instead.
 func (*ListTraders) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{10}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ListTraders) GetFirstId() uint32 {
@@ -913,7 +992,7 @@ type TraderList struct {
 
 func (x *TraderList) Reset() {
 	*x = TraderList{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[11]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -925,7 +1004,7 @@ func (x *TraderList) String() string {
 func (*TraderList) ProtoMessage() {}
 
 func (x *TraderList) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[11]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -938,7 +1017,7 @@ func (x *TraderList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TraderList.ProtoReflect.Descriptor instead.
 func (*TraderList) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{11}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *TraderList) GetBatch() uint64 {
@@ -975,7 +1054,7 @@ type TraderSummary struct {
 
 func (x *TraderSummary) Reset() {
 	*x = TraderSummary{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[12]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -987,7 +1066,7 @@ func (x *TraderSummary) String() string {
 func (*TraderSummary) ProtoMessage() {}
 
 func (x *TraderSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[12]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1000,7 +1079,7 @@ func (x *TraderSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TraderSummary.ProtoReflect.Descriptor instead.
 func (*TraderSummary) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{12}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *TraderSummary) GetId() uint32 {
@@ -1048,7 +1127,7 @@ type AccountRange struct {
 
 func (x *AccountRange) Reset() {
 	*x = AccountRange{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[13]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1060,7 +1139,7 @@ func (x *AccountRange) String() string {
 func (*AccountRange) ProtoMessage() {}
 
 func (x *AccountRange) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[13]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1073,7 +1152,7 @@ func (x *AccountRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountRange.ProtoReflect.Descriptor instead.
 func (*AccountRange) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{13}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *AccountRange) GetFirst() uint64 {
@@ -1106,7 +1185,7 @@ type GetBalances struct {
 
 func (x *GetBalances) Reset() {
 	*x = GetBalances{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[14]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1118,7 +1197,7 @@ func (x *GetBalances) String() string {
 func (*GetBalances) ProtoMessage() {}
 
 func (x *GetBalances) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[14]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1131,7 +1210,7 @@ func (x *GetBalances) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBalances.ProtoReflect.Descriptor instead.
 func (*GetBalances) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{14}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *GetBalances) GetTrader() uint32 {
@@ -1179,7 +1258,7 @@ type BalanceKey struct {
 
 func (x *BalanceKey) Reset() {
 	*x = BalanceKey{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[15]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1191,7 +1270,7 @@ func (x *BalanceKey) String() string {
 func (*BalanceKey) ProtoMessage() {}
 
 func (x *BalanceKey) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[15]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1204,7 +1283,7 @@ func (x *BalanceKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BalanceKey.ProtoReflect.Descriptor instead.
 func (*BalanceKey) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{15}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *BalanceKey) GetAccount() uint64 {
@@ -1234,7 +1313,7 @@ type Balances struct {
 
 func (x *Balances) Reset() {
 	*x = Balances{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[16]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1246,7 +1325,7 @@ func (x *Balances) String() string {
 func (*Balances) ProtoMessage() {}
 
 func (x *Balances) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[16]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1259,7 +1338,7 @@ func (x *Balances) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Balances.ProtoReflect.Descriptor instead.
 func (*Balances) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{16}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Balances) GetBatch() uint64 {
@@ -1299,7 +1378,7 @@ type Balance struct {
 
 func (x *Balance) Reset() {
 	*x = Balance{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[17]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1311,7 +1390,7 @@ func (x *Balance) String() string {
 func (*Balance) ProtoMessage() {}
 
 func (x *Balance) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[17]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1324,7 +1403,7 @@ func (x *Balance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Balance.ProtoReflect.Descriptor instead.
 func (*Balance) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{17}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Balance) GetAccount() uint64 {
@@ -1377,7 +1456,7 @@ type GetOpenOrders struct {
 
 func (x *GetOpenOrders) Reset() {
 	*x = GetOpenOrders{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[18]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1389,7 +1468,7 @@ func (x *GetOpenOrders) String() string {
 func (*GetOpenOrders) ProtoMessage() {}
 
 func (x *GetOpenOrders) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[18]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1402,7 +1481,7 @@ func (x *GetOpenOrders) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOpenOrders.ProtoReflect.Descriptor instead.
 func (*GetOpenOrders) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{18}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *GetOpenOrders) GetTrader() uint32 {
@@ -1446,7 +1525,7 @@ type OpenOrders struct {
 
 func (x *OpenOrders) Reset() {
 	*x = OpenOrders{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[19]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1458,7 +1537,7 @@ func (x *OpenOrders) String() string {
 func (*OpenOrders) ProtoMessage() {}
 
 func (x *OpenOrders) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[19]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1471,7 +1550,7 @@ func (x *OpenOrders) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenOrders.ProtoReflect.Descriptor instead.
 func (*OpenOrders) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{19}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *OpenOrders) GetBatch() uint64 {
@@ -1506,7 +1585,7 @@ type OpenOrder struct {
 
 func (x *OpenOrder) Reset() {
 	*x = OpenOrder{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[20]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1518,7 +1597,7 @@ func (x *OpenOrder) String() string {
 func (*OpenOrder) ProtoMessage() {}
 
 func (x *OpenOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[20]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1531,7 +1610,7 @@ func (x *OpenOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenOrder.ProtoReflect.Descriptor instead.
 func (*OpenOrder) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{20}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *OpenOrder) GetOrder() *Order {
@@ -1568,7 +1647,7 @@ type GetOrderStatus struct {
 
 func (x *GetOrderStatus) Reset() {
 	*x = GetOrderStatus{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[21]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1580,7 +1659,7 @@ func (x *GetOrderStatus) String() string {
 func (*GetOrderStatus) ProtoMessage() {}
 
 func (x *GetOrderStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[21]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1593,7 +1672,7 @@ func (x *GetOrderStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOrderStatus.ProtoReflect.Descriptor instead.
 func (*GetOrderStatus) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{21}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *GetOrderStatus) GetTrader() uint32 {
@@ -1637,7 +1716,7 @@ type OrderStatus struct {
 
 func (x *OrderStatus) Reset() {
 	*x = OrderStatus{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[22]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1649,7 +1728,7 @@ func (x *OrderStatus) String() string {
 func (*OrderStatus) ProtoMessage() {}
 
 func (x *OrderStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[22]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1662,7 +1741,7 @@ func (x *OrderStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OrderStatus.ProtoReflect.Descriptor instead.
 func (*OrderStatus) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{22}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *OrderStatus) GetBatch() uint64 {
@@ -1752,7 +1831,7 @@ type GetHistory struct {
 
 func (x *GetHistory) Reset() {
 	*x = GetHistory{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[23]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1764,7 +1843,7 @@ func (x *GetHistory) String() string {
 func (*GetHistory) ProtoMessage() {}
 
 func (x *GetHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[23]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1777,7 +1856,7 @@ func (x *GetHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHistory.ProtoReflect.Descriptor instead.
 func (*GetHistory) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{23}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *GetHistory) GetTrader() uint32 {
@@ -1879,7 +1958,7 @@ type History struct {
 
 func (x *History) Reset() {
 	*x = History{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[24]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1891,7 +1970,7 @@ func (x *History) String() string {
 func (*History) ProtoMessage() {}
 
 func (x *History) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[24]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1904,7 +1983,7 @@ func (x *History) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use History.ProtoReflect.Descriptor instead.
 func (*History) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{24}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *History) GetBatch() uint64 {
@@ -1944,7 +2023,7 @@ type GetNetworkStatus struct {
 
 func (x *GetNetworkStatus) Reset() {
 	*x = GetNetworkStatus{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[25]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1956,7 +2035,7 @@ func (x *GetNetworkStatus) String() string {
 func (*GetNetworkStatus) ProtoMessage() {}
 
 func (x *GetNetworkStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[25]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1969,7 +2048,7 @@ func (x *GetNetworkStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNetworkStatus.ProtoReflect.Descriptor instead.
 func (*GetNetworkStatus) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{25}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{26}
 }
 
 type NetworkStatus struct {
@@ -1990,7 +2069,7 @@ type NetworkStatus struct {
 
 func (x *NetworkStatus) Reset() {
 	*x = NetworkStatus{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[26]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2002,7 +2081,7 @@ func (x *NetworkStatus) String() string {
 func (*NetworkStatus) ProtoMessage() {}
 
 func (x *NetworkStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[26]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2015,7 +2094,7 @@ func (x *NetworkStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NetworkStatus.ProtoReflect.Descriptor instead.
 func (*NetworkStatus) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{26}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *NetworkStatus) GetProgress() *Progress {
@@ -2079,7 +2158,7 @@ type BatchStatus struct {
 
 func (x *BatchStatus) Reset() {
 	*x = BatchStatus{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[27]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2091,7 +2170,7 @@ func (x *BatchStatus) String() string {
 func (*BatchStatus) ProtoMessage() {}
 
 func (x *BatchStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[27]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2104,7 +2183,7 @@ func (x *BatchStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchStatus.ProtoReflect.Descriptor instead.
 func (*BatchStatus) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{27}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *BatchStatus) GetBatch() uint64 {
@@ -2171,7 +2250,7 @@ type GetDepth struct {
 
 func (x *GetDepth) Reset() {
 	*x = GetDepth{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[28]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2183,7 +2262,7 @@ func (x *GetDepth) String() string {
 func (*GetDepth) ProtoMessage() {}
 
 func (x *GetDepth) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[28]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2196,7 +2275,7 @@ func (x *GetDepth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetDepth.ProtoReflect.Descriptor instead.
 func (*GetDepth) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{28}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *GetDepth) GetInstrument() uint32 {
@@ -2241,7 +2320,7 @@ type Depth struct {
 
 func (x *Depth) Reset() {
 	*x = Depth{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[29]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2253,7 +2332,7 @@ func (x *Depth) String() string {
 func (*Depth) ProtoMessage() {}
 
 func (x *Depth) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[29]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2266,7 +2345,7 @@ func (x *Depth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Depth.ProtoReflect.Descriptor instead.
 func (*Depth) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{29}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Depth) GetBatch() uint64 {
@@ -2311,7 +2390,7 @@ type GetTrades struct {
 
 func (x *GetTrades) Reset() {
 	*x = GetTrades{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[30]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2323,7 +2402,7 @@ func (x *GetTrades) String() string {
 func (*GetTrades) ProtoMessage() {}
 
 func (x *GetTrades) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[30]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2336,7 +2415,7 @@ func (x *GetTrades) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTrades.ProtoReflect.Descriptor instead.
 func (*GetTrades) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{30}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *GetTrades) GetInstrument() uint32 {
@@ -2373,7 +2452,7 @@ type Trades struct {
 
 func (x *Trades) Reset() {
 	*x = Trades{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[31]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2385,7 +2464,7 @@ func (x *Trades) String() string {
 func (*Trades) ProtoMessage() {}
 
 func (x *Trades) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[31]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2398,7 +2477,7 @@ func (x *Trades) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trades.ProtoReflect.Descriptor instead.
 func (*Trades) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{31}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Trades) GetBatch() uint64 {
@@ -2435,7 +2514,7 @@ type Trade struct {
 
 func (x *Trade) Reset() {
 	*x = Trade{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[32]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2447,7 +2526,7 @@ func (x *Trade) String() string {
 func (*Trade) ProtoMessage() {}
 
 func (x *Trade) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[32]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2460,7 +2539,7 @@ func (x *Trade) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trade.ProtoReflect.Descriptor instead.
 func (*Trade) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{32}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Trade) GetBatch() uint64 {
@@ -2502,7 +2581,7 @@ type FindBatch struct {
 
 func (x *FindBatch) Reset() {
 	*x = FindBatch{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[33]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2514,7 +2593,7 @@ func (x *FindBatch) String() string {
 func (*FindBatch) ProtoMessage() {}
 
 func (x *FindBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[33]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2527,7 +2606,7 @@ func (x *FindBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindBatch.ProtoReflect.Descriptor instead.
 func (*FindBatch) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{33}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *FindBatch) GetTimeMs() uint64 {
@@ -2548,7 +2627,7 @@ type FoundBatch struct {
 
 func (x *FoundBatch) Reset() {
 	*x = FoundBatch{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[34]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2560,7 +2639,7 @@ func (x *FoundBatch) String() string {
 func (*FoundBatch) ProtoMessage() {}
 
 func (x *FoundBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[34]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2573,7 +2652,7 @@ func (x *FoundBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FoundBatch.ProtoReflect.Descriptor instead.
 func (*FoundBatch) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{34}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *FoundBatch) GetBatch() uint64 {
@@ -2603,7 +2682,7 @@ type GetBalanceProof struct {
 
 func (x *GetBalanceProof) Reset() {
 	*x = GetBalanceProof{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[35]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2615,7 +2694,7 @@ func (x *GetBalanceProof) String() string {
 func (*GetBalanceProof) ProtoMessage() {}
 
 func (x *GetBalanceProof) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[35]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2628,7 +2707,7 @@ func (x *GetBalanceProof) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBalanceProof.ProtoReflect.Descriptor instead.
 func (*GetBalanceProof) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{35}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *GetBalanceProof) GetTrader() uint32 {
@@ -2662,7 +2741,7 @@ type BalanceProof struct {
 
 func (x *BalanceProof) Reset() {
 	*x = BalanceProof{}
-	mi := &file_kiwara_v1_queries_proto_msgTypes[36]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2674,7 +2753,7 @@ func (x *BalanceProof) String() string {
 func (*BalanceProof) ProtoMessage() {}
 
 func (x *BalanceProof) ProtoReflect() protoreflect.Message {
-	mi := &file_kiwara_v1_queries_proto_msgTypes[36]
+	mi := &file_kiwara_v1_queries_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2687,7 +2766,7 @@ func (x *BalanceProof) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BalanceProof.ProtoReflect.Descriptor instead.
 func (*BalanceProof) Descriptor() ([]byte, []int) {
-	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{36}
+	return file_kiwara_v1_queries_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *BalanceProof) GetProof() []byte {
@@ -2710,12 +2789,21 @@ const file_kiwara_v1_queries_proto_rawDesc = "" +
 	"\x06credit\x18\x03 \x01(\v2\x11.kiwara.v1.CreditR\x06credit\x12-\n" +
 	"\bnext_cut\x18\x04 \x01(\v2\x12.kiwara.v1.NextCutR\anextCut\x12\x14\n" +
 	"\x05epoch\x18\x05 \x01(\rR\x05epoch\x12'\n" +
-	"\x0fcut_certificate\x18\x06 \x01(\fR\x0ecutCertificate\"g\n" +
+	"\x0fcut_certificate\x18\x06 \x01(\fR\x0ecutCertificate\"\xee\x01\n" +
 	"\x06Credit\x12\x1f\n" +
 	"\vorder_units\x18\x01 \x01(\rR\n" +
 	"orderUnits\x12!\n" +
 	"\fcancel_units\x18\x02 \x01(\rR\vcancelUnits\x12\x19\n" +
-	"\bvalid_ms\x18\x03 \x01(\rR\avalidMs\"a\n" +
+	"\bvalid_ms\x18\x03 \x01(\rR\avalidMs\x12%\n" +
+	"\x0ebundle_batches\x18\x04 \x01(\rR\rbundleBatches\x12\x1e\n" +
+	"\n" +
+	"overloaded\x18\x05 \x01(\bR\n" +
+	"overloaded\x12>\n" +
+	"\x0etrader_credits\x18\x06 \x03(\v2\x17.kiwara.v1.TraderCreditR\rtraderCredits\"G\n" +
+	"\fTraderCredit\x12\x16\n" +
+	"\x06trader\x18\x01 \x01(\rR\x06trader\x12\x1f\n" +
+	"\vorder_units\x18\x02 \x01(\rR\n" +
+	"orderUnits\"a\n" +
 	"\aNextCut\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\x04R\x05batch\x12\x1f\n" +
 	"\vdeadline_us\x18\x02 \x01(\rR\n" +
@@ -2968,94 +3056,96 @@ func file_kiwara_v1_queries_proto_rawDescGZIP() []byte {
 }
 
 var file_kiwara_v1_queries_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_kiwara_v1_queries_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
+var file_kiwara_v1_queries_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
 var file_kiwara_v1_queries_proto_goTypes = []any{
 	(OrderState)(0),          // 0: kiwara.v1.OrderState
 	(RecordKind)(0),          // 1: kiwara.v1.RecordKind
 	(*GetProgress)(nil),      // 2: kiwara.v1.GetProgress
 	(*Progress)(nil),         // 3: kiwara.v1.Progress
 	(*Credit)(nil),           // 4: kiwara.v1.Credit
-	(*NextCut)(nil),          // 5: kiwara.v1.NextCut
-	(*GetCatalog)(nil),       // 6: kiwara.v1.GetCatalog
-	(*Catalog)(nil),          // 7: kiwara.v1.Catalog
-	(*GetMarket)(nil),        // 8: kiwara.v1.GetMarket
-	(*Market)(nil),           // 9: kiwara.v1.Market
-	(*GetTrader)(nil),        // 10: kiwara.v1.GetTrader
-	(*Trader)(nil),           // 11: kiwara.v1.Trader
-	(*ListTraders)(nil),      // 12: kiwara.v1.ListTraders
-	(*TraderList)(nil),       // 13: kiwara.v1.TraderList
-	(*TraderSummary)(nil),    // 14: kiwara.v1.TraderSummary
-	(*AccountRange)(nil),     // 15: kiwara.v1.AccountRange
-	(*GetBalances)(nil),      // 16: kiwara.v1.GetBalances
-	(*BalanceKey)(nil),       // 17: kiwara.v1.BalanceKey
-	(*Balances)(nil),         // 18: kiwara.v1.Balances
-	(*Balance)(nil),          // 19: kiwara.v1.Balance
-	(*GetOpenOrders)(nil),    // 20: kiwara.v1.GetOpenOrders
-	(*OpenOrders)(nil),       // 21: kiwara.v1.OpenOrders
-	(*OpenOrder)(nil),        // 22: kiwara.v1.OpenOrder
-	(*GetOrderStatus)(nil),   // 23: kiwara.v1.GetOrderStatus
-	(*OrderStatus)(nil),      // 24: kiwara.v1.OrderStatus
-	(*GetHistory)(nil),       // 25: kiwara.v1.GetHistory
-	(*History)(nil),          // 26: kiwara.v1.History
-	(*GetNetworkStatus)(nil), // 27: kiwara.v1.GetNetworkStatus
-	(*NetworkStatus)(nil),    // 28: kiwara.v1.NetworkStatus
-	(*BatchStatus)(nil),      // 29: kiwara.v1.BatchStatus
-	(*GetDepth)(nil),         // 30: kiwara.v1.GetDepth
-	(*Depth)(nil),            // 31: kiwara.v1.Depth
-	(*GetTrades)(nil),        // 32: kiwara.v1.GetTrades
-	(*Trades)(nil),           // 33: kiwara.v1.Trades
-	(*Trade)(nil),            // 34: kiwara.v1.Trade
-	(*FindBatch)(nil),        // 35: kiwara.v1.FindBatch
-	(*FoundBatch)(nil),       // 36: kiwara.v1.FoundBatch
-	(*GetBalanceProof)(nil),  // 37: kiwara.v1.GetBalanceProof
-	(*BalanceProof)(nil),     // 38: kiwara.v1.BalanceProof
-	(*Asset)(nil),            // 39: kiwara.v1.Asset
-	(*Instrument)(nil),       // 40: kiwara.v1.Instrument
-	(*MarketData)(nil),       // 41: kiwara.v1.MarketData
-	(*Band)(nil),             // 42: kiwara.v1.Band
-	(*TraderKey)(nil),        // 43: kiwara.v1.TraderKey
-	(*TraderStatus)(nil),     // 44: kiwara.v1.TraderStatus
-	(*Order)(nil),            // 45: kiwara.v1.Order
-	(CloseReason)(0),         // 46: kiwara.v1.CloseReason
-	(ResultCode)(0),          // 47: kiwara.v1.ResultCode
-	(*SettledBatch)(nil),     // 48: kiwara.v1.SettledBatch
-	(*Level)(nil),            // 49: kiwara.v1.Level
+	(*TraderCredit)(nil),     // 5: kiwara.v1.TraderCredit
+	(*NextCut)(nil),          // 6: kiwara.v1.NextCut
+	(*GetCatalog)(nil),       // 7: kiwara.v1.GetCatalog
+	(*Catalog)(nil),          // 8: kiwara.v1.Catalog
+	(*GetMarket)(nil),        // 9: kiwara.v1.GetMarket
+	(*Market)(nil),           // 10: kiwara.v1.Market
+	(*GetTrader)(nil),        // 11: kiwara.v1.GetTrader
+	(*Trader)(nil),           // 12: kiwara.v1.Trader
+	(*ListTraders)(nil),      // 13: kiwara.v1.ListTraders
+	(*TraderList)(nil),       // 14: kiwara.v1.TraderList
+	(*TraderSummary)(nil),    // 15: kiwara.v1.TraderSummary
+	(*AccountRange)(nil),     // 16: kiwara.v1.AccountRange
+	(*GetBalances)(nil),      // 17: kiwara.v1.GetBalances
+	(*BalanceKey)(nil),       // 18: kiwara.v1.BalanceKey
+	(*Balances)(nil),         // 19: kiwara.v1.Balances
+	(*Balance)(nil),          // 20: kiwara.v1.Balance
+	(*GetOpenOrders)(nil),    // 21: kiwara.v1.GetOpenOrders
+	(*OpenOrders)(nil),       // 22: kiwara.v1.OpenOrders
+	(*OpenOrder)(nil),        // 23: kiwara.v1.OpenOrder
+	(*GetOrderStatus)(nil),   // 24: kiwara.v1.GetOrderStatus
+	(*OrderStatus)(nil),      // 25: kiwara.v1.OrderStatus
+	(*GetHistory)(nil),       // 26: kiwara.v1.GetHistory
+	(*History)(nil),          // 27: kiwara.v1.History
+	(*GetNetworkStatus)(nil), // 28: kiwara.v1.GetNetworkStatus
+	(*NetworkStatus)(nil),    // 29: kiwara.v1.NetworkStatus
+	(*BatchStatus)(nil),      // 30: kiwara.v1.BatchStatus
+	(*GetDepth)(nil),         // 31: kiwara.v1.GetDepth
+	(*Depth)(nil),            // 32: kiwara.v1.Depth
+	(*GetTrades)(nil),        // 33: kiwara.v1.GetTrades
+	(*Trades)(nil),           // 34: kiwara.v1.Trades
+	(*Trade)(nil),            // 35: kiwara.v1.Trade
+	(*FindBatch)(nil),        // 36: kiwara.v1.FindBatch
+	(*FoundBatch)(nil),       // 37: kiwara.v1.FoundBatch
+	(*GetBalanceProof)(nil),  // 38: kiwara.v1.GetBalanceProof
+	(*BalanceProof)(nil),     // 39: kiwara.v1.BalanceProof
+	(*Asset)(nil),            // 40: kiwara.v1.Asset
+	(*Instrument)(nil),       // 41: kiwara.v1.Instrument
+	(*MarketData)(nil),       // 42: kiwara.v1.MarketData
+	(*Band)(nil),             // 43: kiwara.v1.Band
+	(*TraderKey)(nil),        // 44: kiwara.v1.TraderKey
+	(*TraderStatus)(nil),     // 45: kiwara.v1.TraderStatus
+	(*Order)(nil),            // 46: kiwara.v1.Order
+	(CloseReason)(0),         // 47: kiwara.v1.CloseReason
+	(ResultCode)(0),          // 48: kiwara.v1.ResultCode
+	(*SettledBatch)(nil),     // 49: kiwara.v1.SettledBatch
+	(*Level)(nil),            // 50: kiwara.v1.Level
 }
 var file_kiwara_v1_queries_proto_depIdxs = []int32{
 	4,  // 0: kiwara.v1.Progress.credit:type_name -> kiwara.v1.Credit
-	5,  // 1: kiwara.v1.Progress.next_cut:type_name -> kiwara.v1.NextCut
-	39, // 2: kiwara.v1.Catalog.assets:type_name -> kiwara.v1.Asset
-	40, // 3: kiwara.v1.Catalog.instruments:type_name -> kiwara.v1.Instrument
-	41, // 4: kiwara.v1.Market.data:type_name -> kiwara.v1.MarketData
-	41, // 5: kiwara.v1.Market.last_auction:type_name -> kiwara.v1.MarketData
-	42, // 6: kiwara.v1.Market.band:type_name -> kiwara.v1.Band
-	43, // 7: kiwara.v1.Trader.keys:type_name -> kiwara.v1.TraderKey
-	15, // 8: kiwara.v1.Trader.accounts:type_name -> kiwara.v1.AccountRange
-	44, // 9: kiwara.v1.Trader.status:type_name -> kiwara.v1.TraderStatus
-	14, // 10: kiwara.v1.TraderList.traders:type_name -> kiwara.v1.TraderSummary
-	43, // 11: kiwara.v1.TraderSummary.keys:type_name -> kiwara.v1.TraderKey
-	44, // 12: kiwara.v1.TraderSummary.status:type_name -> kiwara.v1.TraderStatus
-	17, // 13: kiwara.v1.GetBalances.first:type_name -> kiwara.v1.BalanceKey
-	19, // 14: kiwara.v1.Balances.balances:type_name -> kiwara.v1.Balance
-	17, // 15: kiwara.v1.Balances.next:type_name -> kiwara.v1.BalanceKey
-	22, // 16: kiwara.v1.OpenOrders.orders:type_name -> kiwara.v1.OpenOrder
-	45, // 17: kiwara.v1.OpenOrder.order:type_name -> kiwara.v1.Order
-	0,  // 18: kiwara.v1.OrderStatus.state:type_name -> kiwara.v1.OrderState
-	45, // 19: kiwara.v1.OrderStatus.order:type_name -> kiwara.v1.Order
-	46, // 20: kiwara.v1.OrderStatus.close_reason:type_name -> kiwara.v1.CloseReason
-	47, // 21: kiwara.v1.OrderStatus.reject_code:type_name -> kiwara.v1.ResultCode
-	1,  // 22: kiwara.v1.GetHistory.kinds:type_name -> kiwara.v1.RecordKind
-	48, // 23: kiwara.v1.History.batches:type_name -> kiwara.v1.SettledBatch
-	3,  // 24: kiwara.v1.NetworkStatus.progress:type_name -> kiwara.v1.Progress
-	29, // 25: kiwara.v1.NetworkStatus.batches:type_name -> kiwara.v1.BatchStatus
-	49, // 26: kiwara.v1.Depth.bids:type_name -> kiwara.v1.Level
-	49, // 27: kiwara.v1.Depth.asks:type_name -> kiwara.v1.Level
-	34, // 28: kiwara.v1.Trades.trades:type_name -> kiwara.v1.Trade
-	29, // [29:29] is the sub-list for method output_type
-	29, // [29:29] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	6,  // 1: kiwara.v1.Progress.next_cut:type_name -> kiwara.v1.NextCut
+	5,  // 2: kiwara.v1.Credit.trader_credits:type_name -> kiwara.v1.TraderCredit
+	40, // 3: kiwara.v1.Catalog.assets:type_name -> kiwara.v1.Asset
+	41, // 4: kiwara.v1.Catalog.instruments:type_name -> kiwara.v1.Instrument
+	42, // 5: kiwara.v1.Market.data:type_name -> kiwara.v1.MarketData
+	42, // 6: kiwara.v1.Market.last_auction:type_name -> kiwara.v1.MarketData
+	43, // 7: kiwara.v1.Market.band:type_name -> kiwara.v1.Band
+	44, // 8: kiwara.v1.Trader.keys:type_name -> kiwara.v1.TraderKey
+	16, // 9: kiwara.v1.Trader.accounts:type_name -> kiwara.v1.AccountRange
+	45, // 10: kiwara.v1.Trader.status:type_name -> kiwara.v1.TraderStatus
+	15, // 11: kiwara.v1.TraderList.traders:type_name -> kiwara.v1.TraderSummary
+	44, // 12: kiwara.v1.TraderSummary.keys:type_name -> kiwara.v1.TraderKey
+	45, // 13: kiwara.v1.TraderSummary.status:type_name -> kiwara.v1.TraderStatus
+	18, // 14: kiwara.v1.GetBalances.first:type_name -> kiwara.v1.BalanceKey
+	20, // 15: kiwara.v1.Balances.balances:type_name -> kiwara.v1.Balance
+	18, // 16: kiwara.v1.Balances.next:type_name -> kiwara.v1.BalanceKey
+	23, // 17: kiwara.v1.OpenOrders.orders:type_name -> kiwara.v1.OpenOrder
+	46, // 18: kiwara.v1.OpenOrder.order:type_name -> kiwara.v1.Order
+	0,  // 19: kiwara.v1.OrderStatus.state:type_name -> kiwara.v1.OrderState
+	46, // 20: kiwara.v1.OrderStatus.order:type_name -> kiwara.v1.Order
+	47, // 21: kiwara.v1.OrderStatus.close_reason:type_name -> kiwara.v1.CloseReason
+	48, // 22: kiwara.v1.OrderStatus.reject_code:type_name -> kiwara.v1.ResultCode
+	1,  // 23: kiwara.v1.GetHistory.kinds:type_name -> kiwara.v1.RecordKind
+	49, // 24: kiwara.v1.History.batches:type_name -> kiwara.v1.SettledBatch
+	3,  // 25: kiwara.v1.NetworkStatus.progress:type_name -> kiwara.v1.Progress
+	30, // 26: kiwara.v1.NetworkStatus.batches:type_name -> kiwara.v1.BatchStatus
+	50, // 27: kiwara.v1.Depth.bids:type_name -> kiwara.v1.Level
+	50, // 28: kiwara.v1.Depth.asks:type_name -> kiwara.v1.Level
+	35, // 29: kiwara.v1.Trades.trades:type_name -> kiwara.v1.Trade
+	30, // [30:30] is the sub-list for method output_type
+	30, // [30:30] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_kiwara_v1_queries_proto_init() }
@@ -3064,26 +3154,26 @@ func file_kiwara_v1_queries_proto_init() {
 		return
 	}
 	file_kiwara_v1_records_proto_init()
-	file_kiwara_v1_queries_proto_msgTypes[4].OneofWrappers = []any{}
 	file_kiwara_v1_queries_proto_msgTypes[5].OneofWrappers = []any{}
-	file_kiwara_v1_queries_proto_msgTypes[8].OneofWrappers = []any{}
+	file_kiwara_v1_queries_proto_msgTypes[6].OneofWrappers = []any{}
 	file_kiwara_v1_queries_proto_msgTypes[9].OneofWrappers = []any{}
 	file_kiwara_v1_queries_proto_msgTypes[10].OneofWrappers = []any{}
 	file_kiwara_v1_queries_proto_msgTypes[11].OneofWrappers = []any{}
-	file_kiwara_v1_queries_proto_msgTypes[14].OneofWrappers = []any{}
-	file_kiwara_v1_queries_proto_msgTypes[18].OneofWrappers = []any{}
+	file_kiwara_v1_queries_proto_msgTypes[12].OneofWrappers = []any{}
+	file_kiwara_v1_queries_proto_msgTypes[15].OneofWrappers = []any{}
 	file_kiwara_v1_queries_proto_msgTypes[19].OneofWrappers = []any{}
-	file_kiwara_v1_queries_proto_msgTypes[23].OneofWrappers = []any{}
-	file_kiwara_v1_queries_proto_msgTypes[27].OneofWrappers = []any{}
+	file_kiwara_v1_queries_proto_msgTypes[20].OneofWrappers = []any{}
+	file_kiwara_v1_queries_proto_msgTypes[24].OneofWrappers = []any{}
 	file_kiwara_v1_queries_proto_msgTypes[28].OneofWrappers = []any{}
 	file_kiwara_v1_queries_proto_msgTypes[29].OneofWrappers = []any{}
+	file_kiwara_v1_queries_proto_msgTypes[30].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_kiwara_v1_queries_proto_rawDesc), len(file_kiwara_v1_queries_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   37,
+			NumMessages:   38,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,68 +1,81 @@
+import { create } from "@bufbuild/protobuf";
 import { GatewayError } from "./errors.js";
 import { ErrorCode } from "./generated/kiwara/v1/gateway_pb.js";
-import type { Credit } from "./generated/kiwara/v1/queries_pb.js";
+import { type Credit, CreditSchema } from "./generated/kiwara/v1/queries_pb.js";
 
 const ENVELOPE_UNITS = 3;
+const DEFAULT_CREDIT = create(CreditSchema, { orderUnits: 12288, cancelUnits: 2048 });
+/** Lets a light trader save for an envelope that covers two batches. */
+const MAX_EXTRA_BURST_UNITS = 32;
+/** The credit for which operations may wait outside an overload. */
+const HELD_INTERVALS = 4;
 
-export type Bucket = "orders" | "cancels";
-
-/** The cost of an envelope with `operationCount` operations in short slots. */
-export function computeUnits(operationCount: number): number {
-  return operationCount === 0 ? 0 : ENVELOPE_UNITS + 2 ** Math.ceil(Math.log2(operationCount));
+/** The cost of an envelope with `operationCount` operations, in slots of `slotUnits`. */
+export function computeUnits(operationCount: number, slotUnits = 1): number {
+  return operationCount === 0 ? 0 : ENVELOPE_UNITS + slotUnits * 2 ** Math.ceil(Math.log2(operationCount));
 }
 
-/** A trader's two token buckets, which apply while its gateway announces an overload. */
+/** A trader's token buckets. */
 export class CreditAccount {
-  #credit?: Credit;
-  #intervalMs = 1;
+  /** The cost of the accepted operations that the balance does not include yet. */
+  unsealedUnits = 0;
+  #announced = DEFAULT_CREDIT;
   #expiresAtMs = 0;
   #refilledAtMs = 0;
-  readonly #balances = { orders: 0, cancels: 0 };
+  #balance = Infinity;
+  #cancelReserve = Infinity;
 
-  get isLimited(): boolean {
-    return Date.now() < this.#expiresAtMs;
+  constructor(public intervalMs: number) {}
+
+  get credit(): Credit {
+    return Date.now() < this.#expiresAtMs ? this.#announced : DEFAULT_CREDIT;
   }
 
-  /** An absent `credit` lifts the limit. */
   setCredit(credit: Credit | undefined, intervalMs: number): void {
-    if (this.isLimited) {
-      this.#refillBuckets();
-    } else {
-      this.#balances.orders = this.#balances.cancels = Infinity;
-    }
-    this.#credit = credit;
-    this.#intervalMs = intervalMs;
-    this.#expiresAtMs = credit ? Date.now() + credit.validMs : 0;
+    this.#announced = credit ?? DEFAULT_CREDIT;
+    this.#expiresAtMs = Date.now() + this.#announced.validMs;
+    this.intervalMs = intervalMs;
   }
 
-  hasUnits(bucket: Bucket): boolean {
-    this.#refillBuckets();
-    return !this.isLimited || this.#balances[bucket] > 0;
+  get hasReserve(): boolean {
+    return this.#cancelReserve > 0;
   }
 
-  chargeUnits(bucket: Bucket, unitCount: number): void {
-    this.#balances[bucket] -= unitCount;
+  drawReserve(unitCount: number): void {
+    this.#cancelReserve -= unitCount;
+    this.#balance += unitCount;
   }
 
-  createError(bucket: Bucket): GatewayError {
-    const debtMs = (Math.max(1, -this.#balances[bucket]) / this.#getRate(bucket)) * this.#intervalMs;
-    return new GatewayError({
-      code: ErrorCode.OVERLOADED,
-      message: `the trader has used its credit of ${this.#getRate(bucket)} units per batch for ${bucket}`,
-      retryAfterMs: Math.ceil(Math.min(Math.max(debtMs, this.#intervalMs), this.#expiresAtMs - Date.now())),
-    });
-  }
-
-  #getRate(bucket: Bucket): number {
-    return (bucket === "orders" ? this.#credit?.orderUnits : this.#credit?.cancelUnits) ?? 0;
-  }
-
-  #refillBuckets(): void {
-    const intervalCount = Math.max(0, Date.now() - this.#refilledAtMs) / this.#intervalMs;
+  /**
+   * Decides on an envelope that follows `precedingUnits` of unsealed ones. Returns whether there is credit for it now,
+   * or an error if it may not wait for that either.
+   */
+  checkCredit(precedingUnits: number): boolean | GatewayError {
+    const { orderUnits, cancelUnits, overloaded, traderCredits } = this.credit;
+    // The connection has one trader.
+    const rate = traderCredits[0]?.orderUnits ?? orderUnits;
+    const intervalCount = Math.max(0, Date.now() - this.#refilledAtMs) / this.intervalMs;
+    // What was accepted before the rate fell keeps its credit.
+    const burstUnits = rate + Math.min(2 * rate, MAX_EXTRA_BURST_UNITS) + this.unsealedUnits;
+    this.#balance = Math.min(this.#balance + rate * intervalCount, burstUnits);
+    this.#cancelReserve = Math.min(this.#cancelReserve + cancelUnits * intervalCount, cancelUnits);
     this.#refilledAtMs = Date.now();
-    for (const bucket of ["orders", "cancels"] as const) {
-      const rate = this.#getRate(bucket);
-      this.#balances[bucket] = Math.min(rate, this.#balances[bucket] + rate * intervalCount);
-    }
+    const availableUnits = this.#balance - precedingUnits;
+    // A common rate is low only briefly.
+    const heldUnits = HELD_INTERVALS * (rate === orderUnits ? DEFAULT_CREDIT.orderUnits : rate);
+    const canWait = rate > 0 && availableUnits + (overloaded ? 0 : heldUnits) > 0;
+    return canWait ? availableUnits > 0 : this.createError();
+  }
+
+  chargeUnits(unitCount: number): void {
+    this.#balance -= unitCount;
+  }
+
+  createError(): GatewayError {
+    const message =
+      this.credit.orderUnits === 0
+        ? "the gateway reports that batches do not settle"
+        : "the trader has used its credit";
+    return new GatewayError({ code: ErrorCode.OVERLOADED, message, retryAfterMs: this.intervalMs });
   }
 }

@@ -1,6 +1,7 @@
 import { sha256 } from "@noble/hashes/sha2.js";
 import { bytesToHex } from "@noble/hashes/utils.js";
 import { FORMAT_VERSION, KEY_BYTES, Writer } from "./bytes.js";
+import { computeUnits } from "./credit.js";
 import { applyKeystream, type Subkeys } from "./escrow.js";
 import type { PrivateKey } from "./key.js";
 import type { Network } from "./network.js";
@@ -34,6 +35,7 @@ export interface SealedEnvelope {
   envelope: Uint8Array;
   /** The escrow epoch, or 0. */
   epoch: number;
+  creditUnits: number;
   /** The salt and the body, which are secret until the envelope is acknowledged. Absent under escrow. */
   reveal?: Uint8Array;
 }
@@ -84,6 +86,7 @@ export function sealBody(
     return {
       ...signEnvelope(network.computeDigest("envelope", envelope)),
       epoch: 0,
+      creditUnits: computeUnits(2 ** sizeClass),
       reveal: writePrefix().writeBytes(body.bytes).toBytes(),
     };
   }
@@ -92,7 +95,8 @@ export function sealBody(
   envelope.writeUint("epoch", subkeys.epoch, 4).writeUint("slotBytes", slotBytes, 1);
   const id = network.computeDigest("envelope", new Writer().writeRaw(envelope.toBytes()).writeRaw(sha256(text)));
   envelope.writeRaw(text);
-  return { ...signEnvelope(id), epoch: subkeys.epoch };
+  const creditUnits = computeUnits(2 ** sizeClass, slotBytes / SHORT_SLOT_BYTES);
+  return { ...signEnvelope(id), epoch: subkeys.epoch, creditUnits };
 }
 
 function padOpening(salt: Uint8Array, body: Uint8Array, sizeClass: number): { slotBytes: number; text: Uint8Array } {

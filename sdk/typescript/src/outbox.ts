@@ -1,6 +1,7 @@
 import { randomBytes } from "@noble/hashes/utils.js";
 import { type ProvenVerdict, verifyVerdicts } from "./acknowledgment.js";
 import { type Bundle, Bundler, type Failure } from "./bundler.js";
+import { CreditAccount } from "./credit.js";
 import { splitHashes } from "./bytes.js";
 import { Deferred } from "./deferred.js";
 import { SALT_BYTES, type SealedEnvelope, type Signer, sealEnvelope } from "./envelope.js";
@@ -50,6 +51,7 @@ export class Outbox implements Channel {
   readonly #generateNonce = createNonceGenerator();
   readonly #retryTimer = setInterval(() => this.#retryEnvelopes(), RETRY_INTERVAL_MS);
   readonly #revealHealth = new RevealHealth();
+  readonly #credit: CreditAccount;
   readonly #bundler: Bundler;
   readonly #gate: SealGate;
   readonly #subkeyFetcher: SubkeyFetcher;
@@ -62,8 +64,11 @@ export class Outbox implements Channel {
     private readonly expiryBatches: bigint,
   ) {
     this.#subkeyFetcher = new SubkeyFetcher(session, network, trader);
-    this.#gate = new SealGate(session, network, this.#subkeyFetcher, (bundle) => this.#sealBundle(bundle));
-    this.#bundler = new Bundler(session.parameters.batch_interval_ms, (bundles) => this.#gate.addBundles(bundles));
+    this.#credit = new CreditAccount(session.parameters.batch_interval_ms);
+    this.#gate = new SealGate(session, network, this.#subkeyFetcher, this.#credit, (bundle) =>
+      this.#sealBundle(bundle),
+    );
+    this.#bundler = new Bundler(this.#credit, (bundles) => this.#gate.addBundles(bundles));
     this.#overdueMonitor = new OverdueMonitor(session, this.#pending);
   }
 
@@ -159,7 +164,7 @@ export class Outbox implements Channel {
 
   #observeCredit(body: ServerMessage["body"], source: Link): void {
     if (body.case === "refusal" || body.case === "acknowledgments" || body.case === "progress") {
-      this.#bundler.credit.setCredit(body.value.credit, this.session.parameters.batch_interval_ms);
+      this.#credit.setCredit(body.value.credit, this.session.parameters.batch_interval_ms);
       this.#bundler.observeNextCut(
         body.case === "refusal" ? undefined : body.value.nextCut,
         source.shortestRoundTripMs,
@@ -188,6 +193,7 @@ export class Outbox implements Channel {
       retryAtMs: Infinity,
       waitStartMs: Infinity,
     };
+    this.#credit.chargeUnits(envelope.seals[0].creditUnits);
     this.#pending.set(nonce, envelope);
     this.#sendNewSeal(envelope);
     this.#overdueMonitor.start();

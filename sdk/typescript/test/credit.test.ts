@@ -1,28 +1,58 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { create } from "@bufbuild/protobuf";
+import { create, type MessageInitShape } from "@bufbuild/protobuf";
 import { type Bundle, Bundler, type Failure } from "../src/bundler.js";
+import { CreditAccount } from "../src/credit.js";
 import { CreditSchema } from "../src/generated/kiwara/v1/queries_pb.js";
 import { SettledBatchSchema } from "../src/generated/kiwara/v1/records_pb.js";
 import { joinFragment } from "../src/requests.js";
 
-test("under overload a batch has one envelope, orders beyond the credit are refused, and cancels follow", async (context) => {
+function createBundler(credit: MessageInitShape<typeof CreditSchema>, emitted: Bundle[] = []): Bundler {
+  const account = new CreditAccount(200);
+  account.setCredit(create(CreditSchema, credit), 200);
+  return new Bundler(account, (bundles) => emitted.push(...bundles));
+}
+
+async function assertRefused(bundle: Bundle, expected: RegExp): Promise<void> {
+  const { status, cause } = (await bundle.applied.promise) as Failure;
+  assert.equal(status, "refused");
+  assert.match(String(cause), expected);
+}
+
+test("under overload bundles wait for their batch, and orders are refused before cancels", async (context) => {
   context.mock.timers.enable({ apis: ["Date", "setTimeout"], now: 1000 });
   const emitted: Bundle[] = [];
-  const bundler = new Bundler(200, (bundles) => emitted.push(...bundles));
-  bundler.credit.setCredit(create(CreditSchema, { orderUnits: 5, cancelUnits: 4, validMs: 1000 }), 200);
+  const credit = { orderUnits: 1, cancelUnits: 1, validMs: 1000, bundleBatches: 2, overloaded: true };
+  const bundler = createBundler(credit, emitted);
   const first = bundler.addOperations([{ kind: "createAccount" }]);
-  await Promise.resolve();
-  assert.equal(bundler.addOperations([{ kind: "createAccount" }]), first);
-  const { status, cause } = (await bundler.addOperations([{ kind: "createAccount" }]).applied.promise) as Failure;
-  assert.equal(status, "refused");
-  assert.match(String(cause), /overloaded: .* 5 units per batch/);
+  await assertRefused(bundler.addOperations([{ kind: "createAccount" }]), /overloaded: the trader has used its credit/);
   const cancels = bundler.addOperations([{ kind: "cancelAll" }]);
-  bundler.addOperations([{ kind: "cancelAll" }]);
-  context.mock.timers.tick(200);
+  await assertRefused(bundler.addOperations([{ kind: "cancelAll" }]), /has used its credit/);
+  assert.deepEqual(emitted, []);
+  context.mock.timers.tick(400);
   assert.deepEqual(emitted, [first, cancels]);
-  assert.equal(cancels.operations.length, 1);
-  assert.equal(bundler.addOperations([{ kind: "createAccount" }]).operations.length, 1);
+});
+
+test("a stall is named as the cause of a refusal", async () => {
+  const bundler = createBundler({ cancelUnits: 100, validMs: 1_000_000 });
+  await assertRefused(bundler.addOperations([{ kind: "createAccount" }]), /batches do not settle/);
+  assert.equal(bundler.addOperations([{ kind: "cancelAll" }]).operations.length, 1);
+});
+
+test("outside an overload, operations wait for up to four batches of the trader's own rate", (context) => {
+  context.mock.timers.enable({ apis: ["Date"], now: 1000 });
+  const account = new CreditAccount(200);
+  account.setCredit(
+    create(CreditSchema, { orderUnits: 9000, validMs: 1000, traderCredits: [{ orderUnits: 100 }] }),
+    200,
+  );
+  assert.equal(account.checkCredit(131), true);
+  assert.equal(account.checkCredit(531), false);
+  assert.ok(account.checkCredit(532) instanceof Error);
+  account.chargeUnits(200);
+  assert.equal(account.checkCredit(0), false);
+  context.mock.timers.tick(200);
+  assert.equal(account.checkCredit(0), true);
 });
 
 test("fragments join into one batch", () => {

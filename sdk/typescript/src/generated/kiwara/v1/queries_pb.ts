@@ -19,7 +19,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file kiwara/v1/queries.proto.
  */
 export const file_kiwara_v1_queries: GenFile = /*@__PURE__*/
-  fileDesc("ChdraXdhcmEvdjEvcXVlcmllcy5wcm90bxIJa2l3YXJhLnYxIiIKC0dldFByb2dyZXNzEhMKC2NlcnRpZmljYXRlGAEgASgIIqUBCghQcm9ncmVzcxIRCgljdXRfYmF0Y2gYASABKAQSFQoNc2V0dGxlZF9iYXRjaBgCIAEoBBIhCgZjcmVkaXQYAyABKAsyES5raXdhcmEudjEuQ3JlZGl0EiQKCG5leHRfY3V0GAQgASgLMhIua2l3YXJhLnYxLk5leHRDdXQSDQoFZXBvY2gYBSABKA0SFwoPY3V0X2NlcnRpZmljYXRlGAYgASgMIkUKBkNyZWRpdBITCgtvcmRlcl91bml0cxgBIAEoDRIUCgxjYW5jZWxfdW5pdHMYAiABKA0SEAoIdmFsaWRfbXMYAyABKA0iQgoHTmV4dEN1dBINCgViYXRjaBgBIAEoBBITCgtkZWFkbGluZV91cxgCIAEoDRITCgtpbnRlcnZhbF91cxgDIAEoDSJLCgpHZXRDYXRhbG9nEg0KBWxpbWl0GAEgASgNEhAKCGZpcnN0X2lkGAIgASgNEhIKBWJhdGNoGAMgASgESACIAQFCCAoGX2JhdGNoIogBCgdDYXRhbG9nEg0KBWJhdGNoGAEgASgEEiAKBmFzc2V0cxgCIAMoCzIQLmtpd2FyYS52MS5Bc3NldBIqCgtpbnN0cnVtZW50cxgDIAMoCzIVLmtpd2FyYS52MS5JbnN0cnVtZW50EhQKB25leHRfaWQYBCABKA1IAIgBAUIKCghfbmV4dF9pZCIfCglHZXRNYXJrZXQSEgoKaW5zdHJ1bWVudBgBIAEoDSK4AQoGTWFya2V0Eg0KBWJhdGNoGAEgASgEEhIKCmluc3RydW1lbnQYAiABKA0SIwoEZGF0YRgDIAEoCzIVLmtpd2FyYS52MS5NYXJrZXREYXRhEisKDGxhc3RfYXVjdGlvbhgEIAEoCzIVLmtpd2FyYS52MS5NYXJrZXREYXRhEhoKEmxhc3RfYXVjdGlvbl9iYXRjaBgFIAEoBBIdCgRiYW5kGAogASgLMg8ua2l3YXJhLnYxLkJhbmQiXwoJR2V0VHJhZGVyEg4KBnRyYWRlchgBIAEoDRINCgVsaW1pdBgCIAEoDRIVCg1maXJzdF9hY2NvdW50GAMgASgEEhIKBWJhdGNoGAQgASgESACIAQFCCAoGX2JhdGNoIrsBCgZUcmFkZXISDQoFYmF0Y2gYASABKAQSIgoEa2V5cxgCIAMoCzIULmtpd2FyYS52MS5UcmFkZXJLZXkSKQoIYWNjb3VudHMYAyADKAsyFy5raXdhcmEudjEuQWNjb3VudFJhbmdlEhkKDG5leHRfYWNjb3VudBgEIAEoBEgAiAEBEicKBnN0YXR1cxgFIAEoCzIXLmtpd2FyYS52MS5UcmFkZXJTdGF0dXNCDwoNX25leHRfYWNjb3VudCI9CgtMaXN0VHJhZGVycxIQCghmaXJzdF9pZBgBIAEoDRISCgViYXRjaBgCIAEoBEgAiAEBQggKBl9iYXRjaCJoCgpUcmFkZXJMaXN0Eg0KBWJhdGNoGAEgASgEEikKB3RyYWRlcnMYAiADKAsyGC5raXdhcmEudjEuVHJhZGVyU3VtbWFyeRIUCgduZXh0X2lkGAMgASgNSACIAQFCCgoIX25leHRfaWQilgEKDVRyYWRlclN1bW1hcnkSCgoCaWQYASABKA0SIgoEa2V5cxgCIAMoCzIULmtpd2FyYS52MS5UcmFkZXJLZXkSFQoNZmlyc3RfYWNjb3VudBgDIAEoBBIVCg1hY2NvdW50X2NvdW50GAQgASgEEicKBnN0YXR1cxgFIAEoCzIXLmtpd2FyYS52MS5UcmFkZXJTdGF0dXMiLAoMQWNjb3VudFJhbmdlEg0KBWZpcnN0GAEgASgEEg0KBWNvdW50GAIgASgEIoIBCgtHZXRCYWxhbmNlcxIOCgZ0cmFkZXIYASABKA0SEAoIYWNjb3VudHMYAiADKAQSDQoFbGltaXQYAyABKA0SJAoFZmlyc3QYBCABKAsyFS5raXdhcmEudjEuQmFsYW5jZUtleRISCgViYXRjaBgFIAEoBEgAiAEBQggKBl9iYXRjaCIsCgpCYWxhbmNlS2V5Eg8KB2FjY291bnQYASABKAQSDQoFYXNzZXQYAiABKA0iZAoIQmFsYW5jZXMSDQoFYmF0Y2gYASABKAQSJAoIYmFsYW5jZXMYAiADKAsyEi5raXdhcmEudjEuQmFsYW5jZRIjCgRuZXh0GAMgASgLMhUua2l3YXJhLnYxLkJhbGFuY2VLZXkiXgoHQmFsYW5jZRIPCgdhY2NvdW50GAEgASgEEg0KBWFzc2V0GAIgASgNEg4KBmFtb3VudBgDIAEoEhIQCghyZXNlcnZlZBgEIAEoEhIRCglhdmFpbGFibGUYBSABKBIiZAoNR2V0T3Blbk9yZGVycxIOCgZ0cmFkZXIYASABKA0SFgoOZmlyc3Rfb3JkZXJfaWQYAiABKAQSDQoFbGltaXQYAyABKA0SEgoFYmF0Y2gYBCABKARIAIgBAUIICgZfYmF0Y2gibwoKT3Blbk9yZGVycxINCgViYXRjaBgBIAEoBBIkCgZvcmRlcnMYAiADKAsyFC5raXdhcmEudjEuT3Blbk9yZGVyEhoKDW5leHRfb3JkZXJfaWQYAyABKARIAIgBAUIQCg5fbmV4dF9vcmRlcl9pZCJVCglPcGVuT3JkZXISHwoFb3JkZXIYASABKAsyEC5raXdhcmEudjEuT3JkZXISEQoJcmVtYWluaW5nGAIgASgDEhQKDG9wZW5lZF9iYXRjaBgDIAEoBCJNCg5HZXRPcmRlclN0YXR1cxIOCgZ0cmFkZXIYASABKA0SFwoPY2xpZW50X29yZGVyX2lkGAIgASgEEhIKCmxhc3RfYmF0Y2gYAyABKAQi+QEKC09yZGVyU3RhdHVzEg0KBWJhdGNoGAEgASgEEiQKBXN0YXRlGAIgASgOMhUua2l3YXJhLnYxLk9yZGVyU3RhdGUSEwoLc3RhdGVfYmF0Y2gYAyABKAQSHwoFb3JkZXIYBCABKAsyEC5raXdhcmEudjEuT3JkZXISEQoJcmVtYWluaW5nGAUgASgDEiwKDGNsb3NlX3JlYXNvbhgGIAEoDjIWLmtpd2FyYS52MS5DbG9zZVJlYXNvbhIqCgtyZWplY3RfY29kZRgHIAEoDjIVLmtpd2FyYS52MS5SZXN1bHRDb2RlEhIKCm5leHRfYmF0Y2gYCCABKAQitQIKCkdldEhpc3RvcnkSDgoGdHJhZGVyGAEgASgNEhMKC2ZpcnN0X2JhdGNoGAIgASgEEhIKCmxhc3RfYmF0Y2gYAyABKAQSFAoMbmV3ZXN0X2ZpcnN0GAQgASgIEiQKBWtpbmRzGAUgAygOMhUua2l3YXJhLnYxLlJlY29yZEtpbmQSEQoJY2Fub25pY2FsGAYgASgIEhEKCWZyYWdtZW50cxgHIAEoCBIOCgZvZmZzZXQYCCABKAQSHAoPY2xpZW50X29yZGVyX2lkGAkgASgESACIAQESGAoQbGFzdF9yZWNvcmRfa2luZBgKIAEoDRIUCgdhY2NvdW50GAwgASgESAGIAQESDgoGcHJvb2ZzGA0gASgIQhIKEF9jbGllbnRfb3JkZXJfaWRCCgoIX2FjY291bnQiawoHSGlzdG9yeRINCgViYXRjaBgBIAEoBBIoCgdiYXRjaGVzGAIgAygLMhcua2l3YXJhLnYxLlNldHRsZWRCYXRjaBISCgpuZXh0X2JhdGNoGAMgASgEEhMKC25leHRfb2Zmc2V0GAQgASgEIhIKEEdldE5ldHdvcmtTdGF0dXMixwEKDU5ldHdvcmtTdGF0dXMSJQoIcHJvZ3Jlc3MYASABKAsyEy5raXdhcmEudjEuUHJvZ3Jlc3MSJwoHYmF0Y2hlcxgCIAMoCzIWLmtpd2FyYS52MS5CYXRjaFN0YXR1cxIVCg1zaGFyZF9iYXRjaGVzGAMgAygEEhoKEm1hdGNoZXJzX2Nvbm5lY3RlZBgEIAMoCBIZChFwZW5kaW5nX2VudmVsb3BlcxgFIAEoDRIYChBjb25uZWN0aW9uX2NvdW50GAYgASgNIscBCgtCYXRjaFN0YXR1cxINCgViYXRjaBgBIAEoBBIPCgd0aW1lX21zGAIgASgDEhMKC2N1dF9zaWduZXJzGAMgAygNEhYKDnJlc3VsdF9zaWduZXJzGAQgAygNEhEKCXNldHRsZV9tcxgFIAEoDRIcCg9vcGVyYXRpb25fY291bnQYBiABKA1IAIgBARIXCgpmaWxsX2NvdW50GAcgASgNSAGIAQFCEgoQX29wZXJhdGlvbl9jb3VudEINCgtfZmlsbF9jb3VudCJbCghHZXREZXB0aBISCgppbnN0cnVtZW50GAEgASgNEg0KBWxpbWl0GAIgASgNEg4KBm9mZnNldBgDIAEoDRISCgViYXRjaBgEIAEoBEgAiAEBQggKBl9iYXRjaCKAAQoFRGVwdGgSDQoFYmF0Y2gYASABKAQSHgoEYmlkcxgCIAMoCzIQLmtpd2FyYS52MS5MZXZlbBIeCgRhc2tzGAMgAygLMhAua2l3YXJhLnYxLkxldmVsEhgKC25leHRfb2Zmc2V0GAQgASgNSACIAQFCDgoMX25leHRfb2Zmc2V0IkIKCUdldFRyYWRlcxISCgppbnN0cnVtZW50GAEgASgNEg0KBWxpbWl0GAIgASgNEhIKCmxhc3RfYmF0Y2gYAyABKAQiTQoGVHJhZGVzEg0KBWJhdGNoGAEgASgEEiAKBnRyYWRlcxgCIAMoCzIQLmtpd2FyYS52MS5UcmFkZRISCgpuZXh0X2JhdGNoGAMgASgEIkYKBVRyYWRlEg0KBWJhdGNoGAEgASgEEg8KB3RpbWVfbXMYAiABKAMSDQoFcHJpY2UYAyABKAMSDgoGdm9sdW1lGAQgASgDIhwKCUZpbmRCYXRjaBIPCgd0aW1lX21zGAEgASgEIjAKCkZvdW5kQmF0Y2gSDQoFYmF0Y2gYASABKAQSEwoLZmlyc3RfYmF0Y2gYAiABKAQiRwoPR2V0QmFsYW5jZVByb29mEg4KBnRyYWRlchgBIAEoDRIPCgdhY2NvdW50GAIgASgEEhMKC2ZpcnN0X2JhdGNoGAMgASgEIh0KDEJhbGFuY2VQcm9vZhINCgVwcm9vZhgBIAEoDCqFAQoKT3JkZXJTdGF0ZRIXChNPUkRFUl9TVEFURV9VTktOT1dOEAASFAoQT1JERVJfU1RBVEVfT1BFThABEhYKEk9SREVSX1NUQVRFX0ZJTExFRBACEhYKEk9SREVSX1NUQVRFX0NMT1NFRBADEhgKFE9SREVSX1NUQVRFX1JFSkVDVEVEEAQqwQMKClJlY29yZEtpbmQSGwoXUkVDT1JEX0tJTkRfVU5TUEVDSUZJRUQQABIXChNSRUNPUkRfS0lORF9PVVRDT01FEAESHAoYUkVDT1JEX0tJTkRfT1JERVJfT1BFTkVEEAISHgoaUkVDT1JEX0tJTkRfT1JERVJfUkVKRUNURUQQAxIcChhSRUNPUkRfS0lORF9PUkRFUl9DTE9TRUQQBBIUChBSRUNPUkRfS0lORF9GSUxMEAUSIgoeUkVDT1JEX0tJTkRfV0lUSEhPTERJTkdfQ0hBUkdFEAYSGQoVUkVDT1JEX0tJTkRfS0VZX0FEREVEEAcSGwoXUkVDT1JEX0tJTkRfS0VZX1JFVk9LRUQQCBIfChtSRUNPUkRfS0lORF9BQ0NPVU5UX0NSRUFURUQQCRIXChNSRUNPUkRfS0lORF9QT1NUSU5HEAoSGAoUUkVDT1JEX0tJTkRfTU9WRU1FTlQQDxIdChlSRUNPUkRfS0lORF9MSU1JVF9DSEFOR0VEEBASHAoYUkVDT1JEX0tJTkRfRVhDVVNFRF9NSVNTEBESHgoaUkVDT1JEX0tJTkRfU1RBVFVTX0NIQU5HRUQQFEIwWi5raXdhcmEuZXhhbXBsZS9raXdhcmEvcHJvdG8va2l3YXJhL3YxO2tpd2FyYXYxYgZwcm90bzM", [file_kiwara_v1_records]);
+  fileDesc("ChdraXdhcmEvdjEvcXVlcmllcy5wcm90bxIJa2l3YXJhLnYxIiIKC0dldFByb2dyZXNzEhMKC2NlcnRpZmljYXRlGAEgASgIIqUBCghQcm9ncmVzcxIRCgljdXRfYmF0Y2gYASABKAQSFQoNc2V0dGxlZF9iYXRjaBgCIAEoBBIhCgZjcmVkaXQYAyABKAsyES5raXdhcmEudjEuQ3JlZGl0EiQKCG5leHRfY3V0GAQgASgLMhIua2l3YXJhLnYxLk5leHRDdXQSDQoFZXBvY2gYBSABKA0SFwoPY3V0X2NlcnRpZmljYXRlGAYgASgMIqIBCgZDcmVkaXQSEwoLb3JkZXJfdW5pdHMYASABKA0SFAoMY2FuY2VsX3VuaXRzGAIgASgNEhAKCHZhbGlkX21zGAMgASgNEhYKDmJ1bmRsZV9iYXRjaGVzGAQgASgNEhIKCm92ZXJsb2FkZWQYBSABKAgSLwoOdHJhZGVyX2NyZWRpdHMYBiADKAsyFy5raXdhcmEudjEuVHJhZGVyQ3JlZGl0IjMKDFRyYWRlckNyZWRpdBIOCgZ0cmFkZXIYASABKA0SEwoLb3JkZXJfdW5pdHMYAiABKA0iQgoHTmV4dEN1dBINCgViYXRjaBgBIAEoBBITCgtkZWFkbGluZV91cxgCIAEoDRITCgtpbnRlcnZhbF91cxgDIAEoDSJLCgpHZXRDYXRhbG9nEg0KBWxpbWl0GAEgASgNEhAKCGZpcnN0X2lkGAIgASgNEhIKBWJhdGNoGAMgASgESACIAQFCCAoGX2JhdGNoIogBCgdDYXRhbG9nEg0KBWJhdGNoGAEgASgEEiAKBmFzc2V0cxgCIAMoCzIQLmtpd2FyYS52MS5Bc3NldBIqCgtpbnN0cnVtZW50cxgDIAMoCzIVLmtpd2FyYS52MS5JbnN0cnVtZW50EhQKB25leHRfaWQYBCABKA1IAIgBAUIKCghfbmV4dF9pZCIfCglHZXRNYXJrZXQSEgoKaW5zdHJ1bWVudBgBIAEoDSK4AQoGTWFya2V0Eg0KBWJhdGNoGAEgASgEEhIKCmluc3RydW1lbnQYAiABKA0SIwoEZGF0YRgDIAEoCzIVLmtpd2FyYS52MS5NYXJrZXREYXRhEisKDGxhc3RfYXVjdGlvbhgEIAEoCzIVLmtpd2FyYS52MS5NYXJrZXREYXRhEhoKEmxhc3RfYXVjdGlvbl9iYXRjaBgFIAEoBBIdCgRiYW5kGAogASgLMg8ua2l3YXJhLnYxLkJhbmQiXwoJR2V0VHJhZGVyEg4KBnRyYWRlchgBIAEoDRINCgVsaW1pdBgCIAEoDRIVCg1maXJzdF9hY2NvdW50GAMgASgEEhIKBWJhdGNoGAQgASgESACIAQFCCAoGX2JhdGNoIrsBCgZUcmFkZXISDQoFYmF0Y2gYASABKAQSIgoEa2V5cxgCIAMoCzIULmtpd2FyYS52MS5UcmFkZXJLZXkSKQoIYWNjb3VudHMYAyADKAsyFy5raXdhcmEudjEuQWNjb3VudFJhbmdlEhkKDG5leHRfYWNjb3VudBgEIAEoBEgAiAEBEicKBnN0YXR1cxgFIAEoCzIXLmtpd2FyYS52MS5UcmFkZXJTdGF0dXNCDwoNX25leHRfYWNjb3VudCI9CgtMaXN0VHJhZGVycxIQCghmaXJzdF9pZBgBIAEoDRISCgViYXRjaBgCIAEoBEgAiAEBQggKBl9iYXRjaCJoCgpUcmFkZXJMaXN0Eg0KBWJhdGNoGAEgASgEEikKB3RyYWRlcnMYAiADKAsyGC5raXdhcmEudjEuVHJhZGVyU3VtbWFyeRIUCgduZXh0X2lkGAMgASgNSACIAQFCCgoIX25leHRfaWQilgEKDVRyYWRlclN1bW1hcnkSCgoCaWQYASABKA0SIgoEa2V5cxgCIAMoCzIULmtpd2FyYS52MS5UcmFkZXJLZXkSFQoNZmlyc3RfYWNjb3VudBgDIAEoBBIVCg1hY2NvdW50X2NvdW50GAQgASgEEicKBnN0YXR1cxgFIAEoCzIXLmtpd2FyYS52MS5UcmFkZXJTdGF0dXMiLAoMQWNjb3VudFJhbmdlEg0KBWZpcnN0GAEgASgEEg0KBWNvdW50GAIgASgEIoIBCgtHZXRCYWxhbmNlcxIOCgZ0cmFkZXIYASABKA0SEAoIYWNjb3VudHMYAiADKAQSDQoFbGltaXQYAyABKA0SJAoFZmlyc3QYBCABKAsyFS5raXdhcmEudjEuQmFsYW5jZUtleRISCgViYXRjaBgFIAEoBEgAiAEBQggKBl9iYXRjaCIsCgpCYWxhbmNlS2V5Eg8KB2FjY291bnQYASABKAQSDQoFYXNzZXQYAiABKA0iZAoIQmFsYW5jZXMSDQoFYmF0Y2gYASABKAQSJAoIYmFsYW5jZXMYAiADKAsyEi5raXdhcmEudjEuQmFsYW5jZRIjCgRuZXh0GAMgASgLMhUua2l3YXJhLnYxLkJhbGFuY2VLZXkiXgoHQmFsYW5jZRIPCgdhY2NvdW50GAEgASgEEg0KBWFzc2V0GAIgASgNEg4KBmFtb3VudBgDIAEoEhIQCghyZXNlcnZlZBgEIAEoEhIRCglhdmFpbGFibGUYBSABKBIiZAoNR2V0T3Blbk9yZGVycxIOCgZ0cmFkZXIYASABKA0SFgoOZmlyc3Rfb3JkZXJfaWQYAiABKAQSDQoFbGltaXQYAyABKA0SEgoFYmF0Y2gYBCABKARIAIgBAUIICgZfYmF0Y2gibwoKT3Blbk9yZGVycxINCgViYXRjaBgBIAEoBBIkCgZvcmRlcnMYAiADKAsyFC5raXdhcmEudjEuT3Blbk9yZGVyEhoKDW5leHRfb3JkZXJfaWQYAyABKARIAIgBAUIQCg5fbmV4dF9vcmRlcl9pZCJVCglPcGVuT3JkZXISHwoFb3JkZXIYASABKAsyEC5raXdhcmEudjEuT3JkZXISEQoJcmVtYWluaW5nGAIgASgDEhQKDG9wZW5lZF9iYXRjaBgDIAEoBCJNCg5HZXRPcmRlclN0YXR1cxIOCgZ0cmFkZXIYASABKA0SFwoPY2xpZW50X29yZGVyX2lkGAIgASgEEhIKCmxhc3RfYmF0Y2gYAyABKAQi+QEKC09yZGVyU3RhdHVzEg0KBWJhdGNoGAEgASgEEiQKBXN0YXRlGAIgASgOMhUua2l3YXJhLnYxLk9yZGVyU3RhdGUSEwoLc3RhdGVfYmF0Y2gYAyABKAQSHwoFb3JkZXIYBCABKAsyEC5raXdhcmEudjEuT3JkZXISEQoJcmVtYWluaW5nGAUgASgDEiwKDGNsb3NlX3JlYXNvbhgGIAEoDjIWLmtpd2FyYS52MS5DbG9zZVJlYXNvbhIqCgtyZWplY3RfY29kZRgHIAEoDjIVLmtpd2FyYS52MS5SZXN1bHRDb2RlEhIKCm5leHRfYmF0Y2gYCCABKAQitQIKCkdldEhpc3RvcnkSDgoGdHJhZGVyGAEgASgNEhMKC2ZpcnN0X2JhdGNoGAIgASgEEhIKCmxhc3RfYmF0Y2gYAyABKAQSFAoMbmV3ZXN0X2ZpcnN0GAQgASgIEiQKBWtpbmRzGAUgAygOMhUua2l3YXJhLnYxLlJlY29yZEtpbmQSEQoJY2Fub25pY2FsGAYgASgIEhEKCWZyYWdtZW50cxgHIAEoCBIOCgZvZmZzZXQYCCABKAQSHAoPY2xpZW50X29yZGVyX2lkGAkgASgESACIAQESGAoQbGFzdF9yZWNvcmRfa2luZBgKIAEoDRIUCgdhY2NvdW50GAwgASgESAGIAQESDgoGcHJvb2ZzGA0gASgIQhIKEF9jbGllbnRfb3JkZXJfaWRCCgoIX2FjY291bnQiawoHSGlzdG9yeRINCgViYXRjaBgBIAEoBBIoCgdiYXRjaGVzGAIgAygLMhcua2l3YXJhLnYxLlNldHRsZWRCYXRjaBISCgpuZXh0X2JhdGNoGAMgASgEEhMKC25leHRfb2Zmc2V0GAQgASgEIhIKEEdldE5ldHdvcmtTdGF0dXMixwEKDU5ldHdvcmtTdGF0dXMSJQoIcHJvZ3Jlc3MYASABKAsyEy5raXdhcmEudjEuUHJvZ3Jlc3MSJwoHYmF0Y2hlcxgCIAMoCzIWLmtpd2FyYS52MS5CYXRjaFN0YXR1cxIVCg1zaGFyZF9iYXRjaGVzGAMgAygEEhoKEm1hdGNoZXJzX2Nvbm5lY3RlZBgEIAMoCBIZChFwZW5kaW5nX2VudmVsb3BlcxgFIAEoDRIYChBjb25uZWN0aW9uX2NvdW50GAYgASgNIscBCgtCYXRjaFN0YXR1cxINCgViYXRjaBgBIAEoBBIPCgd0aW1lX21zGAIgASgDEhMKC2N1dF9zaWduZXJzGAMgAygNEhYKDnJlc3VsdF9zaWduZXJzGAQgAygNEhEKCXNldHRsZV9tcxgFIAEoDRIcCg9vcGVyYXRpb25fY291bnQYBiABKA1IAIgBARIXCgpmaWxsX2NvdW50GAcgASgNSAGIAQFCEgoQX29wZXJhdGlvbl9jb3VudEINCgtfZmlsbF9jb3VudCJbCghHZXREZXB0aBISCgppbnN0cnVtZW50GAEgASgNEg0KBWxpbWl0GAIgASgNEg4KBm9mZnNldBgDIAEoDRISCgViYXRjaBgEIAEoBEgAiAEBQggKBl9iYXRjaCKAAQoFRGVwdGgSDQoFYmF0Y2gYASABKAQSHgoEYmlkcxgCIAMoCzIQLmtpd2FyYS52MS5MZXZlbBIeCgRhc2tzGAMgAygLMhAua2l3YXJhLnYxLkxldmVsEhgKC25leHRfb2Zmc2V0GAQgASgNSACIAQFCDgoMX25leHRfb2Zmc2V0IkIKCUdldFRyYWRlcxISCgppbnN0cnVtZW50GAEgASgNEg0KBWxpbWl0GAIgASgNEhIKCmxhc3RfYmF0Y2gYAyABKAQiTQoGVHJhZGVzEg0KBWJhdGNoGAEgASgEEiAKBnRyYWRlcxgCIAMoCzIQLmtpd2FyYS52MS5UcmFkZRISCgpuZXh0X2JhdGNoGAMgASgEIkYKBVRyYWRlEg0KBWJhdGNoGAEgASgEEg8KB3RpbWVfbXMYAiABKAMSDQoFcHJpY2UYAyABKAMSDgoGdm9sdW1lGAQgASgDIhwKCUZpbmRCYXRjaBIPCgd0aW1lX21zGAEgASgEIjAKCkZvdW5kQmF0Y2gSDQoFYmF0Y2gYASABKAQSEwoLZmlyc3RfYmF0Y2gYAiABKAQiRwoPR2V0QmFsYW5jZVByb29mEg4KBnRyYWRlchgBIAEoDRIPCgdhY2NvdW50GAIgASgEEhMKC2ZpcnN0X2JhdGNoGAMgASgEIh0KDEJhbGFuY2VQcm9vZhINCgVwcm9vZhgBIAEoDCqFAQoKT3JkZXJTdGF0ZRIXChNPUkRFUl9TVEFURV9VTktOT1dOEAASFAoQT1JERVJfU1RBVEVfT1BFThABEhYKEk9SREVSX1NUQVRFX0ZJTExFRBACEhYKEk9SREVSX1NUQVRFX0NMT1NFRBADEhgKFE9SREVSX1NUQVRFX1JFSkVDVEVEEAQqwQMKClJlY29yZEtpbmQSGwoXUkVDT1JEX0tJTkRfVU5TUEVDSUZJRUQQABIXChNSRUNPUkRfS0lORF9PVVRDT01FEAESHAoYUkVDT1JEX0tJTkRfT1JERVJfT1BFTkVEEAISHgoaUkVDT1JEX0tJTkRfT1JERVJfUkVKRUNURUQQAxIcChhSRUNPUkRfS0lORF9PUkRFUl9DTE9TRUQQBBIUChBSRUNPUkRfS0lORF9GSUxMEAUSIgoeUkVDT1JEX0tJTkRfV0lUSEhPTERJTkdfQ0hBUkdFEAYSGQoVUkVDT1JEX0tJTkRfS0VZX0FEREVEEAcSGwoXUkVDT1JEX0tJTkRfS0VZX1JFVk9LRUQQCBIfChtSRUNPUkRfS0lORF9BQ0NPVU5UX0NSRUFURUQQCRIXChNSRUNPUkRfS0lORF9QT1NUSU5HEAoSGAoUUkVDT1JEX0tJTkRfTU9WRU1FTlQQDxIdChlSRUNPUkRfS0lORF9MSU1JVF9DSEFOR0VEEBASHAoYUkVDT1JEX0tJTkRfRVhDVVNFRF9NSVNTEBESHgoaUkVDT1JEX0tJTkRfU1RBVFVTX0NIQU5HRUQQFEIwWi5raXdhcmEuZXhhbXBsZS9raXdhcmEvcHJvdG8va2l3YXJhL3YxO2tpd2FyYXYxYgZwcm90bzM", [file_kiwara_v1_records]);
 
 /**
  * Answered at once, so it also serves as a heartbeat.
@@ -91,36 +91,58 @@ export const ProgressSchema: GenMessage<Progress> = /*@__PURE__*/
   messageDesc(file_kiwara_v1_queries, 1);
 
 /**
- * What each trader may submit through this gateway. Progress, Acknowledgments and Refusal
- * carry it only while the gateway is overloaded, so one without it lifts the limit.
+ * What each trader may submit through this gateway. If Progress, Acknowledgments or Refusal
+ * lacks it, order_units is 12,288 and cancel_units 2,048.
  *
- * A trader has two token buckets, each of which holds at most one batch interval of its rate.
- * It may send an envelope while the order bucket is positive, and the envelope's cost is then
- * subtracted, possibly below 0. Otherwise it may send a cancel-only envelope from the cancel
- * bucket in the same way. An envelope costs 3 units plus its slots, which count three times if
- * its slot_bytes is 96.
+ * A trader has a token bucket that earns its rate per batch interval, and holds that much plus
+ * at most 32 units. It may send an envelope while the balance is positive, and the envelope's
+ * cost is then subtracted, possibly below 0. An envelope costs 3 units plus its slots, which
+ * count three times if its slot_bytes is 96.
  *
  * @generated from message kiwara.v1.Credit
  */
 export type Credit = Message<"kiwara.v1.Credit"> & {
   /**
-   * Units per batch interval.
+   * The rate of each trader that is not in trader_credits. It is 0 while batches do not settle.
    *
    * @generated from field: uint32 order_units = 1;
    */
   orderUnits: number;
 
   /**
+   * The rate of a second bucket, which pays for cancel-only envelopes while the first is empty.
+   *
    * @generated from field: uint32 cancel_units = 2;
    */
   cancelUnits: number;
 
   /**
-   * The limit ends after this time, unless another Credit replaces it.
+   * The defaults apply again after this time, unless another Credit replaces this one.
    *
    * @generated from field: uint32 valid_ms = 3;
    */
   validMs: number;
+
+  /**
+   * If not 0, a trader with few operations should send one envelope per this many batches.
+   *
+   * @generated from field: uint32 bundle_batches = 4;
+   */
+  bundleBatches: number;
+
+  /**
+   * Rates will not rise soon, so a client should refuse what it has no credit for, not hold it.
+   *
+   * @generated from field: bool overloaded = 5;
+   */
+  overloaded: boolean;
+
+  /**
+   * The connection's traders that have another rate than order_units.
+   *
+   * @generated from field: repeated kiwara.v1.TraderCredit trader_credits = 6;
+   */
+  traderCredits: TraderCredit[];
 };
 
 /**
@@ -129,6 +151,28 @@ export type Credit = Message<"kiwara.v1.Credit"> & {
  */
 export const CreditSchema: GenMessage<Credit> = /*@__PURE__*/
   messageDesc(file_kiwara_v1_queries, 2);
+
+/**
+ * @generated from message kiwara.v1.TraderCredit
+ */
+export type TraderCredit = Message<"kiwara.v1.TraderCredit"> & {
+  /**
+   * @generated from field: uint32 trader = 1;
+   */
+  trader: number;
+
+  /**
+   * @generated from field: uint32 order_units = 2;
+   */
+  orderUnits: number;
+};
+
+/**
+ * Describes the message kiwara.v1.TraderCredit.
+ * Use `create(TraderCreditSchema)` to create a new message.
+ */
+export const TraderCreditSchema: GenMessage<TraderCredit> = /*@__PURE__*/
+  messageDesc(file_kiwara_v1_queries, 3);
 
 /**
  * The gateway's estimate of the next cut. It is absent while cuts are overdue.
@@ -161,7 +205,7 @@ export type NextCut = Message<"kiwara.v1.NextCut"> & {
  * Use `create(NextCutSchema)` to create a new message.
  */
 export const NextCutSchema: GenMessage<NextCut> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 3);
+  messageDesc(file_kiwara_v1_queries, 4);
 
 /**
  * Needs no authentication.
@@ -194,7 +238,7 @@ export type GetCatalog = Message<"kiwara.v1.GetCatalog"> & {
  * Use `create(GetCatalogSchema)` to create a new message.
  */
 export const GetCatalogSchema: GenMessage<GetCatalog> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 4);
+  messageDesc(file_kiwara_v1_queries, 5);
 
 /**
  * @generated from message kiwara.v1.Catalog
@@ -230,7 +274,7 @@ export type Catalog = Message<"kiwara.v1.Catalog"> & {
  * Use `create(CatalogSchema)` to create a new message.
  */
 export const CatalogSchema: GenMessage<Catalog> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 5);
+  messageDesc(file_kiwara_v1_queries, 6);
 
 /**
  * Needs no authentication.
@@ -249,7 +293,7 @@ export type GetMarket = Message<"kiwara.v1.GetMarket"> & {
  * Use `create(GetMarketSchema)` to create a new message.
  */
 export const GetMarketSchema: GenMessage<GetMarket> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 6);
+  messageDesc(file_kiwara_v1_queries, 7);
 
 /**
  * @generated from message kiwara.v1.Market
@@ -295,7 +339,7 @@ export type Market = Message<"kiwara.v1.Market"> & {
  * Use `create(MarketSchema)` to create a new message.
  */
 export const MarketSchema: GenMessage<Market> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 7);
+  messageDesc(file_kiwara_v1_queries, 8);
 
 /**
  * @generated from message kiwara.v1.GetTrader
@@ -331,7 +375,7 @@ export type GetTrader = Message<"kiwara.v1.GetTrader"> & {
  * Use `create(GetTraderSchema)` to create a new message.
  */
 export const GetTraderSchema: GenMessage<GetTrader> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 8);
+  messageDesc(file_kiwara_v1_queries, 9);
 
 /**
  * @generated from message kiwara.v1.Trader
@@ -370,7 +414,7 @@ export type Trader = Message<"kiwara.v1.Trader"> & {
  * Use `create(TraderSchema)` to create a new message.
  */
 export const TraderSchema: GenMessage<Trader> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 9);
+  messageDesc(file_kiwara_v1_queries, 10);
 
 /**
  * Only a connection on which the administrator has authenticated may send this.
@@ -394,7 +438,7 @@ export type ListTraders = Message<"kiwara.v1.ListTraders"> & {
  * Use `create(ListTradersSchema)` to create a new message.
  */
 export const ListTradersSchema: GenMessage<ListTraders> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 10);
+  messageDesc(file_kiwara_v1_queries, 11);
 
 /**
  * @generated from message kiwara.v1.TraderList
@@ -423,7 +467,7 @@ export type TraderList = Message<"kiwara.v1.TraderList"> & {
  * Use `create(TraderListSchema)` to create a new message.
  */
 export const TraderListSchema: GenMessage<TraderList> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 11);
+  messageDesc(file_kiwara_v1_queries, 12);
 
 /**
  * @generated from message kiwara.v1.TraderSummary
@@ -460,7 +504,7 @@ export type TraderSummary = Message<"kiwara.v1.TraderSummary"> & {
  * Use `create(TraderSummarySchema)` to create a new message.
  */
 export const TraderSummarySchema: GenMessage<TraderSummary> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 12);
+  messageDesc(file_kiwara_v1_queries, 13);
 
 /**
  * @generated from message kiwara.v1.AccountRange
@@ -482,7 +526,7 @@ export type AccountRange = Message<"kiwara.v1.AccountRange"> & {
  * Use `create(AccountRangeSchema)` to create a new message.
  */
 export const AccountRangeSchema: GenMessage<AccountRange> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 13);
+  messageDesc(file_kiwara_v1_queries, 14);
 
 /**
  * @generated from message kiwara.v1.GetBalances
@@ -525,7 +569,7 @@ export type GetBalances = Message<"kiwara.v1.GetBalances"> & {
  * Use `create(GetBalancesSchema)` to create a new message.
  */
 export const GetBalancesSchema: GenMessage<GetBalances> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 14);
+  messageDesc(file_kiwara_v1_queries, 15);
 
 /**
  * @generated from message kiwara.v1.BalanceKey
@@ -547,7 +591,7 @@ export type BalanceKey = Message<"kiwara.v1.BalanceKey"> & {
  * Use `create(BalanceKeySchema)` to create a new message.
  */
 export const BalanceKeySchema: GenMessage<BalanceKey> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 15);
+  messageDesc(file_kiwara_v1_queries, 16);
 
 /**
  * @generated from message kiwara.v1.Balances
@@ -578,7 +622,7 @@ export type Balances = Message<"kiwara.v1.Balances"> & {
  * Use `create(BalancesSchema)` to create a new message.
  */
 export const BalancesSchema: GenMessage<Balances> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 16);
+  messageDesc(file_kiwara_v1_queries, 17);
 
 /**
  * @generated from message kiwara.v1.Balance
@@ -621,7 +665,7 @@ export type Balance = Message<"kiwara.v1.Balance"> & {
  * Use `create(BalanceSchema)` to create a new message.
  */
 export const BalanceSchema: GenMessage<Balance> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 17);
+  messageDesc(file_kiwara_v1_queries, 18);
 
 /**
  * @generated from message kiwara.v1.GetOpenOrders
@@ -659,7 +703,7 @@ export type GetOpenOrders = Message<"kiwara.v1.GetOpenOrders"> & {
  * Use `create(GetOpenOrdersSchema)` to create a new message.
  */
 export const GetOpenOrdersSchema: GenMessage<GetOpenOrders> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 18);
+  messageDesc(file_kiwara_v1_queries, 19);
 
 /**
  * @generated from message kiwara.v1.OpenOrders
@@ -690,7 +734,7 @@ export type OpenOrders = Message<"kiwara.v1.OpenOrders"> & {
  * Use `create(OpenOrdersSchema)` to create a new message.
  */
 export const OpenOrdersSchema: GenMessage<OpenOrders> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 19);
+  messageDesc(file_kiwara_v1_queries, 20);
 
 /**
  * @generated from message kiwara.v1.OpenOrder
@@ -717,7 +761,7 @@ export type OpenOrder = Message<"kiwara.v1.OpenOrder"> & {
  * Use `create(OpenOrderSchema)` to create a new message.
  */
 export const OpenOrderSchema: GenMessage<OpenOrder> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 20);
+  messageDesc(file_kiwara_v1_queries, 21);
 
 /**
  * Finds the latest order with a client order ID.
@@ -748,7 +792,7 @@ export type GetOrderStatus = Message<"kiwara.v1.GetOrderStatus"> & {
  * Use `create(GetOrderStatusSchema)` to create a new message.
  */
 export const GetOrderStatusSchema: GenMessage<GetOrderStatus> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 21);
+  messageDesc(file_kiwara_v1_queries, 22);
 
 /**
  * @generated from message kiwara.v1.OrderStatus
@@ -808,7 +852,7 @@ export type OrderStatus = Message<"kiwara.v1.OrderStatus"> & {
  * Use `create(OrderStatusSchema)` to create a new message.
  */
 export const OrderStatusSchema: GenMessage<OrderStatus> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 22);
+  messageDesc(file_kiwara_v1_queries, 23);
 
 /**
  * Reads a page of a trader's fills, balance changes, outcomes or other records.
@@ -901,7 +945,7 @@ export type GetHistory = Message<"kiwara.v1.GetHistory"> & {
  * Use `create(GetHistorySchema)` to create a new message.
  */
 export const GetHistorySchema: GenMessage<GetHistory> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 23);
+  messageDesc(file_kiwara_v1_queries, 24);
 
 /**
  * @generated from message kiwara.v1.History
@@ -939,7 +983,7 @@ export type History = Message<"kiwara.v1.History"> & {
  * Use `create(HistorySchema)` to create a new message.
  */
 export const HistorySchema: GenMessage<History> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 24);
+  messageDesc(file_kiwara_v1_queries, 25);
 
 /**
  * Describes the pipeline as this gateway sees it. Needs no authentication.
@@ -954,7 +998,7 @@ export type GetNetworkStatus = Message<"kiwara.v1.GetNetworkStatus"> & {
  * Use `create(GetNetworkStatusSchema)` to create a new message.
  */
 export const GetNetworkStatusSchema: GenMessage<GetNetworkStatus> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 25);
+  messageDesc(file_kiwara_v1_queries, 26);
 
 /**
  * @generated from message kiwara.v1.NetworkStatus
@@ -1004,7 +1048,7 @@ export type NetworkStatus = Message<"kiwara.v1.NetworkStatus"> & {
  * Use `create(NetworkStatusSchema)` to create a new message.
  */
 export const NetworkStatusSchema: GenMessage<NetworkStatus> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 26);
+  messageDesc(file_kiwara_v1_queries, 27);
 
 /**
  * @generated from message kiwara.v1.BatchStatus
@@ -1058,7 +1102,7 @@ export type BatchStatus = Message<"kiwara.v1.BatchStatus"> & {
  * Use `create(BatchStatusSchema)` to create a new message.
  */
 export const BatchStatusSchema: GenMessage<BatchStatus> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 27);
+  messageDesc(file_kiwara_v1_queries, 28);
 
 /**
  * Reads every price level of a book. Needs no authentication. It costs far more than GetMarket.
@@ -1096,7 +1140,7 @@ export type GetDepth = Message<"kiwara.v1.GetDepth"> & {
  * Use `create(GetDepthSchema)` to create a new message.
  */
 export const GetDepthSchema: GenMessage<GetDepth> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 28);
+  messageDesc(file_kiwara_v1_queries, 29);
 
 /**
  * @generated from message kiwara.v1.Depth
@@ -1132,7 +1176,7 @@ export type Depth = Message<"kiwara.v1.Depth"> & {
  * Use `create(DepthSchema)` to create a new message.
  */
 export const DepthSchema: GenMessage<Depth> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 29);
+  messageDesc(file_kiwara_v1_queries, 30);
 
 /**
  * Reads the auctions of an instrument that traded, newest first. Needs no authentication.
@@ -1165,7 +1209,7 @@ export type GetTrades = Message<"kiwara.v1.GetTrades"> & {
  * Use `create(GetTradesSchema)` to create a new message.
  */
 export const GetTradesSchema: GenMessage<GetTrades> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 30);
+  messageDesc(file_kiwara_v1_queries, 31);
 
 /**
  * @generated from message kiwara.v1.Trades
@@ -1196,7 +1240,7 @@ export type Trades = Message<"kiwara.v1.Trades"> & {
  * Use `create(TradesSchema)` to create a new message.
  */
 export const TradesSchema: GenMessage<Trades> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 31);
+  messageDesc(file_kiwara_v1_queries, 32);
 
 /**
  * All fills of one instrument in one batch.
@@ -1230,7 +1274,7 @@ export type Trade = Message<"kiwara.v1.Trade"> & {
  * Use `create(TradeSchema)` to create a new message.
  */
 export const TradeSchema: GenMessage<Trade> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 32);
+  messageDesc(file_kiwara_v1_queries, 33);
 
 /**
  * Converts a time to a batch number. Needs no authentication.
@@ -1251,7 +1295,7 @@ export type FindBatch = Message<"kiwara.v1.FindBatch"> & {
  * Use `create(FindBatchSchema)` to create a new message.
  */
 export const FindBatchSchema: GenMessage<FindBatch> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 33);
+  messageDesc(file_kiwara_v1_queries, 34);
 
 /**
  * @generated from message kiwara.v1.FoundBatch
@@ -1275,7 +1319,7 @@ export type FoundBatch = Message<"kiwara.v1.FoundBatch"> & {
  * Use `create(FoundBatchSchema)` to create a new message.
  */
 export const FoundBatchSchema: GenMessage<FoundBatch> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 34);
+  messageDesc(file_kiwara_v1_queries, 35);
 
 /**
  * Proves the balances of an account after the latest settled snapshot batch that is certified.
@@ -1306,7 +1350,7 @@ export type GetBalanceProof = Message<"kiwara.v1.GetBalanceProof"> & {
  * Use `create(GetBalanceProofSchema)` to create a new message.
  */
 export const GetBalanceProofSchema: GenMessage<GetBalanceProof> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 35);
+  messageDesc(file_kiwara_v1_queries, 36);
 
 /**
  * @generated from message kiwara.v1.BalanceProof
@@ -1325,7 +1369,7 @@ export type BalanceProof = Message<"kiwara.v1.BalanceProof"> & {
  * Use `create(BalanceProofSchema)` to create a new message.
  */
 export const BalanceProofSchema: GenMessage<BalanceProof> = /*@__PURE__*/
-  messageDesc(file_kiwara_v1_queries, 36);
+  messageDesc(file_kiwara_v1_queries, 37);
 
 /**
  * @generated from enum kiwara.v1.OrderState
