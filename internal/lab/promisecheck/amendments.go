@@ -24,6 +24,9 @@ func (r *runner) submitAmendment(ctx context.Context, faultIndex int) error {
 		return nil
 	}
 	effectiveBatch, err := r.local.Amend(ctx, amendments[faultIndex], amendmentMarginBatches)
+	if faultIndex == 0 {
+		r.record.firstRules2Batch = effectiveBatch
+	}
 	slog.Info("submit amendment", "change", amendments[faultIndex].String(), "effective_batch", effectiveBatch)
 	return err
 }

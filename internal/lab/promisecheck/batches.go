@@ -54,7 +54,7 @@ func checkBatches(record *Record, report *Report) {
 		}
 	}
 	for batch, sections := range groupByBatch(record) {
-		c.batch = uint64(batch)
+		c.batch, c.usesRules1 = uint64(batch), uint64(batch) < record.firstRules2Batch
 		for _, section := range sections {
 			c.checkOutcomes(section)
 		}

@@ -18,6 +18,7 @@ type model struct {
 
 	// The remaining fields describe the current batch. credits become spendable when it ends.
 	deltas, credits map[balanceKey]int64
+	usesRules1      bool
 	oneBatchOrders  []*openOrder
 }
 
@@ -31,6 +32,8 @@ type traderModel struct {
 	orders                        map[uint64]*openOrder
 	books                         [instrumentCount]book
 	hasMarkerKey, hasReducedQuota bool
+	// prepaidFees is the part of reserved that rules 1 leave available.
+	prepaidFees [assetCount]int64
 	// These counts are for the current batch.
 	keyChangeCount, transferCount int
 }
@@ -74,19 +77,28 @@ func acceptsPrice(order client.Order, price int64) bool {
 	return order.Side == client.Buy && price <= order.Price || order.Side == client.Sell && price >= order.Price
 }
 
-func (o *openOrder) computeReservation() (client.AssetID, int64) {
+// computeReservation also returns the part of the reserved fee that the rounding of earlier fills has paid.
+func (o *openOrder) computeReservation() (asset client.AssetID, units, prepaidFee int64) {
 	if o.Side == client.Sell {
-		return getBaseAsset(o.Instrument), o.Quantity * lotUnits
+		return getBaseAsset(o.Instrument), o.Quantity * lotUnits, 0
 	}
 	notional := o.Quantity * o.Price * tickUnits
-	return quoteAsset, notional + computeFee(o.filledNotional+notional) - computeFee(o.filledNotional)
+	return quoteAsset, notional + computeFee(notional), computeFee(notional) + computeFee(o.filledNotional) - computeFee(o.filledNotional+notional)
+}
+
+func (m *model) hasFunds(trader *traderModel, asset client.AssetID, units int64) bool {
+	if m.usesRules1 {
+		units -= trader.prepaidFees[asset]
+	}
+	return trader.balances[asset]-trader.reserved[asset] >= units
 }
 
 // indexOrder opens order if sign is 1, and closes it if sign is -1.
 func (m *model) indexOrder(order *openOrder, sign int64) {
 	trader := &m.traders[order.Account]
-	asset, units := order.computeReservation()
+	asset, units, prepaidFee := order.computeReservation()
 	trader.reserved[asset] += sign * units
+	trader.prepaidFees[asset] += sign * prepaidFee
 	trader.books[order.Instrument][order.Side][order.Price-minPrice] += sign * order.Quantity
 	m.books[order.Instrument][order.Side][order.Price-minPrice] += sign * order.Quantity
 	if sign > 0 {
@@ -117,15 +129,15 @@ func (m *model) applyOperation(id client.TraderID, operation *client.Operation) 
 			}
 		}
 	case protocol.OperationTransfer:
-		if trader.transferCount++; trader.transferCount > maxTransfers {
+		if trader.transferCount++; trader.transferCount > maxTransfers && !m.usesRules1 {
 			return client.ResultLimitExceeded
 		}
-		if trader.balances[operation.Asset]-trader.reserved[operation.Asset] < operation.Amount {
+		if !m.hasFunds(trader, operation.Asset, operation.Amount) {
 			return client.ResultInsufficientFunds
 		}
 		m.moveUnits(operation.Account, operation.Destination, operation.Asset, operation.Amount)
 	case protocol.OperationAddKey:
-		if trader.keyChangeCount++; trader.keyChangeCount > maxKeyChanges {
+		if trader.keyChangeCount++; trader.keyChangeCount > maxKeyChanges && !m.usesRules1 {
 			return client.ResultLimitExceeded
 		}
 		if trader.hasMarkerKey {
@@ -146,7 +158,7 @@ func (m *model) placeOrder(order client.Order) client.ResultCode {
 			return client.ResultSelfTrade
 		}
 	}
-	if asset, units := opened.computeReservation(); trader.balances[asset]-trader.reserved[asset] < units {
+	if asset, units, _ := opened.computeReservation(); !m.hasFunds(trader, asset, units) {
 		return client.ResultInsufficientFunds
 	}
 	m.indexOrder(opened, 1)

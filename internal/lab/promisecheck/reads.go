@@ -98,15 +98,10 @@ func (c *batchChecker) checkRead(read readRecord) {
 }
 
 func (c *batchChecker) checkReserved(read readRecord, balance *kiwarav1.Balance) {
-	trader, maxExcess := &c.traders[read.trader], int64(0)
-	for _, order := range trader.orders {
-		if balance.Asset == quoteAsset && order.Side == client.Buy && order.filledNotional > 0 {
-			maxExcess++
-		}
-	}
-	expected := trader.reserved[balance.Asset%assetCount]
-	if balance.Reserved < expected || balance.Reserved > expected+maxExcess || balance.Available != balance.Amount-balance.Reserved {
-		c.report.addViolation("P4 reserved", "trader %d read %v at batch %d, expected %d to %d reserved units", read.trader, balance, read.batch, expected, expected+maxExcess)
+	// Partly filled buys can reserve more than the balance, of which nothing is then available.
+	expected := min(c.traders[read.trader].reserved[balance.Asset%assetCount], max(0, balance.Amount))
+	if balance.Reserved != expected || balance.Available != balance.Amount-expected {
+		c.report.addViolation("P4 reserved", "trader %d read %v at batch %d, expected %d reserved units", read.trader, balance, read.batch, expected)
 	}
 }
 

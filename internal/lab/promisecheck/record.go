@@ -21,6 +21,8 @@ type Record struct {
 	traderCount int
 	// usesEscrow is set if some batches must have had reveal mode escrow.
 	usesEscrow bool
+	// firstRules2Batch is 0 unless the network started under rules 1.
+	firstRules2Batch uint64
 	// lastBatch is the batch up to which every stream and every replay is complete.
 	lastBatch uint64
 	sessions  []*sessionRecord
