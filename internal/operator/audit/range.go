@@ -98,7 +98,11 @@ func (a *Archive) AuditRange(ctx context.Context, batches Range, jobCount int) (
 		report.SkippedCount -= spans[index].LastBatch - spans[index].FirstBatch + 1
 		report.VerifiedCount += part[0].VerifiedCount
 		report.RecomputedCount, report.OperationCount = report.RecomputedCount+part[1].RecomputedCount, report.OperationCount+part[1].OperationCount
-		report.Findings = append(append(report.Findings, part[0].Findings...), part[1].Findings...)
+		for _, finding := range slices.Concat(part[0].Findings, part[1].Findings) {
+			if !slices.Contains(report.Findings, finding) {
+				report.Findings = append(report.Findings, finding)
+			}
+		}
 	}
 	return report, ctx.Err()
 }
@@ -128,12 +132,30 @@ func (a *Archive) verifyResults(ctx context.Context, batches span) (report Range
 	return report
 }
 
+// openSpan moves batches.snapshotBatch back past each unusable snapshot, which is a finding in report.
+// No replay crosses a disaster recovery.
+func (a *Archive) openSpan(batches *span, report *RangeReport) (*replay.Replay, error) {
+	for {
+		batch := batches.snapshotBatch
+		inputs, err := replay.OpenArchive(a.Genesis, a.newInputReader(), batch, batches.LastBatch)
+		if err == nil || batch == 0 || a.Network.FindRecovery(batch) != nil {
+			return inputs, err
+		}
+		report.Findings = append(report.Findings, fmt.Sprintf("the snapshot of batch %d is unusable: %v", batch, err))
+		earlier, err := a.splitRange(Range{FirstBatch: batch, LastBatch: batch})
+		if err != nil {
+			return nil, err
+		}
+		batches.snapshotBatch = earlier[0].snapshotBatch
+	}
+}
+
 // replaySpan calls visit for each recomputed batch of batches, until an error.
-func (a *Archive) replaySpan(ctx context.Context, batches span, visit func(*exchange.Result) error) error {
+func (a *Archive) replaySpan(ctx context.Context, batches *span, report *RangeReport, visit func(*exchange.Result) error) error {
 	if ctx.Err() != nil {
 		return ctx.Err()
 	}
-	inputs, err := replay.OpenArchive(a.Genesis, a.newInputReader(), batches.snapshotBatch, batches.LastBatch)
+	inputs, err := a.openSpan(batches, report)
 	if err != nil {
 		return err
 	}
@@ -152,7 +174,7 @@ func (a *Archive) replaySpan(ctx context.Context, batches span, visit func(*exch
 // recomputeResults compares headers, which cover the previous header, the input, the state and every slice.
 func (a *Archive) recomputeResults(ctx context.Context, batches span) (report RangeReport) {
 	results := a.newResultReader()
-	err := a.replaySpan(ctx, batches, func(result *exchange.Result) error {
+	err := a.replaySpan(ctx, &batches, &report, func(result *exchange.Result) error {
 		if header, err := results.ReadHeader(result.Header.Batch); err != nil {
 			return err
 		} else if header != result.Header {
@@ -166,7 +188,7 @@ func (a *Archive) recomputeResults(ctx context.Context, batches span) (report Ra
 		err = errors.Join(err, a.describeGaps(Range{FirstBatch: batches.snapshotBatch + 1, LastBatch: batches.FirstBatch + report.RecomputedCount}))
 	}
 	if err != nil {
-		report.Findings = []string{fmt.Sprintf("batches %d to %d were not recomputed: %v", batches.FirstBatch+report.RecomputedCount, batches.LastBatch, err)}
+		report.Findings = append(report.Findings, fmt.Sprintf("batches %d to %d were not recomputed: %v", batches.FirstBatch+report.RecomputedCount, batches.LastBatch, err))
 	}
 	return report
 }

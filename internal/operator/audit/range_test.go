@@ -81,12 +81,13 @@ func TestEachDamagedObjectIsAFindingForItsBatchesOnly(t *testing.T) {
 	c.alterFrame("snapshots/000000000040", 1)
 	c.store.Corrupt("results/0000/000000000041.segment", 2000)
 	report := c.auditRange(1, 80)
-	require.Len(t, report.Findings, 5)
+	require.Len(t, report.Findings, 6)
 	for i, expected := range []string{
 		"batches 10 to 20 were not recomputed: .*missing or altered",
 		"batches 31 to 40 were not recomputed: no store has inputs/000000000031",
 		"the results of batches 41 to 60 were not verified: results/0000/000000000041.segment",
-		"batches 41 to 60 were not recomputed: .* does not match its certificate",
+		"the snapshot of batch 40 is unusable: .* does not match its certificate",
+		"batches 41 to 60 were not recomputed: no store has inputs/000000000031",
 		"the results of batches 61 to 80 were not verified",
 	} {
 		require.Regexp(t, expected, report.Findings[i])
@@ -163,4 +164,18 @@ func TestFullSpoolDropsInputsAndRecordsTheGap(t *testing.T) {
 	require.Contains(t, spooledNames, "inputs_000000000081")
 	require.Regexp(t, `batches 21 to 40 were not recomputed: .*matcher:0 recorded a gap from batch 21 to \d+: "the spool exceeded its limit of 50000 bytes"`, c.auditRange(1, 40).String())
 	require.Empty(t, c.auditRange(81, 120).Findings)
+}
+
+func TestBatchesAfterDamagedSnapshotsAreRecomputedFromAnEarlierOne(t *testing.T) {
+	c := startArchivingCluster(t, 0)
+	c.runUntilBatch(110)
+	c.alterFrame("snapshots/000000000040", 1)
+	c.store.Corrupt("snapshots/000000000060", 100)
+
+	report := c.auditRange(65, 80)
+	require.EqualValues(t, 16, report.RecomputedCount)
+	require.Len(t, report.Findings, 2)
+	require.Contains(t, report.Findings[0], "the snapshot of batch 60 is unusable")
+	require.Regexp(t, "the snapshot of batch 40 is unusable: .* does not match its certificate", report.Findings[1])
+	require.Len(t, c.auditRange(1, 80).Findings, 2)
 }
