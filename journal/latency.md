@@ -59,6 +59,9 @@ took the history index from 45 to 33 ms per batch of `peak`, summed over the nod
 | Two matchers down | All five verified the chunks that had a dead verifier, so each did 83% of the work | Assign chunks among the connected matchers: 60% | Not measured by itself |
 | Every node restarted | All cores are busy for 1.2 s. Afterwards, streams that had once replayed alone stayed alone | The ledger indexes later and allocates in blocks; a matcher reads and restores in parallel; streams share reads | First settlement 2.3 s after the start on a busy host, then 1.9 s. Not measured apart |
 
+One shortened run each: two dead matchers gave p99 318 ms, and a paused and a killed leader p99.9 429, on Zen 3 with a busy host, where two withholding matchers gave p99 373.
+On the shared Zen 5 the first two gave 552, with syncs of 100 ms before the fault, and 524, when a leader was paused while the previous one still caught up.
+
 ## Threads and pages
 
 | Switched off | Measurement, on and off | Kept |

@@ -50,3 +50,19 @@ func TestProvisionalExcusesDoNotReachTheFinalInput(t *testing.T) {
 	require.Equal(t, []bool{false, true}, []bool{input.Envelopes[0].Excused, input.Envelopes[1].Excused})
 	require.Zero(t, input.Envelopes[0].Gateway)
 }
+
+func TestRepeatedExcusesArePredictedAndVaryingOnesAreUnreliable(t *testing.T) {
+	cut := admitChunks(nil, []protocol.Envelope{sealEnvelope(protocol.Reveal{Trader: 1, Nonce: 1})}).cut
+	var predictor excusePredictor
+	for index, step := range []struct{ isExcused, isPredicted, isUnreliable bool }{
+		{true, false, false}, {true, true, false}, {false, false, false}, {true, false, true},
+	} {
+		counts := MissCounts{}
+		if step.isExcused {
+			counts[node.Gateway(1)] = 1
+		}
+		predictor.recordExcuses(counts)
+		expected := excusePrediction{gatewaySet{1: step.isPredicted}, gatewaySet{true, true}, step.isUnreliable}
+		require.Equal(t, expected, predictor.predictExcuses(cut), index)
+	}
+}

@@ -109,10 +109,14 @@ func (*Stage) PrepareBatch(*verdict.Cut) {}
 // OpenBatch implements opening.Stage.
 func (s *Stage) OpenBatch(cut *verdict.Cut) {
 	number := cut.Header.Batch
+	now, window := s.environment.Now(), s.network.ParametersAt(number).RevealWindow()
 	batch := &openBatch{
 		openings: batchOpenings{cut: cut}, queue: s.environment.NewQueue(),
-		speculation: newSpeculationSchedule(s.environment.Now(), s.network.ParametersAt(number).RevealWindow(), s.earlyResults >= 0),
+		speculation: newSpeculationSchedule(now, window, s.earlyResults >= 0),
 		excuses:     s.predictor.predictExcuses(cut), excusesKnownAt: never,
+	}
+	if s.network.RulesAt(number) >= protocol.Rules2 {
+		batch.excusesKnownAt = now + window
 	}
 	if s.batches[number] = batch; batch.excuses.isUnreliable {
 		batch.speculation.reachedAt[opening.Paused], batch.speculation.reachedAt[opening.Probable] = never, never
@@ -124,9 +128,6 @@ func (s *Stage) OpenBatch(cut *verdict.Cut) {
 func (s *Stage) HandleAcknowledged(header *protocol.CutHeader) {
 	if endsAt := s.windows.openWindow(header, s.finalizedTimeMS, s.environment.Now()); header.Epoch == 0 {
 		s.reporter.ScheduleReport(sequencer.CloseOf(header.Batch), endsAt)
-		if batch := s.batches[header.Batch]; batch != nil && s.network.RulesAt(header.Batch) >= protocol.Rules2 {
-			batch.excusesKnownAt = endsAt
-		}
 	}
 }
 
