@@ -62,8 +62,8 @@ type Exchange struct {
 	keyReplacementTimesMS map[protocol.TraderID]int64
 	// reservesFullFee is set if reservations ignore the orders' fee credits, as rules 2 require.
 	reservesFullFee bool
-	// pendingSnapshot is the latest snapshot, until it has copied every trader.
-	pendingSnapshot *Snapshot
+	// pendingSnapshots have not yet copied every trader.
+	pendingSnapshots []*Snapshot
 
 	batch   runningBatch
 	scratch batchScratch

@@ -45,7 +45,7 @@ func (e *Exchange) startBatch(input *protocol.BatchInput) error {
 	if e.batch.rules >= protocol.Rules2 && !e.reservesFullFee {
 		e.reserveFullFees()
 	}
-	e.releaseCopiedSnapshot()
+	e.releaseCopiedSnapshots()
 	e.planTraderTasks()
 
 	scratch := &e.scratch

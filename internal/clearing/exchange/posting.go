@@ -127,6 +127,7 @@ func (t *traderTask) startPosting() {
 	for _, effects := range t.effects {
 		for _, asset := range effects.issuedAssets {
 			t.selectTrader(effects.sender)
+			e.makeBalancesWritable(t.id)
 			t.findOrCreateHolding(newHoldingKey(e.assets[asset].IssuerAccount, asset))
 		}
 	}
@@ -172,6 +173,7 @@ func (t *traderTask) takeRegistrations(id protocol.TraderID) *traderRegistration
 // postTrader makes id the current trader, and posts and records its movements and executions.
 func (t *traderTask) postTrader(id protocol.TraderID) {
 	t.selectTrader(id)
+	t.exchange.makeBalancesWritable(id)
 	firstMovement := t.movements.takenCount
 	for t.movements.peekTrader() == id {
 		moved := t.movements.takeNext()

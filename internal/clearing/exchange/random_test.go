@@ -93,3 +93,26 @@ func newFixtureNetwork(t *testing.T, genesis *protocol.Genesis) *protocol.Networ
 	require.NoError(t, err)
 	return network
 }
+
+func TestLaterBatchesChangeNoPendingSnapshot(t *testing.T) {
+	for seed := range uint64(8) {
+		random, h := rand.New(rand.NewPCG(seed, 5)), newScarceHarness(t, seed)
+		h.upgradeRulesAt(10)
+		replica, expected := h.restoreReplica(seed), map[*Snapshot][]byte{}
+		for range 30 {
+			h.submitRandomBatch(random)
+			h.submitRules2Operations(random)
+			_, err := replica.ApplyBatch(h.clearBatch())
+			require.NoError(t, err)
+			snapshot := replica.Snapshot()
+			if expected[snapshot] = h.exchange.Snapshot().Append(nil); random.IntN(8) == 0 {
+				snapshot.CopyTraders()
+			}
+		}
+		for snapshot, encoded := range expected {
+			require.Equal(t, encoded, snapshot.Append(nil))
+		}
+		replica.releaseCopiedSnapshots()
+		require.Empty(t, replica.pendingSnapshots)
+	}
+}

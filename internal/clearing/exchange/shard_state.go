@@ -42,7 +42,7 @@ func (s *Snapshot) scanAccounts(visitor shardstate.Visitor) []ledgerrpc.Trader {
 		row.Owner = s.owners[start]
 		trader, balances := &traders[row.Owner], deferred[row.Owner]
 		if trader.Accounts == nil {
-			balances = decoder.decodeBalances(s.getTrader(row.Owner).balances)
+			balances = decoder.decodeBalances(s.getBalances(row.Owner))
 		}
 		for ; end < len(s.owners) && s.owners[end] == row.Owner; end++ {
 			for row.ID, row.Holdings = protocol.AccountID(end), row.Holdings[:0]; len(balances) > 0 && balances[0].key.account() == row.ID; balances = balances[1:] {

@@ -66,7 +66,7 @@ func (s *Snapshot) Encode(write func(piece []byte)) {
 	}
 	write(appendOwners(slices.Grow(buffer[:0], 2*len(s.owners)), s.owners))
 	for id := range traderCount {
-		write(s.getTrader(id).balances)
+		write(s.getBalances(id))
 		buffer = s.appendOrders(buffer[:0], s.getTrader(id).orders)
 		write(buffer)
 	}
