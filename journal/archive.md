@@ -49,7 +49,20 @@ Before both changes, three alternating pairs of `peak` ran for 18 s with segment
 | 6,529 ms, 12.7 | 12,747 ms, 11.8 | 653, 715 |
 | 566 ms, 10.9 | 563 ms, 11.8 | 49, 45 |
 
-Between the changes, one pair on a quiet host gave 493 and 496 ms, and 11.27 and 11.94 cores: 5.9% more, against a goal of 5%. The second change should save about 0.18 cores, which no cluster run has confirmed.
+Between the changes, one pair on a quiet host gave 493 and 496 ms, and 11.27 and 11.94 cores: 5.9% more, against a goal of 5%.
+
+At commit 98cd5fb, three alternating pairs ran `peak` with escrow and no invalid operations on 32 EPYC vCPUs without AVX-512, archiving every snapshot to two directories.
+The figures cover the last 51 of 92 s, in which each shard seals, uploads and prunes a segment. Nothing failed.
+
+| Server cores without, with | Added | p99, ms | p99.9, ms |
+|---|---|---|---|
+| 10.40, 10.78 | 3.7% | 263, 268 | 271, 309 |
+| 9.35, 9.92 | 6.1% | 258, 260 | 268, 274 |
+| 9.42, 9.84 | 4.5% | 258, 261 | 267, 276 |
+
+The mean is 4.7%. A fifth of that segment preceded the load, so a full one should give about 5.4%: the goal for latency holds, and that for CPU is narrowly missed.
+The ledger adds 0.26 cores and the matchers 0.2. Sealing has no hot spot left: 40% is encoding, 30% the check that it decodes, and 17% the index.
+Escrowed inputs skip entropy coding, which saved no byte: 41 MB took 66 ms instead of 108.
 
 ## History queries
 
@@ -66,3 +79,45 @@ A request is now charged 0.3 ms and reads 1 MiB of blocks, and pages end at mult
 the one run before, and 5.6 s in each run after, on a busy machine. Three quarters of it is decoding. Grouping a segment by trader would avoid that, but a read could then not be verified against the slice root.
 
 A summary per 64 segments lets a rare trader's scan of 65,536 batches make 4 requests instead of one per segment, 256.
+
+### Partitions
+
+A statement reads every shard that has one of the trader's accounts, and decoded all traders' records there: about 1 s per shard for 205 s of history. The market maker has four accounts, so it was not the worst case.
+The busiest broker has accounts on every shard.
+
+The objection to grouping by trader was wrong. A ledger node already trusts its siblings' seals before it deletes anything, and a gateway trusts its replies. So a block's sections are now
+partitioned by key, the header holds each partition's digest, and the seal signs the header. A query decodes one partition. Concatenating all of them gives the certified slice, which audits, proofs
+and copies without a valid seal verify as before. Decoding only the postings' columns was the other option. It needs the same trust, and by the profile would have gained a factor of four.
+
+| Block, partition | Four shards' segments of `peak`, MB |
+|---|---|
+| 512 KiB, none | 22.16 |
+| 2 MiB, 128 KiB | 20.99 |
+| 4 MiB; 64, 128 or 256 KiB | 20.95, **20.66**, 20.53 |
+| 16 MiB, 256 KiB | 20.18 |
+
+I expected partitions to cost space. They save 7%, because a trader's orders and balances are predicted over more batches. Larger blocks slow a proof, which decodes a whole one.
+On a real cluster with escrow, results now take 13.5 bytes per operation, and inputs 83.
+
+| 1,024 batches of `peak` | Charged ms before | After | Time after, three runs on quiet Zen 5 cores, ms | Requests before | After |
+|---|---|---|---|---|---|
+| A market maker's statement | 4,706 | 276 | 512 to 594 | 241 | 360 |
+| Its events | 885 | 91 | 101 to 162 | 25 | 37 |
+| The busiest broker's statement | Not measured | 764 | 925 to 1,011 | | 970 |
+| A median broker's statement | 771 | 131 | 281 to 402 | 215 | 256 |
+| Its events | 506 | 30 | 29 to 35 | 25 | 37 |
+| One market | 866 | 37 | 41 to 50 | 24 | 36 |
+| One order | 1 to 8 | 1 to 7 | 6 to 23 | 5 to 6 | 5 to 7 |
+
+## Audit speed
+
+A replay ran verdicts, decryption and clearing in turn. It now reads five batches ahead, and runs one step of each stage in parallel, then waits for all of them. Free-running queues might be faster,
+but work would outlive the call. With the snapshot's buffer also allocated once, one run of 10.5 million operations on 22 cores went from 6.1 to 5.1 s.
+
+| At 98cd5fb, on the machine and archive of the last pair above | Time, s | Times real time at 250,000/s |
+|---|---|---|
+| 512 batches and 22.6 million operations, four replays, three runs | 5.68 to 5.75 | 16 |
+| 300 batches, two replays | 4.57 | 13 |
+| The same with `--jobs 1` | 6.66 | 9 |
+
+So a range needs two archived snapshots, by default two minutes, to reach ten times real time.

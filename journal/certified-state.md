@@ -44,3 +44,17 @@ pauses their state reads for 15 to 30 ms; only the writes are still spread.
 
 In one run of `hot_ledger_wiped` with escrow at 15,000 operations/s, on a machine with a load average of about 50, two nodes that were
 wiped after 150 s were each back in service, verified, after 1.2 s.
+
+## A wipe on an old network
+
+Two networks of commit 07acee6 with the population of `peak` idled at a batch interval of 10 ms, one to batch 300 and one to 65,000, and were then amended to 200 ms. Each ran `peak` with escrow
+at 250,000 operations/s on 22 Zen 5 cores. There were 8 ledger nodes, so each had 12 shards instead of 3. Three were wiped in turn, after 33, 40 and 47 s.
+The time runs from the process's start until it is ready, has the gateway's batch, and reports a `verified_batch`. Each network ran once, and no operation failed.
+
+| Wiped at batches | Recovers by | Time, s |
+|---|---|---|
+| 509, 544, 579 | Fetching every batch | 4.3, 5.7, 10.8 |
+| 65,241, 65,277, 65,312 | A certified snapshot | 4.2, 4.8, 2.8 |
+
+A network below 600 batches is the slower case. The old history was empty, so its backfill was cheaper than a real one. For the old network, the checker was patched to start at batch 65,000:
+in a first run, with wipes of 2.3 to 5.1 s, it was still replaying the empty batches at the time limit.

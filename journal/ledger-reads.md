@@ -31,3 +31,8 @@ more than 512 ranges. A Bloom filter would also cover fully random IDs, at megab
 
 Parts put a busy trader's events on every shard. Asking all 32 for every order would have multiplied the cost for small traders too.
 Part 0 is always on the trader's own shard, so that shard is asked first and says whether the others matter.
+
+## Starvation by new clients
+
+A new client starts at the queue's virtual time, which advanced only when a later client was served. While a new one was always waiting, it never did: a client with 500 queued reads got one during 1,000 arrivals.
+A client's first read now advances the time by its cost divided by the busy clients. Advancing it on every read was rejected: a client that falls behind would never catch up, and new ones would wait for it.

@@ -29,7 +29,19 @@ They shared a busy 32-core machine with other work. "On" means every client.
 
 Gateways and ledger nodes added 7.7%, 4.5% and 6.3% of all servers' CPU. The matchers' work is the same in both, so their changes of up to 10% show the noise. The failures of seed 2
 were missed reveals and refusals, while test suites ran beside it. Whether verification in the one generator process contributed was not established.
-The checker found no violation in any run. Nothing was measured at the full peak.
+The checker found no violation in any run.
+
+The full peak costs more. These are alternating 8-second runs at 250,000 operations/s with escrow, on 22 quiet Zen 5 cores, at commit 15a821f. Each cell is off, then on. Nothing failed.
+
+| Seed | Gateway cores | Ledger | Generator | Share of the servers' CPU added | Settlement p99, ms |
+|---|---|---|---|---|---|
+| 1, 12 s, at 07acee6 | 1.89, 2.10 | 1.27, 2.37 | 3.89, 4.70 | 14.8% | 300, 330 |
+| 41 | 2.35, 2.56 | 1.20, 1.79 | 4.81, 5.39 | 8.7% | 274, 312 |
+| 42 | 2.36, 2.59 | 1.19, 1.83 | 4.78, 5.39 | 9.5% | 278, 322 |
+| 43 | 2.36, 2.63 | 1.23, 1.90 | 4.81, 5.48 | 10.2% | 281, 330 |
+
+I expected hashing to dominate. In the first row it was 4% of a ledger node's profile, and 33% was looking up thousands of traders in the index to decide whether to read one batch.
+A query with 256 traders per batch now skips the index. The cost is still twice the limit, so verification stays off.
 
 Each read hashes its slices again: 0.4 ms for 1,250 sections. Keeping the trees from the slice's verification and pushing the paths with the excerpts would avoid that and the replay,
 and might meet the limit. It was not built: it adds about 500 bytes per section to the commit path, for every trader of a subscribed gateway.
