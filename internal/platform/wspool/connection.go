@@ -85,7 +85,7 @@ func (c *Connection) Send(message []byte) {
 		c.addQueuedBytes(len(message))
 	}
 	c.mutex.Unlock()
-	if needsTurn && c.pool.pacer.tryPass(c) {
+	if len(message) >= minUnpacedBytes || needsTurn && c.pool.pacer.tryPass(c) {
 		c.postEvents(eventOutput)
 	}
 }

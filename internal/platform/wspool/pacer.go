@@ -11,7 +11,9 @@ import (
 const (
 	// maxBurstWrites is half of the packets that an interface usually queues.
 	maxBurstWrites = 512
-	pacingInterval = 2 * time.Millisecond
+	// A message of minUnpacedBytes takes several packets, which TCP paces.
+	minUnpacedBytes = 8 << 10
+	pacingInterval  = 2 * time.Millisecond
 )
 
 // GetDefaultWriteRate returns a Config.WritesPerSecond that takes about a quarter of the cores (journal/many-connections.md).
@@ -27,6 +29,8 @@ type pacer struct {
 	// mutex guards waiting and Connection.isPaced. A timer runs while waiting is not empty.
 	mutex   sync.Mutex
 	waiting []*Connection
+	maxRate float64
+	drops   dropMonitor
 }
 
 // tryPass reports whether connection may write now. Otherwise it posts eventOutput later. A nil pacer delays nothing.
@@ -52,6 +56,7 @@ func (p *pacer) releaseConnections() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	now := time.Now()
+	p.limiter.SetLimitAt(now, rate.Limit(p.maxRate*p.drops.updateShare(now)))
 	released := p.waiting[:min(int(p.limiter.TokensAt(now)), len(p.waiting))]
 	p.limiter.AllowN(now, len(released))
 	for _, connection := range released {

@@ -12,6 +12,7 @@ import (
 func TestWritesBeyondABurstArePacedInOrder(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		pool, connections := New(Config{WritesPerSecond: 10_000}), make([]*Connection, 1000)
+		pool.pacer.drops.countDrops = func() uint64 { return 0 }
 		for i := range connections {
 			connections[i] = &Connection{pool: pool}
 			connections[i].events.Store(eventScheduled)
@@ -27,4 +28,18 @@ func TestWritesBeyondABurstArePacedInOrder(t *testing.T) {
 		time.Sleep(30 * time.Millisecond)
 		require.False(t, slices.ContainsFunc(connections, isWaiting))
 	})
+}
+
+func TestDroppedPacketsLowerTheRateForAWhile(t *testing.T) {
+	dropCount, now := uint64(7), time.Unix(1000, 0)
+	monitor := dropMonitor{countDrops: func() uint64 { return dropCount }}
+	takeSample := func(addedDrops uint64) float64 {
+		dropCount, now = dropCount+addedDrops, now.Add(dropSampleInterval)
+		return monitor.updateShare(now)
+	}
+	require.InDeltaSlice(t, []float64{1, 1, 0.5, 0.3, 0.31}, []float64{takeSample(0), takeSample(0), takeSample(1), takeSample(90), takeSample(0)}, 1e-9)
+	for range 70 {
+		takeSample(0)
+	}
+	require.InDelta(t, 1, takeSample(0), 0)
 }

@@ -66,7 +66,10 @@ type Pool struct {
 func New(config Config) *Pool {
 	pool := &Pool{config: config}
 	if config.WritesPerSecond > 0 {
-		pool.pacer = &pacer{limiter: rate.NewLimiter(rate.Limit(config.WritesPerSecond), maxBurstWrites)}
+		pool.pacer = &pacer{
+			limiter: rate.NewLimiter(rate.Limit(config.WritesPerSecond), maxBurstWrites),
+			maxRate: float64(config.WritesPerSecond), drops: dropMonitor{countDrops: countInterfaceDrops},
+		}
 	}
 	return pool
 }
