@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"slices"
+	"time"
 
 	"kiwara.example/kiwara/internal/matcher/sequencer"
 	"kiwara.example/kiwara/internal/node"
@@ -21,6 +22,9 @@ const (
 	flushBytes = 256 << 10
 	// maxBufferedBytes bounds the chunks that wait for a slow disk.
 	maxBufferedBytes = 128 << 20
+	// Above maxCachedBytesPerSecond, the log grows by gigabytes between two prunings. Its old segments then leave the
+	// page cache, because writing to pages that were just freed is cheaper than to unused ones (journal/throughput.md).
+	maxCachedBytesPerSecond = 32 << 20
 )
 
 // checkRecordPrefix starts a record that holds a chunk's digest and its check. The
@@ -32,6 +36,9 @@ type Chunks struct {
 	environment node.Environment
 	writer      *writer
 	index       map[protocol.Hash]*chunkEntry
+	// segment holds the last durable chunk, and got its first at segmentStartedAt.
+	segment          uint64
+	segmentStartedAt time.Duration
 }
 
 type chunkEntry struct {
@@ -122,10 +129,23 @@ func (c *Chunks) HasCapacity() bool { return c.writer.next.byteCount < maxBuffer
 func (c *Chunks) Put(reference sequencer.Reference, encoded []byte) {
 	entry := &chunkEntry{reference: reference, encoded: encoded}
 	c.index[reference.Digest] = entry
-	c.writer.appendRecord(entry.markDurable, encodeChunkPrefix(reference), encoded)
+	c.writer.appendRecord(func(position storage.Position) {
+		if entry.markDurable(position); position.Segment > c.segment {
+			c.startSegment(position.Segment)
+		}
+	}, encodeChunkPrefix(reference), encoded)
 	if c.writer.next.byteCount >= flushBytes {
 		c.Flush()
 	}
+}
+
+// startSegment leaves the previous segment in the page cache, for the peers that fetch recent chunks.
+func (c *Chunks) startSegment(segment uint64) {
+	now := c.environment.Now()
+	if c.segment > 1 && (now-c.segmentStartedAt).Seconds()*maxCachedBytesPerSecond < chunkSegmentBytes {
+		c.environment.Run(func() { _ = c.writer.log.DropCache(segment - 2) }, nil) // A failure only leaves the pages cached.
+	}
+	c.segment, c.segmentStartedAt = segment, now
 }
 
 // PutCheck stores the outcome of verifying a stored chunk, so that a restart need

@@ -13,6 +13,7 @@ import (
 	"kiwara.example/kiwara/internal/matcher/sequencer"
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/node/nodetest"
+	"kiwara.example/kiwara/internal/platform/storage"
 	"kiwara.example/kiwara/internal/platform/storage/memoryfs"
 	"kiwara.example/kiwara/internal/protocol"
 )
@@ -34,10 +35,14 @@ type testStore struct {
 func (*testStore) Start() {}
 
 func openTestStore(t *testing.T, disk *memoryfs.Disk) *testStore {
+	return openTestStoreIn(t, disk.Root())
+}
+
+func openTestStoreIn(t *testing.T, root storage.FS) *testStore {
 	s := &testStore{cluster: nodetest.NewCluster(t)}
 	s.cluster.StartNode(node.Matcher(0), func(environment *nodetest.Environment) node.Core {
 		var err error
-		s.Store, err = openWithSegmentSize(environment, disk.Root(), testVerifier, testChunkBytes)
+		s.Store, err = openWithSegmentSize(environment, root, testVerifier, testChunkBytes)
 		require.NoError(t, err)
 		return s
 	})

@@ -170,6 +170,15 @@ func (l *Log) Read(position Position) ([]byte, error) {
 	return record, err
 }
 
+// DropCache evicts a segment from the page cache. Like Read, it is safe for concurrent use.
+func (l *Log) DropCache(segment uint64) error {
+	file, err := l.directory.Open(formatSegmentName(segment))
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.DropCache(), file.Close())
+}
+
 func (l *Log) openSegment(number uint64) (File, segmentHeader, error) {
 	file, err := l.directory.Open(formatSegmentName(number))
 	if err != nil {
