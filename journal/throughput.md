@@ -39,7 +39,7 @@ arithmetic and SHA-256 no function has 4% of a matcher. About two thirds of all 
 Not built, with estimated gains in a matcher: a subkey cache (2%), 64-bit factors in batch verification (3%), sending each commitment's x coordinate (5%).
 Larger verification batches gain nothing, because more of them then contain an invalid signature.
 
-## Where it stands on Zen 3
+## After the first pass, on Zen 3
 
 Zen 3 settles 700,000/s without a failure, at p99 660 to 756 ms, and 500,000/s at 516 to 612 ms ([node-sizing.md](node-sizing.md)). All processes then use 27 of
 32 vCPUs, so 1,000,000/s is beyond this machine. With one signature per operation, the matchers alone use 18 at 250,000/s, and 7% fail.
@@ -88,3 +88,45 @@ No function dominates the difference between the profiles. Capturing a checkpoin
 | The announcement queues with the acknowledgments, so the deadline is late | It is 6 ms late at the median and 13 ms at p95, of a margin of 20 ms | Hold nothing from 40 ms before the deadline to 5 ms after, instead of 20 and 10: p99 714, 529, 792, 435, 405 ms against 695, 639, 507, 389. With escrow 1255, 1194 against 365, 551 | No |
 
 The wider margin also cost 3% of the operations per signature. 6e720e5 gave 455, 810 and 386 ms between those runs, so they prove neither a gain nor a loss.
+
+## Second pass
+
+"Beyond this machine" was a wrong guess: the floors above were those of the algorithms, and two of them fell by half or more.
+Cores of all seven matchers on the quiet Zen 3 at 850,000 operations/s, which are 143,000 envelopes/s. The floors are from microbenchmarks on Zen 5.
+
+| Stage | Floor | Cores | Measured |
+|---|---|---|---|
+| Verification | 3 x 4.6 us per envelope | 2.0 | 2.7 |
+| Shares | 7 x 0.23 us | 0.23 | 0.27 |
+| Decoding, IDs and chunk digests | 7 x 0.38 us | 0.38 | 0.48 |
+| Decryption | 7 x 0.25 us | 0.25 | 0.53 |
+| Verdicts and the cut tree | 7 x 4 blocks x 30 ns* | 0.12 | 0.65, mostly cache misses |
+| TLS reads and the disk | 7 x 57 MB/s x 2 ns* | 0.8 | 1.3 |
+| The Go scheduler | | | 0.47 |
+| Clearing, slices, checkpoints and the rest | | | 7.1 |
+
+| Change | Gain by itself | Kept |
+|---|---|---|
+| [FMA, key multiples and bisection](signatures.md#third-pass-fma-key-multiples-and-bisection) | Verification at 250,000/s on Zen 5: 2.4 to 1.2 cores | Yes |
+| [AES for shares and keystreams](escrow-speed.md#aes-after-all) | Shares at 600,000/s on Zen 5: 0.82 to 0.21 cores | Yes |
+| [A high nonce expires](admission.md) | 14% to 1% of a matcher with one signature per operation | Yes |
+| An escrowed chunk's digest covers IDs, so a ciphertext is hashed once | 96 instead of about 370 bytes per envelope in that digest; not timed alone | Yes |
+| A record's varints are decoded together | 72 to 54 ns per record | Yes |
+| Fetched chunks share their verification; checks skip the other verifiers | A third fewer check messages; not timed alone | Yes |
+| Workers grow their stacks once | 0.09 to 0.06 cores at 250,000/s | Yes |
+| Simulated traders keep open orders in a ring | The map's 0.14 cores at 600,000/s became about 0.05 | Yes |
+| The generator prefetches its traders | About 0.1 cores, within the noise | No |
+| Above 32 MiB/s, old chunk segments leave the page cache | At 850,000/s on a new VM, writes took 0.58 cores instead of 1.66, and a sync 3.0 ms instead of 4.6. The total and p99 were the same in that one pair | Yes |
+
+The first write to each page of a new VM took about 14 us, and the chunk logs are not pruned for a minute. On memory that was used before, eviction gains nothing.
+It makes a restart or a lagging peer read from the disk, which was not measured, so the rate of `peak` is below its threshold.
+
+Escrow on the quiet Zen 3, with the other changes of that day to clearing, credit and the gateways. One run each, without a failure or a violation:
+
+| Workload | Seconds | p50, p99 ms | Cores: matchers, gateways, ledger, generators and checker |
+|---|---|---|---|
+| `peak` at 7c8cef5 | 8 | 172, 275 | 8.0, 1.9, 1.4, 4.9 |
+| `peak` | 8 | 157, 257 | 5.6, 1.9, 1.2, 4.8 |
+| 850,000/s | 16 | 250, 453 | 13.3, 2.4, 2.8, 7.4 |
+| 1,000,000/s | 10 | 242, 401 | 13.2, 2.4, 2.9, 7.5 |
+| `peak_single_signature` | 8 | 196, 305 | 11.0, 2.7, 1.5, 8.0 |
