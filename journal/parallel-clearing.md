@@ -77,13 +77,39 @@ Profiles by instruction found what those by line had hidden. Generic code zeroes
 | Less prefetching of whole books, more of streams, or groups twice as large; 50,000 operations on one busy core | 47.3 | 46.9 to 47.1 |
 | A branch-free varint encoder for a snapshot's balances | 63 | 83 |
 
+The benchmark above, in alternating runs and in ms. The new figures include a faster varint decoder.
+
+| Case | 7c8cef5 | b066f76 |
+|---|---|---|
+| Eight pinned Zen 5 cores | 28.4, 25.5, 25.1 | 22.3, 21.5, 21.3 |
+| The same, until the result | 25.4, 22.7, 22.6 | 20.1, 19.1, 19.0 |
+| One core | 109 | 83 |
+| Eight unpinned threads on another, idle 32-vCPU VM (5731059) | 43.2, 39.5, 40.1 | 39.9, 40.0, 42.5 |
+
+So both targets are still missed, and the speedup is now 3.9. Why the last row gained nothing is not known. Each of nine phases loses about 0.3 ms to waking and awaiting its workers;
+spinning between phases was not tried, because seven matchers may share a machine.
+
 Eight cores still need 1.4 times the CPU time of one in every phase, although a hash benchmark scales 7.7 times on them. The guess that stores wait for other cores' copies was not confirmed.
 
 ## Snapshots
 
 Copying every trader paused clearing for 38 ms at the reference size. A snapshot now copies a trader when a background task or a later batch first needs it. With 400,000 traders and
-20 million accounts (`BenchmarkSnapshotPause`, three runs), the call takes 0.09 ms, and the next batch 11.5, 12.4 and 11.6 ms against 11.1, 11.8 and 11.4 before it. The copy has to start at once: a batch that
-follows without a pause does much of the copying itself, and took 16 ms longer.
+20 million accounts (`BenchmarkSnapshotPause`, three runs), the call takes 0.09 ms, and the next batch 11.5, 12.4 and 11.6 ms against 11.1, 11.8 and 11.4 before it. The copy had to start at once: a batch that
+followed without a pause did much of the copying itself, and took 16 ms longer.
+
+### Ten times the population
+
+All runs use escrow at 250,000/s. **The target of 300 ms is missed.** Starting the nodes takes 30 s, and the subkeys of 400,000 traders another 90 to 140 s, because a matcher serves them on one thread.
+
+| Run | p99, ms | Failed |
+|---|---|---|
+| 400,000 traders, 36 s, on a 32-vCPU VM of which 3.3 vCPUs on average waited for the host | 1,710 to 2,708 by phase | 36 to 45% in the first three phases |
+| 120,000 traders with 20 million accounts, 34 s, on 22 Zen 5 cores | 550; 628 around the snapshot batch, 304 after its hashing | 0 |
+| The same for 24 s, with balances copied separately and only on a change or by the writer | 463; 457 and 296 | 0 |
+
+None had a violation. In a first profile, checkpoints took 30% of a matcher's CPU time, so the operations that one must save now grow with the state.
+What remains is the snapshot every 30 s: each matcher writes for 1.7 s and hashes for 3.6 s, and all ledger nodes encode their state at once, which delays reads by over 300 ms.
+The matcher's capture took 5 ms at the median, including its wait for the commit. An incremental snapshot would be the real fix, and was not attempted.
 
 ## Speculation's policy
 
