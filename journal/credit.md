@@ -1,5 +1,7 @@
 # Credit
 
+The first sections describe a design that [ceilings and bundling](#second-design-ceilings-and-bundling) have replaced.
+
 ## Problem
 
 The [limiter](backpressure.md) combined a window, a burst limit, a ceiling and a saturation detector. The last two reacted only to late reveals, which escrow
@@ -60,7 +62,7 @@ refused large traders below their share. So did a correction over two intervals 
 Two more defects were found by reading. One flooder could take the whole third that is kept for heavy traders, so small traders that asked for 80% of the capacity lost 16% of their orders.
 Each heavy trader now claims at most a sixteenth, and they lose none. And a token bucket that several session loops charged earned the differences between their clock readings again and again.
 
-## What remains
+## What remained
 
 - Fairness and throughput conflict. At twice the reference rate, the small traders' signatures alone cost about the whole capacity. Strict max-min fairness would halve the settled operations.
 - Cancels do not strictly go last, since a trader's reserve is only one more level. With escrow above, 8 to 22% of cancels failed, and 62 to 63% of all operations.
@@ -68,3 +70,71 @@ Each heavy trader now claims at most a sixteenth, and they lose none. And a toke
 - The first batches of a surge are cut before any delay shows. In the first 3 s of the runs above, p99 was 1.1 to 4.6 s, and the limiter's 1.8 to 3.3 s. No run met the target of 700 ms.
 - A ramp per trader would stop one flooder's first batches. It was not built, because the hot trader also rises fivefold between phases, and from nothing at a failover.
 - With escrow, resending refused envelopes until their expiry gave p99 of 6 to 7 s in one run. The SDK now resends once, and reports an envelope that is refused twice as expired.
+
+## Second design: ceilings and bundling
+
+### Where the queue was
+
+At 2,400,000/s, the acknowledgment's p99 was 6.5 s, but a gateway's own time from first chunk to acknowledgment was 0.8 s. I had expected the matchers. A trace of
+each sender's lag showed the rest in the load generator, up to 5 s for the hot trader. A local refusal cost 40% of a sender's time, two senders waited for the locks of
+hundreds of connections, and a heap that did not fit whole was not reserved, so the generator collected garbage twice a second. With those fixed, the lag is mostly under 0.3 s.
+
+### Floods
+
+Three clients that each rested 24,000 orders per batch raised the median time from cut to settlement from 41 to 150 ms. So they must get less than the hot trader's 13,000,
+and no common level can do that. Each trader now has a ceiling, and a rise of the delay is blamed on whoever rose alone. Others' p99 in ms at 250,000/s, 5 s per flood, one run per row. None failed.
+
+| Design, machine | `mass-cancel` | `dust` | `reject-flood` |
+|---|---|---|---|
+| A level alone (7c8cef5), 22 Zen 5 vCPUs | 879 | 673 | 849 |
+| Ceilings, the same | 302 | 290 | 283 |
+| Ceilings, 32 Zen 3 vCPUs | 294 | 325 | 310 |
+| Ceilings with trader reveals, Zen 5; the matchers were still faulting in their heaps during the first | 612 | 322 | 311 |
+
+### Overload
+
+Two batches per envelope resolve most of the conflict between fairness and throughput: at twice the sustained rate, operations per signature rise from 7.6 to 9.9.
+Zen 3, escrow, 6 s per overload, one run each in one sandbox. The first overload follows 800,000/s, and the second 400,000/s.
+
+| Offered | Design | Settled, 1,000/s | p99, ms | Small traders failed | Cancels failed | p99 in the first second afterwards; the next |
+|---|---|---|---|---|---|---|
+| 1,600,000/s | 5731059 | 923 | 3,830 | 0.4% | 17% | 2,691; 1,864 |
+| | da18d4b | 1,218 | 775 | 2.2% | 0.1% | 507; 726, which includes the next onset |
+| 3,200,000/s | 5731059 | 980 | 7,586 | 3.3% | 37% | 6,947; 5,947 |
+| | da18d4b | 984 | 1,104 | 20% | 9.3% | 521; 319 |
+
+The newer commit also has the generator's fixes. A fivefold step to 800,000/s gave p99 393 and 383 ms, and one to 1,000,000/s 542 and 628 ms, with no refusal.
+
+### Attempts
+
+Single runs on the shared Zen 5, whose capacity varied by half, unless stated.
+
+| Attempt | Result | Kept |
+|---|---|---|
+| Scale each established rate by the light traders' growth | After a start from idle, the hot trader was blamed and held at 1,024 units for good: 24% failed | No. A general rise establishes every rate |
+| Cancels overdraw the one bucket | The debt refused 54% in the second after an overload, and 16% in the next. With a reserve: 7% and none | No |
+| An overload starts after three limited batches, with a smaller window while busy | p99 715 to 735 ms at twice the rate, but Zen 3 refused 7% of 1,000,000/s, which it sustains | No |
+| No early limit at all | The cut itself took 2 s, during which no Credit reached anyone: p99 5.3 s at four times the rate | No |
+| Pause a surge before its cut, by a message | The next probe's reply lifted the pause: a batch of 1,376,000 units, p99 3.4 s | No |
+| The same as a state of the Grant | At most 526,000 units, p99 1.3 to 1.6 s | Yes |
+| A lowest level of 4 | Small traders' operations alone then fill the capacity, and the gateway refused 725,000 signed ones. With a level of 1 and the pause: 7,000 to 40,000 | No |
+| An envelope costs 6 units | The budget overshot whenever bundles replaced small envelopes | No |
+| Raise the budget faster after short batches | Zen 3 overshot to 470,000 units, at a capacity of about 330,000 | No |
+| A lower target while two batches are bundled | No gain was measured, and the model used only 84% of its capacity | No |
+| A matcher heap of 2.4 instead of 1.6 GB | The onset was no better, and the start was slower | No |
+| The level at most triples per batch | In the model, the longest delay under a load of signatures fell from 735 ms to under 700 | Yes |
+
+The bound by the clearing capacity while busy, and the convergence of the gateways' budgets, were not measured by themselves.
+
+### Fees
+
+A gateway attests no miss while the matchers' CPUs are 85% busy with large batches, or an overload makes batches late. At first any limiting level sufficed, with which one trader
+could have made withholding free. With 5% withheld, 250,000/s and then 1,400,000/s charged 167,000 and 34,000 units, none of them to an honest trader (one run).
+
+### What remains
+
+- An onset leaves a backlog of two or three batches. It causes the p99 above 700 ms, and while it drains small traders and some cancels are refused.
+- If traders that send too rarely to bundle exceed the capacity, the gateway refuses their signed envelopes, and the large traders get almost nothing.
+- A flood that grows slowly, or that starts with a general rise, becomes established. A trader that honestly rises alone is limited like a flood.
+- A slow batch right after a step in load looks like an overload. One start from idle to 250,000/s on a busy host refused 1%.
+- The code grew again, to about 860 lines.

@@ -68,7 +68,7 @@ func (s *missScenario) disconnectTrader() { s.trader.session.Close() }
 
 func (s *missScenario) advertiseBusyMatchers() {
 	for matcher := range s.Network.Matchers {
-		s.GetEnvironment(node.Matcher(matcher)).Send(node.Gateway(0), node.Message{Kind: node.KindCapacity, Payload: append(make([]byte, 16), 1)})
+		s.GetEnvironment(node.Matcher(matcher)).Send(node.Gateway(0), node.Message{Kind: node.KindCapacity, Payload: append(make([]byte, 16), 90)})
 	}
 }
 

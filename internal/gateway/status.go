@@ -18,7 +18,7 @@ type Details struct {
 	Watermark        uint64 `json:"watermark"`
 	ConnectionCount  int    `json:"connection_count"`
 	PendingEnvelopes int    `json:"pending_envelopes"`
-	// Congested is set while the exchange is at its capacity or stalled.
+	// Congested is set while the exchange is overloaded or stalled.
 	Congested bool `json:"congested"`
 }
 
@@ -30,7 +30,7 @@ func (g *Gateway) Status() node.Status {
 	}
 	return node.Status{Ready: reason == "", Reason: reason, Batch: ledger.publishedBatch, Details: Details{
 		CutBatch: g.ingest.GetLatestCut().Batch, Watermark: ledger.watermark, ConnectionCount: g.sessions.CountSessions(),
-		PendingEnvelopes: g.ingest.CountPendingEnvelopes(), Congested: g.ingest.GetGrant().IsCongested || g.ingest.GetGrant().Stall != credit.NoStall,
+		PendingEnvelopes: g.ingest.CountPendingEnvelopes(), Congested: g.ingest.GetGrant().IsOverloaded || g.ingest.GetGrant().Stall != credit.NoStall,
 	}}
 }
 

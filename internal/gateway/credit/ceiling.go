@@ -89,8 +89,8 @@ func (p *ceilingPolicy) computeCeilings(batch *sample, heavyAccounts []*Account)
 	if lightSlots := batch.lightSlots / max(batch.intervals, 1); lightSlots > generalRiseFactor*(p.reference.lightSlots+minLightSlots) || p.reference.lightSlots < minLightSlots {
 		p.reference.lightSlots, p.graceBatches = lightSlots, graceBatches
 	}
-	// An overload hides how far the heavy traders' demand has risen.
-	if batch.isGeneralRise = p.graceBatches > 0; !batch.grant.IsOverloaded {
+	// A limiting level hides how far the heavy traders' demand has risen.
+	if batch.isGeneralRise = p.graceBatches > 0; !batch.grant.IsOverloaded && !batch.grant.isLimiting {
 		p.graceBatches = max(p.graceBatches-1, 0)
 	}
 	for _, account := range heavyAccounts {

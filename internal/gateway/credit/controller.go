@@ -26,8 +26,8 @@ const maxLightShare, bundlingGain = 0.4, 1.6
 // maxCancelShare is the part of the budget that one trader's reserve for cancels may take.
 const maxCancelShare = 1.0 / 12
 
-// While batches are late, the level rises only slowly above lateLevelShare of the budget.
-const lateLevelShare = 1.0 / 24
+// During an overload, the level rises by at most maxLevelGrowth per batch above freeLevelShare of the budget.
+const maxLevelGrowth, freeLevelShare = 3, 1.0 / 32
 
 // Cut is this gateway's part of one batch, apart from the envelopes.
 type Cut struct {
@@ -112,14 +112,14 @@ func (c *Controller) buildGrant(now time.Duration, batch *sample, heavyAccounts 
 		lightUnits *= bundlingGain
 	}
 	level, isLimiting := c.usage.computeLevel(budget)
-	if batch.grant.IsOverloaded && c.estimator.computeQueue(now, c.unsettled[0]) > lateQueue {
-		// Clients that share the delay send less than they will once it ends.
-		level = min(level, max(1.5*batch.grant.level, lateLevelShare*budget))
+	if batch.grant.IsOverloaded {
+		// Clients that are delayed or in debt need more than they have sent.
+		level = min(level, max(maxLevelGrowth*batch.grant.level, freeLevelShare*budget))
 	}
 	needsBundling := batch.units/batch.intervals+lightUnits-batch.lightUnits > budget
 	grant.level, grant.isLimiting, grant.CancelRate = min(level, c.getMaxLevel()), isLimiting, min(maxCancelShare*budget, protocol.DefaultCancelUnits)
 	grant.IsOverloaded = c.estimator.recordLimiting(isLimiting || needsBundling)
-	grant.IsCongested = grant.IsOverloaded || isLimiting || batch.isBusy()
+	grant.IsSlow = batch.BusyPercent >= saturatedPercent || grant.IsOverloaded && c.estimator.getLastQueue() > lateQueue
 	switch {
 	case grant.IsOverloaded && lightUnits*float64(max(batch.grant.BundleBatches, 1)) > maxLightShare*budget || c.estimator.isExcessive:
 		grant.BundleBatches = 2

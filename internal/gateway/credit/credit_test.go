@@ -2,6 +2,7 @@ package credit
 
 import (
 	"math"
+	"slices"
 	"testing"
 	"time"
 
@@ -10,9 +11,6 @@ import (
 
 	"kiwara.example/kiwara/internal/protocol"
 )
-
-// minUtilization is a little below the target while light traders bundle two batches, which saves more than it leaves idle.
-const minUtilization = 0.78
 
 // newReferenceModel has the mix of the reference workload, and is saturated at a load factor of 1.
 func newReferenceModel(others ...*senderGroup) *model {
@@ -32,7 +30,7 @@ func TestNothingIsRefusedBelowCapacity(t *testing.T) {
 		m := newReferenceModel()
 		m.capacity *= scale
 		for _, loadFactor := range []float64{0.9, 0.01, 0.95, 0.2, 0.3, 0.4, 0.5, 0.9} {
-			m.run(3*time.Second, scale*loadFactor)
+			m.run(5*time.Second, scale*loadFactor)
 			requireNoRefusal(t, m.groups...)
 		}
 	}
@@ -60,9 +58,10 @@ func TestTwiceTheCapacityRefusesOnlyTheHeaviestSenders(t *testing.T) {
 		makers.ignoresCredit, small.ignoresCredit, cancels.isCancel = ignoresCredit, ignoresCredit, true
 		measured := newModel(100, makers, small, cancels).run(30*time.Second, 1)
 		t.Log(measured, small.getAcceptedShare(), makers.getAcceptedShare())
-		require.Greater(t, measured.utilization, minUtilization)
+		require.Greater(t, measured.utilization, 0.9)
 		require.Less(t, measured.maxDelay, 2*time.Second)
 		require.Greater(t, small.getAcceptedShare(), 0.95)
+		require.Less(t, makers.getAcceptedShare(), 0.45)
 		requireNoRefusal(t, cancels)
 	}
 }
@@ -71,7 +70,7 @@ func TestOverloadKeepsTheThroughputAndAShortQueue(t *testing.T) {
 	if testing.Short() {
 		t.Skip("slow under the race detector")
 	}
-	for advertisedShare, maxOnsetDelay := range map[float64]time.Duration{0: 3 * time.Second, 3: 2 * time.Second} {
+	for advertisedShare, maxOnsetDelay := range map[float64]time.Duration{0: 3 * time.Second, 1.5: 2 * time.Second, 3: 2 * time.Second} {
 		for _, loadFactor := range []float64{1.3, 2, 4} {
 			m := newReferenceModel()
 			m.advertisedShare = advertisedShare
@@ -80,9 +79,12 @@ func TestOverloadKeepsTheThroughputAndAShortQueue(t *testing.T) {
 			t.Log(advertisedShare, loadFactor, onset, steady, m.groups[2].getAcceptedShare())
 			assert.Less(t, onset.maxDelay, maxOnsetDelay)
 			assert.Less(t, steady.maxDelay, 700*time.Millisecond)
-			assert.Greater(t, steady.utilization, minUtilization)
+			// Bundling can make the whole load fit.
+			if slices.ContainsFunc(m.groups, func(group *senderGroup) bool { return group.refusedCount > 0 }) {
+				assert.Greater(t, steady.utilization, 0.9)
+			}
 			assert.Less(t, m.run(time.Second, 0.5).lastDelay, 400*time.Millisecond)
-			m.run(time.Second, 0.5)
+			m.run(2*time.Second, 0.5)
 			assert.Zero(t, m.controller.GetGrant().BundleBatches)
 			requireNoRefusal(t, m.groups...)
 		}
@@ -100,7 +102,7 @@ func TestOverloadBySignaturesDoesNotOscillate(t *testing.T) {
 			measured := m.run(6*time.Second, loadFactor)
 			t.Log(verifyShare, loadFactor, measured, m.groups[1].getAcceptedShare())
 			assert.Less(t, measured.maxDelay, 700*time.Millisecond)
-			assert.Greater(t, measured.utilization, minUtilization)
+			assert.Greater(t, measured.utilization, 0.9)
 		}
 	}
 }
@@ -112,7 +114,7 @@ func TestLossOfCapacityEndsInAShortQueue(t *testing.T) {
 	t.Log(m.run(10*time.Second, 0.8))
 	measured := m.run(10*time.Second, 0.8)
 	require.Less(t, measured.maxDelay, time.Second)
-	require.Greater(t, measured.utilization, minUtilization)
+	require.Greater(t, measured.utilization, 0.9)
 }
 
 func TestFloodTakesNothingFromOtherLargeTraders(t *testing.T) {
@@ -125,6 +127,7 @@ func TestFloodTakesNothingFromOtherLargeTraders(t *testing.T) {
 		flooder.unitsPerMS = 195
 		require.Greater(t, m.run(30*time.Second, 1).utilization, 0.9)
 		requireNoRefusal(t, makers)
+		require.False(t, m.controller.GetGrant().IsSlow, "a limited flood must not make withholding free")
 	}
 }
 
@@ -153,7 +156,7 @@ func TestOneFloodDoesNotDisplaceSmallTraders(t *testing.T) {
 	flooder.unitsPerMS = 120
 	m.run(5*time.Second, 1)
 	requireNoRefusal(t, small)
-	require.Greater(t, m.run(5*time.Second, 1).utilization, minUtilization)
+	require.Greater(t, m.run(5*time.Second, 1).utilization, 0.9)
 	requireNoRefusal(t, small)
 }
 
@@ -225,29 +228,30 @@ func TestExpensiveOperationsAtAProvenRateEndInAShortQueue(t *testing.T) {
 	require.Less(t, m.run(5*time.Second, 1).maxDelay, 700*time.Millisecond)
 }
 
-func TestBudgetFollowsARecoveryWithinThreeSeconds(t *testing.T) {
+func TestBudgetFollowsARecoveryWithinTwoSeconds(t *testing.T) {
 	m := newReferenceModel()
 	m.capacity /= 15
 	m.run(5*time.Second, 0.1)
 	m.capacity *= 15
-	m.run(3*time.Second, 0.5)
+	m.run(2*time.Second, 0.5)
 	m.run(2*time.Second, 0.5)
 	requireNoRefusal(t, m.groups...)
 }
 
-// With one envelope per batch, the small traders alone would exceed the capacity.
-func TestManySmallTradersKeepTheThroughput(t *testing.T) {
-	makers, small, cancels := newSenderGroup(10, 64, 20), newSenderGroup(1500, 1, 30), newSenderGroup(1500, 1, 3)
-	cancels.isCancel = true
-	m := newModel(53, makers, small, cancels)
-	m.advertisedShare = 3
-	sustained := m.run(5*time.Second, 0.9)
-	m.run(8*time.Second, 4)
-	measured := m.run(5*time.Second, 4)
-	t.Log(sustained, measured, small.getAcceptedShare())
-	require.Less(t, measured.maxDelay, 700*time.Millisecond)
-	require.Greater(t, float64(measured.operationCount), 0.8*float64(sustained.operationCount))
-	requireNoRefusal(t, cancels)
+// The small traders alone exceed the capacity. The larger population sends too rarely to bundle, or for a level to limit it.
+func TestManySmallTradersKeepAShortQueue(t *testing.T) {
+	for _, traderCount := range []int{1500, 13_000} {
+		makers, small, cancels := newSenderGroup(10, 64, 20), newSenderGroup(traderCount, 1, 17), newSenderGroup(traderCount, 1, 3)
+		cancels.isCancel = true
+		m := newModel(40, makers, small, cancels)
+		m.run(5*time.Second, 0.9)
+		m.run(8*time.Second, 4)
+		measured := m.run(5*time.Second, 4)
+		t.Log(measured, small.getAcceptedShare())
+		assert.Less(t, measured.maxDelay, 700*time.Millisecond)
+		assert.Greater(t, measured.utilization, 0.8)
+		assert.Zero(t, cancels.refusedCount)
+	}
 }
 
 func TestFloodBeyondTheQuotaIsLimitedUntilTheQuotaRises(t *testing.T) {

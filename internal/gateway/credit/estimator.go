@@ -9,47 +9,25 @@ import (
 const (
 	// A batch is timely up to timelyQueue, and late from lateQueue.
 	timelyQueue, lateQueue = 1.5, 1.75
+	// An overload ends at once if recent batches have had less than idleQueue and the CPUs have spare time.
+	idleQueue = 0.3
 	// A rate above surgeFactor times the proven one is a surge. The factor falls to 1 as the
 	// shortest queue of historyBatches grows to standingQueue.
 	surgeFactor    = 1.25
 	standingQueue  = 4
 	historyBatches = 4
-	// targetUtilization is the part of the time in which an overloaded exchange has a batch in progress.
-	// bundledUtilization applies while light traders bundle two batches, which adds to their latency.
-	targetUtilization, bundledUtilization = 1, 0.8
-	// dampingIntervals is added to each batch's time, since a short one overstates the spare capacity.
-	dampingIntervals = 0.5
-	// A backlog is removed over drainIntervals, with at least minBudgetShare of the service rate.
-	drainIntervals, minBudgetShare = 2.5, 0.4
-	// maxBacklogIntervals of unsettled work end the acceptance of envelopes during an overload.
-	maxBacklogIntervals = 5
-	// minCapacityShare of the clearing capacity is always granted outside an overload. Matchers that are
-	// short of CPU time sustain less than that, and at most busyCapacityShare.
-	minCapacityShare, busyCapacityShare = 0.45, 0.38
-	saturatedPercent                    = 95
-	// pauseCapacityShare may await a cut.
-	pauseCapacityShare = 0.45
+	// saturatedPercent is the CPU utilization from which threads wait for a CPU long enough to miss a reveal window.
+	saturatedPercent = 85
 	// An overload ends after exitBatches timely batches in which the level limited nobody.
 	exitBatches = 2
-	// minBudgetUnits is a rate that is never refused while batches settle.
-	minBudgetUnits = 2048
 	// smallBacklogUnits are too few to be the cause of a delay.
 	smallBacklogUnits = 4096
-	// maxServiceIntervals keeps one pause from erasing the estimate of the service rate.
-	maxServiceIntervals = 3
 	// decay is the weight of the earlier batches in a moving sum.
 	decay       = 0.75
 	provenDecay = 0.98
 	// baselineDrift bounds the rise of the baseline per batch.
 	baselineDrift = 250 * time.Microsecond
 )
-
-func (s *sample) getTargetUtilization() float64 {
-	if s.grant.BundleBatches > 1 {
-		return bundledUtilization
-	}
-	return targetUtilization
-}
 
 // getFairUnits adds part of what the gateway has less than the mean, so the gateways' budgets converge.
 func (s *sample) getFairUnits() float64 {
@@ -85,6 +63,8 @@ type estimator struct {
 	overloadBatches int
 	// isExcessive is set if the last batch was a surge that busy matchers cannot sustain, or were slow to cut.
 	isExcessive bool
+	// isGeneral is set from when light traders are seen to have caused an overload until its end.
+	isGeneral bool
 	// smallBatchCount counts the consecutive batches that were too small to cause a queue.
 	smallBatchCount int
 }
@@ -102,7 +82,7 @@ func (e *estimator) computeQueue(now time.Duration, batch *sample) float64 {
 
 // computeServiceTime returns for how many intervals batch has been the oldest one in progress.
 func (e *estimator) computeServiceTime(now time.Duration, batch *sample) float64 {
-	return max(min(e.computeQueue(now, batch), float64(now-e.lastSettledAt)/float64(batch.Interval), maxServiceIntervals), 0)
+	return max(min(e.computeQueue(now, batch), float64(now-e.lastSettledAt)/float64(batch.Interval)), 0)
 }
 
 func (e *estimator) recordSettlement(now time.Duration, batch *sample) {
@@ -124,9 +104,9 @@ func (e *estimator) recordSettlement(now time.Duration, batch *sample) {
 		e.provenRate = max(e.timely.getRate(), provenDecay*e.provenRate)
 	}
 	units := batch.getFairUnits()
-	if batch.grant.IsOverloaded && batch.grant.isLimiting && queue < batch.getTargetUtilization() {
+	if batch.grant.IsOverloaded && batch.grant.isLimiting && queue < targetUtilization {
 		// Traders leave credit unused, so a small batch that was fast is no reason to lower the budget.
-		units = max(units, e.service.getRate()*(batch.getTargetUtilization()+dampingIntervals))
+		units = max(units, e.service.getRate()*(targetUtilization+dampingIntervals))
 	}
 	e.service.addSample(units, e.computeServiceTime(now, batch)+dampingIntervals)
 	e.lastSettledAt = now
@@ -139,11 +119,13 @@ func (e *estimator) recordCut(now time.Duration, unsettled []*sample) {
 	rate := batch.CutUnits / max(batch.intervals, 1)
 	isSurge := rate > surgeFactor*e.provenRate && e.offered.getRate() > 0.9*e.provenRate
 	e.isExcessive = isSurge && batch.isBusy() &&
-		(batch.BusyPercent >= saturatedPercent || rate > minCapacityShare*batch.CapacityUnits || now-batch.ClosedAt-e.baseline > batch.Interval/2)
+		(rate > minCapacityShare*batch.CapacityUnits || now-batch.ClosedAt-e.baseline > batch.Interval/2)
 	e.offered.addSample(batch.CutUnits, batch.intervals)
 	e.share.addSample(batch.getFairUnits(), batch.CutUnits)
 	if wasExcessive && e.isExcessive || e.lastSettledAt > 0 && sumUnits(unsettled) > smallBacklogUnits && e.detectOverload(e.computeQueue(now, unsettled[0])) {
 		e.overloadBatches = exitBatches
+	} else if !batch.isBusy() && slices.Max(e.queues[:]) < idleQueue {
+		e.overloadBatches = 0
 	}
 }
 
@@ -152,39 +134,6 @@ func sumUnits(batches []*sample) (units float64) {
 		units += batch.units
 	}
 	return units
-}
-
-// computeBudget returns the rate that the gateway may accept, and sets the bounds of grant on unsettled units.
-func (e *estimator) computeBudget(now time.Duration, unsettled []*sample, grant *Grant) float64 {
-	oldest, batch := unsettled[0], unsettled[len(unsettled)-1]
-	share := max(batch.units/max(batch.CutUnits, 1), 1/float64(batch.GatewayCount))
-	grant.capacityUnits, grant.surgeRate = share*batch.CapacityUnits, share*surgeFactor*e.provenRate
-	if e.overloadBatches == 0 && e.isExcessive {
-		return max(busyCapacityShare*grant.capacityUnits-sumUnits(unsettled)/3, grant.surgeRate, minBudgetUnits)
-	}
-	if e.overloadBatches == 0 {
-		return max(grant.capacityUnits-sumUnits(unsettled), minCapacityShare*grant.capacityUnits, grant.surgeRate, minBudgetUnits)
-	}
-	// A batch that has taken longer than expected lowers the estimate before it settles.
-	service, elapsed, utilization := e.service, e.computeServiceTime(now, oldest), batch.getTargetUtilization()
-	if elapsed > utilization && (elapsed+dampingIntervals)*service.getRate() > oldest.units {
-		service.addSample(oldest.units, elapsed+dampingIntervals)
-	}
-	rate := service.getRate() * (utilization + dampingIntervals)
-	if batch.isBusy() {
-		rate = min(rate, e.share.getRate()*max(busyCapacityShare*batch.CapacityUnits, e.provenRate))
-	}
-	grant.minPendingUnits = int(max(0.75*rate, share*e.provenRate, smallBacklogUnits))
-	grant.windowUnits = int(rate * (maxBacklogIntervals + float64(e.getBaseline(batch))/float64(batch.Interval)))
-	// The queue that the next batch will meet shows first in the backlog, but other gateways' only in the delay.
-	queue := max(sumUnits(unsettled)/max(rate, 1)-min(elapsed, 1), e.computeQueue(now, oldest))
-	budget := max(rate*min(1-(queue-1.25)/drainIntervals, 1), minBudgetShare*rate, minBudgetUnits)
-	if !batch.isGeneralRise || batch.lightSlots < minLightSlots {
-		// A few traders caused the backlog, so the others' usual traffic need not drain it.
-		budget = max(budget, min(1.1*batch.lightUnits, 0.9*rate), min(surgeFactor*grant.surgeRate, 0.6*rate))
-		grant.minPendingUnits = max(grant.minPendingUnits, int(2*budget))
-	}
-	return budget
 }
 
 // detectOverload takes the queue of the oldest unsettled batch. After a stall queues shrink, and

@@ -32,10 +32,11 @@ const (
 
 // Grant is what each trader may send. It is immutable.
 type Grant struct {
-	Interval time.Duration
-	Stall    Stall
-	// IsCongested includes the lesser cases in which the level limits a trader or the matchers are short of CPU time.
-	IsOverloaded, IsCongested bool
+	Interval     time.Duration
+	Stall        Stall
+	IsOverloaded bool
+	// IsSlow is set while the matchers' CPUs are saturated, or an overload makes batches late.
+	IsSlow bool
 	// IsPaused asks clients to hold their orders until the next cut.
 	IsPaused bool
 	// BundleBatches, unless it is 0, is the number of batches for which a light trader should send one envelope.
@@ -143,8 +144,8 @@ func (g *Gate) HasSmallBacklog() bool {
 // cut, and so the next Grant, would otherwise be delayed for as long as the surge lasts.
 func (c *Controller) TryPause(pendingAge time.Duration) bool {
 	grant := *c.GetGrant()
-	maxUnits := max(pauseCapacityShare*grant.capacityUnits, grant.surgeRate*(1+float64(pendingAge)/float64(grant.Interval)))
-	if grant.IsPaused || float64(c.pendingUnits.Load()) <= maxUnits {
+	maxUnits := max(minCapacityShare*grant.capacityUnits, grant.surgeRate*(1+float64(pendingAge)/float64(grant.Interval)))
+	if grant.IsPaused || grant.IsOverloaded || float64(c.pendingUnits.Load()) <= maxUnits {
 		return false
 	}
 	grant.IsPaused = true
@@ -168,6 +169,9 @@ func (g *Gate) TryCharge(now time.Duration, account *Account, envelope *protocol
 	envelopeCount, totalUnits, ownUnits := int(g.pendingEnvelopes.Add(1)), int(g.pendingUnits.Add(int64(units))), account.countRecentUnits(grant)
 	totalSlots := totalUnits - (protocol.EnvelopeCreditUnits-1)*envelopeCount
 	maxUnits := max(grant.windowUnits-int(g.cutUnits.Load()), grant.minPendingUnits)
+	if envelope.CancelOnly {
+		maxUnits *= 2
+	}
 	if totalSlots > reduceLimit(g.maxPendingSlots, ownUnits/2, envelope.CancelOnly) || totalUnits > reduceLimit(maxUnits, 2*ownUnits, envelope.CancelOnly) {
 		g.ReleasePending(1, units)
 		return false

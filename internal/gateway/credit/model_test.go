@@ -75,7 +75,6 @@ type result struct {
 	utilization float64
 	// maxDelay and lastDelay are those of a batch's oldest envelopes.
 	maxDelay, lastDelay time.Duration
-	operationCount      int
 }
 
 func newModel(capacity float64, groups ...*senderGroup) *model {
@@ -111,9 +110,6 @@ func (m *model) run(duration time.Duration, loadFactor float64) (measured result
 			m.settledBatch, m.settlementTimes = m.settledBatch+1, m.settlementTimes[1:]
 			m.controller.RecordSettlement(m.now, m.settledBatch)
 		}
-	}
-	for _, group := range m.groups {
-		measured.operationCount += group.offeredCount - group.refusedCount
 	}
 	return measured
 }

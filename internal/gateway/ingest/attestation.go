@@ -56,8 +56,8 @@ func (m *disruptionMonitor) getMaxCutGap() time.Duration {
 // the path of a reveal, from the session loops on, so it reaches the close only if a reveal at the deadline would have.
 func (i *Ingest) scheduleAttestation(batch uint64, sessions []sessionLeaves) {
 	parameters, acknowledgedAt := i.config.Network.ParametersAt(batch), i.loop.Now()
-	// At its capacity, the exchange delays acknowledgments and reveals in queues that the gateway cannot see.
-	if parameters.RulesVersion < protocol.Rules2 || i.GetGrant().IsCongested {
+	// A slow exchange delays acknowledgments and reveals in queues that the gateway cannot see.
+	if parameters.RulesVersion < protocol.Rules2 || i.GetGrant().IsSlow {
 		return
 	}
 	attestMisses := func() {

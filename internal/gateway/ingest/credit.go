@@ -14,6 +14,9 @@ import (
 // creditValidIntervals is how long a client keeps to a Credit that no other replaces.
 const creditValidIntervals = 5
 
+// pausedUnits is the rate during a pause, which leaves a light trader its envelope.
+const pausedUnits = 8
+
 // maxPausedSessions bounds the messages of one pause. The busiest clients tend to come first.
 const maxPausedSessions = 1024
 
@@ -108,7 +111,7 @@ func DescribeGrant(grant *credit.Grant, client *session.Session) *kiwarav1.Credi
 	case grant.Stall == credit.StallOrders:
 		return &kiwarav1.Credit{CancelUnits: cancelUnits, ValidMs: intervalMS}
 	case grant.IsPaused:
-		return &kiwarav1.Credit{OrderUnits: 1, CancelUnits: cancelUnits, ValidMs: 2 * intervalMS, BundleBatches: uint32(max(grant.BundleBatches, 1)), Overloaded: grant.IsOverloaded}
+		return &kiwarav1.Credit{OrderUnits: pausedUnits, CancelUnits: cancelUnits, ValidMs: 2 * intervalMS, BundleBatches: uint32(max(grant.BundleBatches, 1))}
 	}
 	var traderCredits []*kiwarav1.TraderCredit
 	for trader, rate := range grant.ListRates() {

@@ -23,6 +23,7 @@ const (
 	// CPU utilization exceeds busyEntryUtilization. journal/throughput.md has the measurements.
 	minBusyShare                              = 0.2
 	busyEntryUtilization, busyExitUtilization = 0.7, 0.5
+	highUtilization                           = 0.75
 )
 
 // Advertiser measures clearing in credit units per batch interval.
@@ -70,7 +71,9 @@ func (a *Advertiser) measureBusyPercent(batch, units uint64) uint8 {
 		return 0
 	}
 	utilization := a.MeasureCPUUtilization()
-	isLarge := float64(units) > minBusyShare*float64(a.computeCapacity(batch))
+	share := float64(units) / float64(a.computeCapacity(batch))
+	// Bundling shrinks the cuts, which must not end it while the CPUs are nearly saturated.
+	isLarge := share > minBusyShare || a.busyPercent > 0 && share > minBusyShare/2 && utilization > highUtilization
 	if isLarge && (utilization > busyEntryUtilization || a.busyPercent > 0 && utilization > busyExitUtilization) {
 		return uint8(100 * min(utilization, 1))
 	}

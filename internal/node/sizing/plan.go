@@ -24,9 +24,9 @@ const (
 var (
 	// weightByRole divides a host's CPUs and memory among its nodes.
 	weightByRole = map[node.Role]int{node.RoleMatcher: 4, node.RoleGateway: 4, node.RoleLedger: 1}
-	// heapBytesPerTraderByRole suffices for about 25 operations/s per trader.
+	// heapBytesPerTraderByRole suffices for about 15 operations/s per trader.
 	// The figure for a ledger node is that of one which hosts every shard.
-	heapBytesPerTraderByRole = map[node.Role]int64{node.RoleMatcher: 64 << 10, node.RoleGateway: 12 << 10, node.RoleLedger: 36 << 10}
+	heapBytesPerTraderByRole = map[node.Role]int64{node.RoleMatcher: 40 << 10, node.RoleGateway: 12 << 10, node.RoleLedger: 36 << 10}
 	// dedicatedBytesPerTraderByRole suffices for the higher load that a node carries on a host of its own.
 	dedicatedBytesPerTraderByRole = map[node.Role]int64{node.RoleMatcher: 100 << 10, node.RoleGateway: 16 << 10}
 )

@@ -60,5 +60,5 @@ func TestRuntimeSettingsOfTheOperatorAreKept(t *testing.T) {
 func TestMatcherOnItsOwnHostReservesMore(t *testing.T) {
 	network := newNetwork(t, func(index int) string { return fmt.Sprintf("host%d.example", min(index, 1)) })
 	machine := Machine{CPUCount: 8, MemoryBytes: 1 << 40}
-	require.Greater(t, ComputePlan(machine, network, node.Matcher(0), 40_000).HeapBytes, ComputePlan(machine, network, node.Matcher(1), 40_000).HeapBytes)
+	require.Greater(t, ComputePlan(machine, network, node.Matcher(0), 40_000).HeapBytes, 2*ComputePlan(machine, network, node.Matcher(1), 40_000).HeapBytes)
 }
