@@ -29,7 +29,7 @@ in the gateways. Three gateways measured 23,000 reads and as many writes per sec
 | A swap for half of the clients after a common pause, since either link answers first | A late reply counts for nothing, and restarts the primary's timeout |
 | After a failover, an immediate dial for a new standby by each overdue client | It keeps its random delay |
 | Key exchanges for clients that had left, ahead of the established connections | They are skipped, and accepts and dials yield to a backlog |
-| Lost packets, and 200 ms or more for each | Writes beyond a burst of 512 are paced, and a connection's waiting frames leave together |
+| Lost packets, and 200 ms or more for each | Writes beyond a burst of 512 are paced, and a connection's waiting frames leave together. The rate halves when the host drops packets |
 | A scan of the same recent batches for each group of resuming streams | The gateway reads each batch once |
 | A copy of every chunk older than 400 ms, to seven matchers, behind the originals | The timer restarts whenever a cut includes an earlier chunk. Not measured by itself |
 
@@ -46,10 +46,24 @@ Standbys also filled the gateways. A full gateway now closes the oldest one, who
 | | Paced at 32,000, or 64,000 writes per second | 362, 343 | 0 |
 | | 2,000 connections, for comparison | 315 | 0 |
 | Other machines | Paced at 40,000, or 64,000. Only the latter lost packets, so 48,000 was chosen | 364, 370 | 0 |
+| Three gateways on contended hosts, 42 to 60 s | A fixed rate, and one that follows drops and exempts large messages | 3,543, 534 | 0.28%, 0 |
+| The same, all paused for 2 s of 18 | The same. Drops lasted 8 s, and 2 to 4 s | 6,808, 3,752 | 12.7%, 2.3% |
 | One of six gateways killed | Before, and after the standby's delay, the SDK's pacing and the batch cache | 2,994, 439 | 0.005%, 0 |
 | Six gateways, trader reveals | 0.2.0, and this design | 517, 474 | 0.54%, 0.51% |
 
 Pacing costs little at p99, because the frames that wait belong to the orders that arrived last. It raises the median of reads from 13 to about 25 ms.
+
+## What remains
+
+| Run, with escrow unless stated | p50, p99, slowest, ms | Failed | Target |
+|---|---|---|---|
+| Three gateways, 60 s | 237, 541, 1,260 | 0 | 300 ms: missed |
+| One of six gateways silent for 12 s of 30 | 207, 319, 1,049 | 0 | 500 ms: met. 1 s: missed |
+| 32 Zen 3 vCPUs, 10 s, a busy host | 203, 346, 523 | 0 | 275 ms and 8 cores: missed, 13.9 cores |
+| The same with trader reveals; 0.2.0 | 350, 488, 609; 314, 420, 462 | 0 | No worse: missed |
+
+Each of three gateways uses 1.05 cores, and its machine's tunnel about 1.4. The tunnel's queue still overflows whenever the host takes more than about 3% of that machine's time.
+With trader reveals, the last acknowledgments leave up to 50 ms after the cut. A gateway's attestations then probably miss the close, so that the speculated result is wrong; that was not traced.
 
 ## Wrong guesses
 
@@ -58,4 +72,6 @@ Pacing costs little at p99, because the frames that wait belong to the orders th
 - Pacing only settlements was not enough: after a pause, probe replies and acknowledgments overflowed the queue as well. Pacing everything was too much, since
   with trader reveals the wait counted against the trader's window. Those acknowledgments are exempt.
 - An envelope with a bad signature waits 5 s for its expiry. Counted as pending work, it raised its client's timeouts to 1.5 s, and the slowest operation of a failover to 3.7 s.
+- A fixed rate that lost nothing on one set of machines lost a tenth of the packets on another.
+- The `query-flood` client seemed to delay others through its queries. Once its orders rested, the others had p99 293 ms and no failed read; while it placed them, 782 ms, nearly all in clearing.
 - Prefetching the next connection and its TLS state gained nothing in the echo benchmark, and was removed.
