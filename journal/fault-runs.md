@@ -141,13 +141,16 @@ By a model that wrote none of these changes.
 | The CLI tests use one gateway | Weaker. With two, a command could read an older batch than the previous command saw. P4 covers one client, so that is allowed, and the manual now says so |
 | The CLI's timeout tests double a timeout that passed before anything was sent | As strict: they still require `unknown` with a handle, and give up at 8 s |
 | `TestControls` and the market maker's test use escrow; the console's tests have longer timeouts | As strict. `TestCommands` and `TestReadsAndProofs` keep trader reveals, and no timeout was an expectation |
-| The credit model's tests, rewritten with the controller | Weaker in two limits: utilization in an overload is at least 0.78, not 0.9, and the budget follows a recovery within 3 s, not 2. Most senders now keep to their credit. The limits on delay are unchanged, and floods have stricter new tests |
+| The credit model's tests, rewritten with the controller | At first weaker in utilization (0.78, not 0.9) and recovery (3 s, not 2). The controller was changed, and both limits are back. Most senders now keep to their credit, and the test of many small traders bounds utilization instead of operations, which is easier |
+| The promise check models the reservations of rules 2 | Stricter: a read of reserved funds must be exact |
+| A damaged archived snapshot is its own finding | As strict. The audit now also recomputes the later batches |
 | The generator joins a trader's local refusals in one record | As strict: each operation keeps its intended time, and counts as failed |
 
-The same review found three defects, each of which now has a test.
+The same review found four defects, each of which now has a test.
 
 | Defect | Fix |
 |---|---|
 | A sweep traded one lot per allowed fill, so a few large crossed orders of one trader blocked a book for thousands of batches | A sweep fills whole orders |
 | A gateway's write pacing could delay an acknowledgment past the reveal deadline, and the trader paid the fee | Those acknowledgments are not paced |
+| One trader at its credit level stopped a gateway's attestations, which made withholding free | Only saturated CPUs or late batches stop them |
 | An archived query of all traders omitted partitions | It selects every partition |
