@@ -24,8 +24,9 @@ A batch settles about 200 ms after its cut. Work that crosses that time delays t
 | An excused miss invalidated the speculation, in 23% of the batches at 500,000/s. The repeated work made gateways late, which excused more | Excuses are predicted, and while they vary, the result waits for the attestations | Starved, two runs: 670, 540, and 1 core less. No gain on a quiet host |
 | The ledger nodes that had committed applied the batch while the others still committed | They apply it at the next read, or after 25 to 112 ms | At 500,000/s: 468, 458, and the publication 15 ms earlier. Escrow: 290, 285 |
 
-Alternating runs of 7 s on Zen 3 then gave 390 and 390 ms against 404 and 391 for 6e720e5, and 438 against 446 at 500,000/s. Those include other work on clearing and signatures.
-**A starved machine still does worse:** 540 against 482, because half of its batches have excused misses. Charging misses one batch later would remove that, and would change the rules.
+Alternating runs of 7 s on Zen 3 then gave 390, 390 and 387 ms against 404, 391 and 393 for 6e720e5, and 438 against 446 at 500,000/s. Those include other work on clearing and signatures.
+**A starved machine still does worse:** 540 against 482, because half of its batches have excused misses. So do 40,000 connections on Zen 3: 488 against 420, because
+sending the acknowledgments can take 50 ms, after which the attestations miss the close. Charging misses one batch later would remove that, and would change the rules.
 
 | Wrong guess | Measurement |
 |---|---|
@@ -59,7 +60,16 @@ took the history index from 45 to 33 ms per batch of `peak`, summed over the nod
 | Two matchers down | All five verified the chunks that had a dead verifier, so each did 83% of the work | Assign chunks among the connected matchers: 60% | Not measured by itself |
 | Every node restarted | All cores are busy for 1.2 s. Afterwards, streams that had once replayed alone stayed alone | The ledger indexes later and allocates in blocks; a matcher reads and restores in parallel; streams share reads | First settlement 2.3 s after the start on a busy host, then 1.9 s. Not measured apart |
 
-One shortened run each: two dead matchers gave p99 318 ms, and a paused and a killed leader p99.9 429, on Zen 3 with a busy host, where two withholding matchers gave p99 373.
+Escrow on Zen 3 at 657a7ca, one run each, with no violation:
+
+| Workload | Result | Failed |
+|---|---|---|
+| `peak_two_dead` | p99 289 ms | 0 |
+| `peak_two_lying --time-scale 0.5` | p99 262 ms | 0 |
+| `peak_leader_down` | p99.9 371 ms | 0 |
+| `peak_full_restart` | First settlement 1.7 s after the start, and a gap of 2.3 s | 15% in the 6 s from the kill, then 0 |
+
+Earlier shortened runs were worse: two dead matchers gave p99 318 ms, and a paused and a killed leader p99.9 429, on Zen 3 with a busy host, where two withholding matchers gave p99 373.
 On the shared Zen 5 the first two gave 552, with syncs of 100 ms before the fault, and 524, when a leader was paused while the previous one still caught up.
 
 ## Threads and pages
