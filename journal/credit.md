@@ -89,21 +89,30 @@ and no common level can do that. Each trader now has a ceiling, and a rise of th
 | A level alone (7c8cef5), 22 Zen 5 vCPUs | 879 | 673 | 849 |
 | Ceilings, the same | 302 | 290 | 283 |
 | Ceilings, 32 Zen 3 vCPUs | 294 | 325 | 310 |
+| The same at b95fae1 | 288 | 314 | 288 |
+| That with trader reveals | 302 | 300 | 300 |
 | Ceilings with trader reveals, Zen 5; the matchers were still faulting in their heaps during the first | 612 | 322 | 311 |
 
 ### Overload
 
 Two batches per envelope resolve most of the conflict between fairness and throughput: at twice the sustained rate, operations per signature rise from 7.6 to 9.9.
-Zen 3, escrow, 6 s per overload, one run each in one sandbox. The first overload follows 800,000/s, and the second 400,000/s.
+Zen 3, escrow, 6 s per overload, one run per row, from two sandboxes in which old and new alternated. The first overload follows 800,000/s, and the second 400,000/s.
 
 | Offered | Design | Settled, 1,000/s | p99, ms | Small traders failed | Cancels failed | p99 in the first second afterwards; the next |
 |---|---|---|---|---|---|---|
 | 1,600,000/s | 5731059 | 923 | 3,830 | 0.4% | 17% | 2,691; 1,864 |
+| | 5731059 | 837 | 4,051 | 0.5% | 21% | 3,629; 3,211 |
 | | da18d4b | 1,218 | 775 | 2.2% | 0.1% | 507; 726, which includes the next onset |
+| | b95fae1 | 1,215 | 989 | 4.2% | 0.04% | 517; 828, likewise |
+| | b95fae1 | 1,329 | 912 | 2.1% | 0 | 513; 759, likewise |
 | 3,200,000/s | 5731059 | 980 | 7,586 | 3.3% | 37% | 6,947; 5,947 |
+| | 5731059 | 771 | 7,365 | 23% | 55% | 6,914; 6,103 |
 | | da18d4b | 984 | 1,104 | 20% | 9.3% | 521; 319 |
+| | b95fae1 | 1,130 | 1,249 | 14% | 6.7% | 534; 396 |
+| | b95fae1 | 954 | 1,900 | 19% | 3.8% | 988; 616 |
 
-The newer commit also has the generator's fixes. A fivefold step to 800,000/s gave p99 393 and 383 ms, and one to 1,000,000/s 542 and 628 ms, with no refusal.
+The newer commits also have the generator's fixes. b95fae1 aims at a queue of 190 instead of 160 ms, which may explain its higher p99. A fivefold step to 800,000/s gave p99 393 and 383 ms, and one to 1,000,000/s 542 and 628 ms, with no refusal (5731059, da18d4b).
+At b95fae1 the latter gave 423 ms, but refused 0.22%, probably when the hot trader's 49,000 held units ran out during a pause. The SDKs now hold 131,000.
 
 ### Attempts
 
@@ -120,7 +129,7 @@ Single runs on the shared Zen 5, whose capacity varied by half, unless stated.
 | A lowest level of 4 | Small traders' operations alone then fill the capacity, and the gateway refused 725,000 signed ones. With a level of 1 and the pause: 7,000 to 40,000 | No |
 | An envelope costs 6 units | The budget overshot whenever bundles replaced small envelopes | No |
 | Raise the budget faster after short batches | Zen 3 overshot to 470,000 units, at a capacity of about 330,000 | No |
-| A lower target while two batches are bundled | No gain was measured, and the model used only 84% of its capacity | No |
+| A lower target while two batches are bundled | Not measured by itself; the model used only 84% of its capacity | No |
 | A matcher heap of 2.4 instead of 1.6 GB | The onset was no better, and the start was slower | No |
 | The level at most triples per batch | In the model, the longest delay under a load of signatures fell from 735 ms to under 700 | Yes |
 

@@ -41,7 +41,7 @@ func (e *estimator) computeOverloadBudget(now time.Duration, unsettled []*sample
 	// The queue that the next batch will meet shows first in the backlog, but other gateways' only in the delay.
 	queue := max(sumUnits(unsettled)/max(rate, 1)-min(e.computeServiceTime(now, oldest), 1), e.computeQueue(now, oldest))
 	budget := rate * min(max(1-(queue-toleratedQueue)/drainIntervals, minBudgetShare), 1)
-	grant.minPendingUnits = int(max(0.75*rate, grant.surgeRate/surgeFactor, smallBacklogUnits))
+	grant.minPendingUnits = int(max(0.75*rate, grant.surgeRate/surgeFactor, 2*minBudgetUnits))
 	grant.windowUnits = int(rate * (maxBacklogIntervals + float64(e.getBaseline(batch))/float64(batch.Interval)))
 	if batch.grant.level < 2*minLevel {
 		// Too many traders are active for any level to limit them.

@@ -20,8 +20,8 @@ const (
 	saturatedPercent = 85
 	// An overload ends after exitBatches timely batches in which the level limited nobody.
 	exitBatches = 2
-	// smallBacklogUnits are too few to be the cause of a delay.
-	smallBacklogUnits = 4096
+	// smallBacklogUnits may be unsettled however slow the network is, so that one bulk submission is no overload.
+	smallBacklogUnits = 40 << 10
 	// decay is the weight of the earlier batches in a moving sum.
 	decay       = 0.75
 	provenDecay = 0.98

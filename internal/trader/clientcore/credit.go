@@ -12,6 +12,8 @@ const (
 	maxExtraBurstUnits = 32
 	// heldIntervals is the credit for which operations may wait outside an overload.
 	heldIntervals = 4
+	// commonHeldUnits may wait at the rate that all traders have. It covers a heavy trader during a pause.
+	commonHeldUnits = 1 << 17
 
 	noCreditMessage = "the trader has used its credit"
 	stallMessage    = "the gateway reports that batches do not settle"
@@ -71,9 +73,9 @@ func (l *creditLimiter) refillAccount(trader *traderState, now time.Time) (credi
 // returns whether there is credit for it now, and an error if it may not wait for that either.
 func (l *creditLimiter) checkCredit(trader *traderState, precedingUnits int, now time.Time) (hasCredit bool, err error) {
 	credit, rate := l.refillAccount(trader, now)
-	heldUnits := heldIntervals * rate
+	heldUnits := heldIntervals * max(rate, protocol.DefaultCreditUnits)
 	if rate == float64(credit.OrderUnits) {
-		heldUnits = heldIntervals * protocol.DefaultCreditUnits // A common rate is low only briefly.
+		heldUnits = commonHeldUnits
 	}
 	switch available := trader.credit.balance - float64(precedingUnits); {
 	case rate == 0:

@@ -88,7 +88,7 @@ func TestOperationsWaitForCreditUntilAnOverload(t *testing.T) {
 	credit := &kiwarav1.Credit{OrderUnits: 10_000, ValidMs: 1000, TraderCredits: []*kiwarav1.TraderCredit{{Trader: 1, OrderUnits: 131}}}
 	h.announceCut(credit)
 	var envelopes []*Envelope
-	for range 2 + heldIntervals {
+	for range 2 + heldIntervals*protocol.DefaultCreditUnits/131 {
 		envelopes = append(envelopes, h.submitOperations(1, orders...))
 	}
 	h.requireLocalRefusal(orders[0], noCreditMessage)

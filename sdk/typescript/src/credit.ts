@@ -9,6 +9,8 @@ const DEFAULT_CREDIT = create(CreditSchema, { orderUnits: 12288, cancelUnits: 20
 const MAX_EXTRA_BURST_UNITS = 32;
 /** The credit for which operations may wait outside an overload. */
 const HELD_INTERVALS = 4;
+/** What may wait at the rate that all traders have. It covers a heavy trader during a pause. */
+const COMMON_HELD_UNITS = 1 << 17;
 
 /** The cost of an envelope with `operationCount` operations, in slots of `slotUnits`. */
 export function computeUnits(operationCount: number, slotUnits = 1): number {
@@ -61,8 +63,8 @@ export class CreditAccount {
     this.#cancelReserve = Math.min(this.#cancelReserve + cancelUnits * intervalCount, cancelUnits);
     this.#refilledAtMs = Date.now();
     const availableUnits = this.#balance - precedingUnits;
-    // A common rate is low only briefly.
-    const heldUnits = HELD_INTERVALS * (rate === orderUnits ? DEFAULT_CREDIT.orderUnits : rate);
+    const heldUnits =
+      rate === orderUnits ? COMMON_HELD_UNITS : HELD_INTERVALS * Math.max(rate, DEFAULT_CREDIT.orderUnits);
     const canWait = rate > 0 && availableUnits + (overloaded ? 0 : heldUnits) > 0;
     return canWait ? availableUnits > 0 : this.createError();
   }

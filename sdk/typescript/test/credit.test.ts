@@ -39,7 +39,7 @@ test("a stall is named as the cause of a refusal", async () => {
   assert.equal(bundler.addOperations([{ kind: "cancelAll" }]).operations.length, 1);
 });
 
-test("outside an overload, operations wait for up to four batches of the trader's own rate", (context) => {
+test("outside an overload, operations wait for up to four batches of the default credit", (context) => {
   context.mock.timers.enable({ apis: ["Date"], now: 1000 });
   const account = new CreditAccount(200);
   account.setCredit(
@@ -47,8 +47,8 @@ test("outside an overload, operations wait for up to four batches of the trader'
     200,
   );
   assert.equal(account.checkCredit(131), true);
-  assert.equal(account.checkCredit(531), false);
-  assert.ok(account.checkCredit(532) instanceof Error);
+  assert.equal(account.checkCredit(131 + 4 * 12288), false);
+  assert.ok(account.checkCredit(132 + 4 * 12288) instanceof Error);
   account.chargeUnits(200);
   assert.equal(account.checkCredit(0), false);
   context.mock.timers.tick(200);
