@@ -59,7 +59,11 @@ Pacing costs little at p99, because the frames that wait belong to the orders th
 |---|---|---|---|
 | Three gateways, 60 s | 237, 541, 1,260 | 0 | 300 ms: missed |
 | One of six gateways silent for 12 s of 30 | 207, 319, 1,049 | 0 | 500 ms: met. 1 s: missed |
-| 32 Zen 3 vCPUs, 10 s, a busy host | 203, 346, 523 | 0 | 275 ms and 8 cores: missed, 13.9 cores |
+| 32 Zen 3 vCPUs at 57f459b, 24 s | 181, 288, 348 | 0 | 170 ms, 275 ms and 8 cores: missed, 13.0 cores |
+| The same, 14 s, with a gateway killed | 194, 332, 595 | 0 | Met |
+| With a gateway silent | 180, 368, 1,016 | 0 | 500 ms: met. 1 s: missed |
+| 2,000 connections: killed; silent | 158, 257, 288; 159, 406, 683 | 0 | Met |
+| 40,000 connections at 63ee2f1, 10 s, a busy host | 203, 346, 523 | 0 | |
 | The same with trader reveals; 0.2.0 | 350, 488, 609; 314, 420, 462 | 0 | No worse: missed |
 
 Each of three gateways uses 1.05 cores, and its machine's tunnel about 1.4. The tunnel's queue still overflows whenever the host takes more than about 3% of that machine's time.
