@@ -91,6 +91,8 @@ and no common level can do that. Each trader now has a ceiling, and a rise of th
 | Ceilings, 32 Zen 3 vCPUs | 294 | 325 | 310 |
 | The same at b95fae1 | 288 | 314 | 288 |
 | That with trader reveals | 302 | 300 | 300 |
+| 7355079, a busy Zen 5 with 296 before the floods | 358 | 384 | 377 |
+| The same with 291 before | 356 | 376 | 355 |
 | Ceilings with trader reveals, Zen 5; the matchers were still faulting in their heaps during the first | 612 | 322 | 311 |
 
 ### Overload
@@ -146,4 +148,4 @@ could have made withholding free. With 5% withheld, 250,000/s and then 1,400,000
 - If traders that send too rarely to bundle exceed the capacity, the gateway refuses their signed envelopes, and the large traders get almost nothing.
 - A flood that grows slowly, or that starts with a general rise, becomes established. A trader that honestly rises alone is limited like a flood.
 - A slow batch right after a step in load looks like an overload. One start from idle to 250,000/s on a busy host refused 1%.
-- The code grew again, to about 860 lines.
+- The code grew again, to about 900 lines.
