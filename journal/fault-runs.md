@@ -146,11 +146,12 @@ By a model that wrote none of these changes.
 | A damaged archived snapshot is its own finding | As strict. The audit now also recomputes the later batches |
 | The generator joins a trader's local refusals in one record | As strict: each operation keeps its intended time, and counts as failed |
 
-The same review found four defects, each of which now has a test.
+The same review found five defects, each of which now has a test.
 
 | Defect | Fix |
 |---|---|
 | A sweep traded one lot per allowed fill, so a few large crossed orders of one trader blocked a book for thousands of batches | A sweep fills whole orders |
 | A gateway's write pacing could delay an acknowledgment past the reveal deadline, and the trader paid the fee | Those acknowledgments are not paced |
 | One trader at its credit level stopped a gateway's attestations, which made withholding free | Only saturated CPUs or late batches stop them |
+| A cancel waited 5 s in the SDK behind its trader's orders without credit | Those are refused once it has waited four batches |
 | An archived query of all traders omitted partitions | It selects every partition |

@@ -154,3 +154,20 @@ func TestLimitedClientFlushesOncePerBatchWhileCutsAreOverdue(t *testing.T) {
 	}
 	require.Len(t, envelopes, 5)
 }
+
+func TestCancelWaitsOnlyBrieflyForOrdersWithoutCredit(t *testing.T) {
+	h, orders := newHarness(t, Config{StallTimeout: time.Hour}), slices.Repeat([]protocol.Operation{newPlaceOrder(1)}, maxHeldOperations)
+	h.announceCut(&kiwarav1.Credit{OrderUnits: 1024, CancelUnits: 100, ValidMs: 10_000})
+	var earlier *Envelope
+	for range 300 {
+		earlier = h.submitOperations(1, orders...)
+	}
+	cancel := h.submitOperations(1, newCancelOrder(1))
+	h.advanceTime(400 * time.Millisecond)
+	later := h.submitOperations(1, orders...)
+	require.False(t, cancel.isSealed(), "a cancel must not overtake its order")
+	h.advanceTime(700 * time.Millisecond)
+	require.Equal(t, StatusRefused, earlier.Status)
+	require.Equal(t, []int{1, 1}, []int{h.countCopies(cancel), h.countCopies(later)})
+	require.Zero(t, cancel.sender.credit.unsealedUnits)
+}

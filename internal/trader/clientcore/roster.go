@@ -19,6 +19,8 @@ type traderState struct {
 	credit creditAccount
 	// heldUnits is the cost of the trader's envelopes in the sealGate.
 	heldUnits int
+	// overdueCancel is nil except while the sealGate examines the envelopes that precede it.
+	overdueCancel *Envelope
 	// subkeys are the latest that the subkeyFetcher obtained, and fetch is its pending request. Both may be nil.
 	subkeys *escrow.Subkeys
 	fetch   *subkeyFetch

@@ -36,10 +36,7 @@ func (g *sealGate) examineEnvelopes(envelopes []*Envelope, now time.Time) {
 	isCutStale, roundTripErr := g.view.isCutStale(now), g.checkRoundTrip()
 	passed := slices.DeleteFunc(envelopes, func(envelope *Envelope) bool {
 		account, units := &envelope.sender.credit, computeCreditUnits(len(envelope.Tags))
-		hasCredit, refusal := g.credit.checkCredit(envelope.sender, envelope.sender.heldUnits, now)
-		if envelope.CancelOnly {
-			hasCredit, refusal = true, nil
-		}
+		hasCredit, refusal := g.checkCredit(envelope, now)
 		err := cmp.Or(refusal, roundTripErr)
 		if err == nil && !envelope.isFinal() {
 			err = g.checkEnvelope(envelope, isCutStale, hasCredit, now)
@@ -64,6 +61,22 @@ func (g *sealGate) examineEnvelopes(envelopes []*Envelope, now time.Time) {
 	if len(g.held) > 0 {
 		g.subkeys.sendRequests(now)
 	}
+}
+
+// checkCredit refuses the orders for which a cancel has waited for heldIntervals, because it must not overtake them.
+func (g *sealGate) checkCredit(envelope *Envelope, now time.Time) (hasCredit bool, refusal error) {
+	sender := envelope.sender
+	if envelope == sender.overdueCancel {
+		sender.overdueCancel = nil
+	}
+	hasCredit, refusal = g.credit.checkCredit(sender, sender.heldUnits, now)
+	switch {
+	case envelope.CancelOnly:
+		return true, nil
+	case !hasCredit && refusal == nil && sender.overdueCancel != nil:
+		return false, g.credit.getRefusal(noCreditMessage)
+	}
+	return hasCredit, refusal
 }
 
 func isHeldTooLong(envelope *Envelope, now time.Time) bool {
@@ -128,6 +141,9 @@ func (g *sealGate) releaseEnvelopes(now time.Time) {
 	}
 	for _, envelope := range held {
 		envelope.sender.heldUnits = 0
+		if envelope.CancelOnly && !envelope.isFinal() && now.Sub(envelope.heldSince) >= heldIntervals*g.view.getBatchInterval() {
+			envelope.sender.overdueCancel = envelope
+		}
 	}
 	g.held = nil
 	g.examineEnvelopes(held, now)

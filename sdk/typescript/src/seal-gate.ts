@@ -10,6 +10,8 @@ import type { SubkeyFetcher } from "./subkey-fetcher.js";
 /** Bounds the wait for a gateway, so that an order is not placed long after an outage began. */
 const DELIVERY_TIMEOUT_MS = 5000;
 const RELEASES_PER_BATCH = 8;
+/** After a cancel has waited this long, the orders without credit that precede it are refused. */
+const CANCEL_WAIT_BATCHES = 4;
 
 export function isUndeliverable(bundle: Bundle): boolean {
   return Date.now() - bundle.submittedAtMs >= DELIVERY_TIMEOUT_MS;
@@ -48,8 +50,16 @@ export class SealGate {
 
   releaseBundles(): void {
     let heldUnits = 0;
-    for (const bundle of this.held) {
-      const decision = bundle.operations.every(isCancel) || this.account.checkCredit(heldUnits);
+    const bundles = [...this.held];
+    const overdueAtMs = Date.now() - CANCEL_WAIT_BATCHES * this.account.intervalMs;
+    const overdueCancelIndex = bundles.findLastIndex(
+      ({ operations, submittedAtMs }) => submittedAtMs <= overdueAtMs && operations.every(isCancel),
+    );
+    for (const [index, bundle] of bundles.entries()) {
+      const decision =
+        bundle.operations.every(isCancel) ||
+        this.account.checkCredit(heldUnits) ||
+        (index < overdueCancelIndex && this.account.createError());
       const roundTripError = this.session.checkRoundTrip();
       const obstacle = this.#isRefreshingCut ? createDeliveryError() : (roundTripError ?? this.subkeyFetcher.obstacle);
       const unitCount = computeUnits(bundle.operations.length);

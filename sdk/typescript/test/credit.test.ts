@@ -6,6 +6,7 @@ import { CreditAccount } from "../src/credit.js";
 import { CreditSchema } from "../src/generated/kiwara/v1/queries_pb.js";
 import { SettledBatchSchema } from "../src/generated/kiwara/v1/records_pb.js";
 import { joinFragment } from "../src/requests.js";
+import { SealGate } from "../src/seal-gate.js";
 
 function createBundler(credit: MessageInitShape<typeof CreditSchema>, emitted: Bundle[] = []): Bundler {
   const account = new CreditAccount(200);
@@ -53,6 +54,27 @@ test("outside an overload, operations wait for up to four batches of the default
   assert.equal(account.checkCredit(0), false);
   context.mock.timers.tick(200);
   assert.equal(account.checkCredit(0), true);
+});
+
+test("a cancel waits four batches for orders without credit, which are then refused", async (context) => {
+  context.mock.timers.enable({ apis: ["Date", "setTimeout"], now: 1000 });
+  const account = new CreditAccount(200);
+  account.checkCredit(0);
+  account.chargeUnits(100_000);
+  const session = { cutCurrentAtMs: Infinity, checkRoundTrip: () => undefined };
+  const network = { getParameters: () => ({ batch_interval_ms: 200 }) };
+  const sealed: Bundle[] = [];
+  const gate = new SealGate(session as never, network as never, {} as never, account, (bundle) => sealed.push(bundle));
+  const bundler = new Bundler(account, (bundles) => gate.addBundles(bundles));
+  const held = bundler.addOperations([{ kind: "createAccount" }]);
+  bundler.flushBundles();
+  const cancel = bundler.addOperations([{ kind: "cancelAll" }]);
+  bundler.flushBundles();
+  context.mock.timers.tick(700);
+  assert.equal(sealed.length, 0);
+  context.mock.timers.tick(100);
+  assert.deepEqual(sealed, [cancel]);
+  await assertRefused(held, /has used its credit/);
 });
 
 test("fragments join into one batch", () => {
