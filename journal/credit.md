@@ -98,7 +98,7 @@ and no common level can do that. Each trader now has a ceiling, and a rise of th
 ### Overload
 
 Two batches per envelope resolve most of the conflict between fairness and throughput: at twice the sustained rate, operations per signature rise from 7.6 to 9.9.
-Zen 3, escrow, 6 s per overload, one run per row, from two sandboxes in which old and new alternated. The first overload follows 800,000/s, and the second 400,000/s.
+Zen 3, escrow, 6 s per overload, one run per row, from two machines on which old and new alternated. The first overload follows 800,000/s, and the second 400,000/s.
 
 | Offered | Design | Settled, 1,000/s | p99, ms | Small traders failed | Cancels failed | p99 in the first second afterwards; the next |
 |---|---|---|---|---|---|---|
