@@ -136,6 +136,9 @@ By a model that wrote none of these changes.
 | The band tests expect a provisional reference | The rule changed. They also require trades at the new price |
 | The promise check waits for backfills before its audit | Stricter: a gap ended the audit silently, and is now a finding |
 | A silent gateway is replaced only once another has answered | The behaviour changed. A new test bounds the probes and keeps the case of a stalled network |
+| The test of a probe after silence counts heartbeats instead of ticks | The same two cases and counts. The probe is now required within 500 ms, not 375 |
+| The test of a refused escrowed envelope first delivers a certified cut | As strict: the SDK now rejects a settled batch that no cut allows, and no expectation changed |
+| The SDKs' credit tests hold operations outside an overload | The behaviour changed. The rate is still checked within 5%, and a cancel still follows its order |
 | A corrupt archive segment must fail unless only its seal is damaged | Stricter: every truncation now fails too |
 | The disruptive client opens 8,192 resting orders per batch after the first 65,536 | Easier per batch, but it is the most that the new rule allows. It needs 24 s to reach a million orders, and shorter runs do not |
 | The CLI tests use one gateway | Weaker. With two, a command could read an older batch than the previous command saw. P4 covers one client, so that is allowed, and the manual now says so |
