@@ -251,3 +251,31 @@ Every honest envelope was applied in `tolerable` and `lying`. In `gateways` and 
 
 Three later commits changed the audit and the archive's decoder. On the last, 1b504ac, `mixed` passed again with seed 6007: with `--archive` in each mode, with `--amend`, and with escrow.
 On 82122ef, three runs of 15 faults each at 10,000 operations/s had also passed.
+
+### After the speed work
+
+Another model that wrote none of the system repeated the check. No run lost a settled batch, gave a wrong result or charged an honest trader.
+
+| Failure | Cause | State |
+|---|---|---|
+| 50,306 wrong results at 250,000/s, with seed 7102 on 3fe6cc9 | The check's model kept the reservation of rules 1 after 79c4254. One unit decided one order, and the rest followed | Fixed in e5d7106. Reads of reserved funds must now be exact |
+| Simulator seed 21001777 with `--archive`: the audit skipped 8 batches | The only matcher that uploaded a snapshot lost its disk before it could replace the corrupted copies | Since a1e7d24 the audit replays from an earlier snapshot. The damage stays a finding, so that seed still fails there |
+| `lying`: gaps of up to 2.7 s and up to 16% failed, in four runs beside 10 or 11 other clusters on 22 cores | A flood takes up to 6 more cores, and 4 to 15% were idle. Two clusters on 3 cores stalled for 11 s | Open: a flood needs idle CPUs. With a 4-core machine each, b92df82 and 8d7393f both passed three times |
+| `lying` with escrow: one gap of 1.4 s with idle CPUs | The host's I/O stalled for 1.1 s at that time. I first suspected the wrong shares, which had just begun | Three runs with that seed and commit had neither a stall nor a gap |
+| `tolerable`: 0.45% failed, with seed 7405 on 7355079, beside nine other clusters | One gateway's reveals missed batch 48, just as two paused matchers resumed. All were excused. 9% of the CPUs were idle, but the cause is not established | Open. It did not recur in 18 runs with 338 faults on 8d7393f, each on a machine of its own |
+| `address already in use` in 3 of 28 runs on those machines | Their ephemeral ports are 16384 to 32767, the range that local clusters used on 8d7393f | A defect of local clusters, not of the nodes |
+
+These runs had no violation:
+
+| Runs | Commit, seed | Applied operations |
+|---|---|---|
+| Twelve at 2,000/s, as above | 3fe6cc9, 7101 | 0.6 million |
+| The ten without `lying`, twice | a1e7d24 and 57f459b, 7203 | |
+| Nine of those ten | 7355079, 7405 | |
+| `mixed` at 250,000/s, trader reveals | 693bccb, 7102 | 6.4 million |
+| The same with escrow | a1e7d24, 7203 | 6.8 million |
+| Power loss at 250,000/s on 13 machines, trader reveals | 57f459b, 7301 | 13.5 million. All 18,091 honest misses were excused |
+| The same with escrow | 7355079, 7302 | 14.2 million |
+
+In turn, a matcher, a ledger node, a gateway, every ledger node, every matcher and every node lost power for 2 s.
+Simulator seeds 21,000,000 to 21,009,199 ran on six commits from 3fe6cc9 to 7355079, 2,300 of them with `--archive`, and only the one above failed.
