@@ -6,7 +6,8 @@ const (
 	EnvelopeCreditUnits = 3
 	// DefaultCreditUnits is a trader's credit per batch interval, and DefaultCancelUnits its
 	// reserve for cancels, unless its gateway announces others.
-	DefaultCreditUnits, DefaultCancelUnits = 12288, 2048
+	DefaultCreditUnits = 12288
+	DefaultCancelUnits = 2048
 )
 
 // CreditUnits returns what e costs in a gateway's credit. Long escrow slots count by their bytes.

@@ -6,12 +6,12 @@ import (
 	"net"
 )
 
-// The range is below every common ephemeral range, so no outgoing connection takes the port of a
+// Ephemeral ranges start at 16000 or above, so no outgoing connection takes the port of a
 // node that is down.
 const (
-	firstPort      = 16384
-	portsPerBlock  = 64
-	portBlockCount = 256
+	firstPort      = 10240
+	portsPerBlock  = 32
+	portBlockCount = 176
 )
 
 // portAllocator assigns free loopback ports from blocks. It listens on the first port of each block
