@@ -4,9 +4,9 @@ const (
 	// EnvelopeCreditUnits is what an envelope costs apart from its slots. Its signature, its escrow
 	// and its messages take about as much CPU time as three operations.
 	EnvelopeCreditUnits = 3
-	// DefaultCreditUnits is a trader's credit per batch interval, and DefaultCancelUnits its
-	// reserve for cancels, unless its gateway announces others.
+	// DefaultCreditUnits is a trader's credit per batch interval, unless its gateway announces another.
 	DefaultCreditUnits = 12288
+	// DefaultCancelUnits is its reserve for cancels, on the same condition.
 	DefaultCancelUnits = 2048
 )
 
