@@ -64,7 +64,11 @@ func startCluster(t *testing.T, executable string, edits ...func(*protocol.Param
 	for _, edit := range edits {
 		edit(&genesis.Parameters)
 	}
-	started := clustertest.Start(t, cluster.Options{Genesis: genesis, Executable: executable, LedgerCount: 3})
+	return newTestCluster(t, clustertest.Start(t, cluster.Options{Genesis: genesis, Executable: executable, LedgerCount: 3}))
+}
+
+// newTestCluster starts the timeout of t, so a parallel test must call it after t.Parallel.
+func newTestCluster(t *testing.T, started *cluster.Cluster) *testCluster {
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	t.Cleanup(cancel)
 	return &testCluster{started, ctx}

@@ -15,7 +15,7 @@ import (
 
 // testTrading shares one cluster. Its subtests trade at prices that cross no other subtest's orders.
 func testTrading(t *testing.T, c *testCluster) {
-	runInParallel(t, func(*testing.T) *testCluster { return c }, map[string]clusterTest{
+	runInParallel(t, func(t *testing.T) *testCluster { return newTestCluster(t, c.Cluster) }, map[string]clusterTest{
 		"crossing orders":        testCrossingOrders,
 		"order management":       testOrderManagement,
 		"offline acknowledgment": testOfflineAcknowledgment,
