@@ -45,7 +45,7 @@ Each miss had its own cause. Zen 3, settlement p99 in ms; each step also include
 
 Zen 5's host took 7 of its 32 vCPUs on some days, and runs beside builds at the lowest priority failed 30% to 50%. It served only for profiles.
 
-## Runs for release 0.3.0
+## Before the second pass on speed
 
 Zen 3. Both modes on the same traffic: `peak --time-scale 0.2` at b92df82, alternating with 6e720e5, in run order.
 
@@ -60,15 +60,15 @@ Zen 3. Both modes on the same traffic: `peak --time-scale 0.2` at b92df82, alter
 Escrow lowers the median p99 by 213 ms at equal CPU, and settles the withheld 5% too. Bytes were not measured. With four gateway pauses, trader reveals
 lost 23,462 acknowledged operations and escrow none. The p99 of trader reveals is 1.23 times that of 6e720e5. Seed 27880 charged 1,312 units of honest fees.
 
-The other runs have 3 s of warm-up, and the lengths in [benchmarks.md](../docs/benchmarks.md#one-machine). The host was overloaded at 25935fd.
+The other runs have 3 s of warm-up, and 5 to 36 s of full load, or 60 s at 500,000/s. The host was overloaded at 25935fd.
 
 | Commit | Run and its faults | Seed | p50, p99, p99.9, max, ms | Notes |
 |---|---|---|---|---|
 | b417383 | Disruptive clients, 5 s each | 16217 | | Timeout of 85 s; settlement slowed to 32 batches in 10 s |
 | | Overload: 600,000/s for 3 s | 3924 | 501, 1057, 1354, 4967 | 16% failed |
-| | Then 1,200,000/s | | 977, 4948, 5628, 6660 | p99 5.3 s in the next 3 s at 300,000/s |
-| | Then 2,400,000/s | | 5521, 11616, 11682, 11746 | p99 11 s in the next 3 s |
-| | Full restart | 32400 | 1444, 5300, 6447, 7403 | Nodes caught up in 2.1 to 2.5 s, one in 6.7; then p99 373 |
+| | Then 1,200,000/s | | 977, 4948, 5628, 6660 | 56% failed; p99 5.3 s in the next 3 s at 300,000/s |
+| | Then 2,400,000/s | | 5521, 11616, 11682, 11746 | 51% failed; p99 11 s in the next 3 s |
+| | Full restart | 32400 | 1444, 5300, 6447, 7403 | 46% failed; nodes caught up in 2.1 to 2.5 s, one in 6.7; then p99 373 |
 | | Wiped, 7 s apart | 1648 | 179, 310, 380, 539 | Matcher caught up in 2.5 s, replica in 1.1 |
 | | Four gateway stalls | 5984 | 176, 412, 490, 657 | |
 | | The same, trader | 29235 | 198, 406, 510, 687 | |
@@ -76,13 +76,51 @@ The other runs have 3 s of warm-up, and the lengths in [benchmarks.md](../docs/b
 | | Two lying, `--time-scale 0.25` | 2877 | 194, 353, 394, 533 | |
 | | Wrong shares for 10 s | 28901 | 173, 276, 292, 444 | |
 | | Distant traders | 21874 | 343, 445, 464, 620 | |
-| c28830b | 40,000 connections | 24507 | 560, 15548, 15942, 16838 | First run on a new VM |
-| | Single signature | 26767 | 530, 2875, 5939, 6210 | Matchers used 16.8 cores |
+| c28830b | 40,000 connections | 24507 | 560, 15548, 15942, 16838 | 41% failed; first run on a new VM |
+| | Single signature | 26767 | 530, 2875, 5939, 6210 | 16% failed; matchers used 16.8 cores |
 | | 500,000/s | 16414 | 268, 688, 841, 1261 | 0.87% failed |
 | | | 15302 | 279, 1006, 1303, 1620 | 0.78% |
 | | | 16982 | 278, 765, 1073, 1322 | 0.45% |
 | | Disruptive clients, 5 s each | 866 | | p99 in the file's order: 541, 317, 296, 1122, 523, 1190; gap 716 ms; gateway RSS 623 MiB |
 | 25935fd | New epoch | 18182 | | Timeout of 55 s, after the load had ended |
-| | Silent gateway | 26098 | 705, 2650, 5251, 6513 | |
+| | Silent gateway | 26098 | 705, 2650, 5251, 6513 | 38% failed |
 | | Killed gateway | 31574 | 217, 627, 746, 938 | |
 | | Leader killed once, paused once | 19510 | 305, 737, 913, 1077 | Gap 613 ms |
+
+## Runs for release 0.3.0
+
+Zen 3, commit 8d7393f, with escrow at 250,000/s unless stated. The rows with trader reveals alternated with the older commits on one VM. The warm-up is at a fifth of the rate, and lasts 10 s before
+a run of 60 s and otherwise 3 s; `peak_disruptive_clients` is unchanged. "Waiting" is the mean number of vCPUs that waited for the host, set-up included.
+
+| Run | Seed | Settled, 1,000/s | p50, p99, p99.9, max, ms | Failed, % | Longest gap, ms | Nodes' cores | Waiting |
+|---|---|---|---|---|---|---|---|
+| `peak`, 12 s | 287564 | 249 | 165, 267, 276, 301 | 0 | 221 | 10.5 | 0.1 |
+| 600,000/s, 60 s | 723575 | 592 | 234, 505, 793, 1156 | 1.2 | 662 | 16.3 | 0.4 |
+| 700,000/s, 60 s | 958481 | 698 | 252, 532, 760, 1055 | 0 | 310 | 16.9 | 0.8 |
+| 1,000,000/s, 60 s | 886039 | 882 | 368, 2240, 2646, 2887 | 11 | 1196 | 18.5 | 0.0 |
+| `peak_40000_connections`, 12 s | 982368 | 250 | 178, 283, 302, 335 | 0 | 222 | 12.5 | 0.1 |
+| `peak_single_signature`, 12 s | 406941 | 247 | 211, 337, 375, 477 | 0 | 232 | 16.0 | 0.2 |
+| `overload`, 1,200,000/s, 6 s | 334920 | 1193 | 361, 588, 682, 735 | 0 | 332 | 20.2 | 0.0 |
+| `overload`, 2,400,000/s, 6 s | 334920 | 1098 | 460, 1049, 1339, 1579 | 53 | 424 | 19.9 | 0.0 |
+| Trader reveals, 250,000/s, 12 s | 251925 | 237 | 298, 399, 410, 443 | 0 | 214 | 10.3 | 0.2 |
+| | 101538 | 237 | 292, 393, 404, 456 | 0 | 209 | 9.3 | 0.0 |
+| | 432450 | 238 | 289, 388, 397, 431 | 0 | 209 | 8.8 | 0.0 |
+| The same on 0.2.0 (6e720e5), 12 s | 510291 | 237 | 304, 409, 422, 444 | 0 | 221 | 10.2 | 0.2 |
+| | 276600 | 238 | 296, 398, 410, 425 | 0 | 212 | 9.5 | 0.0 |
+| | 625739 | 237 | 292, 392, 403, 420 | 0 | 215 | 8.9 | 0.0 |
+| Trader reveals, 600,000/s, 12 s | 915573 | 569 | 391, 529, 563, 686 | 0 | 271 | 17.4 | 0.5 |
+| | 359380 | 569 | 347, 465, 504, 606 | 0 | 244 | 16.3 | 0.0 |
+| | 287913 | 570 | 353, 478, 500, 622 | 0 | 250 | 16.3 | 0.0 |
+| The same on 0.2.0, 12 s | 954913 | 566 | 521, 835, 968, 1084 | 0.65 | 389 | 18.4 | 1.8 |
+| | 542800 | 570 | 363, 477, 492, 658 | 0 | 237 | 16.8 | 0.0 |
+| | 636620 | 571 | 366, 482, 502, 659 | 0 | 233 | 17.1 | 0.1 |
+| Trader reveals, 800,000/s, 12 s | 167898 | 759 | 488, 692, 754, 866 | 0 | 280 | 19.5 | 0.3 |
+| | 904155 | 759 | 432, 620, 683, 806 | 0 | 299 | 19.7 | 0.0 |
+| | 464695 | 759 | 426, 596, 680, 794 | 0 | 310 | 19.2 | 0.0 |
+| The first version (92f2009), 150,000/s, 12 s | 404482 | 143 | 383, 516, 541, 561 | 0.0004 | 259 | 17.6 | 0.7 |
+| | 515318 | 143 | 359, 470, 485, 531 | 0.0003 | 242 | 17.4 | 0.0 |
+| | 724994 | 143 | 369, 487, 510, 552 | 0.0004 | 275 | 17.7 | 0.2 |
+| `peak_two_dead`, 15 s | 451422 | 250 | 168, 306, 344, 383 | 0 | 258 | 9.8 | 0.1 |
+| `peak_two_lying`, 17 s | 841828 | 250 | 165, 270, 291, 410 | 0 | 235 | 9.6 | 0.1 |
+| `peak_silent_gateway`, 15 s | 237892 | 250 | 161, 328, 474, 681 | 0 | 223 | 9.0 | 0.0 |
+| `peak_disruptive_clients`, 125 s | 903229 | 250 | 187, 396, 616, 759 | 0 | 554 | 12.5 | 0.7 |
