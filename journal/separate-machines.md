@@ -296,3 +296,45 @@ There, two reveals left together for one gateway and did not count, and the othe
 only the first time of sending, so since a871644 that rule is wrong after a failover. It is not corrected yet, and the real run was not traced. The second collapsed run reported P8 once, because clients saw a settlement 11 s late.
 
 The power-loss runs applied 13.4 million operations with escrow and 13.2 million with trader reveals. In the latter, 5,617 honest envelopes were unrevealed and only 2,629 of them excused, though nobody was charged.
+
+### Final runs on 8d7393f
+
+Each run had 60 s at the full rate, a new seed and default settings. Two layouts ran side by side, each with 7 matchers, 32 ledger processes and 2,000 connections.
+
+| Layout | Matcher cores | Ledger machines | Gateways | Generator machines |
+|---|---|---|---|---|
+| Large | 8 | 8 of 4 cores | 8 of 8 cores | 6 of 8 cores |
+| Small, for 250,000/s | 4 | 3 of 4 cores | 6 of 4 cores | 2 of 4 cores, or one at each of three sites |
+
+| Row | Settled, 1,000/s | p50, p99, ms | Failed, % | Highest steal time |
+|---|---|---|---|---|
+| Escrow, 1,000,000/s* | 999 | 266, 503 | 0 | Gateway 29%, matcher 19% |
+| | 1,000 | 230, 377 | 0 | |
+| | 1,000 | 231, 437 | 0 | |
+| Escrow, 1,250,000/s | 1,249 | 257, 500 | 0 | |
+| Escrow, 2,000,000/s* | 1,875 | 371, 1,507 | 5.8 | Gateway 25%, the hot trader's 11% |
+| | 1,984 | 335, 682 | 0.39 | Matcher 26% |
+| | 1,968 | 330, 1,735 | 1.2 | Matcher 31% |
+| Trader reveals, 1,500,000/s* | 1,414 | 405, 642 | 0.63, unrevealed | Gateway 27%, the hot trader's 14% |
+| | 1,423 | 388, 658 | 0.095, refused | Matcher 22% |
+| Distant traders | 248 | 308, 497 | 0 | |
+| | 248 | 322, 517 | 0 | |
+| | 248 | 317, 823 | 0 | Generator 20%, gateway 18% |
+| Three sites | 248 | 415, 580 | 0 | |
+| | 250 | 362, 537 | 0 | |
+| | 248 | 382, 549 | 0 | |
+
+After the three runs with an asterisk, two gateway machines were replaced: the hot trader's, and the one with the most steal time. Steal time was examined only for some runs.
+
+**The limit at 2,000,000/s.** In the first run it was the hot trader's gateway. It sent 1.9 times the others' bytes, took a mean of 391 instead of 240 ms from its first chunk to the acknowledgment,
+and refused 33,660 envelopes, against at most 28. In the other two it was the matchers. Their machines were only 38 to 63% busy, but at p99 ordering a cut took 156 to 190 ms and clearing about 150,
+and some waited seconds for verdicts. Each time one matcher lost over a quarter of its time to its host; there was no run without that.
+The medians take 130 to 150 ms from the acknowledgment to the publication: clearing 50, the ledger's slowest node 38 to 55, and accepting keys 21.
+No generator machine was more than 46% busy. The checker ends over a minute after the load, so the generators buffer their history, as before.
+
+**The first run with trader reveals had 472 reports of P7, and was not traced.** The 20 that the report lists are on the hot trader's connection in one batch, at about the step in rate:
+an envelope is unrevealed, although a reveal sent right behind it counted. An unconfirmed guess is that a later failover repeated all reveals, which hides an earlier repetition from the checker.
+That run also left 540,487 acknowledged operations unrevealed, and charged honest traders 328 units. No other run had a violation, a lost acknowledged operation or an honest fee.
+
+Distant traders were slower than on e114bd6, with 4-core matchers and two generator machines that were two thirds busy. The two commits were not compared on the same machines,
+so a regression is not excluded. In the first run, 7% of the operations were held past a cut.
