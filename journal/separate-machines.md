@@ -332,9 +332,9 @@ and some waited seconds for verdicts. Each time one matcher lost over a quarter 
 The medians take 130 to 150 ms from the acknowledgment to the publication: clearing 50, the ledger's slowest node 38 to 55, and accepting keys 21.
 No generator machine was more than 46% busy. The checker ends over a minute after the load, so the generators buffer their history, as before.
 
-**The first run with trader reveals had 472 reports of P7, and was not traced.** The 20 that the report lists are on the hot trader's connection in one batch, at about the step in rate:
+**The first run with trader reveals (seed 3884228955) had 472 reports of P7, and was not traced.** The 20 that the report lists are on the hot trader's connection in one batch, about 6 s after the step in rate:
 an envelope is unrevealed, although a reveal sent right behind it counted. An unconfirmed guess is that a later failover repeated all reveals, which hides an earlier repetition from the checker.
 That run also left 540,487 acknowledged operations unrevealed, and charged honest traders 328 units. No other run had a violation, a lost acknowledged operation or an honest fee.
 
 Distant traders were slower than on e114bd6, with 4-core matchers and two generator machines that were two thirds busy. The two commits were not compared on the same machines,
-so a regression is not excluded. In the first run, 7% of the operations were held past a cut.
+so a regression is not excluded. In each run, 7 to 8% of the operations were held past a cut.
