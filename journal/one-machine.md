@@ -94,14 +94,30 @@ a run of 60 s and otherwise 3 s; `peak_disruptive_clients` is unchanged. "Waitin
 
 | Run | Seed | Settled, 1,000/s | p50, p99, p99.9, max, ms | Failed, % | Longest gap, ms | Nodes' cores | Waiting |
 |---|---|---|---|---|---|---|---|
-| `peak`, 12 s | 287564 | 249 | 165, 267, 276, 301 | 0 | 221 | 10.5 | 0.1 |
+| `peak`, 60 s | 455640 | 250 | 156, 256, 264, 296 | 0 | 214 | 8.7 | 0.0 |
+| `peak`, shortened, 12 s | 287564 | 249 | 165, 267, 276, 301 | 0 | 221 | 10.5 | 0.1 |
+| | 441441 | 250 | 159, 258, 265, 284 | 0 | 225 | 9.6 | 0.0 |
+| | 846349 | 250 | 156, 256, 263, 292 | 0 | 218 | 8.8 | 0.0 |
+| 500,000/s, 60 s | 632657 | 499 | 213, 1380, 1657, 1721 | 0.06 | 1462 | 14.9 | 0.0 |
+| | 954328 | 500 | 198, 353, 453, 529 | 0 | 386 | 14.4 | 0.1 |
+| | 878184 | 499 | 241, 738, 918, 1013 | 0 | 796 | 14.4 | 0.0 |
 | 600,000/s, 60 s | 723575 | 592 | 234, 505, 793, 1156 | 1.2 | 662 | 16.3 | 0.4 |
 | 700,000/s, 60 s | 958481 | 698 | 252, 532, 760, 1055 | 0 | 310 | 16.9 | 0.8 |
 | 1,000,000/s, 60 s | 886039 | 882 | 368, 2240, 2646, 2887 | 11 | 1196 | 18.5 | 0.0 |
 | `peak_40000_connections`, 12 s | 982368 | 250 | 178, 283, 302, 335 | 0 | 222 | 12.5 | 0.1 |
+| | 564964 | 246 | 179, 283, 302, 320 | 0 | 225 | 12.9 | 0.0 |
+| | 804985 | 249 | 184, 293, 312, 385 | 0 | 236 | 13.7 | 0.1 |
 | `peak_single_signature`, 12 s | 406941 | 247 | 211, 337, 375, 477 | 0 | 232 | 16.0 | 0.2 |
+| | 115924 | 250 | 195, 337, 458, 503 | 0 | 233 | 15.2 | 0.0 |
+| | 775242 | 250 | 200, 317, 376, 399 | 0 | 243 | 15.0 | 0.6 |
+| The same at 400,000/s, 12 s | 373952 | 365 | 397, 1974, 2138, 2164 | 3.3 | 539 | 19.3 | 0.0 |
+| `peak_distant_traders`, 12 s | 886885 | 250 | 330, 430, 440, 458 | 0 | 215 | 8.6 | 0.0 |
 | `overload`, 1,200,000/s, 6 s | 334920 | 1193 | 361, 588, 682, 735 | 0 | 332 | 20.2 | 0.0 |
+| | 620147 | 1191 | 318, 492, 582, 662 | 0 | 277 | 20.0 | 0.0 |
+| | 744538 | 1165 | 454, 748, 813, 1273 | 2.9 | 374 | 20.5 | 0.8 |
 | `overload`, 2,400,000/s, 6 s | 334920 | 1098 | 460, 1049, 1339, 1579 | 53 | 424 | 19.9 | 0.0 |
+| | 620147 | 713 | 1004, 3695, 3862, 4060 | 60 | 2930 | 19.7 | 0.0 |
+| | 744538 | 770 | 862, 2794, 2945, 3230 | 64 | 2205 | 18.3 | 0.8 |
 | Trader reveals, 250,000/s, 12 s | 251925 | 237 | 298, 399, 410, 443 | 0 | 214 | 10.3 | 0.2 |
 | | 101538 | 237 | 292, 393, 404, 456 | 0 | 209 | 9.3 | 0.0 |
 | | 432450 | 238 | 289, 388, 397, 431 | 0 | 209 | 8.8 | 0.0 |
@@ -117,10 +133,43 @@ a run of 60 s and otherwise 3 s; `peak_disruptive_clients` is unchanged. "Waitin
 | Trader reveals, 800,000/s, 12 s | 167898 | 759 | 488, 692, 754, 866 | 0 | 280 | 19.5 | 0.3 |
 | | 904155 | 759 | 432, 620, 683, 806 | 0 | 299 | 19.7 | 0.0 |
 | | 464695 | 759 | 426, 596, 680, 794 | 0 | 310 | 19.2 | 0.0 |
-| The first version (92f2009), 150,000/s, 12 s | 404482 | 143 | 383, 516, 541, 561 | 0.0004 | 259 | 17.6 | 0.7 |
+| The first version (92f2009), trader reveals, 150,000/s, 12 s | 404482 | 143 | 383, 516, 541, 561 | 0.0004 | 259 | 17.6 | 0.7 |
 | | 515318 | 143 | 359, 470, 485, 531 | 0.0003 | 242 | 17.4 | 0.0 |
 | | 724994 | 143 | 369, 487, 510, 552 | 0.0004 | 275 | 17.7 | 0.2 |
 | `peak_two_dead`, 15 s | 451422 | 250 | 168, 306, 344, 383 | 0 | 258 | 9.8 | 0.1 |
+| | 918291 | 250 | 162, 290, 323, 398 | 0 | 224 | 9.3 | 0.0 |
+| | 164367 | 249 | 188, 430, 496, 606 | 0 | 311 | 9.6 | 1.5 |
 | `peak_two_lying`, 17 s | 841828 | 250 | 165, 270, 291, 410 | 0 | 235 | 9.6 | 0.1 |
+| | 975736 | 247 | 160, 261, 276, 301 | 0 | 230 | 9.1 | 0.0 |
+| | 726128 | 248 | 162, 265, 277, 325 | 0 | 222 | 9.4 | 0.0 |
+| `peak_two_wrong_shares`, 12 s | 606793 | 249 | 158, 258, 266, 287 | 0 | 220 | 8.6 | 0.0 |
+| `peak_leader_down`, 25 s | 379736 | 248 | 158, 281, 381, 421 | 0 | 340 | 9.2 | 0.0 |
+| `peak_wiped`, 17 s | 631364 | 250 | 157, 257, 270, 302 | 0 | 220 | 9.3 | 0.0 |
+| `peak_full_restart`, after the kill, 6 s | 389473 | 236 | 377, 2888, 3035, 3174 | 5.7 | 2177 | 15.8 | 0.0 |
+| | 692506 | 250 | 377, 3125, 3244, 3297 | 0 | 2160 | 16.2 | 0.0 |
+| `peak_gateway_stalls`, 12 s | 203030 | 246 | 160, 403, 511, 564 | 0 | 224 | 8.5 | 0.0 |
+| The same with trader reveals, 12 s | 993697 | 248 | 185, 434, 527, 663 | 0.56 | 327 | 8.5 | 0.0 |
+| `peak_killed_gateway`, 15 s | 603498 | 250 | 158, 257, 266, 286 | 0 | 215 | 9.0 | 0.0 |
 | `peak_silent_gateway`, 15 s | 237892 | 250 | 161, 328, 474, 681 | 0 | 223 | 9.0 | 0.0 |
+| | 593172 | 250 | 157, 312, 446, 640 | 0 | 223 | 8.3 | 0.0 |
+| | 434035 | 247 | 159, 320, 463, 630 | 0 | 223 | 8.6 | 0.0 |
+| The same with 40,000 connections, 15 s | 128311 | 249 | 180, 324, 571, 1029 | 0 | 237 | 13.0 | 0.0 |
 | `peak_disruptive_clients`, 125 s | 903229 | 250 | 187, 396, 616, 759 | 0 | 554 | 12.5 | 0.7 |
+
+| Workload | Retimed faults | Observations |
+|---|---|---|
+| Two dead | Down for 10 s | Caught up in 2.6 to 4.0 s. The slowest operations followed the restart |
+| Two lying; wrong shares | Each lie for 3.75 s; for 9 s | |
+| Leader down | Killed twice and paused twice, for 3 s each, 6 s apart | |
+| Wiped | 7 s apart | The matcher caught up in 1.7 s, the replica in 1.0 |
+| Full restart | At 11 s, before the first snapshot | p99 was 336 and 293 ms in the 4 s after the row |
+| Gateway stalls | Four pauses, at the file's spacing | |
+| Silent or killed gateway | For 10 s | |
+| Disruptive clients | | The slowest operation per client kind, in the file's order: 608, 533, 373, 758, 530, 488 ms |
+| Overload | 600,000/s for 5 s first; each overload is followed by 1 s and 4 s at 300,000/s | p99 in those 4 s: 430, 689, 345 ms after the first overload; 279, 1446 (31% failed), 605 (3.3%) after the second |
+
+Every run exited with status 0. A gateway's RSS was at most 605 MiB.
+
+**Short runs overstate the sustained rate.** 1,200,000/s settles for 6 s, and 1,000,000/s failed nothing until 30 s into its run, about when the first snapshot is due. It then refused operations for 24 s.
+At 500,000/s the worst seconds came 42 to 48 s into each run. The disk is a suspect, since all nodes share one. In seed 878184 it wrote about 480 MiB/s, and the two seconds with the slowest
+writes (12 and 18 ms on average) were 18 s apart, as were the two slowest periods. That is a correlation in one run, and was not traced.
