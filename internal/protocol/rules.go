@@ -15,8 +15,10 @@ const (
 	// Rules1 is that of releases 0.1.0 and 0.2.0.
 	Rules1 RulesVersion = 1
 	// Rules2 is that of release 0.3.0.
-	Rules2      RulesVersion = 2
-	LatestRules              = Rules2
+	Rules2 RulesVersion = 2
+	// Rules3 is that of release 0.4.0.
+	Rules3      RulesVersion = 3
+	LatestRules              = Rules3
 )
 
 // ErrUnsupported marks a rules version, parameter or kind of amendment that only a later release may know.
