@@ -29,17 +29,11 @@ func TestEndToEnd(t *testing.T) {
 	executable := clustertest.BuildExecutable(t)
 	runInParallel(t, func(t *testing.T) *testCluster { return startCluster(t, executable) }, map[string]clusterTest{
 		"trading": testTrading, "recovery": testRecovery, "nodes learn a body only from its reveal": testBodySecrecy,
+		"a large batch arrives in order":                    testLargeBatch,
 		"balances of many accounts reflect one batch":       testBalancesOfManyAccounts,
 		"a result names the orders that its batch closed":   testClosures,
 		"another client resolves an unknown status":         testResolution,
 		"no operation fails across mode and epoch switches": testModeSwitches,
-	})
-	t.Run("a large batch arrives in order", func(t *testing.T) {
-		t.Parallel()
-		// On a slow machine, the backlog behind the first orders would otherwise make the gateway refuse the last.
-		testLargeBatch(t, startCluster(t, executable, func(parameters *protocol.Parameters) {
-			parameters.MaxUnsettledBatches, parameters.MaxExpiryBatches = 100, 200
-		}))
 	})
 	t.Run("a killed gateway costs no order and no fee", func(t *testing.T) {
 		testGatewayLoss(t, startCluster(t, executable, func(parameters *protocol.Parameters) { parameters.FreeWithholdingIncidents = 0 }))

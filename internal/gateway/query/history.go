@@ -44,7 +44,7 @@ func (q *query) planHistory(request *kiwarav1.GetHistory) plan {
 	excludedKinds, failure := getExcludedKinds(request.Kinds, request.LastRecordKind)
 	selected := records.Selection{
 		Traders: []protocol.TraderID{trader}, ExcludedKinds: excludedKinds, Canonical: request.Canonical, Fragments: request.Fragments,
-		Proofs: request.Proofs, Account: (*protocol.AccountID)(request.Account), KnowsOnlyRules1: request.LastRecordKind == 0,
+		Proofs: request.Proofs, Account: (*protocol.AccountID)(request.Account),
 	}
 	if request.Proofs && (len(request.Kinds) > 0 || request.ClientOrderId != nil || request.Account != nil) {
 		failure = session.NewError(kiwarav1.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "proofs excludes kinds, client_order_id and account")

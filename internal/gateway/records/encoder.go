@@ -140,12 +140,9 @@ func (e *Encoder) appendRecords(section *traderSection, sectionStart int) {
 	for offset := 0; e.err == nil && e.fragment.NextOffset == 0 && reader.Next(); offset = reader.Offset() {
 		byteCost := filteredByteCost
 		if e.includesItem(sectionStart+offset) && e.isSelected(reader.Kind, section) && e.selected.selectsAccount(&reader.Record) {
-			switch isDowngraded := e.selected.KnowsOnlyRules1 && downgradeRecord(&reader.Record); {
-			case e.selected.Canonical && isDowngraded:
-				e.traderRecords = reader.Append(e.traderRecords)
-			case e.selected.Canonical:
+			if e.selected.Canonical {
 				e.traderRecords = append(e.traderRecords, section.records[offset:reader.Offset()]...)
-			default:
+			} else {
 				message := convertRecord(&reader.Record)
 				if fill := message.GetFill(); fill != nil {
 					fill.Id = protocol.FormatFillID(e.view.header.Batch, section.trader, fill.ClientOrderId)

@@ -48,8 +48,6 @@ type Selection struct {
 	// ExcludedKinds has bit k set if the traders' records of kind k are omitted.
 	ExcludedKinds                 uint32
 	Tickers, Canonical, Fragments bool
-	// KnowsOnlyRules1 is set for a request without last_record_kind, which also excludes some kinds.
-	KnowsOnlyRules1 bool
 	// Proofs needs batches that were read with ledgerclient.HistoryQuery.Proofs, unless they have none of Traders.
 	Proofs bool
 	// Account, if set, omits the records that do not name it.

@@ -82,8 +82,8 @@ func (p *Publisher) OpenStream(client *session.Session, requestID uint64, reques
 	opened := &stream{
 		selection: records.Selection{
 			Traders: records.SortIDs[protocol.TraderID](request.Traders), Instruments: records.SortIDs[protocol.InstrumentID](request.Instruments),
-			ExcludedKinds: records.GetUnknownKinds(request.LastRecordKind), KnowsOnlyRules1: request.LastRecordKind == 0,
-			Tickers: request.Tickers, Canonical: request.Canonical, Fragments: request.Fragments, Proofs: request.Proofs,
+			ExcludedKinds: records.GetUnknownKinds(request.LastRecordKind),
+			Tickers:       request.Tickers, Canonical: request.Canonical, Fragments: request.Fragments, Proofs: request.Proofs,
 		},
 		requestID: requestID, session: client, owner: client.GetOwner(), everyBatch: request.EveryBatch, lane: &p.settlements,
 		openedBatch: p.ledger.Watermark(), position: p.ledger.Watermark(), liveCost: maxOwnerExtraCost / 64, soleTrader: -1,

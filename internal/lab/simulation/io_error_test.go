@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"fmt"
+	"slices"
 	"syscall"
 	"testing"
 	"time"
@@ -60,11 +61,15 @@ func (v variant) runIOFaults(s *simulation) {
 }
 
 func TestIOErrorSeeds(t *testing.T) {
+	seeds := slices.Clone(ioRegressionSeeds)
 	for index := range uint64(*seedCount) {
-		t.Run(fmt.Sprint(*firstSeed+index), func(t *testing.T) {
+		seeds = append(seeds, *firstSeed+index)
+	}
+	for _, seed := range seeds {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			require.NoError(t, runScenario(*firstSeed+index, getTraceWriter(), traderVariant.runIOFaults).Err)
-			require.NoError(t, runScenario(*firstSeed+index, getTraceWriter(), escrowVariant.runIOFaults).Err)
+			require.NoError(t, runScenario(seed, getTraceWriter(), traderVariant.runIOFaults).Err)
+			require.NoError(t, runScenario(seed, getTraceWriter(), escrowVariant.runIOFaults).Err)
 		})
 	}
 }

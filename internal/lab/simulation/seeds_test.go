@@ -19,9 +19,13 @@ import (
 // repeatInterval selects the seeds that run twice, to detect nondeterminism on rare paths.
 const repeatInterval = 50
 
-// regressionSeeds once failed under the simulate command. Their genesis, faulty nodes
-// and first faults stay the same when the code changes, but their timing does not.
-var regressionSeeds = []uint64{10321853, 1006692, 1017290, 1018746, 1035649, 1037637, 1063746, 1072125}
+// These seeds once failed. Their genesis, faulty nodes and first faults stay the same when the
+// code changes, but their timing does not.
+var (
+	traderRegressionSeeds  = []uint64{6280087, 10321853, 1006692, 1017290, 1018746, 1035649, 1037637, 1063746, 1072125}
+	archiveRegressionSeeds = []uint64{21001777}
+	ioRegressionSeeds      = []uint64{18, 81}
+)
 
 var (
 	firstSeed = flag.Uint64("first-seed", 1, "first seed of TestSeeds")
@@ -67,10 +71,16 @@ func runSeeds(t *testing.T, runSeed func(uint64, io.Writer) Result) {
 }
 
 func TestRegressionSeeds(t *testing.T) {
-	for _, seed := range regressionSeeds {
+	for _, seed := range traderRegressionSeeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			require.NoError(t, runScenario(seed, getTraceWriter(), traderVariant.runRandomFaults).Err)
+		})
+	}
+	for _, seed := range archiveRegressionSeeds {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			require.NoError(t, RunWithArchive(seed, getTraceWriter()).Err)
 		})
 	}
 }

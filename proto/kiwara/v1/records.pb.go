@@ -114,10 +114,9 @@ const (
 	ResultCode_RESULT_CODE_ALREADY_APPLIED      ResultCode = 23
 	ResultCode_RESULT_CODE_MOVEMENT_ID_CONFLICT ResultCode = 24
 	ResultCode_RESULT_CODE_UNKNOWN_TRADER       ResultCode = 25
-	// A request without last_record_kind gets INVALID_PRICE, INSTRUMENT_HALTED and NOT_AUTHORIZED for these.
-	ResultCode_RESULT_CODE_PRICE_OUTSIDE_BAND  ResultCode = 26
-	ResultCode_RESULT_CODE_INSTRUMENT_DELISTED ResultCode = 27
-	ResultCode_RESULT_CODE_TRADER_SUSPENDED    ResultCode = 28
+	ResultCode_RESULT_CODE_PRICE_OUTSIDE_BAND   ResultCode = 26
+	ResultCode_RESULT_CODE_INSTRUMENT_DELISTED  ResultCode = 27
+	ResultCode_RESULT_CODE_TRADER_SUSPENDED     ResultCode = 28
 )
 
 // Enum value maps for ResultCode.
@@ -368,9 +367,8 @@ const (
 	CloseReason_CLOSE_REASON_REPLACED        CloseReason = 2
 	CloseReason_CLOSE_REASON_EXPIRED         CloseReason = 3
 	CloseReason_CLOSE_REASON_DEAD_MAN_SWITCH CloseReason = 4
-	// A request without last_record_kind gets CANCELLED for these.
-	CloseReason_CLOSE_REASON_DELISTED  CloseReason = 5
-	CloseReason_CLOSE_REASON_SUSPENDED CloseReason = 6
+	CloseReason_CLOSE_REASON_DELISTED        CloseReason = 5
+	CloseReason_CLOSE_REASON_SUSPENDED       CloseReason = 6
 )
 
 // Enum value maps for CloseReason.

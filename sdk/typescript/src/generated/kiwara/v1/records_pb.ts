@@ -1200,8 +1200,6 @@ export enum ResultCode {
   UNKNOWN_TRADER = 25,
 
   /**
-   * A request without last_record_kind gets INVALID_PRICE, INSTRUMENT_HALTED and NOT_AUTHORIZED for these.
-   *
    * @generated from enum value: RESULT_CODE_PRICE_OUTSIDE_BAND = 26;
    */
   PRICE_OUTSIDE_BAND = 26,
@@ -1331,8 +1329,6 @@ export enum CloseReason {
   DEAD_MAN_SWITCH = 4,
 
   /**
-   * A request without last_record_kind gets CANCELLED for these.
-   *
    * @generated from enum value: CLOSE_REASON_DELISTED = 5;
    */
   DELISTED = 5,
