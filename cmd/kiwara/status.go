@@ -13,6 +13,8 @@ import (
 	"sync"
 	"time"
 
+	"kiwara.example/kiwara/internal/matcher/certify"
+	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/node/admin"
 	"kiwara.example/kiwara/internal/node/config"
 	"kiwara.example/kiwara/internal/operator/setup"
@@ -147,10 +149,25 @@ func describeState(status *admin.Status) string {
 		state += "; " + escapeText(status.UpgradeRequired)
 	}
 	var details struct {
-		Archive objectstore.Status `json:"archive"`
+		Archive  objectstore.Status `json:"archive"`
+		Evidence []certify.Evidence `json:"evidence"`
 	}
-	if json.Unmarshal(status.Details, &details) == nil && details.Archive.Error != "" {
+	if json.Unmarshal(status.Details, &details) != nil {
+		return state
+	}
+	if details.Archive.Error != "" {
 		state += "; archiving fails: " + escapeText(details.Archive.Error)
+	}
+	var accused []string
+	for _, evidence := range details.Evidence {
+		if evidence.Matcher != nil {
+			evidence.Node = node.Matcher(*evidence.Matcher) // Release 0.3.0 sets only Matcher.
+		}
+		accused = append(accused, evidence.Node.String())
+	}
+	if len(accused) > 0 {
+		slices.Sort(accused)
+		state += "; holds evidence against " + strings.Join(slices.Compact(accused), ", ")
 	}
 	return state
 }

@@ -21,3 +21,8 @@ func TestStateOfAReadyNodeNamesItsFailingStore(t *testing.T) {
 		require.Equal(t, "ready; archiving fails: connection refused", describeState(&admin.Status{Ready: true, Details: encoded}))
 	}
 }
+
+func TestStateOfAMatcherNamesTheNodesThatItsEvidenceAccuses(t *testing.T) {
+	details := `{"evidence": [{"node": "gateway:1"}, {"node": "matcher:3", "matcher": 3}, {"matcher": 3}, {"matcher": 0}]}`
+	require.Equal(t, "ready; holds evidence against gateway:1, matcher:0, matcher:3", describeState(&admin.Status{Ready: true, Details: []byte(details)}))
+}

@@ -92,6 +92,7 @@ type Matcher struct {
 	guard       *certify.Guard
 	certifiers  [certify.SubjectCount]*certify.Certifier
 	evidence    *certify.EvidenceLog
+	forks       *certify.ForkDetector
 	capacity    *capacity.Advertiser
 	notifier    *notifier
 	feed        *feed.Feed
@@ -226,6 +227,7 @@ func (m *Matcher) pruneLogs(base ordering.Position) {
 	cleared := base.State
 	cleared.ClosedBatch = cleared.CutBatch
 	m.store.Chunks.Prune(cleared, m.orderer.Finalized())
+	m.forks.Prune(cleared)
 	m.store.Keys.Prune(base.State.CutBatch)
 	m.epochs.Prune(base.State.CutBatch, base.State.Epochs)
 }

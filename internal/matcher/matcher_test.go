@@ -158,7 +158,7 @@ func TestOutvotedMatcherStopsAndItsPeersKeepEvidence(t *testing.T) {
 	c.restartMatchers(0)
 	evidence := c.matchers[0].collectDetails().Evidence
 	require.NotEmpty(t, evidence)
-	require.Equal(t, 6, evidence[0].Matcher)
+	require.Equal(t, node.Matcher(6), evidence[0].Node)
 	require.Contains(t, evidence[0].Description, "differs from the certified one")
 }
 

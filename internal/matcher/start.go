@@ -107,6 +107,7 @@ func (m *Matcher) createCertification() {
 	m.feed, m.notifier = feed.New(m.environment, network, m.config.Index), &notifier{environment: m.environment, network: network}
 	m.guard = certify.NewGuard(network, m.config.Index, m.config.Key, m.feed.Survey(), m.handleDiverged)
 	m.evidence = certify.OpenEvidenceLog(m.environment, network, m.store.Snapshots, m.fileQueue)
+	m.forks = certify.NewForkDetector(m.store.Chunks, m.evidence)
 	for subject := range certify.SubjectCount {
 		m.certifiers[subject] = certify.NewCertifier(m.environment, network, m.peers, m.guard, m.evidence, subject)
 	}
@@ -120,7 +121,10 @@ func (m *Matcher) createChunkPath() {
 	m.chunks = chunks.NewCache(m.environment, network, m.peers, m.store.Chunks, m.pool, m.verifier, chunks.CacheCallbacks{
 		IsRequired:   m.fetcher.IsRequired,
 		IsCatchingUp: func() bool { return m.pipeline.IsCatchingUp() },
-		OnChecked:    func(chunk *verdict.CheckedChunk) { m.opening.HandleChunk(chunk) },
+		OnChecked: func(chunk *verdict.CheckedChunk) {
+			m.forks.HandleChunk(chunk.Chunk)
+			m.opening.HandleChunk(chunk)
+		},
 	})
 }
 

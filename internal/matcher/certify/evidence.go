@@ -17,8 +17,8 @@ import (
 
 const evidenceVersion = 1
 
-// maxEvidencePerMatcher bounds the stored proofs against one matcher.
-const maxEvidencePerMatcher = 4
+// maxProofsByRole bounds the stored proofs against one node. One against a gateway holds two whole chunks.
+var maxProofsByRole = map[node.Role]int{node.RoleMatcher: 4, node.RoleGateway: 1}
 
 // The first byte of Evidence.Proof.
 const (
@@ -27,14 +27,26 @@ const (
 	// proofOfAttestations precedes a matcher's Attestation and a conflicting one
 	// by the same matcher or by a quorum.
 	proofOfAttestations
+	// proofOfFork precedes two commit chunks at one position of a gateway's chain.
+	proofOfFork
 )
 
-// Evidence proves to anyone who knows the network that a matcher is faulty.
+// Evidence proves to anyone who knows the network that a matcher or a gateway is faulty.
 type Evidence struct {
-	Matcher     int    `json:"matcher"`
+	Node node.ID `json:"node"`
+	// Matcher repeats the index of Node if that is a matcher.
+	Matcher     *int   `json:"matcher,omitempty"`
 	Description string `json:"description"`
 	// Proof is the input of VerifyEvidence.
 	Proof []byte `json:"-"`
+}
+
+func newEvidence(accused node.ID, description string, proof []byte) Evidence {
+	evidence := Evidence{Node: accused, Description: description, Proof: proof}
+	if accused.Role == node.RoleMatcher {
+		evidence.Matcher = &accused.Index
+	}
+	return evidence
 }
 
 // VerifyEvidence checks the signatures in proof and returns what they prove.
@@ -49,9 +61,11 @@ func VerifyEvidence(network *protocol.Network, proof []byte) (Evidence, error) {
 			return Evidence{}, fmt.Errorf("decode evidence: %w", err)
 		}
 		description, err := verifyConflictingAttestations(network, signed, other)
-		return Evidence{int(signed.Signatures[0].Signer), description, proof}, err
+		return newEvidence(node.Matcher(int(signed.Signatures[0].Signer)), description, proof), err
+	case proofOfFork:
+		return verifyFork(network, proof)
 	default:
-		return Evidence{}, fmt.Errorf("evidence kind is %d, expected %d or %d", kind, proofOfVotes, proofOfAttestations)
+		return Evidence{}, fmt.Errorf("evidence kind is %d, expected %d to %d", kind, proofOfVotes, proofOfFork)
 	}
 }
 
@@ -61,7 +75,7 @@ func verifyConflictingVotes(network *protocol.Network, proof []byte) (Evidence, 
 		return Evidence{}, err
 	}
 	description := fmt.Sprintf("cast conflicting %s and %s votes in view %d", votes.First.Kind, votes.Second.Kind, votes.First.Subject.View)
-	return Evidence{votes.First.Voter, description, proof}, votes.Verify(network.ID, ordering.NewConsensusSigner(network, nil).Verify)
+	return newEvidence(node.Matcher(votes.First.Voter), description, proof), votes.Verify(network.ID, ordering.NewConsensusSigner(network, nil).Verify)
 }
 
 func verifyConflictingAttestations(network *protocol.Network, signed, other *Attestation) (description string, err error) {
@@ -110,7 +124,7 @@ func ReadEvidence(network *protocol.Network, files *store.Snapshots) ([]Evidence
 	return decodeEvidenceFile(network, content)
 }
 
-// EvidenceLog keeps the first proofs against each matcher, across restarts.
+// EvidenceLog keeps the first proofs against each node, across restarts.
 type EvidenceLog struct {
 	environment node.Environment
 	network     *protocol.Network
@@ -135,31 +149,35 @@ func (l *EvidenceLog) List() []Evidence { return slices.Clone(l.entries) }
 // AddVotes stores two conflicting votes.
 func (l *EvidenceLog) AddVotes(votes *consensus.Evidence) {
 	if proof, err := votes.AppendBinary([]byte{proofOfVotes}); err == nil {
-		l.addProof(votes.First.Voter, proof)
+		l.addProof(node.Matcher(votes.First.Voter), proof)
 	}
 }
 
 func (l *EvidenceLog) addAttestations(signed, other *Attestation) {
-	l.addProof(int(signed.Signatures[0].Signer), other.Append(signed.Append([]byte{proofOfAttestations})))
+	l.addProof(node.Matcher(int(signed.Signatures[0].Signer)), other.Append(signed.Append([]byte{proofOfAttestations})))
 }
 
-func (l *EvidenceLog) addProof(matcher int, proof []byte) {
-	l.environment.Metrics().AddCounter("conflicting_signatures", 1)
+func (l *EvidenceLog) hasCapacity(accused node.ID) bool {
 	proofCount := 0
 	for _, entry := range l.entries {
-		if entry.Matcher == matcher {
+		if entry.Node == accused {
 			proofCount++
 		}
-		if proofCount == maxEvidencePerMatcher || bytes.Equal(entry.Proof, proof) {
-			return
-		}
+	}
+	return proofCount < maxProofsByRole[accused.Role]
+}
+
+func (l *EvidenceLog) addProof(accused node.ID, proof []byte) {
+	l.environment.Metrics().AddCounter("conflicting_signatures", 1)
+	if !l.hasCapacity(accused) || slices.ContainsFunc(l.entries, func(entry Evidence) bool { return bytes.Equal(entry.Proof, proof) }) {
+		return
 	}
 	entry, err := VerifyEvidence(l.network, proof)
 	if err != nil {
-		l.environment.Logger().Error("discarding invalid evidence", "matcher", matcher, "error", err)
+		l.environment.Logger().Error("discarding invalid evidence", "accused", accused, "error", err)
 		return
 	}
-	l.environment.Logger().Warn("found evidence of a faulty matcher", "matcher", matcher, "evidence", entry.Description)
+	l.environment.Logger().Warn("found evidence of a faulty node", "accused", accused, "evidence", entry.Description)
 	l.entries = append(l.entries, entry)
 	content := encodeEvidenceFile(l.entries)
 	l.fileQueue.Run(func() {

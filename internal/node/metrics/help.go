@@ -35,7 +35,7 @@ var helpByName = map[string]string{
 	"dropped_chunks":               "Chunks that were dropped at a queue's limit.",
 	"dropped_reveals":              "Reveals that the gateway did not forward.",
 	"escrow_epoch":                 "The current escrow epoch, or 0 before the first.",
-	"evidence_entries":             "Stored proofs that a matcher misbehaved.",
+	"evidence_entries":             "Stored proofs that a matcher or a gateway misbehaved.",
 	"excused_misses":               "Missed reveals that counted against a gateway instead of a trader.",
 	"failed_sessions":              "Client connections that the gateway closed with an error.",
 	"fetched_master_keys":          "Escrow master keys that were fetched from other matchers.",

@@ -40,7 +40,7 @@ type Report struct {
 	// Assets is as of LastBatch. It is empty unless Shards holds every shard and PrunedBatch is 0.
 	Assets  []AssetTotal    `json:"assets,omitempty"`
 	Replays []ReplaySummary `json:"replays,omitempty"`
-	// Evidence proves that matchers lied. The network tolerates that, so it is not a finding.
+	// Evidence proves that matchers or gateways lied. The network tolerates that, so it is not a finding.
 	Evidence []certify.Evidence `json:"evidence,omitempty"`
 	// Unchecked describes the logs that end before or after LastBatch, as those of running nodes do.
 	Unchecked []string `json:"unchecked,omitempty"`

@@ -33,7 +33,7 @@ func newReplayAudit(genesis *protocol.Genesis, network *protocol.Network, source
 	audit.replay, audit.diverged, audit.summary.SnapshotBatch = opened.Replay, opened.DivergedResult, opened.Start.Batch
 	for _, evidence := range opened.Evidence {
 		if !slices.ContainsFunc(report.Evidence, func(known certify.Evidence) bool {
-			return known.Matcher == evidence.Matcher && known.Description == evidence.Description
+			return known.Node == evidence.Node && known.Description == evidence.Description
 		}) {
 			report.Evidence = append(report.Evidence, evidence)
 		}

@@ -27,7 +27,7 @@ func (r *Report) String() string {
 		fmt.Fprintf(&text, "not checked: %s\n", unchecked)
 	}
 	for _, evidence := range r.Evidence {
-		fmt.Fprintf(&text, "evidence: matcher:%d %s\n", evidence.Matcher, evidence.Description)
+		fmt.Fprintf(&text, "evidence: %s %s\n", evidence.Node, evidence.Description)
 	}
 	return text.String() + formatFindings(r.Findings)
 }

@@ -83,7 +83,7 @@ func requireEveryOrderApplied(t *testing.T, cluster *matchertest.Cluster) {
 
 func listAccusedMatchers(observer *Matcher) (accused []int) {
 	for _, evidence := range observer.Status().Details.(matcher.Details).Evidence {
-		accused = append(accused, evidence.Matcher)
+		accused = append(accused, *evidence.Matcher)
 	}
 	slices.Sort(accused)
 	return slices.Compact(accused)
