@@ -22,7 +22,7 @@ type benchCommand struct {
 	Seed       *uint64             `placeholder:"N" help:"Replace the workload's seed."`
 	RateScale  float64             `default:"1" placeholder:"X" help:"Multiply the rates of the phases."`
 	TimeScale  float64             `default:"1" placeholder:"X" help:"Multiply durations and fault times."`
-	RevealMode protocol.RevealMode `default:"trader" placeholder:"trader|escrow" help:"Who opens the commitments. An existing cluster keeps its own mode."`
+	RevealMode protocol.RevealMode `default:"escrow" placeholder:"trader|escrow" help:"Who opens the commitments. An existing cluster keeps its own mode."`
 	Profiles   string              `placeholder:"DIRECTORY" help:"Save a CPU profile of each role, from the end of the last phase."`
 
 	Gateways     int    `group:"Local cluster:" placeholder:"N" help:"Gateway processes. The default follows the rate and the connections."`

@@ -29,9 +29,10 @@ type Report struct {
 
 // Summary describes one phase or the whole run.
 type Summary struct {
-	DurationSeconds  float64 `json:"duration_s"`
-	OfferedPerSecond float64 `json:"offered_per_s"`
-	SettledPerSecond float64 `json:"settled_per_s"`
+	DurationSeconds   float64 `json:"duration_s"`
+	OfferedPerSecond  float64 `json:"offered_per_s"`
+	SettledPerSecond  float64 `json:"settled_per_s"`
+	SettledOperations uint64  `json:"settled_operations"`
 
 	Service
 	MarketMakers Service `json:"market_makers"`

@@ -87,6 +87,11 @@ func (t textTable) writeResourceRows(total *Summary) {
 	for _, role := range slices.Sorted(maps.Keys(total.CPUCores)) {
 		t.writeRow(role+": cores / peak MiB", "%.2f / %d", func(s *Summary) []any { return []any{s.CPUCores[role], s.PeakRSSMB[role]} })
 	}
+	for _, role := range slices.Sorted(maps.Keys(total.DiskBytesPerOperation)) {
+		t.writeRow(role+": bytes per operation, disk / sent", "%.0f / %.0f", func(s *Summary) []any {
+			return []any{s.DiskBytesPerOperation[role], s.SentBytesPerOperation[role]}
+		})
+	}
 	for _, stage := range slices.Sorted(maps.Keys(total.StagesMS)) {
 		t.writeRow(stage+" ms: p50 / p99 (slowest p50)", "%.1f / %.1f (%.1f)", func(s *Summary) []any {
 			latency := s.StagesMS[stage]

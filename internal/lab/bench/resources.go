@@ -27,6 +27,9 @@ type Resources struct {
 	CPUCores map[string]float64 `json:"cpu_cores"`
 	// PeakRSSMB is the highest resident set, in MiB, that one process had reached by the end.
 	PeakRSSMB map[string]uint64 `json:"peak_rss_mb"`
+	// DiskBytesPerOperation and SentBytesPerOperation are sums over a role's nodes, per settled operation.
+	DiskBytesPerOperation map[string]float64 `json:"disk_bytes_per_operation"`
+	SentBytesPerOperation map[string]float64 `json:"sent_bytes_per_operation"`
 	// StagesMS has the durations that the nodes measured, by "role.stage".
 	StagesMS map[string]StageLatency `json:"stages_ms"`
 }
@@ -108,29 +111,39 @@ func (r *run) sampleResources(ctx context.Context) resourceSample {
 	return sample
 }
 
-// computeReportedUsage takes a role's usage between two samples from its nodes'
-// metrics, which have the current resident set instead of its peak, and lack the
-// time of a process that has exited.
-func computeReportedUsage(before, after []metrics.Snapshot) (total cluster.Usage) {
-	const cpuCounter = "process_cpu_seconds"
+// sumIncrease returns the increase of a counter between two samples of a role's nodes.
+// It lacks the part of a process that has exited.
+func sumIncrease(before, after []metrics.Snapshot, counter string) (total float64) {
 	for i, snapshot := range after {
-		usage := cluster.Usage{CPUSeconds: snapshot.Counters[cpuCounter], PeakRSSBytes: uint64(snapshot.Gauges["process_resident_memory_bytes"])}
-		if earlierSeconds := before[i].Counters[cpuCounter]; earlierSeconds <= usage.CPUSeconds {
-			usage.CPUSeconds -= earlierSeconds
+		total += snapshot.Counters[counter]
+		if earlier := before[i].Counters[counter]; earlier <= snapshot.Counters[counter] {
+			total -= earlier
 		}
-		total = total.Merge(usage)
 	}
 	return total
 }
 
-func summarizeResources(first, last resourceSample) Resources {
-	resources := Resources{map[string]float64{}, map[string]uint64{}, map[string]StageLatency{}}
+// computeReportedUsage takes a role's usage between two samples from its nodes'
+// metrics, which have the current resident set instead of its peak.
+func computeReportedUsage(before, after []metrics.Snapshot) cluster.Usage {
+	total := cluster.Usage{CPUSeconds: sumIncrease(before, after, "process_cpu_seconds")}
+	for _, snapshot := range after {
+		total.PeakRSSBytes = max(total.PeakRSSBytes, uint64(snapshot.Gauges["process_resident_memory_bytes"]))
+	}
+	return total
+}
+
+// summarizeResources describes the period between two samples, in which settledCount operations were due that settled.
+func summarizeResources(first, last resourceSample, settledCount uint64) Resources {
+	resources := Resources{map[string]float64{}, map[string]uint64{}, map[string]float64{}, map[string]float64{}, map[string]StageLatency{}}
 	addRole := func(role string, usage cluster.Usage) {
 		resources.CPUCores[role] = computeRatio(usage.CPUSeconds, (last.at - first.at).Seconds(), 2)
 		resources.PeakRSSMB[role] = usage.PeakRSSBytes >> 20
 	}
 	for role, snapshots := range last.metrics {
 		addRole(role, computeReportedUsage(first.metrics[role], snapshots))
+		resources.DiskBytesPerOperation[role] = computeRatio(sumIncrease(first.metrics[role], snapshots, "disk_written_bytes"), settledCount, 1)
+		resources.SentBytesPerOperation[role] = computeRatio(sumIncrease(first.metrics[role], snapshots, "sent_bytes"), settledCount, 1)
 	}
 	// Measurements of local processes replace the reported ones.
 	for role, usage := range last.usage {

@@ -229,10 +229,10 @@ func (r *run) stopGenerators(ctx context.Context) (time.Duration, error) {
 
 func (r *run) buildReport(samples []resourceSample, faults []FaultReport, stoppedAt time.Duration) *Report {
 	report := r.analysis.buildReport(stoppedAt)
-	report.Faults, report.Resources = append(faults, r.reportClientFaults()...), summarizeResources(samples[0], samples[len(samples)-1])
+	report.Faults, report.Resources = append(faults, r.reportClientFaults()...), summarizeResources(samples[0], samples[len(samples)-1], report.SettledOperations)
 	report.UncheckedBatches = r.lastLoadedBatch - min(r.lastLoadedBatch, report.Checked.Batches)
 	for i := range report.Phases {
-		report.Phases[i].Resources = summarizeResources(samples[i], samples[i+1])
+		report.Phases[i].Resources = summarizeResources(samples[i], samples[i+1], report.Phases[i].SettledOperations)
 	}
 	if err := r.getCrashes(); err != nil {
 		report.Crashes = err.Error()

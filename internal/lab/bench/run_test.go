@@ -3,6 +3,7 @@ package bench
 import (
 	"encoding/json"
 	"log/slog"
+	"runtime"
 	"strings"
 	"testing"
 
@@ -48,6 +49,9 @@ func TestRun(t *testing.T) {
 		require.Contains(t, text.String(), ": 0 violations")
 		require.Positive(t, report.Checked.Operations)
 		require.Positive(t, report.Checked.Reads)
+		if runtime.GOOS == "linux" {
+			require.Positive(t, report.SentBytesPerOperation["gateway"])
+		}
 		require.Len(t, report.Faults, len(options.Workload.Faults))
 		for _, fault := range report.Faults {
 			require.True(t, fault.Occurred && fault.RecoveryMS != nil, fault.String())
@@ -107,7 +111,8 @@ func requireStableFields(t *testing.T, report *Report) {
 	require.NoError(t, json.Unmarshal(encoded, &fields))
 	for name := range strings.FieldsSeq(`offered_per_s settled_per_s failed_share rejected_share ack_ms settle_ms
 		market_makers other_traders fills_per_batch accounts_per_batch hot_account_fill_share operations_per_signature
-		max_settlement_gap_ms max_unsettled_batches cpu_cores peak_rss_mb violations`) {
+		max_settlement_gap_ms max_unsettled_batches cpu_cores peak_rss_mb
+		disk_bytes_per_operation sent_bytes_per_operation violations`) {
 		require.Contains(t, fields, name)
 		require.Contains(t, fields["phases"].([]any)[0], name)
 	}

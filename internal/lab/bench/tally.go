@@ -102,9 +102,10 @@ func (t *tally) summarize(duration time.Duration, batchCount uint64) Summary {
 	computeShare := func(name counter, total uint64) float64 { return computeRatio(t.counts[name], total, shareDecimals) }
 	orderCount := all.offeredCount - t.counts[counterCancels]
 	return Summary{
-		DurationSeconds:  duration.Seconds(),
-		OfferedPerSecond: computeRatio(all.offeredCount, duration.Seconds(), 1),
-		SettledPerSecond: computeRatio(t.counts[counterSettled], max(duration, t.lastSettledAt-t.firstSettledAt).Seconds(), 1),
+		DurationSeconds:   duration.Seconds(),
+		OfferedPerSecond:  computeRatio(all.offeredCount, duration.Seconds(), 1),
+		SettledPerSecond:  computeRatio(t.counts[counterSettled], max(duration, t.lastSettledAt-t.firstSettledAt).Seconds(), 1),
+		SettledOperations: t.counts[counterSettled],
 
 		Service:           all.summarize(),
 		MarketMakers:      t.makers.summarize(),

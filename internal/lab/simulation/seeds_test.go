@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"kiwara.example/kiwara/internal/platform/parallel"
+	"kiwara.example/kiwara/internal/protocol"
 )
 
 // repeatInterval selects the seeds that run twice, to detect nondeterminism on rare paths.
@@ -22,7 +23,8 @@ const repeatInterval = 50
 // These seeds once failed. Their genesis, faulty nodes and first faults stay the same when the
 // code changes, but their timing does not.
 var (
-	traderRegressionSeeds  = []uint64{6280087, 10321853, 1006692, 1017290, 1018746, 1035649, 1037637, 1063746, 1072125}
+	traderRegressionSeeds  = []uint64{10321853, 1006692, 1017290, 1018746, 1035649, 1037637, 1063746, 1072125}
+	rules1RegressionSeeds  = []uint64{6280087}
 	archiveRegressionSeeds = []uint64{21001777}
 	ioRegressionSeeds      = []uint64{18, 81}
 )
@@ -71,18 +73,18 @@ func runSeeds(t *testing.T, runSeed func(uint64, io.Writer) Result) {
 }
 
 func TestRegressionSeeds(t *testing.T) {
-	for _, seed := range traderRegressionSeeds {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			t.Parallel()
-			require.NoError(t, runScenario(seed, getTraceWriter(), traderVariant.runRandomFaults).Err)
-		})
+	runEach := func(seeds []uint64, runSeed func(seed uint64) Result) {
+		for _, seed := range seeds {
+			t.Run(fmt.Sprint(seed), func(t *testing.T) {
+				t.Parallel()
+				require.NoError(t, runSeed(seed).Err)
+			})
+		}
 	}
-	for _, seed := range archiveRegressionSeeds {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			t.Parallel()
-			require.NoError(t, RunWithArchive(seed, getTraceWriter()).Err)
-		})
-	}
+	rules1Variant := variant{protocol.Rules1, protocol.RevealTrader, true}
+	runEach(traderRegressionSeeds, func(seed uint64) Result { return runScenario(seed, getTraceWriter(), traderVariant.runRandomFaults) })
+	runEach(rules1RegressionSeeds, func(seed uint64) Result { return runScenario(seed, getTraceWriter(), rules1Variant.runRandomFaults) })
+	runEach(archiveRegressionSeeds, func(seed uint64) Result { return RunWithArchive(seed, getTraceWriter()) })
 }
 
 func TestSeedReproducesItsRun(t *testing.T) {

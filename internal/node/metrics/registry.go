@@ -36,6 +36,7 @@ func NewRegistry() *Registry {
 	r := &Registry{registry: prometheus.NewRegistry()}
 	r.registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	factory := promauto.With(r.registry)
+	registerIOCounters(factory)
 	stages := factory.NewHistogramVec(prometheus.HistogramOpts{
 		Name:    stageFamily,
 		Help:    "Duration of each pipeline stage.",

@@ -14,7 +14,7 @@ import (
 )
 
 // Snapshot holds a process's metrics under the names that were given to node.Metrics. It also has
-// the counter process_cpu_seconds and the gauge process_resident_memory_bytes.
+// the counters process_cpu_seconds, disk_written_bytes and sent_bytes, and the gauge process_resident_memory_bytes.
 type Snapshot struct {
 	Counters map[string]float64
 	Gauges   map[string]float64

@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"sync/atomic"
 )
 
 type osFS string
@@ -69,6 +70,18 @@ func (d osFS) Sync() error {
 		return err
 	}
 	return errors.Join(directory.Sync(), directory.Close())
+}
+
+// writtenBytes counts what this process has written to the files of every FS.
+var writtenBytes atomic.Uint64
+
+// CountWrittenBytes returns the bytes that this process has written to the files of every FS.
+func CountWrittenBytes() uint64 { return writtenBytes.Load() }
+
+func (f osFile) WriteAt(data []byte, offset int64) (int, error) {
+	count, err := f.File.WriteAt(data, offset)
+	writtenBytes.Add(uint64(count))
+	return count, err
 }
 
 func (f osFile) Size() (int64, error) {
