@@ -23,11 +23,14 @@ type BatchEnvelope struct {
 	Body []byte
 }
 
-// BatchInput is all that clearing knows about a batch. It does not depend on
+// BatchInput is all that clearing knows about a batch. Its envelopes do not depend on
 // arrival order, chunk boundaries or signer sets.
 type BatchInput struct {
 	Batch  uint64
 	TimeMS int64
+	// SaltSecret salts the slices from rules 3 on, and affects no record. Like TimeMS, the cut marker fixes it.
+	// No client can compute it.
+	SaltSecret Hash
 	// Envelopes is strictly increasing in (Trader, Nonce, ID).
 	Envelopes []BatchEnvelope
 }

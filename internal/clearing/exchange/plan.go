@@ -180,7 +180,7 @@ func (e *Exchange) findTaskIndex(id protocol.TraderID) uint32 {
 	return uint32(index)
 }
 
-// hashInput sets the input digest, and derives from the same envelope IDs a secret that no client can compute.
+// hashInput sets the input digest, and the salt secret. Under rules 2, whoever knows every envelope ID can compute that.
 func (e *Exchange) hashInput() {
 	const bufferBytes = 4096
 	tag, hasher, envelopes := e.network.Tag(protocol.DomainInput), sha256.New(), e.batch.input.Envelopes
@@ -197,5 +197,8 @@ func (e *Exchange) hashInput() {
 	hasher.Write(buffer)
 	hasher.Sum(e.batch.header.InputDigest[:0])
 	hasher.Write([]byte{protocol.ProvableSliceVersion})
+	if e.batch.rules >= protocol.Rules3 {
+		hasher.Write(e.batch.input.SaltSecret[:])
+	}
 	hasher.Sum(e.batch.saltSecret[:0])
 }

@@ -73,7 +73,7 @@ type Pipeline struct {
 type finalizedCut struct {
 	// position is that of the block that holds the cut.
 	position    ordering.Position
-	references  []sequencer.Reference
+	decision    sequencer.Decision
 	finalizedAt time.Duration
 	// handles is nil before the chunks are acquired, and after the batch is admitted.
 	handles []*chunks.Handle
@@ -98,7 +98,7 @@ func (p *Pipeline) ReplaceState(state *snapshot.State) *Pipeline {
 	p.isDiscarded = true
 	next := New(p.environment, p.config, state)
 	for _, batch := range p.batches {
-		next.addCut(batch.position, batch.references)
+		next.addCut(batch.position, batch.decision)
 	}
 	return next
 }
@@ -116,16 +116,16 @@ func (p *Pipeline) IsCatchingUp() bool { return len(p.batches) > len(p.getWindow
 func (p *Pipeline) AddBlock(block *ordering.Block) {
 	for _, decision := range block.Decisions {
 		if decision.Phase == sequencer.PhaseCut {
-			p.addCut(block.Position, decision.Chunks)
+			p.addCut(block.Position, decision)
 		}
 	}
 	p.config.Opening.HandleFinalized(block.State, block.Decisions)
 }
 
 // addCut ignores a cut that the restored state covers.
-func (p *Pipeline) addCut(position ordering.Position, references []sequencer.Reference) {
+func (p *Pipeline) addCut(position ordering.Position, decision sequencer.Decision) {
 	if position.State.CutBatch > p.clearedBatch {
-		p.batches = append(p.batches, &finalizedCut{position: position, references: references, finalizedAt: p.environment.Now()})
+		p.batches = append(p.batches, &finalizedCut{position: position, decision: decision, finalizedAt: p.environment.Now()})
 		p.acquireChunks()
 	}
 }
@@ -148,7 +148,7 @@ func (p *Pipeline) getWindow() []*finalizedCut {
 func (p *Pipeline) acquireChunks() {
 	for _, batch := range p.getWindow() {
 		if batch.handles == nil && batch.getBatch() > p.admittedBatch {
-			batch.handles = p.config.Chunks.AcquireChunks(batch.references)
+			batch.handles = p.config.Chunks.AcquireChunks(batch.decision.Chunks)
 		}
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"kiwara.example/kiwara/internal/matcher/sequencer"
 	"kiwara.example/kiwara/internal/matcher/verdict"
 	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/protocol"
 )
 
 // decidedCut holds the verdicts that the next batch gets if block is finalized.
@@ -29,7 +30,7 @@ func (p *Pipeline) advanceVerdicts(proposal *ordering.Block) {
 		return
 	}
 	if batch := p.findUnadmitted(); batch != nil {
-		p.startDecision(batch.position, batch.handles)
+		p.startDecision(batch.position, batch.decision.SaltSecret, batch.handles)
 		return
 	}
 	if proposal == nil || p.decided != nil {
@@ -37,7 +38,7 @@ func (p *Pipeline) advanceVerdicts(proposal *ordering.Block) {
 	}
 	for _, decision := range proposal.Decisions {
 		if decision.MarkerID == sequencer.CutOf(p.admittedBatch+1) {
-			p.startDecision(proposal.Position, p.config.Chunks.FindHandles(decision.Chunks))
+			p.startDecision(proposal.Position, decision.SaltSecret, p.config.Chunks.FindHandles(decision.Chunks))
 		}
 	}
 }
@@ -50,14 +51,14 @@ func (p *Pipeline) findUnadmitted() *finalizedCut {
 	return nil
 }
 
-func (p *Pipeline) startDecision(position ordering.Position, handles []*chunks.Handle) {
+func (p *Pipeline) startDecision(position ordering.Position, saltSecret protocol.Hash, handles []*chunks.Handle) {
 	commits, isComplete := chunks.CollectChecked(handles)
 	if !isComplete {
 		return
 	}
 	p.isDeciding, p.decided = true, nil
 	decided, startedAt := &decidedCut{block: position.BlockID}, p.environment.Now()
-	p.runWork(p.verdictQueue, func() { decided.cut = p.decideCut(position.State, commits) }, func() {
+	p.runWork(p.verdictQueue, func() { decided.cut = p.decideCut(position.State, saltSecret, commits) }, func() {
 		node.ObserveSince(p.environment, "admit", startedAt)
 		p.isDeciding, p.decided = false, decided
 	})
@@ -69,7 +70,7 @@ func (p *Pipeline) startDecision(position ordering.Position, handles []*chunks.H
 }
 
 // decideCut computes the verdicts of the last cut of state, given its chunks.
-func (p *Pipeline) decideCut(state sequencer.State, commits []*verdict.CheckedChunk) *verdict.Cut {
+func (p *Pipeline) decideCut(state sequencer.State, saltSecret protocol.Hash, commits []*verdict.CheckedChunk) *verdict.Cut {
 	gateways := make([]verdict.GatewayChunks, p.config.Network.GatewayCountAt(state.CutBatch))
 	for gateway := range gateways {
 		gateways[gateway].Head = state.GetHead(gateway).ChainHead
@@ -77,7 +78,8 @@ func (p *Pipeline) decideCut(state sequencer.State, commits []*verdict.CheckedCh
 	for _, chunk := range commits {
 		gateways[chunk.Gateway].Chunks = append(gateways[chunk.Gateway].Chunks, chunk)
 	}
-	return p.verdicts.Decide(verdict.Terms{TimeMS: state.TimeMS, Epoch: state.Epochs.GetCurrent(), AdmitsEpoch: state.Epochs.Admits}, gateways)
+	terms := verdict.Terms{TimeMS: state.TimeMS, SaltSecret: saltSecret, Epoch: state.Epochs.GetCurrent(), AdmitsEpoch: state.Epochs.Admits}
+	return p.verdicts.Decide(terms, gateways)
 }
 
 func (p *Pipeline) commitVerdicts(batch *finalizedCut) {

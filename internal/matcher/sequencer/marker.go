@@ -1,6 +1,7 @@
 package sequencer
 
 import (
+	"crypto/sha256"
 	"fmt"
 	"slices"
 
@@ -103,6 +104,15 @@ func (m Marker) listDefinitions() (definitions []escrow.Definition) {
 		}
 	}
 	return definitions
+}
+
+// hashSignatures returns a secret of the matchers: only they receive reports, and nobody else can compute their signatures.
+func (m Marker) hashSignatures() protocol.Hash {
+	var signatures []byte
+	for _, report := range m {
+		signatures = append(signatures, report.Signature[:]...)
+	}
+	return sha256.Sum256(signatures)
 }
 
 // getMedianClockMS returns a time between the clocks of two correct matchers.

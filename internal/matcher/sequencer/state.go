@@ -55,6 +55,8 @@ type Decision struct {
 	MarkerID
 	// Chunks is sorted by gateway, and a cut's then in chain order.
 	Chunks []Reference
+	// SaltSecret is a cut's protocol.BatchInput.SaltSecret.
+	SaltSecret protocol.Hash
 }
 
 // GetHead returns the end of the included chain of gateway.
@@ -90,12 +92,12 @@ func (s State) Apply(network *protocol.Network, markers []Marker) (State, []Deci
 		switch id := marker.ID(); {
 		case id == CutOf(s.CutBatch+1):
 			candidates := removeUnregistered(network, id.Batch, marker.selectListed(network.MaxFaulty()+1))
-			decisions[i] = Decision{id, s.selectChains(candidates, network.Parameters.GatewayBatchEnvelopes)}
+			decisions[i] = Decision{id, s.selectChains(candidates, network.Parameters.GatewayBatchEnvelopes), marker.hashSignatures()}
 			s.CutBatch, s.TimeMS = id.Batch, max(s.TimeMS, marker.getMedianClockMS())
 			s.Epochs = s.Epochs.ApplyCut(network, id.Batch, marker.listDefinitions())
 			s.heads = advanceHeads(s.heads, decisions[i].Chunks)
 		case id == CloseOf(s.ClosedBatch+1) && id.Batch <= s.CutBatch:
-			decisions[i] = Decision{id, removeUnregistered(network, id.Batch, marker.selectListed(1))}
+			decisions[i] = Decision{MarkerID: id, Chunks: removeUnregistered(network, id.Batch, marker.selectListed(1))}
 			s.ClosedBatch = id.Batch
 		default:
 			return State{}, nil, fmt.Errorf("%s cannot follow cut %d and close %d", id, s.CutBatch, s.ClosedBatch)

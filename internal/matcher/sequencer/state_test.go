@@ -80,6 +80,18 @@ func TestBatchTimeIsTheMonotonicMedian(t *testing.T) {
 	}
 }
 
+func TestSaltSecretDependsOnEveryReportSignature(t *testing.T) {
+	secrets := map[[32]byte]bool{}
+	for signer := range testNetwork.Quorum() {
+		marker := newMarker(CutOf(1))
+		marker[signer].Signature[0] ^= 1
+		_, decisions, err := State{}.Apply(testNetwork, []Marker{marker})
+		require.NoError(t, err)
+		secrets[decisions[0].SaltSecret] = true
+	}
+	require.Len(t, secrets, testNetwork.Quorum())
+}
+
 func TestApplyRejectsMarkersOutOfOrder(t *testing.T) {
 	for _, id := range []MarkerID{CutOf(3), CutOf(5), CloseOf(3), CloseOf(4)} {
 		_, _, err := State{CutBatch: 3, ClosedBatch: 3}.Apply(testNetwork, []Marker{newMarker(id)})

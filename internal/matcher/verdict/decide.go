@@ -18,7 +18,8 @@ const (
 
 // Terms are the properties of a batch that its cut marker fixes.
 type Terms struct {
-	TimeMS int64
+	TimeMS     int64
+	SaltSecret protocol.Hash
 	// Epoch is that of the cut header.
 	Epoch uint32
 	// AdmitsEpoch reports whether the batch admits an Envelope.Epoch. If it is nil, only Epoch is admitted.
@@ -39,7 +40,7 @@ func (s *State) Decide(terms Terms, gateways []GatewayChunks) *Cut {
 	}
 	verdicts := s.authenticate(gateways)
 	s.decideCandidates(s.scratch.groupByTrader(len(s.traders)))
-	s.uncommitted = newCut(s.network, protocol.BatchInput{Batch: s.batch, TimeMS: terms.TimeMS}, gateways, verdicts)
+	s.uncommitted = newCut(s.network, protocol.BatchInput{Batch: s.batch, TimeMS: terms.TimeMS, SaltSecret: terms.SaltSecret}, gateways, verdicts)
 	s.uncommitted.Header.Epoch, s.uncommittedEntries = terms.Epoch, nil
 	return s.uncommitted
 }
