@@ -50,3 +50,20 @@ In those two promise checks, all 3,351 misses of honest traders were excused, so
 
 A gateway cannot tell a trader that withholds from one whose network or process is slow. Nor does it notice a delay on a minority of its sockets.
 Three or more traders that are most of a gateway's active connections can withhold together free of charge, which the excused counts show. A gateway that attests falsely can make its own traders pay, as it could before by dropping their reveals.
+
+## Release 0.4.0
+
+| Defect | Trace | Fix |
+|---|---|---|
+| Delaying one in 100 of a gateway's socket writes by 200 ms got honest traders charged | The timer started when the acknowledgments were queued. A stalled socket worker also leaves a reveal unread | The timer starts after the writes, and an attestation first polls its connection's input. A connection that takes over an eighth of the window for either is not attested |
+| 328 fee units in one run at 1,500,000/s | A trader that leaves a gateway reveals through the next, which kept only 1 MiB of its reveals per batch. The first gateway then attested the rest. A test with 64 envelopes of 1,024 orders reproduces the loss | A trader may use as many unreserved bytes as are still free: 8 MiB at first |
+| 472 reports of P7 in that run | The checker took two reveals as always sent together if their first and last send times matched. A repetition of only the later one, followed by a failover, gives exactly that report. So does the 1 MiB limit, if the gateway learns of the cut between the two reveals | The history has every send time, and the limit is gone |
+| Busy matchers or an overload made withholding free | Fees depended on the flow controller | Removed. An attestation follows the path of a reveal, so it is late whenever the reveal would be |
+
+The run's history was not kept, so the second and third rows show mechanisms that give its symptoms, not which of them occurred.
+
+"An unwritten frame proves nothing, since a trader can stop reading" was the reason for not waiting for the write, and it was wrong. A socket that refuses bytes
+is the client's doing and counts as written. A wait also ends after 16 turns of the connection, so a client cannot prolong it with a backlog.
+The simulator had excused every fee during a gateway's own delay. It no longer does, and `TestDelayOfAGatewaysWritesChargesNoHonestTrader` fails with the old timer.
+
+Several traders can still use up a gateway's unreserved bytes with invalid reveals. A reveal through the gateway that carried the envelope is never dropped.

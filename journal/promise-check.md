@@ -64,7 +64,7 @@ each reported, so the checks can fail.
 | After a full restart at 250,000/s, the resent backlog made 99,000 acknowledged operations unrevealed, and the gap was 8.3 s | One run on a busy machine | Addressed by cfb81f7 and 8c46407; that run was not repeated |
 | A gateway delayed by 150 ms makes nearly all of its traders' orders unrevealed (83,000/s of 250,000/s). The SDK stays on it, and honest traders pay the fee from the fourth incident | A run | Addressed by f3f5e49 and de9e212: the SDKs leave such a gateway. In 0.2.0, a delay of 3.6 s at 250,000/s cost 34,000 operations, 99% of them in its first second |
 | A vote log is still truncated at its first damaged record. Damage on every holder of a finalized block would destroy it | Reading | Fixed in 0.2.0 |
-| With two replicas rolled back and the third down, a new client read batch 120 after batch 132 had settled | A run | Open; P4 permits it, since that client had seen no batch |
+| With two replicas rolled back and the third down, a new client read batch 120 after batch 132 had settled | A run | Fixed: a new gateway serves nobody until its watermark is proven current (`TestRestartedGatewayWaitsWhileASettledBatchMayBeHidden`) |
 
 Both losses were invisible to the simulator, because it damages one ledger disk and two matcher disks at most. Within that model,
 truncating and fetching again is correct. It fails once undetected damage has accumulated on the other copies.

@@ -1,6 +1,7 @@
 package gateway_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -93,7 +94,9 @@ func TestOnlyAnAttestedMissCountsAgainstItsTrader(t *testing.T) {
 		"withheld after a pause":           {(*missScenario).pauseGateway, skipStep, skipStep, false},
 		"disconnected right after a pause": {(*missScenario).pauseGateway, (*missScenario).disconnectTrader, skipStep, true},
 		"paused gateway":                   {skipStep, skipStep, (*missScenario).pauseGateway, true},
-		"busy matchers":                    {(*missScenario).advertiseBusyMatchers, skipStep, skipStep, true},
+		"busy matchers":                    {(*missScenario).advertiseBusyMatchers, skipStep, skipStep, false},
+		"slow write":                       {func(s *missScenario) { s.trader.writeDelay = 200 * time.Millisecond }, skipStep, skipStep, true},
+		"slow read":                        {func(s *missScenario) { s.trader.readDelay = 200 * time.Millisecond }, skipStep, skipStep, true},
 		"slow gateway":                     {skipStep, skipStep, (*missScenario).delayChunks, true},
 		"killed gateway":                   {skipStep, skipStep, func(s *missScenario) { s.StopNode(node.Gateway(0)) }, true},
 	} {
@@ -137,7 +140,49 @@ func TestRevealDoesNotWaitForAnotherTradersAuthentication(t *testing.T) {
 	s.observer.requireApplied(sealed)
 }
 
-// The gateway cannot see a delay of its acknowledgments after they are queued.
+func TestSlowWriteExcusesOnlyItsOwnSession(t *testing.T) {
+	s := startMissScenario(t)
+	withholder := connectClient(t, s.Cluster, 0, 2)
+	s.trader.writeDelay = 200 * time.Millisecond
+	delayed, withheld := s.trader.submitEnvelope(s.trader.sealBuy(1)), withholder.submitEnvelope(withholder.sealBuy(2))
+	require.Equal(t, s.trader.waitForVerdict(delayed).Batch, withholder.waitForVerdict(withheld).Batch)
+	s.observer.waitForOutcome(delayed)
+	require.EqualValues(t, 1, getCounter(s.Cluster, "attested_misses"))
+	require.EqualValues(t, 1, s.GetEnvironment(node.Matcher(0)).Counters["excused_misses"])
+}
+
+func TestTimeToRevealStartsAtTheWrite(t *testing.T) {
+	s := startMissScenario(t)
+	s.trader.writeDelay = 15 * time.Millisecond
+	s.trader.waitForVerdict(s.trader.submitEnvelope(s.trader.sealBuy(1)))
+	s.RunFor(s.Network.Parameters.RevealDeadline() + 10*time.Millisecond)
+	require.Zero(t, getCounter(s.Cluster, "attested_misses"))
+	s.RunFor(10 * time.Millisecond)
+	require.EqualValues(t, 1, getCounter(s.Cluster, "attested_misses"))
+}
+
+func TestLargeBatchOfRevealsSurvivesAFailover(t *testing.T) {
+	const envelopeCount, operationCount = 64, 1024
+	s := startMissScenario(t)
+	order := newOrder(1, 1<<62, protocol.SideBuy)
+	order.Order.Price, order.Order.Quantity = 1<<30, 1<<30
+	var envelopes []*sealedEnvelope
+	for range envelopeCount {
+		envelopes = append(envelopes, s.trader.submitEnvelope(s.trader.sealOperations(1, slices.Repeat([]protocol.Operation{order}, operationCount)...)))
+	}
+	require.Greater(t, envelopeCount*len(envelopes[0].reveal.Body), 3<<19)
+	batch := s.trader.waitForVerdict(envelopes[0]).Batch
+	require.Equal(t, protocol.Verdict{Code: protocol.VerdictAdmitted, Batch: batch}, s.trader.waitForVerdict(envelopes[envelopeCount-1]))
+	s.disconnectTrader()
+	for _, sealed := range envelopes {
+		s.observer.revealEnvelope(sealed, batch)
+	}
+	for _, sealed := range envelopes {
+		require.Equal(t, kiwarav1.OutcomeStatus_OUTCOME_STATUS_APPLIED, s.observer.waitForOutcome(sealed).Status)
+	}
+}
+
+// The gateway cannot see a delay of its acknowledgments after they are written.
 func TestSilenceOfMostClientsIsExcused(t *testing.T) {
 	for silentCount, expectedCount := range map[int]int{2: 0, 3: 3, 4: 4} {
 		s := startMissScenario(t)

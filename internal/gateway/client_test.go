@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
@@ -36,6 +37,8 @@ type testClient struct {
 
 	lastRequestID, lastNonce uint64
 	flushedVerdictCount      int
+	// writeDelay and readDelay are what the gateway takes to serve the socket.
+	writeDelay, readDelay time.Duration
 }
 
 // connectClient opens a session that is authenticated as, and subscribed to, traders.
@@ -60,7 +63,16 @@ func connectClient(t testing.TB, cluster *gatewaytest.Cluster, gatewayIndex int,
 
 func (c *testClient) IsWritable() bool { return c.queuedBytes == 0 }
 
-func (c *testClient) Flush() { c.flushedVerdictCount = len(c.verdicts) }
+func (c *testClient) Flush(done func()) {
+	c.flushedVerdictCount = len(c.verdicts)
+	c.callAfter(c.writeDelay, done)
+}
+
+func (c *testClient) PollInput(done func()) { c.callAfter(c.readDelay, done) }
+
+func (c *testClient) callAfter(delay time.Duration, done func()) {
+	c.cluster.GetEnvironment(node.Gateway(int(c.hello.Gateway))).After(delay, done)
+}
 
 func (c *testClient) Close() { c.closed = true }
 

@@ -254,7 +254,8 @@ func TestHTTPQueriesAreChargedForSessionLoopTime(t *testing.T) {
 
 type discardingConnection struct{}
 
-func (discardingConnection) Send([]byte)      {}
-func (discardingConnection) Flush()           {}
-func (discardingConnection) IsWritable() bool { return true }
-func (discardingConnection) Close()           {}
+func (discardingConnection) Send([]byte)           {}
+func (discardingConnection) Flush(done func())     { done() }
+func (discardingConnection) PollInput(done func()) { done() }
+func (discardingConnection) IsWritable() bool      { return true }
+func (discardingConnection) Close()                {}

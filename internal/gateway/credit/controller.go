@@ -119,7 +119,6 @@ func (c *Controller) buildGrant(now time.Duration, batch *sample, heavyAccounts 
 	needsBundling := batch.units/batch.intervals+lightUnits-batch.lightUnits > budget
 	grant.level, grant.isLimiting, grant.CancelRate = min(level, c.getMaxLevel()), isLimiting, min(maxCancelShare*budget, protocol.DefaultCancelUnits)
 	grant.IsOverloaded = c.estimator.recordLimiting(isLimiting || needsBundling)
-	grant.IsSlow = batch.BusyPercent >= saturatedPercent || grant.IsOverloaded && c.estimator.getLastQueue() > lateQueue
 	switch {
 	case grant.IsOverloaded && lightUnits*float64(max(batch.grant.BundleBatches, 1)) > maxLightShare*budget || c.estimator.isExcessive:
 		grant.BundleBatches = 2

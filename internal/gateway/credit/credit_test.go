@@ -127,7 +127,6 @@ func TestFloodTakesNothingFromOtherLargeTraders(t *testing.T) {
 		flooder.unitsPerMS = 195
 		require.Greater(t, m.run(30*time.Second, 1).utilization, 0.9)
 		requireNoRefusal(t, makers)
-		require.False(t, m.controller.GetGrant().IsSlow, "a limited flood must not make withholding free")
 	}
 }
 

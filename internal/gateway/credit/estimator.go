@@ -16,8 +16,6 @@ const (
 	surgeFactor    = 1.25
 	standingQueue  = 4
 	historyBatches = 4
-	// saturatedPercent is the CPU utilization from which threads wait for a CPU long enough to miss a reveal window.
-	saturatedPercent = 85
 	// An overload ends after exitBatches timely batches in which the level limited nobody.
 	exitBatches = 2
 	// smallBacklogUnits may be unsettled however slow the network is, so that one bulk submission is no overload.

@@ -35,8 +35,6 @@ type Grant struct {
 	Interval     time.Duration
 	Stall        Stall
 	IsOverloaded bool
-	// IsSlow is set while the matchers' CPUs are saturated, or an overload makes batches late.
-	IsSlow bool
 	// IsPaused asks clients to hold their orders until the next cut.
 	IsPaused bool
 	// BundleBatches, unless it is 0, is the number of batches for which a light trader should send one envelope.

@@ -123,7 +123,8 @@ func isAdmittedByCut(notice *protocol.CutNotice, leafIndex int) bool {
 }
 
 // sendAcknowledgments sends each session template with its leaves and its credit. It runs off the event loop.
-func (t *verdictTree) sendAcknowledgments(sessions []sessionLeaves, template *kiwarav1.Acknowledgments, grant *credit.Grant) {
+// onWritten follows the write of each acknowledgment that starts a trader's time to reveal.
+func (t *verdictTree) sendAcknowledgments(sessions []sessionLeaves, template *kiwarav1.Acknowledgments, grant *credit.Grant, onWritten func(*session.Session)) {
 	message := &kiwarav1.Acknowledgments{GatewayProof: template.GatewayProof, NextCut: template.NextCut}
 	wrapper := &kiwarav1.ServerMessage{Body: &kiwarav1.ServerMessage_Acknowledgments{Acknowledgments: message}}
 	for _, leaves := range sessions {
@@ -136,8 +137,8 @@ func (t *verdictTree) sendAcknowledgments(sessions []sessionLeaves, template *ki
 			message.NextCut = nil // It is relative to the time of sending.
 			leaves.session.DeferFrame(session.EncodeFrame(0, wrapper))
 		case t.notice.Certificate.Header.Epoch == 0:
-			// The trader's time to reveal runs from now.
-			leaves.session.SendUrgentMessage(wrapper)
+			leaves.session.SendMessage(0, wrapper)
+			leaves.session.Flush(func() { onWritten(leaves.session) })
 		default:
 			leaves.session.SendMessage(0, wrapper)
 		}

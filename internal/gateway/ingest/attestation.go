@@ -52,30 +52,57 @@ func (m *disruptionMonitor) getMaxCutGap() time.Duration {
 	return parameters.RevealWindow() + outageIntervals*parameters.BatchInterval()
 }
 
-// scheduleAttestation is called once every acknowledgment of batch is sent to sessions. An attestation takes
-// the path of a reveal, from the session loops on, so it reaches the close only if a reveal at the deadline would have.
-func (i *Ingest) scheduleAttestation(batch uint64, sessions []sessionLeaves) {
-	parameters, acknowledgedAt := i.config.Network.ParametersAt(batch), i.loop.Now()
-	// A slow exchange delays acknowledgments and reveals in queues that the gateway cannot see.
-	if parameters.RulesVersion < protocol.Rules2 || i.GetGrant().IsSlow {
+// scheduleAttestation is called once every acknowledgment of cut is queued. The traders' time starts when those have
+// been written. An attestation takes the path of a reveal, from the socket on, so it reaches the close only if a reveal
+// at the deadline would have. A session whose socket the gateway is slow to write or read gets none.
+func (i *Ingest) scheduleAttestation(cut *acknowledgedCut, written *sessionBarrier) {
+	batch, queuedAt := cut.notice.Certificate.Header.Batch, i.loop.Now()
+	parameters := i.config.Network.ParametersAt(batch)
+	if parameters.RulesVersion < protocol.Rules2 || len(i.reveals.getUnopened(batch)) == 0 {
 		return
 	}
-	attestMisses := func() {
-		if i.takeReveals(); areMostSessionsSilent(sessions, i.reveals.getUnopened(batch)) {
-			return
-		}
-		healthyTime := acknowledgedAt - i.disruptions.disruptedAt
-		// Clients may still be leaving because of a disruption until its batches have settled.
-		coversClosedSessions := healthyTime > time.Duration(parameters.MaxUnsettledBatches)*parameters.BatchInterval()
-		i.reveals.attestMisses(batch, func(missed *Submission) bool {
-			// A resent chunk can be cut long after the disruption that closed its sessions.
-			return healthyTime > 0 && (coversClosedSessions && missed.acceptedAt > i.disruptions.disruptedAt || !missed.session.IsClosed())
+	written.waitForSessions(i.disruptions.getMinStall(), func(acknowledged sessionSet) {
+		i.disruptions.scheduleCall(parameters.RevealDeadline(), func() {
+			i.waitForInput(cut, acknowledged, func(served sessionSet) { i.attestMisses(cut, queuedAt, served) })
 		})
+	})
+}
+
+// waitForInput calls done with those of candidates that have an unopened envelope in cut, and whose input so far has been handled.
+func (i *Ingest) waitForInput(cut *acknowledgedCut, candidates sessionSet, done func(sessionSet)) {
+	hasMiss := sessionSet{}
+	for _, missed := range i.reveals.getUnopened(cut.notice.Certificate.Header.Batch) {
+		hasMiss[missed.session] = candidates[missed.session]
 	}
-	i.disruptions.scheduleCall(parameters.RevealDeadline(), func() {
-		if len(i.reveals.getUnopened(batch)) > 0 {
-			i.waitForSessionLoops(attestMisses)
+	var polled []*session.Session
+	for _, leaves := range cut.sessions {
+		if hasMiss[leaves.session] {
+			polled = append(polled, leaves.session)
 		}
+	}
+	if len(polled) == 0 {
+		return
+	}
+	barrier := newSessionBarrier(i.loop, len(polled))
+	for _, current := range polled {
+		current.PollInput(func() { barrier.addSession(current) })
+	}
+	barrier.waitForSessions(i.disruptions.getMinStall(), func(served sessionSet) { i.waitForSessionLoops(func() { done(served) }) })
+}
+
+// attestMisses attests the unopened envelopes of served, unless the gateway has failed its clients since queuedAt.
+func (i *Ingest) attestMisses(cut *acknowledgedCut, queuedAt time.Duration, served sessionSet) {
+	batch, healthyTime := cut.notice.Certificate.Header.Batch, queuedAt-i.disruptions.disruptedAt
+	i.takeReveals()
+	if healthyTime <= 0 || areMostSessionsSilent(cut.sessions, i.reveals.getUnopened(batch)) {
+		return
+	}
+	// Clients may still be leaving because of a disruption until its batches have settled.
+	parameters := i.config.Network.ParametersAt(batch)
+	coversClosedSessions := healthyTime > time.Duration(parameters.MaxUnsettledBatches)*parameters.BatchInterval()
+	i.reveals.attestMisses(batch, func(missed *Submission) bool {
+		// A resent chunk can be cut long after the disruption that closed its sessions.
+		return served[missed.session] && (coversClosedSessions && missed.acceptedAt > i.disruptions.disruptedAt || !missed.session.IsClosed())
 	})
 }
 
@@ -93,7 +120,7 @@ func (i *Ingest) waitForSessionLoops(done func()) {
 }
 
 // areMostSessionsSilent reports whether most of sessions have revealed nothing. That is the only sign of a
-// delay in the gateway's sockets or network. Sessions of one owner count once, so no trader can excuse itself.
+// delay in the gateway's network. Sessions of one owner count once, so no trader can excuse itself.
 func areMostSessionsSilent(sessions []sessionLeaves, unopened commitments) bool {
 	if 2*len(unopened) <= len(sessions) {
 		return false

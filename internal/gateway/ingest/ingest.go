@@ -222,11 +222,12 @@ func (i *Ingest) sendAcknowledgments(cut *acknowledgedCut, receivedAt time.Durat
 	const minSessionsPerTask, maxTasks = 32, 16
 	template := &kiwarav1.Acknowledgments{GatewayProof: cut.notice.GatewayProof.Append(nil), NextCut: i.DescribeNextCut(i.loop.Now())}
 	grant, remainingCount := i.GetGrant(), len(cut.sessions)
+	written := newSessionBarrier(i.loop, len(cut.sessions))
 	for part := range slices.Chunk(cut.sessions, max(minSessionsPerTask, len(cut.sessions)/maxTasks)) {
-		i.loop.Run(func() { cut.sendAcknowledgments(part, template, grant) }, func() {
+		i.loop.Run(func() { cut.sendAcknowledgments(part, template, grant, written.addSession) }, func() {
 			if remainingCount -= len(part); remainingCount == 0 {
 				node.ObserveSince(i.loop, "acknowledge", receivedAt)
-				i.scheduleAttestation(cut.notice.Certificate.Header.Batch, cut.sessions)
+				i.scheduleAttestation(cut, written)
 			}
 		})
 	}

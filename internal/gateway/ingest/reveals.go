@@ -20,9 +20,6 @@ const (
 	revealFlushesPerWindow = 32
 	// flushesBeforeDeadline divides the time until a batch's deadline to give a longer interval.
 	flushesBeforeDeadline = 8
-	// unreservedRevealShares is the number of traders that it takes to use up the
-	// unreserved bytes.
-	unreservedRevealShares = 16
 	// droppedRevealTime is charged to a client for each KiB of a reveal that is not forwarded.
 	droppedRevealTime = 500 * time.Nanosecond
 )
@@ -155,7 +152,8 @@ func (p *revealPacker) dropOpenings(client *session.Session, dropped []Opening) 
 	client.GetOwner().InputTime.Charge(p.environment.Now(), itemCount*int(droppedRevealTime))
 }
 
-// tryAccept charges candidate to its commitment's reservation or to the unreserved bytes.
+// tryAccept charges candidate to its commitment's reservation or to the unreserved bytes, of which
+// a trader may have as many as are still free. One that fails over brings a whole batch of reveals.
 func (r *batchReveals) tryAccept(candidate *Opening, parameters *protocol.Parameters) bool {
 	trader, bodyBytes := candidate.reveal.Trader, len(candidate.reveal.Body)
 	key := commitment{trader, candidate.reveal.Nonce, candidate.commitment}
@@ -163,8 +161,8 @@ func (r *batchReveals) tryAccept(candidate *Opening, parameters *protocol.Parame
 		delete(r.unopened, key)
 		return true
 	}
-	size, limit := protocol.RevealOverheadBytes+bodyBytes, getUnreservedRevealBytes(parameters)
-	if r.unreservedBytes+size > limit || r.traderBytes[trader] >= limit/unreservedRevealShares {
+	size, freeBytes := protocol.RevealOverheadBytes+bodyBytes, getUnreservedRevealBytes(parameters)-r.unreservedBytes
+	if r.traderBytes[trader]+size > freeBytes {
 		return false
 	}
 	r.unreservedBytes += size

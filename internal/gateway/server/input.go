@@ -49,7 +49,7 @@ func handleEvent(event inputEvent) {
 	}
 }
 
-// input decodes a socket's frames for its session. It implements wspool.Receiver.
+// input decodes a socket's frames for its session. It implements wspool.Receiver and, with output, session.Connection.
 type input struct {
 	output
 	shard   *shard
@@ -82,6 +82,16 @@ func (i *input) HandleMessage(message []byte) (shouldPause bool) {
 	shouldPause = i.unhandledCount.Add(1) == maxUnhandledFrames
 	i.shard.addEvent(inputEvent{i, gateway.DecodeFrame(i.handler.network, message), done})
 	return shouldPause
+}
+
+// PollInput implements session.Connection.
+func (i *input) PollInput(done func()) {
+	i.socket.PollInput(func() {
+		i.shard.dispatch(func() {
+			i.shard.events.HandleItems(handleEvent)
+			done()
+		})
+	})
 }
 
 // HandleClose implements wspool.Receiver.

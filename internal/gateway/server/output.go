@@ -9,7 +9,7 @@ import (
 	"kiwara.example/kiwara/internal/platform/wspool"
 )
 
-// output applies the limits on unread frames to a socket. It implements session.Connection.
+// output applies the limits on unread frames to a socket.
 type output struct {
 	handler *Handler
 	socket  *wspool.Connection
@@ -69,7 +69,7 @@ func (o *output) IsWritable() bool {
 }
 
 // Flush implements session.Connection.
-func (o *output) Flush() { o.socket.Flush() }
+func (o *output) Flush(done func()) { o.socket.Flush(done) }
 
 // Close implements session.Connection.
 func (o *output) Close() { o.socket.Close() }

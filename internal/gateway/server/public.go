@@ -132,7 +132,9 @@ func (c *httpConnection) Send(frame []byte) {
 
 func (c *httpConnection) IsWritable() bool { return c.unreadBytes.Load() < maxUnreadJSONBytes }
 
-func (*httpConnection) Flush() {}
+func (*httpConnection) Flush(done func()) { done() }
+
+func (*httpConnection) PollInput(done func()) { done() }
 
 func (*httpConnection) Close() {}
 

@@ -107,7 +107,7 @@ func (h *Handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	opened := &input{output: output{handler: h, socket: socket}, shard: &h.shards[loopIndex]}
 	opened.finishSmallFrame = func() { opened.finishFrame(reservation{}) }
 	opened.shard.dispatch(func() {
-		opened.session = h.core.OpenSessionOnLoop(loopIndex, &opened.output)
+		opened.session = h.core.OpenSessionOnLoop(loopIndex, opened)
 		opened.setOwner(opened.session.GetOwner())
 		socket.Start(opened)
 	})

@@ -29,8 +29,11 @@ type Connection interface {
 	// Send queues an encoded ServerFrame, which nobody modifies afterwards. If the
 	// client does not read, the Connection ends the link rather than drop a frame.
 	Send(frame []byte)
-	// Flush exempts the queued frames from the limit on the rate of writes.
-	Flush()
+	// Flush exempts the queued frames from the limit on the rate of writes. It calls done, on any
+	// goroutine, once they are written, the client has stopped reading or the link has ended.
+	Flush(done func())
+	// PollInput is like Flush, but waits until the session's loop has been given the input that has arrived.
+	PollInput(done func())
 	// IsWritable reports whether the limits on unread output allow building another
 	// batch or reply for this client.
 	IsWritable() bool
@@ -181,11 +184,11 @@ func (s *Session) SendFrame(frame []byte) {
 	}
 }
 
-// SendUrgentMessage is SendMessage with Connection.Flush.
-func (s *Session) SendUrgentMessage(message *kiwarav1.ServerMessage) {
-	s.SendMessage(0, message)
-	s.connection.Flush()
-}
+// Flush is Connection.Flush.
+func (s *Session) Flush(done func()) { s.connection.Flush(done) }
+
+// PollInput is Connection.PollInput.
+func (s *Session) PollInput(done func()) { s.connection.PollInput(done) }
 
 // DeferFrame takes ownership of frame, and sends it at the next SendFrame or SendDeferredFrames.
 func (s *Session) DeferFrame(frame []byte) {

@@ -19,6 +19,12 @@ func isOpened(envelope *history.Envelope) bool {
 	return envelope.Status == protocol.OutcomeApplied || envelope.Status == protocol.OutcomeMalformed
 }
 
+// precedesEachReveal reports whether the reveal of envelope was sent right before each copy of the reveal of next.
+func precedesEachReveal(envelope, next *history.Envelope) bool {
+	isSentAlone := func(sentAt time.Duration) bool { return !slices.Contains(envelope.RevealRepeatTimes, sentAt) }
+	return next.Trader == envelope.Trader && next.RevealedAt == envelope.RevealedAt && !slices.ContainsFunc(next.RevealRepeatTimes, isSentAlone)
+}
+
 // checkUnrevealed compares each unrevealed outcome with what its client sent. batch.envelopes must be sorted.
 func (c *Checker) checkUnrevealed(batch *observedBatch) {
 	window := c.network.ParametersAt(batch.number).RevealWindow()
@@ -41,8 +47,7 @@ func (c *Checker) checkUnrevealed(batch *observedBatch) {
 			c.addEnvelopeViolation(PromiseTimelyReveals, envelope, "settled as unrevealed at most %v after its cut, within the reveal window of %v",
 				envelope.FinishedAt-earliestStart, window)
 		case envelope.RevealedAt == 0:
-		case nextOpened != nil && nextOpened.Trader == envelope.Trader && nextOpened.RevealedAt == envelope.RevealedAt &&
-			!envelope.Behavior.AffectsReveal() && nextOpened.RevealRepeatedAt <= envelope.RevealRepeatedAt:
+		case nextOpened != nil && !envelope.Behavior.AffectsReveal() && precedesEachReveal(envelope, nextOpened):
 			c.addEnvelopeViolation(PromiseTimelyReveals, envelope, "is unrevealed, but the reveal of nonce %d, which was sent right behind its own, counted", nextOpened.Nonce)
 		case envelope.RevealedAt-earliestStart < window/2:
 			timely = envelope

@@ -19,7 +19,10 @@ func ConvertEnvelope(connection uint32, source *clientcore.Envelope, start time.
 		ExpiryBatch: source.ExpiryBatch, SizeClass: source.SizeClass, SlotBytes: source.SlotBytes, CancelOnly: source.CancelOnly,
 		Body: source.Body, Verdict: source.Verdict,
 		SealedAt: convertTime(source.SealedAt, start), AcknowledgedAt: convertTime(source.AcknowledgedAt, start),
-		RevealedAt: convertTime(source.RevealedAt, start), FinishedAt: convertTime(source.DoneAt, start), RevealRepeatedAt: convertTime(source.RevealRepeatedAt, start),
+		RevealedAt: convertTime(source.RevealedAt, start), FinishedAt: convertTime(source.DoneAt, start),
+	}
+	for _, repeatedAt := range source.RevealRepeatTimes {
+		envelope.RevealRepeatTimes = append(envelope.RevealRepeatTimes, convertTime(repeatedAt, start))
 	}
 	switch source.Status {
 	case clientcore.StatusPending, clientcore.StatusUnknown:

@@ -47,7 +47,7 @@ func (e *Envelope) Append(buffer []byte) []byte {
 	buffer = append(buffer, e.SizeClass, e.SlotBytes, byte(e.Behavior), byte(e.Verdict.Code), byte(e.Disposition), byte(e.Status))
 	buffer = codec.AppendBytes(codec.AppendBytes(codec.AppendBool(buffer, e.CancelOnly), e.Body), e.RefusalCode)
 	buffer = appendList(appendList(buffer, e.Results), e.IntendedAt)
-	return appendIntegers(buffer, e.RevealRepeatedAt, e.SealedAt, e.AcknowledgedAt, e.RevealedAt, e.FinishedAt)
+	return appendIntegers(appendList(buffer, e.RevealRepeatTimes), e.SealedAt, e.AcknowledgedAt, e.RevealedAt, e.FinishedAt)
 }
 
 // Append appends s to an encoded segment.
@@ -153,7 +153,7 @@ func (d *segmentDecoder) readEnvelope() (e Envelope) {
 	e.Status, e.CancelOnly = protocol.OutcomeStatus(d.Uint8()), d.Bool()
 	e.Body, e.RefusalCode = d.Bytes(math.MaxInt32), string(d.Bytes(math.MaxInt32))
 	e.Results, e.IntendedAt = readList(d.Decoder, &d.results), readList(d.Decoder, &d.times)
-	e.RevealRepeatedAt = d.readTime()
+	e.RevealRepeatTimes = readList(d.Decoder, &d.times)
 	e.SealedAt, e.AcknowledgedAt, e.RevealedAt, e.FinishedAt = d.readTime(), d.readTime(), d.readTime(), d.readTime()
 	return e
 }

@@ -102,8 +102,8 @@ type Envelope struct {
 	IntendedAt []time.Duration
 	// RevealedAt is the time at which the body first left the SDK.
 	SealedAt, AcknowledgedAt, RevealedAt, FinishedAt time.Duration
-	// RevealRepeatedAt is the last time at which the reveal was sent again, possibly through another gateway.
-	RevealRepeatedAt time.Duration
+	// RevealRepeatTimes has each time at which the reveal was sent again, possibly through another gateway.
+	RevealRepeatTimes []time.Duration
 }
 
 // IsEscrowed reports whether the matchers, not the trader, open e.

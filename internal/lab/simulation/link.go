@@ -45,7 +45,7 @@ func (l *link) recordFault(arrivesAt time.Duration) {
 func (l *link) postToClient(action func()) {
 	s := l.client.simulation
 	l.toClientAt = max(l.toClientAt, s.now+l.gateway.sendDelay+s.drawDelay())
-	if l.gateway.sendDelay+s.conditions.extraJitter > 0 {
+	if s.conditions.extraJitter > 0 {
 		l.recordFault(l.toClientAt)
 	}
 	s.schedule(l.toClientAt-s.now, func() {
@@ -72,8 +72,11 @@ func (l *link) Send(frame []byte) {
 
 func (l *link) IsWritable() bool { return true }
 
-// Flush implements session.Connection.
-func (*link) Flush() {}
+// Flush implements session.Connection. The gateway's sendDelay precedes its writes, so the gateway can know it.
+func (l *link) Flush(done func()) { l.process.post(l.gateway.sendDelay, done) }
+
+// PollInput implements session.Connection.
+func (l *link) PollInput(done func()) { l.process.post(0, done) }
 
 func (l *link) Close() { l.postToClient(func() { l.receiver.HandleDisconnect(io.EOF) }) }
 

@@ -21,6 +21,7 @@ const (
 	// eventOutput means that the socket became writable, or that a field under the mutex changed.
 	eventOutput
 	eventResume
+	eventBarrier
 )
 
 // Receiver consumes the input of one connection. Its methods are called one at a time by the
@@ -56,6 +57,9 @@ type Connection struct {
 	waitingSince time.Time
 	isClosing    bool
 	abortCause   error
+	// addedBarriers stays empty once isReleased is set.
+	addedBarriers []barrier
+	isReleased    bool
 
 	// The remaining fields belong to the connection's worker.
 	receiver Receiver
@@ -64,6 +68,7 @@ type Connection struct {
 	stream    *stream
 	input     input
 	output    output
+	barriers  []barrier
 }
 
 // Start begins to deliver input to receiver and to write output. Call it exactly once, even on a
@@ -89,9 +94,6 @@ func (c *Connection) Send(message []byte) {
 		c.postEvents(eventOutput)
 	}
 }
-
-// Flush writes the queued messages regardless of Config.WritesPerSecond.
-func (c *Connection) Flush() { c.postEvents(eventOutput) }
 
 // Backlog returns the length of the unwritten messages and, if that is positive, the time since
 // which none has been finished.
@@ -150,6 +152,9 @@ func (c *Connection) addQueuedBytes(delta int) {
 func (c *Connection) runTurn(buffers *workerBuffers) (needsTurn bool) {
 	events := c.events.Swap(eventScheduled)
 	c.stream.beginTurn(events, buffers.ciphertext[:0])
+	if events&eventBarrier != 0 {
+		c.takeBarriers()
+	}
 	c.input.isPaused = c.input.isPaused && events&eventResume == 0
 	hasOutput, err := false, cmp.Or(c.readInput(buffers), c.checkOverhead())
 	if err == nil {
@@ -159,9 +164,11 @@ func (c *Connection) runTurn(buffers *workerBuffers) (needsTurn bool) {
 	if err != nil {
 		c.releaseResources(buffers, err)
 		c.receiver.HandleClose(err)
+		c.passBarriers(true)
 		return false
 	}
 	hasInput := c.stream.endTurn() && !c.input.isPaused
+	c.passBarriers(!hasInput && !hasOutput)
 	return hasInput || hasOutput || !c.events.CompareAndSwap(eventScheduled, 0)
 }
 
@@ -177,7 +184,8 @@ func (c *Connection) releaseResources(buffers *workerBuffers, cause error) {
 	c.transport, c.stream, c.input, c.output = nil, nil, input{}, output{}
 
 	c.mutex.Lock()
-	c.isClosing, c.queue = true, nil
+	c.isClosing, c.isReleased, c.queue = true, true, nil
+	c.barriers, c.addedBarriers = append(c.barriers, c.addedBarriers...), nil
 	c.addQueuedBytes(-c.queuedBytes)
 	c.mutex.Unlock()
 	c.pool.connectionCount.Add(-1)

@@ -19,9 +19,9 @@ func TestWritesBeyondABurstArePacedInOrder(t *testing.T) {
 			connections[i].Send([]byte{1})
 			connections[i].Send([]byte{2})
 		}
-		isWaiting := func(connection *Connection) bool { return connection.events.Load()&eventOutput == 0 }
+		isWaiting := func(connection *Connection) bool { return connection.events.Load()&(eventOutput|eventBarrier) == 0 }
 		require.Equal(t, maxBurstWrites, slices.IndexFunc(connections, isWaiting))
-		connections[999].Flush()
+		connections[999].Flush(func() {})
 		require.False(t, isWaiting(connections[999]))
 		time.Sleep(21 * time.Millisecond)
 		require.InDelta(t, maxBurstWrites+200, slices.IndexFunc(connections, isWaiting), 1)

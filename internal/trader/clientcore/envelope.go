@@ -74,8 +74,8 @@ type Envelope struct {
 
 	// The time of a step that did not happen is zero.
 	SealedAt, AcknowledgedAt, RevealedAt, DoneAt time.Time
-	// RevealRepeatedAt is the last time at which the reveal was sent again.
-	RevealRepeatedAt time.Time
+	// RevealRepeatTimes has each time at which the reveal was sent again.
+	RevealRepeatTimes []time.Time
 
 	sender *traderState
 	salt   protocol.Salt

@@ -80,7 +80,7 @@ func (o *outbox) sendReveals(target sender, envelopes []*Envelope) {
 			if envelope.RevealedAt.IsZero() {
 				envelope.RevealedAt = now
 			} else {
-				envelope.RevealRepeatedAt = now
+				envelope.RevealRepeatTimes = append(envelope.RevealRepeatTimes, now)
 			}
 			reveal := envelope.buildReveal()
 			encoded = reveal.Append(encoded)

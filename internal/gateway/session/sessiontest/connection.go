@@ -24,7 +24,10 @@ func (c *Connection) Send(frame []byte) { c.Frame = append(c.Frame, frame...) }
 func (c *Connection) IsWritable() bool { return !c.IsBlocked }
 
 // Flush implements session.Connection.
-func (*Connection) Flush() {}
+func (*Connection) Flush(done func()) { done() }
+
+// PollInput implements session.Connection.
+func (*Connection) PollInput(done func()) { done() }
 
 // Close implements session.Connection.
 func (c *Connection) Close() { c.IsClosed = true }
