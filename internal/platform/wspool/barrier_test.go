@@ -37,7 +37,7 @@ func TestPeerThatDoesNotReadCannotDelayABarrier(t *testing.T) {
 		connection.Flush(func() { done <- true })
 		receiveValue(server, done)
 		require.NoError(t, peer.CloseNow())
-		receiveValue(server, receiver.closed)
+		require.Error(t, receiveValue(server, receiver.closed))
 		connection.PollInput(func() { done <- true })
 		receiveValue(server, done)
 	})
