@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 
 	"kiwara.example/kiwara/internal/trader/clientconn"
@@ -45,11 +46,21 @@ func (c *Client) GetOpenOrders(ctx context.Context, trader TraderID) (*kiwarav1.
 
 // GetOrderStatus finds the latest order of trader with clientOrderID in the whole settled history.
 func (c *Client) GetOrderStatus(ctx context.Context, trader TraderID, clientOrderID uint64) (*kiwarav1.OrderStatus, error) {
-	for request := (&kiwarav1.GetOrderStatus{Trader: uint32(trader), ClientOrderId: clientOrderID}); ; {
+	request := &kiwarav1.GetOrderStatus{Trader: uint32(trader), ClientOrderId: clientOrderID}
+	var rejectedReplacement *kiwarav1.OrderStatus
+	for {
 		body := &kiwarav1.ClientMessage_GetOrderStatus{GetOrderStatus: request}
 		status, err := clientconn.RunQuery(ctx, c.connection, &kiwarav1.ClientMessage{Body: body}, (*kiwarav1.ServerMessage).GetOrderStatus)
-		if err != nil || status.State != kiwarav1.OrderState_ORDER_STATE_UNKNOWN || status.NextBatch == 0 {
+		if err != nil || status.State != kiwarav1.OrderState_ORDER_STATE_UNKNOWN {
 			return status, err
+		}
+		if rejectedReplacement == nil && status.StateBatch != 0 {
+			rejectedReplacement = &kiwarav1.OrderStatus{
+				Batch: status.Batch, State: kiwarav1.OrderState_ORDER_STATE_REJECTED, StateBatch: status.StateBatch, RejectCode: status.RejectCode,
+			}
+		}
+		if status.NextBatch == 0 {
+			return cmp.Or(rejectedReplacement, status), nil
 		}
 		request.LastBatch = status.NextBatch
 	}

@@ -157,6 +157,36 @@ func TestOrderStatusAndOpenOrderPages(t *testing.T) {
 	require.Nil(t, second.NextOrderId)
 }
 
+func TestRejectedReplacementKeepsTheStatusOfAnEndedOrder(t *testing.T) {
+	cluster := gatewaytest.StartCluster(t)
+	client := connectClient(t, cluster, 0, 1, 2)
+	newReplacement := func(targetID, id uint64) protocol.Operation {
+		operation := newOrder(1, id, protocol.SideBuy)
+		operation.Kind, operation.TargetOrderID = protocol.OperationReplaceOrder, targetID
+		return operation
+	}
+	settleRejection := func(operations ...protocol.Operation) uint64 {
+		sealed := client.submitEnvelope(client.sealOperations(1, operations...))
+		batch := client.waitForVerdict(sealed).Batch
+		client.revealEnvelope(sealed, batch)
+		client.waitForOutcome(sealed)
+		return batch
+	}
+	fillBatch := client.settleTrade(1)
+	cancelBatch := settleRejection(newOrder(1, 2, protocol.SideBuy), newCancel(2), newReplacement(2, 2), newReplacement(1, 1), newReplacement(1, 3))
+	lastBatch := settleRejection(newReplacement(1, 1), newReplacement(1, 3))
+
+	for id, expected := range map[uint64]*kiwarav1.OrderStatus{
+		1: {State: kiwarav1.OrderState_ORDER_STATE_FILLED, StateBatch: fillBatch},
+		2: {State: kiwarav1.OrderState_ORDER_STATE_CLOSED, StateBatch: cancelBatch, CloseReason: kiwarav1.CloseReason(protocol.CloseCancelled), Remaining: 10},
+		3: {State: kiwarav1.OrderState_ORDER_STATE_REJECTED, StateBatch: lastBatch, RejectCode: kiwarav1.ResultCode(protocol.ResultUnknownOrder)},
+	} {
+		status := client.callGateway(&kiwarav1.GetOrderStatus{Trader: 1, ClientOrderId: id}).GetOrderStatus()
+		expected.Batch = status.Batch
+		requireEqualMessages(t, expected, status)
+	}
+}
+
 func TestHistoryPagesCoverTheRangeOnce(t *testing.T) {
 	cluster := gatewaytest.StartCluster(t)
 	trading := connectClient(t, cluster, 0, 1, 2)

@@ -44,7 +44,7 @@ func newReadPath(loop node.Loop, config Config, describeNetwork func() *kiwarav1
 	r.authenticator = auth.New(loop, config.Network, config.Key.PublicKey(), r.ledger, scheduler)
 	r.publisher = stream.NewPublisher(loop, r.ledger, scheduler, r.handlePublication)
 	r.queries = query.NewService(loop, r.ledger, scheduler, describeNetwork)
-	r.queries.Administrator = config.Administrator
+	r.queries.Administrator, r.queries.Network = config.Administrator, config.Network
 	r.state.Store(&ledgerState{})
 	return r
 }

@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -202,10 +201,24 @@ func (s *Session) submitEnvelopes(submissions []ingest.Submission, previousGatew
 	}
 }
 
+// checkCursors fails if message continues from a batch that a recovery has lost.
+func checkCursors(network *protocol.Network, message *kiwarav1.ClientMessage) error {
+	for _, batch := range []uint64{
+		message.MinBatch, message.GetSubscribe().GetAfterBatch(), message.GetGetTrades().GetLastBatch(), message.GetGetBalanceProof().GetFirstBatch(),
+		message.GetGetCatalog().GetBatch(), message.GetGetTrader().GetBatch(), message.GetListTraders().GetBatch(),
+		message.GetGetBalances().GetBatch(), message.GetGetOpenOrders().GetBatch(), message.GetGetDepth().GetBatch(),
+	} {
+		if err := network.CheckNotLost(batch); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // handleReadRequest runs on the read loop.
 func (s *Session) handleReadRequest(message *kiwarav1.ClientMessage) {
 	reads, network := s.gateway.reads, s.gateway.config.Network
-	if err := cmp.Or(network.CheckNotLost(message.MinBatch), network.CheckNotLost(message.GetSubscribe().GetAfterBatch())); err != nil && message.GetAuthenticate() == nil {
+	if err := checkCursors(network, message); err != nil && message.GetAuthenticate() == nil {
 		s.SendError(message.RequestId, session.NewError(kiwarav1.ErrorCode_ERROR_CODE_BATCH_LOST, "%v", err))
 		return
 	}

@@ -21,9 +21,6 @@ const (
 	// A reply ends after the fragment that exceeds maxHistoryCost or maxHistoryBytes.
 	maxHistoryCost  = 20 * time.Millisecond
 	maxHistoryBytes = 4 << 20
-	// One GetOrderStatus searches at most maxOrderSearchPages, and stops at maxOrderSearchCost.
-	maxOrderSearchPages = 16
-	maxOrderSearchCost  = 100 * time.Millisecond
 	// The field numbers of ServerMessage.history and History.batches.
 	historyField, historyBatchesField = 16, 2
 )
@@ -123,57 +120,4 @@ func (q *query) searchBatch(timeMS, lowBatch, highBatch uint64) {
 			q.searchBatch(timeMS, probe+1, highBatch)
 		}
 	}))
-}
-
-func (q *query) planOrderStatus(request *kiwarav1.GetOrderStatus) plan {
-	handleOpenOrders := func(orders []ledgerrpc.OpenOrder) {
-		if len(orders) == 0 {
-			q.searchOrder(request, min(cmp.Or(request.LastBatch, q.batch), q.batch), maxOrderSearchPages)
-			return
-		}
-		open := &orders[0]
-		q.replyOrderStatus(&kiwarav1.OrderStatus{
-			State: kiwarav1.OrderState_ORDER_STATE_OPEN, StateBatch: open.Batch, Order: records.ConvertOrder(&open.Order), Remaining: open.Remaining,
-		})
-	}
-	return plan{q.session.CheckTrader(request.Trader), historyEstimate / 4, func() {
-		q.service.ledger.ReadOpenOrder(q.batch, protocol.TraderID(request.Trader), request.ClientOrderId, onRead(q, handleOpenOrders))
-	}}
-}
-
-func (q *query) replyOrderStatus(status *kiwarav1.OrderStatus) {
-	status.Batch = q.batch
-	q.reply(&kiwarav1.ServerMessage{Body: &kiwarav1.ServerMessage_OrderStatus{OrderStatus: status}})
-}
-
-// searchOrder looks for the end of the order in up to pageCount pages, from lastBatch down.
-func (q *query) searchOrder(request *kiwarav1.GetOrderStatus, lastBatch uint64, pageCount int) {
-	trader := protocol.TraderID(request.Trader)
-	history := ledgerclient.HistoryQuery{Traders: []protocol.TraderID{trader}, LastBatch: lastBatch, NewestFirst: true, EndedOrderID: &request.ClientOrderId}
-	q.service.ledger.ReadHistory(history, onRead(q, func(page ledgerclient.HistoryPage) {
-		q.cost += records.GetPageCost(&page)
-		switch nextBatch := getNextBatch(&page, true); {
-		case len(page.Batches) > 0:
-			onRead(q, q.replyOrderStatus)(readOrderEnd(page.Batches[0], trader))
-		case nextBatch != 0 && pageCount > 1 && q.cost < maxOrderSearchCost:
-			q.searchOrder(request, nextBatch, pageCount-1)
-		default:
-			q.replyOrderStatus(&kiwarav1.OrderStatus{NextBatch: nextBatch})
-		}
-	}))
-}
-
-func readOrderEnd(batch *ledgerclient.Batch, trader protocol.TraderID) (*kiwarav1.OrderStatus, error) {
-	status := &kiwarav1.OrderStatus{StateBatch: batch.Number()}
-	return status, protocol.VisitRecords(batch.Slices[protocol.ShardOf(trader, len(batch.Slices))], func(_ *protocol.Section, record *protocol.Record) {
-		switch record.Kind {
-		case protocol.RecordFill:
-			status.State = kiwarav1.OrderState_ORDER_STATE_FILLED
-		case protocol.RecordOrderClosed:
-			status.State, status.CloseReason = kiwarav1.OrderState_ORDER_STATE_CLOSED, kiwarav1.CloseReason(record.Closure.Reason)
-			status.Remaining = record.Closure.Remaining
-		default:
-			status.State, status.RejectCode = kiwarav1.OrderState_ORDER_STATE_REJECTED, kiwarav1.ResultCode(record.Rejection.Code)
-		}
-	})
 }

@@ -87,6 +87,12 @@ func (q *query) extendTrades(page *kiwarav1.Trades, instrument protocol.Instrume
 	if len(page.Trades) > limit {
 		page.Trades, page.NextBatch = page.Trades[:limit], page.Trades[limit].Batch
 	}
+	// A next_batch that a recovery skipped would be refused as lost.
+	for _, recovery := range slices.Backward(q.service.Network.ListRecoveries()) {
+		if recovery.LastBatch < page.NextBatch && page.NextBatch < recovery.ResumeBatch {
+			page.NextBatch = recovery.LastBatch
+		}
+	}
 	if page.NextBatch == 0 || len(page.Trades) == limit || q.cost >= maxTradesCost {
 		q.replyOffLoop(func() *kiwarav1.ServerMessage {
 			return &kiwarav1.ServerMessage{Body: &kiwarav1.ServerMessage_Trades{Trades: page}}

@@ -48,6 +48,7 @@ const (
 type Service struct {
 	// Administrator may list the traders.
 	Administrator protocol.TraderID
+	Network       *protocol.Network
 
 	environment node.Environment
 	ledger      *ledgerclient.Reader

@@ -30,6 +30,7 @@ var publicQueries = map[string]protoreflect.Name{
 var httpStatuses = map[kiwarav1.ErrorCode]int{
 	kiwarav1.ErrorCode_ERROR_CODE_INVALID_ARGUMENT: http.StatusBadRequest,
 	kiwarav1.ErrorCode_ERROR_CODE_NOT_FOUND:        http.StatusNotFound,
+	kiwarav1.ErrorCode_ERROR_CODE_BATCH_LOST:       http.StatusGone,
 	kiwarav1.ErrorCode_ERROR_CODE_OVERLOADED:       http.StatusTooManyRequests,
 	kiwarav1.ErrorCode_ERROR_CODE_UNAVAILABLE:      http.StatusServiceUnavailable,
 }

@@ -28,9 +28,7 @@ func (c *orderStatusCommand) Run(ctx context.Context) error {
 		var reason, symbol, filled, unfilled any
 		if status.State == kiwarav1.OrderState_ORDER_STATE_REJECTED {
 			reason = client.ResultCode(status.RejectCode)
-		}
-		// A replacement that lost to a fill is rejected under the ID of the order that filled.
-		if reason == nil || reason == protocol.ResultUnknownOrder {
+		} else {
 			execution, err := s.readExecution(ctx, c.ID, status)
 			if err != nil {
 				return err

@@ -280,11 +280,18 @@ export class Client {
     checkUint("clientOrderId", clientOrderId, 64);
     const { trader } = this.#getTrading();
     let status: OrderStatus | undefined;
+    let rejectedReplacement: OrderStatus | undefined;
     do {
       const value = { trader, clientOrderId, lastBatch: status?.nextBatch };
       status = await runQuery(this.#session, { case: "getOrderStatus", value }, "orderStatus");
-    } while (status.state === OrderState.UNKNOWN && status.nextBatch !== 0n);
-    return status;
+      if (status.state !== OrderState.UNKNOWN) {
+        return status;
+      }
+      if (status.stateBatch !== 0n) {
+        rejectedReplacement ??= { ...status, state: OrderState.REJECTED, nextBatch: 0n };
+      }
+    } while (status.nextBatch !== 0n);
+    return rejectedReplacement ?? status;
   }
 
   /** Yields the batches that have a selected record, and fetches them one page at a time. */

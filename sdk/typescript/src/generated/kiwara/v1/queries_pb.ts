@@ -764,7 +764,7 @@ export const OpenOrderSchema: GenMessage<OpenOrder> = /*@__PURE__*/
   messageDesc(file_kiwara_v1_queries, 21);
 
 /**
- * Finds the latest order with a client order ID.
+ * Finds the latest order with a client order ID. A rejected replacement counts only if no order has had the ID.
  *
  * @generated from message kiwara.v1.GetOrderStatus
  */
@@ -840,7 +840,8 @@ export type OrderStatus = Message<"kiwara.v1.OrderStatus"> & {
   rejectCode: ResultCode;
 
   /**
-   * For UNKNOWN, the highest batch that was not searched, or 0 if none is left.
+   * For UNKNOWN, the highest batch that was not searched, or 0 if none is left. A state_batch and
+   * reject_code then describe a rejected replacement, which is the result if the rest has no order.
    *
    * @generated from field: uint64 next_batch = 8;
    */
