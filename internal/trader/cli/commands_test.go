@@ -29,9 +29,9 @@ type shell struct {
 	networkPath string
 }
 
-// startCluster starts one gateway, because a new process may read an older batch from another than the last one saw.
 func (s *shell) startCluster(t *testing.T, genesis *protocol.Genesis) *cluster.Cluster {
-	started := clustertest.Start(t, cluster.Options{Genesis: genesis, Executable: s.Executable, LedgerCount: 3, GatewayCount: 1})
+	started := clustertest.Start(t, cluster.Options{Genesis: genesis, Executable: s.Executable, LedgerCount: 3, GatewayCount: 2})
+	t.Setenv("XDG_CACHE_HOME", t.TempDir())
 	s.networkPath = started.NetworkPath()
 	return started
 }

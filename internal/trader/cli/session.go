@@ -8,8 +8,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"sync"
-	"syscall"
 	"time"
 
 	"kiwara.example/kiwara/client"
@@ -77,32 +75,17 @@ func (f *publicFlags) runSessionAs(ctx context.Context, traders []client.Trader,
 	}()
 	connection := f.connection
 	if connection == nil {
-		if connection, err = f.dialGateway(ctx, traders); err != nil {
+		sdk, closeClient, err := f.dialGateway(ctx, traders)
+		if err != nil {
 			return err
 		}
-		defer connection.Client.Close()
+		defer closeClient()
+		connection = &Connection{Client: sdk}
+		if len(traders) > 0 {
+			connection.Trader = traders[0].ID
+		}
 	}
 	return run(ctx, newSession(connection, f.outputFlags))
-}
-
-func (f *publicFlags) dialGateway(ctx context.Context, traders []client.Trader) (*Connection, error) {
-	network, err := client.ReadNetwork(f.Network)
-	if err != nil {
-		return nil, err
-	}
-	connection := &Connection{}
-	if len(traders) > 0 {
-		connection.Trader = traders[0].ID
-	}
-	var firstRefusal sync.Once
-	connection.Client, err = client.Dial(ctx, client.Config{Network: network, Traders: traders, OnConnection: func(gateway int, err error) {
-		if errors.Is(err, syscall.ECONNREFUSED) {
-			firstRefusal.Do(func() {
-				f.reportProgress("gateway %d refuses connections; trying every gateway for up to %s", gateway, f.Timeout)
-			})
-		}
-	}})
-	return connection, err
 }
 
 func (f *traderFlags) runTraderSession(ctx context.Context, run sessionFunc) error {

@@ -1,0 +1,92 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"syscall"
+	"time"
+
+	"kiwara.example/kiwara/client"
+)
+
+const (
+	// catchUpTimeout is how long a gateway may be behind the previous command before the next gateway is tried.
+	catchUpTimeout      = time.Second
+	catchUpPollInterval = 10 * time.Millisecond
+)
+
+// dialGateway returns a client whose reads are not older than those of the user's earlier commands. closeClient
+// extends that to the later commands.
+func (f *publicFlags) dialGateway(ctx context.Context, traders []client.Trader) (sdk *client.Client, closeClient func(), err error) {
+	network, err := client.ReadNetwork(f.Network)
+	if err != nil {
+		return nil, nil, err
+	}
+	var seenBatch uint64
+	store, storeErr := openSeenBatchStore(f.Network, network)
+	if storeErr == nil {
+		seenBatch, storeErr = store.readBatch()
+	}
+	var firstRefusal sync.Once
+	config := client.Config{Network: network, Traders: traders, OnConnection: func(gateway int, err error) {
+		if errors.Is(err, syscall.ECONNREFUSED) {
+			firstRefusal.Do(func() {
+				f.reportProgress("gateway %d refuses connections; trying every gateway for up to %s", gateway, f.Timeout)
+			})
+		}
+	}}
+	if sdk, err = f.dialFromBatch(ctx, config, seenBatch); err != nil {
+		return nil, nil, err
+	}
+	return sdk, func() {
+		sdk.Close()
+		if storeErr == nil {
+			storeErr = store.writeBatch(sdk.SettledBatch())
+		}
+		if storeErr != nil {
+			f.reportProgress("warning: the next command may read an older batch than this one: %v", storeErr)
+		}
+	}, nil
+}
+
+// dialFromBatch tries the gateways in turn until one has settled minBatch.
+func (f *publicFlags) dialFromBatch(ctx context.Context, config client.Config, minBatch uint64) (*client.Client, error) {
+	for {
+		sdk, err := client.Dial(ctx, config)
+		if err != nil {
+			return nil, err
+		}
+		if err := sdk.Network().CheckNotLost(minBatch); err != nil {
+			f.reportProgress("warning: discard what earlier commands showed after the restored batch, because %v", err)
+			minBatch = 0
+		}
+		if waitForBatch(ctx, sdk, minBatch) {
+			return sdk, nil
+		}
+		sdk.Close()
+		if ctx.Err() != nil {
+			return nil, fmt.Errorf("an earlier command saw batch %d, and no gateway has reached it: %w", minBatch, ctx.Err())
+		}
+		if config.Gateways == nil {
+			config.Gateways = rand.Perm(len(config.Network.Gateways))
+		}
+		config.Gateways = slices.Concat(config.Gateways[1:], config.Gateways[:1])
+	}
+}
+
+// waitForBatch reports whether the gateway has settled batch within catchUpTimeout.
+func waitForBatch(ctx context.Context, sdk *client.Client, batch uint64) bool {
+	ctx, cancel := context.WithTimeout(ctx, catchUpTimeout)
+	defer cancel()
+	for delay := time.Duration(0); sdk.SettledBatch() < batch; delay = catchUpPollInterval {
+		time.Sleep(delay)
+		if _, err := sdk.GetProgress(ctx); err != nil {
+			return false
+		}
+	}
+	return true
+}
