@@ -48,13 +48,13 @@ type Options struct {
 	Trader  client.Trader
 	// Directory holds the journal. It is created if necessary.
 	Directory string
-	// ListenAddress is a host:port. Any host but a loopback address requires Password and TLS.
+	// ListenAddress is a host:port. Any host but a loopback address requires TLS.
 	ListenAddress string
 	// SenderCompID names the bridge, and TargetCompID the initiator.
 	SenderCompID, TargetCompID string
 	// CancelOnDisconnect cancels the session's orders when its connection ends, and when the bridge starts.
 	CancelOnDisconnect bool
-	// Password, if set, must be in the Password (554) field of each logon.
+	// Password must be in the Password (554) field of each logon.
 	Password                       string
 	TLSCertificatePath, TLSKeyPath string
 	Logger                         *slog.Logger

@@ -62,7 +62,7 @@ func TestEscrowedOrderThatArrivesAfterARestartIsReportedOnce(t *testing.T) {
 	bridge, trader := fixtest.NewBridge(t, 7), clientcore.Trader{ID: 7, Key: protocoltest.DeriveKey("trader", 7)}
 	options := fix.Options{
 		Network: started.Network(), Trader: client.Trader(trader), Directory: t.TempDir(), ListenAddress: bridge.Address.String(),
-		SenderCompID: "KIWARA", TargetCompID: "BROKER7", Logger: slog.New(slog.NewTextHandler(t.Output(), nil)),
+		SenderCompID: "KIWARA", TargetCompID: "BROKER7", Password: fixtest.Password, Logger: slog.New(slog.NewTextHandler(t.Output(), nil)),
 	}
 	forwarder, err := traderfault.DialForwarder(t.Context(), clientcore.Config{Network: started.Network(), Traders: []clientcore.Trader{trader}}, nil)
 	require.NoError(t, err)

@@ -53,8 +53,9 @@ func checkTLSListener(t *testing.T, executable, networkPath string, trader int) 
 	expectReplies(t, initiator, "35=F 11=B 41=A", "11=B 150=4")
 }
 
-func TestRemoteListenerRequiresPasswordAndTLS(t *testing.T) {
-	for _, options := range []fix.Options{{ListenAddress: ":9878", Password: "secret"}, {ListenAddress: ":9878", TLSKeyPath: "key.pem"}} {
-		require.ErrorContains(t, fix.Run(t.Context(), options), "requires a password and TLS")
+func TestListenerRequiresAPasswordAndRemotelyTLS(t *testing.T) {
+	for _, options := range []fix.Options{{ListenAddress: "127.0.0.1:9878"}, {ListenAddress: ":9878", TLSKeyPath: "key.pem"}} {
+		require.ErrorContains(t, fix.Run(t.Context(), options), "the password is empty")
 	}
+	require.ErrorContains(t, fix.Run(t.Context(), fix.Options{ListenAddress: ":9878", Password: "secret"}), "requires TLS")
 }

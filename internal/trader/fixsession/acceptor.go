@@ -62,7 +62,7 @@ type Application interface {
 type Config struct {
 	// SenderCompID names the acceptor, and TargetCompID the initiator.
 	SenderCompID, TargetCompID string
-	// Password, if set, must be in Password (554) of each logon.
+	// Password must be in Password (554) of each logon.
 	Password    string
 	Application Application
 	// RequestTypes lists the messages that Application handles. Others get a BusinessMessageReject.

@@ -91,6 +91,8 @@ func (s *session) checkLogonValues(m message) error {
 	switch sequence, nextExpected := m.getNumber(tag.MsgSeqNum), m.getNumber(tag.NextExpectedMsgSeqNum); {
 	case m.getNumber(tag.EncryptMethod) != 0:
 		return fmt.Errorf("EncryptMethod (98) is %d, expected 0", m.getNumber(tag.EncryptMethod))
+	case m.hasFlag(tag.TestMessageIndicator):
+		return errors.New("TestMessageIndicator (464) is Y, expected N, because every order of this session trades")
 	case sequence < nextTarget:
 		return newLowSequenceError(nextTarget, sequence)
 	case m.hasFlag(tag.ResetSeqNumFlag) && sequence != 1:

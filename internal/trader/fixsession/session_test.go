@@ -139,7 +139,7 @@ func TestInvalidLogonKeepsTheIncomingSequenceNumber(t *testing.T) {
 		h.closeInitiator(h.logOn())
 		valid := formatLogon("34=2")
 		for _, step := range []string{
-			logon, valid + " 141=Y", valid + " 141=", valid + " 789=0", valid + " 789=99", formatLogon("34="),
+			logon, valid + " 141=Y", valid + " 141=", valid + " 464=Y", valid + " 789=0", valid + " 789=99", formatLogon("34="),
 			formatLogon("52=19990101-00:00:00") + " 141=Y", strings.Replace(valid, "98=0", "98=1", 1),
 			strings.Replace(valid, "=30", "=-1", 1), strings.Replace(valid, "=30", "=", 1),
 			strings.Replace(valid, "=30", "=absent", 1), strings.Replace(valid, "=30", "=2147483648", 1),

@@ -31,7 +31,7 @@ func (c *Config) authenticateLogon(m message) error {
 	if err := cmp.Or[error](checkBeginString(m), requireFields(m, tags{tag.SenderCompID, tag.TargetCompID}), c.checkCompIDs(m)); err != nil {
 		return err
 	}
-	if c.Password != "" && subtle.ConstantTimeCompare([]byte(m.getValue(tag.Password)), []byte(c.Password)) != 1 {
+	if c.Password == "" || subtle.ConstantTimeCompare([]byte(m.getValue(tag.Password)), []byte(c.Password)) != 1 {
 		return errors.New("field Password (554) is missing or wrong")
 	}
 	return nil

@@ -3,11 +3,12 @@ package listener
 
 import (
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"net"
 )
 
-// Endpoint is an address that is either on loopback or protected by a password and TLS.
+// Endpoint is an address that is protected by a password, and by TLS unless it is on loopback.
 type Endpoint struct {
 	address string
 	// tlsConfig is nil for plain TCP.
@@ -20,8 +21,11 @@ func NewEndpoint(address, password, certificatePath, keyPath string) (*Endpoint,
 	if err != nil || port == "0" {
 		return nil, fmt.Errorf("the listen address is %q, expected host:port with a fixed port", address)
 	}
-	if isLoopback := host == "localhost" || net.ParseIP(host).IsLoopback(); !isLoopback && (password == "" || keyPath == "") {
-		return nil, fmt.Errorf("the listen address %s is not on loopback, which requires a password and TLS", address)
+	if password == "" {
+		return nil, errors.New("the password is empty, so any local user could trade through the bridge")
+	}
+	if isLoopback := host == "localhost" || net.ParseIP(host).IsLoopback(); !isLoopback && keyPath == "" {
+		return nil, fmt.Errorf("the listen address %s is not on loopback, which requires TLS", address)
 	}
 	if keyPath == "" {
 		return &Endpoint{address: address}, nil

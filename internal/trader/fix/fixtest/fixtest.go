@@ -22,7 +22,8 @@ import (
 	"kiwara.example/kiwara/internal/protocol/protocoltest"
 )
 
-const password = "test-password"
+// Password is that of a bridge of StartBridge.
+const Password = "test-password"
 
 var headerTags = []quickfix.Tag{tag.MsgType, tag.PossDupFlag, tag.PossResend, tag.OrigSendingTime, tag.DeliverToCompID}
 
@@ -50,7 +51,7 @@ func StartBridge(t testing.TB, executable, networkPath string, trader int, flags
 	b := NewBridge(t, trader)
 	b.arguments = []string{
 		executable, "fix", "--network", networkPath, "--trader", fmt.Sprint(trader), "--key", keyPath, "--directory", t.TempDir(),
-		"--listen", b.Address.String(), "--target-comp-id", b.compID, "--password", password,
+		"--listen", b.Address.String(), "--target-comp-id", b.compID, "--password", Password,
 	}
 	b.arguments = append(b.arguments, flags...)
 	b.Start()
@@ -128,7 +129,7 @@ func (callbacks) ToApp(*quickfix.Message, quickfix.SessionID) error { return nil
 
 func (c callbacks) ToAdmin(message *quickfix.Message, _ quickfix.SessionID) {
 	if message.IsMsgTypeOf(string(enum.MsgType_LOGON)) {
-		message.Body.SetString(tag.Password, password)
+		message.Body.SetString(tag.Password, Password)
 	}
 }
 

@@ -16,7 +16,7 @@ import (
 
 const (
 	// Logon is a valid logon for a bridge of StartBridge.
-	Logon      = "35=A 98=0 108=30 554=" + password
+	Logon      = "35=A 98=0 108=30 554=" + Password
 	rawTimeout = time.Minute
 )
 
