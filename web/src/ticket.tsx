@@ -1,8 +1,10 @@
 import { type Client, type Instrument, Side, TimeInForce } from "@kiwara/sdk";
-import { useEffect, useState } from "preact/hooks";
+import { useLayoutEffect, useState } from "preact/hooks";
 import { useClickGuard } from "./click-guard.js";
 import { useOrderProgress } from "./order-progress.js";
 import { ErrorMessage, Panel } from "./widgets.js";
+
+const DEFAULT_LOTS = 10;
 
 interface FormProps {
   client: Client;
@@ -16,10 +18,9 @@ export function TicketPanel({
   ...props
 }: FormProps & { networkId: string; stopReason?: string }) {
   const progress = useOrderProgress(props.client, `pending-order-${networkId}`);
-  const { id, symbol } = props.instrument;
   return (
-    <Panel title="Order ticket" detail={symbol}>
-      <TicketForm key={id} {...props} progress={progress} />
+    <Panel title="Order ticket" detail={props.instrument.symbol}>
+      <TicketForm {...props} progress={progress} />
       <div class="progress" role="status">
         <ol>
           {progress.steps.map((step) => (
@@ -41,16 +42,23 @@ function TicketForm({
   instrument,
   progress,
 }: FormProps & { progress: ReturnType<typeof useOrderProgress> }) {
-  const [quantity, setQuantity] = useState(instrument.quantity.format(10));
+  const [quantity, setQuantity] = useState("");
   const [price, setPrice] = useState("");
   const [timeInForce, setTimeInForce] = useState(TimeInForce.GOOD_TILL_CANCELLED);
   const [enterSide, setEnterSide] = useState(Side.BUY);
   const guardClick = useClickGuard(progress.isPending);
-  useEffect(() => {
+  // The quantity and the price belong to one instrument, and are reset before a key press can send them to another.
+  useLayoutEffect(() => {
+    let isSelected = true;
+    setQuantity(instrument.quantity.format(DEFAULT_LOTS));
+    setPrice("");
     client.getMarket(instrument.id).then(
-      ({ data }) => setPrice((typed) => (typed || !data?.price ? typed : instrument.price.format(data.price))),
+      ({ data }) => isSelected && data?.price && setPrice((typed) => typed || instrument.price.format(data.price)),
       () => {}, // The market panel reports the same failure.
     );
+    return () => {
+      isSelected = false;
+    };
   }, [client, instrument.id]);
   // Enter clicks the form's submit button, unless it is disabled.
   const getButtonProperties = (side: Side) => ({

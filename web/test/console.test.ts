@@ -131,6 +131,19 @@ test("Enter submits the ticket, and the outcome says what became of the order", 
   assert.match(await placeOrder("Sell", "1", "94.00"), /one of your own open orders. Cancel that order/);
 });
 
+test("a change of instrument keeps the side and the time in force", async () => {
+  await page.getByLabel("Enter sends").selectOption("Sell");
+  await page.getByLabel("Time in force").selectOption("One batch");
+  await page.getByLabel("Instrument").selectOption("BOLT-USD");
+  await page.getByLabel("Limit price").fill("90.00");
+  await page.getByRole("button", { name: "Sell", disabled: false }).waitFor();
+  await page.getByLabel("Limit price").press("Enter");
+  await page.getByRole("status").getByText("Settled").waitFor();
+  assert.match(await page.getByRole("status").innerText(), /Sell 10 BOLT-USD at 90.00.*no fill, 10 expired/s);
+  await page.getByLabel("Time in force").selectOption("Good till cancelled");
+  await page.getByLabel("Instrument").selectOption("ACME-USD");
+});
+
 test("older fills are shown on request", async () => {
   for (let count = 2; count < 7; count++) {
     assert.match(await placeOrder("Buy", "1", "105.00"), /filled 1 at/);
