@@ -60,7 +60,7 @@ func checkFaultTargets(faults []workload.Fault, network *protocol.Network) error
 	counts := map[workload.TargetKind]int{
 		workload.TargetMatcher: len(network.Matchers), workload.TargetLedger: len(network.Ledgers),
 		workload.TargetGateway: len(network.Gateways), workload.TargetShard: network.Parameters.ShardCount,
-		workload.TargetLeader: 1, workload.TargetAll: 1, workload.TargetClient: 1,
+		workload.TargetLeader: 1, workload.TargetAll: 1, workload.TargetClient: 1, workload.TargetMarketMaker: 1,
 	}
 	for i, fault := range faults {
 		if count := counts[fault.Target.Kind]; fault.Target.Index >= count {
@@ -78,7 +78,7 @@ func (j *injector) runFaults(ctx context.Context) ([]FaultReport, error) {
 	reportsByFault := make([][]FaultReport, len(load.Faults))
 	group, ctx := errgroup.WithContext(ctx)
 	for i, fault := range load.Faults {
-		if fault.Target.Kind == workload.TargetClient {
+		if fault.Target.Kind.IsTrader() {
 			continue
 		}
 		fault.DurationSeconds = min(fault.DurationSeconds, load.Duration().Seconds()-fault.AtSeconds)

@@ -60,9 +60,9 @@ func TestRun(t *testing.T) {
 	})
 
 	t.Run("client faults occur and stay out of the figures", func(t *testing.T) {
-		options := newSmallOptions(t, executable, 4)
+		options := newSmallOptions(t, executable, 5)
 		options.Cluster.GatewayCount = 1
-		for i, kind := range []workload.FaultKind{workload.FaultMassCancel, workload.FaultDust, workload.FaultRejectFlood} {
+		for i, kind := range []workload.FaultKind{workload.FaultMassCancel, workload.FaultDust, workload.FaultRejectFlood, workload.FaultSweep} {
 			options.Workload.Faults = append(options.Workload.Faults, workload.Fault{
 				AtSeconds: float64(i), DurationSeconds: 0.5, Kind: kind, Target: workload.Target{Kind: workload.TargetClient},
 			})

@@ -39,7 +39,7 @@ func (k FaultKind) IsByzantine() bool { return slices.Contains(byzantineKinds, k
 // TargetKind is the part of a Target before the colon.
 type TargetKind string
 
-// The target kinds. TargetLeader, TargetAll and TargetClient have no index.
+// The target kinds. TargetLeader, TargetAll, TargetClient and TargetMarketMaker have no index.
 const (
 	TargetMatcher TargetKind = "matcher"
 	TargetShard   TargetKind = "shard"
@@ -48,10 +48,15 @@ const (
 	TargetLeader  TargetKind = "leader"
 	TargetAll     TargetKind = "all"
 	TargetClient  TargetKind = "client"
+	// TargetMarketMaker is one disruptive client with a market maker's limits.
+	TargetMarketMaker TargetKind = "market-maker"
 )
 
+// IsTrader reports whether a disruptive trader carries out the faults of k.
+func (k TargetKind) IsTrader() bool { return k == TargetClient || k == TargetMarketMaker }
+
 func (k TargetKind) lacksIndex() bool {
-	return k == TargetLeader || k == TargetAll || k == TargetClient
+	return k == TargetLeader || k == TargetAll || k.IsTrader()
 }
 
 // Target selects the nodes of a fault. Its text form is "matcher:3" or "leader".
@@ -79,7 +84,7 @@ func (t *Target) UnmarshalText(text []byte) error {
 	kind, indexText, _ := strings.Cut(string(text), ":")
 	index, err := strconv.ParseUint(indexText, 10, 16)
 	if err != nil || !slices.Contains([]TargetKind{TargetMatcher, TargetShard, TargetLedger, TargetGateway}, TargetKind(kind)) {
-		return fmt.Errorf("target is %.64q, expected matcher:N, shard:N, ledger:N, gateway:N, leader, all or client", text)
+		return fmt.Errorf("target is %.64q, expected matcher:N, shard:N, ledger:N, gateway:N, leader, all, client or market-maker", text)
 	}
 	*t = Target{TargetKind(kind), int(index)}
 	return nil
@@ -103,9 +108,9 @@ func (f Fault) validate(runSeconds float64) error {
 	switch {
 	case f.Target.Kind == "":
 		return errors.New("target is missing")
-	case f.Target.Kind == TargetClient:
+	case f.Target.Kind.IsTrader():
 		if !slices.Contains(clientFaultKinds, f.Kind) {
-			return fmt.Errorf("kind is %.64q, expected one of %v for target client", f.Kind, clientFaultKinds)
+			return fmt.Errorf("kind is %.64q, expected one of %v for target %s", f.Kind, clientFaultKinds, f.Target)
 		}
 	case f.Kind == FaultNewEpoch && f.Target.Kind != TargetAll:
 		return fmt.Errorf("target is %s, expected all for kind %s", f.Target, f.Kind)

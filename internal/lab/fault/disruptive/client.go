@@ -12,7 +12,12 @@ import (
 	"kiwara.example/kiwara/internal/lab/workload"
 )
 
-const retryInterval = 10 * time.Millisecond
+const (
+	retryInterval = 10 * time.Millisecond
+	// restingShare is the part of a fault in which orders are placed for a mass cancel or a sweep.
+	restingShare              = 0.75
+	massCancelInstrumentCount = 4
+)
 
 // Client carries out one fault on one gateway.
 type Client struct {
@@ -27,6 +32,8 @@ type Client struct {
 	// pendingCount counts the operations without an outcome.
 	pendingCount                        atomic.Int64
 	settledCount, replyCount, dialCount atomic.Int64
+	// succeededCount counts the operations with the result ok.
+	succeededCount, closedCount atomic.Int64
 	// tasks holds every goroutine of Run.
 	tasks sync.WaitGroup
 }
@@ -34,11 +41,13 @@ type Client struct {
 // Effect counts what the exchange did for a Client.
 type Effect struct {
 	SettledOperations, Replies, Connections int64
+	// ClosedOrders is the number of resting orders that had been accepted when the mass cancel or the sweep succeeded.
+	ClosedOrders int64
 }
 
 // GetEffect returns the counts so far.
 func (c *Client) GetEffect() Effect {
-	return Effect{c.settledCount.Load(), c.replyCount.Load(), c.dialCount.Load()}
+	return Effect{c.settledCount.Load(), c.replyCount.Load(), c.dialCount.Load(), c.closedCount.Load()}
 }
 
 // IsDrained reports whether every operation sent so far has an outcome.
@@ -49,6 +58,11 @@ func (c *Client) HandleEnvelope(envelope *client.Envelope) {
 	if envelope.Status == client.StatusApplied {
 		c.settledCount.Add(int64(len(envelope.Tags)))
 	}
+	for _, result := range envelope.Results {
+		if result == client.ResultOK {
+			c.succeededCount.Add(1)
+		}
+	}
 	c.pendingCount.Add(-int64(len(envelope.Tags)))
 }
 
@@ -56,22 +70,25 @@ func (c *Client) HandleEnvelope(envelope *client.Envelope) {
 func (c *Client) Run(lifetime context.Context, duration time.Duration) {
 	ctx, cancel := context.WithTimeout(lifetime, duration)
 	defer cancel()
+	resting, cancelResting := context.WithTimeout(ctx, time.Duration(restingShare*float64(duration)))
+	defer cancelResting()
 	defer c.tasks.Wait()
 	switch c.Fault.Kind {
 	case workload.FaultQueryFlood:
 		c.floodQueries(ctx)
-		c.restOrders(ctx)
+		c.restOrders(ctx, c.buildBid)
 		<-ctx.Done()
-		c.cancelOrders(lifetime)
+		c.closeOrders(lifetime, client.NewCancelAll(client.OrderFilter{}))
 	case workload.FaultStreamFlood:
 		c.floodStreams(ctx)
 	case workload.FaultMarketDataFlood:
 		c.floodMarketData(ctx)
 	case workload.FaultMassCancel:
-		resting, cancel := context.WithTimeout(ctx, duration*3/4)
-		defer cancel()
-		c.restOrders(resting)
-		c.cancelOrders(lifetime)
+		c.restOrders(resting, func(index int) client.Order { return c.buildDistinctAsk(index, massCancelInstrumentCount) })
+		c.closeOrders(lifetime, client.NewCancelAll(client.OrderFilter{}))
+	case workload.FaultSweep:
+		c.restOrders(resting, func(index int) client.Order { return c.buildDistinctAsk(index, 1) })
+		c.closeOrders(lifetime, c.buildSweep())
 	case workload.FaultDust:
 		c.sendDust(ctx)
 	case workload.FaultRejectFlood:

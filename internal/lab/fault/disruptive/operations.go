@@ -18,7 +18,8 @@ const (
 
 // sendOperations sends count operations as fast as the SDK accepts them, with up to maxPending or a batch's quota pending.
 func (c *Client) sendOperations(ctx context.Context, count, maxPending int, build func(index int) client.Operation) {
-	quota := int64(min(maxPending, int(c.Network.Parameters.TraderQuotaSlots)))
+	quotaSlots, _ := c.GetLimits(&c.Network.Parameters)
+	quota := int64(min(maxPending, quotaSlots))
 	for index := 0; index < count && ctx.Err() == nil; index++ {
 		operation := build(index)
 		waitUntil(ctx, func() bool {
@@ -31,8 +32,8 @@ func (c *Client) sendOperations(ctx context.Context, count, maxPending int, buil
 	}
 }
 
-// buildOrder spreads bids over the trader's accounts and all instruments, 7% below the market.
-func (c *Client) buildOrder(index int) client.Order {
+// buildBid spreads bids over the trader's accounts and all instruments, 7% below the market.
+func (c *Client) buildBid(index int) client.Order {
 	firstAccount, accountCount := c.Population.AccountRange(c.Trader)
 	return client.Order{
 		ClientOrderID: c.nextOrderID.Add(1), Account: firstAccount + client.AccountID(index%accountCount),
@@ -41,29 +42,57 @@ func (c *Client) buildOrder(index int) client.Order {
 	}
 }
 
+// buildDistinctAsk gives each index a price of its own, above the other traders' quotes, in the first instrumentCount
+// instruments. It leaves the trader's first account free to buy.
+func (c *Client) buildDistinctAsk(index, instrumentCount int) client.Order {
+	firstAccount, accountCount := c.Population.AccountRange(c.Trader)
+	return client.Order{
+		ClientOrderID: c.nextOrderID.Add(1), Account: firstAccount + client.AccountID(1+index%(accountCount-1)),
+		Instrument: client.InstrumentID(index % min(instrumentCount, c.Workload.Instruments)), Side: client.Sell, TimeInForce: client.GoodTillCancelled,
+		Price: 2*c.Population.ReferencePriceTicks() + int64(index), Quantity: 1,
+	}
+}
+
+// buildSweep buys every ask of the first instrument, the other traders' too.
+func (c *Client) buildSweep() client.Operation {
+	const sweepLots = 1 << 28
+	_, openOrders := c.GetLimits(&c.Network.Parameters)
+	order := c.buildDistinctAsk(openOrders, 1)
+	order.Account, _ = c.Population.AccountRange(c.Trader)
+	order.Side, order.TimeInForce, order.Quantity = client.Buy, client.OneBatch, sweepLots
+	return client.NewPlaceOrder(order)
+}
+
 func (c *Client) buildUnfundedOrder(index int) client.Operation {
-	order := c.buildOrder(index)
+	order := c.buildBid(index)
 	order.Quantity = workload.UnfundedLots
 	return client.NewPlaceOrder(order)
 }
 
-func (c *Client) restOrders(ctx context.Context) {
+// restOrders leaves room for one more order under the trader's limit.
+func (c *Client) restOrders(ctx context.Context, build func(index int) client.Order) {
 	start := time.Now()
-	c.sendOperations(ctx, c.Network.Parameters.MaxOpenOrdersPerTrader, maxRestingOrdersPerBatch, func(index int) client.Operation {
+	_, openOrders := c.GetLimits(&c.Network.Parameters)
+	c.sendOperations(ctx, openOrders-1, maxRestingOrdersPerBatch, func(index int) client.Operation {
 		if excess := index - maxRestingOrdersPerBatch; excess >= 0 && excess%maxOrderGrowthPerBatch == 0 {
 			due := start.Add(time.Duration(1+excess/maxOrderGrowthPerBatch) * c.Network.Parameters.BatchInterval())
 			waitUntil(ctx, func() bool { return time.Now().After(due) })
 		}
-		return client.NewPlaceOrder(c.buildOrder(index))
+		return client.NewPlaceOrder(build(index))
 	})
 }
 
-// cancelOrders closes all orders in one batch, and repeats the cancel until it has been applied.
-func (c *Client) cancelOrders(ctx context.Context) {
+// closeOrders repeats operation, which closes the resting orders in one batch, until it has succeeded.
+func (c *Client) closeOrders(ctx context.Context, operation client.Operation) {
 	waitUntil(ctx, c.IsDrained)
-	for countBefore := c.settledCount.Load(); ctx.Err() == nil && c.settledCount.Load() == countBefore; {
-		c.sendOperations(ctx, 1, 1, func(int) client.Operation { return client.NewCancelAll(client.OrderFilter{}) })
+	orderCount := c.succeededCount.Load()
+	for ctx.Err() == nil {
+		c.sendOperations(ctx, 1, 1, func(int) client.Operation { return operation })
 		waitUntil(ctx, c.IsDrained)
+		if c.succeededCount.Load() > orderCount {
+			c.closedCount.Store(orderCount)
+			return
+		}
 	}
 }
 
