@@ -22,3 +22,12 @@ The first version kept pro rata allocation in a group that exceeds the limit, by
 orders blocked a book for thousands of batches. A sweep now takes whole orders, at the price of favoring low trader IDs within that one group.
 
 Two costs remain linear in the resting orders: the search over crossed levels, and reading a large group for a few lots. A trader that causes sweeps in every book also lowers the others' share while its orders last.
+
+## Removed in rules 3
+
+The limit was wrong. It truncated both sides after the price was found, so 16,400 one-lot asks at 10,000 ahead of 60,000 lots at 10,001 made a bid of 80,000 at 10,499 trade 16,390 lots at 10,499,
+and the ask at 10,001 sold nothing. Finding the price on the truncated book instead leaves better limits beyond the truncation unfilled: no price is right once both sides are cut.
+Rules 3 fill everything that crosses. [Provisioned limits](trader-limits.md#provisioned-limits) bound the books instead.
+
+The tests had exempted sweeps from the comparison with the plain auction, and the checker's model implemented the same rule, so neither could object. The observer now states the property itself:
+all that crosses at the price trades, by better limit, and without a band no other price has more volume and no better limit is left.

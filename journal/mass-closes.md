@@ -35,4 +35,4 @@ The slowest batch, in which the trader's tables double, still took 139 to 596 ms
 A withdrawal has no rollback. If speculation needs one, that trader and the auctions wait for the close. Closing a withdrawn order does have one, and it had a bug: after a restore such an order has
 no book entry, and the rollback dropped it. The speculation test missed that, because it restored its replica only at the genesis.
 
-A million *fills* are bounded by the [fill limit](fill-limit.md).
+For a million *fills*, see [fill-limit.md](fill-limit.md).

@@ -31,6 +31,22 @@ Ending the second band as soon as the first reached its center paused a market t
 Workloads have no band, so their figures stay comparable with older releases. An upgraded network has none, because its programs may rely on far limits as market orders.
 The demo has one, and several of its tests had used such limits.
 
+### Pauses in rules 3
+
+"It remains free while that side is empty" was a way to stop a market: one lot crossed between two accounts outside the band, again after each reopening, let others trade in 2 of 22 tries.
+During such a pause a one-lot ask could also rest untraded, and so have the bids above its band refused before the reopening.
+
+| Option | Counterexample |
+|---|---|
+| Pause only for volume between different traders | Two traders do the same. |
+| Pause only for half of the typical volume | The orders are cancelled before the reopening, so any size is free. |
+| Trade during a pause if the unrestricted price is back in the band | A large crossed pair outside the band keeps it there. |
+| A pause stops only trades outside the band | Chosen, as with a futures market's price limit. A crossed pair then only adds a real bid or ask. |
+
+The cost is that an ask within the band trades at its edge, when it might have had more in the reopening. That was already so in the batch that starts a pause.
+
+With a provisional reference, rules 2 clamped every price to that band, even one just beyond the far edge of the other. A crossed pair there stopped trades in the reference's own band, so rules 3 take the edge with more volume.
+
 ## Fees and ticks
 
 Reservations are derived from the fee rate, and a higher rate on resting orders would let the administrator take up to 10% of them. Closing the orders does not help: a withdrawn order keeps

@@ -43,29 +43,48 @@ func (e *Exchange) isReopening(id int) bool {
 
 // restrictToBand returns what the band of id allows of clearing, and starts or ends a pause in the auction's output.
 func (t *bookTask) restrictToBand(id protocol.InstrumentID, clearing auction.Clearing) auction.Clearing {
-	e, data := t.exchange, &t.marketData
+	e, data, maxVolume := t.exchange, &t.marketData, clearing.Volume
 	settings, band := e.instruments[id].settings, &e.scratch.auctions[id].band
-	price := clearing.Price
-	if settings.BandPPM != 0 && band.Reference != 0 && clearing.Volume > 0 && clampToBand(settings, band.Reference, price) != price {
-		price = clampToBand(settings, cmp.Or(band.ProvisionalReference, band.Reference), price)
-	}
-	switch maxVolume := clearing.Volume; {
+	switch banded := t.clampClearing(settings, band, clearing); {
 	case e.isReopening(int(id)):
-		if band.ReopeningTimeMS = 0; price != clearing.Price {
-			price = min(max(price, auction.FindMarginalPrice(data.Supply, maxVolume)), auction.FindMarginalPrice(data.Demand, maxVolume))
-			clearing = auction.ClearAtPrice(data.Demand, data.Supply, price)
+		band.ReopeningTimeMS = 0
+		if banded.Price != clearing.Price {
+			lowest, highest := auction.FindMarginalPrice(data.Supply, maxVolume), auction.FindMarginalPrice(data.Demand, maxVolume)
+			clearing = auction.ClearAtPrice(data.Demand, data.Supply, min(max(banded.Price, lowest), highest))
 		}
-	case band.ReopeningTimeMS != 0 || e.instruments[id].isHalted:
+	case e.instruments[id].isHalted, band.ReopeningTimeMS != 0 && e.batch.rules == protocol.Rules2:
 		clearing = auction.Clearing{}
-	case price != clearing.Price:
-		if clearing = auction.ClearAtPrice(data.Demand, data.Supply, price); clearing.Volume < maxVolume {
-			band.ReopeningTimeMS = e.batch.header.TimeMS + cmp.Or(settings.PauseMS, protocol.DefaultPauseMS)
-		}
+	case banded.Volume == maxVolume:
+		clearing, band.ReopeningTimeMS = banded, 0
+	default:
+		clearing = banded
+		band.ReopeningTimeMS = cmp.Or(band.ReopeningTimeMS, e.batch.header.TimeMS+cmp.Or(settings.PauseMS, protocol.DefaultPauseMS))
 	}
 	if clearing.Volume == 0 {
 		data.Demand, data.Supply = data.Demand[:0], data.Supply[:0]
+		return auction.Clearing{}
 	}
 	return clearing
+}
+
+// clampClearing returns the price that the band gives instead of that of clearing, and what crosses there.
+func (t *bookTask) clampClearing(settings *protocol.MarketSettings, band *protocol.BandState, clearing auction.Clearing) auction.Clearing {
+	if settings.BandPPM == 0 || band.Reference == 0 || clearing.Volume == 0 || clampToBand(settings, band.Reference, clearing.Price) == clearing.Price {
+		return clearing
+	}
+	clearAround := func(center int64) auction.Clearing {
+		price := clampToBand(settings, center, clearing.Price)
+		clamped := auction.ClearAtPrice(t.marketData.Demand, t.marketData.Supply, price)
+		clamped.Price = price
+		return clamped
+	}
+	provisional := clearAround(cmp.Or(band.ProvisionalReference, band.Reference))
+	if t.exchange.batch.rules >= protocol.Rules3 {
+		if lasting := clearAround(band.Reference); lasting.Volume > provisional.Volume {
+			return lasting
+		}
+	}
+	return provisional
 }
 
 // updateReference follows the allocation of clearing, whose fills are t.executedEntries.

@@ -67,6 +67,7 @@ func TestResultsAndSnapshotsDoNotDependOnCoresOrRestores(t *testing.T) {
 				genesis.Allocations[0].Amount, genesis.Parameters.MaxUnsettledBatches = 10_000<<seed, 2
 			}, useRules1)
 			h.upgradeRulesAt(1 + seed%3*10)
+			protocoltest.Amend(h.exchange.network, 2+seed%3*10+seed%2*5, protocol.SetParameters("rules_version", "3"))
 			replica, fillCount := h.restoreReplica(seed), 0
 			for range 30 {
 				runtime.GOMAXPROCS(1)

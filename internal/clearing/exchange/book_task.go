@@ -110,7 +110,7 @@ func (t *bookTask) clearBook(id protocol.InstrumentID, changes []bookChange) {
 
 	pending := pendingAuction{id, t.oneBatchOrders, t.insertedOrders[firstInserted:], newSpan(firstSaved, len(t.savedEntries))}
 	clearing := t.findClearing(id)
-	output.isSweep = e.batch.rules >= protocol.Rules2 && b.isSweep(clearing.Volume, pending.computeFillLimit())
+	output.isSweep = e.batch.rules == protocol.Rules2 && b.isSweep(clearing.Volume, pending.computeFillLimit())
 	if output.isSweep {
 		t.deferSweep(pending)
 	} else {

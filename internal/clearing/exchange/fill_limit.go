@@ -7,9 +7,8 @@ import (
 	"kiwara.example/kiwara/internal/protocol"
 )
 
-// From rules 2 on, each side of an auction may fill baseFillLimit orders, plus fillLimitPerNewOrder for each new order.
-// The auctions that need more are sweeps, and share sharedFillLimit equally. So a batch's fills are bounded by its
-// operations, however many orders rest.
+// Only rules 2 have a fill limit; journal/fill-limit.md says why. Each side of an auction may fill baseFillLimit orders,
+// plus fillLimitPerNewOrder for each new order. The auctions that need more are sweeps, and share sharedFillLimit equally.
 const (
 	baseFillLimit        = 4
 	fillLimitPerNewOrder = 2

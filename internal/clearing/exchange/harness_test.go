@@ -45,7 +45,11 @@ func newHarness(t testing.TB, adjustments ...func(*protocol.Genesis)) *harness {
 	return &harness{t: t, genesis: genesis, exchange: New(genesis, protocoltest.NewNetwork(genesis), 1), observer: newObserver(t, genesis)}
 }
 
-func useRules1(genesis *protocol.Genesis) { genesis.Parameters.RulesVersion = protocol.Rules1 }
+func useRules(rules protocol.RulesVersion) func(*protocol.Genesis) {
+	return func(genesis *protocol.Genesis) { genesis.Parameters.RulesVersion = rules }
+}
+
+var useRules1 = useRules(protocol.Rules1)
 
 // upgradeRulesAt schedules rules 2, with thresholds that small batches exceed.
 func (h *harness) upgradeRulesAt(batch uint64) {
@@ -101,6 +105,7 @@ func (h *harness) clearBatch() *protocol.BatchInput {
 	for id, output := range h.exchange.scratch.auctions {
 		h.observer.isSweep[protocol.InstrumentID(id)] = output.isSweep
 	}
+	h.observer.rules = h.exchange.network.RulesAt(input.Batch)
 	h.observer.observeResult(h.result, h.isWithdrawn)
 	return input
 }

@@ -3,6 +3,7 @@ package exchange
 import (
 	"cmp"
 	"maps"
+	"math"
 	"slices"
 	"testing"
 
@@ -38,7 +39,9 @@ type observer struct {
 	// shardOrders holds the open orders according to the sections other than parts.
 	shardOrders map[orderKey]protocol.Order
 	markets     map[protocol.InstrumentID]protocol.MarketData
-	// hasHadBand and isSweep mark the instruments whose auctions only the model checks.
+	rules       protocol.RulesVersion
+	// hasHadBand marks the instruments whose price a band may set, and isSweep those that the fill limit of rules 2 restricts.
+	// Only the model checks such a price or volume.
 	hasHadBand, isSweep map[protocol.InstrumentID]bool
 	// outcomes is keyed by nonce, and records holds the last batch's formatted records.
 	outcomes map[uint64]protocol.Outcome
@@ -199,10 +202,18 @@ func (o *observer) checkAuction(inputDigest protocol.Hash, instrument protocol.I
 		})
 	}
 	clearing, filled := auction.Clear(input)
-	market.Price = cmp.Or(clearing.Price, market.Price)
+	var tradedPrice int64
+	for _, order := range orders {
+		tradedPrice = cmp.Or(tradedPrice, order.fill.Price)
+	}
+	isSetByBand := o.hasHadBand[instrument] && (tradedPrice != clearing.Price || o.rules < protocol.Rules3)
+	if o.rules >= protocol.Rules3 && tradedPrice != 0 {
+		o.checkUnfilledOrders(orders, tradedPrice, isSetByBand)
+	}
+	market.Price = cmp.Or(tradedPrice, market.Price)
 	o.markets[instrument] = market
 	for i, order := range orders {
-		if o.hasHadBand[instrument] || o.isSweep[instrument] {
+		if isSetByBand || (o.isSweep[instrument] && o.rules == protocol.Rules2) {
 			filled[i], clearing.Price = order.fill.Quantity, order.fill.Price
 		}
 		if filled[i] > 0 || order.fill.Quantity > 0 {
@@ -215,6 +226,40 @@ func (o *observer) checkAuction(inputDigest protocol.Hash, instrument protocol.I
 			order.Quantity = 0
 			delete(o.orders, order.key)
 		}
+	}
+}
+
+// checkUnfilledOrders requires that all that crosses at price has traded, by better limit. Unless a band set the price,
+// no limit has a larger volume, and no order with a better limit is left unfilled.
+func (o *observer) checkUnfilledOrders(orders []*observedOrder, price int64, isSetByBand bool) {
+	computeVolume := func(price int64) int64 {
+		var lots [2]int64
+		for _, order := range orders {
+			if toRank(order.Side, order.Price) >= toRank(order.Side, price) {
+				lots[order.Side] += order.Quantity
+			}
+		}
+		return min(lots[buy], lots[sell])
+	}
+	var filledLots [2]int64
+	limits, worstFilledRanks, bestUnfilledRanks := map[int64]bool{}, [2]int64{math.MaxInt64, math.MaxInt64}, [2]int64{math.MinInt64, math.MinInt64}
+	for _, order := range orders {
+		limits[order.Price] = true
+		filledLots[order.Side] += order.fill.Quantity
+		if order.fill.Quantity > 0 {
+			worstFilledRanks[order.Side] = min(worstFilledRanks[order.Side], toRank(order.Side, order.Price))
+		}
+		if order.fill.Quantity < order.Quantity {
+			bestUnfilledRanks[order.Side] = max(bestUnfilledRanks[order.Side], toRank(order.Side, order.Price))
+		}
+	}
+	for side := range protocol.Side(2) {
+		require.Equal(o.t, computeVolume(price), filledLots[side])
+		require.LessOrEqual(o.t, bestUnfilledRanks[side], worstFilledRanks[side])
+		require.True(o.t, isSetByBand || bestUnfilledRanks[side] <= toRank(side, price), "an order with a better limit than %d is unfilled", price)
+	}
+	for limit := range limits {
+		require.True(o.t, isSetByBand || computeVolume(limit) <= filledLots[buy], "%d has a larger volume than %d", limit, price)
 	}
 }
 

@@ -234,7 +234,7 @@ func TestOrdersBeyondTheFirstPageFillAndClose(t *testing.T) {
 }
 
 func TestLargeCrossedOrdersCannotProlongASweep(t *testing.T) {
-	h := newHarness(t)
+	h := newHarness(t, useRules(protocol.Rules2))
 	h.exchange.thresholds.sharedFillLimit = 5
 	for id := range uint64(40) {
 		h.submit(1, placeOrder(id, 2, sell, 1000, 90))

@@ -40,7 +40,10 @@ func TestSpeculationChangesNoResultOrSnapshot(t *testing.T) {
 			random, h := rand.New(rand.NewPCG(seed, 2)), newScarceHarness(t, seed)
 			h.upgradeRulesAt(1 + seed%3*10)
 			h.exchange.network.ParametersAt(30).KeyReplacementDelayMS = 2 * batchIntervalMS
-			protocoltest.Amend(h.exchange.network, 22, protocol.ReplaceTraderKey("1", protocoltest.DeriveKey("spare", 0).PublicKey().String()))
+			if seed%5 < 3 {
+				protocoltest.Amend(h.exchange.network, 2+seed%3*10, protocol.SetParameters("rules_version", "3"))
+			}
+			protocoltest.Amend(h.exchange.network, 22+seed%3/2, protocol.ReplaceTraderKey("1", protocoltest.DeriveKey("spare", 0).PublicKey().String()))
 			replica := h.restoreReplica(seed)
 			if seed%4 == 0 {
 				h.exchange.balanceCount, replica.balanceCount = 2*rules1BaseBalanceLimit, 2*rules1BaseBalanceLimit
@@ -82,7 +85,7 @@ func TestSpeculationChangesNoResultOrSnapshot(t *testing.T) {
 func TestSweepsAreIndependentOfSpeculationAndRestores(t *testing.T) {
 	crossedCount := 0
 	for seed := range uint64(30) {
-		random, h := rand.New(rand.NewPCG(seed, 4)), newHarness(t)
+		random, h := rand.New(rand.NewPCG(seed, 4)), newHarness(t, useRules(protocol.Rules2))
 		h.exchange.thresholds.sharedFillLimit = 6
 		for batch := range 40 {
 			side := protocol.Side(batch / 8 % 2)

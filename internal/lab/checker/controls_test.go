@@ -12,11 +12,18 @@ import (
 	"kiwara.example/kiwara/internal/protocol/protocoltest"
 )
 
-// recordControlledHistory has narrow bands, a control in every other batch, and key replacements.
+// recordControlledHistory has narrow bands, a control in every other batch, and key replacements. Depending on seed,
+// it has rules 2, rules 3, or an amendment from one to the other.
 func recordControlledHistory(t *testing.T, seed uint64) *recorder {
 	genesis := newLimitedGenesis(seed)
 	genesis.BandPPM, genesis.Parameters.KeyReplacementDelayMS = 20_000, 4000
+	if seed%3 != 1 {
+		genesis.Parameters.RulesVersion = protocol.Rules2
+	}
 	r := newRecorder(t, genesis, seed)
+	if seed%3 == 2 {
+		protocoltest.Amend(r.network, 100, protocol.SetParameters("rules_version", "3"))
+	}
 	for index, trader := range []int{1, 2, 2, 3, 99, 0} {
 		protocoltest.Amend(r.network, uint64(200+10*index), protocol.ReplaceTraderKey(fmt.Sprint(trader), protocoltest.DeriveKey("spare", 0).PublicKey().String()))
 	}
@@ -31,7 +38,7 @@ func recordControlledHistory(t *testing.T, seed uint64) *recorder {
 }
 
 func TestControlsAreChecked(t *testing.T) {
-	for seed := range uint64(20) {
+	for seed := range uint64(45) {
 		require.Empty(t, recordControlledHistory(t, seed).check().Violations, "seed %d", seed)
 	}
 	for kind, edits := range map[protocol.RecordKind][]recordEdit{

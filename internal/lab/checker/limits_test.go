@@ -86,9 +86,15 @@ func TestMovementIDIsFreeAfterExactlyOneDay(t *testing.T) {
 	require.Empty(t, r.check().Violations)
 }
 
-// Trader 1 rests 20,000 sells in each of two books, and trader 2 buys them all.
-func TestSweepsShareTheFillsOfABatch(t *testing.T) {
-	r := newRecorder(t, protocoltest.NewGenesis(), 0)
+func newRecorderWithRules(t *testing.T, rules protocol.RulesVersion) *recorder {
+	genesis := protocoltest.NewGenesis()
+	genesis.Parameters.RulesVersion = rules
+	return newRecorder(t, genesis, 0)
+}
+
+// recordSweep has trader 1 rest 20,000 sells in each of two books, and trader 2 buy them all.
+func recordSweep(t *testing.T, rules protocol.RulesVersion) *recorder {
+	r := newRecorderWithRules(t, rules)
 	newOrder := func(id, account int, side protocol.Side, quantity, price int) protocol.Operation {
 		return protocol.Operation{Kind: protocol.OperationPlaceOrder, Order: protocol.Order{
 			ClientOrderID: uint64(id), Account: protocol.AccountID(account), Instrument: protocol.InstrumentID(id % 2), Side: side,
@@ -105,6 +111,17 @@ func TestSweepsShareTheFillsOfABatch(t *testing.T) {
 	}
 	r.recordBatch(envelopes)
 	r.applyOperations(2, newOrder(0, 4, protocol.SideBuy, 30_000, 100), newOrder(1, 4, protocol.SideBuy, 30_000, 100))
+	return r
+}
+
+func TestSweepFillsEveryOrderInOneBatch(t *testing.T) {
+	r := recordSweep(t, protocol.Rules3)
+	require.Equal(t, 40_002, r.fillCount)
+	require.Empty(t, r.check().Violations)
+}
+
+func TestSweepsOfRules2ShareTheFillsOfABatch(t *testing.T) {
+	r := recordSweep(t, protocol.Rules2)
 	require.InDelta(t, 16_384, r.fillCount, 100, "two auctions share the limit")
 	r.applyOperations(0, protocol.Operation{Kind: protocol.OperationSetHaltAll, Halted: true})
 	require.InDelta(t, 16_384, r.fillCount, 100, "they continue without a new order")

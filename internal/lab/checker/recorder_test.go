@@ -74,12 +74,15 @@ func recordRandomHistory(t testing.TB, seed uint64, batchCount int) *recorder {
 	return r
 }
 
-// recordUpgradedHistory also draws the operations of rules 2, which start at batch 20.
+// recordUpgradedHistory also draws the operations of rules 2, which start at batch 20. An odd seed has rules 3 from batch 60.
 func recordUpgradedHistory(t testing.TB, seed uint64) *recorder {
 	genesis := newLimitedGenesis(seed)
 	genesis.Parameters.RulesVersion = protocol.Rules1
 	r := newRecorder(t, genesis, seed)
 	protocoltest.Amend(r.network, 20, protocol.SetParameters("rules_version", "2"))
+	if seed%2 == 1 {
+		protocoltest.Amend(r.network, 60, protocol.SetParameters("rules_version", "3"))
+	}
 	for r.drawsRules2 = true; len(r.segments) < 150; {
 		r.recordBatch(r.drawEnvelopes())
 	}

@@ -24,14 +24,14 @@ const (
 // Run simulates the network, the load and the faults that seed selects. If log
 // is not nil, it receives the faults, the decisions and the nodes' logs.
 func Run(seed uint64, log io.Writer) Result {
-	return runScenario(seed, log, variants[seed%uint64(len(variants))].runRandomFaults)
+	return runScenario(seed, log, selectVariant(seed).runRandomFaults)
 }
 
 // RunWithArchive is Run on a network that archives to two faulty stores and prunes its ledger.
 func RunWithArchive(seed uint64, log io.Writer) Result {
 	return runScenario(seed, log, func(s *simulation) {
 		s.enableArchive()
-		variants[seed%uint64(len(variants))].runRandomFaults(s)
+		selectVariant(seed).runRandomFaults(s)
 		s.checkArchive()
 	})
 }
@@ -53,6 +53,16 @@ var (
 		traderVariant, escrowVariant, {protocol.LatestRules, protocol.RevealTrader, true},
 	}
 )
+
+// selectVariant starts half of the amended runs of the latest rules at rules 2, so that an amendment changes the rules.
+func selectVariant(seed uint64) variant {
+	count := uint64(len(variants))
+	selected := variants[seed%count]
+	if selected.isAmended && seed/count%2 == 1 {
+		selected.rules = min(selected.rules, protocol.Rules2)
+	}
+	return selected
+}
 
 func (v variant) runRandomFaults(s *simulation) {
 	isMasked := s.drawChance(maskedRunShare)

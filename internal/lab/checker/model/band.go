@@ -43,29 +43,35 @@ func (b *book) measureTick(price int64) candidate {
 	return candidate{price, totals[protocol.SideBuy], totals[protocol.SideSell]}
 }
 
-// findBandedPrice is findClearingPrice under the band, and may start a pause.
-func (b *book) findBandedPrice(timeMS int64, reopens bool) {
-	if b.band.ReopeningTimeMS != 0 && !reopens {
+func (b *book) clampToBand(center, price int64) int64 {
+	return min(max(price, center-b.computeWidth(center)), center+b.computeWidth(center))
+}
+
+// findBandedPrice is findClearingPrice under the band, and may start or end a pause.
+func (b *book) findBandedPrice(m *Model) {
+	previousPrice, reference, reopeningTimeMS := b.lastPrice, b.band.Reference, b.band.ReopeningTimeMS
+	if reopeningTimeMS != 0 && !b.reopens && !m.hasRules3() {
 		return
 	}
-	previousPrice, reference := b.lastPrice, b.band.Reference
 	b.band.ReopeningTimeMS = 0
-	if b.findClearingPrice(); b.volume == 0 || !b.hasBand() || reference == 0 {
+	b.findClearingPrice()
+	if b.volume == 0 || !b.hasBand() || reference == 0 || b.isInBand(reference, b.lastPrice) {
 		return
 	}
-	if !b.isInBand(reference, b.lastPrice) {
-		reference = cmp.Or(b.band.ProvisionalReference, reference)
+	price, otherPrice := b.clampToBand(cmp.Or(b.band.ProvisionalReference, reference), b.lastPrice), b.clampToBand(reference, b.lastPrice)
+	if m.hasRules3() && b.measureTick(otherPrice).volume() > b.measureTick(price).volume() {
+		price = otherPrice
 	}
-	price := min(max(b.lastPrice, reference-b.computeWidth(reference)), reference+b.computeWidth(reference))
-	if reopens {
+	if b.reopens {
 		kept := slices.DeleteFunc(b.listCandidates(), func(c candidate) bool { return c.volume() < b.volume })
 		price = min(max(price, kept[0].price), kept[len(kept)-1].price)
 	}
 	tick := b.measureTick(price)
 	if tick.volume() < b.volume {
-		b.band.ReopeningTimeMS = timeMS + cmp.Or(b.settings[protocol.SettingPauseMS], 5000)
+		b.band.ReopeningTimeMS = cmp.Or(reopeningTimeMS, m.timeMS+cmp.Or(b.settings[protocol.SettingPauseMS], 5000))
 	}
-	if b.lastPrice, b.volume, b.imbalance = price, tick.volume(), tick.surplus(); b.volume == 0 {
+	b.lastPrice, b.volume, b.imbalance = price, tick.volume(), tick.surplus()
+	if b.volume == 0 {
 		b.lastPrice, b.imbalance = previousPrice, 0
 	}
 }

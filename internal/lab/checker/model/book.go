@@ -61,10 +61,10 @@ func (b *book) startAuction(m *Model) {
 		}
 		b.setBookedQuantity(o, o.getTradableQuantity())
 	}
-	if !b.halted {
-		b.findBandedPrice(m.timeMS, b.reopens)
+	if !b.halted && b.hasMarketData {
+		b.findBandedPrice(m)
 	}
-	for side := protocol.Side(0); side < 2 && m.hasRules2() && b.volume > int64(b.fillLimit); side++ {
+	for side := protocol.Side(0); side < 2 && m.rules == protocol.Rules2 && b.volume > int64(b.fillLimit); side++ {
 		_, orderCount := b.measureReachedGroups(side, math.MaxInt)
 		b.isSweep = b.isSweep || orderCount > b.fillLimit
 	}

@@ -19,6 +19,7 @@ type limits struct {
 }
 
 func (m *Model) hasRules2() bool { return m.rules >= protocol.Rules2 }
+func (m *Model) hasRules3() bool { return m.rules >= protocol.Rules3 }
 
 func (m *Model) getLimit(t *trader, kind protocol.LimitKind) int {
 	parameters := m.network.ParametersAt(m.batch)
