@@ -87,40 +87,43 @@ func drawLargeBook(random *rand.Rand, roleCount int) (batches [][][]protocol.Ope
 	return batches
 }
 
-// The observer checks each auction's price, volume and unfilled orders. Rounding depends on the order of the accounts,
-// and changes the next books, so only the first auction that trades is compared between the two assignments of IDs.
+// clearLargeBook gives role r to trader 1 + traders[r]. It returns the price of the first auction that trades, and what each
+// role sold in it. The observer checks every auction's price, volume and unfilled orders.
+func clearLargeBook(t *testing.T, batches [][][]protocol.Operation, traders []int, bandPPM int64) (price int64, soldLots []int64) {
+	h := newHarness(t, useLargeBalances)
+	h.exchange.thresholds.massCloseOrders, h.exchange.thresholds.sharedFillLimit = 100, 1
+	h.expectResults("ok ok ok", 0, setMarket(protocol.SettingBandPPM, bandPPM),
+		setMarket(protocol.SettingBandReference, 1000), setMarket(protocol.SettingPauseMS, 2*batchIntervalMS))
+	for _, batch := range batches {
+		for role, operations := range batch {
+			for i := range operations {
+				operations[i].Order.Account = protocol.AccountID(2 * (1 + traders[role]))
+			}
+			h.submitAll(protocol.TraderID(1+traders[role]), operations)
+		}
+		h.clearBatch()
+		if h.result.FillCount > 0 && price == 0 {
+			price = h.observer.markets[0].Price
+			for _, trader := range traders {
+				soldLots = append(soldLots, h.countSoldLots(protocol.AccountID(2*(1+trader))))
+			}
+		}
+	}
+	return price, soldLots
+}
+
+// The rounding of one lot depends on the order of the accounts, and so do the later books.
 func TestLargeAuctionsDoNotDependOnTraderIDs(t *testing.T) {
 	const roleCount = 6
 	for seed := range uint64(24) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			random := rand.New(rand.NewPCG(seed, 19))
-			batches := drawLargeBook(random, roleCount)
-			var prices [2]int64
-			var soldLots [2][]int64
-			for run := range prices {
-				h, traders := newHarness(t, useLargeBalances), random.Perm(roleCount)
-				h.exchange.thresholds.massCloseOrders, h.exchange.thresholds.sharedFillLimit = 100, 1
-				h.expectResults("ok ok ok", 0, setMarket(protocol.SettingBandPPM, int64(seed%2)*10_000),
-					setMarket(protocol.SettingBandReference, 1000), setMarket(protocol.SettingPauseMS, 2*batchIntervalMS))
-				for _, batch := range batches {
-					for role, operations := range batch {
-						for i := range operations {
-							operations[i].Order.Account = protocol.AccountID(2 * (1 + traders[role]))
-						}
-						h.submitAll(protocol.TraderID(1+traders[role]), operations)
-					}
-					h.clearBatch()
-					if h.result.FillCount > 0 && prices[run] == 0 {
-						prices[run] = h.observer.markets[0].Price
-						for _, trader := range traders {
-							soldLots[run] = append(soldLots[run], h.countSoldLots(protocol.AccountID(2*(1+trader))))
-						}
-					}
-				}
-			}
-			require.NotZero(t, prices[0])
-			require.Equal(t, prices[0], prices[1])
-			require.InDeltaSlice(t, soldLots[0], soldLots[1], 1)
+			batches, bandPPM := drawLargeBook(random, roleCount), int64(seed%2)*10_000
+			expectedPrice, expectedLots := clearLargeBook(t, batches, random.Perm(roleCount), bandPPM)
+			price, soldLots := clearLargeBook(t, batches, random.Perm(roleCount), bandPPM)
+			require.NotZero(t, price)
+			require.Equal(t, expectedPrice, price)
+			require.InDeltaSlice(t, expectedLots, soldLots, 1)
 		})
 	}
 }
