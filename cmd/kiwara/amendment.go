@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"strings"
 
 	"kiwara.example/kiwara/internal/node"
@@ -17,7 +18,7 @@ import (
 
 type amendmentCommand struct {
 	Propose   amendmentProposeCommand   `cmd:"" help:"Write an unsigned amendment that changes parameters, the rules version, the reveal mode, a trader's key or a node."`
-	Rebalance amendmentRebalanceCommand `cmd:"" help:"Write an unsigned live amendment that adds or removes ledger nodes and spreads the shards evenly."`
+	Rebalance amendmentRebalanceCommand `cmd:"" help:"Write an unsigned live amendment that adds or removes ledger nodes and spreads the shards over the sites and nodes."`
 	Sign      amendmentSignCommand      `cmd:"" help:"Add a matcher operator's signature to an amendment."`
 	Submit    amendmentSubmitCommand    `cmd:"" help:"Hand a signed live amendment to the running network."`
 	List      amendmentListCommand      `cmd:"" help:"Show a running network's rules version, reveal mode and live amendments."`
@@ -160,6 +161,9 @@ func (c *amendmentProposeCommand) buildMember(network *protocol.Network) (protoc
 	}
 	if role := descriptors[0].Role; role != c.Node.Role {
 		return member, fmt.Errorf("%s describes a %s, but --node is %s", c.Descriptor, role, c.Node)
+	}
+	if site := descriptors[0].Site; site != "" && site != network.GetSite(c.Node) {
+		fmt.Fprintf(os.Stderr, "This amendment sets no site. Follow it with: kiwara amendment rebalance --site %s=%s\n", c.Node, site)
 	}
 	return descriptors[0].Member, nil
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"os"
 	"strconv"
 
 	"kiwara.example/kiwara/internal/node/config"
@@ -47,6 +48,9 @@ func (c *genesisCreateCommand) Run() error {
 	network, err := setup.WriteGenesis(c.OutputDirectory, genesis)
 	if err != nil {
 		return err
+	}
+	if c.JSON {
+		fmt.Fprint(os.Stderr, describeSiteLosses(network.ListSiteLosses()))
 	}
 	return printNetwork(network, c.JSON)
 }
@@ -146,11 +150,12 @@ func printNetwork(network *protocol.Network, asJSON bool) error {
 	fmt.Printf("Quorum:        %d of %d matchers\n", network.Quorum(), len(network.Matchers))
 	fmt.Printf("Ledger:        %d shards, %d replicas each\n\n", parameters.ShardCount, parameters.ReplicaCount)
 	table := newTableWriter()
-	fmt.Fprintln(table, "NODE\tNAME\tADDRESS\tKEY")
+	fmt.Fprintln(table, "NODE\tNAME\tADDRESS\tKEY\tSITE")
 	for _, id := range network.ListNodes() {
 		member := network.GetMember(id)
-		fmt.Fprintf(table, "%s\t%s\t%s\t%s\n", id, escapeText(member.Name), escapeText(cmp.Or(member.Address, member.ClientAddress)), member.Key)
+		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\n", id, escapeText(member.Name), escapeText(cmp.Or(member.Address, member.ClientAddress)), member.Key, escapeText(network.GetSite(id)))
 	}
+	fmt.Fprint(table, "\n", describeSiteLosses(network.ListSiteLosses()))
 	return table.Flush()
 }
 

@@ -15,6 +15,7 @@ type initCommand struct {
 	Directory     string    `arg:"" help:"Directory for the node's key, descriptor and configuration."`
 	Name          string    `required:"" help:"A name that is unique in the network."`
 	Address       string    `required:"" placeholder:"HOST:PORT" help:"Where other nodes reach this one, or clients if it is a gateway."`
+	Site          string    `placeholder:"NAME" help:"The node's failure domain, such as its data center. Default: the host of --address."`
 	Listen        string    `placeholder:"HOST:PORT" help:"Local address behind --address, such as 0.0.0.0:7000. Default: loopback only."`
 	AdminListen   string    `placeholder:"HOST:PORT" help:"Local address for health, status and metrics. Default: none."`
 	DataDirectory string    `type:"path" placeholder:"DIRECTORY" help:"Where the node stores its data. Default: data in the node's directory."`
@@ -25,7 +26,7 @@ func (c *initCommand) Run() error {
 	if c.Role == node.RoleGateway {
 		configuration.Listen, configuration.ClientListen = "", c.Listen
 	}
-	descriptor, err := setup.CreateNode(c.Directory, setup.NodeOptions{Role: c.Role, Name: c.Name, Address: c.Address, Config: configuration})
+	descriptor, err := setup.CreateNode(c.Directory, setup.NodeOptions{Role: c.Role, Name: c.Name, Address: c.Address, Site: c.Site, Config: configuration})
 	if err != nil {
 		return err
 	}

@@ -1,7 +1,9 @@
 package main
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -14,11 +16,12 @@ import (
 
 type amendmentRebalanceCommand struct {
 	amendmentFlags
-	CheckWith      string    `required:"" placeholder:"TARGET" help:"A running node that knows the batch and the earlier amendments: an admin listener's HOST:PORT, or a node's configuration file or directory."`
-	EffectiveBatch uint64    `required:"" help:"The first batch in which a node may give up a shard. The new hosts start to copy at once."`
-	Add            []string  `placeholder:"FILE" help:"The descriptor of a new ledger node. May be repeated."`
-	Remove         []node.ID `placeholder:"ledger:N" help:"Move every shard off this node. May be repeated."`
-	Revoke         []node.ID `placeholder:"ledger:N" help:"Stop accepting the key of a node that was removed earlier. May be repeated."`
+	CheckWith      string            `required:"" placeholder:"TARGET" help:"A running node that knows the batch and the earlier amendments: an admin listener's HOST:PORT, or a node's configuration file or directory."`
+	EffectiveBatch uint64            `required:"" help:"The first batch in which a node may give up a shard. The new hosts start to copy at once."`
+	Add            []string          `placeholder:"FILE" help:"The descriptor of a new ledger node. May be repeated."`
+	Remove         []node.ID         `placeholder:"ledger:N" help:"Move every shard off this node. May be repeated."`
+	Revoke         []node.ID         `placeholder:"ledger:N" help:"Stop accepting the key of a node that was removed earlier. May be repeated."`
+	Site           map[string]string `placeholder:"ROLE:N=NAME" help:"Set the site of a node of any role. May be repeated."`
 }
 
 func (c *amendmentRebalanceCommand) Run(ctx context.Context) error {
@@ -69,24 +72,52 @@ func (c *amendmentRebalanceCommand) planChange(network *protocol.Network) (proto
 		}
 		revoked = append(revoked, id.Index)
 	}
-	added, err := c.readAddedMembers()
-	if err != nil {
+	changedSites, sitesErr := c.parseSites(network)
+	descriptors, descriptorsErr := c.readAddedDescriptors()
+	if err := errors.Join(sitesErr, descriptorsErr); err != nil {
 		return protocol.Change{}, err
 	}
-	for i := range added {
-		ledgers = append(ledgers, len(network.Ledgers)+len(latest.AddedLedgers)+i)
+	ledgerSites := map[int]string{}
+	for _, ledger := range ledgers {
+		ledgerSites[ledger] = cmp.Or(changedSites[node.Ledger(ledger)], network.GetSite(node.Ledger(ledger)))
 	}
-	hosts, err := rebalance.Plan(latest.Hosts, ledgers)
-	return network.NewPlacementChange(hosts, added, revoked), err
+	var added []protocol.Member
+	for i, descriptor := range descriptors {
+		ledger := len(network.Ledgers) + len(latest.AddedLedgers) + i
+		added, ledgerSites[ledger] = append(added, descriptor.Member), cmp.Or(descriptor.Site, descriptor.GetHost())
+		if descriptor.Site != "" {
+			changedSites[node.Ledger(ledger)] = descriptor.Site
+		}
+	}
+	if rules := network.RulesAt(c.EffectiveBatch); len(changedSites) > 0 && rules < protocol.Rules3 {
+		return protocol.Change{}, fmt.Errorf("named sites require rules_version %d, but it is %d in batch %d", protocol.Rules3, rules, c.EffectiveBatch)
+	}
+	hosts, err := rebalance.Plan(latest.Hosts, ledgerSites)
+	change := network.NewPlacementChange(hosts, added, revoked)
+	for id, site := range changedSites {
+		change.SetSite(id, site)
+	}
+	return change, err
 }
 
-func (c *amendmentRebalanceCommand) readAddedMembers() (members []protocol.Member, err error) {
+func (c *amendmentRebalanceCommand) parseSites(network *protocol.Network) (map[node.ID]string, error) {
+	sites := map[node.ID]string{}
+	for text, site := range c.Site {
+		var id node.ID
+		if id.UnmarshalText([]byte(text)) != nil || !slices.Contains(network.ListNodes(), id) {
+			return nil, fmt.Errorf("--site names %.40q, expected a node of the network, such as matcher:3", text)
+		}
+		sites[id] = site
+	}
+	return sites, nil
+}
+
+func (c *amendmentRebalanceCommand) readAddedDescriptors() ([]protocol.Descriptor, error) {
 	descriptors, err := config.ReadDescriptors(c.Add...)
 	for i, descriptor := range descriptors {
 		if descriptor.Role != node.RoleLedger {
 			return nil, fmt.Errorf("--add %s describes a %s, expected a ledger node", c.Add[i], descriptor.Role)
 		}
-		members = append(members, descriptor.Member)
 	}
-	return members, err
+	return descriptors, err
 }

@@ -19,6 +19,7 @@ import (
 	"kiwara.example/kiwara/internal/node/config"
 	"kiwara.example/kiwara/internal/operator/setup"
 	"kiwara.example/kiwara/internal/platform/objectstore"
+	"kiwara.example/kiwara/internal/protocol"
 )
 
 type statusCommand struct {
@@ -120,7 +121,7 @@ func compareStatusReports(left, right *statusReport) int {
 	if left.Status == nil || right.Status == nil {
 		return cmp.Compare(left.Error, right.Error)
 	}
-	return cmp.Or(cmp.Compare(left.Node.Role, right.Node.Role), cmp.Compare(left.Node.Index, right.Node.Index))
+	return left.Node.Compare(right.Node)
 }
 
 func (c *statusCommand) printReports(reports []*statusReport) error {
@@ -137,7 +138,21 @@ func (c *statusCommand) printReports(reports []*statusReport) error {
 		fmt.Fprintf(table, "%s\t%s\t%.8s\t%d\t%d/%d\t%s\t%s\n", report.Node, report.Name, report.Network, report.Batch,
 			report.PeerCount-len(report.DisconnectedPeers), report.PeerCount, time.Duration(report.UptimeSeconds)*time.Second, describeState(report.Status))
 	}
+	if losses := findSiteLosses(reports); losses != nil {
+		fmt.Fprint(table, "\n", describeSiteLosses(losses))
+	}
 	return table.Flush()
+}
+
+// findSiteLosses returns those of the node with the highest batch, which knows the latest placement.
+func findSiteLosses(reports []*statusReport) (losses []protocol.SiteLoss) {
+	var highestBatch uint64
+	for _, report := range reports {
+		if report.Status != nil && report.SiteLosses != nil && report.Batch >= highestBatch {
+			losses, highestBatch = report.SiteLosses, report.Batch
+		}
+	}
+	return losses
 }
 
 func describeState(status *admin.Status) string {

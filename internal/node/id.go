@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"fmt"
 	"strconv"
 	"strings"
@@ -56,6 +57,11 @@ func Ledger(index int) ID { return ID{RoleLedger, index} }
 
 // Gateway returns the ID of the gateway at index.
 func Gateway(index int) ID { return ID{RoleGateway, index} }
+
+// Compare orders IDs by role and index.
+func (id ID) Compare(other ID) int {
+	return cmp.Or(cmp.Compare(id.Role, other.Role), cmp.Compare(id.Index, other.Index))
+}
 
 func (id ID) String() string { return fmt.Sprintf("%s:%d", id.Role, id.Index) }
 

@@ -83,7 +83,7 @@ func TestAmendRefusesInvalidAmendments(t *testing.T) {
 }
 
 func TestDescriptorSignatureCoversEveryField(t *testing.T) {
-	descriptor, err := protocol.NewDescriptor(node.RoleMatcher, replacementMember, replacementKey)
+	descriptor, err := protocol.NewDescriptor(node.RoleMatcher, replacementMember, "", replacementKey)
 	require.NoError(t, err)
 	text, err := json.MarshalIndent(descriptor, "", "  ")
 	require.NoError(t, err)
@@ -92,6 +92,7 @@ func TestDescriptorSignatureCoversEveryField(t *testing.T) {
 		func(d *protocol.Descriptor) { d.Role = node.RoleLedger },
 		func(d *protocol.Descriptor) { d.Name = "other" },
 		func(d *protocol.Descriptor) { d.Epoch = 1 },
+		func(d *protocol.Descriptor) { d.Site = "other" },
 		func(d *protocol.Descriptor) { d.Address = "other.example:7000" },
 	} {
 		changed := *descriptor
@@ -102,7 +103,7 @@ func TestDescriptorSignatureCoversEveryField(t *testing.T) {
 
 func TestDescriptorNeedsAReachableAddress(t *testing.T) {
 	for _, address := range []string{"", "host", ":7000", "0.0.0.0:7000", "host:0", "host:70000", "https://host:7000"} {
-		_, err := protocol.NewDescriptor(node.RoleLedger, protocol.Member{Name: "a", Address: address}, replacementKey)
+		_, err := protocol.NewDescriptor(node.RoleLedger, protocol.Member{Name: "a", Address: address}, "", replacementKey)
 		require.ErrorContains(t, err, "expected the host:port", address)
 	}
 }

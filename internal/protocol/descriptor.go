@@ -9,23 +9,29 @@ import (
 
 	"kiwara.example/kiwara/internal/crypto/signature"
 	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/protocol/codec"
 )
 
 const maxMemberNameBytes = 64
 
 // Descriptor is what an operator publishes about a node so that it can join a genesis. It is signed
-// with the node's key, so nobody can pair that key with another role, name or address.
+// with the node's key, so nobody can pair that key with another role, name, address or site.
 type Descriptor struct {
 	Version int       `json:"version"`
 	Role    node.Role `json:"role"`
 	Member
+	// Site is empty if the node's host is its failure domain.
+	Site      string              `json:"site,omitempty"`
 	Signature signature.Signature `json:"signature"`
 }
 
 // NewDescriptor returns the descriptor of member, whose Key it sets.
-func NewDescriptor(role node.Role, member Member, key *signature.PrivateKey) (*Descriptor, error) {
+func NewDescriptor(role node.Role, member Member, site string, key *signature.PrivateKey) (*Descriptor, error) {
 	member.Key = key.PublicKey()
-	descriptor := &Descriptor{Version: DescriptorVersion, Role: role, Member: member}
+	descriptor := &Descriptor{Version: 1, Role: role, Member: member, Site: site}
+	if site != "" {
+		descriptor.Version = DescriptorVersion
+	}
 	descriptor.Signature = key.Sign(descriptor.computeDigest())
 	return descriptor, descriptor.Verify()
 }
@@ -33,12 +39,19 @@ func NewDescriptor(role node.Role, member Member, key *signature.PrivateKey) (*D
 // computeDigest uses the zero network ID, because a descriptor precedes its network.
 func (d *Descriptor) computeDigest() Hash {
 	tag := computeTag(Hash{}, "descriptor")
-	return sha256.Sum256(d.append(append(tag[:], byte(d.Role))))
+	preimage := d.append(append(tag[:], byte(d.Role)))
+	if d.Version > 1 || d.Site != "" {
+		preimage = codec.AppendBytes(preimage, d.Site)
+	}
+	return sha256.Sum256(preimage)
 }
 
 // Verify checks d's fields and signature.
 func (d *Descriptor) Verify() error {
 	err := errors.Join(CheckRange("version", d.Version, 1, DescriptorVersion), d.Key.Validate(), d.ValidateEndpoint(d.Role))
+	if d.Site != "" {
+		err = errors.Join(err, ValidateSite(d.Site))
+	}
 	if err == nil && !signature.Verify(d.Key, d.computeDigest(), d.Signature) {
 		return fmt.Errorf("signature is invalid for key %s: the descriptor was changed after it was signed", d.Key)
 	}

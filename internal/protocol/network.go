@@ -35,6 +35,10 @@ type Topology struct {
 	Matchers   []Member   `json:"matchers"`
 	Ledgers    []Member   `json:"ledgers"`
 	Gateways   []Member   `json:"gateways"`
+	// Sites holds the nodes whose descriptors name a site. Read it through GetSite.
+	Sites map[node.ID]string `json:"sites,omitempty"`
+	// ShardHosts, unless it is empty, is Placement.Hosts of the genesis.
+	ShardHosts [][]int `json:"shard_hosts,omitempty"`
 }
 
 // getMemberList returns the list of role's members, and an empty one for an unknown role.
@@ -119,6 +123,7 @@ func (t *Topology) validate() error {
 		validateMembers("matchers", t.Matchers, 4, MaxMatchers, keys),
 		validateMembers("ledgers", t.Ledgers, t.Parameters.ReplicaCount, MaxLedgers, keys),
 		validateMembers("gateways", t.Gateways, 1, MaxGateways, keys),
+		t.validateSites(),
 	)
 }
 

@@ -99,7 +99,7 @@ func (e *canonicalEncoder) writeObject(object reflect.Value) {
 	separator := ""
 	for _, field := range e.fields[object.Type()] {
 		value := object.FieldByIndex(field.index)
-		if field.isOptional && (value.IsZero() || value.Kind() == reflect.Slice && value.Len() == 0) {
+		if field.isOptional && (value.IsZero() || (value.Kind() == reflect.Slice || value.Kind() == reflect.Map) && value.Len() == 0) {
 			continue
 		}
 		e.writeText(separator + `"` + field.name + `":`)

@@ -21,6 +21,8 @@ const (
 	shardArgument = "shard"
 	// revokeArgument, with the value "key", makes every node refuse a ledger node that has had no shard since an earlier amendment.
 	revokeArgument = "revoke"
+	// sitePrefix precedes a node, as in "site-matcher:3". The value is that node's site.
+	sitePrefix = "site-"
 )
 
 // Placement assigns the replicas of each shard to ledger nodes. It is read-only.
@@ -32,6 +34,8 @@ type Placement struct {
 	// AddedLedgers follows Topology.Ledgers. An index is never reused.
 	AddedLedgers   []Member
 	RevokedLedgers []int
+	// Sites overrides Topology.Sites.
+	Sites map[node.ID]string
 }
 
 // ListShards returns the increasing shards of the ledger node at index ledger.
@@ -44,8 +48,11 @@ func (p *Placement) ListShards(ledger int) (shards []int) {
 	return shards
 }
 
-// GenesisPlacement puts replica r of shard s on the ledger node (s + r) mod len(t.Ledgers).
+// GenesisPlacement follows t.ShardHosts. Without them, replica r of shard s is on the ledger node (s + r) mod len(t.Ledgers).
 func (t *Topology) GenesisPlacement() *Placement {
+	if len(t.ShardHosts) > 0 {
+		return &Placement{Hosts: t.ShardHosts}
+	}
 	placement := &Placement{Hosts: make([][]int, t.Parameters.ShardCount)}
 	for shard := range placement.Hosts {
 		for replica := range t.Parameters.ReplicaCount {
@@ -114,6 +121,9 @@ func (n *Network) NewPlacementChange(hosts [][]int, added []Member, revoked []in
 	return change
 }
 
+// SetSite makes c, a ChangePlacement, also put the node id at site.
+func (c Change) SetSite(id node.ID, site string) { c.Arguments[sitePrefix+id.String()] = site }
+
 func formatArgument(prefix string, index int) string { return fmt.Sprintf("%s-%d", prefix, index) }
 
 // placementEditor applies the arguments of a ChangePlacement.
@@ -129,15 +139,16 @@ func applyPlacement(topology *Topology, next *Period, arguments map[string]strin
 		return errors.New("arguments is empty, so the placement would not change")
 	}
 	previous := next.getPlacement(topology)
-	next.placement = &Placement{next.FirstBatch, slices.Clone(previous.Hosts), slices.Clip(previous.AddedLedgers), slices.Clip(previous.RevokedLedgers)}
+	next.placement = &Placement{next.FirstBatch, slices.Clone(previous.Hosts), slices.Clip(previous.AddedLedgers), slices.Clip(previous.RevokedLedgers), maps.Clone(previous.Sites)}
 	e := placementEditor{topology, previous, next.placement, maps.Clone(arguments)}
 	err := cmp.Or(
 		e.applyEach(addArgument, MaxLedgers, e.addLedger),
 		e.applyEach(revokeArgument, MaxLedgers, e.revokeLedger),
 		e.applyEach(shardArgument, len(previous.Hosts), e.setHosts),
+		e.setSites(),
 	)
 	if err == nil && len(e.unused) > 0 {
-		return fmt.Errorf("argument %.80q is %w, expected add-N, revoke-N or shard-N below shard_count", slices.Sorted(maps.Keys(e.unused))[0], ErrUnsupported)
+		return fmt.Errorf("argument %.80q is %w, expected add-N, revoke-N, site-ROLE:N or shard-N below shard_count", slices.Sorted(maps.Keys(e.unused))[0], ErrUnsupported)
 	}
 	return err
 }
@@ -151,6 +162,25 @@ func (e placementEditor) applyEach(prefix string, indexCount int, apply func(ind
 			}
 			delete(e.unused, name)
 		}
+	}
+	return nil
+}
+
+// setSites accepts any index, because nodes load the amendment that adds a gateway at different times.
+func (e placementEditor) setSites() error {
+	for _, name := range slices.Sorted(maps.Keys(e.unused)) {
+		var id node.ID
+		if text, hasPrefix := strings.CutPrefix(name, sitePrefix); !hasPrefix || id.UnmarshalText([]byte(text)) != nil {
+			continue
+		}
+		if err := ValidateSite(e.unused[name]); err != nil {
+			return fmt.Errorf("%s: %w", name, err)
+		}
+		if e.next.Sites == nil {
+			e.next.Sites = map[node.ID]string{}
+		}
+		e.next.Sites[id] = e.unused[name]
+		delete(e.unused, name)
 	}
 	return nil
 }

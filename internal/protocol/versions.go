@@ -9,7 +9,8 @@ const (
 	// GenesisVersion covers the genesis and the network file.
 	GenesisVersion = 1
 
-	DescriptorVersion = 1
+	// DescriptorVersion is that of a descriptor with a site. One without has version 1.
+	DescriptorVersion = 2
 
 	AmendmentVersion = 1
 

@@ -63,7 +63,7 @@ func checkFaultTargets(faults []workload.Fault, network *protocol.Network) error
 		workload.TargetLeader: 1, workload.TargetAll: 1, workload.TargetClient: 1, workload.TargetMarketMaker: 1,
 	}
 	for i, fault := range faults {
-		if count := counts[fault.Target.Kind]; fault.Target.Index >= count {
+		if count, isCounted := counts[fault.Target.Kind]; isCounted && fault.Target.Index >= count {
 			return fmt.Errorf("faults[%d]: target is %s, expected an index below %d", i, fault.Target, count)
 		}
 	}
@@ -132,6 +132,8 @@ func (j *injector) listCandidates(fault workload.Fault) []node.ID {
 		return []node.ID{node.Ledger(index)}
 	case workload.TargetGateway:
 		return []node.ID{node.Gateway(index)}
+	case workload.TargetSite:
+		return j.cluster.ListSiteNodes(index)
 	case workload.TargetAll:
 		if fault.Kind == workload.FaultNewEpoch {
 			return []node.ID{node.Matcher(0)}

@@ -57,6 +57,8 @@ func (o *Options) validate() error {
 	switch {
 	case o.GenesisPath != "" && len(o.Workload.Faults) > 0:
 		return errors.New("the workload has faults, which cannot be injected into an existing cluster")
+	case o.GenesisPath != "" && len(o.Workload.SiteRoundTripsMS) > 0:
+		return errors.New("the workload has site_round_trips_ms, which cannot be applied to an existing cluster")
 	case o.GenesisPath == "" && o.ListenAddress != "":
 		return errors.New("--listen requires --genesis, because a local cluster listens on loopback only")
 	case o.GenesisPath == "" && len(o.AdminAddresses) > 0:
@@ -73,10 +75,12 @@ func (o *Options) validate() error {
 }
 
 // buildClusterOptions sizes the local cluster so that every fault's target exists,
-// and one gateway is no target.
+// one gateway is no target, and the sites have equal numbers of gateways.
 func (o *Options) buildClusterOptions() cluster.Options {
 	options, load := o.Cluster, o.Workload
 	gatewayCount := max(countProcesses(load), countTargets(load, workload.TargetGateway)+1, minGatewayCount)
+	gatewayCount = (gatewayCount + load.CountSites() - 1) / load.CountSites() * load.CountSites()
+	options.SiteRoundTripsMS = load.SiteRoundTripsMS
 	options.GatewayCount = cmp.Or(options.GatewayCount, min(gatewayCount, protocol.MaxGateways))
 	load.GatewayCount = options.GatewayCount
 	options.Genesis, options.Profiling = workload.NewPopulation(load).BuildGenesis(), o.ProfileDirectory != ""

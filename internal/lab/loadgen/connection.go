@@ -1,7 +1,9 @@
 package loadgen
 
 import (
+	"cmp"
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -50,19 +52,23 @@ func (g *Generator) addConnection(index int, ids ...protocol.TraderID) {
 	g.connections = append(g.connections, added)
 }
 
-// listGateways returns the connection's failover order. The connections of one
-// gateway fail over to all others evenly.
+// listGateways returns the connection's failover order, nearest first. The connections
+// of one gateway fail over evenly to the others at equal distance.
 func (c *connection) listGateways() []int {
 	index, gatewayCount := int(c.index), len(c.generator.options.Network.Gateways)
 	gateways := []int{index % gatewayCount}
 	for i := range gatewayCount - 1 {
 		gateways = append(gateways, (index+1+(index/gatewayCount+i)%(gatewayCount-1))%gatewayCount)
 	}
+	load := c.generator.options.Workload
+	slices.SortStableFunc(gateways, func(a, b int) int {
+		return cmp.Compare(load.GetSiteRoundTrip(index, a), load.GetSiteRoundTrip(index, b))
+	})
 	return gateways
 }
 
 func (c *connection) dial(ctx context.Context) (err error) {
-	ctx, cancel := context.WithTimeout(clientconn.WithInterceptor(ctx, c.injectFaults), dialTimeout)
+	ctx, cancel := context.WithTimeout(clientconn.WithInterceptor(clientconn.WithInterceptor(ctx, c.delayFrames), c.injectFaults), dialTimeout)
 	defer cancel()
 	c.injector = traderfault.Injector{Clock: traderfault.RealClock{}, ChooseFault: c.generator.chooseFault, OnSubmit: c.forwardIfDuplicated, SignForgery: c.signForgery}
 	c.client, err = clientconn.Dial(ctx, clientcore.Config{

@@ -21,7 +21,6 @@ import (
 	"kiwara.example/kiwara/internal/lab/history"
 	"kiwara.example/kiwara/internal/lab/workload"
 	"kiwara.example/kiwara/internal/protocol"
-	"kiwara.example/kiwara/internal/trader/clientconn"
 	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
 )
 
@@ -88,9 +87,6 @@ func newGenerator(options Options) *Generator {
 // Connect opens and authenticates the connections of one part of a workload.
 func Connect(ctx context.Context, options Options) (*Generator, error) {
 	g := newGenerator(options)
-	if options.Workload.ClientRoundTripMS > 0 {
-		ctx = clientconn.WithInterceptor(ctx, g.delayFrames)
-	}
 	dials, dialContext := errgroup.WithContext(ctx)
 	dials.SetLimit(maxConcurrentDials)
 	for _, connection := range g.connections {

@@ -8,6 +8,7 @@ import (
 	"kiwara.example/kiwara/internal/lab/fault/traderfault"
 	"kiwara.example/kiwara/internal/lab/history"
 	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/trader/clientconn"
 	"kiwara.example/kiwara/internal/trader/clientcore"
 	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
 )
@@ -77,8 +78,10 @@ func (g *Generator) dialForwarders(ctx context.Context) error {
 		credentialsByGateway[gateway] = append(credentialsByGateway[gateway], connection.credentials...)
 	}
 	for gateway, allCredentials := range credentialsByGateway {
+		// These traders are at the site of their first choice, the previous gateway.
+		sender := connection{generator: g, index: uint32((gateway + gatewayCount - 1) % gatewayCount)}
 		for credentials := range slices.Chunk(allCredentials, kiwarav1.MaxCredentials) {
-			ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+			ctx, cancel := context.WithTimeout(clientconn.WithInterceptor(ctx, sender.delayFrames), dialTimeout)
 			config := clientcore.Config{Network: g.options.Network, Traders: credentials, Gateways: []int{gateway}}
 			forwarder, err := traderfault.DialForwarder(ctx, config, g.relayAcknowledgments)
 			cancel()

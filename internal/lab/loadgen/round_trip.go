@@ -6,9 +6,13 @@ import (
 	"time"
 )
 
-// delayFrames is the clientconn.Interceptor of client_round_trip_ms.
-func (g *Generator) delayFrames(_ int, send, deliver func([]byte)) (onSend, onReceive func([]byte)) {
-	delay := g.options.Workload.ClientRoundTrip() / 2
+// delayFrames is the clientconn.Interceptor of client_round_trip_ms and site_round_trips_ms.
+func (c *connection) delayFrames(gateway int, send, deliver func([]byte)) (onSend, onReceive func([]byte)) {
+	load := c.generator.options.Workload
+	delay := (load.ClientRoundTrip() + load.GetSiteRoundTrip(int(c.index), gateway)) / 2
+	if delay == 0 {
+		return send, deliver
+	}
 	return (&delayLine{delay: delay, forward: send}).addFrame, (&delayLine{delay: delay, forward: deliver}).addFrame
 }
 

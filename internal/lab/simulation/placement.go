@@ -42,7 +42,11 @@ func (s *simulation) planPlacements(removedIndex int) (changes []protocol.Change
 		ledgers[i] = i
 	}
 	for _, remaining := range [][]int{ledgers, slices.Delete(slices.Clone(ledgers), removedIndex, removedIndex+1)} {
-		hosts, err := rebalance.Plan(planned.LatestPlacement().Hosts, remaining)
+		sites := map[int]string{}
+		for _, ledger := range remaining {
+			sites[ledger] = ""
+		}
+		hosts, err := rebalance.Plan(planned.LatestPlacement().Hosts, sites)
 		s.requireNoError(err)
 		changes, added = append(changes, planned.NewPlacementChange(hosts, added, nil)), nil
 		protocoltest.Amend(planned, uint64(len(changes)), changes[len(changes)-1])

@@ -45,6 +45,7 @@ const (
 	TargetShard   TargetKind = "shard"
 	TargetLedger  TargetKind = "ledger"
 	TargetGateway TargetKind = "gateway"
+	TargetSite    TargetKind = "site"
 	TargetLeader  TargetKind = "leader"
 	TargetAll     TargetKind = "all"
 	TargetClient  TargetKind = "client"
@@ -83,8 +84,8 @@ func (t *Target) UnmarshalText(text []byte) error {
 	}
 	kind, indexText, _ := strings.Cut(string(text), ":")
 	index, err := strconv.ParseUint(indexText, 10, 16)
-	if err != nil || !slices.Contains([]TargetKind{TargetMatcher, TargetShard, TargetLedger, TargetGateway}, TargetKind(kind)) {
-		return fmt.Errorf("target is %.64q, expected matcher:N, shard:N, ledger:N, gateway:N, leader, all, client or market-maker", text)
+	if err != nil || !slices.Contains([]TargetKind{TargetMatcher, TargetShard, TargetLedger, TargetGateway, TargetSite}, TargetKind(kind)) {
+		return fmt.Errorf("target is %.64q, expected matcher:N, shard:N, ledger:N, gateway:N, site:N, leader, all, client or market-maker", text)
 	}
 	*t = Target{TargetKind(kind), int(index)}
 	return nil

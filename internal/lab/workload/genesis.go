@@ -34,6 +34,9 @@ func (p *Population) BuildGenesis() *protocol.Genesis {
 		Allocations:         p.buildAllocations(),
 	}
 	genesis.Parameters.TestNetwork, genesis.Parameters.RevealMode = true, p.workload.RevealMode
+	if len(p.workload.SiteRoundTripsMS) > 0 {
+		genesis.Parameters.SetMultiSiteTiming()
+	}
 	for instrument := range protocol.InstrumentID(p.workload.Instruments) {
 		symbol := formatSymbol(instrument)
 		genesis.Assets = append(genesis.Assets, protocol.Asset{Symbol: symbol, IssuerAccount: issuerAccount})

@@ -65,6 +65,9 @@ type Workload struct {
 	ReadsPerSecond           float64 `json:"reads_per_s"`
 	VerifySettlements        bool    `json:"verify_settlements"`
 
+	// SiteRoundTripsMS is symmetric. Node i of each role, and connection i, is at site i mod its length.
+	SiteRoundTripsMS [][]float64 `json:"site_round_trips_ms"`
+
 	Phases []Phase `json:"phases"`
 	Faults []Fault `json:"faults"`
 
@@ -142,6 +145,7 @@ func (w *Workload) Validate() error {
 		protocol.CheckRange("client_round_trip_ms", w.ClientRoundTripMS, 0, 10_000),
 		protocol.CheckRange("reads_per_s", w.ReadsPerSecond, 0, 1_000_000),
 		protocol.CheckRange("the length of phases", len(w.Phases), 1, 1000),
+		w.validateSites(),
 	}
 	for i, phase := range w.Phases {
 		if err := phase.validate(); err != nil {

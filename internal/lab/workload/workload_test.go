@@ -49,6 +49,12 @@ func TestErrorsNameTheFieldAndValue(t *testing.T) {
 		`"traders": 10, "accounts": 9`: `accounts is 9, expected 10 to`,
 		`"instrument_zipf": -1`:        `instrument_zipf is -1`,
 
+		`"site_round_trips_ms": [[0, 30], [30]]`:    `site_round_trips_ms[1] has 1 entries, expected 2`,
+		`"site_round_trips_ms": [[0, 30], [31, 0]]`: `site_round_trips_ms[1][0] is 31, expected 30`,
+		`"site_round_trips_ms": [[0, -1], [-1, 0]]`: `site_round_trips_ms[1][0] is -1, expected 0 to`,
+		`"site_round_trips_ms": [[1]]`:              `site_round_trips_ms[0][0] is 1, expected 0`,
+
+		`"faults": [{"target": "site:2", "kind": "kill"}]`:             `target is site:2, but site_round_trips_ms has 0 sites`,
 		`"faults": [{"kind": "kill"}]`:                                 `faults[0]: target is missing`,
 		`"faults": [{"target": "matcher", "kind": "kill"}]`:            `target is "matcher"`,
 		`"faults": [{"target": "leader", "kind": "crash"}]`:            `kind is "crash"`,

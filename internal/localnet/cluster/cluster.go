@@ -43,6 +43,9 @@ type Options struct {
 	// MatcherCount defaults to 7 and GatewayCount to 2. LedgerCount defaults to one process per
 	// shard, or per CPU if there are fewer, and at least the replica count.
 	MatcherCount, LedgerCount, GatewayCount int
+	// SiteRoundTripsMS, if set, has one row per site. Node i of each role is at site i mod the site
+	// count, and each message between sites is delayed by half their entry. It requires a test network.
+	SiteRoundTripsMS [][]float64
 	// Profiling enables admin.Client.GetProfile on every node.
 	Profiling bool
 	// Environment holds NAME=value entries for each role's processes, which override the defaults.
@@ -63,6 +66,7 @@ type Cluster struct {
 	network     *protocol.Network
 	ports       portAllocator
 	nodeIDs     []node.ID
+	descriptors []protocol.Descriptor
 	nodes       map[node.ID]*localNode
 }
 

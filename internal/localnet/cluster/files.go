@@ -18,12 +18,14 @@ const (
 )
 
 func (c *Cluster) createFiles() (err error) {
-	c.genesis.Matchers, c.genesis.Ledgers, c.genesis.Gateways = nil, nil, nil
 	err = errors.Join(
 		c.createNodes(node.RoleMatcher, c.options.MatcherCount),
 		c.createNodes(node.RoleLedger, c.options.LedgerCount),
 		c.createNodes(node.RoleGateway, c.options.GatewayCount),
 	)
+	if err == nil {
+		err = setup.SetOrderedMembers(&c.genesis, c.descriptors)
+	}
 	if err == nil {
 		c.network, err = setup.WriteGenesis(c.options.Directory, &c.genesis)
 	}
@@ -44,6 +46,7 @@ func (c *Cluster) createNode(id node.ID) error {
 		Role: id.Role, Name: fmt.Sprintf("%s-%d", id.Role, id.Index),
 		Config: config.Node{GenesisFile: filepath.Join("..", setup.GenesisFileName), Profiling: c.options.Profiling},
 	}
+	c.configureSite(id, &options)
 	addresses := []*string{&options.Address, &options.Config.AdminListen}
 	if id.Role == node.RoleGateway {
 		addresses = append(addresses, &options.Config.BrowserListen)
@@ -62,13 +65,31 @@ func (c *Cluster) createNode(id node.ID) error {
 	if err != nil {
 		return err
 	}
-	c.genesis.AddMember(id.Role, descriptor.Member)
+	c.descriptors = append(c.descriptors, *descriptor)
 	c.nodeIDs = append(c.nodeIDs, id)
 	c.nodes[id] = &localNode{
 		id: id, executable: c.options.Executable, directory: directory,
 		environment: slices.Concat(os.Environ(), c.options.Environment[id.Role]), configuration: options.Config,
 	}
 	return nil
+}
+
+func (c *Cluster) configureSite(id node.ID, options *setup.NodeOptions) {
+	if len(c.options.SiteRoundTripsMS) == 0 {
+		return
+	}
+	site := id.Index % len(c.options.SiteRoundTripsMS)
+	options.Site, options.Config.SiteDelaysMS = formatSite(site), map[string]float64{}
+	for otherSite, roundTripMS := range c.options.SiteRoundTripsMS[site] {
+		options.Config.SiteDelaysMS[formatSite(otherSite)] = roundTripMS / 2
+	}
+}
+
+func formatSite(site int) string { return fmt.Sprintf("site-%d", site) }
+
+// ListSiteNodes returns the nodes at one of the sites of Options.SiteRoundTripsMS.
+func (c *Cluster) ListSiteNodes(site int) []node.ID {
+	return slices.DeleteFunc(c.NodeIDs(), func(id node.ID) bool { return c.network.GetSite(id) != formatSite(site) })
 }
 
 // ListArchiveDirectories returns the default stores of Options.Archive.

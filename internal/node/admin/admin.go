@@ -23,6 +23,7 @@ import (
 type Status struct {
 	Node           node.ID       `json:"node"`
 	Name           string        `json:"name"`
+	Site           string        `json:"site"`
 	Network        protocol.Hash `json:"network"`
 	AmendmentCount int           `json:"amendment_count"`
 	Version        string        `json:"version"`
@@ -37,6 +38,9 @@ type Status struct {
 	Reason  string          `json:"reason,omitempty"`
 	Batch   uint64          `json:"batch"`
 	Details json.RawMessage `json:"details,omitempty"`
+
+	// SiteLosses says, for each site of the network, whether its loss stops settlement.
+	SiteLosses []protocol.SiteLoss `json:"site_losses,omitempty"`
 
 	PeerCount int `json:"peer_count"`
 	// DisconnectedPeers maps each peer without a connection to the last error.

@@ -50,6 +50,9 @@ type Node struct {
 	// and at least f + 1 matchers to bound the disks and to audit any batch (journal/archive.md).
 	Archive Archive `json:"archive,omitzero"`
 
+	// SiteDelaysMS delays the messages to the nodes of each named site. Only a test network accepts it.
+	SiteDelaysMS map[string]float64 `json:"site_delays_ms,omitempty"`
+
 	// ClientListen is where a gateway serves the client API under its own key. It defaults to the
 	// port of the gateway's client address on loopback.
 	ClientListen string `json:"client_listen,omitempty"`

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"math"
 	"time"
@@ -51,6 +52,7 @@ func (d *daemon) getStatus(ctx context.Context) (admin.Status, error) {
 	status := admin.Status{
 		Node: d.id, Name: d.member.Name, Network: d.network.ID, AmendmentCount: len(d.network.Amendments),
 		Version: buildinfo.Version(), UptimeSeconds: d.loop.Now().Seconds(), ProtocolVersion: d.transport.GetLowestVersion(),
+		Site: d.network.GetSite(d.id), SiteLosses: d.network.ListSiteLosses(),
 		Ready: state.Ready, Reason: state.Reason, Batch: state.Batch,
 		PeerCount: len(listPeers(d.network, d.id)), DisconnectedPeers: map[node.ID]string{}, Faults: state.faults,
 	}
@@ -117,4 +119,24 @@ func (d *daemon) exportStatus(status node.Status) {
 	d.metrics.SetGauge("node_ready", ready)
 	d.metrics.SetGauge("node_batch", float64(status.Batch))
 	d.metrics.SetGauge("transport_disconnected_peers", float64(len(d.transport.ListDisconnected())))
+}
+
+// computeDistances returns the one-way delay that site_delays_ms gives each node.
+func (d *daemon) computeDistances() (map[node.ID]time.Duration, error) {
+	if len(d.configuration.SiteDelaysMS) == 0 {
+		return nil, nil
+	}
+	if !d.network.Parameters.TestNetwork {
+		return nil, errors.New("site_delays_ms requires test_network in the genesis")
+	}
+	distances := map[node.ID]time.Duration{}
+	for _, id := range d.network.ListNodes() {
+		site := d.network.GetSite(id)
+		delayMS := d.configuration.SiteDelaysMS[site]
+		if err := protocol.CheckRange(fmt.Sprintf("site_delays_ms[%q]", site), delayMS, 0, maxFaultDelayMS); err != nil {
+			return nil, err
+		}
+		distances[id] = time.Duration(delayMS * float64(time.Millisecond))
+	}
+	return distances, nil
 }

@@ -136,7 +136,8 @@ func (d *daemon) createEnvironment() (err error) {
 		Send: d.transport.Send, Flush: d.transport.Flush, Logger: d.logger, Metrics: d.metrics,
 	})
 	d.environment = &netfault.DelayedEnvironment{Environment: d.loop}
-	return nil
+	d.environment.Distances, err = d.computeDistances()
+	return err
 }
 
 func (d *daemon) runServices(ctx context.Context) error {

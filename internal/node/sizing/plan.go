@@ -4,7 +4,6 @@ package sizing
 
 import (
 	"cmp"
-	"net"
 	"slices"
 
 	"kiwara.example/kiwara/internal/node"
@@ -92,10 +91,8 @@ func sumHostWeights(network *protocol.Network, self node.ID) (sum int) {
 }
 
 func getHost(member protocol.Member) string {
-	address := cmp.Or(member.Address, member.ClientAddress)
-	if config.IsLoopback(address) {
+	if config.IsLoopback(cmp.Or(member.Address, member.ClientAddress)) {
 		return "localhost"
 	}
-	host, _, _ := net.SplitHostPort(address) // The network's addresses are valid.
-	return host
+	return member.GetHost()
 }

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"strings"
 
+	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/operator/rebalance"
 	"kiwara.example/kiwara/internal/platform/jsonfile"
 	"kiwara.example/kiwara/internal/protocol"
 )
@@ -26,7 +28,7 @@ func NewGenesis(preset string) (*protocol.Genesis, error) {
 	switch preset {
 	case PresetSingleSite:
 	case PresetMultiSite:
-		parameters.RevealWindowMS, parameters.ViewTimeoutMS, parameters.MaxUnsettledBatches = 350, 400, 20
+		parameters.SetMultiSiteTiming()
 	default:
 		return nil, fmt.Errorf("preset is %q, expected %s or %s", preset, PresetSingleSite, PresetMultiSite)
 	}
@@ -36,7 +38,6 @@ func NewGenesis(preset string) (*protocol.Genesis, error) {
 // SetMembers replaces genesis's members with descriptors. Each role's nodes are numbered in the
 // order of their names, so that every operator derives the same genesis from the same set.
 func SetMembers(genesis *protocol.Genesis, descriptors []protocol.Descriptor) error {
-	genesis.Matchers, genesis.Ledgers, genesis.Gateways = nil, nil, nil
 	sorted := slices.SortedFunc(slices.Values(descriptors), func(left, right protocol.Descriptor) int {
 		return strings.Compare(left.Name, right.Name)
 	})
@@ -44,9 +45,35 @@ func SetMembers(genesis *protocol.Genesis, descriptors []protocol.Descriptor) er
 		if i > 0 && descriptor.Name == sorted[i-1].Name {
 			return fmt.Errorf("two descriptors have the name %q", descriptor.Name)
 		}
-		genesis.AddMember(descriptor.Role, descriptor.Member)
 	}
-	return nil
+	return SetOrderedMembers(genesis, sorted)
+}
+
+// SetOrderedMembers is SetMembers in the order of descriptors. It also spreads each shard's replicas over the sites.
+func SetOrderedMembers(genesis *protocol.Genesis, descriptors []protocol.Descriptor) error {
+	genesis.Topology = protocol.Topology{Name: genesis.Name, Parameters: genesis.Parameters}
+	sites, nodeCounts := map[node.ID]string{}, map[node.Role]int{}
+	for _, descriptor := range descriptors {
+		genesis.AddMember(descriptor.Role, descriptor.Member)
+		if descriptor.Site != "" {
+			sites[node.ID{Role: descriptor.Role, Index: nodeCounts[descriptor.Role]}] = descriptor.Site
+			genesis.Sites = sites
+		}
+		nodeCounts[descriptor.Role]++
+	}
+	if _, err := protocol.NewNetwork(protocol.NetworkFile{Version: genesis.Version, Topology: genesis.Topology}); err != nil {
+		return fmt.Errorf("genesis: %w", err)
+	}
+	ledgerSites := map[int]string{}
+	for ledger := range genesis.Ledgers {
+		ledgerSites[ledger] = genesis.GetSite(node.Ledger(ledger))
+	}
+	cyclicHosts := genesis.GenesisPlacement().Hosts
+	hosts, err := rebalance.Plan(cyclicHosts, ledgerSites)
+	if !slices.EqualFunc(hosts, cyclicHosts, slices.Equal) {
+		genesis.ShardHosts = hosts
+	}
+	return err
 }
 
 // WriteGenesis validates genesis, and writes it and its network file to directory. It replaces no file.
@@ -73,6 +100,9 @@ func CheckMembership(network *protocol.Network, descriptor protocol.Descriptor) 
 		}
 		if id.Role != descriptor.Role || member != descriptor.Member {
 			return fmt.Errorf("the network has %s as %+v, expected a %s as %+v", id, member, descriptor.Role, descriptor.Member)
+		}
+		if site := network.Sites[id]; site != descriptor.Site {
+			return fmt.Errorf("the network has %s at site %q, expected %q", id, site, descriptor.Site)
 		}
 		return nil
 	}

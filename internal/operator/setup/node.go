@@ -37,6 +37,8 @@ type NodeOptions struct {
 	Name string
 	// Address is the published host:port: a gateway's for clients, another node's for its peers.
 	Address string
+	// Site is empty for the host of Address.
+	Site string
 	// Config is written with defaults for its version and its required paths.
 	Config config.Node
 }
@@ -46,7 +48,7 @@ type NodeOptions struct {
 func CreateNode(directory string, options NodeOptions) (*protocol.Descriptor, error) {
 	key, member := signature.GeneratePrivateKey(), protocol.Member{Name: options.Name}
 	member.SetEndpoint(options.Role, options.Address)
-	descriptor, err := protocol.NewDescriptor(options.Role, member, key)
+	descriptor, err := protocol.NewDescriptor(options.Role, member, options.Site, key)
 	if err != nil {
 		return nil, err
 	}

@@ -6,14 +6,16 @@ import (
 	"kiwara.example/kiwara/internal/node"
 )
 
-// DelayedEnvironment is a node.Environment that holds each outgoing message for Delay, and keeps
-// the order of messages when Delay changes. Only the event loop may use it.
+// DelayedEnvironment is a node.Environment that holds each outgoing message for Delay plus the distance of its
+// destination. It keeps the order of the messages to one node when Delay changes. Only the event loop may use it.
 type DelayedEnvironment struct {
 	node.Environment
 	Delay time.Duration
+	// Distances holds the constant one-way delay to each node at another site.
+	Distances map[node.ID]time.Duration
 
-	// pending is in send order. A timer is set whenever it is not empty.
-	pending []delayedMessage
+	// pending holds, by distance, the messages in send order. A timer is set for each entry.
+	pending map[time.Duration][]delayedMessage
 }
 
 type delayedMessage struct {
@@ -24,26 +26,34 @@ type delayedMessage struct {
 
 // Send implements node.Environment.
 func (e *DelayedEnvironment) Send(to node.ID, message node.Message) {
-	if e.Delay == 0 && len(e.pending) == 0 {
+	distance := e.Distances[to]
+	queue := e.pending[distance]
+	if e.Delay+distance == 0 && len(queue) == 0 {
 		e.Environment.Send(to, message)
 		return
 	}
-	e.Metrics().AddCounter("fault_delayed_messages", 1)
-	e.pending = append(e.pending, delayedMessage{e.Now() + e.Delay, to, message})
-	if len(e.pending) == 1 {
-		e.After(e.Delay, e.sendDueMessages)
+	if e.Delay > 0 {
+		e.Metrics().AddCounter("fault_delayed_messages", 1)
+	}
+	if e.pending == nil {
+		e.pending = map[time.Duration][]delayedMessage{}
+	}
+	e.pending[distance] = append(queue, delayedMessage{e.Now() + e.Delay + distance, to, message})
+	if len(queue) == 0 {
+		e.After(e.Delay+distance, func() { e.sendDueMessages(distance) })
 	}
 }
 
-func (e *DelayedEnvironment) sendDueMessages() {
-	for len(e.pending) > 0 {
-		next := e.pending[0]
+func (e *DelayedEnvironment) sendDueMessages(distance time.Duration) {
+	queue := e.pending[distance]
+	for i, next := range queue {
 		if remaining := next.dueTime - e.Now(); remaining > 0 {
-			e.After(remaining, e.sendDueMessages)
+			e.pending[distance] = queue[i:]
+			e.After(remaining, func() { e.sendDueMessages(distance) })
 			return
 		}
 		e.Environment.Send(next.to, next.message)
-		e.pending = e.pending[1:]
+		queue[i] = delayedMessage{}
 	}
-	e.pending = nil
+	delete(e.pending, distance)
 }

@@ -69,14 +69,15 @@ type idleCore struct{ node.Core }
 
 func (idleCore) Start() {}
 
-func TestDelayKeepsTheOrderOfMessages(t *testing.T) {
+func TestDelayKeepsTheOrderOfMessagesToOneNode(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		sendTimes, startTime := map[node.Kind]time.Duration{}, time.Now()
 		loop := eventloop.New(eventloop.Config{
 			Metrics: metrics.NewRegistry(),
 			Send:    func(_ node.ID, message node.Message) { sendTimes[message.Kind] = time.Since(startTime) },
 		})
-		environment := &DelayedEnvironment{Environment: loop}
+		environment := &DelayedEnvironment{Environment: loop, Distances: map[node.ID]time.Duration{node.Matcher(1): 400}}
+		loop.After(5, func() { environment.Send(node.Matcher(1), node.Message{Kind: 4}) })
 		for kind, step := range []struct{ time, delay time.Duration }{{0, 150}, {10, 150}, {20, 0}, {200, 0}} {
 			loop.After(step.time, func() {
 				environment.Delay = step.delay
@@ -86,6 +87,6 @@ func TestDelayKeepsTheOrderOfMessages(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 		defer cancel()
 		require.NoError(t, loop.Serve(ctx, idleCore{}))
-		require.Equal(t, map[node.Kind]time.Duration{0: 150, 1: 160, 2: 160, 3: 200}, sendTimes)
+		require.Equal(t, map[node.Kind]time.Duration{0: 150, 1: 160, 2: 160, 3: 200, 4: 555}, sendTimes)
 	})
 }

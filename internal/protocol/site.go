@@ -1,0 +1,115 @@
+package protocol
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"math"
+	"net"
+	"slices"
+
+	"kiwara.example/kiwara/internal/node"
+)
+
+// ValidateSite checks the name of a site, which is a set of nodes that can fail together.
+func ValidateSite(site string) error {
+	if len(site) > maxMemberNameBytes || !symbolPattern.MatchString(site) {
+		return fmt.Errorf("site is %.100q, expected at most %d bytes that match %s", site, maxMemberNameBytes, symbolPattern)
+	}
+	return nil
+}
+
+// GetHost returns the host of the address that m publishes.
+func (m *Member) GetHost() string {
+	host, _, _ := net.SplitHostPort(cmp.Or(m.Address, m.ClientAddress)) // An invalid address has no host.
+	return host
+}
+
+// GetSite returns the site that the genesis gives the node id, or else its host.
+func (t *Topology) GetSite(id node.ID) string {
+	member := t.GetMember(id)
+	return cmp.Or(t.Sites[id], member.GetHost())
+}
+
+// GetSite is Topology.GetSite after the live amendments.
+func (n *Network) GetSite(id node.ID) string {
+	if placement := n.PeriodAt(math.MaxUint64).placement; placement != nil && placement.Sites[id] != "" {
+		return placement.Sites[id]
+	}
+	member := n.GetMember(id)
+	return cmp.Or(n.Sites[id], member.GetHost())
+}
+
+// SetMultiSiteTiming suits p to round trips of up to 80 ms with some packet loss.
+func (p *Parameters) SetMultiSiteTiming() {
+	p.RevealWindowMS, p.ViewTimeoutMS, p.MaxUnsettledBatches = 350, 400, 20
+}
+
+func (t *Topology) validateSites() error {
+	for _, id := range slices.SortedFunc(maps.Keys(t.Sites), node.ID.Compare) {
+		if t.GetMember(id) == (Member{}) {
+			return fmt.Errorf("sites names %s, expected a node of the network", id)
+		}
+		if err := ValidateSite(t.Sites[id]); err != nil {
+			return fmt.Errorf("sites[%s]: %w", id, err)
+		}
+	}
+	if len(t.ShardHosts) == 0 {
+		return nil
+	}
+	return errors.Join(
+		CheckRange("the length of shard_hosts", len(t.ShardHosts), t.Parameters.ShardCount, t.Parameters.ShardCount),
+		validateEach("shard_hosts", t.ShardHosts, func(hosts *[]int) error {
+			distinct, replicaCount := slices.Compact(slices.Sorted(slices.Values(*hosts))), t.Parameters.ReplicaCount
+			if len(*hosts) != replicaCount || len(distinct) != replicaCount || slices.ContainsFunc(distinct, func(host int) bool { return host < 0 || host >= len(t.Ledgers) }) {
+				return fmt.Errorf("hosts are %.100s, expected %d distinct ledger indexes below %d", fmt.Sprint(*hosts), replicaCount, len(t.Ledgers))
+			}
+			return nil
+		}),
+	)
+}
+
+// SiteLoss is the effect of losing every node of one site.
+type SiteLoss struct {
+	Site string `json:"site"`
+	// StopReasons is empty if the network continues.
+	StopReasons []string `json:"stop_reasons,omitempty"`
+}
+
+// ListSiteLosses returns the effect of each site's loss under the latest placement, in the order of the site names.
+func (n *Network) ListSiteLosses() (losses []SiteLoss) {
+	nodesBySite := map[string][]node.ID{}
+	for _, id := range n.ListNodes() {
+		site := n.GetSite(id)
+		nodesBySite[site] = append(nodesBySite[site], id)
+	}
+	placement := n.LatestPlacement()
+	for _, site := range slices.Sorted(maps.Keys(nodesBySite)) {
+		losses = append(losses, SiteLoss{site, n.listStopReasons(placement, nodesBySite[site])})
+	}
+	return losses
+}
+
+func (n *Network) listStopReasons(placement *Placement, lostNodes []node.ID) (reasons []string) {
+	lostCounts, lostReplicaCounts := map[node.Role]int{}, map[int]int{}
+	for _, id := range lostNodes {
+		lostCounts[id.Role]++
+		if id.Role == node.RoleLedger {
+			for _, shard := range placement.ListShards(id.Index) {
+				lostReplicaCounts[shard]++
+			}
+		}
+	}
+	if remainingCount := len(n.Matchers) - lostCounts[node.RoleMatcher]; remainingCount < n.Quorum() {
+		reasons = append(reasons, fmt.Sprintf("%d of %d matchers remain and %d are needed", remainingCount, len(n.Matchers), n.Quorum()))
+	}
+	maps.DeleteFunc(lostReplicaCounts, func(_, lostCount int) bool { return n.Parameters.ReplicaCount-lostCount >= n.ReplicaQuorum() })
+	if len(lostReplicaCounts) > 0 {
+		reasons = append(reasons, fmt.Sprintf("%d of %d shards lose their majority of replicas", len(lostReplicaCounts), len(placement.Hosts)))
+	}
+	if lostCounts[node.RoleGateway] == len(n.Gateways) {
+		reasons = append(reasons, "no gateway remains")
+	}
+	return reasons
+}
