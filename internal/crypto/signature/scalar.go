@@ -1,6 +1,7 @@
 package signature
 
 import (
+	"encoding/binary"
 	"math/big"
 	"math/bits"
 	"slices"
@@ -31,12 +32,29 @@ var highWordWeights = func() (weights [4]simd.Scalar) {
 	return weights
 }()
 
-// addProduct requires that the result fits six words.
-func (w *wideScalar) addProduct(scalar *simd.Scalar, factor uint64) {
-	high0, low0 := bits.Mul64(scalar[0], factor)
-	high1, low1 := bits.Mul64(scalar[1], factor)
-	high2, low2 := bits.Mul64(scalar[2], factor)
-	high3, low3 := bits.Mul64(scalar[3], factor)
+// factor is the little-endian random factor of an equation.
+type factor [2]uint64
+
+func decodeFactor(random []byte) factor {
+	return factor{binary.LittleEndian.Uint64(random), binary.LittleEndian.Uint64(random[factorBytes/2:])}
+}
+
+// addFactorProduct requires that the result fits seven words.
+func (w *wideScalar) addFactorProduct(scalar *simd.Scalar, multiplier factor) {
+	addWordProduct((*[7]uint64)(w[:]), scalar, multiplier[0])
+	addWordProduct((*[7]uint64)(w[1:]), scalar, multiplier[1])
+}
+
+// addProduct requires that the result fits seven words.
+func (w *wideScalar) addProduct(scalar *simd.Scalar, word uint64) {
+	addWordProduct((*[7]uint64)(w[:]), scalar, word)
+}
+
+func addWordProduct(w *[7]uint64, scalar *simd.Scalar, word uint64) {
+	high0, low0 := bits.Mul64(scalar[0], word)
+	high1, low1 := bits.Mul64(scalar[1], word)
+	high2, low2 := bits.Mul64(scalar[2], word)
+	high3, low3 := bits.Mul64(scalar[3], word)
 	low1, carry := bits.Add64(low1, high0, 0)
 	low2, carry = bits.Add64(low2, high1, carry)
 	low3, carry = bits.Add64(low3, high2, carry)
@@ -46,7 +64,8 @@ func (w *wideScalar) addProduct(scalar *simd.Scalar, factor uint64) {
 	w[2], carry = bits.Add64(w[2], low2, carry)
 	w[3], carry = bits.Add64(w[3], low3, carry)
 	w[4], carry = bits.Add64(w[4], high3, carry)
-	w[5] += carry
+	w[5], carry = bits.Add64(w[5], 0, carry)
+	w[6] += carry
 }
 
 // reduce returns a scalar below 2^254 that is congruent to w modulo groupOrder.

@@ -14,10 +14,9 @@ import (
 )
 
 const (
-	// factorBits is the length of the random factors of a combined check. An invalid signature is in at most
-	// ten sums, so it passes with a probability below 2^-59. The factors are secret and never reused, so each
-	// attempt at that needs one call, which no offline work replaces.
-	factorBits = 63
+	// factorBytes is the length of the random factors of a combined check. One sum that has an invalid
+	// signature passes with a probability of at most 2^-128.
+	factorBytes = 16
 	// maxCombinedItems bounds a combined check. A larger one gains little, and more often has an invalid signature.
 	maxCombinedItems = 512
 	// maxTableItems is the count above which a combined check costs less than tables.
@@ -51,7 +50,7 @@ type equation struct {
 	verdict             *bool
 	challenge, negatedS simd.Scalar
 	// A combinedCheck sets the remaining fields. The indexes refer to its points.
-	factor                    uint64
+	factor                    factor
 	keyIndex, commitmentIndex uint16
 }
 
@@ -119,10 +118,10 @@ func (c *combinedCheck) setVerdicts(b *backend) {
 	c.listPoints()
 	b.decodePoints(c.points)
 	c.equations = slices.DeleteFunc(c.equations, func(e equation) bool { return !c.points[e.keyIndex].IsValid || !c.points[e.commitmentIndex].IsValid })
-	random := make([]byte, 8*len(c.equations))
+	random := make([]byte, factorBytes*len(c.equations))
 	rand.Read(random)
 	for i := range c.equations {
-		c.equations[i].factor = binary.LittleEndian.Uint64(random[8*i:]) >> (64 - factorBits)
+		c.equations[i].factor = decodeFactor(random[factorBytes*i:])
 	}
 	c.bisect(c.equations, c.sumEquations(c.equations))
 }
@@ -166,9 +165,9 @@ func (c *combinedCheck) sumEquations(equations []equation) *edwards25519.Point {
 	c.terms = c.terms[:0]
 	for i := range equations {
 		e := &equations[i]
-		c.keyFactors[e.keyIndex].addProduct(&e.challenge, e.factor)
-		baseFactor.addProduct(&e.negatedS, e.factor)
-		c.terms = append(c.terms, term{Scalar: simd.Scalar{e.factor}, Point: &c.points[e.commitmentIndex]})
+		c.keyFactors[e.keyIndex].addFactorProduct(&e.challenge, e.factor)
+		baseFactor.addFactorProduct(&e.negatedS, e.factor)
+		c.terms = append(c.terms, term{Scalar: simd.Scalar{e.factor[0], e.factor[1]}, Point: &c.points[e.commitmentIndex]})
 	}
 	for i := range equations {
 		if index := equations[i].keyIndex; c.keyFactors[index] != (wideScalar{}) {

@@ -5,6 +5,7 @@ import (
 	"crypto/ed25519"
 	"crypto/sha512"
 	"encoding/binary"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -14,6 +15,8 @@ import (
 	"github.com/oasisprotocol/curve25519-voi/curve/scalar"
 	voi "github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
 	"github.com/stretchr/testify/require"
+
+	"kiwara.example/kiwara/internal/crypto/signature/simd"
 )
 
 // verifyOnEveryPath returns the number of valid items, on which each path
@@ -71,6 +74,24 @@ func TestBisectionTakesOneSumPerLevel(t *testing.T) {
 			require.Equal(t, 1+8, sumCount)
 		}
 	}
+}
+
+func TestFactorsHave128RandomBits(t *testing.T) {
+	const itemCount = 256
+	var setBits, clearBits simd.Scalar
+	observing := *portableBackend
+	observing.sumTerms = func(terms []term) *edwards25519.Point {
+		for _, commitment := range terms[:itemCount] {
+			for i, word := range commitment.Scalar {
+				setBits[i] |= word
+				clearBits[i] |= ^word
+			}
+		}
+		return portableBackend.sumTerms(terms)
+	}
+	require.NotContains(t, observing.verifyBatch(newItems(itemCount, 3)), false)
+	require.Equal(t, simd.Scalar{math.MaxUint64, math.MaxUint64}, setBits)
+	require.Equal(t, simd.Scalar{math.MaxUint64, math.MaxUint64, math.MaxUint64, math.MaxUint64}, clearBits)
 }
 
 func TestReductionAgreesWithTheLibrary(t *testing.T) {
