@@ -6,6 +6,7 @@ import (
 	"io"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -197,12 +198,15 @@ func TestDataDirectoryHoldsEnvelopeKeysButNoShareOrMasterKey(t *testing.T) {
 	c.matchers[0].epochs.GetKeyring(1).ComputeShares(c.network, []protocol.Envelope{order.envelope}, share[:])
 	require.True(t, bytes.Contains(content, key[:]))
 	require.False(t, bytes.Contains(content, share[:]))
-	references := c.matchers[0].orderer.Finalized().Epochs.FindEpoch(1).Keys
-	require.Len(t, references, 21)
-	for i, reference := range references {
-		masterKey := reference.DeriveKey(c.network, c.matchers[reference.Dealer].config.Key)
-		require.Equal(t, reference.Hash, reference.HashKey(c.network, masterKey))
-		require.False(t, bytes.Contains(content, masterKey[:]) || bytes.Contains(content, c.gateways[0].subkeys.Keys[i][:]))
+	// A master key is recognized by the subkey that it gives.
+	var candidates []crypto.Key
+	for offset := range len(content) - crypto.KeyBytes + 1 {
+		candidates = append(candidates, crypto.Key(content[offset:]))
+	}
+	derivedSubkeys := crypto.DeriveSubkeys(c.network, 1, candidates, order.envelope.Trader, order.envelope.Key)
+	require.Len(t, c.gateways[0].subkeys.Keys, 21)
+	for _, subkey := range c.gateways[0].subkeys.Keys {
+		require.False(t, slices.Contains(derivedSubkeys, subkey) || slices.Contains(candidates, subkey))
 	}
 }
 

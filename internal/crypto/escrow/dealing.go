@@ -34,11 +34,6 @@ func (id KeyID) HashKey(network *protocol.Network, key Key) protocol.Hash {
 	return network.Digest(protocol.DomainEscrowKey, id.Append(nil), key[:])
 }
 
-// DeriveKey returns the master key id of the dealer whose node key is nodeKey.
-func (id KeyID) DeriveKey(network *protocol.Network, nodeKey *signature.PrivateKey) Key {
-	return DeriveNodeSecret(network, nodeKey, string(id.Append([]byte("escrow-master-key"))))
-}
-
 // DeriveNodeSecret returns the HKDF-SHA256 of nodeKey's seed, salted with the network ID.
 func DeriveNodeSecret(network *protocol.Network, nodeKey *signature.PrivateKey, info string) Key {
 	seed := nodeKey.Seed()
@@ -64,12 +59,12 @@ type Dealing struct {
 	Signatures protocol.Signatures
 }
 
-// NewDealing returns the unsigned dealing of the keys that KeyID.DeriveKey gives for nodeKey.
-func NewDealing(network *protocol.Network, nodeKey *signature.PrivateKey, dealer int, epoch uint32, setupBatch uint64) *Dealing {
+// NewDealing returns the unsigned dealing of the keys that getKey returns.
+func NewDealing(network *protocol.Network, dealer int, epoch uint32, setupBatch uint64, getKey func(KeyID) Key) *Dealing {
 	dealing := &Dealing{Epoch: epoch, SetupBatch: setupBatch, Dealer: uint8(dealer)}
 	for _, setIndex := range ListHeldSetIndexes(network, dealer) {
 		id := KeyID{epoch, dealing.Dealer, ListSets(network)[setIndex]}
-		dealing.Hashes = append(dealing.Hashes, id.HashKey(network, id.DeriveKey(network, nodeKey)))
+		dealing.Hashes = append(dealing.Hashes, id.HashKey(network, getKey(id)))
 	}
 	return dealing
 }

@@ -13,15 +13,30 @@ import (
 	"kiwara.example/kiwara/internal/matcher/sequencer"
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/node/nodetest"
+	"kiwara.example/kiwara/internal/platform/storage"
 	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/protocol/protocoltest"
 )
 
-func TestFormatsMatchFixtures(t *testing.T) {
+func newFixtureNetwork(t *testing.T) *protocol.Network {
 	file := newNetwork(4).NetworkFile
 	file.ID = protocoltest.NewFixtureNetwork().ID
 	network, err := protocol.NewNetwork(file)
 	require.NoError(t, err)
+	return network
+}
+
+func TestDealerContinuesTheSetupOfRelease030(t *testing.T) {
+	c := newTestCluster(t, newFixtureNetwork(t))
+	c.RunFor(10 * time.Millisecond)
+	keyFile := fixture.ReadBytes(t, "key_file_0.3.0", nil)
+	require.NoError(t, storage.WriteFile(c.matchers[0].store.directory, keyFileName, keyFile))
+	c.startMatcher(0, c.matchers[0].disk, c.state)
+	require.Zero(t, c.matchers[0].store.countUnsynced(c.matchers[0].setup.own.ListKeys(c.network)))
+}
+
+func TestFormatsMatchFixtures(t *testing.T) {
+	network := newFixtureNetwork(t)
 	c, first := newTestCluster(t, network), map[node.Kind][]byte{}
 	fixture.CheckBytes(t, "key_file", c.matchers[0].store.encodeFile())
 	c.filter = func(packet *nodetest.Packet) bool {

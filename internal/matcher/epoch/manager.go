@@ -1,6 +1,6 @@
 // Package epoch obtains and serves a matcher's escrow keys.
 //
-// When the amendments request an epoch, each matcher deals one master key per set that it holds.
+// When the amendments request an epoch, each matcher deals one random master key per set that it holds.
 // Its peers fetch and store the keys that they hold, and sign the dealing. A matcher that has f + 1
 // certified dealings adds them to its cut reports, until a finalized cut defines the epoch. It then
 // fetches the epoch's keys that it lacks from their other holders.
@@ -85,7 +85,6 @@ func (m *Manager) Advance(cutBatch uint64, schedule escrow.Schedule) {
 	for i := range schedule.Epochs {
 		if epoch := &schedule.Epochs[i]; previous.FindEpoch(epoch.Number) == nil {
 			m.highestEpoch = max(m.highestEpoch, epoch.Number)
-			m.store.addOwnKeys(epoch.Keys, epoch.FirstBatch)
 			m.fetcher.requestFromHolders(epoch.Keys)
 		}
 	}

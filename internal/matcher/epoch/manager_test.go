@@ -101,6 +101,64 @@ func TestFullDiskDefersSignatures(t *testing.T) {
 	c.requireEpochOpens(1)
 }
 
+func TestMasterKeysDoNotFollowFromTheNodeKey(t *testing.T) {
+	c := newTestCluster(t, newNetwork(7))
+	first := c.matchers[0].setup.own.Hashes
+	c.RunFor(10 * time.Millisecond)
+	c.startMatcher(0, c.matchers[0].disk.Crash(c.random), c.state)
+	require.Equal(t, first, c.matchers[0].setup.own.Hashes, "a restarted dealer repeats its dealing")
+	c.startMatcher(0, memoryfs.New(), c.state)
+	for _, hash := range c.matchers[0].setup.own.Hashes {
+		require.NotContains(t, first, hash)
+	}
+}
+
+func TestDealingIsSentOnlyAfterItsKeysAreSynced(t *testing.T) {
+	c := newTestCluster(t, newNetwork(7), 0)
+	fullDisk, dealingCount := memoryfs.New(), 0
+	fullDisk.SetCapacity(0)
+	c.filter = func(packet *nodetest.Packet) bool {
+		if packet.Kind == peers.KindDealing && packet.From.Index == 0 {
+			dealingCount++
+		}
+		return true
+	}
+	c.startMatcher(0, fullDisk, c.state)
+	c.RunFor(time.Second)
+	require.Zero(t, dealingCount)
+	fullDisk.SetCapacity(math.MaxInt)
+	c.RunFor(time.Second)
+	require.NotZero(t, dealingCount)
+}
+
+func TestDealersThatAreWipedDuringSetupDealAgain(t *testing.T) {
+	c := newTestCluster(t, newNetwork(7))
+	c.filter = func(packet *nodetest.Packet) bool { return packet.Kind != peers.KindDealingSignature }
+	for index := range c.matchers {
+		c.RunFor(time.Second)
+		c.startMatcher(index, memoryfs.New(), c.state)
+	}
+	c.filter = nil
+	c.cutUntil(5)
+	c.requireEpochOpens(1)
+	for _, matcher := range c.matchers {
+		require.Empty(t, matcher.rejections)
+	}
+}
+
+func TestDealerCannotFillTheKeyStore(t *testing.T) {
+	c := newTestCluster(t, newNetwork(7), 2, 3, 4, 5, 6)
+	countKeys := func() int {
+		c.startMatcher(0, memoryfs.New(), c.state)
+		c.RunFor(time.Second)
+		return len(c.matchers[1].store.keys)
+	}
+	for range maxDealingsPerDealer {
+		countKeys()
+	}
+	require.Equal(t, countKeys(), countKeys())
+}
+
 func TestKeyFileIsEncryptedAndRefetchedIfCorrupt(t *testing.T) {
 	c := newTestCluster(t, newNetwork(7))
 	c.cutUntil(2)
@@ -160,10 +218,10 @@ func TestTwoFaultyDealersCannotPreventTheEpoch(t *testing.T) {
 	}{
 		"equivocation": {func(c *testCluster, packet *nodetest.Packet) bool {
 			if dealer := packet.From.Index; packet.To.Index >= 4 {
-				otherKey := protocoltest.DeriveKey("other", dealer)
-				other := escrow.NewDealing(c.network, otherKey, dealer, 1, 1)
+				otherKey := escrow.Key{7}
+				other := escrow.NewDealing(c.network, dealer, 1, 1, func(escrow.KeyID) escrow.Key { return otherKey })
 				for _, reference := range other.ListKeys(c.network) {
-					c.matchers[dealer].store.addKey(reference, reference.DeriveKey(c.network, otherKey), 1)
+					c.matchers[dealer].store.addKey(reference, otherKey, 1)
 				}
 				c.rewriteDealing(packet, func(hashes []protocol.Hash) { copy(hashes, other.Hashes) })
 			}
@@ -190,7 +248,7 @@ func TestTwoFaultyDealersCannotPreventTheEpoch(t *testing.T) {
 func TestCopiedHashIsNotCertified(t *testing.T) {
 	c := newTestCluster(t, newNetwork(7))
 	// The last hash of both dealers is that of the set of matchers 5 and 6.
-	copied, signers := escrow.NewDealing(c.network, c.getNodeKey(1), 1, 1, 1).Hashes[14], map[int]bool{}
+	copied, signers := c.matchers[1].setup.own.Hashes[14], map[int]bool{}
 	c.filter = func(packet *nodetest.Packet) bool {
 		if packet.From.Index == 0 {
 			c.rewriteDealing(packet, func(hashes []protocol.Hash) { hashes[14] = copied })

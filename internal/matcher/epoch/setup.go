@@ -9,8 +9,11 @@ import (
 	"kiwara.example/kiwara/internal/protocol"
 )
 
-// setup certifies the dealings of one epoch. It is not stored: a restarted dealer derives
-// the same dealing, and its peers sign it again.
+// maxDealingsPerDealer bounds the key store. A correct dealer has another dealing only after it has lost its disk.
+const maxDealingsPerDealer = 4
+
+// setup certifies the dealings of one epoch. Only its keys are stored: a dealer signs its dealing once
+// they are synced, so after a restart it repeats that dealing, and its peers sign it again.
 type setup struct {
 	Config
 	store   *keyStore
@@ -23,18 +26,19 @@ type setup struct {
 }
 
 type dealerState struct {
-	// proposed is the first dealing that the dealer signed. Accepting no other bounds the key store.
-	proposed *escrow.Dealing
+	// proposed is the last of the proposalCount dealings that the dealer signed.
+	proposed      *escrow.Dealing
+	proposalCount int
 	// isSignatureDue is set from each receipt of proposed until this matcher has answered it.
 	isSignatureDue bool
 	certified      *escrow.Dealing
 }
 
 func startSetup(config Config, store *keyStore, fetcher *keyFetcher, epoch uint32, setupBatch uint64) *setup {
-	own := escrow.NewDealing(config.Network, config.Key, config.Peers.Index(), epoch, setupBatch)
+	own := escrow.NewDealing(config.Network, config.Peers.Index(), epoch, setupBatch, func(id escrow.KeyID) escrow.Key { return store.dealKey(id, setupBatch) })
 	s := &setup{config, store, fetcher, own, make([]dealerState, len(config.Network.Matchers))}
 	s.dealers[own.Dealer] = dealerState{proposed: own, isSignatureDue: true}
-	store.addOwnKeys(own.ListKeys(config.Network), setupBatch)
+	store.flush()
 	return s
 }
 
@@ -81,7 +85,10 @@ func (s *setup) handleDealing(from int, payload []byte) error {
 // handleProposal requires the dealer's signature, because a replaced key may still have a link.
 func (s *setup) handleProposal(dealer *dealerState, dealing *escrow.Dealing) error {
 	digest := dealing.Digest(s.Network)
-	if dealer.proposed == nil {
+	if dealer.proposed == nil || digest != dealer.proposed.Digest(s.Network) {
+		if dealer.proposalCount == maxDealingsPerDealer {
+			return nil
+		}
 		index := slices.IndexFunc(dealing.Signatures, func(signed protocol.MatcherSignature) bool { return signed.Signer == dealing.Dealer })
 		if index < 0 {
 			return fmt.Errorf("the dealing lacks the signature of its dealer %d", dealing.Dealer)
@@ -90,8 +97,7 @@ func (s *setup) handleProposal(dealer *dealerState, dealing *escrow.Dealing) err
 			return err
 		}
 		dealer.proposed = dealing
-	} else if digest != dealer.proposed.Digest(s.Network) {
-		return fmt.Errorf("matcher %d proposed a second dealing for epoch %d", dealing.Dealer, dealing.Epoch)
+		dealer.proposalCount++
 	}
 	dealer.isSignatureDue = true
 	s.fetcher.requestKeys(int(dealing.Dealer), dealing.ListKeys(s.Network))

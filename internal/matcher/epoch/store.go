@@ -76,8 +76,7 @@ func openKeyStore(config Config, root storage.FS, onSynced func()) (*keyStore, e
 
 func (s *keyStore) encodeFile() []byte {
 	var plaintext []byte
-	for _, hash := range slices.SortedFunc(maps.Keys(s.keys), protocol.Hash.Compare) {
-		stored := s.keys[hash]
+	for _, stored := range s.listKeys() {
 		plaintext = append(binary.BigEndian.AppendUint64(stored.id.Append(plaintext), stored.knownAtBatch), stored.key[:]...)
 	}
 	nonce := make([]byte, nonceBytes)
@@ -154,14 +153,24 @@ func (s *keyStore) addKey(reference escrow.KeyReference, key escrow.Key, knownAt
 	return true
 }
 
-// addOwnKeys derives and flushes the missing keys among references that this node key dealt.
-func (s *keyStore) addOwnKeys(references []escrow.KeyReference, knownAtBatch uint64) {
-	for _, reference := range s.listMissing(references) {
-		if int(reference.Dealer) == s.Peers.Index() {
-			s.addKey(reference, reference.DeriveKey(s.Network, s.Key), knownAtBatch)
+// dealKey returns the stored key id, or else adds a random one for the next flush.
+func (s *keyStore) dealKey(id escrow.KeyID, knownAtBatch uint64) (key escrow.Key) {
+	for _, stored := range s.listKeys() {
+		if stored.id == id {
+			return stored.key
 		}
 	}
-	s.flush()
+	s.Environment.FillRandom(key[:])
+	s.addKey(escrow.KeyReference{KeyID: id, Hash: id.HashKey(s.Network, key)}, key, knownAtBatch)
+	return key
+}
+
+// listKeys returns the keys in the order of their hashes.
+func (s *keyStore) listKeys() (keys []*storedKey) {
+	for _, hash := range slices.SortedFunc(maps.Keys(s.keys), protocol.Hash.Compare) {
+		keys = append(keys, s.keys[hash])
+	}
+	return keys
 }
 
 func (s *keyStore) removeKeys(isObsolete func(*storedKey) bool) {
@@ -177,7 +186,7 @@ func (s *keyStore) flush() {
 		return
 	}
 	s.isChanged, s.isWriting = false, true
-	data, written := s.encodeFile(), slices.Collect(maps.Values(s.keys))
+	data, written := s.encodeFile(), s.listKeys()
 	var err error
 	s.Environment.Run(func() { err = storage.WriteFile(s.directory, keyFileName, data) }, func() {
 		if err != nil {

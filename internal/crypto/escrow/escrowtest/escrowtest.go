@@ -50,13 +50,11 @@ func NewDefinition(network *protocol.Network, batch uint64) (definition escrow.D
 	epoch, setupBatch := network.EscrowSetupAt(batch)
 	keys := ListMasterKeys(network, epoch)
 	for dealer := range network.MaxFaulty() + 1 {
-		dealing := escrow.Dealing{Epoch: epoch, SetupBatch: setupBatch, Dealer: uint8(dealer)}
-		for _, setIndex := range escrow.ListHeldSetIndexes(network, dealer) {
-			id := escrow.KeyID{Epoch: epoch, Dealer: dealing.Dealer, Set: escrow.ListSets(network)[setIndex]}
-			dealing.Hashes = append(dealing.Hashes, id.HashKey(network, keys[setIndex]))
-		}
+		dealing := escrow.NewDealing(network, dealer, epoch, setupBatch, func(id escrow.KeyID) escrow.Key {
+			return keys[slices.Index(escrow.ListSets(network), id.Set)]
+		})
 		dealing.Signatures = protocoltest.SignQuorum(network, setupBatch, dealing.Digest(network))
-		definition = append(definition, dealing)
+		definition = append(definition, *dealing)
 	}
 	return definition
 }
