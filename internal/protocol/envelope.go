@@ -20,7 +20,7 @@ const (
 	unsignedEnvelopeBytes = 1 + 4 + len(PublicKey{}) + 8 + 8 + 1 + 1 + codec.HashBytes
 	// MaxEnvelopeBytes bounds Envelope.EncodedBytes.
 	MaxEnvelopeBytes = EnvelopeBytes + escrowFieldBytes + CiphertextOverheadBytes + MaxBodyBytes
-	// ShortSlotBytes is the SlotBytes of every body that fits it. Others have MaxBodyBytesPerSlot.
+	// ShortSlotBytes is the SlotBytes of a body whose kinds of operation always fit it. Others have MaxBodyBytesPerSlot.
 	ShortSlotBytes = 32
 	// CiphertextOverheadBytes holds the salt, the body's version and the first padding byte.
 	CiphertextOverheadBytes = len(Salt{}) + 2

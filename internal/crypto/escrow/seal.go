@@ -30,7 +30,7 @@ func (s *Subkeys) Seal(envelope *protocol.Envelope, salt protocol.Salt, body []b
 		envelope.SizeClass++
 	}
 	envelope.Epoch, envelope.SlotBytes = s.Epoch, protocol.ShortSlotBytes
-	if len(salt)+len(body)+1 > envelope.CiphertextBytes() {
+	if hasLongKind(body) || len(salt)+len(body)+1 > envelope.CiphertextBytes() {
 		envelope.SlotBytes = protocol.MaxBodyBytesPerSlot
 	}
 	text := make([]byte, envelope.CiphertextBytes())
@@ -38,6 +38,28 @@ func (s *Subkeys) Seal(envelope *protocol.Envelope, salt protocol.Salt, body []b
 	text[len(salt)+len(body)] = paddingMarker
 	ApplyKeystream(s.DeriveEnvelopeKey(envelope.Commitment), text)
 	envelope.Ciphertext = text
+}
+
+// hasLongKind reports whether body has an operation of a kind that some valid values make longer than
+// protocol.ShortSlotBytes. The actual length must not decide, since it depends on prices and quantities.
+func hasLongKind(body []byte) bool {
+	var reader protocol.BodyReader
+	for reader.Reset(body); reader.Next(); {
+		switch reader.Kind {
+		case protocol.OperationPlaceOrder:
+			if reader.Order.TimeInForce == protocol.GoodTillTime {
+				return true
+			}
+		case protocol.OperationTransfer, protocol.OperationIssue, protocol.OperationRedeem:
+			if reader.MovementID != 0 || reader.Reference != "" {
+				return true
+			}
+		case protocol.OperationCancelOrder, protocol.OperationCancelAll, protocol.OperationSetDeadManSwitch, protocol.OperationCreateAccount:
+		default:
+			return true
+		}
+	}
+	return false
 }
 
 // DeriveEnvelopeKey returns the key of the envelope with commitment.

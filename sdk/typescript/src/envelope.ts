@@ -3,9 +3,10 @@ import { bytesToHex } from "@noble/hashes/utils.js";
 import { FORMAT_VERSION, KEY_BYTES, Writer } from "./bytes.js";
 import { computeUnits } from "./credit.js";
 import { applyKeystream, type Subkeys } from "./escrow.js";
+import { TimeInForce } from "./generated/kiwara/v1/records_pb.js";
 import type { PrivateKey } from "./key.js";
 import type { Network } from "./network.js";
-import { encodeBody, isCancel, type Operation } from "./operations.js";
+import { encodeBody, getAnnotations, isCancel, type Operation } from "./operations.js";
 
 export const SALT_BYTES = 16;
 const ESCROW_ENVELOPE_VERSION = 2;
@@ -44,6 +45,7 @@ export interface Body {
   bytes: Uint8Array;
   operationCount: number;
   isCancelOnly: boolean;
+  hasLongKind: boolean;
 }
 
 export function sealEnvelope(
@@ -56,6 +58,7 @@ export function sealEnvelope(
     bytes: encodeBody(operations),
     operationCount: operations.length,
     isCancelOnly: operations.every(isCancel),
+    hasLongKind: operations.some(isLongKind),
   };
   return sealBody(network, trader, body, parameters);
 }
@@ -90,7 +93,7 @@ export function sealBody(
       reveal: writePrefix().writeBytes(body.bytes).toBytes(),
     };
   }
-  const { slotBytes, text } = padOpening(salt, body.bytes, sizeClass);
+  const { slotBytes, text } = padOpening(salt, body, sizeClass);
   applyKeystream(subkeys, commitment, text);
   envelope.writeUint("epoch", subkeys.epoch, 4).writeUint("slotBytes", slotBytes, 1);
   const id = network.computeDigest("envelope", new Writer().writeRaw(envelope.toBytes()).writeRaw(sha256(text)));
@@ -99,10 +102,28 @@ export function sealBody(
   return { ...signEnvelope(id), epoch: subkeys.epoch, creditUnits };
 }
 
-function padOpening(salt: Uint8Array, body: Uint8Array, sizeClass: number): { slotBytes: number; text: Uint8Array } {
-  const opening = [...salt, ...body, PADDING_MARKER];
+/**
+ * Reports whether some valid values make an operation of this kind longer than a short slot.
+ * The actual length must not decide, since it depends on prices and quantities.
+ */
+function isLongKind(operation: Operation): boolean {
+  switch (operation.kind) {
+    case "placeOrder":
+      return operation.order.timeInForce === TimeInForce.GOOD_TILL_TIME;
+    case "transfer":
+    case "issue":
+    case "redeem":
+      return getAnnotations(operation) !== undefined;
+    default:
+      return !isCancel(operation) && operation.kind !== "createAccount";
+  }
+}
+
+function padOpening(salt: Uint8Array, body: Body, sizeClass: number): { slotBytes: number; text: Uint8Array } {
+  const opening = [...salt, ...body.bytes, PADDING_MARKER];
   const computeLength = (slotBytes: number) => CIPHERTEXT_OVERHEAD_BYTES + (slotBytes << sizeClass);
-  const slotBytes = opening.length > computeLength(SHORT_SLOT_BYTES) ? LONG_SLOT_BYTES : SHORT_SLOT_BYTES;
+  const isLong = body.hasLongKind || opening.length > computeLength(SHORT_SLOT_BYTES);
+  const slotBytes = isLong ? LONG_SLOT_BYTES : SHORT_SLOT_BYTES;
   const text = new Uint8Array(computeLength(slotBytes));
   text.set(opening);
   return { slotBytes, text };

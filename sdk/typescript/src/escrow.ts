@@ -2,9 +2,9 @@
 
 import { Aes128Gcm, CipherSuite, HkdfSha256 } from "@hpke/core";
 import { DhkemX25519HkdfSha256 } from "@hpke/dhkem-x25519";
-import { ctr } from "@noble/ciphers/aes.js";
 import { x25519 } from "@noble/curves/ed25519.js";
 import { bytesToHex, concatBytes, hexToBytes, randomBytes } from "@noble/hashes/utils.js";
+import { encryptBlock, encryptStream } from "./aes.js";
 import { checkRange, FORMAT_VERSION, HASH_BYTES, KEY_BYTES, Reader, SIGNATURE_BYTES, Writer } from "./bytes.js";
 import type { Signer } from "./envelope.js";
 import type { Network } from "./network.js";
@@ -29,12 +29,13 @@ export interface SubkeyResponse {
 
 /** Encrypts `text` in place with AES-128-CTR under the key of the envelope with `commitment`. */
 export function applyKeystream(subkeys: Subkeys, commitment: Uint8Array, text: Uint8Array): void {
-  let key: Uint8Array = new Uint8Array(SUBKEY_BYTES);
+  const key = new Uint8Array(SUBKEY_BYTES);
   for (const subkey of subkeys.keys) {
-    // One block of counter mode XORs the encryption of its counter into the key.
-    key = ctr(subkey, commitment.subarray(0, SUBKEY_BYTES)).encrypt(key);
+    encryptBlock(subkey, commitment.subarray(0, SUBKEY_BYTES)).forEach((byte, index) => {
+      key[index] = (key[index] as number) ^ byte;
+    });
   }
-  text.set(ctr(key, new Uint8Array(SUBKEY_BYTES)).encrypt(text));
+  text.set(encryptStream(key, text));
 }
 
 export function* decodeSubkeyResponses(encoded: Uint8Array): Generator<SubkeyResponse> {

@@ -139,7 +139,7 @@ export function isCancel({ kind }: Operation): boolean {
   return kind === "cancelOrder" || kind === "cancelAll" || kind === "setDeadManSwitch";
 }
 
-function getAnnotations(operation: Operation): MovementAnnotations | undefined {
+export function getAnnotations(operation: Operation): MovementAnnotations | undefined {
   const { id, reference } = operation as MovementAnnotations;
   return id !== undefined || (reference ?? "") !== "" ? (operation as MovementAnnotations) : undefined;
 }

@@ -4,11 +4,13 @@ import { test } from "node:test";
 import { create } from "@bufbuild/protobuf";
 import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
 import { type CutHeader, encodeCutHeader } from "../src/acknowledgment.js";
-import { sealBody } from "../src/envelope.js";
+import * as browserAes from "../src/aes.browser.js";
+import * as nodeAes from "../src/aes.js";
+import { sealBody, sealEnvelope } from "../src/envelope.js";
 import { decodeSubkeyResponses, SubkeyCollector, type SubkeyResponse } from "../src/escrow.js";
 import { OutcomeSchema, OutcomeStatus } from "../src/generated/kiwara/v1/records_pb.js";
 import { type EnvelopeLocation, matchesOutcome } from "../src/handle.js";
-import { Network, type NetworkFile, PrivateKey } from "../src/index.js";
+import { Network, type NetworkFile, type Operation, PrivateKey, Side, TimeInForce } from "../src/index.js";
 import { Session } from "../src/session.js";
 import { SubkeyFetcher } from "../src/subkey-fetcher.js";
 
@@ -30,7 +32,7 @@ function decodeResponse(text: string): SubkeyResponse {
 
 test("escrowed envelopes and the cut header match the vectors", () => {
   for (const vector of vectors.envelopes) {
-    const body = { bytes: hexToBytes(vector.body), operationCount: 1, isCancelOnly: false };
+    const body = { bytes: hexToBytes(vector.body), operationCount: 1, isCancelOnly: false, hasLongKind: false };
     const parameters = {
       nonce: BigInt(vector.nonce),
       expiryBatch: BigInt(vector.expiry_batch),
@@ -41,6 +43,47 @@ test("escrowed envelopes and the cut header match the vectors", () => {
     assert.deepEqual([id, bytesToHex(envelope), reveal], [vector.id, vector.envelope, undefined]);
   }
   assert.equal(bytesToHex(encodeCutHeader(vectors.cut_header.fields).toBytes()), vectors.cut_header.bytes);
+});
+
+test("the AES of browsers agrees with that of Node.js", () => {
+  const [key, block] = subkeys.keys;
+  const text = new Uint8Array(100).fill(7);
+  assert.equal(bytesToHex(browserAes.encryptBlock(key, block)), bytesToHex(nodeAes.encryptBlock(key, block)));
+  assert.equal(bytesToHex(browserAes.encryptStream(key, text)), bytesToHex(nodeAes.encryptStream(key, text)));
+});
+
+test("an envelope's length depends on the kinds of its operations alone", () => {
+  const parameters = { nonce: 1n, expiryBatch: 1n, salt: new Uint8Array(16), subkeys };
+  const lengths = new Set<string>();
+  for (let bits = 0n; bits <= 32n; bits++) {
+    for (const [id, price] of [
+      [1n, 1n],
+      [2n ** 63n, 2n ** (62n - bits)],
+    ] as const) {
+      const quantity = 2n ** bits;
+      const timeInForce = TimeInForce.ONE_BATCH;
+      const order = {
+        clientOrderId: id,
+        account: 2 ** 29,
+        instrument: 2 ** 23,
+        side: Side.SELL,
+        timeInForce,
+        price,
+        quantity,
+      };
+      const operations: Operation[] = [
+        { kind: "placeOrder", order },
+        { kind: "placeOrder", order: { ...order, timeInForce: TimeInForce.GOOD_TILL_TIME, expiryMs: 2e12 } },
+        { kind: "replaceOrder", clientOrderId: id, openQuantity: quantity, order },
+        { kind: "transfer", source: 1, destination: 2, asset: 0, amount: price },
+        { kind: "transfer", source: 1, destination: 2, asset: 0, amount: price, reference: "invoice 2030-01-31" },
+      ];
+      lengths.add(
+        operations.map((operation) => sealEnvelope(network, trader, [operation], parameters).envelope.length).join(),
+      );
+    }
+  }
+  assert.deepEqual([...lengths], ["206,270,270,206,270"]);
 });
 
 test("subkeys need the responses of five distinct matchers", async () => {
