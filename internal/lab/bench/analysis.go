@@ -1,41 +1,126 @@
 package bench
 
 import (
+	"cmp"
+	"context"
 	"slices"
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"kiwara.example/kiwara/internal/lab/checker"
+	"kiwara.example/kiwara/internal/lab/history"
 )
 
-// analysis feeds the generators' histories to the checker and the statistics.
+// analysis feeds the generators' histories to the statistics and the checker. Decoding, the statistics
+// and the checker are stages of a pipeline, each on its own goroutines.
 type analysis struct {
 	checker    *checker.Checker
 	statistics *statistics
-	// completeThrough is indexed by generator.
-	completeThrough []uint64
-	// checkedBatch is the only field that may be read while consumeSegments runs.
+	// findings has the checker's counts after each step that added a violation.
+	findings []checker.Report
+	// checkedBatch is the only field that may be read while consumeHistories runs.
 	checkedBatch atomic.Uint64
 }
 
-func (a *analysis) consumeSegments(segments <-chan sourcedSegment) error {
-	for segment := range segments {
-		if err := a.statistics.addSegment(segment.Segment); err != nil {
+// consumeHistories returns once it has checked the last part of every spool.
+func (a *analysis) consumeHistories(ctx context.Context, spools []*spool) error {
+	stages, ctx := errgroup.WithContext(ctx)
+	var sources []*segmentSource
+	for _, queue := range spools {
+		source := &segmentSource{segments: make(chan *history.Segment, 1)}
+		sources = append(sources, source)
+		go func() {
+			source.err = decodeSegments(ctx, queue, source.segments)
+			close(source.segments)
+		}()
+	}
+	// The checker works in bursts of one batch, for which each generator sends a few segments.
+	merged := make(chan *history.Segment, 2*len(spools))
+	stages.Go(func() error {
+		defer close(merged)
+		return a.mergeSegments(ctx, sources, merged)
+	})
+	stages.Go(func() error {
+		for segment := range merged {
+			a.checkSegment(segment)
+		}
+		return nil
+	})
+	return stages.Wait()
+}
+
+// segmentSource is the decoded history of one generator.
+type segmentSource struct {
+	segments chan *history.Segment
+	// err is valid once segments is closed.
+	err             error
+	completeThrough uint64
+}
+
+func decodeSegments(ctx context.Context, queue *spool, segments chan<- *history.Segment) error {
+	for {
+		part, isFound, err := queue.takePart()
+		if err != nil || !isFound {
 			return err
 		}
-		a.completeThrough[segment.source] = segment.CompleteThrough
-		a.checker.Add(segment.Segment)
-		a.checker.CheckThrough(slices.Min(a.completeThrough))
-		findings := a.checker.Report()
-		a.statistics.updateViolationCount(findings.ViolationCount, findings.CheckedBatches)
-		a.checkedBatch.Store(findings.CheckedBatches)
+		segment, err := history.DecodeSegment(part.data)
+		if err != nil {
+			return err
+		}
+		segment.CompleteThrough = part.completeThrough
+		select {
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		case segments <- segment:
+		}
 	}
-	return nil
+}
+
+func compareSources(a, b *segmentSource) int {
+	return cmp.Compare(a.completeThrough, b.completeThrough)
+}
+
+// mergeSegments always reads the source that is furthest behind, so that the checker holds only a few batches.
+// It sets each segment's CompleteThrough to the batch through which all sources are complete.
+func (a *analysis) mergeSegments(ctx context.Context, sources []*segmentSource, merged chan<- *history.Segment) error {
+	for open := slices.Clone(sources); len(open) > 0 && ctx.Err() == nil; {
+		source := slices.MinFunc(open, compareSources)
+		segment, isOpen := <-source.segments
+		if !isOpen {
+			if source.err != nil {
+				return source.err
+			}
+			open = slices.DeleteFunc(open, func(other *segmentSource) bool { return other == source })
+			continue
+		}
+		if err := a.statistics.addSegment(segment); err != nil {
+			return err
+		}
+		source.completeThrough = segment.CompleteThrough
+		segment.CompleteThrough = slices.MinFunc(sources, compareSources).completeThrough
+		merged <- segment
+	}
+	return context.Cause(ctx)
+}
+
+func (a *analysis) checkSegment(segment *history.Segment) {
+	previousCount := a.checker.Report().ViolationCount
+	a.checker.Add(segment)
+	a.checker.CheckThrough(segment.CompleteThrough)
+	findings := a.checker.Report()
+	if findings.ViolationCount > previousCount {
+		a.findings = append(a.findings, findings)
+	}
+	a.checkedBatch.Store(findings.CheckedBatches)
 }
 
 func (a *analysis) buildReport(stoppedAt time.Duration) *Report {
 	findings := a.checker.Finish()
-	a.statistics.updateViolationCount(findings.ViolationCount, findings.CheckedBatches)
+	for _, step := range append(a.findings, findings) {
+		a.statistics.updateViolationCount(step.ViolationCount, step.CheckedBatches)
+	}
 	report := a.statistics.buildReport(stoppedAt)
 	report.ViolationDetails = append([]checker.Violation{}, findings.Violations...)
 	report.Checked = Checked{findings.CheckedBatches, findings.CheckedOperations, findings.CheckedReads}

@@ -89,7 +89,8 @@ func runAssignment(ctx context.Context, coordinator *link) error {
 type loadSource interface {
 	Start(loadgen.Clock)
 	IsDrained() bool
-	TakeHistory() ([]byte, error)
+	GetSettledBatch() uint64
+	TakeHistory() (loadgen.History, error)
 	Close()
 }
 
@@ -148,14 +149,17 @@ func sendLoad(ctx context.Context, coordinator *link, generator loadSource, task
 }
 
 // sendUpdate adds the generator's state and history to message, and sends it.
-func sendUpdate(coordinator *link, generator loadSource, message update) (err error) {
-	// IsDrained is read first, so that History is complete if it is set.
+func sendUpdate(coordinator *link, generator loadSource, message update) error {
+	// IsDrained is read first, so that the history is complete if it is set.
 	message.IsDrained, message.Usage = generator.IsDrained(), cluster.MeasureProcess(os.Getpid())
-	if message.History, err = generator.TakeHistory(); err != nil {
+	message.SettledBatch = generator.GetSettledBatch()
+	taken, err := generator.TakeHistory()
+	if err != nil {
 		return err
 	}
+	defer taken.Release()
 	if disruptors, isDisruptive := generator.(*loadgen.Disruptors); isDisruptive {
 		message.DisruptorEffects = disruptors.ListEffects()
 	}
-	return coordinator.Encode(message)
+	return coordinator.writeUpdate(message, taken)
 }

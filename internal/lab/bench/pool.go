@@ -2,6 +2,7 @@ package bench
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -11,34 +12,21 @@ import (
 	"runtime"
 	"slices"
 	"sync"
-	"sync/atomic"
 
-	"kiwara.example/kiwara/internal/lab/history"
 	"kiwara.example/kiwara/internal/localnet/cluster"
 )
 
-const (
-	maxGeneratorThreads = 8
-	// segmentQueueLength bounds the decoded history that waits for the checker.
-	segmentQueueLength = 256
-)
-
-// sourcedSegment is a part of the history of the generator at index source.
-type sourcedSegment struct {
-	*history.Segment
-	source int
-}
+const maxGeneratorThreads = 8
 
 // generatorPool is the coordinator's end of the links to all generators.
 type generatorPool struct {
 	links []*link
-	// segments is closed after every generator's final update, or its failure.
-	segments chan sourcedSegment
+	// spools is indexed like links. Each ends after its generator's final update, or its failure.
+	spools  []*spool
+	readers sync.WaitGroup
 	// fail ends the run.
 	fail      context.CancelCauseFunc
 	processes sync.WaitGroup
-	// settledBatch is the highest batch that generator 0, which watches every batch, has seen.
-	settledBatch atomic.Uint64
 
 	mutex sync.Mutex
 	// latest has each generator's latest update, or nil before its first.
@@ -64,8 +52,7 @@ func (p *generatorPool) spawnGenerators(ctx context.Context, executable, address
 func (p *generatorPool) acceptGenerators(ctx context.Context, listener net.Listener, task assignment) error {
 	defer context.AfterFunc(ctx, func() { listener.Close() })()
 	processCount := task.Count + countDisruptorProcesses(task.Workload)
-	p.segments, p.latest = make(chan sourcedSegment, segmentQueueLength), make([]*update, processCount)
-	var readers sync.WaitGroup
+	p.latest = make([]*update, processCount)
 	for index := range processCount {
 		connection, err := listener.Accept()
 		if err != nil {
@@ -77,53 +64,45 @@ func (p *generatorPool) acceptGenerators(ctx context.Context, listener net.Liste
 		if err := generator.Encode(task); err != nil {
 			return fmt.Errorf("assign generator %d: %w", index, err)
 		}
-		readers.Go(func() {
-			if err := p.readUpdates(ctx, generator, index); err != nil {
+		queue := newSpool(maxSpoolMemoryBytes)
+		p.spools = append(p.spools, queue)
+		p.readers.Go(func() {
+			defer queue.endInput()
+			if err := p.readUpdates(generator, queue, index); err != nil {
 				p.fail(fmt.Errorf("generator %d at %s: %w", index, generator.RemoteAddr(), err))
 			}
 		})
 	}
-	go func() {
-		readers.Wait()
-		close(p.segments)
-	}()
 	return nil
 }
 
-func (p *generatorPool) readUpdates(ctx context.Context, generator *link, index int) error {
-	for isFinal := false; !isFinal; {
-		var received update
-		if err := generator.Decode(&received); err != nil {
-			return err
-		}
-		if received.Error != "" {
-			return errors.New(received.Error)
-		}
-		segment, err := history.DecodeSegment(received.History)
+func (p *generatorPool) readUpdates(generator *link, queue *spool, index int) error {
+	for {
+		received, part, err := generator.readUpdate()
 		if err != nil {
 			return err
 		}
-		if index == 0 {
-			p.observeSettlements(segment.Settlements)
-		}
-		select {
-		case <-ctx.Done():
-			return nil
-		case p.segments <- sourcedSegment{segment, index}:
+		if err := queue.addPart(part); err != nil {
+			return err
 		}
 		p.mutex.Lock()
-		p.latest[index], isFinal = &received, received.IsFinal
+		p.latest[index] = &received
 		p.mutex.Unlock()
-	}
-	return nil
-}
-
-func (p *generatorPool) observeSettlements(settlements []history.Settlement) {
-	for i := range settlements {
-		if batch := settlements[i].Batch; batch > p.settledBatch.Load() {
-			p.settledBatch.Store(batch)
+		if received.IsFinal {
+			return nil
 		}
 	}
+}
+
+// stop ends the generators and removes their spools.
+func (p *generatorPool) stop() (err error) {
+	p.fail(nil)
+	p.processes.Wait()
+	p.readers.Wait()
+	for _, queue := range p.spools {
+		err = errors.Join(err, queue.removeFile())
+	}
+	return err
 }
 
 func (p *generatorPool) sendCommand(message command) error {
@@ -143,7 +122,21 @@ func (p *generatorPool) getUpdates() []*update {
 
 func (p *generatorPool) isConnected() bool { return !slices.Contains(p.getUpdates(), nil) }
 
-// isDrained and getUsage require isConnected.
+// The remaining methods require isConnected.
+
+// getSettledBatch returns the highest batch that any generator has seen.
+func (p *generatorPool) getSettledBatch() (batch uint64) {
+	for _, latest := range p.getUpdates() {
+		batch = max(batch, latest.SettledBatch)
+	}
+	return batch
+}
+
+// getCompleteBatch returns the batch through which every generator's history has arrived.
+func (p *generatorPool) getCompleteBatch() uint64 {
+	return slices.MinFunc(p.getUpdates(), func(a, b *update) int { return cmp.Compare(a.CompleteThrough, b.CompleteThrough) }).CompleteThrough
+}
+
 func (p *generatorPool) isDrained() bool {
 	return !slices.ContainsFunc(p.getUpdates(), func(latest *update) bool { return !latest.IsDrained })
 }

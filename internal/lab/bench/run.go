@@ -29,8 +29,8 @@ import (
 const (
 	// drainTimeout bounds the wait for answers after the load has ended.
 	drainTimeout = 30 * time.Second
-	// checkerStallTimeout bounds the wait for the checker's next batch.
-	checkerStallTimeout = 10 * time.Second
+	// historyStallTimeout bounds the wait for the next batch that every connection has seen.
+	historyStallTimeout = 10 * time.Second
 	progressInterval    = 10 * time.Second
 )
 
@@ -79,12 +79,11 @@ func Run(ctx context.Context, options Options) (report *Report, err error) {
 }
 
 func (r *run) stopProcesses() error {
-	r.pool.fail(nil)
-	r.pool.processes.Wait()
+	err := r.pool.stop()
 	if r.cluster == nil {
-		return nil
+		return err
 	}
-	return r.cluster.Stop()
+	return errors.Join(err, r.cluster.Stop())
 }
 
 func (r *run) getCrashes() error {
@@ -141,7 +140,6 @@ func (r *run) connectGenerators(ctx context.Context) error {
 	}
 	r.analysis.checker, r.analysis.statistics = checker.New(r.genesis, r.network), newStatistics(r.Workload)
 	r.analysis.checker.HasLosslessLinks = r.cluster != nil
-	r.analysis.completeThrough = make([]uint64, len(r.pool.links))
 	return waitUntil(ctx, r.pool.isConnected)
 }
 
@@ -167,7 +165,7 @@ func (r *run) measureLoad(ctx context.Context) (*Report, error) {
 			return context.Cause(ctx)
 		})
 	}
-	startTask(func() error { return r.analysis.consumeSegments(r.pool.segments) })
+	startTask(func() error { return r.analysis.consumeHistories(ctx, r.pool.spools) })
 	startTask(func() error { return r.logProgress(ctx) })
 	startTask(func() (err error) {
 		samples, err = r.samplePhases(ctx)
@@ -177,7 +175,7 @@ func (r *run) measureLoad(ctx context.Context) (*Report, error) {
 		startTask(func() error { return r.saveProfiles(ctx) })
 	}
 	startTask(func() (err error) {
-		faultInjector := injector{workload: r.Workload, cluster: r.cluster, logger: r.Logger, clock: r.clock, getSettledBatch: r.pool.settledBatch.Load}
+		faultInjector := injector{workload: r.Workload, cluster: r.cluster, logger: r.Logger, clock: r.clock, getSettledBatch: r.pool.getSettledBatch}
 		if faults, err = faultInjector.runFaults(ctx); err == nil {
 			stoppedAt, err = r.stopGenerators(ctx)
 		}
@@ -200,12 +198,12 @@ func (r *run) logProgress(ctx context.Context) error {
 			return err
 		}
 		r.Logger.Info("sending the load", "elapsed", at, "duration", r.Workload.Duration(),
-			"settled_batch", r.pool.settledBatch.Load(), "checked_batch", r.analysis.checkedBatch.Load())
+			"settled_batch", r.pool.getSettledBatch(), "checked_batch", r.analysis.checkedBatch.Load())
 	}
 	return nil
 }
 
-// stopGenerators waits for the answers to the load and for the checker, and
+// stopGenerators waits for the answers to the load and for its history, and
 // returns the time at which it told the generators to stop.
 func (r *run) stopGenerators(ctx context.Context) (time.Duration, error) {
 	if err := waitUntil(ctx, func() bool {
@@ -214,16 +212,19 @@ func (r *run) stopGenerators(ctx context.Context) (time.Duration, error) {
 	}); err != nil {
 		return 0, err
 	}
-	r.lastLoadedBatch = r.pool.settledBatch.Load()
-	checkedBatch, progressAt := uint64(0), r.clock.Elapsed()
+	r.lastLoadedBatch = r.pool.getSettledBatch()
+	completeBatch, progressAt := uint64(0), r.clock.Elapsed()
 	if err := waitUntil(ctx, func() bool {
-		if latest := r.analysis.checkedBatch.Load(); latest > checkedBatch {
-			checkedBatch, progressAt = latest, r.clock.Elapsed()
+		if latest := r.pool.getCompleteBatch(); latest > completeBatch {
+			completeBatch, progressAt = latest, r.clock.Elapsed()
 		}
-		return checkedBatch >= r.lastLoadedBatch || r.clock.Elapsed()-progressAt > checkerStallTimeout
+		return completeBatch >= r.lastLoadedBatch || r.clock.Elapsed()-progressAt > historyStallTimeout
 	}); err != nil {
 		return 0, err
 	}
+	r.Logger.Info("the load has ended", "settled_batch", r.lastLoadedBatch, "checked_batch", r.analysis.checkedBatch.Load())
+	// The checker may now use every CPU.
+	runtime.SetDefaultGOMAXPROCS()
 	return r.clock.Elapsed(), r.pool.sendCommand(commandStop)
 }
 

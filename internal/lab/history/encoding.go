@@ -18,7 +18,6 @@ const (
 	tagSettlement
 	tagRead
 	tagFailedRead
-	tagCompleteThrough
 )
 
 // typicalBytesPerEnvelope is a low estimate that includes the envelope's settlement records.
@@ -76,12 +75,7 @@ func AppendFailedRead(buffer []byte, dueAt time.Duration) []byte {
 	return appendIntegers(append(buffer, tagFailedRead), dueAt)
 }
 
-// AppendCompleteThrough appends Segment.CompleteThrough to an encoded segment.
-func AppendCompleteThrough(buffer []byte, batch uint64) []byte {
-	return appendIntegers(append(buffer, tagCompleteThrough), batch)
-}
-
-// DecodeSegment decodes data, which the result aliases.
+// DecodeSegment decodes data, which the result aliases. The caller sets CompleteThrough.
 func DecodeSegment(data []byte) (*Segment, error) {
 	decoder, segment := &segmentDecoder{Decoder: codec.NewDecoder(data)}, &Segment{}
 	for decoder.Remaining() > 0 {
@@ -97,10 +91,8 @@ func DecodeSegment(data []byte) (*Segment, error) {
 			segment.Reads = append(segment.Reads, decoder.readBalanceRead())
 		case tagFailedRead:
 			segment.FailedReads = append(segment.FailedReads, decoder.readTime())
-		case tagCompleteThrough:
-			segment.CompleteThrough = decoder.Uvarint()
 		default:
-			decoder.Failf("record tag is %d, expected %d to %d", tag, tagEnvelope, tagCompleteThrough)
+			decoder.Failf("record tag is %d, expected %d to %d", tag, tagEnvelope, tagFailedRead)
 		}
 	}
 	if err := decoder.Err(); err != nil {

@@ -26,8 +26,7 @@ var sampleSegment = &Segment{
 		Connection: 1, Accounts: []protocol.AccountID{2, 3}, MinBatch: 4, Batch: 5,
 		Balances: []Balance{{Account: 2, Asset: 6, Amount: -7}}, SentAt: 8, ReceivedAt: 9,
 	}},
-	FailedReads:     []time.Duration{17},
-	CompleteThrough: 16,
+	FailedReads: []time.Duration{17},
 }
 
 func encodeSegment(segment *Segment) (buffer []byte) {
@@ -43,7 +42,7 @@ func encodeSegment(segment *Segment) (buffer []byte) {
 	for _, dueAt := range segment.FailedReads {
 		buffer = AppendFailedRead(buffer, dueAt)
 	}
-	return AppendCompleteThrough(buffer, segment.CompleteThrough)
+	return buffer
 }
 
 func TestEveryFieldSurvivesEncoding(t *testing.T) {

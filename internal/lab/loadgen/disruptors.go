@@ -121,8 +121,16 @@ func (d *Disruptors) ListEffects() (effects []disruptive.Effect) {
 	return effects
 }
 
+// GetSettledBatch returns the highest batch that a disruptor has seen.
+func (d *Disruptors) GetSettledBatch() (batch uint64) {
+	for _, c := range d.clients {
+		batch = max(batch, c.seenBatch.Load())
+	}
+	return batch
+}
+
 // TakeHistory is like Generator.TakeHistory.
-func (d *Disruptors) TakeHistory() ([]byte, error) {
+func (d *Disruptors) TakeHistory() (History, error) {
 	seenBatch := uint64(math.MaxUint64)
 	for _, c := range d.clients {
 		seenBatch = min(seenBatch, c.seenBatch.Load())

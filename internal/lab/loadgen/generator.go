@@ -11,6 +11,7 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -31,10 +32,12 @@ const (
 	senderRate                         = 30_000
 	minSenderSleep                     = time.Millisecond
 	maxConcurrentDials                 = 32
-	setupPollInterval                  = 10 * time.Millisecond
+	setupPollInterval                  = 50 * time.Millisecond
 	dialTimeout                        = time.Minute
 	// setupTimePerTrader is four times what a matcher takes to answer a subkey request.
 	setupTimePerTrader = time.Millisecond
+	// One in connectionsPerSlowSetup connections may start the load before its setup is complete.
+	connectionsPerSlowSetup = 100
 )
 
 // Options selects one of Count parts of a workload.
@@ -107,17 +110,22 @@ func Connect(ctx context.Context, options Options) (*Generator, error) {
 }
 
 // waitForSetup waits until every client has its standby connection and its subkeys, as a trader's does soon after it starts.
+// After the timeout it tolerates a few that have not: any operation that they fail counts in the figures.
 func (g *Generator) waitForSetup(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, dialTimeout+time.Duration(g.options.Workload.Traders)*setupTimePerTrader)
-	defer cancel()
-	for _, connection := range g.connections {
-		for !connection.client.IsSetupComplete() {
-			if time.Sleep(setupPollInterval); ctx.Err() != nil {
-				return fmt.Errorf("connection %d lacks its standby or its subkeys: %w", connection.index, ctx.Err())
-			}
+	timeout := dialTimeout + time.Duration(g.options.Workload.Traders)*setupTimePerTrader
+	deadline, incomplete := time.Now().Add(timeout), slices.Clone(g.connections)
+	for ctx.Err() == nil {
+		incomplete = slices.DeleteFunc(incomplete, func(c *connection) bool { return c.client.IsSetupComplete() })
+		isLate := time.Now().After(deadline)
+		if len(incomplete) == 0 || isLate && len(incomplete) <= 1+len(g.connections)/connectionsPerSlowSetup {
+			return nil
 		}
+		if isLate {
+			return fmt.Errorf("%d of %d connections lack their standby or their subkeys after %v", len(incomplete), len(g.connections), timeout)
+		}
+		time.Sleep(setupPollInterval)
 	}
-	return nil
+	return ctx.Err()
 }
 
 func (g *Generator) assignTraders() {
@@ -213,9 +221,19 @@ func (g *Generator) watchBatches(clock Clock) {
 // IsDrained reports whether every operation has been sent and has a final answer.
 func (g *Generator) IsDrained() bool { return g.pendingCount.Load() == 0 }
 
-// TakeHistory returns the encoded history.Segment since the previous call. It is
-// valid until the next call.
-func (g *Generator) TakeHistory() ([]byte, error) {
+// GetSettledBatch returns the highest batch that a connection has seen.
+func (g *Generator) GetSettledBatch() (batch uint64) {
+	if watchedBatch := g.watchedBatch.Load(); watchedBatch != math.MaxUint64 {
+		batch = watchedBatch
+	}
+	for _, connection := range g.connections {
+		batch = max(batch, connection.seenBatch.Load())
+	}
+	return batch
+}
+
+// TakeHistory returns the history since the previous call.
+func (g *Generator) TakeHistory() (History, error) {
 	seenBatch := g.watchedBatch.Load()
 	for _, connection := range g.connections {
 		seenBatch = min(seenBatch, connection.seenBatch.Load())

@@ -1,6 +1,7 @@
 package loadgen
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -61,10 +62,11 @@ func TestBehaviorsFollowTheShares(t *testing.T) {
 func TestOpenReadKeepsTheHistoryIncomplete(t *testing.T) {
 	records := newRecorder(true)
 	takeSegment := func() *history.Segment {
-		encoded, err := records.takeSegment(20)
+		taken, err := records.takeSegment(20)
 		require.NoError(t, err)
-		segment, err := history.DecodeSegment(encoded)
+		segment, err := history.DecodeSegment(slices.Concat(taken.Blocks...))
 		require.NoError(t, err)
+		segment.CompleteThrough = taken.CompleteThrough
 		return segment
 	}
 	read := &history.Read{MinBatch: 12, Batch: 12}
@@ -82,9 +84,7 @@ func TestDelayedWatcherKeepsTheHistoryIncomplete(t *testing.T) {
 		connection.seenBatch.Store(20)
 	}
 	generator.watchedBatch.Store(12)
-	encoded, err := generator.TakeHistory()
+	taken, err := generator.TakeHistory()
 	require.NoError(t, err)
-	segment, err := history.DecodeSegment(encoded)
-	require.NoError(t, err)
-	require.EqualValues(t, 11, segment.CompleteThrough)
+	require.EqualValues(t, 11, taken.CompleteThrough)
 }

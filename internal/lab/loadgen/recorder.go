@@ -23,9 +23,7 @@ type recorder struct {
 	// A segment is fullBlocks and then block. One growing buffer would be copied while every client waits.
 	fullBlocks [][]byte
 	block      []byte
-	// takenSegment belongs to takeSegment.
-	takenSegment []byte
-	openReads    map[*history.Read]struct{}
+	openReads  map[*history.Read]struct{}
 }
 
 func newRecorder(isEnabled bool) *recorder {
@@ -64,25 +62,33 @@ func (r *recorder) closeRead(read *history.Read) {
 	delete(r.openReads, read)
 }
 
+// History is an encoded history.Segment.
+type History struct {
+	// Blocks are to be concatenated. They are valid until Release.
+	Blocks          [][]byte
+	CompleteThrough uint64
+}
+
+// Release makes the blocks of h available for later records.
+func (h History) Release() {
+	for _, block := range h.Blocks {
+		blockPool.Put(new(block[:0]))
+	}
+}
+
 // takeSegment requires that every connection has recorded seenBatch. The segment
 // is complete only below that batch, which a later read may still name.
-func (r *recorder) takeSegment(seenBatch uint64) ([]byte, error) {
+func (r *recorder) takeSegment(seenBatch uint64) (History, error) {
 	r.mutex.Lock()
+	defer r.mutex.Unlock()
 	for read := range r.openReads {
 		seenBatch = min(seenBatch, read.MinBatch)
 	}
 	r.endBlock()
-	blocks := r.fullBlocks
+	taken := History{Blocks: r.fullBlocks, CompleteThrough: max(seenBatch, 1) - 1}
 	r.fullBlocks = nil
-	r.mutex.Unlock()
-	if len(blocks)*blockBytes > maxSegmentBytes {
-		return nil, fmt.Errorf("the reader of the history fell behind by more than %d MiB", maxSegmentBytes>>20)
+	if len(taken.Blocks)*blockBytes > maxSegmentBytes {
+		return History{}, fmt.Errorf("the reader of the history fell behind by more than %d MiB", maxSegmentBytes>>20)
 	}
-	r.takenSegment = r.takenSegment[:0]
-	for _, block := range blocks {
-		r.takenSegment = append(r.takenSegment, block...)
-		blockPool.Put(new(block[:0]))
-	}
-	r.takenSegment = history.AppendCompleteThrough(r.takenSegment, max(seenBatch, 1)-1)
-	return r.takenSegment, nil
+	return taken, nil
 }
