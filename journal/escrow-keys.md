@@ -13,8 +13,14 @@ A review of the design on paper found no break of secrecy, but several gaps arou
 Every marker contains a correct report, so the second option inherits censorship resistance. An epoch is defined in one step, and abandoning a setup
 needs no state: a definition for any epoch but the requested one is ignored.
 
-Epoch numbers count the amendments that request a setup. Dealt keys are a deterministic function of the node key and that number, so a dealer stores
-nothing about a setup, and a number must never be used twice.
+Epoch numbers count the amendments that request a setup, and are never used twice.
+
+## Random keys
+
+In 0.3.0 a dealer derived its keys from its node key and the epoch, so that it stored nothing about a setup. But three `node.key` files, from backups of any age, then
+opened every envelope of every epoch, the unexecuted ones included. Keys are now random. The key store already delayed a dealer's own signature until its keys were synced, so a restart repeats the dealing.
+
+A wiped dealer cannot. Peers rejected a second dealing, so wiping five dealers during one setup would have stalled it until the peers restarted. They now accept four dealings per dealer, which still bounds their store.
 
 ## Serving a master key
 

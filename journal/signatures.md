@@ -111,3 +111,13 @@ Verification was still a third of a matcher. Microseconds per signature on Zen 5
 - Not built: sending each commitment's x coordinate. It would save the square roots, which are 2% of the machine with `peak` and 4.5% with one signature per operation.
   Inside the envelope, its 32 bytes on seven disks and links would cost a third of that.
 - Rejected: taking a successful opening as authentication. A trader and two matchers could then execute an order that has no valid signature.
+
+## 128-bit factors again
+
+The bound of 2^-59 held for one invalid signature. A chunk of invalid signatures is bisected into a thousand sums, which gives 2^-51 for a verdict that differs between matchers.
+That is too little for a gain of a fraction of a core. Microseconds per signature with IFMA, the best of three alternating runs on a busy machine:
+
+| Factors | 64 signatures | 256 |
+|---|---|---|
+| 63 bits | 3.6 | 2.4 |
+| 128 bits | 5.4 | 4.0 |

@@ -71,3 +71,18 @@ prices, and a batch with 10,000 of its fills.
 | Batch of a time, in fewer than 400 batches | 4.5 | 3.6 |
 | Proof of a fill | 2.3 (642 bytes) | 7.3 (48 kB) |
 | Proof of balances | 2.8 (675 bytes) | 56 (965 bytes) |
+
+## Salts that a batch's only trader could compute
+
+Under rules 2 the salt keys derive from the batch's envelope IDs. We had assumed that nobody knows them all, but a trader who is alone in a batch does.
+With the salts, the sibling leaf in its proof confirms guesses of a counterparty's posting, which holds a balance.
+
+| Source of a secret | Outcome |
+|---|---|
+| The escrow keys | Absent with trader reveals, and known to the trader for its own envelopes |
+| A new secret that the matchers deal | Needs a setup, storage, recovery, and a way into every audit |
+| A secret in the replicated state, drawn once | Changes the snapshot format, and a former operator would know every later salt |
+| The signatures of the cut's reports | Chosen for rules 3. Three of the five are of correct matchers, only matchers receive them, and every log and archive already holds them |
+
+The salts thus depend on which reports the leader took, as the batch time does. No record does.
+Two weaker disclosures remain: the leaf of an empty slice is not salted, and a lone trader can confirm from the input digest that it was alone.
