@@ -75,9 +75,7 @@ func (a *Archive) SelectRange(from, to Bound) (Range, error) {
 			return header.TimeMS >= timeMS
 		}))
 	})
-	// Only a later batch shows that the archive has every batch up to a time.
-	isArchived := selected.LastBatch < lastBatch || (selected.LastBatch == lastBatch && to.Text == "")
-	if err != nil || (selected.FirstBatch <= selected.LastBatch && isArchived) {
+	if err != nil || (selected.FirstBatch <= selected.LastBatch && to.IsCovered(selected.LastBatch, lastBatch)) {
 		return selected, err
 	}
 	first, firstErr := results.ReadHeader(1)

@@ -4,6 +4,7 @@ package batchrange
 import (
 	"cmp"
 	"fmt"
+	"regexp"
 	"strconv"
 	"time"
 )
@@ -16,7 +17,8 @@ type Bound struct {
 	firstMS, lastMS int64
 }
 
-// UnmarshalText accepts a batch number, a day in UTC, or an RFC 3339 time.
+// UnmarshalText accepts a batch number, a day in UTC, or an RFC 3339 time. Like a day, a time lasts until the
+// next one that can be written with its digits, so ranges that end at 09:59:59 and start at 10:00:00 omit no batch.
 func (b *Bound) UnmarshalText(encoded []byte) error {
 	text := string(encoded)
 	if batch, err := strconv.ParseUint(text, 10, 64); err == nil && batch > 0 {
@@ -24,11 +26,34 @@ func (b *Bound) UnmarshalText(encoded []byte) error {
 	} else if day, err := time.Parse(time.DateOnly, text); err == nil {
 		*b = Bound{firstMS: day.UnixMilli(), lastMS: day.AddDate(0, 0, 1).UnixMilli() - 1, Text: text}
 	} else if instant, err := time.Parse(time.RFC3339, text); err == nil {
-		*b = Bound{firstMS: instant.UnixMilli(), lastMS: instant.UnixMilli(), Text: text}
+		*b = Bound{firstMS: roundUpToMS(instant), lastMS: roundUpToMS(instant.Add(measurePrecision(text))) - 1, Text: text}
 	} else {
 		return fmt.Errorf("got %.64q, expected a batch number from 1, a date such as 2030-01-31, or a time such as 2030-01-31T09:30:00Z", text)
 	}
 	return nil
+}
+
+var fractionPattern = regexp.MustCompile(`[.,]([0-9]+)`)
+
+// measurePrecision returns the unit of the last digit of an RFC 3339 time, which is at least a nanosecond.
+func measurePrecision(text string) time.Duration {
+	unit := time.Second
+	if fraction := fractionPattern.FindStringSubmatch(text); fraction != nil {
+		for range fraction[1] {
+			unit = max(unit/10, time.Nanosecond)
+		}
+	}
+	return unit
+}
+
+func roundUpToMS(instant time.Time) int64 {
+	return instant.Add(time.Millisecond - time.Nanosecond).UnixMilli()
+}
+
+// IsCovered reports whether the batches up to latestBatch include all of a range that ends at b, and so at lastBatch.
+// Only a later batch shows that for a time.
+func (b Bound) IsCovered(lastBatch, latestBatch uint64) bool {
+	return lastBatch < latestBatch || (lastBatch == latestBatch && b.Text == "")
 }
 
 // ResolveBounds returns the ends of the range, which may be empty. findBatch returns the first batch whose

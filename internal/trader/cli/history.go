@@ -105,7 +105,7 @@ func (s *session) formatStatementRow(settlement *client.Settlement, record *clie
 // StatementCommand is `kiwara statement`.
 type StatementCommand struct {
 	From       batchrange.Bound  `xor:"first" placeholder:"BATCH|DATE|TIME" help:"Such as 1500, 2030-01-31 (UTC) or 2030-01-31T09:30:00+01:00. Default: the first batch."`
-	To         batchrange.Bound  `xor:"last" placeholder:"BATCH|DATE|TIME" help:"A date includes that whole day. Default: the latest settled batch."`
+	To         batchrange.Bound  `xor:"last" placeholder:"BATCH|DATE|TIME" help:"A date includes that whole day, and a time the whole of its last digit. Default: the latest settled batch."`
 	FirstBatch uint64            `xor:"first" placeholder:"N" help:"Like --from N."`
 	LastBatch  uint64            `xor:"last" placeholder:"N" help:"Like --to N."`
 	Account    *client.AccountID `placeholder:"ID" help:"Default: all of your accounts."`
@@ -120,12 +120,17 @@ func (c *StatementCommand) buildQuery(ctx context.Context, s *session) (query cl
 	}
 	c.From.Batch, c.To.Batch = cmp.Or(c.From.Batch, c.FirstBatch), cmp.Or(c.To.Batch, c.LastBatch)
 	query = client.HistoryQuery{Kinds: []client.RecordKind{client.RecordFill, client.RecordMovement, client.RecordPosting}, Account: c.Account}
-	_, err = s.GetProgress(ctx)
-	query.FirstBatch, query.LastBatch = batchrange.ResolveBounds(c.From, c.To, s.SettledBatch(), func(timeMS int64) uint64 {
-		batch, findErr := s.FindBatch(ctx, time.UnixMilli(timeMS))
-		err = cmp.Or(err, findErr)
-		return batch
+	selection, err := batchrange.SelectSettled(ctx, c.From, c.To, batchrange.Network{
+		GetSettledBatch: func() (uint64, error) {
+			_, err := s.GetProgress(ctx)
+			return s.SettledBatch(), err
+		},
+		FindBatch: func(instant time.Time) (uint64, error) { return s.FindBatch(ctx, instant) },
 	})
+	if err == nil && selection.IsPartial {
+		s.reportProgress("--to is in the future, so the statement is incomplete; continue it with --from %d", selection.LastBatch+1)
+	}
+	query.FirstBatch, query.LastBatch = selection.FirstBatch, selection.LastBatch
 	if query.LastBatch == 0 { // The range is empty, but 0 would select the latest batch.
 		query.FirstBatch = math.MaxUint64
 	}

@@ -38,11 +38,12 @@ func TestReadsAndProofs(t *testing.T) {
 	buyer.expectOutput("market trades AAA-USD", fmt.Sprintf(`VOLUME %s %d 101.50 4$`, fill.Time, fill.Batch))
 	buyer.expectOutput("market depth AAA-USD --full", `QUANTITY buy 101.50 6$`)
 	for flags, rowCount := range map[string]int{
-		"": 5, "--account 2": 3, "--account 3": 2, "--to " + fill.Time: 3, "--from " + fill.Time: 5, "--from " + fill.Time[:10]: 5,
+		"": 5, "--account 2": 3, "--account 3": 2, "--to " + fill.Time: 3, "--from " + fill.Time[:19] + "Z": 5, "--from " + fill.Time: 5, "--from " + fill.Time[:10]: 5,
 		"--to 2001-01-01": 0, "--from 2999-01-01": 0, fmt.Sprint("--from ", transfer.Batch): 2, fmt.Sprint("--last-batch ", fill.Batch): 3,
 	} {
 		require.Equal(t, rowCount, strings.Count(buyer.expectOutput("statement "+flags, `time,`), "\n"), flags)
 	}
+	buyer.expectFailure("statement --from 20300131", "from is batch 20300131, expected at most the settled batch")
 	buyer.expectFailure("statement --from 2030-02-30", "a date such as")
 	buyer.expectFailure("statement --from 2030-02-02 --to 2030-02-01", "is after")
 	buyer.expectFailure("statement --account 4", "permission_denied")
