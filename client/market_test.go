@@ -49,13 +49,13 @@ func testDepthAndReservations(t *testing.T, c *testCluster) {
 	const levelCount = 4 * kiwarav1.MaxPageLimit
 	sdk, account := c.dialTraders(t, 3, 4), getFirstAccount(3)
 	c.placeBids(t, sdk, 3, levelCount)
-	c.placeBids(t, sdk, 4, 5)
+	c.placeBids(t, sdk, 4, 15)
 	c.mustExecute(t, sdk, 3, client.NewPlaceOrder(newOrder(3, 1, client.Sell, 9, 2*levelCount)))
 	depth, err := sdk.GetDepth(c.ctx, 0)
 	require.NoError(t, err)
 	require.Equal(t, []any{levelCount, 1, int64(9)}, []any{len(depth.Bids), len(depth.Asks), depth.Asks[0].Quantity})
 	for i, level := range depth.Bids {
-		require.Equal(t, []any{int64(levelCount - i), level.Price <= 5}, []any{level.Price, level.Quantity != 1})
+		require.Equal(t, []any{int64(levelCount - i), level.Price <= 15}, []any{level.Price, level.Quantity != 1})
 	}
 	balances, err := sdk.GetBalances(c.ctx, 3, account, account+1)
 	require.NoError(t, err)
@@ -69,6 +69,8 @@ func testDepthAndReservations(t *testing.T, c *testCluster) {
 	c.mustExecute(t, sdk, 3, client.NewCancelAll(client.OrderFilter{}))
 	depth, err = sdk.GetDepth(c.ctx, 0)
 	require.NoError(t, err)
-	require.Equal(t, int64(5), depth.Bids[0].Price, "orders that a mass close has withdrawn are not in the book")
-	require.Len(t, depth.Bids, 5)
+	require.Len(t, depth.Bids, 15)
+	for i, level := range depth.Bids {
+		require.Equal(t, []int64{int64(15 - i), 1}, []int64{level.Price, level.Quantity}, "orders that a mass close has withdrawn are not in the book")
+	}
 }

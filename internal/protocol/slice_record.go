@@ -56,6 +56,8 @@ const (
 	RecordBandChanged
 	// RecordStatusChanged has Status.
 	RecordStatusChanged
+	// RecordOrdersWithdrawn has Withdrawal. It exists from rules 3 on, and only ends a SectionOrderChanges.
+	RecordOrdersWithdrawn
 )
 
 var recordKindNames = []string{
@@ -79,6 +81,7 @@ var recordKindNames = []string{
 	RecordSettingsChanged:   "settings_changed",
 	RecordBandChanged:       "band_changed",
 	RecordStatusChanged:     "status_changed",
+	RecordOrdersWithdrawn:   "orders_withdrawn",
 }
 
 // GetLastRecordKind returns the highest kind that a RecordReader decodes.
@@ -121,6 +124,7 @@ type Record struct {
 	Settings   MarketSettings
 	Band       BandState
 	Status     TraderStatus
+	Withdrawal Withdrawal
 }
 
 // recordPayload is a pointer to one field of a Record.
@@ -163,6 +167,8 @@ func (r *Record) payload() recordPayload {
 		return &r.Band
 	case RecordStatusChanged:
 		return &r.Status
+	case RecordOrdersWithdrawn:
+		return &r.Withdrawal
 	default:
 		return nil
 	}
@@ -255,6 +261,8 @@ func (r *RecordReader) Next() bool {
 		r.Band = ReadBandState(decoder)
 	case RecordStatusChanged:
 		r.Status = ReadTraderStatus(decoder)
+	case RecordOrdersWithdrawn:
+		r.Withdrawal = readWithdrawal(decoder)
 	}
 	return decoder.Err() == nil
 }

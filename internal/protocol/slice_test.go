@@ -70,6 +70,15 @@ func TestSliceFixture(t *testing.T) {
 	require.Equal(t, expected, actual)
 }
 
+func TestWithdrawalFixture(t *testing.T) {
+	record := protocol.Record{Kind: protocol.RecordOrdersWithdrawn, Withdrawal: protocol.Withdrawal{FilterByAccount: true, Account: 300, FilterByInstrument: true, Instrument: 7}}
+	fixture.CheckBytes(t, "withdrawal", record.Append(nil))
+	var reader protocol.RecordReader
+	reader.Reset(&protocol.Section{Kind: protocol.SectionOrderChanges, Records: record.Append(nil)})
+	require.True(t, reader.Next())
+	require.Equal(t, record, reader.Record)
+}
+
 func TestVisitRecordsRejectsInvalidStructure(t *testing.T) {
 	sample, halt := encodeSampleSlice(), protocol.Record{Kind: protocol.RecordHaltChanged}
 	for expected, slice := range map[string][]byte{

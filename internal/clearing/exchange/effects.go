@@ -16,6 +16,8 @@ type traderEffects struct {
 	usedMovementIDs    []usedMovementID
 	quotaUpdates       []protocol.AdmissionUpdate
 	registryOperations []registryOperation
+	// withdrawalRecords holds the encoded records of kind protocol.RecordOrdersWithdrawn.
+	withdrawalRecords []byte
 	// outcomes is set if there are registryOperations, whose results step 4 writes to it.
 	outcomes []protocol.Outcome
 

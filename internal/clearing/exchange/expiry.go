@@ -55,7 +55,7 @@ func (t *traderTask) expireOrders() {
 		return
 	}
 	t.closeWithdrawnOrders()
-	if t.closeManyOrders(orders.listExpiredSlots(timeMS), nil, protocol.CloseExpired) {
+	if t.closeManyOrders(orders.listExpiredSlots(timeMS), nil, anyOrder, protocol.CloseExpired) {
 		orders.expiries.removeUpTo(uint64(timeMS))
 	}
 	if t.trader.deadManDeadlineMS <= timeMS {

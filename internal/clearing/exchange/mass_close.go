@@ -34,14 +34,14 @@ func (t *traderTask) closeMatchingOrders(filter orderFilter, reason protocol.Clo
 		return
 	}
 	orders := &t.trader.orders
-	if t.closeManyOrders(orders.listMatchingSlots(filter), t.useNewOrderSet().listMatchingSlots(filter), reason) {
+	if t.closeManyOrders(orders.listMatchingSlots(filter), t.useNewOrderSet().listMatchingSlots(filter), filter, reason) {
 		orders.detachFilterList(filter)
 	}
 }
 
 // closeManyOrders closes or withdraws orders of earlier batches and new orders. A withdrawal has no rollback, so if
 // speculation needs one, the call instead defers the participant and reports false.
-func (t *traderTask) closeManyOrders(earlierSlots, newSlots []uint32, reason protocol.CloseReason) bool {
+func (t *traderTask) closeManyOrders(earlierSlots, newSlots []uint32, filter orderFilter, reason protocol.CloseReason) bool {
 	e := t.exchange
 	if e.batch.rules >= protocol.Rules2 && t.usage.massCloseCount+len(earlierSlots) > e.thresholds.massCloseOrders {
 		if !e.batch.isFinal {
@@ -49,6 +49,7 @@ func (t *traderTask) closeManyOrders(earlierSlots, newSlots []uint32, reason pro
 			return false
 		}
 		t.withdrawOrders(earlierSlots, reason)
+		t.recordWithdrawal(filter, reason)
 		t.closeWithdrawnOrders()
 		earlierSlots = nil
 	}
@@ -82,6 +83,22 @@ func (t *traderTask) withdrawOrders(slots []uint32, reason protocol.CloseReason)
 		t.withdrawals.send(uint32(o.instrument), o.bookEntry)
 		orders.withdrawn.push(queuedSlot{o.clientOrderID, slot})
 	}
+}
+
+// recordWithdrawal tells the ledger which orders have left their books.
+func (t *traderTask) recordWithdrawal(filter orderFilter, reason protocol.CloseReason) {
+	if t.exchange.batch.rules < protocol.Rules3 {
+		return
+	}
+	record := protocol.Record{Kind: protocol.RecordOrdersWithdrawn, Withdrawal: protocol.Withdrawal{IsExpiry: reason == protocol.CloseExpired}}
+	if filter&anyAccount != anyAccount {
+		record.Withdrawal.FilterByAccount, record.Withdrawal.Account = true, protocol.AccountID(filter>>32)
+	}
+	if filter&anyInstrument != anyInstrument {
+		record.Withdrawal.FilterByInstrument, record.Withdrawal.Instrument = true, protocol.InstrumentID(filter)
+	}
+	effects := t.useEffects()
+	effects.withdrawalRecords = record.Append(effects.withdrawalRecords)
 }
 
 func (t *traderTask) closeWithdrawnOrders() {

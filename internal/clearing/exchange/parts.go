@@ -23,9 +23,8 @@ func (c *sectionEncoder) encodeParts(id protocol.TraderID, events []recordSpan) 
 	}
 }
 
-// encodeOrderChanges writes the SectionOrderChanges of id. p may be nil.
-func (t *traderTask) encodeOrderChanges(id protocol.TraderID, p *participant) {
-	var records []byte
+// encodeOrderChanges returns the records that the current trader's SectionOrderChanges repeats. p may be nil.
+func (t *traderTask) encodeOrderChanges(p *participant) (records []byte) {
 	if p != nil {
 		for _, closure := range getSpan(t.closureRecords, p.closureRecords) {
 			records = append(records, getSpan(t.records.data, closure)...)
@@ -37,10 +36,7 @@ func (t *traderTask) encodeOrderChanges(id protocol.TraderID, p *participant) {
 			}
 		}
 	}
-	if len(records)+len(t.lastingFillRecords) > 0 {
-		sections := &t.encoder.orderChanges[protocol.ShardOf(id, len(t.encoder.sections))]
-		*sections = protocol.AppendSection(*sections, protocol.SectionOrderChanges, uint32(id), records, t.lastingFillRecords)
-	}
+	return append(records, t.lastingFillRecords...)
 }
 
 // getRequest returns o as it was placed.

@@ -116,7 +116,7 @@ func scanOrders(visitor shardstate.Visitor, trader protocol.TraderID, orders pag
 	var row ledgerrpc.OpenOrder
 	for _, key := range keys {
 		o := orders.at(key.index)
-		row = ledgerrpc.OpenOrder{Batch: o.batch, Remaining: o.remaining, Order: o.getRequest()}
+		row = ledgerrpc.OpenOrder{Batch: o.batch, Remaining: o.remaining, Order: o.getRequest(), IsWithdrawn: o.withdrawalReason != 0}
 		visitor.VisitOrder(trader, &row)
 	}
 }

@@ -55,9 +55,16 @@ func (t *traderTask) encodeTrader(id protocol.TraderID, p *participant) {
 			events[0].span = t.records.addOutcomes(p.effects.outcomes)
 		}
 	}
+	var orderChanges []byte
 	if e := t.exchange; countBytes(events[:]) > e.thresholds.unsplitEventBytes && e.batch.rules >= protocol.Rules2 {
 		c.encodeParts(id, events[:])
-		t.encodeOrderChanges(id, p)
+		orderChanges = t.encodeOrderChanges(p)
+	}
+	if p != nil && p.effects != nil {
+		orderChanges = append(orderChanges, p.effects.withdrawalRecords...)
+	}
+	if len(orderChanges) > 0 {
+		c.orderChanges[homeShard] = protocol.AppendSection(c.orderChanges[homeShard], protocol.SectionOrderChanges, uint32(id), orderChanges)
 	}
 	if countBytes(events[:])+len(registryRecords) > 0 {
 		c.sections[homeShard] = protocol.AppendSection(c.sections[homeShard], protocol.SectionTrader, uint32(id),

@@ -102,8 +102,16 @@ func (r *Reader) readEvents(query ledgerrpc.Query, done func(HistoryPage, error)
 	})
 }
 
-// splitHistoryQuery gives the shards that have always had the same hosts one query, because they share each record.
-func (r *Reader) splitHistoryQuery(query ledgerrpc.Query, shards []int) (queries []ledgerrpc.Query) {
+func (r *Reader) splitHistoryQuery(query ledgerrpc.Query, shards []int) []ledgerrpc.Query {
+	queries := r.splitQuery(query, shards)
+	for i := range queries {
+		queries[i].MaxBytes = maxPageBytes / len(queries)
+	}
+	return queries
+}
+
+// splitQuery gives the shards that have always had the same hosts one query, because they share each record and state.
+func (r *Reader) splitQuery(query ledgerrpc.Query, shards []int) (queries []ledgerrpc.Query) {
 	placements := r.network.ListPlacements()
 	for _, shard := range shards {
 		index := slices.IndexFunc(queries, func(other ledgerrpc.Query) bool {
@@ -115,9 +123,6 @@ func (r *Reader) splitHistoryQuery(query ledgerrpc.Query, shards []int) (queries
 			query.Shard = shard
 			queries = append(queries, query)
 		}
-	}
-	for i := range queries {
-		queries[i].MaxBytes = maxPageBytes / len(queries)
 	}
 	return queries
 }

@@ -76,11 +76,32 @@ func (r *Reader) ReadMarket(batch uint64, instrument protocol.InstrumentID, done
 	})
 }
 
+// ReadListings reads the listings of instruments, in no particular order.
+func (r *Reader) ReadListings(batch uint64, client ledgerrpc.ClientID, instruments []protocol.InstrumentID, done func([]ledgerrpc.Listing, error)) {
+	var queries []ledgerrpc.Query
+	queryIndexes := map[int]int{}
+	for _, id := range sortDistinct(instruments) {
+		shard := protocol.ShardOf(id, r.getShardCount())
+		if _, exists := queryIndexes[shard]; !exists {
+			queryIndexes[shard] = len(queries)
+			queries = append(queries, ledgerrpc.Query{Kind: ledgerrpc.QueryListings, Shard: shard, Batch: batch, Client: client})
+		}
+		query := &queries[queryIndexes[shard]]
+		query.Instruments = append(query.Instruments, id)
+	}
+	gatherReplies(r, queries, done, func(replies []*ledgerrpc.Reply) (listings []ledgerrpc.Listing) {
+		for _, reply := range replies {
+			listings = append(listings, reply.Listings...)
+		}
+		return listings
+	})
+}
+
 // ReadCatalog reads every asset and listing. It queries every shard.
 func (r *Reader) ReadCatalog(batch uint64, done func(Catalog, error)) {
 	queries := make([]ledgerrpc.Query, r.getShardCount())
 	for shard := range queries {
-		queries[shard] = ledgerrpc.Query{Kind: ledgerrpc.QueryListings, Shard: shard, Batch: batch}
+		queries[shard] = ledgerrpc.Query{Kind: ledgerrpc.QueryListings, Shard: shard, Batch: batch, Client: ledgerrpc.GatewayClient}
 	}
 	gatherReplies(r, queries, done, func(replies []*ledgerrpc.Reply) Catalog {
 		catalog := Catalog{Assets: replies[0].Assets}

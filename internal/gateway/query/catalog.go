@@ -1,10 +1,12 @@
 package query
 
 import (
+	"slices"
 	"time"
 
 	"kiwara.example/kiwara/internal/gateway/ledgerclient"
 	"kiwara.example/kiwara/internal/gateway/records"
+	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
 	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
 )
@@ -15,56 +17,126 @@ const (
 	catalogRowCost = 100 * time.Nanosecond
 )
 
-// catalogCache keeps the catalog, which every client loads and which takes a read
-// of every shard, until a batch changes it.
+// maxOlderCatalogs bounds the versions that are kept for the later pages of reads that a change has overtaken.
+const maxOlderCatalogs = 3
+
+// catalogCache keeps what only a change of the catalog invalidates.
 type catalogCache struct {
-	// message and listings are immutable. They are current if their batch is at least changedBatch.
-	message  *kiwarav1.Catalog
-	listings []ledgerrpc.Listing
 	// changedBatch is the last batch that may have changed the catalog.
 	changedBatch uint64
-	// waiters is not empty while a read is in progress.
-	waiters []func(ledgerclient.Catalog, error)
+	// current, if not nil, is valid from changedBatch on. older is newest first.
+	current *catalogVersion
+	older   []*catalogVersion
+	// listings holds those that reservations have needed since changedBatch, without market data.
+	listings map[protocol.InstrumentID]*ledgerrpc.Listing
+}
+
+// catalogVersion is the whole catalog, which every client loads and which takes a read of every shard.
+type catalogVersion struct {
+	firstBatch, lastBatch uint64
+	// message is nil while waiters wait for the read, and then immutable.
+	message *kiwarav1.Catalog
+	waiters []func(*kiwarav1.Catalog, error)
+}
+
+func (c *catalogCache) recordChange(batch uint64) {
+	if c.current != nil {
+		c.current.lastBatch = batch - 1
+		c.addOlderVersion(c.current)
+	}
+	c.changedBatch, c.current, c.listings = batch, nil, map[protocol.InstrumentID]*ledgerrpc.Listing{}
+}
+
+func (c *catalogCache) addOlderVersion(version *catalogVersion) {
+	c.older = slices.Insert(c.older[:min(len(c.older), maxOlderCatalogs-1)], 0, version)
+}
+
+func (c *catalogCache) findVersion(batch, publishedBatch uint64) *catalogVersion {
+	if batch >= c.changedBatch && batch <= publishedBatch {
+		return c.current
+	}
+	for _, version := range c.older {
+		if batch >= version.firstBatch && batch <= version.lastBatch {
+			return version
+		}
+	}
+	return nil
 }
 
 func (c *catalogCache) readCatalog(q *query) {
-	ledger, request := q.service.ledger, q.request.GetGetCatalog()
-	q.batch = q.service.publishedBatch
-	if q.selectBatch(request.Batch); q.batch < c.changedBatch || q.batch > q.service.publishedBatch {
-		ledger.ReadCatalog(q.batch, replyOnRead(q, func(catalog ledgerclient.Catalog) *kiwarav1.ServerMessage {
-			q.cost += 2*catalogEstimate + rowCost*time.Duration(len(catalog.Assets)+len(catalog.Listings))
-			return q.buildCatalogPage(records.ConvertCatalog(q.batch, catalog), request)
-		}))
-	} else if cached := c.message; c.isCurrent() {
-		q.replyOffLoop(func() *kiwarav1.ServerMessage { return q.buildCatalogPage(cached, request) })
+	request := q.request.GetGetCatalog()
+	q.selectBatch(request.Batch)
+	reply := replyOnRead(q, func(catalog *kiwarav1.Catalog) *kiwarav1.ServerMessage { return q.buildCatalogPage(catalog, request) })
+	switch version := c.findVersion(q.batch, q.service.publishedBatch); {
+	case version == nil:
+		c.loadVersion(q, reply)
+	case version.message == nil:
+		version.waiters = append(version.waiters, reply)
+	default:
+		reply(version.message, nil)
+	}
+}
+
+// loadVersion reads the catalog at q.batch, and charges q for it.
+func (c *catalogCache) loadVersion(q *query, done func(*kiwarav1.Catalog, error)) {
+	version := &catalogVersion{firstBatch: q.batch, lastBatch: q.batch, waiters: []func(*kiwarav1.Catalog, error){done}}
+	if q.batch >= c.changedBatch && q.batch <= q.service.publishedBatch {
+		version.firstBatch, c.current = c.changedBatch, version
 	} else {
-		c.waitUntilCurrent(q, func() { c.readCatalog(q) })
+		c.addOlderVersion(version)
 	}
-}
-
-func (c *catalogCache) isCurrent() bool { return c.message != nil && c.message.Batch >= c.changedBatch }
-
-// waitUntilCurrent calls done once the cache is current, or fails q.
-func (c *catalogCache) waitUntilCurrent(q *query, done func()) {
-	if c.isCurrent() {
-		done()
-		return
-	}
-	if c.waiters = append(c.waiters, onRead(q, func(ledgerclient.Catalog) { c.waitUntilCurrent(q, done) })); len(c.waiters) == 1 {
-		c.fillCache(q.service.ledger, q.service.publishedBatch)
-	}
-}
-
-func (c *catalogCache) fillCache(ledger *ledgerclient.Reader, batch uint64) {
-	ledger.ReadCatalog(batch, func(catalog ledgerclient.Catalog, err error) {
-		waiters := c.waiters
-		if c.waiters = nil; err == nil {
-			c.message, c.listings = records.ConvertCatalog(batch, catalog), catalog.Listings
+	q.service.ledger.ReadCatalog(q.batch, func(catalog ledgerclient.Catalog, err error) {
+		if err != nil {
+			c.removeVersion(version)
+			version.resumeWaiters(nil, err)
+			return
 		}
-		for _, resume := range waiters {
-			resume(catalog, err)
-		}
+		q.cost += 2*catalogEstimate + rowCost*time.Duration(len(catalog.Assets)+len(catalog.Listings))
+		var message *kiwarav1.Catalog
+		q.service.environment.Run(func() { message = records.ConvertCatalog(q.batch, catalog) }, func() { version.resumeWaiters(message, nil) })
 	})
+}
+
+func (c *catalogCache) removeVersion(version *catalogVersion) {
+	c.older = slices.DeleteFunc(c.older, func(other *catalogVersion) bool { return other == version })
+	if c.current == version {
+		c.current = nil
+	}
+}
+
+func (v *catalogVersion) resumeWaiters(message *kiwarav1.Catalog, err error) {
+	waiters := v.waiters
+	v.message, v.waiters = message, nil
+	for _, resume := range waiters {
+		resume(message, err)
+	}
+}
+
+// readListings passes done at least the listings of orders, or fails q.
+func (c *catalogCache) readListings(q *query, orders []ledgerrpc.OpenOrder, done func(map[protocol.InstrumentID]*ledgerrpc.Listing)) {
+	listings := map[protocol.InstrumentID]*ledgerrpc.Listing{}
+	var missing []protocol.InstrumentID
+	for i := range orders {
+		id := orders[i].Instrument
+		if _, isSeen := listings[id]; isSeen {
+			continue
+		}
+		listings[id] = c.listings[id]
+		if listings[id] == nil {
+			missing = append(missing, id)
+		}
+	}
+	q.service.ledger.ReadListings(q.batch, q.getClient(), missing, onRead(q, func(read []ledgerrpc.Listing) {
+		q.cost += shardCost*time.Duration(min(len(read), typicalShardCount)) + rowCost*time.Duration(len(read))
+		for _, listing := range read {
+			listing.Latest, listing.Auction = ledgerrpc.MarketState{}, ledgerrpc.MarketState{}
+			listings[listing.ID] = &listing
+			if q.batch >= c.changedBatch && q.batch <= q.service.publishedBatch {
+				c.listings[listing.ID] = &listing
+			}
+		}
+		done(listings)
+	}))
 }
 
 func (q *query) buildCatalogPage(catalog *kiwarav1.Catalog, request *kiwarav1.GetCatalog) *kiwarav1.ServerMessage {

@@ -10,6 +10,9 @@ import (
 	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
 )
 
+// proofEstimate makes a query that reads a whole shard the only running one of its owner.
+const proofEstimate = 10 * time.Millisecond
+
 // reservations holds the units that open orders reserve.
 type reservations map[ledgerrpc.BalanceKey]int64
 
@@ -19,17 +22,24 @@ func (q *query) readReservations(trader protocol.TraderID, balances []ledgerrpc.
 	for _, balance := range balances {
 		accounts = append(accounts, balance.Account)
 	}
-	q.service.catalog.waitUntilCurrent(q, func() {
-		listings, reserved := q.service.catalog.listings, reservations{}
-		q.service.ledger.ScanAccountOrders(q.batch, trader, slices.Compact(accounts), func(order *ledgerrpc.OpenOrder) {
-			if q.cost += scannedOrderCost; int(order.Instrument) < len(listings) {
-				reserved.addOrder(order, &listings[order.Instrument])
-			}
-		}, onRead(q, func(ledgerCost time.Duration) {
-			q.cost += shardCost + ledgerCost
-			done(reserved)
+	accounts, reserved := slices.Compact(accounts), reservations{}
+	var readPage func(firstOrderID uint64)
+	readPage = func(firstOrderID uint64) {
+		q.service.ledger.ReadAccountOrders(q.batch, trader, accounts, firstOrderID, onRead(q, func(page *ledgerrpc.Reply) {
+			q.cost += shardCost + page.Cost + scannedOrderCost*time.Duration(len(page.Orders))
+			q.service.catalog.readListings(q, page.Orders, func(listings map[protocol.InstrumentID]*ledgerrpc.Listing) {
+				for i := range page.Orders {
+					reserved.addOrder(&page.Orders[i], listings[page.Orders[i].Instrument])
+				}
+				if page.HasMore {
+					readPage(page.NextOrderID)
+				} else {
+					done(reserved)
+				}
+			})
 		}))
-	})
+	}
+	readPage(0)
 }
 
 // addOrder is exact under rules 2. Under rules 1 it may count one unit too many for a partly filled buy: the ledger does
@@ -57,7 +67,7 @@ func (q *query) planBalanceProof(request *kiwarav1.GetBalanceProof) plan {
 		q.cost += shardCost + reply.Cost
 		return &kiwarav1.ServerMessage{Body: &kiwarav1.ServerMessage_BalanceProof{BalanceProof: &kiwarav1.BalanceProof{Proof: reply.Proof}}}
 	}
-	return plan{q.session.CheckTrader(request.Trader), scanEstimate, func() {
+	return plan{q.session.CheckTrader(request.Trader), proofEstimate, func() {
 		// The first read checks the account's owner.
 		ledger.ReadBalancePage(q.batch, trader, []protocol.AccountID{account}, ledgerrpc.BalanceKey{}, 1, onRead(q, func(ledgerclient.BalancePage) {
 			ledger.ReadBalanceProof(request.FirstBatch, q.batch, trader, account, replyOnRead(q, buildReply))

@@ -50,11 +50,12 @@ type Service struct {
 	Administrator protocol.TraderID
 	Network       *protocol.Network
 
-	environment node.Environment
-	ledger      *ledgerclient.Reader
-	scheduler   *budget.Scheduler
-	getStatus   func() *kiwarav1.NetworkStatus
-	catalog     catalogCache
+	environment  node.Environment
+	ledger       *ledgerclient.Reader
+	scheduler    *budget.Scheduler
+	getStatus    func() *kiwarav1.NetworkStatus
+	catalog      catalogCache
+	depthCursors depthCursors
 
 	// publishedBatch is the last batch whose revocations have been applied.
 	publishedBatch uint64
@@ -121,12 +122,13 @@ func (s *Service) StartQuery(client *session.Session, request *kiwarav1.ClientMe
 }
 
 // HandleCatalogChange precedes the HandleProgress of a batch that changed the catalog.
-func (s *Service) HandleCatalogChange(batch uint64) { s.catalog.changedBatch = batch }
+func (s *Service) HandleCatalogChange(batch uint64) { s.catalog.recordChange(batch) }
 
 // HandleProgress takes the last published batch. Call it also periodically, for the timeouts.
 func (s *Service) HandleProgress(publishedBatch uint64) {
-	if s.publishedBatch = publishedBatch; s.catalog.changedBatch == 0 {
-		s.catalog.changedBatch = publishedBatch
+	s.publishedBatch = publishedBatch
+	if s.catalog.changedBatch == 0 {
+		s.catalog.recordChange(publishedBatch)
 	}
 	s.waiters = slices.DeleteFunc(s.waiters, s.trySubmit)
 }

@@ -19,7 +19,7 @@ func (s *State) Apply(entry *ledgerrpc.Entry) error {
 		return fmt.Errorf("batch %d holds other shards than the expected %v", entry.Batch(), s.shards)
 	}
 	s.batch++
-	applier := sliceApplier{State: s, undo: s.startUndoLog(), updates: make([]update, 0, updateGroupSize)}
+	applier := sliceApplier{State: s, undo: s.startUndoLog(), timeMS: entry.Certificate.Header.TimeMS, updates: make([]update, 0, updateGroupSize)}
 	for _, slice := range entry.Slices {
 		if err := applier.applySlice(slice); err != nil {
 			return fmt.Errorf("slice of shard %d in batch %d: %w", slice.Shard, entry.Batch(), err)

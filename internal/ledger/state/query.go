@@ -37,7 +37,7 @@ func (s *State) AnswerQuery(query *ledgerrpc.Query) ledgerrpc.Reply {
 	}
 	r := &read{Query: query, state: s}
 	reply := r.buildReply()
-	rowCount := len(query.Accounts) + len(reply.Balances) + len(reply.Orders) + len(reply.Trader.Accounts) + len(reply.Assets)
+	rowCount := len(query.Accounts) + len(reply.Balances) + len(reply.Orders) + len(reply.Trader.Accounts) + len(reply.Assets) + reply.Levels.CountLevels()
 	reply.Cost = readCost + time.Duration(rowCount)*returnedRowCost + time.Duration(r.scannedCount)*scannedRowCost + time.Duration(len(reply.Listings))*listingCost
 	return reply
 }
@@ -54,6 +54,8 @@ func (r *read) buildReply() ledgerrpc.Reply {
 		return r.readOpenOrder()
 	case ledgerrpc.QueryAccountOrders, ledgerrpc.QueryInstrumentOrders:
 		return r.scanOrders()
+	case ledgerrpc.QueryLevels:
+		return r.readLevels()
 	case ledgerrpc.QueryListings:
 		return r.readListings()
 	default:

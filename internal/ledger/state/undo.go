@@ -27,6 +27,9 @@ type undoLog struct {
 	// A zero value in traders or listings means that the key did not exist.
 	traders  keyedLog[protocol.TraderID, ledgerrpc.Trader]
 	listings keyedLog[protocol.InstrumentID, *listing]
+	// levels lists the changes of the books. The first has the sequence number firstLevelSequence.
+	levels             []levelChange
+	firstLevelSequence uint64
 	// leaseEndBatch is the batch until which the next page of a read may need this log.
 	leaseEndBatch uint64
 }
@@ -36,7 +39,9 @@ func (u *undoLog) getOrders() *keyedLog[protocol.TraderID, ledgerrpc.OpenOrder] 
 func (u *undoLog) getTraders() *keyedLog[protocol.TraderID, ledgerrpc.Trader]   { return &u.traders }
 func (u *undoLog) getListings() *keyedLog[protocol.InstrumentID, *listing]      { return &u.listings }
 
-func (u *undoLog) countEntries() int { return len(u.balances.entries) + len(u.orders.entries) }
+func (u *undoLog) countEntries() int {
+	return len(u.balances.entries) + len(u.orders.entries) + len(u.levels)
+}
 
 type previous[Key, Value any] struct {
 	key   Key
@@ -61,11 +66,16 @@ func (l *keyedLog[Key, T]) endsWith(key Key) bool {
 	return len(l.entries) > 0 && l.entries[len(l.entries)-1].key == key
 }
 
-// reset keeps the memory unless it far exceeds expectedCount entries, so that a burst leaves nothing behind.
 func (l *keyedLog[Key, T]) reset(expectedCount int) {
-	if l.entries, l.runStarts = l.entries[:0], l.runStarts[:0]; cap(l.entries) > 3*expectedCount {
-		l.entries = make([]previous[Key, T], 0, expectedCount+expectedCount/4)
+	l.entries, l.runStarts = resetList(l.entries, expectedCount), l.runStarts[:0]
+}
+
+// resetList keeps the memory unless it far exceeds expectedCount entries, so that a burst leaves nothing behind.
+func resetList[T any](list []T, expectedCount int) []T {
+	if cap(list) > 3*expectedCount {
+		return make([]T, 0, expectedCount+expectedCount/4)
 	}
+	return list[:0]
 }
 
 // yieldBackward passes the values of key to yield, newest first, until that returns false.
@@ -85,8 +95,9 @@ func (l *keyedLog[Key, T]) yieldBackward(key Key, yield func(*T) bool) bool {
 
 // startUndoLog appends an empty log, which reuses the memory of one that it evicts.
 func (s *State) startUndoLog() *undoLog {
-	undo, entryCount := &undoLog{assetCount: len(s.assets)}, 0
+	undo, entryCount := &undoLog{assetCount: len(s.assets), firstLevelSequence: 1}, 0
 	for _, retained := range s.undoLogs {
+		undo.firstLevelSequence = retained.firstLevelSequence + uint64(len(retained.levels))
 		entryCount += retained.countEntries()
 	}
 	for len(s.undoLogs) >= s.minVersionCount {
@@ -97,6 +108,7 @@ func (s *State) startUndoLog() *undoLog {
 		undo.balances, undo.orders = oldest.balances, oldest.orders
 		undo.balances.reset(len(newest.balances.entries))
 		undo.orders.reset(len(newest.orders.entries))
+		undo.levels = resetList(oldest.levels, len(newest.levels))
 		s.undoLogs, entryCount = slices.Delete(s.undoLogs, 0, 1), entryCount-oldest.countEntries()
 	}
 	s.undoLogs = append(s.undoLogs, undo)

@@ -32,10 +32,13 @@ type update struct {
 type sliceApplier struct {
 	*State
 	undo    *undoLog
+	timeMS  int64
 	records protocol.RecordReader
 	updates []update
 	// sectionOrders is the table of the current section's trader, once it was needed.
 	sectionOrders *orderSet
+	// withdrawals holds those of the current section.
+	withdrawals withdrawalSet
 }
 
 func (a *sliceApplier) applySlice(slice ledgerrpc.Slice) error {
@@ -58,6 +61,8 @@ func (a *sliceApplier) applySection(shard int, section protocol.Section) error {
 		switch record := &a.records.Record; record.Kind {
 		case protocol.RecordPosting, protocol.RecordOrderOpened, protocol.RecordFill, protocol.RecordOrderClosed:
 			a.queueUpdate(protocol.TraderID(section.ID), record)
+		case protocol.RecordOrdersWithdrawn:
+			a.withdrawals.add(record.Withdrawal)
 		case protocol.RecordMarketData:
 			a.updateMarket(a.undo, protocol.InstrumentID(section.ID), section.Records[start+1:a.records.Offset()])
 		default:
@@ -71,6 +76,9 @@ func (a *sliceApplier) applySection(shard int, section protocol.Section) error {
 	}
 	if err := a.records.Err(); err != nil {
 		return fmt.Errorf("%s %d: %w", section.Kind, section.ID, err)
+	}
+	if len(a.withdrawals) > 0 {
+		return a.applyWithdrawals(protocol.TraderID(section.ID))
 	}
 	return nil
 }
@@ -121,6 +129,7 @@ func (a *sliceApplier) applyUpdate(queued *update) error {
 		return a.applyPosting(queued)
 	case protocol.RecordOrderOpened:
 		queued.orders.putOrder(&queued.order)
+		a.changeLevel(queued.trader, &queued.order, queued.order.Remaining)
 		return nil
 	default:
 		return a.reduceOrder(queued)
@@ -160,6 +169,7 @@ func (a *sliceApplier) reduceOrder(queued *update) error {
 	if order.Batch < a.batch {
 		a.undo.orders.add(queued.trader, order)
 	}
+	a.changeLevel(queued.trader, order, -queued.removedLots)
 	if order.Remaining = remainingLots; remainingLots == 0 {
 		queued.orders.removeOrder(tableIndex, index)
 	}

@@ -64,7 +64,10 @@ const (
 	// QueryAccountOrders returns, unsorted, about Limit of Trader's Orders in Accounts, from FirstOrderID.
 	QueryAccountOrders
 	// QueryInstrumentOrders is QueryAccountOrders for Instruments, and continues with the shard's later traders.
+	// A gateway uses it only before rules 3.
 	QueryInstrumentOrders
+	// QueryLevels returns the Levels of Instruments[0] on Shard and ExtraShards: up to Limit of each side, from FirstRanks.
+	QueryLevels
 )
 
 // IsHistory reports whether k reads the history rather than the state.
@@ -103,7 +106,7 @@ type Query struct {
 	FirstBatch   uint64
 	// NewestFirst scans the history from Batch down.
 	NewestFirst bool
-	// ExtraShards extends a history scan to shards that have the same hosts as Shard.
+	// ExtraShards extends a history scan or a QueryLevels to shards that have the same hosts as Shard.
 	ExtraShards []int
 	// AllInstruments extends a history scan to every instrument.
 	AllInstruments bool
@@ -113,6 +116,8 @@ type Query struct {
 	FirstAsset protocol.AssetID
 	// MaxBytes, if not 0, lowers the length of the selected sections after which a page of history ends.
 	MaxBytes int
+	// FirstRanks is indexed by side. Only a QueryLevels encodes it.
+	FirstRanks [2]int64
 }
 
 // GetPageRows returns the number of rows that a Reply may hold.
@@ -156,6 +161,9 @@ func (q *Query) Message() node.Message {
 	payload = appendUvarints(payload, q.FirstOrderID, uint64(q.Limit), q.FirstBatch)
 	payload = appendIDs(codec.AppendBool(payload, q.NewestFirst), q.ExtraShards)
 	payload = appendUvarints(codec.AppendBool(codec.AppendBool(payload, q.AllInstruments), q.AllTraders), uint64(q.Client), uint64(q.FirstAsset), uint64(q.MaxBytes))
+	if q.Kind == QueryLevels {
+		payload = binary.AppendVarint(binary.AppendVarint(payload, q.FirstRanks[0]), q.FirstRanks[1])
+	}
 	return node.Message{Kind: KindQuery, Payload: payload}
 }
 
@@ -163,7 +171,7 @@ func (q *Query) Message() node.Message {
 func DecodeQuery(payload []byte) (*Query, error) {
 	decoder := codec.NewDecoder(payload)
 	decoder.Version(queryVersion)
-	return &Query{
+	query := &Query{
 		ID:             decoder.Uint64(),
 		Kind:           QueryKind(decoder.Uint8()),
 		Shard:          decoder.Int(math.MaxUint16),
@@ -182,7 +190,11 @@ func DecodeQuery(payload []byte) (*Query, error) {
 		Client:         ClientID(decoder.Uvarint()),
 		FirstAsset:     protocol.AssetID(decoder.Uvarint32()),
 		MaxBytes:       decoder.Int(math.MaxInt32),
-	}, decoder.Finish()
+	}
+	if query.Kind == QueryLevels {
+		query.FirstRanks = [2]int64{decoder.Varint(), decoder.Varint()}
+	}
+	return query, decoder.Finish()
 }
 
 // Status is the outcome of a Query.
@@ -241,6 +253,8 @@ type Reply struct {
 	NextOrderID uint64
 	TimeMS      int64
 	Proof       []byte
+	// Levels is encoded only if it is not empty.
+	Levels Depth
 }
 
 // Message returns r as a message.
@@ -255,14 +269,18 @@ func (r *Reply) Message() node.Message {
 	payload = binary.AppendUvarint(payload, r.ScannedCount)
 	payload = appendUvarints(codec.AppendBool(payload, r.HasMore), uint64(r.NextBalance.Account), uint64(r.NextBalance.Asset))
 	payload = appendUvarints(codec.AppendBool(payload, r.HasParts), uint64(r.Cost), uint64(r.NextTrader), r.NextOrderID, uint64(r.TimeMS))
-	return node.Message{Kind: KindReply, Payload: codec.AppendBytes(payload, r.Proof)}
+	payload = codec.AppendBytes(payload, r.Proof)
+	if r.Levels.CountLevels() > 0 {
+		payload = r.Levels.appendLevels(payload)
+	}
+	return node.Message{Kind: KindReply, Payload: payload}
 }
 
 // DecodeReply decodes the payload of a KindReply message.
 func DecodeReply(payload []byte) (*Reply, error) {
 	decoder := codec.NewDecoder(payload)
 	decoder.Version(queryVersion)
-	return &Reply{
+	reply := &Reply{
 		ID:           decoder.Uint64(),
 		Status:       Status(decoder.Int(len(statusErrors) - 1)),
 		Trader:       ReadTrader(decoder),
@@ -280,5 +298,9 @@ func DecodeReply(payload []byte) (*Reply, error) {
 		NextOrderID:  decoder.Uvarint(),
 		TimeMS:       int64(decoder.Uvarint()),
 		Proof:        append([]byte(nil), decoder.Bytes(math.MaxInt)...),
-	}, decoder.Finish()
+	}
+	if decoder.Remaining() > 0 {
+		reply.Levels = readDepth(decoder)
+	}
+	return reply, decoder.Finish()
 }

@@ -107,23 +107,36 @@ func readBalance(decoder *codec.Decoder) Balance {
 	return Balance{protocol.AccountID(decoder.Uvarint()), protocol.AssetID(decoder.Uvarint32()), decoder.Varint()}
 }
 
-// OpenOrder is an order that is on the book.
+// OpenOrder is an order that has not been filled or closed.
 type OpenOrder struct {
 	protocol.Order
 	// Batch is the batch that opened the order.
 	Batch uint64
 	// Remaining is the open part of Quantity.
 	Remaining int64
+	// IsWithdrawn is set if a protocol.Withdrawal has selected the order, which can no longer trade.
+	IsWithdrawn bool
 }
+
+// withdrawnMarker precedes the Remaining of a withdrawn order. No order's Remaining equals it.
+const withdrawnMarker = 0
 
 // Append appends the canonical bytes of o.
 func (o *OpenOrder) Append(buffer []byte) []byte {
-	return appendUvarints(o.Order.Append(buffer), o.Batch, uint64(o.Remaining))
+	buffer = binary.AppendUvarint(o.Order.Append(buffer), o.Batch)
+	if o.IsWithdrawn {
+		buffer = append(buffer, withdrawnMarker)
+	}
+	return binary.AppendUvarint(buffer, uint64(o.Remaining))
 }
 
 // ReadOpenOrder reads what OpenOrder.Append wrote.
 func ReadOpenOrder(decoder *codec.Decoder) OpenOrder {
-	return OpenOrder{protocol.ReadOrder(decoder), decoder.Uvarint(), int64(decoder.Uvarint())}
+	order := OpenOrder{Order: protocol.ReadOrder(decoder), Batch: decoder.Uvarint(), Remaining: int64(decoder.Uvarint())}
+	if order.Remaining == withdrawnMarker {
+		order.Remaining, order.IsWithdrawn = int64(decoder.Uvarint()), true
+	}
+	return order
 }
 
 // MarketState is an instrument's market data as of Batch, which is 0 if there is none.

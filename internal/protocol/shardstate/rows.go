@@ -109,6 +109,8 @@ func (h *hasher) VisitTrader(id protocol.TraderID, trader *ledgerrpc.Trader) {
 
 func (h *hasher) VisitOrder(trader protocol.TraderID, order *ledgerrpc.OpenOrder) {
 	canonical := *order
+	// A ledger node does not learn of a withdrawal under rules 2, which may still be pending under rules 3.
+	canonical.IsWithdrawn = false
 	if canonical.Batch < h.firstDetailedBatch {
 		canonical.Quantity = 0
 	}
