@@ -16,6 +16,9 @@ import (
 // queryVersion is the first byte of a Query and of a Reply.
 const queryVersion = 2
 
+// levelReplyVersion replaces it in a Reply that ends with Levels.
+const levelReplyVersion = 3
+
 // Limits on queries.
 const (
 	// MaxQueryIDs bounds each list of identifiers in a message.
@@ -271,6 +274,7 @@ func (r *Reply) Message() node.Message {
 	payload = appendUvarints(codec.AppendBool(payload, r.HasParts), uint64(r.Cost), uint64(r.NextTrader), r.NextOrderID, uint64(r.TimeMS))
 	payload = codec.AppendBytes(payload, r.Proof)
 	if r.Levels.CountLevels() > 0 {
+		payload[0] = levelReplyVersion
 		payload = r.Levels.appendLevels(payload)
 	}
 	return node.Message{Kind: KindReply, Payload: payload}
@@ -279,7 +283,12 @@ func (r *Reply) Message() node.Message {
 // DecodeReply decodes the payload of a KindReply message.
 func DecodeReply(payload []byte) (*Reply, error) {
 	decoder := codec.NewDecoder(payload)
-	decoder.Version(queryVersion)
+	hasLevels := len(payload) > 0 && payload[0] == levelReplyVersion
+	if hasLevels {
+		decoder.Version(levelReplyVersion)
+	} else {
+		decoder.Version(queryVersion)
+	}
 	reply := &Reply{
 		ID:           decoder.Uint64(),
 		Status:       Status(decoder.Int(len(statusErrors) - 1)),
@@ -299,7 +308,7 @@ func DecodeReply(payload []byte) (*Reply, error) {
 		TimeMS:       int64(decoder.Uvarint()),
 		Proof:        append([]byte(nil), decoder.Bytes(math.MaxInt)...),
 	}
-	if decoder.Remaining() > 0 {
+	if hasLevels {
 		reply.Levels = readDepth(decoder)
 	}
 	return reply, decoder.Finish()
