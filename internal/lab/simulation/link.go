@@ -22,6 +22,8 @@ type link struct {
 	session *gateway.Session
 	// toGatewayAt and toClientAt are the arrival times of the latest frames.
 	toGatewayAt, toClientAt time.Duration
+	// writtenAt is when the gateway writes the latest frame.
+	writtenAt time.Duration
 	// broken loses every frame, and neither end is told.
 	broken bool
 }
@@ -44,7 +46,8 @@ func (l *link) recordFault(arrivesAt time.Duration) {
 
 func (l *link) postToClient(action func()) {
 	s := l.client.simulation
-	l.toClientAt = max(l.toClientAt, s.now+l.gateway.sendDelay+s.drawDelay())
+	l.writtenAt = max(l.writtenAt, s.now+l.gateway.sendDelay)
+	l.toClientAt = max(l.toClientAt, l.writtenAt+s.drawDelay())
 	if s.conditions.extraJitter > 0 {
 		l.recordFault(l.toClientAt)
 	}
@@ -73,7 +76,7 @@ func (l *link) Send(frame []byte) {
 func (l *link) IsWritable() bool { return true }
 
 // Flush implements session.Connection. The gateway's sendDelay precedes its writes, so the gateway can know it.
-func (l *link) Flush(done func()) { l.process.post(l.gateway.sendDelay, done) }
+func (l *link) Flush(done func()) { l.process.post(max(l.writtenAt-l.client.simulation.now, 0), done) }
 
 // PollInput implements session.Connection.
 func (l *link) PollInput(done func()) { l.process.post(0, done) }
