@@ -24,9 +24,11 @@ func TestEscrow(t *testing.T) {
 			parameters.BatchIntervalMS, parameters.RevealWindowMS, parameters.RevealMode = defaults.BatchIntervalMS, defaults.RevealWindowMS, protocol.RevealEscrow
 		})
 	}, map[string]clusterTest{
-		"recovery":                        testRecovery,
-		"a silent gateway costs no order": func(t *testing.T, c *testCluster) { testGatewayFault(t, c, c.Pause) },
-		"a killed gateway costs no order": func(t *testing.T, c *testCluster) { testGatewayFault(t, c, c.Kill) },
+		"a lying gateway causes no false status": testLyingGateway,
+		"an idle stream has certificates":        testIdleStreamCertificates,
+		"recovery":                               testRecovery,
+		"a silent gateway costs no order":        func(t *testing.T, c *testCluster) { testGatewayFault(t, c, c.Pause) },
+		"a killed gateway costs no order":        func(t *testing.T, c *testCluster) { testGatewayFault(t, c, c.Kill) },
 	})
 }
 

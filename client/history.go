@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"iter"
 	"time"
@@ -32,8 +33,21 @@ type HistoryPage struct {
 	Next *HistoryQuery
 }
 
-// GetHistory returns the first page of query.
+// GetHistory returns the first page of query. The error satisfies IsBatchLost if the range continues a read
+// that a disaster has voided: if the batch before FirstBatch was lost or, with NewestFirst, LastBatch.
 func (c *Client) GetHistory(ctx context.Context, query HistoryQuery) (*HistoryPage, error) {
+	page, err := c.readHistoryPage(ctx, query)
+	cursor := max(query.FirstBatch, 1) - 1
+	if query.NewestFirst {
+		cursor = query.LastBatch
+	}
+	if err := cmp.Or(c.CheckNotLost(cursor), err); err != nil {
+		return nil, err
+	}
+	return page, nil
+}
+
+func (c *Client) readHistoryPage(ctx context.Context, query HistoryQuery) (*HistoryPage, error) {
 	reply, err := c.readWholeBatches(ctx, query, false)
 	if err != nil {
 		return nil, err
@@ -46,17 +60,15 @@ func (c *Client) GetHistory(ctx context.Context, query HistoryQuery) (*HistoryPa
 		}
 		page.Settlements[i] = newSettlement(settlement)
 	}
-	switch {
-	case reply.NextBatch == 0:
-		return page, nil
-	case query.NewestFirst:
-		query.LastBatch = reply.NextBatch
-	case query.LastBatch == 0:
-		query.FirstBatch, query.LastBatch = reply.NextBatch, reply.Batch
-	default:
-		query.FirstBatch = reply.NextBatch
+	nextBatch := skipLostBatches(c.Network(), reply.NextBatch, query.NewestFirst)
+	if query.NewestFirst {
+		query.LastBatch = nextBatch
+	} else {
+		query.FirstBatch, query.LastBatch = nextBatch, cmp.Or(query.LastBatch, reply.Batch)
 	}
-	page.Next = &query
+	if nextBatch != 0 && query.FirstBatch <= query.LastBatch {
+		page.Next = &query
+	}
 	return page, nil
 }
 
@@ -97,9 +109,13 @@ func (c *Client) readWholeBatches(ctx context.Context, query HistoryQuery, needs
 
 // ReadHistory yields the settlements of every page of query. An error ends the sequence.
 func (c *Client) ReadHistory(ctx context.Context, query HistoryQuery) iter.Seq2[*Settlement, error] {
+	return readPages(ctx, query, c.GetHistory)
+}
+
+func readPages(ctx context.Context, query HistoryQuery, readPage func(context.Context, HistoryQuery) (*HistoryPage, error)) iter.Seq2[*Settlement, error] {
 	return func(yield func(*Settlement, error) bool) {
 		for next := &query; next != nil; {
-			page, err := c.GetHistory(ctx, *next)
+			page, err := readPage(ctx, *next)
 			if err != nil {
 				yield(nil, err)
 				return

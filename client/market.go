@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 
 	"kiwara.example/kiwara/internal/trader/clientconn"
@@ -26,5 +27,10 @@ func (c *Client) GetDepth(ctx context.Context, instrument InstrumentID) (*kiwara
 // of 0 means the latest. Any page may be shorter: its NextBatch, unless 0, is the lastBatch of the next.
 func (c *Client) GetTrades(ctx context.Context, instrument InstrumentID, lastBatch uint64, limit uint32) (*kiwarav1.Trades, error) {
 	body := &kiwarav1.ClientMessage_GetTrades{GetTrades: &kiwarav1.GetTrades{Instrument: uint32(instrument), LastBatch: lastBatch, Limit: limit}}
-	return clientconn.RunQuery(ctx, c.connection, &kiwarav1.ClientMessage{Body: body}, (*kiwarav1.ServerMessage).GetTrades)
+	trades, err := clientconn.RunQuery(ctx, c.connection, &kiwarav1.ClientMessage{Body: body}, (*kiwarav1.ServerMessage).GetTrades)
+	if err := cmp.Or(c.CheckNotLost(lastBatch), err); err != nil {
+		return nil, err
+	}
+	trades.NextBatch = skipLostBatches(c.Network(), trades.NextBatch, true)
+	return trades, nil
 }

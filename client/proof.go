@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -61,7 +62,7 @@ func VerifyProof(network *Network, encoded []byte) (*Proof, error) {
 // movement. It also discloses the trader's other records that the batch stored in the same sections.
 func (c *Client) ProveRecords(ctx context.Context, trader TraderID, batch uint64, isSelected func(*Record) bool) (*Proof, error) {
 	history, err := c.readWholeBatches(ctx, HistoryQuery{Trader: trader, FirstBatch: batch, LastBatch: max(batch, 1)}, true)
-	if err != nil {
+	if err := cmp.Or(c.CheckNotLost(batch), err); err != nil {
 		return nil, err
 	}
 	for _, settled := range history.Batches {
@@ -96,7 +97,7 @@ func (c *Client) ProveBalances(ctx context.Context, trader TraderID, account Acc
 	body := &kiwarav1.ClientMessage_GetBalanceProof{GetBalanceProof: &kiwarav1.GetBalanceProof{Trader: uint32(trader), Account: uint64(account), FirstBatch: firstBatch}}
 	for {
 		reply, err := clientconn.RunQuery(ctx, c.connection, &kiwarav1.ClientMessage{Body: body}, (*kiwarav1.ServerMessage).GetBalanceProof)
-		if err != nil {
+		if err := cmp.Or(c.CheckNotLost(firstBatch), err); err != nil {
 			return nil, err
 		}
 		if len(reply.Proof) > 0 {

@@ -17,13 +17,13 @@ type Handle string
 // ResolvedState summarizes a Resolution.
 type ResolvedState string
 
-// The resolved states. After any but ResolvedApplied, it is safe to submit the operations again.
+// The resolved states. After ResolvedRejected and ResolvedExpired, it is safe to submit the operations again.
 const (
 	// ResolvedApplied: at least one operation of the envelope took effect.
 	ResolvedApplied ResolvedState = "applied"
 	// ResolvedRejected: the matchers rejected the envelope, or clearing rejected all of its operations.
 	ResolvedRejected ResolvedState = "rejected"
-	// ResolvedExpired: no batch admitted the envelope, and none can.
+	// ResolvedExpired: no batch admitted the envelope, and none can, according to two gateways.
 	ResolvedExpired ResolvedState = "expired"
 )
 
@@ -40,7 +40,8 @@ type Resolution struct {
 }
 
 // Resolve waits until the envelope that handle names has an outcome or has expired. Any client of the
-// envelope's trader can call it, in any process and at any later time.
+// envelope's trader can call it, in any process and at any later time. If only one gateway denies an
+// outcome, the error is an *EnvelopeError with StatusUnknown.
 func (c *Client) Resolve(ctx context.Context, handle Handle) (*Resolution, error) {
 	parsed, err := clientcore.ParseHandle(c.Network(), string(handle))
 	if err != nil {
@@ -52,7 +53,7 @@ func (c *Client) Resolve(ctx context.Context, handle Handle) (*Resolution, error
 			return nil, err
 		}
 		query.LastBatch = min(parsed.ExpiryBatch, c.SettledBatch())
-		for settlement, err := range c.ReadHistory(ctx, query) {
+		for settlement, err := range readPages(ctx, query, c.readHistoryPage) {
 			if err != nil {
 				return nil, err
 			}
@@ -60,6 +61,14 @@ func (c *Client) Resolve(ctx context.Context, handle Handle) (*Resolution, error
 				return resolution, nil
 			}
 		}
+	}
+	switch result, err := c.connection.ConfirmExpiry(ctx, parsed); {
+	case err != nil:
+		return nil, err
+	case result.Err != nil:
+		return nil, &EnvelopeError{Status: StatusUnknown, Cause: result.Err, Handle: handle}
+	case result.Outcome != nil:
+		return newResolution(parsed, result.Batch, result.Outcome), nil
 	}
 	return &Resolution{State: ResolvedExpired, Status: StatusExpired, Batch: parsed.ExpiryBatch}, nil
 }
@@ -97,15 +106,16 @@ func (c *Client) WaitForEarlierEnvelopes(ctx context.Context) error {
 }
 
 // GetProgress returns the gateway's latest cut and settled batch, and brings SettledBatch up to date.
+// The settled batch is never above the last certified cut.
 func (c *Client) GetProgress(ctx context.Context) (*kiwarav1.Progress, error) {
-	body := &kiwarav1.ClientMessage_GetProgress{GetProgress: &kiwarav1.GetProgress{}}
+	body := &kiwarav1.ClientMessage_GetProgress{GetProgress: &kiwarav1.GetProgress{Certificate: true}}
 	return clientconn.RunQuery(ctx, c.connection, &kiwarav1.ClientMessage{Body: body}, (*kiwarav1.ServerMessage).GetProgress)
 }
 
 // waitUntilSettled polls, because the settlement stream skips batches.
 func (c *Client) waitUntilSettled(ctx context.Context, batch uint64) error {
 	for {
-		if _, err := c.GetProgress(ctx); err != nil || c.SettledBatch() >= batch {
+		if progress, err := c.GetProgress(ctx); err != nil || progress.SettledBatch >= batch {
 			return err
 		}
 		select {

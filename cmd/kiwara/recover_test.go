@@ -13,6 +13,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"kiwara.example/kiwara/client"
 	"kiwara.example/kiwara/internal/ledger"
 	"kiwara.example/kiwara/internal/localnet/cluster"
 	"kiwara.example/kiwara/internal/localnet/cluster/clustertest"
@@ -122,6 +123,26 @@ func (d *recoveryDrill) checkTrading(expectedStatement string) {
 	require.Contains(d.t, d.runAs(2, "fills"), "7.1")
 }
 
+// checkLostCursors requires BATCH_LOST from each SDK call that continues after a lost batch.
+func (d *recoveryDrill) checkLostCursors(resumeBatch uint64) {
+	ctx, lostBatch := d.t.Context(), resumeBatch-2
+	sdk, err := client.Dial(ctx, client.Config{Network: d.cluster.Network().Clone(), Traders: []client.Trader{{ID: 1, Key: protocoltest.DeriveKey("trader", 1)}}})
+	require.NoError(d.t, err)
+	defer sdk.Close()
+	_, oldestFirstErr := sdk.GetHistory(ctx, client.HistoryQuery{Trader: 1, FirstBatch: lostBatch + 1})
+	_, newestFirstErr := sdk.GetHistory(ctx, client.HistoryQuery{Trader: 1, LastBatch: lostBatch, NewestFirst: true})
+	_, tradesErr := sdk.GetTrades(ctx, 0, lostBatch, 1)
+	_, proofErr := sdk.ProveRecords(ctx, 1, lostBatch, func(*client.Record) bool { return true })
+	for index, err := range []error{oldestFirstErr, newestFirstErr, tradesErr, proofErr} {
+		require.True(d.t, client.IsBatchLost(err), "call %d: %v", index, err)
+	}
+	for _, query := range []client.HistoryQuery{{Trader: 1}, {Trader: 1, NewestFirst: true}, {Trader: 1, FirstBatch: resumeBatch}} {
+		for _, err := range sdk.ReadHistory(ctx, query) {
+			require.NoError(d.t, err)
+		}
+	}
+}
+
 func runInBothModes(t *testing.T, hasArchive bool, drill func(*recoveryDrill)) {
 	executable := clustertest.BuildExecutable(t)
 	for _, mode := range []protocol.RevealMode{protocol.RevealTrader, protocol.RevealEscrow} {
@@ -186,6 +207,7 @@ func TestRecoverEverythingFromTheArchive(t *testing.T) {
 		report, resumeBatch := d.recoverNetwork(disaster.LostEverything, sources)
 		d.t.Log(report)
 		require.Contains(d.t, report, "MISSING: batch")
+		d.checkLostCursors(resumeBatch)
 		d.checkTrading(statement)
 		d.waitForLedgers(func(details ledger.Details) bool { return details.PrunedBatch > resumeBatch })
 		require.Contains(d.t, d.RequireSuccess("audit %s --amendment everything/amendment.json --to %d", sources, resumeBatch), "by disaster recoveries")

@@ -73,7 +73,7 @@ func (e *Encoder) EncodeFragment(view *View, selected *Selection, offset int) (F
 		e.end = offset + fragmentBytes
 	}
 	header := appendVarint(appendVarint(e.fragment.Body[:0], batchField, view.header.Batch), timeField, uint64(view.header.TimeMS))
-	if selected.Proofs {
+	if selected.Proofs || selected.Certificate {
 		header = protowire.AppendBytes(protowire.AppendTag(header, certificateField, protowire.BytesType), view.certificate.Append(nil))
 	}
 	e.fragment = Fragment{Body: header, Cost: selected.GetLookupCost()}

@@ -50,6 +50,8 @@ type Selection struct {
 	Tickers, Canonical, Fragments bool
 	// Proofs needs batches that were read with ledgerclient.HistoryQuery.Proofs, unless they have none of Traders.
 	Proofs bool
+	// Certificate adds the result certificate, as Proofs does.
+	Certificate bool
 	// Account, if set, omits the records that do not name it.
 	Account *protocol.AccountID
 }

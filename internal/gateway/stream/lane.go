@@ -3,6 +3,7 @@ package stream
 import (
 	"cmp"
 	"errors"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -179,6 +180,8 @@ func encodeFrames(view *records.View, deliveries []delivery) error {
 		}
 		whole := current.stream.selection
 		whole.Fragments = false
+		// Only a session that has been sent acknowledgments of the batch has a rank.
+		whole.Certificate = current.stream.needsCertificates && current.rank == math.MaxUint32
 		fragment, err := encoder.EncodeFragment(view, &whole, 0)
 		if err != nil {
 			return err

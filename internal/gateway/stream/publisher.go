@@ -87,6 +87,7 @@ func (p *Publisher) OpenStream(client *session.Session, requestID uint64, reques
 		},
 		requestID: requestID, session: client, owner: client.GetOwner(), everyBatch: request.EveryBatch, lane: &p.settlements,
 		openedBatch: p.ledger.Watermark(), position: p.ledger.Watermark(), liveCost: maxOwnerExtraCost / 64, soleTrader: -1,
+		needsCertificates: request.Certificates,
 	}
 	if len(request.Traders) == 1 && len(request.Instruments) == 0 && !request.Tickers {
 		opened.soleTrader = int64(request.Traders[0])

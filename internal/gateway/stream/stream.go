@@ -37,6 +37,8 @@ type stream struct {
 	requestID  uint64
 	session    *session.Session
 	everyBatch bool
+	// needsCertificates is Subscribe.certificates.
+	needsCertificates bool
 	// soleTrader is the trader of a selection that has nothing else, or -1.
 	soleTrader int64
 	// owner is the one that the stream's weight counts against.

@@ -1,6 +1,8 @@
 package clientconn
 
 import (
+	"context"
+
 	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/trader/clientcore"
 )
@@ -46,6 +48,18 @@ func (c *Client) Enqueue(trader protocol.TraderID, tag int64, operations ...prot
 func (c *Client) ExportHandle(envelope *clientcore.Envelope, operations clientcore.OperationRange, cause error) (handle string) {
 	c.runLocked(func() { handle = c.core.ExportHandle(envelope, operations, cause) })
 	return handle
+}
+
+// ConfirmExpiry is clientcore.Core.ConfirmExpiry. The error is that of ctx or of a client that has stopped.
+func (c *Client) ConfirmExpiry(ctx context.Context, handle *clientcore.Handle) (clientcore.ExpiryResult, error) {
+	done := make(chan clientcore.ExpiryResult, 1)
+	c.runLocked(func() { c.core.ConfirmExpiry(handle, func(result clientcore.ExpiryResult) { done <- result }) })
+	select {
+	case result := <-done:
+		return result, c.Err()
+	case <-ctx.Done():
+		return clientcore.ExpiryResult{}, ctx.Err()
+	}
 }
 
 func (c *Client) signalAcknowledged(envelope *clientcore.Envelope) {

@@ -36,6 +36,8 @@ type chainView struct {
 	// currentAt is the last time at which cutBatch was known to follow the network. A received frame
 	// does not prove that, since it may have waited in a buffer while the process was paused.
 	currentAt time.Time
+	// certifiedBatch is the highest batch of a verified cut or result certificate.
+	certifiedBatch uint64
 	// settledBatch is the highest settled batch that any stream or reply has shown.
 	settledBatch uint64
 	// header is the latest certified cut header, and previousHeader the latest of the epoch before it.
@@ -59,15 +61,38 @@ func (v *chainView) getRevealWindow() time.Duration {
 	return v.network.ParametersAt(v.cutBatch + 1).RevealWindow()
 }
 
-// observeSettled rejects a batch that cannot exist yet. No other gateway could serve a client that had accepted it.
-func (v *chainView) observeSettled(batch uint64, clock *clock) error {
-	if batch > v.getConfirmedBatch() && v.header.Batch != 0 {
-		if maxBatch := v.estimateLastCut(clock.Now()) + v.network.Parameters.MaxUnsettledBatches; batch > maxBatch {
-			return fmt.Errorf("gateway names the settled batch %d, but the certified cut %d allows at most batch %d by now", batch, v.header.Batch, maxBatch)
-		}
+// checkSettledClaim rejects a batch that cannot exist yet. No other gateway could serve a client that had accepted it.
+func (v *chainView) checkSettledClaim(batch uint64, now time.Time) error {
+	if batch <= max(v.certifiedBatch, v.settledBatch) {
+		return nil
 	}
-	v.settledBatch, v.cutBatch = max(v.settledBatch, batch), max(v.cutBatch, batch)
+	if maxBatch := v.estimateLastCut(now) + v.network.Parameters.MaxUnsettledBatches; batch > maxBatch {
+		return fmt.Errorf("gateway names the settled batch %d, but the certified cut %d allows at most batch %d by now", batch, v.header.Batch, maxBatch)
+	}
 	return nil
+}
+
+func (v *chainView) advanceSettled(batch uint64) {
+	v.settledBatch = max(v.settledBatch, batch)
+	v.cutBatch = max(v.cutBatch, batch)
+}
+
+func (v *chainView) advanceCertified(batch uint64) {
+	v.certifiedBatch = max(v.certifiedBatch, batch)
+	v.cutBatch = max(v.cutBatch, batch)
+}
+
+// observeResultCertificate verifies the certificate of batch if there is one, and no other shows that batch exists.
+func (v *chainView) observeResultCertificate(batch *kiwarav1.SettledBatch) error {
+	if batch.Batch <= v.certifiedBatch || len(batch.Certificate) == 0 {
+		return nil
+	}
+	header, err := v.proofs.verifyResult(v.network, batch.Certificate)
+	if err != nil {
+		return err
+	}
+	v.advanceCertified(header.Batch)
+	return protocol.CheckRange("batch", batch.Batch, header.Batch, header.Batch)
 }
 
 // estimateLastCut assumes that every cut since header was punctual, by clocks that are up to a sixteenth faster.
@@ -77,8 +102,8 @@ func (v *chainView) estimateLastCut(now time.Time) uint64 {
 	return v.header.Batch + 1 + batchCount + batchCount/16
 }
 
-// getConfirmedBatch is cutBatch without the primary's uncertified claim.
-func (v *chainView) getConfirmedBatch() uint64 { return max(v.header.Batch, v.settledBatch) }
+// getConfirmedBatch is cutBatch without any gateway's uncertified claim.
+func (v *chainView) getConfirmedBatch() uint64 { return v.certifiedBatch }
 
 // resetCut replaces the claims of the previous primary with the claimedBatch of the new one. If they
 // differ much, either may be wrong, so the next seal waits for a probe.
@@ -97,13 +122,14 @@ func (v *chainView) observeHeader(header *protocol.CutHeader, now time.Time) {
 	if header.Epoch != v.header.Epoch {
 		v.previousHeader = v.header
 	}
-	v.header, v.cutBatch = *header, max(v.cutBatch, header.Batch)
+	v.header = *header
+	v.advanceCertified(header.Batch)
 	v.headerCutAt = time.UnixMilli(min(header.TimeMS, now.UnixMilli()))
 }
 
 // observeProgress accepts an uncertified cut from the primary only. It verifies the certificate only
-// if it has another epoch, is ahead of cutBatch or the clock, or the known header is aging.
-func (v *chainView) observeProgress(progress *kiwarav1.Progress, isPrimary bool, now time.Time) error {
+// if needsCertificate is set, it has another epoch, is ahead of cutBatch or the clock, or the known header is aging.
+func (v *chainView) observeProgress(progress *kiwarav1.Progress, isPrimary, needsCertificate bool, now time.Time) error {
 	if v.progressAt = now; isPrimary {
 		v.cutBatch = max(v.cutBatch, progress.GetCutBatch())
 	}
@@ -113,7 +139,8 @@ func (v *chainView) observeProgress(progress *kiwarav1.Progress, isPrimary bool,
 	}
 	claimed := protocol.ReadCutHeader(codec.NewDecoder(encoded))
 	isAhead := claimed.Batch > min(v.cutBatch+maxStandbyLeadBatches, v.estimateLastCut(now))
-	if claimed.Epoch == v.header.Epoch && !isAhead && !v.isHeaderAging(now) {
+	isNeeded := needsCertificate && claimed.Batch > v.certifiedBatch
+	if claimed.Epoch == v.header.Epoch && !isNeeded && !isAhead && !v.isHeaderAging(now) {
 		return nil
 	}
 	header, err := v.proofs.verifyCertificate(v.network, encoded)

@@ -220,7 +220,7 @@ func TestCredentialIgnoresTheGatewayThatHelloNames(t *testing.T) {
 		h := newHarness(t, Config{})
 		h.HandleDisconnect(io.EOF)
 		h.sent = nil
-		hello := &kiwarav1.Hello{NetworkId: testNetwork.ID[:], Gateway: namedGateway, Challenge: make([]byte, 32)}
+		hello := &kiwarav1.Hello{NetworkId: testNetwork.ID[:], Gateway: namedGateway, Challenge: make([]byte, 32), Progress: h.newCertifiedProgress(startBatch)}
 		h.deliverMessages(&kiwarav1.ServerMessage{Body: &kiwarav1.ServerMessage_Hello{Hello: hello}})
 		return collectSent(h, (*kiwarav1.ClientMessage).GetAuthenticate)[0].Credentials[0].Signature
 	}

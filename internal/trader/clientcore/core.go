@@ -14,7 +14,8 @@
 //   - the settlement stream delivers the envelope's outcome;
 //   - a certified verdict rejects it for good;
 //   - no copy has left the process, or it needs a reveal and every copy has been refused;
-//   - the settlement stream passes its expiry batch without an outcome.
+//   - the settlement stream passes its expiry batch without an outcome and, if the envelope needs no
+//     reveal, the expiryChecker has asked a second gateway.
 //
 // The failover component keeps a primary link and a standby. When the primary changes, the Core
 // repeats everything that is pending: the same envelope bytes, reveals, queries, and each stream
@@ -45,6 +46,7 @@ type Core struct {
 	failover failover
 	overdue  overdueMonitor
 	requests requestTable
+	expiries expiryChecker
 	// settlements is the stream of the traders' own records.
 	settlements *stream
 
@@ -75,6 +77,7 @@ func New(environment Environment, config Config, proofs *ProofCache) (*Core, err
 	}
 	c.overdue = overdueMonitor{clock: &c.clock, view: &c.view, failover: &c.failover, outbox: &c.outbox}
 	c.requests = newRequestTable(&c.clock, &c.view, &c.failover)
+	c.expiries = expiryChecker{clock: &c.clock, failover: &c.failover, requests: &c.requests}
 	subscription := &kiwarav1.Subscribe{AfterBatch: config.AfterBatch, Canonical: true, LastRecordKind: uint32(protocol.GetLastRecordKind())}
 	subscription.Proofs = config.VerifySettlements
 	c.settlements = c.requests.addStream(subscription, c.handleSettlement, c.Stop)
@@ -115,6 +118,7 @@ func (c *Core) Stop(err error) {
 	c.abandonEnvelopes(err, func(*Envelope) bool { return true })
 	c.finisher.expireAcknowledgments(0)
 	c.requests.abortAll(err)
+	c.expiries.abortChecks(err)
 }
 
 // Err returns the reason why c stopped, or nil. A Core stops itself if its credentials are rejected, or a batch that it has seen is lost.
@@ -189,6 +193,16 @@ func (c *Core) ExportHandle(envelope *Envelope, operations OperationRange, cause
 	return envelope.FormatHandle(c.view.network, operations)
 }
 
+// ConfirmExpiry searches two gateways for the outcome of handle, whose expiry batch has settled. It calls done once.
+func (c *Core) ConfirmExpiry(handle *Handle, done func(ExpiryResult)) {
+	c.expiries.addCheck(handle, noGateway, done)
+	if c.err != nil {
+		c.expiries.abortChecks(c.err)
+		return
+	}
+	c.expiries.advanceChecks()
+}
+
 // Query takes ownership of request, sends it, and repeats it after a failover. It calls done once,
 // with the reply or an error, unless cancel is called first.
 func (c *Core) Query(request *kiwarav1.ClientMessage, done func(*kiwarav1.ServerMessage, error)) (cancel func(), err error) {
@@ -241,6 +255,7 @@ func (c *Core) scheduleHeartbeat() {
 		}
 		c.releaseEnvelopes()
 		c.outbox.retryEnvelopes()
+		c.expiries.advanceChecks()
 		c.finisher.expireAcknowledgments(lateAcknowledgmentTimeout)
 	})
 }

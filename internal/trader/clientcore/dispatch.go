@@ -13,12 +13,35 @@ import (
 // handleMessage returns an error if source must be abandoned. A standby that was the primary still
 // delivers the answers to the envelopes that it carried.
 func (c *Core) handleMessage(source *link, message *kiwarav1.ServerMessage) error {
+	if err := c.dispatchMessage(source, message); err != nil {
+		return err
+	}
+	c.deliverBatches()
+	return nil
+}
+
+// deliverBatches asks the primary for a certificate if a received batch lacks one.
+func (c *Core) deliverBatches() {
+	primary := c.failover.primary
+	if !primary.canSend() {
+		return
+	}
+	switch isWaiting, err := c.requests.deliverBatches(); {
+	case err != nil:
+		primary.HandleDisconnect(err)
+	case isWaiting:
+		primary.needsCertificate = true
+		primary.sendProbe()
+	}
+}
+
+func (c *Core) dispatchMessage(source *link, message *kiwarav1.ServerMessage) error {
 	if isProbeID(message.RequestId) {
 		return c.handleProbeReply(source, message)
 	}
 	if message.RequestId != 0 {
-		if source != c.failover.primary {
-			return nil
+		if err := c.expiries.handleReply(source, message); err != nil || source != c.failover.primary {
+			return err
 		}
 		return c.requests.handleMessage(message)
 	}
@@ -37,7 +60,7 @@ func (c *Core) handleMessage(source *link, message *kiwarav1.ServerMessage) erro
 	case *kiwarav1.ServerMessage_LiveAmendments:
 		return c.view.adoptLiveAmendments(body.LiveAmendments.GetAmendments())
 	case *kiwarav1.ServerMessage_Progress:
-		return c.view.observeProgress(body.Progress, source == c.failover.primary, c.clock.Now())
+		return c.view.observeProgress(body.Progress, source == c.failover.primary, false, c.clock.Now())
 	case *kiwarav1.ServerMessage_Error:
 		return body.Error
 	}
@@ -61,12 +84,11 @@ func (c *Core) handleHello(source *link, hello *kiwarav1.Hello) error {
 		c.Stop(newError(kiwarav1.ErrorCode_ERROR_CODE_BATCH_LOST, "%v", err))
 		return c.err
 	}
-	// Only a gateway that predates rules version 2 may omit the certificate, which bounds its other claims.
-	if len(hello.Progress.GetCutCertificate()) == 0 && c.view.network.RulesAt(hello.Progress.GetCutBatch()) >= protocol.Rules2 {
+	if len(hello.Progress.GetCutCertificate()) == 0 {
 		return errors.New("hello has no cut_certificate")
 	}
 	c.failover.gateways.extendTo(len(c.view.network.Gateways))
-	if err := c.view.observeProgress(hello.Progress, source == c.failover.primary, c.clock.Now()); err != nil {
+	if err := c.view.observeProgress(hello.Progress, source == c.failover.primary, source == c.failover.primary, c.clock.Now()); err != nil {
 		return err
 	}
 	c.view.markCurrent(source.openedAt)
@@ -81,6 +103,7 @@ func (c *Core) handleHello(source *link, hello *kiwarav1.Hello) error {
 	if source == c.failover.primary {
 		c.resumeOnPrimary()
 	}
+	c.expiries.advanceChecks()
 	return nil
 }
 
@@ -113,11 +136,17 @@ func (c *Core) markReady() {
 func (c *Core) handleProbeReply(source *link, reply *kiwarav1.ServerMessage) error {
 	now, progress, wasSuspected := c.clock.Now(), reply.GetProgress(), source.isSuspected
 	sentAt := source.observeProbeReply(reply.RequestId, now)
+	if err := c.view.observeProgress(progress, source == c.failover.primary, source.needsCertificate, now); err != nil {
+		return err
+	}
+	source.needsCertificate = false
+	if source == c.failover.primary {
+		if err := c.requests.checkUncertified(sentAt); err != nil {
+			return err
+		}
+	}
 	if progress == nil {
 		return nil
-	}
-	if err := c.view.observeProgress(progress, source == c.failover.primary, now); err != nil {
-		return err
 	}
 	c.view.markCurrent(sentAt)
 	c.observeCredit(source, progress.Credit)
@@ -180,12 +209,20 @@ func (c *Core) handleSubkeyResponses(message *kiwarav1.SubkeyResponses) error {
 	return err
 }
 
-func (c *Core) handleSettlement(message *kiwarav1.SettledBatch) error {
+// handleSettlement does not deliver an empty batch that may hide an outcome, so that the next gateway repeats it.
+func (c *Core) handleSettlement(message *kiwarav1.SettledBatch) (isDelivered bool, err error) {
 	settlement, err := c.outbox.applySettlement(message)
 	if err != nil {
-		return err
+		return false, err
 	}
+	if err := c.outbox.expireEnvelopes(message.Batch, c.settlements.request.GetAfterBatch(), c.startExpiryCheck); err != nil {
+		return false, err
+	}
+	c.expiries.advanceChecks()
 	c.failover.failureCount = 0
+	if len(message.Traders) == 0 && c.outbox.mayLackOutcome(message.Batch) {
+		return false, nil
+	}
 	if c.config.OnSettlement != nil {
 		c.config.OnSettlement(settlement)
 	}
@@ -193,7 +230,28 @@ func (c *Core) handleSettlement(message *kiwarav1.SettledBatch) error {
 		// The stream records this batch first.
 		c.clock.schedule(0, c.overdue.checkReveals)
 	}
-	return nil
+	return true, nil
+}
+
+// startExpiryCheck takes an envelope whose expiry the settlement stream has passed without an outcome.
+func (c *Core) startExpiryCheck(envelope *Envelope) {
+	primary, firstWitness := c.failover.primary, noGateway
+	if c.settlements.openedBatch < envelope.firstBatch {
+		firstWitness = primary.gateway
+	}
+	c.expiries.addCheck(envelope.buildHandle(OperationRange{}), firstWitness, func(result ExpiryResult) {
+		switch {
+		case envelope.isFinal():
+		case result.Err != nil:
+			c.finisher.finishEnvelope(envelope, StatusUnknown, 0, errors.Join(result.Err, envelope.Err))
+		case result.Outcome == nil:
+			c.finisher.finishEnvelope(envelope, StatusExpired, envelope.ExpiryBatch, envelope.Err)
+		default:
+			if err := c.outbox.handleOmission(envelope, result.Batch, c.settlements.request.GetAfterBatch()); err != nil {
+				primary.HandleDisconnect(err)
+			}
+		}
+	})
 }
 
 // isBusy excludes the envelopes that only wait for their expiry, since their gateway owes no answer.

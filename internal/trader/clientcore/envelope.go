@@ -26,7 +26,8 @@ const (
 	StatusPending Status = 0
 	// StatusRefused: the envelope never left the process, or it needs a reveal and no gateway forwarded it.
 	StatusRefused Status = iota + 128
-	// StatusExpired: the expiry batch settled, and no batch admitted the envelope, or only one that was lost.
+	// StatusExpired: the expiry batch settled, and the envelope was never revealed, or two gateways deny that
+	// it has an outcome, or the batch that admitted it was lost.
 	StatusExpired
 	// StatusUnknown: the client stopped following the envelope after it may have been admitted.
 	StatusUnknown
@@ -83,7 +84,9 @@ type Envelope struct {
 	otherVersions []envelopeVersion
 	// firstBatch is the first batch that can admit the envelope.
 	firstBatch uint64
-	hasHandle  bool
+	// omittedBatch is the batch from which a gateway has omitted the outcome, or 0.
+	omittedBatch              uint64
+	hasHandle, hasExpiryCheck bool
 	// usesReserve is set if the trader's reserve for cancels pays for the envelope.
 	usesReserve bool
 	// heldSince is when the sealGate first held the envelope, or zero.
@@ -123,8 +126,16 @@ func (e *Envelope) isSealed() bool { return !e.SealedAt.IsZero() }
 
 func (e *Envelope) awaitsVerdict() bool { return !e.isFinal() && !e.sentAt.IsZero() }
 
+// mayTakeEffect includes an envelope that a gateway has refused and forwarded nevertheless.
+func (e *Envelope) mayTakeEffect() bool { return e.copyCount > 0 || e.isAcknowledged() }
+
+// mayExecuteUnacknowledged reports whether a sent version of e needs no reveal.
+func (e *Envelope) mayExecuteUnacknowledged() bool {
+	return e.copyCount > 0 && (e.IsEscrowed() || len(e.otherVersions) > 0)
+}
+
 func (e *Envelope) canReseal() bool {
-	return !e.isFinal() && !e.hasHandle && 1+len(e.otherVersions) < maxEnvelopeVersions
+	return !e.isFinal() && !e.hasHandle && !e.hasExpiryCheck && 1+len(e.otherVersions) < maxEnvelopeVersions
 }
 
 // selectVersion makes the version with idPrefix the current one, and reports whether there is one.

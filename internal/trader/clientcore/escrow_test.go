@@ -47,8 +47,7 @@ func (h *harness) grantAllSubkeys() { h.grantSubkeys(0, 1, 2, 3, 4, 5, 6) }
 
 // newEscrowHarness returns a harness whose traders have the subkeys of epoch 1.
 func newEscrowHarness(t *testing.T) *harness {
-	h := newHarness(t, Config{BundleInterval: -1, StallTimeout: time.Hour})
-	h.deliverCertificate(certifyHeader(h.newHeader(startBatch, 1)))
+	h := newHarnessInEpoch(t, Config{BundleInterval: -1, StallTimeout: time.Hour})
 	h.advanceTime(maxHeartbeatInterval)
 	h.grantAllSubkeys()
 	require.True(t, h.core.IsSetupComplete())
@@ -63,8 +62,7 @@ func requireOpens(t *testing.T, epoch uint32, envelope *Envelope) {
 }
 
 func TestEscrowedEnvelopeWaitsForSubkeysAndIsNeverRevealed(t *testing.T) {
-	h := newHarness(t, Config{BundleInterval: -1})
-	h.deliverCertificate(certifyHeader(h.newHeader(startBatch, 1)))
+	h := newHarnessInEpoch(t, Config{BundleInterval: -1})
 	order, cancel := h.submitOperations(1, newPlaceOrder(1)), h.submitOperations(1, newCancelOrder(1))
 	h.grantSubkeys(0, 1, 2, 3, 4, 5)
 	require.Empty(t, collectSent(h, (*kiwarav1.ClientMessage).GetSubmit))
@@ -105,8 +103,7 @@ func TestAcknowledgmentMayFollowTheOutcome(t *testing.T) {
 }
 
 func TestMissingSubkeysRefuse(t *testing.T) {
-	h := newHarness(t, Config{StallTimeout: time.Hour})
-	h.deliverCertificate(certifyHeader(h.newHeader(startBatch, 1)))
+	h := newHarnessInEpoch(t, Config{StallTimeout: time.Hour})
 	envelope := h.submitOperations(1, newPlaceOrder(1))
 	h.advanceTime(deliveryTimeout + time.Second)
 	require.Equal(t, StatusRefused, envelope.Status)
@@ -139,6 +136,9 @@ func TestRefusedEscrowedEnvelopeMayStillExecute(t *testing.T) {
 
 	h.deliverCertificate(certifyHeader(h.newHeader(expired.ExpiryBatch, 1)))
 	h.deliverMessages(newSettledBatch(startBatch+20, applied), newSettledBatch(expired.ExpiryBatch))
+	h.acceptConnection()
+	h.answerHistory(newSettledBatch(expired.ExpiryBatch))
+	h.selectConnection(0)
 	abandoned := h.submitOperations(1, newPlaceOrder(3))
 	h.deliverMessages(newRefusal(overloaded, abandoned))
 	h.core.Stop(io.EOF)

@@ -60,6 +60,8 @@ type failover struct {
 	isStandbyScheduled, hadStandby bool
 	// isStandbyEvicted is set while a full gateway's retry delay runs.
 	isStandbyEvicted bool
+	// needsSecondLink keeps a standby for an expiryChecker, even if the client has none otherwise.
+	needsSecondLink bool
 	// standbyProbeInterval is random, so that clients return to a gateway gradually.
 	standbyProbeInterval time.Duration
 	backoff              timeoutBackoff
@@ -141,11 +143,26 @@ func (f *failover) handleStall() {
 }
 
 func (f *failover) endStall() {
-	if f.primary.isStalled = false; !f.needsStandby() {
+	f.primary.isStalled = false
+	f.closeUnneededStandby()
+	f.handler.reportConnection(f.primary.gateway, nil)
+}
+
+func (f *failover) closeUnneededStandby() {
+	if f.primary != nil && !f.primary.isStalled && !f.needsStandby() && !f.needsSecondLink {
 		f.standby.close()
 		f.standby = nil
 	}
-	f.handler.reportConnection(f.primary.gateway, nil)
+}
+
+func (f *failover) hasSecondGateway() bool { return len(f.gateways.configured) > 1 }
+
+func (f *failover) requireSecondLink(isRequired bool) {
+	f.needsSecondLink = isRequired
+	if isRequired && f.standby == nil && f.primary.canSend() {
+		f.openStandby()
+	}
+	f.closeUnneededStandby()
 }
 
 func (f *failover) openLink(excludedGateway int) *link {
@@ -158,7 +175,7 @@ func (f *failover) openLink(excludedGateway int) *link {
 func (f *failover) connectPrimary() { f.primary = f.openLink(noGateway) }
 
 func (f *failover) needsStandby() bool {
-	return f.usesStandby && len(f.gateways.configured) > 1 && !f.isStandbyEvicted
+	return f.usesStandby && f.hasSecondGateway() && !f.isStandbyEvicted
 }
 
 func (f *failover) lacksStandby() bool {

@@ -13,7 +13,7 @@ import (
 
 // newStandbyHarness scripts the primary, at gateway 0. Connection 1 is the standby.
 func newStandbyHarness(t *testing.T) *harness {
-	h := startHarness(t, Config{BundleInterval: -1})
+	h := startHarness(t, Config{BundleInterval: -1}, 0)
 	require.False(t, h.core.IsSetupComplete())
 	h.advanceTime(maxFirstStandbyDelay)
 	h.acceptConnection()
@@ -284,7 +284,7 @@ func TestEvictedStandbyWaitsForItsRetryDelay(t *testing.T) {
 func TestFalseSettledBatchEndsWithItsGateway(t *testing.T) {
 	const falseBatch = startBatch + 40
 	falseReply := &kiwarav1.ServerMessage{RequestId: 2, Body: &kiwarav1.ServerMessage_Catalog{Catalog: &kiwarav1.Catalog{Batch: falseBatch}}}
-	for _, message := range []*kiwarav1.ServerMessage{newSettledBatch(falseBatch), falseReply} {
+	for _, message := range []*kiwarav1.ServerMessage{newUncertifiedBatch(falseBatch), falseReply} {
 		h := newStandbyHarness(t)
 		h.deliverCertificate(certifyHeader(h.newHeader(startBatch, 0)))
 		envelope := h.submitOperations(1, newPlaceOrder(1))

@@ -56,7 +56,7 @@ func (f *finisher) expireAcknowledgments(timeout time.Duration) {
 // abandonEnvelope ends an envelope without an outcome. It is refused only if no copy can take effect.
 func (f *finisher) abandonEnvelope(envelope *Envelope, cause error) {
 	status := StatusUnknown
-	if envelope.copyCount == 0 {
+	if !envelope.mayTakeEffect() {
 		status = StatusRefused
 	}
 	f.finishEnvelope(envelope, status, 0, cause)

@@ -38,17 +38,25 @@ type Handle struct {
 	IDPrefixes []protocol.EnvelopeIDPrefix
 }
 
+func (e *Envelope) buildHandle(operations OperationRange) *Handle {
+	handle := &Handle{e.Trader, e.Nonce, e.firstBatch, e.ExpiryBatch, operations, []protocol.EnvelopeIDPrefix{protocol.EnvelopeIDPrefix(e.ID[:])}}
+	for _, version := range e.otherVersions {
+		handle.IDPrefixes = append(handle.IDPrefixes, protocol.EnvelopeIDPrefix(version.id[:]))
+	}
+	return handle
+}
+
 // FormatHandle returns the text of the Handle of e, which must be sealed.
 func (e *Envelope) FormatHandle(network *protocol.Network, operations OperationRange) string {
-	encoded := binary.BigEndian.AppendUint32([]byte{handleVersion}, uint32(e.Trader))
-	for _, value := range []uint64{e.Nonce, e.firstBatch, e.ExpiryBatch} {
+	handle := e.buildHandle(operations)
+	encoded := binary.BigEndian.AppendUint32([]byte{handleVersion}, uint32(handle.Trader))
+	for _, value := range []uint64{handle.Nonce, handle.FirstBatch, handle.ExpiryBatch} {
 		encoded = binary.BigEndian.AppendUint64(encoded, value)
 	}
 	encoded = binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint16(encoded, uint16(operations.FirstIndex)), uint16(operations.EndIndex))
-	const prefixBytes = len(protocol.EnvelopeIDPrefix{})
-	encoded = append(append(encoded, byte(1+len(e.otherVersions))), e.ID[:prefixBytes]...)
-	for _, version := range e.otherVersions {
-		encoded = append(encoded, version.id[:prefixBytes]...)
+	encoded = append(encoded, byte(len(handle.IDPrefixes)))
+	for _, prefix := range handle.IDPrefixes {
+		encoded = append(encoded, prefix[:]...)
 	}
 	return base64.RawURLEncoding.EncodeToString(binary.BigEndian.AppendUint32(encoded, computeHandleChecksum(network, encoded)))
 }

@@ -35,6 +35,7 @@ type harness struct {
 
 	// cutBatch is the last cut that a handshake names.
 	cutBatch    uint64
+	epoch       uint32
 	dialed      []int
 	connections []*testConnection
 	// testConnection is the connection that the test scripts: by default, the last one opened.
@@ -55,12 +56,21 @@ func (c *testConnection) Close()            { c.isClosed = true }
 // newHarness returns a harness with one connection.
 func newHarness(t testing.TB, config Config) *harness {
 	config.DisableStandby = true
-	return startHarness(t, config)
+	return startHarness(t, config, 0)
 }
 
-func startHarness(t testing.TB, config Config) *harness {
-	h := &harness{t: t, cutBatch: startBatch, now: time.Unix(1_800_000_000, 0), random: rand.NewChaCha8([32]byte{})}
-	config.Network, config.Gateways = testNetwork, []int{0, 1}
+// newHarnessInEpoch is newHarness on a network with escrow.
+func newHarnessInEpoch(t testing.TB, config Config) *harness {
+	config.DisableStandby = true
+	return startHarness(t, config, 1)
+}
+
+func startHarness(t testing.TB, config Config, epoch uint32) *harness {
+	h := &harness{t: t, cutBatch: startBatch, epoch: epoch, now: time.Unix(1_800_000_000, 0), random: rand.NewChaCha8([32]byte{})}
+	config.Network = testNetwork
+	if config.Gateways == nil {
+		config.Gateways = []int{0, 1}
+	}
 	config.Traders = []Trader{{1, protocoltest.DeriveKey("trader", 1)}, {2, protocoltest.DeriveKey("trader", 2)}}
 	config.OnEnvelope = func(envelope *Envelope) { h.finished = append(h.finished, envelope) }
 	config.OnSettlement = func(settlement *Settlement) { h.settlements = append(h.settlements, settlement.Batch) }
@@ -108,7 +118,7 @@ func (h *harness) deliverMessages(messages ...*kiwarav1.ServerMessage) {
 
 // acceptConnection completes the handshake, and removes its probe from the sent frames.
 func (h *harness) acceptConnection(amendments ...[]byte) {
-	hello := &kiwarav1.Hello{NetworkId: testNetwork.ID[:], Challenge: make([]byte, 32), Progress: &kiwarav1.Progress{CutBatch: h.cutBatch}}
+	hello := &kiwarav1.Hello{NetworkId: testNetwork.ID[:], Challenge: make([]byte, 32), Progress: h.newCertifiedProgress(h.cutBatch)}
 	hello.Amendments = amendments
 	h.deliverMessages(&kiwarav1.ServerMessage{Body: &kiwarav1.ServerMessage_Hello{Hello: hello}})
 	if len(h.sent) == 0 {
@@ -118,6 +128,11 @@ func (h *harness) acceptConnection(amendments ...[]byte) {
 	h.sent = h.sent[probe.SizeVT():]
 	h.deliverMessages(newProgress(probe.Messages[0].RequestId, &kiwarav1.Progress{CutBatch: h.cutBatch}))
 	h.confirmSubscription()
+}
+
+func (h *harness) newCertifiedProgress(cutBatch uint64) *kiwarav1.Progress {
+	certificate := certifyHeader(h.newHeader(cutBatch, h.epoch))
+	return &kiwarav1.Progress{CutBatch: cutBatch, CutCertificate: certificate.Append(nil)}
 }
 
 func (h *harness) confirmSubscription() {
@@ -220,7 +235,9 @@ func newSettledBatch(batch uint64, envelopes ...*Envelope) *kiwarav1.ServerMessa
 }
 
 func newOutcomes(batch uint64, status protocol.OutcomeStatus, envelopes ...*Envelope) *kiwarav1.ServerMessage {
-	settled := &kiwarav1.SettledBatch{Batch: batch}
+	header := protocol.ResultHeader{Batch: batch}
+	certificate := protocol.ResultCertificate{Header: header, Signatures: protocoltest.SignQuorum(testNetwork, batch, header.Digest(testNetwork))}
+	settled := &kiwarav1.SettledBatch{Batch: batch, Certificate: certificate.Append(nil)}
 	for _, envelope := range envelopes {
 		record := protocol.Record{Kind: protocol.RecordOutcome, Outcome: protocol.Outcome{
 			Nonce: envelope.Nonce, IDPrefix: protocol.EnvelopeIDPrefix(envelope.ID[:]),
@@ -233,6 +250,12 @@ func newOutcomes(batch uint64, status protocol.OutcomeStatus, envelopes ...*Enve
 		last.CanonicalRecords = record.Append(last.CanonicalRecords)
 	}
 	return &kiwarav1.ServerMessage{RequestId: 1, Body: &kiwarav1.ServerMessage_SettledBatch{SettledBatch: settled}}
+}
+
+func newUncertifiedBatch(batch uint64, envelopes ...*Envelope) *kiwarav1.ServerMessage {
+	message := newSettledBatch(batch, envelopes...)
+	message.GetSettledBatch().Certificate = nil
+	return message
 }
 
 func newRefusal(code kiwarav1.ErrorCode, envelope *Envelope) *kiwarav1.ServerMessage {

@@ -10,8 +10,7 @@ import (
 )
 
 func TestHeldEnvelopeLearnsThatItsEpochHasEnded(t *testing.T) {
-	h := newHarness(t, Config{StallTimeout: time.Hour})
-	h.deliverCertificate(certifyHeader(h.newHeader(startBatch, 1)))
+	h := newHarnessInEpoch(t, Config{StallTimeout: time.Hour})
 	envelope := h.submitOperations(1, newPlaceOrder(1))
 	probeCount := len(collectSent(h, (*kiwarav1.ClientMessage).GetGetProgress))
 	h.advanceTime(maxHeartbeatInterval)

@@ -42,6 +42,8 @@ type link struct {
 	silence, busySilence, probeSilence time.Duration
 	// isSuspected is set while a probe that a timeout caused is unanswered.
 	isSuspected bool
+	// needsCertificate is set if a batch awaits the certificate in the next probe's reply.
+	needsCertificate bool
 	// isStalled is set from a primary's stall timeout until its next frame.
 	isStalled bool
 	// probedAt is the time of the unanswered probe, and zero if there is none.

@@ -109,7 +109,7 @@ func (o *outbox) needsVerdict(envelope *Envelope) bool {
 func (o *outbox) retryEnvelopes() {
 	now := o.clock.Now()
 	o.sendEnvelopes(o.selectPending(func(envelope *Envelope) bool {
-		if envelope.copyCount == 0 && now.Sub(envelope.SealedAt) >= deliveryTimeout {
+		if !envelope.mayTakeEffect() && now.Sub(envelope.SealedAt) >= deliveryTimeout {
 			o.finisher.abandonEnvelope(envelope, errNoGateway)
 			return false
 		}

@@ -1,6 +1,7 @@
 package clientcore
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -97,7 +98,7 @@ func (o *outbox) applyRefusal(refusal *kiwarav1.Refusal) error {
 	return nil
 }
 
-// applySettlement ends the envelopes that have an outcome in message, or can have none after it.
+// applySettlement ends the envelopes that have an outcome in message.
 func (o *outbox) applySettlement(message *kiwarav1.SettledBatch) (settlement *Settlement, err error) {
 	finder := pendingFinder{list: o.pending}
 	settlement, err = DecodeSettlement(message, func(records TraderRecords, record *protocol.Record) {
@@ -112,9 +113,6 @@ func (o *outbox) applySettlement(message *kiwarav1.SettledBatch) (settlement *Se
 		o.applyOutcome(envelope, message.Batch, records, outcome)
 		o.reveals.observeOutcome(envelope)
 	})
-	if err == nil {
-		o.expireEnvelopes(message.Batch)
-	}
 	return settlement, err
 }
 
@@ -135,18 +133,46 @@ func (o *outbox) applyOutcome(envelope *Envelope, batch uint64, records TraderRe
 	o.finisher.finishEnvelope(envelope, Status(outcome.Status), batch, nil)
 }
 
-// expireEnvelopes ends the envelopes whose outcome would have arrived by settledBatch.
-func (o *outbox) expireEnvelopes(settledBatch uint64) {
+// expireEnvelopes handles the envelopes whose outcome should have arrived by settledBatch. The stream has
+// delivered deliveredBatch before. It passes checkExpiry those that can have taken effect without the client's knowledge.
+func (o *outbox) expireEnvelopes(settledBatch, deliveredBatch uint64, checkExpiry func(*Envelope)) (omissionErr error) {
 	o.pending.visitEnvelopes(func(envelope *Envelope) {
 		switch {
 		case envelope.isAcknowledged() && o.view.network.FindRecovery(envelope.Verdict.Batch) != nil:
 			cause := newError(kiwarav1.ErrorCode_ERROR_CODE_BATCH_LOST, "batch %d, which admitted the envelope, was lost in a disaster", envelope.Verdict.Batch)
 			o.finisher.finishEnvelope(envelope, StatusExpired, envelope.ExpiryBatch, cause)
 		case envelope.isAcknowledged() && envelope.Verdict.Batch <= settledBatch:
-			o.finisher.finishEnvelope(envelope, StatusUnknown, 0, fmt.Errorf("the gateway omitted the envelope's outcome from batch %d", envelope.Verdict.Batch))
-		case envelope.ExpiryBatch <= settledBatch:
+			omissionErr = cmp.Or(o.handleOmission(envelope, envelope.Verdict.Batch, deliveredBatch), omissionErr)
+		case envelope.omittedBatch != 0 && envelope.omittedBatch <= settledBatch:
+			omissionErr = cmp.Or(o.handleOmission(envelope, envelope.omittedBatch, deliveredBatch), omissionErr)
+		case envelope.ExpiryBatch > settledBatch, envelope.hasExpiryCheck:
+		case envelope.mayExecuteUnacknowledged():
+			envelope.hasExpiryCheck = true
+			checkExpiry(envelope)
+		default:
 			o.finisher.finishEnvelope(envelope, StatusExpired, envelope.ExpiryBatch, envelope.Err)
 		}
 	})
 	maps.DeleteFunc(o.resealed, func(_ protocol.Hash, envelope *Envelope) bool { return envelope.isFinal() })
+	return omissionErr
+}
+
+// handleOmission takes an envelope whose outcome the stream has omitted from batch. It returns an error if the
+// next gateway can still deliver that batch, which is tried once. Otherwise the status is unknown.
+func (o *outbox) handleOmission(envelope *Envelope, batch, deliveredBatch uint64) error {
+	err := fmt.Errorf("the gateway omitted the envelope's outcome from batch %d", batch)
+	if envelope.omittedBatch == 0 && deliveredBatch < batch {
+		envelope.omittedBatch = batch
+		return err
+	}
+	o.finisher.finishEnvelope(envelope, StatusUnknown, 0, err)
+	return nil
+}
+
+// mayLackOutcome reports whether a batch up to settledBatch can have applied an envelope that has no acknowledgment.
+func (o *outbox) mayLackOutcome(settledBatch uint64) bool {
+	return slices.ContainsFunc(o.pending, func(entry pendingEntry) bool {
+		envelope := entry.envelope
+		return !envelope.isFinal() && envelope.firstBatch <= settledBatch && !envelope.isAcknowledged() && envelope.mayExecuteUnacknowledged()
+	})
 }

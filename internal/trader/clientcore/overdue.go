@@ -117,7 +117,7 @@ func (m *overdueMonitor) checkReveals() {
 	case !reveals.isGatewaySlow():
 	case m.failover.needsStandby():
 		m.failover.probeStandby()
-	case len(m.failover.gateways.configured) > 1:
+	case m.failover.hasSecondGateway():
 		primary.HandleDisconnect(fmt.Errorf("reveals through gateway %d were late in %d consecutive batches", primary.gateway, reveals.lateBatchCount))
 	}
 }

@@ -11,11 +11,12 @@ import (
 
 const maxCacheEntries = 256
 
-// ProofCache verifies each gateway proof, cut certificate and amendment once, however many connections
+// ProofCache verifies each gateway proof, certificate and amendment once, however many connections
 // receive it. The zero value is ready, and it is safe for concurrent use.
 type ProofCache struct {
 	proofs   verificationCache[protocol.GatewayProof]
 	headers  verificationCache[protocol.CutHeader]
+	results  verificationCache[protocol.ResultHeader]
 	networks verificationCache[protocol.Network]
 }
 
@@ -38,6 +39,19 @@ func (p *ProofCache) verifyCertificate(network *protocol.Network, encoded []byte
 		}
 		return &certificate.Header, certificate.Verify(network)
 	})
+}
+
+func (p *ProofCache) verifyResult(network *protocol.Network, encoded []byte) (*protocol.ResultHeader, error) {
+	return p.results.getOrVerify(network, encoded, func() (*protocol.ResultHeader, error) { return verifyResultCertificate(network, encoded) })
+}
+
+func verifyResultCertificate(network *protocol.Network, encoded []byte) (*protocol.ResultHeader, error) {
+	decoder := codec.NewDecoder(encoded)
+	certificate := protocol.ReadResultCertificate(decoder)
+	if err := decoder.Finish(); err != nil {
+		return nil, err
+	}
+	return &certificate.Header, certificate.Verify(network)
 }
 
 func (p *ProofCache) amendNetwork(network *protocol.Network, encoded []byte) (*protocol.Network, error) {

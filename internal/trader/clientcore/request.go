@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
 )
@@ -11,19 +12,6 @@ import (
 type query struct {
 	request *kiwarav1.ClientMessage
 	done    func(*kiwarav1.ServerMessage, error)
-}
-
-type stream struct {
-	id uint64
-	// request.AfterBatch follows the last delivered batch, so that request resumes the stream.
-	request *kiwarav1.Subscribe
-	// deliver returns an error if the batch is malformed.
-	deliver func(*kiwarav1.SettledBatch) error
-	end     func(error)
-	// partial holds the fragments of an incomplete batch.
-	partial *kiwarav1.SettledBatch
-	// onOpen is set for the settlement stream only.
-	onOpen func()
 }
 
 // requestTable holds the unanswered queries and the open streams, by request ID.
@@ -34,19 +22,23 @@ type requestTable struct {
 
 	lastRequestID uint64
 	queries       map[uint64]*query
-	streams       map[uint64]*stream
+	streams       []*stream
 }
 
 func newRequestTable(clock *clock, view *chainView, sender sender) requestTable {
-	return requestTable{clock: clock, view: view, sender: sender, queries: map[uint64]*query{}, streams: map[uint64]*stream{}}
+	return requestTable{clock: clock, view: view, sender: sender, queries: map[uint64]*query{}}
+}
+
+func (t *requestTable) allocateID() uint64 {
+	t.lastRequestID++
+	return t.lastRequestID
 }
 
 func (t *requestTable) startQuery(request *kiwarav1.ClientMessage, done func(*kiwarav1.ServerMessage, error)) (cancel func(), err error) {
 	if err := checkRequestCount("queries", len(t.queries), kiwarav1.MaxConnectionQueries); err != nil {
 		return nil, err
 	}
-	t.lastRequestID++
-	request.RequestId, request.MinBatch = t.lastRequestID, max(request.MinBatch, t.view.settledBatch)
+	request.RequestId, request.MinBatch = t.allocateID(), max(request.MinBatch, t.view.settledBatch)
 	t.queries[request.RequestId] = &query{request, done}
 	t.sender.sendMessage(request)
 	return func() { delete(t.queries, request.RequestId) }, nil
@@ -56,13 +48,16 @@ func (t *requestTable) openStream(request *kiwarav1.Subscribe, deliver func(*kiw
 	if err := checkRequestCount("streams", len(t.streams), kiwarav1.MaxConnectionStreams); err != nil {
 		return nil, err
 	}
-	added := t.addStream(request, func(batch *kiwarav1.SettledBatch) error { deliver(batch); return nil }, end)
+	added := t.addStream(request, func(batch *kiwarav1.SettledBatch) (bool, error) {
+		deliver(batch)
+		return true, nil
+	}, end)
 	t.sendSubscribe(added)
 	return func() {
-		if t.streams[added.id] == nil {
+		if t.findStream(added.id) == nil {
 			return
 		}
-		delete(t.streams, added.id)
+		t.removeStream(added)
 		sendUnsubscribe(t.sender, added.id)
 	}, nil
 }
@@ -78,20 +73,20 @@ func checkRequestCount(kind string, count, limit int) error {
 	return nil
 }
 
-func (t *requestTable) addStream(request *kiwarav1.Subscribe, deliver func(*kiwarav1.SettledBatch) error, end func(error)) *stream {
-	t.lastRequestID++
-	t.streams[t.lastRequestID] = &stream{id: t.lastRequestID, request: request, deliver: deliver, end: end}
-	return t.streams[t.lastRequestID]
+func (t *requestTable) addStream(request *kiwarav1.Subscribe, deliver func(*kiwarav1.SettledBatch) (bool, error), end func(error)) *stream {
+	added := &stream{id: t.allocateID(), request: request, deliver: deliver, end: end}
+	t.streams = append(t.streams, added)
+	return added
 }
 
 func (t *requestTable) sendSubscribe(stream *stream) {
-	stream.request.Fragments, stream.partial = true, nil
+	stream.restart()
 	t.sender.sendMessage(&kiwarav1.ClientMessage{RequestId: stream.id, Body: &kiwarav1.ClientMessage_Subscribe{Subscribe: stream.request}})
 }
 
 func (t *requestTable) resendAll() {
-	for _, id := range slices.Sorted(maps.Keys(t.streams)) {
-		t.sendSubscribe(t.streams[id])
+	for _, stream := range t.streams {
+		t.sendSubscribe(stream)
 	}
 	for _, id := range slices.Sorted(maps.Keys(t.queries)) {
 		t.sender.sendMessage(t.queries[id].request)
@@ -101,33 +96,33 @@ func (t *requestTable) resendAll() {
 // withdrawFrom closes the streams on a link that stays open. Every request gets a new ID, so that
 // what the link still delivers is ignored.
 func (t *requestTable) withdrawFrom(demoted sender) {
-	for _, id := range slices.Sorted(maps.Keys(t.streams)) {
-		sendUnsubscribe(demoted, id)
-		t.lastRequestID++
-		t.streams[id].id, t.streams[t.lastRequestID] = t.lastRequestID, t.streams[id]
-		delete(t.streams, id)
+	for _, stream := range t.streams {
+		sendUnsubscribe(demoted, stream.id)
+		stream.id = t.allocateID()
 	}
 	for _, id := range slices.Sorted(maps.Keys(t.queries)) {
-		t.lastRequestID++
-		t.queries[id].request.RequestId, t.queries[t.lastRequestID] = t.lastRequestID, t.queries[id]
+		query := t.queries[id]
+		query.request.RequestId = t.allocateID()
+		t.queries[query.request.RequestId] = query
 		delete(t.queries, id)
 	}
 }
 
 func (t *requestTable) abortAll(err error) {
-	for _, id := range slices.Sorted(maps.Keys(t.streams)) {
-		t.streams[id].end(err)
+	for _, stream := range t.streams {
+		stream.uncertified = nil
+		stream.end(err)
 	}
 	for _, id := range slices.Sorted(maps.Keys(t.queries)) {
 		t.queries[id].done(nil, err)
 	}
-	clear(t.streams)
+	t.streams = nil
 	clear(t.queries)
 }
 
 // handleMessage ignores the messages of cancelled requests. It returns an error if the link must be abandoned.
 func (t *requestTable) handleMessage(message *kiwarav1.ServerMessage) error {
-	if stream := t.streams[message.RequestId]; stream != nil {
+	if stream := t.findStream(message.RequestId); stream != nil {
 		return t.handleStreamMessage(stream, message)
 	}
 	if query := t.queries[message.RequestId]; query != nil {
@@ -137,14 +132,22 @@ func (t *requestTable) handleMessage(message *kiwarav1.ServerMessage) error {
 }
 
 func (t *requestTable) handleReply(query *query, reply *kiwarav1.ServerMessage) error {
+	if progress := reply.GetProgress(); progress != nil && query.request.GetGetProgress().GetCertificate() {
+		if err := t.view.observeProgress(progress, true, true, t.clock.Now()); err != nil {
+			return err
+		}
+		progress.SettledBatch = min(progress.SettledBatch, t.view.certifiedBatch)
+		progress.CutBatch = max(progress.CutBatch, t.view.certifiedBatch)
+	}
 	batch := max(
 		reply.GetProgress().GetSettledBatch(), reply.GetCatalog().GetBatch(), reply.GetMarket().GetBatch(),
 		reply.GetTrader().GetBatch(), reply.GetBalances().GetBatch(), reply.GetOpenOrders().GetBatch(),
 		reply.GetOrderStatus().GetBatch(), reply.GetHistory().GetBatch(), reply.GetDepth().GetBatch(), reply.GetTrades().GetBatch(), reply.GetFoundBatch().GetBatch(),
 	)
-	if err := t.view.observeSettled(batch, t.clock); err != nil {
+	if err := t.view.checkSettledClaim(batch, t.clock.Now()); err != nil {
 		return err
 	}
+	t.view.advanceSettled(batch)
 	if delete(t.queries, reply.RequestId); reply.GetError() != nil {
 		query.done(nil, reply.GetError())
 	} else {
@@ -156,49 +159,63 @@ func (t *requestTable) handleReply(query *query, reply *kiwarav1.ServerMessage) 
 func (t *requestTable) handleStreamMessage(stream *stream, message *kiwarav1.ServerMessage) error {
 	switch body := message.Body.(type) {
 	case *kiwarav1.ServerMessage_Subscribed:
-		if stream.request.AfterBatch == nil {
-			if err := t.view.observeSettled(body.Subscribed.AfterBatch, t.clock); err != nil {
-				return err
-			}
-			stream.request.AfterBatch = &body.Subscribed.AfterBatch
-		}
-		if stream.onOpen != nil {
-			stream.onOpen()
-		}
+		stream.handleSubscribed(body.Subscribed.AfterBatch, t.view)
 	case *kiwarav1.ServerMessage_SettledBatch:
-		return t.handleFragment(stream, body.SettledBatch)
+		return stream.handleFragment(body.SettledBatch, t.view, t.clock.Now())
 	case *kiwarav1.ServerMessage_Error:
 		// A credential failure ends the settlement stream too; handleCredentialFailures decides on it.
 		isUnauthenticated := body.Error.Code == kiwarav1.ErrorCode_ERROR_CODE_UNAUTHENTICATED
 		if isTransient(body.Error) || stream.onOpen != nil && isUnauthenticated {
 			return body.Error
 		}
-		delete(t.streams, stream.id)
+		t.removeStream(stream)
 		stream.end(body.Error)
 	}
 	return nil
 }
 
-func (t *requestTable) handleFragment(stream *stream, fragment *kiwarav1.SettledBatch) error {
-	if previous := stream.request.GetAfterBatch(); fragment.Batch <= previous {
-		return fmt.Errorf("gateway sent batch %d after batch %d", fragment.Batch, previous)
+// deliverBatches delivers the batches that have become certified, and reports whether others await that.
+func (t *requestTable) deliverBatches() (isWaiting bool, err error) {
+	for _, stream := range t.streams {
+		for batch := stream.takeCertifiedBatch(t.view); batch != nil; batch = stream.takeCertifiedBatch(t.view) {
+			batchNumber := batch.Batch
+			t.view.advanceSettled(batchNumber)
+			isDelivered, err := stream.deliver(batch)
+			if err != nil {
+				return false, err
+			}
+			if isDelivered {
+				stream.request.AfterBatch = &batchNumber
+			}
+		}
+		isWaiting = isWaiting || len(stream.uncertified) > 0
 	}
-	batch, err := JoinFragment(stream.partial, fragment)
-	if stream.partial = batch; err != nil || batch.HasMore {
-		return err
-	}
-	if stream.partial = nil; stream.request.Proofs {
-		if _, err := VerifySettlement(t.view.network, batch); err != nil {
-			return fmt.Errorf("verify the settlement of batch %d: %w", batch.Batch, err)
+	return isWaiting, nil
+}
+
+// checkUncertified returns an error if the gateway sent a batch before probedAt, and its reply has not certified it.
+func (t *requestTable) checkUncertified(probedAt time.Time) error {
+	for _, stream := range t.streams {
+		for _, batch := range stream.uncertified {
+			if batch.Batch > t.view.certifiedBatch && !batch.receivedAt.After(probedAt) {
+				return fmt.Errorf("gateway sent the settled batch %d, but its last certified cut is %d", batch.Batch, t.view.certifiedBatch)
+			}
 		}
 	}
-	if err := t.view.observeSettled(batch.Batch, t.clock); err != nil {
-		return err
-	}
-	afterBatch := batch.Batch
-	if err := stream.deliver(batch); err != nil {
-		return err
-	}
-	stream.request.AfterBatch = &afterBatch
 	return nil
+}
+
+func (t *requestTable) findStream(id uint64) *stream {
+	for _, stream := range t.streams {
+		if stream.id == id {
+			return stream
+		}
+	}
+	return nil
+}
+
+// removeStream may be called while deliverBatches iterates.
+func (t *requestTable) removeStream(removed *stream) {
+	removed.uncertified = nil
+	t.streams = slices.DeleteFunc(slices.Clone(t.streams), func(other *stream) bool { return other == removed })
 }

@@ -1,12 +1,10 @@
 package clientcore
 
 import (
-	"cmp"
 	"fmt"
 	"iter"
 
 	"kiwara.example/kiwara/internal/protocol"
-	"kiwara.example/kiwara/internal/protocol/codec"
 	"kiwara.example/kiwara/internal/protocol/proof"
 	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
 )
@@ -83,12 +81,10 @@ func JoinFragment(partial, fragment *kiwarav1.SettledBatch) (*kiwarav1.SettledBa
 // VerifySettlement checks a SettledBatch that was requested with proofs, replaces each trader's
 // CanonicalRecords with the proven ones, and returns their sections.
 func VerifySettlement(network *protocol.Network, message *kiwarav1.SettledBatch) (verified []proof.Section, err error) {
-	decoder := codec.NewDecoder(message.Certificate)
-	certificate := protocol.ReadResultCertificate(decoder)
-	if err := cmp.Or(decoder.Finish(), certificate.Verify(network)); err != nil {
+	header, err := verifyResultCertificate(network, message.Certificate)
+	if err != nil {
 		return nil, err
 	}
-	header := &certificate.Header
 	if message.Batch != header.Batch || message.TimeMs != header.TimeMS {
 		return nil, fmt.Errorf("batch is %d at time_ms %d, expected the certified %d at %d", message.Batch, message.TimeMs, header.Batch, header.TimeMS)
 	}

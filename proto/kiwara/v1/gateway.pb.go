@@ -1886,7 +1886,10 @@ type Subscribe struct {
 	// The highest RecordKind that the client knows. Higher ones are omitted. 0 means POSTING.
 	LastRecordKind uint32 `protobuf:"varint,8,opt,name=last_record_kind,json=lastRecordKind,proto3" json:"last_record_kind,omitempty"`
 	// Selects TraderRecords.proven_sections, which are charged like a replay. It excludes market data.
-	Proofs        bool `protobuf:"varint,12,opt,name=proofs,proto3" json:"proofs,omitempty"`
+	Proofs bool `protobuf:"varint,12,opt,name=proofs,proto3" json:"proofs,omitempty"`
+	// Adds SettledBatch.certificate to each live batch, unless the connection has been sent
+	// Acknowledgments of that batch. Either shows that the batch exists.
+	Certificates  bool `protobuf:"varint,13,opt,name=certificates,proto3" json:"certificates,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1980,6 +1983,13 @@ func (x *Subscribe) GetLastRecordKind() uint32 {
 func (x *Subscribe) GetProofs() bool {
 	if x != nil {
 		return x.Proofs
+	}
+	return false
+}
+
+func (x *Subscribe) GetCertificates() bool {
+	if x != nil {
+		return x.Certificates
 	}
 	return false
 }
@@ -2196,7 +2206,7 @@ const file_kiwara_v1_gateway_proto_rawDesc = "" +
 	"\tresponses\x18\x01 \x01(\fR\tresponses\"8\n" +
 	"\x06Reveal\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\x04R\x05batch\x12\x18\n" +
-	"\areveals\x18\x02 \x01(\fR\areveals\"\xb6\x02\n" +
+	"\areveals\x18\x02 \x01(\fR\areveals\"\xda\x02\n" +
 	"\tSubscribe\x12$\n" +
 	"\vafter_batch\x18\x01 \x01(\x04H\x00R\n" +
 	"afterBatch\x88\x01\x01\x12\x18\n" +
@@ -2208,7 +2218,8 @@ const file_kiwara_v1_gateway_proto_rawDesc = "" +
 	"everyBatch\x12\x1c\n" +
 	"\tfragments\x18\a \x01(\bR\tfragments\x12(\n" +
 	"\x10last_record_kind\x18\b \x01(\rR\x0elastRecordKind\x12\x16\n" +
-	"\x06proofs\x18\f \x01(\bR\x06proofsB\x0e\n" +
+	"\x06proofs\x18\f \x01(\bR\x06proofs\x12\"\n" +
+	"\fcertificates\x18\r \x01(\bR\fcertificatesB\x0e\n" +
 	"\f_after_batch\"-\n" +
 	"\n" +
 	"Subscribed\x12\x1f\n" +

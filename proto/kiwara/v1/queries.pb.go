@@ -1634,7 +1634,7 @@ func (x *OpenOrder) GetOpenedBatch() uint64 {
 	return 0
 }
 
-// Finds the latest order with a client order ID.
+// Finds the latest order with a client order ID. A rejected replacement counts only if no order has had the ID.
 type GetOrderStatus struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Trader        uint32                 `protobuf:"varint,1,opt,name=trader,proto3" json:"trader,omitempty"`
@@ -1708,7 +1708,8 @@ type OrderStatus struct {
 	Remaining   int64       `protobuf:"varint,5,opt,name=remaining,proto3" json:"remaining,omitempty"`
 	CloseReason CloseReason `protobuf:"varint,6,opt,name=close_reason,json=closeReason,proto3,enum=kiwara.v1.CloseReason" json:"close_reason,omitempty"`
 	RejectCode  ResultCode  `protobuf:"varint,7,opt,name=reject_code,json=rejectCode,proto3,enum=kiwara.v1.ResultCode" json:"reject_code,omitempty"`
-	// For UNKNOWN, the highest batch that was not searched, or 0 if none is left.
+	// For UNKNOWN, the highest batch that was not searched, or 0 if none is left. A state_batch and
+	// reject_code then describe a rejected replacement, which is the result if the rest has no order.
 	NextBatch     uint64 `protobuf:"varint,8,opt,name=next_batch,json=nextBatch,proto3" json:"next_batch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -619,7 +619,7 @@ type SettledBatch struct {
 	// continues this batch. Concatenate the lists, and the records of a trader that is in both. A
 	// record is never split. The batch counts as received only after its last fragment.
 	HasMore bool `protobuf:"varint,6,opt,name=has_more,json=hasMore,proto3" json:"has_more,omitempty"`
-	// The batch's canonical result certificate, if the request set `proofs`.
+	// The batch's canonical result certificate, if the request set `proofs` or `certificates`.
 	Certificate   []byte `protobuf:"bytes,7,opt,name=certificate,proto3" json:"certificate,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -1,7 +1,9 @@
 import { checkNoExtraArguments, checkProperties } from "./arguments.js";
 import { checkRange, checkUint, type Integer } from "./bytes.js";
 import { Catalog } from "./catalog.js";
-import { GatewayError } from "./errors.js";
+import { maxBatch, minBatch } from "./chain-view.js";
+import { EnvelopeError, GatewayError } from "./errors.js";
+import { confirmExpiries } from "./expiry.js";
 import { ErrorCode } from "./generated/kiwara/v1/gateway_pb.js";
 import {
   type Balances,
@@ -18,7 +20,7 @@ import {
   type TraderList,
 } from "./generated/kiwara/v1/queries_pb.js";
 import { type SettledBatch, TimeInForce, type Record as TraderRecord } from "./generated/kiwara/v1/records_pb.js";
-import { findResolution, parseHandle, type Resolution } from "./handle.js";
+import { buildResolution, findResolution, parseHandle, type Resolution } from "./handle.js";
 import { createOrderIdGenerator } from "./identifiers.js";
 import type { Network } from "./network.js";
 import { type LimitOrder, type Operation, ORDER_PROPERTIES } from "./operations.js";
@@ -33,8 +35,9 @@ import {
 } from "./options.js";
 import { Outbox } from "./outbox.js";
 import { extractProof, type Proof, verifyProof, verifySettlement } from "./proof.js";
-import { joinFragment, openStream, PAGE_LIMIT, RECORD_FEATURES, readPages, runQuery, type Stream } from "./requests.js";
+import { joinFragment, PAGE_LIMIT, RECORD_FEATURES, readPages, runQuery } from "./requests.js";
 import { Session } from "./session.js";
+import { type Stream, Subscription } from "./stream.js";
 import type { OrderResult, Result, Submission } from "./submission.js";
 
 const DEFAULT_CONNECT_TIMEOUT_MS = 10_000;
@@ -65,19 +68,23 @@ export class Client {
     this.#expiryBatches = checkRange("expiryBatches", expiryBatches, 1, max_expiry_batches);
     this.#network = network;
     this.#session = new Session(options);
-    this.#session.settledBatch = afterBatch ?? 0n;
-    this.#settlements = openStream(
-      this.#session,
-      { afterBatch, traders: trader ? [trader.id] : [] },
-      (batch) => {
-        queueMicrotask(() => onSettlement?.(batch));
-        this.#trading?.outbox.handleSettlement(batch);
+    this.#session.view.settledBatch = afterBatch ?? 0n;
+    const selection = { afterBatch, traders: trader ? [trader.id] : [] };
+    const subscription = new Subscription(this.#session, selection, {
+      deliverBatch: (batch) => {
+        // The callback precedes the promises that the batch resolves.
+        let isDelivered = false;
+        queueMicrotask(() => isDelivered && onSettlement?.(batch));
+        isDelivered = this.#trading?.outbox.handleSettlement(batch) ?? true;
+        return isDelivered;
       },
-      options.verifySettlements ? (batch) => verifySettlement(network, trader?.id, batch) : undefined,
-    );
+      verifyBatch: options.verifySettlements ? (batch) => verifySettlement(network, trader?.id, batch) : undefined,
+    });
+    this.#settlements = subscription.stream;
     this.#settlements.closed.catch((error) => this.#session.stop(error));
     if (trader) {
-      this.#trading = { trader: trader.id, outbox: new Outbox(this.#session, network, trader, this.#expiryBatches) };
+      const outbox = new Outbox(this.#session, subscription, network, trader, this.#expiryBatches);
+      this.#trading = { trader: trader.id, outbox };
       this.#session.channels.set(0n, this.#trading.outbox);
     }
     this.#session.connect();
@@ -110,7 +117,7 @@ export class Client {
 
   /** The highest settled batch that the client has seen. */
   get settledBatch(): bigint {
-    return this.#session.settledBatch;
+    return this.#session.view.settledBatch;
   }
 
   /** Disconnects. Pending submissions reject with the status "unknown" or "refused". Open orders stay open. */
@@ -143,7 +150,8 @@ export class Client {
 
   /**
    * Waits until the submission that `handle` names has an outcome or has expired. The handle is that of an
-   * EnvelopeError with the status "unknown", from any client of this trader.
+   * EnvelopeError with the status "unknown", from any client of this trader. If only one gateway denies an outcome,
+   * it rejects with such an error again.
    */
   async resolve(handle: string, ...extraArguments: never[]): Promise<Resolution> {
     checkNoExtraArguments("resolve", extraArguments);
@@ -154,14 +162,22 @@ export class Client {
     }
     for (let { firstBatch } = parsed; firstBatch <= parsed.expiryBatch;) {
       await this.#waitUntilSettled(firstBatch);
-      const lastBatch = this.settledBatch < parsed.expiryBatch ? this.settledBatch : parsed.expiryBatch;
-      for await (const batch of this.readHistory({ firstBatch, lastBatch, kinds: [RecordKind.OUTCOME] })) {
+      const lastBatch = minBatch(this.settledBatch, parsed.expiryBatch);
+      for await (const batch of this.#readBatches({ firstBatch, lastBatch, kinds: [RecordKind.OUTCOME] })) {
         const resolution = findResolution(parsed, batch);
         if (resolution) {
           return resolution;
         }
       }
       firstBatch = lastBatch + 1n;
+    }
+    const { found, error } = await confirmExpiries(this.#session, [parsed]);
+    const hidden = found.get(parsed);
+    if (hidden) {
+      return buildResolution(parsed, hidden.batch, hidden.outcome);
+    }
+    if (error) {
+      throw new EnvelopeError("unknown", undefined, error, handle);
     }
     return { state: "expired", status: "expired", batch: parsed.expiryBatch, codes: [], creations: [] };
   }
@@ -172,10 +188,10 @@ export class Client {
    */
   async waitForEarlierEnvelopes(...extraArguments: never[]): Promise<void> {
     checkNoExtraArguments("waitForEarlierEnvelopes", extraArguments);
-    const { cutBatch } = await runQuery(this.#session, { case: "getProgress", value: {} }, "progress");
+    const { cutBatch } = await this.#getProgress();
     // The earlier client may have heard of a cut that this gateway has not.
     await this.#waitUntilSettled(
-      cutBatch + BigInt(this.#session.parameters.max_unsettled_batches) + this.#expiryBatches,
+      cutBatch + BigInt(this.#session.view.parameters.max_unsettled_batches) + this.#expiryBatches,
     );
   }
 
@@ -294,18 +310,24 @@ export class Client {
     return rejectedReplacement ?? status;
   }
 
-  /** Yields the batches that have a selected record, and fetches them one page at a time. */
+  /**
+   * Yields the batches that have a selected record, and fetches them one page at a time. Rejects with BATCH_LOST if the
+   * range continues a read that a disaster has voided: if the batch before `firstBatch` was lost or, with `newestFirst`,
+   * `lastBatch`.
+   */
   async *readHistory(query: HistoryQuery = {}, ...extraArguments: never[]): AsyncGenerator<SettledBatch> {
     checkNoExtraArguments("readHistory", extraArguments);
     checkHistoryQuery(query);
-    yield* this.#readBatches(query);
+    yield* this.#readBatches(query, query.newestFirst ? query.lastBatch : BigInt(query.firstBatch || 1n) - 1n);
   }
 
-  async *#readBatches(query: HistoryQuery & { proofs?: boolean }): AsyncGenerator<SettledBatch> {
+  /** `seenBatch` is the last batch of an earlier read that this one continues. */
+  async *#readBatches(query: HistoryQuery & { proofs?: boolean }, seenBatch = 0n): AsyncGenerator<SettledBatch> {
     const value = { ...query, trader: this.#getTrading().trader, ...RECORD_FEATURES, offset: 0n };
     let partial: SettledBatch | undefined;
     for (let hasMore = true; hasMore;) {
       const page = await runQuery(this.#session, { case: "getHistory", value }, "history");
+      this.#session.view.checkNotLost(BigInt(seenBatch));
       for (const fragment of page.batches) {
         partial = joinFragment(partial, fragment);
         if (!partial.hasMore) {
@@ -338,7 +360,7 @@ export class Client {
   ): Promise<Proof> {
     checkNoExtraArguments("proveRecords", extraArguments);
     const firstBatch = checkRange("batch", batch, 1, Number.MAX_SAFE_INTEGER);
-    for await (const settled of this.#readBatches({ firstBatch, lastBatch: firstBatch, proofs: true })) {
+    for await (const settled of this.#readBatches({ firstBatch, lastBatch: firstBatch, proofs: true }, firstBatch)) {
       const proof = await extractProof(this.#network, this.#getTrading().trader, settled, isSelected);
       if (proof?.batch === firstBatch) {
         return proof;
@@ -360,6 +382,7 @@ export class Client {
     };
     for (;;) {
       const reply = await runQuery(this.#session, { case: "getBalanceProof", value }, "balanceProof");
+      this.#session.view.checkNotLost(value.firstBatch);
       if (reply.proof.length > 0) {
         const proof = await verifyProof(this.#network, reply.proof);
         if (proof.batch < firstBatch || !proof.accounts.some(({ id }) => id === value.account)) {
@@ -396,7 +419,14 @@ export class Client {
     checkUint("instrument", instrument, 32);
     checkUint("lastBatch", query.lastBatch ?? 0, 64);
     checkRange("limit", query.limit ?? 0, 0, PAGE_LIMIT);
-    return runQuery(this.#session, { case: "getTrades", value: { instrument, ...query } }, "trades");
+    const trades = await runQuery(this.#session, { case: "getTrades", value: { instrument, ...query } }, "trades");
+    this.#session.view.checkNotLost(BigInt(query.lastBatch ?? 0));
+    // Skipped batches have no trades, and a cursor among them would look like one from before the disaster.
+    for (let recovery = this.#network.findRecovery(trades.nextBatch); recovery;) {
+      trades.nextBatch = recovery.lastBatch;
+      recovery = this.#network.findRecovery(trades.nextBatch);
+    }
+    return trades;
   }
 
   /** Returns the last auction and the depth of the instrument with this ID. */
@@ -416,19 +446,28 @@ export class Client {
   watchMarkets(query: MarketQuery, onBatch: (batch: SettledBatch) => void, ...extraArguments: never[]): Stream {
     checkNoExtraArguments("watchMarkets", extraArguments);
     checkMarketQuery(query);
-    // A microtask keeps an exception in `onBatch` from failing the connection.
-    return openStream(this.#session, query, (batch) => queueMicrotask(() => onBatch(batch)));
+    const deliverBatch = (batch: SettledBatch) => {
+      // A microtask keeps an exception in `onBatch` from failing the connection.
+      queueMicrotask(() => onBatch(batch));
+      return true;
+    };
+    return new Subscription(this.#session, query, { deliverBatch }).stream;
+  }
+
+  /** Returns a cut that is not below the last certified one, and a settled batch that is not above it. */
+  async #getProgress(): Promise<{ cutBatch: bigint; settledBatch: bigint }> {
+    const { view } = this.#session;
+    const progress = await runQuery(this.#session, { case: "getProgress", value: { certificate: true } }, "progress");
+    await view.observeProgress(progress, false, true);
+    const settledBatch = minBatch(progress.settledBatch, view.certifiedBatch);
+    view.advanceSettled(settledBatch);
+    return { cutBatch: maxBatch(progress.cutBatch, view.certifiedBatch), settledBatch };
   }
 
   /** Polls, because the settlement stream skips batches. */
   async #waitUntilSettled(batch: bigint): Promise<void> {
-    for (;;) {
-      const progress = await runQuery(this.#session, { case: "getProgress", value: {} }, "progress");
-      this.#session.observeSettled(progress.settledBatch);
-      if (this.settledBatch >= batch) {
-        return;
-      }
-      await new Promise((resolve) => setTimeout(resolve, this.#session.parameters.batch_interval_ms));
+    while ((await this.#getProgress()).settledBatch < batch) {
+      await new Promise((resolve) => setTimeout(resolve, this.#session.view.parameters.batch_interval_ms));
     }
   }
 

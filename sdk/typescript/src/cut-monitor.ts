@@ -1,11 +1,12 @@
+import { MAX_GAP_BATCHES } from "./chain-view.js";
 import type { Network } from "./network.js";
 import { runQuery } from "./requests.js";
-import { MAX_GAP_BATCHES, type Session } from "./session.js";
+import type { Session } from "./session.js";
 
 const HEARTBEAT_BATCHES = 2;
 
 /**
- * Tracks whether `session.cutBatch` is recent enough to base an expiry on. It is not after a blocked event loop, a
+ * Tracks whether `session.view.cutBatch` is recent enough to base an expiry on. It is not after a blocked event loop, a
  * suspension or a disconnection. A received message proves nothing then, since it may have waited in a buffer.
  */
 export class CutMonitor {
@@ -20,25 +21,25 @@ export class CutMonitor {
   }
 
   #scheduleHeartbeat(): void {
-    this.#batchIntervalMs = this.network.getParameters(this.session.cutBatch).batch_interval_ms;
+    this.#batchIntervalMs = this.network.getParameters(this.session.view.cutBatch).batch_interval_ms;
     this.#heartbeat = setTimeout(() => {
       if (this.session.isConnected && !this.session.primary?.stallError && !this.isStale) {
-        this.session.cutCurrentAtMs = Date.now();
+        this.session.view.cutCurrentAtMs = Date.now();
       }
       this.#scheduleHeartbeat();
     }, HEARTBEAT_BATCHES * this.#batchIntervalMs);
   }
 
   get isStale(): boolean {
-    return Date.now() - this.session.cutCurrentAtMs > MAX_GAP_BATCHES * this.#batchIntervalMs;
+    return Date.now() - this.session.view.cutCurrentAtMs > MAX_GAP_BATCHES * this.#batchIntervalMs;
   }
 
   /** Resolves once a gateway has reported its last cut. */
   async refreshCut(): Promise<void> {
     const requestedAtMs = Date.now();
     const { cutBatch } = await runQuery(this.session, { case: "getProgress", value: {} }, "progress");
-    this.session.observeCut(cutBatch);
-    this.session.cutCurrentAtMs = requestedAtMs;
+    this.session.view.advanceCut(cutBatch);
+    this.session.view.cutCurrentAtMs = requestedAtMs;
   }
 
   stop(): void {

@@ -96,12 +96,16 @@ export function formatStatus(status: OutcomeStatus): Resolution["status"] {
   return (OutcomeStatus[status]?.toLowerCase() ?? "unknown") as Resolution["status"];
 }
 
+export function buildResolution(handle: Handle, batch: bigint, outcome: Outcome): Resolution {
+  const results = selectResults(outcome, handle.firstIndex, handle.endIndex);
+  const state = results.codes.some(isSuccess) ? "applied" : "rejected";
+  return { state, status: formatStatus(outcome.status), batch, ...results };
+}
+
 export function findResolution(handle: Handle, { batch, traders }: SettledBatch): Resolution | undefined {
   for (const { record } of traders[0]?.records ?? []) {
     if (record.case === "outcome" && matchesOutcome(handle, record.value)) {
-      const results = selectResults(record.value, handle.firstIndex, handle.endIndex);
-      const state = results.codes.some(isSuccess) ? "applied" : "rejected";
-      return { state, status: formatStatus(record.value.status), batch, ...results };
+      return buildResolution(handle, batch, record.value);
     }
   }
   return undefined;

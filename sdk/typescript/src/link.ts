@@ -22,6 +22,8 @@ const HANDSHAKE_TIMEOUT_TICKS = 10;
 
 /** Marks the request ID of a probe, whose other bits are its time in microseconds. */
 export const PROBE_ID_FLAG = 1n << 63n;
+/** Marks the request ID of a query that is bound to one link. */
+const LINK_QUERY_ID_FLAG = 1n << 62n;
 /** This many consecutive round trips that cannot meet the reveal window show that a link is too slow. */
 const SLOW_SAMPLE_COUNT = 3;
 /** The nodes need the rest of the reveal window. */
@@ -64,6 +66,13 @@ export class Link {
   wasSuspected = false;
   /** Whether that answer came after the probe's timeout. */
   isLate = false;
+  /** Set if a batch awaits the certificate in the next probe's reply. */
+  needsCertificate = false;
+  /** When the last probe that has been answered was sent. */
+  answeredProbeAtMs = 0;
+  /** Takes the replies of `runQuery`, by request ID. */
+  readonly #queries = new Map<bigint, (reply?: ServerMessage["body"]) => void>();
+  #lastQueryId = LINK_QUERY_ID_FLAG;
   #isSuspected = false;
   #probedAtMs?: number;
   readonly #backoff: TimeoutBackoff;
@@ -88,7 +97,7 @@ export class Link {
     this.#socket.binaryType = "arraybuffer";
     let queue = Promise.resolve();
     const enqueueEvent = (handleEvent: () => Promise<void>) => {
-      queue = queue.then(handleEvent).catch((error) => this.#fail(error));
+      queue = queue.then(handleEvent).catch((error) => this.fail(error));
     };
     this.#socket.onmessage = (event) => enqueueEvent(() => this.#handleFrame(new Uint8Array(event.data)));
     this.#socket.onerror = (event) =>
@@ -123,6 +132,21 @@ export class Link {
     }
   }
 
+  /** Sends `body` to this gateway only. The result is undefined if the link closes or `timeoutMs` passes first. */
+  runQuery(body: Request["body"], timeoutMs: number): Promise<ServerMessage["body"] | undefined> {
+    const requestId = ++this.#lastQueryId;
+    return new Promise((resolve) => {
+      const finish = (reply?: ServerMessage["body"]) => {
+        clearTimeout(timer);
+        this.#queries.delete(requestId);
+        resolve(reply);
+      };
+      const timer = setTimeout(finish, this.#isClosed ? 0 : timeoutMs);
+      this.#queries.set(requestId, finish);
+      this.sendFrame(encodeFrame({ requestId, body }));
+    });
+  }
+
   probeAfterTimeout(): void {
     this.#isSuspected = true;
     this.sendProbe();
@@ -153,6 +177,9 @@ export class Link {
     this.#isClosed = true;
     clearInterval(this.#ticker);
     this.#socket.close();
+    for (const finish of this.#queries.values()) {
+      finish();
+    }
   }
 
   async #handleFrame(frame: Uint8Array): Promise<void> {
@@ -162,7 +189,10 @@ export class Link {
       this.#handler.handleRecovery();
     }
     for (const message of fromBinary(ServerFrameSchema, frame).messages) {
-      if (!this.#isClosed) {
+      const finishQuery = this.#queries.get(message.requestId);
+      if (finishQuery) {
+        finishQuery(message.body);
+      } else if (!this.#isClosed) {
         await this.#handler.handleMessage(message);
       }
     }
@@ -179,7 +209,7 @@ export class Link {
       this.#handler.handleStall(this.stallError, isFirst);
     } else if ((this.isReady ? this.#probeTicks : this.#silentTicks) >= HANDSHAKE_TIMEOUT_TICKS + extensionTicks) {
       this.#backoff.raiseExtension();
-      this.#fail(describeSilence());
+      this.fail(describeSilence());
     } else if (
       this.isReady &&
       this.#silentTicks >= (this.isStandby ? this.#standbyProbeTicks : PROBE_TICKS + extensionTicks)
@@ -192,7 +222,7 @@ export class Link {
     return new Error(`${this.#socket.url}: ${error.message}`, { cause: error });
   }
 
-  #fail(error: Error): void {
+  fail(error: Error): void {
     if (!this.#isClosed) {
       this.close();
       this.#handler.handleFailure(this.#addUrl(error));

@@ -6,6 +6,7 @@ import { splitHashes } from "./bytes.js";
 import { Deferred } from "./deferred.js";
 import { SALT_BYTES, type SealedEnvelope, type Signer, sealEnvelope } from "./envelope.js";
 import { createUnavailableError, EnvelopeError, type FailureStatus, GatewayError } from "./errors.js";
+import { confirmExpiries } from "./expiry.js";
 import { ErrorCode, type Refusal, type ServerMessage, Verdict } from "./generated/kiwara/v1/gateway_pb.js";
 import type { SettledBatch } from "./generated/kiwara/v1/records_pb.js";
 import { type EnvelopeLocation, formatHandle, formatStatus, ID_PREFIX_BYTES, matchesOutcome } from "./handle.js";
@@ -17,6 +18,7 @@ import { OverdueMonitor, type Wait } from "./overdue-monitor.js";
 import { RevealHealth } from "./reveal-health.js";
 import { createDeliveryError, isUndeliverable, SealGate } from "./seal-gate.js";
 import type { Channel, Session } from "./session.js";
+import type { Subscription } from "./stream.js";
 import { SubkeyFetcher } from "./subkey-fetcher.js";
 import { type AppliedEnvelope, extractResult, type Submission } from "./submission.js";
 
@@ -38,6 +40,19 @@ interface PendingEnvelope extends EnvelopeLocation, Wait {
   retryAtMs: number;
   hasWrongEpoch?: boolean;
   lastRefusal?: Error;
+  hasExpiryCheck?: boolean;
+  /** The batch from which a gateway has omitted the outcome. */
+  omittedBatch?: bigint;
+}
+
+/** Includes an envelope that a gateway has refused and forwarded nevertheless. */
+function mayTakeEffect({ copyCount, admittedBatch }: PendingEnvelope): boolean {
+  return copyCount > 0 || admittedBatch !== undefined;
+}
+
+/** Whether a sent seal of the envelope needs no reveal. */
+function mayExecuteUnacknowledged({ copyCount, seals }: PendingEnvelope): boolean {
+  return copyCount > 0 && seals.some(({ epoch }) => epoch !== 0);
 }
 
 /** Seals one trader's operations, and follows each envelope until its status is final. */
@@ -59,12 +74,13 @@ export class Outbox implements Channel {
 
   constructor(
     private readonly session: Session,
+    private readonly settlements: Subscription,
     private readonly network: Network,
     private readonly trader: Signer,
     private readonly expiryBatches: bigint,
   ) {
     this.#subkeyFetcher = new SubkeyFetcher(session, network, trader);
-    this.#credit = new CreditAccount(session.parameters.batch_interval_ms);
+    this.#credit = new CreditAccount(session.view.parameters.batch_interval_ms);
     this.#gate = new SealGate(session, network, this.#subkeyFetcher, this.#credit, (bundle) =>
       this.#sealBundle(bundle),
     );
@@ -80,7 +96,7 @@ export class Outbox implements Channel {
     }
     const operations = structuredClone(submitted);
     encodeBody(operations); // An invalid operation must fail its own submission, not the bundle.
-    checkRules(operations, this.session.parameters.rules_version);
+    checkRules(operations, this.session.view.parameters.rules_version);
     const bundle = this.#bundler.addOperations(operations);
     const endIndex = bundle.operations.length;
     const firstIndex = endIndex - operations.length;
@@ -128,27 +144,82 @@ export class Outbox implements Channel {
     this.#releaseEnvelopes();
   }
 
-  /** Ends the envelopes that have an outcome in the batch, or would have had one by then. Throws to fail over. */
-  handleSettlement({ batch, traders }: SettledBatch): void {
+  /**
+   * Ends the envelopes that have an outcome in the batch, or would have had one by then. Throws to fail over. Returns
+   * false for an empty batch that may hide an outcome, so that the next gateway repeats it.
+   */
+  handleSettlement({ batch, traders }: SettledBatch): boolean {
     const records = traders[0]?.records ?? [];
     for (const { record } of records) {
       if (record.case === "outcome") {
         this.#handleOutcome({ batch, outcome: record.value, records });
       }
     }
+    this.#expireEnvelopes(batch);
+    const mayLackOutcome = (envelope: PendingEnvelope) =>
+      envelope.firstBatch <= batch && envelope.admittedBatch === undefined && mayExecuteUnacknowledged(envelope);
+    this.#revealHealth.failIfUnhealthy(this.session.primary);
+    return records.length > 0 || ![...this.#pending.values()].some(mayLackOutcome);
+  }
+
+  #expireEnvelopes(settledBatch: bigint): void {
+    const unconfirmed: PendingEnvelope[] = [];
+    let omissionError: Error | undefined;
     for (const envelope of this.#pending.values()) {
+      const outcomeBatch = envelope.admittedBatch ?? envelope.omittedBatch;
       if (envelope.admittedBatch !== undefined && this.network.findRecovery(envelope.admittedBatch)) {
         const message = `batch ${envelope.admittedBatch}, which admitted the envelope, was lost in a disaster`;
         const cause = new GatewayError({ code: ErrorCode.BATCH_LOST, message });
         this.#failEnvelope(envelope, "expired", envelope.expiryBatch, cause);
-      } else if (envelope.admittedBatch !== undefined && envelope.admittedBatch <= batch) {
-        const cause = new Error(`the gateway omitted the outcome from batch ${envelope.admittedBatch}`);
-        this.#failEnvelope(envelope, "unknown", undefined, cause);
-      } else if (envelope.expiryBatch <= batch) {
+      } else if (outcomeBatch !== undefined && outcomeBatch <= settledBatch) {
+        omissionError = this.#handleOmission(envelope, outcomeBatch) ?? omissionError;
+      } else if (envelope.expiryBatch > settledBatch || envelope.hasExpiryCheck) {
+        continue;
+      } else if (mayExecuteUnacknowledged(envelope)) {
+        envelope.hasExpiryCheck = true;
+        unconfirmed.push(envelope);
+      } else {
         this.#failEnvelope(envelope, "expired", envelope.expiryBatch, envelope.lastRefusal);
       }
     }
-    this.#revealHealth.throwIfUnhealthy();
+    if (unconfirmed.length > 0) {
+      void this.#confirmExpiries(unconfirmed);
+    }
+    if (omissionError) {
+      throw omissionError;
+    }
+  }
+
+  async #confirmExpiries(envelopes: PendingEnvelope[]): Promise<void> {
+    const { primary } = this.session;
+    const isWitness = envelopes.every(({ firstBatch }) => this.settlements.openedBatch < firstBatch);
+    const firstWitness = isWitness ? primary?.endpoint.index : undefined;
+    const { found, error } = await confirmExpiries(this.session, envelopes, firstWitness);
+    let omissionError: Error | undefined;
+    for (const envelope of envelopes.filter(({ nonce }) => this.#pending.has(nonce))) {
+      const omitted = found.get(envelope);
+      if (omitted) {
+        omissionError = this.#handleOmission(envelope, omitted.batch) ?? omissionError;
+      } else if (error) {
+        this.#failEnvelope(envelope, "unknown", undefined, error);
+      } else {
+        this.#failEnvelope(envelope, "expired", envelope.expiryBatch, envelope.lastRefusal);
+      }
+    }
+    if (omissionError) {
+      primary?.fail(omissionError);
+    }
+  }
+
+  /** Returns an error if the next gateway can still deliver `batch`, which is tried once. Otherwise the status is unknown. */
+  #handleOmission(envelope: PendingEnvelope, batch: bigint): Error | undefined {
+    const error = new Error(`the gateway omitted the outcome from batch ${batch}`);
+    if (envelope.omittedBatch === undefined && this.settlements.deliveredBatch < batch) {
+      envelope.omittedBatch = batch;
+      return error;
+    }
+    this.#failEnvelope(envelope, "unknown", undefined, error);
+    return undefined;
   }
 
   abort(error: Error): void {
@@ -158,13 +229,13 @@ export class Outbox implements Channel {
     clearInterval(this.#retryTimer);
     this.#expireAcknowledgments(Infinity);
     for (const envelope of this.#pending.values()) {
-      this.#failEnvelope(envelope, envelope.copyCount === 0 ? "refused" : "unknown", undefined, error);
+      this.#failEnvelope(envelope, mayTakeEffect(envelope) ? "unknown" : "refused", undefined, error);
     }
   }
 
   #observeCredit(body: ServerMessage["body"], source: Link): void {
     if (body.case === "refusal" || body.case === "acknowledgments" || body.case === "progress") {
-      this.#credit.setCredit(body.value.credit, this.session.parameters.batch_interval_ms);
+      this.#credit.setCredit(body.value.credit, this.session.view.parameters.batch_interval_ms);
       this.#bundler.observeNextCut(
         body.case === "refusal" ? undefined : body.value.nextCut,
         source.shortestRoundTripMs,
@@ -179,12 +250,12 @@ export class Outbox implements Channel {
 
   #sealBundle(bundle: Bundle): void {
     const nonce = this.#generateNonce();
-    const expiryBatch = this.session.cutBatch + this.expiryBatches;
+    const expiryBatch = this.session.view.cutBatch + this.expiryBatches;
     const envelope: PendingEnvelope = {
       bundle,
       trader: this.trader.id,
       nonce,
-      firstBatch: this.session.confirmedBatch + 1n,
+      firstBatch: this.session.view.certifiedBatch + 1n,
       expiryBatch,
       idPrefixes: [],
       seals: [this.#createSeal(bundle, nonce, expiryBatch)],
@@ -246,7 +317,8 @@ export class Outbox implements Channel {
     for (const envelope of this.#pending.values()) {
       const { bundle, nonce, expiryBatch, seals, admittedBatch, hasWrongEpoch = false } = envelope;
       followsRejection ||= hasWrongEpoch;
-      if (followsRejection && admittedBatch === undefined && seals[0].epoch !== epoch && seals.length < MAX_SEALS) {
+      const canReseal = admittedBatch === undefined && !envelope.hasExpiryCheck;
+      if (followsRejection && canReseal && seals[0].epoch !== epoch && seals.length < MAX_SEALS) {
         envelope.hasWrongEpoch = false;
         seals.unshift(this.#createSeal(bundle, nonce, expiryBatch));
         this.#sendNewSeal(envelope);
@@ -263,7 +335,7 @@ export class Outbox implements Channel {
     }
     this.#releaseEnvelopes();
     for (const envelope of this.#pending.values()) {
-      if (envelope.copyCount === 0 && isUndeliverable(envelope.bundle)) {
+      if (!mayTakeEffect(envelope) && isUndeliverable(envelope.bundle)) {
         this.#failEnvelope(envelope, "refused", undefined, createDeliveryError());
       } else if (envelope.retryAtMs <= Date.now()) {
         this.#sendNextStep(envelope);
@@ -281,7 +353,7 @@ export class Outbox implements Channel {
   }
 
   #handleVerdict({ verdict, proof }: ProvenVerdict): void {
-    this.session.observeHeader(proof.gateway_proof.certificate.header);
+    this.session.view.observeHeader(proof.gateway_proof.certificate.header);
     const envelope = this.#findUnacknowledged(proof.envelope_id);
     if (!envelope || (verdict !== Verdict.ADMITTED && envelope.seals[0].id !== proof.envelope_id)) {
       return;
@@ -296,7 +368,7 @@ export class Outbox implements Channel {
         ),
       );
       envelope.admittedBatch = BigInt(proof.batch);
-      envelope.waitStartMs = performance.now() + this.session.revealWindowMs;
+      envelope.waitStartMs = performance.now() + this.session.view.revealWindowMs;
       envelope.bundle.acknowledged.resolve(proof);
       if (this.#unacknowledged.has(envelope)) {
         this.#forgetEnvelope(envelope);
@@ -338,7 +410,10 @@ export class Outbox implements Channel {
       envelope.retryAtMs = hasRetried ? Infinity : Date.now() + error.retryAfterMs;
       envelope.waitStartMs = Infinity;
       envelope.lastRefusal = error;
-      if (envelope.seals.every(({ epoch }) => epoch === 0) && --envelope.copyCount === 0 && !needsFailover) {
+      if (!mayExecuteUnacknowledged(envelope)) {
+        envelope.copyCount = Math.max(envelope.copyCount - 1, 0);
+      }
+      if (envelope.copyCount === 0 && !needsFailover) {
         this.#failEnvelope(envelope, "refused", undefined, error);
       }
     }
@@ -360,6 +435,11 @@ export class Outbox implements Channel {
     }
     if (status !== "applied") {
       this.#failEnvelope(envelope, status, applied.batch);
+      return;
+    }
+    if (applied.outcome.results.length !== bundle.operations.length) {
+      const message = `the outcome in batch ${applied.batch} has ${applied.outcome.results.length} results, expected ${bundle.operations.length}`;
+      this.#failEnvelope(envelope, "unknown", undefined, new Error(message));
       return;
     }
     bundle.applied.resolve(applied);

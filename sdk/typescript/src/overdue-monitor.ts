@@ -76,12 +76,12 @@ export class OverdueMonitor {
     return (
       this.session.isFirstChoice(standby) &&
       !standby.hasDroppedEnvelopes &&
-      standby.cutBatch + 1n >= this.session.cutBatch
+      standby.cutBatch + 1n >= this.session.view.cutBatch
     );
   }
 
   #checkEnvelopes(): void {
-    const timeoutMs = this.session.parameters.batch_interval_ms + this.#probeTimeoutMs;
+    const timeoutMs = this.session.view.parameters.batch_interval_ms + this.#probeTimeoutMs;
     let oldest = { nonce: 0n, waitStartMs: performance.now() };
     for (const [nonce, { waitStartMs }] of this.pending) {
       oldest = waitStartMs < oldest.waitStartMs ? { nonce, waitStartMs } : oldest;
@@ -100,7 +100,7 @@ export class OverdueMonitor {
 
   #checkProbe(nonce: bigint): void {
     const { primary } = this.session;
-    this.#timer = setTimeout(() => this.#checkEnvelopes(), this.session.parameters.batch_interval_ms);
+    this.#timer = setTimeout(() => this.#checkEnvelopes(), this.session.view.parameters.batch_interval_ms);
     if (primary && (primary.probeWaitMs >= this.#probeTimeoutMs || this.#unacknowledged?.nonce === nonce)) {
       this.session.probeStandby();
     } else if (primary) {

@@ -92,12 +92,18 @@ export async function extractProof(
   return sections.length ? verifyProof(network, concatBytes(...parts)) : undefined;
 }
 
-async function listSections(network: Network, trader: number | undefined, settled: SettledBatch): Promise<Section[]> {
+/** Checks the number and the time of `settled` against its certificate, and returns the root of its slices. */
+export async function verifyResultCertificate(network: Network, settled: SettledBatch): Promise<string> {
   const { batch, timeMs, root } = await verifyCertificate(network, "result", new Reader(settled.certificate));
   checkRange("batch", settled.batch, batch, batch);
   checkRange("time_ms", settled.timeMs, timeMs, timeMs);
+  return root;
+}
+
+async function listSections(network: Network, trader: number | undefined, settled: SettledBatch): Promise<Section[]> {
+  const root = await verifyResultCertificate(network, settled);
   const reader = new Reader(settled.traders[0]?.provenSections ?? new Uint8Array());
-  const sections = reader.isAtEnd ? [] : verifySections(network, batch, root, reader);
+  const sections = reader.isAtEnd ? [] : verifySections(network, settled.batch, root, reader);
   if (sections[0] && sections[0].trader !== trader) {
     throw new Error(`the sections belong to trader ${sections[0].trader}, expected ${trader}`);
   }

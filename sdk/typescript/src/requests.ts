@@ -1,9 +1,7 @@
-/** Queries and streams that survive a failover. */
+/** Queries that survive a failover. */
 
-import type { MessageInitShape } from "@bufbuild/protobuf";
-import { Deferred } from "./deferred.js";
 import { GatewayError } from "./errors.js";
-import { ErrorCode, type ServerMessage, type SubscribeSchema } from "./generated/kiwara/v1/gateway_pb.js";
+import { ErrorCode, type ServerMessage } from "./generated/kiwara/v1/gateway_pb.js";
 import { RecordKindSchema } from "./generated/kiwara/v1/queries_pb.js";
 import type { SettledBatch } from "./generated/kiwara/v1/records_pb.js";
 import type { Request } from "./link.js";
@@ -17,7 +15,7 @@ export const RECORD_FEATURES = {
 
 type Replies = { [Body in ServerMessage["body"] as Body["case"] & string]: Body["value"] };
 
-/** Sends `body`, and returns the reply of kind `replyCase`, which is not older than `session.settledBatch`. */
+/** Sends `body`, and returns the reply of kind `replyCase`, which is not older than `session.view.settledBatch`. */
 export function runQuery<Case extends keyof Replies>(
   session: Session,
   body: Request["body"],
@@ -25,11 +23,12 @@ export function runQuery<Case extends keyof Replies>(
 ): Promise<Replies[Case]> {
   return new Promise((resolve, reject) => {
     session.openChannel((requestId) => ({
-      resend: () => session.sendMessage({ requestId, minBatch: session.settledBatch, body }),
+      resend: () => session.sendMessage({ requestId, minBatch: session.view.settledBatch, body }),
       abort: reject,
       handleMessage(reply) {
         if (reply.value && "batch" in reply.value) {
-          session.observeSettled(reply.value.batch);
+          session.view.checkSettledClaim(reply.value.batch);
+          session.view.advanceSettled(reply.value.batch);
         }
         session.channels.delete(requestId);
         if (reply.case === replyCase) {
@@ -87,84 +86,4 @@ export function joinFragment(partial: SettledBatch | undefined, fragment: Settle
     markets: [...partial.markets, ...fragment.markets],
     tickers: [...partial.tickers, ...fragment.tickers],
   };
-}
-
-/** A stream of settled batches in strictly increasing order. */
-export interface Stream {
-  /** Resolves when a gateway has first accepted the stream. */
-  opened: Promise<void>;
-  /** Resolves after `close`, and rejects if the stream fails or the client stops. */
-  closed: Promise<void>;
-  close(): void;
-}
-
-/** Opens a stream that resumes after its last batch on each new connection. */
-export function openStream(
-  session: Session,
-  selection: MessageInitShape<typeof SubscribeSchema>,
-  deliverBatch: (batch: SettledBatch) => void,
-  verifyBatch?: (batch: SettledBatch) => Promise<SettledBatch>,
-): Stream {
-  const [opened, closed] = [new Deferred<void>(), new Deferred<void>()];
-  const request = { ...selection, ...RECORD_FEATURES, proofs: verifyBatch !== undefined };
-  let isSubscribed = false;
-  let partial: SettledBatch | undefined;
-  const handleFragment = (fragment: SettledBatch) => {
-    if (fragment.batch <= (request.afterBatch ?? 0n)) {
-      throw new Error(`gateway sent batch ${fragment.batch} after batch ${request.afterBatch}`);
-    }
-    const batch = joinFragment(partial, fragment);
-    partial = batch.hasMore ? batch : undefined;
-    if (!batch.hasMore) {
-      return verifyBatch ? verifyBatch(batch).then(acceptBatch) : acceptBatch(batch);
-    }
-  };
-  const acceptBatch = (batch: SettledBatch) => {
-    // A failover during the verification repeats the batch.
-    if (batch.batch > (request.afterBatch ?? 0n)) {
-      request.afterBatch = batch.batch;
-      session.observeSettled(batch.batch);
-      deliverBatch(batch);
-    }
-  };
-  const unsubscribe = () => session.sendMessage({ requestId: streamId, body: { case: "unsubscribe", value: {} } });
-  const abort = (error: Error) => {
-    opened.reject(error);
-    closed.reject(error);
-  };
-  const streamId: bigint = session.openChannel((requestId) => ({
-    resend() {
-      [isSubscribed, partial] = [false, undefined];
-      session.sendMessage({ requestId, body: { case: "subscribe", value: request } });
-    },
-    withdraw: unsubscribe,
-    abort,
-    handleMessage(body) {
-      if (body.case === "subscribed") {
-        if (request.afterBatch === undefined) {
-          request.afterBatch = body.value.afterBatch;
-          session.observeSettled(request.afterBatch);
-        }
-        isSubscribed = true;
-        session.markReady();
-        opened.resolve();
-      } else if (body.case === "settledBatch" && isSubscribed) {
-        return handleFragment(body.value);
-      } else if (body.case === "error") {
-        const error = new GatewayError(body.value);
-        if (error.isTransient) {
-          throw error;
-        }
-        session.channels.delete(requestId);
-        abort(error);
-      }
-    },
-  }));
-  const close = () => {
-    session.channels.delete(streamId);
-    unsubscribe();
-    opened.reject(new Error("the stream is closed"));
-    closed.resolve();
-  };
-  return { opened: opened.promise, closed: closed.promise, close };
 }

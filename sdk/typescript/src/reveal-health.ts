@@ -1,3 +1,5 @@
+import type { Link } from "./link.js";
+
 /** A client leaves after this many late batches if they held MIN_BUSY_LATE_OPERATIONS. */
 const BUSY_LATE_BATCHES = 2;
 const MIN_BUSY_LATE_OPERATIONS = 16;
@@ -44,9 +46,9 @@ export class RevealHealth {
     return this.#lateBatchCount >= LIGHT_LATE_BATCHES && spanBatches >= MIN_LIGHT_LATE_SPAN_BATCHES;
   }
 
-  throwIfUnhealthy(): void {
+  failIfUnhealthy(link?: Link): void {
     if (this.#isGatewaySlow()) {
-      throw new Error(`reveals were late in ${this.#lateBatchCount} consecutive batches`);
+      link?.fail(new Error(`reveals were late in ${this.#lateBatchCount} consecutive batches`));
     }
   }
 }

@@ -1,15 +1,14 @@
 import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
-import { type CutHeader, readCutCertificate, verifyCutCertificate } from "./acknowledgment.js";
 import { TimeoutBackoff } from "./backoff.js";
-import { checkRange, Reader } from "./bytes.js";
+import { checkRange } from "./bytes.js";
+import { ChainView } from "./chain-view.js";
 import { type Endpoint, type GatewayOption, listEndpoints } from "./endpoints.js";
 import type { Signer } from "./envelope.js";
 import { createUnavailableError, GatewayError } from "./errors.js";
 import { FailoverOrder } from "./failover-order.js";
-import { ErrorCode, type Hello, type ServerMessage } from "./generated/kiwara/v1/gateway_pb.js";
-import type { Progress } from "./generated/kiwara/v1/queries_pb.js";
+import type { Hello, ServerMessage } from "./generated/kiwara/v1/gateway_pb.js";
 import { encodeFrame, Link, PROBE_ID_FLAG, type Request } from "./link.js";
-import type { Network, NetworkParameters } from "./network.js";
+import type { Network } from "./network.js";
 
 const MIN_RECONNECT_MS = 25;
 const MAX_RECONNECT_MS = 400;
@@ -28,14 +27,6 @@ const ESCROW_ANSWER_MARGIN_MS = 100;
 const STANDBY_SPEED_RATIO = 4;
 /** After this time even a slow standby replaces a silent primary. */
 const MAX_SILENCE_MS = 15_000;
-/** Spaces the requests for a newer header during an outage. */
-const HEADER_RETRY_MS = 5000;
-/** Bounds how long a gateway can keep a client sealing for an epoch that has ended. */
-export const MAX_HEADER_AGE_MS = 60_000;
-/** How far a cut usually is ahead of the settlement stream. */
-const MAX_STANDBY_LEAD_BATCHES = 2n;
-/** The part of an envelope's expiry margin that a pause or a disconnection may use up. */
-export const MAX_GAP_BATCHES = 5;
 
 export interface SessionOptions {
   network: Network;
@@ -61,6 +52,8 @@ export interface Channel {
   /** Ends the request on a connection that becomes the standby. */
   withdraw?(): void;
   abort(error: Error): void;
+  /** Delivers the batches that are certified. Returns the time of arrival of the oldest one that is not. */
+  deliverBatches?(): number | undefined;
 }
 
 /**
@@ -71,15 +64,7 @@ export interface Channel {
 export class Session {
   /** By request ID. Acknowledgments and refusals have the ID 0. */
   readonly channels = new Map<bigint, Channel>();
-  /** A lower bound on the network's last cut, unless the primary lies. */
-  cutBatch = 0n;
-  /** The last time at which `cutBatch` was following the network. Unlike a monotonic clock, Date counts suspensions. */
-  cutCurrentAtMs = Date.now();
-  /** The highest settled batch that any stream or reply has shown. */
-  settledBatch = 0n;
-  /** The latest certified cut header, and the latest of the epoch before it. */
-  header?: CutHeader;
-  previousHeader?: CutHeader;
+  readonly view: ChainView;
 
   readonly #options: SessionOptions;
   readonly #endpoints: Endpoint[];
@@ -87,14 +72,12 @@ export class Session {
   #link?: Link;
   #standby?: Link;
   readonly #backoff = new TimeoutBackoff();
-  /** The time of `header`, or that of its arrival if this machine's clock is behind. */
-  #headerCutAtMs = 0;
-  #progressAtMs = 0;
   /** The time of the standby's last late reply, which explains the primary's silence until then. */
   #standbyLateAtMs = -Infinity;
   /** Set while a full gateway's retry delay runs. */
   #isStandbyEvicted = false;
   #standbyFailureCount = 0;
+  #secondLinkUserCount = 0;
   #standbyTimer?: ReturnType<typeof setTimeout>;
   #isReadyReported = false;
   #failureCount = 0;
@@ -105,6 +88,7 @@ export class Session {
 
   constructor(options: SessionOptions) {
     this.#options = options;
+    this.view = new ChainView(options.network);
     this.#endpoints = listEndpoints(options.network, options.gateways, Boolean(options.trader));
   }
 
@@ -133,19 +117,8 @@ export class Session {
     return silenceMs >= Math.max(this.getProbeTimeoutMs(this.primary), STANDBY_SPEED_RATIO * standbyDelayMs);
   }
 
-  /** `cutBatch` without the primary's uncertified claim. */
-  get confirmedBatch(): bigint {
-    const certifiedBatch = BigInt(this.header?.batch ?? 0);
-    return certifiedBatch > this.settledBatch ? certifiedBatch : this.settledBatch;
-  }
-
-  get parameters(): NetworkParameters {
-    return this.#options.network.getParameters(this.cutBatch + 1n);
-  }
-
-  /** 0 under escrow. */
-  get revealWindowMs(): number {
-    return this.header?.epoch ? 0 : this.parameters.reveal_window_ms;
+  get hasSecondGateway(): boolean {
+    return this.#endpoints.some(({ index }) => index !== this.#endpoints[0]?.index);
   }
 
   /** The error of the latest connection that failed. */
@@ -164,7 +137,7 @@ export class Session {
   }
 
   getProbeTimeoutMs(link?: Link): number {
-    const marginMs = this.header?.epoch ? ESCROW_ANSWER_MARGIN_MS : ANSWER_MARGIN_MS;
+    const marginMs = this.view.header?.epoch ? ESCROW_ANSWER_MARGIN_MS : ANSWER_MARGIN_MS;
     return marginMs + (link?.shortestRoundTripMs ?? 0) + this.#backoff.extensionMs;
   }
 
@@ -195,8 +168,8 @@ export class Session {
 
   /** Asks for a newer header if the known one is aging, and measures a round trip that was too long again. */
   refreshMeasurements(): void {
-    const progressAgeMs = Date.now() - this.#progressAtMs;
-    if (this.#needsHeader && progressAgeMs > HEADER_RETRY_MS) {
+    const progressAgeMs = Date.now() - this.view.progressAtMs;
+    if (this.view.needsHeader) {
       this.primary?.sendProbe();
     }
     if (this.primary?.isTooSlow && progressAgeMs >= this.#backoff.extensionMs) {
@@ -207,7 +180,8 @@ export class Session {
 
   /** Returns an error if the latest round trip was too long for a reveal. */
   checkRoundTrip(): Error | undefined {
-    const { primary, revealWindowMs } = this;
+    const { primary } = this;
+    const { revealWindowMs } = this.view;
     if (!primary?.slowSampleCount || revealWindowMs === 0) {
       return undefined;
     }
@@ -262,73 +236,52 @@ export class Session {
     }
   }
 
-  /** Takes a verified header. */
-  observeHeader(header: CutHeader): void {
-    if (header.batch > (this.header?.batch ?? 0)) {
-      this.previousHeader = header.epoch === this.header?.epoch ? this.previousHeader : this.header;
-      [this.header, this.#headerCutAtMs] = [header, Math.min(header.time_ms, Date.now())];
-      this.observeCut(BigInt(header.batch));
-    }
+  /** Called when the primary has delivered a batch. */
+  markWorking(): void {
+    this.#failureCount = 0;
   }
 
-  observeCut(batch: bigint): void {
-    this.cutBatch = batch > this.cutBatch ? batch : this.cutBatch;
+  /** Keeps a standby, even if the client has none otherwise, until the result is called. */
+  retainSecondLink(): () => void {
+    this.#secondLinkUserCount++;
+    return () => {
+      this.#secondLinkUserCount--;
+      this.#closeUnneededStandby();
+    };
   }
 
-  /** Throws for a batch that cannot exist yet. No other gateway could serve a client that had accepted it. */
-  observeSettled(batch: bigint): void {
-    if (this.header && batch > this.confirmedBatch) {
-      const maxBatch = this.#estimateLastCut(this.header) + this.parameters.max_unsettled_batches;
-      checkRange(`the settled batch after the certified cut ${this.header.batch}`, batch, 0, maxBatch);
-    }
-    this.observeCut(batch);
-    if (batch > this.settledBatch) {
-      this.settledBatch = batch;
-      this.#failureCount = 0;
-    }
+  /** Returns a link that can send to a gateway that `isSelected` accepts. Connects a standby if one is missing. */
+  findLink(isSelected: (endpoint: Endpoint) => boolean): Link | undefined {
+    this.#connectStandby();
+    return [this.#standby, this.#link].find((link) => link?.hasHello && isSelected(link.endpoint));
   }
 
-  /** The greater of the ages by the clock and by `cutBatch`, which bounds how far a gateway can postpone an expiry. */
-  computeHeaderAgeMs({ batch, time_ms }: CutHeader): number {
-    return Math.max(Date.now() - time_ms, (Number(this.cutBatch) - batch) * this.parameters.batch_interval_ms);
-  }
-
-  get #needsHeader(): boolean {
-    return Boolean(this.header && this.computeHeaderAgeMs(this.header) > MAX_HEADER_AGE_MS / 2);
-  }
-
-  /** Assumes that every cut since `header` was punctual, by clocks that are up to a sixteenth faster. */
-  #estimateLastCut({ batch }: CutHeader): number {
-    const getIntervalMs = (at: bigint) => this.#options.network.getParameters(at).batch_interval_ms;
-    const intervalMs = Math.min(...[BigInt(batch), this.cutBatch + 1n, 1n << 62n].map(getIntervalMs));
-    return batch + 1 + Math.floor(((Math.max(0, Date.now() - this.#headerCutAtMs) / intervalMs) * 17) / 16);
-  }
-
-  /**
-   * Accepts an uncertified cut from the primary only. Verifies the certificate only if it has another epoch, is ahead
-   * of `cutBatch` or the clock, or the known header is aging.
-   */
-  async #observeProgress(link: Link, progress?: Progress): Promise<void> {
-    this.#progressAtMs = Date.now();
-    if (link === this.#link) {
-      this.observeCut(progress?.cutBatch ?? 0n);
-    }
-    if (progress?.cutCertificate.length) {
-      const certificate = readCutCertificate(new Reader(progress.cutCertificate));
-      const { batch } = certificate.header;
-      const isAhead =
-        !this.header || batch > this.cutBatch + MAX_STANDBY_LEAD_BATCHES || batch > this.#estimateLastCut(this.header);
-      if (certificate.header.epoch !== this.header?.epoch || isAhead || this.#needsHeader) {
-        await verifyCutCertificate(this.#options.network, certificate);
-        this.observeHeader(certificate.header);
+  /** Delivers the batches that have become certified, and asks the primary for a certificate if one lacks it. */
+  #deliverBatches(): void {
+    const { primary } = this;
+    try {
+      for (const channel of primary ? this.channels.values() : []) {
+        const receivedAtMs = channel.deliverBatches?.();
+        if (primary && receivedAtMs !== undefined) {
+          if (receivedAtMs <= primary.answeredProbeAtMs) {
+            throw new Error(`gateway sent a settled batch after its last certified cut, ${this.view.certifiedBatch}`);
+          }
+          primary.needsCertificate = true;
+          primary.sendProbe();
+        }
       }
+    } catch (error) {
+      primary?.fail(error as Error);
     }
   }
 
   #openLink(endpoint: Endpoint): Link | undefined {
     try {
       const link: Link = new Link(endpoint, this.#backoff, {
-        handleMessage: (message) => this.#handleMessage(link, message),
+        handleMessage: async (message) => {
+          await this.#handleMessage(link, message);
+          this.#deliverBatches();
+        },
         handleFailure: (error) => (link === this.#link ? this.#failOver(error) : this.#replaceStandby(error.cause)),
         handleStall: (error, isFirst) => this.#handleStall(error, isFirst),
         handleRecovery: () => this.#handleRecovery(),
@@ -366,16 +319,24 @@ export class Session {
   }
 
   #handleRecovery(): void {
-    if (!this.usesStandby) {
+    this.#closeUnneededStandby();
+    this.markReady();
+  }
+
+  get #needsStandby(): boolean {
+    return this.usesStandby || Boolean(this.#link?.stallError) || this.#secondLinkUserCount > 0;
+  }
+
+  #closeUnneededStandby(): void {
+    if (this.#link && !this.#needsStandby) {
       this.#standby?.close();
       this.#standby = undefined;
     }
-    this.markReady();
   }
 
   #connectStandby(): void {
     const { primary } = this;
-    if (primary && (this.usesStandby || primary.stallError) && !this.#standby) {
+    if (primary && this.#needsStandby && !this.#standby) {
       const others = this.#endpoints.filter((endpoint) => endpoint !== primary.endpoint);
       this.#standby = this.#openLink(others[this.#standbyFailureCount % others.length] ?? primary.endpoint);
       if (this.#standby) {
@@ -427,8 +388,10 @@ export class Session {
 
   async #handleMessage(link: Link, { requestId, body }: ServerMessage): Promise<void> {
     if (requestId >= PROBE_ID_FLAG) {
-      link.observeProbeReply(requestId, this.#options.trader ? this.revealWindowMs : 0);
+      link.observeProbeReply(requestId, this.#options.trader ? this.view.revealWindowMs : 0);
+      const sentAtMs = performance.now() - link.latestRoundTripMs;
       await this.#handleProbeReply(link, body);
+      link.answeredProbeAtMs = sentAtMs;
     } else if (requestId !== 0n) {
       await (link === this.#link ? this.channels.get(requestId)?.handleMessage(body, link) : undefined);
     } else if (body.case === "acknowledgments" || body.case === "refusal" || body.case === "subkeyResponses") {
@@ -438,7 +401,7 @@ export class Session {
     } else if (body.case === "liveAmendments") {
       await this.#applyLiveAmendments(body.value.amendments);
     } else if (body.case === "progress") {
-      await this.#observeProgress(link, body.value);
+      await this.view.observeProgress(body.value, link === this.#link, false);
     } else if (body.case === "error") {
       throw new GatewayError(body.value);
     } else if (body.case === "authenticated" && body.value.failures[0]) {
@@ -454,7 +417,8 @@ export class Session {
     if (body.case === "progress") {
       link.cutBatch = body.value.cutBatch;
       link.isReady ||= link.isStandby;
-      await this.#observeProgress(link, body.value);
+      await this.view.observeProgress(body.value, link === this.#link, link.needsCertificate);
+      link.needsCertificate = false;
       this.#rateProbeReply(link);
       await this.channels.get(0n)?.handleMessage(body, link);
     }
@@ -490,19 +454,17 @@ export class Session {
       }
     }
     await this.#applyLiveAmendments(hello.liveAmendments);
-    // The last skipped batch names the recovered state until the next one settles.
-    const recovery = network.findRecovery(this.settledBatch);
-    if (recovery && this.settledBatch + 1n < recovery.resumeBatch) {
-      const message = `batch ${this.settledBatch} was lost: a disaster recovery restored batch ${recovery.lastBatch} and resumed at batch ${recovery.resumeBatch}`;
-      this.stop(new GatewayError({ code: ErrorCode.BATCH_LOST, message }));
+    try {
+      this.view.checkNotLost(this.view.settledBatch);
+    } catch (error) {
+      this.stop(error as Error);
       return;
     }
-    link.cutBatch = hello.progress?.cutBatch ?? 0n;
-    // Only a gateway that predates rules version 2 may omit the certificate, which bounds its other claims.
-    if (!hello.progress?.cutCertificate.length && (network.getParameters(link.cutBatch).rules_version ?? 1) >= 2) {
+    if (!hello.progress?.cutCertificate.length) {
       throw new Error("hello has no cut_certificate");
     }
-    await this.#observeProgress(link, hello.progress);
+    link.cutBatch = hello.progress.cutBatch;
+    await this.view.observeProgress(hello.progress, link === this.#link, link === this.#link);
     if (!link.isClosed) {
       this.#authenticate(link, hello);
     }
@@ -525,7 +487,7 @@ export class Session {
       throw new Error(`hello names gateway ${hello.gateway}, expected ${index}`);
     }
     // A stream that starts in the future would skip the outcomes of new envelopes.
-    checkRange("afterBatch", this.settledBatch, 0, this.cutBatch);
+    checkRange("afterBatch", this.view.settledBatch, 0, this.view.cutBatch);
     link.hasHello = true;
     link.sendProbe();
     if (trader) {
@@ -535,19 +497,13 @@ export class Session {
       );
       const credentials = [{ trader: id, key: hexToBytes(key.publicKey), signature }];
       link.sendFrame(
-        encodeFrame({ minBatch: this.settledBatch, body: { case: "authenticate", value: { credentials } } }),
+        encodeFrame({ minBatch: this.view.settledBatch, body: { case: "authenticate", value: { credentials } } }),
       );
     }
   }
 
-  /** Drops the previous primary's claim of the last cut. If the new one differs much, the next seal asks again. */
   #resumeOn(primary: Link): void {
-    const previousBatch = this.cutBatch;
-    this.cutBatch = this.confirmedBatch;
-    this.observeCut(primary.cutBatch);
-    if (previousBatch - this.cutBatch > MAX_GAP_BATCHES) {
-      this.cutCurrentAtMs = 0;
-    }
+    this.view.resetCut(primary.cutBatch);
     for (const channel of this.channels.values()) {
       channel.resend();
     }

@@ -1,9 +1,10 @@
 import type { CutHeader } from "./acknowledgment.js";
+import { MAX_HEADER_AGE_MS } from "./chain-view.js";
 import type { Signer } from "./envelope.js";
 import { createUnavailableError, type GatewayError } from "./errors.js";
 import { decodeSubkeyResponses, SubkeyCollector, type Subkeys } from "./escrow.js";
 import type { Network } from "./network.js";
-import { MAX_HEADER_AGE_MS, type Session } from "./session.js";
+import type { Session } from "./session.js";
 
 const RETRY_INTERVAL_MS = 500;
 /** Half of the time for which the matchers still admit the previous epoch. */
@@ -24,22 +25,22 @@ export class SubkeyFetcher {
 
   /** The subkeys to seal with while there is no `obstacle`, and undefined if traders reveal. */
   get subkeys(): Subkeys | undefined {
-    return this.session.header?.epoch ? this.#subkeys : undefined;
+    return this.session.view.header?.epoch ? this.#subkeys : undefined;
   }
 
   #isRecent(header: CutHeader): boolean {
-    return this.session.computeHeaderAgeMs(header) < MAX_HEADER_AGE_MS;
+    return this.session.view.computeHeaderAgeMs(header) < MAX_HEADER_AGE_MS;
   }
 
   /** The reason why the trader cannot seal now. */
   get obstacle(): GatewayError | undefined {
-    const { header, previousHeader, cutBatch } = this.session;
+    const { header, previousHeader, cutBatch } = this.session.view;
     if (!header?.epoch) {
       return undefined;
     }
     if (!this.#isRecent(header)) {
       return createUnavailableError(
-        `the latest certified cut, batch ${header.batch}, is ${this.session.computeHeaderAgeMs(header)} ms old by this machine's clock or the gateway's last cut, expected less than ${MAX_HEADER_AGE_MS}: the clock is wrong or the network is stalled`,
+        `the latest certified cut, batch ${header.batch}, is ${this.session.view.computeHeaderAgeMs(header)} ms old by this machine's clock or the gateway's last cut, expected less than ${MAX_HEADER_AGE_MS}: the clock is wrong or the network is stalled`,
       );
     }
     const isPreviousUsable =
@@ -54,7 +55,7 @@ export class SubkeyFetcher {
 
   /** Sends the request for the current epoch, if one is due. */
   sendRequest(): void {
-    const epoch = this.session.header?.epoch;
+    const epoch = this.session.view.header?.epoch;
     if (!epoch || epoch === this.#subkeys?.epoch) {
       return;
     }
@@ -74,7 +75,7 @@ export class SubkeyFetcher {
 
   /** Stops the use of `epoch` as the previous one, after the matchers have rejected it. */
   retireEpoch(epoch: number): void {
-    if (this.#subkeys?.epoch === epoch && this.session.header?.epoch !== epoch) {
+    if (this.#subkeys?.epoch === epoch && this.session.view.header?.epoch !== epoch) {
       this.#subkeys = undefined;
     }
   }
@@ -84,7 +85,7 @@ export class SubkeyFetcher {
     for (const response of decodeSubkeyResponses(encoded)) {
       const collector = this.#collector;
       try {
-        const subkeys = await collector?.addResponse(this.session.header?.batch ?? 0, response);
+        const subkeys = await collector?.addResponse(this.session.view.header?.batch ?? 0, response);
         if (subkeys && collector === this.#collector) {
           this.#subkeys = subkeys;
           this.#collector = this.#lastFailure = undefined;

@@ -61,7 +61,7 @@ test("a cancel waits four batches for orders without credit, which are then refu
   const account = new CreditAccount(200);
   account.checkCredit(0);
   account.chargeUnits(100_000);
-  const session = { cutCurrentAtMs: Infinity, checkRoundTrip: () => undefined };
+  const session = { view: { cutCurrentAtMs: Infinity }, checkRoundTrip: () => undefined };
   const network = { getParameters: () => ({ batch_interval_ms: 200 }) };
   const sealed: Bundle[] = [];
   const gate = new SealGate(session as never, network as never, {} as never, account, (bundle) => sealed.push(bundle));

@@ -107,7 +107,7 @@ test("an old header prevents sealing, and one from the future does not", (contex
   context.mock.method(network, "getParameters", () => ({ batch_interval_ms: 200 }));
   const getObstacle = (ageMs: number) => {
     const session = new Session({ network });
-    session.observeHeader({ batch: 1, epoch: 1, time_ms: Date.now() - ageMs } as CutHeader);
+    session.view.observeHeader({ batch: 1, epoch: 1, time_ms: Date.now() - ageMs } as CutHeader);
     return String(new SubkeyFetcher(session, network, trader).obstacle);
   };
   assert.match(getObstacle(60_000), /the clock is wrong/);

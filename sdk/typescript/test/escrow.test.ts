@@ -2,7 +2,9 @@ import assert from "node:assert/strict";
 import { join } from "node:path";
 import { type TestContext, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
+import { create } from "@bufbuild/protobuf";
 import { Deferred } from "../src/deferred.js";
+import { ErrorCode, RefusalSchema } from "../src/generated/kiwara/v1/gateway_pb.js";
 import {
   Client,
   type ClientOptions,
@@ -165,6 +167,49 @@ test("a primary's uncertified cut does not outlast a failover", async (context) 
   const client = await connectClient(context, { gateways: [gateway, 1], disableStandby: true, onConnection });
   await failed.promise;
   assert.deepEqual((await client.submit(transfer).settled).codes, [ResultCode.OK]);
+});
+
+/** Starts a gateway that forwards envelopes, claims to have refused them, and hides all records. */
+function startHidingGateway(context: TestContext, batchLead: bigint) {
+  return startProxyGateway(context, {
+    editReply(message) {
+      const { body } = message;
+      if (body.case === "acknowledgments") {
+        const error = { code: ErrorCode.OVERLOADED, retryAfterMs: 60_000 };
+        message.body = {
+          case: "refusal",
+          value: create(RefusalSchema, { envelopeIds: body.value.envelopeIds, error }),
+        };
+      } else if (body.case === "history") {
+        body.value.batches = [];
+      } else if (body.case === "settledBatch" && body.value.traders.length > 0) {
+        Object.assign(body.value, { batch: body.value.batch + batchLead, traders: [], certificate: new Uint8Array() });
+      }
+    },
+  });
+}
+
+for (const batchLead of [0n, 8n]) {
+  test(`records arrive although a gateway hides them in a batch ${batchLead} ahead`, async (context) => {
+    const streamed: bigint[] = [];
+    const client = await connectClient(context, {
+      gateways: [await startHidingGateway(context, batchLead), 1],
+      expiryBatches: 10,
+      onSettlement: ({ batch, traders }) => traders.length > 0 && streamed.push(batch),
+    });
+    const { batch } = await client.execute(transfer);
+    assert.ok(streamed.includes(batch));
+  });
+}
+
+test("one gateway's denial of an outcome gives the status unknown", async (context) => {
+  const gateway = await startHidingGateway(context, 0n);
+  const alone = await connectClient(context, { gateways: [gateway], expiryBatches: 10 });
+  const error: unknown = await alone.execute(transfer).catch((reason: unknown) => reason);
+  assert(error instanceof EnvelopeError && error.status === "unknown" && error.handle);
+  await assert.rejects(alone.resolve(error.handle), { status: "unknown", handle: error.handle });
+  const client = await connectClient(context, { gateways: [gateway, 1], disableStandby: true });
+  assert.equal((await client.resolve(error.handle)).state, "applied");
 });
 
 test("an envelope that never arrives resolves to expired", async (context) => {

@@ -24,7 +24,9 @@ async function listVisitedGateways(context: TestContext, settlesBatches: boolean
   while (visited.length < 6) {
     const [index, socket] = await once(connections, "connection");
     visited.push(index);
-    session.observeSettled(settlesBatches ? BigInt(visited.length) : 0n);
+    if (settlesBatches) {
+      session.markWorking();
+    }
     socket.terminate();
   }
   session.stop(new Error("the test has ended"));

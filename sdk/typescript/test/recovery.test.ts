@@ -1,41 +1,41 @@
 import assert from "node:assert/strict";
-import { once } from "node:events";
-import { readFileSync } from "node:fs";
-import type { AddressInfo } from "node:net";
-import { test } from "node:test";
-import { create, toBinary } from "@bufbuild/protobuf";
-import { WebSocketServer } from "ws";
-import { ErrorCode, ServerFrameSchema } from "../src/generated/kiwara/v1/gateway_pb.js";
-import { type GatewayError, Network } from "../src/index.js";
-import { Session } from "../src/session.js";
+import { type TestContext, test } from "node:test";
+import { Client, ErrorCode, type GatewayError } from "../src/index.js";
+import { createFixtureNetwork, fixtureTrader, readFixture, startScriptedGateway } from "./scripted-gateway.js";
 
-function readFixture(path: string): Buffer {
-  return readFileSync(new URL(`../../../internal/${path}`, import.meta.url));
+/** The network has restored batch 70 and resumed at batch 451. */
+async function connectAfterRecovery(context: TestContext, afterBatch?: bigint): Promise<Client> {
+  const liveAmendments = [readFixture("protocol/testdata/recovery_amendment.json")];
+  const gateways = [await startScriptedGateway(context, { cutBatch: 460, liveAmendments })];
+  const client = await Client.connect({ network: createFixtureNetwork(), trader: fixtureTrader, gateways, afterBatch });
+  context.after(() => client.close());
+  return client;
 }
 
-test("a client stops only if it has seen a batch that a recovery skips", async (context) => {
-  const network = new Network(JSON.parse(readFixture("trader/clientcore/testdata/vectors.json").toString()).network);
-  const hello = {
-    networkId: Buffer.from(network.file.id, "hex"),
-    liveAmendments: [readFixture("protocol/testdata/recovery_amendment.json")],
-    progress: { cutBatch: 460n },
-  };
-  const frame = create(ServerFrameSchema, { messages: [{ body: { case: "hello", value: hello } }] });
-  const server = new WebSocketServer({ host: "127.0.0.1", port: 0 });
-  context.after(() => server.close());
-  server.on("connection", (socket) => socket.send(toBinary(ServerFrameSchema, frame)));
-  await once(server, "listening");
-
+async function assertOnlyLostBatchesFail(readAfter: (seenBatch: bigint) => Promise<unknown>): Promise<void> {
   const codes = [];
-  for (const settledBatch of [70n, 71n, 449n, 450n]) {
-    const session = new Session({ network, gateways: [`ws://127.0.0.1:${(server.address() as AddressInfo).port}`] });
-    session.settledBatch = settledBatch;
-    const error = await new Promise<Error | undefined>((resolve) => {
-      session.channels.set(1n, { resend: () => resolve(undefined), handleMessage: () => undefined, abort: resolve });
-      session.connect();
-    });
-    codes.push((error as GatewayError | undefined)?.code);
-    session.stop(new Error("the test has ended"));
+  for (const seenBatch of [70n, 71n, 449n, 450n]) {
+    codes.push(
+      await readAfter(seenBatch).then(
+        () => undefined,
+        (error: GatewayError) => error.code ?? error,
+      ),
+    );
   }
   assert.deepEqual(codes, [undefined, ErrorCode.BATCH_LOST, ErrorCode.BATCH_LOST, undefined]);
+}
+
+test("a client stops only if it has seen a batch that a recovery skips", (context) =>
+  assertOnlyLostBatchesFail((seenBatch) => connectAfterRecovery(context, seenBatch)));
+
+test("a read that continues after a lost batch fails", async (context) => {
+  const client = await connectAfterRecovery(context);
+  await assertOnlyLostBatchesFail((seenBatch) => client.readHistory({ firstBatch: seenBatch + 1n }).next());
+  await assertOnlyLostBatchesFail((lastBatch) => client.readHistory({ lastBatch, newestFirst: true }).next());
+  await assertOnlyLostBatchesFail((lastBatch) => client.getTrades(0, { lastBatch }));
+  assert.equal((await client.getTrades(0)).nextBatch, 70n);
+  await assert.rejects(
+    client.proveRecords(71n, () => true),
+    { code: ErrorCode.BATCH_LOST },
+  );
 });

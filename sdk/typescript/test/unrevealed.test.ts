@@ -6,6 +6,8 @@ import { startDemo } from "./demo.js";
 import { type ProxyFault, startFaultyProxy } from "./proxy.js";
 
 // The default reveal window ends long before a client without a standby abandons a silent gateway.
+/** A link whose failure is thrown. */
+const failingLink = { fail: (error: Error) => assert.fail(error) } as never;
 const demo = await startDemo("--reveal-mode", "trader");
 const order = { account: 2n, instrument: "ACME-USD", side: Side.BUY, quantity: "1", price: "1.00" };
 const unrevealed = { name: EnvelopeError.name, status: "unrevealed" };
@@ -58,8 +60,8 @@ test("a light client leaves only a gateway that stays slow", () => {
   const health = new RevealHealth();
   health.pauseRating();
   for (const batch of [100n, 101n, 114n, 115n]) {
-    health.throwIfUnhealthy();
+    health.failIfUnhealthy(failingLink);
     health.observeOutcome(batch, Date.now() + RATING_PAUSE_MS, 1, false);
   }
-  assert.throws(() => health.throwIfUnhealthy(), /late in 4 consecutive batches/);
+  assert.throws(() => health.failIfUnhealthy(failingLink), /late in 4 consecutive batches/);
 });

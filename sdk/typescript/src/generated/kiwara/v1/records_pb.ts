@@ -64,7 +64,7 @@ export type SettledBatch = Message<"kiwara.v1.SettledBatch"> & {
   hasMore: boolean;
 
   /**
-   * The batch's canonical result certificate, if the request set `proofs`.
+   * The batch's canonical result certificate, if the request set `proofs` or `certificates`.
    *
    * @generated from field: bytes certificate = 7;
    */

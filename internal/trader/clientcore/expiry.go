@@ -1,0 +1,224 @@
+package clientcore
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"kiwara.example/kiwara/internal/protocol"
+	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
+)
+
+const (
+	// MaxExpiryQueries is the part of a connection's queries that confirms expiries.
+	MaxExpiryQueries = 8
+	// expiryConfirmationTimeout bounds the wait for a second gateway.
+	expiryConfirmationTimeout = 10 * time.Second
+)
+
+var errUnconfirmedExpiry = newError(kiwarav1.ErrorCode_ERROR_CODE_UNAVAILABLE, "no second gateway has confirmed that the envelope expired")
+
+// ExpiryResult is the answer of ConfirmExpiry. The zero value confirms the expiry.
+type ExpiryResult struct {
+	// Outcome is set if a gateway has one, in Batch.
+	Outcome *protocol.Outcome
+	Batch   uint64
+	// Err is set if the envelope's status stays unknown.
+	Err error
+}
+
+// expiryCheck is one envelope whose outcome is searched.
+type expiryCheck struct {
+	handle   *Handle
+	deadline time.Time
+	// firstWitness is the gateway that has denied an outcome, or noGateway.
+	firstWitness int
+	// done is nil once it has been called.
+	done func(ExpiryResult)
+	// query is nil unless one is outstanding. A failed one is repeated at retryAt.
+	query   *expiryQuery
+	retryAt time.Time
+}
+
+// expiryQuery reads one trader's outcomes at one gateway.
+type expiryQuery struct {
+	id      uint64
+	target  *link
+	request *kiwarav1.GetHistory
+	// checks is keyed by nonce.
+	checks map[uint64][]*expiryCheck
+}
+
+// expiryChecker confirms that envelopes have expired. No certificate shows that an outcome is absent, and one
+// gateway can forward an escrowed envelope and hide its outcome. So two gateways must deny it.
+type expiryChecker struct {
+	clock    *clock
+	failover *failover
+	requests *requestTable
+
+	checks  []*expiryCheck
+	queries []*expiryQuery
+}
+
+// addCheck calls done once, from advanceChecks, handleReply or abortChecks.
+func (c *expiryChecker) addCheck(handle *Handle, firstWitness int, done func(ExpiryResult)) {
+	deadline := c.clock.Now()
+	if c.failover.hasSecondGateway() {
+		deadline = deadline.Add(expiryConfirmationTimeout)
+	}
+	c.checks = append(c.checks, &expiryCheck{handle: handle, deadline: deadline, firstWitness: firstWitness, done: done})
+}
+
+// advanceChecks ends the checks that have timed out, and sends the queries that are due.
+func (c *expiryChecker) advanceChecks() {
+	if len(c.checks) == 0 {
+		return
+	}
+	now := c.clock.Now()
+	for _, query := range slices.Clone(c.queries) {
+		if !query.target.canSend() || !query.hasOpenCheck() {
+			c.endQuery(query, now)
+		}
+	}
+	for _, check := range c.checks {
+		if !now.Before(check.deadline) {
+			check.finish(ExpiryResult{Err: errUnconfirmedExpiry})
+		}
+	}
+	c.checks = slices.DeleteFunc(c.checks, func(check *expiryCheck) bool { return check.done == nil })
+	c.failover.requireSecondLink(len(c.checks) > 0)
+	for index, check := range c.checks {
+		if len(c.queries) == MaxExpiryQueries {
+			break
+		}
+		if target := c.selectWitness(check, now); target != nil {
+			c.startQuery(target, c.checks[index:], now)
+		}
+	}
+}
+
+// selectWitness returns the link to ask, or nil if check is not due.
+func (c *expiryChecker) selectWitness(check *expiryCheck, now time.Time) *link {
+	if check.query != nil || now.Before(check.retryAt) {
+		return nil
+	}
+	for _, candidate := range []*link{c.failover.standby, c.failover.primary} {
+		if candidate.canSend() && candidate.gateway != check.firstWitness {
+			return candidate
+		}
+	}
+	return nil
+}
+
+// startQuery covers candidates[0], and the later candidates of its trader that are due at target.
+func (c *expiryChecker) startQuery(target *link, candidates []*expiryCheck, now time.Time) {
+	first := candidates[0].handle
+	request := &kiwarav1.GetHistory{
+		Trader: uint32(first.Trader), FirstBatch: first.FirstBatch, Canonical: true,
+		Kinds: []kiwarav1.RecordKind{kiwarav1.RecordKind_RECORD_KIND_OUTCOME}, LastRecordKind: uint32(protocol.GetLastRecordKind()),
+	}
+	query := &expiryQuery{id: c.requests.allocateID(), target: target, request: request, checks: map[uint64][]*expiryCheck{}}
+	for _, check := range candidates {
+		handle := check.handle
+		isNear := handle.FirstBatch <= first.ExpiryBatch && first.FirstBatch <= handle.ExpiryBatch
+		if check == candidates[0] || handle.Trader == first.Trader && isNear && c.selectWitness(check, now) == target {
+			request.FirstBatch = min(request.FirstBatch, handle.FirstBatch)
+			request.LastBatch = max(request.LastBatch, handle.ExpiryBatch)
+			query.checks[handle.Nonce] = append(query.checks[handle.Nonce], check)
+			check.query = query
+		}
+	}
+	c.queries = append(c.queries, query)
+	query.sendRequest()
+}
+
+func (q *expiryQuery) sendRequest() {
+	q.target.sendMessage(&kiwarav1.ClientMessage{RequestId: q.id, Body: &kiwarav1.ClientMessage_GetHistory{GetHistory: q.request}})
+}
+
+// handleReply ignores a message that answers none of the checker's queries.
+func (c *expiryChecker) handleReply(source *link, reply *kiwarav1.ServerMessage) error {
+	index := slices.IndexFunc(c.queries, func(query *expiryQuery) bool { return query.id == reply.RequestId && query.target == source })
+	if index < 0 {
+		return nil
+	}
+	query, page := c.queries[index], reply.GetHistory()
+	for _, batch := range page.GetBatches() {
+		if err := query.matchOutcomes(batch); err != nil {
+			return err
+		}
+	}
+	switch now := c.clock.Now(); {
+	case page.GetBatch() < query.request.LastBatch: // The query failed, or the gateway is behind.
+		c.endQuery(query, now.Add(maxHeartbeatInterval/2))
+	case page.NextBatch > query.request.FirstBatch:
+		query.request.FirstBatch = page.NextBatch
+		query.sendRequest()
+	case page.NextBatch != 0:
+		return fmt.Errorf("next_batch is %d, expected more than first_batch %d", page.NextBatch, query.request.FirstBatch)
+	default:
+		c.addDenials(query)
+		c.endQuery(query, now)
+	}
+	c.advanceChecks()
+	return nil
+}
+
+func (q *expiryQuery) matchOutcomes(batch *kiwarav1.SettledBatch) error {
+	_, err := DecodeSettlement(batch, func(records TraderRecords, record *protocol.Record) {
+		if record.Kind != protocol.RecordOutcome || uint32(records.Trader) != q.request.Trader {
+			return
+		}
+		for _, check := range q.checks[record.Outcome.Nonce] {
+			if check.handle.MatchesOutcome(&record.Outcome) {
+				outcome := record.Outcome
+				outcome.Results, outcome.Creations = slices.Clone(outcome.Results), slices.Clone(outcome.Creations)
+				check.finish(ExpiryResult{Outcome: &outcome, Batch: batch.Batch})
+			}
+		}
+	})
+	return err
+}
+
+func (c *expiryChecker) addDenials(query *expiryQuery) {
+	for _, check := range c.checks {
+		switch {
+		case check.query != query:
+		case check.firstWitness == noGateway:
+			check.firstWitness = query.target.gateway
+		default:
+			check.finish(ExpiryResult{})
+		}
+	}
+}
+
+func (q *expiryQuery) hasOpenCheck() bool {
+	for _, checks := range q.checks {
+		if slices.ContainsFunc(checks, func(check *expiryCheck) bool { return check.done != nil }) {
+			return true
+		}
+	}
+	return false
+}
+
+func (c *expiryChecker) endQuery(query *expiryQuery, retryAt time.Time) {
+	c.queries = slices.DeleteFunc(c.queries, func(other *expiryQuery) bool { return other == query })
+	for _, checks := range query.checks {
+		for _, check := range checks {
+			check.query, check.retryAt = nil, retryAt
+		}
+	}
+}
+
+func (c *expiryChecker) abortChecks(err error) {
+	for _, check := range c.checks {
+		check.finish(ExpiryResult{Err: err})
+	}
+}
+
+func (c *expiryCheck) finish(result ExpiryResult) {
+	if done := c.done; done != nil {
+		c.done = nil
+		done(result)
+	}
+}

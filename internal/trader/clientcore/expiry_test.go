@@ -1,0 +1,164 @@
+package clientcore
+
+import (
+	"io"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"kiwara.example/kiwara/internal/protocol"
+	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
+)
+
+// answerHistory replies to the connection's latest history query, as of the last of batches.
+func (h *harness) answerHistory(batches ...*kiwarav1.ServerMessage) {
+	page := &kiwarav1.History{}
+	for _, batch := range batches {
+		page.Batch, page.Batches = batch.GetSettledBatch().Batch, append(page.Batches, batch.GetSettledBatch())
+	}
+	for _, message := range slices.Backward(h.listSent()) {
+		if message.GetGetHistory() != nil {
+			h.deliverMessages(&kiwarav1.ServerMessage{RequestId: message.RequestId, Body: &kiwarav1.ServerMessage_History{History: page}})
+			return
+		}
+	}
+	require.FailNow(h.t, "the connection has no history query")
+}
+
+func (h *harness) getResumedBatch() uint64 {
+	return collectSent(h, (*kiwarav1.ClientMessage).GetSubscribe)[0].GetAfterBatch()
+}
+
+// passExpiry lets the gateway refuse an escrowed envelope, and send empty batches up to its expiry.
+func (h *harness) passExpiry() *Envelope {
+	h.grantAllSubkeys()
+	envelope := h.submitOperations(1, newPlaceOrder(1))
+	h.deliverMessages(newRefusal(overloaded, envelope), newSettledBatch(startBatch+10), newSettledBatch(envelope.ExpiryBatch))
+	return envelope
+}
+
+func TestHiddenOutcomeArrivesThroughTheSecondGateway(t *testing.T) {
+	h := newHarnessInEpoch(t, Config{})
+	envelope := h.passExpiry()
+	require.Equal(t, StatusPending, envelope.Status)
+	h.acceptConnection()
+	h.answerHistory(newSettledBatch(startBatch+2, envelope), newSettledBatch(envelope.ExpiryBatch))
+	require.True(t, h.connections[0].isClosed)
+	require.EqualValues(t, startBatch, h.getResumedBatch())
+	h.deliverMessages(newSettledBatch(startBatch+2, envelope))
+	require.Equal(t, StatusApplied, envelope.Status)
+	require.Equal(t, []uint64{startBatch + 2}, h.settlements)
+}
+
+func TestExpiryNeedsASecondGatewayThatHasTheExpiryBatch(t *testing.T) {
+	h := newHarnessInEpoch(t, Config{StallTimeout: time.Hour})
+	envelope := h.passExpiry()
+	h.acceptConnection()
+	h.answerHistory(newSettledBatch(envelope.ExpiryBatch - 1))
+	require.Equal(t, StatusPending, envelope.Status)
+	h.advanceTime(maxHeartbeatInterval)
+	h.answerHistory(newSettledBatch(envelope.ExpiryBatch))
+	require.Equal(t, StatusExpired, envelope.Status)
+	require.True(t, h.connections[1].isClosed, "the client keeps no standby")
+}
+
+func TestExpiryWithoutASecondGatewayIsUnknown(t *testing.T) {
+	require.Equal(t, StatusUnknown, newHarnessInEpoch(t, Config{Gateways: []int{0}}).passExpiry().Status)
+
+	h := newHarnessInEpoch(t, Config{StallTimeout: time.Hour})
+	envelope := h.passExpiry()
+	h.advanceTime(expiryConfirmationTimeout)
+	require.Equal(t, StatusUnknown, envelope.Status)
+	require.ErrorContains(t, envelope.Err, "no second gateway")
+}
+
+// Gateway 0 hides the outcome among other records and closes. Its denial and a stream that skipped those batches are one witness.
+func TestGatewayThatResumedTheStreamIsAskedForTheEarlierBatches(t *testing.T) {
+	h := newEscrowHarness(t)
+	hidden, other := h.submitOperations(1, newPlaceOrder(1)), h.submitOperations(1, newPlaceOrder(2))
+	h.deliverMessages(newSettledBatch(startBatch+5, other))
+	h.HandleDisconnect(io.EOF)
+	h.acceptConnection()
+	h.deliverMessages(newSettledBatch(hidden.ExpiryBatch))
+	h.acceptConnection()
+	require.Equal(t, []int{0, 1, 0}, h.dialed)
+	h.selectConnection(1).answerHistory(newSettledBatch(startBatch+2, hidden), newSettledBatch(hidden.ExpiryBatch))
+	require.Equal(t, StatusUnknown, hidden.Status)
+}
+
+func TestOmittedOutcomeOfAnAcknowledgedEnvelopeIsReplayedOnce(t *testing.T) {
+	for _, isOmittedAgain := range []bool{false, true} {
+		h := newHarness(t, Config{})
+		envelope := h.submitOperations(1, newPlaceOrder(1))
+		h.deliverMessages(newVerdicts(101, protocol.VerdictAdmitted, envelope), newSettledBatch(101))
+		h.acceptConnection()
+		require.EqualValues(t, startBatch, h.getResumedBatch())
+		expectedStatus, replayed := StatusApplied, newSettledBatch(101, envelope)
+		if isOmittedAgain {
+			expectedStatus, replayed = StatusUnknown, newSettledBatch(101)
+		}
+		h.deliverMessages(replayed)
+		require.Equal(t, expectedStatus, envelope.Status)
+		require.Equal(t, []uint64{101}, h.settlements)
+	}
+}
+
+func TestUncertifiedBatchNeverMovesTheStream(t *testing.T) {
+	for lead := uint64(1); lead <= 25; lead++ {
+		h := newHarness(t, Config{ExpiryBatches: 1})
+		envelope := h.submitOperations(1, newPlaceOrder(1))
+		h.advanceTime(time.Second)
+		h.deliverMessages(newUncertifiedBatch(startBatch + lead))
+		if first := h.connections[0]; !first.isClosed {
+			h.answerProbe(h.newCertifiedProgress(startBatch))
+			if !first.isClosed {
+				h.answerProbe(h.newCertifiedProgress(startBatch))
+			}
+		}
+		require.Equal(t, []int{0, 1}, h.dialed, "lead %d", lead)
+		h.acceptConnection()
+		require.EqualValues(t, startBatch, h.getResumedBatch())
+		require.EqualValues(t, startBatch, h.core.SettledBatch())
+		require.Empty(t, h.settlements)
+		require.Equal(t, StatusPending, envelope.Status)
+	}
+}
+
+func TestBatchWithoutACertificateWaitsForThatOfAProbe(t *testing.T) {
+	h := newHarness(t, Config{})
+	h.deliverMessages(newUncertifiedBatch(startBatch + 1))
+	require.Empty(t, h.settlements)
+	h.answerProbe(h.newCertifiedProgress(startBatch + 1))
+	require.Equal(t, []uint64{startBatch + 1}, h.settlements)
+}
+
+func TestCertificateOfAnotherBatchIsRejected(t *testing.T) {
+	h := newHarness(t, Config{})
+	message := newSettledBatch(startBatch + 1)
+	message.GetSettledBatch().Batch += 5
+	h.deliverMessages(message)
+	require.Empty(t, h.settlements)
+	require.Equal(t, []int{0, 1}, h.dialed)
+}
+
+func TestFalseReplyCannotHideAnOutcomeFromAHandle(t *testing.T) {
+	h := newHarness(t, Config{BundleInterval: -1})
+	_, err := h.core.Query(newCatalogQuery(), func(*kiwarav1.ServerMessage, error) {})
+	require.NoError(t, err)
+	h.deliverMessages(&kiwarav1.ServerMessage{RequestId: 2, Body: &kiwarav1.ServerMessage_Catalog{Catalog: &kiwarav1.Catalog{Batch: startBatch + 8}}})
+	require.EqualValues(t, startBatch+1, h.submitOperations(1, newPlaceOrder(1)).buildHandle(OperationRange{}).FirstBatch)
+}
+
+func TestRefusedEnvelopeThatWasRevealedIsNotReportedAsRefused(t *testing.T) {
+	h := newStandbyHarness(t)
+	envelope := h.submitOperations(1, newPlaceOrder(1))
+	h.deliverMessages(newProgress(0, &kiwarav1.Progress{CutBatch: envelope.ExpiryBatch}))
+	h.selectConnection(1).deliverCertificate(certifyHeader(h.newHeader(envelope.ExpiryBatch, 0)))
+	h.selectConnection(0).deliverMessages(newRefusal(kiwarav1.ErrorCode_ERROR_CODE_UNAVAILABLE, envelope))
+	h.selectConnection(1).deliverMessages(newVerdicts(envelope.ExpiryBatch, protocol.VerdictAdmitted, envelope))
+	require.True(t, h.hasSentPlaintext(envelope))
+	h.core.Stop(io.EOF)
+	require.Equal(t, StatusUnknown, envelope.Status)
+}

@@ -1,0 +1,162 @@
+import { type CutHeader, readCutCertificate, verifyCutCertificate } from "./acknowledgment.js";
+import { checkRange, Reader } from "./bytes.js";
+import { GatewayError } from "./errors.js";
+import { ErrorCode } from "./generated/kiwara/v1/gateway_pb.js";
+import type { Progress } from "./generated/kiwara/v1/queries_pb.js";
+import type { SettledBatch } from "./generated/kiwara/v1/records_pb.js";
+import type { Network, NetworkParameters } from "./network.js";
+import { verifyResultCertificate } from "./proof.js";
+
+/** Bounds how long a gateway can keep a client sealing for an epoch that has ended. */
+export const MAX_HEADER_AGE_MS = 60_000;
+/** Spaces the requests for a newer header during an outage. */
+const HEADER_RETRY_MS = 5000;
+/** How far a cut usually is ahead of the settlement stream. */
+const MAX_STANDBY_LEAD_BATCHES = 2n;
+/** The part of an envelope's expiry margin that a pause or a disconnection may use up. */
+export const MAX_GAP_BATCHES = 5;
+/** The matchers' clocks may be this much faster than the client's. */
+const MAX_CLOCK_RATE = 17 / 16;
+const DISTANT_BATCH = 1n << 62n;
+
+export function maxBatch(first: bigint, second: bigint): bigint {
+  return first > second ? first : second;
+}
+
+export function minBatch(first: bigint, second: bigint): bigint {
+  return first < second ? first : second;
+}
+
+/** What a client knows of the network's progress. */
+export class ChainView {
+  /** A lower bound on the network's last cut, unless the primary lies. */
+  cutBatch = 0n;
+  /** The last time at which `cutBatch` was following the network. Unlike a monotonic clock, Date counts suspensions. */
+  cutCurrentAtMs = Date.now();
+  /** The highest batch of a verified cut or result certificate. */
+  certifiedBatch = 0n;
+  /** The highest settled batch that any stream or reply has shown. */
+  settledBatch = 0n;
+  /** The latest certified cut header, and the latest of the epoch before it. */
+  header?: CutHeader;
+  previousHeader?: CutHeader;
+  /** When a gateway last described its progress. */
+  progressAtMs = 0;
+  /** The time of `header`, or that of its arrival if this machine's clock is behind. */
+  #headerCutAtMs = 0;
+
+  constructor(readonly network: Network) {}
+
+  get parameters(): NetworkParameters {
+    return this.network.getParameters(this.cutBatch + 1n);
+  }
+
+  /** 0 under escrow. */
+  get revealWindowMs(): number {
+    return this.header?.epoch ? 0 : this.parameters.reveal_window_ms;
+  }
+
+  /** Whether the client should ask for a newer certified header. */
+  get needsHeader(): boolean {
+    return this.#isHeaderAging && Date.now() - this.progressAtMs > HEADER_RETRY_MS;
+  }
+
+  /** Takes a verified header. */
+  observeHeader(header: CutHeader): void {
+    if (header.batch > (this.header?.batch ?? 0)) {
+      this.previousHeader = header.epoch === this.header?.epoch ? this.previousHeader : this.header;
+      this.header = header;
+      this.#headerCutAtMs = Math.min(header.time_ms, Date.now());
+      this.advanceCertified(BigInt(header.batch));
+    }
+  }
+
+  advanceCut(batch: bigint): void {
+    this.cutBatch = maxBatch(this.cutBatch, batch);
+  }
+
+  advanceCertified(batch: bigint): void {
+    this.certifiedBatch = maxBatch(this.certifiedBatch, batch);
+    this.advanceCut(batch);
+  }
+
+  advanceSettled(batch: bigint): void {
+    this.settledBatch = maxBatch(this.settledBatch, batch);
+    this.advanceCut(batch);
+  }
+
+  /** Drops the previous primary's claim of the last cut. If the new one differs much, the next seal asks again. */
+  resetCut(claimedBatch: bigint): void {
+    const previousBatch = this.cutBatch;
+    this.cutBatch = maxBatch(this.certifiedBatch, claimedBatch);
+    if (previousBatch - this.cutBatch > MAX_GAP_BATCHES) {
+      this.cutCurrentAtMs = 0;
+    }
+  }
+
+  /** Throws for a batch that cannot exist yet. No other gateway could serve a client that had accepted it. */
+  checkSettledClaim(batch: bigint): void {
+    if (this.header && batch > maxBatch(this.certifiedBatch, this.settledBatch)) {
+      const lastBatch = this.#estimateLastCut(this.header) + this.parameters.max_unsettled_batches;
+      checkRange(`the settled batch after the certified cut ${this.header.batch}`, batch, 0, lastBatch);
+    }
+  }
+
+  /** Throws BATCH_LOST if a disaster recovery has voided the settled `batch`. */
+  checkNotLost(batch: bigint): void {
+    // The last skipped batch names the recovered state until the next one settles.
+    const recovery = this.network.findRecovery(batch);
+    if (recovery && batch + 1n < recovery.resumeBatch) {
+      const message = `batch ${batch} was lost: a disaster recovery restored batch ${recovery.lastBatch} and resumed at batch ${recovery.resumeBatch}`;
+      throw new GatewayError({ code: ErrorCode.BATCH_LOST, message });
+    }
+  }
+
+  /** The greater of the ages by the clock and by `cutBatch`, which bounds how far a gateway can postpone an expiry. */
+  computeHeaderAgeMs({ batch, time_ms }: CutHeader): number {
+    return Math.max(Date.now() - time_ms, (Number(this.cutBatch) - batch) * this.parameters.batch_interval_ms);
+  }
+
+  /**
+   * Accepts an uncertified cut from the primary only. Verifies the certificate only if `needsCertificate` is set, it has
+   * another epoch, is ahead of `cutBatch` or the clock, or the known header is aging.
+   */
+  async observeProgress(progress: Progress, isPrimary: boolean, needsCertificate: boolean): Promise<void> {
+    this.progressAtMs = Date.now();
+    if (isPrimary) {
+      this.advanceCut(progress.cutBatch);
+    }
+    if (progress.cutCertificate.length === 0) {
+      return;
+    }
+    const certificate = readCutCertificate(new Reader(progress.cutCertificate));
+    const { batch, epoch } = certificate.header;
+    const isAhead =
+      !this.header || batch > this.cutBatch + MAX_STANDBY_LEAD_BATCHES || batch > this.#estimateLastCut(this.header);
+    const isNeeded = needsCertificate && batch > this.certifiedBatch;
+    if (epoch !== this.header?.epoch || isNeeded || isAhead || this.#isHeaderAging) {
+      await verifyCutCertificate(this.network, certificate);
+      this.observeHeader(certificate.header);
+    }
+  }
+
+  /** Verifies the certificate of `settled` if there is one, and no other shows that the batch exists. */
+  async observeResultCertificate(settled: SettledBatch): Promise<void> {
+    const { batch, certificate } = settled;
+    if (batch > this.certifiedBatch && certificate.length > 0 && !this.network.findRecovery(batch)) {
+      await verifyResultCertificate(this.network, settled);
+      this.advanceCertified(batch);
+    }
+  }
+
+  get #isHeaderAging(): boolean {
+    return Boolean(this.header && this.computeHeaderAgeMs(this.header) > MAX_HEADER_AGE_MS / 2);
+  }
+
+  /** Assumes that every cut since `header` was punctual. */
+  #estimateLastCut({ batch }: CutHeader): number {
+    const getIntervalMs = (at: bigint) => this.network.getParameters(at).batch_interval_ms;
+    const intervalMs = Math.min(...[BigInt(batch), this.cutBatch + 1n, DISTANT_BATCH].map(getIntervalMs));
+    return batch + 1 + Math.floor((Math.max(0, Date.now() - this.#headerCutAtMs) / intervalMs) * MAX_CLOCK_RATE);
+  }
+}

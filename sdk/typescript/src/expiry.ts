@@ -1,0 +1,88 @@
+/**
+ * Confirms that envelopes have expired. No certificate shows that an outcome is absent, and one gateway can forward
+ * an escrowed envelope and hide its outcome. So two gateways must deny it.
+ */
+
+import { maxBatch, minBatch } from "./chain-view.js";
+import { createUnavailableError } from "./errors.js";
+import { RecordKind } from "./generated/kiwara/v1/queries_pb.js";
+import type { Outcome } from "./generated/kiwara/v1/records_pb.js";
+import { type EnvelopeLocation, matchesOutcome } from "./handle.js";
+import type { Link } from "./link.js";
+import { RECORD_FEATURES } from "./requests.js";
+import type { Session } from "./session.js";
+
+/** Bounds the wait for a second gateway. */
+const CONFIRMATION_TIMEOUT_MS = 10_000;
+const RETRY_INTERVAL_MS = 200;
+
+export type FoundOutcomes<Location> = Map<Location, { batch: bigint; outcome: Outcome }>;
+
+/**
+ * Searches two gateways for the outcomes of `locations`, whose expiry batches have settled. `firstWitness` is a gateway
+ * that has denied them already. Those that are not `found` have expired, unless there is an `error`.
+ */
+export async function confirmExpiries<Location extends EnvelopeLocation>(
+  session: Session,
+  locations: Location[],
+  firstWitness?: number,
+): Promise<{ found: FoundOutcomes<Location>; error?: Error }> {
+  const found: FoundOutcomes<Location> = new Map();
+  const witnesses = new Set(firstWitness === undefined ? [] : [firstWitness]);
+  const deadlineMs = performance.now() + (session.hasSecondGateway ? CONFIRMATION_TIMEOUT_MS : 0);
+  const releaseSecondLink = session.retainSecondLink();
+  try {
+    while (witnesses.size < 2 && found.size < locations.length) {
+      session.throwIfStopped();
+      if (performance.now() >= deadlineMs) {
+        throw createUnavailableError("no second gateway has confirmed that the envelope expired");
+      }
+      const link = session.findLink(({ index = 0 }) => !witnesses.has(index));
+      if (link && (await searchOutcomes(link, locations, found, deadlineMs))) {
+        witnesses.add(link.endpoint.index ?? 0);
+      } else {
+        await new Promise((resolve) => setTimeout(resolve, RETRY_INTERVAL_MS));
+      }
+    }
+    return { found };
+  } catch (error) {
+    return { found, error: error as Error };
+  } finally {
+    releaseSecondLink();
+  }
+}
+
+/** Adds to `found`, and returns whether `link` has answered for every batch that can hold an outcome. */
+async function searchOutcomes<Location extends EnvelopeLocation>(
+  link: Link,
+  locations: Location[],
+  found: FoundOutcomes<Location>,
+  deadlineMs: number,
+): Promise<boolean> {
+  const locationsByNonce = new Map(locations.map((location) => [location.nonce, location]));
+  const value = {
+    trader: locations[0]?.trader,
+    firstBatch: locations.map(({ firstBatch }) => firstBatch).reduce(minBatch),
+    lastBatch: locations.map(({ expiryBatch }) => expiryBatch).reduce(maxBatch),
+    kinds: [RecordKind.OUTCOME],
+    lastRecordKind: RECORD_FEATURES.lastRecordKind,
+  };
+  for (;;) {
+    const reply = await link.runQuery({ case: "getHistory", value }, deadlineMs - performance.now());
+    if (reply?.case !== "history") {
+      return false;
+    }
+    for (const { batch, traders } of reply.value.batches) {
+      for (const { record } of traders[0]?.records ?? []) {
+        const location = record.case === "outcome" ? locationsByNonce.get(record.value.nonce) : undefined;
+        if (location && record.case === "outcome" && matchesOutcome(location, record.value)) {
+          found.set(location, { batch, outcome: record.value });
+        }
+      }
+    }
+    if (reply.value.batch < value.lastBatch || reply.value.nextBatch <= value.firstBatch) {
+      return reply.value.batch >= value.lastBatch && reply.value.nextBatch === 0n;
+    }
+    value.firstBatch = reply.value.nextBatch;
+  }
+}

@@ -1,0 +1,152 @@
+/** Streams of settled batches that survive a failover. */
+
+import type { MessageInitShape } from "@bufbuild/protobuf";
+import { minBatch } from "./chain-view.js";
+import { Deferred } from "./deferred.js";
+import { GatewayError } from "./errors.js";
+import type { ServerMessage, SubscribeSchema } from "./generated/kiwara/v1/gateway_pb.js";
+import type { SettledBatch } from "./generated/kiwara/v1/records_pb.js";
+import { joinFragment, RECORD_FEATURES } from "./requests.js";
+import type { Channel, Session } from "./session.js";
+
+/** A stream of settled batches in strictly increasing order. */
+export interface Stream {
+  /** Resolves when a gateway has first accepted the stream. */
+  opened: Promise<void>;
+  /** Resolves after `close`, and rejects if the stream fails or the client stops. */
+  closed: Promise<void>;
+  close(): void;
+}
+
+export interface StreamHandler {
+  /** Returns false if the next gateway is to repeat `batch`. An exception makes the session fail over. */
+  deliverBatch(batch: SettledBatch): boolean;
+  /** Returns `batch` with only its proven records. */
+  verifyBatch?(batch: SettledBatch): Promise<SettledBatch>;
+}
+
+/**
+ * Resumes after its last batch on each new connection. It delivers a batch only once a certificate shows that the
+ * batch exists, since a false number would make every later gateway skip the true batches up to it.
+ */
+export class Subscription implements Channel {
+  readonly stream: Stream;
+  /** The current gateway has sent the batches after `openedBatch`, up to `#receivedBatch`. */
+  openedBatch = 0n;
+  #receivedBatch = 0n;
+  readonly #opened = new Deferred<void>();
+  readonly #closed = new Deferred<void>();
+  readonly #request: MessageInitShape<typeof SubscribeSchema>;
+  #requestId = 0n;
+  #isSubscribed = false;
+  #subscriptionCount = 0;
+  #partial?: SettledBatch;
+  /** The received batches that await a certificate, oldest first. */
+  #uncertified: { batch: SettledBatch; receivedAtMs: number }[] = [];
+
+  constructor(
+    private readonly session: Session,
+    selection: MessageInitShape<typeof SubscribeSchema>,
+    private readonly handler: StreamHandler,
+  ) {
+    this.#request = { ...selection, ...RECORD_FEATURES, proofs: Boolean(handler.verifyBatch), certificates: true };
+    this.stream = { opened: this.#opened.promise, closed: this.#closed.promise, close: () => this.#close() };
+    session.openChannel((requestId) => {
+      this.#requestId = requestId;
+      return this;
+    });
+  }
+
+  /** The batch after which the next gateway resumes. */
+  get deliveredBatch(): bigint {
+    return this.#request.afterBatch ?? 0n;
+  }
+
+  resend(): void {
+    this.#isSubscribed = false;
+    this.#subscriptionCount++;
+    this.#partial = undefined;
+    this.#uncertified = [];
+    this.openedBatch = this.#receivedBatch = this.deliveredBatch;
+    this.session.sendMessage({ requestId: this.#requestId, body: { case: "subscribe", value: this.#request } });
+  }
+
+  withdraw(): void {
+    this.session.sendMessage({ requestId: this.#requestId, body: { case: "unsubscribe", value: {} } });
+  }
+
+  abort(error: Error): void {
+    this.#uncertified = [];
+    this.#opened.reject(error);
+    this.#closed.reject(error);
+  }
+
+  async handleMessage(body: ServerMessage["body"]): Promise<void> {
+    if (body.case === "subscribed") {
+      this.#handleSubscribed(body.value.afterBatch);
+    } else if (body.case === "settledBatch" && this.#isSubscribed) {
+      await this.#handleFragment(body.value);
+    } else if (body.case === "error") {
+      const error = new GatewayError(body.value);
+      if (error.isTransient) {
+        throw error;
+      }
+      this.session.channels.delete(this.#requestId);
+      this.abort(error);
+    }
+  }
+
+  deliverBatches(): number | undefined {
+    const { view } = this.session;
+    while (this.#uncertified[0] && this.#uncertified[0].batch.batch <= view.certifiedBatch) {
+      const { batch } = this.#uncertified[0];
+      this.#uncertified.shift();
+      view.advanceSettled(batch.batch);
+      this.session.markWorking();
+      if (this.handler.deliverBatch(batch)) {
+        this.#request.afterBatch = batch.batch;
+      }
+    }
+    return this.#uncertified[0]?.receivedAtMs;
+  }
+
+  #handleSubscribed(afterBatch: bigint): void {
+    const { view } = this.session;
+    if (this.#request.afterBatch === undefined) {
+      this.openedBatch = this.#receivedBatch = afterBatch;
+      this.#request.afterBatch = minBatch(afterBatch, view.certifiedBatch);
+      view.advanceSettled(this.#request.afterBatch);
+    }
+    this.#isSubscribed = true;
+    this.session.markReady();
+    this.#opened.resolve();
+  }
+
+  async #handleFragment(fragment: SettledBatch): Promise<void> {
+    if (fragment.batch <= this.#receivedBatch) {
+      throw new Error(`gateway sent batch ${fragment.batch} after batch ${this.#receivedBatch}`);
+    }
+    const joined = joinFragment(this.#partial, fragment);
+    this.#partial = joined.hasMore ? joined : undefined;
+    if (joined.hasMore) {
+      return;
+    }
+    const { view } = this.session;
+    const subscriptionCount = this.#subscriptionCount;
+    await view.observeResultCertificate(joined);
+    const batch = (await this.handler.verifyBatch?.(joined)) ?? joined;
+    view.checkSettledClaim(batch.batch);
+    // A failover during the verification repeats the batch.
+    if (subscriptionCount === this.#subscriptionCount) {
+      this.#receivedBatch = batch.batch;
+      this.#uncertified.push({ batch, receivedAtMs: performance.now() });
+    }
+  }
+
+  #close(): void {
+    this.session.channels.delete(this.#requestId);
+    this.withdraw();
+    this.#opened.reject(new Error("the stream is closed"));
+    this.#closed.resolve();
+  }
+}

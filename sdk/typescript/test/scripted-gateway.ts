@@ -1,0 +1,94 @@
+import { once } from "node:events";
+import { readFileSync } from "node:fs";
+import type { AddressInfo } from "node:net";
+import type { TestContext } from "node:test";
+import { create, fromBinary, type MessageInitShape, toBinary } from "@bufbuild/protobuf";
+import { sha256 } from "@noble/hashes/sha2.js";
+import { bytesToHex } from "@noble/hashes/utils.js";
+import { WebSocketServer } from "ws";
+import { encodeCutHeader } from "../src/acknowledgment.js";
+import { Writer } from "../src/bytes.js";
+import {
+  ClientFrameSchema,
+  type ClientMessage,
+  ServerFrameSchema,
+  type ServerMessageSchema,
+} from "../src/generated/kiwara/v1/gateway_pb.js";
+import { Network, PrivateKey } from "../src/index.js";
+
+type Reply = MessageInitShape<typeof ServerMessageSchema>["body"];
+
+export function readFixture(path: string): Buffer {
+  return readFileSync(new URL(`../../../internal/${path}`, import.meta.url));
+}
+
+const vectors = JSON.parse(readFixture("trader/clientcore/testdata/vectors.json").toString());
+export const fixtureTrader = { id: vectors.trader.id as number, key: new PrivateKey(vectors.trader.seed) };
+
+export function createFixtureNetwork(): Network {
+  const timing = { batch_interval_ms: 200, reveal_window_ms: 150, max_unsettled_batches: 10, max_expiry_batches: 50 };
+  return new Network({ ...vectors.network, parameters: { ...timing, shard_count: 4 } });
+}
+
+/** Signs with the keys of Go's protocoltest.DeriveKey. */
+function certifyCut(network: Network, batch: number): Uint8Array {
+  const header = encodeCutHeader({ batch, time_ms: Date.now(), root: "00".repeat(32) });
+  const message = sha256(
+    new Writer().writeRaw(network.computeDigest("cut", header)).writeUint("epoch", 0, 4).toBytes(),
+  );
+  header.writeUint("count", network.quorum, 1);
+  for (let signer = 0; signer < network.quorum; signer++) {
+    const key = new PrivateKey(bytesToHex(sha256(Buffer.from(`matcher:${signer}`))));
+    header.writeUint("signer", signer, 1).writeRaw(key.signDigest(message));
+  }
+  return header.toBytes();
+}
+
+export interface Script {
+  index?: number;
+  cutBatch?: number;
+  liveAmendments?: Uint8Array[];
+  /** Delays every message to the client. Infinity makes the gateway silent. */
+  delayMs?: number;
+  onMessage?(message: ClientMessage): void;
+}
+
+/** Starts a gateway of the fixture network that answers queries with empty replies. It reads `script` on every message. */
+export async function startScriptedGateway(
+  context: TestContext,
+  script: Script,
+): Promise<{ url: string; index: number }> {
+  const { index = 0, cutBatch = 100, liveAmendments } = script;
+  const network = createFixtureNetwork();
+  const batch = BigInt(cutBatch);
+  const progress = { cutBatch: batch, settledBatch: batch, cutCertificate: certifyCut(network, cutBatch) };
+  const replies: Partial<Record<string, Reply>> = {
+    getProgress: { case: "progress", value: progress },
+    subscribe: { case: "subscribed", value: { afterBatch: batch } },
+    getCatalog: { case: "catalog", value: { batch } },
+    getHistory: { case: "history", value: { batch } },
+    getTrades: { case: "trades", value: { batch, nextBatch: batch - 20n } },
+  };
+  const server = new WebSocketServer({ host: "127.0.0.1", port: 0 });
+  context.after(() => server.close());
+  server.on("connection", (socket) => {
+    context.after(() => socket.terminate());
+    const sendReply = (requestId: bigint, body: Reply) => {
+      const frame = toBinary(ServerFrameSchema, create(ServerFrameSchema, { messages: [{ requestId, body }] }));
+      if (body && script.delayMs !== Infinity) {
+        setTimeout(() => socket.send(frame), script.delayMs);
+      }
+    };
+    const networkId = Buffer.from(network.file.id, "hex");
+    const challenge = new Uint8Array(32);
+    sendReply(0n, { case: "hello", value: { networkId, gateway: index, challenge, liveAmendments, progress } });
+    socket.on("message", (frame: Buffer) => {
+      for (const message of fromBinary(ClientFrameSchema, frame).messages) {
+        script.onMessage?.(message);
+        sendReply(message.requestId, replies[message.body.case ?? ""]);
+      }
+    });
+  });
+  await once(server, "listening");
+  return { url: `ws://127.0.0.1:${(server.address() as AddressInfo).port}`, index };
+}
