@@ -163,6 +163,14 @@ func describeState(status *admin.Status) string {
 	if status.UpgradeRequired != "" {
 		state += "; " + escapeText(status.UpgradeRequired)
 	}
+	var suspended []string
+	for peer := range status.SuspendedPeers {
+		suspended = append(suspended, peer.String())
+	}
+	if len(suspended) > 0 {
+		slices.Sort(suspended)
+		state += "; has suspended " + strings.Join(suspended, ", ")
+	}
 	var details struct {
 		Archive  objectstore.Status `json:"archive"`
 		Evidence []certify.Evidence `json:"evidence"`

@@ -15,14 +15,15 @@ import (
 
 // HandleMessage implements node.Core.
 func (n *Node) HandleMessage(from node.ID, message node.Message) {
-	if !n.isOpen || n.ignored[from] {
+	if !n.isOpen {
 		return
 	}
-	if err := n.dispatchMessage(from, message); err != nil {
-		// This bounds the verification work that a lying matcher can cause.
-		n.ignored[from] = true
-		n.environment.Metrics().AddCounter("invalid_messages", 1)
-		n.environment.Logger().Warn("dropped a message", "from", from, "error", err)
+	switch err := n.dispatchMessage(from, message); {
+	case err == nil:
+	case from.Role == node.RoleLedger: // A sibling passes on what its disk holds.
+		node.DropMessage(n.environment, from, err)
+	default:
+		node.RejectMessage(n.environment, from, err)
 	}
 }
 

@@ -60,9 +60,7 @@ type Node struct {
 
 	// subscriptions is keyed by gateway. It is replaced and never modified.
 	subscriptions map[int]*ledgerrpc.Subscription
-	// ignored holds the peers that sent invalid data since the last tick.
-	ignored  map[node.ID]bool
-	tickedAt time.Duration
+	tickedAt      time.Duration
 	// currentAt is the last tick at which the node knew the latest certificate.
 	currentAt  time.Duration
 	cancelTick func()
@@ -70,7 +68,7 @@ type Node struct {
 
 // New returns a node that has not yet read its disk.
 func New(environment node.Environment, config Config) *Node {
-	n := &Node{environment: ledgerrpc.NewFragmenter(environment, config.Network.MaxFaulty()), config: config, ignored: map[node.ID]bool{}}
+	n := &Node{environment: ledgerrpc.NewFragmenter(environment, config.Network.MaxFaulty()), config: config}
 	n.peers = peers.NewSet(environment, config.Network, config.Index)
 	n.replicas = &replicaSet{environment: environment, network: config.Network, peers: n.peers, openGroup: n.openGroup, handovers: map[int]handover{}}
 	n.announcer = &announcer{environment: environment, network: config.Network, peers: n.peers, getProgress: n.replicas.getProgress}
@@ -133,7 +131,6 @@ func (n *Node) HandleConnection(peer node.ID, connected bool) {
 func (n *Node) runTick(timeout time.Duration) {
 	interval, details := n.peers.BatchInterval(), n.collectDetails()
 	n.tickedAt = n.environment.Now()
-	clear(n.ignored)
 	isIdle := n.tickedAt-n.announcer.announcedAt >= interval*3/2
 	if isIdle {
 		n.announcer.announceToAll()

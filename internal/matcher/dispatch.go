@@ -3,11 +3,22 @@ package matcher
 import (
 	"fmt"
 	"math"
+	"slices"
 
 	"kiwara.example/kiwara/internal/matcher/certify"
 	"kiwara.example/kiwara/internal/matcher/peers"
 	"kiwara.example/kiwara/internal/node"
 )
+
+// keyReplacementBatches exceeds the time for which a replaced key's signatures are still sent.
+const keyReplacementBatches = 1000
+
+// relayedKinds can fail although their sender is correct: it passes on what others signed or what
+// its disk holds, answers a request of an earlier process, or has lost its disk.
+var relayedKinds = []node.Kind{
+	node.KindAmendmentProposal, peers.KindSnapshotOffer, peers.KindSnapshotPart,
+	peers.KindDealing, peers.KindMasterKeyRequest, peers.KindMasterKeys,
+}
 
 // HandleMessage implements node.Core. While a log cannot be synced, the matcher
 // ignores what it would have to store, and later catches up as after a partition.
@@ -27,10 +38,26 @@ func (m *Matcher) HandleMessage(from node.ID, message node.Message) {
 	default:
 		err = m.handleMatcherMessage(from, message)
 	}
-	if err != nil {
-		peers.RejectMessage(m.environment, from, err)
+	switch {
+	case err == nil:
+	case slices.Contains(relayedKinds, message.Kind) || m.isReplacingKey():
+		node.DropMessage(m.environment, from, err)
+	default:
+		node.RejectMessage(m.environment, from, err)
 	}
 	m.advance()
+}
+
+// isReplacingKey reports whether a correct peer may verify with other matcher keys than this
+// matcher, because the two are on different sides of a key's replacement.
+func (m *Matcher) isReplacingKey() bool {
+	network, cutBatch := m.config.Network, m.orderer.Finalized().CutBatch
+	for matcher := range network.Matchers {
+		if len(network.ListMembersSince(node.Matcher(matcher), cutBatch-min(cutBatch, keyReplacementBatches))) > 1 {
+			return true
+		}
+	}
+	return false
 }
 
 // isKeyRetired reports whether the key of keyEpoch may have been replaced. Only the link authenticates shares, key
@@ -62,7 +89,6 @@ func (m *Matcher) handleGatewayMessage(from node.ID, message node.Message) error
 func (m *Matcher) handleMatcherMessage(from node.ID, message node.Message) error {
 	switch message.Kind {
 	case node.KindChunk:
-		m.fetcher.RecordResponse(from.Index)
 		m.chunks.HandleChunk(from, message.Payload)
 		return nil
 	case peers.KindConsensus:
@@ -70,7 +96,7 @@ func (m *Matcher) handleMatcherMessage(from node.ID, message node.Message) error
 	case peers.KindReport:
 		return m.reporter.HandleReport(from.Index, message.Payload)
 	case peers.KindChunkRequest:
-		return m.fetcher.HandleRequest(from.Index, message.Payload)
+		return m.chunkServer.HandleRequest(from.Index, message.Payload)
 	case peers.KindAttestation, peers.KindAttestationRetry:
 		attestation, err := certify.DecodeAttestation(message.Payload)
 		if err != nil {

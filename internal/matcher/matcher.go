@@ -81,6 +81,7 @@ type Matcher struct {
 	chunks      *chunks.Cache
 	verifier    *chunks.Verifier
 	fetcher     *chunks.Fetcher
+	chunkServer *chunks.Server
 	reporter    *ordering.Reporter
 	orderer     *ordering.Orderer
 	opening     opening.Stage
@@ -147,7 +148,9 @@ func (m *Matcher) isRegistered(trader protocol.TraderID, key protocol.PublicKey)
 }
 
 func (m *Matcher) getChunkDemand() chunks.Demand {
-	return chunks.Demand{Proposed: m.orderer.ListProposedChunks(), Finalized: m.chunks.ListAwaitedChunks(), Reported: m.orderer.VisitReportedChunks}
+	return chunks.Demand{
+		Proposed: m.orderer.ListProposedChunks(), Finalized: m.chunks.ListAwaitedChunks(), Reports: m.orderer.ListReports(), State: m.orderer.Finalized(),
+	}
 }
 
 func (m *Matcher) getClearingProgress() snapshot.Progress {

@@ -117,9 +117,11 @@ func (m *Matcher) createChunkPath() {
 	network := m.config.Network
 	// The unobserved environment keeps a scan from counting as an event that schedules the next.
 	m.fetcher = chunks.NewFetcher(m.environment.Environment, network, m.peers, m.store.Chunks, m.getChunkDemand)
+	m.chunkServer = chunks.NewServer(m.environment.Environment, m.peers, m.store.Chunks)
 	m.verifier = chunks.NewVerifier(m.environment, network, m.peers, m.store.Chunks)
 	m.chunks = chunks.NewCache(m.environment, network, m.peers, m.store.Chunks, m.pool, m.verifier, chunks.CacheCallbacks{
 		IsRequired:   m.fetcher.IsRequired,
+		OnSupplied:   m.fetcher.RecordResponse,
 		IsCatchingUp: func() bool { return m.pipeline.IsCatchingUp() },
 		OnChecked: func(chunk *verdict.CheckedChunk) {
 			m.forks.HandleChunk(chunk.Chunk)

@@ -39,7 +39,7 @@ type Status struct {
 }
 
 // Environment is a Core's only access to the network, clocks and threads.
-// Only Logger and Metrics may be used off the event loop.
+// Only Logger, Metrics and PeerLimits may be used off the event loop.
 type Environment interface {
 	// Now returns monotonic time since an arbitrary origin.
 	Now() time.Duration
@@ -62,6 +62,7 @@ type Environment interface {
 	Fail(err error)
 	Logger() *slog.Logger
 	Metrics() Metrics
+	PeerLimits() PeerLimits
 }
 
 // Queue runs work off the event loop, one item at a time. Both the work and

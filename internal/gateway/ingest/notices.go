@@ -14,9 +14,6 @@ const (
 	// maxQueuedNotices and maxQueuedNoticeBytes bound one matcher's unverified notices.
 	maxQueuedNotices     = 128
 	maxQueuedNoticeBytes = 8 << 20
-	// invalidNoticePenalty is how long a matcher is ignored after an invalid notice,
-	// so that it cannot keep the verification queue busy.
-	invalidNoticePenalty = time.Second
 )
 
 // noticeVerifier verifies cut notices one at a time, so the first valid copy of a batch's
@@ -40,7 +37,6 @@ type noticeVerifier struct {
 
 type noticeSender struct {
 	queuedCount, queuedBytes int
-	ignoredUntil             time.Duration
 }
 
 type queuedNotice struct {
@@ -84,9 +80,7 @@ func (v *noticeVerifier) verifyNextNotice() {
 		sender := &v.senders[queued.matcher]
 		sender.queuedCount--
 		sender.queuedBytes -= len(queued.payload)
-		if v.environment.Now() >= sender.ignoredUntil {
-			v.verifyNotice(queued)
-		}
+		v.verifyNotice(queued)
 	}
 }
 
@@ -121,7 +115,5 @@ func (v *noticeVerifier) verifyNotice(queued queuedNotice) {
 }
 
 func (v *noticeVerifier) rejectNotice(queued queuedNotice, err error) {
-	v.senders[queued.matcher].ignoredUntil = v.environment.Now() + invalidNoticePenalty
-	v.environment.Metrics().AddCounter("invalid_messages", 1)
-	v.environment.Logger().Warn("invalid cut notice", "matcher", queued.matcher, "error", err)
+	node.RejectMessage(v.environment, node.Matcher(queued.matcher), err)
 }

@@ -95,7 +95,7 @@ func (t *resendTracker) handleLeaves(matcher int, payload []byte) {
 	var err error
 	t.queue.Run(func() { verified, err = verifyLeaves(t.network, payload) }, func() {
 		if err != nil {
-			t.environment.Metrics().AddCounter("invalid_messages", 1)
+			node.RejectMessage(t.environment, node.Matcher(matcher), err)
 			return
 		}
 		lookup.found = verified

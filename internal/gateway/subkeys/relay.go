@@ -20,6 +20,8 @@ const (
 	// A route is forgotten after one to two periods, or once maxRoutes later ones have been added.
 	routePeriod = 15 * time.Second
 	maxRoutes   = 1 << 17
+	// maxResponseBytes bounds an encoded escrow.SubkeyResponse.
+	maxResponseBytes = 128 + escrow.MaxEncryptedKeysBytes
 )
 
 type route struct {
@@ -76,7 +78,7 @@ func (r *Relay) ForwardRequests(client *session.Session, requestID uint64, encod
 func (r *Relay) HandleResponses(matcher int, payload []byte) {
 	responses, err := escrow.DecodeSubkeyResponses(payload)
 	if err != nil {
-		r.environment.Metrics().AddCounter("invalid_messages", 1)
+		node.RejectMessage(r.environment, node.Matcher(matcher), err)
 		return
 	}
 	for i := range responses {
@@ -102,7 +104,9 @@ func (r *Relay) scheduleFlush() {
 
 func (r *Relay) flushMessages() {
 	for payload := range slices.Chunk(r.requests, escrow.MaxSubkeyRequests*escrow.SubkeyRequestBytes) {
+		requestCount := len(payload) / escrow.SubkeyRequestBytes
 		for matcher := range r.network.Matchers {
+			r.environment.PeerLimits().ExpectMessages(node.Matcher(matcher), node.KindSubkeyResponses, requestCount, requestCount*maxResponseBytes)
 			r.environment.Send(node.Matcher(matcher), node.Message{Kind: node.KindSubkeyRequests, Payload: payload})
 		}
 	}

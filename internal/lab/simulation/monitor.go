@@ -11,6 +11,7 @@ import (
 	"kiwara.example/kiwara/internal/matcher/peers"
 	"kiwara.example/kiwara/internal/matcher/sequencer"
 	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/node/limits"
 	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/protocol/codec"
 	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
@@ -27,6 +28,7 @@ const (
 type monitor struct {
 	simulation *simulation
 	chain      chainMonitor
+	limits     limits.Table
 	// lastPayload identifies the repetitions of a broadcast.
 	lastPayload *byte
 
@@ -54,7 +56,7 @@ type headerKey struct {
 
 func newMonitor(s *simulation) *monitor {
 	return &monitor{
-		simulation: s, chain: newChainMonitor(s), headers: map[headerKey][]byte{}, released: map[uint64]releasedVector{},
+		simulation: s, limits: limits.NewTable(&s.network.Parameters), chain: newChainMonitor(s), headers: map[headerKey][]byte{}, released: map[uint64]releasedVector{},
 		verdicts: map[protocol.Hash][]protocol.Verdict{}, durableBatches: map[replicaKey]uint64{},
 	}
 }

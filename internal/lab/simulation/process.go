@@ -61,6 +61,7 @@ func (p *process) Send(to node.ID, message node.Message) {
 		return
 	}
 	p.simulation.monitor.observeMessage(p.machine, message)
+	p.simulation.monitor.checkLimits(p.machine, to, message)
 	if p.connected[to] {
 		p.simulation.sendMessage(p.machine, to, message)
 	}

@@ -19,6 +19,8 @@ const (
 	WindowBatches = 24
 	// pushWindowBatches bounds the batches for which uncertified slices are kept.
 	pushWindowBatches = 3
+	// expectedEntryCopies covers a push and two fetches from one matcher.
+	expectedEntryCopies = 3
 	// stallTimeout is the time after which DescribeStall reports a fetch.
 	stallTimeout = 3 * time.Second
 )
@@ -158,6 +160,9 @@ func (a *Assembler) TakeNext() (entry *ledgerrpc.Entry, certifiedAt time.Duratio
 	next.stopFetch()
 	a.takenBatch, a.fetcher.expectedBytes = next.Batch(), next.DataBytes()
 	delete(a.upcoming, a.takenBatch)
+	for matcher := range a.network.Matchers {
+		a.environment.PeerLimits().ExpectMessages(node.Matcher(matcher), ledgerrpc.KindEntry, expectedEntryCopies, expectedEntryCopies*next.DataBytes())
+	}
 	node.ObserveSince(a.environment, "ledger_assemble", next.certifiedAt)
 	return &next.Entry, next.certifiedAt
 }

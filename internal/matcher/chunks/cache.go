@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 
+	"kiwara.example/kiwara/internal/crypto/escrow"
 	"kiwara.example/kiwara/internal/matcher/peers"
 	"kiwara.example/kiwara/internal/matcher/sequencer"
 	"kiwara.example/kiwara/internal/matcher/store"
@@ -19,6 +20,8 @@ const (
 	// as at least minIntakeChunkBytes.
 	maxIntakeBytes      = 32 << 20
 	minIntakeChunkBytes = 16 << 10
+	// expectedVectorCopies covers the broadcast of a vector and two repeated requests.
+	expectedVectorCopies = 3
 )
 
 // Handle is a chunk in memory, or a placeholder while it is read or fetched.
@@ -61,6 +64,8 @@ type Cache struct {
 type CacheCallbacks struct {
 	// IsRequired reports whether a marker selects the chunk, which exempts it from quotas.
 	IsRequired func(chunk sequencer.Reference) bool
+	// OnSupplied receives each valid chunk that a matcher has sent.
+	OnSupplied func(chunk sequencer.Reference, matcher int)
 	// IsCatchingUp reports whether new chunks would be evicted before their use.
 	IsCatchingUp func() bool
 	// OnChecked receives each chunk once it is in memory and verified.
@@ -95,14 +100,17 @@ func (c *Cache) HandleChunk(from node.ID, payload []byte) {
 	}, func() {
 		intake.queuedBytes -= byteCount
 		switch {
+		case err != nil && from.Role == node.RoleMatcher:
+			node.DropMessage(c.environment, from, err)
 		case err != nil:
-			peers.RejectMessage(c.environment, from, err)
+			node.RejectMessage(c.environment, from, err)
 		case from.Role == node.RoleMatcher:
+			c.callbacks.OnSupplied(sequencer.NewReference(decoded.Chunk), from.Index)
 			c.acceptChunk(decoded, from.Index)
 		case from.Index == int(decoded.Gateway):
 			c.acceptChunk(decoded, sequencer.FromGateway)
 		default:
-			peers.RejectMessage(c.environment, from, fmt.Errorf("chunk gateway is %d, expected the sender %d", decoded.Gateway, from.Index))
+			node.RejectMessage(c.environment, from, fmt.Errorf("chunk gateway is %d, expected the sender %d", decoded.Gateway, from.Index))
 		}
 	})
 }
@@ -128,6 +136,7 @@ func (c *Cache) acceptChunk(chunk *verdict.CheckedChunk, supplier int) {
 		return
 	}
 	c.store.Put(reference, chunk.Encoded)
+	c.expectPeerMessages(chunk)
 	if isRequired {
 		// The supplier may not have listed the chunk, and its quota must stay free for what it does list.
 		c.pool.Add(reference, c.peers.Index())
@@ -139,6 +148,21 @@ func (c *Cache) acceptChunk(chunk *verdict.CheckedChunk, supplier int) {
 	}
 	if handle != nil {
 		c.fillHandle(handle, chunk, supplier == sequencer.FromGateway || !c.callbacks.IsCatchingUp())
+	}
+}
+
+// expectPeerMessages raises the peers' limits by what they send because of chunk.
+func (c *Cache) expectPeerMessages(chunk *verdict.CheckedChunk) {
+	limits, envelopeCount := c.environment.PeerLimits(), len(chunk.Envelopes)
+	for matcher := range c.network.Matchers {
+		peer := node.Matcher(matcher)
+		if envelopeCount >= MinSharedEnvelopes {
+			limits.ExpectMessages(peer, peers.KindSignatureCheck, 1, checkPrefixBytes+checkIndexBytes*envelopeCount)
+		}
+		if envelopeCount > 0 && chunk.Envelopes[0].IsEscrowed() {
+			limits.ExpectMessages(peer, peers.KindShares, 0, expectedVectorCopies*escrow.KeyBytes*envelopeCount)
+			limits.ExpectMessages(peer, peers.KindEnvelopeKeys, 0, expectedVectorCopies*escrow.KeyBytes*envelopeCount)
+		}
 	}
 }
 
@@ -217,6 +241,7 @@ func (c *Cache) loadChunk(handle *Handle) {
 		case err != nil:
 			c.environment.Fail(fmt.Errorf("stored chunk %s: %w", digest, err))
 		case decoded != nil:
+			c.expectPeerMessages(decoded)
 			c.fillHandle(handle, decoded, false)
 		}
 	})

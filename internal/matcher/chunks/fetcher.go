@@ -1,8 +1,7 @@
 package chunks
 
 import (
-	"errors"
-	"iter"
+	"cmp"
 	"slices"
 	"time"
 
@@ -11,26 +10,28 @@ import (
 	"kiwara.example/kiwara/internal/matcher/store"
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/protocol"
-	"kiwara.example/kiwara/internal/protocol/codec"
 )
-
-const requestVersion = 1
 
 const (
 	// fetchScanInterval separates the scans for missing chunks. A chunk that is
 	// only reported is requested on its second scan, because it is usually in
 	// transit from its gateway.
 	fetchScanInterval = 10 * time.Millisecond
-	// fetchBudgetBytes bounds the outstanding requests for the pipeline, for the
-	// proposal and for each reporter. maxRequestedChunks bounds their count.
-	fetchBudgetBytes   = 8 << 20
-	maxRequestedChunks = 512
+	// requiredBudgetBytes bounds the outstanding requests for the pipeline and for the proposal, and
+	// fetchBudgetBytes those for each reporter. maxRequestedChunks bounds the chunks of one message.
+	requiredBudgetBytes = 16 << 20
+	fetchBudgetBytes    = 8 << 20
+	maxRequestedChunks  = 512
+	// unresponsiveBudgetBytes replaces fetchBudgetBytes for an unresponsive reporter, whose chunks may be invented.
+	unresponsiveBudgetBytes = 64 << 10
+	// timeoutMemory is the time for which a peer that missed a request is not the first choice.
+	timeoutMemory = 10 * time.Second
 	// maxFetchBackoff bounds the retry delay, in retry intervals.
 	maxFetchBackoff = 4
 )
 
-// Fetcher requests missing chunks from other matchers and serves their requests.
-// Each scan derives the missing chunks afresh, so nothing has to be cancelled.
+// Fetcher requests missing chunks from other matchers. Each scan derives the requests afresh,
+// so nothing has to be cancelled, and visits only the chunks within the budgets.
 type Fetcher struct {
 	environment node.Environment
 	network     *protocol.Network
@@ -42,30 +43,40 @@ type Fetcher struct {
 	isScanScheduled bool
 	// rotation spreads the requests over the peers.
 	rotation int
-	// isUnresponsive and readCounts are indexed by matcher. A peer is unresponsive
-	// from an unanswered request until it sends a chunk.
-	isUnresponsive []bool
-	readCounts     []int
+	// sources is indexed by matcher.
+	sources []source
+	// reported holds the chunks of each report that were missing at the last look.
+	reported map[*sequencer.Report][]sequencer.Reference
+}
+
+// source is how a peer has answered requests.
+type source struct {
+	// isUnresponsive holds from an unanswered request until the peer supplies a requested chunk.
+	isUnresponsive bool
+	// avoidedUntil is timeoutMemory after the last unanswered request.
+	avoidedUntil time.Duration
 }
 
 // Demand lists the chunks that a matcher needs, whether it has them or not.
 type Demand struct {
 	// Proposed holds those of the current proposal, and Finalized those of the next batches to clear.
 	Proposed, Finalized []sequencer.Reference
-	// Reported yields each chunk that a future marker may select, with a matcher that lists it.
-	Reported iter.Seq2[sequencer.Reference, int]
+	// Reports list the chunks that a marker after State may select.
+	Reports []*sequencer.Report
+	State   sequencer.State
 }
 
 // NewFetcher returns a Fetcher that calls getDemand in each scan.
 func NewFetcher(environment node.Environment, network *protocol.Network, group *peers.Group, log *store.Chunks, getDemand func() Demand) *Fetcher {
-	return &Fetcher{
-		environment: environment, network: network, peers: group, store: log, getDemand: getDemand,
-		isUnresponsive: make([]bool, len(network.Matchers)), readCounts: make([]int, len(network.Matchers)),
-	}
+	return &Fetcher{environment: environment, network: network, peers: group, store: log, getDemand: getDemand, sources: make([]source, len(network.Matchers))}
 }
 
-// RecordResponse notes that matcher has sent a chunk.
-func (f *Fetcher) RecordResponse(matcher int) { f.isUnresponsive[matcher] = false }
+// RecordResponse notes that matcher has sent the valid chunk.
+func (f *Fetcher) RecordResponse(chunk sequencer.Reference, matcher int) {
+	if f.requests[chunk] != nil {
+		f.sources[matcher].isUnresponsive = false
+	}
+}
 
 type chunkRequest struct {
 	reference sequencer.Reference
@@ -106,6 +117,7 @@ func (f *Fetcher) requestMissing() {
 		f.startAttempt(request)
 		for _, target := range request.lastTargets {
 			digests[target] = append(digests[target], request.reference.Digest)
+			f.environment.PeerLimits().ExpectMessages(node.Matcher(target), node.KindChunk, 1, request.reference.GetMaxBytes())
 		}
 	}
 	for matcher := range digests {
@@ -134,29 +146,53 @@ func (f *Fetcher) findMissing() (missing []*chunkRequest) {
 	for _, chunks := range [][]sequencer.Reference{demand.Proposed, demand.Finalized} {
 		var usedBytes int
 		for _, chunk := range chunks {
-			if !f.store.Contains(chunk) && reserveFetchBudget(&usedBytes, chunk) {
+			if usedBytes < requiredBudgetBytes && !f.store.Contains(chunk) {
+				usedBytes += getFetchCost(chunk)
 				ensureRequest(chunk, 0).isRequired = true
 			}
 		}
 	}
-	usedBytes := make([]int, len(f.network.Matchers))
-	for chunk, reporter := range demand.Reported {
-		if !f.store.Contains(chunk) && reserveFetchBudget(&usedBytes[reporter], chunk) {
-			request := ensureRequest(chunk, fetchScanInterval)
-			request.reporters = append(request.reporters, reporter)
-		}
-	}
+	f.visitReported(demand, func(chunk sequencer.Reference, reporter int) {
+		request := ensureRequest(chunk, fetchScanInterval)
+		request.reporters = append(request.reporters, reporter)
+	})
 	return missing
 }
 
-// reserveFetchBudget charges chunk to usedBytes and reports whether it fits.
-func reserveFetchBudget(usedBytes *int, chunk sequencer.Reference) bool {
-	byteCount := chunk.Size
-	if chunk.Kind == protocol.ChunkCommit {
-		byteCount *= protocol.EnvelopeBytes
+// visitReported visits each reporter's missing chunks, up to its budget. It reads a whole report only once.
+func (f *Fetcher) visitReported(demand Demand, visit func(chunk sequencer.Reference, reporter int)) {
+	isUnneeded := func(chunk sequencer.Reference) bool {
+		return f.store.Contains(chunk) || demand.State.IsObsolete(&chunk.ChunkHeader)
 	}
-	*usedBytes += max(byteCount, fetchBudgetBytes/maxRequestedChunks)
-	return *usedBytes <= fetchBudgetBytes
+	previous, usedBytes := f.reported, make([]int, len(f.sources))
+	f.reported = make(map[*sequencer.Report][]sequencer.Reference, len(demand.Reports))
+	for _, report := range demand.Reports {
+		reporter, budgetBytes := int(report.Signer), fetchBudgetBytes
+		if f.sources[reporter].isUnresponsive {
+			budgetBytes = unresponsiveBudgetBytes
+		}
+		chunks, isKnown := previous[report]
+		if !isKnown {
+			chunks = slices.Clone(report.Chunks)
+		}
+		// The visited chunks move behind the unneeded ones, so the rest of the list is not touched.
+		keptCount, readCount := 0, 0
+		for ; readCount < len(chunks) && usedBytes[reporter] < budgetBytes; readCount++ {
+			if chunk := chunks[readCount]; !isUnneeded(chunk) {
+				usedBytes[reporter] += getFetchCost(chunk)
+				visit(chunk, reporter)
+				chunks[keptCount] = chunk
+				keptCount++
+			}
+		}
+		copy(chunks[readCount-keptCount:], chunks[:keptCount])
+		f.reported[report] = chunks[readCount-keptCount:]
+	}
+}
+
+// getFetchCost returns the part of a budget that chunk takes.
+func getFetchCost(chunk sequencer.Reference) int {
+	return max(chunk.GetMaxBytes(), fetchBudgetBytes/maxRequestedChunks)
 }
 
 // startAttempt chooses the next targets: one peer at first, and then f + 1. A
@@ -165,7 +201,8 @@ func (f *Fetcher) startAttempt(request *chunkRequest) {
 	f.rotation++
 	start, targetCount := f.rotation, 1
 	for _, target := range request.lastTargets {
-		f.isUnresponsive[target], start, targetCount = true, target+1, f.network.MaxFaulty()+1
+		f.sources[target] = source{isUnresponsive: true, avoidedUntil: f.environment.Now() + timeoutMemory}
+		start, targetCount = target+1, f.network.MaxFaulty()+1
 	}
 	var preferred, others []int
 	for offset := range f.network.Matchers {
@@ -173,44 +210,17 @@ func (f *Fetcher) startAttempt(request *chunkRequest) {
 		mayHold := len(request.reporters) == 0 || slices.Contains(request.reporters, peer)
 		switch {
 		case !f.peers.IsConnected(peer) || (!mayHold && !request.isRequired):
-		case request.attemptCount == 0 && mayHold && !f.isUnresponsive[peer]:
+		case request.attemptCount == 0 && mayHold && !f.sources[peer].isUnresponsive:
 			preferred = append(preferred, peer)
 		default:
 			others = append(others, peer)
 		}
 	}
+	slices.SortStableFunc(preferred, func(a, b int) int {
+		return cmp.Compare(max(f.sources[a].avoidedUntil, f.environment.Now()), max(f.sources[b].avoidedUntil, f.environment.Now()))
+	})
 	targets := slices.Concat(preferred, others)
 	request.lastTargets = targets[:min(len(targets), targetCount)]
 	request.attemptCount++
 	request.sendAt = f.environment.Now() + time.Duration(min(request.attemptCount, maxFetchBackoff))*f.network.Parameters.ViewTimeout()
-}
-
-// EncodeRequest returns the payload of peers.KindChunkRequest.
-func EncodeRequest(digests []protocol.Hash) []byte {
-	return codec.AppendHashes([]byte{requestVersion}, digests)
-}
-
-func decodeChunkRequest(payload []byte) ([]protocol.Hash, error) {
-	decoder := codec.NewDecoder(payload)
-	decoder.Version(requestVersion)
-	digests := decoder.Hashes()
-	return digests, errors.Join(decoder.Finish(), protocol.CheckRange("requested chunk count", len(digests), 1, maxRequestedChunks))
-}
-
-// HandleRequest sends a peer the requested chunks that are stored.
-func (f *Fetcher) HandleRequest(from int, payload []byte) error {
-	digests, err := decodeChunkRequest(payload)
-	if err != nil {
-		return err
-	}
-	for _, digest := range digests[:min(len(digests), maxRequestedChunks-f.readCounts[from])] {
-		var encoded []byte
-		f.readCounts[from]++
-		f.store.Read(digest, func(stored []byte) { encoded = stored }, func() {
-			if f.readCounts[from]--; encoded != nil {
-				f.peers.Send(from, node.KindChunk, encoded)
-			}
-		})
-	}
-	return nil
 }

@@ -14,7 +14,12 @@ import (
 	"kiwara.example/kiwara/internal/protocol/codec"
 )
 
-const signatureCheckVersion = 1
+const (
+	signatureCheckVersion = 1
+	// An encoded SignatureCheck has at most checkPrefixBytes, and checkIndexBytes per invalid signature.
+	checkPrefixBytes = 1 + codec.HashBytes + binary.MaxVarintLen16
+	checkIndexBytes  = 2
+)
 
 const (
 	// MinSharedEnvelopes is the chunk size below which verifying the signatures

@@ -256,13 +256,5 @@ func (o *Orderer) ListProposedChunks() (chunks []sequencer.Reference) {
 	return chunks
 }
 
-// VisitReportedChunks yields each reported chunk that a future marker may select, with its reporter.
-func (o *Orderer) VisitReportedChunks(yield func(sequencer.Reference, int) bool) {
-	for _, report := range o.reports.List() {
-		for _, chunk := range report.Chunks {
-			if !o.finalized.IsObsolete(&chunk.ChunkHeader) && !yield(chunk, int(report.Signer)) {
-				return
-			}
-		}
-	}
-}
+// ListReports returns the reports whose chunks a future marker may select, oldest marker first.
+func (o *Orderer) ListReports() []*sequencer.Report { return o.reports.List() }

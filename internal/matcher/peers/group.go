@@ -49,9 +49,3 @@ func (g *Group) CountConnected() int {
 	}
 	return count
 }
-
-// RejectMessage records a message that no correct node sends.
-func RejectMessage(environment node.Environment, from node.ID, err error) {
-	environment.Metrics().AddCounter("invalid_messages", 1)
-	environment.Logger().Debug("rejected a message", "from", from, "error", err)
-}

@@ -54,6 +54,7 @@ func (e *offlineEnvironment) Run(work, done func())                     { e.NewQ
 func (e *offlineEnvironment) NewQueue() node.Queue                      { return &offlineQueue{environment: e} }
 func (e *offlineEnvironment) Fail(err error)                            { e.failure = cmp.Or(e.failure, err) }
 func (e *offlineEnvironment) Metrics() node.Metrics                     { return e }
+func (*offlineEnvironment) PeerLimits() node.PeerLimits                 { return node.NoPeerLimits{} }
 func (*offlineEnvironment) Now() time.Duration                          { return 0 }
 func (*offlineEnvironment) WallClock() time.Time                        { return time.Time{} }
 func (*offlineEnvironment) Send(node.ID, node.Message)                  {}

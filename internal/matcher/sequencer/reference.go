@@ -40,6 +40,14 @@ func NewReference(chunk *protocol.Chunk) Reference {
 	return reference
 }
 
+// GetMaxBytes bounds the encoded length of the chunk.
+func (r *Reference) GetMaxBytes() int {
+	if r.Kind == protocol.ChunkReveal {
+		return r.Size
+	}
+	return min((r.Size+1)*commitUnitBytes, protocol.MaxChunkBytes)
+}
+
 // compareReferences orders references by gateway, chain position and digest.
 func compareReferences(a, b Reference) int {
 	return cmp.Or(

@@ -7,6 +7,9 @@ import (
 	"kiwara.example/kiwara/internal/protocol"
 )
 
+// HasDigest reports whether a chunk with digest was stored.
+func (c *Chunks) HasDigest(digest protocol.Hash) bool { return c.index[digest] != nil }
+
 // Locate returns a function that reads a chunk on any goroutine, until the log is pruned.
 func (c *Chunks) Locate(digest protocol.Hash) func() ([]byte, error) {
 	entry := c.index[digest]

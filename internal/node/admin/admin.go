@@ -45,7 +45,9 @@ type Status struct {
 	PeerCount int `json:"peer_count"`
 	// DisconnectedPeers maps each peer without a connection to the last error.
 	DisconnectedPeers map[node.ID]string `json:"disconnected_peers,omitempty"`
-	Faults            Faults             `json:"faults,omitzero"`
+	// SuspendedPeers maps each peer that is read only once a second to the error in its invalid message.
+	SuspendedPeers map[node.ID]string `json:"suspended_peers,omitempty"`
+	Faults         Faults             `json:"faults,omitzero"`
 }
 
 // Faults is the set of faults injected into a node. The zero value removes all of them.

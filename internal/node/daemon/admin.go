@@ -54,16 +54,22 @@ func (d *daemon) getStatus(ctx context.Context) (admin.Status, error) {
 		Version: buildinfo.Version(), UptimeSeconds: d.loop.Now().Seconds(), ProtocolVersion: d.transport.GetLowestVersion(),
 		Site: d.network.GetSite(d.id), SiteLosses: d.network.ListSiteLosses(),
 		Ready: state.Ready, Reason: state.Reason, Batch: state.Batch,
-		PeerCount: len(listPeers(d.network, d.id)), DisconnectedPeers: map[node.ID]string{}, Faults: state.faults,
+		PeerCount: len(listPeers(d.network, d.id)), Faults: state.faults,
+		DisconnectedPeers: formatErrors(d.transport.ListDisconnected()), SuspendedPeers: formatErrors(d.limiter.ListSuspended()),
 	}
 	if err := d.network.CheckSupported(math.MaxUint64); err != nil {
 		status.UpgradeRequired = err.Error()
 	}
-	for peer, reason := range d.transport.ListDisconnected() {
-		status.DisconnectedPeers[peer] = reason.Error()
-	}
 	status.Details, err = json.Marshal(state.Details)
 	return status, err
+}
+
+func formatErrors(errorsByPeer map[node.ID]error) map[node.ID]string {
+	texts := map[node.ID]string{}
+	for peer, err := range errorsByPeer {
+		texts[peer] = err.Error()
+	}
+	return texts
 }
 
 func (d *daemon) setFaults(ctx context.Context, faults admin.Faults) error {
@@ -100,6 +106,7 @@ func (d *daemon) monitorStatus(ctx context.Context) error {
 		d.exportStatus(status)
 		d.highestBatch.Store(max(d.highestBatch.Load(), status.Batch))
 		d.updateLinks()
+		d.limiter.SetParameters(d.network.ParametersAt(status.Batch))
 		if err := d.checkOwnKey(status.Batch); err != nil {
 			return err
 		}
@@ -118,6 +125,7 @@ func (d *daemon) exportStatus(status node.Status) {
 	}
 	d.metrics.SetGauge("node_ready", ready)
 	d.metrics.SetGauge("node_batch", float64(status.Batch))
+	d.metrics.SetGauge("suspended_peers", float64(len(d.limiter.ListSuspended())))
 	d.metrics.SetGauge("transport_disconnected_peers", float64(len(d.transport.ListDisconnected())))
 }
 

@@ -24,6 +24,7 @@ import (
 	"kiwara.example/kiwara/internal/node/datadir"
 	"kiwara.example/kiwara/internal/node/eventloop"
 	"kiwara.example/kiwara/internal/node/governance"
+	"kiwara.example/kiwara/internal/node/limits"
 	"kiwara.example/kiwara/internal/node/metrics"
 	"kiwara.example/kiwara/internal/node/sizing"
 	"kiwara.example/kiwara/internal/platform/buildinfo"
@@ -42,6 +43,7 @@ type daemon struct {
 	metrics       *metrics.Registry
 	fileSystem    storage.FS
 	transport     *transport.Transport
+	limiter       *limits.Limiter
 	loop          *eventloop.Loop
 	core          node.Core
 	// relay wraps the core of the role, and then replaces it as core.
@@ -132,12 +134,21 @@ func (d *daemon) createEnvironment() (err error) {
 		return err
 	}
 	d.updateLinks()
-	d.loop = eventloop.New(eventloop.Config{
-		Send: d.transport.Send, Flush: d.transport.Flush, Logger: d.logger, Metrics: d.metrics,
+	d.limiter = limits.New(limits.Config{
+		Role: d.id.Role, Parameters: &d.network.Parameters, MaxFaulty: d.network.MaxFaulty(), Logger: d.logger, Metrics: d.metrics,
 	})
+	d.loop = eventloop.New(eventloop.Config{
+		Send: d.sendMessage, Flush: d.transport.Flush, Logger: d.logger, Metrics: d.metrics, PeerLimits: d.limiter,
+	})
+	d.limiter.SetLoop(d.loop)
 	d.environment = &netfault.DelayedEnvironment{Environment: d.loop}
 	d.environment.Distances, err = d.computeDistances()
 	return err
+}
+
+func (d *daemon) sendMessage(to node.ID, message node.Message) {
+	d.limiter.RecordSent(to, message)
+	d.transport.Send(to, message)
 }
 
 func (d *daemon) runServices(ctx context.Context) error {
@@ -169,7 +180,7 @@ func (d *daemon) beginShutdown(stopServices func()) {
 func (d *daemon) runCore(ctx context.Context) error { return d.loop.Serve(ctx, d.core) }
 
 func (d *daemon) runTransport(ctx context.Context) error {
-	d.transport.Run(ctx, d.loop)
+	d.transport.Run(ctx, d.limiter)
 	return nil
 }
 

@@ -6,9 +6,7 @@
 // (journal/node-runtime.md). If events keep arriving, the goroutine of Serve takes over.
 //
 // Messages, timer callbacks and completions share one first-in, first-out queue, so a timeout never
-// overtakes a message that arrived before it. Each peer has a byte budget in that queue, and each
-// matcher also a share of the loop's time. A peer that exceeds either is not read until it is within
-// them again, which delays no other peer.
+// overtakes a message that arrived before it. Package limits bounds each peer's messages in it.
 package eventloop
 
 import (
@@ -35,9 +33,10 @@ const (
 type Config struct {
 	Send func(to node.ID, message node.Message)
 	// Flush, if not nil, is called after each event that called Send.
-	Flush   func()
-	Logger  *slog.Logger
-	Metrics node.Metrics
+	Flush      func()
+	Logger     *slog.Logger
+	Metrics    node.Metrics
+	PeerLimits node.PeerLimits
 }
 
 // Loop runs one core. Post, Call and the Deliver methods are safe for concurrent use.
@@ -47,7 +46,6 @@ type Loop struct {
 	pool      executor
 	// waitStage and busyCounter name the loop's metrics.
 	waitStage, busyCounter string
-	peerBudgets            sync.Map // from node.ID to *peerBudget
 
 	// Only the owner uses these fields.
 	core         node.Core
@@ -86,7 +84,7 @@ func (l *Loop) NewSecondary(name string, send func(node.ID, node.Message), worke
 	sendMessages := func() { outbox.HandleItems(func(item addressedMessage) { send(item.to, item.message) }) }
 	secondary := New(Config{
 		Send:  func(to node.ID, message node.Message) { outbox.AddItem(addressedMessage{to, message}) },
-		Flush: func() { l.Post(sendMessages) }, Logger: l.config.Logger, Metrics: l.config.Metrics,
+		Flush: func() { l.Post(sendMessages) }, Logger: l.config.Logger, Metrics: l.config.Metrics, PeerLimits: l.config.PeerLimits,
 	})
 	secondary.startTime, secondary.pool.maxWorkers = l.startTime, workerCount
 	secondary.waitStage, secondary.busyCounter = name+"_wait", name+"_busy_nanoseconds"
@@ -208,6 +206,14 @@ func Call[T any](ctx context.Context, loop *Loop, function func() T) (result T, 
 	}
 }
 
+// DeliverMessage dispatches a call of HandleMessage and then of onHandled.
+func (l *Loop) DeliverMessage(from node.ID, message node.Message, onHandled func()) {
+	l.Dispatch(func() {
+		l.core.HandleMessage(from, message)
+		onHandled()
+	})
+}
+
 // DeliverConnection queues a call of HandleConnection.
 func (l *Loop) DeliverConnection(peer node.ID, connected bool) {
 	l.Post(func() { l.core.HandleConnection(peer, connected) })
@@ -224,7 +230,6 @@ func (l *Loop) Send(to node.ID, message node.Message) {
 	if l.failure == nil {
 		l.config.Send(to, message)
 		l.hasUnflushed = true
-		l.getPeerBudget(to).chargeMessage(l.Now(), message, 0)
 	}
 }
 
@@ -265,3 +270,6 @@ func (l *Loop) Logger() *slog.Logger { return l.config.Logger }
 
 // Metrics implements node.Environment.
 func (l *Loop) Metrics() node.Metrics { return l.config.Metrics }
+
+// PeerLimits implements node.Environment.
+func (l *Loop) PeerLimits() node.PeerLimits { return l.config.PeerLimits }

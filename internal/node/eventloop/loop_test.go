@@ -54,11 +54,11 @@ func runScript(t *testing.T, script func(*testing.T, *Loop, *scriptedCore)) (eve
 }
 
 func TestEventsAndTimersRunInOrder(t *testing.T) {
-	events, err := runScript(t, func(t *testing.T, loop *Loop, core *scriptedCore) {
+	events, err := runScript(t, func(_ *testing.T, loop *Loop, core *scriptedCore) {
 		loop.After(2*time.Second, func() { core.recordEvent("timer at %s", loop.Now()) })
 		loop.After(time.Second, func() { core.recordEvent("timer at %s", loop.Now()) })
 		loop.DeliverConnection(node.Matcher(1), true)
-		require.NoError(t, loop.DeliverMessage(t.Context(), node.Matcher(1), node.Message{Kind: 3}))
+		loop.DeliverMessage(node.Matcher(1), node.Message{Kind: 3}, func() {})
 	})
 	require.NoError(t, err)
 	require.Equal(t, []string{"matcher:1 connected=true", "kind 3 from matcher:1", "timer at 1s", "timer at 2s"}, events)
@@ -98,17 +98,6 @@ func TestPoolBoundsItsWorkers(t *testing.T) {
 	})
 	require.NoError(t, err)
 	require.EqualValues(t, 1000, startedCount.Load())
-}
-
-func TestExhaustedBudgetBlocksOnlyItsPeer(t *testing.T) {
-	events, _ := runScript(t, func(t *testing.T, loop *Loop, _ *scriptedCore) {
-		large := node.Message{Kind: 1, Payload: make([]byte, peerBudgetBytes+1)}
-		require.NoError(t, loop.DeliverMessage(t.Context(), node.Matcher(0), large))
-		go func() { _ = loop.DeliverMessage(t.Context(), node.Matcher(0), node.Message{Kind: 2}) }()
-		synctest.Wait()
-		require.NoError(t, loop.DeliverMessage(t.Context(), node.Matcher(1), node.Message{Kind: 3}))
-	})
-	require.Equal(t, []string{"kind 1 from matcher:0", "kind 3 from matcher:1", "kind 2 from matcher:0"}, events)
 }
 
 func TestFailStopsSendsAndEvents(t *testing.T) {
@@ -161,54 +150,4 @@ func TestCallFailsIfTheLoopDoesNotRespond(t *testing.T) {
 	cancel()
 	_, err := Call(ctx, New(Config{}), func() int { return 1 })
 	require.ErrorIs(t, err, context.Canceled)
-}
-
-// slowCore takes handlerTime for each message, and answers with responseBytes.
-type slowCore struct {
-	scriptedCore
-	loop          *Loop
-	handlerTime   time.Duration
-	responseBytes int
-}
-
-func (c *slowCore) HandleMessage(from node.ID, _ node.Message) {
-	time.Sleep(c.handlerTime)
-	c.loop.Send(from, node.Message{Payload: make([]byte, c.responseBytes)})
-}
-
-func TestFloodingMatcherGetsOnlyItsShareOfTime(t *testing.T) {
-	for name, test := range map[string]struct {
-		peer          node.ID
-		core          slowCore
-		expectedCount int
-	}{
-		"slow handler":      {node.Matcher(0), slowCore{handlerTime: time.Millisecond}, 300},
-		"large response":    {node.Matcher(0), slowCore{responseBytes: 1_000_000}, 300},
-		"gateway is exempt": {node.Gateway(0), slowCore{handlerTime: time.Millisecond}, 2000},
-	} {
-		synctest.Test(t, func(t *testing.T) {
-			ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
-			defer cancel()
-			handledCount := 0
-			loop := New(Config{Metrics: metrics.NewRegistry(), Send: func(node.ID, node.Message) {
-				if ctx.Err() == nil {
-					handledCount++
-				}
-			}})
-			test.core.loop, test.core.start = loop, func() {}
-			go func() {
-				for ctx.Err() == nil {
-					_ = loop.DeliverMessage(ctx, test.peer, node.Message{})
-				}
-			}()
-			require.NoError(t, loop.Serve(ctx, &test.core))
-			require.InDelta(t, test.expectedCount, handledCount, 2*maxUnhandledMatcherMessages, name)
-		})
-	}
-}
-
-func TestPauseOfThisProcessDoesNotThrottleAPeer(t *testing.T) {
-	budget := newPeerBudget(node.Matcher(0))
-	budget.chargeMessage(time.Second, node.Message{}, time.Minute)
-	require.Negative(t, budget.timeShare.GetDelay(time.Second))
 }

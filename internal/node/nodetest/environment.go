@@ -82,3 +82,12 @@ func (e *Environment) ObserveStage(string, time.Duration) {}
 
 // SetGauge implements node.Metrics.
 func (e *Environment) SetGauge(string, float64) {}
+
+// PeerLimits implements node.Environment.
+func (e *Environment) PeerLimits() node.PeerLimits { return e }
+
+// ExpectMessages implements node.PeerLimits.
+func (e *Environment) ExpectMessages(node.ID, node.Kind, int, int) {}
+
+// SuspendPeer implements node.PeerLimits. It only counts the calls for each peer.
+func (e *Environment) SuspendPeer(peer node.ID, _ error) { e.Counters["suspended "+peer.String()]++ }

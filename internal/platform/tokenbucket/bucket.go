@@ -51,6 +51,11 @@ func (b Bucket) Charge(now time.Duration, tokenCount int) {
 	}
 }
 
+// Refund adds tokenCount to the balance.
+func (b Bucket) Refund(now time.Duration, tokenCount int) {
+	b.limiter.AllowN(b.convertTime(now), -tokenCount)
+}
+
 // GetBalance returns the tokens that are left, which is negative in debt.
 func (b Bucket) GetBalance(now time.Duration) float64 {
 	return b.limiter.TokensAt(b.convertTime(now)) - float64(b.maxDebt)

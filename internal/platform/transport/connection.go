@@ -65,12 +65,23 @@ func (t *Transport) exchangeFrames(ctx context.Context, peer node.ID, c *connect
 func (t *Transport) readFrames(ctx context.Context, peer node.ID, c *connection) error {
 	reader := frameReader{source: c.stream}
 	for {
-		message, err := reader.readFrame()
+		kind, byteCount, err := reader.readHeader()
 		if err != nil {
 			return err
 		}
-		if message.Kind == heartbeatKind {
+		shouldRead, err := t.receiver.AdmitFrame(ctx, peer, kind, byteCount)
+		if err != nil {
+			return err
+		}
+		if !shouldRead || kind == heartbeatKind {
+			if err := reader.discardPayload(byteCount); err != nil {
+				return err
+			}
 			continue
+		}
+		message, err := reader.readPayload(kind, byteCount)
+		if err != nil {
+			return err
 		}
 		message.KeyEpoch = c.peerKeyEpoch
 		t.config.Metrics.AddCounter("transport_received_bytes", uint64(len(message.Payload)))

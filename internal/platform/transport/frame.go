@@ -79,15 +79,21 @@ type frameReader struct {
 	header [frameHeaderBytes]byte
 }
 
-func (r *frameReader) readFrame() (node.Message, error) {
+func (r *frameReader) readHeader() (kind node.Kind, byteCount int, err error) {
 	if _, err := io.ReadFull(r.source, r.header[:]); err != nil {
-		return node.Message{}, err
+		return 0, 0, err
 	}
 	length := binary.BigEndian.Uint32(r.header[1:])
-	if err := protocol.CheckRange("frame payload length", length, 0, node.MaxPayloadBytes); err != nil {
-		return node.Message{}, err
-	}
-	message := node.Message{Kind: node.Kind(r.header[0]), Payload: make([]byte, length)}
+	return node.Kind(r.header[0]), int(length), protocol.CheckRange("frame payload length", length, 0, node.MaxPayloadBytes)
+}
+
+func (r *frameReader) readPayload(kind node.Kind, byteCount int) (node.Message, error) {
+	message := node.Message{Kind: kind, Payload: make([]byte, byteCount)}
 	_, err := io.ReadFull(r.source, message.Payload)
 	return message, err
+}
+
+func (r *frameReader) discardPayload(byteCount int) error {
+	_, err := io.CopyN(io.Discard, r.source, int64(byteCount))
+	return err
 }

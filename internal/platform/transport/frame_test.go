@@ -66,3 +66,11 @@ func TestSendQueueIsBounded(t *testing.T) {
 	require.Len(t, queue.takeAll(nil), maxQueuedBytes>>20)
 	require.True(t, queue.push(message))
 }
+
+func (r *frameReader) readFrame() (node.Message, error) {
+	kind, byteCount, err := r.readHeader()
+	if err != nil {
+		return node.Message{}, err
+	}
+	return r.readPayload(kind, byteCount)
+}

@@ -13,7 +13,10 @@ import (
 
 const maxControlPayloadBytes = 256 << 10
 
-var errNeverConnected = errors.New("the peer has not connected")
+var (
+	errNeverConnected = errors.New("the peer has not connected")
+	errConnectionRate = errors.New("the peer reconnects too often")
+)
 
 // link is the state shared by the lanes to one peer.
 type link struct {
@@ -30,6 +33,10 @@ type link struct {
 
 // serveConnection makes an authenticated connection the link's lane until it ends.
 func (l *link) serveConnection(ctx context.Context, c *connection) {
+	if !l.transport.receiver.AdmitConnection(l.id) {
+		l.recordError(errConnectionRate)
+		return
+	}
 	ctx, c.cancel = context.WithCancelCause(ctx)
 	defer c.cancel(nil)
 	c.socket.isEstablished, c.socket.hasReadTimeout = true, c.lane == controlLane

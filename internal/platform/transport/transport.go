@@ -44,6 +44,11 @@ type Peer struct {
 
 // Receiver takes what a Transport receives. Its methods are called from several goroutines.
 type Receiver interface {
+	// AdmitConnection reports whether from may open another connection now.
+	AdmitConnection(from node.ID) bool
+	// AdmitFrame is called with each frame's header, and may block until ctx ends. Unless it returns
+	// true, the payload is discarded without being allocated. A heartbeat has the kind 0.
+	AdmitFrame(ctx context.Context, from node.ID, kind node.Kind, byteCount int) (shouldRead bool, err error)
 	// DeliverMessage may block, until ctx ends, to slow the peer down.
 	DeliverMessage(ctx context.Context, from node.ID, message node.Message) error
 	// DeliverConnection must not block. Calls for one peer alternate, starting with true.

@@ -39,6 +39,15 @@ type endpoint struct {
 	bulkMessages chan node.Message
 }
 
+// refusedKind is the one kind that an endpoint does not admit.
+const refusedKind = 99
+
+func (e *endpoint) AdmitConnection(node.ID) bool { return true }
+
+func (e *endpoint) AdmitFrame(_ context.Context, _ node.ID, kind node.Kind, _ int) (bool, error) {
+	return kind != refusedKind, nil
+}
+
 func (e *endpoint) DeliverConnection(_ node.ID, connected bool) { e.connections <- connected }
 
 func (e *endpoint) DeliverMessage(ctx context.Context, _ node.ID, message node.Message) error {
@@ -128,6 +137,14 @@ func TestMessagesArriveInOrderInBothDirections(t *testing.T) {
 		require.Equal(t, message, <-acceptor.messages)
 		require.Equal(t, message, <-dialer.messages)
 	}
+}
+
+func TestRefusedFrameIsSkipped(t *testing.T) {
+	acceptor, dialer := startConnectedPair(t)
+	expected := node.Message{Kind: 1, Payload: []byte("vote")}
+	dialer.Send(acceptorID, node.Message{Kind: refusedKind, Payload: make([]byte, 3*tlsRecordBytes)})
+	dialer.Send(acceptorID, expected)
+	require.Equal(t, expected, <-acceptor.messages)
 }
 
 func TestLargestPayloadArrivesAndLargerIsDropped(t *testing.T) {

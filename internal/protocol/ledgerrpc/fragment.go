@@ -27,7 +27,7 @@ type transferOffer struct {
 
 func (o transferOffer) Message() node.Message {
 	payload := append(binary.BigEndian.AppendUint64([]byte{FormatVersion}, o.id), byte(o.kind))
-	return node.Message{Kind: kindTransferOffer, Payload: codec.AppendCount(payload, o.totalBytes)}
+	return node.Message{Kind: KindTransferOffer, Payload: codec.AppendCount(payload, o.totalBytes)}
 }
 
 func decodeTransferOffer(payload []byte) (transferOffer, error) {
@@ -115,7 +115,7 @@ func (f *Fragmenter) sendFragment(to node.ID, part bulk.Part) {
 	}
 	start := part.Index * fragmentBytes
 	part.Data, outgoing.isSent[part.Index] = outgoing.copyRange(start, min(start+fragmentBytes, outgoing.totalBytes)), true
-	f.Environment.Send(to, node.Message{Kind: kindFragment, Payload: part.Encode()})
+	f.Environment.Send(to, node.Message{Kind: KindFragment, Payload: part.Encode()})
 	f.recordProgress(f.outgoing, to, !slices.Contains(outgoing.isSent, false))
 }
 
@@ -123,12 +123,12 @@ func (f *Fragmenter) sendFragment(to node.ID, part bulk.Part) {
 // the message to handle, or false if message was consumed by a transfer.
 func (f *Fragmenter) Reassemble(from node.ID, message node.Message) (whole node.Message, isComplete bool) {
 	switch message.Kind {
-	case kindTransferOffer:
+	case KindTransferOffer:
 		if offer, err := decodeTransferOffer(message.Payload); err == nil {
 			f.receiveOffer(from, offer)
 			return node.Message{}, false
 		}
-	case kindFragment:
+	case KindFragment:
 		if part, err := bulk.DecodePart(message.Payload); err == nil && len(part.Data) > 0 {
 			return f.receiveFragment(from, part)
 		} else if err == nil {
@@ -165,7 +165,7 @@ func (f *Fragmenter) receiveFragment(from node.ID, part bulk.Part) (whole node.M
 
 func (f *Fragmenter) requestFragments(from node.ID, download *bulk.Download) {
 	download.RequestParts(f.Now(), func(_ int, request bulk.Part) {
-		f.Environment.Send(from, node.Message{Kind: kindFragment, Payload: request.Encode()})
+		f.Environment.Send(from, node.Message{Kind: KindFragment, Payload: request.Encode()})
 	})
 	f.recordProgress(f.incoming, from, download.MissingCount() == 0)
 }

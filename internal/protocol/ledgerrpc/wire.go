@@ -34,9 +34,9 @@ const (
 	KindSubscription
 	KindQuery
 	KindReply
-	kindFragment
+	KindFragment
 	KindExcerpt
-	kindTransferOffer
+	KindTransferOffer
 	// KindStateCertificate carries a shardstate.Certificate.
 	KindStateCertificate
 	KindSnapshotRequest

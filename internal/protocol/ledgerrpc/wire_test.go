@@ -64,7 +64,7 @@ func decodeMessage(message node.Message) (encodable, error) {
 		return DecodeSubscription(message.Payload)
 	case KindExcerpt:
 		return DecodeExcerpt(message.Payload)
-	case kindTransferOffer:
+	case KindTransferOffer:
 		return decodeTransferOffer(message.Payload)
 	case KindSnapshotRequest:
 		return DecodeSnapshotRequest(message.Payload)

@@ -138,7 +138,7 @@ func (s *Stage) releaseBatch(batch *batchOpener) {
 	batch.release(requestDelay)
 	for _, part := range s.early.takeParts(batch.number) {
 		if err := batch.addPart(part); err != nil {
-			peers.RejectMessage(s.environment, node.Matcher(part.sender), err)
+			node.RejectMessage(s.environment, node.Matcher(part.sender), err)
 		}
 	}
 }

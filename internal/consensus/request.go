@@ -1,0 +1,14 @@
+package consensus
+
+// IsRequest reports, without decoding data, whether it asks for blocks, certificates or votes.
+// A host may handle a request later than the sender's other messages.
+func IsRequest(data []byte) bool {
+	if len(data) < 2 {
+		return false
+	}
+	kind := messageKind(data[1])
+	return kind == kindCertificateRequest || kind == kindBlockRequest || kind == kindRecoveryRequest
+}
+
+// EncodeBlockRequest returns a request for target and all of its ancestors, for fault injectors.
+func EncodeBlockRequest(target BlockID) []byte { return EncodeMessage(&blockRequest{target: target}) }

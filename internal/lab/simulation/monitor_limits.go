@@ -1,0 +1,29 @@
+package simulation
+
+import (
+	"slices"
+
+	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/node/limits"
+)
+
+// checkLimits requires that the table of limits admits each message of a correct node.
+func (m *monitor) checkLimits(from *machine, to node.ID, message node.Message) {
+	row, exists := m.limits[limits.Route{From: from.id.Role, To: to.Role, Kind: message.Kind}]
+	if !from.faulty && (!exists || len(message.Payload) > row.MaxBytes) {
+		m.simulation.reportViolation("%v sent %v %d bytes of kind %d, for which internal/node/limits/table.go has no row or a smaller one",
+			from.id, to, len(message.Payload), message.Kind)
+	}
+}
+
+func (p *process) PeerLimits() node.PeerLimits { return p }
+
+func (p *process) ExpectMessages(node.ID, node.Kind, int, int) {}
+
+// SuspendPeer is a violation between correct nodes. A faulty peer is still read.
+func (p *process) SuspendPeer(peer node.ID, cause error) {
+	isFaulty := func(m *machine) bool { return m.faulty }
+	if !p.machine.faulty && !slices.ContainsFunc(p.simulation.machinesByID[peer], isFaulty) {
+		p.simulation.reportViolation("%v suspended the correct node %v: %v", p.machine.id, peer, cause)
+	}
+}

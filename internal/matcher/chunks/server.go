@@ -1,0 +1,109 @@
+package chunks
+
+import (
+	"errors"
+	"slices"
+
+	"kiwara.example/kiwara/internal/matcher/peers"
+	"kiwara.example/kiwara/internal/matcher/store"
+	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/protocol/codec"
+)
+
+const (
+	requestVersion = 1
+	// maxReadBytes bounds the chunks that one job reads. The peer requests the others again.
+	maxReadBytes = requiredBudgetBytes
+	// maxWaitingDigests bounds one peer's requested chunks that wait for its running job.
+	maxWaitingDigests = 2 * maxRequestedChunks
+)
+
+// EncodeRequest returns the payload of peers.KindChunkRequest.
+func EncodeRequest(digests []protocol.Hash) []byte {
+	return codec.AppendHashes([]byte{requestVersion}, digests)
+}
+
+func decodeChunkRequest(payload []byte) ([]protocol.Hash, error) {
+	decoder := codec.NewDecoder(payload)
+	decoder.Version(requestVersion)
+	digests := decoder.Hashes()
+	return digests, errors.Join(decoder.Finish(), protocol.CheckRange("requested chunk count", len(digests), 1, maxRequestedChunks))
+}
+
+// Server sends stored chunks to the matchers that request them. Each peer's reads run on a queue
+// of their own, so they take no worker from the current batch.
+type Server struct {
+	environment node.Environment
+	peers       *peers.Group
+	store       *store.Chunks
+	readers     map[int]*peerReader
+}
+
+type peerReader struct {
+	queue   node.Queue
+	isBusy  bool
+	waiting []protocol.Hash
+}
+
+// NewServer returns a Server of the chunks in log.
+func NewServer(environment node.Environment, group *peers.Group, log *store.Chunks) *Server {
+	return &Server{environment: environment, peers: group, store: log, readers: map[int]*peerReader{}}
+}
+
+// HandleRequest sends a peer each of the requested chunks that is stored, once.
+func (s *Server) HandleRequest(from int, payload []byte) error {
+	digests, err := decodeChunkRequest(payload)
+	if err != nil {
+		return err
+	}
+	if s.readers[from] == nil {
+		s.readers[from] = &peerReader{queue: s.environment.NewQueue()}
+	}
+	reader := s.readers[from]
+	reader.waiting = append(reader.waiting, digests[:min(len(digests), maxWaitingDigests-len(reader.waiting))]...)
+	s.startJob(from, reader)
+	return nil
+}
+
+func (s *Server) startJob(peer int, reader *peerReader) {
+	if reader.isBusy || len(reader.waiting) == 0 {
+		return
+	}
+	isListed := map[protocol.Hash]bool{}
+	digests := slices.DeleteFunc(reader.waiting, func(digest protocol.Hash) bool {
+		isRepeated := isListed[digest]
+		isListed[digest] = true
+		return isRepeated || !s.store.HasDigest(digest)
+	})
+	reader.waiting, reader.isBusy = nil, true
+	reads := make([]func() ([]byte, error), len(digests))
+	for i, digest := range digests {
+		reads[i] = s.store.Locate(digest)
+	}
+	var chunks [][]byte
+	reader.queue.Run(func() { chunks = readChunks(reads) }, func() {
+		for i, encoded := range chunks {
+			if encoded != nil {
+				s.peers.Send(peer, node.KindChunk, encoded)
+			} else {
+				s.store.Read(digests[i], func([]byte) {}, func() {}) // That forgets an unreadable chunk.
+			}
+		}
+		reader.isBusy = false
+		s.startJob(peer, reader)
+	})
+}
+
+// readChunks runs off the event loop. It stops at maxReadBytes, and returns nil for an unreadable chunk.
+func readChunks(reads []func() ([]byte, error)) (chunks [][]byte) {
+	for byteCount := 0; len(chunks) < len(reads) && byteCount < maxReadBytes; {
+		encoded, err := reads[len(chunks)]()
+		if err != nil {
+			encoded = nil
+		}
+		chunks = append(chunks, encoded)
+		byteCount += len(encoded)
+	}
+	return chunks
+}

@@ -1,0 +1,110 @@
+package limits
+
+import (
+	"time"
+
+	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/platform/tokenbucket"
+)
+
+const (
+	// burstIntervals is the number of intervals for which a peer can save up its rate.
+	burstIntervals = 5
+	// maxDebt bounds what a peer owes after large messages.
+	maxDebt = 2 * node.MaxPayloadBytes
+	// expectationPeriod is the least time for which an expectation holds. The most is twice that.
+	expectationPeriod = 5 * time.Second
+)
+
+// allowance is what a peer may still send of one resource, messages or bytes: what the receiver
+// expects, and then a fixed rate.
+type allowance struct {
+	// perInterval is 0 if only what is expected may be sent. bucket is then unused.
+	perInterval int
+	interval    time.Duration
+	bucket      tokenbucket.Bucket
+	// expected was added since rotatedAt, and expiring in the period before.
+	expected, expiring int
+	rotatedAt          time.Duration
+}
+
+func newAllowance(perInterval int, now, interval time.Duration) allowance {
+	bucket := tokenbucket.New(float64(perInterval)/interval.Seconds(), burstIntervals*perInterval, maxDebt)
+	return allowance{perInterval: perInterval, interval: interval, bucket: bucket, rotatedAt: now}
+}
+
+// advance expires old expectations, and follows a change of the interval. It expires one period
+// per call, so a pause of this process does not make the responses that it has not read unexpected.
+func (a *allowance) advance(now, interval time.Duration) {
+	if now-a.rotatedAt >= expectationPeriod {
+		a.expected, a.expiring, a.rotatedAt = 0, a.expected, now
+	}
+	if interval != a.interval {
+		a.interval = interval
+		a.bucket.Configure(now, float64(a.perInterval)/interval.Seconds(), burstIntervals*a.perInterval)
+	}
+}
+
+// addExpected repays any debt first, because a message can precede the event that justifies it.
+func (a *allowance) addExpected(now time.Duration, amount int) {
+	repaid := min(amount, a.getDebt(now))
+	if repaid > 0 {
+		a.bucket.Refund(now, repaid)
+	}
+	a.expected += amount - repaid
+}
+
+func (a *allowance) getDebt(now time.Duration) int {
+	if a.perInterval == 0 {
+		return 0
+	}
+	return max(0, -int(a.bucket.GetBalance(now)))
+}
+
+func (a *allowance) isExpected(amount int) bool { return amount <= a.expected+a.expiring }
+
+// charge takes amount from the expectations, and returns the part that the rate had to cover.
+func (a *allowance) charge(now time.Duration, amount int) (unexpected int) {
+	fromExpiring := min(amount, a.expiring)
+	fromExpected := min(amount-fromExpiring, a.expected)
+	a.expiring -= fromExpiring
+	a.expected -= fromExpected
+	unexpected = amount - fromExpiring - fromExpected
+	if unexpected > 0 {
+		a.bucket.Charge(now, unexpected)
+	}
+	return unexpected
+}
+
+// quota is the two allowances of a Rate.
+type quota struct{ messages, bytes allowance }
+
+func newQuota(rate Rate, now, interval time.Duration) *quota {
+	return &quota{newAllowance(rate.Count, now, interval), newAllowance(rate.Bytes, now, interval)}
+}
+
+func (q *quota) advance(now, interval time.Duration) *quota {
+	q.messages.advance(now, interval)
+	q.bytes.advance(now, interval)
+	return q
+}
+
+func (q *quota) isExpected(byteCount int) bool {
+	return q.messages.isExpected(1) && q.bytes.isExpected(byteCount)
+}
+
+// isInDebt reports whether a message of byteCount bytes has to wait. A small one, such as a vote,
+// does not wait for the bytes of earlier ones.
+func (q *quota) isInDebt(now time.Duration, byteCount int) bool {
+	return q.messages.getDebt(now) > 0 || byteCount > smallMessageBytes && q.bytes.getDebt(now) > 0
+}
+
+// charge returns the part of amount that was not expected.
+func (q *quota) charge(now time.Duration, amount Rate) (unexpected Rate) {
+	return Rate{q.messages.charge(now, amount.Count), q.bytes.charge(now, amount.Bytes)}
+}
+
+func (q *quota) addExpected(now time.Duration, amount Rate) {
+	q.messages.addExpected(now, amount.Count)
+	q.bytes.addExpected(now, amount.Bytes)
+}

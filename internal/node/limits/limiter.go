@@ -1,0 +1,189 @@
+// Package limits bounds what each peer can make a node read, handle and send.
+//
+// One Table, by the roles of sender and receiver and by message kind, gives the largest payload and a
+// rate of messages and bytes. A Limiter applies it to each frame's header, before the payload is
+// allocated. A peer above its rate is not read until it is within it again, which delays no other peer.
+//
+// Traffic that grows with the load is not covered by a rate, which would let a liar send the bytes
+// of the largest batch to an idle network. The receiver expects it instead: a response after its
+// request, and shares, checks and slices in proportion to the batches that it sees.
+//
+// The limits are counts and bytes, because a share of wall time means nothing on a host without idle CPU.
+package limits
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"maps"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/protocol"
+)
+
+const (
+	// maxInterval bounds the interval of the rates, because retries and offers follow timers of their own.
+	maxInterval = 200 * time.Millisecond
+	// pollInterval separates the checks of a peer that is above its rate.
+	pollInterval = 10 * time.Millisecond
+)
+
+// Loop is the event loop that handles the admitted messages.
+type Loop interface {
+	// DeliverMessage must not wait for other events. It calls onHandled after the handler.
+	DeliverMessage(from node.ID, message node.Message, onHandled func())
+	DeliverConnection(peer node.ID, connected bool)
+}
+
+// Config configures a Limiter.
+type Config struct {
+	// Role is that of the receiving node.
+	Role       node.Role
+	Parameters *protocol.Parameters
+	MaxFaulty  int
+	Logger     *slog.Logger
+	Metrics    node.Metrics
+}
+
+// Limiter is a transport.Receiver and the node.PeerLimits of one node. It is safe for concurrent use.
+type Limiter struct {
+	config    Config
+	loop      Loop
+	startTime time.Time
+	interval  atomic.Int64
+	// rows holds this node's part of the table. responses holds the same rows by their ResponseTo.
+	rows, responses map[Route]*Row
+
+	// peers points to an immutable map, which is replaced under peerMutex.
+	peers           atomic.Pointer[map[node.ID]*peer]
+	peerMutex       sync.Mutex
+	suspensionMutex sync.Mutex
+}
+
+// New returns a Limiter at which every peer has its full burst.
+func New(config Config) *Limiter {
+	l := &Limiter{config: config, startTime: time.Now(), rows: map[Route]*Row{}, responses: map[Route]*Row{}}
+	l.peers.Store(&map[node.ID]*peer{})
+	l.SetParameters(config.Parameters)
+	for route, row := range NewTable(config.Parameters) {
+		l.rows[route] = &row
+		if row.ResponseTo != 0 {
+			l.responses[Route{route.From, route.To, row.ResponseTo}] = &row
+		}
+	}
+	return l
+}
+
+// SetLoop must be called once, before the transport runs.
+func (l *Limiter) SetLoop(loop Loop) { l.loop = loop }
+
+// SetParameters follows an amendment of the batch interval.
+func (l *Limiter) SetParameters(parameters *protocol.Parameters) {
+	l.interval.Store(int64(min(parameters.BatchInterval(), 2*parameters.ViewTimeout(), maxInterval)))
+}
+
+func (l *Limiter) getInterval() time.Duration { return time.Duration(l.interval.Load()) }
+
+func (l *Limiter) getTime() time.Duration { return time.Since(l.startTime) }
+
+func (l *Limiter) getRoute(from node.ID, kind node.Kind) Route {
+	return Route{from.Role, l.config.Role, kind}
+}
+
+func (l *Limiter) listPeers() map[node.ID]*peer { return *l.peers.Load() }
+
+func (l *Limiter) getPeer(id node.ID) *peer {
+	if p := l.listPeers()[id]; p != nil {
+		return p
+	}
+	l.peerMutex.Lock()
+	defer l.peerMutex.Unlock()
+	peers := maps.Clone(l.listPeers())
+	if peers[id] == nil {
+		peers[id] = newPeer(id, l.getTime(), l.getInterval())
+		l.peers.Store(&peers)
+	}
+	return peers[id]
+}
+
+// AdmitConnection implements transport.Receiver.
+func (l *Limiter) AdmitConnection(from node.ID) bool {
+	return l.getPeer(from).admitConnection(l.getTime(), l.getInterval())
+}
+
+// AdmitFrame implements transport.Receiver.
+func (l *Limiter) AdmitFrame(ctx context.Context, from node.ID, kind node.Kind, byteCount int) (shouldRead bool, err error) {
+	p, row := l.getPeer(from), l.rows[l.getRoute(from, kind)]
+	if row != nil && byteCount > row.MaxBytes {
+		l.SuspendPeer(from, fmt.Errorf("a message of kind %d has %d bytes, expected at most %d", kind, byteCount, row.MaxBytes))
+		row = nil
+	}
+	result := p.admitFrame(row, byteCount, l.getTime(), l.getInterval())
+	if result == decisionWait {
+		startTime := l.getTime()
+		err = waitUntil(ctx, func() bool {
+			result = p.admitFrame(row, byteCount, l.getTime(), l.getInterval())
+			return result != decisionWait
+		})
+		l.config.Metrics.ObserveStage("peer_throttle", l.getTime()-startTime)
+	}
+	if result == decisionDiscard && byteCount > 0 {
+		l.config.Metrics.AddCounter("discarded_messages", 1)
+	}
+	return result == decisionRead, err
+}
+
+// DeliverMessage implements transport.Receiver. It blocks while from has too many unhandled messages.
+func (l *Limiter) DeliverMessage(ctx context.Context, from node.ID, message node.Message) error {
+	p, row := l.getPeer(from), l.rows[l.getRoute(from, message.Kind)]
+	if row.IsRequest != nil && row.IsRequest(message.Payload) {
+		l.queueRequest(ctx, p, message)
+		return nil
+	}
+	if from.Role == node.RoleGateway && message.Kind == node.KindChunk {
+		l.raiseServing(len(message.Payload))
+	}
+	weight := p.getQueueWeight(message)
+	if err := p.unhandled.Acquire(ctx, weight); err != nil {
+		return err
+	}
+	l.loop.DeliverMessage(from, message, func() { p.unhandled.Release(weight) })
+	return nil
+}
+
+// DeliverConnection implements transport.Receiver.
+func (l *Limiter) DeliverConnection(id node.ID, connected bool) {
+	l.loop.DeliverConnection(id, connected)
+}
+
+// RecordSent must be called before each message is sent. It charges the message to the receiver's
+// serving rate, and expects the response to a request.
+func (l *Limiter) RecordSent(to node.ID, message node.Message) {
+	p, now, interval := l.getPeer(to), l.getTime(), l.getInterval()
+	if response := l.responses[l.getRoute(to, message.Kind)]; response != nil {
+		p.expectMessages(response, Rate{1, response.MaxBytes}, now, interval)
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.serving.advance(now, interval).charge(now, Rate{Bytes: len(message.Payload)})
+}
+
+// ExpectMessages implements node.PeerLimits.
+func (l *Limiter) ExpectMessages(from node.ID, kind node.Kind, messageCount, byteCount int) {
+	l.getPeer(from).expectMessages(l.rows[l.getRoute(from, kind)], Rate{messageCount, byteCount}, l.getTime(), l.getInterval())
+}
+
+// waitUntil polls condition until it holds or ctx ends.
+func waitUntil(ctx context.Context, condition func() bool) error {
+	for !condition() {
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-time.After(pollInterval):
+		}
+	}
+	return nil
+}

@@ -1,0 +1,210 @@
+package limits
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"kiwara.example/kiwara/internal/matcher/peers"
+	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/node/metrics"
+	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
+)
+
+const unknownKind = 250
+
+// receiver is a Limiter and its Loop, in virtual time.
+type receiver struct {
+	*Limiter
+	t *testing.T
+	// responseBytes are sent for each handled message.
+	responseBytes int
+
+	mutex         sync.Mutex
+	handledCounts map[node.Kind]int
+}
+
+type recordingLoop struct{ *receiver }
+
+func (r recordingLoop) DeliverConnection(node.ID, bool) {}
+
+func (r recordingLoop) DeliverMessage(from node.ID, message node.Message, onHandled func()) {
+	r.mutex.Lock()
+	r.handledCounts[message.Kind]++
+	r.mutex.Unlock()
+	r.RecordSent(from, node.Message{Kind: peers.KindSnapshotPart, Payload: make([]byte, r.responseBytes)})
+	onHandled()
+}
+
+func runReceiver(t *testing.T, role node.Role, test func(r *receiver)) {
+	synctest.Test(t, func(t *testing.T) {
+		r := &receiver{t: t, handledCounts: map[node.Kind]int{}, Limiter: New(Config{
+			Role: role, Parameters: new(protocol.DefaultParameters()), MaxFaulty: 2, Logger: slog.New(slog.DiscardHandler), Metrics: metrics.NewRegistry(),
+		})}
+		r.SetLoop(recordingLoop{r})
+		test(r)
+	})
+}
+
+// admit returns whether one frame is read, and how long it waited.
+func (r *receiver) admit(from node.ID, kind node.Kind, byteCount int) (bool, time.Duration) {
+	startTime := time.Now()
+	shouldRead, err := r.AdmitFrame(r.t.Context(), from, kind, byteCount)
+	require.NoError(r.t, err)
+	return shouldRead, time.Since(startTime)
+}
+
+func (r *receiver) requireReadAtOnce(from node.ID, kind node.Kind, byteCount int) {
+	shouldRead, delay := r.admit(from, kind, byteCount)
+	require.True(r.t, shouldRead)
+	require.Zero(r.t, delay)
+}
+
+// flood offers the kinds in turn for intervalCount intervals, and returns the number of frames that were taken.
+func (r *receiver) flood(from node.ID, intervalCount, byteCount int, kinds ...node.Kind) (frameCount int) {
+	ctx, cancel := context.WithTimeout(r.t.Context(), time.Duration(intervalCount)*r.getInterval())
+	defer cancel()
+	for ; ; frameCount++ {
+		if _, err := r.AdmitFrame(ctx, from, kinds[frameCount%len(kinds)], byteCount); err != nil {
+			return frameCount
+		}
+	}
+}
+
+func TestEveryRowBoundsAFlood(t *testing.T) {
+	const intervalCount = 10
+	for route, row := range NewTable(new(protocol.DefaultParameters())) {
+		rate := row.Rate
+		if rate == (Rate{}) {
+			rate = discardRate
+		}
+		runReceiver(t, route.To, func(r *receiver) {
+			smallCount := r.flood(node.ID{Role: route.From}, intervalCount, 1, route.Kind)
+			require.InDelta(t, (intervalCount+burstIntervals)*rate.Count, smallCount, float64(rate.Count), "%+v", route)
+			if row.MaxBytes > smallMessageBytes {
+				largeCount := r.flood(node.ID{Role: route.From, Index: 1}, intervalCount, row.MaxBytes, route.Kind)
+				require.LessOrEqual(t, (largeCount-1)*row.MaxBytes, (intervalCount+burstIntervals)*rate.Bytes, "%+v", route)
+			}
+			require.Empty(t, r.ListSuspended())
+			r.requireReadAtOnce(node.ID{Role: route.From, Index: 2}, node.KindAmendments, 1)
+		})
+	}
+}
+
+func TestKindsOfAMatcherShareOneTotal(t *testing.T) {
+	runReceiver(t, node.RoleMatcher, func(r *receiver) {
+		frameCount := r.flood(node.Matcher(0), 10, 1, peers.KindAttestation, peers.KindAttestationRetry, peers.KindShares, peers.KindConsensus, peers.KindSignatureCheck)
+		require.InDelta(t, (10+burstIntervals)*matcherRate.Count, frameCount, 10)
+	})
+}
+
+func TestResponseIsReadOncePerRequest(t *testing.T) {
+	runReceiver(t, node.RoleMatcher, func(r *receiver) {
+		r.RecordSent(node.Matcher(0), node.Message{Kind: peers.KindSnapshotRequest})
+		shouldRead, _ := r.admit(node.Matcher(1), peers.KindSnapshotPart, miB)
+		require.False(t, shouldRead, "another peer was asked")
+		time.Sleep(time.Minute) // A pause of this process.
+		r.requireReadAtOnce(node.Matcher(0), peers.KindSnapshotPart, miB)
+		shouldRead, _ = r.admit(node.Matcher(0), peers.KindSnapshotPart, 1)
+		require.False(t, shouldRead)
+		require.Empty(t, r.ListSuspended())
+	})
+}
+
+func TestExpectationsExpire(t *testing.T) {
+	runReceiver(t, node.RoleMatcher, func(r *receiver) {
+		r.ExpectMessages(node.Matcher(0), node.KindChunk, 1000, 1000*miB)
+		for range 2 {
+			r.requireReadAtOnce(node.Matcher(0), node.KindChunk, miB)
+			time.Sleep(expectationPeriod)
+		}
+		shouldRead, _ := r.admit(node.Matcher(0), node.KindChunk, miB)
+		require.False(t, shouldRead)
+	})
+}
+
+func TestLargestBatchesAreNeverDelayed(t *testing.T) {
+	runReceiver(t, node.RoleLedger, func(r *receiver) {
+		for range 100 {
+			r.requireReadAtOnce(node.Matcher(0), ledgerrpc.KindEntry, node.MaxPayloadBytes)
+			r.requireReadAtOnce(node.Matcher(0), ledgerrpc.KindEntry, smallMessageBytes)
+			r.ExpectMessages(node.Matcher(0), ledgerrpc.KindEntry, 1, node.MaxPayloadBytes)
+			time.Sleep(r.getInterval())
+		}
+	})
+}
+
+func TestUnknownKindIsDiscardedWithoutSuspension(t *testing.T) {
+	runReceiver(t, node.RoleGateway, func(r *receiver) {
+		shouldRead, _ := r.admit(node.Matcher(0), unknownKind, miB)
+		require.False(t, shouldRead)
+		require.Empty(t, r.ListSuspended())
+	})
+}
+
+func TestOversizedMessageSuspendsItsSender(t *testing.T) {
+	runReceiver(t, node.RoleGateway, func(r *receiver) {
+		shouldRead, _ := r.admit(node.Matcher(0), node.KindSubkeyResponses, node.MaxPayloadBytes)
+		require.False(t, shouldRead)
+		require.ErrorContains(t, r.ListSuspended()[node.Matcher(0)], "has 33554432 bytes, expected at most 65536")
+		_, delay := r.admit(node.Matcher(0), node.KindCapacity, 1)
+		require.Equal(t, suspendedReadInterval, delay)
+	})
+}
+
+func TestSuspensionsGrowAndSpareAQuorum(t *testing.T) {
+	runReceiver(t, node.RoleMatcher, func(r *receiver) {
+		cause := errors.New("invalid")
+		for _, duration := range []time.Duration{minSuspension, 2 * minSuspension, 4 * minSuspension} {
+			for _, peer := range []node.ID{node.Matcher(0), node.Matcher(1), node.Matcher(2), node.Gateway(0), node.Matcher(0)} {
+				r.SuspendPeer(peer, cause)
+			}
+			time.Sleep(duration - 1)
+			require.Equal(t, map[node.ID]error{node.Matcher(0): cause, node.Matcher(1): cause, node.Gateway(0): cause}, r.ListSuspended())
+			time.Sleep(1)
+			require.Empty(t, r.ListSuspended())
+		}
+	})
+}
+
+func TestRequestsWaitForTheirResponsesButOtherMessagesDoNot(t *testing.T) {
+	runReceiver(t, node.RoleMatcher, func(r *receiver) {
+		deliver := func(from node.ID, kind node.Kind, byteCount int) {
+			require.NoError(t, r.DeliverMessage(r.t.Context(), from, node.Message{Kind: kind, Payload: make([]byte, byteCount)}))
+			synctest.Wait()
+		}
+		r.responseBytes = miB
+		for range 100 {
+			deliver(node.Matcher(0), peers.KindSnapshotRequest, 1)
+		}
+		burstCount := burstIntervals*servingRate.Bytes/miB + 1
+		require.Equal(t, burstCount, r.handledCounts[peers.KindSnapshotRequest])
+		deliver(node.Matcher(0), peers.KindReport, 1)
+		require.Equal(t, 1, r.handledCounts[peers.KindReport])
+
+		for range 80 {
+			deliver(node.Gateway(0), node.KindChunk, miB)
+		}
+		time.Sleep(pollInterval)
+		synctest.Wait()
+		require.Equal(t, 100, r.handledCounts[peers.KindSnapshotRequest], "the load raises the serving rate")
+	})
+}
+
+func TestReconnectionsAreLimited(t *testing.T) {
+	runReceiver(t, node.RoleMatcher, func(r *receiver) {
+		for range burstIntervals + 1 {
+			require.True(t, r.AdmitConnection(node.Gateway(0)))
+		}
+		require.False(t, r.AdmitConnection(node.Gateway(0)))
+		time.Sleep(r.getInterval())
+		require.True(t, r.AdmitConnection(node.Gateway(0)))
+	})
+}

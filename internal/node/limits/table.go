@@ -1,0 +1,213 @@
+package limits
+
+import (
+	"kiwara.example/kiwara/internal/consensus"
+	"kiwara.example/kiwara/internal/crypto/escrow"
+	"kiwara.example/kiwara/internal/matcher/peers"
+	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
+)
+
+const (
+	kiB = 1 << 10
+	miB = 1 << 20
+	// partBytes bounds a message with 1 MiB of content.
+	partBytes = miB + 64*kiB
+	// manifestBytes bounds an attestation of a snapshot's manifest.
+	manifestBytes = 2*miB + 16*kiB
+	// verdictBytes bounds one verdict in a cut notice, and proofBytes the rest of the notice.
+	verdictBytes = 3
+	proofBytes   = 8 * kiB
+)
+
+// Rate is a number of messages and of payload bytes per interval.
+type Rate struct{ Count, Bytes int }
+
+// Route names the messages of one kind from one role to another.
+type Route struct {
+	From, To node.Role
+	Kind     node.Kind
+}
+
+// Row limits what one peer sends on a Route.
+type Row struct {
+	Route
+	// MaxBytes bounds one payload. A longer one is invalid.
+	MaxBytes int
+	// Rate must exceed what a correct node sends at the largest batch and while it catches up, apart
+	// from what the receiver expects. It is zero for a response, which is read only if it is expected.
+	Rate Rate
+	// ResponseTo, if set, is the kind of request that makes its sender expect one message of MaxBytes.
+	ResponseTo node.Kind
+	// IsRequest, if set, selects the messages that wait in the peer's request queue.
+	IsRequest func(payload []byte) bool
+}
+
+// Limits that span several rows, for each peer.
+var (
+	// matcherRate bounds the sum of a matcher's rows. A correct matcher sends about 30 messages
+	// per batch, and three times as many while it catches up.
+	matcherRate = Rate{128, 3 * miB / 2}
+	// discardRate bounds heartbeats, unknown kinds, unexpected responses and oversized messages.
+	discardRate = Rate{32, 256 * kiB}
+	// connectionRate bounds new connections.
+	connectionRate = Rate{Count: 1}
+	// servingRate bounds what is sent to a peer before its next request is handled. Every byte of
+	// the gateways' chunks adds one, so that a peer catches up at any load.
+	servingRate = Rate{Bytes: 4 * miB}
+)
+
+// Table holds a Row for each Route that a correct node uses.
+type Table map[Route]Row
+
+// NewTable returns the table of a network with parameters.
+func NewTable(parameters *protocol.Parameters) Table {
+	table := Table{}
+	addRows := func(from, to node.Role, rows []Row) {
+		rows = append(rows, newRow(node.KindAmendments, 256*kiB, Rate{8, 256 * kiB}))
+		if to == node.RoleMatcher {
+			rows = append(rows, newRow(node.KindAmendmentProposal, 32*kiB, Rate{4, 64 * kiB}))
+		}
+		for _, row := range rows {
+			row.From, row.To = from, to
+			table[row.Route] = row
+		}
+	}
+	addRows(node.RoleMatcher, node.RoleMatcher, listMatcherToMatcher())
+	addRows(node.RoleMatcher, node.RoleLedger, listMatcherToLedger())
+	addRows(node.RoleMatcher, node.RoleGateway, listMatcherToGateway(parameters))
+	addRows(node.RoleGateway, node.RoleMatcher, listGatewayToMatcher(parameters))
+	addRows(node.RoleGateway, node.RoleLedger, listGatewayToLedger())
+	addRows(node.RoleLedger, node.RoleMatcher, listLedgerToMatcher())
+	addRows(node.RoleLedger, node.RoleLedger, listLedgerToLedger())
+	addRows(node.RoleLedger, node.RoleGateway, listLedgerToGateway())
+	return table
+}
+
+func newRow(kind node.Kind, maxBytes int, rate Rate) Row {
+	return Row{Route: Route{Kind: kind}, MaxBytes: maxBytes, Rate: rate}
+}
+
+// newRequest returns the row of a message whose response can be much larger.
+func newRequest(kind node.Kind, maxBytes, count int) Row {
+	return newRow(kind, maxBytes, Rate{count, count * maxBytes}).withRequests(func([]byte) bool { return true })
+}
+
+// newResponse returns the row of a message that is read only once per request.
+func newResponse(kind node.Kind, maxBytes int, request node.Kind) Row {
+	return Row{Route: Route{Kind: kind}, MaxBytes: maxBytes, ResponseTo: request}
+}
+
+// newExpected returns the row of a message that is read only after node.PeerLimits.ExpectMessages.
+func newExpected(kind node.Kind, maxBytes int) Row { return newRow(kind, maxBytes, Rate{}) }
+
+func (r Row) withRequests(isRequest func([]byte) bool) Row {
+	r.IsRequest = isRequest
+	return r
+}
+
+func (r Row) withResponseTo(request node.Kind) Row {
+	r.ResponseTo = request
+	return r
+}
+
+func listMatcherToMatcher() []Row {
+	return []Row{
+		newRow(peers.KindConsensus, partBytes, Rate{64, miB}).withRequests(consensus.IsRequest),
+		newRow(peers.KindReport, miB/3, Rate{16, 512 * kiB}),
+		newRow(peers.KindAttestation, manifestBytes, Rate{32, 256 * kiB}),
+		newRow(peers.KindAttestationRetry, manifestBytes, Rate{32, 256 * kiB}),
+		// Each chunk makes its receiver expect the checks, shares and keys of its envelopes.
+		newRow(peers.KindSignatureCheck, 8*kiB, Rate{128, 256 * kiB}),
+		newRow(peers.KindShares, 257*kiB, Rate{32, 512 * kiB}),
+		newRow(peers.KindEnvelopeKeys, 257*kiB, Rate{32, 512 * kiB}).withResponseTo(peers.KindVectorRequest),
+		newRequest(peers.KindVectorRequest, 64, 32),
+		newRequest(peers.KindChunkRequest, 17*kiB, 32),
+		newExpected(node.KindChunk, protocol.MaxChunkBytes),
+		newRow(peers.KindSnapshotOffer, manifestBytes, Rate{4, 256 * kiB}),
+		newRequest(peers.KindSnapshotRequest, 64, 64),
+		newResponse(peers.KindSnapshotPart, partBytes, peers.KindSnapshotRequest),
+		newRow(peers.KindDealing, 16*kiB, Rate{8, 64 * kiB}),
+		newRow(peers.KindDealingSignature, 128, Rate{8, kiB}),
+		newRequest(peers.KindMasterKeyRequest, 8*kiB, 8),
+		newResponse(peers.KindMasterKeys, 8*kiB, peers.KindMasterKeyRequest),
+	}
+}
+
+func listMatcherToLedger() []Row {
+	// A matcher asks only for the latest certificate.
+	certificateFetchBytes := len(ledgerrpc.Fetch{}.Message().Payload)
+	return []Row{
+		// Each batch that a ledger node takes makes it expect more of that size.
+		newRow(ledgerrpc.KindEntry, node.MaxPayloadBytes, Rate{64, 512 * kiB}),
+		newRow(ledgerrpc.KindFetch, certificateFetchBytes, Rate{8, kiB}),
+		newRow(ledgerrpc.KindStateCertificate, 64*kiB, Rate{4, 64 * kiB}),
+		newRow(ledgerrpc.KindTransferOffer, 64, Rate{16, kiB}),
+		newResponse(ledgerrpc.KindFragment, partBytes, ledgerrpc.KindFragment),
+	}
+}
+
+func listMatcherToGateway(parameters *protocol.Parameters) []Row {
+	noticeBytes := proofBytes + verdictBytes*parameters.GatewayBatchEnvelopes
+	return []Row{
+		newRow(node.KindCutNotice, noticeBytes, Rate{64, noticeBytes}),
+		newRow(node.KindCapacity, kiB, Rate{32, 32 * kiB}),
+		newResponse(node.KindCutLeaves, min(noticeBytes+len(protocol.Hash{})*parameters.GatewayBatchEnvelopes, node.MaxPayloadBytes), node.KindCutLeavesRequest),
+		newExpected(node.KindSubkeyResponses, 64*kiB),
+	}
+}
+
+func listGatewayToMatcher(parameters *protocol.Parameters) []Row {
+	commitBytes := parameters.GatewayBatchEnvelopes * (protocol.MaxChunkBytes / protocol.MaxChunkEnvelopes)
+	return []Row{
+		newRow(node.KindChunk, protocol.MaxChunkBytes, Rate{1024, commitBytes + parameters.GatewayRevealBytes}),
+		newRow(node.KindSubkeyRequests, escrow.MaxSubkeyRequests*escrow.SubkeyRequestBytes, Rate{256, 2 * miB}),
+		newRequest(node.KindCutNoticeRequest, 64, 16),
+		newRequest(node.KindCutLeavesRequest, 64, 2*protocol.MaxGateways),
+	}
+}
+
+func listGatewayToLedger() []Row {
+	return []Row{
+		// Queries wait in the ledger node's own fair queue.
+		newRow(ledgerrpc.KindQuery, 4*miB, Rate{16384, 32 * miB}),
+		newRow(ledgerrpc.KindSubscription, 64*kiB, Rate{4096, 32 * miB}),
+		newRow(ledgerrpc.KindFragment, 64, Rate{1024, 64 * kiB}),
+	}
+}
+
+func listLedgerToMatcher() []Row {
+	return []Row{
+		newRow(ledgerrpc.KindProgress, 8*kiB, Rate{256, 256 * kiB}),
+		newRow(ledgerrpc.KindFetch, 8*kiB, Rate{256, 256 * kiB}),
+		newResponse(ledgerrpc.KindEntry, 16*kiB, ledgerrpc.KindFetch),
+		newRow(ledgerrpc.KindFragment, 64, Rate{1024, 64 * kiB}),
+	}
+}
+
+// bulkRate is that of a ledger node's slices, which have no size limit.
+var bulkRate = Rate{4096, 256 * miB}
+
+func listLedgerToLedger() []Row {
+	return []Row{
+		newRow(ledgerrpc.KindEntry, node.MaxPayloadBytes, bulkRate),
+		newRow(ledgerrpc.KindFetch, 8*kiB, Rate{4096, miB}),
+		newRow(ledgerrpc.KindSnapshotRequest, 64, Rate{1024, 64 * kiB}),
+		newRow(ledgerrpc.KindSnapshotOffer, 64*kiB, Rate{1024, miB}),
+		newResponse(ledgerrpc.KindSnapshot, node.MaxPayloadBytes, ledgerrpc.KindSnapshotRequest),
+		newRow(ledgerrpc.KindHandover, 8*kiB, Rate{256, 256 * kiB}),
+		newRow(ledgerrpc.KindTransferOffer, 64, Rate{256, 16 * kiB}),
+		newRow(ledgerrpc.KindFragment, partBytes, bulkRate),
+	}
+}
+
+func listLedgerToGateway() []Row {
+	return []Row{
+		newRow(ledgerrpc.KindProgress, 8*kiB, Rate{1024, miB}),
+		newRow(ledgerrpc.KindExcerpt, node.MaxPayloadBytes, bulkRate),
+		newResponse(ledgerrpc.KindReply, node.MaxPayloadBytes, ledgerrpc.KindQuery),
+		newRow(ledgerrpc.KindTransferOffer, 64, Rate{256, 16 * kiB}),
+		newResponse(ledgerrpc.KindFragment, partBytes, ledgerrpc.KindFragment),
+	}
+}
