@@ -166,9 +166,9 @@ func TestSuspensionsGrowAndSpareAQuorum(t *testing.T) {
 			for _, peer := range []node.ID{node.Matcher(0), node.Matcher(1), node.Matcher(2), node.Gateway(0), node.Matcher(0)} {
 				r.SuspendPeer(peer, cause)
 			}
-			time.Sleep(duration - 1)
+			time.Sleep(duration - time.Millisecond)
 			require.Equal(t, map[node.ID]error{node.Matcher(0): cause, node.Matcher(1): cause, node.Gateway(0): cause}, r.ListSuspended())
-			time.Sleep(1)
+			time.Sleep(time.Millisecond)
 			require.Empty(t, r.ListSuspended())
 		}
 	})

@@ -206,6 +206,7 @@ func listLedgerToGateway() []Row {
 	return []Row{
 		newRow(ledgerrpc.KindProgress, 8*kiB, Rate{1024, miB}),
 		newRow(ledgerrpc.KindExcerpt, node.MaxPayloadBytes, bulkRate),
+		newRow(node.KindCapacity, kiB, Rate{1024, miB}),
 		newResponse(ledgerrpc.KindReply, node.MaxPayloadBytes, ledgerrpc.KindQuery),
 		newRow(ledgerrpc.KindTransferOffer, 64, Rate{256, 16 * kiB}),
 		newResponse(ledgerrpc.KindFragment, partBytes, ledgerrpc.KindFragment),
