@@ -14,7 +14,7 @@ func (c *Client) GetBalances(ctx context.Context, trader TraderID, accounts ...A
 	return c.connection.GetBalances(ctx, trader, accounts...)
 }
 
-// GetTrader returns the keys, accounts and status of trader.
+// GetTrader returns the keys, accounts, status and provisioned limits of trader.
 func (c *Client) GetTrader(ctx context.Context, trader TraderID) (*kiwarav1.Trader, error) {
 	return clientconn.Pager[kiwarav1.Trader]{
 		BuildRequest: func(previous *kiwarav1.Trader, batch *uint64) *kiwarav1.ClientMessage {
@@ -23,7 +23,8 @@ func (c *Client) GetTrader(ctx context.Context, trader TraderID) (*kiwarav1.Trad
 		},
 		GetPage: (*kiwarav1.ServerMessage).GetTrader,
 		AppendPage: func(whole, page *kiwarav1.Trader) (uint64, bool) {
-			whole.Batch, whole.Keys, whole.Status, whole.Accounts = page.Batch, page.Keys, page.Status, append(whole.Accounts, page.Accounts...)
+			whole.Batch, whole.Keys, whole.Status, whole.Limits = page.Batch, page.Keys, page.Status, page.Limits
+			whole.Accounts = append(whole.Accounts, page.Accounts...)
 			return page.Batch, page.NextAccount != nil
 		},
 	}.ReadAll(ctx, c.connection)

@@ -79,3 +79,25 @@ different payment under the same ID, and refuses new IDs when the log is full. E
 
 A repeated registration is recognized by the key that the trader was *registered* with. Matching any current key would be unsafe: anyone can add another person's public key to its own trader, and the administrator
 would then fund the wrong account. Snapshots of rules 1 lack that key, so only traders registered under rules 2 are recognized.
+
+## Provisioned limits
+
+The resting allowance and the gateways' learned ceilings existed because the default limits had to carry the reference market makers. Rules 3 drop that aim: defaults suit a broker
+(8,192 slots, 65,536 open orders), and the genesis or the administrator raises them. The resting allowance is gone, since the quota bounds the same thing.
+`trader_quota_slots` became amendable, because an existing network would otherwise keep 262,144 slots without the allowance.
+
+**Telling gateways.** A new field in the status record would have needed no ledger change, but clients of 0.3.0 decode that record. Applying `limit_changed` in the ledger under rules 3 only would have made
+its state depend on when it learns of the amendment. So the record is repeated in the section that only the ledger reads, and the first batch of rules 3 repeats every earlier limit.
+
+**Bytes.** A maximal envelope of random ciphertext cost one operation. Charging every slot less a multiple of the successes was simpler, but would throttle an honest trader whose orders need long slots.
+Only slots beyond normal padding count. `over_quota` envelopes do not: the throttle cannot stop them, and a client that merely sends too fast would lose most of its quota.
+
+**Memory.** Eleven traders at the old limit filled 8 GiB; 128 brokers at the new one fill 4.
+
+| Option | Decision |
+|---|---|
+| Refuse everyone at the limit | One trader makes the others' orders fail. |
+| A part of limit / traders, with each trader's bytes tracked | Nobody can predict it, and it is a second limit system. |
+| At the limit, the default limits fall to guaranteed values | Chosen. It needs four totals, and no new check in any operation. |
+
+An idle trader's movement IDs used to stay in memory after their day, so rules 3 remove them when they expire.

@@ -14,7 +14,9 @@ type BatchEnvelope struct {
 	// holds no evidence from Gateway, which carried it, that its trader had the time to reveal.
 	Excused bool
 	// Gateway is 0 unless Excused is set.
-	Gateway    uint16
+	Gateway uint16
+	// QuotaSlots is Envelope.QuotaSlots.
+	QuotaSlots uint16
 	Nonce      uint64
 	ID         Hash
 	Key        PublicKey

@@ -122,6 +122,9 @@ func applyParameters(topology *Topology, next *Period, arguments map[string]stri
 	if next.Parameters.RulesVersion < previous.RulesVersion {
 		return fmt.Errorf("rules_version is %d, but it cannot fall below the current %d", next.Parameters.RulesVersion, previous.RulesVersion)
 	}
+	if _, isSet := arguments["trader_quota_slots"]; isSet {
+		err = errors.Join(err, next.Parameters.requireRules3("a change of trader_quota_slots"))
+	}
 	next.startsEpochSetup = next.Parameters.RevealMode == RevealEscrow && previous.RevealMode != RevealEscrow
 	return errors.Join(err, topology.validateParameters(&next.Parameters))
 }

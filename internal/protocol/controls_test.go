@@ -45,3 +45,15 @@ func TestControlRowsFixture(t *testing.T) {
 	require.Equal(t, trader, ledgerrpc.ReadTrader(decoder))
 	require.NoError(t, decoder.Finish())
 }
+
+func TestTraderLimitsRowFixture(t *testing.T) {
+	trader := ledgerrpc.Trader{
+		Keys: []protocol.TraderKey{{}}, Accounts: []ledgerrpc.AccountRange{{First: 1, Count: 2}}, Status: protocol.TraderStatus{Suspended: true},
+		Limits: protocol.Limits{protocol.LimitQuotaSlots: 65_536, protocol.LimitHistoryRate: 3},
+	}
+	encoded := trader.Append(nil)
+	fixture.CheckBytes(t, "trader_limits_row", encoded)
+	decoder := codec.NewDecoder(encoded)
+	require.Equal(t, trader, ledgerrpc.ReadTrader(decoder))
+	require.NoError(t, decoder.Finish())
+}

@@ -33,6 +33,14 @@ type Genesis struct {
 type GenesisTrader struct {
 	Key          PublicKey `json:"key" jsonfile:"required"`
 	AccountCount uint32    `json:"account_count"`
+	// QuotaSlots and OpenOrders provision those limits, from rules 3 on. Each is 0 for the default.
+	QuotaSlots uint32 `json:"quota_slots,omitzero"`
+	OpenOrders uint32 `json:"open_orders,omitzero"`
+}
+
+// GetLimits returns the limits that the genesis sets for t.
+func (t *GenesisTrader) GetLimits() Limits {
+	return Limits{LimitQuotaSlots: t.QuotaSlots, LimitOpenOrders: t.OpenOrders}
 }
 
 // Allocation issues Amount units of each of AssetCount assets from FirstAsset

@@ -42,7 +42,7 @@ func (g *Genesis) validateState() error {
 // validateTraders runs in parallel, because decoding the keys is a large part of a node's start.
 func (g *Genesis) validateTraders() error {
 	failures := make([]error, len(g.Traders))
-	parallel.ForEach(len(g.Traders), func(i int) { failures[i] = g.Traders[i].validate() })
+	parallel.ForEach(len(g.Traders), func(i int) { failures[i] = g.Traders[i].validate(&g.Parameters) })
 	return validateEach("traders", failures, func(err *error) error { return *err })
 }
 
@@ -65,8 +65,15 @@ func (s symbolSet) add(symbol string) error {
 	return nil
 }
 
-func (t *GenesisTrader) validate() error {
-	return errors.Join(t.Key.Validate(), CheckRange("account_count", t.AccountCount, 1, MaxAccounts))
+func (t *GenesisTrader) validate(parameters *Parameters) error {
+	err := errors.Join(
+		t.Key.Validate(), CheckRange("account_count", t.AccountCount, 1, MaxAccounts),
+		CheckRange("quota_slots", t.QuotaSlots, 0, MaxLimitValue), CheckRange("open_orders", t.OpenOrders, 0, MaxLimitValue),
+	)
+	if t.GetLimits() != (Limits{}) {
+		return errors.Join(err, parameters.requireRules3("quota_slots or open_orders"))
+	}
+	return err
 }
 
 // validate checks a and adds it to supplies, which is indexed by asset.

@@ -10,6 +10,9 @@ import (
 // MaxGatewayBatchEnvelopes bounds Parameters.GatewayBatchEnvelopes.
 const MaxGatewayBatchEnvelopes = 1 << 20
 
+// DefaultStateLimitMiB suits a matcher with 8 GiB of memory.
+const DefaultStateLimitMiB = 4 << 10
+
 // Parameters are the values that every node of a network must agree on. A LiveAmendment can change
 // the fields that are tagged amendable: read those through Network.ParametersAt.
 //
@@ -38,9 +41,11 @@ type Parameters struct {
 	GatewayBatchEnvelopes int `json:"gateway_batch_envelopes"`
 	// GatewayRevealBytes bounds one gateway's reveal chunks for one batch.
 	GatewayRevealBytes int `json:"gateway_reveal_bytes"`
-	// TraderQuotaSlots is the initial bound on one trader's slots in one batch.
-	TraderQuotaSlots       uint32 `json:"trader_quota_slots"`
+	// TraderQuotaSlots and MaxOpenOrdersPerTrader are the defaults of LimitQuotaSlots and LimitOpenOrders.
+	TraderQuotaSlots       uint32 `json:"trader_quota_slots" amendable:"true"`
 	MaxOpenOrdersPerTrader int    `json:"max_open_orders_per_trader" amendable:"true"`
+	// StateLimitMiB is 0 for DefaultStateLimitMiB. From rules 3 on, a larger state lowers the traders' default limits.
+	StateLimitMiB int64 `json:"state_limit_mib,omitzero" amendable:"true"`
 
 	// A trader's first FreeWithholdingIncidents incidents in any
 	// WithholdingWindowBatches are free. Later ones cost WithholdingFeePerSlot
@@ -69,13 +74,19 @@ func DefaultParameters() Parameters {
 		ReplicaCount:             3,
 		GatewayBatchEnvelopes:    1 << 17,
 		GatewayRevealBytes:       64 << 20,
-		TraderQuotaSlots:         1 << 18,
-		MaxOpenOrdersPerTrader:   1 << 20,
+		TraderQuotaSlots:         1 << 13,
+		MaxOpenOrdersPerTrader:   1 << 16,
 		FreeWithholdingIncidents: 3,
 		WithholdingWindowBatches: 3000,
 		WithholdingFeePerSlot:    1,
 		RulesVersion:             LatestRules,
 	}
+}
+
+// GetStateLimitBytes returns StateLimitMiB or its default in bytes.
+func (p *Parameters) GetStateLimitBytes() int64 {
+	const bytesPerMiB = 1 << 20
+	return cmp.Or(p.StateLimitMiB, DefaultStateLimitMiB) * bytesPerMiB
 }
 
 // BatchInterval returns BatchIntervalMS as a duration.
@@ -112,6 +123,7 @@ func (p *Parameters) Validate() error {
 		CheckRange("gateway_reveal_bytes", p.GatewayRevealBytes, MaxChunkBytes, 1<<30),
 		CheckRange("trader_quota_slots", p.TraderQuotaSlots, 1, 1<<24),
 		CheckRange("max_open_orders_per_trader", p.MaxOpenOrdersPerTrader, 1, 1<<24),
+		CheckRange("state_limit_mib", p.StateLimitMiB, 0, 1<<24),
 		CheckRange("free_withholding_incidents", p.FreeWithholdingIncidents, 0, 8),
 		CheckRange("withholding_window_batches", p.WithholdingWindowBatches, 1, 1<<32),
 		CheckRange("withholding_fee_per_slot", p.WithholdingFeePerSlot, 0, 1<<32),

@@ -60,6 +60,17 @@ func (p *Parameters) validateRules() error {
 	if p.RevealMode == RevealEscrow && p.RulesVersion < Rules2 {
 		return fmt.Errorf("reveal_mode escrow requires rules_version %d, but rules_version is %d", Rules2, Rules1)
 	}
+	if p.StateLimitMiB != 0 {
+		return p.requireRules3("state_limit_mib")
+	}
+	return nil
+}
+
+// requireRules3 returns an error that names field unless p has rules 3 or later.
+func (p *Parameters) requireRules3(field string) error {
+	if p.RulesVersion < Rules3 {
+		return fmt.Errorf("%s requires rules_version %d, but rules_version is %d", field, Rules3, max(p.RulesVersion, Rules1))
+	}
 	return nil
 }
 

@@ -59,6 +59,35 @@ type Limit struct {
 	Value uint32
 }
 
+// Limits holds the limits of one trader, indexed by LimitKind.
+type Limits [LastLimitKind + 1]uint32
+
+// ListSet returns those that are not 0, in order of kind.
+func (l *Limits) ListSet() (set []Limit) {
+	for kind, value := range l {
+		if value != 0 {
+			set = append(set, Limit{LimitKind(kind), value})
+		}
+	}
+	return set
+}
+
+// Append appends the canonical bytes of l.
+func (l *Limits) Append(buffer []byte) []byte {
+	for _, value := range l[1:] {
+		buffer = appendUvarint(buffer, value)
+	}
+	return buffer
+}
+
+// ReadLimits reads what Limits.Append wrote.
+func ReadLimits(decoder *codec.Decoder) (limits Limits) {
+	for kind := 1; kind < len(limits); kind++ {
+		limits[kind] = uint32(decoder.Int(MaxLimitValue))
+	}
+	return limits
+}
+
 // Append appends the canonical bytes of l.
 func (l *Limit) Append(buffer []byte) []byte {
 	return appendUvarint(append(buffer, byte(l.Kind)), l.Value)

@@ -24,6 +24,8 @@ type Result struct {
 	FillCount      int
 	// AccountCount and BookedOrderCount indicate the size of the state.
 	AccountCount, BookedOrderCount int
+	// StateBytes is what counted against Parameters.StateLimitMiB at the start of the batch. It is 0 before rules 3.
+	StateBytes int64
 }
 
 // runningBatch is the batch between its first speculation or ComputeResult and its Commit. It is zero between batches.
@@ -32,7 +34,8 @@ type runningBatch struct {
 	header        protocol.ResultHeader
 	parameters    *protocol.Parameters
 	rules         protocol.RulesVersion
-	defaultLimits limitValues
+	defaultLimits protocol.Limits
+	stateBytes    int64
 	// saltSecret gives the salt keys of the slices.
 	saltSecret protocol.Hash
 	// result is the last one built. It is out of date if a trader task has hasNewOutput set.
@@ -128,6 +131,9 @@ func (e *Exchange) Commit() error {
 		e.balanceCount += task.addedBalanceCount
 		for _, change := range task.sponsorshipChanges {
 			e.traders[change.sponsor-1].sponsoringCount += change.delta
+		}
+		for _, effects := range task.effects {
+			e.trackMovementLog(effects.sender)
 		}
 	}
 	err := e.joinViolations(nil)
@@ -235,7 +241,7 @@ func (e *Exchange) buildResult(effects []*traderEffects, admissionUpdates []prot
 	if err := e.joinViolations(e.checkAssetSums()); err != nil {
 		return err
 	}
-	result, header := &Result{AdmissionUpdates: admissionUpdates, AccountCount: len(e.owners)}, &e.batch.header
+	result, header := &Result{AdmissionUpdates: admissionUpdates, AccountCount: len(e.owners), StateBytes: e.batch.stateBytes}, &e.batch.header
 	e.assembleSlices(result)
 	header.SliceRoot = result.SliceTree.Root()
 	// The slices record every change of a balance or an order, so a chain over them commits to the state.

@@ -54,8 +54,9 @@ type Exchange struct {
 	dueTimesMS []int64
 	// owners is indexed by account. It is append-only, so snapshots share it.
 	owners []protocol.TraderID
-	// balanceCount is the number of non-zero balances, which rules 1 limit.
+	// balanceCount is the number of non-zero balances.
 	balanceCount int
+	movementLogs movementLogs
 	// tradersByRegistrationKey has the traders that were registered under rules 2 or later.
 	tradersByRegistrationKey map[protocol.PublicKey]protocol.TraderID
 	// keyReplacementTimesMS has the traders with a pending key replacement.
@@ -101,6 +102,9 @@ func New(genesis *protocol.Genesis, network *protocol.Network, hashSeed uint64) 
 	e.traders = make([]trader, 0, len(genesis.Traders))
 	for _, entry := range genesis.Traders {
 		id := e.addTrader([]protocol.TraderKey{{Key: entry.Key}})
+		if limits := entry.GetLimits(); limits != (protocol.Limits{}) {
+			e.traders[id].replaceLimitState().limits = limits
+		}
 		for range entry.AccountCount {
 			e.addAccount(id)
 		}

@@ -14,11 +14,13 @@ const (
 	// throttled while its debt exceeds debtRateMultiple times that rate.
 	burstRateMultiple = 4
 	debtRateMultiple  = 64
-	// It may open restingRateMultiple times that rate of resting orders in one batch. Each is serial work for the
-	// commit and for one ledger shard.
+	// Padding gives an envelope at most paddedSlotsPerOperation slots for each operation. More count as failed operations.
+	paddedSlotsPerOperation = 2
+
+	// Under rules 2, a trader may open restingRateMultiple times its history rate of resting orders in one batch, less the
+	// growth of its open orders beyond growthRateMultiple times that rate per batch.
 	restingRateMultiple = 64
-	// Growth of its open orders beyond growthRateMultiple times that rate per batch reduces that allowance.
-	growthRateMultiple = 8
+	growthRateMultiple  = 8
 
 	// Rules 1 limit the balances of all traders together. Only at that limit does a trader have one of its own.
 	rules1BaseBalanceLimit       = 1 << 25
@@ -26,13 +28,10 @@ const (
 	rules1TraderBalanceLimit     = 1 << 16
 )
 
-// limitValues is indexed by protocol.LimitKind.
-type limitValues [protocol.LastLimitKind + 1]uint32
-
 // limitState holds a trader's limits, its status and the state of the history rule. Nearly all traders share defaultLimitState.
 type limitState struct {
 	// limits has 0 for a default.
-	limits limitValues
+	limits protocol.Limits
 	// historyDebt is the debt after historyBatch. Both are 0 if there is none.
 	historyDebt, historyBatch uint64
 	isThrottled               bool
@@ -58,9 +57,9 @@ type batchUsage struct {
 	movements *movementUsage
 }
 
-func (e *Exchange) computeDefaultLimits() limitValues {
+func (e *Exchange) computeDefaultLimits() protocol.Limits {
 	parameters := e.batch.parameters
-	return limitValues{
+	return protocol.Limits{
 		protocol.LimitQuotaSlots:        parameters.TraderQuotaSlots,
 		protocol.LimitOpenOrders:        uint32(parameters.MaxOpenOrdersPerTrader),
 		protocol.LimitAccounts:          protocol.MaxAccountsPerTrader,
@@ -95,6 +94,11 @@ func (e *Exchange) newQuotaUpdate(id protocol.TraderID) protocol.AdmissionUpdate
 	return protocol.AdmissionUpdate{Kind: protocol.AdmissionSetQuota, Trader: id, QuotaSlots: e.getQuota(id)}
 }
 
+// isAmended reports whether an amendment takes effect in the running batch.
+func (e *Exchange) isAmended() bool {
+	return e.network.PeriodAt(e.batch.header.Batch).FirstBatch == e.batch.header.Batch
+}
+
 func (e *Exchange) isAtRules1BalanceLimit() bool {
 	return e.balanceCount >= rules1BaseBalanceLimit && (e.balanceCount-rules1BaseBalanceLimit)/rules1BalanceLimitPerAccount >= len(e.owners)
 }
@@ -112,7 +116,8 @@ func (e *Exchange) isAtBalanceLimit(id protocol.TraderID) bool {
 // so it needs no rollback.
 func (t *traderTask) startRestingAllowance() {
 	e, trader := t.exchange, t.trader
-	if t.usage.restingAllowance = math.MaxInt64; e.batch.rules == protocol.Rules1 {
+	t.usage.restingAllowance = math.MaxInt64
+	if e.batch.rules != protocol.Rules2 {
 		return
 	}
 	batch, rate, count := e.batch.header.Batch, uint64(e.getLimit(t.id, protocol.LimitHistoryRate)), uint64(trader.orders.countOrders())
@@ -134,14 +139,25 @@ func (t *traderTask) admitNonOrderOperation(kind protocol.OperationKind) bool {
 	return t.usage.otherCount <= burstRateMultiple*t.exchange.getLimit(t.id, protocol.LimitHistoryRate)
 }
 
+// computeEnvelopeCost returns what an envelope adds to the cost of its operations under the history rule.
+func (e *Exchange) computeEnvelopeCost(envelope *protocol.BatchEnvelope, outcome *protocol.Outcome) int {
+	isWasted := outcome.Status == protocol.OutcomeMalformed || outcome.Status == protocol.OutcomeKeyRevoked
+	switch {
+	case e.batch.rules >= protocol.Rules3 && (isWasted || outcome.Status == protocol.OutcomeApplied):
+		unusedSlots := max(0, 1<<envelope.SizeClass-paddedSlotsPerOperation*len(outcome.Results))
+		return unusedSlots * max(1, int(envelope.QuotaSlots)>>envelope.SizeClass)
+	case isWasted:
+		return 1
+	}
+	return 0
+}
+
 // applyHistoryRule runs after the current trader's operations.
-func (t *traderTask) applyHistoryRule() {
+func (t *traderTask) applyHistoryRule(envelopes []protocol.BatchEnvelope) {
 	e, previous := t.exchange, t.trader.limitState
 	cost := len(t.results) - 2*t.usage.orderSuccessCount
 	for i := range t.outcomes {
-		if status := t.outcomes[i].Status; status == protocol.OutcomeMalformed || status == protocol.OutcomeKeyRevoked {
-			cost++
-		}
+		cost += e.computeEnvelopeCost(&envelopes[i], &t.outcomes[i])
 	}
 	rate := uint64(e.getLimit(t.id, protocol.LimitHistoryRate))
 	if (previous.historyDebt == 0 && cost <= int(rate)) || e.batch.rules == protocol.Rules1 {

@@ -21,13 +21,53 @@ func computeFingerprint(operation *protocol.Operation) uint64 {
 	return binary.BigEndian.Uint64(digest[:])
 }
 
-// movementLog holds one trader's movement IDs. A nil log is empty. Each addition removes a few expired entries.
+// movementLog holds one trader's movement IDs. A nil log is empty. Under rules 2, each addition removes a few expired entries.
 type movementLog struct {
 	// entries is oldest first. Its elements are never modified, so snapshots share it.
 	entries []usedMovementID
 	// positions maps an ID to its index in entries plus removedCount.
 	positions    map[uint64]int
 	removedCount int
+	// trackedCount is its part of movementLogs.entryCount. It is 0 unless the log is in movementLogs.byOldestEntry.
+	trackedCount int
+}
+
+// movementLogs follows the logs of all traders.
+type movementLogs struct {
+	entryCount int
+	// byOldestEntry has each trader with a log, under a time at or before that of its oldest entry.
+	byOldestEntry slotQueue
+}
+
+// trackMovementLog must follow each change of the log of id, which must then be nil or have an entry.
+func (e *Exchange) trackMovementLog(id protocol.TraderID) {
+	l := e.traders[id].movementIDs
+	if l == nil {
+		return
+	}
+	if l.trackedCount == 0 {
+		e.movementLogs.byOldestEntry.push(queuedSlot{uint64(l.entries[0].timeMS), uint32(id)})
+	}
+	e.movementLogs.entryCount += len(l.entries) - l.trackedCount
+	l.trackedCount = len(l.entries)
+}
+
+// expireMovementIDs removes every entry that is not in use in the running batch, so that an idle trader holds no memory.
+func (e *Exchange) expireMovementIDs() {
+	timeMS, queue := e.batch.header.TimeMS, &e.movementLogs.byOldestEntry
+	for len(*queue) > 0 && timeMS-int64((*queue)[0].key) >= protocol.MovementIDRetentionMS {
+		id := protocol.TraderID(queue.pop().slot)
+		owner := e.getWritableTrader(id)
+		l := owner.movementIDs
+		e.movementLogs.entryCount -= l.trackedCount
+		l.trackedCount = 0
+		if l.countInUse(timeMS) == 0 {
+			owner.movementIDs = nil
+			continue
+		}
+		l.removeExpired(timeMS, len(l.entries))
+		e.trackMovementLog(id)
+	}
 }
 
 func (l *movementLog) getEntries() []usedMovementID {

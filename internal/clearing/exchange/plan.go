@@ -46,6 +46,10 @@ func (e *Exchange) startBatch(input *protocol.BatchInput) error {
 		e.reserveFullFees()
 	}
 	e.releaseCopiedSnapshots()
+	if e.batch.rules >= protocol.Rules3 {
+		e.expireMovementIDs()
+		e.applyStateLimit()
+	}
 	e.planTraderTasks()
 
 	scratch := &e.scratch

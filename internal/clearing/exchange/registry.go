@@ -21,8 +21,10 @@ func (o *registryOperation) reportCreation(id uint64, account protocol.AccountID
 
 // traderRegistrations holds the changes of one trader's keys, limits and accounts in the running batch.
 type traderRegistrations struct {
-	records  []byte
-	accounts []protocol.AccountID
+	records []byte
+	// limitRecords is for the trader's SectionOrderChanges.
+	limitRecords []byte
+	accounts     []protocol.AccountID
 }
 
 // registry applies the operations that change shared state. It runs on one goroutine.
@@ -43,6 +45,9 @@ func (e *Exchange) applyRegistryOperations(effects []*traderEffects) []protocol.
 		}
 	}
 	r.applyKeyReplacements()
+	if e.isAmended() {
+		r.applyAmendedLimits()
+	}
 	r.recordSettings()
 	// The last task encodes the sections of new traders.
 	tasks[len(tasks)-1].ids.end = len(e.traders)
@@ -163,6 +168,10 @@ func (r *registry) registerTrader(operation *registryOperation) protocol.ResultC
 		r.setRegistrationKey(id, operation.Key)
 	}
 	r.recordKeyChange(id, key, protocol.RecordKeyAdded, protocol.AdmissionAddKey)
+	// Admission gives a new trader the quota of the genesis.
+	if r.getQuota(id) != r.network.Parameters.TraderQuotaSlots {
+		r.updateQuota(id)
+	}
 	operation.reportCreation(uint64(id), r.openAccount(id))
 	return protocol.ResultOK
 }
@@ -181,8 +190,36 @@ func (r *registry) setLimit(id protocol.TraderID, limit protocol.Limit) protocol
 	r.getWritableTrader(id).replaceLimitState().limits[limit.Kind] = limit.Value
 	registrations := r.getRegistrations(id)
 	registrations.records = limit.Append(append(registrations.records, byte(protocol.RecordLimitChanged)))
-	r.batch.limitQuotaUpdates = append(r.batch.limitQuotaUpdates, r.newQuotaUpdate(id))
+	r.publishLimit(id, limit)
+	r.updateQuota(id)
 	return protocol.ResultOK
+}
+
+// publishLimit puts limit in the state of the trader's shard, where gateways read it.
+func (r *registry) publishLimit(id protocol.TraderID, limit protocol.Limit) {
+	if r.batch.rules >= protocol.Rules3 {
+		registrations := r.getRegistrations(id)
+		registrations.limitRecords = limit.Append(append(registrations.limitRecords, byte(protocol.RecordLimitChanged)))
+	}
+}
+
+// applyAmendedLimits follows a change of the default quota, and publishes the limits that were set before rules 3.
+func (r *registry) applyAmendedLimits() {
+	previous := r.network.ParametersAt(r.header.Batch)
+	for id := range protocol.TraderID(len(r.traders)) {
+		if previous.TraderQuotaSlots != r.batch.parameters.TraderQuotaSlots {
+			r.updateQuota(id)
+		}
+		if previous.RulesVersion < protocol.Rules3 {
+			for _, limit := range r.traders[id].limits.ListSet() {
+				r.publishLimit(id, limit)
+			}
+		}
+	}
+}
+
+func (r *registry) updateQuota(id protocol.TraderID) {
+	r.batch.limitQuotaUpdates = append(r.batch.limitQuotaUpdates, r.newQuotaUpdate(id))
 }
 
 func (r *registry) registerAsset(operation *registryOperation) protocol.ResultCode {

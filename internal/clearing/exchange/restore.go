@@ -113,10 +113,7 @@ func (r *restorer) readSettings() {
 
 func (r *restorer) readRules2State(id protocol.TraderID) {
 	decoder, trader := r.decoder, &r.traders[id]
-	var state limitState
-	for kind := 1; kind < len(state.limits); kind++ {
-		state.limits[kind] = uint32(decoder.Int(protocol.MaxLimitValue))
-	}
+	state := limitState{limits: protocol.ReadLimits(decoder)}
 	if state.historyDebt, state.historyBatch, state.isThrottled = decoder.Uvarint(), decoder.Uvarint(), decoder.Bool(); state != defaultLimitState {
 		*trader.replaceLimitState() = state
 	}
@@ -130,6 +127,7 @@ func (r *restorer) readRules2State(id protocol.TraderID) {
 	for range decoder.Count(minMovementIDBytes) {
 		trader.addMovementID(usedMovementID{id: decoder.Uvarint(), timeMS: int64(decoder.Uvarint()), fingerprint: decoder.Uint64()})
 	}
+	r.trackMovementLog(id)
 }
 
 func (r *restorer) readOwners() {

@@ -23,6 +23,9 @@ func (s *Snapshot) ScanShardState(visitor shardstate.Visitor) {
 	}
 	for id := range protocol.TraderID(len(traders)) {
 		traders[id].Keys, traders[id].Status = s.getTrader(id).settings.keys, s.getTrader(id).settings.status
+		if s.rules >= protocol.Rules3 {
+			traders[id].Limits = s.getTrader(id).settings.limits
+		}
 		visitor.VisitTrader(id, &traders[id])
 		scanOrders(visitor, id, s.getTrader(id).orders)
 	}

@@ -40,9 +40,9 @@ func (c *sectionEncoder) reset() {
 func (t *traderTask) encodeTrader(id protocol.TraderID, p *participant) {
 	c := &t.encoder
 	homeShard := protocol.ShardOf(id, len(c.sections))
-	var registryRecords []byte
+	var registryRecords, limitRecords []byte
 	if registrations := t.takeRegistrations(id); registrations != nil {
-		registryRecords = registrations.records
+		registryRecords, limitRecords = registrations.records, registrations.limitRecords
 		c.encodeAccounts(registrations.accounts, homeShard)
 	}
 	if len(t.traderPostings) > 0 {
@@ -63,8 +63,8 @@ func (t *traderTask) encodeTrader(id protocol.TraderID, p *participant) {
 	if p != nil && p.effects != nil {
 		orderChanges = append(orderChanges, p.effects.withdrawalRecords...)
 	}
-	if len(orderChanges) > 0 {
-		c.orderChanges[homeShard] = protocol.AppendSection(c.orderChanges[homeShard], protocol.SectionOrderChanges, uint32(id), orderChanges)
+	if len(orderChanges)+len(limitRecords) > 0 {
+		c.orderChanges[homeShard] = protocol.AppendSection(c.orderChanges[homeShard], protocol.SectionOrderChanges, uint32(id), orderChanges, limitRecords)
 	}
 	if countBytes(events[:])+len(registryRecords) > 0 {
 		c.sections[homeShard] = protocol.AppendSection(c.sections[homeShard], protocol.SectionTrader, uint32(id),

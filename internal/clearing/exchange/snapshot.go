@@ -20,6 +20,7 @@ const snapshotPageTraders = 64
 // A Snapshot is safe for concurrent use, also with its Exchange.
 type Snapshot struct {
 	version     uint8
+	rules       protocol.RulesVersion
 	header      protocol.ResultHeader
 	assets      []protocol.Asset
 	instruments []instrument
@@ -66,7 +67,7 @@ func (e *Exchange) Snapshot() *Snapshot {
 		version: getSnapshotVersion(e.network.RulesAt(e.header.Batch)), header: e.header, assets: e.assets, owners: e.owners,
 		instruments: slices.Clone(e.instruments), referencePrices: make([]int64, len(e.books)), marketData: slices.Clone(e.marketData),
 		defaultQuotaSlots: e.network.Parameters.TraderQuotaSlots, bands: slices.Clone(e.bands),
-		liveTraders: e.traders, pages: make([]atomic.Pointer[snapshotPage], len(e.traders)/snapshotPageTraders+1),
+		rules: e.network.RulesAt(e.header.Batch), liveTraders: e.traders, pages: make([]atomic.Pointer[snapshotPage], len(e.traders)/snapshotPageTraders+1),
 	}
 	for id := range e.books {
 		s.referencePrices[id] = e.books[id].referencePrice

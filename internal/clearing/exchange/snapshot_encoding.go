@@ -91,9 +91,7 @@ func (s *Snapshot) appendSettings(buffer []byte, trader *traderSnapshot) []byte 
 }
 
 func (t *traderSnapshot) appendRules2State(buffer []byte) []byte {
-	for _, limit := range t.settings.limits[1:] {
-		buffer = appendUvarints(buffer, uint64(limit))
-	}
+	buffer = t.settings.limits.Append(buffer)
 	buffer = codec.AppendBool(appendUvarints(buffer, t.settings.historyDebt, t.settings.historyBatch), t.settings.isThrottled)
 	buffer = t.settings.status.Append(appendUvarints(buffer, t.settings.orderBaseline, t.settings.baselineBatch))
 	if buffer = codec.AppendBool(buffer, t.registrationKey != nil); t.registrationKey != nil {

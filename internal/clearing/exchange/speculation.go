@@ -32,7 +32,7 @@ func (e *Exchange) SpeculateResult(input *protocol.BatchInput) error {
 	e.runAuctions()
 	effects := e.collectEffects()
 	// Step 4 has no rollback, and the slices depend on it.
-	if e.findNewKeyReplacement() != nil || e.listDueKeyReplacements() != nil ||
+	if e.isAmended() || e.listDueKeyReplacements() != nil ||
 		slices.ContainsFunc(effects, func(effect *traderEffects) bool { return len(effect.registryOperations) > 0 }) {
 		return nil
 	}

@@ -165,7 +165,7 @@ func (t *traderTask) applyEnvelopes(envelopes []protocol.BatchEnvelope) {
 			t.applyBody(operations, &envelopes[i], &t.outcomes[i])
 		}
 	}
-	t.applyHistoryRule()
+	t.applyHistoryRule(envelopes)
 	t.releaseReservations()
 }
 

@@ -27,6 +27,7 @@ func (q *query) planTrader(request *kiwarav1.GetTrader) plan {
 	buildPage := func(trader ledgerrpc.Trader) *kiwarav1.ServerMessage {
 		q.cost += rowCost * time.Duration(len(trader.Keys)+len(trader.Accounts))
 		page := &kiwarav1.Trader{Batch: q.batch, Keys: records.ConvertEach(trader.Keys, records.ConvertKey), Status: records.ConvertStatus(&trader.Status)}
+		page.Limits = records.ConvertEach(trader.Limits.ListSet(), records.ConvertLimit)
 		ranges := trader.Accounts[sort.Search(len(trader.Accounts), func(i int) bool { return uint64(trader.Accounts[i].First) >= request.FirstAccount }):]
 		if limit := int(request.Limit); limit > 0 && len(ranges) > limit {
 			ranges, page.NextAccount = ranges[:limit], new(uint64(ranges[limit].First))

@@ -67,7 +67,7 @@ func convertRecord(record *protocol.Record) *kiwarav1.Record {
 			Asset: uint32(moved.Asset), Amount: moved.Amount, Id: moved.ID, Reference: moved.Reference,
 		}}
 	case protocol.RecordLimitChanged:
-		message.Record = &kiwarav1.Record_LimitChanged{LimitChanged: &kiwarav1.Limit{Kind: kiwarav1.LimitKind(record.Limit.Kind), Value: record.Limit.Value}}
+		message.Record = &kiwarav1.Record_LimitChanged{LimitChanged: ConvertLimit(&record.Limit)}
 	case protocol.RecordStatusChanged:
 		message.Record = &kiwarav1.Record_StatusChanged{StatusChanged: ConvertStatus(&record.Status)}
 	default:
@@ -109,6 +109,11 @@ func convertFill(fill *protocol.Fill) *kiwarav1.Fill {
 // ConvertKey returns the API form of key.
 func ConvertKey(key *protocol.TraderKey) *kiwarav1.TraderKey {
 	return &kiwarav1.TraderKey{Key: bytes.Clone(key.Key[:]), TradeOnly: key.TradeOnly, ReadOnly: key.ReadOnly}
+}
+
+// ConvertLimit returns the API form of limit.
+func ConvertLimit(limit *protocol.Limit) *kiwarav1.Limit {
+	return &kiwarav1.Limit{Kind: kiwarav1.LimitKind(limit.Kind), Value: limit.Value}
 }
 
 // ConvertStatus returns the API form of status.

@@ -170,7 +170,7 @@ func (c *Checker) buildInput(batch *observedBatch) *protocol.BatchInput {
 		isRevealed, body := inferOpening(envelope)
 		input.Envelopes[index] = protocol.BatchEnvelope{
 			Trader: envelope.Trader, SizeClass: envelope.SizeClass, CancelOnly: envelope.CancelOnly,
-			Verdict: verdict, Revealed: isRevealed,
+			Verdict: verdict, Revealed: isRevealed, QuotaSlots: uint16(slots),
 			Nonce: envelope.Nonce, ID: envelope.ID, Key: envelope.Key, Body: body,
 		}
 	}

@@ -44,8 +44,8 @@ func TestHistoryRateLimitsAndThrottlesATrader(t *testing.T) {
 	require.Empty(t, r.check().Violations)
 }
 
-func TestRestingOrdersAreLimitedInEachBatch(t *testing.T) {
-	r := newRecorder(t, protocoltest.NewGenesis(), 0)
+func TestRestingOrdersAreLimitedInEachBatchUnderRules2(t *testing.T) {
+	r := newRecorderWithRules(t, protocol.Rules2)
 	r.applyOperations(0, protocol.Operation{Kind: protocol.OperationSetLimit, Trader: 1, Limit: protocol.Limit{Kind: protocol.LimitHistoryRate, Value: 1}})
 	operations := make([]protocol.Operation, 67)
 	for i := range operations {
@@ -59,8 +59,8 @@ func TestRestingOrdersAreLimitedInEachBatch(t *testing.T) {
 	require.Empty(t, r.check().Violations)
 }
 
-func TestOpenOrdersGrowAtALimitedRate(t *testing.T) {
-	r := newRecorder(t, protocoltest.NewGenesis(), 0)
+func TestOpenOrdersGrowAtALimitedRateUnderRules2(t *testing.T) {
+	r := newRecorderWithRules(t, protocol.Rules2)
 	r.applyOperations(0, protocol.Operation{Kind: protocol.OperationSetLimit, Trader: 1, Limit: protocol.Limit{Kind: protocol.LimitHistoryRate, Value: 1}})
 	for _, step := range []struct{ idleBatchCount, expectedCount int }{{0, 64}, {0, 8}, {2, 24}, {20, 64}} {
 		for range step.idleBatchCount {
@@ -132,5 +132,76 @@ func TestSweepsOfRules2ShareTheFillsOfABatch(t *testing.T) {
 	require.InDelta(t, 40_000-2*16_384, r.fillCount, 200)
 	r.recordBatch(nil)
 	require.Zero(t, r.fillCount)
+	require.Empty(t, r.check().Violations)
+}
+
+func TestUnusedSlotsCountAgainstTheHistoryRate(t *testing.T) {
+	const longSlots = protocol.MaxBodyBytesPerSlot / protocol.ShortSlotBytes << protocol.MaxSizeClass
+	for name, body := range map[string][]byte{"undecodable": {0xff}, "one operation": protocol.AppendBody(nil, protocol.Operation{Kind: protocol.OperationCancelAll})} {
+		t.Run(name, func(t *testing.T) {
+			genesis := protocoltest.NewGenesis()
+			genesis.Parameters.RevealMode = protocol.RevealEscrow
+			r := newRecorder(t, genesis, 0)
+			for range 1 + 64*1024/(longSlots-1024) {
+				envelope := r.sealEnvelope(1, []protocol.Operation{{Kind: protocol.OperationCancelAll}})
+				envelope.SizeClass, envelope.SlotBytes, envelope.Body = protocol.MaxSizeClass, protocol.MaxBodyBytesPerSlot, body
+				envelopes := []history.Envelope{envelope}
+				r.recordBatch(envelopes)
+				envelopes[0].RevealedAt = 0
+			}
+			require.Equal(t, []protocol.AdmissionUpdate{{Kind: protocol.AdmissionSetQuota, Trader: 1, QuotaSlots: 1024}}, slices.Concat(r.updates...))
+			for range r.network.Parameters.MaxUnsettledBatches {
+				r.recordBatch(nil)
+			}
+			overQuota := r.sealEnvelope(1, []protocol.Operation{{Kind: protocol.OperationCancelAll}})
+			overQuota.SizeClass, overQuota.SlotBytes, overQuota.Status = protocol.MaxSizeClass, protocol.MaxBodyBytesPerSlot, protocol.OutcomeOverQuota
+			r.recordBatch([]history.Envelope{overQuota})
+			require.Empty(t, r.check().Violations)
+		})
+	}
+}
+
+func TestGenesisAndAmendmentsProvisionQuotas(t *testing.T) {
+	genesis := newLimitedGenesis(0)
+	genesis.Traders[2].QuotaSlots, genesis.Traders[3].OpenOrders = 6, 2
+	r := newRecorder(t, genesis, 0)
+	r.quotas[2] = 6
+	protocoltest.Amend(r.network, 20, protocol.SetParameters("trader_quota_slots", "5"))
+	for len(r.segments) < 60 {
+		r.recordBatch(r.drawEnvelopes())
+	}
+	require.Contains(t, r.updates[19], protocol.AdmissionUpdate{Kind: protocol.AdmissionSetQuota, Trader: 1, QuotaSlots: 5})
+	require.Contains(t, r.updates[19], protocol.AdmissionUpdate{Kind: protocol.AdmissionSetQuota, Trader: 2, QuotaSlots: 6})
+	require.Empty(t, r.check().Violations)
+}
+
+func TestStateLimitRefusesOnlyTradersAboveTheirPart(t *testing.T) {
+	const ok, exceeded, guaranteedOrders = protocol.ResultOK, protocol.ResultLimitExceeded, 64
+	genesis := protocoltest.NewGenesis()
+	genesis.Parameters.StateLimitMiB, genesis.Traders[3].OpenOrders = 1, 1000
+	r := newRecorder(t, genesis, 0)
+	placeOrders := func(trader protocol.TraderID, count int) []protocol.ResultCode {
+		operations := make([]protocol.Operation, count)
+		for i := range operations {
+			operations[i] = protocol.Operation{Kind: protocol.OperationPlaceOrder, Order: protocol.Order{
+				ClientOrderID: r.nonce<<16 + uint64(i), Account: protocol.AccountID(2 * trader), TimeInForce: protocol.GoodTillCancelled, Price: 1, Quantity: 1,
+			}}
+		}
+		return r.applyOperations(trader, operations...)
+	}
+	transfers := make([]protocol.Operation, 1000)
+	for i := range transfers {
+		transfers[i] = protocol.Operation{Kind: protocol.OperationTransfer, Account: 8, Destination: 2, Amount: 1, MovementID: uint64(1 + i)}
+	}
+	require.NotContains(t, slices.Concat(r.applyOperations(4, transfers...), placeOrders(1, 1000), placeOrders(1, 1000)), exceeded)
+
+	require.Equal(t, []protocol.ResultCode{exceeded}, placeOrders(1, 1))
+	require.Equal(t, guaranteedOrders, slices.Index(placeOrders(2, 100), exceeded))
+	require.NotContains(t, placeOrders(3, 100), exceeded, "a provisioned limit stays")
+	require.Equal(t, []protocol.ResultCode{ok}, r.applyOperations(3, protocol.Operation{Kind: protocol.OperationCancelAll}))
+	r.applyOperations(2, protocol.Operation{Kind: protocol.OperationCancelAll})
+	require.Equal(t, []protocol.ResultCode{exceeded}, placeOrders(1, 1))
+	r.timeOffset = 24 * time.Hour
+	require.Equal(t, []protocol.ResultCode{ok}, placeOrders(1, 1), "the movement IDs have expired")
 	require.Empty(t, r.check().Violations)
 }

@@ -171,6 +171,7 @@ func (r *recorder) recordBatch(envelopes []history.Envelope) {
 			Trader: e.Trader, Nonce: e.Nonce, ID: e.ID, Key: e.Key, Verdict: e.Verdict.Code,
 			SizeClass: e.SizeClass, CancelOnly: e.CancelOnly, Revealed: e.RevealedAt != 0, Body: e.Body,
 			Excused: e.Status == protocol.OutcomeUnrevealed && e.Nonce%2 == 0, Gateway: 1,
+			QuotaSlots: uint16(max(1, e.SlotBytes/protocol.ShortSlotBytes)) << e.SizeClass,
 		})
 	}
 	result, err := r.exchange.ApplyBatch(input)

@@ -59,6 +59,7 @@ func drawChanges(s *simulation) (changes []protocol.Change) {
 		switch {
 		case s.drawChance(0.2):
 			changes = append(changes, protocol.SetParameters(
+				"trader_quota_slots", fmt.Sprint(4<<s.random.IntN(3)),
 				"max_open_orders_per_trader", fmt.Sprint(1+s.random.IntN(4)), "withholding_fee_per_slot", fmt.Sprint(s.random.IntN(9))))
 		case mode == protocol.RevealEscrow && s.drawChance(0.5):
 			changes = append(changes, protocol.Change{Kind: protocol.ChangeEscrowEpoch})

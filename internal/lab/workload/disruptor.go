@@ -75,9 +75,11 @@ func (p *Population) addDisruptors(genesis *protocol.Genesis) {
 	assetCount := uint32(len(genesis.Assets))
 	for _, disruptor := range p.workload.ListDisruptors() {
 		firstAccount, _ := p.AccountRange(disruptor.Trader)
-		genesis.Traders = append(genesis.Traders, protocol.GenesisTrader{
-			Key: DeriveTraderKey(disruptor.Trader).PublicKey(), AccountCount: disruptorAccountCount,
-		})
+		trader := protocol.GenesisTrader{Key: DeriveTraderKey(disruptor.Trader).PublicKey(), AccountCount: disruptorAccountCount}
+		if disruptor.IsMarketMaker() {
+			trader.QuotaSlots, trader.OpenOrders = disruptorQuotaSlots, disruptorOpenOrders
+		}
+		genesis.Traders = append(genesis.Traders, trader)
 		for _, size := range []struct{ accounts, assets uint32 }{{disruptorAccountCount, min(disruptorAssetCount, assetCount)}, {1, assetCount}} {
 			genesis.Allocations = append(genesis.Allocations, protocol.Allocation{
 				FirstAccount: firstAccount, AccountCount: size.accounts, AccountStride: 1, AssetCount: size.assets, Amount: disruptorUnits,

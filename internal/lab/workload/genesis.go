@@ -16,6 +16,12 @@ const (
 	makerQuoteUnits  = 1_000_000_000_000_000
 	makerBaseUnits   = 2_000_000_000
 
+	// These limits let one market maker send all of 4,000,000 operations/s, with padding.
+	makerQuotaSlots = 1 << 21
+	makerOpenOrders = 1 << 22
+	// The genesis of a larger population raises the state limit in proportion.
+	accountsPerDefaultStateLimit = 4_000_000
+
 	// UnfundedLots is a valid quantity that no account has enough base units to sell.
 	UnfundedLots = 1 << 32
 )
@@ -47,9 +53,14 @@ func (p *Population) BuildGenesis() *protocol.Genesis {
 	}
 	for trader := range p.Operator() + 1 {
 		_, accountCount := p.AccountRange(trader)
-		genesis.Traders = append(genesis.Traders, protocol.GenesisTrader{
-			Key: DeriveTraderKey(trader).PublicKey(), AccountCount: uint32(accountCount),
-		})
+		entry := protocol.GenesisTrader{Key: DeriveTraderKey(trader).PublicKey(), AccountCount: uint32(accountCount)}
+		if p.IsMarketMaker(trader) || trader == HotTrader {
+			entry.QuotaSlots, entry.OpenOrders = makerQuotaSlots, makerOpenOrders
+		}
+		genesis.Traders = append(genesis.Traders, entry)
+	}
+	if p.workload.Accounts > accountsPerDefaultStateLimit {
+		genesis.Parameters.StateLimitMiB = protocol.DefaultStateLimitMiB * int64(p.workload.Accounts) / accountsPerDefaultStateLimit
 	}
 	p.addDisruptors(genesis)
 	return genesis

@@ -78,6 +78,8 @@ func (s *State) applyRegistration(undo *undoLog, shard int, id protocol.TraderID
 		trader.Keys = slices.DeleteFunc(trader.Keys, func(key protocol.TraderKey) bool { return key.Key == record.Key.Key })
 	case protocol.RecordStatusChanged:
 		trader.Status = record.Status
+	case protocol.RecordLimitChanged:
+		trader.Limits[record.Limit.Kind] = record.Limit.Value
 	default:
 		trader.AddAccount(record.Account)
 	}

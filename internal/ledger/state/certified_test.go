@@ -26,6 +26,7 @@ func TestRandomOperationsGiveTheRootsOfTheExchange(t *testing.T) {
 		genesis.Parameters.RulesVersion = protocol.Rules1
 		generator, state := ledgertest.NewGenerator(t, genesis, seed), New(Config{Genesis: genesis, Shards: allShards})
 		protocoltest.Amend(generator.Network, 1+20*seed, protocol.SetParameters("rules_version", "2"))
+		protocoltest.Amend(generator.Network, 100, protocol.SetParameters("rules_version", "3"))
 		source := protocoltest.OperationSource{Random: rand.New(rand.NewPCG(seed, 1))}
 		for batch := range 150 {
 			operations := map[protocol.TraderID][]protocol.Operation{}

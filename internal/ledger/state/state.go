@@ -120,6 +120,7 @@ func New(config Config) *State {
 			state.traders[protocol.TraderID(id)] = ledgerrpc.Trader{
 				Keys:     []protocol.TraderKey{{Key: trader.Key}},
 				Accounts: []ledgerrpc.AccountRange{{First: firstAccounts[id], Count: trader.AccountCount}},
+				Limits:   trader.GetLimits(),
 			}
 		}
 	}

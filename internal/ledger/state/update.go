@@ -63,6 +63,11 @@ func (a *sliceApplier) applySection(shard int, section protocol.Section) error {
 			a.queueUpdate(protocol.TraderID(section.ID), record)
 		case protocol.RecordOrdersWithdrawn:
 			a.withdrawals.add(record.Withdrawal)
+		case protocol.RecordLimitChanged:
+			// Only rules 3 repeat the record there, and earlier rules have no limits in a shard's state.
+			if section.Kind == protocol.SectionOrderChanges {
+				a.applyRegistration(a.undo, shard, protocol.TraderID(section.ID), record)
+			}
 		case protocol.RecordMarketData:
 			a.updateMarket(a.undo, protocol.InstrumentID(section.ID), section.Records[start+1:a.records.Offset()])
 		default:

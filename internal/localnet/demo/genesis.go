@@ -36,6 +36,12 @@ var markets = []struct {
 
 func getAccount(trader protocol.TraderID) protocol.AccountID { return protocol.AccountID(trader) + 1 }
 
+// The limits of the market maker.
+const (
+	makerQuotaSlots = 1 << 16
+	makerOpenOrders = 1 << 20
+)
+
 // generateGenesis returns a test network without members, and its traders with new random keys.
 func generateGenesis() (*protocol.Genesis, []client.Trader) {
 	genesis := &protocol.Genesis{
@@ -70,5 +76,6 @@ func generateGenesis() (*protocol.Genesis, []client.Trader) {
 		genesis.Traders = append(genesis.Traders, protocol.GenesisTrader{Key: key.PublicKey(), AccountCount: 1})
 	}
 	genesis.Traders[AdministratorID].AccountCount = 2
+	genesis.Traders[marketMakerID].QuotaSlots, genesis.Traders[marketMakerID].OpenOrders = makerQuotaSlots, makerOpenOrders
 	return genesis, traders
 }

@@ -190,7 +190,7 @@ func (s *State) recordFirstVerdicts(candidates []candidate) {
 				entries[i] = nonceEntry{envelope.Trader, code, uint16(envelope.ExpiryBatch - s.batch), envelope.Nonce, id}
 				envelopes[i] = protocol.BatchEnvelope{
 					Trader: envelope.Trader, SizeClass: envelope.SizeClass, CancelOnly: envelope.CancelOnly, Verdict: code,
-					Nonce: envelope.Nonce, ID: id, Key: envelope.Key, Commitment: envelope.Commitment,
+					QuotaSlots: candidates[i].quotaSlots, Nonce: envelope.Nonce, ID: id, Key: envelope.Key, Commitment: envelope.Commitment,
 				}
 			}
 		})

@@ -17,6 +17,7 @@
 package verdict
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"sync"
@@ -61,7 +62,7 @@ func New(network *protocol.Network, genesis *protocol.Genesis) *State {
 	keys := make([]protocol.PublicKey, len(genesis.Traders))
 	for i := range genesis.Traders {
 		keys[i] = genesis.Traders[i].Key
-		state.traders[i] = trader{keys[i : i+1], network.Parameters.TraderQuotaSlots}
+		state.traders[i] = trader{keys[i : i+1], cmp.Or(genesis.Traders[i].QuotaSlots, network.Parameters.TraderQuotaSlots)}
 	}
 	return state
 }

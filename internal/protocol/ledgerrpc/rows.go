@@ -20,11 +20,14 @@ type Trader struct {
 	Keys     []protocol.TraderKey
 	Accounts []AccountRange
 	Status   protocol.TraderStatus
+	// Limits has 0 for a default, and for every limit before rules 3.
+	Limits protocol.Limits
 }
 
-// These flags mark the parts of a row that rules 2 added. A row without them has the bytes of rules 1.
+// These flags mark the parts of a row that later rules added. A row without them has the bytes of rules 1.
 const (
-	// traderStatusFlag is added to the number of keys.
+	// traderLimitsFlag and traderStatusFlag are added to the number of keys.
+	traderLimitsFlag = 32
 	traderStatusFlag = 64
 	// listingControlsFlag is added to the bool Halted.
 	listingControlsFlag = 2
@@ -51,6 +54,10 @@ func (t *Trader) Append(buffer []byte) []byte {
 		buffer[countIndex] += traderStatusFlag
 		buffer = t.Status.Append(buffer)
 	}
+	if t.Limits != (protocol.Limits{}) {
+		buffer[countIndex] += traderLimitsFlag
+		buffer = t.Limits.Append(buffer)
+	}
 	return codec.AppendList(buffer, t.Accounts, func(accounts *AccountRange, buffer []byte) []byte {
 		return appendUvarints(buffer, uint64(accounts.First), uint64(accounts.Count))
 	})
@@ -61,13 +68,19 @@ func ReadTrader(decoder *codec.Decoder) (trader Trader) {
 	readRange := func(decoder *codec.Decoder) AccountRange {
 		return AccountRange{protocol.AccountID(decoder.Uvarint()), decoder.Uvarint32()}
 	}
-	flaggedCount := decoder.Int(traderStatusFlag + protocol.MaxKeysPerTrader)
-	for range flaggedCount % traderStatusFlag {
+	flaggedCount := decoder.Int(traderStatusFlag + traderLimitsFlag + protocol.MaxKeysPerTrader)
+	for range flaggedCount % traderLimitsFlag {
 		trader.Keys = append(trader.Keys, protocol.ReadTraderKey(decoder))
 	}
 	if flaggedCount >= traderStatusFlag {
 		if trader.Status = protocol.ReadTraderStatus(decoder); trader.Status == (protocol.TraderStatus{}) {
 			decoder.Failf("the trader's status is flagged but zero")
+		}
+	}
+	if flaggedCount&traderLimitsFlag != 0 {
+		trader.Limits = protocol.ReadLimits(decoder)
+		if trader.Limits == (protocol.Limits{}) {
+			decoder.Failf("the trader's limits are flagged but zero")
 		}
 	}
 	trader.Accounts = codec.ReadList(decoder, readRange)

@@ -33,6 +33,8 @@ func DeriveKey(role string, index int) *signature.PrivateKey {
 func NewGenesis() *protocol.Genesis {
 	parameters := protocol.DefaultParameters()
 	parameters.TestNetwork, parameters.ShardCount = true, 4
+	// Released fixtures depend on these limits, which suit a market maker.
+	parameters.TraderQuotaSlots, parameters.MaxOpenOrdersPerTrader = 1<<18, 1<<20
 	genesis := &protocol.Genesis{
 		Version: protocol.GenesisVersion,
 		Topology: protocol.Topology{

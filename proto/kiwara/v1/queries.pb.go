@@ -856,8 +856,10 @@ type Trader struct {
 	Keys     []*TraderKey           `protobuf:"bytes,2,rep,name=keys,proto3" json:"keys,omitempty"`
 	Accounts []*AccountRange        `protobuf:"bytes,3,rep,name=accounts,proto3" json:"accounts,omitempty"`
 	// The next page's first_account. Absent on the last page. Every page has all keys.
-	NextAccount   *uint64       `protobuf:"varint,4,opt,name=next_account,json=nextAccount,proto3,oneof" json:"next_account,omitempty"`
-	Status        *TraderStatus `protobuf:"bytes,5,opt,name=status,proto3" json:"status,omitempty"`
+	NextAccount *uint64       `protobuf:"varint,4,opt,name=next_account,json=nextAccount,proto3,oneof" json:"next_account,omitempty"`
+	Status      *TraderStatus `protobuf:"bytes,5,opt,name=status,proto3" json:"status,omitempty"`
+	// The limits that the genesis or the administrator has set. Empty before rules version 3.
+	Limits        []*Limit `protobuf:"bytes,6,rep,name=limits,proto3" json:"limits,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -923,6 +925,13 @@ func (x *Trader) GetNextAccount() uint64 {
 func (x *Trader) GetStatus() *TraderStatus {
 	if x != nil {
 		return x.Status
+	}
+	return nil
+}
+
+func (x *Trader) GetLimits() []*Limit {
+	if x != nil {
+		return x.Limits
 	}
 	return nil
 }
@@ -2843,13 +2852,14 @@ const file_kiwara_v1_queries_proto_rawDesc = "" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x12#\n" +
 	"\rfirst_account\x18\x03 \x01(\x04R\ffirstAccount\x12\x19\n" +
 	"\x05batch\x18\x04 \x01(\x04H\x00R\x05batch\x88\x01\x01B\b\n" +
-	"\x06_batch\"\xe7\x01\n" +
+	"\x06_batch\"\x91\x02\n" +
 	"\x06Trader\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\x04R\x05batch\x12(\n" +
 	"\x04keys\x18\x02 \x03(\v2\x14.kiwara.v1.TraderKeyR\x04keys\x123\n" +
 	"\baccounts\x18\x03 \x03(\v2\x17.kiwara.v1.AccountRangeR\baccounts\x12&\n" +
 	"\fnext_account\x18\x04 \x01(\x04H\x00R\vnextAccount\x88\x01\x01\x12/\n" +
-	"\x06status\x18\x05 \x01(\v2\x17.kiwara.v1.TraderStatusR\x06statusB\x0f\n" +
+	"\x06status\x18\x05 \x01(\v2\x17.kiwara.v1.TraderStatusR\x06status\x12(\n" +
+	"\x06limits\x18\x06 \x03(\v2\x10.kiwara.v1.LimitR\x06limitsB\x0f\n" +
 	"\r_next_account\"M\n" +
 	"\vListTraders\x12\x19\n" +
 	"\bfirst_id\x18\x01 \x01(\rR\afirstId\x12\x19\n" +
@@ -3105,11 +3115,12 @@ var file_kiwara_v1_queries_proto_goTypes = []any{
 	(*Band)(nil),             // 43: kiwara.v1.Band
 	(*TraderKey)(nil),        // 44: kiwara.v1.TraderKey
 	(*TraderStatus)(nil),     // 45: kiwara.v1.TraderStatus
-	(*Order)(nil),            // 46: kiwara.v1.Order
-	(CloseReason)(0),         // 47: kiwara.v1.CloseReason
-	(ResultCode)(0),          // 48: kiwara.v1.ResultCode
-	(*SettledBatch)(nil),     // 49: kiwara.v1.SettledBatch
-	(*Level)(nil),            // 50: kiwara.v1.Level
+	(*Limit)(nil),            // 46: kiwara.v1.Limit
+	(*Order)(nil),            // 47: kiwara.v1.Order
+	(CloseReason)(0),         // 48: kiwara.v1.CloseReason
+	(ResultCode)(0),          // 49: kiwara.v1.ResultCode
+	(*SettledBatch)(nil),     // 50: kiwara.v1.SettledBatch
+	(*Level)(nil),            // 51: kiwara.v1.Level
 }
 var file_kiwara_v1_queries_proto_depIdxs = []int32{
 	4,  // 0: kiwara.v1.Progress.credit:type_name -> kiwara.v1.Credit
@@ -3123,30 +3134,31 @@ var file_kiwara_v1_queries_proto_depIdxs = []int32{
 	44, // 8: kiwara.v1.Trader.keys:type_name -> kiwara.v1.TraderKey
 	16, // 9: kiwara.v1.Trader.accounts:type_name -> kiwara.v1.AccountRange
 	45, // 10: kiwara.v1.Trader.status:type_name -> kiwara.v1.TraderStatus
-	15, // 11: kiwara.v1.TraderList.traders:type_name -> kiwara.v1.TraderSummary
-	44, // 12: kiwara.v1.TraderSummary.keys:type_name -> kiwara.v1.TraderKey
-	45, // 13: kiwara.v1.TraderSummary.status:type_name -> kiwara.v1.TraderStatus
-	18, // 14: kiwara.v1.GetBalances.first:type_name -> kiwara.v1.BalanceKey
-	20, // 15: kiwara.v1.Balances.balances:type_name -> kiwara.v1.Balance
-	18, // 16: kiwara.v1.Balances.next:type_name -> kiwara.v1.BalanceKey
-	23, // 17: kiwara.v1.OpenOrders.orders:type_name -> kiwara.v1.OpenOrder
-	46, // 18: kiwara.v1.OpenOrder.order:type_name -> kiwara.v1.Order
-	0,  // 19: kiwara.v1.OrderStatus.state:type_name -> kiwara.v1.OrderState
-	46, // 20: kiwara.v1.OrderStatus.order:type_name -> kiwara.v1.Order
-	47, // 21: kiwara.v1.OrderStatus.close_reason:type_name -> kiwara.v1.CloseReason
-	48, // 22: kiwara.v1.OrderStatus.reject_code:type_name -> kiwara.v1.ResultCode
-	1,  // 23: kiwara.v1.GetHistory.kinds:type_name -> kiwara.v1.RecordKind
-	49, // 24: kiwara.v1.History.batches:type_name -> kiwara.v1.SettledBatch
-	3,  // 25: kiwara.v1.NetworkStatus.progress:type_name -> kiwara.v1.Progress
-	30, // 26: kiwara.v1.NetworkStatus.batches:type_name -> kiwara.v1.BatchStatus
-	50, // 27: kiwara.v1.Depth.bids:type_name -> kiwara.v1.Level
-	50, // 28: kiwara.v1.Depth.asks:type_name -> kiwara.v1.Level
-	35, // 29: kiwara.v1.Trades.trades:type_name -> kiwara.v1.Trade
-	30, // [30:30] is the sub-list for method output_type
-	30, // [30:30] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	46, // 11: kiwara.v1.Trader.limits:type_name -> kiwara.v1.Limit
+	15, // 12: kiwara.v1.TraderList.traders:type_name -> kiwara.v1.TraderSummary
+	44, // 13: kiwara.v1.TraderSummary.keys:type_name -> kiwara.v1.TraderKey
+	45, // 14: kiwara.v1.TraderSummary.status:type_name -> kiwara.v1.TraderStatus
+	18, // 15: kiwara.v1.GetBalances.first:type_name -> kiwara.v1.BalanceKey
+	20, // 16: kiwara.v1.Balances.balances:type_name -> kiwara.v1.Balance
+	18, // 17: kiwara.v1.Balances.next:type_name -> kiwara.v1.BalanceKey
+	23, // 18: kiwara.v1.OpenOrders.orders:type_name -> kiwara.v1.OpenOrder
+	47, // 19: kiwara.v1.OpenOrder.order:type_name -> kiwara.v1.Order
+	0,  // 20: kiwara.v1.OrderStatus.state:type_name -> kiwara.v1.OrderState
+	47, // 21: kiwara.v1.OrderStatus.order:type_name -> kiwara.v1.Order
+	48, // 22: kiwara.v1.OrderStatus.close_reason:type_name -> kiwara.v1.CloseReason
+	49, // 23: kiwara.v1.OrderStatus.reject_code:type_name -> kiwara.v1.ResultCode
+	1,  // 24: kiwara.v1.GetHistory.kinds:type_name -> kiwara.v1.RecordKind
+	50, // 25: kiwara.v1.History.batches:type_name -> kiwara.v1.SettledBatch
+	3,  // 26: kiwara.v1.NetworkStatus.progress:type_name -> kiwara.v1.Progress
+	30, // 27: kiwara.v1.NetworkStatus.batches:type_name -> kiwara.v1.BatchStatus
+	51, // 28: kiwara.v1.Depth.bids:type_name -> kiwara.v1.Level
+	51, // 29: kiwara.v1.Depth.asks:type_name -> kiwara.v1.Level
+	35, // 30: kiwara.v1.Trades.trades:type_name -> kiwara.v1.Trade
+	31, // [31:31] is the sub-list for method output_type
+	31, // [31:31] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_kiwara_v1_queries_proto_init() }

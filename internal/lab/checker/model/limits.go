@@ -2,6 +2,7 @@ package model
 
 import (
 	"cmp"
+	"math"
 
 	"kiwara.example/kiwara/internal/protocol"
 )
@@ -24,10 +25,32 @@ func (m *Model) hasRules3() bool { return m.rules >= protocol.Rules3 }
 func (m *Model) getLimit(t *trader, kind protocol.LimitKind) int {
 	parameters := m.network.ParametersAt(m.batch)
 	defaults := [...]int{0, int(parameters.TraderQuotaSlots), parameters.MaxOpenOrdersPerTrader, 65_536, 1_048_576, 65_536, 262_144, 1024}
+	if guaranteed := [...]int{0, 0, 64, 256, 256, 64, 64, 0}[kind]; m.isAtStateLimit && guaranteed > 0 {
+		defaults[kind] = min(defaults[kind], guaranteed)
+	}
 	if t.id == m.genesis.Administrator && kind > protocol.LimitAccounts {
 		defaults[kind] = 1 << 28
 	}
 	return cmp.Or(t.limits.values[kind], defaults[kind])
+}
+
+// measureState returns the bytes that count against the state limit at the start of the batch.
+func (m *Model) measureState() int64 {
+	size := int64(64*m.balanceCount + 8*len(m.owners))
+	for _, t := range m.traders {
+		t.movementIDs.removeExpired(m.timeMS)
+		size += int64(512*(len(t.orders)-len(t.withdrawnOrders)) + 128*len(t.movementIDs.uses))
+	}
+	return size
+}
+
+// applyDefaultQuota follows an amendment of the default quota.
+func (m *Model) applyDefaultQuota() {
+	if m.network.ParametersAt(m.batch).TraderQuotaSlots != m.network.ParametersAt(m.batch-1).TraderQuotaSlots {
+		for _, t := range m.traders {
+			m.updateQuota(t)
+		}
+	}
 }
 
 func (m *Model) setLimit(r *registration) protocol.ResultCode {
@@ -66,7 +89,8 @@ func (m *Model) exceedsBatchLimit(t *trader, kind protocol.OperationKind) bool {
 }
 
 func (m *Model) startRestingAllowance(t *trader) {
-	if len(t.envelopes) > 0 && m.hasRules2() {
+	t.restingAllowance = math.MaxInt
+	if len(t.envelopes) > 0 && m.rules == protocol.Rules2 {
 		l, rate := &t.limits, m.getLimit(t, protocol.LimitHistoryRate)
 		l.orderBaseline = min(len(t.orders), l.orderBaseline+8*rate*int(m.batch-l.lastEnvelopeBatch))
 		t.restingAllowance = 64*rate - len(t.orders) + l.orderBaseline
@@ -80,9 +104,16 @@ func (m *Model) applyHistoryRule(t *trader, orderSuccessCount int) {
 	}
 	chargedCount := -orderSuccessCount
 	for index := range t.outcomes {
-		outcome := &t.outcomes[index]
-		if chargedCount += len(outcome.Results); outcome.Status == protocol.OutcomeMalformed || outcome.Status == protocol.OutcomeKeyRevoked {
+		outcome, envelope := &t.outcomes[index], &t.envelopes[index]
+		slots := max(int(envelope.QuotaSlots), 1<<envelope.SizeClass)
+		chargedCount += len(outcome.Results)
+		switch isWasted := outcome.Status == protocol.OutcomeMalformed || outcome.Status == protocol.OutcomeKeyRevoked; {
+		case isWasted && m.hasRules3():
+			chargedCount += slots
+		case isWasted:
 			chargedCount++
+		case outcome.Status == protocol.OutcomeApplied && m.hasRules3():
+			chargedCount += max(0, slots-2*len(outcome.Results)*slots>>envelope.SizeClass)
 		}
 	}
 	l, rate := &t.limits, m.getLimit(t, protocol.LimitHistoryRate)

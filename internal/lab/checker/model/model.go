@@ -4,6 +4,7 @@
 package model
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"slices"
 
@@ -31,7 +32,8 @@ type Model struct {
 	// hasDelisted is set once any instrument has been delisted.
 	hasDelisted bool
 	// balanceCount is the number of non-zero balances. It changes only at the end of a batch.
-	balanceCount int
+	balanceCount   int
+	isAtStateLimit bool
 }
 
 // trader is accessed by one goroutine at a time, together with its orders and balances.
@@ -95,7 +97,11 @@ func New(genesis *protocol.Genesis, network *protocol.Network) *Model {
 		m.addBook(instrument, genesis.BandPPM)
 	}
 	for _, definition := range genesis.Traders {
-		m.addTrader(definition.Key, int(definition.AccountCount))
+		t := m.addTrader(definition.Key, int(definition.AccountCount))
+		t.limits.values[protocol.LimitQuotaSlots], t.limits.values[protocol.LimitOpenOrders] = int(definition.QuotaSlots), int(definition.OpenOrders)
+		if definition.QuotaSlots != 0 {
+			m.updateQuota(t)
+		}
 	}
 	m.countGenesisBalances()
 	return m
@@ -172,6 +178,7 @@ func (m *Model) ApplyBatch(input *protocol.BatchInput) error {
 		m.applyRegistrations(t)
 	}
 	m.applyKeyReplacements()
+	m.applyDefaultQuota()
 	affected := m.listActiveTraders()
 	forEachTrader(affected, (*trader).emitOutcomesAndPostings)
 	m.countChangedBalances(affected)
@@ -192,6 +199,7 @@ func (m *Model) runAuctions() {
 func (m *Model) beginBatch(input *protocol.BatchInput) {
 	previousRules := m.rules
 	m.batch, m.timeMS, m.rules = input.Batch, input.TimeMS, m.network.RulesAt(input.Batch)
+	m.isAtStateLimit = m.hasRules3() && m.measureState() >= cmp.Or(m.network.ParametersAt(m.batch).StateLimitMiB, 4096)<<20
 	for _, t := range m.traders {
 		if m.rules != previousRules {
 			for _, o := range t.orders {

@@ -18,10 +18,14 @@ type idUse struct {
 	timeMS int64
 }
 
-func (u *movementIDs) checkID(operation *protocol.Operation, timeMS int64) protocol.ResultCode {
+func (u *movementIDs) removeExpired(timeMS int64) {
 	for ; len(u.uses) > 0 && timeMS >= u.uses[0].timeMS+24*3600*1000; u.uses = u.uses[1:] {
 		delete(u.operations, u.uses[0].id)
 	}
+}
+
+func (u *movementIDs) checkID(operation *protocol.Operation, timeMS int64) protocol.ResultCode {
+	u.removeExpired(timeMS)
 	if earlier, isUsed := u.operations[operation.MovementID]; !isUsed {
 		return protocol.ResultOK
 	} else if earlier == *operation {

@@ -112,6 +112,7 @@ func (m *Model) registerTrader(r *registration) protocol.ResultCode {
 		return protocol.ResultLimitExceeded
 	}
 	t := m.addTrader(r.Key, 1)
+	m.updateQuota(t)
 	if m.hasRules2() {
 		m.registeredTraders[r.Key] = t
 	}

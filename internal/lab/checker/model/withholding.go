@@ -38,8 +38,7 @@ func (m *Model) findQuota(t *trader, batch uint64) quotaChange {
 	return quotaChange{slots: m.network.Parameters.TraderQuotaSlots}
 }
 
-// updateQuota must follow each change of a value that the quota of t depends on.
-func (m *Model) updateQuota(t *trader) {
+func (m *Model) computeQuota(t *trader) uint32 {
 	slots := uint32(m.getLimit(t, protocol.LimitQuotaSlots))
 	if reduced := t.withholding.reduction.slots; reduced != 0 {
 		slots = min(slots, reduced)
@@ -47,7 +46,12 @@ func (m *Model) updateQuota(t *trader) {
 	if t.limits.isThrottled {
 		slots = min(slots, uint32(m.getLimit(t, protocol.LimitHistoryRate)))
 	}
-	changes := append(t.withholding.quotaChanges, quotaChange{m.batch, slots})
+	return slots
+}
+
+// updateQuota must follow each change of a value that the quota of t depends on.
+func (m *Model) updateQuota(t *trader) {
+	changes := append(t.withholding.quotaChanges, quotaChange{m.batch, m.computeQuota(t)})
 	for len(changes) > 1 && changes[1].batch+m.network.Parameters.MaxUnsettledBatches <= m.batch {
 		changes = changes[1:]
 	}
@@ -80,7 +84,7 @@ func (m *Model) applyWithholdingRule(t *trader) {
 	}
 
 	payer := m.loadBalance(t, t.firstAccount, m.genesis.WithholdingFeeAsset)
-	charge := protocol.WithholdingCharge{Due: slots * parameters.WithholdingFeePerSlot, QuotaSlots: m.findQuota(t, m.batch).slots}
+	charge := protocol.WithholdingCharge{Due: slots * parameters.WithholdingFeePerSlot, QuotaSlots: m.computeQuota(t)}
 	charge.Paid = min(charge.Due, max(payer.available(), 0))
 	if charge.Paid > 0 {
 		m.postMovement(t, protocol.Movement{Kind: protocol.MovementPenalty, Account: payer.account, Counterparty: m.genesis.FeeAccount, Asset: payer.asset, Amount: -charge.Paid})

@@ -3,17 +3,9 @@ package disruptive
 import (
 	"context"
 	"math"
-	"time"
 
 	"kiwara.example/kiwara/client"
 	"kiwara.example/kiwara/internal/lab/workload"
-)
-
-// These are the default limits of the market rules. Orders beyond them would fail, and the trader would be throttled
-// long before its maximum of open orders.
-const (
-	maxRestingOrdersPerBatch = 1 << 16
-	maxOrderGrowthPerBatch   = 1 << 13
 )
 
 // sendOperations sends count operations as fast as the SDK accepts them, with up to maxPending or a batch's quota pending.
@@ -71,15 +63,8 @@ func (c *Client) buildUnfundedOrder(index int) client.Operation {
 
 // restOrders leaves room for one more order under the trader's limit.
 func (c *Client) restOrders(ctx context.Context, build func(index int) client.Order) {
-	start := time.Now()
 	_, openOrders := c.GetLimits(&c.Network.Parameters)
-	c.sendOperations(ctx, openOrders-1, maxRestingOrdersPerBatch, func(index int) client.Operation {
-		if excess := index - maxRestingOrdersPerBatch; excess >= 0 && excess%maxOrderGrowthPerBatch == 0 {
-			due := start.Add(time.Duration(1+excess/maxOrderGrowthPerBatch) * c.Network.Parameters.BatchInterval())
-			waitUntil(ctx, func() bool { return time.Now().After(due) })
-		}
-		return client.NewPlaceOrder(build(index))
-	})
+	c.sendOperations(ctx, openOrders-1, math.MaxInt, func(index int) client.Operation { return client.NewPlaceOrder(build(index)) })
 }
 
 // closeOrders repeats operation, which closes the resting orders in one batch, until it has succeeded.
