@@ -1,4 +1,4 @@
-# REST bridge: running the CLI's commands
+# REST bridge: typed functions under both interfaces
 
 Traders without an SDK needed HTTP. The CLI already converts decimals, applies defaults, explains errors and prints JSON.
 
@@ -6,7 +6,7 @@ Traders without an SDK needed HTTP. The CLI already converts decimals, applies d
 |---|---|
 | Handlers on the Go SDK | Not built. It repeats every command's checks and columns |
 | A library under both interfaces | Not built. It adds a request and a reply type per command |
-| A table from routes to commands, run on one shared client | Chosen. The same table generates the OpenAPI file |
+| A table from routes to commands, run on one shared client | Chosen for 0.3.0, and replaced: see below. The same table generates the OpenAPI file |
 
 Fields become `--name=value` or follow `--`, and only a route's listed fields are accepted, so a request cannot reach `--save-acknowledgment` or `--key`.
 The cost is a parser per request.
@@ -28,3 +28,21 @@ One run each of 8,000 orders, on ten cores with a load average of about 200, so 
 | Also a parser for only the selected subcommand | All in 16 s | 1.4 ms |
 
 Pooling parsers was not tried: they hold the previous request's state.
+
+## Typed functions
+
+A command line cannot express several operations in one envelope, and the hand-written column lists of the OpenAPI file had drifted from the replies (`batch` and `id` were missing).
+The option rejected above is now built: package `trading` has a request and a reply type per command. The CLI prints them by reflection, REST encodes them, and the same types generate
+the OpenAPI file. Every reply in the tests is validated against the committed file, with undocumented fields forbidden.
+
+## Idempotency-Key
+
+| Option | Assessment |
+|---|---|
+| Cache replies in memory | Not built. A restart is when clients retry, and it would forget the keys |
+| A journal in the bridge | Not built. It adds a sync to each request and a directory to operate |
+| Derive an ID from the key, which the exchange stores | Chosen. A transfer's ID is already an idempotency key |
+
+An order's ID is free once the order closes, so the bridge searches the last hour for an opening with that ID. The history is complete only while no envelope with the ID is in flight:
+hence 409 during one, and one wait for expiry after the start. Hashed IDs defeat the ledger's index of ID ranges, which is why the window is an hour and not a day.
+Two bridges of one trader do not exclude each other's orders in flight. A replace has no ID of its own, so it refuses the header.

@@ -2,11 +2,10 @@ package cli
 
 import (
 	"context"
-	"errors"
-	"fmt"
 
 	"kiwara.example/kiwara/client"
 	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/trader/trading"
 )
 
 // AssetCommand is `kiwara asset`.
@@ -22,68 +21,22 @@ type listAssetsCommand struct{ publicFlags }
 
 func (c *listAssetsCommand) Run(ctx context.Context) error {
 	return c.runSession(ctx, func(ctx context.Context, s *session) error {
-		if err := s.loadCatalog(ctx); err != nil {
-			return err
-		}
-		assets := newTable("symbol", "id", "decimals", "issuer_account")
-		for _, asset := range s.catalog.Assets {
-			assets.addRow(asset.Symbol, asset.ID, asset.Decimals, asset.IssuerAccount)
-		}
-		return c.printState(assets, s.catalog.Batch)
+		list, err := s.ListAssets(ctx)
+		return printList(&c.outputFlags, list, err)
 	})
-}
-
-type amountArguments struct {
-	Symbol string `arg:"" help:"The asset, such as USD."`
-	Amount string `arg:"" help:"A decimal amount."`
-}
-
-func (a *amountArguments) parseAmount(ctx context.Context, s *session) (client.AssetID, int64, error) {
-	asset, err := findEntry(ctx, s, (*client.Catalog).FindAsset, a.Symbol)
-	if err != nil {
-		return 0, 0, err
-	}
-	units, err := asset.ParseAmount(a.Amount)
-	return asset.ID, units, err
 }
 
 // movementFlags serve the commands that move an asset.
 type movementFlags struct {
-	amountArguments
+	Symbol    string  `arg:"" help:"The asset, such as USD."`
+	Amount    string  `arg:"" help:"A decimal amount."`
 	ID        *uint64 `placeholder:"N" help:"Your idempotency key. Repeating the command with it within 24 hours moves nothing more."`
 	Reference string  `placeholder:"TEXT" help:"Up to 48 bytes for the statements of both parties."`
 	submitFlags
 }
 
-// parseOptionalID returns 0 if --id is absent.
-func parseOptionalID(id *uint64) (uint64, error) {
-	if id == nil {
-		return 0, nil
-	} else if *id == 0 {
-		return 0, errors.New("--id is 0, expected a positive integer")
-	}
-	return *id, nil
-}
-
-type movementBuilder func(ctx context.Context, s *session, asset client.AssetID, units int64) (client.Operation, error)
-
-func (f *movementFlags) runMovement(ctx context.Context, build movementBuilder) error {
-	id, err := parseOptionalID(f.ID)
-	if err != nil {
-		return err
-	}
-	if err := protocol.ValidateReference(f.Reference); err != nil {
-		return fmt.Errorf("--%w", err)
-	}
-	return f.runOperation(ctx, func(ctx context.Context, s *session) (client.Operation, error) {
-		asset, units, err := f.parseAmount(ctx, s)
-		if err != nil {
-			return client.Operation{}, err
-		}
-		operation, err := build(ctx, s, asset, units)
-		operation.Reference = f.Reference
-		return operation.WithID(id), err
-	})
+func (f *movementFlags) getMovement() trading.Movement {
+	return trading.Movement{Symbol: f.Symbol, Amount: f.Amount, ID: f.ID, Reference: f.Reference}
 }
 
 // debitFlags serve the commands that debit one of the sender's accounts.
@@ -92,27 +45,26 @@ type debitFlags struct {
 	movementFlags
 }
 
-func (f *debitFlags) runDebit(ctx context.Context, build func(client.AccountID, client.AssetID, int64) client.Operation) error {
-	return f.runMovement(ctx, func(ctx context.Context, s *session, asset client.AssetID, units int64) (client.Operation, error) {
-		source, err := s.resolveAccount(ctx, f.From)
-		return build(source, asset, units), err
-	})
-}
-
 type transferCommand struct {
 	To client.AccountID `required:"" placeholder:"ACCOUNT" help:"The account to credit."`
 	debitFlags
 }
 
 func (c *transferCommand) Run(ctx context.Context) error {
-	return c.runDebit(ctx, func(source client.AccountID, asset client.AssetID, units int64) client.Operation {
-		return client.NewTransfer(source, c.To, asset, units)
-	})
+	return c.runOperation(ctx, (&trading.TransferRequest{Movement: c.getMovement(), To: c.To, From: c.From}).BuildOperation)
 }
 
 type redeemCommand struct{ debitFlags }
 
-func (c *redeemCommand) Run(ctx context.Context) error { return c.runDebit(ctx, client.NewRedeem) }
+func (c *redeemCommand) Run(ctx context.Context) error {
+	return c.runOperation(ctx, func(ctx context.Context, s *session) (client.Operation, error) {
+		source, err := s.ResolveAccount(ctx, c.From)
+		if err != nil {
+			return client.Operation{}, err
+		}
+		return c.getMovement().CompleteOperation(ctx, s, client.Operation{Kind: protocol.OperationRedeem, Account: source})
+	})
+}
 
 type issueCommand struct {
 	To client.AccountID `required:"" placeholder:"ACCOUNT" help:"The account to credit."`
@@ -120,8 +72,8 @@ type issueCommand struct {
 }
 
 func (c *issueCommand) Run(ctx context.Context) error {
-	return c.runMovement(ctx, func(_ context.Context, _ *session, asset client.AssetID, units int64) (client.Operation, error) {
-		return client.NewIssue(c.To, asset, units), nil
+	return c.runOperation(ctx, func(ctx context.Context, s *session) (client.Operation, error) {
+		return c.getMovement().CompleteOperation(ctx, s, client.Operation{Kind: protocol.OperationIssue, Destination: c.To})
 	})
 }
 

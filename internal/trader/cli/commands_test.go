@@ -127,7 +127,9 @@ func checkTrade(t *testing.T, buyer, seller *shell) {
 	require.NoError(t, err)
 	require.Len(t, rows, 4, "the header, one fill and two postings")
 
-	buyer.expectOutput("order replace 7 5 100", `7 open \d+ 0 - 0.00 5$`)
+	buyer.expectFailure("order replace 7 5 100 --expected-open 10", "replace_mismatch")
+	buyer.expectFailure("order replace 7 5 100 --expected-open 0", "--expected-open is invalid")
+	buyer.expectOutput("order replace 7 5 100 --expected-open 6", `7 open \d+ 0 - 0.00 5$`)
 	seller.expectOutput("order sell AAA-USD 1 105 --id 1", `1 open`)
 	seller.expectOutput("market depth AAA-USD", `QUANTITY sell 105.00 1 buy 100.00 5$`)
 	buyer.expectOutput("order cancel 7", `7 ok \d+$`)

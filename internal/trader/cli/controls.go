@@ -12,39 +12,16 @@ import (
 	"kiwara.example/kiwara/internal/platform/batchrange"
 )
 
-// formatUnlessZero returns nil, which is an empty cell, for 0.
-func formatUnlessZero(value int64, format func(int64) string) any {
-	if value == 0 {
-		return nil
-	}
-	return format(value)
-}
-
 type showMarketCommand struct{ marketFlags }
 
 func (c *showMarketCommand) Run(ctx context.Context) error {
 	return c.runSession(ctx, func(ctx context.Context, s *session) error {
-		if err := s.loadCatalog(ctx); err != nil {
-			return err
-		}
-		instrument, market, err := s.readMarket(ctx, c.Symbol)
+		row, err := s.GetMarketSettings(ctx, c.Symbol)
 		if err != nil {
 			return err
 		}
-		state, reopeningTimeMS := "open", market.Band.GetReopeningTimeMs()
-		switch {
-		case instrument.Delisted:
-			state = "delisted"
-		case instrument.Halted:
-			state = "halted"
-		case reopeningTimeMS != 0:
-			state = "paused"
-		}
-		s.reportBatch(market.Batch)
-		return c.printRow([]string{"state", "fee_ppm", "fee_from_batch", "tick_size", "max_order_value", "band_ppm", "band_reference", "pause", "reopens"},
-			state, instrument.FeeRatePPM, instrument.FeeFirstBatch, instrument.FormatPrice(instrument.PriceStep),
-			formatUnlessZero(instrument.MaxOrderValue, s.catalog.Assets[instrument.Quote].FormatAmount), instrument.BandPPM,
-			formatUnlessZero(market.Band.GetReference(), instrument.FormatPrice), instrument.Pause.String(), formatUnlessZero(reopeningTimeMS, batchrange.FormatTime))
+		reportBatch(row.Batch)
+		return printObject(&c.outputFlags, row)
 	})
 }
 
@@ -61,10 +38,11 @@ type updateMarketCommand struct {
 
 func (c *updateMarketCommand) Run(ctx context.Context) error {
 	return c.runTraderSession(ctx, func(ctx context.Context, s *session) error {
-		if err := s.loadCatalog(ctx); err != nil {
+		catalog, err := s.LoadCatalog(ctx)
+		if err != nil {
 			return err
 		}
-		operations, err := c.buildOperations(s.catalog)
+		operations, err := c.buildOperations(catalog)
 		if err != nil {
 			return err
 		}
@@ -139,17 +117,12 @@ type traderStatusCommand struct{ traderFlags }
 
 func (c *traderStatusCommand) Run(ctx context.Context) error {
 	return c.runTraderSession(ctx, func(ctx context.Context, s *session) error {
-		trader, err := s.GetTrader(ctx, s.trader)
+		row, err := s.GetTraderStatus(ctx)
 		if err != nil {
 			return err
 		}
-		var key any
-		if encoded := trader.Status.GetReplacementKey(); len(encoded) > 0 {
-			key = fmt.Sprintf("%x", encoded)
-		}
-		s.reportBatch(trader.Batch)
-		return c.printRow([]string{"suspended", "replacement_key", "replacement_time"},
-			trader.Status.GetSuspended(), key, formatUnlessZero(trader.Status.GetReplacementTimeMs(), batchrange.FormatTime))
+		reportBatch(row.Batch)
+		return printObject(&c.outputFlags, row)
 	})
 }
 
@@ -157,14 +130,18 @@ type listTradersCommand struct{ traderFlags }
 
 func (c *listTradersCommand) Run(ctx context.Context) error {
 	return c.runTraderSession(ctx, func(ctx context.Context, s *session) error {
-		list, err := s.ListTraders(ctx)
+		list, err := s.Client.ListTraders(ctx)
 		if err != nil {
 			return err
 		}
 		traders := newTable("trader", "first_account", "accounts", "keys", "first_key", "suspended", "replacement_time")
 		for _, trader := range list.Traders {
+			var replacementTime any
+			if timeMS := trader.Status.GetReplacementTimeMs(); timeMS != 0 {
+				replacementTime = batchrange.FormatTime(timeMS)
+			}
 			traders.addRow(trader.Id, trader.FirstAccount, trader.AccountCount, len(trader.Keys), fmt.Sprintf("%x", cmp.Or(trader.Keys...).GetKey()),
-				trader.Status.GetSuspended(), formatUnlessZero(trader.Status.GetReplacementTimeMs(), batchrange.FormatTime))
+				trader.Status.GetSuspended(), replacementTime)
 		}
 		return c.printState(traders, list.Batch)
 	})

@@ -1,15 +1,16 @@
 package cli_test
 
 import (
+	"context"
 	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/alecthomas/kong"
 	"github.com/stretchr/testify/require"
 
-	"kiwara.example/kiwara/client"
 	"kiwara.example/kiwara/internal/localnet/cluster/clustertest"
 	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/protocol/protocoltest"
@@ -26,7 +27,7 @@ func TestControls(t *testing.T) {
 		genesis.Traders[len(genesis.Traders)-1].Key = protocoltest.DeriveKey("trader", len(genesis.Traders)-1).PublicKey()
 	}
 	root := shell{Shell: clustertest.NewShell(t, clustertest.BuildExecutable(t))}
-	started := root.startCluster(t, genesis)
+	root.startCluster(t, genesis)
 
 	t.Run("band", func(t *testing.T) {
 		checkBand(root.switchTrader(t, 0), root.switchTrader(t, 1), root.switchTrader(t, 2))
@@ -36,7 +37,7 @@ func TestControls(t *testing.T) {
 	})
 	t.Run("suspension", func(t *testing.T) { checkSuspension(root.switchTrader(t, 0), root.switchTrader(t, 5)) })
 	t.Run("read-only key", func(t *testing.T) { checkReadOnlyKey(root.switchTrader(t, 6)) })
-	t.Run("lost acknowledgment", func(t *testing.T) { checkLostAcknowledgment(t, started.Network()) })
+	t.Run("lost acknowledgment", func(t *testing.T) { checkLostAcknowledgment(t, root.switchTrader(t, 7)) })
 }
 
 func dropAcknowledgments(_ int, send, deliver func([]byte)) (onSend, onReceive func([]byte)) {
@@ -50,15 +51,15 @@ func dropAcknowledgments(_ int, send, deliver func([]byte)) (onSend, onReceive f
 	}
 }
 
-func checkLostAcknowledgment(t *testing.T, network *client.Network) {
-	sdk, err := client.Dial(clientconn.WithInterceptor(t.Context(), dropAcknowledgments), client.Config{
-		Network: network, Traders: []client.Trader{{ID: 7, Key: protocoltest.DeriveKey("trader", 7)}},
+func checkLostAcknowledgment(t *testing.T, s *shell) {
+	parser, err := kong.New(&cli.OrderCommand{}, kong.BindTo(clientconn.WithInterceptor(t.Context(), dropAcknowledgments), (*context.Context)(nil)))
+	require.NoError(t, err)
+	parsed, err := parser.Parse([]string{
+		"cancel-all", "--save-acknowledgment", filepath.Join(s.Directory, "saved.json"),
+		"--network", s.networkPath, "--trader", "7", "--key", filepath.Join(s.Directory, "trader.key"),
 	})
 	require.NoError(t, err)
-	defer sdk.Close()
-	arguments := []string{"cancel-all", "--save-acknowledgment", filepath.Join(t.TempDir(), "saved.json")}
-	err = (&cli.Connection{Client: sdk, Trader: 7}).RunCommand(t.Context(), nil, &cli.OrderCommand{}, arguments)
-	require.ErrorContains(t, err, "took effect, but --save-acknowledgment failed")
+	require.ErrorContains(t, parsed.Run(), "took effect, but --save-acknowledgment failed")
 }
 
 func (s *shell) waitForOutput(line, text string) {

@@ -35,11 +35,11 @@ func (f *publicFlags) dialGateway(ctx context.Context, traders []client.Trader) 
 	config := client.Config{Network: network, Traders: traders, OnConnection: func(gateway int, err error) {
 		if errors.Is(err, syscall.ECONNREFUSED) {
 			firstRefusal.Do(func() {
-				f.reportProgress("gateway %d refuses connections; trying every gateway for up to %s", gateway, f.Timeout)
+				reportProgress("gateway %d refuses connections; trying every gateway for up to %s", gateway, f.Timeout)
 			})
 		}
 	}}
-	if sdk, err = f.dialFromBatch(ctx, config, seenBatch); err != nil {
+	if sdk, err = dialFromBatch(ctx, config, seenBatch); err != nil {
 		return nil, nil, err
 	}
 	return sdk, func() {
@@ -48,20 +48,20 @@ func (f *publicFlags) dialGateway(ctx context.Context, traders []client.Trader) 
 			storeErr = store.writeBatch(sdk.SettledBatch())
 		}
 		if storeErr != nil {
-			f.reportProgress("warning: the next command may read an older batch than this one: %v", storeErr)
+			reportProgress("warning: the next command may read an older batch than this one: %v", storeErr)
 		}
 	}, nil
 }
 
 // dialFromBatch tries the gateways in turn until one has settled minBatch.
-func (f *publicFlags) dialFromBatch(ctx context.Context, config client.Config, minBatch uint64) (*client.Client, error) {
+func dialFromBatch(ctx context.Context, config client.Config, minBatch uint64) (*client.Client, error) {
 	for {
 		sdk, err := client.Dial(ctx, config)
 		if err != nil {
 			return nil, err
 		}
 		if err := sdk.Network().CheckNotLost(minBatch); err != nil {
-			f.reportProgress("warning: discard what earlier commands showed after the restored batch, because %v", err)
+			reportProgress("warning: discard what earlier commands showed after the restored batch, because %v", err)
 			minBatch = 0
 		}
 		if waitForBatch(ctx, sdk, minBatch) {

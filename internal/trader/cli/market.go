@@ -2,15 +2,15 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
-	"slices"
 	"strings"
 
 	"github.com/alecthomas/kong"
 
 	"kiwara.example/kiwara/client"
 	"kiwara.example/kiwara/internal/protocol"
-	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
+	"kiwara.example/kiwara/internal/trader/trading"
 )
 
 // MarketCommand is `kiwara market`.
@@ -34,15 +34,8 @@ type listMarketsCommand struct{ publicFlags }
 
 func (c *listMarketsCommand) Run(ctx context.Context) error {
 	return c.runSession(ctx, func(ctx context.Context, s *session) error {
-		if err := s.loadCatalog(ctx); err != nil {
-			return err
-		}
-		markets := newTable("symbol", "id", "base", "quote", "lot_size", "tick_size", "fee_ppm", "halted", "delisted")
-		for _, instrument := range s.catalog.Instruments {
-			markets.addRow(instrument.Symbol, instrument.ID, s.catalog.Assets[instrument.Base].Symbol, s.catalog.Assets[instrument.Quote].Symbol,
-				instrument.FormatQuantity(1), instrument.FormatPrice(instrument.PriceStep), instrument.FeeRatePPM, instrument.Halted, instrument.Delisted)
-		}
-		return c.printState(markets, s.catalog.Batch)
+		list, err := s.ListMarkets(ctx)
+		return printList(&c.outputFlags, list, err)
 	})
 }
 
@@ -52,15 +45,6 @@ type marketFlags struct {
 	publicFlags
 }
 
-func (s *session) readMarket(ctx context.Context, symbol string) (*client.Instrument, *kiwarav1.Market, error) {
-	instrument, err := s.findInstrument(ctx, symbol)
-	if err != nil {
-		return nil, nil, err
-	}
-	market, err := s.GetMarket(ctx, instrument.ID)
-	return instrument, market, err
-}
-
 type depthCommand struct {
 	Full bool `help:"Show every level, instead of the best ten of each side."`
 	marketFlags
@@ -68,28 +52,26 @@ type depthCommand struct {
 
 func (c *depthCommand) Run(ctx context.Context) error {
 	return c.runSession(ctx, func(ctx context.Context, s *session) error {
-		instrument, market, err := s.readMarket(ctx, c.Symbol)
-		if err != nil {
-			return err
-		}
-		depth := &kiwarav1.Depth{Batch: market.Batch, Bids: market.Data.GetBids(), Asks: market.Data.GetAsks()}
-		if c.Full {
-			if depth, err = s.GetDepth(ctx, instrument.ID); err != nil {
-				return err
-			}
-		}
-		levels := newTable("side", "price", "quantity")
-		for _, level := range slices.Backward(depth.Asks) {
-			levels.addRow(client.Sell, instrument.FormatPrice(level.Price), instrument.FormatQuantity(level.Quantity))
-		}
-		for _, level := range depth.Bids {
-			levels.addRow(client.Buy, instrument.FormatPrice(level.Price), instrument.FormatQuantity(level.Quantity))
-		}
-		return c.printState(levels, depth.Batch)
+		list, err := s.ListDepth(ctx, c.Symbol, c.Full)
+		return printList(&c.outputFlags, list, err)
 	})
 }
 
-var watchColumns = []string{"batch", "price", "volume", "imbalance", "bid", "ask"}
+type tradesCommand struct {
+	Limit     int    `default:"20" help:"The number of auctions to show."`
+	LastBatch uint64 `placeholder:"N" help:"Default: the latest settled batch."`
+	marketFlags
+}
+
+func (c *tradesCommand) Run(ctx context.Context) error {
+	return c.runSession(ctx, func(ctx context.Context, s *session) error {
+		list, err := s.ListTrades(ctx, c.Symbol, c.Limit, c.LastBatch)
+		if err == nil && list.NextBatch != 0 {
+			defer reportProgress("for older trades, add --last-batch %d", list.NextBatch)
+		}
+		return printList(&c.outputFlags, list, err)
+	})
+}
 
 type watchCommand struct {
 	Count uint `placeholder:"N" help:"Stop after this many lines. Default: run until Ctrl-C."`
@@ -98,58 +80,39 @@ type watchCommand struct {
 
 func (c *watchCommand) Run(ctx context.Context) error {
 	return c.runSession(ctx, func(queryContext context.Context, s *session) error {
-		instrument, market, err := s.readMarket(queryContext, c.Symbol)
+		instrument, err := s.FindInstrument(queryContext, c.Symbol)
+		if err != nil {
+			return err
+		}
+		book, err := s.GetBook(queryContext, instrument)
 		if err != nil {
 			return err
 		}
 		if !c.JSON {
-			fmt.Println(alignCells(newTable(watchColumns...).formatHeadings()))
+			fmt.Println(alignCells(convertRows(&c.outputFlags, book.MarketUpdate).formatHeadings()))
 		}
-		// The volume of the latest market data may belong to an earlier batch.
-		state := &kiwarav1.MarketData{Price: market.Data.GetPrice(), Bids: market.Data.GetBids(), Asks: market.Data.GetAsks()}
-		if err := c.printUpdate(instrument, market.Batch, state); err != nil || c.Count == 1 {
-			return err
+		var lineCount uint
+		var printErr error
+		printLine := func(update trading.BookUpdate) (needsMore bool) {
+			lineCount++
+			printErr = c.printUpdate(update.MarketUpdate)
+			return printErr == nil && lineCount != c.Count
 		}
-		if err := c.printChanges(ctx, s, instrument, market.Batch); ctx.Err() == nil {
-			return err
+		if printLine(book) {
+			err = s.WatchBook(ctx, instrument, book.Batch, printLine)
 		}
-		return nil
+		if ctx.Err() != nil {
+			return nil
+		}
+		return errors.Join(err, printErr)
 	})
 }
 
-func (c *watchCommand) printChanges(ctx context.Context, s *session, instrument *client.Instrument, afterBatch uint64) error {
-	lineCount := uint(1)
-	for batch, err := range s.WatchMarkets(ctx, client.MarketQuery{Instruments: []client.InstrumentID{instrument.ID}, AfterBatch: &afterBatch}) {
-		if err != nil {
-			return err
-		}
-		if len(batch.Markets) == 0 || batch.Markets[0].Data == nil {
-			continue
-		}
-		lineCount++
-		if err := c.printUpdate(instrument, batch.Batch, batch.Markets[0].Data); err != nil || lineCount == c.Count {
-			return err
-		}
-	}
-	return nil
-}
-
-func (c *watchCommand) printUpdate(instrument *client.Instrument, batch uint64, data *kiwarav1.MarketData) error {
-	var price, bid, ask any
-	if data.Price > 0 {
-		price = instrument.FormatPrice(data.Price)
-	}
-	if len(data.Bids) > 0 {
-		bid = instrument.FormatPrice(data.Bids[0].Price)
-	}
-	if len(data.Asks) > 0 {
-		ask = instrument.FormatPrice(data.Asks[0].Price)
-	}
-	row := []any{batch, price, instrument.FormatQuantity(data.Volume), instrument.FormatQuantity(data.Imbalance), bid, ask}
+func (c *watchCommand) printUpdate(update trading.MarketUpdate) error {
 	if c.JSON {
-		return c.printRow(watchColumns, row...)
+		return printObject(&c.outputFlags, update)
 	}
-	_, err := fmt.Println(alignCells(formatCells(row, "-")))
+	_, err := fmt.Println(alignCells(formatCells(convertRows(&c.outputFlags, update).rows[0], "-")))
 	return err
 }
 
@@ -173,16 +136,16 @@ type createMarketCommand struct {
 
 func (c *createMarketCommand) Run(ctx context.Context) error {
 	return c.runOperation(ctx, func(ctx context.Context, s *session) (client.Operation, error) {
-		base, lotUnits, err := (&amountArguments{c.Base, c.LotSize}).parseAmount(ctx, s)
+		base, lotUnits, err := s.ParseAmount(ctx, c.Base, c.LotSize)
 		if err != nil {
 			return client.Operation{}, fmt.Errorf("--base or --lot-size: %w", err)
 		}
-		quote, tickUnits, err := (&amountArguments{c.Quote, c.TickValue}).parseAmount(ctx, s)
+		quote, tickUnits, err := s.ParseAmount(ctx, c.Quote, c.TickValue)
 		if err != nil {
 			return client.Operation{}, fmt.Errorf("--quote or --tick-value: %w", err)
 		}
 		definition := client.InstrumentDefinition{Symbol: c.Symbol, Base: base, Quote: quote, LotUnits: lotUnits, TickUnits: tickUnits, FeeRatePPM: c.FeePPM}
-		return client.NewListInstrument(definition), (*protocol.Instrument)(&definition).Validate(len(s.catalog.Assets))
+		return client.NewListInstrument(definition), (*protocol.Instrument)(&definition).Validate(int(max(base, quote)) + 1)
 	})
 }
 
@@ -193,7 +156,7 @@ type marketStateCommand struct {
 
 func (c *marketStateCommand) Run(ctx context.Context, parsed *kong.Context) error {
 	return c.runOperation(ctx, func(ctx context.Context, s *session) (client.Operation, error) {
-		instrument, err := s.findInstrument(ctx, c.Symbol)
+		instrument, err := s.FindInstrument(ctx, c.Symbol)
 		if err != nil {
 			return client.Operation{}, err
 		}

@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,8 +9,7 @@ import (
 	"github.com/alecthomas/kong"
 
 	"kiwara.example/kiwara/client"
-	"kiwara.example/kiwara/internal/platform/batchrange"
-	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/trader/trading"
 )
 
 // OrderCommand is `kiwara order`.
@@ -47,84 +45,39 @@ func (c *placeCommand) Run(ctx context.Context, parsed *kong.Context) error {
 	if err := side.UnmarshalText([]byte(parsed.Selected().Name)); err != nil {
 		return err
 	}
-	if c.ExpiresIn != nil && *c.ExpiresIn <= 0 {
-		return fmt.Errorf("--expires-in is %s, expected a positive duration", c.ExpiresIn)
-	}
-	id, err := parseOptionalID(c.ID)
-	if err != nil {
-		return err
-	}
-	return c.runTraderSession(ctx, func(ctx context.Context, s *session) error {
-		instrument, err := s.findInstrument(ctx, c.Symbol)
-		if err != nil {
-			return err
-		}
-		account, err := s.resolveAccount(ctx, c.Account)
-		if err != nil {
-			return err
-		}
-		order, err := instrument.ParseOrder(account, side, c.Quantity, c.Price)
-		if err != nil {
-			return err
-		}
-		if order.ClientOrderID = cmp.Or(id, s.NewOrderID()); c.OneBatch {
-			order.TimeInForce = client.OneBatch
-		} else if c.ExpiresIn != nil {
-			order.TimeInForce, order.ExpiryMS = client.GoodTillTime, time.Now().Add(*c.ExpiresIn).UnixMilli()
-		}
-		return c.executeOrder(ctx, s, client.NewPlaceOrder(order))
+	return c.runOrder(ctx, &trading.PlaceRequest{
+		Side: side, Symbol: c.Symbol, Quantity: c.Quantity, Price: c.Price, Account: c.Account, ID: c.ID, OneBatch: c.OneBatch, ExpiresIn: c.ExpiresIn,
 	})
 }
 
-// executeOrder executes a place or replace operation, and prints the order's state after its first auction.
-func (f *submitFlags) executeOrder(ctx context.Context, s *session, operation client.Operation) error {
-	order, instrument := operation.Order, s.catalog.Instruments[operation.Order.Instrument]
-	result, err := f.executeOperations(ctx, s, operation)
-	if err != nil {
-		return fmt.Errorf("order %d: %w", order.ClientOrderID, err)
-	}
-	var fill client.Fill
-	var fillPrice any
-	if len(result.Fills) > 0 {
-		fill, fillPrice = result.Fills[0], instrument.FormatPrice(result.Fills[0].Price)
-	}
-	state, openLots := "open", order.Quantity-fill.Quantity
-	if openLots == 0 {
-		state = "filled"
-	} else if closure, isClosed := result.Closures[order.ClientOrderID]; isClosed {
-		state, openLots = closure.Reason.String(), 0
-	}
-	return f.printRow([]string{"order", "state", "batch", "filled", "price", "fee", "open"},
-		orderID(order.ClientOrderID), state, result.Batch, instrument.FormatQuantity(fill.Quantity), fillPrice,
-		s.catalog.Assets[instrument.Quote].FormatAmount(fill.Fee), instrument.FormatQuantity(openLots))
+// runOrder places or replaces an order, and prints its state after its first auction.
+func (f *submitFlags) runOrder(ctx context.Context, request trading.Request) error {
+	return f.runTraderSession(ctx, func(ctx context.Context, s *session) error {
+		operation, err := request.BuildOperation(ctx, s)
+		if err != nil {
+			return err
+		}
+		result, err := f.executeOperations(ctx, s, operation)
+		if err != nil {
+			return fmt.Errorf("order %d: %w", operation.Order.ClientOrderID, err)
+		}
+		row, err := s.DescribeOrder(ctx, operation.Order, result)
+		if err != nil {
+			return err
+		}
+		return printObject(&f.outputFlags, row)
+	})
 }
 
 type replaceCommand struct {
 	ID uint64 `arg:"" help:"The client order ID, which the replacement keeps."`
 	limitArguments
+	ExpectedOpen string `placeholder:"QUANTITY" help:"Fail with replace_mismatch if the order has another open quantity, such as after a fill."`
 	submitFlags
 }
 
 func (c *replaceCommand) Run(ctx context.Context) error {
-	return c.runTraderSession(ctx, func(ctx context.Context, s *session) error {
-		status, err := s.GetOrderStatus(ctx, s.trader, c.ID)
-		if err != nil {
-			return err
-		}
-		if status.Order == nil {
-			return fmt.Errorf("order %d is %s as of batch %d, expected an open order", c.ID, describeState(status), status.Batch)
-		}
-		if err := s.requireCatalogSize(ctx, 0, int(status.Order.Instrument)+1); err != nil {
-			return err
-		}
-		target := status.Order
-		order, err := s.catalog.Instruments[target.Instrument].ParseOrder(client.AccountID(target.Account), client.Side(target.Side), c.Quantity, c.Price)
-		if err != nil {
-			return err
-		}
-		order.ClientOrderID, order.TimeInForce, order.ExpiryMS = c.ID, client.TimeInForce(target.TimeInForce), target.ExpiryMs
-		return c.executeOrder(ctx, s, client.NewReplaceOrder(c.ID, order))
-	})
+	return c.runOrder(ctx, &trading.ReplaceRequest{ID: c.ID, Quantity: c.Quantity, Price: c.Price, ExpectedOpen: c.ExpectedOpen})
 }
 
 type cancelCommand struct {
@@ -142,32 +95,18 @@ func (c *cancelCommand) Run(ctx context.Context) error {
 		if result == nil {
 			return err
 		}
-		results := newTable("order", "result", "batch")
-		for i, id := range c.IDs {
-			results.addRow(orderID(id), result.Codes[i], result.Batch)
-		}
-		return errors.Join(c.printTable(results), err)
+		return errors.Join(c.printTable(convertRows(&c.outputFlags, trading.DescribeCancels(c.IDs, result)...)), err)
 	})
 }
 
 type cancelAllCommand struct {
 	Account *client.AccountID `placeholder:"ID" help:"Cancel only the orders of this account."`
-	Symbol  *string           `placeholder:"SYMBOL" help:"Cancel only the orders in this market."`
+	Symbol  string            `placeholder:"SYMBOL" help:"Cancel only the orders in this market."`
 	submitFlags
 }
 
 func (c *cancelAllCommand) Run(ctx context.Context) error {
-	return c.runOperation(ctx, func(ctx context.Context, s *session) (client.Operation, error) {
-		filter := client.OrderFilter{Account: c.Account}
-		if c.Symbol != nil {
-			instrument, err := s.findInstrument(ctx, *c.Symbol)
-			if err != nil {
-				return client.Operation{}, err
-			}
-			filter.Instrument = &instrument.ID
-		}
-		return client.NewCancelAll(filter), nil
-	})
+	return c.runOperation(ctx, (&trading.CancelAllRequest{Account: c.Account, Symbol: c.Symbol}).BuildOperation)
 }
 
 type deadManSwitchCommand struct {
@@ -176,33 +115,29 @@ type deadManSwitchCommand struct {
 }
 
 func (c *deadManSwitchCommand) Run(ctx context.Context) error {
-	if err := protocol.CheckRange("delay", c.Delay, 0, protocol.MaxDeadManTimeoutMS*time.Millisecond); err != nil {
-		return err
-	}
-	return c.runFixedOperation(ctx, client.NewSetDeadManSwitch(c.Delay))
+	return c.runOperation(ctx, (&trading.DeadManSwitchRequest{Delay: c.Delay}).BuildOperation)
 }
 
 type listOrdersCommand struct{ traderFlags }
 
 func (c *listOrdersCommand) Run(ctx context.Context) error {
 	return c.runTraderSession(ctx, func(ctx context.Context, s *session) error {
-		reply, err := s.GetOpenOrders(ctx, s.trader)
+		list, err := s.ListOrders(ctx)
+		return printList(&c.outputFlags, list, err)
+	})
+}
+
+type orderStatusCommand struct {
+	ID uint64 `arg:"" help:"The client order ID."`
+	traderFlags
+}
+
+func (c *orderStatusCommand) Run(ctx context.Context) error {
+	return c.runTraderSession(ctx, func(ctx context.Context, s *session) error {
+		row, err := s.GetOrderStatus(ctx, c.ID)
 		if err != nil {
 			return err
 		}
-		orders := newTable("order", "account", "symbol", "side", "price", "quantity", "open", "opened_batch", "expires")
-		for _, open := range reply.Orders {
-			if err := s.requireCatalogSize(ctx, 0, int(open.Order.Instrument)+1); err != nil {
-				return err
-			}
-			order, instrument := open.Order, s.catalog.Instruments[open.Order.Instrument]
-			var expiry any
-			if client.TimeInForce(order.TimeInForce) == client.GoodTillTime {
-				expiry = batchrange.FormatTime(order.ExpiryMs)
-			}
-			orders.addRow(orderID(order.ClientOrderId), order.Account, instrument.Symbol, client.Side(order.Side), instrument.FormatPrice(order.Price),
-				instrument.FormatQuantity(order.Quantity), instrument.FormatQuantity(open.Remaining), open.OpenedBatch, expiry)
-		}
-		return c.printState(orders, reply.Batch)
+		return printObject(&c.outputFlags, row)
 	})
 }

@@ -49,7 +49,7 @@ func (f *proofFlags) saveProof(ctx context.Context, getProof func(context.Contex
 
 func (f *proofFlags) saveRecords(ctx context.Context, batch uint64, isSelected func(*client.Record) bool) error {
 	return f.saveProof(ctx, func(ctx context.Context, s *session) (*client.Proof, error) {
-		return s.ProveRecords(ctx, s.trader, batch, isSelected)
+		return s.Client.ProveRecords(ctx, s.Trader, batch, isSelected)
 	})
 }
 
@@ -85,12 +85,12 @@ type proveBalanceCommand struct {
 
 func (c *proveBalanceCommand) Run(ctx context.Context) error {
 	return c.saveProof(ctx, func(ctx context.Context, s *session) (*client.Proof, error) {
-		account, err := s.resolveAccount(ctx, c.Account)
+		account, err := s.ResolveAccount(ctx, c.Account)
 		if err != nil {
 			return nil, err
 		}
-		proof, err := s.ProveBalances(ctx, s.trader, account, c.FirstBatch)
-		if parameters := s.Network().ParametersAt(s.SettledBatch()); errors.Is(err, context.DeadlineExceeded) {
+		proof, err := s.Client.ProveBalances(ctx, s.Trader, account, c.FirstBatch)
+		if parameters := s.Client.Network().ParametersAt(s.Client.SettledBatch()); errors.Is(err, context.DeadlineExceeded) {
 			err = fmt.Errorf("%w; a snapshot is taken every %s, so repeat the command", err, time.Duration(parameters.SnapshotIntervalBatches)*parameters.BatchInterval())
 		}
 		return proof, err

@@ -2,9 +2,6 @@ package cli
 
 import (
 	"context"
-	"errors"
-	"fmt"
-	"strings"
 
 	"kiwara.example/kiwara/client"
 )
@@ -18,17 +15,10 @@ type ResolveCommand struct {
 // Run prints applied, rejected or expired.
 func (c *ResolveCommand) Run(ctx context.Context) error {
 	return c.runTraderSession(ctx, func(ctx context.Context, s *session) error {
-		resolution, err := s.Resolve(ctx, c.Handle)
-		if errors.Is(err, context.DeadlineExceeded) {
-			return fmt.Errorf("the status is still unknown: %w", err)
-		} else if err != nil {
+		row, err := s.Resolve(ctx, c.Handle)
+		if err != nil {
 			return err
 		}
-		result := resolution.Status.String()
-		if resolution.Status == client.StatusApplied {
-			result = strings.Trim(fmt.Sprintf("%v", resolution.Codes), "[]")
-		}
-		columns, values := appendCreations([]string{"state", "result", "batch"}, []any{resolution.State, result, resolution.Batch}, resolution.Creations)
-		return c.printRow(columns, values...)
+		return printObject(&c.outputFlags, row)
 	})
 }

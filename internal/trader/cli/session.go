@@ -4,14 +4,15 @@
 package cli
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"kiwara.example/kiwara/client"
 	"kiwara.example/kiwara/internal/platform/jsonfile"
+	"kiwara.example/kiwara/internal/trader/trading"
 )
 
 // networkFlags serve commands that need no connection.
@@ -24,8 +25,6 @@ type networkFlags struct {
 type publicFlags struct {
 	networkFlags
 	Timeout time.Duration `default:"30s" help:"Limit on connecting, and on waiting for a reply or for settlement."`
-	// connection, if set, is used instead of a new one.
-	connection *Connection
 }
 
 // traderFlags serve commands that read a trader's data.
@@ -42,18 +41,7 @@ type submitFlags struct {
 }
 
 // session is one command's connection.
-type session struct {
-	*client.Client
-	outputFlags
-	connection *Connection
-	trader     client.TraderID
-	// catalog may be old or empty.
-	catalog *client.Catalog
-}
-
-func newSession(connection *Connection, output outputFlags) *session {
-	return &session{connection.Client, output, connection, connection.Trader, cmp.Or(connection.catalog.Load(), &client.Catalog{})}
-}
+type session = trading.Service
 
 // sessionFunc is the body of a command. ctx ends at --timeout; a command that streams uses its own context instead.
 type sessionFunc func(ctx context.Context, s *session) error
@@ -68,30 +56,34 @@ func (f *publicFlags) runSessionAs(ctx context.Context, traders []client.Trader,
 	}
 	ctx, cancel := context.WithTimeout(ctx, f.Timeout)
 	defer cancel()
-	defer func() {
-		if errors.Is(err, context.DeadlineExceeded) {
-			err = fmt.Errorf("the timeout of %s has passed: %w", f.Timeout, err)
-		}
-	}()
-	connection := f.connection
-	if connection == nil {
-		sdk, closeClient, err := f.dialGateway(ctx, traders)
-		if err != nil {
-			return err
-		}
-		defer closeClient()
-		connection = &Connection{Client: sdk}
-		if len(traders) > 0 {
-			connection.Trader = traders[0].ID
-		}
+	defer func() { err = f.explainError(err) }()
+	sdk, closeClient, err := f.dialGateway(ctx, traders)
+	if err != nil {
+		return err
 	}
-	return run(ctx, newSession(connection, f.outputFlags))
+	defer closeClient()
+	var trader client.TraderID
+	if len(traders) > 0 {
+		trader = traders[0].ID
+	}
+	return run(ctx, trading.NewService(sdk, trader))
+}
+
+// explainError names the flag or the command that err calls for.
+func (f *publicFlags) explainError(err error) error {
+	if invalid, isInvalid := errors.AsType[*trading.FieldError](err); isInvalid {
+		return fmt.Errorf("--%s %s", strings.ReplaceAll(invalid.Field, "_", "-"), invalid.Problem)
+	}
+	if errors.Is(err, context.DeadlineExceeded) {
+		err = fmt.Errorf("the timeout of %s has passed: %w", f.Timeout, err)
+	}
+	if failure, isFailure := errors.AsType[*client.EnvelopeError](err); isFailure && failure.Handle != "" {
+		return fmt.Errorf("%w; it may still take effect, so before a retry run: kiwara resolve %s", err, failure.Handle)
+	}
+	return err
 }
 
 func (f *traderFlags) runTraderSession(ctx context.Context, run sessionFunc) error {
-	if f.connection != nil {
-		return f.runSessionAs(ctx, nil, run)
-	}
 	key, err := client.ReadKey(f.Key)
 	if err != nil {
 		return err
@@ -108,16 +100,16 @@ func (f *submitFlags) executeOperations(ctx context.Context, s *session, operati
 		}
 		defer release()
 	}
-	submission, err := s.submitWithRetries(ctx, operations)
+	submission, err := submitWithRetries(ctx, s, operations)
 	if err != nil {
 		return nil, err
 	}
 	// Without an acknowledgment, WaitSettled reports the reason.
 	acknowledgment, saveErr := submission.WaitAcknowledged(ctx)
 	if saveErr == nil {
-		f.reportProgress("acknowledged in batch %d", acknowledgment.Batch)
+		reportProgress("acknowledged in batch %d", acknowledgment.Batch)
 		if acknowledgment.GatewayProof.Certificate.Header.Epoch == 0 {
-			f.reportProgress("revealed")
+			reportProgress("revealed")
 		}
 		if f.SaveAcknowledgment != "" {
 			saveErr = jsonfile.Write(f.SaveAcknowledgment, acknowledgment)
@@ -125,33 +117,26 @@ func (f *submitFlags) executeOperations(ctx context.Context, s *session, operati
 	}
 	result, err := submission.WaitSettled(ctx)
 	if err != nil {
-		return result, explainFailure(err)
+		return result, trading.ExplainRejection(err)
 	}
-	f.reportProgress("settled in batch %d", result.Batch)
+	reportProgress("settled in batch %d", result.Batch)
 	if saveErr != nil && f.SaveAcknowledgment != "" {
-		return nil, fmt.Errorf("the operation took effect, but --save-acknowledgment failed: %w", saveErr)
+		return nil, fmt.Errorf("the operation took effect, but --save-acknowledgment failed: %s", saveErr.Error())
 	}
 	return result, nil
 }
 
-// submitWithRetries submits operations again while they are refused as overloaded, for up to overloadRetryTimeout.
-func (s *session) submitWithRetries(ctx context.Context, operations []client.Operation) (*client.Submission, error) {
-	const overloadRetryTimeout, retryInterval = 5 * time.Second, 100 * time.Millisecond
-	for deadline := time.Now().Add(overloadRetryTimeout); ; {
-		submission, err := s.Submit(s.trader, operations...)
-		failure := err
-		if err == nil {
-			_, failure = submission.WaitAcknowledged(ctx)
+// submitWithRetries returns the last submission, which has been acknowledged or has failed.
+func submitWithRetries(ctx context.Context, s *session, operations []client.Operation) (submission *client.Submission, err error) {
+	_ = trading.RetryOverloaded(ctx, func() error { // The submission repeats its error.
+		submission, err = s.Client.Submit(s.Trader, operations...)
+		if err != nil {
+			return err
 		}
-		if !client.IsOverloaded(failure) || time.Now().After(deadline) {
-			return submission, err
-		}
-		select {
-		case <-time.After(retryInterval):
-		case <-ctx.Done():
-			return nil, failure
-		}
-	}
+		_, failure := submission.WaitAcknowledged(ctx)
+		return failure
+	})
+	return submission, err
 }
 
 // runOperation executes the operation that build returns, and prints its batch and the IDs that it assigned.
@@ -165,39 +150,11 @@ func (f *submitFlags) runOperation(ctx context.Context, build func(context.Conte
 		if err != nil {
 			return err
 		}
-		columns, values := appendCreations([]string{"operation", "result", "batch"}, []any{operation.Kind, result.Codes[0], result.Batch}, result.Creations)
-		return f.printRow(columns, values...)
+		return printObject(&f.outputFlags, trading.DescribeOperation(operation.Kind, result))
 	})
-}
-
-// appendCreations adds the IDs that a single operation assigned to a row.
-func appendCreations(columns []string, values []any, creations []client.Creation) ([]string, []any) {
-	if len(creations) == 1 {
-		if columns, values = append(columns, "id"), append(values, creations[0].ID); creations[0].Account != 0 {
-			columns, values = append(columns, "account"), append(values, creations[0].Account)
-		}
-	}
-	return columns, values
 }
 
 // runFixedOperation is runOperation for an operation that needs no query.
 func (f *submitFlags) runFixedOperation(ctx context.Context, operation client.Operation) error {
 	return f.runOperation(ctx, func(context.Context, *session) (client.Operation, error) { return operation, nil })
-}
-
-// resolveAccount returns *account, or the trader's first account if account is nil.
-func (s *session) resolveAccount(ctx context.Context, account *client.AccountID) (client.AccountID, error) {
-	if account = cmp.Or(account, s.connection.firstAccount.Load()); account != nil {
-		return *account, nil
-	}
-	trader, err := s.GetTrader(ctx, s.trader)
-	if err != nil {
-		return 0, err
-	}
-	if len(trader.Accounts) == 0 {
-		return 0, fmt.Errorf("trader %d has no account as of batch %d", s.trader, trader.Batch)
-	}
-	first := client.AccountID(trader.Accounts[0].First)
-	s.connection.firstAccount.Store(&first)
-	return first, nil
 }

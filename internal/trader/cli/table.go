@@ -3,11 +3,13 @@ package cli
 import (
 	"encoding/json"
 	"fmt"
-	"io"
 	"os"
+	"reflect"
 	"strconv"
 	"strings"
 	"text/tabwriter"
+
+	"kiwara.example/kiwara/internal/trader/trading"
 )
 
 // table holds rows of strings, numbers, booleans, fmt.Stringers and nils. Column names are its JSON keys.
@@ -52,22 +54,14 @@ func (t *table) convertToObject(values []any) map[string]any {
 
 type outputFlags struct {
 	JSON bool `help:"Print JSON."`
-	// output, if set, replaces stdout and stderr.
-	output Output
 }
 
-func (f *outputFlags) getStdout() io.Writer {
-	if f.output != nil {
-		return f.output
-	}
-	return os.Stdout
+func reportProgress(format string, arguments ...any) {
+	fmt.Fprintf(os.Stderr, format+"\n", arguments...)
 }
 
-func (f *outputFlags) reportProgress(format string, arguments ...any) {
-	if f.output == nil {
-		fmt.Fprintf(os.Stderr, format+"\n", arguments...)
-	}
-}
+// reportBatch names the batch of a read, which may have no row to carry it.
+func reportBatch(batch uint64) { reportProgress("as of batch %d", batch) }
 
 // printTable prints aligned columns, or a JSON array with one object per row.
 func (f *outputFlags) printTable(t *table) error {
@@ -76,9 +70,9 @@ func (f *outputFlags) printTable(t *table) error {
 		for i, row := range t.rows {
 			objects[i] = t.convertToObject(row)
 		}
-		return json.NewEncoder(f.getStdout()).Encode(objects)
+		return json.NewEncoder(os.Stdout).Encode(objects)
 	}
-	writer := tabwriter.NewWriter(f.getStdout(), 0, 0, 2, ' ', 0)
+	writer := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(writer, strings.Join(t.formatHeadings(), "\t"))
 	for _, row := range t.rows {
 		fmt.Fprintln(writer, strings.Join(formatCells(row, "-"), "\t"))
@@ -88,7 +82,8 @@ func (f *outputFlags) printTable(t *table) error {
 
 // printState prints the result of a read. Each JSON object also names the batch.
 func (f *outputFlags) printState(t *table, batch uint64) error {
-	if f.reportBatch(batch); f.JSON {
+	reportBatch(batch)
+	if f.JSON {
 		t.columns = append(t.columns, "batch")
 		for i := range t.rows {
 			t.rows[i] = append(t.rows[i], batch)
@@ -97,18 +92,11 @@ func (f *outputFlags) printState(t *table, batch uint64) error {
 	return f.printTable(t)
 }
 
-// reportBatch names the batch of a read, which may have no row to carry it.
-func (f *outputFlags) reportBatch(batch uint64) {
-	if f.reportProgress("as of batch %d", batch); f.output != nil {
-		f.output.ReportBatch(batch)
-	}
-}
-
 // printRow prints a table of one row, or one JSON object on one line.
 func (f *outputFlags) printRow(columns []string, values ...any) error {
 	t := &table{columns, [][]any{values}}
 	if f.JSON {
-		return json.NewEncoder(f.getStdout()).Encode(t.convertToObject(values))
+		return json.NewEncoder(os.Stdout).Encode(t.convertToObject(values))
 	}
 	return f.printTable(t)
 }
@@ -117,3 +105,45 @@ func (f *outputFlags) printRow(columns []string, values ...any) error {
 type orderID uint64
 
 func (id orderID) String() string { return strconv.FormatUint(uint64(id), 10) }
+
+// convertRows returns the table of a reply type of package trading. Optional fields that the first row lacks are left out.
+func convertRows[Row any](f *outputFlags, rows ...Row) *table {
+	t := &table{rows: make([][]any, len(rows))}
+	for _, field := range trading.ListFields(reflect.TypeFor[Row]()) {
+		getValue := func(index int) reflect.Value { return reflect.ValueOf(&rows[index]).Elem().FieldByIndex(field.Index) }
+		if !f.JSON && field.Tag.Get("table") == "-" || field.IsOptional && (len(rows) == 0 || getValue(0).IsZero()) {
+			continue
+		}
+		t.columns = append(t.columns, field.Key)
+		for i := range rows {
+			t.rows[i] = append(t.rows[i], convertCell(getValue(i), field.IsQuoted))
+		}
+	}
+	return t
+}
+
+func convertCell(value reflect.Value, isQuoted bool) any {
+	switch value = reflect.Indirect(value); {
+	case !value.IsValid():
+		return nil
+	case isQuoted:
+		return fmt.Sprint(value.Interface())
+	default:
+		return value.Interface()
+	}
+}
+
+// printObject is printRow for a reply type of package trading.
+func printObject[Row any](f *outputFlags, row Row) error {
+	t := convertRows(f, row)
+	return f.printRow(t.columns, t.rows[0]...)
+}
+
+// printList prints the result of a read, unless it has failed.
+func printList[Row any](f *outputFlags, list trading.List[Row], err error) error {
+	if err != nil {
+		return err
+	}
+	reportBatch(list.Batch)
+	return f.printTable(convertRows(f, list.Rows...))
+}

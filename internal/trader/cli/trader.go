@@ -33,52 +33,18 @@ type BalancesCommand struct {
 
 // Run prints the non-zero balances at one batch.
 func (c *BalancesCommand) Run(ctx context.Context) error {
-	return c.runTraderSession(ctx, func(ctx context.Context, s *session) (err error) {
-		accounts := c.Account
-		if len(accounts) == 0 {
-			if accounts, _, err = s.listAccounts(ctx); err != nil {
-				return err
-			}
-		}
-		reply, err := s.GetBalances(ctx, s.trader, accounts...)
-		if err != nil {
-			return err
-		}
-		balances := newTable("account", "asset", "balance", "batch", "reserved", "available")
-		for _, balance := range reply.Balances {
-			if err := s.requireCatalogSize(ctx, int(balance.Asset)+1, 0); err != nil {
-				return err
-			}
-			asset := s.catalog.Assets[balance.Asset]
-			balances.addRow(balance.Account, asset.Symbol, asset.FormatAmount(balance.Amount), reply.Batch, asset.FormatAmount(balance.Reserved), asset.FormatAmount(balance.Available))
-		}
-		return c.printState(balances, reply.Batch)
+	return c.runTraderSession(ctx, func(ctx context.Context, s *session) error {
+		list, err := s.ListBalances(ctx, c.Account)
+		return printList(&c.outputFlags, list, err)
 	})
-}
-
-func (s *session) listAccounts(ctx context.Context) (accounts []client.AccountID, batch uint64, err error) {
-	trader, err := s.GetTrader(ctx, s.trader)
-	for _, accountRange := range trader.GetAccounts() {
-		for offset := range accountRange.Count {
-			accounts = append(accounts, client.AccountID(accountRange.First+offset))
-		}
-	}
-	return accounts, trader.GetBatch(), err
 }
 
 type listAccountsCommand struct{ traderFlags }
 
 func (c *listAccountsCommand) Run(ctx context.Context) error {
 	return c.runTraderSession(ctx, func(ctx context.Context, s *session) error {
-		ids, batch, err := s.listAccounts(ctx)
-		if err != nil {
-			return err
-		}
-		accounts := newTable("account")
-		for _, id := range ids {
-			accounts.addRow(id)
-		}
-		return c.printState(accounts, batch)
+		list, err := s.ListAccounts(ctx)
+		return printList(&c.outputFlags, list, err)
 	})
 }
 
@@ -92,7 +58,7 @@ type listKeysCommand struct{ traderFlags }
 
 func (c *listKeysCommand) Run(ctx context.Context) error {
 	return c.runTraderSession(ctx, func(ctx context.Context, s *session) error {
-		trader, err := s.GetTrader(ctx, s.trader)
+		trader, err := s.Client.GetTrader(ctx, s.Trader)
 		if err != nil {
 			return err
 		}

@@ -32,6 +32,8 @@ import (
 	"kiwara.example/kiwara/internal/platform/storage"
 	"kiwara.example/kiwara/internal/trader/fixsession"
 	"kiwara.example/kiwara/internal/trader/listener"
+	"kiwara.example/kiwara/internal/trader/trading"
+	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
 )
 
 const (
@@ -98,7 +100,11 @@ func Run(ctx context.Context, options Options) error {
 		return fmt.Errorf("state directory %s: %w", options.Directory, err)
 	}
 	b := &bridge{Options: options, journal: opened, outboxChanged: make(chan struct{}, 1)}
-	return errors.Join(b.connectAndServe(ctx, endpoint), opened.close())
+	err = b.connectAndServe(ctx, endpoint)
+	if refusal, _ := errors.AsType[*client.Error](err); refusal.GetCode() == kiwarav1.ErrorCode_ERROR_CODE_BATCH_LOST {
+		err = fmt.Errorf("%w; reconcile the session's orders and fills with kiwara statement, and use a new directory", err)
+	}
+	return errors.Join(err, opened.close())
 }
 
 func (b *bridge) connectAndServe(ctx context.Context, endpoint *listener.Endpoint) (err error) {
@@ -114,6 +120,9 @@ func (b *bridge) connectAndServe(ctx context.Context, endpoint *listener.Endpoin
 	trader, err := b.client.GetTrader(connectContext, b.Trader.ID)
 	if err = errors.Join(err, b.refreshCatalog(connectContext)); err != nil {
 		return err
+	}
+	if trading.IsReadOnly(trader, b.Trader.Key.PublicKey()) {
+		return errors.New("the key is read-only, expected one that can trade")
 	}
 	if len(trader.Accounts) > 0 {
 		b.defaultAccount = client.AccountID(trader.Accounts[0].First)

@@ -6,83 +6,169 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/http"
-	"net/url"
 	"strconv"
 	"sync/atomic"
 	"time"
 
 	"kiwara.example/kiwara/client"
-	"kiwara.example/kiwara/internal/trader/cli"
+	"kiwara.example/kiwara/internal/trader/trading"
 )
 
 const (
-	eventsPath        = "/v1/events"
 	heartbeatInterval = 15 * time.Second
 	eventWriteTimeout = 30 * time.Second
 )
 
-// eventSource serves server-sent events. Each stream reads the ledger's history, so a slow one buffers nothing.
-type eventSource struct {
-	lifetime   context.Context
-	connection *cli.Connection
-	// settled is closed and replaced when a batch with records of the trader has settled.
-	settled atomic.Pointer[chan struct{}]
+// settlementSignal wakes the streams when a batch with records of the trader has settled.
+type settlementSignal struct {
+	// next is closed and replaced at each such batch.
+	next atomic.Pointer[chan struct{}]
 }
 
-func newEventSource(lifetime context.Context) *eventSource {
-	source := &eventSource{lifetime: lifetime}
-	source.settled.Store(new(make(chan struct{})))
-	return source
+func newSettlementSignal() *settlementSignal {
+	signal := &settlementSignal{}
+	signal.next.Store(new(make(chan struct{})))
+	return signal
 }
 
-func (s *eventSource) handleSettlement(settlement *client.Settlement) {
+func (s *settlementSignal) handleSettlement(settlement *client.Settlement) {
 	if len(settlement.Traders) > 0 {
-		close(*s.settled.Swap(new(make(chan struct{}))))
+		close(*s.next.Swap(new(make(chan struct{}))))
 	}
 }
 
-func (s *eventSource) ServeHTTP(response http.ResponseWriter, request *http.Request) {
-	query, queryErr := url.ParseQuery(request.URL.RawQuery)
-	text := cmp.Or(request.Header.Get("Last-Event-ID"), query.Get("after_batch"), fmt.Sprint(s.connection.Client.SettledBatch()))
-	afterBatch, err := strconv.ParseUint(text, 10, 63)
+type cursorFields struct {
+	AfterBatch *uint64 `json:"after_batch,omitempty"`
+}
+
+type marketCursorFields struct {
+	marketFields
+	cursorFields
+}
+
+// readCursor returns the batch after which a stream resumes, or nil. It refuses one that would skip events.
+func (c *call) readCursor(ctx context.Context, fields *cursorFields) (*uint64, error) {
+	cursor := fields.AfterBatch
+	if text := c.request.Header.Get("Last-Event-ID"); text != "" {
+		batch, err := strconv.ParseUint(text, 10, 64)
+		if err != nil {
+			return nil, fmt.Errorf("the header Last-Event-ID is %.64q, expected a batch number", text)
+		}
+		cursor = &batch
+	}
+	if cursor == nil {
+		return nil, nil
+	}
+	progress, err := c.service.Client.GetProgress(ctx)
 	if err != nil {
-		err = fmt.Errorf("after_batch or Last-Event-ID is %.64q, expected a batch number", text)
+		return nil, err
 	}
-	if err := cmp.Or(queryErr, err, checkFields(query, []string{"after_batch"})); err != nil {
-		describeError(err).writeTo(response)
-		return
+	if *cursor > progress.CutBatch+c.service.Client.Network().Parameters.MaxUnsettledBatches {
+		return nil, fmt.Errorf("after_batch or Last-Event-ID is %d, expected at most the settled batch %d", *cursor, progress.SettledBatch)
 	}
-	ctx, cancel := context.WithCancel(request.Context())
-	defer cancel()
-	defer context.AfterFunc(s.lifetime, cancel)()
-	response.Header().Set("Content-Type", "text/event-stream")
-	if err := s.streamEvents(ctx, response, afterBatch); ctx.Err() == nil {
-		_ = writeEvent(response, "event: error", describeError(err)) // The caller may have left.
-	}
+	return cursor, c.service.CheckNotLost(*cursor)
 }
 
-func (s *eventSource) streamEvents(ctx context.Context, response http.ResponseWriter, afterBatch uint64) error {
+// event holds the objects of one batch. Without any, it only advances the ID of the heartbeats.
+type event struct {
+	batch   uint64
+	objects []any
+}
+
+// sendFunc passes an event to the client. It returns false once the stream has ended.
+type sendFunc func(batch uint64, objects []any) bool
+
+// streamTraderEvents reads the ledger's history, so a slow stream buffers nothing.
+func streamTraderEvents(ctx context.Context, c *call, fields *cursorFields) error {
+	cursor, err := c.readCursor(ctx, fields)
+	if err != nil {
+		return err
+	}
+	afterBatch := *cmp.Or(cursor, new(c.service.Client.SettledBatch()))
+	c.writeStream(event{batch: afterBatch}, func(ctx context.Context, send sendFunc) error {
+		for {
+			settled := *c.settlements.next.Load()
+			if lastBatch := c.service.Client.SettledBatch(); lastBatch > afterBatch {
+				if err := c.service.VisitEvents(ctx, afterBatch+1, lastBatch, send); err != nil {
+					return err
+				}
+				afterBatch = lastBatch
+				send(lastBatch, nil)
+			}
+			select {
+			case <-settled:
+			case <-time.After(heartbeatInterval):
+			case <-c.service.Client.Done():
+				return c.service.Client.Err()
+			case <-ctx.Done():
+				return ctx.Err()
+			}
+		}
+	})
+	return nil
+}
+
+func streamMarketEvents(ctx context.Context, c *call, fields *marketCursorFields) error {
+	cursor, err := c.readCursor(ctx, &fields.cursorFields)
+	if err != nil {
+		return err
+	}
+	instrument, err := c.service.FindInstrument(ctx, fields.Symbol)
+	if err != nil {
+		return err
+	}
+	var first event
+	if cursor != nil {
+		first.batch = *cursor
+	} else if book, err := c.service.GetBook(ctx, instrument); err != nil {
+		return err
+	} else {
+		first = event{book.Batch, []any{book}}
+	}
+	c.writeStream(first, func(ctx context.Context, send sendFunc) error {
+		return c.service.WatchBook(ctx, instrument, first.batch, func(update trading.BookUpdate) bool { return send(update.Batch, []any{update}) })
+	})
+	return nil
+}
+
+// writeStream writes first, the events that produce sends and heartbeats, until produce fails or the client leaves.
+func (c *call) writeStream(first event, produce func(context.Context, sendFunc) error) {
+	ctx, cancel := context.WithCancel(c.request.Context())
+	defer cancel()
+	defer context.AfterFunc(c.lifetime, cancel)()
+	events, failure := make(chan event), make(chan error, 1)
+	go func() {
+		failure <- produce(ctx, func(batch uint64, objects []any) bool {
+			select {
+			case events <- event{batch, objects}:
+				return true
+			case <-ctx.Done():
+				return false
+			}
+		})
+	}()
+	c.response.Header().Set("Content-Type", string(formatEvents))
 	heartbeat := time.NewTimer(heartbeatInterval)
-	writeBatch := func(batch uint64, events []map[string]any) error {
+	writeBatch := func(e event) error {
 		heartbeat.Reset(heartbeatInterval)
-		return writeEvent(response, fmt.Sprint("id: ", batch), events)
+		return writeEvent(c.response, fmt.Sprint("id: ", e.batch), append([]any{}, e.objects...))
 	}
-	err := writeBatch(afterBatch, []map[string]any{})
-	for err == nil {
-		settled := *s.settled.Load()
-		if lastBatch := s.connection.Client.SettledBatch(); lastBatch > afterBatch {
-			err, afterBatch = s.connection.VisitEvents(ctx, afterBatch+1, lastBatch, writeBatch), lastBatch
-			continue
-		}
+	latest, err := first, writeBatch(first)
+	for err == nil && ctx.Err() == nil {
 		select {
-		case <-settled:
+		case latest = <-events:
+			if len(latest.objects) > 0 {
+				err = writeBatch(latest)
+			}
 		case <-heartbeat.C:
-			err = writeBatch(afterBatch, []map[string]any{})
-		case <-ctx.Done():
-			err = ctx.Err()
+			err = writeBatch(event{batch: latest.batch})
+		case cause := <-failure:
+			if ctx.Err() == nil {
+				_ = writeEvent(c.response, "event: error", describeError(cause)) // The caller may have left.
+			}
+			return
 		}
 	}
-	return err
 }
 
 func writeEvent(response http.ResponseWriter, header string, data any) error {

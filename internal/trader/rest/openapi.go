@@ -1,34 +1,22 @@
 package rest
 
 import (
+	"encoding"
+	"maps"
+	"reflect"
 	"slices"
 	"strings"
+	"time"
+
+	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/trader/trading"
 )
 
 type object = map[string]any
 
-// The fields that are not strings.
-var (
-	integerFields = strings.Fields("account counterparty issuer_account batch opened_batch since_batch last_batch after_batch limit decimals fee_ppm fee_from_batch band_ppm")
-	booleanFields = strings.Fields("one_batch halted delisted full")
-)
-
-func getFieldType(name string) string {
-	if slices.Contains(integerFields, name) {
-		return "integer"
-	} else if slices.Contains(booleanFields, name) {
-		return "boolean"
-	}
-	return "string"
-}
-
-// buildOpenAPI describes routes. A test keeps docs/openapi.json equal to it.
+// buildOpenAPI describes routes. A test keeps docs/openapi.json equal to it, and checks real replies against that file.
 func buildOpenAPI() object {
-	paths := map[string]object{eventsPath: {"get": object{
-		"summary":    "Stream order events, fills, movements and balance changes, as one array per batch",
-		"parameters": []object{describeParameter("after_batch", "query")},
-		"responses":  describeResponses("text/event-stream", object{"type": "string"}),
-	}}}
+	paths := map[string]object{}
 	for _, r := range routes {
 		if paths[r.path] == nil {
 			paths[r.path] = object{}
@@ -40,54 +28,112 @@ func buildOpenAPI() object {
 		"security": []object{{"token": []string{}}},
 		"components": object{
 			"securitySchemes": object{"token": object{"type": "http", "scheme": "bearer"}},
-			"responses":       object{"Error": describeContent("The request failed", replyObject.getContentType(), describeColumns("code message handle"))},
+			"responses":       object{"Error": describeContent("The request failed", formatJSON, describeType(reflect.TypeFor[errorReply]()))},
 		},
 	}
 }
 
 func (r *route) describeOperation() object {
-	schema := describeColumns(r.columns)
-	if r.reply == replyArray {
-		schema = object{"type": "array", "items": schema}
+	operation := object{"summary": r.summary, "responses": object{"200": r.describeReply(), "default": object{"$ref": "#/components/responses/Error"}}}
+	fields := trading.ListFields(r.requestType)
+	if r.format != formatEvents {
+		fields = slices.Concat(fields, trading.ListFields(reflect.TypeFor[commonFields]()))
 	}
-	operation := object{"summary": r.summary, "responses": describeResponses(r.reply.getContentType(), schema)}
-	parameters, properties := []object{}, object{}
-	for _, name := range slices.Concat(r.listRequiredFields(), r.listFlags()) {
+	parameters := []object{}
+	var bodyFields []trading.Field
+	for _, field := range fields {
 		switch {
-		case strings.Contains(r.path, "{"+name+"}"):
-			parameters = append(parameters, describeParameter(name, "path"))
+		case field.Key == r.getPathParameter():
+			parameters = append(parameters, object{"name": field.Key, "in": "path", "required": true, "schema": describeField(field)})
 		case r.method == "GET" || r.method == "DELETE":
-			parameters = append(parameters, describeParameter(name, "query"))
+			parameters = append(parameters, object{"name": field.Key, "in": "query", "schema": describeField(field)})
 		default:
-			properties[name] = object{"type": getFieldType(name)}
+			bodyFields = append(bodyFields, field)
 		}
 	}
-	if operation["parameters"] = parameters; len(properties) > 0 {
-		body := object{"type": "object", "properties": properties, "additionalProperties": false}
-		if required := slices.DeleteFunc(r.listRequiredFields(), func(name string) bool { return properties[name] == nil }); len(required) > 0 {
-			body["required"] = required
-		}
-		operation["requestBody"] = describeContent("The command's fields", replyObject.getContentType(), body)
+	if r.idempotency == idempotentByKey {
+		parameters = append(parameters, object{"name": idempotencyHeader, "in": "header", "schema": object{"type": "string"}})
+	}
+	operation["parameters"] = parameters
+	if bodyFields != nil {
+		operation["requestBody"] = describeContent("The request's fields", formatJSON, describeObject(bodyFields))
 	}
 	return operation
 }
 
-func describeParameter(name, location string) object {
-	return object{"name": name, "in": location, "required": location == "path", "schema": object{"type": getFieldType(name)}}
-}
-
-func describeColumns(columns string) object {
-	properties := object{}
-	for name := range strings.FieldsSeq(columns) {
-		properties[name] = object{"type": getFieldType(name), "nullable": true}
+func (r *route) describeReply() object {
+	var rows []object
+	for _, rowType := range r.rowTypes {
+		rows = append(rows, describeType(rowType))
 	}
-	return object{"type": "object", "properties": properties}
+	switch r.format {
+	case formatEvents:
+		return describeContent("The schema is that of each event's data. An event named error has an Error, and ends the stream",
+			r.format, object{"type": "array", "items": object{"anyOf": rows}})
+	case formatLines:
+		return describeContent("The schema is that of each line", r.format, rows[0])
+	default:
+		return describeContent("The settled result", r.format, rows[0])
+	}
 }
 
-func describeContent(description, contentType string, schema object) object {
-	return object{"description": description, "content": object{contentType: object{"schema": schema}}}
+func describeContent(description string, format replyFormat, schema object) object {
+	return object{"description": description, "content": object{string(format): object{"schema": schema}}}
 }
 
-func describeResponses(contentType string, schema object) object {
-	return object{"200": describeContent("The settled result", contentType, schema), "default": object{"$ref": "#/components/responses/Error"}}
+func describeField(field trading.Field) object {
+	schema := describeType(field.Type)
+	if field.IsQuoted {
+		schema["type"] = "string"
+	}
+	if field.Type.Kind() == reflect.Pointer && !field.IsOptional {
+		schema["nullable"] = true
+	}
+	return schema
+}
+
+func describeType(t reflect.Type) object {
+	switch kind := t.Kind(); {
+	case kind == reflect.Pointer:
+		return describeType(t.Elem())
+	case t == reflect.TypeFor[bundle]():
+		return describeBundle()
+	case kind == reflect.String, t == reflect.TypeFor[time.Duration](), reflect.PointerTo(t).Implements(reflect.TypeFor[encoding.TextUnmarshaler]()):
+		return object{"type": "string"}
+	case kind == reflect.Bool:
+		return object{"type": "boolean"}
+	case kind == reflect.Slice:
+		return object{"type": "array", "items": describeType(t.Elem())}
+	case kind == reflect.Struct:
+		return describeObject(trading.ListFields(t))
+	default:
+		return object{"type": "integer"}
+	}
+}
+
+func describeObject(fields []trading.Field) object {
+	properties := object{}
+	var required []string
+	for _, field := range fields {
+		properties[field.Key] = describeField(field)
+		if !field.IsOptional {
+			required = append(required, field.Key)
+		}
+	}
+	schema := object{"type": "object", "properties": properties}
+	if required != nil {
+		schema["required"] = required
+	}
+	return schema
+}
+
+func describeBundle() object {
+	var variants []object
+	kindField := trading.Field{Key: operationKey, StructField: reflect.StructField{Type: reflect.TypeFor[string]()}}
+	for _, kind := range slices.Sorted(maps.Keys(bundledTypes)) {
+		variant := describeObject(append([]trading.Field{kindField}, trading.ListFields(bundledTypes[kind])...))
+		variant["properties"].(object)[operationKey].(object)["enum"] = []string{kind}
+		variants = append(variants, variant)
+	}
+	return object{"type": "array", "minItems": 1, "maxItems": protocol.MaxBodyOperations, "items": object{"oneOf": variants}}
 }

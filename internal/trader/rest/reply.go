@@ -1,65 +1,44 @@
 package rest
 
 import (
-	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
-	"fmt"
 	"net/http"
-	"regexp"
-	"strings"
+	"strconv"
 
 	"kiwara.example/kiwara/client"
+	"kiwara.example/kiwara/internal/trader/trading"
 	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
 )
 
 const (
 	batchHeader     = "Kiwara-Batch"
 	nextBatchHeader = "Kiwara-Next-Batch"
-	// maxBufferedBytes is the output after which a reply starts, so that an error can no longer change its status.
-	maxBufferedBytes = 64 << 10
 )
 
-func (k replyKind) getContentType() string {
-	if k == replyLines {
-		return "application/x-ndjson"
-	}
-	return "application/json"
+// replyFormat is a content type.
+type replyFormat string
+
+const (
+	formatJSON replyFormat = "application/json"
+	// formatLines has one object per line.
+	formatLines replyFormat = "application/x-ndjson"
+	// formatEvents has one array per server-sent event.
+	formatEvents replyFormat = "text/event-stream"
+)
+
+func writeJSON(response http.ResponseWriter, status int, body any) {
+	response.Header().Set("Content-Type", string(formatJSON))
+	response.WriteHeader(status)
+	_ = json.NewEncoder(response).Encode(body) // The caller may have left.
 }
 
-// replyWriter implements cli.Output.
-type replyWriter struct {
-	response   http.ResponseWriter
-	buffer     bytes.Buffer
-	hasStarted bool
-}
-
-func (w *replyWriter) ReportBatch(batch uint64) {
-	w.response.Header().Set(batchHeader, fmt.Sprint(batch))
-}
-
-func (w *replyWriter) ReportNextBatch(batch uint64) {
-	w.response.Header().Set(nextBatchHeader, fmt.Sprint(batch))
-}
-
-func (w *replyWriter) Write(data []byte) (_ int, err error) {
-	if w.buffer.Write(data); w.buffer.Len() > maxBufferedBytes {
-		w.hasStarted = true
-		_, err = w.buffer.WriteTo(w.response)
-	}
-	return len(data), err
-}
-
-// finishReply sends the output, or err. It aborts a reply that has started, so that it does not look complete.
-func (w *replyWriter) finishReply(err error) {
-	switch {
-	case err == nil:
-		_, _ = w.buffer.WriteTo(w.response) // The caller may have left.
-	case w.hasStarted:
-		panic(http.ErrAbortHandler)
-	default:
-		describeError(err).writeTo(w.response)
+// setBatchHeaders omits a nextBatch of 0.
+func (c *call) setBatchHeaders(batch, nextBatch uint64) {
+	c.response.Header().Set(batchHeader, strconv.FormatUint(batch, 10))
+	if nextBatch != 0 {
+		c.response.Header().Set(nextBatchHeader, strconv.FormatUint(nextBatch, 10))
 	}
 }
 
@@ -70,36 +49,56 @@ type errorReply struct {
 	Handle  client.Handle `json:"handle,omitempty"`
 }
 
-func (e errorReply) writeTo(response http.ResponseWriter) {
-	response.Header().Set("Content-Type", replyObject.getContentType())
-	response.WriteHeader(e.status)
-	_ = json.NewEncoder(response).Encode(e) // The caller may have left.
+func (e *errorReply) Error() string { return e.Message }
+
+func (e *errorReply) writeTo(response http.ResponseWriter) { writeJSON(response, e.status, e) }
+
+var (
+	unavailable      = errorReply{status: http.StatusServiceUnavailable, Code: "unavailable"}
+	permissionDenied = errorReply{status: http.StatusForbidden, Code: "permission_denied"}
+
+	// gatewayErrors has the codes that are not the request's fault.
+	gatewayErrors = map[kiwarav1.ErrorCode]errorReply{
+		kiwarav1.ErrorCode_ERROR_CODE_OVERLOADED:        unavailable,
+		kiwarav1.ErrorCode_ERROR_CODE_UNAVAILABLE:       unavailable,
+		kiwarav1.ErrorCode_ERROR_CODE_INTERNAL:          unavailable,
+		kiwarav1.ErrorCode_ERROR_CODE_PERMISSION_DENIED: permissionDenied,
+		kiwarav1.ErrorCode_ERROR_CODE_UNAUTHENTICATED:   permissionDenied,
+		kiwarav1.ErrorCode_ERROR_CODE_NOT_FOUND:         {status: http.StatusNotFound, Code: "not_found"},
+		kiwarav1.ErrorCode_ERROR_CODE_BATCH_LOST:        {status: http.StatusGone, Code: "batch_lost"},
+	}
+)
+
+func (e errorReply) withMessage(message string) *errorReply {
+	e.Message = message
+	return &e
 }
 
-func describeError(err error) errorReply {
-	if rejection, isRejection := errors.AsType[*client.OperationError](err); isRejection {
-		return errorReply{http.StatusUnprocessableEntity, rejection.Code.String(), err.Error(), ""}
+func describeError(err error) *errorReply {
+	if reply, isReply := errors.AsType[*errorReply](err); isReply {
+		return reply
 	}
-	if failure, isFailure := errors.AsType[*client.EnvelopeError](err); isFailure && failure.Status == client.StatusUnknown {
-		return errorReply{http.StatusGatewayTimeout, "unknown", "the request may still take effect; resolve its handle before a retry", failure.Handle}
-	} else if isFailure {
-		return errorReply{http.StatusServiceUnavailable, failure.Status.String(), err.Error(), ""}
+	if rejection, isRejection := errors.AsType[*client.OperationError](err); isRejection {
+		return &errorReply{http.StatusUnprocessableEntity, rejection.Code.String(), err.Error(), ""}
+	}
+	if _, isClosed := errors.AsType[*trading.ClosedOrderError](err); isClosed {
+		return &errorReply{http.StatusUnprocessableEntity, client.ResultUnknownOrder.String(), err.Error(), ""}
 	}
 	refusal, _ := errors.AsType[*client.Error](err)
-	switch code := refusal.GetCode(); {
-	case code == kiwarav1.ErrorCode_ERROR_CODE_OVERLOADED, code == kiwarav1.ErrorCode_ERROR_CODE_UNAVAILABLE, code == kiwarav1.ErrorCode_ERROR_CODE_INTERNAL,
-		errors.Is(err, context.DeadlineExceeded), errors.Is(err, client.ErrClosed):
-		return errorReply{http.StatusServiceUnavailable, "unavailable", err.Error(), ""}
-	case code == kiwarav1.ErrorCode_ERROR_CODE_NOT_FOUND:
-		return errorReply{http.StatusNotFound, "not_found", refusal.Message, ""}
+	reply, isGatewayError := gatewayErrors[refusal.GetCode()]
+	failure, isFailure := errors.AsType[*client.EnvelopeError](err)
+	switch {
+	case isFailure && failure.Status == client.StatusUnknown:
+		return &errorReply{http.StatusGatewayTimeout, "unknown", "the request may still take effect; resolve its handle before a retry", failure.Handle}
+	case isFailure && (failure.Status == client.StatusKeyRevoked || reply == permissionDenied):
+		return permissionDenied.withMessage(err.Error())
+	case isFailure:
+		return &errorReply{http.StatusServiceUnavailable, failure.Status.String(), err.Error(), ""}
+	case isGatewayError:
+		return reply.withMessage(err.Error())
+	case errors.Is(err, context.DeadlineExceeded), errors.Is(err, client.ErrClosed):
+		return unavailable.withMessage(err.Error())
 	default:
-		return errorReply{http.StatusBadRequest, "invalid_request", renameArguments(err.Error()), ""}
+		return &errorReply{http.StatusBadRequest, "invalid_request", err.Error(), ""}
 	}
-}
-
-var argumentPattern = regexp.MustCompile(`(^| )(--[a-z-]+|<[a-z]+>)`)
-
-// renameArguments gives the flags and positional arguments in a command's error the names of their fields.
-func renameArguments(message string) string {
-	return argumentPattern.ReplaceAllStringFunc(message, strings.NewReplacer("--", "", "-", "_", "<", "", ">", "").Replace)
 }

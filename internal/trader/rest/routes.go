@@ -1,65 +1,159 @@
 package rest
 
 import (
+	"context"
+	"net/http"
 	"reflect"
 
-	"kiwara.example/kiwara/internal/trader/cli"
+	"kiwara.example/kiwara/client"
+	"kiwara.example/kiwara/internal/trader/trading"
 )
 
-// route maps an HTTP request to a command of package cli. Its lists are separated by spaces.
+const defaultListLimit = 20
+
+// route maps an HTTP request to a function of package trading. Its types also generate the OpenAPI description.
 type route struct {
 	method, path, summary string
-	grammar               reflect.Type
-	// command selects a subcommand of grammar. sideCommand takes it from the field "side".
-	command string
-	// arguments are the required fields. Those without "--" become positional arguments. flags are the other fields.
-	arguments, flags string
-	// columns are the fields of a reply's objects.
-	columns string
-	reply   replyKind
+	requestType           reflect.Type
+	// rowTypes are the types of the reply's objects.
+	rowTypes     []reflect.Type
+	format       replyFormat
+	maxBodyBytes int64
+	idempotency  idempotency
+	// serve takes a pointer to a requestType. It writes nothing if it fails.
+	serve func(ctx context.Context, c *call, request any) error
 }
 
-type replyKind uint8
+// call is one request in progress.
+type call struct {
+	*server
+	response http.ResponseWriter
+	request  *http.Request
+}
 
-const (
-	replyObject replyKind = iota
-	replyArray
-	// replyLines has one object per line.
-	replyLines
+type (
+	noFields     struct{}
+	orderFields  = trading.CancelRequest
+	handleFields struct {
+		Handle client.Handle `json:"handle"`
+	}
+	balanceFields struct {
+		Account *client.AccountID `json:"account,omitempty"`
+	}
+	limitFields struct {
+		Limit *uint32 `json:"limit,omitempty"`
+	}
+	marketFields struct {
+		Symbol string `json:"symbol"`
+	}
+	depthFields struct {
+		marketFields
+		Full bool `json:"full,omitempty"`
+	}
+	tradesFields struct {
+		marketFields
+		limitFields
+		LastBatch uint64 `json:"last_batch,omitempty"`
+	}
 )
 
-const (
-	sideCommand      = "buy|sell"
-	orderColumns     = "order state batch filled price fee open"
-	operationColumns = "operation result batch"
-	fillColumns      = "time batch account order symbol side quantity price fee id"
-)
+func (f *limitFields) getLimit() int {
+	if f.Limit == nil {
+		return defaultListLimit
+	}
+	return int(*f.Limit)
+}
 
-var (
-	orderGrammar  = reflect.TypeFor[cli.OrderCommand]()
-	marketGrammar = reflect.TypeFor[cli.MarketCommand]()
-	assetGrammar  = reflect.TypeFor[cli.AssetCommand]()
-)
+var routes = []*route{
+	newObjectRoute("POST", "/v1/orders", "Place a limit order", placeOrder).withIdempotency(idempotentByKey),
+	newObjectRoute("PUT", "/v1/orders/{id}", "Replace an open order", executeOrder[*trading.ReplaceRequest]).withIdempotency(notIdempotent),
+	newObjectRoute("DELETE", "/v1/orders/{id}", "Cancel an open order", cancelOrder),
+	newObjectRoute("POST", "/v1/cancel-all", "Cancel all open orders, or those of one account or market", executeOperation[*trading.CancelAllRequest]),
+	newObjectRoute("PUT", "/v1/dead-man-switch", "Cancel all open orders after a delay, such as 30s", executeOperation[*trading.DeadManSwitchRequest]),
+	newObjectRoute("POST", "/v1/transfers", "Move an amount to any account", transferAmount).withIdempotency(idempotentByKey),
+	newObjectRoute("POST", "/v1/operations", "Apply several operations in order in one batch", executeBundle).withIdempotency(notIdempotent).withBodyLimit(maxBundleBodyBytes),
+	newObjectRoute("DELETE", "/v1/key-replacement", "Object to the pending replacement of the trader's keys", executeOperation[*trading.CancelKeyReplacementRequest]),
 
-var routes = []route{
-	{"POST", "/v1/orders", "Place a limit order", orderGrammar, sideCommand, "symbol quantity price", "account id one_batch expires_in", orderColumns, replyObject},
-	{"PUT", "/v1/orders/{id}", "Replace an open order", orderGrammar, "replace", "id quantity price", "", orderColumns, replyObject},
-	{"DELETE", "/v1/orders/{id}", "Cancel an open order", orderGrammar, "cancel", "id", "", "order result batch", replyArray},
-	{"POST", "/v1/cancel-all", "Cancel all open orders, or those of one account or market", orderGrammar, "cancel-all", "", "account symbol", operationColumns, replyObject},
-	{"PUT", "/v1/dead-man-switch", "Cancel all open orders after a delay, such as 30s", orderGrammar, "dead-man-switch", "delay", "", operationColumns, replyObject},
-	{"POST", "/v1/transfers", "Move an amount to any account", assetGrammar, "transfer", "symbol amount --to", "from id reference", operationColumns, replyObject},
-	{"GET", "/v1/orders", "List the open orders", orderGrammar, "list", "", "", "order account symbol side price quantity open opened_batch expires", replyArray},
-	{"GET", "/v1/orders/{id}", "Show what became of an order", orderGrammar, "status", "id", "", "order state since_batch reason symbol filled unfilled batch", replyObject},
-	{"GET", "/v1/accounts", "List the accounts", reflect.TypeFor[cli.TraderCommand](), "accounts", "", "", "account", replyArray},
-	{"GET", "/v1/balances", "List the non-zero balances", reflect.TypeFor[cli.BalancesCommand](), "", "", "account", "account asset balance reserved available batch", replyArray},
-	{"GET", "/v1/fills", "List the latest fills", reflect.TypeFor[cli.FillsCommand](), "", "", "limit", fillColumns, replyArray},
-	{"GET", "/v1/statement", "Export fills, movements and balance changes", reflect.TypeFor[cli.StatementCommand](), "", "", "from to account",
-		fillColumns + " type asset change balance amount counterparty reference", replyLines},
-	{"GET", "/v1/resolutions/{handle}", "Resolve a request whose outcome was unknown", reflect.TypeFor[cli.ResolveCommand](), "", "handle", "", "state result batch", replyObject},
-	{"GET", "/v1/assets", "List the assets", assetGrammar, "list", "", "", "symbol decimals issuer_account", replyArray},
-	{"GET", "/v1/markets", "List the markets", marketGrammar, "list", "", "", "symbol base quote lot_size tick_size fee_ppm halted delisted", replyArray},
-	{"GET", "/v1/markets/{symbol}", "Show a market's state, fee, limits and price band", marketGrammar, "show", "symbol", "",
-		"state fee_ppm fee_from_batch tick_size max_order_value band_ppm band_reference pause reopens", replyObject},
-	{"GET", "/v1/markets/{symbol}/depth", "List a market's price levels", marketGrammar, "depth", "symbol", "full", "side price quantity", replyArray},
-	{"GET", "/v1/markets/{symbol}/trades", "List a market's latest auctions", marketGrammar, "trades", "symbol", "limit last_batch", "time batch price volume", replyArray},
+	newListRoute("/v1/orders", "List the open orders", func(ctx context.Context, s *trading.Service, _ *noFields) (trading.List[trading.OpenOrder], error) {
+		return s.ListOrders(ctx)
+	}),
+	newObjectRoute("GET", "/v1/orders/{id}", "Show what became of an order", func(ctx context.Context, c *call, f *orderFields) (trading.OrderStatus, error) {
+		return c.service.GetOrderStatus(ctx, f.ID)
+	}),
+	newObjectRoute("GET", "/v1/status", "Show a suspension or a pending key replacement", func(ctx context.Context, c *call, _ *noFields) (trading.TraderStatus, error) {
+		return c.service.GetTraderStatus(ctx)
+	}),
+	newListRoute("/v1/accounts", "List the accounts", func(ctx context.Context, s *trading.Service, _ *noFields) (trading.List[trading.Account], error) {
+		return s.ListAccounts(ctx)
+	}),
+	newListRoute("/v1/balances", "List the non-zero balances", listBalances),
+	newListRoute("/v1/fills", "List the latest fills", func(ctx context.Context, s *trading.Service, f *limitFields) (trading.List[trading.Fill], error) {
+		return s.ListFills(ctx, f.getLimit())
+	}),
+	newRoute("GET", "/v1/statement", "Export fills, movements and balance changes", formatLines, writeStatement, trading.StatementRow{}),
+	newObjectRoute("GET", "/v1/resolutions/{handle}", "Resolve a request whose outcome was unknown", func(ctx context.Context, c *call, f *handleFields) (trading.Resolution, error) {
+		return c.service.Resolve(ctx, f.Handle)
+	}),
+	newRoute("GET", "/v1/events", "Stream the trader's events, as one array per batch", formatEvents, streamTraderEvents, trading.EventTypes...),
+
+	newListRoute("/v1/assets", "List the assets", func(ctx context.Context, s *trading.Service, _ *noFields) (trading.List[trading.Asset], error) {
+		return s.ListAssets(ctx)
+	}),
+	newListRoute("/v1/markets", "List the markets", func(ctx context.Context, s *trading.Service, _ *noFields) (trading.List[trading.Market], error) {
+		return s.ListMarkets(ctx)
+	}),
+	newObjectRoute("GET", "/v1/markets/{symbol}", "Show a market's state, fee, limits and price band", showMarket),
+	newListRoute("/v1/markets/{symbol}/depth", "List a market's price levels", func(ctx context.Context, s *trading.Service, f *depthFields) (trading.List[trading.DepthLevel], error) {
+		return s.ListDepth(ctx, f.Symbol, f.Full)
+	}),
+	newListRoute("/v1/markets/{symbol}/trades", "List a market's latest auctions", func(ctx context.Context, s *trading.Service, f *tradesFields) (trading.List[trading.Trade], error) {
+		return s.ListTrades(ctx, f.Symbol, f.getLimit(), f.LastBatch)
+	}),
+	newRoute("GET", "/v1/markets/{symbol}/events", "Stream a market's auctions and best levels", formatEvents, streamMarketEvents, trading.BookUpdate{}),
+}
+
+// newRoute takes one value of each type of the reply's objects.
+func newRoute[Request any](method, path, summary string, format replyFormat, serve func(context.Context, *call, *Request) error, rows ...any) *route {
+	r := &route{
+		method: method, path: path, summary: summary, requestType: reflect.TypeFor[Request](), format: format, maxBodyBytes: maxBodyBytes,
+		serve: func(ctx context.Context, c *call, request any) error { return serve(ctx, c, request.(*Request)) },
+	}
+	for _, row := range rows {
+		r.rowTypes = append(r.rowTypes, reflect.TypeOf(row))
+	}
+	return r
+}
+
+func newObjectRoute[Request, Reply any](method, path, summary string, handle func(context.Context, *call, *Request) (Reply, error)) *route {
+	return newRoute(method, path, summary, formatJSON, func(ctx context.Context, c *call, request *Request) error {
+		reply, err := handle(ctx, c, request)
+		if err == nil {
+			writeJSON(c.response, http.StatusOK, reply)
+		}
+		return err
+	}, *new(Reply))
+}
+
+func newListRoute[Request, Row any](path, summary string, read func(context.Context, *trading.Service, *Request) (trading.List[Row], error)) *route {
+	return newObjectRoute("GET", path, summary, func(ctx context.Context, c *call, request *Request) ([]Row, error) {
+		list, err := read(ctx, c.service, request)
+		if err != nil {
+			return nil, err
+		}
+		c.setBatchHeaders(list.Batch, list.NextBatch)
+		if list.Rows == nil {
+			return []Row{}, nil
+		}
+		return list.Rows, nil
+	})
+}
+
+func (r *route) withIdempotency(kind idempotency) *route {
+	r.idempotency = kind
+	return r
+}
+
+func (r *route) withBodyLimit(maxBytes int64) *route {
+	r.maxBodyBytes = maxBytes
+	return r
 }

@@ -1,4 +1,4 @@
-// Package rest serves one trader's commands of package cli as HTTP and JSON, and its records as an event stream.
+// Package rest serves one trader's requests of package trading as HTTP and JSON, and its records and market data as event streams.
 // docs/rest.md specifies the API.
 package rest
 
@@ -6,7 +6,6 @@ import (
 	"cmp"
 	"context"
 	"crypto/subtle"
-	"encoding/json"
 	"fmt"
 	"log/slog"
 	"net/http"
@@ -15,13 +14,13 @@ import (
 	"time"
 
 	"kiwara.example/kiwara/client"
-	"kiwara.example/kiwara/internal/trader/cli"
 	"kiwara.example/kiwara/internal/trader/listener"
+	"kiwara.example/kiwara/internal/trader/trading"
 )
 
 const (
 	minTokenBytes         = 16
-	maxConcurrentRequests = 4096
+	maxConcurrentRequests = 16_384
 	connectTimeout        = 30 * time.Second
 	readTimeout           = 10 * time.Second
 	shutdownTimeout       = 5 * time.Second
@@ -37,31 +36,51 @@ type Options struct {
 	Logger *slog.Logger
 }
 
+// server is what the requests share.
+type server struct {
+	lifetime    context.Context
+	service     *trading.Service
+	settlements *settlementSignal
+	keyedOrders keyedOrders
+	// isReadOnly describes the key, whose restrictions never change.
+	isReadOnly bool
+}
+
 // Run serves until ctx ends, which is not an error, or until the listener or the key fails.
 func Run(ctx context.Context, options Options) error {
 	if len(options.Token) < minTokenBytes {
 		return fmt.Errorf("the token has %d bytes, expected at least %d", len(options.Token), minTokenBytes)
 	}
-	events := newEventSource(ctx)
+	s := &server{lifetime: ctx, settlements: newSettlementSignal(), keyedOrders: keyedOrders{earlierExpired: make(chan struct{})}}
 	connecting, cancel := context.WithTimeout(ctx, connectTimeout)
 	defer cancel()
-	sdk, err := client.Dial(connecting, client.Config{Network: options.Network, Traders: []client.Trader{options.Trader}, OnSettlement: events.handleSettlement})
+	sdk, err := client.Dial(connecting, client.Config{Network: options.Network, Traders: []client.Trader{options.Trader}, OnSettlement: s.settlements.handleSettlement})
 	if err != nil {
 		return err
 	}
 	defer sdk.Close()
-	events.connection = &cli.Connection{Client: sdk, Trader: options.Trader.ID}
-	if _, err := events.connection.LoadCatalog(connecting); err != nil {
+	s.service = trading.NewService(sdk, options.Trader.ID)
+	if _, err := s.service.LoadCatalog(connecting); err != nil {
 		return err
 	}
+	trader, err := sdk.GetTrader(connecting, options.Trader.ID)
+	if err != nil {
+		return err
+	}
+	s.isReadOnly = trading.IsReadOnly(trader, options.Trader.Key.PublicKey())
+	go func() {
+		if s.waitForEarlierEnvelopes() {
+			close(s.keyedOrders.earlierExpired)
+		}
+	}()
 	socket, err := options.Endpoint.Listen()
 	if err != nil {
 		return err
 	}
 	options.Logger.Info("serving HTTP", "address", socket.Addr().String())
-	server := &http.Server{Handler: guardHandler(options.Token, newRouter(events)), ReadTimeout: readTimeout, IdleTimeout: time.Minute, MaxHeaderBytes: 16 << 10}
+	httpServer := &http.Server{Handler: guardHandler(options.Token, s.newRouter()), ReadTimeout: readTimeout, IdleTimeout: time.Minute, MaxHeaderBytes: 16 << 10}
 	failure := make(chan error, 1)
-	go func() { failure <- server.Serve(socket) }()
+	go func() { failure <- httpServer.Serve(socket) }()
 	select {
 	case err = <-failure:
 	case <-sdk.Done():
@@ -72,7 +91,7 @@ func Run(ctx context.Context, options Options) error {
 	defer time.AfterFunc(shutdownTimeout, sdk.Close).Stop()
 	stopping, cancel := context.WithTimeout(context.WithoutCancel(ctx), 2*shutdownTimeout)
 	defer cancel()
-	return cmp.Or(err, server.Shutdown(stopping))
+	return cmp.Or(err, httpServer.Shutdown(stopping))
 }
 
 // guardHandler passes at most maxConcurrentRequests authenticated requests to handler.
@@ -82,7 +101,7 @@ func guardHandler(token string, handler http.Handler) http.HandlerFunc {
 		scheme, credential, _ := strings.Cut(request.Header.Get("Authorization"), " ")
 		if !strings.EqualFold(scheme, "Bearer") || subtle.ConstantTimeCompare([]byte(credential), []byte(token)) != 1 {
 			response.Header().Set("WWW-Authenticate", "Bearer")
-			errorReply{http.StatusUnauthorized, "unauthenticated", "expected the header Authorization: Bearer TOKEN", ""}.writeTo(response)
+			(&errorReply{http.StatusUnauthorized, "unauthenticated", "expected the header Authorization: Bearer TOKEN", ""}).writeTo(response)
 			return
 		}
 		select {
@@ -90,39 +109,49 @@ func guardHandler(token string, handler http.Handler) http.HandlerFunc {
 			defer func() { <-slots }()
 			handler.ServeHTTP(response, request)
 		default:
-			errorReply{http.StatusServiceUnavailable, "refused", fmt.Sprintf("%d requests are in progress", cap(slots)), ""}.writeTo(response)
+			(&errorReply{http.StatusServiceUnavailable, "refused", fmt.Sprintf("%d requests are in progress", cap(slots)), ""}).writeTo(response)
 		}
 	}
 }
 
-func newRouter(events *eventSource) *http.ServeMux {
+func (s *server) newRouter() *http.ServeMux {
 	router := http.NewServeMux()
 	for _, r := range routes {
 		router.HandleFunc(r.method+" "+r.path, func(response http.ResponseWriter, request *http.Request) {
-			response.Header().Set("Content-Type", r.reply.getContentType())
-			output := &replyWriter{response: response}
-			output.finishReply(r.runRequest(events.connection, request, output))
+			if err := r.serveCall(&call{s, response, request}); err != nil {
+				describeError(err).writeTo(response)
+			}
 		})
 	}
-	router.Handle("GET "+eventsPath, events)
 	router.HandleFunc("GET /v1/openapi.json", func(response http.ResponseWriter, _ *http.Request) {
-		response.Header().Set("Content-Type", replyObject.getContentType())
-		_ = json.NewEncoder(response).Encode(buildOpenAPI()) // The caller may have left.
+		writeJSON(response, http.StatusOK, buildOpenAPI())
 	})
 	router.HandleFunc("/", func(response http.ResponseWriter, request *http.Request) {
-		errorReply{http.StatusNotFound, "not_found", fmt.Sprintf("%.16s %.128q is not in /v1/openapi.json", request.Method, request.URL.Path), ""}.writeTo(response)
+		(&errorReply{http.StatusNotFound, "not_found", fmt.Sprintf("%.16s %.128q is not in /v1/openapi.json", request.Method, request.URL.Path), ""}).writeTo(response)
 	})
 	return router
 }
 
-func (r *route) runRequest(connection *cli.Connection, request *http.Request, output cli.Output) error {
-	fields, err := r.readFields(request)
-	if err != nil {
+func (r *route) serveCall(c *call) error {
+	if c.isReadOnly && r.method != http.MethodGet {
+		return permissionDenied.withMessage("the bridge's key is read-only")
+	}
+	values, err := r.readValues(c.request)
+	if err := cmp.Or(err, r.checkIdempotencyKey(c.request)); err != nil {
 		return err
 	}
-	arguments, err := r.buildArguments(fields)
-	if err != nil {
+	common, request := commonFields{Timeout: defaultTimeout}, reflect.New(r.requestType).Interface()
+	var commonValues []value
+	if r.format != formatEvents {
+		commonValues, values = splitValues(values, "timeout")
+	}
+	if err := cmp.Or(decodeValues(values, request), decodeValues(commonValues, &common)); err != nil {
 		return err
 	}
-	return connection.RunCommand(request.Context(), output, reflect.New(r.grammar).Interface(), arguments)
+	if common.Timeout <= 0 {
+		return fmt.Errorf("timeout is %s, expected a positive duration", common.Timeout)
+	}
+	ctx, cancel := context.WithTimeout(c.request.Context(), common.Timeout)
+	defer cancel()
+	return r.serve(ctx, c, request)
 }

@@ -1,16 +1,14 @@
 package rest
 
 import (
-	"bufio"
 	"encoding/json"
 	"flag"
 	"fmt"
-	"io"
 	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
-	"runtime"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -18,136 +16,176 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"kiwara.example/kiwara/client"
-	"kiwara.example/kiwara/internal/localnet/cluster"
 	"kiwara.example/kiwara/internal/localnet/cluster/clustertest"
-	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/platform/jsonfile"
 	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/protocol/protocoltest"
+	"kiwara.example/kiwara/internal/trader/trading"
 )
 
-const testToken = "0123456789abcdef"
+const (
+	testToken   = "0123456789abcdef"
+	openAPIPath = "../../../docs/openapi.json"
+)
 
 var updateOpenAPI = flag.Bool("update-openapi", false, "rewrite docs/openapi.json")
 
 func TestOpenAPIFileIsCurrent(t *testing.T) {
-	const path = "../../../docs/openapi.json"
 	if *updateOpenAPI {
-		require.NoError(t, jsonfile.Write(path, buildOpenAPI()))
+		require.NoError(t, jsonfile.Write(openAPIPath, buildOpenAPI()))
 	}
 	expected, err := json.Marshal(buildOpenAPI())
 	require.NoError(t, err)
-	actual, err := os.ReadFile(path)
+	actual, err := os.ReadFile(openAPIPath)
 	require.NoError(t, err)
 	require.JSONEq(t, string(expected), string(actual), "run this test with -update-openapi")
 }
 
-type bridge struct {
-	t       testing.TB
-	url     string
-	cluster *cluster.Cluster
-}
-
-func startBridge(t testing.TB) *bridge {
-	genesis := protocoltest.NewGenesis()
-	genesis.Parameters.RevealMode = protocol.RevealEscrow
-	shell, address := clustertest.NewShell(t, clustertest.BuildExecutable(t)), clustertest.FindFreeAddress(t)
-	b := &bridge{t, "http://" + address, clustertest.Start(t, cluster.Options{Genesis: genesis, Executable: shell.Executable, LedgerCount: 3})}
-	require.NoError(t, client.WriteKey(filepath.Join(shell.Directory, "trader.key"), protocoltest.DeriveKey("trader", 1)))
-	command := "rest --trader 1 --key trader.key --network " + b.cluster.NetworkPath()
-	shell.RequireFailure("expected at least 16", "%s --token short", command)
-	process, _ := shell.StartCommand("%s --token %s --listen %s", command, testToken, address)
-	t.Cleanup(func() { _ = process.Wait() }) // The end of the test has killed it.
-	require.Eventually(t, func() bool {
-		response, err := http.Get(b.url + "/v1/orders")
-		return err == nil && response.Body.Close() == nil && response.StatusCode == http.StatusUnauthorized
-	}, time.Minute, 50*time.Millisecond)
-	return b
-}
-
-// sendRequest takes the method, the path and any body, separated by spaces.
-func (b *bridge) sendRequest(line string) *http.Response {
-	parts := append(strings.SplitN(line, " ", 3), "")
-	request, err := http.NewRequestWithContext(b.t.Context(), parts[0], b.url+parts[1], strings.NewReader(parts[2]))
-	require.NoError(b.t, err)
-	request.Header.Set("Authorization", "bearer "+testToken)
-	response, err := http.DefaultClient.Do(request)
-	require.NoError(b.t, err)
-	return response
-}
-
-func (b *bridge) expectReply(line string, status int, pattern string) string {
-	b.t.Helper()
-	response := b.sendRequest(line)
-	defer response.Body.Close()
-	body, err := io.ReadAll(response.Body)
-	require.NoError(b.t, err)
-	require.Equal(b.t, status, response.StatusCode, "%s: %s", line, body)
-	require.Regexp(b.t, pattern, string(body), line)
-	return string(body)
-}
-
-func TestEveryRouteRepliesWithItsDocumentedColumns(t *testing.T) {
+func TestEveryRouteRepliesAsOpenAPIDescribes(t *testing.T) {
 	b := startBridge(t)
-	events := bufio.NewScanner(b.sendRequest("GET /v1/events").Body)
+	events, market := b.openStream("/v1/events"), b.openStream("/v1/markets/AAA-USD/events")
+	market.expectEvent(`^\[{"batch":\d+,"price":null,"volume":"0",.*"bids":\[\],"asks":\[\]}\]$`)
 	b.expectReply(`POST /v1/orders {"side":"sell","symbol":"AAA-USD","quantity":4,"price":100,"account":3}`, 200, `"open"`)
+	market.expectEvent(`"ask":"100.00","bids":\[\],"asks":\[{"price":"100.00","quantity":"4"}\]`)
+	resumedPath := "/v1/markets/AAA-USD/events?after_batch=" + market.lastID
 	b.expectReply(`POST /v1/orders {"side":"buy","symbol":"BBB-USD","quantity":10,"price":1,"id":0}`, 400, `id is 0`)
 	b.expectReply(`POST /v1/orders {"side":"buy","symbol":"BBB-USD","quantity":10,"price":1,"one_batch":false,"expires_in":"1h"}`, 200, `"open"`)
-	for _, ledger := range []node.ID{node.Ledger(0), node.Ledger(1)} {
-		require.NoError(t, b.cluster.Pause(ledger))
-	}
 	var unknown errorReply
-	require.NoError(t, json.Unmarshal([]byte(b.expectReply(`POST /v1/transfers {"symbol":"USD","amount":"1","from":2,"to":3,"id":5,"timeout":"1s"}`, 504, `"unknown"`)), &unknown))
-	for _, ledger := range []node.ID{node.Ledger(0), node.Ledger(1)} {
-		require.NoError(t, b.cluster.Resume(ledger))
-	}
+	b.pauseLedger(func() {
+		body := b.expectReply(`POST /v1/transfers {"symbol":"USD","amount":"1","from":2,"to":3,"id":5,"timeout":"1s"}`, 504, `"unknown"`)
+		require.NoError(t, json.Unmarshal([]byte(body), &unknown))
+	})
+	replacementKey := protocoltest.DeriveKey("replacement", 1).PublicKey().String()
+	_, err := b.cluster.Amend(t.Context(), protocol.ReplaceTraderKey("1", replacementKey), 20)
+	require.NoError(t, err)
+	events.waitForEvent(`"type":"status_changed".*"replacement_key":"` + replacementKey)
+	b.expectReply("GET /v1/status", 200, `"suspended":false,"replacement_key":"`+replacementKey+`","replacement_time":"\d`)
+
 	replacer := strings.NewReplacer("{symbol}/trades", "AAA-USD/trades", "{id}", "18446744073709551615", "{symbol}", "BBB-USD", "{handle}", string(unknown.Handle))
 	cases := map[string]struct{ body, pattern string }{
 		"POST /v1/orders":              {`{"side":"buy","symbol":"AAA-USD","quantity":"10","price":"100","id":18446744073709551615}`, `"filled":"4"`},
-		"PUT /v1/orders/{id}":          {`{"quantity":"5","price":"99"}`, `"open":"5"`},
+		"PUT /v1/orders/{id}":          {`{"quantity":"5","price":"99","expected_open":"6"}`, `"open":"5"`},
 		"POST /v1/cancel-all":          {`{"symbol":"AAA-USD"}`, `"ok"`},
 		"PUT /v1/dead-man-switch":      {`{"delay":"1h"}`, `"ok"`},
 		"POST /v1/transfers":           {`{"symbol":"USD","amount":"1","to":3,"id":5}`, `"already_applied"`},
-		"GET /v1/orders/{id}":          {``, `"filled":"4".*"state":"cancelled"`},
+		"POST /v1/operations":          {`{"operations":[{"operation":"cancel_order","id":"9"}]}`, `"unknown_order"`},
+		"GET /v1/status":               {``, `"replacement_key":null`},
+		"GET /v1/orders/{id}":          {``, `"state":"cancelled".*"filled":"4"`},
 		"GET /v1/resolutions/{handle}": {``, `"applied"`},
 	}
 	for _, r := range routes {
-		test := cases[r.method+" "+r.path]
-		body := b.expectReply(r.method+" "+replacer.Replace(r.path)+" "+test.body, 200, test.pattern)
-		require.Equal(t, r.reply == replyArray, body[0] == '[', r.path)
-		var first map[string]any
-		require.NoError(t, json.NewDecoder(strings.NewReader(strings.TrimPrefix(body, "["))).Decode(&first), r.path)
-		for column := range strings.FieldsSeq(r.columns) {
-			if require.Contains(t, first, column, r.path); first[column] != nil {
-				require.IsType(t, map[string]any{"string": "", "integer": 0.0, "boolean": false}[getFieldType(column)], first[column], "%s %s", r.path, column)
-			}
+		if test := cases[r.method+" "+r.path]; r.format != formatEvents {
+			require.Contains(t, b.expectReply(r.method+" "+replacer.Replace(r.path)+" "+test.body, 200, test.pattern), "{", r.path)
 		}
 	}
 	require.NotEmpty(t, b.sendRequest("GET /v1/orders").Header.Get(batchHeader))
-	for !strings.Contains(events.Text(), `"reason":"cancelled"`) {
-		require.True(t, events.Scan())
+	require.NotEmpty(t, b.sendRequest("GET /v1/statement?to=2999-01-01").Header.Get(nextBatchHeader))
+	for _, pattern := range []string{`"order_opened".*"type":"fill"`, `"reason":"cancelled"`, `"order_rejected"`, `"status_changed".*"replacement_key":null`} {
+		events.waitForEvent(pattern)
 	}
+	resumed := b.openStream(resumedPath)
+	resumed.expectEvent(`^\[\]$`)
+	for _, stream := range []*eventStream{market, resumed} {
+		stream.expectEvent(`"price":"100.00","volume":"4","imbalance":"6","bid":"100.00","ask":null`)
+		stream.expectEvent(`"bid":"99.00"`)
+	}
+}
+
+func TestOperationsShareABatch(t *testing.T) {
+	b := startBridge(t)
+	sendOperations := func(operations ...string) (rows []trading.BundleResult, summaries []string) {
+		require.NoError(t, json.Unmarshal([]byte(b.expectReply(`POST /v1/operations {"operations":[`+strings.Join(operations, ",")+`]}`, 200, ``)), &rows))
+		for _, row := range rows {
+			summaries = append(summaries, strings.Join(strings.Fields(fmt.Sprint(row.Result, " ", row.State, " ", row.Filled, " ", row.Open)), " "))
+		}
+		return rows, summaries
+	}
+	const place = `{"operation":"place_order","symbol":"AAA-USD","id":%d,"side":%q,"quantity":%d,"price":%d,"account":%d}`
+	const replace = `{"operation":"replace_order","id":%d,"quantity":%d,"price":%d,"expected_open":%d}`
+	rows, summaries := sendOperations(fmt.Sprintf(place, 1, "buy", 10, 99, 2), fmt.Sprintf(place, 2, "sell", 10, 101, 2),
+		fmt.Sprintf(place, 3, "buy", 1, 999999999, 3), fmt.Sprintf(place, 4, "sell", 4, 99, 3), `{"operation":"set_dead_man_switch","delay":"1h"}`)
+	require.Equal(t, []string{"ok open 4 6", "ok open 0 10", "insufficient_funds", "ok filled 4 0", "ok"}, summaries)
+	for _, row := range rows {
+		require.Equal(t, rows[0].Batch, row.Batch)
+	}
+	_, summaries = sendOperations(fmt.Sprintf(replace, 1, 10, 98, 10), fmt.Sprintf(replace, 4, 1, 98, 1), fmt.Sprintf(replace, 2, 7, 102, 10))
+	require.Equal(t, []string{"replace_mismatch", "unknown_order", "ok open 0 7"}, summaries)
+	b.expectReply(`PUT /v1/orders/4 {"quantity":"1","price":"1"}`, 422, `"code":"unknown_order".* is filled`)
+	b.expectReply(`PUT /v1/orders/1 {"quantity":"1","price":"1","expected_open":"10"}`, 422, `"code":"replace_mismatch"`)
+
+	var placements, replacements []string
+	for id := 100; id < 100+protocol.MaxBodyOperations; id++ {
+		placements, replacements = append(placements, fmt.Sprintf(place, id, "buy", 1, 50, 2)), append(replacements, fmt.Sprintf(replace, id+1, 2, 51, 1))
+	}
+	_, summaries = sendOperations(placements...)
+	require.Equal(t, slices.Repeat([]string{"ok open 0 1"}, protocol.MaxBodyOperations), summaries)
+	_, summaries = sendOperations(replacements...)
+	require.Equal(t, append(slices.Repeat([]string{"ok open 0 2"}, protocol.MaxBodyOperations-1), "unknown_order"), summaries)
+}
+
+func TestIdempotencyKeyOutlivesTheBridge(t *testing.T) {
+	b := startBridge(t)
+	const transfer, order = `POST /v1/transfers {"symbol":"USD","amount":"1","to":3}`, `POST /v1/orders {"side":"buy","symbol":"AAA-USD","quantity":"2","price":"1"`
+	b.expectReply(`POST /v1/orders {"side":"sell","symbol":"AAA-USD","quantity":"9","price":"1","account":3}`, 200, `"open"`)
+	b.idempotencyKey = "first"
+	b.expectReply(transfer, 200, `"ok"`)
+	reply := b.expectReply(order+`}`, 200, `"state":"filled"`)
+	b.restartProcess("trader.key")
+	b.expectReply(transfer, 200, `"already_applied"`)
+	require.Equal(t, reply, b.expectReply(order+`}`, 200, ``))
+	b.expectReply(strings.Replace(transfer, `"1"`, `"2"`, 1), 422, `movement_id_conflict`)
+	b.expectReply(order+`,"one_batch":true}`, 422, `idempotency_key_conflict`)
+	b.expectReply(order+`,"id":1}`, 400, `cannot be used with the header`)
+	b.expectReply(`PUT /v1/orders/1 {"quantity":"1","price":"1"}`, 400, `does not support the header`)
+
+	b.idempotencyKey = "second"
+	b.pauseMatchers(func() {
+		b.expectReply(order+`,"timeout":"1s"}`, 504, `"unknown"`)
+		b.expectReply(order+`}`, 409, `"in_progress"`)
+	})
+	require.Eventually(t, func() bool { return b.sendRequest(order+`}`).StatusCode == http.StatusOK }, time.Minute, 100*time.Millisecond)
+	b.expectReply(`GET /v1/orders`, 200, `"quantity":"9","open":"5"`)
+}
+
+func TestReadOnlyKeyIsForbiddenToSend(t *testing.T) {
+	b, key := startBridge(t), protocoltest.DeriveKey("reader", 1)
+	require.NoError(t, client.WriteKey(filepath.Join(b.shell.Directory, "reader.key"), key))
+	b.shell.RequireSuccess("trader add-key --read-only %s --trader 1 --key trader.key --network %s", key.PublicKey(), b.cluster.NetworkPath())
+	b.restartProcess("reader.key")
+	b.expectReply(`POST /v1/cancel-all`, 403, `"permission_denied".*read-only`)
+	b.expectReply(`GET /v1/balances`, 200, `"USD"`)
+	b.expectReply(`GET /v1/balances?account=4`, 403, `"permission_denied"`)
+	b.shell.RequireFailure("read-only", "fix --directory fix --password secret --listen %s --trader 1 --key reader.key --network %s",
+		clustertest.FindFreeAddress(t), b.cluster.NetworkPath())
 }
 
 func TestInvalidRequestsPlaceNothing(t *testing.T) {
 	b := startBridge(t)
 	const order = `POST /v1/orders {"symbol":"AAA-USD","quantity":"1",`
+	const placement = `{"operation":"place_order","symbol":"AAA-USD","quantity":"1","side":"buy","price":"1","id":1}`
 	for line, pattern := range map[string]string{
-		order + `"side":"buy"}`:                                           `price.* is required`,
-		order + `"side":"cancel-all","price":"1"}`:                        `expected buy or sell`,
-		order + `"side":"buy","price":"1","post_only":true}`:              `post_only.* is unknown`,
-		order + `"side":"buy","price":"1","save_acknowledgment":"saved"}`: `save_acknowledgment.* is unknown`,
-		order + `"side":"buy","price":"1","price":"2"}`:                   `price.* is repeated`,
-		order + `"side":"buy","price":"1","account":null}`:                `account.* is null`,
-		order + `"side":"buy","price":"1","account":"0x2"}`:               `account.*0x2`,
-		order + `"side":"buy","price":1e2}`:                               `price is .*1e2`,
-		order + `"side":"buy","price":"--one-batch"}`:                     `price is .*--one-batch`,
-		order + strings.Repeat(" ", maxBodyBytes):                         `exceeds the limit`,
-		order + `"side":"buy","price":"1","expires_in":60}`:               `"expires_in: expected duration`,
-		`POST /v1/transfers {"symbol":"USD","amount":"1"}`:                `to.* is required`,
-		`GET /v1/orders/first`:                                            `"id: got`,
-		`GET /v1/events?after_batch=1;`:                                   `semicolon`,
-		`GET /v1/events?after_batch=-1`:                                   `after_batch`,
+		order + `"side":"buy"}`:                                                               `price.* is required`,
+		order + `"side":"cancel-all","price":"1"}`:                                            `side is .*expected one of`,
+		order + `"side":"buy","price":"1","post_only":true}`:                                  `post_only.* is unknown`,
+		order + `"side":"buy","price":"1","save_acknowledgment":"saved"}`:                     `save_acknowledgment.* is unknown`,
+		order + `"side":"buy","price":"1","price":"2"}`:                                       `price.* is repeated`,
+		order + `"side":"buy","price":"1","account":null}`:                                    `account.* is null`,
+		order + `"side":"buy","price":"1","account":"0x2"}`:                                   `account.*0x2`,
+		order + `"side":"buy","price":1e2}`:                                                   `price is .*1e2`,
+		order + `"side":"buy","price":"--one-batch"}`:                                         `price is .*--one-batch`,
+		order + strings.Repeat(" ", maxBodyBytes):                                             `exceeds the limit`,
+		order + `"side":"buy","price":"1","expires_in":60}`:                                   `"expires_in: got`,
+		`POST /v1/transfers {"symbol":"USD","amount":"1"}`:                                    `to.* is required`,
+		`POST /v1/operations {"operations":[]}`:                                               `length of operations is 0`,
+		`POST /v1/operations {"operations":[{"id":1}]}`:                                       `operations\[0\].*expected one of`,
+		`POST /v1/operations {"operations":[` + placement + `,{"operation":"cancel_order"}]}`: `operations\[1\].*id.* is required`,
+		`POST /v1/operations {"operations":[{"operation":"cancel_order","id":1,"id":2}]}`:     `id.* is repeated`,
+		`POST /v1/operations {"operations":[` + placement + `,` + placement + `]}`:            `operations\[1\].*also opens order 1`,
+		`GET /v1/events?after_batch=20300131`:                                                 `expected at most the settled batch`,
+		`GET /v1/statement?from=20300131`:                                                     `expected at most the settled batch`,
+		`GET /v1/orders/first`:                                                                `"id: got`,
+		`GET /v1/events?after_batch=1;`:                                                       `semicolon`,
+		`GET /v1/events?after_batch=-1`:                                                       `after_batch`,
 	} {
 		b.expectReply(line, 400, pattern)
 	}
@@ -194,17 +232,4 @@ func TestPythonExample(t *testing.T) {
 	output, err := command.CombinedOutput()
 	require.NoError(t, err, string(output))
 	require.Regexp(t, `(?s)is open .*order_opened.*order_closed`, string(output))
-}
-
-// BenchmarkOrders keeps about 1,000 orders in flight.
-func BenchmarkOrders(b *testing.B) {
-	started := startBridge(b)
-	http.DefaultTransport.(*http.Transport).MaxIdleConns, http.DefaultTransport.(*http.Transport).MaxIdleConnsPerHost = 0, maxConcurrentRequests
-	b.SetParallelism(1000/runtime.GOMAXPROCS(0) + 1)
-	b.ResetTimer()
-	b.RunParallel(func(iterations *testing.PB) {
-		for iterations.Next() {
-			started.expectReply(`POST /v1/orders {"side":"buy","symbol":"AAA-USD","quantity":"1","price":"1","one_batch":true}`, 200, `"expired"`)
-		}
-	})
 }

@@ -66,6 +66,9 @@ func (b *Bridge) Start() {
 	require.NoError(b.t, b.Command.Start())
 }
 
+// FormatCommand returns the process's command line without the executable.
+func (b *Bridge) FormatCommand() string { return strings.Join(b.arguments[1:], " ") }
+
 // Kill ends the process without a chance to clean up. The process may have ended already.
 func (b *Bridge) Kill() {
 	_ = b.Command.Process.Kill()

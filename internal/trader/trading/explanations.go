@@ -1,4 +1,4 @@
-package cli
+package trading
 
 import (
 	"errors"
@@ -20,16 +20,14 @@ var explanations = map[client.ResultCode]string{
 	client.ResultLimitExceeded:      "you have reached a limit; the administrator can raise those of a trader",
 	client.ResultSelfTrade:          "it would trade with an open order of the same account; cancel that order or change the price",
 	client.ResultInsufficientFunds:  "the available balance, which excludes what open orders reserve, does not cover it and any fee",
+	client.ResultReplaceMismatch:    "the order no longer has the expected open quantity",
 	client.ResultLastKey:            "add another full key first",
 	client.ResultMovementIDConflict: "a different transfer, issuance or redemption used that ID in the last 24 hours",
 	client.ResultPriceOutsideBand:   "the price is too far from the market's reference price and best quote; check it",
 }
 
-// explainFailure adds to a submission's error what the user can do next.
-func explainFailure(err error) error {
-	if failure, isFailure := errors.AsType[*client.EnvelopeError](err); isFailure && failure.Handle != "" {
-		return fmt.Errorf("%w; it may still take effect, so before a retry run: kiwara resolve %s", err, failure.Handle)
-	}
+// ExplainRejection adds to a submission's error what the user can do next.
+func ExplainRejection(err error) error {
 	if rejection, isRejection := errors.AsType[*client.OperationError](err); isRejection && explanations[rejection.Code] != "" {
 		return fmt.Errorf("%w: %s", err, explanations[rejection.Code])
 	}

@@ -1,0 +1,121 @@
+package trading
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+
+	"kiwara.example/kiwara/client"
+	"kiwara.example/kiwara/internal/protocol"
+	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
+)
+
+// maxStatusQueries is the number of replacements in a bundle above which one read of all open orders finds their targets.
+const maxStatusQueries = 8
+
+// BundleResult is the outcome of one request of a bundle. An order that was opened also has the fields of OrderResult.
+type BundleResult struct {
+	Operation string  `json:"operation"`
+	Result    string  `json:"result"`
+	Batch     uint64  `json:"batch"`
+	Order     *uint64 `json:"order,string,omitempty"`
+	State     string  `json:"state,omitempty"`
+	Filled    string  `json:"filled,omitempty"`
+	Price     *string `json:"price,omitempty"`
+	Fee       string  `json:"fee,omitempty"`
+	Open      string  `json:"open,omitempty"`
+}
+
+// ExecuteBundle sends requests in one envelope, so that they are applied in order in one batch. Each succeeds or fails
+// by itself. A replacement whose target is not open beforehand fails without being sent.
+func (s *Service) ExecuteBundle(ctx context.Context, requests []Request) ([]BundleResult, error) {
+	rows := make([]BundleResult, len(requests))
+	operations, rowIndexes := make([]client.Operation, 0, len(requests)), make([]int, 0, len(requests))
+	buildOperation, isOpened := s.newBundleBuilder(ctx, requests), make(map[uint64]bool, len(requests))
+	for i, request := range requests {
+		operation, err := buildOperation(request)
+		if closed, isClosed := errors.AsType[*ClosedOrderError](err); isClosed {
+			rows[i] = BundleResult{Operation: protocol.OperationReplaceOrder.String(), Result: client.ResultUnknownOrder.String(), Batch: closed.Batch, Order: &closed.ID}
+			continue
+		}
+		if id := operation.Order.ClientOrderID; err == nil && opensOrder(operation.Kind) {
+			if isOpened[id] {
+				err = fmt.Errorf("an earlier operation also opens order %d", id)
+			}
+			isOpened[id] = true
+		}
+		if err != nil {
+			return nil, fmt.Errorf("operations[%d]: %w", i, err)
+		}
+		operations, rowIndexes = append(operations, operation), append(rowIndexes, i)
+	}
+	if len(operations) == 0 {
+		return rows, nil
+	}
+	result, err := s.ExecuteOperations(ctx, operations...)
+	if result == nil {
+		return nil, err
+	}
+	fills := make(map[uint64]client.Fill, len(result.Fills))
+	for _, fill := range result.Fills {
+		fills[fill.ClientOrderID] = fill
+	}
+	for i := range operations {
+		rows[rowIndexes[i]], err = s.describeBundled(ctx, &operations[i], result.Codes[i], fills, result)
+		if err != nil {
+			return nil, err
+		}
+	}
+	return rows, nil
+}
+
+func opensOrder(kind client.OperationKind) bool {
+	return kind == protocol.OperationPlaceOrder || kind == protocol.OperationReplaceOrder
+}
+
+func (s *Service) newBundleBuilder(ctx context.Context, requests []Request) func(Request) (client.Operation, error) {
+	replacementCount := 0
+	for _, request := range requests {
+		if _, isReplacement := request.(*ReplaceRequest); isReplacement {
+			replacementCount++
+		}
+	}
+	getOpenOrders := sync.OnceValues(func() (*kiwarav1.OpenOrders, error) { return s.Client.GetOpenOrders(ctx, s.Trader) })
+	return func(request Request) (client.Operation, error) {
+		replacement, isReplacement := request.(*ReplaceRequest)
+		if !isReplacement || replacementCount <= maxStatusQueries {
+			return request.BuildOperation(ctx, s)
+		}
+		open, err := getOpenOrders()
+		if err != nil {
+			return client.Operation{}, err
+		}
+		index, isOpen := slices.BinarySearchFunc(open.Orders, replacement.ID, func(order *kiwarav1.OpenOrder, id uint64) int {
+			return cmp.Compare(order.Order.GetClientOrderId(), id)
+		})
+		if !isOpen {
+			return client.Operation{}, &ClosedOrderError{replacement.ID, open.Batch, "not open"}
+		}
+		return replacement.buildReplacement(ctx, s, open.Orders[index].Order)
+	}
+}
+
+func (s *Service) describeBundled(
+	ctx context.Context, operation *client.Operation, code client.ResultCode, fills map[uint64]client.Fill, result *client.Result,
+) (BundleResult, error) {
+	row := BundleResult{Operation: operation.Kind.String(), Result: code.String(), Batch: result.Batch}
+	if operation.Kind == protocol.OperationCancelOrder {
+		row.Order = &operation.TargetOrderID
+	} else if opensOrder(operation.Kind) {
+		row.Order = &operation.Order.ClientOrderID
+	}
+	if !opensOrder(operation.Kind) || code != client.ResultOK {
+		return row, nil
+	}
+	order, err := s.describeFilledOrder(ctx, operation.Order, fills[*row.Order], result)
+	row.State, row.Filled, row.Price, row.Fee, row.Open = order.State, order.Filled, order.Price, order.Fee, order.Open
+	return row, err
+}

@@ -1,0 +1,195 @@
+package trading
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"slices"
+	"strconv"
+	"time"
+
+	"kiwara.example/kiwara/client"
+	"kiwara.example/kiwara/internal/platform/batchrange"
+	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
+)
+
+var statementKinds = []client.RecordKind{client.RecordFill, client.RecordMovement, client.RecordPosting}
+
+// visitHistory calls visit for each selected record, until it returns false or an error.
+func (s *Service) visitHistory(ctx context.Context, query client.HistoryQuery, visit func(*client.Settlement, *client.Record) (bool, error)) error {
+	if query.LastBatch < max(query.FirstBatch, 1) { // A LastBatch of 0 would select the latest batch.
+		return nil
+	}
+	for settlement, err := range s.Client.ReadHistory(ctx, query) {
+		if err != nil {
+			return err
+		}
+		for _, records := range settlement.Traders {
+			for record := range records.All() {
+				if !slices.Contains(query.Kinds, record.Kind) {
+					continue
+				}
+				if needsMore, err := visit(settlement, record); err != nil || !needsMore {
+					return err
+				}
+			}
+		}
+	}
+	return nil
+}
+
+// ReadSettledBatch asks the gateway for its latest settled batch.
+func (s *Service) ReadSettledBatch(ctx context.Context) (uint64, error) {
+	_, err := s.Client.GetProgress(ctx)
+	return s.Client.SettledBatch(), err
+}
+
+// Fill is one order's execution in one batch.
+type Fill struct {
+	Time     string           `json:"time"`
+	Batch    uint64           `json:"batch"`
+	Account  client.AccountID `json:"account"`
+	Order    uint64           `json:"order,string"`
+	Symbol   string           `json:"symbol"`
+	Side     string           `json:"side"`
+	Quantity string           `json:"quantity"`
+	Price    string           `json:"price"`
+	Fee      string           `json:"fee"`
+	ID       string           `json:"id"`
+}
+
+func (s *Service) formatFill(ctx context.Context, settlement *client.Settlement, fill *client.Fill) (Fill, error) {
+	instrument, err := s.getListing(ctx, fill.Instrument)
+	if err != nil {
+		return Fill{}, err
+	}
+	return Fill{
+		Time: batchrange.FormatTime(settlement.TimeMS), Batch: settlement.Batch, Account: fill.Account, Order: fill.ClientOrderID,
+		Symbol: instrument.Symbol, Side: fill.Side.String(), Quantity: instrument.FormatQuantity(fill.Quantity), Price: instrument.FormatPrice(fill.Price),
+		Fee: instrument.quote.FormatAmount(fill.Fee), ID: fill.FormatID(settlement.Batch, s.Trader),
+	}, nil
+}
+
+// ListFills lists the latest limit fills, newest first.
+func (s *Service) ListFills(ctx context.Context, limit int) (list List[Fill], err error) {
+	if err := checkLimit(limit, math.MaxInt32); err != nil {
+		return list, err
+	}
+	list.Batch, err = s.ReadSettledBatch(ctx)
+	if err != nil {
+		return list, err
+	}
+	query := client.HistoryQuery{Trader: s.Trader, LastBatch: list.Batch, NewestFirst: true, Kinds: []client.RecordKind{client.RecordFill}}
+	err = s.visitHistory(ctx, query, func(settlement *client.Settlement, record *client.Record) (bool, error) {
+		fill, err := s.formatFill(ctx, settlement, &record.Fill)
+		list.Rows = append(list.Rows, fill)
+		return len(list.Rows) < limit, err
+	})
+	return list, err
+}
+
+// StatementRow is a fill, a movement or a posting. Reference is another trader's text.
+type StatementRow struct {
+	Time         string            `json:"time"`
+	Batch        uint64            `json:"batch"`
+	Account      client.AccountID  `json:"account"`
+	Order        *uint64           `json:"order,string"`
+	Symbol       *string           `json:"symbol"`
+	Side         *string           `json:"side"`
+	Quantity     *string           `json:"quantity"`
+	Price        *string           `json:"price"`
+	Fee          *string           `json:"fee"`
+	Type         string            `json:"type"`
+	Asset        *string           `json:"asset"`
+	Change       *string           `json:"change"`
+	Balance      *string           `json:"balance"`
+	ID           *string           `json:"id"`
+	Amount       *string           `json:"amount"`
+	Counterparty *client.AccountID `json:"counterparty"`
+	Reference    *string           `json:"reference"`
+}
+
+func (s *Service) formatStatementRow(ctx context.Context, settlement *client.Settlement, record *client.Record) (StatementRow, error) {
+	row := StatementRow{Time: batchrange.FormatTime(settlement.TimeMS), Batch: settlement.Batch, Type: record.Kind.String()}
+	switch record.Kind {
+	case client.RecordFill:
+		fill, err := s.formatFill(ctx, settlement, &record.Fill)
+		row.Account, row.Order, row.Symbol, row.Side = fill.Account, &fill.Order, &fill.Symbol, &fill.Side
+		row.Quantity, row.Price, row.Fee, row.ID = &fill.Quantity, &fill.Price, &fill.Fee, &fill.ID
+		return row, err
+	case client.RecordMovement:
+		moved := record.Movement
+		asset, err := s.getAsset(ctx, moved.Asset)
+		if err != nil {
+			return row, err
+		}
+		row.Account, row.Type, row.Asset, row.Amount = moved.Account, moved.Kind.String(), &asset.Symbol, new(asset.FormatAmount(moved.Amount))
+		row.Counterparty, row.Reference = &moved.Counterparty, &moved.Reference
+		if moved.ID != 0 {
+			row.ID = new(strconv.FormatUint(moved.ID, 10))
+		}
+		return row, nil
+	default:
+		posting := &record.Posting
+		asset, err := s.getAsset(ctx, posting.Asset)
+		if err != nil {
+			return row, err
+		}
+		row.Account, row.Asset = posting.Account, &asset.Symbol
+		row.Change, row.Balance = new(asset.FormatAmount(posting.Delta)), new(asset.FormatAmount(posting.Balance))
+		return row, nil
+	}
+}
+
+// StatementRequest selects an inclusive range, and by default all accounts.
+type StatementRequest struct {
+	From    batchrange.Bound  `json:"from,omitempty"`
+	To      batchrange.Bound  `json:"to,omitempty"`
+	Account *client.AccountID `json:"account,omitempty"`
+}
+
+// Statement is the settled part of a StatementRequest.
+type Statement struct {
+	batchrange.Selection
+	account *client.AccountID
+}
+
+// SelectStatement converts the range of request to batches.
+func (s *Service) SelectStatement(ctx context.Context, request *StatementRequest) (Statement, error) {
+	if request.From.IsAfter(request.To) {
+		return Statement{}, newFieldError("from", "is after the end of the range")
+	}
+	if request.Account != nil {
+		if _, err := s.Client.GetBalances(ctx, s.Trader, *request.Account); err != nil {
+			return Statement{}, fmt.Errorf("account is %d: %w", *request.Account, err)
+		}
+	}
+	selection, err := batchrange.SelectSettled(ctx, request.From, request.To, batchrange.Network{
+		GetSettledBatch: func() (uint64, error) { return s.ReadSettledBatch(ctx) },
+		FindBatch:       func(instant time.Time) (uint64, error) { return s.Client.FindBatch(ctx, instant) },
+	})
+	if err == nil && selection.FirstBatch > 0 {
+		err = s.CheckNotLost(selection.FirstBatch - 1)
+	}
+	return Statement{selection, request.Account}, err
+}
+
+// CheckNotLost fails if a reader that has seen batch has seen a result that a recovery made void.
+func (s *Service) CheckNotLost(batch uint64) error {
+	if err := s.Client.Network().CheckNotLost(batch); err != nil {
+		return &client.Error{Code: kiwarav1.ErrorCode_ERROR_CODE_BATCH_LOST, Message: err.Error()}
+	}
+	return nil
+}
+
+// VisitStatement calls visit for each row, oldest first, until it fails.
+func (s *Service) VisitStatement(ctx context.Context, statement Statement, visit func(StatementRow) error) error {
+	query := client.HistoryQuery{Trader: s.Trader, FirstBatch: statement.FirstBatch, LastBatch: statement.LastBatch, Kinds: statementKinds, Account: statement.account}
+	return s.visitHistory(ctx, query, func(settlement *client.Settlement, record *client.Record) (bool, error) {
+		row, err := s.formatStatementRow(ctx, settlement, record)
+		if err != nil {
+			return false, err
+		}
+		return true, visit(row)
+	})
+}

@@ -1,0 +1,252 @@
+package trading
+
+import (
+	"context"
+	"slices"
+
+	"kiwara.example/kiwara/client"
+	"kiwara.example/kiwara/internal/platform/batchrange"
+	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
+)
+
+// maxTradePages keeps the search of a market that rarely trades from reading the whole history.
+const maxTradePages = 20
+
+// Asset is an entry of the catalog.
+type Asset struct {
+	Symbol        string           `json:"symbol"`
+	ID            client.AssetID   `json:"id"`
+	Decimals      uint8            `json:"decimals"`
+	IssuerAccount client.AccountID `json:"issuer_account"`
+	Batch         uint64           `json:"batch" table:"-"`
+}
+
+// ListAssets reads the current catalog.
+func (s *Service) ListAssets(ctx context.Context) (list List[Asset], err error) {
+	catalog, err := s.LoadCatalog(ctx)
+	if err != nil {
+		return list, err
+	}
+	list.Batch = catalog.Batch
+	for _, asset := range catalog.Assets {
+		list.Rows = append(list.Rows, Asset{asset.Symbol, asset.ID, asset.Decimals, asset.IssuerAccount, catalog.Batch})
+	}
+	return list, nil
+}
+
+// Market is an entry of the catalog.
+type Market struct {
+	Symbol   string              `json:"symbol"`
+	ID       client.InstrumentID `json:"id"`
+	Base     string              `json:"base"`
+	Quote    string              `json:"quote"`
+	LotSize  string              `json:"lot_size"`
+	TickSize string              `json:"tick_size"`
+	FeePPM   uint32              `json:"fee_ppm"`
+	Halted   bool                `json:"halted"`
+	Delisted bool                `json:"delisted"`
+	Batch    uint64              `json:"batch" table:"-"`
+}
+
+// ListMarkets reads the current catalog.
+func (s *Service) ListMarkets(ctx context.Context) (list List[Market], err error) {
+	catalog, err := s.LoadCatalog(ctx)
+	if err != nil {
+		return list, err
+	}
+	list.Batch = catalog.Batch
+	for _, instrument := range catalog.Instruments {
+		list.Rows = append(list.Rows, Market{
+			Symbol: instrument.Symbol, ID: instrument.ID, Base: catalog.Assets[instrument.Base].Symbol, Quote: catalog.Assets[instrument.Quote].Symbol,
+			LotSize: instrument.FormatQuantity(1), TickSize: instrument.FormatPrice(instrument.PriceStep), FeePPM: instrument.FeeRatePPM,
+			Halted: instrument.Halted, Delisted: instrument.Delisted, Batch: catalog.Batch,
+		})
+	}
+	return list, nil
+}
+
+// MarketSettings is a market's state, fee, limits and price band.
+type MarketSettings struct {
+	State         string  `json:"state"`
+	FeePPM        uint32  `json:"fee_ppm"`
+	FeeFromBatch  uint64  `json:"fee_from_batch"`
+	TickSize      string  `json:"tick_size"`
+	MaxOrderValue *string `json:"max_order_value"`
+	BandPPM       uint32  `json:"band_ppm"`
+	BandReference *string `json:"band_reference"`
+	Pause         string  `json:"pause"`
+	Reopens       *string `json:"reopens"`
+	Batch         uint64  `json:"batch" table:"-"`
+}
+
+// GetMarketSettings reads the current settings of the market with symbol.
+func (s *Service) GetMarketSettings(ctx context.Context, symbol string) (MarketSettings, error) {
+	catalog, err := s.LoadCatalog(ctx)
+	if err != nil {
+		return MarketSettings{}, err
+	}
+	instrument, err := catalog.FindInstrument(symbol)
+	if err != nil {
+		return MarketSettings{}, err
+	}
+	market, err := s.Client.GetMarket(ctx, instrument.ID)
+	if err != nil {
+		return MarketSettings{}, err
+	}
+	state, reopeningTimeMS := "open", market.Band.GetReopeningTimeMs()
+	switch {
+	case instrument.Delisted:
+		state = "delisted"
+	case instrument.Halted:
+		state = "halted"
+	case reopeningTimeMS != 0:
+		state = "paused"
+	}
+	return MarketSettings{
+		State: state, FeePPM: instrument.FeeRatePPM, FeeFromBatch: instrument.FeeFirstBatch, TickSize: instrument.FormatPrice(instrument.PriceStep),
+		MaxOrderValue: formatUnlessZero(instrument.MaxOrderValue, catalog.Assets[instrument.Quote].FormatAmount),
+		BandPPM:       instrument.BandPPM, BandReference: formatUnlessZero(market.Band.GetReference(), instrument.FormatPrice),
+		Pause: instrument.Pause.String(), Reopens: formatUnlessZero(reopeningTimeMS, batchrange.FormatTime), Batch: market.Batch,
+	}, nil
+}
+
+// Level is the open quantity at one price.
+type Level struct {
+	Price    string `json:"price"`
+	Quantity string `json:"quantity"`
+}
+
+func formatLevels(instrument *client.Instrument, levels []*kiwarav1.Level) []Level {
+	formatted := make([]Level, len(levels))
+	for i, level := range levels {
+		formatted[i] = Level{instrument.FormatPrice(level.Price), instrument.FormatQuantity(level.Quantity)}
+	}
+	return formatted
+}
+
+// DepthLevel is a Level of either side.
+type DepthLevel struct {
+	Side string `json:"side"`
+	Level
+	Batch uint64 `json:"batch" table:"-"`
+}
+
+// ListDepth lists the best ten levels of each side, or all if isFull, by decreasing price.
+func (s *Service) ListDepth(ctx context.Context, symbol string, isFull bool) (list List[DepthLevel], err error) {
+	instrument, err := s.FindInstrument(ctx, symbol)
+	if err != nil {
+		return list, err
+	}
+	depth, err := s.readDepth(ctx, instrument.ID, isFull)
+	if err != nil {
+		return list, err
+	}
+	list.Batch = depth.Batch
+	for _, level := range slices.Backward(formatLevels(instrument, depth.Asks)) {
+		list.Rows = append(list.Rows, DepthLevel{client.Sell.String(), level, depth.Batch})
+	}
+	for _, level := range formatLevels(instrument, depth.Bids) {
+		list.Rows = append(list.Rows, DepthLevel{client.Buy.String(), level, depth.Batch})
+	}
+	return list, nil
+}
+
+func (s *Service) readDepth(ctx context.Context, instrument client.InstrumentID, isFull bool) (*kiwarav1.Depth, error) {
+	if isFull {
+		return s.Client.GetDepth(ctx, instrument)
+	}
+	market, err := s.Client.GetMarket(ctx, instrument)
+	return &kiwarav1.Depth{Batch: market.GetBatch(), Bids: market.GetData().GetBids(), Asks: market.GetData().GetAsks()}, err
+}
+
+// Trade is an auction that traded.
+type Trade struct {
+	Time   string `json:"time"`
+	Batch  uint64 `json:"batch"`
+	Price  string `json:"price"`
+	Volume string `json:"volume"`
+}
+
+// ListTrades lists up to limit auctions from lastBatch down. A lastBatch of 0 means the latest.
+func (s *Service) ListTrades(ctx context.Context, symbol string, limit int, lastBatch uint64) (list List[Trade], err error) {
+	if err := checkLimit(limit, kiwarav1.MaxPageLimit); err != nil {
+		return list, err
+	}
+	instrument, err := s.FindInstrument(ctx, symbol)
+	if err != nil {
+		return list, err
+	}
+	list.NextBatch = lastBatch
+	for range maxTradePages {
+		page, err := s.Client.GetTrades(ctx, instrument.ID, list.NextBatch, uint32(limit-len(list.Rows)))
+		if err != nil {
+			return list, err
+		}
+		list.Batch, list.NextBatch = page.Batch, page.NextBatch
+		for _, trade := range page.Trades {
+			list.Rows = append(list.Rows, Trade{batchrange.FormatTime(trade.TimeMs), trade.Batch, instrument.FormatPrice(trade.Price), instrument.FormatQuantity(trade.Volume)})
+		}
+		if list.NextBatch == 0 || len(list.Rows) >= limit {
+			break
+		}
+	}
+	return list, nil
+}
+
+func checkLimit(limit, maxLimit int) error {
+	if limit < 1 || limit > maxLimit {
+		return newFieldError("limit", "is %d, expected 1 to %d", limit, maxLimit)
+	}
+	return nil
+}
+
+// MarketUpdate is a market after one batch. Price is that of the last auction that traded, and Volume that of Batch.
+type MarketUpdate struct {
+	Batch     uint64  `json:"batch"`
+	Price     *string `json:"price"`
+	Volume    string  `json:"volume"`
+	Imbalance string  `json:"imbalance"`
+	Bid       *string `json:"bid"`
+	Ask       *string `json:"ask"`
+}
+
+// BookUpdate adds the best ten levels of each side.
+type BookUpdate struct {
+	MarketUpdate
+	Bids []Level `json:"bids"`
+	Asks []Level `json:"asks"`
+}
+
+func newBookUpdate(instrument *client.Instrument, batch uint64, data *kiwarav1.MarketData) BookUpdate {
+	update := BookUpdate{Bids: formatLevels(instrument, data.Bids), Asks: formatLevels(instrument, data.Asks), MarketUpdate: MarketUpdate{
+		Batch: batch, Price: formatUnlessZero(data.Price, instrument.FormatPrice),
+		Volume: instrument.FormatQuantity(data.Volume), Imbalance: instrument.FormatQuantity(data.Imbalance),
+	}}
+	if len(update.Bids) > 0 {
+		update.Bid = &update.Bids[0].Price
+	}
+	if len(update.Asks) > 0 {
+		update.Ask = &update.Asks[0].Price
+	}
+	return update
+}
+
+// GetBook returns the current state of instrument. It has no volume, which may belong to an earlier batch.
+func (s *Service) GetBook(ctx context.Context, instrument *client.Instrument) (BookUpdate, error) {
+	market, err := s.Client.GetMarket(ctx, instrument.ID)
+	data := market.GetData()
+	return newBookUpdate(instrument, market.GetBatch(), &kiwarav1.MarketData{Price: data.GetPrice(), Bids: data.GetBids(), Asks: data.GetAsks()}), err
+}
+
+// WatchBook calls visit for each batch after afterBatch that changes instrument, until it returns false or ctx ends.
+func (s *Service) WatchBook(ctx context.Context, instrument *client.Instrument, afterBatch uint64, visit func(BookUpdate) bool) error {
+	for batch, err := range s.Client.WatchMarkets(ctx, client.MarketQuery{Instruments: []client.InstrumentID{instrument.ID}, AfterBatch: &afterBatch}) {
+		if err != nil {
+			return err
+		}
+		if len(batch.Markets) > 0 && batch.Markets[0].Data != nil && !visit(newBookUpdate(instrument, batch.Batch, batch.Markets[0].Data)) {
+			break
+		}
+	}
+	return nil
+}

@@ -1,0 +1,203 @@
+package trading
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"kiwara.example/kiwara/client"
+	"kiwara.example/kiwara/internal/protocol"
+	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
+)
+
+// Request describes one operation.
+type Request interface {
+	// BuildOperation may read the catalog and the trader's state.
+	BuildOperation(ctx context.Context, s *Service) (client.Operation, error)
+}
+
+// PlaceRequest places a limit order, which is good till cancelled by default.
+type PlaceRequest struct {
+	Side      client.Side       `json:"side"`
+	Symbol    string            `json:"symbol"`
+	Quantity  string            `json:"quantity"`
+	Price     string            `json:"price"`
+	Account   *client.AccountID `json:"account,omitempty"`
+	ID        *uint64           `json:"id,string,omitempty"`
+	OneBatch  bool              `json:"one_batch,omitempty"`
+	ExpiresIn *time.Duration    `json:"expires_in,omitempty"`
+}
+
+// BuildOperation implements Request.
+func (r *PlaceRequest) BuildOperation(ctx context.Context, s *Service) (client.Operation, error) {
+	if r.ExpiresIn != nil && *r.ExpiresIn <= 0 {
+		return client.Operation{}, newFieldError("expires_in", "is %s, expected a positive duration", r.ExpiresIn)
+	} else if r.ExpiresIn != nil && r.OneBatch {
+		return client.Operation{}, newFieldError("expires_in", "cannot be used for an order of one batch")
+	}
+	id, err := parseOptionalID(r.ID)
+	if err != nil {
+		return client.Operation{}, err
+	}
+	instrument, err := s.FindInstrument(ctx, r.Symbol)
+	if err != nil {
+		return client.Operation{}, err
+	}
+	account, err := s.ResolveAccount(ctx, r.Account)
+	if err != nil {
+		return client.Operation{}, err
+	}
+	order, err := instrument.ParseOrder(account, r.Side, r.Quantity, r.Price)
+	order.ClientOrderID = id
+	if id == 0 {
+		order.ClientOrderID = s.Client.NewOrderID()
+	}
+	if r.OneBatch {
+		order.TimeInForce = client.OneBatch
+	} else if r.ExpiresIn != nil {
+		order.TimeInForce, order.ExpiryMS = client.GoodTillTime, time.Now().Add(*r.ExpiresIn).UnixMilli()
+	}
+	return client.NewPlaceOrder(order), err
+}
+
+// parseOptionalID returns 0 if id is nil.
+func parseOptionalID(id *uint64) (uint64, error) {
+	if id == nil {
+		return 0, nil
+	} else if *id == 0 {
+		return 0, newFieldError("id", "is 0, expected a positive integer")
+	}
+	return *id, nil
+}
+
+// ReplaceRequest sets a new open quantity and price. The order keeps its ID and its expiry.
+type ReplaceRequest struct {
+	ID       uint64 `json:"id,string"`
+	Quantity string `json:"quantity"`
+	Price    string `json:"price"`
+	// ExpectedOpen fails the replacement with replace_mismatch if the order has another open quantity.
+	ExpectedOpen string `json:"expected_open,omitempty"`
+}
+
+// ClosedOrderError reports a replacement that was not sent, because its target was not open in Batch.
+type ClosedOrderError struct {
+	ID, Batch uint64
+	State     string
+}
+
+func (e *ClosedOrderError) Error() string {
+	return fmt.Sprintf("%s: order %d is %s as of batch %d, expected an open order", client.ResultUnknownOrder, e.ID, e.State, e.Batch)
+}
+
+// BuildOperation implements Request. Its error may be a *ClosedOrderError.
+func (r *ReplaceRequest) BuildOperation(ctx context.Context, s *Service) (client.Operation, error) {
+	status, err := s.Client.GetOrderStatus(ctx, s.Trader, r.ID)
+	if err != nil {
+		return client.Operation{}, err
+	}
+	if status.Order == nil {
+		return client.Operation{}, &ClosedOrderError{r.ID, status.Batch, describeState(status)}
+	}
+	return r.buildReplacement(ctx, s, status.Order)
+}
+
+func (r *ReplaceRequest) buildReplacement(ctx context.Context, s *Service, target *kiwarav1.Order) (client.Operation, error) {
+	instrument, err := s.getListing(ctx, client.InstrumentID(target.Instrument))
+	if err != nil {
+		return client.Operation{}, err
+	}
+	order, err := instrument.ParseOrder(client.AccountID(target.Account), client.Side(target.Side), r.Quantity, r.Price)
+	order.ClientOrderID, order.TimeInForce, order.ExpiryMS = r.ID, client.TimeInForce(target.TimeInForce), target.ExpiryMs
+	operation := client.NewReplaceOrder(r.ID, order)
+	if err != nil || r.ExpectedOpen == "" {
+		return operation, err
+	}
+	operation.TargetQuantity, err = instrument.ParseQuantity(r.ExpectedOpen)
+	if err != nil {
+		return operation, newFieldError("expected_open", "is invalid: %v", err)
+	}
+	return operation, nil
+}
+
+// CancelRequest cancels one order.
+type CancelRequest struct {
+	ID uint64 `json:"id,string"`
+}
+
+// BuildOperation implements Request.
+func (r *CancelRequest) BuildOperation(context.Context, *Service) (client.Operation, error) {
+	return client.NewCancelOrder(r.ID), nil
+}
+
+// CancelAllRequest cancels all orders, or those of one account or market.
+type CancelAllRequest struct {
+	Account *client.AccountID `json:"account,omitempty"`
+	Symbol  string            `json:"symbol,omitempty"`
+}
+
+// BuildOperation implements Request.
+func (r *CancelAllRequest) BuildOperation(ctx context.Context, s *Service) (client.Operation, error) {
+	filter := client.OrderFilter{Account: r.Account}
+	if r.Symbol != "" {
+		instrument, err := s.FindInstrument(ctx, r.Symbol)
+		if err != nil {
+			return client.Operation{}, err
+		}
+		filter.Instrument = &instrument.ID
+	}
+	return client.NewCancelAll(filter), nil
+}
+
+// DeadManSwitchRequest cancels all orders after Delay. A Delay of 0 disarms the switch.
+type DeadManSwitchRequest struct {
+	Delay time.Duration `json:"delay"`
+}
+
+// BuildOperation implements Request.
+func (r *DeadManSwitchRequest) BuildOperation(context.Context, *Service) (client.Operation, error) {
+	return client.NewSetDeadManSwitch(r.Delay), protocol.CheckRange("delay", r.Delay, 0, protocol.MaxDeadManTimeoutMS*time.Millisecond)
+}
+
+// Movement holds the fields that a transfer, an issuance and a redemption share.
+type Movement struct {
+	Symbol    string  `json:"symbol"`
+	Amount    string  `json:"amount"`
+	ID        *uint64 `json:"id,string,omitempty"`
+	Reference string  `json:"reference,omitempty"`
+}
+
+// CompleteOperation returns operation with the asset, the amount, the ID and the reference of m.
+func (m Movement) CompleteOperation(ctx context.Context, s *Service, operation client.Operation) (client.Operation, error) {
+	id, err := parseOptionalID(m.ID)
+	if err := errors.Join(err, protocol.ValidateReference(m.Reference)); err != nil {
+		return operation, err
+	}
+	operation.MovementID, operation.Reference = id, m.Reference
+	operation.Asset, operation.Amount, err = s.ParseAmount(ctx, m.Symbol, m.Amount)
+	return operation, err
+}
+
+// TransferRequest moves an amount from one of the trader's accounts to any account.
+type TransferRequest struct {
+	Movement
+	To   client.AccountID  `json:"to"`
+	From *client.AccountID `json:"from,omitempty"`
+}
+
+// BuildOperation implements Request.
+func (r *TransferRequest) BuildOperation(ctx context.Context, s *Service) (client.Operation, error) {
+	source, err := s.ResolveAccount(ctx, r.From)
+	if err != nil {
+		return client.Operation{}, err
+	}
+	return r.CompleteOperation(ctx, s, client.Operation{Kind: protocol.OperationTransfer, Account: source, Destination: r.To})
+}
+
+// CancelKeyReplacementRequest objects to the operators' pending replacement of the trader's keys.
+type CancelKeyReplacementRequest struct{}
+
+// BuildOperation implements Request.
+func (*CancelKeyReplacementRequest) BuildOperation(context.Context, *Service) (client.Operation, error) {
+	return client.NewCancelKeyReplacement(), nil
+}

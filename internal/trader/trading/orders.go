@@ -1,0 +1,175 @@
+package trading
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+
+	"kiwara.example/kiwara/client"
+	"kiwara.example/kiwara/internal/platform/batchrange"
+	"kiwara.example/kiwara/internal/protocol"
+	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
+)
+
+// OpenOrder is an order in the book.
+type OpenOrder struct {
+	Order       uint64  `json:"order,string"`
+	Account     uint64  `json:"account"`
+	Symbol      string  `json:"symbol"`
+	Side        string  `json:"side"`
+	Price       string  `json:"price"`
+	Quantity    string  `json:"quantity"`
+	Open        string  `json:"open"`
+	OpenedBatch uint64  `json:"opened_batch"`
+	Expires     *string `json:"expires"`
+	Batch       uint64  `json:"batch" table:"-"`
+}
+
+// ListOrders lists the open orders.
+func (s *Service) ListOrders(ctx context.Context) (list List[OpenOrder], err error) {
+	reply, err := s.Client.GetOpenOrders(ctx, s.Trader)
+	if err != nil {
+		return list, err
+	}
+	list.Batch = reply.Batch
+	for _, open := range reply.Orders {
+		order := open.Order
+		instrument, err := s.getListing(ctx, client.InstrumentID(order.Instrument))
+		if err != nil {
+			return list, err
+		}
+		row := OpenOrder{
+			Order: order.ClientOrderId, Account: order.Account, Symbol: instrument.Symbol, Side: client.Side(order.Side).String(),
+			Price: instrument.FormatPrice(order.Price), Quantity: instrument.FormatQuantity(order.Quantity), Open: instrument.FormatQuantity(open.Remaining),
+			OpenedBatch: open.OpenedBatch, Batch: reply.Batch,
+		}
+		if client.TimeInForce(order.TimeInForce) == client.GoodTillTime {
+			row.Expires = new(batchrange.FormatTime(order.ExpiryMs))
+		}
+		list.Rows = append(list.Rows, row)
+	}
+	return list, nil
+}
+
+// OrderStatus is what became of an order. Filled includes the orders that it replaced under the same ID.
+type OrderStatus struct {
+	Order      uint64  `json:"order,string"`
+	State      string  `json:"state"`
+	SinceBatch uint64  `json:"since_batch"`
+	Reason     *string `json:"reason"`
+	Symbol     *string `json:"symbol"`
+	Filled     *string `json:"filled"`
+	Unfilled   *string `json:"unfilled"`
+	Batch      uint64  `json:"batch"`
+}
+
+// GetOrderStatus describes the latest order with id.
+func (s *Service) GetOrderStatus(ctx context.Context, id uint64) (OrderStatus, error) {
+	status, err := s.Client.GetOrderStatus(ctx, s.Trader, id)
+	if err != nil {
+		return OrderStatus{}, err
+	}
+	row := OrderStatus{Order: id, State: describeState(status), SinceBatch: status.StateBatch, Batch: status.Batch}
+	if status.State == kiwarav1.OrderState_ORDER_STATE_UNKNOWN {
+		return row, &client.Error{Code: kiwarav1.ErrorCode_ERROR_CODE_NOT_FOUND, Message: fmt.Sprintf("trader %d has no order %d as of batch %d", s.Trader, id, status.Batch)}
+	} else if status.State == kiwarav1.OrderState_ORDER_STATE_REJECTED {
+		row.Reason = new(client.ResultCode(status.RejectCode).String())
+		return row, nil
+	}
+	execution, err := s.readExecution(ctx, id, status)
+	if err != nil || !execution.isComplete {
+		return row, err
+	}
+	instrument, err := s.getListing(ctx, execution.instrument)
+	if err != nil {
+		return row, err
+	}
+	row.Symbol, row.Filled, row.Unfilled = &instrument.Symbol, new(instrument.FormatQuantity(execution.filledLots)), new(instrument.FormatQuantity(status.Remaining))
+	return row, nil
+}
+
+var orderEventKinds = []client.RecordKind{client.RecordOrderOpened, client.RecordOrderClosed, client.RecordFill}
+
+// FindFirstAuction returns the first order with id that was opened from firstBatch on, and its result in that batch.
+// The result is nil if there is no such order.
+func (s *Service) FindFirstAuction(ctx context.Context, id, firstBatch uint64) (order client.Order, result *client.Result, err error) {
+	query := client.HistoryQuery{Trader: s.Trader, FirstBatch: firstBatch, NewestFirst: true, ClientOrderID: &id, Kinds: orderEventKinds}
+	for settlement, err := range s.Client.ReadHistory(ctx, query) {
+		if err != nil {
+			return order, nil, err
+		}
+		records := listRecords(settlement)
+		index := slices.IndexFunc(records, func(record client.Record) bool { return record.Kind == client.RecordOrderOpened })
+		if index < 0 {
+			continue
+		}
+		order, result = records[index].Order, &client.Result{Batch: settlement.Batch}
+		for _, record := range records[index:] {
+			if record.Kind == client.RecordFill {
+				result.Fills = []client.Fill{record.Fill}
+			} else if record.Kind == client.RecordOrderClosed {
+				result.Closures = map[uint64]client.OrderClosure{id: record.Closure}
+			}
+		}
+	}
+	return order, result, nil
+}
+
+// execution sums the fills of an order and of the orders that it replaced under the same ID.
+type execution struct {
+	instrument client.InstrumentID
+	filledLots int64
+	// isComplete is set once the first of those orders is found.
+	isComplete bool
+}
+
+// addBatch takes one batch's records of the order ID. Batches must arrive newest first.
+func (e *execution) addBatch(records []client.Record) {
+	for i, record := range slices.Backward(records) {
+		if record.Kind == client.RecordFill {
+			e.filledLots += record.Fill.Quantity
+		}
+		isReplacement := i > 0 && records[i-1].Kind == client.RecordOrderClosed && records[i-1].Closure.Reason == protocol.CloseReplaced
+		if record.Kind == client.RecordOrderOpened && !isReplacement {
+			e.instrument, e.isComplete = record.Order.Instrument, true
+			return
+		}
+	}
+}
+
+func (s *Service) readExecution(ctx context.Context, id uint64, status *kiwarav1.OrderStatus) (result execution, err error) {
+	query := client.HistoryQuery{
+		Trader: s.Trader, LastBatch: status.StateBatch, NewestFirst: true, ClientOrderID: &id,
+		Kinds: orderEventKinds,
+	}
+	if status.Order != nil {
+		query.LastBatch = status.Batch
+	}
+	for settlement, err := range s.Client.ReadHistory(ctx, query) {
+		if err != nil {
+			return result, err
+		}
+		result.addBatch(listRecords(settlement))
+		if result.isComplete {
+			break
+		}
+	}
+	return result, nil
+}
+
+func listRecords(settlement *client.Settlement) (listed []client.Record) {
+	for _, records := range settlement.Traders {
+		for record := range records.All() {
+			listed = append(listed, *record)
+		}
+	}
+	return listed
+}
+
+func describeState(status *kiwarav1.OrderStatus) string {
+	if status.State == kiwarav1.OrderState_ORDER_STATE_CLOSED {
+		return protocol.CloseReason(status.CloseReason).String()
+	}
+	return strings.ToLower(strings.TrimPrefix(status.State.String(), "ORDER_STATE_"))
+}
