@@ -33,7 +33,6 @@ import (
 	"kiwara.example/kiwara/internal/trader/fixsession"
 	"kiwara.example/kiwara/internal/trader/listener"
 	"kiwara.example/kiwara/internal/trader/trading"
-	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
 )
 
 const (
@@ -101,7 +100,7 @@ func Run(ctx context.Context, options Options) error {
 	}
 	b := &bridge{Options: options, journal: opened, outboxChanged: make(chan struct{}, 1)}
 	err = b.connectAndServe(ctx, endpoint)
-	if refusal, _ := errors.AsType[*client.Error](err); refusal.GetCode() == kiwarav1.ErrorCode_ERROR_CODE_BATCH_LOST {
+	if client.IsBatchLost(err) {
 		err = fmt.Errorf("%w; reconcile the session's orders and fills with kiwara statement, and use a new directory", err)
 	}
 	return errors.Join(err, opened.close())

@@ -66,7 +66,7 @@ func (c *call) readCursor(ctx context.Context, fields *cursorFields) (*uint64, e
 	if *cursor > progress.CutBatch+c.service.Client.Network().Parameters.MaxUnsettledBatches {
 		return nil, fmt.Errorf("after_batch or Last-Event-ID is %d, expected at most the settled batch %d", *cursor, progress.SettledBatch)
 	}
-	return cursor, c.service.CheckNotLost(*cursor)
+	return cursor, c.service.Client.CheckNotLost(*cursor)
 }
 
 // event holds the objects of one batch. Without any, it only advances the ID of the heartbeats.

@@ -112,7 +112,7 @@ func decodeValue(v value, target reflect.Value) error {
 		target.Set(reflect.New(target.Type().Elem()))
 		target = target.Elem()
 	}
-	if operations, isBundle := target.Addr().Interface().(*bundle); isBundle {
+	if operations, isBundle := reflect.TypeAssert[*bundle](target.Addr()); isBundle {
 		return operations.decodeArray(v)
 	} else if v.isArray {
 		return fmt.Errorf("field %q is %.64s, expected a string, a number or a boolean", v.name, v.text)

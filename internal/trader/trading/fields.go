@@ -12,7 +12,7 @@ type Field struct {
 	reflect.StructField
 	// Key is the name in JSON.
 	Key string
-	// IsOptional is the option omitempty, and IsQuoted the option string.
+	// IsOptional is the option omitempty or omitzero, and IsQuoted the option string.
 	IsOptional, IsQuoted bool
 }
 
@@ -27,7 +27,7 @@ func ListFields(structType reflect.Type) (fields []Field) {
 	for _, field := range reflect.VisibleFields(structType) {
 		if tag, hasTag := field.Tag.Lookup("json"); hasTag {
 			options := strings.Split(tag, ",")
-			fields = append(fields, Field{field, options[0], slices.Contains(options[1:], "omitempty"), slices.Contains(options[1:], "string")})
+			fields = append(fields, Field{field, options[0], strings.Contains(tag, ",omit"), slices.Contains(options[1:], "string")})
 		}
 	}
 	fieldsByType.Store(structType, fields)

@@ -10,7 +10,6 @@ import (
 
 	"kiwara.example/kiwara/client"
 	"kiwara.example/kiwara/internal/platform/batchrange"
-	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
 )
 
 var statementKinds = []client.RecordKind{client.RecordFill, client.RecordMovement, client.RecordPosting}
@@ -143,8 +142,8 @@ func (s *Service) formatStatementRow(ctx context.Context, settlement *client.Set
 
 // StatementRequest selects an inclusive range, and by default all accounts.
 type StatementRequest struct {
-	From    batchrange.Bound  `json:"from,omitempty"`
-	To      batchrange.Bound  `json:"to,omitempty"`
+	From    batchrange.Bound  `json:"from,omitzero"`
+	To      batchrange.Bound  `json:"to,omitzero"`
 	Account *client.AccountID `json:"account,omitempty"`
 }
 
@@ -169,17 +168,9 @@ func (s *Service) SelectStatement(ctx context.Context, request *StatementRequest
 		FindBatch:       func(instant time.Time) (uint64, error) { return s.Client.FindBatch(ctx, instant) },
 	})
 	if err == nil && selection.FirstBatch > 0 {
-		err = s.CheckNotLost(selection.FirstBatch - 1)
+		err = s.Client.CheckNotLost(selection.FirstBatch - 1)
 	}
 	return Statement{selection, request.Account}, err
-}
-
-// CheckNotLost fails if a reader that has seen batch has seen a result that a recovery made void.
-func (s *Service) CheckNotLost(batch uint64) error {
-	if err := s.Client.Network().CheckNotLost(batch); err != nil {
-		return &client.Error{Code: kiwarav1.ErrorCode_ERROR_CODE_BATCH_LOST, Message: err.Error()}
-	}
-	return nil
 }
 
 // VisitStatement calls visit for each row, oldest first, until it fails.

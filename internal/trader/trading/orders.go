@@ -73,7 +73,8 @@ func (s *Service) GetOrderStatus(ctx context.Context, id uint64) (OrderStatus, e
 	row := OrderStatus{Order: id, State: describeState(status), SinceBatch: status.StateBatch, Batch: status.Batch}
 	if status.State == kiwarav1.OrderState_ORDER_STATE_UNKNOWN {
 		return row, &client.Error{Code: kiwarav1.ErrorCode_ERROR_CODE_NOT_FOUND, Message: fmt.Sprintf("trader %d has no order %d as of batch %d", s.Trader, id, status.Batch)}
-	} else if status.State == kiwarav1.OrderState_ORDER_STATE_REJECTED {
+	}
+	if status.State == kiwarav1.OrderState_ORDER_STATE_REJECTED {
 		row.Reason = new(client.ResultCode(status.RejectCode).String())
 		return row, nil
 	}
@@ -106,9 +107,10 @@ func (s *Service) FindFirstAuction(ctx context.Context, id, firstBatch uint64) (
 		}
 		order, result = records[index].Order, &client.Result{Batch: settlement.Batch}
 		for _, record := range records[index:] {
-			if record.Kind == client.RecordFill {
+			switch record.Kind {
+			case client.RecordFill:
 				result.Fills = []client.Fill{record.Fill}
-			} else if record.Kind == client.RecordOrderClosed {
+			case client.RecordOrderClosed:
 				result.Closures = map[uint64]client.OrderClosure{id: record.Closure}
 			}
 		}

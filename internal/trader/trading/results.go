@@ -137,7 +137,7 @@ func (s *Service) Resolve(ctx context.Context, handle client.Handle) (Resolution
 	}
 	result := resolution.Status.String()
 	if resolution.Status == client.StatusApplied {
-		result = strings.Trim(fmt.Sprint(resolution.Codes), "[]")
+		result = strings.Trim(fmt.Sprintf("%v", resolution.Codes), "[]")
 	}
 	return Resolution{string(resolution.State), result, resolution.Batch, describeCreation(resolution.Creations)}, nil
 }

@@ -1,7 +1,7 @@
 // Package trading holds what the command line and the REST bridge share: one trader's requests and replies, with
 // symbols and decimal strings, on the Go SDK.
 //
-// The JSON tags name the fields in both interfaces. A request's field is required unless it has omitempty. 64-bit IDs
+// The JSON tags name the fields in both interfaces. A request's field is required unless it may be omitted. 64-bit IDs
 // are strings, because a JavaScript number holds only 53 bits. A text table omits the fields with the tag table:"-".
 package trading
 
