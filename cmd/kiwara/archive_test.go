@@ -7,14 +7,11 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"kiwara.example/kiwara/internal/ledger"
 	"kiwara.example/kiwara/internal/localnet/cluster"
 	"kiwara.example/kiwara/internal/localnet/cluster/clustertest"
-	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/node/config"
 	"kiwara.example/kiwara/internal/operator/audit"
 	"kiwara.example/kiwara/internal/platform/keyfile"
@@ -75,13 +72,7 @@ func checkArchive(t *testing.T, executable string, rules protocol.RulesVersion, 
 	_, err := fmt.Sscan(statementRows[len(statementRows)-1], &lastBatch)
 	require.NoError(t, err)
 
-	for index := range running.Network().Ledgers {
-		require.Eventually(t, func() bool {
-			status, err := running.Admin(node.Ledger(index)).GetStatus(t.Context())
-			var details ledger.Details
-			return err == nil && json.Unmarshal(status.Details, &details) == nil && details.PrunedBatch >= lastBatch
-		}, time.Minute, 100*time.Millisecond)
-	}
+	waitUntilPruned(t, running, lastBatch)
 	require.Equal(t, statement, runAs(2, "statement"))
 	require.Equal(t, statement, runAs(2, "statement --from "+strings.Fields(parseRows(t, statement, 0)[0])[0]))
 	if rules > protocol.Rules1 {

@@ -27,7 +27,7 @@ const (
 type archiveAuditFlags struct {
 	Archive []string    `sep:"none" placeholder:"STORE" help:"A directory or a bucket's URL. Repeat it to fall back on another copy."`
 	From    audit.Bound `placeholder:"BATCH|DATE|TIME" help:"The first batch, such as 1500, 2030-01-31 (UTC) or 2030-01-31T09:30:00Z. Default: 1."`
-	To      audit.Bound `placeholder:"BATCH|DATE|TIME" help:"The last batch. A date includes that whole day. Default: the last archived batch."`
+	To      audit.Bound `placeholder:"BATCH|DATE|TIME" help:"The last batch. A date includes that whole day, and a time the whole of its last digit. Default: the last archived batch."`
 	Export  audit.Table `enum:",trades,transfers" default:"" placeholder:"trades|transfers" help:"Print the range's certified trades or transfers as CSV, instead of recomputing it."`
 	Jobs    int         `placeholder:"N" help:"Parallel replays, each of which needs a matcher's memory. Default: one per 6 cores."`
 }
@@ -37,7 +37,7 @@ func (c *auditCommand) auditArchive(ctx context.Context, genesis *protocol.Genes
 	if err = cmp.Or(err, protocol.CheckRange("--jobs", c.Jobs, 0, maxAuditJobs)); err != nil {
 		return err
 	}
-	archive := audit.Archive{Genesis: genesis, Network: network, Stores: stores}
+	archive := audit.Archive{Genesis: genesis, Network: network, Stores: &objectstore.Group{Stores: stores, OnFault: newStoreWarner()}}
 	batches, err := archive.SelectRange(c.From, c.To)
 	if err != nil {
 		return err
@@ -50,6 +50,21 @@ func (c *auditCommand) auditArchive(ctx context.Context, genesis *protocol.Genes
 		return err
 	}
 	return c.printReport(report, report.Findings)
+}
+
+// newStoreWarner returns the function that prints each distinct fault of one store to stderr, up to a limit.
+func newStoreWarner() func(error) {
+	const maxWarnings = 100
+	var mutex sync.Mutex
+	printed := map[string]bool{}
+	return func(err error) {
+		mutex.Lock()
+		defer mutex.Unlock()
+		if text := escapeText(err.Error()); !printed[text] && len(printed) < maxWarnings {
+			printed[text] = true
+			fmt.Fprintf(os.Stderr, "warning: using another store, because %s\n", text)
+		}
+	}
 }
 
 // startProgress returns the function that counts a finished batch and prints the progress to stderr.

@@ -69,7 +69,11 @@ func (c *recoverPlanCommand) Run(ctx context.Context) (err error) {
 			return err
 		}
 		defer lock.Close()
-		request.Sources, request.ReachedBatch = append(request.Sources, source), max(request.ReachedBatch, daemon.ReadReachedBatch(source.FS))
+		reachedBatch, err := daemon.ReadReachedBatch(source.FS)
+		if err != nil {
+			return err
+		}
+		request.Sources, request.ReachedBatch = append(request.Sources, source), max(request.ReachedBatch, reachedBatch)
 	}
 	if err := os.Mkdir(c.Output, 0o700); err != nil {
 		return err

@@ -18,7 +18,6 @@ import (
 	"kiwara.example/kiwara/internal/ledger/snapshot"
 	"kiwara.example/kiwara/internal/ledger/state"
 	"kiwara.example/kiwara/internal/node"
-	"kiwara.example/kiwara/internal/platform/objectstore"
 	"kiwara.example/kiwara/internal/platform/storage"
 	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
@@ -106,8 +105,8 @@ func openGroup(config groupConfig) (*group, error) {
 
 func (c *groupConfig) openHistory() (*history.Store, error) {
 	options := history.Options{FillRandom: c.environment.FillRandom, SegmentBytes: c.archivePolicy.LogSegmentBytes}
-	if stores := c.archivePolicy.Stores; len(stores) > 0 {
-		options.Archive = archive.NewReader(c.network, stores, objectstore.NewFaultReporter(c.environment))
+	if len(c.archivePolicy.Stores) > 0 {
+		options.Archive = archive.NewReader(c.network, c.archivePolicy.NewStoreGroup(c.environment))
 	}
 	return history.Open(c.directory, options)
 }

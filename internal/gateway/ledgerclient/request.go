@@ -18,7 +18,7 @@ const (
 	// A page that starts oldHistoryBatches back may come from the archive, and a shorter
 	// timeout than minOldHistoryTimeout would make every replica decode it. A snapshot takes as long.
 	oldHistoryBatches    = 256
-	minOldHistoryTimeout = 400 * time.Millisecond
+	minOldHistoryTimeout = 800 * time.Millisecond
 	maxRequestAttempts   = 6
 	// Replies above maxInlineReplyBytes are decoded, and those above maxInlineMergeCost are merged, off the event loop.
 	maxInlineReplyBytes = 16 << 10

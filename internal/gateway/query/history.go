@@ -11,7 +11,6 @@ import (
 	"kiwara.example/kiwara/internal/gateway/records"
 	"kiwara.example/kiwara/internal/gateway/session"
 	"kiwara.example/kiwara/internal/protocol"
-	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
 	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
 )
 
@@ -103,21 +102,4 @@ func getExcludedKinds(kinds []kiwarav1.RecordKind, lastKind uint32) (excluded ui
 		excluded &^= 1 << kind
 	}
 	return excluded, nil
-}
-
-// searchBatch answers a FindBatch whose result is from lowBatch to highBatch. Batch times never decrease.
-func (q *query) searchBatch(timeMS, lowBatch, highBatch uint64) {
-	if lowBatch == highBatch {
-		q.reply(&kiwarav1.ServerMessage{Body: &kiwarav1.ServerMessage_FoundBatch{FoundBatch: &kiwarav1.FoundBatch{Batch: q.batch, FirstBatch: lowBatch}}})
-		return
-	}
-	// The distance from the latest batch at most doubles, so that a recent time needs no archived batch.
-	probe := highBatch - min((highBatch-lowBatch+1)/2, max(q.batch+1-highBatch, ledgerrpc.RecentHistoryBatches))
-	q.service.ledger.ReadBatchTime(probe, q.getClient(), onRead(q, func(reply *ledgerrpc.Reply) {
-		if q.cost += shardCost + reply.Cost; uint64(reply.TimeMS) >= timeMS {
-			q.searchBatch(timeMS, lowBatch, probe)
-		} else {
-			q.searchBatch(timeMS, probe+1, highBatch)
-		}
-	}))
 }

@@ -170,7 +170,7 @@ func (q *query) makePlan() plan {
 	case *kiwarav1.ClientMessage_GetHistory:
 		return q.planHistory(body.GetHistory)
 	case *kiwarav1.ClientMessage_FindBatch:
-		return plan{estimate: historyEstimate, run: func() { q.searchBatch(body.FindBatch.GetTimeMs(), 1, q.batch+1) }}
+		return plan{estimate: historyEstimate, run: func() { q.findBatch(body.FindBatch.GetTimeMs()) }}
 	case *kiwarav1.ClientMessage_GetBalanceProof:
 		return q.planBalanceProof(body.GetBalanceProof)
 	case *kiwarav1.ClientMessage_GetDepth:

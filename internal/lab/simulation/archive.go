@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"time"
 
@@ -33,17 +34,59 @@ type archiveStores struct {
 	readDelays   [2]time.Duration
 	accruedDelay time.Duration
 	isFaulty     bool
+	// writers holds, for each object that a matcher has written, those of its writers whose disks are undamaged since.
+	writers map[string][]*machine
+}
+
+// recordingStore records the writes of one matcher.
+type recordingStore struct {
+	objectstore.Store
+	writer *machine
+}
+
+func (r recordingStore) Put(name string, content []byte) error {
+	writers := r.writer.simulation.archive.writers
+	writers[name] = append(writers[name], r.writer)
+	return r.Store.Put(name, content)
+}
+
+func (a *archiveStores) newMatcherPolicy(writer *machine) inputarchive.Policy {
+	policy := a.matcherPolicy
+	policy.Stores = nil
+	for _, store := range a.stores {
+		policy.Stores = append(policy.Stores, recordingStore{store, writer})
+	}
+	return policy
+}
+
+func (a *archiveStores) recordDiskDamage(damaged *machine) {
+	for name, writers := range a.writers {
+		a.writers[name] = slices.DeleteFunc(writers, func(writer *machine) bool { return writer == damaged })
+	}
+}
+
+// isAbandonedSnapshot reports whether finding is about a snapshot that no matcher can repair, because the disk of each that
+// wrote it was damaged afterwards. A matcher that has skipped a snapshot is the only one to archive the next.
+func (a *archiveStores) isAbandonedSnapshot(finding string) bool {
+	var batch uint64
+	_, err := fmt.Sscanf(finding, "the snapshot of batch %d is unusable", &batch)
+	writers, isWritten := a.writers[fmt.Sprintf("snapshots/%012d", batch)]
+	return err == nil && isWritten && len(writers) == 0
 }
 
 // enableArchive must precede the start of any node.
 func (s *simulation) enableArchive() {
 	a := &s.archive
+	a.writers = map[string][]*machine{}
 	var stores []objectstore.Store
 	for index := range a.readDelays {
-		a.stores = append(a.stores, &memorystore.Store{OnRead: func(string) { a.accruedDelay += a.readDelays[index] }})
+		a.stores = append(a.stores, &memorystore.Store{OnRead: func(string) error {
+			a.accruedDelay += a.readDelays[index]
+			return nil
+		}})
 		stores = append(stores, a.stores[index])
 	}
-	a.ledgerPolicy = resultarchive.Policy{Stores: stores, RetainedBatches: 1 + s.random.Uint64N(10), LogSegmentBytes: simulatedLogSegmentBytes}
+	a.ledgerPolicy = resultarchive.Policy{Stores: stores, RetainedBatches: 1 + s.random.Uint64N(10), LogSegmentBytes: simulatedLogSegmentBytes, IsSequential: true}
 	a.matcherPolicy = inputarchive.Policy{Stores: stores, SnapshotStride: 1 + s.random.Uint64N(3)}
 }
 
@@ -97,9 +140,9 @@ func (s *simulation) checkArchive() {
 	for _, store := range s.archive.stores {
 		store.OnRead = nil // The audit reads on several goroutines.
 	}
-	auditor := audit.Archive{Genesis: s.genesis, Network: s.genesisNetwork, Stores: s.archive.ledgerPolicy.Stores}
+	auditor := audit.Archive{Genesis: s.genesis, Network: s.genesisNetwork, Stores: &objectstore.Group{Stores: s.archive.ledgerPolicy.Stores}}
 	report, err := auditor.AuditRange(context.Background(), audit.Range{FirstBatch: 1, LastBatch: lastBatch}, 1)
-	if s.requireNoError(err); len(report.Findings) > 0 || report.RecomputedCount != lastBatch {
+	if s.requireNoError(err); len(slices.DeleteFunc(slices.Clone(report.Findings), s.archive.isAbandonedSnapshot)) > 0 || report.RecomputedCount != lastBatch {
 		s.reportViolation("the audit of the archive failed:\n%s", report)
 	}
 	s.counters["audited_batches"] = report.RecomputedCount

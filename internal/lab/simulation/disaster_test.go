@@ -20,6 +20,7 @@ import (
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/operator/audit"
 	disaster "kiwara.example/kiwara/internal/operator/recover"
+	"kiwara.example/kiwara/internal/platform/objectstore"
 	"kiwara.example/kiwara/internal/platform/storage/memoryfs"
 	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/protocol/protocoltest"
@@ -231,7 +232,7 @@ func (s *simulation) auditRecoveredArchive() {
 		return
 	}
 	lastBatch := s.monitor.watermark
-	auditor := audit.Archive{Genesis: s.genesis, Network: s.genesisNetwork.Clone(), Stores: s.archive.ledgerPolicy.Stores}
+	auditor := audit.Archive{Genesis: s.genesis, Network: s.genesisNetwork.Clone(), Stores: &objectstore.Group{Stores: s.archive.ledgerPolicy.Stores}}
 	s.waitUntil("the run's batches are archived", pruningTimeout, func() bool {
 		batches, err := auditor.SelectRange(audit.Bound{}, audit.Bound{})
 		return err == nil && batches.LastBatch >= lastBatch

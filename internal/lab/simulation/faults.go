@@ -163,6 +163,7 @@ func (i *injector) damageDisk(m *machine) {
 	default:
 		damage += " in " + m.disk.FlipBit(i.random)
 	}
+	i.archive.recordDiskDamage(m)
 	i.logger.Info("damaged a disk", "node", m.id, "damage", damage)
 	m.start()
 }

@@ -1,7 +1,11 @@
 package archive
 
 import (
+	"bytes"
+	"encoding/binary"
 	"math/rand/v2"
+	"slices"
+	"syscall"
 	"testing"
 	"time"
 
@@ -41,7 +45,7 @@ func newHarness(t *testing.T, retainedBatches uint64) *harness {
 	genesis := protocoltest.NewGenesis()
 	genesis.Parameters.SnapshotIntervalBatches = testSegmentBatches / 2
 	h := &harness{Generator: ledgertest.NewGenerator(t, genesis, 1), t: t, cluster: nodetest.NewCluster(t), stores: [2]*memorystore.Store{{}, {}}, disk: memoryfs.New()}
-	h.policy = Policy{Stores: []objectstore.Store{h.stores[0], h.stores[1]}, RetainedBatches: retainedBatches, LogSegmentBytes: 8 << 10}
+	h.policy = Policy{Stores: []objectstore.Store{h.stores[0], h.stores[1]}, RetainedBatches: retainedBatches, LogSegmentBytes: 8 << 10, IsSequential: true}
 	h.restart()
 	return h
 }
@@ -50,7 +54,7 @@ func (*harness) Start() {}
 
 func (h *harness) restart() {
 	h.cluster.StartNode(node.Ledger(0), func(environment *nodetest.Environment) node.Core {
-		reader := NewReader(h.Network, h.policy.Stores, objectstore.NewFaultReporter(environment))
+		reader := NewReader(h.Network, h.policy.NewStoreGroup(environment))
 		opened, err := history.Open(h.disk.Root(), history.Options{FillRandom: environment.FillRandom, Archive: reader, SegmentBytes: h.policy.LogSegmentBytes})
 		require.NoError(h.t, err)
 		h.environment, h.history, h.archiver = environment, opened, New(Config{
@@ -244,8 +248,9 @@ func TestPruningChangesNoQueryResult(t *testing.T) {
 	const batchCount = summarySegmentCount*testSegmentBatches + 60
 	h, random := newHarness(t, 30), rand.New(rand.NewPCG(3, 3))
 	h.settleBatches(batchCount)
-	_, err := readSummary(h.stores[0], findSegment(h.Network, 0, 1))
+	summary, err := readSummary(h.Network, h.stores[0], findSegment(h.Network, 0, 1))
 	require.NoError(t, err)
+	require.NotNil(t, summary)
 	unpruned, err := history.Open(memoryfs.New().Root(), history.Options{FillRandom: h.environment.FillRandom})
 	require.NoError(t, err)
 	for _, entry := range h.Entries {
@@ -262,9 +267,87 @@ func TestPruningChangesNoQueryResult(t *testing.T) {
 
 	h.restart()
 	requestCount := 0
-	h.stores[0].OnRead = func(string) { requestCount++ }
+	h.stores[0].OnRead = func(string) error {
+		requestCount++
+		return nil
+	}
 	scanAllPages(t, h.history, ledgerrpc.Query{Kind: ledgerrpc.QueryHistory, Traders: []protocol.TraderID{9999}, FirstBatch: 1, Batch: batchCount - 60})
 	require.Equal(t, 1, requestCount, "the summary rules out every segment")
+}
+
+// alterHeader rewrites the header of a segment, and keeps its checksum valid.
+func (h *harness) alterHeader(store *memorystore.Store, id segmentID, alter func(content []byte, header *segmentHeader) []byte) {
+	stored, err := store.Get(id.formatName())
+	require.NoError(h.t, err)
+	header, err := decodeHeader(h.Network, id, stored)
+	require.NoError(h.t, err)
+	rest := stored[sealBytes:]
+	content, _ := objectstore.ReadFrame(&rest, nil)
+	require.NoError(h.t, store.Put(id.formatName(), append(objectstore.AppendFrame(slices.Clone(stored[:sealBytes]), alter(content, header)), rest...)))
+}
+
+func TestAlteredStoreHidesNoRow(t *testing.T) {
+	const batchCount = summarySegmentCount*testSegmentBatches + 20
+	h, emptyIndex := newHarness(t, 1), history.NewIndexBuilder().Build()
+	h.settleBatches(batchCount)
+	query := ledgerrpc.Query{Kind: ledgerrpc.QueryHistory, Traders: []protocol.TraderID{4}, FirstBatch: 1, Batch: batchCount}
+	expected := scanAllPages(t, h.history, query)
+	require.Less(t, expected[10].Batch(), uint64(8*testSegmentBatches))
+	alterStore := func(store *memorystore.Store) {
+		for offset := range 4 {
+			id := findSegment(h.Network, 0, 1).getSummarySegment(2 * offset)
+			h.alterHeader(store, id, func(content []byte, header *segmentHeader) []byte {
+				return append(content[:len(content)-len(header.index)], emptyIndex...)
+			})
+			h.alterHeader(store, id.getSummarySegment(2*offset+1), func(content []byte, header *segmentHeader) []byte {
+				keys := header.blocks[0].partitions[0].keyRange
+				return bytes.Replace(content, binary.AppendUvarint(nil, keys.lastKey), binary.AppendUvarint(nil, keys.firstKey), 1)
+			})
+		}
+		name := findSegment(h.Network, 0, 1).formatSummaryName()
+		summary, _ := store.Get(name)
+		require.NoError(t, store.Put(name, append(objectstore.AppendFrame(nil, emptyIndex), summary[len(summary)-sealBytes:]...)))
+	}
+	for _, store := range h.stores {
+		alterStore(store)
+		h.restart()
+		require.Equal(t, expected, scanAllPages(t, h.history, query))
+		require.Equal(t, store == h.stores[0], h.environment.Counters["archive_unusable_copies"] > 0, "a copy that another store replaces is reported")
+	}
+}
+
+// This is the procedure of docs/archive.md after a ledger node's key was replaced.
+func TestRepairSealsPrunedSegmentsAgain(t *testing.T) {
+	h, id := newHarness(t, 1), segmentID{0, 1, testSegmentBatches}
+	h.settleBatches(30)
+	for _, store := range h.stores {
+		store.Corrupt(id.formatName(), sealBytes-1)
+		store.Remove(formatProgressName(0))
+	}
+	lastBatch, err := findArchivedBatch(h.Network, h.stores[0], 0)
+	require.NoError(t, err)
+	require.EqualValues(t, 24, lastBatch, "a missing progress object hides no segment")
+	h.settleBatches(10)
+	for _, store := range h.stores {
+		content, _ := store.Get(id.formatName())
+		require.True(t, hasValidSeal(h.Network, id, content))
+	}
+	require.Zero(t, h.environment.Counters["archive_unusable_copies"])
+	h.requireEveryBatch()
+}
+
+func TestQueriesPassAStoreThatHangs(t *testing.T) {
+	h := newHarness(t, 1)
+	h.settleBatches(100)
+	query := ledgerrpc.Query{Kind: ledgerrpc.QueryHistory, ExtraShards: []int{1}, Traders: []protocol.TraderID{4}, FirstBatch: 1, Batch: 100}
+	expected := scanAllPages(t, h.history, query)
+	h.policy.IsSequential = false
+	h.restart()
+	h.stores[0].OnRead = func(string) error {
+		<-t.Context().Done()
+		return syscall.ETIMEDOUT
+	}
+	require.Equal(t, expected, scanAllPages(t, h.history, query))
 }
 
 // A node prunes its histories concurrently. With a shared probe, one's writes can make a store pass the other's check as two.

@@ -48,7 +48,7 @@ func buildLargeArchive(b *testing.B, load *workload.Workload, lastBatch uint64) 
 	stores, err := objectstore.Open(run.Network.ID.String(), directory)
 	require.NoError(b, err)
 	built := largeArchive{run.Network, &countingStore{Store: stores[0]}, lastBatch}
-	if _, err := readHeader(run.Network, built.store, findSegment(run.Network, 0, lastBatch)); err == nil {
+	if _, err := readHeader(run.Network, built.store, findSegment(run.Network, 0, lastBatch), 1); err == nil {
 		return built
 	}
 	var entries []*ledgerrpc.Entry
@@ -74,7 +74,7 @@ func (a largeArchive) addSegments(b *testing.B, entries []*ledgerrpc.Entry) int6
 		assert.NoError(b, err)
 		assert.NoError(b, a.store.Put(id.formatName(), newSealer(a.network, 0).writeSeal(id, content)))
 		if byteCount.Add(int64(len(content))); id.getSummaryOffset() == summarySegmentCount-1 {
-			assert.NoError(b, uploadSummary(a.network, a.store, id))
+			assert.NoError(b, newSealer(a.network, 0).uploadSummary(a.store, id))
 		}
 	})
 	return byteCount.Load()
@@ -86,7 +86,7 @@ func (a largeArchive) benchmarkQuery(b *testing.B, name string, query ledgerrpc.
 		var slowestPage, cost time.Duration
 		a.store.requestCount.Store(0)
 		for b.Loop() {
-			reader := NewReader(a.network, []objectstore.Store{a.store}, func(err error) { b.Error(err) })
+			reader := NewReader(a.network, &objectstore.Group{Stores: []objectstore.Store{a.store}})
 			pruned, err := history.Open(memoryfs.New().Root(), history.Options{FillRandom: func([]byte) {}, Archive: reader})
 			require.NoError(b, err)
 			require.NoError(b, pruned.Prune(a.lastBatch+1))
@@ -143,9 +143,9 @@ func BenchmarkSealSegmentAtPeak(b *testing.B) {
 	built := buildPeakArchive(b)
 	local, err := history.Open(memoryfs.New().Root(), history.Options{FillRandom: func([]byte) {}})
 	require.NoError(b, err)
-	reader, id := NewReader(built.network, []objectstore.Store{built.store}, nil), findSegment(built.network, 3, 1)
+	reader, id := NewReader(built.network, &objectstore.Group{Stores: []objectstore.Store{built.store}}), findSegment(built.network, 3, 1)
 	for batch := range id.batchCount {
-		entry, err := reader.ReadEntry(batch+1, []int{1, 2, 3}, &history.ReadCost{})
+		entry, err := reader.ReadEntry(batch+1, []int{1, 2, 3})
 		require.NoError(b, err)
 		local.Append(entry)
 		require.NoError(b, local.Sync())

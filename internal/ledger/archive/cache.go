@@ -1,43 +1,66 @@
 package archive
 
 import (
-	"slices"
+	"container/list"
 	"sync"
 )
 
-// cache keeps the values that were loaded last. It is safe for concurrent use.
+// cache keeps the values that were used last: minCount of them, and more within maxBytes. It is safe for concurrent use.
 type cache[K comparable, V any] struct {
-	capacity int
+	minCount, maxBytes int
+
 	mutex    sync.Mutex
-	entries  []cacheEntry[K, V]
+	elements map[K]*list.Element
+	// recent holds *cacheEntry, newest first. byteCount sums theirs.
+	recent    list.List
+	byteCount int
 }
 
 type cacheEntry[K comparable, V any] struct {
-	key   K
-	value V
+	key       K
+	value     V
+	byteCount int
 }
 
-// getOrLoad holds no lock during load, and keeps no error.
-func (c *cache[K, V]) getOrLoad(key K, load func() (V, error)) (V, error) {
+// getOrLoad holds no lock during load, which also returns the value's size. It keeps no error.
+func (c *cache[K, V]) getOrLoad(key K, load func() (V, int, error)) (V, error) {
 	c.mutex.Lock()
-	for _, entry := range c.entries {
-		if entry.key == key {
-			c.mutex.Unlock()
-			return entry.value, nil
-		}
+	if element := c.elements[key]; element != nil {
+		defer c.mutex.Unlock()
+		c.recent.MoveToFront(element)
+		return element.Value.(*cacheEntry[K, V]).value, nil
 	}
 	c.mutex.Unlock()
-	value, err := load()
+	value, byteCount, err := load()
 	if err == nil {
-		c.mutex.Lock()
-		defer c.mutex.Unlock()
-		c.entries = slices.Insert(c.entries[:min(len(c.entries), c.capacity-1)], 0, cacheEntry[K, V]{key, value})
+		c.putEntry(&cacheEntry[K, V]{key, value, byteCount})
 	}
 	return value, err
 }
 
-func (c *cache[K, V]) removeAll() {
+func (c *cache[K, V]) putEntry(entry *cacheEntry[K, V]) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.entries = nil
+	if c.elements == nil {
+		c.elements = map[K]*list.Element{}
+	}
+	c.removeLocked(entry.key)
+	c.elements[entry.key] = c.recent.PushFront(entry)
+	c.byteCount += entry.byteCount
+	for c.byteCount > c.maxBytes && c.recent.Len() > c.minCount {
+		c.removeLocked(c.recent.Back().Value.(*cacheEntry[K, V]).key)
+	}
+}
+
+func (c *cache[K, V]) removeKey(key K) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.removeLocked(key)
+}
+
+func (c *cache[K, V]) removeLocked(key K) {
+	if element := c.elements[key]; element != nil {
+		c.byteCount -= c.recent.Remove(element).(*cacheEntry[K, V]).byteCount
+		delete(c.elements, key)
+	}
 }

@@ -11,6 +11,8 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io/fs"
+	"path"
+	"slices"
 
 	"kiwara.example/kiwara/internal/ledger/history"
 	"kiwara.example/kiwara/internal/platform/objectstore"
@@ -75,4 +77,24 @@ func readProgress(store objectstore.Store, shard int) (batch uint64, err error) 
 		return 0, nil
 	}
 	return batch, nil
+}
+
+// findArchivedBatch returns the end of the consecutive segments of shard in store. Without a progress object, it lists them.
+func findArchivedBatch(network *protocol.Network, store objectstore.Store, shard int) (uint64, error) {
+	batch, err := readProgress(store, shard)
+	if err != nil || batch > 0 {
+		return batch, err
+	}
+	directory := path.Dir(formatProgressName(shard))
+	names, err := store.List(directory)
+	if err != nil {
+		return 0, fmt.Errorf("list %s in %s: %w", directory, store, err)
+	}
+	for {
+		next := findSegment(network, shard, batch+1)
+		if _, exists := slices.BinarySearch(names, path.Base(next.formatName())); !exists {
+			return batch, nil
+		}
+		batch = next.getLastBatch()
+	}
 }

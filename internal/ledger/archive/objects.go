@@ -8,6 +8,7 @@ import (
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/platform/objectstore"
 	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
 )
 
 // Policy says where a ledger node archives, and what it keeps. Without Stores it archives nothing.
@@ -17,6 +18,8 @@ type Policy struct {
 	RetainedBatches uint64
 	// LogSegmentBytes is history.Options.SegmentBytes.
 	LogSegmentBytes int64
+	// IsSequential is objectstore.Group.IsSequential.
+	IsSequential bool
 }
 
 // Config describes a ledger node's history and its stores.
@@ -33,16 +36,33 @@ type Config struct {
 	FileQueue node.Queue
 }
 
-// newSegmentObject takes a segment from the history or, if that lacks a batch, from another store.
+// NewStoreGroup returns the stores for a node's reads.
+func (p *Policy) NewStoreGroup(environment node.Environment) *objectstore.Group {
+	return &objectstore.Group{Stores: p.Stores, OnFault: objectstore.NewFaultReporter(environment), IsSequential: p.IsSequential}
+}
+
+// newSegmentObject takes a segment from the history or, if that lacks a batch, from any store. It replaces a copy without a
+// valid seal, whose index no query can use.
 func (c *Config) newSegmentObject(id segmentID) *objectstore.Object {
-	object := &objectstore.Object{Name: id.formatName(), OnCorrupt: objectstore.NewFaultReporter(c.Environment)}
-	object.Verify = func(content []byte) error { return verifySegment(c.Network, id, content) }
+	object := &objectstore.Object{Name: id.formatName()}
+	object.OnCorrupt = func(err error) {
+		if !errors.Is(err, errUnsealed) {
+			objectstore.NewFaultReporter(c.Environment)(err)
+		}
+	}
+	object.Verify = func(content []byte) error {
+		if err := verifySegment(c.Network, id, content); err != nil || hasValidSeal(c.Network, id, content) {
+			return err
+		}
+		return errUnsealed
+	}
 	object.Build = func() ([]byte, error) {
 		content, buildErr := buildSegment(id, c.History.Read)
 		if buildErr == nil {
 			return c.writeSeal(id, content), nil
 		}
-		content, err := objectstore.ReadValid(c.Stores, object.Name, func(content []byte) ([]byte, error) { return content, object.Verify(content) })
+		stores := &objectstore.Group{Stores: c.Stores, IsSequential: c.IsSequential}
+		content, err := objectstore.ReadValid(stores, object.Name, func(content []byte) ([]byte, error) { return c.resealSegment(id, content) })
 		if err != nil {
 			return nil, errors.Join(buildErr, err)
 		}
@@ -51,44 +71,39 @@ func (c *Config) newSegmentObject(id segmentID) *objectstore.Object {
 	return object
 }
 
-// uploadSummary builds the summary that ends with the segment last from the segments in store.
-func uploadSummary(network *protocol.Network, store objectstore.Store, last segmentID) error {
-	summary := history.NewIndexBuilder()
-	for offset := range summarySegmentCount {
-		header, err := readHeader(network, store, last.getSummarySegment(offset))
-		if err != nil {
-			return err
+// resealSegment returns an intact copy, which it builds again from its certified entries unless its seal is valid.
+func (c *Config) resealSegment(id segmentID, content []byte) ([]byte, error) {
+	if err := verifySegment(c.Network, id, content); err != nil || hasValidSeal(c.Network, id, content) {
+		return content, err
+	}
+	header, err := decodeHeader(c.Network, id, content)
+	if err != nil {
+		return nil, err
+	}
+	var entries []*ledgerrpc.Entry
+	rebuilt, err := buildSegment(id, func(batch uint64) (entry *ledgerrpc.Entry, err error) {
+		if len(entries) == 0 {
+			if entries, err = decodeEntries(id.shard, header.findBlock(batch), content); err != nil {
+				return nil, err
+			}
 		}
-		summary.AddIndex(header.index, offset)
+		entry, entries = entries[0], entries[1:]
+		return entry, nil
+	})
+	if err != nil {
+		return nil, err
 	}
-	return store.Put(last.formatSummaryName(), objectstore.AppendFrame(nil, summary.Build()))
+	return c.writeSeal(id, rebuilt), nil
 }
 
-// readFirstFrame returns a prefix of an object that has the frame at offset, unless the object is truncated.
-func readFirstFrame(store objectstore.Store, name string, offset int) ([]byte, error) {
-	const typicalFrameBytes = 256 << 10
-	prefix, err := store.GetRange(name, 0, typicalFrameBytes)
-	if length := int64(offset) + objectstore.MeasureFrame(prefix[min(offset, len(prefix)):]); err == nil && length > typicalFrameBytes {
-		return store.GetRange(name, 0, length)
+// readHeader takes one request if the header ends within prefixBytes.
+func readHeader(network *protocol.Network, store objectstore.Store, id segmentID, prefixBytes int64) (*segmentHeader, error) {
+	prefix, err := store.GetRange(id.formatName(), 0, prefixBytes)
+	if length := int64(sealBytes) + objectstore.MeasureFrame(prefix[min(sealBytes, len(prefix)):]); err == nil && length > prefixBytes {
+		prefix, err = store.GetRange(id.formatName(), 0, length)
 	}
-	return prefix, err
-}
-
-func readHeader(network *protocol.Network, store objectstore.Store, id segmentID) (*segmentHeader, error) {
-	prefix, err := readFirstFrame(store, id.formatName(), sealBytes)
 	if err != nil {
 		return nil, err
 	}
 	return decodeHeader(network, id, prefix)
-}
-
-func readSummary(store objectstore.Store, id segmentID) (history.Index, error) {
-	content, err := readFirstFrame(store, id.formatSummaryName(), 0)
-	if err == nil {
-		content, err = objectstore.ReadFrame(&content, nil)
-	}
-	if err != nil {
-		return nil, err
-	}
-	return history.DecodeIndex(content)
 }

@@ -2,6 +2,7 @@ package archive
 
 import (
 	"encoding/binary"
+	"errors"
 	"slices"
 
 	"kiwara.example/kiwara/internal/crypto/signature"
@@ -10,27 +11,47 @@ import (
 	"kiwara.example/kiwara/internal/protocol"
 )
 
-// A seal starts a segment. It is the index of the ledger node that has decoded the segment to its verified history, and
-// that node's signature of the header. Other ledger nodes trust it as they trust that node's replies. An audit does not.
-const sealBytes = 2 + len(signature.Signature{})
+// A seal is the index of a ledger node and its signature of a frame: a summary, or the header of a segment that it has decoded to
+// its verified history. Other ledger nodes trust it as they trust that node's replies. An audit does not.
+const (
+	signerBytes = 2
+	sealBytes   = signerBytes + len(signature.Signature{})
+)
 
-// digestHeader requires that segment includes its header.
-func digestHeader(network *protocol.Network, id segmentID, segment []byte) protocol.Hash {
+var errUnsealed = errors.New("no current ledger node has sealed it")
+
+func digestFrame(network *protocol.Network, name string, frame []byte) protocol.Hash {
+	return network.Digest(protocol.DomainArchiveSegment, []byte(name), frame)
+}
+
+// signFrame returns the seal of a frame of the object name.
+func (c *Config) signFrame(name string, frame []byte) []byte {
+	signed := c.Key.Sign(digestFrame(c.Network, name, frame))
+	return append(binary.BigEndian.AppendUint16(nil, uint16(c.Index)), signed[:]...)
+}
+
+// isValidSeal is false also if the signer's key has been replaced or revoked.
+func isValidSeal(network *protocol.Network, name string, frame, seal []byte) bool {
+	if len(seal) != sealBytes {
+		return false
+	}
+	signer := node.Ledger(int(binary.BigEndian.Uint16(seal)))
+	return slices.Contains(network.ListNodes(), signer) &&
+		signature.Verify(network.GetMember(signer).Key, digestFrame(network, name, frame), signature.Signature(seal[signerBytes:]))
+}
+
+// getHeaderFrame requires that segment includes its header.
+func getHeaderFrame(segment []byte) []byte {
 	frames := segment[sealBytes:]
-	return network.Digest(protocol.DomainArchiveSegment, []byte(id.formatName()), frames[:objectstore.MeasureFrame(frames)])
+	return frames[:objectstore.MeasureFrame(frames)]
 }
 
 // writeSeal modifies segment and returns it.
 func (c *Config) writeSeal(id segmentID, segment []byte) []byte {
-	signed := c.Key.Sign(digestHeader(c.Network, id, segment))
-	binary.BigEndian.PutUint16(segment, uint16(c.Index))
-	copy(segment[2:], signed[:])
+	copy(segment, c.signFrame(id.formatName(), getHeaderFrame(segment)))
 	return segment
 }
 
-// hasValidSeal is false also if the signer's key has been replaced or revoked.
 func hasValidSeal(network *protocol.Network, id segmentID, segment []byte) bool {
-	signer := node.Ledger(int(binary.BigEndian.Uint16(segment)))
-	return slices.Contains(network.ListNodes(), signer) &&
-		signature.Verify(network.GetMember(signer).Key, digestHeader(network, id, segment), signature.Signature(segment[2:sealBytes]))
+	return isValidSeal(network, id.formatName(), getHeaderFrame(segment), segment[:sealBytes])
 }

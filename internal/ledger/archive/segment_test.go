@@ -8,7 +8,6 @@ import (
 
 	"kiwara.example/kiwara/internal/lab/fixture"
 	"kiwara.example/kiwara/internal/lab/workload"
-	"kiwara.example/kiwara/internal/ledger/history"
 	"kiwara.example/kiwara/internal/ledger/ledgertest"
 	"kiwara.example/kiwara/internal/platform/objectstore"
 	"kiwara.example/kiwara/internal/platform/objectstore/memorystore"
@@ -50,7 +49,7 @@ func TestCorruptSegmentNeverGivesAWrongEntry(t *testing.T) {
 		store := &memorystore.Store{}
 		require.NoError(t, store.Put(id.formatName(), content))
 		store.Corrupt(id.formatName(), offset)
-		if entry, err := NewReader(h.Network, []objectstore.Store{store}, nil).ReadEntry(5, []int{0}, &history.ReadCost{}); err == nil {
+		if entry, err := NewReader(h.Network, &objectstore.Group{Stores: []objectstore.Store{store}}).ReadEntry(5, []int{0}); err == nil {
 			require.Equal(t, h.Entries[4].SelectShards([]int{0}), entry)
 		}
 		corrupt, _ := store.Get(id.formatName())
@@ -117,7 +116,15 @@ func TestPartialReadsEqualWholeOnesAndRequireASeal(t *testing.T) {
 		}
 		require.NoError(t, store.Put(id.formatName(), content))
 	}
-	newReader := func() *Reader { return NewReader(run.Network, []objectstore.Store{store}, nil) }
+	newReader := func() *Reader { return NewReader(run.Network, &objectstore.Group{Stores: []objectstore.Store{store}}) }
+	readSections := func(reader *Reader, batch uint64, query ledgerrpc.Query) (*ledgerrpc.Entry, error) {
+		query.Shard, query.FirstBatch, query.Batch = id.shard, batch, batch
+		page, err := reader.ReadPage(&query, 1, id.batchCount)
+		if len(page.Entries) == 0 {
+			return entries[len(entries)-1], err
+		}
+		return page.Entries[0], err
+	}
 	queries := []ledgerrpc.Query{{Traders: []protocol.TraderID{1}}, {AllInstruments: true}, {AllInstruments: true, AllTraders: true}, {Instruments: []protocol.InstrumentID{0, 1}, Traders: []protocol.TraderID{33, 193}}}
 	for trader := range protocol.TraderID(200) {
 		queries = append(queries, ledgerrpc.Query{Traders: []protocol.TraderID{trader}})
@@ -127,7 +134,7 @@ func TestPartialReadsEqualWholeOnesAndRequireASeal(t *testing.T) {
 		reader, hasPartialRead := newReader(), false
 		for _, expected := range entries[:tradedCount] {
 			for _, query := range queries {
-				actual, err := reader.ReadSections(expected.Batch(), []int{id.shard}, &query, &history.ReadCost{})
+				actual, err := readSections(reader, expected.Batch(), query)
 				require.NoError(t, err)
 				expectedSections, _ := ledgerrpc.SelectSections(expected.Slices[0].Data, query.SelectsSection)
 				actualSections, _ := ledgerrpc.SelectSections(actual.Slices[0].Data, query.SelectsSection)
@@ -140,9 +147,9 @@ func TestPartialReadsEqualWholeOnesAndRequireASeal(t *testing.T) {
 
 	entries[4].Slices = entries[5].Slices
 	uploadSegment(false)
-	_, err := newReader().ReadSections(5, []int{id.shard}, &queries[0], &history.ReadCost{})
+	_, err := readSections(newReader(), 5, queries[0])
 	require.ErrorContains(t, err, "slice of shard 1 in batch 5", "a store cannot forge a section")
 	uploadSegment(true)
-	_, err = newReader().ReadEntry(5, []int{id.shard}, &history.ReadCost{})
+	_, err = newReader().ReadEntry(5, []int{id.shard})
 	require.ErrorContains(t, err, "slice of shard 1 in batch 5", "an audit does not trust the seal")
 }

@@ -69,7 +69,7 @@ func (u *uploader) uploadSegment(id segmentID, object *objectstore.Object) error
 		return err
 	}
 	if id.getSummaryOffset() == summarySegmentCount-1 {
-		if err := uploadSummary(u.Network, u.store, id); err != nil {
+		if err := u.uploadSummary(u.store, id); err != nil {
 			u.Environment.Logger().Warn("skipped a summary, which slows searches of its batches", "object", id.formatSummaryName(), "store", u.store.String(), "error", err)
 		}
 	}

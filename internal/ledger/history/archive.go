@@ -13,21 +13,23 @@ import (
 // MaxIndexOffsets is the number of batches, or of other indexes, that one Index covers.
 const MaxIndexOffsets = blockBatches
 
-// ReadCost is the estimated CPU time of reads from an Archive, and their requests to a store.
-type ReadCost struct {
-	Time         time.Duration
-	RequestCount int
-}
-
 // Archive serves the batches that a Store has pruned. It is safe for concurrent use.
-// Each method adds to cost.
 type Archive interface {
 	// ReadEntry returns the verified certificate of batch and the slices of shards.
-	ReadEntry(batch uint64, shards []int, cost *ReadCost) (*ledgerrpc.Entry, error)
-	// ReadSections is ReadEntry whose slices may lack the sections that query does not select.
-	ReadSections(batch uint64, shards []int, query *ledgerrpc.Query, cost *ReadCost) (*ledgerrpc.Entry, error)
-	// FindCandidates searches a range that contains batch.
-	FindCandidates(batch uint64, query *ledgerrpc.Query, cost *ReadCost) (Candidates, error)
+	ReadEntry(batch uint64, shards []int) (*ledgerrpc.Entry, error)
+	// ReadPage scans from 1 to maxBatchCount batches of query. prunedBatch is the last pruned batch.
+	ReadPage(query *ledgerrpc.Query, maxBatchCount, prunedBatch uint64) (ArchivedPage, error)
+}
+
+// ArchivedPage is the first ScannedCount batches of a query.
+type ArchivedPage struct {
+	// Entries is in scan order, and has at least the sections that the query selects.
+	Entries      []*ledgerrpc.Entry
+	ScannedCount uint64
+	// HasParts is set if an index shows that a trader may have parts.
+	HasParts bool
+	// Cost is the estimated CPU time.
+	Cost time.Duration
 }
 
 // Candidates says which batches of a range may have a record for the traders of a query.
@@ -35,6 +37,21 @@ type Candidates struct {
 	FirstBatch, BatchCount uint64
 	offsets                batchSet
 	hasParts               bool
+}
+
+// Contains reports whether batch, which must be in the range, is a candidate.
+func (c *Candidates) Contains(batch uint64) bool {
+	return c.offsets.contains(int(batch - c.FirstBatch))
+}
+
+// HasParts reports whether a searched index shows that a trader has parts.
+func (c *Candidates) HasParts() bool { return c.hasParts }
+
+// AddEveryBatch makes the whole range candidates.
+func (c *Candidates) AddEveryBatch() {
+	for offset := range int(c.BatchCount) {
+		c.offsets.add(offset)
+	}
 }
 
 // SearchSummary reports whether the index at offset in summary, the result of IndexBuilder.AddIndex, may have candidates.
@@ -99,7 +116,7 @@ func (b IndexBuilder) Build() Index { return Index(b.block.encode()) }
 // ReadShards is Read for some of the shards, and also reads a pruned batch.
 func (s *Store) ReadShards(batch uint64, shards []int) (*ledgerrpc.Entry, error) {
 	if s.IsPruned(batch) {
-		return s.options.Archive.ReadEntry(batch, shards, &ReadCost{})
+		return s.options.Archive.ReadEntry(batch, shards)
 	}
 	entry, err := s.Read(batch)
 	if err != nil {

@@ -19,9 +19,6 @@ const (
 	// maxNewestReadBytes ends a page that is read newest first and is not empty,
 	// because its reader rarely needs more.
 	maxNewestReadBytes = 1 << 20
-	// These end a page of pruned batches, whose reads take far longer.
-	maxArchivedPageTime     = 200 * time.Millisecond
-	maxArchivedPageRequests = 12
 )
 
 // The estimated times of a page, of each index block and record that it reads, and of each byte of those records.
@@ -44,57 +41,64 @@ type pageScan struct {
 	reply                           ledgerrpc.Reply
 	readCount, readBytes, pageBytes int
 	candidates                      Candidates
-	// isArchived says on which side of the store's first batch the whole page lies.
-	isArchived  bool
-	archiveCost ReadCost
 }
 
-// ScanHistory answers a query for which IsHistory holds, over synced batches.
-// It scans at least one batch unless the range is empty.
+// ScanHistory answers a query for which IsHistory holds, over synced batches. It scans at least
+// one batch unless the range is empty. A page is either all pruned or all local.
 func (s *Store) ScanHistory(query *ledgerrpc.Query) (ledgerrpc.Reply, error) {
-	scan := pageScan{store: s, query: query, reply: ledgerrpc.Reply{Cost: pageCost}, isArchived: s.IsPruned(query.GetScanBatch(0))}
-	for reply := &scan.reply; reply.ScannedCount < min(query.BatchCount(), maxPageBatches); reply.ScannedCount++ {
-		if query.Kind == ledgerrpc.QueryOrderEnd && len(reply.Entries) > 0 {
-			break
-		}
-		batch := query.GetScanBatch(reply.ScannedCount)
-		if reply.ScannedCount > 0 && scan.isAtArchiveBound(batch) {
-			break
-		}
-		isCandidate, err := scan.isCandidate(batch)
-		if isCandidate {
-			if scan.isFull() {
-				break
-			}
-			err = scan.readBatch(batch)
-		}
-		if err != nil {
-			return ledgerrpc.Reply{Status: ledgerrpc.StatusUnavailable, Cost: reply.Cost}, err
-		}
+	scan, scanBatches := pageScan{store: s, query: query, reply: ledgerrpc.Reply{Cost: pageCost}}, (*pageScan).scanLog
+	if query.BatchCount() > 0 && s.IsPruned(query.GetScanBatch(0)) {
+		scanBatches = (*pageScan).scanArchive
 	}
-	scan.reply.Cost += scan.archiveCost.Time
+	if err := scanBatches(&scan, min(query.BatchCount(), maxPageBatches)); err != nil {
+		return ledgerrpc.Reply{Status: ledgerrpc.StatusUnavailable, Cost: scan.reply.Cost}, err
+	}
 	return scan.reply, nil
 }
 
-// isAtArchiveBound ends a page that has read a pruned record at a batch that is the same on every
-// shard, because a gateway discards what one shard has scanned beyond another.
-func (p *pageScan) isAtArchiveBound(batch uint64) bool {
-	if isPruned := p.store.IsPruned(batch); !isPruned || !p.isArchived {
-		return isPruned != p.isArchived
+func (p *pageScan) scanLog(maxBatchCount uint64) error {
+	for reply := &p.reply; reply.ScannedCount < maxBatchCount && !p.hasOrderEnd(); reply.ScannedCount++ {
+		batch := p.query.GetScanBatch(reply.ScannedCount)
+		if reply.ScannedCount > 0 && p.store.IsPruned(batch) {
+			break
+		}
+		if !p.isCandidate(batch) {
+			continue
+		}
+		if p.isFull() {
+			break
+		}
+		entry, err := p.store.Read(batch)
+		if err != nil {
+			return err
+		}
+		p.addEntry(entry)
 	}
-	startsBlock := min(batch, p.query.GetScanBatch(p.reply.ScannedCount-1))%blockBatches == 0
-	return (startsBlock && p.readCount > 0) || p.archiveCost.Time >= maxArchivedPageTime || p.archiveCost.RequestCount >= maxArchivedPageRequests
+	return nil
 }
 
-func (p *pageScan) readEntry(batch uint64, shards []int) (*ledgerrpc.Entry, error) {
-	switch {
-	case !p.isArchived:
-		return p.store.Read(batch)
-	case p.query.Kind == ledgerrpc.QueryProvenHistory:
-		return p.store.options.Archive.ReadEntry(batch, shards, &p.archiveCost)
-	default:
-		return p.store.options.Archive.ReadSections(batch, shards, p.query, &p.archiveCost)
+func (p *pageScan) scanArchive(maxBatchCount uint64) error {
+	prunedBatch := p.store.FirstBatch() - 1
+	if !p.query.NewestFirst {
+		maxBatchCount = min(maxBatchCount, prunedBatch+1-p.query.FirstBatch)
 	}
+	page, err := p.store.options.Archive.ReadPage(p.query, maxBatchCount, prunedBatch)
+	if p.reply.Cost += page.Cost; err != nil {
+		return err
+	}
+	p.reply.ScannedCount, p.reply.HasParts = page.ScannedCount, page.HasParts
+	firstBatch := p.query.GetScanBatch(0)
+	for _, entry := range page.Entries {
+		if p.addEntry(entry); p.hasOrderEnd() || p.isFull() {
+			p.reply.ScannedCount = max(entry.Batch(), firstBatch) - min(entry.Batch(), firstBatch) + 1
+			break
+		}
+	}
+	return nil
+}
+
+func (p *pageScan) hasOrderEnd() bool {
+	return p.query.Kind == ledgerrpc.QueryOrderEnd && len(p.reply.Entries) > 0
 }
 
 func (p *pageScan) isFull() bool {
@@ -102,12 +106,8 @@ func (p *pageScan) isFull() bool {
 		(p.query.NewestFirst && p.pageBytes > 0 && p.readBytes >= maxNewestReadBytes)
 }
 
-func (p *pageScan) readBatch(batch uint64) error {
+func (p *pageScan) addEntry(entry *ledgerrpc.Entry) {
 	shards := append([]int{p.query.Shard}, p.query.ExtraShards...)
-	entry, err := p.readEntry(batch, shards)
-	if err != nil {
-		return err
-	}
 	p.readCount, p.readBytes = p.readCount+1, p.readBytes+entry.DataBytes()
 	p.reply.Cost += recordCost + time.Duration(entry.DataBytes())*byteCost
 	if p.query.Kind == ledgerrpc.QueryBatchTime {
@@ -122,29 +122,26 @@ func (p *pageScan) readBatch(batch uint64) error {
 	if len(selected.Slices) > 0 {
 		p.reply.Entries, p.pageBytes = append(p.reply.Entries, selected), p.pageBytes+selected.DataBytes()
 	}
-	return nil
 }
 
-// isCandidate reports whether batch may have a section of the query. Instruments
-// are not indexed, because an active one has a section in most batches.
-func (p *pageScan) isCandidate(batch uint64) (bool, error) {
-	isScanCheaper := uint64(len(p.query.Traders)/lookupsPerRecord) >= p.query.BatchCount()
-	if len(p.query.Instruments) > 0 || p.query.AllInstruments || p.query.Kind == ledgerrpc.QueryBatchTime || isScanCheaper {
-		return true, nil
+// UsesIndex is false if query reads every batch. Instruments are not indexed, because an active one has a section in most batches.
+func UsesIndex(query *ledgerrpc.Query) bool {
+	isScanCheaper := uint64(len(query.Traders)/lookupsPerRecord) >= query.BatchCount()
+	return len(query.Instruments) == 0 && !query.AllInstruments && query.Kind != ledgerrpc.QueryBatchTime && !isScanCheaper
+}
+
+// isCandidate reports whether a local batch may have a section of the query.
+func (p *pageScan) isCandidate(batch uint64) bool {
+	volume := p.store.findVolume(batch)
+	if !UsesIndex(p.query) || !volume.hasBatch(batch) {
+		return true
 	}
-	var err error
-	switch volume := p.store.findVolume(batch); {
-	case !p.isArchived && !volume.hasBatch(batch):
-		return true, nil
-	case batch-p.candidates.FirstBatch < p.candidates.BatchCount && (p.isArchived || p.candidates.FirstBatch >= volume.firstBatch):
-	case p.isArchived:
-		p.candidates, err = p.store.options.Archive.FindCandidates(batch, p.query, &p.archiveCost)
-	default:
+	if batch-p.candidates.FirstBatch >= p.candidates.BatchCount || p.candidates.FirstBatch < volume.firstBatch {
 		block, _ := volume.index.splitBatch(batch)
 		p.candidates, p.reply.Cost = volume.index.findBatches(block, p.query), p.reply.Cost+blockCost
 	}
 	p.reply.HasParts = p.reply.HasParts || p.candidates.hasParts
-	return err == nil && p.candidates.offsets.contains(int(batch-p.candidates.FirstBatch)), err
+	return p.candidates.Contains(batch)
 }
 
 // selectRecords returns nil if slice has nothing that the query asks for.

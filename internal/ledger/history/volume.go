@@ -175,7 +175,9 @@ func isDamage(err error) bool {
 // readRepair returns the replacement of a batch whose record is unreadable because of cause.
 func readRepair(directory storage.FS, batch uint64, cause error) (*ledgerrpc.Entry, error) {
 	record, err := storage.ReadFile(directory, formatName(batch, repairSuffix))
-	if err != nil {
+	if storage.IsUnavailable(err) {
+		return nil, err
+	} else if err != nil {
 		return nil, &DamageError{Batch: batch, Cause: cause}
 	}
 	return decodeRecord(record, batch)

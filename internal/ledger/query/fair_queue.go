@@ -19,20 +19,19 @@ type read struct {
 	done, refuse func()
 }
 
-// fairQueue submits reads to a node.Queue one at a time, so other work in that queue waits for at
+// fairQueue submits reads to each of its node.Queues one at a time, so other work in that queue waits for at
 // most one. It is a start-time fair queue: the client that has used the least time goes next, and a
 // client that was idle starts level with the one being served. So a client with one read at a time
 // waits for the running read and for other such clients, however much any client has queued. The first read
 // of such a client also advances virtualTime by its fair share, so a stream of them starves no other client.
 type fairQueue struct {
-	executor node.Queue
-	clients  map[ledgerrpc.ClientID]*client
-	// waiting holds every client except the one whose read is running.
+	idleExecutors []node.Queue
+	clients       map[ledgerrpc.ClientID]*client
+	// waiting holds every client except those whose reads are running.
 	waiting     clientHeap
 	queuedCount int
 	// busyCount counts the clients that have a queued read.
 	busyCount    int
-	isRunning    bool
 	virtualTime  time.Duration
 	arrivalCount uint64
 	// maxClientReads is an upper bound on any client's queued reads, which lets a refusal take constant time.
@@ -48,8 +47,8 @@ type client struct {
 	wasServed bool
 }
 
-func newFairQueue(executor node.Queue) *fairQueue {
-	return &fairQueue{executor: executor, clients: map[ledgerrpc.ClientID]*client{}}
+func newFairQueue(executors ...node.Queue) *fairQueue {
+	return &fairQueue{idleExecutors: executors, clients: map[ledgerrpc.ClientID]*client{}}
 }
 
 // add queues a read. A full queue refuses the newest read of the client that has the most.
@@ -97,7 +96,7 @@ func (q *fairQueue) enqueueClient(c *client) {
 }
 
 func (q *fairQueue) runNext() {
-	for !q.isRunning && len(q.waiting) > 0 {
+	for len(q.idleExecutors) > 0 && len(q.waiting) > 0 {
 		next := heap.Pop(&q.waiting).(*client)
 		if q.virtualTime = max(q.virtualTime, next.startTime); len(next.reads) > 0 {
 			q.runRead(next)
@@ -111,16 +110,18 @@ func (q *fairQueue) runNext() {
 func (q *fairQueue) runRead(c *client) {
 	running := c.reads[0]
 	c.reads[0] = read{}
-	c.reads, q.queuedCount, q.isRunning = c.reads[1:], q.queuedCount-1, true
+	c.reads, q.queuedCount = c.reads[1:], q.queuedCount-1
+	executor := q.idleExecutors[0]
+	q.idleExecutors = slices.Delete(q.idleExecutors, 0, 1)
 	if len(c.reads) == 0 {
 		q.busyCount--
 	}
 	var cost time.Duration
-	q.executor.Run(func() { cost = running.work() }, func() {
+	executor.Run(func() { cost = running.work() }, func() {
 		if !c.wasServed {
 			q.virtualTime += cost / time.Duration(q.busyCount+1)
 		}
-		c.startTime, c.wasServed, q.isRunning = c.startTime+cost, true, false
+		c.startTime, c.wasServed, q.idleExecutors = c.startTime+cost, true, append(q.idleExecutors, executor)
 		q.enqueueClient(c)
 		q.runNext()
 		running.done()

@@ -14,6 +14,11 @@ import (
 // maxRepeatedFetches keeps a batch that takes long to read from filling the queue.
 const maxRepeatedFetches = 3
 
+// archiveExecutorCount is the number of pages that may wait for a store at once.
+const archiveExecutorCount = 8
+
+const shardBits = 16
+
 // Config holds what a Server reads.
 type Config struct {
 	History *history.Store
@@ -45,10 +50,14 @@ type requestKey struct {
 
 // NewServer returns an idle Server.
 func NewServer(environment *ledgerrpc.Fragmenter, config Config) *Server {
+	archiveExecutors := make([]node.Queue, archiveExecutorCount)
+	for i := range archiveExecutors {
+		archiveExecutors[i] = environment.NewQueue()
+	}
 	return &Server{
 		environment: environment, config: config, stateReads: newFairQueue(config.StateQueue),
 		recentReads: newFairQueue(environment.NewQueue()), historyReads: newFairQueue(environment.NewQueue()), fetches: newFairQueue(environment.NewQueue()),
-		archivedReads: newFairQueue(environment.NewQueue()), snapshotReads: newFairQueue(environment.NewQueue()),
+		archivedReads: newFairQueue(archiveExecutors...), snapshotReads: newFairQueue(environment.NewQueue()),
 		queuedQueries: map[requestKey]bool{}, queuedFetches: map[requestKey]int{},
 	}
 }
@@ -62,7 +71,12 @@ func (s *Server) HandleQuery(from node.ID, query *ledgerrpc.Query) {
 	s.queuedQueries[key], query.FirstBatch = true, max(query.FirstBatch, 1)
 	var message node.Message
 	var readErr error
-	s.selectQueue(query).add(query.Client, read{
+	queue, client := s.selectQueue(query), query.Client
+	if queue == s.archivedReads {
+		// A client has one read running at a time, but the parts of its page should wait for the store together.
+		client = client<<shardBits | ledgerrpc.ClientID(query.Shard)
+	}
+	queue.add(client, read{
 		work: func() time.Duration {
 			reply, err := s.answerQuery(query)
 			reply.ID = query.ID

@@ -65,8 +65,10 @@ type Archiver struct {
 	// workers is indexed by store.
 	workers []*objectstore.Worker
 	// pending holds the uploads that read from the logs, oldest first.
-	pending                     []*upload
-	spool                       *spool
+	pending []*upload
+	spool   *spool
+	// spoolErr is that of the last attempt to spool, which Advance repeats.
+	spoolErr                    error
 	settledBatch, snapshotBatch uint64
 }
 
@@ -151,7 +153,11 @@ func (a *Archiver) addSnapshot(batch uint64) {
 	}})
 }
 
+// addUpload ignores an object that was spooled before a restart.
 func (a *Archiver) addUpload(added *upload) {
+	if a.spool.hasObject(added.object.Name) {
+		return
+	}
 	added.object.OnCorrupt = func(err error) {
 		if !errors.Is(err, errUnreadableLog) {
 			objectstore.NewFaultReporter(a.config.Environment)(err)
@@ -195,7 +201,15 @@ func (a *Archiver) spoolOverdue() {
 		return
 	}
 	overdue := a.pending[0]
-	a.spool.addUpload(overdue, func() {
+	a.spool.addUpload(overdue, func(err error) {
+		if err != nil {
+			if a.spoolErr == nil {
+				a.config.Environment.Logger().Warn("spooling failed; retrying", "error", err)
+			}
+			a.spoolErr = err
+			return
+		}
+		a.spoolErr = nil
 		a.pending = slices.DeleteFunc(a.pending, func(other *upload) bool { return other == overdue })
 		a.spoolOverdue()
 	})
@@ -213,6 +227,9 @@ func (a *Archiver) Status() *objectstore.Status {
 		}
 	}
 	var err error
+	if len(a.pending) > 0 {
+		err = a.spoolErr
+	}
 	for _, worker := range a.workers {
 		err = errors.Join(err, worker.Err())
 	}

@@ -2,12 +2,11 @@ package archive
 
 import (
 	"encoding/json"
-	"errors"
-	"fmt"
 	"slices"
 	"strconv"
 
 	"kiwara.example/kiwara/internal/platform/objectstore"
+	"kiwara.example/kiwara/internal/platform/storage"
 	"kiwara.example/kiwara/internal/protocol"
 )
 
@@ -15,27 +14,12 @@ import (
 // concurrent use. An error wraps fs.ErrNotExist if no store has the object.
 type Reader struct {
 	Network *protocol.Network
-	Stores  []objectstore.Store
-}
-
-// listNames returns the names that the stores have in directory. It fails only if none answers.
-func (r Reader) listNames(directory string) (names []string, err error) {
-	var failures []error
-	for _, store := range r.Stores {
-		listed, err := store.List(directory)
-		if names = append(names, listed...); err != nil {
-			failures = append(failures, fmt.Errorf("list %s in %s: %w", directory, store, err))
-		}
-	}
-	if slices.Sort(names); len(failures) == len(r.Stores) {
-		return nil, errors.Join(failures...)
-	}
-	return slices.Compact(names), nil
+	Stores  *objectstore.Group
 }
 
 // ListSnapshots returns the increasing batches of the archived snapshots.
 func (r Reader) ListSnapshots() (batches []uint64, err error) {
-	names, err := r.listNames(snapshotDirectory)
+	names, err := r.Stores.List(snapshotDirectory)
 	for _, name := range names {
 		if batch, err := strconv.ParseUint(name, 10, 64); err == nil && batch > 0 {
 			batches = append(batches, batch)
@@ -47,10 +31,12 @@ func (r Reader) ListSnapshots() (batches []uint64, err error) {
 
 // ReadSnapshot returns a snapshot's content, verified against its certificate, as store.Snapshots holds both.
 func (r Reader) ReadSnapshot(batch uint64) (content, certificate []byte, err error) {
-	certificate, err = objectstore.ReadValid(r.Stores, formatName(snapshotDirectory, batch), func(frames []byte) ([]byte, error) {
-		return verifySnapshot(r.Network, batch, frames, &content)
+	type verified struct{ content, certificate []byte }
+	read, err := objectstore.ReadValid(r.Stores, formatName(snapshotDirectory, batch), func(frames []byte) (read verified, err error) {
+		read.certificate, err = verifySnapshot(r.Network, batch, frames, &read.content)
+		return read, err
 	})
-	return content, certificate, err
+	return read.content, read.certificate, err
 }
 
 // ReadInputs returns the segment that contains batch.
@@ -61,15 +47,17 @@ func (r Reader) ReadInputs(batch uint64) (*Inputs, error) {
 	})
 }
 
-// ListGaps returns the readable gap records, which are not signed.
+// ListGaps returns the intact gap records, which are not signed.
 func (r Reader) ListGaps() (gaps []Gap, err error) {
-	names, err := r.listNames(gapDirectory)
+	names, err := r.Stores.List(gapDirectory)
 	for _, name := range names {
 		gap, err := objectstore.ReadValid(r.Stores, gapDirectory+"/"+name, func(content []byte) (gap Gap, err error) {
 			err = json.Unmarshal(content, &gap)
 			return gap, err
 		})
-		if err == nil {
+		if storage.IsUnavailable(err) {
+			return gaps, err
+		} else if err == nil {
 			gaps = append(gaps, gap)
 		}
 	}

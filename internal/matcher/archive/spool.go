@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"syscall"
 
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/platform/objectstore"
@@ -47,26 +48,31 @@ func openSpool(config *Config) (*spool, error) {
 	fileNames, err := directory.List()
 	for _, fileName := range fileNames {
 		if kind, base, isObject := strings.Cut(fileName, nameSeparator); isObject {
-			s.restoreUpload(kind, base)
+			err = errors.Join(err, s.restoreUpload(kind, base))
 		}
 	}
 	slices.SortStableFunc(s.uploads, func(a, b *upload) int { return cmp.Compare(path.Base(a.object.Name), path.Base(b.object.Name)) })
 	return s, err
 }
 
-// restoreUpload counts an unreadable file as empty. Its upload fails, and then it is dropped.
-func (s *spool) restoreUpload(kind, base string) {
+// restoreUpload counts a damaged file as empty. Its upload fails, and then it is dropped.
+func (s *spool) restoreUpload(kind, base string) error {
 	restored := &upload{object: s.newObject(kind+"/"+base, nil), isStored: make([]bool, len(s.config.Stores))}
 	if batch, _ := strconv.ParseUint(base, 10, 64); kind == inputDirectory && batch > 0 {
 		restored.inputs = FindSegment(s.config.Network, batch)
 	}
-	if file, err := s.directory.Open(formatFileName(restored.object.Name)); err == nil {
+	file, err := s.directory.Open(formatFileName(restored.object.Name))
+	if err == nil {
 		defer file.Close()
 		if kind != gapDirectory {
-			restored.byteCount, _ = file.Size()
+			restored.byteCount, err = file.Size()
 		}
 	}
+	if storage.IsUnavailable(err) {
+		return err
+	}
 	s.uploads, s.byteCount = append(s.uploads, restored), s.byteCount+restored.byteCount
+	return nil
 }
 
 func formatFileName(objectName string) string {
@@ -90,8 +96,9 @@ func (s *spool) newObject(name string, content []byte) *objectstore.Object {
 	}}
 }
 
-// addUpload moves an upload from the logs to a file, or drops it if that fails, and then calls done.
-func (s *spool) addUpload(added *upload, done func()) {
+// addUpload moves an upload from the logs to a file, and then calls done. If the logs are damaged or the disk is
+// full, it drops the upload. After any other failure, done receives the error, and the upload is unchanged.
+func (s *spool) addUpload(added *upload, done func(error)) {
 	var content []byte
 	var err error
 	object := added.object
@@ -101,16 +108,25 @@ func (s *spool) addUpload(added *upload, done func()) {
 			err = storage.WriteFile(s.directory, formatFileName(object.Name), content)
 		}
 	}, func() {
+		s.isWriting = false
+		if storage.IsUnavailable(err) && !errors.Is(err, syscall.ENOSPC) && !errors.Is(err, syscall.EDQUOT) {
+			done(err)
+			return
+		}
 		added.object, added.byteCount = s.newObject(object.Name, nil), int64(len(content))
-		s.uploads, s.byteCount, s.isWriting = append(s.uploads, added), s.byteCount+added.byteCount, false
+		s.uploads, s.byteCount = append(s.uploads, added), s.byteCount+added.byteCount
 		if err != nil || added.isComplete() {
 			s.removeUpload(added, fmt.Sprintf("spooling failed: %v", err))
 		}
 		for s.byteCount > s.config.MaxSpoolBytes {
 			s.removeUpload(s.selectEviction(), fmt.Sprintf("the spool exceeded its limit of %d bytes", s.config.MaxSpoolBytes))
 		}
-		done()
+		done(nil)
 	})
+}
+
+func (s *spool) hasObject(name string) bool {
+	return slices.ContainsFunc(s.uploads, func(u *upload) bool { return u.object.Name == name })
 }
 
 // selectEviction returns the oldest upload that some store has, or else the oldest one.
@@ -133,7 +149,7 @@ func (s *spool) findUpload(store int) *upload {
 func (s *spool) handleResult(attempted *upload, err error) {
 	switch {
 	case !slices.Contains(s.uploads, attempted):
-	case attempted.isComplete() || errors.Is(err, objectstore.ErrNoSource):
+	case attempted.isComplete() || (errors.Is(err, objectstore.ErrNoSource) && !storage.IsUnavailable(err)):
 		s.removeUpload(attempted, fmt.Sprintf("the spooled file is unreadable: %v", err))
 	default:
 		attempted.object.ReleaseContent()

@@ -41,22 +41,31 @@ func decodeProgress(data []byte) (progress, error) {
 	return decoded, decoder.Finish()
 }
 
-// readProgress returns zero if there is no readable record.
-func readProgress(files storage.FS) progress {
-	content, _ := storage.ReadFile(files, progressFileName)
-	if stored, err := decodeProgress(content); err == nil {
-		return stored
+// readProgress returns zero if the record is missing or corrupt.
+func readProgress(files storage.FS) (progress, error) {
+	content, err := storage.ReadFile(files, progressFileName)
+	if storage.IsUnavailable(err) {
+		return progress{}, err
 	}
-	return progress{}
+	if stored, err := decodeProgress(content); err == nil {
+		return stored, nil
+	}
+	return progress{}, nil
 }
 
 // ReadReachedBatch returns the last batch that the node with files has recorded as reached, or 0.
-func ReadReachedBatch(files storage.FS) uint64 { return readProgress(files).batch }
+func ReadReachedBatch(files storage.FS) (uint64, error) {
+	stored, err := readProgress(files)
+	return stored.batch, err
+}
 
 // checkAmendments refuses a new amendment that would change the certificates of
-// batches that this node has already passed. Without a readable record it refuses nothing.
+// batches that this node has already passed. Without an intact record it refuses nothing.
 func (d *daemon) checkAmendments() error {
-	stored := readProgress(d.fileSystem)
+	stored, err := readProgress(d.fileSystem)
+	if err != nil {
+		return err
+	}
 	d.highestBatch.Store(stored.batch)
 	for index, amendment := range d.network.Amendments {
 		if amendment.Sequence <= stored.amendmentCount || !amendment.AffectsCertificates() || d.configuration.AcceptLateAmendments {

@@ -11,6 +11,7 @@
 package audit
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -46,6 +47,8 @@ type Report struct {
 	Unchecked []string `json:"unchecked,omitempty"`
 	// Findings describes the failed checks. The audit passed if it is empty.
 	Findings []string `json:"findings"`
+	// accessErr is the first failure to access a file, which says nothing about its content.
+	accessErr error
 }
 
 // AssetTotal is the sum of one asset's balances, in units.
@@ -70,6 +73,15 @@ func (r *Report) addFinding(format string, arguments ...any) {
 	r.Findings = append(r.Findings, fmt.Sprintf(format, arguments...))
 }
 
+// addFailure makes err a finding about the files of id, unless they were inaccessible.
+func (r *Report) addFailure(id node.ID, err error) {
+	if storage.IsUnavailable(err) {
+		r.accessErr = cmp.Or(r.accessErr, fmt.Errorf("the audit is incomplete: %s: %w", id, err))
+	} else {
+		r.addFinding("%s: %v", id, err)
+	}
+}
+
 func (r *Report) addUnchecked(format string, arguments ...any) {
 	r.Unchecked = append(r.Unchecked, fmt.Sprintf(format, arguments...))
 }
@@ -87,7 +99,7 @@ func Run(ctx context.Context, genesis *protocol.Genesis, network *protocol.Netwo
 	report := &Report{ShardCount: network.Parameters.ShardCount, Findings: []string{}}
 	for _, source := range sources {
 		if err := governance.AdoptStored(network, source.FS); err != nil {
-			report.addFinding("%s: %v", source.Node, err)
+			report.addFailure(source.Node, err)
 		}
 	}
 	ledger := newLedgerAudit(genesis, network, sourcesByRole[node.RoleLedger], report)
@@ -96,7 +108,7 @@ func Run(ctx context.Context, genesis *protocol.Genesis, network *protocol.Netwo
 	for _, source := range sourcesByRole[node.RoleMatcher] {
 		replays = append(replays, newReplayAudit(genesis, network, source, report))
 	}
-	for ctx.Err() == nil {
+	for ctx.Err() == nil && report.accessErr == nil {
 		certified, err := ledger.checkNextBatch()
 		if errors.Is(err, io.EOF) {
 			ledger.sumAssets()
@@ -117,5 +129,5 @@ func Run(ctx context.Context, genesis *protocol.Genesis, network *protocol.Netwo
 	for _, replay := range replays {
 		replay.finishReport()
 	}
-	return report, ctx.Err()
+	return report, cmp.Or(ctx.Err(), report.accessErr)
 }

@@ -52,7 +52,7 @@ func newLedgerAudit(genesis *protocol.Genesis, network *protocol.Network, source
 				report.PrunedBatch = max(report.PrunedBatch, firstBatch-1)
 			}
 			if err != nil {
-				report.addFinding("%s: %v", source.Node, err)
+				report.addFailure(source.Node, err)
 				continue
 			}
 			readNext, stopScan := iter.Pull2(history.ScanEntries(directory))
@@ -102,7 +102,7 @@ func (a *ledgerAudit) checkNextBatch() (*ledgerrpc.Entry, error) {
 			}
 		}
 		if log.stopScan(); err != nil {
-			a.report.addFinding("%s: %v", log.node, err)
+			a.report.addFailure(log.node, err)
 		} else if len(log.hostedShards) > 0 {
 			endedNodes = append(endedNodes, log.node)
 		}

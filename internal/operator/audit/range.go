@@ -13,6 +13,7 @@ import (
 	inputarchive "kiwara.example/kiwara/internal/matcher/archive"
 	"kiwara.example/kiwara/internal/matcher/replay"
 	"kiwara.example/kiwara/internal/platform/parallel"
+	"kiwara.example/kiwara/internal/platform/storage"
 	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
 )
@@ -82,6 +83,7 @@ func (a *Archive) removeSkippedBatches(spans []span) []span {
 
 // AuditRange verifies the archived results of batches, and recomputes them from the archived inputs. It
 // runs up to jobCount replays at a time. A failed check is a finding in the report, not an error.
+// An object that no store has supplied, while some store did not answer, is an error.
 func (a *Archive) AuditRange(ctx context.Context, batches Range, jobCount int) (*RangeReport, error) {
 	spans, err := a.splitRange(batches)
 	if err != nil {
@@ -89,10 +91,20 @@ func (a *Archive) AuditRange(ctx context.Context, batches Range, jobCount int) (
 	}
 	spans = a.removeSkippedBatches(spans)
 	parts := make([][2]RangeReport, len(spans))
+	ctx, abort := context.WithCancelCause(ctx)
+	defer abort(nil)
 	parallel.Run(len(spans), jobCount, func(index int) {
-		checks := [...]func(context.Context, span) RangeReport{a.verifyResults, a.recomputeResults}
-		parallel.Run(len(checks), len(checks), func(check int) { parts[index][check] = checks[check](ctx, spans[index]) })
+		checks := [...]func(context.Context, span) (RangeReport, error){a.verifyResults, a.recomputeResults}
+		parallel.Run(len(checks), len(checks), func(check int) {
+			var err error
+			if parts[index][check], err = checks[check](ctx, spans[index]); err != nil {
+				abort(fmt.Errorf("the audit is incomplete; repeat it once the store answers: %w", err))
+			}
+		})
 	})
+	if ctx.Err() != nil {
+		return nil, context.Cause(ctx)
+	}
 	report := &RangeReport{Range: batches, Findings: []string{}, SkippedCount: batches.LastBatch - batches.FirstBatch + 1}
 	for index, part := range parts {
 		report.SkippedCount -= spans[index].LastBatch - spans[index].FirstBatch + 1
@@ -104,16 +116,18 @@ func (a *Archive) AuditRange(ctx context.Context, batches Range, jobCount int) (
 			}
 		}
 	}
-	return report, ctx.Err()
+	return report, nil
 }
 
 // verifyResults checks each certificate, Merkle path and sum of postings, and the hash chain. It skips the rest of an unreadable segment.
-func (a *Archive) verifyResults(ctx context.Context, batches span) (report RangeReport) {
+func (a *Archive) verifyResults(ctx context.Context, batches span) (report RangeReport, err error) {
 	results, segmentBatches := a.newResultReader(), resultarchive.CountSegmentBatches(a.Network)
 	var previousDigest *protocol.Hash
 	for batch := batches.FirstBatch; batch <= batches.LastBatch && ctx.Err() == nil; batch++ {
 		entry, err := results.ReadBatch(batch)
-		if err != nil {
+		if storage.IsUnavailable(err) {
+			return report, err
+		} else if err != nil {
 			lastBatch := min((batch+segmentBatches-1)/segmentBatches*segmentBatches, batches.LastBatch)
 			report.Findings = append(report.Findings, fmt.Sprintf("the results of batches %d to %d were not verified: %v", batch, lastBatch, err))
 			batch, previousDigest = lastBatch, nil
@@ -129,7 +143,7 @@ func (a *Archive) verifyResults(ctx context.Context, batches span) (report Range
 			report.VerifiedCount++
 		}
 	}
-	return report
+	return report, nil
 }
 
 // openSpan moves batches.snapshotBatch back past each unusable snapshot, which is a finding in report.
@@ -138,7 +152,7 @@ func (a *Archive) openSpan(batches *span, report *RangeReport) (*replay.Replay, 
 	for {
 		batch := batches.snapshotBatch
 		inputs, err := replay.OpenArchive(a.Genesis, a.newInputReader(), batch, batches.LastBatch)
-		if err == nil || batch == 0 || a.Network.FindRecovery(batch) != nil {
+		if err == nil || storage.IsUnavailable(err) || batch == 0 || a.Network.FindRecovery(batch) != nil {
 			return inputs, err
 		}
 		report.Findings = append(report.Findings, fmt.Sprintf("the snapshot of batch %d is unusable: %v", batch, err))
@@ -172,9 +186,9 @@ func (a *Archive) replaySpan(ctx context.Context, batches *span, report *RangeRe
 }
 
 // recomputeResults compares headers, which cover the previous header, the input, the state and every slice.
-func (a *Archive) recomputeResults(ctx context.Context, batches span) (report RangeReport) {
+func (a *Archive) recomputeResults(ctx context.Context, batches span) (report RangeReport, err error) {
 	results := a.newResultReader()
-	err := a.replaySpan(ctx, &batches, &report, func(result *exchange.Result) error {
+	err = a.replaySpan(ctx, &batches, &report, func(result *exchange.Result) error {
 		if header, err := results.ReadHeader(result.Header.Batch); err != nil {
 			return err
 		} else if header != result.Header {
@@ -187,10 +201,12 @@ func (a *Archive) recomputeResults(ctx context.Context, batches span) (report Ra
 	if errors.Is(err, fs.ErrNotExist) {
 		err = errors.Join(err, a.describeGaps(Range{FirstBatch: batches.snapshotBatch + 1, LastBatch: batches.FirstBatch + report.RecomputedCount}))
 	}
-	if err != nil {
+	if storage.IsUnavailable(err) {
+		return report, err
+	} else if err != nil {
 		report.Findings = append(report.Findings, fmt.Sprintf("batches %d to %d were not recomputed: %v", batches.FirstBatch+report.RecomputedCount, batches.LastBatch, err))
 	}
-	return report
+	return report, nil
 }
 
 func explainMismatch(results *resultarchive.Reader, result *exchange.Result, certifiedHeader protocol.ResultHeader) error {

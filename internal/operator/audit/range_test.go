@@ -2,6 +2,8 @@ package audit
 
 import (
 	"strings"
+	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -12,9 +14,12 @@ import (
 	"kiwara.example/kiwara/internal/matcher/matchertest"
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/node/nodetest"
+	"kiwara.example/kiwara/internal/operator/recover"
 	"kiwara.example/kiwara/internal/platform/batchrange"
 	"kiwara.example/kiwara/internal/platform/objectstore"
 	"kiwara.example/kiwara/internal/platform/objectstore/memorystore"
+	"kiwara.example/kiwara/internal/platform/storage"
+	"kiwara.example/kiwara/internal/platform/storage/memoryfs"
 )
 
 // archivingCluster has snapshots every 20 batches and result segments of 40. Only matcher 0 archives inputs.
@@ -38,7 +43,7 @@ func startArchivingCluster(t *testing.T, maxSpoolBytes int64) *archivingCluster 
 		c.matcherConfig.Archive = inputarchive.Policy{Stores: stores, SnapshotStride: 1, MaxSpoolBytes: maxSpoolBytes}
 		return c.newMatcher(environment)
 	}, stores...)
-	c.archive = Archive{Genesis: c.Genesis, Network: c.Network, Stores: stores}
+	c.archive = Archive{Genesis: c.Genesis, Network: c.Network, Stores: &objectstore.Group{Stores: stores}}
 	return c
 }
 
@@ -178,4 +183,96 @@ func TestBatchesAfterDamagedSnapshotsAreRecomputedFromAnEarlierOne(t *testing.T)
 	require.Contains(t, report.Findings[0], "the snapshot of batch 60 is unusable")
 	require.Regexp(t, "the snapshot of batch 40 is unusable: .* does not match its certificate", report.Findings[1])
 	require.Len(t, c.auditRange(1, 80).Findings, 2)
+}
+
+// requireSameResultOrError fails each of the store's reads in turn. attempt must then give an error, or the result that it gives without a failure.
+func (c *archivingCluster) requireSameResultOrError(attempt func() (any, error)) {
+	var readCount, failedRead atomic.Int64
+	c.store.OnRead = func(string) error {
+		if readCount.Add(1) == failedRead.Load() {
+			return storage.ErrUnavailable
+		}
+		return nil
+	}
+	expected, err := attempt()
+	require.NoError(c.t, err)
+	errorCount := 0
+	for range readCount.Swap(0) {
+		failedRead.Add(1)
+		if actual, err := attempt(); err != nil {
+			require.ErrorIs(c.t, err, storage.ErrUnavailable)
+			errorCount++
+		} else {
+			require.Equal(c.t, expected, actual, "read %d failed", failedRead.Load())
+		}
+		readCount.Store(0)
+	}
+	require.Positive(c.t, errorCount)
+}
+
+func TestFailedReadIsNeitherAFindingNorTheEndOfTheArchive(t *testing.T) {
+	c := startArchivingCluster(t, 0)
+	c.runUntilBatch(75)
+	c.requireSameResultOrError(func() (any, error) {
+		batches, err := c.archive.SelectRange(Bound{Batch: 25}, Bound{})
+		if err != nil {
+			return nil, err
+		}
+		return c.archive.AuditRange(t.Context(), batches, 1)
+	})
+	c.requireSameResultOrError(func() (any, error) {
+		report, err := recover.BuildPlan(t.Context(), recover.Request{
+			Loss: recover.LostEverything, Genesis: c.Genesis, Network: c.Network.Clone(), Stores: c.archive.Stores.Stores,
+			StoppedAt: time.Date(2030, 1, 2, 0, 0, 0, 0, time.UTC), OnBatch: func(uint64) {},
+		}, memoryfs.New().Root())
+		if err != nil {
+			return nil, err
+		}
+		require.Greater(t, report.Plan.LastBatch, uint64(40), "some batches come from their inputs")
+		return report.Plan.ComputeDigest(c.Network), nil
+	})
+}
+
+// exhaustedFS cannot open a file for reading, or create one in the spool, while isExhausted is set.
+type exhaustedFS struct {
+	storage.FS
+	isExhausted *bool
+	name        string
+}
+
+func (f exhaustedFS) Sub(name string) (storage.FS, error) {
+	directory, err := f.FS.Sub(name)
+	return exhaustedFS{directory, f.isExhausted, name}, err
+}
+
+func (f exhaustedFS) Open(name string) (storage.File, error) {
+	if *f.isExhausted {
+		return nil, syscall.EMFILE
+	}
+	return f.FS.Open(name)
+}
+
+func (f exhaustedFS) Create(name string) (storage.File, error) {
+	if *f.isExhausted && f.name == "spool" {
+		return nil, syscall.EMFILE
+	}
+	return f.FS.Create(name)
+}
+
+func TestMatcherWithoutFileDescriptorsDropsNoInput(t *testing.T) {
+	c, isExhausted := startArchivingCluster(t, 0), false
+	c.runUntilBatch(5)
+	c.matcherConfig.FS = exhaustedFS{FS: c.matcherConfig.FS, isExhausted: &isExhausted}
+	c.StopNode(node.Matcher(0))
+	c.StartNode(node.Matcher(0), c.newMatcher)
+	c.runUntilBatch(15)
+	c.store.SetFault(memorystore.Unreachable)
+	c.runUntilBatch(45)
+	require.NotEmpty(t, c.listSpool())
+	c.store.SetFault(memorystore.NoFault)
+	isExhausted = true
+	c.runUntilBatch(75)
+	isExhausted = false
+	c.runUntilBatch(120)
+	require.Empty(t, c.auditRange(1, 80).Findings)
 }

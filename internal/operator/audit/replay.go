@@ -27,7 +27,7 @@ func newReplayAudit(genesis *protocol.Genesis, network *protocol.Network, source
 	audit := &replayAudit{report: report, summary: ReplaySummary{Node: source.Node}}
 	opened, err := replay.OpenDirectory(genesis, network, source.FS)
 	if err != nil {
-		report.addFinding("%s: %v", source.Node, err)
+		report.addFailure(source.Node, err)
 		return audit
 	}
 	audit.replay, audit.diverged, audit.summary.SnapshotBatch = opened.Replay, opened.DivergedResult, opened.Start.Batch
@@ -59,7 +59,7 @@ func (a *replayAudit) compareBatch(certified *ledgerrpc.Entry) {
 	case errors.Is(err, fs.ErrNotExist):
 		a.summary.StopReason = err.Error()
 	case err != nil:
-		a.report.addFinding("%s: %v", a.summary.Node, err)
+		a.report.addFailure(a.summary.Node, err)
 	case result.Header != certified.Certificate.Header:
 		difference := describeDifference(ledgerrpc.NewEntry(result.Header, result.Slices, result.SliceTree), certified)
 		a.report.addFinding("the inputs of %s give another result for batch %d: %s", a.summary.Node, certified.Batch(), difference)

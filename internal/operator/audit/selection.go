@@ -11,6 +11,7 @@ import (
 	"kiwara.example/kiwara/internal/matcher/replay"
 	"kiwara.example/kiwara/internal/platform/batchrange"
 	"kiwara.example/kiwara/internal/platform/objectstore"
+	"kiwara.example/kiwara/internal/platform/storage"
 	"kiwara.example/kiwara/internal/protocol"
 )
 
@@ -21,7 +22,7 @@ type Range = inputarchive.Range
 type Archive struct {
 	Genesis *protocol.Genesis
 	Network *protocol.Network
-	Stores  []objectstore.Store
+	Stores  *objectstore.Group
 	// OnBatch, if not nil, is called for each finished batch, on any goroutine.
 	OnBatch func()
 }
@@ -34,7 +35,7 @@ func (a *Archive) reportBatch() {
 
 // newResultReader uses another store's copy without a finding. An audit of one store finds its faults.
 func (a *Archive) newResultReader() *resultarchive.Reader {
-	return resultarchive.NewReader(a.Network, a.Stores, func(error) {})
+	return resultarchive.NewReader(a.Network, a.Stores)
 }
 
 // newInputReader has its own network, which a replay amends.
@@ -46,21 +47,24 @@ func (a *Archive) newInputReader() inputarchive.Reader {
 type Bound = batchrange.Bound
 
 // adoptArchivedAmendments takes the live amendments from the newest intact snapshot, because no block holds a
-// disaster recovery. If that fails, the batches that a recovery has skipped are findings.
-func (a *Archive) adoptArchivedAmendments() {
+// disaster recovery. Without one, the batches that a recovery has skipped are findings.
+func (a *Archive) adoptArchivedAmendments() error {
 	const maxAttempts = 3
 	reader := inputarchive.Reader{Network: a.Network, Stores: a.Stores}
-	batches, _ := reader.ListSnapshots()
+	batches, err := reader.ListSnapshots()
 	for _, batch := range slices.Backward(batches[max(0, len(batches)-maxAttempts):]) {
-		if _, err := replay.RestoreArchived(a.Genesis, reader, batch); err == nil {
-			return
+		if _, err := replay.RestoreArchived(a.Genesis, reader, batch); err == nil || storage.IsUnavailable(err) {
+			return err
 		}
 	}
+	return err
 }
 
 // SelectRange returns the archived batches from from to to. Network adopts the archived live amendments.
 func (a *Archive) SelectRange(from, to Bound) (Range, error) {
-	a.adoptArchivedAmendments()
+	if err := a.adoptArchivedAmendments(); err != nil {
+		return Range{}, err
+	}
 	results := a.newResultReader()
 	lastBatch, err := results.FindLastBatch()
 	if err != nil || lastBatch == 0 {

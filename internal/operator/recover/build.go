@@ -54,12 +54,15 @@ type Report struct {
 func BuildPlan(ctx context.Context, request Request, output storage.FS) (*Report, error) {
 	results := &resultReader{network: request.Network}
 	defer func() { _ = closeLogs(results.logs) }()
-	if err := request.openSources(results); err != nil {
-		return nil, err
-	}
 	builder := planBuilder{Request: request, results: results, output: output}
 	builder.Plan = &Plan{Version: planVersion, NetworkID: request.Network.ID}
-	if err := builder.collectResults(ctx); err != nil {
+	err := request.openSources(results)
+	if err == nil {
+		err = builder.collectResults(ctx)
+	}
+	if storage.IsUnavailable(err) {
+		return nil, fmt.Errorf("a source is unreadable and may hold later batches; repeat this command, or omit the source if it is lost: %w", err)
+	} else if err != nil {
 		return nil, err
 	}
 	if err := builder.checkLoss(); err != nil {
@@ -81,18 +84,12 @@ func (r *Request) openSources(results *resultReader) (err error) {
 			return fmt.Errorf("%s: %w", source.Node, err)
 		}
 	}
-	// The readers skip a store that does not answer, which may be the only one with the last batches.
-	for _, store := range r.Stores {
-		if _, _, err := openResultArchive(r.Network, []objectstore.Store{store}); err != nil {
-			return fmt.Errorf("repair the store, or omit it if it is lost: %w", err)
-		}
-	}
 	results.replays = &replaySet{}
 	if results.archive, results.archivedBatch, err = openResultArchive(r.Network, r.Stores); err == nil {
 		results.replays.archivedSnapshots, err = listArchivedSnapshots(r.Genesis, r.Network, r.Stores)
 	}
 	if err == nil {
-		results.replays.restoreNewest(math.MaxUint64) // The network adopts its amendments, an earlier recovery included.
+		_, err = results.replays.restoreNewest(math.MaxUint64) // The network adopts its amendments, an earlier recovery included.
 	}
 	for i := 0; i < len(r.Sources) && err == nil; i++ {
 		switch source := r.Sources[i]; source.Node.Role {
@@ -111,7 +108,7 @@ func (r *Request) openSources(results *resultReader) (err error) {
 // openResultArchive returns a nil reader if there are no stores.
 func openResultArchive(network *protocol.Network, stores []objectstore.Store) (reader *resultarchive.Reader, lastBatch uint64, err error) {
 	if len(stores) > 0 {
-		reader = resultarchive.NewReader(network, stores, func(error) {})
+		reader = resultarchive.NewReader(network, newStoreGroup(stores))
 		lastBatch, err = reader.FindLastBatch()
 	}
 	return reader, lastBatch, err
@@ -133,10 +130,15 @@ func (b *planBuilder) getLastDigest() protocol.Hash {
 }
 
 func (b *planBuilder) collectResults(ctx context.Context) error {
-	base := b.results.replays.restoreNewest(b.results.archivedBatch)
+	base, err := b.results.replays.restoreNewest(b.results.archivedBatch)
+	if err != nil {
+		return err
+	}
 	for b.LastHeader, b.rebuilder = base.Header(), exchange.NewRebuilder(base); ctx.Err() == nil; b.OnBatch(b.LastHeader.Batch) {
 		entry, err := b.results.readResult(b.LastHeader.Batch + 1)
-		if err != nil {
+		if storage.IsUnavailable(err) {
+			return err
+		} else if err != nil {
 			b.Plan.LastBatch, b.EndReason, b.HighestSeenBatch = b.LastHeader.Batch, err, b.findHighestSeenBatch()
 			break
 		}

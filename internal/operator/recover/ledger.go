@@ -103,7 +103,11 @@ func (i *ledgerInstaller) skipArchivedBatches(log *ledgerLog) error {
 	if err != nil {
 		return err
 	}
-	rows := snapshots.restoreNewest(min(i.archivedBatch, i.Plan.LastBatch)).Snapshot()
+	newest, err := snapshots.restoreNewest(min(i.archivedBatch, i.Plan.LastBatch))
+	if err != nil {
+		return err
+	}
+	rows := newest.Snapshot()
 	batch := rows.Header().Batch
 	if batch == 0 {
 		return nil
@@ -143,7 +147,7 @@ func (i *ledgerInstaller) readEntry(batch uint64, shards []int) (entry *ledgerrp
 	case index < len(results) && results[index].Header.Batch == batch:
 		entry, err = i.readRecomputed(results[index], shards)
 	case batch <= i.archivedBatch:
-		entry, err = i.archive.ReadEntry(batch, shards, &history.ReadCost{})
+		entry, err = i.archive.ReadEntry(batch, shards)
 	}
 	return entry, err
 }

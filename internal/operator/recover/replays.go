@@ -7,6 +7,7 @@ import (
 	"math"
 
 	"kiwara.example/kiwara/internal/matcher/replay"
+	"kiwara.example/kiwara/internal/platform/storage"
 	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
 )
 
@@ -52,7 +53,7 @@ func (s *replaySet) addDirectory(source Source) {
 	s.directories = append(s.directories, cursor)
 }
 
-// openArchive starts a replay at the newest readable snapshot before batch, unless that one is running.
+// openArchive starts a replay at the newest intact snapshot before batch, unless that one is running.
 func (s *replaySet) openArchive(batch uint64) {
 	batches := s.listSnapshotsUpTo(batch - 1)
 	newestBatch := batches[len(batches)-1]
@@ -60,7 +61,7 @@ func (s *replaySet) openArchive(batch uint64) {
 		return
 	}
 	s.archived, s.archivedSnapshotBatch = &replayCursor{name: "the archive"}, newestBatch
-	for i := len(batches) - 1; i >= 0 && s.archived.replay == nil; i-- {
+	for i := len(batches) - 1; i >= 0 && s.archived.replay == nil && !storage.IsUnavailable(s.archived.err); i-- {
 		s.archived.clearedBatch = batches[i]
 		s.archived.replay, s.archived.err = replay.OpenArchive(s.genesis, s.archive, batches[i], math.MaxUint64)
 	}
@@ -76,7 +77,7 @@ func (s *replaySet) recomputeBatch(batch uint64) (*ledgerrpc.Entry, error) {
 		}
 		failures = errors.Join(failures, err)
 	}
-	if len(s.archive.Stores) == 0 {
+	if len(s.archive.Stores.Stores) == 0 {
 		return nil, failures
 	}
 	s.openArchive(batch)

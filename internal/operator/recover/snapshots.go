@@ -7,6 +7,7 @@ import (
 	inputarchive "kiwara.example/kiwara/internal/matcher/archive"
 	"kiwara.example/kiwara/internal/matcher/replay"
 	"kiwara.example/kiwara/internal/platform/objectstore"
+	"kiwara.example/kiwara/internal/platform/storage"
 	"kiwara.example/kiwara/internal/protocol"
 )
 
@@ -18,8 +19,13 @@ type archivedSnapshots struct {
 	snapshotBatches []uint64
 }
 
+// newStoreGroup requires every store, because any one may be the only one with the last batches.
+func newStoreGroup(stores []objectstore.Store) *objectstore.Group {
+	return &objectstore.Group{Stores: stores, RequiresEveryStore: true}
+}
+
 func listArchivedSnapshots(genesis *protocol.Genesis, network *protocol.Network, stores []objectstore.Store) (archivedSnapshots, error) {
-	archive := inputarchive.Reader{Network: network, Stores: stores}
+	archive := inputarchive.Reader{Network: network, Stores: newStoreGroup(stores)}
 	batches, err := archive.ListSnapshots()
 	return archivedSnapshots{genesis, archive, append([]uint64{0}, batches...)}, err
 }
@@ -34,11 +40,13 @@ func (s *archivedSnapshots) listSnapshotsUpTo(lastBatch uint64) (batches []uint6
 	return batches
 }
 
-// restoreNewest returns the newest readable state up to lastBatch, which is at least that of the genesis.
-func (s *archivedSnapshots) restoreNewest(lastBatch uint64) *exchange.Exchange {
+// restoreNewest returns the newest intact state up to lastBatch, which is at least that of the genesis.
+func (s *archivedSnapshots) restoreNewest(lastBatch uint64) (*exchange.Exchange, error) {
 	for _, batch := range slices.Backward(s.listSnapshotsUpTo(lastBatch)) {
 		if state, err := replay.RestoreArchived(s.genesis, s.archive, batch); err == nil {
-			return state.Exchange
+			return state.Exchange, nil
+		} else if storage.IsUnavailable(err) {
+			return nil, err
 		}
 	}
 	panic("the genesis is unreadable")

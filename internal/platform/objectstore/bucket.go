@@ -6,7 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
+	"io"
 	"net/url"
 	"path"
 	"strings"
@@ -17,9 +17,8 @@ import (
 )
 
 const (
-	// transferTimeout bounds the transfer of a whole object, and rangeTimeout that of a range, for which a client waits.
-	transferTimeout = 10 * time.Minute
-	rangeTimeout    = 30 * time.Second
+	// maxObjectBytes ends an endless response.
+	maxObjectBytes = 16 << 30
 	// maxPreallocatedBytes bounds the memory that a response's stated length reserves.
 	maxPreallocatedBytes = 256 << 20
 	locationSyntax       = "https://HOST/BUCKET[/PREFIX][?region=REGION&profile=PROFILE]"
@@ -41,7 +40,12 @@ func openBucket(location, namespace string) (Store, error) {
 	if (parsed.Scheme != "https" && parsed.Scheme != "http") || parsed.User != nil || bucket == "" {
 		return nil, fmt.Errorf("store is %q, expected a directory or %s", parsed.Redacted(), locationSyntax)
 	}
-	options := minio.Options{Secure: parsed.Scheme == "https", Creds: credentials.NewEnvAWS(), MaxRetries: 1}
+	transport, err := minio.DefaultTransport(parsed.Scheme == "https")
+	if err != nil {
+		return nil, err
+	}
+	transport.MaxIdleConnsPerHost = maxConcurrentRequests
+	options := minio.Options{Secure: parsed.Scheme == "https", Creds: credentials.NewEnvAWS(), Transport: transport, MaxRetries: 1}
 	for key, values := range parsed.Query() {
 		switch key {
 		case "region":
@@ -61,60 +65,66 @@ func openBucket(location, namespace string) (Store, error) {
 
 func (s *bucketStore) String() string { return s.location }
 
+// Put sends a checksum, without which a bucket with Object Lock refuses the object.
 func (s *bucketStore) Put(name string, content []byte) error {
-	ctx, cancel := context.WithTimeout(context.Background(), transferTimeout)
-	defer cancel()
-	_, err := s.client.Client.PutObject(ctx, s.bucket, path.Join(s.prefix, name), bytes.NewReader(content), int64(len(content)), minio.PutObjectOptions{})
-	return flattenError(err)
+	return sendWithRetries(transferTimeout, func(ctx context.Context) error {
+		options := minio.PutObjectOptions{SendContentMd5: true}
+		_, err := s.client.Client.PutObject(ctx, s.bucket, path.Join(s.prefix, name), bytes.NewReader(content), int64(len(content)), options)
+		return err
+	})
 }
 
-// flattenError keeps a missing credentials file from passing as a missing object.
-func flattenError(err error) error {
-	if err == nil {
-		return nil
-	}
-	return errors.New(err.Error())
+func (s *bucketStore) Get(name string) (content []byte, err error) {
+	err = sendWithRetries(transferTimeout, func(ctx context.Context) (err error) {
+		content, err = s.download(ctx, name, minio.GetObjectOptions{}, maxObjectBytes)
+		return err
+	})
+	return content, err
 }
 
-func (s *bucketStore) Get(name string) ([]byte, error) {
-	return s.download(name, minio.GetObjectOptions{}, transferTimeout)
-}
-
-func (s *bucketStore) GetRange(name string, offset, length int64) ([]byte, error) {
+func (s *bucketStore) GetRange(name string, offset, length int64) (content []byte, err error) {
 	var options minio.GetObjectOptions
 	if err := options.SetRange(offset, offset+length-1); err != nil {
 		return nil, err
 	}
-	return s.download(name, options, rangeTimeout)
+	err = sendWithRetries(rangeTimeout, func(ctx context.Context) (err error) {
+		content, err = s.download(ctx, name, options, length)
+		return err
+	})
+	return content, err
 }
 
-func (s *bucketStore) download(name string, options minio.GetObjectOptions, timeout time.Duration) ([]byte, error) {
-	ctx, cancel := context.WithTimeout(context.Background(), timeout)
+func (s *bucketStore) download(ctx context.Context, name string, options minio.GetObjectOptions, maxBytes int64) ([]byte, error) {
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	stallTimer := time.AfterFunc(stallTimeout, cancel)
+	defer stallTimer.Stop()
 	body, info, _, err := s.client.GetObject(ctx, s.bucket, path.Join(s.prefix, name), options)
-	switch code := minio.ToErrorResponse(err).Code; {
-	case code == minio.NoSuchKey:
-		return nil, fs.ErrNotExist
-	case code == minio.InvalidRange:
+	if minio.ToErrorResponse(err).Code == minio.InvalidRange {
 		return nil, nil
-	case err != nil:
-		return nil, flattenError(err)
+	} else if err != nil {
+		return nil, err
 	}
-	content := bytes.NewBuffer(make([]byte, 0, min(max(info.Size, 0), maxPreallocatedBytes)+bytes.MinRead))
-	_, err = content.ReadFrom(body)
+	content := bytes.NewBuffer(make([]byte, 0, min(max(info.Size, 0), maxBytes, maxPreallocatedBytes)+bytes.MinRead))
+	length, err := content.ReadFrom(io.LimitReader(stallGuard{body, stallTimer}, maxBytes+1))
+	if length > maxBytes {
+		err = errOversized
+	}
 	return content.Bytes(), cmp.Or(err, body.Close())
 }
 
 func (s *bucketStore) List(directory string) (names []string, err error) {
-	ctx, cancel := context.WithTimeout(context.Background(), transferTimeout)
-	defer cancel()
-	for object := range s.client.ListObjectsIter(ctx, s.bucket, minio.ListObjectsOptions{Prefix: path.Join(s.prefix, directory) + "/"}) {
-		if object.Err != nil {
-			return nil, flattenError(object.Err)
+	err = sendWithRetries(transferTimeout, func(ctx context.Context) error {
+		names = nil
+		for object := range s.client.ListObjectsIter(ctx, s.bucket, minio.ListObjectsOptions{Prefix: path.Join(s.prefix, directory) + "/"}) {
+			if object.Err != nil {
+				return object.Err
+			}
+			if !strings.HasSuffix(object.Key, "/") {
+				names = append(names, path.Base(object.Key))
+			}
 		}
-		if !strings.HasSuffix(object.Key, "/") {
-			names = append(names, path.Base(object.Key))
-		}
-	}
-	return names, ctx.Err()
+		return ctx.Err()
+	})
+	return names, err
 }

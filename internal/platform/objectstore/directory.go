@@ -23,11 +23,14 @@ func (s directoryStore) getPath(name string) string {
 
 // classifyError keeps a missing root from passing as a missing object.
 func (s directoryStore) classifyError(err error) error {
+	if err == nil {
+		return nil
+	}
 	if !errors.Is(err, fs.ErrNotExist) {
-		return err
+		return fmt.Errorf("%w: %w", storage.ErrUnavailable, err)
 	}
 	if _, rootErr := os.Stat(s.root); rootErr != nil {
-		return fmt.Errorf("the directory %s does not exist", s.root)
+		return fmt.Errorf("%w: the directory %s does not exist", storage.ErrUnavailable, s.root)
 	}
 	return err
 }
@@ -55,11 +58,11 @@ func (s directoryStore) GetRange(name string, offset, length int64) ([]byte, err
 	defer file.Close()
 	size, err := file.Seek(0, io.SeekEnd)
 	if err != nil {
-		return nil, err
+		return nil, s.classifyError(err)
 	}
 	content := make([]byte, max(0, min(length, size-offset)))
 	_, err = file.ReadAt(content, offset)
-	return content, err
+	return content, s.classifyError(err)
 }
 
 func (s directoryStore) List(directory string) (names []string, err error) {

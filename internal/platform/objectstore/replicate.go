@@ -7,6 +7,8 @@ import (
 	"io/fs"
 	"sync"
 	"sync/atomic"
+
+	"kiwara.example/kiwara/internal/platform/storage"
 )
 
 // ErrNoSource is wrapped by the error of Object.Replicate if the store needs a copy and Build failed.
@@ -55,7 +57,7 @@ func (o *Object) upload(store Store) error {
 	return err
 }
 
-// checkCopy returns an error only if store does not say what it holds.
+// checkCopy returns an error only if store does not say what it holds, or Verify cannot access its own data.
 func (o *Object) checkCopy(store Store) (isValid bool, err error) {
 	content, err := store.Get(o.Name)
 	if errors.Is(err, fs.ErrNotExist) {
@@ -68,7 +70,9 @@ func (o *Object) checkCopy(store Store) (isValid bool, err error) {
 	if verified := o.verified.Load(); verified != nil && bytes.Equal(content, *verified) {
 		return true, nil
 	}
-	if err := o.Verify(content); err != nil {
+	if err := o.Verify(content); storage.IsUnavailable(err) {
+		return false, err
+	} else if err != nil {
 		o.OnCorrupt(fmt.Errorf("%s in %s: %w", o.Name, store, err))
 		return false, nil
 	}
@@ -113,30 +117,3 @@ func CheckIndependence(stores []Store, probeName string) error {
 	}
 	return nil
 }
-
-// ReadValid returns what decode makes of the first copy of name that it accepts.
-// The error wraps fs.ErrNotExist only if every store says that it has no copy.
-func ReadValid[T any](stores []Store, name string, decode func(content []byte) (T, error)) (decoded T, err error) {
-	var failures []error
-	for _, store := range stores {
-		content, err := store.Get(name)
-		if errors.Is(err, fs.ErrNotExist) {
-			continue
-		} else if err == nil {
-			if decoded, err = decode(content); err == nil {
-				return decoded, nil
-			}
-		}
-		failures = append(failures, fmt.Errorf("%s in %s: %w", name, store, err))
-	}
-	if len(failures) == 0 {
-		return decoded, missingObjectError(name)
-	}
-	return decoded, errors.Join(failures...)
-}
-
-type missingObjectError string
-
-func (e missingObjectError) Error() string { return "no store has " + string(e) }
-
-func (missingObjectError) Unwrap() error { return fs.ErrNotExist }

@@ -7,7 +7,7 @@ import (
 )
 
 // Store holds objects under slash-separated names. Its methods block, and are safe for concurrent use.
-// The error for a missing object wraps fs.ErrNotExist.
+// The error for a missing object wraps fs.ErrNotExist, and storage.IsUnavailable holds for any other.
 type Store interface {
 	// Put atomically and durably creates or replaces an object.
 	Put(name string, content []byte) error

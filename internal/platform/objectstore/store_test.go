@@ -4,8 +4,10 @@ import (
 	"bytes"
 	"errors"
 	"io/fs"
+	"net/http"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -53,6 +55,7 @@ func requireUnavailable(t *testing.T, store Store) {
 	for _, err := range []error{getErr, listErr, store.Put("a/9", []byte("x"))} {
 		require.Error(t, err)
 		require.NotErrorIs(t, err, fs.ErrNotExist)
+		require.True(t, storage.IsUnavailable(err), "%v", err)
 	}
 }
 
@@ -83,6 +86,60 @@ func TestS3Store(t *testing.T) {
 	requireUnavailable(t, openStores(t, server.BucketURL+"?profile=test")[0])
 	server.Stop()
 	requireUnavailable(t, stores[0])
+}
+
+func TestS3RequestsAreRetriedAndCarryAChecksum(t *testing.T) {
+	proxy := objectstoretest.StartServer(t).StartProxy(t)
+	store := openStores(t, proxy.BucketURL+"?profile=test&region=us-east-1")[0]
+	for _, fault := range []string{"unavailable", "throttled", "reset", "truncated"} {
+		var requestCount atomic.Int64
+		proxy.SetInterceptor(func(writer http.ResponseWriter, request *http.Request, server http.Handler) {
+			switch {
+			case request.Method == http.MethodPut && request.Header.Get("Content-Md5") == "":
+				writer.WriteHeader(http.StatusBadRequest)
+			case requestCount.Add(1)%3 != 0:
+				objectstoretest.Faults[fault](writer, request, server)
+			default:
+				server.ServeHTTP(writer, request)
+			}
+		})
+		require.NoError(t, store.Put("a/1", []byte(fault)), fault)
+		content, err := store.GetRange("a/1", 1, 100)
+		require.NoError(t, err, fault)
+		require.Equal(t, fault[1:], string(content))
+		names, err := store.List("a")
+		require.NoError(t, err, fault)
+		require.Equal(t, []string{"1"}, names)
+	}
+	proxy.SetInterceptor(objectstoretest.Faults["forbidden"])
+	requireUnavailable(t, store)
+	_, err := store.Get("a/2")
+	require.ErrorContains(t, err, "s3:ListBucket")
+}
+
+func TestS3BucketWithObjectLock(t *testing.T) {
+	checkContract(t, openStores(t, objectstoretest.StartServer(t).CreateLockedBucket(t)+"?profile=test")[0])
+}
+
+func TestGroupTellsAFailureFromAbsence(t *testing.T) {
+	stores, faults := [2]*memorystore.Store{{}, {}}, []error(nil)
+	group := &Group{Stores: []Store{stores[0], stores[1]}, OnFault: func(err error) { faults = append(faults, err) }}
+	readObject := func() error {
+		_, err := ReadValid(group, "a/1", func(content []byte) ([]byte, error) { return content, nil })
+		return err
+	}
+	require.ErrorIs(t, readObject(), fs.ErrNotExist)
+	stores[0].SetFault(memorystore.Unreachable)
+	require.True(t, storage.IsUnavailable(readObject()))
+	require.NotErrorIs(t, readObject(), fs.ErrNotExist)
+	require.NoError(t, errors.Join(stores[1].Put("a/1", nil), readObject()))
+	names, err := group.List("a")
+	require.NoError(t, err)
+	require.Equal(t, []string{"1"}, names)
+	require.Len(t, faults, 2)
+	group.RequiresEveryStore = true
+	_, err = group.List("a")
+	require.True(t, storage.IsUnavailable(err))
 }
 
 func TestInvalidURLsAreRefusedWithoutTheirSecrets(t *testing.T) {

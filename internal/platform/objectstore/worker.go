@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/platform/storage"
 )
 
 // Worker accesses stores off the event loop, one task at a time, and pauses after a failure.
@@ -52,8 +53,13 @@ func (w *Worker) RecordResult(err error) {
 }
 
 // NewFaultReporter returns a function that logs and counts an unusable copy of an object, on any goroutine.
+// It only counts a store that did not answer, which the uploads report.
 func NewFaultReporter(environment node.Environment) func(error) {
 	return func(err error) {
+		if storage.IsUnavailable(err) {
+			environment.Metrics().AddCounter("archive_errors", 1)
+			return
+		}
 		environment.Logger().Error("a copy of an archived object is unusable", "error", err)
 		environment.Metrics().AddCounter("archive_unusable_copies", 1)
 	}

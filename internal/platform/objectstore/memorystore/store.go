@@ -2,6 +2,7 @@
 package memorystore
 
 import (
+	"errors"
 	"io/fs"
 	"maps"
 	"path"
@@ -28,8 +29,8 @@ const (
 
 // Store implements objectstore.Store. The zero value is empty.
 type Store struct {
-	// OnRead, if set, is called before each read.
-	OnRead func(name string)
+	// OnRead, if set, is called before each read, possibly concurrently. An error fails the read.
+	OnRead func(name string) error
 
 	mutex   sync.Mutex
 	fault   Fault
@@ -75,7 +76,9 @@ func invertByte(content []byte, offset int) []byte {
 // Get implements objectstore.Store.
 func (s *Store) Get(name string) ([]byte, error) {
 	if s.OnRead != nil {
-		s.OnRead(name)
+		if err := s.OnRead(name); err != nil {
+			return nil, err
+		}
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -97,7 +100,7 @@ func (s *Store) GetRange(name string, offset, length int64) ([]byte, error) {
 
 // List implements objectstore.Store.
 func (s *Store) List(directory string) (names []string, err error) {
-	if _, err := s.Get(directory); err == syscall.ECONNREFUSED { //nolint:errorlint // Get does not wrap it.
+	if _, err := s.Get(directory); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
 	for _, name := range s.ListAll() {

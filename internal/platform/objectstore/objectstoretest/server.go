@@ -22,6 +22,7 @@ type Server struct {
 	// BucketURL has no query. The profile "test" of the credentials file may use the bucket.
 	BucketURL string
 	command   *exec.Cmd
+	client    *minio.Client
 }
 
 // StartServer skips t unless KIWARA_MINIO names the server's executable. It sets AWS_SHARED_CREDENTIALS_FILE.
@@ -32,7 +33,7 @@ func StartServer(t *testing.T) *Server {
 	}
 	const user, bucket = "kiwara", "archive"
 	address, password, directory := clustertest.FindFreeAddress(t), rand.Text(), t.TempDir()
-	server := &Server{"http://" + address + "/" + bucket, exec.Command(executable, "server", "--quiet", "--address", address, filepath.Join(directory, "data"))}
+	server := &Server{BucketURL: "http://" + address + "/" + bucket, command: exec.Command(executable, "server", "--quiet", "--address", address, filepath.Join(directory, "data"))}
 	server.command.Env = []string{"HOME=" + directory, "MINIO_ROOT_USER=" + user, "MINIO_ROOT_PASSWORD=" + password, "MINIO_BROWSER=off", "MINIO_UPDATE=off"}
 	require.NoError(t, server.command.Start())
 	t.Cleanup(server.Stop)
@@ -43,7 +44,16 @@ func StartServer(t *testing.T) *Server {
 	client, err := minio.New(address, &minio.Options{Creds: credentials.NewStaticV4(user, password, ""), MaxRetries: 1})
 	require.NoError(t, err)
 	require.Eventually(t, func() bool { return client.MakeBucket(t.Context(), bucket, minio.MakeBucketOptions{}) == nil }, time.Minute, 50*time.Millisecond)
+	server.client = client
 	return server
+}
+
+// CreateLockedBucket returns the URL of a new bucket that retains every version of an object for a day.
+func (s *Server) CreateLockedBucket(t *testing.T) string {
+	const bucket = "locked"
+	require.NoError(t, s.client.MakeBucket(t.Context(), bucket, minio.MakeBucketOptions{ObjectLocking: true}))
+	require.NoError(t, s.client.SetObjectLockConfig(t.Context(), bucket, new(minio.Governance), new(uint(1)), new(minio.Days)))
+	return s.client.EndpointURL().JoinPath(bucket).String()
 }
 
 // Stop kills the server. It may be repeated.
