@@ -55,13 +55,16 @@ func (h *harness) submitRules2Operations(random *rand.Rand) {
 	}
 }
 
-// Release 0.3.0 wrote the fixture.
-func TestUpgradedRandomBatchesFixture(t *testing.T) {
+// digestUpgradedBatches clears batches that start under rules 1 and end under lastRules.
+func digestUpgradedBatches(t *testing.T, lastRules protocol.RulesVersion) string {
 	var digests strings.Builder
 	for seed := range uint64(8) {
 		random, h := rand.New(rand.NewPCG(seed, 3)), newScarceHarness(t, seed)
 		h.exchange.network = newFixtureNetwork(t, h.genesis)
 		h.upgradeRulesAt(10)
+		if lastRules > protocol.Rules2 {
+			protocoltest.Amend(h.exchange.network, 15, protocol.SetParameters("rules_version", fmt.Sprint(lastRules)))
+		}
 		for range 40 {
 			h.submitRandomBatch(random)
 			h.submitRules2Operations(random)
@@ -69,7 +72,13 @@ func TestUpgradedRandomBatchesFixture(t *testing.T) {
 		}
 		fmt.Fprintf(&digests, "seed %d: state %x, snapshot %x\n", seed, h.result.Header.StateDigest[:], sha256.Sum256(h.exchange.Snapshot().Append(nil)))
 	}
-	fixture.CheckText(t, "upgraded_random_batches.txt", digests.String())
+	return digests.String()
+}
+
+// Release 0.3.0 wrote the first fixture, and release 0.4.0 the second.
+func TestUpgradedRandomBatchesFixture(t *testing.T) {
+	fixture.CheckText(t, "upgraded_random_batches.txt", digestUpgradedBatches(t, protocol.Rules2))
+	fixture.CheckText(t, "rules3_random_batches.txt", digestUpgradedBatches(t, protocol.Rules3))
 }
 
 // Release 0.1.0 wrote the fixture. A state digest covers every earlier result.
