@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"kiwara.example/kiwara/internal/clearing/rules"
 	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/protocol/protocoltest"
 )
@@ -175,7 +176,7 @@ func TestUnitsThatPassThroughManyAccountsLeaveBoundedHoldings(t *testing.T) {
 	const accountCount, assetCount, unitCount = 30_000, 3, 5000
 	const firstAccount = protocoltest.TraderCount * protocoltest.AccountsPerTrader
 	h := newHarness(t)
-	replica := New(h.genesis, h.exchange.network, 1)
+	replica := New(h.genesis, h.exchange.batch.Network, 1)
 	applyOperations := func(operations []protocol.Operation) {
 		for body := range slices.Chunk(operations, protocol.MaxBodyOperations) {
 			h.submit(1, body...)
@@ -185,7 +186,7 @@ func TestUnitsThatPassThroughManyAccountsLeaveBoundedHoldings(t *testing.T) {
 		require.Equal(t, h.result.Header, result.Header)
 		snapshot := replica.Snapshot().Append(nil)
 		require.Equal(t, h.exchange.Snapshot().Append(nil), snapshot)
-		replica, err = Restore(h.genesis, h.exchange.network, snapshot, 2)
+		replica, err = Restore(h.genesis, h.exchange.batch.Network, snapshot, 2)
 		require.NoError(t, err)
 	}
 	h.submit(0, setLimit(1, protocol.LimitHistoryRate, accountCount))
@@ -207,7 +208,7 @@ func TestUnitsThatPassThroughManyAccountsLeaveBoundedHoldings(t *testing.T) {
 		}
 		applyOperations(transfers)
 	}
-	require.Less(t, len(h.exchange.traders[1].balances.holdings), 2*unitCount*assetCount)
+	require.Less(t, len(h.exchange.batch.Traders[1].Balances.Holdings), 2*unitCount*assetCount)
 
 	h.expectResults("ok", 2, placeOrder(1, 4, sell, 10, 100))
 	require.EqualValues(t, 2*protocoltest.InitialBalance-unitCount-1001, h.getBalance(3, assetUSD))
@@ -220,13 +221,13 @@ func TestRules1BalanceLimitRefusesOnlyNewBalances(t *testing.T) {
 	transfer := func(source, destination protocol.AccountID) protocol.Operation {
 		return moveUSD(protocol.OperationTransfer, source, destination, 1000)
 	}
-	h.exchange.balanceCount = rules1BaseBalanceLimit + rules1BalanceLimitPerAccount*len(h.exchange.owners) - 1
+	h.exchange.batch.BalanceCount = rules.Rules1BaseBalanceLimit + rules.Rules1BalanceLimitPerAccount*len(h.exchange.batch.Owners) - 1
 
 	h.expectResults("ok", 2, transfer(4, first))
 	h.expectResults("limit_exceeded ok", 2, transfer(4, second), transfer(4, 2))
 	h.expectResults("ok ok", 1, placeOrder(1, first, buy, 1, 1), cancelOrder(1))
 
-	h.exchange.traders[1].balances.emptyCount -= rules1TraderBalanceLimit
+	h.exchange.batch.Traders[1].Balances.EmptyCount -= rules.Rules1TraderBalanceLimit
 	h.expectResults("limit_exceeded ok", 1, placeOrder(1, first, buy, 1, 1), placeOrder(2, 2, buy, 1, 1))
 
 	h.expectResults("ok", 1, transfer(first, 2))

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"kiwara.example/kiwara/internal/clearing/market"
 	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/protocol/protocoltest"
 )
@@ -54,8 +55,8 @@ func TestSweepSharesALevelProRata(t *testing.T) {
 
 func TestSweepOfRules2IsCompletedByTheFirstBatchOfRules3(t *testing.T) {
 	h := newHarness(t, useRules(protocol.Rules2))
-	h.exchange.thresholds.sharedFillLimit = 1
-	protocoltest.Amend(h.exchange.network, 3, protocol.SetParameters("rules_version", "3"))
+	h.exchange.batch.Thresholds.SharedFillLimit = 1
+	protocoltest.Amend(h.exchange.batch.Network, 3, protocol.SetParameters("rules_version", "3"))
 	h.submitAll(1, placeUnitOrders(50, 2, sell, 100))
 	h.clearBatch()
 	h.expectResults("ok", 2, placeOrder(1, 4, buy, 50, 100))
@@ -76,7 +77,7 @@ func drawLargeBook(random *rand.Rand, roleCount int) (batches [][][]protocol.Ope
 				batch[role] = append(batch[role], protocol.Operation{Kind: protocol.OperationCancelAll})
 			}
 			side, orderCount := protocol.Side(role%2), []int{0, 0, 1, 3, 400}[random.IntN(5)]
-			center, priceCount := 1000+toRank(side, random.Int64N(60)-30), 1+random.Int64N(10)
+			center, priceCount := 1000+market.ToRank(side, random.Int64N(60)-30), 1+random.Int64N(10)
 			for range orderCount {
 				lastID++
 				batch[role] = append(batch[role], placeOrder(lastID, 0, side, 1+random.Int64N(int64(1200/orderCount)), center+random.Int64N(priceCount)))
@@ -91,7 +92,7 @@ func drawLargeBook(random *rand.Rand, roleCount int) (batches [][][]protocol.Ope
 // role sold in it. The observer checks every auction's price, volume and unfilled orders.
 func clearLargeBook(t *testing.T, batches [][][]protocol.Operation, traders []int, bandPPM int64) (price int64, soldLots []int64) {
 	h := newHarness(t, useLargeBalances)
-	h.exchange.thresholds.massCloseOrders, h.exchange.thresholds.sharedFillLimit = 100, 1
+	h.exchange.batch.Thresholds.MassCloseOrders, h.exchange.batch.Thresholds.SharedFillLimit = 100, 1
 	h.expectResults("ok ok ok", 0, setMarket(protocol.SettingBandPPM, bandPPM),
 		setMarket(protocol.SettingBandReference, 1000), setMarket(protocol.SettingPauseMS, 2*batchIntervalMS))
 	for _, batch := range batches {
@@ -136,11 +137,11 @@ func TestOrdersCrossedOutsideTheBandDoNotStopTradesWithinIt(t *testing.T) {
 				h.submit(1, protocol.Operation{Kind: protocol.OperationCancelAll})
 				h.submit(2, protocol.Operation{Kind: protocol.OperationCancelAll})
 				h.crossOrders(seller, 1, 15_000)
-				require.NotZero(t, h.exchange.bands[0].ReopeningTimeMS)
+				require.NotZero(t, h.exchange.batch.Bands[0].ReopeningTimeMS)
 				h.submit(3, placeOrder(uint64(round), 6, sell, 5, 10_000))
 				h.expectResults("ok", 4, placeOrder(uint64(round), 8, buy, 4, 10_000))
 				require.Equal(t, 5*(round+1), h.countSoldLots(6))
-				require.Zero(t, h.exchange.bands[0].ReopeningTimeMS, "the whole volume has traded")
+				require.Zero(t, h.exchange.batch.Bands[0].ReopeningTimeMS, "the whole volume has traded")
 			}
 		})
 	}
@@ -149,14 +150,14 @@ func TestOrdersCrossedOutsideTheBandDoNotStopTradesWithinIt(t *testing.T) {
 func TestPausedInstrumentTradesAtTheEdgeOfEitherBand(t *testing.T) {
 	h := newBandedHarness(t)
 	h.crossOrders(4, 600, 13_000)
-	reopeningTimeMS := h.exchange.bands[0].ReopeningTimeMS
+	reopeningTimeMS := h.exchange.batch.Bands[0].ReopeningTimeMS
 	h.expectResults("ok", 3, placeOrder(1, 6, sell, 5, 10_000))
 	require.EqualValues(t, 11_000, h.observer.markets[0].Price)
-	require.Equal(t, reopeningTimeMS, h.exchange.bands[0].ReopeningTimeMS)
+	require.Equal(t, reopeningTimeMS, h.exchange.batch.Bands[0].ReopeningTimeMS)
 	h.skippedMS = protocol.DefaultPauseMS
 	h.clearBatch()
 	h.expectResults("ok", 2, protocol.Operation{Kind: protocol.OperationCancelAll})
-	require.EqualValues(t, 13_000, h.exchange.bands[0].ProvisionalReference)
+	require.EqualValues(t, 13_000, h.exchange.batch.Bands[0].ProvisionalReference)
 
 	h.crossOrders(3, 1000, 8500)
 	h.expectResults("ok", 4, placeOrder(1, 8, buy, 5, 9000))

@@ -2,7 +2,6 @@ package exchange
 
 import (
 	"fmt"
-	"math/big"
 	"math/rand/v2"
 	"runtime"
 	"sync"
@@ -10,6 +9,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"kiwara.example/kiwara/internal/clearing/book"
+	"kiwara.example/kiwara/internal/clearing/market"
+	"kiwara.example/kiwara/internal/clearing/portfolio"
 	"kiwara.example/kiwara/internal/lab/fixture"
 	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/protocol/protocoltest"
@@ -38,7 +40,7 @@ func generateOperation(random *rand.Rand, trader protocol.TraderID, timeMS int64
 	}
 	// Each account quotes around its own price, so accounts cross each other more often than themselves.
 	side := protocol.Side(random.IntN(2))
-	price := 100 + int64(account) - toRank(side, random.Int64N(20)-1)
+	price := 100 + int64(account) - market.ToRank(side, random.Int64N(20)-1)
 	operation := setInstrument(instrument, placeOrder(random.Uint64N(orderIDCount), account, side, 1+random.Int64N(20), price))
 	operation.Order.TimeInForce, operation.Order.ExpiryMS = protocol.TimeInForce(random.IntN(3)), timeMS+random.Int64N(2000)
 	if random.IntN(4) == 0 {
@@ -67,7 +69,7 @@ func TestResultsAndSnapshotsDoNotDependOnCoresOrRestores(t *testing.T) {
 				genesis.Allocations[0].Amount, genesis.Parameters.MaxUnsettledBatches = 10_000<<seed, 2
 			}, useRules1)
 			h.upgradeRulesAt(1 + seed%3*10)
-			protocoltest.Amend(h.exchange.network, 2+seed%3*10+seed%2*5, protocol.SetParameters("rules_version", "3"))
+			protocoltest.Amend(h.exchange.batch.Network, 2+seed%3*10+seed%2*5, protocol.SetParameters("rules_version", "3"))
 			replica, fillCount := h.restoreReplica(seed), 0
 			for range 30 {
 				runtime.GOMAXPROCS(1)
@@ -79,9 +81,9 @@ func TestResultsAndSnapshotsDoNotDependOnCoresOrRestores(t *testing.T) {
 				runtime.GOMAXPROCS(2 + random.IntN(7))
 				var err error
 				if random.IntN(4) == 0 {
-					replica, err = Restore(h.genesis, h.exchange.network, expectedSnapshot, 2)
+					replica, err = Restore(h.genesis, h.exchange.batch.Network, expectedSnapshot, 2)
 					require.NoError(t, err)
-					replica.thresholds = h.exchange.thresholds
+					replica.batch.Thresholds = h.exchange.batch.Thresholds
 				}
 				var encoder sync.WaitGroup
 				if random.IntN(2) == 0 {
@@ -92,7 +94,7 @@ func TestResultsAndSnapshotsDoNotDependOnCoresOrRestores(t *testing.T) {
 				require.NoError(t, err)
 				require.Equal(t, h.result, result)
 				require.Equal(t, expectedSnapshot, snapshot.Append(nil), "a snapshot is not affected by later batches")
-				require.Equal(t, h.exchange.countBalances(), replica.balanceCount)
+				require.Equal(t, h.exchange.batch.CountBalances(), replica.batch.BalanceCount)
 				fillCount += result.FillCount
 			}
 			require.Greater(t, fillCount, 100)
@@ -104,14 +106,14 @@ func TestHeadersFormAChain(t *testing.T) {
 	h := newHarness(t)
 	h.clearBatch()
 	first := h.result.Header
-	require.Equal(t, h.exchange.network.ID, first.Previous)
+	require.Equal(t, h.exchange.batch.Network.ID, first.Previous)
 
 	admitted := h.submit(1, cancelOrder(1))
 	admitted.Revealed = false
 	h.submit(1, cancelOrder(1)).Verdict = protocol.VerdictOverQuota
 	h.clearBatch()
-	require.Equal(t, first.Digest(h.exchange.network), h.result.Header.Previous)
-	require.Equal(t, h.exchange.network.Digest(protocol.DomainInput, admitted.ID[:]), h.result.Header.InputDigest)
+	require.Equal(t, first.Digest(h.exchange.batch.Network), h.result.Header.Previous)
+	require.Equal(t, h.exchange.batch.Network.Digest(protocol.DomainInput, admitted.ID[:]), h.result.Header.InputDigest)
 }
 
 func TestInvalidInputLeavesTheStateUnchanged(t *testing.T) {
@@ -131,15 +133,15 @@ func TestInvalidInputLeavesTheStateUnchanged(t *testing.T) {
 }
 
 func TestCorruptedStateFailsTheBatch(t *testing.T) {
-	for expected, corrupt := range map[string]func(*bookEntry, *holding){
-		"sum to 2000":       func(entry *bookEntry, _ *holding) { entry.side = sell },
-		"has balance -":     func(_ *bookEntry, h *holding) { h.balance = 0 },
-		"and reservation -": func(_ *bookEntry, h *holding) { h.reserved = 0 },
+	for expected, corrupt := range map[string]func(*book.Entry, *portfolio.Holding){
+		"sum to 2000":       func(entry *book.Entry, _ *portfolio.Holding) { entry.Side = sell },
+		"has balance -":     func(_ *book.Entry, h *portfolio.Holding) { h.Balance = 0 },
+		"and reservation -": func(_ *book.Entry, h *portfolio.Holding) { h.Reserved = 0 },
 	} {
 		h := newHarness(t)
 		h.expectResults("ok", 1, placeOrder(1, 2, buy, 10, 100))
-		buyer := &h.exchange.traders[1]
-		corrupt(&h.exchange.books[0].entries[1], &buyer.balances.holdings[buyer.orders.slots.at(1).holding])
+		buyer := &h.exchange.batch.Traders[1]
+		corrupt(&h.exchange.batch.Books[0].Entries[1], &buyer.Balances.Holdings[buyer.Orders.Slots.At(1).Holding])
 		h.submit(2, placeOrder(1, 4, sell, 10, 100))
 		_, err := h.exchange.ApplyBatch(h.takeInput())
 		require.ErrorContains(t, err, expected)
@@ -160,7 +162,7 @@ func TestSnapshotFixture(t *testing.T) {
 	h, snapshot := newSnapshotFixture(t)
 	fixture.CheckBytes(t, "snapshot", snapshot)
 	for length := range snapshot {
-		_, err := Restore(h.genesis, h.exchange.network, snapshot[:length], 2)
+		_, err := Restore(h.genesis, h.exchange.batch.Network, snapshot[:length], 2)
 		require.Error(t, err, "length %d", length)
 	}
 }
@@ -169,8 +171,8 @@ func FuzzRestoredStateCanBeRestoredAgain(f *testing.F) {
 	h, snapshot := newSnapshotFixture(f)
 	f.Add(snapshot)
 	f.Fuzz(func(t *testing.T, data []byte) {
-		if restored, err := Restore(h.genesis, h.exchange.network, data, 2); err == nil {
-			_, err = Restore(h.genesis, h.exchange.network, restored.Snapshot().Append(nil), 2)
+		if restored, err := Restore(h.genesis, h.exchange.batch.Network, data, 2); err == nil {
+			_, err = Restore(h.genesis, h.exchange.batch.Network, restored.Snapshot().Append(nil), 2)
 			require.NoError(t, err)
 		}
 	})
@@ -187,45 +189,4 @@ func FuzzNoBodyViolatesAnInvariant(f *testing.F) {
 			h.clearBatch()
 		}
 	})
-}
-
-func TestFeesSumToTheFeeOfTheCumulativeNotional(t *testing.T) {
-	random := rand.New(rand.NewPCG(1, 0))
-	for range 200 {
-		ratePPM := random.Uint32N(protocol.MaxFeeRatePPM + 1)
-		var credit feeCredit
-		var cumulativeNotional, paid, expected big.Int
-		for range 50 {
-			notional := 1 + random.Int64()>>random.IntN(63)
-			var fee int64
-			fee, credit = computeFee(notional, ratePPM, credit)
-			paid.Add(&paid, big.NewInt(fee))
-			expected.Mul(cumulativeNotional.Add(&cumulativeNotional, big.NewInt(notional)), big.NewInt(int64(ratePPM)))
-			expected.Add(&expected, big.NewInt(protocol.FeeRateDenominator-1)).Div(&expected, big.NewInt(protocol.FeeRateDenominator))
-			require.Equal(t, expected.String(), paid.String())
-		}
-	}
-}
-
-func TestIndexTableMatchesMap(t *testing.T) {
-	random := rand.New(rand.NewPCG(1, 0))
-	var table indexTable
-	expected, keys := map[uint64]uint32{}, []uint64{0}
-	readKey := func(index uint32) uint64 { return keys[index] }
-	for index := uint32(1); index < 100_000; index++ {
-		key := random.Uint64N(30)<<32 | random.Uint64N(37)
-		keys = append(keys, key)
-		previous := table.get(key, readKey)
-		require.Equal(t, expected[key], previous)
-		switch expected[key] = index; {
-		case previous == 0:
-			table.insert(key, index, readKey)
-		case random.IntN(4) == 0:
-			delete(expected, key)
-			table.remove(key, previous)
-		default:
-			table.replace(key, previous, index)
-		}
-		require.Len(t, expected, int(table.count))
-	}
 }

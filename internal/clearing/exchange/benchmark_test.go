@@ -13,6 +13,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"kiwara.example/kiwara/internal/clearing/market"
 	"kiwara.example/kiwara/internal/clearing/speculation"
 	"kiwara.example/kiwara/internal/lab/workload"
 	"kiwara.example/kiwara/internal/platform/memory"
@@ -130,7 +131,7 @@ func (g *batchGenerator) addRestingOrders(count int) {
 		for end := id + peakBatchOperations; id < end; id++ {
 			trader, side := id%len(operations), protocol.Side(g.random.IntN(2))
 			account, _ := g.population.AccountRange(protocol.TraderID(trader))
-			price := g.population.ReferencePriceTicks() - toRank(side, int64(g.workload.PriceLevels)+g.random.Int64N(2000))
+			price := g.population.ReferencePriceTicks() - market.ToRank(side, int64(g.workload.PriceLevels)+g.random.Int64N(2000))
 			instrument := protocol.InstrumentID(g.population.Instruments.Sample(g.random))
 			operations[trader] = append(operations[trader], setInstrument(instrument, placeOrder(1<<40+uint64(id), account, side, 1, price)))
 		}
@@ -140,20 +141,20 @@ func (g *batchGenerator) addRestingOrders(count int) {
 
 // liftRestingAllowance lets trader open a million orders in a few batches.
 func (g *batchGenerator) liftRestingAllowance(trader protocol.TraderID) {
-	g.exchange.traders[trader].replaceLimitState().limits[protocol.LimitHistoryRate] = protocol.MaxLimitValue
+	g.exchange.batch.Traders[trader].ReplaceLimitState().Limits[protocol.LimitHistoryRate] = protocol.MaxLimitValue
 }
 
 func (g *batchGenerator) enableBands() {
-	for id := range g.exchange.instruments {
-		g.exchange.instruments[id].settings = &protocol.MarketSettings{BandPPM: protocol.DefaultBandPPM}
-		g.exchange.bands[id].Reference = g.exchange.books[id].referencePrice
+	for id := range g.exchange.batch.Instruments {
+		g.exchange.batch.Instruments[id].Settings = &protocol.MarketSettings{BandPPM: protocol.DefaultBandPPM}
+		g.exchange.batch.Bands[id].Reference = g.exchange.batch.Books[id].ReferencePrice
 	}
 }
 
 func (g *batchGenerator) reportStateSize() {
 	orderCount := 0
-	for id := range g.exchange.traders {
-		orderCount += g.exchange.traders[id].orders.countOrders()
+	for id := range g.exchange.batch.Traders {
+		orderCount += g.exchange.batch.Traders[id].Orders.CountOrders()
 	}
 	g.b.ReportMetric(float64(orderCount), "open-orders")
 }
@@ -296,7 +297,7 @@ func BenchmarkMassClose(b *testing.B) {
 				}
 				_, firstMS := g.measureBatch(g.encodeInput([][]protocol.Operation{trader: {{Kind: protocol.OperationCancelAll}}}, 0))
 				var laterMS []float64
-				for g.exchange.traders[trader].orders.countOrders() > 0 {
+				for g.exchange.batch.Traders[trader].Orders.CountOrders() > 0 {
 					_, durationMS := g.measureBatch(g.encodeInput(nil, 0))
 					laterMS = append(laterMS, durationMS)
 				}
@@ -327,7 +328,7 @@ func BenchmarkLargeTrader(b *testing.B) {
 			}
 			measureBatch("open", operations...)
 		}
-		for measureBatch("cancel", protocol.Operation{Kind: protocol.OperationCancelAll}); g.exchange.traders[trader].orders.countOrders() > 0; {
+		for measureBatch("cancel", protocol.Operation{Kind: protocol.OperationCancelAll}); g.exchange.batch.Traders[trader].Orders.CountOrders() > 0; {
 			measureBatch("close")
 		}
 		for name, values := range samples {
@@ -447,10 +448,10 @@ func BenchmarkState(b *testing.B) {
 		name string
 		run  func()
 	}{
-		{"genesis", func() { New(g.genesis, g.exchange.network, 1) }},
+		{"genesis", func() { New(g.genesis, g.exchange.batch.Network, 1) }},
 		{"encode", func() { g.exchange.Snapshot().Append(nil) }},
 		{"restore", func() {
-			_, err := Restore(g.genesis, g.exchange.network, encoded, 2)
+			_, err := Restore(g.genesis, g.exchange.batch.Network, encoded, 2)
 			require.NoError(b, err)
 		}},
 	} {

@@ -17,7 +17,7 @@ func setMarket(setting protocol.SettingKind, value int64) protocol.Operation {
 func newBandedHarness(t *testing.T) *harness {
 	h := newHarness(t, func(genesis *protocol.Genesis) { genesis.BandPPM = protocol.DefaultBandPPM })
 	h.crossOrders(4, 1000, 10_000)
-	require.EqualValues(t, 10_000, h.exchange.bands[0].Reference)
+	require.EqualValues(t, 10_000, h.exchange.batch.Bands[0].Reference)
 	return h
 }
 
@@ -39,8 +39,8 @@ func TestMistypedLimitIsRefusedOrTradesWithinTheBand(t *testing.T) {
 	h := newBandedHarness(t)
 	h.expectResults("price_outside_band ok", 1, placeOrder(1, 2, buy, 1006, 15_001), placeOrder(1, 2, buy, 1006, 15_000))
 	h.expectResults("ok", 3, placeOrder(1, 6, sell, 1005, 10_000))
-	require.EqualValues(t, 11_000, h.exchange.books[0].referencePrice)
-	require.Zero(t, h.exchange.bands[0].ReopeningTimeMS)
+	require.EqualValues(t, 11_000, h.exchange.batch.Books[0].ReferencePrice)
+	require.Zero(t, h.exchange.batch.Bands[0].ReopeningTimeMS)
 
 	h = newBandedHarness(t)
 	h.expectResults("ok ok", 2, placeOrder(1, 4, sell, 1000, 10_000), placeOrder(2, 4, sell, 5, 10_050))
@@ -51,7 +51,7 @@ func TestRealMovePausesOnceAndTheReferenceFollows(t *testing.T) {
 	h := newBandedHarness(t)
 	h.crossOrders(4, 600, 13_000)
 	h.clearUntilReopening()
-	require.Equal(t, protocol.BandState{Reference: 10_000, ProvisionalReference: 13_000, TypicalLots: 975}, h.exchange.bands[0])
+	require.Equal(t, protocol.BandState{Reference: 10_000, ProvisionalReference: 13_000, TypicalLots: 975}, h.exchange.batch.Bands[0])
 	h.expectResults("ok", 3, placeOrder(1, 6, buy, 1, 12_900))
 	h.expectResults("price_outside_band", 4, placeOrder(1, 8, sell, 2, 10_000))
 	for batch := range 1000 {
@@ -59,7 +59,7 @@ func TestRealMovePausesOnceAndTheReferenceFollows(t *testing.T) {
 		h.expectResults("ok", 1, placeOrder(1, 2, protocol.Side(1-batch%2), 1000, 13_100))
 		require.Equal(t, 2, h.result.FillCount)
 	}
-	require.InDelta(t, 13_000, h.exchange.bands[0].Reference, 100)
+	require.InDelta(t, 13_000, h.exchange.batch.Bands[0].Reference, 100)
 }
 
 func TestReferenceCannotBeDragged(t *testing.T) {
@@ -70,11 +70,11 @@ func TestReferenceCannotBeDragged(t *testing.T) {
 	h.crossOrders(3, 5000, 11_000)
 	h.crossOrders(3, 5000, 15_000)
 	h.clearUntilReopening()
-	require.EqualValues(t, 10_000, h.exchange.bands[0].Reference, "after small trades and a trader's own")
+	require.EqualValues(t, 10_000, h.exchange.batch.Bands[0].Reference, "after small trades and a trader's own")
 	for range 5 {
 		h.crossOrders(4, 5000, 11_000)
 	}
-	require.EqualValues(t, 10_019, h.exchange.bands[0].Reference)
+	require.EqualValues(t, 10_019, h.exchange.batch.Bands[0].Reference)
 }
 
 func TestHaltPostponesAReopening(t *testing.T) {
@@ -110,7 +110,7 @@ func TestDelistingAndSuspensionAreMassCloses(t *testing.T) {
 		"suspended": {Kind: protocol.OperationSetSuspension, Trader: 1, Suspended: true},
 	} {
 		h := newHarness(t)
-		h.exchange.thresholds.massCloseOrders = 1
+		h.exchange.batch.Thresholds.MassCloseOrders = 1
 		h.expectResults("ok ok", 1, placeOrder(1, 2, buy, 1, 100), placeOrder(2, 2, buy, 1, 100))
 		h.expectResults("not_authorized", 2, operation)
 		h.expectResults("ok", 0, operation)
@@ -128,19 +128,19 @@ func TestDelistingAndSuspensionAreMassCloses(t *testing.T) {
 func TestKeyReplacementWaitsForAnObjection(t *testing.T) {
 	h, key := newHarness(t), protocoltest.DeriveKey("spare", 0).PublicKey()
 	for index, trader := range []string{"0", "1", "2", "99"} {
-		protocoltest.Amend(h.exchange.network, uint64(1+index), protocol.ReplaceTraderKey(trader, key.String()))
+		protocoltest.Amend(h.exchange.batch.Network, uint64(1+index), protocol.ReplaceTraderKey(trader, key.String()))
 		h.clearBatch()
 	}
-	require.Equal(t, []protocol.TraderKey{{Key: key}}, h.exchange.traders[0].keys)
+	require.Equal(t, []protocol.TraderKey{{Key: key}}, h.exchange.batch.Traders[0].Keys)
 	h.exchange, h.skippedMS = h.restoreReplica(1), h.genesis.Parameters.GetKeyReplacementDelayMS()-4*batchIntervalMS
 	objection := protocol.Operation{Kind: protocol.OperationCancelKeyReplacement}
 	h.expectResults("ok unknown_key", 2, objection, objection)
 	require.Empty(t, h.result.AdmissionUpdates)
 	h.clearBatch()
-	require.Equal(t, []protocol.TraderKey{{Key: key}}, h.exchange.traders[1].keys)
+	require.Equal(t, []protocol.TraderKey{{Key: key}}, h.exchange.batch.Traders[1].Keys)
 	require.Len(t, h.result.AdmissionUpdates, 2)
 	h.clearBatch()
-	require.Equal(t, []protocol.TraderKey{{Key: h.genesis.Traders[2].Key}}, h.exchange.traders[2].keys)
+	require.Equal(t, []protocol.TraderKey{{Key: h.genesis.Traders[2].Key}}, h.exchange.batch.Traders[2].Keys)
 }
 
 func TestTwoTradersCannotDragTheReferenceOfAnEmptyBook(t *testing.T) {
@@ -167,12 +167,12 @@ func TestTwoTradersCannotDragTheReferenceOfAnEmptyBook(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			h := newBandedHarness(t)
 			trade(h)
-			require.EqualValues(t, 10_000, h.exchange.bands[0].Reference)
+			require.EqualValues(t, 10_000, h.exchange.batch.Bands[0].Reference)
 			h.expectResults("ok", 3, placeOrder(1, 6, sell, 5, 10_000))
 			h.expectResults("price_outside_band price_outside_band ok", 4,
 				placeOrder(1, 8, buy, 6, 900_000), placeOrder(1, 8, buy, 6, 15_000), placeOrder(1, 8, buy, 5, 10_000))
 			require.Equal(t, 2, h.result.FillCount, "other traders trade without a pause")
-			require.Zero(t, h.exchange.bands[0].ProvisionalReference)
+			require.Zero(t, h.exchange.batch.Bands[0].ProvisionalReference)
 		})
 	}
 }

@@ -8,6 +8,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"kiwara.example/kiwara/internal/clearing/portfolio"
+	"kiwara.example/kiwara/internal/clearing/rules"
+	"kiwara.example/kiwara/internal/clearing/trading"
 	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/protocol/protocoltest"
 )
@@ -53,29 +56,29 @@ var useRules1 = useRules(protocol.Rules1)
 
 // upgradeRulesAt schedules rules 2, with thresholds that small batches exceed.
 func (h *harness) upgradeRulesAt(batch uint64) {
-	protocoltest.Amend(h.exchange.network, batch, protocol.SetParameters("rules_version", "2"))
-	h.exchange.thresholds = thresholds{massCloseOrders: 3, sharedFillLimit: 3, unsplitEventBytes: 200}
+	protocoltest.Amend(h.exchange.batch.Network, batch, protocol.SetParameters("rules_version", "2"))
+	h.exchange.batch.Thresholds = rules.Thresholds{MassCloseOrders: 3, SharedFillLimit: 3, UnsplitEventBytes: 200}
 }
 
 // restoreReplica returns a copy of the exchange.
 func (h *harness) restoreReplica(hashSeed uint64) *Exchange {
-	replica, err := Restore(h.genesis, h.exchange.network, h.exchange.Snapshot().Append(nil), hashSeed)
+	replica, err := Restore(h.genesis, h.exchange.batch.Network, h.exchange.Snapshot().Append(nil), hashSeed)
 	require.NoError(h.t, err)
-	replica.thresholds = h.exchange.thresholds
+	replica.batch.Thresholds = h.exchange.batch.Thresholds
 	return replica
 }
 
 // isWithdrawn reports whether an open order has left its book, which no record shows.
 func (h *harness) isWithdrawn(key orderKey) bool {
-	orders := &h.exchange.traders[key.trader].orders
-	return orders.slots.at(orders.find(key.clientOrderID)).withdrawalReason != 0
+	orders := &h.exchange.batch.Traders[key.trader].Orders
+	return orders.Slots.At(orders.Find(key.clientOrderID)).WithdrawalReason != 0
 }
 
 // submit adds an admitted and revealed envelope to the next batch. The caller may modify it.
 func (h *harness) submit(trader protocol.TraderID, operations ...protocol.Operation) *protocol.BatchEnvelope {
 	h.lastNonce++
 	envelope := &protocol.BatchEnvelope{
-		Trader: trader, Nonce: h.lastNonce, ID: sha256.Sum256(fmt.Append(nil, h.lastNonce)), Key: h.exchange.traders[trader].keys[0].Key,
+		Trader: trader, Nonce: h.lastNonce, ID: sha256.Sum256(fmt.Append(nil, h.lastNonce)), Key: h.exchange.batch.Traders[trader].Keys[0].Key,
 		SizeClass: protocol.SizeClassFor(len(operations)), Verdict: protocol.VerdictAdmitted,
 		Revealed: true, Body: protocol.AppendBody(nil, operations...),
 	}
@@ -87,7 +90,7 @@ func (h *harness) submit(trader protocol.TraderID, operations ...protocol.Operat
 func (h *harness) takeInput() *protocol.BatchInput {
 	batch := h.exchange.Header().Batch + 1
 	input := &protocol.BatchInput{Batch: batch, TimeMS: int64(batch)*batchIntervalMS + h.skippedMS}
-	slices.SortFunc(h.pending, compareEnvelopes)
+	slices.SortFunc(h.pending, trading.CompareEnvelopes)
 	for _, envelope := range h.pending {
 		input.Envelopes = append(input.Envelopes, *envelope)
 	}
@@ -102,10 +105,10 @@ func (h *harness) clearBatch() *protocol.BatchInput {
 	var err error
 	h.result, err = h.exchange.ApplyBatch(input)
 	require.NoError(h.t, err)
-	for id, output := range h.exchange.scratch.auctions {
-		h.observer.isSweep[protocol.InstrumentID(id)] = output.isSweep
+	for id, output := range h.exchange.auctionStep.Auctions {
+		h.observer.isSweep[protocol.InstrumentID(id)] = output.IsSweep
 	}
-	h.observer.rules = h.exchange.network.RulesAt(input.Batch)
+	h.observer.rules = h.exchange.batch.Network.RulesAt(input.Batch)
 	h.observer.observeResult(h.result, h.isWithdrawn)
 	return input
 }
@@ -121,7 +124,7 @@ func (h *harness) expectResults(expected string, trader protocol.TraderID, opera
 }
 
 func (h *harness) getBalance(account protocol.AccountID, asset protocol.AssetID) int64 {
-	return h.observer.balances[newHoldingKey(account, asset)]
+	return h.observer.balances[portfolio.NewHoldingKey(account, asset)]
 }
 
 func (h *harness) listOpenOrderIDs() (ids []uint64) {

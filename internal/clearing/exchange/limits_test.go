@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"kiwara.example/kiwara/internal/clearing/rules"
 	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/protocol/protocoltest"
 )
@@ -36,7 +37,7 @@ func TestRetriedTransferPaysOnce(t *testing.T) {
 	h.expectResults("ok", 2, transferWithID(7, 4, 2, 1))
 	h.expectResults("ok", 1, transfer)
 	h.expectResults("already_applied", 1, transfer)
-	require.Len(t, h.exchange.traders[1].movementIDs.entries, 1)
+	require.Len(t, h.exchange.batch.Traders[1].MovementIDs.Entries, 1)
 }
 
 func TestFullMovementLogRefusesAndForgetsNothing(t *testing.T) {
@@ -80,7 +81,7 @@ func TestRepeatedRegistrationReturnsTheSameTrader(t *testing.T) {
 	require.Equal(t, expected, h.expectResults("ok", 0, register).Creations)
 	h.exchange = h.restoreReplica(3)
 	require.Equal(t, expected, h.expectResults("ok", 0, register).Creations)
-	require.Len(t, h.exchange.traders, 9)
+	require.Len(t, h.exchange.batch.Traders, 9)
 	h.expectResults("ok ok", 8, protocol.Operation{Kind: protocol.OperationAddKey, Key: protocoltest.DeriveKey("spare", 0).PublicKey()},
 		protocol.Operation{Kind: protocol.OperationRevokeKey, Key: key})
 	h.expectResults("duplicate_key", 0, register)
@@ -120,15 +121,15 @@ func TestNewBalancesCountAgainstTheirCreator(t *testing.T) {
 func TestNonOrderOperationsAreBoundedInEachBatch(t *testing.T) {
 	h := newHarness(t)
 	h.expectResults("ok", 0, setLimit(1, protocol.LimitHistoryRate, 1))
-	h.expectResults(strings.Repeat("ok ", burstRateMultiple)+"limit_exceeded", 1,
-		slices.Repeat([]protocol.Operation{transferWithID(0, 2, 4, 1)}, burstRateMultiple+1)...)
-	h.expectResults(strings.Repeat("unknown_key ", maxKeyChangesPerBatch)+"limit_exceeded", 1,
-		slices.Repeat([]protocol.Operation{{Kind: protocol.OperationRevokeKey}}, maxKeyChangesPerBatch+1)...)
+	h.expectResults(strings.Repeat("ok ", rules.BurstRateMultiple)+"limit_exceeded", 1,
+		slices.Repeat([]protocol.Operation{transferWithID(0, 2, 4, 1)}, rules.BurstRateMultiple+1)...)
+	h.expectResults(strings.Repeat("unknown_key ", rules.MaxKeyChangesPerBatch)+"limit_exceeded", 1,
+		slices.Repeat([]protocol.Operation{{Kind: protocol.OperationRevokeKey}}, rules.MaxKeyChangesPerBatch+1)...)
 }
 
 func TestRejectedOperationsThrottleTheirSender(t *testing.T) {
 	const rate = 2
-	h, failures := newHarness(t), slices.Repeat([]protocol.Operation{cancelOrder(1)}, debtRateMultiple)
+	h, failures := newHarness(t), slices.Repeat([]protocol.Operation{cancelOrder(1)}, rules.DebtRateMultiple)
 	h.expectResults("ok", 0, setLimit(1, protocol.LimitHistoryRate, rate))
 	for range rate {
 		h.submit(1, failures...)
@@ -155,7 +156,7 @@ func TestMassCloseTakesEffectAtOnceAndIsRecordedInBoundedSteps(t *testing.T) {
 		protocol.CloseExpired:       {Kind: protocol.OperationSetDeadManSwitch},
 	} {
 		h := newHarness(t)
-		h.exchange.thresholds.massCloseOrders = 3
+		h.exchange.batch.Thresholds.MassCloseOrders = 3
 		h.submit(1, trigger)
 		for id := uint64(orderCount); id > 0; id-- {
 			if order := placeOrder(id, 2, buy, 1, 100); reason == protocol.CloseExpired {

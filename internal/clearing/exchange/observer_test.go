@@ -10,6 +10,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"kiwara.example/kiwara/internal/clearing/auction"
+	"kiwara.example/kiwara/internal/clearing/market"
+	"kiwara.example/kiwara/internal/clearing/portfolio"
 	"kiwara.example/kiwara/internal/protocol"
 )
 
@@ -33,7 +35,7 @@ type observedOrder struct {
 // The checker's model covers the remaining rules.
 type observer struct {
 	t          testing.TB
-	balances   map[holdingKey]int64
+	balances   map[portfolio.HoldingKey]int64
 	orders     map[orderKey]*observedOrder
 	orderCount int
 	// shardOrders holds the open orders according to the sections other than parts.
@@ -50,12 +52,12 @@ type observer struct {
 
 func newObserver(t testing.TB, genesis *protocol.Genesis) *observer {
 	o := &observer{
-		t: t, balances: map[holdingKey]int64{}, orders: map[orderKey]*observedOrder{}, shardOrders: map[orderKey]protocol.Order{},
+		t: t, balances: map[portfolio.HoldingKey]int64{}, orders: map[orderKey]*observedOrder{}, shardOrders: map[orderKey]protocol.Order{},
 		markets: map[protocol.InstrumentID]protocol.MarketData{}, outcomes: map[uint64]protocol.Outcome{},
 		hasHadBand: map[protocol.InstrumentID]bool{}, isSweep: map[protocol.InstrumentID]bool{},
 	}
 	for posting := range genesis.Postings() {
-		o.balances[newHoldingKey(posting.Account, posting.Asset)] += posting.Amount
+		o.balances[portfolio.NewHoldingKey(posting.Account, posting.Asset)] += posting.Amount
 	}
 	return o
 }
@@ -122,7 +124,7 @@ func (o *observer) observeResult(result *Result, isWithdrawn func(orderKey) bool
 	o.observeSections(result)
 	sums := map[protocol.AssetID]int64{}
 	for key, balance := range o.balances {
-		sums[key.asset()] += balance
+		sums[key.Asset()] += balance
 	}
 	for asset, sum := range sums {
 		require.Zero(o.t, sum, "asset %d", asset)
@@ -168,7 +170,7 @@ func (o *observer) observeRecord(batch uint64, id uint32, record *protocol.Recor
 			delete(o.orders, order.key)
 		}
 	case protocol.RecordPosting:
-		key := newHoldingKey(record.Posting.Account, record.Posting.Asset)
+		key := portfolio.NewHoldingKey(record.Posting.Account, record.Posting.Asset)
 		o.balances[key] += record.Posting.Delta
 		require.Equal(o.t, o.balances[key], record.Posting.Balance)
 	case protocol.RecordBandChanged:
@@ -194,8 +196,8 @@ func (o *observer) checkSelfTrades(orders []*observedOrder) {
 
 // checkAuction also applies the fills, and removes the orders that the batch closed.
 func (o *observer) checkAuction(inputDigest protocol.Hash, instrument protocol.InstrumentID, orders []*observedOrder) {
-	market := o.markets[instrument]
-	input := &auction.Input{Instrument: instrument, InputDigest: inputDigest, ReferencePrice: market.Price}
+	data := o.markets[instrument]
+	input := &auction.Input{Instrument: instrument, InputDigest: inputDigest, ReferencePrice: data.Price}
 	for _, order := range orders {
 		input.Orders = append(input.Orders, auction.Order{
 			Account: uint64(order.Account), Side: order.Side, Price: order.Price, Quantity: order.Quantity, Batch: order.batch,
@@ -210,8 +212,8 @@ func (o *observer) checkAuction(inputDigest protocol.Hash, instrument protocol.I
 	if o.rules >= protocol.Rules3 && tradedPrice != 0 {
 		o.checkUnfilledOrders(orders, tradedPrice, isSetByBand)
 	}
-	market.Price = cmp.Or(tradedPrice, market.Price)
-	o.markets[instrument] = market
+	data.Price = cmp.Or(tradedPrice, data.Price)
+	o.markets[instrument] = data
 	for i, order := range orders {
 		if isSetByBand || (o.isSweep[instrument] && o.rules == protocol.Rules2) {
 			filled[i], clearing.Price = order.fill.Quantity, order.fill.Price
@@ -219,7 +221,7 @@ func (o *observer) checkAuction(inputDigest protocol.Hash, instrument protocol.I
 		if filled[i] > 0 || order.fill.Quantity > 0 {
 			require.Equal(o.t, filled[i], order.fill.Quantity, "order %v", order.key)
 			require.Equal(o.t, clearing.Price, order.fill.Price)
-			require.GreaterOrEqual(o.t, toRank(order.Side, order.Price), toRank(order.Side, order.fill.Price))
+			require.GreaterOrEqual(o.t, market.ToRank(order.Side, order.Price), market.ToRank(order.Side, order.fill.Price))
 		}
 		order.Quantity, order.fill = order.Quantity-filled[i], protocol.Fill{}
 		if order.Quantity == 0 || order.TimeInForce == protocol.OneBatch {
@@ -235,7 +237,7 @@ func (o *observer) checkUnfilledOrders(orders []*observedOrder, price int64, isS
 	computeVolume := func(price int64) int64 {
 		var lots [2]int64
 		for _, order := range orders {
-			if toRank(order.Side, order.Price) >= toRank(order.Side, price) {
+			if market.ToRank(order.Side, order.Price) >= market.ToRank(order.Side, price) {
 				lots[order.Side] += order.Quantity
 			}
 		}
@@ -247,16 +249,16 @@ func (o *observer) checkUnfilledOrders(orders []*observedOrder, price int64, isS
 		limits[order.Price] = true
 		filledLots[order.Side] += order.fill.Quantity
 		if order.fill.Quantity > 0 {
-			worstFilledRanks[order.Side] = min(worstFilledRanks[order.Side], toRank(order.Side, order.Price))
+			worstFilledRanks[order.Side] = min(worstFilledRanks[order.Side], market.ToRank(order.Side, order.Price))
 		}
 		if order.fill.Quantity < order.Quantity {
-			bestUnfilledRanks[order.Side] = max(bestUnfilledRanks[order.Side], toRank(order.Side, order.Price))
+			bestUnfilledRanks[order.Side] = max(bestUnfilledRanks[order.Side], market.ToRank(order.Side, order.Price))
 		}
 	}
 	for side := range protocol.Side(2) {
 		require.Equal(o.t, computeVolume(price), filledLots[side])
 		require.LessOrEqual(o.t, bestUnfilledRanks[side], worstFilledRanks[side])
-		require.True(o.t, isSetByBand || bestUnfilledRanks[side] <= toRank(side, price), "an order with a better limit than %d is unfilled", price)
+		require.True(o.t, isSetByBand || bestUnfilledRanks[side] <= market.ToRank(side, price), "an order with a better limit than %d is unfilled", price)
 	}
 	for limit := range limits {
 		require.True(o.t, isSetByBand || computeVolume(limit) <= filledLots[buy], "%d has a larger volume than %d", limit, price)
@@ -267,11 +269,11 @@ func aggregateDepth(orders []*observedOrder, side protocol.Side) (levels []proto
 	quantities := map[int64]int64{}
 	for _, order := range orders {
 		if order.Side == side && order.Quantity > 0 {
-			quantities[toRank(side, order.Price)] += order.Quantity
+			quantities[market.ToRank(side, order.Price)] += order.Quantity
 		}
 	}
 	for _, rank := range slices.Backward(slices.Sorted(maps.Keys(quantities))) {
-		levels = append(levels, protocol.Level{Price: toRank(side, rank), Quantity: quantities[rank]})
+		levels = append(levels, protocol.Level{Price: market.ToRank(side, rank), Quantity: quantities[rank]})
 	}
 	return levels[:min(len(levels), protocol.MaxDepthLevels)]
 }

@@ -2,11 +2,12 @@ package exchange
 
 import (
 	"math"
-	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"kiwara.example/kiwara/internal/clearing/container"
+	"kiwara.example/kiwara/internal/clearing/rules"
 	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/protocol/protocoltest"
 )
@@ -127,8 +128,8 @@ func TestStaleIndexEntriesAreBoundedAndCloseNothing(t *testing.T) {
 		h.clearBatch()
 	}
 	h.expectResults("ok ok ok", 1, cancelOrder(2), placeOrder(3, 2, buy, 1, 1), cancelAccount)
-	require.Less(t, len(h.exchange.traders[1].orders.expiries), 10)
-	require.Less(t, len(h.exchange.traders[1].orders.byFilter.links.first), 10)
+	require.Less(t, len(h.exchange.batch.Traders[1].Orders.Expiries), 10)
+	require.Less(t, len(h.exchange.batch.Traders[1].Orders.ByFilter.Links.First), 10)
 	h.clearBatch()
 	require.Equal(t, []uint64{3}, h.listOpenOrderIDs())
 }
@@ -171,12 +172,6 @@ func TestMarketDataHasDepthAndCurves(t *testing.T) {
 		"Demand:[{Price:102 Quantity:3} {Price:101 Quantity:10}] Supply:[{Price:99 Quantity:4}]}"}, h.observer.records[protocol.RecordMarketData])
 }
 
-func TestLongCurvesKeepBothEnds(t *testing.T) {
-	curve := convertToCurve(slices.Repeat([]protocol.Level{{Quantity: 1}}, 100))
-	require.Len(t, curve, protocol.MaxCurvePoints)
-	require.Equal(t, []int64{1, 100}, []int64{curve[0].Quantity, curve[len(curve)-1].Quantity})
-}
-
 // After the fill, the fee of 1 unit covers the remaining lot too. A gateway cannot know that, and reports 101 units as reserved.
 func TestReservationDependsOnlyOnTheRemainder(t *testing.T) {
 	for _, upgradeBatch := range []uint64{1, 3} {
@@ -200,7 +195,7 @@ func TestReservationDependsOnlyOnTheRemainder(t *testing.T) {
 }
 
 func TestOrdersBeyondTheFirstPageFillAndClose(t *testing.T) {
-	const orderCount = firstPageLength + 2*laterPageLength
+	const orderCount = container.FirstPageLength + 2*container.LaterPageLength
 	h := newHarness(t)
 	applyPending := func() *Result {
 		result, err := h.exchange.ApplyBatch(h.takeInput())
@@ -211,7 +206,7 @@ func TestOrdersBeyondTheFirstPageFillAndClose(t *testing.T) {
 		operations := make([]protocol.Operation, protocol.MaxBodyOperations)
 		for i := range operations {
 			id++
-			operations[i] = placeOrder(id, 2, buy, 1, int64(1+id/laterPageLength))
+			operations[i] = placeOrder(id, 2, buy, 1, int64(1+id/container.LaterPageLength))
 		}
 		h.submit(1, operations...)
 	}
@@ -219,23 +214,23 @@ func TestOrdersBeyondTheFirstPageFillAndClose(t *testing.T) {
 	for _, h.exchange = range []*Exchange{h.exchange, h.restoreReplica(2)} {
 		require.Equal(t, encoded, h.exchange.Snapshot().Append(nil))
 		h.submit(1, cancelOrder(orderCount))
-		h.submit(2, placeOrder(1, 4, sell, laterPageLength, 1))
-		require.Equal(t, laterPageLength+1, applyPending().FillCount)
-		owner := &h.exchange.traders[1]
-		require.Equal(t, orderCount-1-laterPageLength, owner.orders.countOrders())
+		h.submit(2, placeOrder(1, 4, sell, container.LaterPageLength, 1))
+		require.Equal(t, container.LaterPageLength+1, applyPending().FillCount)
+		owner := &h.exchange.batch.Traders[1]
+		require.Equal(t, orderCount-1-container.LaterPageLength, owner.Orders.CountOrders())
 		h.submit(1, protocol.Operation{Kind: protocol.OperationCancelAll, FilterByInstrument: true})
-		for range orderCount/maxMassCloseOrders + 1 {
+		for range orderCount/rules.MaxMassCloseOrders + 1 {
 			applyPending()
 		}
-		require.Zero(t, owner.orders.countOrders())
-		require.Zero(t, owner.orders.positions.count)
-		require.Zero(t, owner.balances.holdings[owner.balances.find(2, assetUSD)].reserved)
+		require.Zero(t, owner.Orders.CountOrders())
+		require.Zero(t, owner.Orders.Positions.Count)
+		require.Zero(t, owner.Balances.Holdings[owner.Balances.Find(2, assetUSD)].Reserved)
 	}
 }
 
 func TestLargeCrossedOrdersCannotProlongASweep(t *testing.T) {
 	h := newHarness(t, useRules(protocol.Rules2))
-	h.exchange.thresholds.sharedFillLimit = 5
+	h.exchange.batch.Thresholds.SharedFillLimit = 5
 	for id := range uint64(40) {
 		h.submit(1, placeOrder(id, 2, sell, 1000, 90))
 	}

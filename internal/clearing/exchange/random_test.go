@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"kiwara.example/kiwara/internal/clearing/snapshot"
 	"kiwara.example/kiwara/internal/lab/fixture"
 	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/protocol/protocoltest"
@@ -60,10 +61,10 @@ func digestUpgradedBatches(t *testing.T, lastRules protocol.RulesVersion) string
 	var digests strings.Builder
 	for seed := range uint64(8) {
 		random, h := rand.New(rand.NewPCG(seed, 3)), newScarceHarness(t, seed)
-		h.exchange.network = newFixtureNetwork(t, h.genesis)
+		h.exchange.batch.Network = newFixtureNetwork(t, h.genesis)
 		h.upgradeRulesAt(10)
 		if lastRules > protocol.Rules2 {
-			protocoltest.Amend(h.exchange.network, 15, protocol.SetParameters("rules_version", fmt.Sprint(lastRules)))
+			protocoltest.Amend(h.exchange.batch.Network, 15, protocol.SetParameters("rules_version", fmt.Sprint(lastRules)))
 		}
 		for range 40 {
 			h.submitRandomBatch(random)
@@ -86,7 +87,7 @@ func TestRandomBatchesFixture(t *testing.T) {
 	var digests strings.Builder
 	for seed := range uint64(24) {
 		random, h := rand.New(rand.NewPCG(seed, 1)), newScarceHarness(t, seed)
-		h.exchange.network = newFixtureNetwork(t, h.genesis)
+		h.exchange.batch.Network = newFixtureNetwork(t, h.genesis)
 		for range 40 {
 			h.submitRandomBatch(random)
 			h.clearBatch()
@@ -107,7 +108,7 @@ func TestLaterBatchesChangeNoPendingSnapshot(t *testing.T) {
 	for seed := range uint64(8) {
 		random, h := rand.New(rand.NewPCG(seed, 5)), newScarceHarness(t, seed)
 		h.upgradeRulesAt(10)
-		replica, expected := h.restoreReplica(seed), map[*Snapshot][]byte{}
+		replica, expected := h.restoreReplica(seed), map[*snapshot.Snapshot][]byte{}
 		for range 30 {
 			h.submitRandomBatch(random)
 			h.submitRules2Operations(random)
@@ -121,7 +122,7 @@ func TestLaterBatchesChangeNoPendingSnapshot(t *testing.T) {
 		for snapshot, encoded := range expected {
 			require.Equal(t, encoded, snapshot.Append(nil))
 		}
-		replica.releaseCopiedSnapshots()
-		require.Empty(t, replica.pendingSnapshots)
+		replica.batch.ReleaseCompleteCopies()
+		require.Empty(t, replica.batch.PendingCopies)
 	}
 }

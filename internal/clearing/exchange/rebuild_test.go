@@ -8,21 +8,23 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"kiwara.example/kiwara/internal/clearing/portfolio"
+	"kiwara.example/kiwara/internal/clearing/snapshot"
 	"kiwara.example/kiwara/internal/protocol"
 )
 
 // normalizeState removes the differences that no result shows: the order of holdings, empty holdings, and pending mass closes.
 func normalizeState(e *Exchange) []byte {
-	for id := range e.traders {
-		balances, orders := &e.traders[id].balances, e.traders[id].orders.slots.first
-		used := slices.DeleteFunc(balances.holdings[1:], func(h holding) bool { return h.balance == 0 })
-		slices.SortFunc(used, func(a, b holding) int { return cmp.Compare(a.key, b.key) })
-		balances.holdings = balances.holdings[:1+len(used)]
+	for id := range e.batch.Traders {
+		balances, orders := &e.batch.Traders[id].Balances, e.batch.Traders[id].Orders.Slots.First
+		used := slices.DeleteFunc(balances.Holdings[1:], func(h portfolio.Holding) bool { return h.Balance == 0 })
+		slices.SortFunc(used, func(a, b portfolio.Holding) int { return cmp.Compare(a.Key, b.Key) })
+		balances.Holdings = balances.Holdings[:1+len(used)]
 		for slot := range orders {
-			orders[slot].withdrawalReason = 0
+			orders[slot].WithdrawalReason = 0
 		}
 	}
-	state, _ := NewRebuilder(e).Finish(e.header)
+	state, _ := NewRebuilder(e).Finish(e.Header())
 	return state.Append(nil)
 }
 
@@ -30,7 +32,7 @@ func TestRebuiltStateEqualsTheClearedOne(t *testing.T) {
 	for seed := range uint64(48) {
 		random, h := rand.New(rand.NewPCG(seed, 5)), newScarceHarness(t, seed)
 		h.upgradeRulesAt(1 + seed)
-		var rebuilder *Rebuilder
+		var rebuilder *snapshot.Rebuilder
 		for batch := range uint64(40) {
 			if batch == seed%8 {
 				rebuilder = NewRebuilder(h.restoreReplica(seed))
@@ -42,15 +44,15 @@ func TestRebuiltStateEqualsTheClearedOne(t *testing.T) {
 			}
 		}
 		cleared := h.exchange
-		state, _ := rebuilder.Finish(cleared.header)
+		state, _ := rebuilder.Finish(cleared.Header())
 		var err error
-		h.exchange, err = Restore(h.genesis, cleared.network, state.Append(nil), seed)
+		h.exchange, err = Restore(h.genesis, cleared.batch.Network, state.Append(nil), seed)
 		require.NoError(t, err)
 		require.Equal(t, normalizeState(cleared), normalizeState(h.restoreReplica(seed)), "seed %d", seed)
 
 		h.clearBatch()
-		for id := range protocol.TraderID(len(h.exchange.traders)) {
-			require.Zero(t, h.exchange.traders[id].orders.countOrders(), "seed %d", seed)
+		for id := range protocol.TraderID(len(h.exchange.batch.Traders)) {
+			require.Zero(t, h.exchange.batch.Traders[id].Orders.CountOrders(), "seed %d", seed)
 		}
 	}
 }

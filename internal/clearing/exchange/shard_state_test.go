@@ -14,6 +14,6 @@ func BenchmarkHashShardState(b *testing.B) {
 	snapshot.Encode(func([]byte) {})
 	b.ReportAllocs()
 	for b.Loop() {
-		shardstate.NewCertificate(exchange.network, snapshot.Header(), protocol.Hash{}, snapshot.ScanShardState)
+		shardstate.NewCertificate(exchange.batch.Network, snapshot.Header(), protocol.Hash{}, snapshot.ScanShardState)
 	}
 }

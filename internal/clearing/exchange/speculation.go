@@ -1,8 +1,7 @@
 package exchange
 
 import (
-	"slices"
-
+	"kiwara.example/kiwara/internal/clearing/registry"
 	"kiwara.example/kiwara/internal/protocol"
 )
 
@@ -17,7 +16,7 @@ func (e *Exchange) SpeculateTraders(input *protocol.BatchInput, isSelected func(
 	if err := e.startBatch(input); err != nil {
 		return err
 	}
-	e.applyEnvelopes(isSelected)
+	e.traderStep.Run(isSelected)
 	return nil
 }
 
@@ -26,28 +25,14 @@ func (e *Exchange) SpeculateResult(input *protocol.BatchInput) error {
 	if err := e.SpeculateTraders(input, selectEveryTrader); err != nil {
 		return err
 	}
-	if slices.ContainsFunc(e.getTraderTasks(), func(task *traderTask) bool { return task.hasDeferredParticipant }) {
+	if e.traderStep.HasDeferredParticipant() {
 		return nil
 	}
-	e.runAuctions()
-	effects := e.collectEffects()
+	e.auctionStep.Run()
+	effects := e.traderStep.CollectEffects()
 	// Step 4 has no rollback, and the slices depend on it.
-	if e.isAmended() || e.listDueKeyReplacements() != nil ||
-		slices.ContainsFunc(effects, func(effect *traderEffects) bool { return len(effect.registryOperations) > 0 }) {
+	if registry.HasWork(e.batch, effects) {
 		return nil
 	}
-	return e.buildResult(effects, nil)
-}
-
-type revealState struct{ isRevealed, isExcused bool }
-
-// observeReveals reports whether the reveals of p differ from those at the last call.
-func (t *traderTask) observeReveals(p *participant) (hasChanged bool) {
-	envelopes, observed := t.exchange.batch.input.Envelopes, t.exchange.scratch.revealStates
-	for index := p.envelopes.start; index < p.envelopes.end; index++ {
-		if state := (revealState{envelopes[index].Revealed, envelopes[index].Excused}); state != observed[index] {
-			observed[index], hasChanged = state, true
-		}
-	}
-	return hasChanged
+	return e.buildResult(effects, &registry.Changes{})
 }

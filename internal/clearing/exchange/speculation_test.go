@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"kiwara.example/kiwara/internal/clearing/rules"
 	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/protocol/protocoltest"
 )
@@ -39,14 +40,14 @@ func TestSpeculationChangesNoResultOrSnapshot(t *testing.T) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			random, h := rand.New(rand.NewPCG(seed, 2)), newScarceHarness(t, seed)
 			h.upgradeRulesAt(1 + seed%3*10)
-			h.exchange.network.ParametersAt(30).KeyReplacementDelayMS = 2 * batchIntervalMS
+			h.exchange.batch.Network.ParametersAt(30).KeyReplacementDelayMS = 2 * batchIntervalMS
 			if seed%5 < 3 {
-				protocoltest.Amend(h.exchange.network, 2+seed%3*10, protocol.SetParameters("rules_version", "3"))
+				protocoltest.Amend(h.exchange.batch.Network, 2+seed%3*10, protocol.SetParameters("rules_version", "3"))
 			}
-			protocoltest.Amend(h.exchange.network, 22+seed%3/2, protocol.ReplaceTraderKey("1", protocoltest.DeriveKey("spare", 0).PublicKey().String()))
+			protocoltest.Amend(h.exchange.batch.Network, 22+seed%3/2, protocol.ReplaceTraderKey("1", protocoltest.DeriveKey("spare", 0).PublicKey().String()))
 			replica := h.restoreReplica(seed)
 			if seed%4 == 0 {
-				h.exchange.balanceCount, replica.balanceCount = 2*rules1BaseBalanceLimit, 2*rules1BaseBalanceLimit
+				h.exchange.batch.BalanceCount, replica.batch.BalanceCount = 2*rules.Rules1BaseBalanceLimit, 2*rules.Rules1BaseBalanceLimit
 			}
 			for range 25 {
 				if seed%2 == 1 {
@@ -62,14 +63,14 @@ func TestSpeculationChangesNoResultOrSnapshot(t *testing.T) {
 				require.NoError(t, err)
 
 				speculateRandomly(t, replica, input, random)
-				speculated := replica.batch.result
+				speculated := replica.result
 				result, err := replica.ApplyBatch(input)
 				require.NoError(t, err)
 				require.Equal(t, expected, result)
 				require.Equal(t, h.exchange.Snapshot().Append(nil), replica.Snapshot().Append(nil))
-				for id := range replica.traders {
-					require.Equal(t, h.exchange.traders[id].balances.holdings, replica.traders[id].balances.holdings, "a snapshot has no reservations")
-					require.Equal(t, h.exchange.traders[id].balances.emptyCount, replica.traders[id].balances.emptyCount)
+				for id := range replica.batch.Traders {
+					require.Equal(t, h.exchange.batch.Traders[id].Balances.Holdings, replica.batch.Traders[id].Balances.Holdings, "a snapshot has no reservations")
+					require.Equal(t, h.exchange.batch.Traders[id].Balances.EmptyCount, replica.batch.Traders[id].Balances.EmptyCount)
 				}
 				if speculated == result {
 					reusedCount++
@@ -86,7 +87,7 @@ func TestSweepsAreIndependentOfSpeculationAndRestores(t *testing.T) {
 	crossedCount := 0
 	for seed := range uint64(30) {
 		random, h := rand.New(rand.NewPCG(seed, 4)), newHarness(t, useRules(protocol.Rules2))
-		h.exchange.thresholds.sharedFillLimit = 6
+		h.exchange.batch.Thresholds.SharedFillLimit = 6
 		for batch := range 40 {
 			side := protocol.Side(batch / 8 % 2)
 			count, quantity := 60, int64(2)
@@ -108,8 +109,8 @@ func TestSweepsAreIndependentOfSpeculationAndRestores(t *testing.T) {
 			require.NoError(t, err)
 			require.Equal(t, h.result, result)
 			require.Equal(t, h.exchange.Snapshot().Append(nil), replica.Snapshot().Append(nil))
-			require.LessOrEqual(t, result.FillCount, 2*(6+2*baseFillLimit+fillLimitPerNewOrder*count))
-			if h.exchange.instruments[0].isCrossed {
+			require.LessOrEqual(t, result.FillCount, 2*(6+2*rules.BaseFillLimit+rules.FillLimitPerNewOrder*count))
+			if h.exchange.batch.Instruments[0].IsCrossed {
 				crossedCount++
 			}
 		}
@@ -119,7 +120,7 @@ func TestSweepsAreIndependentOfSpeculationAndRestores(t *testing.T) {
 
 func TestRollbackKeepsRestoredWithdrawnOrders(t *testing.T) {
 	h := newHarness(t)
-	h.exchange.thresholds.massCloseOrders = 1
+	h.exchange.batch.Thresholds.MassCloseOrders = 1
 	h.expectResults("ok ok", 1, placeOrder(1, 2, buy, 1, 100), placeOrder(2, 2, buy, 1, 100))
 	h.expectResults("ok", 1, protocol.Operation{Kind: protocol.OperationCancelAll})
 	replica := h.restoreReplica(2)
@@ -145,9 +146,9 @@ func TestLateRevealRepeatsOnlyItsTrader(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, 2, result.OperationCount)
 	var repeated []protocol.TraderID
-	for _, task := range h.exchange.getTraderTasks() {
-		for _, p := range task.selected {
-			repeated = append(repeated, p.id)
+	for _, task := range h.exchange.traderStep.Tasks {
+		for _, p := range task.Selected {
+			repeated = append(repeated, p.ID)
 		}
 	}
 	require.Equal(t, []protocol.TraderID{1}, repeated)

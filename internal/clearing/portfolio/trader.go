@@ -1,0 +1,108 @@
+// Package portfolio stores one trader's orders, balances, movement IDs and settings. Slot and holding index 0 is never
+// used and means "none".
+package portfolio
+
+import (
+	"math"
+	"slices"
+
+	"kiwara.example/kiwara/internal/clearing/market"
+	"kiwara.example/kiwara/internal/protocol"
+)
+
+// NoDeadlineMS is later than every batch time.
+const NoDeadlineMS = math.MaxInt64
+
+// Trader is the state that only its own operations, and the credits of a batch, change.
+type Trader struct {
+	// Balances fills the first cache line, which a nil check reads.
+	Balances BalanceStore
+	// Orders holds the open orders of earlier batches.
+	Orders OrderStore
+	TraderSettings
+	FirstAccount protocol.AccountID
+	AccountCount int
+	// MovementIDs is nil until the trader uses one.
+	MovementIDs *MovementLog
+	// SponsoringCount is the number of other traders' balances that it sponsors.
+	SponsoringCount int
+	// RegistrationKey is nil unless the trader was registered under rules 2 or later.
+	RegistrationKey *protocol.PublicKey
+}
+
+// TraderSettings is the small part of a trader's state. Its lists and its LimitState are replaced and never modified in place, so
+// snapshots share them.
+type TraderSettings struct {
+	Keys              []protocol.TraderKey
+	DeadManDeadlineMS int64
+	*LimitState
+	// OrderBaseline is the number of open orders that did not reduce the resting allowance of BaselineBatch.
+	OrderBaseline, BaselineBatch uint64
+	// ReducedQuotaSlots is 0 unless the withholding rule has reduced the quota.
+	ReducedQuotaSlots uint32
+	// IsIncidentCharged says whether the last of IncidentStarts is outside the free incidents.
+	IsIncidentCharged bool
+	QuotaReducedBatch uint64
+	// IncidentStarts holds the first batches of the latest withholding incidents, oldest first.
+	IncidentStarts []uint64
+}
+
+// FindKey returns the index of key in s.keys, or -1.
+func (s *TraderSettings) FindKey(key protocol.PublicKey) int {
+	return slices.IndexFunc(s.Keys, func(registered protocol.TraderKey) bool { return registered.Key == key })
+}
+
+// LimitState holds a trader's limits, its status and the state of the history rule. Nearly all traders share DefaultLimitState.
+type LimitState struct {
+	// Limits has 0 for a default.
+	Limits protocol.Limits
+	// HistoryDebt is the debt after HistoryBatch. Both are 0 if there is none.
+	HistoryDebt, HistoryBatch uint64
+	IsThrottled               bool
+	Status                    protocol.TraderStatus
+}
+
+// DefaultLimitState is never modified.
+var DefaultLimitState LimitState
+
+// ReplaceLimitState stores and returns a copy, for the caller to change.
+func (s *TraderSettings) ReplaceLimitState() *LimitState {
+	s.LimitState = new(*s.LimitState)
+	return s.LimitState
+}
+
+// NewTrader returns a trader without accounts, and retains keys.
+func NewTrader(keys []protocol.TraderKey, hashSeed uint32) Trader {
+	return Trader{
+		TraderSettings: TraderSettings{Keys: keys, DeadManDeadlineMS: NoDeadlineMS, LimitState: &DefaultLimitState},
+		Balances:       newBalanceStore(hashSeed),
+		Orders:         OrderStore{OrderSet: NewOrderSet(hashSeed)},
+	}
+}
+
+// InsertOrder adds o to the trader's orders, and reserves its funds.
+func (t *Trader) InsertOrder(o *Order, instrument *market.Instrument) uint32 {
+	t.Balances.Holdings[o.Holding].Reserved += o.ComputeReservation(instrument)
+	return t.Orders.insert(o)
+}
+
+// RemoveOrder releases the reservation of the order at slot, and frees the slot.
+func (t *Trader) RemoveOrder(slot uint32, instrument *market.Instrument) {
+	o := t.Orders.Slots.At(slot)
+	t.Balances.Holdings[o.Holding].Reserved -= o.ComputeReservation(instrument)
+	t.Orders.Remove(slot)
+}
+
+// CommitFill reduces or removes the order of fill, and updates its reservation.
+func (t *Trader) CommitFill(fill *protocol.Fill, instrument *market.Instrument) {
+	slot := t.Orders.Find(fill.ClientOrderID)
+	if fill.Remaining == 0 {
+		t.RemoveOrder(slot, instrument)
+		return
+	}
+	o := t.Orders.Slots.At(slot)
+	previousReservation := o.ComputeReservation(instrument)
+	_, o.FeeCredit = market.ComputeFee(fill.Quantity*fill.Price*instrument.TickUnits, instrument.GetFeeRate(o.Batch), o.FeeCredit)
+	o.Remaining = fill.Remaining
+	t.Balances.Holdings[o.Holding].Reserved += o.ComputeReservation(instrument) - previousReservation
+}

@@ -1,0 +1,84 @@
+package registry
+
+import (
+	"cmp"
+	"slices"
+
+	"kiwara.example/kiwara/internal/protocol"
+)
+
+// maxHaltAllsPerBatch is part of the market rules. Each visits every instrument.
+const maxHaltAllsPerBatch = 4
+
+// useSettings returns the settings of id for step 4 to change. Earlier snapshots keep the previous ones.
+func (r *registry) useSettings(id protocol.InstrumentID) *protocol.MarketSettings {
+	if !r.hasNewSettings[id] {
+		r.Instruments[id].Settings, r.hasNewSettings[id] = new(*r.Instruments[id].Settings), true
+	}
+	return r.Instruments[id].Settings
+}
+
+func (r *registry) recordSettings() {
+	for id := range r.hasNewSettings {
+		records := &r.instrumentRecords[id]
+		*records = r.Instruments[id].Settings.Append(append(*records, byte(protocol.RecordSettingsChanged)))
+	}
+}
+
+func (r *registry) setMarket(id protocol.InstrumentID, kind protocol.SettingKind, value int64) protocol.ResultCode {
+	switch {
+	case !r.HasInstrument(id):
+		return protocol.ResultUnknownInstrument
+	case kind.CheckValue(value) != nil:
+		return protocol.ResultInvalidAmount
+	}
+	switch band := &r.NextBands[id]; kind {
+	case protocol.SettingFeeRatePPM:
+		return r.setFeeRate(id, uint32(value))
+	case protocol.SettingPriceStep:
+		r.useSettings(id).PriceStep = value
+	case protocol.SettingMaxOrderValue:
+		r.useSettings(id).MaxOrderValue = value
+	case protocol.SettingBandPPM:
+		if r.Instruments[id].Settings.BandPPM == 0 {
+			band.Reference, band.Drift, band.ProvisionalReference = cmp.Or(r.Books[id].ReferencePrice, band.Reference), 0, 0
+		}
+		r.useSettings(id).BandPPM = value
+	case protocol.SettingPauseMS:
+		r.useSettings(id).PauseMS = value
+	case protocol.SettingBandReference:
+		band.Reference, band.Drift, band.ProvisionalReference = value, 0, 0
+	case protocol.SettingDelisted:
+		r.useSettings(id).Delisted = value == 1
+	}
+	return protocol.ResultOK
+}
+
+// setFeeRate delays an increase until every envelope that was sealed before this batch settled has expired.
+func (r *registry) setFeeRate(id protocol.InstrumentID, ratePPM uint32) protocol.ResultCode {
+	nextBatch, parameters := r.Header.Batch+1, r.Parameters
+	changes := slices.DeleteFunc(slices.Clone(r.Instruments[id].Settings.FeeChanges), func(change protocol.FeeChange) bool { return change.FirstBatch >= nextBatch })
+	if len(changes) == protocol.MaxFeeChanges {
+		return protocol.ResultLimitExceeded
+	}
+	change := protocol.FeeChange{FirstBatch: nextBatch, RatePPM: ratePPM}
+	if ratePPM > r.Instruments[id].GetFeeRate(r.Header.Batch) {
+		change.FirstBatch += parameters.MaxUnsettledBatches + parameters.MaxExpiryBatches + 1
+	}
+	r.useSettings(id).FeeChanges = append(changes, change)
+	return protocol.ResultOK
+}
+
+// setHaltAll halts the instruments that are trading, or resumes those that it halted.
+func (r *registry) setHaltAll(isHalted bool) protocol.ResultCode {
+	if r.haltAllCount++; r.haltAllCount > maxHaltAllsPerBatch {
+		return protocol.ResultLimitExceeded
+	}
+	for id := range protocol.InstrumentID(len(r.Instruments)) {
+		if listed := &r.Instruments[id]; (isHalted && !listed.IsHalted) || (!isHalted && listed.Settings.HaltedByAll) {
+			r.setHalt(id, isHalted)
+			r.useSettings(id).HaltedByAll = isHalted
+		}
+	}
+	return protocol.ResultOK
+}

@@ -1,0 +1,86 @@
+// Package routing divides traders or instruments into parallel tasks, and moves messages between those in an order that
+// does not depend on the division.
+package routing
+
+import (
+	"cmp"
+	"slices"
+
+	"kiwara.example/kiwara/internal/platform/parallel"
+)
+
+const (
+	// MinTaskWeight is about 1,000 operations or book changes. A smaller batch runs on the calling goroutine.
+	MinTaskWeight = 1000
+	// maxTaskWeight keeps a trader that overstates its size classes from merging the other traders' tasks.
+	maxTaskWeight  = 16_000
+	tasksPerWorker = 8
+	maxWorkers     = 8
+)
+
+// CountWorkers returns the number of goroutines that a phase may use.
+func CountWorkers() int { return min(parallel.CountWorkers(), maxWorkers) }
+
+// IDRange is the traders or instruments [start, end) of the task at index.
+type IDRange struct{ Index, Start, End, Weight int }
+
+// SumWeights returns the total weight of ranges.
+func SumWeights(ranges []IDRange) (total int) {
+	for _, ids := range ranges {
+		total += ids.Weight
+	}
+	return total
+}
+
+// CountWorkersFor returns the number of goroutines that ranges keep busy.
+func CountWorkersFor(ranges []IDRange) int {
+	return min(CountWorkers(), 1+SumWeights(ranges)/MinTaskWeight)
+}
+
+// Partitioner divides IDs into ranges of similar weight.
+type Partitioner struct {
+	targetWeight int
+	ranges       []IDRange
+	current      IDRange
+}
+
+// NewPartitioner returns a Partitioner for IDs whose weights sum to totalWeight.
+func NewPartitioner(totalWeight int) Partitioner {
+	return Partitioner{targetWeight: min(maxTaskWeight, max(MinTaskWeight, totalWeight/(tasksPerWorker*CountWorkers())))}
+}
+
+// AddID must be called in ascending order. An ID that is skipped has no weight.
+func (p *Partitioner) AddID(id, weight int) {
+	if p.current.Weight > 0 && p.current.Weight+weight > p.targetWeight {
+		p.EndRange(id)
+	}
+	p.current.Weight += weight
+}
+
+// EndRange ends the current range before the ID end.
+func (p *Partitioner) EndRange(end int) {
+	p.current.End = end
+	p.ranges = append(p.ranges, p.current)
+	p.current = IDRange{Index: len(p.ranges), Start: end}
+}
+
+// Finish returns ranges that cover the IDs below end. Their indexes follow the IDs, and the list has the heaviest
+// range first, so that a hot trader or instrument starts first.
+func (p *Partitioner) Finish(end int) []IDRange {
+	p.EndRange(end)
+	slices.SortFunc(p.ranges, func(a, b IDRange) int { return cmp.Compare(b.Weight, a.Weight) })
+	return p.ranges
+}
+
+// PartitionIDs divides the IDs below len(weights).
+func PartitionIDs(weights []int32) []IDRange {
+	total := 0
+	for _, weight := range weights {
+		total += int(weight)
+	}
+	p := NewPartitioner(total)
+	for id, weight := range weights {
+		p.AddID(id, int(weight))
+	}
+	return p.Finish(len(weights))
+}

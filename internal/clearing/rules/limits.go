@@ -1,0 +1,98 @@
+package rules
+
+import (
+	"cmp"
+
+	"kiwara.example/kiwara/internal/protocol"
+)
+
+// These constants are part of the market rules.
+const (
+	MaxKeyChangesPerBatch = 64
+	// A trader may send BurstRateMultiple times its history rate of other non-order operations in one batch. It is
+	// throttled while its debt exceeds DebtRateMultiple times that rate.
+	BurstRateMultiple = 4
+	DebtRateMultiple  = 64
+	// Padding gives an envelope at most paddedSlotsPerOperation slots for each operation. More count as failed operations.
+	paddedSlotsPerOperation = 2
+
+	// Under rules 2, a trader may open RestingRateMultiple times its history rate of resting orders in one batch, less the
+	// growth of its open orders beyond GrowthRateMultiple times that rate per batch.
+	RestingRateMultiple = 64
+	GrowthRateMultiple  = 8
+
+	// Rules 1 limit the balances of all traders together. Only at that limit does a trader have one of its own.
+	Rules1BaseBalanceLimit       = 1 << 25
+	Rules1BalanceLimitPerAccount = 16
+	Rules1TraderBalanceLimit     = 1 << 16
+)
+
+// MaxMassCloseOrders bounds the orders of earlier batches that expiry, the dead-man switch and cancel-all close for one
+// trader in one batch, from rules 2 on. It thereby bounds the work of the ledger, the gateways and the trader's clients.
+const MaxMassCloseOrders = 1 << 14
+
+func (b *Batch) computeDefaultLimits() protocol.Limits {
+	parameters := b.Parameters
+	return protocol.Limits{
+		protocol.LimitQuotaSlots:        parameters.TraderQuotaSlots,
+		protocol.LimitOpenOrders:        uint32(parameters.MaxOpenOrdersPerTrader),
+		protocol.LimitAccounts:          protocol.MaxAccountsPerTrader,
+		protocol.LimitBalances:          1 << 20,
+		protocol.LimitSponsoredBalances: 1 << 16,
+		protocol.LimitMovementIDs:       1 << 18,
+		protocol.LimitHistoryRate:       1 << 10,
+	}
+}
+
+// GetLimit returns a limit of id in the running batch.
+func (b *Batch) GetLimit(id protocol.TraderID, kind protocol.LimitKind) int {
+	switch limit := b.Traders[id].Limits[kind]; {
+	case limit != 0:
+		return int(limit)
+	case kind >= protocol.LimitBalances && id == b.Administrator:
+		return protocol.MaxLimitValue
+	}
+	return int(b.defaultLimits[kind])
+}
+
+// GetQuota returns the slots per batch that admission is to allow id.
+func (b *Batch) GetQuota(id protocol.TraderID) uint32 {
+	trader := &b.Traders[id]
+	quota := min(b.GetLimit(id, protocol.LimitQuotaSlots), int(cmp.Or(trader.ReducedQuotaSlots, protocol.MaxLimitValue)))
+	if trader.IsThrottled {
+		quota = min(quota, b.GetLimit(id, protocol.LimitHistoryRate))
+	}
+	return uint32(quota)
+}
+
+// NewQuotaUpdate returns the update that sets the quota of id to GetQuota.
+func (b *Batch) NewQuotaUpdate(id protocol.TraderID) protocol.AdmissionUpdate {
+	return protocol.AdmissionUpdate{Kind: protocol.AdmissionSetQuota, Trader: id, QuotaSlots: b.GetQuota(id)}
+}
+
+// IsAtRules1BalanceLimit reports whether all traders together have the most balances that rules 1 allow.
+func (b *Batch) IsAtRules1BalanceLimit() bool {
+	return b.BalanceCount >= Rules1BaseBalanceLimit && (b.BalanceCount-Rules1BaseBalanceLimit)/Rules1BalanceLimitPerAccount >= len(b.Owners)
+}
+
+// IsAtBalanceLimit reports whether id may not add a balance of its own in the running batch.
+func (b *Batch) IsAtBalanceLimit(id protocol.TraderID) bool {
+	balances := &b.Traders[id].Balances
+	if b.Version == protocol.Rules1 {
+		return b.IsAtRules1BalanceLimit() && balances.CountBalances() >= Rules1TraderBalanceLimit
+	}
+	return balances.CountBalances()-int(balances.SponsoredCount) >= b.GetLimit(id, protocol.LimitBalances)
+}
+
+// ComputeEnvelopeCost returns what an envelope adds to the cost of its operations under the history rule.
+func (b *Batch) ComputeEnvelopeCost(envelope *protocol.BatchEnvelope, outcome *protocol.Outcome) int {
+	isWasted := outcome.Status == protocol.OutcomeMalformed || outcome.Status == protocol.OutcomeKeyRevoked
+	switch {
+	case b.Version >= protocol.Rules3 && (isWasted || outcome.Status == protocol.OutcomeApplied):
+		unusedSlots := max(0, 1<<envelope.SizeClass-paddedSlotsPerOperation*len(outcome.Results))
+		return unusedSlots * max(1, int(envelope.QuotaSlots)>>envelope.SizeClass)
+	case isWasted:
+		return 1
+	}
+	return 0
+}

@@ -1,0 +1,37 @@
+package rules
+
+import "kiwara.example/kiwara/internal/protocol"
+
+// These sizes are part of the market rules. Each is about what one item costs a matcher, with its indexes and a snapshot.
+const (
+	orderStateBytes      = 512
+	balanceStateBytes    = 64
+	accountStateBytes    = 8
+	movementIDStateBytes = 128
+)
+
+// guaranteedLimits is the part of the state that each trader may always use: 62 KiB.
+var guaranteedLimits = protocol.Limits{
+	protocol.LimitOpenOrders:        64,
+	protocol.LimitAccounts:          256,
+	protocol.LimitBalances:          256,
+	protocol.LimitSponsoredBalances: 64,
+	protocol.LimitMovementIDs:       64,
+}
+
+// computeStateBytes must not be called after step 1 has started.
+func (b *Batch) computeStateBytes() int64 {
+	return orderStateBytes*int64(b.CountBookedOrders()) + balanceStateBytes*int64(b.BalanceCount) +
+		accountStateBytes*int64(len(b.Owners)) + movementIDStateBytes*int64(b.MovementLogs.EntryCount)
+}
+
+// applyStateLimit lowers the running batch's default limits to guaranteedLimits if the state is at its limit.
+func (b *Batch) applyStateLimit() {
+	b.StateBytes = b.computeStateBytes()
+	if b.StateBytes < b.Parameters.GetStateLimitBytes() {
+		return
+	}
+	for _, guaranteed := range guaranteedLimits.ListSet() {
+		b.defaultLimits[guaranteed.Kind] = min(b.defaultLimits[guaranteed.Kind], guaranteed.Value)
+	}
+}

@@ -1,0 +1,178 @@
+package snapshot
+
+import (
+	"cmp"
+	"encoding/binary"
+	"slices"
+
+	"kiwara.example/kiwara/internal/clearing/container"
+	"kiwara.example/kiwara/internal/clearing/market"
+	"kiwara.example/kiwara/internal/clearing/portfolio"
+	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/protocol/codec"
+)
+
+// The snapshot versions. Version 2 adds the state of rules 2, each part directly after what it extends.
+const (
+	rules1SnapshotVersion = 1
+	snapshotVersion       = 2
+)
+
+func getSnapshotVersion(rules protocol.RulesVersion) uint8 {
+	if rules == protocol.Rules1 {
+		return rules1SnapshotVersion
+	}
+	return snapshotVersion
+}
+
+func appendUvarints(buffer []byte, values ...uint64) []byte {
+	for _, value := range values {
+		buffer = binary.AppendUvarint(buffer, value)
+	}
+	return buffer
+}
+
+func (s *Snapshot) appendMarkets(buffer []byte) []byte {
+	buffer = codec.AppendCount(s.header.Append(buffer), len(s.assets))
+	for id := range s.assets {
+		buffer = s.assets[id].Append(buffer)
+	}
+	buffer = codec.AppendCount(buffer, len(s.instruments))
+	for id := range s.instruments {
+		buffer = codec.AppendBool(s.instruments[id].Append(buffer), s.instruments[id].IsHalted)
+		if buffer = binary.AppendVarint(buffer, s.referencePrices[id]); s.version == rules1SnapshotVersion {
+			continue
+		}
+		buffer = s.bands[id].Append(s.instruments[id].Settings.Append(buffer))
+		for _, record := range [...]market.Record{s.marketData[id].Latest, s.marketData[id].Auction} {
+			buffer = codec.AppendBytes(appendUvarints(buffer, record.Batch), record.Payload)
+		}
+	}
+	return buffer
+}
+
+// Append appends the canonical bytes of s.
+func (s *Snapshot) Append(buffer []byte) []byte {
+	s.Encode(func(piece []byte) { buffer = append(buffer, piece...) })
+	return buffer
+}
+
+// Encode passes the canonical bytes of s to write, in pieces that are valid only during the call.
+func (s *Snapshot) Encode(write func(piece []byte)) {
+	traderCount := protocol.TraderID(len(s.liveTraders))
+	s.CopyTraders()
+	buffer := codec.AppendCount(s.appendMarkets([]byte{s.version}), len(s.liveTraders))
+	write(buffer)
+	for id := range traderCount {
+		buffer = s.appendSettings(buffer[:0], s.getTrader(id))
+		write(buffer)
+	}
+	write(appendOwners(slices.Grow(buffer[:0], 2*len(s.owners)), s.owners))
+	for id := range traderCount {
+		write(s.getBalances(id))
+		buffer = s.appendOrders(buffer[:0], s.getTrader(id).orders)
+		write(buffer)
+	}
+}
+
+func (s *Snapshot) appendSettings(buffer []byte, trader *traderSnapshot) []byte {
+	settings, quotaSlots := &trader.settings, trader.settings.ReducedQuotaSlots
+	if s.version == rules1SnapshotVersion {
+		quotaSlots = cmp.Or(quotaSlots, s.defaultQuotaSlots)
+	}
+	buffer = codec.AppendCount(buffer, len(settings.Keys))
+	for i := range settings.Keys {
+		buffer = settings.Keys[i].Append(buffer)
+	}
+	buffer = appendUvarints(appendDeadline(buffer, settings.DeadManDeadlineMS), uint64(quotaSlots))
+	buffer = appendUvarints(codec.AppendBool(buffer, settings.IsIncidentCharged), settings.QuotaReducedBatch)
+	buffer = appendUvarints(codec.AppendCount(buffer, len(settings.IncidentStarts)), settings.IncidentStarts...)
+	if s.version == rules1SnapshotVersion {
+		return buffer
+	}
+	return trader.appendRules2State(buffer)
+}
+
+func (t *traderSnapshot) appendRules2State(buffer []byte) []byte {
+	buffer = t.settings.Limits.Append(buffer)
+	buffer = codec.AppendBool(appendUvarints(buffer, t.settings.HistoryDebt, t.settings.HistoryBatch), t.settings.IsThrottled)
+	buffer = t.settings.Status.Append(appendUvarints(buffer, t.settings.OrderBaseline, t.settings.BaselineBatch))
+	if buffer = codec.AppendBool(buffer, t.registrationKey != nil); t.registrationKey != nil {
+		buffer = append(buffer, t.registrationKey[:]...)
+	}
+	buffer = codec.AppendCount(buffer, len(t.movementIDs))
+	for _, used := range t.movementIDs {
+		buffer = binary.BigEndian.AppendUint64(appendUvarints(buffer, used.ID, uint64(used.TimeMS)), used.Fingerprint)
+	}
+	return buffer
+}
+
+// appendDeadline writes NoDeadlineMS as 0. A real deadline is after some batch time, so it is positive.
+func appendDeadline(buffer []byte, deadlineMS int64) []byte {
+	if deadlineMS == portfolio.NoDeadlineMS {
+		deadlineMS = 0
+	}
+	return binary.AppendVarint(buffer, deadlineMS)
+}
+
+// appendOwners writes each owner as the difference from the previous one.
+func appendOwners(buffer []byte, owners []protocol.TraderID) []byte {
+	buffer = codec.AppendCount(buffer, len(owners))
+	var previous protocol.TraderID
+	for _, owner := range owners {
+		buffer, previous = binary.AppendVarint(buffer, int64(owner)-int64(previous)), owner
+	}
+	return buffer
+}
+
+// encodeBalances writes each account as the difference from the previous one. The indexes and the sponsors of the
+// sponsored balances follow.
+func (s *Snapshot) encodeBalances(balances *portfolio.BalanceStore) []byte {
+	const typicalBalanceBytes = 9
+	holdings := balances.Holdings[1:]
+	buffer := codec.AppendCount(make([]byte, 0, typicalBalanceBytes*len(balances.Holdings)), len(holdings))
+	var previous protocol.AccountID
+	for i := range holdings {
+		key := holdings[i].Key
+		buffer, previous = binary.AppendVarint(buffer, int64(key.Account()-previous)), key.Account()
+		buffer = binary.AppendVarint(binary.AppendUvarint(buffer, uint64(key.Asset())), holdings[i].Balance)
+	}
+	if s.version == rules1SnapshotVersion {
+		return buffer
+	}
+	buffer = codec.AppendCount(buffer, int(balances.SponsoredCount))
+	for i := 0; i < len(holdings) && balances.SponsoredCount > 0; i++ {
+		if sponsor := holdings[i].Sponsor; sponsor != 0 {
+			buffer = appendUvarints(buffer, uint64(i), uint64(sponsor-1))
+		}
+	}
+	return buffer
+}
+
+// appendOrders writes orders oldest first.
+func (s *Snapshot) appendOrders(buffer []byte, orders container.PagedList[portfolio.Order]) []byte {
+	type sortKey struct {
+		batch           uint64
+		sequence, index uint32
+	}
+	keys := make([]sortKey, orders.GetLength())
+	for i := range uint32(len(keys)) {
+		keys[i] = sortKey{orders.At(i).Batch, orders.At(i).Sequence, i}
+	}
+	slices.SortFunc(keys, func(a, b sortKey) int {
+		if a.batch != b.batch {
+			return cmp.Compare(a.batch, b.batch)
+		}
+		return cmp.Compare(a.sequence, b.sequence)
+	})
+	buffer = codec.AppendCount(buffer, len(keys))
+	for _, key := range keys {
+		o := orders.At(key.index)
+		buffer = appendUvarints(buffer, o.ClientOrderID, uint64(o.Price), uint64(o.Remaining), o.Batch,
+			uint64(o.Account), uint64(o.Instrument), uint64(o.FeeCredit), uint64(o.Side))
+		if buffer = appendDeadline(buffer, o.ExpiryMS); s.version > rules1SnapshotVersion {
+			buffer = appendUvarints(buffer, uint64(o.Quantity), uint64(o.WithdrawalReason))
+		}
+	}
+	return buffer
+}

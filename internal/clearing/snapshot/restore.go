@@ -1,0 +1,321 @@
+package snapshot
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+
+	"kiwara.example/kiwara/internal/clearing/book"
+	"kiwara.example/kiwara/internal/clearing/container"
+	"kiwara.example/kiwara/internal/clearing/market"
+	"kiwara.example/kiwara/internal/clearing/portfolio"
+	"kiwara.example/kiwara/internal/clearing/routing"
+	"kiwara.example/kiwara/internal/clearing/state"
+	"kiwara.example/kiwara/internal/platform/parallel"
+	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/protocol/codec"
+)
+
+// Lower bounds on the encoded length of list elements, which bound what Restore allocates.
+const (
+	minAssetBytes      = 3
+	minInstrumentBytes = 8
+	minSettingsBytes   = 38
+	minKeyBytes        = 33
+	minBalanceBytes    = 3
+	minOrderBytes      = 9
+	minMovementIDBytes = 10
+)
+
+// Restore returns the State whose Snapshot encoded to data, and does not retain data. It checks the structure and
+// every reference. That the state is the network's is for the caller to check, against a certificate.
+// hashSeed is as for state.New.
+func Restore(genesis *protocol.Genesis, network *protocol.Network, data []byte, hashSeed uint64) (*state.State, error) {
+	r := restorer{State: state.NewEmpty(genesis, network, hashSeed), decoder: codec.NewDecoder(data)}
+	if r.hasRules2State = len(data) == 0 || data[0] != rules1SnapshotVersion; r.hasRules2State {
+		r.decoder.Version(snapshotVersion)
+	} else {
+		r.decoder.Version(rules1SnapshotVersion)
+	}
+	r.readMarkets()
+	for range r.decoder.Count(minSettingsBytes) {
+		r.readSettings()
+	}
+	r.readOwners()
+	r.checkReferences()
+	orders, err := r.readPortfolios(data)
+	if err != nil {
+		return nil, fmt.Errorf("decode exchange snapshot: %w", err)
+	}
+	r.rebuildBooks(orders)
+	r.BalanceCount = r.CountBalances()
+	return r.State, nil
+}
+
+type restorer struct {
+	*state.State
+	decoder        *codec.Decoder
+	hasRules2State bool
+	// orders is addressed to instruments, in (trader, age) order.
+	orders routing.Outbox[orderReference]
+	// sponsors holds the sponsor of each sponsored balance.
+	sponsors []int
+}
+
+type orderReference struct {
+	batch  uint64
+	trader protocol.TraderID
+	slot   uint32
+}
+
+func (r *restorer) readMarkets() {
+	decoder, settings := r.decoder, &market.EmptySettings
+	r.LastHeader = protocol.ReadResultHeader(decoder)
+	for range decoder.Count(minAssetBytes) {
+		r.AddAsset(protocol.ReadAsset(decoder))
+	}
+	for range decoder.Count(minInstrumentBytes) {
+		id := r.AddInstrument(protocol.ReadInstrument(decoder))
+		r.Instruments[id].IsHalted, r.Books[id].ReferencePrice = decoder.Bool(), decoder.Varint()
+		if r.hasRules2State {
+			// Every order reads its instrument's settings, so sharing equal ones saves a cache miss.
+			if next := protocol.ReadMarketSettings(decoder); !slices.Equal(next.Append(nil), settings.Append(nil)) {
+				settings = &next
+			}
+			r.Instruments[id].Settings, r.Bands[id] = settings, protocol.ReadBandState(decoder)
+			r.MarketData[id] = market.Records{Latest: r.readMarketRecord(), Auction: r.readMarketRecord()}
+			r.Instruments[id].IsCrossed = r.MarketData[id].Latest.IsCrossed()
+		}
+	}
+}
+
+func (r *restorer) readMarketRecord() market.Record {
+	return market.Record{Batch: r.decoder.Uvarint(), Payload: slices.Clone(r.decoder.Bytes(math.MaxInt))}
+}
+
+func (r *restorer) readDeadline() int64 { return cmp.Or(r.decoder.Varint(), portfolio.NoDeadlineMS) }
+
+func (r *restorer) readSettings() {
+	decoder := r.decoder
+	keys := make([]protocol.TraderKey, decoder.Count(minKeyBytes))
+	for i := range keys {
+		keys[i] = protocol.ReadTraderKey(decoder)
+	}
+	id := r.AddTrader(keys)
+	trader := &r.Traders[id]
+	trader.DeadManDeadlineMS, trader.ReducedQuotaSlots = r.readDeadline(), decoder.Uvarint32()
+	trader.IsIncidentCharged, trader.QuotaReducedBatch = decoder.Bool(), decoder.Uvarint()
+	for range decoder.Count(1) {
+		trader.IncidentStarts = append(trader.IncidentStarts, decoder.Uvarint())
+	}
+	if r.hasRules2State {
+		r.readRules2State(id)
+	} else if trader.ReducedQuotaSlots == r.Network.Parameters.TraderQuotaSlots {
+		trader.ReducedQuotaSlots = 0
+	}
+}
+
+func (r *restorer) readRules2State(id protocol.TraderID) {
+	decoder, trader := r.decoder, &r.Traders[id]
+	state := portfolio.LimitState{Limits: protocol.ReadLimits(decoder)}
+	if state.HistoryDebt, state.HistoryBatch, state.IsThrottled = decoder.Uvarint(), decoder.Uvarint(), decoder.Bool(); state != portfolio.DefaultLimitState {
+		*trader.ReplaceLimitState() = state
+	}
+	trader.OrderBaseline, trader.BaselineBatch = decoder.Uvarint(), decoder.Uvarint()
+	if status := protocol.ReadTraderStatus(decoder); status != (protocol.TraderStatus{}) {
+		r.SetStatus(id, status)
+	}
+	if decoder.Bool() {
+		r.SetRegistrationKey(id, protocol.PublicKey(decoder.Hash()))
+	}
+	for range decoder.Count(minMovementIDBytes) {
+		trader.AddMovementID(portfolio.UsedMovementID{ID: decoder.Uvarint(), TimeMS: int64(decoder.Uvarint()), Fingerprint: decoder.Uint64()})
+	}
+	r.TrackMovementLog(id)
+}
+
+func (r *restorer) readOwners() {
+	count := r.decoder.Count(1)
+	r.Owners = make([]protocol.TraderID, 0, count)
+	var owner int64
+	for range count {
+		if owner += r.decoder.Varint(); owner < 0 || owner >= int64(len(r.Traders)) {
+			r.decoder.Failf("account %d belongs to unknown trader %d", len(r.Owners), owner)
+			return
+		}
+		r.AddAccount(protocol.TraderID(owner))
+	}
+}
+
+func (r *restorer) checkReferences() {
+	err := errors.Join(
+		protocol.CheckRange("the account count", len(r.Owners), int(r.FeeAccount)+1, protocol.MaxAccounts),
+		protocol.CheckRange("withholding_fee_asset", int(r.WithholdingFeeAsset), 0, len(r.Assets)-1),
+	)
+	for id := 0; id < len(r.Assets) && err == nil; id++ {
+		err = r.Assets[id].Validate(protocol.AccountID(len(r.Owners)))
+	}
+	for id := 0; id < len(r.Instruments) && err == nil; id++ {
+		err = r.Instruments[id].Validate(len(r.Assets))
+	}
+	if err != nil {
+		r.decoder.Failf("%w", err)
+	}
+}
+
+// readPortfolios reads the balances and orders of every trader, which end data, in parallel.
+func (r *restorer) readPortfolios(data []byte) (orders []routing.Outbox[orderReference], err error) {
+	offsets, weights := []int{r.decoder.Offset()}, make([]int32, len(r.Traders))
+	for id := range r.Traders {
+		weights[id] = int32(1 + r.skipPortfolio())
+		offsets = append(offsets, r.decoder.Offset())
+	}
+	if err := r.decoder.Finish(); err != nil {
+		return nil, err
+	}
+	ranges := routing.PartitionIDs(weights)
+	tasks := make([]restorer, len(ranges))
+	parallel.Run(len(ranges), routing.CountWorkers(), func(i int) {
+		decoder := codec.NewDecoder(data[offsets[ranges[i].Start]:offsets[ranges[i].End]])
+		task := restorer{State: r.State, decoder: decoder, hasRules2State: r.hasRules2State}
+		for id := ranges[i].Start; id < ranges[i].End && decoder.Err() == nil; id++ {
+			task.readBalances(protocol.TraderID(id))
+			task.readOrders(protocol.TraderID(id))
+		}
+		tasks[i] = task
+	})
+	for _, task := range tasks {
+		for _, sponsor := range task.sponsors {
+			r.Traders[sponsor].SponsoringCount++
+		}
+		orders, err = append(orders, task.orders), cmp.Or(err, task.decoder.Finish())
+	}
+	return orders, err
+}
+
+// skipPortfolio skips what readBalances and readOrders read, and returns the number of list elements.
+func (r *restorer) skipPortfolio() (elementCount int) {
+	// Each list's elements consist of this many varints: balances, under rules 2 sponsors, and orders.
+	varintCounts := []int{3, 9}
+	if r.hasRules2State {
+		varintCounts = []int{3, 2, 11}
+	}
+	for _, varintCount := range varintCounts {
+		count := r.decoder.Count(varintCount)
+		r.decoder.SkipVarints(count * varintCount)
+		elementCount += count
+	}
+	return elementCount
+}
+
+func (r *restorer) readBalances(id protocol.TraderID) {
+	decoder, balances := r.decoder, &r.Traders[id].Balances
+	count := decoder.Count(minBalanceBytes)
+	balances.ReserveCapacity(count)
+	var account protocol.AccountID
+	for range count {
+		account += protocol.AccountID(decoder.Varint())
+		asset := protocol.AssetID(decoder.Int(len(r.Assets) - 1))
+		index, isNew := balances.FindOrCreate(portfolio.NewHoldingKey(account, asset))
+		if !r.IsOwner(id, account) || !isNew {
+			decoder.Failf("the balance of account %d in asset %d is repeated or is not trader %d's", account, asset, id)
+			return
+		}
+		balances.AddBalance(index, decoder.Varint())
+	}
+	if r.hasRules2State {
+		r.readSponsors(balances)
+	}
+}
+
+func (r *restorer) readSponsors(balances *portfolio.BalanceStore) {
+	holdings := balances.Holdings[1:]
+	for range r.decoder.Int(len(holdings)) {
+		h, sponsor := &holdings[r.decoder.Int(len(holdings)-1)], r.decoder.Int(len(r.Traders)-1)
+		if h.Sponsor != 0 || h.Balance == 0 {
+			r.decoder.Failf("the sponsored balance of account %d in asset %d is repeated or zero", h.Key.Account(), h.Key.Asset())
+		}
+		h.Sponsor = portfolio.SponsorID(sponsor + 1)
+		balances.SponsoredCount++
+		r.sponsors = append(r.sponsors, sponsor)
+	}
+}
+
+func (r *restorer) readOrders(id protocol.TraderID) {
+	decoder, trader := r.decoder, &r.Traders[id]
+	count := decoder.Count(minOrderBytes)
+	trader.Orders.Slots.First = slices.Grow(trader.Orders.Slots.First, min(count, container.FirstPageLength))
+	trader.Orders.ByClientOrderID.ReserveCapacity(count, trader.Orders.ReadClientOrderID)
+	for sequence := range uint32(count) {
+		o := portfolio.Order{
+			ClientOrderID: decoder.Uvarint(),
+			Price:         int64(decoder.Uvarint()),
+			Remaining:     int64(decoder.Uvarint()),
+			Batch:         decoder.Uvarint(),
+			Account:       decoder.Uvarint32(),
+			Instrument:    protocol.InstrumentID(decoder.Uvarint32()),
+			FeeCredit:     market.FeeCredit(decoder.Int(protocol.FeeRateDenominator - 1)),
+			Side:          protocol.Side(decoder.Int(int(protocol.SideSell))),
+			ExpiryMS:      r.readDeadline(),
+			Sequence:      sequence,
+		}
+		if r.hasRules2State {
+			o.Quantity, o.WithdrawalReason = int64(decoder.Uvarint()), protocol.CloseReason(decoder.Int(int(protocol.CloseSuspended)))
+		}
+		if !r.findFunds(trader, &o) || trader.Orders.Find(o.ClientOrderID) != 0 {
+			decoder.Failf("order %d of trader %d is invalid, unfunded or repeated", o.ClientOrderID, id)
+			return
+		}
+		if slot := trader.InsertOrder(&o, &r.Instruments[o.Instrument]); o.WithdrawalReason == 0 {
+			r.orders.Send(uint32(o.Instrument), orderReference{o.Batch, id, slot})
+		}
+	}
+	r.UpdateDueTime(id)
+}
+
+// findFunds sets o.Holding, and reports whether o is valid and funded.
+func (r *restorer) findFunds(trader *portfolio.Trader, o *portfolio.Order) bool {
+	if !r.HasInstrument(o.Instrument) || r.Instruments[o.Instrument].CheckOrderSize(o.Price, o.Remaining) != protocol.ResultOK {
+		return false
+	}
+	instrument := &r.Instruments[o.Instrument]
+	o.Holding = trader.Balances.Find(protocol.AccountID(o.Account), instrument.ReservedAsset(o.Side))
+	return trader.Balances.Holdings[o.Holding].Available() >= o.ComputeReservation(instrument)
+}
+
+func (r *restorer) rebuildBooks(outboxes []routing.Outbox[orderReference]) {
+	var orders routing.Router[orderReference]
+	orders.Route(len(r.Instruments), outboxes, nil)
+	ranges := routing.PartitionIDs(orders.Counts)
+	parallel.Run(len(ranges), routing.CountWorkers(), func(i int) {
+		var levels book.LevelCache
+		for id := ranges[i].Start; id < ranges[i].End; id++ {
+			r.rebuildBook(&r.Books[id], &levels, orders.GetMessages(id))
+		}
+	})
+}
+
+func (r *restorer) rebuildBook(b *book.Book, levels *book.LevelCache, references []orderReference) {
+	// A restored trader's slots are in age order.
+	slices.SortFunc(references, func(a, b orderReference) int {
+		return cmp.Or(cmp.Compare(a.batch, b.batch), cmp.Compare(a.trader, b.trader), cmp.Compare(a.slot, b.slot))
+	})
+	var ranks [2][]int64
+	for _, reference := range references {
+		o := r.Traders[reference.trader].Orders.Slots.At(reference.slot)
+		ranks[o.Side] = append(ranks[o.Side], market.ToRank(o.Side, o.Price))
+	}
+	for side := range ranks {
+		b.Sides[side].AddLevels(ranks[side])
+	}
+	for _, reference := range references {
+		o := r.Traders[reference.trader].Orders.Slots.At(reference.slot)
+		var change book.Change
+		change.SetInsertion(reference.trader, new(o.GetRequest()))
+		change.Remaining = o.Remaining
+		o.BookEntry = b.InsertEntry(levels.FindLevel(&b.Sides[o.Side], change.Rank), &change, o.Batch)
+		b.Entries[o.BookEntry].FeeCredit = o.FeeCredit
+	}
+}

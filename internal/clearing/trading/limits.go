@@ -1,0 +1,69 @@
+package trading
+
+import (
+	"math"
+
+	"kiwara.example/kiwara/internal/clearing/rules"
+	"kiwara.example/kiwara/internal/protocol"
+)
+
+// batchUsage counts what the current trader has done so far in step 1.
+type batchUsage struct {
+	orderSuccessCount, massCloseCount int
+	keyChangeCount, otherCount        int
+	// restingAllowance is the number of resting orders that it may still open.
+	restingAllowance int64
+	// movements is nil before the first one.
+	movements *movementUsage
+}
+
+// startRestingAllowance must precede any change of the current trader's orders. Repeating it in a batch changes nothing,
+// so it needs no rollback.
+func (t *traderRun) startRestingAllowance() {
+	step, trader := t.step, t.trader
+	t.usage.restingAllowance = math.MaxInt64
+	if step.Version != protocol.Rules2 {
+		return
+	}
+	batch, rate, count := step.Header.Batch, uint64(step.GetLimit(t.id, protocol.LimitHistoryRate)), uint64(trader.Orders.CountOrders())
+	trader.OrderBaseline, trader.BaselineBatch = min(count, trader.OrderBaseline+rules.GrowthRateMultiple*rate*min(batch-trader.BaselineBatch, count)), batch
+	t.usage.restingAllowance = max(0, int64(rules.RestingRateMultiple*rate)-int64(count-trader.OrderBaseline))
+}
+
+// admitNonOrderOperation counts an operation of the current trader, and reports whether it is within the batch's limits.
+// Key changes have their own limit, because step 4 validates each key on one core.
+func (t *traderRun) admitNonOrderOperation(kind protocol.OperationKind) bool {
+	switch {
+	case t.step.Version == protocol.Rules1:
+		return true
+	case kind == protocol.OperationAddKey || kind == protocol.OperationRevokeKey:
+		t.usage.keyChangeCount++
+		return t.usage.keyChangeCount <= rules.MaxKeyChangesPerBatch
+	}
+	t.usage.otherCount++
+	return t.usage.otherCount <= rules.BurstRateMultiple*t.step.GetLimit(t.id, protocol.LimitHistoryRate)
+}
+
+// applyHistoryRule runs after the current trader's operations.
+func (t *traderRun) applyHistoryRule(envelopes []protocol.BatchEnvelope) {
+	step, previous := t.step, t.trader.LimitState
+	cost := len(t.results) - 2*t.usage.orderSuccessCount
+	for i := range t.outcomes {
+		cost += step.ComputeEnvelopeCost(&envelopes[i], &t.outcomes[i])
+	}
+	rate := uint64(step.GetLimit(t.id, protocol.LimitHistoryRate))
+	if (previous.HistoryDebt == 0 && cost <= int(rate)) || step.Version == protocol.Rules1 {
+		return
+	}
+	batch, debt := step.Header.Batch, previous.HistoryDebt
+	debt -= min(debt, rate*min(batch-previous.HistoryBatch-1, debt/rate+1))
+	debt += uint64(max(0, cost))
+	debt -= min(debt, rate)
+
+	effects := t.useEffects()
+	state := t.trader.ReplaceLimitState()
+	state.HistoryDebt, state.HistoryBatch, state.IsThrottled = debt, batch*min(debt, 1), debt > rules.DebtRateMultiple*rate
+	if state.IsThrottled != previous.IsThrottled {
+		effects.QuotaUpdates = append(effects.QuotaUpdates, step.NewQuotaUpdate(t.id))
+	}
+}

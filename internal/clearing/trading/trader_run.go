@@ -1,0 +1,175 @@
+package trading
+
+import (
+	"kiwara.example/kiwara/internal/clearing/container"
+	"kiwara.example/kiwara/internal/clearing/portfolio"
+	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/protocol/codec"
+)
+
+// traderRun applies the operations of one trader at a time, the current trader, and writes to the buffers of its task.
+type traderRun struct {
+	*Task
+	*workerScratch
+	id          protocol.TraderID
+	trader      *portfolio.Trader
+	participant *Participant
+	usage       batchUsage
+}
+
+// workerScratch holds the buffers of step 1 that no output refers to. A worker's next task finds them in its cache.
+type workerScratch struct {
+	newOrders newOrders
+	// reservations lists what the trader's new orders and debits reserve until its last operation has run.
+	reservations []reservation
+	outcomes     []protocol.Outcome
+	results      []protocol.ResultCode
+	group        bodyGroup
+}
+
+func (s *Step) takeWorkerScratch() *workerScratch {
+	if scratch, isPooled := s.workerScratches.Get().(*workerScratch); isPooled {
+		return scratch
+	}
+	return &workerScratch{newOrders: newOrders{set: portfolio.NewOrderSet(s.HashSeed), positions: portfolio.NewPositionTable(s.HashSeed)}}
+}
+
+// applyTrader runs step 1 for p, and sets its output.
+func (t *traderRun) applyTrader(p *Participant) {
+	step := t.step
+	t.id, t.trader = p.ID, step.GetWritableTrader(p.ID)
+	t.usage = batchUsage{}
+	t.participant, t.outcomes, t.results = p, t.outcomes[:0], t.results[:0]
+	envelopes := container.GetSpan(step.Input.Envelopes, p.envelopes)
+	if len(envelopes) > 0 {
+		t.startRestingAllowance()
+	}
+	t.resetNewOrders()
+	firstRecord, firstChange, firstResting := len(t.Records.Data), len(t.BookChanges.Messages), len(t.RestingOrders)
+	firstClosed, firstClosure := len(t.closedOrders), len(t.ClosureRecords)
+
+	t.expireOrders()
+	t.closeBarredOrders()
+	if len(envelopes) > 0 {
+		t.applyEnvelopes(envelopes)
+	}
+	step.UpdateDueTime(p.ID)
+
+	p.OperationRecords, p.operationCount, p.hasRun = container.NewSpan(firstRecord, len(t.Records.Data)), uint32(len(t.results)), true
+	p.bookChanges, p.RestingOrders = container.NewSpan(firstChange, len(t.BookChanges.Messages)), container.NewSpan(firstResting, len(t.RestingOrders))
+	p.closedOrders, p.ClosureRecords = container.NewSpan(firstClosed, len(t.closedOrders)), container.NewSpan(firstClosure, len(t.ClosureRecords))
+	t.OperationCount += len(t.results)
+	if p.Effects != nil && len(p.Effects.RegistryOperations) > 0 {
+		p.Effects.Outcomes, t.outcomes, t.results = t.outcomes, nil, nil
+	}
+	p.OutcomeRecords = t.Records.AddOutcomes(t.outcomes)
+}
+
+func (t *traderRun) applyEnvelopes(envelopes []protocol.BatchEnvelope) {
+	t.outcomes = container.ResizeZeroed(t.outcomes, len(envelopes))
+	for i := range envelopes {
+		envelope, outcome := &envelopes[i], &t.outcomes[i]
+		outcome.Nonce, outcome.IDPrefix, outcome.Status = envelope.Nonce, protocol.EnvelopeIDPrefix(envelope.ID[:]), t.classifyEnvelope(envelope)
+	}
+	t.applyWithholdingRule(envelopes)
+	for i := range envelopes {
+		if operations := t.bodies.takeNext(t.step, &t.group); t.outcomes[i].Status == protocol.OutcomeApplied {
+			t.applyBody(operations, &envelopes[i], &t.outcomes[i])
+		}
+	}
+	t.applyHistoryRule(envelopes)
+	t.releaseReservations()
+}
+
+// classifyEnvelope returns the status of envelope, assuming that its body is well formed.
+func (t *traderRun) classifyEnvelope(envelope *protocol.BatchEnvelope) protocol.OutcomeStatus {
+	switch keyIndex := t.trader.FindKey(envelope.Key); {
+	case envelope.Verdict == protocol.VerdictOverQuota:
+		return protocol.OutcomeOverQuota
+	case envelope.Verdict == protocol.VerdictNonceReused:
+		return protocol.OutcomeNonceReused
+	case keyIndex < 0 || t.trader.Keys[keyIndex].ReadOnly:
+		return protocol.OutcomeKeyRevoked
+	case !envelope.Revealed:
+		return protocol.OutcomeUnrevealed
+	}
+	return protocol.OutcomeApplied
+}
+
+func (t *traderRun) applyBody(operations []preparedOperation, envelope *protocol.BatchEnvelope, outcome *protocol.Outcome) {
+	if len(operations) == 0 {
+		outcome.Status = protocol.OutcomeMalformed
+		return
+	}
+	firstResult := len(t.results)
+	for index := range operations {
+		if upcoming := index + operationPrefetchDistance; upcoming < cap(operations) && t.participant.weight > groupWeight {
+			t.prefetchOrderCheck(&operations[:upcoming+1][upcoming])
+		}
+		var code protocol.ResultCode
+		switch operation := &operations[index]; operation.kind {
+		case protocol.OperationPlaceOrder:
+			code = t.placeOrder(operation, envelope.Body)
+		case protocol.OperationCancelOrder:
+			code = t.cancelOrder(operation.targetOrderID)
+		case protocol.OperationReplaceOrder:
+			code = t.recordOrderResult(operation.kind, operation.order.ClientOrderID, t.replaceOrder(operation))
+		default:
+			if code = t.checkOtherOperation(operation.kind, envelope.Key); code == protocol.ResultOK {
+				decoded := protocol.ReadOperation(codec.NewDecoder(container.GetSpan(envelope.Body, operation.encoded)))
+				code = t.applyOtherOperation(&decoded, outcome, index)
+			}
+		}
+		t.results = append(t.results, code)
+	}
+	outcome.Results = t.results[firstResult:]
+	t.Records.MarkBoundary()
+}
+
+// checkOtherOperation makes the checks that need only the kind, so that a flood is refused cheaply.
+func (t *traderRun) checkOtherOperation(kind protocol.OperationKind, key protocol.PublicKey) protocol.ResultCode {
+	switch {
+	case kind.IsTrading():
+	case t.trader.Keys[t.trader.FindKey(key)].TradeOnly:
+		return protocol.ResultNotAuthorized
+	case !t.admitNonOrderOperation(kind):
+		return protocol.ResultLimitExceeded
+	}
+	return protocol.ResultOK
+}
+
+// applyOtherOperation applies an operation that names no single order.
+func (t *traderRun) applyOtherOperation(operation *protocol.Operation, outcome *protocol.Outcome, index int) protocol.ResultCode {
+	switch kind := operation.Kind; {
+	case kind == protocol.OperationCancelAll:
+		return t.countOrderResult(t.cancelAllOrders(operation))
+	case kind == protocol.OperationSetDeadManSwitch:
+		return t.countOrderResult(t.setDeadManSwitch(operation.TimeoutMS))
+	case kind <= protocol.OperationRedeem:
+		return t.moveAsset(operation)
+	}
+	// Step 4 overwrites the result.
+	effects := t.useEffects()
+	effects.RegistryOperations = append(effects.RegistryOperations, RegistryOperation{*operation, t.id, outcome, index})
+	return protocol.ResultOK
+}
+
+type reservation struct {
+	amount  int64
+	holding uint32
+}
+
+// reserveFunds makes amount unavailable to the current trader's later operations in the batch.
+func (t *traderRun) reserveFunds(holding uint32, amount int64) {
+	t.trader.Balances.Holdings[holding].Reserved += amount
+	t.reservations = append(t.reservations, reservation{amount, holding})
+}
+
+// releaseReservations reverts every reserveFunds. Commit reserves again for the orders that are still open.
+func (t *traderRun) releaseReservations() {
+	holdings := t.trader.Balances.Holdings
+	for _, reserved := range t.reservations {
+		holdings[reserved.holding].Reserved -= reserved.amount
+	}
+	t.reservations = t.reservations[:0]
+}
