@@ -67,3 +67,19 @@ behaviour is therefore selected by new entry fields, and the format version is u
 A sequence reset dropped closed orders, so a filled order that was resent with 97=Y was placed again. Rejecting every unknown resent order
 would report 39=8 for an order that filled. Forbidding the reuse of a ClOrdID would break brokers that restart their numbering daily.
 Receipts that outlive a reset, and that only resent requests are checked against, avoid both.
+
+## Mass quotes
+
+| Option | Assessment |
+|---|---|
+| Replace each side's order | Not built. A replace fails once its target has filled, which is when a market maker most needs the new quote |
+| Cancel-all by instrument, then place | Not built. It would close the trader's other orders too |
+| Cancel the session's quotes by ID and place new orders, in one envelope | Chosen. Each side is an ordinary order, so status requests, mass cancels and restarts need nothing new |
+
+A quote cancels only the earlier quotes without a pending cancel. Cancelling all would multiply the operations by the number of quotes in flight. The price is that a failed envelope
+leaves the older quote open; it gets an OrderCancelReject, and the next quote cancels it.
+
+## SecurityList without a dictionary
+
+QuickFIX C++ with `UseDataDictionary=N` rejects a group of two instances. Changing the manual's settings would have left existing initiators broken, and Debian's package has no FIX44.xml.
+One instrument per fragment works with either setting. For the same reason reports do not repeat Parties. The new test also showed that a query with an unsupported field was answered with an OrderCancelReject.

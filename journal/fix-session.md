@@ -55,3 +55,8 @@ session during each sync, leaving about one message to share it. One run each wi
 |---|---|---|
 | Until the last ExecutionReport New | 4.3 s | 0.8 s |
 | A mass cancel of them | 2.5 s | 0.4 s |
+
+## NextExpectedMsgSeqNum
+
+The acceptor resent from the initiator's 789, but sent none itself and asked for gaps with a ResendRequest, so an initiator that follows the protocol had nothing to resend from. The reply now has 789, and a gap
+is requested only if it is still open after 10 s. By its source, a QuickFIX/Go 0.9.10 initiator with `EnableNextExpectedMsgSeqNum` sends a value that is one too high, which the acceptor refuses as the protocol requires.

@@ -8,28 +8,27 @@ import (
 	"github.com/quickfixgo/enum"
 	"github.com/quickfixgo/quickfix"
 	"github.com/quickfixgo/tag"
+
+	"kiwara.example/kiwara/internal/trader/fixsession"
 )
 
 // application implements fixsession.Application.
 type application struct {
 	*bridge
-	// stagedIDs are the requests that the next Flush submits.
-	stagedIDs []uint64
+	// stagedBundles are the requests that the next Flush submits.
+	stagedBundles []bundle
 }
 
-func (a *application) PeekReport() *quickfix.Message {
-	next := readState(a.journal, func(s *state) []report { return slices.Clone(s.Outbox[:min(1, len(s.Outbox))]) })
-	if len(next) == 0 {
-		return nil
-	}
-	message := next[0].buildMessage(a.catalog.Load())
-	if next[0].IsResend {
-		message.Header.SetBool(tag.PossResend, true)
-	}
-	return message
+func (a *application) PeekReport() fixsession.Message {
+	return readState(a.journal, func(s *state) fixsession.Message {
+		if len(s.Outbox) == 0 {
+			return nil
+		}
+		return s.Outbox[0].buildMessage(a.catalog.Load())
+	})
 }
 
-func (a *application) HandleRequest(message *quickfix.Message) (rejection quickfix.MessageRejectError, err error) {
+func (a *application) HandleRequest(message fixsession.Message) (rejection quickfix.MessageRejectError, err error) {
 	a.refreshCatalogIfNeeded(message)
 	t := translator{catalog: a.catalog.Load(), defaultAccount: a.defaultAccount, message: message, nextID: a.client.NewOrderID()}
 	err = a.journal.stageEntry(func(s *state) *entry {
@@ -44,7 +43,7 @@ func (a *application) HandleRequest(message *quickfix.Message) (rejection quickf
 		// A failed journal consumes no sequence number, so the initiator resends the message after the restart.
 		return rejection, err
 	}
-	a.stagedIDs = append(a.stagedIDs, t.listRequestIDs()...)
+	a.stagedBundles = append(a.stagedBundles, t.listBundles()...)
 	return nil, nil
 }
 
@@ -52,15 +51,21 @@ func (a *application) Flush() error {
 	if err := a.journal.flush(); err != nil {
 		return err
 	}
-	a.submitRequests(a.stagedIDs)
-	a.stagedIDs = nil
+	a.submitBundles(a.stagedBundles)
+	a.stagedBundles = nil
 	return nil
 }
 
 // refreshCatalogIfNeeded finds instruments that were listed since the bridge started, and keeps a SecurityList current.
-func (a *application) refreshCatalogIfNeeded(message *quickfix.Message) {
-	symbol, _ := message.Body.GetString(tag.Symbol)
-	if _, err := a.catalog.Load().FindInstrument(symbol); (err == nil || symbol == "") && !message.IsMsgTypeOf(string(enum.MsgType_SECURITY_LIST_REQUEST)) {
+func (a *application) refreshCatalogIfNeeded(message fixsession.Message) {
+	isUnknownSymbol := func(field fixsession.Field) bool {
+		if field.Tag != tag.Symbol {
+			return false
+		}
+		_, err := a.catalog.Load().FindInstrument(field.Value)
+		return err != nil
+	}
+	if message.GetType() != enum.MsgType_SECURITY_LIST_REQUEST && !slices.ContainsFunc(message, isUnknownSymbol) {
 		return
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), queryTimeout)

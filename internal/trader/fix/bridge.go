@@ -73,6 +73,8 @@ type bridge struct {
 	catalog        atomic.Pointer[client.Catalog]
 	// appliedCancelIDs awaits the next settlement. Only the client's callbacks use it.
 	appliedCancelIDs []uint64
+	// bundles maps the tag of each submitted bundle with several requests to that bundle.
+	bundles sync.Map
 	// lastAbandonedID is the last request ID of a connection that has ended under CancelOnDisconnect.
 	lastAbandonedID atomic.Uint64
 	// outboxChanged wakes the FIX session.

@@ -84,7 +84,11 @@ func checkOrderLifeCycle(t *testing.T, bridge *fixtest.Bridge, sdk *client.Clien
 	expectReplies(t, initiator, "", "11=A 150=F 39=1 32=4 31=100.00 151=6 14=4 6=100 137=0.40 138=USD")
 	expectReplies(t, initiator, "35=G 11=B 41=A 55=AAA-USD 54=1 40=2 38=12 44=101 59=1", "11=B 41=A 150=5 39=1 38=12 151=8 14=4")
 	sellToBridge(t, sdk, 1)
-	expectReplies(t, initiator, "", "11=B 150=F 31=101.00 151=7 14=5 6=100.2")
+	fill := receiveMessage(t, initiator)
+	require.Subset(t, fixtest.ListFields(fill), strings.Fields("11=B 150=F 31=101.00 151=7 14=5 6=100.2 59=1"))
+	fillID, _ := fill.Body.GetString(tag.SecondaryExecID)
+	orderID, _ := fill.Body.GetString(tag.SecondaryOrderID)
+	require.Contains(t, bridge.RunCommand("proof fill %s --output fill.proof", fillID), "order="+orderID+" ")
 	expectReplies(t, initiator, "35=F 11=C 41=B", "11=C 41=B 150=4 39=4 151=0 14=5")
 
 	expectReplies(t, initiator, "35=D 11=D 55=AAA-USD 54=1 40=2 38=1 44=1 59=3", "11=D 150=0", "11=D 150=4")

@@ -38,18 +38,24 @@ func (s *state) listActiveOrders(scope orderScope) (orders []*order) {
 	return orders
 }
 
-// groupPendingReplacements maps each OrderID to the client order IDs of its pending replacements, oldest first.
-func (s *state) groupPendingReplacements() map[uint64][]uint64 {
-	groups := map[uint64][]uint64{}
-	for id, r := range s.Requests {
-		if r.Order != nil && r.TargetID != 0 {
-			groups[r.Order.OrderID] = append(groups[r.Order.OrderID], id)
+// listQuotes returns the current versions of the open and pending quotes with key, oldest first.
+func (s *state) listQuotes(key quoteKey) (orders []*order) {
+	for _, orderID := range s.quoteIDs[key] {
+		if o := s.currentVersions[orderID]; o != nil && o.isActive() {
+			orders = append(orders, o)
 		}
 	}
-	for _, ids := range groups {
-		slices.Sort(ids)
+	return orders
+}
+
+// indexQuote also drops the closed quotes with the same key.
+func (s *state) indexQuote(o *order) {
+	key := quoteKey{o.Account, o.Instrument}
+	var orderIDs []uint64
+	for _, earlier := range s.listQuotes(key) {
+		orderIDs = append(orderIDs, earlier.OrderID)
 	}
-	return groups
+	s.quoteIDs[key] = append(orderIDs, o.OrderID)
 }
 
 func (s *state) indexCurrentVersions() {

@@ -8,13 +8,11 @@ import (
 	"testing"
 
 	"github.com/quickfixgo/enum"
-	"github.com/quickfixgo/quickfix"
 	"github.com/quickfixgo/tag"
 	"github.com/stretchr/testify/require"
 
 	"kiwara.example/kiwara/client"
 	"kiwara.example/kiwara/internal/protocol"
-	"kiwara.example/kiwara/internal/trader/fix/fixtest"
 )
 
 // chainModel is the exchange's view of one order chain.
@@ -87,7 +85,7 @@ func (s *chainSimulation) sendRequest(messageType string) {
 		text += fmt.Sprint(" 40=2 44=1 38=", 5+s.random.IntN(10))
 		s.versions = append(s.versions, clOrdID)
 	}
-	t := translator{state: s.state, catalog: s.catalog, message: fixtest.ParseMessage(text), nextID: s.state.LastID + 1}
+	t := translator{state: s.state, catalog: s.catalog, message: parseRequest(text), nextID: s.state.LastID + 1}
 	t.entry.TimeMS = testTime.UnixMilli()
 	require.NoError(s.t, t.translate())
 	if messageType == "q" {
@@ -135,16 +133,15 @@ func (s *chainSimulation) applyEntry(e *entry) {
 	s.state.apply(e)
 	for _, r := range s.state.Outbox {
 		message := r.buildMessage(s.catalog)
-		validateReport(s.t, message)
-		getField := func(field quickfix.Tag) string { value, _ := message.Body.GetString(field); return value }
+		listed := validateReport(s.t, message)
 		if r.Fill == nil {
-			s.answerCounts[getField(tag.ClOrdID)]++
+			s.answerCounts[message.GetValue(tag.ClOrdID)]++
 		}
 		if r.Type != enum.MsgType_ORDER_MASS_CANCEL_REPORT {
-			require.Subset(s.t, fixtest.ListFields(message), []string{"37=1", "39=" + string(s.model.status)})
+			require.Subset(s.t, listed, []string{"37=1", "39=" + string(s.model.status)})
 		}
 		if r.Type == enum.MsgType_EXECUTION_REPORT {
-			require.Subset(s.t, fixtest.ListFields(message), []string{fmt.Sprint("14=", s.model.filledLots), fmt.Sprint("151=", s.model.openLots)})
+			require.Subset(s.t, listed, []string{fmt.Sprint("14=", s.model.filledLots), fmt.Sprint("151=", s.model.openLots)})
 		}
 	}
 	s.state.Outbox = nil

@@ -34,10 +34,9 @@ func (b *bridge) cancelAbandonedOrders(includePending bool) {
 	t := translator{nextID: b.client.NewOrderID(), entry: entry{TimeMS: time.Now().UnixMilli()}}
 	if b.journal.stageEntry(func(s *state) *entry {
 		t.state, t.nextID = s, max(t.nextID, s.LastID+1)
-		replacementIDs := s.groupPendingReplacements()
 		for _, o := range s.listActiveOrders(orderScope{}) {
 			if o.OrderID <= b.lastAbandonedID.Load() && len(o.PendingCancels) == 0 && (includePending || o.Status != enum.OrdStatus_PENDING_NEW) {
-				t.addRequest(o.ClOrdID, &request{TargetID: o.ClientOrderID, ReplacementIDs: replacementIDs[o.OrderID]})
+				t.addCancel(o.ClOrdID, o).Route = o.Route
 			}
 		}
 		if len(t.entry.Requests) == 0 {
@@ -45,6 +44,6 @@ func (b *bridge) cancelAbandonedOrders(includePending bool) {
 		}
 		return &t.entry
 	}) == nil && b.journal.flush() == nil {
-		b.submitRequests(t.listRequestIDs())
+		b.submitBundles(t.listBundles())
 	}
 }

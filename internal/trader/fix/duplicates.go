@@ -18,8 +18,9 @@ const (
 	// A sequence reset keeps the receipts of receiptRetention, at most maxReceipts, and those of open orders.
 	receiptRetention = 7 * 24 * time.Hour
 	maxReceipts      = 50_000
-	// massCancelKeyPrefix separates the receipts of mass cancels from those of orders. No ClOrdID contains it.
+	// These separate the receipts of mass cancels and of mass quotes from those of orders. No ClOrdID contains the delimiter.
 	massCancelKeyPrefix = "\x01"
+	massQuoteKeyPrefix  = "\x01\x01"
 )
 
 var errDuplicateClOrdID = errors.New("ClOrdID (11) is already in use")
@@ -28,7 +29,7 @@ var errDuplicateClOrdID = errors.New("ClOrdID (11) is already in use")
 // reset, so that a resent request is recognized while a new request may reuse the ClOrdID.
 type receipt struct {
 	TimeMS int64
-	// OrderID is 0 for a mass cancel.
+	// OrderID is 0 for a mass cancel or a mass quote.
 	OrderID uint64 `json:",omitempty"`
 }
 
@@ -44,21 +45,16 @@ func (s *state) pruneReceipts(now time.Time) {
 	}
 }
 
-func (t *translator) hasHeaderFlag(field quickfix.Tag) bool {
-	value, missing := t.message.Header.GetString(field)
-	return missing == nil && value != "N"
-}
-
 func (t *translator) isResent() bool {
-	return t.hasHeaderFlag(tag.PossDupFlag) || t.hasHeaderFlag(tag.PossResend)
+	return t.message.HasFlag(tag.PossDupFlag) || t.message.HasFlag(tag.PossResend)
 }
 
 // getOriginalTimeMS returns when a resent request was first sent, and 0 if the message does not say.
 func (t *translator) getOriginalTimeMS() (timeMS int64) {
-	if sent, invalid := t.message.Header.GetTime(tag.OrigSendingTime); invalid == nil {
+	if sent, isValid := t.message.GetTime(tag.OrigSendingTime); isValid {
 		timeMS = max(1, sent.UnixMilli())
 	}
-	if created, invalid := t.message.Body.GetTime(tag.TransactTime); invalid == nil && (timeMS == 0 || created.UnixMilli() < timeMS) {
+	if created, isValid := t.message.GetTime(tag.TransactTime); isValid && (timeMS == 0 || created.UnixMilli() < timeMS) {
 		timeMS = max(1, created.UnixMilli())
 	}
 	return timeMS
@@ -67,14 +63,16 @@ func (t *translator) getOriginalTimeMS() (timeMS int64) {
 // checkResend fails unless the request is not resent, or is recent and provably was not received before. If its
 // receipt may have been pruned, the error is a quickfix.MessageRejectError, because no order status is known.
 func (t *translator) checkResend(receiptKey string) error {
+	if !t.isResent() {
+		return nil
+	}
 	earlier, isReceived := t.state.Receipts[receiptKey]
 	switch originalMS := t.getOriginalTimeMS(); {
-	case !t.isResent():
 	case isReceived && !t.isSentAfter(earlier):
 		return errDuplicateClOrdID
 	case t.state.PrunedUntilMS != 0 && originalMS <= t.state.PrunedUntilMS:
 		text := fmt.Sprintf("the resent request may be a duplicate, because requests up to %s are no longer stored", formatTime(t.state.PrunedUntilMS))
-		return quickfix.NewBusinessMessageRejectErrorWithRefID(text, businessReasonOther, t.getField(tag.ClOrdID), nil)
+		return quickfix.NewBusinessMessageRejectErrorWithRefID(text, businessReasonOther, t.getRequestID(), nil)
 	case originalMS != 0 && t.entry.TimeMS-originalMS > maxResendAge.Milliseconds():
 		return fmt.Errorf("the resent request is stale: OrigSendingTime (122) or TransactTime (60) is %s, expected at most %s ago",
 			formatTime(originalMS), maxResendAge)
@@ -86,7 +84,7 @@ func (t *translator) checkResend(receiptKey string) error {
 // rules that out, because it comes with new sending times.
 func (t *translator) isSentAfter(earlier receipt) bool {
 	const maxClockSkew = 2 * time.Minute
-	return !t.hasHeaderFlag(tag.PossResend) && t.getOriginalTimeMS()-earlier.TimeMS > maxClockSkew.Milliseconds()
+	return !t.message.HasFlag(tag.PossResend) && t.getOriginalTimeMS()-earlier.TimeMS > maxClockSkew.Milliseconds()
 }
 
 func formatTime(timeMS int64) string { return time.UnixMilli(timeMS).UTC().Format(time.RFC3339) }

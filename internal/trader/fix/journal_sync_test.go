@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"kiwara.example/kiwara/internal/platform/storage/memoryfs"
-	"kiwara.example/kiwara/internal/trader/fix/fixtest"
 )
 
 func TestRestartAfterAFailedSyncRecoversOnlyDurableEntries(t *testing.T) {
@@ -29,9 +28,9 @@ func TestRestartAfterAFailedSyncRecoversOnlyDurableEntries(t *testing.T) {
 // The bridge has no client, so a submission would panic.
 func TestRequestIsNotSubmittedUnlessItIsDurable(t *testing.T) {
 	h := newHarness(t)
-	request := translator{state: h.journal.state, catalog: h.catalog, message: fixtest.ParseMessage(newOrderA), nextID: 1}
+	request := translator{state: h.journal.state, catalog: h.catalog, message: parseRequest(newOrderA), nextID: 1}
 	require.Nil(t, request.translate())
 	require.NoError(t, h.journal.stageEntry(func(*state) *entry { return &request.entry }))
 	h.disk.SetHook(func(memoryfs.Operation, string) error { return syscall.ENOSPC })
-	require.ErrorIs(t, (&application{&bridge{journal: h.journal}, request.listRequestIDs()}).Flush(), syscall.ENOSPC)
+	require.ErrorIs(t, (&application{&bridge{journal: h.journal}, request.listBundles()}).Flush(), syscall.ENOSPC)
 }

@@ -12,12 +12,8 @@ import (
 	"kiwara.example/kiwara/client"
 )
 
-const (
-	// statusExecID is the ExecID that FIX prescribes for a status report.
-	statusExecID = "0"
-	// maxListedSecurities bounds one SecurityList message.
-	maxListedSecurities = 100
-)
+// statusExecID is the ExecID that FIX prescribes for a status report.
+const statusExecID = "0"
 
 // answerQuery adds the reports that answer a request without an effect, from the settled state in the journal.
 func (t *translator) answerQuery(messageType enum.MsgType) error {
@@ -31,10 +27,7 @@ func (t *translator) answerQuery(messageType enum.MsgType) error {
 	default:
 		err = t.reportSecurities(scope)
 	}
-	if err != nil {
-		return quickfix.NewBusinessMessageRejectErrorWithRefID(err.Error(), businessReasonOther, t.getField(schemas[messageType].required[0]), nil)
-	}
-	return nil
+	return err
 }
 
 // addStatusReport describes o, or an unknown order if o is nil.
@@ -45,7 +38,6 @@ func (t *translator) addStatusReport(o *order, extra fields) {
 		r.Fields[tag.OrdRejReason] = string(enum.OrdRejReason_UNKNOWN_ORDER)
 	}
 	maps.Copy(r.Fields, extra)
-	maps.DeleteFunc(r.Fields, func(_ quickfix.Tag, value string) bool { return value == "" })
 	t.entry.Reports = append(t.entry.Reports, r)
 }
 
@@ -87,7 +79,8 @@ func (t *translator) reportSecurities(scope orderScope) error {
 	if value := t.getField(tag.SubscriptionRequestType); value != "" && value != string(enum.SubscriptionRequestType_SNAPSHOT) {
 		return fmt.Errorf("SubscriptionRequestType (263) is %.32q, expected 0 (snapshot)", value)
 	}
-	fragments := slices.Collect(slices.Chunk(instruments, maxListedSecurities))
+	// An initiator without a data dictionary rejects a group of several instances.
+	fragments := slices.Collect(slices.Chunk(instruments, 1))
 	if len(fragments) == 0 {
 		fragments = append(fragments, nil)
 	}

@@ -25,8 +25,9 @@ func TestStatusAndSecurityList(t *testing.T) {
 	expectReplies(t, initiator, "35=AF 584=some 585=1 55=BBB-USD", "11=B 911=1 912=Y")
 	expectReplies(t, initiator, "35=AF 584=bad 585=3", "35=j 379=bad")
 
-	expectReplies(t, initiator, "35=x 320=all 559=4", "35=y 320=all 560=0 393=2 893=Y 146=2 55=AAA-USD 55=BBB-USD")
+	expectReplies(t, initiator, "35=x 320=all 559=4", "35=y 320=all 560=0 393=2 893=N 146=1 55=AAA-USD", "35=y 393=2 893=Y 146=1 55=BBB-USD")
 	expectReplies(t, initiator, "35=x 320=one 559=0 55=BBB-USD", "35=y 146=1 55=BBB-USD 15=USD 561=10")
+	expectReplies(t, initiator, "35=x 320=bonds 559=4 167=CORP", "35=j 379=bonds")
 	expectReplies(t, initiator, "35=x 320=updates 559=4 263=1", "35=j 379=updates")
 }
 

@@ -3,8 +3,10 @@ package fix
 import (
 	"bytes"
 	"fmt"
+	"maps"
 	"math/big"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -13,6 +15,7 @@ import (
 	"github.com/quickfixgo/tag"
 
 	"kiwara.example/kiwara/client"
+	"kiwara.example/kiwara/internal/trader/fixsession"
 )
 
 const (
@@ -36,6 +39,8 @@ type report struct {
 	Fields fields
 	// Securities are the instruments of a SecurityList.
 	Securities []fields `json:",omitempty"`
+	// Route holds the sub IDs of the header.
+	Route []fixsession.Field `json:",omitempty"`
 	// IsResend is set if the report was already sent before a sequence reset.
 	IsResend bool `json:",omitempty"`
 }
@@ -50,6 +55,7 @@ func getMessageType(message []byte) enum.MsgType {
 func isReport(message []byte) bool {
 	return slices.Contains([]enum.MsgType{
 		enum.MsgType_EXECUTION_REPORT, enum.MsgType_ORDER_CANCEL_REJECT, enum.MsgType_ORDER_MASS_CANCEL_REPORT, enum.MsgType_SECURITY_LIST,
+		enum.MsgType_MASS_QUOTE_ACKNOWLEDGEMENT,
 	}, getMessageType(message))
 }
 
@@ -57,7 +63,7 @@ func isReport(message []byte) bool {
 func newExecutionReport(o *order, execType enum.ExecType, execID string, timeMS int64) report {
 	r := report{Type: enum.MsgType_EXECUTION_REPORT, TimeMS: timeMS, Fields: fields{tag.ExecType: string(execType), tag.ExecID: execID}}
 	if o != nil {
-		r.Order = new(*o)
+		r.Order, r.Route = new(*o), o.Route
 	}
 	return r
 }
@@ -88,74 +94,79 @@ func newCancelRejection(clOrdID, origClOrdID string, target *order, isReplace bo
 	}}
 }
 
-func (r *report) buildMessage(catalog *client.Catalog) *quickfix.Message {
-	message := quickfix.NewMessage()
-	message.Header.SetString(tag.MsgType, string(r.Type))
-	body := &message.Body
-	if r.Type != enum.MsgType_SECURITY_LIST {
-		body.SetField(tag.TransactTime, quickfix.FIXUTCTimestamp{Time: time.UnixMilli(r.TimeMS)})
-	} else if len(r.Securities) > 0 {
-		body.SetGroup(buildGroup(tag.NoRelatedSym, []quickfix.Tag{tag.Symbol, tag.Currency, tag.RoundLot, tag.Text}, r.Securities...))
+func (r *report) buildMessage(catalog *client.Catalog) fixsession.Message {
+	message := fixsession.NewMessage(r.Type, r.Route...)
+	if r.IsResend {
+		message.AddField(tag.PossResend, "Y")
 	}
 	if r.Order != nil {
-		formatOrder(r.Order, catalog).copyTo(&body.FieldMap)
+		addOrderFields(&message, r.Order, catalog)
+	}
+	for _, field := range slices.Sorted(maps.Keys(r.Fields)) {
+		if index := slices.IndexFunc(message, func(f fixsession.Field) bool { return f.Tag == field }); index >= 0 {
+			message = slices.Delete(message, index, index+1)
+		}
+		message.AddField(field, r.Fields[field])
+	}
+	if r.Type != enum.MsgType_SECURITY_LIST && r.Type != enum.MsgType_MASS_QUOTE_ACKNOWLEDGEMENT {
+		message.AddField(tag.TransactTime, fixsession.FormatTime(time.UnixMilli(r.TimeMS)))
 	}
 	if r.Fill != nil {
-		instrument := catalog.Instruments[r.Fill.Instrument]
-		fields{
-			tag.LastQty: instrument.FormatQuantity(r.Fill.Quantity), tag.LastPx: instrument.FormatPrice(r.Fill.Price),
-			tag.GrossTradeAmt: computeFilledAmount(r.Order, catalog).FloatString(int(catalog.Assets[instrument.Quote].Decimals)),
-		}.copyTo(&body.FieldMap)
-		body.SetGroup(buildFeeGroup(catalog.Assets[instrument.Quote], r.Fill.Fee))
+		r.addFillFields(&message, catalog)
 	}
-	r.Fields.copyTo(&body.FieldMap)
+	if len(r.Securities) > 0 {
+		message.AddField(tag.NoRelatedSym, strconv.Itoa(len(r.Securities)))
+	}
+	for _, security := range r.Securities {
+		for _, field := range []quickfix.Tag{tag.Symbol, tag.Currency, tag.RoundLot, tag.Text} {
+			message.AddField(field, security[field])
+		}
+	}
 	return message
 }
 
-func (f fields) copyTo(destination *quickfix.FieldMap) {
-	for field, value := range f {
-		destination.SetString(field, value)
-	}
+func (r *report) addFillFields(message *fixsession.Message, catalog *client.Catalog) {
+	instrument := catalog.Instruments[r.Fill.Instrument]
+	quote := catalog.Assets[instrument.Quote]
+	message.AddField(tag.LastQty, instrument.FormatQuantity(r.Fill.Quantity))
+	message.AddField(tag.LastPx, instrument.FormatPrice(r.Fill.Price))
+	message.AddField(tag.GrossTradeAmt, computeFilledAmount(r.Order, catalog).FloatString(int(quote.Decimals)))
+	message.AddField(tag.NoMiscFees, "1")
+	message.AddField(tag.MiscFeeAmt, quote.FormatAmount(r.Fill.Fee))
+	message.AddField(tag.MiscFeeCurr, quote.Symbol)
+	message.AddField(tag.MiscFeeType, string(enum.MiscFeeType_EXCHANGE_FEES))
 }
 
-// buildGroup writes the fields of each instance in the order of members.
-func buildGroup(countTag quickfix.Tag, members []quickfix.Tag, instances ...fields) *quickfix.RepeatingGroup {
-	var template quickfix.GroupTemplate
-	for _, member := range members {
-		template = append(template, quickfix.GroupElement(member))
-	}
-	group := quickfix.NewRepeatingGroup(countTag, template)
-	for _, instance := range instances {
-		instance.copyTo(&group.Add().FieldMap)
-	}
-	return group
-}
-
-func buildFeeGroup(quote *client.Asset, fee int64) *quickfix.RepeatingGroup {
-	return buildGroup(tag.NoMiscFees, []quickfix.Tag{tag.MiscFeeAmt, tag.MiscFeeCurr, tag.MiscFeeType}, fields{
-		tag.MiscFeeAmt: quote.FormatAmount(fee), tag.MiscFeeCurr: quote.Symbol, tag.MiscFeeType: string(enum.MiscFeeType_EXCHANGE_FEES),
-	})
-}
-
-func formatOrder(o *order, catalog *client.Catalog) fields {
+func addOrderFields(message *fixsession.Message, o *order, catalog *client.Catalog) {
 	instrument := catalog.Instruments[o.Instrument]
 	var leavesLots int64
 	if o.isActive() {
 		leavesLots = o.TotalLots - o.FilledLots
 	}
-	return fields{
-		tag.OrderID:   fmt.Sprint(o.OrderID),
-		tag.ClOrdID:   o.ClOrdID,
-		tag.OrdStatus: string(o.Status),
-		tag.Account:   fmt.Sprint(o.Account),
-		tag.Symbol:    instrument.Symbol,
-		tag.Side:      string(fixSides[o.Side]),
-		tag.OrdType:   string(enum.OrdType_LIMIT),
-		tag.Price:     instrument.FormatPrice(o.Price),
-		tag.OrderQty:  instrument.FormatQuantity(o.TotalLots),
-		tag.CumQty:    instrument.FormatQuantity(o.FilledLots),
-		tag.LeavesQty: instrument.FormatQuantity(leavesLots),
-		tag.AvgPx:     formatAveragePrice(o, catalog),
+	message.AddField(tag.OrderID, strconv.FormatUint(o.OrderID, 10))
+	message.AddField(tag.SecondaryOrderID, strconv.FormatUint(o.ClientOrderID, 10))
+	message.AddField(tag.ClOrdID, o.ClOrdID)
+	message.AddField(tag.SecondaryClOrdID, o.QuoteEntryID)
+	message.AddField(tag.OrdStatus, string(o.Status))
+	message.AddField(tag.Account, strconv.FormatUint(uint64(o.Account), 10))
+	message.AddField(tag.Symbol, instrument.Symbol)
+	message.AddField(tag.Side, string(fixSides[o.Side]))
+	message.AddField(tag.OrdType, string(enum.OrdType_LIMIT))
+	message.AddField(tag.Price, instrument.FormatPrice(o.Price))
+	message.AddField(tag.OrderQty, instrument.FormatQuantity(o.TotalLots))
+	message.AddField(tag.CumQty, instrument.FormatQuantity(o.FilledLots))
+	message.AddField(tag.LeavesQty, instrument.FormatQuantity(leavesLots))
+	message.AddField(tag.AvgPx, formatAveragePrice(o, catalog))
+	switch {
+	case o.TimeInForce == client.OneBatch:
+		message.AddField(tag.TimeInForce, string(enum.TimeInForce_IMMEDIATE_OR_CANCEL))
+	case o.TimeInForce == client.GoodTillCancelled:
+		message.AddField(tag.TimeInForce, string(enum.TimeInForce_GOOD_TILL_CANCEL))
+	case o.IsDayOrder:
+		message.AddField(tag.TimeInForce, string(enum.TimeInForce_DAY))
+	default:
+		message.AddField(tag.TimeInForce, string(enum.TimeInForce_GOOD_TILL_DATE))
+		message.AddField(tag.ExpireTime, fixsession.FormatTime(time.UnixMilli(o.ExpiryMS)))
 	}
 }
 
@@ -167,8 +178,11 @@ func computeFilledAmount(o *order, catalog *client.Catalog) *big.Rat {
 }
 
 func formatAveragePrice(o *order, catalog *client.Catalog) string {
+	if o.FilledLots == 0 {
+		return "0"
+	}
 	instrument := catalog.Instruments[o.Instrument]
-	quantity, _ := new(big.Rat).SetString(instrument.FormatQuantity(max(1, o.FilledLots)))
+	quantity, _ := new(big.Rat).SetString(instrument.FormatQuantity(o.FilledLots))
 	_, tickFraction, _ := strings.Cut(instrument.FormatPrice(1), ".")
 	price := new(big.Rat).Quo(computeFilledAmount(o, catalog), quantity)
 	return strings.TrimSuffix(strings.TrimRight(price.FloatString(len(tickFraction)+averagePriceExtraDigits), "0"), ".")

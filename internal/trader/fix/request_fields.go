@@ -11,14 +11,17 @@ import (
 	"github.com/quickfixgo/tag"
 
 	"kiwara.example/kiwara/client"
+	"kiwara.example/kiwara/internal/trader/fixsession"
 )
 
 var fixSides = []enum.Side{client.Buy: enum.Side_BUY, client.Sell: enum.Side_SELL}
 
 // getField returns "" if the field is absent.
-func (t *translator) getField(field quickfix.Tag) string {
-	value, _ := t.message.Body.GetString(field)
-	return value
+func (t *translator) getField(field quickfix.Tag) string { return t.message.GetValue(field) }
+
+// getRequestID returns the field that an answer repeats, such as ClOrdID.
+func (t *translator) getRequestID() string {
+	return t.getField(schemas[t.message.GetType()].required[0])
 }
 
 // orderScope holds the Account, Symbol and Side of a request. An absent field is nil and matches every order.
@@ -48,10 +51,22 @@ func (t *translator) parseScope() (scope orderScope, err error) {
 		}
 		scope.side = new(client.Side(index))
 	}
-	if symbol := t.getField(tag.Symbol); symbol != "" {
-		scope.instrument, err = t.catalog.FindInstrument(symbol)
+	if t.getField(tag.Symbol) != "" {
+		scope.instrument, err = t.findInstrument(t.message)
 	}
 	return scope, err
+}
+
+// findInstrument returns the instrument that the Symbol of fields names, and checks any Currency against it.
+func (t *translator) findInstrument(fields fixsession.Message) (*client.Instrument, error) {
+	instrument, err := t.catalog.FindInstrument(fields.GetValue(tag.Symbol))
+	if err != nil {
+		return nil, err
+	}
+	if currency, quote := fields.GetValue(tag.Currency), t.catalog.Assets[instrument.Quote].Symbol; currency != "" && currency != quote {
+		return nil, fmt.Errorf("field Currency (15) is %.32q, expected %s, the quote asset of %s", currency, quote, instrument.Symbol)
+	}
+	return instrument, nil
 }
 
 func (t *translator) parseOrder(defaultAccount client.AccountID) (parsed client.Order, err error) {
@@ -86,21 +101,26 @@ func (t *translator) checkOrderFields() error {
 }
 
 func (t *translator) parseTimeInForce() (timeInForce client.TimeInForce, expiryMS int64, err error) {
-	const dayMS = 24 * 60 * 60 * 1000
 	switch value := enum.TimeInForce(t.getField(tag.TimeInForce)); value {
 	case "", enum.TimeInForce_DAY:
-		return client.GoodTillTime, (t.entry.TimeMS/dayMS + 1) * dayMS, nil
+		return client.GoodTillTime, t.getDayEndMS(), nil
 	case enum.TimeInForce_GOOD_TILL_CANCEL:
 		return client.GoodTillCancelled, 0, nil
 	case enum.TimeInForce_IMMEDIATE_OR_CANCEL:
 		return client.OneBatch, 0, nil
 	case enum.TimeInForce_GOOD_TILL_DATE:
-		expiry, rejection := t.message.Body.GetTime(tag.ExpireTime)
-		if rejection != nil {
+		expiry, isValid := t.message.GetTime(tag.ExpireTime)
+		if !isValid {
 			return 0, 0, fmt.Errorf("ExpireTime (126) is %.32q, expected a UTC timestamp", t.getField(tag.ExpireTime))
 		}
 		return client.GoodTillTime, expiry.UnixMilli(), nil
 	default:
 		return 0, 0, fmt.Errorf("TimeInForce (59) is %.32q, expected 0, 1, 3 or 6", value)
 	}
+}
+
+// getDayEndMS returns the next midnight UTC.
+func (t *translator) getDayEndMS() int64 {
+	const dayMS = 24 * 60 * 60 * 1000
+	return (t.entry.TimeMS/dayMS + 1) * dayMS
 }

@@ -7,12 +7,14 @@ import (
 	"maps"
 	"math/big"
 	"slices"
+	"strings"
 
 	"github.com/quickfixgo/enum"
 	"github.com/quickfixgo/quickfix"
 	"github.com/quickfixgo/tag"
 
 	"kiwara.example/kiwara/client"
+	"kiwara.example/kiwara/internal/trader/fixsession"
 )
 
 // maxPendingReplacements bounds the versions of one chain that a cancel must name in one envelope.
@@ -23,7 +25,7 @@ type translator struct {
 	state          *state
 	catalog        *client.Catalog
 	defaultAccount client.AccountID
-	message        *quickfix.Message
+	message        fixsession.Message
 	// nextID is above every earlier request ID.
 	nextID uint64
 
@@ -31,8 +33,22 @@ type translator struct {
 }
 
 func (t *translator) translate() quickfix.MessageRejectError {
-	value, _ := t.message.MsgType()
-	messageType := enum.MsgType(value)
+	rejection, route := t.addRequestsOrRejection(), t.message.GetReplyRoute()
+	for i := range t.entry.Reports {
+		t.entry.Reports[i].Route = route
+	}
+	for _, r := range t.entry.Requests {
+		if r.Order != nil {
+			r.Order.Route = route
+		} else {
+			r.Route = route
+		}
+	}
+	return rejection
+}
+
+func (t *translator) addRequestsOrRejection() quickfix.MessageRejectError {
+	messageType := t.message.GetType()
 	if schemas[messageType] == nil {
 		return quickfix.UnsupportedMessageType()
 	}
@@ -48,6 +64,9 @@ func (t *translator) translate() quickfix.MessageRejectError {
 	if rejection, isRejection := errors.AsType[quickfix.MessageRejectError](err); isRejection {
 		return rejection
 	}
+	if err != nil && slices.Contains(queryTypes, messageType) {
+		return quickfix.NewBusinessMessageRejectErrorWithRefID(err.Error(), businessReasonOther, t.getRequestID(), nil)
+	}
 	if err != nil {
 		t.entry.Reports = append(t.entry.Reports, t.rejectRequest(messageType, err))
 	}
@@ -59,6 +78,15 @@ func (t *translator) listRequestIDs() (ids []uint64) {
 		ids = append(ids, r.ID)
 	}
 	return ids
+}
+
+// listBundles gives each request its own bundle, except in a MassQuote.
+func (t *translator) listBundles() []bundle {
+	ids := bundle(t.listRequestIDs())
+	if t.message.GetType() == enum.MsgType_MASS_QUOTE && len(ids) > 0 {
+		return []bundle{ids}
+	}
+	return slices.Collect(slices.Chunk(ids, 1))
 }
 
 // addRequests adds nothing to the entry if it fails.
@@ -74,6 +102,8 @@ func (t *translator) addRequests(messageType enum.MsgType) error {
 		return t.addOrder(nil)
 	case enum.MsgType_ORDER_MASS_CANCEL_REQUEST:
 		return t.addMassCancel()
+	case enum.MsgType_MASS_QUOTE:
+		return t.addMassQuote()
 	case enum.MsgType_ORDER_CANCEL_REQUEST, enum.MsgType_ORDER_CANCEL_REPLACE_REQUEST:
 		return t.addAmendment(messageType == enum.MsgType_ORDER_CANCEL_REPLACE_REQUEST)
 	default:
@@ -88,6 +118,8 @@ func (t *translator) checkUniqueness(messageType enum.MsgType) error {
 		return nil
 	case messageType == enum.MsgType_ORDER_MASS_CANCEL_REQUEST:
 		return t.checkResend(massCancelKeyPrefix + clOrdID)
+	case messageType == enum.MsgType_MASS_QUOTE:
+		return t.checkResend(massQuoteKeyPrefix + t.getField(tag.QuoteID))
 	case isUsed:
 		return errDuplicateClOrdID
 	}
@@ -100,6 +132,19 @@ func (t *translator) addRequest(clOrdID string, r *request) {
 	t.nextID++
 }
 
+// addCancel requests the cancel of the chain whose current version is o.
+func (t *translator) addCancel(clOrdID string, o *order) *request {
+	r := &request{TargetID: o.ClientOrderID, ReplacementIDs: slices.Clone(t.state.replacementIDs[o.OrderID])}
+	t.addRequest(clOrdID, r)
+	return r
+}
+
+// newOrder returns the first version of the order that the next request places.
+func (t *translator) newOrder(clOrdID string, parsed client.Order) *order {
+	parsed.ClientOrderID = t.nextID
+	return &order{Order: parsed, ClOrdID: clOrdID, OrderID: t.nextID, TotalLots: parsed.Quantity, FilledValue: new(big.Int), Status: enum.OrdStatus_PENDING_NEW}
+}
+
 // addOrder requests a new order, which replaces target unless that is nil.
 func (t *translator) addOrder(target *order) error {
 	account := t.defaultAccount
@@ -110,16 +155,13 @@ func (t *translator) addOrder(target *order) error {
 	if err != nil {
 		return err
 	}
-	parsed.ClientOrderID = t.nextID
-	o := &order{
-		Order: parsed, ClOrdID: t.getField(tag.ClOrdID), OrderID: t.nextID, TotalLots: parsed.Quantity,
-		FilledValue: new(big.Int), Status: enum.OrdStatus_PENDING_NEW,
-	}
+	o := t.newOrder(t.getField(tag.ClOrdID), parsed)
+	o.IsDayOrder = parsed.TimeInForce == client.GoodTillTime && t.getField(tag.ExpireTime) == ""
 	if target == nil {
 		t.addRequest(t.getField(tag.ClOrdID), &request{Order: o})
 		return nil
 	}
-	o.OrderID, o.FilledLots, o.FilledValue = target.OrderID, target.FilledLots, target.FilledValue
+	o.OrderID, o.FilledLots, o.FilledValue, o.QuoteEntryID = target.OrderID, target.FilledLots, target.FilledValue, target.QuoteEntryID
 	if o.Quantity -= target.FilledLots; o.Quantity <= 0 {
 		return fmt.Errorf("OrderQty (38) is %s, expected more than the filled quantity", t.getField(tag.OrderQty))
 	}
@@ -137,10 +179,10 @@ func (t *translator) addAmendment(isReplace bool) error {
 	if err := t.checkTarget(current); err != nil {
 		return err
 	}
-	replacementIDs := t.state.groupPendingReplacements()[current.OrderID]
+	replacementIDs := t.state.replacementIDs[current.OrderID]
 	switch target := t.state.Orders[t.state.ClOrdIDs[origClOrdID]]; {
 	case !isReplace:
-		t.addRequest(t.getField(tag.ClOrdID), &request{TargetID: current.ClientOrderID, ReplacementIDs: replacementIDs})
+		t.addCancel(t.getField(tag.ClOrdID), current)
 		if _, isUsed := t.state.ClOrdIDs[t.getField(tag.ClOrdID)]; !isUsed {
 			t.entry.Receipts = map[string]receipt{t.getField(tag.ClOrdID): {t.entry.TimeMS, current.OrderID}}
 		}
@@ -177,9 +219,8 @@ func (t *translator) addMassCancel() error {
 	if err != nil {
 		return err
 	}
-	replacementIDs := t.state.groupPendingReplacements()
 	for _, o := range t.state.listActiveOrders(scope) {
-		t.addRequest(t.getField(tag.ClOrdID), &request{TargetID: o.ClientOrderID, ReplacementIDs: replacementIDs[o.OrderID]})
+		t.addCancel(t.getField(tag.ClOrdID), o)
 	}
 	t.entry.Receipts = map[string]receipt{massCancelKeyPrefix + t.getField(tag.ClOrdID): {TimeMS: t.entry.TimeMS}}
 	t.entry.Reports = append(t.entry.Reports, t.buildMassCancelReport(fields{
@@ -191,7 +232,7 @@ func (t *translator) addMassCancel() error {
 // checkMassRequestType checks the type of a mass cancel or a mass status request, which use the same values.
 func (t *translator) checkMassRequestType(name string, field quickfix.Tag) error {
 	expectedType := enum.MassCancelRequestType_CANCEL_ALL_ORDERS
-	if t.message.Body.Has(tag.Symbol) {
+	if t.getField(tag.Symbol) != "" {
 		expectedType = enum.MassCancelRequestType_CANCEL_ORDERS_FOR_A_SECURITY
 	}
 	if t.getField(field) != string(expectedType) {
@@ -211,6 +252,8 @@ func (t *translator) rejectRequest(messageType enum.MsgType, cause error) report
 	switch messageType {
 	case enum.MsgType_ORDER_SINGLE:
 		return t.buildOrderRejection(cause)
+	case enum.MsgType_MASS_QUOTE:
+		return t.buildQuoteRejection(cause)
 	case enum.MsgType_ORDER_MASS_CANCEL_REQUEST:
 		// The reason 99 (other) is unusable: the dictionary lists it, but declares the field as one character.
 		return t.buildMassCancelReport(fields{
@@ -245,6 +288,9 @@ func (t *translator) buildOrderRejection(cause error) report {
 	}
 	r := newOrderRejection(nil, execID, cause.Error(), t.entry.TimeMS)
 	maps.Copy(r.Fields, t.describeUnknownOrder())
+	if value := t.getField(tag.TimeInForce); len(value) == 1 && strings.Contains(timeInForceValues, value) {
+		r.Fields[tag.TimeInForce] = value
+	}
 	return r
 }
 

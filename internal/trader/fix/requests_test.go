@@ -4,10 +4,13 @@ import (
 	"bytes"
 	"fmt"
 	"os"
+	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/quickfixgo/enum"
 	"github.com/quickfixgo/quickfix"
 	"github.com/quickfixgo/tag"
 	"github.com/stretchr/testify/require"
@@ -15,18 +18,34 @@ import (
 	"kiwara.example/kiwara/client"
 	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/trader/fix/fixtest"
+	"kiwara.example/kiwara/internal/trader/fixsession"
 )
 
 var testTime = time.Date(2030, 1, 2, 12, 0, 0, 0, time.UTC)
 
-// validateReport adds a session's header to message and checks it against the dictionary.
-func validateReport(t *testing.T, message *quickfix.Message) {
+// parseRequest converts fields such as "35=D 11=A". The last value of a tag wins, except in a MassQuote.
+func parseRequest(text string) (message fixsession.Message) {
+	for field := range strings.FieldsSeq(text) {
+		name, value, _ := strings.Cut(field, "=")
+		number, _ := strconv.Atoi(name)
+		if message.GetType() != enum.MsgType_MASS_QUOTE {
+			message = slices.DeleteFunc(message, func(other fixsession.Field) bool { return other.Tag == quickfix.Tag(number) })
+		}
+		index := len(message)
+		if quickfix.Tag(number).IsHeader() {
+			index = 0
+		}
+		message = slices.Insert(message, index, fixsession.Field{Tag: quickfix.Tag(number), Value: value})
+	}
+	return message
+}
+
+// validateReport adds a session's header to message, checks it against the dictionary, and returns its fields as "35=8".
+func validateReport(t *testing.T, message fixsession.Message) []string {
 	t.Helper()
-	fields{
-		tag.BeginString: quickfix.BeginStringFIX44, tag.SenderCompID: "KIWARA", tag.TargetCompID: "BROKER",
-		tag.MsgSeqNum: "1", tag.SendingTime: "20300102-12:00:00",
-	}.copyTo(&message.Header.FieldMap)
-	fixtest.ValidateMessage(t, message.Bytes())
+	encoded := slices.Concat(message[:1], parseRequest("49=KIWARA 56=BROKER 34=1 52=20300102-12:00:00"), message[1:]).Encode()
+	fixtest.ValidateMessage(t, encoded)
+	return strings.Split(string(encoded), "\x01")
 }
 
 func (h *harness) resetSessionAt(now time.Time) {
@@ -149,8 +168,14 @@ func TestFillWithoutAFiniteDecimalPrice(t *testing.T) {
 	h.expectReports("150=0 6=0", "32=6 31=1.00333333 6=1.00333333333333 381=6.02")
 }
 
-func TestJournalOfRelease020Opens(t *testing.T) {
-	content, err := os.ReadFile("testdata/journal-0.2.0.jsonl")
+func TestJournalsOfEarlierReleasesOpen(t *testing.T) {
+	for _, release := range []string{"0.2.0", "0.3.0"} {
+		t.Run(release, func(t *testing.T) { checkJournalOpens(t, "testdata/journal-"+release+".jsonl") })
+	}
+}
+
+func checkJournalOpens(t *testing.T, path string) {
+	content, err := os.ReadFile(path)
 	require.NoError(t, err)
 	h, records := newHarness(t), bytes.Split(bytes.TrimSpace(content), []byte("\n"))
 	replayRecords := func(records [][]byte) {
@@ -186,4 +211,17 @@ func TestStatusRequestMayNameTheCancel(t *testing.T) {
 	h.takeReports()
 	h.receiveMessage("35=H 11=C")
 	h.expectReports("150=I 37=1 39=4 14=4")
+}
+
+func TestReportsRepeatTheRequestAndNameTheExchangeIDs(t *testing.T) {
+	h := newHarness(t)
+	h.receiveMessage(newOrderA + "50=anne 57=venue 15=USD 453=1 448=firm 447=D 452=1")
+	h.receiveMessage(newOrderA + "35=G 11=B 41=A 50=bert 59=6 126=20300101-00:00:00")
+	h.settleRecords(newOpening(1), newClosure(1, protocol.CloseReplaced), newOpening(2), newFill(2, 4, 6))
+	h.receiveMessage("35=F 11=C 41=B 50=carl")
+	h.receiveMessage("35=F 11=D 41=B 50=dora")
+	h.settleRecords(newClosure(2, protocol.CloseCancelled))
+	h.receiveMessage(newOrderA + "11=E 50=emil 59=4")
+	h.expectReports("11=A 57=anne 50=venue 59=0 198=1", "11=B 57=bert 59=6 126=20300101-00:00:00.000", "150=F 57=bert 37=1 198=2 527=1-1-2",
+		"11=C 150=4 57=carl", "35=9 11=D 57=dora", "11=E 150=8 57=emil 59=4")
 }

@@ -1,9 +1,11 @@
 package fix_test
 
 import (
+	"cmp"
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -115,6 +117,7 @@ func TestSession(t *testing.T) {
 	}
 
 	const logOn, probe = "> " + fixtest.Logon + "; < 35=A 34=1;", "> 35=1 112=X; < 35=0 112=X"
+	t.Run("mass quotes", func(t *testing.T) { checkMassQuotes(t, e) })
 	t.Run("failed logon", func(t *testing.T) {
 		bridge := e.startBridge(t)
 		bridge.ConnectRaw().RunScript("> 35=A 98=0 108=30 554=wrong; EOF")
@@ -130,4 +133,32 @@ func TestSession(t *testing.T) {
 		initiator.SendBytes(strings.Replace(initiator.EncodeMessage("35=D 34=3 11=A 55=AAA-USD 54=1 40=2 38=1 44=1 59=3"), "38=1", "38=9", 1))
 		initiator.RunScript(probe)
 	})
+}
+
+// Each MassQuote, however soon after the previous one, takes effect in one batch, and only the last stays open.
+func checkMassQuotes(t *testing.T, e exchange) {
+	const quoteCount = 100
+	initiator := e.startBridge(t).ConnectRaw()
+	initiator.RunScript("> " + fixtest.Logon + "; < 35=A")
+	for index := range quoteCount {
+		initiator.SendMessage(fmt.Sprintf("35=i 117=%d 301=1 296=2 302=A 304=1 295=1 299=E 55=AAA-USD 132=%d 133=%d 134=1 135=1 "+
+			"302=B 304=1 295=1 299=E 55=BBB-USD 132=1 133=2 134=10 135=10", index, 200+index, 201+index))
+		time.Sleep(5 * time.Millisecond)
+	}
+	batches := map[string]string{}
+	for openedCount := 0; openedCount < 4*quoteCount; {
+		report := initiator.ReceiveMessage()
+		if report[35] == "1" {
+			continue
+		}
+		require.Contains(t, []string{"0", "4"}, report[150], report)
+		quoteID, _, _ := strings.Cut(report[11], ":")
+		batch, _, _ := strings.Cut(report[17], "-")
+		batches[quoteID] = cmp.Or(batches[quoteID], batch)
+		require.Equal(t, batches[quoteID], batch, report)
+		if report[150] == "0" {
+			openedCount++
+		}
+	}
+	initiator.RunScript("> 35=AF 584=all 585=7; < 911=4 11=99:AAA-USD:bid 44=299.00")
 }

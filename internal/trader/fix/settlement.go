@@ -92,7 +92,7 @@ func (e orderEvent) applyFill(fill client.Fill) {
 	if o.Status = enum.OrdStatus_PARTIALLY_FILLED; fill.Remaining == 0 {
 		o.Status = enum.OrdStatus_FILLED
 	}
-	e.addReport(o, enum.ExecType_TRADE, &fill)
+	e.addReport(o, enum.ExecType_TRADE, &fill)[tag.SecondaryExecID] = fill.FormatID(*e.Batch, e.Identity.Trader)
 }
 
 func (e orderEvent) applyClosure(closure client.OrderClosure) {
@@ -111,6 +111,7 @@ func (e orderEvent) applyClosure(closure client.OrderClosure) {
 	case closure.Reason == protocol.CloseCancelled && len(o.PendingCancels) > 0:
 		r := e.takeRequest(e.findAppliedCancel(o))
 		maps.Copy(e.addReport(o, enum.ExecType_CANCELED, nil), fields{tag.ClOrdID: r.ClOrdID, tag.OrigClOrdID: o.ClOrdID})
+		e.Outbox[len(e.Outbox)-1].Route = r.Route
 	default:
 		e.addReport(o, enum.ExecType_CANCELED, nil)[tag.Text] = closure.Reason.String()
 	}
@@ -143,12 +144,7 @@ func (e orderEvent) failCancel(o *order, id uint64, code client.ResultCode) {
 }
 
 func (s *state) hasPendingReplacement(o *order) bool {
-	for _, r := range s.Requests {
-		if r.Order != nil && r.TargetID == o.ClientOrderID {
-			return true
-		}
-	}
-	return false
+	return slices.ContainsFunc(s.replacementIDs[o.OrderID], func(id uint64) bool { return s.Requests[id].TargetID == o.ClientOrderID })
 }
 
 func (e orderEvent) applyRejection(rejection client.OrderRejection) {

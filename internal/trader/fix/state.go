@@ -11,6 +11,7 @@ import (
 	"github.com/quickfixgo/enum"
 
 	"kiwara.example/kiwara/client"
+	"kiwara.example/kiwara/internal/trader/fixsession"
 )
 
 // order is one version of a FIX order. Each replacement is a new order on the exchange, with its own client order ID.
@@ -29,6 +30,12 @@ type order struct {
 	// IsReplaced is set if the exchange replaced this version while a replace request was pending. Another client may
 	// have done that, so the chain continues only if such a request succeeds.
 	IsReplaced bool `json:",omitempty"`
+	// IsDayOrder tells TimeInForce 0 from 6.
+	IsDayOrder bool `json:",omitempty"`
+	// QuoteEntryID is set for one side of a MassQuote entry.
+	QuoteEntryID string `json:",omitempty"`
+	// Route addresses the order's reports.
+	Route []fixsession.Field `json:",omitempty"`
 }
 
 func (o *order) isActive() bool {
@@ -53,9 +60,15 @@ type request struct {
 	ReplacementIDs []uint64 `json:",omitempty"`
 	// TimeMS is when the request arrived.
 	TimeMS int64 `json:",omitempty"`
+	// Route addresses the answer to a cancel.
+	Route []fixsession.Field `json:",omitempty"`
+	// IsRequote marks the cancel that a MassQuote implies. It has no answer if the quote has closed otherwise.
+	IsRequote bool `json:",omitempty"`
 	// isCancelTarget is set once a cancel has named Order.
 	isCancelTarget bool
 }
+
+func (r *request) isReplacement() bool { return r.Order != nil && r.TargetID != 0 }
 
 func (r *request) listTargetIDs() []uint64 {
 	if r.TargetID == 0 {
@@ -86,6 +99,10 @@ type state struct {
 	Requests map[uint64]*request
 	// currentVersions indexes Orders by OrderID.
 	currentVersions map[uint64]*order
+	// replacementIDs maps an OrderID to the IDs of its pending replace requests, oldest first.
+	replacementIDs map[uint64][]uint64
+	// quoteIDs has the OrderID of every open or pending quote, and of some closed ones.
+	quoteIDs map[quoteKey][]uint64
 	// ClOrdIDs maps each ClOrdID that is in use to its client order ID.
 	ClOrdIDs map[string]uint64
 	// Receipts is keyed by ClOrdID. It is complete for the requests that arrived after PrunedUntilMS.
@@ -105,13 +122,24 @@ type state struct {
 func newState(id identity) *state {
 	return &state{
 		Identity: id, Orders: map[uint64]*order{}, Requests: map[uint64]*request{}, currentVersions: map[uint64]*order{},
-		ClOrdIDs: map[string]uint64{}, Receipts: map[string]receipt{},
+		replacementIDs: map[uint64][]uint64{}, quoteIDs: map[quoteKey][]uint64{}, ClOrdIDs: map[string]uint64{}, Receipts: map[string]receipt{},
 	}
 }
 
 // restoreIndexes completes a state that was decoded from a checkpoint. Those of release 0.2.0 have no receipts.
 func (s *state) restoreIndexes() {
 	s.indexCurrentVersions()
+	s.replacementIDs, s.quoteIDs = map[uint64][]uint64{}, map[quoteKey][]uint64{}
+	for _, id := range slices.Sorted(maps.Keys(s.Requests)) {
+		if r := s.Requests[id]; r.isReplacement() {
+			s.replacementIDs[r.Order.OrderID] = append(s.replacementIDs[r.Order.OrderID], id)
+		}
+	}
+	for _, o := range s.listActiveOrders(orderScope{}) {
+		if o.QuoteEntryID != "" {
+			s.indexQuote(o)
+		}
+	}
 	if s.Receipts != nil {
 		return
 	}
@@ -195,8 +223,13 @@ func (s *state) addRequest(r *request, timeMS int64) {
 		return
 	}
 	s.Orders[r.ID], s.ClOrdIDs[r.ClOrdID], s.Receipts[r.ClOrdID] = new(*r.Order), r.ID, receipt{timeMS, r.Order.OrderID}
-	if r.TargetID == 0 {
-		s.currentVersions[r.ID] = s.Orders[r.ID]
+	if r.isReplacement() {
+		s.replacementIDs[r.Order.OrderID] = append(s.replacementIDs[r.Order.OrderID], r.ID)
+		return
+	}
+	s.currentVersions[r.ID] = s.Orders[r.ID]
+	if r.Order.QuoteEntryID != "" {
+		s.indexQuote(r.Order)
 	}
 }
 
@@ -207,6 +240,13 @@ func (s *state) takeRequest(id uint64) *request {
 	if r != nil && r.Order == nil {
 		for _, targetID := range r.listTargetIDs() {
 			s.Orders[targetID].removePendingCancel(id)
+		}
+	}
+	if r != nil && r.isReplacement() {
+		remaining := slices.DeleteFunc(s.replacementIDs[r.Order.OrderID], func(other uint64) bool { return other == id })
+		s.replacementIDs[r.Order.OrderID] = remaining
+		if len(remaining) == 0 {
+			delete(s.replacementIDs, r.Order.OrderID)
 		}
 	}
 	return r
@@ -223,12 +263,20 @@ func (s *state) failRequest(id uint64, reason string, timeMS int64) {
 	}
 	if r.TargetID == 0 {
 		s.Outbox = append(s.Outbox, newOrderRejection(s.Orders[id], fmt.Sprint("R", id), reason, timeMS))
-	} else {
-		target := s.getCurrentVersion(s.Orders[r.TargetID])
-		if target.IsReplaced {
-			closure := client.OrderClosure{ClientOrderID: target.ClientOrderID, Reason: client.CloseReplaced}
-			orderEvent{state: s, execID: fmt.Sprint("C", id), timeMS: timeMS}.applyClosure(closure)
-		}
-		s.Outbox = append(s.Outbox, newCancelRejection(r.ClOrdID, target.ClOrdID, target, r.Order != nil, reason, timeMS))
+		return
 	}
+	target := s.getCurrentVersion(s.Orders[r.TargetID])
+	if target.IsReplaced {
+		closure := client.OrderClosure{ClientOrderID: target.ClientOrderID, Reason: client.CloseReplaced}
+		orderEvent{state: s, execID: fmt.Sprint("C", id), timeMS: timeMS}.applyClosure(closure)
+	}
+	if r.IsRequote && !target.isActive() {
+		return
+	}
+	rejection := newCancelRejection(r.ClOrdID, target.ClOrdID, target, r.Order != nil, reason, timeMS)
+	rejection.Route = r.Route
+	if r.Order != nil {
+		rejection.Route = r.Order.Route
+	}
+	s.Outbox = append(s.Outbox, rejection)
 }

@@ -14,7 +14,6 @@ import (
 	"kiwara.example/kiwara/internal/lab/fixture"
 	"kiwara.example/kiwara/internal/platform/storage/memoryfs"
 	"kiwara.example/kiwara/internal/protocol"
-	"kiwara.example/kiwara/internal/trader/fix/fixtest"
 	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
 )
 
@@ -63,7 +62,7 @@ func (h *harness) commit(e *entry) {
 }
 
 func (h *harness) receiveMessage(text string) []client.Operation {
-	t := translator{state: h.journal.state, catalog: h.catalog, message: fixtest.ParseMessage(text), nextID: h.journal.state.LastID + 1}
+	t := translator{state: h.journal.state, catalog: h.catalog, message: parseRequest(text), nextID: h.journal.state.LastID + 1}
 	t.entry.TimeMS = h.timeMS
 	if h.rejection = t.translate(); h.rejection == nil {
 		h.commit(&t.entry)
@@ -85,11 +84,11 @@ func (h *harness) settleRecords(records ...protocol.Record) {
 }
 
 // takeReports empties the outbox.
-func (h *harness) takeReports() (messages []*quickfix.Message) {
+func (h *harness) takeReports() (messages [][]string) {
 	for _, r := range h.journal.state.Outbox {
-		messages = append(messages, r.buildMessage(h.catalog))
-		validateReport(h.t, r.buildMessage(h.catalog))
-		h.commit(newMessageEntry(len(messages), []byte(messages[len(messages)-1].String())))
+		message := r.buildMessage(h.catalog)
+		messages = append(messages, validateReport(h.t, message))
+		h.commit(newMessageEntry(len(messages), message.Encode()))
 	}
 	require.Empty(h.t, h.journal.state.Outbox)
 	return messages
@@ -100,7 +99,7 @@ func (h *harness) expectReports(expected ...string) {
 	messages := h.takeReports()
 	require.Len(h.t, messages, len(expected))
 	for i, message := range messages {
-		require.Subset(h.t, fixtest.ListFields(message), strings.Fields(expected[i]))
+		require.Subset(h.t, message, strings.Fields(expected[i]))
 	}
 }
 
@@ -128,6 +127,7 @@ func TestInvalidRequestsAreRejectedWithTheirField(t *testing.T) {
 		newOrderA + "55=ZZZ":     `"ZZZ" is not listed`,
 		newOrderA + "44=1.001":   "not a multiple of 0.01",
 		newOrderA + "38=-1":      `quantity is "-1"`,
+		newOrderA + "15=EUR":     "Currency (15)",
 		newOrderA + "59=4":       "TimeInForce (59)",
 		newOrderA + "59=6":       "ExpireTime (126)",
 		"35=F 11=B 41=A":         "OrigClOrdID (41)",
@@ -136,7 +136,7 @@ func TestInvalidRequestsAreRejectedWithTheirField(t *testing.T) {
 	} {
 		h := newHarness(t)
 		require.Empty(t, h.receiveMessage(request))
-		require.Contains(t, h.takeReports()[0].String(), expected)
+		require.Contains(t, strings.Join(h.takeReports()[0], " "), expected)
 	}
 }
 

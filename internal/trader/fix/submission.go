@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"kiwara.example/kiwara/client"
-	"kiwara.example/kiwara/internal/protocol"
 )
 
 // overloadRetryTimeout is how long after its arrival a request that a gateway refused as overloaded is submitted
@@ -31,63 +30,83 @@ func (s *state) buildOperations(id uint64) (operations []client.Operation) {
 	return operations
 }
 
-// submitRequests sends requests that are durable. Those that follow Client.Close are left to the next start.
-func (b *bridge) submitRequests(ids []uint64) {
-	for _, id := range ids {
-		operations := readState(b.journal, func(s *state) []client.Operation { return s.buildOperations(id) })
+// bundle holds the IDs of requests that share an envelope, and so a batch. Its first ID tags its operations.
+type bundle []uint64
+
+// submitBundles sends requests that are durable. Those that follow Client.Close are left to the next start.
+func (b *bridge) submitBundles(bundles []bundle) {
+	for _, ids := range bundles {
+		operations := readState(b.journal, func(s *state) (operations []client.Operation) {
+			for _, id := range ids {
+				operations = append(operations, s.buildOperations(id)...)
+			}
+			return operations
+		})
 		if operations == nil {
 			continue
 		}
-		if err := b.client.Enqueue(b.Trader.ID, int64(id), operations...); err != nil && !errors.Is(err, client.ErrClosed) {
-			b.handleFailure(err, []int64{int64(id)})
+		if len(ids) > 1 {
+			b.bundles.Store(ids[0], ids)
+		}
+		if err := b.client.Enqueue(b.Trader.ID, int64(ids[0]), operations...); err != nil && !errors.Is(err, client.ErrClosed) {
+			b.handleFailure(err, []bundle{b.takeBundle(ids[0])})
 		}
 	}
+}
+
+// takeBundle returns the submitted bundle with firstID.
+func (b *bridge) takeBundle(firstID uint64) bundle {
+	if ids, isStored := b.bundles.LoadAndDelete(firstID); isStored {
+		return ids.(bundle)
+	}
+	return bundle{firstID}
 }
 
 // handleEnvelope retries or fails the requests of an envelope that was not applied. StatusUnknown is left to the
 // next start.
 func (b *bridge) handleEnvelope(envelope *client.Envelope) {
+	var bundles []bundle
+	for _, operationTag := range slices.Compact(slices.Clone(envelope.Tags)) {
+		bundles = append(bundles, b.takeBundle(uint64(operationTag)))
+	}
 	switch envelope.Status {
 	case client.StatusUnknown:
 	case client.StatusApplied:
-		for i, operation := range envelope.AppendOperations(nil) {
-			if operation.Kind == protocol.OperationCancelOrder {
-				b.appliedCancelIDs = append(b.appliedCancelIDs, uint64(envelope.Tags[i]))
-			}
-		}
+		b.appliedCancelIDs = append(b.appliedCancelIDs, readState(b.journal, func(s *state) []uint64 {
+			return slices.DeleteFunc(slices.Concat(bundles...), func(id uint64) bool { return s.Requests[id] == nil || s.Requests[id].Order != nil })
+		})...)
 	default:
-		b.handleFailure(&client.EnvelopeError{Status: envelope.Status, Batch: envelope.Batch, Cause: envelope.Err}, envelope.Tags)
+		b.handleFailure(&client.EnvelopeError{Status: envelope.Status, Batch: envelope.Batch, Cause: envelope.Err}, bundles)
 	}
 }
 
 // handleFailure may submit a request a second time, because a refused envelope is final and had no effect.
-func (b *bridge) handleFailure(err error, tags []int64) {
+func (b *bridge) handleFailure(err error, bundles []bundle) {
 	refusal, _ := errors.AsType[*client.Error](err)
 	retryTime := time.Now().Add(max(retryInterval, time.Duration(refusal.GetRetryAfterMs())*time.Millisecond))
-	var ids []uint64
-	for _, operationTag := range slices.Compact(slices.Clone(tags)) {
-		ids = append(ids, uint64(operationTag))
-	}
-	if ids = b.failUnlessRetriable(err, ids, retryTime); ids != nil {
+	if retried := b.failUnlessRetriable(err, bundles, retryTime); retried != nil {
 		// A cancel may arrive during the delay.
-		time.AfterFunc(time.Until(retryTime), func() { b.submitRequests(b.failUnlessRetriable(err, ids, retryTime)) })
+		time.AfterFunc(time.Until(retryTime), func() { b.submitBundles(b.failUnlessRetriable(err, retried, retryTime)) })
 	}
 }
 
-// failUnlessRetriable returns the requests that it has not failed.
-func (b *bridge) failUnlessRetriable(err error, ids []uint64, retryTime time.Time) (retriedIDs []uint64) {
+// failUnlessRetriable returns the bundles that it has not failed.
+func (b *bridge) failUnlessRetriable(err error, bundles []bundle, retryTime time.Time) (retried []bundle) {
 	var failedIDs []uint64
-	for _, id := range ids {
-		if client.IsOverloaded(err) && readState(b.journal, func(s *state) bool { return s.canRetry(id, retryTime) }) {
-			retriedIDs = append(retriedIDs, id)
+	for _, ids := range bundles {
+		canRetry := func(s *state) bool {
+			return !slices.ContainsFunc(ids, func(id uint64) bool { return s.Requests[id] != nil && !s.canRetry(id, retryTime) })
+		}
+		if client.IsOverloaded(err) && readState(b.journal, canRetry) {
+			retried = append(retried, ids)
 		} else {
-			failedIDs = append(failedIDs, id)
+			failedIDs = append(failedIDs, ids...)
 		}
 	}
 	if failedIDs != nil {
 		b.failRequests(err, failedIDs...)
 	}
-	return retriedIDs
+	return retried
 }
 
 // canRetry is false for an order that a cancel has named, because the cancel would overtake it.

@@ -9,7 +9,12 @@ import (
 	"github.com/quickfixgo/enum"
 	"github.com/quickfixgo/quickfix"
 	"github.com/quickfixgo/tag"
+
+	"kiwara.example/kiwara/internal/trader/fixsession"
 )
+
+// timeInForceValues are those of FIX 4.4.
+const timeInForceValues = "01234567"
 
 // schema lists the body fields of a supported message. Any other field could be an instruction that the bridge does
 // not implement, so it rejects the request.
@@ -20,8 +25,15 @@ type schema struct {
 }
 
 var (
-	commonTags = []quickfix.Tag{tag.Account, tag.Symbol, tag.Side, tag.TransactTime, tag.Text}
-	orderTags  = slices.Concat(commonTags, []quickfix.Tag{tag.OrdType, tag.OrderQty, tag.Price, tag.TimeInForce, tag.ExpireTime, tag.HandlInst})
+	// partyTags only describe the parties. The bridge does not read them.
+	partyTags      = []quickfix.Tag{tag.NoPartyIDs, tag.PartyID, tag.PartyIDSource, tag.PartyRole, tag.NoPartySubIDs, tag.PartySubID, tag.PartySubIDType}
+	commonTags     = append([]quickfix.Tag{tag.Account, tag.Symbol, tag.Side, tag.TransactTime, tag.Text}, partyTags...)
+	orderTags      = slices.Concat(commonTags, []quickfix.Tag{tag.OrdType, tag.OrderQty, tag.Price, tag.Currency, tag.TimeInForce, tag.ExpireTime, tag.HandlInst})
+	quoteEntryTags = []quickfix.Tag{tag.Symbol, tag.BidPx, tag.OfferPx, tag.BidSize, tag.OfferSize, tag.ValidUntilTime, tag.Currency}
+	quoteTags      = slices.Concat(partyTags, quoteEntryTags, []quickfix.Tag{
+		tag.Account, tag.QuoteType, tag.QuoteResponseLevel, tag.NoQuoteSets, tag.QuoteSetID, tag.UnderlyingSymbol, tag.TotNoQuoteEntries,
+		tag.LastFragment, tag.NoQuoteEntries, tag.QuoteEntryID, tag.TransactTime,
+	})
 
 	schemas = map[enum.MsgType]*schema{
 		enum.MsgType_ORDER_SINGLE: {[]quickfix.Tag{tag.ClOrdID, tag.Symbol, tag.Side}, orderTags},
@@ -32,17 +44,17 @@ var (
 			[]quickfix.Tag{tag.ClOrdID, tag.OrigClOrdID}, append([]quickfix.Tag{tag.OrderID}, orderTags...),
 		},
 		enum.MsgType_ORDER_MASS_CANCEL_REQUEST: {[]quickfix.Tag{tag.ClOrdID, tag.MassCancelRequestType}, commonTags},
+		enum.MsgType_MASS_QUOTE:                {[]quickfix.Tag{tag.QuoteID}, quoteTags},
 		enum.MsgType_ORDER_STATUS_REQUEST:      {[]quickfix.Tag{tag.ClOrdID}, append([]quickfix.Tag{tag.OrderID, tag.OrdStatusReqID}, commonTags...)},
 		enum.MsgType_ORDER_MASS_STATUS_REQUEST: {[]quickfix.Tag{tag.MassStatusReqID, tag.MassStatusReqType}, commonTags},
 		enum.MsgType_SECURITY_LIST_REQUEST: {
-			[]quickfix.Tag{tag.SecurityReqID, tag.SecurityListRequestType}, []quickfix.Tag{tag.Symbol, tag.SubscriptionRequestType, tag.Text},
+			[]quickfix.Tag{tag.SecurityReqID, tag.SecurityListRequestType}, []quickfix.Tag{tag.Symbol, tag.SubscriptionRequestType, tag.TransactTime, tag.Text},
 		},
 	}
 
+	queryTypes = []enum.MsgType{enum.MsgType_ORDER_STATUS_REQUEST, enum.MsgType_ORDER_MASS_STATUS_REQUEST, enum.MsgType_SECURITY_LIST_REQUEST}
 	// idempotentTypes need no duplicate detection.
-	idempotentTypes = []enum.MsgType{
-		enum.MsgType_ORDER_CANCEL_REQUEST, enum.MsgType_ORDER_STATUS_REQUEST, enum.MsgType_ORDER_MASS_STATUS_REQUEST, enum.MsgType_SECURITY_LIST_REQUEST,
-	}
+	idempotentTypes = append([]enum.MsgType{enum.MsgType_ORDER_CANCEL_REQUEST}, queryTypes...)
 
 	// unsupportedHeaderTags route a message to another firm, or carry a body that the bridge does not read.
 	unsupportedHeaderTags = []quickfix.Tag{tag.SecureData, tag.DeliverToCompID, tag.XmlData}
@@ -52,41 +64,36 @@ var (
 )
 
 // checkSyntax returns the session-level rejection of a message that is not valid FIX.
-func (s *schema) checkSyntax(message *quickfix.Message) quickfix.MessageRejectError {
+func (s *schema) checkSyntax(message fixsession.Message) quickfix.MessageRejectError {
 	for _, field := range s.required {
-		if !message.Body.Has(field) {
+		if message.GetValue(field) == "" {
 			return quickfix.RequiredTagMissing(field)
 		}
 	}
-	for _, field := range slices.Concat(s.required, s.optional) {
-		value, missing := message.Body.GetString(field)
-		switch values, isEchoed := echoedEnums[field]; {
-		case missing != nil:
-		case value == "":
-			return quickfix.TagSpecifiedWithoutAValue(field)
-		case !utf8.ValidString(value): // The journal's JSON would alter it.
-			return quickfix.IncorrectDataFormatForValue(field)
-		case isEchoed && (len(value) != 1 || !strings.Contains(values, value)):
-			return quickfix.ValueIsIncorrect(field)
+	for _, field := range message {
+		switch values, isEchoed := echoedEnums[field.Tag]; {
+		case field.Value == "":
+			return quickfix.TagSpecifiedWithoutAValue(field.Tag)
+		case !utf8.ValidString(field.Value) && (s.hasField(field.Tag) || field.Tag.IsHeader()): // The journal's JSON would alter it.
+			return quickfix.IncorrectDataFormatForValue(field.Tag)
+		case isEchoed && (len(field.Value) != 1 || !strings.Contains(values, field.Value)):
+			return quickfix.ValueIsIncorrect(field.Tag)
 		}
 	}
 	return nil
+}
+
+func (s *schema) hasField(field quickfix.Tag) bool {
+	return slices.Contains(s.required, field) || slices.Contains(s.optional, field)
 }
 
 // checkSupport fails if message has a field that the bridge would ignore.
-func (s *schema) checkSupport(message *quickfix.Message) error {
-	for _, field := range slices.Sorted(slices.Values(message.Body.Tags())) {
-		if !slices.Contains(s.required, field) && !slices.Contains(s.optional, field) {
-			return newUnsupportedFieldError(&message.Body.FieldMap, field)
+func (s *schema) checkSupport(message fixsession.Message) error {
+	for _, field := range message {
+		isBody := !field.Tag.IsHeader() && !field.Tag.IsTrailer()
+		if isBody && !s.hasField(field.Tag) || slices.Contains(unsupportedHeaderTags, field.Tag) {
+			return fmt.Errorf("tag %d with value %.32q is not supported in this message type", field.Tag, field.Value)
 		}
 	}
-	if index := slices.IndexFunc(unsupportedHeaderTags, message.Header.Has); index >= 0 {
-		return newUnsupportedFieldError(&message.Header.FieldMap, unsupportedHeaderTags[index])
-	}
 	return nil
-}
-
-func newUnsupportedFieldError(section *quickfix.FieldMap, field quickfix.Tag) error {
-	value, _ := section.GetString(field)
-	return fmt.Errorf("tag %d with value %.32q is not supported in this message type", field, value)
 }

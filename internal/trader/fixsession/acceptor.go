@@ -49,9 +49,9 @@ type Application interface {
 	// ResetSequences sets both sequence numbers to 1, and queues the unconfirmed reports again.
 	ResetSequences() error
 	// PeekReport returns the first queued report, or nil.
-	PeekReport() *quickfix.Message
+	PeekReport() Message
 	// HandleRequest consumes the incoming sequence number, unless it returns a rejection or an error.
-	HandleRequest(request *quickfix.Message) (quickfix.MessageRejectError, error)
+	HandleRequest(request Message) (quickfix.MessageRejectError, error)
 	// Flush makes all changes durable, and then acts on the requests. No message is written before it has returned.
 	Flush() error
 	// HandleDisconnect reports that an authenticated connection has ended, with or without a logout.
@@ -116,7 +116,7 @@ type pendingLogon struct {
 	cancel context.CancelFunc
 }
 
-func (p pendingLogon) readMessage(s socket, scanner *bufio.Scanner) (message, error) {
+func (p pendingLogon) readMessage(s socket, scanner *bufio.Scanner) (Message, error) {
 	defer p.cancel()
 	stopClosing := context.AfterFunc(p, func() { s.Close() })
 	hasFrame := scanner.Scan()

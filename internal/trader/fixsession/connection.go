@@ -26,7 +26,7 @@ type socket interface {
 type connection struct {
 	socket socket
 	// incoming omits garbled messages. readErr is set before incoming is closed, and is nil after an orderly close.
-	incoming chan message
+	incoming chan Message
 	readErr  error
 	outgoing chan []byte
 	// written signals progress of the writer. writeErr is set before written is closed.
@@ -36,7 +36,7 @@ type connection struct {
 
 // startConnection takes over scanner, which reads from s. onGarbled is called once for each run of garbled input.
 func startConnection(s socket, scanner *bufio.Scanner, onGarbled func()) *connection {
-	c := &connection{socket: s, incoming: make(chan message, maxEventsPerFlush), outgoing: make(chan []byte, writeQueueLength), written: make(chan struct{}, 1)}
+	c := &connection{socket: s, incoming: make(chan Message, maxEventsPerFlush), outgoing: make(chan []byte, writeQueueLength), written: make(chan struct{}, 1)}
 	go c.readMessages(scanner, onGarbled)
 	go c.writeMessages()
 	return c

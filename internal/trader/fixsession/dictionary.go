@@ -38,6 +38,12 @@ var (
 
 	requiredHeaderTags = tags{tag.SenderCompID, tag.TargetCompID, tag.MsgSeqNum, tag.SendingTime}
 
+	// replyRouteTags maps the sub IDs and the like of a message to those of its reply.
+	replyRouteTags = map[quickfix.Tag]quickfix.Tag{
+		tag.SenderSubID: tag.TargetSubID, tag.SenderLocationID: tag.TargetLocationID, tag.TargetSubID: tag.SenderSubID, tag.TargetLocationID: tag.SenderLocationID,
+		tag.OnBehalfOfCompID: tag.DeliverToCompID, tag.OnBehalfOfSubID: tag.DeliverToSubID, tag.OnBehalfOfLocationID: tag.DeliverToLocationID,
+	}
+
 	timestampTags = tags{tag.SendingTime, tag.OrigSendingTime}
 	booleanTags   = tags{tag.PossDupFlag, tag.PossResend, tag.GapFillFlag, tag.ResetSeqNumFlag, tag.TestMessageIndicator}
 	numberTags    = tags{
@@ -45,7 +51,7 @@ var (
 		tag.LastMsgSeqNumProcessed, tag.EncryptMethod, tag.HeartBtInt, tag.MaxMessageSize,
 	}
 
-	// groupMembers maps the count field of each repeating group in the header, a logon or an order request to the
+	// groupMembers maps the count field of each repeating group in the header, a logon or a request to the
 	// group's members. The first member starts an instance.
 	groupMembers = map[quickfix.Tag]tags{
 		tag.NoHops:              {tag.HopCompID, tag.HopSendingTime, tag.HopRefID},
@@ -58,7 +64,12 @@ var (
 		tag.NoTradingSessions:   {tag.TradingSessionID, tag.TradingSessionSubID},
 		tag.NoSecurityAltID:     {tag.SecurityAltID, tag.SecurityAltIDSource},
 		tag.NoEvents:            {tag.EventType, tag.EventDate, tag.EventPx, tag.EventText},
-		tag.NoStipulations:      {tag.StipulationType, tag.StipulationValue},
+		tag.NoQuoteSets:         {tag.QuoteSetID, tag.UnderlyingSymbol, tag.QuoteSetValidUntilTime, tag.TotNoQuoteEntries, tag.LastFragment, tag.NoQuoteEntries},
+		tag.NoQuoteEntries: {
+			tag.QuoteEntryID, tag.Symbol, tag.SecurityID, tag.SecurityIDSource, tag.BidPx, tag.OfferPx, tag.BidSize, tag.OfferSize,
+			tag.ValidUntilTime, tag.TransactTime, tag.OrdType, tag.Currency,
+		},
+		tag.NoStipulations: {tag.StipulationType, tag.StipulationValue},
 	}
 
 	// dataLengthTags maps each field whose value may contain the delimiter to the field that gives its length.

@@ -11,7 +11,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/quickfixgo/enum"
 	"github.com/quickfixgo/quickfix"
 	"github.com/quickfixgo/tag"
 )
@@ -33,14 +32,6 @@ var (
 	errGarbled  = errors.New("the message is garbled: expected tag=value fields that start with 8, 9 and 35, and a correct BodyLength (9) and CheckSum (10)")
 	errTooLarge = fmt.Errorf("BodyLength (9) exceeds %d bytes", maxBodyBytes)
 )
-
-type field struct {
-	tag   quickfix.Tag
-	value string
-}
-
-// message holds the fields before CheckSum (10), in their order on the wire. The first three are 8, 9 and 35.
-type message []field
 
 // newFrameScanner yields each message whose BodyLength and CheckSum are correct, and an empty token for other input.
 func newFrameScanner(reader io.Reader) *bufio.Scanner {
@@ -91,21 +82,21 @@ func formatCheckSum(data []byte) string {
 }
 
 // parseMessage parses a token of newFrameScanner.
-func parseMessage(frame []byte) (message, error) {
-	var m message
+func parseMessage(frame []byte) (Message, error) {
+	var m Message
 	for rest := string(frame[:max(0, len(frame)-checkSumBytes)]); rest != ""; {
 		name, tail, _ := strings.Cut(rest, "=")
 		number, err := strconv.Atoi(name)
 		valueBytes := strings.Index(tail, delimiter)
-		if lengthTag, isData := dataLengthTags[quickfix.Tag(number)]; isData && m[len(m)-1].tag == lengthTag {
-			valueBytes = parseNumber(m[len(m)-1].value)
+		if lengthTag, isData := dataLengthTags[quickfix.Tag(number)]; isData && m[len(m)-1].Tag == lengthTag {
+			valueBytes = parseNumber(m[len(m)-1].Value)
 		}
 		if err != nil || valueBytes < 0 || valueBytes >= len(tail) || tail[valueBytes] != delimiter[0] {
 			return nil, errGarbled
 		}
-		m, rest = append(m, field{quickfix.Tag(number), tail[:valueBytes]}), tail[valueBytes+1:]
+		m, rest = append(m, Field{quickfix.Tag(number), tail[:valueBytes]}), tail[valueBytes+1:]
 	}
-	if len(m) < 3 || m[2].tag != tag.MsgType {
+	if len(m) < 3 || m[2].Tag != tag.MsgType {
 		return nil, errGarbled
 	}
 	return m, nil
@@ -120,63 +111,34 @@ func parseNumber(text string) int {
 	return int(number)
 }
 
-// getValue returns "" if the field is absent.
-func (m message) getValue(fieldTag quickfix.Tag) string {
+// Encode returns the frame of m, which starts with MsgType and has the header fields before the others.
+func (m Message) Encode() []byte {
+	const maxFieldOverheadBytes = len("00000=" + delimiter)
+	// The prefix is written last, at the end of the space before the body.
+	capacity := maxPrefixBytes + checkSumBytes
 	for _, f := range m {
-		if f.tag == fieldTag {
-			return f.value
-		}
+		capacity += len(f.Value) + maxFieldOverheadBytes
 	}
-	return ""
-}
-
-func (m message) getType() enum.MsgType              { return enum.MsgType(m.getValue(tag.MsgType)) }
-func (m message) hasFlag(fieldTag quickfix.Tag) bool { return m.getValue(fieldTag) == "Y" }
-
-// getNumber returns -1 if the field is absent or invalid.
-func (m message) getNumber(fieldTag quickfix.Tag) int { return parseNumber(m.getValue(fieldTag)) }
-
-func (m message) getTime(fieldTag quickfix.Tag) (value time.Time, isValid bool) {
-	var timestamp quickfix.FIXUTCTimestamp
-	err := timestamp.Read([]byte(m.getValue(fieldTag)))
-	return timestamp.Time, err == nil
-}
-
-// buildRequest converts m for the application. A member of a repeating group keeps its last value.
-func (m message) buildRequest() *quickfix.Message {
-	request := quickfix.NewMessage()
+	buffer := make([]byte, maxPrefixBytes, capacity)
 	for _, f := range m {
-		if f.tag.IsHeader() {
-			request.Header.SetString(f.tag, f.value)
-		} else if !f.tag.IsTrailer() {
-			request.Body.SetString(f.tag, f.value)
-		}
+		buffer = strconv.AppendInt(buffer, int64(f.Tag), 10)
+		buffer = append(append(append(buffer, '='), f.Value...), delimiter...)
 	}
-	return request
+	prefix := "8=" + quickfix.BeginStringFIX44 + delimiter + "9=" + strconv.Itoa(len(buffer)-maxPrefixBytes) + delimiter
+	frame := buffer[maxPrefixBytes-len(prefix):]
+	copy(frame, prefix)
+	return append(frame, formatCheckSum(frame)...)
 }
 
-// encodeDuplicate encodes a sent message for a resend. The body keeps its order, and so its repeating groups.
-func (m message) encodeDuplicate(now time.Time) []byte {
-	var body []byte
+// encodeDuplicate encodes a sent message for a resend.
+func (m Message) encodeDuplicate(now time.Time) []byte {
+	var duplicate Message
 	for _, f := range m[2:] {
-		if f.tag == tag.SendingTime {
-			body = fmt.Appendf(body, "43=Y\x0152=%s\x01", quickfix.FIXUTCTimestamp{Time: now}.Write())
-			f.tag = tag.OrigSendingTime
+		if f.Tag == tag.SendingTime {
+			duplicate = append(duplicate, Field{tag.PossDupFlag, "Y"}, Field{tag.SendingTime, FormatTime(now)})
+			f.Tag = tag.OrigSendingTime
 		}
-		body = fmt.Appendf(body, "%d=%s\x01", f.tag, f.value)
+		duplicate = append(duplicate, f)
 	}
-	encoded := fmt.Appendf(nil, "8=%s\x019=%d\x01%s", quickfix.BeginStringFIX44, len(body), body)
-	return append(encoded, formatCheckSum(encoded)...)
-}
-
-// newMessage builds an outgoing message from the fields of body that have a value.
-func newMessage(messageType enum.MsgType, body ...field) *quickfix.Message {
-	built := quickfix.NewMessage()
-	built.Header.SetString(tag.MsgType, string(messageType))
-	for _, f := range body {
-		if f.value != "" {
-			built.Body.SetString(f.tag, f.value)
-		}
-	}
-	return built
+	return duplicate.Encode()
 }

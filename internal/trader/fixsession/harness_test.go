@@ -55,16 +55,17 @@ func (a *echoApplication) StoreMessage(_ int, encoded []byte) error {
 	return nil
 }
 
-func (a *echoApplication) PeekReport() *quickfix.Message {
+func (a *echoApplication) PeekReport() Message {
 	if len(a.queuedIDs) == 0 {
 		return nil
 	}
-	return fixtest.ParseMessage("35=9 37=NONE 39=8 41=X 434=1 11=" + a.queuedIDs[0])
+	return NewMessage(enum.MsgType_ORDER_CANCEL_REJECT, Field{tag.OrderID, "NONE"}, Field{tag.OrdStatus, "8"}, Field{tag.OrigClOrdID, "X"},
+		Field{tag.CxlRejResponseTo, "1"}, Field{tag.ClOrdID, a.queuedIDs[0]}, Field{tag.Text, a.queuedIDs[0]})
 }
 
-func (a *echoApplication) HandleRequest(request *quickfix.Message) (quickfix.MessageRejectError, error) {
-	id, err := request.Body.GetString(tag.ClOrdID)
-	if err != nil {
+func (a *echoApplication) HandleRequest(request Message) (quickfix.MessageRejectError, error) {
+	id := request.GetValue(tag.ClOrdID)
+	if id == "" {
 		return quickfix.RequiredTagMissing(tag.ClOrdID), nil
 	}
 	a.queuedIDs = append(a.queuedIDs, id)

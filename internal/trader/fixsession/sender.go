@@ -3,10 +3,12 @@ package fixsession
 import (
 	"cmp"
 	"fmt"
+	"slices"
+	"strconv"
+	"strings"
 	"time"
 
 	"github.com/quickfixgo/enum"
-	"github.com/quickfixgo/quickfix"
 	"github.com/quickfixgo/tag"
 )
 
@@ -17,6 +19,10 @@ type sender struct {
 	*Config
 	outgoing     chan<- []byte
 	lastSendTime time.Time
+	// logonRoute addresses the messages that have no route of their own.
+	logonRoute []Field
+	// maxMessageBytes is the initiator's MaxMessageSize (383), or 0.
+	maxMessageBytes int
 	// unflushed holds the encoded messages that may not be durable yet.
 	unflushed []byte
 	// err is the reason to end the connection. Once it is set, no message is numbered.
@@ -27,21 +33,47 @@ type sender struct {
 func (s *sender) recordError(err error) { s.err = cmp.Or(s.err, err) }
 
 // sendMessage returns the sequence number of m.
-func (s *sender) sendMessage(m *quickfix.Message) int {
+func (s *sender) sendMessage(m Message) int {
 	sequence := s.Application.GetNextSenderSequence()
 	encoded := s.encodeMessage(m, sequence)
+	s.storeAndWrite(sequence, encoded)
+	return sequence
+}
+
+func (s *sender) storeAndWrite(sequence int, encoded []byte) {
 	if s.err == nil {
 		s.err = s.Application.StoreMessage(sequence, encoded)
 	}
 	s.writeMessage(encoded)
-	return sequence
 }
 
-func (s *sender) encodeMessage(m *quickfix.Message, sequence int) []byte {
-	m.Header.SetString(tag.BeginString, quickfix.BeginStringFIX44).SetInt(tag.MsgSeqNum, sequence).
-		SetString(tag.SenderCompID, s.SenderCompID).SetString(tag.TargetCompID, s.TargetCompID).
-		SetField(tag.SendingTime, quickfix.FIXUTCTimestamp{Time: time.Now()})
-	return m.Bytes()
+// encodeMessage completes the header, and shortens Text (58) if the message is too long for the initiator.
+func (s *sender) encodeMessage(m Message, sequence int) []byte {
+	complete := NewMessage(m.GetType(), Field{tag.SenderCompID, s.SenderCompID}, Field{tag.TargetCompID, s.TargetCompID},
+		Field{tag.MsgSeqNum, strconv.Itoa(sequence)}, Field{tag.SendingTime, FormatTime(time.Now())})
+	for _, f := range s.logonRoute {
+		if m.GetValue(f.Tag) == "" {
+			complete = append(complete, f)
+		}
+	}
+	complete = append(complete, m[1:]...)
+	encoded := complete.Encode()
+	index := slices.IndexFunc(complete, func(f Field) bool { return f.Tag == tag.Text })
+	if excessBytes := s.getExcessBytes(encoded); excessBytes > 0 && index >= 0 {
+		text := complete[index].Value
+		complete[index].Value = cmp.Or(strings.ToValidUTF8(text[:max(0, len(text)-excessBytes)], ""), "-")
+		return complete.Encode()
+	}
+	return encoded
+}
+
+// getExcessBytes returns by how much encoded, once it is marked as a duplicate, exceeds the initiator's limit.
+func (s *sender) getExcessBytes(encoded []byte) int {
+	const duplicateBytes = len("43=Y|122=20300131-09:30:00.000|") + 1 // BodyLength may gain a digit.
+	if s.maxMessageBytes == 0 {
+		return 0
+	}
+	return len(encoded) + duplicateBytes - s.maxMessageBytes
 }
 
 func (s *sender) writeMessage(encoded []byte) {
@@ -62,20 +94,20 @@ func (s *sender) flushMessages() {
 	s.unflushed = nil
 }
 
-func (s *sender) sendRejection(m message, cause rejection) {
+func (s *sender) sendRejection(m Message, cause rejection) {
 	messageType, reasonTag := enum.MsgType_REJECT, tag.SessionRejectReason
-	body := []field{{tag.RefSeqNum, m.getValue(tag.MsgSeqNum)}, {tag.RefMsgType, string(m.getType())}, {tag.Text, cause.Error()}}
+	body := append(m.GetReplyRoute(), Field{tag.RefSeqNum, m.GetValue(tag.MsgSeqNum)}, Field{tag.RefMsgType, string(m.GetType())}, Field{tag.Text, cause.Error()})
 	if cause.IsBusinessReject() {
 		messageType, reasonTag = enum.MsgType_BUSINESS_MESSAGE_REJECT, tag.BusinessRejectReason
-		body = append(body, field{tag.BusinessRejectRefID, cause.BusinessRejectRefID()})
+		body = append(body, Field{tag.BusinessRejectRefID, cause.BusinessRejectRefID()})
 	} else if fieldTag := cause.RefTagID(); fieldTag != nil {
-		body = append(body, field{tag.RefTagID, fmt.Sprint(*fieldTag)})
+		body = append(body, Field{tag.RefTagID, fmt.Sprint(*fieldTag)})
 	}
 	s.Logger.Warn("rejecting a FIX message", "sequence", m.getNumber(tag.MsgSeqNum), "reply_type", messageType, "reason", cause.RejectReason())
-	s.sendMessage(newMessage(messageType, append(body, field{reasonTag, fmt.Sprint(cause.RejectReason())})...))
+	s.sendMessage(NewMessage(messageType, append(body, Field{reasonTag, fmt.Sprint(cause.RejectReason())})...))
 }
 
-func (s *sender) answerResendRequest(m message) rejection {
+func (s *sender) answerResendRequest(m Message) rejection {
 	const reason = enum.SessionRejectReason_VALUE_IS_INCORRECT
 	first, last, lastSent := m.getNumber(tag.BeginSeqNo), m.getNumber(tag.EndSeqNo), s.Application.GetNextSenderSequence()-1
 	if first < 1 || first > lastSent {
@@ -97,7 +129,7 @@ func (s *sender) resendMessages(first, last int) {
 			s.recordError(fmt.Errorf("resend message %d: %w", sequence, err))
 			return
 		}
-		if sessionMessages[stored.getType()] == nil || stored.getType() == enum.MsgType_REJECT {
+		if sessionMessages[stored.GetType()] == nil || stored.GetType() == enum.MsgType_REJECT {
 			s.fillGap(gapStart, sequence)
 			s.writeMessage(stored.encodeDuplicate(time.Now()))
 			gapStart = sequence + 1
@@ -108,8 +140,8 @@ func (s *sender) resendMessages(first, last int) {
 
 func (s *sender) fillGap(first, next int) {
 	if first < next {
-		gapFill := newMessage(enum.MsgType_SEQUENCE_RESET, field{tag.GapFillFlag, "Y"}, field{tag.NewSeqNo, fmt.Sprint(next)})
-		gapFill.Header.SetBool(tag.PossDupFlag, true).SetField(tag.OrigSendingTime, quickfix.FIXUTCTimestamp{Time: time.Now()})
+		gapFill := NewMessage(enum.MsgType_SEQUENCE_RESET, Field{tag.PossDupFlag, "Y"}, Field{tag.OrigSendingTime, FormatTime(time.Now())},
+			Field{tag.GapFillFlag, "Y"}, Field{tag.NewSeqNo, fmt.Sprint(next)})
 		s.writeMessage(s.encodeMessage(gapFill, first))
 	}
 }

@@ -23,6 +23,8 @@ const (
 	// maxQueuedMessages bounds the messages that are kept behind a gap. The resend request also covers the others.
 	maxQueuedMessages = 256
 	maxTestRequests   = 64
+	// minMessageLimitBytes is the smallest MaxMessageSize (383) that holds the report of a fill.
+	minMessageLimitBytes = 512
 )
 
 var errLoggedOut = errors.New("logged out")
@@ -41,7 +43,7 @@ type session struct {
 	testRequests map[string]int
 
 	// queued holds messages behind a gap, by sequence number. A nil message has already been handled.
-	queued map[int]message
+	queued map[int]Message
 	// The last resend request covers the messages up to resendEnd. It is not repeated before resendDeadline.
 	resendEnd      int
 	resendDeadline time.Time
@@ -61,41 +63,64 @@ func newSession(config *Config, outgoing chan<- []byte) *session {
 	return &session{sender: sender{Config: config, outgoing: outgoing}, idleSince: time.Now()}
 }
 
-func (s *session) handleLogon(m message) {
+func (s *session) handleLogon(m Message) {
+	s.logonRoute = m.GetReplyRoute()
 	if err := cmp.Or[error](s.authenticateLogon(m), s.validateFields(m), checkSendingTime(m, time.Now()), s.checkLogonValues(m)); err != nil {
 		s.abortSession(err)
 		return
 	}
-	if m.hasFlag(tag.ResetSeqNumFlag) {
+	if m.HasFlag(tag.ResetSeqNumFlag) {
 		s.recordError(s.Application.ResetSequences())
 	}
 	s.heartbeatInterval = time.Duration(m.getNumber(tag.HeartBtInt)) * time.Second
-	s.testRequests, s.queued, s.resendEnd = map[string]int{}, map[int]message{}, 0
-	replySequence := s.sendMessage(newMessage(enum.MsgType_LOGON, field{tag.EncryptMethod, "0"},
-		field{tag.HeartBtInt, m.getValue(tag.HeartBtInt)}, field{tag.ResetSeqNumFlag, m.getValue(tag.ResetSeqNumFlag)}))
-	s.Logger.Info("the FIX initiator logged on", "sequence", m.getNumber(tag.MsgSeqNum), "reset", m.hasFlag(tag.ResetSeqNumFlag))
+	s.testRequests, s.queued, s.resendEnd = map[string]int{}, map[int]Message{}, 0
+	s.maxMessageBytes = max(0, m.getNumber(tag.MaxMessageSize))
+	sequence, nextExpected := m.getNumber(tag.MsgSeqNum), m.getNumber(tag.NextExpectedMsgSeqNum)
+	replySequence := s.sendMessage(s.buildLogonReply(m))
+	s.Logger.Info("the FIX initiator logged on", "sequence", m.getNumber(tag.MsgSeqNum), "reset", m.HasFlag(tag.ResetSeqNumFlag))
 	if replySequence > 1 {
 		s.scheduleConfirmation() // The previous connection may have left reports unconfirmed.
 	}
-	if first := m.getNumber(tag.NextExpectedMsgSeqNum); first > 0 && first < replySequence {
-		s.resendMessages(first, replySequence)
+	if nextExpected > 0 && nextExpected < replySequence {
+		s.resendMessages(nextExpected, replySequence)
 	}
-	s.sequenceMessage(m.getNumber(tag.MsgSeqNum), nil)
+	if nextExpected > 0 { // The reply's NextExpectedMsgSeqNum is the request for any gap.
+		s.resendEnd, s.resendDeadline = sequence, time.Now().Add(resendTimeout)
+	}
+	s.sequenceMessage(sequence, nil)
 }
 
-func (s *session) checkLogonValues(m message) error {
+func (s *session) buildLogonReply(logon Message) Message {
+	reply := NewMessage(enum.MsgType_LOGON, Field{tag.EncryptMethod, "0"},
+		Field{tag.HeartBtInt, logon.GetValue(tag.HeartBtInt)}, Field{tag.ResetSeqNumFlag, logon.GetValue(tag.ResetSeqNumFlag)})
+	if logon.GetValue(tag.NextExpectedMsgSeqNum) != "" {
+		nextTarget := s.Application.GetNextTargetSequence()
+		if logon.getNumber(tag.MsgSeqNum) == nextTarget {
+			nextTarget++
+		}
+		reply.AddField(tag.NextExpectedMsgSeqNum, fmt.Sprint(nextTarget))
+	}
+	if logon.GetValue(tag.MaxMessageSize) != "" {
+		reply.AddField(tag.MaxMessageSize, fmt.Sprint(maxBodyBytes))
+	}
+	return reply
+}
+
+func (s *session) checkLogonValues(m Message) error {
 	nextSender, nextTarget := s.Application.GetNextSenderSequence(), s.Application.GetNextTargetSequence()
-	if m.hasFlag(tag.ResetSeqNumFlag) {
+	if m.HasFlag(tag.ResetSeqNumFlag) {
 		nextSender, nextTarget = 1, 1
 	}
 	switch sequence, nextExpected := m.getNumber(tag.MsgSeqNum), m.getNumber(tag.NextExpectedMsgSeqNum); {
 	case m.getNumber(tag.EncryptMethod) != 0:
 		return fmt.Errorf("EncryptMethod (98) is %d, expected 0", m.getNumber(tag.EncryptMethod))
-	case m.hasFlag(tag.TestMessageIndicator):
+	case m.HasFlag(tag.TestMessageIndicator):
 		return errors.New("TestMessageIndicator (464) is Y, expected N, because every order of this session trades")
+	case m.GetValue(tag.MaxMessageSize) != "" && m.getNumber(tag.MaxMessageSize) < minMessageLimitBytes:
+		return fmt.Errorf("MaxMessageSize (383) is %d, expected at least %d", m.getNumber(tag.MaxMessageSize), minMessageLimitBytes)
 	case sequence < nextTarget:
 		return newLowSequenceError(nextTarget, sequence)
-	case m.hasFlag(tag.ResetSeqNumFlag) && sequence != 1:
+	case m.HasFlag(tag.ResetSeqNumFlag) && sequence != 1:
 		return fmt.Errorf("MsgSeqNum (34) is %d, expected 1 with ResetSeqNumFlag (141)", sequence)
 	case nextExpected == 0 || nextExpected > nextSender:
 		return fmt.Errorf("NextExpectedMsgSeqNum (789) is %d, expected 1 to %d", nextExpected, nextSender)
@@ -108,17 +133,17 @@ func newLowSequenceError(expected, received int) error {
 }
 
 // handleMessage handles each message after the first logon.
-func (s *session) handleMessage(m message) {
+func (s *session) handleMessage(m Message) {
 	s.idleSince, s.isProbing = time.Now(), false
 	if s.violation != nil {
-		if m.getType() == enum.MsgType_LOGOUT {
+		if m.GetType() == enum.MsgType_LOGOUT {
 			s.consumeSequence(m.getNumber(tag.MsgSeqNum))
 			s.recordError(s.violation)
 		}
 	} else if err := checkBeginString(m); err != nil {
 		s.abortSession(err)
 	} else if m.getNumber(tag.MsgSeqNum) < 0 {
-		s.abortSession(fmt.Errorf("MsgSeqNum (34) is %.32q, expected a number from 1 to %d", m.getValue(tag.MsgSeqNum), math.MaxInt32))
+		s.abortSession(fmt.Errorf("MsgSeqNum (34) is %.32q, expected a number from 1 to %d", m.GetValue(tag.MsgSeqNum), math.MaxInt32))
 	} else if cause := cmp.Or(s.checkCompIDs(m), checkSendingTime(m, time.Now())); cause != nil {
 		s.sendRejection(m, cause)
 		s.consumeSequence(m.getNumber(tag.MsgSeqNum))
@@ -129,15 +154,15 @@ func (s *session) handleMessage(m message) {
 }
 
 // routeMessage decides by the type and sequence number of m whether it is processed now, in sequence or never.
-func (s *session) routeMessage(m message) {
+func (s *session) routeMessage(m Message) {
 	sequence, expected := m.getNumber(tag.MsgSeqNum), s.Application.GetNextTargetSequence()
-	switch messageType := m.getType(); {
-	case messageType == enum.MsgType_LOGON && m.hasFlag(tag.ResetSeqNumFlag) && !m.hasFlag(tag.PossDupFlag) && s.logoutSequence == 0:
+	switch messageType := m.GetType(); {
+	case messageType == enum.MsgType_LOGON && m.HasFlag(tag.ResetSeqNumFlag) && !m.HasFlag(tag.PossDupFlag) && s.logoutSequence == 0:
 		s.handleLogon(m)
-	case messageType == enum.MsgType_SEQUENCE_RESET && cmp.Or(m.getValue(tag.GapFillFlag), "N") == "N":
+	case messageType == enum.MsgType_SEQUENCE_RESET && cmp.Or(m.GetValue(tag.GapFillFlag), "N") == "N":
 		s.processMessage(m)
 		s.processQueued()
-	case sequence < expected && !m.hasFlag(tag.PossDupFlag):
+	case sequence < expected && !m.HasFlag(tag.PossDupFlag):
 		s.abortSession(newLowSequenceError(expected, sequence))
 	case sequence < expected:
 		if cause := validateHeader(m); cause != nil {
@@ -153,7 +178,7 @@ func (s *session) routeMessage(m message) {
 }
 
 // sequenceMessage processes m once all messages before it have been processed.
-func (s *session) sequenceMessage(sequence int, m message) {
+func (s *session) sequenceMessage(sequence int, m Message) {
 	expected := s.Application.GetNextTargetSequence()
 	if sequence == expected || len(s.queued) < maxQueuedMessages {
 		s.queued[sequence] = m
@@ -161,7 +186,7 @@ func (s *session) sequenceMessage(sequence int, m message) {
 	if sequence == expected {
 		s.processQueued()
 	} else if s.logoutSequence == 0 && (expected > s.resendEnd || time.Now().After(s.resendDeadline)) {
-		s.sendMessage(newMessage(enum.MsgType_RESEND_REQUEST, field{tag.BeginSeqNo, fmt.Sprint(expected)}, field{tag.EndSeqNo, "0"}))
+		s.sendMessage(NewMessage(enum.MsgType_RESEND_REQUEST, Field{tag.BeginSeqNo, fmt.Sprint(expected)}, Field{tag.EndSeqNo, "0"}))
 		s.resendEnd, s.resendDeadline = sequence, time.Now().Add(resendTimeout)
 	}
 }
@@ -188,7 +213,7 @@ func (s *session) consumeSequence(sequence int) {
 	}
 }
 
-func (s *session) processMessage(m message) {
+func (s *session) processMessage(m Message) {
 	cause := s.validateFields(m)
 	if cause == nil {
 		cause = s.applyMessage(m)
@@ -198,18 +223,20 @@ func (s *session) processMessage(m message) {
 	}
 }
 
-func (s *session) applyMessage(m message) rejection {
-	switch m.getType() {
+func (s *session) applyMessage(m Message) rejection {
+	switch m.GetType() {
 	case enum.MsgType_HEARTBEAT:
 		s.applyHeartbeat(m)
 	case enum.MsgType_TEST_REQUEST:
-		s.sendMessage(newMessage(enum.MsgType_HEARTBEAT, field{tag.TestReqID, m.getValue(tag.TestReqID)}))
+		s.sendMessage(NewMessage(enum.MsgType_HEARTBEAT, Field{tag.TestReqID, m.GetValue(tag.TestReqID)}))
 	case enum.MsgType_RESEND_REQUEST:
 		s.hasGapAtLogout = s.logoutSequence != 0
 		return s.answerResendRequest(m)
 	case enum.MsgType_REJECT:
 		s.Logger.Warn("the FIX initiator rejected a message", "sequence", m.getNumber(tag.RefSeqNum),
 			"reason", m.getNumber(tag.SessionRejectReason), "tag", m.getNumber(tag.RefTagID))
+	case enum.MsgType_BUSINESS_MESSAGE_REJECT:
+		s.Logger.Warn("the FIX initiator's application rejected a message", "sequence", m.getNumber(tag.RefSeqNum), "reason", m.getNumber(tag.BusinessRejectReason))
 	case enum.MsgType_SEQUENCE_RESET:
 		return s.applySequenceReset(m)
 	case enum.MsgType_LOGOUT:
@@ -218,33 +245,33 @@ func (s *session) applyMessage(m message) rejection {
 		}
 		s.sendLogout("")
 	case enum.MsgType_LOGON:
-		if !m.hasFlag(tag.PossDupFlag) {
+		if !m.HasFlag(tag.PossDupFlag) {
 			s.abortSession(errors.New("the session is already logged on"))
 		}
 	default:
-		cause, err := s.Application.HandleRequest(m.buildRequest())
+		cause, err := s.Application.HandleRequest(m)
 		s.recordError(err)
 		return cause
 	}
 	return nil
 }
 
-func (s *session) applyHeartbeat(m message) {
-	if sequence, isPending := s.testRequests[m.getValue(tag.TestReqID)]; isPending {
+func (s *session) applyHeartbeat(m Message) {
+	if sequence, isPending := s.testRequests[m.GetValue(tag.TestReqID)]; isPending {
 		maps.DeleteFunc(s.testRequests, func(_ string, other int) bool { return other <= sequence })
 		s.recordError(s.Application.ConfirmMessages(sequence))
 	}
 }
 
-func (s *session) applySequenceReset(m message) rejection {
+func (s *session) applySequenceReset(m Message) rejection {
 	next, minimum := m.getNumber(tag.NewSeqNo), s.Application.GetNextTargetSequence()
-	if m.hasFlag(tag.GapFillFlag) {
+	if m.HasFlag(tag.GapFillFlag) {
 		minimum++
 	}
 	if next < minimum {
 		return newRejection(enum.SessionRejectReason_VALUE_IS_INCORRECT, tag.NewSeqNo, "NewSeqNo (36) is %d, expected at least %d", next, minimum)
 	}
-	maps.DeleteFunc(s.queued, func(sequence int, _ message) bool { return sequence < next })
+	maps.DeleteFunc(s.queued, func(sequence int, _ Message) bool { return sequence < next })
 	s.recordError(s.Application.SetNextTargetSequence(next))
 	return nil
 }
@@ -264,7 +291,7 @@ func (s *session) abortSession(violation error) {
 // sendLogout has no effect if a Logout was already sent.
 func (s *session) sendLogout(text string) {
 	if s.logoutSequence == 0 {
-		s.logoutSequence = s.sendMessage(newMessage(enum.MsgType_LOGOUT, field{tag.Text, text}))
+		s.logoutSequence = s.sendMessage(NewMessage(enum.MsgType_LOGOUT, Field{tag.Text, text}))
 		s.logoutDeadline = time.Now().Add(logoutTimeout)
 	}
 }
@@ -275,11 +302,18 @@ func (s *session) sendNextReport() bool {
 		return false
 	}
 	report := s.Application.PeekReport()
-	if report != nil {
-		s.sendMessage(report)
-		s.scheduleConfirmation()
+	if report == nil {
+		return false
 	}
-	return report != nil
+	sequence := s.Application.GetNextSenderSequence()
+	encoded := s.encodeMessage(report, sequence)
+	if excessBytes := s.getExcessBytes(encoded); excessBytes > 0 {
+		s.sendLogout(fmt.Sprintf("MaxMessageSize (383) is %d, and the next report needs %d", s.maxMessageBytes, s.maxMessageBytes+excessBytes))
+		return false
+	}
+	s.storeAndWrite(sequence, encoded)
+	s.scheduleConfirmation()
+	return true
 }
 
 func (s *session) scheduleConfirmation() {
@@ -290,7 +324,7 @@ func (s *session) scheduleConfirmation() {
 
 func (s *session) sendTestRequest() {
 	id := rand.Text()
-	sequence := s.sendMessage(newMessage(enum.MsgType_TEST_REQUEST, field{tag.TestReqID, id}))
+	sequence := s.sendMessage(NewMessage(enum.MsgType_TEST_REQUEST, Field{tag.TestReqID, id}))
 	if s.confirmationTime = (time.Time{}); len(s.testRequests) == maxTestRequests {
 		clear(s.testRequests)
 	}
@@ -314,6 +348,6 @@ func (s *session) checkTimers() {
 	case !s.confirmationTime.IsZero() && !now.Before(s.confirmationTime):
 		s.sendTestRequest()
 	case hasHeartbeats && now.Sub(s.lastSendTime) >= s.heartbeatInterval:
-		s.sendMessage(newMessage(enum.MsgType_HEARTBEAT))
+		s.sendMessage(NewMessage(enum.MsgType_HEARTBEAT))
 	}
 }

@@ -3,6 +3,7 @@ package fixsession
 import (
 	"fmt"
 	"log/slog"
+	"strconv"
 	"strings"
 	"syscall"
 	"testing"
@@ -49,6 +50,7 @@ func TestMessagesAfterLogon(t *testing.T) {
 		"2o SendingTime in a gap":    "> 35=0 34=3; < 35=2; > 35=D 52=00010101-00:00:00 11=A; < 35=3 373=10; < 35=5; EOF",
 		"2r unsupported type":        "> 35=V 267=2 269=0 269=1; < 35=j 380=3 45=2 372=V" + expectNextTarget(3),
 		"7 Reject":                   "> 35=3 45=1" + expectNextTarget(3),
+		"BusinessMessageReject":      "> 35=j 45=1 372=8 380=3" + expectNextTarget(3),
 		"8 session messages":         "> 35=2 7=1 16=0; < 35=4 34=1 43=Y 123=Y 36=2" + expectNextTarget(3),
 		"8 mixed messages":           "> 35=D 11=A; < 11=A; > 35=D; < 35=3; > 35=1 112=X; < 35=0; > 35=2 7=1 16=2147483647; < 35=4 36=2; < 34=2 43=Y 11=A; < 35=3 34=3 43=Y; < 35=4 34=4 36=5",
 		"8 one message":              "> 35=D 11=A; < 11=A; > 35=D 11=B; < 11=B; > 35=2 7=2 16=2; < 43=Y 11=A" + expectNextTarget(5),
@@ -80,37 +82,38 @@ func TestMessagesAfterLogon(t *testing.T) {
 // Cases 2g, 2q, 8, 10e, 14, 17 and 18.
 func TestRejectedMessageConsumesItsSequenceNumber(t *testing.T) {
 	for request, expected := range map[string]string{
-		"35=D 43=Y 11=A":              "373=1 371=122",
-		"35=*":                        "373=11",
-		"35=":                         "373=11",
-		"35=2 7=1 16=":                "373=4 371=16",
-		"35=2 7= 16=0":                "373=4 371=7",
-		"35=2 7=1":                    "373=1 371=16",
-		"35=2 7=0 16=0":               "373=5 371=7",
-		"35=2 7=2 16=0":               "373=5 371=7",
-		"35=2 7=1 16=-1":              "373=6 371=16",
-		"35=2 7=1 16=2147483648":      "373=6 371=16",
-		"35=4 123=Y 36=2":             "373=5 371=36",
-		"35=4 123=Y 36=":              "373=4 371=36",
-		"35=4 123=X 36=9":             "373=6 371=123",
-		"35=0 0=X":                    "373=0 371=0",
-		"35=0 -1=X":                   "373=0 371=-1",
-		"35=0 957=X":                  "373=0 371=957",
-		"35=0 56=absent":              "373=1 371=56",
-		"35=0 52=absent":              "373=1 371=52",
-		"35=1":                        "373=1 371=112",
-		"35=D":                        "373=1 371=11",
-		"35=0 55=X":                   "373=2 371=55",
-		"35=0 56=":                    "373=4 371=56",
-		"35=0 52=today":               "373=6 371=52",
-		"35=D 97=y 11=A":              "373=6 371=97",
-		"35=D 11=A 34=2":              "373=14 371=34",
-		"35=D 11=A 10=000":            "373=14 371=10",
-		"35=D 11=A 38=1 38=9":         "373=13 371=38",
-		"35=D 11=A 453=2 448=X":       "373=16 371=453",
-		"35=D 11=A 453=1 452=1 448=X": "373=15 371=452",
-		"35=D 90=1 91=X 11=A":         "373=7",
-		"35=D 128=X 11=A":             "373=9 371=128",
+		"35=D 43=Y 11=A":                    "373=1 371=122",
+		"35=*":                              "373=11",
+		"35=":                               "373=11",
+		"35=2 7=1 16=":                      "373=4 371=16",
+		"35=2 7= 16=0":                      "373=4 371=7",
+		"35=2 7=1":                          "373=1 371=16",
+		"35=2 7=0 16=0":                     "373=5 371=7",
+		"35=2 7=2 16=0":                     "373=5 371=7",
+		"35=2 7=1 16=-1":                    "373=6 371=16",
+		"35=2 7=1 16=2147483648":            "373=6 371=16",
+		"35=4 123=Y 36=2":                   "373=5 371=36",
+		"35=4 123=Y 36=":                    "373=4 371=36",
+		"35=4 123=X 36=9":                   "373=6 371=123",
+		"35=0 0=X":                          "373=0 371=0",
+		"35=0 -1=X":                         "373=0 371=-1",
+		"35=0 957=X":                        "373=0 371=957",
+		"35=0 56=absent":                    "373=1 371=56",
+		"35=0 52=absent":                    "373=1 371=52",
+		"35=1":                              "373=1 371=112",
+		"35=D":                              "373=1 371=11",
+		"35=0 55=X":                         "373=2 371=55",
+		"35=0 56=":                          "373=4 371=56",
+		"35=0 52=today":                     "373=6 371=52",
+		"35=D 97=y 11=A":                    "373=6 371=97",
+		"35=D 11=A 34=2":                    "373=14 371=34",
+		"35=D 11=A 10=000":                  "373=14 371=10",
+		"35=D 11=A 38=1 38=9":               "373=13 371=38",
+		"35=D 11=A 453=2 448=X":             "373=16 371=453",
+		"35=D 11=A 453=1 452=1 448=X":       "373=15 371=452",
+		"35=D 11=A 453=1 448=X 452=1 452=2": "373=13 371=452",
+		"35=D 90=1 91=X 11=A":               "373=7",
+		"35=D 128=X 11=A":                   "373=9 371=128",
 	} {
 		t.Run(request, func(t *testing.T) {
 			runWithAcceptor(t, func(_ *testing.T, h *harness) {
@@ -139,7 +142,7 @@ func TestInvalidLogonKeepsTheIncomingSequenceNumber(t *testing.T) {
 		h.closeInitiator(h.logOn())
 		valid := formatLogon("34=2")
 		for _, step := range []string{
-			logon, valid + " 141=Y", valid + " 141=", valid + " 464=Y", valid + " 789=0", valid + " 789=99", formatLogon("34="),
+			logon, valid + " 141=Y", valid + " 141=", valid + " 464=Y", valid + " 383=511", valid + " 789=0", valid + " 789=99", formatLogon("34="),
 			formatLogon("52=19990101-00:00:00") + " 141=Y", strings.Replace(valid, "98=0", "98=1", 1),
 			strings.Replace(valid, "=30", "=-1", 1), strings.Replace(valid, "=30", "=", 1),
 			strings.Replace(valid, "=30", "=absent", 1), strings.Replace(valid, "=30", "=2147483648", 1),
@@ -157,8 +160,35 @@ func TestLogonRecoversGapsInBothDirections(t *testing.T) {
 		initiator := h.logOn()
 		initiator.RunScript("> 35=D 11=A; < 11=A")
 		h.closeInitiator(initiator)
-		h.connectInitiator().RunScript(formatLogon("34=5") + " 789=2; < 35=A 34=3; < 34=2 43=Y 122=20000101-00:00:00.000 11=A; < 35=4 34=3 36=4;" +
-			"< 35=2 7=3; > 35=4 34=3 123=Y 36=5" + expectNextTarget(6))
+		initiator = h.connectInitiator()
+		initiator.RunScript(formatLogon("34=5") + " 789=2; < 35=A 34=3 789=3; < 34=2 43=Y 122=20000101-00:00:00.000 11=A; < 35=4 34=3 36=4;" +
+			"> 35=4 34=3 123=Y 36=5" + expectNextTarget(6))
+		h.closeInitiator(initiator)
+		initiator = h.connectInitiator()
+		initiator.RunScript(formatLogon("34=8") + "; < 35=A 789=; < 35=2 7=7; > 35=4 34=7 123=Y 36=8" + expectNextTarget(9))
+		h.closeInitiator(initiator)
+		h.connectInitiator().RunScript(logon + " 141=Y 789=1; < 35=A 34=1 789=2" + expectNextTarget(2))
+	})
+}
+
+func TestRepliesReverseTheSubIDs(t *testing.T) {
+	runWithAcceptor(t, func(_ *testing.T, h *harness) {
+		h.connectInitiator().RunScript(formatLogon("50=desk 57=venue") + "; < 35=A 57=desk 50=venue; > 35=1 112=X; < 35=0 57=desk;" +
+			"> 35=D 50=anne 115=client; < 35=3 57=anne 50=venue 128=client; > 35=2 7=3 16=3; < 35=3 43=Y 57=anne")
+	})
+}
+
+func TestNoMessageExceedsMaxMessageSize(t *testing.T) {
+	runWithAcceptor(t, func(t *testing.T, h *harness) {
+		initiator, id := h.connectInitiator(), strings.Repeat("x", 300)
+		initiator.RunScript(logon + " 383=512; < 35=A 383=16384; > 35=D 11=" + id + "; < 11=" + id + "; > 35=2 7=2 16=2")
+		bodyBytes, err := strconv.Atoi(initiator.ReceiveMessage()[9])
+		require.NoError(t, err)
+		require.InDelta(t, 511, bodyBytes+len("8=FIX.4.4|9=000|10=000|"), 1, "Text is shortened no further than necessary")
+
+		initiator.RunScript("> 35=D 11=" + id + id + "; < 35=5")
+		h.closeInitiator(initiator)
+		h.connectInitiator().RunScript(logon + " 141=Y; < 35=A; < 11=" + id + id)
 	})
 }
 

@@ -69,6 +69,12 @@ func (b *Bridge) Start() {
 // FormatCommand returns the process's command line without the executable.
 func (b *Bridge) FormatCommand() string { return strings.Join(b.arguments[1:], " ") }
 
+// RunCommand runs another command as the bridge's trader, and returns its output.
+func (b *Bridge) RunCommand(format string, arguments ...any) string {
+	credentials := b.arguments[2:slices.Index(b.arguments, "--directory")]
+	return clustertest.NewShell(b.t, b.arguments[0]).RequireSuccess("%s %s", fmt.Sprintf(format, arguments...), strings.Join(credentials, " "))
+}
+
 // Kill ends the process without a chance to clean up. The process may have ended already.
 func (b *Bridge) Kill() {
 	_ = b.Command.Process.Kill()

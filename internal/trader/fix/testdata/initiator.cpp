@@ -28,9 +28,17 @@ FIX::Message parseMessage(const std::string& line) {
   std::istringstream fields(line);
   int tag;
   char separator;
+  FIX::Group quoteSet(FIX::FIELD::NoQuoteSets, FIX::FIELD::QuoteSetID), quoteEntry(FIX::FIELD::NoQuoteEntries, FIX::FIELD::QuoteEntryID);
+  FIX::FieldMap* section = &message;
   for (std::string value; fields >> tag >> separator >> value;) {
     if (tag == FIX::FIELD::MsgType) message.getHeader().setField(tag, value);
-    else message.setField(tag, value);
+    else if (tag == FIX::FIELD::NoQuoteSets) section = &quoteSet;
+    else if (tag == FIX::FIELD::NoQuoteEntries) section = &quoteEntry;
+    else section->setField(tag, value);
+  }
+  if (section == &quoteEntry) {
+    quoteSet.addGroup(quoteEntry);
+    message.addGroup(quoteSet);
   }
   return message;
 }

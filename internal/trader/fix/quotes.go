@@ -1,0 +1,141 @@
+package fix
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/quickfixgo/enum"
+	"github.com/quickfixgo/quickfix"
+	"github.com/quickfixgo/tag"
+
+	"kiwara.example/kiwara/client"
+	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/trader/fixsession"
+)
+
+// quoteKey selects the orders that a MassQuote entry replaces.
+type quoteKey struct {
+	account    client.AccountID
+	instrument client.InstrumentID
+}
+
+var quoteSides = []struct {
+	side              client.Side
+	name              string
+	priceTag, sizeTag quickfix.Tag
+}{{client.Buy, "bid", tag.BidPx, tag.BidSize}, {client.Sell, "offer", tag.OfferPx, tag.OfferSize}}
+
+// addMassQuote requests, for each entry, the cancel of the earlier quotes and then an order for each side.
+func (t *translator) addMassQuote() error {
+	if err := t.addQuoteEntries(); err != nil {
+		t.entry.Requests = nil
+		return err
+	}
+	t.entry.Receipts = map[string]receipt{massQuoteKeyPrefix + t.getField(tag.QuoteID): {TimeMS: t.entry.TimeMS}}
+	if level := t.getField(tag.QuoteResponseLevel); level == "" || level == string(enum.QuoteResponseLevel_ACKNOWLEDGE_EACH_QUOTE_MESSAGE) {
+		t.entry.Reports = append(t.entry.Reports, t.buildQuoteAcknowledgment(enum.QuoteStatus_ACCEPTED))
+	}
+	return nil
+}
+
+func (t *translator) addQuoteEntries() error {
+	if value := t.getField(tag.QuoteType); value != "" && value != string(enum.QuoteType_TRADEABLE) {
+		return fmt.Errorf("QuoteType (537) is %.32q, expected 1 (tradeable)", value)
+	}
+	entries := t.message.SplitGroup(tag.QuoteEntryID)
+	if len(entries) == 0 {
+		return errors.New("the message has no QuoteEntryID (299)")
+	}
+	if index := slices.IndexFunc(t.message[:len(t.message)-countFields(entries)], isQuoteEntryField); index >= 0 {
+		return fmt.Errorf("tag %d is outside a quote entry", t.message[index].Tag)
+	}
+	scope, err := t.parseScope()
+	if err != nil {
+		return err
+	}
+	account, isQuoted := *cmp.Or(scope.account, &t.defaultAccount), map[string]bool{}
+	for _, entry := range entries {
+		symbol := entry.GetValue(tag.Symbol)
+		if isQuoted[symbol] {
+			return fmt.Errorf("two quote entries have the Symbol (55) %s", symbol)
+		}
+		isQuoted[symbol] = true
+		if err := t.addQuoteEntry(account, entry); err != nil {
+			return fmt.Errorf("quote entry %.32q: %w", entry.GetValue(tag.QuoteEntryID), err)
+		}
+	}
+	operationCount := len(t.entry.Requests)
+	for _, r := range t.entry.Requests {
+		operationCount += len(r.ReplacementIDs)
+	}
+	return protocol.CheckRange("the number of orders and cancels", operationCount, 0, protocol.MaxBodyOperations)
+}
+
+func countFields(messages []fixsession.Message) (fieldCount int) {
+	for _, message := range messages {
+		fieldCount += len(message)
+	}
+	return fieldCount
+}
+
+func isQuoteEntryField(field fixsession.Field) bool {
+	return slices.Contains(quoteEntryTags, field.Tag)
+}
+
+func (t *translator) addQuoteEntry(account client.AccountID, entry fixsession.Message) error {
+	instrument, err := t.findInstrument(entry)
+	if err != nil {
+		return err
+	}
+	expiryMS := t.getDayEndMS()
+	if text := entry.GetValue(tag.ValidUntilTime); text != "" {
+		expiry, isValid := entry.GetTime(tag.ValidUntilTime)
+		if !isValid {
+			return fmt.Errorf("ValidUntilTime (62) is %.32q, expected a UTC timestamp", text)
+		}
+		expiryMS = expiry.UnixMilli()
+	}
+	for _, earlier := range t.state.listQuotes(quoteKey{account, instrument.ID}) {
+		if len(earlier.PendingCancels) == 0 {
+			t.addCancel(t.getField(tag.QuoteID), earlier).IsRequote = true
+		}
+	}
+	var bidTicks int64
+	for _, side := range quoteSides {
+		price, size := entry.GetValue(side.priceTag), entry.GetValue(side.sizeTag)
+		if isZero := size != "" && strings.Trim(size, "0.") == ""; isZero || price+size == "" {
+			continue
+		}
+		parsed, err := instrument.ParseOrder(account, side.side, size, price)
+		if err != nil {
+			return fmt.Errorf("%s: %w", side.name, err)
+		}
+		if parsed.Price <= bidTicks {
+			return fmt.Errorf("OfferPx (133) is %s, expected more than BidPx (132)", price)
+		}
+		bidTicks, parsed.TimeInForce, parsed.ExpiryMS = parsed.Price, client.GoodTillTime, expiryMS
+		o := t.newOrder(strings.Join([]string{t.getField(tag.QuoteID), instrument.Symbol, side.name}, ":"), parsed)
+		if _, isUsed := t.state.ClOrdIDs[o.ClOrdID]; isUsed {
+			return errDuplicateClOrdID
+		}
+		o.QuoteEntryID, o.IsDayOrder = entry.GetValue(tag.QuoteEntryID), entry.GetValue(tag.ValidUntilTime) == ""
+		t.addRequest(o.ClOrdID, &request{Order: o})
+	}
+	return nil
+}
+
+func (t *translator) buildQuoteAcknowledgment(status enum.QuoteStatus) report {
+	return report{Type: enum.MsgType_MASS_QUOTE_ACKNOWLEDGEMENT, Fields: fields{tag.QuoteID: t.getField(tag.QuoteID), tag.QuoteStatus: string(status)}}
+}
+
+func (t *translator) buildQuoteRejection(cause error) report {
+	r := t.buildQuoteAcknowledgment(enum.QuoteStatus_REJECTED)
+	r.Fields[tag.QuoteRejectReason], r.Fields[tag.Text] = string(enum.QuoteRejectReason_OTHER), cause.Error()
+	if errors.Is(cause, errDuplicateClOrdID) {
+		r.Fields[tag.QuoteRejectReason], r.Fields[tag.Text] = string(enum.QuoteRejectReason_DUPLICATE_QUOTE), "QuoteID (117) is already in use"
+	}
+	return r
+}

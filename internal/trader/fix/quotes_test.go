@@ -1,0 +1,73 @@
+package fix
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"kiwara.example/kiwara/client"
+	"kiwara.example/kiwara/internal/protocol"
+)
+
+const twoSides = " 55=AAA-USD 132=0.99 133=1.01 134=10 135=20 "
+
+func formatMassQuote(id, entries string) string {
+	return "35=i 117=" + id + " 296=1 302=S 304=1 295=1 299=E " + entries
+}
+
+func summarizeOperations(operations []client.Operation) (summaries []string) {
+	for _, operation := range operations {
+		if order := operation.Order; operation.Kind == protocol.OperationPlaceOrder {
+			summaries = append(summaries, fmt.Sprint(order.Side, " ", order.Quantity, " at ", order.Price))
+		} else {
+			summaries = append(summaries, fmt.Sprint("cancel ", operation.TargetOrderID))
+		}
+	}
+	return summaries
+}
+
+func TestMassQuoteReplacesTheEarlierQuotes(t *testing.T) {
+	h := newHarness(t)
+	h.resetSessionAt(testTime)
+	expectOperations := func(request string, expected ...string) {
+		t.Helper()
+		require.Equal(t, expected, summarizeOperations(h.receiveMessage(request)))
+	}
+	expectOperations(formatMassQuote("Q1", twoSides+"299=F 55=LOT3 132=1 134=3"), "buy 10 at 99", "sell 20 at 101", "buy 1 at 300")
+	h.settleRecords(newOpening(1), newOpening(2), newOpening(3))
+	h.expectReports("35=b 117=Q1 297=0", "11=Q1:AAA-USD:bid 526=E 150=0 59=0", "11=Q1:AAA-USD:offer", "11=Q1:LOT3:bid 526=F")
+
+	h.resetSessionAt(testTime)
+	expectOperations(formatMassQuote("Q1", twoSides) + " 97=Y")
+	expectOperations(formatMassQuote("Q2 301=1", twoSides), "cancel 1", "cancel 2", "buy 10 at 99", "sell 20 at 101")
+	expectOperations(formatMassQuote("Q3 301=0", "55=AAA-USD 132=0.98 134=0"), "cancel 6", "cancel 7")
+	h.settleRecords(newFill(1, 10, 0))
+	h.settleRecords(newRejection(1, protocol.OperationCancelOrder, client.ResultUnknownOrder), newClosure(2, protocol.CloseCancelled), newOpening(6), newOpening(7))
+	h.commit(&entry{FailedIDs: []uint64{8, 9}, Reason: "expired"})
+	h.expectReports("35=b 297=5 300=6", "150=F 39=2", "150=4 11=Q2 41=Q1:AAA-USD:offer", "11=Q2:AAA-USD:bid", "11=Q2:AAA-USD:offer", "35=9 11=Q3 39=0", "35=9 11=Q3 39=0")
+	expectOperations(formatMassQuote("Q4", "55=AAA-USD"), "cancel 6", "cancel 7")
+}
+
+func TestInvalidMassQuoteHasNoEffect(t *testing.T) {
+	for request, expected := range map[string]string{
+		formatMassQuote("Q 537=0", twoSides):                       "QuoteType (537)",
+		formatMassQuote("Q 293=5", twoSides):                       "tag 293",
+		formatMassQuote("Q 62=20300101-00:00:00", twoSides):        "tag 62 is outside",
+		formatMassQuote("Q", twoSides+"299=F"+twoSides):            "two quote entries",
+		formatMassQuote("Q", twoSides+"299=F 55=ZZZ"):              `"ZZZ" is not listed`,
+		formatMassQuote("Q", twoSides+"299=F 55=LOT3 15=EUR"):      "Currency (15)",
+		formatMassQuote("Q", twoSides+"62=today"):                  "ValidUntilTime (62)",
+		formatMassQuote("Q", "55=AAA-USD 132=1"):                   `bid: quantity is ""`,
+		formatMassQuote("Q", "55=AAA-USD 132=1 133=1 134=1 135=1"): "expected more than BidPx",
+		formatMassQuote("first", twoSides):                         "already in use",
+		"35=i 117=Q 296=0":                                         "no QuoteEntryID",
+	} {
+		h := newHarness(t)
+		h.receiveMessage(formatMassQuote("first 301=0", twoSides))
+		require.Empty(t, h.receiveMessage(request), request)
+		rejection := h.takeReports()[0]
+		require.Contains(t, rejection, "297=5")
+		require.Contains(t, fmt.Sprint(rejection), expected)
+	}
+}
