@@ -12,3 +12,8 @@ func IsRequest(data []byte) bool {
 
 // EncodeBlockRequest returns a request for target and all of its ancestors, for fault injectors.
 func EncodeBlockRequest(target BlockID) []byte { return EncodeMessage(&blockRequest{target: target}) }
+
+// EncodeBlockResponse returns a response that holds block, for fault injectors.
+func EncodeBlockResponse(block *Block) []byte {
+	return EncodeMessage(&blockResponse{target: block.BlockID, blocks: []*Block{block}})
+}

@@ -8,7 +8,9 @@ import (
 	"sync"
 	"time"
 
+	"kiwara.example/kiwara/internal/lab/workload"
 	"kiwara.example/kiwara/internal/localnet/cluster"
+	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/node/admin"
 	"kiwara.example/kiwara/internal/node/metrics"
 )
@@ -17,6 +19,8 @@ import (
 const (
 	roleGenerator = "generator"
 	roleChecker   = "checker"
+	// roleFlooder is the matchers that a flood targets, throughout the run.
+	roleFlooder = "flooder"
 )
 
 const sampleTimeout = time.Second
@@ -95,8 +99,12 @@ func (r *run) sampleResources(ctx context.Context) resourceSample {
 		metrics: map[string][]metrics.Snapshot{},
 	}
 	if r.cluster != nil {
-		for role, usage := range r.cluster.GetUsage() {
-			sample.usage[role.String()] = usage
+		for _, id := range r.cluster.Network().ListNodes() {
+			role := id.Role.String()
+			if r.isFlooder(id) {
+				role = roleFlooder
+			}
+			sample.usage[role] = sample.usage[role].Merge(r.cluster.GetNodeUsage(id))
 		}
 	}
 	var requests sync.WaitGroup
@@ -109,6 +117,12 @@ func (r *run) sampleResources(ctx context.Context) resourceSample {
 	}
 	requests.Wait()
 	return sample
+}
+
+func (r *run) isFlooder(id node.ID) bool {
+	return slices.ContainsFunc(r.Workload.Faults, func(fault workload.Fault) bool {
+		return fault.Kind.IsFlood() && fault.Target.Kind == workload.TargetMatcher && id == node.Matcher(fault.Target.Index)
+	})
 }
 
 // sumIncrease returns the increase of a counter between two samples of a role's nodes.

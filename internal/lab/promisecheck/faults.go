@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"math"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -40,6 +39,7 @@ var scenarios = map[string][]fault{
 	"tolerable": {{"kill", 2, 1, 0}, {"pause", 2, 1, 0}, {"partition", 2, 1, 0}, {"rollback", 2, 1, 0}, {"wipe", 2, 1, 0}},
 	"lying": {
 		{"equivocate", 2, 0, 0}, {"wrong-result", 2, 0, 0}, {"censor", 2, 0, 0}, {"withhold", 2, 0, 0}, {"slow-leader", 2, 0, 0}, {"flood", 2, 0, 0},
+		{"valid-flood", 2, 0, 0},
 	},
 	"gateways":  {{"kill", 0, 0, 1}, {"pause", 0, 0, 1}, {"partition", 0, 0, 1}, {"kill", 0, 0, 2}},
 	"no-quorum": {{"pause", 3, 0, 0}, {"kill", 0, 2, 0}, {"partition", 4, 0, 0}, {"kill", 7, 0, 0}, {"pause", 0, 4, 0}, {"kill", 7, 4, 2}},
@@ -122,19 +122,17 @@ func (r *runner) runFault(ctx context.Context, f fault, targets []node.ID) (inte
 		return interval, err
 	}
 	if f.kind == "flood" {
-		err = runConcurrently(r.local.NodeIDs(node.RoleMatcher), func(id node.ID) error { return waitUntilUnthrottled(ctx, r.local.Admin(id)) })
-		slog.Info("the queued flood has drained", "elapsed", time.Since(interval.end))
+		err = runConcurrently(r.local.NodeIDs(node.RoleMatcher), func(id node.ID) error { return waitForSuspensions(ctx, r.local.Admin(id)) })
 	}
 	return interval, errors.Join(err, r.local.WaitUntilReady(ctx), r.waitForSettlement(ctx, interval.end))
 }
 
-// waitUntilUnthrottled waits until matcher throttles no peer. A flood lasts until its sender's queues are empty.
-func waitUntilUnthrottled(ctx context.Context, matcher *admin.Client) error {
-	previousCount := uint64(math.MaxUint64)
+// waitForSuspensions waits until matcher suspends no peer. Until then a former flooder counts as faulty.
+func waitForSuspensions(ctx context.Context, matcher *admin.Client) error {
 	return retryCall(ctx, func() error {
-		snapshot, err := matcher.GetMetrics(ctx)
-		if count := snapshot.Stages["peer_throttle"].Count(); err == nil && count != previousCount {
-			previousCount, err = count, errors.New("a peer is still throttled")
+		status, err := matcher.GetStatus(ctx)
+		if err == nil && len(status.SuspendedPeers) > 0 {
+			err = fmt.Errorf("%s still suspends %v", status.Node, status.SuspendedPeers)
 		}
 		return err
 	})

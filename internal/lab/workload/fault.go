@@ -30,11 +30,14 @@ const FaultNewEpoch FaultKind = "new-epoch"
 var (
 	nodeFaultKinds = []FaultKind{FaultKill, FaultWipe, FaultRollback, FaultPause, FaultPartition, FaultSlow, FaultNewEpoch}
 	// byzantineKinds are the names of a matcher's lying behaviors.
-	byzantineKinds = []FaultKind{"equivocate", "wrong-result", "withhold", "censor", "slow-leader", "flood", "wrong-shares", "wrong-keys"}
+	byzantineKinds = []FaultKind{"equivocate", "wrong-result", "withhold", "censor", "slow-leader", "flood", "valid-flood", "wrong-shares", "wrong-keys"}
 )
 
 // IsByzantine reports whether k makes a matcher lie.
 func (k FaultKind) IsByzantine() bool { return slices.Contains(byzantineKinds, k) }
+
+// IsFlood reports whether k makes a matcher send at the highest rate.
+func (k FaultKind) IsFlood() bool { return k == "flood" || k == "valid-flood" }
 
 // TargetKind is the part of a Target before the colon.
 type TargetKind string

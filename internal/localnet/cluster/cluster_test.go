@@ -47,7 +47,7 @@ func TestEveryNodeRecoversFromItsFault(t *testing.T) {
 	require.NoError(t, c.WaitForBatch(ctx, getBatch(observer)+3))
 
 	require.ErrorContains(t, c.Admin(observer).SetFaults(ctx, admin.Faults{Behavior: "censor"}), "requires a matcher")
-	if usage := c.GetUsage()[node.RoleMatcher]; runtime.GOOS == "linux" {
+	if usage := c.GetNodeUsage(node.Matcher(0)); runtime.GOOS == "linux" {
 		require.Positive(t, usage.CPUSeconds)
 		require.Positive(t, usage.PeakRSSBytes)
 	}

@@ -20,15 +20,12 @@ func (u Usage) Merge(other Usage) Usage {
 	return Usage{u.CPUSeconds + other.CPUSeconds, max(u.PeakRSSBytes, other.PeakRSSBytes)}
 }
 
-// GetUsage returns each role's usage since Start, killed processes included.
-func (c *Cluster) GetUsage() map[node.Role]Usage {
-	usage := map[node.Role]Usage{}
-	for id, local := range c.nodes {
-		local.mutex.Lock()
-		usage[id.Role] = usage[id.Role].Merge(local.measureUsage())
-		local.mutex.Unlock()
-	}
-	return usage
+// GetNodeUsage returns a node's usage since Start, killed processes included.
+func (c *Cluster) GetNodeUsage(id node.ID) Usage {
+	local := c.nodes[id]
+	local.mutex.Lock()
+	defer local.mutex.Unlock()
+	return local.measureUsage()
 }
 
 // measureUsage returns the usage of all of n's processes. It requires n.mutex.

@@ -9,6 +9,7 @@ import (
 	"math"
 	"time"
 
+	"kiwara.example/kiwara/internal/lab/fault/byzantine"
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/node/admin"
 	"kiwara.example/kiwara/internal/node/eventloop"
@@ -87,6 +88,9 @@ func (d *daemon) applyFaults(faults admin.Faults) error {
 		}
 		if err := d.setBehavior(faults.Behavior); err != nil {
 			return err
+		}
+		if byzantine.IsFlood(d.faults.Behavior) {
+			d.transport.CloseConnections() // The peers would otherwise read the queued flood for minutes.
 		}
 	}
 	d.partition.SetEnabled(faults.Partitioned)

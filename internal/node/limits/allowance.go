@@ -96,7 +96,7 @@ func (q *quota) isExpected(byteCount int) bool {
 // isInDebt reports whether a message of byteCount bytes has to wait. A small one, such as a vote,
 // does not wait for the bytes of earlier ones.
 func (q *quota) isInDebt(now time.Duration, byteCount int) bool {
-	return q.messages.getDebt(now) > 0 || byteCount > smallMessageBytes && q.bytes.getDebt(now) > 0
+	return q.messages.getDebt(now) > 0 || byteCount > SmallMessageBytes && q.bytes.getDebt(now) > 0
 }
 
 // charge returns the part of amount that was not expected.

@@ -82,7 +82,12 @@ func (l *Limiter) SetLoop(loop Loop) { l.loop = loop }
 
 // SetParameters follows an amendment of the batch interval.
 func (l *Limiter) SetParameters(parameters *protocol.Parameters) {
-	l.interval.Store(int64(min(parameters.BatchInterval(), 2*parameters.ViewTimeout(), maxInterval)))
+	l.interval.Store(int64(ComputeInterval(parameters)))
+}
+
+// ComputeInterval returns the interval of every Rate.
+func ComputeInterval(parameters *protocol.Parameters) time.Duration {
+	return min(parameters.BatchInterval(), 2*parameters.ViewTimeout(), maxInterval)
 }
 
 func (l *Limiter) getInterval() time.Duration { return time.Duration(l.interval.Load()) }

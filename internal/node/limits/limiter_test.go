@@ -83,12 +83,12 @@ func TestEveryRowBoundsAFlood(t *testing.T) {
 	for route, row := range NewTable(new(protocol.DefaultParameters())) {
 		rate := row.Rate
 		if rate == (Rate{}) {
-			rate = discardRate
+			rate = DiscardRate
 		}
 		runReceiver(t, route.To, func(r *receiver) {
 			smallCount := r.flood(node.ID{Role: route.From}, intervalCount, 1, route.Kind)
 			require.InDelta(t, (intervalCount+burstIntervals)*rate.Count, smallCount, float64(rate.Count), "%+v", route)
-			if row.MaxBytes > smallMessageBytes {
+			if row.MaxBytes > SmallMessageBytes {
 				largeCount := r.flood(node.ID{Role: route.From, Index: 1}, intervalCount, row.MaxBytes, route.Kind)
 				require.LessOrEqual(t, (largeCount-1)*row.MaxBytes, (intervalCount+burstIntervals)*rate.Bytes, "%+v", route)
 			}
@@ -101,7 +101,7 @@ func TestEveryRowBoundsAFlood(t *testing.T) {
 func TestKindsOfAMatcherShareOneTotal(t *testing.T) {
 	runReceiver(t, node.RoleMatcher, func(r *receiver) {
 		frameCount := r.flood(node.Matcher(0), 10, 1, peers.KindAttestation, peers.KindAttestationRetry, peers.KindShares, peers.KindConsensus, peers.KindSignatureCheck)
-		require.InDelta(t, (10+burstIntervals)*matcherRate.Count, frameCount, 10)
+		require.InDelta(t, (10+burstIntervals)*MatcherRate.Count, frameCount, 10)
 	})
 }
 
@@ -134,7 +134,7 @@ func TestLargestBatchesAreNeverDelayed(t *testing.T) {
 	runReceiver(t, node.RoleLedger, func(r *receiver) {
 		for range 100 {
 			r.requireReadAtOnce(node.Matcher(0), ledgerrpc.KindEntry, node.MaxPayloadBytes)
-			r.requireReadAtOnce(node.Matcher(0), ledgerrpc.KindEntry, smallMessageBytes)
+			r.requireReadAtOnce(node.Matcher(0), ledgerrpc.KindEntry, SmallMessageBytes)
 			r.ExpectMessages(node.Matcher(0), ledgerrpc.KindEntry, 1, node.MaxPayloadBytes)
 			time.Sleep(r.getInterval())
 		}

@@ -10,8 +10,8 @@ import (
 )
 
 const (
-	// smallMessageBytes is the size up to which only the count limits a message.
-	smallMessageBytes = 1 << 10
+	// SmallMessageBytes is the size up to which only the count limits a message.
+	SmallMessageBytes = 1 << 10
 	// maxUnhandledBytes bounds one peer's messages in the event queue. A larger message takes all of it.
 	maxUnhandledBytes = 16 << 20
 	// Every event waits for the unhandled messages of each flooding matcher, so it may have few.
@@ -37,10 +37,10 @@ type peer struct {
 func newPeer(id node.ID, now, interval time.Duration) *peer {
 	p := &peer{
 		id: id, unhandled: semaphore.NewWeighted(maxUnhandledBytes), quotas: map[node.Kind]*quota{},
-		discards: newQuota(discardRate, now, interval), connections: newQuota(connectionRate, now, interval), serving: newQuota(servingRate, now, interval),
+		discards: newQuota(DiscardRate, now, interval), connections: newQuota(connectionRate, now, interval), serving: newQuota(servingRate, now, interval),
 	}
 	if id.Role == node.RoleMatcher {
-		p.total = newQuota(matcherRate, now, interval)
+		p.total = newQuota(MatcherRate, now, interval)
 	}
 	return p
 }

@@ -46,11 +46,11 @@ type Row struct {
 
 // Limits that span several rows, for each peer.
 var (
-	// matcherRate bounds the sum of a matcher's rows. A correct matcher sends about 30 messages
+	// MatcherRate bounds the sum of a matcher's rows. A correct matcher sends about 30 messages
 	// per batch, and three times as many while it catches up.
-	matcherRate = Rate{128, 3 * miB / 2}
-	// discardRate bounds heartbeats, unknown kinds, unexpected responses and oversized messages.
-	discardRate = Rate{32, 256 * kiB}
+	MatcherRate = Rate{128, 3 * miB / 2}
+	// DiscardRate bounds heartbeats, unknown kinds, unexpected responses and oversized messages.
+	DiscardRate = Rate{32, 256 * kiB}
 	// connectionRate bounds new connections.
 	connectionRate = Rate{Count: 1}
 	// servingRate bounds what is sent to a peer before its next request is handled. Every byte of

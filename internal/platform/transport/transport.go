@@ -167,6 +167,15 @@ func (t *Transport) SetIdentities(peer node.ID, identities []protocol.Member) {
 	t.getLinks()[peer].setIdentities(identities)
 }
 
+// CloseConnections drops every connection with its unread messages, as a restart would.
+func (t *Transport) CloseConnections() {
+	for _, peerLink := range t.getLinks() {
+		peerLink.mutex.Lock()
+		peerLink.detachConnection(peerLink.connections[controlLane], net.ErrClosed)
+		peerLink.mutex.Unlock()
+	}
+}
+
 // ListDisconnected returns the peers that are not connected, each with the latest reason.
 func (t *Transport) ListDisconnected() map[node.ID]error {
 	reasons := map[node.ID]error{}

@@ -36,9 +36,11 @@ const (
 	Censor = "censor"
 	// SlowLeader delays its proposals until just before the view timeout.
 	SlowLeader = "slow-leader"
-	// Flood follows the protocol, and also sends the other matchers invalid votes
-	// and reports, reports of the maximum size and chunk requests at a high rate.
+	// Flood follows the protocol, and also sends every node every kind of message in turn, valid and
+	// invalid, at the largest size and above the rate that the node takes.
 	Flood = "flood"
+	// ValidFlood is Flood with only messages that a correct matcher could send, at the limits.
+	ValidFlood = "valid-flood"
 	// WrongShares corrupts, truncates, equivocates and replays its escrow shares, and sends some for
 	// future batches. It serves a wrong key vector, which is the same on every such matcher.
 	WrongShares = "wrong-shares"
@@ -56,7 +58,8 @@ var behaviors = map[string]sendFunc{
 	Withhold:    (*Matcher).sendToTwoPeers,
 	Censor:      (*Matcher).sendCensored,
 	SlowLeader:  (*Matcher).sendProposalLate,
-	Flood:       (*Matcher).sendAndUpdateFlood,
+	Flood:       (*Matcher).sendAndObserve,
+	ValidFlood:  (*Matcher).sendAndObserve,
 	WrongShares: (*Matcher).sendWrongShares,
 	WrongKeys:   (*Matcher).sendWrongDealings,
 }
@@ -65,12 +68,15 @@ var behaviors = map[string]sendFunc{
 var escrowBehaviors = []string{WrongShares, WrongKeys}
 
 // ListBehaviors returns the sorted names of the behaviors that have an effect in mode and in
-// virtual time, which excludes Honest and Flood.
+// virtual time, which excludes Honest and the floods.
 func ListBehaviors(mode protocol.RevealMode) []string {
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(behaviors)), func(name string) bool {
-		return name == Flood || mode != protocol.RevealEscrow && slices.Contains(escrowBehaviors, name)
+		return IsFlood(name) || mode != protocol.RevealEscrow && slices.Contains(escrowBehaviors, name)
 	})
 }
+
+// IsFlood reports whether the behavior name is Flood or ValidFlood.
+func IsFlood(name string) bool { return name == Flood || name == ValidFlood }
 
 // Matcher is a node.Core. It is honest until SetBehavior is called.
 type Matcher struct {
@@ -84,7 +90,9 @@ type Matcher struct {
 	// replacedBlock is the core's last proposal, and forgedBlock its replacement.
 	replacedBlock consensus.BlockID
 	forgedBlock   *consensus.Block
-	flood         floodMessages
+	// flooder is nil unless the behavior is a flood.
+	flooder  *flooder
+	observed observations
 	// hasEquivocated is set by the first conflicting proposal.
 	hasEquivocated bool
 	// pushedBatch is the last batch whose forged result went to every ledger node.
@@ -101,6 +109,7 @@ type interceptingEnvironment struct {
 }
 
 func (e interceptingEnvironment) Send(to node.ID, message node.Message) {
+	e.matcher.observed.latest[addressedKind{to, message.Kind}] = message.Payload
 	if send := behaviors[e.matcher.behavior]; send != nil {
 		send(e.matcher, to, message)
 	} else {
@@ -111,6 +120,7 @@ func (e interceptingEnvironment) Send(to node.ID, message node.Message) {
 // New is matcher.New for a matcher that can lie.
 func New(environment node.Environment, config matcher.Config) *Matcher {
 	m := &Matcher{environment: environment, config: config, network: config.Network, peerReports: map[reportKey]*sequencer.Report{}}
+	m.observed = observations{latest: map[addressedKind][]byte{}, largePayloads: map[node.Kind][]byte{}}
 	m.Matcher = matcher.New(config, interceptingEnvironment{environment, m})
 	return m
 }
@@ -123,11 +133,12 @@ func (m *Matcher) SetBehavior(name string) error {
 	if name != Honest && !m.network.Parameters.TestNetwork {
 		return fmt.Errorf("behavior %q requires a genesis with test_network set", name)
 	}
-	if m.behavior == Flood {
-		m.flood.cancelTimer()
+	if m.flooder != nil {
+		m.flooder.cancelTimer()
 	}
-	if m.behavior = name; name == Flood {
-		m.sendFlood()
+	m.behavior, m.flooder = name, nil
+	if IsFlood(name) {
+		m.flooder = startFlooder(m, name == Flood)
 	}
 	return nil
 }
@@ -137,8 +148,8 @@ func (m *Matcher) HandleMessage(from node.ID, message node.Message) {
 	if m.behavior == Censor && message.Kind == peers.KindReport {
 		m.observeReport(from.Index, message.Payload)
 	}
-	if m.behavior == Flood && message.Kind == node.KindChunk && from.Role == node.RoleMatcher {
-		return
+	if m.flooder != nil && message.Kind == node.KindChunk && from.Role == node.RoleGateway {
+		m.observed.chunk = message.Payload
 	}
 	if m.behavior == WrongKeys && m.answerKeyRequest(from, message) {
 		return

@@ -11,7 +11,6 @@ import (
 	"kiwara.example/kiwara/internal/ledger/history"
 	"kiwara.example/kiwara/internal/matcher"
 	"kiwara.example/kiwara/internal/matcher/matchertest"
-	"kiwara.example/kiwara/internal/matcher/sequencer"
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/node/nodetest"
 	"kiwara.example/kiwara/internal/protocol"
@@ -96,32 +95,4 @@ func TestSetBehaviorRefusesUnknownNamesAndProductionNetworks(t *testing.T) {
 	require.ErrorContains(t, core.SetBehavior("reorder"), `behavior is "reorder", expected one of`)
 	require.ErrorContains(t, core.SetBehavior(Censor), "test_network")
 	require.NoError(t, core.SetBehavior(Honest))
-}
-
-func TestFloodHasValidAndInvalidMessagesAndStops(t *testing.T) {
-	cluster, matchers := runWithLiars(t, Honest, nil)
-	require.NoError(t, matchers[0].SetBehavior(Flood))
-	var largeReportCount, requestedChunkCount int
-	cluster.Intercept = func(packet *nodetest.Packet) bool {
-		if len(packet.Payload) > 100_000 && largeReportCount == 0 {
-			report, err := sequencer.DecodeReport(cluster.Network, packet.Payload)
-			require.NoError(t, err)
-			require.NoError(t, report.Verify(cluster.Network))
-			largeReportCount++
-		}
-		if packet.Kind == node.KindChunk && packet.From == node.Matcher(1) {
-			requestedChunkCount++
-		}
-		return packet.From != node.Matcher(0) || packet.To == node.Matcher(1)
-	}
-	cluster.RunFor(250 * time.Millisecond)
-	require.Positive(t, largeReportCount)
-	require.Positive(t, requestedChunkCount)
-	require.Greater(t, cluster.GetEnvironment(node.Matcher(1)).Counters["invalid_messages"], uint64(100))
-
-	require.NoError(t, matchers[0].SetBehavior(Honest))
-	counters := cluster.GetEnvironment(node.Matcher(0)).Counters
-	sentCount := counters["fault_flood_messages"]
-	cluster.RunFor(10 * floodInterval)
-	require.Equal(t, sentCount, counters["fault_flood_messages"])
 }

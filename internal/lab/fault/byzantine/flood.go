@@ -1,77 +1,137 @@
 package byzantine
 
 import (
-	"encoding/binary"
+	"maps"
+	"slices"
 	"time"
 
-	"kiwara.example/kiwara/internal/consensus"
-	"kiwara.example/kiwara/internal/matcher/chunks"
-	"kiwara.example/kiwara/internal/matcher/peers"
-	"kiwara.example/kiwara/internal/matcher/sequencer"
 	"kiwara.example/kiwara/internal/node"
-	"kiwara.example/kiwara/internal/protocol"
-	"kiwara.example/kiwara/internal/protocol/codec"
+	"kiwara.example/kiwara/internal/node/limits"
+	"kiwara.example/kiwara/internal/platform/tokenbucket"
 )
 
-// Each peer gets at most 8,000 small and 200 large messages per second.
 const (
-	floodInterval    = 5 * time.Millisecond
-	floodRepeatCount = 20
-	// floodChunkCount nearly fills a report on a network of seven matchers.
-	floodChunkCount = 5000
+	floodInterval = 10 * time.Millisecond
+	// invalidRateFactor is how far Flood exceeds the limits. ValidFlood sends at the limits, because
+	// more would only wait in its socket, and a stale message is cheaper to handle.
+	invalidRateFactor = 4
+	// unknownKind has no row.
+	unknownKind node.Kind = 255
 )
 
-// floodMessages holds what a flooding matcher repeats. Each message is derived
-// from the core's latest ones, so that peers cannot discard it as old.
-type floodMessages struct {
-	invalidVote, invalidReport, largeReport, chunkRequest node.Message
-	cancelTimer                                           func()
+// flooder sends every node each kind of message in turn.
+type flooder struct {
+	matcher     *Matcher
+	hasInvalid  bool
+	targets     []*floodTarget
+	cancelTimer func()
+	// garbage is a prefix of every malformed message.
+	garbage []byte
 }
 
-func (m *Matcher) sendAndUpdateFlood(to node.ID, message node.Message) {
-	m.environment.Send(to, message)
-	if to != node.Matcher((m.config.Index+1)%len(m.network.Matchers)) {
-		return // One copy of each broadcast is enough.
+// floodTarget holds what one node still takes.
+type floodTarget struct {
+	id    node.ID
+	rows  []floodRow
+	total *floodBudget
+	// turnCount selects the next row, and each row's next variant.
+	turnCount int
+}
+
+type floodRow struct {
+	limits.Row
+	budget *floodBudget
+}
+
+type floodBudget struct{ messages, bytes tokenbucket.Bucket }
+
+func (f *flooder) newBudget(rate limits.Rate) *floodBudget {
+	factor := 1.0
+	if f.hasInvalid {
+		factor = invalidRateFactor
 	}
-	switch decoded := m.decodeMessage(message).(type) {
-	case *consensus.Vote:
-		decoded.Kind, decoded.Subject = consensus.Nullify, consensus.BlockID{View: decoded.Subject.View + 1}
-		m.flood.invalidVote = encodeConsensus(decoded)
-	case *sequencer.Report:
-		futureID := sequencer.CloseOf(decoded.Batch + m.network.Parameters.MaxUnsettledBatches - 1)
-		m.flood.invalidReport = encodeReport(m.signReport(futureID, decoded.ClockMS, nil))
-		m.flood.invalidReport.Payload = flipLastBit(m.flood.invalidReport.Payload)
-		m.flood.largeReport = encodeReport(m.signReport(futureID, decoded.ClockMS, inventChunks(futureID, floodChunkCount)))
-		var digests []protocol.Hash
-		for _, chunk := range decoded.Chunks {
-			digests = append(digests, chunk.Digest)
+	perSecond := factor / limits.ComputeInterval(&f.matcher.network.Parameters).Seconds()
+	return &floodBudget{
+		tokenbucket.New(perSecond*float64(rate.Count), rate.Count, 1), tokenbucket.New(perSecond*float64(rate.Bytes), rate.Bytes, node.MaxPayloadBytes),
+	}
+}
+
+func (b *floodBudget) charge(now time.Duration, byteCount int) {
+	b.messages.Charge(now, 1)
+	b.bytes.Charge(now, byteCount)
+}
+
+func startFlooder(m *Matcher, hasInvalid bool) *flooder {
+	f := &flooder{matcher: m, hasInvalid: hasInvalid, garbage: make([]byte, node.MaxPayloadBytes)}
+	table := limits.NewTable(&m.network.Parameters)
+	routes := slices.SortedFunc(maps.Keys(table), func(a, b limits.Route) int { return int(a.Kind) - int(b.Kind) })
+	for _, id := range m.network.ListNodes() {
+		target, discards := &floodTarget{id: id, total: f.newBudget(limits.MatcherRate)}, f.newBudget(limits.DiscardRate)
+		for _, route := range routes {
+			row := floodRow{table[route], discards}
+			if row.Rate != (limits.Rate{}) {
+				row.budget = f.newBudget(row.Rate)
+			}
+			if route.From == node.RoleMatcher && route.To == id.Role {
+				target.rows = append(target.rows, row)
+			}
 		}
-		m.flood.chunkRequest = node.Message{Kind: peers.KindChunkRequest, Payload: chunks.EncodeRequest(digests)}
+		if id != node.Matcher(m.config.Index) {
+			f.targets = append(f.targets, target)
+		}
 	}
+	f.sendMessages()
+	return f
 }
 
-func inventChunks(id sequencer.MarkerID, count int) []sequencer.Reference {
-	chunks := make([]sequencer.Reference, count)
-	for i := range chunks {
-		chunks[i] = inventChunk(id)
-		binary.BigEndian.PutUint32(chunks[i].Digest[codec.HashBytes-4:], uint32(i))
-	}
-	return chunks
-}
-
-// sendFlood repeats itself until flood.cancelTimer is called.
-func (m *Matcher) sendFlood() {
-	burst := []node.Message{m.flood.largeReport, m.flood.chunkRequest}
-	for range floodRepeatCount {
-		burst = append(burst, m.flood.invalidVote, m.flood.invalidReport)
-	}
-	for _, message := range burst {
-		for peer := range m.network.Matchers {
-			if peer != m.config.Index && message.Payload != nil {
-				m.countLie("flood_messages")
-				m.environment.Send(node.Matcher(peer), message)
+// sendMessages repeats itself until cancelTimer is called.
+func (f *flooder) sendMessages() {
+	for _, target := range f.targets {
+		for idleCount := 0; idleCount < len(target.rows) && target.total.messages.GetBalance(f.matcher.environment.Now()) >= 1; idleCount++ {
+			if f.takeTurn(target) {
+				idleCount = 0
 			}
 		}
 	}
-	m.flood.cancelTimer = m.environment.After(floodInterval, m.sendFlood)
+	f.cancelTimer = f.matcher.environment.After(floodInterval, f.sendMessages)
+}
+
+// takeTurn reports whether it sent a message of the next row. That is of the largest size while bytes are left.
+func (f *flooder) takeTurn(target *floodTarget) bool {
+	now, row, round := f.matcher.environment.Now(), target.rows[target.turnCount%len(target.rows)], target.turnCount/len(target.rows)
+	target.turnCount++
+	if row.budget.messages.GetBalance(now) < 1 {
+		return false
+	}
+	isLarge := row.budget.bytes.GetBalance(now) > 0 && target.total.bytes.GetBalance(now) > 0
+	message := node.Message{Kind: row.Kind, Payload: floodMessages[row.Kind](floodTurn{f.matcher, target.id, row.Row, round, isLarge})}
+	if f.hasInvalid {
+		message = f.corruptMessage(message, row.MaxBytes, round)
+	}
+	if message.Payload == nil || !isLarge && len(message.Payload) > limits.SmallMessageBytes {
+		return false
+	}
+	row.budget.charge(now, len(message.Payload))
+	target.total.charge(now, min(len(message.Payload), max(row.Rate.Bytes, limits.DiscardRate.Bytes)))
+	f.matcher.countLie("flood_messages")
+	f.matcher.environment.Send(target.id, message)
+	return true
+}
+
+// corruptMessage returns, in turn, valid and each type of invalid message.
+func (f *flooder) corruptMessage(valid node.Message, maxBytes, round int) node.Message {
+	variants := []node.Message{
+		valid,
+		{Kind: valid.Kind, Payload: f.garbage[:maxBytes]},
+		{Kind: valid.Kind, Payload: f.garbage[:1]},
+		{Kind: valid.Kind, Payload: f.garbage},
+		{Kind: unknownKind, Payload: f.garbage[:maxBytes]},
+	}
+	if index := round % (len(variants) + 1); index < len(variants) {
+		return variants[index]
+	}
+	if len(valid.Payload) > 0 {
+		valid.Payload = flipLastBit(valid.Payload)
+	}
+	return valid
 }

@@ -1,0 +1,245 @@
+package byzantine
+
+import (
+	"bytes"
+	"encoding/binary"
+	"math"
+
+	"kiwara.example/kiwara/internal/consensus"
+	crypto "kiwara.example/kiwara/internal/crypto/escrow"
+	"kiwara.example/kiwara/internal/matcher/certify"
+	"kiwara.example/kiwara/internal/matcher/chunks"
+	"kiwara.example/kiwara/internal/matcher/epoch"
+	"kiwara.example/kiwara/internal/matcher/opening/escrow"
+	"kiwara.example/kiwara/internal/matcher/peers"
+	"kiwara.example/kiwara/internal/matcher/sequencer"
+	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/node/limits"
+	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/protocol/bulk"
+	"kiwara.example/kiwara/internal/protocol/codec"
+	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
+)
+
+const (
+	// floodChunkCount nearly fills a report on a network of seven matchers.
+	floodChunkCount = 5000
+	// maxRequestedChunks fills a chunk request.
+	maxRequestedChunks = 512
+	// futureBatch is one that the receiver cannot tell from a batch of a correct matcher that is far ahead.
+	futureBatch = math.MaxInt32
+	// floodFutureViews is the number of views above the current one in which votes are verified.
+	floodFutureViews = 16
+	// floodSnapshotParts is the number of different parts that are requested.
+	floodSnapshotParts = 4
+	// headerBytes is left for the fields around a message's content.
+	headerBytes = 1 << 10
+	// firstVersion is the version byte of the formats whose encoders are not exported.
+	firstVersion = 1
+)
+
+// floodMessages has a builder for each kind that a matcher sends. It returns a payload that a
+// correct matcher could send and that is as expensive as possible, or nil if there is none yet.
+var floodMessages = map[node.Kind]func(floodTurn) []byte{
+	peers.KindConsensus:            buildConsensus,
+	peers.KindReport:               buildReport,
+	peers.KindAttestation:          buildAttestation,
+	peers.KindAttestationRetry:     buildAttestation,
+	peers.KindSignatureCheck:       buildSignatureCheck,
+	peers.KindShares:               buildVectorPart,
+	peers.KindEnvelopeKeys:         buildVectorPart,
+	peers.KindVectorRequest:        buildVectorRequest,
+	peers.KindChunkRequest:         buildChunkRequest,
+	node.KindChunk:                 func(t floodTurn) []byte { return t.observed.chunk },
+	peers.KindSnapshotOffer:        replayLatest,
+	peers.KindSnapshotRequest:      buildSnapshotRequest,
+	peers.KindSnapshotPart:         buildPart,
+	peers.KindDealing:              replayLatest,
+	peers.KindDealingSignature:     func(floodTurn) []byte { return new(epoch.DealingSignature).Append(nil) },
+	peers.KindMasterKeyRequest:     func(floodTurn) []byte { return new(epoch.KeyRequest).Append(nil) },
+	peers.KindMasterKeys:           func(floodTurn) []byte { return new(epoch.KeyResponse).Append(nil) },
+	node.KindAmendments:            func(floodTurn) []byte { return []byte{firstVersion, 0, 0} },
+	node.KindAmendmentProposal:     buildAmendmentProposal,
+	ledgerrpc.KindEntry:            buildEntry,
+	ledgerrpc.KindFetch:            func(floodTurn) []byte { return ledgerrpc.Fetch{}.Message().Payload },
+	ledgerrpc.KindStateCertificate: replayLatest,
+	ledgerrpc.KindTransferOffer:    buildTransferOffer,
+	ledgerrpc.KindFragment:         buildPart,
+	node.KindCutNotice:             replayLatest,
+	node.KindCapacity:              replayLatest,
+	node.KindCutLeaves:             buildCutLeaves,
+	node.KindSubkeyResponses:       buildSubkeyResponses,
+}
+
+// observations holds what a flood's messages are derived from, so that peers cannot discard them as old.
+type observations struct {
+	latest map[addressedKind][]byte
+	// chunk is the last one from a gateway, and digests names the last reported ones.
+	chunk   []byte
+	digests []protocol.Hash
+	// largePayloads caches the payloads that depend on nothing.
+	largePayloads map[node.Kind][]byte
+
+	view, cutBatch uint64
+	finalized      consensus.BlockID
+}
+
+type addressedKind struct {
+	to   node.ID
+	kind node.Kind
+}
+
+func (m *Matcher) sendAndObserve(to node.ID, message node.Message) {
+	m.environment.Send(to, message)
+	if to != node.Matcher((m.config.Index+1)%len(m.network.Matchers)) {
+		return // One copy of each broadcast is enough.
+	}
+	switch decoded := m.decodeMessage(message).(type) {
+	case *consensus.Vote:
+		m.observed.view = decoded.Subject.View
+		if decoded.Kind == consensus.Finalize {
+			m.observed.finalized = decoded.Subject
+		}
+	case *sequencer.Report:
+		m.observed.cutBatch = max(m.observed.cutBatch, decoded.Batch)
+		for _, chunk := range decoded.Chunks {
+			m.observed.digests = append(m.observed.digests, chunk.Digest)
+		}
+		m.observed.digests = m.observed.digests[max(0, len(m.observed.digests)-maxRequestedChunks):]
+	}
+}
+
+// floodTurn describes the message to build. round counts the earlier turns of its row.
+type floodTurn struct {
+	*Matcher
+	to      node.ID
+	row     limits.Row
+	round   int
+	isLarge bool
+}
+
+// getLargePayload returns the result of build, which it calls once, for content that nearly fills a message.
+func (t floodTurn) getLargePayload(build func(content []byte) []byte) []byte {
+	if t.observed.largePayloads[t.row.Kind] == nil {
+		t.observed.largePayloads[t.row.Kind] = build(make([]byte, (t.row.MaxBytes/headerBytes-1)*headerBytes))
+	}
+	return t.observed.largePayloads[t.row.Kind]
+}
+
+// replayLatest repeats the core's last message of the kind to the same node.
+func replayLatest(t floodTurn) []byte { return t.observed.latest[addressedKind{t.to, t.row.Kind}] }
+
+func buildConsensus(t floodTurn) []byte {
+	switch {
+	case t.isLarge:
+		return t.getLargePayload(func(content []byte) []byte {
+			return consensus.EncodeBlockResponse(consensus.NewBlock(t.network.ID, 1, consensus.BlockID{}, content[:consensus.MaxPayloadBytes]))
+		})
+	case t.round%2 == 0:
+		return consensus.EncodeBlockRequest(t.observed.finalized)
+	}
+	return t.signVote(consensus.Nullify, consensus.BlockID{View: t.observed.view + 1 + uint64(t.round/2%floodFutureViews)}).Payload
+}
+
+// buildReport lists chunks that no other matcher has, for each future cut in turn.
+func buildReport(t floodTurn) []byte {
+	id := sequencer.CutOf(t.observed.cutBatch + 1 + uint64(t.round)%(t.network.Parameters.MaxUnsettledBatches-1))
+	var invented []sequencer.Reference
+	if !t.isLarge {
+		id.Phase = sequencer.PhaseClose
+	}
+	for header := (protocol.ChunkHeader{Kind: protocol.ChunkCommit, Incarnation: math.MaxInt64}); t.isLarge && len(invented) < floodChunkCount; header.Sequence++ {
+		var digest protocol.Hash
+		binary.BigEndian.PutUint64(digest[:], uint64(t.round*floodChunkCount+len(invented)))
+		invented, header.Previous = append(invented, sequencer.Reference{ChunkHeader: header, Size: 1, Digest: digest}), digest
+	}
+	return t.signReport(id, t.environment.WallClock().UnixMilli(), invented).Encoded
+}
+
+func buildAttestation(t floodTurn) []byte {
+	if !t.isLarge {
+		return t.observed.latest[addressedKind{t.to, peers.KindAttestation}]
+	}
+	return t.getLargePayload(func(content []byte) []byte {
+		binary.BigEndian.PutUint64(content[1:], futureBatch)
+		return t.signAttestation(certify.SubjectSnapshot, content[:certify.MaxSnapshotParts*codec.HashBytes])
+	})
+}
+
+func buildSignatureCheck(t floodTurn) []byte {
+	var check chunks.SignatureCheck
+	binary.BigEndian.PutUint64(check.Chunk[:], uint64(t.round))
+	for index := uint16(0); t.isLarge && index < protocol.MaxChunkEnvelopes; index++ {
+		check.InvalidIndexes = append(check.InvalidIndexes, index)
+	}
+	return check.Encode()
+}
+
+func buildVectorPart(t floodTurn) []byte {
+	if !t.isLarge {
+		return escrow.VectorPart{Batch: futureBatch, Data: make([]byte, crypto.KeyBytes)}.Encode()
+	}
+	return t.getLargePayload(func(content []byte) []byte { return escrow.VectorPart{Batch: futureBatch, Data: content}.Encode() })
+}
+
+// buildVectorRequest asks for both vectors of the last opened batch.
+func buildVectorRequest(t floodTurn) []byte {
+	return append(binary.BigEndian.AppendUint64([]byte{firstVersion}, max(t.observed.cutBatch, 1)-1), 1, 1)
+}
+
+func buildChunkRequest(t floodTurn) []byte {
+	if len(t.observed.digests) == 0 {
+		return nil
+	}
+	return chunks.EncodeRequest(t.observed.digests)
+}
+
+func buildSnapshotRequest(t floodTurn) []byte {
+	request := bulk.Part{Index: t.round % floodSnapshotParts}
+	if offer, err := certify.DecodeAttestation(t.observed.latest[addressedKind{t.to, peers.KindSnapshotOffer}]); err == nil {
+		request.ContentID = offer.Batch()
+	}
+	return request.Encode()
+}
+
+func buildPart(t floodTurn) []byte {
+	if !t.isLarge {
+		return bulk.Part{Data: []byte{0}}.Encode()
+	}
+	return t.getLargePayload(func(content []byte) []byte { return bulk.Part{Data: content}.Encode() })
+}
+
+func buildAmendmentProposal(floodTurn) []byte {
+	return (&protocol.LiveAmendment{Change: protocol.Change{Kind: protocol.ChangeEscrowEpoch}}).Append(nil)
+}
+
+func buildEntry(t floodTurn) []byte {
+	if !t.isLarge {
+		return replayLatest(t)
+	}
+	return t.getLargePayload(func(content []byte) []byte {
+		entry := ledgerrpc.Entry{Slices: []ledgerrpc.Slice{{Data: content}}}
+		entry.Certificate.Header.Batch = futureBatch
+		return entry.Append(nil)
+	})
+}
+
+// buildTransferOffer offers an entry of 1 GiB.
+func buildTransferOffer(t floodTurn) []byte {
+	offer := append(binary.BigEndian.AppendUint64([]byte{ledgerrpc.FormatVersion}, uint64(t.round)), byte(ledgerrpc.KindEntry))
+	return codec.AppendCount(offer, 1<<30)
+}
+
+func buildCutLeaves(t floodTurn) []byte {
+	return t.getLargePayload(func(content []byte) []byte {
+		return protocol.EncodeCutLeaves(protocol.CutLeavesKey{Batch: futureBatch}, make([]protocol.Hash, len(content)/codec.HashBytes), nil)
+	})
+}
+
+func buildSubkeyResponses(t floodTurn) []byte {
+	refusal := (&crypto.SubkeyResponse{Matcher: uint8(t.config.Index), Status: crypto.SubkeysOverloaded}).Append(nil)
+	if !t.isLarge {
+		return refusal
+	}
+	return bytes.Repeat(refusal, t.row.MaxBytes/len(refusal))
+}
