@@ -14,6 +14,8 @@ const (
 	maxDebt = 2 * node.MaxPayloadBytes
 	// expectationPeriod is the least time for which an expectation holds. The most is twice that.
 	expectationPeriod = 5 * time.Second
+	// responsePeriod replaces it for a response, which waits in the queues of a loaded peer.
+	responsePeriod = time.Minute
 )
 
 // allowance is what a peer may still send of one resource, messages or bytes: what the receiver
@@ -36,7 +38,11 @@ func newAllowance(perInterval int, now, interval time.Duration) allowance {
 // advance expires old expectations, and follows a change of the interval. It expires one period
 // per call, so a pause of this process does not make the responses that it has not read unexpected.
 func (a *allowance) advance(now, interval time.Duration) {
-	if now-a.rotatedAt >= expectationPeriod {
+	period := expectationPeriod
+	if a.perInterval == 0 {
+		period = responsePeriod
+	}
+	if now-a.rotatedAt >= period {
 		a.expected, a.expiring, a.rotatedAt = 0, a.expected, now
 	}
 	if interval != a.interval {

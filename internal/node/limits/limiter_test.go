@@ -123,7 +123,7 @@ func TestExpectationsExpire(t *testing.T) {
 		r.ExpectMessages(node.Matcher(0), node.KindChunk, 1000, 1000*miB)
 		for range 2 {
 			r.requireReadAtOnce(node.Matcher(0), node.KindChunk, miB)
-			time.Sleep(expectationPeriod)
+			time.Sleep(responsePeriod)
 		}
 		shouldRead, _ := r.admit(node.Matcher(0), node.KindChunk, miB)
 		require.False(t, shouldRead)
