@@ -6,6 +6,8 @@ type PeerLimits interface {
 	// ExpectMessages lets from send messageCount messages and byteCount bytes of kind
 	// beyond its limit, within the next seconds.
 	ExpectMessages(from ID, kind Kind, messageCount, byteCount int)
+	// SetSnapshotBytes lets each matcher download a snapshot of byteCount bytes in a fixed time.
+	SetSnapshotBytes(byteCount int)
 	// SuspendPeer makes the node read peer only once a second for a while.
 	SuspendPeer(peer ID, cause error)
 }
@@ -15,6 +17,9 @@ type NoPeerLimits struct{}
 
 // ExpectMessages implements PeerLimits.
 func (NoPeerLimits) ExpectMessages(ID, Kind, int, int) {}
+
+// SetSnapshotBytes implements PeerLimits.
+func (NoPeerLimits) SetSnapshotBytes(int) {}
 
 // SuspendPeer implements PeerLimits.
 func (NoPeerLimits) SuspendPeer(ID, error) {}

@@ -20,6 +20,8 @@ func (p *process) PeerLimits() node.PeerLimits { return p }
 
 func (p *process) ExpectMessages(node.ID, node.Kind, int, int) {}
 
+func (p *process) SetSnapshotBytes(int) {}
+
 // SuspendPeer is a violation between correct nodes. A faulty peer is still read.
 func (p *process) SuspendPeer(peer node.ID, cause error) {
 	isFaulty := func(m *machine) bool { return m.faulty }

@@ -22,6 +22,8 @@ const (
 	minIntakeChunkBytes = 16 << 10
 	// expectedVectorCopies covers the broadcast of a vector and two repeated requests.
 	expectedVectorCopies = 3
+	// expectedReportBytes covers the reference to a chunk in eight reports.
+	expectedReportBytes = 300
 )
 
 // Handle is a chunk in memory, or a placeholder while it is read or fetched.
@@ -156,6 +158,7 @@ func (c *Cache) expectPeerMessages(chunk *verdict.CheckedChunk) {
 	limits, envelopeCount := c.environment.PeerLimits(), len(chunk.Envelopes)
 	for matcher := range c.network.Matchers {
 		peer := node.Matcher(matcher)
+		limits.ExpectMessages(peer, peers.KindReport, 0, expectedReportBytes)
 		if envelopeCount >= MinSharedEnvelopes {
 			limits.ExpectMessages(peer, peers.KindSignatureCheck, 1, checkPrefixBytes+checkIndexBytes*envelopeCount)
 		}

@@ -154,6 +154,7 @@ func (s *Manager) AnnounceSnapshots() {
 	s.certifier.RetransmitSignatures()
 	s.shardStates.Certifier.RetransmitSignatures()
 	if s.stable.certificate != nil {
+		s.environment.PeerLimits().SetSnapshotBytes(s.stable.byteCount)
 		s.peers.Broadcast(peers.KindSnapshotOffer, s.stable.certificate)
 	}
 }

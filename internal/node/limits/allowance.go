@@ -14,8 +14,9 @@ const (
 	maxDebt = 2 * node.MaxPayloadBytes
 	// expectationPeriod is the least time for which an expectation holds. The most is twice that.
 	expectationPeriod = 5 * time.Second
-	// responsePeriod replaces it for a response, which waits in the queues of a loaded peer.
-	responsePeriod = time.Minute
+	// responsePeriod replaces it for responses, which wait in the queues of a loaded peer, and for
+	// the chunks that a peer may need to catch up.
+	responsePeriod = 30 * time.Second
 )
 
 // allowance is what a peer may still send of one resource, messages or bytes: what the receiver
@@ -27,28 +28,32 @@ type allowance struct {
 	bucket      tokenbucket.Bucket
 	// expected was added since rotatedAt, and expiring in the period before.
 	expected, expiring int
-	rotatedAt          time.Duration
+	rotatedAt, period  time.Duration
 }
 
 func newAllowance(perInterval int, now, interval time.Duration) allowance {
 	bucket := tokenbucket.New(float64(perInterval)/interval.Seconds(), burstIntervals*perInterval, maxDebt)
-	return allowance{perInterval: perInterval, interval: interval, bucket: bucket, rotatedAt: now}
+	created := allowance{perInterval: perInterval, interval: interval, bucket: bucket, rotatedAt: now, period: expectationPeriod}
+	if perInterval == 0 {
+		created.period = responsePeriod
+	}
+	return created
+}
+
+func (a *allowance) setRate(now time.Duration, perInterval int, interval time.Duration) {
+	if perInterval != a.perInterval || interval != a.interval {
+		a.perInterval, a.interval = perInterval, interval
+		a.bucket.Configure(now, float64(perInterval)/interval.Seconds(), burstIntervals*perInterval)
+	}
 }
 
 // advance expires old expectations, and follows a change of the interval. It expires one period
 // per call, so a pause of this process does not make the responses that it has not read unexpected.
 func (a *allowance) advance(now, interval time.Duration) {
-	period := expectationPeriod
-	if a.perInterval == 0 {
-		period = responsePeriod
-	}
-	if now-a.rotatedAt >= period {
+	if now-a.rotatedAt >= a.period {
 		a.expected, a.expiring, a.rotatedAt = 0, a.expected, now
 	}
-	if interval != a.interval {
-		a.interval = interval
-		a.bucket.Configure(now, float64(a.perInterval)/interval.Seconds(), burstIntervals*a.perInterval)
-	}
+	a.setRate(now, a.perInterval, interval)
 }
 
 // addExpected repays any debt first, because a message can precede the event that justifies it.

@@ -189,12 +189,27 @@ func TestRequestsWaitForTheirResponsesButOtherMessagesDoNot(t *testing.T) {
 		deliver(node.Matcher(0), peers.KindReport, 1)
 		require.Equal(t, 1, r.handledCounts[peers.KindReport])
 
-		for range 80 {
+		for range 100 {
 			deliver(node.Gateway(0), node.KindChunk, miB)
 		}
 		time.Sleep(pollInterval)
 		synctest.Wait()
 		require.Equal(t, 100, r.handledCounts[peers.KindSnapshotRequest], "the load raises the serving rate")
+	})
+}
+
+func TestSnapshotOfAnySizeIsServedInAFixedTime(t *testing.T) {
+	runReceiver(t, node.RoleMatcher, func(r *receiver) {
+		const partCount = 1000
+		r.responseBytes = miB
+		r.RecordSent(node.Matcher(0), node.Message{Kind: peers.KindSnapshotOffer})
+		r.SetSnapshotBytes(partCount * miB)
+		for range partCount {
+			require.NoError(t, r.DeliverMessage(r.t.Context(), node.Matcher(0), node.Message{Kind: peers.KindSnapshotRequest}))
+			time.Sleep(snapshotServingTime / partCount)
+		}
+		synctest.Wait()
+		require.Equal(t, partCount, r.handledCounts[peers.KindSnapshotRequest])
 	})
 }
 

@@ -39,6 +39,7 @@ func newPeer(id node.ID, now, interval time.Duration) *peer {
 		id: id, unhandled: semaphore.NewWeighted(maxUnhandledBytes), quotas: map[node.Kind]*quota{},
 		discards: newQuota(DiscardRate, now, interval), connections: newQuota(connectionRate, now, interval), serving: newQuota(servingRate, now, interval),
 	}
+	p.serving.bytes.period = responsePeriod
 	if id.Role == node.RoleMatcher {
 		p.total = newQuota(MatcherRate, now, interval)
 	}

@@ -2,12 +2,17 @@ package limits
 
 import (
 	"context"
+	"time"
 
 	"kiwara.example/kiwara/internal/node"
 )
 
-// maxQueuedRequests bounds one peer's waiting requests. A dropped request is repeated like a lost one.
-const maxQueuedRequests = 128
+const (
+	// maxQueuedRequests bounds one peer's waiting requests. A dropped request is repeated like a lost one.
+	maxQueuedRequests = 128
+	// snapshotServingTime is the time in which one source alone supplies a snapshot.
+	snapshotServingTime = 20 * time.Second
+)
 
 // requestQueue holds the requests of one peer, so that they delay neither its other messages
 // nor, beyond one handler, the current batch.
@@ -74,6 +79,19 @@ func (l *Limiter) raiseServing(byteCount int) {
 		if p.id.Role == node.RoleMatcher {
 			p.mutex.Lock()
 			p.serving.advance(now, l.getInterval()).addExpected(now, Rate{Bytes: byteCount})
+			p.mutex.Unlock()
+		}
+	}
+}
+
+// SetSnapshotBytes implements node.PeerLimits.
+func (l *Limiter) SetSnapshotBytes(byteCount int) {
+	now, interval := l.getTime(), l.getInterval()
+	snapshotBytesPerInterval := byteCount / int(snapshotServingTime/interval)
+	for _, p := range l.listPeers() {
+		if p.id.Role == node.RoleMatcher {
+			p.mutex.Lock()
+			p.serving.bytes.setRate(now, servingRate.Bytes+snapshotBytesPerInterval, interval)
 			p.mutex.Unlock()
 		}
 	}

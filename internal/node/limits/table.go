@@ -48,14 +48,15 @@ type Row struct {
 var (
 	// MatcherRate bounds the sum of a matcher's rows. A correct matcher sends about 30 messages
 	// per batch, and three times as many while it catches up.
-	MatcherRate = Rate{128, 3 * miB / 2}
+	MatcherRate = Rate{128, 768 * kiB}
 	// DiscardRate bounds heartbeats, unknown kinds, unexpected responses and oversized messages.
-	DiscardRate = Rate{32, 256 * kiB}
+	DiscardRate = Rate{32, 128 * kiB}
 	// connectionRate bounds new connections.
 	connectionRate = Rate{Count: 1}
-	// servingRate bounds what is sent to a peer before its next request is handled. Every byte of
-	// the gateways' chunks adds one, so that a peer catches up at any load.
-	servingRate = Rate{Bytes: 4 * miB}
+	// servingRate bounds what is sent to a peer before its next request is handled. Every byte of the
+	// gateways' chunks adds one, and one snapshot is added per snapshotServingTime, so that a peer
+	// catches up at any load and size of the state.
+	servingRate = Rate{Bytes: 512 * kiB}
 )
 
 // Table holds a Row for each Route that a correct node uses.
@@ -114,14 +115,14 @@ func (r Row) withResponseTo(request node.Kind) Row {
 
 func listMatcherToMatcher() []Row {
 	return []Row{
-		newRow(peers.KindConsensus, partBytes, Rate{64, miB}).withRequests(consensus.IsRequest),
-		newRow(peers.KindReport, miB/3, Rate{16, 512 * kiB}),
-		newRow(peers.KindAttestation, manifestBytes, Rate{32, 256 * kiB}),
-		newRow(peers.KindAttestationRetry, manifestBytes, Rate{32, 256 * kiB}),
-		// Each chunk makes its receiver expect the checks, shares and keys of its envelopes.
-		newRow(peers.KindSignatureCheck, 8*kiB, Rate{128, 256 * kiB}),
-		newRow(peers.KindShares, 257*kiB, Rate{32, 512 * kiB}),
-		newRow(peers.KindEnvelopeKeys, 257*kiB, Rate{32, 512 * kiB}).withResponseTo(peers.KindVectorRequest),
+		newRow(peers.KindConsensus, partBytes, Rate{64, 512 * kiB}).withRequests(consensus.IsRequest),
+		newRow(peers.KindAttestation, manifestBytes, Rate{32, 128 * kiB}),
+		newRow(peers.KindAttestationRetry, manifestBytes, Rate{32, 128 * kiB}),
+		// Each chunk makes its receiver expect its references, and the checks, shares and keys of its envelopes.
+		newRow(peers.KindReport, miB/3, Rate{16, 64 * kiB}),
+		newRow(peers.KindSignatureCheck, 8*kiB, Rate{128, 64 * kiB}),
+		newRow(peers.KindShares, 257*kiB, Rate{32, 256 * kiB}),
+		newRow(peers.KindEnvelopeKeys, 257*kiB, Rate{32, 256 * kiB}).withResponseTo(peers.KindVectorRequest),
 		newRequest(peers.KindVectorRequest, 64, 32),
 		newRequest(peers.KindChunkRequest, 17*kiB, 32),
 		newExpected(node.KindChunk, protocol.MaxChunkBytes),
@@ -140,7 +141,7 @@ func listMatcherToLedger() []Row {
 	certificateFetchBytes := len(ledgerrpc.Fetch{}.Message().Payload)
 	return []Row{
 		// Each batch that a ledger node takes makes it expect more of that size.
-		newRow(ledgerrpc.KindEntry, node.MaxPayloadBytes, Rate{64, 512 * kiB}),
+		newRow(ledgerrpc.KindEntry, node.MaxPayloadBytes, Rate{64, 256 * kiB}),
 		newRow(ledgerrpc.KindFetch, certificateFetchBytes, Rate{8, kiB}),
 		newRow(ledgerrpc.KindStateCertificate, 64*kiB, Rate{4, 64 * kiB}),
 		newRow(ledgerrpc.KindTransferOffer, 64, Rate{16, kiB}),

@@ -10,6 +10,7 @@ import (
 // Environment is the node.Environment of one start of one node. It is also its
 // own node.Metrics, and its own node.Queue, since all work takes equally long.
 type Environment struct {
+	node.NoPeerLimits
 	// Counters holds the sums of the node's AddCounter calls.
 	Counters map[string]uint64
 	// OnFail receives the error of Fail. By default it fails the test.
@@ -85,9 +86,6 @@ func (e *Environment) SetGauge(string, float64) {}
 
 // PeerLimits implements node.Environment.
 func (e *Environment) PeerLimits() node.PeerLimits { return e }
-
-// ExpectMessages implements node.PeerLimits.
-func (e *Environment) ExpectMessages(node.ID, node.Kind, int, int) {}
 
 // SuspendPeer implements node.PeerLimits. It only counts the calls for each peer.
 func (e *Environment) SuspendPeer(peer node.ID, _ error) { e.Counters["suspended "+peer.String()]++ }

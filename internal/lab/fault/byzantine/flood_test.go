@@ -82,8 +82,8 @@ func TestValidFloodUsesEveryRowAndIsNotSuspended(t *testing.T) {
 	largestBytes, suspendingRoles := runFlood(t, ValidFlood)
 	require.Empty(t, suspendingRoles)
 	for route, row := range limits.NewTable(new(protocol.DefaultParameters())) {
-		// A network with trader reveals has no dealing to repeat.
-		if route.From == node.RoleMatcher && route.Kind != peers.KindDealing {
+		// With trader reveals and little load, there is no dealing or capacity to repeat.
+		if route.From == node.RoleMatcher && route.Kind != peers.KindDealing && route.Kind != node.KindCapacity {
 			require.Positive(t, largestBytes[route], "%+v", route)
 			require.LessOrEqual(t, largestBytes[route], row.MaxBytes, "%+v", route)
 		}
