@@ -46,7 +46,7 @@ type Reader struct {
 
 	requests      map[uint64]*request
 	nextRequestID uint64
-	// queryReplicas holds, for each shard, the replica that replied last.
+	// queryReplicas holds, for each shard, the replica that replied last. Each subscriptionInterval resets it to the home replica.
 	queryReplicas []int
 }
 
@@ -74,9 +74,6 @@ func (r *Reader) Start() {
 	r.nextRequestID = ledgerrpc.NewRandomID(r.environment)
 	r.firstFilterVersion = r.nextRequestID / 2
 	r.filterVersion = r.firstFilterVersion
-	for shard := range r.queryReplicas {
-		r.queryReplicas[shard] = r.getHomeReplica(shard)
-	}
 	r.repeatSubscriptions()
 }
 
@@ -163,9 +160,15 @@ func (r *Reader) findReplica(shard, firstReplica int, batch uint64) (replica, ho
 	return firstReplica, -1
 }
 
-// getHomeReplica spreads the gateways over the replicas, and gives consecutive
-// shards the same host, so that their slices share a message.
+// getHomeReplica prefers a replica at this gateway's site. Beyond that it spreads the gateways over
+// the replicas, and gives consecutive shards the same host, so that their slices share a message.
 func (r *Reader) getHomeReplica(shard int) int {
-	replicaCount := r.network.Parameters.ReplicaCount
-	return (r.gateway + replicaCount - shard%replicaCount) % replicaCount
+	replicaCount, hosts, site := r.network.Parameters.ReplicaCount, r.watermark.Hosts(shard), r.network.GetSite(node.Gateway(r.gateway))
+	firstReplica := (r.gateway + replicaCount - shard%replicaCount) % replicaCount
+	for offset := range hosts {
+		if replica := (firstReplica + offset) % len(hosts); r.network.GetSite(node.Ledger(hosts[replica])) == site {
+			return replica
+		}
+	}
+	return firstReplica
 }

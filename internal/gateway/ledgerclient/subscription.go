@@ -86,6 +86,9 @@ func (r *Reader) sendSubscription(host int, batch uint64, shards []int) {
 }
 
 func (r *Reader) repeatSubscriptions() {
+	for shard := range r.queryReplicas {
+		r.queryReplicas[shard] = r.getHomeReplica(shard)
+	}
 	r.sendSubscriptions(func(int, []int) bool { return true })
 	r.environment.After(subscriptionInterval, r.repeatSubscriptions)
 }

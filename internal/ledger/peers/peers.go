@@ -48,8 +48,32 @@ func (s *Set) Index() int { return s.index }
 func (s *Set) SetConnected(peer node.ID, connected bool) bool {
 	previous := s.pushMatcher
 	s.connected[peer] = connected
-	s.pushMatcher = s.FindConnectedMatcher(s.index)
+	s.pushMatcher = s.findNearestMatcher()
 	return s.pushMatcher != previous
+}
+
+// findNearestMatcher spreads the ledger nodes over the connected matchers of their own site, or else over all connected ones.
+func (s *Set) findNearestMatcher() node.ID {
+	var local []node.ID
+	for index := range s.network.Matchers {
+		if matcher := node.Matcher(index); s.connected[matcher] && s.isLocal(matcher) {
+			local = append(local, matcher)
+		}
+	}
+	if len(local) == 0 {
+		return s.FindConnectedMatcher(s.index)
+	}
+	localRank := 0
+	for ledger := range s.index {
+		if s.isLocal(node.Ledger(ledger)) {
+			localRank++
+		}
+	}
+	return local[localRank%len(local)]
+}
+
+func (s *Set) isLocal(peer node.ID) bool {
+	return s.network.GetSite(peer) == s.network.GetSite(node.Ledger(s.index))
 }
 
 // IsConnected reports whether the link to peer is up.
