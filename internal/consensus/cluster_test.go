@@ -57,6 +57,42 @@ func TestLeadersJustUnderTheTimeoutAreSkipped(t *testing.T) {
 	require.Less(t, len(slowBlocks), len(c.chain)/25)
 }
 
+func (c *cluster) countBlocksByLeader(firstHeight int) (counts [testVoterCount]int) {
+	for _, block := range c.chain[firstHeight:] {
+		counts[block.View%testVoterCount]++
+	}
+	return counts
+}
+
+func newClusterWithStandbyLeaders(t *testing.T) *cluster {
+	c := newCluster(t, 5)
+	for _, h := range c.hosts {
+		h.standbyLeaders = 1<<2 | 1<<5
+	}
+	return c
+}
+
+func TestStandbyLeadersAreSkippedWithoutDelay(t *testing.T) {
+	c := newClusterWithStandbyLeaders(t)
+	c.runFor(5050 * time.Millisecond)
+	require.Equal(t, [testVoterCount]int{10, 10, 0, 10, 10, 0, 10}, c.countBlocksByLeader(0))
+	require.Less(t, c.worstLatency, 15*time.Millisecond)
+	require.Zero(t, c.hosts[2].machine.Status().TimeoutCount)
+}
+
+func TestStandbyLeadersTakeOverWhenNoOtherProposes(t *testing.T) {
+	c := newClusterWithStandbyLeaders(t)
+	c.runFor(time.Second)
+	for _, voter := range []int{0, 1, 3, 4, 6} {
+		c.hosts[voter].proposalDelay = time.Hour
+	}
+	height := len(c.chain)
+	c.runFor(30 * time.Second)
+	counts := c.countBlocksByLeader(height)
+	require.Positive(t, counts[2]+counts[5])
+	require.Greater(t, c.payloadCounts[len(c.chain)], 200)
+}
+
 func TestTimeoutFollowsTheMeasuredLatency(t *testing.T) {
 	c := newCluster(t, 4)
 	c.minDelay = 200 * time.Millisecond
@@ -132,6 +168,13 @@ func runRandomFaults(t *testing.T, seed uint64) *cluster {
 	c := newCluster(t, seed, faulty[:twinCount]...)
 	c.runFor(300 * time.Millisecond)
 	for range 25 {
+		if seed%2 == 0 {
+			// Some of the hosts adopt other standby leaders, so they keep disagreeing.
+			standbyLeaders := uint64(1)<<random.IntN(testVoterCount) | 1<<random.IntN(testVoterCount)
+			for _, h := range c.hosts[random.IntN(len(c.hosts)):] {
+				h.standbyLeaders = standbyLeaders
+			}
+		}
 		c.injectRandomFault(faulty[twinCount:])
 		c.runFor(c.drawDuration(400 * time.Millisecond))
 	}

@@ -76,8 +76,9 @@ type host struct {
 	side    int
 	machine *Machine
 	// proposalDelay postpones this host's proposals.
-	proposalDelay time.Duration
-	deadline      time.Duration
+	proposalDelay  time.Duration
+	standbyLeaders uint64
+	deadline       time.Duration
 
 	base        BlockID
 	records     [][]byte
@@ -199,6 +200,7 @@ func (h *host) step() {
 	if h.machine.Status().NeedsSnapshot {
 		h.installSnapshot()
 	}
+	h.machine.SetStandbyLeaders(h.standbyLeaders)
 	output := h.machine.Step(c.now)
 	if output.Err != nil {
 		c.t.Fatal(output.Err)

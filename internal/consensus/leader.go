@@ -90,9 +90,17 @@ func (m *Machine) isLeaderSuspected(leader int) bool {
 	if !state.connected || state.silent || state.lagging && m.hasReached(state.laggingSince+m.timer.timeout()) {
 		return true
 	}
-	// Voters may disagree about penalties, and together skip every leader. So
-	// penalties are ignored after one rotation without a finalization.
-	return m.view <= m.finalized.View+uint64(m.config.VoterCount) && m.isPenalized(leader)
+	return m.isInFirstRotation() && m.isPenalized(leader)
+}
+
+// isInFirstRotation is false after one rotation without a finalization. Penalties and standby
+// leaders are then ignored, because voters may disagree about them and together skip every leader.
+func (m *Machine) isInFirstRotation() bool {
+	return m.view <= m.finalized.View+uint64(m.config.VoterCount)
+}
+
+func (m *Machine) isStandbyView() bool {
+	return m.standbyLeaders.contains(m.leaderOf(m.view)) && m.isInFirstRotation()
 }
 
 // isPenalized reports whether leader has one of the f longest running

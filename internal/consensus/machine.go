@@ -7,7 +7,7 @@ import (
 
 // Machine is one voter's consensus state. It is not safe for concurrent use.
 //
-// HandleMessage, SetConnected, ConfirmSync and Install only record their input.
+// HandleMessage, the Set methods, ConfirmSync and Install only record their input.
 // The host calls Step after them, after any change to the application's
 // answers, and at Output.Deadline.
 type Machine struct {
@@ -34,7 +34,10 @@ type Machine struct {
 	// pendingForwards holds the certificates of the last Timing.ForwardDelay.
 	pendingForwards []pendingForward
 
-	voters   []voter
+	voters []voter
+	// standbyLeaders is the last argument of SetStandbyLeaders.
+	standbyLeaders voterSet
+
 	timer    viewTimer
 	fetcher  fetcher
 	recovery recovery
@@ -115,6 +118,10 @@ func (m *Machine) SetConnected(peer int, connected bool) {
 		m.recovery.nextRequestAt = m.now
 	}
 }
+
+// SetStandbyLeaders takes at most f voters, as a bit per index, whose views are skipped.
+// Voters that disagree about them lose time, never safety.
+func (m *Machine) SetStandbyLeaders(voters uint64) { m.standbyLeaders = voterSet(voters) }
 
 // Step takes every action that is possible at time now and returns the output
 // accumulated since the previous Step. now must not decrease.

@@ -41,7 +41,7 @@ func (m *Machine) advanceView() {
 	due := true
 	if parent, ancestors, ok := m.selectParent(); ok && r.proposal == nil {
 		emptyBlockDue := m.isEmptyBlockDue(ancestors)
-		if m.leaderOf(m.view) == m.config.Self && r.ownVotes[Notarize] == nil {
+		if m.leaderOf(m.view) == m.config.Self && r.ownVotes[Notarize] == nil && !m.isStandbyView() {
 			m.proposeBlock(r, parent, ancestors, emptyBlockDue)
 		}
 		due = r.proposal != nil || emptyBlockDue || m.application.IsPayloadDue(ancestors)
@@ -158,7 +158,7 @@ func (m *Machine) shouldSkipView(r *round) bool {
 	if r.countDissenters() > m.config.faultLimit() {
 		return true
 	}
-	return r.proposal == nil && m.isLeaderSuspected(m.leaderOf(m.view))
+	return m.isStandbyView() || r.proposal == nil && m.isLeaderSuspected(m.leaderOf(m.view))
 }
 
 // checkTimeout reports whether the view has timed out and, if so, records the

@@ -22,7 +22,6 @@ const (
 	singleProcessRate          = 60_000
 	cpusPerProcess             = 4
 	minCheckerThreads          = 2
-	matcherCount               = 7
 	operationsPerCheckerThread = 100_000
 	minGatewayCount            = 2
 )
@@ -87,7 +86,7 @@ func (o *Options) buildClusterOptions() cluster.Options {
 	parameters := options.Genesis.Parameters
 	ledgerCount := max(runtime.GOMAXPROCS(0), countTargets(load, workload.TargetLedger), parameters.ReplicaCount)
 	options.LedgerCount = cmp.Or(options.LedgerCount, min(ledgerCount, parameters.ShardCount))
-	options.MatcherCount = matcherCount
+	options.MatcherCount = workload.MatcherCount
 	return options
 }
 

@@ -129,6 +129,7 @@ func (o *Orderer) setFinalized(position Position) {
 
 // Step lets consensus act on every input so far, and carries out its output.
 func (o *Orderer) Step() {
+	o.machine.SetStandbyLeaders(uint64(o.network.ParametersAt(o.finalized.CutBatch + 1).StandbyLeaders))
 	output := o.machine.Step(o.environment.Now())
 	if output.Err != nil {
 		o.environment.Fail(output.Err)
