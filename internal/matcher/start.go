@@ -45,7 +45,7 @@ func (m *Matcher) Start() {
 		m.environment.Metrics().AddCounter("restored_checkpoints", 1)
 		m.checkpoints.SuspendRestored(m.orderer.Finalized().CutBatch)
 	}
-	for _, chunk := range m.store.Chunks.List() {
+	for _, chunk := range m.store.Chunks.ListReadable(m.pool.IsMissing) {
 		m.pool.Add(chunk, m.config.Index)
 	}
 	m.advance()

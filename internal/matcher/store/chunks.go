@@ -17,6 +17,8 @@ import (
 const (
 	chunkRecordVersion = 1
 	chunkSegmentBytes  = 64 << 20
+	// summaryBytes covers the prefix of a chunk or key record, and a check that lists few signatures. A longer check is recomputed.
+	summaryBytes = 128
 	// flushBytes of buffered records start a sync, so that little is left to
 	// write when a vote needs them to be durable.
 	flushBytes = 256 << 10
@@ -58,7 +60,7 @@ func (e *chunkEntry) markDurable(position storage.Position) { e.position, e.enco
 func openChunks(environment node.Environment, root storage.FS, verifier Verifier, segmentBytes int64) (chunks *Chunks, err error) {
 	chunks = &Chunks{environment: environment, index: map[protocol.Hash]*chunkEntry{}}
 	// A chunk that follows a damaged record may be the last copy of a finalized input.
-	options := storage.LogOptions{SegmentBytes: segmentBytes, SkipDamage: true, ReuseRecords: true, AcceptCorrection: verifier.isValidChunkRecord}
+	options := storage.LogOptions{SegmentBytes: segmentBytes, SkipDamage: true, ReuseRecords: true, SummaryBytes: summaryBytes, AcceptCorrection: verifier.isValidChunkRecord}
 	chunks.writer, err = openWriter(environment, root, chunkDirectory, options, chunks.indexRecord)
 	return chunks, err
 }
@@ -109,6 +111,27 @@ func (c *Chunks) List() []sequencer.Reference {
 	}
 	slices.SortFunc(references, func(a, b sequencer.Reference) int { return a.Digest.Compare(b.Digest) })
 	return references
+}
+
+// ListReadable is List for the chunks that satisfy isNeeded. It reads each, because Open has not, and blocks.
+// An unreadable one is forgotten, so that this matcher neither lists it nor votes for it.
+func (c *Chunks) ListReadable(isNeeded func(sequencer.Reference) bool) (references []sequencer.Reference) {
+	for _, reference := range c.List() {
+		if !isNeeded(reference) {
+			continue
+		}
+		if _, err := c.Locate(reference.Digest)(); err != nil {
+			c.forgetUnreadable(reference.Digest, err)
+		} else {
+			references = append(references, reference)
+		}
+	}
+	return references
+}
+
+func (c *Chunks) forgetUnreadable(digest protocol.Hash, err error) {
+	c.environment.Logger().Warn("stored chunk is unreadable", "digest", digest, "error", err)
+	delete(c.index, digest)
 }
 
 // Contains reports whether the chunk was stored, durably or not.
@@ -186,8 +209,7 @@ func (c *Chunks) Read(digest protocol.Hash, process func(encoded []byte), done f
 		}
 	}, func() {
 		if err != nil && c.index[digest] == entry {
-			c.environment.Logger().Warn("stored chunk is unreadable", "digest", digest, "error", err)
-			delete(c.index, digest)
+			c.forgetUnreadable(digest, err)
 		}
 		done()
 	})

@@ -77,7 +77,7 @@ type Keys struct {
 
 func openKeys(environment node.Environment, root storage.FS) (keys *Keys, err error) {
 	keys = &Keys{environment: environment, index: keyIndex{}}
-	options := storage.LogOptions{SegmentBytes: keySegmentBytes, SkipDamage: true, AcceptCorrection: isValidKeyRecord}
+	options := storage.LogOptions{SegmentBytes: keySegmentBytes, SkipDamage: true, SummaryBytes: summaryBytes, AcceptCorrection: isValidKeyRecord}
 	keys.writer, err = openWriter(environment, root, keyDirectory, options, keys.index.addRecord)
 	return keys, err
 }

@@ -117,6 +117,7 @@ func TestChunksAfterACorruptOneSurviveARestart(t *testing.T) {
 	s.flushChunk(reference, encoded)
 	corruptFirstChunk(t, disk)
 	restarted := openTestStore(t, disk.Clone())
+	require.Equal(t, []sequencer.Reference{reference}, restarted.Chunks.ListReadable(func(sequencer.Reference) bool { return true }))
 	require.Equal(t, []sequencer.Reference{reference}, restarted.Chunks.List())
 	require.Equal(t, encoded, restarted.readChunk(reference))
 }

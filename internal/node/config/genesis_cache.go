@@ -10,6 +10,7 @@ import (
 	"slices"
 
 	"kiwara.example/kiwara/internal/platform/jsonfile"
+	"kiwara.example/kiwara/internal/platform/storage"
 	"kiwara.example/kiwara/internal/protocol"
 )
 
@@ -55,13 +56,13 @@ func ReadCachedGenesis(path, cachePath string) (*CachedGenesis, error) {
 	return cached, nil
 }
 
-// WriteCache updates the cache file after a miss. A torn write is another miss.
+// WriteCache updates the cache file after a miss. It is durable, because a start after a power loss needs it most.
 func (c *CachedGenesis) WriteCache() error {
 	content := c.newCache
 	if c.newCache = nil; content == nil {
 		return nil
 	}
-	return os.WriteFile(c.cachePath, content, 0o600)
+	return storage.ReplacePlainFile(c.cachePath, content, 0o600)
 }
 
 func readLimitedFile(path string, maxBytes int64) ([]byte, error) {

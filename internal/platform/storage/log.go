@@ -44,6 +44,9 @@ type LogOptions struct {
 	OnGap func()
 	// ReuseRecords lets the scan overwrite each record once the visitor has returned.
 	ReuseRecords bool
+	// SummaryBytes, if not 0, is the prefix of a record that suffices for the visitor, which may get no more.
+	// OpenLog then reads only the last segment, so damage to an earlier one shows in Read. It excludes Truncate.
+	SummaryBytes int
 	// RefuseDamage makes OpenLog fail, and discard nothing, if synced records were lost.
 	RefuseDamage bool
 	// AcceptCorrection, if set, enables the correction of one flipped bit per header
@@ -55,7 +58,7 @@ type LogOptions struct {
 func (o *LogOptions) continuesAfterDamage() bool { return o.SkipDamage || o.OnGap != nil }
 
 // Log is an append-only sequence of checksummed records that owns the files
-// named *.log and *.spare in one directory. Read is safe for concurrent use;
+// named *.log, *.summary and *.spare in one directory. Read is safe for concurrent use;
 // calls of the other methods must not overlap each other.
 type Log struct {
 	directory FS
@@ -70,6 +73,8 @@ type Log struct {
 	// until it is durable too, because a failed sync may drop the dirty pages.
 	syncedLength int64
 	pending      []byte
+	// summaryEntries covers the records of file and of pending.
+	summaryEntries []byte
 	// directoryDirty is set while a rename is not durable. It must be before a
 	// record in file counts as synced, and before a spare is overwritten.
 	directoryDirty bool
@@ -83,6 +88,7 @@ type Log struct {
 // Append buffers one record of any length, the concatenation of parts, until the next Sync.
 func (l *Log) Append(parts ...[]byte) Position {
 	position := l.End()
+	l.addToSummary(position.Offset, parts...)
 	l.pending = l.header.appendRecord(l.pending, l.syncedLength, cmp.Or(l.options.BlockBytes, maxBlockBytes), parts)
 	return position
 }
@@ -112,8 +118,8 @@ func (l *Log) Sync() error {
 		l.pending = nil
 	}
 	if l.syncedLength >= l.options.SegmentBytes {
-		// On failure the current segment stays in use, and the next Sync retries.
-		_ = l.startSegment(l.header.number + 1)
+		// If the current segment stays in use, the next Sync retries. A missing summary only slows OpenLog.
+		_ = l.finishSegment()
 	}
 	return nil
 }
@@ -155,6 +161,7 @@ func (l *Log) startSegment(number uint64) error {
 		err = l.file.Close()
 	}
 	l.header, l.file, l.syncedLength, l.directoryDirty = header, file, segmentHeaderBytes, true
+	l.summaryEntries = nil
 	return err
 }
 
@@ -197,6 +204,9 @@ func (l *Log) openSegment(number uint64) (File, segmentHeader, error) {
 // Prune discards the segments that hold only records before position.
 func (l *Log) Prune(position Position) error {
 	for ; l.firstSegment < min(position.Segment, l.header.number); l.firstSegment++ {
+		if err := l.removeSummary(l.firstSegment); err != nil {
+			return err
+		}
 		if err := l.recycle(formatSegmentName(l.firstSegment)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
@@ -218,6 +228,9 @@ func (l *Log) recycle(name string) error {
 // Truncate durably discards the synced record at position and every later
 // record. After an error the log must be reopened.
 func (l *Log) Truncate(position Position) error {
+	if err := l.removeSummary(position.Segment); err != nil {
+		return err
+	}
 	if err := l.removeSegmentsFrom(position.Segment + 1); err != nil {
 		return err
 	}

@@ -110,7 +110,11 @@ func (l *Log) scanSegment(number uint64, end *Position, visit Visitor) error {
 			return nil
 		}
 	}
-	*end = Position{number, segmentHeaderBytes}
+	*end, l.summaryEntries = Position{number, segmentHeaderBytes}, nil
+	if entries, length := l.readSummary(&header); length != 0 {
+		end.Offset = length
+		return l.visitSummary(number, entries, visit)
+	}
 	return l.scanRecords(file, &header, end, visit)
 }
 
@@ -148,6 +152,7 @@ func (l *Log) reportGap(cause error) {
 
 // visitRecord visits the record at end unless it precedes the start, and advances end past it.
 func (l *Log) visitRecord(end *Position, record []byte, storedBytes int64, visit Visitor) (err error) {
+	l.addToSummary(end.Offset, record)
 	if end.Segment > l.options.Start.Segment || end.Offset >= l.options.Start.Offset {
 		err = visit(*end, record)
 	}
