@@ -43,7 +43,7 @@ func (n *Network) GetSite(id node.ID) string {
 
 // SetMultiSiteTiming suits p to round trips of up to 80 ms with some packet loss.
 func (p *Parameters) SetMultiSiteTiming() {
-	p.RevealWindowMS, p.ViewTimeoutMS, p.MaxUnsettledBatches = 350, 400, 20
+	p.RevealWindowMS, p.ViewTimeoutMS, p.MaxUnsettledBatches = 350, 200, 20
 }
 
 func (t *Topology) validateSites() error {

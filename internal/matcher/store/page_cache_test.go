@@ -1,6 +1,8 @@
 package store
 
 import (
+	"path"
+	"slices"
 	"testing"
 	"time"
 
@@ -51,5 +53,6 @@ func TestOnlyAFastLogLeavesThePageCache(t *testing.T) {
 	require.NoError(t, err)
 	segments, err := directory.List()
 	require.NoError(t, err)
+	segments = slices.DeleteFunc(segments, func(name string) bool { return path.Ext(name) != ".log" })
 	require.Equal(t, segments[2:4], evicted)
 }

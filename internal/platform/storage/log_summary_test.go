@@ -16,7 +16,7 @@ const testSummaryBytes = 2
 
 // openSummarized checks that the visited records are consecutive and readable. It also counts those that came from a summary.
 func openSummarized(t *testing.T, disk *memoryfs.Disk, options storage.LogOptions) (log *storage.Log, end, prefixCount int) {
-	options.SummaryBytes, options.SkipDamage = testSummaryBytes, true
+	options.SummaryBytes = testSummaryBytes
 	indexes := map[storage.Position]int{}
 	log, err := storage.OpenLog(disk.Root(), options, func(position storage.Position, record []byte) error {
 		index := int(record[0])<<8 | int(record[1])
