@@ -39,6 +39,18 @@ func TestClientWithoutEscrowIsToldToUpgrade(t *testing.T) {
 	require.Equal(t, protocol.VerdictWrongEpoch, client.waitForVerdict(client.submitEnvelope(sealed)).Code)
 }
 
+func TestCompactEnvelopeIsRefusedUnderRules2(t *testing.T) {
+	cluster := gatewaytest.StartCluster(t, func(parameters *protocol.Parameters) { parameters.RulesVersion = protocol.Rules2 })
+	client := connectClient(t, cluster, 0, 1)
+	sealed := client.sealBuy(1)
+	sealed.Epoch = 1
+	sealed.SetCompactCiphertext(make([]byte, protocol.KeyCheckBytes))
+	sealed.id = sealed.ID(cluster.Network)
+	client.submitEnvelope(sealed)
+	require.Equal(t, kiwarav1.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, client.refusals[sealed.id].GetCode())
+	require.ErrorContains(t, client.refusals[sealed.id], "needs rules version 3, but the next batch has version 2")
+}
+
 func TestAcknowledgmentsOfManySessionsAccompanyTheirOutcomes(t *testing.T) {
 	cluster := startEscrowCluster(t)
 	const sessionCount, traderCount = 800, 4

@@ -78,6 +78,23 @@ func TestEscrowedOrderSettlesWithoutARevealOrAClose(t *testing.T) {
 	}
 }
 
+func TestCompactEnvelopeIsListedOnlyUnderRules3(t *testing.T) {
+	t.Parallel()
+	for rules, isAdmitted := range map[protocol.RulesVersion]bool{protocol.Rules2: false, protocol.Rules3: true} {
+		genesis := escrowtest.NewGenesis(7)
+		genesis.Parameters.RulesVersion = rules
+		c := startCluster(t, genesis)
+		gateway := c.gateways[0]
+		gateway.fetchSubkeys(1)
+		envelope, reveal := gateway.sealOrder()
+		require.True(t, gateway.subkeys.SealCompact(&envelope, protocol.KeySalt{1}, reveal.Body))
+		order := gateway.commitEnvelope(gateway.signEnvelope(envelope), reveal)
+		c.settleBatches(5)
+		require.Equal(t, isAdmitted, order.verdict.Code == protocol.VerdictAdmitted)
+		require.Equal(t, isAdmitted, c.placedOrderIDs[envelope.Nonce])
+	}
+}
+
 // forgeShare returns the share of liar that gives key together with the correct shares of matchers 2 and 3.
 func forgeShare(t *testing.T, liar int, key crypto.Key, correct [2]crypto.Key) []byte {
 	var forged, combined crypto.Key

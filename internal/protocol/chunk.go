@@ -145,7 +145,7 @@ func DecodeChunk(network *Network, data []byte) (*Chunk, error) {
 	switch chunk.Kind {
 	case ChunkCommit:
 		chunk.Previous = decoder.Hash()
-		chunk.Envelopes = make([]Envelope, decoder.Int(min(MaxChunkEnvelopes, len(data)/EnvelopeBytes)))
+		chunk.Envelopes = make([]Envelope, decoder.Int(min(MaxChunkEnvelopes, len(data)/minEnvelopeBytes)))
 		for i := range chunk.Envelopes {
 			chunk.Envelopes[i].read(decoder)
 		}

@@ -15,7 +15,7 @@ import (
 const (
 	// MaxSizeClass bounds an envelope to 1,024 operations.
 	MaxSizeClass = 10
-	// EnvelopeBytes is the length of an encoded Envelope that is not escrowed, and the minimum.
+	// EnvelopeBytes is the length of an encoded Envelope that is not escrowed.
 	EnvelopeBytes         = unsignedEnvelopeBytes + len(signature.Signature{})
 	unsignedEnvelopeBytes = 1 + 4 + len(PublicKey{}) + 8 + 8 + 1 + 1 + codec.HashBytes
 	// MaxEnvelopeBytes bounds Envelope.EncodedBytes.
@@ -43,12 +43,15 @@ type Envelope struct {
 	SizeClass uint8
 	// CancelOnly restricts the body to cancels, which are refused last under overload.
 	CancelOnly bool
-	// SlotBytes is the ciphertext's capacity per slot, and 0 unless e is escrowed.
+	// SlotBytes is the ciphertext's capacity per slot, at least ShortSlotBytes, or 0 unless e is escrowed.
 	SlotBytes uint8
+	// IsCompact is set if e is escrowed, has a KeySalt instead of a Commitment, and encrypts a packed body.
+	IsCompact bool
 	// Epoch is the escrow epoch whose keys open Ciphertext. It is 0 if the trader reveals the body.
 	Epoch uint32
 	// Ciphertext is the encrypted salt and padded body of an escrowed envelope.
 	Ciphertext []byte
+	KeySalt    KeySalt
 	// Commitment is Reveal.Commitment of the hidden body.
 	Commitment Hash
 	// Signature is Key's signature of the envelope ID.
@@ -62,18 +65,24 @@ func SizeClassFor(operationCount int) uint8 { return uint8(bits.Len(uint(operati
 func (e *Envelope) Slots() int { return 1 << e.SizeClass }
 
 // QuotaSlots returns what e uses of its trader's quota: a slot for each ShortSlotBytes of an escrowed body.
-func (e *Envelope) QuotaSlots() int { return max(1, int(e.SlotBytes)/ShortSlotBytes) << e.SizeClass }
+func (e *Envelope) QuotaSlots() int {
+	return (max(int(e.SlotBytes), ShortSlotBytes)<<e.SizeClass + ShortSlotBytes - 1) / ShortSlotBytes
+}
 
 // IsEscrowed reports whether the matchers, not the trader, open e.
 func (e *Envelope) IsEscrowed() bool { return e.Epoch != 0 }
 
-// CiphertextBytes returns the length of Ciphertext that SizeClass and SlotBytes require.
+// CiphertextBytes returns the length of Ciphertext that SizeClass and SlotBytes require, unless e is compact.
 func (e *Envelope) CiphertextBytes() int {
 	return CiphertextOverheadBytes + int(e.SlotBytes)<<e.SizeClass
 }
 
 // EncodedBytes returns the number of bytes that Append appends.
 func (e *Envelope) EncodedBytes() int {
+	if e.IsCompact {
+		var buffer [maxCompactFieldBytes]byte
+		return len(e.appendCompactFields(buffer[:0])) + len(e.Ciphertext) + len(e.Signature)
+	}
 	if !e.IsEscrowed() {
 		return EnvelopeBytes
 	}
@@ -83,6 +92,9 @@ func (e *Envelope) EncodedBytes() int {
 // ID returns the digest of every field of e but Signature.
 func (e *Envelope) ID(network *Network) Hash {
 	var buffer [unsignedEnvelopeBytes + escrowFieldBytes + codec.HashBytes]byte
+	if e.IsCompact {
+		return network.Digest(DomainEnvelope, e.appendCompactFields(buffer[:0]), e.Ciphertext)
+	}
 	var ciphertextHash Hash
 	if e.IsEscrowed() {
 		ciphertextHash = sha256.Sum256(e.Ciphertext)
@@ -93,7 +105,7 @@ func (e *Envelope) ID(network *Network) Hash {
 // ComputeEnvelopeIDs sets each of ids to the ID of the envelope at its index, faster than Envelope.ID.
 func ComputeEnvelopeIDs(network *Network, ids []Hash, getEnvelope func(index int) *Envelope) {
 	for i := range ids {
-		if getEnvelope(i).IsEscrowed() {
+		if envelope := getEnvelope(i); envelope.IsEscrowed() && !envelope.IsCompact {
 			batchhash.Sum(ids, func(buffer []byte, i int) []byte { return append(buffer, getEnvelope(i).Ciphertext...) })
 			break
 		}
@@ -110,8 +122,11 @@ func (e *Envelope) Sign(network *Network, key *signature.PrivateKey) Hash {
 }
 
 // appendUnsigned appends every field but Signature. An escrowed envelope ends with
-// ciphertextField: the ciphertext on the wire, and its hash in the ID's preimage.
+// ciphertextField: the ciphertext on the wire, and its hash in the ID's preimage. A compact one ignores it.
 func (e *Envelope) appendUnsigned(buffer, ciphertextField []byte) []byte {
+	if e.IsCompact {
+		return append(e.appendCompactFields(buffer), e.Ciphertext...)
+	}
 	if !e.IsEscrowed() {
 		return e.appendCommonFields(append(buffer, EnvelopeVersion))
 	}
@@ -140,14 +155,20 @@ func ReadEnvelope(decoder *codec.Decoder) (envelope Envelope) {
 }
 
 func (e *Envelope) read(decoder *codec.Decoder) {
-	version := decoder.VersionUpTo(escrowEnvelopeVersion)
+	if version := decoder.VersionUpTo(compactEnvelopeVersion); version == compactEnvelopeVersion {
+		e.readCompactFields(decoder)
+	} else {
+		e.readFields(decoder, version)
+	}
+	decoder.Fill(e.Signature[:])
+}
+
+func (e *Envelope) readFields(decoder *codec.Decoder, version uint8) {
 	e.Trader = TraderID(decoder.Uint32())
 	decoder.Fill(e.Key[:])
 	e.Nonce = decoder.Uint64()
 	e.ExpiryBatch = decoder.Uint64()
-	if e.SizeClass = decoder.Uint8(); e.SizeClass > MaxSizeClass {
-		decoder.Failf("size_class is %d, expected 0 to %d", e.SizeClass, MaxSizeClass)
-	}
+	e.SizeClass = checkSizeClass(decoder, decoder.Uint8())
 	e.CancelOnly = decoder.Bool()
 	decoder.Fill(e.Commitment[:])
 	if version == escrowEnvelopeVersion {
@@ -157,12 +178,19 @@ func (e *Envelope) read(decoder *codec.Decoder) {
 		}
 		e.Ciphertext = decoder.Raw(e.CiphertextBytes())
 	}
-	decoder.Fill(e.Signature[:])
+}
+
+func checkSizeClass(decoder *codec.Decoder, sizeClass uint8) uint8 {
+	if sizeClass > MaxSizeClass {
+		decoder.Failf("size_class is %d, expected 0 to %d", sizeClass, MaxSizeClass)
+	}
+	return sizeClass
 }
 
 // ReadEpoch reads the number of an escrow epoch, a positive big-endian uint32.
-func ReadEpoch(decoder *codec.Decoder) uint32 {
-	epoch := decoder.Uint32()
+func ReadEpoch(decoder *codec.Decoder) uint32 { return checkEpoch(decoder, decoder.Uint32()) }
+
+func checkEpoch(decoder *codec.Decoder, epoch uint32) uint32 {
 	if epoch == 0 {
 		decoder.Failf("epoch is 0, expected at least 1")
 	}

@@ -5,7 +5,7 @@
 // outside that set holds. With PRF(key, input) = AES-128(key, input[:16]):
 //
 //	subkey(T)    = PRF(master(T), digest("escrow-subkey", epoch, trader, trader key))
-//	term(T)      = PRF(subkey(T), commitment)
+//	term(T)      = PRF(subkey(T), the envelope's key input)
 //	envelope key = XOR of term(T) over every T
 //
 // A trader obtains all of its subkeys (Collector) and encrypts under the envelope

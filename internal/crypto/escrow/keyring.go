@@ -42,11 +42,12 @@ func (k *Keyring) ComputeShares(network *protocol.Network, envelopes []protocol.
 		network.DigestEach(protocol.DomainEscrowSubkey, digests[:len(group)], func(buffer []byte, i int) []byte {
 			return appendSubkeyInput(buffer, k.epoch, envelopes[group[i]].Trader, &envelopes[group[i]].Key)
 		})
-		var subkeyInputs, commitments, sums [shareGroupEnvelopes]batchaes.Block
+		var subkeyInputs, keyInputs, sums [shareGroupEnvelopes]batchaes.Block
 		for i, index := range group {
-			subkeyInputs[i], commitments[i] = batchaes.Block(digests[i][:]), batchaes.Block(envelopes[index].Commitment[:])
+			keyInput := envelopes[index].GetKeyInput()
+			subkeyInputs[i], keyInputs[i] = batchaes.Block(digests[i][:]), batchaes.Block(keyInput[:])
 		}
-		k.addTerms(sums[:len(group)], subkeyInputs[:], commitments[:])
+		k.addTerms(sums[:len(group)], subkeyInputs[:], keyInputs[:])
 		for i, index := range group {
 			*(*Key)(shares[index*KeyBytes:]) = sums[i]
 		}
@@ -54,11 +55,11 @@ func (k *Keyring) ComputeShares(network *protocol.Network, envelopes []protocol.
 }
 
 // addTerms adds the weighted term of each held set to each of sums.
-func (k *Keyring) addTerms(sums, subkeyInputs, commitments []batchaes.Block) {
+func (k *Keyring) addTerms(sums, subkeyInputs, keyInputs []batchaes.Block) {
 	terms := make([]Key, len(sums), shareGroupEnvelopes)
 	for held := range k.masterKeys {
 		batchaes.EncryptBlocks(terms, &k.masterKeys[held], subkeyInputs)
-		batchaes.EncryptEach(terms, terms, commitments)
+		batchaes.EncryptEach(terms, terms, keyInputs)
 		k.coefficients[held].addProduct(viewBytes(sums), viewBytes(terms))
 	}
 }

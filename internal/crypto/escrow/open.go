@@ -1,11 +1,10 @@
 package escrow
 
 import (
-	"crypto/subtle"
 	"encoding/binary"
 	"math/bits"
+	"slices"
 
-	"kiwara.example/kiwara/internal/crypto/batchaes"
 	"kiwara.example/kiwara/internal/platform/memory"
 	"kiwara.example/kiwara/internal/protocol"
 )
@@ -14,7 +13,7 @@ import (
 const openGroupEnvelopes = 256
 
 // OpenEnvelopes decrypts each of envelopes with the key at its index in keys, and returns the
-// bodies. A body is nil if its padding or its commitment is wrong. It runs on the calling goroutine.
+// bodies. A body is nil if its key check, its packing, its padding or its commitment is wrong. It runs on the calling goroutine.
 func OpenEnvelopes(network *protocol.Network, envelopes []*protocol.Envelope, keys Vector) [][]byte {
 	bodies := make([][]byte, len(envelopes))
 	for start := 0; start < len(envelopes); start += openGroupEnvelopes {
@@ -24,40 +23,59 @@ func OpenEnvelopes(network *protocol.Network, envelopes []*protocol.Envelope, ke
 }
 
 func openGroup(network *protocol.Network, envelopes []*protocol.Envelope, keys Vector, bodies [][]byte) {
-	var commitments [openGroupEnvelopes]protocol.Hash
-	keystreams := expandKeys(envelopes, keys)
-	network.DigestEach(protocol.DomainCommitment, commitments[:len(envelopes)], func(buffer []byte, i int) []byte {
-		envelope := envelopes[i]
-		plaintext := keystreams[:subtle.XORBytes(keystreams, keystreams, envelope.Ciphertext)]
-		keystreams, bodies[i] = keystreams[countBlocks(envelope.Ciphertext)*KeyBytes:], extractBody(envelope, plaintext)
-		reveal := protocol.Reveal{Trader: envelope.Trader, Nonce: envelope.Nonce, Salt: protocol.Salt(plaintext), Body: bodies[i]}
+	for _, envelope := range envelopes {
+		memory.PrefetchValue(envelope)
+	}
+	bodyBytes := 0
+	for _, envelope := range envelopes {
+		memory.PrefetchSlice(envelope.Ciphertext)
+		bodyBytes += getMaxBodyBytes(envelope)
+	}
+	// committed holds the indexes of the envelopes that have a commitment.
+	var committed []int
+	var plaintext []byte
+	var salts [openGroupEnvelopes]protocol.Salt
+	free := make([]byte, 0, bodyBytes)
+	for i, envelope := range envelopes {
+		plaintext = append(plaintext[:0], envelope.Ciphertext...)
+		ApplyKeystream(Key(keys[i*KeyBytes:]), plaintext)
+		if envelope.IsCompact {
+			bodies[i] = unpackBody(free, envelope, plaintext)
+		} else if body := extractBody(envelope, plaintext); body != nil {
+			bodies[i], salts[i], committed = append(free, body...), protocol.Salt(plaintext), append(committed, i)
+		}
+		free, bodies[i] = free[len(bodies[i]):len(bodies[i])], slices.Clip(bodies[i])
+	}
+	commitments := make([]protocol.Hash, len(committed))
+	network.DigestEach(protocol.DomainCommitment, commitments, func(buffer []byte, i int) []byte {
+		index := committed[i]
+		reveal := protocol.Reveal{Trader: envelopes[index].Trader, Nonce: envelopes[index].Nonce, Salt: salts[index], Body: bodies[index]}
 		return reveal.AppendPreimage(buffer)
 	})
-	for i, envelope := range envelopes {
-		if commitments[i] != envelope.Commitment {
-			bodies[i] = nil
+	for i, index := range committed {
+		if commitments[i] != envelopes[index].Commitment {
+			bodies[index] = nil
 		}
 	}
 }
 
-// expandKeys returns the concatenated whole blocks that ApplyKeystream uses for each of envelopes.
-func expandKeys(envelopes []*protocol.Envelope, keys Vector) []byte {
-	for _, envelope := range envelopes {
-		memory.PrefetchValue(envelope)
+func getMaxBodyBytes(envelope *protocol.Envelope) int {
+	if envelope.IsCompact {
+		return protocol.GetMaxUnpackedBytes(len(envelope.Ciphertext) - protocol.KeyCheckBytes)
 	}
-	blockCount := 0
-	for _, envelope := range envelopes {
-		blockCount += countBlocks(envelope.Ciphertext)
+	return len(envelope.Ciphertext)
+}
+
+// unpackBody appends the body of a compact envelope to the empty buffer, or returns nil if plaintext is invalid.
+func unpackBody(buffer []byte, envelope *protocol.Envelope, plaintext []byte) []byte {
+	if [protocol.KeyCheckBytes]byte(plaintext) != [protocol.KeyCheckBytes]byte{} {
+		return nil
 	}
-	keystreams := make([]batchaes.Block, blockCount)
-	unwritten := keystreams
-	for i, envelope := range envelopes {
-		memory.PrefetchSlice(envelope.Ciphertext)
-		count := countBlocks(envelope.Ciphertext)
-		fillKeystream(unwritten[:count], (*Key)(keys[i*KeyBytes:]), 0)
-		unwritten = unwritten[count:]
+	body, isValid := protocol.UnpackBody(buffer, plaintext[protocol.KeyCheckBytes:])
+	if !isValid || len(body) > protocol.MaxBodyBytesPerSlot<<envelope.SizeClass {
+		return nil
 	}
-	return viewBytes(keystreams)
+	return body
 }
 
 // extractBody returns the bytes between the salt and the padding, or nil if either length is invalid.

@@ -40,33 +40,35 @@ func (s *Subkeys) Seal(envelope *protocol.Envelope, salt protocol.Salt, body []b
 	envelope.Ciphertext = text
 }
 
-// hasLongKind reports whether body has an operation of a kind that some valid values make longer than
-// protocol.ShortSlotBytes. The actual length must not decide, since it depends on prices and quantities.
+// hasLongKind decides the slot length in place of body's length, which depends on prices and quantities.
 func hasLongKind(body []byte) bool {
 	var reader protocol.BodyReader
 	for reader.Reset(body); reader.Next(); {
-		switch reader.Kind {
-		case protocol.OperationPlaceOrder:
-			if reader.Order.TimeInForce == protocol.GoodTillTime {
-				return true
-			}
-		case protocol.OperationTransfer, protocol.OperationIssue, protocol.OperationRedeem:
-			if reader.MovementID != 0 || reader.Reference != "" {
-				return true
-			}
-		case protocol.OperationCancelOrder, protocol.OperationCancelAll, protocol.OperationSetDeadManSwitch, protocol.OperationCreateAccount:
-		default:
+		if reader.HasLongKind() {
 			return true
 		}
 	}
 	return false
 }
 
-// DeriveEnvelopeKey returns the key of the envelope with commitment.
-func (s *Subkeys) DeriveEnvelopeKey(commitment protocol.Hash) (key Key) {
+// SealCompact is Seal for rules 3 and later, which needs no Commitment. The Nonce of envelope must be final,
+// and salt must be random. It reports false, and does nothing, unless body is well-formed and fits SizeClass.
+func (s *Subkeys) SealCompact(envelope *protocol.Envelope, salt protocol.KeySalt, body []byte) bool {
+	text, isValid := protocol.PackBody(make([]byte, protocol.KeyCheckBytes, protocol.KeyCheckBytes+protocol.ShortSlotBytes<<envelope.SizeClass), body)
+	if !isValid || len(text)-protocol.KeyCheckBytes > protocol.MaxBodyBytesPerSlot<<envelope.SizeClass {
+		return false
+	}
+	envelope.Epoch, envelope.KeySalt, envelope.Commitment = s.Epoch, salt, protocol.Hash{}
+	envelope.SetCompactCiphertext(text)
+	ApplyKeystream(s.DeriveEnvelopeKey(envelope.GetKeyInput()), text)
+	return true
+}
+
+// DeriveEnvelopeKey returns the key of the envelope whose GetKeyInput is input.
+func (s *Subkeys) DeriveEnvelopeKey(input protocol.Hash) (key Key) {
 	var terms [stackBlocks]Key
 	for subkeys := range slices.Chunk(s.Keys, len(terms)) {
-		applyPRF(terms[:len(subkeys)], subkeys, commitment)
+		applyPRF(terms[:len(subkeys)], subkeys, input)
 		for i := range subkeys {
 			for offset := 0; offset < KeyBytes; offset += 8 {
 				binary.LittleEndian.PutUint64(key[offset:], binary.LittleEndian.Uint64(key[offset:])^binary.LittleEndian.Uint64(terms[i][offset:]))

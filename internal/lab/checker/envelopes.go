@@ -154,7 +154,7 @@ func (c *Checker) buildInput(batch *observedBatch) *protocol.BatchInput {
 		if index == 0 || envelope.Trader != batch.envelopes[index-1].Trader {
 			freeSlots = c.model.QuotaSlots(envelope.Trader)
 		}
-		expected, slots := protocol.VerdictAdmitted, max(1, int(envelope.SlotBytes)/protocol.ShortSlotBytes)<<envelope.SizeClass
+		expected, slots := protocol.VerdictAdmitted, (max(int(envelope.SlotBytes), protocol.ShortSlotBytes)<<envelope.SizeClass+protocol.ShortSlotBytes-1)/protocol.ShortSlotBytes
 		switch {
 		case !c.nonces[envelope.Trader].claimNonce(envelope):
 			expected = protocol.VerdictNonceReused

@@ -133,7 +133,9 @@ func (c *Cache) acceptChunk(chunk *verdict.CheckedChunk, supplier int) {
 	if c.store.Contains(reference) || (!isRequired && !c.pool.IsMissing(reference)) {
 		return
 	}
-	if !c.store.HasCapacity() || (!isRequired && !c.pool.HasCapacity(reference, supplier)) {
+	// A matcher of an earlier release could not read a chunk of later rules, so none is listed before they apply.
+	isPremature := chunk.MinRules > c.network.RulesAt(c.pool.GetNextBatch())
+	if !c.store.HasCapacity() || (!isRequired && (isPremature || !c.pool.HasCapacity(reference, supplier))) {
 		c.environment.Metrics().AddCounter("dropped_chunks", 1)
 		return
 	}

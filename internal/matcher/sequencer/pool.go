@@ -56,6 +56,9 @@ func NewPool(network *protocol.Network) *Pool {
 	return &Pool{network: network, chunks: map[Reference]pooledChunk{}, usage: map[quotaKey]quotaUsage{}}
 }
 
+// GetNextBatch returns the first batch whose cut is not finalized.
+func (p *Pool) GetNextBatch() uint64 { return p.finalized.CutBatch + 1 }
+
 // Len returns the number of chunks in p.
 func (p *Pool) Len() int { return len(p.chunks) }
 

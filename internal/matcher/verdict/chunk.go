@@ -23,6 +23,8 @@ type CheckedChunk struct {
 	CreditUnits int
 	// CommonEpoch is the Epoch of every envelope, or 0 if they differ.
 	CommonEpoch uint32
+	// MinRules is the highest GetMinRules of the envelopes.
+	MinRules protocol.RulesVersion
 	// OpeningCache belongs to the opening stage, which uses it on the event loop.
 	OpeningCache any
 }
@@ -41,6 +43,7 @@ func HashChunk(network *protocol.Network, chunk *protocol.Chunk) *CheckedChunk {
 	checked := &CheckedChunk{Chunk: chunk, Digests: chunk.HashEntries(network)}
 	for i := range chunk.Envelopes {
 		checked.CreditUnits += chunk.Envelopes[i].CreditUnits()
+		checked.MinRules = max(checked.MinRules, chunk.Envelopes[i].GetMinRules())
 		if epoch := chunk.Envelopes[i].Epoch; i == 0 {
 			checked.CommonEpoch = epoch
 		} else if epoch != checked.CommonEpoch {

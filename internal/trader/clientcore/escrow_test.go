@@ -57,7 +57,7 @@ func newEscrowHarness(t *testing.T) *harness {
 func requireOpens(t *testing.T, epoch uint32, envelope *Envelope) {
 	t.Helper()
 	require.Equal(t, epoch, envelope.Epoch)
-	key := escrowtest.NewSubkeys(testNetwork, epoch, envelope.Trader, envelope.Key).DeriveEnvelopeKey(envelope.Commitment)
+	key := escrowtest.NewSubkeys(testNetwork, epoch, envelope.Trader, envelope.Key).DeriveEnvelopeKey(envelope.GetKeyInput())
 	require.Equal(t, [][]byte{envelope.Body}, escrow.OpenEnvelopes(testNetwork, []*protocol.Envelope{&envelope.Envelope}, key[:]))
 }
 

@@ -30,12 +30,21 @@ func (s *sealer) sealEnvelope(envelope *Envelope, now time.Time) {
 
 func (s *sealer) commitToBody(envelope *Envelope) {
 	s.clock.FillRandom(envelope.salt[:])
-	reveal := envelope.buildReveal()
-	envelope.Commitment, envelope.SizeClass = reveal.Commitment(s.view.network), protocol.SizeClassFor(len(envelope.Tags))
-	if s.view.header.Epoch != 0 {
-		envelope.sender.subkeys.Seal(&envelope.Envelope, envelope.salt, envelope.Body)
+	envelope.SizeClass = protocol.SizeClassFor(len(envelope.Tags))
+	if !s.trySealCompact(envelope) {
+		reveal := envelope.buildReveal()
+		envelope.Commitment = reveal.Commitment(s.view.network)
+		if s.view.header.Epoch != 0 {
+			envelope.sender.subkeys.Seal(&envelope.Envelope, envelope.salt, envelope.Body)
+		}
 	}
 	envelope.ID = envelope.Envelope.ID(s.view.network)
+}
+
+func (s *sealer) trySealCompact(envelope *Envelope) bool {
+	header := &s.view.header
+	return header.Epoch != 0 && s.view.network.RulesAt(header.Batch) >= protocol.Rules3 &&
+		envelope.sender.subkeys.SealCompact(&envelope.Envelope, protocol.KeySalt(envelope.salt[:]), envelope.Body)
 }
 
 // resealEnvelope seals and signs envelope for another mode or epoch, and reports false if there is none.
@@ -49,7 +58,7 @@ func (s *sealer) resealEnvelope(envelope *Envelope) bool {
 		return false
 	}
 	envelope.otherVersions = append(envelope.otherVersions, envelopeVersion{envelope.Envelope, envelope.ID, envelope.salt})
-	envelope.Epoch, envelope.SlotBytes, envelope.Ciphertext = 0, 0, nil
+	envelope.Epoch, envelope.SlotBytes, envelope.IsCompact, envelope.Ciphertext = 0, 0, false, nil
 	s.commitToBody(envelope)
 	envelope.Signature = envelope.sender.Key.Sign(envelope.ID)
 	return true

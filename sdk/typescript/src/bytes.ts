@@ -36,7 +36,7 @@ export function decodeHex(field: string, text: string, byteCount: number): Uint8
 export class Writer {
   readonly #bytes: number[] = [];
 
-  writeUint(field: string, value: Integer, byteCount: 1 | 2 | 4 | 8): this {
+  writeUint(field: string, value: Integer, byteCount: number): this {
     const checked = checkUint(field, value, 8 * byteCount);
     for (let shift = 8 * (byteCount - 1); shift >= 0; shift -= 8) {
       this.#bytes.push(Number((checked >> BigInt(shift)) & 0xffn));

@@ -1,17 +1,22 @@
 import { sha256 } from "@noble/hashes/sha2.js";
-import { bytesToHex } from "@noble/hashes/utils.js";
+import { bytesToHex, concatBytes } from "@noble/hashes/utils.js";
 import { FORMAT_VERSION, KEY_BYTES, Writer } from "./bytes.js";
 import { computeUnits } from "./credit.js";
 import { applyKeystream, type Subkeys } from "./escrow.js";
-import { TimeInForce } from "./generated/kiwara/v1/records_pb.js";
 import type { PrivateKey } from "./key.js";
 import type { Network } from "./network.js";
-import { encodeBody, getAnnotations, isCancel, type Operation } from "./operations.js";
+import { encodeBody, isCancel, type Operation } from "./operations.js";
+import { isLongKind, LONG_SLOT_BYTES, packBody } from "./packed-body.js";
 
 export const SALT_BYTES = 16;
 const ESCROW_ENVELOPE_VERSION = 2;
+const COMPACT_ENVELOPE_VERSION = 3;
+/** The first rules version that admits compact envelopes. */
+const COMPACT_RULES_VERSION = 3;
+const CANCEL_ONLY_FLAG = 0x80;
+const KEY_SALT_BYTES = 8;
+const KEY_CHECK_BYTES = 8;
 const SHORT_SLOT_BYTES = 32;
-const LONG_SLOT_BYTES = 96;
 /** Holds the salt, the body's version and the padding marker. */
 const CIPHERTEXT_OVERHEAD_BYTES = SALT_BYTES + 2;
 const PADDING_MARKER = 0x80;
@@ -28,6 +33,8 @@ export interface SealParameters {
   salt: Uint8Array;
   /** Absent if the trader reveals. */
   subkeys?: Subkeys;
+  /** The rules version of a certified cut. */
+  rulesVersion?: number;
 }
 
 export interface SealedEnvelope {
@@ -60,7 +67,46 @@ export function sealEnvelope(
     isCancelOnly: operations.every(isCancel),
     hasLongKind: operations.some(isLongKind),
   };
-  return sealBody(network, trader, body, parameters);
+  const { subkeys, rulesVersion = 1 } = parameters;
+  return subkeys && rulesVersion >= COMPACT_RULES_VERSION
+    ? sealCompact(network, trader, { ...body, bytes: packBody(operations) }, { ...parameters, subkeys })
+    : sealBody(network, trader, body, parameters);
+}
+
+function sealCompact(
+  network: Network,
+  trader: Signer,
+  packed: Body,
+  { nonce, expiryBatch, salt, subkeys }: SealParameters & { subkeys: Subkeys },
+): SealedEnvelope {
+  const sizeClass = computeSizeClass(packed);
+  const keySalt = salt.subarray(0, KEY_SALT_BYTES);
+  const text = concatBytes(new Uint8Array(KEY_CHECK_BYTES), packed.bytes);
+  applyKeystream(subkeys, new Writer().writeUint("nonce", nonce, 8).writeRaw(keySalt).toBytes(), text);
+  const envelope = new Writer()
+    .writeRaw([COMPACT_ENVELOPE_VERSION])
+    .writeUvarints({ trader: trader.id }, 32)
+    .writeHex("key", trader.key.publicKey, KEY_BYTES)
+    .writeUint("nonce", nonce, 8)
+    .writeUvarints({ expiryBatch, epoch: subkeys.epoch })
+    .writeRaw([sizeClass + (packed.isCancelOnly ? CANCEL_ONLY_FLAG : 0)])
+    .writeRaw(keySalt)
+    .writeUvarints({ length: packed.bytes.length })
+    .writeRaw(text);
+  const slotBytes = Math.max(SHORT_SLOT_BYTES, Math.ceil(packed.bytes.length / 2 ** sizeClass));
+  return {
+    ...signEnvelope(trader, envelope, network.computeDigest("envelope", envelope)),
+    epoch: subkeys.epoch,
+    creditUnits: Math.ceil(computeUnits(2 ** sizeClass, slotBytes / SHORT_SLOT_BYTES)),
+  };
+}
+
+function computeSizeClass(body: Body): number {
+  return 32 - Math.clz32(Math.max(body.operationCount, Math.ceil(body.bytes.length / LONG_SLOT_BYTES)) - 1);
+}
+
+function signEnvelope(trader: Signer, unsigned: Writer, id: Uint8Array): Pick<SealedEnvelope, "id" | "envelope"> {
+  return { id: bytesToHex(id), envelope: unsigned.writeRaw(trader.key.signDigest(id)).toBytes() };
 }
 
 export function sealBody(
@@ -71,7 +117,7 @@ export function sealBody(
 ): SealedEnvelope {
   const writePrefix = () => new Writer().writeUint("trader", trader.id, 4).writeUint("nonce", nonce, 8).writeRaw(salt);
   const commitment = network.computeDigest("commitment", writePrefix().writeRaw(body.bytes));
-  const sizeClass = 32 - Math.clz32(Math.max(body.operationCount, Math.ceil(body.bytes.length / LONG_SLOT_BYTES)) - 1);
+  const sizeClass = computeSizeClass(body);
   const envelope = new Writer()
     .writeRaw([subkeys ? ESCROW_ENVELOPE_VERSION : FORMAT_VERSION])
     .writeUint("trader", trader.id, 4)
@@ -81,13 +127,9 @@ export function sealBody(
     .writeUint("sizeClass", sizeClass, 1)
     .writeBool(body.isCancelOnly)
     .writeRaw(commitment);
-  const signEnvelope = (id: Uint8Array) => ({
-    id: bytesToHex(id),
-    envelope: envelope.writeRaw(trader.key.signDigest(id)).toBytes(),
-  });
   if (!subkeys) {
     return {
-      ...signEnvelope(network.computeDigest("envelope", envelope)),
+      ...signEnvelope(trader, envelope, network.computeDigest("envelope", envelope)),
       epoch: 0,
       creditUnits: computeUnits(2 ** sizeClass),
       reveal: writePrefix().writeBytes(body.bytes).toBytes(),
@@ -99,24 +141,7 @@ export function sealBody(
   const id = network.computeDigest("envelope", new Writer().writeRaw(envelope.toBytes()).writeRaw(sha256(text)));
   envelope.writeRaw(text);
   const creditUnits = computeUnits(2 ** sizeClass, slotBytes / SHORT_SLOT_BYTES);
-  return { ...signEnvelope(id), epoch: subkeys.epoch, creditUnits };
-}
-
-/**
- * Reports whether some valid values make an operation of this kind longer than a short slot.
- * The actual length must not decide, since it depends on prices and quantities.
- */
-function isLongKind(operation: Operation): boolean {
-  switch (operation.kind) {
-    case "placeOrder":
-      return operation.order.timeInForce === TimeInForce.GOOD_TILL_TIME;
-    case "transfer":
-    case "issue":
-    case "redeem":
-      return getAnnotations(operation) !== undefined;
-    default:
-      return !isCancel(operation) && operation.kind !== "createAccount";
-  }
+  return { ...signEnvelope(trader, envelope, id), epoch: subkeys.epoch, creditUnits };
 }
 
 function padOpening(salt: Uint8Array, body: Body, sizeClass: number): { slotBytes: number; text: Uint8Array } {

@@ -27,11 +27,11 @@ export interface SubkeyResponse {
   grant?: { encryptedKeys: Uint8Array; signature: string };
 }
 
-/** Encrypts `text` in place with AES-128-CTR under the key of the envelope with `commitment`. */
-export function applyKeystream(subkeys: Subkeys, commitment: Uint8Array, text: Uint8Array): void {
+/** Encrypts `text` in place with AES-128-CTR under the key of the envelope with `keyInput`. */
+export function applyKeystream(subkeys: Subkeys, keyInput: Uint8Array, text: Uint8Array): void {
   const key = new Uint8Array(SUBKEY_BYTES);
   for (const subkey of subkeys.keys) {
-    encryptBlock(subkey, commitment.subarray(0, SUBKEY_BYTES)).forEach((byte, index) => {
+    encryptBlock(subkey, keyInput.subarray(0, SUBKEY_BYTES)).forEach((byte, index) => {
       key[index] = (key[index] as number) ^ byte;
     });
   }

@@ -245,7 +245,8 @@ export class Outbox implements Channel {
 
   #createSeal({ operations }: Bundle, nonce: bigint, expiryBatch: bigint): SealedEnvelope {
     const parameters = { nonce, expiryBatch, salt: randomBytes(SALT_BYTES), subkeys: this.#subkeyFetcher.subkeys };
-    return sealEnvelope(this.network, this.trader, operations, parameters);
+    const rulesVersion = this.network.getParameters(this.session.view.header?.batch ?? 0).rules_version;
+    return sealEnvelope(this.network, this.trader, operations, { ...parameters, rulesVersion });
   }
 
   #sealBundle(bundle: Bundle): void {

@@ -14,9 +14,11 @@ import { Network, type NetworkFile, type Operation, PrivateKey, Side, TimeInForc
 import { Session } from "../src/session.js";
 import { SubkeyFetcher } from "../src/subkey-fetcher.js";
 
-const vectors = JSON.parse(
-  readFileSync(new URL("../../../internal/crypto/escrow/testdata/vectors.json", import.meta.url), "utf8"),
-);
+function readVectors(name: string) {
+  return JSON.parse(readFileSync(new URL(`../../../internal/crypto/escrow/testdata/${name}`, import.meta.url), "utf8"));
+}
+
+const vectors = readVectors("vectors.json");
 const matchers = vectors.matcher_keys.map((key: string) => ({ key }));
 const network = new Network({ version: 1, id: vectors.network_id, matchers, gateways: matchers } as NetworkFile);
 const trader = { id: vectors.trader, key: new PrivateKey(vectors.trader_seed) };
@@ -43,6 +45,49 @@ test("escrowed envelopes and the cut header match the vectors", () => {
     assert.deepEqual([id, bytesToHex(envelope), reveal], [vector.id, vector.envelope, undefined]);
   }
   assert.equal(bytesToHex(encodeCutHeader(vectors.cut_header.fields).toBytes()), vectors.cut_header.bytes);
+});
+
+test("compact envelopes match the vectors", () => {
+  const order = {
+    clientOrderId: 7n,
+    account: 2,
+    instrument: 1,
+    side: Side.SELL,
+    timeInForce: TimeInForce.ONE_BATCH,
+    price: 10_150,
+    quantity: 40,
+  };
+  const largest = {
+    clientOrderId: 2n ** 64n - 1n,
+    account: 2 ** 30 - 1,
+    instrument: 2 ** 24 - 1,
+    side: Side.BUY,
+    timeInForce: TimeInForce.GOOD_TILL_TIME,
+    price: 2 ** 30,
+    quantity: 2 ** 32,
+    expiryMs: 2e12,
+  };
+  const transfer = { kind: "transfer", source: 2, destination: 4, asset: 0, amount: 5 } as const;
+  const bodies: Operation[][] = [
+    [{ kind: "placeOrder", order }],
+    [{ kind: "cancelOrder", clientOrderId: 7 }, { kind: "cancelAll" }],
+    [{ kind: "replaceOrder", clientOrderId: 7, openQuantity: 2 ** 32, order: largest }],
+    [{ kind: "placeOrder", order: { ...order, quantity: 0 } }, transfer, { ...transfer, reference: "invoice 7" }],
+  ];
+  const compactVectors = readVectors("compact_vectors.json");
+  assert.equal(compactVectors.length, bodies.length);
+  for (const [index, operations] of bodies.entries()) {
+    const vector = compactVectors[index];
+    const parameters = {
+      nonce: BigInt(vector.nonce),
+      expiryBatch: BigInt(vector.expiry_batch),
+      salt: hexToBytes(vector.key_salt),
+      subkeys,
+      rulesVersion: 3,
+    };
+    const { id, envelope, creditUnits } = sealEnvelope(network, trader, operations, parameters);
+    assert.deepEqual([id, bytesToHex(envelope), creditUnits], [vector.id, vector.envelope, vector.credit_units]);
+  }
 });
 
 test("the AES of browsers agrees with that of Node.js", () => {

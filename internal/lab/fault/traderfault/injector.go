@@ -103,7 +103,7 @@ func (i *Injector) editSubmit(submit *kiwarav1.Submit) (isChanged bool) {
 	return isChanged
 }
 
-// appendForgery changes the commitment, from which the key derives, and takes a nonce that the SDK does not use.
+// appendForgery changes the commitment and takes a nonce that the SDK does not use. The key derives from one of them.
 func (i *Injector) appendForgery(buffer []byte, envelope protocol.Envelope) []byte {
 	envelope.Commitment[0] ^= 1
 	envelope.Nonce ^= 1 << 62

@@ -1,0 +1,35 @@
+package ingest
+
+import (
+	"math"
+	"slices"
+
+	"kiwara.example/kiwara/internal/gateway/session"
+	"kiwara.example/kiwara/internal/protocol"
+	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
+)
+
+// RequireRules refuses the submissions whose format is newer than the rules of the next batch, and returns
+// the others. The matchers would drop a chunk that has one. It is safe for concurrent use.
+func (i *Ingest) RequireRules(client *session.Session, submissions []Submission) []Submission {
+	rules := i.config.Network.RulesAt(i.GetLatestCut().Batch + 1)
+	if rules == protocol.LatestRules {
+		return submissions
+	}
+	var refusedIDs []byte
+	submissions = slices.DeleteFunc(submissions, func(current Submission) bool {
+		if current.envelope.GetMinRules() > rules {
+			refusedIDs = append(refusedIDs, current.id[:]...)
+		}
+		return current.envelope.GetMinRules() > rules
+	})
+	if refusedIDs == nil {
+		return submissions
+	}
+	code := kiwarav1.ErrorCode_ERROR_CODE_INVALID_ARGUMENT
+	if i.config.Network.RulesAt(math.MaxUint64) > rules {
+		code = kiwarav1.ErrorCode_ERROR_CODE_UNAVAILABLE
+	}
+	i.refuseEnvelopes(client, refusedIDs, session.NewError(code, "a compact envelope needs rules version %d, but the next batch has version %d", protocol.Rules3, rules))
+	return submissions
+}

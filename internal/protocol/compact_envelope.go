@@ -1,0 +1,76 @@
+package protocol
+
+import (
+	"encoding/binary"
+
+	"kiwara.example/kiwara/internal/crypto/signature"
+	"kiwara.example/kiwara/internal/protocol/codec"
+)
+
+const (
+	compactEnvelopeVersion = 3
+	// cancelOnlyFlag is added to the size class of a compact envelope.
+	cancelOnlyFlag = 0x80
+	// KeyCheckBytes is the number of zeros before the packed body in a compact envelope's plaintext.
+	// They keep anyone from presenting another key under which the signed ciphertext has another body.
+	KeyCheckBytes = 8
+	// maxCompactFieldBytes bounds the fields before a compact envelope's ciphertext.
+	maxCompactFieldBytes = 1 + 3*binary.MaxVarintLen32 + len(PublicKey{}) + 8 + binary.MaxVarintLen64 + 1 + len(KeySalt{})
+	// minEnvelopeBytes is the length of a compact envelope whose varints have one byte and whose body is empty.
+	minEnvelopeBytes = 1 + 3 + len(PublicKey{}) + 8 + 1 + 1 + len(KeySalt{}) + KeyCheckBytes + len(signature.Signature{})
+)
+
+// KeySalt is the random part of a compact envelope's key input. It separates the envelopes that have one nonce.
+type KeySalt [8]byte
+
+// GetKeyInput returns the value from which the subkeys derive the key of an escrowed envelope.
+func (e *Envelope) GetKeyInput() (input Hash) {
+	if !e.IsCompact {
+		return e.Commitment
+	}
+	binary.BigEndian.PutUint64(input[:], e.Nonce)
+	*(*KeySalt)(input[8:]) = e.KeySalt
+	return input
+}
+
+// SetCompactCiphertext makes e compact. ciphertext has KeyCheckBytes and at most MaxBodyBytesPerSlot per slot.
+func (e *Envelope) SetCompactCiphertext(ciphertext []byte) {
+	slotBytes := (len(ciphertext) - KeyCheckBytes + e.Slots() - 1) >> e.SizeClass
+	e.IsCompact, e.Ciphertext, e.SlotBytes = true, ciphertext, uint8(max(slotBytes, ShortSlotBytes))
+}
+
+// GetMinRules returns the first rules version under which a chunk may carry e.
+func (e *Envelope) GetMinRules() RulesVersion {
+	if e.IsCompact {
+		return Rules3
+	}
+	return Rules1
+}
+
+func (e *Envelope) appendCompactFields(buffer []byte) []byte {
+	buffer = Hash(e.Key).Append(appendUvarint(append(buffer, compactEnvelopeVersion), e.Trader))
+	buffer = appendUvarint(appendUvarint(binary.BigEndian.AppendUint64(buffer, e.Nonce), e.ExpiryBatch), e.Epoch)
+	flags := e.SizeClass
+	if e.CancelOnly {
+		flags |= cancelOnlyFlag
+	}
+	return codec.AppendCount(append(append(buffer, flags), e.KeySalt[:]...), len(e.Ciphertext)-KeyCheckBytes)
+}
+
+// readCompactFields reads what follows the version, up to the signature.
+func (e *Envelope) readCompactFields(decoder *codec.Decoder) {
+	e.Trader = TraderID(decoder.Uvarint32())
+	decoder.Fill(e.Key[:])
+	e.Nonce = decoder.Uint64()
+	e.ExpiryBatch = decoder.Uvarint()
+	e.Epoch = checkEpoch(decoder, decoder.Uvarint32())
+	flags := decoder.Uint8()
+	e.SizeClass, e.CancelOnly = checkSizeClass(decoder, flags&^cancelOnlyFlag), flags&cancelOnlyFlag != 0
+	decoder.Fill(e.KeySalt[:])
+	packedBytes, maxBytes := decoder.Uvarint(), uint64(MaxBodyBytesPerSlot)<<e.SizeClass
+	if packedBytes > maxBytes {
+		decoder.Failf("packed_length is %d, expected at most %d for size_class %d", packedBytes, maxBytes, e.SizeClass)
+		return
+	}
+	e.SetCompactCiphertext(decoder.Raw(KeyCheckBytes + int(packedBytes)))
+}
