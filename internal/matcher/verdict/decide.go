@@ -59,7 +59,7 @@ func (s *State) Commit() {
 	s.nonces.add(s.batch, s.uncommittedEntries)
 	s.uncommitted, s.uncommittedEntries = nil, nil
 	if s.batch%s.network.Parameters.SnapshotIntervalBatches == 0 || s.isCheckpointBatch != nil && s.isCheckpointBatch(s.batch) {
-		snapshot := &Snapshot{batch: s.batch, traders: slices.Clone(s.traders), runs: slices.Clone(s.nonces.runs)}
+		snapshot := &Snapshot{rules: s.network.RulesAt(s.batch), batch: s.batch, traders: slices.Clone(s.traders), runs: slices.Clone(s.nonces.runs)}
 		s.pendingSnapshots = append(s.pendingSnapshots, snapshot)
 	}
 }
@@ -146,7 +146,7 @@ func (s *State) decideCandidates(candidates []candidate) {
 // pointer of a candidate that is admitted with a new highest nonce.
 func (s *State) decideTraders(candidates []candidate) {
 	sortEachTrader(candidates)
-	search := s.nonces.newSearch()
+	search := s.nonces.newSearch(s.network.RulesAt(s.batch))
 	var freeSlots, firstCopyIndex int
 	for i, candidate := range candidates {
 		sameTrader := i > 0 && candidates[i-1].trader == candidate.trader

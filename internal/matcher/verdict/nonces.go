@@ -1,6 +1,7 @@
 package verdict
 
 import (
+	"bytes"
 	"cmp"
 	"math"
 	"slices"
@@ -17,6 +18,15 @@ type nonceEntry struct {
 	lifetime uint16
 	nonce    uint64
 	id       protocol.Hash
+}
+
+// countIDBytes returns the length of the prefix that distinguishes the IDs of one trader and nonce. From rules 3 it is
+// that of an outcome, which halves the table in a snapshot. Only the trader itself can sign two colliding envelopes.
+func countIDBytes(rules protocol.RulesVersion) int {
+	if rules >= protocol.Rules3 {
+		return len(protocol.EnvelopeIDPrefix{})
+	}
+	return len(protocol.Hash{})
 }
 
 func (e *nonceEntry) compare(trader protocol.TraderID, nonce uint64) int {
@@ -57,6 +67,8 @@ func (t *nonceTable) getHighestNonce(trader protocol.TraderID) uint64 {
 // previous one, so a trader that resends thousands of envelopes costs a scan and not a binary search for each.
 type nonceSearch struct {
 	table *nonceTable
+	// idBytes is the length of the prefix by which IDs are compared.
+	idBytes int
 	// offsets has, for each run, the count of entries that precede the last nonce searched in it.
 	offsets []int
 	// No run has a nonce of trader from the last one searched up to, but not including, nextNonce.
@@ -64,8 +76,8 @@ type nonceSearch struct {
 	nextNonce uint64
 }
 
-func (t *nonceTable) newSearch() nonceSearch {
-	return nonceSearch{table: t, offsets: make([]int, len(t.runs))}
+func (t *nonceTable) newSearch(rules protocol.RulesVersion) nonceSearch {
+	return nonceSearch{table: t, idBytes: countIDBytes(rules), offsets: make([]int, len(t.runs))}
 }
 
 // find returns the earlier verdict of the envelope with id, whose Code is 0 if
@@ -87,7 +99,7 @@ func (s *nonceSearch) find(trader protocol.TraderID, nonce uint64, id *protocol.
 			continue
 		}
 		used = true
-		if index, found := sort.Find(len(entries), func(i int) int { return id.Compare(entries[i].id) }); found {
+		if index, found := sort.Find(len(entries), func(i int) int { return bytes.Compare(id[:s.idBytes], entries[i].id[:s.idBytes]) }); found {
 			verdict = protocol.Verdict{Code: entries[index].code, Batch: run.batch}
 		}
 	}

@@ -15,7 +15,7 @@ func TestNonceSearchAgreesWithAMap(t *testing.T) {
 	expiryBatches := map[[2]uint64]uint64{}
 	for batch := uint64(1); batch < 400; batch++ {
 		var entries []nonceEntry
-		search := table.newSearch()
+		search := table.newSearch(protocol.LatestRules)
 		for trader := range protocol.TraderID(4) {
 			for _, nonce := range []uint64{0, 4 * batch, 4*batch + 1, 4*batch + 4, 4*batch + 9, 4*batch + 10, 1 << 62, math.MaxUint64} {
 				if random.IntN(3) == 0 || nonce >= 1<<62 && random.IntN(30) > 0 {

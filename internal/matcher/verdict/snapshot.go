@@ -3,21 +3,29 @@ package verdict
 import (
 	"encoding/binary"
 	"fmt"
-	"math"
-	"slices"
 
 	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/protocol/codec"
 )
 
+// Version 2, that of rules 3, has compact nonce entries.
 const (
-	snapshotVersion = 1
-	keyBytes        = len(protocol.PublicKey{})
-	maxEntryBytes   = binary.MaxVarintLen32 + 1 + binary.MaxVarintLen16 + 8 + codec.HashBytes
+	fullIDSnapshotVersion = 1
+	snapshotVersion       = 2
 )
+
+const keyBytes = len(protocol.PublicKey{})
+
+func getSnapshotVersion(rules protocol.RulesVersion) uint8 {
+	if rules >= protocol.Rules3 {
+		return snapshotVersion
+	}
+	return fullIDSnapshotVersion
+}
 
 // Snapshot is an immutable State whose last cut and last result are one batch.
 type Snapshot struct {
+	rules   protocol.RulesVersion
 	batch   uint64
 	traders []trader
 	updates [][]protocol.AdmissionUpdate
@@ -26,7 +34,7 @@ type Snapshot struct {
 
 // Append appends the canonical bytes of s. It may run concurrently with the State.
 func (s *Snapshot) Append(buffer []byte) []byte {
-	buffer = binary.BigEndian.AppendUint64(append(buffer, snapshotVersion), s.batch)
+	buffer = binary.BigEndian.AppendUint64(append(buffer, getSnapshotVersion(s.rules)), s.batch)
 	buffer = codec.AppendCount(buffer, len(s.traders))
 	for _, trader := range s.traders {
 		buffer = codec.AppendCount(binary.BigEndian.AppendUint32(buffer, trader.quotaSlots), len(trader.keys))
@@ -41,38 +49,26 @@ func (s *Snapshot) Append(buffer []byte) []byte {
 			buffer = append(binary.BigEndian.AppendUint32(buffer, update.QuotaSlots), update.Key[:]...)
 		}
 	}
-	return s.appendRuns(buffer)
-}
-
-func (s *Snapshot) appendRuns(buffer []byte) []byte {
-	capacity := binary.MaxVarintLen64
-	for _, run := range s.runs {
-		capacity += (1 + len(run.entries)) * maxEntryBytes
+	if s.rules >= protocol.Rules3 {
+		return appendCompactRuns(buffer, s.runs, s.batch)
 	}
-	buffer = codec.AppendCount(slices.Grow(buffer, capacity), len(s.runs))
-	for _, run := range s.runs {
-		buffer = codec.AppendCount(binary.BigEndian.AppendUint64(buffer, run.batch), len(run.entries))
-		for i := range run.entries {
-			entry := &run.entries[i]
-			buffer = append(binary.AppendUvarint(buffer, uint64(entry.trader)), byte(entry.code))
-			buffer = binary.AppendUvarint(buffer, uint64(entry.lifetime))
-			buffer = append(binary.BigEndian.AppendUint64(buffer, entry.nonce), entry.id[:]...)
-		}
-	}
-	return buffer
+	return appendFullRuns(buffer, s.runs)
 }
 
 // Restore returns the State that Snapshot.Append wrote. It does not retain data.
 func Restore(network *protocol.Network, data []byte) (*State, error) {
 	decoder := codec.NewDecoder(data)
-	decoder.Version(snapshotVersion)
+	readEntry := readCompactEntry
+	if decoder.VersionUpTo(snapshotVersion) == fullIDSnapshotVersion {
+		readEntry = readFullEntry
+	}
 	batch := decoder.Uint64()
 	state := &State{network: network, batch: batch, clearedBatch: batch, traders: readTraders(decoder)}
 	for range min(batch, network.Parameters.MaxUnsettledBatches) {
 		state.updates = append(state.updates, readUpdates(decoder))
 	}
 	for range decoder.Int(int(network.Parameters.MaxExpiryBatches) + 1) {
-		runBatch, entries := decoder.Uint64(), readEntries(decoder, len(state.traders))
+		runBatch, entries := decoder.Uint64(), readEntries(decoder, len(state.traders), readEntry)
 		if decoder.Err() == nil {
 			state.nonces.add(runBatch, entries)
 		}
@@ -106,25 +102,11 @@ func readUpdates(decoder *codec.Decoder) []protocol.AdmissionUpdate {
 	return updates
 }
 
-func readEntries(decoder *codec.Decoder, traderCount int) []nonceEntry {
-	entries := make([]nonceEntry, decoder.Count(codec.HashBytes))
-	for i := range entries {
-		entries[i] = nonceEntry{
-			trader: protocol.TraderID(decoder.Uvarint32()), code: protocol.VerdictCode(decoder.Uint8()),
-			lifetime: uint16(decoder.Int(math.MaxUint16)), nonce: decoder.Uint64(), id: decoder.Hash(),
-		}
-		if trader := entries[i].trader; int(trader) >= traderCount || (i > 0 && trader < entries[i-1].trader) {
-			decoder.Failf("nonce entry of trader %d is unsorted or not among %d traders", trader, traderCount)
-		}
-	}
-	return entries
-}
-
 // NewSnapshot returns a state at batch without unexpired envelopes, in which updates, which create every trader, apply already.
 func NewSnapshot(network *protocol.Network, batch uint64, updates []protocol.AdmissionUpdate) *Snapshot {
 	state := &State{network: network}
 	for _, update := range updates {
 		state.applyUpdate(update)
 	}
-	return &Snapshot{batch: batch, traders: state.traders, updates: make([][]protocol.AdmissionUpdate, min(batch, network.Parameters.MaxUnsettledBatches))}
+	return &Snapshot{rules: network.RulesAt(batch), batch: batch, traders: state.traders, updates: make([][]protocol.AdmissionUpdate, min(batch, network.Parameters.MaxUnsettledBatches))}
 }

@@ -100,8 +100,15 @@ func TestLowestIDWinsANonceWithTwoSalts(t *testing.T) {
 	require.Equal(t, newVerdicts(1, protocol.VerdictNonceReused, protocol.VerdictAdmitted), getVerdicts(newState(), high, low))
 }
 
-func buildSnapshot() []byte {
-	state := newState()
+func newNetworkWithRules(rules protocol.RulesVersion) *protocol.Network {
+	changed := protocoltest.NewFixtureNetwork()
+	changed.Parameters = network.Parameters
+	changed.Parameters.RulesVersion = rules
+	return changed
+}
+
+func buildSnapshot(rules protocol.RulesVersion) []byte {
+	state := verdict.New(newNetworkWithRules(rules), protocoltest.NewGenesis())
 	getVerdicts(state, newEnvelope(7, 0, 0))
 	getVerdicts(state)
 	getVerdicts(state, newEnvelope(8, 0, 0))
@@ -110,15 +117,43 @@ func buildSnapshot() []byte {
 }
 
 func TestRestoredStateRecognizesADuplicateFromBeforeTheSnapshot(t *testing.T) {
-	fixture.CheckBytes(t, "snapshot", buildSnapshot())
-	state, err := verdict.Restore(network, buildSnapshot())
-	require.NoError(t, err)
-	expected := []protocol.Verdict{{Code: protocol.VerdictAdmitted, Batch: 1}, {Code: protocol.VerdictAdmitted, Batch: 3}}
-	require.Equal(t, expected, getVerdicts(state, newEnvelope(7, 0, 0), newEnvelope(8, 0, 0)))
+	for name, rules := range map[string]protocol.RulesVersion{"snapshot": protocol.Rules1, "snapshot_v2": protocol.Rules3} {
+		fixture.CheckBytes(t, name, buildSnapshot(rules))
+		state, err := verdict.Restore(newNetworkWithRules(rules), buildSnapshot(rules))
+		require.NoError(t, err)
+		expected := []protocol.Verdict{
+			{Code: protocol.VerdictAdmitted, Batch: 1}, {Code: protocol.VerdictNonceReused, Batch: 3}, {Code: protocol.VerdictAdmitted, Batch: 3},
+		}
+		require.Equal(t, expected, getVerdicts(state, newEnvelope(7, 0, 0), newEnvelope(7, 1, 0), newEnvelope(8, 0, 0)), name)
+	}
+}
+
+// A compact snapshot omits expired entries, which must change neither a verdict nor a later snapshot.
+func TestRestoringAtEverySnapshotChangesNothing(t *testing.T) {
+	rules3Network, random := newNetworkWithRules(protocol.Rules3), rand.New(rand.NewPCG(1, 2))
+	continuous, restored := verdict.New(rules3Network, protocoltest.NewGenesis()), verdict.New(rules3Network, protocoltest.NewGenesis())
+	var envelopes []protocol.Envelope
+	for batch := uint64(1); batch <= 60; batch++ {
+		for range 4 {
+			trader := 1 + random.IntN(2)
+			reveal := protocol.Reveal{Trader: protocol.TraderID(trader), Nonce: random.Uint64N(12) << 60, Salt: protocol.Salt{byte(batch)}}
+			envelopes = append(envelopes, sealEnvelope(reveal, trader, batch+random.Uint64N(maxExpiry), 0))
+		}
+		sent := envelopes[max(0, len(envelopes)-4*maxExpiry):]
+		require.Equal(t, getVerdicts(continuous, sent...), getVerdicts(restored, sent...), "batch %d", batch)
+		expected, actual := continuous.RecordResult(batch, nil), restored.RecordResult(batch, nil)
+		if expected != nil {
+			require.Equal(t, expected.Append(nil), actual.Append(nil), "batch %d", batch)
+			var err error
+			restored, err = verdict.Restore(rules3Network, actual.Append(nil))
+			require.NoError(t, err)
+		}
+	}
 }
 
 func FuzzRestore(f *testing.F) {
-	f.Add(buildSnapshot())
+	f.Add(buildSnapshot(protocol.Rules1))
+	f.Add(buildSnapshot(protocol.Rules3))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		state, err := verdict.Restore(network, data)
 		require.NotEqual(t, state == nil, err == nil)

@@ -1,0 +1,97 @@
+package verdict
+
+import (
+	"encoding/binary"
+	"math"
+	"slices"
+
+	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/protocol/codec"
+)
+
+const (
+	idPrefixBytes = len(protocol.EnvelopeIDPrefix{})
+	// maxEntryBytes allows for a trader, a code, a lifetime, a nonce and an ID.
+	maxEntryBytes = binary.MaxVarintLen32 + 1 + binary.MaxVarintLen16 + binary.MaxVarintLen64 + codec.HashBytes
+)
+
+// appendFullRuns writes the runs of snapshot version 1.
+func appendFullRuns(buffer []byte, runs []nonceRun) []byte {
+	buffer = codec.AppendCount(growForRuns(buffer, runs), len(runs))
+	for _, run := range runs {
+		buffer = codec.AppendCount(binary.BigEndian.AppendUint64(buffer, run.batch), len(run.entries))
+		for i := range run.entries {
+			entry := &run.entries[i]
+			buffer = append(binary.AppendUvarint(buffer, uint64(entry.trader)), byte(entry.code))
+			buffer = binary.AppendUvarint(buffer, uint64(entry.lifetime))
+			buffer = append(binary.BigEndian.AppendUint64(buffer, entry.nonce), entry.id[:]...)
+		}
+	}
+	return buffer
+}
+
+// appendCompactRuns writes the entries that are unexpired after batch. The trader and the
+// nonce of each are the differences from those of the previous one.
+func appendCompactRuns(buffer []byte, runs []nonceRun, batch uint64) []byte {
+	runs = slices.DeleteFunc(slices.Clone(runs), func(run nonceRun) bool { return run.batch+uint64(run.maxLifetime) <= batch })
+	buffer = codec.AppendCount(growForRuns(buffer, runs), len(runs))
+	for _, run := range runs {
+		isUnexpired := func(entry *nonceEntry) bool { return run.batch+uint64(entry.lifetime) > batch }
+		entryCount := 0
+		for i := range run.entries {
+			if isUnexpired(&run.entries[i]) {
+				entryCount++
+			}
+		}
+		buffer = codec.AppendCount(binary.BigEndian.AppendUint64(buffer, run.batch), entryCount)
+		previous := &nonceEntry{}
+		for i := range run.entries {
+			if entry := &run.entries[i]; isUnexpired(entry) {
+				buffer = append(binary.AppendUvarint(buffer, uint64(entry.trader-previous.trader)), byte(entry.code))
+				buffer = binary.AppendUvarint(buffer, uint64(entry.lifetime))
+				buffer = append(binary.AppendVarint(buffer, int64(entry.nonce-previous.nonce)), entry.id[:idPrefixBytes]...)
+				previous = entry
+			}
+		}
+	}
+	return buffer
+}
+
+func growForRuns(buffer []byte, runs []nonceRun) []byte {
+	capacity := binary.MaxVarintLen64
+	for _, run := range runs {
+		capacity += (1 + len(run.entries)) * maxEntryBytes
+	}
+	return slices.Grow(buffer, capacity)
+}
+
+// entryReader reads the entry after previous, which is zero for the first of a run.
+type entryReader func(decoder *codec.Decoder, previous *nonceEntry) nonceEntry
+
+func readFullEntry(decoder *codec.Decoder, _ *nonceEntry) nonceEntry {
+	return nonceEntry{
+		trader: protocol.TraderID(decoder.Uvarint32()), code: protocol.VerdictCode(decoder.Uint8()),
+		lifetime: uint16(decoder.Int(math.MaxUint16)), nonce: decoder.Uint64(), id: decoder.Hash(),
+	}
+}
+
+func readCompactEntry(decoder *codec.Decoder, previous *nonceEntry) nonceEntry {
+	entry := nonceEntry{
+		trader: previous.trader + protocol.TraderID(decoder.Uvarint32()), code: protocol.VerdictCode(decoder.Uint8()),
+		lifetime: uint16(decoder.Int(math.MaxUint16)), nonce: previous.nonce + uint64(decoder.Varint()),
+	}
+	decoder.Fill(entry.id[:idPrefixBytes])
+	return entry
+}
+
+func readEntries(decoder *codec.Decoder, traderCount int, readEntry entryReader) []nonceEntry {
+	entries, previous := make([]nonceEntry, decoder.Count(idPrefixBytes)), &nonceEntry{}
+	for i := range entries {
+		entries[i] = readEntry(decoder, previous)
+		if trader := entries[i].trader; int(trader) >= traderCount || trader < previous.trader {
+			decoder.Failf("nonce entry of trader %d is unsorted or not among %d traders", trader, traderCount)
+		}
+		previous = &entries[i]
+	}
+	return entries
+}
