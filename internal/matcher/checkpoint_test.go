@@ -127,3 +127,27 @@ func TestDivergedMatcherDiscardsItsCheckpoint(t *testing.T) {
 	c.waitUntil("a failure", func() bool { return recorder.err != nil })
 	require.EqualValues(t, testSnapshotInterval, c.readStoredBatch(5))
 }
+
+func TestCheckpointIsAPatchOfAnEarlierOne(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t)
+	c.startMatcher(0, c.disks[0], func(config *Config) { config.Checkpoints.IntervalBatches = 1 })
+	c.settleBatches(testSnapshotInterval - 1 - c.settledBatch)
+	c.RunFor(50 * time.Millisecond)
+	files := c.matchers[0].store.Snapshots
+	whole, err := files.ReadCheckpoint()
+	require.NoError(t, err)
+	encoded, err := files.ReadCheckpointPatch()
+	require.NoError(t, err)
+	require.Less(t, len(encoded), len(whole))
+	latestBatch := c.readStoredBatch(0)
+	require.Equal(t, c.settledBatch, latestBatch)
+
+	require.NoError(t, files.WriteCheckpointPatch(slices.Values([][]byte{encoded[:len(encoded)-1]})))
+	require.Less(t, c.readStoredBatch(0), latestBatch)
+	require.Positive(t, c.readStoredBatch(0), "a damaged patch leaves the whole checkpoint")
+	require.NoError(t, files.WriteCheckpointPatch(slices.Values([][]byte{encoded})))
+	c.restartMatchers(0)
+	require.Equal(t, latestBatch, c.matchers[0].pipeline.ClearedBatch())
+	c.requireInService(0)
+}

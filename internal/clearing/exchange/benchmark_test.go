@@ -430,7 +430,7 @@ func BenchmarkSnapshotPause(b *testing.B) {
 		snapshot := g.exchange.Snapshot()
 		samples["pause-ms"] = append(samples["pause-ms"], time.Since(start).Seconds()*1000)
 		var encoder sync.WaitGroup
-		encoder.Go(func() { snapshot.Encode(func([]byte) {}) })
+		encoder.Go(func() { snapshot.Encode(func(int, []byte) {}) })
 		time.Sleep(batchIntervalMS*time.Millisecond - time.Duration(slices.Max(samples["batch-before-ms"]))*time.Millisecond)
 		measureBatch("batch-after-ms", input)
 		encoder.Wait()

@@ -11,7 +11,7 @@ import (
 func BenchmarkHashShardState(b *testing.B) {
 	exchange := newBatchGenerator(b, peakBatchOperations, nil).exchange
 	snapshot := exchange.Snapshot()
-	snapshot.Encode(func([]byte) {})
+	snapshot.Encode(func(int, []byte) {})
 	b.ReportAllocs()
 	for b.Loop() {
 		shardstate.NewCertificate(exchange.batch.Network, snapshot.Header(), protocol.Hash{}, snapshot.ScanShardState)

@@ -53,25 +53,35 @@ func (s *Snapshot) appendMarkets(buffer []byte) []byte {
 
 // Append appends the canonical bytes of s.
 func (s *Snapshot) Append(buffer []byte) []byte {
-	s.Encode(func(piece []byte) { buffer = append(buffer, piece...) })
+	s.Encode(func(_ int, piece []byte) { buffer = append(buffer, piece...) })
 	return buffer
 }
 
+// The sections of the encoding. The last three have one piece per trader.
+const (
+	sectionMarkets = iota
+	sectionOwners
+	sectionSettings
+	sectionBalances
+	sectionOrders
+)
+
 // Encode passes the canonical bytes of s to write, in pieces that are valid only during the call.
-func (s *Snapshot) Encode(write func(piece []byte)) {
+// The nth piece of a section describes the same thing in every snapshot.
+func (s *Snapshot) Encode(write func(section int, piece []byte)) {
 	traderCount := protocol.TraderID(len(s.liveTraders))
 	s.CopyTraders()
 	buffer := codec.AppendCount(s.appendMarkets([]byte{s.version}), len(s.liveTraders))
-	write(buffer)
+	write(sectionMarkets, buffer)
 	for id := range traderCount {
 		buffer = s.appendSettings(buffer[:0], s.getTrader(id))
-		write(buffer)
+		write(sectionSettings, buffer)
 	}
-	write(appendOwners(slices.Grow(buffer[:0], 2*len(s.owners)), s.owners))
+	write(sectionOwners, appendOwners(slices.Grow(buffer[:0], 2*len(s.owners)), s.owners))
 	for id := range traderCount {
-		write(s.getBalances(id))
+		write(sectionBalances, s.getBalances(id))
 		buffer = s.appendOrders(buffer[:0], s.getTrader(id).orders)
-		write(buffer)
+		write(sectionOrders, buffer)
 	}
 }
 

@@ -50,6 +50,6 @@ func (c Certificate) CheckContent(content []byte) error {
 
 // EncodeWithManifest returns the content of s, and the header that its certificate signs.
 func (s *Capture) EncodeWithManifest() (content, header []byte) {
-	s.encode(func(piece []byte) { content = append(content, piece...) })
+	s.encodeSections(func(_ int, piece []byte) { content = append(content, piece...) })
 	return content, newManifest(s.getBatch(), content).encode()
 }

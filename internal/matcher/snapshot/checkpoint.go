@@ -35,8 +35,10 @@ type Checkpointer struct {
 	policy      CheckpointPolicy
 	store       *store.Store
 	fileQueue   node.Queue
-	results     *certify.Certifier
-	guard       *certify.Guard
+	// writer is used only by work on fileQueue.
+	writer  checkpointWriter
+	results *certify.Certifier
+	guard   *certify.Guard
 
 	// operationCount counts the operations since the last checkpoint.
 	operationCount int
@@ -53,7 +55,7 @@ func NewCheckpointer(environment node.Environment, network *protocol.Network, in
 ) *Checkpointer {
 	return &Checkpointer{
 		environment: environment, network: network, index: index, policy: cmp.Or(policy, defaultCheckpointPolicy),
-		store: logs, fileQueue: fileQueue, results: results, guard: guard,
+		store: logs, fileQueue: fileQueue, writer: checkpointWriter{files: logs.Snapshots}, results: results, guard: guard,
 	}
 }
 
@@ -124,7 +126,7 @@ func (c *Checkpointer) writeCheckpoint(state *Capture) {
 	}
 	var err error
 	startedAt := c.environment.Now()
-	c.fileQueue.Run(func() { err = c.store.Snapshots.WriteCheckpoint(state.encodeParts()) }, func() {
+	c.fileQueue.Run(func() { err = c.writer.writeCheckpoint(state) }, func() {
 		if c.isWriting = false; err != nil {
 			c.environment.Logger().Warn("storing a checkpoint failed", "batch", state.getBatch(), "error", err)
 			return

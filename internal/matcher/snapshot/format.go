@@ -55,13 +55,20 @@ func NewGenesisState(genesis *protocol.Genesis, network *protocol.Network, hashS
 
 func (s *Capture) getBatch() uint64 { return s.Position.State.CutBatch }
 
-// encode passes the snapshot's canonical bytes to write, in pieces that are valid only during the call.
-func (s *Capture) encode(write func(piece []byte)) {
+// The sections of a snapshot's content. Those of the exchange follow.
+const (
+	sectionPosition = iota
+	sectionAdmission
+	firstExchangeSection
+)
+
+// encodeSections is a patch.Producer of the snapshot's canonical bytes.
+func (s *Capture) encodeSections(write func(section int, piece []byte)) {
 	admissionContent := s.Verdicts.Append(nil)
 	prefix := s.Position.State.Append(s.Position.BlockID.Append([]byte{contentVersion}))
-	write(binary.BigEndian.AppendUint64(prefix, uint64(len(admissionContent))))
-	write(admissionContent)
-	s.Exchange.Encode(write)
+	write(sectionPosition, binary.BigEndian.AppendUint64(prefix, uint64(len(admissionContent))))
+	write(sectionAdmission, admissionContent)
+	s.Exchange.Encode(func(section int, piece []byte) { write(firstExchangeSection+section, piece) })
 }
 
 // encodeParts yields the snapshot's parts in one reused buffer, so that the whole
@@ -69,7 +76,7 @@ func (s *Capture) encode(write func(piece []byte)) {
 func (s *Capture) encodeParts() iter.Seq[[]byte] {
 	return func(yield func([]byte) bool) {
 		part, isConsumed := make([]byte, 0, snapshotPartBytes), true
-		s.encode(func(piece []byte) {
+		s.encodeSections(func(_ int, piece []byte) {
 			for len(piece) > 0 && isConsumed {
 				length := min(len(piece), snapshotPartBytes-len(part))
 				if part, piece = append(part, piece[:length]...), piece[length:]; len(part) == snapshotPartBytes {
@@ -126,6 +133,18 @@ func newManifest(batch uint64, content []byte) manifest {
 
 func (m *manifest) addPart(part []byte) {
 	m.byteCount, m.partHashes = m.byteCount+len(part), append(m.partHashes, sha256.Sum256(part))
+}
+
+// addParts yields each of parts after adding it to m.
+func (m *manifest) addParts(parts iter.Seq[[]byte]) iter.Seq[[]byte] {
+	return func(yield func([]byte) bool) {
+		for part := range parts {
+			m.addPart(part)
+			if !yield(part) {
+				return
+			}
+		}
+	}
 }
 
 func (m manifest) encode() []byte {

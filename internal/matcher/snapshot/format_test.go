@@ -44,7 +44,7 @@ func FuzzRestoreContent(f *testing.F) {
 	genesis := protocoltest.NewGenesis()
 	captured := captureEmptyBatches(f, genesis)
 	var content []byte
-	captured.encode(func(piece []byte) { content = append(content, piece...) })
+	captured.encodeSections(func(_ int, piece []byte) { content = append(content, piece...) })
 	// Packages verdict and exchange have the fixtures of the rest.
 	const lengthBytes = 8
 	fixture.CheckBytes(f, "snapshot_prefix", content[:len(content)-len(captured.Exchange.Append(captured.Verdicts.Append(nil)))-lengthBytes])

@@ -28,13 +28,14 @@ type StoredState struct {
 func ReadStoredState(genesis *protocol.Genesis, network *protocol.Network, files *store.Snapshots, hashSeed uint64) (*StoredState, error) {
 	stored := &StoredState{}
 	var checkpoint []byte
-	var checkpointErr error
+	var patchErr, checkpointErr error
 	var reading sync.WaitGroup
-	reading.Go(func() { checkpoint, checkpointErr = files.ReadCheckpoint() })
+	reading.Go(func() { checkpoint, patchErr, checkpointErr = readCheckpoint(files) })
 	content, err := stored.readNewestStable(network, files)
 	if reading.Wait(); err != nil {
 		return nil, err
 	}
+	stored.SkipErr = errors.Join(stored.SkipErr, patchErr)
 	if checkpointErr != nil && !isUnreadable(checkpointErr) {
 		return nil, checkpointErr
 	} else if checkpointErr == nil && readPosition(codec.NewDecoder(checkpoint)).State.CutBatch > stored.stable.batch {

@@ -16,6 +16,7 @@ const (
 	contentExtension     = "snapshot"
 	certificateExtension = "certificate"
 	checkpointName       = "checkpoint"
+	patchName            = "checkpoint.patch"
 	suspendedName        = "checkpoint.suspended"
 	evidenceName         = "evidence"
 	divergedResultName   = "diverged-result"
@@ -114,6 +115,16 @@ func (s *Snapshots) ReadCheckpoint() ([]byte, error) {
 	return storage.ReadFile(s.directory, checkpointName)
 }
 
+// WriteCheckpointPatch replaces the patch that turns the checkpoint into a later one. A failure may destroy the old patch.
+func (s *Snapshots) WriteCheckpointPatch(parts iter.Seq[[]byte]) error {
+	return storage.OverwriteFile(s.directory, patchName, parts)
+}
+
+// ReadCheckpointPatch returns that patch, which may belong to an earlier checkpoint.
+func (s *Snapshots) ReadCheckpointPatch() ([]byte, error) {
+	return storage.ReadFile(s.directory, patchName)
+}
+
 // SuspendCheckpoint hides the checkpoint from ReadCheckpoint until ResumeCheckpoint.
 func (s *Snapshots) SuspendCheckpoint() error {
 	return errors.Join(s.directory.Rename(checkpointName, suspendedName), s.directory.Sync())
@@ -124,10 +135,12 @@ func (s *Snapshots) ResumeCheckpoint() error {
 	return errors.Join(s.directory.Rename(suspendedName, checkpointName), s.directory.Sync())
 }
 
-// RemoveCheckpoint durably removes the checkpoint, if there is one.
+// RemoveCheckpoint durably removes the checkpoint and its patch, if there are any.
 func (s *Snapshots) RemoveCheckpoint() error {
-	if err := s.directory.Remove(checkpointName); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return err
+	for _, name := range []string{checkpointName, patchName} {
+		if err := s.directory.Remove(name); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
 	}
 	return s.directory.Sync()
 }

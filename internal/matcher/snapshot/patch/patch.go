@@ -1,0 +1,180 @@
+// Package patch encodes content as its difference from an earlier version, the base.
+//
+// Both are sequences of pieces in numbered sections. The nth piece of a section is compared only with the nth of the
+// base, at nearly the same offset, so encoding needs no index and runs at the speed of a comparison. That suits
+// lists whose elements change in place or are appended, and finds nothing in content that has moved.
+//
+// A patch is the base's CRC-32C u32, the content's length u64, and then commands. Each has a literal's length and
+// bytes, a length to copy from the base, and that copy's signed distance from the end of the previous one. Those are varints.
+package patch
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"math"
+
+	"kiwara.example/kiwara/internal/protocol/codec"
+)
+
+const (
+	wordBytes = 8
+	// maxShiftBytes bounds the change in length of one modified element.
+	maxShiftBytes = 2
+	// After a difference, the search for the next match moves one byte further for each accelerationBytes without one.
+	accelerationBytes = 32
+	headerBytes       = crc32.Size + wordBytes
+)
+
+var crcTable = crc32.MakeTable(crc32.Castagnoli)
+
+// ErrOtherBase marks a patch that was made against another base.
+var ErrOtherBase = errors.New("the patch belongs to another base")
+
+// Producer passes each piece of some content to write, in order. A piece is valid only during the call.
+type Producer func(write func(section int, piece []byte))
+
+// Base is the content that patches refer to. The zero value is empty.
+type Base struct {
+	content  []byte
+	checksum uint32
+	// pieces is indexed by section.
+	pieces [][]span
+}
+
+type span struct{ start, end int }
+
+// Reset replaces the content of b, and returns it. The result is valid until the next call.
+func (b *Base) Reset(produce Producer) []byte {
+	b.content = b.content[:0]
+	for section := range b.pieces {
+		b.pieces[section] = b.pieces[section][:0]
+	}
+	produce(func(section int, piece []byte) {
+		for len(b.pieces) <= section {
+			b.pieces = append(b.pieces, nil)
+		}
+		b.pieces[section] = append(b.pieces[section], span{len(b.content), len(b.content) + len(piece)})
+		b.content = append(b.content, piece...)
+	})
+	b.checksum = crc32.Checksum(b.content, crcTable)
+	return b.content
+}
+
+// Encode returns the patch that turns b into the content of produce. It reuses the capacity of buffer.
+func (b *Base) Encode(buffer []byte, produce Producer) []byte {
+	e := encoder{output: append(buffer[:0], make([]byte, headerBytes)...)}
+	remaining, contentBytes := append([][]span(nil), b.pieces...), 0
+	produce(func(section int, piece []byte) {
+		var earlier span
+		if section < len(remaining) && len(remaining[section]) > 0 {
+			earlier, remaining[section] = remaining[section][0], remaining[section][1:]
+		}
+		contentBytes += len(piece)
+		e.addPiece(piece, b.content[:earlier.end], earlier.start)
+	})
+	e.flushCommand()
+	binary.BigEndian.PutUint32(e.output, b.checksum)
+	binary.BigEndian.PutUint64(e.output[crc32.Size:], uint64(contentBytes))
+	return e.output
+}
+
+// encoder collects the next command in literal and copied.
+type encoder struct {
+	output, literal []byte
+	copied          span
+	previousCopyEnd int
+}
+
+// addPiece compares piece with base[offset:].
+func (e *encoder) addPiece(piece, base []byte, offset int) {
+	if bytes.Equal(piece, base[offset:]) {
+		e.addCopy(span{offset, len(base)})
+		return
+	}
+	for len(piece) > 0 {
+		skippedBytes, matchOffset := findMatch(piece, base, offset)
+		e.addLiteral(piece[:skippedBytes])
+		piece = piece[skippedBytes:]
+		matchBytes := countEqualBytes(piece, base[matchOffset:])
+		e.addCopy(span{matchOffset, matchOffset + matchBytes})
+		piece, offset = piece[matchBytes:], matchOffset+matchBytes
+	}
+}
+
+// findMatch returns the offsets in piece and in base of a common word, or else their lengths.
+func findMatch(piece, base []byte, offset int) (pieceOffset, baseOffset int) {
+	for i := 0; i+wordBytes <= len(piece) && offset+i+wordBytes <= len(base); i += 1 + i/accelerationBytes {
+		word := binary.LittleEndian.Uint64(piece[i:])
+		for _, shift := range [...]int{0, 1, -1, maxShiftBytes, -maxShiftBytes} {
+			if j := offset + i + shift; j >= 0 && j+wordBytes <= len(base) && word == binary.LittleEndian.Uint64(base[j:]) {
+				return i, j
+			}
+		}
+	}
+	return len(piece), len(base)
+}
+
+func countEqualBytes(a, b []byte) (count int) {
+	length := min(len(a), len(b))
+	for count+wordBytes <= length && binary.LittleEndian.Uint64(a[count:]) == binary.LittleEndian.Uint64(b[count:]) {
+		count += wordBytes
+	}
+	for count < length && a[count] == b[count] {
+		count++
+	}
+	return count
+}
+
+func (e *encoder) addLiteral(literal []byte) {
+	if len(literal) > 0 && e.copied != (span{}) {
+		e.flushCommand()
+	}
+	e.literal = append(e.literal, literal...)
+}
+
+func (e *encoder) addCopy(copied span) {
+	switch {
+	case copied.start == copied.end:
+	case e.copied == span{}:
+		e.copied = copied
+	case e.copied.end == copied.start:
+		e.copied.end = copied.end
+	default:
+		e.flushCommand()
+		e.copied = copied
+	}
+}
+
+func (e *encoder) flushCommand() {
+	e.output = append(binary.AppendUvarint(e.output, uint64(len(e.literal))), e.literal...)
+	e.output = binary.AppendUvarint(e.output, uint64(e.copied.end-e.copied.start))
+	e.output = binary.AppendVarint(e.output, int64(e.copied.start-e.previousCopyEnd))
+	e.literal, e.copied, e.previousCopyEnd = e.literal[:0], span{}, e.copied.end
+}
+
+// Apply returns the content that patch describes.
+func Apply(base, patch []byte) ([]byte, error) {
+	if len(patch) < headerBytes || binary.BigEndian.Uint32(patch) != crc32.Checksum(base, crcTable) {
+		return nil, ErrOtherBase
+	}
+	contentBytes := binary.BigEndian.Uint64(patch[crc32.Size:])
+	content := make([]byte, 0, min(contentBytes, uint64(len(base)+len(patch))))
+	decoder, copyEnd := codec.NewDecoder(patch[headerBytes:]), 0
+	for decoder.Remaining() > 0 && decoder.Err() == nil {
+		content = append(content, decoder.Bytes(math.MaxInt)...)
+		copyBytes := decoder.Int(len(base))
+		start := copyEnd + int(decoder.Varint())
+		if start < 0 || start > len(base)-copyBytes {
+			return nil, fmt.Errorf("the patch copies %d bytes at offset %d of a base of %d", copyBytes, start, len(base))
+		}
+		copyEnd = start + copyBytes
+		content = append(content, base[start:copyEnd]...)
+	}
+	if uint64(len(content)) != contentBytes {
+		decoder.Failf("the patch gives %d bytes, expected %d", len(content), contentBytes)
+	}
+	return content, decoder.Finish()
+}
