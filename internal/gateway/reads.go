@@ -43,7 +43,13 @@ func newReadPath(loop node.Loop, config Config, describeNetwork func() *kiwarav1
 	})
 	r.authenticator = auth.New(loop, config.Network, config.Key.PublicKey(), r.ledger, scheduler)
 	r.publisher = stream.NewPublisher(loop, r.ledger, scheduler, r.handlePublication)
-	r.queries = query.NewService(loop, r.ledger, scheduler, describeNetwork)
+	r.queries = query.NewService(loop, r.ledger, scheduler, func() *kiwarav1.NetworkStatus {
+		status := describeNetwork()
+		if shard := r.getState().unreachableShard; shard >= 0 {
+			status.UnreachableShard = new(uint32(shard))
+		}
+		return status
+	})
 	r.queries.Administrator, r.queries.Network = config.Administrator, config.Network
 	r.state.Store(&ledgerState{})
 	return r

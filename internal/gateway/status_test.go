@@ -58,5 +58,7 @@ func TestGatewayIsNotReadyWhileOrdersCannotSettle(t *testing.T) {
 		cluster.RunFor(3 * time.Second)
 		require.False(t, cluster.Gateways[0].Status().Ready, name)
 		require.False(t, client.closed, name)
+		status := client.callGateway(&kiwarav1.GetNetworkStatus{}).GetNetworkStatus()
+		require.Equal(t, name != "matchers stopped", status.UnreachableShard != nil, name)
 	}
 }

@@ -1,5 +1,6 @@
 import { type Balance, type Client, type Fill, type Order, RecordKind, Side } from "@kiwara/sdk";
-import { useRef, useState } from "preact/hooks";
+import { useRef } from "preact/hooks";
+import { useCancels } from "./cancels.js";
 import { useClickGuard } from "./click-guard.js";
 import { usePolling } from "./polling.js";
 import { ErrorMessage, Panel, Table } from "./widgets.js";
@@ -24,10 +25,8 @@ export function AccountPanel({ client, account }: { client: Client; account: num
     (previous) => loadAccount(client, account, fillCount.current, previous),
     POLL_INTERVAL_MS,
   );
-  const [cancelError, setCancelError] = useState<Error>();
+  const { cancelOrder, isCancelling, cancelError } = useCancels(client);
   const guardClick = useClickGuard();
-  const cancelOrder = (order: Order) =>
-    client.cancelOrder(order.clientOrderId).then(() => setCancelError(undefined), setCancelError);
   const { catalog } = client;
   const renderSide = ({ side, instrument }: Order | Fill) => (
     <span class={side === Side.BUY ? "positive" : "negative"}>
@@ -40,7 +39,7 @@ export function AccountPanel({ client, account }: { client: Client; account: num
   };
   return (
     <Panel title="Demo trader" detail={`Account ${account}`}>
-      <ErrorMessage error={error ?? cancelError} />
+      <ErrorMessage error={error} />
       <Table
         label="Balances"
         rows={view?.balances ?? []}
@@ -58,13 +57,17 @@ export function AccountPanel({ client, account }: { client: Client; account: num
         columns={{
           "Open order": renderSide,
           ...sizeColumns,
-          "": (order) => (
-            <button type="button" class="compact" {...guardClick(() => cancelOrder(order))}>
-              Cancel
-            </button>
-          ),
+          "": (order) =>
+            isCancelling(order) ? (
+              <span class="warning">Cancelling…</span>
+            ) : (
+              <button type="button" class="compact" {...guardClick(() => cancelOrder(order))}>
+                Cancel
+              </button>
+            ),
         }}
       />
+      <ErrorMessage error={cancelError} />
       <Table
         label="Fills"
         rows={view?.fills.slice(0, fillCount.current) ?? []}

@@ -1,13 +1,13 @@
-import { Client, Network, PrivateKey } from "@kiwara/sdk";
+import { Client, PrivateKey } from "@kiwara/sdk";
 import { render } from "preact";
 import { App } from "./app.js";
 import { fetchDemoState } from "./demo.js";
 import { RETRY_INTERVAL_MS } from "./polling.js";
+import { fetchNetwork } from "./settlement.js";
 
 /** Shows the console until its client stops. */
 async function runConsole(): Promise<void> {
-  const [networkResponse, demo] = await Promise.all([fetch("/network.json"), fetchDemoState()]);
-  const network = Network.fromJson(await networkResponse.text());
+  const [network, demo] = await Promise.all([fetchNetwork(), fetchDemoState()]);
   const trader = demo && { id: demo.trader.id, key: new PrivateKey(demo.trader.seed) };
   const gateway = demo ? { url: location.origin, index: demo.gateway } : location.origin;
   const client = await Client.connect({ network, trader, gateways: [gateway] });

@@ -1,6 +1,15 @@
 /** Says what happened to an order, and what the trader can do about it. */
 
-import { CloseReason, EnvelopeError, type FailureStatus, OperationError, ResultCode } from "@kiwara/sdk";
+import {
+  type Catalog,
+  CloseReason,
+  EnvelopeError,
+  type FailureStatus,
+  OperationError,
+  ResultCode,
+  type LimitOrder,
+  Side,
+} from "@kiwara/sdk";
 
 const REJECTIONS: Partial<Record<ResultCode, string>> = {
   [ResultCode.SELF_TRADE]: "It would trade with one of your own open orders. Cancel that order or change the price.",
@@ -26,6 +35,14 @@ const FAILURES: Record<FailureStatus, string> = {
   expired: "It expired before it reached a batch, so it had no effect. Send it again.",
   unknown: "Its outcome is not known yet. Check your open orders and fills before you send it again.",
 };
+
+export function describeOrder(
+  catalog: Catalog,
+  order: Pick<LimitOrder, "instrument" | "side" | "quantity" | "price">,
+): string {
+  const { symbol, quantity, price } = catalog.getInstrument(order.instrument);
+  return `${order.side === Side.BUY ? "Buy" : "Sell"} ${quantity.format(order.quantity)} ${symbol} at ${price.format(order.price)}`;
+}
 
 export function explainRejection(code: ResultCode): string {
   return `Rejected. ${REJECTIONS[code] ?? `The reason is: ${formatName(ResultCode[code])}.`}`;

@@ -1,6 +1,13 @@
-import { type Client, type LimitOrder, type OrderRequest, OrderState, Side } from "@kiwara/sdk";
+import {
+  type Client,
+  type LimitOrder,
+  type OrderRequest,
+  OrderState,
+  type OrderStatus,
+  CloseReason,
+} from "@kiwara/sdk";
 import { useEffect, useState } from "preact/hooks";
-import { explainClosure, explainRejection } from "./explanations.js";
+import { describeOrder, explainClosure, explainRejection } from "./explanations.js";
 
 const STATUS_INTERVAL_MS = 400;
 
@@ -14,16 +21,30 @@ interface PendingOrder {
 
 type ReportStep = (step: string) => void;
 
+/** An order after its first known auction. */
+interface Outcome {
+  clientOrderId: bigint;
+  instrument: number;
+  /** Describes the order's fills until then. */
+  execution: string;
+  /** Describes what was not filled, or is empty. */
+  remainder: string;
+  isOpen: boolean;
+}
+
 /** Places one order at a time and follows it, also across a reload. `storageKey` identifies the network. */
 export function useOrderProgress(client: Client, storageKey: string) {
   const [steps, setSteps] = useState<string[]>([]);
+  const [outcome, setOutcome] = useState<Outcome>();
   const [error, setError] = useState<Error>();
   const [isPending, setPending] = useState(() => storageKey in sessionStorage);
-  const followOrder = async (follow: (reportStep: ReportStep) => Promise<void>) => {
+  const outcomeText = useOutcomeText(client, outcome);
+  const followOrder = async (follow: (reportStep: ReportStep) => Promise<Outcome>) => {
     setSteps([]);
+    setOutcome(undefined);
     setError(undefined);
     setPending(true);
-    await follow((step) => setSteps((previous) => [...previous, step])).catch(setError);
+    await follow((step) => setSteps((previous) => [...previous, step])).then(setOutcome, setError);
     sessionStorage.removeItem(storageKey);
     setPending(false);
   };
@@ -36,20 +57,64 @@ export function useOrderProgress(client: Client, storageKey: string) {
   const placeOrder = (request: OrderRequest) =>
     followOrder(async (reportStep) => {
       const order = client.buildOrder(request);
-      const { id, symbol } = client.catalog.getInstrument(request.instrument);
       const pending: PendingOrder = {
         clientOrderId: `${order.clientOrderId}`,
-        instrument: id,
+        instrument: order.instrument,
         quantity: `${order.quantity}`,
-        description: `${order.side === Side.BUY ? "Buy" : "Sell"} ${request.quantity} ${symbol} at ${request.price}`,
+        description: describeOrder(client.catalog, order),
       };
       sessionStorage.setItem(storageKey, JSON.stringify(pending));
-      await submitOrder(client, order, pending.description, reportStep);
+      return submitOrder(client, order, pending.description, reportStep);
     });
-  return { steps, error, isPending, placeOrder };
+  return { steps: outcomeText ? [...steps, outcomeText] : steps, error, isPending, placeOrder };
 }
 
-async function submitOrder(client: Client, order: LimitOrder, description: string, reportStep: ReportStep) {
+/** Describes `outcome`, and keeps its remainder current for as long as the order is open. */
+function useOutcomeText(client: Client, outcome?: Outcome): string | undefined {
+  const [latest, setLatest] = useState<{ outcome: Outcome; remainder: string }>();
+  useEffect(() => {
+    let isOpen = outcome?.isOpen;
+    const pollStatus = async (followed: Outcome) => {
+      while (isOpen) {
+        await new Promise((resolve) => setTimeout(resolve, STATUS_INTERVAL_MS));
+        // The banner reports a gateway that fails.
+        const status = await client.getOrderStatus(followed.clientOrderId).catch(() => undefined);
+        if (status && isOpen) {
+          isOpen = status.state === OrderState.OPEN;
+          setLatest({ outcome: followed, remainder: describeRemainder(client, followed.instrument, status) });
+        }
+      }
+    };
+    if (outcome) {
+      pollStatus(outcome);
+    }
+    return () => {
+      isOpen = false;
+    };
+  }, [client, outcome]);
+  if (outcome && latest?.outcome === outcome && latest.remainder !== outcome.remainder) {
+    return `${outcome.execution}; now ${latest.remainder || "completely filled"}`;
+  }
+  return outcome && [outcome.execution, outcome.remainder].filter(Boolean).join(", ");
+}
+
+function describeRemainder(
+  client: Client,
+  instrument: number,
+  status: Pick<OrderStatus, "state" | "remaining" | "closeReason">,
+): string {
+  const state = status.state === OrderState.OPEN ? "still open" : explainClosure(status.closeReason);
+  return status.remaining
+    ? `${client.catalog.getInstrument(instrument).quantity.format(status.remaining)} ${state}`
+    : "";
+}
+
+async function submitOrder(
+  client: Client,
+  order: LimitOrder,
+  description: string,
+  reportStep: ReportStep,
+): Promise<Outcome> {
   const startMs = performance.now();
   const submission = client.submit({ kind: "placeOrder", order });
   reportStep(`${description}: sealed in this browser`);
@@ -63,12 +128,18 @@ async function submitOrder(client: Client, order: LimitOrder, description: strin
   reportStep(certificate?.header.epoch ? "Revealed by the matchers from escrow" : "Revealed");
   const { price, quantity } = client.catalog.getInstrument(order.instrument);
   const execution = fill ? `filled ${quantity.format(fill.quantity)} at ${price.format(fill.price)}` : "no fill";
-  const unfilledLots = BigInt(order.quantity) - (fill?.quantity ?? 0n);
-  const remainder = unfilledLots ? `, ${quantity.format(unfilledLots)} ${openQuantity ? "still open" : "expired"}` : "";
-  reportStep(`Settled after ${Math.round(performance.now() - startMs)} ms: ${execution}${remainder}`);
+  const remaining = BigInt(order.quantity) - (fill?.quantity ?? 0n);
+  const state = openQuantity ? OrderState.OPEN : OrderState.CLOSED;
+  return {
+    clientOrderId: BigInt(order.clientOrderId),
+    instrument: order.instrument,
+    execution: `Settled after ${Math.round(performance.now() - startMs)} ms: ${execution}`,
+    remainder: describeRemainder(client, order.instrument, { state, remaining, closeReason: CloseReason.EXPIRED }),
+    isOpen: state === OrderState.OPEN,
+  };
 }
 
-async function followEarlierOrder(client: Client, pending: PendingOrder, reportStep: ReportStep) {
+async function followEarlierOrder(client: Client, pending: PendingOrder, reportStep: ReportStep): Promise<Outcome> {
   reportStep(`${pending.description}: sent before the reload`);
   let hasExpired = false;
   const expired = client.waitForEarlierEnvelopes().then(() => true);
@@ -86,7 +157,11 @@ async function followEarlierOrder(client: Client, pending: PendingOrder, reportS
     throw new Error(explainRejection(status.rejectCode));
   }
   const { quantity } = client.catalog.getInstrument(pending.instrument);
-  const state = status.state === OrderState.OPEN ? "still open" : explainClosure(status.closeReason);
-  const remainder = status.remaining ? `, ${quantity.format(status.remaining)} ${state}` : "";
-  reportStep(`Settled: filled ${quantity.format(BigInt(pending.quantity) - status.remaining)}${remainder}`);
+  return {
+    clientOrderId: BigInt(pending.clientOrderId),
+    instrument: pending.instrument,
+    execution: `Settled: filled ${quantity.format(BigInt(pending.quantity) - status.remaining)}`,
+    remainder: describeRemainder(client, pending.instrument, status),
+    isOpen: status.state === OrderState.OPEN,
+  };
 }

@@ -1,5 +1,6 @@
-import type { Client, Network, NetworkStatus } from "@kiwara/sdk";
-import { usePolling } from "./polling.js";
+import { type Client, Network, type NetworkStatus } from "@kiwara/sdk";
+import { useRef } from "preact/hooks";
+import { RETRY_INTERVAL_MS, usePolling } from "./polling.js";
 
 // Not a divisor of the usual batch interval, so that the samples fall on every stage of a batch.
 const STATUS_INTERVAL_MS = 130;
@@ -14,8 +15,11 @@ export function useSettlement(client: Client, network: Network) {
     return { status, advancedAtMs: isUnchanged ? previous.advancedAtMs : performance.now() };
   }, STATUS_INTERVAL_MS);
   const intervalMs = network.getParameters(value?.status.progress?.cutBatch ?? 0).batch_interval_ms;
+  const hasNetworkChanged = useNetworkChange(network, error !== undefined);
   let stopReason: string | undefined;
-  if (error) {
+  if (error && hasNetworkChanged) {
+    stopReason = "The gateway now serves another network. Reload the page.";
+  } else if (error) {
     stopReason = "The gateway does not answer. The console reconnects by itself.";
   } else if (value && performance.now() - value.advancedAtMs > intervalMs + STOPPED_AFTER_MS) {
     stopReason = `Settlement has stopped: ${findStopCause(network, value.status)}.`;
@@ -23,16 +27,36 @@ export function useSettlement(client: Client, network: Network) {
   return { status: value?.status, intervalMs, stopReason };
 }
 
-function findStopCause(network: Network, { matchersConnected, shardBatches, progress }: NetworkStatus): string {
+/** Reads the origin's network file while the gateway does not answer, because the SDK refuses another network's. */
+function useNetworkChange(network: Network, isDisconnected: boolean): boolean {
+  const needsCheck = useRef(false);
+  needsCheck.current = isDisconnected;
+  const { value } = usePolling(
+    async () => needsCheck.current && (await fetchNetwork()).file.id !== network.file.id,
+    RETRY_INTERVAL_MS,
+  );
+  return value ?? false;
+}
+
+export async function fetchNetwork(): Promise<Network> {
+  return Network.fromJson(await (await fetch("/network.json", { cache: "no-store" })).text());
+}
+
+function findStopCause(network: Network, status: NetworkStatus): string {
+  const { matchersConnected, shardBatches, unreachableShard, progress } = status;
+  const settledBatch = progress?.settledBatch ?? 0n;
   const connectedCount = matchersConnected.filter(Boolean).length;
   if (connectedCount < network.quorum) {
     return `${connectedCount} of ${matchersConnected.length} matchers are reachable, and ${network.quorum} are needed`;
   }
-  const behindCount = shardBatches.filter((batch) => batch <= (progress?.settledBatch ?? 0n)).length;
+  if (unreachableShard !== undefined) {
+    return `most replicas of ledger shard ${unreachableShard} are unreachable`;
+  }
+  // A shard stores a batch only with its result certificate, so one that is ahead clears the matchers.
+  const behindCount = shardBatches.filter((batch) => batch <= settledBatch).length;
   if (behindCount < shardBatches.length) {
     return `${behindCount} ledger shards have not stored the next batch`;
   }
-  return progress?.cutBatch === progress?.settledBatch
-    ? "the matchers do not agree on the next batch"
-    : "the ledger has not stored the next batch";
+  const subject = progress?.cutBatch === settledBatch ? "contents" : "result";
+  return `no ${network.quorum} matchers have agreed on the ${subject} of batch ${settledBatch + 1n}`;
 }

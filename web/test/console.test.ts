@@ -1,9 +1,10 @@
 // Drives the console of a real demo in Chromium.
-// CHROMIUM names the browser's executable, and SCREENSHOT a PNG file to write.
+// CHROMIUM names the browser's executable, SCREENSHOT a PNG file for the manual, and SCREENSHOT_DIRECTORY one for
+// the states of failure.
 
 import assert from "node:assert/strict";
 import { after, test } from "node:test";
-import { chromium } from "playwright-core";
+import { chromium, type Page } from "playwright-core";
 import { runCommand, startDemo } from "../../sdk/typescript/test/demo.js";
 
 const demo = await startDemo("--reveal-mode", "escrow");
@@ -25,6 +26,12 @@ async function placeOrder(side: "Buy" | "Sell", quantity: string, price: string)
   await page.getByRole("button", { name: side }).click();
   await page.getByRole("button", { name: side, disabled: false }).waitFor();
   return page.getByRole("status").innerText();
+}
+
+async function saveScreenshot(tab: Page, name: string): Promise<void> {
+  if (process.env.SCREENSHOT_DIRECTORY) {
+    await tab.screenshot({ path: `${process.env.SCREENSHOT_DIRECTORY}/${name}.png` });
+  }
 }
 
 async function setBehaviour(matcher: number, state: string): Promise<void> {
@@ -60,7 +67,37 @@ test("a resting order on another instrument is listed and cancelled", async () =
   const row = findRows("Open orders").filter({ hasText: "Sell BOLT-USD" });
   await row.getByRole("button", { name: "Cancel" }).click();
   await row.waitFor({ state: "detached" });
+  await page.getByRole("status").getByText("no fill; now 5 cancelled").waitFor();
+  assert.doesNotMatch(await page.getByRole("status").innerText(), /still open/);
   await page.getByLabel("Instrument").selectOption("ACME-USD");
+});
+
+test("a cancel shows its progress, and its error names it and clears", async () => {
+  const tab = await browser.newPage();
+  let released = Promise.resolve();
+  await tab.routeWebSocket(/./, (socket) => {
+    const server = socket.connectToServer();
+    socket.onMessage((message) => released.then(() => server.send(message)));
+  });
+  await tab.goto(demo.consoleUrl);
+  await placeOrder("Buy", "2", "1.00");
+  const cancelButton = tab.getByRole("button", { name: "Cancel" });
+  await cancelButton.waitFor();
+  let release = () => {};
+  released = new Promise((resolve) => {
+    release = resolve;
+  });
+  await cancelButton.click();
+  await tab.getByText("Cancelling…").waitFor();
+  await saveScreenshot(tab, "cancelling");
+  await findRows("Open orders").getByRole("button", { name: "Cancel" }).click();
+  await findRows("Open orders").waitFor({ state: "detached" });
+  release();
+  const error = tab.getByRole("alert").getByText("Cancel of Buy 2 ACME-USD at 1.00: ");
+  await error.waitFor();
+  await saveScreenshot(tab, "cancel-error");
+  await error.waitFor({ state: "detached" });
+  await tab.close();
 });
 
 test("a fraction is not a quantity or a price", async () => {
@@ -161,6 +198,27 @@ test("an arrow key does not kill a matcher", async () => {
   await page.getByLabel("Behaviour of matcher 0").press("ArrowUp");
 });
 
+test("a stop names the matchers that disagree, and stays visible on a phone", async () => {
+  for (const matcher of [3, 4]) {
+    await setBehaviour(matcher, "wrong-result");
+  }
+  const phone = await browser.newPage({ viewport: { width: 390, height: 800 } });
+  await phone.goto(demo.consoleUrl);
+  const banner = phone
+    .getByRole("alert")
+    .getByText(/Settlement has stopped: no 5 matchers have agreed on the result of batch \d+/);
+  await banner.waitFor();
+  await phone.getByLabel("Shard lag").scrollIntoViewIfNeeded();
+  assert((await phone.evaluate<number>("scrollY")) > 800);
+  assert.equal((await banner.boundingBox())?.y, 0);
+  await saveScreenshot(phone, "phone-stop");
+  await phone.close();
+  for (const matcher of [3, 4]) {
+    await setBehaviour(matcher, "running");
+  }
+  await page.getByRole("alert").first().waitFor({ state: "detached" });
+});
+
 test("a stop is explained, and a pending order survives a change of instrument and a reload", async () => {
   const secondTab = await browser.newPage();
   await secondTab.goto(demo.consoleUrl);
@@ -207,7 +265,7 @@ test("a paused, halted or delisted market is marked", async () => {
   await page.getByText("BOLT-USD is delisted").waitFor();
 });
 
-test("the console starts and recovers by itself when the gateway returns", async () => {
+test("the console starts and recovers by itself when the gateway returns, unless its network has changed", async () => {
   const tab = await browser.newPage();
   let isReachable = false;
   const sockets: { close(): Promise<void> }[] = [];
@@ -223,6 +281,12 @@ test("the console starts and recovers by itself when the gateway returns", async
   await tab.getByText("The console reconnects by itself").waitFor();
   isReachable = true;
   await tab.getByRole("alert").first().waitFor({ state: "detached" });
+
+  const otherNetwork = { ...JSON.parse(await demo.readText("network.json")), id: "ab".repeat(32) };
+  await tab.route("**/network.json", (route) => route.fulfill({ json: otherNetwork }));
+  isReachable = false;
+  await Promise.all(sockets.map((socket) => socket.close()));
+  await tab.getByText("The gateway now serves another network. Reload the page.").waitFor();
   await tab.close();
 });
 

@@ -2073,6 +2073,8 @@ type NetworkStatus struct {
 	// The envelopes that this gateway has accepted and no cut has included.
 	PendingEnvelopes uint32 `protobuf:"varint,5,opt,name=pending_envelopes,json=pendingEnvelopes,proto3" json:"pending_envelopes,omitempty"`
 	ConnectionCount  uint32 `protobuf:"varint,6,opt,name=connection_count,json=connectionCount,proto3" json:"connection_count,omitempty"`
+	// A shard most of whose replicas are disconnected or silent, if there is one.
+	UnreachableShard *uint32 `protobuf:"varint,7,opt,name=unreachable_shard,json=unreachableShard,proto3,oneof" json:"unreachable_shard,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -2145,6 +2147,13 @@ func (x *NetworkStatus) GetPendingEnvelopes() uint32 {
 func (x *NetworkStatus) GetConnectionCount() uint32 {
 	if x != nil {
 		return x.ConnectionCount
+	}
+	return 0
+}
+
+func (x *NetworkStatus) GetUnreachableShard() uint32 {
+	if x != nil && x.UnreachableShard != nil {
+		return *x.UnreachableShard
 	}
 	return 0
 }
@@ -2962,14 +2971,16 @@ const file_kiwara_v1_queries_proto_rawDesc = "" +
 	"next_batch\x18\x03 \x01(\x04R\tnextBatch\x12\x1f\n" +
 	"\vnext_offset\x18\x04 \x01(\x04R\n" +
 	"nextOffset\"\x12\n" +
-	"\x10GetNetworkStatus\"\x9e\x02\n" +
+	"\x10GetNetworkStatus\"\xe6\x02\n" +
 	"\rNetworkStatus\x12/\n" +
 	"\bprogress\x18\x01 \x01(\v2\x13.kiwara.v1.ProgressR\bprogress\x120\n" +
 	"\abatches\x18\x02 \x03(\v2\x16.kiwara.v1.BatchStatusR\abatches\x12#\n" +
 	"\rshard_batches\x18\x03 \x03(\x04R\fshardBatches\x12-\n" +
 	"\x12matchers_connected\x18\x04 \x03(\bR\x11matchersConnected\x12+\n" +
 	"\x11pending_envelopes\x18\x05 \x01(\rR\x10pendingEnvelopes\x12)\n" +
-	"\x10connection_count\x18\x06 \x01(\rR\x0fconnectionCount\"\x96\x02\n" +
+	"\x10connection_count\x18\x06 \x01(\rR\x0fconnectionCount\x120\n" +
+	"\x11unreachable_shard\x18\a \x01(\rH\x00R\x10unreachableShard\x88\x01\x01B\x14\n" +
+	"\x12_unreachable_shard\"\x96\x02\n" +
 	"\vBatchStatus\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\x04R\x05batch\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x12\x1f\n" +
@@ -3177,6 +3188,7 @@ func file_kiwara_v1_queries_proto_init() {
 	file_kiwara_v1_queries_proto_msgTypes[19].OneofWrappers = []any{}
 	file_kiwara_v1_queries_proto_msgTypes[20].OneofWrappers = []any{}
 	file_kiwara_v1_queries_proto_msgTypes[24].OneofWrappers = []any{}
+	file_kiwara_v1_queries_proto_msgTypes[27].OneofWrappers = []any{}
 	file_kiwara_v1_queries_proto_msgTypes[28].OneofWrappers = []any{}
 	file_kiwara_v1_queries_proto_msgTypes[29].OneofWrappers = []any{}
 	file_kiwara_v1_queries_proto_msgTypes[30].OneofWrappers = []any{}

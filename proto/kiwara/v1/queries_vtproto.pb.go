@@ -1664,6 +1664,11 @@ func (m *NetworkStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.UnreachableShard != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.UnreachableShard))
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.ConnectionCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ConnectionCount))
 		i--
@@ -2947,6 +2952,9 @@ func (m *NetworkStatus) SizeVT() (n int) {
 	}
 	if m.ConnectionCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ConnectionCount))
+	}
+	if m.UnreachableShard != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.UnreachableShard))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7337,6 +7345,26 @@ func (m *NetworkStatus) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnreachableShard", wireType)
+			}
+			var v uint32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.UnreachableShard = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
