@@ -105,6 +105,15 @@ func (t *trader) addCredit(account protocol.AccountID, assetID protocol.AssetID,
 	t.credits = append(t.credits, credit{balanceKey{account, assetID}, amount, nil})
 }
 
+// addFee joins consecutive fees of one asset, because credits are posted on one goroutine.
+func (t *trader) addFee(account protocol.AccountID, assetID protocol.AssetID, amount int64) {
+	if last := len(t.credits) - 1; last >= 0 && t.credits[last].record == nil && t.credits[last].balanceKey == (balanceKey{account, assetID}) {
+		t.credits[last].amount += amount
+		return
+	}
+	t.addCredit(account, assetID, amount)
+}
+
 func (m *Model) postCredits(sender *trader) {
 	for _, c := range sender.credits {
 		owner := m.traders[m.owners[c.account]]

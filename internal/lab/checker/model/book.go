@@ -18,8 +18,11 @@ type book struct {
 	halted bool
 	controls
 	// sides holds the levels of each side, best last.
-	sides     [2][]level
-	lastPrice int64
+	sides [2][]*level
+	// addedLevels holds, by rank, the levels that are not yet in sides.
+	addedLevels   [2]map[int64]*level
+	hasEmptyLevel bool
+	lastPrice     int64
 
 	// The remaining fields concern the latest batch only.
 	changedOrders     []*order
@@ -30,14 +33,6 @@ type book struct {
 	reopens, isSweep  bool
 	// curves is indexed by side.
 	curves [2][]protocol.Level
-}
-
-type level struct {
-	rank     int64
-	quantity int64
-	// orders is in order of arrival, and includes closedCount closed orders.
-	orders      []*order
-	closedCount int
 }
 
 type fill struct {
@@ -61,6 +56,7 @@ func (b *book) startAuction(m *Model) {
 		}
 		b.setBookedQuantity(o, o.getTradableQuantity())
 	}
+	b.updateSides()
 	if !b.halted && b.hasMarketData {
 		b.findBandedPrice(m)
 	}
@@ -107,45 +103,16 @@ func (b *book) finishAuction(m *Model, sweepCount int) {
 			b.setBookedQuantity(o, 0)
 		}
 	}
+	b.updateSides()
 	if b.changedOrders = b.changedOrders[:0]; b.hasMarketData && m.hasRules2() {
 		b.recordBestLimits()
 	}
 }
 
-// setBookedQuantity adds, updates or removes the order's entry in its level.
-func (b *book) setBookedQuantity(o *order, quantity int64) {
-	if quantity == o.bookedQuantity {
-		return
-	}
-	levels, rank := &b.sides[o.Side], rankPrice(o.Side, o.Price)
-	index, found := slices.BinarySearchFunc(*levels, rank, func(l level, rank int64) int { return cmp.Compare(l.rank, rank) })
-	if !found {
-		*levels = slices.Insert(*levels, index, level{rank: rank})
-	}
-	l := &(*levels)[index]
-	if o.bookedQuantity == 0 {
-		l.orders = append(l.orders, o)
-	} else if quantity == 0 {
-		l.closedCount++
-	}
-	l.quantity += quantity - o.bookedQuantity
-	o.bookedQuantity = quantity
-	if l.quantity == 0 {
-		*levels = slices.Delete(*levels, index, index+1)
-	} else if l.closedCount > len(l.orders)/2 {
-		l.removeClosedOrders()
-	}
-}
-
-func (l *level) removeClosedOrders() {
-	l.orders, l.closedCount = slices.DeleteFunc(l.orders, func(o *order) bool { return o.bookedQuantity == 0 }), 0
-}
-
 // listGroups yields the (limit, batch) groups of the first maxOrderCount orders of side in order of priority, each with its quantity.
 func (b *book) listGroups(side protocol.Side, maxOrderCount int) iter.Seq2[[]*order, int64] {
 	return func(yield func([]*order, int64) bool) {
-		for index := range slices.Backward(b.sides[side]) {
-			l := &b.sides[side][index]
+		for _, l := range slices.Backward(b.sides[side]) {
 			if l.closedCount > 0 {
 				l.removeClosedOrders()
 			}

@@ -18,8 +18,9 @@ type order struct {
 	filledNotional    int64
 	reserved, maxCost int64
 	// bookedQuantity is what the order adds to its price level. Only the book's
-	// goroutine uses it.
+	// goroutine uses it and level.
 	bookedQuantity int64
+	level          *level
 	// withdrawalReason is 0 unless the order is withdrawn.
 	withdrawalReason protocol.CloseReason
 }
@@ -267,7 +268,7 @@ func (m *Model) postFills(t *trader) {
 		direction := rankPrice(o.Side, 1)
 		m.changeBalance(t, o.position.funding[protocol.SideBuy], -direction*notional-fee)
 		m.changeBalance(t, o.position.funding[protocol.SideSell], direction*baseUnits)
-		t.addCredit(m.genesis.FeeAccount, b.Quote, fee)
+		t.addFee(m.genesis.FeeAccount, b.Quote, fee)
 		record := protocol.Fill{
 			ClientOrderID: o.ClientOrderID, Account: o.Account, Instrument: o.Instrument, Side: o.Side,
 			Price: b.lastPrice, Quantity: f.quantity, Remaining: o.Quantity, Fee: fee,

@@ -32,7 +32,7 @@ func (b *book) listCandidates() []candidate {
 	var current candidate
 	nextBid, nextAsk := len(bids), len(asks)-1
 	for ; nextBid > 0 && bids[nextBid-1].rank >= bestAsk; nextBid-- {
-		bid := &bids[nextBid-1]
+		bid := bids[nextBid-1]
 		ticks = append(ticks, bid.rank, min(bid.rank+1, bestBid))
 		current.demand += bid.quantity
 	}
