@@ -26,11 +26,11 @@ const (
 // WorkloadRun clears a workload's operations with the production exchange, without a network.
 // Each trader sends its operations of a batch in as few envelopes as possible.
 type WorkloadRun struct {
+	Genesis *protocol.Genesis
 	Network *protocol.Network
 
 	t        testing.TB
 	load     *workload.Workload
-	genesis  *protocol.Genesis
 	traders  []*workload.Trader
 	exchange *exchange.Exchange
 	random   *rand.Rand
@@ -41,7 +41,7 @@ func NewWorkloadRun(t testing.TB, load *workload.Workload) *WorkloadRun {
 	population, members := workload.NewPopulation(load), protocoltest.NewGenesis()
 	genesis := population.BuildGenesis()
 	genesis.Matchers, genesis.Ledgers, genesis.Gateways = members.Matchers, members.Ledgers, members.Gateways
-	run := &WorkloadRun{Network: protocoltest.NewNetwork(genesis), t: t, load: load, genesis: genesis, random: rand.New(rand.NewPCG(load.Seed, 0))}
+	run := &WorkloadRun{Network: protocoltest.NewNetwork(genesis), t: t, load: load, Genesis: genesis, random: rand.New(rand.NewPCG(load.Seed, 0))}
 	for trader := range population.Operator() {
 		run.traders = append(run.traders, population.NewTrader(trader))
 	}
@@ -95,7 +95,7 @@ func (r *WorkloadRun) clearBatch(operations map[protocol.TraderID][]protocol.Ope
 func (r *WorkloadRun) newEnvelope(trader protocol.TraderID, sentUS uint64, body []protocol.Operation) protocol.BatchEnvelope {
 	envelope := protocol.BatchEnvelope{
 		Trader: trader, SizeClass: protocol.SizeClassFor(len(body)), Verdict: protocol.VerdictAdmitted, Revealed: true,
-		Nonce: sentUS<<nonceSuffixBits | uint64(trader)*2654435761>>8%(1<<nonceSuffixBits), Key: r.genesis.Traders[trader].Key, Body: protocol.AppendBody(nil, body...),
+		Nonce: sentUS<<nonceSuffixBits | uint64(trader)*2654435761>>8%(1<<nonceSuffixBits), Key: r.Genesis.Traders[trader].Key, Body: protocol.AppendBody(nil, body...),
 	}
 	for word := range slices.Chunk(envelope.ID[:], 8) {
 		binary.BigEndian.PutUint64(word, r.random.Uint64())
