@@ -4,21 +4,10 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/tidwall/btree"
-
+	"kiwara.example/kiwara/internal/platform/memory"
 	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
 )
-
-// book sums the tradable orders that one shard's traders have in one instrument. It is indexed by side.
-type book [2]bookSide
-
-type bookSide struct {
-	// quantities is keyed by ledgerrpc.ComputeRank, and holds no 0.
-	quantities btree.Map[int64, int64]
-	// lastSequence is the sequence number of the last levelChange, or 0.
-	lastSequence uint64
-}
 
 // levelChange is an entry of an undo log. The changes of one bookSide form a list, newest first.
 type levelChange struct {
@@ -32,34 +21,34 @@ func isInBook(order *ledgerrpc.OpenOrder) bool {
 }
 
 func (s *State) getBookSide(trader protocol.TraderID, order *ledgerrpc.OpenOrder) *bookSide {
-	books := &s.books[s.getShard(uint64(trader))]
-	found := books.Get(order.Instrument)
-	if found == nil {
-		found = &book{}
-		books.Set(order.Instrument, found)
-	}
-	return &found[order.Side]
+	return s.books[s.getShard(uint64(trader))].getSide(order.Instrument, order.Side)
 }
 
-func (b *bookSide) addQuantity(rank, lots int64) {
-	previous, exists := b.quantities.Set(rank, lots)
-	switch {
-	case !exists:
-	case previous+lots == 0:
-		b.quantities.Delete(rank)
-	default:
-		b.quantities.Set(rank, previous+lots)
-	}
-}
-
+// changeLevel takes effect in flushLevels.
 func (a *sliceApplier) changeLevel(trader protocol.TraderID, order *ledgerrpc.OpenOrder, addedLots int64) {
 	if !isInBook(order) {
 		return
 	}
-	side, rank := a.getBookSide(trader, order), ledgerrpc.ComputeRank(order.Side, order.Price)
-	side.addQuantity(rank, addedLots)
-	a.undo.levels = append(a.undo.levels, levelChange{rank, addedLots, side.lastSequence})
-	side.lastSequence = a.undo.firstLevelSequence + uint64(len(a.undo.levels)-1)
+	side := a.getBookSide(trader, order)
+	memory.Prefetch(side)
+	a.changedSides = append(a.changedSides, side)
+	a.undo.levels = append(a.undo.levels, levelChange{rank: ledgerrpc.ComputeRank(order.Side, order.Price), addedLots: addedLots})
+	if len(a.changedSides) == updateGroupSize {
+		a.flushLevels()
+	}
+}
+
+func (a *sliceApplier) flushLevels() {
+	for _, side := range a.changedSides {
+		memory.PrefetchSlice(side.list)
+	}
+	firstIndex := len(a.undo.levels) - len(a.changedSides)
+	for i, side := range a.changedSides {
+		change := &a.undo.levels[firstIndex+i]
+		side.addQuantity(change.rank, change.addedLots)
+		change.previousSequence, side.lastSequence = side.lastSequence, a.undo.firstLevelSequence+uint64(firstIndex+i)
+	}
+	a.changedSides = a.changedSides[:0]
 }
 
 func (r *read) readLevels() (reply ledgerrpc.Reply) {
@@ -70,7 +59,7 @@ func (r *read) readLevels() (reply ledgerrpc.Reply) {
 		if !slices.Contains(r.state.shards, shard) {
 			return ledgerrpc.Reply{Status: ledgerrpc.StatusUnavailable}
 		}
-		found := r.state.books[shard].Get(r.Instruments[0])
+		found := r.state.books[shard].findBook(r.Instruments[0])
 		for side := 0; found != nil && side < len(found); side++ {
 			reply.Levels[side] = ledgerrpc.MergeLevels(reply.Levels[side], r.listLevels(&found[side], r.FirstRanks[side]), r.GetPageRows())
 		}
@@ -83,7 +72,7 @@ func (r *read) listLevels(side *bookSide, firstRank int64) []ledgerrpc.RankedLev
 	corrections := r.collectCorrections(side, firstRank)
 	var latest []ledgerrpc.RankedLevel
 
-	side.quantities.Ascend(firstRank, func(rank, quantity int64) bool {
+	side.visitFrom(firstRank, func(rank, quantity int64) bool {
 		if quantity+corrections[rank] != 0 {
 			latest = append(latest, ledgerrpc.RankedLevel{Rank: rank, Quantity: quantity + corrections[rank]})
 		}

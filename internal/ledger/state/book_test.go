@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"math"
+	"math/rand/v2"
 	"slices"
 	"testing"
 
@@ -128,6 +129,34 @@ func TestLevelsOmitWithdrawnOrders(t *testing.T) {
 			require.Equal(t, expected, sumOpenOrders(state, 0))
 			require.Equal(t, expected, readAllLevels(t, state, newLevelQuery(state.batch, 0, 7)))
 		})
+	}
+}
+
+func TestBookSideGrowsIntoATreeAndEmptiesAgain(t *testing.T) {
+	side, expected, random := &bookSide{}, map[int64]int64{}, rand.New(rand.NewPCG(1, 1))
+	requireLevels := func() {
+		firstRank, ranks := random.Int64N(100), []int64{}
+		side.visitFrom(firstRank, func(rank, quantity int64) bool {
+			require.Equal(t, expected[rank], quantity)
+			ranks = append(ranks, rank)
+			return true
+		})
+		require.Equal(t, slices.DeleteFunc(append([]int64{}, slices.Sorted(maps.Keys(expected))...), func(rank int64) bool { return rank < firstRank }), ranks)
+	}
+	for range 2 {
+		for side.tree == nil || side.tree.Len() < maxListedLevels+20 {
+			rank := random.Int64N(2 * maxListedLevels)
+			side.addQuantity(rank, 2)
+			expected[rank] += 2
+			requireLevels()
+		}
+		for _, rank := range slices.Sorted(maps.Keys(expected)) {
+			side.addQuantity(rank, -1)
+			side.addQuantity(rank, 1-expected[rank])
+			delete(expected, rank)
+			requireLevels()
+		}
+		require.Nil(t, side.tree)
 	}
 }
 

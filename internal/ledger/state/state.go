@@ -51,7 +51,7 @@ type State struct {
 	listings map[protocol.InstrumentID]*listing
 	orders   idtable.Table[protocol.TraderID, orderSet]
 	// books is indexed by shard.
-	books []idtable.Table[protocol.InstrumentID, book]
+	books []bookTable
 	// undoLogs holds the logs of the last batches, oldest first.
 	undoLogs []*undoLog
 	// spareHoldings is the unused part of the last block of allocateHoldings.
@@ -89,7 +89,7 @@ func newEmptyState(config Config) *State {
 		hashSeed:        config.HashSeed,
 		minVersionCount: int(parameters.MaxUnsettledBatches) + settledVersionCount,
 		accounts:        make([][]account, parameters.ShardCount),
-		books:           make([]idtable.Table[protocol.InstrumentID, book], parameters.ShardCount),
+		books:           make([]bookTable, parameters.ShardCount),
 		traders:         map[protocol.TraderID]ledgerrpc.Trader{},
 		listings:        map[protocol.InstrumentID]*listing{},
 	}
@@ -165,7 +165,7 @@ func (s *State) KeepShards(shards []int) {
 
 func (s *State) removeShard(shard int) {
 	s.shards, s.accounts[shard] = slices.DeleteFunc(slices.Clone(s.shards), func(other int) bool { return other == shard }), nil
-	s.books[shard] = idtable.Table[protocol.InstrumentID, book]{}
+	s.books[shard] = bookTable{}
 	maps.DeleteFunc(s.traders, func(id protocol.TraderID, _ ledgerrpc.Trader) bool { return !s.isHosted(uint64(id)) })
 	for id := range s.orders.All() {
 		if !s.isHosted(uint64(id)) {

@@ -39,6 +39,8 @@ type sliceApplier struct {
 	sectionOrders *orderSet
 	// withdrawals holds those of the current section.
 	withdrawals withdrawalSet
+	// changedSides belongs to the last level changes of undo, which are not yet applied.
+	changedSides []*bookSide
 }
 
 func (a *sliceApplier) applySlice(slice ledgerrpc.Slice) error {
@@ -51,6 +53,7 @@ func (a *sliceApplier) applySlice(slice ledgerrpc.Slice) error {
 			return err
 		}
 	}
+	defer a.flushLevels()
 	return cmp.Or(sections.Err(), a.flushUpdates())
 }
 
