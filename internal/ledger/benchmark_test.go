@@ -19,7 +19,6 @@ import (
 // BenchmarkProcessBatches does the work of 32 nodes of three shards each on one thread, so that each finds its state
 // out of the caches, as on a shared host. It reports the milliseconds of all nodes per batch. Use -benchtime 1x.
 func BenchmarkProcessBatches(b *testing.B) {
-	const replicaCount, warmUpBatches = 3, 20
 	for _, rate := range []int{250_000, 1_000_000} {
 		b.Run(fmt.Sprint(rate), func(b *testing.B) {
 			load, err := workload.Read("../../workloads/peak.json")
@@ -30,28 +29,33 @@ func BenchmarkProcessBatches(b *testing.B) {
 				entries = append(entries, ledgerrpc.NewEntry(result.Header, result.Slices, result.SliceTree))
 			}
 			for b.Loop() {
-				nodes, times := make([]*benchmarkNode, run.Network.Parameters.ShardCount), map[string]time.Duration{}
-				for index := range nodes {
-					shards := make([]int, replicaCount)
-					for replica := range shards {
-						shards[replica] = (index + replica) % len(nodes)
-					}
-					nodes[index] = newBenchmarkNode(run.Genesis, slices.Sorted(slices.Values(shards)), times)
-				}
-				for _, entry := range entries {
-					if entry.Batch() == warmUpBatches+1 {
-						clear(times)
-					}
-					for _, replica := range nodes {
-						replica.processEntry(b, entry)
-					}
-				}
+				times := processEntries(b, run.Genesis, entries)
 				for stage, total := range times {
 					b.ReportMetric(total.Seconds()*1000/float64(len(entries)-warmUpBatches), stage+"-ms")
 				}
 			}
 		})
 	}
+}
+
+const warmUpBatches = 20
+
+// processEntries returns the time of each stage after the warm-up.
+func processEntries(b *testing.B, genesis *protocol.Genesis, entries []*ledgerrpc.Entry) map[string]time.Duration {
+	nodes, times := make([]*benchmarkNode, genesis.Parameters.ShardCount), map[string]time.Duration{}
+	for index := range nodes {
+		shards := []int{index, (index + 1) % len(nodes), (index + 2) % len(nodes)}
+		nodes[index] = newBenchmarkNode(genesis, slices.Sorted(slices.Values(shards)), times)
+	}
+	for _, entry := range entries {
+		if entry.Batch() == warmUpBatches+1 {
+			clear(times)
+		}
+		for _, replica := range nodes {
+			replica.processEntry(b, entry)
+		}
+	}
+	return times
 }
 
 type benchmarkNode struct {
