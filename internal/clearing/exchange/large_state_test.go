@@ -1,0 +1,184 @@
+package exchange
+
+import (
+	"maps"
+	"runtime"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"kiwara.example/kiwara/internal/lab/workload"
+	"kiwara.example/kiwara/internal/protocol"
+)
+
+// The limits of a provisioned market maker.
+const (
+	makerQuotaSlots = 1 << 16
+	makerOpenOrders = 1 << 20
+)
+
+// largeTrader has a maker's limits and thousands of accounts. Its asks rest, and its first account buys.
+type largeTrader struct {
+	*batchGenerator
+	id           protocol.TraderID
+	firstAccount protocol.AccountID
+	accountCount int
+	openIDs      []uint64
+	// instrumentCount and priceCount spread its asks.
+	instrumentCount, priceCount int
+	// The slowest ComputeResult and Commit since the last reset, in milliseconds.
+	resultMS, commitMS float64
+}
+
+// minAskTicks is above the other traders' quotes.
+const minAskTicks = 20_000
+
+func newLargeTrader(b *testing.B, instrumentCount, priceCount int) *largeTrader {
+	g := newBatchGenerator(b, 1000, func(w *workload.Workload) {
+		w.Traders, w.Accounts, w.MaxOperationsPerEnvelope, w.GatewayCount = 1000, 50_000, protocol.MaxBodyOperations, 1
+		w.Faults = []workload.Fault{{Target: workload.Target{Kind: workload.TargetMarketMaker}, Kind: workload.FaultSweep}}
+	})
+	t := &largeTrader{batchGenerator: g, id: g.workload.ListDisruptors()[0].Trader, instrumentCount: instrumentCount, priceCount: priceCount}
+	t.firstAccount, t.accountCount = g.population.AccountRange(t.id)
+	return t
+}
+
+func (t *largeTrader) drawAsk(int) protocol.Operation {
+	account, instrument := t.firstAccount+protocol.AccountID(1+t.random.IntN(t.accountCount-1)), t.random.IntN(t.instrumentCount)
+	if t.instrumentCount > 1 {
+		// Only the first account holds every asset.
+		account = t.firstAccount
+	}
+	t.openIDs = append(t.openIDs, t.random.Uint64())
+	ask := placeOrder(t.openIDs[len(t.openIDs)-1], account, sell, 1, minAskTicks+t.random.Int64N(int64(t.priceCount)))
+	return setInstrument(protocol.InstrumentID(instrument), setExpiry(time.Hour.Milliseconds(), ask))
+}
+
+func (t *largeTrader) takeOpenID() (id uint64) {
+	id, t.openIDs = t.openIDs[0], t.openIDs[1:]
+	return id
+}
+
+// applyOperations clears one batch of count operations of sender, delayMS later than usual.
+func (t *largeTrader) applyOperations(sender protocol.TraderID, count int, delayMS int64, draw func(index int) protocol.Operation) {
+	operations := make([][]protocol.Operation, sender+1)
+	for index := range count {
+		operations[sender] = append(operations[sender], draw(index))
+	}
+	input := t.encodeInput(operations, 0)
+	input.TimeMS = t.exchange.Header().TimeMS + batchIntervalMS + delayMS
+	start := time.Now()
+	_, err := t.exchange.ComputeResult(input)
+	require.NoError(t.b, err)
+	computedAt := time.Now()
+	require.NoError(t.b, t.exchange.Commit())
+	t.resultMS, t.commitMS = max(t.resultMS, computedAt.Sub(start).Seconds()*1000), max(t.commitMS, time.Since(computedAt).Seconds()*1000)
+}
+
+func (t *largeTrader) fillQuota(draw func(index int) protocol.Operation) {
+	t.applyOperations(t.id, makerQuotaSlots, 0, draw)
+}
+
+// buyLots has another trader buy lots in each of the instruments, at any price.
+func (t *largeTrader) buyLots(lots int64) {
+	t.applyOperations(workload.HotTrader, t.instrumentCount, 0, func(index int) protocol.Operation {
+		order := placeOrder(t.random.Uint64(), workload.HotAccount+1, buy, lots, minAskTicks+int64(t.priceCount))
+		order.Order.TimeInForce = protocol.OneBatch
+		return setInstrument(protocol.InstrumentID(index), order)
+	})
+}
+
+func (t *largeTrader) waitUntilClosed() {
+	for t.exchange.batch.Traders[t.id].Orders.CountOrders() > 0 {
+		t.applyOperations(0, 0, 0, nil)
+	}
+}
+
+func repeatOperation(operation protocol.Operation) func(int) protocol.Operation {
+	return func(int) protocol.Operation { return operation }
+}
+
+// largeStateActions run once the trader is one quota below its limit of open orders.
+var largeStateActions = map[string]func(t *largeTrader){
+	"place":     func(t *largeTrader) { t.fillQuota(t.drawAsk) },
+	"place_one": func(t *largeTrader) { t.applyOperations(t.id, 1, 0, t.drawAsk) },
+	"cancel":    func(t *largeTrader) { t.fillQuota(func(int) protocol.Operation { return cancelOrder(t.takeOpenID()) }) },
+	"replace": func(t *largeTrader) {
+		t.fillQuota(func(int) protocol.Operation {
+			orders, id := &t.exchange.batch.Traders[t.id].Orders, t.takeOpenID()
+			request := orders.Slots.At(orders.Find(id)).GetRequest()
+			request.Price = minAskTicks + t.random.Int64N(int64(t.priceCount))
+			return replaceOrder(id, protocol.Operation{Order: request})
+		})
+	},
+	"self_trade": func(t *largeTrader) {
+		t.fillQuota(func(index int) protocol.Operation {
+			ask := t.drawAsk(index)
+			ask.Order.Side, ask.Order.Price = buy, minAskTicks+int64(t.priceCount)
+			return ask
+		})
+	},
+	"cancel_all": func(t *largeTrader) {
+		t.fillQuota(repeatOperation(protocol.Operation{Kind: protocol.OperationCancelAll}))
+		t.waitUntilClosed()
+	},
+	"cancel_filtered": func(t *largeTrader) {
+		t.fillQuota(func(index int) protocol.Operation {
+			return protocol.Operation{
+				Kind: protocol.OperationCancelAll, FilterByAccount: index%2 == 0, FilterByInstrument: index > makerQuotaSlots/2,
+				Account: t.firstAccount + protocol.AccountID(index/2%t.accountCount), Instrument: protocol.InstrumentID(index % t.instrumentCount),
+			}
+		})
+	},
+	"expiry": func(t *largeTrader) { t.applyOperations(0, 0, time.Hour.Milliseconds(), nil) },
+	"delist": func(t *largeTrader) {
+		t.applyOperations(t.genesis.Administrator, t.instrumentCount, 0, func(index int) protocol.Operation {
+			operation := setMarket(protocol.SettingDelisted, 1)
+			operation.Instrument = protocol.InstrumentID(index)
+			return operation
+		})
+		t.applyOperations(0, 0, 0, nil)
+	},
+	"buy_one_lot": func(t *largeTrader) { t.buyLots(1) },
+	"sweep":       func(t *largeTrader) { t.buyLots(2 * makerOpenOrders / int64(t.instrumentCount)) },
+	"transfer": func(t *largeTrader) {
+		t.fillQuota(func(index int) protocol.Operation {
+			return protocol.Operation{
+				Kind: protocol.OperationTransfer, Account: t.firstAccount, Amount: 1, MovementID: uint64(1 + index),
+				Destination: protocol.AccountID(t.random.IntN(t.workload.Accounts)), Asset: protocol.AssetID(t.random.IntN(t.workload.Instruments)),
+			}
+		})
+	},
+	"registry": func(t *largeTrader) {
+		t.fillQuota(func(index int) protocol.Operation {
+			return protocol.Operation{Kind: protocol.OperationCreateAccount + protocol.OperationKind(index%3), Key: t.genesis.Traders[0].Key}
+		})
+	},
+}
+
+// BenchmarkLargeState reports the slowest batch of each action beside a million orders, which have random IDs and prices.
+func BenchmarkLargeState(b *testing.B) {
+	for _, shape := range []struct {
+		name                        string
+		instrumentCount, priceCount int
+	}{{"one_level", 1, 1}, {"distinct_prices", 1, 1 << 24}, {"every_book", 3000, 100}} {
+		for _, action := range slices.Sorted(maps.Keys(largeStateActions)) {
+			b.Run(shape.name+"/"+action, func(b *testing.B) {
+				for b.Loop() {
+					t := newLargeTrader(b, shape.instrumentCount, shape.priceCount)
+					for range makerOpenOrders/makerQuotaSlots - 1 {
+						t.fillQuota(t.drawAsk)
+					}
+					b.ReportMetric(t.resultMS+t.commitMS, "growth-ms")
+					t.resultMS, t.commitMS = 0, 0
+					runtime.GC()
+					largeStateActions[action](t)
+					b.ReportMetric(t.resultMS, "result-ms")
+					b.ReportMetric(t.commitMS, "commit-ms")
+				}
+			})
+		}
+	}
+}
