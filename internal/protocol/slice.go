@@ -80,13 +80,18 @@ func (s *Section) GetRank(shard, shardCount int) int {
 // AppendSliceHeader appends the bytes that precede the sections. On their own they are the empty slice.
 func AppendSliceHeader(buffer []byte) []byte { return append(buffer, SliceVersion) }
 
+// AppendSectionHeader appends what precedes a section's records, which have length bytes.
+func AppendSectionHeader(buffer []byte, kind SectionKind, id uint32, length int) []byte {
+	return codec.AppendCount(appendUvarint(append(buffer, byte(kind)), id), length)
+}
+
 // AppendSection appends the section whose records are the concatenation of parts.
 func AppendSection(buffer []byte, kind SectionKind, id uint32, parts ...[]byte) []byte {
 	length := 0
 	for _, part := range parts {
 		length += len(part)
 	}
-	buffer = codec.AppendCount(appendUvarint(append(buffer, byte(kind)), id), length)
+	buffer = AppendSectionHeader(buffer, kind, id, length)
 	for _, part := range parts {
 		buffer = append(buffer, part...)
 	}

@@ -3,6 +3,7 @@ package book
 import (
 	"kiwara.example/kiwara/internal/clearing/container"
 	"kiwara.example/kiwara/internal/platform/memory"
+	"kiwara.example/kiwara/internal/protocol"
 )
 
 const (
@@ -12,11 +13,10 @@ const (
 	ChangeGroupSize = 4 * container.PrefetchGroupSize
 )
 
-// PrefetchAll streams the whole book into the cache.
-func (b *Book) PrefetchAll() {
-	memory.PrefetchSlice(b.Entries)
-	for side := range b.Sides {
-		memory.PrefetchSlice(b.Sides[side].Levels)
+// PrefetchLevelHead prefetches the first entry of the level at index, if that exists.
+func (b *Book) PrefetchLevelHead(side protocol.Side, index int) {
+	if index >= 0 {
+		memory.Prefetch(&b.Entries.At(b.Sides[side].Levels[index].Head).Next)
 	}
 }
 
@@ -28,20 +28,24 @@ func (b *Book) PrefetchRemovedEntries(group []Change) {
 		removed[count] = group[i].Index
 		count -= (int(group[i].Kind-ChangeRemove) - 1) >> 63 // The shift replaces an unpredictable branch.
 	}
-	for _, index := range removed[:count] {
-		memory.Prefetch(&b.Entries[index].Next)
+	b.prefetchWithNeighbors(removed[:count])
+}
+
+func (b *Book) prefetchWithNeighbors(indexes []uint32) {
+	for _, index := range indexes {
+		memory.Prefetch(&b.Entries.At(index).Next)
 	}
-	for _, index := range removed[:count] {
-		entry := &b.Entries[index]
-		memory.Prefetch(&b.Entries[entry.previous].Next)
-		memory.Prefetch(&b.Entries[entry.Next].previous)
+	for _, index := range indexes {
+		entry := b.Entries.At(index)
+		memory.Prefetch(&b.Entries.At(entry.previous).Next)
+		memory.Prefetch(&b.Entries.At(entry.Next).previous)
 	}
 }
 
 // PrefetchForChanges prefetches the parts of b that changeCount changes are likely to touch.
 func (b *Book) PrefetchForChanges(changeCount int) {
-	if len(b.Entries) <= changeCount*container.MaxElementsPerAccess {
-		memory.PrefetchSlice(b.Entries)
+	if b.Entries.GetLength() <= changeCount*container.MaxElementsPerAccess {
+		memory.PrefetchSlice(b.Entries.First)
 	}
 	memory.PrefetchSlice(b.freeEntries[max(0, len(b.freeEntries)-changeCount):min(len(b.freeEntries)+1, cap(b.freeEntries))])
 	for side := range b.Sides {

@@ -9,7 +9,7 @@ type SavedEntry struct {
 // RestoreEntry reverts the last change of b. So a freed entry is the next to be allocated, and its former neighbors are
 // adjacent. Its level exists, because empty levels stay until the next auction.
 func (b *Book) RestoreEntry(levels *LevelCache, saved *SavedEntry) {
-	entry := &b.Entries[saved.Index]
+	entry := b.Entries.At(saved.Index)
 	if saved.Remaining == 0 {
 		b.ReduceEntry(levels.FindLevel(&b.Sides[entry.Side], entry.Rank), saved.Index, entry.Remaining)
 		return

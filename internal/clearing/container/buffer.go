@@ -1,6 +1,8 @@
 // Package container has the lists, queues and hash tables of clearing. They are pointer-free and addressed by 32-bit indexes.
 package container
 
+import "unsafe"
+
 // Span is the elements [start, end) of a buffer. Unlike a slice, it stays valid when the buffer is reallocated.
 type Span struct{ Start, End uint32 }
 
@@ -25,4 +27,28 @@ func AppendStale[T any](list *[]T) *T {
 	}
 	*list = (*list)[:length+1]
 	return &(*list)[length]
+}
+
+// Reserve returns list with room for count more elements. Like AppendStale, it at least doubles a list that it must move.
+func Reserve[T any](list []T, count int) []T {
+	if len(list)+count <= cap(list) {
+		return list
+	}
+	return append(make([]T, 0, max(len(list)+count, 2*cap(list))), list...)
+}
+
+// Recycle empties buffer for its next use. It frees a large one that is mostly unused, so that a burst holds no memory.
+func Recycle[T any](buffer []T) []T {
+	const minFreedBytes, maxUnusedRatio = 4 << 20, 8
+	var element T
+	if cap(buffer) > maxUnusedRatio*len(buffer) && cap(buffer)*int(unsafe.Sizeof(element)) >= minFreedBytes {
+		return nil
+	}
+	return buffer[:0]
+}
+
+// IsSparse reports whether a list of length elements, of which usedCount are in use, is worth compacting.
+func IsSparse(usedCount, length int) bool {
+	const minLength, maxUnusedRatio = 256, 4
+	return length >= minLength && length > maxUnusedRatio*usedCount
 }

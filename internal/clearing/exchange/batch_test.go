@@ -141,7 +141,7 @@ func TestCorruptedStateFailsTheBatch(t *testing.T) {
 		h := newHarness(t)
 		h.expectResults("ok", 1, placeOrder(1, 2, buy, 10, 100))
 		buyer := &h.exchange.batch.Traders[1]
-		corrupt(&h.exchange.batch.Books[0].Entries[1], &buyer.Balances.Holdings[buyer.Orders.Slots.At(1).Holding])
+		corrupt(h.exchange.batch.Books[0].Entries.At(1), &buyer.Balances.Holdings[buyer.Orders.Slots.At(1).Holding])
 		h.submit(2, placeOrder(1, 4, sell, 10, 100))
 		_, err := h.exchange.ApplyBatch(h.takeInput())
 		require.ErrorContains(t, err, expected)

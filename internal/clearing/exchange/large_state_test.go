@@ -2,6 +2,8 @@ package exchange
 
 import (
 	"maps"
+	"math"
+	"math/rand/v2"
 	"runtime"
 	"slices"
 	"testing"
@@ -181,4 +183,55 @@ func BenchmarkLargeState(b *testing.B) {
 			})
 		}
 	}
+}
+
+func TestClosedOrdersFreeTheirMemory(t *testing.T) {
+	const orderCount, keptCount = 5000, 100
+	h := newHarness(t)
+	h.submitAll(1, placeUnitOrders(orderCount, 2, sell, 100))
+	h.clearBatch()
+	h.expectResults("ok", 2, placeOrder(1, 4, buy, orderCount-keptCount, 100))
+	replica := h.restoreReplica(1)
+	for batch := range uint64(keptCount) {
+		if batch > 70 {
+			h.submit(1, cancelOrder(orderCount-batch))
+			h.submit(2, placeOrder(1, 4, buy, 1, 100))
+		}
+		result, err := replica.ApplyBatch(h.clearBatch())
+		require.NoError(t, err)
+		require.Equal(t, h.result, result)
+	}
+	require.Less(t, h.exchange.batch.Traders[1].Orders.Slots.GetLength(), 2*keptCount)
+	require.Less(t, h.exchange.batch.Books[0].Entries.GetLength(), 2*keptCount)
+}
+
+// The observer compares the auctions and the depth with those of the whole book.
+func TestDeepBookOfALargeTrader(t *testing.T) {
+	const orderCount, priceCount, minPrice = 70_000, 40_000, 1000
+	random, h := rand.New(rand.NewPCG(1, 20)), newHarness(t, useLargeBalances)
+	asks := make([]protocol.Operation, orderCount)
+	for id := range asks {
+		asks[id] = placeOrder(uint64(id), protocol.AccountID(2+id/100%2), sell, 1, minPrice+random.Int64N(priceCount))
+	}
+	h.submitAll(1, asks[:orderCount/2])
+	h.clearBatch()
+	h.submitAll(1, asks[orderCount/2:])
+	h.clearBatch()
+	var changes []protocol.Operation
+	for _, ask := range asks[:3000] {
+		ask.Order.Price = minPrice + random.Int64N(priceCount)
+		changes = append(changes, replaceOrder(ask.Order.ClientOrderID, ask), cancelOrder(orderCount-1-ask.Order.ClientOrderID))
+	}
+	h.submitAll(1, changes)
+	h.expectResults("ok", 2, placeOrder(1, 4, buy, 2000, minPrice+priceCount))
+
+	bestAsk := int64(math.MaxInt64)
+	for _, open := range h.observer.orders {
+		if open.Account == 2 {
+			bestAsk = min(bestAsk, open.Price)
+		}
+	}
+	h.expectResults("self_trade ok ok", 1, placeOrder(orderCount, 2, buy, 1, bestAsk), placeOrder(orderCount, 2, buy, 1, bestAsk-1),
+		protocol.Operation{Kind: protocol.OperationCancelAll, FilterByAccount: true, Account: 2})
+	h.expectResults("ok", 2, placeOrder(1, 4, buy, 20_000, minPrice+priceCount))
 }

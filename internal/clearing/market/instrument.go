@@ -30,6 +30,15 @@ func (i *Instrument) ComputeReservation(side protocol.Side, price, quantity int6
 	return [...]int64{protocol.SideBuy: notional + fee, protocol.SideSell: quantity * i.LotUnits}[side]
 }
 
+// ComputeFillAmounts returns the units of its ReservedAsset that a fill pays, and those of the other asset that it receives.
+func (i *Instrument) ComputeFillAmounts(side protocol.Side, price, quantity, fee int64) (paid, received int64) {
+	notional, baseUnits := quantity*price*i.TickUnits, quantity*i.LotUnits
+	if side == protocol.SideBuy {
+		return notional + fee, baseUnits
+	}
+	return baseUnits, notional - fee
+}
+
 // ReservedAsset returns the asset that an order on side pays with.
 func (i *Instrument) ReservedAsset(side protocol.Side) protocol.AssetID {
 	// Indexing replaces an unpredictable branch.

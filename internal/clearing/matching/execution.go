@@ -11,7 +11,11 @@ import (
 	"kiwara.example/kiwara/internal/clearing/trading"
 	"kiwara.example/kiwara/internal/platform/memory"
 	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/protocol/codec"
 )
+
+// typicalFillBytes is enough for the record of a fill with a random client order ID.
+const typicalFillBytes = 28
 
 // executedEntry is an order that traded, or, with a quantity of 0, a one-batch order that did not. The remainder of a
 // one-batch order has left the book either way.
@@ -20,7 +24,7 @@ type executedEntry struct {
 	index               uint32
 }
 
-// Execution tells a trader what an auction did to consecutive orders of one account and side. Merging them spares a
+// Execution tells a trader what an auction did to consecutive orders of one side. Merging them spares a
 // hot trader's task most of the work for its fills.
 type Execution struct {
 	// Paid includes Fee, or Received excludes it. All are 0 if nothing traded.
@@ -31,8 +35,10 @@ type Execution struct {
 	// records refers to the buffer of the book task at taskIndex.
 	records   container.Span
 	taskIndex uint16
-	// IsLasting is set if records is one fill of an order that is open before or after the batch.
+	// IsLasting is set if records has only fills of orders that are open before or after the batch.
 	IsLasting bool
+	// HasSeveralAccounts is set only with IsLasting. The amounts of each account must then be read from the records.
+	HasSeveralAccounts bool
 }
 
 // GetPaidKey returns the holding that x debits.
@@ -54,19 +60,23 @@ func (s *Step) GetExecutionRecords(x *Execution) []byte {
 func (t *task) encodeExecutions(id protocol.InstrumentID) routing.Outbox[Execution] {
 	step, first := t.step, len(t.executions.Messages)
 	b, instrument := &step.Books[id], &step.Instruments[id]
+	t.records = container.Reserve(t.records, typicalFillBytes*len(t.executedEntries))
 	var x *Execution
 	fill, fillCount := protocol.Fill{Instrument: id, Price: b.ReferencePrice}, 0
 	for i, executed := range slices.Backward(t.executedEntries) {
 		if i >= book.EntryPrefetchDistance {
-			memory.Prefetch(&b.Entries[t.executedEntries[i-book.EntryPrefetchDistance].index].Next)
+			memory.Prefetch(&b.Entries.At(t.executedEntries[i-book.EntryPrefetchDistance].index).Next)
 		}
-		entry := &b.Entries[executed.index]
+		entry := b.Entries.At(executed.index)
 		isLasting := !entry.IsOneBatch && (executed.remaining > 0 || entry.Batch != step.Header.Batch)
-		if paidAsset := instrument.ReservedAsset(entry.Side); x == nil || isLasting || !x.canMerge(entry.Account, paidAsset) {
+		paidAsset := instrument.ReservedAsset(entry.Side)
+		if x == nil || !x.canMerge(entry, paidAsset, isLasting) {
 			x = t.executions.Allocate(step.traderStep.FindTaskIndex(entry.Trader))
-			x.Paid, x.Received, x.Fee = 0, 0, 0
+			x.Paid, x.Received, x.Fee, x.HasSeveralAccounts = 0, 0, 0, false
 			x.paidAsset, x.receivedAsset, x.Trader, x.account = paidAsset, instrument.ReservedAsset(entry.Side.Opposite()), entry.Trader, entry.Account
 			x.FeeAsset, x.records.Start, x.taskIndex, x.IsLasting = instrument.Quote, uint32(len(t.records)), t.index, isLasting
+		} else if x.account != entry.Account {
+			x.HasSeveralAccounts = true
 		}
 		if executed.quantity > 0 {
 			fill.ClientOrderID, fill.Account, fill.Side = entry.ClientOrderID, protocol.AccountID(entry.Account), entry.Side
@@ -85,18 +95,23 @@ func (t *task) encodeExecutions(id protocol.InstrumentID) routing.Outbox[Executi
 	return t.executions.GetSpan(container.NewSpan(first, len(t.executions.Messages)))
 }
 
-func (x *Execution) canMerge(account uint32, paidAsset protocol.AssetID) bool {
-	return x.account == account && x.paidAsset == paidAsset && !x.IsLasting && x.records.End-x.records.Start < trading.BoundaryIntervalBytes
+func (x *Execution) canMerge(entry *book.Entry, paidAsset protocol.AssetID, isLasting bool) bool {
+	hasSameOwner := x.account == entry.Account || (isLasting && x.Trader == entry.Trader)
+	return hasSameOwner && x.paidAsset == paidAsset && x.IsLasting == isLasting && x.records.End-x.records.Start < trading.BoundaryIntervalBytes
+}
+
+// VisitFills passes each fill of x, which must be lasting, to visit.
+func (s *Step) VisitFills(x *Execution, visit func(fill protocol.Fill)) {
+	for decoder := codec.NewDecoder(s.GetExecutionRecords(x)); decoder.Remaining() > 0; {
+		decoder.Uint8() // The kind of record.
+		visit(protocol.ReadFill(decoder))
+	}
 }
 
 // addFill returns the fill's fee. Nothing overflows: an auction's notional is at most what its buyers have reserved.
 func (x *Execution) addFill(instrument *market.Instrument, entry *book.Entry, price, quantity int64) (fee int64) {
-	notional, baseUnits := quantity*price*instrument.TickUnits, quantity*instrument.LotUnits
-	fee, entry.FeeCredit = market.ComputeFee(notional, instrument.GetFeeRate(entry.Batch), entry.FeeCredit)
-	if x.Fee += fee; entry.Side == protocol.SideBuy {
-		x.Paid, x.Received = x.Paid+notional+fee, x.Received+baseUnits
-	} else {
-		x.Paid, x.Received = x.Paid+baseUnits, x.Received+notional-fee
-	}
+	fee, entry.FeeCredit = market.ComputeFee(quantity*price*instrument.TickUnits, instrument.GetFeeRate(entry.Batch), entry.FeeCredit)
+	paid, received := instrument.ComputeFillAmounts(entry.Side, price, quantity, fee)
+	x.Paid, x.Received, x.Fee = x.Paid+paid, x.Received+received, x.Fee+fee
 	return fee
 }

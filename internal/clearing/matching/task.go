@@ -40,6 +40,7 @@ type task struct {
 	// These lists serve one book at a time.
 	missingRanks    [2][]int64
 	deferredChanges []*book.Change
+	levelKeys       []book.LevelKey
 	// oneBatchOrders has those whose level is older than the batch, and then the others. The order reaches the records.
 	// The index of each is set to its entry.
 	oneBatchOrders  [2][]*book.Change
@@ -62,7 +63,9 @@ type task struct {
 }
 
 func (t *task) reset() {
-	t.records, t.savedEntries = t.records[:0], t.savedEntries[:0]
+	t.records, t.savedEntries = container.Recycle(t.records), container.Recycle(t.savedEntries)
+	t.executedEntries = container.Recycle(t.executedEntries)
+	t.marketData.Demand, t.marketData.Supply = container.Recycle(t.marketData.Demand), container.Recycle(t.marketData.Supply)
 	t.executions.Reset()
 }
 
@@ -108,8 +111,11 @@ func (t *task) clearBook(id protocol.InstrumentID, changes []book.Change) {
 	firstSaved, firstInserted := len(t.savedEntries), len(t.insertedOrders)
 	b.Sides[protocol.SideBuy].RemoveEmptyLevels(t.levels.Batch, len(changes))
 	b.Sides[protocol.SideSell].RemoveEmptyLevels(t.levels.Batch, len(changes))
-	t.removeEntries(b, step.withdrawals.GetMessages(int(id)))
+	if withdrawn := step.withdrawals.GetMessages(int(id)); len(withdrawn) > 0 {
+		b.RemoveEntries(withdrawn)
+	}
 	t.applyChanges(b, changes)
+	b.PeakOrderCount = max(b.PeakOrderCount, b.CountOrders())
 
 	pending := pendingAuction{id, t.oneBatchOrders, t.insertedOrders[firstInserted:], container.NewSpan(firstSaved, len(t.savedEntries))}
 	clearing := t.findClearing(id)
@@ -139,7 +145,7 @@ func (t *task) finishAuction(a *pendingAuction, clearing auction.Clearing, maxOr
 	}
 	t.removeOneBatchOrders(b, &a.oneBatchOrders)
 	for i := range a.insertedOrders {
-		if inserted := &a.insertedOrders[i]; b.Entries[inserted.entry].Remaining == 0 {
+		if inserted := &a.insertedOrders[i]; b.Entries.At(inserted.entry).Remaining == 0 {
 			inserted.entry = 0
 		}
 	}
@@ -160,7 +166,7 @@ func (t *task) encodeMarketData(b *book.Book, clearing auction.Clearing) []byte 
 func (t *task) removeOneBatchOrders(b *book.Book, orders *[2][]*book.Change) {
 	for _, changes := range orders {
 		for _, change := range changes {
-			entry := &b.Entries[change.Index]
+			entry := b.Entries.At(change.Index)
 			if !entry.HasTraded {
 				t.executedEntries = append(t.executedEntries, executedEntry{0, entry.Remaining, change.Index})
 			}
@@ -175,46 +181,73 @@ func (t *task) removeOneBatchOrders(b *book.Book, orders *[2][]*book.Change) {
 // price are all deferred or all inserted at once, which keeps their order.
 func (t *task) applyChanges(b *book.Book, changes []book.Change) {
 	t.deferredChanges, t.oneBatchOrders[0], t.oneBatchOrders[1] = t.deferredChanges[:0], t.oneBatchOrders[0][:0], t.oneBatchOrders[1][:0]
-	for i := range changes {
-		if i%book.ChangeGroupSize == 0 && len(b.Entries) >= container.PrefetchGroupSize {
-			b.PrefetchRemovedEntries(changes[i:min(i+book.ChangeGroupSize, len(changes))])
+	for group := range slices.Chunk(changes, book.ChangeGroupSize) {
+		if b.Entries.GetLength() >= container.PrefetchGroupSize {
+			b.PrefetchRemovedEntries(group)
 		}
-		change := &changes[i]
-		if change.Kind == book.ChangeRemove {
-			t.removeEntry(b, change.Index)
-			continue
-		}
-		l, listIndex := t.levels.FindLevel(&b.Sides[change.Side], change.Rank), 1
-		if l == nil {
-			t.missingRanks[change.Side] = append(t.missingRanks[change.Side], change.Rank)
-			t.deferredChanges = append(t.deferredChanges, change)
-		} else if t.insertOrder(b, l, change); l.CreatedBatch != t.levels.Batch {
-			listIndex = 0
-		}
-		if change.Kind == book.ChangeInsertOneBatch {
-			t.oneBatchOrders[listIndex] = append(t.oneBatchOrders[listIndex], change)
+		keys := t.searchDeepLevels(b, len(group), func(i int) *book.Change { return &group[i] })
+		for i := range group {
+			if keys != nil {
+				t.levels.Suggest(&keys[i])
+			}
+			t.applyChange(b, &group[i])
 		}
 	}
 	for side, ranks := range t.missingRanks {
 		b.Sides[side].AddLevels(ranks)
 		t.missingRanks[side] = ranks[:0]
 	}
-	for _, change := range t.deferredChanges {
-		t.insertOrder(b, t.levels.FindLevel(&b.Sides[change.Side], change.Rank), change)
+	for group := range slices.Chunk(t.deferredChanges, book.ChangeGroupSize) {
+		keys := t.searchDeepLevels(b, len(group), func(i int) *book.Change { return group[i] })
+		for i, change := range group {
+			if keys != nil {
+				t.levels.Suggest(&keys[i])
+			}
+			t.insertOrder(b, t.levels.FindLevel(&b.Sides[change.Side], change.Rank), change)
+		}
 	}
 }
 
-func (t *task) removeEntries(b *book.Book, indexes []uint32) {
-	if len(indexes)*container.MaxElementsPerAccess >= len(b.Entries) {
-		b.PrefetchAll()
+// searchDeepLevels returns the level of each of count changes, or nil if searching them one by one is as fast.
+func (t *task) searchDeepLevels(b *book.Book, count int, getChange func(index int) *book.Change) []book.LevelKey {
+	if !b.Sides[protocol.SideBuy].IsDeep() && !b.Sides[protocol.SideSell].IsDeep() {
+		return nil
 	}
-	for _, index := range indexes {
-		t.removeEntry(b, index)
+	t.levelKeys = t.levelKeys[:0]
+	for index := range count {
+		change := getChange(index)
+		key := book.LevelKey{Rank: change.Rank, Side: change.Side}
+		if change.Kind == book.ChangeRemove {
+			key.Rank, key.Side = b.Entries.At(change.Index).Rank, b.Entries.At(change.Index).Side
+		}
+		t.levelKeys = append(t.levelKeys, key)
+	}
+	b.SearchLevels(t.levelKeys)
+	return t.levelKeys
+}
+
+func (t *task) applyChange(b *book.Book, change *book.Change) {
+	if change.Kind == book.ChangeRemove {
+		t.removeEntry(b, change.Index)
+		return
+	}
+	l, listIndex := t.levels.FindLevel(&b.Sides[change.Side], change.Rank), 1
+	if l == nil {
+		t.missingRanks[change.Side] = append(t.missingRanks[change.Side], change.Rank)
+		t.deferredChanges = append(t.deferredChanges, change)
+	} else {
+		t.insertOrder(b, l, change)
+		if l.CreatedBatch != t.levels.Batch {
+			listIndex = 0
+		}
+	}
+	if change.Kind == book.ChangeInsertOneBatch {
+		t.oneBatchOrders[listIndex] = append(t.oneBatchOrders[listIndex], change)
 	}
 }
 
 func (t *task) removeEntry(b *book.Book, index uint32) {
-	entry := &b.Entries[index]
+	entry := b.Entries.At(index)
 	t.saveEntry(index, entry)
 	b.ReduceEntry(t.levels.FindLevel(&b.Sides[entry.Side], entry.Rank), index, entry.Remaining)
 }
@@ -247,6 +280,7 @@ func (t *task) allocateSide(id protocol.InstrumentID, side protocol.Side, remain
 	b := &t.step.Books[id]
 	for index := len(b.Sides[side].Levels) - 1; remainingLots > 0; index-- {
 		l := &b.Sides[side].Levels[index]
+		b.PrefetchLevelHead(side, index-book.EntryPrefetchDistance)
 		for l.Quantity > 0 && remainingLots > 0 {
 			groupLots := t.collectOldestGroup(b, l, maxOrderCount)
 			if groupLots > remainingLots && len(t.claims) == 1 {
@@ -263,8 +297,8 @@ func (t *task) allocateSide(id protocol.InstrumentID, side protocol.Side, remain
 // collectOldestGroup sets t.claims to at most maxOrderCount orders of l's oldest batch, and returns their total quantity.
 func (t *task) collectOldestGroup(b *book.Book, l *book.Level, maxOrderCount int) (groupLots int64) {
 	t.claims, t.claimedEntries = t.claims[:0], t.claimedEntries[:0]
-	for index := l.Head; index != 0 && len(t.claims) < maxOrderCount && b.Entries[index].Batch == b.Entries[l.Head].Batch; index = b.Entries[index].Next {
-		entry := &b.Entries[index]
+	for index := l.Head; index != 0 && len(t.claims) < maxOrderCount && b.Entries.At(index).Batch == b.Entries.At(l.Head).Batch; index = b.Entries.At(index).Next {
+		entry := b.Entries.At(index)
 		t.claims = append(t.claims, auction.Claim{Account: uint64(entry.Account), Quantity: entry.Remaining, Index: len(t.claims)})
 		t.claimedEntries = append(t.claimedEntries, index)
 		groupLots += entry.Remaining
@@ -275,8 +309,9 @@ func (t *task) collectOldestGroup(b *book.Book, l *book.Level, maxOrderCount int
 func (t *task) executeClaims(b *book.Book, l *book.Level) {
 	for _, claim := range t.claims {
 		if index := t.claimedEntries[claim.Index]; claim.Quantity > 0 {
-			entry := &b.Entries[index]
-			t.executedEntries = append(t.executedEntries, executedEntry{claim.Quantity, entry.Remaining - claim.Quantity, index})
+			entry := b.Entries.At(index)
+			executed := container.AppendStale(&t.executedEntries)
+			executed.quantity, executed.remaining, executed.index = claim.Quantity, entry.Remaining-claim.Quantity, index
 			t.saveEntry(index, entry)
 			entry.HasTraded = true
 			b.ReduceEntry(l, index, claim.Quantity)
@@ -321,7 +356,7 @@ type tradedLots struct {
 func (t *task) countLotsBetweenTraders(b *book.Book) (total int64) {
 	t.trades = t.trades[:0]
 	for _, executed := range t.executedEntries {
-		entry := &b.Entries[executed.index]
+		entry := b.Entries.At(executed.index)
 		// Merging a trader's consecutive fills shortens the sort.
 		if len(t.trades) == 0 || t.trades[len(t.trades)-1].trader != entry.Trader {
 			t.trades = append(t.trades, tradedLots{trader: entry.Trader})

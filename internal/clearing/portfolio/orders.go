@@ -16,6 +16,7 @@ type Order struct {
 	Side       protocol.Side
 	// WithdrawalReason is 0 unless a mass close has taken the order out of its book.
 	WithdrawalReason protocol.CloseReason
+	heapRun
 
 	ClientOrderID uint64
 	Remaining     int64
@@ -163,7 +164,7 @@ func (s *OrderStore) allocateSlot() uint32 {
 func (s *OrderStore) insert(o *Order) uint32 {
 	slot := s.allocateSlot()
 	*s.Slots.At(slot) = *o
-	s.Slots.At(slot).HeapLinks = HeapLinks{}
+	s.Slots.At(slot).HeapLinks, s.Slots.At(slot).heapRun = HeapLinks{}, heapRun{}
 	s.IndexOrder(slot)
 	if o.WithdrawalReason != 0 {
 		s.Withdrawn.Push(container.QueuedSlot{Key: o.ClientOrderID, Slot: slot})
@@ -176,6 +177,15 @@ func (s *OrderStore) insert(o *Order) uint32 {
 		s.ByFilter = nil
 	}
 	return slot
+}
+
+// Compact frees the unused slots and table space of s.
+func (s *OrderStore) Compact() {
+	compacted := OrderStore{OrderSet: NewOrderSet(s.Positions.seed)}
+	for _, slot := range s.listOpenSlots() {
+		compacted.insert(s.Slots.At(slot))
+	}
+	*s = compacted
 }
 
 // GetRequest returns o as it was placed.

@@ -30,6 +30,40 @@ func (s *OrderSet) pushHeap(slot uint32) {
 	s.setLink(slot, &o.sibling, p.Heads[o.Side])
 	p.Heads[o.Side] = slot
 	p.AddPrice(o.Side, o.Price)
+	if s.CountOrders() > maxUnindexedOrders {
+		s.meldRuns(&p.Heads[o.Side])
+	}
+}
+
+// heapRun keeps the lists of a large set short, so that no self-trade check joins a million heaps. Like the digits of a
+// counter, maxRunLength consecutive heaps of one level become one of the next. Removals make it approximate.
+type heapRun struct {
+	// length counts this heap and the following ones of its level.
+	level, length uint8
+}
+
+const maxRunLength = 128
+
+// meldRuns follows the addition of a heap at head.
+func (s *OrderSet) meldRuns(head *uint32) {
+	for level := uint8(0); ; level++ {
+		first := s.Slots.At(*head)
+		first.heapRun = heapRun{level, 1}
+		if next := s.Slots.At(first.sibling); next.level == level {
+			first.length += next.length
+		}
+		if first.length < maxRunLength {
+			return
+		}
+		last := first
+		for count := 1; count < maxRunLength && last.sibling != 0; count++ {
+			last = s.Slots.At(last.sibling)
+		}
+		rest := last.sibling
+		last.sibling = 0
+		*head = s.meldSiblings(*head)
+		s.setLink(*head, &s.Slots.At(*head).sibling, rest)
+	}
 }
 
 func (s *OrderSet) removeFromHeap(slot uint32) {

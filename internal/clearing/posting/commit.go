@@ -2,15 +2,12 @@ package posting
 
 import (
 	"fmt"
-	"slices"
 
 	"kiwara.example/kiwara/internal/clearing/container"
-	"kiwara.example/kiwara/internal/clearing/portfolio"
 	"kiwara.example/kiwara/internal/clearing/state"
 	"kiwara.example/kiwara/internal/clearing/trading"
 	"kiwara.example/kiwara/internal/platform/memory"
 	"kiwara.example/kiwara/internal/protocol"
-	"kiwara.example/kiwara/internal/protocol/codec"
 )
 
 // Commit applies the last Run to the orders and the balances. An error means that an invariant is violated.
@@ -33,9 +30,7 @@ const commitGroupSize = 2 * container.PrefetchGroupSize
 // commit applies the new orders, the executions and the postings of the final result to the task's traders.
 func (t *task) commit() {
 	t.step.InsertOrders(t.source.RestingOrders)
-	for keys := range slices.Chunk(t.executions.Keys, commitGroupSize) {
-		t.commitExecutions(keys)
-	}
+	t.commitExecutions()
 	t.commitPostings()
 	for _, effects := range t.source.Effects {
 		t.selectTrader(effects.Sender)
@@ -46,22 +41,32 @@ func (t *task) commit() {
 	}
 }
 
-// commitExecutions applies the fills of the lasting executions under keys.
-func (t *task) commitExecutions(keys []uint64) {
+// commitExecutions applies the fills of the lasting executions.
+func (t *task) commitExecutions() {
 	step := t.step
 	var fills [commitGroupSize]protocol.Fill
-	var owners [commitGroupSize]*portfolio.Trader
 	targets := make([]state.OrderTarget, 0, commitGroupSize)
-	for _, key := range keys {
-		if x, i := t.executions.GetMessage(key), len(targets); x.IsLasting {
-			fills[i], owners[i] = protocol.ReadFill(codec.NewDecoder(step.auctionStep.GetExecutionRecords(x)[1:])), &step.Traders[x.Trader]
-			targets = append(targets, state.OrderTarget{Owner: owners[i], ClientOrderID: fills[i].ClientOrderID})
+	commitGroup := func() {
+		step.PrefetchTargets(targets)
+		for i := range targets {
+			targets[i].Owner.CommitFill(&fills[i], &step.Instruments[fills[i].Instrument])
 		}
+		targets = targets[:0]
 	}
-	step.PrefetchTargets(targets)
-	for i := range targets {
-		owners[i].CommitFill(&fills[i], &step.Instruments[fills[i].Instrument])
+	for _, key := range t.executions.Keys {
+		x := t.executions.GetMessage(key)
+		if !x.IsLasting {
+			continue
+		}
+		step.auctionStep.VisitFills(x, func(fill protocol.Fill) {
+			fills[len(targets)] = fill
+			targets = append(targets, state.OrderTarget{Owner: &step.Traders[x.Trader], ClientOrderID: fill.ClientOrderID})
+			if len(targets) == commitGroupSize {
+				commitGroup()
+			}
+		})
 	}
+	commitGroup()
 }
 
 // commitPostings must follow every change of a reservation, because it checks that each balance covers its own.

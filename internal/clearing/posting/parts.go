@@ -17,28 +17,43 @@ func (c *sectionEncoder) encodeParts(id protocol.TraderID, events []trading.Reco
 	// The trader's own shard also has its order changes, so among many parts its own has only one record.
 	fullPartCount := partCount - min(1, partCount/8)
 	for index := range partCount {
-		previousBytes, laterBytes := trading.CountBytes(events), min(totalBytes-1, totalBytes*(partCount-1-index)/fullPartCount)
+		laterBytes := min(totalBytes-1, totalBytes*(partCount-1-index)/fullPartCount)
 		for i := range events {
 			pieces[i] = events[i].TakePrefix(trading.CountBytes(events) - laterBytes)
 		}
-		if shard := (int(id) + index) % len(c.parts); trading.CountBytes(events) < previousBytes {
-			c.parts[shard] = protocol.AppendSection(c.parts[shard], protocol.SectionTraderPart, uint32(id), pieces...)
-		}
+		shard := (int(id) + index) % len(c.parts)
+		c.parts[shard] = appendPieces(c.parts[shard], protocol.SectionTraderPart, id, pieces)
 	}
 }
 
-// encodeOrderChanges returns the records that the current trader's SectionOrderChanges repeats. p may be nil.
-func (t *task) encodeOrderChanges(p *trading.Participant) (records []byte) {
-	if p != nil {
-		for _, closure := range container.GetSpan(t.source.ClosureRecords, p.ClosureRecords) {
-			records = append(records, container.GetSpan(t.source.Records.Data, closure)...)
-		}
-		for index := p.RestingOrders.Start; index < p.RestingOrders.End; index++ {
-			if o := &t.source.RestingOrders[index]; o.BookEntry != 0 {
-				request := o.GetRequest()
-				records = request.Append(append(records, byte(protocol.RecordOrderOpened)))
-			}
+// appendPieces appends the header and the pieces of a section, unless records is empty.
+func appendPieces(pieces [][]byte, kind protocol.SectionKind, id protocol.TraderID, records [][]byte) [][]byte {
+	length := 0
+	for _, piece := range records {
+		length += len(piece)
+	}
+	if length == 0 {
+		return pieces
+	}
+	return append(append(pieces, protocol.AppendSectionHeader(nil, kind, uint32(id), length)), records...)
+}
+
+// encodeOrderChanges returns the closures and openings that the SectionOrderChanges of p repeats. p may be nil.
+func (t *task) encodeOrderChanges(p *trading.Participant) []byte {
+	if p == nil {
+		return nil
+	}
+	records := t.encoder.orderRecords
+	start := len(records)
+	for _, closure := range container.GetSpan(t.source.ClosureRecords, p.ClosureRecords) {
+		records = append(records, container.GetSpan(t.source.Records.Data, closure)...)
+	}
+	for index := p.RestingOrders.Start; index < p.RestingOrders.End; index++ {
+		if o := &t.source.RestingOrders[index]; o.BookEntry != 0 {
+			request := o.GetRequest()
+			records = request.Append(append(records, byte(protocol.RecordOrderOpened)))
 		}
 	}
-	return append(records, t.lastingFillRecords...)
+	t.encoder.orderRecords = records
+	return records[start:]
 }

@@ -19,7 +19,11 @@ import (
 // sectionEncoder writes the sections of one task's traders.
 type sectionEncoder struct {
 	// These lists are indexed by shard, and hold one kind of section each.
-	sections, parts, orderChanges [][]byte
+	sections [][]byte
+	// The sections of the last two are large, and so consist of pieces that stay in the buffers of the earlier steps.
+	parts, orderChanges [][][]byte
+	// orderRecords backs the closures and openings in orderChanges.
+	orderRecords []byte
 	// accountRecords holds the current trader's account creations and postings by shard. usedShards lists the
 	// entries that are not empty.
 	accountRecords [][]byte
@@ -28,15 +32,16 @@ type sectionEncoder struct {
 
 func newSectionEncoder(shardCount int) sectionEncoder {
 	return sectionEncoder{
-		sections: make([][]byte, shardCount), parts: make([][]byte, shardCount), orderChanges: make([][]byte, shardCount),
+		sections: make([][]byte, shardCount), parts: make([][][]byte, shardCount), orderChanges: make([][][]byte, shardCount),
 		accountRecords: make([][]byte, shardCount),
 	}
 }
 
 func (c *sectionEncoder) reset() {
 	for shard := range c.sections {
-		c.sections[shard], c.parts[shard], c.orderChanges[shard] = c.sections[shard][:0], c.parts[shard][:0], c.orderChanges[shard][:0]
+		c.sections[shard], c.parts[shard], c.orderChanges[shard] = c.sections[shard][:0], nil, nil
 	}
+	c.orderRecords = container.Recycle(c.orderRecords)
 }
 
 // encodeTrader writes the sections of id, and consumes what postTrader has produced for it. p may be nil.
@@ -51,23 +56,24 @@ func (t *task) encodeTrader(id protocol.TraderID, p *trading.Participant) {
 	if len(t.traderPostings) > 0 {
 		t.encodePostings()
 	}
-	events := [...]trading.RecordSpan{{Buffer: &t.source.Records}, {Buffer: &t.source.Records}, {Buffer: &t.postedRecords, Span: container.NewSpan(0, len(t.postedRecords.Data))}}
+	events := [...]trading.RecordSpan{{Buffer: &t.source.Records}, {Buffer: &t.source.Records}, {Buffer: &t.postedRecords, Span: container.NewSpan(t.postedStart, len(t.postedRecords.Data))}}
 	if p != nil {
 		events[0].Span, events[1].Span = p.OutcomeRecords, p.OperationRecords
 		if p.Effects != nil && p.Effects.Outcomes != nil {
 			events[0].Span = t.source.Records.AddOutcomes(p.Effects.Outcomes)
 		}
 	}
-	var orderChanges []byte
+	var orderChanges [][]byte
 	if step := t.step; trading.CountBytes(events[:]) > step.Thresholds.UnsplitEventBytes && step.Version >= protocol.Rules2 {
 		c.encodeParts(id, events[:])
-		orderChanges = t.encodeOrderChanges(p)
+		orderChanges = append([][]byte{t.encodeOrderChanges(p)}, t.lastingFills...)
+		t.postedStart = len(t.postedRecords.Data)
 	}
 	if p != nil && p.Effects != nil {
-		orderChanges = append(orderChanges, p.Effects.WithdrawalRecords...)
+		orderChanges = append(orderChanges, p.Effects.WithdrawalRecords)
 	}
 	if len(orderChanges)+len(limitRecords) > 0 {
-		c.orderChanges[homeShard] = protocol.AppendSection(c.orderChanges[homeShard], protocol.SectionOrderChanges, uint32(id), orderChanges, limitRecords)
+		c.orderChanges[homeShard] = appendPieces(c.orderChanges[homeShard], protocol.SectionOrderChanges, id, append(orderChanges, limitRecords))
 	}
 	if trading.CountBytes(events[:])+len(registryRecords) > 0 {
 		c.sections[homeShard] = protocol.AppendSection(c.sections[homeShard], protocol.SectionTrader, uint32(id),
@@ -78,8 +84,8 @@ func (t *task) encodeTrader(id protocol.TraderID, p *trading.Participant) {
 			c.sections[shard] = protocol.AppendSection(c.sections[shard], protocol.SectionTrader, uint32(id), records)
 		}
 	}
-	c.usedShards, t.lastingFillRecords = c.usedShards[:0], t.lastingFillRecords[:0]
-	t.postedRecords.Reset()
+	c.usedShards, t.lastingFills = c.usedShards[:0], t.lastingFills[:0]
+	t.postedRecords.Truncate(t.postedStart)
 }
 
 // useAccountRecords returns the buffer of shard, to which the caller must append a record.
@@ -142,11 +148,15 @@ func (s *Step) AssembleSlices() ([][]byte, *merkle.Tree) {
 func (s *Step) assembleSlice(shard int) []byte {
 	tasks, instrumentSections := s.tasks, &s.instrumentSections[shard]
 	*instrumentSections = s.appendInstrumentSections((*instrumentSections)[:0], shard)
-	pieces := append(make([][]byte, 0, 4+3*len(tasks)), protocol.AppendSliceHeader(nil), s.changes.AssetSections, *instrumentSections)
-	for kind := range 3 {
-		for _, task := range tasks {
-			pieces = append(pieces, [...][][]byte{task.encoder.sections, task.encoder.parts, task.encoder.orderChanges}[kind][shard])
-		}
+	pieces := append(make([][]byte, 0, 2*len(tasks)), protocol.AppendSliceHeader(nil), s.changes.AssetSections, *instrumentSections)
+	for _, task := range tasks {
+		pieces = append(pieces, task.encoder.sections[shard])
+	}
+	for _, task := range tasks {
+		pieces = append(pieces, task.encoder.parts[shard]...)
+	}
+	for _, task := range tasks {
+		pieces = append(pieces, task.encoder.orderChanges[shard]...)
 	}
 	if s.Version >= protocol.Rules2 {
 		pieces[0] = []byte{protocol.ProvableSliceVersion}

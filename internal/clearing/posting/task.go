@@ -28,11 +28,12 @@ type task struct {
 	executions            routing.Inbox[matching.Execution]
 	movements             routing.Inbox[trading.Movement]
 
-	// These serve one trader at a time. postedRecords has its executions and movements, and lastingFillRecords repeats
-	// the lasting executions.
-	postedRecords      trading.RecordBuffer
-	lastingFillRecords []byte
-	traderPostings     []traderPosting
+	// postedRecords has the executions and movements of the traders with parts, and from postedStart on those of the current one.
+	postedRecords trading.RecordBuffer
+	postedStart   int
+	// These serve one trader at a time. lastingFills has the records of its lasting executions.
+	lastingFills   [][]byte
+	traderPostings []traderPosting
 
 	postings []netPosting
 	fees     []feeSum
@@ -80,6 +81,8 @@ func (t *task) startPosting() {
 	t.movements.Reset(step.movements.GetMessages(t.source.IDs.Index), t.source.IDs, func(m *trading.Movement) protocol.TraderID { return m.Owner })
 	t.postings, t.fees, t.postingChecksum = t.postings[:0], t.fees[:0], 0
 	t.encoder.reset()
+	t.postedRecords.Reset()
+	t.postedStart = 0
 	// The order of creation reaches the snapshot, in which an issuer's holdings precede those of the other postings.
 	for _, effects := range t.source.Effects {
 		for _, asset := range effects.IssuedAssets {
@@ -153,16 +156,26 @@ func (t *task) postTrader(id protocol.TraderID) {
 }
 
 func (t *task) postExecution(x *matching.Execution) {
-	if x.Paid > 0 {
+	if x.HasSeveralAccounts {
+		t.step.auctionStep.VisitFills(x, t.postFill)
+	} else if x.Paid > 0 {
 		t.post(x.GetPaidKey(), -x.Paid)
 		t.post(x.GetReceivedKey(), x.Received)
-		t.addFee(portfolio.NewHoldingKey(t.step.FeeAccount, x.FeeAsset), x.Fee)
 	}
+	t.addFee(portfolio.NewHoldingKey(t.step.FeeAccount, x.FeeAsset), x.Fee)
 	records := t.step.auctionStep.GetExecutionRecords(x)
-	t.postedRecords.Data = append(t.postedRecords.Data, records...)
-	if t.postedRecords.MarkBoundary(); x.IsLasting {
-		t.lastingFillRecords = append(t.lastingFillRecords, records...)
+	t.postedRecords.Data = append(container.Reserve(t.postedRecords.Data, len(records)), records...)
+	t.postedRecords.MarkBoundary()
+	if x.IsLasting {
+		t.lastingFills = append(t.lastingFills, records)
 	}
+}
+
+func (t *task) postFill(fill protocol.Fill) {
+	instrument := &t.step.Instruments[fill.Instrument]
+	paid, received := instrument.ComputeFillAmounts(fill.Side, fill.Price, fill.Quantity, fill.Fee)
+	t.post(portfolio.NewHoldingKey(fill.Account, instrument.ReservedAsset(fill.Side)), -paid)
+	t.post(portfolio.NewHoldingKey(fill.Account, instrument.ReservedAsset(fill.Side.Opposite())), received)
 }
 
 // addFee merges consecutive fees of one asset, so that a task's fees usually take one entry.

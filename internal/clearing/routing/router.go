@@ -33,8 +33,10 @@ func (o *Outbox[T]) ReserveCapacity(count int) {
 	o.Destinations, o.Messages = slices.Grow(o.Destinations, count), slices.Grow(o.Messages, count)
 }
 
-// Reset empties o and keeps its memory.
-func (o *Outbox[T]) Reset() { *o = o.GetSpan(container.Span{}) }
+// Reset empties o for the next batch.
+func (o *Outbox[T]) Reset() {
+	o.Destinations, o.Messages = container.Recycle(o.Destinations), container.Recycle(o.Messages)
+}
 
 // GetSpan returns an outbox that aliases some of o's messages.
 func (o *Outbox[T]) GetSpan(s container.Span) Outbox[T] {

@@ -71,6 +71,7 @@ func (b *Batch) SelectParameters(batch uint64) {
 func (b *Batch) Finish() {
 	copy(b.Bands, b.NextBands)
 	b.LastHeader, b.Running = b.Header, Running{}
+	b.CompactSparseStores()
 }
 
 // IsAmended reports whether an amendment takes effect in the running batch.

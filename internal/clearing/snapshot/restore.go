@@ -316,6 +316,6 @@ func (r *restorer) rebuildBook(b *book.Book, levels *book.LevelCache, references
 		change.SetInsertion(reference.trader, new(o.GetRequest()))
 		change.Remaining = o.Remaining
 		o.BookEntry = b.InsertEntry(levels.FindLevel(&b.Sides[o.Side], change.Rank), &change, o.Batch)
-		b.Entries[o.BookEntry].FeeCredit = o.FeeCredit
+		b.Entries.At(o.BookEntry).FeeCredit = o.FeeCredit
 	}
 }

@@ -131,8 +131,9 @@ func (s *Step) planDelisting(id protocol.InstrumentID) {
 	if s.delistings == nil {
 		s.delistings = map[protocol.TraderID][]protocol.InstrumentID{}
 	}
-	for i := range s.Books[id].Entries {
-		entry := &s.Books[id].Entries[i]
+	entries := &s.Books[id].Entries
+	for index := range uint32(entries.GetLength()) {
+		entry := entries.At(index)
 		if planned := s.delistings[entry.Trader]; entry.Remaining > 0 && (planned == nil || planned[len(planned)-1] != id) {
 			s.delistings[entry.Trader], s.DueTimesMS[entry.Trader] = append(planned, id), 0
 		}

@@ -18,9 +18,17 @@ type RecordBuffer struct {
 	nextBoundary int
 }
 
-// Reset empties b and keeps its memory.
+// Reset empties b for the next batch.
 func (b *RecordBuffer) Reset() {
-	b.Data, b.boundaries, b.nextBoundary = b.Data[:0], b.boundaries[:0], BoundaryIntervalBytes
+	b.Data, b.boundaries, b.nextBoundary = container.Recycle(b.Data), b.boundaries[:0], BoundaryIntervalBytes
+}
+
+// Truncate removes the records from the offset length on.
+func (b *RecordBuffer) Truncate(length int) {
+	for len(b.boundaries) > 0 && int(b.boundaries[len(b.boundaries)-1]) > length {
+		b.boundaries = b.boundaries[:len(b.boundaries)-1]
+	}
+	b.Data, b.nextBoundary = b.Data[:length], length+BoundaryIntervalBytes
 }
 
 // StartRecord returns b.Data followed by kind. The caller appends the payload and stores the result in b.Data.

@@ -50,7 +50,7 @@ type Task struct {
 	BookChanges routing.Outbox[book.Change]
 	// Withdrawals has the book entries of withdrawn orders, in a tenth of the space of book changes.
 	Withdrawals routing.Outbox[uint32]
-	// RestingOrders holds the new orders that may outlast the batch. Step 2 sets the Entry of those that do.
+	// RestingOrders holds the new orders that may outlast the batch. Step 2 sets the BookEntry of those that do.
 	RestingOrders []state.OwnedOrder
 	// ClosureRecords locates the closures of earlier batches' orders. closedOrders has those that speculation closed.
 	ClosureRecords []container.Span
@@ -70,7 +70,7 @@ type Task struct {
 
 func (t *Task) reset(ids routing.IDRange) {
 	t.IDs = ids
-	t.RestingOrders, t.closedOrders, t.ClosureRecords = t.RestingOrders[:0], t.closedOrders[:0], t.ClosureRecords[:0]
+	t.RestingOrders, t.closedOrders, t.ClosureRecords = container.Recycle(t.RestingOrders), container.Recycle(t.closedOrders), t.ClosureRecords[:0]
 	t.Effects, t.createdHoldingOwners = nil, t.createdHoldingOwners[:0]
 	t.Records.Reset()
 	t.BookChanges.Reset()
