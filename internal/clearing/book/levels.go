@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"kiwara.example/kiwara/internal/clearing/container"
+	"kiwara.example/kiwara/internal/platform/memory"
 	"kiwara.example/kiwara/internal/protocol"
 )
 
@@ -71,8 +72,10 @@ func (b *Book) SearchLevels(keys []LevelKey) {
 		for i := range keys {
 			key := &keys[i]
 			if length := lengths[key.Side]; length > 0 {
-				probedRank := b.Sides[key.Side].Levels[int(key.Index)+length/2].rank
+				levels := b.Sides[key.Side].Levels
+				probedRank := levels[int(key.Index)+length/2].rank
 				key.Index += uint32((length - length/2) & int((probedRank-key.Rank)>>63))
+				memory.Prefetch(&levels[min(int(key.Index)+length/4, len(levels)-1)])
 			}
 		}
 	}

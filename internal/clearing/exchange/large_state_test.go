@@ -1,10 +1,12 @@
 package exchange
 
 import (
+	"context"
 	"maps"
 	"math"
 	"math/rand/v2"
 	"runtime"
+	"runtime/pprof"
 	"slices"
 	"testing"
 	"time"
@@ -83,13 +85,20 @@ func (t *largeTrader) fillQuota(draw func(index int) protocol.Operation) {
 	t.applyOperations(t.id, makerQuotaSlots, 0, draw)
 }
 
-// buyLots has another trader buy lots in each of the instruments, at any price.
+// buyLots buys lots in each of the instruments, at any price, from an account that has no ask there.
 func (t *largeTrader) buyLots(lots int64) {
-	t.applyOperations(workload.HotTrader, t.instrumentCount, 0, func(index int) protocol.Operation {
-		order := placeOrder(t.random.Uint64(), workload.HotAccount+1, buy, lots, minAskTicks+int64(t.priceCount))
+	buyer, account := t.id, t.firstAccount
+	if t.instrumentCount > 1 {
+		buyer, account = workload.HotTrader, workload.HotAccount+1
+	}
+	balances, asset := &t.exchange.batch.Traders[buyer].Balances, workload.BaseAsset(protocol.InstrumentID(t.instrumentCount-1))
+	previousLots := balances.GetBalance(account, asset)
+	t.applyOperations(buyer, t.instrumentCount, 0, func(index int) protocol.Operation {
+		order := placeOrder(t.random.Uint64(), account, buy, lots, minAskTicks+int64(t.priceCount))
 		order.Order.TimeInForce = protocol.OneBatch
 		return setInstrument(protocol.InstrumentID(index), order)
 	})
+	require.Greater(t.b, balances.GetBalance(account, asset), previousLots)
 }
 
 func (t *largeTrader) waitUntilClosed() {
@@ -176,7 +185,7 @@ func BenchmarkLargeState(b *testing.B) {
 					b.ReportMetric(t.resultMS+t.commitMS, "growth-ms")
 					t.resultMS, t.commitMS = 0, 0
 					runtime.GC()
-					largeStateActions[action](t)
+					pprof.Do(b.Context(), pprof.Labels("phase", "action"), func(context.Context) { largeStateActions[action](t) })
 					b.ReportMetric(t.resultMS, "result-ms")
 					b.ReportMetric(t.commitMS, "commit-ms")
 				}

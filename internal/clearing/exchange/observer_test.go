@@ -234,19 +234,21 @@ func (o *observer) checkAuction(inputDigest protocol.Hash, instrument protocol.I
 // checkUnfilledOrders requires that all that crosses at price has traded, by better limit. Unless a band set the price,
 // no limit has a larger volume, and no order with a better limit is left unfilled.
 func (o *observer) checkUnfilledOrders(orders []*observedOrder, price int64, isSetByBand bool) {
-	computeVolume := func(price int64) int64 {
-		var lots [2]int64
-		for _, order := range orders {
-			if market.ToRank(order.Side, order.Price) >= market.ToRank(order.Side, price) {
-				lots[order.Side] += order.Quantity
-			}
-		}
-		return min(lots[buy], lots[sell])
-	}
-	var filledLots [2]int64
-	limits, worstFilledRanks, bestUnfilledRanks := map[int64]bool{}, [2]int64{math.MaxInt64, math.MaxInt64}, [2]int64{math.MinInt64, math.MinInt64}
+	// crossingLots has, for each side, the quantity that accepts each limit and price.
+	crossingLots := [2]map[int64]int64{{price: 0}, {price: 0}}
 	for _, order := range orders {
-		limits[order.Price] = true
+		crossingLots[order.Side][order.Price] += order.Quantity
+		crossingLots[order.Side.Opposite()][order.Price] += 0
+	}
+	limits := slices.Sorted(maps.Keys(crossingLots[buy]))
+	for i := 1; i < len(limits); i++ {
+		crossingLots[sell][limits[i]] += crossingLots[sell][limits[i-1]]
+		crossingLots[buy][limits[len(limits)-1-i]] += crossingLots[buy][limits[len(limits)-i]]
+	}
+	computeVolume := func(price int64) int64 { return min(crossingLots[buy][price], crossingLots[sell][price]) }
+	var filledLots [2]int64
+	worstFilledRanks, bestUnfilledRanks := [2]int64{math.MaxInt64, math.MaxInt64}, [2]int64{math.MinInt64, math.MinInt64}
+	for _, order := range orders {
 		filledLots[order.Side] += order.fill.Quantity
 		if order.fill.Quantity > 0 {
 			worstFilledRanks[order.Side] = min(worstFilledRanks[order.Side], market.ToRank(order.Side, order.Price))
@@ -260,7 +262,7 @@ func (o *observer) checkUnfilledOrders(orders []*observedOrder, price int64, isS
 		require.LessOrEqual(o.t, bestUnfilledRanks[side], worstFilledRanks[side])
 		require.True(o.t, isSetByBand || bestUnfilledRanks[side] <= market.ToRank(side, price), "an order with a better limit than %d is unfilled", price)
 	}
-	for limit := range limits {
+	for _, limit := range limits {
 		require.True(o.t, isSetByBand || computeVolume(limit) <= filledLots[buy], "%d has a larger volume than %d", limit, price)
 	}
 }

@@ -42,7 +42,7 @@ type heapRun struct {
 	level, length uint8
 }
 
-const maxRunLength = 128
+const maxRunLength = 16
 
 // meldRuns follows the addition of a heap at head.
 func (s *OrderSet) meldRuns(head *uint32) {
