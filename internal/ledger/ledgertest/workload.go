@@ -28,6 +28,8 @@ const (
 type WorkloadRun struct {
 	Genesis *protocol.Genesis
 	Network *protocol.Network
+	// OnInput, if not nil, receives the input of each batch before it is cleared.
+	OnInput func(*protocol.BatchInput)
 
 	t        testing.TB
 	load     *workload.Workload
@@ -80,6 +82,9 @@ func (r *WorkloadRun) clearBatch(operations map[protocol.TraderID][]protocol.Ope
 			envelope := r.newEnvelope(trader, sentUS, body)
 			input.Envelopes, bodies[protocol.EnvelopeIDPrefix(envelope.ID[:])] = append(input.Envelopes, envelope), body
 		}
+	}
+	if r.OnInput != nil {
+		r.OnInput(&input)
 	}
 	result, err := r.exchange.ApplyBatch(&input)
 	require.NoError(r.t, err)

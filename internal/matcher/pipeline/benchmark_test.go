@@ -1,0 +1,241 @@
+package pipeline_test
+
+import (
+	"context"
+	"flag"
+	"log/slog"
+	"runtime"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"kiwara.example/kiwara/internal/clearing/exchange"
+	crypto "kiwara.example/kiwara/internal/crypto/escrow"
+	"kiwara.example/kiwara/internal/crypto/escrow/escrowtest"
+	"kiwara.example/kiwara/internal/matcher/chunks"
+	"kiwara.example/kiwara/internal/matcher/opening/escrow"
+	"kiwara.example/kiwara/internal/matcher/peers"
+	"kiwara.example/kiwara/internal/matcher/pipeline"
+	"kiwara.example/kiwara/internal/matcher/sequencer"
+	"kiwara.example/kiwara/internal/matcher/snapshot"
+	"kiwara.example/kiwara/internal/matcher/store"
+	"kiwara.example/kiwara/internal/matcher/verdict"
+	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/node/eventloop"
+	"kiwara.example/kiwara/internal/platform/memory"
+	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/protocol/protocoltest"
+)
+
+var (
+	benchmarkRate   = flag.Float64("rate", 1_000_000, "the operations per second that BenchmarkMatcher records, which sets the size of a batch")
+	batchesInFlight = flag.Uint64("batches-in-flight", 4, "the batches that BenchmarkMatcher processes at once; 1 gives the latency of each stage")
+)
+
+const (
+	warmUpBatches   = 10
+	measuredBatches = 25
+)
+
+// configureHeap does what a matcher on a host of its own does.
+var configureHeap = sync.OnceFunc(func() {
+	const heapBytes = 4 << 30
+	memory.EnableHugePages()
+	memory.ReserveHeapInBackground(heapBytes)
+})
+
+// BenchmarkMatcher runs one matcher from recorded chunks to its signed results, as fast as it can, without a disk or
+// a network. As in a healthy network, it verifies the envelopes of three chunks in seven. The workload is "peak".
+func BenchmarkMatcher(b *testing.B) {
+	configureHeap()
+	recorded := getRecording(b)
+	var total measurement
+	for b.Loop() {
+		newBenchmarkMatcher(b, recorded, &total).clearBatches()
+	}
+	b.ReportMetric(0, "ns/op")
+	b.ReportMetric(float64(total.operationCount)/total.elapsed.Seconds(), "operations/s")
+	b.ReportMetric(float64(total.cpuTime)/float64(total.operationCount), "cpu-ns/operation")
+	for stage, duration := range total.stageTimes {
+		b.ReportMetric(duration.Seconds()*1000/float64(b.N*measuredBatches), stage+"-ms")
+	}
+}
+
+// measurement sums the batches after the warm-up.
+type measurement struct {
+	operationCount   int
+	elapsed, cpuTime time.Duration
+	stageTimes       map[string]time.Duration
+}
+
+// benchmarkMatcher is matcher 0. It stands in for the pipeline's chunk source, key log, metrics and peers.
+type benchmarkMatcher struct {
+	*eventloop.Loop
+	b        *testing.B
+	recorded *recording
+	total    *measurement
+	stage    *escrow.Stage
+	pipeline *pipeline.Pipeline
+	stop     func()
+
+	handles                       map[protocol.Hash]*chunks.Handle
+	receivedBatch, finalizedBatch uint64
+	// uncheckedCounts and sentShareBytes are indexed by batch.
+	uncheckedCounts, sentShareBytes map[uint64]int
+	measuredFrom, cpuTimeBefore     time.Duration
+}
+
+func newBenchmarkMatcher(b *testing.B, recorded *recording, total *measurement) *benchmarkMatcher {
+	m := &benchmarkMatcher{
+		b: b, recorded: recorded, total: total,
+		handles: map[protocol.Hash]*chunks.Handle{}, uncheckedCounts: map[uint64]int{}, sentShareBytes: map[uint64]int{},
+	}
+	m.Loop = eventloop.New(eventloop.Config{Send: m.answerShares, Logger: slog.New(slog.DiscardHandler), Metrics: m})
+	network, keyring := recorded.network, escrowtest.NewKeyring(recorded.network, recordedEpoch, 0)
+	m.stage = escrow.NewStage(m, escrow.Config{
+		Network: network, Peers: peers.NewGroup(m, 0, len(network.Matchers)), KeyLog: m, GetKeyring: func(uint32) *crypto.Keyring { return keyring },
+	})
+	key := protocoltest.DeriveKey("matcher", 0)
+	m.pipeline = pipeline.New(m, pipeline.Config{
+		Network: network, Chunks: m, Opening: m.stage, Checkpoints: m, OnCaptured: func(*snapshot.Capture) {},
+		OnAdmitted: func(cut *verdict.Cut) { network.SignAsMatcher(key, 0, cut.Header.Batch, cut.Header.Digest(network)) },
+		OnCleared: func(result *exchange.Result, _ time.Duration) {
+			network.SignAsMatcher(key, 0, result.Header.Batch, result.Header.Digest(network))
+			m.countResult(result)
+		},
+	}, snapshot.NewGenesisState(recorded.genesis, network, 1))
+	return m
+}
+
+func (m *benchmarkMatcher) clearBatches() {
+	runtime.GC()
+	ctx, cancel := context.WithCancel(m.b.Context())
+	defer cancel()
+	m.stop = cancel
+	m.Post(m.advance)
+	require.NoError(m.b, m.ServeEvents(ctx))
+}
+
+func (m *benchmarkMatcher) advance() {
+	for m.receivedBatch < min(m.pipeline.ClearedBatch()+*batchesInFlight, uint64(len(m.recorded.batches))) {
+		m.receivedBatch++
+		m.receiveChunks(m.receivedBatch)
+	}
+	for m.finalizedBatch < m.receivedBatch && m.uncheckedCounts[m.finalizedBatch+1] == 0 {
+		m.pipeline.AddBlock(m.recorded.batches[m.finalizedBatch].block)
+		m.finalizedBatch++
+	}
+	clearedBatch := m.pipeline.ClearedBatch()
+	m.pipeline.Advance(nil)
+	if m.pipeline.ClearedBatch() > clearedBatch {
+		m.Post(m.advance)
+	}
+}
+
+func (m *benchmarkMatcher) receiveChunks(batch uint64) {
+	network := m.recorded.network
+	for index, encoded := range m.recorded.batches[batch-1].chunks {
+		var checked *verdict.CheckedChunk
+		m.uncheckedCounts[batch]++
+		m.Run(func() {
+			chunk, err := protocol.DecodeChunk(network, encoded)
+			if err != nil || chunk.Verify(network) != nil {
+				panic("a recorded chunk is invalid")
+			}
+			checked = verdict.HashChunk(network, chunk)
+			if index%len(network.Matchers) <= network.MaxFaulty() {
+				checked.VerifySignatures()
+			} else {
+				checked.AdoptSignatures(nil)
+			}
+		}, func() {
+			m.handles[checked.Digest] = chunks.NewHandle(checked)
+			m.uncheckedCounts[batch]--
+			m.stage.HandleChunk(checked)
+		})
+	}
+}
+
+// answerShares replies to each part of this matcher's vector with the same part of the receiver's.
+func (m *benchmarkMatcher) answerShares(to node.ID, message node.Message) {
+	part, err := escrow.DecodeVectorPart(message.Payload)
+	if message.Kind != peers.KindShares || err != nil {
+		return
+	}
+	offset := int(part.Index) * m.sentShareBytes[part.Batch]
+	if part.Index == 0 {
+		m.sentShareBytes[part.Batch] = len(part.Data)
+	}
+	part.Data = m.recorded.batches[part.Batch-1].shares[to.Index][offset:][:len(part.Data)]
+	m.Run(func() { message.Payload = part.Encode() }, func() { require.NoError(m.b, m.stage.HandleVector(to.Index, message)) })
+}
+
+func (m *benchmarkMatcher) countResult(result *exchange.Result) {
+	batch := result.Header.Batch
+	require.Equal(m.b, m.recorded.batches[batch-1].operationCount, result.OperationCount, "batch %d", batch)
+	if batch == warmUpBatches {
+		m.measuredFrom, m.cpuTimeBefore = m.Now(), readCPUTime()
+	} else if batch > warmUpBatches {
+		m.total.operationCount += result.OperationCount
+	}
+	if batch == warmUpBatches+measuredBatches {
+		m.total.elapsed += m.Now() - m.measuredFrom
+		m.total.cpuTime += readCPUTime() - m.cpuTimeBefore
+		m.stop()
+	}
+}
+
+func readCPUTime() time.Duration {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // Only invalid arguments fail.
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
+
+func (m *benchmarkMatcher) ObserveStage(stage string, duration time.Duration) {
+	if m.total.stageTimes == nil {
+		m.total.stageTimes = map[string]time.Duration{}
+	}
+	if m.measuredFrom != 0 && stage != "event_loop_wait" {
+		m.total.stageTimes[stage] += duration
+	}
+}
+
+func (m *benchmarkMatcher) AcquireChunks(references []sequencer.Reference) (handles []*chunks.Handle) {
+	for _, reference := range references {
+		handles = append(handles, m.handles[reference.Digest])
+		delete(m.handles, reference.Digest)
+	}
+	return handles
+}
+
+func (m *benchmarkMatcher) Run(work, done func()) { m.Loop.Run(work, m.thenAdvance(done)) }
+
+func (m *benchmarkMatcher) NewQueue() node.Queue { return advancingQueue{m.Loop.NewQueue(), m} }
+
+func (m *benchmarkMatcher) thenAdvance(done func()) func() {
+	if done == nil {
+		return nil
+	}
+	return func() {
+		done()
+		m.advance()
+	}
+}
+
+type advancingQueue struct {
+	node.Queue
+	matcher *benchmarkMatcher
+}
+
+func (q advancingQueue) Run(work, done func()) { q.Queue.Run(work, q.matcher.thenAdvance(done)) }
+
+func (*benchmarkMatcher) FindHandles([]sequencer.Reference) []*chunks.Handle { return nil }
+func (*benchmarkMatcher) Put(_ *store.BatchKeys, onDurable func())           { onDurable() }
+func (*benchmarkMatcher) Read(_ uint64, done func(*store.BatchKeys))         { done(nil) }
+func (*benchmarkMatcher) IsScheduled(uint64) bool                            { return false }
+func (*benchmarkMatcher) DecideCapture(*exchange.Result, bool) bool          { return false }
+func (*benchmarkMatcher) AddCounter(string, uint64)                          {}
+func (*benchmarkMatcher) SetGauge(string, float64)                           {}

@@ -1,0 +1,129 @@
+package pipeline_test
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	crypto "kiwara.example/kiwara/internal/crypto/escrow"
+	"kiwara.example/kiwara/internal/crypto/escrow/escrowtest"
+	"kiwara.example/kiwara/internal/crypto/signature"
+	"kiwara.example/kiwara/internal/lab/workload"
+	"kiwara.example/kiwara/internal/ledger/ledgertest"
+	"kiwara.example/kiwara/internal/matcher/ordering"
+	"kiwara.example/kiwara/internal/matcher/sequencer"
+	"kiwara.example/kiwara/internal/platform/parallel"
+	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/protocol/protocoltest"
+)
+
+const (
+	recordedEpoch = 1
+	// chunksPerBatch is about what four gateways send.
+	chunksPerBatch = 56
+	// lifetimeBatches is that of an SDK's envelopes.
+	lifetimeBatches = 45
+)
+
+// recording holds what one matcher receives. Its first batch is empty, and defines the epoch.
+type recording struct {
+	genesis *protocol.Genesis
+	network *protocol.Network
+	batches []recordedBatch
+
+	traderKeys []*signature.PrivateKey
+	subkeys    []*crypto.Subkeys
+	// nextHeaders is indexed by gateway.
+	nextHeaders []protocol.ChunkHeader
+	state       sequencer.State
+}
+
+type recordedBatch struct {
+	block  *ordering.Block
+	chunks [][]byte
+	// shares is indexed by matcher.
+	shares         []crypto.Vector
+	operationCount int
+}
+
+var sharedRecording *recording
+
+func getRecording(b *testing.B) *recording {
+	if sharedRecording != nil {
+		return sharedRecording
+	}
+	load, err := workload.Read("../../../workloads/peak.json")
+	require.NoError(b, err)
+	load.Phases = []workload.Phase{{DurationSeconds: 60, Rate: *benchmarkRate}}
+	run := ledgertest.NewWorkloadRun(b, load)
+	r := newRecording(run.Genesis)
+	r.addBatch(b, &protocol.BatchInput{})
+	run.OnInput = func(input *protocol.BatchInput) { r.addBatch(b, input) }
+	for result := range run.ClearBatches() {
+		r.batches[len(r.batches)-1].operationCount = result.OperationCount
+		if len(r.batches) == warmUpBatches+measuredBatches {
+			break
+		}
+	}
+	sharedRecording = r
+	return r
+}
+
+func newRecording(original *protocol.Genesis) *recording {
+	genesis := *original
+	genesis.Parameters.RevealMode = protocol.RevealEscrow
+	r := &recording{
+		genesis: &genesis, network: protocoltest.NewNetwork(&genesis),
+		traderKeys: make([]*signature.PrivateKey, len(genesis.Traders)), subkeys: make([]*crypto.Subkeys, len(genesis.Traders)),
+	}
+	parallel.ForEach(len(genesis.Traders), func(trader int) {
+		r.traderKeys[trader] = workload.DeriveTraderKey(protocol.TraderID(trader))
+		r.subkeys[trader] = escrowtest.NewSubkeys(r.network, recordedEpoch, protocol.TraderID(trader), genesis.Traders[trader].Key)
+	})
+	for gateway := range genesis.Gateways {
+		r.nextHeaders = append(r.nextHeaders, protocol.ChunkHeader{Gateway: uint16(gateway), Incarnation: 1})
+		genesis.Gateways[gateway].Key.MarkFrequent()
+	}
+	return r
+}
+
+func (r *recording) addBatch(b *testing.B, input *protocol.BatchInput) {
+	number, envelopes := r.state.CutBatch+1, make([]protocol.Envelope, len(input.Envelopes))
+	parallel.ForEach(len(envelopes), func(i int) {
+		source := &input.Envelopes[i]
+		envelopes[i] = protocol.Envelope{Trader: source.Trader, Nonce: source.Nonce, ExpiryBatch: number + lifetimeBatches, SizeClass: source.SizeClass}
+		r.subkeys[source.Trader].SealCompact(&envelopes[i], protocol.KeySalt(source.ID[:]), source.Body)
+		envelopes[i].Sign(r.network, r.traderKeys[source.Trader])
+	})
+	batch := recordedBatch{shares: make([]crypto.Vector, len(r.network.Matchers))}
+	parallel.Run(len(batch.shares), len(batch.shares), func(matcher int) {
+		batch.shares[matcher] = make(crypto.Vector, len(envelopes)*crypto.KeyBytes)
+		escrowtest.NewKeyring(r.network, recordedEpoch, matcher).ComputeShares(r.network, envelopes, batch.shares[matcher])
+	})
+	rand.New(rand.NewPCG(number, 0)).Shuffle(len(envelopes), func(i, j int) { envelopes[i], envelopes[j] = envelopes[j], envelopes[i] })
+	report := &sequencer.Report{MarkerID: sequencer.CutOf(number), ClockMS: input.TimeMS}
+	for part := range slices.Chunk(envelopes, min(len(envelopes)/chunksPerBatch+1, protocol.MaxChunkEnvelopes)) {
+		chunk := r.signChunk(len(batch.chunks)%len(r.nextHeaders), part)
+		batch.chunks, report.Chunks = append(batch.chunks, chunk.Encoded), append(report.Chunks, sequencer.NewReference(chunk))
+	}
+	if number == 1 {
+		report.Definition = escrowtest.NewDefinition(r.network, number)
+	}
+	state, decisions, err := r.state.Apply(r.network, []sequencer.Marker{slices.Repeat([]*sequencer.Report{report}, r.network.Quorum())})
+	require.NoError(b, err)
+	require.Len(b, decisions[0].Chunks, len(batch.chunks))
+	// The batch before the first epoch has no close marker here.
+	state.ClosedBatch = number
+	batch.block = &ordering.Block{Position: ordering.Position{State: state}, Decisions: decisions}
+	batch.block.BlockID.Height = number
+	r.state, r.batches = state, append(r.batches, batch)
+}
+
+func (r *recording) signChunk(gateway int, envelopes []protocol.Envelope) *protocol.Chunk {
+	header := &r.nextHeaders[gateway]
+	chunk := protocol.NewCommitChunk(r.network, protocoltest.DeriveKey("gateway", gateway), *header, envelopes)
+	header.Sequence, header.Previous = header.Sequence+1, chunk.Digest
+	return chunk
+}
