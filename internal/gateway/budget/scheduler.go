@@ -33,6 +33,7 @@ type Job func(finish func(cost time.Duration))
 type waitingJob struct {
 	start    Job
 	estimate time.Duration
+	isUrgent bool
 }
 
 // flow holds the waiting jobs of one session.
@@ -73,22 +74,34 @@ func NewScheduler(environment node.Environment) *Scheduler {
 // SubmitJob starts job, possibly before returning, once client's owner has time left and
 // client is writable or closed. The caller bounds the waiting jobs.
 func (s *Scheduler) SubmitJob(client *session.Session, estimate time.Duration, job Job) {
+	s.addJob(client, waitingJob{start: job, estimate: estimate})
+}
+
+// SubmitUrgentJob is SubmitJob for a job that goes before those of the owner's other sessions.
+func (s *Scheduler) SubmitUrgentJob(client *session.Session, estimate time.Duration, job Job) {
+	s.addJob(client, waitingJob{start: job, estimate: estimate, isUrgent: true})
+}
+
+func (s *Scheduler) addJob(client *session.Session, job waitingJob) {
 	key := client.GetOwner()
 	if s.owners[key] == nil {
 		s.owners[key] = &owner{time: tokenbucket.NewTimeShare(timeShare, burstCost, maxDebtCost), flows: map[*session.Session]*flow{}}
 	}
 	charged := s.owners[key]
 	if waiting := charged.flows[client]; waiting != nil {
-		waiting.jobs = append(waiting.jobs, waitingJob{job, estimate})
+		waiting.jobs = append(waiting.jobs, job)
 		return
 	}
-	charged.flows[client] = &flow{session: client, jobs: []waitingJob{{job, estimate}}}
+	charged.flows[client] = &flow{session: client, jobs: []waitingJob{job}}
 	charged.addReadyFlow(charged.flows[client])
 	s.queueOwner(charged)
 }
 
 func (o *owner) addReadyFlow(added *flow) {
 	added.finishTime = o.virtualTime + added.jobs[0].estimate
+	if added.jobs[0].isUrgent {
+		added.finishTime = 0
+	}
 	index, _ := slices.BinarySearchFunc(o.ready, added.finishTime+1, func(other *flow, time time.Duration) int {
 		return cmp.Compare(other.finishTime, time)
 	})

@@ -69,6 +69,21 @@ func TestCheapAnonymousJobOvertakesExpensiveOnes(t *testing.T) {
 	}
 }
 
+func TestUrgentJobOvertakesItsOwnersOtherSessions(t *testing.T) {
+	const cost = 20 * time.Millisecond
+	h, trader := newHarness(t), session.NewTrader(1)
+	for range 255 {
+		client, _ := h.OpenSession(trader)
+		h.startFlood(client, cost, new(time.Duration))
+	}
+	h.RunFor(time.Second)
+	trading, _ := h.OpenSession(trader)
+	isStarted := false
+	h.scheduler.SubmitUrgentJob(trading, cost, func(func(time.Duration)) { isStarted = true })
+	h.RunFor(2 * time.Duration(float64(cost)/timeShare))
+	require.True(t, isStarted)
+}
+
 func TestJobWaitsWhileItsClientDoesNotRead(t *testing.T) {
 	h, trader := newHarness(t), session.NewTrader(1)
 	blocked, connection := h.OpenSession(trader)

@@ -130,7 +130,7 @@ func (r *depthRead) replyWithPage() {
 		}
 	}
 	r.cost += rowCost * time.Duration(r.levels.CountLevels()) / 4
-	r.replyOffLoop(func() *kiwarav1.ServerMessage {
+	r.replyWithRows(r.levels.CountLevels(), func() *kiwarav1.ServerMessage {
 		page.Bids, page.Asks = r.convertLevels(protocol.SideBuy), r.convertLevels(protocol.SideSell)
 		return &kiwarav1.ServerMessage{Body: &kiwarav1.ServerMessage_Depth{Depth: page}}
 	})

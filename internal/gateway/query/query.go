@@ -229,6 +229,16 @@ func (q *query) fail(failure *kiwarav1.Error) {
 	q.finish(session.EncodeError(q.request.RequestId, failure))
 }
 
+// replyWithRows is replyOffLoop for rowCount rows. A few cost less than waking a worker, which longer replies may keep busy.
+func (q *query) replyWithRows(rowCount int, build func() *kiwarav1.ServerMessage) {
+	const maxInlineRows = 64
+	if rowCount > maxInlineRows {
+		q.replyOffLoop(build)
+	} else {
+		q.reply(build())
+	}
+}
+
 // replyOffLoop calls build, and encodes its result, off the event loop. build may add to q.cost.
 func (q *query) replyOffLoop(build func() *kiwarav1.ServerMessage) {
 	var frame []byte

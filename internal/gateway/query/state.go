@@ -55,7 +55,7 @@ func (q *query) readBalances(request *kiwarav1.GetBalances) {
 	replyWithPage := func(page ledgerclient.BalancePage) {
 		q.cost += rowCost * time.Duration(len(page.Balances))
 		q.readReservations(trader, page.Balances, func(reserved reservations) {
-			q.replyOffLoop(func() *kiwarav1.ServerMessage {
+			q.replyWithRows(len(page.Balances), func() *kiwarav1.ServerMessage {
 				balances := &kiwarav1.Balances{Batch: q.batch, Balances: records.ConvertEach(page.Balances, reserved.convertBalance)}
 				if page.Next != nil {
 					balances.Next = &kiwarav1.BalanceKey{Account: uint64(page.Next.Account), Asset: uint32(page.Next.Asset)}

@@ -55,6 +55,8 @@ type delivery struct {
 	rank uint32
 	// isDue makes a frame even of an empty batch.
 	isDue bool
+	// isTrading is that of stream, and also set by a rank.
+	isTrading bool
 	// cost is at first the stream's liveCost.
 	cost time.Duration
 	// isAdmitted is set if the batch fits the limits. frame is nil if the stream skips it.
@@ -71,7 +73,7 @@ func (l *lane) prepareBatch(batch *ledgerclient.Batch, done func()) {
 		if isLive && candidate.filterVersion <= batch.FilterVersion && candidate.preparedBatch < batch.Number() {
 			candidate.preparedBatch = batch.Number()
 			isDue := candidate.everyBatch || batch.Number() >= candidate.dueBatch
-			l.deliveries = append(l.deliveries, delivery{stream: candidate, soleTrader: candidate.soleTrader, isDue: isDue, cost: candidate.liveCost})
+			l.deliveries = append(l.deliveries, delivery{stream: candidate, soleTrader: candidate.soleTrader, isDue: isDue, isTrading: candidate.isTrading, cost: candidate.liveCost})
 		}
 	}
 	added := l.deliveries[preparedCount:]
@@ -94,6 +96,7 @@ func (l *lane) deliverBatch(batch uint64) {
 	deferredCount := 0
 	for _, current := range l.deliveries {
 		target := current.stream
+		target.isTrading = current.isTrading
 		if target.liveCost = current.cost; !current.isAdmitted {
 			deferredCount++
 			continue
@@ -117,6 +120,7 @@ func encodeDeliveries(batch *ledgerclient.Batch, deliveries []delivery, workerCo
 	deliveries = skipIdleTraders(view, deliveries)
 	for i := range deliveries {
 		deliveries[i].rank = deliveries[i].stream.session.GetDeliveryRank(batch.Number())
+		deliveries[i].isTrading = deliveries[i].isTrading || deliveries[i].rank != math.MaxUint32
 	}
 	admitDeliveries(records.NewMeter(view), deliveries)
 	slices.SortFunc(deliveries, func(a, b delivery) int { return cmp.Compare(a.rank, b.rank) })
@@ -139,11 +143,19 @@ func skipIdleTraders(view *records.View, deliveries []delivery) []delivery {
 	return deliveries[:activeCount]
 }
 
+// getPriorityCost puts a trading stream of one trader first, since it has no extra cost that could displace another owner's.
+func (d *delivery) getPriorityCost() time.Duration {
+	if d.isTrading && d.soleTrader >= 0 {
+		return 0
+	}
+	return d.cost
+}
+
 // admitDeliveries applies the limits before any frame is built. Cheap streams go first, so that
 // among anonymous clients only the expensive ones fall behind.
 func admitDeliveries(meter *records.Meter, deliveries []delivery) {
 	type ownerCost struct{ own, extra time.Duration }
-	slices.SortStableFunc(deliveries, func(a, b delivery) int { return cmp.Compare(a.cost, b.cost) })
+	slices.SortStableFunc(deliveries, func(a, b delivery) int { return cmp.Compare(a.getPriorityCost(), b.getPriorityCost()) })
 	ownerCosts, totalExtraCost := make(map[*session.Owner]ownerCost, len(deliveries)), time.Duration(0)
 	for i := range deliveries {
 		current := &deliveries[i]

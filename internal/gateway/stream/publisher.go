@@ -65,6 +65,7 @@ func NewPublisher(environment node.Environment, ledger Ledger, scheduler *budget
 	}
 	p.replayer = &replayer{environment: environment, ledger: ledger, scheduler: scheduler, onPage: p.continueStream}
 	p.replayer.cache = batchCache{environment: environment, ledger: ledger, entries: map[uint64]*cachedBatch{}}
+	p.replayer.recent.executor, p.replayer.old.executor = environment.NewQueue(), environment.NewQueue()
 	return p
 }
 

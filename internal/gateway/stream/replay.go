@@ -46,6 +46,8 @@ type replayer struct {
 
 // replayQueue lets streams at nearby positions share a read.
 type replayQueue struct {
+	// executor encodes the pages, so that no query waits for a worker behind them.
+	executor     node.Queue
 	waiting      []*replay
 	runningCount int
 }
@@ -69,7 +71,11 @@ func (r *replayer) startIfBehind(current *stream) {
 		return
 	}
 	current.isReplaying = true
-	r.scheduler.SubmitJob(current.session, current.estimateReplayCost()+current.readCost, func(finishJob func(time.Duration)) {
+	submit := r.scheduler.SubmitJob
+	if current.isTrading {
+		submit = r.scheduler.SubmitUrgentJob
+	}
+	submit(current.session, current.estimateReplayCost()+current.readCost, func(finishJob func(time.Duration)) {
 		if !current.isOpen() {
 			current.isReplaying = false
 			finishJob(0)
@@ -105,7 +111,7 @@ func (r *replayer) startReads(queue *replayQueue) {
 	for queue.runningCount < maxConcurrentReplays && len(queue.waiting) > 0 {
 		group := queue.takeGroup()
 		queue.runningCount++
-		r.readPage(group, func() {
+		r.readPage(queue.executor, group, func() {
 			queue.runningCount--
 			for _, finished := range group {
 				r.finishReplay(finished)
@@ -132,7 +138,7 @@ func (q *replayQueue) takeGroup() (group []*replay) {
 }
 
 // readPage encodes the next page of history for group, if it can be read, and calls done after returning.
-func (r *replayer) readPage(group []*replay, done func()) {
+func (r *replayer) readPage(executor node.Queue, group []*replay, done func()) {
 	query := ledgerclient.HistoryQuery{FirstBatch: math.MaxUint64, Proofs: group[0].stream.selection.Proofs}
 	for _, current := range group {
 		selected := &current.stream.selection
@@ -148,19 +154,19 @@ func (r *replayer) readPage(group []*replay, done func()) {
 		query.Client = ledgerrpc.GatewayClient
 	}
 	if query.Proofs {
-		r.readFromLedger(query, group, done)
+		r.readFromLedger(executor, query, group, done)
 		return
 	}
 	r.cache.findViews(query.FirstBatch, query.LastBatch, func(views []*records.View, isFound bool) {
 		if !isFound {
-			r.readFromLedger(query, group, done)
+			r.readFromLedger(executor, query, group, done)
 			return
 		}
-		r.environment.Run(func() { encodeViews(views, query.LastBatch, 0, group) }, done)
+		executor.Run(func() { encodeViews(views, query.LastBatch, 0, group) }, done)
 	})
 }
 
-func (r *replayer) readFromLedger(query ledgerclient.HistoryQuery, group []*replay, done func()) {
+func (r *replayer) readFromLedger(executor node.Queue, query ledgerclient.HistoryQuery, group []*replay, done func()) {
 	r.ledger.ReadHistory(query, func(page ledgerclient.HistoryPage, err error) {
 		if err != nil {
 			for _, current := range group {
@@ -171,7 +177,7 @@ func (r *replayer) readFromLedger(query ledgerclient.HistoryQuery, group []*repl
 			r.environment.After(replayRetryDelay, done)
 			return
 		}
-		r.environment.Run(func() { err = encodePage(&page, group) }, func() {
+		executor.Run(func() { err = encodePage(&page, group) }, func() {
 			if err != nil {
 				r.environment.Fail(err)
 				return

@@ -52,6 +52,8 @@ type stream struct {
 	// position is the last batch that was sent or skipped, and offset the part of the next one that was sent.
 	position uint64
 	offset   int
+	// isTrading is set once the session has been sent acknowledgments. The stream then precedes its owner's others.
+	isTrading bool
 	// preparedBatch is the last batch for which the stream has had a delivery.
 	preparedBatch uint64
 	// dueBatch is the next batch that is sent even if it is empty.
