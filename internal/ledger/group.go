@@ -129,7 +129,7 @@ func (g *group) createComponents() (err error) {
 		OnApplyQueued: func(batch uint64) { g.snapshots.CaptureIfDue(batch, g.state, g.stateQueue) },
 	})
 	g.queries = query.NewServer(g.environment, query.Config{
-		History: g.history, State: g.state, StateQueue: g.stateQueue, ProveBalances: files.ProveBalances, OnReadError: g.handleReadError,
+		History: g.history, State: g.state, StateQueue: g.stateQueue, ProveBalances: files.NewBalanceProver(), OnReadError: g.handleReadError,
 	})
 	g.backfiller = recovery.NewBackfiller(g.environment, g.history, g.fileQueue, g.assembler.FetchOld)
 	g.repairer = recovery.NewRepairer(g.environment, g.history, g.fileQueue, g.assembler.FetchOld)

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sort"
 
 	"kiwara.example/kiwara/internal/crypto/merkle"
 	"kiwara.example/kiwara/internal/protocol"
@@ -25,39 +26,50 @@ type AccountProof struct {
 	ShardPath []protocol.Hash
 }
 
-type prover struct {
-	*hasher
-	accountID protocol.AccountID
-	tree      *shardTree
-	// leaf holds the accounts of the last leaf of tree.
-	leaf *AccountProof
+// Prover holds the account rows of one state, so that a proof hashes only one subtree. It is safe for concurrent use.
+type Prover struct {
+	shardTree *merkle.Tree
+	// shards and upperTrees are indexed by shard.
+	shards     []shardTree
+	upperTrees []*merkle.Tree
 }
 
-func (p *prover) VisitAccount(account *Account) {
-	if p.hasher.VisitAccount(account); &p.trees[protocol.ShardOf(account.ID, len(p.trees))] != p.tree {
-		return
+// NewProver returns the Prover of the shards whose rows scan passes.
+func (c *Certificate) NewProver(scan func(Visitor) error) (*Prover, error) {
+	hasher := newHasher(c, len(c.ShardRoots))
+	for shard := range hasher.trees {
+		hasher.trees[shard].keepsAccounts = true
 	}
-	if p.tree.accountCount == 1 {
-		p.leaf = &AccountProof{LeafIndex: p.tree.leafCount - 1}
-	}
-	if p.leaf.Accounts = append(p.leaf.Accounts, Account{account.ID, account.Owner, slices.Clone(account.Holdings)}); account.ID == p.accountID {
-		p.tree.proof = p.leaf
-	}
-}
-
-// ProveAccount returns the proof that includes the account id. scan must pass every row of its shard.
-func (c *Certificate) ProveAccount(id protocol.AccountID, scan func(Visitor) error) (*AccountProof, error) {
-	hasher, shard := newHasher(c, len(c.ShardRoots)), protocol.ShardOf(id, len(c.ShardRoots))
-	tree := &hasher.trees[shard]
-	if err := scan(&prover{hasher: hasher, accountID: id, tree: tree}); err != nil {
+	if err := scan(hasher); err != nil {
 		return nil, err
 	}
-	upper, proof := tree.finishTree(), tree.proof
-	if proof == nil {
-		return nil, fmt.Errorf("account %d does not exist at batch %d", id, c.Header.Batch)
+	prover := &Prover{shardTree: merkle.NewTree(c.ShardRoots), shards: hasher.trees}
+	for shard := range hasher.trees {
+		prover.upperTrees = append(prover.upperTrees, hasher.trees[shard].finishTree())
 	}
-	proof.LeafCount, proof.Path = tree.leafCount, append(proof.Path, upper.Prove(proof.LeafIndex/subtreeLeafCount)...)
-	proof.ShardRoot, proof.ShardPath = upper.Root(), merkle.NewTree(c.ShardRoots).Prove(shard)
+	return prover, nil
+}
+
+// startsAfter reports whether row is not that of accounts up to id.
+func startsAfter(row []byte, id protocol.AccountID) bool {
+	return row[0] != rowAccount || protocol.AccountID(codec.NewDecoder(row[1:]).Uvarint()) > id
+}
+
+// ProveAccount returns the proof that includes the account id.
+func (p *Prover) ProveAccount(id protocol.AccountID) (*AccountProof, error) {
+	shard := protocol.ShardOf(id, len(p.shards))
+	subtrees, upper := p.shards[shard].accountSubtrees, p.upperTrees[shard]
+	proof := &AccountProof{LeafCount: p.shards[shard].leafCount, ShardRoot: upper.Root(), ShardPath: p.shardTree.Prove(shard)}
+	if index := sort.Search(len(subtrees), func(i int) bool { return startsAfter(subtrees[i].rows, id) }) - 1; index >= 0 {
+		found := &subtrees[index]
+		offset := sort.Search(len(found.rowStarts), func(i int) bool { return startsAfter(found.getRow(i), id) }) - 1
+		proof.ReadRow(codec.NewDecoder(found.getRow(offset)), len(p.shards))
+		proof.Salt, proof.LeafIndex = found.getSalt(offset), index*subtreeLeafCount+offset
+		proof.Path = append(found.buildTree(nil).Prove(offset), upper.Prove(index)...)
+	}
+	if !slices.ContainsFunc(proof.Accounts, func(account Account) bool { return account.ID == id }) {
+		return nil, fmt.Errorf("account %d does not exist in the certified state", id)
+	}
 	return proof, nil
 }
 

@@ -69,8 +69,12 @@ func TestExtraRowFailsOnlyItsShard(t *testing.T) {
 func TestAccountProofShowsOneBalanceAndNoOther(t *testing.T) {
 	network := protocoltest.NewFixtureNetwork()
 	certificate := newExample(network)
+	prover, err := certificate.NewProver(scanExampleWithoutError)
+	require.NoError(t, err)
+	otherProver, err := NewCertificate(network, protocol.ResultHeader{Batch: 150}, protocol.Hash{2}, scanExample).NewProver(scanExampleWithoutError)
+	require.NoError(t, err)
 	for _, id := range []protocol.AccountID{0, 50*subtreeLeafCount - 1, 50*subtreeLeafCount + 9, exampleAccountCount - 2} {
-		proof, err := certificate.ProveAccount(id, scanExampleWithoutError)
+		proof, err := prover.ProveAccount(id)
 		require.NoError(t, err)
 		require.Contains(t, proof.Accounts, Account{id, protocol.TraderID(id / 100), []Holding{{1, 100 + int64(id)}}})
 		for _, account := range proof.Accounts {
@@ -80,10 +84,10 @@ func TestAccountProofShowsOneBalanceAndNoOther(t *testing.T) {
 		proof.Accounts[0].Holdings[0].Amount++
 		require.Error(t, proof.Verify(network, &certificate.Header, certificate.Signatures))
 
-		other, err := NewCertificate(network, protocol.ResultHeader{Batch: 150}, protocol.Hash{2}, scanExample).ProveAccount(id, scanExampleWithoutError)
+		other, err := otherProver.ProveAccount(id)
 		require.NoError(t, err)
 		require.NotEqual(t, proof.Path[0], other.Path[0], "the neighbor's leaf does not depend on the salt key")
 	}
-	_, err := certificate.ProveAccount(exampleAccountCount, scanExampleWithoutError)
+	_, err = prover.ProveAccount(exampleAccountCount)
 	require.ErrorContains(t, err, "does not exist")
 }

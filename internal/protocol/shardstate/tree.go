@@ -2,6 +2,7 @@ package shardstate
 
 import (
 	"crypto/cipher"
+	"slices"
 
 	"kiwara.example/kiwara/internal/crypto/batchhash"
 	"kiwara.example/kiwara/internal/crypto/merkle"
@@ -17,18 +18,41 @@ const maxLeafAccounts = 16
 // shardTree hashes one shard's rows, and keeps only the roots of their subtrees.
 type shardTree struct {
 	saltStream cipher.Stream
-	// rows holds the rows of the incomplete subtree, which start at rowStarts.
-	rows         []byte
-	rowStarts    []int
+	// subtree is the incomplete one.
+	subtree
 	subtreeRoots []protocol.Hash
 	leafCount    int
-	salts        []byte
 	leaves       []protocol.Hash
 	// The last leaf has accountCount accounts of owner.
 	accountCount int
 	owner        protocol.TraderID
-	// proof, if set, receives the salt and the path in its subtree of the leaf at proof.LeafIndex.
-	proof *AccountProof
+	// If keepsAccounts is set, accountSubtrees receives the subtrees that have an account, which are the first ones.
+	keepsAccounts   bool
+	accountSubtrees []subtree
+}
+
+// subtree holds the rows of consecutive leaves, which start at rowStarts.
+type subtree struct {
+	rows, salts []byte
+	rowStarts   []int
+}
+
+func (s *subtree) getRow(index int) []byte {
+	if index+1 == len(s.rowStarts) {
+		return s.rows[s.rowStarts[index]:]
+	}
+	return s.rows[s.rowStarts[index]:s.rowStarts[index+1]]
+}
+
+func (s *subtree) getSalt(index int) [protocol.SaltBytes]byte {
+	return [protocol.SaltBytes]byte(s.salts[index*protocol.SaltBytes:])
+}
+
+// buildTree reuses the capacity of leaves.
+func (s *subtree) buildTree(leaves []protocol.Hash) *merkle.Tree {
+	leaves = slices.Grow(leaves[:0], len(s.rowStarts))[:len(s.rowStarts)]
+	batchhash.Sum(leaves, func(buffer []byte, i int) []byte { return appendLeaf(buffer, s.getSalt(i), s.getRow(i)) })
+	return merkle.NewTree(leaves)
 }
 
 // startLeaf makes the next bytes of rows belong to a new leaf.
@@ -49,21 +73,13 @@ func (t *shardTree) addAccount(account *Account) {
 
 func (t *shardTree) finishSubtree() {
 	t.salts = append(t.salts[:0], make([]byte, len(t.rowStarts)*protocol.SaltBytes)...)
-	t.leaves = append(t.leaves[:0], make([]protocol.Hash, len(t.rowStarts))...)
 	t.saltStream.XORKeyStream(t.salts, t.salts)
-	boundaries := append(t.rowStarts, len(t.rows))
-	batchhash.Sum(t.leaves, func(buffer []byte, i int) []byte {
-		return appendLeaf(buffer, t.getSalt(i), t.rows[boundaries[i]:boundaries[i+1]])
-	})
-	subtree := merkle.NewTree(t.leaves)
-	if proof := t.proof; proof != nil && proof.LeafIndex/subtreeLeafCount == len(t.subtreeRoots) {
-		proof.Salt, proof.Path = t.getSalt(proof.LeafIndex%subtreeLeafCount), subtree.Prove(proof.LeafIndex%subtreeLeafCount)
+	t.leaves = slices.Grow(t.leaves, len(t.rowStarts))
+	t.subtreeRoots = append(t.subtreeRoots, t.buildTree(t.leaves).Root())
+	if t.keepsAccounts && t.rows[0] == rowAccount {
+		t.accountSubtrees = append(t.accountSubtrees, subtree{slices.Clone(t.rows), slices.Clone(t.salts), slices.Clone(t.rowStarts)})
 	}
-	t.subtreeRoots, t.rows, t.rowStarts = append(t.subtreeRoots, subtree.Root()), t.rows[:0], t.rowStarts[:0]
-}
-
-func (t *shardTree) getSalt(index int) [protocol.SaltBytes]byte {
-	return [protocol.SaltBytes]byte(t.salts[index*protocol.SaltBytes:])
+	t.rows, t.rowStarts = t.rows[:0], t.rowStarts[:0]
 }
 
 // finishTree returns the tree over the subtrees' roots.
