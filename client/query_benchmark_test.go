@@ -99,7 +99,7 @@ func (s *largeState) measureBalanceReads(b *testing.B, disturb func()) {
 	b.ReportMetric(times[len(times)/2].Seconds()*1000, "median-read-ms")
 	b.ReportMetric(times[len(times)-1].Seconds()*1000, "slowest-read-ms")
 	b.ReportMetric(float64(failedCount), "failed-reads")
-	b.ReportMetric(float64(s.GetUsage()[node.RoleGateway].PeakRSSBytes>>20), "gateway-MiB")
+	b.ReportMetric(float64(s.GetNodeUsage(node.Gateway(0)).PeakRSSBytes>>20), "gateway-MiB")
 }
 
 func (s *largeState) listInstruments(b *testing.B) {

@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"iter"
 	"log/slog"
 	"math"
 	"slices"
@@ -98,7 +99,18 @@ func (f Files) list() (files []fileInfo, err error) {
 
 // Write stores a snapshot that is not yet certified.
 func (f Files) Write(snapshot state.Snapshot) error {
-	return storage.WriteFile(f.Directory, formatName(snapshot.Batch(), snapshotSuffix), f.Network.ID[:], appendShards(nil, snapshot.Shards), snapshot.Data)
+	return storage.WriteFileFrom(f.Directory, formatName(snapshot.Batch(), snapshotSuffix), f.splitFile(snapshot))
+}
+
+// writePaced is Write for a snapshot that nothing waits for. It leaves most of the disk's time to the log.
+func (f Files) writePaced(snapshot state.Snapshot) error {
+	return storage.WriteFileFrom(f.Directory, formatName(snapshot.Batch(), snapshotSuffix), storage.Pace(f.splitFile(snapshot)))
+}
+
+func (f Files) splitFile(snapshot state.Snapshot) iter.Seq[[]byte] {
+	const partBytes = 1 << 20
+	header := appendShards(slices.Clone(f.Network.ID[:]), snapshot.Shards)
+	return slices.Values(slices.AppendSeq([][]byte{header}, slices.Chunk(snapshot.Data, partBytes)))
 }
 
 func (f Files) writeCertificate(certificate *shardstate.Certificate) error {

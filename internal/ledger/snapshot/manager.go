@@ -97,7 +97,7 @@ func (m *Manager) writeScheduled() {
 		return
 	}
 	var err error
-	m.fileQueue.Run(func() { err = m.files.Write(written) }, func() {
+	m.fileQueue.Run(func() { err = m.files.writePaced(written) }, func() {
 		if err != nil {
 			m.environment.Logger().Warn("skipped a snapshot", "batch", written.Batch(), "error", err)
 		} else {
