@@ -18,7 +18,7 @@ type Config struct {
 	// Traders share the client's connections. Without traders a client reads public data only.
 	Traders []Trader
 	// Gateways lists the indexes of the gateways to use, in order of preference. The default is all
-	// of them, in random order.
+	// of them: those of the nearest site first, and otherwise in random order.
 	Gateways []int
 	// AfterBatch resumes OnSettlement after this batch. The default is the latest settled batch.
 	AfterBatch *uint64
@@ -46,7 +46,7 @@ type Config struct {
 	// connection is tried. The default is 1.5 s.
 	StallTimeout time.Duration
 	// DisableStandby keeps no idle connection to a second gateway. A silent gateway then delays
-	// operations by StallTimeout instead of about one batch.
+	// operations and queries by StallTimeout instead of about one batch.
 	DisableStandby bool
 	// VerifySettlements checks every settlement and outcome against the matchers' signatures, and leaves a gateway
 	// that forges one. It needs rules version 2. Set it if you do not trust the gateways and ledger nodes. It is

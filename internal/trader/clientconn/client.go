@@ -44,7 +44,7 @@ type Client struct {
 // one is ready, a key is rejected or ctx ends. ctx does not bound the client's lifetime.
 func Dial(ctx context.Context, config clientcore.Config) (*Client, error) {
 	c := &Client{
-		querySlots: make(chan struct{}, kiwarav1.MaxConnectionQueries-clientcore.MaxExpiryQueries),
+		querySlots: make(chan struct{}, kiwarav1.MaxConnectionQueries-clientcore.MaxInternalQueries),
 		connected:  make(chan struct{}),
 		signals:    map[*clientcore.Envelope]*Signals{},
 	}

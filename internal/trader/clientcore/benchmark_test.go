@@ -34,7 +34,7 @@ func BenchmarkBatch(b *testing.B) {
 					for id := range uint64(test.operationCount) {
 						_, _, _ = h.core.Submit(1, 0, newPlaceOrder(id)) // The count of outcomes is checked below.
 					}
-					h.core.bundler.flush()
+					h.core.queue.flush()
 				})
 				// Every harness has the same seed and clock, and therefore the same envelopes.
 				sent := harnesses[0].core.outbox.selectPending(func(*Envelope) bool { return true })

@@ -30,8 +30,8 @@ type Config struct {
 	Network *protocol.Network
 	// Traders share the connection. Without traders a client reads public data only.
 	Traders []Trader
-	// Gateways lists the indexes of the gateways to use, in failover order. The default is all of
-	// them, in random order. A client returns to the first one when that is its standby.
+	// Gateways lists the indexes of the gateways to use, in order of preference. The default is all
+	// of them: those of the nearest site first, and otherwise in random order.
 	Gateways []int
 	// AfterBatch resumes OnSettlement after this batch. The default is the latest settled batch.
 	AfterBatch *uint64

@@ -3,8 +3,7 @@
 //
 // An operation passes through these components:
 //
-//	bundler   joins it to its trader's open envelope unless credit is exhausted, and decides when to flush
-//	sealGate  holds the envelope until there is credit, a recent cut and, with escrow, the trader's subkeys
+//	queue     holds it in an unsealed envelope until a flush finds credit, quota, a recent cut and subkeys
 //	sealer    assigns the nonce and the expiry, commits to the body, and encrypts it for escrow
 //	signer    signs in nonce order
 //	outbox    sends, reveals after a verified admission, and follows the envelope to a final status
@@ -29,6 +28,7 @@ import (
 	"slices"
 	"time"
 
+	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/protocol"
 	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
 )
@@ -50,8 +50,7 @@ type Core struct {
 	// settlements is the stream of the traders' own records.
 	settlements *stream
 
-	bundler  bundler
-	gate     sealGate
+	queue    queue
 	subkeys  subkeyFetcher
 	sealer   sealer
 	signer   signer
@@ -71,11 +70,12 @@ func New(environment Environment, config Config, proofs *ProofCache) (*Core, err
 		return nil, err
 	}
 	c.config = config
+	getSite := func(gateway int) string { return c.view.network.GetSite(node.Gateway(gateway)) }
 	c.failover = failover{
-		clock: &c.clock, handler: c, gateways: newGatewayOrder(config.Gateways, usesAllGateways),
-		stallTimeout: config.StallTimeout, usesStandby: len(config.Traders) > 0 && !config.DisableStandby,
+		clock: &c.clock, handler: c, gateways: gatewayOrder{configured: slices.Clone(config.Gateways), getSite: getSite, isDefault: usesAllGateways},
+		stallTimeout: config.StallTimeout, allowsStandby: !config.DisableStandby, hasTraders: len(config.Traders) > 0,
 	}
-	c.overdue = overdueMonitor{clock: &c.clock, view: &c.view, failover: &c.failover, outbox: &c.outbox}
+	c.overdue = overdueMonitor{clock: &c.clock, view: &c.view, failover: &c.failover, outbox: &c.outbox, requests: &c.requests}
 	c.requests = newRequestTable(&c.clock, &c.view, &c.failover)
 	c.expiries = expiryChecker{clock: &c.clock, failover: &c.failover, requests: &c.requests}
 	subscription := &kiwarav1.Subscribe{AfterBatch: config.AfterBatch, Canonical: true, LastRecordKind: uint32(protocol.GetLastRecordKind())}
@@ -88,15 +88,18 @@ func New(environment Environment, config Config, proofs *ProofCache) (*Core, err
 }
 
 func (c *Core) wireOrderPath() {
-	config := &c.config
+	config, random := &c.config, c.clock.drawUint16()
 	c.finisher = finisher{clock: &c.clock, onEnvelope: config.OnEnvelope, onAcknowledged: config.OnAcknowledged, unacknowledged: map[protocol.Hash]*Envelope{}}
-	c.bundler = bundler{
-		clock: &c.clock, view: &c.view, interval: config.BundleInterval, maxOperations: config.MaxOperationsPerEnvelope, emit: c.gate.addEnvelopes,
-		credit: creditLimiter{view: &c.view},
+	c.queue = queue{
+		clock: &c.clock, view: &c.view, failover: &c.failover, subkeys: &c.subkeys, finisher: &c.finisher,
+		credit: creditLimiter{view: &c.view}, quotas: quotaReader{view: &c.view, requests: &c.requests, onRead: c.queue.retryFlush},
+		schedule: flushSchedule{
+			clock: &c.clock, view: &c.view, minInterval: config.BundleInterval, canBundle: config.MaxOperationsPerEnvelope > 1, phase: random,
+		},
+		maxOperations: config.MaxOperationsPerEnvelope, seal: c.sealer.sealEnvelope, emit: c.signer.signEnvelopes,
 	}
-	c.gate = sealGate{clock: &c.clock, view: &c.view, failover: &c.failover, subkeys: &c.subkeys, finisher: &c.finisher, credit: &c.bundler.credit, emit: c.sealAndSign}
 	c.subkeys = subkeyFetcher{clock: &c.clock, view: &c.view, roster: &c.roster, sender: &c.failover}
-	c.sealer = sealer{clock: &c.clock, view: &c.view, expiryBatches: config.ExpiryBatches, nonceSuffix: uint64(c.clock.drawUint16()) % (1 << nonceSuffixBits)}
+	c.sealer = sealer{clock: &c.clock, view: &c.view, expiryBatches: config.ExpiryBatches, nonceSuffix: uint64(random) % (1 << nonceSuffixBits)}
 	c.signer = signer{offload: config.Offload, emit: c.sendSigned}
 	c.outbox = outbox{clock: &c.clock, view: &c.view, sender: &c.failover, finisher: &c.finisher}
 }
@@ -152,7 +155,8 @@ func (c *Core) Submit(traderID protocol.TraderID, tag int64, operations ...proto
 	if err := c.checkSubmission(trader, operations); err != nil {
 		return nil, 0, err
 	}
-	if envelope, firstIndex, err = c.bundler.addOperations(trader, tag, operations); err == nil {
+	envelope, firstIndex, err = c.queue.addOperations(trader, tag, operations)
+	if err == nil {
 		c.finisher.pendingOperationCount += len(operations)
 	}
 	return envelope, firstIndex, err
@@ -181,7 +185,7 @@ func (c *Core) checkSubmission(trader *traderState, operations []protocol.Operat
 // be sealed now, it is refused with cause. The result is empty if the status is final.
 func (c *Core) ExportHandle(envelope *Envelope, operations OperationRange, cause error) string {
 	if !envelope.isFinal() && !envelope.isSealed() {
-		c.bundler.flush()
+		c.queue.flush()
 	}
 	if !envelope.isFinal() && !envelope.isSealed() {
 		c.finisher.abandonEnvelope(envelope, cause)
@@ -209,7 +213,12 @@ func (c *Core) Query(request *kiwarav1.ClientMessage, done func(*kiwarav1.Server
 	if c.err != nil {
 		return nil, c.err
 	}
-	return c.requests.startQuery(request, done)
+	started, err := c.requests.startQuery(request, done)
+	if err != nil {
+		return nil, err
+	}
+	c.overdue.monitorQuery(started)
+	return func() { c.requests.removeQuery(started) }, nil
 }
 
 // Subscribe takes ownership of request and opens a stream that survives failovers. It calls deliver
@@ -219,15 +228,6 @@ func (c *Core) Subscribe(request *kiwarav1.Subscribe, deliver func(*kiwarav1.Set
 		return nil, c.err
 	}
 	return c.requests.openStream(request, deliver, end)
-}
-
-func (c *Core) sealAndSign(envelopes []*Envelope, now time.Time) {
-	for _, envelope := range envelopes {
-		c.sealer.sealEnvelope(envelope, now)
-		// The sealGate charged for short slots.
-		envelope.sender.credit.balance -= float64(envelope.QuotaSlots() - envelope.Slots())
-	}
-	c.signer.signEnvelopes(envelopes)
 }
 
 func (c *Core) sendSigned(envelopes []*Envelope) {
@@ -241,7 +241,7 @@ func (c *Core) releaseEnvelopes() {
 	c.outbox.resealEnvelopes(func(envelope *Envelope) bool {
 		return c.subkeys.checkTrader(envelope.sender, now) == nil && c.sealer.resealEnvelope(envelope)
 	})
-	c.gate.releaseEnvelopes(now)
+	c.queue.retryFlush()
 	c.subkeys.sendRequests(now)
 }
 
@@ -249,20 +249,39 @@ func (c *Core) scheduleHeartbeat() {
 	interval := min(heartbeatBatches*c.view.getBatchInterval(), maxHeartbeatInterval, c.config.StallTimeout/2)
 	c.clock.schedule(interval, func() {
 		c.scheduleHeartbeat()
-		// Without heartbeats the gate holds new envelopes, so that they can be refused if the stall lasts.
-		if c.failover.checkLinks(interval); !c.failover.isStalled() {
-			c.gate.observeHeartbeat(c.clock.Now())
-		}
+		c.failover.checkLinks(interval)
+		c.refreshView(c.clock.Now())
 		c.releaseEnvelopes()
 		c.outbox.retryEnvelopes()
+		c.requests.expireHedges(c.config.StallTimeout)
 		c.expiries.advanceChecks()
 		c.finisher.expireAcknowledgments(lateAcknowledgmentTimeout)
 	})
 }
 
+// refreshView notes that the process is running, and asks for what an idle client needs to seal at once.
+// During a stall the cut becomes stale, so that new envelopes wait and can be refused.
+func (c *Core) refreshView(now time.Time) {
+	primary := c.failover.primary
+	if !primary.canSend() || primary.isStalled {
+		return
+	}
+	if !c.view.isCutStale(now) {
+		c.view.markCurrent(now)
+	}
+	// A queued envelope may await the subkeys of an epoch that has ended.
+	if c.queue.hasObstacle && !c.subkeys.isComplete() || c.view.needsHeader(now) {
+		primary.sendProbe()
+	}
+	if primary.roundTrip.isTooSlow() && now.Sub(c.view.progressAt) >= c.failover.backoff.getExtension(now)-maxHeartbeatInterval {
+		primary.sendProbe()
+		c.failover.probeStandby()
+	}
+}
+
 // abandonEnvelopes stops following the envelopes that isSelected accepts, sealed or not.
 func (c *Core) abandonEnvelopes(err error, isSelected func(*Envelope) bool) {
-	envelopes := slices.Concat(c.finisher.refused, c.outbox.selectPending(isSelected), c.signer.listEnvelopes(), c.gate.held, c.bundler.unsealed)
+	envelopes := slices.Concat(c.finisher.refused, c.outbox.selectPending(isSelected), c.signer.listEnvelopes(), c.queue.listEnvelopes())
 	for _, envelope := range envelopes {
 		if !envelope.isFinal() && isSelected(envelope) {
 			c.finisher.abandonEnvelope(envelope, err)

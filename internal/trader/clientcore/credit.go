@@ -8,12 +8,10 @@ import (
 )
 
 const (
-	// maxExtraBurstUnits lets a light trader save for an envelope that covers two batches.
-	maxExtraBurstUnits = 32
-	// heldIntervals is the credit for which operations may wait outside an overload.
-	heldIntervals = 4
-	// commonHeldUnits may wait at the rate that all traders have. It covers a heavy trader during a pause.
-	commonHeldUnits = 1 << 17
+	// extraBurstUnits lets a light trader save for an envelope that covers two batches.
+	extraBurstUnits = 32
+	// maxBundleBatches bounds the delay that a gateway can ask for.
+	maxBundleBatches = 2
 
 	noCreditMessage = "the trader has used its credit"
 	stallMessage    = "the gateway reports that batches do not settle"
@@ -21,15 +19,16 @@ const (
 
 var defaultCredit = &kiwarav1.Credit{OrderUnits: protocol.DefaultCreditUnits, CancelUnits: protocol.DefaultCancelUnits}
 
-// creditAccount is one trader's token buckets. The zero value is full.
+// creditAccount is one trader's token bucket. The zero value is full.
 type creditAccount struct {
-	balance, cancelReserve float64
-	refilledAt             time.Time
-	// unsealedUnits is the cost of the accepted operations that balance does not include yet.
-	unsealedUnits int
+	balance    float64
+	refilledAt time.Time
+	// queuedUnits is the cost of the trader's unsealed envelopes.
+	queuedUnits int
 }
 
-// creditLimiter applies the credit that the gateway grants to each trader.
+// creditLimiter applies the share that the gateway grants to each trader. An envelope may be sealed while
+// the balance is positive, and one of cancels while the debt is below Credit.CancelUnits.
 type creditLimiter struct {
 	// announced is nil or applies until expiresAt.
 	announced *kiwarav1.Credit
@@ -50,7 +49,18 @@ func (l *creditLimiter) getCredit(now time.Time) *kiwarav1.Credit {
 	return defaultCredit
 }
 
-func getRate(credit *kiwarav1.Credit, trader protocol.TraderID) float64 {
+func (l *creditLimiter) getBundleBatches(now time.Time) uint64 {
+	return uint64(min(l.getCredit(now).BundleBatches, maxBundleBatches))
+}
+
+func isOverload(credit *kiwarav1.Credit) bool {
+	return credit != nil && (credit.Overloaded || credit.OrderUnits == 0)
+}
+
+func (l *creditLimiter) isOverloaded(now time.Time) bool { return isOverload(l.getCredit(now)) }
+
+// getShare returns the trader's units per batch interval.
+func getShare(credit *kiwarav1.Credit, trader protocol.TraderID) float64 {
 	for _, own := range credit.TraderCredits {
 		if own.Trader == uint32(trader) {
 			return float64(own.OrderUnits)
@@ -59,31 +69,43 @@ func getRate(credit *kiwarav1.Credit, trader protocol.TraderID) float64 {
 	return float64(credit.OrderUnits)
 }
 
-// refillAccount returns the credit that applies at now, and the trader's rate.
-func (l *creditLimiter) refillAccount(trader *traderState, now time.Time) (credit *kiwarav1.Credit, rate float64) {
+// refillAccount lets the rate for cancels repay a debt during a stall.
+func (l *creditLimiter) refillAccount(trader *traderState, now time.Time) {
 	credit, account := l.getCredit(now), &trader.credit
-	rate, intervals := getRate(credit, trader.ID), float64(max(now.Sub(account.refilledAt), 0))/float64(l.view.getBatchInterval())
-	// What was accepted before the rate fell keeps its credit.
-	account.balance = min(account.balance+rate*intervals, rate+min(2*rate, maxExtraBurstUnits)+float64(account.unsealedUnits))
-	account.cancelReserve, account.refilledAt = min(account.cancelReserve+float64(credit.CancelUnits)*intervals, float64(credit.CancelUnits)), now
-	return credit, rate
+	share := getShare(credit, trader.ID)
+	rate := share
+	if share == 0 {
+		rate = float64(credit.CancelUnits)
+	}
+	intervalCount := float64(max(now.Sub(account.refilledAt), 0)) / float64(l.view.getBatchInterval())
+	account.balance = min(account.balance+rate*intervalCount, share+min(maxBundleBatches*share, extraBurstUnits))
+	account.refilledAt = now
 }
 
-// checkCredit decides on an envelope that follows precedingUnits of its trader's unsealed ones. It
-// returns whether there is credit for it now, and an error if it may not wait for that either.
-func (l *creditLimiter) checkCredit(trader *traderState, precedingUnits int, now time.Time) (hasCredit bool, err error) {
-	credit, rate := l.refillAccount(trader, now)
-	heldUnits := heldIntervals * max(rate, protocol.DefaultCreditUnits)
-	if rate == float64(credit.OrderUnits) {
-		heldUnits = commonHeldUnits
+// checkAdmission refuses what cannot be sealed at once during an overload. Otherwise operations wait for their credit.
+func (l *creditLimiter) checkAdmission(trader *traderState, isCancelOnly bool, clock *clock) error {
+	if !isOverload(l.announced) {
+		return nil
 	}
-	switch available := trader.credit.balance - float64(precedingUnits); {
-	case rate == 0:
-		return false, l.getRefusal(stallMessage)
-	case available > 0 || !credit.Overloaded && available+heldUnits > 0:
-		return available > 0, nil
+	now := clock.Now()
+	if !l.isOverloaded(now) {
+		return nil
 	}
-	return false, l.getRefusal(noCreditMessage)
+	l.refillAccount(trader, now)
+	return l.checkBalance(trader, trader.credit.balance-float64(trader.credit.queuedUnits), isCancelOnly, now)
+}
+
+// checkBalance returns an error unless balance allows another envelope.
+func (l *creditLimiter) checkBalance(trader *traderState, balance float64, isCancelOnly bool, now time.Time) error {
+	switch credit := l.getCredit(now); {
+	case isCancelOnly && balance+float64(credit.CancelUnits) > 0:
+		return nil
+	case getShare(credit, trader.ID) == 0:
+		return l.getRefusal(stallMessage)
+	case balance > 0:
+		return nil
+	}
+	return l.getRefusal(noCreditMessage)
 }
 
 // getRefusal suggests a retry after one batch, since the credit changes that often.

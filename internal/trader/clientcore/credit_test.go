@@ -55,17 +55,15 @@ func (h *harness) requireLocalRefusal(operation protocol.Operation, expected str
 
 func TestCreditRefusesOrdersBeforeCancels(t *testing.T) {
 	h := newHarness(t, Config{})
-	h.announceCut(&kiwarav1.Credit{OrderUnits: 1, CancelUnits: 1, ValidMs: 1000, BundleBatches: 1, Overloaded: true})
+	h.announceCut(&kiwarav1.Credit{OrderUnits: 1, CancelUnits: 2, ValidMs: 1000, BundleBatches: 1, Overloaded: true})
 	envelope := h.submitOperations(1, newPlaceOrder(1))
 	h.requireLocalRefusal(newPlaceOrder(2), noCreditMessage)
-	cancels := h.submitOperations(1, newCancelOrder(1))
+	require.Same(t, envelope, h.submitOperations(1, newCancelOrder(1)))
 	h.requireLocalRefusal(newCancelOrder(8), noCreditMessage)
 	require.Equal(t, 3, h.core.CountPendingOperations())
 
 	h.advanceTime(160 * time.Millisecond)
 	require.Equal(t, 1, h.countCopies(envelope))
-	require.True(t, cancels.CancelOnly)
-	require.Less(t, envelope.Nonce, cancels.Nonce, "a cancel must not overtake its order")
 	h.announceCut(nil)
 	for id := range uint64(20) {
 		h.submitOperations(1, newPlaceOrder(id))
@@ -84,24 +82,25 @@ func TestStallIsNamedAndAllowsCancels(t *testing.T) {
 }
 
 func TestOperationsWaitForCreditUntilAnOverload(t *testing.T) {
-	h, orders := newHarness(t, Config{StallTimeout: time.Hour}), slices.Repeat([]protocol.Operation{newPlaceOrder(1)}, maxHeldOperations)
-	credit := &kiwarav1.Credit{OrderUnits: 10_000, ValidMs: 1000, TraderCredits: []*kiwarav1.TraderCredit{{Trader: 1, OrderUnits: 131}}}
+	const envelopeUnits = flushOperationCount + protocol.EnvelopeCreditUnits
+	h := newHarness(t, Config{StallTimeout: time.Hour, MaxOperationsPerEnvelope: flushOperationCount})
+	credit := &kiwarav1.Credit{OrderUnits: 10_000, ValidMs: 1000, TraderCredits: []*kiwarav1.TraderCredit{{Trader: 1, OrderUnits: envelopeUnits}}}
 	h.announceCut(credit)
 	var envelopes []*Envelope
-	for range 2 + heldIntervals*protocol.DefaultCreditUnits/131 {
-		envelopes = append(envelopes, h.submitOperations(1, orders...))
+	for range 20 {
+		envelopes = append(envelopes, h.submitOperations(1, slices.Repeat([]protocol.Operation{newPlaceOrder(1)}, flushOperationCount)...))
 	}
-	h.requireLocalRefusal(orders[0], noCreditMessage)
 	for _, expectedCount := range []int{2, 3} {
 		require.Equal(t, expectedCount, slices.IndexFunc(envelopes, func(envelope *Envelope) bool { return !envelope.isSealed() }))
 		h.advanceTime(200 * time.Millisecond)
 	}
 	credit.Overloaded = true
 	h.announceCut(credit)
-	h.advanceTime(time.Millisecond)
-	require.Equal(t, envelopes[4:], h.finished)
-	require.Equal(t, StatusRefused, envelopes[4].Status)
-	require.Zero(t, envelopes[0].sender.credit.unsealedUnits)
+	h.advanceTime(200 * time.Millisecond)
+	require.True(t, envelopes[4].isSealed(), "one batch's credit covers it")
+	require.Equal(t, envelopes[5:], h.finished)
+	require.Equal(t, StatusRefused, envelopes[5].Status)
+	require.Zero(t, envelopes[0].sender.credit.queuedUnits)
 }
 
 func TestCreditBundlesBatchesAtItsRate(t *testing.T) {
@@ -111,7 +110,7 @@ func TestCreditBundlesBatchesAtItsRate(t *testing.T) {
 		envelopes, credit := map[*Envelope]bool{}, &kiwarav1.Credit{OrderUnits: orderUnits, ValidMs: 1000, BundleBatches: bundleBatches, Overloaded: true}
 		for batch := range uint64(batchCount) {
 			h.announceCut(credit)
-			h.core.bundler.schedule.batch += batch
+			h.core.queue.schedule.cuts.batch += batch
 			for range 200 {
 				if envelope, _, err := h.core.Submit(1, 0, newPlaceOrder(1)); err == nil {
 					envelopes[envelope] = true
@@ -155,19 +154,17 @@ func TestLimitedClientFlushesOncePerBatchWhileCutsAreOverdue(t *testing.T) {
 	require.Len(t, envelopes, 5)
 }
 
-func TestCancelWaitsOnlyBrieflyForOrdersWithoutCredit(t *testing.T) {
-	h, orders := newHarness(t, Config{StallTimeout: time.Hour}), slices.Repeat([]protocol.Operation{newPlaceOrder(1)}, maxHeldOperations)
-	h.announceCut(&kiwarav1.Credit{OrderUnits: 1024, CancelUnits: 100, ValidMs: 10_000})
-	var earlier *Envelope
-	for range 300 {
-		earlier = h.submitOperations(1, orders...)
-	}
+func TestCancelFollowsItsOrdersWithoutWaitingForCredit(t *testing.T) {
+	h := newHarness(t, Config{StallTimeout: time.Hour})
+	h.announceCut(&kiwarav1.Credit{OrderUnits: 100, CancelUnits: 2048, ValidMs: 10_000})
+	orders := slices.Repeat([]protocol.Operation{newPlaceOrder(1)}, protocol.MaxBodyOperations)
+	h.submitOperations(1, orders...)
+	waiting := h.submitOperations(1, orders...)
 	cancel := h.submitOperations(1, newCancelOrder(1))
-	h.advanceTime(400 * time.Millisecond)
-	later := h.submitOperations(1, orders...)
-	require.False(t, cancel.isSealed(), "a cancel must not overtake its order")
-	h.advanceTime(700 * time.Millisecond)
-	require.Equal(t, StatusRefused, earlier.Status)
-	require.Equal(t, []int{1, 1}, []int{h.countCopies(cancel), h.countCopies(later)})
-	require.Zero(t, cancel.sender.credit.unsealedUnits)
+	for !waiting.isSealed() {
+		require.False(t, cancel.isSealed(), "a cancel must not overtake its order")
+		h.advanceTime(time.Millisecond)
+	}
+	require.Equal(t, waiting.SealedAt, cancel.SealedAt)
+	require.Zero(t, cancel.sender.credit.queuedUnits)
 }

@@ -36,14 +36,17 @@ func (c *Core) deliverBatches() {
 }
 
 func (c *Core) dispatchMessage(source *link, message *kiwarav1.ServerMessage) error {
-	if isProbeID(message.RequestId) {
+	if !source.canSend() && message.GetHello() == nil && message.GetError() == nil {
+		return fmt.Errorf("the first message is %T, expected a hello", message.Body)
+	}
+	if isProbeID(message.RequestId) && source.canSend() {
 		return c.handleProbeReply(source, message)
 	}
 	if message.RequestId != 0 {
-		if err := c.expiries.handleReply(source, message); err != nil || source != c.failover.primary {
+		if err := c.expiries.handleReply(source, message); err != nil {
 			return err
 		}
-		return c.requests.handleMessage(message)
+		return c.requests.handleMessage(source, message)
 	}
 	switch body := message.Body.(type) {
 	case *kiwarav1.ServerMessage_Hello:
@@ -88,7 +91,8 @@ func (c *Core) handleHello(source *link, hello *kiwarav1.Hello) error {
 		return errors.New("hello has no cut_certificate")
 	}
 	c.failover.gateways.extendTo(len(c.view.network.Gateways))
-	if err := c.view.observeProgress(hello.Progress, source == c.failover.primary, source == c.failover.primary, c.clock.Now()); err != nil {
+	isPrimary := c.failover.primary == nil
+	if err := c.view.observeProgress(hello.Progress, isPrimary, isPrimary, c.clock.Now()); err != nil {
 		return err
 	}
 	c.view.markCurrent(source.openedAt)
@@ -96,11 +100,12 @@ func (c *Core) handleHello(source *link, hello *kiwarav1.Hello) error {
 	if afterBatch := c.settlements.request.GetAfterBatch(); afterBatch > c.view.cutBatch {
 		return fmt.Errorf("Config.AfterBatch is %d, but the gateway's last cut is %d", afterBatch, c.view.cutBatch)
 	}
+	c.failover.assignRole(source)
 	c.observeCredit(source, hello.Progress.GetCredit())
 	source.phase, source.cutBatch = phaseAuthenticating, hello.Progress.GetCutBatch()
 	source.sendProbe()
 	c.roster.authenticate(source, &c.view, protocol.Challenge(hello.Challenge))
-	if source == c.failover.primary {
+	if isPrimary {
 		c.resumeOnPrimary()
 	}
 	c.expiries.advanceChecks()
@@ -188,7 +193,7 @@ func (c *Core) handleAcknowledgments(source *link, message *kiwarav1.Acknowledgm
 	}
 	c.outbox.sendReveals(source, c.outbox.applyVerdicts(proof))
 	if source == c.failover.primary {
-		c.bundler.schedule.observeAnnouncement(message.NextCut, now, source.roundTrip.shortest)
+		c.queue.schedule.cuts.observeAnnouncement(message.NextCut, now, source.roundTrip.shortest)
 	}
 	c.observeCredit(source, message.Credit)
 	c.releaseEnvelopes()
@@ -197,7 +202,7 @@ func (c *Core) handleAcknowledgments(source *link, message *kiwarav1.Acknowledgm
 
 func (c *Core) observeCredit(source *link, credit *kiwarav1.Credit) {
 	if source == c.failover.primary {
-		c.bundler.observeCredit(credit, c.clock.Now())
+		c.queue.credit.setCredit(credit, c.clock.Now())
 	}
 }
 
@@ -256,7 +261,7 @@ func (c *Core) startExpiryCheck(envelope *Envelope) {
 
 // isBusy excludes the envelopes that only wait for their expiry, since their gateway owes no answer.
 func (c *Core) isBusy() bool {
-	return len(c.requests.queries)+len(c.gate.held) > 0 || slices.ContainsFunc(c.outbox.pending, func(entry pendingEntry) bool {
+	return len(c.requests.queries) > 0 || c.queue.hasObstacle || slices.ContainsFunc(c.outbox.pending, func(entry pendingEntry) bool {
 		return entry.envelope.awaitsVerdict() || entry.envelope.isAcknowledged() && !entry.envelope.isFinal()
 	})
 }

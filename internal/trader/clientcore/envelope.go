@@ -87,10 +87,9 @@ type Envelope struct {
 	// omittedBatch is the batch from which a gateway has omitted the outcome, or 0.
 	omittedBatch              uint64
 	hasHandle, hasExpiryCheck bool
-	// usesReserve is set if the trader's reserve for cancels pays for the envelope.
-	usesReserve bool
-	// heldSince is when the sealGate first held the envelope, or zero.
-	heldSince time.Time
+	queuedAt                  time.Time
+	// queuedUnits and quotaSlots are what the envelope adds to its sender's creditAccount and quotaWindow.
+	queuedUnits, quotaSlots int
 	// copyCount is the number of sent copies that may take effect.
 	copyCount int
 	// sentAt is the time of the last copy, and zero once that has been answered.

@@ -107,7 +107,7 @@ func TestBundlingKeepsTradersApart(t *testing.T) {
 	require.Len(t, collectSent(h, (*kiwarav1.ClientMessage).GetSubmit), 1)
 
 	h.advanceTime(defaultBundleInterval)
-	require.Equal(t, overflow.Append(otherTrader.Append(bundle.Append(nil))), collectSent(h, (*kiwarav1.ClientMessage).GetSubmit)[1].Envelopes)
+	require.Equal(t, otherTrader.Append(overflow.Append(bundle.Append(nil))), collectSent(h, (*kiwarav1.ClientMessage).GetSubmit)[1].Envelopes)
 	require.Equal(t, []protocol.Operation{newPlaceOrder(2), newCancelOrder(1)}, bundle.AppendOperations(nil))
 	require.Less(t, bundle.Nonce, overflow.Nonce)
 	require.False(t, bundle.CancelOnly)

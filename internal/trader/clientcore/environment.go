@@ -2,6 +2,7 @@ package clientcore
 
 import (
 	"encoding/binary"
+	"math"
 	"time"
 )
 
@@ -13,7 +14,6 @@ type Environment interface {
 	After(delay time.Duration, callback func())
 	FillRandom(buffer []byte)
 	// Connect opens a connection whose events go to receiver, serialized with the Core's methods.
-	// A Core has at most two connections.
 	Connect(gateway int, receiver Receiver) Connection
 }
 
@@ -54,5 +54,10 @@ func (c *clock) drawUint16() uint16 {
 
 // drawDuration returns a uniformly random duration in [shortest, longest).
 func (c *clock) drawDuration(shortest, longest time.Duration) time.Duration {
-	return shortest + (longest-shortest)*time.Duration(c.drawUint16())>>16
+	return interpolateDuration(shortest, longest, c.drawUint16())
+}
+
+// interpolateDuration maps the range of fraction to [shortest, longest).
+func interpolateDuration(shortest, longest time.Duration, fraction uint16) time.Duration {
+	return shortest + (longest-shortest)*time.Duration(fraction)/(math.MaxUint16+1)
 }

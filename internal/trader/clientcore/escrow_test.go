@@ -62,7 +62,7 @@ func requireOpens(t *testing.T, epoch uint32, envelope *Envelope) {
 }
 
 func TestEscrowedEnvelopeWaitsForSubkeysAndIsNeverRevealed(t *testing.T) {
-	h := newHarnessInEpoch(t, Config{BundleInterval: -1})
+	h := newHarnessInEpoch(t, Config{BundleInterval: -1, MaxOperationsPerEnvelope: 1})
 	order, cancel := h.submitOperations(1, newPlaceOrder(1)), h.submitOperations(1, newCancelOrder(1))
 	h.grantSubkeys(0, 1, 2, 3, 4, 5)
 	require.Empty(t, collectSent(h, (*kiwarav1.ClientMessage).GetSubmit))

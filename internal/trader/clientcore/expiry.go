@@ -10,8 +10,9 @@ import (
 )
 
 const (
-	// MaxExpiryQueries is the part of a connection's queries that confirms expiries.
-	MaxExpiryQueries = 8
+	maxExpiryQueries = 7
+	// MaxInternalQueries is the part of a connection's queries that confirms expiries and reads quotas.
+	MaxInternalQueries = maxExpiryQueries + 1
 	// expiryConfirmationTimeout bounds the wait for a second gateway.
 	expiryConfirmationTimeout = 10 * time.Second
 )
@@ -88,7 +89,7 @@ func (c *expiryChecker) advanceChecks() {
 	c.checks = slices.DeleteFunc(c.checks, func(check *expiryCheck) bool { return check.done == nil })
 	c.failover.requireSecondLink(len(c.checks) > 0)
 	for index, check := range c.checks {
-		if len(c.queries) == MaxExpiryQueries {
+		if len(c.queries) == maxExpiryQueries {
 			break
 		}
 		if target := c.selectWitness(check, now); target != nil {

@@ -2,6 +2,7 @@ package clientcore
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
@@ -19,7 +20,10 @@ const (
 	maxReplacementStandbyDelay = 10 * time.Second
 	// maxEvictionDelay bounds how long a gateway can keep a client without a standby.
 	maxEvictionDelay = 10 * time.Minute
-	noGateway        = -1
+	// hedgeDelay exceeds the three round trips of a handshake across a continent.
+	hedgeDelay   = 400 * time.Millisecond
+	maxDialCount = 4
+	noGateway    = -1
 )
 
 // These are multiples of Config.StallTimeout.
@@ -46,6 +50,7 @@ type linkHandler interface {
 // failover keeps the primary link, which carries all traffic, and an idle, authenticated standby at
 // another gateway. Changing gateways therefore needs no handshake. It implements sender.
 //
+// A link gets its role when its Hello arrives. Until then it may race against others.
 // An established primary is never closed for its silence until another link has answered. A handshake
 // costs as much as fifty messages, so clients that left slow gateways would keep them slow.
 type failover struct {
@@ -53,10 +58,12 @@ type failover struct {
 	handler      linkHandler
 	gateways     gatewayOrder
 	stallTimeout time.Duration
-	usesStandby  bool
+	// allowsStandby is the opposite of Config.DisableStandby. Only a client with traders keeps one while it is idle.
+	allowsStandby, hasTraders bool
 
-	// Either link may be nil.
+	// Either link may be nil. dialing holds the links that await their Hello, oldest first.
 	primary, standby               *link
+	dialing                        []*link
 	isStandbyScheduled, hadStandby bool
 	// isStandbyEvicted is set while a full gateway's retry delay runs.
 	isStandbyEvicted bool
@@ -65,29 +72,57 @@ type failover struct {
 	// standbyProbeInterval is random, so that clients return to a gateway gradually.
 	standbyProbeInterval time.Duration
 	backoff              timeoutBackoff
-	// failureCount counts the primaries that failed since the last settled batch.
+	// failureCount counts the links that failed as or instead of the primary since the last settled batch.
 	failureCount int
 }
 
 func (f *failover) canSend() bool { return f.primary.canSend() }
 
-func (f *failover) isStalled() bool { return f.primary != nil && f.primary.isStalled }
+// isTooDistant reports whether several round trips to the primary have been too long for a reveal.
+func (f *failover) isTooDistant() bool { return f.primary != nil && f.primary.roundTrip.isTooSlow() }
+
+// checkRoundTrip returns an error if the latest round trip was too long for revealWindow, which is 0 under escrow.
+func (f *failover) checkRoundTrip(revealWindow time.Duration) error {
+	if f.primary == nil || f.primary.roundTrip.slowCount == 0 || revealWindow == 0 {
+		return nil
+	}
+	return newError(kiwarav1.ErrorCode_ERROR_CODE_UNAVAILABLE,
+		"the round trip to gateway %d takes %s, so a reveal would miss the reveal window of %s; nothing was sent",
+		f.primary.gateway, f.primary.roundTrip.latest.Round(time.Millisecond), revealWindow)
+}
 
 func (f *failover) sendMessage(message *kiwarav1.ClientMessage) { f.primary.sendMessage(message) }
 
+// start races one gateway of each site, so that the nearest one becomes the primary.
 func (f *failover) start() {
-	f.connectPrimary()
+	for _, gateway := range f.gateways.listRacedGateways() {
+		f.dialGateway(gateway)
+	}
 }
 
 func (f *failover) closeLinks() {
 	f.primary.close()
 	f.standby.close()
+	f.cancelDials()
+}
+
+func (f *failover) cancelDials() {
+	for _, dialed := range f.dialing {
+		dialed.close()
+	}
+	f.dialing = nil
 }
 
 // checkLinks applies the timeouts on silence. elapsed is the nominal time since the previous call.
 func (f *failover) checkLinks(elapsed time.Duration) {
 	extension := f.backoff.getExtension(f.clock.Now())
 	handshakeTimeout := handshakeStallTimeouts*f.stallTimeout + extension
+	for _, dialed := range slices.Clone(f.dialing) {
+		dialed.addSilence(elapsed, false)
+		if dialed.silence >= handshakeTimeout {
+			f.abandonSilentLink(dialed)
+		}
+	}
 	if f.standby != nil {
 		f.standby.addSilence(elapsed, false)
 		f.checkStandby(handshakeTimeout)
@@ -96,6 +131,7 @@ func (f *failover) checkLinks(elapsed time.Duration) {
 		f.primary.addSilence(elapsed, f.handler.isBusy())
 		f.checkPrimary(handshakeTimeout, extension)
 	}
+	f.closeUnneededStandby()
 }
 
 func (f *failover) checkStandby(timeout time.Duration) {
@@ -136,8 +172,9 @@ func (f *failover) handleStall() {
 	}
 	// A client whose standby was evicted is one of many, so only some of them dial at each timeout.
 	const evictedDialDivisor = 4
-	if f.primary.isStalled, f.primary.probeSilence = true, 0; f.standby == nil && (!f.isStandbyEvicted || f.clock.drawUint16()%evictedDialDivisor == 0) {
-		f.openStandby()
+	f.primary.isStalled, f.primary.probeSilence = true, 0
+	if !f.isStandbyEvicted || f.clock.drawUint16()%evictedDialDivisor == 0 {
+		f.dialSecondLink()
 	}
 	f.standby.sendProbe()
 }
@@ -149,9 +186,10 @@ func (f *failover) endStall() {
 }
 
 func (f *failover) closeUnneededStandby() {
-	if f.primary != nil && !f.primary.isStalled && !f.needsStandby() && !f.needsSecondLink {
+	if f.primary != nil && !f.primary.isStalled && !f.primary.isSuspected && !f.needsStandby() && !f.needsSecondLink {
 		f.standby.close()
 		f.standby = nil
+		f.cancelDials()
 	}
 }
 
@@ -159,38 +197,77 @@ func (f *failover) hasSecondGateway() bool { return len(f.gateways.configured) >
 
 func (f *failover) requireSecondLink(isRequired bool) {
 	f.needsSecondLink = isRequired
-	if isRequired && f.standby == nil && f.primary.canSend() {
-		f.openStandby()
+	if isRequired {
+		f.dialSecondLink()
 	}
 	f.closeUnneededStandby()
 }
 
-func (f *failover) openLink(excludedGateway int) *link {
+// dialGateway also schedules a hedge, so that a client without a primary never waits for a connection timeout.
+func (f *failover) dialGateway(gateway int) {
 	now := f.clock.Now()
-	opened := &link{owner: f, gateway: f.gateways.selectGateway(excludedGateway, now), phase: phaseConnecting, openedAt: now}
-	opened.connection = f.clock.Connect(opened.gateway, opened)
-	return opened
-}
-
-func (f *failover) connectPrimary() { f.primary = f.openLink(noGateway) }
-
-func (f *failover) needsStandby() bool {
-	return f.usesStandby && f.hasSecondGateway() && !f.isStandbyEvicted
-}
-
-func (f *failover) lacksStandby() bool {
-	return f.needsStandby() && (f.standby == nil || f.standby.phase != phaseReady)
-}
-
-func (f *failover) connectStandby() {
-	if f.needsStandby() && f.standby == nil && f.primary.canSend() {
-		f.openStandby()
+	dialed := &link{owner: f, gateway: gateway, phase: phaseConnecting, openedAt: now}
+	dialed.connection = f.clock.Connect(gateway, dialed)
+	f.dialing = append(f.dialing, dialed)
+	if f.primary == nil {
+		f.clock.schedule(hedgeDelay+f.backoff.getExtension(now), f.dialPrimary)
 	}
 }
 
-func (f *failover) openStandby() {
-	f.standby, f.hadStandby = f.openLink(f.primary.gateway), true
+// dialNextGateway dials a gateway that has no link, unless another dial is more recent than hedgeDelay.
+func (f *failover) dialNextGateway() {
+	now := f.clock.Now()
+	if count := len(f.dialing); count >= maxDialCount || count > 0 && now.Sub(f.dialing[count-1].openedAt) < hedgeDelay {
+		return
+	}
+	var linkedGateways []int
+	for _, open := range append([]*link{f.primary}, f.dialing...) {
+		if open != nil {
+			linkedGateways = append(linkedGateways, open.gateway)
+		}
+	}
+	if gateway := f.gateways.selectGateway(linkedGateways, now); gateway != noGateway {
+		f.dialGateway(gateway)
+	} else if len(f.dialing) == 0 {
+		f.dialGateway(f.primary.gateway) // The only gateway may answer on a new connection.
+	}
+}
+
+func (f *failover) dialPrimary() {
+	if f.primary == nil {
+		f.dialNextGateway()
+	}
+}
+
+func (f *failover) dialSecondLink() {
+	if f.primary != nil && f.standby == nil {
+		f.dialNextGateway()
+	}
+}
+
+// assignRole takes a link whose Hello has arrived.
+func (f *failover) assignRole(greeted *link) {
+	f.dialing = slices.DeleteFunc(f.dialing, func(dialed *link) bool { return dialed == greeted })
+	f.gateways.recordHello(greeted.gateway)
+	if f.primary == nil {
+		f.primary = greeted
+		f.closeUnneededStandby()
+		return
+	}
+	f.standby, f.hadStandby = greeted, true
 	f.standbyProbeInterval = f.clock.drawDuration(minStandbyProbeInterval, maxStandbyProbeInterval)
+	f.cancelDials()
+}
+
+// mayUseStandby reports whether an overdue answer justifies a second link.
+func (f *failover) mayUseStandby() bool {
+	return f.allowsStandby && f.hasSecondGateway() && !f.isStandbyEvicted
+}
+
+func (f *failover) needsStandby() bool { return f.hasTraders && f.mayUseStandby() }
+
+func (f *failover) lacksStandby() bool {
+	return f.needsStandby() && (f.standby == nil || f.standby.phase != phaseReady)
 }
 
 func (f *failover) scheduleStandby() {
@@ -204,22 +281,24 @@ func (f *failover) scheduleStandby() {
 	f.isStandbyScheduled = true
 	f.clock.schedule(f.clock.drawDuration(minStandbyDelay, maxDelay), func() {
 		f.isStandbyScheduled = false
-		f.connectStandby()
+		if f.needsStandby() {
+			f.dialSecondLink()
+		}
 	})
 }
 
-// probeStandby connects the first one if that has not happened yet. A lost one keeps its random delay,
-// because every client of a failed gateway is overdue at the same time.
+// probeStandby dials one if it is missing. A lost one keeps its random delay, because every client of a
+// failed gateway is overdue at the same time.
 func (f *failover) probeStandby() {
-	if !f.hadStandby {
-		f.connectStandby()
+	if f.mayUseStandby() && (!f.hadStandby || !f.isStandbyScheduled) {
+		f.dialSecondLink()
 	}
 	f.standby.sendProbe()
 }
 
 // replaceStandby waits for the retry delay of a gateway that needed the connection for another client.
 func (f *failover) replaceStandby(cause error) {
-	f.standby = nil
+	f.standby, f.hadStandby = nil, true
 	if refusal, _ := errors.AsType[*kiwarav1.Error](cause); refusal.GetRetryAfterMs() > 0 && !f.isStandbyEvicted {
 		delay := min(time.Duration(refusal.RetryAfterMs)*time.Millisecond, maxEvictionDelay)
 		f.isStandbyEvicted = true
@@ -235,7 +314,8 @@ func (f *failover) replaceStandby(cause error) {
 // until each has failed, and then with a randomized exponential backoff.
 func (f *failover) replaceLink(failed *link, err error) {
 	f.gateways.recordFailure(failed.gateway, f.clock.Now())
-	if failed == f.standby {
+	f.dialing = slices.DeleteFunc(f.dialing, func(dialed *link) bool { return dialed == failed })
+	if f.primary != nil && failed != f.primary {
 		f.replaceStandby(err)
 		return
 	}
@@ -245,14 +325,15 @@ func (f *failover) replaceLink(failed *link, err error) {
 	f.primary, f.standby = f.standby, nil
 	f.failureCount++
 	switch roundCount := f.failureCount / len(f.gateways.configured); {
-	case f.primary.canSend():
+	case f.primary != nil:
 		f.resumeOnPrimary()
-	case f.primary != nil: // Its Hello resumes.
+	case len(f.dialing) > 0 && f.clock.Now().Sub(f.dialing[len(f.dialing)-1].openedAt) < hedgeDelay:
+		f.clock.schedule(hedgeDelay, f.dialPrimary)
 	case roundCount == 0:
-		f.connectPrimary()
+		f.dialPrimary()
 	default:
 		delay := minReconnectDelay << min(roundCount-1, maxReconnectShift)
-		f.clock.schedule(f.clock.drawDuration(delay/2, delay*3/2), f.connectPrimary)
+		f.clock.schedule(f.clock.drawDuration(delay/2, delay*3/2), f.dialPrimary)
 	}
 }
 

@@ -111,13 +111,13 @@ func TestClosedPrimaryIsReplacedByTheStandby(t *testing.T) {
 }
 
 func TestFailedGatewaysAreTriedLast(t *testing.T) {
-	order, now := newGatewayOrder([]int{2, 0, 1}, false), time.Unix(1000, 0)
+	order, now := gatewayOrder{configured: []int{2, 0, 1}, getSite: func(int) string { return "" }}, time.Unix(1000, 0)
 	for _, expected := range []int{2, 0, 1, 2} {
-		require.Equal(t, expected, order.selectGateway(noGateway, now))
+		require.Equal(t, expected, order.selectGateway(nil, now))
 		order.recordFailure(expected, now)
 	}
-	require.Equal(t, 1, order.selectGateway(0, now))
-	require.Equal(t, 2, order.selectGateway(0, now.Add(2*failureMemory)))
+	require.Equal(t, 1, order.selectGateway([]int{0}, now))
+	require.Equal(t, 2, order.selectGateway([]int{0}, now.Add(2*failureMemory)))
 }
 
 // makeRoundTripSlow settles late reveals until the client measures its round trip, which takes 170 ms.

@@ -24,6 +24,7 @@ type finisher struct {
 func (f *finisher) finishEnvelope(envelope *Envelope, status Status, batch uint64, cause error) {
 	envelope.Status, envelope.Batch, envelope.Err, envelope.DoneAt = status, batch, cause, f.clock.Now()
 	f.pendingOperationCount -= len(envelope.Tags)
+	envelope.releaseQuota()
 	if f.onEnvelope != nil {
 		f.onEnvelope(envelope)
 	}

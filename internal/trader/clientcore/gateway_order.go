@@ -1,6 +1,7 @@
 package clientcore
 
 import (
+	"cmp"
 	"slices"
 	"time"
 )
@@ -10,37 +11,82 @@ import (
 const failureMemory = 15 * time.Second
 
 // gatewayOrder chooses among Config.Gateways: in their order, with those that failed recently last.
+// If the caller gave no order, the sites whose Hello arrives first lead it.
 type gatewayOrder struct {
-	configured, current []int
-	// includesAll is set if gateways that an amendment adds are used too.
-	includesAll bool
-	failedAt    time.Time
-}
-
-func newGatewayOrder(gateways []int, includesAll bool) gatewayOrder {
-	return gatewayOrder{configured: slices.Clone(gateways), current: slices.Clone(gateways), includesAll: includesAll}
+	configured []int
+	getSite    func(gateway int) string
+	// isDefault is set if the order is random. Gateways that an amendment adds are then used too.
+	isDefault bool
+	// nearSites holds the sites of the first two links, in the order of their Hello.
+	nearSites []string
+	// failed is in the order of the failures, of which the last was at failedAt.
+	failed   []int
+	failedAt time.Time
 }
 
 func (o *gatewayOrder) extendTo(gatewayCount int) {
-	for added := len(o.configured); o.includesAll && added < gatewayCount; added++ {
-		o.configured, o.current = append(o.configured, added), append(o.current, added)
+	for added := len(o.configured); o.isDefault && added < gatewayCount; added++ {
+		o.configured = append(o.configured, added)
 	}
+}
+
+// listRacedGateways returns the gateways to dial first: one of each site, or the caller's first choice.
+func (o *gatewayOrder) listRacedGateways() []int {
+	raced := []int{o.configured[0]}
+	for _, gateway := range o.configured {
+		if o.isDefault && len(raced) < maxDialCount && !o.sharesSite(gateway, raced) {
+			raced = append(raced, gateway)
+		}
+	}
+	return raced
+}
+
+func (o *gatewayOrder) sharesSite(gateway int, others []int) bool {
+	return slices.ContainsFunc(others, func(other int) bool { return o.getSite(other) == o.getSite(gateway) })
+}
+
+func (o *gatewayOrder) recordHello(gateway int) {
+	const rankedSiteCount = 2
+	site := o.getSite(gateway)
+	if !o.isDefault || len(o.nearSites) == rankedSiteCount || slices.Contains(o.nearSites, site) {
+		return
+	}
+	o.nearSites = append(o.nearSites, site)
+	getRank := func(gateway int) uint { return uint(slices.Index(o.nearSites, o.getSite(gateway))) } // Other sites wrap around to the highest.
+	slices.SortStableFunc(o.configured, func(a, b int) int { return cmp.Compare(getRank(a), getRank(b)) })
+}
+
+func (o *gatewayOrder) isPreferred(gateway, other int) bool {
+	return slices.Index(o.configured, gateway) < slices.Index(o.configured, other)
 }
 
 func (o *gatewayOrder) recordFailure(gateway int, now time.Time) {
 	o.forgetOldFailures(now)
-	index := slices.Index(o.current, gateway)
-	o.current, o.failedAt = append(slices.Delete(o.current, index, index+1), gateway), now
+	o.failed = append(slices.DeleteFunc(o.failed, func(other int) bool { return other == gateway }), gateway)
+	o.failedAt = now
 }
 
-// selectGateway returns the first gateway other than excluded, or excluded if there is none.
-func (o *gatewayOrder) selectGateway(excluded int, now time.Time) int {
+// selectGateway returns the best gateway outside linked, or noGateway. It prefers another site, which fails separately.
+func (o *gatewayOrder) selectGateway(linked []int, now time.Time) int {
 	o.forgetOldFailures(now)
-	return o.current[max(0, slices.IndexFunc(o.current, func(gateway int) bool { return gateway != excluded }))]
+	candidates := slices.DeleteFunc(slices.Clone(o.configured), func(gateway int) bool { return slices.Contains(linked, gateway) })
+	if len(candidates) == 0 {
+		return noGateway
+	}
+	getRank := func(gateway int) int {
+		if index := slices.Index(o.failed, gateway); index >= 0 {
+			return 2 + index
+		}
+		if o.sharesSite(gateway, linked) {
+			return 1
+		}
+		return 0
+	}
+	return slices.MinFunc(candidates, func(a, b int) int { return cmp.Compare(getRank(a), getRank(b)) })
 }
 
 func (o *gatewayOrder) forgetOldFailures(now time.Time) {
 	if now.Sub(o.failedAt) > failureMemory {
-		copy(o.current, o.configured)
+		o.failed = nil
 	}
 }

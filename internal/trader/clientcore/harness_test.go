@@ -2,6 +2,7 @@ package clientcore
 
 import (
 	"bytes"
+	"cmp"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -66,11 +67,18 @@ func newHarnessInEpoch(t testing.TB, config Config) *harness {
 }
 
 func startHarness(t testing.TB, config Config, epoch uint32) *harness {
+	h := dialHarness(t, config, epoch)
+	h.acceptConnection()
+	return h
+}
+
+// dialHarness returns a harness whose connections await their Hello.
+func dialHarness(t testing.TB, config Config, epoch uint32) *harness {
 	h := &harness{t: t, cutBatch: startBatch, epoch: epoch, now: time.Unix(1_800_000_000, 0), random: rand.NewChaCha8([32]byte{})}
-	config.Network = testNetwork
-	if config.Gateways == nil {
+	if config.Network == nil && config.Gateways == nil {
 		config.Gateways = []int{0, 1}
 	}
+	config.Network = cmp.Or(config.Network, testNetwork)
 	config.Traders = []Trader{{1, protocoltest.DeriveKey("trader", 1)}, {2, protocoltest.DeriveKey("trader", 2)}}
 	config.OnEnvelope = func(envelope *Envelope) { h.finished = append(h.finished, envelope) }
 	config.OnSettlement = func(settlement *Settlement) { h.settlements = append(h.settlements, settlement.Batch) }
@@ -78,7 +86,6 @@ func startHarness(t testing.TB, config Config, epoch uint32) *harness {
 	h.core, err = New(h, config, &ProofCache{})
 	require.NoError(t, err)
 	h.core.Start()
-	h.acceptConnection()
 	return h
 }
 

@@ -24,7 +24,7 @@ func TestLargeEnvelopeIsNotHeld(t *testing.T) {
 	h := newHarness(t, Config{})
 	h.submitOperations(1, newPlaceOrder(1))
 	envelope := h.submitOperations(1, newPlaceOrder(1))
-	for range maxHeldOperations - 1 {
+	for range flushOperationCount - 1 {
 		require.Zero(t, envelope.copyCount)
 		require.Same(t, envelope, h.submitOperations(1, newPlaceOrder(1)))
 	}

@@ -36,6 +36,7 @@ type link struct {
 	connection Connection
 	phase      phase
 	openedAt   time.Time
+	frameCount uint64
 
 	// silence is the time since the last frame. busySilence and probeSilence are its latest parts with pending
 	// work and with an unanswered probe. They add up heartbeats, so a pause of the client's process does not count.
@@ -57,6 +58,13 @@ type link struct {
 
 func (l *link) canSend() bool { return l != nil && l.phase >= phaseAuthenticating }
 
+func (l *link) getFrameCount() uint64 {
+	if l == nil {
+		return 0
+	}
+	return l.frameCount
+}
+
 func (l *link) sendMessage(message *kiwarav1.ClientMessage) {
 	if !l.canSend() {
 		return
@@ -76,7 +84,9 @@ func (l *link) close() {
 }
 
 func (l *link) HandleFrame(encoded []byte) {
-	if l.silence, l.busySilence, l.probeSilence = 0, 0, 0; l.isStalled && l.canSend() {
+	l.silence, l.busySilence, l.probeSilence = 0, 0, 0
+	l.frameCount++
+	if l.isStalled && l.canSend() {
 		l.owner.endStall()
 	}
 	var frame kiwarav1.ServerFrame
@@ -121,7 +131,9 @@ func (l *link) observeProbeReply(requestID uint64, now time.Time) (sentAt time.T
 }
 
 func (l *link) addSilence(elapsed time.Duration, isBusy bool) {
-	if l.silence, l.busySilence = l.silence+elapsed, l.busySilence+elapsed; !isBusy {
+	l.silence += elapsed
+	l.busySilence += elapsed
+	if !isBusy {
 		l.busySilence = 0
 	}
 	if !l.probedAt.IsZero() {

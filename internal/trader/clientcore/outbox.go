@@ -113,7 +113,7 @@ func (o *outbox) retryEnvelopes() {
 			o.finisher.abandonEnvelope(envelope, errNoGateway)
 			return false
 		}
-		return !envelope.retryAt.IsZero() && !now.Before(envelope.retryAt) && o.needsVerdict(envelope) && !hasUsedOverloadRetries(envelope)
+		return !envelope.retryAt.IsZero() && !now.Before(envelope.retryAt) && o.needsVerdict(envelope)
 	}))
 }
 

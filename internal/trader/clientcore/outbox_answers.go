@@ -44,6 +44,7 @@ func (o *outbox) applyVerdict(envelope *Envelope, proof *verdictProof, index int
 	case code == protocol.VerdictAdmitted:
 		envelope.selectVersion(protocol.EnvelopeIDPrefix(proof.ids[index][:]))
 		envelope.AcknowledgedAt = now
+		envelope.releaseQuota()
 		o.finisher.setAcknowledgment(envelope, proof, index)
 	case code == protocol.VerdictOverQuota && hasOneVersion:
 		o.finisher.finishEnvelope(envelope, StatusOverQuota, envelope.Verdict.Batch, nil)
@@ -82,11 +83,14 @@ func (o *outbox) applyRefusal(refusal *kiwarav1.Refusal) error {
 		if envelope == nil || envelope.isAcknowledged() || envelope.copyCount == 0 {
 			continue
 		}
-		if envelope.sentAt, envelope.Err = (time.Time{}), refusal.Error; needsFailover || isTransient(refusal.Error) {
-			envelope.retryAt = retryAt
-		}
-		if !envelope.IsEscrowed() && len(envelope.otherVersions) == 0 {
+		if !envelope.mayExecuteUnacknowledged() {
 			envelope.copyCount--
+		}
+		envelope.sentAt, envelope.Err = time.Time{}, refusal.Error
+		if (needsFailover || isTransient(refusal.Error)) && !hasUsedOverloadRetries(envelope) {
+			envelope.retryAt = retryAt
+		} else {
+			envelope.releaseQuota()
 		}
 		if envelope.copyCount == 0 && !needsFailover {
 			o.finisher.abandonEnvelope(envelope, refusal.Error)

@@ -20,7 +20,7 @@ const (
 
 // overdueMonitor decides when the standby replaces a primary that is still connected.
 //
-// Once an acknowledgment or an outcome is overdue, it probes the primary and then the standby. It
+// Once an acknowledgment, an outcome or a reply is overdue, it probes the primary and then the standby. It
 // swaps them only on evidence that the standby is better. So a stall of the whole network, which
 // makes every client's envelopes overdue, causes neither a resend nor a new subscription.
 type overdueMonitor struct {
@@ -28,6 +28,7 @@ type overdueMonitor struct {
 	view     *chainView
 	failover *failover
 	outbox   *outbox
+	requests *requestTable
 
 	isMonitoring bool
 	swappedAt    time.Time
@@ -63,6 +64,25 @@ func (m *overdueMonitor) startMonitoring() {
 	}
 }
 
+// monitorQuery hedges query if it becomes overdue, and checks a primary that has sent nothing meanwhile.
+func (m *overdueMonitor) monitorQuery(query *query) {
+	if !m.failover.mayUseStandby() {
+		return
+	}
+	primary := m.failover.primary
+	frameCount := primary.getFrameCount()
+	m.clock.schedule(m.getAnswerTimeout(m.clock.Now()), func() {
+		if !m.requests.isPending(query) {
+			return
+		}
+		m.requests.hedgeQuery(query)
+		if primary != nil && primary == m.failover.primary && primary.frameCount == frameCount {
+			primary.probeAfterTimeout()
+			m.clock.schedule(m.getProbeTimeout(primary, m.clock.Now()), func() { m.checkProbe(nil) })
+		}
+	})
+}
+
 func (m *overdueMonitor) checkEnvelopes() {
 	now := m.clock.Now()
 	timeout := m.getAnswerTimeout(now)
@@ -75,7 +95,8 @@ func (m *overdueMonitor) checkEnvelopes() {
 	case remaining > 0:
 		m.clock.schedule(remaining, m.checkEnvelopes)
 	default:
-		if m.failover.primary.probeAfterTimeout(); oldest == m.unacknowledged && oldest.awaitsVerdict() {
+		m.failover.primary.probeAfterTimeout()
+		if oldest == m.unacknowledged && oldest.awaitsVerdict() {
 			m.failover.standby.sendProbe()
 		}
 		m.clock.schedule(m.getProbeTimeout(m.failover.primary, now), func() { m.checkProbe(oldest) })
@@ -83,13 +104,14 @@ func (m *overdueMonitor) checkEnvelopes() {
 	}
 }
 
+// checkProbe takes nil if a query is overdue.
 func (m *overdueMonitor) checkProbe(overdue *Envelope) {
 	now := m.clock.Now()
 	switch {
 	case !m.failover.canSend():
 	case m.isPrimarySilent(now):
 		m.failover.probeStandby()
-	case overdue != m.unacknowledged && overdue.awaitsVerdict():
+	case overdue != nil && overdue != m.unacknowledged && overdue.awaitsVerdict():
 		m.unacknowledged, m.overdueBatch = overdue, m.failover.primary.cutBatch
 	}
 }
@@ -127,7 +149,8 @@ func (m *overdueMonitor) checkReveals() {
 func (m *overdueMonitor) observeProbeReply(source *link, wasSuspected bool, now time.Time) {
 	switch {
 	case wasSuspected, source.roundTrip.latest > m.getProbeTimeout(source, now):
-		if m.failover.backoff.raiseExtension(source.roundTrip.getQueueingDelay(), now); source == m.failover.standby {
+		m.failover.backoff.raiseExtension(source.roundTrip.getQueueingDelay(), now)
+		if source == m.failover.standby {
 			m.standbyLateAt = now
 		}
 	case source == m.failover.standby && m.failover.canSend():
@@ -142,17 +165,17 @@ func (m *overdueMonitor) compareLinks(now time.Time) {
 	case isSilent && primary.isStalled:
 		primary.HandleDisconnect(primary.describeSilence())
 		return
-	case standby.roundTrip.slowCount > 0, !m.failover.needsStandby():
+	case standby.roundTrip.slowCount > 0, !m.failover.mayUseStandby():
 		return
 	case isSilent:
-	case now.Sub(m.swappedAt) < minSwapInterval:
+	case !m.failover.needsStandby(), now.Sub(m.swappedAt) < minSwapInterval:
 		return
 	case m.unacknowledged != nil && m.unacknowledged.awaitsVerdict() && standby.cutBatch >= m.overdueBatch+droppedCutCount:
 		primary.hasDroppedEnvelopes = true
 	case primary.roundTrip.isTooSlow(), m.outbox.reveals.isGatewaySlow():
 		primary.hasDroppedEnvelopes = !primary.roundTrip.isTooSlow()
-	case standby.gateway == m.failover.gateways.configured[0] && !standby.hasDroppedEnvelopes && standby.cutBatch+1 >= m.view.cutBatch:
-		// Clients return to their first choice, which keeps the gateways' loads balanced.
+	case m.failover.gateways.isPreferred(standby.gateway, primary.gateway) && !standby.hasDroppedEnvelopes && standby.cutBatch+1 >= m.view.cutBatch:
+		// Clients return to a gateway that they prefer, which keeps the gateways' loads balanced.
 	default:
 		return
 	}

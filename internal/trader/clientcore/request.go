@@ -9,24 +9,30 @@ import (
 	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
 )
 
+// query is sent to the primary, and also to the standby if that answer is late or UNAVAILABLE. The first reply counts.
 type query struct {
 	request *kiwarav1.ClientMessage
 	done    func(*kiwarav1.ServerMessage, error)
+	// hedge is the standby that got a copy, or nil.
+	hedge *link
+	// failure is the primary's error, since failedAt, while the standby may still answer.
+	failure  *kiwarav1.Error
+	failedAt time.Time
 }
 
 // requestTable holds the unanswered queries and the open streams, by request ID.
 type requestTable struct {
-	clock  *clock
-	view   *chainView
-	sender sender
+	clock    *clock
+	view     *chainView
+	failover *failover
 
 	lastRequestID uint64
 	queries       map[uint64]*query
 	streams       []*stream
 }
 
-func newRequestTable(clock *clock, view *chainView, sender sender) requestTable {
-	return requestTable{clock: clock, view: view, sender: sender, queries: map[uint64]*query{}}
+func newRequestTable(clock *clock, view *chainView, failover *failover) requestTable {
+	return requestTable{clock: clock, view: view, failover: failover, queries: map[uint64]*query{}}
 }
 
 func (t *requestTable) allocateID() uint64 {
@@ -34,14 +40,42 @@ func (t *requestTable) allocateID() uint64 {
 	return t.lastRequestID
 }
 
-func (t *requestTable) startQuery(request *kiwarav1.ClientMessage, done func(*kiwarav1.ServerMessage, error)) (cancel func(), err error) {
+func (t *requestTable) startQuery(request *kiwarav1.ClientMessage, done func(*kiwarav1.ServerMessage, error)) (*query, error) {
 	if err := checkRequestCount("queries", len(t.queries), kiwarav1.MaxConnectionQueries); err != nil {
 		return nil, err
 	}
 	request.RequestId, request.MinBatch = t.allocateID(), max(request.MinBatch, t.view.settledBatch)
-	t.queries[request.RequestId] = &query{request, done}
-	t.sender.sendMessage(request)
-	return func() { delete(t.queries, request.RequestId) }, nil
+	started := &query{request: request, done: done}
+	t.queries[request.RequestId] = started
+	t.failover.sendMessage(request)
+	return started, nil
+}
+
+func (t *requestTable) isPending(query *query) bool {
+	return t.queries[query.request.RequestId] == query
+}
+
+func (t *requestTable) removeQuery(query *query) { delete(t.queries, query.request.RequestId) }
+
+// hedgeQuery sends a copy to the standby, if there is one and the query has none.
+func (t *requestTable) hedgeQuery(query *query) {
+	if standby := t.failover.standby; query.hedge == nil && standby.canSend() {
+		query.hedge = standby
+		standby.sendMessage(query.request)
+	}
+}
+
+// expireHedges ends the queries that the primary has failed, and the standby has left unanswered for timeout.
+func (t *requestTable) expireHedges(timeout time.Duration) {
+	if len(t.queries) == 0 {
+		return
+	}
+	for _, id := range slices.Sorted(maps.Keys(t.queries)) {
+		if query := t.queries[id]; query.failure != nil && t.clock.Now().Sub(query.failedAt) >= timeout {
+			t.removeQuery(query)
+			query.done(nil, query.failure)
+		}
+	}
 }
 
 func (t *requestTable) openStream(request *kiwarav1.Subscribe, deliver func(*kiwarav1.SettledBatch), end func(error)) (cancel func(), err error) {
@@ -58,7 +92,7 @@ func (t *requestTable) openStream(request *kiwarav1.Subscribe, deliver func(*kiw
 			return
 		}
 		t.removeStream(added)
-		sendUnsubscribe(t.sender, added.id)
+		sendUnsubscribe(t.failover, added.id)
 	}, nil
 }
 
@@ -81,7 +115,7 @@ func (t *requestTable) addStream(request *kiwarav1.Subscribe, deliver func(*kiwa
 
 func (t *requestTable) sendSubscribe(stream *stream) {
 	stream.restart()
-	t.sender.sendMessage(&kiwarav1.ClientMessage{RequestId: stream.id, Body: &kiwarav1.ClientMessage_Subscribe{Subscribe: stream.request}})
+	t.failover.sendMessage(&kiwarav1.ClientMessage{RequestId: stream.id, Body: &kiwarav1.ClientMessage_Subscribe{Subscribe: stream.request}})
 }
 
 func (t *requestTable) resendAll() {
@@ -89,22 +123,20 @@ func (t *requestTable) resendAll() {
 		t.sendSubscribe(stream)
 	}
 	for _, id := range slices.Sorted(maps.Keys(t.queries)) {
-		t.sender.sendMessage(t.queries[id].request)
+		query := t.queries[id]
+		if query.hedge != t.failover.primary {
+			t.failover.sendMessage(query.request)
+		}
+		query.hedge, query.failure = nil, nil
 	}
 }
 
-// withdrawFrom closes the streams on a link that stays open. Every request gets a new ID, so that
+// withdrawFrom closes the streams on a link that stays open. Each gets a new ID, so that
 // what the link still delivers is ignored.
 func (t *requestTable) withdrawFrom(demoted sender) {
 	for _, stream := range t.streams {
 		sendUnsubscribe(demoted, stream.id)
 		stream.id = t.allocateID()
-	}
-	for _, id := range slices.Sorted(maps.Keys(t.queries)) {
-		query := t.queries[id]
-		query.request.RequestId = t.allocateID()
-		t.queries[query.request.RequestId] = query
-		delete(t.queries, id)
 	}
 }
 
@@ -120,20 +152,43 @@ func (t *requestTable) abortAll(err error) {
 	clear(t.queries)
 }
 
-// handleMessage ignores the messages of cancelled requests. It returns an error if the link must be abandoned.
-func (t *requestTable) handleMessage(message *kiwarav1.ServerMessage) error {
-	if stream := t.findStream(message.RequestId); stream != nil {
+// handleMessage ignores the messages of cancelled requests. It returns an error if source must be abandoned.
+func (t *requestTable) handleMessage(source *link, message *kiwarav1.ServerMessage) error {
+	isPrimary := source == t.failover.primary
+	if stream := t.findStream(message.RequestId); stream != nil && isPrimary {
 		return t.handleStreamMessage(stream, message)
 	}
-	if query := t.queries[message.RequestId]; query != nil {
-		return t.handleReply(query, message)
+	query := t.queries[message.RequestId]
+	if query == nil || !isPrimary && source != query.hedge {
+		return nil
 	}
-	return nil
+	if failure := message.GetError(); failure != nil {
+		t.handleFailure(query, failure, isPrimary)
+		return nil
+	}
+	return t.handleReply(query, message, isPrimary)
 }
 
-func (t *requestTable) handleReply(query *query, reply *kiwarav1.ServerMessage) error {
+// handleFailure ends query with the primary's error, unless that is UNAVAILABLE and the standby may still answer.
+func (t *requestTable) handleFailure(query *query, failure *kiwarav1.Error, isPrimary bool) {
+	switch {
+	case !isPrimary:
+		query.hedge = nil
+	case failure.Code == kiwarav1.ErrorCode_ERROR_CODE_UNAVAILABLE:
+		query.failure, query.failedAt = failure, t.clock.Now()
+		t.hedgeQuery(query)
+	default:
+		query.failure, query.hedge = failure, nil
+	}
+	if query.failure != nil && query.hedge == nil {
+		t.removeQuery(query)
+		query.done(nil, query.failure)
+	}
+}
+
+func (t *requestTable) handleReply(query *query, reply *kiwarav1.ServerMessage, isPrimary bool) error {
 	if progress := reply.GetProgress(); progress != nil && query.request.GetGetProgress().GetCertificate() {
-		if err := t.view.observeProgress(progress, true, true, t.clock.Now()); err != nil {
+		if err := t.view.observeProgress(progress, isPrimary, true, t.clock.Now()); err != nil {
 			return err
 		}
 		progress.SettledBatch = min(progress.SettledBatch, t.view.certifiedBatch)
@@ -148,11 +203,8 @@ func (t *requestTable) handleReply(query *query, reply *kiwarav1.ServerMessage) 
 		return err
 	}
 	t.view.advanceSettled(batch)
-	if delete(t.queries, reply.RequestId); reply.GetError() != nil {
-		query.done(nil, reply.GetError())
-	} else {
-		query.done(reply, nil)
-	}
+	t.removeQuery(query)
+	query.done(reply, nil)
 	return nil
 }
 

@@ -14,16 +14,24 @@ type traderState struct {
 	Trader
 	// err is set once a gateway has rejected the trader's key.
 	err error
-	// open accepts further operations until the next flush.
-	open   *Envelope
+	// queued holds the unsealed envelopes, oldest first.
+	queued []*Envelope
 	credit creditAccount
-	// heldUnits is the cost of the trader's envelopes in the sealGate.
-	heldUnits int
-	// overdueCancel is nil except while the sealGate examines the envelopes that precede it.
-	overdueCancel *Envelope
+	quota  quotaWindow
 	// subkeys are the latest that the subkeyFetcher obtained, and fetch is its pending request. Both may be nil.
 	subkeys *escrow.Subkeys
 	fetch   *subkeyFetch
+}
+
+// getOpenEnvelope returns the envelope that accepts further operations, or nil.
+func (t *traderState) getOpenEnvelope() *Envelope {
+	if len(t.queued) == 0 {
+		return nil
+	}
+	if last := t.queued[len(t.queued)-1]; !last.isFinal() && last.Err == nil {
+		return last
+	}
+	return nil
 }
 
 // roster holds a client's traders.

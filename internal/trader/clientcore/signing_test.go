@@ -16,7 +16,7 @@ func startSigningJobs(t *testing.T) (h *harness, envelopes []*Envelope, completi
 	h = newHarness(t, Config{MaxOperationsPerEnvelope: 1})
 	h.core.signer.offload = func(work, done func()) { completions = append(completions, func() { work(); done() }) }
 	h.submitOperations(1, newPlaceOrder(1))
-	for _, envelopeCount := range []int{maxUnsealedEnvelopes, maxUnsealedEnvelopes, 1} {
+	for _, envelopeCount := range []int{flushEnvelopeCount, flushEnvelopeCount, 1} {
 		for range envelopeCount - 1 {
 			h.submitOperations(1, newPlaceOrder(1))
 		}
@@ -50,7 +50,7 @@ func TestStopRefusesEnvelopesThatAreBeingSigned(t *testing.T) {
 	h.core.Stop(errors.New("closed"))
 	completions[0]()
 	completions[1]()
-	require.Len(t, h.finished, 2*maxUnsealedEnvelopes+2)
+	require.Len(t, h.finished, 2*flushEnvelopeCount+2)
 	for _, envelope := range envelopes {
 		require.Equal(t, StatusRefused, envelope.Status)
 		require.Zero(t, envelope.Signature)

@@ -1,6 +1,7 @@
 package clientcore
 
 import (
+	"slices"
 	"time"
 
 	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
@@ -18,7 +19,59 @@ const (
 	cutDriftDivisor = 50
 	// maxScheduleAgeBatches is how long an announcement is used.
 	maxScheduleAgeBatches = 5
+	// largeEnvelopeOperations is the count at which an envelope's cost is small beside its operations.
+	largeEnvelopeOperations = 32
 )
+
+// flushSchedule decides how long the first operation after a flush waits for others.
+type flushSchedule struct {
+	clock *clock
+	view  *chainView
+	// minInterval is Config.BundleInterval.
+	minInterval time.Duration
+	// canBundle is false if an envelope holds one operation.
+	canBundle bool
+	cuts      cutSchedule
+
+	flushedAt time.Time
+	// hadLargeEnvelope says that the last flush had one. Holding such a client's operations past a cut would save little.
+	hadLargeEnvelope bool
+	// phase is random. While the gateway asks for bundling, it selects the client's batches and its time within them.
+	phase uint16
+}
+
+func (s *flushSchedule) observeFlush(sealed []*Envelope, now time.Time) {
+	s.flushedAt = now
+	s.hadLargeEnvelope = slices.ContainsFunc(sealed, func(envelope *Envelope) bool { return len(envelope.Tags) >= largeEnvelopeOperations })
+}
+
+// computeDelay waits for minInterval since the last flush, or for a random part of the slack before the next cut,
+// which spreads the clients' messages over the batch. With bundleBatches, it allows one flush in that many batches.
+func (s *flushSchedule) computeDelay(now time.Time, bundleBatches uint64) time.Duration {
+	if s.minInterval < 0 {
+		return 0
+	}
+	if bundleBatches > 0 && s.canBundle && !s.hadLargeEnvelope {
+		return s.computeBundleDelay(now, bundleBatches)
+	}
+	delay := min(s.minInterval-now.Sub(s.flushedAt), s.minInterval)
+	if slack := s.cuts.computeSlack(now); slack > 0 {
+		return max(delay, s.clock.drawDuration(slack/2, slack))
+	}
+	return delay
+}
+
+func (s *flushSchedule) computeBundleDelay(now time.Time, batchCount uint64) time.Duration {
+	interval := s.view.getBatchInterval()
+	lead := interpolateDuration(interval/cutMarginDivisor, interval/2, s.phase)
+	wait, _ := s.cuts.computeWait(now, lead)
+	if wait == 0 {
+		// The wait is unknown while cuts are overdue, when more envelopes would do the most harm.
+		return time.Duration(batchCount) * interval
+	}
+	batch := s.cuts.batch + uint64(now.Add(wait+lead).Sub(s.cuts.deadline)/s.cuts.interval)
+	return wait + time.Duration((uint64(s.phase)-batch)%batchCount)*s.cuts.interval
+}
 
 // cutSchedule holds the gateway's announcement of the next cuts, in the client's own time. An envelope's
 // time of arrival within a batch has no effect on the result, so a busy client holds operations during

@@ -1,0 +1,108 @@
+package clientcore
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/protocol"
+	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
+)
+
+const siteCount = 3
+
+// newThreeSiteNetwork has gateway i at site i mod siteCount.
+func newThreeSiteNetwork() *protocol.Network {
+	network := testNetwork.Clone()
+	network.Gateways, network.Sites = slices.Repeat(network.Gateways, siteCount), map[node.ID]string{}
+	for gateway := range network.Gateways {
+		network.Sites[node.Gateway(gateway)] = fmt.Sprint(gateway % siteCount)
+	}
+	return network
+}
+
+func (h *harness) selectSite(site int) *harness {
+	return h.selectConnection(slices.IndexFunc(h.dialed, func(gateway int) bool { return gateway%siteCount == site }))
+}
+
+func TestNearestSiteCarriesTheTrafficAndTheNextIsTheStandby(t *testing.T) {
+	for nearSite := range siteCount {
+		h := dialHarness(t, Config{Network: newThreeSiteNetwork()}, 0)
+		require.Len(t, h.dialed, siteCount)
+		h.selectSite(nearSite).acceptConnection()
+		h.selectSite((nearSite + 1) % siteCount).acceptConnection()
+		require.True(t, h.core.IsSetupComplete())
+		require.True(t, h.selectSite((nearSite+2)%siteCount).isClosed)
+		h.runGateways(time.Minute, map[int]uint64{0: startBatch, 1: startBatch, 2: startBatch})
+		require.Equal(t, 1, h.selectSite(nearSite).countCopies(h.submitOperations(1, newPlaceOrder(1))))
+		require.Len(t, h.dialed, siteCount)
+	}
+}
+
+func TestStandbyIsAtAnotherSite(t *testing.T) {
+	h := startHarness(t, Config{Network: newThreeSiteNetwork(), Gateways: []int{0, 3, 1, 4}}, 0)
+	h.advanceTime(maxFirstStandbyDelay)
+	require.Equal(t, []int{0, 1}, h.dialed)
+}
+
+func TestUnansweredDialIsHedged(t *testing.T) {
+	h := dialHarness(t, Config{Network: newThreeSiteNetwork(), Gateways: []int{0, 1, 2}, DisableStandby: true}, 0)
+	h.advanceTime(2 * hedgeDelay)
+	require.Equal(t, []int{0, 1, 2}, h.dialed)
+	h.acceptConnection()
+	require.True(t, h.core.HasConnected())
+	require.True(t, h.connections[0].isClosed && h.connections[1].isClosed)
+}
+
+// startQuery returns a catalog query's ID, and the list to which its result is appended.
+func (h *harness) startQuery() (requestID uint64, results *[]error) {
+	request, results := newCatalogQuery(), new([]error)
+	_, err := h.core.Query(request, func(_ *kiwarav1.ServerMessage, err error) { *results = append(*results, err) })
+	require.NoError(h.t, err)
+	return request.RequestId, results
+}
+
+func newCatalogReply(requestID uint64) *kiwarav1.ServerMessage {
+	return &kiwarav1.ServerMessage{RequestId: requestID, Body: &kiwarav1.ServerMessage_Catalog{Catalog: &kiwarav1.Catalog{Batch: startBatch}}}
+}
+
+func newErrorReply(requestID uint64, code kiwarav1.ErrorCode) *kiwarav1.ServerMessage {
+	return &kiwarav1.ServerMessage{RequestId: requestID, Body: &kiwarav1.ServerMessage_Error{Error: &kiwarav1.Error{Code: code}}}
+}
+
+func TestOverdueQueryIsHedgedAndMovesTheClient(t *testing.T) {
+	h := newStandbyHarness(t)
+	requestID, results := h.startQuery()
+	h.runGateways(300*time.Millisecond, map[int]uint64{1: startBatch})
+	require.Len(t, collectSent(h.selectConnection(1), (*kiwarav1.ClientMessage).GetGetCatalog), 1)
+	require.True(t, h.hasSubscribed())
+	h.deliverMessages(newCatalogReply(requestID))
+	h.selectConnection(0).deliverMessages(newCatalogReply(requestID))
+	require.Equal(t, []error{nil}, *results)
+}
+
+func TestUnavailableQueryFailsOnlyIfTheStandbyHasNoAnswer(t *testing.T) {
+	const unavailable = kiwarav1.ErrorCode_ERROR_CODE_UNAVAILABLE
+	h := newStandbyHarness(t)
+	answeredID, answered := h.startQuery()
+	failedID, failed := h.startQuery()
+	ignoredID, ignored := h.startQuery()
+	h.deliverMessages(newErrorReply(answeredID, unavailable), newErrorReply(failedID, unavailable), newErrorReply(ignoredID, unavailable))
+	h.selectConnection(1).deliverMessages(newCatalogReply(answeredID), newErrorReply(failedID, overloaded))
+	require.Equal(t, []error{nil}, *answered)
+	require.ErrorContains(t, (*failed)[0], "unavailable")
+	require.Empty(t, *ignored)
+	h.runGateways(defaultStallTimeout+maxHeartbeatInterval, map[int]uint64{0: startBatch, 1: startBatch})
+	require.ErrorContains(t, (*ignored)[0], "unavailable")
+}
+
+func TestStandbyCannotAnswerAQueryThatItWasNotSent(t *testing.T) {
+	h := newStandbyHarness(t)
+	requestID, results := h.startQuery()
+	h.selectConnection(1).deliverMessages(newCatalogReply(requestID))
+	require.Empty(t, *results)
+}

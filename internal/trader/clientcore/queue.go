@@ -1,0 +1,229 @@
+package clientcore
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"kiwara.example/kiwara/internal/platform/memory"
+	"kiwara.example/kiwara/internal/protocol"
+)
+
+const (
+	// flushEnvelopeCount is the count at which a message's cost is negligible beside its signatures.
+	flushEnvelopeCount = 64
+	// flushOperationCount is the size at which an envelope leaves early, so that a heavy sender's bytes do
+	// not all reach the matchers just before a cut. It fills a size class, so the envelope has no padding.
+	flushOperationCount = 128
+	// retriesPerBatch is how often the queue examines the envelopes that wait for credit.
+	retriesPerBatch = 8
+)
+
+// queue is the only component that holds operations. Each trader's operations wait in order, in unsealed envelopes.
+//
+// A flush seals every trader's envelopes up to the first that has an obstacle: no recent cut, no subkeys, no
+// credit or no quota. The flushSchedule decides when to flush. An envelope is refused after deliveryTimeout.
+type queue struct {
+	clock    *clock
+	view     *chainView
+	failover *failover
+	subkeys  *subkeyFetcher
+	finisher *finisher
+	credit   creditLimiter
+	quotas   quotaReader
+	schedule flushSchedule
+
+	maxOperations int
+	// seal fills in the signed fields, and emit takes ownership of the sealed envelopes of one flush.
+	seal func(envelope *Envelope, now time.Time)
+	emit func(envelopes []*Envelope)
+
+	// traders have queued envelopes.
+	traders []*traderState
+	// newEnvelopeCount counts the envelopes since the last flush.
+	newEnvelopeCount int
+	// hasObstacle is set if the last flush left an envelope.
+	hasObstacle bool
+	// Each flush increments flushCount, which voids the scheduled one.
+	isFlushScheduled bool
+	flushCount       uint64
+}
+
+func (q *queue) addOperations(trader *traderState, tag int64, operations []protocol.Operation) (envelope *Envelope, firstIndex int, err error) {
+	isCancelOnly := !slices.ContainsFunc(operations, func(operation protocol.Operation) bool { return !operation.Kind.IsCancel() })
+	envelope = trader.getOpenEnvelope()
+	if envelope != nil && len(envelope.Tags)+len(operations) <= min(q.maxOperations, trader.quota.getSlots()) {
+		firstIndex = len(envelope.Tags)
+	}
+	addedUnits := computeCreditUnits(firstIndex+len(operations)) - computeCreditUnits(firstIndex)
+	// An operation that fits the padding is paid for, unless the envelope was accepted only as a cancel.
+	if addedUnits > 0 || envelope.CancelOnly && !isCancelOnly {
+		if err := q.credit.checkAdmission(trader, isCancelOnly, q.clock); err != nil {
+			return nil, 0, err
+		}
+	}
+	if firstIndex == 0 {
+		envelope = q.openEnvelope(trader)
+	}
+	for i := range operations {
+		envelope.Body = operations[i].Append(envelope.Body)
+		envelope.Tags = append(envelope.Tags, tag)
+		envelope.hasLongKind = envelope.hasLongKind || operations[i].HasLongKind()
+	}
+	envelope.CancelOnly = envelope.CancelOnly && isCancelOnly
+	envelope.queuedUnits += addedUnits
+	trader.credit.queuedUnits += addedUnits
+	switch {
+	case q.newEnvelopeCount >= flushEnvelopeCount, firstIndex < flushOperationCount && len(envelope.Tags) >= flushOperationCount:
+		q.flush()
+	case !q.isFlushScheduled:
+		q.scheduleFlush(q.schedule.computeDelay(envelope.queuedAt, q.credit.getBundleBatches(envelope.queuedAt)))
+	}
+	return envelope, firstIndex, nil
+}
+
+// openEnvelope makes one allocation that also holds the body and the tag of a typical single order.
+func (q *queue) openEnvelope(trader *traderState) *Envelope {
+	storage := new(struct {
+		envelope Envelope
+		body     [40]byte
+		tags     [1]int64
+	})
+	envelope := &storage.envelope
+	envelope.Trader, envelope.sender, envelope.CancelOnly = trader.ID, trader, true
+	envelope.Body, envelope.Tags = protocol.AppendBody(storage.body[:0]), storage.tags[:0]
+	envelope.queuedAt = q.clock.Now()
+	if len(trader.queued) == 0 {
+		q.traders = append(q.traders, trader)
+	}
+	trader.queued = append(trader.queued, envelope)
+	q.newEnvelopeCount++
+	return envelope
+}
+
+func (q *queue) scheduleFlush(delay time.Duration) {
+	if delay <= 0 {
+		q.flush()
+		return
+	}
+	q.isFlushScheduled = true
+	flushCount := q.flushCount
+	q.clock.schedule(delay, func() {
+		if q.flushCount == flushCount {
+			q.flush()
+		}
+	})
+}
+
+// retryFlush follows an event that may have removed an obstacle.
+func (q *queue) retryFlush() {
+	if q.hasObstacle {
+		q.flush()
+	}
+}
+
+func (q *queue) flush() {
+	now := q.clock.Now()
+	for _, trader := range q.traders {
+		memory.PrefetchValue(trader.queued[0])
+		memory.PrefetchValue(trader.Key)
+	}
+	if q.view.isCutStale(now) {
+		q.failover.primary.sendProbe()
+	}
+	sealed := make([]*Envelope, 0, max(q.newEnvelopeCount, len(q.traders)))
+	q.traders = slices.DeleteFunc(q.traders, func(trader *traderState) bool {
+		sealed = q.sealEnvelopes(sealed, trader, now)
+		return len(trader.queued) == 0
+	})
+	q.newEnvelopeCount, q.isFlushScheduled, q.hasObstacle = 0, false, len(q.traders) > 0
+	q.flushCount++
+	q.schedule.observeFlush(sealed, now)
+	q.emit(sealed)
+	if q.hasObstacle {
+		q.subkeys.sendRequests(now)
+		q.scheduleFlush(q.view.getBatchInterval() / retriesPerBatch)
+	}
+}
+
+// sealEnvelopes appends to sealed the envelopes of trader that can leave, and refuses those that may not wait.
+func (q *queue) sealEnvelopes(sealed []*Envelope, trader *traderState, now time.Time) []*Envelope {
+	q.credit.refillAccount(trader, now)
+	q.refuseExcess(trader, now)
+	takenCount := 0
+	for _, envelope := range trader.queued {
+		if !envelope.isFinal() && envelope.Err == nil {
+			obstacle := q.findObstacle(envelope, now)
+			isOverdue := now.Sub(envelope.queuedAt) >= deliveryTimeout
+			if isOverdue || q.failover.isTooDistant() && q.view.getRevealWindow() > 0 {
+				q.finisher.refuseLater(envelope, cmp.Or[error](obstacle, errNoGateway))
+			} else if obstacle != nil {
+				break
+			} else {
+				q.sealEnvelope(envelope, now)
+				sealed = append(sealed, envelope)
+			}
+		}
+		envelope.removeQueuedUnits()
+		takenCount++
+	}
+	trader.queued = slices.Delete(trader.queued, 0, takenCount)
+	return sealed
+}
+
+func (q *queue) sealEnvelope(envelope *Envelope, now time.Time) {
+	q.seal(envelope, now)
+	envelope.sender.credit.balance -= float64(envelope.CreditUnits())
+	envelope.quotaSlots = envelope.QuotaSlots()
+	envelope.sender.quota.usedSlots += envelope.quotaSlots
+}
+
+// findObstacle returns the reason why envelope cannot be sealed now.
+func (q *queue) findObstacle(envelope *Envelope, now time.Time) error {
+	// The reply to a probe that followed the envelope is as recent as the round trip allows.
+	if q.view.isCutStale(now) && envelope.queuedAt.Sub(q.view.currentAt) > time.Millisecond {
+		return errNoGateway
+	}
+	if err := q.failover.checkRoundTrip(q.view.getRevealWindow()); err != nil {
+		return err
+	}
+	if err := q.subkeys.checkTrader(envelope.sender, now); err != nil {
+		return err
+	}
+	if err := q.credit.checkBalance(envelope.sender, envelope.sender.credit.balance, envelope.CancelOnly, now); err != nil {
+		return err
+	}
+	return q.quotas.checkEnvelope(envelope)
+}
+
+// refuseExcess refuses, during an overload, the envelopes that the next batch's credit does not cover.
+func (q *queue) refuseExcess(trader *traderState, now time.Time) {
+	if !q.credit.isOverloaded(now) {
+		return
+	}
+	available := trader.credit.balance + getShare(q.credit.getCredit(now), trader.ID)
+	for _, envelope := range trader.queued {
+		if envelope.isFinal() || envelope.Err != nil {
+			continue
+		}
+		if err := q.credit.checkBalance(trader, available, envelope.CancelOnly, now); err != nil {
+			q.finisher.refuseLater(envelope, err)
+			envelope.removeQueuedUnits()
+			continue
+		}
+		available -= float64(envelope.queuedUnits)
+	}
+}
+
+// removeQueuedUnits follows the sealing or the refusal of e.
+func (e *Envelope) removeQueuedUnits() {
+	e.sender.credit.queuedUnits -= e.queuedUnits
+	e.queuedUnits = 0
+}
+
+func (q *queue) listEnvelopes() (envelopes []*Envelope) {
+	for _, trader := range q.traders {
+		envelopes = append(envelopes, trader.queued...)
+	}
+	return envelopes
+}
