@@ -88,6 +88,7 @@ type Envelope struct {
 	omittedBatch              uint64
 	hasHandle, hasExpiryCheck bool
 	queuedAt                  time.Time
+	hasLongKind               bool
 	// queuedUnits and quotaSlots are what the envelope adds to its sender's creditAccount and quotaWindow.
 	queuedUnits, quotaSlots int
 	// copyCount is the number of sent copies that may take effect.

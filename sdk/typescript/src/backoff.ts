@@ -1,4 +1,4 @@
-const STEP_MS = 100;
+export const BACKOFF_STEP_MS = 100;
 const MAX_EXTENSION_MS = 3000;
 const HALF_LIFE_MS = 5000;
 
@@ -15,7 +15,7 @@ export class TimeoutBackoff {
   }
 
   raiseExtension(queueingDelayMs = 0): void {
-    this.#peakMs = Math.min(Math.max(2 * this.extensionMs + STEP_MS, queueingDelayMs), MAX_EXTENSION_MS);
+    this.#peakMs = Math.min(Math.max(2 * this.extensionMs + BACKOFF_STEP_MS, queueingDelayMs), MAX_EXTENSION_MS);
     this.#raisedAtMs = performance.now();
   }
 }

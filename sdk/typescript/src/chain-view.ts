@@ -14,7 +14,7 @@ const HEADER_RETRY_MS = 5000;
 /** How far a cut usually is ahead of the settlement stream. */
 const MAX_STANDBY_LEAD_BATCHES = 2n;
 /** The part of an envelope's expiry margin that a pause or a disconnection may use up. */
-export const MAX_GAP_BATCHES = 5;
+const MAX_GAP_BATCHES = 5;
 /** The matchers' clocks may be this much faster than the client's. */
 const MAX_CLOCK_RATE = 17 / 16;
 const DISTANT_BATCH = 1n << 62n;
@@ -54,6 +54,14 @@ export class ChainView {
   /** 0 under escrow. */
   get revealWindowMs(): number {
     return this.header?.epoch ? 0 : this.parameters.reveal_window_ms;
+  }
+
+  /**
+   * Whether `cutBatch` is too old to base an expiry on, as after a blocked event loop, a suspension or a disconnection.
+   * A received message proves nothing then, since it may have waited in a buffer.
+   */
+  get isCutStale(): boolean {
+    return Date.now() - this.cutCurrentAtMs > MAX_GAP_BATCHES * this.parameters.batch_interval_ms;
   }
 
   /** Whether the client should ask for a newer certified header. */

@@ -87,7 +87,7 @@ export class Client {
       this.#trading = { trader: trader.id, outbox };
       this.#session.channels.set(0n, this.#trading.outbox);
     }
-    this.#session.connect();
+    this.#session.failover.start();
   }
 
   /** Connects to a gateway, authenticates and loads the catalog. */
@@ -129,7 +129,9 @@ export class Client {
   /** Places an order, and resolves when its batch has settled. */
   async placeOrder(request: OrderRequest, ...extraArguments: never[]): Promise<OrderResult> {
     checkNoExtraArguments("placeOrder", extraArguments);
-    const { orders } = await this.execute({ kind: "placeOrder", order: this.buildOrder(request) });
+    const { orders } = await this.#getTrading().outbox.executeOperations([
+      { kind: "placeOrder", order: this.buildOrder(request) },
+    ]);
     return orders[0] as OrderResult;
   }
 
@@ -140,7 +142,7 @@ export class Client {
 
   /** Submits `operations` and waits for settlement. Rejects with an EnvelopeError or an OperationError. */
   async execute(...operations: Operation[]): Promise<Result> {
-    return this.submit(...operations).settled;
+    return this.#getTrading().outbox.executeOperations(operations);
   }
 
   /** Sends 1 to 1,024 operations that are applied in order in one batch. Each succeeds or fails by itself. */

@@ -3,34 +3,48 @@ import { GatewayError } from "./errors.js";
 import { ErrorCode } from "./generated/kiwara/v1/gateway_pb.js";
 import { type Credit, CreditSchema } from "./generated/kiwara/v1/queries_pb.js";
 
-const ENVELOPE_UNITS = 3;
+export const ENVELOPE_UNITS = 3;
 const DEFAULT_CREDIT = create(CreditSchema, { orderUnits: 12288, cancelUnits: 2048 });
 /** Lets a light trader save for an envelope that covers two batches. */
-const MAX_EXTRA_BURST_UNITS = 32;
-/** The credit for which operations may wait outside an overload. */
-const HELD_INTERVALS = 4;
-/** What may wait at the rate that all traders have. It covers a heavy trader during a pause. */
-const COMMON_HELD_UNITS = 1 << 17;
+const EXTRA_BURST_UNITS = 32;
+/** Bounds the delay that a gateway can ask for. */
+export const MAX_BUNDLE_BATCHES = 2;
+
+/** The padded size of an envelope with `operationCount` operations. */
+export function computeSlots(operationCount: number): number {
+  return 1 << (32 - Math.clz32(operationCount - 1));
+}
 
 /** The cost of an envelope with `operationCount` operations, in slots of `slotUnits`. */
 export function computeUnits(operationCount: number, slotUnits = 1): number {
-  return operationCount === 0 ? 0 : ENVELOPE_UNITS + slotUnits * 2 ** Math.ceil(Math.log2(operationCount));
+  return operationCount === 0 ? 0 : ENVELOPE_UNITS + slotUnits * computeSlots(operationCount);
 }
 
-/** A trader's token buckets. */
+/**
+ * A trader's token bucket, which earns the share that the gateway grants. An envelope may be sealed while the balance
+ * is positive, and one of cancels while the debt is below `cancelUnits`.
+ */
 export class CreditAccount {
-  /** The cost of the accepted operations that the balance does not include yet. */
-  unsealedUnits = 0;
+  balance = Infinity;
   #announced = DEFAULT_CREDIT;
   #expiresAtMs = 0;
   #refilledAtMs = 0;
-  #balance = Infinity;
-  #cancelReserve = Infinity;
 
   constructor(public intervalMs: number) {}
 
   get credit(): Credit {
     return Date.now() < this.#expiresAtMs ? this.#announced : DEFAULT_CREDIT;
+  }
+
+  /** The units per batch interval. The connection has one trader. */
+  get share(): number {
+    const { orderUnits, traderCredits } = this.credit;
+    return traderCredits[0]?.orderUnits ?? orderUnits;
+  }
+
+  get isOverloaded(): boolean {
+    const { overloaded, orderUnits } = this.credit;
+    return overloaded || orderUnits === 0;
   }
 
   setCredit(credit: Credit | undefined, intervalMs: number): void {
@@ -39,45 +53,22 @@ export class CreditAccount {
     this.intervalMs = intervalMs;
   }
 
-  get hasReserve(): boolean {
-    return this.#cancelReserve > 0;
-  }
-
-  drawReserve(unitCount: number): void {
-    this.#cancelReserve -= unitCount;
-    this.#balance += unitCount;
-  }
-
-  /**
-   * Decides on an envelope that follows `precedingUnits` of unsealed ones. Returns whether there is credit for it now,
-   * or an error if it may not wait for that either.
-   */
-  checkCredit(precedingUnits: number): boolean | GatewayError {
-    const { orderUnits, cancelUnits, overloaded, traderCredits } = this.credit;
-    // The connection has one trader.
-    const rate = traderCredits[0]?.orderUnits ?? orderUnits;
+  /** During a stall, the rate for cancels repays a debt. */
+  refill(): void {
+    const { share } = this;
     const intervalCount = Math.max(0, Date.now() - this.#refilledAtMs) / this.intervalMs;
-    // What was accepted before the rate fell keeps its credit.
-    const burstUnits = rate + Math.min(2 * rate, MAX_EXTRA_BURST_UNITS) + this.unsealedUnits;
-    this.#balance = Math.min(this.#balance + rate * intervalCount, burstUnits);
-    this.#cancelReserve = Math.min(this.#cancelReserve + cancelUnits * intervalCount, cancelUnits);
+    const capacity = share + Math.min(MAX_BUNDLE_BATCHES * share, EXTRA_BURST_UNITS);
+    this.balance = Math.min(this.balance + (share || this.credit.cancelUnits) * intervalCount, capacity);
     this.#refilledAtMs = Date.now();
-    const availableUnits = this.#balance - precedingUnits;
-    const heldUnits =
-      rate === orderUnits ? COMMON_HELD_UNITS : HELD_INTERVALS * Math.max(rate, DEFAULT_CREDIT.orderUnits);
-    const canWait = rate > 0 && availableUnits + (overloaded ? 0 : heldUnits) > 0;
-    return canWait ? availableUnits > 0 : this.createError();
   }
 
-  chargeUnits(unitCount: number): void {
-    this.#balance -= unitCount;
-  }
-
-  createError(): GatewayError {
-    const message =
-      this.credit.orderUnits === 0
-        ? "the gateway reports that batches do not settle"
-        : "the trader has used its credit";
+  /** Returns an error unless `balance` allows another envelope. */
+  checkBalance(balance: number, isCancelOnly: boolean): GatewayError | undefined {
+    const { share } = this;
+    if ((isCancelOnly && balance + this.credit.cancelUnits > 0) || (share > 0 && balance > 0)) {
+      return undefined;
+    }
+    const message = share === 0 ? "the gateway reports that batches do not settle" : "the trader has used its credit";
     return new GatewayError({ code: ErrorCode.OVERLOADED, message, retryAfterMs: this.intervalMs });
   }
 }

@@ -9,3 +9,9 @@ export class Deferred<Value> {
     this.promise.catch(() => {});
   }
 }
+
+/** Returns `promise` in a form whose rejection need not be handled. */
+export function allowIgnoring<Value>(promise: Promise<Value>): Promise<Value> {
+  promise.catch(() => {});
+  return promise;
+}

@@ -15,6 +15,8 @@ export interface Endpoint {
   /** The only gateway for which a credential may be sent to `url`. Always set for a client with a trader. */
   index?: number;
   pinnedKey?: string;
+  /** Gateways of one site can fail together, and are equally far away. */
+  site: string;
 }
 
 /** Resolves `gateways`, whose default is every index, from a random one. */
@@ -28,7 +30,12 @@ export function listEndpoints(network: Network, gateways: GatewayOption[] | unde
 function resolveEndpoint(network: Network, gateway: GatewayOption, hasTrader: boolean): Endpoint {
   if (typeof gateway === "number") {
     const member = network.getGateway(gateway);
-    return { url: buildApiUrl(`wss://${member.client_address}`), index: gateway, pinnedKey: member.key };
+    return {
+      url: buildApiUrl(`wss://${member.client_address}`),
+      index: gateway,
+      pinnedKey: member.key,
+      site: getSite(network, gateway),
+    };
   }
   if (typeof gateway === "string") {
     if (hasTrader) {
@@ -36,11 +43,17 @@ function resolveEndpoint(network: Network, gateway: GatewayOption, hasTrader: bo
         `an entry of gateways is ${JSON.stringify(gateway)}, expected { url, index } with the gateway's index in the network file, which a trader's credential is bound to`,
       );
     }
-    return { url: buildApiUrl(gateway) };
+    return { url: buildApiUrl(gateway), site: buildApiUrl(gateway).hostname };
   }
   checkProperties("an entry of gateways", gateway, { url: true, index: true });
   const index = Number(checkRange("index", gateway.index, 0, network.file.gateways.length - 1));
-  return { url: buildApiUrl(gateway.url), index };
+  return { url: buildApiUrl(gateway.url), index, site: getSite(network, index) };
+}
+
+/** Returns the site that the network file gives a gateway, or else its host. */
+function getSite(network: Network, index: number): string {
+  const { address, client_address } = network.getGateway(index);
+  return network.file.sites?.[`gateway:${index}`] ?? (address ?? client_address ?? "").replace(/:\d+$/, "");
 }
 
 function buildApiUrl(origin: string): URL {

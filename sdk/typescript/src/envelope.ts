@@ -17,6 +17,8 @@ const CANCEL_ONLY_FLAG = 0x80;
 const KEY_SALT_BYTES = 8;
 const KEY_CHECK_BYTES = 8;
 const SHORT_SLOT_BYTES = 32;
+/** The most slots of the quota that one slot of a long kind uses. */
+export const LONG_SLOT_WEIGHT = LONG_SLOT_BYTES / SHORT_SLOT_BYTES;
 /** Holds the salt, the body's version and the padding marker. */
 const CIPHERTEXT_OVERHEAD_BYTES = SALT_BYTES + 2;
 const PADDING_MARKER = 0x80;
@@ -62,7 +64,6 @@ export function sealEnvelope(
   parameters: SealParameters,
 ): SealedEnvelope {
   const body = {
-    bytes: encodeBody(operations),
     operationCount: operations.length,
     isCancelOnly: operations.every(isCancel),
     hasLongKind: operations.some(isLongKind),
@@ -70,7 +71,7 @@ export function sealEnvelope(
   const { subkeys, rulesVersion = 1 } = parameters;
   return subkeys && rulesVersion >= COMPACT_RULES_VERSION
     ? sealCompact(network, trader, { ...body, bytes: packBody(operations) }, { ...parameters, subkeys })
-    : sealBody(network, trader, body, parameters);
+    : sealBody(network, trader, { ...body, bytes: encodeBody(operations) }, parameters);
 }
 
 function sealCompact(

@@ -29,15 +29,20 @@ export async function confirmExpiries<Location extends EnvelopeLocation>(
 ): Promise<{ found: FoundOutcomes<Location>; error?: Error }> {
   const found: FoundOutcomes<Location> = new Map();
   const witnesses = new Set(firstWitness === undefined ? [] : [firstWitness]);
-  const deadlineMs = performance.now() + (session.hasSecondGateway ? CONFIRMATION_TIMEOUT_MS : 0);
-  const releaseSecondLink = session.retainSecondLink();
+  const { failover } = session;
+  const hasSecondGateway = new Set(failover.gateways.endpoints.map(({ index }) => index)).size > 1;
+  const deadlineMs = performance.now() + (hasSecondGateway ? CONFIRMATION_TIMEOUT_MS : 0);
+  const releaseSecondLink = failover.retainSecondLink();
   try {
     while (witnesses.size < 2 && found.size < locations.length) {
       session.throwIfStopped();
       if (performance.now() >= deadlineMs) {
         throw createUnavailableError("no second gateway has confirmed that the envelope expired");
       }
-      const link = session.findLink(({ index = 0 }) => !witnesses.has(index));
+      failover.dialSecondLink();
+      const link = [failover.standby, failover.primary].find(
+        (link) => link && !witnesses.has(link.endpoint.index ?? 0),
+      );
       if (link && (await searchOutcomes(link, locations, found, deadlineMs))) {
         witnesses.add(link.endpoint.index ?? 0);
       } else {

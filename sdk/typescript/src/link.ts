@@ -2,6 +2,7 @@ import { create, fromBinary, type MessageInitShape, toBinary } from "@bufbuild/p
 import type { TimeoutBackoff } from "./backoff.js";
 import { checkRange } from "./bytes.js";
 import type { Endpoint } from "./endpoints.js";
+import { createUnavailableError } from "./errors.js";
 import {
   ClientFrameSchema,
   type ClientMessageSchema,
@@ -53,8 +54,10 @@ export class Link {
   isReady = false;
   hasHello = false;
   isStandby = false;
-  /** Set if the gateway answered probes, but cuts passed without its envelopes. */
-  hasDroppedEnvelopes = false;
+  readonly openedAtMs = performance.now();
+  frameCount = 0;
+  /** How long the client stays away, because the gateway answered probes while cuts passed without its envelopes. */
+  dropPenaltyMs = 0;
   /** The last cut that a probe's reply named. */
   cutBatch = 0n;
   shortestRoundTripMs = 0;
@@ -64,8 +67,6 @@ export class Link {
   stallError?: Error;
   /** Whether a timeout caused the probe that was answered last. */
   wasSuspected = false;
-  /** Whether that answer came after the probe's timeout. */
-  isLate = false;
   /** Set if a batch awaits the certificate in the next probe's reply. */
   needsCertificate = false;
   /** When the last probe that has been answered was sent. */
@@ -110,6 +111,11 @@ export class Link {
     return this.#isClosed;
   }
 
+  /** Whether a probe that a timeout caused is unanswered. */
+  get isSuspected(): boolean {
+    return this.#isSuspected;
+  }
+
   get isTooSlow(): boolean {
     return this.slowSampleCount >= SLOW_SAMPLE_COUNT;
   }
@@ -121,6 +127,16 @@ export class Link {
 
   get queueingDelayMs(): number {
     return this.latestRoundTripMs - this.shortestRoundTripMs;
+  }
+
+  /** Returns an error if the latest round trip was too long for `revealWindowMs`, which is 0 under escrow. */
+  checkRoundTrip(revealWindowMs: number): Error | undefined {
+    if (this.slowSampleCount === 0 || revealWindowMs === 0) {
+      return undefined;
+    }
+    return createUnavailableError(
+      `the round trip to gateway ${this.endpoint.index} takes ${Math.round(this.latestRoundTripMs)} ms, so a reveal would miss the reveal window of ${revealWindowMs} ms; nothing was sent`,
+    );
   }
 
   /** Asks for the gateway's progress, unless a probe is unanswered. */
@@ -184,6 +200,7 @@ export class Link {
 
   async #handleFrame(frame: Uint8Array): Promise<void> {
     this.#silentTicks = this.#probeTicks = 0;
+    this.frameCount++;
     if (this.stallError && !this.#isClosed) {
       this.stallError = undefined;
       this.#handler.handleRecovery();

@@ -19,6 +19,7 @@ export interface NetworkParameters {
   reveal_window_ms: number;
   max_unsettled_batches: number;
   max_expiry_batches: number;
+  trader_quota_slots?: number;
   /** Absent means 1. */
   rules_version?: number;
   /** Absent means "trader". */
@@ -34,6 +35,8 @@ export interface NetworkFile {
   matchers: Member[];
   ledgers?: Member[];
   gateways: Member[];
+  /** By node ID, such as "gateway:0". */
+  sites?: Record<string, string>;
   amendments?: Amendment[];
 }
 

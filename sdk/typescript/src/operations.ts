@@ -139,6 +139,12 @@ export function isCancel({ kind }: Operation): boolean {
   return kind === "cancelOrder" || kind === "cancelAll" || kind === "setDeadManSwitch";
 }
 
+/** Protects a queued operation from changes by its caller. Only an order is nested. */
+export function copyOperation(operation: Operation): Operation {
+  const { order } = operation as { order?: LimitOrder };
+  return (order && typeof order === "object" ? { ...operation, order: { ...order } } : { ...operation }) as Operation;
+}
+
 export function getAnnotations(operation: Operation): MovementAnnotations | undefined {
   const { id, reference } = operation as MovementAnnotations;
   return id !== undefined || (reference ?? "") !== "" ? (operation as MovementAnnotations) : undefined;

@@ -1,59 +1,32 @@
 import { randomBytes } from "@noble/hashes/utils.js";
 import { type ProvenVerdict, verifyVerdicts } from "./acknowledgment.js";
-import { type Bundle, Bundler, type Failure } from "./bundler.js";
-import { CreditAccount } from "./credit.js";
+import { type Bundle, BundlePart } from "./bundle.js";
 import { splitHashes } from "./bytes.js";
-import { Deferred } from "./deferred.js";
+import { ENVELOPE_UNITS } from "./credit.js";
+import { allowIgnoring } from "./deferred.js";
 import { SALT_BYTES, type SealedEnvelope, type Signer, sealEnvelope } from "./envelope.js";
-import { createUnavailableError, EnvelopeError, type FailureStatus, GatewayError } from "./errors.js";
+import { createUnavailableError, type FailureStatus, GatewayError } from "./errors.js";
 import { confirmExpiries } from "./expiry.js";
 import { ErrorCode, type Refusal, type ServerMessage, Verdict } from "./generated/kiwara/v1/gateway_pb.js";
 import type { SettledBatch } from "./generated/kiwara/v1/records_pb.js";
-import { type EnvelopeLocation, formatHandle, formatStatus, ID_PREFIX_BYTES, matchesOutcome } from "./handle.js";
+import { formatStatus, ID_PREFIX_BYTES, matchesOutcome } from "./handle.js";
 import { createNonceGenerator } from "./identifiers.js";
 import { encodeFrame, type Link } from "./link.js";
 import type { Network } from "./network.js";
-import { checkRules, encodeBody, type Operation } from "./operations.js";
-import { OverdueMonitor, type Wait } from "./overdue-monitor.js";
+import { checkRules, copyOperation, encodeBody, type Operation } from "./operations.js";
+import { mayExecuteUnacknowledged, mayTakeEffect, type PendingEnvelope } from "./pending-envelope.js";
+import { createDeliveryError, isUndeliverable, Queue } from "./queue.js";
 import { RevealHealth } from "./reveal-health.js";
-import { createDeliveryError, isUndeliverable, SealGate } from "./seal-gate.js";
 import type { Channel, Session } from "./session.js";
 import type { Subscription } from "./stream.js";
 import { SubkeyFetcher } from "./subkey-fetcher.js";
-import { type AppliedEnvelope, extractResult, type Submission } from "./submission.js";
+import { type AppliedEnvelope, type Result, SettledOrders, type Submission } from "./submission.js";
 
-const RETRY_INTERVAL_MS = 250;
+const HEARTBEAT_BATCHES = 2;
+const MAX_HEARTBEAT_MS = 400;
 const MAX_PENDING_ENVELOPES = 1 << 16;
 const MAX_SEALS = 4;
 const LATE_ACKNOWLEDGMENT_TIMEOUT_MS = 5000;
-
-interface PendingEnvelope extends EnvelopeLocation, Wait {
-  bundle: Bundle;
-  /** One for each reveal mode or epoch that was tried, the current one first. All have one nonce, which takes effect once. */
-  seals: [SealedEnvelope, ...SealedEnvelope[]];
-  sealedAtMs: number;
-  /** The sent copies that may take effect. */
-  copyCount: number;
-  /** The gateway of the last copy. */
-  gateway?: number;
-  /** When to send another copy. */
-  retryAtMs: number;
-  hasWrongEpoch?: boolean;
-  lastRefusal?: Error;
-  hasExpiryCheck?: boolean;
-  /** The batch from which a gateway has omitted the outcome. */
-  omittedBatch?: bigint;
-}
-
-/** Includes an envelope that a gateway has refused and forwarded nevertheless. */
-function mayTakeEffect({ copyCount, admittedBatch }: PendingEnvelope): boolean {
-  return copyCount > 0 || admittedBatch !== undefined;
-}
-
-/** Whether a sent seal of the envelope needs no reveal. */
-function mayExecuteUnacknowledged({ copyCount, seals }: PendingEnvelope): boolean {
-  return copyCount > 0 && seals.some(({ epoch }) => epoch !== 0);
-}
 
 /** Seals one trader's operations, and follows each envelope until its status is final. */
 export class Outbox implements Channel {
@@ -64,13 +37,9 @@ export class Outbox implements Channel {
   /** The applied envelopes whose outcomes have overtaken their acknowledgments, with the deadline of each. */
   readonly #unacknowledged = new Map<PendingEnvelope, number>();
   readonly #generateNonce = createNonceGenerator();
-  readonly #retryTimer = setInterval(() => this.#retryEnvelopes(), RETRY_INTERVAL_MS);
   readonly #revealHealth = new RevealHealth();
-  readonly #credit: CreditAccount;
-  readonly #bundler: Bundler;
-  readonly #gate: SealGate;
   readonly #subkeyFetcher: SubkeyFetcher;
-  readonly #overdueMonitor: OverdueMonitor;
+  readonly #queue: Queue;
 
   constructor(
     private readonly session: Session,
@@ -80,40 +49,29 @@ export class Outbox implements Channel {
     private readonly expiryBatches: bigint,
   ) {
     this.#subkeyFetcher = new SubkeyFetcher(session, network, trader);
-    this.#credit = new CreditAccount(session.view.parameters.batch_interval_ms);
-    this.#gate = new SealGate(session, network, this.#subkeyFetcher, this.#credit, (bundle) =>
-      this.#sealBundle(bundle),
-    );
-    this.#bundler = new Bundler(this.#credit, (bundles) => this.#gate.addBundles(bundles));
-    this.#overdueMonitor = new OverdueMonitor(session, this.#pending);
+    this.#queue = new Queue(session, trader.id, this.#subkeyFetcher, (bundle) => this.#sealBundle(bundle));
+    this.#scheduleHeartbeat();
   }
 
-  submitOperations(submitted: Operation[]): Submission {
+  submitOperations(operations: Operation[]): Submission {
+    const part = this.#queueOperations(operations);
+    return { acknowledged: allowIgnoring(part.waitAcknowledged()), settled: allowIgnoring(part.waitSettled()) };
+  }
+
+  executeOperations(operations: Operation[]): Promise<Result> {
+    return this.#queueOperations(operations).waitSettled();
+  }
+
+  #queueOperations(submitted: Operation[]): BundlePart {
     this.session.throwIfStopped();
-    const pendingCount = this.#pending.size + this.#gate.held.size;
+    const pendingCount = this.#pending.size + this.#queue.bundles.length;
     if (pendingCount >= MAX_PENDING_ENVELOPES) {
       throw new GatewayError({ code: ErrorCode.OVERLOADED, message: `${pendingCount} envelopes are pending` });
     }
-    const operations = structuredClone(submitted);
+    const operations = submitted.map(copyOperation);
     encodeBody(operations); // An invalid operation must fail its own submission, not the bundle.
     checkRules(operations, this.session.view.parameters.rules_version);
-    const bundle = this.#bundler.addOperations(operations);
-    const endIndex = bundle.operations.length;
-    const firstIndex = endIndex - operations.length;
-    const throwFailure = ({ status, batch, cause, location }: Failure): never => {
-      const handle = location && formatHandle(this.network, { ...location, firstIndex, endIndex });
-      throw new EnvelopeError(status, batch, cause, handle);
-    };
-    return {
-      acknowledged: allowIgnoring(
-        bundle.acknowledged.promise.then((value) => ("status" in value ? throwFailure(value) : value)),
-      ),
-      settled: allowIgnoring(
-        bundle.applied.promise.then((value) =>
-          "status" in value ? throwFailure(value) : extractResult(value, firstIndex, operations),
-        ),
-      ),
-    };
+    return new BundlePart(this.network, this.#queue.addOperations(operations), operations);
   }
 
   resend(): void {
@@ -138,8 +96,6 @@ export class Outbox implements Channel {
     }
     if (source === this.session.primary) {
       this.#observeCredit(body, source);
-    } else if (body.case === "progress") {
-      this.#overdueMonitor.compareLinks(source);
     }
     this.#releaseEnvelopes();
   }
@@ -150,9 +106,10 @@ export class Outbox implements Channel {
    */
   handleSettlement({ batch, traders }: SettledBatch): boolean {
     const records = traders[0]?.records ?? [];
+    const orders = new SettledOrders(batch, records);
     for (const { record } of records) {
       if (record.case === "outcome") {
-        this.#handleOutcome({ batch, outcome: record.value, records });
+        this.#handleOutcome({ batch, outcome: record.value, orders });
       }
     }
     this.#expireEnvelopes(batch);
@@ -223,10 +180,7 @@ export class Outbox implements Channel {
   }
 
   abort(error: Error): void {
-    this.#bundler.flushBundles();
-    this.#gate.abort(error);
-    this.#overdueMonitor.stop();
-    clearInterval(this.#retryTimer);
+    this.#queue.abort(error);
     this.#expireAcknowledgments(Infinity);
     for (const envelope of this.#pending.values()) {
       this.#failEnvelope(envelope, mayTakeEffect(envelope) ? "unknown" : "refused", undefined, error);
@@ -235,23 +189,23 @@ export class Outbox implements Channel {
 
   #observeCredit(body: ServerMessage["body"], source: Link): void {
     if (body.case === "refusal" || body.case === "acknowledgments" || body.case === "progress") {
-      this.#credit.setCredit(body.value.credit, this.session.view.parameters.batch_interval_ms);
-      this.#bundler.observeNextCut(
-        body.case === "refusal" ? undefined : body.value.nextCut,
-        source.shortestRoundTripMs,
-      );
+      this.#queue.credit.setCredit(body.value.credit, this.session.view.parameters.batch_interval_ms);
+    }
+    if (body.case === "acknowledgments") {
+      this.#queue.schedule.observeNextCut(body.value.nextCut, source.shortestRoundTripMs);
     }
   }
 
-  #createSeal({ operations }: Bundle, nonce: bigint, expiryBatch: bigint): SealedEnvelope {
+  #createSeal(bundle: Bundle, nonce: bigint, expiryBatch: bigint): SealedEnvelope {
     const parameters = { nonce, expiryBatch, salt: randomBytes(SALT_BYTES), subkeys: this.#subkeyFetcher.subkeys };
     const rulesVersion = this.network.getParameters(this.session.view.header?.batch ?? 0).rules_version;
-    return sealEnvelope(this.network, this.trader, operations, { ...parameters, rulesVersion });
+    return sealEnvelope(this.network, this.trader, bundle.operations, { ...parameters, rulesVersion });
   }
 
   #sealBundle(bundle: Bundle): void {
     const nonce = this.#generateNonce();
     const expiryBatch = this.session.view.cutBatch + this.expiryBatches;
+    const seal = this.#createSeal(bundle, nonce, expiryBatch);
     const envelope: PendingEnvelope = {
       bundle,
       trader: this.trader.id,
@@ -259,16 +213,18 @@ export class Outbox implements Channel {
       firstBatch: this.session.view.certifiedBatch + 1n,
       expiryBatch,
       idPrefixes: [],
-      seals: [this.#createSeal(bundle, nonce, expiryBatch)],
+      seals: [seal],
+      quotaSlots: seal.creditUnits - ENVELOPE_UNITS,
       sealedAtMs: Date.now(),
       copyCount: 0,
       retryAtMs: Infinity,
       waitStartMs: Infinity,
     };
-    this.#credit.chargeUnits(envelope.seals[0].creditUnits);
+    this.#queue.credit.balance -= seal.creditUnits;
+    this.#queue.quota.usedSlots += envelope.quotaSlots;
     this.#pending.set(nonce, envelope);
     this.#sendNewSeal(envelope);
-    this.#overdueMonitor.start();
+    this.session.overdueMonitor.monitorEnvelopes(this.#pending);
   }
 
   #sendNewSeal(envelope: PendingEnvelope): void {
@@ -309,7 +265,7 @@ export class Outbox implements Channel {
     if (!this.#subkeyFetcher.obstacle) {
       this.#resealEnvelopes(this.#subkeyFetcher.subkeys?.epoch ?? 0);
     }
-    this.#gate.releaseBundles();
+    this.#queue.retryFlush();
   }
 
   /** Includes the envelopes that follow a rejected one, since new envelopes would otherwise overtake them. */
@@ -327,13 +283,39 @@ export class Outbox implements Channel {
     }
   }
 
+  #scheduleHeartbeat(): void {
+    const intervalMs = Math.min(HEARTBEAT_BATCHES * this.session.view.parameters.batch_interval_ms, MAX_HEARTBEAT_MS);
+    this.session.failover.timers.schedule(intervalMs, () => {
+      this.#scheduleHeartbeat();
+      this.#refreshView();
+      this.#retryEnvelopes();
+    });
+  }
+
+  /**
+   * Notes that the process is running, and asks for what an idle client needs to seal at once. During a stall the cut
+   * becomes stale, so that new bundles wait and can be refused.
+   */
+  #refreshView(): void {
+    const { primary, view, failover } = this.session;
+    if (!primary || primary.stallError) {
+      return;
+    }
+    if (!view.isCutStale) {
+      view.cutCurrentAtMs = Date.now();
+    }
+    // The epoch whose subkeys are awaited may have ended.
+    if (this.#subkeyFetcher.obstacle || view.needsHeader) {
+      primary.sendProbe();
+    }
+    if (primary.isTooSlow && Date.now() - view.progressAtMs >= failover.backoff.extensionMs) {
+      primary.sendProbe();
+      failover.probeStandby();
+    }
+  }
+
   #retryEnvelopes(): void {
     this.#expireAcknowledgments(performance.now());
-    this.session.refreshMeasurements();
-    if (this.#subkeyFetcher.obstacle) {
-      // The epoch whose subkeys are awaited may have ended.
-      this.session.primary?.sendProbe();
-    }
     this.#releaseEnvelopes();
     for (const envelope of this.#pending.values()) {
       if (!mayTakeEffect(envelope) && isUndeliverable(envelope.bundle)) {
@@ -369,6 +351,7 @@ export class Outbox implements Channel {
         ),
       );
       envelope.admittedBatch = BigInt(proof.batch);
+      this.#releaseQuota(envelope);
       envelope.waitStartMs = performance.now() + this.session.view.revealWindowMs;
       envelope.bundle.acknowledged.resolve(proof);
       if (this.#unacknowledged.has(envelope)) {
@@ -411,6 +394,9 @@ export class Outbox implements Channel {
       envelope.retryAtMs = hasRetried ? Infinity : Date.now() + error.retryAfterMs;
       envelope.waitStartMs = Infinity;
       envelope.lastRefusal = error;
+      if (hasRetried) {
+        this.#releaseQuota(envelope);
+      }
       if (!mayExecuteUnacknowledged(envelope)) {
         envelope.copyCount = Math.max(envelope.copyCount - 1, 0);
       }
@@ -430,7 +416,7 @@ export class Outbox implements Channel {
     }
     const { bundle, sealedAtMs } = envelope;
     const status = formatStatus(applied.outcome.status);
-    this.#revealHealth.observeOutcome(applied.batch, sealedAtMs, bundle.operations.length, status !== "unrevealed");
+    this.#revealHealth.observeOutcome(applied.batch, sealedAtMs, bundle.operationCount, status !== "unrevealed");
     if (status === "unrevealed") {
       this.session.primary?.sendProbe();
     }
@@ -438,14 +424,15 @@ export class Outbox implements Channel {
       this.#failEnvelope(envelope, status, applied.batch);
       return;
     }
-    if (applied.outcome.results.length !== bundle.operations.length) {
-      const message = `the outcome in batch ${applied.batch} has ${applied.outcome.results.length} results, expected ${bundle.operations.length}`;
+    if (applied.outcome.results.length !== bundle.operationCount) {
+      const message = `the outcome in batch ${applied.batch} has ${applied.outcome.results.length} results, expected ${bundle.operationCount}`;
       this.#failEnvelope(envelope, "unknown", undefined, new Error(message));
       return;
     }
     bundle.applied.resolve(applied);
     if (envelope.admittedBatch === undefined) {
       this.#pending.delete(envelope.nonce);
+      this.#releaseQuota(envelope);
       this.#unacknowledged.set(envelope, performance.now() + LATE_ACKNOWLEDGMENT_TIMEOUT_MS);
     } else {
       this.#forgetEnvelope(envelope);
@@ -460,21 +447,23 @@ export class Outbox implements Channel {
   /** Forgets `envelope`, and fails those of its promises that are pending. */
   #failEnvelope(envelope: PendingEnvelope, status: FailureStatus, batch?: bigint, cause?: Error): void {
     this.#forgetEnvelope(envelope);
+    if (status === "over_quota") {
+      this.#queue.quota.forgetQuota();
+    }
     envelope.bundle.fail({ status, batch, cause, location: status === "unknown" ? envelope : undefined });
   }
 
+  #releaseQuota(envelope: PendingEnvelope): void {
+    this.#queue.quota.usedSlots -= envelope.quotaSlots;
+    envelope.quotaSlots = 0;
+  }
+
   #forgetEnvelope(envelope: PendingEnvelope): void {
+    this.#releaseQuota(envelope);
     this.#pending.delete(envelope.nonce);
     this.#unacknowledged.delete(envelope);
     for (const { id } of envelope.seals) {
       this.#pendingById.delete(id);
     }
   }
-}
-
-/** Returns `promise` in a form whose rejection need not be handled. */
-function allowIgnoring<Value>(promise: Promise<Value>): Promise<Value> {
-  const deferred = new Deferred<Value>();
-  deferred.resolve(promise);
-  return deferred.promise;
 }

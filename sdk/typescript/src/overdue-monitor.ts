@@ -1,10 +1,21 @@
+import { BACKOFF_STEP_MS, TimeoutBackoff } from "./backoff.js";
+import type { ChainView } from "./chain-view.js";
+import type { Failover } from "./failover.js";
 import type { Link } from "./link.js";
-import type { Session } from "./session.js";
 
+/** The time that a healthy gateway may take beyond the round trip. With escrow, an acknowledgment may accompany its outcome. */
+const ANSWER_MARGIN_MS = 40;
+const ESCROW_ANSWER_MARGIN_MS = 100;
+/** How many times shorter a standby's queueing delay must be than the primary's silence. */
+const STANDBY_SPEED_RATIO = 4;
+/** After this time even a slow standby replaces a silent primary. */
+const MAX_SILENCE_MS = 15_000;
 /** This many cuts that pass an overdue envelope show that its gateway does not forward it. */
 const DROPPED_CUT_COUNT = 2n;
 /** Bounds the rate of the swaps that are not caused by a silent primary. */
 const MIN_SWAP_INTERVAL_MS = 5000;
+/** Each further time that a gateway drops envelopes, the client stays away this many times longer. */
+const DROP_PENALTY_FACTOR = 4;
 
 export interface Wait {
   /** The `performance.now()` from which an answer is awaited, and Infinity if none is. */
@@ -22,101 +33,153 @@ function awaitsVerdict({ waitStartMs, admittedBatch }: Wait): boolean {
  * and then the standby. It swaps them only on evidence that the standby is better, so a stalled network causes no resend.
  */
 export class OverdueMonitor {
-  #timer?: ReturnType<typeof setTimeout>;
+  /** The envelopes without a final status, by nonce. */
+  #pending: ReadonlyMap<bigint, Wait> = new Map();
+  #isMonitoring = false;
   #swappedAtMs = -Infinity;
+  /** Grows when an answer was overdue although the primary was healthy. */
+  readonly #answerBackoff = new TimeoutBackoff();
+  /** The time of the standby's last late reply, which explains the primary's silence until then. */
+  #standbyLateAtMs = -Infinity;
   /** The oldest overdue envelope without an answer, and the primary's last cut when it was found. */
   #unacknowledged?: { nonce: bigint; cutBatch: bigint };
 
   constructor(
-    private readonly session: Session,
-    private readonly pending: ReadonlyMap<bigint, Wait>,
+    private readonly failover: Failover,
+    private readonly view: ChainView,
   ) {}
 
-  start(): void {
-    if (this.session.usesStandby && !this.#timer) {
+  /** Follows `pending` until it is empty. */
+  monitorEnvelopes(pending: ReadonlyMap<bigint, Wait>): void {
+    this.#pending = pending;
+    if (this.failover.needsStandby && !this.#isMonitoring) {
+      this.#isMonitoring = true;
       this.#checkEnvelopes();
     }
   }
 
-  stop(): void {
-    clearTimeout(this.#timer);
+  /** Calls `hedgeQuery` if a query becomes overdue, and checks a primary that has sent nothing meanwhile. Call the result at its end. */
+  monitorQuery(hedgeQuery: () => void): () => void {
+    const { primary, timers, mayUseStandby } = this.failover;
+    const frameCount = primary?.frameCount;
+    const checkQuery = () => {
+      hedgeQuery();
+      if (primary && primary === this.failover.primary && primary.frameCount === frameCount) {
+        this.#probePrimary();
+      }
+    };
+    return mayUseStandby ? timers.schedule(this.#answerTimeoutMs, checkQuery) : () => {};
   }
 
-  /** Called when `standby` has answered a probe. */
-  compareLinks(standby: Link): void {
-    const { primary } = this.session;
-    if (
-      !primary ||
-      standby !== this.session.standby ||
-      standby.slowSampleCount > 0 ||
-      standby.isLate ||
-      !this.session.usesStandby
-    ) {
+  /** A late reply does not speak for a standby: after a pause of both gateways, or of the client, either may answer first. */
+  observeProbeReply(link: Link): void {
+    const { failover } = this;
+    const isLate = link.latestRoundTripMs > this.#getProbeTimeoutMs(link);
+    if (link.wasSuspected) {
+      this.#answerBackoff.raiseExtension();
+    }
+    if (isLate) {
+      failover.backoff.raiseExtension(link.queueingDelayMs);
+    }
+    const { primary, standby } = failover;
+    if (!primary || link !== standby) {
+      failover.closeUnneededStandby();
       return;
     }
-    if (this.session.isPrimarySilent) {
-      this.#swapLinks(new Error(`an answer is overdue, and gateway ${primary.endpoint.index} is silent`));
-    } else if (performance.now() - this.#swappedAtMs < MIN_SWAP_INTERVAL_MS) {
+    this.#standbyLateAtMs = isLate ? performance.now() : this.#standbyLateAtMs;
+    const isSilent = this.#isSilent(primary, STANDBY_SPEED_RATIO * standby.queueingDelayMs);
+    if (primary.stallError && (isSilent || primary.probeWaitMs >= MAX_SILENCE_MS)) {
+      failover.replaceStalledPrimary();
+    } else if (!isLate && standby.slowSampleCount === 0 && failover.mayUseStandby) {
+      this.#compareLinks(primary, standby, isSilent);
+    }
+  }
+
+  #compareLinks(primary: Link, standby: Link, isSilent: boolean): void {
+    const { index } = primary.endpoint;
+    if (isSilent) {
+      this.#swapLinks(new Error(`an answer is overdue, and gateway ${index} is silent`));
+    } else if (!this.failover.needsStandby || performance.now() - this.#swappedAtMs < MIN_SWAP_INTERVAL_MS) {
       return;
     } else if (this.#isEnvelopeDropped(standby.cutBatch)) {
-      primary.hasDroppedEnvelopes = true;
-      this.#swapLinks(
-        new Error(`${DROPPED_CUT_COUNT} cuts passed an envelope sent to gateway ${primary.endpoint.index}`),
-      );
-    } else if (primary.isTooSlow || this.#canReturnTo(standby)) {
-      this.#swapLinks(this.session.checkRoundTrip());
+      primary.dropPenaltyMs = DROP_PENALTY_FACTOR * primary.dropPenaltyMs || MIN_SWAP_INTERVAL_MS;
+      this.#swapLinks(new Error(`${DROPPED_CUT_COUNT} cuts passed an envelope sent to gateway ${index}`));
+    } else if (primary.isTooSlow || this.#canReturnTo(standby, primary)) {
+      this.#swapLinks(primary.checkRoundTrip(this.view.revealWindowMs));
     }
   }
 
-  get #probeTimeoutMs(): number {
-    return this.session.getProbeTimeoutMs(this.session.primary);
+  #getProbeTimeoutMs(link?: Link): number {
+    const marginMs = this.view.header?.epoch ? ESCROW_ANSWER_MARGIN_MS : ANSWER_MARGIN_MS;
+    const extensionMs = Math.max(
+      this.failover.backoff.extensionMs,
+      Math.min(this.#answerBackoff.extensionMs, BACKOFF_STEP_MS),
+    );
+    return marginMs + (link?.shortestRoundTripMs ?? 0) + extensionMs;
   }
 
-  #canReturnTo(standby: Link): boolean {
+  get #answerTimeoutMs(): number {
+    const extensionMs = Math.max(this.#answerBackoff.extensionMs - BACKOFF_STEP_MS, 0);
+    return this.view.parameters.batch_interval_ms + this.#getProbeTimeoutMs(this.failover.primary) + extensionMs;
+  }
+
+  /** Whether the primary alone has left a probe unanswered for its timeout and for `minSilenceMs`. */
+  #isSilent(primary: Link, minSilenceMs = 0): boolean {
+    const silenceMs = Math.min(primary.probeWaitMs, performance.now() - this.#standbyLateAtMs);
+    return silenceMs >= Math.max(this.#getProbeTimeoutMs(primary), minSilenceMs);
+  }
+
+  #canReturnTo(standby: Link, primary: Link): boolean {
     return (
-      this.session.isFirstChoice(standby) &&
-      !standby.hasDroppedEnvelopes &&
-      standby.cutBatch + 1n >= this.session.view.cutBatch
+      this.failover.gateways.isPreferred(standby.endpoint, primary.endpoint) &&
+      performance.now() - this.#swappedAtMs >= standby.dropPenaltyMs &&
+      standby.cutBatch + 1n >= this.view.cutBatch
     );
   }
 
   #checkEnvelopes(): void {
-    const timeoutMs = this.session.view.parameters.batch_interval_ms + this.#probeTimeoutMs;
+    const timeoutMs = this.#answerTimeoutMs;
     let oldest = { nonce: 0n, waitStartMs: performance.now() };
-    for (const [nonce, { waitStartMs }] of this.pending) {
+    for (const [nonce, { waitStartMs }] of this.#pending) {
       oldest = waitStartMs < oldest.waitStartMs ? { nonce, waitStartMs } : oldest;
     }
+    this.#isMonitoring = this.#pending.size > 0;
     const remainingMs = oldest.waitStartMs + timeoutMs - performance.now();
-    if (this.pending.size === 0) {
-      this.#timer = undefined;
-    } else if (remainingMs > 0) {
-      this.#timer = setTimeout(() => this.#checkEnvelopes(), remainingMs);
-    } else {
-      this.session.primary?.probeAfterTimeout();
-      // A timer can fire a millisecond early.
-      this.#timer = setTimeout(() => this.#checkProbe(oldest.nonce), this.#probeTimeoutMs + 2);
+    if (this.#isMonitoring) {
+      this.failover.timers.schedule(remainingMs > 0 ? remainingMs : timeoutMs, () => this.#checkEnvelopes());
+    }
+    if (remainingMs <= 0) {
+      this.#probePrimary(oldest.nonce);
     }
   }
 
-  #checkProbe(nonce: bigint): void {
-    const { primary } = this.session;
-    this.#timer = setTimeout(() => this.#checkEnvelopes(), this.session.view.parameters.batch_interval_ms);
-    if (primary && (primary.probeWaitMs >= this.#probeTimeoutMs || this.#unacknowledged?.nonce === nonce)) {
-      this.session.probeStandby();
-    } else if (primary) {
-      this.#unacknowledged = { nonce, cutBatch: primary.cutBatch };
+  /** `nonce` is that of the overdue envelope, if any. */
+  #probePrimary(nonce?: bigint): void {
+    const { failover } = this;
+    failover.primary?.probeAfterTimeout();
+    if (nonce !== undefined && this.#unacknowledged?.nonce === nonce) {
+      failover.probeStandby();
     }
+    failover.timers.schedule(this.#getProbeTimeoutMs(failover.primary), () => {
+      const { primary } = failover;
+      if (primary && this.#isSilent(primary)) {
+        failover.probeStandby();
+      } else if (primary && nonce !== undefined && this.#unacknowledged?.nonce !== nonce) {
+        const wait = this.#pending.get(nonce);
+        this.#unacknowledged = wait && awaitsVerdict(wait) ? { nonce, cutBatch: primary.cutBatch } : undefined;
+      }
+    });
   }
 
   #isEnvelopeDropped(cutBatch: bigint): boolean {
     const overdue = this.#unacknowledged;
-    const wait = overdue && this.pending.get(overdue.nonce);
+    const wait = overdue && this.#pending.get(overdue.nonce);
     return Boolean(overdue && wait && awaitsVerdict(wait) && cutBatch >= overdue.cutBatch + DROPPED_CUT_COUNT);
   }
 
   #swapLinks(cause?: Error): void {
     this.#swappedAtMs = performance.now();
     this.#unacknowledged = undefined;
-    this.session.swapLinks(cause);
+    this.failover.swapLinks(cause);
   }
 }

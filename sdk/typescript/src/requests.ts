@@ -4,8 +4,8 @@ import { GatewayError } from "./errors.js";
 import { ErrorCode, type ServerMessage } from "./generated/kiwara/v1/gateway_pb.js";
 import { RecordKindSchema } from "./generated/kiwara/v1/queries_pb.js";
 import type { SettledBatch } from "./generated/kiwara/v1/records_pb.js";
-import type { Request } from "./link.js";
-import type { Session } from "./session.js";
+import { encodeFrame, type Link, type Request } from "./link.js";
+import type { Channel, Session } from "./session.js";
 
 /** Asks for every kind of record that this SDK knows, and for a large batch in fragments. */
 export const RECORD_FEATURES = {
@@ -15,34 +15,98 @@ export const RECORD_FEATURES = {
 
 type Replies = { [Body in ServerMessage["body"] as Body["case"] & string]: Body["value"] };
 
+/** Bounds the wait for the standby after the primary has failed a query. */
+const HEDGE_TIMEOUT_MS = 1500;
+
 /** Sends `body`, and returns the reply of kind `replyCase`, which is not older than `session.view.settledBatch`. */
-export function runQuery<Case extends keyof Replies>(
+export async function runQuery<Case extends keyof Replies>(
   session: Session,
   body: Request["body"],
   replyCase: Case,
 ): Promise<Replies[Case]> {
-  return new Promise((resolve, reject) => {
-    session.openChannel((requestId) => ({
-      resend: () => session.sendMessage({ requestId, minBatch: session.view.settledBatch, body }),
-      abort: reject,
-      handleMessage(reply) {
-        if (reply.value && "batch" in reply.value) {
-          session.view.checkSettledClaim(reply.value.batch);
-          session.view.advanceSettled(reply.value.batch);
-        }
-        session.channels.delete(requestId);
-        if (reply.case === replyCase) {
-          resolve(reply.value as Replies[Case]);
-        } else {
-          reject(
-            reply.case === "error"
-              ? new GatewayError(reply.value)
-              : new Error(`reply is ${reply.case}, expected ${replyCase}`),
-          );
-        }
-      },
-    }));
+  const reply = await new Promise<ServerMessage["body"]>((resolve, reject) => {
+    session.openChannel((requestId) => new Query(session, { requestId, body }, resolve, reject));
   });
+  if (reply.case !== replyCase) {
+    throw new Error(`reply is ${reply.case}, expected ${replyCase}`);
+  }
+  return reply.value as Replies[Case];
+}
+
+/** Is sent to the primary, and also to the standby if that answer is late or UNAVAILABLE. The first reply counts. */
+class Query implements Channel {
+  /** The standby that got a copy. */
+  #hedge?: Link;
+  /** The primary's error, while the standby may still answer. */
+  #failure?: GatewayError;
+  #cancelTimer?: () => void;
+
+  constructor(
+    private readonly session: Session,
+    private readonly request: Request & { requestId: bigint },
+    private readonly resolve: (reply: ServerMessage["body"]) => void,
+    private readonly reject: (error: Error) => void,
+  ) {}
+
+  resend(): void {
+    const { session } = this;
+    this.request.minBatch = session.view.settledBatch;
+    if (!this.#hedge || this.#hedge !== session.primary) {
+      session.sendMessage(this.request);
+    }
+    this.#hedge = this.#failure = undefined;
+    this.#cancelTimer?.();
+    this.#cancelTimer = session.overdueMonitor.monitorQuery(() => this.#sendHedge());
+  }
+
+  abort(error: Error): void {
+    this.#close();
+    this.reject(error);
+  }
+
+  handleMessage(reply: ServerMessage["body"], source: Link): void {
+    const { primary, view } = this.session;
+    if (source !== primary && source !== this.#hedge) {
+      return;
+    }
+    if (reply.case === "error") {
+      this.#handleFailure(new GatewayError(reply.value), source === primary);
+      return;
+    }
+    if (reply.value && "batch" in reply.value) {
+      view.checkSettledClaim(reply.value.batch);
+      view.advanceSettled(reply.value.batch);
+    }
+    this.#close();
+    this.resolve(reply);
+  }
+
+  /** Ends the query with the primary's error, unless that is UNAVAILABLE and the standby may still answer. */
+  #handleFailure(error: GatewayError, isPrimary: boolean): void {
+    this.#failure = isPrimary ? error : this.#failure;
+    if (isPrimary && error.code === ErrorCode.UNAVAILABLE) {
+      this.#sendHedge();
+      this.#cancelTimer?.();
+      this.#cancelTimer = this.session.failover.timers.schedule(HEDGE_TIMEOUT_MS, () => this.abort(error));
+    } else {
+      this.#hedge = undefined;
+    }
+    if (this.#failure && !this.#hedge) {
+      this.abort(this.#failure);
+    }
+  }
+
+  #sendHedge(): void {
+    if (!this.#hedge) {
+      this.#hedge = this.session.failover.standby;
+      this.#hedge?.sendFrame(encodeFrame(this.request));
+    }
+  }
+
+  #close(): void {
+    this.#cancelTimer?.();
+    this.session.channels.delete(this.request.requestId);
+  }
 }
 
 export const PAGE_LIMIT = 10_000;

@@ -1,43 +1,26 @@
 import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
-import { TimeoutBackoff } from "./backoff.js";
 import { checkRange } from "./bytes.js";
-import { ChainView } from "./chain-view.js";
-import { type Endpoint, type GatewayOption, listEndpoints } from "./endpoints.js";
+import { ChainView, maxBatch } from "./chain-view.js";
+import { type GatewayOption, listEndpoints } from "./endpoints.js";
 import type { Signer } from "./envelope.js";
-import { createUnavailableError, GatewayError } from "./errors.js";
-import { FailoverOrder } from "./failover-order.js";
+import { GatewayError } from "./errors.js";
+import { Failover, type FailoverHandler } from "./failover.js";
+import { GatewayOrder } from "./gateway-order.js";
 import type { Hello, ServerMessage } from "./generated/kiwara/v1/gateway_pb.js";
-import { encodeFrame, Link, PROBE_ID_FLAG, type Request } from "./link.js";
+import { encodeFrame, type Link, PROBE_ID_FLAG, type Request } from "./link.js";
 import type { Network } from "./network.js";
-
-const MIN_RECONNECT_MS = 25;
-const MAX_RECONNECT_MS = 400;
-/** A standby connects after a random delay, which spreads the handshakes that follow the loss of a gateway. */
-const MIN_STANDBY_DELAY_MS = 500;
-const FIRST_STANDBY_SPREAD_MS = 1000;
-const REPLACEMENT_STANDBY_SPREAD_MS = 10_000;
-/** Bounds how long a gateway can keep a client without a standby. */
-const MAX_EVICTION_DELAY_MS = 600_000;
-/** A client whose standby was evicted is one of many, so only this share of them dials at each stall timeout. */
-const EVICTED_DIAL_SHARE = 0.25;
-/** The time that a healthy gateway may take beyond the round trip. With escrow, an acknowledgment may accompany its outcome. */
-const ANSWER_MARGIN_MS = 40;
-const ESCROW_ANSWER_MARGIN_MS = 100;
-/** How many times shorter a standby's queueing delay must be than the primary's silence. */
-const STANDBY_SPEED_RATIO = 4;
-/** After this time even a slow standby replaces a silent primary. */
-const MAX_SILENCE_MS = 15_000;
+import { OverdueMonitor } from "./overdue-monitor.js";
 
 export interface SessionOptions {
   network: Network;
   /** Without a trader, a client reads public data only. */
   trader?: Signer;
   /**
-   * The gateways to use, in failover order. The default is every index, from a random one.
-   * A client that loses another gateway tries the first one again.
+   * The gateways to use, in order of preference. The default is every index: those of the nearest site first, and
+   * otherwise from a random one.
    */
   gateways?: GatewayOption[];
-  /** Keeps no idle connection to a second gateway. A silent gateway then delays operations by 2 s. */
+  /** Keeps no idle connection to a second gateway. A silent gateway then delays operations and queries by 2 s. */
   disableStandby?: boolean;
   /** Reports that a connection is ready, or why one failed. */
   onConnection?(error?: Error): void;
@@ -45,159 +28,51 @@ export interface SessionOptions {
 
 /** Something that outlives a connection: a query, a stream or the pending envelopes. */
 export interface Channel {
-  /** Sends on a new connection whatever the previous one may have lost. */
+  /** Sends on a new primary whatever the previous one may have lost. */
   resend(): void;
-  /** An exception makes the session fail over. */
+  /** `source` may be the standby. An exception fails it. */
   handleMessage(body: ServerMessage["body"], source: Link): void | Promise<void>;
-  /** Ends the request on a connection that becomes the standby. */
+  /** Ends the request on a primary that becomes the standby. */
   withdraw?(): void;
   abort(error: Error): void;
   /** Delivers the batches that are certified. Returns the time of arrival of the oldest one that is not. */
   deliverBatches?(): number | undefined;
 }
 
-/**
- * Routes the messages of a primary connection to channels by request ID. With a trader it also keeps an idle,
- * authenticated standby at another gateway, so that changing gateways needs no handshake. An established primary is never
- * closed for its silence until another link has answered, since the handshakes would keep slow gateways slow.
- */
-export class Session {
+/** Greets and authenticates each link of a Failover, and routes its messages to channels by request ID. */
+export class Session implements FailoverHandler {
   /** By request ID. Acknowledgments and refusals have the ID 0. */
   readonly channels = new Map<bigint, Channel>();
   readonly view: ChainView;
+  readonly failover: Failover;
+  readonly overdueMonitor: OverdueMonitor;
+  /** The error of the latest primary that failed. */
+  lastFailure?: Error;
 
   readonly #options: SessionOptions;
-  readonly #endpoints: Endpoint[];
-  readonly #failover = new FailoverOrder();
-  #link?: Link;
-  #standby?: Link;
-  readonly #backoff = new TimeoutBackoff();
-  /** The time of the standby's last late reply, which explains the primary's silence until then. */
-  #standbyLateAtMs = -Infinity;
-  /** Set while a full gateway's retry delay runs. */
-  #isStandbyEvicted = false;
-  #standbyFailureCount = 0;
-  #secondLinkUserCount = 0;
-  #standbyTimer?: ReturnType<typeof setTimeout>;
   #isReadyReported = false;
-  #failureCount = 0;
   #lastRequestId = 0n;
-  #lastFailure?: Error;
-  #reconnectTimer?: ReturnType<typeof setTimeout>;
   #stopReason?: Error;
 
   constructor(options: SessionOptions) {
+    const { network, gateways, trader, disableStandby } = options;
+    const hasTrader = Boolean(trader);
+    const order = new GatewayOrder(listEndpoints(network, gateways, hasTrader), !gateways?.length);
     this.#options = options;
-    this.view = new ChainView(options.network);
-    this.#endpoints = listEndpoints(options.network, options.gateways, Boolean(options.trader));
+    this.view = new ChainView(network);
+    this.failover = new Failover(order, { allowsStandby: !disableStandby, hasTrader }, this);
+    this.overdueMonitor = new OverdueMonitor(this.failover, this.view);
   }
 
-  get isConnected(): boolean {
-    return Boolean(this.primary);
-  }
-
-  /** The connection that carries the traffic, if it can send. */
+  /** The connection that carries the traffic. */
   get primary(): Link | undefined {
-    return this.#link?.hasHello ? this.#link : undefined;
+    return this.failover.primary;
   }
 
-  get standby(): Link | undefined {
-    return this.#standby;
-  }
-
-  get usesStandby(): boolean {
-    const { trader, disableStandby } = this.#options;
-    return Boolean(trader) && !disableStandby && this.#endpoints.length > 1 && !this.#isStandbyEvicted;
-  }
-
-  /** Whether the primary alone has left a probe unanswered, judged by the standby's latest reply. */
-  get isPrimarySilent(): boolean {
-    const silenceMs = Math.min(this.primary?.probeWaitMs ?? 0, performance.now() - this.#standbyLateAtMs);
-    const standbyDelayMs = this.#standby?.queueingDelayMs ?? 0;
-    return silenceMs >= Math.max(this.getProbeTimeoutMs(this.primary), STANDBY_SPEED_RATIO * standbyDelayMs);
-  }
-
-  get hasSecondGateway(): boolean {
-    return this.#endpoints.some(({ index }) => index !== this.#endpoints[0]?.index);
-  }
-
-  /** The error of the latest connection that failed. */
-  get lastFailure(): Error | undefined {
-    return this.#lastFailure;
-  }
-
-  /** Promotes the standby, or else connects to the next gateway. */
-  connect(): void {
-    this.#isReadyReported = false;
-    if (this.#standby) {
-      this.#promoteStandby();
-    } else {
-      this.#link = this.#openLink(this.#endpoints[this.#failover.index] as Endpoint);
-    }
-  }
-
-  getProbeTimeoutMs(link?: Link): number {
-    const marginMs = this.view.header?.epoch ? ESCROW_ANSWER_MARGIN_MS : ANSWER_MARGIN_MS;
-    return marginMs + (link?.shortestRoundTripMs ?? 0) + this.#backoff.extensionMs;
-  }
-
-  isFirstChoice(link: Link): boolean {
-    return link.endpoint === this.#endpoints[0];
-  }
-
-  /** Exchanges the roles of the two connections. The previous primary still delivers its acknowledgments. */
-  swapLinks(cause?: Error): void {
-    for (const channel of this.channels.values()) {
-      channel.withdraw?.();
-    }
-    this.#isReadyReported = false;
-    this.#promoteStandby();
-    this.probeStandby();
-    if (cause) {
-      this.#reportFailure(cause);
-    }
-  }
-
-  /** Connects the first standby if necessary. A lost one keeps its delay: all clients of a failed gateway are overdue together. */
-  probeStandby(): void {
-    if (!this.#lastFailure && this.#standbyFailureCount === 0) {
-      this.#connectStandby();
-    }
-    this.#standby?.sendProbe();
-  }
-
-  /** Asks for a newer header if the known one is aging, and measures a round trip that was too long again. */
-  refreshMeasurements(): void {
-    const progressAgeMs = Date.now() - this.view.progressAtMs;
-    if (this.view.needsHeader) {
-      this.primary?.sendProbe();
-    }
-    if (this.primary?.isTooSlow && progressAgeMs >= this.#backoff.extensionMs) {
-      this.primary.sendProbe();
-      this.probeStandby();
-    }
-  }
-
-  /** Returns an error if the latest round trip was too long for a reveal. */
-  checkRoundTrip(): Error | undefined {
-    const { primary } = this;
-    const { revealWindowMs } = this.view;
-    if (!primary?.slowSampleCount || revealWindowMs === 0) {
-      return undefined;
-    }
-    return createUnavailableError(
-      `the round trip to gateway ${primary.endpoint.index} takes ${Math.round(primary.latestRoundTripMs)} ms, so a reveal would miss the reveal window of ${revealWindowMs} ms; nothing was sent`,
-    );
-  }
-
-  /** Closes the connection for good, and aborts every channel with `reason`. */
+  /** Closes the connections for good, and aborts every channel with `reason`. */
   stop(reason: Error): void {
     this.#stopReason ??= reason;
-    this.#link?.close();
-    this.#standby?.close();
-    this.#link = this.#standby = undefined;
-    clearTimeout(this.#standbyTimer);
-    clearTimeout(this.#reconnectTimer);
+    this.failover.stop();
     for (const channel of this.channels.values()) {
       channel.abort(reason);
     }
@@ -211,235 +86,115 @@ export class Session {
   }
 
   /** Registers the channel that `createChannel` returns for a new request ID, and sends its request. */
-  openChannel(createChannel: (requestId: bigint) => Channel): bigint {
+  openChannel(createChannel: (requestId: bigint) => Channel): void {
     this.throwIfStopped();
-    const requestId = ++this.#lastRequestId;
-    const channel = createChannel(requestId);
+    this.#lastRequestId++;
+    const channel = createChannel(this.#lastRequestId);
     channel.resend();
-    this.channels.set(requestId, channel);
-    return requestId;
+    this.channels.set(this.#lastRequestId, channel);
   }
 
-  /** Returns false, and drops `message`, while there is no connection. */
+  /** Returns false, and drops `message`, while there is no primary. */
   sendMessage(message: Request): boolean {
     // Encoding comes first, so that an invalid request fails in its caller and not during a later handshake.
     const frame = encodeFrame(message);
     this.primary?.sendFrame(frame);
-    return this.isConnected;
+    return Boolean(this.primary);
   }
 
-  markReady(): void {
-    if (this.#link && !this.#isReadyReported) {
-      this.#link.isReady = this.#isReadyReported = true;
-      this.#scheduleStandby();
-      queueMicrotask(() => this.#options.onConnection?.());
+  reportConnection(error?: Error): void {
+    const { primary } = this;
+    if (error) {
+      this.lastFailure = error;
+      this.#isReadyReported = false;
+    } else if (primary && !this.#isReadyReported) {
+      primary.isReady = this.#isReadyReported = true;
+      this.failover.scheduleStandby();
+    } else {
+      return;
+    }
+    queueMicrotask(() => this.#options.onConnection?.(...(error ? [error] : [])));
+  }
+
+  withdrawFromPrimary(): void {
+    for (const channel of this.channels.values()) {
+      channel.withdraw?.();
     }
   }
 
-  /** Called when the primary has delivered a batch. */
-  markWorking(): void {
-    this.#failureCount = 0;
+  resumeOnPrimary(primary: Link): void {
+    this.#isReadyReported = false;
+    this.view.resetCut(primary.cutBatch);
+    for (const channel of this.channels.values()) {
+      channel.resend();
+    }
   }
 
-  /** Keeps a standby, even if the client has none otherwise, until the result is called. */
-  retainSecondLink(): () => void {
-    this.#secondLinkUserCount++;
-    return () => {
-      this.#secondLinkUserCount--;
-      this.#closeUnneededStandby();
-    };
-  }
-
-  /** Returns a link that can send to a gateway that `isSelected` accepts. Connects a standby if one is missing. */
-  findLink(isSelected: (endpoint: Endpoint) => boolean): Link | undefined {
-    this.#connectStandby();
-    return [this.#standby, this.#link].find((link) => link?.hasHello && isSelected(link.endpoint));
-  }
-
-  /** Delivers the batches that have become certified, and asks the primary for a certificate if one lacks it. */
-  #deliverBatches(): void {
+  async handleMessage(link: Link, message: ServerMessage): Promise<void> {
+    await this.#dispatchMessage(link, message);
     const { primary } = this;
     try {
-      for (const channel of primary ? this.channels.values() : []) {
-        const receivedAtMs = channel.deliverBatches?.();
-        if (primary && receivedAtMs !== undefined) {
-          if (receivedAtMs <= primary.answeredProbeAtMs) {
-            throw new Error(`gateway sent a settled batch after its last certified cut, ${this.view.certifiedBatch}`);
-          }
-          primary.needsCertificate = true;
-          primary.sendProbe();
-        }
+      if (primary) {
+        this.#deliverBatches(primary);
       }
     } catch (error) {
       primary?.fail(error as Error);
     }
   }
 
-  #openLink(endpoint: Endpoint): Link | undefined {
-    try {
-      const link: Link = new Link(endpoint, this.#backoff, {
-        handleMessage: async (message) => {
-          await this.#handleMessage(link, message);
-          this.#deliverBatches();
-        },
-        handleFailure: (error) => (link === this.#link ? this.#failOver(error) : this.#replaceStandby(error.cause)),
-        handleStall: (error, isFirst) => this.#handleStall(error, isFirst),
-        handleRecovery: () => this.#handleRecovery(),
-      });
-      return link;
-    } catch (error) {
-      this.stop(error as Error);
-      return undefined;
-    }
-  }
-
-  #promoteStandby(): void {
-    const promoted = this.#standby as Link;
-    [this.#link, this.#standby] = [promoted, this.#link];
-    if (this.#standby) {
-      this.#standby.isStandby = true;
-    }
-    promoted.promote();
-    this.#failover.index = this.#endpoints.indexOf(promoted.endpoint);
-    if (promoted.hasHello) {
-      this.#resumeOn(promoted);
-    }
-  }
-
-  /** Asks a second link, even if the client keeps no standby. That link's answer replaces the primary. */
-  #handleStall(error: Error, isFirst: boolean): void {
-    if (isFirst) {
-      this.#isReadyReported = false;
-      this.#reportFailure(error);
-    }
-    if (!this.#isStandbyEvicted || Math.random() < EVICTED_DIAL_SHARE) {
-      this.#connectStandby();
-    }
-    this.#standby?.sendProbe();
-  }
-
-  #handleRecovery(): void {
-    this.#closeUnneededStandby();
-    this.markReady();
-  }
-
-  get #needsStandby(): boolean {
-    return this.usesStandby || Boolean(this.#link?.stallError) || this.#secondLinkUserCount > 0;
-  }
-
-  #closeUnneededStandby(): void {
-    if (this.#link && !this.#needsStandby) {
-      this.#standby?.close();
-      this.#standby = undefined;
-    }
-  }
-
-  #connectStandby(): void {
-    const { primary } = this;
-    if (primary && this.#needsStandby && !this.#standby) {
-      const others = this.#endpoints.filter((endpoint) => endpoint !== primary.endpoint);
-      this.#standby = this.#openLink(others[this.#standbyFailureCount % others.length] ?? primary.endpoint);
-      if (this.#standby) {
-        this.#standby.isStandby = true;
+  /** Delivers the batches that have become certified, and asks for a certificate if one lacks it. */
+  #deliverBatches(primary: Link): void {
+    for (const channel of this.channels.values()) {
+      const receivedAtMs = channel.deliverBatches?.();
+      if (receivedAtMs === undefined) {
+        continue;
       }
+      if (receivedAtMs <= primary.answeredProbeAtMs) {
+        throw new Error(`gateway sent a settled batch after its last certified cut, ${this.view.certifiedBatch}`);
+      }
+      primary.needsCertificate = true;
+      primary.sendProbe();
     }
   }
 
-  #scheduleStandby(): void {
-    if (this.usesStandby && !this.#standby) {
-      const spreadMs =
-        this.#lastFailure || this.#standbyFailureCount ? REPLACEMENT_STANDBY_SPREAD_MS : FIRST_STANDBY_SPREAD_MS;
-      clearTimeout(this.#standbyTimer);
-      this.#standbyTimer = setTimeout(() => this.#connectStandby(), MIN_STANDBY_DELAY_MS + Math.random() * spreadMs);
-    }
-  }
-
-  /** Waits for the retry delay of a gateway that needed the connection for another client. */
-  #replaceStandby(cause: unknown): void {
-    this.#standby = undefined;
-    this.#standbyFailureCount++;
-    if (cause instanceof GatewayError && cause.retryAfterMs > 0) {
-      const delayMs = Math.min(cause.retryAfterMs, MAX_EVICTION_DELAY_MS) * (1 + Math.random());
-      this.#isStandbyEvicted = true;
-      clearTimeout(this.#standbyTimer);
-      this.#standbyTimer = setTimeout(() => {
-        this.#isStandbyEvicted = false;
-        this.#connectStandby();
-      }, delayMs);
-    }
-    this.#scheduleStandby();
-  }
-
-  #reportFailure(error: Error): void {
-    this.#lastFailure = error;
-    queueMicrotask(() => this.#options.onConnection?.(error));
-  }
-
-  /** Tries the next gateway: at once until each has failed, and then with a randomized exponential backoff. */
-  #failOver(error: Error): void {
-    this.#link = undefined;
-    this.#standbyFailureCount = 0;
-    this.#failover.advance(this.#endpoints.length, this.#failureCount === 0);
-    const roundCount = Math.floor(++this.#failureCount / this.#endpoints.length);
-    const delayMs = Math.min(MIN_RECONNECT_MS * (2 ** roundCount - 1), MAX_RECONNECT_MS);
-    this.#reconnectTimer = setTimeout(() => this.connect(), delayMs * (0.5 + Math.random()));
-    this.#reportFailure(error);
-  }
-
-  async #handleMessage(link: Link, { requestId, body }: ServerMessage): Promise<void> {
-    if (requestId >= PROBE_ID_FLAG) {
-      link.observeProbeReply(requestId, this.#options.trader ? this.view.revealWindowMs : 0);
-      const sentAtMs = performance.now() - link.latestRoundTripMs;
-      await this.#handleProbeReply(link, body);
-      link.answeredProbeAtMs = sentAtMs;
-    } else if (requestId !== 0n) {
-      await (link === this.#link ? this.channels.get(requestId)?.handleMessage(body, link) : undefined);
-    } else if (body.case === "acknowledgments" || body.case === "refusal" || body.case === "subkeyResponses") {
-      await this.channels.get(0n)?.handleMessage(body, link);
+  async #dispatchMessage(link: Link, { requestId, body }: ServerMessage): Promise<void> {
+    if (body.case === "error" && (requestId === 0n || !link.hasHello)) {
+      throw new GatewayError(body.value);
+    } else if ((body.case === "hello") === link.hasHello) {
+      throw new Error(`gateway sent ${body.case} ${link.hasHello ? "again" : "before its hello"}`);
     } else if (body.case === "hello") {
       await this.#handleHello(link, body.value);
+    } else if (requestId >= PROBE_ID_FLAG) {
+      await this.#handleProbeReply(link, requestId, body);
+    } else if (requestId !== 0n || ["acknowledgments", "refusal", "subkeyResponses"].includes(body.case ?? "")) {
+      await this.channels.get(requestId)?.handleMessage(body, link);
     } else if (body.case === "liveAmendments") {
       await this.#applyLiveAmendments(body.value.amendments);
     } else if (body.case === "progress") {
-      await this.view.observeProgress(body.value, link === this.#link, false);
-    } else if (body.case === "error") {
-      throw new GatewayError(body.value);
+      await this.view.observeProgress(body.value, link === this.primary, false);
     } else if (body.case === "authenticated" && body.value.failures[0]) {
       const error = new GatewayError(body.value.failures[0].error);
-      if (error.isTransient || link !== this.#link) {
+      if (error.isTransient || link !== this.primary) {
         throw error;
       }
       this.stop(error);
     }
   }
 
-  async #handleProbeReply(link: Link, body: ServerMessage["body"]): Promise<void> {
+  async #handleProbeReply(link: Link, requestId: bigint, body: ServerMessage["body"]): Promise<void> {
+    link.observeProbeReply(requestId, this.#options.trader ? this.view.revealWindowMs : 0);
+    const sentAtMs = performance.now() - link.latestRoundTripMs;
+    const sentAtDateMs = Date.now() - link.latestRoundTripMs;
     if (body.case === "progress") {
       link.cutBatch = body.value.cutBatch;
       link.isReady ||= link.isStandby;
-      await this.view.observeProgress(body.value, link === this.#link, link.needsCertificate);
+      await this.view.observeProgress(body.value, link === this.primary, link.needsCertificate);
       link.needsCertificate = false;
-      this.#rateProbeReply(link);
+      this.view.cutCurrentAtMs = Math.max(this.view.cutCurrentAtMs, sentAtDateMs);
+      this.overdueMonitor.observeProbeReply(link);
       await this.channels.get(0n)?.handleMessage(body, link);
     }
-  }
-
-  /** A late reply does not speak for a standby: after a pause of both gateways, or of the client, either may answer first. */
-  #rateProbeReply(link: Link): void {
-    link.isLate = link.latestRoundTripMs > this.getProbeTimeoutMs(link);
-    if (link.isLate || link.wasSuspected) {
-      this.#backoff.raiseExtension(link.queueingDelayMs);
-    }
-    if (link !== this.#standby) {
-      return;
-    }
-    this.#standbyLateAtMs = link.isLate ? performance.now() : this.#standbyLateAtMs;
-    const { primary } = this;
-    if (primary?.stallError && (this.isPrimarySilent || primary.probeWaitMs >= MAX_SILENCE_MS)) {
-      primary.close();
-      [this.#link, this.#standbyFailureCount] = [undefined, 0];
-      this.connect();
-    }
+    link.answeredProbeAtMs = sentAtMs;
   }
 
   async #handleHello(link: Link, hello: Hello): Promise<void> {
@@ -464,12 +219,15 @@ export class Session {
       throw new Error("hello has no cut_certificate");
     }
     link.cutBatch = hello.progress.cutBatch;
-    await this.view.observeProgress(hello.progress, link === this.#link, link === this.#link);
-    if (!link.isClosed) {
-      this.#authenticate(link, hello);
+    await this.view.observeProgress(hello.progress, false, !this.primary);
+    if (link.isClosed) {
+      return;
     }
-    if (link === this.#link) {
-      this.#resumeOn(link);
+    this.#authenticate(link, hello);
+    this.failover.assignRole(link);
+    if (link === this.primary) {
+      this.resumeOnPrimary(link);
+      await this.channels.get(0n)?.handleMessage({ case: "progress", value: hello.progress }, link);
     }
   }
 
@@ -487,7 +245,7 @@ export class Session {
       throw new Error(`hello names gateway ${hello.gateway}, expected ${index}`);
     }
     // A stream that starts in the future would skip the outcomes of new envelopes.
-    checkRange("afterBatch", this.view.settledBatch, 0, this.view.cutBatch);
+    checkRange("afterBatch", this.view.settledBatch, 0, maxBatch(this.view.cutBatch, link.cutBatch));
     link.hasHello = true;
     link.sendProbe();
     if (trader) {
@@ -499,13 +257,6 @@ export class Session {
       link.sendFrame(
         encodeFrame({ minBatch: this.view.settledBatch, body: { case: "authenticate", value: { credentials } } }),
       );
-    }
-  }
-
-  #resumeOn(primary: Link): void {
-    this.view.resetCut(primary.cutBatch);
-    for (const channel of this.channels.values()) {
-      channel.resend();
     }
   }
 }

@@ -6,6 +6,7 @@ import { Deferred } from "./deferred.js";
 import { GatewayError } from "./errors.js";
 import type { ServerMessage, SubscribeSchema } from "./generated/kiwara/v1/gateway_pb.js";
 import type { SettledBatch } from "./generated/kiwara/v1/records_pb.js";
+import type { Link } from "./link.js";
 import { joinFragment, RECORD_FEATURES } from "./requests.js";
 import type { Channel, Session } from "./session.js";
 
@@ -81,7 +82,10 @@ export class Subscription implements Channel {
     this.#closed.reject(error);
   }
 
-  async handleMessage(body: ServerMessage["body"]): Promise<void> {
+  async handleMessage(body: ServerMessage["body"], source: Link): Promise<void> {
+    if (source !== this.session.primary) {
+      return;
+    }
     if (body.case === "subscribed") {
       this.#handleSubscribed(body.value.afterBatch);
     } else if (body.case === "settledBatch" && this.#isSubscribed) {
@@ -102,7 +106,7 @@ export class Subscription implements Channel {
       const { batch } = this.#uncertified[0];
       this.#uncertified.shift();
       view.advanceSettled(batch.batch);
-      this.session.markWorking();
+      this.session.failover.failureCount = 0;
       if (this.handler.deliverBatch(batch)) {
         this.#request.afterBatch = batch.batch;
       }
@@ -118,7 +122,7 @@ export class Subscription implements Channel {
       view.advanceSettled(this.#request.afterBatch);
     }
     this.#isSubscribed = true;
-    this.session.markReady();
+    this.session.reportConnection();
     this.#opened.resolve();
   }
 

@@ -1,17 +1,44 @@
 import assert from "node:assert/strict";
-import { test } from "node:test";
+import { type TestContext, test } from "node:test";
+import { setImmediate as runMicrotasks } from "node:timers/promises";
 import { create, type MessageInitShape } from "@bufbuild/protobuf";
-import { type Bundle, Bundler, type Failure } from "../src/bundler.js";
-import { CreditAccount } from "../src/credit.js";
-import { CreditSchema } from "../src/generated/kiwara/v1/queries_pb.js";
-import { SettledBatchSchema } from "../src/generated/kiwara/v1/records_pb.js";
+import type { Bundle, Failure } from "../src/bundle.js";
+import { computeSlots, computeUnits } from "../src/credit.js";
+import { CreditSchema, TraderSchema } from "../src/generated/kiwara/v1/queries_pb.js";
+import { LimitKind, SettledBatchSchema } from "../src/generated/kiwara/v1/records_pb.js";
+import type { Operation } from "../src/index.js";
+import { Queue } from "../src/queue.js";
 import { joinFragment } from "../src/requests.js";
-import { SealGate } from "../src/seal-gate.js";
+import { Session } from "../src/session.js";
+import { createFixtureNetwork } from "./scripted-gateway.js";
 
-function createBundler(credit: MessageInitShape<typeof CreditSchema>, emitted: Bundle[] = []): Bundler {
-  const account = new CreditAccount(200);
-  account.setCredit(create(CreditSchema, credit), 200);
-  return new Bundler(account, (bundles) => emitted.push(...bundles));
+const order: Operation = { kind: "createAccount" };
+const cancel: Operation = { kind: "cancelAll" };
+
+/** Returns a queue on mocked time, whose batches last 200 ms. */
+function createQueue(context: TestContext, credit: MessageInitShape<typeof CreditSchema>) {
+  context.mock.timers.enable({ apis: ["Date", "setTimeout"], now: 1000 });
+  const network = createFixtureNetwork();
+  network.file.parameters.rules_version = 3;
+  const session = new Session({ network, gateways: ["ws://127.0.0.1"] });
+  session.view.cutCurrentAtMs = Infinity;
+  const sealed: Bundle[] = [];
+  const queue: Queue = new Queue(session, 1, {} as never, (bundle) => {
+    queue.credit.balance -= computeUnits(bundle.operationCount);
+    queue.quota.usedSlots += computeSlots(bundle.operationCount);
+    sealed.push(bundle);
+  });
+  const setCredit = (value: typeof credit) =>
+    queue.credit.setCredit(create(CreditSchema, { validMs: 60_000, ...value }), 200);
+  setCredit(credit);
+  const add = (operation: Operation, count = 1) => queue.addOperations(Array(count).fill(operation));
+  const advanceTime = async (durationMs: number) => {
+    await runMicrotasks();
+    for (let elapsedMs = 0; elapsedMs < durationMs; elapsedMs++) {
+      context.mock.timers.tick(1);
+    }
+  };
+  return { session, queue, sealed, add, setCredit, advanceTime };
 }
 
 async function assertRefused(bundle: Bundle, expected: RegExp): Promise<void> {
@@ -21,60 +48,61 @@ async function assertRefused(bundle: Bundle, expected: RegExp): Promise<void> {
 }
 
 test("under overload bundles wait for their batch, and orders are refused before cancels", async (context) => {
-  context.mock.timers.enable({ apis: ["Date", "setTimeout"], now: 1000 });
-  const emitted: Bundle[] = [];
-  const credit = { orderUnits: 1, cancelUnits: 1, validMs: 1000, bundleBatches: 2, overloaded: true };
-  const bundler = createBundler(credit, emitted);
-  const first = bundler.addOperations([{ kind: "createAccount" }]);
-  await assertRefused(bundler.addOperations([{ kind: "createAccount" }]), /overloaded: the trader has used its credit/);
-  const cancels = bundler.addOperations([{ kind: "cancelAll" }]);
-  await assertRefused(bundler.addOperations([{ kind: "cancelAll" }]), /has used its credit/);
-  assert.deepEqual(emitted, []);
-  context.mock.timers.tick(400);
-  assert.deepEqual(emitted, [first, cancels]);
+  const { sealed, add, advanceTime } = createQueue(context, {
+    orderUnits: 1,
+    cancelUnits: 2,
+    bundleBatches: 2,
+    overloaded: true,
+  });
+  const first = add(order);
+  await assertRefused(add(order), /overloaded: the trader has used its credit/);
+  assert.equal(add(cancel), first);
+  await assertRefused(add(cancel), /has used its credit/);
+  await advanceTime(390);
+  assert.deepEqual(sealed, []);
+  await advanceTime(20);
+  assert.deepEqual(sealed, [first]);
 });
 
-test("a stall is named as the cause of a refusal", async () => {
-  const bundler = createBundler({ cancelUnits: 100, validMs: 1_000_000 });
-  await assertRefused(bundler.addOperations([{ kind: "createAccount" }]), /batches do not settle/);
-  assert.equal(bundler.addOperations([{ kind: "cancelAll" }]).operations.length, 1);
+test("a stall is named as the cause of a refusal, and allows cancels", async (context) => {
+  const { sealed, add, advanceTime } = createQueue(context, { cancelUnits: 100 });
+  await assertRefused(add(order), /batches do not settle/);
+  const cancels = add(cancel, 3);
+  await assertRefused(add(order), /batches do not settle/);
+  await advanceTime(0);
+  assert.deepEqual(sealed, [cancels]);
 });
 
-test("outside an overload, operations wait for up to four batches of the default credit", (context) => {
-  context.mock.timers.enable({ apis: ["Date"], now: 1000 });
-  const account = new CreditAccount(200);
-  account.setCredit(
-    create(CreditSchema, { orderUnits: 9000, validMs: 1000, traderCredits: [{ orderUnits: 100 }] }),
-    200,
-  );
-  assert.equal(account.checkCredit(131), true);
-  assert.equal(account.checkCredit(131 + 4 * 12288), false);
-  assert.ok(account.checkCredit(132 + 4 * 12288) instanceof Error);
-  account.chargeUnits(200);
-  assert.equal(account.checkCredit(0), false);
-  context.mock.timers.tick(200);
-  assert.equal(account.checkCredit(0), true);
+test("operations wait for credit until an overload, and a cancel follows its orders", async (context) => {
+  const orderUnits = computeUnits(1024);
+  const { queue, sealed, add, setCredit, advanceTime } = createQueue(context, { orderUnits, cancelUnits: 2048 });
+  queue.quota.slots = Infinity;
+  const bundles = Array.from({ length: 10 }, () => add(order, 1024));
+  const cancels = add(cancel);
+  await advanceTime(0);
+  assert.deepEqual(sealed, bundles.slice(0, 2));
+  await advanceTime(230);
+  assert.deepEqual(sealed, bundles.slice(0, 3));
+  setCredit({ orderUnits, cancelUnits: 2048, overloaded: true });
+  await advanceTime(230);
+  assert.deepEqual(sealed, [...bundles.slice(0, 4), cancels]);
+  await assertRefused(bundles[4] as Bundle, /has used its credit/);
 });
 
-test("a cancel waits four batches for orders without credit, which are then refused", async (context) => {
-  context.mock.timers.enable({ apis: ["Date", "setTimeout"], now: 1000 });
-  const account = new CreditAccount(200);
-  account.checkCredit(0);
-  account.chargeUnits(100_000);
-  const session = { view: { cutCurrentAtMs: Infinity }, checkRoundTrip: () => undefined };
-  const network = { getParameters: () => ({ batch_interval_ms: 200 }) };
-  const sealed: Bundle[] = [];
-  const gate = new SealGate(session as never, network as never, {} as never, account, (bundle) => sealed.push(bundle));
-  const bundler = new Bundler(account, (bundles) => gate.addBundles(bundles));
-  const held = bundler.addOperations([{ kind: "createAccount" }]);
-  bundler.flushBundles();
-  const cancel = bundler.addOperations([{ kind: "cancelAll" }]);
-  bundler.flushBundles();
-  context.mock.timers.tick(700);
-  assert.equal(sealed.length, 0);
-  context.mock.timers.tick(100);
-  assert.deepEqual(sealed, [cancel]);
-  await assertRefused(held, /has used its credit/);
+test("a large submission fills each batch up to the trader's quota", async (context) => {
+  const { session, queue, sealed, add, advanceTime } = createQueue(context, { orderUnits: 1_000_000 });
+  for (let count = 0; count < 20; count++) {
+    add(order, 1024);
+  }
+  await advanceTime(0);
+  assert.equal(sealed.length, 1);
+  const value = create(TraderSchema, { limits: [{ kind: LimitKind.QUOTA_SLOTS, value: 5000 }] });
+  session.channels.get(1n)?.handleMessage({ case: "trader", value }, session.primary as never);
+  for (const expectedCount of [4, 8, 12]) {
+    await advanceTime(200);
+    assert.equal(sealed.length, expectedCount);
+    queue.quota.usedSlots = 0;
+  }
 });
 
 test("fragments join into one batch", () => {

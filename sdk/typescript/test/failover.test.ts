@@ -1,42 +1,90 @@
 import assert from "node:assert/strict";
-import { EventEmitter, once } from "node:events";
-import type { AddressInfo } from "node:net";
 import { type TestContext, test } from "node:test";
-import { WebSocketServer } from "ws";
-import type { Network } from "../src/index.js";
-import { Session } from "../src/session.js";
+import { Deferred } from "../src/deferred.js";
+import type { Endpoint } from "../src/endpoints.js";
+import { GatewayOrder } from "../src/gateway-order.js";
+import { Client, type ClientOptions } from "../src/index.js";
+import { createFixtureNetwork, fixtureTrader, type Script, startScriptedGateway } from "./scripted-gateway.js";
 
-/** Closes a session's first six connections to three servers, and returns the index of each one's server. */
-async function listVisitedGateways(context: TestContext, settlesBatches: boolean): Promise<number[]> {
-  const connections = new EventEmitter();
-  const gateways: string[] = [];
-  for (const index of [0, 1, 2]) {
-    const server = new WebSocketServer({ host: "127.0.0.1", port: 0 });
-    context.after(() => server.close());
-    server.on("connection", (socket) => connections.emit("connection", index, socket));
-    await once(server, "listening");
-    gateways.push(`ws://127.0.0.1:${(server.address() as AddressInfo).port}`);
-  }
-  // No server sends a hello, so the session reads nothing else of the network.
-  const session = new Session({ network: { file: { gateways: [] } } as unknown as Network, gateways });
-  session.connect();
-  const visited: number[] = [];
-  while (visited.length < 6) {
-    const [index, socket] = await once(connections, "connection");
-    visited.push(index);
-    if (settlesBatches) {
-      session.markWorking();
-    }
-    socket.terminate();
-  }
-  session.stop(new Error("the test has ended"));
-  return visited;
+/** Gateway i is at site i mod 3. */
+function createOrder(isDefault: boolean): { order: GatewayOrder; endpoints: Endpoint[] } {
+  const endpoints = [0, 1, 2, 3, 4, 5].map((index) => ({
+    index,
+    site: `${index % 3}`,
+    url: new URL("ws://127.0.0.1"),
+  }));
+  return { order: new GatewayOrder([...endpoints], isDefault), endpoints };
 }
 
-test("a client that loses a working fallback returns to its first gateway", async (context) => {
-  assert.deepEqual(await listVisitedGateways(context, true), [0, 1, 0, 2, 0, 1]);
+function listIndexes(endpoints: (Endpoint | undefined)[]) {
+  return endpoints.map((endpoint) => endpoint?.index);
+}
+
+test("gateways that have failed are tried last, until 15 s pass without a failure", (context) => {
+  const { order } = createOrder(false);
+  const visited = Array.from({ length: 7 }, () => {
+    const endpoint = order.selectEndpoint([]) as Endpoint;
+    order.recordFailure(endpoint);
+    return endpoint;
+  });
+  assert.deepEqual(listIndexes(visited), [0, 1, 2, 3, 4, 5, 0]);
+  const laterMs = performance.now() + 16_000;
+  context.mock.method(performance, "now", () => laterMs);
+  assert.equal(order.selectEndpoint([])?.index, 0);
 });
 
-test("a client rotates through gateways that never work", async (context) => {
-  assert.deepEqual(await listVisitedGateways(context, false), [0, 1, 2, 0, 1, 2]);
+test("the sites that answer first are preferred, and a standby is at another site", () => {
+  const { order, endpoints } = createOrder(true);
+  assert.deepEqual(listIndexes(order.listRaced()), [0, 1, 2]);
+  const [far, near, nearest] = endpoints as [Endpoint, Endpoint, Endpoint];
+  order.recordHello(nearest);
+  order.recordHello(near);
+  assert.deepEqual(listIndexes(order.endpoints), [2, 5, 1, 4, 0, 3]);
+  assert.equal(order.selectEndpoint([nearest]), near);
+  assert.equal(order.selectHomeEndpoint([near, far]), nearest);
+  assert.deepEqual(listIndexes(createOrder(false).order.listRaced()), [0]);
 });
+
+/** Connects to gateways 0 and 1 at two sites. `subscribed` resolves with the next gateway that gets a stream. */
+async function connectToScripts(context: TestContext, scripts: Script[], options: Partial<ClientOptions>) {
+  let subscribed = new Deferred<number>();
+  const gateways = [];
+  for (const [index, script] of scripts.entries()) {
+    script.index = index;
+    script.onMessage = ({ body }) => body.case === "subscribe" && subscribed.resolve(index);
+    gateways.push(await startScriptedGateway(context, script));
+  }
+  const network = createFixtureNetwork();
+  network.file.sites = { "gateway:0": "near", "gateway:1": "far" };
+  const client = await Client.connect({ network, gateways, connectTimeoutMs: 4000, ...options });
+  context.after(() => client.close());
+  const takeSubscription = async () => {
+    const index = await subscribed.promise;
+    subscribed = new Deferred();
+    return index;
+  };
+  return { client, takeSubscription };
+}
+
+test("a client connects without waiting for the timeout of a silent gateway", async (context) => {
+  const { takeSubscription } = await connectToScripts(context, [{ delayMs: Infinity }, {}], {});
+  assert.equal(await takeSubscription(), 1);
+});
+
+for (const trader of [fixtureTrader, undefined]) {
+  test(`an overdue query leaves a silent gateway ${trader ? "with" : "without"} a trader`, async (context) => {
+    const silent: Script = {};
+    const failures: Error[] = [];
+    const onConnection = (error?: Error) => error && failures.push(error);
+    const { client, takeSubscription } = await connectToScripts(context, [silent, {}], { trader, onConnection });
+    assert.equal(await takeSubscription(), 0);
+    silent.delayMs = Infinity;
+    await client.refreshCatalog();
+    assert.equal(await takeSubscription(), 1);
+    assert.match(String(failures[0]), /an answer is overdue/);
+    if (trader) {
+      silent.delayMs = 0;
+      assert.equal(await takeSubscription(), 0, "the client returns to its first site");
+    }
+  });
+}

@@ -1,0 +1,76 @@
+import type { Acknowledgment } from "./acknowledgment.js";
+import { Deferred } from "./deferred.js";
+import { EnvelopeError, type FailureStatus } from "./errors.js";
+import { type EnvelopeLocation, formatHandle } from "./handle.js";
+import type { Network } from "./network.js";
+import { isCancel, type Operation } from "./operations.js";
+import { isLongKind } from "./packed-body.js";
+import { type AppliedEnvelope, extractResult, type Result } from "./submission.js";
+
+export interface Failure {
+  status: FailureStatus;
+  batch?: bigint;
+  cause?: Error;
+  /** Accompanies the status "unknown". */
+  location?: EnvelopeLocation;
+}
+
+/** The operations of one envelope, and the promises of their submissions. */
+export class Bundle {
+  readonly operations: Operation[] = [];
+  isCancelOnly = true;
+  hasLongKind = false;
+  readonly queuedAtMs = Date.now();
+  readonly acknowledged = new Deferred<Acknowledgment | Failure>();
+  readonly applied = new Deferred<AppliedEnvelope | Failure>();
+
+  get operationCount(): number {
+    return this.operations.length;
+  }
+
+  addOperations(operations: Operation[]): void {
+    this.operations.push(...operations);
+    this.isCancelOnly &&= operations.every(isCancel);
+    this.hasLongKind ||= operations.some(isLongKind);
+  }
+
+  fail(failure: Failure): void {
+    this.acknowledged.resolve(failure);
+    this.applied.resolve(failure);
+  }
+}
+
+/** The operations of one submission, which `bundle` ends with at first. */
+export class BundlePart {
+  readonly #firstIndex: number;
+  /** The ID of the order that each operation opens, if any. */
+  readonly #orderIds: (bigint | undefined)[];
+
+  constructor(
+    private readonly network: Network,
+    private readonly bundle: Bundle,
+    operations: Operation[],
+  ) {
+    this.#firstIndex = bundle.operationCount - operations.length;
+    this.#orderIds = operations.map((operation) =>
+      operation.kind === "placeOrder" || operation.kind === "replaceOrder"
+        ? BigInt(operation.order.clientOrderId)
+        : undefined,
+    );
+  }
+
+  waitAcknowledged(): Promise<Acknowledgment> {
+    return this.bundle.acknowledged.promise.then((value) => ("status" in value ? this.#throwFailure(value) : value));
+  }
+
+  waitSettled(): Promise<Result> {
+    return this.bundle.applied.promise.then((value) =>
+      "status" in value ? this.#throwFailure(value) : extractResult(value, this.#firstIndex, this.#orderIds),
+    );
+  }
+
+  #throwFailure({ status, batch, cause, location }: Failure): never {
+    const range = { firstIndex: this.#firstIndex, endIndex: this.#firstIndex + this.#orderIds.length };
+    throw new EnvelopeError(status, batch, cause, location && formatHandle(this.network, { ...location, ...range }));
+  }
+}

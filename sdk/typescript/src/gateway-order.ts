@@ -1,0 +1,71 @@
+import type { Endpoint } from "./endpoints.js";
+
+/**
+ * The time without a failure after which the configured order applies again. If the order only rotated, a rolling
+ * restart would move every client to one gateway.
+ */
+const FAILURE_MEMORY_MS = 15_000;
+export const MAX_DIAL_COUNT = 4;
+const RANKED_SITE_COUNT = 2;
+
+/**
+ * Chooses among a client's gateways: in their order, with those that failed recently last. If the caller gave no
+ * order, the sites whose hello arrives first lead it.
+ */
+export class GatewayOrder {
+  /** The sites of the first two links, in the order of their hello. */
+  readonly #nearSites: string[] = [];
+  #failed: Endpoint[] = [];
+  #failedAtMs = 0;
+
+  constructor(
+    readonly endpoints: Endpoint[],
+    private readonly isDefault: boolean,
+  ) {}
+
+  /** Returns the gateways to dial first: one of each site, or the caller's first choice. */
+  listRaced(): Endpoint[] {
+    const isFirstOfSite = (endpoint: Endpoint) =>
+      this.endpoints.find(({ site }) => site === endpoint.site) === endpoint;
+    return this.endpoints.filter(isFirstOfSite).slice(0, this.isDefault ? MAX_DIAL_COUNT : 1);
+  }
+
+  recordHello({ site }: Endpoint): void {
+    const nearSites = this.#nearSites;
+    if (this.isDefault && nearSites.length < RANKED_SITE_COUNT && !nearSites.includes(site)) {
+      nearSites.push(site);
+      const getRank = (endpoint: Endpoint) => [...nearSites, endpoint.site].indexOf(endpoint.site);
+      this.endpoints.sort((first, second) => getRank(first) - getRank(second));
+    }
+  }
+
+  isPreferred(endpoint: Endpoint, other: Endpoint): boolean {
+    return this.endpoints.indexOf(endpoint) < this.endpoints.indexOf(other);
+  }
+
+  recordFailure(endpoint: Endpoint): void {
+    this.#failed = [...this.#recentlyFailed.filter((other) => other !== endpoint), endpoint];
+    this.#failedAtMs = performance.now();
+  }
+
+  /** Returns the best gateway outside `linked`. It prefers another site, which fails separately. */
+  selectEndpoint(linked: Endpoint[]): Endpoint | undefined {
+    const failed = this.#recentlyFailed;
+    const getRank = (endpoint: Endpoint) =>
+      failed.includes(endpoint)
+        ? 2 + failed.indexOf(endpoint)
+        : Number(linked.some(({ site }) => site === endpoint.site));
+    const candidates = this.endpoints.filter((endpoint) => !linked.includes(endpoint));
+    return candidates.sort((first, second) => getRank(first) - getRank(second))[0];
+  }
+
+  /** Returns the best gateway of the first choice's site, unless one of `linked` is there. */
+  selectHomeEndpoint(linked: Endpoint[]): Endpoint | undefined {
+    const isHome = ({ site }: Endpoint) => site === this.endpoints[0]?.site;
+    return linked.some(isHome) ? undefined : this.selectEndpoint(this.endpoints.filter((other) => !isHome(other)));
+  }
+
+  get #recentlyFailed(): Endpoint[] {
+    return performance.now() - this.#failedAtMs > FAILURE_MEMORY_MS ? [] : this.#failed;
+  }
+}

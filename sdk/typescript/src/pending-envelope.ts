@@ -1,0 +1,35 @@
+import type { Bundle } from "./bundle.js";
+import type { SealedEnvelope } from "./envelope.js";
+import type { EnvelopeLocation } from "./handle.js";
+import type { Wait } from "./overdue-monitor.js";
+
+/** A sealed envelope without a final status. */
+export interface PendingEnvelope extends EnvelopeLocation, Wait {
+  bundle: Bundle;
+  /** One for each reveal mode or epoch that was tried, the current one first. All have one nonce, which takes effect once. */
+  seals: [SealedEnvelope, ...SealedEnvelope[]];
+  sealedAtMs: number;
+  /** What the envelope adds to the QuotaWindow. */
+  quotaSlots: number;
+  /** The sent copies that may take effect. */
+  copyCount: number;
+  /** The gateway of the last copy. */
+  gateway?: number;
+  /** When to send another copy. */
+  retryAtMs: number;
+  hasWrongEpoch?: boolean;
+  lastRefusal?: Error;
+  hasExpiryCheck?: boolean;
+  /** The batch from which a gateway has omitted the outcome. */
+  omittedBatch?: bigint;
+}
+
+/** Includes an envelope that a gateway has refused and forwarded nevertheless. */
+export function mayTakeEffect({ copyCount, admittedBatch }: PendingEnvelope): boolean {
+  return copyCount > 0 || admittedBatch !== undefined;
+}
+
+/** Whether a sent seal of the envelope needs no reveal. */
+export function mayExecuteUnacknowledged({ copyCount, seals }: PendingEnvelope): boolean {
+  return copyCount > 0 && seals.some(({ epoch }) => epoch !== 0);
+}

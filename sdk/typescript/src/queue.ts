@@ -1,0 +1,181 @@
+import { Bundle } from "./bundle.js";
+import { CreditAccount, computeSlots, computeUnits, MAX_BUNDLE_BATCHES } from "./credit.js";
+import { LONG_SLOT_WEIGHT } from "./envelope.js";
+import { createUnavailableError } from "./errors.js";
+import { FlushSchedule } from "./flush-schedule.js";
+import { isCancel, MAX_BODY_OPERATIONS, type Operation } from "./operations.js";
+import { QuotaWindow } from "./quota.js";
+import type { Session } from "./session.js";
+import type { SubkeyFetcher } from "./subkey-fetcher.js";
+
+/** Bounds the wait for a gateway, so that an order is not placed long after an outage began. */
+const DELIVERY_TIMEOUT_MS = 5000;
+/** At this size a bundle leaves at the end of the task, so that a heavy sender's bytes do not all arrive just before a cut. */
+const FLUSH_OPERATION_COUNT = 128;
+/** How often the queue examines the bundles that wait for credit. */
+const RETRIES_PER_BATCH = 8;
+
+export function isUndeliverable(bundle: Bundle): boolean {
+  return Date.now() - bundle.queuedAtMs >= DELIVERY_TIMEOUT_MS;
+}
+
+export function createDeliveryError(): Error {
+  return createUnavailableError(`no gateway was reached for ${DELIVERY_TIMEOUT_MS} ms`);
+}
+
+/**
+ * The only component that holds operations. They wait in order, in unsealed bundles. A flush seals the bundles up to the
+ * first that has an obstacle: no recent cut, no subkeys, no credit or no quota. The schedule decides when to flush.
+ */
+export class Queue {
+  bundles: Bundle[] = [];
+  readonly credit: CreditAccount;
+  readonly quota: QuotaWindow;
+  readonly schedule = new FlushSchedule();
+  #queuedUnits = 0;
+  /** Set if the last flush left a bundle. */
+  #hasObstacle = false;
+  /** Set while a flush is scheduled. */
+  #cancelFlush?: () => void;
+
+  /** `sealBundle` charges `credit` and `quota`. */
+  constructor(
+    private readonly session: Session,
+    trader: number,
+    private readonly subkeyFetcher: SubkeyFetcher,
+    private readonly sealBundle: (bundle: Bundle) => void,
+  ) {
+    this.credit = new CreditAccount(session.view.parameters.batch_interval_ms);
+    this.quota = new QuotaWindow(session, trader, () => this.retryFlush());
+  }
+
+  /** Returns the bundle that now ends with `operations`. It has failed if they are refused. */
+  addOperations(operations: Operation[]): Bundle {
+    const last = this.bundles.at(-1);
+    const hasRoom = last && last.operationCount + operations.length <= Math.min(MAX_BODY_OPERATIONS, this.quota.slots);
+    const bundle = hasRoom ? last : new Bundle();
+    const firstIndex = bundle.operationCount;
+    const addedUnits = computeUnits(firstIndex + operations.length) - computeUnits(firstIndex);
+    const isCancelOnly = operations.every(isCancel);
+    // An operation that fits the padding is paid for, unless the bundle was accepted only as a cancel.
+    const cause =
+      addedUnits > 0 || (bundle.isCancelOnly && !isCancelOnly) ? this.#checkAdmission(isCancelOnly) : undefined;
+    if (cause) {
+      const refused = new Bundle();
+      refused.fail({ status: "refused", cause });
+      return refused;
+    }
+    if (!hasRoom) {
+      this.bundles.push(bundle);
+    }
+    bundle.addOperations(operations);
+    this.#queuedUnits += addedUnits;
+    if (firstIndex < FLUSH_OPERATION_COUNT && bundle.operationCount >= FLUSH_OPERATION_COUNT) {
+      this.#scheduleFlush(0);
+    } else if (!this.#cancelFlush) {
+      const { credit, intervalMs } = this.credit;
+      this.#scheduleFlush(this.schedule.computeDelayMs(Math.min(credit.bundleBatches, MAX_BUNDLE_BATCHES), intervalMs));
+    }
+    return bundle;
+  }
+
+  /** Follows an event that may have removed an obstacle. */
+  retryFlush(): void {
+    if (this.#hasObstacle) {
+      this.#flush();
+    }
+  }
+
+  abort(cause: Error): void {
+    for (const bundle of this.bundles.splice(0)) {
+      bundle.fail({ status: "refused", cause });
+    }
+  }
+
+  /** Refuses what cannot be sealed at once during an overload. Otherwise operations wait for their credit. */
+  #checkAdmission(isCancelOnly: boolean): Error | undefined {
+    if (!this.credit.isOverloaded) {
+      return undefined;
+    }
+    this.credit.refill();
+    return this.credit.checkBalance(this.credit.balance - this.#queuedUnits, isCancelOnly);
+  }
+
+  /** Without a delay, the flush follows the current task, whose operations therefore share an envelope. */
+  #scheduleFlush(delayMs: number): void {
+    this.#cancelFlush?.();
+    if (delayMs > 0) {
+      this.#cancelFlush = this.session.failover.timers.schedule(delayMs, () => this.#flush());
+      return;
+    }
+    let isCancelled = false;
+    this.#cancelFlush = () => {
+      isCancelled = true;
+    };
+    queueMicrotask(() => isCancelled || this.#flush());
+  }
+
+  #flush(): void {
+    const { primary, view } = this.session;
+    this.#cancelFlush?.();
+    this.#cancelFlush = undefined;
+    if (view.isCutStale) {
+      primary?.sendProbe();
+    }
+    this.credit.refill();
+    this.#refuseExcess();
+    let maxOperationCount = 0;
+    for (let bundle = this.bundles[0]; bundle; bundle = this.bundles[0]) {
+      const obstacle = this.#findObstacle(bundle);
+      if (isUndeliverable(bundle) || (primary?.isTooSlow && view.revealWindowMs > 0)) {
+        bundle.fail({ status: "refused", cause: obstacle ?? createDeliveryError() });
+      } else if (obstacle) {
+        break;
+      } else {
+        this.sealBundle(bundle);
+        maxOperationCount = Math.max(maxOperationCount, bundle.operationCount);
+      }
+      this.#queuedUnits -= computeUnits(bundle.operationCount);
+      this.bundles.shift();
+    }
+    this.schedule.observeFlush(maxOperationCount);
+    this.#hasObstacle = this.bundles.length > 0;
+    if (this.#hasObstacle) {
+      this.#scheduleFlush(this.credit.intervalMs / RETRIES_PER_BATCH);
+    }
+  }
+
+  /** Returns the reason why `bundle` cannot be sealed now. */
+  #findObstacle({ queuedAtMs, isCancelOnly, operationCount, hasLongKind }: Bundle): Error | undefined {
+    const { primary, view } = this.session;
+    // The reply to a probe that followed the bundle is as recent as the round trip allows.
+    if (view.isCutStale && queuedAtMs - view.cutCurrentAtMs > 1) {
+      return createDeliveryError();
+    }
+    const slotWeight = hasLongKind && view.header?.epoch ? LONG_SLOT_WEIGHT : 1;
+    return (
+      primary?.checkRoundTrip(view.revealWindowMs) ??
+      this.subkeyFetcher.obstacle ??
+      this.credit.checkBalance(this.credit.balance, isCancelOnly) ??
+      this.quota.checkSlots(slotWeight * computeSlots(operationCount))
+    );
+  }
+
+  /** Refuses, during an overload, the bundles that the next batch's credit does not cover. */
+  #refuseExcess(): void {
+    if (!this.credit.isOverloaded) {
+      return;
+    }
+    let availableUnits = this.credit.balance + this.credit.share;
+    this.bundles = this.bundles.filter((bundle) => {
+      const cause = this.credit.checkBalance(availableUnits, bundle.isCancelOnly);
+      if (cause) {
+        bundle.fail({ status: "refused", cause });
+        this.#queuedUnits -= computeUnits(bundle.operationCount);
+      } else {
+        availableUnits -= computeUnits(bundle.operationCount);
+      }
+      return !cause;
+    });
+  }
+}
