@@ -20,6 +20,13 @@ type Submission struct {
 	signals    *clientconn.Signals
 	// operations is a part of envelope, which other submissions may share.
 	operations clientcore.OperationRange
+	submitted  []submittedOperation
+}
+
+// submittedOperation is what a Result needs to know of an operation.
+type submittedOperation struct {
+	kind          OperationKind
+	clientOrderID uint64
 }
 
 // Result is the settled outcome of a submission. Indexes are relative to the submission.
@@ -32,9 +39,6 @@ type Result struct {
 	Fills []Fill
 	// Closures holds those of the same orders that Batch cancelled or expired, by client order ID.
 	Closures map[uint64]OrderClosure
-
-	// openQuantities maps the same orders to their open lots after Batch.
-	openQuantities map[uint64]int64
 }
 
 // OrderResult is an order after its first auction.
@@ -54,13 +58,24 @@ func (c *Client) PlaceOrder(ctx context.Context, trader TraderID, order Order) (
 		order.ClientOrderID = c.NewOrderID()
 	}
 	placed := OrderResult{ClientOrderID: order.ClientOrderID}
-	result, err := c.Execute(ctx, trader, NewPlaceOrder(order))
+	if err := ctx.Err(); err != nil {
+		return placed, err
+	}
+	submission, err := c.sendOperations(trader, NewPlaceOrder(order))
+	if err == nil {
+		err = submission.waitApplied(ctx)
+	}
 	if err != nil {
 		return placed, err
 	}
-	placed.Batch, placed.OpenQuantity = result.Batch, result.openQuantities[order.ClientOrderID]
-	if len(result.Fills) > 0 {
-		placed.Fill = &result.Fills[0]
+	envelope, orders := submission.envelope, submission.signals.Orders
+	if code := envelope.Results[submission.operations.FirstIndex]; !isSuccess(code) {
+		return placed, &OperationError{Kind: protocol.OperationPlaceOrder, Code: code, Batch: envelope.Batch}
+	}
+	state := orders.GetState(order.ClientOrderID)
+	placed.Batch, placed.OpenQuantity = envelope.Batch, state.OpenQuantity
+	if state.FillNumber != 0 {
+		placed.Fill = new(Fill(orders.GetFill(state.FillNumber)))
 	}
 	return placed, nil
 }
@@ -95,11 +110,24 @@ func (c *Client) Execute(ctx context.Context, trader TraderID, operations ...Ope
 // batch. Each succeeds or fails by itself. Submit does not block; after an error nothing was sent.
 // Under overload, that error is an *EnvelopeError with StatusRefused.
 func (c *Client) Submit(trader TraderID, operations ...Operation) (*Submission, error) {
+	submission, err := c.sendOperations(trader, operations...)
+	if err != nil {
+		return nil, err
+	}
+	submission.submitted = mapSlice(operations, func(operation Operation) submittedOperation {
+		return submittedOperation{operation.Kind, operation.Order.ClientOrderID}
+	})
+	return &submission, nil
+}
+
+// sendOperations returns a Submission without its submitted operations.
+func (c *Client) sendOperations(trader TraderID, operations ...Operation) (Submission, error) {
 	sent, err := c.connection.Submit(trader, appendConverted(make([]protocol.Operation, 0, 1), operations)...)
 	if err != nil {
-		return nil, wrapOverload(err)
+		return Submission{}, wrapOverload(err)
 	}
-	return &Submission{c.connection, sent.Envelope, sent.Signals, clientcore.OperationRange{FirstIndex: sent.FirstIndex, EndIndex: sent.FirstIndex + len(operations)}}, nil
+	operationRange := clientcore.OperationRange{FirstIndex: sent.FirstIndex, EndIndex: sent.FirstIndex + len(operations)}
+	return Submission{connection: c.connection, envelope: sent.Envelope, signals: sent.Signals, operations: operationRange}, nil
 }
 
 // Enqueue is Submit without a Submission. Config.OnEnvelope reports the outcome, with tag in
@@ -167,25 +195,31 @@ func (s *Submission) buildError() error {
 // *OperationError. The end of ctx gives StatusUnknown with a Handle and does not withdraw the operations,
 // or StatusRefused if they could not be sent yet.
 func (s *Submission) WaitSettled(ctx context.Context) (*Result, error) {
+	if err := s.waitApplied(ctx); err != nil {
+		return nil, err
+	}
+	result := &Result{Batch: s.envelope.Batch}
+	result.Codes, result.Creations = selectResults(s.operations, s.envelope.Results, s.envelope.Creations)
+	result.collectOrderEvents(s.submitted, s.signals.Orders)
+	if index := slices.IndexFunc(result.Codes, func(code ResultCode) bool { return !isSuccess(code) }); index >= 0 {
+		return result, &OperationError{index, s.submitted[index].kind, result.Codes[index], result.Batch}
+	}
+	return result, nil
+}
+
+// waitApplied returns an *EnvelopeError unless the envelope's status becomes StatusApplied.
+func (s *Submission) waitApplied(ctx context.Context) error {
 	select {
 	case <-s.signals.Done:
 	case <-ctx.Done():
 		if err := s.stopWaiting(ctx.Err()); err != nil {
-			return nil, err
+			return err
 		}
 	}
-	envelope := s.envelope
-	if envelope.Status != StatusApplied {
-		return nil, s.buildError()
+	if s.envelope.Status != StatusApplied {
+		return s.buildError()
 	}
-	operations := envelope.AppendOperations(nil)[s.operations.FirstIndex:s.operations.EndIndex]
-	result := &Result{Batch: envelope.Batch}
-	result.Codes, result.Creations = selectResults(s.operations, envelope.Results, envelope.Creations)
-	result.collectOrderEvents(operations, envelope.Settled)
-	if index := slices.IndexFunc(result.Codes, func(code ResultCode) bool { return !isSuccess(code) }); index >= 0 {
-		return result, &OperationError{index, operations[index].Kind, result.Codes[index], result.Batch}
-	}
-	return result, nil
+	return nil
 }
 
 // isSuccess reports whether the operation has taken effect, now or under the same movement ID before.
@@ -204,33 +238,24 @@ func selectResults(operations clientcore.OperationRange, allCodes []ResultCode, 
 }
 
 // collectOrderEvents finds what happened in the batch to the orders that operations opened.
-func (r *Result) collectOrderEvents(operations []protocol.Operation, records clientcore.TraderRecords) {
-	r.openQuantities, r.Closures = map[uint64]int64{}, map[uint64]OrderClosure{}
+func (r *Result) collectOrderEvents(operations []submittedOperation, orders *clientconn.SettledOrders) {
+	r.Closures = map[uint64]OrderClosure{}
+	var fillNumbers []int32
 	for i, operation := range operations {
-		opensOrder := operation.Kind == protocol.OperationPlaceOrder || operation.Kind == protocol.OperationReplaceOrder
-		if opensOrder && r.Codes[i] == ResultOK {
-			r.openQuantities[operation.Order.ClientOrderID] = 0
+		opensOrder := operation.kind == protocol.OperationPlaceOrder || operation.kind == protocol.OperationReplaceOrder
+		if !opensOrder || r.Codes[i] != ResultOK {
+			continue
+		}
+		state := orders.GetState(operation.clientOrderID)
+		if state.IsClosed {
+			r.Closures[operation.clientOrderID] = OrderClosure(state.Closure)
+		}
+		if state.FillNumber != 0 {
+			fillNumbers = append(fillNumbers, state.FillNumber)
 		}
 	}
-	setOpenQuantity := func(clientOrderID uint64, quantity int64) (isOwn bool) {
-		if _, isOwn = r.openQuantities[clientOrderID]; isOwn {
-			r.openQuantities[clientOrderID] = quantity
-		}
-		return isOwn
-	}
-	for record := range records.All() {
-		switch record.Kind {
-		case RecordOrderOpened:
-			setOpenQuantity(record.Order.ClientOrderID, record.Order.Quantity)
-			delete(r.Closures, record.Order.ClientOrderID) // An earlier order had the ID.
-		case RecordOrderClosed:
-			if setOpenQuantity(record.Closure.ClientOrderID, 0) {
-				r.Closures[record.Closure.ClientOrderID] = OrderClosure(record.Closure)
-			}
-		case RecordFill:
-			if setOpenQuantity(record.Fill.ClientOrderID, record.Fill.Remaining) {
-				r.Fills = append(r.Fills, Fill(record.Fill))
-			}
-		}
+	slices.Sort(fillNumbers)
+	for _, fillNumber := range slices.Compact(fillNumbers) {
+		r.Fills = append(r.Fills, Fill(orders.GetFill(fillNumber)))
 	}
 }

@@ -35,6 +35,7 @@ type Client struct {
 	mutex             sync.Mutex
 	core              *clientcore.Core
 	signals           map[*clientcore.Envelope]*Signals
+	lastOrders        *SettledOrders
 	lastConnectionErr error
 	// drained is not nil while a Drain waits.
 	drained chan struct{}

@@ -10,7 +10,9 @@ import (
 // Signals are closed as an envelope progresses, in either order. Acknowledged is also closed if it gets no acknowledgment.
 type Signals struct {
 	Acknowledged, Done chan struct{}
-	closedCount        int
+	// Orders is set before Done is closed, if the envelope was applied.
+	Orders      *SettledOrders
+	closedCount int
 }
 
 // Submission locates the operations of one Submit call.
@@ -30,10 +32,12 @@ func (c *Client) Submit(trader protocol.TraderID, operations ...protocol.Operati
 	if err != nil {
 		return Submission{}, err
 	}
-	if c.signals[envelope] == nil {
-		c.signals[envelope] = &Signals{Acknowledged: make(chan struct{}), Done: make(chan struct{})}
+	signals := c.signals[envelope]
+	if signals == nil {
+		signals = &Signals{Acknowledged: make(chan struct{}), Done: make(chan struct{})}
+		c.signals[envelope] = signals
 	}
-	return Submission{envelope, firstIndex, c.signals[envelope]}, nil
+	return Submission{envelope, firstIndex, signals}, nil
 }
 
 // Enqueue is Submit without signals. Config.OnEnvelope reports the outcome, with tag.
@@ -69,14 +73,24 @@ func (c *Client) signalAcknowledged(envelope *clientcore.Envelope) {
 }
 
 func (c *Client) signalDone(envelope *clientcore.Envelope) {
-	if signals := c.signals[envelope]; signals != nil {
-		c.closeSignal(envelope, signals, signals.Done)
+	signals := c.signals[envelope]
+	if signals == nil {
+		return
 	}
+	if envelope.Status == clientcore.StatusApplied {
+		// The outcomes of one trader and batch are consecutive.
+		if last := c.lastOrders; last == nil || last.batch != envelope.Batch || last.records.Trader != envelope.Trader {
+			c.lastOrders = &SettledOrders{batch: envelope.Batch, records: envelope.Settled}
+		}
+		signals.Orders = c.lastOrders
+	}
+	c.closeSignal(envelope, signals, signals.Done)
 }
 
 func (c *Client) closeSignal(envelope *clientcore.Envelope, signals *Signals, signal chan struct{}) {
 	close(signal)
-	if signals.closedCount++; signals.closedCount == 2 {
+	signals.closedCount++
+	if signals.closedCount == 2 {
 		delete(c.signals, envelope)
 	}
 }

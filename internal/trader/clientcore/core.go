@@ -273,7 +273,7 @@ func (c *Core) refreshView(now time.Time) {
 	if c.queue.hasObstacle && !c.subkeys.isComplete() || c.view.needsHeader(now) {
 		primary.sendProbe()
 	}
-	if primary.roundTrip.isTooSlow() && now.Sub(c.view.progressAt) >= c.failover.backoff.getExtension(now)-maxHeartbeatInterval {
+	if primary.roundTrip.isTooSlow() && now.Sub(c.view.progressAt) >= c.failover.getExtension(now)-maxHeartbeatInterval {
 		primary.sendProbe()
 		c.failover.probeStandby()
 	}

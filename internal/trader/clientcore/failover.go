@@ -18,6 +18,8 @@ const (
 	minStandbyDelay            = 500 * time.Millisecond
 	maxFirstStandbyDelay       = 1500 * time.Millisecond
 	maxReplacementStandbyDelay = 10 * time.Second
+	// A client away from its first choice's site tries that site again after one to two times returnDelay.
+	returnDelay = 2 * time.Second
 	// maxEvictionDelay bounds how long a gateway can keep a client without a standby.
 	maxEvictionDelay = 10 * time.Minute
 	// hedgeDelay exceeds the three round trips of a handshake across a continent.
@@ -71,7 +73,10 @@ type failover struct {
 	needsSecondLink bool
 	// standbyProbeInterval is random, so that clients return to a gateway gradually.
 	standbyProbeInterval time.Duration
-	backoff              timeoutBackoff
+	// backoff grows when a reply is late, and answerBackoff when a timeout expires although the primary is healthy,
+	// as between distant sites. Only the first step of the latter extends the timeout of a probe.
+	backoff, answerBackoff timeoutBackoff
+	returnAt               time.Time
 	// failureCount counts the links that failed as or instead of the primary since the last settled batch.
 	failureCount int
 }
@@ -113,9 +118,13 @@ func (f *failover) cancelDials() {
 	f.dialing = nil
 }
 
+func (f *failover) getExtension(now time.Time) time.Duration {
+	return max(f.backoff.getExtension(now), f.answerBackoff.getExtension(now))
+}
+
 // checkLinks applies the timeouts on silence. elapsed is the nominal time since the previous call.
 func (f *failover) checkLinks(elapsed time.Duration) {
-	extension := f.backoff.getExtension(f.clock.Now())
+	extension := f.getExtension(f.clock.Now())
 	handshakeTimeout := handshakeStallTimeouts*f.stallTimeout + extension
 	for _, dialed := range slices.Clone(f.dialing) {
 		dialed.addSilence(elapsed, false)
@@ -132,6 +141,26 @@ func (f *failover) checkLinks(elapsed time.Duration) {
 		f.checkPrimary(handshakeTimeout, extension)
 	}
 	f.closeUnneededStandby()
+	f.tryHomeSite()
+}
+
+// tryHomeSite probes or dials the site of the first choice, if the primary is elsewhere. A new link there replaces the standby.
+func (f *failover) tryHomeSite() {
+	if f.primary == nil || f.standby == nil || f.primary.gateway == f.gateways.configured[0] || !f.needsStandby() {
+		return
+	}
+	now := f.clock.Now()
+	if now.Before(f.returnAt) {
+		return
+	}
+	f.returnAt = now.Add(f.clock.drawDuration(returnDelay, 2*returnDelay))
+	switch {
+	case f.gateways.isAtHome(f.primary.gateway):
+	case f.gateways.isAtHome(f.standby.gateway):
+		f.standby.sendProbe()
+	case len(f.dialing) == 0:
+		f.dialGateway(f.gateways.selectHomeGateway(now))
+	}
 }
 
 func (f *failover) checkStandby(timeout time.Duration) {
@@ -254,6 +283,7 @@ func (f *failover) assignRole(greeted *link) {
 		f.closeUnneededStandby()
 		return
 	}
+	f.standby.close()
 	f.standby, f.hadStandby = greeted, true
 	f.standbyProbeInterval = f.clock.drawDuration(minStandbyProbeInterval, maxStandbyProbeInterval)
 	f.cancelDials()
@@ -316,7 +346,9 @@ func (f *failover) replaceLink(failed *link, err error) {
 	f.gateways.recordFailure(failed.gateway, f.clock.Now())
 	f.dialing = slices.DeleteFunc(f.dialing, func(dialed *link) bool { return dialed == failed })
 	if f.primary != nil && failed != f.primary {
-		f.replaceStandby(err)
+		if f.standby == nil || f.standby == failed {
+			f.replaceStandby(err)
+		}
 		return
 	}
 	if !failed.isStalled {

@@ -87,15 +87,21 @@ func TestStalledNetworkCausesNoResend(t *testing.T) {
 	require.Equal(t, []int{0, 1}, h.dialed)
 }
 
-func TestGatewayThatAnswersButDoesNotForwardIsLeft(t *testing.T) {
-	h := newStandbyHarness(t)
-	envelope := h.submitOperations(1, newPlaceOrder(1))
-	h.runGateways(600*time.Millisecond, map[int]uint64{0: startBatch, 1: startBatch + 2})
-	require.Equal(t, 1, h.selectConnection(1).countCopies(envelope))
-	h.confirmSubscription()
-	h.deliverMessages(newVerdicts(103, protocol.VerdictOverQuota, envelope))
-	h.runGateways(time.Minute, map[int]uint64{0: 103, 1: 103})
-	require.Equal(t, 1, h.core.failover.primary.gateway)
+func TestGatewayThatAnswersButDoesNotForwardIsLeftForLongerEachTime(t *testing.T) {
+	h, cutBatch := newStandbyHarness(t), uint64(startBatch)
+	for _, expectedPenalty := range []time.Duration{5 * time.Second, 20 * time.Second, 80 * time.Second} {
+		h.core.failover.answerBackoff = timeoutBackoff{} // The scripted gateways send no empty batches, whose absence raises it.
+		envelope := h.submitOperations(1, newPlaceOrder(1))
+		h.runGateways(600*time.Millisecond, map[int]uint64{0: cutBatch, 1: cutBatch + 2})
+		require.Equal(t, 1, h.selectConnection(1).countCopies(envelope), "penalty %s", expectedPenalty)
+		h.confirmSubscription()
+		cutBatch += 3
+		h.deliverMessages(newVerdicts(cutBatch, protocol.VerdictOverQuota, envelope))
+		h.runGateways(expectedPenalty-time.Second, map[int]uint64{0: cutBatch, 1: cutBatch})
+		require.Equal(t, 1, h.core.failover.primary.gateway)
+		h.runGateways(time.Minute, map[int]uint64{0: cutBatch, 1: cutBatch})
+		require.Zero(t, h.core.failover.primary.gateway)
+	}
 }
 
 func TestClosedPrimaryIsReplacedByTheStandby(t *testing.T) {

@@ -85,6 +85,13 @@ func (o *gatewayOrder) selectGateway(linked []int, now time.Time) int {
 	return slices.MinFunc(candidates, func(a, b int) int { return cmp.Compare(getRank(a), getRank(b)) })
 }
 
+// isAtHome reports whether gateway is at the site of the first choice.
+func (o *gatewayOrder) isAtHome(gateway int) bool { return o.sharesSite(gateway, o.configured[:1]) }
+
+func (o *gatewayOrder) selectHomeGateway(now time.Time) int {
+	return o.selectGateway(slices.DeleteFunc(slices.Clone(o.configured), o.isAtHome), now)
+}
+
 func (o *gatewayOrder) forgetOldFailures(now time.Time) {
 	if now.Sub(o.failedAt) > failureMemory {
 		o.failed = nil

@@ -2,6 +2,7 @@ package clientcore
 
 import (
 	"fmt"
+	"io"
 	"slices"
 	"testing"
 	"time"
@@ -47,6 +48,44 @@ func TestStandbyIsAtAnotherSite(t *testing.T) {
 	h := startHarness(t, Config{Network: newThreeSiteNetwork(), Gateways: []int{0, 3, 1, 4}}, 0)
 	h.advanceTime(maxFirstStandbyDelay)
 	require.Equal(t, []int{0, 1}, h.dialed)
+}
+
+func TestClientReturnsToItsSiteAfterAnOutage(t *testing.T) {
+	h := startHarness(t, Config{Network: newThreeSiteNetwork(), Gateways: []int{0, 1, 2}}, 0)
+	h.advanceTime(maxFirstStandbyDelay)
+	h.acceptConnection()
+	h.connections[0].HandleDisconnect(io.EOF)
+	h.confirmSubscription()
+	for len(h.dialed) < 3 {
+		h.runGateways(time.Millisecond, map[int]uint64{1: startBatch})
+	}
+	h.selectConnection(2).acceptConnection()
+	for _, isHomeUp := range []bool{false, true} {
+		for dialCount := len(h.dialed); len(h.dialed) == dialCount; {
+			h.runGateways(time.Millisecond, map[int]uint64{1: startBatch, 2: startBatch})
+		}
+		require.False(t, h.connections[2].isClosed)
+		if h.selectConnection(len(h.dialed) - 1); !isHomeUp {
+			h.HandleDisconnect(io.EOF)
+		}
+	}
+	h.acceptConnection()
+	require.Equal(t, []int{0, 1, 2, 0, 0}, h.dialed)
+	require.Zero(t, h.core.failover.primary.gateway)
+	require.True(t, h.connections[2].isClosed)
+}
+
+// On distant sites an acknowledgment is often overdue. Those needless probes must not slow a later failover twice.
+func TestSlowAcknowledgmentsDelayAFailoverOnlyByTheirOwnTime(t *testing.T) {
+	h := newStandbyHarness(t)
+	for batch := range uint64(20) {
+		envelope := h.submitOperations(1, newPlaceOrder(1))
+		h.runGateways(450*time.Millisecond, map[int]uint64{0: startBatch + batch, 1: startBatch + batch})
+		h.selectConnection(0).deliverMessages(newVerdicts(startBatch+1+batch, protocol.VerdictOverQuota, envelope))
+	}
+	envelope := h.submitOperations(1, newPlaceOrder(1))
+	h.runGateways(800*time.Millisecond, map[int]uint64{1: startBatch + 20})
+	require.Equal(t, 1, h.selectConnection(1).countCopies(envelope))
 }
 
 func TestUnansweredDialIsHedged(t *testing.T) {

@@ -52,8 +52,8 @@ type link struct {
 	roundTrip roundTrip
 	// cutBatch is the last cut that Hello or a probe's reply named.
 	cutBatch uint64
-	// hasDroppedEnvelopes is set if the gateway answered probes, but lost envelopes or reveals.
-	hasDroppedEnvelopes bool
+	// dropPenalty is how long the client stays away, because the gateway answered probes but lost envelopes or reveals.
+	dropPenalty time.Duration
 }
 
 func (l *link) canSend() bool { return l != nil && l.phase >= phaseAuthenticating }

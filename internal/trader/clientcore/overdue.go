@@ -16,6 +16,8 @@ const (
 	standbySpeedRatio = 4
 	// minSwapInterval bounds the rate of the swaps that are not caused by a silent primary.
 	minSwapInterval = 5 * time.Second
+	// Each further time that a gateway drops envelopes, the client stays away dropPenaltyFactor times longer.
+	dropPenaltyFactor = 4
 )
 
 // overdueMonitor decides when the standby replaces a primary that is still connected.
@@ -49,11 +51,11 @@ func (m *overdueMonitor) getProbeTimeout(probed *link, now time.Time) time.Durat
 	if probed != nil {
 		timeout += probed.roundTrip.shortest
 	}
-	return timeout + m.failover.backoff.getExtension(now)
+	return timeout + max(m.failover.backoff.getExtension(now), min(m.failover.answerBackoff.getExtension(now), backoffStep))
 }
 
 func (m *overdueMonitor) getAnswerTimeout(now time.Time) time.Duration {
-	return m.view.getBatchInterval() + m.getProbeTimeout(m.failover.primary, now)
+	return m.view.getBatchInterval() + m.getProbeTimeout(m.failover.primary, now) + max(m.failover.answerBackoff.getExtension(now)-backoffStep, 0)
 }
 
 // startMonitoring follows the pending envelopes until none is left.
@@ -147,8 +149,12 @@ func (m *overdueMonitor) checkReveals() {
 // observeProbeReply follows the sample of source's round trip. A late reply does not speak for a standby:
 // after a pause of both gateways, or of the client, either link may answer first.
 func (m *overdueMonitor) observeProbeReply(source *link, wasSuspected bool, now time.Time) {
+	isLate := source.roundTrip.latest > m.getProbeTimeout(source, now) || wasSuspected && source.roundTrip.getQueueingDelay() > answerMargin
+	if wasSuspected {
+		m.failover.answerBackoff.raiseExtension(0, now)
+	}
 	switch {
-	case wasSuspected, source.roundTrip.latest > m.getProbeTimeout(source, now):
+	case isLate:
 		m.failover.backoff.raiseExtension(source.roundTrip.getQueueingDelay(), now)
 		if source == m.failover.standby {
 			m.standbyLateAt = now
@@ -171,14 +177,19 @@ func (m *overdueMonitor) compareLinks(now time.Time) {
 	case !m.failover.needsStandby(), now.Sub(m.swappedAt) < minSwapInterval:
 		return
 	case m.unacknowledged != nil && m.unacknowledged.awaitsVerdict() && standby.cutBatch >= m.overdueBatch+droppedCutCount:
-		primary.hasDroppedEnvelopes = true
-	case primary.roundTrip.isTooSlow(), m.outbox.reveals.isGatewaySlow():
-		primary.hasDroppedEnvelopes = !primary.roundTrip.isTooSlow()
-	case m.failover.gateways.isPreferred(standby.gateway, primary.gateway) && !standby.hasDroppedEnvelopes && standby.cutBatch+1 >= m.view.cutBatch:
+		primary.raiseDropPenalty()
+	case primary.roundTrip.isTooSlow():
+	case m.outbox.reveals.isGatewaySlow():
+		primary.raiseDropPenalty()
+	case m.failover.gateways.isPreferred(standby.gateway, primary.gateway) && now.Sub(m.swappedAt) >= standby.dropPenalty && standby.cutBatch+1 >= m.view.cutBatch:
 		// Clients return to a gateway that they prefer, which keeps the gateways' loads balanced.
 	default:
 		return
 	}
 	m.swappedAt, m.unacknowledged = now, nil
 	m.failover.swapLinks()
+}
+
+func (l *link) raiseDropPenalty() {
+	l.dropPenalty = max(dropPenaltyFactor*l.dropPenalty, minSwapInterval)
 }

@@ -1,5 +1,5 @@
-// The TypeScript side of BenchmarkOrderLatency in client/latency_test.go.
-// For each client order ID on stdin, it places an order and prints the ID once that has settled.
+// The TypeScript side of internal/lab/ratebench.
+// For each client order ID on stdin, it places an order and prints the ID once that has settled, with any error.
 
 import { readFile } from "node:fs/promises";
 import { createInterface } from "node:readline";
@@ -16,7 +16,17 @@ const order = {
   price: "0.01",
   timeInForce: TimeInForce.ONE_BATCH,
 };
-for await (const line of createInterface(process.stdin)) {
-  client.placeOrder({ ...order, clientOrderId: BigInt(line) }).then(() => console.log(line));
+const replies = [];
+function sendReply(line) {
+  if (replies.push(`${line}\n`) === 1) {
+    setImmediate(() => process.stdout.write(replies.splice(0).join("")));
+  }
 }
-client.close();
+createInterface(process.stdin)
+  .on("line", (line) => {
+    client.placeOrder({ clientOrderId: BigInt(line), ...order }).then(
+      () => sendReply(line),
+      (error) => sendReply(`${line} ${error.message}`),
+    );
+  })
+  .on("close", () => client.close());

@@ -74,7 +74,9 @@ export class OverdueMonitor {
   /** A late reply does not speak for a standby: after a pause of both gateways, or of the client, either may answer first. */
   observeProbeReply(link: Link): void {
     const { failover } = this;
-    const isLate = link.latestRoundTripMs > this.#getProbeTimeoutMs(link);
+    const isLate =
+      link.latestRoundTripMs > this.#getProbeTimeoutMs(link) ||
+      (link.wasSuspected && link.queueingDelayMs > ANSWER_MARGIN_MS);
     if (link.wasSuspected) {
       this.#answerBackoff.raiseExtension();
     }
