@@ -42,20 +42,24 @@ type overdueMonitor struct {
 	overdueBatch   uint64
 }
 
-// getProbeTimeout takes a link that may be nil.
-func (m *overdueMonitor) getProbeTimeout(probed *link, now time.Time) time.Duration {
-	timeout := answerMargin
+// getHealthyDelay returns the time in which a healthy gateway answers on measured, which may be nil.
+func (m *overdueMonitor) getHealthyDelay(measured *link) time.Duration {
+	delay := answerMargin
 	if m.view.header.Epoch != 0 {
-		timeout = escrowAnswerMargin
+		delay = escrowAnswerMargin
 	}
-	if probed != nil {
-		timeout += probed.roundTrip.shortest
+	if measured != nil {
+		delay += measured.roundTrip.shortest
 	}
-	return timeout + max(m.failover.backoff.getExtension(now), min(m.failover.answerBackoff.getExtension(now), backoffStep))
+	return delay
+}
+
+func (m *overdueMonitor) getProbeTimeout(probed *link, now time.Time) time.Duration {
+	return m.getHealthyDelay(probed) + max(m.failover.backoff.getExtension(now), min(m.failover.answerBackoff.getExtension(now), backoffStep))
 }
 
 func (m *overdueMonitor) getAnswerTimeout(now time.Time) time.Duration {
-	return m.view.getBatchInterval() + m.getProbeTimeout(m.failover.primary, now) + max(m.failover.answerBackoff.getExtension(now)-backoffStep, 0)
+	return m.view.getBatchInterval() + m.getHealthyDelay(m.failover.primary) + m.failover.getExtension(now)
 }
 
 // startMonitoring follows the pending envelopes until none is left.

@@ -68,7 +68,7 @@ func (q *queue) addOperations(trader *traderState, tag int64, operations []proto
 	for i := range operations {
 		envelope.Body = operations[i].Append(envelope.Body)
 		envelope.Tags = append(envelope.Tags, tag)
-		envelope.hasLongKind = envelope.hasLongKind || operations[i].HasLongKind()
+		envelope.hasLongKind = envelope.hasLongKind || operations[i].Kind != protocol.OperationPlaceOrder && operations[i].HasLongKind()
 	}
 	envelope.CancelOnly = envelope.CancelOnly && isCancelOnly
 	envelope.queuedUnits += addedUnits

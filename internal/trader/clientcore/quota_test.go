@@ -44,9 +44,8 @@ func (h *harness) cutBatchWith(batch uint64, code protocol.VerdictCode) (slots i
 }
 
 func TestLargeSubmissionFillsEachBatchUpToTheQuota(t *testing.T) {
-	longOrder := newPlaceOrder(1)
-	longOrder.Order.TimeInForce, longOrder.Order.ExpiryMS = protocol.GoodTillTime, 1
-	for expectedSlots, operation := range map[int]protocol.Operation{4096: newPlaceOrder(1), 3072: longOrder} {
+	annotated := protocol.Operation{Kind: protocol.OperationTransfer, MovementID: 1}
+	for expectedSlots, operation := range map[int]protocol.Operation{4096: newPlaceOrder(1), 3072: annotated} {
 		h := startLargeSubmission(t, operation)
 		h.answerQuota(5000)
 		for batch := range uint64(5) {

@@ -19,6 +19,7 @@ export interface Failure {
 export class Bundle {
   readonly operations: Operation[] = [];
   isCancelOnly = true;
+  /** Set if a slot may use up to LONG_SLOT_WEIGHT slots of the quota. No packed order does. */
   hasLongKind = false;
   readonly queuedAtMs = Date.now();
   readonly acknowledged = new Deferred<Acknowledgment | Failure>();
@@ -31,7 +32,7 @@ export class Bundle {
   addOperations(operations: Operation[]): void {
     this.operations.push(...operations);
     this.isCancelOnly &&= operations.every(isCancel);
-    this.hasLongKind ||= operations.some(isLongKind);
+    this.hasLongKind ||= operations.some((operation) => operation.kind !== "placeOrder" && isLongKind(operation));
   }
 
   fail(failure: Failure): void {

@@ -111,18 +111,20 @@ export class OverdueMonitor {
     }
   }
 
+  /** The time in which a healthy gateway answers on `link`. */
+  #getHealthyDelayMs(link?: Link): number {
+    return (this.view.header?.epoch ? ESCROW_ANSWER_MARGIN_MS : ANSWER_MARGIN_MS) + (link?.shortestRoundTripMs ?? 0);
+  }
+
+  /** Only the first step of `#answerBackoff` applies, so that it delays a failover once. */
   #getProbeTimeoutMs(link?: Link): number {
-    const marginMs = this.view.header?.epoch ? ESCROW_ANSWER_MARGIN_MS : ANSWER_MARGIN_MS;
-    const extensionMs = Math.max(
-      this.failover.backoff.extensionMs,
-      Math.min(this.#answerBackoff.extensionMs, BACKOFF_STEP_MS),
-    );
-    return marginMs + (link?.shortestRoundTripMs ?? 0) + extensionMs;
+    const firstStepMs = Math.min(this.#answerBackoff.extensionMs, BACKOFF_STEP_MS);
+    return this.#getHealthyDelayMs(link) + Math.max(this.failover.backoff.extensionMs, firstStepMs);
   }
 
   get #answerTimeoutMs(): number {
-    const extensionMs = Math.max(this.#answerBackoff.extensionMs - BACKOFF_STEP_MS, 0);
-    return this.view.parameters.batch_interval_ms + this.#getProbeTimeoutMs(this.failover.primary) + extensionMs;
+    const extensionMs = Math.max(this.failover.backoff.extensionMs, this.#answerBackoff.extensionMs);
+    return this.view.parameters.batch_interval_ms + this.#getHealthyDelayMs(this.failover.primary) + extensionMs;
   }
 
   /** Whether the primary alone has left a probe unanswered for its timeout and for `minSilenceMs`. */
