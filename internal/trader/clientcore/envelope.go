@@ -88,7 +88,8 @@ type Envelope struct {
 	omittedBatch              uint64
 	hasHandle, hasExpiryCheck bool
 	queuedAt                  time.Time
-	hasLongKind               bool
+	// hasLongKind is set if a slot may use up to longSlotWeight slots of the quota. No packed order does.
+	hasLongKind bool
 	// queuedUnits and quotaSlots are what the envelope adds to its sender's creditAccount and quotaWindow.
 	queuedUnits, quotaSlots int
 	// copyCount is the number of sent copies that may take effect.
