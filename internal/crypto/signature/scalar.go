@@ -32,11 +32,21 @@ var highWordWeights = func() (weights [4]simd.Scalar) {
 	return weights
 }()
 
-// factor is the little-endian random factor of an equation.
+// factor is the little-endian magnitude of an equation's random factor.
 type factor [2]uint64
 
-func decodeFactor(random []byte) factor {
-	return factor{binary.LittleEndian.Uint64(random), binary.LittleEndian.Uint64(random[factorBytes/2:])}
+// decodeFactor uses one bit as a sign, because simd.Sum takes a third pass for a magnitude of 128 bits.
+func decodeFactor(random []byte) (magnitude factor, isNegative bool) {
+	high := binary.LittleEndian.Uint64(random[factorBytes/2:])
+	return factor{binary.LittleEndian.Uint64(random), high >> 1}, high&1 == 1
+}
+
+// negateScalar takes a scalar below 2^254, and returns one of at most 4 * groupOrder.
+func negateScalar(scalar *simd.Scalar) simd.Scalar {
+	var multiple wideScalar
+	multiple.addProduct(&groupOrder, 4)
+	difference, _ := subtractScalars((*simd.Scalar)(multiple[:]), scalar)
+	return difference
 }
 
 // addFactorProduct requires that the result fits seven words.

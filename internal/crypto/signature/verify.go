@@ -116,14 +116,27 @@ var combinedChecks = sync.Pool{New: func() any { return new(combinedCheck) }}
 func (c *combinedCheck) setVerdicts(b *backend) {
 	c.backend = b
 	c.listPoints()
+	c.drawFactors()
 	b.decodePoints(c.points)
 	c.equations = slices.DeleteFunc(c.equations, func(e equation) bool { return !c.points[e.keyIndex].IsValid || !c.points[e.commitmentIndex].IsValid })
+	c.bisect(c.equations, c.sumEquations(c.equations))
+}
+
+// drawFactors negates each equation whose factor is negative.
+func (c *combinedCheck) drawFactors() {
+	const signByte, signBit = 31, 0x80
 	random := make([]byte, factorBytes*len(c.equations))
 	rand.Read(random)
 	for i := range c.equations {
-		c.equations[i].factor = decodeFactor(random[factorBytes*i:])
+		e := &c.equations[i]
+		var isNegative bool
+		e.factor, isNegative = decodeFactor(random[factorBytes*i:])
+		if isNegative {
+			e.challenge, e.negatedS = negateScalar(&e.challenge), negateScalar(&e.negatedS)
+			// Under ZIP-215 this negates every point, also one whose x is 0.
+			c.points[e.commitmentIndex].Encoding[signByte] ^= signBit
+		}
 	}
-	c.bisect(c.equations, c.sumEquations(c.equations))
 }
 
 // listPoints gives the equations under one key the same point, so that they share its term.

@@ -77,19 +77,23 @@ func TestBisectionTakesOneSumPerLevel(t *testing.T) {
 }
 
 func TestFactorsHave128RandomBits(t *testing.T) {
-	const itemCount = 256
+	items := newItems(256, 3)
 	var setBits, clearBits simd.Scalar
 	observing := *portableBackend
 	observing.sumTerms = func(terms []term) *edwards25519.Point {
-		for _, commitment := range terms[:itemCount] {
-			for i, word := range commitment.Scalar {
+		for index, commitment := range terms[:len(items)] {
+			signAndMagnitude := commitment.Scalar
+			if commitment.Point.Encoding != *items[index].getCommitment() {
+				signAndMagnitude[1] ^= 1 << 63
+			}
+			for i, word := range signAndMagnitude {
 				setBits[i] |= word
 				clearBits[i] |= ^word
 			}
 		}
 		return portableBackend.sumTerms(terms)
 	}
-	require.NotContains(t, observing.verifyBatch(newItems(itemCount, 3)), false)
+	require.NotContains(t, observing.verifyBatch(items), false)
 	require.Equal(t, simd.Scalar{math.MaxUint64, math.MaxUint64}, setBits)
 	require.Equal(t, simd.Scalar{math.MaxUint64, math.MaxUint64, math.MaxUint64, math.MaxUint64}, clearBits)
 }
