@@ -1,4 +1,4 @@
-// Package batchhash computes the SHA-256 digests of many short messages.
+// Package batchhash computes the SHA-2 digests of many short messages.
 //
 // One digest leaves a processor's SHA unit half idle, and crypto/sha256 spends as long on the
 // set-up of a short message as on its blocks. This package hashes sixteen messages at once with
@@ -8,6 +8,7 @@ package batchhash
 
 import (
 	"crypto/sha256"
+	"crypto/sha512"
 	"slices"
 
 	"kiwara.example/kiwara/internal/protocol/codec"
@@ -28,5 +29,15 @@ func Sum(digests []codec.Hash, appendMessage AppendMessage) {
 	for i := range digests {
 		message = appendMessage(slices.Grow(message[:0], typicalMessageBytes), i)
 		digests[i] = sha256.Sum256(message)
+	}
+}
+
+// Triple is three concatenated 32-byte values, such as the preimage of an Ed25519 challenge.
+type Triple [96]byte
+
+// SumTriples sets each of digests to the SHA-512 of the message at its index. With AVX-512 it hashes eight at once.
+func SumTriples(digests [][sha512.Size]byte, messages []Triple) {
+	for i := sumWideLanes(digests, messages); i < len(messages); i++ {
+		digests[i] = sha512.Sum512(messages[i][:])
 	}
 }

@@ -2,6 +2,7 @@ package batchhash
 
 import (
 	"crypto/sha256"
+	"crypto/sha512"
 	"math/rand/v2"
 	"testing"
 
@@ -40,6 +41,20 @@ func TestSumAgreesWithTheStandardLibraryForEveryCount(t *testing.T) {
 			return append(buffer, message...)
 		})
 		require.Equal(t, expected, actual)
+	}
+}
+
+func TestSumTriplesAgreesWithTheStandardLibrary(t *testing.T) {
+	source := rand.NewChaCha8([32]byte{})
+	for count := range 30 {
+		messages, digests := make([]Triple, count), make([][sha512.Size]byte, count)
+		for i := range messages {
+			_, _ = source.Read(messages[i][:])
+		}
+		SumTriples(digests, messages)
+		for i := range messages {
+			require.Equal(t, sha512.Sum512(messages[i][:]), digests[i], "message %d of %d", i, count)
+		}
 	}
 }
 

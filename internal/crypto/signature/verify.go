@@ -9,6 +9,7 @@ import (
 
 	"filippo.io/edwards25519"
 
+	"kiwara.example/kiwara/internal/crypto/batchhash"
 	"kiwara.example/kiwara/internal/crypto/signature/simd"
 	"kiwara.example/kiwara/internal/protocol/codec"
 )
@@ -21,6 +22,8 @@ const (
 	maxCombinedItems = 512
 	// maxTableItems is the count above which a combined check costs less than tables.
 	maxTableItems = 2
+	// challengeGroupItems is the number of challenges that are hashed together.
+	challengeGroupItems = 8
 )
 
 var baseEncoding = [32]byte(edwards25519.NewGeneratorPoint().Bytes())
@@ -74,12 +77,16 @@ func (b *backend) verifyBatch(items []Item) []bool {
 
 // appendEquations appends the equation of each of items whose verdict it cannot set at once.
 func appendEquations(equations []equation, items []Item, verdicts []bool) []equation {
+	var challenges [challengeGroupItems]simd.Scalar
 	for i := range items {
+		if i%challengeGroupItems == 0 {
+			computeChallenges(&challenges, items[i:min(i+challengeGroupItems, len(items))])
+		}
 		negatedS, isCanonical := negateCanonical((*[32]byte)(items[i].Signature[32:]))
 		if !isCanonical {
 			continue
 		}
-		added := equation{item: &items[i], verdict: &verdicts[i], challenge: items[i].computeChallenge(), negatedS: negatedS}
+		added := equation{item: &items[i], verdict: &verdicts[i], challenge: challenges[i%challengeGroupItems], negatedS: negatedS}
 		if verdicts[i] = len(items) <= maxTableItems && added.isValidByTable(); !verdicts[i] {
 			equations = append(equations, added)
 		}
@@ -89,15 +96,21 @@ func appendEquations(equations []equation, items []Item, verdicts []bool) []equa
 
 func (item *Item) getCommitment() *[32]byte { return (*[32]byte)(item.Signature[:]) }
 
-func (item *Item) computeChallenge() simd.Scalar {
-	var preimage [3 * 32]byte
-	*(*[32]byte)(preimage[:]), *(*PublicKey)(preimage[32:]), *(*codec.Hash)(preimage[64:]) = *item.getCommitment(), item.Key, item.Digest
-	digest := sha512.Sum512(preimage[:])
-	var challenge wideScalar
-	for i := range challenge {
-		challenge[i] = binary.LittleEndian.Uint64(digest[8*i:])
+func computeChallenges(challenges *[challengeGroupItems]simd.Scalar, items []Item) {
+	var preimages [challengeGroupItems]batchhash.Triple
+	var digests [challengeGroupItems][sha512.Size]byte
+	for i := range items {
+		item, preimage := &items[i], preimages[i][:]
+		*(*[32]byte)(preimage), *(*PublicKey)(preimage[32:]), *(*codec.Hash)(preimage[64:]) = *item.getCommitment(), item.Key, item.Digest
 	}
-	return challenge.reduce()
+	batchhash.SumTriples(digests[:], preimages[:len(items)])
+	for i := range items {
+		var challenge wideScalar
+		for word := range challenge {
+			challenge[word] = binary.LittleEndian.Uint64(digests[i][8*word:])
+		}
+		challenges[i] = challenge.reduce()
+	}
 }
 
 // combinedCheck verifies equations by their sum, in which each has a random factor.
