@@ -52,6 +52,33 @@ func BenchmarkEnvelope(b *testing.B) {
 	runStep("open", func() { escrow.OpenEnvelopes(network, batch.pointers, batch.keys) })
 }
 
+// BenchmarkOpenCompact uses envelopes of five orders and two cancels, whose fields have various widths.
+func BenchmarkOpenCompact(b *testing.B) {
+	const envelopeCount, envelopeOperations = 2048, 7
+	network, random := protocoltest.NewFixtureNetwork(), rand.New(rand.NewPCG(1, 2))
+	drawValue := func(maxBits int) int64 { return 1 + random.Int64N(1<<(1+random.IntN(maxBits))) }
+	var envelopes []*protocol.Envelope
+	var keys escrow.Vector
+	for nonce := range uint64(envelopeCount) {
+		operations := make([]protocol.Operation, envelopeOperations)
+		for i := range operations {
+			operations[i] = protocol.Operation{Kind: protocol.OperationPlaceOrder, Order: protocol.Order{
+				ClientOrderID: uint64(drawValue(53)), Account: protocol.AccountID(drawValue(21)), Instrument: protocol.InstrumentID(drawValue(12)),
+				Price: drawValue(20), Quantity: drawValue(10),
+			}}
+			if random.IntN(envelopeOperations) < 2 {
+				operations[i] = protocol.Operation{Kind: protocol.OperationCancelOrder, TargetOrderID: uint64(drawValue(53))}
+			}
+		}
+		envelope, key := sealCompact(b, network, nonce, operations...)
+		envelopes, keys = append(envelopes, &envelope), append(keys, key[:]...)
+	}
+	for b.Loop() {
+		escrow.OpenEnvelopes(network, envelopes, keys)
+	}
+	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*envelopeCount), "ns/envelope")
+}
+
 func BenchmarkSubkeys(b *testing.B) {
 	network := protocoltest.NewFixtureNetwork()
 	request, keyring, nodeKey := &newCollector(network, 1).Request, escrowtest.NewKeyring(network, testEpoch, 0), protocoltest.DeriveKey("matcher", 0)
