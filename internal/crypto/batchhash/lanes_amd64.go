@@ -26,19 +26,14 @@ type (
 // hasAVX512 is false with GODEBUG=cpu.avx512f=off.
 var hasAVX512 = cpu.X86.HasAVX512F && cpu.X86.HasAVX512BW
 
-var initialLanes = func() (state laneDigests) {
-	for i, word := range [...]uint32{0x6a09e667, 0xbb67ae85, 0x3c6ef372, 0xa54ff53a, 0x510e527f, 0x9b05688c, 0x1f83d9ab, 0x5be0cd19} {
-		for lane := range laneCount {
-			state[i][lane] = word
-		}
-	}
-	return state
-}()
+var initialState = [...]uint32{ //nolint:unused // The assembly reads it.
+	0x6a09e667, 0xbb67ae85, 0x3c6ef372, 0xa54ff53a, 0x510e527f, 0x9b05688c, 0x1f83d9ab, 0x5be0cd19,
+}
 
-// compressLanes applies the SHA-256 compression function in each lane. next may equal previous.
+// compressLanes applies the SHA-256 compression function in each lane. The lanes of startMask start a message.
 //
 //go:noescape
-func compressLanes(next, previous *laneDigests, block *laneBlock)
+func compressLanes(state *laneDigests, block *laneBlock, startMask uint16)
 
 // transposeBlocks sets each lane of block to the source at its index.
 //
@@ -77,11 +72,12 @@ func sumLanes(digests []codec.Hash, appendMessage AppendMessage) bool {
 	defer laneHashers.Put(h)
 	var activeMask uint16
 	for nextIndex := 0; nextIndex < len(digests) || bits.OnesCount16(activeMask) >= minActiveLanes; {
+		startMask := ^activeMask
 		for ; ^activeMask != 0 && nextIndex < len(digests); nextIndex++ {
-			h.startMessage(bits.TrailingZeros16(^activeMask), nextIndex, appendMessage)
+			h.lanes[bits.TrailingZeros16(^activeMask)].loadMessage(nextIndex, appendMessage)
 			activeMask |= activeMask + 1
 		}
-		endedMask := h.hashNextBlocks(activeMask)
+		endedMask := h.hashNextBlocks(activeMask, startMask)
 		for activeMask &^= endedMask; endedMask != 0; endedMask &= endedMask - 1 {
 			lane := bits.TrailingZeros16(endedMask)
 			h.state.readLane(lane, &digests[h.lanes[lane].index])
@@ -94,15 +90,8 @@ func sumLanes(digests []codec.Hash, appendMessage AppendMessage) bool {
 	return true
 }
 
-func (h *laneHasher) startMessage(lane, index int, appendMessage AppendMessage) {
-	h.lanes[lane].loadMessage(index, appendMessage)
-	for i := range h.state {
-		h.state[i][lane] = initialLanes[i][0]
-	}
-}
-
 // hashNextBlocks hashes one block in each lane of activeMask, and returns the lanes whose message has ended.
-func (h *laneHasher) hashNextBlocks(activeMask uint16) (endedMask uint16) {
+func (h *laneHasher) hashNextBlocks(activeMask, startMask uint16) (endedMask uint16) {
 	for ; activeMask != 0; activeMask &= activeMask - 1 {
 		lane := bits.TrailingZeros16(activeMask)
 		message := &h.lanes[lane]
@@ -112,7 +101,7 @@ func (h *laneHasher) hashNextBlocks(activeMask uint16) (endedMask uint16) {
 		}
 	}
 	transposeBlocks(&h.block, &h.sources)
-	compressLanes(&h.state, &h.state, &h.block)
+	compressLanes(&h.state, &h.block, startMask)
 	return endedMask
 }
 

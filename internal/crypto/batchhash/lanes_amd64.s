@@ -11,11 +11,17 @@
 #define ADD_SMALL_SIGMA0(x, sum) ADD_SMALL_SIGMA(7, 18, 3, x, sum)
 #define ADD_SMALL_SIGMA1(x, sum) ADD_SMALL_SIGMA(17, 19, 10, x, sum)
 
-// func compressLanes(next, previous *LaneDigests, block *LaneBlock)
-TEXT ·compressLanes(SB), NOSPLIT, $0-24
-	MOVQ next+0(FP), DI
-	MOVQ previous+8(FP), SI
-	MOVQ block+16(FP), DX
+#define RESET_STATE(index, word) LOAD_STATE(index, word); VPBROADCASTD (4*index)(BX), K1, word; VMOVDQU32 word, (64*index)(SI)
+
+// func compressLanes(state *laneDigests, block *laneBlock, startMask uint16)
+TEXT ·compressLanes(SB), NOSPLIT, $0-18
+	MOVQ state+0(FP), DI
+	MOVQ DI, SI
+	MOVQ block+8(FP), DX
+	MOVWLZX startMask+16(FP), AX
+	KMOVW AX, K1
+	LEAQ ·initialState(SB), BX
+	EACH_STATE_WORD(RESET_STATE)
 	LEAQ ·roundConstants(SB), BX
 	COMPRESS(64)
 	RET
