@@ -39,6 +39,14 @@ func (u *undoLog) getOrders() *keyedLog[protocol.TraderID, ledgerrpc.OpenOrder] 
 func (u *undoLog) getTraders() *keyedLog[protocol.TraderID, ledgerrpc.Trader]   { return &u.traders }
 func (u *undoLog) getListings() *keyedLog[protocol.InstrumentID, *listing]      { return &u.listings }
 
+// reserveOrderChanges spares a sweep the repeated growth of the lists, which would take longer than its changes.
+func (u *undoLog) reserveOrderChanges(count int) {
+	const minReservedChanges = 1 << 17
+	if count >= minReservedChanges {
+		u.orders.entries, u.levels = slices.Grow(u.orders.entries, count), slices.Grow(u.levels, count)
+	}
+}
+
 func (u *undoLog) countEntries() int {
 	return len(u.balances.entries) + len(u.orders.entries) + len(u.levels)
 }

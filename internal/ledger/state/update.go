@@ -12,6 +12,9 @@ import (
 // updateGroupSize is the number of updates whose cache misses overlap.
 const updateGroupSize = 64
 
+// typicalFillBytes is a low estimate of the length of a fill's record.
+const typicalFillBytes = 14
+
 // update is a decoded posting or order event that is not yet applied. These make
 // up most of a slice, and each would otherwise wait for one to three cache misses.
 type update struct {
@@ -59,6 +62,9 @@ func (a *sliceApplier) applySlice(slice ledgerrpc.Slice) error {
 
 func (a *sliceApplier) applySection(shard int, section protocol.Section) error {
 	a.sectionOrders = nil
+	if section.Kind == protocol.SectionOrderChanges {
+		a.undo.reserveOrderChanges(len(section.Records) / typicalFillBytes)
+	}
 	a.records.Reset(&section)
 	for start := 0; a.records.Next(); start = a.records.Offset() {
 		switch record := &a.records.Record; record.Kind {
