@@ -56,6 +56,10 @@ func measureLatency(b *testing.B, mode protocol.RevealMode, inject func(*machine
 		})
 		require.NoError(b, result.Err)
 	}
+	reportLatencies(b, latencies, maxGap)
+}
+
+func reportLatencies(b *testing.B, latencies []time.Duration, maxGap time.Duration) {
 	slices.Sort(latencies)
 	b.ReportMetric(float64(latencies[len(latencies)/2].Milliseconds()), "p50-ms")
 	b.ReportMetric(float64(latencies[len(latencies)*99/100].Milliseconds()), "p99-ms")

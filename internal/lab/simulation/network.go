@@ -65,7 +65,11 @@ func (s *simulation) sendMessage(from *machine, to node.ID, message node.Message
 			continue
 		}
 		deliver := func() { receiver.relay.HandleMessage(from.id, message) }
-		receiver.post(from.sendDelay+s.drawDelay(), deliver)
+		delay := from.sendDelay + s.drawDelay()
+		if s.getDistance != nil {
+			delay += s.getDistance(from.id, to)
+		}
+		receiver.post(delay, deliver)
 		if s.drawChance(s.conditions.duplicateRate) {
 			receiver.post(s.drawDuration(time.Second), deliver)
 		}

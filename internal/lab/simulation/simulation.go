@@ -54,11 +54,13 @@ type simulation struct {
 	// network has the finalized amendments. Each process and client starts from a copy of genesisNetwork.
 	network, genesisNetwork *protocol.Network
 	// changes lists what the operators have decided to amend.
-	changes         []protocol.Change
-	nodeIDs         []node.ID
-	machines        []*machine
-	machinesByID    map[node.ID][]*machine
-	conditions      conditions
+	changes      []protocol.Change
+	nodeIDs      []node.ID
+	machines     []*machine
+	machinesByID map[node.ID][]*machine
+	conditions   conditions
+	// getDistance, if not nil, returns the constant part of the delay between two nodes.
+	getDistance     func(from, to node.ID) time.Duration
 	sampledMessages []sampledMessage
 	archive         archiveStores
 
