@@ -1,51 +1,192 @@
 package ratebench
 
 import (
+	"bufio"
+	"bytes"
+	"errors"
 	"fmt"
+	"io"
+	"net/http"
 	"os/exec"
 	"path/filepath"
+	"runtime"
+	"strconv"
+	"strings"
 	"sync"
 	"testing"
+	"time"
 
-	"github.com/quickfixgo/quickfix"
-	"github.com/quickfixgo/tag"
 	"github.com/stretchr/testify/require"
 
 	"kiwara.example/kiwara/client"
+	"kiwara.example/kiwara/internal/localnet/cluster"
+	"kiwara.example/kiwara/internal/localnet/cluster/clustertest"
 	"kiwara.example/kiwara/internal/protocol/protocoltest"
 	"kiwara.example/kiwara/internal/trader/fix/fixtest"
 )
 
+const (
+	restToken       = "0123456789abcdef"
+	ordersPerBundle = 100
+	maxConnections  = 8192
+	fixQueueLength  = 8192
+)
+
+// The bridges' orders alternate between two accounts and sides at one price, so that nearly all fill.
+var (
+	restSides = []string{`"side":"buy","account":2`, `"side":"sell","account":3`}
+	fixSides  = []string{"54=1 1=2", "54=2 1=3"}
+)
+
+func writeTraderKey(b *testing.B) (path string) {
+	path = filepath.Join(b.TempDir(), "trader.key")
+	require.NoError(b, client.WriteKey(path, protocoltest.DeriveKey("trader", benchmarkTrader)))
+	return path
+}
+
 // startCommandPlacer runs one process for each order, so its times include the start and the connection.
 func startCommandPlacer(b *testing.B, started testbed) orderPlacer {
-	keyPath := filepath.Join(b.TempDir(), "trader.key")
-	require.NoError(b, client.WriteKey(keyPath, protocoltest.DeriveKey("trader", 1)))
+	keyPath := writeTraderKey(b)
 	return func(uint64) error {
 		return exec.Command(started.executable, "order", "buy", "AAA-USD", "1", "0.01", "--one-batch",
 			"--network", started.NetworkPath(), "--trader", "1", "--key", keyPath).Run()
 	}
 }
 
-func startFIXPlacer(b *testing.B, started testbed) orderPlacer {
-	initiator := fixtest.StartBridge(b, started.executable, started.NetworkPath(), 1).Connect()
-	var reportsByID sync.Map
-	go func() {
-		for report := range initiator.Messages {
-			clOrdID, _ := report.Body.GetString(tag.ClOrdID)
-			if reports, isPending := reportsByID.LoadAndDelete(clOrdID); isPending {
-				reports.(chan *quickfix.Message) <- report
-			}
-		}
-	}()
-	return func(clientOrderID uint64) error {
-		reports := make(chan *quickfix.Message, 1)
-		reportsByID.Store(fmt.Sprint(clientOrderID), reports)
-		if err := initiator.Send(fmt.Sprintf("35=D 11=%d 55=AAA-USD 54=1 40=2 38=1 44=0.01 59=1", clientOrderID)); err != nil {
+// runBridge gives the process that start returns the benchmark's thread count, and reports its CPU time and memory.
+func runBridge(b *testing.B, start func() *exec.Cmd) {
+	b.Setenv("GOMAXPROCS", strconv.Itoa(runtime.GOMAXPROCS(0)))
+	process, startTime := start().Process, time.Now()
+	b.Cleanup(func() {
+		usage := cluster.MeasureProcess(process.Pid)
+		b.ReportMetric(usage.CPUSeconds/time.Since(startTime).Seconds(), "bridge-cores")
+		b.ReportMetric(float64(usage.PeakRSSBytes>>20), "bridge-MiB")
+	})
+}
+
+// startRESTBridge returns a function that posts a body, and checks that orderCount orders in the reply have a state.
+func startRESTBridge(b *testing.B, started testbed, path string, orderCount int) func(body []byte) error {
+	address := clustertest.FindFreeAddress(b)
+	runBridge(b, func() *exec.Cmd {
+		bridge := exec.Command(started.executable, "rest", "--network", started.NetworkPath(), "--trader", "1", "--key", writeTraderKey(b),
+			"--token", restToken, "--listen", address)
+		require.NoError(b, bridge.Start())
+		b.Cleanup(func() { _ = errors.Join(bridge.Process.Kill(), bridge.Wait()) }) // Wait reports the signal.
+		return bridge
+	})
+	httpClient := &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: maxConnections, MaxConnsPerHost: maxConnections}}
+	require.Eventually(b, func() bool {
+		response, err := httpClient.Get("http://" + address)
+		return err == nil && response.Body.Close() == nil
+	}, time.Minute, 10*time.Millisecond)
+	return func(body []byte) error {
+		request, err := http.NewRequest(http.MethodPost, "http://"+address+path, bytes.NewReader(body))
+		if err != nil {
 			return err
 		}
-		if report := <-reports; report.Body.Has(tag.OrdRejReason) {
-			return fmt.Errorf("order rejected: %s", report)
+		request.Header.Set("Authorization", "Bearer "+restToken)
+		response, err := httpClient.Do(request)
+		if err != nil {
+			return err
 		}
-		return nil
+		defer response.Body.Close()
+		reply, err := io.ReadAll(response.Body)
+		if err == nil && bytes.Count(reply, []byte(`"state":`)) != orderCount {
+			err = fmt.Errorf("status %d: %.300s", response.StatusCode, reply)
+		}
+		return err
+	}
+}
+
+func appendRESTOrder(body []byte, orderID uint64) []byte {
+	return fmt.Appendf(body, `"symbol":"AAA-USD",%s,"quantity":"1","price":"0.50","one_batch":true,"id":"%d"}`, restSides[orderID%2], orderID)
+}
+
+func startRESTPlacer(b *testing.B, started testbed) orderPlacer {
+	postBody := startRESTBridge(b, started, "/v1/orders", 1)
+	return func(orderID uint64) error { return postBody(appendRESTOrder([]byte("{"), orderID)) }
+}
+
+func startRESTBundlePlacer(b *testing.B, started testbed) orderPlacer {
+	postBody := startRESTBridge(b, started, "/v1/operations", ordersPerBundle)
+	return func(firstOrderID uint64) error {
+		body := []byte(`{"operations":[`)
+		for index := range uint64(ordersPerBundle) {
+			body = append(appendRESTOrder(append(body, `{"operation":"place_order",`...), firstOrderID+index), ',')
+		}
+		return postBody(append(body[:len(body)-1], "]}"...))
+	}
+}
+
+// startFIXPlacer uses no FIX engine, so that the initiator is not the limit. An order ends with its last report.
+func startFIXPlacer(b *testing.B, started testbed) orderPlacer {
+	var bridge *fixtest.Bridge
+	runBridge(b, func() *exec.Cmd {
+		bridge = fixtest.StartBridge(b, started.executable, started.NetworkPath(), benchmarkTrader)
+		return bridge.Command
+	})
+	initiator := bridge.ConnectRaw()
+	initiator.RunScript("> " + fixtest.Logon + "; < 35=A")
+	require.NoError(b, initiator.SetReadDeadline(time.Time{}))
+	requests, closed := make(chan string, fixQueueLength), make(chan struct{})
+	var outcomesByID sync.Map
+	go writeFIXRequests(initiator, requests, closed)
+	go func() {
+		defer close(closed)
+		readFIXReports(initiator, requests, &outcomesByID)
+	}()
+	return func(orderID uint64) error {
+		outcome := make(chan error, 1)
+		outcomesByID.Store(strconv.FormatUint(orderID, 10), outcome)
+		request := fmt.Sprintf("35=D 11=%d 55=AAA-USD %s 40=2 38=1 44=0.50 59=3", orderID, fixSides[orderID%2])
+		for queue := requests; ; queue = nil {
+			select {
+			case queue <- request:
+			case err := <-outcome:
+				return err
+			case <-closed:
+				return errors.New("the FIX connection has ended")
+			}
+		}
+	}
+}
+
+func writeFIXRequests(initiator *fixtest.RawInitiator, requests <-chan string, closed <-chan struct{}) {
+	for writer := bufio.NewWriter(initiator); ; {
+		select {
+		case request := <-requests:
+			_, _ = writer.WriteString(initiator.EncodeMessage(request)) // The reader reports a closed connection.
+			if len(requests) == 0 {
+				_ = writer.Flush()
+			}
+		case <-closed:
+			return
+		}
+	}
+}
+
+// readFIXReports answers each TestRequest, and ends the orders that are filled, cancelled or rejected.
+func readFIXReports(initiator *fixtest.RawInitiator, requests chan<- string, outcomesByID *sync.Map) {
+	for {
+		message, err := initiator.ReadFrame()
+		if err != nil {
+			return
+		}
+		getValue := func(prefix string) string {
+			_, rest, _ := strings.Cut(message, prefix)
+			value, _, _ := strings.Cut(rest, "\x01")
+			return value
+		}
+		switch status := getValue("\x0139="); {
+		case getValue("\x0135=") == "1":
+			go func() { requests <- "35=0 112=" + getValue("\x01112=") }()
+		case status != "" && status != "0":
+			if status == "8" {
+				err = errors.New(getValue("\x0158="))
+			}
+			if outcome, isPending := outcomesByID.LoadAndDelete(getValue("\x0111=")); isPending {
+				outcome.(chan error) <- err
+			}
+		}
 	}
 }

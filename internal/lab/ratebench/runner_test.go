@@ -36,7 +36,7 @@ type testbed struct {
 	executable string
 }
 
-// orderPlacer makes one call, which places one-batch buy orders of benchmarkTrader with consecutive IDs from
+// orderPlacer makes one call, which places one-batch orders of benchmarkTrader with consecutive IDs from
 // firstOrderID, and returns when they have settled. Calls overlap.
 type orderPlacer func(firstOrderID uint64) error
 
@@ -53,6 +53,9 @@ func BenchmarkTraderRate(b *testing.B) {
 	rows := []row{
 		{"go", startGoPlacer, 100_000, 1},
 		{"typescript", startTypeScriptPlacer, 25_000, 1},
+		{"rest", startRESTPlacer, 10_000, 1},
+		{"rest-operations", startRESTBundlePlacer, 100_000, ordersPerBundle},
+		{"fix", startFIXPlacer, 25_000, 1},
 	}
 	for i := range rows {
 		rows[i].ordersPerSecond *= *rateScale
@@ -66,6 +69,7 @@ func BenchmarkOrderLatency(b *testing.B) {
 		{"go", startGoPlacer, latencyRate, 1},
 		{"typescript", startTypeScriptPlacer, latencyRate, 1},
 		{"cli", startCommandPlacer, latencyRate, 1},
+		{"rest", startRESTPlacer, latencyRate, 1},
 		{"fix", startFIXPlacer, latencyRate, 1},
 	})
 }

@@ -2,6 +2,7 @@ package fixtest
 
 import (
 	"bufio"
+	"bytes"
 	"fmt"
 	"net"
 	"os"
@@ -16,8 +17,9 @@ import (
 
 const (
 	// Logon is a valid logon for a bridge of StartBridge.
-	Logon      = "35=A 98=0 108=30 554=" + Password
-	rawTimeout = time.Minute
+	Logon           = "35=A 98=0 108=30 554=" + Password
+	rawTimeout      = time.Minute
+	readBufferBytes = 64 << 10
 )
 
 // RawInitiator exchanges FIX messages without a session engine, so it can also send invalid ones.
@@ -34,7 +36,7 @@ type RawInitiator struct {
 // NewRawInitiator starts at sequence number 1, and closes connection when t ends.
 func NewRawInitiator(t testing.TB, connection net.Conn, compID string) *RawInitiator {
 	t.Cleanup(func() { connection.Close() })
-	return &RawInitiator{Conn: connection, NextSequence: 1, t: t, compID: compID, reader: bufio.NewReader(connection)}
+	return &RawInitiator{Conn: connection, NextSequence: 1, t: t, compID: compID, reader: bufio.NewReaderSize(connection, readBufferBytes)}
 }
 
 // ConnectRaw waits until the bridge listens. It does not log on.
@@ -90,17 +92,28 @@ func (r *RawInitiator) SendMessage(text string) {
 func (r *RawInitiator) ReceiveMessage() map[int]string {
 	r.t.Helper()
 	require.NoError(r.t, r.SetReadDeadline(time.Now().Add(rawTimeout)))
-	values, fields := map[int]string{}, []string{}
-	for values[10] == "" {
-		field, err := r.reader.ReadString('\x01')
-		require.NoError(r.t, err)
-		number, value := splitField(strings.TrimSuffix(field, "\x01"))
-		values[number], fields = value, append(fields, field)
+	encoded, err := r.ReadFrame()
+	require.NoError(r.t, err)
+	values, fields := map[int]string{}, strings.Split(strings.TrimSuffix(encoded, "\x01"), "\x01")
+	for _, field := range fields {
+		number, value := splitField(field)
+		values[number] = value
 	}
-	encoded := strings.Join(fields, "")
-	require.Equal(r.t, FrameBody("FIX.4.4", strings.Join(fields[2:len(fields)-1], "")), encoded)
+	require.Equal(r.t, FrameBody("FIX.4.4", strings.Join(fields[2:len(fields)-1], "\x01")+"\x01"), encoded)
 	ValidateMessage(r.t, []byte(encoded))
 	return values
+}
+
+// ReadFrame returns the input up to the next CheckSum, without validating it.
+func (r *RawInitiator) ReadFrame() (string, error) {
+	const usualFrameBytes = 512
+	for frame := make([]byte, 0, usualFrameBytes); ; {
+		field, err := r.reader.ReadSlice('\x01')
+		frame = append(frame, field...)
+		if err != nil || bytes.HasPrefix(field, []byte("10=")) {
+			return string(frame), err
+		}
+	}
 }
 
 func splitField(field string) (number int, value string) {
