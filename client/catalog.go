@@ -16,6 +16,8 @@ type Catalog struct {
 	Batch       uint64
 	Assets      []*Asset
 	Instruments []*Instrument
+
+	instrumentsBySymbol map[string]*Instrument
 }
 
 // Asset converts between decimal strings and the integer units of one asset.
@@ -46,7 +48,7 @@ type Instrument struct {
 
 // NewCatalog validates and converts a gateway's reply.
 func NewCatalog(message *kiwarav1.Catalog) (*Catalog, error) {
-	catalog := &Catalog{Batch: message.Batch}
+	catalog := &Catalog{Batch: message.Batch, instrumentsBySymbol: make(map[string]*Instrument, len(message.Instruments))}
 	for id, asset := range message.Assets {
 		if err := protocol.CheckRange("decimals", asset.Decimals, 0, protocol.MaxDecimals); err != nil {
 			return nil, fmt.Errorf("asset %d: %w", id, err)
@@ -73,6 +75,7 @@ func NewCatalog(message *kiwarav1.Catalog) (*Catalog, error) {
 			tick: newStep("price", "tick size of "+definition.Symbol, new(big.Rat).Quo(tickValue, lotSize)),
 			lot:  newStep("quantity", "lot size of "+definition.Symbol, lotSize),
 		})
+		catalog.instrumentsBySymbol[definition.Symbol] = catalog.Instruments[id]
 	}
 	return catalog, nil
 }
@@ -88,8 +91,8 @@ func (c *Catalog) FindAsset(symbol string) (*Asset, error) {
 
 // FindInstrument returns the instrument with symbol.
 func (c *Catalog) FindInstrument(symbol string) (*Instrument, error) {
-	if index := slices.IndexFunc(c.Instruments, func(instrument *Instrument) bool { return instrument.Symbol == symbol }); index >= 0 {
-		return c.Instruments[index], nil
+	if instrument := c.instrumentsBySymbol[symbol]; instrument != nil {
+		return instrument, nil
 	}
 	return nil, fmt.Errorf("instrument %.64q is not listed as of batch %d%s", symbol, c.Batch,
 		suggestSymbol(symbol, mapSlice(c.Instruments, func(instrument *Instrument) string { return instrument.Symbol })))
