@@ -1,11 +1,12 @@
 package rest
 
 import (
-	"encoding/json"
 	"fmt"
 	"maps"
 	"reflect"
 	"slices"
+
+	"github.com/buger/jsonparser"
 
 	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/trader/trading"
@@ -31,15 +32,23 @@ type bundleRequest struct {
 }
 
 func (b *bundle) decodeArray(v value) error {
-	var elements []map[string]json.RawMessage
-	if !v.isArray || json.Unmarshal([]byte(v.text), &elements) != nil {
+	if !v.isArray {
+		return fmt.Errorf("field %q is %.64q, expected an array of objects", v.name, v.text)
+	}
+	var elements [][]byte
+	hasOnlyObjects := true
+	_, err := jsonparser.ArrayEach([]byte(v.text), func(element []byte, kind jsonparser.ValueType, _ int, _ error) {
+		elements, hasOnlyObjects = append(elements, element), hasOnlyObjects && kind == jsonparser.Object
+	})
+	if err != nil || !hasOnlyObjects {
 		return fmt.Errorf("field %q is %.64s, expected an array of objects", v.name, v.text)
 	}
 	if err := protocol.CheckRange("the length of "+v.name, len(elements), 1, protocol.MaxBodyOperations); err != nil {
 		return err
 	}
-	for i, members := range elements {
-		values, err := appendMembers(nil, members)
+	var values []value
+	for i, element := range elements {
+		values, err = appendMembers(values[:0], element)
 		if err == nil {
 			err = b.decodeElement(values)
 		}

@@ -5,6 +5,7 @@ import (
 	"encoding"
 	"encoding/json"
 	"fmt"
+	"io"
 	"maps"
 	"net/http"
 	"net/url"
@@ -13,6 +14,8 @@ import (
 	"strconv"
 	"strings"
 	"time"
+
+	"github.com/buger/jsonparser"
 
 	"kiwara.example/kiwara/internal/platform/jsonfile"
 	"kiwara.example/kiwara/internal/trader/trading"
@@ -53,23 +56,50 @@ func (r *route) readValues(request *http.Request) (values []value, err error) {
 	if request.ContentLength == 0 {
 		return values, nil
 	}
-	var body map[string]json.RawMessage
-	if err := jsonfile.Decode(request.Body, r.maxBodyBytes, &body); err != nil {
+	body, err := readBody(request.Body, r.maxBodyBytes)
+	if err == nil {
+		values, err = appendMembers(values, body)
+	}
+	if err != nil {
 		return nil, fmt.Errorf("request body: %w", err)
 	}
-	return appendMembers(values, body)
+	return values, nil
 }
 
-func appendMembers(values []value, members map[string]json.RawMessage) ([]value, error) {
-	for _, name := range slices.Sorted(maps.Keys(members)) {
-		encoded := members[name]
-		member := value{name, string(encoded), encoded[0] == '['}
-		if bytes.ContainsAny(encoded[:1], "{n") || encoded[0] == '"' && json.Unmarshal(encoded, &member.text) != nil {
-			return nil, fmt.Errorf("field %.64q is %.64s, expected a string, a number or a boolean", name, encoded)
-		}
-		values = append(values, member)
+// readBody returns valid JSON.
+func readBody(reader io.Reader, maxBytes int64) (json.RawMessage, error) {
+	body, err := io.ReadAll(io.LimitReader(reader, maxBytes+1))
+	if err != nil {
+		return nil, err
 	}
-	return values, nil
+	if int64(len(body)) > maxBytes {
+		return nil, fmt.Errorf("input exceeds the limit of %d bytes", maxBytes)
+	}
+	if json.Valid(body) {
+		return body, nil
+	}
+	var decoded json.RawMessage
+	err = jsonfile.Decode(bytes.NewReader(body), maxBytes, &decoded) // It handles a byte order mark, and locates an error.
+	return decoded, err
+}
+
+// appendMembers takes valid JSON, which jsonparser does not check. Unlike a map, the result keeps repeated members.
+func appendMembers(values []value, encoded []byte) ([]value, error) {
+	if bytes.TrimSpace(encoded)[0] != '{' {
+		return nil, fmt.Errorf("got %.64s, expected an object", encoded)
+	}
+	err := jsonparser.ObjectEach(encoded, func(name, text []byte, kind jsonparser.ValueType, _ int) (err error) {
+		switch kind {
+		case jsonparser.Object, jsonparser.Null:
+			return fmt.Errorf("field %.64q is %.64s, expected a string, a number or a boolean", name, text)
+		case jsonparser.String:
+			text, err = jsonparser.Unescape(text, nil)
+		default:
+		}
+		values = append(values, value{string(name), string(text), kind == jsonparser.Array})
+		return err
+	})
+	return values, err
 }
 
 // decodeValues sets the fields of the struct that target points to.
