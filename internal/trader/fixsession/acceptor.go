@@ -29,7 +29,7 @@ const (
 	maxPendingLogons    = 16
 	acceptRetryInterval = 100 * time.Millisecond
 	// maxEventsPerFlush bounds how long a burst delays its first message.
-	maxEventsPerFlush = 64
+	maxEventsPerFlush = 2048
 	// reconnectTimeout is how long a logon waits for the previous connection to end.
 	reconnectTimeout = logoutTimeout + time.Second
 )

@@ -12,7 +12,7 @@ import (
 	"github.com/quickfixgo/tag"
 )
 
-const maxUnflushedBytes = 16 << 10
+const maxUnflushedBytes = 512 << 10
 
 // sender numbers, stores and resends the outgoing messages of one connection.
 type sender struct {
