@@ -97,8 +97,8 @@ func newMessageEntry(sequence int, encoded []byte) *entry {
 	return &entry{Message: encoded, MessageSequence: sequence}
 }
 
-func (a *application) GetMessage(sequence int) []byte {
-	return readState(a.journal, func(s *state) []byte { return s.sentMessages[sequence] })
+func (a *application) ReadMessage(sequence int) ([]byte, error) {
+	return a.journal.readMessage(sequence)
 }
 
 func (a *application) ConfirmMessages(lastSequence int) error {

@@ -11,7 +11,7 @@ type sentReport struct {
 // applyDelivery applies the sent message and the confirmation of e.
 func (s *state) applyDelivery(e *entry) {
 	if e.Message != nil {
-		s.sentMessages[e.MessageSequence] = e.Message
+		s.sentMessages[e.MessageSequence] = e.position
 	}
 	if isReport(e.Message) && len(s.Outbox) > 0 {
 		if e.NeedsConfirmation {

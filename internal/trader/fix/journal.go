@@ -32,7 +32,7 @@ type journal struct {
 func openJournal(directory storage.FS, id identity) (j *journal, err error) {
 	j = &journal{failed: make(chan struct{})}
 	options := storage.LogOptions{SegmentBytes: journalSegmentBytes, FillRandom: func(salt []byte) { rand.Read(salt) }, RefuseDamage: true}
-	j.log, err = storage.OpenLog(directory, options, func(_ storage.Position, record []byte) error { return j.replayRecord(record, id) })
+	j.log, err = storage.OpenLog(directory, options, func(position storage.Position, record []byte) error { return j.replayRecord(position, record, id) })
 	if err != nil {
 		return nil, err
 	}
@@ -45,8 +45,8 @@ func openJournal(directory storage.FS, id identity) (j *journal, err error) {
 	return j, nil
 }
 
-func (j *journal) replayRecord(record []byte, id identity) error {
-	var e entry
+func (j *journal) replayRecord(position storage.Position, record []byte, id identity) error {
+	e := entry{position: position}
 	if err := json.Unmarshal(record, &e); err != nil {
 		return err
 	}
@@ -56,7 +56,7 @@ func (j *journal) replayRecord(record []byte, id identity) error {
 	case e.Checkpoint != nil:
 		j.state = e.Checkpoint
 		j.state.restoreIndexes()
-		j.state.sentMessages = map[int][]byte{}
+		j.state.sentMessages = map[int]storage.Position{}
 	case j.state != nil: // Pruning may leave entries before the first checkpoint.
 		j.state.apply(&e)
 	}
@@ -89,6 +89,20 @@ func (j *journal) flush() error {
 	return j.err
 }
 
+// readMessage returns a message that was stored since the last reset.
+func (j *journal) readMessage(sequence int) ([]byte, error) {
+	if err := j.flush(); err != nil {
+		return nil, err
+	}
+	record, err := j.log.Read(readState(j, func(s *state) storage.Position { return s.sentMessages[sequence] }))
+	if err != nil {
+		return nil, err
+	}
+	var e entry
+	err = json.Unmarshal(record, &e)
+	return e.Message, err
+}
+
 // commit applies e once it is durable.
 func (j *journal) commit(e *entry) error {
 	j.mutex.Lock()
@@ -103,7 +117,7 @@ func (j *journal) commit(e *entry) error {
 func (j *journal) appendEntry(e *entry) bool {
 	record, err := json.Marshal(e)
 	if j.recordError(err) {
-		j.log.Append(record)
+		e.position = j.log.Append(record)
 	}
 	return j.err == nil
 }

@@ -118,6 +118,15 @@ func TestSession(t *testing.T) {
 
 	const logOn, probe = "> " + fixtest.Logon + "; < 35=A 34=1;", "> 35=1 112=X; < 35=0 112=X"
 	t.Run("mass quotes", func(t *testing.T) { checkMassQuotes(t, e) })
+	t.Run("resend after a kill", func(t *testing.T) {
+		bridge := e.startBridge(t)
+		bridge.ConnectRaw().RunScript(logOn + "> 35=q 11=A 530=7; < 35=r; > 35=2 7=2 16=2; < 35=r 43=Y 11=A")
+		bridge.Kill()
+		bridge.Start()
+		initiator := bridge.ConnectRaw()
+		initiator.NextSequence = 4
+		initiator.RunScript("> " + fixtest.Logon + " 789=2; < 35=A 789=5; < 35=r 34=2 43=Y 11=A")
+	})
 	t.Run("failed logon", func(t *testing.T) {
 		bridge := e.startBridge(t)
 		bridge.ConnectRaw().RunScript("> 35=A 98=0 108=30 554=wrong; EOF")

@@ -11,6 +11,7 @@ import (
 	"github.com/quickfixgo/enum"
 
 	"kiwara.example/kiwara/client"
+	"kiwara.example/kiwara/internal/platform/storage"
 	"kiwara.example/kiwara/internal/trader/fixsession"
 )
 
@@ -113,8 +114,8 @@ type state struct {
 
 	NextSenderSequence, NextTargetSequence int
 	SessionStart                           time.Time
-	// sentMessages holds the messages since SessionStart, by sequence number, for resend requests.
-	sentMessages map[int][]byte
+	// sentMessages locates the entries of the messages since SessionStart, by sequence number, for resend requests.
+	sentMessages map[int]storage.Position
 	// unconfirmed holds the sent reports that the initiator may not have received, oldest first.
 	unconfirmed []sentReport
 }
@@ -181,6 +182,9 @@ type entry struct {
 	// NeedsConfirmation keeps the report in Message until an entry's ConfirmedSequence reaches MessageSequence.
 	NeedsConfirmation bool `json:",omitempty"`
 	ConfirmedSequence int  `json:",omitempty"`
+
+	// position is that of the entry in the journal.
+	position storage.Position
 }
 
 func (s *state) apply(e *entry) {
@@ -205,7 +209,7 @@ func (s *state) apply(e *entry) {
 
 // resetSession starts a FIX session at sequence number 1, and prunes the closed orders.
 func (s *state) resetSession(now time.Time) {
-	s.NextSenderSequence, s.NextTargetSequence, s.SessionStart, s.sentMessages = 1, 1, now, map[int][]byte{}
+	s.NextSenderSequence, s.NextTargetSequence, s.SessionStart, s.sentMessages = 1, 1, now, map[int]storage.Position{}
 	s.requeueUnconfirmed()
 	s.pruneReceipts(now)
 	s.pruneOrders()

@@ -42,8 +42,8 @@ type Application interface {
 	SetNextTargetSequence(sequence int) error
 	// StoreMessage consumes an outgoing sequence number. If encoded is a report, it also dequeues that report.
 	StoreMessage(sequence int, encoded []byte) error
-	// GetMessage returns a message that was stored since the last reset.
-	GetMessage(sequence int) []byte
+	// ReadMessage returns a message that was stored since the last reset.
+	ReadMessage(sequence int) ([]byte, error)
 	// ConfirmMessages records that the initiator has received the messages up to lastSequence.
 	ConfirmMessages(lastSequence int) error
 	// ResetSequences sets both sequence numbers to 1, and queues the unconfirmed reports again.

@@ -29,9 +29,9 @@ type echoApplication struct {
 	flushErr                      error
 }
 
-func (a *echoApplication) GetNextSenderSequence() int     { return len(a.sent) + 1 }
-func (a *echoApplication) GetNextTargetSequence() int     { return a.nextTarget }
-func (a *echoApplication) GetMessage(sequence int) []byte { return a.sent[sequence-1] }
+func (a *echoApplication) GetNextSenderSequence() int               { return len(a.sent) + 1 }
+func (a *echoApplication) GetNextTargetSequence() int               { return a.nextTarget }
+func (a *echoApplication) ReadMessage(sequence int) ([]byte, error) { return a.sent[sequence-1], nil }
 
 func (a *echoApplication) SetNextTargetSequence(sequence int) error {
 	a.nextTarget = sequence

@@ -124,8 +124,9 @@ func (s *sender) answerResendRequest(m Message) rejection {
 func (s *sender) resendMessages(first, last int) {
 	gapStart := first
 	for sequence := first; sequence <= last; sequence++ {
-		stored, err := parseMessage(s.Application.GetMessage(sequence))
-		if err != nil {
+		encoded, readErr := s.Application.ReadMessage(sequence)
+		stored, err := parseMessage(encoded)
+		if err := cmp.Or(readErr, err); err != nil {
 			s.recordError(fmt.Errorf("resend message %d: %w", sequence, err))
 			return
 		}
