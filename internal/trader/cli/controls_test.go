@@ -32,6 +32,10 @@ func TestControls(t *testing.T) {
 	t.Run("band", func(t *testing.T) {
 		checkBand(root.switchTrader(t, 0), root.switchTrader(t, 1), root.switchTrader(t, 2))
 	})
+	t.Run("trader's guide", func(t *testing.T) {
+		checkGuideAuction(root.switchTrader(t, 1))
+		checkGuideBand(root.switchTrader(t, 0), root.switchTrader(t, 1), root.switchTrader(t, 2))
+	})
 	t.Run("settings", func(t *testing.T) {
 		checkSettings(root.switchTrader(t, 0), root.switchTrader(t, 3), root.switchTrader(t, 4))
 	})
