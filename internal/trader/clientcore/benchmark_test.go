@@ -2,12 +2,14 @@ package clientcore
 
 import (
 	"fmt"
+	"math"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"kiwara.example/kiwara/internal/protocol"
+	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
 )
 
 // BenchmarkBatch takes one batch of orders from Submit to their outcomes, without sockets, and
@@ -19,6 +21,7 @@ func BenchmarkBatch(b *testing.B) {
 			for i := range harnesses {
 				harnesses[i] = newHarness(b, Config{MaxOperationsPerEnvelope: test.bundleSize})
 				harnesses[i].core.view.proofs = proofs
+				harnesses[i].core.queue.credit.setCredit(&kiwarav1.Credit{OrderUnits: math.MaxUint32, ValidMs: 1}, harnesses[i].now) // The clock stands still.
 			}
 			durations := map[string]time.Duration{}
 			measureStage := func(name string, run func(*harness)) {

@@ -36,6 +36,8 @@ type Receiver interface {
 type clock struct {
 	Environment
 	isStopped bool
+	// scratch saves drawUint16 an allocation.
+	scratch [2]byte
 }
 
 func (c *clock) schedule(delay time.Duration, callback func()) {
@@ -47,9 +49,8 @@ func (c *clock) schedule(delay time.Duration, callback func()) {
 }
 
 func (c *clock) drawUint16() uint16 {
-	var random [2]byte
-	c.FillRandom(random[:])
-	return binary.BigEndian.Uint16(random[:])
+	c.FillRandom(c.scratch[:])
+	return binary.BigEndian.Uint16(c.scratch[:])
 }
 
 // drawDuration returns a uniformly random duration in [shortest, longest).

@@ -83,6 +83,7 @@ func (q *queue) addOperations(trader *traderState, tag int64, operations []proto
 }
 
 // openEnvelope makes one allocation that also holds the body and the tag of a typical single order.
+// A heavy sender's envelope gets the capacity of its previous one.
 func (q *queue) openEnvelope(trader *traderState) *Envelope {
 	storage := new(struct {
 		envelope Envelope
@@ -92,6 +93,10 @@ func (q *queue) openEnvelope(trader *traderState) *Envelope {
 	envelope := &storage.envelope
 	envelope.Trader, envelope.sender, envelope.CancelOnly = trader.ID, trader, true
 	envelope.Body, envelope.Tags = protocol.AppendBody(storage.body[:0]), storage.tags[:0]
+	if trader.lastOperationCount >= largeEnvelopeOperations {
+		envelope.Body = slices.Grow(envelope.Body, trader.lastOperationCount*protocol.ShortSlotBytes)
+		envelope.Tags = make([]int64, 0, trader.lastOperationCount)
+	}
 	envelope.queuedAt = q.clock.Now()
 	if len(trader.queued) == 0 {
 		q.traders = append(q.traders, trader)
@@ -125,8 +130,12 @@ func (q *queue) retryFlush() {
 func (q *queue) flush() {
 	now := q.clock.Now()
 	for _, trader := range q.traders {
+		memory.PrefetchValue(trader)
+	}
+	for _, trader := range q.traders {
 		memory.PrefetchValue(trader.queued[0])
 		memory.PrefetchValue(trader.Key)
+		memory.PrefetchValue(trader.subkeys)
 	}
 	if q.view.isCutStale(now) {
 		q.failover.primary.sendProbe()
@@ -173,6 +182,7 @@ func (q *queue) sealEnvelopes(sealed []*Envelope, trader *traderState, now time.
 
 func (q *queue) sealEnvelope(envelope *Envelope, now time.Time) {
 	q.seal(envelope, now)
+	envelope.sender.lastOperationCount = len(envelope.Tags)
 	envelope.sender.credit.balance -= float64(envelope.CreditUnits())
 	envelope.quotaSlots = envelope.QuotaSlots()
 	envelope.sender.quota.usedSlots += envelope.quotaSlots

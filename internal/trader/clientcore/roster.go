@@ -16,8 +16,10 @@ type traderState struct {
 	err error
 	// queued holds the unsealed envelopes, oldest first.
 	queued []*Envelope
-	credit creditAccount
-	quota  quotaWindow
+	// lastOperationCount is the size of the last sealed envelope.
+	lastOperationCount int
+	credit             creditAccount
+	quota              quotaWindow
 	// subkeys are the latest that the subkeyFetcher obtained, and fetch is its pending request. Both may be nil.
 	subkeys *escrow.Subkeys
 	fetch   *subkeyFetch
