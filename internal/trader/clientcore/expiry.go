@@ -13,7 +13,7 @@ const (
 	maxExpiryQueries = 7
 	// MaxInternalQueries is the part of a connection's queries that confirms expiries and reads quotas.
 	MaxInternalQueries = maxExpiryQueries + 1
-	// expiryConfirmationTimeout bounds the wait for a second gateway.
+	// expiryConfirmationTimeout bounds the wait for a second gateway's next page.
 	expiryConfirmationTimeout = 10 * time.Second
 )
 
@@ -92,7 +92,9 @@ func (c *expiryChecker) advanceChecks() {
 		if len(c.queries) == maxExpiryQueries {
 			break
 		}
-		if target := c.selectWitness(check, now); target != nil {
+		// One query at a time reads a trader's history, so that a busy trader's checks share their pages.
+		isBeingRead := slices.ContainsFunc(c.queries, func(query *expiryQuery) bool { return query.request.Trader == uint32(check.handle.Trader) })
+		if target := c.selectWitness(check, now); target != nil && !isBeingRead {
 			c.startQuery(target, c.checks[index:], now)
 		}
 	}
@@ -115,13 +117,13 @@ func (c *expiryChecker) selectWitness(check *expiryCheck, now time.Time) *link {
 func (c *expiryChecker) startQuery(target *link, candidates []*expiryCheck, now time.Time) {
 	first := candidates[0].handle
 	request := &kiwarav1.GetHistory{
-		Trader: uint32(first.Trader), FirstBatch: first.FirstBatch, Canonical: true,
+		Trader: uint32(first.Trader), FirstBatch: first.FirstBatch, LastBatch: first.ExpiryBatch, Canonical: true,
 		Kinds: []kiwarav1.RecordKind{kiwarav1.RecordKind_RECORD_KIND_OUTCOME}, LastRecordKind: uint32(protocol.GetLastRecordKind()),
 	}
 	query := &expiryQuery{id: c.requests.allocateID(), target: target, request: request, checks: map[uint64][]*expiryCheck{}}
 	for _, check := range candidates {
 		handle := check.handle
-		isNear := handle.FirstBatch <= first.ExpiryBatch && first.FirstBatch <= handle.ExpiryBatch
+		isNear := handle.FirstBatch <= request.LastBatch && request.FirstBatch <= handle.ExpiryBatch
 		if check == candidates[0] || handle.Trader == first.Trader && isNear && c.selectWitness(check, now) == target {
 			request.FirstBatch = min(request.FirstBatch, handle.FirstBatch)
 			request.LastBatch = max(request.LastBatch, handle.ExpiryBatch)
@@ -130,11 +132,15 @@ func (c *expiryChecker) startQuery(target *link, candidates []*expiryCheck, now 
 		}
 	}
 	c.queries = append(c.queries, query)
-	query.sendRequest()
+	c.sendRequest(query)
 }
 
-func (q *expiryQuery) sendRequest() {
-	q.target.sendMessage(&kiwarav1.ClientMessage{RequestId: q.id, Body: &kiwarav1.ClientMessage_GetHistory{GetHistory: q.request}})
+func (c *expiryChecker) sendRequest(query *expiryQuery) {
+	message := &kiwarav1.ClientMessage{RequestId: query.id, Body: &kiwarav1.ClientMessage_GetHistory{GetHistory: query.request}}
+	if c.requests.view.network.FindRecovery(query.request.LastBatch) == nil {
+		message.MinBatch = query.request.LastBatch
+	}
+	query.target.sendMessage(message)
 }
 
 // handleReply ignores a message that answers none of the checker's queries.
@@ -152,14 +158,15 @@ func (c *expiryChecker) handleReply(source *link, reply *kiwarav1.ServerMessage)
 	switch now := c.clock.Now(); {
 	case page.GetBatch() < query.request.LastBatch: // The query failed, or the gateway is behind.
 		c.endQuery(query, now.Add(maxHeartbeatInterval/2))
-	case page.NextBatch > query.request.FirstBatch:
-		query.request.FirstBatch = page.NextBatch
-		query.sendRequest()
-	case page.NextBatch != 0:
-		return fmt.Errorf("next_batch is %d, expected more than first_batch %d", page.NextBatch, query.request.FirstBatch)
-	default:
-		c.addDenials(query)
+	case page.NextBatch == 0:
+		c.addDenials(query, query.request.LastBatch, now)
 		c.endQuery(query, now)
+	case page.NextBatch > query.request.FirstBatch && page.NextBatch <= query.request.LastBatch:
+		c.addDenials(query, page.NextBatch-1, now)
+		query.request.FirstBatch = page.NextBatch
+		c.sendRequest(query)
+	default:
+		return fmt.Errorf("next_batch is %d, expected %d to %d", page.NextBatch, query.request.FirstBatch+1, query.request.LastBatch)
 	}
 	c.advanceChecks()
 	return nil
@@ -181,10 +188,15 @@ func (q *expiryQuery) matchOutcomes(batch *kiwarav1.SettledBatch) error {
 	return err
 }
 
-func (c *expiryChecker) addDenials(query *expiryQuery) {
+// addDenials follows a page that ends at lastBatch. It also restarts the timeout of the checks that need the same gateway.
+func (c *expiryChecker) addDenials(query *expiryQuery, lastBatch uint64, now time.Time) {
 	for _, check := range c.checks {
+		if check.firstWitness == query.target.gateway {
+			continue
+		}
+		check.deadline = now.Add(expiryConfirmationTimeout)
 		switch {
-		case check.query != query:
+		case check.query != query || check.handle.ExpiryBatch > lastBatch:
 		case check.firstWitness == noGateway:
 			check.firstWitness = query.target.gateway
 		default:

@@ -18,6 +18,10 @@ func (h *harness) answerHistory(batches ...*kiwarav1.ServerMessage) {
 	for _, batch := range batches {
 		page.Batch, page.Batches = batch.GetSettledBatch().Batch, append(page.Batches, batch.GetSettledBatch())
 	}
+	h.answerHistoryPage(page)
+}
+
+func (h *harness) answerHistoryPage(page *kiwarav1.History) {
 	for _, message := range slices.Backward(h.listSent()) {
 		if message.GetGetHistory() != nil {
 			h.deliverMessages(&kiwarav1.ServerMessage{RequestId: message.RequestId, Body: &kiwarav1.ServerMessage_History{History: page}})
@@ -62,6 +66,30 @@ func TestExpiryNeedsASecondGatewayThatHasTheExpiryBatch(t *testing.T) {
 	h.answerHistory(newSettledBatch(envelope.ExpiryBatch))
 	require.Equal(t, StatusExpired, envelope.Status)
 	require.True(t, h.connections[1].isClosed, "the client keeps no standby")
+}
+
+func TestBusyTradersChecksShareOneSlowQuery(t *testing.T) {
+	const envelopeCount, lastBatch = 20, startBatch + 100
+	h := newEscrowHarness(t)
+	var envelopes []*Envelope
+	for offset := range uint64(envelopeCount) {
+		envelopes = append(envelopes, h.submitOperations(1, newPlaceOrder(1)))
+		h.deliverMessages(newSettledBatch(startBatch + 1 + offset))
+	}
+	h.deliverMessages(newSettledBatch(envelopes[0].ExpiryBatch))
+	h.acceptConnection()
+	for _, envelope := range envelopes[1:] {
+		h.selectConnection(0).deliverMessages(newSettledBatch(envelope.ExpiryBatch))
+	}
+	h.selectConnection(1).answerHistory(newSettledBatch(lastBatch))
+	for _, nextBatch := range []uint64{startBatch + 10, startBatch + 30, 0} {
+		h.runGateways(expiryConfirmationTimeout*3/4, map[int]uint64{0: lastBatch, 1: lastBatch})
+		h.selectConnection(1).answerHistoryPage(&kiwarav1.History{Batch: lastBatch, NextBatch: nextBatch})
+	}
+	require.Len(t, collectSent(h, (*kiwarav1.ClientMessage).GetGetHistory), 4)
+	for _, envelope := range envelopes {
+		require.Equal(t, StatusExpired, envelope.Status)
+	}
 }
 
 func TestExpiryWithoutASecondGatewayIsUnknown(t *testing.T) {

@@ -135,7 +135,6 @@ func (q *queue) flush() {
 	for _, trader := range q.traders {
 		memory.PrefetchValue(trader.queued[0])
 		memory.PrefetchValue(trader.Key)
-		memory.PrefetchValue(trader.subkeys)
 	}
 	if q.view.isCutStale(now) {
 		q.failover.primary.sendProbe()

@@ -12,7 +12,7 @@ import type { Link } from "./link.js";
 import { RECORD_FEATURES } from "./requests.js";
 import type { Session } from "./session.js";
 
-/** Bounds the wait for a second gateway. */
+/** Bounds the wait for a second gateway, and for each of its pages. */
 const CONFIRMATION_TIMEOUT_MS = 10_000;
 const RETRY_INTERVAL_MS = 200;
 
@@ -31,7 +31,7 @@ export async function confirmExpiries<Location extends EnvelopeLocation>(
   const witnesses = new Set(firstWitness === undefined ? [] : [firstWitness]);
   const { failover } = session;
   const hasSecondGateway = new Set(failover.gateways.endpoints.map(({ index }) => index)).size > 1;
-  const deadlineMs = performance.now() + (hasSecondGateway ? CONFIRMATION_TIMEOUT_MS : 0);
+  let deadlineMs = performance.now() + (hasSecondGateway ? CONFIRMATION_TIMEOUT_MS : 0);
   const releaseSecondLink = failover.retainSecondLink();
   try {
     while (witnesses.size < 2 && found.size < locations.length) {
@@ -43,8 +43,9 @@ export async function confirmExpiries<Location extends EnvelopeLocation>(
       const link = [failover.standby, failover.primary].find(
         (link) => link && !witnesses.has(link.endpoint.index ?? 0),
       );
-      if (link && (await searchOutcomes(link, locations, found, deadlineMs))) {
+      if (link && (await searchOutcomes(link, locations, found))) {
         witnesses.add(link.endpoint.index ?? 0);
+        deadlineMs = performance.now() + CONFIRMATION_TIMEOUT_MS;
       } else {
         await new Promise((resolve) => setTimeout(resolve, RETRY_INTERVAL_MS));
       }
@@ -62,7 +63,6 @@ async function searchOutcomes<Location extends EnvelopeLocation>(
   link: Link,
   locations: Location[],
   found: FoundOutcomes<Location>,
-  deadlineMs: number,
 ): Promise<boolean> {
   const locationsByNonce = new Map(locations.map((location) => [location.nonce, location]));
   const value = {
@@ -73,7 +73,7 @@ async function searchOutcomes<Location extends EnvelopeLocation>(
     lastRecordKind: RECORD_FEATURES.lastRecordKind,
   };
   for (;;) {
-    const reply = await link.runQuery({ case: "getHistory", value }, deadlineMs - performance.now());
+    const reply = await link.runQuery({ case: "getHistory", value }, CONFIRMATION_TIMEOUT_MS);
     if (reply?.case !== "history") {
       return false;
     }
@@ -85,7 +85,8 @@ async function searchOutcomes<Location extends EnvelopeLocation>(
         }
       }
     }
-    if (reply.value.batch < value.lastBatch || reply.value.nextBatch <= value.firstBatch) {
+    const { nextBatch } = reply.value;
+    if (reply.value.batch < value.lastBatch || nextBatch <= value.firstBatch || nextBatch > value.lastBatch) {
       return reply.value.batch >= value.lastBatch && reply.value.nextBatch === 0n;
     }
     value.firstBatch = reply.value.nextBatch;

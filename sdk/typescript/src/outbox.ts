@@ -36,6 +36,9 @@ export class Outbox implements Channel {
   readonly #pendingById = new Map<string, PendingEnvelope>();
   /** The applied envelopes whose outcomes have overtaken their acknowledgments, with the deadline of each. */
   readonly #unacknowledged = new Map<PendingEnvelope, number>();
+  /** The envelopes whose expiry awaits the next search. */
+  readonly #unconfirmed: PendingEnvelope[] = [];
+  #isConfirming = false;
   readonly #generateNonce = createNonceGenerator();
   readonly #revealHealth = new RevealHealth();
   readonly #subkeyFetcher: SubkeyFetcher;
@@ -120,7 +123,6 @@ export class Outbox implements Channel {
   }
 
   #expireEnvelopes(settledBatch: bigint): void {
-    const unconfirmed: PendingEnvelope[] = [];
     let omissionError: Error | undefined;
     for (const envelope of this.#pending.values()) {
       const outcomeBatch = envelope.admittedBatch ?? envelope.omittedBatch;
@@ -134,22 +136,31 @@ export class Outbox implements Channel {
         continue;
       } else if (mayExecuteUnacknowledged(envelope)) {
         envelope.hasExpiryCheck = true;
-        unconfirmed.push(envelope);
+        this.#unconfirmed.push(envelope);
       } else {
         this.#failEnvelope(envelope, "expired", envelope.expiryBatch, envelope.lastRefusal);
       }
     }
-    if (unconfirmed.length > 0) {
-      void this.#confirmExpiries(unconfirmed);
-    }
+    void this.#confirmAllExpiries();
     if (omissionError) {
       throw omissionError;
     }
   }
 
+  /** Runs one search at a time, so that a busy trader's envelopes share their pages. */
+  async #confirmAllExpiries(): Promise<void> {
+    while (!this.#isConfirming && this.#unconfirmed.length > 0) {
+      this.#isConfirming = true;
+      await this.#confirmExpiries(this.#unconfirmed.splice(0));
+      this.#isConfirming = false;
+    }
+  }
+
   async #confirmExpiries(envelopes: PendingEnvelope[]): Promise<void> {
     const { primary } = this.session;
-    const isWitness = envelopes.every(({ firstBatch }) => this.settlements.openedBatch < firstBatch);
+    const isWitness = envelopes.every(({ firstBatch, expiryBatch }) =>
+      this.settlements.hasReceived(firstBatch, expiryBatch),
+    );
     const firstWitness = isWitness ? primary?.endpoint.index : undefined;
     const { found, error } = await confirmExpiries(this.session, envelopes, firstWitness);
     let omissionError: Error | undefined;

@@ -32,8 +32,8 @@ export interface StreamHandler {
  */
 export class Subscription implements Channel {
   readonly stream: Stream;
-  /** The current gateway has sent the batches after `openedBatch`, up to `#receivedBatch`. */
-  openedBatch = 0n;
+  /** The current gateway has sent the batches after `#openedBatch`, up to `#receivedBatch`. */
+  #openedBatch = 0n;
   #receivedBatch = 0n;
   readonly #opened = new Deferred<void>();
   readonly #closed = new Deferred<void>();
@@ -63,12 +63,17 @@ export class Subscription implements Channel {
     return this.#request.afterBatch ?? 0n;
   }
 
+  /** Whether the current gateway has sent or skipped every batch from `firstBatch` to `lastBatch`. */
+  hasReceived(firstBatch: bigint, lastBatch: bigint): boolean {
+    return this.#openedBatch < firstBatch && lastBatch <= this.#receivedBatch;
+  }
+
   resend(): void {
     this.#isSubscribed = false;
     this.#subscriptionCount++;
     this.#partial = undefined;
     this.#uncertified = [];
-    this.openedBatch = this.#receivedBatch = this.deliveredBatch;
+    this.#openedBatch = this.#receivedBatch = this.deliveredBatch;
     this.session.sendMessage({ requestId: this.#requestId, body: { case: "subscribe", value: this.#request } });
   }
 
@@ -117,7 +122,7 @@ export class Subscription implements Channel {
   #handleSubscribed(afterBatch: bigint): void {
     const { view } = this.session;
     if (this.#request.afterBatch === undefined) {
-      this.openedBatch = this.#receivedBatch = afterBatch;
+      this.#openedBatch = this.#receivedBatch = afterBatch;
       this.#request.afterBatch = minBatch(afterBatch, view.certifiedBatch);
       view.advanceSettled(this.#request.afterBatch);
     }
