@@ -15,13 +15,13 @@ import (
 // BenchmarkBatch takes one batch of orders from Submit to their outcomes, without sockets, and
 // reports each stage per operation. Many connections or envelopes make the caches cold, as under load.
 func BenchmarkBatch(b *testing.B) {
+	unlimited := &kiwarav1.Credit{OrderUnits: math.MaxUint32, ValidMs: 1}
 	for _, test := range []struct{ connectionCount, operationCount, bundleSize int }{{1, 12_000, 1}, {1, 12_000, 256}, {700, 8, 1}} {
 		b.Run(fmt.Sprintf("connections=%d/per_envelope=%d", test.connectionCount, test.bundleSize), func(b *testing.B) {
 			harnesses, proofs := make([]*harness, test.connectionCount), new(ProofCache)
 			for i := range harnesses {
 				harnesses[i] = newHarness(b, Config{MaxOperationsPerEnvelope: test.bundleSize})
 				harnesses[i].core.view.proofs = proofs
-				harnesses[i].core.queue.credit.setCredit(&kiwarav1.Credit{OrderUnits: math.MaxUint32, ValidMs: 1}, harnesses[i].now) // The clock stands still.
 			}
 			durations := map[string]time.Duration{}
 			measureStage := func(name string, run func(*harness)) {
@@ -34,6 +34,8 @@ func BenchmarkBatch(b *testing.B) {
 			for batch := uint64(startBatch + 1); b.Loop(); batch++ {
 				measureStage("submit", func(h *harness) {
 					h.sent, h.finished = h.sent[:0], h.finished[:0]
+					h.core.queue.credit.setCredit(unlimited, h.now)
+					h.core.roster.traders[0].credit = creditAccount{} // The clock stands still.
 					for id := range uint64(test.operationCount) {
 						_, _, _ = h.core.Submit(1, 0, newPlaceOrder(id)) // The count of outcomes is checked below.
 					}

@@ -175,7 +175,12 @@ func (q *queue) sealEnvelopes(sealed []*Envelope, trader *traderState, now time.
 		envelope.removeQueuedUnits()
 		takenCount++
 	}
-	trader.queued = slices.Delete(trader.queued, 0, takenCount)
+	clear(trader.queued[:takenCount])
+	if takenCount == len(trader.queued) {
+		trader.queued = trader.queued[:0]
+	} else {
+		trader.queued = trader.queued[takenCount:]
+	}
 	return sealed
 }
 
