@@ -13,6 +13,7 @@ import (
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/node/nodetest"
 	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/protocol/flow"
 	"kiwara.example/kiwara/internal/protocol/protocoltest"
 	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
 )
@@ -69,7 +70,7 @@ func (s *missScenario) disconnectTrader() { s.trader.session.Close() }
 
 func (s *missScenario) advertiseBusyMatchers() {
 	for matcher := range s.Network.Matchers {
-		s.GetEnvironment(node.Matcher(matcher)).Send(node.Gateway(0), node.Message{Kind: node.KindCapacity, Payload: append(make([]byte, 16), 90)})
+		s.GetEnvironment(node.Matcher(matcher)).Send(node.Gateway(0), node.Message{Kind: node.KindCapacity, Payload: flow.Report{Utilization: 1}.Encode()})
 	}
 }
 

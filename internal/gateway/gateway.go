@@ -5,7 +5,7 @@
 // Its components run on three kinds of event loop, which only post events to each other:
 //
 //	session loops  each handle the frames of some connections, and accept or refuse envelopes
-//	main loop      ingest, credit and subkeys: everything that is exchanged with matchers
+//	main loop      ingest, flow control and subkeys: everything that is exchanged with matchers
 //	read loop      ledgerclient, auth, stream and query
 //
 // So an order never waits for a stream or a query.
@@ -73,7 +73,7 @@ func New(environment node.Environment, config Config) *Gateway {
 	}
 	config.MaxSessions = cmp.Or(config.MaxSessions, DefaultMaxSessions)
 	g := &Gateway{config: config, loops: *config.Loops, sessions: session.NewRegistry(environment.Metrics(), config.MaxSessions)}
-	g.ingest = ingest.New(g.loops.Main, ingest.Config{Network: config.Network, Index: config.Index, Key: config.Key, SessionLoops: g.loops.Sessions}, g.handleCut)
+	g.ingest = ingest.New(g.loops.Main, ingest.Config{Network: config.Network, Index: config.Index, Key: config.Key, SessionLoops: g.loops.Sessions, RefreshQuota: g.refreshQuota}, g.handleCut)
 	g.subkeys = subkeys.NewRelay(g.loops.Main, config.Network)
 	g.reads = newReadPath(g.loops.Read, config, g.describeNetwork, func(batch uint64) {
 		g.loops.Main.Post(func() { g.ingest.HandleSettlement(batch) })
@@ -96,6 +96,8 @@ func (g *Gateway) Start() {
 // HandleMessage implements node.Core.
 func (g *Gateway) HandleMessage(from node.ID, message node.Message) {
 	switch {
+	case message.Kind == node.KindCapacity && from.Role != node.RoleGateway:
+		g.ingest.HandleLoadReport(from, message.Payload)
 	case from.Role == node.RoleLedger:
 		g.loops.Read.Post(func() { g.reads.ledger.HandleMessage(from, message) })
 	case from.Role != node.RoleMatcher:
@@ -122,6 +124,10 @@ func (g *Gateway) Drain(done func()) { g.ingest.Drain(done) }
 func (g *Gateway) handleCut(certificate *protocol.CutCertificate) {
 	now := g.loops.Main.Now()
 	g.loops.Read.Post(func() { g.reads.recent.recordCut(certificate, now) })
+}
+
+func (g *Gateway) refreshQuota(trader *session.Trader) {
+	g.loops.Read.Post(func() { g.reads.authenticator.RefreshQuota(trader) })
 }
 
 func (g *Gateway) announceAmendments() {

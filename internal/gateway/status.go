@@ -6,9 +6,9 @@ import (
 	"slices"
 	"time"
 
-	"kiwara.example/kiwara/internal/gateway/credit"
 	"kiwara.example/kiwara/internal/gateway/ingest"
 	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/protocol/flow"
 	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
 )
 
@@ -30,7 +30,7 @@ func (g *Gateway) Status() node.Status {
 	}
 	return node.Status{Ready: reason == "", Reason: reason, Batch: ledger.publishedBatch, Details: Details{
 		CutBatch: g.ingest.GetLatestCut().Batch, Watermark: ledger.watermark, ConnectionCount: g.sessions.CountSessions(),
-		PendingEnvelopes: g.ingest.CountPendingEnvelopes(), Congested: g.ingest.GetGrant().IsOverloaded || g.ingest.GetGrant().Stall != credit.NoStall,
+		PendingEnvelopes: g.ingest.CountPendingEnvelopes(), Congested: g.ingest.GetGrant().State != flow.StateOpen,
 	}}
 }
 
@@ -64,7 +64,7 @@ func (g *Gateway) getDegradedReason() string {
 		return fmt.Sprintf("most replicas of shard %d do not respond", shard)
 	case matcherCount < g.config.Network.Quorum():
 		return fmt.Sprintf("%d matchers are connected, and a quorum is %d", matcherCount, g.config.Network.Quorum())
-	case g.ingest.GetGrant().Stall != credit.NoStall:
+	case g.ingest.GetGrant().State >= flow.StateStalled:
 		return "orders are refused because batches do not settle"
 	}
 	return ""
@@ -82,10 +82,10 @@ func (g *Gateway) describeProgress(now time.Duration, hasCertificate bool) *kiwa
 	return progress
 }
 
-// describeProgress adds the credit of the session's traders.
+// describeProgress adds the traders' share.
 func (s *Session) describeProgress(hasCertificate bool) *kiwarav1.Progress {
 	progress := s.gateway.describeProgress(s.loop.Now(), hasCertificate)
-	progress.Credit = ingest.DescribeGrant(s.gateway.ingest.GetGrant(), s.Session)
+	progress.Credit = ingest.DescribeGrant(s.gateway.ingest.GetGrant())
 	return progress
 }
 

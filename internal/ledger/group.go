@@ -20,6 +20,7 @@ import (
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/platform/storage"
 	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/protocol/flow"
 	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
 )
 
@@ -43,6 +44,7 @@ func IsHandedOver(directory storage.FS) bool {
 
 // groupConfig holds what a group shares with its node.
 type groupConfig struct {
+	meter         *flow.Meter
 	environment   *ledgerrpc.Fragmenter
 	network       *protocol.Network
 	peers         *peers.Set
@@ -92,7 +94,7 @@ func openGroup(config groupConfig) (*group, error) {
 	if err != nil {
 		return nil, err
 	}
-	g := &group{groupConfig: config, history: store, stateQueue: commit.NewLazyQueue(config.environment), fileQueue: config.environment.NewQueue()}
+	g := &group{groupConfig: config, history: store, stateQueue: commit.NewLazyQueue(config.meter.WrapEnvironment(flow.StageApply)), fileQueue: config.environment.NewQueue()}
 	if err := g.createComponents(); err != nil {
 		return nil, errors.Join(err, store.Close())
 	}
@@ -123,7 +125,7 @@ func (g *group) createComponents() (err error) {
 		return err
 	}
 	g.assembler = assembly.New(g.environment, g.network, g.peers, g.stateConfig.Shards, g.history.LastBatch())
-	g.pipeline = commit.NewPipeline(g.environment, commit.Config{
+	g.pipeline = commit.NewPipeline(g.meter.WrapEnvironment(flow.StageCommit), commit.Config{
 		Network: g.network, History: g.history, State: g.state, StateQueue: g.stateQueue, GetApplyDelay: g.getApplyDelay,
 		ListSubscriptions: g.listSubscriptions, OnDurable: g.onDurable, OnApplied: g.handleApplied,
 		OnApplyQueued: func(batch uint64) { g.snapshots.CaptureIfDue(batch, g.state, g.stateQueue) },

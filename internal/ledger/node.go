@@ -32,6 +32,7 @@ import (
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/platform/storage"
 	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/protocol/flow"
 	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
 )
 
@@ -53,6 +54,7 @@ type Node struct {
 	config      Config
 	peers       *peers.Set
 	announcer   *announcer
+	meter       *flow.Meter
 	replicas    *replicaSet
 	// isOpen is set once the disk has been read. openErr is set while opening a group fails.
 	isOpen  bool
@@ -69,6 +71,7 @@ type Node struct {
 // New returns a node that has not yet read its disk.
 func New(environment node.Environment, config Config) *Node {
 	n := &Node{environment: ledgerrpc.NewFragmenter(environment, config.Network.MaxFaulty()), config: config}
+	n.meter = flow.NewMeter(n.environment, config.Network)
 	n.peers = peers.NewSet(environment, config.Network, config.Index)
 	n.replicas = &replicaSet{environment: environment, network: config.Network, peers: n.peers, openGroup: n.openGroup, handovers: map[int]handover{}}
 	n.announcer = &announcer{environment: environment, network: config.Network, peers: n.peers, getProgress: n.replicas.getProgress}
@@ -98,9 +101,18 @@ func (n *Node) openGroup(assignment ledgerrpc.Assignment) (*group, error) {
 		environment: n.environment, network: n.config.Network, peers: n.peers, directory: directory, assignment: assignment,
 		stateConfig: state.Config{Genesis: n.config.Genesis, Shards: assignment.Shards, HashSeed: ledgerrpc.NewRandomID(n.environment)},
 		key:         n.config.Key, archivePolicy: n.config.Archive,
-		listSubscriptions: n.listSubscriptions, onDurable: n.announcer.announceCommit, onApplied: n.runTickIfDue,
+		listSubscriptions: n.listSubscriptions, meter: n.meter, onDurable: n.handleDurable, onApplied: n.runTickIfDue,
 		onPushDeclined: func() { n.announcer.sendProgress(n.peers.PushMatcher()) },
 	})
+}
+
+func (n *Node) handleDurable() {
+	previousBatch := n.announcer.committed.DurableBatch
+	n.announcer.announceCommit()
+	if batch := n.announcer.committed.DurableBatch; batch > previousBatch {
+		n.meter.SendReport(batch, 0)
+		n.meter.FinishBatch(batch)
+	}
 }
 
 // listSubscriptions returns none for a batch that has settled without this node.

@@ -22,11 +22,10 @@ package matcher
 
 import (
 	"errors"
-	"time"
 
 	"kiwara.example/kiwara/internal/matcher/archive"
-	"kiwara.example/kiwara/internal/matcher/capacity"
 	"kiwara.example/kiwara/internal/matcher/opening/escrow"
+	"kiwara.example/kiwara/internal/protocol/flow"
 
 	"kiwara.example/kiwara/internal/clearing/exchange"
 	"kiwara.example/kiwara/internal/crypto/signature"
@@ -60,8 +59,6 @@ type Config struct {
 	// a network in which more than f logs were lost, and is off by default because
 	// the matcher may contradict a forgotten vote (journal/sequencing.md).
 	TrustVoteLog bool
-	// MeasureCPUUtilization, unless it is nil, returns the used part of the available CPU time since its last call.
-	MeasureCPUUtilization func() float64
 	// Checkpoints is the default policy when it is the zero value.
 	Checkpoints snapshot.CheckpointPolicy
 	Archive     archive.Policy
@@ -72,6 +69,7 @@ type Matcher struct {
 	config      Config
 	environment *observedEnvironment
 	peers       *peers.Group
+	meter       *flow.Meter
 
 	// Start creates the components.
 	store *store.Store
@@ -94,7 +92,6 @@ type Matcher struct {
 	certifiers  [certify.SubjectCount]*certify.Certifier
 	evidence    *certify.EvidenceLog
 	forks       *certify.ForkDetector
-	capacity    *capacity.Advertiser
 	notifier    *notifier
 	feed        *feed.Feed
 	snapshots   *snapshot.Manager
@@ -107,6 +104,7 @@ type Matcher struct {
 func New(config Config, environment node.Environment) *Matcher {
 	m := &Matcher{config: config, peers: peers.NewGroup(environment, config.Index, len(config.Network.Matchers))}
 	m.environment = &observedEnvironment{environment, m.advance}
+	m.meter = flow.NewMeter(m.environment, config.Network)
 	return m
 }
 
@@ -175,14 +173,18 @@ func (m *Matcher) handleAdmitted(cut *verdict.Cut) {
 	if cut.Header.Batch <= m.getProvenSettledBatch() {
 		return
 	}
-	m.capacity.RecordCut(cut)
+	cutUnits := 0
+	for _, chunk := range cut.Chunks {
+		cutUnits += chunk.CreditUnits
+	}
+	m.meter.SendReport(cut.Header.Batch, cutUnits)
 	m.certifiers[certify.SubjectCut].SignHeader(cut.Header.Append(nil), func(certificate *certify.Attestation) {
 		m.notifier.sendNotices(cut, certificate.Signatures)
 		m.opening.HandleAcknowledged(&cut.Header)
 	})
 }
 
-func (m *Matcher) handleCleared(result *exchange.Result, clearingTime time.Duration) {
+func (m *Matcher) handleCleared(result *exchange.Result) {
 	header := result.Header
 	m.guard.RecordResult(header)
 	m.environment.Metrics().AddCounter("cleared_operations", uint64(result.OperationCount))
@@ -194,7 +196,7 @@ func (m *Matcher) handleCleared(result *exchange.Result, clearingTime time.Durat
 		m.feed.AddCertificate(protocol.ResultCertificate{Header: header, Signatures: certificate.Signatures})
 	})
 	m.feed.AddResult(header, result.Slices, result.SliceTree)
-	m.capacity.RecordResult(header.Batch, clearingTime)
+	m.meter.FinishBatch(header.Batch)
 }
 
 // handleDiverged stores this matcher's result of batch, if it has one, for an

@@ -7,7 +7,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"kiwara.example/kiwara/internal/matcher/archive"
-	"kiwara.example/kiwara/internal/matcher/capacity"
 	"kiwara.example/kiwara/internal/matcher/certify"
 	"kiwara.example/kiwara/internal/matcher/chunks"
 	"kiwara.example/kiwara/internal/matcher/epoch"
@@ -22,6 +21,7 @@ import (
 	"kiwara.example/kiwara/internal/matcher/store"
 	"kiwara.example/kiwara/internal/matcher/verdict"
 	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/protocol/flow"
 )
 
 // Start implements node.Core.
@@ -65,7 +65,7 @@ func (m *Matcher) openStore() (*snapshot.StoredState, error) {
 		stored, err = snapshot.ReadStoredState(m.config.Genesis, m.config.Network, files, hashSeed)
 		return err
 	})
-	m.store, err = store.Open(m.environment, m.config.FS, ordering.NewStoreVerifier(m.config.Network))
+	m.store, err = store.Open(m.meter.WrapEnvironment(flow.StageStore), m.config.FS, ordering.NewStoreVerifier(m.config.Network))
 	node.ObserveSince(m.environment, "open_logs", startedAt)
 	if err := errors.Join(err, restoring.Wait()); err != nil {
 		return nil, err
@@ -118,8 +118,9 @@ func (m *Matcher) createChunkPath() {
 	// The unobserved environment keeps a scan from counting as an event that schedules the next.
 	m.fetcher = chunks.NewFetcher(m.environment.Environment, network, m.peers, m.store.Chunks, m.getChunkDemand)
 	m.chunkServer = chunks.NewServer(m.environment.Environment, m.peers, m.store.Chunks)
-	m.verifier = chunks.NewVerifier(m.environment, network, m.peers, m.store.Chunks)
-	m.chunks = chunks.NewCache(m.environment, network, m.peers, m.store.Chunks, m.pool, m.verifier, chunks.CacheCallbacks{
+	verifying := m.meter.WrapEnvironment(flow.StageVerify)
+	m.verifier = chunks.NewVerifier(verifying, network, m.peers, m.store.Chunks)
+	m.chunks = chunks.NewCache(verifying, network, m.peers, m.store.Chunks, m.pool, m.verifier, chunks.CacheCallbacks{
 		IsRequired:   m.fetcher.IsRequired,
 		OnSupplied:   m.fetcher.RecordResponse,
 		IsCatchingUp: func() bool { return m.pipeline.IsCatchingUp() },
@@ -151,12 +152,10 @@ func (m *Matcher) createSnapshotting(stored *snapshot.StoredState) {
 
 func (m *Matcher) createPipeline(state *snapshot.State) {
 	network := m.config.Network
-	m.reveals = reveal.NewStage(m.environment, network, m.chunks, reveal.CloseReporter{ScheduleReport: m.reporter.ScheduleReport, ListsAllReveals: m.pool.ListsAllReveals})
-	m.escrow = escrow.NewStage(m.environment, escrow.Config{Network: network, Peers: m.peers, KeyLog: m.store.Keys, GetKeyring: m.epochs.GetKeyring})
+	m.reveals = reveal.NewStage(m.meter.WrapEnvironment(flow.StageOpen), network, m.chunks, reveal.CloseReporter{ScheduleReport: m.reporter.ScheduleReport, ListsAllReveals: m.pool.ListsAllReveals})
+	m.escrow = escrow.NewStage(m.meter.WrapEnvironment(flow.StageOpen), escrow.Config{Network: network, Peers: m.peers, KeyLog: m.store.Keys, GetKeyring: m.epochs.GetKeyring})
 	m.opening = opening.Switch{Trader: m.reveals, Escrow: m.escrow}
-	m.capacity = capacity.NewAdvertiser(m.environment, network)
-	m.capacity.MeasureCPUUtilization = m.config.MeasureCPUUtilization
-	m.pipeline = pipeline.New(m.environment, pipeline.Config{
+	m.pipeline = pipeline.New(m.meter.WrapEnvironment(flow.StageClear), pipeline.Config{
 		Network: network, Chunks: m.chunks, Opening: m.opening, Checkpoints: m.checkpoints,
 		OnAdmitted: m.handleAdmitted, OnCleared: m.handleCleared, OnCaptured: m.handleCaptured,
 	}, state)

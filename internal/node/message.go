@@ -29,9 +29,7 @@ const (
 	KindSubkeyRequests
 	// KindSubkeyResponses answers them with concatenated escrow.SubkeyResponse values.
 	KindSubkeyResponses
-	// KindCapacity carries two big-endian uint64 from a matcher to a gateway: the credit units that
-	// the matcher can clear per batch interval, or 0, and those of the latest cut. One more byte is its CPU
-	// utilization in percent while it is busy, so that clients should send fewer envelopes, and otherwise 0.
+	// KindCapacity carries an encoded flow.Report from a matcher or a ledger node to a gateway.
 	KindCapacity
 	// KindCutLeavesRequest carries an encoded protocol.CutLeavesKey of a recent cut to a matcher.
 	KindCutLeavesRequest

@@ -89,7 +89,11 @@ func (a *attempt) readKey(credential *kiwarav1.Credential, finishLookup func(), 
 		case err != nil && !errors.Is(err, ledgerclient.ErrNotFound):
 			done(false, records.ConvertError(err))
 		case err == nil && record.HasKey(key):
-			done(a.authenticator.addLogin(a.session, trader, key, slices.Contains(record.Keys, protocol.TraderKey{Key: key, ReadOnly: true}), batch))
+			isAdded, failure := a.authenticator.addLogin(a.session, trader, key, slices.Contains(record.Keys, protocol.TraderKey{Key: key, ReadOnly: true}), batch)
+			if added := a.session.FindTrader(trader); added != nil {
+				storeQuota(added, record)
+			}
+			done(isAdded, failure)
 		case batch < a.minBatch:
 			a.repeatLookupAtMinBatch(credential, done)
 		default:

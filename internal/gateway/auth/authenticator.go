@@ -116,6 +116,19 @@ func (a *Authenticator) addLogin(client *session.Session, id protocol.TraderID, 
 	return true, nil
 }
 
+// RefreshQuota reads the quota of trader again. After an error the previous one applies.
+func (a *Authenticator) RefreshQuota(trader *session.Trader) {
+	a.ledger.ReadTrader(a.ledger.Watermark(), trader.ID, func(record ledgerrpc.Trader, err error) {
+		if err == nil {
+			storeQuota(trader, record)
+		}
+	})
+}
+
+func storeQuota(trader *session.Trader, record ledgerrpc.Trader) {
+	trader.Credit.QuotaSlots.Store(int64(record.Limits[protocol.LimitQuotaSlots]))
+}
+
 // ApplyRevocations closes the sessions that authenticated with a key that batch revoked.
 func (a *Authenticator) ApplyRevocations(batch uint64, revocations []ledgerrpc.Revocation) {
 	var trader *traderLogins

@@ -5,10 +5,10 @@ import (
 	"slices"
 
 	"kiwara.example/kiwara/internal/crypto/merkle"
-	"kiwara.example/kiwara/internal/gateway/credit"
 	"kiwara.example/kiwara/internal/gateway/session"
 	"kiwara.example/kiwara/internal/platform/parallel"
 	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/protocol/flow"
 	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
 )
 
@@ -124,16 +124,15 @@ func isAdmittedByCut(notice *protocol.CutNotice, leafIndex int) bool {
 
 // sendAcknowledgments sends each session template with its leaves and its credit. It runs off the event loop.
 // onWritten follows the write of each acknowledgment that starts a trader's time to reveal.
-func (t *verdictTree) sendAcknowledgments(sessions []sessionLeaves, template *kiwarav1.Acknowledgments, grant *credit.Grant, onWritten func(*session.Session)) {
-	message := &kiwarav1.Acknowledgments{GatewayProof: template.GatewayProof, NextCut: template.NextCut}
+func (t *verdictTree) sendAcknowledgments(sessions []sessionLeaves, template *kiwarav1.Acknowledgments, grant *flow.Grant, onWritten func(*session.Session)) {
+	message := &kiwarav1.Acknowledgments{GatewayProof: template.GatewayProof, NextCut: template.NextCut, Credit: DescribeGrant(grant)}
 	wrapper := &kiwarav1.ServerMessage{Body: &kiwarav1.ServerMessage_Acknowledgments{Acknowledgments: message}}
 	for _, leaves := range sessions {
-		message.Credit = DescribeGrant(grant, leaves.session)
 		// The operations that have waited longest settle first. A busy client has held its first one for a while.
 		leaves.session.SetDeliveryRank(t.notice.Certificate.Header.Batch, uint32(leaves.indexes[0]/max(leaves.slotCount, 1)))
 		t.setLeaves(message, leaves.indexes)
 		switch message.NextCut = template.NextCut; {
-		case leaves.isDeferred && !grant.IsOverloaded:
+		case leaves.isDeferred && grant.State == flow.StateOpen:
 			message.NextCut = nil // It is relative to the time of sending.
 			leaves.session.DeferFrame(session.EncodeFrame(0, wrapper))
 		case t.notice.Certificate.Header.Epoch == 0:

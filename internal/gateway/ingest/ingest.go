@@ -13,15 +13,15 @@
 package ingest
 
 import (
-	"encoding/binary"
 	"slices"
 	"sync/atomic"
 	"time"
 
 	"kiwara.example/kiwara/internal/crypto/signature"
-	"kiwara.example/kiwara/internal/gateway/credit"
+	"kiwara.example/kiwara/internal/gateway/session"
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/protocol/flow"
 	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
 )
 
@@ -33,6 +33,8 @@ type Config struct {
 	Key   *signature.PrivateKey
 	// SessionLoops call SubmitReveals.
 	SessionLoops []node.Loop
+	// RefreshQuota is called on a session loop for a trader whose quota matters and may have changed.
+	RefreshQuota func(*session.Trader)
 }
 
 // Cut describes the latest cut. It is immutable.
@@ -55,7 +57,7 @@ type Ingest struct {
 	latestCut atomic.Pointer[Cut]
 
 	matchers  *matcherLinks
-	control   *creditControl
+	control   *flowControl
 	intake    intake
 	screening *screening
 	chain     *chain
@@ -71,16 +73,16 @@ type Ingest struct {
 func New(loop node.Loop, config Config, onCut func(*protocol.CutCertificate)) *Ingest {
 	i := &Ingest{loop: loop, config: config, onCut: onCut, matchers: newMatcherLinks(loop, len(config.Network.Matchers))}
 	i.latestCut.Store(&Cut{})
-	i.control = newCreditControl(loop, config.Network)
+	i.control = newFlowControl(loop, config.Network)
 	i.chain = &chain{environment: loop, config: config, matchers: i.matchers, onAbandon: func(chunk *pendingChunk) {
 		i.RecordDisruption()
 		i.abandonSubmissions(chunk)
 	}}
 	i.screening = newScreening(loop, i.appendScreened)
-	i.notices = newNoticeVerifier(loop, config, i.chain, i.applyCut)
+	i.notices = newNoticeVerifier(i.control.meter.WrapEnvironment(flow.StageAcknowledge), config, i.chain, i.applyCut)
 	i.reveals = &revealPacker{environment: loop, config: config, matchers: i.matchers, batches: map[uint64]*batchReveals{}}
 	i.disruptions = disruptionMonitor{environment: loop, getParameters: i.getParameters, disruptedAt: loop.Now()}
-	i.resends = &resendTracker{environment: loop, network: config.Network, queue: loop.NewQueue(), gate: i.control.controller.Gate, lookups: make([]*cutLookup, len(config.Network.Gateways))}
+	i.resends = &resendTracker{environment: loop, network: config.Network, queue: loop.NewQueue(), gate: i.control.Gate, lookups: make([]*cutLookup, len(config.Network.Gateways))}
 	return i
 }
 
@@ -97,10 +99,10 @@ func (i *Ingest) GetLatestCut() *Cut { return i.latestCut.Load() }
 func (i *Ingest) GetMatchersConnected() []bool { return *i.matchers.connected.Load() }
 
 // CountPendingEnvelopes counts the accepted envelopes that await a cut. It is safe for concurrent use.
-func (i *Ingest) CountPendingEnvelopes() int { return i.control.controller.CountPendingEnvelopes() }
+func (i *Ingest) CountPendingEnvelopes() int { return i.control.CountPendingEnvelopes() }
 
 // GetGrant returns what each trader may send. It is safe for concurrent use.
-func (i *Ingest) GetGrant() *credit.Grant { return i.control.controller.GetGrant() }
+func (i *Ingest) GetGrant() *flow.Grant { return i.control.GetGrant() }
 
 // DescribeNextCut returns nil while cuts are overdue, and on a network whose view timeout says that
 // its delays vary too much for a deadline (journal/separate-machines.md). It is safe for concurrent use.
@@ -122,19 +124,19 @@ func (i *Ingest) getParameters() *protocol.Parameters {
 
 // HandleMessage handles a message from a matcher.
 func (i *Ingest) HandleMessage(matcher int, message node.Message) {
-	switch {
-	case message.Kind == node.KindCutNotice:
+	switch message.Kind {
+	case node.KindCutNotice:
 		i.notices.addNotice(matcher, message.Payload)
-	case message.Kind == node.KindCutLeaves:
+	case node.KindCutLeaves:
 		i.resends.handleLeaves(matcher, message.Payload)
-	case message.Kind == node.KindCapacity && len(message.Payload) == 17:
-		i.control.controller.RecordAdvertisement(matcher, credit.Advertisement{
-			CapacityUnits: float64(binary.BigEndian.Uint64(message.Payload)), CutUnits: float64(binary.BigEndian.Uint64(message.Payload[8:])),
-			BusyPercent: float64(message.Payload[16]), ReceivedAt: i.loop.Now(),
-		})
 	default:
 		i.loop.Metrics().AddCounter("invalid_messages", 1)
 	}
+}
+
+// HandleLoadReport takes a node.KindCapacity message.
+func (i *Ingest) HandleLoadReport(sender node.ID, payload []byte) {
+	i.control.RecordReport(i.loop.Now(), sender, payload)
 }
 
 // HandleConnection records the state of the link to a matcher.
@@ -160,8 +162,8 @@ func (i *Ingest) HandleSettlement(batch uint64) {
 // ledger is unreachable.
 func (i *Ingest) releaseSettledBatches() {
 	settledBatch := max(i.control.publishedBatch, i.config.Network.ComputeProvenSettledBatch(i.GetLatestCut().Batch))
-	i.control.controller.RecordSettlement(i.loop.Now(), settledBatch)
-	i.control.updateStall(i.GetLatestCut(), i.chain)
+	i.control.RecordSettlement(i.loop.Now(), settledBatch)
+	i.control.updateStall(i.GetLatestCut().Batch, i.chain)
 	i.reveals.discardBatches(settledBatch)
 }
 
@@ -178,7 +180,7 @@ func (i *Ingest) handleTick() {
 	if needsNotice := i.chain.retryChunks(interval); needsNotice || i.GetLatestCut().Batch == 0 {
 		i.notices.requestNoticesInRotation()
 	}
-	i.control.updateStall(i.GetLatestCut(), i.chain)
+	i.control.updateStall(i.GetLatestCut().Batch, i.chain)
 	i.loop.After(interval/2, i.handleTick)
 }
 
@@ -201,8 +203,7 @@ func (i *Ingest) applyCut(cut *acknowledgedCut, chunks []*pendingChunk, received
 	if excluded != nil {
 		deadline = min(deadline, excluded.sentAt)
 	}
-	i.control.recordCut(cut.notice, chunks, deadline)
-	i.pauseIfOverrun()
+	i.control.recordCut(&certificate.Header, chunks, deadline)
 	i.deferAcknowledgments(cut)
 	i.sendAcknowledgments(cut, receivedAt)
 
@@ -224,7 +225,7 @@ func (i *Ingest) sendAcknowledgments(cut *acknowledgedCut, receivedAt time.Durat
 	grant, remainingCount := i.GetGrant(), len(cut.sessions)
 	written := newSessionBarrier(i.loop, len(cut.sessions))
 	for part := range slices.Chunk(cut.sessions, max(minSessionsPerTask, len(cut.sessions)/maxTasks)) {
-		i.loop.Run(func() { cut.sendAcknowledgments(part, template, grant, written.addSession) }, func() {
+		i.control.meter.WrapEnvironment(flow.StageAcknowledge).Run(func() { cut.sendAcknowledgments(part, template, grant, written.addSession) }, func() {
 			if remainingCount -= len(part); remainingCount == 0 {
 				node.ObserveSince(i.loop, "acknowledge", receivedAt)
 				i.scheduleAttestation(cut, written)

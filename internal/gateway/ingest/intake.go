@@ -6,11 +6,11 @@ import (
 	"sync/atomic"
 	"time"
 
-	"kiwara.example/kiwara/internal/gateway/credit"
 	"kiwara.example/kiwara/internal/gateway/session"
 	"kiwara.example/kiwara/internal/platform/mailbox"
 	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/protocol/codec"
+	"kiwara.example/kiwara/internal/protocol/flow"
 	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
 )
 
@@ -29,7 +29,7 @@ type Submission struct {
 	id       protocol.Hash
 	// session, account and acceptedAt are set on acceptance.
 	session    *session.Session
-	account    *credit.Account
+	account    *flow.Account
 	acceptedAt time.Duration
 }
 
@@ -97,10 +97,10 @@ func (i *Ingest) SubmitEnvelopes(now time.Duration, client *session.Session, sub
 			unauthenticatedIDs = append(unauthenticatedIDs, current.id[:]...)
 		case trader.IsReadOnly:
 			readOnlyIDs = append(readOnlyIDs, current.id[:]...)
-		case !i.control.controller.TryCharge(now, trader.Credit, &current.envelope):
+		case !i.tryCharge(now, trader, &current.envelope):
 			overloadedIDs = append(overloadedIDs, current.id[:]...)
 		default:
-			current.account = trader.Credit
+			current.account = &trader.Credit
 			accepted = append(accepted, current)
 		}
 	}
@@ -125,6 +125,13 @@ func (i *Ingest) SubmitEnvelopes(now time.Duration, client *session.Session, sub
 		i.refuseEnvelopes(client, overloadedIDs, i.describeOverload())
 	}
 	return refusedCount
+}
+
+func (i *Ingest) tryCharge(now time.Duration, trader *session.Trader, envelope *protocol.Envelope) bool {
+	if trader.CountSlots(now, envelope.QuotaSlots()) {
+		i.config.RefreshQuota(trader)
+	}
+	return i.control.TryCharge(now, &trader.Credit, envelope)
 }
 
 // RequireEscrow refuses the submissions that need a reveal if the next batch admits none, and returns the others.
@@ -160,7 +167,7 @@ func (i *Ingest) trackResend(client *session.Session, gateway uint32, accepted [
 
 func (i *Ingest) describeOverload() *kiwarav1.Error {
 	grant := i.GetGrant()
-	if grant.Stall != credit.NoStall {
+	if grant.State >= flow.StateStalled {
 		return session.NewOverloadedError(grant.Interval, "batches do not settle, and %d envelopes are pending", i.CountPendingEnvelopes())
 	}
 	return session.NewOverloadedError(grant.Interval, "the trader has used its credit, and %d envelopes are pending", i.CountPendingEnvelopes())
@@ -168,7 +175,7 @@ func (i *Ingest) describeOverload() *kiwarav1.Error {
 
 func (i *Ingest) refuseEnvelopes(client *session.Session, envelopeIDs []byte, failure *kiwarav1.Error) {
 	i.loop.Metrics().AddCounter("refused_envelopes", uint64(len(envelopeIDs)/len(protocol.Hash{})))
-	refusal := &kiwarav1.Refusal{EnvelopeIds: envelopeIDs, Error: failure, Credit: DescribeGrant(i.GetGrant(), client)}
+	refusal := &kiwarav1.Refusal{EnvelopeIds: envelopeIDs, Error: failure, Credit: DescribeGrant(i.GetGrant())}
 	client.SendMessage(0, &kiwarav1.ServerMessage{Body: &kiwarav1.ServerMessage_Refusal{Refusal: refusal}})
 }
 
@@ -188,7 +195,7 @@ func (i *Ingest) flushCommits() time.Duration {
 		}
 	})
 	i.chain.flushBuffer()
-	i.pauseIfOverrun()
+	i.limitBurst()
 	interval := i.getParameters().BatchInterval()
 	distance := (i.loop.Now() - i.GetLatestCut().nextDeadline).Abs() % interval
 	return min(max(min(distance, interval-distance)/2, interval/maxFlushesPerBatch), interval/minFlushesPerBatch)
@@ -204,7 +211,7 @@ func (i *Ingest) appendScreened(screened *Submission, isValid bool) {
 }
 
 func (i *Ingest) refuseAccepted(refused *Submission, failure *kiwarav1.Error) {
-	i.control.controller.ReleasePending(1, refused.envelope.CreditUnits())
+	i.control.ReleasePending(1, refused.envelope.CreditUnits())
 	i.refuseEnvelopes(refused.session, refused.id[:], failure)
 }
 
@@ -212,7 +219,7 @@ func (i *Ingest) refuseAccepted(refused *Submission, failure *kiwarav1.Error) {
 // clients resend the envelopes, and get the first verdicts if there were any.
 func (i *Ingest) abandonSubmissions(chunk *pendingChunk) {
 	i.loop.Metrics().AddCounter("abandoned_chunks", 1)
-	i.control.controller.ReleasePending(len(chunk.submissions), chunk.units)
+	i.control.ReleasePending(len(chunk.submissions), chunk.units)
 	failure := session.NewError(kiwarav1.ErrorCode_ERROR_CODE_UNAVAILABLE, "chunk %d cannot be acknowledged; reconnect and resend", chunk.sequence)
 	for _, abandoned := range chunk.submissions {
 		abandoned.session.Fail(failure)

@@ -3,11 +3,11 @@ package ingest
 import (
 	"slices"
 
-	"kiwara.example/kiwara/internal/gateway/credit"
 	"kiwara.example/kiwara/internal/gateway/session"
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/protocol/codec"
+	"kiwara.example/kiwara/internal/protocol/flow"
 	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
 )
 
@@ -19,7 +19,7 @@ type resendTracker struct {
 	environment node.Environment
 	network     *protocol.Network
 	queue       node.Queue
-	gate        *credit.Gate
+	gate        *flow.Gate
 
 	cutBatch uint64
 	// firstMatcher sent the notice of cutBatch, and so has its certificate.
@@ -126,7 +126,7 @@ func (t *resendTracker) acknowledgeWaiting(lookup *cutLookup) {
 }
 
 // acknowledgeResends runs off the event loop.
-func (t *indexedTree) acknowledgeResends(resends []resend, grant *credit.Grant) {
+func (t *indexedTree) acknowledgeResends(resends []resend, grant *flow.Grant) {
 	var sessions []sessionLeaves
 	for _, current := range resends {
 		var indexes []int

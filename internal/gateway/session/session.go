@@ -10,9 +10,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"kiwara.example/kiwara/internal/gateway/credit"
 	"kiwara.example/kiwara/internal/platform/tokenbucket"
 	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/protocol/flow"
 	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
 )
 
@@ -57,14 +57,16 @@ func newOwner() *Owner {
 // Trader is what the sessions of one trader share. Those with a read-only key share another, with its own budgets.
 type Trader struct {
 	ID         protocol.TraderID
-	Credit     *credit.Account
+	Credit     flow.Account
 	IsReadOnly bool
 	owner      *Owner
+	// slotCount and quotaReadAt belong to CountSlots.
+	slotCount, quotaReadAt atomic.Int64
 }
 
 // NewTrader returns a Trader that has used nothing.
 func NewTrader(id protocol.TraderID) *Trader {
-	return &Trader{ID: id, Credit: credit.NewAccount(id), owner: newOwner()}
+	return &Trader{ID: id, owner: newOwner()}
 }
 
 // Session is one client connection.

@@ -46,6 +46,8 @@ type machine struct {
 	clockPercent    time.Duration
 	maxWorkDuration time.Duration
 	sendDelay       time.Duration
+	// signatureDuration gives a matcher a finite capacity.
+	signatureDuration time.Duration
 	// side is the machine's side of the partition.
 	side int
 }

@@ -24,6 +24,8 @@ type process struct {
 	// While paused is set, the process's events collect in deferred.
 	paused   bool
 	deferred []*event
+	// verifiedAt is when the signatures so far are verified, one at a time. The next Run waits nextWorkDuration for that.
+	verifiedAt, nextWorkDuration time.Duration
 }
 
 func (p *process) isRunning() bool { return p.machine.process == p }
@@ -67,7 +69,10 @@ func (p *process) Send(to node.ID, message node.Message) {
 	}
 }
 
-func (p *process) Run(work, done func()) { (&queue{process: p}).Run(work, done) }
+func (p *process) Run(work, done func()) {
+	(&queue{process: p, extraDuration: p.nextWorkDuration}).Run(work, done)
+	p.nextWorkDuration = 0
+}
 
 func (p *process) NewQueue() node.Queue { return &queue{process: p} }
 
@@ -88,7 +93,15 @@ func (p *process) Logger() *slog.Logger { return p.logger }
 
 func (p *process) Metrics() node.Metrics { return p }
 
-func (p *process) AddCounter(name string, delta uint64) { p.simulation.counters[name] += delta }
+// AddCounter also applies machine.signatureDuration, since a matcher counts signatures right before it verifies them.
+func (p *process) AddCounter(name string, delta uint64) {
+	s := p.simulation
+	s.counters[name] += delta
+	if name == "verified_signatures" && p.machine.signatureDuration > 0 {
+		p.verifiedAt = max(p.verifiedAt, s.now) + time.Duration(delta)*p.machine.signatureDuration
+		p.nextWorkDuration = p.verifiedAt - s.now
+	}
+}
 
 func (p *process) ObserveStage(string, time.Duration) {}
 
@@ -99,8 +112,9 @@ func (p *process) SetGauge(string, float64) {}
 type queue struct {
 	process *process
 	// The first of items is running.
-	items  []workItem
-	doneAt time.Duration
+	items         []workItem
+	doneAt        time.Duration
+	extraDuration time.Duration
 }
 
 type workItem struct{ work, done func() }
@@ -112,7 +126,7 @@ func (q *queue) Run(work, done func()) {
 }
 
 func (q *queue) startItem() {
-	q.process.post(q.process.simulation.drawDuration(q.process.machine.maxWorkDuration), q.finishItem)
+	q.process.post(q.extraDuration+q.process.simulation.drawDuration(q.process.machine.maxWorkDuration), q.finishItem)
 }
 
 func (q *queue) finishItem() {

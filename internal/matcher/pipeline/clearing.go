@@ -48,8 +48,6 @@ func (p *Pipeline) runClearingStage(stage string, batch uint64, work func() erro
 			return
 		}
 		node.ObserveSince(p.environment, stage, startedAt)
-		now := p.environment.Now()
-		p.busyTime, p.lastWorkEnd = p.busyTime+now-max(startedAt, p.lastWorkEnd), now
 		done()
 	})
 }
@@ -63,8 +61,7 @@ func (p *Pipeline) publishResult() {
 	position := p.batches[0].position
 	p.computed, p.isClearing, p.clearedBatch, p.lastClearedAt = nil, false, result.Header.Batch, p.environment.Now()
 	p.batches = slices.Delete(p.batches, 0, 1)
-	p.config.OnCleared(result, p.busyTime)
-	p.busyTime = 0
+	p.config.OnCleared(result)
 	p.runClearingStage("commit", p.clearedBatch, p.exchange.Commit, func() {})
 	p.recordResult(position, result)
 	p.acquireChunks()

@@ -38,7 +38,7 @@ type Config struct {
 	Opening     opening.Stage
 	Checkpoints CheckpointSchedule
 	OnAdmitted  func(cut *verdict.Cut)
-	OnCleared   func(result *exchange.Result, clearingTime time.Duration)
+	OnCleared   func(result *exchange.Result)
 	OnCaptured  func(state *snapshot.Capture)
 }
 
@@ -59,8 +59,6 @@ type Pipeline struct {
 	admittedBatch, clearedBatch uint64
 	isDeciding, isClearing      bool
 	lastClearedAt               time.Duration
-	// busyTime is how long the clearing queue has had work since the last result, up to lastWorkEnd.
-	busyTime, lastWorkEnd time.Duration
 	// decided is nil until the verdicts of the batch after admittedBatch are computed.
 	decided *decidedCut
 	// computed is the result of the batch after clearedBatch while its input is not durable, or nil.

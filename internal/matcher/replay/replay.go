@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"time"
 
 	"kiwara.example/kiwara/internal/clearing/exchange"
 	crypto "kiwara.example/kiwara/internal/crypto/escrow"
@@ -47,7 +46,7 @@ func newReplay(network *protocol.Network, state *snapshot.State, inputs source) 
 	replay.pipeline = pipeline.New(&replay.environment, pipeline.Config{
 		Network: network, Chunks: replay.inputs, Opening: replay.newOpeningStage(network), Checkpoints: noCheckpoints{},
 		OnAdmitted: func(*verdict.Cut) {}, OnCaptured: func(*snapshot.Capture) {},
-		OnCleared: func(result *exchange.Result, _ time.Duration) { replay.results = append(replay.results, result) },
+		OnCleared: func(result *exchange.Result) { replay.results = append(replay.results, result) },
 	}, state)
 	return replay
 }

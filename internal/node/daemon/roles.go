@@ -15,7 +15,6 @@ import (
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/node/admin"
 	"kiwara.example/kiwara/internal/node/eventloop"
-	"kiwara.example/kiwara/internal/node/sizing"
 	"kiwara.example/kiwara/internal/platform/objectstore"
 	"kiwara.example/kiwara/internal/platform/parallel"
 	"kiwara.example/kiwara/internal/platform/pinnedtls"
@@ -64,7 +63,6 @@ func (d *daemon) openArchiveStores() ([]objectstore.Store, error) {
 
 func (d *daemon) createMatcher(stores []objectstore.Store) {
 	config := matcher.Config{Genesis: d.genesis, Network: d.network, Index: d.id.Index, Key: d.key, FS: d.fileSystem, TrustVoteLog: d.configuration.TrustVoteLog}
-	config.MeasureCPUUtilization = new(sizing.CPUMeter).MeasureUtilization
 	config.Archive = inputarchive.Policy{Stores: stores, SnapshotStride: d.configuration.Archive.SnapshotStride, MaxSpoolBytes: d.configuration.Archive.MaxSpoolMiB << 20}
 	if !d.network.Parameters.TestNetwork {
 		d.core = matcher.New(config, d.environment)

@@ -1,0 +1,128 @@
+package flow
+
+import (
+	"cmp"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"kiwara.example/kiwara/internal/protocol"
+)
+
+// State is how far a gateway limits its traders.
+type State uint8
+
+// The states, from the least to the most restrictive.
+const (
+	// StateOpen applies only the ceiling.
+	StateOpen State = iota
+	// StateLimited divides a budget. Clients hold what exceeds their share.
+	StateLimited
+	// StateOverloaded is a lasting StateLimited. Clients refuse what exceeds their share.
+	StateOverloaded
+	// StateStalled accepts only cancels, because batches do not settle.
+	StateStalled
+	// StateClosed accepts nothing.
+	StateClosed
+)
+
+const (
+	// The Gate's buckets are larger than a client's own, so that a delayed Grant or envelope gets no conforming client refused.
+	rateTolerance, minBurstUnits = 1.25, 256
+	// A trader must leave free reserveFactor times what it has just sent, and an order also 1/reserveFactor of the bound.
+	reserveFactor = 16
+)
+
+// Grant is what each trader may send. It is immutable.
+type Grant struct {
+	State    State
+	Interval time.Duration
+	Share    float64
+	// BundleBatches, unless it is 0, is the number of batches for which a small trader should send one envelope.
+	BundleBatches int
+
+	// enforcedShare allows for the clients that still have the previous Grant.
+	enforcedShare   float64
+	maxPendingUnits int
+	// defaultQuotaSlots is 0 under the rules in which a gateway cannot know quotas.
+	defaultQuotaSlots int
+}
+
+// GetLifetime returns for how long a client keeps to a limiting Grant that no other replaces.
+func (g *Grant) GetLifetime() time.Duration { return holdBatches * g.Interval }
+
+// Account is one trader's credit at one gateway. The zero value is full.
+type Account struct {
+	// QuotaSlots is the trader's provisioned limit per batch, or 0 for the default.
+	QuotaSlots atomic.Int64
+
+	// mutex guards the remaining fields.
+	mutex sync.Mutex
+	// debt was last charged under share. cancelDebt is what cancels have added beyond its limit.
+	debt, cancelDebt, share float64
+	chargedAt               time.Duration
+	// recentUnits and recentSlots cover the batch interval of chargedAt.
+	recentUnits, recentSlots int
+}
+
+// Gate enforces the current Grant. Its methods are safe for concurrent use.
+type Gate struct {
+	ceilingUnits                   int
+	grant                          atomic.Pointer[Grant]
+	pendingEnvelopes, pendingUnits atomic.Int64
+}
+
+// GetGrant returns the current Grant.
+func (g *Gate) GetGrant() *Grant { return g.grant.Load() }
+
+// CountPendingEnvelopes counts those that have been charged and not released.
+func (g *Gate) CountPendingEnvelopes() int { return int(g.pendingEnvelopes.Load()) }
+
+// TryCharge charges envelope to account, unless it must be refused.
+func (g *Gate) TryCharge(now time.Duration, account *Account, envelope *protocol.Envelope) bool {
+	grant, units := g.GetGrant(), envelope.CreditUnits()
+	account.mutex.Lock()
+	defer account.mutex.Unlock()
+	account.repayDebt(max(now, account.chargedAt), grant)
+	debt, maxDebt := &account.debt, 2*grant.enforcedShare+minBurstUnits
+	maxPendingUnits, maxState := grant.maxPendingUnits-grant.maxPendingUnits/reserveFactor, StateOverloaded
+	if envelope.CancelOnly {
+		maxPendingUnits, maxState = min(2*grant.maxPendingUnits, g.ceilingUnits), StateStalled
+		if *debt >= maxDebt {
+			debt, maxDebt = &account.cancelDebt, protocol.DefaultCancelUnits
+		}
+	}
+	// Two cuts can fall into one interval.
+	quota := 2 * cmp.Or(int(account.QuotaSlots.Load()), grant.defaultQuotaSlots)
+	if *debt >= maxDebt || grant.State > maxState || quota > 0 && account.recentSlots >= quota+minBurstUnits {
+		return false
+	}
+	g.pendingEnvelopes.Add(1)
+	reserve := account.recentUnits + min(reserveFactor*account.recentUnits, maxPendingUnits/historyBatches)
+	if int(g.pendingUnits.Add(int64(units))) > maxPendingUnits-reserve {
+		g.ReleasePending(1, units)
+		return false
+	}
+	*debt += float64(units)
+	account.recentUnits, account.recentSlots = account.recentUnits+units, account.recentSlots+envelope.QuotaSlots()
+	return true
+}
+
+// repayDebt scales the debt with a falling share, which it was within.
+func (a *Account) repayDebt(now time.Duration, grant *Grant) {
+	if now/grant.Interval != a.chargedAt/grant.Interval {
+		a.recentUnits, a.recentSlots = 0, 0
+	}
+	if grant.enforcedShare < a.share {
+		a.debt *= grant.enforcedShare / a.share
+	}
+	earnedUnits := rateTolerance * grant.enforcedShare * float64(now-a.chargedAt) / float64(grant.Interval)
+	a.debt, a.cancelDebt = max(a.debt-max(earnedUnits-a.cancelDebt, 0), 0), max(a.cancelDebt-earnedUnits, 0)
+	a.share, a.chargedAt = grant.enforcedShare, now
+}
+
+// ReleasePending takes envelopes that were cut or dropped.
+func (g *Gate) ReleasePending(envelopeCount, units int) {
+	g.pendingUnits.Add(-int64(units))
+	g.pendingEnvelopes.Add(-int64(envelopeCount))
+}

@@ -1,0 +1,3 @@
+# Flow control
+
+This replaces the designs of [credit.md](credit.md) and [backpressure.md](backpressure.md).
