@@ -103,11 +103,12 @@ func (c *Controller) RecordCut(now time.Duration, cut Cut) {
 	}
 	// A gateway counts at least the mean of all, so that a flood elsewhere takes nothing from a light one.
 	c.addCut(sample{batch: batch, closedAt: cut.ClosedAt, units: max(float64(cut.Units), cutUnits/float64(gatewayCount))}, max(utilization, cut.Utilization))
-	// The budget is fixed: three quarters of the ceiling, divided by the gateways.
-	budget := float64(c.ceilingUnits * 3 / 4 / gatewayCount)
-	usedShare := min(max(float64(cut.Units)/intervals/budget, minUtilization), 1)
-	c.load = load{utilization: usedShare, capacity: budget, budget: budget, hasQueue: usedShare == 1}
-	c.maxBurstUnits = budget / minBudgetFactor
+	c.load = c.measureLoad(now, c.parameters, float64(c.pendingUnits.Load()))
+	c.maxBurstUnits = max(c.load.capacity/minBudgetFactor, minBudgetUnits/minBudgetFactor)
+	if c.load.utilization == minUtilization {
+		// The capacity is too far away to be measured.
+		c.maxBurstUnits = max(c.maxBurstUnits, float64(c.ceilingUnits/gatewayCount))
+	}
 	c.burstThreshold = float64(c.pendingUnits.Load()) + c.maxBurstUnits
 
 	grant := c.newOpenGrant()

@@ -1,0 +1,137 @@
+package simulation
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"kiwara.example/kiwara/internal/gateway"
+	"kiwara.example/kiwara/internal/lab/history"
+	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/protocol/protocoltest"
+	"kiwara.example/kiwara/internal/trader/clientcore"
+)
+
+const (
+	// Each matcher verifies 66 envelopes per batch interval, and sustains nine tenths of that.
+	overloadSignatureDuration  = 3 * time.Millisecond
+	sustainedEnvelopes         = 60
+	overloadEnvelopeOperations = 128
+	// smallTrader sends one operation per batch interval, and the traders after it the load.
+	smallTrader = 1
+)
+
+func runOverloadScript(t *testing.T, script func(*simulation)) {
+	t.Parallel()
+	result := runScenario(*firstSeed, getTraceWriter(), func(s *simulation) {
+		genesis := protocoltest.NewGenesis()
+		genesis.Parameters.RevealMode, s.maxEnvelopeOperations = protocol.RevealEscrow, overloadEnvelopeOperations
+		s.startScriptedNetwork(genesis)
+		for _, m := range s.machines {
+			m.signatureDuration = overloadSignatureDuration
+		}
+		s.offerLoad(0.4, 5)
+		script(s)
+		s.finishRun()
+	})
+	require.NoError(t, result.Err)
+}
+
+// offerLoad offers loadFactor times the sustained rate for batchCount intervals, and returns the envelopes that ended meanwhile.
+func (s *simulation) offerLoad(loadFactor float64, batchCount int) []history.Envelope {
+	operations, firstIndex := slices.Repeat([]protocol.Operation{cancelOperation}, overloadEnvelopeOperations), len(s.history.Envelopes)
+	operations[0] = protocol.Operation{Kind: protocol.OperationPlaceOrder, Order: protocol.Order{ClientOrderID: 2, Side: protocol.SideBuy, TimeInForce: protocol.GoodTillCancelled, Price: 1, Quantity: 1}}
+	envelopeCount, heavyCount := int(loadFactor*sustainedEnvelopes), len(s.clients)*tradersPerClient-smallTrader-1
+	for range batchCount {
+		s.clients[0].submit(smallTrader, operations[0])
+		for index := range envelopeCount {
+			trader := protocol.TraderID(smallTrader + 1 + index%heavyCount)
+			s.clients[trader/tradersPerClient].submit(trader, operations...)
+			s.runFor(s.network.Parameters.BatchInterval() / time.Duration(envelopeCount))
+		}
+	}
+	return s.history.Envelopes[firstIndex:]
+}
+
+func (s *simulation) requireNormalFlow(t *testing.T) {
+	for index := range s.network.Gateways {
+		require.False(t, s.getMachine(node.Gateway(index)).getStatus().Details.(gateway.Details).Congested, "gateway %d", index)
+	}
+	startedAt := s.now
+	for _, envelope := range s.offerLoad(0.4, 5) {
+		if envelope.SealedAt >= startedAt || envelope.Disposition == history.DispositionRefused {
+			require.Equal(t, protocol.OutcomeApplied, envelope.Status)
+			require.Less(t, envelope.FinishedAt-envelope.SealedAt, 300*time.Millisecond)
+		}
+	}
+}
+
+func TestOverloadSettlesMostOfTheSustainedRateAndSparesTheSmallTrader(t *testing.T) {
+	const batchCount = 25
+	for _, loadFactor := range []float64{2, 4} {
+		t.Run(fmt.Sprint(loadFactor), func(t *testing.T) {
+			runOverloadScript(t, func(s *simulation) {
+				settledCount, refusedCount, maxDelay, steadyAt := 0, 0, time.Duration(0), s.now+3*time.Second
+				for _, envelope := range s.offerLoad(loadFactor, batchCount) {
+					if envelope.Status != protocol.OutcomeApplied {
+						require.NotEqualValues(t, smallTrader, envelope.Trader)
+						refusedCount++
+						continue
+					}
+					settledCount += len(envelope.Results)
+					if envelope.SealedAt > steadyAt {
+						maxDelay = max(maxDelay, envelope.FinishedAt-envelope.SealedAt)
+					}
+				}
+				t.Log(settledCount/batchCount, "operations per batch; longest delay", maxDelay)
+				require.Positive(t, refusedCount)
+				require.Greater(t, settledCount, batchCount*sustainedEnvelopes*overloadEnvelopeOperations*8/10)
+				require.Less(t, maxDelay, 700*time.Millisecond)
+				s.offerLoad(0.4, 10)
+				s.requireNormalFlow(t)
+			})
+		})
+	}
+}
+
+func TestFlowIsNormalTenBatchesAfterAFaultDuringAnOverload(t *testing.T) {
+	forEachMachine := func(inject func(*machine)) func(*simulation) {
+		return func(s *simulation) {
+			for _, m := range s.machines {
+				inject(m)
+			}
+		}
+	}
+	for name, injectFault := range map[string]func(*simulation){
+		"stalled shard":     (*simulation).pauseShard,
+		"everything paused": forEachMachine((*machine).pause),
+		"everything killed": forEachMachine((*machine).kill),
+		"slow links":        forEachMachine(func(m *machine) { m.sendDelay = 150 * time.Millisecond }),
+		"slow machines":     forEachMachine(func(m *machine) { m.maxWorkDuration = 100 * time.Millisecond }),
+		"paused gateway":    func(s *simulation) { s.getMachine(node.Gateway(0)).pause() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runOverloadScript(t, func(s *simulation) {
+				s.offerLoad(2, 12)
+				injectFault(s)
+				s.offerLoad(2, 5)
+				s.offerLoad(0.4, 10)
+				s.heal()
+				// The ten batches start once the backlog of the fault has settled.
+				var backlog []*clientcore.Envelope
+				for _, c := range s.clients {
+					backlog = append(backlog, c.pending...)
+				}
+				for slices.ContainsFunc(backlog, func(envelope *clientcore.Envelope) bool { return envelope.Status == clientcore.StatusPending }) {
+					s.offerLoad(0.4, 1)
+				}
+				s.offerLoad(0.4, 10)
+				s.requireNormalFlow(t)
+			})
+		})
+	}
+}
