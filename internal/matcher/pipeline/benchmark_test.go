@@ -102,7 +102,7 @@ func newBenchmarkMatcher(b *testing.B, recorded *recording, total *measurement) 
 	m.pipeline = pipeline.New(m, pipeline.Config{
 		Network: network, Chunks: m, Opening: m.stage, Checkpoints: m, OnCaptured: func(*snapshot.Capture) {},
 		OnAdmitted: func(cut *verdict.Cut) { network.SignAsMatcher(key, 0, cut.Header.Batch, cut.Header.Digest(network)) },
-		OnCleared: func(result *exchange.Result, _ time.Duration) {
+		OnCleared: func(result *exchange.Result) {
 			network.SignAsMatcher(key, 0, result.Header.Batch, result.Header.Digest(network))
 			m.countResult(result)
 		},
