@@ -52,6 +52,8 @@ type State struct {
 	orders   idtable.Table[protocol.TraderID, orderSet]
 	// books is indexed by shard.
 	books []bookTable
+	// oneBatchOrders is empty between sections.
+	oneBatchOrders oneBatchTable
 	// undoLogs holds the logs of the last batches, oldest first.
 	undoLogs []*undoLog
 	// spareHoldings is the unused part of the last block of allocateHoldings.
@@ -93,6 +95,7 @@ func newEmptyState(config Config) *State {
 		traders:         map[protocol.TraderID]ledgerrpc.Trader{},
 		listings:        map[protocol.InstrumentID]*listing{},
 	}
+	state.oneBatchOrders.hashSeed = config.HashSeed
 	for _, shard := range shards {
 		state.accounts[shard] = []account{}
 	}
