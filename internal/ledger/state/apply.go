@@ -50,10 +50,10 @@ func (s *State) applyRegistryRecord(undo *undoLog, shard int, id uint32, record 
 }
 
 func (s *State) getOrders(trader protocol.TraderID) *orderSet {
-	orders := s.orders.Get(trader)
+	orders := s.orders.findSet(trader)
 	if orders == nil {
 		orders = newOrderSet(s.hashSeed)
-		s.orders.Set(trader, orders)
+		s.orders.putSet(trader, orders)
 	}
 	return orders
 }

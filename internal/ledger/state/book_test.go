@@ -45,8 +45,8 @@ func readAllLevels(t *testing.T, state *State, query ledgerrpc.Query) (depth led
 
 func sumOpenOrders(state *State, instrument protocol.InstrumentID) (depth ledgerrpc.Depth) {
 	quantities := [2]map[int64]int64{{}, {}}
-	for _, orders := range state.orders.All() {
-		for order := range orders.iterateFrom(0) {
+	for trader := range state.traders {
+		for order := range state.orders.findSet(trader).iterateFrom(0) {
 			if order.Instrument == instrument {
 				quantities[order.Side][ledgerrpc.ComputeRank(order.Side, order.Price)] += order.Remaining
 			}
@@ -111,12 +111,12 @@ func TestLevelsOmitWithdrawnOrders(t *testing.T) {
 				require.NoError(t, state.Apply(generator.ClearOperations(map[protocol.TraderID][]protocol.Operation{trader: placed})))
 			}
 			before := sumOpenOrders(state, 0)
-			require.Equal(t, orderCount, state.orders.Get(trader).countOrders())
+			require.Equal(t, orderCount, state.orders.findSet(trader).countOrders())
 			later := protocol.Operation{Kind: protocol.OperationPlaceOrder, Order: operations[orderCount-1].Order}
 			later.Order.ClientOrderID, later.Order.Price = orderCount, 1
 			expected[protocol.SideBuy] = append(expected[protocol.SideBuy], ledgerrpc.RankedLevel{Rank: -1, Quantity: 1})
 			require.NoError(t, state.Apply(generator.ClearOperations(map[protocol.TraderID][]protocol.Operation{trader: append(c.operations, later)})))
-			require.Equal(t, 41, state.orders.Get(trader).countOrders(), "the withdrawn orders are still open")
+			require.Equal(t, 41, state.orders.findSet(trader).countOrders(), "the withdrawn orders are still open")
 			require.Equal(t, expected, readAllLevels(t, state, newLevelQuery(state.batch, 0, 7)))
 			require.Equal(t, before, readAllLevels(t, state, newLevelQuery(state.batch-1, 0, 7)))
 

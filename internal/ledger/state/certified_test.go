@@ -60,7 +60,7 @@ func TestMassCloseOverSeveralBatchesGivesTheRootsOfTheExchange(t *testing.T) {
 	var orderCounts []int
 	for _, operations := range [][]protocol.Operation{orders, cancelAll, orders[orderCount-100:], orders[:100], cancelAll, nil, nil} {
 		applyAndCheckRoots(t, generator, state, map[protocol.TraderID][]protocol.Operation{trader: operations})
-		orderCounts = append(orderCounts, state.orders.Get(trader).countOrders())
+		orderCounts = append(orderCounts, state.orders.findSet(trader).countOrders())
 	}
 	require.Equal(t, orderCount, orderCounts[0])
 	require.Positive(t, orderCounts[1])

@@ -4,6 +4,8 @@ import (
 	"iter"
 	"slices"
 
+	"kiwara.example/kiwara/internal/platform/idtable"
+	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
 )
 
@@ -22,6 +24,17 @@ type orderSet struct {
 	tables []orderTable
 	// inlineTables backs tables until the first split, which saves a small trader a cache miss.
 	inlineTables [1]orderTable
+}
+
+// orderSets has one table for each shard, so that the traders of a slice are adjacent in memory.
+type orderSets []idtable.Table[protocol.TraderID, orderSet]
+
+func (s orderSets) findSet(trader protocol.TraderID) *orderSet {
+	return s[protocol.ShardOf(trader, len(s))].Get(trader / protocol.TraderID(len(s)))
+}
+
+func (s orderSets) putSet(trader protocol.TraderID, set *orderSet) {
+	s[protocol.ShardOf(trader, len(s))].Set(trader/protocol.TraderID(len(s)), set)
 }
 
 func newOrderSet(hashSeed uint64) *orderSet {

@@ -32,7 +32,7 @@ func releaseSlots(slots []ledgerrpc.OpenOrder) {
 }
 
 // orderTable holds open orders from firstID on by client order ID, with linear probing.
-// Unlike a built-in map, it can prefetch the one cache line that a lookup needs.
+// Unlike a built-in map, it can prefetch the cache lines that a lookup needs.
 type orderTable struct {
 	// slots has a power-of-two length and is at most three quarters full. An unused
 	// slot has no Remaining lots.
@@ -53,8 +53,7 @@ func (t *orderTable) getHomeIndex(clientOrderID uint64) int {
 
 func (t *orderTable) prefetchOrder(clientOrderID uint64) {
 	index := t.getHomeIndex(clientOrderID)
-	memory.Prefetch(&t.slots[index])
-	memory.Prefetch(&t.slots[(index+1)&(len(t.slots)-1)])
+	memory.PrefetchSlice(t.slots[index:min(index+2, len(t.slots))])
 }
 
 // findIndex returns the slot of an order, or the unused slot in which it belongs.

@@ -63,7 +63,7 @@ func (r *read) undoBalances(page *ledgerrpc.Reply) {
 }
 
 func (r *read) readOpenOrder() (reply ledgerrpc.Reply) {
-	order := r.state.orders.Get(r.Trader).getOrder(r.FirstOrderID)
+	order := r.state.orders.findSet(r.Trader).getOrder(r.FirstOrderID)
 	for undone := range iterateUndone(r, r.Trader, (*undoLog).getOrders) {
 		if undone.ClientOrderID == r.FirstOrderID {
 			order = *undone
@@ -77,7 +77,7 @@ func (r *read) readOpenOrder() (reply ledgerrpc.Reply) {
 
 func (r *read) readOpenOrders() (reply ledgerrpc.Reply) {
 	page := orderPage{maxCount: r.GetPageRows() + 1, maxID: math.MaxUint64}
-	for order := range r.state.orders.Get(r.Trader).iterateFrom(r.FirstOrderID) {
+	for order := range r.state.orders.findSet(r.Trader).iterateFrom(r.FirstOrderID) {
 		if r.scannedCount++; order.Batch <= r.Batch {
 			page.orders = append(page.orders, order)
 		}

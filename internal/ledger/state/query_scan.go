@@ -36,7 +36,7 @@ func (r *read) scanOrders() (reply ledgerrpc.Reply) {
 // scanTables appends the selected orders of trader in a range of IDs from firstID. It returns the ID after
 // that range, or 0 after the last.
 func (r *read) scanTables(trader protocol.TraderID, firstID uint64, reply *ledgerrpc.Reply) (nextID uint64) {
-	orders := r.state.orders.Get(trader)
+	orders := r.state.orders.findSet(trader)
 	if r.scannedCount++; orders == nil {
 		return 0
 	}

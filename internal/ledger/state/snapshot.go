@@ -39,8 +39,8 @@ func (s *State) AppendSnapshot(buffer []byte) []byte {
 		return new(listed.decode(id)).Append(buffer)
 	})
 	return appendMap(buffer, s.traders, func(buffer []byte, id protocol.TraderID, trader ledgerrpc.Trader) []byte {
-		buffer = codec.AppendCount(trader.Append(binary.AppendUvarint(buffer, uint64(id))), s.orders.Get(id).countOrders())
-		for order := range s.orders.Get(id).iterateFrom(0) {
+		buffer = codec.AppendCount(trader.Append(binary.AppendUvarint(buffer, uint64(id))), s.orders.findSet(id).countOrders())
+		for order := range s.orders.findSet(id).iterateFrom(0) {
 			buffer = order.Append(buffer)
 		}
 		return buffer

@@ -49,7 +49,7 @@ type State struct {
 	// A batch copies a Trader's lists before changing them: undo logs and replies share them.
 	traders  map[protocol.TraderID]ledgerrpc.Trader
 	listings map[protocol.InstrumentID]*listing
-	orders   idtable.Table[protocol.TraderID, orderSet]
+	orders   orderSets
 	// books is indexed by shard.
 	books []bookTable
 	// oneBatchOrders is empty between sections.
@@ -91,6 +91,7 @@ func newEmptyState(config Config) *State {
 		hashSeed:        config.HashSeed,
 		minVersionCount: int(parameters.MaxUnsettledBatches) + settledVersionCount,
 		accounts:        make([][]account, parameters.ShardCount),
+		orders:          make(orderSets, parameters.ShardCount),
 		books:           make([]bookTable, parameters.ShardCount),
 		traders:         map[protocol.TraderID]ledgerrpc.Trader{},
 		listings:        map[protocol.InstrumentID]*listing{},
@@ -170,11 +171,7 @@ func (s *State) removeShard(shard int) {
 	s.shards, s.accounts[shard] = slices.DeleteFunc(slices.Clone(s.shards), func(other int) bool { return other == shard }), nil
 	s.books[shard] = bookTable{}
 	maps.DeleteFunc(s.traders, func(id protocol.TraderID, _ ledgerrpc.Trader) bool { return !s.isHosted(uint64(id)) })
-	for id := range s.orders.All() {
-		if !s.isHosted(uint64(id)) {
-			s.orders.Set(id, nil)
-		}
-	}
+	s.orders[shard] = idtable.Table[protocol.TraderID, orderSet]{}
 	maps.DeleteFunc(s.listings, func(id protocol.InstrumentID, _ *listing) bool { return !s.isHosted(uint64(id)) })
 }
 
