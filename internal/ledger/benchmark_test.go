@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"kiwara.example/kiwara/internal/lab/workload"
+	"kiwara.example/kiwara/internal/ledger/commit"
 	"kiwara.example/kiwara/internal/ledger/history"
 	"kiwara.example/kiwara/internal/ledger/ledgertest"
 	"kiwara.example/kiwara/internal/ledger/state"
@@ -78,9 +79,9 @@ func (n *benchmarkNode) processEntry(b *testing.B, entry *ledgerrpc.Entry) {
 		require.NoError(b, err)
 		startedAt = time.Now()
 	}
-	_, err := n.validator.Validate(entry)
+	_, indexInput, err := commit.ValidateEntry(n.validator, entry)
 	finishStage("validate", err)
-	n.index.AddEntry(entry, int(entry.Batch()%history.MaxIndexOffsets))
+	n.index.AddEntry(indexInput, int(entry.Batch()%history.MaxIndexOffsets))
 	finishStage("index", nil)
 	finishStage("apply", n.state.Apply(entry))
 }

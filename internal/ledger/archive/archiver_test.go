@@ -68,7 +68,7 @@ func appendEntry(t *testing.T, store *history.Store, entry *ledgerrpc.Entry) {
 	entry = entry.SelectShards(testShards)
 	store.Append(entry)
 	require.NoError(t, store.Sync())
-	store.IndexEntry(entry)
+	store.IndexEntry(history.CollectIndexInput(entry))
 	require.NoError(t, store.WriteIndexes())
 }
 

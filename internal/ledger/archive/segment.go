@@ -40,7 +40,7 @@ func buildSegment(id segmentID, read func(batch uint64) (*ledgerrpc.Entry, error
 		if entry = entry.SelectShards([]int{id.shard}); len(entry.Slices) == 0 {
 			return nil, fmt.Errorf("the record of batch %d has no slice of shard %d", entry.Batch(), id.shard)
 		}
-		index.AddEntry(entry, int(offset))
+		index.AddEntry(history.CollectIndexInput(entry), int(offset))
 		if pending, pendingBytes = append(pending, entry), pendingBytes+entry.DataBytes(); pendingBytes < targetBlockBytes && offset+1 < id.batchCount {
 			continue
 		}
@@ -117,7 +117,7 @@ func (h *segmentHeader) verifyEntries(network *protocol.Network, id segmentID, c
 			if err := verifyEntry(network, entry); err != nil {
 				return err
 			}
-			index.AddEntry(entry, int(entry.Batch()-id.firstBatch))
+			index.AddEntry(history.CollectIndexInput(entry), int(entry.Batch()-id.firstBatch))
 		}
 	}
 	if !slices.Equal(index.Build(), h.index) {

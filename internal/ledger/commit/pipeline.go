@@ -108,15 +108,16 @@ func (p *Pipeline) StartCommit() {
 	}
 	entries, certifiedAt, startedAt, runningCount := p.uncommitted, p.certifiedAt, p.environment.Now(), 2
 	p.uncommitted, p.isCommitting = nil, true
+	indexInputs := make([]*history.IndexInput, len(entries))
 	finishStep := func() {
 		if runningCount--; runningCount == 0 {
 			node.ObserveSince(p.environment, "ledger_commit", startedAt)
 			node.ObserveSince(p.environment, "ledger_durable", certifiedAt)
-			p.finishCommit(entries)
+			p.finishCommit(entries, indexInputs)
 		}
 	}
 	p.writeEntries(entries, finishStep)
-	p.validateAndPush(entries, finishStep)
+	p.validateAndPush(entries, indexInputs, finishStep)
 }
 
 // writeEntries appends entries, and calls done once a sync has succeeded.
@@ -139,7 +140,7 @@ func (p *Pipeline) writeEntries(entries []*ledgerrpc.Entry, done func()) {
 	})
 }
 
-func (p *Pipeline) finishCommit(entries []*ledgerrpc.Entry) {
+func (p *Pipeline) finishCommit(entries []*ledgerrpc.Entry, indexInputs []*history.IndexInput) {
 	p.durableBatch, p.isCommitting = entries[len(entries)-1].Batch(), false
 	p.config.OnDurable()
 	var applyDelay time.Duration
@@ -148,19 +149,19 @@ func (p *Pipeline) finishCommit(entries []*ledgerrpc.Entry) {
 		applyDelay = p.config.GetApplyDelay(p.durableBatch)
 	}
 	p.config.StateQueue.holdWork(applyDelay, func() {
-		for _, entry := range entries {
-			p.applyEntry(entry)
+		for i, entry := range entries {
+			p.applyEntry(entry, indexInputs[i])
 			p.config.OnApplyQueued(entry.Batch())
 		}
 	})
 	p.StartCommit()
 }
 
-func (p *Pipeline) applyEntry(entry *ledgerrpc.Entry) {
+func (p *Pipeline) applyEntry(entry *ledgerrpc.Entry, indexInput *history.IndexInput) {
 	var err error
 	queuedAt := p.environment.Now()
 	p.config.StateQueue.Run(func() {
-		p.config.History.IndexEntry(entry)
+		p.config.History.IndexEntry(indexInput)
 		err = p.config.State.Apply(entry)
 	}, func() {
 		if err != nil {

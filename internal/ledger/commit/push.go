@@ -5,7 +5,10 @@ import (
 	"maps"
 	"slices"
 
+	"kiwara.example/kiwara/internal/ledger/history"
+	"kiwara.example/kiwara/internal/ledger/state"
 	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
 )
 
@@ -19,7 +22,8 @@ type push struct {
 }
 
 // validateAndPush validates entries, sends their excerpts to the subscribed gateways, and calls done.
-func (p *Pipeline) validateAndPush(entries []*ledgerrpc.Entry, done func()) {
+// It also sets the indexInputs of entries.
+func (p *Pipeline) validateAndPush(entries []*ledgerrpc.Entry, indexInputs []*history.IndexInput, done func()) {
 	var subscriptions []map[int]*ledgerrpc.Subscription
 	for _, entry := range entries {
 		subscriptions = append(subscriptions, p.config.ListSubscriptions(entry.Batch()))
@@ -29,7 +33,7 @@ func (p *Pipeline) validateAndPush(entries []*ledgerrpc.Entry, done func()) {
 	work := func() {
 		for i := 0; i < len(entries) && err == nil; i++ {
 			var excerpt *ledgerrpc.Excerpt
-			if excerpt, err = p.validator.Validate(entries[i]); err == nil {
+			if excerpt, indexInputs[i], err = ValidateEntry(p.validator, entries[i]); err == nil {
 				pushes = appendPushes(pushes, excerpt, subscriptions[i])
 			}
 		}
@@ -50,6 +54,16 @@ func (p *Pipeline) validateAndPush(entries []*ledgerrpc.Entry, done func()) {
 	}
 	work()
 	finish()
+}
+
+// ValidateEntry decodes entry once, for its validation, its excerpts and the index.
+func ValidateEntry(validator *state.Validator, entry *ledgerrpc.Entry) (*ledgerrpc.Excerpt, *history.IndexInput, error) {
+	input := history.NewIndexInput(entry.Batch())
+	excerpt, err := ledgerrpc.NewExcerpt(entry, func(section *protocol.Section, record *protocol.Record) error {
+		input.AddRecord(section, record)
+		return validator.ValidateRecord(section, record)
+	})
+	return excerpt, input, err
 }
 
 func appendPushes(pushes []push, excerpt *ledgerrpc.Excerpt, subscriptions map[int]*ledgerrpc.Subscription) []push {

@@ -97,7 +97,7 @@ type IndexBuilder struct{ block *openBlock }
 func NewIndexBuilder() IndexBuilder { return IndexBuilder{newOpenBlock()} }
 
 // AddEntry indexes a batch at offset.
-func (b IndexBuilder) AddEntry(entry *ledgerrpc.Entry, offset int) { b.block.addTraders(entry, offset) }
+func (b IndexBuilder) AddEntry(input *IndexInput, offset int) { b.block.addTraders(input, offset) }
 
 // AddIndex indexes at offset every trader of index, with the range of its client order IDs.
 func (b IndexBuilder) AddIndex(index Index, offset int) {

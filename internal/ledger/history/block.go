@@ -10,7 +10,6 @@ import (
 	"kiwara.example/kiwara/internal/platform/memory"
 	"kiwara.example/kiwara/internal/platform/storage"
 	"kiwara.example/kiwara/internal/protocol"
-	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
 )
 
 // An index file has fixed-width, big-endian rows, so it is searched without decoding:
@@ -58,7 +57,6 @@ type openBlock struct {
 	positions   [blockBatches]storage.Position
 	traders     idtable.Table[protocol.TraderID, rowBuilder]
 	traderCount int
-	reader      protocol.RecordReader
 }
 
 func newOpenBlock() *openBlock { return &openBlock{} }
@@ -77,32 +75,30 @@ func (b *openBlock) getRow(trader protocol.TraderID) (row traderRow) {
 	return row
 }
 
-func (b *openBlock) addTraders(entry *ledgerrpc.Entry, offset int) {
-	// The cache misses of a group's rows overlap.
-	group := make([]protocol.Section, 0, 16)
-	addGroup := func() {
+// addTraders takes a group of sections through each step together, so that their cache misses overlap.
+func (b *openBlock) addTraders(input *IndexInput, offset int) {
+	const groupLength = 32
+	defer input.release()
+	var rows [groupLength]*rowBuilder
+	for start := 0; start < len(input.sections); start += groupLength {
+		group := input.sections[start:min(start+groupLength, len(input.sections))]
 		for i := range group {
-			if row := b.traders.Get(protocol.TraderID(group[i].ID)); len(row.ranges) > 0 {
-				memory.PrefetchValue(&row.ranges[len(row.ranges)-1])
+			rows[i] = b.getRowBuilder(group[i].trader)
+			memory.PrefetchValue(rows[i])
+		}
+		for _, row := range rows[:len(group)] {
+			if row.lastIndex < len(row.ranges) {
+				memory.PrefetchValue(&row.ranges[row.lastIndex])
 			}
 		}
-		for i := range group {
-			b.addSection(&group[i], offset)
-		}
-		group = group[:0]
-	}
-	for _, slice := range entry.Slices {
-		for sections := protocol.NewSliceReader(slice.Data); sections.Next(); {
-			if !sections.Kind.IsTraderHistory() {
-				continue
-			}
-			memory.PrefetchValue(b.getRowBuilder(protocol.TraderID(sections.ID)))
-			if group = append(group, sections.Section); len(group) == cap(group) {
-				addGroup()
+		for i, row := range rows[:len(group)] {
+			row.all.batches.add(offset)
+			row.hasParts = row.hasParts || group[i].isPart
+			for _, clientOrderID := range input.getOrderIDs(start + i) {
+				row.addOrderEvent(clientOrderID, offset)
 			}
 		}
 	}
-	addGroup()
 }
 
 func (b *openBlock) getRowBuilder(trader protocol.TraderID) *rowBuilder {
@@ -113,13 +109,6 @@ func (b *openBlock) getRowBuilder(trader protocol.TraderID) *rowBuilder {
 		b.traderCount++
 	}
 	return row
-}
-
-func (b *openBlock) addSection(section *protocol.Section, offset int) {
-	row := b.getRowBuilder(protocol.TraderID(section.ID))
-	row.all.batches.add(offset)
-	row.hasParts = row.hasParts || section.Kind == protocol.SectionTraderPart
-	visitOrderEvents(&b.reader, section, func(clientOrderID uint64, _ *protocol.Record) { row.addOrderEvent(clientOrderID, offset) })
 }
 
 func (r *orderRange) appendRow(buffer []byte, trader protocol.TraderID) []byte {

@@ -23,11 +23,13 @@ func newExampleBlock() *openBlock {
 	for offset := range blockBatches {
 		block.positions[offset] = storage.Position{Segment: uint64(1 + offset/100), Offset: int64(32 + 500*(offset%100))}
 		fill := protocol.Record{Kind: protocol.RecordFill, Fill: protocol.Fill{ClientOrderID: uint64(1000 + offset)}}
-		section := protocol.Section{Kind: protocol.SectionTrader, ID: uint32(offset % 3 * 7), Records: fill.Append(nil)}
+		section := protocol.Section{Kind: protocol.SectionTrader, ID: uint32(offset % 3 * 7), Encoded: fill.Append(nil)}
 		if section.ID == 14 {
 			section.Kind = protocol.SectionTraderPart
 		}
-		block.addSection(&section, offset)
+		input := NewIndexInput(0)
+		input.AddRecord(&section, &fill)
+		block.addTraders(input, offset)
 	}
 	return block
 }

@@ -65,15 +65,15 @@ func (x *index) hasCompleteBlock() bool {
 }
 
 // addTraders must follow addPosition. It ignores any batch but the next one.
-func (x *index) addTraders(entry *ledgerrpc.Entry) {
+func (x *index) addTraders(input *IndexInput) {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
-	if entry.Batch() != x.indexedBatch+1 {
+	if input.batch != x.indexedBatch+1 {
 		return
 	}
-	number, offset := x.splitBatch(entry.Batch())
-	x.openBlocks[number-x.firstOpenBlock].addTraders(entry, offset)
-	x.indexedBatch = entry.Batch()
+	number, offset := x.splitBatch(input.batch)
+	x.indexedBatch = input.batch
+	x.openBlocks[number-x.firstOpenBlock].addTraders(input, offset)
 }
 
 func (x *index) getPosition(batch uint64) (position storage.Position, err error) {

@@ -5,21 +5,19 @@ import (
 	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
 )
 
-// visitOrderEvents calls visit for each opening, fill, closure and rejection in a certified section.
-func visitOrderEvents(reader *protocol.RecordReader, section *protocol.Section, visit func(clientOrderID uint64, record *protocol.Record)) {
-	for reader.Reset(section); reader.Next(); {
-		switch record := &reader.Record; record.Kind {
-		case protocol.RecordPosting: // Only postings follow.
-			return
-		case protocol.RecordOrderOpened:
-			visit(record.Order.ClientOrderID, record)
-		case protocol.RecordFill:
-			visit(record.Fill.ClientOrderID, record)
-		case protocol.RecordOrderClosed:
-			visit(record.Closure.ClientOrderID, record)
-		case protocol.RecordOrderRejected:
-			visit(record.Rejection.ClientOrderID, record)
-		}
+// getOrderID returns the order that an opening, fill, closure or rejection names.
+func getOrderID(record *protocol.Record) (clientOrderID uint64, isOrderEvent bool) {
+	switch record.Kind {
+	case protocol.RecordOrderOpened:
+		return record.Order.ClientOrderID, true
+	case protocol.RecordFill:
+		return record.Fill.ClientOrderID, true
+	case protocol.RecordOrderClosed:
+		return record.Closure.ClientOrderID, true
+	case protocol.RecordOrderRejected:
+		return record.Rejection.ClientOrderID, true
+	default:
+		return 0, false
 	}
 }
 
@@ -43,15 +41,16 @@ func selectOrderEvents(slice []byte, query *ledgerrpc.Query) []byte {
 			continue
 		}
 		var records []byte
-		visitOrderEvents(&reader, &sections.Section, func(clientOrderID uint64, record *protocol.Record) {
-			switch {
-			case clientOrderID != query.FirstOrderID:
+		for reader.Reset(&sections.Section); reader.Next(); {
+			record := &reader.Record
+			switch clientOrderID, isOrderEvent := getOrderID(record); {
+			case !isOrderEvent || clientOrderID != query.FirstOrderID:
 			case query.Kind == ledgerrpc.QueryOrderEvents:
 				records = record.Append(records)
 			case isOrderEnd(record):
 				records = record.Append(records[:0])
 			}
-		})
+		}
 		if records != nil {
 			selected = protocol.AppendSection(selected, sections.Kind, sections.ID, records)
 		}

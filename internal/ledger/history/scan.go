@@ -73,7 +73,7 @@ func (s *Store) RebuildIndex(batch uint64) error {
 			return errScanStopped
 		} else if recordBlock == number {
 			block.positions[offset] = position
-			block.addTraders(entry, offset)
+			block.addTraders(CollectIndexInput(entry), offset)
 		}
 		return nil
 	})

@@ -165,8 +165,8 @@ func (s *Store) Sync() error {
 
 // IndexEntry adds the next synced batch to the index of traders. Until then,
 // ScanHistory reads that batch for every trader.
-func (s *Store) IndexEntry(entry *ledgerrpc.Entry) {
-	s.findVolume(entry.Batch()).index.addTraders(entry)
+func (s *Store) IndexEntry(input *IndexInput) {
+	s.findVolume(input.batch).index.addTraders(input)
 }
 
 // NeedsIndexUpdate reports whether the index lacks a batch up to lastBatch, or has a block to write.
@@ -211,7 +211,7 @@ func (s *Store) Backfill(entries []*ledgerrpc.Entry) error {
 		return err
 	}
 	for _, entry := range entries {
-		volume.index.addTraders(entry)
+		volume.index.addTraders(CollectIndexInput(entry))
 	}
 	return nil
 }

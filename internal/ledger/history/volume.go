@@ -7,7 +7,6 @@ import (
 	"sync/atomic"
 
 	"kiwara.example/kiwara/internal/platform/storage"
-	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
 )
 
@@ -94,14 +93,14 @@ func (v *volume) indexBacklog(firstRetainedBatch, maxCount uint64) error {
 	firstBatch := v.index.getIndexedBatch() + 1
 	for batch := firstBatch; batch < firstBatch+maxCount && batch <= v.syncedBatch.Load(); batch++ {
 		if batch < firstRetainedBatch {
-			v.index.addTraders(&ledgerrpc.Entry{Certificate: protocol.ResultCertificate{Header: protocol.ResultHeader{Batch: batch}}})
+			v.index.addTraders(NewIndexInput(batch))
 			continue
 		}
 		entry, err := v.readEntry(batch)
 		if err != nil {
 			return err
 		}
-		v.index.addTraders(entry)
+		v.index.addTraders(CollectIndexInput(entry))
 	}
 	return nil
 }

@@ -26,10 +26,11 @@ func (s *State) NewValidator() *Validator {
 // Validate checks that the next batch makes no balance negative except an issuer's,
 // and returns its ledgerrpc.NewExcerpt.
 func (v *Validator) Validate(entry *ledgerrpc.Entry) (*ledgerrpc.Excerpt, error) {
-	return ledgerrpc.NewExcerpt(entry, v.validateRecord)
+	return ledgerrpc.NewExcerpt(entry, v.ValidateRecord)
 }
 
-func (v *Validator) validateRecord(section *protocol.Section, record *protocol.Record) error {
+// ValidateRecord is the check that Validate makes for each record.
+func (v *Validator) ValidateRecord(section *protocol.Section, record *protocol.Record) error {
 	if record.Kind == protocol.RecordPosting && record.Posting.Balance < 0 && !v.isIssuerPosting(&record.Posting) {
 		return newOverdraftError(&record.Posting)
 	}
