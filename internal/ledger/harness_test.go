@@ -196,7 +196,7 @@ func (h *harness) getAppliedBatch(index int) uint64 {
 }
 
 func (h *harness) encodeState(index int) []byte {
-	return h.nodes[index].replicas.groups[0].state.AppendSnapshot(nil)
+	return h.nodes[index].replicas.groups[0].state.TakeSnapshot(nil).Data
 }
 
 func listSnapshots(t *testing.T, disk *memoryfs.Disk) []string {

@@ -1,7 +1,8 @@
 // Package snapshot stores a ledger node's state at each snapshot batch, checks it against the
 // roots that the matchers have certified, and serves the certified snapshots to siblings.
 //
-// The file N.snapshot holds the state at batch N. N.certificate is written once that state has matched its certificate.
+// The file N.snapshot holds the state at batch N, whole or as a patch of a file B.base.
+// N.certificate is written once that state has matched its certificate.
 package snapshot
 
 import (
@@ -9,7 +10,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"iter"
 	"log/slog"
 	"math"
 	"slices"
@@ -41,19 +41,26 @@ type Certified struct {
 	Certificate *shardstate.Certificate
 }
 
-// appendShards appends what precedes Snapshot.Data in a file and in a message.
 func appendShards(buffer []byte, shards []int) []byte {
-	return codec.AppendList(append(buffer, fileVersion), shards, func(shard *int, buffer []byte) []byte { return codec.AppendCount(buffer, *shard) })
+	return codec.AppendList(buffer, shards, func(shard *int, buffer []byte) []byte { return codec.AppendCount(buffer, *shard) })
+}
+
+func readShards(decoder *codec.Decoder) []int {
+	return codec.ReadBoundedList(decoder, math.MaxUint16, func(decoder *codec.Decoder) int { return decoder.Int(math.MaxUint16) })
+}
+
+// appendHeader appends what precedes Snapshot.Data in a whole file and in a message.
+func appendHeader(buffer []byte, shards []int) []byte {
+	return appendShards(append(buffer, fileVersion), shards)
 }
 
 func readSnapshot(decoder *codec.Decoder) state.Snapshot {
 	decoder.Version(fileVersion)
-	shards := codec.ReadBoundedList(decoder, math.MaxUint16, func(decoder *codec.Decoder) int { return decoder.Int(math.MaxUint16) })
-	return state.Snapshot{Shards: shards, Data: decoder.Raw(decoder.Remaining())}
+	return state.Snapshot{Shards: readShards(decoder), Data: decoder.Raw(decoder.Remaining())}
 }
 
 func (c Certified) encodeParts() [][]byte {
-	return [][]byte{appendShards(codec.AppendBytes(nil, c.Certificate.Append(nil)), c.Shards), c.Data}
+	return [][]byte{appendHeader(codec.AppendBytes(nil, c.Certificate.Append(nil)), c.Shards), c.Data}
 }
 
 // DecodeCertified decodes the payload of a ledgerrpc.KindSnapshot message, without verifying it.
@@ -89,28 +96,24 @@ type fileInfo struct {
 // list returns the snapshots in batch order.
 func (f Files) list() (files []fileInfo, err error) {
 	names, err := f.Directory.List()
-	for _, name := range names {
-		if batch, _ := strconv.ParseUint(strings.TrimSuffix(name, snapshotSuffix), 10, 64); name == formatName(batch, snapshotSuffix) {
-			files = append(files, fileInfo{batch, slices.Contains(names, formatName(batch, certificateSuffix))})
-		}
+	for _, batch := range listBatches(names, snapshotSuffix) {
+		files = append(files, fileInfo{batch, slices.Contains(names, formatName(batch, certificateSuffix))})
 	}
 	return files, err
 }
 
+func listBatches(names []string, suffix string) (batches []uint64) {
+	for _, name := range names {
+		if batch, _ := strconv.ParseUint(strings.TrimSuffix(name, suffix), 10, 64); name == formatName(batch, suffix) {
+			batches = append(batches, batch)
+		}
+	}
+	return batches
+}
+
 // Write stores a snapshot that is not yet certified.
 func (f Files) Write(snapshot state.Snapshot) error {
-	return storage.WriteFileFrom(f.Directory, formatName(snapshot.Batch(), snapshotSuffix), f.splitFile(snapshot))
-}
-
-// writePaced is Write for a snapshot that nothing waits for. It leaves most of the disk's time to the log.
-func (f Files) writePaced(snapshot state.Snapshot) error {
-	return storage.WriteFileFrom(f.Directory, formatName(snapshot.Batch(), snapshotSuffix), storage.Pace(f.splitFile(snapshot)))
-}
-
-func (f Files) splitFile(snapshot state.Snapshot) iter.Seq[[]byte] {
-	const partBytes = 1 << 20
-	header := appendShards(slices.Clone(f.Network.ID[:]), snapshot.Shards)
-	return slices.Values(slices.AppendSeq([][]byte{header}, slices.Chunk(snapshot.Data, partBytes)))
+	return storage.WriteFile(f.Directory, formatName(snapshot.Batch(), snapshotSuffix), f.Network.ID[:], appendHeader(nil, snapshot.Shards), snapshot.Data)
 }
 
 func (f Files) writeCertificate(certificate *shardstate.Certificate) error {
@@ -130,6 +133,9 @@ func (f Files) read(name string, legacyShards []int) (snapshot state.Snapshot, e
 	if name == legacyName {
 		return state.Snapshot{Shards: legacyShards, Data: decoder.Raw(decoder.Remaining())}, decoder.Finish()
 	}
+	if decoder.SkipByte(patchedFileVersion) {
+		return f.readPatched(decoder)
+	}
 	return readSnapshot(decoder), decoder.Finish()
 }
 
@@ -145,18 +151,29 @@ func (f Files) ReadCertified(batch uint64) (certified Certified, err error) {
 	return certified, err
 }
 
-// remove removes files, and with them the snapshot of release 0.2.0.
+// remove removes files, and with them their bases and the snapshot of release 0.2.0.
 func (f Files) remove(files []fileInfo) error {
 	names := []string{legacyName}
 	for _, file := range files {
 		names = append(names, formatName(file.batch, certificateSuffix), formatName(file.batch, snapshotSuffix))
 	}
+	err := f.removeNames(names)
+	if err == nil {
+		names, err = f.Directory.List()
+	}
+	if err == nil {
+		err = f.removeNames(f.listObsoleteBases(names))
+	}
+	return errors.Join(err, f.Directory.Sync())
+}
+
+func (f Files) removeNames(names []string) error {
 	for _, name := range names {
 		if err := f.Directory.Remove(name); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
 	}
-	return f.Directory.Sync()
+	return nil
 }
 
 // Restore returns the state of the newest intact snapshot up to storedBatch, or else that of the genesis.

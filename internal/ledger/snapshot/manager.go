@@ -33,6 +33,8 @@ type Manager struct {
 	files       Files
 	// fileQueue serializes the writes to the directory.
 	fileQueue node.Queue
+	// writer is used only in fileQueue.
+	writer patchWriter
 
 	// stored is in batch order.
 	stored []fileInfo
@@ -50,7 +52,7 @@ type Manager struct {
 func NewManager(environment *ledgerrpc.Fragmenter, peerSet *peers.Set, files Files, fileQueue node.Queue) (*Manager, error) {
 	stored, err := files.list()
 	return &Manager{
-		environment: environment, peers: peerSet, files: files, fileQueue: fileQueue, stored: stored,
+		environment: environment, peers: peerSet, files: files, fileQueue: fileQueue, writer: patchWriter{files: files}, stored: stored,
 		pendingCertificates: map[uint64]*shardstate.Certificate{}, servedPeers: map[node.ID]bool{},
 	}, err
 }
@@ -97,7 +99,7 @@ func (m *Manager) writeScheduled() {
 		return
 	}
 	var err error
-	m.fileQueue.Run(func() { err = m.files.writePaced(written) }, func() {
+	m.fileQueue.Run(func() { err = m.writer.writeSnapshot(written) }, func() {
 		if err != nil {
 			m.environment.Logger().Warn("skipped a snapshot", "batch", written.Batch(), "error", err)
 		} else {
@@ -175,6 +177,8 @@ func (m *Manager) checkSnapshot(batch uint64) {
 	m.fileQueue.Run(func() {
 		if certified.Snapshot, err = m.files.read(formatName(batch, snapshotSuffix), nil); err == nil {
 			err = certified.Verify(m.files.Network)
+		} else {
+			m.writer.discardBase(batch)
 		}
 		if err == nil {
 			err = m.files.writeCertificate(certified.Certificate)

@@ -1,7 +1,6 @@
 package state
 
 import (
-	"cmp"
 	"encoding/binary"
 	"fmt"
 	"maps"
@@ -21,49 +20,69 @@ type Snapshot struct {
 	// Shards is increasing.
 	Shards []int
 	Data   []byte
+	// pieces divides Data, and is set only by TakeSnapshot.
+	pieces []piece
 }
 
-// TakeSnapshot encodes the latest version of s into buffer.
+// piece ends at an offset of Snapshot.Data. The nth piece of a section has the same rows in a later snapshot.
+type piece struct{ section, end int }
+
+// The sections of a snapshot, which one for each shard's accounts follows.
+const (
+	headerSection = iota
+	listingSection
+	traderSection
+	firstAccountSection
+)
+
+// ProducePieces is a patch.Producer of s.Data. It requires a result of TakeSnapshot.
+func (s Snapshot) ProducePieces(write func(section int, piece []byte)) {
+	start := 0
+	for _, next := range s.pieces {
+		write(next.section, s.Data[start:next.end])
+		start = next.end
+	}
+	write(headerSection, s.Data[start:])
+}
+
+// TakeSnapshot encodes the canonical bytes of the latest version of s into buffer.
 func (s *State) TakeSnapshot(buffer []byte) Snapshot {
-	return Snapshot{s.shards, s.AppendSnapshot(buffer[:0])}
-}
-
-// AppendSnapshot appends the canonical bytes of the latest version of s.
-func (s *State) AppendSnapshot(buffer []byte) []byte {
-	buffer = binary.AppendUvarint(append(buffer, snapshotVersion), s.batch)
+	taken := Snapshot{Shards: s.shards, Data: binary.AppendUvarint(append(buffer[:0], snapshotVersion), s.batch)}
 	for _, shard := range s.shards {
-		buffer = appendAccounts(codec.AppendCount(buffer, shard), s.accounts[shard])
+		taken.appendAccounts(shard, s.accounts[shard])
 	}
-	buffer = codec.AppendList(buffer, s.assets, (*protocol.Asset).Append)
-	buffer = appendMap(buffer, s.listings, func(buffer []byte, id protocol.InstrumentID, listed *listing) []byte {
-		return new(listed.decode(id)).Append(buffer)
-	})
-	return appendMap(buffer, s.traders, func(buffer []byte, id protocol.TraderID, trader ledgerrpc.Trader) []byte {
-		buffer = codec.AppendCount(trader.Append(binary.AppendUvarint(buffer, uint64(id))), s.orders.findSet(id).countOrders())
-		for order := range s.orders.findSet(id).iterateFrom(0) {
-			buffer = order.Append(buffer)
+	taken.Data = codec.AppendCount(codec.AppendList(taken.Data, s.assets, (*protocol.Asset).Append), len(s.listings))
+	taken.endPiece(headerSection)
+	for _, id := range slices.Sorted(maps.Keys(s.listings)) {
+		taken.Data = new(s.listings[id].decode(id)).Append(taken.Data)
+		taken.endPiece(listingSection)
+	}
+	taken.Data = codec.AppendCount(taken.Data, len(s.traders))
+	taken.endPiece(headerSection)
+	for _, id := range slices.Sorted(maps.Keys(s.traders)) {
+		trader, orders := s.traders[id], s.orders.findSet(id)
+		taken.Data = codec.AppendCount(trader.Append(binary.AppendUvarint(taken.Data, uint64(id))), orders.countOrders())
+		for order := range orders.iterateFrom(0) {
+			taken.Data = order.Append(taken.Data)
 		}
-		return buffer
-	})
-}
-
-// appendMap appends the length of entries and then each entry, in key order.
-func appendMap[Key cmp.Ordered, Value any](buffer []byte, entries map[Key]Value, appendEntry func([]byte, Key, Value) []byte) []byte {
-	buffer = codec.AppendCount(buffer, len(entries))
-	for _, key := range slices.Sorted(maps.Keys(entries)) {
-		buffer = appendEntry(buffer, key, entries[key])
+		taken.endPiece(traderSection)
 	}
-	return buffer
+	return taken
 }
 
-func appendAccounts(buffer []byte, accounts []account) []byte {
-	const prefetchDistance = 32
-	buffer = codec.AppendCount(buffer, len(accounts))
+func (s *Snapshot) endPiece(section int) { s.pieces = append(s.pieces, piece{section, len(s.Data)}) }
+
+func (s *Snapshot) appendAccounts(shard int, accounts []account) {
+	const prefetchDistance, pieceAccounts = 32, 16
+	s.Data = codec.AppendCount(codec.AppendCount(s.Data, shard), len(accounts))
+	s.endPiece(headerSection)
 	for i := range accounts {
 		memory.PrefetchSlice(accounts[min(i+prefetchDistance, len(accounts)-1)].holdings)
-		buffer = (&shardstate.Account{Owner: accounts[i].owner, Holdings: accounts[i].holdings}).AppendContent(buffer)
+		s.Data = (&shardstate.Account{Owner: accounts[i].owner, Holdings: accounts[i].holdings}).AppendContent(s.Data)
+		if (i+1)%pieceAccounts == 0 || i+1 == len(accounts) {
+			s.endPiece(firstAccountSection + shard)
+		}
 	}
-	return buffer
 }
 
 // Batch returns the batch that s names, or 0 if it is malformed.

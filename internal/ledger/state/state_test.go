@@ -142,7 +142,7 @@ func newFixtureSnapshot() []byte {
 	state.getOrders(5).putOrder(&ledgerrpc.OpenOrder{Order: protocol.Order{ClientOrderID: 3, Account: 10, Price: 100, Quantity: 9}, Batch: 6, Remaining: 4})
 	market := protocol.MarketData{Price: 100, Volume: 5, Bids: []protocol.Level{{Price: 100, Quantity: 4}}}
 	state.updateMarket(&undoLog{}, 1, market.Append(nil))
-	return state.AppendSnapshot(nil)
+	return state.TakeSnapshot(nil).Data
 }
 
 func TestSnapshotFixture(t *testing.T) { fixture.CheckBytes(t, "snapshot", newFixtureSnapshot()) }
@@ -154,7 +154,7 @@ func FuzzRestore(f *testing.F) {
 		if state, err := Restore(config, Snapshot{config.Shards, snapshot}); err == nil {
 			again, err := Restore(config, state.TakeSnapshot(nil))
 			require.NoError(t, err)
-			require.Equal(t, state.AppendSnapshot(nil), again.AppendSnapshot(nil))
+			require.Equal(t, state.TakeSnapshot(nil).Data, again.TakeSnapshot(nil).Data)
 		}
 	})
 }

@@ -43,6 +43,7 @@ var smallLimitPatches = []patch{
 	overrideConstant("internal/matcher/store", "voteSegmentBytes", 8192),
 	overrideConstant("internal/matcher/store", "chunkSegmentBytes", 2048),
 	overrideConstant("internal/ledger/archive", "targetPartitionBytes", 256),
+	overrideConstant("internal/ledger/snapshot", "minPatchedBytes", 1),
 	overrideConstant("internal/ledger/history", "segmentBytes", 4096),
 	overrideConstant("internal/ledger/history", "blockBatches", 4),
 	overrideConstant("internal/ledger/history", "cachedBlockCount", 1),
