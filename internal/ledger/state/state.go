@@ -52,8 +52,6 @@ type State struct {
 	orders   orderSets
 	// books is indexed by shard.
 	books []bookTable
-	// oneBatchOrders is empty between sections.
-	oneBatchOrders oneBatchTable
 	// undoLogs holds the logs of the last batches, oldest first.
 	undoLogs []*undoLog
 	// spareHoldings is the unused part of the last block of allocateHoldings.
@@ -96,7 +94,6 @@ func newEmptyState(config Config) *State {
 		traders:         map[protocol.TraderID]ledgerrpc.Trader{},
 		listings:        map[protocol.InstrumentID]*listing{},
 	}
-	state.oneBatchOrders.hashSeed = config.HashSeed
 	for _, shard := range shards {
 		state.accounts[shard] = []account{}
 	}

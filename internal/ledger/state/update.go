@@ -69,11 +69,7 @@ func (a *sliceApplier) applySection(shard int, section protocol.Section) error {
 	for start := 0; a.records.Next(); start = a.records.Offset() {
 		switch record := &a.records.Record; record.Kind {
 		case protocol.RecordPosting, protocol.RecordOrderOpened, protocol.RecordFill, protocol.RecordOrderClosed:
-			if isConsumed, err := a.oneBatchOrders.applyRecord(record, len(section.Records)); err != nil {
-				return fmt.Errorf("%s of trader %d: %w", record.Kind, section.ID, err)
-			} else if !isConsumed {
-				a.queueUpdate(protocol.TraderID(section.ID), record)
-			}
+			a.queueUpdate(protocol.TraderID(section.ID), record)
 		case protocol.RecordOrdersWithdrawn:
 			a.withdrawals.add(record.Withdrawal)
 		case protocol.RecordLimitChanged:
@@ -92,7 +88,7 @@ func (a *sliceApplier) applySection(shard int, section protocol.Section) error {
 			}
 		}
 	}
-	if err := cmp.Or(a.records.Err(), a.oneBatchOrders.finishSection()); err != nil {
+	if err := a.records.Err(); err != nil {
 		return fmt.Errorf("%s %d: %w", section.Kind, section.ID, err)
 	}
 	if len(a.withdrawals) > 0 {
@@ -182,7 +178,7 @@ func (a *sliceApplier) reduceOrder(queued *update) error {
 	index, remainingLots := table.findIndex(queued.order.ClientOrderID), queued.order.Remaining
 	order := &table.slots[index]
 	if order.Remaining == 0 || order.Remaining != queued.removedLots+remainingLots {
-		return newQuantityError(queued.order.ClientOrderID, order.Remaining, queued.removedLots+remainingLots)
+		return fmt.Errorf("order %d has %d open lots, expected %d", queued.order.ClientOrderID, order.Remaining, queued.removedLots+remainingLots)
 	}
 	if order.Batch < a.batch {
 		a.undo.orders.add(queued.trader, order)
@@ -192,8 +188,4 @@ func (a *sliceApplier) reduceOrder(queued *update) error {
 		queued.orders.removeOrder(tableIndex, index)
 	}
 	return nil
-}
-
-func newQuantityError(clientOrderID uint64, openLots, expectedLots int64) error {
-	return fmt.Errorf("order %d has %d open lots, expected %d", clientOrderID, openLots, expectedLots)
 }
