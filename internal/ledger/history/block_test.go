@@ -18,18 +18,23 @@ import (
 	"kiwara.example/kiwara/internal/protocol"
 )
 
+func addRecord(block *openBlock, section protocol.Section, record *protocol.Record, offset int) {
+	input := NewIndexInput(0)
+	section.Encoded = record.Append(nil)
+	input.AddRecord(&section, record)
+	block.addTraders(input, offset)
+}
+
 func newExampleBlock() *openBlock {
 	block := newOpenBlock()
 	for offset := range blockBatches {
 		block.positions[offset] = storage.Position{Segment: uint64(1 + offset/100), Offset: int64(32 + 500*(offset%100))}
 		fill := protocol.Record{Kind: protocol.RecordFill, Fill: protocol.Fill{ClientOrderID: uint64(1000 + offset)}}
-		section := protocol.Section{Kind: protocol.SectionTrader, ID: uint32(offset % 3 * 7), Encoded: fill.Append(nil)}
+		section := protocol.Section{Kind: protocol.SectionTrader, ID: uint32(offset % 3 * 7)}
 		if section.ID == 14 {
 			section.Kind = protocol.SectionTraderPart
 		}
-		input := NewIndexInput(0)
-		input.AddRecord(&section, &fill)
-		block.addTraders(input, offset)
+		addRecord(block, section, &fill, offset)
 	}
 	return block
 }
@@ -70,7 +75,7 @@ func TestRangesFindEveryOrderAndExcludeTheIDsBetweenClients(t *testing.T) {
 			id := &nextIDs[random.IntN(clientCount)]
 			*id = cmp.Or(*id, random.Uint64()/2) + 1
 			record := protocol.Record{Kind: protocol.RecordOrderOpened, Order: protocol.Order{ClientOrderID: *id}}
-			block.addSection(&protocol.Section{Kind: protocol.SectionTrader, Records: record.Append(nil)}, event/100)
+			addRecord(block, protocol.Section{Kind: protocol.SectionTrader}, &record, event/100)
 			offsets[*id] = event / 100
 		}
 		row := block.encode().getRow(0)

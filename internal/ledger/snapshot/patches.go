@@ -44,7 +44,7 @@ func (w *patchWriter) writeSnapshot(snapshot state.Snapshot) error {
 	index := w.files.getSeries(batch)
 	encoded, isPatch := w.series[index].EncodeNext(snapshot.ProducePieces)
 	if !isPatch {
-		if err := storage.WriteFileFrom(directory, formatName(batch, baseSuffix), paceContent(nil, encoded)); err != nil {
+		if err := w.files.writeBase(batch, encoded); err != nil {
 			w.series[index].DiscardBase()
 			return err
 		}
@@ -52,6 +52,21 @@ func (w *patchWriter) writeSnapshot(snapshot state.Snapshot) error {
 	}
 	header := appendShards(append(slices.Clone(w.files.Network.ID[:]), patchedFileVersion), snapshot.Shards)
 	return storage.WriteFileFrom(directory, formatName(batch, snapshotSuffix), paceContent(binary.AppendUvarint(header, w.baseBatches[index]), encoded))
+}
+
+// writeBase also removes the later bases of its series, which a node that has restarted from an earlier batch may
+// have. A snapshot's base is thus always the last of its series up to its batch.
+func (f Files) writeBase(batch uint64, content []byte) error {
+	names, err := f.Directory.List()
+	for _, other := range listBatches(names, baseSuffix) {
+		if other > batch && f.getSeries(other) == f.getSeries(batch) {
+			err = errors.Join(err, f.Directory.Remove(formatName(other, baseSuffix)))
+		}
+	}
+	if err != nil {
+		return err
+	}
+	return storage.WriteFileFrom(f.Directory, formatName(batch, baseSuffix), paceContent(nil, content))
 }
 
 // discardBase follows a failure to read the snapshot of batch, whose base may be damaged.

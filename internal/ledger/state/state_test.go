@@ -151,7 +151,7 @@ func FuzzRestore(f *testing.F) {
 	config := Config{Genesis: protocoltest.NewGenesis(), Shards: []int{1}}
 	f.Add(newFixtureSnapshot())
 	f.Fuzz(func(t *testing.T, snapshot []byte) {
-		if state, err := Restore(config, Snapshot{config.Shards, snapshot}); err == nil {
+		if state, err := Restore(config, Snapshot{Shards: config.Shards, Data: snapshot}); err == nil {
 			again, err := Restore(config, state.TakeSnapshot(nil))
 			require.NoError(t, err)
 			require.Equal(t, state.TakeSnapshot(nil).Data, again.TakeSnapshot(nil).Data)
