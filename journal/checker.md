@@ -71,3 +71,13 @@ The TypeScript failover tests were given a 2 s window, which also hid a delayed 
 window as well, require a reconnect without delay, and accept `unrevealed` only with a measured cause. One cause is a limit of the
 protocol: if a cut separates a delivered envelope from its retry, the second gateway can acknowledge it only with the next cut,
 200 ms later, when the 150 ms window has ended. So the original test could not pass every time on any machine.
+
+## Keeping up at millions of operations per second
+
+At 2,000,000/s two runs of 0.3.0 gave no report. The coordinator held 256 decoded segments, and when those were full it stopped reading, so each generator
+collected up to 1 GiB and then failed. The end of a run also waited for the checker before it stopped the generators.
+
+- The history now waits encoded, in 256 MiB of memory per generator and then in a file. The checker reads the generator that is furthest behind, so it holds a few batches.
+- A profile at 750,000/s had 18% of the coordinator in `encoding/gob`, and 7% of a generator in joining its blocks. The history now follows its update as raw bytes.
+- Decoding, the statistics and the checker are stages on their own goroutines, and the checker gets every CPU once the load has ended.
+- The model inserted each price level into a sorted slice, which is quadratic for a million distinct prices. It now merges a batch's new levels once.
