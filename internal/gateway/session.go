@@ -142,11 +142,9 @@ func (s *Session) chargeRequest(next *request) {
 	if s.unpaidTime = charge; charge < minCharge && !s.ConvertsToJSON {
 		return
 	}
-	now, bucket := s.loop.Now(), s.GetOwner().InputTime
 	s.unpaidTime = 0
-	bucket.Charge(now, int(charge))
-	if delay := bucket.GetDelay(now); delay > minSuspension {
-		bucket.Charge(now, int(suspensionTime))
+	if delay := s.ChargeInput(s.loop.Now(), charge); delay > minSuspension {
+		s.ChargeInput(s.loop.Now(), suspensionTime)
 		s.isSuspended = true
 		s.loop.Metrics().AddCounter("throttled_sessions", 1)
 		s.loop.After(delay, s.resumeInput)
@@ -197,7 +195,7 @@ func (s *Session) submitEnvelopes(submissions []ingest.Submission, previousGatew
 	}
 	refusedCount := receivedCount - len(submissions) + s.gateway.ingest.SubmitEnvelopes(now, s.Session, submissions, previousGateway)
 	if refusedCount > 0 {
-		s.GetOwner().InputTime.Charge(now, refusedCount*int(refusedEnvelopeTime))
+		s.ChargeInput(now, time.Duration(refusedCount)*refusedEnvelopeTime)
 	}
 }
 

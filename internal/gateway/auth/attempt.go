@@ -71,7 +71,7 @@ func (a *attempt) lookUpKeys(group []*kiwarav1.Credential, finishJob func(cost t
 }
 
 func (a *attempt) lookUpKey(credential *kiwarav1.Credential, done func(isAdded bool, failure *kiwarav1.Error)) {
-	a.authenticator.lookups.addLookup(func(finishLookup func()) {
+	a.authenticator.lookups.addLookup(a.session.Source, func(finishLookup func()) {
 		if a.session.IsClosed() {
 			finishLookup()
 			done(false, nil)

@@ -1,19 +1,24 @@
 package auth
 
+import (
+	"kiwara.example/kiwara/internal/gateway/session"
+	"kiwara.example/kiwara/internal/platform/fairqueue"
+)
+
 // maxRunningLookups is half of a ledger node's queue. After a restart all traders authenticate at once, and
 // each lookup that the ledger refuses makes its client reconnect and repeat all of its own.
 const maxRunningLookups = 512
 
-// lookupQueue starts lookups in order. A session has at most groupSize in it.
+// lookupQueue starts the lookups of each source in turn. A session has at most groupSize in it.
 type lookupQueue struct {
-	waiting      []func(finish func())
+	waiting      fairqueue.Queue[session.Source, func(finish func())]
 	runningCount int
 	isStarting   bool
 }
 
 // addLookup calls start, possibly before returning, which must call finish once.
-func (q *lookupQueue) addLookup(start func(finish func())) {
-	q.waiting = append(q.waiting, start)
+func (q *lookupQueue) addLookup(source session.Source, start func(finish func())) {
+	q.waiting.Push(source, start)
 	q.startLookups()
 }
 
@@ -27,9 +32,8 @@ func (q *lookupQueue) startLookups() {
 		return
 	}
 	q.isStarting = true
-	for len(q.waiting) > 0 && q.runningCount < maxRunningLookups {
-		start := q.waiting[0]
-		q.waiting[0], q.waiting = nil, q.waiting[1:]
+	for q.waiting.Len() > 0 && q.runningCount < maxRunningLookups {
+		start := q.waiting.Pop()
 		q.runningCount++
 		start(q.finishLookup)
 	}

@@ -6,6 +6,7 @@ import (
 	"kiwara.example/kiwara/internal/crypto/signature"
 	"kiwara.example/kiwara/internal/gateway/session"
 	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/platform/fairqueue"
 	"kiwara.example/kiwara/internal/protocol"
 	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
 )
@@ -24,7 +25,7 @@ type verifier struct {
 	gatewayKey protocol.PublicKey
 	idleQueues []node.Queue
 	// waiting has at most one entry per session.
-	waiting []*verification
+	waiting fairqueue.Queue[session.Source, *verification]
 }
 
 type verification struct {
@@ -45,12 +46,12 @@ func newVerifier(environment node.Environment, network *protocol.Network, gatewa
 // verifyCredentials passes done the index of an invalid credential, or -1. Those of a session that has
 // closed meanwhile count as invalid, so that clients that time out and reconnect do not multiply the work.
 func (v *verifier) verifyCredentials(client *session.Session, credentials []*kiwarav1.Credential, done func(invalidIndex int)) {
-	v.waiting = append(v.waiting, &verification{session: client, credentials: credentials, done: done})
+	v.waiting.Push(client.Source, &verification{session: client, credentials: credentials, done: done})
 	v.startVerifications()
 }
 
 func (v *verifier) startVerifications() {
-	for len(v.idleQueues) > 0 && len(v.waiting) > 0 {
+	for len(v.idleQueues) > 0 && v.waiting.Len() > 0 {
 		queue, group := v.idleQueues[0], v.takeGroup()
 		v.idleQueues = v.idleQueues[1:]
 		queue.Run(func() { v.verifyGroup(group) }, func() {
@@ -64,9 +65,10 @@ func (v *verifier) startVerifications() {
 }
 
 func (v *verifier) takeGroup() (group []*verification) {
-	for credentialCount := 0; credentialCount < verificationSize && len(v.waiting) > 0; {
-		group, credentialCount = append(group, v.waiting[0]), credentialCount+len(v.waiting[0].credentials)
-		v.waiting[0], v.waiting = nil, v.waiting[1:]
+	for credentialCount := 0; credentialCount < verificationSize && v.waiting.Len() > 0; {
+		next := v.waiting.Pop()
+		group = append(group, next)
+		credentialCount += len(next.credentials)
 	}
 	return group
 }

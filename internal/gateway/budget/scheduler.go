@@ -48,16 +48,18 @@ type owner struct {
 	time  tokenbucket.Bucket
 	flows map[*session.Session]*flow
 	// ready holds the flows that do not wait for their clients to read, by increasing finishTime.
-	ready        []*flow
-	virtualTime  time.Duration
-	runningCount int
-	runningCost  time.Duration
+	ready []*flow
+	// sourceFlowCounts holds the number of flows of each source.
+	sourceFlowCounts map[session.Source]int
+	virtualTime      time.Duration
+	runningCount     int
+	runningCost      time.Duration
 	// isQueued is set while the owner is in Scheduler.queue, or a timer will put it there.
 	isQueued bool
 }
 
-// Scheduler starts jobs in rotation between owners, and by fair queueing between the sessions
-// of one owner. One event loop must make all calls.
+// Scheduler starts jobs in rotation between owners, and by fair queueing between the sources
+// of one owner and then between their sessions. One event loop must make all calls.
 type Scheduler struct {
 	environment node.Environment
 	owners      map[*session.Owner]*owner
@@ -85,7 +87,7 @@ func (s *Scheduler) SubmitUrgentJob(client *session.Session, estimate time.Durat
 func (s *Scheduler) addJob(client *session.Session, job waitingJob) {
 	key := client.GetOwner()
 	if s.owners[key] == nil {
-		s.owners[key] = &owner{time: tokenbucket.NewTimeShare(timeShare, burstCost, maxDebtCost), flows: map[*session.Session]*flow{}}
+		s.owners[key] = &owner{time: tokenbucket.NewTimeShare(timeShare, burstCost, maxDebtCost), flows: map[*session.Session]*flow{}, sourceFlowCounts: map[session.Source]int{}}
 	}
 	charged := s.owners[key]
 	if waiting := charged.flows[client]; waiting != nil {
@@ -93,12 +95,13 @@ func (s *Scheduler) addJob(client *session.Session, job waitingJob) {
 		return
 	}
 	charged.flows[client] = &flow{session: client, jobs: []waitingJob{job}}
+	charged.sourceFlowCounts[client.Source]++
 	charged.addReadyFlow(charged.flows[client])
 	s.queueOwner(charged)
 }
 
 func (o *owner) addReadyFlow(added *flow) {
-	added.finishTime = o.virtualTime + added.jobs[0].estimate
+	added.finishTime = o.virtualTime + added.jobs[0].estimate*time.Duration(o.sourceFlowCounts[added.session.Source])
 	if added.jobs[0].isUrgent {
 		added.finishTime = 0
 	}
@@ -106,6 +109,14 @@ func (o *owner) addReadyFlow(added *flow) {
 		return cmp.Compare(other.finishTime, time)
 	})
 	o.ready = slices.Insert(o.ready, index, added)
+}
+
+func (o *owner) removeFlow(client *session.Session) {
+	delete(o.flows, client)
+	o.sourceFlowCounts[client.Source]--
+	if o.sourceFlowCounts[client.Source] == 0 {
+		delete(o.sourceFlowCounts, client.Source)
+	}
 }
 
 func (s *Scheduler) queueOwner(queued *owner) {
@@ -154,11 +165,11 @@ func (s *Scheduler) serveOwner(served *owner) {
 func (s *Scheduler) startJob(charged *owner, source *flow) {
 	job := source.jobs[0]
 	source.jobs[0], source.jobs = waitingJob{}, source.jobs[1:]
-	charged.virtualTime += job.estimate / time.Duration(1+len(charged.ready))
+	charged.virtualTime += job.estimate / time.Duration(len(charged.sourceFlowCounts))
 	if len(source.jobs) > 0 {
 		charged.addReadyFlow(source)
 	} else {
-		delete(charged.flows, source.session)
+		charged.removeFlow(source.session)
 	}
 	charged.runningCount++
 	charged.runningCost, s.runningCost = charged.runningCost+job.estimate, s.runningCost+job.estimate

@@ -98,3 +98,18 @@ func TestJobWaitsWhileItsClientDoesNotRead(t *testing.T) {
 	h.RunFor(time.Second)
 	require.Positive(t, total)
 }
+
+func TestAnonymousSourceWithManySessionsGetsNoMoreThanAnother(t *testing.T) {
+	const cost = 20 * time.Millisecond
+	h := newHarness(t)
+	var heavyTotal, lightTotal time.Duration
+	for range 64 {
+		client, _ := h.OpenSession()
+		h.startFlood(client, cost, &heavyTotal)
+	}
+	other, _ := h.OpenSession()
+	other.Source = session.ParseSource("192.0.2.1:1")
+	h.startFlood(other, cost, &lightTotal)
+	h.RunFor(time.Minute)
+	require.InEpsilon(t, heavyTotal, lightTotal, 0.25)
+}

@@ -149,7 +149,7 @@ func (p *revealPacker) dropOpenings(client *session.Session, dropped []Opening) 
 	for i := range dropped {
 		itemCount += len(dropped[i].reveal.Body) >> 10
 	}
-	client.GetOwner().InputTime.Charge(p.environment.Now(), itemCount*int(droppedRevealTime))
+	client.ChargeInput(p.environment.Now(), time.Duration(itemCount)*droppedRevealTime)
 }
 
 // tryAccept charges candidate to its commitment's reservation or to the unreserved bytes, of which

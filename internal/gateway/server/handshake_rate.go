@@ -4,10 +4,13 @@ import (
 	"crypto/tls"
 	"errors"
 	"net"
+	"sync"
 	"time"
 
 	"golang.org/x/time/rate"
 
+	"kiwara.example/kiwara/internal/gateway/session"
+	"kiwara.example/kiwara/internal/platform/fairqueue"
 	"kiwara.example/kiwara/internal/platform/wspool"
 )
 
@@ -25,26 +28,76 @@ var (
 	errClientLeft        = errors.New("the client has closed the connection")
 )
 
+// handshakeGate grants key exchanges at a fixed rate, to the waiting sources in turn.
+type handshakeGate struct {
+	limiter *rate.Limiter
+
+	// mutex guards the fields below.
+	mutex   sync.Mutex
+	waiting fairqueue.Queue[session.Source, *waitingHandshake]
+	// isGranting is set while a goroutine runs grantHandshakes.
+	isGranting bool
+}
+
+type waitingHandshake struct {
+	connection net.Conn
+	// result gets nil or errClientLeft when the handshake's turn comes.
+	result chan error
+}
+
 // LimitHandshakeRate makes config delay key exchanges beyond a share of coreCount cores, and skip those of clients
 // that have left. Clients that reconnect together would otherwise stall the established sessions.
 func LimitHandshakeRate(config *tls.Config, coreCount int) *tls.Config {
-	limiter := rate.NewLimiter(rate.Limit(handshakesPerCoreSecond*coreCount), handshakesPerCoreSecond*coreCount/10)
+	gate := &handshakeGate{limiter: rate.NewLimiter(rate.Limit(handshakesPerCoreSecond*coreCount), handshakesPerCoreSecond*coreCount/10)}
 	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-		if wspool.HasPeerClosed(hello.Conn) {
-			return nil, errClientLeft
-		}
-		reservation := limiter.Reserve()
-		if reservation.Delay() > maxHandshakeWait {
-			reservation.Cancel()
-			time.Sleep(maxHandshakeWait) // An earlier failure would only cause an earlier retry.
-			return nil, errTooManyHandshakes
-		}
-		if time.Sleep(reservation.Delay()); wspool.HasPeerClosed(hello.Conn) {
-			return nil, errClientLeft
+		if err := gate.waitForTurn(hello.Conn); err != nil {
+			return nil, err
 		}
 		return config, nil
 	}
 	return config
+}
+
+func (g *handshakeGate) waitForTurn(connection net.Conn) error {
+	handshake := &waitingHandshake{connection, make(chan error, 1)}
+	g.mutex.Lock()
+	item := g.waiting.Push(getSource(connection), handshake)
+	if !g.isGranting {
+		g.isGranting = true
+		go g.grantHandshakes()
+	}
+	g.mutex.Unlock()
+	select {
+	case err := <-handshake.result:
+		return err
+	case <-time.After(maxHandshakeWait):
+		g.mutex.Lock()
+		defer g.mutex.Unlock()
+		g.waiting.Remove(item)
+		return errTooManyHandshakes
+	}
+}
+
+func (g *handshakeGate) grantHandshakes() {
+	for next := g.takeNext(); next != nil; next = g.takeNext() {
+		if wspool.HasPeerClosed(next.connection) {
+			next.result <- errClientLeft
+			continue
+		}
+		next.result <- nil
+		time.Sleep(g.limiter.Reserve().Delay())
+	}
+}
+
+// takeNext returns nil if no handshake waits. The calling goroutine must then exit.
+func (g *handshakeGate) takeNext() *waitingHandshake {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.isGranting = g.waiting.Len() > 0
+	if !g.isGranting {
+		return nil
+	}
+	return g.waiting.Pop()
 }
 
 // yieldingListener leaves new connections in the kernel's queue while the established ones have a backlog.

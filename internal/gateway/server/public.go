@@ -85,7 +85,7 @@ func (h *Handler) runQuery(request *http.Request, connection *httpConnection, qu
 	var opened *gateway.Session
 	h.shards[loopIndex].dispatch(func() {
 		opened = h.core.OpenSessionOnLoop(loopIndex, connection)
-		opened.ConvertsToJSON = true
+		opened.ConvertsToJSON, opened.Source = true, session.ParseSource(request.RemoteAddr)
 		opened.HandleFrame(frame, nil)
 	})
 	defer h.shards[loopIndex].dispatch(func() { opened.Close() })

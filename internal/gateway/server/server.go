@@ -6,13 +6,13 @@
 package server
 
 import (
-	"container/list"
 	"net"
 	"net/http"
 	"time"
 
 	"kiwara.example/kiwara/internal/gateway"
 	"kiwara.example/kiwara/internal/gateway/session"
+	"kiwara.example/kiwara/internal/platform/fairqueue"
 	"kiwara.example/kiwara/internal/platform/wspool"
 	"kiwara.example/kiwara/internal/protocol"
 	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
@@ -72,7 +72,7 @@ func NewHandler(core *gateway.Gateway, dispatchers []func(func()), waitForNetwor
 
 func newLimitedHandler(core *gateway.Gateway, dispatchers []func(func()), waitForNetwork func(), limits limits) *Handler {
 	h := &Handler{
-		core: core, network: core.GetConfig().Network, limits: limits, handshakes: handshakeList{elements: map[net.Conn]*list.Element{}},
+		core: core, network: core.GetConfig().Network, limits: limits, handshakes: handshakeList{elements: map[net.Conn]*fairqueue.Item[session.Source, net.Conn]{}},
 		shards: make([]shard, len(dispatchers)), inputBudget: inputBudget{ownerBytes: map[*session.Owner]int{}},
 	}
 	for i := range h.shards {
@@ -103,11 +103,12 @@ func (h *Handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	if err != nil {
 		return
 	}
-	loopIndex := h.core.ChooseSessionLoop()
+	loopIndex, source := h.core.ChooseSessionLoop(), session.ParseSource(request.RemoteAddr)
 	opened := &input{output: output{handler: h, socket: socket}, shard: &h.shards[loopIndex]}
 	opened.finishSmallFrame = func() { opened.finishFrame(reservation{}) }
 	opened.shard.dispatch(func() {
 		opened.session = h.core.OpenSessionOnLoop(loopIndex, opened)
+		opened.session.Source = source
 		opened.setOwner(opened.session.GetOwner())
 		socket.Start(opened)
 	})

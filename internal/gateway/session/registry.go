@@ -18,6 +18,7 @@ type Registry struct {
 	metrics        node.Metrics
 	maxSessions    int
 	anonymousOwner *Owner
+	anonymousInput anonymousInput
 
 	// mutex guards the lists, which are oldest first. It is taken after a Session's.
 	mutex                             sync.Mutex
@@ -26,7 +27,7 @@ type Registry struct {
 
 // NewRegistry returns a Registry for at most maxSessions sessions.
 func NewRegistry(metrics node.Metrics, maxSessions int) *Registry {
-	return &Registry{metrics: metrics, maxSessions: maxSessions, anonymousOwner: newOwner()}
+	return &Registry{metrics: metrics, maxSessions: maxSessions, anonymousOwner: newOwner(), anonymousInput: anonymousInput{sources: map[Source]*sourceInput{}}}
 }
 
 // OpenSession adds an anonymous session. Beyond the limit it closes the oldest standby or the oldest

@@ -44,14 +44,16 @@ type Connection interface {
 // Owner is the unit that budgets apply to: the sessions that first authenticated as
 // one trader, or all sessions that have not authenticated.
 type Owner struct {
-	// InputTime limits the session loops' time for the owner's requests.
-	InputTime tokenbucket.Bucket
+	// inputTime limits the session loops' time for a trader's requests.
+	inputTime tokenbucket.Bucket
 	// UnreadBytes is kept by the Connections.
 	UnreadBytes atomic.Int64
 }
 
-func newOwner() *Owner {
-	return &Owner{InputTime: tokenbucket.NewTimeShare(inputTimeShare, inputTimeBurst, maxInputTimeDebt)}
+func newOwner() *Owner { return &Owner{inputTime: newInputTime()} }
+
+func newInputTime() tokenbucket.Bucket {
+	return tokenbucket.NewTimeShare(inputTimeShare, inputTimeBurst, maxInputTimeDebt)
 }
 
 // Trader is what the sessions of one trader share. Those with a read-only key share another, with its own budgets.
@@ -75,6 +77,8 @@ type Session struct {
 	Challenge protocol.Challenge
 	// ConvertsToJSON makes each reply cost more. It is set before the first request.
 	ConvertsToJSON bool
+	// Source is set before the first frame.
+	Source Source
 
 	registry   *Registry
 	connection Connection

@@ -1,15 +1,18 @@
 // Package subkeys relays traders' requests for escrow subkeys to the matchers, and their
-// responses back. Both are signed and the keys are encrypted, so a gateway checks nothing.
+// responses back. The matchers answer one gateway's requests in order, so a relay keeps few
+// outstanding and lets the sources take turns. It forwards only correctly signed requests, because
+// the matchers count each against its trader's limit before they verify it.
 package subkeys
 
 import (
 	"cmp"
-	"slices"
 	"time"
 
 	"kiwara.example/kiwara/internal/crypto/escrow"
+	"kiwara.example/kiwara/internal/crypto/signature"
 	"kiwara.example/kiwara/internal/gateway/session"
 	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/platform/fairqueue"
 	"kiwara.example/kiwara/internal/protocol"
 	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
 )
@@ -20,6 +23,11 @@ const (
 	// A route is forgotten after one to two periods, or once maxRoutes later ones have been added.
 	routePeriod = 15 * time.Second
 	maxRoutes   = 1 << 17
+	// maxQueuedRequests bounds the requests that wait. A client repeats one that was evicted.
+	maxQueuedRequests = 1 << 16
+	// A request is outstanding until a quorum has answered, or for outstandingTimeout.
+	maxOutstandingRequests = 512
+	outstandingTimeout     = time.Second
 	// maxResponseBytes bounds an encoded escrow.SubkeyResponse.
 	maxResponseBytes = 128 + escrow.MaxEncryptedKeysBytes
 )
@@ -28,6 +36,13 @@ type route struct {
 	session *session.Session
 	// hasResponded is indexed by matcher, so that a faulty one cannot flood the session.
 	hasResponded []bool
+	// missingCount is the number of responses until the request is no longer outstanding.
+	missingCount int
+}
+
+type queuedRequest struct {
+	escrow.SubkeyRequest
+	session *session.Session
 }
 
 // Relay is one gateway's relay. One event loop must make all calls.
@@ -37,8 +52,11 @@ type Relay struct {
 	// routes and oldRoutes are keyed by request digest.
 	routes, oldRoutes map[protocol.Hash]*route
 
+	queue            fairqueue.Queue[session.Source, queuedRequest]
+	isQueued         map[queuedRequest]bool
+	outstandingCount int
+
 	isFlushDue bool
-	requests   []byte
 	// recipients holds the keys of responses in a deterministic order.
 	recipients []*session.Session
 	responses  map[*session.Session][]byte
@@ -46,7 +64,10 @@ type Relay struct {
 
 // NewRelay returns a Relay without routes.
 func NewRelay(environment node.Environment, network *protocol.Network) *Relay {
-	return &Relay{environment: environment, network: network, routes: map[protocol.Hash]*route{}, responses: map[*session.Session][]byte{}}
+	return &Relay{
+		environment: environment, network: network, routes: map[protocol.Hash]*route{},
+		isQueued: map[queuedRequest]bool{}, responses: map[*session.Session][]byte{},
+	}
 }
 
 // Start starts the timer.
@@ -61,17 +82,100 @@ func (r *Relay) ForwardRequests(client *session.Session, requestID uint64, encod
 		client.SendError(requestID, session.NewError(kiwarav1.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "%v", err))
 		return
 	}
+	for _, request := range requests {
+		queued := queuedRequest{request, client}
+		if client.FindTrader(request.Trader) == nil || r.isQueued[queued] {
+			continue
+		}
+		r.isQueued[queued] = true
+		r.queue.Push(client.Source, queued)
+		if r.queue.Len() > maxQueuedRequests {
+			delete(r.isQueued, r.queue.Evict())
+		}
+	}
+	r.scheduleFlush()
+}
+
+// verifyNextRequests fills one message, unless too many requests are outstanding.
+func (r *Relay) verifyNextRequests() {
+	var requests []queuedRequest
+	for r.queue.Len() > 0 && len(requests) < escrow.MaxSubkeyRequests && r.outstandingCount < maxOutstandingRequests {
+		next := r.queue.Pop()
+		delete(r.isQueued, next)
+		if !next.session.IsClosed() {
+			requests = append(requests, next)
+			r.outstandingCount++
+		}
+	}
+	if len(requests) == 0 {
+		return
+	}
+	items := make([]signature.Item, len(requests))
+	var isValid []bool
+	r.environment.Run(func() {
+		for i := range requests {
+			items[i] = signature.Item{Key: requests[i].Key, Digest: requests[i].Digest(r.network), Signature: requests[i].Signature, IsKeyRare: true}
+		}
+		isValid = signature.VerifyBatch(items)
+	}, func() { r.sendRequests(requests, items, isValid) })
+}
+
+func (r *Relay) sendRequests(requests []queuedRequest, items []signature.Item, isValid []bool) {
+	var payload []byte
+	var added []*route
 	for i := range requests {
-		if client.FindTrader(requests[i].Trader) == nil {
+		if !isValid[i] {
+			r.refuseRequest(&requests[i], items[i].Digest)
 			continue
 		}
 		if len(r.routes) == maxRoutes {
 			r.rotateRoutes()
 		}
-		r.routes[requests[i].Digest(r.network)] = &route{client, make([]bool, len(r.network.Matchers))}
-		r.requests = requests[i].Append(r.requests)
+		target := &route{requests[i].session, make([]bool, len(r.network.Matchers)), r.network.Quorum()}
+		r.routes[items[i].Digest] = target
+		added, payload = append(added, target), requests[i].Append(payload)
 	}
 	r.scheduleFlush()
+	if len(added) == 0 {
+		return
+	}
+	for matcher := range r.network.Matchers {
+		r.environment.PeerLimits().ExpectMessages(node.Matcher(matcher), node.KindSubkeyResponses, len(added), len(added)*maxResponseBytes)
+		r.environment.Send(node.Matcher(matcher), node.Message{Kind: node.KindSubkeyRequests, Payload: payload})
+	}
+	r.environment.After(outstandingTimeout, func() {
+		for _, target := range added {
+			r.countResponses(target, target.missingCount)
+		}
+		r.scheduleFlush()
+	})
+}
+
+// refuseRequest answers a request with an invalid signature as each matcher would.
+func (r *Relay) refuseRequest(request *queuedRequest, digest protocol.Hash) {
+	r.outstandingCount--
+	for matcher := range r.network.Matchers {
+		r.addResponse(request.session, &escrow.SubkeyResponse{
+			Trader: request.Trader, RequestDigest: digest, Matcher: uint8(matcher), Status: escrow.SubkeysInvalidRequest,
+		})
+	}
+}
+
+func (r *Relay) countResponses(target *route, count int) {
+	if target.missingCount == 0 {
+		return
+	}
+	target.missingCount -= count
+	if target.missingCount == 0 {
+		r.outstandingCount--
+	}
+}
+
+func (r *Relay) addResponse(recipient *session.Session, response *escrow.SubkeyResponse) {
+	if r.responses[recipient] == nil {
+		r.recipients = append(r.recipients, recipient)
+	}
+	r.responses[recipient] = response.Append(r.responses[recipient])
 }
 
 // HandleResponses takes the payload of a node.KindSubkeyResponses message.
@@ -87,10 +191,9 @@ func (r *Relay) HandleResponses(matcher int, payload []byte) {
 		if target == nil || int(responses[i].Matcher) != matcher || target.hasResponded[matcher] {
 			continue
 		}
-		if target.hasResponded[matcher] = true; r.responses[target.session] == nil {
-			r.recipients = append(r.recipients, target.session)
-		}
-		r.responses[target.session] = responses[i].Append(r.responses[target.session])
+		target.hasResponded[matcher] = true
+		r.countResponses(target, 1)
+		r.addResponse(target.session, &responses[i])
 	}
 	r.scheduleFlush()
 }
@@ -103,17 +206,11 @@ func (r *Relay) scheduleFlush() {
 }
 
 func (r *Relay) flushMessages() {
-	for payload := range slices.Chunk(r.requests, escrow.MaxSubkeyRequests*escrow.SubkeyRequestBytes) {
-		requestCount := len(payload) / escrow.SubkeyRequestBytes
-		for matcher := range r.network.Matchers {
-			r.environment.PeerLimits().ExpectMessages(node.Matcher(matcher), node.KindSubkeyResponses, requestCount, requestCount*maxResponseBytes)
-			r.environment.Send(node.Matcher(matcher), node.Message{Kind: node.KindSubkeyRequests, Payload: payload})
-		}
-	}
+	r.verifyNextRequests()
 	for _, recipient := range r.recipients {
 		responses := &kiwarav1.SubkeyResponses{Responses: r.responses[recipient]}
 		recipient.SendMessage(0, &kiwarav1.ServerMessage{Body: &kiwarav1.ServerMessage_SubkeyResponses{SubkeyResponses: responses}})
 	}
-	r.isFlushDue, r.requests, r.recipients = false, nil, nil
+	r.isFlushDue, r.recipients = false, nil
 	clear(r.responses)
 }

@@ -10,6 +10,7 @@ import (
 	"kiwara.example/kiwara/internal/gateway/session"
 	"kiwara.example/kiwara/internal/gateway/session/sessiontest"
 	"kiwara.example/kiwara/internal/node/nodetest"
+	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/protocol/protocoltest"
 	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
 )
@@ -17,7 +18,7 @@ import (
 func TestEachMatcherAnswersARequestOnce(t *testing.T) {
 	h, network := sessiontest.NewHarness(t, 2), protocoltest.NewNetwork(protocoltest.NewGenesis())
 	relay := NewRelay(h.Environment, network)
-	own, foreign := escrow.SubkeyRequest{Epoch: 1, Trader: 1}, escrow.SubkeyRequest{Epoch: 1, Trader: 2}
+	own, foreign := signRequest(network, 1, 1), signRequest(network, 2, 1)
 	var forwarded [][]byte
 	h.Intercept = func(packet *nodetest.Packet) bool {
 		forwarded = append(forwarded, packet.Payload)
@@ -25,7 +26,7 @@ func TestEachMatcherAnswersARequestOnce(t *testing.T) {
 	}
 	client, connection := h.OpenSession(session.NewTrader(1))
 	relay.ForwardRequests(client, 0, own.Append(foreign.Append(nil)))
-	h.RunFor(flushInterval)
+	h.RunFor(flushInterval + nodetest.WorkDuration)
 	require.Equal(t, slices.Repeat([][]byte{own.Append(nil)}, len(network.Matchers)), forwarded)
 
 	encodeResponse := func(request escrow.SubkeyRequest, matcher uint8) []byte {
@@ -38,4 +39,55 @@ func TestEachMatcherAnswersARequestOnce(t *testing.T) {
 	require.NoError(t, frame.UnmarshalVT(connection.Frame))
 	require.Len(t, frame.Messages, 1)
 	require.Equal(t, slices.Concat(encodeResponse(own, 0), encodeResponse(own, 1)), frame.Messages[0].GetSubkeyResponses().Responses)
+}
+
+func signRequest(network *protocol.Network, trader protocol.TraderID, epoch uint32) escrow.SubkeyRequest {
+	key := protocoltest.DeriveKey("trader", 0)
+	request := escrow.SubkeyRequest{Epoch: epoch, Trader: trader, Key: key.PublicKey()}
+	request.Signature = key.Sign(request.Digest(network))
+	return request
+}
+
+// startRelay returns a relay whose matchers never answer, and the requests that the first one receives.
+func startRelay(t *testing.T) (*sessiontest.Harness, *Relay, *[]escrow.SubkeyRequest) {
+	h, forwarded := sessiontest.NewHarness(t, 2), new([]escrow.SubkeyRequest)
+	h.Intercept = func(packet *nodetest.Packet) bool {
+		requests, err := escrow.DecodeSubkeyRequests(packet.Payload)
+		if require.NoError(t, err); packet.To.Index == 0 {
+			*forwarded = append(*forwarded, requests...)
+		}
+		return false
+	}
+	return h, NewRelay(h.Environment, protocoltest.NewNetwork(protocoltest.NewGenesis())), forwarded
+}
+
+func TestInvalidRequestIsRefusedAndNotForwarded(t *testing.T) {
+	h, relay, forwarded := startRelay(t)
+	client, connection := h.OpenSession(session.NewTrader(1))
+	valid, invalid := signRequest(relay.network, 1, 1), signRequest(relay.network, 1, 1)
+	invalid.Signature[0] ^= 1
+	relay.ForwardRequests(client, 0, valid.Append(invalid.Append(nil)))
+	h.RunFor(outstandingTimeout / 2)
+	require.Equal(t, []escrow.SubkeyRequest{valid}, *forwarded)
+	var frame kiwarav1.ServerFrame
+	require.NoError(t, frame.UnmarshalVT(connection.Frame))
+	responses, err := escrow.DecodeSubkeyResponses(frame.Messages[0].GetSubkeyResponses().Responses)
+	require.NoError(t, err)
+	require.Equal(t, escrow.SubkeysInvalidRequest, responses[0].Status)
+}
+
+func TestRequestWaitsOnlyForTheOutstandingOnesOfAnotherSource(t *testing.T) {
+	h, relay, forwarded := startRelay(t)
+	heavy, _ := h.OpenSession(session.NewTrader(1))
+	light, _ := h.OpenSession(session.NewTrader(2))
+	light.Source = session.ParseSource("192.0.2.1:1")
+	for epoch := range uint32(3 * maxOutstandingRequests) {
+		relay.ForwardRequests(heavy, 0, new(signRequest(relay.network, 1, epoch+1)).Append(nil))
+	}
+	h.RunFor(outstandingTimeout / 2)
+	require.Len(t, *forwarded, maxOutstandingRequests)
+	expected := signRequest(relay.network, 2, 1)
+	relay.ForwardRequests(light, 0, expected.Append(nil))
+	h.RunFor(outstandingTimeout)
+	require.Equal(t, maxOutstandingRequests+1, slices.Index(*forwarded, expected))
 }

@@ -67,7 +67,7 @@ func (c *Connection) flushOutput() (hasOutput bool, err error) {
 		output.taken, c.queue = c.queue, output.taken
 	}
 	if len(output.taken) == 0 && c.isClosing {
-		return false, net.ErrClosed
+		return false, &closeError{ws.StatusGoingAway, net.ErrClosed}
 	}
 	return len(output.taken) > 0 || output.pong != nil, nil
 }
