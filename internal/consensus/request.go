@@ -10,6 +10,11 @@ func IsRequest(data []byte) bool {
 	return kind == kindCertificateRequest || kind == kindBlockRequest || kind == kindRecoveryRequest
 }
 
+// IsBlockRequest is IsRequest for the one request whose response can be large.
+func IsBlockRequest(data []byte) bool {
+	return IsRequest(data) && messageKind(data[1]) == kindBlockRequest
+}
+
 // EncodeBlockRequest returns a request for target and all of its ancestors, for fault injectors.
 func EncodeBlockRequest(target BlockID) []byte { return EncodeMessage(&blockRequest{target: target}) }
 

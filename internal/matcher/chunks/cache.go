@@ -22,7 +22,7 @@ const (
 	minIntakeChunkBytes = 16 << 10
 	// expectedVectorCopies covers the broadcast of a vector and two repeated requests.
 	expectedVectorCopies = 3
-	// expectedReportBytes covers the reference to a chunk in eight reports.
+	// expectedReportBytes covers the reference to a chunk in eight reports, sent alone or in a block.
 	expectedReportBytes = 300
 )
 
@@ -161,6 +161,7 @@ func (c *Cache) expectPeerMessages(chunk *verdict.CheckedChunk) {
 	for matcher := range c.network.Matchers {
 		peer := node.Matcher(matcher)
 		limits.ExpectMessages(peer, peers.KindReport, 0, expectedReportBytes)
+		limits.ExpectMessages(peer, peers.KindConsensus, 0, expectedReportBytes)
 		if envelopeCount >= MinSharedEnvelopes {
 			limits.ExpectMessages(peer, peers.KindSignatureCheck, 1, checkPrefixBytes+checkIndexBytes*envelopeCount)
 		}

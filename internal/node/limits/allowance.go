@@ -57,12 +57,13 @@ func (a *allowance) advance(now, interval time.Duration) {
 }
 
 // addExpected repays any debt first, because a message can precede the event that justifies it.
-func (a *allowance) addExpected(now time.Duration, amount int) {
-	repaid := min(amount, a.getDebt(now))
+func (a *allowance) addExpected(now time.Duration, amount int) (repaid int) {
+	repaid = min(amount, a.getDebt(now))
 	if repaid > 0 {
 		a.bucket.Refund(now, repaid)
 	}
 	a.expected += amount - repaid
+	return repaid
 }
 
 func (a *allowance) getDebt(now time.Duration) int {
@@ -115,7 +116,6 @@ func (q *quota) charge(now time.Duration, amount Rate) (unexpected Rate) {
 	return Rate{q.messages.charge(now, amount.Count), q.bytes.charge(now, amount.Bytes)}
 }
 
-func (q *quota) addExpected(now time.Duration, amount Rate) {
-	q.messages.addExpected(now, amount.Count)
-	q.bytes.addExpected(now, amount.Bytes)
+func (q *quota) addExpected(now time.Duration, amount Rate) (repaid Rate) {
+	return Rate{q.messages.addExpected(now, amount.Count), q.bytes.addExpected(now, amount.Bytes)}
 }

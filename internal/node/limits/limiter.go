@@ -126,19 +126,15 @@ func (l *Limiter) AdmitFrame(ctx context.Context, from node.ID, kind node.Kind, 
 		l.SuspendPeer(from, fmt.Errorf("a message of kind %d has %d bytes, expected at most %d", kind, byteCount, row.MaxBytes))
 		row = nil
 	}
-	result := p.admitFrame(row, byteCount, l.getTime(), l.getInterval())
-	if result == decisionWait {
-		startTime := l.getTime()
-		err = waitUntil(ctx, func() bool {
-			result = p.admitFrame(row, byteCount, l.getTime(), l.getInterval())
-			return result != decisionWait
-		})
+	frame, startTime := admission{row: row, byteCount: byteCount}, l.getTime()
+	if !p.tryAdmit(&frame, startTime, l.getInterval()) {
+		err = waitUntil(ctx, func() bool { return p.tryAdmit(&frame, l.getTime(), l.getInterval()) })
 		l.config.Metrics.ObserveStage("peer_throttle", l.getTime()-startTime)
 	}
-	if result == decisionDiscard && byteCount > 0 {
+	if !frame.shouldRead && byteCount > 0 {
 		l.config.Metrics.AddCounter("discarded_messages", 1)
 	}
-	return result == decisionRead, err
+	return frame.shouldRead, err
 }
 
 // DeliverMessage implements transport.Receiver. It blocks while from has too many unhandled messages.
@@ -168,7 +164,7 @@ func (l *Limiter) DeliverConnection(id node.ID, connected bool) {
 // serving rate, and expects the response to a request.
 func (l *Limiter) RecordSent(to node.ID, message node.Message) {
 	p, now, interval := l.getPeer(to), l.getTime(), l.getInterval()
-	if response := l.responses[l.getRoute(to, message.Kind)]; response != nil {
+	if response := l.responses[l.getRoute(to, message.Kind)]; response != nil && (response.IsAnswered == nil || response.IsAnswered(message.Payload)) {
 		p.expectMessages(response, Rate{1, response.MaxBytes}, now, interval)
 	}
 	p.mutex.Lock()

@@ -85,6 +85,9 @@ func TestEveryRowBoundsAFlood(t *testing.T) {
 		if rate == (Rate{}) {
 			rate = DiscardRate
 		}
+		if route.From == node.RoleMatcher {
+			rate.Count = min(rate.Count, MatcherRate.Count)
+		}
 		runReceiver(t, route.To, func(r *receiver) {
 			smallCount := r.flood(node.ID{Role: route.From}, intervalCount, 1, route.Kind)
 			require.InDelta(t, (intervalCount+burstIntervals)*rate.Count, smallCount, float64(rate.Count), "%+v", route)
@@ -110,7 +113,7 @@ func TestResponseIsReadOncePerRequest(t *testing.T) {
 		r.RecordSent(node.Matcher(0), node.Message{Kind: peers.KindSnapshotRequest})
 		shouldRead, _ := r.admit(node.Matcher(1), peers.KindSnapshotPart, miB)
 		require.False(t, shouldRead, "another peer was asked")
-		time.Sleep(time.Minute) // A pause of this process.
+		time.Sleep(time.Hour) // A pause of this process.
 		r.requireReadAtOnce(node.Matcher(0), peers.KindSnapshotPart, miB)
 		shouldRead, _ = r.admit(node.Matcher(0), peers.KindSnapshotPart, 1)
 		require.False(t, shouldRead)
@@ -151,9 +154,9 @@ func TestUnknownKindIsDiscardedWithoutSuspension(t *testing.T) {
 
 func TestOversizedMessageSuspendsItsSender(t *testing.T) {
 	runReceiver(t, node.RoleGateway, func(r *receiver) {
-		shouldRead, _ := r.admit(node.Matcher(0), node.KindSubkeyResponses, node.MaxPayloadBytes)
+		shouldRead, _ := r.admit(node.Matcher(0), node.KindSubkeyResponses, 65537)
 		require.False(t, shouldRead)
-		require.ErrorContains(t, r.ListSuspended()[node.Matcher(0)], "has 33554432 bytes, expected at most 65536")
+		require.ErrorContains(t, r.ListSuspended()[node.Matcher(0)], "has 65537 bytes, expected at most 65536")
 		_, delay := r.admit(node.Matcher(0), node.KindCapacity, 1)
 		require.Equal(t, suspendedReadInterval, delay)
 	})

@@ -39,6 +39,9 @@ func newPeer(id node.ID, now, interval time.Duration) *peer {
 		id: id, unhandled: semaphore.NewWeighted(maxUnhandledBytes), quotas: map[node.Kind]*quota{},
 		discards: newQuota(DiscardRate, now, interval), connections: newQuota(connectionRate, now, interval), serving: newQuota(servingRate, now, interval),
 	}
+	if id.Role == node.RoleGateway {
+		p.serving = newQuota(gatewayServingRate, now, interval)
+	}
 	p.serving.bytes.period = responsePeriod
 	if id.Role == node.RoleMatcher {
 		p.total = newQuota(MatcherRate, now, interval)
@@ -54,44 +57,53 @@ func (p *peer) getQuota(row *Row, now, interval time.Duration) *quota {
 	return p.quotas[row.Kind].advance(now, interval)
 }
 
-// decision is what happens to a frame whose header has been read.
-type decision uint8
-
-const (
-	decisionWait decision = iota
-	decisionRead
-	decisionDiscard
-)
-
-// admitFrame charges a frame unless it has to wait. row is nil if no correct node sends the frame.
-func (p *peer) admitFrame(row *Row, byteCount int, now, interval time.Duration) decision {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	if !p.suspension.mayRead(now) {
-		return decisionWait
-	}
-	charged, result := p.discards.advance(now, interval), decisionDiscard
-	if row != nil {
-		if own := p.getQuota(row, now, interval); row.Rate != (Rate{}) || own.isExpected(byteCount) {
-			charged, result = own, decisionRead
-		}
-	}
-	isTotalInDebt := p.total != nil && p.total.advance(now, interval).isInDebt(now, byteCount)
-	if !charged.isExpected(byteCount) && (charged.isInDebt(now, byteCount) || isTotalInDebt) {
-		return decisionWait
-	}
-	unexpected := charged.charge(now, Rate{1, byteCount})
-	if p.total != nil {
-		p.total.charge(now, Rate{unexpected.Count, getTotalBytes(charged, unexpected.Bytes)})
-	}
-	p.suspension.recordRead(now)
-	return result
+// admission is a frame whose header has been read.
+type admission struct {
+	// row is nil if no correct node sends the frame.
+	row       *Row
+	byteCount int
+	// charged is nil until the frame has been charged, and shouldRead is then set.
+	charged    *quota
+	shouldRead bool
 }
 
-// getTotalBytes returns what a message adds to the total. That is at most one interval of its own
-// row, so the debt of one very large message delays only its own kind.
-func getTotalBytes(charged *quota, byteCount int) int {
-	return min(byteCount, charged.bytes.perInterval)
+// tryAdmit charges frame once the earlier ones are paid for, and reports whether it is paid for itself.
+func (p *peer) tryAdmit(frame *admission, now, interval time.Duration) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if frame.charged != nil {
+		return !p.isInDebt(frame.charged, frame.byteCount, now, interval)
+	}
+	if !p.suspension.mayRead(now) {
+		return false
+	}
+	charged := p.discards.advance(now, interval)
+	if frame.row != nil {
+		own := p.getQuota(frame.row, now, interval)
+		if frame.row.Rate != (Rate{}) || own.isExpected(frame.byteCount) {
+			charged = own
+		}
+	}
+	isExpected := charged.isExpected(frame.byteCount)
+	if !isExpected && p.isInDebt(charged, frame.byteCount, now, interval) {
+		return false
+	}
+	frame.charged, frame.shouldRead = charged, charged != p.discards
+	unexpected := charged.charge(now, Rate{1, frame.byteCount})
+	allowsDebt := frame.shouldRead && frame.row.AllowsDebt
+	if allowsDebt {
+		unexpected.Bytes = 0 // Only its own row is repaid when the message turns out to be expected.
+	}
+	if p.total != nil {
+		p.total.charge(now, unexpected)
+	}
+	p.suspension.recordRead(now)
+	return isExpected || allowsDebt || !p.isInDebt(charged, frame.byteCount, now, interval)
+}
+
+// isInDebt requires p.mutex.
+func (p *peer) isInDebt(charged *quota, byteCount int, now, interval time.Duration) bool {
+	return charged.isInDebt(now, byteCount) || p.total != nil && p.total.advance(now, interval).isInDebt(now, byteCount)
 }
 
 func (p *peer) admitConnection(now, interval time.Duration) bool {
@@ -107,7 +119,10 @@ func (p *peer) admitConnection(now, interval time.Duration) bool {
 func (p *peer) expectMessages(row *Row, amount Rate, now, interval time.Duration) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.getQuota(row, now, interval).addExpected(now, amount)
+	repaid := p.getQuota(row, now, interval).addExpected(now, amount)
+	if p.total != nil && !row.AllowsDebt {
+		p.total.bytes.bucket.Refund(now, repaid.Bytes)
+	}
 }
 
 // getQueueWeight returns the part of unhandled that a message takes.

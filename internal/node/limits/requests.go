@@ -11,7 +11,7 @@ const (
 	// maxQueuedRequests bounds one peer's waiting requests. A dropped request is repeated like a lost one.
 	maxQueuedRequests = 128
 	// snapshotServingTime is the time in which one source alone supplies a snapshot.
-	snapshotServingTime = 20 * time.Second
+	snapshotServingTime = 40 * time.Second
 )
 
 // requestQueue holds the requests of one peer, so that they delay neither its other messages

@@ -40,6 +40,10 @@ type Row struct {
 	Rate Rate
 	// ResponseTo, if set, is the kind of request that makes its sender expect one message of MaxBytes.
 	ResponseTo node.Kind
+	// IsAnswered, if set, selects those requests among the messages of that kind.
+	IsAnswered func(payload []byte) bool
+	// AllowsDebt lets a message above the burst be read at once, and makes the later ones wait instead.
+	AllowsDebt bool
 	// IsRequest, if set, selects the messages that wait in the peer's request queue.
 	IsRequest func(payload []byte) bool
 }
@@ -47,16 +51,18 @@ type Row struct {
 // Limits that span several rows, for each peer.
 var (
 	// MatcherRate bounds the sum of a matcher's rows. A correct matcher sends about 30 messages
-	// per batch, and three times as many while it catches up.
-	MatcherRate = Rate{128, 768 * kiB}
+	// per batch, and twice as many while it catches up.
+	MatcherRate = Rate{80, 256 * kiB}
 	// DiscardRate bounds heartbeats, unknown kinds, unexpected responses and oversized messages.
-	DiscardRate = Rate{32, 128 * kiB}
+	DiscardRate = Rate{32, 64 * kiB}
 	// connectionRate bounds new connections.
 	connectionRate = Rate{Count: 1}
 	// servingRate bounds what is sent to a peer before its next request is handled. Every byte of the
 	// gateways' chunks adds one, and one snapshot is added per snapshotServingTime, so that a peer
 	// catches up at any load and size of the state.
-	servingRate = Rate{Bytes: 512 * kiB}
+	servingRate = Rate{Bytes: 256 * kiB}
+	// gatewayServingRate replaces it for a gateway, which is also sent every batch's verdicts.
+	gatewayServingRate = Rate{Bytes: 8 * miB}
 )
 
 // Table holds a Row for each Route that a correct node uses.
@@ -103,30 +109,35 @@ func newResponse(kind node.Kind, maxBytes int, request node.Kind) Row {
 // newExpected returns the row of a message that is read only after node.PeerLimits.ExpectMessages.
 func newExpected(kind node.Kind, maxBytes int) Row { return newRow(kind, maxBytes, Rate{}) }
 
+func (r Row) withDebt() Row {
+	r.AllowsDebt = true
+	return r
+}
+
 func (r Row) withRequests(isRequest func([]byte) bool) Row {
 	r.IsRequest = isRequest
 	return r
 }
 
-func (r Row) withResponseTo(request node.Kind) Row {
-	r.ResponseTo = request
+func (r Row) withResponseTo(request node.Kind, isAnswered func([]byte) bool) Row {
+	r.ResponseTo, r.IsAnswered = request, isAnswered
 	return r
 }
 
 func listMatcherToMatcher() []Row {
 	return []Row{
-		newRow(peers.KindConsensus, partBytes, Rate{64, 512 * kiB}).withRequests(consensus.IsRequest),
-		newRow(peers.KindAttestation, manifestBytes, Rate{32, 128 * kiB}),
-		newRow(peers.KindAttestationRetry, manifestBytes, Rate{32, 128 * kiB}),
+		newRow(peers.KindConsensus, partBytes, Rate{64, 256 * kiB}).withRequests(consensus.IsRequest).withResponseTo(peers.KindConsensus, consensus.IsBlockRequest),
+		newRow(peers.KindAttestation, manifestBytes, Rate{32, 64 * kiB}),
+		newRow(peers.KindAttestationRetry, manifestBytes, Rate{32, 64 * kiB}),
 		// Each chunk makes its receiver expect its references, and the checks, shares and keys of its envelopes.
 		newRow(peers.KindReport, miB/3, Rate{16, 64 * kiB}),
 		newRow(peers.KindSignatureCheck, 8*kiB, Rate{128, 64 * kiB}),
-		newRow(peers.KindShares, 257*kiB, Rate{32, 256 * kiB}),
-		newRow(peers.KindEnvelopeKeys, 257*kiB, Rate{32, 256 * kiB}).withResponseTo(peers.KindVectorRequest),
+		newRow(peers.KindShares, 257*kiB, Rate{32, 64 * kiB}),
+		newRow(peers.KindEnvelopeKeys, 257*kiB, Rate{32, 64 * kiB}).withResponseTo(peers.KindVectorRequest, nil),
 		newRequest(peers.KindVectorRequest, 64, 32),
 		newRequest(peers.KindChunkRequest, 17*kiB, 32),
 		newExpected(node.KindChunk, protocol.MaxChunkBytes),
-		newRow(peers.KindSnapshotOffer, manifestBytes, Rate{4, 256 * kiB}),
+		newRow(peers.KindSnapshotOffer, manifestBytes, Rate{4, 128 * kiB}),
 		newRequest(peers.KindSnapshotRequest, 64, 64),
 		newResponse(peers.KindSnapshotPart, partBytes, peers.KindSnapshotRequest),
 		newRow(peers.KindDealing, 16*kiB, Rate{8, 64 * kiB}),
@@ -140,8 +151,8 @@ func listMatcherToLedger() []Row {
 	// A matcher asks only for the latest certificate.
 	certificateFetchBytes := len(ledgerrpc.Fetch{}.Message().Payload)
 	return []Row{
-		// Each batch that a ledger node takes makes it expect more of that size.
-		newRow(ledgerrpc.KindEntry, node.MaxPayloadBytes, Rate{64, 256 * kiB}),
+		// Each batch that a ledger node takes makes it expect more of that size. The first of a surge cannot wait for that.
+		newRow(ledgerrpc.KindEntry, node.MaxPayloadBytes, Rate{32, 128 * kiB}).withDebt(),
 		newRow(ledgerrpc.KindFetch, certificateFetchBytes, Rate{8, kiB}),
 		newRow(ledgerrpc.KindStateCertificate, 64*kiB, Rate{4, 64 * kiB}),
 		newRow(ledgerrpc.KindTransferOffer, 64, Rate{16, kiB}),

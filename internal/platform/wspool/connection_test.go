@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"io"
 	"net"
 	"slices"
 	"strings"
@@ -55,7 +54,7 @@ func TestQueuedMessagesKeepTheirOrderAndPrecedeTheClose(t *testing.T) {
 			sender, receiver := startReceiver(sending, false), startReceiver(receiving, false)
 			require.ErrorIs(t, receiveValue(server, sender.closed), net.ErrClosed)
 			server.requireBytes(receiver, slices.Concat(sent...))
-			require.ErrorIs(t, receiveValue(server, receiver.closed), io.EOF)
+			require.ErrorContains(t, receiveValue(server, receiver.closed), "the peer closed the connection with status 1001")
 		}
 		require.Zero(t, clients.ConnectionCount()+clients.QueuedBytes()+server.pool.ConnectionCount()+server.pool.QueuedBytes())
 	})
