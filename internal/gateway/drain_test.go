@@ -24,4 +24,5 @@ func TestDrainCompletesAcceptedEnvelopesAndIgnoresNewOnes(t *testing.T) {
 	client.requireApplied(accepted)
 	cluster.RunFor(time.Second)
 	require.True(t, isDrained)
+	require.True(t, client.session.IsClosed())
 }

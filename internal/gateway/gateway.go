@@ -118,8 +118,15 @@ func (g *Gateway) HandleConnection(peer node.ID, connected bool) {
 	}
 }
 
-// Drain is ingest.Ingest.Drain.
-func (g *Gateway) Drain(done func()) { g.ingest.Drain(done) }
+// Drain is ingest.Ingest.Drain, and then closes every session.
+func (g *Gateway) Drain(done func()) {
+	// closeFrameDelay lets the sockets write their close frames.
+	const closeFrameDelay = 100 * time.Millisecond
+	g.ingest.Drain(func() {
+		g.sessions.CloseSessions()
+		g.loops.Main.After(closeFrameDelay, done)
+	})
+}
 
 func (g *Gateway) handleCut(certificate *protocol.CutCertificate) {
 	now := g.loops.Main.Now()

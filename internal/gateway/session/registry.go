@@ -116,6 +116,13 @@ func (r *Registry) FailSessions(failure *kiwarav1.Error) {
 	}
 }
 
+// CloseSessions closes every session.
+func (r *Registry) CloseSessions() {
+	for _, open := range r.listSessions(&r.anonymous, &r.standby, &r.authenticated) {
+		open.Close()
+	}
+}
+
 // CloseIdleSessions closes the anonymous sessions that have had no frame since the previous call.
 func (r *Registry) CloseIdleSessions() {
 	for _, open := range r.listSessions(&r.anonymous) {

@@ -117,7 +117,7 @@ func (c *Connection) SetQueueCounter(counter *atomic.Int64) {
 // ResumeInput ends the pause that Receiver.HandleMessage requested.
 func (c *Connection) ResumeInput() { c.postEvents(eventResume) }
 
-// Close ends the connection after the queued messages, with the cause net.ErrClosed.
+// Close ends the connection after the queued messages and a close frame, with the cause net.ErrClosed.
 func (c *Connection) Close() { c.requestClose(nil) }
 
 // Abort discards the queued messages and ends the connection with cause, which must not be nil.

@@ -26,8 +26,10 @@ type output struct {
 	// messageBytes is the length of the WebSocket message that is being written.
 	messageBytes int
 	// pong is not nil while a ping is unanswered.
-	pong    []byte
-	timeout messageTimeout
+	pong []byte
+	// isCloseDue is set once the queue of a closing connection is empty. The next segment is the last.
+	isCloseDue, isCloseWritten bool
+	timeout                    messageTimeout
 }
 
 // writeOutput writes at most one segment, and reports whether another could be written at once.
@@ -67,7 +69,11 @@ func (c *Connection) flushOutput() (hasOutput bool, err error) {
 		output.taken, c.queue = c.queue, output.taken
 	}
 	if len(output.taken) == 0 && c.isClosing {
-		return false, &closeError{ws.StatusGoingAway, net.ErrClosed}
+		if output.isCloseWritten {
+			return false, net.ErrClosed
+		}
+		output.isCloseDue = true
+		return true, nil
 	}
 	return len(output.taken) > 0 || output.pong != nil, nil
 }
@@ -76,6 +82,10 @@ func (o *output) encodeSegment(buffers *workerBuffers) []byte {
 	segment := buffers.plaintext[:0]
 	if o.encoder.isInFrame() {
 		return o.encoder.continueFrame(segment)
+	}
+	if o.isCloseDue {
+		o.isCloseWritten = true
+		return o.encoder.appendClose(segment, &buffers.headers, ws.StatusGoingAway)
 	}
 	if o.pong != nil {
 		segment, _ = o.encoder.beginFrame(segment, &buffers.headers, ws.OpPong, o.pong)
