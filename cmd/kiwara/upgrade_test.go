@@ -22,6 +22,7 @@ import (
 	"kiwara.example/kiwara/internal/node/config"
 	"kiwara.example/kiwara/internal/operator/audit"
 	"kiwara.example/kiwara/internal/platform/jsonfile"
+	"kiwara.example/kiwara/internal/protocol"
 )
 
 // A genesis fixes its nodes' ports, so only the test that listens on fixtureLockAddress may run a fixture.
@@ -35,7 +36,7 @@ type releaseFixture struct {
 
 func TestNetworkOfAnEarlierRelease(t *testing.T) {
 	executable := clustertest.BuildExecutable(t)
-	for _, release := range []string{"0.1.0", "0.2.0"} {
+	for _, release := range []string{"0.1.0", "0.2.0", "0.3.0"} {
 		t.Run(release, func(t *testing.T) {
 			f := releaseFixture{clustertest.NewShell(t, executable), t}
 			f.extractArchive("testdata/release-" + release + ".tar.bz2")
@@ -67,7 +68,7 @@ func checkUpgrade(t *testing.T, f releaseFixture) {
 	require.Greater(t, report.LastBatch, effectiveBatch)
 }
 
-// amendRulesUnderLoad trades before, in and after the first batch of rules 2, and returns that batch.
+// amendRulesUnderLoad trades before, in and after the first batch of rules 3, and returns that batch.
 // KIWARA_PREVIOUS_RELEASE may name the binary of an earlier release, which then does the trading.
 func (f releaseFixture) amendRulesUnderLoad(gateway *admin.Client) (effectiveBatch uint64) {
 	const marginBatches = 10
@@ -77,11 +78,13 @@ func (f releaseFixture) amendRulesUnderLoad(gateway *admin.Client) (effectiveBat
 		return state
 	}
 	const propose = "amendment propose rules.json --network network.json --check-with gateway0"
-	f.RequireFailure("effective_batch is 5, expected at least", "%s --effective-batch 5 --set rules_version=2", propose)
+	f.RequireFailure("effective_batch is 5, expected at least", "%s --effective-batch 5 --set rules_version=3", propose)
 	f.RequireFailure("shard_count is fixed", "%s --effective-batch 9999 --set shard_count=2", propose)
-	f.RequireFailure("requires reveal_mode escrow", "%s --effective-batch 9999 --escrow-epoch", propose)
+	if getState().Parameters.RevealMode == protocol.RevealTrader {
+		f.RequireFailure("requires reveal_mode escrow", "%s --effective-batch 9999 --escrow-epoch", propose)
+	}
 	effectiveBatch = getState().Batch + 4*marginBatches
-	f.RequireSuccess("%s --effective-batch %d --set rules_version=2 --set batch_interval_ms=100", propose, effectiveBatch)
+	f.RequireSuccess("%s --effective-batch %d --set rules_version=3 --set batch_interval_ms=100", propose, effectiveBatch)
 	f.RequireFailure("signature count is 0", "amendment submit rules.json gateway0")
 	for signer := range 5 {
 		f.RequireSuccess("amendment sign rules.json --network network.json --key matcher%d/node.key", signer)
@@ -92,13 +95,13 @@ func (f releaseFixture) amendRulesUnderLoad(gateway *admin.Client) (effectiveBat
 	trader.Executable = cmp.Or(os.Getenv("KIWARA_PREVIOUS_RELEASE"), f.Executable)
 	for isDone := false; !isDone; {
 		isDone = getState().Batch > effectiveBatch+marginBatches
-		trader.RequireSuccess("order buy ACME-USD 1 50 --network network.json --trader 1 --key 1.key")
-		require.Regexp(f.t, `"filled": ?"1"`, trader.RequireSuccess("order sell ACME-USD 1 50 --json --network network.json --trader 2 --key 2.key"))
+		trader.RequireSuccess("order buy ACME-USD 1 101 --network network.json --trader 1 --key 1.key")
+		require.Regexp(f.t, `"filled": ?"1"`, trader.RequireSuccess("order sell ACME-USD 1 101 --json --network network.json --trader 2 --key 2.key"))
 		trader.RequireSuccess("asset transfer ACME 1 --to 3 --network network.json --trader 1 --key 1.key")
 		trader.RequireSuccess("statement --network network.json --trader 2 --key 2.key")
 	}
 	require.Equal(f.t, 100, getState().Parameters.BatchIntervalMS)
-	require.Contains(f.t, f.RequireSuccess("amendment list gateway0"), "has rules_version 2")
+	require.Contains(f.t, f.RequireSuccess("amendment list gateway0"), "has rules_version 3")
 	require.Contains(f.t, f.RequireSuccess("amendment submit rules.json gateway0"), "Confirmed by", "a repeated submission succeeds")
 	return effectiveBatch
 }
@@ -116,6 +119,10 @@ func (f releaseFixture) enableAdminListener(directory string) (address string) {
 func requireSameColumns(t *testing.T, expected, actual, command string) {
 	expectedRows, actualRows := strings.Split(expected, "\n"), strings.Split(actual, "\n")
 	require.Len(t, actualRows, len(expectedRows), command)
+	if strings.HasPrefix(command, "order status") && strings.HasSuffix(expectedRows[0], " BATCH") {
+		// The last column names the batch that the read reflects.
+		expectedRows[1], actualRows[1] = strings.TrimRight(expectedRows[1], "0123456789"), strings.TrimRight(actualRows[1], "0123456789")
+	}
 	for i, row := range expectedRows {
 		hasAppendedCells := strings.HasPrefix(actualRows[i], row+",") || strings.HasPrefix(actualRows[i], row+"  ")
 		if actualRows[0] == expectedRows[0] || !hasAppendedCells {
