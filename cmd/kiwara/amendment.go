@@ -69,6 +69,18 @@ func (f *progressFlags) fetchGovernance(ctx context.Context, network *protocol.N
 	return state, nil
 }
 
+// adoptLiveAmendments gives network the matcher keys and rules that the running node knows, if one is named.
+func (f *progressFlags) adoptLiveAmendments(ctx context.Context, network *protocol.Network) error {
+	if f.CheckWith == "" {
+		return nil
+	}
+	state, err := f.fetchGovernance(ctx, network)
+	if err != nil {
+		return err
+	}
+	return adoptAmendments(network, state.Amendments)
+}
+
 func (f *progressFlags) checkPending(ctx context.Context, network *protocol.Network, file config.AmendmentFile) error {
 	if f.CheckWith == "" {
 		return nil
@@ -92,7 +104,7 @@ type amendmentProposeCommand struct {
 	EscrowEpoch bool              `required:"" xor:"change" help:"Replace the escrow keys. Needs --check-with."`
 	TraderKey   string            `required:"" xor:"change" placeholder:"ID=PUBLIC_KEY" help:"Replace all keys of the administrator, or of a trader that does not object in time. Needs --check-with."`
 
-	Node       node.ID `placeholder:"ROLE:INDEX" help:"The node to change. The next unused gateway index adds a gateway."`
+	Node       node.ID `placeholder:"ROLE:INDEX" help:"The node to change. The next unused gateway index adds a gateway. With --check-with, a matcher changes by a live amendment."`
 	Descriptor string  `required:"" xor:"change" placeholder:"FILE" help:"The descriptor of the new or replacement --node."`
 	Address    string  `required:"" xor:"change" placeholder:"HOST:PORT" help:"A new address for a --node that keeps its key."`
 }
@@ -107,7 +119,7 @@ func (c *amendmentProposeCommand) Run(ctx context.Context) error {
 	case changesNode != (c.Node != node.ID{}):
 		err = errors.New("pass --node together with --descriptor or --address, and only with those")
 	case changesNode:
-		file.Node, err = c.proposeNodeChange(ctx, network)
+		file, err = c.proposeNodeChange(ctx, network)
 	case c.TraderKey != "":
 		trader, key, _ := strings.Cut(c.TraderKey, "=")
 		file.Live, err = c.proposeLiveChange(ctx, network, protocol.ReplaceTraderKey(trader, key))
@@ -134,16 +146,26 @@ func (c *amendmentProposeCommand) proposeLiveChange(ctx context.Context, network
 	return amendment, amendment.Validate(network, state.Amendments, state.Batch)
 }
 
-func (c *amendmentProposeCommand) proposeNodeChange(ctx context.Context, network *protocol.Network) (*protocol.Amendment, error) {
+// proposeNodeChange returns a live amendment if the running network can apply one.
+func (c *amendmentProposeCommand) proposeNodeChange(ctx context.Context, network *protocol.Network) (file config.AmendmentFile, err error) {
+	if err := c.adoptLiveAmendments(ctx, network); err != nil {
+		return file, err
+	}
 	member, err := c.buildMember(network)
 	if err != nil {
-		return nil, err
+		return file, err
 	}
-	amendment, err := network.ProposeAmendment(c.Node, member, c.EffectiveBatch)
-	if err != nil {
-		return nil, err
+	if c.Node.Role == node.RoleMatcher && network.RulesAt(c.EffectiveBatch) >= protocol.Rules3 {
+		if c.CheckWith != "" {
+			file.Live, err = c.proposeLiveChange(ctx, network, network.ProposeMatcherChange(c.Node.Index, member))
+			return file, err
+		}
+		fmt.Fprintln(os.Stderr, "This amendment needs a restart of every node. With --check-with it would be a live amendment, which needs none.")
 	}
-	return amendment, c.checkPending(ctx, network, config.AmendmentFile{Node: amendment})
+	if file.Node, err = network.ProposeAmendment(c.Node, member, c.EffectiveBatch); err != nil {
+		return file, err
+	}
+	return file, c.checkPending(ctx, network, file)
 }
 
 func (c *amendmentProposeCommand) buildMember(network *protocol.Network) (protocol.Member, error) {
@@ -181,6 +203,9 @@ func (c *amendmentSignCommand) Run(ctx context.Context) error {
 	}
 	key, err := keyfile.Read(c.Key)
 	if err != nil {
+		return err
+	}
+	if err := c.adoptLiveAmendments(ctx, network); err != nil {
 		return err
 	}
 	sign := file.Node.Sign

@@ -140,6 +140,8 @@ func (n *Network) validateAmendment(a *Amendment) error {
 		return fmt.Errorf("sequence is %d, expected %d", a.Sequence, len(n.Amendments)+1)
 	case !exists && a.Node != node.Gateway(len(n.Gateways)):
 		return fmt.Errorf("node is %s, expected an existing node or gateway:%d", a.Node, len(n.Gateways))
+	case previous != n.getLoadedMember(a.Node):
+		return fmt.Errorf("a live amendment has changed %s, so only another live amendment can", a.Node)
 	case a.Previous != previous:
 		return fmt.Errorf("previous is %+v, but %s is %+v", a.Previous, a.Node, previous)
 	case exists && isGateway && a.Member.Key != previous.Key:
@@ -159,6 +161,9 @@ func computeEpoch(id node.ID, previous, next Member) uint32 {
 
 // MatcherAt returns the matcher at index as of batch.
 func (n *Network) MatcherAt(index int, batch uint64) Member {
+	if member, isChanged := n.findChangedMatcher(node.Matcher(index), batch); isChanged {
+		return member
+	}
 	for i := range n.Amendments {
 		if amendment := &n.Amendments[i]; amendment.Node == node.Matcher(index) && batch < amendment.EffectiveBatch {
 			return amendment.Previous
@@ -185,5 +190,5 @@ func (n *Network) ListMembersSince(id node.ID, batch uint64) []Member {
 			members = append(members, amendment.Previous)
 		}
 	}
-	return append(members, n.GetMember(id))
+	return n.appendMatcherChanges(append(members, n.getLoadedMember(id)), id, batch)
 }

@@ -93,10 +93,17 @@ func (n *Network) VerifySignatures(batch uint64, digest Hash, signatures ...Matc
 		matcher := n.MatcherAt(int(signed.Signer), batch)
 		items = append(items, signature.Item{Key: matcher.Key, Digest: bindEpoch(digest, matcher.Epoch), Signature: signed.Signature})
 	}
-	if index := slices.Index(signature.VerifyBatch(items), false); index >= 0 {
-		return fmt.Errorf("signature of matcher %d is invalid for batch %d on network %s", signatures[index].Signer, batch, n.ID)
+	verdicts := signature.VerifyBatch(items)
+	index := slices.Index(verdicts, false)
+	switch {
+	case index < 0:
+		return nil
+	case slices.Contains(verdicts, true):
+		// The valid signatures show that the content is intact.
+		return fmt.Errorf("the key of matcher %d does not verify its signature of batch %d, unlike other matchers' keys: "+
+			"the amendment that replaced that key is missing, unless the signature is damaged", signatures[index].Signer, batch)
 	}
-	return nil
+	return fmt.Errorf("signature of matcher %d is invalid for batch %d on network %s", signatures[index].Signer, batch, n.ID)
 }
 
 // VerifyQuorum is VerifySignatures that also requires Quorum signatures.

@@ -44,6 +44,11 @@ func (n *Network) ProposeLiveAmendment(previous []LiveAmendment, currentBatch ui
 			proposed.KeyBatch = max(proposed.KeyBatch, batch)
 		}
 	}
+	for i := range previous {
+		if batch := previous[i].EffectiveBatch; previous[i].Change.Kind == ChangeMatcher && batch <= currentBatch {
+			proposed.KeyBatch = max(proposed.KeyBatch, batch)
+		}
+	}
 	return proposed
 }
 

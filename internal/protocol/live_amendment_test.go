@@ -98,7 +98,7 @@ func TestAdoptRequiresSignaturesConfirmationsAndOrder(t *testing.T) {
 	// A key replacement before the effective batch stops a pending amendment, but not a finalized one.
 	network = replaceMatcherKey(t, network, 0, 50)
 	require.NoError(t, amendment.VerifyApproval(network, 49))
-	require.ErrorContains(t, amendment.VerifyApproval(network, 50), "signature of matcher 0 is invalid")
+	require.ErrorContains(t, amendment.VerifyApproval(network, 50), "the key of matcher 0 does not verify")
 	require.NoError(t, errors.Join(network.Adopt(amendment), network.Adopt(amendment)))
 	forged.EffectiveBatch++
 	require.ErrorContains(t, network.Adopt(&forged), "sequence is 1, expected 2")

@@ -85,8 +85,16 @@ func (p *Period) getPlacement(topology *Topology) *Placement {
 	return p.placement
 }
 
-// GetMember is Topology.GetMember with the ledger nodes that live amendments have added.
+// GetMember is Topology.GetMember after the live amendments.
 func (n *Network) GetMember(id node.ID) Member {
+	if member, isChanged := n.findChangedMatcher(id, math.MaxUint64); isChanged {
+		return member
+	}
+	return n.getLoadedMember(id)
+}
+
+// getLoadedMember is GetMember without the changes of kind ChangeMatcher.
+func (n *Network) getLoadedMember(id node.ID) Member {
 	if index := id.Index - len(n.Ledgers); id.Role == node.RoleLedger && index >= 0 && index < len(n.LatestPlacement().AddedLedgers) {
 		return n.LatestPlacement().AddedLedgers[index]
 	}

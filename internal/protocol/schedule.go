@@ -17,6 +17,8 @@ type Period struct {
 	startsEpochSetup bool
 	// placement is nil until an amendment changes that of the genesis.
 	placement *Placement
+	// matchers holds, by index, the matchers that live amendments up to FirstBatch have changed.
+	matchers map[int]Member
 	// recoveries holds those up to FirstBatch.
 	recoveries []Recovery
 }

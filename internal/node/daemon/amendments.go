@@ -109,11 +109,9 @@ func (d *daemon) updateLinks() {
 
 // checkOwnKey fails if this node's key was replaced by batch.
 func (d *daemon) checkOwnKey(batch uint64) error {
-	for _, amendment := range d.network.Amendments {
-		members := d.network.ListMembersSince(amendment.Node, batch)
-		if amendment.Node == d.id && !slices.Contains(members, d.member) {
-			return fmt.Errorf("key_file %s: an amendment has replaced the key of %s as of batch %d", d.configuration.KeyFile, d.id, batch)
-		}
+	hasOwnKey := func(member protocol.Member) bool { return member.Key == d.member.Key }
+	if !slices.ContainsFunc(d.network.ListMembersSince(d.id, batch), hasOwnKey) {
+		return fmt.Errorf("key_file %s: an amendment has replaced the key of %s as of batch %d", d.configuration.KeyFile, d.id, batch)
 	}
 	return nil
 }

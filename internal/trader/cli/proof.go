@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"kiwara.example/kiwara/client"
+	"kiwara.example/kiwara/internal/node/config"
 	"kiwara.example/kiwara/internal/platform/batchrange"
 	"kiwara.example/kiwara/internal/protocol"
 	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
@@ -98,12 +99,16 @@ func (c *proveBalanceCommand) Run(ctx context.Context) error {
 }
 
 type verifyProofCommand struct {
-	File string `arg:"" help:"The proof file."`
+	File       string   `arg:"" help:"The proof file."`
+	Amendments []string `name:"amendment" placeholder:"FILE" help:"The amendments that the network file lacks, in order. Needed after a matcher's key was replaced."`
 	networkFlags
 }
 
 func (c *verifyProofCommand) Run() error {
 	network, err := client.ReadNetwork(c.Network)
+	if err == nil {
+		network, err = config.ApplyAmendmentFiles(network, c.Amendments)
+	}
 	if err != nil {
 		return err
 	}

@@ -1,0 +1,56 @@
+package protocol_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/protocol"
+	"kiwara.example/kiwara/internal/protocol/protocoltest"
+)
+
+func newReplacement(index int) protocol.Member {
+	return protocol.Member{Name: "new", Key: protocoltest.DeriveKey("replacement", index).PublicKey(), Address: "new.example:7000"}
+}
+
+func TestLiveChangeOfAMatcherFollowsAStoredAmendment(t *testing.T) {
+	genesis, id := protocoltest.NewGenesis(), node.Matcher(6)
+	genesis.Parameters.RulesVersion, genesis.Parameters.RevealMode = protocol.Rules3, protocol.RevealEscrow
+	network := protocoltest.NewNetwork(genesis)
+	network, err := network.Amend(protocoltest.SignAmendment(network, id, newReplacement(0), 100))
+	require.NoError(t, err)
+	protocoltest.Amend(network, 200, network.ProposeMatcherChange(id.Index, newReplacement(1)))
+	moved := newReplacement(1)
+	moved.Address = "moved.example:7000"
+	protocoltest.Amend(network, 300, network.ProposeMatcherChange(id.Index, moved))
+
+	for batch, expectedEpoch := range map[uint64]uint32{99: 0, 100: 1, 199: 1, 200: 2, 300: 2} {
+		require.Equal(t, expectedEpoch, network.MatcherAt(id.Index, batch).Epoch, batch)
+		require.Equal(t, network.MatcherAt(id.Index, batch), network.ListMembersSince(id, batch)[0], batch)
+		escrowEpoch, _ := network.EscrowSetupAt(batch)
+		require.Equal(t, 1+expectedEpoch, escrowEpoch, batch)
+	}
+	require.Len(t, network.ListMembersSince(id, 0), 4)
+	require.Equal(t, moved.Address, network.GetMember(id).Address)
+	_, err = network.ProposeAmendment(id, newReplacement(2), 400)
+	require.ErrorContains(t, err, "only another live amendment can")
+}
+
+func TestInvalidChangeOfAMatcherIsRefused(t *testing.T) {
+	genesis := protocoltest.NewGenesis()
+	for expected, edit := range map[string]func(arguments map[string]string){
+		"requires rules_version 3": func(map[string]string) { genesis.Parameters.RulesVersion = protocol.Rules2 },
+		"index is 7":               func(arguments map[string]string) { arguments["index"] = "7" },
+		"with decimal numbers":     func(arguments map[string]string) { arguments["index"] = "+6" },
+		"epoch is 0, expected 1":   func(arguments map[string]string) { arguments["epoch"] = "0" },
+		"expected the host:port":   func(arguments map[string]string) { arguments["address"] = "new.example" },
+		"belongs or belonged":      func(arguments map[string]string) { arguments["key"] = genesis.Gateways[0].Key.String() },
+	} {
+		genesis.Parameters.RulesVersion = protocol.Rules3
+		change := protocoltest.NewNetwork(genesis).ProposeMatcherChange(6, newReplacement(0))
+		edit(change.Arguments)
+		network := protocoltest.NewNetwork(genesis)
+		require.ErrorContains(t, network.ProposeLiveAmendment(nil, 0, change, 100).Validate(network, nil, 0), expected)
+	}
+}
