@@ -14,6 +14,16 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: The node does not answer, which uses up fault tolerance.
+      - alert: KiwaraNodeFailed
+        expr: kiwara_node_failed > 0
+        labels: {severity: critical}
+        annotations:
+          summary: The node exited with an error, such as a divergence, and was restarted. kiwara status shows the error.
+      - alert: KiwaraNodeRestarting
+        expr: changes(process_start_time_seconds{job="kiwara"}[15m]) > 1 or changes(up{job="kiwara"}[15m]) > 3
+        labels: {severity: warning}
+        annotations:
+          summary: The node keeps restarting. Read its log, and look for out-of-memory kills.
       - alert: KiwaraNodeNotReady
         expr: kiwara_node_ready == 0
         for: 1m
@@ -26,6 +36,11 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: A node or link is down. kiwara status --json names the peer and the error.
+      - alert: KiwaraPeerSuspended
+        expr: max_over_time(kiwara_suspended_peers[5m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: A peer sent an invalid message. The log and kiwara status name it.
       - alert: KiwaraBacklog
         expr: kiwara_unsettled_batches > 5
         for: 30s
@@ -53,17 +68,29 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: A disk returned corrupt data or read errors. Replace it.
+      - alert: KiwaraDiskFilling
+        expr: kiwara_disk_used_ratio > 0.8
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: The disk is 80% full. A full one takes the node out of service.
+      - alert: KiwaraRevealsLost
+        expr: rate(kiwara_excused_misses_total[1m]) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: A gateway loses reveals, or lets its traders withhold without a fee.
       - alert: KiwaraUpgradeRequired
         expr: kiwara_upgrade_required > 0
         labels: {severity: critical}
         annotations:
           summary: An amendment needs a later release. The node stops before its effective batch.
       - alert: KiwaraEventLoopBusy
-        expr: rate(kiwara_event_loop_busy_seconds_total[1m]) > 0.7
+        expr: rate(kiwara_event_loop_busy_seconds_total[1m]) > 0.7 or rate(kiwara_read_loop_busy_seconds_total[1m]) > 0.7
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: The node's event loop is near its limit.
+          summary: The node's event loop, or a gateway's read loop, is near its limit.
       - alert: KiwaraArchiveBehind
         expr: kiwara_archive_lag_batches > 1500
         for: 5m

@@ -14,3 +14,15 @@ tests:
           - exp_labels: {job: kiwara, severity: critical}
             exp_annotations:
               summary: No batch is settling. Look for three matchers down, or two replicas of one shard.
+  - name: a node restarts between scrapes
+    interval: 15s
+    input_series:
+      - {series: 'process_start_time_seconds{job="kiwara", instance="a"}', values: 100x10 200x10 300x10}
+    alert_rule_test:
+      - {alertname: KiwaraNodeRestarting, eval_time: 4m}
+      - alertname: KiwaraNodeRestarting
+        eval_time: 7m
+        exp_alerts:
+          - exp_labels: {job: kiwara, instance: a, severity: warning}
+            exp_annotations:
+              summary: The node keeps restarting. Read its log, and look for out-of-memory kills.

@@ -29,6 +29,10 @@ services:
   ledger1: {<<: *node, command: ledger --config ledger1/config.json}
   ledger2: {<<: *node, command: ledger --config ledger2/config.json}
   gateway0: {<<: *node, command: gateway --config gateway0/config.json, ports: ["127.0.0.1:7000:7000"]}
+  prometheus:
+    image: prom/prometheus:v3.5.0
+    volumes: ["./prometheus.yaml:/etc/prometheus/prometheus.yml:ro", "./alerts.yaml:/etc/prometheus/alerts.yaml:ro"]
+    ports: ["127.0.0.1:9090:9090"]
 
 volumes:
   network:

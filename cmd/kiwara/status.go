@@ -163,6 +163,9 @@ func describeState(status *admin.Status) string {
 	if status.UpgradeRequired != "" {
 		state += "; " + escapeText(status.UpgradeRequired)
 	}
+	if status.PreviousFailure != "" {
+		state += "; restarted after: " + escapeText(status.PreviousFailure)
+	}
 	var suspended []string
 	for peer := range status.SuspendedPeers {
 		suspended = append(suspended, peer.String())

@@ -32,6 +32,8 @@ type Status struct {
 	ProtocolVersion uint8 `json:"protocol_version"`
 	// UpgradeRequired, if set, names the batch before which this release will stop, and why.
 	UpgradeRequired string `json:"upgrade_required,omitempty"`
+	// PreviousFailure is the error with which an earlier run exited, until the next clean shutdown.
+	PreviousFailure string `json:"previous_failure,omitempty"`
 
 	// Ready, Reason, Batch and Details are those of node.Status.
 	Ready   bool            `json:"ready"`

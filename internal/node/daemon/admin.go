@@ -55,7 +55,7 @@ func (d *daemon) getStatus(ctx context.Context) (admin.Status, error) {
 		Version: buildinfo.Version(), UptimeSeconds: d.loop.Now().Seconds(), ProtocolVersion: d.transport.GetLowestVersion(),
 		Site: d.network.GetSite(d.id), SiteLosses: d.network.ListSiteLosses(),
 		Ready: state.Ready, Reason: state.Reason, Batch: state.Batch,
-		PeerCount: len(listPeers(d.network, d.id)), Faults: state.faults,
+		PeerCount: len(listPeers(d.network, d.id)), Faults: state.faults, PreviousFailure: d.previousFailure,
 		DisconnectedPeers: formatErrors(d.transport.ListDisconnected()), SuspendedPeers: formatErrors(d.limiter.ListSuspended()),
 	}
 	if err := d.network.CheckSupported(math.MaxUint64); err != nil {
@@ -123,11 +123,8 @@ func (d *daemon) monitorStatus(ctx context.Context) error {
 }
 
 func (d *daemon) exportStatus(status node.Status) {
-	ready := 0.0
-	if status.Ready {
-		ready = 1
-	}
-	d.metrics.SetGauge("node_ready", ready)
+	d.metrics.SetGauge("node_ready", convertToGauge(status.Ready))
+	d.metrics.SetGauge("disk_used_ratio", measureDiskUse(d.configuration.DataDirectory))
 	d.metrics.SetGauge("node_batch", float64(status.Batch))
 	d.metrics.SetGauge("suspended_peers", float64(len(d.limiter.ListSuspended())))
 	d.metrics.SetGauge("transport_disconnected_peers", float64(len(d.transport.ListDisconnected())))

@@ -3,15 +3,23 @@ package daemon_test
 import (
 	"os"
 	"regexp"
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 )
 
-func TestHealthyNodesExportEveryMetricOfTheOperationsManual(t *testing.T) {
+func TestHealthyNodesExportEveryMetricOfTheManualAndTheAlerts(t *testing.T) {
 	manual, err := os.ReadFile("../../../docs/operations.md")
 	require.NoError(t, err)
-	documentedNames := regexp.MustCompile(`kiwara_\w+`).FindAllString(string(manual), -1)
+	rules, err := os.ReadFile("../../../deploy/alerts.yaml")
+	require.NoError(t, err)
+	alertPattern := regexp.MustCompile(`Kiwara[A-Z]\w+`)
+	require.ElementsMatch(t, alertPattern.FindAllString(string(rules), -1), alertPattern.FindAllString(string(manual), -1), "each alert has one rule and one row")
+	// Only a node with an archive exports its metrics.
+	isOfArchive := func(name string) bool { return strings.HasPrefix(name, "kiwara_archive_") }
+	documentedNames := slices.DeleteFunc(regexp.MustCompile(`kiwara_\w+`).FindAllString(string(manual)+string(rules), -1), isOfArchive)
 	require.NotEmpty(t, documentedNames)
 
 	started := startCluster(t)

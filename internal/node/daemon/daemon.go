@@ -56,6 +56,8 @@ type daemon struct {
 	setBehavior func(name string) error
 	// drain is gateway.Gateway.Drain. It is nil for other roles.
 	drain func(done func())
+	// previousFailure is the error with which an earlier run exited, unless a clean shutdown followed.
+	previousFailure string
 	// faults belongs to the event loop.
 	faults admin.Faults
 	// linkedPeers belongs to updateLinks.
@@ -80,7 +82,7 @@ func RunProcess(ctx context.Context, role node.Role, configPath string, logOutpu
 	return runNode(ctx, role, configPath, logOutput, func(d *daemon) {
 		plan := sizing.ComputePlan(sizing.ReadMachine(), d.network, d.id, len(d.genesis.Traders))
 		plan.HeapBytes = cmp.Or(d.configuration.ReservedHeapMiB<<20, plan.HeapBytes)
-		d.logger.Info("sizing the process", "workers", plan.WorkerCount, "reserved_heap_mib", plan.HeapBytes>>20)
+		d.logger.Info("sizing the process", "workers", plan.WorkerCount, "reserved_heap_mib", plan.HeapBytes>>20, "memory_limit_mib", plan.MemoryLimitBytes>>20)
 		plan.Apply()
 	})
 }
@@ -98,12 +100,14 @@ func runNode(ctx context.Context, role node.Role, configPath string, logOutput i
 	prepareProcess(d)
 	d.partition = netfault.NewPartition(d.metrics)
 	defer d.close()
-	for _, step := range []func() error{d.openStorage, d.checkAmendments, d.createEnvironment, d.createCore, d.createRelay, d.createAdminServer} {
+	for _, step := range []func() error{d.openStorage, d.loadFailure, d.checkAmendments, d.createEnvironment, d.createCore, d.createRelay, d.createAdminServer} {
 		if err := step(); err != nil {
 			return err
 		}
 	}
-	return d.runServices(ctx)
+	err = d.runServices(ctx)
+	d.storeFailure(err)
+	return err
 }
 
 func (d *daemon) openStorage() error {

@@ -2,6 +2,7 @@ package daemon_test
 
 import (
 	"context"
+	"errors"
 	"io"
 	"os"
 	"path/filepath"
@@ -14,6 +15,7 @@ import (
 	"kiwara.example/kiwara/internal/localnet/cluster"
 	"kiwara.example/kiwara/internal/localnet/cluster/clustertest"
 	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/node/admin"
 	"kiwara.example/kiwara/internal/node/config"
 	"kiwara.example/kiwara/internal/node/daemon"
 	"kiwara.example/kiwara/internal/operator/setup"
@@ -165,4 +167,32 @@ func TestAmendmentWhoseBatchHasPassedIsRefused(t *testing.T) {
 		require.NoError(t, c.WaitUntilReady(c.ctx, id))
 		require.NoError(t, c.Terminate(id))
 	}
+}
+
+func TestRestartedNodeReportsItsFailureUntilACleanShutdown(t *testing.T) {
+	t.Parallel()
+	c, id := startCluster(t), node.Matcher(6)
+	configuration, err := config.ReadNode(c.ConfigPath(id))
+	require.NoError(t, err)
+	restart := func(prepare func()) admin.Status {
+		require.NoError(t, c.Terminate(id))
+		prepare()
+		require.NoError(t, c.Restart(id))
+		require.NoError(t, c.WaitUntilReady(c.ctx, id))
+		status, err := c.Admin(id).GetStatus(c.ctx)
+		require.NoError(t, err)
+		return status
+	}
+	status := restart(func() {
+		// A file in place of the vote log's directory makes the core fail.
+		paths, _ := filepath.Glob(filepath.Join(configuration.DataDirectory, "*", "votes"))
+		require.NoError(t, errors.Join(os.Rename(paths[0], paths[0]+".saved"), os.WriteFile(paths[0], nil, 0o600)))
+		require.Error(t, daemon.Run(c.ctx, id.Role, c.ConfigPath(id), io.Discard))
+		require.NoError(t, errors.Join(os.Remove(paths[0]), os.Rename(paths[0]+".saved", paths[0])))
+	})
+	require.Contains(t, status.PreviousFailure, "start matcher 6")
+	snapshot, err := c.Admin(id).GetMetrics(c.ctx)
+	require.NoError(t, err)
+	require.EqualValues(t, 1, snapshot.Gauges["node_failed"])
+	require.Empty(t, restart(func() {}).PreviousFailure)
 }

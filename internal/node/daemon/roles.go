@@ -25,6 +25,7 @@ import (
 // alertCounters are exported as 0 from the start. A counter otherwise appears with its first
 // increment, which Prometheus does not count as an increase.
 var alertCounters = map[node.Role][]string{
+	node.RoleMatcher: {"excused_misses"},
 	node.RoleLedger:  {"ledger_repaired_batches", "ledger_wrong_results", "ledger_wrong_states"},
 	node.RoleGateway: {"late_reveals", "refused_envelopes"},
 }

@@ -18,6 +18,8 @@ const (
 	minWorkerCount      = 2
 	// reservedMemoryDivisor gives the part of a host's memory that its nodes reserve at most.
 	reservedMemoryDivisor = 3
+	// headroomDivisor gives the part of a container's memory that is left for sockets and for what Go does not count.
+	headroomDivisor = 10
 )
 
 var (
@@ -34,6 +36,8 @@ var (
 type Machine struct {
 	CPUCount    int
 	MemoryBytes int64
+	// ContainerBytes is the memory limit of the container. It is 0 without one, or if GOMEMLIMIT is set.
+	ContainerBytes int64
 	// HasFixedThreads and HasFixedHeap say that the operator has configured the Go runtime.
 	HasFixedThreads, HasFixedHeap bool
 }
@@ -46,12 +50,15 @@ type Plan struct {
 	HasSpareThreads bool
 	// HeapBytes is the argument of memory.ReserveHeapInBackground, or 0.
 	HeapBytes int64
+	// MemoryLimitBytes is the argument of debug.SetMemoryLimit, or 0.
+	MemoryLimitBytes int64
 }
 
 // ComputePlan returns the settings of the node self in a network whose genesis has traderCount traders.
 func ComputePlan(machine Machine, network *protocol.Network, self node.ID, traderCount int) Plan {
 	weight, hostWeight := weightByRole[self.Role], sumHostWeights(network, self)
 	plan := Plan{WorkerCount: machine.CPUCount, HasSpareThreads: self.Role == node.RoleMatcher}
+	plan.MemoryLimitBytes = machine.ContainerBytes - machine.ContainerBytes/headroomDivisor
 	if !machine.HasFixedThreads {
 		plan.WorkerCount = min(max(cpuOversubscription*machine.CPUCount*weight/hostWeight, minWorkerCount), machine.CPUCount)
 	}

@@ -34,6 +34,12 @@ func TestNodeOnItsOwnHostUsesEveryCPU(t *testing.T) {
 	}
 }
 
+func TestContainerLimitBecomesTheMemoryLimit(t *testing.T) {
+	network := newNetwork(t, func(int) string { return "localhost" })
+	require.Zero(t, ComputePlan(Machine{CPUCount: 1, MemoryBytes: 1 << 30}, network, node.Matcher(0), 1).MemoryLimitBytes)
+	require.EqualValues(t, 900<<20, ComputePlan(Machine{CPUCount: 1, ContainerBytes: 1000 << 20}, network, node.Matcher(0), 1).MemoryLimitBytes)
+}
+
 func TestNodesOfOneHostDivideIt(t *testing.T) {
 	network := newNetwork(t, func(index int) string { return []string{"localhost", "127.0.0.1", "[::1]"}[index%3] })
 	for _, cpuCount := range []int{1, 2, 64} {

@@ -3,6 +3,7 @@ package sizing
 import (
 	"os"
 	"runtime"
+	"runtime/debug"
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
 
@@ -17,8 +18,13 @@ const minReservedBytes = 16 << 20
 func ReadMachine() Machine {
 	// An unknown size is 0, which reserves nothing.
 	memoryBytes, _ := memlimit.ApplyFallback(memlimit.FromCgroup, memlimit.FromSystem)()
+	containerBytes, err := memlimit.FromCgroup()
+	if err != nil || os.Getenv("GOMEMLIMIT") != "" {
+		containerBytes = 0
+	}
 	return Machine{
-		CPUCount: runtime.GOMAXPROCS(0), MemoryBytes: int64(memoryBytes),
+		ContainerBytes: int64(containerBytes),
+		CPUCount:       runtime.GOMAXPROCS(0), MemoryBytes: int64(memoryBytes),
 		HasFixedThreads: os.Getenv("GOMAXPROCS") != "", HasFixedHeap: os.Getenv("GOGC") != "" || os.Getenv("GOMEMLIMIT") != "",
 	}
 }
@@ -28,6 +34,9 @@ func (p Plan) Apply() {
 	runtime.GOMAXPROCS(p.WorkerCount)
 	if p.HasSpareThreads {
 		parallel.AddSpareThreads()
+	}
+	if p.MemoryLimitBytes > 0 {
+		debug.SetMemoryLimit(p.MemoryLimitBytes)
 	}
 	if p.HeapBytes >= minReservedBytes {
 		memory.ReserveHeapInBackground(p.HeapBytes)

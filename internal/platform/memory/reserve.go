@@ -32,12 +32,16 @@ func ReserveHeapInBackground(sizeBytes int64) {
 func prepareHeap(sizeBytes int64) (populate func(workerCount int)) {
 	// Fragmentation spreads a full heap over about a tenth more pages.
 	populate = preparePopulation(sizeBytes + sizeBytes/10)
-	keepHeapGoal(sizeBytes)
+	keepHeapGoal(heapRange{sizeBytes, debug.SetMemoryLimit(-1)})
 	return populate
 }
 
-// keepHeapGoal sets the next collection's goal to at least sizeBytes, now and after every collection.
-func keepHeapGoal(sizeBytes int64) {
+// heapRange is the reserved size of the heap, and the memory limit that was set before.
+type heapRange struct{ sizeBytes, maxBytes int64 }
+
+// keepHeapGoal keeps the next collection's goal within bounds, now and after every collection.
+func keepHeapGoal(bounds heapRange) {
+	sizeBytes := bounds.sizeBytes
 	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/stack:bytes"}, {Name: "/gc/scan/globals:bytes"}, {Name: "/gc/scan/total:bytes"}}
 	metrics.Read(samples)
 	liveBytes := int64(samples[0].Value.Uint64())
@@ -49,7 +53,7 @@ func keepHeapGoal(sizeBytes int64) {
 		limitBytes = sizeBytes + sizeBytes/4 + runtimeOverheadBytes
 	}
 	debug.SetGCPercent(int(max(percent, growthPercent)))
-	debug.SetMemoryLimit(limitBytes)
+	debug.SetMemoryLimit(min(limitBytes, bounds.maxBytes))
 	// An unreachable object's cleanup runs after the next collection.
-	runtime.AddCleanup(new(*byte), keepHeapGoal, sizeBytes)
+	runtime.AddCleanup(new(*byte), keepHeapGoal, bounds)
 }

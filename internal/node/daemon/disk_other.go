@@ -1,0 +1,5 @@
+//go:build !linux
+
+package daemon
+
+func measureDiskUse(string) float64 { return 0 }
