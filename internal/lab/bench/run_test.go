@@ -67,6 +67,11 @@ func TestRun(t *testing.T) {
 				AtSeconds: float64(i), DurationSeconds: 0.5, Kind: kind, Target: workload.Target{Kind: workload.TargetClient},
 			})
 		}
+		for i, kind := range []workload.FaultKind{workload.FaultCancelFlood, workload.FaultGrowingFlood, workload.FaultChangingFlood} {
+			options.Workload.Faults = append(options.Workload.Faults, workload.Fault{
+				AtSeconds: float64(i) + 0.5, DurationSeconds: 0.4, Kind: kind, Target: workload.Target{Kind: workload.TargetClient}, TraderCount: 1,
+			})
+		}
 		report, err := Run(t.Context(), options)
 		require.NoError(t, err)
 		require.NoError(t, report.Err())

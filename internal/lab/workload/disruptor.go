@@ -1,6 +1,7 @@
 package workload
 
 import (
+	"cmp"
 	"slices"
 
 	"kiwara.example/kiwara/internal/protocol"
@@ -15,9 +16,17 @@ const (
 	FaultDust            FaultKind = "dust"
 	FaultRejectFlood     FaultKind = "reject-flood"
 	FaultSweep           FaultKind = "sweep"
+	FaultCancelFlood     FaultKind = "cancel-flood"
+	FaultGrowingFlood    FaultKind = "growing-flood"
+	FaultChangingFlood   FaultKind = "changing-flood"
 )
 
-var clientFaultKinds = []FaultKind{FaultQueryFlood, FaultStreamFlood, FaultMarketDataFlood, FaultMassCancel, FaultDust, FaultRejectFlood, FaultSweep}
+var clientFaultKinds = []FaultKind{
+	FaultQueryFlood, FaultStreamFlood, FaultMarketDataFlood, FaultMassCancel, FaultDust, FaultRejectFlood, FaultSweep,
+	FaultCancelFlood, FaultGrowingFlood, FaultChangingFlood,
+}
+
+const maxFaultTraders = 1024
 
 // Each of a disruptor's accounts holds the first disruptorAssetCount assets. Its first account holds every asset.
 const (
@@ -56,8 +65,8 @@ func (d Disruptor) GetLimits(parameters *protocol.Parameters) (quotaSlots, openO
 func (w *Workload) ListDisruptors() (disruptors []Disruptor) {
 	for _, fault := range w.Faults {
 		countByTarget := map[TargetKind]int{TargetClient: w.GatewayCount, TargetMarketMaker: 1}
-		for gateway := range countByTarget[fault.Target.Kind] {
-			disruptors = append(disruptors, Disruptor{protocol.TraderID(w.Traders + 1 + len(disruptors)), gateway, fault})
+		for index := range cmp.Or(fault.TraderCount, countByTarget[fault.Target.Kind]) {
+			disruptors = append(disruptors, Disruptor{protocol.TraderID(w.Traders + 1 + len(disruptors)), index % max(w.GatewayCount, 1), fault})
 		}
 	}
 	return disruptors

@@ -100,6 +100,8 @@ type Fault struct {
 	DurationSeconds float64   `json:"duration_s"`
 	Target          Target    `json:"target"`
 	Kind            FaultKind `json:"kind"`
+	// TraderCount, unless it is 0, is the number of traders that carry out a client fault.
+	TraderCount int `json:"traders,omitzero"`
 }
 
 // Start returns the time from the start of the run to the fault.
@@ -116,6 +118,8 @@ func (f Fault) validate(runSeconds float64) error {
 		if !slices.Contains(clientFaultKinds, f.Kind) {
 			return fmt.Errorf("kind is %.64q, expected one of %v for target %s", f.Kind, clientFaultKinds, f.Target)
 		}
+	case f.TraderCount != 0:
+		return fmt.Errorf("traders is %d, but target %s is not a trader", f.TraderCount, f.Target)
 	case f.Kind == FaultNewEpoch && f.Target.Kind != TargetAll:
 		return fmt.Errorf("target is %s, expected all for kind %s", f.Target, f.Kind)
 	case !f.Kind.IsByzantine() && !slices.Contains(nodeFaultKinds, f.Kind):
@@ -124,6 +128,7 @@ func (f Fault) validate(runSeconds float64) error {
 		return fmt.Errorf("target is %s, expected matcher:N or leader for kind %s", f.Target, f.Kind)
 	}
 	return errors.Join(
+		protocol.CheckRange("traders", f.TraderCount, 0, maxFaultTraders),
 		protocol.CheckRange("at_s", f.AtSeconds, 0, runSeconds),
 		protocol.CheckRange("duration_s", f.DurationSeconds, 0, maxDurationSeconds),
 	)

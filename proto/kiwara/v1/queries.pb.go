@@ -307,23 +307,22 @@ func (x *Progress) GetCutCertificate() []byte {
 // What each trader may submit through this gateway. If Progress, Acknowledgments or Refusal
 // lacks it, order_units is 12,288 and cancel_units 2,048.
 //
-// A trader has a token bucket that earns its rate per batch interval, and holds that much plus
+// A trader has a token bucket that earns its share per batch interval, and holds that much plus
 // at most 32 units. It may send an envelope while the balance is positive, and the envelope's
-// cost is then subtracted, possibly below 0. An envelope costs 3 units plus its slots, which
-// count three times if its slot_bytes is 96.
+// cost is then subtracted, possibly below 0. An envelope costs 3 units plus one per 32-byte slot.
 type Credit struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The rate of each trader that is not in trader_credits. It is 0 while batches do not settle.
+	// The share of each trader that is not in trader_credits. It is 0 while batches do not settle.
 	OrderUnits uint32 `protobuf:"varint,1,opt,name=order_units,json=orderUnits,proto3" json:"order_units,omitempty"`
-	// The rate of a second bucket, which pays for cancel-only envelopes while the first is empty.
+	// The debt up to which a cancel-only envelope may be sent.
 	CancelUnits uint32 `protobuf:"varint,2,opt,name=cancel_units,json=cancelUnits,proto3" json:"cancel_units,omitempty"`
 	// The defaults apply again after this time, unless another Credit replaces this one.
 	ValidMs uint32 `protobuf:"varint,3,opt,name=valid_ms,json=validMs,proto3" json:"valid_ms,omitempty"`
 	// If not 0, a trader with few operations should send one envelope per this many batches.
 	BundleBatches uint32 `protobuf:"varint,4,opt,name=bundle_batches,json=bundleBatches,proto3" json:"bundle_batches,omitempty"`
-	// Rates will not rise soon, so a client should refuse what it has no credit for, not hold it.
+	// The share will not rise soon, so a client should refuse what it has no credit for, not hold it.
 	Overloaded bool `protobuf:"varint,5,opt,name=overloaded,proto3" json:"overloaded,omitempty"`
-	// The connection's traders that have another rate than order_units.
+	// The connection's traders that have another share. Only a gateway of release 0.3.0 sets it.
 	TraderCredits []*TraderCredit `protobuf:"bytes,6,rep,name=trader_credits,json=traderCredits,proto3" json:"trader_credits,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

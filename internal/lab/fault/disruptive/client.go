@@ -4,6 +4,7 @@ package disruptive
 
 import (
 	"context"
+	"math"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -93,6 +94,15 @@ func (c *Client) Run(lifetime context.Context, duration time.Duration) {
 		c.sendDust(ctx)
 	case workload.FaultRejectFlood:
 		c.floodRejections(ctx)
+	case workload.FaultCancelFlood:
+		c.sendOperations(ctx, math.MaxInt, math.MaxInt, buildUselessCancel)
+	case workload.FaultGrowingFlood:
+		c.growFlood(ctx, duration, c.buildCrossingOrder)
+	case workload.FaultChangingFlood:
+		growing, cancelGrowing := context.WithTimeout(ctx, duration/2)
+		defer cancelGrowing()
+		c.growFlood(growing, duration/2, buildUselessCancel)
+		c.sendOperations(ctx, math.MaxInt, math.MaxInt, c.buildCrossingOrder)
 	}
 }
 

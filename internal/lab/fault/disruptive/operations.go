@@ -3,6 +3,7 @@ package disruptive
 import (
 	"context"
 	"math"
+	"time"
 
 	"kiwara.example/kiwara/client"
 	"kiwara.example/kiwara/internal/lab/workload"
@@ -106,4 +107,30 @@ func (c *Client) floodRejections(ctx context.Context) {
 			return c.buildUnfundedOrder(index)
 		}
 	})
+}
+
+// growFlood raises its rate evenly from nothing to the trader's quota per batch within duration.
+func (c *Client) growFlood(ctx context.Context, duration time.Duration, build func(index int) client.Operation) {
+	quotaSlots, _ := c.GetLimits(&c.Network.Parameters)
+	start, totalCount := time.Now(), float64(quotaSlots)*float64(duration)/float64(c.Network.Parameters.BatchInterval())/2
+	c.sendOperations(ctx, math.MaxInt, math.MaxInt, func(index int) client.Operation {
+		dueAt := start.Add(time.Duration(math.Sqrt(float64(index)/totalCount) * float64(duration)))
+		waitUntil(ctx, func() bool { return time.Now().After(dueAt) })
+		return build(index)
+	})
+}
+
+// buildUselessCancel is the cheapest operation to clear, since its order does not exist.
+func buildUselessCancel(int) client.Operation { return client.NewCancelOrder(math.MaxInt64) }
+
+// buildCrossingOrder pairs one-lot buys and sells of different accounts, so that each order can fill and change two balances.
+func (c *Client) buildCrossingOrder(index int) client.Operation {
+	const fundedInstrumentCount = 8
+	order := c.buildBid(index)
+	order.Instrument, order.TimeInForce = client.InstrumentID(index/2%min(fundedInstrumentCount, c.Workload.Instruments)), client.OneBatch
+	order.Price = c.Population.ReferencePriceTicks() * 101 / 100
+	if index%2 == 1 {
+		order.Side, order.Price = client.Sell, c.Population.ReferencePriceTicks()*99/100
+	}
+	return client.NewPlaceOrder(order)
 }

@@ -94,23 +94,22 @@ export const ProgressSchema: GenMessage<Progress> = /*@__PURE__*/
  * What each trader may submit through this gateway. If Progress, Acknowledgments or Refusal
  * lacks it, order_units is 12,288 and cancel_units 2,048.
  *
- * A trader has a token bucket that earns its rate per batch interval, and holds that much plus
+ * A trader has a token bucket that earns its share per batch interval, and holds that much plus
  * at most 32 units. It may send an envelope while the balance is positive, and the envelope's
- * cost is then subtracted, possibly below 0. An envelope costs 3 units plus its slots, which
- * count three times if its slot_bytes is 96.
+ * cost is then subtracted, possibly below 0. An envelope costs 3 units plus one per 32-byte slot.
  *
  * @generated from message kiwara.v1.Credit
  */
 export type Credit = Message<"kiwara.v1.Credit"> & {
   /**
-   * The rate of each trader that is not in trader_credits. It is 0 while batches do not settle.
+   * The share of each trader that is not in trader_credits. It is 0 while batches do not settle.
    *
    * @generated from field: uint32 order_units = 1;
    */
   orderUnits: number;
 
   /**
-   * The rate of a second bucket, which pays for cancel-only envelopes while the first is empty.
+   * The debt up to which a cancel-only envelope may be sent.
    *
    * @generated from field: uint32 cancel_units = 2;
    */
@@ -131,14 +130,14 @@ export type Credit = Message<"kiwara.v1.Credit"> & {
   bundleBatches: number;
 
   /**
-   * Rates will not rise soon, so a client should refuse what it has no credit for, not hold it.
+   * The share will not rise soon, so a client should refuse what it has no credit for, not hold it.
    *
    * @generated from field: bool overloaded = 5;
    */
   overloaded: boolean;
 
   /**
-   * The connection's traders that have another rate than order_units.
+   * The connection's traders that have another share. Only a gateway of release 0.3.0 sets it.
    *
    * @generated from field: repeated kiwara.v1.TraderCredit trader_credits = 6;
    */
