@@ -150,7 +150,7 @@ func TestAmendmentWhoseBatchHasPassedIsRefused(t *testing.T) {
 	c, id := startCluster(t), node.Ledger(0)
 	require.NoError(t, c.WaitForBatch(c.ctx, 30))
 	shell := clustertest.NewShell(t, clustertest.BuildExecutable(t))
-	const propose = "amendment propose 1.json --network %s --node matcher:3 --address 127.0.0.1:7000 --effective-batch %d --check-with %s"
+	const propose = "amendment propose 1.json --network %s --node ledger:1 --address 127.0.0.1:7000 --effective-batch %d --check-with %s"
 	shell.RequireFailure("effective_batch is 2, but ledger:0 has already reached batch", propose, c.NetworkPath(), 2, c.ConfigPath(id))
 	shell.RequireSuccess(propose, c.NetworkPath(), 1_000_000, c.ConfigPath(id))
 
