@@ -105,9 +105,9 @@ func (s *Snapshots) RemoveIf(isObsolete func(batch uint64) bool) error {
 	return err
 }
 
-// WriteCheckpoint replaces the checkpoint, an uncertified snapshot. A failure may destroy the old one.
+// WriteCheckpoint replaces the checkpoint, an uncertified snapshot.
 func (s *Snapshots) WriteCheckpoint(parts iter.Seq[[]byte]) error {
-	return storage.OverwriteFile(s.directory, checkpointName, parts)
+	return storage.ExchangeFile(s.directory, checkpointName, parts)
 }
 
 // ReadCheckpoint returns the checkpoint. The error wraps fs.ErrNotExist if there is none.
@@ -115,9 +115,9 @@ func (s *Snapshots) ReadCheckpoint() ([]byte, error) {
 	return storage.ReadFile(s.directory, checkpointName)
 }
 
-// WriteCheckpointPatch replaces the patch that turns the checkpoint into a later one. A failure may destroy the old patch.
+// WriteCheckpointPatch replaces the patch that turns the checkpoint into a later one.
 func (s *Snapshots) WriteCheckpointPatch(parts iter.Seq[[]byte]) error {
-	return storage.OverwriteFile(s.directory, patchName, parts)
+	return storage.ExchangeFile(s.directory, patchName, parts)
 }
 
 // ReadCheckpointPatch returns that patch, which may belong to an earlier checkpoint.

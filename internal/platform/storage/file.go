@@ -60,6 +60,21 @@ func OverwriteFile(directory FS, name string, parts iter.Seq[[]byte]) error {
 	return directory.Sync()
 }
 
+// ExchangeFile is OverwriteFile that keeps the old content until the new one is complete. It overwrites
+// a second file and exchanges the names, so only a crash between two renames leaves name absent.
+func ExchangeFile(directory FS, name string, parts iter.Seq[[]byte]) error {
+	nextName, previousName := name+".next", name+".previous"
+	if err := OverwriteFile(directory, nextName, parts); err != nil {
+		return err
+	}
+	for _, names := range [][2]string{{name, previousName}, {nextName, name}, {previousName, nextName}} {
+		if err := directory.Rename(names[0], names[1]); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	return directory.Sync()
+}
+
 func writeChecksummed(file File, parts iter.Seq[[]byte]) error {
 	var offset, syncedOffset int64
 	var checksum uint32

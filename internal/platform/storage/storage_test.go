@@ -189,6 +189,24 @@ func TestOverwrittenFileIsOldNewOrReportedCorrupt(t *testing.T) {
 	require.Equal(t, next, content)
 }
 
+func TestExchangedFileSurvivesAPowerLossDuringItsWrite(t *testing.T) {
+	disk, random := memoryfs.New(), rand.New(rand.NewPCG(1, 0))
+	for version := range byte(4) {
+		require.NoError(t, storage.ExchangeFile(disk.Root(), "file", func(yield func([]byte) bool) {
+			for range 3 {
+				yield(bytes.Repeat([]byte{version}, 1<<20))
+				if content, err := storage.ReadFile(disk.Crash(random).Root(), "file"); version > 0 {
+					require.NoError(t, err)
+					require.Equal(t, version-1, content[0])
+				}
+			}
+		}))
+	}
+	names, err := disk.Crash(nil).Root().List()
+	require.NoError(t, err)
+	require.Equal(t, []string{"file", "file.next"}, names)
+}
+
 func TestCrashDropsUnsyncedWrites(t *testing.T) {
 	disk := memoryfs.New()
 	file, err := disk.Root().Create("file")
