@@ -17,8 +17,8 @@ import (
 type ledgerState struct {
 	watermark, publishedBatch uint64
 	hasWatermark              bool
-	// isProvenCurrent is ledgerclient.Reader.IsProvenCurrent.
-	isProvenCurrent bool
+	// isProvenCurrent and isCatchingUp are those of the ledgerclient.Reader.
+	isProvenCurrent, isCatchingUp bool
 	// unreachableShard is -1 if a majority of every shard's replicas responds.
 	unreachableShard int
 }
@@ -65,7 +65,7 @@ func (r *readPath) start() {
 func (r *readPath) getState() *ledgerState { return r.state.Load() }
 
 func (r *readPath) updateState() {
-	state := &ledgerState{r.ledger.Watermark(), r.ledger.TakenBatch(), r.ledger.IsReady(), r.ledger.IsProvenCurrent(), r.ledger.FindUnreachableShard()}
+	state := &ledgerState{r.ledger.Watermark(), r.ledger.TakenBatch(), r.ledger.IsReady(), r.ledger.IsProvenCurrent(), r.ledger.IsCatchingUp(), r.ledger.FindUnreachableShard()}
 	if previous := r.state.Swap(state); state.publishedBatch > previous.publishedBatch {
 		r.onSettlement(state.publishedBatch)
 	}

@@ -141,6 +141,21 @@ func TestLaggingGatewayDoesNotRejectANewKey(t *testing.T) {
 	require.Empty(t, delegate.waitForReply(requestID).GetAuthenticated().Failures)
 }
 
+func TestGatewayThatWasCutOffIsNotReadyUntilItHasPublishedTheMissedBatches(t *testing.T) {
+	cluster := gatewaytest.StartCluster(t)
+	cluster.Intercept = func(packet *nodetest.Packet) bool { return packet.To != node.Gateway(1) }
+	cluster.RunFor(10 * time.Second)
+	cluster.Intercept = func(packet *nodetest.Packet) bool {
+		if packet.To == node.Gateway(1) && packet.Kind == ledgerrpc.KindExcerpt {
+			packet.Delay = 20 * time.Millisecond
+		}
+		return true
+	}
+	missedBatch, returned := cluster.Gateways[0].Status().Batch, cluster.Gateways[1]
+	require.True(t, cluster.RunUntil(time.Second, func() bool { return returned.Status().Ready }))
+	require.GreaterOrEqual(t, returned.Status().Batch, missedBatch)
+}
+
 func TestMalformedFrameClosesTheSession(t *testing.T) {
 	cluster := gatewaytest.StartCluster(t)
 	encodeBody := func(body proto.Message) []byte { return cluster.EncodeFrame(wrapBody(body)) }

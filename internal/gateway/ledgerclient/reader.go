@@ -39,6 +39,8 @@ type Reader struct {
 	ready bool
 	// takenBatch is at most the watermark.
 	takenBatch uint64
+	// catchUpBatch is the watermark after its last jump, which shows that the Reader was cut off.
+	catchUpBatch uint64
 	// pending holds the batches above takenBatch of which some slice has arrived
 	// or has been fetched.
 	pending map[uint64]*pendingBatch
@@ -118,6 +120,9 @@ func (r *Reader) IsReady() bool { return r.ready }
 // that had settled when the Reader started. A majority cannot, because a replica may have been
 // restored from a backup. It stays true.
 func (r *Reader) IsProvenCurrent() bool { return r.ready && r.watermark.Batch() >= r.settledBound }
+
+// IsCatchingUp reports whether TakeSettled has yet to return batches that settled while the Reader was cut off.
+func (r *Reader) IsCatchingUp() bool { return r.takenBatch < r.catchUpBatch }
 
 // FindUnreachableShard returns a shard most of whose replicas are disconnected or silent, or -1.
 func (r *Reader) FindUnreachableShard() int {

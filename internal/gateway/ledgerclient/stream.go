@@ -11,8 +11,8 @@ import (
 )
 
 const (
-	// fetchWindowBatches bounds how far above the taken batch slices are fetched.
-	fetchWindowBatches = 4
+	// fetchWindowBatches bounds how far above the taken batch slices are fetched. A catch-up gains that many per round trip.
+	fetchWindowBatches = 16
 	// pushWindowBatches bounds how far above the taken batch slices are kept.
 	pushWindowBatches = 32
 	minFetchTimeout   = 25 * time.Millisecond
@@ -94,7 +94,7 @@ func (r *Reader) handleProgress(ledger int, payload []byte) error {
 	if err != nil {
 		return err
 	}
-	previousShards := r.watermark.HostedShards(ledger)
+	previousShards, previousBatch := r.watermark.HostedShards(ledger), r.watermark.Batch()
 	advanced := r.watermark.Update(ledger, progress)
 	if !slices.Equal(previousShards, r.watermark.HostedShards(ledger)) {
 		r.updateSubscriptions()
@@ -104,6 +104,9 @@ func (r *Reader) handleProgress(ledger int, payload []byte) error {
 	}
 	if !r.ready && r.watermark.IsCurrent() {
 		r.ready, r.takenBatch, advanced = true, r.watermark.Batch(), true
+	}
+	if r.watermark.Batch() > previousBatch+2*r.network.Parameters.MaxUnsettledBatches {
+		r.catchUpBatch = r.watermark.Batch()
 	}
 	if r.ready && advanced {
 		r.startFetches()
