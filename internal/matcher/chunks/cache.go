@@ -110,6 +110,8 @@ func (c *Cache) HandleChunk(from node.ID, payload []byte) {
 			c.callbacks.OnSupplied(sequencer.NewReference(decoded.Chunk), from.Index)
 			c.acceptChunk(decoded, from.Index)
 		case from.Index == int(decoded.Gateway):
+			// A matcher that catches up may have no room for the chunk, but its peers still use it.
+			c.expectPeerMessages(decoded)
 			c.acceptChunk(decoded, sequencer.FromGateway)
 		default:
 			node.RejectMessage(c.environment, from, fmt.Errorf("chunk gateway is %d, expected the sender %d", decoded.Gateway, from.Index))
@@ -140,7 +142,9 @@ func (c *Cache) acceptChunk(chunk *verdict.CheckedChunk, supplier int) {
 		return
 	}
 	c.store.Put(reference, chunk.Encoded)
-	c.expectPeerMessages(chunk)
+	if supplier != sequencer.FromGateway {
+		c.expectPeerMessages(chunk)
+	}
 	if isRequired {
 		// The supplier may not have listed the chunk, and its quota must stay free for what it does list.
 		c.pool.Add(reference, c.peers.Index())
