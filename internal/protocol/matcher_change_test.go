@@ -1,10 +1,12 @@
 package protocol_test
 
 import (
+	"encoding/json"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"kiwara.example/kiwara/internal/lab/fixture"
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/protocol/protocoltest"
@@ -53,4 +55,19 @@ func TestInvalidChangeOfAMatcherIsRefused(t *testing.T) {
 		network := protocoltest.NewNetwork(genesis)
 		require.ErrorContains(t, network.ProposeLiveAmendment(nil, 0, change, 100).Validate(network, nil, 0), expected)
 	}
+}
+
+// TestMatcherChangeFixture also gives the TypeScript SDK a certificate that needs the change.
+func TestMatcherChangeFixture(t *testing.T) {
+	const effectiveBatch = 600
+	network, digest := protocoltest.NewFixtureNetwork(), protocol.Hash{1}
+	protocoltest.Amend(network, effectiveBatch-1, protocol.SetParameters("rules_version", "3"))
+	protocoltest.Amend(network, effectiveBatch, network.ProposeMatcherChange(0, newReplacement(0)))
+	signatures := protocoltest.SignQuorum(network, effectiveBatch, digest)
+	require.ErrorContains(t, network.VerifyQuorum(effectiveBatch, digest, signatures), "the key of matcher 0 does not verify")
+	require.NoError(t, signatures.Sign(network, protocoltest.DeriveKey("replacement", 0), effectiveBatch, digest))
+	require.NoError(t, network.VerifyQuorum(effectiveBatch, digest, signatures))
+	text, err := json.Marshal(map[string]any{"amendments": network.LiveAmendments(), "digest": digest, "signatures": signatures})
+	require.NoError(t, err)
+	fixture.CheckText(t, "matcher_change.json", string(text)+"\n")
 }

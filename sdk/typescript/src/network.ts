@@ -66,12 +66,21 @@ export interface Recovery {
   resumeBatch: bigint;
 }
 
+/** What holds from the effective batch of one live amendment. */
+interface Period {
+  firstBatch: number;
+  parameters: NetworkParameters;
+  /** The matchers that live amendments have changed so far, by index. */
+  matchers: ReadonlyMap<number, Member>;
+  recovery?: Recovery;
+}
+
 /** Hashes and verifies under the identity of one network. Its file is everything that a client trusts. */
 export class Network {
   readonly #tagPrefix: Uint8Array;
   #file: NetworkFile;
   /** The parameters after each live amendment. */
-  readonly #periods: { firstBatch: number; parameters: NetworkParameters; recovery?: Recovery }[] = [];
+  readonly #periods: Period[] = [];
 
   constructor(file: NetworkFile) {
     this.#file = file;
@@ -191,8 +200,14 @@ export class Network {
     const entries = Object.entries((change.kind === "parameters" && change.arguments) || {});
     const changed = Object.fromEntries(entries.map(([name, text]) => [name, /^\d+$/.test(text) ? Number(text) : text]));
     const lastBatch = change.kind === "recovery" ? change.arguments?.last_batch : undefined;
+    const matchers = new Map(this.#periods[knownCount - 1]?.matchers);
+    if (change.kind === "matcher") {
+      const { index, epoch, name = "", key = "", address } = change.arguments ?? {};
+      matchers.set(Number(index), { name, key, epoch: Number(epoch), address });
+    }
     this.#periods[knownCount] = {
       firstBatch: effective_batch,
+      matchers,
       parameters: { ...(this.#periods[knownCount - 1]?.parameters ?? this.getParameters(0n)), ...changed },
       recovery: lastBatch ? { lastBatch: BigInt(lastBatch), resumeBatch: BigInt(effective_batch) } : undefined,
     };
@@ -206,6 +221,10 @@ export class Network {
   }
 
   #getMatcher(index: number, batch: number): Member {
+    const changed = this.#periods.findLast(({ firstBatch }) => firstBatch <= batch)?.matchers.get(index);
+    if (changed) {
+      return changed;
+    }
     const replacement = this.file.amendments?.find(
       (amendment) => amendment.node === `matcher:${index}` && batch < amendment.effective_batch,
     );

@@ -22,3 +22,15 @@ test("a confirmed live amendment changes parameters from its effective batch", a
     rules_version: 2,
   });
 });
+
+test("a live amendment replaces a matcher's key from its effective batch", async () => {
+  const { amendments, digest, signatures } = readFixture("protocol/testdata/matcher_change.json");
+  const [rules, amendment] = amendments;
+  const network = new Network(readFixture("trader/clientcore/testdata/vectors.json").network);
+  await network.applyLiveAmendment(rules);
+  const verifyAt = (batch: number) => network.verifyQuorum(batch, Buffer.from(digest, "hex"), signatures);
+  await assert.rejects(verifyAt(amendment.effective_batch), /matcher 0/);
+  await network.applyLiveAmendment(amendment);
+  await verifyAt(amendment.effective_batch);
+  await assert.rejects(verifyAt(amendment.effective_batch - 1), /matcher 0/);
+});
