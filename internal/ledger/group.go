@@ -94,7 +94,7 @@ func openGroup(config groupConfig) (*group, error) {
 	if err != nil {
 		return nil, err
 	}
-	g := &group{groupConfig: config, history: store, stateQueue: commit.NewLazyQueue(config.meter.WrapEnvironment(flow.StageApply)), fileQueue: config.environment.NewQueue()}
+	g := &group{groupConfig: config, history: store, stateQueue: commit.NewLazyQueue(config.environment, config.meter), fileQueue: config.environment.NewQueue()}
 	if err := g.createComponents(); err != nil {
 		return nil, errors.Join(err, store.Close())
 	}

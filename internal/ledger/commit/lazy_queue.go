@@ -4,14 +4,16 @@ import (
 	"time"
 
 	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/protocol/flow"
 )
 
 // LazyQueue is a node.Queue that can hold work back until later work needs it.
 type LazyQueue struct {
 	environment node.Environment
-	queue       node.Queue
-	held        []heldWork
-	isHolding   bool
+	// batchQueue is queue, for the work that holdWork submits.
+	queue, batchQueue       node.Queue
+	held                    []heldWork
+	isSubmitting, isHolding bool
 	// cancelTimer is set while held is not empty.
 	cancelTimer func()
 	releasedAt  time.Duration
@@ -19,27 +21,32 @@ type LazyQueue struct {
 
 type heldWork struct{ work, done func() }
 
-// NewLazyQueue returns an empty LazyQueue.
-func NewLazyQueue(environment node.Environment) *LazyQueue {
-	return &LazyQueue{environment: environment, queue: environment.NewQueue()}
+// NewLazyQueue returns an empty LazyQueue. meter counts only the work on batches, so that no client's reads lower the admitted load.
+func NewLazyQueue(environment node.Environment, meter *flow.Meter) *LazyQueue {
+	queue := environment.NewQueue()
+	return &LazyQueue{environment: environment, queue: queue, batchQueue: meter.WrapQueue(flow.StageApply, queue)}
 }
 
 // Run implements node.Queue.
 func (q *LazyQueue) Run(work, done func()) {
-	if q.isHolding {
+	switch {
+	case q.isHolding:
 		q.held = append(q.held, heldWork{work, done})
-		return
+	case q.isSubmitting:
+		q.batchQueue.Run(work, done)
+	default:
+		q.releaseWork()
+		q.queue.Run(work, done)
 	}
-	q.releaseWork()
-	q.queue.Run(work, done)
 }
 
 // holdWork holds the work that submit queues for at most maxDelay.
 func (q *LazyQueue) holdWork(maxDelay time.Duration, submit func()) {
 	q.releaseWork()
-	q.isHolding = maxDelay > 0
+	q.isSubmitting, q.isHolding = true, maxDelay > 0
 	submit()
-	if q.isHolding = false; len(q.held) > 0 {
+	q.isSubmitting, q.isHolding = false, false
+	if len(q.held) > 0 {
 		q.cancelTimer = q.environment.After(maxDelay, q.releaseWork)
 	}
 }
@@ -50,7 +57,7 @@ func (q *LazyQueue) releaseWork() {
 		q.releasedAt = q.environment.Now()
 	}
 	for _, held := range q.held {
-		q.queue.Run(held.work, held.done)
+		q.batchQueue.Run(held.work, held.done)
 	}
 	q.held = nil
 }

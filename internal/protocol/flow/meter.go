@@ -56,6 +56,11 @@ func (m *Meter) WrapEnvironment(stage Stage) node.Environment {
 	return meteredEnvironment{m.environment, meteredQueue{m.environment, m, stage}}
 }
 
+// WrapQueue is WrapEnvironment for a queue that also runs other work.
+func (m *Meter) WrapQueue(stage Stage, queue node.Queue) node.Queue {
+	return meteredQueue{queue, m, stage}
+}
+
 type meteredEnvironment struct {
 	node.Environment
 	pool meteredQueue
