@@ -17,6 +17,7 @@ import (
 	"kiwara.example/kiwara/internal/clearing/speculation"
 	"kiwara.example/kiwara/internal/lab/workload"
 	"kiwara.example/kiwara/internal/platform/memory"
+	"kiwara.example/kiwara/internal/platform/parallel"
 	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/protocol/protocoltest"
 )
@@ -26,8 +27,11 @@ const (
 	warmUpBatches       = 30
 )
 
-// enableHugePages configures the heap as a matcher does.
-var enableHugePages = sync.OnceFunc(memory.EnableHugePages)
+// configureProcess does what a matcher with a host of its own does.
+var configureProcess = sync.OnceFunc(func() {
+	memory.EnableHugePages()
+	parallel.EnableSpinning()
+})
 
 // batchGenerator turns the simulated traders of a workload into batches, and feeds the results back to them.
 type batchGenerator struct {
@@ -46,7 +50,7 @@ type batchGenerator struct {
 
 // newBatchGenerator returns a generator whose books have reached their steady size under the adjusted peak workload.
 func newBatchGenerator(b *testing.B, operationCount int, adjust func(*workload.Workload)) *batchGenerator {
-	enableHugePages()
+	configureProcess()
 	load, err := workload.Read("../../../workloads/peak.json")
 	require.NoError(b, err)
 	load.Phases = []workload.Phase{{DurationSeconds: 3600, Rate: float64(operationCount * 1000 / batchIntervalMS)}}

@@ -15,11 +15,20 @@ const (
 	// maxTaskWeight keeps a trader that overstates its size classes from merging the other traders' tasks.
 	maxTaskWeight  = 16_000
 	tasksPerWorker = 8
-	maxWorkers     = 8
+	// No task has more of the remaining weight than gives each worker lastTasksPerWorker.
+	lastTasksPerWorker = 2
+	// More than baseWorkers pay for their wake-ups only if each gets largeWorkerWeight.
+	baseWorkers       = 8
+	largeWorkerWeight = 32_000
 )
 
-// CountWorkers returns the number of goroutines that a phase may use.
-func CountWorkers() int { return min(parallel.CountWorkers(), maxWorkers) }
+// CountWorkers returns the number of goroutines for a phase of a small or unknown weight.
+func CountWorkers() int { return min(parallel.CountWorkers(), baseWorkers) }
+
+// CountWorkersForWeight returns the number of goroutines that weight keeps busy.
+func CountWorkersForWeight(weight int) int {
+	return min(parallel.CountWorkers(), 1+weight/MinTaskWeight, max(baseWorkers, weight/largeWorkerWeight))
+}
 
 // IDRange is the traders or instruments [start, end) of the task at index.
 type IDRange struct{ Index, Start, End, Weight int }
@@ -34,19 +43,21 @@ func SumWeights(ranges []IDRange) (total int) {
 
 // CountWorkersFor returns the number of goroutines that ranges keep busy.
 func CountWorkersFor(ranges []IDRange) int {
-	return min(CountWorkers(), 1+SumWeights(ranges)/MinTaskWeight)
+	return CountWorkersForWeight(SumWeights(ranges))
 }
 
-// Partitioner divides IDs into ranges of similar weight.
+// Partitioner divides IDs into ranges of similar weight. The last ones are lighter, so that the workers finish together.
 type Partitioner struct {
-	targetWeight int
-	ranges       []IDRange
-	current      IDRange
+	targetWeight, remainingWeight, workerCount int
+	ranges                                     []IDRange
+	current                                    IDRange
 }
 
 // NewPartitioner returns a Partitioner for IDs whose weights sum to totalWeight.
 func NewPartitioner(totalWeight int) Partitioner {
-	return Partitioner{targetWeight: min(maxTaskWeight, max(MinTaskWeight, totalWeight/(tasksPerWorker*CountWorkers())))}
+	workerCount := CountWorkersForWeight(totalWeight)
+	targetWeight := min(maxTaskWeight, max(MinTaskWeight, totalWeight/(tasksPerWorker*workerCount)))
+	return Partitioner{targetWeight: targetWeight, remainingWeight: totalWeight, workerCount: workerCount}
 }
 
 // AddID must be called in ascending order. An ID that is skipped has no weight.
@@ -59,6 +70,8 @@ func (p *Partitioner) AddID(id, weight int) {
 
 // EndRange ends the current range before the ID end.
 func (p *Partitioner) EndRange(end int) {
+	p.remainingWeight -= p.current.Weight
+	p.targetWeight = min(p.targetWeight, max(MinTaskWeight, p.remainingWeight/(lastTasksPerWorker*p.workerCount)))
 	p.current.End = end
 	p.ranges = append(p.ranges, p.current)
 	p.current = IDRange{Index: len(p.ranges), Start: end}

@@ -60,60 +60,78 @@ type Router[T any] struct {
 	cursors []int32
 }
 
-// routedPart is the consecutive outboxes that one worker copies.
+// routedPart is the consecutive outboxes that one worker counts and copies.
 type routedPart[T any] struct {
 	outboxes []Outbox[T]
-	// cursors starts with each destination's number of messages in earlier parts.
+	// cursors has each destination's number of messages, and then the index of its next one, or unselected.
 	cursors []int32
 }
+
+const unselected = -1
 
 // Route copies the messages of outboxes. Each destination's keep the order of outboxes, and their order within each.
 // If isSelected is not nil, only the destinations at which it is set get any.
 func (r *Router[T]) Route(destinationCount int, outboxes []Outbox[T], isSelected []bool) {
-	r.countMessages(destinationCount, outboxes)
-	r.offsets = container.ResizeZeroed(r.offsets, destinationCount)
-	var total int32
-	for destination := range r.Counts {
-		if isSelected != nil && !isSelected[destination] {
-			r.Counts[destination] = 0
-		}
-		r.offsets[destination] = total
-		total += r.Counts[destination]
-	}
-	r.messages = slices.Grow(r.messages[:0], int(total))[:total]
-	parallel.Run(len(r.parts), CountWorkers(), func(i int) { r.copyMessages(r.parts[i]) })
+	// Counting a message takes a tenth of the time of copying it.
+	const countedMessagesPerWorker = 1 << 15
+	total := r.divideOutboxes(destinationCount, outboxes)
+	parallel.Run(len(r.parts), min(CountWorkersForWeight(total), total/countedMessagesPerWorker), func(i int) { r.parts[i].countMessages() })
+	r.assignOffsets(destinationCount, isSelected)
+	parallel.Run(len(r.parts), CountWorkersForWeight(total), func(i int) { r.parts[i].copyMessages(r.messages) })
 }
 
-func (r *Router[T]) countMessages(destinationCount int, outboxes []Outbox[T]) {
+// divideOutboxes sets r.parts, and returns the number of messages.
+func (r *Router[T]) divideOutboxes(destinationCount int, outboxes []Outbox[T]) (total int) {
 	const minPartMessages = 4096
-	total := 0
 	for i := range outboxes {
 		total += len(outboxes[i].Destinations)
 	}
-	partMessages, counts := max(minPartMessages, total/CountWorkers()), container.ResizeZeroed(r.Counts, destinationCount)
-	r.Counts, r.parts, r.cursors = counts, r.parts[:0], r.cursors[:0]
-	for end, countedMessages := 0, 0; countedMessages < total; {
+	partMessages := max(minPartMessages, 1+total/CountWorkersForWeight(total))
+	r.parts, r.cursors = r.parts[:0], container.ResizeZeroed(r.cursors, destinationCount*((total+partMessages-1)/partMessages))
+	for end, dividedMessages := 0, 0; dividedMessages < total; {
 		start := end
-		r.cursors = append(r.cursors, counts...)
-		for ; end < len(outboxes) && countedMessages < (len(r.parts)+1)*partMessages; end++ {
-			countedMessages += len(outboxes[end].Destinations)
-			for _, destination := range outboxes[end].Destinations {
-				if destination != NoDestination {
-					counts[destination]++
-				}
+		for ; end < len(outboxes) && dividedMessages < (len(r.parts)+1)*partMessages; end++ {
+			dividedMessages += len(outboxes[end].Destinations)
+		}
+		r.parts = append(r.parts, routedPart[T]{outboxes[start:end], r.cursors[len(r.parts)*destinationCount:][:destinationCount]})
+	}
+	return total
+}
+
+func (p *routedPart[T]) countMessages() {
+	for _, outbox := range p.outboxes {
+		for _, destination := range outbox.Destinations {
+			if destination != NoDestination {
+				p.cursors[destination]++
 			}
 		}
-		r.parts = append(r.parts, routedPart[T]{outboxes[start:end], r.cursors[len(r.cursors)-destinationCount:]})
 	}
 }
 
-func (r *Router[T]) copyMessages(part routedPart[T]) {
-	counts, offsets, messages := r.Counts, r.offsets, r.messages
-	for _, outbox := range part.outboxes {
+func (r *Router[T]) assignOffsets(destinationCount int, isSelected []bool) {
+	r.Counts, r.offsets = container.ResizeZeroed(r.Counts, destinationCount), container.ResizeZeroed(r.offsets, destinationCount)
+	var total int32
+	for destination := range r.Counts {
+		r.offsets[destination] = total
+		for i := range r.parts {
+			cursor := &r.parts[i].cursors[destination]
+			if isSelected == nil || isSelected[destination] {
+				*cursor, total = total, total+*cursor
+			} else {
+				*cursor = unselected
+			}
+		}
+		r.Counts[destination] = total - r.offsets[destination]
+	}
+	r.messages = slices.Grow(r.messages[:0], int(total))[:total]
+}
+
+func (p *routedPart[T]) copyMessages(messages []T) {
+	for _, outbox := range p.outboxes {
 		for i, destination := range outbox.Destinations {
-			if destination != NoDestination && counts[destination] > 0 {
-				messages[offsets[destination]+part.cursors[destination]] = outbox.Messages[i]
-				part.cursors[destination]++
+			if destination != NoDestination && p.cursors[destination] != unselected {
+				messages[p.cursors[destination]] = outbox.Messages[i]
+				p.cursors[destination]++
 			}
 		}
 	}

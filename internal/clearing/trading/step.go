@@ -82,7 +82,7 @@ func (s *Step) Run(isSelected func(protocol.TraderID) bool) {
 // listHeavyTasks returns the tasks that would finish last unless all workers prepared their operations.
 func (s *Step) listHeavyTasks() []*Task {
 	ranges, count := s.Ranges, 0
-	for maxWeight := max(s.Thresholds.SharedPreparationWeight, routing.SumWeights(ranges)/routing.CountWorkers()); count < len(ranges) && ranges[count].Weight > maxWeight; {
+	for maxWeight := max(s.Thresholds.SharedPreparationWeight, routing.SumWeights(ranges)/routing.CountWorkersFor(ranges)); count < len(ranges) && ranges[count].Weight > maxWeight; {
 		count++
 	}
 	return s.TasksByWeight[:count]

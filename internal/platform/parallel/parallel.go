@@ -1,10 +1,8 @@
-// Package parallel runs the iterations of a loop on several goroutines, none of
-// which outlives the call.
+// Package parallel runs the iterations of a loop on several goroutines, and waits for all of them.
 package parallel
 
 import (
 	"math"
-	"sync"
 	"sync/atomic"
 )
 
@@ -22,15 +20,14 @@ func Run(count, workerCount int, run func(index int)) {
 			run(index)
 		}
 	}
-	var workers sync.WaitGroup
-	for range min(count, workerCount) - 1 {
-		workers.Go(func() {
-			GrowStack()
-			work()
-		})
+	workerCount = min(count, workerCount)
+	if workerCount <= 1 {
+		work()
+		return
 	}
-	work()
-	workers.Wait()
+	shared := &job{work: work}
+	shared.startHelpers(workerCount - 1)
+	shared.workAndWait()
 }
 
 // ForEach is Run for short iterations, which it divides as ForEachRange does.
