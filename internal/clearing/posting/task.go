@@ -117,8 +117,19 @@ func (t *task) postAndEncodeTraders() {
 func (t *task) takeParticipant(id protocol.TraderID) (p *trading.Participant) {
 	if len(t.unencodedParticipants) > 0 && t.unencodedParticipants[0].ID == id {
 		p, t.unencodedParticipants = &t.unencodedParticipants[0], t.unencodedParticipants[1:]
+		t.prefetchParticipants()
 	}
 	return p
+}
+
+// prefetchParticipants prefetches a later participant, and the records of one that is half as far.
+func (t *task) prefetchParticipants() {
+	const distance = 16
+	if len(t.unencodedParticipants) > distance {
+		container.PrefetchElement(t.unencodedParticipants, distance)
+		p := &t.unencodedParticipants[distance/2]
+		memory.PrefetchSlice(t.source.Records.Data[p.OperationRecords.Start:][:min(p.OutcomeRecords.End-p.OperationRecords.Start, trading.BoundaryIntervalBytes)])
+	}
 }
 
 // takeRegistrations is takeParticipant for the changes of step 4.

@@ -19,6 +19,8 @@ type OwnedOrder struct {
 // has no book entry after a restore.
 func (s *State) InsertOrders(orders []OwnedOrder) {
 	for group := range slices.Chunk(orders, container.PrefetchGroupSize) {
+		orders = orders[len(group):]
+		memory.PrefetchSlice(orders[:min(len(orders), container.PrefetchGroupSize)])
 		s.prefetchInsertions(group)
 		for i := range group {
 			if o := &group[i]; o.BookEntry != 0 || o.WithdrawalReason != 0 {
