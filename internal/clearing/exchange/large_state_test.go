@@ -179,9 +179,11 @@ func BenchmarkLargeState(b *testing.B) {
 			b.Run(shape.name+"/"+action, func(b *testing.B) {
 				for b.Loop() {
 					t := newLargeTrader(b, shape.instrumentCount, shape.priceCount)
-					for range makerOpenOrders/makerQuotaSlots - 1 {
-						t.fillQuota(t.drawAsk)
-					}
+					pprof.Do(b.Context(), pprof.Labels("phase", "growth"), func(context.Context) {
+						for range makerOpenOrders/makerQuotaSlots - 1 {
+							t.fillQuota(t.drawAsk)
+						}
+					})
 					b.ReportMetric(t.resultMS+t.commitMS, "growth-ms")
 					t.resultMS, t.commitMS = 0, 0
 					runtime.GC()

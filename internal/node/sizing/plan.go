@@ -48,6 +48,8 @@ type Plan struct {
 	WorkerCount int
 	// HasSpareThreads selects parallel.AddSpareThreads.
 	HasSpareThreads bool
+	// HasSpinningWorkers selects parallel.EnableSpinning.
+	HasSpinningWorkers bool
 	// HeapBytes is the argument of memory.ReserveHeapInBackground, or 0.
 	HeapBytes int64
 	// MemoryLimitBytes is the argument of debug.SetMemoryLimit, or 0.
@@ -59,6 +61,7 @@ func ComputePlan(machine Machine, network *protocol.Network, self node.ID, trade
 	weight, hostWeight := weightByRole[self.Role], sumHostWeights(network, self)
 	plan := Plan{WorkerCount: machine.CPUCount, HasSpareThreads: self.Role == node.RoleMatcher}
 	plan.MemoryLimitBytes = machine.ContainerBytes - machine.ContainerBytes/headroomDivisor
+	plan.HasSpinningWorkers = self.Role == node.RoleMatcher && hostWeight == weight
 	if !machine.HasFixedThreads {
 		plan.WorkerCount = min(max(cpuOversubscription*machine.CPUCount*weight/hostWeight, minWorkerCount), machine.CPUCount)
 	}

@@ -35,6 +35,9 @@ func (p Plan) Apply() {
 	if p.HasSpareThreads {
 		parallel.AddSpareThreads()
 	}
+	if p.HasSpinningWorkers {
+		parallel.EnableSpinning()
+	}
 	if p.MemoryLimitBytes > 0 {
 		debug.SetMemoryLimit(p.MemoryLimitBytes)
 	}
