@@ -12,6 +12,20 @@ import (
 	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
 )
 
+// dialMeasuringEnvelopes returns a client of trader 1, and the length of the envelopes of each Submit that it sends.
+func (c *testCluster) dialMeasuringEnvelopes(t *testing.T) (sdk *client.Client, lengths chan int) {
+	lengths = make(chan int, 1024)
+	ctx := clientconn.WithInterceptor(c.ctx, func(_ int, send, deliver func([]byte)) (onSend, onReceive func([]byte)) {
+		return func(encoded []byte) {
+			if frame := new(kiwarav1.ClientFrame); frame.UnmarshalVT(encoded) == nil && frame.Messages[0].GetSubmit() != nil {
+				lengths <- len(frame.Messages[0].GetSubmit().Envelopes)
+			}
+			send(encoded)
+		}, deliver
+	})
+	return (&testCluster{c.Cluster, ctx}).dialTraders(t, 1), lengths
+}
+
 func TestEnvelopeLengthHidesPriceQuantityAndSide(t *testing.T) {
 	executable := clustertest.BuildExecutable(t)
 	for name, rules := range map[string]protocol.RulesVersion{"rules 2": protocol.Rules2, "rules 3": protocol.Rules3} {
@@ -19,16 +33,7 @@ func TestEnvelopeLengthHidesPriceQuantityAndSide(t *testing.T) {
 			c := startCluster(t, executable, func(parameters *protocol.Parameters) {
 				parameters.RulesVersion, parameters.RevealMode = rules, protocol.RevealEscrow
 			})
-			lengths := make(chan int, 1024)
-			ctx := clientconn.WithInterceptor(c.ctx, func(_ int, send, deliver func([]byte)) (onSend, onReceive func([]byte)) {
-				return func(encoded []byte) {
-					if frame := new(kiwarav1.ClientFrame); frame.UnmarshalVT(encoded) == nil && frame.Messages[0].GetSubmit() != nil {
-						lengths <- len(frame.Messages[0].GetSubmit().Envelopes)
-					}
-					send(encoded)
-				}, deliver
-			})
-			sdk := (&testCluster{c.Cluster, ctx}).dialTraders(t, 1)
+			sdk, lengths := c.dialMeasuringEnvelopes(t)
 			const orderID = 1 << 62
 			measureReplacement := func(side client.Side, quantity, price int64) (length int) {
 				order := newOrder(1, orderID, side, quantity, price)
@@ -46,4 +51,23 @@ func TestEnvelopeLengthHidesPriceQuantityAndSide(t *testing.T) {
 			require.Equal(t, measureReplacement(client.Buy, 1, 1), measureReplacement(client.Sell, 20_000, 20_000))
 		})
 	}
+}
+
+func TestEnvelopesBecomeCompactWithRules3(t *testing.T) {
+	c := startCluster(t, clustertest.BuildExecutable(t), func(parameters *protocol.Parameters) {
+		parameters.RulesVersion, parameters.RevealMode = protocol.Rules2, protocol.RevealEscrow
+	})
+	sdk, lengths := c.dialMeasuringEnvelopes(t)
+	measureTransfer := func() int {
+		c.mustExecute(t, sdk, 1, client.NewTransfer(getFirstAccount(1), getFirstAccount(2), 0, 1))
+		return <-lengths
+	}
+	const paddedBytes, maxCompactBytes = 206, 151
+	require.Equal(t, paddedBytes, measureTransfer())
+	_, err := c.Amend(c.ctx, protocol.SetParameters("rules_version", "3"), 30)
+	require.NoError(t, err)
+	for measureTransfer() > maxCompactBytes {
+		require.NoError(t, c.ctx.Err())
+	}
+	require.LessOrEqual(t, measureTransfer(), maxCompactBytes)
 }
