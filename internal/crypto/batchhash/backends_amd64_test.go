@@ -2,14 +2,9 @@ package batchhash
 
 import "testing"
 
-func TestWithoutAVX512(t *testing.T) {
-	defer func(supported bool) { hasAVX512 = supported }(hasAVX512)
-	hasAVX512 = false
-	TestSumAgreesWithTheStandardLibraryForEveryPairOfLengths(t)
-}
-
 func TestWithoutAssembly(t *testing.T) {
-	defer func(supported bool) { hasSHAExtensions = supported }(hasSHAExtensions)
-	hasSHAExtensions = false
-	TestWithoutAVX512(t)
+	defer func(sha, avx512 bool) { hasSHAExtensions, hasAVX512 = sha, avx512 }(hasSHAExtensions, hasAVX512)
+	hasSHAExtensions, hasAVX512 = false, false
+	TestSumAgreesWithTheStandardLibraryForEveryPairOfLengths(t)
+	TestSumTriplesAgreesWithTheStandardLibrary(t)
 }

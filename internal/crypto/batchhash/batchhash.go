@@ -1,9 +1,9 @@
 // Package batchhash computes the SHA-2 digests of many short messages.
 //
 // One digest leaves a processor's SHA unit half idle, and crypto/sha256 spends as long on the
-// set-up of a short message as on its blocks. This package hashes sixteen messages at once with
-// AVX-512 (journal/escrow-speed.md) and two with the SHA extensions (journal/matcher-speed.md).
-// Elsewhere it calls crypto/sha256.
+// set-up of a short message as on its blocks. This package computes two SHA-256 digests at once with
+// the SHA extensions, and eight of SHA-512 with AVX-512 (journal/matcher-cost.md). Elsewhere it calls
+// the standard library.
 package batchhash
 
 import (
@@ -22,7 +22,7 @@ type AppendMessage func(buffer []byte, index int) []byte
 // Sum sets each of digests to the SHA-256 of the message at its index. It reads each message once, in
 // order, and writes a digest only after it has read that message.
 func Sum(digests []codec.Hash, appendMessage AppendMessage) {
-	if sumLanes(digests, appendMessage) || sumPairs(digests, appendMessage) {
+	if sumPairs(digests, appendMessage) {
 		return
 	}
 	var message []byte
@@ -37,7 +37,7 @@ type Triple [96]byte
 
 // SumTriples sets each of digests to the SHA-512 of the message at its index. With AVX-512 it hashes eight at once.
 func SumTriples(digests [][sha512.Size]byte, messages []Triple) {
-	for i := sumWideLanes(digests, messages); i < len(messages); i++ {
+	for i := sumLanes(digests, messages); i < len(messages); i++ {
 		digests[i] = sha512.Sum512(messages[i][:])
 	}
 }

@@ -6,6 +6,4 @@ import "kiwara.example/kiwara/internal/protocol/codec"
 
 func sumPairs([]codec.Hash, AppendMessage) bool { return false }
 
-func sumLanes([]codec.Hash, AppendMessage) bool { return false }
-
-func sumWideLanes([][64]byte, []Triple) int { return 0 }
+func sumLanes([][64]byte, []Triple) int { return 0 }

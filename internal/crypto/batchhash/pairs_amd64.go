@@ -32,6 +32,12 @@ type pairHasher struct {
 	lanes   [2]laneMessage
 }
 
+type laneMessage struct {
+	padded []byte
+	// index is that of the digest, and offset that of the next block.
+	index, offset int
+}
+
 var pairHashers = sync.Pool{New: func() any { return new(pairHasher) }}
 
 // sumPairs is Sum, and reports whether the processor permits it.
@@ -76,8 +82,7 @@ func (h *pairHasher) hashShorterMessage(digests []codec.Hash) {
 func (m *laneMessage) hasEnded() bool { return m.offset == len(m.padded) }
 
 func (m *laneMessage) loadMessage(index int, appendMessage AppendMessage) {
-	data := appendMessage(m.padded[:0], index)
-	m.padded, m.index, m.length, m.offset = padMessage(data), index, len(data), 0
+	m.padded, m.index, m.offset = padMessage(appendMessage(m.padded[:0], index)), index, 0
 }
 
 func countBlocks(message []byte) int { return (len(message)+lengthFieldBytes)/sha256.BlockSize + 1 }

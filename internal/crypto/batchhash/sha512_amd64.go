@@ -3,27 +3,32 @@ package batchhash
 import (
 	"crypto/sha512"
 	"encoding/binary"
+
+	"golang.org/x/sys/cpu"
 )
 
 const (
-	wideLaneCount = 8
-	wideWordBytes = 8
-	// minWideLanes is the number of messages below which hashing them one by one is faster.
-	minWideLanes = 2
+	laneCount = 8
+	wordBytes = 8
+	// minActiveLanes is the number of messages below which hashing them one by one is faster.
+	minActiveLanes = 2
 )
 
-// The elements of both types are the same 64-bit word of wideLaneCount blocks or digests.
+// hasAVX512 is false with GODEBUG=cpu.avx512f=off.
+var hasAVX512 = cpu.X86.HasAVX512F
+
+// The elements of both types are the same 64-bit word of laneCount blocks or digests.
 type (
-	wideBlock   [16][wideLaneCount]uint64
-	wideDigests [8][wideLaneCount]uint64
+	laneBlock   [16][laneCount]uint64
+	laneDigests [8][laneCount]uint64
 )
 
-var initialWideLanes = func() (state wideDigests) {
+var initialLanes = func() (state laneDigests) {
 	for i, word := range [...]uint64{
 		0x6a09e667f3bcc908, 0xbb67ae8584caa73b, 0x3c6ef372fe94f82b, 0xa54ff53a5f1d36f1,
 		0x510e527fade682d1, 0x9b05688c2b3e6c1f, 0x1f83d9abfb41bd6b, 0x5be0cd19137e2179,
 	} {
-		for lane := range wideLaneCount {
+		for lane := range laneCount {
 			state[i][lane] = word
 		}
 	}
@@ -53,31 +58,31 @@ var wideRoundConstants = [80]uint64{ //nolint:unused // The assembly reads it.
 	0x4cc5d4becb3e42b6, 0x597f299cfc657e2a, 0x5fcb6fab3ad6faec, 0x6c44198c4a475817,
 }
 
-// compressWideLanes applies the SHA-512 compression function in each lane.
+// compressLanes applies the SHA-512 compression function in each lane.
 //
 //go:noescape
-func compressWideLanes(next, previous *wideDigests, block *wideBlock)
+func compressLanes(next, previous *laneDigests, block *laneBlock)
 
-// sumWideLanes is SumTriples for a prefix of messages, whose length it returns.
-func sumWideLanes(digests [][sha512.Size]byte, messages []Triple) (hashedCount int) {
-	const messageWords = len(Triple{}) / wideWordBytes
-	var block wideBlock
-	var state wideDigests
-	for hasAVX512 && len(messages)-hashedCount >= minWideLanes {
-		count := min(wideLaneCount, len(messages)-hashedCount)
+// sumLanes is SumTriples for a prefix of messages, whose length it returns.
+func sumLanes(digests [][sha512.Size]byte, messages []Triple) (hashedCount int) {
+	const messageWords = len(Triple{}) / wordBytes
+	var block laneBlock
+	var state laneDigests
+	for hasAVX512 && len(messages)-hashedCount >= minActiveLanes {
+		count := min(laneCount, len(messages)-hashedCount)
 		for lane := range count {
 			message := &messages[hashedCount+lane]
 			for i := range messageWords {
-				block[i][lane] = binary.BigEndian.Uint64(message[wideWordBytes*i:])
+				block[i][lane] = binary.BigEndian.Uint64(message[wordBytes*i:])
 			}
 			// The padding is one bit, and the length in bits.
 			block[messageWords][lane], block[len(block)-1][lane] = 1<<63, 8*uint64(len(message))
 		}
-		compressWideLanes(&state, &initialWideLanes, &block)
+		compressLanes(&state, &initialLanes, &block)
 		for lane := range count {
 			digest := &digests[hashedCount+lane]
 			for i := range state {
-				binary.BigEndian.PutUint64(digest[wideWordBytes*i:], state[i][lane])
+				binary.BigEndian.PutUint64(digest[wordBytes*i:], state[i][lane])
 			}
 		}
 		hashedCount += count

@@ -49,6 +49,7 @@ var configureHeap = sync.OnceFunc(func() {
 
 // BenchmarkMatcher runs one matcher from recorded chunks to its signed results, as fast as it can, without a disk or
 // a network. As in a healthy network, it verifies the envelopes of three chunks in seven. The workload is "peak".
+// Give -cpu one value: the testing package runs the first of several on the last one's processors.
 func BenchmarkMatcher(b *testing.B) {
 	configureHeap()
 	recorded := getRecording(b)
