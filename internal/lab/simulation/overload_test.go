@@ -57,9 +57,20 @@ func (s *simulation) offerLoad(loadFactor float64, batchCount int) []history.Env
 	return s.history.Envelopes[firstIndex:]
 }
 
-func (s *simulation) requireNormalFlow(t *testing.T) {
+func (s *simulation) listGatewayDetails() (details []gateway.Details) {
 	for index := range s.network.Gateways {
-		require.False(t, s.getMachine(node.Gateway(index)).getStatus().Details.(gateway.Details).Congested, "gateway %d", index)
+		details = append(details, s.getMachine(node.Gateway(index)).getStatus().Details.(gateway.Details))
+	}
+	return details
+}
+
+func holdsMoreThanABatch(details gateway.Details) bool {
+	return details.PendingEnvelopes > sustainedEnvelopes
+}
+
+func (s *simulation) requireNormalFlow(t *testing.T) {
+	for index, details := range s.listGatewayDetails() {
+		require.False(t, details.Congested, "gateway %d", index)
 	}
 	startedAt := s.now
 	for _, envelope := range s.offerLoad(0.4, 5) {
@@ -121,12 +132,13 @@ func TestFlowIsNormalTenBatchesAfterAFaultDuringAnOverload(t *testing.T) {
 				s.offerLoad(2, 5)
 				s.offerLoad(0.4, 10)
 				s.heal()
-				// The ten batches start once the backlog of the fault has settled.
+				// The ten batches start once the work that the fault has queued is done, resent copies included.
 				var backlog []*clientcore.Envelope
 				for _, c := range s.clients {
 					backlog = append(backlog, c.pending...)
 				}
-				for slices.ContainsFunc(backlog, func(envelope *clientcore.Envelope) bool { return envelope.Status == clientcore.StatusPending }) {
+				isPending := func(envelope *clientcore.Envelope) bool { return envelope.Status == clientcore.StatusPending }
+				for slices.ContainsFunc(backlog, isPending) || slices.ContainsFunc(s.listGatewayDetails(), holdsMoreThanABatch) {
 					s.offerLoad(0.4, 1)
 				}
 				s.offerLoad(0.4, 10)

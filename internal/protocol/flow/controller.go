@@ -7,6 +7,7 @@
 package flow
 
 import (
+	"cmp"
 	"math"
 	"sort"
 	"time"
@@ -30,7 +31,7 @@ const (
 	minUtilization = 0.25
 	// A trader that has used saturatedShare of its share is assumed to need more.
 	saturatedShare = 0.8
-	// Only a lack of capacity, and no queue, lowers the share below smallShare.
+	// A trader that sends less than smallShare is small.
 	smallShare = 64
 	// Small traders bundle two batches once they take maxSmallFraction of the capacity, until they fall to half of that.
 	maxSmallFraction = 0.4
@@ -63,10 +64,12 @@ type Controller struct {
 	lastTimeMS int64
 	reports    map[node.ID]receivedReport
 	load       load
+	// earlierShare preceded that of issued. Clients take a batch to use a higher one.
+	earlierShare float64
 	// maxBurstUnits may join the pending envelopes between two cuts. Those then have burstThreshold, and count as a queue.
 	maxBurstUnits, burstThreshold float64
-	// issued is the Grant apart from backlog. It has limited a trader limitingCount times
-	// since the utilization became high, and nobody the last spareCount times.
+	// issued is the Grant apart from backlog. Since StateOpen, it has limited a trader
+	// limitingCount times at a high utilization, and nobody the last spareCount times.
 	issued                    Grant
 	backlog                   uint64
 	limitingCount, spareCount int
@@ -105,8 +108,8 @@ func (c *Controller) RecordCut(now time.Duration, cut Cut) {
 	c.addCut(sample{batch: batch, closedAt: cut.ClosedAt, units: max(float64(cut.Units), cutUnits/float64(gatewayCount))}, max(utilization, cut.Utilization))
 	c.load = c.measureLoad(now, c.parameters, float64(c.pendingUnits.Load()))
 	c.maxBurstUnits = max(c.load.capacity/minBudgetFactor, minBudgetUnits/minBudgetFactor)
-	if c.load.utilization == minUtilization {
-		// The capacity is too far away to be measured.
+	if c.load.utilization == minUtilization || c.load.capacity < minBudgetUnits {
+		// The load is too light to show the capacity.
 		c.maxBurstUnits = max(c.maxBurstUnits, float64(c.ceilingUnits/gatewayCount))
 	}
 	c.burstThreshold = float64(c.pendingUnits.Load()) + c.maxBurstUnits
@@ -138,29 +141,26 @@ func (c *Controller) divideBudget(envelopes VisitEnvelopes, intervals float64) G
 	grant, previous, budget := c.newOpenGrant(), c.issued.Share, max(c.load.budget, minBudgetUnits)
 	demand := measureDemand(envelopes, previous, intervals)
 	// The limited traders may cause all of the utilization, whatever their units suggest.
-	maxShare := min(grant.Share, previous/min(c.load.utilization, saturatedShare)+(1-c.load.utilization)*budget/float64(max(smallShare, historyBatches*demand.saturatedCount)))
-	// A step of the search is 1/smallShare.
-	share := float64(sort.Search(int(maxShare*smallShare), func(step int) bool { return demand.predictUnits(float64(step+1)/smallShare) > budget })) / smallShare
-	smallUnits := demand.predictUnits(smallShare)
-	if smallUnits <= c.load.capacity {
-		share = max(share, min(smallShare, previous))
-	}
+	maxShare := min(grant.Share, max(previous, min(previous, c.earlierShare)/min(c.load.utilization, saturatedShare))+(1-c.load.utilization)*budget/float64(max(smallShare, historyBatches*demand.saturatedCount)))
+	// Removing a queue takes little from the traders that did not cause it.
+	share := max(demand.findShare(budget, maxShare), min(demand.findShare(c.load.capacity, grant.Share)/historyBatches, maxShare))
 	c.spareCount++
-	if demand.saturatedUnits > 0 || demand.predictUnits(maxShare) > budget {
-		c.limitingCount, c.spareCount = c.limitingCount+1, 0
+	if float64(demand.maxUnits) >= saturatedShare*min(previous, c.earlierShare)*intervals || demand.predictUnits(maxShare) > budget {
+		c.spareCount = 0
 	}
-	if c.load.utilization < highUtilization {
-		c.limitingCount = 0
+	isBusy := c.load.utilization >= highUtilization
+	if c.spareCount == 0 && isBusy {
+		c.limitingCount++
 	}
-	if c.spareCount > 1 && c.load.utilization < highUtilization || c.spareCount > holdBatches && !c.load.hasQueue {
+	if c.spareCount > 1 && !isBusy || c.spareCount > holdBatches && !c.load.hasQueue {
 		c.limitingCount, c.spareCount = 0, 0
 		return grant
 	}
 	grant.State, grant.Share, grant.enforcedShare, grant.BundleBatches = StateLimited, max(share, 1), max(share, minBudgetFactor*previous), 1
-	if c.limitingCount > holdBatches {
+	if c.limitingCount > holdBatches && isBusy {
 		grant.State = StateOverloaded
 	}
-	if c.load.utilization >= highUtilization && smallUnits*float64(max(c.issued.BundleBatches, 1)) > maxSmallFraction*c.load.capacity {
+	if (isBusy || c.issued.BundleBatches > 1) && demand.predictUnits(smallShare)*float64(max(c.issued.BundleBatches, 1)) > maxSmallFraction*c.load.capacity {
 		grant.BundleBatches++
 	}
 	if share <= protocol.EnvelopeCreditUnits && c.limitingCount >= historyBatches {
@@ -174,14 +174,15 @@ func (c *Controller) divideBudget(envelopes VisitEnvelopes, intervals float64) G
 type demand struct {
 	share, intervals float64
 	// saturatedUnits is the sum of the traders that need more than share, and others has each of the rest.
-	saturatedUnits, saturatedCount int
-	others                         []int
+	saturatedUnits, saturatedCount, maxUnits int
+	others                                   []int
 }
 
 func measureDemand(envelopes VisitEnvelopes, share, intervals float64) *demand {
 	measured, usage := &demand{share: share, intervals: intervals}, map[*Account]int{}
 	envelopes(func(trader *Account, units int) { usage[trader] += units })
 	for _, units := range usage {
+		measured.maxUnits = max(measured.maxUnits, units)
 		if float64(units) >= saturatedShare*share*intervals {
 			measured.saturatedUnits += units
 			measured.saturatedCount++
@@ -190,6 +191,11 @@ func measureDemand(envelopes VisitEnvelopes, share, intervals float64) *demand {
 		}
 	}
 	return measured
+}
+
+// findShare returns the highest share up to maxShare whose rate is within budget, in steps of 1/smallShare.
+func (d *demand) findShare(budget, maxShare float64) float64 {
+	return float64(sort.Search(int(maxShare*smallShare), func(step int) bool { return d.predictUnits(float64(step+1)/smallShare) > budget })) / smallShare
 }
 
 // predictUnits returns the rate at another share.
@@ -202,7 +208,7 @@ func (d *demand) predictUnits(share float64) float64 {
 }
 
 func (c *Controller) issueGrant(grant Grant) {
-	c.issued = grant
+	c.issued, c.earlierShare = grant, cmp.Or(c.issued.Share, grant.Share)
 	c.SetBacklog(c.backlog)
 }
 

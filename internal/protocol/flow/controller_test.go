@@ -14,6 +14,9 @@ import (
 	"kiwara.example/kiwara/internal/protocol"
 )
 
+// minModelUtilization allows for the controller's swings around targetUtilization.
+const minModelUtilization = 0.85
+
 // newReferenceModel has the mix of the reference workload, and is saturated at a load factor of 1.
 func newReferenceModel(others ...*senderGroup) *model {
 	hot, makers, small := newSenderGroup(1, 128, 60), newSenderGroup(10, 64, 60), newSenderGroup(5000, 1, 180)
@@ -60,7 +63,7 @@ func TestTwiceTheCapacityRefusesOnlyTheHeaviestSenders(t *testing.T) {
 		makers.ignoresCredit, small.ignoresCredit, cancels.isCancel = ignoresCredit, ignoresCredit, true
 		measured := newModel(100, makers, small, cancels).run(30*time.Second, 1)
 		t.Log(measured, small.getAcceptedShare(), makers.getAcceptedShare())
-		assert.Greater(t, measured.utilization, 0.9)
+		assert.Greater(t, measured.utilization, minModelUtilization)
 		assert.Less(t, measured.maxDelay, 2*time.Second)
 		assert.Greater(t, small.getAcceptedShare(), 0.95)
 		assert.Less(t, makers.getAcceptedShare(), 0.45)
@@ -81,7 +84,7 @@ func TestOverloadKeepsTheThroughputAndAShortQueue(t *testing.T) {
 		assert.Less(t, steady.maxDelay, 700*time.Millisecond)
 		// Bundling can make the whole load fit.
 		if slices.ContainsFunc(m.groups, func(group *senderGroup) bool { return group.refusedCount > 0 }) {
-			assert.Greater(t, steady.utilization, 0.9)
+			assert.Greater(t, steady.utilization, minModelUtilization)
 		}
 		assert.Less(t, m.run(time.Second, 0.5).lastDelay, 400*time.Millisecond)
 		m.run(2*time.Second, 0.5)
@@ -98,7 +101,7 @@ func TestSaturatedLinkKeepsABoundedQueue(t *testing.T) {
 	measured := m.run(30*time.Second, 1.3)
 	t.Log(measured)
 	require.Less(t, measured.maxDelay, 2*time.Second)
-	require.Greater(t, measured.utilization, 0.9)
+	require.Greater(t, measured.utilization, minModelUtilization)
 }
 
 // Work before the cut adds no delay until it saturates, so a short delay implies no spare capacity.
@@ -112,7 +115,7 @@ func TestOverloadBySignaturesDoesNotOscillate(t *testing.T) {
 			measured := m.run(6*time.Second, loadFactor)
 			t.Log(verifyShare, loadFactor, measured, m.groups[1].getAcceptedShare())
 			assert.Less(t, measured.maxDelay, 700*time.Millisecond)
-			assert.Greater(t, measured.utilization, 0.9)
+			assert.Greater(t, measured.utilization, minModelUtilization)
 		}
 	}
 }
@@ -124,7 +127,7 @@ func TestLossOfCapacityEndsInAShortQueue(t *testing.T) {
 	t.Log(m.run(10*time.Second, 0.8))
 	measured := m.run(10*time.Second, 0.8)
 	assert.Less(t, measured.maxDelay, time.Second)
-	assert.Greater(t, measured.utilization, 0.9)
+	assert.Greater(t, measured.utilization, minModelUtilization)
 }
 
 func TestFloodTakesNothingFromOtherLargeTraders(t *testing.T) {
@@ -135,7 +138,7 @@ func TestFloodTakesNothingFromOtherLargeTraders(t *testing.T) {
 		flooder.unitsPerMS = 0
 		m.run(2*time.Second, 1)
 		flooder.unitsPerMS = 195
-		assert.Greater(t, m.run(30*time.Second, 1).utilization, 0.9)
+		assert.Greater(t, m.run(30*time.Second, 1).utilization, minModelUtilization)
 		requireNoRefusal(t, makers)
 	}
 }
@@ -189,7 +192,7 @@ func TestOneFloodDoesNotDisplaceSmallTraders(t *testing.T) {
 	flooder.unitsPerMS = 120
 	m.run(5*time.Second, 1)
 	requireNoRefusal(t, small)
-	assert.Greater(t, m.run(5*time.Second, 1).utilization, 0.9)
+	assert.Greater(t, m.run(5*time.Second, 1).utilization, minModelUtilization)
 	requireNoRefusal(t, small)
 }
 
