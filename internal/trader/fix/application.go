@@ -3,6 +3,7 @@ package fix
 import (
 	"context"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/quickfixgo/enum"
@@ -19,13 +20,21 @@ type application struct {
 	stagedBundles []bundle
 }
 
-func (a *application) PeekReport() fixsession.Message {
-	return readState(a.journal, func(s *state) fixsession.Message {
-		if len(s.Outbox) == 0 {
-			return nil
-		}
-		return s.Outbox[0].buildMessage(a.catalog.Load())
-	})
+// PeekReports builds the messages in parallel and without the journal's lock, because a queued report never changes.
+func (a *application) PeekReports(maxCount int) []fixsession.Message {
+	const reportsPerTask = 128
+	reports := readState(a.journal, func(s *state) []*report { return slices.Clone(s.Outbox[:min(maxCount, len(s.Outbox))]) })
+	messages, catalog := make([]fixsession.Message, len(reports)), a.catalog.Load()
+	var tasks sync.WaitGroup
+	for first := 0; first < len(reports); first += reportsPerTask {
+		tasks.Go(func() {
+			for i := first; i < min(first+reportsPerTask, len(reports)); i++ {
+				messages[i] = reports[i].buildMessage(catalog)
+			}
+		})
+	}
+	tasks.Wait()
+	return messages
 }
 
 func (a *application) HandleRequest(message fixsession.Message) (rejection quickfix.MessageRejectError, err error) {

@@ -16,7 +16,12 @@ func (s *state) getCurrentVersion(o *order) *order {
 	if o == nil {
 		return nil
 	}
-	return s.currentVersions[o.OrderID]
+	return s.getChain(o.OrderID)
+}
+
+// getChain returns the current version of the chain with orderID, or nil.
+func (s *state) getChain(orderID uint64) *order {
+	return cmp.Or(s.laterVersions[orderID], s.Orders[orderID])
 }
 
 // findChain returns the current version of the chain that clOrdID belongs to, or nil.
@@ -24,24 +29,24 @@ func (s *state) findChain(clOrdID string) *order {
 	if id, isKnown := s.ClOrdIDs[clOrdID]; isKnown {
 		return s.getCurrentVersion(s.Orders[id])
 	}
-	return s.currentVersions[s.Receipts[clOrdID].OrderID]
+	return s.getChain(s.Receipts[clOrdID].OrderID)
 }
 
 // listActiveOrders returns the current versions of the open and pending chains in scope, oldest first.
 func (s *state) listActiveOrders(scope orderScope) (orders []*order) {
-	for _, o := range s.currentVersions {
-		if o.isActive() && scope.matchesOrder(o) {
+	s.activeIDs = slices.DeleteFunc(s.activeIDs, func(orderID uint64) bool { return !s.getChain(orderID).isActive() })
+	for _, orderID := range s.activeIDs {
+		if o := s.getChain(orderID); scope.matchesOrder(o) {
 			orders = append(orders, o)
 		}
 	}
-	slices.SortFunc(orders, func(a, b *order) int { return cmp.Compare(a.OrderID, b.OrderID) })
 	return orders
 }
 
 // listQuotes returns the current versions of the open and pending quotes with key, oldest first.
 func (s *state) listQuotes(key quoteKey) (orders []*order) {
 	for _, orderID := range s.quoteIDs[key] {
-		if o := s.currentVersions[orderID]; o != nil && o.isActive() {
+		if o := s.getChain(orderID); o != nil && o.isActive() {
 			orders = append(orders, o)
 		}
 	}
@@ -59,13 +64,17 @@ func (s *state) indexQuote(o *order) {
 }
 
 func (s *state) indexCurrentVersions() {
-	s.currentVersions = map[uint64]*order{}
+	s.laterVersions, s.activeIDs = map[uint64]*order{}, nil
 	for _, id := range slices.Sorted(maps.Keys(s.Orders)) {
 		o := s.Orders[id]
-		if s.currentVersions[o.OrderID] == nil || (o.Status != enum.OrdStatus_PENDING_NEW && o.Status != enum.OrdStatus_REJECTED) {
-			s.currentVersions[o.OrderID] = o
+		wasOpened := o.Status != enum.OrdStatus_PENDING_NEW && o.Status != enum.OrdStatus_REJECTED
+		if id != o.OrderID && (wasOpened || s.getChain(o.OrderID) == nil) {
+			s.laterVersions[o.OrderID] = o
 		}
+		s.activeIDs = append(s.activeIDs, o.OrderID)
 	}
+	slices.Sort(s.activeIDs)
+	s.activeIDs = slices.Compact(s.activeIDs)
 }
 
 // pruneOrders releases the ClOrdIDs of the closed versions that no request names. It deletes these versions, except

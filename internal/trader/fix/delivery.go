@@ -4,14 +4,14 @@ import "slices"
 
 // sentReport is a report that has left the outbox under a sequence number.
 type sentReport struct {
-	report   report
+	report   *report
 	sequence int
 }
 
 // applyDelivery applies the sent message and the confirmation of e.
 func (s *state) applyDelivery(e *entry) {
 	if e.Message != nil {
-		s.sentMessages[e.MessageSequence] = e.position
+		s.sentMessages = append(s.sentMessages[:min(len(s.sentMessages), e.MessageSequence-1)], e.position)
 	}
 	if isReport(e.Message) && len(s.Outbox) > 0 {
 		if e.NeedsConfirmation {
@@ -27,7 +27,7 @@ func (s *state) applyDelivery(e *entry) {
 // requeueUnconfirmed moves the unconfirmed reports to the front of the outbox, because no resend request can recover
 // them after a sequence reset.
 func (s *state) requeueUnconfirmed() {
-	var reports []report
+	var reports []*report
 	for _, sent := range s.unconfirmed {
 		sent.report.IsResend = true
 		reports = append(reports, sent.report)

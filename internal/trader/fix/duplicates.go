@@ -33,11 +33,20 @@ type receipt struct {
 	OrderID uint64 `json:",omitempty"`
 }
 
+type keyedReceipt struct {
+	key string
+	receipt
+}
+
 func (s *state) pruneReceipts(now time.Time) {
+	for _, added := range s.orderReceipts {
+		s.Receipts[added.key] = added.receipt
+	}
+	s.orderReceipts = nil
 	keys := slices.SortedFunc(maps.Keys(s.Receipts), func(a, b string) int { return cmp.Compare(s.Receipts[b].TimeMS, s.Receipts[a].TimeMS) })
 	for index, key := range keys {
 		r := s.Receipts[key]
-		current := s.currentVersions[r.OrderID]
+		current := s.getChain(r.OrderID)
 		if (index >= maxReceipts || now.Sub(time.UnixMilli(r.TimeMS)) > receiptRetention) && (current == nil || !current.isActive()) {
 			delete(s.Receipts, key)
 			s.PrunedUntilMS = max(s.PrunedUntilMS, r.TimeMS)

@@ -56,7 +56,6 @@ func (j *journal) replayRecord(position storage.Position, record []byte, id iden
 	case e.Checkpoint != nil:
 		j.state = e.Checkpoint
 		j.state.restoreIndexes()
-		j.state.sentMessages = map[int]storage.Position{}
 	case j.state != nil: // Pruning may leave entries before the first checkpoint.
 		j.state.apply(&e)
 	}
@@ -94,7 +93,7 @@ func (j *journal) readMessage(sequence int) ([]byte, error) {
 	if err := j.flush(); err != nil {
 		return nil, err
 	}
-	record, err := j.log.Read(readState(j, func(s *state) storage.Position { return s.sentMessages[sequence] }))
+	record, err := j.log.Read(readState(j, func(s *state) storage.Position { return s.sentMessages[sequence-1] }))
 	if err != nil {
 		return nil, err
 	}

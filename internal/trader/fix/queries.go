@@ -33,8 +33,9 @@ func (t *translator) answerQuery(messageType enum.MsgType) error {
 // addStatusReport describes o, or an unknown order if o is nil.
 func (t *translator) addStatusReport(o *order, extra fields) {
 	r := newExecutionReport(o, enum.ExecType_ORDER_STATUS, statusExecID, t.entry.TimeMS)
+	r.Fields = fields{}
 	if o == nil {
-		maps.Copy(r.Fields, t.describeUnknownOrder())
+		r.Fields = t.describeUnknownOrder()
 		r.Fields[tag.OrdRejReason] = string(enum.OrdRejReason_UNKNOWN_ORDER)
 	}
 	maps.Copy(r.Fields, extra)
@@ -85,7 +86,7 @@ func (t *translator) reportSecurities(scope orderScope) error {
 		fragments = append(fragments, nil)
 	}
 	for i, fragment := range fragments {
-		r := report{Type: enum.MsgType_SECURITY_LIST, Fields: fields{
+		r := &report{Type: enum.MsgType_SECURITY_LIST, Fields: fields{
 			tag.SecurityReqID: t.getField(tag.SecurityReqID), tag.SecurityResponseID: fmt.Sprintf("%d-%d-%d", t.entry.TimeMS, t.state.NextTargetSequence, i),
 			tag.SecurityRequestResult: string(enum.SecurityRequestResult_VALID_REQUEST),
 			tag.TotNoRelatedSym:       fmt.Sprint(len(instruments)), tag.LastFragment: formatFlag(i == len(fragments)-1),

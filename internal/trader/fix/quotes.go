@@ -127,11 +127,11 @@ func (t *translator) addQuoteEntry(account client.AccountID, entry fixsession.Me
 	return nil
 }
 
-func (t *translator) buildQuoteAcknowledgment(status enum.QuoteStatus) report {
-	return report{Type: enum.MsgType_MASS_QUOTE_ACKNOWLEDGEMENT, Fields: fields{tag.QuoteID: t.getField(tag.QuoteID), tag.QuoteStatus: string(status)}}
+func (t *translator) buildQuoteAcknowledgment(status enum.QuoteStatus) *report {
+	return &report{Type: enum.MsgType_MASS_QUOTE_ACKNOWLEDGEMENT, Fields: fields{tag.QuoteID: t.getField(tag.QuoteID), tag.QuoteStatus: string(status)}}
 }
 
-func (t *translator) buildQuoteRejection(cause error) report {
+func (t *translator) buildQuoteRejection(cause error) *report {
 	r := t.buildQuoteAcknowledgment(enum.QuoteStatus_REJECTED)
 	r.Fields[tag.QuoteRejectReason], r.Fields[tag.Text] = string(enum.QuoteRejectReason_OTHER), cause.Error()
 	if errors.Is(cause, errDuplicateClOrdID) {

@@ -36,7 +36,12 @@ type report struct {
 	// Order, if set, is a copy that supplies the order's fields. Fields overrides them.
 	Order  *order       `json:",omitempty"`
 	Fill   *client.Fill `json:",omitempty"`
-	Fields fields
+	Fields fields       `json:",omitempty"`
+	// ExecType and ExecID belong to an ExecutionReport. A journal of release 0.3.0 has them in Fields.
+	ExecType enum.ExecType `json:",omitempty"`
+	ExecID   string        `json:",omitempty"`
+	// FillID is the exchange's ID of Fill.
+	FillID string `json:",omitempty"`
 	// Securities are the instruments of a SecurityList.
 	Securities []fields `json:",omitempty"`
 	// Route holds the sub IDs of the header.
@@ -60,23 +65,23 @@ func isReport(message []byte) bool {
 }
 
 // newExecutionReport copies o, which may be nil.
-func newExecutionReport(o *order, execType enum.ExecType, execID string, timeMS int64) report {
-	r := report{Type: enum.MsgType_EXECUTION_REPORT, TimeMS: timeMS, Fields: fields{tag.ExecType: string(execType), tag.ExecID: execID}}
+func newExecutionReport(o *order, execType enum.ExecType, execID string, timeMS int64) *report {
+	r := &report{Type: enum.MsgType_EXECUTION_REPORT, TimeMS: timeMS, ExecType: execType, ExecID: execID}
 	if o != nil {
 		r.Order, r.Route = new(*o), o.Route
 	}
 	return r
 }
 
-func newOrderRejection(o *order, execID, reason string, timeMS int64) report {
+func newOrderRejection(o *order, execID, reason string, timeMS int64) *report {
 	r := newExecutionReport(o, enum.ExecType_REJECTED, execID, timeMS)
-	r.Fields[tag.OrdRejReason], r.Fields[tag.Text] = string(enum.OrdRejReason_OTHER), reason
+	r.Fields = fields{tag.OrdRejReason: string(enum.OrdRejReason_OTHER), tag.Text: reason}
 	return r
 }
 
 // newCancelRejection answers a cancel or a replace. target is the current version of the chain, whose ClOrdID FIX
 // prescribes as OrigClOrdID, or nil if origClOrdID is unknown.
-func newCancelRejection(clOrdID, origClOrdID string, target *order, isReplace bool, reason string, timeMS int64) report {
+func newCancelRejection(clOrdID, origClOrdID string, target *order, isReplace bool, reason string, timeMS int64) *report {
 	orderID, status, code := noOrderID, enum.OrdStatus_REJECTED, enum.CxlRejReason_UNKNOWN_ORDER
 	if target != nil {
 		origClOrdID, orderID, status, code = target.ClOrdID, fmt.Sprint(target.OrderID), target.Status, enum.CxlRejReason_OTHER
@@ -88,7 +93,7 @@ func newCancelRejection(clOrdID, origClOrdID string, target *order, isReplace bo
 	if isReplace {
 		responseTo = enum.CxlRejResponseTo_ORDER_CANCEL_REPLACE_REQUEST
 	}
-	return report{Type: enum.MsgType_ORDER_CANCEL_REJECT, TimeMS: timeMS, Fields: fields{
+	return &report{Type: enum.MsgType_ORDER_CANCEL_REJECT, TimeMS: timeMS, Fields: fields{
 		tag.OrderID: orderID, tag.ClOrdID: clOrdID, tag.OrigClOrdID: origClOrdID, tag.OrdStatus: string(status),
 		tag.CxlRejResponseTo: string(responseTo), tag.CxlRejReason: string(code), tag.Text: reason,
 	}}
@@ -99,6 +104,9 @@ func (r *report) buildMessage(catalog *client.Catalog) fixsession.Message {
 	if r.IsResend {
 		message.AddField(tag.PossResend, "Y")
 	}
+	message.AddField(tag.ExecType, string(r.ExecType))
+	message.AddField(tag.ExecID, r.ExecID)
+	message.AddField(tag.SecondaryExecID, r.FillID)
 	if r.Order != nil {
 		addOrderFields(&message, r.Order, catalog)
 	}

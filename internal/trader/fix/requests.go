@@ -34,8 +34,8 @@ type translator struct {
 
 func (t *translator) translate() quickfix.MessageRejectError {
 	rejection, route := t.addRequestsOrRejection(), t.message.GetReplyRoute()
-	for i := range t.entry.Reports {
-		t.entry.Reports[i].Route = route
+	for _, r := range t.entry.Reports {
+		r.Route = route
 	}
 	for _, r := range t.entry.Requests {
 		if r.Order != nil {
@@ -241,14 +241,14 @@ func (t *translator) checkMassRequestType(name string, field quickfix.Tag) error
 	return nil
 }
 
-func (t *translator) buildMassCancelReport(response fields) report {
+func (t *translator) buildMassCancelReport(response fields) *report {
 	maps.Copy(response, fields{
 		tag.OrderID: fmt.Sprint(t.nextID), tag.ClOrdID: t.getField(tag.ClOrdID), tag.MassCancelRequestType: t.getField(tag.MassCancelRequestType),
 	})
-	return report{Type: enum.MsgType_ORDER_MASS_CANCEL_REPORT, TimeMS: t.entry.TimeMS, Fields: response}
+	return &report{Type: enum.MsgType_ORDER_MASS_CANCEL_REPORT, TimeMS: t.entry.TimeMS, Fields: response}
 }
 
-func (t *translator) rejectRequest(messageType enum.MsgType, cause error) report {
+func (t *translator) rejectRequest(messageType enum.MsgType, cause error) *report {
 	switch messageType {
 	case enum.MsgType_ORDER_SINGLE:
 		return t.buildOrderRejection(cause)
@@ -266,7 +266,7 @@ func (t *translator) rejectRequest(messageType enum.MsgType, cause error) report
 }
 
 // rejectAmendment also links the ClOrdID of a replace to its chain, because the next request may already name it.
-func (t *translator) rejectAmendment(isReplace bool, cause error) report {
+func (t *translator) rejectAmendment(isReplace bool, cause error) *report {
 	clOrdID, origClOrdID := t.getField(tag.ClOrdID), t.getField(tag.OrigClOrdID)
 	current := t.state.findChain(origClOrdID)
 	r := newCancelRejection(clOrdID, origClOrdID, current, isReplace, cause.Error(), t.entry.TimeMS)
@@ -278,7 +278,7 @@ func (t *translator) rejectAmendment(isReplace bool, cause error) report {
 	return r
 }
 
-func (t *translator) buildOrderRejection(cause error) report {
+func (t *translator) buildOrderRejection(cause error) *report {
 	clOrdID, execID := t.getField(tag.ClOrdID), fmt.Sprintf("R%d-%d-%d", t.entry.TimeMS, t.nextID, t.state.NextTargetSequence)
 	if errors.Is(cause, errDuplicateClOrdID) {
 		// The report describes the existing chain, which stays as it is.

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"math/big"
 	"slices"
+	"strconv"
 
 	"github.com/quickfixgo/enum"
 	"github.com/quickfixgo/tag"
@@ -18,10 +19,11 @@ const reasonRestarted = "the bridge restarted before the request reached a batch
 // applySettlement turns the trader's records of one batch into reports. It ignores orders that others placed.
 func (s *state) applySettlement(e *entry) {
 	s.Batch = new(*e.Batch)
+	execIDPrefix := fmt.Sprint(*e.Batch, "-")
 	index, hasBarrier, appliedCancelIDs := 0, false, slices.Sorted(slices.Values(e.AppliedCancelIDs))
 	for record := range (client.TraderRecords{Encoded: e.Records}).All() {
 		index++
-		event := orderEvent{s, fmt.Sprintf("%d-%d", *e.Batch, index), e.TimeMS, appliedCancelIDs}
+		event := orderEvent{s, execIDPrefix + strconv.Itoa(index), e.TimeMS, appliedCancelIDs}
 		switch record.Kind {
 		case client.RecordOrderOpened:
 			event.applyOpening(record.Order.ClientOrderID)
@@ -53,32 +55,33 @@ type orderEvent struct {
 	appliedCancelIDs []uint64
 }
 
-// addReport queues an execution report of o as it is now, and returns the report's fields for additions.
-func (e orderEvent) addReport(o *order, execType enum.ExecType, fill *client.Fill) fields {
+// addReport queues an execution report of o as it is now, and returns it for additions.
+func (e orderEvent) addReport(o *order, execType enum.ExecType) *report {
 	r := newExecutionReport(o, execType, e.execID, e.timeMS)
-	r.Fill = fill
 	e.Outbox = append(e.Outbox, r)
-	return r.Fields
+	return r
 }
 
 func (e orderEvent) applyOpening(id uint64) {
-	if e.Orders[id] == nil || e.Requests[id] == nil {
+	o := e.Orders[id]
+	if o == nil || e.Requests[id] == nil {
 		return
 	}
-	o, r := e.Orders[id], e.takeRequest(id)
-	if target := e.Orders[r.TargetID]; target != nil {
+	r := e.takeRequest(id)
+	if r.TargetID != 0 {
+		target := e.Orders[r.TargetID]
 		target.IsReplaced = false // The chain stays open for the reports of these cancels.
 		e.failPendingCancels(target)
 		target.Status = enum.OrdStatus_CANCELED
+		e.laterVersions[o.OrderID] = o
 	}
-	e.currentVersions[o.OrderID] = o
 	if o.Status = enum.OrdStatus_NEW; o.FilledLots > 0 {
 		o.Status = enum.OrdStatus_PARTIALLY_FILLED
 	}
 	if r.TargetID == 0 {
-		e.addReport(o, enum.ExecType_NEW, nil)
+		e.addReport(o, enum.ExecType_NEW)
 	} else {
-		e.addReport(o, enum.ExecType_REPLACED, nil)[tag.OrigClOrdID] = e.Orders[r.TargetID].ClOrdID
+		e.addReport(o, enum.ExecType_REPLACED).Fields = fields{tag.OrigClOrdID: e.Orders[r.TargetID].ClOrdID}
 	}
 }
 
@@ -92,7 +95,8 @@ func (e orderEvent) applyFill(fill client.Fill) {
 	if o.Status = enum.OrdStatus_PARTIALLY_FILLED; fill.Remaining == 0 {
 		o.Status = enum.OrdStatus_FILLED
 	}
-	e.addReport(o, enum.ExecType_TRADE, &fill)[tag.SecondaryExecID] = fill.FormatID(*e.Batch, e.Identity.Trader)
+	r := e.addReport(o, enum.ExecType_TRADE)
+	r.Fill, r.FillID = &fill, fill.FormatID(*e.Batch, e.Identity.Trader)
 }
 
 func (e orderEvent) applyClosure(closure client.OrderClosure) {
@@ -107,13 +111,13 @@ func (e orderEvent) applyClosure(closure client.OrderClosure) {
 	switch o.Status = enum.OrdStatus_CANCELED; {
 	case closure.Reason == protocol.CloseExpired && o.TimeInForce == client.GoodTillTime:
 		o.Status = enum.OrdStatus_EXPIRED
-		e.addReport(o, enum.ExecType_EXPIRED, nil)
+		e.addReport(o, enum.ExecType_EXPIRED)
 	case closure.Reason == protocol.CloseCancelled && len(o.PendingCancels) > 0:
 		r := e.takeRequest(e.findAppliedCancel(o))
-		maps.Copy(e.addReport(o, enum.ExecType_CANCELED, nil), fields{tag.ClOrdID: r.ClOrdID, tag.OrigClOrdID: o.ClOrdID})
-		e.Outbox[len(e.Outbox)-1].Route = r.Route
+		answer := e.addReport(o, enum.ExecType_CANCELED)
+		answer.Fields, answer.Route = fields{tag.ClOrdID: r.ClOrdID, tag.OrigClOrdID: o.ClOrdID}, r.Route
 	default:
-		e.addReport(o, enum.ExecType_CANCELED, nil)[tag.Text] = closure.Reason.String()
+		e.addReport(o, enum.ExecType_CANCELED).Fields = fields{tag.Text: closure.Reason.String()}
 	}
 	e.failPendingCancels(o)
 }

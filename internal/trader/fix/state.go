@@ -98,31 +98,35 @@ type state struct {
 	// Orders is keyed by client order ID. A sequence reset prunes it.
 	Orders   map[uint64]*order
 	Requests map[uint64]*request
-	// currentVersions indexes Orders by OrderID.
-	currentVersions map[uint64]*order
+	// laterVersions maps an OrderID to the chain's current version, unless that is the first.
+	laterVersions map[uint64]*order
+	// activeIDs has the OrderID of every open or pending chain, and of some closed ones, in increasing order.
+	activeIDs []uint64
 	// replacementIDs maps an OrderID to the IDs of its pending replace requests, oldest first.
 	replacementIDs map[uint64][]uint64
 	// quoteIDs has the OrderID of every open or pending quote, and of some closed ones.
 	quoteIDs map[quoteKey][]uint64
 	// ClOrdIDs maps each ClOrdID that is in use to its client order ID.
 	ClOrdIDs map[string]uint64
-	// Receipts is keyed by ClOrdID. It is complete for the requests that arrived after PrunedUntilMS.
-	Receipts      map[string]receipt
+	// Receipts is keyed by ClOrdID. With orderReceipts, it is complete for the requests that arrived after PrunedUntilMS.
+	Receipts map[string]receipt
+	// orderReceipts join Receipts at the next sequence reset. Until then ClOrdIDs has their keys.
+	orderReceipts []keyedReceipt
 	PrunedUntilMS int64
 	// Outbox holds the reports that have no FIX sequence number yet.
-	Outbox []report
+	Outbox []*report
 
 	NextSenderSequence, NextTargetSequence int
 	SessionStart                           time.Time
-	// sentMessages locates the entries of the messages since SessionStart, by sequence number, for resend requests.
-	sentMessages map[int]storage.Position
+	// sentMessages locates the entries of the messages since SessionStart, from sequence number 1, for resend requests.
+	sentMessages []storage.Position
 	// unconfirmed holds the sent reports that the initiator may not have received, oldest first.
 	unconfirmed []sentReport
 }
 
 func newState(id identity) *state {
 	return &state{
-		Identity: id, Orders: map[uint64]*order{}, Requests: map[uint64]*request{}, currentVersions: map[uint64]*order{},
+		Identity: id, Orders: map[uint64]*order{}, Requests: map[uint64]*request{}, laterVersions: map[uint64]*order{},
 		replacementIDs: map[uint64][]uint64{}, quoteIDs: map[quoteKey][]uint64{}, ClOrdIDs: map[string]uint64{}, Receipts: map[string]receipt{},
 	}
 }
@@ -163,7 +167,7 @@ type entry struct {
 	// Receipts are those that Requests does not imply: of a cancel, of a mass cancel, or of a replace that the bridge rejected.
 	Receipts map[string]receipt `json:",omitempty"`
 	// Reports answer a FIX message without the exchange.
-	Reports []report `json:",omitempty"`
+	Reports []*report `json:",omitempty"`
 	// FailedIDs are requests that had no effect, because of Reason.
 	FailedIDs []uint64 `json:",omitempty"`
 	Reason    string   `json:",omitempty"`
@@ -209,7 +213,7 @@ func (s *state) apply(e *entry) {
 
 // resetSession starts a FIX session at sequence number 1, and prunes the closed orders.
 func (s *state) resetSession(now time.Time) {
-	s.NextSenderSequence, s.NextTargetSequence, s.SessionStart, s.sentMessages = 1, 1, now, map[int]storage.Position{}
+	s.NextSenderSequence, s.NextTargetSequence, s.SessionStart, s.sentMessages = 1, 1, now, nil
 	s.requeueUnconfirmed()
 	s.pruneReceipts(now)
 	s.pruneOrders()
@@ -226,12 +230,13 @@ func (s *state) addRequest(r *request, timeMS int64) {
 		}
 		return
 	}
-	s.Orders[r.ID], s.ClOrdIDs[r.ClOrdID], s.Receipts[r.ClOrdID] = new(*r.Order), r.ID, receipt{timeMS, r.Order.OrderID}
+	s.Orders[r.ID], s.ClOrdIDs[r.ClOrdID] = new(*r.Order), r.ID
+	s.orderReceipts = append(s.orderReceipts, keyedReceipt{r.ClOrdID, receipt{timeMS, r.Order.OrderID}})
 	if r.isReplacement() {
 		s.replacementIDs[r.Order.OrderID] = append(s.replacementIDs[r.Order.OrderID], r.ID)
 		return
 	}
-	s.currentVersions[r.ID] = s.Orders[r.ID]
+	s.activeIDs = append(s.activeIDs, r.ID)
 	if r.Order.QuoteEntryID != "" {
 		s.indexQuote(r.Order)
 	}

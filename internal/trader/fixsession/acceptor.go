@@ -28,8 +28,10 @@ const (
 	// maxPendingLogons bounds the connections that have not logged on. One more closes the oldest.
 	maxPendingLogons    = 16
 	acceptRetryInterval = 100 * time.Millisecond
-	// maxEventsPerFlush bounds how long a burst delays its first message.
-	maxEventsPerFlush = 2048
+	// A round of the session handles these, and then syncs the disk once. An order has at least two reports, so under
+	// overload the requests wait in the socket instead of the reports in memory.
+	maxRequestsPerRound = 512
+	maxReportsPerRound  = 2048
 	// reconnectTimeout is how long a logon waits for the previous connection to end.
 	reconnectTimeout = logoutTimeout + time.Second
 )
@@ -48,8 +50,8 @@ type Application interface {
 	ConfirmMessages(lastSequence int) error
 	// ResetSequences sets both sequence numbers to 1, and queues the unconfirmed reports again.
 	ResetSequences() error
-	// PeekReport returns the first queued report, or nil.
-	PeekReport() Message
+	// PeekReports returns the first queued reports, at most maxCount.
+	PeekReports(maxCount int) []Message
 	// HandleRequest consumes the incoming sequence number, unless it returns a rejection or an error.
 	HandleRequest(request Message) (quickfix.MessageRejectError, error)
 	// Flush makes all changes durable, and then acts on the requests. No message is written before it has returned.
@@ -67,7 +69,7 @@ type Config struct {
 	Application Application
 	// RequestTypes lists the messages that Application handles. Others get a BusinessMessageReject.
 	RequestTypes []enum.MsgType
-	// ReportQueued signals that PeekReport may have a new result.
+	// ReportQueued signals that PeekReports may have a new result.
 	ReportQueued <-chan struct{}
 	Logger       *slog.Logger
 }
@@ -159,22 +161,23 @@ func (a *acceptor) serveSocket(ctx context.Context, pending pendingLogon, s sock
 	return current.err
 }
 
-// runSession passes events to s until it ends. It flushes before it waits, so a burst shares one disk sync.
+// runSession passes events to s until it ends. A burst shares the disk sync of one round.
 func runSession(ctx context.Context, s *session, c *connection) {
 	ticker := time.NewTicker(timerResolution)
 	defer ticker.Stop()
 	defer s.flushMessages()
-	for shutdown, eventCount := ctx.Done(), 1; s.err == nil; eventCount++ {
-		hasSentReport := c.hasReportCapacity() && s.sendNextReport()
-		if eventCount%maxEventsPerFlush == 0 || !hasSentReport && len(c.incoming) == 0 {
-			s.flushMessages()
-		} else if len(c.incoming) == 0 {
-			continue
+	for shutdown := ctx.Done(); s.err == nil; {
+		if c.hasReportCapacity() {
+			s.sendReports()
 		}
-		select {
+		s.flushMessages()
+		if s.err != nil {
+			return
+		}
+		select { // After a report, written ends the wait.
 		case m, isOpen := <-c.incoming:
 			if isOpen {
-				s.handleMessage(m)
+				handleBurst(s, c, m)
 			} else {
 				s.handleReadError(cmp.Or(c.readErr, io.EOF))
 			}
@@ -186,5 +189,20 @@ func runSession(ctx context.Context, s *session, c *connection) {
 		case <-s.ReportQueued:
 		case <-c.written:
 		}
+	}
+}
+
+// handleBurst handles m and the messages that wait behind it. The answer to a session-level message, such as a
+// Logout, follows the reports of the requests before it.
+func handleBurst(s *session, c *connection, m Message) {
+	for count := 1; ; count++ {
+		if sessionMessages[m.GetType()] != nil && c.hasReportCapacity() {
+			s.sendReports()
+		}
+		s.handleMessage(m)
+		if count == maxRequestsPerRound || len(c.incoming) == 0 || s.err != nil {
+			return
+		}
+		m = <-c.incoming
 	}
 }

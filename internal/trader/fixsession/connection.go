@@ -36,7 +36,7 @@ type connection struct {
 
 // startConnection takes over scanner, which reads from s. onGarbled is called once for each run of garbled input.
 func startConnection(s socket, scanner *bufio.Scanner, onGarbled func()) *connection {
-	c := &connection{socket: s, incoming: make(chan Message, maxEventsPerFlush), outgoing: make(chan []byte, writeQueueLength), written: make(chan struct{}, 1)}
+	c := &connection{socket: s, incoming: make(chan Message, maxRequestsPerRound), outgoing: make(chan []byte, writeQueueLength), written: make(chan struct{}, 1)}
 	go c.readMessages(scanner, onGarbled)
 	go c.writeMessages()
 	return c

@@ -78,12 +78,13 @@ func formatCheckSum(data []byte) string {
 	for _, value := range data {
 		sum += value
 	}
-	return fmt.Sprintf("10=%03d%s", sum, delimiter)
+	const padding = 1000 // It gives the sum three digits after a leading 1.
+	return "10=" + strconv.Itoa(padding + int(sum))[1:] + delimiter
 }
 
 // parseMessage parses a token of newFrameScanner.
 func parseMessage(frame []byte) (Message, error) {
-	var m Message
+	m := make(Message, 0, bytes.Count(frame, []byte(delimiter)))
 	for rest := string(frame[:max(0, len(frame)-checkSumBytes)]); rest != ""; {
 		name, tail, _ := strings.Cut(rest, "=")
 		number, err := strconv.Atoi(name)

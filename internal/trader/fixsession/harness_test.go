@@ -55,12 +55,12 @@ func (a *echoApplication) StoreMessage(_ int, encoded []byte) error {
 	return nil
 }
 
-func (a *echoApplication) PeekReport() Message {
-	if len(a.queuedIDs) == 0 {
-		return nil
+func (a *echoApplication) PeekReports(maxCount int) (reports []Message) {
+	for _, id := range a.queuedIDs[:min(maxCount, len(a.queuedIDs))] {
+		reports = append(reports, NewMessage(enum.MsgType_ORDER_CANCEL_REJECT, Field{tag.OrderID, "NONE"}, Field{tag.OrdStatus, "8"},
+			Field{tag.OrigClOrdID, "X"}, Field{tag.CxlRejResponseTo, "1"}, Field{tag.ClOrdID, id}, Field{tag.Text, id}))
 	}
-	return NewMessage(enum.MsgType_ORDER_CANCEL_REJECT, Field{tag.OrderID, "NONE"}, Field{tag.OrdStatus, "8"}, Field{tag.OrigClOrdID, "X"},
-		Field{tag.CxlRejResponseTo, "1"}, Field{tag.ClOrdID, a.queuedIDs[0]}, Field{tag.Text, a.queuedIDs[0]})
+	return reports
 }
 
 func (a *echoApplication) HandleRequest(request Message) (quickfix.MessageRejectError, error) {

@@ -9,6 +9,8 @@ import (
 	"github.com/quickfixgo/tag"
 )
 
+const usualFieldCount = 32
+
 // Field is one tag and its value.
 type Field struct {
 	Tag   quickfix.Tag
@@ -21,7 +23,6 @@ type Message []Field
 
 // NewMessage builds an outgoing message from the fields that have a value.
 func NewMessage(messageType enum.MsgType, fields ...Field) Message {
-	const usualFieldCount = 32
 	m := append(make(Message, 0, usualFieldCount), Field{tag.MsgType, string(messageType)})
 	for _, f := range fields {
 		m.AddField(f.Tag, f.Value)

@@ -1,6 +1,7 @@
 package fixsession
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
 	"slices"
@@ -12,7 +13,7 @@ import (
 	"github.com/quickfixgo/tag"
 )
 
-const maxUnflushedBytes = 512 << 10
+const maxUnflushedBytes = 1 << 20
 
 // sender numbers, stores and resends the outgoing messages of one connection.
 type sender struct {
@@ -23,8 +24,13 @@ type sender struct {
 	logonRoute []Field
 	// maxMessageBytes is the initiator's MaxMessageSize (383), or 0.
 	maxMessageBytes int
-	// unflushed holds the encoded messages that may not be durable yet.
-	unflushed []byte
+	// scratch is reused by encodeMessage, and sendingTime is the text of sendingTimeMS.
+	scratch       Message
+	sendingTime   string
+	sendingTimeMS int64
+	// unflushed holds the encoded messages that may not be durable yet, of unflushedBytes in all.
+	unflushed      [][]byte
+	unflushedBytes int
 	// err is the reason to end the connection. Once it is set, no message is numbered.
 	err error
 }
@@ -49,14 +55,15 @@ func (s *sender) storeAndWrite(sequence int, encoded []byte) {
 
 // encodeMessage completes the header, and shortens Text (58) if the message is too long for the initiator.
 func (s *sender) encodeMessage(m Message, sequence int) []byte {
-	complete := NewMessage(m.GetType(), Field{tag.SenderCompID, s.SenderCompID}, Field{tag.TargetCompID, s.TargetCompID},
-		Field{tag.MsgSeqNum, strconv.Itoa(sequence)}, Field{tag.SendingTime, FormatTime(time.Now())})
+	complete := append(s.scratch[:0], m[0], Field{tag.SenderCompID, s.SenderCompID}, Field{tag.TargetCompID, s.TargetCompID},
+		Field{tag.MsgSeqNum, strconv.Itoa(sequence)}, Field{tag.SendingTime, s.formatSendingTime()})
 	for _, f := range s.logonRoute {
 		if m.GetValue(f.Tag) == "" {
 			complete = append(complete, f)
 		}
 	}
 	complete = append(complete, m[1:]...)
+	s.scratch = complete
 	encoded := complete.Encode()
 	index := slices.IndexFunc(complete, func(f Field) bool { return f.Tag == tag.Text })
 	if excessBytes := s.getExcessBytes(encoded); excessBytes > 0 && index >= 0 {
@@ -65,6 +72,13 @@ func (s *sender) encodeMessage(m Message, sequence int) []byte {
 		return complete.Encode()
 	}
 	return encoded
+}
+
+func (s *sender) formatSendingTime() string {
+	if now := time.Now(); now.UnixMilli() != s.sendingTimeMS {
+		s.sendingTimeMS, s.sendingTime = now.UnixMilli(), FormatTime(now)
+	}
+	return s.sendingTime
 }
 
 // getExcessBytes returns by how much encoded, once it is marked as a duplicate, exceeds the initiator's limit.
@@ -78,9 +92,10 @@ func (s *sender) getExcessBytes(encoded []byte) int {
 
 func (s *sender) writeMessage(encoded []byte) {
 	if s.err == nil {
-		s.unflushed, s.lastSendTime = append(s.unflushed, encoded...), time.Now()
+		s.unflushed = append(s.unflushed, encoded)
+		s.unflushedBytes += len(encoded)
 	}
-	if len(s.unflushed) >= maxUnflushedBytes {
+	if s.unflushedBytes >= maxUnflushedBytes {
 		s.flushMessages()
 	}
 }
@@ -89,9 +104,11 @@ func (s *sender) flushMessages() {
 	if err := s.Application.Flush(); err != nil {
 		s.recordError(err)
 	} else if len(s.unflushed) > 0 {
-		s.outgoing <- s.unflushed
+		s.outgoing <- bytes.Join(s.unflushed, nil)
+		s.lastSendTime = time.Now()
 	}
-	s.unflushed = nil
+	clear(s.unflushed)
+	s.unflushed, s.unflushedBytes = s.unflushed[:0], 0
 }
 
 func (s *sender) sendRejection(m Message, cause rejection) {

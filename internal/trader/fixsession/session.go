@@ -296,24 +296,21 @@ func (s *session) sendLogout(text string) {
 	}
 }
 
-// sendNextReport returns false if there is no report to send.
-func (s *session) sendNextReport() bool {
+func (s *session) sendReports() {
 	if s.logoutSequence != 0 {
-		return false
-	}
-	report := s.Application.PeekReport()
-	if report == nil {
-		return false
+		return
 	}
 	sequence := s.Application.GetNextSenderSequence()
-	encoded := s.encodeMessage(report, sequence)
-	if excessBytes := s.getExcessBytes(encoded); excessBytes > 0 {
-		s.sendLogout(fmt.Sprintf("MaxMessageSize (383) is %d, and the next report needs %d", s.maxMessageBytes, s.maxMessageBytes+excessBytes))
-		return false
+	for _, report := range s.Application.PeekReports(maxReportsPerRound) {
+		encoded := s.encodeMessage(report, sequence)
+		if excessBytes := s.getExcessBytes(encoded); excessBytes > 0 {
+			s.sendLogout(fmt.Sprintf("MaxMessageSize (383) is %d, and the next report needs %d", s.maxMessageBytes, s.maxMessageBytes+excessBytes))
+			return
+		}
+		s.storeAndWrite(sequence, encoded)
+		s.scheduleConfirmation()
+		sequence++
 	}
-	s.storeAndWrite(sequence, encoded)
-	s.scheduleConfirmation()
-	return true
 }
 
 func (s *session) scheduleConfirmation() {

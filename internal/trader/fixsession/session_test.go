@@ -171,6 +171,14 @@ func TestLogonRecoversGapsInBothDirections(t *testing.T) {
 	})
 }
 
+func TestLogoutFollowsTheReportsOfItsBurst(t *testing.T) {
+	runWithAcceptor(t, func(_ *testing.T, h *harness) {
+		initiator := h.logOn()
+		initiator.SendBytes(initiator.EncodeMessage("35=D 11=A") + initiator.EncodeMessage("35=D 11=B") + initiator.EncodeMessage("35=5"))
+		initiator.RunScript("< 11=A; < 11=B; < 35=5")
+	})
+}
+
 func TestRepliesReverseTheSubIDs(t *testing.T) {
 	runWithAcceptor(t, func(_ *testing.T, h *harness) {
 		h.connectInitiator().RunScript(formatLogon("50=desk 57=venue") + "; < 35=A 57=desk 50=venue; > 35=1 112=X; < 35=0 57=desk;" +

@@ -160,12 +160,12 @@ func validateSessionBody(m Message) rejection {
 
 // validateRepetitions checks that a tag repeats only in the instances of a group, and that each group's count is correct.
 func validateRepetitions(m Message) (err rejection) {
-	isSeen := map[quickfix.Tag]bool{}
+	seenTags := make(tags, 0, usualFieldCount)
 	for len(m) > 0 && err == nil {
-		if isSeen[m[0].Tag] {
+		if slices.Contains(seenTags, m[0].Tag) {
 			return newRepetitionRejection(m[0].Tag)
 		}
-		isSeen[m[0].Tag] = true
+		seenTags = append(seenTags, m[0].Tag)
 		m, err = skipField(m)
 	}
 	return err
