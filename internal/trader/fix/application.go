@@ -56,13 +56,16 @@ func (a *application) HandleRequest(message fixsession.Message) (rejection quick
 	return nil, nil
 }
 
-func (a *application) Flush() error {
-	if err := a.journal.flush(); err != nil {
-		return err
-	}
-	a.submitBundles(a.stagedBundles)
+func (a *application) PrepareFlush() func() error {
+	bundles, flush := a.stagedBundles, a.journal.prepareFlush()
 	a.stagedBundles = nil
-	return nil
+	return func() error {
+		if err := flush(); err != nil {
+			return err
+		}
+		a.submitBundles(bundles)
+		return nil
+	}
 }
 
 // refreshCatalogIfNeeded finds instruments that were listed since the bridge started, and keeps a SecurityList current.
@@ -93,7 +96,7 @@ func (a *application) GetNextTargetSequence() int {
 }
 
 func (a *application) SetNextTargetSequence(sequence int) error {
-	return a.journal.commit(&entry{NextTargetSequence: sequence})
+	return a.journal.stageEntry(func(*state) *entry { return &entry{NextTargetSequence: sequence} })
 }
 
 func (a *application) StoreMessage(sequence int, encoded []byte) error {
@@ -111,7 +114,7 @@ func (a *application) ReadMessage(sequence int) ([]byte, error) {
 }
 
 func (a *application) ConfirmMessages(lastSequence int) error {
-	return a.journal.commit(&entry{ConfirmedSequence: lastSequence})
+	return a.journal.stageEntry(func(*state) *entry { return &entry{ConfirmedSequence: lastSequence} })
 }
 
 func (a *application) ResetSequences() error { return a.journal.resetSession() }

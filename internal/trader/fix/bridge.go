@@ -229,14 +229,10 @@ func (b *bridge) failRequests(cause error, ids ...uint64) {
 
 // commitReports commits an entry that may queue reports. A failure ends serve through journal.failed.
 func (b *bridge) commitReports(e *entry) {
-	if b.journal.commit(e) == nil {
-		b.signalOutbox()
-	}
-}
-
-func (b *bridge) signalOutbox() {
-	select {
+	_ = b.journal.stageEntry(func(*state) *entry { return e })
+	select { // The session numbers the reports during the sync, and writes them after it.
 	case b.outboxChanged <- struct{}{}:
 	default:
 	}
+	_ = b.journal.flush()
 }

@@ -10,9 +10,6 @@ type sentReport struct {
 
 // applyDelivery applies the sent message and the confirmation of e.
 func (s *state) applyDelivery(e *entry) {
-	if e.Message != nil {
-		s.sentMessages = append(s.sentMessages[:min(len(s.sentMessages), e.MessageSequence-1)], e.position)
-	}
 	if isReport(e.Message) && len(s.Outbox) > 0 {
 		if e.NeedsConfirmation {
 			s.unconfirmed = append(s.unconfirmed, sentReport{s.Outbox[0], e.MessageSequence})

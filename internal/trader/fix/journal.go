@@ -1,6 +1,7 @@
 package fix
 
 import (
+	"cmp"
 	"crypto/rand"
 	"encoding/json"
 	"errors"
@@ -22,10 +23,19 @@ type journal struct {
 	// failed is closed once an entry could not be stored. Every later change then fails.
 	failed chan struct{}
 
+	// logMutex guards log and messagePositions. It is taken before mutex, and held during a sync.
+	logMutex sync.Mutex
+	log      *storage.Log
+	// messagePositions locates the entries of the messages since the last reset, from sequence number 1.
+	messagePositions []storage.Position
+
 	mutex sync.Mutex
-	log   *storage.Log
 	state *state
-	err   error
+	// staged holds the entries that are applied to state and not yet in log.
+	staged []*entry
+	// stagedCount and durableCount count the entries since the journal was opened.
+	stagedCount, durableCount uint64
+	err                       error
 }
 
 // openJournal recovers the state in directory, or starts an empty one. A damaged journal is refused at every start.
@@ -46,7 +56,7 @@ func openJournal(directory storage.FS, id identity) (j *journal, err error) {
 }
 
 func (j *journal) replayRecord(position storage.Position, record []byte, id identity) error {
-	e := entry{position: position}
+	var e entry
 	if err := json.Unmarshal(record, &e); err != nil {
 		return err
 	}
@@ -56,10 +66,18 @@ func (j *journal) replayRecord(position storage.Position, record []byte, id iden
 	case e.Checkpoint != nil:
 		j.state = e.Checkpoint
 		j.state.restoreIndexes()
+		j.messagePositions = nil
 	case j.state != nil: // Pruning may leave entries before the first checkpoint.
 		j.state.apply(&e)
+		j.indexMessage(&e, position)
 	}
 	return nil
+}
+
+func (j *journal) indexMessage(e *entry, position storage.Position) {
+	if e.Message != nil {
+		j.messagePositions = append(j.messagePositions, position)
+	}
 }
 
 // readState returns the result of read, which must not retain or modify the state.
@@ -74,17 +92,73 @@ func readState[T any](j *journal, read func(*state) T) T {
 func (j *journal) stageEntry(build func(*state) *entry) error {
 	j.mutex.Lock()
 	defer j.mutex.Unlock()
-	if e := build(j.state); e != nil && j.appendEntry(e) {
-		j.state.apply(e)
+	if j.err != nil {
+		return j.err
 	}
-	return j.err
+	if e := build(j.state); e != nil {
+		j.state.apply(e)
+		j.staged = append(j.staged, e)
+		j.stagedCount++
+	}
+	return nil
 }
 
-// flush makes the staged entries durable.
-func (j *journal) flush() error {
+// flush makes the staged entries durable. Further entries can be staged meanwhile.
+func (j *journal) flush() error { return j.prepareFlush()() }
+
+// prepareFlush returns a flush of the entries that are staged now. It needs no sync if another has included them.
+func (j *journal) prepareFlush() func() error {
+	entryCount := readState(j, func(*state) uint64 { return j.stagedCount })
+	isDone := func(*state) bool { return j.durableCount >= entryCount || j.err != nil }
+	return func() error {
+		if !readState(j, isDone) {
+			j.logMutex.Lock()
+			defer j.logMutex.Unlock()
+			if !readState(j, isDone) {
+				j.writeStaged()
+			}
+		}
+		return readState(j, func(*state) error { return j.err })
+	}
+}
+
+// writeStaged requires logMutex.
+func (j *journal) writeStaged() {
+	j.mutex.Lock()
+	entries, entryCount := j.staged, j.stagedCount
+	j.staged = nil
+	j.mutex.Unlock()
+	err := j.writeEntries(entries)
 	j.mutex.Lock()
 	defer j.mutex.Unlock()
-	j.syncLog()
+	if j.recordError(err) == nil {
+		j.durableCount = entryCount
+	}
+}
+
+// commit applies e and makes it durable.
+func (j *journal) commit(e *entry) error {
+	return cmp.Or(j.stageEntry(func(*state) *entry { return e }), j.flush())
+}
+
+// writeEntries requires logMutex.
+func (j *journal) writeEntries(entries []*entry) error {
+	for _, e := range entries {
+		record, err := json.Marshal(e)
+		if err != nil {
+			return err
+		}
+		j.indexMessage(e, j.log.Append(record))
+	}
+	return j.log.Sync()
+}
+
+// recordError requires mutex. It returns the error that has failed the journal, if any.
+func (j *journal) recordError(err error) error {
+	if j.err == nil && err != nil {
+		j.err = fmt.Errorf("write the FIX journal: %w", err)
+		close(j.failed)
+	}
 	return j.err
 }
 
@@ -93,7 +167,10 @@ func (j *journal) readMessage(sequence int) ([]byte, error) {
 	if err := j.flush(); err != nil {
 		return nil, err
 	}
-	record, err := j.log.Read(readState(j, func(s *state) storage.Position { return s.sentMessages[sequence-1] }))
+	j.logMutex.Lock()
+	position := j.messagePositions[sequence-1]
+	j.logMutex.Unlock()
+	record, err := j.log.Read(position)
 	if err != nil {
 		return nil, err
 	}
@@ -102,48 +179,28 @@ func (j *journal) readMessage(sequence int) ([]byte, error) {
 	return e.Message, err
 }
 
-// commit applies e once it is durable.
-func (j *journal) commit(e *entry) error {
-	j.mutex.Lock()
-	defer j.mutex.Unlock()
-	if j.appendEntry(e) && j.syncLog() {
-		j.state.apply(e)
-	}
-	return j.err
-}
-
-// appendEntry, syncLog and recordError report whether the journal is intact. Their caller holds the mutex.
-func (j *journal) appendEntry(e *entry) bool {
-	record, err := json.Marshal(e)
-	if j.recordError(err) {
-		e.position = j.log.Append(record)
-	}
-	return j.err == nil
-}
-
-func (j *journal) syncLog() bool { return j.err == nil && j.recordError(j.log.Sync()) }
-
-func (j *journal) recordError(err error) bool {
-	if j.err == nil && err != nil {
-		j.err = fmt.Errorf("write the FIX journal: %w", err)
-		close(j.failed)
-	}
-	return j.err == nil
-}
-
-// resetSession also compacts the journal to one checkpoint.
+// resetSession also compacts the journal to one checkpoint, which includes the staged entries.
 func (j *journal) resetSession() error {
+	j.logMutex.Lock()
+	defer j.logMutex.Unlock()
 	j.mutex.Lock()
 	defer j.mutex.Unlock()
-	j.state.resetSession(time.Now())
-	if start := j.log.End(); j.appendEntry(&entry{Checkpoint: j.state}) && j.syncLog() {
-		return j.log.Prune(start)
+	if j.err != nil {
+		return j.err
 	}
-	return j.err
+	j.state.resetSession(time.Now())
+	j.staged, j.messagePositions = nil, nil
+	start := j.log.End()
+	if err := j.recordError(j.writeEntries([]*entry{{Checkpoint: j.state}})); err != nil {
+		return err
+	}
+	return j.log.Prune(start)
 }
 
 // close returns the error that failed the journal, if any.
 func (j *journal) close() error {
+	j.logMutex.Lock()
+	defer j.logMutex.Unlock()
 	j.mutex.Lock()
 	defer j.mutex.Unlock()
 	failure := j.err

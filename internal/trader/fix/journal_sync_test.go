@@ -32,5 +32,5 @@ func TestRequestIsNotSubmittedUnlessItIsDurable(t *testing.T) {
 	require.Nil(t, request.translate())
 	require.NoError(t, h.journal.stageEntry(func(*state) *entry { return &request.entry }))
 	h.disk.SetHook(func(memoryfs.Operation, string) error { return syscall.ENOSPC })
-	require.ErrorIs(t, (&application{&bridge{journal: h.journal}, request.listBundles()}).Flush(), syscall.ENOSPC)
+	require.ErrorIs(t, (&application{&bridge{journal: h.journal}, request.listBundles()}).PrepareFlush()(), syscall.ENOSPC)
 }

@@ -20,6 +20,8 @@ import (
 // maxPendingReplacements bounds the versions of one chain that a cancel must name in one envelope.
 const maxPendingReplacements = 256
 
+var zeroValue = new(big.Int)
+
 // translator converts one FIX message to a journal entry, without changing the state.
 type translator struct {
 	state          *state
@@ -139,10 +141,10 @@ func (t *translator) addCancel(clOrdID string, o *order) *request {
 	return r
 }
 
-// newOrder returns the first version of the order that the next request places.
+// newOrder returns the first version of the order that the next request places. It does not retain the message.
 func (t *translator) newOrder(clOrdID string, parsed client.Order) *order {
 	parsed.ClientOrderID = t.nextID
-	return &order{Order: parsed, ClOrdID: clOrdID, OrderID: t.nextID, TotalLots: parsed.Quantity, FilledValue: new(big.Int), Status: enum.OrdStatus_PENDING_NEW}
+	return &order{Order: parsed, ClOrdID: strings.Clone(clOrdID), OrderID: t.nextID, TotalLots: parsed.Quantity, FilledValue: zeroValue, Status: enum.OrdStatus_PENDING_NEW}
 }
 
 // addOrder requests a new order, which replaces target unless that is nil.
@@ -158,14 +160,14 @@ func (t *translator) addOrder(target *order) error {
 	o := t.newOrder(t.getField(tag.ClOrdID), parsed)
 	o.IsDayOrder = parsed.TimeInForce == client.GoodTillTime && t.getField(tag.ExpireTime) == ""
 	if target == nil {
-		t.addRequest(t.getField(tag.ClOrdID), &request{Order: o})
+		t.addRequest(o.ClOrdID, &request{Order: o})
 		return nil
 	}
 	o.OrderID, o.FilledLots, o.FilledValue, o.QuoteEntryID = target.OrderID, target.FilledLots, target.FilledValue, target.QuoteEntryID
 	if o.Quantity -= target.FilledLots; o.Quantity <= 0 {
 		return fmt.Errorf("OrderQty (38) is %s, expected more than the filled quantity", t.getField(tag.OrderQty))
 	}
-	t.addRequest(t.getField(tag.ClOrdID), &request{Order: o, TargetID: target.ClientOrderID})
+	t.addRequest(o.ClOrdID, &request{Order: o, TargetID: target.ClientOrderID})
 	return nil
 }
 

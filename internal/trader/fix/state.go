@@ -11,7 +11,6 @@ import (
 	"github.com/quickfixgo/enum"
 
 	"kiwara.example/kiwara/client"
-	"kiwara.example/kiwara/internal/platform/storage"
 	"kiwara.example/kiwara/internal/trader/fixsession"
 )
 
@@ -118,8 +117,6 @@ type state struct {
 
 	NextSenderSequence, NextTargetSequence int
 	SessionStart                           time.Time
-	// sentMessages locates the entries of the messages since SessionStart, from sequence number 1, for resend requests.
-	sentMessages []storage.Position
 	// unconfirmed holds the sent reports that the initiator may not have received, oldest first.
 	unconfirmed []sentReport
 }
@@ -157,7 +154,7 @@ func (s *state) restoreIndexes() {
 	}
 }
 
-// entry is one atomic change of the state. Each field that is set has an effect.
+// entry is one atomic change of the state. Each field that is set has an effect. Applying it changes no stored field.
 type entry struct {
 	// Checkpoint replaces the whole state.
 	Checkpoint *state `json:",omitempty"`
@@ -186,9 +183,6 @@ type entry struct {
 	// NeedsConfirmation keeps the report in Message until an entry's ConfirmedSequence reaches MessageSequence.
 	NeedsConfirmation bool `json:",omitempty"`
 	ConfirmedSequence int  `json:",omitempty"`
-
-	// position is that of the entry in the journal.
-	position storage.Position
 }
 
 func (s *state) apply(e *entry) {
@@ -213,7 +207,7 @@ func (s *state) apply(e *entry) {
 
 // resetSession starts a FIX session at sequence number 1, and prunes the closed orders.
 func (s *state) resetSession(now time.Time) {
-	s.NextSenderSequence, s.NextTargetSequence, s.SessionStart, s.sentMessages = 1, 1, now, nil
+	s.NextSenderSequence, s.NextTargetSequence, s.SessionStart = 1, 1, now
 	s.requeueUnconfirmed()
 	s.pruneReceipts(now)
 	s.pruneOrders()

@@ -209,12 +209,16 @@ func TestJournalRefusesAnotherIdentity(t *testing.T) {
 	require.ErrorContains(t, err, "Trader:1")
 }
 
-func TestFullDiskStopsTheJournalWithoutApplyingTheEntry(t *testing.T) {
+func TestFullDiskStopsTheJournalWithoutStoringTheEntry(t *testing.T) {
 	h := newHarness(t)
 	h.disk.SetCapacity(h.disk.UsedBytes())
 	require.Error(t, h.journal.commit(&entry{NextTargetSequence: 9, Reason: strings.Repeat("x", journalSegmentBytes)}))
 	<-h.journal.failed
-	require.Error(t, h.journal.commit(&entry{NextTargetSequence: 9}))
+	require.Error(t, h.journal.commit(&entry{NextTargetSequence: 10}))
+	require.NotEqual(t, 10, h.journal.state.NextTargetSequence)
+	h.disk.SetCapacity(1 << 30)
+	require.Error(t, h.journal.flush(), "no message may leave the process")
+	h.crashAndRecover()
 	require.Equal(t, 1, h.journal.state.NextTargetSequence)
 }
 

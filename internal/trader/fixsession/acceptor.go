@@ -54,8 +54,9 @@ type Application interface {
 	PeekReports(maxCount int) []Message
 	// HandleRequest consumes the incoming sequence number, unless it returns a rejection or an error.
 	HandleRequest(request Message) (quickfix.MessageRejectError, error)
-	// Flush makes all changes durable, and then acts on the requests. No message is written before it has returned.
-	Flush() error
+	// PrepareFlush returns a function that makes the changes so far durable, and then acts on their requests. No
+	// message is written before it has succeeded. These functions run in order, concurrently with the other methods.
+	PrepareFlush() func() error
 	// HandleDisconnect reports that an authenticated connection has ended, with or without a logout.
 	HandleDisconnect()
 }
@@ -150,15 +151,16 @@ func (a *acceptor) serveSocket(ctx context.Context, pending pendingLogon, s sock
 	defer a.applicationMutex.Unlock()
 
 	c := startConnection(s, scanner, func() { a.Logger.Warn("ignoring FIX input", "error", errGarbled) })
-	current := newSession(&a.Config, c.outgoing)
+	current := newSession(&a.Config, c.rounds)
 	current.handleLogon(logon)
 	runSession(ctx, current, c)
+	flushErr := c.finishRounds()
 	a.Application.HandleDisconnect()
 	<-a.logonSemaphore
-	if c.close() == nil && current.isLogoutComplete && !current.hasGapAtLogout {
-		return cmp.Or(a.Application.ConfirmMessages(current.logoutSequence), errLoggedOut)
+	if c.close() == nil && flushErr == nil && current.isLogoutComplete && !current.hasGapAtLogout {
+		return cmp.Or(a.Application.ConfirmMessages(current.logoutSequence), a.Application.PrepareFlush()(), errLoggedOut)
 	}
-	return current.err
+	return cmp.Or(flushErr, current.err)
 }
 
 // runSession passes events to s until it ends. A burst shares the disk sync of one round.

@@ -2,6 +2,7 @@ package fixsession
 
 import (
 	"bufio"
+	"bytes"
 	"errors"
 	"net"
 	"time"
@@ -12,6 +13,8 @@ const (
 	// writeQueueLength bounds the flushes that wait for the socket. Reports use at most half of the queue, so an
 	// initiator that writes many requests before it reads does not block the session.
 	writeQueueLength = 64
+	// roundQueueLength bounds the rounds that the session handles ahead of the disk.
+	roundQueueLength = 16
 	// resetDelay is the time allowed for the TCP reset of a peer that closed before the last message reached it.
 	resetDelay = 250 * time.Millisecond
 )
@@ -22,13 +25,22 @@ type socket interface {
 	CloseWrite() error
 }
 
-// connection reads and writes a socket on two goroutines, which end in close.
+// round holds the encoded messages that may be written once flush has succeeded.
+type round struct {
+	flush    func() error
+	messages [][]byte
+}
+
+// connection reads, flushes and writes on three goroutines. The second ends in finishRounds, and the others in close.
 type connection struct {
 	socket socket
 	// incoming omits garbled messages. readErr is set before incoming is closed, and is nil after an orderly close.
 	incoming chan Message
 	readErr  error
-	outgoing chan []byte
+	rounds   chan round
+	// flushResult receives the first error of a round, or nil, after rounds is closed.
+	flushResult chan error
+	outgoing    chan []byte
 	// written signals progress of the writer. writeErr is set before written is closed.
 	written  chan struct{}
 	writeErr error
@@ -36,7 +48,11 @@ type connection struct {
 
 // startConnection takes over scanner, which reads from s. onGarbled is called once for each run of garbled input.
 func startConnection(s socket, scanner *bufio.Scanner, onGarbled func()) *connection {
-	c := &connection{socket: s, incoming: make(chan Message, maxRequestsPerRound), outgoing: make(chan []byte, writeQueueLength), written: make(chan struct{}, 1)}
+	c := &connection{
+		socket: s, incoming: make(chan Message, maxRequestsPerRound), rounds: make(chan round, roundQueueLength), flushResult: make(chan error, 1),
+		outgoing: make(chan []byte, writeQueueLength), written: make(chan struct{}, 1),
+	}
+	go c.flushRounds()
 	go c.readMessages(scanner, onGarbled)
 	go c.writeMessages()
 	return c
@@ -54,6 +70,28 @@ func (c *connection) readMessages(scanner *bufio.Scanner, onGarbled func()) {
 		wasGarbled = err != nil
 	}
 	c.readErr = scanner.Err()
+}
+
+// flushRounds closes the socket after a failure, which ends the session.
+func (c *connection) flushRounds() {
+	var err error
+	for next := range c.rounds {
+		if err == nil {
+			err = next.flush()
+		}
+		if err != nil {
+			c.socket.Close()
+		} else if len(next.messages) > 0 {
+			c.outgoing <- bytes.Join(next.messages, nil)
+		}
+	}
+	c.flushResult <- err
+}
+
+// finishRounds waits for the queued rounds.
+func (c *connection) finishRounds() error {
+	close(c.rounds)
+	return <-c.flushResult
 }
 
 func (c *connection) writeMessages() {

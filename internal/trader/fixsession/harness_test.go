@@ -145,7 +145,7 @@ func (h *harness) closeInitiator(initiator *fixtest.RawInitiator) {
 
 func (a *echoApplication) HandleDisconnect() {}
 
-func (a *echoApplication) Flush() error {
+func (a *echoApplication) PrepareFlush() func() error {
 	a.flushCount++
-	return a.flushErr
+	return func() error { return a.flushErr }
 }

@@ -2,6 +2,7 @@ package fixsession
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/quickfixgo/enum"
@@ -92,7 +93,7 @@ func (m Message) GetReplyRoute() (route []Field) {
 			break
 		}
 		if replyTag, isRoute := replyRouteTags[f.Tag]; isRoute && f.Value != "" {
-			route = append(route, Field{replyTag, f.Value})
+			route = append(route, Field{replyTag, strings.Clone(f.Value)})
 		}
 	}
 	return route

@@ -1,7 +1,6 @@
 package fixsession
 
 import (
-	"bytes"
 	"cmp"
 	"fmt"
 	"slices"
@@ -18,7 +17,7 @@ const maxUnflushedBytes = 1 << 20
 // sender numbers, stores and resends the outgoing messages of one connection.
 type sender struct {
 	*Config
-	outgoing     chan<- []byte
+	rounds       chan<- round
 	lastSendTime time.Time
 	// logonRoute addresses the messages that have no route of their own.
 	logonRoute []Field
@@ -101,14 +100,11 @@ func (s *sender) writeMessage(encoded []byte) {
 }
 
 func (s *sender) flushMessages() {
-	if err := s.Application.Flush(); err != nil {
-		s.recordError(err)
-	} else if len(s.unflushed) > 0 {
-		s.outgoing <- bytes.Join(s.unflushed, nil)
+	if len(s.unflushed) > 0 {
 		s.lastSendTime = time.Now()
 	}
-	clear(s.unflushed)
-	s.unflushed, s.unflushedBytes = s.unflushed[:0], 0
+	s.rounds <- round{s.Application.PrepareFlush(), s.unflushed}
+	s.unflushed, s.unflushedBytes = nil, 0
 }
 
 func (s *sender) sendRejection(m Message, cause rejection) {

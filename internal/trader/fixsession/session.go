@@ -59,8 +59,8 @@ type session struct {
 	hasGapAtLogout bool
 }
 
-func newSession(config *Config, outgoing chan<- []byte) *session {
-	return &session{sender: sender{Config: config, outgoing: outgoing}, idleSince: time.Now()}
+func newSession(config *Config, rounds chan<- round) *session {
+	return &session{sender: sender{Config: config, rounds: rounds}, idleSince: time.Now()}
 }
 
 func (s *session) handleLogon(m Message) {

@@ -343,8 +343,8 @@ func FuzzSessionSendsOnlyWellFormedMessages(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, body string) {
 		replacer := strings.NewReplacer("|", delimiter, "NOW", time.Now().UTC().Format("20060102-15:04:05"))
-		outgoing := make(chan []byte, len(body)+2)
-		s := newSession(new(newTestConfig(&echoApplication{nextTarget: 1}, slog.DiscardHandler)), outgoing)
+		rounds := make(chan round, len(body)+2)
+		s := newSession(new(newTestConfig(&echoApplication{nextTarget: 1}, slog.DiscardHandler)), rounds)
 		first, err := parseMessage([]byte(fixtest.FrameBody("FIX.4.4", replacer.Replace("35=A|34=1|49=BROKER|56=KIWARA|52=NOW|98=0|108=0|554="+testPassword+"|"))))
 		require.NoError(t, err)
 		s.handleLogon(first)
@@ -353,10 +353,13 @@ func FuzzSessionSendsOnlyWellFormedMessages(f *testing.F) {
 				s.handleMessage(m)
 			}
 		}
-		close(outgoing)
-		for encoded := range outgoing {
-			_, err := parseMessage(encoded)
-			require.NoError(t, err, "%q", encoded)
+		s.flushMessages()
+		close(rounds)
+		for flushed := range rounds {
+			for _, encoded := range flushed.messages {
+				_, err := parseMessage(encoded)
+				require.NoError(t, err, "%q", encoded)
+			}
 		}
 	})
 }
