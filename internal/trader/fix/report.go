@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"maps"
+	"math"
 	"math/big"
 	"slices"
 	"strconv"
@@ -110,11 +111,8 @@ func (r *report) buildMessage(catalog *client.Catalog) fixsession.Message {
 	if r.Order != nil {
 		addOrderFields(&message, r.Order, catalog)
 	}
-	for _, field := range slices.Sorted(maps.Keys(r.Fields)) {
-		if index := slices.IndexFunc(message, func(f fixsession.Field) bool { return f.Tag == field }); index >= 0 {
-			message = slices.Delete(message, index, index+1)
-		}
-		message.AddField(field, r.Fields[field])
+	if len(r.Fields) > 0 {
+		r.Fields.overrideFields(&message)
 	}
 	if r.Type != enum.MsgType_SECURITY_LIST && r.Type != enum.MsgType_MASS_QUOTE_ACKNOWLEDGEMENT {
 		message.AddField(tag.TransactTime, fixsession.FormatTime(time.UnixMilli(r.TimeMS)))
@@ -133,12 +131,19 @@ func (r *report) buildMessage(catalog *client.Catalog) fixsession.Message {
 	return message
 }
 
+func (f fields) overrideFields(message *fixsession.Message) {
+	*message = slices.DeleteFunc(*message, func(field fixsession.Field) bool { return f[field.Tag] != "" })
+	for _, field := range slices.Sorted(maps.Keys(f)) {
+		message.AddField(field, f[field])
+	}
+}
+
 func (r *report) addFillFields(message *fixsession.Message, catalog *client.Catalog) {
 	instrument := catalog.Instruments[r.Fill.Instrument]
 	quote := catalog.Assets[instrument.Quote]
 	message.AddField(tag.LastQty, instrument.FormatQuantity(r.Fill.Quantity))
 	message.AddField(tag.LastPx, instrument.FormatPrice(r.Fill.Price))
-	message.AddField(tag.GrossTradeAmt, computeFilledAmount(r.Order, catalog).FloatString(int(quote.Decimals)))
+	message.AddField(tag.GrossTradeAmt, formatFilledAmount(r.Order, catalog))
 	message.AddField(tag.NoMiscFees, "1")
 	message.AddField(tag.MiscFeeAmt, quote.FormatAmount(r.Fill.Fee))
 	message.AddField(tag.MiscFeeCurr, quote.Symbol)
@@ -185,13 +190,34 @@ func computeFilledAmount(o *order, catalog *client.Catalog) *big.Rat {
 	return tickValue.Mul(tickValue, new(big.Rat).SetInt(o.FilledValue))
 }
 
+func formatFilledAmount(o *order, catalog *client.Catalog) string {
+	instrument := catalog.Instruments[o.Instrument]
+	quote := catalog.Assets[instrument.Quote]
+	if o.FilledValue.IsInt64() && o.FilledValue.Int64() <= math.MaxInt64/instrument.TickUnits {
+		return quote.FormatAmount(o.FilledValue.Int64() * instrument.TickUnits)
+	}
+	return computeFilledAmount(o, catalog).FloatString(int(quote.Decimals))
+}
+
 func formatAveragePrice(o *order, catalog *client.Catalog) string {
+	const largestPowerOfTen = 1_000_000_000_000_000_000
 	if o.FilledLots == 0 {
 		return "0"
 	}
 	instrument := catalog.Instruments[o.Instrument]
+	if hasExactTick := largestPowerOfTen%instrument.LotUnits == 0; hasExactTick && o.FilledValue.IsInt64() && o.FilledValue.Int64()%o.FilledLots == 0 {
+		return trimFraction(instrument.FormatPrice(o.FilledValue.Int64() / o.FilledLots))
+	}
 	quantity, _ := new(big.Rat).SetString(instrument.FormatQuantity(o.FilledLots))
 	_, tickFraction, _ := strings.Cut(instrument.FormatPrice(1), ".")
 	price := new(big.Rat).Quo(computeFilledAmount(o, catalog), quantity)
-	return strings.TrimSuffix(strings.TrimRight(price.FloatString(len(tickFraction)+averagePriceExtraDigits), "0"), ".")
+	return trimFraction(price.FloatString(len(tickFraction) + averagePriceExtraDigits))
+}
+
+// trimFraction removes the trailing zeros of a decimal's fraction.
+func trimFraction(decimal string) string {
+	if !strings.Contains(decimal, ".") {
+		return decimal
+	}
+	return strings.TrimSuffix(strings.TrimRight(decimal, "0"), ".")
 }

@@ -3,6 +3,7 @@ package fix
 import (
 	"bytes"
 	"fmt"
+	"math/big"
 	"os"
 	"slices"
 	"strconv"
@@ -224,4 +225,11 @@ func TestReportsRepeatTheRequestAndNameTheExchangeIDs(t *testing.T) {
 	h.receiveMessage(newOrderA + "11=E 50=emil 59=4")
 	h.expectReports("11=A 57=anne 50=venue 59=0 198=1", "11=B 57=bert 59=6 126=20300101-00:00:00.000", "150=F 57=bert 37=1 198=2 527=1-1-2",
 		"11=C 150=4 57=carl", "35=9 11=D 57=dora", "11=E 150=8 57=emil 59=4")
+}
+
+func TestFilledAmountBeyond64Bits(t *testing.T) {
+	h := newHarness(t)
+	o := &order{FilledLots: 1 << 32, FilledValue: new(big.Int).Lsh(big.NewInt(1), 64)}
+	require.Equal(t, "184467440737095516.16", formatFilledAmount(o, h.catalog))
+	require.Equal(t, "42949672.96", formatAveragePrice(o, h.catalog))
 }
