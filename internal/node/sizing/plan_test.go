@@ -68,3 +68,10 @@ func TestMatcherOnItsOwnHostReservesMore(t *testing.T) {
 	machine := Machine{CPUCount: 8, MemoryBytes: 1 << 40}
 	require.Greater(t, ComputePlan(machine, network, node.Matcher(0), 40_000).HeapBytes, 2*ComputePlan(machine, network, node.Matcher(1), 40_000).HeapBytes)
 }
+
+func TestOnlyAMatcherOnItsOwnHostSpins(t *testing.T) {
+	network := newNetwork(t, func(index int) string { return fmt.Sprintf("host%d.example", min(index, 1)) })
+	for index, expected := range []bool{true, false} {
+		require.Equal(t, expected, ComputePlan(Machine{CPUCount: 8}, network, node.Matcher(index), 1).HasSpinningWorkers)
+	}
+}
