@@ -36,3 +36,34 @@ A withdrawal has no rollback. If speculation needs one, that trader and the auct
 no book entry, and the rollback dropped it. The speculation test missed that, because it restored its replica only at the genesis.
 
 For a million *fills*, see [fill-limit.md](fill-limit.md).
+
+## Distinct prices
+
+The figures above used 5,000 prices. With a price for each order, every removal searched a 32 MB list of levels, one cache miss after another. `BenchmarkLargeState` replaced the earlier
+benchmarks: it times each operation beside a million orders with random IDs and prices. These are single runs on a host with a load of 15 to 85, so only factors count. In ms until the result:
+
+| Action, in one book | Before, eight cores | After, one core |
+|---|---|---|
+| `cancel_all` | 1,826 | 174 |
+| 65,536 new orders | 595 | 122 |
+| The slowest batch of the growth to a million, with its commit | 350 to 765 | 226 to 282 |
+| 65,536 orders that cross the trader's own | 277 | 53 |
+| One lot that crosses every level | Not measured | 7 |
+| One order that sweeps them all | 2,022 (in 3,000 books) | 400 |
+
+| Change | Why |
+|---|---|
+| Binary searches advance in groups, one step at a time, and a withdrawal's run on several cores | Their misses overlap. Sorting the orders by price instead needs new memory, whose page faults cost more, and an outlier defeats a truncated radix key. |
+| Book entries are paged | Growing one array copied 64 MB several times. |
+| A trader's consecutive fills of resting orders share a message, even across accounts | A sweep sent 56 bytes per fill, twice. Posting now decodes those records instead. |
+| Parts and order changes are lists of pieces | They were copied three times before the slice. |
+| A large trader's self-trade heaps are joined in runs of 16 | Runs of 128 gave only 149 ms: with 4,096 accounts, half of the orders were still in their first run. It costs about 250 ns per order in the commit. |
+| The ledger reserves its undo log | Half of its 970 ms for a sweep was the growth of two lists. It applies after settlement, so only that shard's reads wait. |
+
+A million orders at one price and `cancel_all` by account for 4,096 accounts took 620 ms before these changes, which do not touch that path: it follows a linked list through scattered orders.
+One lot against a group reads the whole group, which the quota bounds, because pro rata needs each account's total.
+
+## Memory after a close
+
+No list ever shrank, so the [state limit](trader-limits.md#provisioned-limits) would not have bounded memory: one broker that moved its 65,536 orders through 3,000 books would leave 19 GB of entries, by calculation.
+Every 32 batches, a book or a trader that uses under a quarter of its slots is rebuilt, within a budget of 16,384 orders per batch. A book's peak counts, because a busy book's one-batch orders need far more than what rests.
