@@ -47,6 +47,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: Clearing or a shard is behind by half of the default max_unsettled_batches.
+      - alert: KiwaraStateFilling
+        expr: kiwara_state_limit_ratio > 0.8
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: The state is near state_limit_mib, at which the traders' default limits fall.
       - alert: KiwaraOrdersRefused
         expr: rate(kiwara_refused_envelopes_total[1m]) > 0
         for: 5m

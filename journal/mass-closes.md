@@ -60,7 +60,7 @@ benchmarks: it times each operation beside a million orders with random IDs and 
 | A large trader's self-trade heaps are joined in runs of 16 | Runs of 128 gave only 149 ms: with 4,096 accounts, half of the orders were still in their first run. It costs about 250 ns per order in the commit. |
 | The ledger reserves its undo log | Half of its 970 ms for a sweep was the growth of two lists. It applies after settlement, so only that shard's reads wait. |
 
-A million orders at one price and `cancel_all` by account for 4,096 accounts took 620 ms before these changes, which do not touch that path: it follows a linked list through scattered orders.
+One batch of filtered `cancel_all` operations, by each of 4,096 accounts and then by instrument, took 620 ms at one price. These changes do not touch that path: each kind of filter follows a linked list through scattered orders.
 One lot against a group reads the whole group, which the quota bounds, because pro rata needs each account's total.
 
 ## Memory after a close

@@ -189,6 +189,7 @@ func (m *Matcher) handleCleared(result *exchange.Result) {
 	m.guard.RecordResult(header)
 	m.environment.Metrics().AddCounter("cleared_operations", uint64(result.OperationCount))
 	m.environment.Metrics().AddCounter("fills", uint64(result.FillCount))
+	m.environment.Metrics().SetGauge("state_limit_ratio", float64(result.StateBytes)/float64(m.config.Network.ParametersAt(header.Batch).GetStateLimitBytes()))
 	if header.Batch <= m.getProvenSettledBatch() {
 		return
 	}
