@@ -88,6 +88,19 @@ func TestSlowAcknowledgmentsDelayAFailoverOnlyByTheirOwnTime(t *testing.T) {
 	require.Equal(t, 1, h.selectConnection(1).countCopies(envelope))
 }
 
+func TestBusyStandbyTakesOverAsSoonAsThePrimaryIsMuchSlower(t *testing.T) {
+	const standbyDelay = 20 * time.Millisecond
+	h := newStandbyHarness(t)
+	envelope := h.submitOperations(1, newPlaceOrder(1))
+	for range 350 {
+		h.advanceTime(time.Millisecond)
+		if probedAt := h.connections[1].Receiver.(*link).probedAt; !probedAt.IsZero() && h.now.Sub(probedAt) >= standbyDelay {
+			h.selectConnection(1).answerProgress(startBatch)
+		}
+	}
+	require.Equal(t, 1, h.selectConnection(1).countCopies(envelope))
+}
+
 func TestUnansweredDialIsHedged(t *testing.T) {
 	h := dialHarness(t, Config{Network: newThreeSiteNetwork(), Gateways: []int{0, 1, 2}, DisableStandby: true}, 0)
 	h.advanceTime(2 * hedgeDelay)

@@ -110,7 +110,7 @@ func (m *overdueMonitor) checkEnvelopes() {
 	}
 }
 
-// checkProbe takes nil if a query is overdue.
+// checkProbe takes nil unless an envelope is overdue.
 func (m *overdueMonitor) checkProbe(overdue *Envelope) {
 	now := m.clock.Now()
 	switch {
@@ -166,11 +166,23 @@ func (m *overdueMonitor) observeProbeReply(source *link, wasSuspected bool, now 
 	case source == m.failover.standby && m.failover.canSend():
 		m.compareLinks(now)
 	}
+	if source == m.failover.standby && m.failover.canSend() && m.failover.primary.isSuspected {
+		// The standby is asked again as soon as its answer can decide.
+		if missing := m.computeMissingSilence(now); missing > 0 {
+			m.clock.schedule(missing, func() { m.checkProbe(nil) })
+		}
+	}
+}
+
+// computeMissingSilence returns how much longer the primary must be silent for the standby to count as better.
+func (m *overdueMonitor) computeMissingSilence(now time.Time) time.Duration {
+	required := max(m.getProbeTimeout(m.failover.primary, now), standbySpeedRatio*m.failover.standby.roundTrip.getQueueingDelay())
+	return required - m.measureSilence(now)
 }
 
 func (m *overdueMonitor) compareLinks(now time.Time) {
 	primary, standby := m.failover.primary, m.failover.standby
-	isSilent := m.isPrimarySilent(now) && standbySpeedRatio*standby.roundTrip.getQueueingDelay() < m.measureSilence(now)
+	isSilent := m.computeMissingSilence(now) <= 0
 	switch {
 	case isSilent && primary.isStalled:
 		primary.HandleDisconnect(primary.describeSilence())

@@ -89,7 +89,12 @@ export class OverdueMonitor {
       return;
     }
     this.#standbyLateAtMs = isLate ? performance.now() : this.#standbyLateAtMs;
-    const isSilent = this.#isSilent(primary, STANDBY_SPEED_RATIO * standby.queueingDelayMs);
+    const missingMs = this.#computeMissingSilenceMs(primary, STANDBY_SPEED_RATIO * standby.queueingDelayMs);
+    const isSilent = missingMs <= 0;
+    if (!isSilent && primary.isSuspected) {
+      // The standby is asked again as soon as its answer can decide.
+      failover.timers.schedule(missingMs, () => this.#checkProbe());
+    }
     if (primary.stallError && (isSilent || primary.probeWaitMs >= MAX_SILENCE_MS)) {
       failover.replaceStalledPrimary();
     } else if (!isLate && standby.slowSampleCount === 0 && failover.mayUseStandby) {
@@ -127,10 +132,10 @@ export class OverdueMonitor {
     return this.view.parameters.batch_interval_ms + this.#getHealthyDelayMs(this.failover.primary) + extensionMs;
   }
 
-  /** Whether the primary alone has left a probe unanswered for its timeout and for `minSilenceMs`. */
-  #isSilent(primary: Link, minSilenceMs = 0): boolean {
+  /** How much longer the primary alone must leave its probe unanswered, to reach its timeout and `minSilenceMs`. */
+  #computeMissingSilenceMs(primary: Link, minSilenceMs = 0): number {
     const silenceMs = Math.min(primary.probeWaitMs, performance.now() - this.#standbyLateAtMs);
-    return silenceMs >= Math.max(this.#getProbeTimeoutMs(primary), minSilenceMs);
+    return Math.max(this.#getProbeTimeoutMs(primary), minSilenceMs) - silenceMs;
   }
 
   #canReturnTo(standby: Link, primary: Link): boolean {
@@ -164,15 +169,17 @@ export class OverdueMonitor {
     if (nonce !== undefined && this.#unacknowledged?.nonce === nonce) {
       failover.probeStandby();
     }
-    failover.timers.schedule(this.#getProbeTimeoutMs(failover.primary), () => {
-      const { primary } = failover;
-      if (primary && this.#isSilent(primary)) {
-        failover.probeStandby();
-      } else if (primary && nonce !== undefined && this.#unacknowledged?.nonce !== nonce) {
-        const wait = this.#pending.get(nonce);
-        this.#unacknowledged = wait && awaitsVerdict(wait) ? { nonce, cutBatch: primary.cutBatch } : undefined;
-      }
-    });
+    failover.timers.schedule(this.#getProbeTimeoutMs(failover.primary), () => this.#checkProbe(nonce));
+  }
+
+  #checkProbe(nonce?: bigint): void {
+    const { primary } = this.failover;
+    if (primary && this.#computeMissingSilenceMs(primary) <= 0) {
+      this.failover.probeStandby();
+    } else if (primary && nonce !== undefined && this.#unacknowledged?.nonce !== nonce) {
+      const wait = this.#pending.get(nonce);
+      this.#unacknowledged = wait && awaitsVerdict(wait) ? { nonce, cutBatch: primary.cutBatch } : undefined;
+    }
   }
 
   #isEnvelopeDropped(cutBatch: bigint): boolean {
