@@ -90,7 +90,7 @@ func describeError(err error) *errorReply {
 	switch {
 	case isFailure && failure.Status == client.StatusUnknown:
 		return &errorReply{http.StatusGatewayTimeout, "unknown", "the request may still take effect; resolve its handle before a retry", failure.Handle}
-	case isFailure && (failure.Status == client.StatusKeyRevoked || reply == permissionDenied):
+	case isFailure && (failure.Status == client.StatusKeyRevoked || refusal.GetCode() == kiwarav1.ErrorCode_ERROR_CODE_PERMISSION_DENIED):
 		return permissionDenied.withMessage(err.Error())
 	case isFailure:
 		return &errorReply{http.StatusServiceUnavailable, failure.Status.String(), err.Error(), ""}

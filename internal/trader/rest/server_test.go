@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"flag"
 	"fmt"
+	"io"
 	"net/http"
 	"os"
 	"os/exec"
@@ -21,6 +22,7 @@ import (
 	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/protocol/protocoltest"
 	"kiwara.example/kiwara/internal/trader/trading"
+	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
 )
 
 const (
@@ -145,6 +147,22 @@ func TestIdempotencyKeyOutlivesTheBridge(t *testing.T) {
 	})
 	require.Eventually(t, func() bool { return b.sendRequest(order+`}`).StatusCode == http.StatusOK }, time.Minute, 100*time.Millisecond)
 	b.expectReply(`GET /v1/orders`, 200, `"quantity":"9","open":"5"`)
+}
+
+func TestErrorEventEndsAStream(t *testing.T) {
+	b := startBridge(t)
+	const path = "/v1/markets/AAA-USD/events"
+	var streams []*eventStream
+	for range kiwarav1.MaxConnectionStreams - 1 {
+		streams = append(streams, b.openStream(path))
+	}
+	b.expectReply(`POST /v1/orders {"side":"buy","symbol":"AAA-USD","quantity":1,"price":1}`, 200, `"open"`)
+	for _, stream := range streams {
+		stream.waitForEvent(`"bid":"1.00"`)
+	}
+	body, err := io.ReadAll(b.sendRequest("GET " + path).Body)
+	require.NoError(t, err)
+	require.Regexp(t, `\n\nevent: error\ndata: {"code":"unavailable","message":".*streams.*"}\n\n$`, string(body))
 }
 
 func TestReadOnlyKeyIsForbiddenToSend(t *testing.T) {
