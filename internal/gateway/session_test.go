@@ -156,6 +156,23 @@ func TestGatewayThatWasCutOffIsNotReadyUntilItHasPublishedTheMissedBatches(t *te
 	require.GreaterOrEqual(t, returned.Status().Batch, missedBatch)
 }
 
+func TestGatewayThatWasCutOffRefusesNoOrderForTheAgeOfItsChunks(t *testing.T) {
+	cluster := gatewaytest.StartCluster(t)
+	earlier, returned := connectClient(t, cluster, 1, 1), cluster.Gateways[1]
+	cluster.Intercept = func(packet *nodetest.Packet) bool {
+		return packet.To != node.Gateway(1) && packet.From != node.Gateway(1)
+	}
+	earlier.submitEnvelope(earlier.sealBuy(1))
+	cluster.RunFor(10 * time.Second)
+	cluster.Intercept = nil
+	require.True(t, cluster.RunUntil(time.Second, func() bool { return returned.Status().Batch >= cluster.Gateways[0].Status().Batch }))
+	for range 100 {
+		require.NotContains(t, returned.Status().Reason, "orders are refused")
+		cluster.RunFor(10 * time.Millisecond)
+	}
+	require.True(t, returned.Status().Ready)
+}
+
 func TestMalformedFrameClosesTheSession(t *testing.T) {
 	cluster := gatewaytest.StartCluster(t)
 	encodeBody := func(body proto.Message) []byte { return cluster.EncodeFrame(wrapBody(body)) }

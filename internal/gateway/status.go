@@ -51,6 +51,8 @@ func (g *Gateway) getUnavailableReason() string {
 	case cut.Batch > ledger.watermark+2*g.config.Network.Parameters.MaxUnsettledBatches:
 		// Matchers do not cut this far ahead, so it is this gateway that lags.
 		return fmt.Sprintf("watermark %d is out of date at cut %d", ledger.watermark, cut.Batch)
+	case ledger.watermark > cut.Batch+2*g.config.Network.Parameters.MaxUnsettledBatches:
+		return fmt.Sprintf("cut %d is out of date at watermark %d", cut.Batch, ledger.watermark)
 	case ledger.isCatchingUp:
 		return fmt.Sprintf("catching up: batch %d of %d", ledger.publishedBatch, ledger.watermark)
 	}

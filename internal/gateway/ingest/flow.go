@@ -18,6 +18,8 @@ type flowControl struct {
 	meter          *flow.Meter
 	publishedBatch uint64
 	publishedAt    time.Duration
+	// resumedAt is the arrival of the first cut after an outage. The age of a chunk does not include that outage.
+	resumedAt time.Duration
 }
 
 func newFlowControl(environment node.Environment, network *protocol.Network) *flowControl {
@@ -73,7 +75,7 @@ func (c *flowControl) updateStall(cutBatch uint64, chain *chain) {
 	batchTime := max(parameters.BatchInterval(), parameters.RevealWindow()/2)
 	backlog := min(cutBatch-min(cutBatch, c.publishedBatch), uint64((now-c.publishedAt)/batchTime))
 	if len(chain.chunks) > 0 {
-		backlog = max(backlog, uint64((now-chain.chunks[0].sentAt)/batchTime))
+		backlog = max(backlog, uint64((now-max(chain.chunks[0].sentAt, c.resumedAt))/batchTime))
 	}
 	if len(chain.chunks) >= maxPendingChunks {
 		backlog = c.network.Parameters.MaxUnsettledBatches

@@ -194,6 +194,9 @@ func (i *Ingest) applyCut(cut *acknowledgedCut, chunks []*pendingChunk, received
 	}
 	deadline, excluded := receivedAt, i.chain.findExcludedChunk()
 	if isLatest {
+		if parameters := i.getParameters(); receivedAt-i.disruptions.lastCutAt > time.Duration(parameters.MaxUnsettledBatches)*parameters.BatchInterval() {
+			i.control.resumedAt = receivedAt
+		}
 		deadline = i.schedule.recordCut(certificate.Header.TimeMS, receivedAt, excluded, i.getParameters().BatchInterval())
 		latest.CutHeader, latest.Certificate = certificate.Header, certificate.Append(nil)
 		latest.nextDeadline = deadline + i.config.Network.ParametersAt(batch+1).BatchInterval()
