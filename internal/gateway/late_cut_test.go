@@ -30,7 +30,9 @@ func TestMissIsExcusedIfItsChunkIsCutLongAfterADisruption(t *testing.T) {
 }
 
 func TestMultiSiteNetworkAnnouncesNoDeadline(t *testing.T) {
-	for viewTimeoutMS, isAnnounced := range map[int]bool{100: true, 400: false} {
+	var multiSite protocol.Parameters
+	multiSite.SetMultiSiteTiming()
+	for viewTimeoutMS, isAnnounced := range map[int]bool{100: true, multiSite.ViewTimeoutMS: false} {
 		cluster := gatewaytest.StartCluster(t, func(parameters *protocol.Parameters) { parameters.ViewTimeoutMS = viewTimeoutMS })
 		require.Equal(t, isAnnounced, connectClient(t, cluster, 0, 1).hello.Progress.NextCut != nil)
 	}

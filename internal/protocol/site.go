@@ -41,9 +41,10 @@ func (n *Network) GetSite(id node.ID) string {
 	return cmp.Or(n.Sites[id], member.GetHost())
 }
 
-// SetMultiSiteTiming suits p to round trips of up to 80 ms with some packet loss.
+// SetMultiSiteTiming suits p to round trips of up to 80 ms with some packet loss. The view timeout
+// exceeds the default batch interval, so gateways announce no deadline, which 4% of the operations would miss.
 func (p *Parameters) SetMultiSiteTiming() {
-	p.RevealWindowMS, p.ViewTimeoutMS, p.MaxUnsettledBatches = 350, 200, 20
+	p.RevealWindowMS, p.ViewTimeoutMS, p.MaxUnsettledBatches = 350, 210, 20
 }
 
 func (t *Topology) validateSites() error {
