@@ -35,6 +35,7 @@ const (
 type Loop interface {
 	// DeliverMessage must not wait for other events. It calls onHandled after the handler.
 	DeliverMessage(from node.ID, message node.Message, onHandled func())
+	// DeliverConnection must not block.
 	DeliverConnection(peer node.ID, connected bool)
 }
 
@@ -157,7 +158,21 @@ func (l *Limiter) DeliverMessage(ctx context.Context, from node.ID, message node
 
 // DeliverConnection implements transport.Receiver.
 func (l *Limiter) DeliverConnection(id node.ID, connected bool) {
-	l.loop.DeliverConnection(id, connected)
+	p := l.getPeer(id)
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.isConnected = connected
+	l.reportConnection(p)
+}
+
+// reportConnection tells the core that a suspended peer is disconnected, so that nothing waits for
+// that peer until a timeout. It requires p.mutex.
+func (l *Limiter) reportConnection(p *peer) {
+	isUsable := p.isConnected && !p.suspension.isActive(l.getTime())
+	if isUsable != p.isReportedConnected {
+		p.isReportedConnected = isUsable
+		l.loop.DeliverConnection(p.id, isUsable)
+	}
 }
 
 // RecordSent must be called before each message is sent. It charges the message to the receiver's

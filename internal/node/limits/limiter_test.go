@@ -26,6 +26,7 @@ type receiver struct {
 	t *testing.T
 	// responseBytes are sent for each handled message.
 	responseBytes int
+	connections   chan bool
 
 	mutex         sync.Mutex
 	handledCounts map[node.Kind]int
@@ -33,7 +34,7 @@ type receiver struct {
 
 type recordingLoop struct{ *receiver }
 
-func (r recordingLoop) DeliverConnection(node.ID, bool) {}
+func (r recordingLoop) DeliverConnection(_ node.ID, connected bool) { r.connections <- connected }
 
 func (r recordingLoop) DeliverMessage(from node.ID, message node.Message, onHandled func()) {
 	r.mutex.Lock()
@@ -45,7 +46,7 @@ func (r recordingLoop) DeliverMessage(from node.ID, message node.Message, onHand
 
 func runReceiver(t *testing.T, role node.Role, test func(r *receiver)) {
 	synctest.Test(t, func(t *testing.T) {
-		r := &receiver{t: t, handledCounts: map[node.Kind]int{}, Limiter: New(Config{
+		r := &receiver{t: t, connections: make(chan bool, 8), handledCounts: map[node.Kind]int{}, Limiter: New(Config{
 			Role: role, Parameters: new(protocol.DefaultParameters()), MaxFaulty: 2, Logger: slog.New(slog.DiscardHandler), Metrics: metrics.NewRegistry(),
 		})}
 		r.SetLoop(recordingLoop{r})
@@ -174,6 +175,18 @@ func TestSuspensionsGrowAndSpareAQuorum(t *testing.T) {
 			time.Sleep(time.Millisecond)
 			require.Empty(t, r.ListSuspended())
 		}
+	})
+}
+
+func TestSuspendedPeerCountsAsDisconnected(t *testing.T) {
+	runReceiver(t, node.RoleLedger, func(r *receiver) {
+		startTime := time.Now()
+		r.DeliverConnection(node.Matcher(0), true)
+		r.SuspendPeer(node.Matcher(0), errors.New("invalid"))
+		r.DeliverConnection(node.Matcher(0), false)
+		r.DeliverConnection(node.Matcher(0), true)
+		require.Equal(t, []bool{true, false, true}, []bool{<-r.connections, <-r.connections, <-r.connections})
+		require.Equal(t, minSuspension, time.Since(startTime))
 	})
 }
 

@@ -32,6 +32,8 @@ type peer struct {
 	discards, connections, serving *quota
 	suspension                     suspension
 	requests                       requestQueue
+	// isConnected is the state of the link, and isReportedConnected what the core was told.
+	isConnected, isReportedConnected bool
 }
 
 func newPeer(id node.ID, now, interval time.Duration) *peer {
