@@ -47,6 +47,7 @@ func (m *Matcher) Start() {
 	}
 	for _, chunk := range m.store.Chunks.ListReadable(m.pool.IsMissing) {
 		m.pool.Add(chunk, m.config.Index)
+		m.environment.PeerLimits().RecordChunks(chunk.GetMaxBytes())
 	}
 	m.advance()
 }

@@ -6,8 +6,10 @@ type PeerLimits interface {
 	// ExpectMessages lets from send messageCount messages and byteCount bytes of kind
 	// beyond its limit, within the next seconds.
 	ExpectMessages(from ID, kind Kind, messageCount, byteCount int)
-	// SetSnapshotBytes lets each matcher download a snapshot of byteCount bytes in a fixed time.
-	SetSnapshotBytes(byteCount int)
+	// RecordChunks takes the size of newly stored chunks, which every matcher may then fetch once.
+	RecordChunks(byteCount int)
+	// RecordSnapshot takes the size of each new stable snapshot, which every matcher may then download in a fixed time.
+	RecordSnapshot(byteCount int)
 	// SuspendPeer makes the node read peer only once a second for a while.
 	SuspendPeer(peer ID, cause error)
 }
@@ -18,8 +20,11 @@ type NoPeerLimits struct{}
 // ExpectMessages implements PeerLimits.
 func (NoPeerLimits) ExpectMessages(ID, Kind, int, int) {}
 
-// SetSnapshotBytes implements PeerLimits.
-func (NoPeerLimits) SetSnapshotBytes(int) {}
+// RecordChunks implements PeerLimits.
+func (NoPeerLimits) RecordChunks(int) {}
+
+// RecordSnapshot implements PeerLimits.
+func (NoPeerLimits) RecordSnapshot(int) {}
 
 // SuspendPeer implements PeerLimits.
 func (NoPeerLimits) SuspendPeer(ID, error) {}

@@ -20,7 +20,9 @@ func (p *process) PeerLimits() node.PeerLimits { return p }
 
 func (p *process) ExpectMessages(node.ID, node.Kind, int, int) {}
 
-func (p *process) SetSnapshotBytes(int) {}
+func (p *process) RecordChunks(int) {}
+
+func (p *process) RecordSnapshot(int) {}
 
 // SuspendPeer is a violation between correct nodes. A faulty peer is still read.
 func (p *process) SuspendPeer(peer node.ID, cause error) {

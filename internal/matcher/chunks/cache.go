@@ -142,6 +142,7 @@ func (c *Cache) acceptChunk(chunk *verdict.CheckedChunk, supplier int) {
 		return
 	}
 	c.store.Put(reference, chunk.Encoded)
+	c.environment.PeerLimits().RecordChunks(len(chunk.Encoded))
 	if supplier != sequencer.FromGateway {
 		c.expectPeerMessages(chunk)
 	}

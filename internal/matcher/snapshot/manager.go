@@ -56,6 +56,7 @@ type Manager struct {
 func NewManager(environment node.Environment, network *protocol.Network, group *peers.Group, files *store.Snapshots, fileQueue node.Queue,
 	certifier *certify.Certifier, shardStates *ShardStateSigner, stored *StoredState, pruneLogs func(base ordering.Position),
 ) *Manager {
+	environment.PeerLimits().RecordSnapshot(stored.stable.byteCount)
 	return &Manager{
 		environment: environment, network: network, peers: group, files: files, fileQueue: fileQueue, certifier: certifier, shardStates: shardStates,
 		pruneLogs: pruneLogs, stable: stored.stable, readCounts: make([]int, len(network.Matchers)),
@@ -131,6 +132,7 @@ func (s *Manager) setStable(snapshot, previous certifiedSnapshot) {
 		return
 	}
 	s.stable, s.previous = snapshot, previous
+	s.environment.PeerLimits().RecordSnapshot(snapshot.byteCount)
 	s.pruneLogs(previous.Position)
 	s.removeFiles(func(batch uint64) bool { return batch < snapshot.batch && batch != previous.batch })
 	s.environment.Metrics().SetGauge("snapshot_bytes", float64(snapshot.byteCount))
@@ -149,7 +151,6 @@ func (s *Manager) AnnounceSnapshots() {
 	s.certifier.RetransmitSignatures()
 	s.shardStates.Certifier.RetransmitSignatures()
 	if s.stable.certificate != nil {
-		s.environment.PeerLimits().SetSnapshotBytes(s.stable.byteCount)
 		s.peers.Broadcast(peers.KindSnapshotOffer, s.stable.certificate)
 	}
 }

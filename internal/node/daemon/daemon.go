@@ -139,7 +139,8 @@ func (d *daemon) createEnvironment() (err error) {
 	}
 	d.updateLinks()
 	d.limiter = limits.New(limits.Config{
-		Role: d.id.Role, Parameters: &d.network.Parameters, MaxFaulty: d.network.MaxFaulty(), Logger: d.logger, Metrics: d.metrics,
+		Role: d.id.Role, Parameters: &d.network.Parameters, MatcherCount: len(d.network.Matchers), MaxFaulty: d.network.MaxFaulty(),
+		Logger: d.logger, Metrics: d.metrics,
 	})
 	d.loop = eventloop.New(eventloop.Config{
 		Send: d.sendMessage, Flush: d.transport.Flush, Logger: d.logger, Metrics: d.metrics, PeerLimits: d.limiter,

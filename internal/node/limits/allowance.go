@@ -14,8 +14,7 @@ const (
 	maxDebt = 2 * node.MaxPayloadBytes
 	// expectationPeriod is the least time for which an expectation holds. The most is twice that.
 	expectationPeriod = 5 * time.Second
-	// responsePeriod replaces it for responses, which wait in the queues of a loaded peer, and for
-	// the chunks that a peer may need to catch up.
+	// responsePeriod replaces it for responses, which wait in the queues of a loaded peer.
 	responsePeriod = 30 * time.Second
 )
 
@@ -51,9 +50,13 @@ func (a *allowance) setRate(now time.Duration, perInterval int, interval time.Du
 // per call, so a pause of this process does not make the responses that it has not read unexpected.
 func (a *allowance) advance(now, interval time.Duration) {
 	if now-a.rotatedAt >= a.period {
-		a.expected, a.expiring, a.rotatedAt = 0, a.expected, now
+		a.rotate(now)
 	}
 	a.setRate(now, a.perInterval, interval)
+}
+
+func (a *allowance) rotate(now time.Duration) {
+	a.expected, a.expiring, a.rotatedAt = 0, a.expected, now
 }
 
 // addExpected repays any debt first, because a message can precede the event that justifies it.

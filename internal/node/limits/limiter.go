@@ -42,11 +42,11 @@ type Loop interface {
 // Config configures a Limiter.
 type Config struct {
 	// Role is that of the receiving node.
-	Role       node.Role
-	Parameters *protocol.Parameters
-	MaxFaulty  int
-	Logger     *slog.Logger
-	Metrics    node.Metrics
+	Role                    node.Role
+	Parameters              *protocol.Parameters
+	MatcherCount, MaxFaulty int
+	Logger                  *slog.Logger
+	Metrics                 node.Metrics
 }
 
 // Limiter is a transport.Receiver and the node.PeerLimits of one node. It is safe for concurrent use.
@@ -70,6 +70,9 @@ func New(config Config) *Limiter {
 	l.peers.Store(&map[node.ID]*peer{})
 	l.SetParameters(config.Parameters)
 	for route, row := range NewTable(config.Parameters) {
+		if route.To != config.Role {
+			continue
+		}
 		l.rows[route] = &row
 		if row.ResponseTo != 0 {
 			l.responses[Route{route.From, route.To, row.ResponseTo}] = &row
@@ -109,7 +112,7 @@ func (l *Limiter) getPeer(id node.ID) *peer {
 	defer l.peerMutex.Unlock()
 	peers := maps.Clone(l.listPeers())
 	if peers[id] == nil {
-		peers[id] = newPeer(id, l.getTime(), l.getInterval())
+		peers[id] = newPeer(id, l.rows, l.getTime(), l.getInterval())
 		l.peers.Store(&peers)
 	}
 	return peers[id]
@@ -140,13 +143,10 @@ func (l *Limiter) AdmitFrame(ctx context.Context, from node.ID, kind node.Kind, 
 
 // DeliverMessage implements transport.Receiver. It blocks while from has too many unhandled messages.
 func (l *Limiter) DeliverMessage(ctx context.Context, from node.ID, message node.Message) error {
-	p, row := l.getPeer(from), l.rows[l.getRoute(from, message.Kind)]
-	if row.IsRequest != nil && row.IsRequest(message.Payload) {
-		l.queueRequest(ctx, p, message)
+	p := l.getPeer(from)
+	if queue := p.requests[message.Kind]; queue != nil && (queue.service.IsRequest == nil || queue.service.IsRequest(message.Payload)) {
+		l.queueRequest(ctx, p, queue, message)
 		return nil
-	}
-	if from.Role == node.RoleGateway && message.Kind == node.KindChunk {
-		l.raiseServing(len(message.Payload))
 	}
 	weight := p.getQueueWeight(message)
 	if err := p.unhandled.Acquire(ctx, weight); err != nil {
@@ -175,16 +175,14 @@ func (l *Limiter) reportConnection(p *peer) {
 	}
 }
 
-// RecordSent must be called before each message is sent. It charges the message to the receiver's
-// serving rate, and expects the response to a request.
+// RecordSent must be called before each message is sent. It charges a response to its Service, and
+// expects the response to a request.
 func (l *Limiter) RecordSent(to node.ID, message node.Message) {
 	p, now, interval := l.getPeer(to), l.getTime(), l.getInterval()
 	if response := l.responses[l.getRoute(to, message.Kind)]; response != nil && (response.IsAnswered == nil || response.IsAnswered(message.Payload)) {
 		p.expectMessages(response, Rate{1, response.MaxBytes}, now, interval)
 	}
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	p.serving.advance(now, interval).charge(now, Rate{Bytes: len(message.Payload)})
+	p.chargeResponse(message, now)
 }
 
 // ExpectMessages implements node.PeerLimits.

@@ -40,14 +40,16 @@ func (r recordingLoop) DeliverMessage(from node.ID, message node.Message, onHand
 	r.mutex.Lock()
 	r.handledCounts[message.Kind]++
 	r.mutex.Unlock()
-	r.RecordSent(from, node.Message{Kind: peers.KindSnapshotPart, Payload: make([]byte, r.responseBytes)})
+	if service := r.rows[r.getRoute(from, message.Kind)].Service; service != nil {
+		r.RecordSent(from, node.Message{Kind: service.Responses[0], Payload: make([]byte, r.responseBytes)})
+	}
 	onHandled()
 }
 
 func runReceiver(t *testing.T, role node.Role, test func(r *receiver)) {
 	synctest.Test(t, func(t *testing.T) {
 		r := &receiver{t: t, connections: make(chan bool, 8), handledCounts: map[node.Kind]int{}, Limiter: New(Config{
-			Role: role, Parameters: new(protocol.DefaultParameters()), MaxFaulty: 2, Logger: slog.New(slog.DiscardHandler), Metrics: metrics.NewRegistry(),
+			Role: role, Parameters: new(protocol.DefaultParameters()), MatcherCount: 7, MaxFaulty: 2, Logger: slog.New(slog.DiscardHandler), Metrics: metrics.NewRegistry(),
 		})}
 		r.SetLoop(recordingLoop{r})
 		test(r)
@@ -198,19 +200,22 @@ func TestRequestsWaitForTheirResponsesButOtherMessagesDoNot(t *testing.T) {
 		}
 		r.responseBytes = miB
 		for range 100 {
-			deliver(node.Matcher(0), peers.KindSnapshotRequest, 1)
+			deliver(node.Matcher(0), peers.KindChunkRequest, 1)
 		}
-		burstCount := burstIntervals*servingRate.Bytes/miB + 1
-		require.Equal(t, burstCount, r.handledCounts[peers.KindSnapshotRequest])
-		deliver(node.Matcher(0), peers.KindReport, 1)
-		require.Equal(t, 1, r.handledCounts[peers.KindReport])
+		require.Equal(t, 2, r.handledCounts[peers.KindChunkRequest], "the burst covers one response")
+		for _, kind := range []node.Kind{peers.KindReport, peers.KindSnapshotRequest} {
+			deliver(node.Matcher(0), kind, 1)
+			require.Equal(t, 1, r.handledCounts[kind])
+		}
 
+		r.RecordChunks(200 * miB)
+		time.Sleep(time.Hour)
+		require.Equal(t, 100, r.handledCounts[peers.KindChunkRequest], "the load raises the limit")
+		r.RecordSnapshot(0)
 		for range 100 {
-			deliver(node.Gateway(0), node.KindChunk, miB)
+			deliver(node.Matcher(0), peers.KindChunkRequest, 1)
 		}
-		time.Sleep(pollInterval)
-		synctest.Wait()
-		require.Equal(t, 100, r.handledCounts[peers.KindSnapshotRequest], "the load raises the serving rate")
+		require.Equal(t, 200, r.handledCounts[peers.KindChunkRequest], "the chunks since the previous snapshot count for any time")
 	})
 }
 
@@ -218,8 +223,7 @@ func TestSnapshotOfAnySizeIsServedInAFixedTime(t *testing.T) {
 	runReceiver(t, node.RoleMatcher, func(r *receiver) {
 		const partCount = 1000
 		r.responseBytes = miB
-		r.RecordSent(node.Matcher(0), node.Message{Kind: peers.KindSnapshotOffer})
-		r.SetSnapshotBytes(partCount * miB)
+		r.RecordSnapshot(partCount * miB)
 		for range partCount {
 			require.NoError(t, r.DeliverMessage(r.t.Context(), node.Matcher(0), node.Message{Kind: peers.KindSnapshotRequest}))
 			time.Sleep(snapshotServingTime / partCount)

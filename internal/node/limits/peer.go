@@ -23,28 +23,30 @@ const (
 type peer struct {
 	id        node.ID
 	unhandled *semaphore.Weighted
+	// requests is immutable, and mutex guards its values.
+	requests map[node.Kind]*requestQueue
 
 	// mutex guards the fields below.
 	mutex  sync.Mutex
 	quotas map[node.Kind]*quota
 	// total is nil unless the peer is a matcher.
-	total                          *quota
-	discards, connections, serving *quota
-	suspension                     suspension
-	requests                       requestQueue
+	total                 *quota
+	discards, connections *quota
+	suspension            suspension
 	// isConnected is the state of the link, and isReportedConnected what the core was told.
 	isConnected, isReportedConnected bool
 }
 
-func newPeer(id node.ID, now, interval time.Duration) *peer {
+func newPeer(id node.ID, rows map[Route]*Row, now, interval time.Duration) *peer {
 	p := &peer{
 		id: id, unhandled: semaphore.NewWeighted(maxUnhandledBytes), quotas: map[node.Kind]*quota{},
-		discards: newQuota(DiscardRate, now, interval), connections: newQuota(connectionRate, now, interval), serving: newQuota(servingRate, now, interval),
+		discards: newQuota(DiscardRate, now, interval), connections: newQuota(connectionRate, now, interval), requests: map[node.Kind]*requestQueue{},
 	}
-	if id.Role == node.RoleGateway {
-		p.serving = newQuota(gatewayServingRate, now, interval)
+	for _, row := range rows {
+		if row.From == id.Role && row.Service != nil {
+			p.requests[row.Kind] = &requestQueue{service: row.Service, responseBytes: newAllowance(row.Service.Bytes, now, interval)}
+		}
 	}
-	p.serving.bytes.period = responsePeriod
 	if id.Role == node.RoleMatcher {
 		p.total = newQuota(MatcherRate, now, interval)
 	}

@@ -44,8 +44,21 @@ type Row struct {
 	IsAnswered func(payload []byte) bool
 	// AllowsDebt lets a message above the burst be read at once, and makes the later ones wait instead.
 	AllowsDebt bool
-	// IsRequest, if set, selects the messages that wait in the peer's request queue.
+	// Service is set for a request whose response can be much larger.
+	Service *Service
+}
+
+// Service limits the responses to one kind of request. Each peer's requests wait in a queue of their own.
+type Service struct {
+	// IsRequest, if set, selects the requests among the messages of the kind.
 	IsRequest func(payload []byte) bool
+	// Responses are the kinds that are charged, whether they were requested or not.
+	Responses []node.Kind
+	// Bytes may be sent per interval. Each byte of a stored chunk adds ChunkShare, and IsSnapshot adds
+	// one snapshot per snapshotServingTime, so that a peer catches up at any load and size of the state.
+	Bytes      int
+	ChunkShare float64
+	IsSnapshot bool
 }
 
 // Limits that span several rows, for each peer.
@@ -57,12 +70,6 @@ var (
 	DiscardRate = Rate{32, 64 * kiB}
 	// connectionRate bounds new connections.
 	connectionRate = Rate{Count: 1}
-	// servingRate bounds what is sent to a peer before its next request is handled. Every byte of the
-	// gateways' chunks adds one, and one snapshot is added per snapshotServingTime, so that a peer
-	// catches up at any load and size of the state.
-	servingRate = Rate{Bytes: 256 * kiB}
-	// gatewayServingRate replaces it for a gateway, which is also sent every batch's verdicts.
-	gatewayServingRate = Rate{Bytes: 8 * miB}
 )
 
 // Table holds a Row for each Route that a correct node uses.
@@ -96,9 +103,11 @@ func newRow(kind node.Kind, maxBytes int, rate Rate) Row {
 	return Row{Route: Route{Kind: kind}, MaxBytes: maxBytes, Rate: rate}
 }
 
-// newRequest returns the row of a message whose response can be much larger.
-func newRequest(kind node.Kind, maxBytes, count int) Row {
-	return newRow(kind, maxBytes, Rate{count, count * maxBytes}).withRequests(func([]byte) bool { return true })
+// newRequest returns the row of a message whose responses may take responseBytes per interval.
+func newRequest(kind node.Kind, maxBytes, count, responseBytes int, responses ...node.Kind) Row {
+	row := newRow(kind, maxBytes, Rate{count, count * maxBytes})
+	row.Service = &Service{Responses: responses, Bytes: responseBytes}
+	return row
 }
 
 // newResponse returns the row of a message that is read only once per request.
@@ -114,8 +123,8 @@ func (r Row) withDebt() Row {
 	return r
 }
 
-func (r Row) withRequests(isRequest func([]byte) bool) Row {
-	r.IsRequest = isRequest
+func (r Row) withChunkShare(share float64) Row {
+	r.Service.ChunkShare = share
 	return r
 }
 
@@ -125,8 +134,12 @@ func (r Row) withResponseTo(request node.Kind, isAnswered func([]byte) bool) Row
 }
 
 func listMatcherToMatcher() []Row {
+	consensusRow := newRow(peers.KindConsensus, partBytes, Rate{64, 256 * kiB})
+	consensusRow.Service = &Service{IsRequest: consensus.IsRequest, Responses: []node.Kind{peers.KindConsensus}, Bytes: 256 * kiB, ChunkShare: 1.0 / 16}
+	snapshotRequest := newRequest(peers.KindSnapshotRequest, 64, 64, 256*kiB, peers.KindSnapshotPart)
+	snapshotRequest.Service.IsSnapshot = true
 	return []Row{
-		newRow(peers.KindConsensus, partBytes, Rate{64, 256 * kiB}).withRequests(consensus.IsRequest).withResponseTo(peers.KindConsensus, consensus.IsBlockRequest),
+		consensusRow.withResponseTo(peers.KindConsensus, consensus.IsBlockRequest),
 		newRow(peers.KindAttestation, manifestBytes, Rate{32, 64 * kiB}),
 		newRow(peers.KindAttestationRetry, manifestBytes, Rate{32, 64 * kiB}),
 		// Each chunk makes its receiver expect its references, and the checks, shares and keys of its envelopes.
@@ -134,15 +147,15 @@ func listMatcherToMatcher() []Row {
 		newRow(peers.KindSignatureCheck, 8*kiB, Rate{128, 64 * kiB}),
 		newRow(peers.KindShares, 257*kiB, Rate{32, 64 * kiB}),
 		newRow(peers.KindEnvelopeKeys, 257*kiB, Rate{32, 64 * kiB}).withResponseTo(peers.KindVectorRequest, nil),
-		newRequest(peers.KindVectorRequest, 64, 32),
-		newRequest(peers.KindChunkRequest, 17*kiB, 32),
+		newRequest(peers.KindVectorRequest, 64, 32, 64*kiB, peers.KindShares, peers.KindEnvelopeKeys).withChunkShare(0.5),
+		newRequest(peers.KindChunkRequest, 17*kiB, 32, 256*kiB, node.KindChunk).withChunkShare(1),
 		newExpected(node.KindChunk, protocol.MaxChunkBytes),
 		newRow(peers.KindSnapshotOffer, manifestBytes, Rate{4, 128 * kiB}),
-		newRequest(peers.KindSnapshotRequest, 64, 64),
+		snapshotRequest,
 		newResponse(peers.KindSnapshotPart, partBytes, peers.KindSnapshotRequest),
 		newRow(peers.KindDealing, 16*kiB, Rate{8, 64 * kiB}),
 		newRow(peers.KindDealingSignature, 128, Rate{8, kiB}),
-		newRequest(peers.KindMasterKeyRequest, 8*kiB, 8),
+		newRequest(peers.KindMasterKeyRequest, 8*kiB, 8, 64*kiB, peers.KindMasterKeys),
 		newResponse(peers.KindMasterKeys, 8*kiB, peers.KindMasterKeyRequest),
 	}
 }
@@ -175,8 +188,8 @@ func listGatewayToMatcher(parameters *protocol.Parameters) []Row {
 	return []Row{
 		newRow(node.KindChunk, protocol.MaxChunkBytes, Rate{1024, commitBytes + parameters.GatewayRevealBytes}),
 		newRow(node.KindSubkeyRequests, escrow.MaxSubkeyRequests*escrow.SubkeyRequestBytes, Rate{256, 2 * miB}),
-		newRequest(node.KindCutNoticeRequest, 64, 16),
-		newRequest(node.KindCutLeavesRequest, 64, 2*protocol.MaxGateways),
+		newRequest(node.KindCutNoticeRequest, 64, 16, 4*miB, node.KindCutNotice),
+		newRequest(node.KindCutLeavesRequest, 64, 2*protocol.MaxGateways, 8*miB, node.KindCutLeaves),
 	}
 }
 

@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"kiwara.example/kiwara/internal/consensus"
 	"kiwara.example/kiwara/internal/matcher"
@@ -120,7 +121,9 @@ func (e interceptingEnvironment) Send(to node.ID, message node.Message) {
 // New is matcher.New for a matcher that can lie.
 func New(environment node.Environment, config matcher.Config) *Matcher {
 	m := &Matcher{environment: environment, config: config, network: config.Network, peerReports: map[reportKey]*sequencer.Report{}}
-	m.observed = observations{latest: map[addressedKind][]byte{}, largePayloads: map[node.Kind][]byte{}}
+	m.observed = observations{
+		latest: map[addressedKind][]byte{}, largePayloads: map[node.Kind][]byte{}, requestedAt: map[addressedKind]time.Duration{},
+	}
 	m.Matcher = matcher.New(config, interceptingEnvironment{environment, m})
 	return m
 }

@@ -15,6 +15,9 @@ const (
 	// invalidRateFactor is how far Flood exceeds the limits. ValidFlood sends at the limits, because
 	// more would only wait in its socket, and a stale message is cheaper to handle.
 	invalidRateFactor = 4
+	// requestPause leaves a request queue to the core after it has used it. The core would otherwise
+	// fall behind, and the flood would become stale.
+	requestPause = 500 * time.Millisecond
 	// unknownKind has no row.
 	unknownKind node.Kind = 255
 )
@@ -100,7 +103,9 @@ func (f *flooder) sendMessages() {
 func (f *flooder) takeTurn(target *floodTarget) bool {
 	now, row, round := f.matcher.environment.Now(), target.rows[target.turnCount%len(target.rows)], target.turnCount/len(target.rows)
 	target.turnCount++
-	if row.budget.messages.GetBalance(now) < 1 {
+	requestedAt, hasRequested := f.matcher.observed.requestedAt[addressedKind{target.id, row.Kind}]
+	isCoreWaiting := row.Service != nil && hasRequested && now-requestedAt < requestPause
+	if isCoreWaiting || row.budget.messages.GetBalance(now) < 1 {
 		return false
 	}
 	isLarge := row.budget.bytes.GetBalance(now) > 0 && target.total.bytes.GetBalance(now) > 0

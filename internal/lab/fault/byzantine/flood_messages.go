@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"math"
+	"time"
 
 	"kiwara.example/kiwara/internal/consensus"
 	crypto "kiwara.example/kiwara/internal/crypto/escrow"
@@ -28,8 +29,6 @@ const (
 	maxRequestedChunks = 512
 	// futureBatch is one that the receiver cannot tell from a batch of a correct matcher that is far ahead.
 	futureBatch = math.MaxInt32
-	// floodFutureViews is the number of views above the current one in which votes are verified.
-	floodFutureViews = 16
 	// floodSnapshotParts is the number of different parts that are requested.
 	floodSnapshotParts = 4
 	// headerBytes is left for the fields around a message's content.
@@ -80,8 +79,12 @@ type observations struct {
 	// largePayloads caches the payloads that depend on nothing.
 	largePayloads map[node.Kind][]byte
 
-	view, cutBatch uint64
-	finalized      consensus.BlockID
+	// requestedAt holds the times of the core's last requests.
+	requestedAt map[addressedKind]time.Duration
+
+	vote      []byte
+	cutBatch  uint64
+	finalized consensus.BlockID
 }
 
 type addressedKind struct {
@@ -91,12 +94,15 @@ type addressedKind struct {
 
 func (m *Matcher) sendAndObserve(to node.ID, message node.Message) {
 	m.environment.Send(to, message)
+	if message.Kind != peers.KindConsensus || consensus.IsBlockRequest(message.Payload) {
+		m.observed.requestedAt[addressedKind{to, message.Kind}] = m.environment.Now()
+	}
 	if to != node.Matcher((m.config.Index+1)%len(m.network.Matchers)) {
 		return // One copy of each broadcast is enough.
 	}
 	switch decoded := m.decodeMessage(message).(type) {
 	case *consensus.Vote:
-		m.observed.view = decoded.Subject.View
+		m.observed.vote = message.Payload
 		if decoded.Kind == consensus.Finalize {
 			m.observed.finalized = decoded.Subject
 		}
@@ -138,7 +144,7 @@ func buildConsensus(t floodTurn) []byte {
 	case t.round%2 == 0:
 		return consensus.EncodeBlockRequest(t.observed.finalized)
 	}
-	return t.signVote(consensus.Nullify, consensus.BlockID{View: t.observed.view + 1 + uint64(t.round/2%floodFutureViews)}).Payload
+	return t.observed.vote
 }
 
 // buildReport lists chunks that no other matcher has, for each future cut in turn.
