@@ -71,8 +71,12 @@ func NewCommitChunkWithIDs(network *Network, key *signature.PrivateKey, header C
 	for i := range envelopes {
 		capacity += envelopes[i].EncodedBytes()
 	}
-	buffer := header.append(make([]byte, 0, capacity))
-	buffer = codec.AppendCount(buffer, len(envelopes))
+	buffer := codec.AppendCount(header.append(make([]byte, 0, capacity), compactChunkVersion), len(envelopes))
+	// Distant nonces can make the compact form the longer one.
+	if compact, isCompact := appendCompactEntries(buffer, envelopes); isCompact && len(compact)-len(buffer) <= capacity-ChunkOverheadBytes {
+		return chunk.sign(network, key, compact)
+	}
+	buffer[0] = ChunkVersion
 	for i := range envelopes {
 		buffer = envelopes[i].Append(buffer)
 	}
@@ -88,15 +92,15 @@ func NewRevealChunk(network *Network, key *signature.PrivateKey, header ChunkHea
 	for i := range reveals {
 		capacity += RevealOverheadBytes + len(reveals[i].Body)
 	}
-	buffer := codec.AppendCount(header.append(make([]byte, 0, capacity)), len(reveals))
+	buffer := codec.AppendCount(header.append(make([]byte, 0, capacity), ChunkVersion), len(reveals))
 	for i := range reveals {
 		buffer = reveals[i].Append(buffer)
 	}
 	return chunk.sign(network, key, buffer)
 }
 
-func (h *ChunkHeader) append(buffer []byte) []byte {
-	buffer = binary.BigEndian.AppendUint16(append(buffer, ChunkVersion, byte(h.Kind)), h.Gateway)
+func (h *ChunkHeader) append(buffer []byte, version uint8) []byte {
+	buffer = binary.BigEndian.AppendUint16(append(buffer, version, byte(h.Kind)), h.Gateway)
 	buffer = binary.BigEndian.AppendUint64(buffer, h.Incarnation)
 	buffer = binary.BigEndian.AppendUint64(buffer, h.Sequence)
 	if h.Kind == ChunkCommit {
@@ -120,7 +124,7 @@ func (c *Chunk) setDigest(network *Network, unsigned []byte) {
 	}
 	const bufferBytes = 4096
 	hasher, buffer := sha256.New(), network.Tag(DomainChunk).Append(make([]byte, 0, bufferBytes))
-	c.envelopeIDs, buffer = c.HashEntries(network), codec.AppendCount(c.append(buffer), len(c.Envelopes))
+	c.envelopeIDs, buffer = c.HashEntries(network), codec.AppendCount(c.append(buffer, unsigned[0]), len(c.Envelopes))
 	for i, id := range c.envelopeIDs {
 		if len(buffer)+len(id)+len(signature.Signature{}) > bufferBytes {
 			hasher.Write(buffer)
@@ -138,18 +142,23 @@ func DecodeChunk(network *Network, data []byte) (*Chunk, error) {
 		return nil, err
 	}
 	decoder := codec.NewDecoder(data)
-	decoder.Version(ChunkVersion)
+	isCompact := decoder.VersionUpTo(compactChunkVersion) == compactChunkVersion
 	chunk := &Chunk{Encoded: data, ChunkHeader: ChunkHeader{
 		Kind: ChunkKind(decoder.Uint8()), Gateway: decoder.Uint16(), Incarnation: decoder.Uint64(), Sequence: decoder.Uint64(),
 	}}
-	switch chunk.Kind {
-	case ChunkCommit:
+	switch {
+	case isCompact && chunk.Kind == ChunkCommit:
+		chunk.Previous = decoder.Hash()
+		chunk.Envelopes = readCompactEntries(decoder)
+	case isCompact:
+		decoder.Failf("chunk kind is %d, expected %d in a compact chunk", chunk.Kind, ChunkCommit)
+	case chunk.Kind == ChunkCommit:
 		chunk.Previous = decoder.Hash()
 		chunk.Envelopes = make([]Envelope, decoder.Int(min(MaxChunkEnvelopes, len(data)/minEnvelopeBytes)))
 		for i := range chunk.Envelopes {
 			chunk.Envelopes[i].read(decoder)
 		}
-	case ChunkReveal:
+	case chunk.Kind == ChunkReveal:
 		chunk.Batch = decoder.Uint64()
 		chunk.Reveals = make([]Reveal, decoder.Count(revealPrefixBytes))
 		for i := range chunk.Reveals {

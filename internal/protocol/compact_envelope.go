@@ -48,24 +48,54 @@ func (e *Envelope) GetMinRules() RulesVersion {
 }
 
 func (e *Envelope) appendCompactFields(buffer []byte) []byte {
-	buffer = Hash(e.Key).Append(appendUvarint(append(buffer, compactEnvelopeVersion), e.Trader))
-	buffer = appendUvarint(appendUvarint(binary.BigEndian.AppendUint64(buffer, e.Nonce), e.ExpiryBatch), e.Epoch)
-	flags := e.SizeClass
-	if e.CancelOnly {
-		flags |= cancelOnlyFlag
-	}
-	return codec.AppendCount(append(append(buffer, flags), e.KeySalt[:]...), len(e.Ciphertext)-KeyCheckBytes)
+	buffer = binary.BigEndian.AppendUint64(e.appendSender(append(buffer, compactEnvelopeVersion)), e.Nonce)
+	return e.appendCiphertextPrefix(append(e.appendValidity(buffer), e.getFlags()))
 }
 
 // readCompactFields reads what follows the version, up to the signature.
 func (e *Envelope) readCompactFields(decoder *codec.Decoder) {
+	e.readSender(decoder)
+	e.Nonce = decoder.Uint64()
+	e.readValidity(decoder)
+	e.setFlags(decoder, decoder.Uint8())
+	e.readCiphertext(decoder)
+}
+
+func (e *Envelope) appendSender(buffer []byte) []byte {
+	return Hash(e.Key).Append(appendUvarint(buffer, e.Trader))
+}
+
+func (e *Envelope) readSender(decoder *codec.Decoder) {
 	e.Trader = TraderID(decoder.Uvarint32())
 	decoder.Fill(e.Key[:])
-	e.Nonce = decoder.Uint64()
+}
+
+func (e *Envelope) appendValidity(buffer []byte) []byte {
+	return appendUvarint(appendUvarint(buffer, e.ExpiryBatch), e.Epoch)
+}
+
+func (e *Envelope) readValidity(decoder *codec.Decoder) {
 	e.ExpiryBatch = decoder.Uvarint()
 	e.Epoch = checkEpoch(decoder, decoder.Uvarint32())
-	flags := decoder.Uint8()
+}
+
+func (e *Envelope) getFlags() uint8 {
+	if e.CancelOnly {
+		return e.SizeClass | cancelOnlyFlag
+	}
+	return e.SizeClass
+}
+
+func (e *Envelope) setFlags(decoder *codec.Decoder, flags uint8) {
 	e.SizeClass, e.CancelOnly = checkSizeClass(decoder, flags&^cancelOnlyFlag), flags&cancelOnlyFlag != 0
+}
+
+func (e *Envelope) appendCiphertextPrefix(buffer []byte) []byte {
+	return codec.AppendCount(append(buffer, e.KeySalt[:]...), len(e.Ciphertext)-KeyCheckBytes)
+}
+
+// readCiphertext reads what appendCiphertextPrefix wrote and the ciphertext. It requires SizeClass.
+func (e *Envelope) readCiphertext(decoder *codec.Decoder) {
 	decoder.Fill(e.KeySalt[:])
 	packedBytes, maxBytes := decoder.Uvarint(), uint64(MaxBodyBytesPerSlot)<<e.SizeClass
 	if packedBytes > maxBytes {

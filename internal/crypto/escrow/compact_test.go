@@ -11,6 +11,7 @@ import (
 
 	"kiwara.example/kiwara/internal/crypto/escrow"
 	"kiwara.example/kiwara/internal/crypto/escrow/escrowtest"
+	"kiwara.example/kiwara/internal/crypto/signature"
 	"kiwara.example/kiwara/internal/lab/fixture"
 	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/protocol/protocoltest"
@@ -103,13 +104,47 @@ func TestOneChunkHoldsEveryEnvelopeVersion(t *testing.T) {
 	}
 	bodies := escrow.OpenEnvelopes(network, []*protocol.Envelope{&padded, &compact}, append(paddedKey[:], compactKey[:]...))
 	require.Equal(t, [][]byte{{1, 2, 3}, protocol.AppendBody(nil, operation)}, bodies)
-	for offset := range len(original.Encoded) - len(compact.Signature) {
+	requireDigestCoversEveryBit(t, network, original)
+}
+
+func requireDigestCoversEveryBit(t *testing.T, network *protocol.Network, original *protocol.Chunk) {
+	for bit := range 8 * (len(original.Encoded) - len(signature.Signature{})) {
 		encoded := bytes.Clone(original.Encoded)
-		encoded[offset] ^= 1
+		encoded[bit/8] ^= 1 << (bit % 8)
 		if changed, err := protocol.DecodeChunk(network, encoded); err == nil {
-			require.NotEqual(t, original.Digest, changed.Digest, "offset %d", offset)
+			require.NotEqual(t, original.Digest, changed.Digest, "bit %d", bit)
 		}
 	}
+}
+
+func TestCompactChunkOmitsRepeatedFields(t *testing.T) {
+	network := protocoltest.NewFixtureNetwork()
+	envelopes := make([]protocol.Envelope, 5)
+	for i, nonce := range []uint64{1 << 60, 1<<60 + 5, 1<<60 - 1<<20, 3, math.MaxUint64} {
+		envelopes[i], _ = sealCompact(t, network, nonce, protocol.Operation{Kind: protocol.OperationCancelOrder, TargetOrderID: 7})
+	}
+	envelopes[2].Trader, envelopes[3].ExpiryBatch, envelopes[4].Epoch = 2, 301, testEpoch+1
+	original := protocol.NewCommitChunk(network, protocoltest.DeriveKey("gateway", 0), protocol.ChunkHeader{}, envelopes)
+	fixture.CheckBytes(t, "compact_chunk", original.Encoded)
+	chunk, err := protocol.DecodeChunk(network, original.Encoded)
+	require.NoError(t, err)
+	require.Equal(t, original, chunk)
+	require.NoError(t, chunk.Verify(network))
+	require.Less(t, len(original.Encoded), 5*envelopes[0].EncodedBytes()+protocol.ChunkOverheadBytes-2*len(envelopes[0].Key))
+	requireDigestCoversEveryBit(t, network, original)
+}
+
+func TestChunkIsNeverLongerThanItsEnvelopesAndOverhead(t *testing.T) {
+	network, envelopes := protocoltest.NewFixtureNetwork(), make([]protocol.Envelope, 200)
+	for i := range envelopes {
+		envelopes[i] = protocol.Envelope{Trader: protocol.TraderID(i % 2), Key: protocol.PublicKey{1}, Nonce: uint64(i) << 63, ExpiryBatch: uint64(i % 2), Epoch: 1}
+		envelopes[i].SetCompactCiphertext(make([]byte, protocol.KeyCheckBytes))
+	}
+	encoded := protocol.NewCommitChunk(network, protocoltest.DeriveKey("gateway", 0), protocol.ChunkHeader{}, envelopes).Encoded
+	require.LessOrEqual(t, len(encoded), len(envelopes)*envelopes[0].EncodedBytes()+protocol.ChunkOverheadBytes)
+	chunk, err := protocol.DecodeChunk(network, encoded)
+	require.NoError(t, err)
+	require.Equal(t, envelopes, chunk.Envelopes)
 }
 
 func TestCompactEnvelopeMustFitItsSizeClass(t *testing.T) {
