@@ -92,6 +92,7 @@ func (m *Machine) DiskErr() error { return m.diskErr }
 
 // Start replays up to StartReplayBatches before it returns. StateQueue must be empty.
 func (m *Machine) Start() error {
+	m.config.State.PrepareReplay(m.config.History.LastBatch())
 	step := m.replayLog(StartReplayBatches)
 	m.setShards(step.shards)
 	m.resume(step.position)

@@ -25,6 +25,9 @@ func (s *State) Apply(entry *ledgerrpc.Entry) error {
 			return fmt.Errorf("slice of shard %d in batch %d: %w", slice.Shard, entry.Batch(), err)
 		}
 	}
+	if s.batch == s.firstBookBatch {
+		s.buildBooks()
+	}
 	return nil
 }
 

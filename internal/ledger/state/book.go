@@ -24,9 +24,35 @@ func (s *State) getBookSide(trader protocol.TraderID, order *ledgerrpc.OpenOrder
 	return s.books[s.getShard(uint64(trader))].getSide(order.Instrument, order.Side)
 }
 
+// PrepareReplay lets Apply skip the books of the batches that will no longer be readable at lastBatch.
+func (s *State) PrepareReplay(lastBatch uint64) {
+	if lastBatch > s.batch+uint64(s.minVersionCount) {
+		s.firstBookBatch = lastBatch - uint64(s.minVersionCount)
+		clear(s.books)
+	}
+}
+
+func (s *State) buildBooks() {
+	for _, shard := range s.shards {
+		for _, orders := range s.orders[shard].All() {
+			for _, table := range orders.tables {
+				for order := range table.iterateOrders {
+					s.addToBook(shard, order)
+				}
+			}
+		}
+	}
+}
+
+func (s *State) addToBook(shard int, order *ledgerrpc.OpenOrder) {
+	if isInBook(order) {
+		s.books[shard].getSide(order.Instrument, order.Side).addQuantity(ledgerrpc.ComputeRank(order.Side, order.Price), order.Remaining)
+	}
+}
+
 // changeLevel takes effect in flushLevels.
 func (a *sliceApplier) changeLevel(trader protocol.TraderID, order *ledgerrpc.OpenOrder, addedLots int64) {
-	if !isInBook(order) {
+	if !isInBook(order) || a.batch <= a.firstBookBatch {
 		return
 	}
 	side := a.getBookSide(trader, order)
@@ -56,7 +82,7 @@ func (r *read) readLevels() (reply ledgerrpc.Reply) {
 		return ledgerrpc.Reply{Status: ledgerrpc.StatusNotFound}
 	}
 	for _, shard := range append([]int{r.Shard}, r.ExtraShards...) {
-		if !slices.Contains(r.state.shards, shard) {
+		if !slices.Contains(r.state.shards, shard) || r.Batch < r.state.firstBookBatch {
 			return ledgerrpc.Reply{Status: ledgerrpc.StatusUnavailable}
 		}
 		found := r.state.books[shard].findBook(r.Instruments[0])

@@ -73,6 +73,17 @@ func TestLevelsReflectAnyRecentBatch(t *testing.T) {
 		}
 	}
 	require.Greater(t, levelCount, 200)
+
+	replayed := New(Config{Genesis: generator.Genesis, Shards: allShards})
+	replayed.PrepareReplay(state.batch)
+	for _, entry := range generator.Entries {
+		require.NoError(t, replayed.Apply(entry))
+		reply := replayed.AnswerQuery(new(newLevelQuery(replayed.batch, 0, 1)))
+		require.Equal(t, replayed.batch+uint64(state.minVersionCount) >= state.batch, reply.Status == ledgerrpc.StatusOK)
+	}
+	for batch := state.batch - uint64(state.minVersionCount); batch <= state.batch; batch++ {
+		require.Equal(t, expected[batch], readAllLevels(t, replayed, newLevelQuery(batch, 0, 2)), "batch %d after a replay", batch)
+	}
 }
 
 // The first mass close of each case uses up the batch's closures, so the second only withdraws.

@@ -184,9 +184,7 @@ func (r restorer) VisitTrader(id protocol.TraderID, trader *ledgerrpc.Trader) {
 func (r restorer) VisitOrder(trader protocol.TraderID, order *ledgerrpc.OpenOrder) {
 	if r.isSelected[r.getShard(uint64(trader))] {
 		r.getOrders(trader).putOrder(order)
-		if isInBook(order) {
-			r.getBookSide(trader, order).addQuantity(ledgerrpc.ComputeRank(order.Side, order.Price), order.Remaining)
-		}
+		r.addToBook(r.getShard(uint64(trader)), order)
 	}
 }
 

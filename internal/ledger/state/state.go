@@ -50,8 +50,9 @@ type State struct {
 	traders  map[protocol.TraderID]ledgerrpc.Trader
 	listings map[protocol.InstrumentID]*listing
 	orders   orderSets
-	// books is indexed by shard.
-	books []bookTable
+	// books is indexed by shard. It is empty before firstBookBatch.
+	books          []bookTable
+	firstBookBatch uint64
 	// undoLogs holds the logs of the last batches, oldest first.
 	undoLogs []*undoLog
 	// spareHoldings is the unused part of the last block of allocateHoldings.
