@@ -121,3 +121,30 @@ but work would outlive the call. With the snapshot's buffer also allocated once,
 | The same with `--jobs 1` | 6.66 | 9 |
 
 So a range needs two archived snapshots, by default two minutes, to reach ten times real time.
+
+## An error is not absence
+
+Every reader took a failed read for a missing or damaged object: one 503 ended a recovery plan at an earlier batch, and EMFILE made a matcher drop its inputs. `storage.IsUnavailable` now
+separates the two, for any part of a joined error. A test fails each read of an audit and of a plan in turn, and requires an error or the same result.
+
+A store could hide rows in three ways: an unsigned summary, an index whose seal it had broken, and the key ranges of that header. Summaries now carry a seal after their frame, where 0.3.0 ignores it.
+Without a valid seal a query reads and verifies every batch. That is slow after a key replacement, so a repair seals segments again.
+
+## Stores with latency
+
+A page made its requests one after another, behind one queue per node, and the gateway gave up after 4 s. It now requests all summaries, then all headers, then all blocks, and asks the other
+store after 400 ms. A date is found by extrapolation: in a test of 100,000 regular batches it takes at most 8 probes on average, where a binary search takes 17.
+
+`TestS3HistoryOutlastsAnyFaultOfOneStore` times an 88-row statement through MinIO, at 100 ms per request and with cold caches, on a busy host. At 50 ms, 0.3.0 was reported to take 23 to 48 s.
+The rows span about 25 batches, so no run covers a long sparse history.
+
+| One run each | Both stores sound | The first refuses, loses or corrupts | It hangs, resets, throttles or truncates |
+|---|---|---|---|
+| 4 shards, segments of 8 batches | 0.60 s | 0.49 to 0.60 s | 0.99 to 1.01 s |
+| 32 shards, segments of 256 | 0.45 s | 0.38 to 0.57 s | 0.90 to 1.74 s |
+
+## Seed 21001777
+
+On a1e7d24, matcher 0 alone archived snapshot 28. Both copies were corrupted by injected faults, and its disk was wiped before it could replace them. The audit's finding was true, and every batch was recomputed, so
+the check was wrong. It now accepts that one finding only if every matcher that wrote the snapshot had its disk damaged afterwards. Since 7b85657 the seed takes another course, which showed a real
+defect: after a restart a matcher could spool one object twice, and report the second as dropped.

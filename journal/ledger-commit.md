@@ -165,3 +165,26 @@ write extra local snapshots. But a start decoded each record three times (index,
 up to 64 MiB from the disk, on 32 nodes at once. With the index built in the background, the overdraft check inside apply
 and segments of 8 MiB, the times were 0.73 and 0.61 s (893c940, one run each). We did not time the three changes apart;
 offline, the index took 0.3 s of 210 batches and the validation 0.2 s.
+
+## A profile of all 32 nodes
+
+`perf` over every ledger process at 250,000/s on a busy host: apply 24%, the index 10%, validation 9%, Merkle hashing 4%, the log 4%, encoding snapshots 2%, and the kernel 31%. There were 95 context switches
+per node and batch, and the runtime's monitor thread took 13%, which the profiler inflates. Nothing dominates, and the largest part waits for memory.
+
+`BenchmarkProcessBatches` runs the 32 nodes' work on one thread. Milliseconds per batch at 250,000/s, with the variants side by side on a busy host, three runs:
+
+| Each after the previous | Validate | Index | Apply | Verdict |
+|---|---|---|---|---|
+| With the [levels](depth.md#levels) | 22, 24, 19 | 34, 37, 30 | 85, 91, 79 | |
+| One-batch orders in a table of their own (e837276) | 23, 25, 18 | 34, 37, 28 | 86, 93, 72 | Reverted: about 3% relative to validation, for 100 lines |
+| Order sets stored by shard, and whole slots prefetched | 23, 23, 18 | 35, 34, 28 | 82, 82, 67 | Kept: about 3% |
+| The index's input collected during validation | 24, 26, 20 | 13, 14, 12 | 80, 84, 73 | Kept |
+
+The last change about pays for the levels. Against 0.3.0, the sums were 96, 138 and 138 ms before and 96, 121 and 130 after; at 1,000,000/s, one run, 556 and 565.
+On a quiet machine, for 12 s at 250,000/s, the 32 nodes used 1.38, 1.20 and 1.27 cores in 0.3.0, and 1.24, 1.26 and 1.18 after. So the ledger contributes almost nothing to the target of six cores.
+It still syncs once per node and batch.
+
+## Snapshots as patches
+
+At the peak a node's snapshot has 3.6 MB, beside 19.5 MB of log per interval, and only 16% of its rows differ from the previous one's. Snapshots above 256 KiB are now paced patches of a base. With one base, one damaged
+file would have cost both retained snapshots, so two series alternate. I did not measure the bytes over a long run. Encoding and hashing still cover the whole state, because each snapshot's salts are new.
