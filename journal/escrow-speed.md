@@ -45,3 +45,5 @@ Two keys per register (VAES) account for 273 to 198 ns of a share. A subkey now 
 The PRF reads 128 bits of its input. Taking another trader's subkeys needs a second preimage of those, and two commitments collide only among one key's own envelopes.
 
 The costs: processors without AES-NI call `crypto/aes` once per key, which was not measured, and the JavaScript library's AES uses tables, so its timing depends on the subkeys.
+
+The sixteen SHA-256 lanes were [removed](matcher-cost.md) in 0.4.0.

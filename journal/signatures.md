@@ -121,3 +121,5 @@ That is too little for a gain of a fraction of a core. Microseconds per signatur
 |---|---|---|
 | 63 bits | 3.6 | 2.4 |
 | 128 bits | 5.4 | 4.0 |
+
+[matcher-cost.md](matcher-cost.md) has the changes that won most of that back.
