@@ -1,6 +1,6 @@
 # Credit
 
-The first sections describe a design that [ceilings and bundling](#second-design-ceilings-and-bundling) have replaced.
+[flow-control.md](flow-control.md) has replaced both designs on this page.
 
 ## Problem
 

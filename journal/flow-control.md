@@ -1,3 +1,63 @@
 # Flow control
 
 This replaces the designs of [credit.md](credit.md) and [backpressure.md](backpressure.md).
+
+## Problem
+
+After a power loss on three sites, p99 stayed at 810 ms for the rest of a run, with matchers 15% busy. The old controller inferred a queue from the delay above a learned baseline,
+which fell at once and rose by 0.25 ms per batch. Its own model reproduces the slowdown: 350 ms of distance, one second of short delays, and then a gap of 1.5 s with a surge.
+The baseline fell from 422 to 50 ms. A minute later it was 126 ms, the gateway was still overloaded at 3% utilization, and the hot trader got 0.1% of its orders through.
+Without the short delays, the same outage was over within 10 s. That a restarted gateway sees such delays is an inference: the real run left no trace.
+
+## Design
+
+Each node reports the utilization of its busiest stage. The capacity is the settled rate of four batches over their utilization, and nobody is limited unless a stage is saturated *and* batches are late.
+"Late" comes from the parameters, so nothing is learned. The client message is unchanged. Nodes report only under rules 3; before that, only a growing delay and a burst start the limiting.
+
+## Comparison
+
+| Design | Commit |
+|---|---|
+| Learned baseline and ceilings | The parent of 9819eea |
+| A fixed budget of 393,000 units per batch, chosen for the machine below | 9819eea |
+| **Measured utilization** | 66bb7cf, damped in 0cf79ac |
+
+The simulator gives the matchers a capacity of 8,500 operations per batch, which no constant anticipates. Twice and four times the sustained rate, for 5 s, seeds 1 to 3:
+
+| Design | Settled per batch | Longest delay of an order from the last 2 s | The small trader |
+|---|---|---|---|
+| Learned | 7,849 to 8,376 | None had settled when the overload ended | 1 to 10 of 25 orders refused |
+| Fixed | 7,916 to 8,443 | The same | 4 to 11 refused |
+| **Utilization** | 6,825 to 7,885 | 313 to 393 ms | None refused |
+
+## Attempts
+
+"Model" is the package's test model. The others are single runs of the `overload` mix on 32 shared vCPUs, at load averages of 70 to 130, unless stated.
+
+| Attempt | Result | Kept |
+|---|---|---|
+| Only a ceiling on the uncut units, as planned | At six times the capacity, one cut had 3.4 million units and took 3.5 s; p99 10 s. No Grant reaches anyone while a cut is late | No |
+| A Grant between cuts, once twice the capacity has arrived | The largest cut at about four times the capacity had 590,000 units; p99 1.1 to 1.2 s | Yes |
+| The same, counted from zero instead of from the last cut's remainder | It fired after every cut of a drain, and moved the share at random | No |
+| A utilization target of 0.95, and two-batch bundles only below a share of 16 | On an idle machine, three runs at 2,800,000/s settled 526,000 to 900,000/s and refused 55% of the cancels. The old controller settled 737,000 to 788,000 and refused at most 4% | No |
+| Two-batch bundles once small traders take 40% of the capacity | Model, at twice the sustained rate: 68,000 instead of 60,000 operations per batch, together with the target of 0.9 | Yes |
+| Drain by the measured delay | It peaks five batches after its cause, so the share fell to 1, and the held orders then caused the next queue: a cycle of 4 s | No. The backlog in units sets the drain |
+| Let the share grow by the inverse of the utilization per batch | Model: a flood that turns five times as expensive swung up to 960 ms. From the share before the last: 480 ms | The latter |
+| Integer shares | Model: stuck at 1 with 63% utilization, because a step to 2 predicted twice the load | No |
+| A floor of 64 on the share during a drain | Model: traders at a third of their fair share were refused | No. The floor is a quarter of the fair share |
+| Enforce the previous share for one more batch | Model: a client that ignores its share sent at its full rate for three more batches | Half of it |
+| Use a matcher's cut size until its next report | After a stall one large cut counted five times, and the capacity was 20 times too high | No |
+| Take a restarted gateway's idle batches as its capacity | The resent backlog met a share of 1, and was refused | No |
+| Announce 45% of the quota as the share | It would halve every provisioned trader's rate. The SDKs keep their unacknowledged slots within the quota instead | No |
+
+A search over ten constants in the model found only two that mattered: the step by which a low share recovers, and a drain of up to half.
+The weighting of syncs, and the mean over the gateways, were not measured by themselves.
+
+## What remains
+
+- The package has 516 lines of code (693 with comments), 339 of them in the controller and the gate, and 15 tuning constants besides the backlog bound and the log interval. The aim was 450 lines.
+- The first batches of a surge, and the orders that clients hold for eight batches, take 1 to 2 s. They set the p99 of a short overload.
+- A trader's cancels are limited by its own share. A market maker that cancels more than that loses some of them.
+- No stage shows a saturated link. Only the growing delay does, and the model then swings up to 1.7 s at 1.3 times the capacity.
+- If fixed costs alone exceed a batch interval, as on a starved host, the budget falls although that does not help.
+- Under rules 1 and 2 a gateway does not know the quotas, so only the share bounds a flood beyond one.

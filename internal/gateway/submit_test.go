@@ -273,6 +273,25 @@ func TestTraderOverItsQuotaIsRefusedAtTheGateway(t *testing.T) {
 	client.settleOperations(1, orders[0])
 }
 
+func TestGatewayLearnsOfARaisedQuota(t *testing.T) {
+	cluster := gatewaytest.StartCluster(t, func(parameters *protocol.Parameters) { parameters.TraderQuotaSlots = 128 })
+	earlier, orders := connectClient(t, cluster, 0, 0, 1), slices.Repeat([]protocol.Operation{newOrder(1, 1, protocol.SideBuy)}, 128)
+	countRefusals := func(client *testClient) (count int) {
+		for range 40 {
+			if client.refusals[client.submitEnvelope(client.sealOperations(1, orders...)).id] != nil {
+				count++
+			}
+		}
+		cluster.RunFor(time.Second)
+		return count
+	}
+	raiseQuota := protocol.Operation{Kind: protocol.OperationSetLimit, Trader: 1, Limit: protocol.Limit{Kind: protocol.LimitQuotaSlots, Value: 8192}}
+	earlier.settleOperations(0, raiseQuota)
+	require.Zero(t, countRefusals(connectClient(t, cluster, 1, 1)), "after a login")
+	require.Positive(t, countRefusals(earlier))
+	require.Zero(t, countRefusals(earlier), "after a refresh")
+}
+
 func TestSenderOfBadSignaturesIsScreened(t *testing.T) {
 	cluster := gatewaytest.StartCluster(t)
 	client := connectClient(t, cluster, 0, 1, 2)

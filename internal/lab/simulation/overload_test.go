@@ -101,6 +101,7 @@ func TestOverloadSettlesMostOfTheSustainedRateAndSparesTheSmallTrader(t *testing
 				t.Log(settledCount/batchCount, "operations per batch; longest delay", maxDelay)
 				require.Positive(t, refusedCount)
 				require.Greater(t, settledCount, batchCount*sustainedEnvelopes*overloadEnvelopeOperations*8/10)
+				require.Positive(t, maxDelay, "no envelope of the last two seconds has settled")
 				require.Less(t, maxDelay, 700*time.Millisecond)
 				s.offerLoad(0.4, 10)
 				s.requireNormalFlow(t)

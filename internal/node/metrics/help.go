@@ -29,7 +29,7 @@ var helpByName = map[string]string{
 	"cleared_operations":           "Operations that were cleared.",
 	"client_connections":           "Open client connections.",
 	"conflicting_signatures":       "Pairs of conflicting signatures that were stored as evidence.",
-	"credit_level_units":           "The max-min fair level of credit per trader.",
+	"credit_level_units":           "Each trader's share of the gateway's budget, per batch.",
 	"cut_batch":                    "The last batch whose cut is finalized.",
 	"deferred_stream_batches":      "Batches whose delivery to a stream was deferred.",
 	"discarded_messages":           "Messages that were discarded undecoded: unknown, unrequested or oversized.",
