@@ -25,3 +25,33 @@ is therefore capped at 20 ms. The `peer_throttle` stage stayed empty without fau
 machine and at 1,000,000 on separate machines.
 
 The limits also protect gateways and ledger nodes, but `flood` does not target those, nor does it request snapshots or blocks.
+
+## Counts and bytes instead of time
+
+A review of 0.3.0 showed that the time share failed in five ways: a 32 MiB subkey response was charged 20 ms, a share of wall time meant nothing on a
+host without idle CPU, stored reports were rescanned every 10 ms, one request could name a chunk 512 times, and any chunk cleared `isUnresponsive`.
+`node/limits` replaces it with one table that the transport applies to frame headers.
+
+**A fixed rate cannot serve both loads.** Shares and slices reach megabytes per batch at 4,000,000 operations/s, and a liar could send that much to an idle
+network on one core. Refunding the bytes that turned out to be useful fails, because a correct peer's sixth and seventh share vectors are useless. Scaling by what
+f + 1 matchers send fails for slices, which one matcher pushes. So the rates are small, and the receiver *expects* more in proportion to each chunk or batch that
+it sees. Responses have no rate at all.
+
+| Attempt | Observation | Change |
+|---|---|---|
+| 128 messages and 1.5 MiB per interval; 4 MiB served | `valid-flood` at 1,000/s raised the five correct matchers from 0.78 to 2.36 cores. Snapshot parts and block responses were a third of the profile | Serving follows the stored chunks and the snapshot's size |
+| 768 KiB; 512 KiB served | On one core, p50 6.1 s. The first message of each kind passed on debt, about 350 MB in all at the start of the flood | A message waits for its own bytes. Only slices may go into debt, because the first batch of a surge cannot wait |
+| 80 messages and 256 KiB | On one core, p50 2.5 s. The same nodes take 0.77 of that core without a flood | Kept |
+| Expectations of responses expired after 5 to 10 s | With 40,000 traders on one core, the start did not finish in 240 s. I suspect late subkey responses, but did not trace it | 30 to 60 s |
+| Shares were expected only for stored chunks | Found by reading: a matcher that catches up has no room for new chunks, and would throttle its correct peers | Every valid chunk from a gateway counts |
+| One request queue and allowance per peer | A lagging former flooder did not recover in 60 s after the load had ended. By reading, repeated chunk requests kept its snapshot requests waiting beyond their timeout | One queue per kind, which drops requests after 2 s. Stored chunks count until the second next snapshot |
+| `valid-flood` signed nullify votes for future views | They conflicted with its own later votes, and the evidence had it skipped as leader, which flattered the result | It repeats its last vote |
+
+These exploratory runs had 400 traders and shared their host; a run without a flood had a p99 of 413 ms once and of 2,740 ms another time.
+
+Suspending a peer that merely stays at its limit would have improved the one-core run. A flooder evades that at 95% of the limit, so it would only tune the benchmark.
+A suspended peer counts as disconnected, because the protocol already routes around those without a timeout. The simulator fails a run in which a correct node
+suspends another, or sends a message without a row.
+
+Not bounded by the table: TLS handshakes before authentication, and one slice message of up to 32 MiB per 51 s from each matcher to each ledger node.
+Snapshot offers exceed their rate for snapshots above about 10 GiB.

@@ -46,3 +46,12 @@ With the [bounds on floods](trader-limits.md#order-floods), two runs of only `ma
 
 Anonymous clients share the budget for frames above 16 KiB, so they can make a first `Authenticate` of over 150 credentials fail. Sixteen traders together can use up
 the bytes for reveals of envelopes that another gateway carried. TLS handshakes and console downloads are not budgeted.
+
+## Sources
+
+Clients that have not authenticated shared first-in, first-out queues for handshakes, credentials and subkey requests, so one address could delay another's first order by 3 to 7 s.
+Each queue now rotates between sources. Giving each source a whole owner's time would let eight addresses take a session loop, and dividing by all sources with a connection would starve readers
+after a mass reconnection. So the anonymous share is divided between the sources that were charged in the last second.
+
+The matchers answer a gateway's subkey requests in order, so fairness has to come before them: a gateway keeps 512 outstanding. It also verifies each signature, once instead of on seven matchers,
+so that invalid requests no longer use up a trader's limit. These changes were tested per queue in virtual time, and not measured on a cluster.

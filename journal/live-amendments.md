@@ -34,3 +34,11 @@ These were compared on paper. Only the last was built.
 The ID of an existing network is the hash of what `encoding/json` wrote for the structs of 0.2.0. Tagging every new field `omitzero` preserves it, but
 only until someone forgets the tag or reorders a struct. The ID now comes from a frozen list of field names, followed by any later fields that are not zero.
 Hashing the file's bytes was not an option, because reformatting a genesis has never changed its ID.
+
+## Replacing a matcher
+
+A matcher's key changed only through the older amendment type, which every node had to load at a restart before the effective batch. The kind `matcher`
+does it live. Its members are kept in the periods, so a recovery that advances pending amendments advances them too, and they follow the stored amendments of the older type.
+
+Wrapping an amendment of the older type in a live one would have kept clients of 0.3.0 working, but its signatures are not known while the outer ones are collected,
+so operators would sign twice. Adding a gateway still uses the older type: too many arrays are sized by the gateway count at the start.
