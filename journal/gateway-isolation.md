@@ -54,4 +54,6 @@ Each queue now rotates between sources. Giving each source a whole owner's time 
 after a mass reconnection. So the anonymous share is divided between the sources that were charged in the last second.
 
 The matchers answer a gateway's subkey requests in order, so fairness has to come before them: a gateway keeps 512 outstanding. It also verifies each signature, once instead of on seven matchers,
-so that invalid requests no longer use up a trader's limit. These changes were tested per queue in virtual time, and not measured on a cluster.
+so that invalid requests no longer use up a trader's limit. Each queue has a test in virtual time.
+
+With 1,500 abandoned handshakes a second from another address at each gateway of a demo with `GOMAXPROCS=1`, on a busy host, `kiwara order buy` took 3.3 and 5.8 s with 0.3.0, and 1.4, 1.4 and 0.8 s now. The other queues were not measured on a cluster.
