@@ -16,6 +16,9 @@ const (
 	fragmentBytes = 1 << 20
 	// transferTimeout ends a transfer in which the peer has stopped responding.
 	transferTimeout = 2 * time.Second
+	// offerLifetime exceeds the time in which a ledger node asks every signer. Without it, matchers that
+	// lied at different times would vouch for each other.
+	offerLifetime = 2 * transferTimeout
 )
 
 // transferOffer announces a message whose payload the receiver is to request as bulk.Parts.
@@ -43,13 +46,18 @@ func decodeTransferOffer(payload []byte) (transferOffer, error) {
 // meanwhile, as is one of which a fragment is lost.
 //
 // A lying matcher must not be able to fill the receiver's memory. So a transfer from
-// a matcher is refused until f + 1 matchers have offered at least its length.
+// a matcher is refused until f + 1 matchers have recently offered at least its length.
 type Fragmenter struct {
 	node.Environment
 	maxFaulty          int
 	outgoing, incoming map[node.ID]*transfer
-	// offeredBytes holds the length of each matcher's longest transfer.
-	offeredBytes map[node.ID]int
+	// offers holds each matcher's longest recent offer.
+	offers map[node.ID]recentOffer
+}
+
+type recentOffer struct {
+	totalBytes int
+	expiresAt  time.Duration
 }
 
 type transfer struct {
@@ -76,7 +84,7 @@ func (t *transfer) copyRange(start, end int) []byte {
 
 // NewFragmenter wraps environment, in a network where maxFaulty matchers may lie.
 func NewFragmenter(environment node.Environment, maxFaulty int) *Fragmenter {
-	return &Fragmenter{environment, maxFaulty, map[node.ID]*transfer{}, map[node.ID]*transfer{}, map[node.ID]int{}}
+	return &Fragmenter{environment, maxFaulty, map[node.ID]*transfer{}, map[node.ID]*transfer{}, map[node.ID]recentOffer{}}
 }
 
 // Send implements node.Environment.
@@ -175,10 +183,12 @@ func (f *Fragmenter) acceptTransfer(from node.ID, totalBytes int) bool {
 	if from.Role != node.RoleMatcher {
 		return from.Role == node.RoleLedger
 	}
-	f.offeredBytes[from] = max(f.offeredBytes[from], totalBytes)
+	if previous := f.offers[from]; totalBytes >= previous.totalBytes || f.Now() >= previous.expiresAt {
+		f.offers[from] = recentOffer{totalBytes, f.Now() + offerLifetime}
+	}
 	offerCount, transferCount := 0, 0
-	for matcher, offeredBytes := range f.offeredBytes {
-		if offeredBytes >= totalBytes {
+	for matcher, offer := range f.offers {
+		if offer.totalBytes >= totalBytes && f.Now() < offer.expiresAt {
 			offerCount++
 		}
 		if f.incoming[matcher] != nil {

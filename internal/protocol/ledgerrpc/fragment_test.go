@@ -77,3 +77,14 @@ func TestMessageOfAnyLengthArrivesOnceThreeMatchersHaveOfferedIt(t *testing.T) {
 		require.True(t, bytes.Equal(part, actual))
 	}
 }
+
+func TestExpiredOffersVouchForNoTransfer(t *testing.T) {
+	cluster := nodetest.NewCluster(t)
+	receiver := startReassembler(cluster, node.Ledger(0))
+	for matcher := range 4 {
+		cluster.SendMessage(node.Matcher(matcher), node.Ledger(0), transferOffer{1, KindEntry, 2 * node.MaxPayloadBytes}.Message())
+		cluster.RunFor(time.Second)
+		require.Empty(t, receiver.incoming)
+		cluster.RunFor(offerLifetime / 2)
+	}
+}
