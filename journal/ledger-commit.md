@@ -187,4 +187,5 @@ It still syncs once per node and batch.
 ## Snapshots as patches
 
 At the peak a node's snapshot has 3.6 MB, beside 19.5 MB of log per interval, and only 16% of its rows differ from the previous one's. Snapshots above 256 KiB are now paced patches of a base. With one base, one damaged
-file would have cost both retained snapshots, so two series alternate. I did not measure the bytes over a long run. Encoding and hashing still cover the whole state, because each snapshot's salts are new.
+file would have cost both retained snapshots, so two series alternate. Offline, eight consecutive snapshots of one node took 3.6, 3.6, 0.65, 0.65, 1.0, 1.0, 1.3 and 1.3 MB: 46% of whole ones.
+A restore took 29 to 60 ms, against 26 to 84 from a whole file, on a busy host. Encoding and hashing still cover the whole state, because each snapshot's salts are new.
