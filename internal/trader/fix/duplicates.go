@@ -33,16 +33,33 @@ type receipt struct {
 	OrderID uint64 `json:",omitempty"`
 }
 
-type keyedReceipt struct {
-	key string
-	receipt
+// getReceipt takes a version whose ClOrdID is in use.
+func (s *state) getReceipt(o *order) receipt {
+	if o.isNew {
+		return receipt{o.receivedMS, o.OrderID}
+	}
+	return s.Receipts[o.ClOrdID]
+}
+
+// collectReceipts adds those of the orders since the last sequence reset to Receipts, or prunes them.
+func (s *state) collectReceipts() {
+	excessCount := len(s.archive.receipts) - maxReceipts
+	for clOrdID, r := range s.archive.listReceipts() {
+		if current := cmp.Or(s.laterVersions[r.OrderID], s.Orders[r.OrderID]); excessCount > 0 && (current == nil || !current.isActive()) {
+			delete(s.Receipts, clOrdID)
+			s.PrunedUntilMS = max(s.PrunedUntilMS, r.TimeMS)
+		} else {
+			s.Receipts[clOrdID] = r
+		}
+		excessCount--
+	}
+	for clOrdID, id := range s.ClOrdIDs {
+		s.Receipts[clOrdID] = s.getReceipt(s.Orders[id])
+	}
 }
 
 func (s *state) pruneReceipts(now time.Time) {
-	for _, added := range s.orderReceipts {
-		s.Receipts[added.key] = added.receipt
-	}
-	s.orderReceipts = nil
+	s.collectReceipts()
 	keys := slices.SortedFunc(maps.Keys(s.Receipts), func(a, b string) int { return cmp.Compare(s.Receipts[b].TimeMS, s.Receipts[a].TimeMS) })
 	for index, key := range keys {
 		r := s.Receipts[key]

@@ -118,7 +118,7 @@ func (t *translator) addQuoteEntry(account client.AccountID, entry fixsession.Me
 		}
 		bidTicks, parsed.TimeInForce, parsed.ExpiryMS = parsed.Price, client.GoodTillTime, expiryMS
 		o := t.newOrder(strings.Join([]string{t.getField(tag.QuoteID), instrument.Symbol, side.name}, ":"), parsed)
-		if _, isUsed := t.state.ClOrdIDs[o.ClOrdID]; isUsed {
+		if t.state.isClOrdIDUsed(o.ClOrdID) {
 			return errDuplicateClOrdID
 		}
 		o.QuoteEntryID, o.IsDayOrder = entry.GetValue(tag.QuoteEntryID), entry.GetValue(tag.ValidUntilTime) == ""

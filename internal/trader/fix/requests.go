@@ -115,14 +115,14 @@ func (t *translator) addRequests(messageType enum.MsgType) error {
 
 func (t *translator) checkUniqueness(messageType enum.MsgType) error {
 	clOrdID := t.getField(tag.ClOrdID)
-	switch _, isUsed := t.state.ClOrdIDs[clOrdID]; {
+	switch {
 	case slices.Contains(idempotentTypes, messageType):
 		return nil
 	case messageType == enum.MsgType_ORDER_MASS_CANCEL_REQUEST:
 		return t.checkResend(massCancelKeyPrefix + clOrdID)
 	case messageType == enum.MsgType_MASS_QUOTE:
 		return t.checkResend(massQuoteKeyPrefix + t.getField(tag.QuoteID))
-	case isUsed:
+	case t.state.isClOrdIDUsed(clOrdID):
 		return errDuplicateClOrdID
 	}
 	return t.checkResend(clOrdID)
@@ -185,7 +185,7 @@ func (t *translator) addAmendment(isReplace bool) error {
 	switch target := t.state.Orders[t.state.ClOrdIDs[origClOrdID]]; {
 	case !isReplace:
 		t.addCancel(t.getField(tag.ClOrdID), current)
-		if _, isUsed := t.state.ClOrdIDs[t.getField(tag.ClOrdID)]; !isUsed {
+		if !t.state.isClOrdIDUsed(t.getField(tag.ClOrdID)) {
 			t.entry.Receipts = map[string]receipt{t.getField(tag.ClOrdID): {t.entry.TimeMS, current.OrderID}}
 		}
 		return nil

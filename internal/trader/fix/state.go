@@ -36,6 +36,9 @@ type order struct {
 	QuoteEntryID string `json:",omitempty"`
 	// Route addresses the order's reports.
 	Route []fixsession.Field `json:",omitempty"`
+	// isNew is set, with receivedMS, if the order arrived after the last checkpoint, whose Receipts therefore lack it.
+	isNew      bool
+	receivedMS int64
 }
 
 func (o *order) isActive() bool {
@@ -94,7 +97,10 @@ type state struct {
 	// BarrierID is the target of a cancel that is sent after a restart. When that cancel has settled, no request
 	// with a lower ID can still take effect.
 	BarrierID uint64
-	// Orders is keyed by client order ID. A sequence reset prunes it.
+	// archive takes the closed orders from Orders and ClOrdIDs. retainedCount is the size of Orders after that.
+	archive       archive
+	retainedCount int
+	// Orders is keyed by client order ID.
 	Orders   map[uint64]*order
 	Requests map[uint64]*request
 	// laterVersions maps an OrderID to the chain's current version, unless that is the first.
@@ -105,12 +111,10 @@ type state struct {
 	replacementIDs map[uint64][]uint64
 	// quoteIDs has the OrderID of every open or pending quote, and of some closed ones.
 	quoteIDs map[quoteKey][]uint64
-	// ClOrdIDs maps each ClOrdID that is in use to its client order ID.
+	// ClOrdIDs maps each ClOrdID that is in use, and not archived, to its client order ID.
 	ClOrdIDs map[string]uint64
-	// Receipts is keyed by ClOrdID. With orderReceipts, it is complete for the requests that arrived after PrunedUntilMS.
-	Receipts map[string]receipt
-	// orderReceipts join Receipts at the next sequence reset. Until then ClOrdIDs has their keys.
-	orderReceipts []keyedReceipt
+	// Receipts is keyed by ClOrdID. With ClOrdIDs and archive, it is complete for the requests that arrived after PrunedUntilMS.
+	Receipts      map[string]receipt
 	PrunedUntilMS int64
 	// Outbox holds the reports that have no FIX sequence number yet.
 	Outbox []*report
@@ -196,6 +200,7 @@ func (s *state) apply(e *entry) {
 	}
 	if e.Batch != nil {
 		s.applySettlement(e)
+		s.archiveOrders()
 	}
 	if e.BarrierID != 0 {
 		s.BarrierID, s.LastID = e.BarrierID, e.BarrierID
@@ -225,7 +230,7 @@ func (s *state) addRequest(r *request, timeMS int64) {
 		return
 	}
 	s.Orders[r.ID], s.ClOrdIDs[r.ClOrdID] = new(*r.Order), r.ID
-	s.orderReceipts = append(s.orderReceipts, keyedReceipt{r.ClOrdID, receipt{timeMS, r.Order.OrderID}})
+	s.Orders[r.ID].isNew, s.Orders[r.ID].receivedMS = true, timeMS
 	if r.isReplacement() {
 		s.replacementIDs[r.Order.OrderID] = append(s.replacementIDs[r.Order.OrderID], r.ID)
 		return

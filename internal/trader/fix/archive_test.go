@@ -1,0 +1,64 @@
+package fix
+
+import (
+	"fmt"
+	"math"
+	"math/big"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/quickfixgo/enum"
+	"github.com/stretchr/testify/require"
+
+	"kiwara.example/kiwara/client"
+	"kiwara.example/kiwara/internal/protocol"
+)
+
+func TestArchiveKeepsEveryFieldOfAClosedOrder(t *testing.T) {
+	var a archive
+	var orders []*order
+	for id := range uint64(1000) {
+		orders = append(orders, &order{
+			Order:   client.Order{ClientOrderID: math.MaxUint64 - id, Account: 2, Instrument: 3, Side: client.Sell, TimeInForce: client.GoodTillTime, Price: 4, Quantity: 5, ExpiryMS: -6},
+			ClOrdID: strings.Repeat("x", int(id)), OrderID: id, TotalLots: 7, FilledLots: 8, FilledValue: new(big.Int).Lsh(big.NewInt(9), uint(id%100)),
+			Status: enum.OrdStatus_EXPIRED, IsDayOrder: id%2 == 0, QuoteEntryID: "E", Route: parseRequest("57=desk 50=venue"),
+		})
+		a.addChain(orders[id])
+	}
+	for _, o := range orders {
+		require.Equal(t, o, a.findChain(o.OrderID))
+	}
+}
+
+func TestArchivedChainAnswersAsBefore(t *testing.T) {
+	h := newHarness(t)
+	h.resetSessionAt(testTime)
+	h.receiveMessage(newOrderA)
+	h.receiveMessage(newOrderA + "35=G 11=B 41=A")
+	h.settleRecords(newOpening(1), newClosure(1, protocol.CloseReplaced), newOpening(2), newFill(2, 10, 0))
+	h.takeReports()
+	require.Empty(t, h.journal.state.Orders)
+	for _, header := range []string{"", "97=Y"} {
+		for _, request := range []string{"35=H 11=A ", "35=F 11=C 41=B ", newOrderA, newOrderA + "11=B "} {
+			require.Empty(t, h.receiveMessage(request+header))
+		}
+		h.expectReports("150=I 11=B 39=2 14=10 6=0.99", "35=9 39=2 102=0", "11=A 39=2 103=6", "11=B 39=2 103=6")
+		h.resetSessionAt(testTime)
+	}
+}
+
+func TestSequenceResetBoundsTheArchivedReceipts(t *testing.T) {
+	const orderCount = 2 * maxReceipts
+	h := newHarness(t)
+	s := h.journal.state
+	for id := uint64(1); id <= orderCount; id++ {
+		s.addRequest(&request{ID: id, ClOrdID: fmt.Sprint(id), Order: &order{Order: client.Order{ClientOrderID: id}, ClOrdID: fmt.Sprint(id), OrderID: id, FilledValue: zeroValue}},
+			testTime.UnixMilli()+int64(id))
+		s.takeRequest(id)
+		s.archiveOrders()
+	}
+	h.resetSessionAt(testTime.Add(time.Hour))
+	require.Len(t, h.journal.state.Orders, maxReceipts)
+	require.Equal(t, testTime.UnixMilli()+orderCount-maxReceipts, h.journal.state.PrunedUntilMS)
+}
