@@ -46,6 +46,7 @@ it sees. Responses have no rate at all.
 | Shares were expected only for stored chunks | Found by reading: a matcher that catches up has no room for new chunks, and would throttle its correct peers | Every valid chunk from a gateway counts |
 | One request queue and allowance per peer | A lagging former flooder did not recover in 60 s after the load had ended. By reading, repeated chunk requests kept its snapshot requests waiting beyond their timeout | One queue per kind, which drops requests after 2 s. Stored chunks count until the second next snapshot |
 | `valid-flood` signed nullify votes for future views | They conflicted with its own later votes, and the evidence had it skipped as leader, which flattered the result | It repeats its last vote |
+| Up to 80 messages per interval to a ledger node | `valid-flood` at the peak raised 32 ledger nodes from 1.8 to 4.3 cores. Each request for a certificate reads a batch from the disk | Half as many messages, and about one answer per interval |
 | The promise check ran `flood` and then `valid-flood` on other matchers | The ledger nodes stalled, allocating 1 GiB again and again: offers of large transfers never expired, so four matchers that had lied at different times vouched for that size. The defect was in 0.3.0 | Offers count for 4 s |
 
 These exploratory runs had 400 traders and shared their host; a run without a flood had a p99 of 413 ms once and of 2,740 ms another time.

@@ -67,7 +67,7 @@ var (
 	// per batch, and twice as many while it catches up.
 	MatcherRate = Rate{80, 256 * kiB}
 	// DiscardRate bounds heartbeats, unknown kinds, unexpected responses and oversized messages.
-	DiscardRate = Rate{32, 64 * kiB}
+	DiscardRate = Rate{8, 64 * kiB}
 	// connectionRate bounds new connections.
 	connectionRate = Rate{Count: 1}
 )
@@ -79,7 +79,7 @@ type Table map[Route]Row
 func NewTable(parameters *protocol.Parameters) Table {
 	table := Table{}
 	addRows := func(from, to node.Role, rows []Row) {
-		rows = append(rows, newRow(node.KindAmendments, 256*kiB, Rate{8, 256 * kiB}))
+		rows = append(rows, newRow(node.KindAmendments, 256*kiB, Rate{6, 256 * kiB}))
 		if to == node.RoleMatcher {
 			rows = append(rows, newRow(node.KindAmendmentProposal, 32*kiB, Rate{4, 64 * kiB}))
 		}
@@ -161,14 +161,14 @@ func listMatcherToMatcher() []Row {
 }
 
 func listMatcherToLedger() []Row {
-	// A matcher asks only for the latest certificate.
+	// A matcher asks only for the latest certificate. Each answer reads a batch from the disk, so it gets about one per interval.
 	certificateFetchBytes := len(ledgerrpc.Fetch{}.Message().Payload)
 	return []Row{
 		// Each batch that a ledger node takes makes it expect more of that size. The first of a surge cannot wait for that.
-		newRow(ledgerrpc.KindEntry, node.MaxPayloadBytes, Rate{32, 128 * kiB}).withDebt(),
-		newRow(ledgerrpc.KindFetch, certificateFetchBytes, Rate{8, kiB}),
-		newRow(ledgerrpc.KindStateCertificate, 64*kiB, Rate{4, 64 * kiB}),
-		newRow(ledgerrpc.KindTransferOffer, 64, Rate{16, kiB}),
+		newRow(ledgerrpc.KindEntry, node.MaxPayloadBytes, Rate{12, 128 * kiB}).withDebt(),
+		newRequest(ledgerrpc.KindFetch, certificateFetchBytes, 8, kiB/2, ledgerrpc.KindEntry),
+		newRow(ledgerrpc.KindStateCertificate, 64*kiB, Rate{2, 64 * kiB}),
+		newRow(ledgerrpc.KindTransferOffer, 64, Rate{2, kiB}),
 		newResponse(ledgerrpc.KindFragment, partBytes, ledgerrpc.KindFragment),
 	}
 }
@@ -176,8 +176,8 @@ func listMatcherToLedger() []Row {
 func listMatcherToGateway(parameters *protocol.Parameters) []Row {
 	noticeBytes := proofBytes + verdictBytes*parameters.GatewayBatchEnvelopes
 	return []Row{
-		newRow(node.KindCutNotice, noticeBytes, Rate{64, noticeBytes}),
-		newRow(node.KindCapacity, kiB, Rate{32, 32 * kiB}),
+		newRow(node.KindCutNotice, noticeBytes, Rate{16, noticeBytes}),
+		newRow(node.KindCapacity, kiB, Rate{16, 16 * kiB}),
 		newResponse(node.KindCutLeaves, min(noticeBytes+len(protocol.Hash{})*parameters.GatewayBatchEnvelopes, node.MaxPayloadBytes), node.KindCutLeavesRequest),
 		newExpected(node.KindSubkeyResponses, 64*kiB),
 	}

@@ -1,6 +1,7 @@
 package byzantine
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -69,15 +70,19 @@ func startFlooder(m *Matcher, hasInvalid bool) *flooder {
 	table := limits.NewTable(&m.network.Parameters)
 	routes := slices.SortedFunc(maps.Keys(table), func(a, b limits.Route) int { return int(a.Kind) - int(b.Kind) })
 	for _, id := range m.network.ListNodes() {
-		target, discards := &floodTarget{id: id, total: f.newBudget(limits.MatcherRate)}, f.newBudget(limits.DiscardRate)
+		target, responseCount := &floodTarget{id: id, total: f.newBudget(limits.MatcherRate)}, 0
 		for _, route := range routes {
-			row := floodRow{table[route], discards}
-			if row.Rate != (limits.Rate{}) {
-				row.budget = f.newBudget(row.Rate)
-			}
 			if route.From == node.RoleMatcher && route.To == id.Role {
-				target.rows = append(target.rows, row)
+				target.rows = append(target.rows, floodRow{Row: table[route]})
+				if table[route].Rate == (limits.Rate{}) {
+					responseCount++
+				}
 			}
+		}
+		// Unrequested responses divide the rate at which they are discarded.
+		responseRate := limits.Rate{Count: limits.DiscardRate.Count / responseCount, Bytes: limits.DiscardRate.Bytes / responseCount}
+		for i := range target.rows {
+			target.rows[i].budget = f.newBudget(cmp.Or(target.rows[i].Rate, responseRate))
 		}
 		if id != node.Matcher(m.config.Index) {
 			f.targets = append(f.targets, target)
