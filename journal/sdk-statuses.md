@@ -1,0 +1,44 @@
+# When the SDKs may say "expired"
+
+## Problem
+
+`expired` means "safe to submit again". In 0.3.0 it followed as soon as the settlement stream passed the envelope's expiry. A gateway that refused an escrowed envelope,
+forwarded it and then sent empty batches got that status for an order that had filled (`TestEscrow/a lying gateway causes no false status` fails on 7b85657).
+A false batch number up to 11 ahead also passed the plausibility check and moved the stream's cursor, so no later gateway sent the batches in between.
+
+## Evidence for an expiry
+
+| Option | Result |
+|---|---|
+| Resend after the expiry, for a certified verdict | `expired` precedes the earlier verdict in the order of verdicts, so it says nothing about earlier copies |
+| A proof of absence | Slices have none. It would need sorted leaves and a new format |
+| Ask a second gateway's history (chosen) | One query per expired envelope, which is rare. A client with one gateway gets `unknown` |
+
+An envelope that needs a reveal and never got one cannot execute, so it needs no witness. The primary counts as the first witness only if it sent the whole range:
+after a failover the liar may have sent the first half, and would then be asked as the "second" gateway.
+
+`Resolve` returns an error for an unconfirmed expiry, not a fourth state. Programs written for 0.3.0 treat every state but `applied` as safe.
+
+The first version started one query of 25 batches for each settled batch, seven at a time. With one signature per operation, the hot trader's 272 badly signed envelopes
+all timed out together, and the checker reported them. Now one query per trader covers all waiting checks, and the timeout restarts at each page; the same run had no report.
+
+## Evidence for a batch number
+
+| Option | Result |
+|---|---|
+| Deliver empty batches only when a certificate happens to arrive | Up to 30 s late, and the bridges and the lab follow them |
+| Probe for a cut certificate whenever one is missing | Two more messages per idle batch, and a round trip for each fill of a resting order. Kept for replays and for gateways of 0.3.0 |
+| The gateway adds the result certificate, unless it has sent acknowledgments of that batch (chosen) | About 480 bytes, and five signatures to verify |
+
+A certified number does not show that a batch is empty. So an empty batch does not move the cursor while an unacknowledged escrowed envelope may be in it, and a batch that lacks an
+acknowledged outcome is rejected once. In both cases the next gateway repeats it, and the fills arrive in order.
+
+## Others of the kind
+
+- A false batch in any query reply raised a handle's first batch, so `Resolve` skipped the admitting batch and answered `expired`. It now derives from certificates only.
+- With trader reveals, an envelope that was refused as `UNAVAILABLE`, forwarded, acknowledged and revealed could end as `refused`.
+- `WaitForEarlierEnvelopes` returned early on a false settled batch.
+- A rules 1 network's gateway could omit its certificate, which disabled every check.
+- TypeScript accepted an outcome with too few results.
+
+A gateway can still omit the fill of a resting order, or forge an outcome unless the client verifies settlements.
