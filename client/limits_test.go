@@ -1,8 +1,11 @@
 package client_test
 
 import (
+	"maps"
+	"slices"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"kiwara.example/kiwara/client"
@@ -41,4 +44,27 @@ func TestGenesisProvisionsAMarketMaker(t *testing.T) {
 	c.mustExecute(t, sdk, broker, client.NewPlaceOrder(newOrder(broker, 1, client.Buy, 1, 1)))
 	_, err = sdk.PlaceOrder(c.ctx, broker, newOrder(broker, 2, client.Buy, 1, 1))
 	require.Equal(t, client.ResultLimitExceeded, requireErrorType[*client.OperationError](t, err).Code)
+}
+
+func TestLargeSubmissionIsSpreadOverBatches(t *testing.T) {
+	const broker, maker, orderCount = 1, 2, 6000
+	genesis := protocoltest.NewGenesis()
+	genesis.Parameters.RevealMode, genesis.Parameters.TraderQuotaSlots, genesis.Traders[maker].QuotaSlots = protocol.RevealEscrow, 512, 4096
+	c := newTestCluster(t, clustertest.Start(t, cluster.Options{Genesis: genesis, LedgerCount: 3}))
+	countsByBatch := map[client.TraderID]map[uint64]int{broker: {}, maker: {}}
+	sdk := c.dialConfig(t, client.Config{Traders: deriveTraders(broker, maker), OnEnvelope: func(envelope *client.Envelope) {
+		if assert.Equal(t, client.StatusApplied, envelope.Status, envelope.Err) {
+			countsByBatch[envelope.Trader][envelope.Batch] += len(envelope.Tags)
+		}
+	}})
+	for trader, count := range map[client.TraderID]uint64{broker: orderCount / 4, maker: orderCount} {
+		for id := range count {
+			require.NoError(t, sdk.Enqueue(trader, 0, client.NewPlaceOrder(newOrder(trader, 1+id, client.Buy, 1, 1))))
+		}
+	}
+	require.NoError(t, sdk.Drain(c.ctx))
+	require.Len(t, c.getOpenOrderIDs(t, sdk, maker), orderCount)
+	sdk.Close()
+	require.GreaterOrEqual(t, len(countsByBatch[broker]), 3)
+	require.Greater(t, slices.Max(slices.Collect(maps.Values(countsByBatch[maker]))), protocol.MaxBodyOperations, "the maker's own quota applies")
 }

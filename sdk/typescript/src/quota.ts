@@ -14,8 +14,7 @@ const LIMITS_RULES_VERSION = 3;
  */
 export class QuotaWindow {
   usedSlots = 0;
-  /** One full envelope, until the trader needs more. */
-  slots = MAX_BODY_OPERATIONS;
+  slots = 0;
   #lastReadSlots = Infinity;
   /** The first cut at which the quota is read again. */
   #nextReadBatch = 0n;
@@ -25,7 +24,9 @@ export class QuotaWindow {
     private readonly session: Session,
     private readonly trader: number,
     private readonly onRead: () => void,
-  ) {}
+  ) {
+    this.forgetQuota();
+  }
 
   /** Returns an error if an envelope of `slots` must wait for acknowledgments. */
   checkSlots(slots: number): GatewayError | undefined {
@@ -43,9 +44,9 @@ export class QuotaWindow {
     });
   }
 
-  /** Follows a verdict of over_quota. */
+  /** Assumes one full envelope, or a lower default, until the next reading. */
   forgetQuota(): void {
-    this.slots = MAX_BODY_OPERATIONS;
+    this.slots = Math.min(MAX_BODY_OPERATIONS, this.session.view.parameters.trader_quota_slots ?? Infinity);
     this.#lastReadSlots = Infinity;
     this.#nextReadBatch = 0n;
   }

@@ -12,6 +12,8 @@ import {
   Network,
   PrivateKey,
   ResultCode,
+  Side,
+  TimeInForce,
   verifyAcknowledgment,
 } from "../src/index.js";
 import { runCommand, startDemo } from "./demo.js";
@@ -76,6 +78,21 @@ for (const fault of [
     assert.equal(failures.length, 1);
   });
 }
+
+test("concurrent orders beyond the trader's quota are spread over batches", async (context) => {
+  const client = await connectClient(context);
+  const order = {
+    account: 2n,
+    instrument: "ACME-USD",
+    side: Side.BUY,
+    quantity: "1",
+    price: "1.00",
+    timeInForce: TimeInForce.ONE_BATCH,
+  };
+  const orderCount = 1.25 * Number(network.file.parameters.trader_quota_slots);
+  const placed = await Promise.all(Array.from({ length: orderCount }, () => client.placeOrder(order)));
+  assert.ok(new Set(placed.map(({ batch }) => batch)).size >= 2);
+});
 
 test("a silent gateway is kept while no other one answers", async (context) => {
   let subscriptionCount = 0;
