@@ -79,6 +79,8 @@ func (c *expiryChecker) advanceChecks() {
 	for _, query := range slices.Clone(c.queries) {
 		if !query.target.canSend() || !query.hasOpenCheck() {
 			c.endQuery(query, now)
+		} else if query.target == c.failover.standby && query.target.silence >= maxHeartbeatInterval {
+			query.target.sendProbe() // A standby's own probe may be later than expiryConfirmationTimeout.
 		}
 	}
 	for _, check := range c.checks {

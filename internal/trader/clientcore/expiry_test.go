@@ -68,6 +68,18 @@ func TestExpiryNeedsASecondGatewayThatHasTheExpiryBatch(t *testing.T) {
 	require.True(t, h.connections[1].isClosed, "the client keeps no standby")
 }
 
+func TestSilentStandbyIsReplacedBeforeAnExpiryCheckTimesOut(t *testing.T) {
+	h := startHarness(t, Config{BundleInterval: -1}, 1)
+	h.advanceTime(maxFirstStandbyDelay)
+	h.acceptConnection()
+	envelope := h.selectConnection(0).passExpiry()
+	h.runGateways(expiryConfirmationTimeout*3/4, map[int]uint64{0: envelope.ExpiryBatch})
+	require.True(t, h.connections[1].isClosed)
+	h.selectConnection(2).acceptConnection()
+	h.answerHistory(newSettledBatch(envelope.ExpiryBatch))
+	require.Equal(t, StatusExpired, envelope.Status)
+}
+
 func TestBusyTradersChecksShareOneSlowQuery(t *testing.T) {
 	const envelopeCount, lastBatch = 20, startBatch + 100
 	h := newEscrowHarness(t)
