@@ -72,8 +72,7 @@ func (g *Gateway) OpenSessionOnLoop(loopIndex int, connection session.Connection
 	var challenge protocol.Challenge
 	s.loop.FillRandom(challenge[:])
 	s.Session = g.sessions.OpenSession(connection, challenge)
-	if reason := g.getUnavailableReason(); reason != "" {
-		s.Fail(session.NewError(kiwarav1.ErrorCode_ERROR_CODE_UNAVAILABLE, "%s", reason))
+	if s.failIfUnavailable() {
 		return s
 	}
 	network := g.config.Network
@@ -176,6 +175,10 @@ func (s *Session) handleRequest(request *request) {
 	case *kiwarav1.ClientMessage_Reveal:
 		g.ingest.SubmitReveals(s.Session, body.Reveal.GetBatch(), request.openings)
 	case *kiwarav1.ClientMessage_GetProgress:
+		// A current cut in the reply would attract the client until handleTick closes its session.
+		if s.failIfUnavailable() {
+			return
+		}
 		s.knowsEscrow = s.knowsEscrow || body.GetProgress.GetCertificate()
 		progress := s.describeProgress(body.GetProgress.GetCertificate())
 		s.SendMessage(message.RequestId, &kiwarav1.ServerMessage{Body: &kiwarav1.ServerMessage_Progress{Progress: progress}})

@@ -173,6 +173,21 @@ func TestGatewayThatWasCutOffRefusesNoOrderForTheAgeOfItsChunks(t *testing.T) {
 	require.True(t, returned.Status().Ready)
 }
 
+func TestProbeClosesTheSessionOfAGatewayWhoseWatermarkIsOutOfDate(t *testing.T) {
+	cluster := gatewaytest.StartCluster(t)
+	standby := connectClient(t, cluster, 1)
+	cluster.Intercept = func(packet *nodetest.Packet) bool { return packet.To != node.Gateway(1) }
+	cluster.RunFor(10 * time.Second)
+	cluster.Intercept = func(packet *nodetest.Packet) bool {
+		return packet.To != node.Gateway(1) || packet.From.Role == node.RoleMatcher
+	}
+	cutBatch := getDetails(cluster, 0).CutBatch
+	cluster.WaitUntil("the cut is current", func() bool { return getDetails(cluster, 1).CutBatch >= cutBatch })
+	requestID := standby.sendRequest(&kiwarav1.GetProgress{})
+	require.Equal(t, kiwarav1.ErrorCode_ERROR_CODE_UNAVAILABLE, standby.waitForClose())
+	require.Empty(t, standby.replies[requestID])
+}
+
 func TestMalformedFrameClosesTheSession(t *testing.T) {
 	cluster := gatewaytest.StartCluster(t)
 	encodeBody := func(body proto.Message) []byte { return cluster.EncodeFrame(wrapBody(body)) }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"kiwara.example/kiwara/internal/gateway/ingest"
+	"kiwara.example/kiwara/internal/gateway/session"
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/protocol/flow"
 	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
@@ -103,4 +104,13 @@ func (g *Gateway) describeNetwork() *kiwarav1.NetworkStatus {
 		status.Batches = append(status.Batches, recent.status)
 	}
 	return status
+}
+
+// failIfUnavailable reports whether it has closed the session.
+func (s *Session) failIfUnavailable() bool {
+	reason := s.gateway.getUnavailableReason()
+	if reason != "" {
+		s.Fail(session.NewError(kiwarav1.ErrorCode_ERROR_CODE_UNAVAILABLE, "%s", reason))
+	}
+	return reason != ""
 }
