@@ -11,7 +11,7 @@ const (
 	suspendedReadInterval = time.Second
 	// A suspension lasts twice as long as the previous one, unless that ended maxSuspension ago.
 	minSuspension = 4 * time.Second
-	maxSuspension = 64 * time.Second
+	maxSuspension = 32 * time.Second
 )
 
 type suspension struct {
