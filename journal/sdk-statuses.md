@@ -22,6 +22,9 @@ after a failover the liar may have sent the first half, and would then be asked 
 The first version started one query of 25 batches for each settled batch, seven at a time. With one signature per operation, the hot trader's 272 badly signed envelopes
 all timed out together, and the checker reported them. Now one query per trader covers all waiting checks, and the timeout restarts at each page; the same run had no report.
 
+That timeout was 10 s at first. Four simulator seeds then ended `unknown` while the second gateway was down, and `peak_site_faults` did because nothing probed
+the idle standby at the lost site. The timeout is now 5 minutes, and each query comes with a probe.
+
 ## Evidence for a batch number
 
 | Option | Result |

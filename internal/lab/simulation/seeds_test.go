@@ -24,8 +24,9 @@ const repeatInterval = 50
 // code changes, but their timing does not.
 var (
 	traderRegressionSeeds  = []uint64{10321853, 1006692, 1017290, 1018746, 1035649, 1037637, 1063746, 1072125}
+	regressionSeeds        = []uint64{30000007, 30000510, 30000581}
 	rules1RegressionSeeds  = []uint64{6280087}
-	archiveRegressionSeeds = []uint64{21001777}
+	archiveRegressionSeeds = []uint64{21001777, 302}
 	ioRegressionSeeds      = []uint64{18, 81}
 )
 
@@ -84,6 +85,7 @@ func TestRegressionSeeds(t *testing.T) {
 	rules1Variant := variant{protocol.Rules1, protocol.RevealTrader, true}
 	runEach(traderRegressionSeeds, func(seed uint64) Result { return runScenario(seed, getTraceWriter(), traderVariant.runRandomFaults) })
 	runEach(rules1RegressionSeeds, func(seed uint64) Result { return runScenario(seed, getTraceWriter(), rules1Variant.runRandomFaults) })
+	runEach(regressionSeeds, func(seed uint64) Result { return Run(seed, getTraceWriter()) })
 	runEach(archiveRegressionSeeds, func(seed uint64) Result { return RunWithArchive(seed, getTraceWriter()) })
 }
 

@@ -13,8 +13,9 @@ const (
 	maxExpiryQueries = 7
 	// MaxInternalQueries is the part of a connection's queries that confirms expiries and reads quotas.
 	MaxInternalQueries = maxExpiryQueries + 1
-	// expiryConfirmationTimeout bounds the wait for a second gateway's next page.
-	expiryConfirmationTimeout = 10 * time.Second
+	// expiryConfirmationTimeout bounds the wait for a second gateway's next page. It outlasts a restart or a
+	// partition, so that only a client whose other gateways are gone gets StatusUnknown.
+	expiryConfirmationTimeout = 5 * time.Minute
 )
 
 var errUnconfirmedExpiry = newError(kiwarav1.ErrorCode_ERROR_CODE_UNAVAILABLE, "no second gateway has confirmed that the envelope expired")

@@ -12,8 +12,9 @@ import type { Link } from "./link.js";
 import { RECORD_FEATURES } from "./requests.js";
 import type { Session } from "./session.js";
 
-/** Bounds the wait for a second gateway, and for each of its pages. */
-const CONFIRMATION_TIMEOUT_MS = 10_000;
+/** Outlasts a restart or a partition, so that only a client whose other gateways are gone gets the status "unknown". */
+const CONFIRMATION_TIMEOUT_MS = 300_000;
+const PAGE_TIMEOUT_MS = 10_000;
 const RETRY_INTERVAL_MS = 200;
 
 export type FoundOutcomes<Location> = Map<Location, { batch: bigint; outcome: Outcome }>;
@@ -73,7 +74,8 @@ async function searchOutcomes<Location extends EnvelopeLocation>(
     lastRecordKind: RECORD_FEATURES.lastRecordKind,
   };
   for (;;) {
-    const reply = await link.runQuery({ case: "getHistory", value }, CONFIRMATION_TIMEOUT_MS);
+    link.sendProbe(); // An idle standby that has become silent is replaced only after an unanswered probe.
+    const reply = await link.runQuery({ case: "getHistory", value }, PAGE_TIMEOUT_MS);
     if (reply?.case !== "history") {
       return false;
     }
