@@ -81,7 +81,7 @@ func (c *expiryChecker) advanceChecks() {
 		if !query.target.canSend() || !query.hasOpenCheck() {
 			c.endQuery(query, now)
 		} else if query.target == c.failover.standby && query.target.silence >= maxHeartbeatInterval {
-			query.target.sendProbe() // A standby's own probe may be later than expiryConfirmationTimeout.
+			query.target.sendProbe() // A standby's own probe may be maxStandbyProbeInterval away.
 		}
 	}
 	for _, check := range c.checks {

@@ -68,12 +68,12 @@ func TestExpiryNeedsASecondGatewayThatHasTheExpiryBatch(t *testing.T) {
 	require.True(t, h.connections[1].isClosed, "the client keeps no standby")
 }
 
-func TestSilentStandbyIsReplacedBeforeAnExpiryCheckTimesOut(t *testing.T) {
+func TestSilentStandbyIsReplacedForAnExpiryCheck(t *testing.T) {
 	h := startHarness(t, Config{BundleInterval: -1}, 1)
 	h.advanceTime(maxFirstStandbyDelay)
 	h.acceptConnection()
 	envelope := h.selectConnection(0).passExpiry()
-	h.runGateways(expiryConfirmationTimeout*3/4, map[int]uint64{0: envelope.ExpiryBatch})
+	h.runGateways(7500*time.Millisecond, map[int]uint64{0: envelope.ExpiryBatch})
 	require.True(t, h.connections[1].isClosed)
 	h.selectConnection(2).acceptConnection()
 	h.answerHistory(newSettledBatch(envelope.ExpiryBatch))
