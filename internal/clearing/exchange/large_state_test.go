@@ -36,6 +36,9 @@ type largeTrader struct {
 	resultMS, commitMS float64
 }
 
+// sdkOrderIDs is the range of the client order IDs that the SDKs generate.
+const sdkOrderIDs = 1 << 53
+
 // minAskTicks is above the other traders' quotes.
 const minAskTicks = 20_000
 
@@ -55,7 +58,7 @@ func (t *largeTrader) drawAsk(int) protocol.Operation {
 		// Only the first account holds every asset.
 		account = t.firstAccount
 	}
-	t.openIDs = append(t.openIDs, t.random.Uint64())
+	t.openIDs = append(t.openIDs, t.random.Uint64N(sdkOrderIDs))
 	ask := placeOrder(t.openIDs[len(t.openIDs)-1], account, sell, 1, minAskTicks+t.random.Int64N(int64(t.priceCount)))
 	return setInstrument(protocol.InstrumentID(instrument), setExpiry(time.Hour.Milliseconds(), ask))
 }
