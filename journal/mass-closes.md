@@ -63,6 +63,16 @@ benchmarks: it times each operation beside a million orders with random IDs and 
 One batch of filtered `cancel_all` operations, by each of 4,096 accounts and then by instrument, took 620 ms at one price. These changes do not touch that path: each kind of filter follows a linked list through scattered orders.
 One lot against a group reads the whole group, which the quota bounds, because pro rata needs each account's total.
 
+On real processes at 250,000 operations/s with escrow, a provisioned market maker opened 1,048,575 orders at distinct prices and cancelled them, and another swept as many.
+One run of 28 s on a shared host with a load of 60 to 75, before the lists of fills were reserved in advance, had no violation and no failed operation:
+
+| Phase | Longest gap, ms | Others' p99, ms | p99 of clearing, ms |
+|---|---|---|---|
+| Growth and `cancel_all` | 307 | 334 | 136 |
+| Growth and sweep | 646 | 743 | 396 |
+
+An earlier run at a load of 135 had gaps near 1 s. In it, five unacknowledged envelopes of the market maker ended without a definite outcome, which was not traced.
+
 ## Memory after a close
 
 No list ever shrank, so the [state limit](trader-limits.md#provisioned-limits) would not have bounded memory: one broker that moved its 65,536 orders through 3,000 books would leave 19 GB of entries, by calculation.

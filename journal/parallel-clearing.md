@@ -91,6 +91,36 @@ spinning between phases was not tried, because seven matchers may share a machin
 
 Eight cores still need 1.4 times the CPU time of one in every phase, although a hash benchmark scales 7.7 times on them. The guess that stores wait for other cores' copies was not confirmed.
 
+## Third pass
+
+A timer around each of the nine phases showed where eight cores wait. Of 25 ms, the work was 19.3, the serial gaps 1.1, and every phase lost 0.3 to 0.7 ms whatever its length.
+The profile of one core is flat: apart from prefetch instructions, no line exceeds 2%.
+
+| Change | Effect |
+|---|---|
+| Helpers spin until the next phase, for at most 0.6 ms and a sixth of their working time | 27.1 to 25.0 ms, with CPU times of 177 and 176 ms. The two settings alternated by batch in one process, 40 batches each. |
+| The last tasks of a phase are smaller, and routing counts in parallel | Not measured apart from the others. |
+| Participants and new orders are prefetched | 1 and 3% less, in two pairs of runs that shared one core. |
+| One worker per 32,000 of weight beyond eight | Not measured. It starts at about 220,000 operations. |
+
+The guess had been that spinning costs 12% more CPU time. It cost none, presumably because parking and waking a thread costs as much. Only a matcher with its own host spins, because a saturated host was not measured.
+
+Separate processes on a shared host (load 16 to 88), three alternating runs, in ms:
+
+| Case | 2952643 | 9305977 |
+|---|---|---|
+| Eight cores | 30.0, 30.0, 30.7 | 29.7, 23.5, 25.5 |
+| One core | Not measured | 134, 153, 106 |
+
+**20 ms is still missed**, and the speedup of 4.2 to 6.5 is too noisy to show five. Eight cores need about 1.2 to 1.4 times the CPU time of one, which alone is 19 to 22 ms on this host.
+Beyond eight cores, the hot trader's step 1 (6 ms), the hottest auction (3.5 ms) and that trader's posting (2 ms) remain serial.
+
+## Packages
+
+`exchange` had two types with over 70 methods each. It is now one package per step, with the containers, the state and its snapshots below them. The declarations were first regrouped inside the
+package, and a program with type information then moved them and exported what crossed a boundary. Fixtures of random batches under rules 1, 2 and 3 gave the same state digests and snapshots.
+The cost is that the steps' buffers are exported fields.
+
 ## Snapshots
 
 Copying every trader paused clearing for 38 ms at the reference size. A snapshot now copies a trader when a background task or a later batch first needs it. With 400,000 traders and

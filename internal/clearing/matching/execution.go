@@ -51,6 +51,9 @@ func (x *Execution) GetReceivedKey() portfolio.HoldingKey {
 	return portfolio.NewHoldingKey(protocol.AccountID(x.account), x.receivedAsset)
 }
 
+// CountRecordBytes returns the length of the records of x.
+func (x *Execution) CountRecordBytes() int { return int(x.records.End - x.records.Start) }
+
 // GetExecutionRecords returns the encoded fills and closures of x.
 func (s *Step) GetExecutionRecords(x *Execution) []byte {
 	return container.GetSpan(s.tasks[x.taskIndex].records, x.records)
@@ -97,7 +100,7 @@ func (t *task) encodeExecutions(id protocol.InstrumentID) routing.Outbox[Executi
 
 func (x *Execution) canMerge(entry *book.Entry, paidAsset protocol.AssetID, isLasting bool) bool {
 	hasSameOwner := x.account == entry.Account || (isLasting && x.Trader == entry.Trader)
-	return hasSameOwner && x.paidAsset == paidAsset && x.IsLasting == isLasting && x.records.End-x.records.Start < trading.BoundaryIntervalBytes
+	return hasSameOwner && x.paidAsset == paidAsset && x.IsLasting == isLasting && x.CountRecordBytes() < trading.BoundaryIntervalBytes
 }
 
 // VisitFills passes each fill of x, which must be lasting, to visit.

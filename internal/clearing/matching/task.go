@@ -137,6 +137,9 @@ func (t *task) finishAuction(a *pendingAuction, clearing auction.Clearing, maxOr
 	b, output := &t.step.Books[a.id], &t.step.Auctions[a.id]
 	if output.previousPrice = b.ReferencePrice; clearing.Volume > 0 {
 		b.ReferencePrice = clearing.Price
+		// A sweep fills an order on each crossed level, and would otherwise move the list many times.
+		crossedLevels := len(t.marketData.Demand) + len(t.marketData.Supply)
+		t.executedEntries = container.Reserve(t.executedEntries, int(min(clearing.Volume, int64(crossedLevels))))
 		t.allocateSide(a.id, protocol.SideBuy, clearing.Volume, maxOrderCount)
 		t.allocateSide(a.id, protocol.SideSell, clearing.Volume, maxOrderCount)
 		if t.step.Instruments[a.id].Settings.BandPPM != 0 {

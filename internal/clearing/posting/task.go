@@ -83,6 +83,7 @@ func (t *task) startPosting() {
 	t.encoder.reset()
 	t.postedRecords.Reset()
 	t.postedStart = 0
+	t.reserveRecords()
 	// The order of creation reaches the snapshot, in which an issuer's holdings precede those of the other postings.
 	for _, effects := range t.source.Effects {
 		for _, asset := range effects.IssuedAssets {
@@ -91,6 +92,15 @@ func (t *task) startPosting() {
 			t.source.FindOrCreateHolding(t.id, &t.trader.Balances, portfolio.NewHoldingKey(step.Assets[asset].IssuerAccount, asset))
 		}
 	}
+}
+
+// reserveRecords makes room for the records of all executions, which may belong to one trader.
+func (t *task) reserveRecords() {
+	byteCount := 0
+	for _, key := range t.executions.Keys {
+		byteCount += t.executions.GetMessage(key).CountRecordBytes()
+	}
+	t.postedRecords.Data = container.Reserve(t.postedRecords.Data, byteCount)
 }
 
 func (t *task) postAndEncodeTraders() {
@@ -175,7 +185,7 @@ func (t *task) postExecution(x *matching.Execution) {
 	}
 	t.addFee(portfolio.NewHoldingKey(t.step.FeeAccount, x.FeeAsset), x.Fee)
 	records := t.step.auctionStep.GetExecutionRecords(x)
-	t.postedRecords.Data = append(container.Reserve(t.postedRecords.Data, len(records)), records...)
+	t.postedRecords.Data = append(t.postedRecords.Data, records...)
 	t.postedRecords.MarkBoundary()
 	if x.IsLasting {
 		t.lastingFills = append(t.lastingFills, records)
