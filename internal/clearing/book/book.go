@@ -49,7 +49,7 @@ func (c *Change) SetInsertion(trader protocol.TraderID, request *protocol.Order)
 	}
 }
 
-// Entry is a node of its level's list, and fills one cache line. It is free if remaining is 0.
+// Entry is a node of its level's list, and fills one cache line. It is free if Remaining is 0.
 type Entry struct {
 	Order
 	Batch          uint64

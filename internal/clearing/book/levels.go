@@ -9,7 +9,7 @@ import (
 	"kiwara.example/kiwara/internal/protocol"
 )
 
-// Level lists the orders at one price by (batch, trader, operation). It is empty if quantity is 0.
+// Level lists the orders at one price by (batch, trader, operation). It is empty if Quantity is 0.
 type Level struct {
 	rank, Quantity int64
 	Head, tail     uint32

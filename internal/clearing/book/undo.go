@@ -1,6 +1,6 @@
 package book
 
-// SavedEntry is the entry at index before a change.
+// SavedEntry is the entry at Index before a change.
 type SavedEntry struct {
 	Entry
 	Index uint32

@@ -11,7 +11,7 @@ type Instrument struct {
 	IsHalted bool
 	// IsCrossed is set if a sweep has left the book crossed. It has no meaning during a pause.
 	IsCrossed bool
-	// ReservesFullFee is a copy of Exchange.ReservesFullFee.
+	// ReservesFullFee is a copy of state.State.ReservesFullFee.
 	ReservesFullFee bool
 }
 

@@ -44,10 +44,10 @@ func (h *Holding) Available() int64 { return h.Balance - h.Reserved }
 
 // BalanceStore holds the balances of one trader's accounts.
 type BalanceStore struct {
-	// Holdings is in creation order. holdings[0] stays zero, so an absent holding reads as empty.
+	// Holdings is in creation order. Holdings[0] stays zero, so an absent holding reads as empty.
 	Holdings []Holding
 	ByKey    container.IndexTable
-	// EmptyCount counts the holdings, other than holdings[0], whose balance is 0.
+	// EmptyCount counts the holdings, other than Holdings[0], whose balance is 0.
 	EmptyCount int32
 	// SponsoredCount counts the holdings that have a sponsor.
 	SponsoredCount int32

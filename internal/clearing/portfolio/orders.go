@@ -6,7 +6,7 @@ import (
 	"kiwara.example/kiwara/internal/protocol"
 )
 
-// Order is an open order. A slot of an OrderSet is free if its remaining is 0.
+// Order is an open order. A slot of an OrderSet is free if its Remaining is 0.
 type Order struct {
 	// A self-trade heap reads the fields of this group, which are adjacent so that they usually share a cache line.
 	Price int64
@@ -101,7 +101,7 @@ func (s *OrderSet) listOpenSlots() (slots []uint32) {
 	return slots
 }
 
-// AppendSlot returns a new, zero slot. It may reallocate s.slots.
+// AppendSlot returns a new, zero slot. It may reallocate s.Slots.
 func (s *OrderSet) AppendSlot() uint32 {
 	*s.Slots.AppendStale() = Order{}
 	return uint32(s.Slots.GetLength() - 1)
@@ -133,7 +133,7 @@ type OrderStore struct {
 	OrderSet
 	// cursor is where the search for a free slot continues.
 	cursor uint32
-	// Expiries is keyed by time, and may have stale entries. withdrawn is keyed by client order ID.
+	// Expiries is keyed by time, and may have stale entries. Withdrawn is keyed by client order ID.
 	Expiries, Withdrawn container.SlotQueue
 }
 
@@ -160,7 +160,7 @@ func (s *OrderStore) allocateSlot() uint32 {
 	}
 }
 
-// insert copies o to a free slot and returns that slot. It may reallocate s.slots.
+// insert copies o to a free slot and returns that slot. It may reallocate s.Slots.
 func (s *OrderStore) insert(o *Order) uint32 {
 	slot := s.allocateSlot()
 	*s.Slots.At(slot) = *o

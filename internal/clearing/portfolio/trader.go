@@ -47,7 +47,7 @@ type TraderSettings struct {
 	IncidentStarts []uint64
 }
 
-// FindKey returns the index of key in s.keys, or -1.
+// FindKey returns the index of key in s.Keys, or -1.
 func (s *TraderSettings) FindKey(key protocol.PublicKey) int {
 	return slices.IndexFunc(s.Keys, func(registered protocol.TraderKey) bool { return registered.Key == key })
 }

@@ -13,7 +13,7 @@ const BoundaryIntervalBytes = 1024
 // RecordBuffer holds encoded trader records, and enough of their boundaries to find any other quickly.
 type RecordBuffer struct {
 	Data []byte
-	// boundaries holds ascending offsets in data, of which the next is at least nextBoundary.
+	// boundaries holds ascending offsets in Data, of which the next is at least nextBoundary.
 	boundaries   []uint32
 	nextBoundary int
 }

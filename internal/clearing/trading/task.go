@@ -12,7 +12,7 @@ import (
 
 // traderOutput is what step 1 has produced for one trader. Its spans refer to the buffers of the trader's task.
 type traderOutput struct {
-	// OutcomeRecords is empty if effects has the outcomes.
+	// OutcomeRecords is empty if Effects has the outcomes.
 	OperationRecords, OutcomeRecords container.Span
 	bookChanges, RestingOrders       container.Span
 	closedOrders, ClosureRecords     container.Span
