@@ -21,8 +21,13 @@ export function checkRange(field: string, value: Integer, minimum: Integer, maxi
   return BigInt(value);
 }
 
+const MAX_UINT_BITS = 64;
+/** The highest unsigned integer of each width in bits. */
+const MAX_UINTS = Array.from({ length: MAX_UINT_BITS + 1 }, (_, bitCount) => 2n ** BigInt(bitCount) - 1n);
+const uintScratch = new DataView(new ArrayBuffer(MAX_UINT_BITS / 8));
+
 export function checkUint(field: string, value: Integer, bitCount: number): bigint {
-  return checkRange(field, value, 0, 2n ** BigInt(bitCount) - 1n);
+  return checkRange(field, value, 0, MAX_UINTS[bitCount] as bigint);
 }
 
 export function decodeHex(field: string, text: string, byteCount: number): Uint8Array {
@@ -37,9 +42,9 @@ export class Writer {
   readonly #bytes: number[] = [];
 
   writeUint(field: string, value: Integer, byteCount: number): this {
-    const checked = checkUint(field, value, 8 * byteCount);
-    for (let shift = 8 * (byteCount - 1); shift >= 0; shift -= 8) {
-      this.#bytes.push(Number((checked >> BigInt(shift)) & 0xffn));
+    uintScratch.setBigUint64(0, checkUint(field, value, 8 * byteCount));
+    for (let offset = uintScratch.byteLength - byteCount; offset < uintScratch.byteLength; offset++) {
+      this.#bytes.push(uintScratch.getUint8(offset));
     }
     return this;
   }
@@ -87,7 +92,7 @@ export class Writer {
   }
 
   toBytes(): Uint8Array {
-    return Uint8Array.from(this.#bytes);
+    return new Uint8Array(this.#bytes);
   }
 }
 
