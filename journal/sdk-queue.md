@@ -1,0 +1,61 @@
+# One queue in the SDKs
+
+## Problem
+
+An operation could wait in the bundler, the seal gate or two token buckets, each with its own refusal rules, and TypeScript had a different set. Nothing kept a trader within its
+slots per batch, which rules 3 lower to 8,192. Each call also scanned all of its batch's records.
+
+Unless stated, figures are single short runs on a 32-core machine whose load average was 60 to 130. They rank only large effects.
+
+## What went and what stayed
+
+| Rule | Decision |
+|---|---|
+| Two limits on held units, the second bucket, the overdue cancel, the pause | Removed. One bucket, a reserve for cancels in the form of debt, and the 5 s timeout remain |
+| 5 ms between envelopes; holding while the cut is far | Kept for their gains in [go-sdk.md](go-sdk.md) and [bundling.md](bundling.md). TypeScript now has both |
+| The drift filter of the cut's deadline; the early flush at 128 operations | Kept without a figure of their own: one run each at 20,000/s was lost in the noise |
+| One resend after `OVERLOADED`; the timeout backoffs | Kept for their gains in [credit.md](credit.md) and [many-connections.md](many-connections.md), which tests pin |
+| Cancels that overtake unrelated orders | Not built. It needs an index of the queued order IDs, and 0.3.0 promises that they do not |
+
+## Spreading a large submission
+
+| Option | Result |
+|---|---|
+| The gateway announces 45% of the quota as credit | A token bucket can put two intervals' worth into one cut, so the trader loses over half of its limit. A late cut still exceeds it. Not built |
+| A window on unacknowledged slots (chosen) | Exact for any timing of cuts and resends. It reaches the whole quota only while an acknowledgment takes less than one interval |
+
+The client reads its quota when it first needs more than one envelope, and again every ten batches while it is limited. Two processes of one trader can still exceed it together.
+
+## Failover
+
+- The nearest gateway is found by racing one dial per site. Measuring round trips after connecting would leave a short-lived command at a random site.
+- Between distant sites acknowledgments are often overdue. Those needless probes raised one backoff, which then lengthened both the answer's and the probe's timeout. It is now two.
+  Summing them for the answer's timeout was a mistake: the probes of a slow link rose from under 60 to 62 a minute.
+- A client never returned to a gateway that had once dropped an envelope, and after a site's outage its standby moved to the third site for good. Both kept clients 55 to 110 ms away.
+- A standby that was not four times faster than the primary's silence was asked again only after a whole answer timeout. By reading, that explains a slowest operation of 1,087 ms. It is now asked as soon as it can decide.
+
+| 250,000/s, 40,000 connections, 0.4 of the duration | p99, slowest, ms | Failed |
+|---|---|---|
+| A silent gateway, before the last change and with the old credit controller | 400, 1,087 | 0 |
+| A killed gateway, the same | 1,755, 2,207 | 0 |
+| A killed gateway, afterwards, at a load average of about 130 | 1,831, 2,255 | 0 |
+| A silent gateway, the same | 4,334, 6,254 | 16.5% |
+
+The last run was overloaded by other work. The two runs with a killed gateway delayed mostly the market makers, before their acknowledgments; the cause was not traced, and no quiet machine was free.
+
+## One trader's rate
+
+All calls of a batch now share one index of its records, and TypeScript no longer uses `structuredClone`. In 8 s of `BenchmarkTraderRate`, before compact envelopes, nothing failed:
+Go had p99 383 ms at 100,000 orders/s, and TypeScript 273 ms at 25,000. Integers without BigInt shifts then took an order's validation and packing from 4.0 to 2.8 us.
+
+## The SDK's CPU time
+
+At 250,000/s the generators use 3.3 cores. System calls are 15% of that, signing 12% and allocation 7%; no other function exceeds 3%.
+
+| Microseconds per signature | Alone | 4 | 32 |
+|---|---|---|---|
+| Assembly | 11.0 | 5.7 | 4.5 |
+| curve25519-voi | 14.1 | 19.4 | 19.3 |
+
+A client that bundles signs at most 800 envelopes a second at 100,000 orders/s, so the assembly saves it under 1% of a core. It stays for a client that carries many traders:
+at 56,000 envelopes a second, the difference is 0.2 to 0.8 cores by arithmetic.
