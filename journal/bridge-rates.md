@@ -43,4 +43,7 @@ At 860f98a the FIX bridge reached 1.6 GB in 60 s, and its tail grew with the run
 | Forget closed orders beyond a limit | Not built. A status request would answer "unknown" for a filled order within one session |
 | Encode closed orders into byte chunks, under maps without pointers | Chosen |
 
+With that change (1803e24), one 60 s run on the shared machine at a load average of about 70 gave a p50 of 210 ms and a p99 of 335 ms, with 1.5 cores, 751 MiB and no failed call.
+It was not repeated, nor run on the quiet machine, so the target is met by one run only.
+
 Memory and the journal still grow until a sequence reset, so a session cannot hold this rate for a day.
