@@ -14,6 +14,7 @@ import (
 	"github.com/alecthomas/kong"
 
 	"kiwara.example/kiwara/internal/platform/buildinfo"
+	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/trader/cli"
 )
 
@@ -68,7 +69,7 @@ func main() {
 	command := kong.Parse(&commandLine{}, append(cli.NewDecimalOptions(),
 		kong.Name("kiwara"),
 		kong.Description("A sealed batch-auction exchange that tolerates Byzantine matchers."),
-		kong.Vars{"version": "kiwara " + buildinfo.Version()},
+		kong.Vars{"version": "kiwara " + buildinfo.FormatVersion(protocol.Release)},
 		kong.Groups{"local": "Local clusters:", "trading": "Trading:", "nodes": "Nodes:", "operations": "Operations:"},
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true}),
 		kong.BindTo(ctx, (*context.Context)(nil)),

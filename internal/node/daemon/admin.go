@@ -52,7 +52,7 @@ func (d *daemon) getStatus(ctx context.Context) (admin.Status, error) {
 	}
 	status := admin.Status{
 		Node: d.id, Name: d.member.Name, Network: d.network.ID, AmendmentCount: len(d.network.Amendments),
-		Version: buildinfo.Version(), UptimeSeconds: d.loop.Now().Seconds(), ProtocolVersion: d.transport.GetLowestVersion(),
+		Version: buildinfo.FormatVersion(protocol.Release), UptimeSeconds: d.loop.Now().Seconds(), ProtocolVersion: d.transport.GetLowestVersion(),
 		Site: d.network.GetSite(d.id), SiteLosses: d.network.ListSiteLosses(),
 		Ready: state.Ready, Reason: state.Reason, Batch: state.Batch,
 		PeerCount: len(listPeers(d.network, d.id)), Faults: state.faults, PreviousFailure: d.previousFailure,

@@ -31,6 +31,7 @@ import (
 	"kiwara.example/kiwara/internal/platform/rawsocket"
 	"kiwara.example/kiwara/internal/platform/storage"
 	"kiwara.example/kiwara/internal/platform/transport"
+	"kiwara.example/kiwara/internal/protocol"
 )
 
 const drainTimeout = 3 * time.Second
@@ -157,7 +158,7 @@ func (d *daemon) sendMessage(to node.ID, message node.Message) {
 }
 
 func (d *daemon) runServices(ctx context.Context) error {
-	d.logger.Info("node starting", "name", d.member.Name, "network", d.network.ID, "version", buildinfo.Version())
+	d.logger.Info("node starting", "name", d.member.Name, "network", d.network.ID, "version", buildinfo.FormatVersion(protocol.Release))
 	serviceContext, stopServices := context.WithCancel(context.WithoutCancel(ctx))
 	defer stopServices()
 	defer context.AfterFunc(ctx, func() { d.beginShutdown(stopServices) })()

@@ -6,11 +6,8 @@ import (
 	"runtime/debug"
 )
 
-// Release is the newest version in CHANGELOG.md.
-const Release = "0.3.0"
-
-// Version returns Release and the commit that the Go toolchain stamped into the binary.
-func Version() string {
+// FormatVersion returns release and the commit that the Go toolchain stamped into the binary.
+func FormatVersion(release string) string {
 	commit, suffix := "unknown", ""
 	if info, ok := debug.ReadBuildInfo(); ok {
 		for _, setting := range info.Settings {
@@ -21,5 +18,5 @@ func Version() string {
 			}
 		}
 	}
-	return fmt.Sprintf("%s (commit %.12s%s)", Release, commit, suffix)
+	return fmt.Sprintf("%s (commit %.12s%s)", release, commit, suffix)
 }
