@@ -33,3 +33,19 @@ The length now shows how many orders and cancels an envelope has, which the size
 | Let clearing read the packed form | Not built: it copies an order's canonical bytes into its record, and would have to encode them on the hot trader's serial path |
 | Encode varints without branches when unpacking | Removed: 430 to 607 ns per envelope against 469 to 645, within the noise |
 
+## Result
+
+`peak` at 700,000/s for 60 s. The bytes are all that a matcher writes, and so include the [smaller checkpoints](checkpoint-cost.md).
+
+| Machine | Commit | Bytes per operation and matcher | p99, ms | Failed, % |
+|---|---|---|---|---|
+| Shared Zen 5, overloaded; 6.0 operations per envelope | 8385022, without compact chunks | 57.3 | 651 | 0 |
+| The same | 6618b53 | 55.7 | 1,516 | 11 |
+| 32 vCPUs without AVX-512, otherwise idle | f9499dd | 66.3; 66.7 | 468; 434 | 0 |
+| The same, while its host was contended | f9499dd | 73.1 | 1,438 | 46 |
+
+The target of 55 is missed. I had sized the format for six operations per envelope, but measured that on an overloaded machine, where the SDKs bundle more. On the idle one the gateways sent
+a quarter more bytes per operation, which corresponds to about four. At 139 bytes per envelope, its logged key included, and 19.5 per operation, that leaves nothing of the 55 for checkpoints.
+Of those 139, the signature and the trader's key are 96.
+
+The compact envelope was not timed against the padded one on a cluster. By count, it saves about a third of a chunk.

@@ -44,7 +44,7 @@ The times are the best of twelve alternating runs at a load average of about 70.
 | No huge pages | 1,438; 1,598; 1,524 | |
 
 The sixteen SHA-256 lanes saved at most 1% of a matcher, and were removed. They had been written for a PRF that is now AES. Two messages on the SHA extensions save a tenth, and
-huge pages 1 to 12%, so both stay. On a 32-vCPU machine without AVX-512, with eight threads, the benchmark was 3 to 7% more costly without huge pages in three runs in turn.
+huge pages 1 to 12%, so both stay. On a 32-vCPU AMD machine without AVX-512, with eight threads, the benchmark was 3 to 7% more costly without huge pages in three runs in turn.
 Neither was measured on a whole cluster.
 
 ## Overlapping the stages
@@ -59,3 +59,16 @@ the transfer of 3.4 MB per matcher and the wait for the fifth one, and not work 
 | Send the vector to two peers, and its hash to the others | A third of the bytes, but each matcher then waits for two particular peers instead of any four |
 | Send encrypted shares during the vote, and their key after finalization | Up to 10 ms, but nothing of a share may leave before finalization |
 
+## Result
+
+`go test ./internal/matcher/pipeline -run '^$' -bench Matcher -benchtime 2x -cpu N` at f9499dd, on an idle 32-vCPU AMD machine without AVX-512. Each figure covers 50 batches of 200,000 operations, under two seconds.
+
+| Threads | Operations/s, millions | CPU ns per operation | `clear`, ms |
+|---|---|---|---|
+| 8 | 6.93; 6.89; 6.60 | 1,096 to 1,152 | 29 to 30 |
+| 32 | 6.94; 6.58 | 1,096; 1,182 | 29; 30 |
+
+A third run on 32 threads exceeded the time limit of the script, after a cluster benchmark had taken most of it. Everything else overlaps clearing, whose queue is always busy and is no faster on 32 threads.
+
+At 250,000/s for 60 s on the shared machine, the nodes took 10.3 cores at 6618b53: matchers 6.45, gateways 2.30 and the ledger 1.56. The 9.4 before these changes was a 15 s run under another background load,
+so the two show no gain and cannot show a small one.
