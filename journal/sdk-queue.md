@@ -48,14 +48,27 @@ The last run was overloaded by other work. The two runs with a killed gateway de
 All calls of a batch now share one index of its records, and TypeScript no longer uses `structuredClone`. In 8 s of `BenchmarkTraderRate`, before compact envelopes, nothing failed:
 Go had p99 383 ms at 100,000 orders/s, and TypeScript 273 ms at 25,000. Integers without BigInt shifts then took an order's validation and packing from 4.0 to 2.8 us.
 
+In one run of 60 s, beside test suites, TypeScript had p99 279 ms and no failure. Go failed after 49 s: the gateway refused signed envelopes for lack of credit while 948 awaited a cut,
+and they expired. That is over a second of its traffic, so the cuts had probably stalled; it was not traced.
+
 ## The SDK's CPU time
 
-At 250,000/s the generators use 3.3 cores. System calls are 15% of that, signing 12% and allocation 7%; no other function exceeds 3%.
+At 250,000/s the generators use 3.3 cores. System calls are 15% of that, signing 12% and allocation 7%; no other function exceeds 3%. Sizing a heavy sender's envelope in advance was not measured by itself.
+
+One run each at 250,000/s for 6 s, with 2,000 connections. The matchers used 6.3 to 6.5 cores in all of them.
+
+| Variant | Generator cores | p99, ms |
+|---|---|---|
+| As built | 5.28 | 286 |
+| A runtime timer for each timer | 6.45 | 271 |
+| A goroutine for each client's callbacks | 5.42 | 302 |
+| Signing with the library | 5.88 | 305 |
+
+The shared timers stay. The shared callbacks' gain is within the noise here, but the goroutines that they save grow with the connections, and 40,000 were not measured.
 
 | Microseconds per signature | Alone | 4 | 32 |
 |---|---|---|---|
 | Assembly | 11.0 | 5.7 | 4.5 |
 | curve25519-voi | 14.1 | 19.4 | 19.3 |
 
-A client that bundles signs at most 800 envelopes a second at 100,000 orders/s, so the assembly saves it under 1% of a core. It stays for a client that carries many traders:
-at 56,000 envelopes a second, the difference is 0.2 to 0.8 cores by arithmetic.
+A client that bundles signs at most 800 envelopes a second at 100,000 orders/s, so the assembly saves it under 1% of a core. It stays for a client that carries many traders.
