@@ -22,6 +22,22 @@ Each node reports the utilization of its busiest stage. The capacity is the sett
 | A fixed budget of 393,000 units per batch, chosen for the machine below | 9819eea |
 | **Measured utilization** | 66bb7cf, damped in 0cf79ac |
 
+The `overload` mix with escrow and four gateways on an otherwise idle 32-vCPU machine, which sustains about 800,000/s. The designs alternated, with seeds 21 to 23. The figures
+cover seconds 2 to 7 of 1,600,000/s, and seconds 2 to 6 of 3,000,000/s, so they only explore. No run had a violation. The host took CPU time from the first run of each design, and from the third of the last two.
+
+| Offered | Design | Settled, 1,000/s | p99, ms | Small traders failed | Expired after a gateway's refusal, whole run, 1,000s |
+|---|---|---|---|---|---|
+| 1,600,000/s | Learned | 979, 1,238, 1,241 | 876, 643, 766 | 2.7%, 0.4%, 0.7% | 37, 17, 51 |
+| | Fixed | 1,250, 1,221, 1,181 | 649, 643, 814 | 0 | 5, 1,347, 26 |
+| | Utilization | 683, 1,141, 1,008 | 1,464, 1,347, 1,028 | 9.6%, 1.3%, 1.7% | 400, 190, 348 |
+| 3,000,000/s | Learned | 690, 987, 1,016 | 1,585, 1,267, 1,067 | 15%, 1.1%, 16% | |
+| | Fixed | 847, 834, 860 | 5,300, 7,798, 4,718 | 0.2%, 0.6%, 0.9% | |
+| | Utilization | 260, 895, 621 | 6,004, 1,173, 1,816 | 65%, 12%, 21% | |
+
+**On this machine the new controller lost to the old one in both overloads, and to the fixed budget in the first.** It was kept because the other two fail by seconds where their constants
+do not fit: the old one after an outage, and both at the simulator's capacity below. Its share dived during the onset, so the gate refused signed envelopes. The SDK checks
+each such expiry in the ledger, whose CPU time then rose from 4 to 15 cores, for the old controller too. FOLLOWUP
+
 The simulator gives the matchers a capacity of 8,500 operations per batch, which no constant anticipates. Twice and four times the sustained rate, for 5 s, seeds 1 to 3:
 
 | Design | Settled per batch | Longest delay of an order from the last 2 s | The small trader |

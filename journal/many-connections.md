@@ -79,3 +79,13 @@ With trader reveals, the last acknowledgments leave up to 50 ms after the cut. A
 - A fixed rate that lost nothing on one set of machines lost a tenth of the packets on another.
 - The `query-flood` client seemed to delay others through its queries. Once its orders rested, the others had p99 293 ms and no failed read; while it placed them, 782 ms, nearly all in clearing.
 - Prefetching the next connection and its TLS state gained nothing in the echo benchmark, and was removed.
+
+## The gateway's profile in 0.4.0
+
+Escrow at 250,000/s for 15 s, on a shared machine, one run each. The gateways used 2.3 of the nodes' 10.0 cores with 2,000 connections, and 4.7 of 14.5 with 40,000.
+System calls were 35% and 42% of a gateway's time, and no function of its own reached 2%. The matchers alone used 6.2 and 8.1 cores, so no change to the gateway can reach the targets of 6 and 8.
+
+| Attempt | Result | Kept |
+|---|---|---|
+| Poll every 4 ms instead of every 1 ms | Three alternating runs of 8 s: 2.3, 2.3 and 2.5 gateway cores instead of 2.3, 2.4 and 2.4 | No |
+| One packet per client and batch also with 2,000 connections | Not built. All socket writes are 14% of a gateway's time, so it would save about 0.15 cores, and delay each acknowledgment until its outcome | No |

@@ -144,6 +144,8 @@ func (c *Controller) divideBudget(envelopes VisitEnvelopes, intervals float64) G
 	maxShare := min(grant.Share, max(previous, min(previous, c.earlierShare)/min(c.load.utilization, saturatedShare))+(1-c.load.utilization)*budget/float64(max(smallShare, historyBatches*demand.saturatedCount)))
 	// Removing a queue takes little from the traders that did not cause it.
 	share := max(demand.findShare(budget, maxShare), min(demand.findShare(c.load.capacity, grant.Share)/historyBatches, maxShare))
+	// Bundling lowers the small traders' cost within a few batches, so their share falls slowly.
+	share = max(share, min(minBudgetFactor*previous, smallShare))
 	c.spareCount++
 	if float64(demand.maxUnits) >= saturatedShare*min(previous, c.earlierShare)*intervals || demand.predictUnits(maxShare) > budget {
 		c.spareCount = 0
@@ -156,14 +158,14 @@ func (c *Controller) divideBudget(envelopes VisitEnvelopes, intervals float64) G
 		c.limitingCount, c.spareCount = 0, 0
 		return grant
 	}
-	grant.State, grant.Share, grant.enforcedShare, grant.BundleBatches = StateLimited, max(share, 1), max(share, minBudgetFactor*previous), 1
+	grant.State, grant.Share, grant.enforcedShare, grant.BundleBatches = StateLimited, max(share, 1), max(share, minBudgetFactor*previous, c.issued.enforcedShare/historyBatches), 1
 	if c.limitingCount > holdBatches && isBusy {
 		grant.State = StateOverloaded
 	}
 	if (isBusy || c.issued.BundleBatches > 1) && demand.predictUnits(smallShare)*float64(max(c.issued.BundleBatches, 1)) > maxSmallFraction*c.load.capacity {
 		grant.BundleBatches++
 	}
-	if share <= protocol.EnvelopeCreditUnits && c.limitingCount >= historyBatches {
+	if share <= protocol.EnvelopeCreditUnits {
 		// Too many traders are active for any share to limit them.
 		grant.maxPendingUnits = min(int(saturatedShare*budget), c.ceilingUnits)
 	}

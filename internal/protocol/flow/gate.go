@@ -28,7 +28,7 @@ const (
 
 const (
 	// The Gate's buckets are larger than a client's own, so that a delayed Grant or envelope gets no conforming client refused.
-	rateTolerance, minBurstUnits = 1.25, 256
+	rateTolerance, minBurstUnits = 1.25, 1024
 	// A trader must leave free reserveFactor times what it has just sent, and an order also 1/reserveFactor of the bound.
 	reserveFactor = 16
 )
