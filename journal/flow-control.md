@@ -36,7 +36,7 @@ cover seconds 2 to 7 of 1,600,000/s, and seconds 2 to 6 of 3,000,000/s, so they 
 
 **On this machine the new controller lost to the old one in both overloads, and to the fixed budget in the first.** It was kept because the other two fail by seconds where their constants
 do not fit: the old one after an outage, and both at the simulator's capacity below. Its share dived during the onset, so the gate refused signed envelopes. The SDK checks
-each such expiry in the ledger, whose CPU time then rose from 4 to 15 cores, for the old controller too. FOLLOWUP
+each such expiry in the ledger, whose CPU time then rose from 4 to 15 cores, for the old controller too. Since then the share at most halves per batch below 64, and the gate follows it more slowly. Only the model and the simulator have tested that.
 
 The simulator gives the matchers a capacity of 8,500 operations per batch, which no constant anticipates. Twice and four times the sustained rate, for 5 s, seeds 1 to 3:
 
