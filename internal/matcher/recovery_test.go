@@ -6,6 +6,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"syscall"
 	"testing"
 	"time"
 
@@ -224,4 +225,16 @@ func TestRetriesAfterAStallDoNotSaturateSlowMatchers(t *testing.T) {
 	}
 	c.RunFor(stallEnd - c.Now())
 	require.Less(t, c.settleBatches(15), 5*time.Second)
+}
+
+func TestReplayContinuesAfterALackOfFileDescriptors(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t)
+	c.requireTrading()
+	c.restartMatchers(6)
+	c.disks[6].OpenError = syscall.EMFILE
+	c.settleBatches(2)
+	c.disks[6].OpenError = nil
+	c.settleBatches(3)
+	require.GreaterOrEqual(t, c.matchers[6].pipeline.ClearedBatch()+1, c.matchers[0].pipeline.ClearedBatch())
 }

@@ -83,7 +83,9 @@ func (m *Matcher) createComponents(stored *snapshot.StoredState) error {
 	if err := m.createEpochs(); err != nil {
 		return err
 	}
-	m.createCertification()
+	if err := m.createCertification(); err != nil {
+		return err
+	}
 	m.createChunkPath()
 	m.createOrdering()
 	m.createSnapshotting(stored)
@@ -103,15 +105,19 @@ func (m *Matcher) createEpochs() (err error) {
 	return err
 }
 
-func (m *Matcher) createCertification() {
+func (m *Matcher) createCertification() (err error) {
 	network := m.config.Network
 	m.feed, m.notifier = feed.New(m.environment, network, m.config.Index), &notifier{environment: m.environment, network: network}
 	m.guard = certify.NewGuard(network, m.config.Index, m.config.Key, m.feed.Survey(), m.handleDiverged)
-	m.evidence = certify.OpenEvidenceLog(m.environment, network, m.store.Snapshots, m.fileQueue)
+	m.evidence, err = certify.OpenEvidenceLog(m.environment, network, m.store.Snapshots, m.fileQueue)
+	if err != nil {
+		return err
+	}
 	m.forks = certify.NewForkDetector(m.store.Chunks, m.evidence)
 	for subject := range certify.SubjectCount {
 		m.certifiers[subject] = certify.NewCertifier(m.environment, network, m.peers, m.guard, m.evidence, subject)
 	}
+	return nil
 }
 
 func (m *Matcher) createChunkPath() {

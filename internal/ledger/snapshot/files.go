@@ -211,6 +211,9 @@ func (f Files) RemoveAfter(lastBatch uint64) error {
 	files, err := f.list()
 	files = slices.DeleteFunc(files, func(file fileInfo) bool { return file.batch <= lastBatch })
 	legacy, legacyErr := f.read(legacyName, nil)
+	if storage.IsUnavailable(legacyErr) {
+		return legacyErr
+	}
 	if isLegacyLater := legacyErr == nil && legacy.Batch() > lastBatch; err != nil || (len(files) == 0 && !isLegacyLater) {
 		return err
 	}

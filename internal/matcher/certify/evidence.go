@@ -11,6 +11,7 @@ import (
 	"kiwara.example/kiwara/internal/matcher/ordering"
 	"kiwara.example/kiwara/internal/matcher/store"
 	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/platform/storage"
 	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/protocol/codec"
 )
@@ -134,13 +135,15 @@ type EvidenceLog struct {
 	entries   []Evidence
 }
 
-// OpenEvidenceLog reads the stored evidence. It blocks.
-func OpenEvidenceLog(environment node.Environment, network *protocol.Network, files *store.Snapshots, fileQueue node.Queue) *EvidenceLog {
+// OpenEvidenceLog reads the stored evidence, and skips what is damaged. It blocks.
+func OpenEvidenceLog(environment node.Environment, network *protocol.Network, files *store.Snapshots, fileQueue node.Queue) (*EvidenceLog, error) {
 	entries, err := ReadEvidence(network, files)
-	if err != nil {
+	if storage.IsUnavailable(err) {
+		return nil, fmt.Errorf("read the evidence: %w", err)
+	} else if err != nil {
 		environment.Logger().Warn("stored evidence is unreadable", "error", err)
 	}
-	return &EvidenceLog{environment, network, files, fileQueue, entries}
+	return &EvidenceLog{environment, network, files, fileQueue, entries}, nil
 }
 
 // List returns a copy of the entries.

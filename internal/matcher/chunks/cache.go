@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"kiwara.example/kiwara/internal/crypto/escrow"
 	"kiwara.example/kiwara/internal/matcher/peers"
@@ -24,6 +25,7 @@ const (
 	expectedVectorCopies = 3
 	// expectedReportBytes covers the reference to a chunk in eight reports, sent alone or in a block.
 	expectedReportBytes = 300
+	readRetryInterval   = 100 * time.Millisecond
 )
 
 // Handle is a chunk in memory, or a placeholder while it is read or fetched.
@@ -254,6 +256,9 @@ func (c *Cache) loadChunk(handle *Handle) {
 		case decoded != nil:
 			c.expectPeerMessages(decoded)
 			c.fillHandle(handle, decoded, false)
+		case c.store.HasDigest(digest) && c.handles[digest] == handle && !handle.isLoaded:
+			// No fetch replaces a stored chunk.
+			c.environment.After(readRetryInterval, func() { c.loadChunk(handle) })
 		}
 	})
 }

@@ -114,24 +114,28 @@ func (c *Chunks) List() []sequencer.Reference {
 }
 
 // ListReadable is List for the chunks that satisfy isNeeded. It reads each, because Open has not, and blocks.
-// An unreadable one is forgotten, so that this matcher neither lists it nor votes for it.
+// A damaged one is forgotten, so that this matcher neither lists it nor votes for it.
 func (c *Chunks) ListReadable(isNeeded func(sequencer.Reference) bool) (references []sequencer.Reference) {
 	for _, reference := range c.List() {
 		if !isNeeded(reference) {
 			continue
 		}
 		if _, err := c.Locate(reference.Digest)(); err != nil {
-			c.forgetUnreadable(reference.Digest, err)
-		} else {
+			c.handleReadError(reference.Digest, err)
+		}
+		if c.HasDigest(reference.Digest) {
 			references = append(references, reference)
 		}
 	}
 	return references
 }
 
-func (c *Chunks) forgetUnreadable(digest protocol.Hash, err error) {
+// handleReadError forgets the chunk unless a later read can succeed. Prune does not retain a forgotten chunk.
+func (c *Chunks) handleReadError(digest protocol.Hash, err error) {
 	c.environment.Logger().Warn("stored chunk is unreadable", "digest", digest, "error", err)
-	delete(c.index, digest)
+	if !storage.IsUnavailable(err) {
+		delete(c.index, digest)
+	}
 }
 
 // Contains reports whether the chunk was stored, durably or not.
@@ -192,8 +196,8 @@ func (c *Chunks) GetCheck(digest protocol.Hash) []byte {
 func (c *Chunks) Flush() { c.writer.flush(nil) }
 
 // Read passes the chunk with digest to process, off the event loop, and then
-// calls done. It skips process if the chunk is absent or unreadable; an
-// unreadable chunk is forgotten, so that it can be stored again.
+// calls done. It skips process if the chunk is absent or unreadable; a
+// damaged chunk is forgotten, so that it can be stored again.
 func (c *Chunks) Read(digest protocol.Hash, process func(encoded []byte), done func()) {
 	entry := c.index[digest]
 	if entry == nil {
@@ -209,7 +213,7 @@ func (c *Chunks) Read(digest protocol.Hash, process func(encoded []byte), done f
 		}
 	}, func() {
 		if err != nil && c.index[digest] == entry {
-			c.forgetUnreadable(digest, err)
+			c.handleReadError(digest, err)
 		}
 		done()
 	})

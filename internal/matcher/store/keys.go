@@ -100,7 +100,9 @@ func (k *Keys) Read(batch uint64, done func(keys *BatchKeys)) {
 	k.environment.Run(func() { keys, err = readKeys(k.writer.log, position) }, func() {
 		if err != nil && k.index[batch] == position {
 			k.environment.Logger().Warn("stored envelope keys are unreadable", "batch", batch, "error", err)
-			delete(k.index, batch)
+			if !storage.IsUnavailable(err) {
+				delete(k.index, batch)
+			}
 		}
 		done(keys)
 	})

@@ -109,6 +109,27 @@ func TestCorruptChunkIsForgottenAndCanBeStoredAgain(t *testing.T) {
 	require.Equal(t, encoded, s.readChunk(reference))
 }
 
+func TestChunkAndKeysOutlastALackOfFileDescriptors(t *testing.T) {
+	disk := memoryfs.New()
+	s := openTestStore(t, disk)
+	reference, encoded := newRevealChunk(1)
+	s.flushChunk(reference, encoded)
+	s.flushChunk(newRevealChunk(2))
+	s.Keys.Put(&BatchKeys{Batch: 1, Keys: []byte{7}}, func() {})
+	s.completeWork()
+
+	disk.OpenError = syscall.EMFILE
+	require.Nil(t, s.readChunk(reference))
+	require.Len(t, s.Chunks.ListReadable(func(sequencer.Reference) bool { return true }), 2)
+	s.Keys.Read(1, func(keys *BatchKeys) { require.Nil(t, keys) })
+	s.completeWork()
+
+	disk.OpenError = nil
+	require.Equal(t, encoded, s.readChunk(reference))
+	_, err := s.Keys.Locate(1)()
+	require.NoError(t, err)
+}
+
 func TestChunksAfterACorruptOneSurviveARestart(t *testing.T) {
 	disk := memoryfs.New()
 	s := openTestStore(t, disk)

@@ -47,6 +47,9 @@ func (d *directory) Create(name string) (storage.File, error) {
 }
 
 func (d *directory) Open(name string) (opened storage.File, err error) {
+	if d.disk.OpenError != nil {
+		return nil, d.disk.OpenError
+	}
 	err = d.withInode(name, func(inode *inode) { opened = &file{d.disk, d.path + name, inode} })
 	return opened, err
 }

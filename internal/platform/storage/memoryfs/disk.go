@@ -30,6 +30,9 @@ type Hook func(operation Operation, path string) error
 
 // Disk is one node's simulated disk.
 type Disk struct {
+	// OpenError, if not nil, fails each Open. It must not change during one.
+	OpenError error
+
 	// mutex guards the disk, its directories and its files.
 	mutex         sync.Mutex
 	directories   map[string]*directory
