@@ -71,3 +71,15 @@ func TestRangeEndsAboveTheSettledBatch(t *testing.T) {
 	_, err = network.selectRange(ctx, t, "1", "2020-01-01")
 	require.ErrorContains(t, err, "the end of the range has not settled")
 }
+
+// The continuation of a partial range must hold no batch of the range before it.
+func TestPartialRangeContinuesAtOrAfterItsStart(t *testing.T) {
+	selection, err := (&testNetwork{settledBatch: 100}).selectRange(t.Context(), t, "110", "9999-01-01")
+	require.NoError(t, err)
+	require.EqualValues(t, 110, selection.GetNextBatch())
+	selection, err = (&testNetwork{settledBatch: 100}).selectRange(t.Context(), t, "2020-01-01T00:00:00.103Z", "9999-01-01")
+	require.NoError(t, err)
+	require.Equal(t, Selection{FirstBatch: 104, LastBatch: 104, IsPartial: true}, selection, "a start that is about to settle is awaited")
+	_, err = (&testNetwork{settledBatch: 100}).selectRange(t.Context(), t, "9999-01-01", "9999-01-01")
+	require.ErrorContains(t, err, "from is 9999-01-01")
+}

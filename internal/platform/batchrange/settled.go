@@ -30,12 +30,21 @@ type Selection struct {
 }
 
 // SelectSettled resolves a range. It waits for an end that is about to settle, and
-// refuses a batch number that is far above the settled batch, such as a date without hyphens.
+// refuses a batch number that is far above the settled batch, such as a date without hyphens. It also refuses
+// a partial range that starts in the future, because no batch number can continue that.
 func SelectSettled(ctx context.Context, from, to Bound, network Network) (Selection, error) {
 	for {
 		selection, err := selectOnce(from, to, network)
-		if err != nil || !selection.IsPartial || (to.Text != "" && to.lastMS > time.Now().Add(maxLeadTime).UnixMilli()) {
+		if err != nil || !selection.IsPartial {
 			return selection, err
+		}
+		maxAwaitedMS := time.Now().Add(maxLeadTime).UnixMilli()
+		isStartPending := from.Text != "" && selection.FirstBatch > selection.LastBatch
+		if isStartPending && from.firstMS > maxAwaitedMS {
+			return selection, fmt.Errorf("from is %s, expected a time that is not in the future", from.Text)
+		}
+		if !isStartPending && to.Text != "" && to.lastMS > maxAwaitedMS {
+			return selection, nil
 		}
 		select {
 		case <-time.After(pollInterval):
@@ -68,4 +77,12 @@ func (b Bound) checkBatch(name string, settledBatch uint64) error {
 		return fmt.Errorf("%s is batch %d, expected at most the settled batch %d, or a date such as 2030-01-31", name, b.Batch, settledBatch)
 	}
 	return nil
+}
+
+// GetNextBatch returns the batch at which a partial selection continues, and otherwise 0.
+func (s Selection) GetNextBatch() uint64 {
+	if !s.IsPartial {
+		return 0
+	}
+	return max(s.FirstBatch, s.LastBatch+1)
 }

@@ -52,7 +52,7 @@ func (c *StatementCommand) Run(ctx context.Context) error {
 		}
 		reportBatch(statement.LastBatch)
 		if statement.IsPartial {
-			reportProgress("--to is in the future, so the statement is incomplete; continue it with --from %d", statement.LastBatch+1)
+			reportProgress("--to is in the future, so the statement is incomplete; continue it with --from %d", statement.GetNextBatch())
 		}
 		if c.JSON {
 			return s.VisitStatement(ctx, statement, func(row trading.StatementRow) error { return printObject(&c.outputFlags, row) })

@@ -89,11 +89,7 @@ func writeStatement(ctx context.Context, c *call, request *trading.StatementRequ
 	if err != nil {
 		return err
 	}
-	var nextBatch uint64
-	if statement.IsPartial {
-		nextBatch = statement.LastBatch + 1
-	}
-	c.setBatchHeaders(statement.LastBatch, nextBatch)
+	c.setBatchHeaders(statement.LastBatch, statement.GetNextBatch())
 	c.response.Header().Set("Content-Type", string(formatLines))
 	var buffer bytes.Buffer
 	encoder, hasStarted := json.NewEncoder(&buffer), false
