@@ -3,7 +3,9 @@ package fix_test
 import (
 	"context"
 	"log/slog"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -41,6 +43,14 @@ func stallEnvelopes(stalled chan<- protocol.Envelope) clientconn.Interceptor {
 	}
 }
 
+// newBridgeOptions is for trader 7.
+func newBridgeOptions(t *testing.T, started *cluster.Cluster, bridge *fixtest.Bridge) fix.Options {
+	return fix.Options{
+		Network: started.Network(), Trader: client.Trader{ID: 7, Key: protocoltest.DeriveKey("trader", 7)}, Directory: t.TempDir(), ListenAddress: bridge.Address.String(),
+		SenderCompID: "KIWARA", TargetCompID: "BROKER7", Password: fixtest.Password, Logger: slog.New(slog.NewTextHandler(t.Output(), nil)),
+	}
+}
+
 func runBridge(ctx context.Context, t *testing.T, options fix.Options) (stop func()) {
 	ctx, cancel := context.WithCancel(ctx)
 	result := make(chan error)
@@ -60,10 +70,7 @@ func TestEscrowedOrderThatArrivesAfterARestartIsReportedOnce(t *testing.T) {
 	genesis.Parameters.MaxUnsettledBatches, genesis.Parameters.MaxExpiryBatches = 100, 1000
 	started := clustertest.Start(t, cluster.Options{Genesis: genesis, LedgerCount: 3})
 	bridge, trader := fixtest.NewBridge(t, 7), clientcore.Trader{ID: 7, Key: protocoltest.DeriveKey("trader", 7)}
-	options := fix.Options{
-		Network: started.Network(), Trader: client.Trader(trader), Directory: t.TempDir(), ListenAddress: bridge.Address.String(),
-		SenderCompID: "KIWARA", TargetCompID: "BROKER7", Password: fixtest.Password, Logger: slog.New(slog.NewTextHandler(t.Output(), nil)),
-	}
+	options := newBridgeOptions(t, started, bridge)
 	forwarder, err := traderfault.DialForwarder(t.Context(), clientcore.Config{Network: started.Network(), Traders: []clientcore.Trader{trader}}, nil)
 	require.NoError(t, err)
 	t.Cleanup(forwarder.Close)
@@ -83,4 +90,35 @@ func TestEscrowedOrderThatArrivesAfterARestartIsReportedOnce(t *testing.T) {
 	expectReplies(t, initiator, "", "11=late 150=0")
 	forwarder.Forward(&envelope)
 	expectReplies(t, initiator, "35=F 11=cancel 41=late 55=BBB-USD 54=1", "11=cancel 150=4")
+}
+
+// With one gateway, no expiry can be confirmed.
+func TestCancelWithAnUnknownStatusIsRejected(t *testing.T) {
+	genesis := protocoltest.NewGenesis()
+	genesis.Parameters.RevealMode, genesis.Parameters.BatchIntervalMS = protocol.RevealEscrow, 100
+	started := clustertest.Start(t, cluster.Options{Genesis: genesis, LedgerCount: 3, GatewayCount: 1})
+	var dropsEnvelopes atomic.Bool
+	ctx := clientconn.WithInterceptor(t.Context(), func(_ int, send, deliver func([]byte)) (onSend, onReceive func([]byte)) {
+		return func(encoded []byte) {
+			var frame kiwarav1.ClientFrame
+			_ = frame.UnmarshalVT(encoded) // The SDK encoded it.
+			frame.Messages = slices.DeleteFunc(frame.Messages, func(message *kiwarav1.ClientMessage) bool {
+				return message.GetSubmit() != nil && dropsEnvelopes.Load()
+			})
+			if edited, _ := frame.MarshalVT(); len(edited) > 0 {
+				send(edited)
+			}
+		}, deliver
+	})
+	bridge := fixtest.NewBridge(t, 7)
+	runBridge(ctx, t, newBridgeOptions(t, started, bridge))
+	initiator := bridge.Connect()
+	expectReplies(t, initiator, "35=D 11=open 55=BBB-USD 54=1 40=2 38=10 44=0.01 59=1", "11=open 150=0")
+
+	dropsEnvelopes.Store(true)
+	expectReplies(t, initiator, "35=D 11=dropped 55=BBB-USD 54=1 40=2 38=10 44=0.01 59=1")
+	expectReplies(t, initiator, "35=F 11=cancel 41=open 55=BBB-USD 54=1", "35=9 11=cancel 39=0")
+	dropsEnvelopes.Store(false)
+	expectReplies(t, initiator, "35=H 11=dropped 55=BBB-USD 54=1", "11=dropped 39=A")
+	expectReplies(t, initiator, "35=F 11=again 41=open 55=BBB-USD 54=1", "11=again 150=4")
 }

@@ -3,11 +3,13 @@ package fix
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"kiwara.example/kiwara/client"
 	"kiwara.example/kiwara/internal/protocol"
+	kiwarav1 "kiwara.example/kiwara/proto/kiwara/v1"
 )
 
 const twoSides = " 55=AAA-USD 132=0.99 133=1.01 134=10 135=20 "
@@ -47,6 +49,20 @@ func TestMassQuoteReplacesTheEarlierQuotes(t *testing.T) {
 	h.commit(&entry{FailedIDs: []uint64{8, 9}, Reason: "expired"})
 	h.expectReports("35=b 297=5 300=6", "150=F 39=2", "150=4 11=Q2 41=Q1:AAA-USD:offer", "11=Q2:AAA-USD:bid", "11=Q2:AAA-USD:offer", "35=9 11=Q3 39=0", "35=9 11=Q3 39=0")
 	expectOperations(formatMassQuote("Q4", "55=AAA-USD"), "cancel 6", "cancel 7")
+}
+
+// Q3 does not repeat the pending cancels of Q2, so these must be retried although Q3 has superseded the orders of Q2.
+func TestOverloadedMassQuoteStillCancelsTheEarlierQuotes(t *testing.T) {
+	h := newHarness(t)
+	h.receiveMessage(formatMassQuote("Q1 301=0", twoSides))
+	h.settleRecords(newOpening(1), newOpening(2))
+	h.takeReports()
+	h.receiveMessage(formatMassQuote("Q2 301=0", twoSides+"299=F 55=LOT3 132=1 134=3"))
+	require.Equal(t, []string{"cancel 5", "cancel 6"}, summarizeOperations(h.receiveMessage(formatMassQuote("Q3 301=0", "55=AAA-USD"))))
+	overload := &client.EnvelopeError{Status: client.StatusRefused, Cause: &client.Error{Code: kiwarav1.ErrorCode_ERROR_CODE_OVERLOADED}}
+	retried := (&bridge{journal: h.journal}).failUnlessRetriable(overload, []bundle{{3, 4, 5, 6, 7}}, time.UnixMilli(h.timeMS))
+	require.Equal(t, []bundle{{3, 4, 7}}, retried)
+	h.expectReports("11=Q2:AAA-USD:bid 150=8", "11=Q2:AAA-USD:offer 150=8")
 }
 
 func TestInvalidMassQuoteHasNoEffect(t *testing.T) {

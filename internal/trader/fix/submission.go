@@ -62,8 +62,7 @@ func (b *bridge) takeBundle(firstID uint64) bundle {
 	return bundle{firstID}
 }
 
-// handleEnvelope retries or fails the requests of an envelope that was not applied. StatusUnknown is left to the
-// next start.
+// handleEnvelope retries or fails the requests of an envelope that was not applied.
 func (b *bridge) handleEnvelope(envelope *client.Envelope) {
 	var bundles []bundle
 	for _, operationTag := range slices.Compact(slices.Clone(envelope.Tags)) {
@@ -71,13 +70,27 @@ func (b *bridge) handleEnvelope(envelope *client.Envelope) {
 	}
 	switch envelope.Status {
 	case client.StatusUnknown:
+		if b.client.Err() == nil && !errors.Is(envelope.Err, client.ErrClosed) { // Otherwise the next start resolves it.
+			b.handleUnknownStatus(envelope, bundles)
+		}
 	case client.StatusApplied:
-		b.appliedCancelIDs = append(b.appliedCancelIDs, readState(b.journal, func(s *state) []uint64 {
-			return slices.DeleteFunc(slices.Concat(bundles...), func(id uint64) bool { return s.Requests[id] == nil || s.Requests[id].Order != nil })
-		})...)
+		b.appliedCancelIDs = append(b.appliedCancelIDs, b.listPendingCancels(bundles)...)
 	default:
 		b.handleFailure(&client.EnvelopeError{Status: envelope.Status, Batch: envelope.Batch, Cause: envelope.Err}, bundles)
 	}
+}
+
+func (b *bridge) listPendingCancels(bundles []bundle) []uint64 {
+	return readState(b.journal, func(s *state) []uint64 {
+		return slices.DeleteFunc(slices.Concat(bundles...), func(id uint64) bool { return s.Requests[id] == nil || s.Requests[id].Order != nil })
+	})
+}
+
+// handleUnknownStatus takes an envelope that can no longer take effect, but may have. Its orders are left to the next start.
+// Its cancels fail, because a pending one suppresses those of a MassQuote and of CancelOnDisconnect, and a repetition is safe.
+func (b *bridge) handleUnknownStatus(envelope *client.Envelope, bundles []bundle) {
+	b.Logger.Warn("requests have an unknown status; check it with kiwara resolve", "handle", envelope.Handle, "error", envelope.Err)
+	b.failRequests(&client.EnvelopeError{Status: envelope.Status, Cause: envelope.Err}, b.listPendingCancels(bundles)...)
 }
 
 // handleFailure may submit a request a second time, because a refused envelope is final and had no effect.
@@ -90,17 +103,21 @@ func (b *bridge) handleFailure(err error, bundles []bundle) {
 	}
 }
 
-// failUnlessRetriable returns the bundles that it has not failed.
+// failUnlessRetriable returns the requests that it has not failed. It divides a MassQuote, because a later one
+// supersedes its orders and relies on its cancels.
 func (b *bridge) failUnlessRetriable(err error, bundles []bundle, retryTime time.Time) (retried []bundle) {
 	var failedIDs []uint64
 	for _, ids := range bundles {
-		canRetry := func(s *state) bool {
-			return !slices.ContainsFunc(ids, func(id uint64) bool { return s.Requests[id] != nil && !s.canRetry(id, retryTime) })
+		var retriedIDs bundle
+		for _, id := range ids {
+			if client.IsOverloaded(err) && readState(b.journal, func(s *state) bool { return s.canRetry(id, retryTime) }) {
+				retriedIDs = append(retriedIDs, id)
+			} else {
+				failedIDs = append(failedIDs, id)
+			}
 		}
-		if client.IsOverloaded(err) && readState(b.journal, canRetry) {
-			retried = append(retried, ids)
-		} else {
-			failedIDs = append(failedIDs, ids...)
+		if retriedIDs != nil {
+			retried = append(retried, retriedIDs)
 		}
 	}
 	if failedIDs != nil {
