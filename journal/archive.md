@@ -146,5 +146,5 @@ The rows span about 25 batches, so no run covers a long sparse history.
 ## Seed 21001777
 
 On a1e7d24, matcher 0 alone archived snapshot 28. Both copies were corrupted by injected faults, and its disk was wiped before it could replace them. The audit's finding was true, and every batch was recomputed, so
-the check was wrong. It now accepts that one finding only if every matcher that wrote the snapshot had its disk damaged afterwards. Since 7b85657 the seed takes another course, which showed a real
+the check was wrong. It now accepts that one finding only if every matcher that wrote the snapshot had its disk damaged afterwards, and no intact copy reached the store that is never damaged. Since 7b85657 the seed takes another course, which showed a real
 defect: after a restart a matcher could spool one object twice, and report the second as dropped.

@@ -36,17 +36,25 @@ type archiveStores struct {
 	isFaulty     bool
 	// writers holds, for each object that a matcher has written, those of its writers whose disks are undamaged since.
 	writers map[string][]*machine
+	// isKeptIntact is set for the matchers' objects whose latest stored copy in durableStore was written without a fault.
+	isKeptIntact map[string]bool
 }
+
+// durableStore is the index of the store whose objects are never damaged after they were written.
+const durableStore = 1
 
 // recordingStore records the writes of one matcher.
 type recordingStore struct {
-	objectstore.Store
-	writer *machine
+	*memorystore.Store
+	archive *archiveStores
+	writer  *machine
 }
 
 func (r recordingStore) Put(name string, content []byte) error {
-	writers := r.writer.simulation.archive.writers
-	writers[name] = append(writers[name], r.writer)
+	r.archive.writers[name] = append(r.archive.writers[name], r.writer)
+	if fault := r.GetFault(); r.Store == r.archive.stores[durableStore] && (fault == memorystore.NoFault || fault == memorystore.CorruptsWrites) {
+		r.archive.isKeptIntact[name] = fault == memorystore.NoFault
+	}
 	return r.Store.Put(name, content)
 }
 
@@ -54,7 +62,7 @@ func (a *archiveStores) newMatcherPolicy(writer *machine) inputarchive.Policy {
 	policy := a.matcherPolicy
 	policy.Stores = nil
 	for _, store := range a.stores {
-		policy.Stores = append(policy.Stores, recordingStore{store, writer})
+		policy.Stores = append(policy.Stores, recordingStore{store, a, writer})
 	}
 	return policy
 }
@@ -65,19 +73,20 @@ func (a *archiveStores) recordDiskDamage(damaged *machine) {
 	}
 }
 
-// isAbandonedSnapshot reports whether finding is about a snapshot that no matcher can repair, because the disk of each that
-// wrote it was damaged afterwards. A matcher that has skipped a snapshot is the only one to archive the next.
+// isAbandonedSnapshot reports whether finding is about a snapshot that durableStore lacks and no matcher can repair, because the
+// disk of each that wrote it was damaged afterwards. A matcher that has skipped a snapshot is the only one to archive the next.
 func (a *archiveStores) isAbandonedSnapshot(finding string) bool {
 	var batch uint64
 	_, err := fmt.Sscanf(finding, "the snapshot of batch %d is unusable", &batch)
-	writers, isWritten := a.writers[fmt.Sprintf("snapshots/%012d", batch)]
-	return err == nil && isWritten && len(writers) == 0
+	name := fmt.Sprintf("snapshots/%012d", batch)
+	writers, isWritten := a.writers[name]
+	return err == nil && isWritten && len(writers) == 0 && !a.isKeptIntact[name]
 }
 
 // enableArchive must precede the start of any node.
 func (s *simulation) enableArchive() {
 	a := &s.archive
-	a.writers = map[string][]*machine{}
+	a.writers, a.isKeptIntact = map[string][]*machine{}, map[string]bool{}
 	var stores []objectstore.Store
 	for index := range a.readDelays {
 		a.stores = append(a.stores, &memorystore.Store{OnRead: func(string) error {

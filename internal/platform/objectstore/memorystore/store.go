@@ -46,6 +46,13 @@ func (s *Store) SetFault(fault Fault) {
 	s.fault = fault
 }
 
+// GetFault returns the argument of the last SetFault.
+func (s *Store) GetFault() Fault {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.fault
+}
+
 // Put implements objectstore.Store.
 func (s *Store) Put(name string, content []byte) error {
 	s.mutex.Lock()
