@@ -49,7 +49,7 @@ func TestGenesisProvisionsAMarketMaker(t *testing.T) {
 func TestLargeSubmissionIsSpreadOverBatches(t *testing.T) {
 	const broker, maker, orderCount = 1, 2, 6000
 	genesis := protocoltest.NewGenesis()
-	genesis.Parameters.RevealMode, genesis.Parameters.TraderQuotaSlots, genesis.Traders[maker].QuotaSlots = protocol.RevealEscrow, 512, 4096
+	genesis.Parameters.RevealMode, genesis.Parameters.TraderQuotaSlots, genesis.Traders[maker].QuotaSlots = protocol.RevealEscrow, 1024, 4096
 	c := newTestCluster(t, clustertest.Start(t, cluster.Options{Genesis: genesis, LedgerCount: 3}))
 	countsByBatch := map[client.TraderID]map[uint64]int{broker: {}, maker: {}}
 	sdk := c.dialConfig(t, client.Config{Traders: deriveTraders(broker, maker), OnEnvelope: func(envelope *client.Envelope) {
@@ -57,7 +57,7 @@ func TestLargeSubmissionIsSpreadOverBatches(t *testing.T) {
 			countsByBatch[envelope.Trader][envelope.Batch] += len(envelope.Tags)
 		}
 	}})
-	for trader, count := range map[client.TraderID]uint64{broker: orderCount / 4, maker: orderCount} {
+	for trader, count := range map[client.TraderID]uint64{broker: orderCount / 2, maker: orderCount} {
 		for id := range count {
 			require.NoError(t, sdk.Enqueue(trader, 0, client.NewPlaceOrder(newOrder(trader, 1+id, client.Buy, 1, 1))))
 		}

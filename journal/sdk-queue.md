@@ -25,6 +25,7 @@ Unless stated, figures are single short runs on a 32-core machine whose load ave
 | A window on unacknowledged slots (chosen) | Exact for any timing of cuts and resends. It reaches the whole quota only while an acknowledgment takes less than one interval |
 
 The client reads its quota when it first needs more than one envelope, and again every ten batches while it is limited. Two processes of one trader can still exceed it together.
+Starting from a default below 1,024 slots (810c725) was reverted: in simulator seeds such as 2183 it refused honest envelopes as overloaded. A trader with such a quota can get `over_quota`.
 
 ## Failover
 

@@ -52,7 +52,7 @@ type queue struct {
 func (q *queue) addOperations(trader *traderState, tag int64, operations []protocol.Operation) (envelope *Envelope, firstIndex int, err error) {
 	isCancelOnly := !slices.ContainsFunc(operations, func(operation protocol.Operation) bool { return !operation.Kind.IsCancel() })
 	envelope = trader.getOpenEnvelope()
-	if envelope != nil && len(envelope.Tags)+len(operations) <= min(q.maxOperations, q.quotas.getSlots(&trader.quota)) {
+	if envelope != nil && len(envelope.Tags)+len(operations) <= min(q.maxOperations, trader.quota.getSlots()) {
 		firstIndex = len(envelope.Tags)
 	}
 	addedUnits := computeCreditUnits(firstIndex+len(operations)) - computeCreditUnits(firstIndex)

@@ -15,11 +15,13 @@ var errNoQuota = newError(kiwarav1.ErrorCode_ERROR_CODE_OVERLOADED, "the trader'
 // whenever it is made, so a large submission is spread over batches without a verdict of over_quota.
 type quotaWindow struct {
 	usedSlots int
-	// slots is the quota, and lastReadSlots its latest reading. Both are 0 before the first.
+	// slots is the quota, and lastReadSlots its latest reading. Both are 0 until a trader needs more than one full envelope.
 	slots, lastReadSlots int
 	// nextReadBatch is the first cut at which the quota is read again.
 	nextReadBatch uint64
 }
+
+func (w *quotaWindow) getSlots() int { return cmp.Or(w.slots, protocol.MaxBodyOperations) }
 
 // quotaReader reads the quotas of the traders that they limit.
 type quotaReader struct {
@@ -30,14 +32,6 @@ type quotaReader struct {
 	isReading bool
 }
 
-// getSlots assumes one full envelope, or a lower default, until the quota has been read.
-func (r *quotaReader) getSlots(window *quotaWindow) int {
-	if window.slots != 0 {
-		return window.slots
-	}
-	return min(protocol.MaxBodyOperations, int(r.view.network.Parameters.TraderQuotaSlots))
-}
-
 // checkEnvelope returns an error if the unsealed envelope must wait for acknowledgments.
 func (r *quotaReader) checkEnvelope(envelope *Envelope) error {
 	window := &envelope.sender.quota
@@ -46,7 +40,7 @@ func (r *quotaReader) checkEnvelope(envelope *Envelope) error {
 		slots *= longSlotWeight
 	}
 	// Gateways report a trader's limits from rules 3 on.
-	if window.usedSlots == 0 || window.usedSlots+slots <= r.getSlots(window) || r.view.network.RulesAt(r.view.cutBatch) < protocol.Rules3 {
+	if window.usedSlots == 0 || window.usedSlots+slots <= window.getSlots() || r.view.network.RulesAt(r.view.cutBatch) < protocol.Rules3 {
 		return nil
 	}
 	if !r.isReading && r.view.cutBatch >= window.nextReadBatch {

@@ -14,7 +14,8 @@ const LIMITS_RULES_VERSION = 3;
  */
 export class QuotaWindow {
   usedSlots = 0;
-  slots = 0;
+  /** One full envelope, until the trader needs more. */
+  slots = MAX_BODY_OPERATIONS;
   #lastReadSlots = Infinity;
   /** The first cut at which the quota is read again. */
   #nextReadBatch = 0n;
@@ -24,9 +25,7 @@ export class QuotaWindow {
     private readonly session: Session,
     private readonly trader: number,
     private readonly onRead: () => void,
-  ) {
-    this.forgetQuota();
-  }
+  ) {}
 
   /** Returns an error if an envelope of `slots` must wait for acknowledgments. */
   checkSlots(slots: number): GatewayError | undefined {
@@ -44,9 +43,9 @@ export class QuotaWindow {
     });
   }
 
-  /** Assumes one full envelope, or a lower default, until the next reading. */
+  /** Follows a verdict of over_quota. */
   forgetQuota(): void {
-    this.slots = Math.min(MAX_BODY_OPERATIONS, this.session.view.parameters.trader_quota_slots ?? Infinity);
+    this.slots = MAX_BODY_OPERATIONS;
     this.#lastReadSlots = Infinity;
     this.#nextReadBatch = 0n;
   }
