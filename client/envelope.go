@@ -15,7 +15,7 @@ type Envelope struct {
 	Nonce uint64
 	// ExpiryBatch is the last batch that could admit the envelope.
 	ExpiryBatch uint64
-	// SizeClass makes the envelope count as 2^SizeClass operations against the trader's quota.
+	// SizeClass gives the envelope 2^SizeClass slots. Each uses one slot of the quota, or SlotBytes / 32 if that is more.
 	SizeClass uint8
 	// CancelOnly is set if every operation is a cancel.
 	CancelOnly bool

@@ -14,7 +14,9 @@ const amendmentMarginBatches = 8
 var amendments = []protocol.Change{
 	protocol.SetParameters("rules_version", "2"),
 	protocol.SetParameters("reveal_mode", "escrow"),
+	protocol.SetParameters("rules_version", "3"),
 	{Kind: protocol.ChangeEscrowEpoch},
+	protocol.SetParameters("standby_leaders", "2,5"),
 	protocol.SetParameters("reveal_mode", "trader"),
 }
 
@@ -24,8 +26,11 @@ func (r *runner) submitAmendment(ctx context.Context, faultIndex int) error {
 		return nil
 	}
 	effectiveBatch, err := r.local.Amend(ctx, amendments[faultIndex], amendmentMarginBatches)
-	if faultIndex == 0 {
+	switch amendments[faultIndex].Arguments["rules_version"] {
+	case "2":
 		r.record.firstRules2Batch = effectiveBatch
+	case "3":
+		r.record.firstRules3Batch = effectiveBatch
 	}
 	slog.Info("submit amendment", "change", amendments[faultIndex].String(), "effective_batch", effectiveBatch)
 	return err

@@ -20,6 +20,7 @@ type batchChecker struct {
 	report     *Report
 	quotaSlots int
 	batch      uint64
+	usesRules3 bool
 	// unsettled holds the envelopes whose outcome has not appeared in a stream yet.
 	unsettled map[envelopeKey]*client.Envelope
 }
@@ -54,7 +55,8 @@ func checkBatches(record *Record, report *Report) {
 		}
 	}
 	for batch, sections := range groupByBatch(record) {
-		c.batch, c.usesRules1 = uint64(batch), uint64(batch) < record.firstRules2Batch
+		c.batch = uint64(batch)
+		c.usesRules1, c.usesRules3 = c.batch < record.firstRules2Batch, c.batch >= record.firstRules3Batch
 		for _, section := range sections {
 			c.checkOutcomes(section)
 		}
@@ -90,9 +92,12 @@ func (c *batchChecker) checkOutcomes(section client.TraderRecords) {
 			c.report.addViolation("P1 outcome", "%s differs from its outcome in batch %d: %+v", describeEnvelope(envelope), c.batch, entry.Outcome)
 		}
 		delete(c.unsettled, key)
-		envelopes, slotCount = append(envelopes, envelope), slotCount+1<<envelope.SizeClass
+		envelopes, slotCount = append(envelopes, envelope), slotCount+countQuotaSlots(envelope)
 	}
-	slices.SortFunc(envelopes, func(left, right *client.Envelope) int { return cmp.Compare(left.Nonce, right.Nonce) })
+	if c.usesRules3 && slotCount > c.quotaSlots {
+		c.report.addViolation("P8 quota", "trader %d has %d slots in batch %d, expected its SDK to keep within %d", section.Trader, slotCount, c.batch, c.quotaSlots)
+	}
+	slices.SortFunc(envelopes, compareNonces)
 	for _, envelope := range envelopes {
 		if envelope.Status == client.StatusOverQuota && slotCount <= c.quotaSlots && !c.traders[section.Trader].hasReducedQuota {
 			c.report.addViolation("P1 false status", "%s is within the quota of %d slots", describeEnvelope(envelope), c.quotaSlots)
@@ -101,6 +106,13 @@ func (c *batchChecker) checkOutcomes(section client.TraderRecords) {
 			c.checkResults(envelope)
 		}
 	}
+}
+
+// countQuotaSlots follows docs/formats.md: an escrowed envelope uses a slot for each shortSlotBytes of its body.
+func countQuotaSlots(envelope *client.Envelope) int {
+	const shortSlotBytes = 32
+	bodyBytes := max(int(envelope.SlotBytes), shortSlotBytes) << envelope.SizeClass
+	return (bodyBytes + shortSlotBytes - 1) / shortSlotBytes
 }
 
 func (c *batchChecker) checkResults(envelope *client.Envelope) {
@@ -130,6 +142,9 @@ func (c *batchChecker) checkAuctions(sections []client.TraderRecords) {
 	for instrument, before := range booksBefore {
 		if expected := before.removeMaxVolume(); c.books[instrument] != expected {
 			c.report.addViolation("P2 volume", "batch %d leaves instrument %d with the lots %v, expected %v", c.batch, instrument, c.books[instrument], expected)
+		}
+		if price := prices[instrument]; c.usesRules3 && price != 0 && c.books[instrument].hasBetterLimit(price) {
+			c.report.addViolation("P2 better limit", "batch %d clears instrument %d at %d, and leaves the lots %v", c.batch, instrument, price, c.books[instrument])
 		}
 	}
 }

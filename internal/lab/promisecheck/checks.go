@@ -2,6 +2,7 @@ package promisecheck
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"maps"
 	"math"
@@ -47,12 +48,30 @@ func checkStatuses(record *Record, report *Report) {
 	}
 }
 
+// checkQueueOrder checks that each trader's admitted operations, in nonce order, are in the order of their submission, each once.
+func checkQueueOrder(record *Record, report *Report) {
+	nextTags := map[client.TraderID]int64{}
+	for _, envelope := range slices.SortedFunc(record.iterateEnvelopes(), compareNonces) {
+		if !isAdmitted(envelope) {
+			continue
+		}
+		for _, tag := range envelope.Tags {
+			if tag < nextTags[envelope.Trader] {
+				report.addViolation("P1 queue order", "%s has operation %d after operation %d", describeEnvelope(envelope), tag, nextTags[envelope.Trader]-1)
+			}
+			nextTags[envelope.Trader] = tag + 1
+		}
+	}
+}
+
 func describeStatus(envelope *client.Envelope) string {
 	if refusal, isRefusal := errors.AsType[*client.Error](envelope.Err); isRefusal {
 		return envelope.Status.String() + " " + refusal.Code.String()
 	}
 	return envelope.Status.String()
 }
+
+func compareNonces(left, right *client.Envelope) int { return cmp.Compare(left.Nonce, right.Nonce) }
 
 func isAdmitted(envelope *client.Envelope) bool {
 	return envelope.Status == client.StatusApplied || envelope.Status == client.StatusUnrevealed

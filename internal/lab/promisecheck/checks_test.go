@@ -66,17 +66,28 @@ func editAllEnvelopes(edit func(*client.Envelope)) mutation {
 
 // editSettled edits every record of kind that the last session received.
 func editSettled(kind client.RecordKind, edit func(*protocol.Record)) mutation {
-	return func(record *Record) {
-		for _, settlement := range record.sessions[sessionCount-1].stream {
-			for i, section := range settlement.Traders {
-				settlement.Traders[i].Encoded = nil
-				for entry := range clientcore.TraderRecords(section).All() {
-					if entry.Kind == kind {
-						edit(entry)
-					}
-					settlement.Traders[i].Encoded = entry.Append(settlement.Traders[i].Encoded)
+	return func(record *Record) { editStream(record.sessions[sessionCount-1], kind, edit) }
+}
+
+func editStream(session *sessionRecord, kind client.RecordKind, edit func(*protocol.Record)) {
+	for _, settlement := range session.stream {
+		for i, section := range settlement.Traders {
+			settlement.Traders[i].Encoded = nil
+			for entry := range clientcore.TraderRecords(section).All() {
+				if entry.Kind == kind {
+					edit(entry)
 				}
+				settlement.Traders[i].Encoded = entry.Append(settlement.Traders[i].Encoded)
 			}
+		}
+	}
+}
+
+// shiftClearingPrices keeps one price per auction, and every filled quantity.
+func shiftClearingPrices(ticks int64) mutation {
+	return func(record *Record) {
+		for _, session := range record.sessions {
+			editStream(session, client.RecordFill, func(r *protocol.Record) { r.Fill.Price += ticks })
 		}
 	}
 }
@@ -123,12 +134,17 @@ var mutations = []struct {
 	{"P1 outcome", editApplied(func(e *client.Envelope) { e.Batch++ })},
 	{"P1 result", editApplied(func(e *client.Envelope) { e.Results = []client.ResultCode{client.ResultInvalidPrice} })},
 	{"P1 escrowed envelope lost", editEnvelope(client.StatusUnrevealed, func(e *client.Envelope) { e.Epoch = 1 })},
+	{"P1 queue order", editAllEnvelopes(func(e *client.Envelope) { e.Nonce = ^e.Nonce })},
+	{"P1 queue order", editApplied(func(e *client.Envelope) { e.Tags = slices.Repeat(e.Tags, 2) })},
+	{"P1 early compact envelope", func(r *Record) { r.firstRules3Batch, r.sessions[0].compactBatches = 2, []uint64{1} }},
 	{"P2 fill", editSettled(client.RecordFill, func(r *protocol.Record) { r.Fill.Quantity++ })},
 	{"P2 price", editSettled(client.RecordFill, func(r *protocol.Record) { r.Fill.Price++ })},
 	{"P2 limit", editSettled(client.RecordFill, func(r *protocol.Record) { r.Fill.Price = minPrice - 1 })},
 	{"P2 limit", editSettled(client.RecordFill, func(r *protocol.Record) { r.Fill.Price = minPrice + priceCount })},
 	{"P2 fee", editSettled(client.RecordFill, func(r *protocol.Record) { r.Fill.Fee++ })},
 	{"P2 volume", editSettled(client.RecordFill, func(r *protocol.Record) { r.Fill.Quantity, r.Fill.Remaining = 1, r.Fill.Remaining+r.Fill.Quantity-1 })},
+	{"P2 better limit", shiftClearingPrices(1)},
+	{"P2 better limit", shiftClearingPrices(-1)},
 	{"P3 balance", editSettled(client.RecordPosting, func(r *protocol.Record) { r.Posting.Balance++ })},
 	{"P3 sum", editSettled(client.RecordPosting, func(r *protocol.Record) { r.Posting.Delta *= 2 })},
 	{"P3 postings", editSettled(client.RecordPosting, func(r *protocol.Record) { r.Kind = client.RecordAccountCreated })},
@@ -165,6 +181,7 @@ var mutations = []struct {
 	{"P7 failed read", func(r *Record) { r.sessions[0].failedReadCount++ }},
 	{"P7 gap", func(r *Record) { r.loadStart = r.loadStart.Add(-maxSettlementGap) }},
 	{"P8 backlog", addFault(fault{ledgerCount: 2}, time.Hour)},
+	{"P8 quota", func(r *Record) { r.parameters.TraderQuotaSlots = 1 }},
 	{"P9 charge without cause", addSettled(chargeRecord)},
 	{"P9 withholding excused", func(r *Record) {
 		excused := bytes.Repeat((&protocol.Record{Kind: protocol.RecordExcusedMiss}).Append(nil), 10_000)
@@ -173,6 +190,7 @@ var mutations = []struct {
 	}},
 	{"P9 honest trader charged", addSettled(unrevealedRecord, chargeRecord)},
 	{"coverage", func(r *Record) { r.sessions = nil }},
+	{"coverage", func(r *Record) { r.usesEscrow = true }},
 }
 
 func TestEachCheckFailsOnAMutatedRecord(t *testing.T) {

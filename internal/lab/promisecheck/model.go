@@ -59,6 +59,17 @@ func (b book) removeMaxVolume() book {
 	return b
 }
 
+// hasBetterLimit reports whether b has a buy above price or a sell below it.
+func (b book) hasBetterLimit(price int64) bool {
+	for level := range int64(priceCount) {
+		limit := minPrice + level
+		if limit > price && b[client.Buy][level] > 0 || limit < price && b[client.Sell][level] > 0 {
+			return true
+		}
+	}
+	return false
+}
+
 func newModel(traderCount int) model {
 	m := model{traders: make([]traderModel, traderCount), deltas: map[balanceKey]int64{}, credits: map[balanceKey]int64{}}
 	for id := range m.traders {

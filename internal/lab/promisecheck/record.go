@@ -21,8 +21,8 @@ type Record struct {
 	traderCount int
 	// usesEscrow is set if some batches must have had reveal mode escrow.
 	usesEscrow bool
-	// firstRules2Batch is 0 unless the network started under rules 1.
-	firstRules2Batch uint64
+	// firstRules2Batch and firstRules3Batch are 0 unless the network started under rules 1.
+	firstRules2Batch, firstRules3Batch uint64
 	// lastBatch is the batch up to which every stream and every replay is complete.
 	lastBatch uint64
 	sessions  []*sessionRecord
@@ -43,7 +43,9 @@ type sessionRecord struct {
 	// failedReadCount is the number of queries that failed during the load.
 	failedReadCount int
 	envelopes       []*client.Envelope
-	reads           []readRecord
+	// compactBatches has the batch of each admitted compact envelope.
+	compactBatches []uint64
+	reads          []readRecord
 	// stream arrived during the run. replay and histories were read after the final restart.
 	stream, replay []*client.Settlement
 	histories      map[client.TraderID][]*client.Settlement
@@ -80,6 +82,7 @@ type Report struct {
 	FillCount             int    `json:"fill_count"`
 	ReadCount             int    `json:"read_count"`
 	EscrowedEnvelopeCount int    `json:"escrowed_envelope_count"`
+	CompactEnvelopeCount  int    `json:"compact_envelope_count"`
 	// OperationCounts has the operations of honest traders by envelope status and refusal code.
 	OperationCounts map[string]int `json:"operation_counts"`
 	// HonestMisses and WithheldMisses count the unrevealed envelopes of honest and of withholding traders.
@@ -110,12 +113,14 @@ func Check(record *Record, withTimeLimits bool) *Report {
 		OperationCounts: map[string]int{}, Violations: map[string]*Violation{},
 	}
 	checkStatuses(record, report)
+	checkQueueOrder(record, report)
 	checkStreams(record, report)
 	checkBatches(record, report)
 	checkCuts(record, report)
 	checkFaults(record, report, withTimeLimits)
 	checkTraderReveals(record, report)
 	checkEscrow(record, report)
+	checkCompactEnvelopes(record, report)
 	if withTimeLimits {
 		checkTimeLimits(record, report)
 		checkExcusedShare(report)

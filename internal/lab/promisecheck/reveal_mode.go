@@ -114,6 +114,21 @@ func checkEscrow(record *Record, report *Report) {
 	}
 }
 
+// checkCompactEnvelopes checks that an escrow network admits compact envelopes from rules 3 on, and none before.
+func checkCompactEnvelopes(record *Record, report *Report) {
+	for _, session := range record.sessions {
+		report.CompactEnvelopeCount += len(session.compactBatches)
+		for _, batch := range session.compactBatches {
+			if batch < record.firstRules3Batch {
+				report.addViolation("P1 early compact envelope", "batch %d has a compact envelope, but rules 3 start in batch %d", batch, record.firstRules3Batch)
+			}
+		}
+	}
+	if record.usesEscrow && report.CompactEnvelopeCount == 0 {
+		report.addViolation("coverage", "no compact envelope was admitted, expected at least 1 with escrow under rules 3")
+	}
+}
+
 func checkCharges(batch int, section client.TraderRecords, report *Report) {
 	counts, total := map[client.RecordKind]int{}, &report.WithheldMisses
 	for entry := range section.All() {

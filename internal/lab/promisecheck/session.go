@@ -83,18 +83,28 @@ func (s *session) recordEnvelope(envelope *client.Envelope) {
 	if envelope.Status == client.StatusApplied {
 		s.lastApplied.Store(envelope)
 	}
-	if sent, _ := s.sentCopies.LoadAndDelete(envelope.Nonce); isAdmitted(envelope) && len(s.envelopes)%duplicateInterval == 0 {
-		s.duplicator.Forward(new(sent.(protocol.Envelope)))
+	stored, _ := s.sentCopies.LoadAndDelete(envelope.Nonce)
+	if !isAdmitted(envelope) {
+		return
+	}
+	// After a change of epoch, the last copy may not be the admitted one.
+	sent := stored.(protocol.Envelope)
+	if sent.IsCompact && sent.Epoch == envelope.Epoch {
+		s.compactBatches = append(s.compactBatches, envelope.Batch)
+	}
+	if len(s.envelopes)%duplicateInterval == 0 {
+		s.duplicator.Forward(&sent)
 	}
 }
 
 // sendOperations sends rate operations per second until ctx ends, without waiting for replies.
+// Each operation's tag is its index among those that the SDK accepted.
 func (s *session) sendOperations(ctx context.Context, random *rand.Rand, rate float64, traderCount int) error {
 	refusedCount := 0
 	for start := time.Now(); waitForDuration(ctx, sendInterval); {
 		for dueCount := int(time.Since(start).Seconds() * rate); s.sentOperationCount+refusedCount < dueCount; {
 			trader := drawSender(random, s.traders)
-			err := s.sender.Enqueue(trader, 0, drawOperation(random, trader, traderCount))
+			err := s.sender.Enqueue(trader, int64(s.sentOperationCount), drawOperation(random, trader, traderCount))
 			if _, lacksCredit := errors.AsType[*client.EnvelopeError](err); lacksCredit {
 				if refusedCount++; isHonest(trader) {
 					s.creditRefusalCount++
