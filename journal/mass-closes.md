@@ -64,12 +64,14 @@ One batch of filtered `cancel_all` operations, by each of 4,096 accounts and the
 One lot against a group reads the whole group, which the quota bounds, because pro rata needs each account's total.
 
 On real processes at 250,000 operations/s with escrow, a provisioned market maker opened 1,048,575 orders at distinct prices and cancelled them, and another swept as many.
-One run of 28 s on a shared host with a load of 60 to 75, before the lists of fills were reserved in advance, had no violation and no failed operation:
+Two runs of 28 s on a shared host, at loads of about 60 and 90, had no violation and no failed operation. Only the second reserved the lists of fills in advance.
 
 | Phase | Longest gap, ms | Others' p99, ms | p99 of clearing, ms |
 |---|---|---|---|
-| Growth and `cancel_all` | 307 | 334 | 136 |
-| Growth and sweep | 646 | 743 | 396 |
+| Growth and `cancel_all` | 307; 360 | 334; 430 | 136; 184 |
+| Growth and sweep | 646; **990** | 743; 1,511 | 396; 486 |
+
+So the sweep's target of 700 ms is not shown. Its auction, its posting and its commit each run on one core, and dividing them by ranges of fills was not tried.
 
 An earlier run at a load of 135 had gaps near 1 s. In it, five unacknowledged envelopes of the market maker ended without a definite outcome, which was not traced.
 
