@@ -4,8 +4,8 @@ A model that did not write the code checked the fixes of 0.4.0, and looked for m
 
 ## Method
 
-It read the fixes and their tests, and then the code that other changes of the release had put next to them. Each suspicion got a test, which had to fail before its fix.
-It did not revert the original fixes to see their tests fail, and ran no benchmark.
+It read the fixes and their tests, and then the code that other changes of the release had put next to them. Each finding has a test. All but that of finding 5, whose fix changed a signature, were seen to fail first.
+It also undid 14 of the original fixes, one line at a time with `go test -overlay`, and a test failed each time. It ran no benchmark.
 
 | Kind | Read | Result |
 |---|---|---|
@@ -15,7 +15,8 @@ It did not revert the original fixes to see their tests fail, and ran no benchma
 | Errors as absence | Stores, the spool, recovery plans, log summaries, patched snapshots, the matcher's logs | Findings 4 to 6 |
 | Leaks | Packed lengths, key inputs, resealing, salts of slices and of states, signature factors | None |
 
-Only by the names of their tests: withdrawn orders in depth, the console's ticket, random master keys, AES on Node.js, and rows hidden by a store.
+Not undone: withdrawn orders in depth, the CLI's stored batch, lost cursors, the FIX password, the console's ticket, rows hidden by a store, proof salts, random master keys and AES on Node.js.
+Of depth, hidden rows and master keys, it read only the tests.
 
 ## Findings, all fixed
 
