@@ -55,5 +55,19 @@ Suspending a peer that merely stays at its limit would have improved the one-cor
 A suspended peer counts as disconnected, because the protocol already routes around those without a timeout. The simulator fails a run in which a correct node
 suspends another, or sends a message without a row.
 
+One run each on a quiet 32-vCPU AMD EPYC VM, with escrow, at 9d28a3a. None had a violation:
+
+| Run | Fault | p99, ms | Longest gap, ms | Failed | Target |
+|---|---|---|---|---|---|
+| 250,000/s | `flood` | 273 | 484 | 0 | p99 350, gap 400 |
+| 250,000/s | `valid-flood` | 404 | 481 | 0 | The same |
+| 1,000/s, correct nodes on one core (`scripts/bench-on-one-core`) | None | 340 | 257 | 0 | |
+| The same | `flood` | 360 | 346 | 0 | p99 600 |
+| The same | `valid-flood` | 4,891 | 1,262 | 0.65% | The same |
+
+The gaps probably are the timeouts of two adjacent leaders; I did not trace them. Without a fault the nodes already fill the one core, so any valid flood overloads it.
+No peer was throttled without a fault at 1,000,000/s, nor while a wiped matcher and ledger node caught up at 250,000/s. 4,000,000/s was not run.
+Any signature check, also of an invented chunk, still clears a peer's `isSilent`, so a flooder delays its chunks' verification until their cut is proposed.
+
 Not bounded by the table: TLS handshakes before authentication, and one slice message of up to 32 MiB per 51 s from each matcher to each ledger node.
 Snapshot offers exceed their rate for snapshots above about 10 GiB.

@@ -135,10 +135,14 @@ func (l *Limiter) AdmitFrame(ctx context.Context, from node.ID, kind node.Kind, 
 		err = waitUntil(ctx, func() bool { return p.tryAdmit(&frame, l.getTime(), l.getInterval()) })
 		l.config.Metrics.ObserveStage("peer_throttle", l.getTime()-startTime)
 	}
+	if err != nil {
+		p.refundFrame(&frame, l.getTime())
+		return false, err
+	}
 	if !frame.shouldRead && byteCount > 0 {
 		l.config.Metrics.AddCounter("discarded_messages", 1)
 	}
-	return frame.shouldRead, err
+	return frame.shouldRead, nil
 }
 
 // DeliverMessage implements transport.Receiver. It blocks while from has too many unhandled messages.

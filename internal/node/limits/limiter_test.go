@@ -147,6 +147,13 @@ func TestLargestBatchesAreNeverDelayed(t *testing.T) {
 	})
 }
 
+func TestUnreadFrameOfAClosedConnectionCostsNothing(t *testing.T) {
+	runReceiver(t, node.RoleMatcher, func(r *receiver) {
+		require.Zero(t, r.flood(node.Matcher(0), 1, manifestBytes, peers.KindAttestation))
+		r.requireReadAtOnce(node.Matcher(0), peers.KindAttestation, 64*kiB)
+	})
+}
+
 func TestUnknownKindIsDiscardedWithoutSuspension(t *testing.T) {
 	runReceiver(t, node.RoleGateway, func(r *receiver) {
 		shouldRead, _ := r.admit(node.Matcher(0), unknownKind, miB)

@@ -69,6 +69,8 @@ type admission struct {
 	// charged is nil until the frame has been charged, and shouldRead is then set.
 	charged    *quota
 	shouldRead bool
+	// owedBytes is what the rates were charged for the payload.
+	owedBytes int
 }
 
 // tryAdmit charges frame once the earlier ones are paid for, and reports whether it is paid for itself.
@@ -101,8 +103,20 @@ func (p *peer) tryAdmit(frame *admission, now, interval time.Duration) bool {
 	if p.total != nil {
 		p.total.charge(now, unexpected)
 	}
+	frame.owedBytes = unexpected.Bytes
 	p.suspension.recordRead(now)
 	return isExpected || allowsDebt || !p.isInDebt(charged, frame.byteCount, now, interval)
+}
+
+// refundFrame takes a frame whose connection ended before its payload was read.
+func (p *peer) refundFrame(frame *admission, now time.Duration) {
+	if frame.charged == nil {
+		return
+	}
+	frame.charged.bytes.bucket.Refund(now, frame.owedBytes)
+	if p.total != nil {
+		p.total.bytes.bucket.Refund(now, frame.owedBytes)
+	}
 }
 
 // isInDebt requires p.mutex.
