@@ -1,4 +1,3 @@
-// Package chunks receives, verifies, caches and fetches the chunks of the gateways.
 package chunks
 
 import (

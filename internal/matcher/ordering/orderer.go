@@ -1,4 +1,3 @@
-// Package ordering reports the markers that are due and runs consensus on them.
 package ordering
 
 import (

@@ -1,6 +1,3 @@
-// Package snapshot saves and restores a matcher's replicated state. A snapshot is taken by
-// every matcher at the same batch, certified, and served to peers. A checkpoint has the
-// same format, but is private to one matcher and only shortens its replay.
 package snapshot
 
 import (

@@ -1,5 +1,3 @@
-// Package reveal is the opening stage of trader mode. Each trader reveals its own
-// commitment after the acknowledgment, and a close marker fixes the reveals that count.
 package reveal
 
 import (
