@@ -36,7 +36,8 @@ cover seconds 2 to 7 of 1,600,000/s, and seconds 2 to 6 of 3,000,000/s, so they 
 
 **On this machine the new controller lost to the old one in both overloads, and to the fixed budget in the first.** It was kept because the other two fail by seconds where their constants
 do not fit: the old one after an outage, and both at the simulator's capacity below. Its share dived during the onset, so the gate refused signed envelopes. The SDK checks
-each such expiry in the ledger, whose CPU time then rose from 4 to 15 cores, for the old controller too. Since then the share at most halves per batch below 64, and the gate follows it more slowly. Only the model and the simulator have tested that.
+each such expiry in the ledger, whose CPU time then rose from 4 to 15 cores, for the old controller too. Since then the share at most halves per batch below 64, and the gate follows it more slowly.
+At load averages of 110 to 170, two runs with that change and one without could not tell them apart: 176,000 and 213,000 expired instead of 293,000, but less settled. The comparison must be repeated on an idle machine.
 
 The simulator gives the matchers a capacity of 8,500 operations per batch, which no constant anticipates. Twice and four times the sustained rate, for 5 s, seeds 1 to 3:
 
@@ -45,6 +46,14 @@ The simulator gives the matchers a capacity of 8,500 operations per batch, which
 | Learned | 7,849 to 8,376 | None had settled when the overload ended | 1 to 10 of 25 orders refused |
 | Fixed | 7,916 to 8,443 | The same | 4 to 11 refused |
 | **Utilization** | 6,825 to 7,885 | 313 to 393 ms | None refused |
+
+Single shortened runs on 32 shared vCPUs at load averages of 80 to 130, none with a violation:
+
+| Run | Result |
+|---|---|
+| `step_from_idle` to 500,000/s, 9 s | None refused; p99 341 and 429 ms |
+| `peak_order_floods`, 6 s each: growing, changing, 64 traders' cancels, 64 traders' changing | No small trader failed; their p99 was 943, 357, 429 and 1,041 ms. In the last, 8.9% of all operations were refused, all of market makers |
+| Every node killed for 2 s at 250,000/s, on 0cf79ac | The traced gateway stopped refusing 1.5 s after its first cut, and was open after 2.3 s. The last 4 s had p99 395 ms |
 
 ## Attempts
 
