@@ -25,6 +25,15 @@ all timed out together, and the checker reported them. Now one query per trader 
 That timeout was 10 s at first. Four simulator seeds then ended `unknown` while the second gateway was down, and `peak_site_faults` did because nothing probed
 the idle standby at the lost site. The timeout is now 5 minutes, and each query comes with a probe.
 
+### The cost of the query
+
+`peak` at 2,000,000 operations/s on separate machines ended with 12 envelopes of the hot trader unconfirmed, 30 s after the load. A query for outcomes read all of the
+trader's events from every shard and decoded them. That is charged to the trader's read budget of 0.2 s per second, and the confirmations covered about 0.6 batches for each new one.
+The same run's 149 unchecked batches followed from it: a client delivers no empty batch while an envelope may lack its outcome, and after the load all batches were empty.
+
+Outcomes precede a trader's other events. So the gateway now reads part 0, then parts 1 and 2, then 3 to 6, until every batch has shown another record, and it decodes no further.
+A filter by nonce at the ledger would need a new query kind and would still read every part's entry. This change alters no message, so it also serves `Resolve` and older SDKs.
+
 ## Evidence for a batch number
 
 | Option | Result |

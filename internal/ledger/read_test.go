@@ -3,6 +3,7 @@ package ledger
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -127,6 +128,45 @@ func TestHistoryHoldsExactlyTheRequestedSections(t *testing.T) {
 		actual, pageCount := h.readAllHistory(test.query)
 		require.Equal(t, expected, actual, "%+v", test.query)
 		require.Equal(t, test.expectedPageCount, pageCount, "%+v", test.query)
+	}
+}
+
+func TestOutcomeQuerySkipsThePartsAfterTheOutcomes(t *testing.T) {
+	const trader, shardCount = 2, 32
+	genesis := newHarnessGenesis()
+	genesis.Parameters.ShardCount = shardCount
+	h := newHarnessWithGenesis(t, genesis)
+	// Setting the dead man's switch adds a result to an outcome, and no other record.
+	for _, counts := range []struct{ orders, switches int }{{10_000, 0}, {3, 0}, {10_000, 40_000}, {0, 0}, {0, 300_000}} {
+		operations := slices.Repeat([]protocol.Operation{{Kind: protocol.OperationSetDeadManSwitch}}, counts.switches)
+		for id := range uint64(counts.orders) {
+			order := protocol.Order{ClientOrderID: 1<<60 + id, Account: 2 * trader, Price: 1, Quantity: 1}
+			operations = append(operations, protocol.Operation{Kind: protocol.OperationPlaceOrder, Order: order})
+		}
+		h.publishBatch(h.ClearOperations(map[protocol.TraderID][]protocol.Operation{trader: operations}))
+		require.True(t, h.RunUntil(recoveryTimeout, h.isSettled))
+	}
+	selectOutcomes := func(records []string) []string {
+		return slices.DeleteFunc(records, func(record string) bool { return !strings.Contains(record, " outcome ") })
+	}
+	for _, test := range []struct {
+		query ledgerclient.HistoryQuery
+		// maxRecordShare bounds the records of the page, relative to all of the trader's.
+		maxRecordShare float64
+	}{
+		{ledgerclient.HistoryQuery{LastBatch: 2}, 0.1},
+		{ledgerclient.HistoryQuery{LastBatch: 4, NewestFirst: true}, 0.25},
+		{ledgerclient.HistoryQuery{LastBatch: 5}, 1},
+		{ledgerclient.HistoryQuery{FirstBatch: 2, LastBatch: 5, NewestFirst: true}, 1},
+	} {
+		test.query.Traders = []protocol.TraderID{trader}
+		expected, _ := h.readAllHistory(test.query)
+		test.query.OutcomesOnly = true
+		actual, _ := h.readAllHistory(test.query)
+		require.LessOrEqual(t, float64(len(actual))/float64(len(expected)), test.maxRecordShare, "%+v", test.query)
+		expected = selectOutcomes(expected)
+		require.NotEmpty(t, expected)
+		require.Equal(t, expected, selectOutcomes(actual), "%+v", test.query)
 	}
 }
 

@@ -25,6 +25,8 @@ type HistoryQuery struct {
 	Shards []int
 	// EventsOnly replaces Shards, for one trader, with those that can hold its records other than postings.
 	EventsOnly bool
+	// OutcomesOnly is EventsOnly without the parts that follow the trader's outcomes. The page still has other records.
+	OutcomesOnly bool
 	// Client is charged for the read. It defaults to the trader if there is exactly one.
 	Client                ledgerrpc.ClientID
 	FirstBatch, LastBatch uint64
@@ -76,7 +78,9 @@ func (r *Reader) ReadHistory(history HistoryQuery, done func(HistoryPage, error)
 	switch {
 	case query.BatchCount() == 0:
 		done(merge(nil), nil)
-	case len(query.Traders) == 1 && (history.EventsOnly || history.EndedOrderID != nil || history.OrderID != nil):
+	case len(query.Traders) == 1 && history.OutcomesOnly && query.Kind == ledgerrpc.QueryHistory:
+		r.readOutcomes(query, done, merge)
+	case len(query.Traders) == 1 && (history.EventsOnly || history.OutcomesOnly || history.EndedOrderID != nil || history.OrderID != nil):
 		r.readEvents(query, done, merge)
 	default:
 		gatherReplies(r, r.splitHistoryQuery(query, r.listHistoryShards(&history)), done, merge)
@@ -94,12 +98,17 @@ func (r *Reader) readEvents(query ledgerrpc.Query, done func(HistoryPage, error)
 		case !reply.HasParts:
 			done(merge([]*ledgerrpc.Reply{reply}), nil)
 		default:
-			first, last := query.GetScanBatch(0), query.GetScanBatch(reply.ScannedCount-1)
-			query.FirstBatch, query.Batch = min(first, last), max(first, last)
+			limitScan(&query, reply.ScannedCount)
 			others := slices.Delete(r.listHistoryShards(&HistoryQuery{Traders: query.Traders}), query.Shard, query.Shard+1)
 			gatherReplies(r, r.splitHistoryQuery(query, others), done, func(replies []*ledgerrpc.Reply) HistoryPage { return merge(append(replies, reply)) })
 		}
 	})
+}
+
+// limitScan shortens the range of query to the batchCount batches that it scans first.
+func limitScan(query *ledgerrpc.Query, batchCount uint64) {
+	first, last := query.GetScanBatch(0), query.GetScanBatch(batchCount-1)
+	query.FirstBatch, query.Batch = min(first, last), max(first, last)
 }
 
 func (r *Reader) splitHistoryQuery(query ledgerrpc.Query, shards []int) []ledgerrpc.Query {

@@ -50,6 +50,7 @@ func (q *query) planHistory(request *kiwarav1.GetHistory) plan {
 		history := ledgerclient.HistoryQuery{
 			Traders: selected.Traders, FirstBatch: request.FirstBatch, LastBatch: min(cmp.Or(request.LastBatch, q.batch), q.batch),
 			NewestFirst: request.NewestFirst, EventsOnly: excludedKinds>>protocol.RecordPosting&1 == 1, OrderID: request.ClientOrderId, Proofs: request.Proofs,
+			OutcomesOnly: selected.HasOnlyOutcomes(),
 		}
 		q.service.ledger.ReadHistory(history, onRead(q, func(page ledgerclient.HistoryPage) {
 			var frame []byte

@@ -138,6 +138,9 @@ func (e *Encoder) appendRecords(section *traderSection, sectionStart int) {
 	reader := &e.reader
 	reader.Reset(&protocol.Section{Kind: protocol.SectionTrader, Records: section.records})
 	for offset := 0; e.err == nil && e.fragment.NextOffset == 0 && reader.Next(); offset = reader.Offset() {
+		if reader.Kind != protocol.RecordOutcome && e.selected.HasOnlyOutcomes() {
+			break // Outcomes precede the other records of a section.
+		}
 		byteCost := filteredByteCost
 		if e.includesItem(sectionStart+offset) && e.isSelected(reader.Kind, section) && e.selected.selectsAccount(&reader.Record) {
 			if e.selected.Canonical {

@@ -1,8 +1,10 @@
 package records
 
 import (
+	"bytes"
 	"math/rand/v2"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -106,6 +108,22 @@ func TestFragmentsHoldThePartsOfALargeTraderInOrder(t *testing.T) {
 		}
 	}
 	require.EqualValues(t, shardCount*partFills+1, nextID)
+}
+
+func TestOutcomeSelectionCostsOnlyTheOutcomes(t *testing.T) {
+	const trader, fillCount = 2, 10_000
+	outcome := (&protocol.Record{Kind: protocol.RecordOutcome, Outcome: protocol.Outcome{Status: protocol.OutcomeMalformed}}).Append(nil)
+	fills := bytes.Repeat((&protocol.Record{Kind: protocol.RecordFill}).Append(nil), fillCount)
+	slice := protocol.AppendSection(protocol.AppendSliceHeader(nil), protocol.SectionTrader, trader, outcome, outcome, fills)
+	view, err := NewView(&ledgerclient.Batch{Slices: [][]byte{slice}})
+	require.NoError(t, err)
+	selected := &Selection{Traders: []protocol.TraderID{trader}, ExcludedKinds: ^uint32(1 << protocol.RecordOutcome), Canonical: true}
+	fragment, err := new(Encoder).EncodeFragment(view, selected, 0)
+	require.NoError(t, err)
+	require.Equal(t, selected.GetLookupCost()+filteredByteCost*time.Duration(2*len(outcome)), fragment.Cost)
+	var decoded kiwarav1.SettledBatch
+	require.NoError(t, decoded.UnmarshalVT(fragment.Body))
+	require.Equal(t, bytes.Repeat(outcome, 2), decoded.Traders[0].CanonicalRecords)
 }
 
 // BenchmarkEncodeBatch is one of three gateways at the reference scale.

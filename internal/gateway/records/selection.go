@@ -83,6 +83,11 @@ func (s *Selection) AddToFilter(filter *ledgerrpc.Filter) (isChanged bool) {
 	return isChanged
 }
 
+// HasOnlyOutcomes reports whether s excludes every other kind of a trader's records.
+func (s *Selection) HasOnlyOutcomes() bool {
+	return s.ExcludedKinds == ^uint32(1<<protocol.RecordOutcome)
+}
+
 func (s *Selection) copiesSections() bool {
 	return s.Canonical && s.ExcludedKinds == 0 && s.Account == nil
 }
