@@ -65,7 +65,11 @@ One run each on a quiet 32-vCPU AMD EPYC VM, with escrow, at 9d28a3a. None had a
 | The same | `flood` | 360 | 346 | 0 | p99 600 |
 | The same | `valid-flood` | 4,891 | 1,262 | 0.65% | The same |
 
-The gaps probably are the timeouts of two adjacent leaders; I did not trace them. Without a fault the nodes already fill the one core, so any valid flood overloads it.
+On a busy host, e418a73 gave a p99 of 336 ms and a gap of 394 with `flood` at the peak, and 586 and 563 with `valid-flood`. With their one core shared with other work, the nodes
+failed 22 to 89% of 1,000/s, also without a fault, and the checker reported envelopes without an outcome (P1): 1 without a fault and 603 with `flood`. I did not trace those reports.
+At a load average above 120, four runs of the promise check's `lying` failed its time limits (gaps of up to 1.8 s, 0.1 to 2.2% failed) and nothing else.
+
+The gaps in the table probably are the timeouts of two adjacent leaders; I did not trace them. Without a fault the nodes already fill the one core, so any valid flood overloads it.
 No peer was throttled without a fault at 1,000,000/s, nor while a wiped matcher and ledger node caught up at 250,000/s. 4,000,000/s was not run.
 Any signature check, also of an invented chunk, still clears a peer's `isSilent`, so a flooder delays its chunks' verification until their cut is proposed.
 

@@ -121,16 +121,14 @@ func (r *runner) runFault(ctx context.Context, f fault, targets []node.ID) (inte
 	if err = errors.Join(err, runConcurrently(targets, reverse)); err != nil {
 		return interval, err
 	}
-	if f.kind == "flood" {
-		err = runConcurrently(r.local.NodeIDs(node.RoleMatcher), func(id node.ID) error { return waitForSuspensions(ctx, r.local.Admin(id)) })
-	}
+	err = runConcurrently(r.local.NodeIDs(), func(id node.ID) error { return waitForSuspensions(ctx, r.local.Admin(id)) })
 	return interval, errors.Join(err, r.local.WaitUntilReady(ctx), r.waitForSettlement(ctx, interval.end))
 }
 
-// waitForSuspensions waits until matcher suspends no peer. Until then a former flooder counts as faulty.
-func waitForSuspensions(ctx context.Context, matcher *admin.Client) error {
+// waitForSuspensions waits until observer suspends no peer. Until then a former liar counts as faulty.
+func waitForSuspensions(ctx context.Context, observer *admin.Client) error {
 	return retryCall(ctx, func() error {
-		status, err := matcher.GetStatus(ctx)
+		status, err := observer.GetStatus(ctx)
 		if err == nil && len(status.SuspendedPeers) > 0 {
 			err = fmt.Errorf("%s still suspends %v", status.Node, status.SuspendedPeers)
 		}
