@@ -75,3 +75,23 @@ Any signature check, also of an invented chunk, still clears a peer's `isSilent`
 
 Not bounded by the table: TLS handshakes before authentication, and one slice message of up to 32 MiB per 51 s from each matcher to each ledger node.
 Snapshot offers exceed their rate for snapshots above about 10 GiB.
+
+## Review of every handler
+
+A model that did not write the code read each handler against the table. Each fix but the last has a test that failed first. None was benchmarked.
+
+| Finding | Size | Change |
+|---|---|---|
+| A reporter that replaced its report before the fetch timeout was never marked unresponsive, and each request let it send the chunk's bytes | 640 requests for 1 MiB in 2 s, so 320 MiB/s of chunks to hash | Unanswered requests count against the budget until their timeout: at most 28 |
+| A restarted matcher counted only its unconsumed chunks towards what peers may fetch | After a restart of all peers, 1.25 MiB/s from each for the finalized ones | It counts every stored chunk |
+| A cut notice takes at least 2 bytes per envelope, and the sum of a matcher's rows is 256 KiB | Correct matchers were throttled from about 131,000 envelopes per gateway and batch | A gateway expects the verdicts of each chunk that it sends |
+| A repeated fragment request was served again, and extended the transfer | A gateway could have a ledger node's event loop copy 1 GiB per interval, given one message above 32 MiB | Each fragment is sent once |
+| An order scan searched a query's instruments linearly | 65,536 comparisons for each of 32,768 rows, from a faulty gateway | Binary search |
+
+Found by reading, and left:
+
+- A ledger node's fair queues trust the client IDs in a gateway's queries. A faulty gateway that keeps 1,024 invented clients queued has that kind of read refused for all other gateways. The fix is a queue per gateway above those per client.
+- Every valid chunk from a gateway raises the matchers' expected shares, also a duplicate. So a faulty gateway lifts a faulty matcher's byte limit by 96 bytes per envelope that it sends, and can itself send 128 MiB per interval.
+- A response to a request of the receiver's previous process is discarded at 64 KiB per interval, and delays that peer's other large messages by 3.2 s per MiB. That needs a restart within the time that the peer takes to answer.
+- A gateway or ledger node that lacks a matcher's key replacement suspends up to f correct matchers for certificates that it cannot verify. A new connection delivers only eight live amendments before other messages.
+- Requests for old excerpts have no `Service`. A faulty gateway keeps one reader of each ledger node busy, and shares it equally with the other peers.

@@ -379,3 +379,10 @@ func TestLargeEscrowEnvelopesAreSplitIntoChunksByBytes(t *testing.T) {
 		require.Equal(t, protocol.VerdictWrongEpoch, client.waitForVerdict(sealed).Code)
 	}
 }
+
+func TestGatewayExpectsTheVerdictsOfItsEnvelopes(t *testing.T) {
+	cluster := gatewaytest.StartCluster(t)
+	client := connectClient(t, cluster, 0, 1)
+	client.waitForVerdict(client.submitEnvelope(client.sealBuy(1)))
+	require.Equal(t, len(cluster.Network.Matchers)*protocol.MaxVerdictBytes, cluster.GetEnvironment(node.Gateway(0)).ExpectedBytes[node.KindCutNotice])
+}

@@ -100,6 +100,40 @@ func TestBrokenLinkAndTwoLyingReportersDoNotCensor(t *testing.T) {
 	}
 }
 
+// Each request lets its target send the chunk's bytes, outside every rate.
+func TestReplacingReportsBeforeTheTimeoutRenewsNoFetchBudget(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t)
+	const reportCount, reportInterval = 80, 25 * time.Millisecond
+	sendReport := func(id sequencer.MarkerID, chunks []sequencer.Reference) {
+		c.matchers[0].peers.Send(2, peers.KindReport, sequencer.NewReport(c.network, c.matchers[0].config.Key, 0, id, 0, chunks).Encoded)
+	}
+	for reportIndex := range reportCount {
+		id, invented := sequencer.CloseOf(c.matchers[2].orderer.Finalized().CutBatch+3), make([]sequencer.Reference, 16)
+		for i := range invented {
+			invented[i] = sequencer.Reference{ChunkHeader: protocol.ChunkHeader{Kind: protocol.ChunkReveal}, Size: protocol.MaxChunkBytes, Digest: protocol.Hash{byte(reportIndex), byte(i)}}
+		}
+		sendReport(sequencer.CloseOf(id.Batch-1), nil)
+		sendReport(id, invented)
+		c.RunFor(reportInterval)
+	}
+	// The first attempt takes the whole budget, and each later timeout allows one chunk.
+	const budgetChunks = 8
+	requestedCount, timeoutCount := c.getCounter(2, "requested_chunks"), reportCount*reportInterval/c.network.Parameters.ViewTimeout()
+	require.Greater(t, requestedCount, uint64(budgetChunks))
+	require.LessOrEqual(t, requestedCount, uint64(budgetChunks+timeoutCount))
+}
+
+func TestRestartedMatcherLetsPeersFetchItsFinalizedChunks(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t)
+	c.requireTrading()
+	storedBytes := c.getCounter(0, "recorded_chunk_bytes")
+	require.Positive(t, storedBytes)
+	c.restartMatchers(0)
+	require.GreaterOrEqual(t, c.getCounter(0, "recorded_chunk_bytes"), storedBytes)
+}
+
 func TestTwoMatchersCannotCutOrCloseEarly(t *testing.T) {
 	t.Parallel()
 	c := newTestCluster(t)

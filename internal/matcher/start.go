@@ -47,8 +47,12 @@ func (m *Matcher) Start() {
 	}
 	for _, chunk := range m.store.Chunks.ListReadable(m.pool.IsMissing) {
 		m.pool.Add(chunk, m.config.Index)
-		m.environment.PeerLimits().RecordChunks(chunk.GetMaxBytes())
 	}
+	storedBytes := 0
+	for _, chunk := range m.store.Chunks.List() {
+		storedBytes += chunk.GetMaxBytes()
+	}
+	m.environment.PeerLimits().RecordChunks(storedBytes)
 	m.advance()
 }
 

@@ -68,6 +68,9 @@ type Verdict struct {
 	Batch uint64
 }
 
+// MaxVerdictBytes bounds an encoded Verdict, which is at most Parameters.MaxExpiryBatches old.
+const MaxVerdictBytes = 3
+
 // Append appends the canonical bytes of v, relative to a batch >= v.Batch.
 func (v Verdict) Append(buffer []byte, batch uint64) []byte {
 	return binary.AppendUvarint(append(buffer, byte(v.Code)), batch-v.Batch)

@@ -89,6 +89,7 @@ func (c *chain) sendChunk() {
 	chunk := protocol.NewCommitChunkWithIDs(c.config.Network, c.config.Key, c.next, c.envelopes, c.envelopeIDs)
 	pending.encoded, c.chunks = chunk.Encoded, append(c.chunks, pending)
 	c.next.Sequence, c.next.Previous = chunk.Sequence+1, chunk.Digest
+	c.matchers.expectVerdicts(len(c.buffer))
 	c.environment.Metrics().AddCounter("forwarded_envelopes", uint64(len(c.buffer)))
 	clear(c.buffer)
 	clear(c.envelopes)

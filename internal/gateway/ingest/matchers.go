@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 
 	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/protocol"
 )
 
 // matcherLinks sends chunks to the connected matchers.
@@ -35,5 +36,12 @@ func (l *matcherLinks) broadcastChunk(encoded []byte) {
 		if isConnected {
 			l.sendChunk(matcher, encoded)
 		}
+	}
+}
+
+// expectVerdicts raises each matcher's limit by what envelopeCount envelopes add to its cut notices.
+func (l *matcherLinks) expectVerdicts(envelopeCount int) {
+	for matcher := range *l.connected.Load() {
+		l.environment.PeerLimits().ExpectMessages(node.Matcher(matcher), node.KindCutNotice, 0, protocol.MaxVerdictBytes*envelopeCount)
 	}
 }

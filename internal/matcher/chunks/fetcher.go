@@ -55,6 +55,39 @@ type source struct {
 	isUnresponsive bool
 	// avoidedUntil is timeoutMemory after the last unanswered request.
 	avoidedUntil time.Duration
+	// deadlines holds the timeouts of its unanswered requests for chunks that are only reported, and
+	// outstandingBytes their cost. They outlast the report, so a reporter gains no budget by replacing that.
+	deadlines        map[sequencer.Reference]time.Duration
+	outstandingBytes int
+}
+
+func (s *source) getBudgetBytes() int {
+	if s.isUnresponsive {
+		return unresponsiveBudgetBytes
+	}
+	return fetchBudgetBytes
+}
+
+func (s *source) recordTimeout(now time.Duration) {
+	s.isUnresponsive, s.avoidedUntil = true, now+timeoutMemory
+}
+
+func (s *source) addOutstanding(chunk sequencer.Reference, deadline time.Duration) {
+	if s.deadlines == nil {
+		s.deadlines = map[sequencer.Reference]time.Duration{}
+	}
+	s.removeOutstanding(chunk)
+	s.deadlines[chunk] = deadline
+	s.outstandingBytes += getFetchCost(chunk)
+}
+
+func (s *source) removeOutstanding(chunk sequencer.Reference) (existed bool) {
+	_, existed = s.deadlines[chunk]
+	if existed {
+		delete(s.deadlines, chunk)
+		s.outstandingBytes -= getFetchCost(chunk)
+	}
+	return existed
 }
 
 // Demand lists the chunks that a matcher needs, whether it has them or not.
@@ -73,7 +106,8 @@ func NewFetcher(environment node.Environment, network *protocol.Network, group *
 
 // RecordResponse notes that matcher has sent the valid chunk.
 func (f *Fetcher) RecordResponse(chunk sequencer.Reference, matcher int) {
-	if f.requests[chunk] != nil {
+	wasOutstanding := f.sources[matcher].removeOutstanding(chunk)
+	if wasOutstanding || f.requests[chunk] != nil {
 		f.sources[matcher].isUnresponsive = false
 	}
 }
@@ -105,6 +139,7 @@ func (f *Fetcher) IsRequired(chunk sequencer.Reference) bool {
 func (f *Fetcher) requestMissing() {
 	f.isScanScheduled = false
 	missing := f.findMissing()
+	f.expireOutstanding()
 	if len(missing) == 0 {
 		return
 	}
@@ -124,6 +159,22 @@ func (f *Fetcher) requestMissing() {
 		for part := range slices.Chunk(digests[matcher], maxRequestedChunks) {
 			f.environment.Metrics().AddCounter("requested_chunks", uint64(len(part)))
 			f.peers.Send(matcher, peers.KindChunkRequest, EncodeRequest(part))
+		}
+	}
+}
+
+// expireOutstanding frees the budget of the requests whose chunk is stored or overdue.
+func (f *Fetcher) expireOutstanding() {
+	now := f.environment.Now()
+	for matcher := range f.sources {
+		source := &f.sources[matcher]
+		for chunk, deadline := range source.deadlines {
+			if f.store.Contains(chunk) {
+				source.removeOutstanding(chunk)
+			} else if now >= deadline {
+				source.removeOutstanding(chunk)
+				source.recordTimeout(now)
+			}
 		}
 	}
 }
@@ -167,10 +218,7 @@ func (f *Fetcher) visitReported(demand Demand, visit func(chunk sequencer.Refere
 	previous, usedBytes := f.reported, make([]int, len(f.sources))
 	f.reported = make(map[*sequencer.Report][]sequencer.Reference, len(demand.Reports))
 	for _, report := range demand.Reports {
-		reporter, budgetBytes := int(report.Signer), fetchBudgetBytes
-		if f.sources[reporter].isUnresponsive {
-			budgetBytes = unresponsiveBudgetBytes
-		}
+		reporter, budgetBytes := int(report.Signer), f.sources[report.Signer].getBudgetBytes()
 		chunks, isKnown := previous[report]
 		if !isKnown {
 			chunks = slices.Clone(report.Chunks)
@@ -201,15 +249,16 @@ func (f *Fetcher) startAttempt(request *chunkRequest) {
 	f.rotation++
 	start, targetCount := f.rotation, 1
 	for _, target := range request.lastTargets {
-		f.sources[target] = source{isUnresponsive: true, avoidedUntil: f.environment.Now() + timeoutMemory}
+		f.sources[target].recordTimeout(f.environment.Now())
 		start, targetCount = target+1, f.network.MaxFaulty()+1
 	}
 	var preferred, others []int
 	for offset := range f.network.Matchers {
 		peer := (start + offset) % len(f.network.Matchers)
 		mayHold := len(request.reporters) == 0 || slices.Contains(request.reporters, peer)
+		hasBudget := f.sources[peer].outstandingBytes < f.sources[peer].getBudgetBytes()
 		switch {
-		case !f.peers.IsConnected(peer) || (!mayHold && !request.isRequired):
+		case !f.peers.IsConnected(peer) || (!request.isRequired && (!mayHold || !hasBudget)):
 		case request.attemptCount == 0 && mayHold && !f.sources[peer].isUnresponsive:
 			preferred = append(preferred, peer)
 		default:
@@ -223,4 +272,9 @@ func (f *Fetcher) startAttempt(request *chunkRequest) {
 	request.lastTargets = targets[:min(len(targets), targetCount)]
 	request.attemptCount++
 	request.sendAt = f.environment.Now() + time.Duration(min(request.attemptCount, maxFetchBackoff))*f.network.Parameters.ViewTimeout()
+	if !request.isRequired {
+		for _, target := range request.lastTargets {
+			f.sources[target].addOutstanding(request.reference, request.sendAt)
+		}
+	}
 }

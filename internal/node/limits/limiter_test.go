@@ -250,3 +250,14 @@ func TestReconnectionsAreLimited(t *testing.T) {
 		require.True(t, r.AdmitConnection(node.Gateway(0)))
 	})
 }
+
+func TestLargestCutNoticesAreReadAtOnceIfExpected(t *testing.T) {
+	runReceiver(t, node.RoleGateway, func(r *receiver) {
+		verdictBytes := protocol.MaxVerdictBytes * r.config.Parameters.GatewayBatchEnvelopes
+		for range 100 {
+			r.ExpectMessages(node.Matcher(0), node.KindCutNotice, 0, verdictBytes)
+			time.Sleep(r.getInterval())
+			r.requireReadAtOnce(node.Matcher(0), node.KindCutNotice, proofBytes+verdictBytes)
+		}
+	})
+}

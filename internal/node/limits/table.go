@@ -16,9 +16,8 @@ const (
 	partBytes = miB + 64*kiB
 	// manifestBytes bounds an attestation of a snapshot's manifest.
 	manifestBytes = 2*miB + 16*kiB
-	// verdictBytes bounds one verdict in a cut notice, and proofBytes the rest of the notice.
-	verdictBytes = 3
-	proofBytes   = 8 * kiB
+	// proofBytes bounds a cut notice without its verdicts.
+	proofBytes = 8 * kiB
 )
 
 // Rate is a number of messages and of payload bytes per interval.
@@ -174,8 +173,9 @@ func listMatcherToLedger() []Row {
 }
 
 func listMatcherToGateway(parameters *protocol.Parameters) []Row {
-	noticeBytes := proofBytes + verdictBytes*parameters.GatewayBatchEnvelopes
+	noticeBytes := proofBytes + protocol.MaxVerdictBytes*parameters.GatewayBatchEnvelopes
 	return []Row{
+		// Each chunk that a gateway sends makes it expect the verdicts, which can exceed MatcherRate.
 		newRow(node.KindCutNotice, noticeBytes, Rate{16, noticeBytes}),
 		newRow(node.KindCapacity, kiB, Rate{16, 16 * kiB}),
 		newResponse(node.KindCutLeaves, min(noticeBytes+len(protocol.Hash{})*parameters.GatewayBatchEnvelopes, node.MaxPayloadBytes), node.KindCutLeavesRequest),

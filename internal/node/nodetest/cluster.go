@@ -54,7 +54,7 @@ func NewCluster(t testing.TB) *Cluster {
 // StartNode starts the core that newCore returns, in place of any running node id.
 func (c *Cluster) StartNode(id node.ID, newCore func(*Environment) node.Core) {
 	c.StopNode(id)
-	environment := &Environment{Counters: map[string]uint64{}, cluster: c, id: id}
+	environment := &Environment{Counters: map[string]uint64{}, ExpectedBytes: map[node.Kind]int{}, cluster: c, id: id}
 	environment.OnFail = func(err error) { c.t.Fatalf("%s failed: %v", id, err) }
 	c.nodes[id] = environment
 	environment.core = newCore(environment)

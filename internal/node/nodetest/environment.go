@@ -13,6 +13,8 @@ type Environment struct {
 	node.NoPeerLimits
 	// Counters holds the sums of the node's AddCounter calls.
 	Counters map[string]uint64
+	// ExpectedBytes holds the sums of its ExpectMessages calls.
+	ExpectedBytes map[node.Kind]int
 	// OnFail receives the error of Fail. By default it fails the test.
 	OnFail func(error)
 
@@ -89,3 +91,13 @@ func (e *Environment) PeerLimits() node.PeerLimits { return e }
 
 // SuspendPeer implements node.PeerLimits. It only counts the calls for each peer.
 func (e *Environment) SuspendPeer(peer node.ID, _ error) { e.Counters["suspended "+peer.String()]++ }
+
+// ExpectMessages implements node.PeerLimits. It only sums byteCount for each kind.
+func (e *Environment) ExpectMessages(_ node.ID, kind node.Kind, _, byteCount int) {
+	e.ExpectedBytes[kind] += byteCount
+}
+
+// RecordChunks implements node.PeerLimits. It only sums byteCount.
+func (e *Environment) RecordChunks(byteCount int) {
+	e.Counters["recorded_chunk_bytes"] += uint64(byteCount)
+}

@@ -116,9 +116,10 @@ func (f *Fragmenter) SendParts(to node.ID, kind node.Kind, parts ...[]byte) {
 // IsSendingTo reports whether a message above node.MaxPayloadBytes is being sent to peer.
 func (f *Fragmenter) IsSendingTo(peer node.ID) bool { return f.outgoing[peer] != nil }
 
+// sendFragment sends each fragment once, because a correct receiver repeats no request.
 func (f *Fragmenter) sendFragment(to node.ID, part bulk.Part) {
 	outgoing := f.outgoing[to]
-	if outgoing == nil || outgoing.id != part.ContentID || part.Index >= len(outgoing.isSent) {
+	if outgoing == nil || outgoing.id != part.ContentID || part.Index >= len(outgoing.isSent) || outgoing.isSent[part.Index] {
 		return
 	}
 	start := part.Index * fragmentBytes

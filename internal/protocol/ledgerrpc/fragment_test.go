@@ -11,6 +11,7 @@ import (
 
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/node/nodetest"
+	"kiwara.example/kiwara/internal/protocol/bulk"
 )
 
 type reassemblingCore struct {
@@ -87,4 +88,23 @@ func TestExpiredOffersVouchForNoTransfer(t *testing.T) {
 		require.Empty(t, receiver.incoming)
 		cluster.RunFor(offerLifetime / 2)
 	}
+}
+
+func TestRepeatedRequestGetsNoSecondFragmentAndDoesNotExtendTheTransfer(t *testing.T) {
+	cluster := nodetest.NewCluster(t)
+	sender, fragmentCount := startReassembler(cluster, node.Ledger(0)), 0
+	sender.Send(node.Gateway(0), node.Message{Kind: KindExcerpt, Payload: make([]byte, node.MaxPayloadBytes+1)})
+	request := node.Message{Kind: KindFragment, Payload: bulk.Part{ContentID: sender.outgoing[node.Gateway(0)].id}.Encode()}
+	cluster.Intercept = func(packet *nodetest.Packet) bool {
+		if packet.From == node.Ledger(0) {
+			fragmentCount++
+		}
+		return true
+	}
+	for range 3 {
+		cluster.SendMessage(node.Gateway(0), node.Ledger(0), request)
+		cluster.RunFor(transferTimeout / 2)
+	}
+	require.Equal(t, 1, fragmentCount)
+	require.Empty(t, sender.outgoing)
 }

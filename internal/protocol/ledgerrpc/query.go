@@ -153,7 +153,8 @@ func (q *Query) SelectsSection(section *protocol.Section) (found bool) {
 // SelectsOrder reports whether order is in one of Accounts or of Instruments.
 func (q *Query) SelectsOrder(order *protocol.Order) bool {
 	_, hasAccount := slices.BinarySearch(q.Accounts, order.Account)
-	return hasAccount || slices.Contains(q.Instruments, order.Instrument)
+	_, hasInstrument := slices.BinarySearch(q.Instruments, order.Instrument)
+	return hasAccount || hasInstrument
 }
 
 // Message returns q as a message.
