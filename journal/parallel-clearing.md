@@ -98,7 +98,7 @@ The profile of one core is flat: apart from prefetch instructions, no line excee
 
 | Change | Effect |
 |---|---|
-| Helpers spin until the next phase, for at most 0.6 ms and a sixth of their working time | 27.1 to 25.0 ms, with CPU times of 177 and 176 ms. The two settings alternated by batch in one process, 40 batches each. |
+| Helper goroutines spin until the next phase, for at most 0.6 ms and a sixth of their working time | 27.1 to 25.0 ms, with CPU times of 177 and 176 ms. The two settings alternated by batch in one process, 40 batches each. |
 | The last tasks of a phase are smaller, and routing counts in parallel | Not measured apart from the others. |
 | Participants and new orders are prefetched | 1 and 3% less, in two pairs of runs that shared one core. |
 | One worker per 32,000 of weight beyond eight | Not measured. It starts at about 220,000 operations. |
