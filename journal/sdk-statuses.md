@@ -39,8 +39,11 @@ A filter by nonce at the ledger would need a new query kind and would still read
 | Option | Result |
 |---|---|
 | Deliver empty batches only when a certificate happens to arrive | Up to 30 s late, and the bridges and the lab follow them |
-| Probe for a cut certificate whenever one is missing | Two more messages per idle batch, and a round trip for each fill of a resting order. Kept for replays and for gateways of 0.3.0 |
+| Probe for a cut certificate whenever one is missing | Two more messages per idle batch, and a round trip for each fill of a resting order. Kept for old batches of a replay, and for gateways of 0.3.0 |
 | The gateway adds the result certificate, unless it has sent acknowledgments of that batch (chosen) | About 480 bytes, and five signatures to verify |
+
+At first no replayed batch had a certificate. But a busy gateway can have a batch from the ledger before it has verified that batch's cut. Its reply to the probe then
+certified too little, and the client left it as a liar, just after a failover and so without a standby. The last 64 batches of a replay now carry their certificates.
 
 A certified number does not show that a batch is empty. So an empty batch does not move the cursor while an unacknowledged escrowed envelope may be in it, and a batch that lacks an
 acknowledged outcome is rejected once. In both cases the next gateway repeats it, and the fills arrive in order.

@@ -124,6 +124,27 @@ func TestStreamThatIsNotReadGetsNothingAndThenCatchesUp(t *testing.T) {
 	}
 }
 
+// The ledger can be ahead of the gateway's last cut certificate, so a probe cannot always certify a replayed batch.
+func TestRecentReplayedBatchesHaveTheirCertificates(t *testing.T) {
+	const oldBatchCount = 3
+	h := newHarness(t)
+	for range oldBatchCount + ledgerrpc.RecentHistoryBatches {
+		h.settleBatch(0, 1)
+	}
+	for _, needsCertificates := range []bool{false, true} {
+		connection := h.subscribe(1, &kiwarav1.Subscribe{Traders: []uint32{0}, AfterBatch: new(uint64(0)), Certificates: needsCertificates}, session.NewTrader(0))
+		h.RunFor(time.Second)
+		require.Len(t, h.listMessages(connection), oldBatchCount+ledgerrpc.RecentHistoryBatches)
+		for i, message := range h.listMessages(connection) {
+			var expected []byte
+			if needsCertificates && i >= oldBatchCount {
+				expected = h.ledger.batches[i].Certificate.Append(nil)
+			}
+			require.Equal(t, expected, message.GetSettledBatch().Certificate, "batch %d", i+1)
+		}
+	}
+}
+
 func TestExpensiveAnonymousStreamsDelayNoCheapOne(t *testing.T) {
 	const marketCount = 3000
 	h, everything := newHarness(t), &kiwarav1.Subscribe{Tickers: true}

@@ -230,6 +230,8 @@ func (r *replay) encodeBatches(encoder *records.Encoder, views []*records.View, 
 	// The page has every instrument if needsTickers held when it was requested.
 	selected.Tickers = r.stream.needsTickers()
 	for _, view := range views {
+		// The gateway's last cut certificate, which covers older batches, may be behind a recent one.
+		selected.Certificate = r.stream.needsCertificates && view.GetBatch()+ledgerrpc.RecentHistoryBatches > r.lastBatch
 		for r.position < view.GetBatch() && view.GetBatch() <= r.lastBatch {
 			if r.position = view.GetBatch() - 1; r.cost > maxStreamPageCost || r.frameBytes > maxStreamPageBytes {
 				return

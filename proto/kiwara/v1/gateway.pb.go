@@ -1888,7 +1888,7 @@ type Subscribe struct {
 	// Selects TraderRecords.proven_sections, which are charged like a replay. It excludes market data.
 	Proofs bool `protobuf:"varint,12,opt,name=proofs,proto3" json:"proofs,omitempty"`
 	// Adds SettledBatch.certificate to each live batch, unless the connection has been sent
-	// Acknowledgments of that batch. Either shows that the batch exists.
+	// Acknowledgments of that batch, and to the last 64 batches of a replay. Either shows that the batch exists.
 	Certificates  bool `protobuf:"varint,13,opt,name=certificates,proto3" json:"certificates,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -845,7 +845,7 @@ export type Subscribe = Message<"kiwara.v1.Subscribe"> & {
 
   /**
    * Adds SettledBatch.certificate to each live batch, unless the connection has been sent
-   * Acknowledgments of that batch. Either shows that the batch exists.
+   * Acknowledgments of that batch, and to the last 64 batches of a replay. Either shows that the batch exists.
    *
    * @generated from field: bool certificates = 13;
    */
