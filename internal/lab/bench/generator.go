@@ -7,6 +7,8 @@ import (
 	"os"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"kiwara.example/kiwara/internal/lab/loadgen"
 	"kiwara.example/kiwara/internal/localnet/cluster"
 	"kiwara.example/kiwara/internal/platform/memory"
@@ -14,7 +16,9 @@ import (
 )
 
 const (
-	updateInterval    = 100 * time.Millisecond
+	updateInterval = 100 * time.Millisecond
+	// maxQueuedUpdates lets the link to the coordinator fall a minute behind the load.
+	maxQueuedUpdates  = 600
 	joinTimeout       = 5 * time.Minute
 	joinRetryInterval = 250 * time.Millisecond
 )
@@ -74,7 +78,11 @@ func runAssignment(ctx context.Context, coordinator *link) error {
 		return err
 	}
 	defer generator.Close()
-	if err := sendUpdate(coordinator, generator, update{}); err != nil {
+	first, err := takeUpdate(generator, update{})
+	if err != nil {
+		return err
+	}
+	if err := coordinator.writeUpdate(first); err != nil {
 		return err
 	}
 	select {
@@ -133,33 +141,56 @@ func sendLoad(ctx context.Context, coordinator *link, generator loadSource, task
 		}
 		close(profile)
 	}()
-	for ticks := time.Tick(updateInterval); ; {
+	queued := make(chan queuedUpdate, maxQueuedUpdates)
+	tasks, tasksContext := errgroup.WithContext(ctx)
+	tasks.Go(func() error {
+		for next := range queued {
+			if err := coordinator.writeUpdate(next); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	tasks.Go(func() error {
+		defer close(queued)
+		return queueUpdates(tasksContext, generator, commands, profile, queued)
+	})
+	return tasks.Wait()
+}
+
+// queueUpdates returns after the final update, which follows the next command.
+func queueUpdates(ctx context.Context, generator loadSource, commands <-chan command, profile <-chan []byte, queued chan<- queuedUpdate) error {
+	var message update
+	for ticks := time.Tick(updateInterval); !message.IsFinal; {
 		select {
 		case <-ctx.Done():
 			return context.Cause(ctx)
 		case <-ticks:
-			if err := sendUpdate(coordinator, generator, update{}); err != nil {
-				return err
-			}
 		case <-commands:
 			generator.Close()
-			return sendUpdate(coordinator, generator, update{IsFinal: true, CPUProfile: <-profile})
+			message = update{IsFinal: true, CPUProfile: <-profile}
+		}
+		next, err := takeUpdate(generator, message)
+		if err != nil {
+			return err
+		}
+		select {
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		case queued <- next:
 		}
 	}
+	return nil
 }
 
-// sendUpdate adds the generator's state and history to message, and sends it.
-func sendUpdate(coordinator *link, generator loadSource, message update) error {
+// takeUpdate adds the generator's state and history to message.
+func takeUpdate(generator loadSource, message update) (queuedUpdate, error) {
 	// IsDrained is read first, so that the history is complete if it is set.
 	message.IsDrained, message.Usage = generator.IsDrained(), cluster.MeasureProcess(os.Getpid())
 	message.SettledBatch = generator.GetSettledBatch()
-	taken, err := generator.TakeHistory()
-	if err != nil {
-		return err
-	}
-	defer taken.Release()
 	if disruptors, isDisruptive := generator.(*loadgen.Disruptors); isDisruptive {
 		message.DisruptorEffects = disruptors.ListEffects()
 	}
-	return coordinator.writeUpdate(message, taken)
+	taken, err := generator.TakeHistory()
+	return queuedUpdate{message, taken}, err
 }

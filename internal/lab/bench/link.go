@@ -36,8 +36,16 @@ func newLink(connection net.Conn) *link {
 	return &link{connection, gob.NewEncoder(connection), gob.NewDecoder(reader), reader}
 }
 
-// writeUpdate sends message and then the history's bytes, which gob would copy several times.
-func (l *link) writeUpdate(message update, taken loadgen.History) error {
+// queuedUpdate is an update that waits for the link.
+type queuedUpdate struct {
+	message update
+	history loadgen.History
+}
+
+// writeUpdate sends the message and then the history's bytes, which gob would copy several times. It releases the history.
+func (l *link) writeUpdate(queued queuedUpdate) error {
+	message, taken := queued.message, queued.history
+	defer taken.Release()
 	message.CompleteThrough = taken.CompleteThrough
 	for _, block := range taken.Blocks {
 		message.HistoryBytes += len(block)
