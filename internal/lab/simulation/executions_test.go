@@ -119,6 +119,9 @@ func TestGatewayDiesDuringABroadcast(t *testing.T) {
 		for reachedCount := range s.network.Matchers {
 			gateway := s.clients[0].link.gateway
 			s.conditions.shouldDrop = func(from, to node.ID, message node.Message) bool {
+				if primary := s.clients[0].link; gateway.process != nil && primary != nil {
+					gateway = primary.gateway // The client may return to its preferred gateway before it seals.
+				}
 				if from == gateway.id && message.Kind == node.KindChunk && to.Index == reachedCount {
 					gateway.kill()
 				}
