@@ -34,6 +34,10 @@ The same run's 149 unchecked batches followed from it: a client delivers no empt
 Outcomes precede a trader's other events. So the gateway now reads part 0, then parts 1 and 2, then 3 to 6, until every batch has shown another record, and it decodes no further.
 A filter by nonce at the ledger would need a new query kind and would still read every part's entry. This change alters no message, so it also serves `Resolve` and older SDKs.
 
+An overload has the opposite shape: thousands of small traders each confirm a refused envelope, and each query made the ledger read up to 25 entries. The ledger rose from 4 to 15 cores.
+After 8 such queries in one batch interval, a gateway now reads each batch once for all traders, keeps the outcomes of the last 100, and answers from memory.
+One budget for all such queries was rejected by argument: it would bound the ledger's load, but leave the statuses pending for minutes.
+
 ## Evidence for a batch number
 
 | Option | Result |

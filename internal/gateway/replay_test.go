@@ -81,6 +81,41 @@ func TestStreamsThatResumeTogetherShareTheirReads(t *testing.T) {
 	require.Less(t, queryCount, len(streamIDs)/2)
 }
 
+func TestManyOutcomeQueriesReadEachBatchOnce(t *testing.T) {
+	cluster, queryCount := gatewaytest.StartCluster(t), 0
+	client := connectClient(t, cluster, 0, 1, 2)
+	client.settleTrade(1)
+	lastBatch := client.settleTrade(2)
+	var requests []*kiwarav1.GetHistory
+	var expected []*kiwarav1.History
+	for index := range 4 {
+		requests = append(requests, &kiwarav1.GetHistory{
+			Trader: uint32(1 + index%2), LastBatch: lastBatch, NewestFirst: index < 2, Kinds: []kiwarav1.RecordKind{kiwarav1.RecordKind_RECORD_KIND_OUTCOME},
+		})
+		expected = append(expected, &kiwarav1.History{Batches: client.callGateway(requests[index]).GetHistory().Batches})
+		require.Len(t, expected[index].Batches, 2)
+	}
+	cluster.Intercept = func(packet *nodetest.Packet) bool {
+		if packet.Kind == ledgerrpc.KindQuery {
+			queryCount++
+		}
+		return true
+	}
+	for wave := range 2 {
+		queryCount = 0
+		requestIDs := make([]uint64, 32)
+		for i := range requestIDs {
+			requestIDs[i] = client.sendRequest(requests[i%len(requests)])
+		}
+		for i, requestID := range requestIDs {
+			page := client.waitForReply(requestID).GetHistory()
+			page.Batch = 0
+			requireEqualMessages(t, expected[i%len(requests)], page)
+		}
+		require.Equal(t, wave == 0, queryCount > 0)
+	}
+}
+
 func TestStreamsOfALostGatewayReadEachBatchOnce(t *testing.T) {
 	cluster, queryCount := gatewaytest.StartCluster(t), 0
 	clients := []*testClient{connectClient(t, cluster, 0, 1, 2), connectClient(t, cluster, 0, 2), connectClient(t, cluster, 0, 2), connectClient(t, cluster, 0, 2)}

@@ -213,6 +213,14 @@ func (r *RecordReader) Reset(section *Section) {
 	r.sectionKind, r.decoder = min(section.Kind, SectionTrader), *codec.NewDecoder(section.Records)
 }
 
+// MeasureOutcomes resets r, and returns the length of the outcomes of section, which precede its other records.
+func (r *RecordReader) MeasureOutcomes(section *Section) (length int) {
+	for r.Reset(section); length < len(section.Records) && RecordKind(section.Records[length]) == RecordOutcome && r.Next(); {
+		length = r.Offset()
+	}
+	return length
+}
+
 // Next reads the next record. It returns false at the end of the section and on error.
 func (r *RecordReader) Next() bool {
 	decoder := &r.decoder

@@ -69,19 +69,10 @@ func (s *outcomeScan) addReplies(replies []*ledgerrpc.Reply) *HistoryPage {
 }
 
 func (s *outcomeScan) observeSlice(batch uint64, slice []byte) {
+	var reader protocol.RecordReader
 	for sections := protocol.NewSliceReader(slice); sections.Next(); {
 		if sections.Kind == protocol.SectionTraderPart && !s.isComplete[batch] {
-			s.isComplete[batch] = !hasOnlyOutcomes(&sections.Section)
+			s.isComplete[batch] = reader.MeasureOutcomes(&sections.Section) < len(sections.Records)
 		}
 	}
-}
-
-func hasOnlyOutcomes(section *protocol.Section) bool {
-	var reader protocol.RecordReader
-	for reader.Reset(section); reader.Next(); {
-		if reader.Kind != protocol.RecordOutcome {
-			return false
-		}
-	}
-	return true
 }

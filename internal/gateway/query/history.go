@@ -3,6 +3,7 @@ package query
 import (
 	"cmp"
 	"math"
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/encoding/protowire"
@@ -52,28 +53,49 @@ func (q *query) planHistory(request *kiwarav1.GetHistory) plan {
 			NewestFirst: request.NewestFirst, EventsOnly: excludedKinds>>protocol.RecordPosting&1 == 1, OrderID: request.ClientOrderId, Proofs: request.Proofs,
 			OutcomesOnly: selected.HasOnlyOutcomes(),
 		}
-		q.service.ledger.ReadHistory(history, onRead(q, func(page ledgerclient.HistoryPage) {
+		if !history.OutcomesOnly || history.OrderID != nil {
+			q.readHistory(history, &selected, request)
+			return
+		}
+		q.service.outcomes.CountRead()
+		q.service.outcomes.FindViews(max(history.FirstBatch, 1), history.LastBatch, func(views []*records.View, isFound bool) {
+			if !isFound {
+				q.readHistory(history, &selected, request)
+				return
+			}
+			if request.NewestFirst {
+				slices.Reverse(views)
+			}
 			var frame []byte
-			q.service.environment.Run(func() { frame = q.encodeHistory(&page, &selected, request) }, func() { q.finish(frame) })
-		}))
+			q.service.environment.Run(func() { frame = q.encodeHistory(views, 0, &selected, request) }, func() { q.finish(frame) })
+		})
 	}}
 }
 
-// encodeHistory returns the reply for a prefix of page. It runs off the event loop.
-func (q *query) encodeHistory(page *ledgerclient.HistoryPage, selected *records.Selection, request *kiwarav1.GetHistory) []byte {
-	defer func() { q.cost += records.GetPageCost(page) }()
+func (q *query) readHistory(history ledgerclient.HistoryQuery, selected *records.Selection, request *kiwarav1.GetHistory) {
+	q.service.ledger.ReadHistory(history, onRead(q, func(page ledgerclient.HistoryPage) {
+		var frame []byte
+		q.service.environment.Run(func() {
+			if views, err := records.NewViews(page.Batches); err != nil {
+				frame = session.EncodeError(q.request.RequestId, records.ConvertError(err))
+			} else {
+				frame = q.encodeHistory(views, getNextBatch(&page, request.NewestFirst), selected, request)
+			}
+			q.cost += records.GetPageCost(&page)
+		}, func() { q.finish(frame) })
+	}))
+}
+
+// encodeHistory returns the reply for a prefix of views. The page after them starts at nextBatch. It runs off the event loop.
+func (q *query) encodeHistory(views []*records.View, nextBatch uint64, selected *records.Selection, request *kiwarav1.GetHistory) []byte {
 	var encoder records.Encoder
 	var body []byte
-	rest, offset := &kiwarav1.History{Batch: q.batch, NextBatch: getNextBatch(page, request.NewestFirst)}, int(request.Offset)
-	for _, batch := range page.Batches {
-		var fragment records.Fragment
-		view, err := records.NewView(batch)
-		if err == nil {
-			fragment, err = encoder.EncodeFragment(view, selected, offset)
-		}
+	rest, offset := &kiwarav1.History{Batch: q.batch, NextBatch: nextBatch}, int(request.Offset)
+	for _, view := range views {
+		fragment, err := encoder.EncodeFragment(view, selected, offset)
 		q.cost, offset = q.cost+fragment.Cost, 0
 		if len(body) > 0 && (err != nil || q.cost > maxHistoryCost || len(body)+len(fragment.Body) > maxHistoryBytes) {
-			rest.NextBatch = batch.Number()
+			rest.NextBatch = view.GetBatch()
 			break
 		}
 		if err != nil {
@@ -83,7 +105,7 @@ func (q *query) encodeHistory(page *ledgerclient.HistoryPage, selected *records.
 			body = protowire.AppendBytes(protowire.AppendTag(body, historyBatchesField, protowire.BytesType), fragment.Body)
 		}
 		if fragment.NextOffset != 0 {
-			rest.NextBatch, rest.NextOffset = batch.Number(), uint64(fragment.NextOffset)
+			rest.NextBatch, rest.NextOffset = view.GetBatch(), uint64(fragment.NextOffset)
 			break
 		}
 	}

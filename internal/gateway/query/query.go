@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"kiwara.example/kiwara/internal/gateway/batchcache"
 	"kiwara.example/kiwara/internal/gateway/budget"
 	"kiwara.example/kiwara/internal/gateway/ledgerclient"
 	"kiwara.example/kiwara/internal/gateway/records"
@@ -56,6 +57,7 @@ type Service struct {
 	getStatus    func() *kiwarav1.NetworkStatus
 	catalog      catalogCache
 	depthCursors depthCursors
+	outcomes     *batchcache.Cache
 
 	// publishedBatch is the last batch whose revocations have been applied.
 	publishedBatch uint64
@@ -89,7 +91,7 @@ type plan struct {
 // NewService returns a Service that answers GetNetworkStatus with the result of getStatus.
 func NewService(environment node.Environment, ledger *ledgerclient.Reader, scheduler *budget.Scheduler, getStatus func() *kiwarav1.NetworkStatus) *Service {
 	return &Service{
-		environment: environment, ledger: ledger, scheduler: scheduler, getStatus: getStatus,
+		environment: environment, ledger: ledger, scheduler: scheduler, getStatus: getStatus, outcomes: newOutcomeCache(environment, ledger),
 		sessionCounts: map[*session.Session]int{}, ownerCounts: map[*session.Owner]int{},
 	}
 }
@@ -126,6 +128,9 @@ func (s *Service) HandleCatalogChange(batch uint64) { s.catalog.recordChange(bat
 
 // HandleProgress takes the last published batch. Call it also periodically, for the timeouts.
 func (s *Service) HandleProgress(publishedBatch uint64) {
+	if publishedBatch > s.publishedBatch {
+		s.outcomes.AdvanceTo(publishedBatch)
+	}
 	s.publishedBatch = publishedBatch
 	if s.catalog.changedBatch == 0 {
 		s.catalog.recordChange(publishedBatch)

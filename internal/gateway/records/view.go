@@ -71,6 +71,17 @@ func NewView(batch *ledgerclient.Batch) (*View, error) {
 	return view, nil
 }
 
+// NewViews indexes each of batches.
+func NewViews(batches []*ledgerclient.Batch) (views []*View, err error) {
+	views = make([]*View, len(batches))
+	for i, batch := range batches {
+		if views[i], err = NewView(batch); err != nil {
+			return nil, err
+		}
+	}
+	return views, nil
+}
+
 // CountSliceBytes returns the length of the slices of batches.
 func CountSliceBytes(batches ...*ledgerclient.Batch) (byteCount int) {
 	for _, batch := range batches {

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"kiwara.example/kiwara/internal/gateway/batchcache"
 	"kiwara.example/kiwara/internal/gateway/budget"
 	"kiwara.example/kiwara/internal/gateway/ledgerclient"
 	"kiwara.example/kiwara/internal/gateway/records"
@@ -64,7 +65,7 @@ func NewPublisher(environment node.Environment, ledger Ledger, scheduler *budget
 		markets:     lane{environment: environment, queue: environment.NewQueue(), workerCount: 1},
 	}
 	p.replayer = &replayer{environment: environment, ledger: ledger, scheduler: scheduler, onPage: p.continueStream}
-	p.replayer.cache = batchCache{environment: environment, ledger: ledger, entries: map[uint64]*cachedBatch{}}
+	p.replayer.cache = batchcache.New(environment, batchcache.Config{BatchCount: cachedBatchCount, MinReadCount: minCachedReplays, ReadHistory: ledger.ReadHistory})
 	p.replayer.recent.executor, p.replayer.old.executor = environment.NewQueue(), environment.NewQueue()
 	return p
 }
@@ -134,7 +135,7 @@ func (p *Publisher) continueStream(current *stream, err error) {
 func (p *Publisher) PublishBatches() {
 	if p.settlements.publishedBatch == 0 {
 		p.markets.publishedBatch = p.ledger.TakenBatch()
-		p.replayer.cache.advanceTo(p.ledger.TakenBatch())
+		p.replayer.cache.AdvanceTo(p.ledger.TakenBatch())
 	}
 	for p.settlements.publishedBatch = p.ledger.TakenBatch(); ; {
 		if p.settledAt == 0 && p.ledger.Watermark() > p.settlements.publishedBatch {
@@ -163,7 +164,7 @@ func (p *Publisher) publishBatch(batch *ledgerclient.Batch) {
 	p.settledAt = 0
 	// This comes second, so that a session sees its own key's revocation.
 	p.onPublish(batch)
-	p.replayer.cache.advanceTo(batch.Number())
+	p.replayer.cache.AdvanceTo(batch.Number())
 	p.reviewStreams(&p.settlements)
 	if p.hasStaleFilter && batch.Number()%filterRebuildIntervalBatches == 0 {
 		p.ledger.UpdateFilter(p.rebuildFilter)

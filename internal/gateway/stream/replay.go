@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"kiwara.example/kiwara/internal/gateway/batchcache"
 	"kiwara.example/kiwara/internal/gateway/budget"
 	"kiwara.example/kiwara/internal/gateway/ledgerclient"
 	"kiwara.example/kiwara/internal/gateway/records"
@@ -30,6 +31,9 @@ const (
 	maxPageBytes       = 16 << 20
 	// minReplayCost is charged for any page.
 	minReplayCost = 50 * time.Microsecond
+	// The cache holds cachedBatchCount batches in full, after one in which minCachedReplays streams replayed.
+	minCachedReplays = 64
+	cachedBatchCount = 32
 )
 
 // replayer gives each stream that is behind one page of history at a time, as a budget.Job.
@@ -41,7 +45,7 @@ type replayer struct {
 	onPage func(*stream, error)
 	// recent has the cheap streams that are a few batches behind, such as those of a failed gateway.
 	recent, old replayQueue
-	cache       batchCache
+	cache       *batchcache.Cache
 }
 
 // replayQueue lets streams at nearby positions share a read.
@@ -84,7 +88,7 @@ func (r *replayer) startIfBehind(current *stream) {
 		queue := &r.old
 		if current.lane.publishedBatch-current.position <= ledgerrpc.RecentHistoryBatches && current.sharesPages() {
 			if queue = &r.recent; !current.selection.Proofs {
-				r.cache.countReplay()
+				r.cache.CountRead()
 			}
 		}
 		queue.waiting = append(queue.waiting, &replay{stream: current, finishJob: finishJob, position: current.position, offset: current.offset})
@@ -157,7 +161,7 @@ func (r *replayer) readPage(executor node.Queue, group []*replay, done func()) {
 		r.readFromLedger(executor, query, group, done)
 		return
 	}
-	r.cache.findViews(query.FirstBatch, query.LastBatch, func(views []*records.View, isFound bool) {
+	r.cache.FindViews(query.FirstBatch, query.LastBatch, func(views []*records.View, isFound bool) {
 		if !isFound {
 			r.readFromLedger(executor, query, group, done)
 			return
@@ -199,12 +203,10 @@ func (r *replayer) finishReplay(finished *replay) {
 }
 
 // encodePage runs off the event loop, which does not change a replaying stream meanwhile.
-func encodePage(page *ledgerclient.HistoryPage, group []*replay) (err error) {
-	views := make([]*records.View, len(page.Batches))
-	for i, batch := range page.Batches {
-		if views[i], err = records.NewView(batch); err != nil {
-			return err
-		}
+func encodePage(page *ledgerclient.HistoryPage, group []*replay) error {
+	views, err := records.NewViews(page.Batches)
+	if err != nil {
+		return err
 	}
 	encodeViews(views, page.LastBatch, records.GetPageCost(page), group)
 	return nil
