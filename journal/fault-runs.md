@@ -158,3 +158,29 @@ The same review found five defects, each of which now has a test.
 | One trader at its credit level stopped a gateway's attestations, which made withholding free | Only saturated CPUs or late batches stop them |
 | A cancel waited 5 s in the SDK behind its trader's orders without credit | Those are refused once it has waited four batches |
 | An archived query of all traders omitted partitions | It selects every partition |
+
+## Review of the flow and archive tests of 0.4.0
+
+By a model that wrote none of these changes.
+
+| Change | Verdict |
+|---|---|
+| The flow model's utilization bound fell from 0.9 to 0.85 | Weaker, in every case, although only one needed it: 0.889 at 1.3 times the capacity. That case now has 0.88, and the others 0.9 again |
+| The start of the ten batches of recovery moved three times after failures | Weaker. The test does not show recovery within ten batches of a fault's end; see the table below. Its wait for the backlog had no bound, and now has one of 30 batches, chosen after these measurements. Its last check could pass without any envelope, and no longer can |
+| The overload test no longer has matchers that advertise nothing; a test of a saturated link replaces that case | Weaker. The steady delay had to be below 700 ms, and may now be 2 s. It is up to 1.69 s. The remaining cases keep their delay bounds |
+| Eight kinds of flood replace the test that a flood adds little delay | Wider but weaker. A flood could add 60 ms, and no other trader could be refused. The delay may now be 700 ms (it is up to 509), and only small traders must be spared |
+| A flood beyond the quota is limited to twice the quota plus 1,024 slots | The behaviour changed, and admits more than the former 1.2 times. The test is exact |
+| The simulator accepts an unusable archived snapshot that faults explain | Slightly weaker than in 0.3.0, and justified. It accepts only that finding, only if the undamaged store never got an intact copy or lost it to a corrupted write, and only if every writer's disk was damaged afterwards |
+
+Batches after the fault's end, over seeds 1 to 6 of the recovery test. The test runs seed 1.
+
+| Fault | The test's ten batches start | Every gateway is open | The last envelope that fails or takes 300 ms ends |
+|---|---|---|---|
+| Stalled shard | 4 to 24 | 1 to 2 | 4 to 24 |
+| Everything paused | 11 to 25 | 10 to 19 | 12 to 25 |
+| Everything killed | 12 to 17 | 13 to 23 | 13 to 27 |
+| Slow links | 2 to 4 | 3 to 7 | 2 to 4 |
+| Slow machines | 2 to 19 | 7 to 11 | 4 to 19 |
+| Paused gateway | 2 to 10 | 1 | 0 to 10 |
+
+In three of the six runs with everything killed, that envelope ended more than ten batches after the start. The test checks only refusals and the envelopes sealed after those ten batches. In seed 1 it is a single envelope that got no outcome, sealed 8 batches after the fault's end; why was not traced.

@@ -23,6 +23,8 @@ const (
 	overloadEnvelopeOperations = 128
 	// smallTrader sends one operation per batch interval, and the traders after it the load.
 	smallTrader = 1
+	// maxBacklogBatches bounds the time from the end of a fault until the work that it has queued is done.
+	maxBacklogBatches = 30
 )
 
 func runOverloadScript(t *testing.T, script func(*simulation)) {
@@ -72,13 +74,15 @@ func (s *simulation) requireNormalFlow(t *testing.T) {
 	for index, details := range s.listGatewayDetails() {
 		require.False(t, details.Congested, "gateway %d", index)
 	}
-	startedAt := s.now
+	startedAt, checkedCount := s.now, 0
 	for _, envelope := range s.offerLoad(0.4, 5) {
 		if envelope.SealedAt >= startedAt || envelope.Disposition == history.DispositionRefused {
 			require.Equal(t, protocol.OutcomeApplied, envelope.Status)
 			require.Less(t, envelope.FinishedAt-envelope.SealedAt, 300*time.Millisecond)
+			checkedCount++
 		}
 	}
+	require.Greater(t, checkedCount, sustainedEnvelopes, "too few of the envelopes have ended")
 }
 
 func TestOverloadSettlesMostOfTheSustainedRateAndSparesTheSmallTrader(t *testing.T) {
@@ -139,7 +143,8 @@ func TestFlowIsNormalTenBatchesAfterAFaultDuringAnOverload(t *testing.T) {
 					backlog = append(backlog, c.pending...)
 				}
 				isPending := func(envelope *clientcore.Envelope) bool { return envelope.Status == clientcore.StatusPending }
-				for slices.ContainsFunc(backlog, isPending) || slices.ContainsFunc(s.listGatewayDetails(), holdsMoreThanABatch) {
+				for batchCount := 0; slices.ContainsFunc(backlog, isPending) || slices.ContainsFunc(s.listGatewayDetails(), holdsMoreThanABatch); batchCount++ {
+					require.Less(t, batchCount, maxBacklogBatches, "the backlog of the fault is still pending")
 					s.offerLoad(0.4, 1)
 				}
 				s.offerLoad(0.4, 10)

@@ -14,8 +14,8 @@ import (
 	"kiwara.example/kiwara/internal/protocol"
 )
 
-// minModelUtilization allows for the controller's swings around targetUtilization.
-const minModelUtilization = 0.85
+// At 1.3 times the capacity, the controller swings around targetUtilization and reaches only minSlightOverloadUtilization.
+const minModelUtilization, minSlightOverloadUtilization = 0.9, 0.88
 
 // newReferenceModel has the mix of the reference workload, and is saturated at a load factor of 1.
 func newReferenceModel(others ...*senderGroup) *model {
@@ -75,7 +75,7 @@ func TestOverloadKeepsTheThroughputAndAShortQueue(t *testing.T) {
 	if testing.Short() {
 		t.Skip("slow under the race detector")
 	}
-	for _, loadFactor := range []float64{1.3, 2, 4} {
+	for loadFactor, utilizationBound := range map[float64]float64{1.3: minSlightOverloadUtilization, 2: minModelUtilization, 4: minModelUtilization} {
 		m := newReferenceModel()
 		m.run(3*time.Second, 0.5)
 		onset, steady := m.run(7*time.Second, loadFactor), m.run(4*time.Second, loadFactor)
@@ -84,7 +84,7 @@ func TestOverloadKeepsTheThroughputAndAShortQueue(t *testing.T) {
 		assert.Less(t, steady.maxDelay, 700*time.Millisecond)
 		// Bundling can make the whole load fit.
 		if slices.ContainsFunc(m.groups, func(group *senderGroup) bool { return group.refusedCount > 0 }) {
-			assert.Greater(t, steady.utilization, minModelUtilization)
+			assert.Greater(t, steady.utilization, utilizationBound)
 		}
 		assert.Less(t, m.run(time.Second, 0.5).lastDelay, 400*time.Millisecond)
 		m.run(2*time.Second, 0.5)
