@@ -1,8 +1,6 @@
 package query
 
 import (
-	"cmp"
-	"container/heap"
 	"slices"
 	"time"
 
@@ -13,6 +11,9 @@ import (
 // QueueCapacity bounds the reads that wait in one queue.
 const QueueCapacity = 1024
 
+// minReadCost is the least that a peer is charged for a read, so that its virtual time always advances.
+const minReadCost = time.Microsecond
+
 // read is one queued read. Exactly one of done and refuse is called, on the event loop.
 type read struct {
 	work         func() (cost time.Duration)
@@ -20,128 +21,86 @@ type read struct {
 }
 
 // fairQueue submits reads to each of its node.Queues one at a time, so other work in that queue waits for at
-// most one. It is a start-time fair queue: the client that has used the least time goes next, and a
-// client that was idle starts level with the one being served. So a client with one read at a time
-// waits for the running read and for other such clients, however much any client has queued. The first read
-// of such a client also advances virtualTime by its fair share, so a stream of them starves no other client.
+// most one. It divides its time and capacity among the peers, and only then among each peer's clients, because a
+// gateway can invent client IDs. The peer that has used the least time goes next, and an idle peer saves up no time.
 type fairQueue struct {
 	idleExecutors []node.Queue
-	clients       map[ledgerrpc.ClientID]*client
-	// waiting holds every client except those whose reads are running.
-	waiting     clientHeap
-	queuedCount int
-	// busyCount counts the clients that have a queued read.
-	busyCount    int
-	virtualTime  time.Duration
-	arrivalCount uint64
-	// maxClientReads is an upper bound on any client's queued reads, which lets a refusal take constant time.
-	maxClientReads int
-}
-
-type client struct {
-	id    ledgerrpc.ClientID
-	reads []read
-	// startTime is the virtual time of the first of reads. arrival orders equal times.
-	startTime time.Duration
-	arrival   uint64
-	wasServed bool
+	peers         []*peerQueue
+	queuedCount   int
+	virtualTime   time.Duration
 }
 
 func newFairQueue(executors ...node.Queue) *fairQueue {
-	return &fairQueue{idleExecutors: executors, clients: map[ledgerrpc.ClientID]*client{}}
+	return &fairQueue{idleExecutors: executors}
 }
 
-// add queues a read. A full queue refuses the newest read of the client that has the most.
-func (q *fairQueue) add(id ledgerrpc.ClientID, added read) {
-	owner := cmp.Or(q.clients[id], &client{id: id, startTime: q.virtualTime})
-	if q.queuedCount == QueueCapacity && !q.evictRead(len(owner.reads)+2) {
+func (q *fairQueue) getPeer(id node.ID) *peerQueue {
+	for _, peer := range q.peers {
+		if peer.id == id {
+			return peer
+		}
+	}
+	added := &peerQueue{id: id, clients: map[ledgerrpc.ClientID]*client{}}
+	q.peers = append(q.peers, added)
+	return added
+}
+
+// add queues a read. A full queue refuses the newest read of the largest client of the peer that has the most.
+func (q *fairQueue) add(from node.ID, id ledgerrpc.ClientID, added read) {
+	peer := q.getPeer(from)
+	if q.queuedCount < QueueCapacity {
+		q.queuedCount++
+	} else if !q.evictRead(peer, id) {
 		added.refuse()
 		return
 	}
-	if len(owner.reads) == 0 {
-		q.busyCount++
-	}
-	if owner.reads, q.queuedCount = append(owner.reads, added), q.queuedCount+1; q.clients[id] == nil {
-		q.clients[id] = owner
-		q.enqueueClient(owner)
-	}
-	q.maxClientReads = max(q.maxClientReads, len(owner.reads))
+	peer.addRead(id, added)
 	q.runNext()
 }
 
-// evictRead refuses a read of the client with the most, if it has at least minCount.
-func (q *fairQueue) evictRead(minCount int) bool {
-	if q.maxClientReads < minCount {
-		return false
+// evictRead refuses a queued read for one of client id of peer, unless that would only exchange two shares.
+func (q *fairQueue) evictRead(peer *peerQueue, id ledgerrpc.ClientID) bool {
+	largest := slices.MaxFunc(q.peers, func(a, b *peerQueue) int { return a.queuedCount - b.queuedCount })
+	if largest.queuedCount >= peer.queuedCount+2 {
+		return largest.evictRead(1)
 	}
-	largest := &client{}
-	for _, other := range q.clients {
-		if cmp.Or(cmp.Compare(len(other.reads), len(largest.reads)), cmp.Compare(other.id, largest.id)) > 0 {
-			largest = other
-		}
-	}
-	count := len(largest.reads)
-	if q.maxClientReads = count; count < minCount {
-		return false
-	}
-	largest.reads[count-1].refuse()
-	largest.reads, q.queuedCount = slices.Delete(largest.reads, count-1, count), q.queuedCount-1
-	return true
+	return peer.evictRead(peer.countReads(id) + 2)
 }
 
-func (q *fairQueue) enqueueClient(c *client) {
-	q.arrivalCount++
-	c.arrival = q.arrivalCount
-	heap.Push(&q.waiting, c)
+// selectPeer returns the peer with the earliest startTime among those with waiting clients, or nil.
+func (q *fairQueue) selectPeer() (earliest *peerQueue) {
+	for _, peer := range q.peers {
+		if len(peer.waiting) > 0 && (earliest == nil || peer.startTime < earliest.startTime) {
+			earliest = peer
+		}
+	}
+	return earliest
 }
 
 func (q *fairQueue) runNext() {
-	for len(q.idleExecutors) > 0 && len(q.waiting) > 0 {
-		next := heap.Pop(&q.waiting).(*client)
-		if q.virtualTime = max(q.virtualTime, next.startTime); len(next.reads) > 0 {
-			q.runRead(next)
-		} else {
-			delete(q.clients, next.id)
+	for len(q.idleExecutors) > 0 {
+		peer := q.selectPeer()
+		if peer == nil {
+			return
+		}
+		if owner, next := peer.takeRead(); owner != nil {
+			q.runRead(peer, owner, next)
 		}
 	}
 }
 
-// runRead keeps c queued even without reads, so that it cannot shed its cost by sending one read at a time.
-func (q *fairQueue) runRead(c *client) {
-	running := c.reads[0]
-	c.reads[0] = read{}
-	c.reads, q.queuedCount = c.reads[1:], q.queuedCount-1
+func (q *fairQueue) runRead(peer *peerQueue, owner *client, running read) {
+	q.queuedCount--
+	q.virtualTime = max(q.virtualTime, peer.startTime)
+	peer.startTime = q.virtualTime
 	executor := q.idleExecutors[0]
 	q.idleExecutors = slices.Delete(q.idleExecutors, 0, 1)
-	if len(c.reads) == 0 {
-		q.busyCount--
-	}
 	var cost time.Duration
 	executor.Run(func() { cost = running.work() }, func() {
-		if !c.wasServed {
-			q.virtualTime += cost / time.Duration(q.busyCount+1)
-		}
-		c.startTime, c.wasServed, q.idleExecutors = c.startTime+cost, true, append(q.idleExecutors, executor)
-		q.enqueueClient(c)
+		peer.startTime += max(cost, minReadCost)
+		peer.finishRead(owner, cost)
+		q.idleExecutors = append(q.idleExecutors, executor)
 		q.runNext()
 		running.done()
 	})
-}
-
-// clientHeap implements heap.Interface.
-type clientHeap []*client
-
-func (h *clientHeap) Len() int      { return len(*h) }
-func (h *clientHeap) Swap(i, j int) { (*h)[i], (*h)[j] = (*h)[j], (*h)[i] }
-func (h *clientHeap) Push(c any)    { *h = append(*h, c.(*client)) }
-
-func (h *clientHeap) Less(i, j int) bool {
-	a, b := (*h)[i], (*h)[j]
-	return cmp.Or(cmp.Compare(a.startTime, b.startTime), cmp.Compare(a.arrival, b.arrival)) < 0
-}
-
-func (h *clientHeap) Pop() any {
-	last := (*h)[len(*h)-1]
-	*h = slices.Delete(*h, len(*h)-1, len(*h))
-	return last
 }

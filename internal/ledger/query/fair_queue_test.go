@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
 )
 
@@ -23,6 +24,7 @@ func (q *manualQueue) runOne() {
 type queueScript struct {
 	manualQueue
 	queue         *fairQueue
+	gateway       node.ID
 	usedTimes     map[ledgerrpc.ClientID]time.Duration
 	refusalCounts map[ledgerrpc.ClientID]int
 }
@@ -35,7 +37,7 @@ func newQueueScript() *queueScript {
 
 func (s *queueScript) addReads(id ledgerrpc.ClientID, count int, cost time.Duration) {
 	for range count {
-		s.queue.add(id, read{func() time.Duration { return cost }, func() { s.usedTimes[id] += cost }, func() { s.refusalCounts[id]++ }})
+		s.queue.add(s.gateway, id, read{func() time.Duration { return cost }, func() { s.usedTimes[id] += cost }, func() { s.refusalCounts[id]++ }})
 	}
 }
 
@@ -70,7 +72,7 @@ func TestClientsGetEqualTimeWhateverTheirReadsCost(t *testing.T) {
 	for len(s.items) > 0 {
 		s.runOne()
 	}
-	require.Empty(t, s.queue.clients)
+	require.Empty(t, s.queue.getPeer(s.gateway).clients)
 }
 
 func TestArrivingClientsDoNotStarveAKnownOne(t *testing.T) {
@@ -84,5 +86,47 @@ func TestArrivingClientsDoNotStarveAKnownOne(t *testing.T) {
 		}
 	}
 	require.Greater(t, s.usedTimes[1], arrivalCount/5*time.Millisecond)
-	require.Less(t, len(s.queue.clients), 20, "served clients are not released")
+	require.Less(t, len(s.queue.getPeer(s.gateway).clients), 20, "served clients are not released")
+}
+
+func TestInventedClientsOfOneGatewayNeitherRefuseNorDelayAnother(t *testing.T) {
+	const firstInvented, readCount = 100, 200
+	s := newQueueScript()
+	next := ledgerrpc.ClientID(firstInvented)
+	fillQueue := func() {
+		s.gateway = node.Gateway(0)
+		for ; s.refusalCounts[next-1] == 0; next++ {
+			s.addReads(next, 1, time.Millisecond)
+		}
+		next++
+	}
+	fillQueue()
+	s.gateway = node.Gateway(1)
+	s.addReads(1, readCount, time.Millisecond/10)
+	require.Zero(t, s.refusalCounts[1])
+	// Each gateway gets half of the time, so the reads of client 1 alternate with a tenth as many others.
+	for range readCount + readCount/10 + 1 {
+		fillQueue()
+		s.runOne()
+	}
+	require.Equal(t, readCount*time.Millisecond/10, s.usedTimes[1])
+	require.LessOrEqual(t, s.queue.queuedCount, QueueCapacity)
+	for len(s.items) > 0 {
+		s.runOne()
+	}
+	for id := ledgerrpc.ClientID(firstInvented); id < next; id++ {
+		require.False(t, s.usedTimes[id] > 0 && s.refusalCounts[id] > 0, "the read of client %d was both served and refused", id)
+	}
+	require.Zero(t, s.queue.queuedCount)
+}
+
+func TestReadsWithoutACostDoNotStarveAnotherGateway(t *testing.T) {
+	s := newQueueScript()
+	s.addReads(1, 100, 0)
+	s.gateway = node.Gateway(1)
+	s.addReads(2, 2, minReadCost)
+	for range 5 {
+		s.runOne()
+	}
+	require.Equal(t, 2*minReadCost, s.usedTimes[2])
 }

@@ -1,5 +1,5 @@
 // Package query answers gateways' queries and peers' fetches, off the event loop. Each read
-// has a bounded cost, clients share the time fairly, and the commit path waits for none of them.
+// has a bounded cost, peers and their clients share the time fairly, and the commit path waits for none of them.
 package query
 
 import (
@@ -18,6 +18,9 @@ const maxRepeatedFetches = 3
 const archiveExecutorCount = 8
 
 const shardBits = 16
+
+// fetchClient is the client of a peer's fetches. No query of an archived batch has it, because no shard has that index.
+const fetchClient ledgerrpc.ClientID = 1<<shardBits - 1
 
 // Config holds what a Server reads.
 type Config struct {
@@ -76,7 +79,7 @@ func (s *Server) HandleQuery(from node.ID, query *ledgerrpc.Query) {
 		// A client has one read running at a time, but the parts of its page should wait for the store together.
 		client = client<<shardBits | ledgerrpc.ClientID(query.Shard)
 	}
-	queue.add(client, read{
+	queue.add(from, client, read{
 		work: func() time.Duration {
 			reply, err := s.answerQuery(query)
 			reply.ID = query.ID
@@ -167,7 +170,7 @@ func (s *Server) serveBatch(peer node.ID, batch uint64, shards []int, encode fun
 	if s.config.History.IsPruned(batch) {
 		queue = s.archivedReads
 	}
-	queue.add(ledgerrpc.ClientID(peer.Index)<<8|ledgerrpc.ClientID(peer.Role), read{
+	queue.add(peer, fetchClient, read{
 		work: func() time.Duration {
 			var entry *ledgerrpc.Entry
 			if entry, err = s.config.History.ReadShards(batch, shards); err == nil {
