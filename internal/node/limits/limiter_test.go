@@ -81,6 +81,14 @@ func (r *receiver) flood(from node.ID, intervalCount, byteCount int, kinds ...no
 	}
 }
 
+// expireStartAllowance sends heartbeats until staleResponseBytes no longer applies to from's next frame.
+func (r *receiver) expireStartAllowance(from node.ID) {
+	for range 2 {
+		r.admit(from, unknownKind, 0)
+		time.Sleep(expectationPeriod)
+	}
+}
+
 func TestEveryRowBoundsAFlood(t *testing.T) {
 	const intervalCount = 10
 	for route, row := range NewTable(new(protocol.DefaultParameters())) {
@@ -95,6 +103,7 @@ func TestEveryRowBoundsAFlood(t *testing.T) {
 			smallCount := r.flood(node.ID{Role: route.From}, intervalCount, 1, route.Kind)
 			require.InDelta(t, (intervalCount+burstIntervals)*rate.Count, smallCount, float64(rate.Count), "%+v", route)
 			if row.MaxBytes > SmallMessageBytes {
+				r.expireStartAllowance(node.ID{Role: route.From, Index: 1})
 				largeCount := r.flood(node.ID{Role: route.From, Index: 1}, intervalCount, row.MaxBytes, route.Kind)
 				require.LessOrEqual(t, (largeCount-1)*row.MaxBytes, (intervalCount+burstIntervals)*rate.Bytes, "%+v", route)
 			}
@@ -121,6 +130,21 @@ func TestResponseIsReadOncePerRequest(t *testing.T) {
 		shouldRead, _ = r.admit(node.Matcher(0), peers.KindSnapshotPart, 1)
 		require.False(t, shouldRead)
 		require.Empty(t, r.ListSuspended())
+	})
+}
+
+func TestResponsesToThePreviousProcessDelayNothing(t *testing.T) {
+	runReceiver(t, node.RoleMatcher, func(r *receiver) {
+		for range staleResponseBytes / miB {
+			shouldRead, delay := r.admit(node.Matcher(0), peers.KindSnapshotPart, miB)
+			require.False(t, shouldRead)
+			require.Zero(t, delay)
+		}
+		r.requireReadAtOnce(node.Matcher(0), peers.KindShares, 64*kiB)
+		r.DeliverConnection(node.Matcher(0), true)
+		require.True(t, r.AdmitConnection(node.Matcher(0)))
+		_, delay := r.admit(node.Matcher(0), peers.KindSnapshotPart, miB)
+		require.Greater(t, delay, time.Second, "a new connection renewed the allowance")
 	})
 }
 

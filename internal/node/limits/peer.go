@@ -17,6 +17,9 @@ const (
 	// Every event waits for the unhandled messages of each flooding matcher, so it may have few.
 	maxUnhandledMessages        = 256
 	maxUnhandledMatcherMessages = 4
+	// staleResponseBytes may be discarded without delay, once per peer, in the first expectationPeriod
+	// or two. It covers the responses to requests of the receiver's previous process.
+	staleResponseBytes = node.MaxPayloadBytes
 )
 
 // peer is the state of one sender. It outlasts the sender's connections.
@@ -42,6 +45,7 @@ func newPeer(id node.ID, rows map[Route]*Row, now, interval time.Duration) *peer
 		id: id, unhandled: semaphore.NewWeighted(maxUnhandledBytes), quotas: map[node.Kind]*quota{},
 		discards: newQuota(DiscardRate, now, interval), connections: newQuota(connectionRate, now, interval), requests: map[node.Kind]*requestQueue{},
 	}
+	p.discards.addExpected(now, Rate{Bytes: staleResponseBytes})
 	for _, row := range rows {
 		if row.From == id.Role && row.Service != nil {
 			p.requests[row.Kind] = &requestQueue{service: row.Service, responseBytes: newAllowance(row.Service.Bytes, now, interval)}
