@@ -148,6 +148,12 @@ By a model that wrote none of these changes.
 | The promise check models the reservations of rules 2 | Stricter: a read of reserved funds must be exact |
 | A damaged archived snapshot is its own finding | As strict. The audit now also recomputes the later batches |
 | The generator joins a trader's local refusals in one record | As strict: each operation keeps its intended time, and counts as failed |
+| `TestGatewayDiesDuringABroadcast` kills the client's current gateway | As strict: that gateway must still die in the broadcast, and the envelope must apply within 1 s without a charge |
+| The upgrade test trades at 101, not 50, and ignores the batch that `order status` reflects | As strict: the network of 0.3.0 has a 10% band and orders from 101, and that batch advances. It now amends to rules 3, so it no longer trades across an amendment to rules 2 |
+| The FIX full-disk test reads the state after a restart | As strict. The failed entry is now applied in memory, so the test also requires that every later flush fails, without which no message is written |
+| The FIX logon-gap test expects NextExpectedMsgSeqNum (789) instead of a ResendRequest | The behaviour changed for a logon with that field. New cases keep the ResendRequest for one without, and cover a reset |
+| The benchmark's test has four more client faults and one more second, and requires byte counts | Stricter: no expectation was removed |
+| The SDK's large-batch test has the default limits again | Stricter: it had 100 unsettled batches and an expiry of 200 |
 
 The same review found five defects, each of which now has a test.
 

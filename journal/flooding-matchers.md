@@ -88,10 +88,16 @@ A model that did not write the code read each handler against the table. Each fi
 | A repeated fragment request was served again, and extended the transfer | A gateway could have a ledger node's event loop copy 1 GiB per interval, given one message above 32 MiB | Each fragment is sent once |
 | An order scan searched a query's instruments linearly | 65,536 comparisons for each of 32,768 rows, from a faulty gateway | Binary search |
 
+Two more findings were fixed later, each with a test that failed first, and without a benchmark:
+
+- A ledger node's fair queues trusted a gateway's client IDs, so 1,024 invented clients had all 200 reads of another gateway refused. Time and capacity are now divided by peer first.
+  The total stays 1,024 reads, because a query can take 4 MiB. A trader that uses several gateways has a share of each.
+- A response to a request of the receiver's previous process was discarded at 64 KiB per interval: the first MiB waited 2.2 s, and each further one costs 3.2 s. Now 32 MiB per peer are discarded at once,
+  for 5 to 10 s from the first contact and once per process. The table's flood test lets that expire before it counts large messages. A block response has a rate of its own, and still waits for it.
+  This does not explain the [slow orders after a restart of all nodes](sites.md), because no process that received such a request survives that.
+
 Found by reading, and left:
 
-- A ledger node's fair queues trust the client IDs in a gateway's queries. A faulty gateway that keeps 1,024 invented clients queued has that kind of read refused for all other gateways. The fix is a queue per gateway above those per client.
 - Every valid chunk from a gateway raises the matchers' expected shares, also a duplicate. So a faulty gateway lifts a faulty matcher's byte limit by 96 bytes per envelope that it sends, and can itself send 128 MiB per interval.
-- A response to a request of the receiver's previous process is discarded at 64 KiB per interval, and delays that peer's other large messages by 3.2 s per MiB. That needs a restart within the time that the peer takes to answer.
 - A gateway or ledger node that lacks a matcher's key replacement suspends up to f correct matchers for certificates that it cannot verify. A new connection delivers only eight live amendments before other messages.
 - Requests for old excerpts have no `Service`. A faulty gateway keeps one reader of each ledger node busy, and shares it equally with the other peers.
