@@ -152,6 +152,7 @@ func (o *outbox) expireEnvelopes(settledBatch, deliveredBatch uint64, checkExpir
 		case envelope.ExpiryBatch > settledBatch, envelope.hasExpiryCheck:
 		case envelope.mayExecuteUnacknowledged():
 			envelope.hasExpiryCheck = true
+			envelope.releaseQuota() // No later batch can admit it.
 			checkExpiry(envelope)
 		default:
 			o.finisher.finishEnvelope(envelope, StatusExpired, envelope.ExpiryBatch, envelope.Err)

@@ -65,3 +65,14 @@ func TestChangedQuotaIsReadAgain(t *testing.T) {
 	h.answerQuota(8192)
 	require.Equal(t, 8192, h.cutBatchWith(startBatch+41, protocol.VerdictAdmitted))
 }
+
+func TestUnconfirmedExpiryHoldsNoQuota(t *testing.T) {
+	h := startLargeSubmission(t, newPlaceOrder(1))
+	h.answerQuota(protocol.MaxBodyOperations)
+	dropped := h.core.outbox.selectPending((*Envelope).awaitsVerdict)
+	require.Len(t, dropped, 1)
+	h.deliverMessages(newSettledBatch(dropped[0].ExpiryBatch))
+	h.advanceTime(100 * time.Millisecond)
+	require.Equal(t, StatusPending, dropped[0].Status)
+	require.Len(t, h.core.outbox.selectPending(h.core.outbox.needsVerdict), 1, "the next envelope has been sent")
+}

@@ -136,6 +136,7 @@ export class Outbox implements Channel {
         continue;
       } else if (mayExecuteUnacknowledged(envelope)) {
         envelope.hasExpiryCheck = true;
+        this.#releaseQuota(envelope); // No later batch can admit it.
         this.#unconfirmed.push(envelope);
       } else {
         this.#failEnvelope(envelope, "expired", envelope.expiryBatch, envelope.lastRefusal);
