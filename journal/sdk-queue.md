@@ -25,6 +25,7 @@ Unless stated, figures are single short runs on a 32-core machine whose load ave
 | A window on unacknowledged slots (chosen) | Exact for any timing of cuts and resends. It reaches the whole quota only while an acknowledgment takes less than one interval |
 
 The client reads its quota when it first needs more than one envelope, and again every ten batches while it is limited. Two processes of one trader can still exceed it together.
+An envelope that awaits the confirmation of its expiry at first kept its slots, which could block a trader for five minutes.
 Starting from a default below 1,024 slots (810c725) was reverted: in simulator seeds such as 2183 it refused honest envelopes as overloaded. A trader with such a quota can get `over_quota`.
 
 ## Failover
@@ -42,7 +43,12 @@ Starting from a default below 1,024 slots (810c725) was reverted: in simulator s
 | A killed gateway, afterwards, at a load average of about 130 | 1,831, 2,255 | 0 |
 | A silent gateway, the same | 4,334, 6,254 | 16.5% |
 
-The last run was overloaded by other work. The two runs with a killed gateway delayed mostly the market makers, before their acknowledgments; the cause was not traced, and no quiet machine was free.
+The last run was overloaded by other work. The two runs with a killed gateway delayed mostly the market makers, before their acknowledgments.
+
+Later short runs, all at load averages of 60 to 240, had p99 293 ms with 2,000 connections. With 40,000 it was 1,698 before replays carried certificates, and 728, 1,135 and 1,090 afterwards.
+The host's load differed too much to credit that change. In the last run the market makers logged their failovers. The one connection reset among them came 945 ms after the kill,
+so the gateway looked silent, and its five market makers had new streams 420 to 1,130 ms after the kill. The hot trader's took 640 ms, and its resent envelopes 430 ms more.
+No run on a quiet machine has been compared with 0.3.0.
 
 ## One trader's rate
 
@@ -51,6 +57,8 @@ Go had p99 383 ms at 100,000 orders/s, and TypeScript 273 ms at 25,000. Integers
 
 In one run of 60 s, beside test suites, TypeScript had p99 279 ms and no failure. Go failed after 49 s: the gateway refused signed envelopes for lack of credit while 948 awaited a cut,
 and they expired. That is over a second of its traffic, so the cuts had probably stalled; it was not traced.
+Of two more runs on a busy host, one had p99 2,594 ms and no failure. In the other the SDK refused calls from 13 s on, because 262,144 slots were unacknowledged, while the nodes logged
+no batch more than 350 ms late. So the delay is probably in the client's process, where every call and every received frame takes one lock; it was not profiled.
 
 ## The SDK's CPU time
 

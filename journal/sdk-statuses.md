@@ -38,6 +38,11 @@ An overload has the opposite shape: thousands of small traders each confirm a re
 After 8 such queries in one batch interval, a gateway now reads each batch once for all traders, keeps the outcomes of the last 100, and answers from memory.
 One budget for all such queries was rejected by argument: it would bound the ledger's load, but leave the statuses pending for minutes.
 
+| One run each, on one busy machine | Before | After |
+|---|---|---|
+| One market maker with 90% of 600,000/s for 25 s: time from the end of the load until every status is final, of which about 5 s is the expiry itself | 14 s | 8 s, without the cache |
+| 2,000,000/s offered for 20 s, before and after the cache: ledger cores; settled per second; p99, ms | 6.5; 368,000; 6,554 | 3.0; 560,000; 1,790 |
+
 ## Evidence for a batch number
 
 | Option | Result |
