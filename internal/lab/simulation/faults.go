@@ -176,7 +176,9 @@ func (i *injector) flipBits(*machine) {
 	i.hasFlippedBits = true
 	directory := drawElement(i.simulation, []string{"", "votes", "chunks", "snapshots"})
 	for _, m := range i.machines[:len(i.network.Matchers)] {
+		before := i.monitor.chain.readLogs(m)
 		i.logger.Info("flipped a bit", "node", m.id, "file", m.disk.FlipBitIn(i.random, directory))
+		m.bitFlip = bitFlip{before, i.monitor.chain.readLogs(m)}
 		if i.drawChance(0.8) {
 			m.kill()
 			m.start()

@@ -40,6 +40,8 @@ type machine struct {
 	faulty bool
 	// behavior is how a matcher lies.
 	behavior string
+	// bitFlip is zero until injector.flipBits has run.
+	bitFlip bitFlip
 
 	clockOffset time.Duration
 	// clockPercent is the rate of the monotonic clock.

@@ -86,7 +86,7 @@ func (c *chainMonitor) checkCorrectVote(from *machine, vote *consensus.Vote) {
 // would survive a power loss. It finds each by its signature.
 func (c *chainMonitor) checkDurability(from *machine, vote *consensus.Vote) {
 	s, synced := c.simulation, from.disk.Crash(nil).Root()
-	if !bytes.Contains(c.readDirectory(synced, "votes"), vote.Signature[:]) {
+	if !from.bitFlip.containsSignature(c.readDirectory(synced, "votes"), vote.Signature[:]) {
 		s.reportViolation("%v sent its %v vote in view %d before the vote was synced", from.id, vote.Kind, vote.Subject.View)
 	}
 	if vote.Kind != consensus.Notarize || c.blocks[vote.Subject] == nil {
@@ -95,11 +95,30 @@ func (c *chainMonitor) checkDurability(from *machine, vote *consensus.Vote) {
 	chunkLog := c.readDirectory(synced, "chunks")
 	for _, report := range slices.Concat(c.decodeMarkers(vote.Subject)...) {
 		for _, chunk := range report.Chunks {
-			if report.Phase == sequencer.PhaseClose && !bytes.Contains(chunkLog, c.chunkSignatures[chunk.Digest]) {
+			if report.Phase == sequencer.PhaseClose && !from.bitFlip.containsSignature(chunkLog, c.chunkSignatures[chunk.Digest]) {
 				s.reportViolation("%v voted for %v before chunk %v was synced", from.id, report.MarkerID, chunk.Digest)
 			}
 		}
 	}
+}
+
+// bitFlip holds a matcher's vote and chunk logs before and after an injected bit flip.
+type bitFlip struct{ before, after []byte }
+
+// containsSignature reports whether log contains signature, either intact or with exactly the
+// injected flip. A matcher corrects that bit on each read, and does not rewrite the file.
+func (f bitFlip) containsSignature(log, signature []byte) bool {
+	if bytes.Contains(log, signature) {
+		return true
+	}
+	offset := bytes.Index(f.before, signature)
+	return offset >= 0 && bytes.Contains(log, f.after[offset:offset+len(signature)])
+}
+
+// readLogs returns the concatenated vote and chunk logs of m, including unsynced writes.
+func (c *chainMonitor) readLogs(m *machine) []byte {
+	root := m.disk.Clone().Root() // readDirectory creates a missing directory.
+	return append(c.readDirectory(root, "votes"), c.readDirectory(root, "chunks")...)
 }
 
 // readDirectory returns the concatenated files of a subdirectory of root.
