@@ -72,3 +72,7 @@ and the rest of the profile is flat, so only signatures are substituted.
 | An honest trader was charged | The new check was too wide: a gateway's slow network delays its client links, which no gateway can tell from withholding |
 
 On commit e114bd6, 122,970 new seeds in ranges from 8,000,000 and 10,320,000 had one failure. Seed 10321853 was a false report of P7 by the checker, and passes since its correction.
+
+Seed 40251113 (1 of 44,800 on a4b0bca) falsely reported a vote before a chunk's sync. `bit_flips` had hit the signature of the synced chunk,
+which the matcher corrects on each read, and the monitor searched the raw log for that signature. The monitor now also accepts the signature
+with exactly the injected flip, if the log held it intact before. Reproducing the report needs the small segments of `simulate seeds`.
