@@ -89,8 +89,10 @@ func (b *Batch) ComputeEnvelopeCost(envelope *protocol.BatchEnvelope, outcome *p
 	isWasted := outcome.Status == protocol.OutcomeMalformed || outcome.Status == protocol.OutcomeKeyRevoked
 	switch {
 	case b.Version >= protocol.Rules3 && (isWasted || outcome.Status == protocol.OutcomeApplied):
-		unusedSlots := max(0, 1<<envelope.SizeClass-paddedSlotsPerOperation*len(outcome.Results))
-		return unusedSlots * max(1, int(envelope.QuotaSlots)>>envelope.SizeClass)
+		slotCount := 1 << envelope.SizeClass
+		unusedSlots := max(0, slotCount-paddedSlotsPerOperation*len(outcome.Results))
+		// QuotaSlots of a compact envelope need not be a multiple of slotCount. The quotient is rounded up.
+		return (unusedSlots*max(slotCount, int(envelope.QuotaSlots)) + slotCount - 1) / slotCount
 	case isWasted:
 		return 1
 	}
