@@ -3,7 +3,10 @@ package simulation
 import (
 	"context"
 	"fmt"
+	"log/slog"
 	"slices"
+	"strings"
+	"syscall"
 	"time"
 
 	"kiwara.example/kiwara/internal/ledger"
@@ -34,7 +37,7 @@ type archiveStores struct {
 	readDelays   [2]time.Duration
 	accruedDelay time.Duration
 	isFaulty     bool
-	// writers holds, for each object that a matcher has written, those of its writers whose disks are undamaged since.
+	// writers holds, for each object that a matcher has written, those of its writers that can still repair it.
 	writers map[string][]*machine
 	// isKeptIntact is set for the matchers' objects whose latest stored copy in durableStore was written without a fault.
 	isKeptIntact map[string]bool
@@ -73,8 +76,35 @@ func (a *archiveStores) recordDiskDamage(damaged *machine) {
 	}
 }
 
-// isAbandonedSnapshot reports whether finding is about a snapshot that durableStore lacks and no matcher can repair, because the
-// disk of each that wrote it was damaged afterwards. A matcher that has skipped a snapshot is the only one to archive the next.
+// dropRecorder is a log handler that removes writer from the writers of each object that it drops because its disk is full.
+type dropRecorder struct {
+	slog.Handler
+	archive *archiveStores
+	writer  *machine
+}
+
+func (d dropRecorder) Enabled(ctx context.Context, level slog.Level) bool {
+	return level == slog.LevelError || d.Handler.Enabled(ctx, level)
+}
+
+func (d dropRecorder) Handle(ctx context.Context, record slog.Record) error {
+	if record.Message == "dropped an object that a store lacks" {
+		values := map[string]string{}
+		for attribute := range record.Attrs {
+			values[attribute.Key] = attribute.Value.String()
+		}
+		if writers, isWritten := d.archive.writers[values["object"]]; isWritten && strings.Contains(values["reason"], syscall.ENOSPC.Error()) {
+			d.archive.writers[values["object"]] = slices.DeleteFunc(writers, func(writer *machine) bool { return writer == d.writer })
+		}
+	}
+	if !d.Handler.Enabled(ctx, record.Level) {
+		return nil
+	}
+	return d.Handler.Handle(ctx, record)
+}
+
+// isAbandonedSnapshot reports whether finding is about a snapshot that durableStore lacks and no matcher can repair, because the disk of each
+// that wrote it was too full to spool it, or was damaged afterwards. A matcher that has skipped a snapshot is the only one to archive the next.
 func (a *archiveStores) isAbandonedSnapshot(finding string) bool {
 	var batch uint64
 	_, err := fmt.Sscanf(finding, "the snapshot of batch %d is unusable", &batch)

@@ -1,6 +1,8 @@
 package simulation
 
 import (
+	"log/slog"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -22,4 +24,19 @@ func TestSnapshotIsAbandonedOnlyIfFaultsExplainItsLoss(t *testing.T) {
 		a.recordDiskDamage(writer)
 		require.Equal(t, fault != memorystore.NoFault, a.isAbandonedSnapshot(finding), "fault %d", fault)
 	}
+}
+
+func TestDroppedSnapshotIsAbandonedOnlyIfTheDiskWasFull(t *testing.T) {
+	const finding, name = "the snapshot of batch 15 is unusable: invalid", "snapshots/000000000015"
+	writer := &machine{}
+	a := &archiveStores{writers: map[string][]*machine{name: {writer}}}
+	logDrop := func(m *machine, object string, reason error) {
+		slog.New(dropRecorder{slog.DiscardHandler, a, m}).Error("dropped an object that a store lacks", "object", object, "reason", reason)
+	}
+	logDrop(writer, name, syscall.EIO)
+	logDrop(writer, "snapshots/000000000018", syscall.ENOSPC)
+	logDrop(&machine{}, name, syscall.ENOSPC)
+	require.False(t, a.isAbandonedSnapshot(finding))
+	logDrop(writer, name, syscall.ENOSPC)
+	require.True(t, a.isAbandonedSnapshot(finding))
 }

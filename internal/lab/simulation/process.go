@@ -89,7 +89,9 @@ func (p *process) Fail(err error) {
 	p.machine.kill()
 }
 
-func (p *process) Logger() *slog.Logger { return p.logger }
+func (p *process) Logger() *slog.Logger {
+	return slog.New(dropRecorder{p.logger.Handler(), &p.simulation.archive, p.machine})
+}
 
 func (p *process) Metrics() node.Metrics { return p }
 
