@@ -76,3 +76,13 @@ On commit e114bd6, 122,970 new seeds in ranges from 8,000,000 and 10,320,000 had
 Seed 40251113 (1 of 44,800 on a4b0bca) falsely reported a vote before a chunk's sync. `bit_flips` had hit the signature of the synced chunk,
 which the matcher corrects on each read, and the monitor searched the raw log for that signature. The monitor now also accepts the signature
 with exactly the injected flip, if the log held it intact before. Reproducing the report needs the small segments of `simulate seeds`.
+
+## Seeds 41250155 and 41240192
+
+Seed 41250155 was a defect in rules 3. Clearing truncated the quota weight of a compact envelope's slot to an integer, so 4 wasted slots that use 7 of the quota cost 4.
+The matchers therefore throttled a trader later than the checker's model, which follows `docs/market-rules.md`.
+Clearing now multiplies first, and rounds up per envelope.
+
+Seed 41240192 was a false report. The only writer of snapshot 15 had a full disk while the durable store corrupted writes, so it dropped the snapshot, as `docs/archive.md` specifies.
+Injected faults then damaged the other store's copy, and every batch was still recomputed.
+The check now also excludes a writer that logged the drop of that object with `ENOSPC`. The durable store must still lack an intact copy.
