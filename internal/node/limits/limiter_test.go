@@ -241,6 +241,7 @@ func TestRequestsWaitForTheirResponsesButOtherMessagesDoNot(t *testing.T) {
 
 		r.RecordChunks(200 * miB)
 		time.Sleep(time.Hour)
+		synctest.Wait()
 		require.Equal(t, 100, r.handledCounts[peers.KindChunkRequest], "the load raises the limit")
 		r.RecordSnapshot(0)
 		for range 100 {
