@@ -279,3 +279,32 @@ These runs had no violation:
 
 In turn, a matcher, a ledger node, a gateway, every ledger node, every matcher and every node lost power for 2 s.
 Simulator seeds 21,000,000 to 21,009,199 ran on six commits from 3fe6cc9 to 7355079, 2,300 of them with `--archive`, and only the one above failed.
+
+## Release 0.4.0
+
+A model that wrote none of the system compared the check with the manuals, and read the patched snapshots, the log summaries and the subkey relay.
+
+| New promise | Check, each with a mutation |
+|---|---|
+| P2: no better limit stays unfilled | The book after each auction. The load reaches neither a band nor the fill limit of rules 2 |
+| The SDK's queue keeps the order, and the quota | Nonces follow the order of submission; a trader's slots in a batch |
+| Compact envelopes need rules 3 | None is admitted before, and some are after. `--amend` now continues to rules 3 and standby leaders |
+| `expired` is true | Already checked. No gateway here hides an outcome; only the SDKs' tests have one that does |
+
+The round's two changes to the check, `valid-flood` and waiting for suspensions instead of throttling, weaken nothing: the gap and the failed share cover that wait.
+Key replacements, the state limit, sites and the lengths of ciphertexts remain in their own tests.
+
+These runs had no violation, with the time limits:
+
+| Runs | Commit, seed | Applied operations |
+|---|---|---|
+| Thirteen at 2,000/s: five scenarios in each mode (`mixed` with `--archive`), and `--amend` with `mixed`, `tolerable` and `lying` | 7dde101, 9101 | 0.8 million |
+| `mixed` at 250,000/s with escrow, on a busy machine | a4b0bca, 9102 | 7.8 million; 19% were refused or expired |
+| Power loss at 50,000/s on 13 machines, in each mode: every ledger node, every matcher, then every node, for 2 s each | e6c2b48, 9301 | 1.2 million each. All 2,712 honest misses were excused |
+
+| Observation | State |
+|---|---|
+| `--amend`, seed 9001: no settlement within 5 s of a full restart | No CPU was idle, up to 466 threads were runnable, and the processes needed 2 s to start |
+| `--write-genesis` omits trader reveals, so the documented commands formed an escrow network | testing.md now passes `--reveal-mode` |
+| Escrow with 40,000 traders, seed 9002, at load averages above 100: 52,566 operations expired in a `mixed` run that needed 30 s to recover from the full restart, and half were refused in a `gateways` run | Open; no wrong outcome. With seed 9003, `gateways` recovered at once. I suspected slow subkeys, and that authenticating 5,000 traders outlasts the SDK's timeout. With trader reveals on four cores the latter did not occur |
+| `mixed` at 250,000/s with trader reveals, on a4b0bca, and a first run with escrow | Each recovered and passed the audit, but was ended before its record had been checked. Rereading takes 150 s, because histories wait for the query budget |
