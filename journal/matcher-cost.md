@@ -72,3 +72,9 @@ A third run on 32 threads exceeded the time limit of the script, after a cluster
 
 At 250,000/s for 60 s on the shared machine, the nodes took 10.3 cores at 6618b53: matchers 6.45, gateways 2.30 and the ledger 1.56. The 9.4 before these changes was a 15 s run under another background load,
 so the two show no gain and cannot show a small one.
+
+## Profile-guided optimization
+
+The profiles are flat, which suits inlining by the compiler. `cmd/kiwara/default.pgo` merges the profiles of `kiwara bench --profiles` at 600,000/s, weighted by each role's process count.
+With a profile of the same kind, `BenchmarkMatcher` on one thread ran at 916,000, 1,009,000 and 1,057,000 operations/s against 867,000, 929,000 and 946,000, on a busy host.
+A cold build takes about four minutes of CPU time. The gain was not measured on a cluster.

@@ -338,3 +338,19 @@ That run also left 540,487 acknowledged operations unrevealed, and charged hones
 
 Distant traders were slower than on e114bd6, with 4-core matchers and two generator machines that were two thirds busy. The two commits were not compared on the same machines,
 so a regression is not excluded. In each run, 7 to 8% of the operations were held past a cut.
+
+## Release 0.4.0
+
+Seven matchers, 8 gateways and 8 generators of 8 cores, 8 ledger machines of 4, and a coordinator of 8. Each row is one run of `peak` with escrow, 60 s at full load.
+
+| Commit | Offered/s | Settled/s | p50, p99, ms | Failed | Disk bytes per operation and matcher | Note |
+|---|---|---|---|---|---|---|
+| 2b02bc5 | 2,000,000 | 1,999,435 | 328, 532 | 0 | 55 | 12 reports of P1: the hot trader's expiries were still unconfirmed at the end (`sdk-statuses.md`) |
+| 2b02bc5 | 3,000,000 | | | | | No report: the hot trader's generator fell 1 GiB behind on its link. Updates now queue for a minute |
+| a38381b | 2,000,000 | 1,998,433 | 347, 1,092 | 0.048%, all expired | 55 | No violation. One gateway's host had taken more time from it than it used, summed over three runs; whether that caused the tail was not traced |
+| a38381b | 3,000,000 | 2,981,951 | 382, 638 | 0.16% | 42 | Small traders bundle more, which lowers the bytes |
+| a38381b | 1,000,000 | 996,622 | 229, 347 | 0 | 62 | |
+| a38381b | 1,000,000 | 999,302 | 217, 328 | 0 | 62 | Disks capped at 125 MiB/s and 3,000 IOPS. The slowest order took 0.49 s |
+| a38381b | 1,600,000 | 1,597,532 | 276, 408 | 0 | 58 | |
+
+The pacing of snapshots and checkpoints was on in every run, so its own gain is unmeasured.

@@ -86,3 +86,5 @@ Clearing now multiplies first, and rounds up per envelope.
 Seed 41240192 was a false report. The only writer of snapshot 15 had a full disk while the durable store corrupted writes, so it dropped the snapshot, as `docs/archive.md` specifies.
 Injected faults then damaged the other store's copy, and every batch was still recomputed.
 The check now also excludes a writer that logged the drop of that object with `ENOSPC`. The durable store must still lack an intact copy.
+
+On a4b0bca, 44,800 new seeds from 40,000,000 and 5,600 with `--archive` from 41,000,000 had only the three failures above.
