@@ -41,3 +41,19 @@ No run met 500 ms at p99 or 0.1% failed. The median p50 rose from 322 to 368 ms.
 | a4b0bca | 28997 | 8 | 997,526 | 368 / 854 / 1,225 / 1,429 | 0.21% | 127,077 / 0 | 716, 0 | 366 | 14.6 / 3.7 / 2.4 / 5.6 / 1.2 | 591 | 353 / 82 |
 | 7b85657 | 23801 | 6 | 871,723 | 322 / 1,493 / 1,684 / 2,396 | 12.8% | 7,365,150 / 297,845 | 1,548, 2.1% | 744 | 12.8 / 2.8 / 2.2 / 4.9 / 2.1 | 586 | not reported |
 | a4b0bca | 15500 | 8 | 996,148 | 364 / 770 / 1,376 / 1,561 | 0.135% | 81,040 / 0 | 729, 0 | 365 | 14.5 / 3.8 / 2.5 / 5.6 / 1.3 | 611 | 356 / 82 |
+
+## 250,000/s offered: 92f2009 against 619b6e2
+
+`kiwara bench --workload workloads/peak.json`, 60 s at full load, in this order. There were only two runs of each commit. The reveal modes differ: 92f2009 has only trader
+reveals, with 5% withheld, and 619b6e2 uses escrow. No run had a violation, and every run exited with 0. No read failed at 619b6e2; 92f2009 does not report failed reads.
+
+| Commit | Seed | Host wait, s | Settled/s | p50 / p99 / p99.9 / max, ms | Failed | `overloaded` / `unrevealed` | Other traders: p99, failed | Gap, ms | Cores: matchers / ledger / gateways / generators / checker | Gateway RSS, MiB | Disk B/operation: matchers / ledger |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| 92f2009 | 7723 | 5 | 154,898 | 968 / 1,862 / 2,458 / 2,722 | 34.6% | 2,256,179 / 2,671,176 | 2,017, 22.1% | 725 | 20.7 / 1.5 / 2.6 / 5.0 / 1.0 | 244 | not reported |
+| 619b6e2 | 15420 | 1 | 249,850 | 160 / 259 / 268 / 299 | 0 | 0 / 0 | 256, 0 | 215 | 6.6 / 1.4 / 1.8 / 4.0 / 1.1 | 589 | 564 / 114 |
+| 92f2009 | 29938 | 2 | 224,606 | 645 / 1,002 / 1,118 / 1,291 | 5.1% | 13,273 / 715,430 | 998, 4.9% | 517 | 20.0 / 1.5 / 2.7 / 5.1 / 1.2 | 233 | not reported |
+| 619b6e2 | 29721 | 1 | 249,985 | 157 / 257 / 266 / 288 | 0 | 0 / 0 | 253, 0 | 220 | 6.1 / 1.3 / 1.8 / 3.8 / 1.0 | 589 | 561 / 114 |
+
+## Not in this series
+
+`overload`, `peak` at 700,000/s, `peak_two_valid_flooding`, `peak_two_dead`, `peak_sweep` and `peak_order_floods` were planned and not run.
