@@ -24,7 +24,7 @@ func BuildExecutable(t testing.TB) string {
 		t.Skip("-short excludes tests that start processes")
 	}
 	path := filepath.Join(t.TempDir(), "kiwara")
-	output, err := exec.CommandContext(t.Context(), "go", "build", "-buildvcs=false", "-ldflags=-s", "-o", path,
+	output, err := exec.CommandContext(t.Context(), "go", "build", "-buildvcs=false", "-pgo=off", "-ldflags=-s", "-o", path,
 		"kiwara.example/kiwara/cmd/kiwara").CombinedOutput()
 	require.NoError(t, err, "go build: %s", output)
 	return path
