@@ -301,10 +301,20 @@ These runs had no violation, with the time limits:
 | Thirteen at 2,000/s: five scenarios in each mode (`mixed` with `--archive`), and `--amend` with `mixed`, `tolerable` and `lying` | 7dde101, 9101 | 0.8 million |
 | `mixed` at 250,000/s with escrow, on a busy machine | a4b0bca, 9102 | 7.8 million; 19% were refused or expired |
 | Power loss at 50,000/s on 13 machines, in each mode: every ledger node, every matcher, then every node, for 2 s each | e6c2b48, 9301 | 1.2 million each. All 2,712 honest misses were excused |
+| `lying` and `tolerable` in each mode, and `lying --amend` | e6c2b48, 9201 | 0.4 million |
+| On 8-core machines of their own: the ten scenarios, `--amend` twice, and `tolerable` with seed 7405 in each mode | 08f6e20, 9202 and 9203 | 0.8 million |
+
+Power loss at 250,000/s, on 08f6e20 with seed 9302, hit a gateway, every ledger node, every matcher and then every node. It applied 9.4 million operations with
+escrow and 8.8 million with trader reveals. No batch was lost and no result was wrong, but two checks failed:
+
+| Report | Cause |
+|---|---|
+| With trader reveals, honest traders were charged 7,274 times | Most likely the check's own garbage collection: all clients and the record share one 8-core process, and misses also came in bursts without a fault. With `GOGC=off`, a 25 s run with the gateway's power loss had no violation, and misses only at that loss, all excused. The other three losses were not repeated |
+| In each mode, one trader exceeded its quota in one batch, by a quarter, and got a true `over_quota` | Open. Each followed a gateway's loss. I suspect that a refusal frees an envelope's slots while an earlier copy can still be cut |
 
 | Observation | State |
 |---|---|
 | `--amend`, seed 9001: no settlement within 5 s of a full restart | No CPU was idle, up to 466 threads were runnable, and the processes needed 2 s to start |
 | `--write-genesis` omits trader reveals, so the documented commands formed an escrow network | testing.md now passes `--reveal-mode` |
-| Escrow with 40,000 traders, seed 9002, at load averages above 100: 52,566 operations expired in a `mixed` run that needed 30 s to recover from the full restart, and half were refused in a `gateways` run | Open; no wrong outcome. With seed 9003, `gateways` recovered at once. I suspected slow subkeys, and that authenticating 5,000 traders outlasts the SDK's timeout. With trader reveals on four cores the latter did not occur |
+| Escrow with 40,000 traders, seed 9002, at load averages above 100: 52,566 operations expired in a `mixed` run that needed 30 s to recover from the full restart, and half were refused in a `gateways` run | No wrong outcome, and the cause is not established. On machines of their own, both scenarios passed with seeds 9002 and 9005, and at most 3% failed. I suspected slow subkeys, and that authenticating 5,000 traders outlasts the SDK's timeout. With trader reveals on four cores the latter did not occur |
 | `mixed` at 250,000/s with trader reveals, on a4b0bca, and a first run with escrow | Each recovered and passed the audit, but was ended before its record had been checked. Rereading takes 150 s, because histories wait for the query budget |
