@@ -47,15 +47,13 @@ linters:
           deny: [{pkg: kiwara.example/kiwara/}]
           allow:
             - kiwara.example/kiwara/internal/protocol/codec
-        # The platform knows no role.
+        # The platform knows neither nodes nor their protocol.
         platform:
           files: ["**/internal/platform/**", "!$test", "!**/*test/*.go"]
           list-mode: lax
           deny: [{pkg: kiwara.example/kiwara/}]
           allow:
-            - kiwara.example/kiwara/internal/protocol
             - kiwara.example/kiwara/internal/crypto
-            - kiwara.example/kiwara/internal/node$
             - kiwara.example/kiwara/internal/platform
         # A role imports no other role, and only the interfaces of its runtime.
         gateway:
@@ -78,6 +76,7 @@ linters:
             - kiwara.example/kiwara/internal/protocol
             - kiwara.example/kiwara/internal/crypto
             - kiwara.example/kiwara/internal/node$
+            - kiwara.example/kiwara/internal/node/archiving
             - kiwara.example/kiwara/internal/platform
             - kiwara.example/kiwara/internal/matcher
             - kiwara.example/kiwara/internal/clearing
@@ -91,6 +90,7 @@ linters:
             - kiwara.example/kiwara/internal/protocol
             - kiwara.example/kiwara/internal/crypto
             - kiwara.example/kiwara/internal/node$
+            - kiwara.example/kiwara/internal/node/archiving
             - kiwara.example/kiwara/internal/platform
             - kiwara.example/kiwara/internal/ledger
         # Trader software uses only the public API.
@@ -109,7 +109,7 @@ linters:
             - kiwara.example/kiwara/proto
         # Only the daemon, which wires in the faults of a test network, imports test equipment.
         production:
-          files: ["**/internal/operator/**", "**/internal/node/**", "!**/internal/node/daemon/**", "!$test", "!**/*test/*.go"]
+          files: ["**/internal/operator/**", "**/internal/node/**", "!$test", "!**/*test/*.go"]
           deny:
             - pkg: kiwara.example/kiwara/internal/lab
             - pkg: kiwara.example/kiwara/internal/localnet

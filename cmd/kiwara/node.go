@@ -7,8 +7,8 @@ import (
 
 	"github.com/alecthomas/kong"
 
+	"kiwara.example/kiwara/internal/daemon"
 	"kiwara.example/kiwara/internal/node"
-	"kiwara.example/kiwara/internal/node/daemon"
 	"kiwara.example/kiwara/internal/platform/memory"
 )
 

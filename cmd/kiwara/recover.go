@@ -12,9 +12,9 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"kiwara.example/kiwara/internal/daemon"
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/node/config"
-	"kiwara.example/kiwara/internal/node/daemon"
 	"kiwara.example/kiwara/internal/node/datadir"
 	disaster "kiwara.example/kiwara/internal/operator/recover"
 	"kiwara.example/kiwara/internal/platform/jsonfile"

@@ -16,9 +16,9 @@ import (
 	"kiwara.example/kiwara/internal/matcher/certify"
 	"kiwara.example/kiwara/internal/node"
 	"kiwara.example/kiwara/internal/node/admin"
+	"kiwara.example/kiwara/internal/node/archiving"
 	"kiwara.example/kiwara/internal/node/config"
 	"kiwara.example/kiwara/internal/operator/setup"
-	"kiwara.example/kiwara/internal/platform/objectstore"
 	"kiwara.example/kiwara/internal/protocol"
 )
 
@@ -175,7 +175,7 @@ func describeState(status *admin.Status) string {
 		state += "; has suspended " + strings.Join(suspended, ", ")
 	}
 	var details struct {
-		Archive  objectstore.Status `json:"archive"`
+		Archive  archiving.Status   `json:"archive"`
 		Evidence []certify.Evidence `json:"evidence"`
 	}
 	if json.Unmarshal(status.Details, &details) != nil {

@@ -10,11 +10,11 @@ import (
 	"kiwara.example/kiwara/internal/ledger"
 	"kiwara.example/kiwara/internal/matcher"
 	"kiwara.example/kiwara/internal/node/admin"
-	"kiwara.example/kiwara/internal/platform/objectstore"
+	"kiwara.example/kiwara/internal/node/archiving"
 )
 
 func TestStateOfAReadyNodeNamesItsFailingStore(t *testing.T) {
-	failing := objectstore.NewStatus(0, errors.New("connection refused"))
+	failing := archiving.NewStatus(0, errors.New("connection refused"))
 	for _, details := range []any{ledger.Details{Archive: failing}, matcher.Details{Archive: failing}} {
 		encoded, err := json.Marshal(details)
 		require.NoError(t, err)

@@ -7,7 +7,7 @@ import (
 
 	"kiwara.example/kiwara/internal/ledger/recovery"
 	"kiwara.example/kiwara/internal/node"
-	"kiwara.example/kiwara/internal/platform/objectstore"
+	"kiwara.example/kiwara/internal/node/archiving"
 )
 
 // Details is the node.Status.Details of a ledger node.
@@ -24,8 +24,8 @@ type Details struct {
 	MissingCount uint64         `json:"missing_count"`
 	Phase        recovery.Phase `json:"phase,omitempty"`
 	// PrunedBatch is the last batch that only the archive has.
-	PrunedBatch uint64              `json:"pruned_batch,omitempty"`
-	Archive     *objectstore.Status `json:"archive,omitempty"`
+	PrunedBatch uint64            `json:"pruned_batch,omitempty"`
+	Archive     *archiving.Status `json:"archive,omitempty"`
 }
 
 // Status implements node.Core.

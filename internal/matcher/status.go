@@ -6,7 +6,7 @@ import (
 	"kiwara.example/kiwara/internal/matcher/certify"
 	"kiwara.example/kiwara/internal/matcher/opening/reveal"
 	"kiwara.example/kiwara/internal/node"
-	"kiwara.example/kiwara/internal/platform/objectstore"
+	"kiwara.example/kiwara/internal/node/archiving"
 )
 
 // Details is the role-specific part of a matcher's node.Status.
@@ -29,8 +29,8 @@ type Details struct {
 	PendingChunkCount int                `json:"pending_chunk_count"`
 	Evidence          []certify.Evidence `json:"evidence,omitempty"`
 	// ExcusedMisses covers the batches that this process has cleared.
-	ExcusedMisses reveal.MissCounts   `json:"excused_misses,omitempty"`
-	Archive       *objectstore.Status `json:"archive,omitempty"`
+	ExcusedMisses reveal.MissCounts `json:"excused_misses,omitempty"`
+	Archive       *archiving.Status `json:"archive,omitempty"`
 }
 
 // Status implements node.Core.

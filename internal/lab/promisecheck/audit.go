@@ -9,7 +9,7 @@ import (
 	"os/exec"
 
 	"kiwara.example/kiwara/internal/node"
-	"kiwara.example/kiwara/internal/platform/objectstore"
+	"kiwara.example/kiwara/internal/node/archiving"
 )
 
 // auditCluster has 'kiwara audit' recompute the certified results offline, without speculation. With an
@@ -53,9 +53,9 @@ func (r *runner) runAudit(ctx context.Context, arguments ...string) error {
 }
 
 type storageStatus struct {
-	MissingCount uint64              `json:"missing_count"`
-	Archive      *objectstore.Status `json:"archive"`
-	PrunedBatch  uint64              `json:"pruned_batch"`
+	MissingCount uint64            `json:"missing_count"`
+	Archive      *archiving.Status `json:"archive"`
+	PrunedBatch  uint64            `json:"pruned_batch"`
 }
 
 // waitUntilPruned makes the final reads of the first batches come from the archive.

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"time"
 
+	"kiwara.example/kiwara/internal/node/archiving"
 	"kiwara.example/kiwara/internal/platform/objectstore"
 )
 
@@ -38,8 +39,8 @@ func New(config Config) *Archiver {
 }
 
 // newWorker retries several times per segment.
-func (c *Config) newWorker() *objectstore.Worker {
-	return objectstore.NewWorker(c.Environment, time.Duration(CountSegmentBatches(c.Network))*c.Network.Parameters.BatchInterval()/16)
+func (c *Config) newWorker() *archiving.Worker {
+	return archiving.NewWorker(c.Environment, time.Duration(CountSegmentBatches(c.Network))*c.Network.Parameters.BatchInterval()/16)
 }
 
 // Advance starts the work that is due. It must be called once per batch interval.
@@ -55,7 +56,7 @@ func (a *Archiver) Advance(progress Progress) {
 }
 
 // Status returns nil if there are no stores.
-func (a *Archiver) Status() *objectstore.Status {
+func (a *Archiver) Status() *archiving.Status {
 	if len(a.uploaders) == 0 {
 		return nil
 	}
@@ -70,5 +71,5 @@ func (a *Archiver) Status() *objectstore.Status {
 			archivedBatch = min(archivedBatch, uploader.archivedBatches[shard])
 		}
 	}
-	return objectstore.NewStatus(archivedBatch, err)
+	return archiving.NewStatus(archivedBatch, err)
 }

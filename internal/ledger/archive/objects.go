@@ -6,6 +6,7 @@ import (
 	"kiwara.example/kiwara/internal/crypto/signature"
 	"kiwara.example/kiwara/internal/ledger/history"
 	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/node/archiving"
 	"kiwara.example/kiwara/internal/platform/objectstore"
 	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/protocol/ledgerrpc"
@@ -38,7 +39,7 @@ type Config struct {
 
 // NewStoreGroup returns the stores for a node's reads.
 func (p *Policy) NewStoreGroup(environment node.Environment) *objectstore.Group {
-	return &objectstore.Group{Stores: p.Stores, OnFault: objectstore.NewFaultReporter(environment), IsSequential: p.IsSequential}
+	return &objectstore.Group{Stores: p.Stores, OnFault: archiving.NewFaultReporter(environment), IsSequential: p.IsSequential}
 }
 
 // newSegmentObject takes a segment from the history or, if that lacks a batch, from any store. It replaces a copy without a
@@ -47,7 +48,7 @@ func (c *Config) newSegmentObject(id segmentID) *objectstore.Object {
 	object := &objectstore.Object{Name: id.formatName()}
 	object.OnCorrupt = func(err error) {
 		if !errors.Is(err, errUnsealed) {
-			objectstore.NewFaultReporter(c.Environment)(err)
+			archiving.NewFaultReporter(c.Environment)(err)
 		}
 	}
 	object.Verify = func(content []byte) error {

@@ -3,6 +3,7 @@ package archive
 import (
 	"fmt"
 
+	"kiwara.example/kiwara/internal/node/archiving"
 	"kiwara.example/kiwara/internal/platform/objectstore"
 )
 
@@ -13,7 +14,7 @@ const MinPruningStoreCount = 2
 // of it back from every store. An earlier upload proves nothing, because the object may have been lost since.
 type pruner struct {
 	*Config
-	worker   *objectstore.Worker
+	worker   *archiving.Worker
 	progress Progress
 	// archivedBatch is the lowest of the progress objects of all stores and shards.
 	archivedBatch uint64

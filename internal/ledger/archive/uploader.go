@@ -3,13 +3,14 @@ package archive
 import (
 	"slices"
 
+	"kiwara.example/kiwara/internal/node/archiving"
 	"kiwara.example/kiwara/internal/platform/objectstore"
 )
 
 // uploader extends each shard's segments in one store. The store's progress objects are its only durable state.
 type uploader struct {
 	*Config
-	worker   *objectstore.Worker
+	worker   *archiving.Worker
 	store    objectstore.Store
 	progress Progress
 	// objects holds each shard's latest segment. The uploaders share it, so that a segment is built once.

@@ -10,6 +10,7 @@ import (
 	"kiwara.example/kiwara/internal/matcher/ordering"
 	"kiwara.example/kiwara/internal/matcher/store"
 	"kiwara.example/kiwara/internal/node"
+	"kiwara.example/kiwara/internal/node/archiving"
 	"kiwara.example/kiwara/internal/platform/objectstore"
 	"kiwara.example/kiwara/internal/platform/storage"
 	"kiwara.example/kiwara/internal/protocol"
@@ -63,7 +64,7 @@ type Archiver struct {
 	config    Config
 	collector *collector
 	// workers is indexed by store.
-	workers []*objectstore.Worker
+	workers []*archiving.Worker
 	// pending holds the uploads that read from the logs, oldest first.
 	pending []*upload
 	spool   *spool
@@ -80,7 +81,7 @@ func Open(config Config, base ordering.Position) (*Archiver, error) {
 		return a, nil
 	}
 	for range config.Stores {
-		a.workers = append(a.workers, objectstore.NewWorker(config.Environment, a.getSpoolDelay()/8))
+		a.workers = append(a.workers, archiving.NewWorker(config.Environment, a.getSpoolDelay()/8))
 	}
 	var err error
 	a.spool, err = openSpool(&a.config)
@@ -160,7 +161,7 @@ func (a *Archiver) addUpload(added *upload) {
 	}
 	added.object.OnCorrupt = func(err error) {
 		if !errors.Is(err, errUnreadableLog) {
-			objectstore.NewFaultReporter(a.config.Environment)(err)
+			archiving.NewFaultReporter(a.config.Environment)(err)
 		}
 	}
 	added.isStored, added.createdAt = make([]bool, len(a.workers)), a.config.Environment.Now()
@@ -216,7 +217,7 @@ func (a *Archiver) spoolOverdue() {
 }
 
 // Status returns nil if there are no stores.
-func (a *Archiver) Status() *objectstore.Status {
+func (a *Archiver) Status() *archiving.Status {
 	if a.spool == nil {
 		return nil
 	}
@@ -233,5 +234,5 @@ func (a *Archiver) Status() *objectstore.Status {
 	for _, worker := range a.workers {
 		err = errors.Join(err, worker.Err())
 	}
-	return objectstore.NewStatus(archivedBatch, err)
+	return archiving.NewStatus(archivedBatch, err)
 }

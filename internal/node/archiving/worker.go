@@ -1,4 +1,5 @@
-package objectstore
+// Package archiving runs the object store tasks of a node, and reports their failures to its operator.
+package archiving
 
 import (
 	"time"
@@ -44,7 +45,8 @@ func (w *Worker) Run(task func() error, done func(error)) {
 // RecordResult treats err as the result of a task. It logs only the first of consecutive failures.
 func (w *Worker) RecordResult(err error) {
 	if err != nil {
-		if w.retryAt = w.environment.Now() + w.retryDelay; w.err == nil {
+		w.retryAt = w.environment.Now() + w.retryDelay
+		if w.err == nil {
 			w.environment.Logger().Warn("archiving failed; retrying", "error", err)
 		}
 		w.environment.Metrics().AddCounter("archive_errors", 1)

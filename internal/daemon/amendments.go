@@ -11,8 +11,8 @@ import (
 	"kiwara.example/kiwara/internal/node/admin"
 	"kiwara.example/kiwara/internal/node/eventloop"
 	"kiwara.example/kiwara/internal/node/governance"
+	"kiwara.example/kiwara/internal/node/transport"
 	"kiwara.example/kiwara/internal/platform/storage"
-	"kiwara.example/kiwara/internal/platform/transport"
 	"kiwara.example/kiwara/internal/protocol"
 	"kiwara.example/kiwara/internal/protocol/codec"
 )

@@ -27,10 +27,10 @@ import (
 	"kiwara.example/kiwara/internal/node/limits"
 	"kiwara.example/kiwara/internal/node/metrics"
 	"kiwara.example/kiwara/internal/node/sizing"
+	"kiwara.example/kiwara/internal/node/transport"
 	"kiwara.example/kiwara/internal/platform/buildinfo"
 	"kiwara.example/kiwara/internal/platform/rawsocket"
 	"kiwara.example/kiwara/internal/platform/storage"
-	"kiwara.example/kiwara/internal/platform/transport"
 	"kiwara.example/kiwara/internal/protocol"
 )
 
