@@ -48,11 +48,11 @@ groups:
         annotations:
           summary: Clearing or a shard is behind by half of the default max_unsettled_batches.
       - alert: KiwaraStateFilling
-        expr: kiwara_state_limit_ratio > 0.8
+        expr: kiwara_state_limit_ratio > 0.5
         for: 1m
         labels: {severity: warning}
         annotations:
-          summary: The state is near state_limit_mib, at which the traders' default limits fall.
+          summary: The state exceeds half of state_limit_mib, from which the traders' default limits fall.
       - alert: KiwaraOrdersRefused
         expr: rate(kiwara_refused_envelopes_total[1m]) > 0
         for: 5m

@@ -10,6 +10,12 @@ const (
 	movementIDStateBytes = 128
 )
 
+// The state limit is divided into stateLimitSteps. No limit is lowered while unrestrictedSteps of them are free.
+const (
+	stateLimitSteps   = 24
+	unrestrictedSteps = stateLimitSteps / 2
+)
+
 // guaranteedLimits is the part of the state that each trader may always use: 62 KiB.
 var guaranteedLimits = protocol.Limits{
 	protocol.LimitOpenOrders:        64,
@@ -25,13 +31,16 @@ func (b *Batch) computeStateBytes() int64 {
 		accountStateBytes*int64(len(b.Owners)) + movementIDStateBytes*int64(b.MovementLogs.EntryCount)
 }
 
-// applyStateLimit lowers the running batch's default limits to guaranteedLimits if the state is at its limit.
+// applyStateLimit lowers the running batch's default limits as the state approaches its limit. They halve with each step,
+// so the largest traders are refused first, and each further step takes twice as many traders to fill.
 func (b *Batch) applyStateLimit() {
 	b.StateBytes = b.computeStateBytes()
-	if b.StateBytes < b.Parameters.GetStateLimitBytes() {
+	limitBytes := b.Parameters.GetStateLimitBytes()
+	freeStepCount := max(0, limitBytes-b.StateBytes) * stateLimitSteps / limitBytes
+	if freeStepCount >= unrestrictedSteps {
 		return
 	}
 	for _, guaranteed := range guaranteedLimits.ListSet() {
-		b.defaultLimits[guaranteed.Kind] = min(b.defaultLimits[guaranteed.Kind], guaranteed.Value)
+		b.defaultLimits[guaranteed.Kind] = min(b.defaultLimits[guaranteed.Kind], guaranteed.Value<<freeStepCount)
 	}
 }

@@ -193,13 +193,18 @@ func TestStateLimitRefusesOnlyTradersAboveTheirPart(t *testing.T) {
 	for i := range transfers {
 		transfers[i] = protocol.Operation{Kind: protocol.OperationTransfer, Account: 8, Destination: 2, Amount: 1, MovementID: uint64(1 + i)}
 	}
-	require.NotContains(t, slices.Concat(r.applyOperations(4, transfers...), placeOrders(1, 1000), placeOrders(1, 1000)), exceeded)
+	require.NotContains(t, slices.Concat(r.applyOperations(4, transfers...), placeOrders(1, 1000), placeOrders(1, 470)), exceeded)
 
+	// Three whole 24ths of the limit are free.
 	require.Equal(t, []protocol.ResultCode{exceeded}, placeOrders(1, 1))
+	require.Equal(t, guaranteedOrders<<3, slices.Index(placeOrders(4, 1000), exceeded))
+
+	require.Equal(t, []protocol.ResultCode{exceeded}, placeOrders(4, 1))
 	require.Equal(t, guaranteedOrders, slices.Index(placeOrders(2, 100), exceeded))
 	require.NotContains(t, placeOrders(3, 100), exceeded, "a provisioned limit stays")
 	require.Equal(t, []protocol.ResultCode{ok}, r.applyOperations(3, protocol.Operation{Kind: protocol.OperationCancelAll}))
 	r.applyOperations(2, protocol.Operation{Kind: protocol.OperationCancelAll})
+	r.applyOperations(4, protocol.Operation{Kind: protocol.OperationCancelAll})
 	require.Equal(t, []protocol.ResultCode{exceeded}, placeOrders(1, 1))
 	r.timeOffset = 24 * time.Hour
 	require.Equal(t, []protocol.ResultCode{ok}, placeOrders(1, 1), "the movement IDs have expired")

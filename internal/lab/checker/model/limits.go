@@ -25,8 +25,8 @@ func (m *Model) hasRules3() bool { return m.rules >= protocol.Rules3 }
 func (m *Model) getLimit(t *trader, kind protocol.LimitKind) int {
 	parameters := m.network.ParametersAt(m.batch)
 	defaults := [...]int{0, int(parameters.TraderQuotaSlots), parameters.MaxOpenOrdersPerTrader, 65_536, 1_048_576, 65_536, 262_144, 1024}
-	if guaranteed := [...]int{0, 0, 64, 256, 256, 64, 64, 0}[kind]; m.isAtStateLimit && guaranteed > 0 {
-		defaults[kind] = min(defaults[kind], guaranteed)
+	if guaranteed := [...]int{0, 0, 64, 256, 256, 64, 64, 0}[kind]; m.hasRules3() && m.freeStateSteps < 12 && guaranteed > 0 {
+		defaults[kind] = min(defaults[kind], guaranteed<<m.freeStateSteps)
 	}
 	if t.id == m.genesis.Administrator && kind > protocol.LimitAccounts {
 		defaults[kind] = 1 << 28

@@ -32,8 +32,9 @@ type Model struct {
 	// hasDelisted is set once any instrument has been delisted.
 	hasDelisted bool
 	// balanceCount is the number of non-zero balances. It changes only at the end of a batch.
-	balanceCount   int
-	isAtStateLimit bool
+	balanceCount int
+	// freeStateSteps is the number of whole 24ths of the state limit that are free at the start of the batch.
+	freeStateSteps int64
 }
 
 // trader is accessed by one goroutine at a time, together with its orders and balances.
@@ -199,7 +200,10 @@ func (m *Model) runAuctions() {
 func (m *Model) beginBatch(input *protocol.BatchInput) {
 	previousRules := m.rules
 	m.batch, m.timeMS, m.rules = input.Batch, input.TimeMS, m.network.RulesAt(input.Batch)
-	m.isAtStateLimit = m.hasRules3() && m.measureState() >= cmp.Or(m.network.ParametersAt(m.batch).StateLimitMiB, 4096)<<20
+	if m.hasRules3() {
+		limitBytes := cmp.Or(m.network.ParametersAt(m.batch).StateLimitMiB, 4096) << 20
+		m.freeStateSteps = max(0, 24*(limitBytes-m.measureState())/limitBytes)
+	}
 	for _, t := range m.traders {
 		if m.rules != previousRules {
 			for _, o := range t.orders {
